@@ -1,0 +1,117 @@
+// Package batch defines the fixed-layout matrix of synthetic codes that a site uploads.
+//
+// The layout has no free-form field, so it can carry nothing but cells:
+//
+//	"CRB" | version (1 byte) | row count (uint32, little-endian) | schema digest | columns in order
+package batch
+
+import (
+	"encoding/binary"
+	"fmt"
+
+	"cirrus.example/cirrus/internal/digest"
+	"cirrus.example/cirrus/internal/schema"
+)
+
+const (
+	// MaxRowCount is the largest batch that the exchange accepts.
+	MaxRowCount = 100_000
+	// DefaultRowCount is the batch size for which screening is calibrated.
+	DefaultRowCount = 20_000
+
+	signature    = "CRB\x01"
+	digestOffset = len(signature) + 4
+	headerSize   = digestOffset + len(digest.Digest{})
+)
+
+// Batch holds synthetic rows, column by column. Real rows are a dataset.Dataset, never a Batch.
+type Batch struct {
+	Schema   *schema.Schema
+	RowCount int
+	// Columns[i] holds RowCount cells of Schema.Columns[i]. The slices alias Bytes: write their
+	// elements, and never replace them.
+	Columns [][]byte
+
+	encoded []byte
+}
+
+// ComputeSize returns the encoded size of a batch of rowCount rows, in bytes.
+func ComputeSize(tableSchema *schema.Schema, rowCount int) int {
+	size := headerSize
+	for index := range tableSchema.Columns {
+		size += rowCount * tableSchema.Columns[index].CellSize()
+	}
+	return size
+}
+
+// New returns a batch in which every code is zero.
+func New(tableSchema *schema.Schema, rowCount int) *Batch {
+	encoded := make([]byte, ComputeSize(tableSchema, rowCount))
+	schemaDigest := tableSchema.Digest()
+	copy(encoded, signature)
+	binary.LittleEndian.PutUint32(encoded[len(signature):], uint32(rowCount))
+	copy(encoded[digestOffset:], schemaDigest[:])
+	return sliceColumns(tableSchema, rowCount, encoded)
+}
+
+// Parse validates untrusted bytes and returns a batch that aliases them.
+func Parse(tableSchema *schema.Schema, encoded []byte) (*Batch, error) {
+	if len(encoded) < headerSize || string(encoded[:len(signature)]) != signature {
+		return nil, fmt.Errorf("batch does not start with a %d-byte version 1 header", headerSize)
+	}
+	if digest.Digest(encoded[digestOffset:headerSize]) != tableSchema.Digest() {
+		return nil, fmt.Errorf("batch was encoded for a schema other than that of table %q", tableSchema.Name)
+	}
+	rowCount := int(binary.LittleEndian.Uint32(encoded[len(signature):]))
+	if rowCount < 1 || rowCount > MaxRowCount {
+		return nil, fmt.Errorf("batch has %d rows; expected 1 to %d", rowCount, MaxRowCount)
+	}
+	if expected := ComputeSize(tableSchema, rowCount); len(encoded) != expected {
+		return nil, fmt.Errorf("batch has %d bytes; expected %d for %d rows", len(encoded), expected, rowCount)
+	}
+	parsed := sliceColumns(tableSchema, rowCount, encoded)
+	if err := parsed.ValidateCodes(); err != nil {
+		return nil, err
+	}
+	return parsed, nil
+}
+
+func sliceColumns(tableSchema *schema.Schema, rowCount int, encoded []byte) *Batch {
+	columns := make([][]byte, len(tableSchema.Columns))
+	remaining := encoded[headerSize:]
+	for index := range columns {
+		size := rowCount * tableSchema.Columns[index].CellSize()
+		columns[index], remaining = remaining[:size:size], remaining[size:]
+	}
+	return &Batch{Schema: tableSchema, RowCount: rowCount, Columns: columns, encoded: encoded}
+}
+
+// ValidateCodes checks that every code is on its column's grid and that no label is missing.
+func (b *Batch) ValidateCodes() error {
+	for index, codes := range b.Columns {
+		column := &b.Schema.Columns[index]
+		if column.Type == schema.TypeImage {
+			continue
+		}
+		maxCode := column.MissingCode()
+		if index == b.Schema.LabelIndex() {
+			maxCode--
+		}
+		for row, code := range codes {
+			if code > maxCode {
+				return fmt.Errorf("column %q has unknown code %d in row %d; the largest is %d",
+					column.Name, code, row, maxCode)
+			}
+		}
+	}
+	return nil
+}
+
+// Bytes returns the encoded batch without copying it.
+func (b *Batch) Bytes() []byte { return b.encoded }
+
+// Labels returns each row's class index.
+func (b *Batch) Labels() []byte { return b.Columns[b.Schema.LabelIndex()] }
+
+// Pixels returns the concatenated images of a scan batch.
+func (b *Batch) Pixels() []byte { return b.Columns[b.Schema.ImageIndex()] }

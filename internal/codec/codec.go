@@ -1,0 +1,63 @@
+// Package codec is the binary encoding of messages, signed statements and stored records.
+//
+// It is deterministic CBOR (RFC 8949, section 4.2), so equal values have equal bytes and can
+// be hashed and signed. Field names come from `cbor` tags, or else from `json` tags.
+package codec
+
+import (
+	"fmt"
+
+	"github.com/fxamacker/cbor/v2"
+)
+
+// maxArrayLength admits the largest generator tables.
+const maxArrayLength = 1 << 24
+
+var (
+	encoder = must(cbor.CoreDetEncOptions().EncMode())
+	decoder = must(cbor.DecOptions{MaxArrayElements: maxArrayLength}.DecMode())
+)
+
+func must[T any](value T, err error) T {
+	if err != nil {
+		panic(err)
+	}
+	return value
+}
+
+// Marshal encodes value. It panics if the type has no encoding, which is a programming error.
+func Marshal(value any) []byte { return must(encoder.Marshal(value)) }
+
+// Unmarshal decodes data into the value that target points to.
+func Unmarshal(data []byte, target any) error { return decoder.Unmarshal(data, target) }
+
+// Format identifies a stored format and its current version.
+type Format struct {
+	Name    string
+	Version int
+}
+
+type envelope struct {
+	_       struct{} `cbor:",toarray"`
+	Name    string
+	Version int
+	Body    cbor.RawMessage
+}
+
+// Marshal encodes value together with the format's name and version.
+func (f Format) Marshal(value any) []byte {
+	return Marshal(envelope{Name: f.Name, Version: f.Version, Body: Marshal(value)})
+}
+
+// Unmarshal decodes the output of Marshal, and refuses any other name or version.
+func (f Format) Unmarshal(data []byte, target any) error {
+	var stored envelope
+	if err := Unmarshal(data, &stored); err != nil {
+		return fmt.Errorf("decode %s: %w", f.Name, err)
+	}
+	if stored.Name != f.Name || stored.Version != f.Version {
+		return fmt.Errorf("found format %q version %d, but this release reads %q version %d",
+			stored.Name, stored.Version, f.Name, f.Version)
+	}
+	return Unmarshal(stored.Body, target)
+}

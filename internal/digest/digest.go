@@ -1,0 +1,37 @@
+// Package digest defines the SHA-256 value that identifies batches, files and artifacts.
+package digest
+
+import (
+	"crypto/sha256"
+	"encoding/hex"
+	"fmt"
+)
+
+// Digest is a SHA-256 hash. Its text form is lowercase hexadecimal.
+type Digest [sha256.Size]byte
+
+// Sum returns the digest of data.
+func Sum(data []byte) Digest { return sha256.Sum256(data) }
+
+// Parse decodes the text form of a digest.
+func Parse(text string) (Digest, error) {
+	decoded, err := hex.DecodeString(text)
+	if err != nil || len(decoded) != sha256.Size {
+		return Digest{}, fmt.Errorf("digest %.80q is not %d hexadecimal digits", text, 2*sha256.Size)
+	}
+	return Digest(decoded), nil
+}
+
+func (d Digest) String() string { return hex.EncodeToString(d[:]) }
+
+// IsZero reports whether d is unset.
+func (d Digest) IsZero() bool { return d == Digest{} }
+
+// MarshalText implements encoding.TextMarshaler.
+func (d Digest) MarshalText() ([]byte, error) { return []byte(d.String()), nil }
+
+// UnmarshalText implements encoding.TextUnmarshaler.
+func (d *Digest) UnmarshalText(text []byte) (err error) {
+	*d, err = Parse(string(text))
+	return err
+}

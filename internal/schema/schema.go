@@ -1,0 +1,167 @@
+// Package schema defines public table schemas and the grid of one-byte codes that each implies.
+// Nothing in a schema is derived from private data.
+package schema
+
+import (
+	"bytes"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"os"
+	"regexp"
+	"slices"
+
+	"go.yaml.in/yaml/v3"
+
+	"cirrus.example/cirrus/internal/codec"
+	"cirrus.example/cirrus/internal/digest"
+)
+
+// Kind selects the generator, screen and consensus model of a table.
+type Kind string
+
+// The kinds of table.
+const (
+	KindTable Kind = "table"
+	KindScan  Kind = "scan"
+)
+
+// Limits of a schema.
+const (
+	MaxColumnCount  = 128
+	MaxRowBound     = 1024
+	maxDocumentSize = 1 << 20
+)
+
+// ProbabilitiesColumn is the column that the consensus view adds to a table.
+const ProbabilitiesColumn = "label_probabilities"
+
+var namePattern = regexp.MustCompile(`^[A-Za-z0-9][A-Za-z0-9_.-]{0,63}$`)
+
+// Schema describes one table. It is immutable, and valid only when returned by Parse or Load.
+type Schema struct {
+	Name              string   `json:"name" yaml:"name"`
+	Kind              Kind     `json:"kind" yaml:"kind"`
+	PatientID         string   `json:"patient_id,omitempty" yaml:"patient_id"`
+	OneRowPerPatient  bool     `json:"one_row_per_patient,omitempty" yaml:"one_row_per_patient"`
+	MaxRowsPerPatient int      `json:"max_rows_per_patient,omitempty" yaml:"max_rows_per_patient"`
+	Label             string   `json:"label" yaml:"label"`
+	Columns           []Column `json:"columns" yaml:"columns"`
+
+	labelIndex int
+	document   []byte
+	digest     digest.Digest
+}
+
+// Load parses the schema file at path.
+func Load(path string) (*Schema, error) {
+	document, err := os.ReadFile(path)
+	if err != nil {
+		return nil, fmt.Errorf("read schema: %w", err)
+	}
+	parsed, err := Parse(document)
+	if err != nil {
+		return nil, fmt.Errorf("%s: %w", path, err)
+	}
+	return parsed, nil
+}
+
+// Parse decodes and validates a YAML or JSON schema.
+func Parse(document []byte) (*Schema, error) {
+	if len(document) > maxDocumentSize {
+		return nil, fmt.Errorf("schema has %d bytes; the limit is %d", len(document), maxDocumentSize)
+	}
+	decoder := yaml.NewDecoder(bytes.NewReader(document))
+	decoder.KnownFields(true)
+	s := new(Schema)
+	err := decoder.Decode(s)
+	if err == nil {
+		err = errors.Join(s.validateHeader(), s.initializeColumns())
+	}
+	if err != nil {
+		return nil, fmt.Errorf("invalid schema: %w", err)
+	}
+	s.digest = digest.Sum(codec.Marshal(s))
+	s.document, err = json.Marshal(s)
+	return s, err
+}
+
+// MustParse is Parse for schemas that are program constants.
+func MustParse(document string) *Schema {
+	parsed, err := Parse([]byte(document))
+	if err != nil {
+		panic(err)
+	}
+	return parsed
+}
+
+func (s *Schema) validateHeader() error {
+	switch {
+	case !namePattern.MatchString(s.Name):
+		return fmt.Errorf("name %q must match %s", s.Name, namePattern)
+	case s.Kind != KindTable && s.Kind != KindScan:
+		return fmt.Errorf("kind is %q; expected %q or %q", s.Kind, KindTable, KindScan)
+	case s.OneRowPerPatient == (s.PatientID != ""):
+		return errors.New("set either patient_id with max_rows_per_patient, or one_row_per_patient: true")
+	case s.OneRowPerPatient && s.MaxRowsPerPatient != 0 && s.MaxRowsPerPatient != 1:
+		return fmt.Errorf("max_rows_per_patient is %d, but one_row_per_patient is true", s.MaxRowsPerPatient)
+	case !s.OneRowPerPatient && (s.MaxRowsPerPatient < 1 || s.MaxRowsPerPatient > MaxRowBound):
+		return fmt.Errorf("max_rows_per_patient is %d; expected 1 to %d", s.MaxRowsPerPatient, MaxRowBound)
+	}
+	return nil
+}
+
+func (s *Schema) initializeColumns() error {
+	if len(s.Columns) < 2 || len(s.Columns) > MaxColumnCount {
+		return fmt.Errorf("columns has %d entries; expected 2 to %d", len(s.Columns), MaxColumnCount)
+	}
+	for index := range s.Columns {
+		column := &s.Columns[index]
+		switch {
+		case column.Name == "" || column.Name == ProbabilitiesColumn:
+			return fmt.Errorf("column %d has the empty or reserved name %q", index+1, column.Name)
+		case column.Name == s.PatientID:
+			return fmt.Errorf("patient_id %q is never published; remove it from columns", s.PatientID)
+		case s.FindColumn(column.Name) != index:
+			return fmt.Errorf("column %q is declared twice", column.Name)
+		}
+		if err := column.initialize(); err != nil {
+			return fmt.Errorf("column %q: %w", column.Name, err)
+		}
+	}
+	s.labelIndex = s.FindColumn(s.Label)
+	switch hasImage := s.ImageIndex() >= 0; {
+	case s.labelIndex < 0 || len(s.Columns[s.labelIndex].Values) < 2:
+		return fmt.Errorf("label %q must name a category column with at least 2 values", s.Label)
+	case s.Kind == KindScan && (!hasImage || len(s.Columns) != 2):
+		return errors.New("kind scan requires exactly one image column and the label")
+	case s.Kind == KindTable && hasImage:
+		return errors.New("an image column requires kind scan")
+	}
+	return nil
+}
+
+// FindColumn returns the index of the named column, or -1.
+func (s *Schema) FindColumn(name string) int {
+	return slices.IndexFunc(s.Columns, func(c Column) bool { return c.Name == name })
+}
+
+// LabelIndex returns the index of the label column.
+func (s *Schema) LabelIndex() int { return s.labelIndex }
+
+// ImageIndex returns the index of the image column, or -1.
+func (s *Schema) ImageIndex() int {
+	return slices.IndexFunc(s.Columns, func(c Column) bool { return c.Type == TypeImage })
+}
+
+// ClassCount returns the number of label values.
+func (s *Schema) ClassCount() int { return len(s.Columns[s.labelIndex].Values) }
+
+// RowBound returns the number of rows that one patient may contribute at full weight.
+func (s *Schema) RowBound() int { return max(1, s.MaxRowsPerPatient) }
+
+// Document returns the canonical JSON form, which Parse accepts.
+func (s *Schema) Document() string { return string(s.document) }
+
+// Digest identifies the schema, independently of how its file was formatted.
+func (s *Schema) Digest() digest.Digest { return s.digest }

@@ -1,0 +1,70 @@
+// Package check defines how screening statistics become scores, and how their thresholds are
+// calibrated. The screens and the ledger share it.
+package check
+
+import (
+	"fmt"
+	"slices"
+)
+
+// MaxStatistic bounds every statistic.
+const MaxStatistic = 1e9
+
+// Check describes one statistic of a batch. A larger value is more suspicious.
+type Check struct {
+	Name string `json:"name"`
+	// Advice tells an honest publisher what a failure means and what to do.
+	Advice string `json:"advice"`
+	// Floor is the lowest threshold.
+	Floor float64 `json:"floor"`
+	// Factor multiplies the (c+1)-th largest value among the sites' calibration batches to give
+	// the threshold. Zero fixes the threshold at Floor.
+	Factor float64 `json:"factor"`
+}
+
+// Statistics holds one value in [0, MaxStatistic] for each check, in the checks' order.
+type Statistics []float64
+
+// Validate refuses a wrong length and any value that is NaN or out of range.
+func (s Statistics) Validate(checks []Check) error {
+	if len(s) != len(checks) {
+		return fmt.Errorf("got %d statistics; expected %d", len(s), len(checks))
+	}
+	for index, value := range s {
+		if isInRange := value >= 0 && value <= MaxStatistic; !isInRange {
+			return fmt.Errorf("statistic %q is %g; expected 0 to %g", checks[index].Name, value, MaxStatistic)
+		}
+	}
+	return nil
+}
+
+// ComputeScore returns the largest ratio of a statistic to its threshold, and the index of that
+// check. A score of 1 or less passes.
+func (s Statistics) ComputeScore(thresholds []float64) (score float64, checkIndex int) {
+	for index, value := range s {
+		if ratio := value / thresholds[index]; ratio > score {
+			score, checkIndex = ratio, index
+		}
+	}
+	return score, checkIndex
+}
+
+// CalibrateThresholds derives thresholds from one Statistics per site. With more than
+// 2*colluderCount sites, the order statistic that it uses lies within the honest sites' range.
+// With fewer, it returns the floors.
+func CalibrateThresholds(checks []Check, sites []Statistics, colluderCount int) []float64 {
+	thresholds := make([]float64, len(checks))
+	values := make([]float64, len(sites))
+	for index, check := range checks {
+		thresholds[index] = check.Floor
+		if len(sites) <= 2*colluderCount {
+			continue
+		}
+		for siteIndex, statistics := range sites {
+			values[siteIndex] = statistics[index]
+		}
+		slices.Sort(values)
+		thresholds[index] = max(check.Floor, check.Factor*values[len(values)-1-colluderCount])
+	}
+	return thresholds
+}
