@@ -1,0 +1,152 @@
+package state
+
+import (
+	"cmp"
+	"fmt"
+	"os"
+	"slices"
+
+	"cirrus.example/cirrus/internal/codec"
+	"cirrus.example/cirrus/internal/digest"
+	"cirrus.example/cirrus/internal/dp/budget"
+	"cirrus.example/cirrus/internal/durable"
+	"cirrus.example/cirrus/internal/schema"
+)
+
+// Kind is the role of an artifact.
+type Kind string
+
+// The kinds of artifact.
+const (
+	KindGenerator Kind = "generator"
+	KindReference Kind = "reference"
+)
+
+const (
+	headerSuffix = ".header"
+	modelSuffix  = ".model"
+)
+
+var headerFormat = codec.Format{Name: "site artifact", Version: 1}
+
+// ArtifactInfo describes an artifact. It holds nothing that depends on patients.
+type ArtifactInfo struct {
+	// ID is a salted hash of the model and all other fields. It is safe to publish.
+	ID           digest.Digest `json:"id"`
+	Kind         Kind          `json:"kind"`
+	Table        string        `json:"table"`
+	SchemaDigest digest.Digest `json:"schema_digest"`
+	Cost         budget.Budget `json:"cost"`
+	// Sequence is the one-based position of the artifact's charge in the site's ledger.
+	Sequence int `json:"sequence"`
+}
+
+// Artifact is an immutable differentially private model. Only its ArtifactInfo may leave the site.
+type Artifact struct {
+	ArtifactInfo
+	// SamplingSecret keys the derivation of sampling seeds from release IDs.
+	SamplingSecret [32]byte `json:"-"`
+	Model          []byte   `json:"-"`
+}
+
+// header is stored apart from the model, so that listing reads no model.
+type header struct {
+	Charge                    Charge
+	SchemaDigest, ModelDigest digest.Digest
+	Salt, SamplingSecret      [32]byte
+}
+
+func (h *header) describeArtifact() ArtifactInfo {
+	return ArtifactInfo{
+		ID: digest.Sum(headerFormat.Marshal(h)), SchemaDigest: h.SchemaDigest,
+		Kind: h.Charge.Kind, Table: h.Charge.Table, Cost: h.Charge.Cost, Sequence: h.Charge.Sequence,
+	}
+}
+
+// Fit is a request to build one artifact.
+type Fit struct {
+	Kind Kind
+	Cost budget.Budget
+	// BuildModel returns the encoded model. It is called at most once, after Cost is durably charged.
+	BuildModel func() ([]byte, error)
+}
+
+// CreateArtifacts charges all of fits or none, and then builds and stores their models in order.
+// It is the only way to store an artifact, so none exists without its own charge. A failure
+// refunds nothing.
+func (s *Site) CreateArtifacts(tableSchema *schema.Schema, fits ...Fit) ([]ArtifactInfo, error) {
+	charges, err := s.chargeFits(tableSchema.Name, fits)
+	if err != nil {
+		return nil, err
+	}
+	artifacts := make([]ArtifactInfo, len(fits))
+	for index, fit := range fits {
+		model, err := fit.BuildModel()
+		if err == nil {
+			artifacts[index], err = s.saveArtifact(charges[index], tableSchema, model)
+		}
+		if err != nil {
+			return artifacts[:index], fmt.Errorf("build %s (its charge is not refunded): %w", fit.Kind, err)
+		}
+	}
+	return artifacts, nil
+}
+
+// saveArtifact writes the header last, so that a listed artifact is complete and in the ledger.
+func (s *Site) saveArtifact(charge Charge, tableSchema *schema.Schema, model []byte) (ArtifactInfo, error) {
+	stored := header{
+		Charge: charge, SchemaDigest: tableSchema.Digest(), ModelDigest: digest.Sum(model),
+		Salt: generateSecret(), SamplingSecret: generateSecret(),
+	}
+	info := stored.describeArtifact()
+	if err := durable.WriteFile(s.getPath(artifactDirectory, info.ID.String()+modelSuffix), model); err != nil {
+		return info, err
+	}
+	charge.ArtifactID = info.ID
+	if err := s.MergeCharges([]Charge{charge}); err != nil {
+		return info, err
+	}
+	return info, writeRecord(s.getPath(artifactDirectory, info.ID.String()+headerSuffix), headerFormat, stored)
+}
+
+// ListArtifacts describes the stored artifacts, oldest first. It takes no lock and reads no model.
+func (s *Site) ListArtifacts() ([]ArtifactInfo, error) {
+	headers, err := s.readHeaders()
+	artifacts := make([]ArtifactInfo, len(headers))
+	for index := range headers {
+		artifacts[index] = headers[index].describeArtifact()
+	}
+	return artifacts, err
+}
+
+func (s *Site) readHeaders() ([]header, error) {
+	names, err := s.listNames(artifactDirectory, headerSuffix)
+	if err != nil {
+		return nil, err
+	}
+	headers := make([]header, len(names))
+	for index, name := range names {
+		if err := readRecord(s.getPath(artifactDirectory, name+headerSuffix), headerFormat, &headers[index]); err != nil {
+			return nil, err
+		}
+	}
+	slices.SortStableFunc(headers, func(a, b header) int { return cmp.Compare(a.Charge.Sequence, b.Charge.Sequence) })
+	return headers, nil
+}
+
+// LoadArtifact reads an artifact and verifies that it is the one to which id commits.
+func (s *Site) LoadArtifact(id digest.Digest) (*Artifact, error) {
+	var stored header
+	if err := readRecord(s.getPath(artifactDirectory, id.String()+headerSuffix), headerFormat, &stored); err != nil {
+		return nil, err
+	}
+	model, err := os.ReadFile(s.getPath(artifactDirectory, id.String()+modelSuffix))
+	if err != nil {
+		return nil, err
+	}
+	info := stored.describeArtifact()
+	if info.ID != id || digest.Sum(model) != stored.ModelDigest {
+		return nil, fmt.Errorf("artifact %s is corrupt (digest mismatch); restore it from a backup, or run 'cirrus site train'", id)
+	}
+	return &Artifact{ArtifactInfo: info, SamplingSecret: stored.SamplingSecret, Model: model}, nil
+}
