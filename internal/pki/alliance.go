@@ -1,0 +1,104 @@
+package pki
+
+import (
+	"crypto/rand"
+	"fmt"
+	"path/filepath"
+	"slices"
+	"strings"
+
+	"golang.org/x/mod/sumdb/note"
+
+	"cirrus.example/cirrus/internal/protocol"
+)
+
+// OperatorName is the name and the directory of the founding operator.
+const OperatorName = "operator"
+
+// Issuer creates the profile directories of nodes, from the founding operator's keys.
+type Issuer struct {
+	authority   *Authority
+	exchangeKey string
+}
+
+// LoadIssuer reads the founding operator's profile directory.
+func LoadIssuer(directory string) (*Issuer, error) {
+	authority, err := LoadAuthority(directory)
+	if err != nil {
+		return nil, err
+	}
+	exchangeKey, err := LoadExchangeKey(directory)
+	if err != nil {
+		return nil, err
+	}
+	return &Issuer{authority, string(exchangeKey.secret)}, nil
+}
+
+// CreateAlliance creates the keys of a new alliance, and under directory one profile directory
+// for the operator and for each node: "operator", "coordinator-1", ..., "storage-1", ....
+func CreateAlliance(directory string, coordinatorAddresses, storageAddresses []string) (*protocol.Genesis, error) {
+	addresses := slices.Sorted(slices.Values(slices.Concat(coordinatorAddresses, storageAddresses)))
+	if len(coordinatorAddresses) == 0 || len(storageAddresses) == 0 || len(addresses) != len(slices.Compact(addresses)) {
+		return nil, fmt.Errorf("coordinator addresses %q and storage addresses %q must be non-empty and distinct",
+			coordinatorAddresses, storageAddresses)
+	}
+	poolID := "cirrus-" + strings.ToLower(rand.Text()[:12])
+	authority, err := createAuthority(poolID)
+	if err != nil {
+		return nil, err
+	}
+	exchangeKey, poolKey, err := note.GenerateKey(rand.Reader, poolID)
+	if err != nil {
+		return nil, err
+	}
+	genesis := &protocol.Genesis{Operator: OperatorName}
+	profiles := []Profile{{Peer: protocol.Peer{Name: OperatorName, Role: protocol.RoleOperator}}}
+	addNodes := func(role protocol.Role, addresses []string, nodeGenesis *protocol.Genesis) (nodes []protocol.Node) {
+		for index, address := range addresses {
+			name := fmt.Sprintf("%s-%d", role, index+1)
+			nodes = append(nodes, protocol.Node{Name: name, Address: address})
+			profiles = append(profiles, Profile{Peer: protocol.Peer{Name: name, Role: role}, Address: address, Genesis: nodeGenesis})
+		}
+		return nodes
+	}
+	genesis.Coordinators = addNodes(protocol.RoleCoordinator, coordinatorAddresses, genesis)
+	genesis.StorageNodes = addNodes(protocol.RoleStorage, storageAddresses, nil)
+
+	issuer := Issuer{authority, exchangeKey}
+	for _, profile := range profiles {
+		profile.PoolKey, profile.Coordinators = poolKey, coordinatorAddresses
+		if err := issuer.CreateProfile(filepath.Join(directory, profile.Name), profile); err != nil {
+			return nil, err
+		}
+	}
+	return genesis, nil
+}
+
+// CreateProfile writes the complete profile directory of a node or the founding operator.
+func (i *Issuer) CreateProfile(directory string, profile Profile) error {
+	if err := refuseExistingProfile(directory); err != nil {
+		return err
+	}
+	key, err := createKey(directory)
+	if err != nil {
+		return err
+	}
+	certificate, err := i.authority.IssueCertificate(profile.Peer, profile.Address, key.Public())
+	if err != nil {
+		return err
+	}
+	files := map[string][]byte{
+		authorityFile:   encodeCertificate(i.authority.certificate.Raw),
+		certificateFile: []byte(certificate.PEM),
+		exchangeKeyFile: []byte(i.exchangeKey),
+	}
+	if profile.Role != protocol.RoleStorage {
+		if files[authorityKeyFile], err = encodeKey(i.authority.key); err != nil {
+			return err
+		}
+	}
+	if err := writeFiles(directory, files); err != nil {
+		return err
+	}
+	return SaveProfile(directory, profile)
+}

@@ -1,0 +1,143 @@
+// Package pki manages the alliance's certificate authority and each member's profile directory.
+package pki
+
+import (
+	"crypto"
+	"crypto/ecdsa"
+	"crypto/elliptic"
+	"crypto/rand"
+	"crypto/tls"
+	"crypto/x509"
+	"crypto/x509/pkix"
+	"encoding/pem"
+	"fmt"
+	"net"
+	"path/filepath"
+	"slices"
+	"time"
+
+	"cirrus.example/cirrus/internal/protocol"
+)
+
+// Server names. Clients trust every node equally, so they verify the role and not the host.
+// A cache belongs to one hospital, and has another name so that it cannot act as a node.
+const (
+	NodeServerName  = "node.cirrus.internal"
+	CacheServerName = "cache.cirrus.internal"
+)
+
+const (
+	authorityLifetime = 20 * 365 * 24 * time.Hour
+	// CertificateLifetime is the default validity of a member's certificate.
+	CertificateLifetime = 365 * 24 * time.Hour
+	// maxClockSkew backdates certificates for members whose clocks are behind.
+	maxClockSkew = 24 * time.Hour
+)
+
+// Authority issues certificates. The operator and the coordinators hold its key.
+type Authority struct {
+	// Lifetime is the validity of the certificates that it issues.
+	Lifetime time.Duration
+
+	certificate *x509.Certificate
+	key         crypto.PrivateKey
+}
+
+func createAuthority(poolID string) (*Authority, error) {
+	key, err := generateKey()
+	if err != nil {
+		return nil, err
+	}
+	template := &x509.Certificate{
+		Subject:               pkix.Name{CommonName: poolID},
+		NotBefore:             time.Now().Add(-maxClockSkew),
+		NotAfter:              time.Now().Add(authorityLifetime),
+		KeyUsage:              x509.KeyUsageCertSign,
+		IsCA:                  true,
+		BasicConstraintsValid: true,
+		MaxPathLenZero:        true,
+	}
+	encoded, err := x509.CreateCertificate(rand.Reader, template, template, key.Public(), key)
+	if err != nil {
+		return nil, err
+	}
+	certificate, err := x509.ParseCertificate(encoded)
+	return &Authority{CertificateLifetime, certificate, key}, err
+}
+
+// LoadAuthority reads the authority from an operator's or coordinator's profile directory.
+func LoadAuthority(directory string) (*Authority, error) {
+	pair, err := tls.LoadX509KeyPair(filepath.Join(directory, authorityFile), filepath.Join(directory, authorityKeyFile))
+	if err != nil {
+		return nil, fmt.Errorf("load the certificate authority: %w", err)
+	}
+	return &Authority{CertificateLifetime, pair.Leaf, pair.PrivateKey}, nil
+}
+
+// ParseCertificateRequest decodes a DER request and checks that its author holds the key.
+func ParseCertificateRequest(encoded []byte) (*x509.CertificateRequest, error) {
+	request, err := x509.ParseCertificateRequest(encoded)
+	if err == nil {
+		err = request.CheckSignature()
+	}
+	if err != nil {
+		return nil, protocol.NewError(protocol.CodeInvalid, "certificate_request is invalid: %v", err)
+	}
+	return request, nil
+}
+
+// IssueCertificate binds publicKey to peer. A node's certificate also names the host of its
+// address, for browsers and other third-party clients; other roles ignore address.
+func (a *Authority) IssueCertificate(peer protocol.Peer, address string, publicKey crypto.PublicKey) (protocol.Certificate, error) {
+	template := &x509.Certificate{
+		Subject:     pkix.Name{CommonName: peer.Name, OrganizationalUnit: []string{string(peer.Role)}},
+		NotBefore:   time.Now().Add(-min(maxClockSkew, a.Lifetime/10)),
+		NotAfter:    time.Now().Add(a.Lifetime),
+		KeyUsage:    x509.KeyUsageDigitalSignature,
+		ExtKeyUsage: []x509.ExtKeyUsage{x509.ExtKeyUsageClientAuth},
+	}
+	switch {
+	case peer.Role == protocol.RoleCache:
+		template.DNSNames = []string{CacheServerName}
+	case slices.Contains(protocol.NodeRoles, peer.Role):
+		host, _, err := net.SplitHostPort(address)
+		if err != nil || host == "" {
+			return protocol.Certificate{}, fmt.Errorf("address %q of %s is not HOST:PORT", address, peer.Name)
+		}
+		template.DNSNames = []string{NodeServerName}
+		if ip := net.ParseIP(host); ip != nil {
+			template.IPAddresses = []net.IP{ip}
+		} else {
+			template.DNSNames = append(template.DNSNames, host)
+		}
+	}
+	if len(template.DNSNames) > 0 {
+		template.ExtKeyUsage = append(template.ExtKeyUsage, x509.ExtKeyUsageServerAuth)
+	}
+	encoded, err := x509.CreateCertificate(rand.Reader, template, a.certificate, publicKey, a.key)
+	return protocol.Certificate{PEM: string(encodeCertificate(encoded))}, err
+}
+
+// generateKey uses P-256 because browsers do not accept Ed25519 certificates.
+func generateKey() (*ecdsa.PrivateKey, error) { return ecdsa.GenerateKey(elliptic.P256(), rand.Reader) }
+
+func encodeCertificate(encoded []byte) []byte {
+	return pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: encoded})
+}
+
+func encodeKey(key crypto.PrivateKey) ([]byte, error) {
+	encoded, err := x509.MarshalPKCS8PrivateKey(key)
+	return pem.EncodeToMemory(&pem.Block{Type: "PRIVATE KEY", Bytes: encoded}), err
+}
+
+// GetPeer returns the member that a connection's verified certificate names. A connection can
+// outlive its certificate, and is anonymous from then on.
+func GetPeer(connection *tls.ConnectionState) protocol.Peer {
+	if connection != nil && len(connection.VerifiedChains) > 0 {
+		leaf := connection.VerifiedChains[0][0]
+		if units := leaf.Subject.OrganizationalUnit; len(units) == 1 && time.Now().Before(leaf.NotAfter) {
+			return protocol.Peer{Name: leaf.Subject.CommonName, Role: protocol.Role(units[0])}
+		}
+	}
+	return protocol.Peer{Role: protocol.RoleAnonymous}
+}

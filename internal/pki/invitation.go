@@ -1,0 +1,101 @@
+package pki
+
+import (
+	"crypto"
+	"crypto/rand"
+	"crypto/tls"
+	"crypto/x509"
+	"encoding/json"
+	"encoding/pem"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+
+	"cirrus.example/cirrus/internal/durable"
+	"cirrus.example/cirrus/internal/protocol"
+)
+
+// Invitation is everything that a new member needs in order to join. Its token is secret.
+type Invitation struct {
+	Profile   Profile `json:"profile"`
+	Authority string  `json:"authority"`
+	Token     string  `json:"token"`
+}
+
+// NewInvitation returns an invitation for peer, with a new token.
+func (i *Identity) NewInvitation(peer protocol.Peer, coordinators []string) Invitation {
+	return Invitation{
+		Profile:   Profile{FormatVersion: profileFormatVersion, Peer: peer, PoolKey: i.PoolKey, Coordinators: coordinators},
+		Authority: string(i.authorityPEM),
+		Token:     rand.Text(),
+	}
+}
+
+// SaveInvitation writes invitation to path.
+func SaveInvitation(path string, invitation Invitation) error {
+	document, err := json.MarshalIndent(invitation, "", "  ")
+	if err != nil {
+		return err
+	}
+	return durable.WriteFile(path, document)
+}
+
+// LoadInvitation reads the invitation at path.
+func LoadInvitation(path string) (Invitation, error) {
+	var invitation Invitation
+	document, err := os.ReadFile(path)
+	if err != nil {
+		return invitation, fmt.Errorf("read invitation: %w", err)
+	}
+	if err := json.Unmarshal(document, &invitation); err != nil || invitation.Token == "" {
+		return invitation, fmt.Errorf("%s is not a file written by 'cirrus alliance invite'", path)
+	}
+	return invitation, nil
+}
+
+// PrepareIdentity creates the invited member's key in directory and returns an identity that
+// has no certificate yet. It reuses the key of an interrupted join, to which the exchange may
+// already have bound the invitation.
+func PrepareIdentity(directory string, invitation Invitation) (*Identity, error) {
+	if err := refuseExistingProfile(directory); err != nil {
+		return nil, err
+	}
+	key, err := loadKey(directory)
+	if errors.Is(err, fs.ErrNotExist) {
+		key, err = createKey(directory)
+	}
+	if err != nil {
+		return nil, err
+	}
+	if err := writeFiles(directory, map[string][]byte{authorityFile: []byte(invitation.Authority)}); err != nil {
+		return nil, err
+	}
+	return newIdentity(directory, invitation.Profile, []byte(invitation.Authority), &tls.Certificate{PrivateKey: key})
+}
+
+func loadKey(directory string) (crypto.PrivateKey, error) {
+	path := filepath.Join(directory, keyFile)
+	keyPEM, err := os.ReadFile(path)
+	if err != nil {
+		return nil, err
+	}
+	block, _ := pem.Decode(keyPEM)
+	if block == nil {
+		return nil, fmt.Errorf("%s is not valid PEM", path)
+	}
+	return x509.ParsePKCS8PrivateKey(block.Bytes)
+}
+
+func createKey(directory string) (crypto.Signer, error) {
+	key, err := generateKey()
+	if err != nil {
+		return nil, err
+	}
+	keyPEM, err := encodeKey(key)
+	if err != nil {
+		return nil, err
+	}
+	return key, writeFiles(directory, map[string][]byte{keyFile: keyPEM})
+}

@@ -1,0 +1,51 @@
+package poollog
+
+import (
+	"fmt"
+
+	"golang.org/x/mod/sumdb/note"
+	"golang.org/x/mod/sumdb/tlog"
+
+	"cirrus.example/cirrus/internal/kv"
+	"cirrus.example/cirrus/internal/protocol"
+)
+
+// checkpointFormat is the C2SP tlog-checkpoint body. The origin is the key's name, the pool ID.
+const checkpointFormat = "%s\n%d\n%s\n"
+
+// GetCheckpoint answers protocol.GetCheckpoint.
+func GetCheckpoint(store kv.Reader, signer note.Signer, request protocol.CheckpointRequest) (protocol.CheckpointResponse, error) {
+	var response protocol.CheckpointResponse
+	if err := requireVersion(store, request.KnownVersion); err != nil {
+		return response, err
+	}
+	tree, err := GetTree(store, request.Version)
+	if err != nil {
+		return response, err
+	}
+	signed, err := note.Sign(&note.Note{Text: fmt.Sprintf(checkpointFormat, signer.Name(), tree.N, tree.Hash)}, signer)
+	if err != nil {
+		return response, err
+	}
+	response.Note = string(signed)
+	if older := min(request.Version, request.KnownVersion); older > 0 {
+		response.Proof, err = tlog.ProveTree(max(request.Version, request.KnownVersion), older, newHashReader(store))
+	}
+	return response, err
+}
+
+// OpenCheckpoint verifies the signature of a checkpoint and returns its version and root hash.
+func OpenCheckpoint(signedNote string, verifier note.Verifier) (tlog.Tree, error) {
+	var tree tlog.Tree
+	opened, err := note.Open([]byte(signedNote), note.VerifierList(verifier))
+	if err != nil {
+		return tree, fmt.Errorf("checkpoint is not signed by pool %s; if the exchange was restored "+
+			"under a new pool ID, ask its operator for the new pool_key: %w", verifier.Name(), err)
+	}
+	var poolID, root string
+	if _, err := fmt.Sscanf(opened.Text, checkpointFormat, &poolID, &tree.N, &root); err != nil {
+		return tree, fmt.Errorf("parse checkpoint: %w", err)
+	}
+	tree.Hash, err = tlog.ParseHash(root)
+	return tree, err
+}

@@ -1,0 +1,181 @@
+// Package poollog is the pool's append-only Merkle log (RFC 6962) on a key-value store.
+// The ledger appends to it, storage nodes mirror it, and clients verify it.
+package poollog
+
+import (
+	"encoding/binary"
+	"encoding/json"
+	"fmt"
+	"math"
+	"math/bits"
+
+	"golang.org/x/mod/sumdb/tlog"
+
+	"cirrus.example/cirrus/internal/kv"
+	"cirrus.example/cirrus/internal/protocol"
+)
+
+// The log owns every key that starts with "p/".
+const (
+	versionKey   = "p/v"
+	leafPrefix   = "p/l"
+	hashPrefix   = "p/h"
+	recallPrefix = "p/r"
+	modelPrefix  = "p/m"
+)
+
+func makeKey(prefix string, index int64) []byte {
+	return binary.BigEndian.AppendUint64([]byte(prefix), uint64(index))
+}
+
+// makeModelKey sorts a table's models newest first, so that a forward scan finds the last one.
+func makeModelKey(table string, index int64) []byte {
+	return makeKey(modelPrefix+table+"/", math.MaxInt64-1-index)
+}
+
+func decodeIndex(encoded []byte) int64 { return int64(binary.BigEndian.Uint64(encoded)) }
+
+// GetVersion returns the number of entries.
+func GetVersion(store kv.Reader) int64 {
+	encoded := store.Get([]byte(versionKey))
+	if encoded == nil {
+		return 0
+	}
+	return decodeIndex(encoded)
+}
+
+// AppendEntry sets entry.Index, appends the entry, and returns the first version that has it.
+func AppendEntry(store kv.ReadWriter, entry *protocol.Entry) int64 {
+	entry.Index = GetVersion(store)
+	leaf, err := json.Marshal(entry)
+	if err != nil {
+		panic(err)
+	}
+	storeLeaf(store, entry, leaf)
+	return entry.Index + 1
+}
+
+// AppendLeaf appends the next leaf of another copy of the log, byte for byte.
+func AppendLeaf(store kv.ReadWriter, leaf string) (*protocol.Entry, error) {
+	entry, err := ParseLeaf(leaf, GetVersion(store))
+	if err == nil {
+		storeLeaf(store, entry, []byte(leaf))
+	}
+	return entry, err
+}
+
+// ParseLeaf decodes the leaf at the given index.
+func ParseLeaf(leaf string, index int64) (*protocol.Entry, error) {
+	entry := new(protocol.Entry)
+	if err := json.Unmarshal([]byte(leaf), entry); err != nil {
+		return nil, fmt.Errorf("decode pool log entry %d: %w", index, err)
+	}
+	if entry.Index != index {
+		return nil, fmt.Errorf("pool log entry has index %d; expected %d", entry.Index, index)
+	}
+	return entry, nil
+}
+
+func storeLeaf(store kv.ReadWriter, entry *protocol.Entry, leaf []byte) {
+	hashes, err := tlog.StoredHashes(entry.Index, leaf, newHashReader(store))
+	if err != nil {
+		panic(err)
+	}
+	firstHashIndex := tlog.StoredHashIndex(0, entry.Index)
+	for offset, hash := range hashes {
+		store.Set(makeKey(hashPrefix, firstHashIndex+int64(offset)), hash[:])
+	}
+	store.Set(makeKey(leafPrefix, entry.Index), leaf)
+	store.Set([]byte(versionKey), makeKey("", entry.Index+1))
+	switch entry.Kind {
+	case protocol.EntryRecall:
+		store.Set(makeKey(recallPrefix, entry.Index), makeKey("", entry.Index))
+	case protocol.EntryModel:
+		store.Set(makeModelKey(entry.Table, entry.Index), makeKey("", entry.Index))
+	}
+}
+
+func newHashReader(store kv.Reader) tlog.HashReaderFunc {
+	return func(indexes []int64) ([]tlog.Hash, error) {
+		hashes := make([]tlog.Hash, len(indexes))
+		for position, index := range indexes {
+			if copy(hashes[position][:], store.Get(makeKey(hashPrefix, index))) != tlog.HashSize {
+				return nil, fmt.Errorf("pool log hash %d is missing", index)
+			}
+		}
+		return hashes, nil
+	}
+}
+
+// GetEntry returns the entry at index.
+func GetEntry(store kv.Reader, index int64) (*protocol.Entry, error) {
+	leaf := store.Get(makeKey(leafPrefix, index))
+	if leaf == nil {
+		return nil, protocol.NewError(protocol.CodeNotFound, "the pool log has no entry %d", index)
+	}
+	return ParseLeaf(string(leaf), index)
+}
+
+func requireVersion(store kv.Reader, version int64) error {
+	if version < 0 {
+		return protocol.NewError(protocol.CodeInvalid, "version %d is negative", version)
+	}
+	if stored := GetVersion(store); version > stored {
+		return protocol.NewError(protocol.CodeUnavailable, "this node has version %d, not yet %d", stored, version)
+	}
+	return nil
+}
+
+// GetTree returns the root hash of version.
+func GetTree(store kv.Reader, version int64) (tlog.Tree, error) {
+	if err := requireVersion(store, version); err != nil {
+		return tlog.Tree{}, err
+	}
+	root, err := tlog.TreeHash(version, newHashReader(store))
+	return tlog.Tree{N: version, Hash: root}, err
+}
+
+// GetPage answers protocol.GetPage.
+func GetPage(store kv.Reader, request protocol.PageRequest) (protocol.Page, error) {
+	var page protocol.Page
+	if err := requireVersion(store, request.Version); err != nil {
+		return page, err
+	}
+	if request.Start < 0 || request.Start >= request.Version {
+		return page, protocol.NewError(protocol.CodeInvalid, "start %d is outside version %d", request.Start, request.Version)
+	}
+	pageStart := request.Start - request.Start%protocol.PageSize
+	pageEnd := min(pageStart+protocol.PageSize, request.Version)
+	for _, leaf := range store.Scan(makeKey(leafPrefix, request.Start), makeKey(leafPrefix, pageEnd)) {
+		page.Leaves = append(page.Leaves, string(leaf))
+	}
+	proof, err := tlog.ProveRecord(request.Version, pageStart, newHashReader(store))
+	if err != nil {
+		return page, err
+	}
+	// The proof of the page's first leaf starts with the hashes inside the page.
+	page.Proof = proof[bits.Len64(uint64(pageEnd-pageStart-1)):]
+	return page, nil
+}
+
+// GetLogIndex answers protocol.GetLogIndex.
+func GetLogIndex(store kv.Reader, request protocol.LogIndexRequest) (protocol.LogIndex, error) {
+	if err := requireVersion(store, request.Version); err != nil {
+		return protocol.LogIndex{}, err
+	}
+	logIndex := protocol.LogIndex{ModelIndex: -1, RecallIndexes: ListRecallIndexes(store)}
+	for _, value := range store.Scan(makeModelKey(request.Table, request.Version-1), makeModelKey(request.Table, -1)) {
+		logIndex.ModelIndex = decodeIndex(value)
+		break
+	}
+	return logIndex, nil
+}
+
+// ListRecallIndexes returns the indexes of all recall entries, in order.
+func ListRecallIndexes(store kv.Reader) []int64 {
+	indexes := []int64{}
+	for _, value := range store.Scan(makeKey(recallPrefix, 0), makeKey(recallPrefix, math.MaxInt64)) {
+		indexes = append(indexes, decodeIndex(value))
+	}
+	return indexes
+}

@@ -1,0 +1,127 @@
+package protocol
+
+import (
+	"crypto/ed25519"
+
+	"cirrus.example/cirrus/internal/digest"
+	"cirrus.example/cirrus/internal/dp/budget"
+	"cirrus.example/cirrus/internal/screen/check"
+)
+
+// Membership endpoints, served by coordinators.
+var (
+	// WatchLeader is answered by any coordinator, as soon as it knows of a leader with another
+	// address than the one in the request. After PollTimeout it returns what it knows, if anything.
+	WatchLeader = newEndpoint[Leader, Leader]("watch-leader", append(MemberRoles, RoleAnonymous)...)
+	// GetDirectory is a long poll for a revision other than KnownRevision. After PollTimeout it
+	// returns a Directory that holds only the unchanged Revision.
+	GetDirectory = newEndpoint[DirectoryRequest, Directory]("get-directory", MemberRoles...)
+	// Invite records a one-time invitation.
+	Invite = newEndpoint[InviteRequest, Empty]("invite", RoleOperator)
+	// AddTable registers a public schema.
+	AddTable = newEndpoint[AddTableRequest, Empty]("add-table", RoleOperator)
+	// Join redeems an invitation. A repeat succeeds only with the same keys.
+	Join = newEndpoint[JoinRequest, Certificate]("join", RoleAnonymous)
+	// RenewCertificate issues the caller a new certificate.
+	RenewCertificate = newEndpoint[RenewRequest, Certificate]("renew-certificate", MemberRoles...)
+)
+
+// Leader is the address of the leading coordinator, or empty.
+type Leader struct {
+	Address string `json:"address"`
+}
+
+// Node is a coordinator or a storage node.
+type Node struct {
+	Name    string `json:"name"`
+	Address string `json:"address"`
+}
+
+// Genesis is the initial membership, identical in every founding coordinator's profile.
+type Genesis struct {
+	Operator     string `json:"operator"`
+	Coordinators []Node `json:"coordinators"`
+	StorageNodes []Node `json:"storage_nodes"`
+}
+
+// DirectoryRequest names the revision that the caller holds, or zero.
+type DirectoryRequest struct {
+	KnownRevision uint64 `json:"known_revision"`
+}
+
+// Directory is the slowly changing public state of the alliance.
+type Directory struct {
+	Revision     uint64 `json:"revision"`
+	Coordinators []Node `json:"coordinators"`
+	StorageNodes []Node `json:"storage_nodes"`
+	// NextStorageNodes is the membership being migrated to, or empty.
+	NextStorageNodes []Node   `json:"next_storage_nodes,omitempty"`
+	StorageEpoch     uint64   `json:"storage_epoch"`
+	ColluderCount    int      `json:"colluder_count"`
+	Members          []Member `json:"members"`
+	Tables           []Table  `json:"tables"`
+}
+
+// FindTable returns the named table.
+func (d *Directory) FindTable(name string) (*Table, error) {
+	names := make([]string, len(d.Tables))
+	for index := range d.Tables {
+		if names[index] = d.Tables[index].Name; names[index] == name {
+			return &d.Tables[index], nil
+		}
+	}
+	return nil, NewError(CodeNotFound, "table %.80q is not registered; the tables are %q", name, names)
+}
+
+// Member is any holder of a certificate, nodes included.
+type Member struct {
+	Peer
+	IsSuspended bool `json:"is_suspended,omitempty"`
+	// SigningKey verifies a site's manifests and scores. It outlives certificates.
+	SigningKey ed25519.PublicKey `json:"signing_key,omitempty"`
+}
+
+// Table is a registered schema and its screening thresholds.
+type Table struct {
+	Name string `json:"name"`
+	// Schema is the canonical JSON document.
+	Schema string `json:"schema"`
+	// IsCalibrated reports whether the table takes releases other than calibration batches.
+	IsCalibrated         bool          `json:"is_calibrated"`
+	ReferenceChecks      []check.Check `json:"reference_checks"`
+	ReferenceThresholds  []float64     `json:"reference_thresholds"`
+	InspectionChecks     []check.Check `json:"inspection_checks"`
+	InspectionThresholds []float64     `json:"inspection_thresholds"`
+}
+
+// InviteRequest authorizes the holder of a token to join as Peer.
+type InviteRequest struct {
+	Peer
+	TokenDigest digest.Digest `json:"token_digest"`
+	// Cap applies to sites only.
+	Cap budget.Budget `json:"cap"`
+}
+
+// AddTableRequest holds a schema document.
+type AddTableRequest struct {
+	Schema string `json:"schema"`
+}
+
+// JoinRequest redeems the invitation whose TokenDigest is the digest of Token.
+type JoinRequest struct {
+	Name  string `json:"name"`
+	Token string `json:"token"`
+	// CertificateRequest is a DER-encoded PKCS #10 request.
+	CertificateRequest []byte            `json:"certificate_request"`
+	SigningKey         ed25519.PublicKey `json:"signing_key,omitempty"`
+}
+
+// RenewRequest holds a DER-encoded PKCS #10 request.
+type RenewRequest struct {
+	CertificateRequest []byte `json:"certificate_request"`
+}
+
+// Certificate is a PEM-encoded X.509 certificate.
+type Certificate struct {
+	PEM string `json:"pem"`
+}

@@ -1,0 +1,78 @@
+package protocol
+
+import (
+	"errors"
+	"fmt"
+	"time"
+)
+
+// Code classifies a failed call. Every code except CodeOutcomeUnknown means that the call was
+// refused and changed nothing.
+type Code string
+
+// The error codes.
+const (
+	CodeInvalid    Code = "invalid"
+	CodeTooLarge   Code = "too_large"
+	CodeForbidden  Code = "forbidden"
+	CodeNotFound   Code = "not_found"
+	CodeConflict   Code = "conflict"
+	CodeOverBudget Code = "over_budget"
+	CodeOverQuota  Code = "over_quota"
+	// CodeUncharged: the release names a generator that the ledger has not charged.
+	CodeUncharged Code = "uncharged"
+	// CodeNotReady: the table lacks the validators, calibration or publishers for this call.
+	CodeNotReady Code = "not_ready"
+	// CodeOverloaded: retry after Error.RetryAfterMs.
+	CodeOverloaded Code = "overloaded"
+	// CodeNotLeader: retry at Error.Leader, or at any other coordinator if that is empty.
+	CodeNotLeader   Code = "not_leader"
+	CodeUnavailable Code = "unavailable"
+	// CodeOutcomeUnknown: the call may have taken effect. Repeating it is safe.
+	CodeOutcomeUnknown Code = "outcome_unknown"
+)
+
+// Error is a failure that a server reports to its caller.
+type Error struct {
+	Code         Code   `json:"code"`
+	Message      string `json:"message"`
+	RetryAfterMs int64  `json:"retry_after_ms,omitempty"`
+	Leader       string `json:"leader,omitempty"`
+}
+
+// NewError returns an Error with a formatted message.
+func NewError(code Code, format string, arguments ...any) *Error {
+	return &Error{Code: code, Message: fmt.Sprintf(format, arguments...)}
+}
+
+// NewOverloadError returns a refusal that carries a retry time.
+func NewOverloadError(retryAfter time.Duration, format string, arguments ...any) *Error {
+	refusal := NewError(CodeOverloaded, format, arguments...)
+	refusal.RetryAfterMs = max(1, retryAfter.Milliseconds())
+	return refusal
+}
+
+func (e *Error) Error() string { return fmt.Sprintf("%s (%s)", e.Message, e.Code) }
+
+// ConvertError returns the Error in the chain of a non-nil err. Any other error, such as a
+// timeout, has an unknown outcome.
+func ConvertError(err error) *Error {
+	if protocolError, isFound := errors.AsType[*Error](err); isFound {
+		return protocolError
+	}
+	return &Error{Code: CodeOutcomeUnknown, Message: err.Error()}
+}
+
+// GetCode returns the code of err, or "" if err is nil.
+func GetCode(err error) Code {
+	if err == nil {
+		return ""
+	}
+	return ConvertError(err).Code
+}
+
+// IsTransient reports whether an immediate retry, possibly at another node, may succeed.
+func IsTransient(err error) bool {
+	code := GetCode(err)
+	return code == CodeNotLeader || code == CodeUnavailable || code == CodeOutcomeUnknown
+}

@@ -1,0 +1,24 @@
+package protocol
+
+// Bulk routes, served by storage nodes.
+var (
+	// UploadRoute takes a POST of batch.Batch.Bytes with ManifestHeader. It stores the file,
+	// registers the release and answers with a Release, which is the acknowledgement.
+	UploadRoute = newRoute("/v1/uploads", RoleSite)
+	// FileRoute serves a GET of a Parquet file or a consensus model. A file outside the pool log
+	// is served only to nodes, auditors and the holder of a ticket in TicketHeader.
+	FileRoute = newRoute("/v1/files/{digest}", MemberRoles...)
+	// ViewRoute serves a GET of the consensus view of one accepted batch, as a Parquet file with
+	// DigestHeader. Both parameters are file digests from the pool log.
+	ViewRoute = newRoute("/v1/views/{model}/{digest}", MemberRoles...)
+)
+
+// Headers of the bulk routes.
+const (
+	// ManifestHeader holds a Signed[Manifest], encoded by rpc.EncodeHeader.
+	ManifestHeader = "Cirrus-Manifest"
+	// TicketHeader holds Assignment.Ticket.
+	TicketHeader = "Cirrus-Ticket"
+	// DigestHeader holds the hexadecimal SHA-256 digest of the response body.
+	DigestHeader = "Cirrus-Digest"
+)

@@ -1,0 +1,124 @@
+package protocol
+
+import (
+	"golang.org/x/mod/sumdb/tlog"
+
+	"cirrus.example/cirrus/internal/digest"
+	"cirrus.example/cirrus/internal/dp/budget"
+)
+
+// GetLatest returns the newest checkpoint. The leading coordinator serves it, linearizably.
+var GetLatest = newEndpoint[LatestRequest, CheckpointResponse]("get-latest", MemberRoles...)
+
+// Pinned reads, served by every coordinator, storage node and cache from its own copy of the
+// pool log. A copy that has not reached the version answers CodeUnavailable.
+var (
+	GetCheckpoint = newEndpoint[CheckpointRequest, CheckpointResponse]("get-checkpoint", MemberRoles...)
+	GetPage       = newEndpoint[PageRequest, Page]("get-page", MemberRoles...)
+	// GetLogIndex locates the model and recall entries, so that a reader need not scan the log.
+	GetLogIndex = newEndpoint[LogIndexRequest, LogIndex]("get-log-index", MemberRoles...)
+)
+
+// PageSize is the number of entries in a full page. As a power of two, it makes each page a
+// subtree of the log's Merkle tree.
+const PageSize = 128
+
+// EntryKind is the kind of a pool log entry.
+type EntryKind string
+
+// The entry kinds.
+const (
+	EntryBatch  EntryKind = "batch"
+	EntryRecall EntryKind = "recall"
+	EntryModel  EntryKind = "model"
+)
+
+// Entry is one record of the pool log. Version N of the pool is the entries with Index < N.
+type Entry struct {
+	Index int64     `json:"index"`
+	Kind  EntryKind `json:"kind"`
+	// TimeMs is the leader's clock, in Unix milliseconds. It is informational.
+	TimeMs int64 `json:"time_ms"`
+
+	// These four identify a batch. A recall covers every earlier batch that matches those of
+	// them that it sets, and always sets Site. A model sets Table.
+	Table       string        `json:"table,omitempty"`
+	Site        string        `json:"site,omitempty"`
+	GeneratorID digest.Digest `json:"generator_id,omitzero"`
+	ReleaseID   string        `json:"release_id,omitempty"`
+
+	FileDigest digest.Digest `json:"file_digest,omitzero"`
+	FileSize   int64         `json:"file_size,omitempty"`
+
+	// GeneratorCost is charged once for all batches of the generator.
+	GeneratorCost budget.Budget `json:"generator_cost,omitzero"`
+	RowCount      int           `json:"row_count,omitempty"`
+	ClassCounts   []int         `json:"class_counts,omitempty"`
+
+	// Reason explains a recall.
+	Reason string `json:"reason,omitempty"`
+
+	// SourceIndexes lists the batches that a model was fitted to. None was recalled before Index.
+	SourceIndexes []int64 `json:"source_indexes,omitempty"`
+	ColluderCount int     `json:"colluder_count,omitempty"`
+}
+
+// IsRecalledBy reports whether e is a batch that recall covers.
+func (e *Entry) IsRecalledBy(recall *Entry) bool {
+	return e.Kind == EntryBatch && recall.Kind == EntryRecall && e.Index < recall.Index &&
+		e.Site == recall.Site &&
+		(recall.Table == "" || e.Table == recall.Table) &&
+		(recall.GeneratorID.IsZero() || e.GeneratorID == recall.GeneratorID) &&
+		(recall.ReleaseID == "" || e.ReleaseID == recall.ReleaseID)
+}
+
+// LatestRequest asks for the newest checkpoint and a proof that it extends KnownVersion.
+type LatestRequest struct {
+	KnownVersion int64 `json:"known_version"`
+	// MinVersion makes the call a long poll for a version of at least this number.
+	MinVersion int64 `json:"min_version,omitempty"`
+}
+
+// CheckpointRequest asks for the checkpoint of Version and a proof that it is consistent with
+// KnownVersion, which may be earlier or later.
+type CheckpointRequest struct {
+	Version      int64 `json:"version"`
+	KnownVersion int64 `json:"known_version"`
+}
+
+// CheckpointResponse is a signed checkpoint.
+type CheckpointResponse struct {
+	// Note is a signed note with three lines: pool ID, version and base64 root hash.
+	Note string `json:"note"`
+	// Proof is the RFC 6962 consistency proof, empty if either version is zero.
+	Proof tlog.TreeProof `json:"proof"`
+}
+
+// PageRequest asks for the entries of Version from Start to the end of Start's page.
+type PageRequest struct {
+	Version int64 `json:"version"`
+	Start   int64 `json:"start"`
+}
+
+// Page holds consecutive entries.
+type Page struct {
+	// Leaves are the hashed JSON encodings of the entries.
+	Leaves []string `json:"leaves"`
+	// Proof is the RFC 6962 inclusion proof of the whole page's root hash, in the tree whose
+	// leaves are the version's page roots.
+	Proof tlog.RecordProof `json:"proof"`
+}
+
+// LogIndexRequest names a table and a version.
+type LogIndexRequest struct {
+	Table   string `json:"table"`
+	Version int64  `json:"version"`
+}
+
+// LogIndex locates special entries.
+type LogIndex struct {
+	// ModelIndex is the table's last model entry in the version, or -1.
+	ModelIndex int64 `json:"model_index"`
+	// RecallIndexes lists every recall that the server knows, those after the version included.
+	RecallIndexes []int64 `json:"recall_indexes"`
+}

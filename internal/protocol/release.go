@@ -1,0 +1,142 @@
+package protocol
+
+import (
+	"cirrus.example/cirrus/internal/codec"
+	"cirrus.example/cirrus/internal/digest"
+	"cirrus.example/cirrus/internal/dp/budget"
+	"cirrus.example/cirrus/internal/screen/check"
+)
+
+// Site endpoints, served by the leading coordinator. The reads are linearizable.
+var (
+	// ChargeArtifact charges an artifact to the caller once, however often it is repeated.
+	ChargeArtifact = newEndpoint[Charge, Balance]("charge-artifact", RoleSite)
+	// GetAccount returns the caller's budget.
+	GetAccount = newEndpoint[Empty, Account]("get-account", RoleSite)
+	// GetRelease returns one of the caller's releases, or CodeNotFound.
+	GetRelease = newEndpoint[ReleaseRequest, Release]("get-release", RoleSite)
+	// ListReleases returns the caller's releases, newest first.
+	ListReleases = newEndpoint[ListReleasesRequest, []Release]("list-releases", RoleSite)
+	// PollAssignments is a long poll for batches that the caller is invited to score. It also
+	// tells the leader that the caller is online.
+	PollAssignments = newEndpoint[PollRequest, []Assignment]("poll-assignments", RoleSite)
+	// SubmitScore answers an assignment. A repeated or late score is ignored without an error.
+	SubmitScore = newEndpoint[Signed[Score], Empty]("submit-score", RoleSite)
+)
+
+// ArtifactKind distinguishes the two products of a private fit.
+type ArtifactKind string
+
+// The artifact kinds.
+const (
+	ArtifactGenerator ArtifactKind = "generator"
+	ArtifactReference ArtifactKind = "reference"
+)
+
+// Charge is the privacy cost of one artifact. Charging a reference makes the site a validator
+// of the table.
+type Charge struct {
+	ArtifactID digest.Digest `json:"artifact_id"`
+	Kind       ArtifactKind  `json:"kind"`
+	Table      string        `json:"table"`
+	Cost       budget.Budget `json:"cost"`
+}
+
+// Balance is a site's cap and the sum of its charges.
+type Balance struct {
+	Cap   budget.Budget `json:"cap"`
+	Spent budget.Budget `json:"spent"`
+}
+
+// Account is a site's record in the ledger.
+type Account struct {
+	Balance
+	Charges []Charge `json:"charges"`
+}
+
+// Manifest describes an uploaded batch.
+type Manifest struct {
+	Site        string        `json:"site"`
+	ReleaseID   string        `json:"release_id"`
+	Table       string        `json:"table"`
+	GeneratorID digest.Digest `json:"generator_id"`
+	// ContentDigest is the digest of batch.Batch.Bytes.
+	ContentDigest digest.Digest `json:"content_digest"`
+	RowCount      int           `json:"row_count"`
+	// IsCalibration marks a batch that is measured to set thresholds and never enters the pool.
+	// It replaces the site's earlier calibration of the table.
+	IsCalibration bool `json:"is_calibration,omitempty"`
+}
+
+func (Manifest) getFormat() codec.Format { return codec.Format{Name: "cirrus manifest", Version: 1} }
+
+// ReleaseState is the progress of a release. Every state except StatePending is final.
+type ReleaseState string
+
+// The release states.
+const (
+	StatePending    ReleaseState = "pending"
+	StateAccepted   ReleaseState = "accepted"
+	StateRejected   ReleaseState = "rejected"
+	StateCalibrated ReleaseState = "calibrated"
+)
+
+// Release is what a publisher learns about an acknowledged batch. It holds no score.
+type Release struct {
+	Manifest
+	// Sequence numbers all releases from 1, in the order of their registration.
+	Sequence   uint64        `json:"sequence"`
+	FileDigest digest.Digest `json:"file_digest"`
+	FileSize   int64         `json:"file_size"`
+	State      ReleaseState  `json:"state"`
+	// Reason names the failed check of a rejected release and gives its advice.
+	Reason string `json:"reason,omitempty"`
+	// Version is the first pool version that contains an accepted release.
+	Version int64 `json:"version,omitempty"`
+}
+
+// ReleaseRequest names a release of the caller.
+type ReleaseRequest struct {
+	ReleaseID string `json:"release_id"`
+	// WaitForVerdict makes the call a long poll for a final state.
+	WaitForVerdict bool `json:"wait_for_verdict,omitempty"`
+}
+
+// ListReleasesRequest selects a page of releases.
+type ListReleasesRequest struct {
+	// BeforeSequence is zero for the newest page.
+	BeforeSequence uint64 `json:"before_sequence,omitempty"`
+	MaxCount       int    `json:"max_count"`
+}
+
+// PollRequest asks for up to MaxCount assignments, oldest first.
+type PollRequest struct {
+	// ActiveSequences lists the assignments that the caller already holds.
+	ActiveSequences []uint64 `json:"active_sequences,omitempty"`
+	MaxCount        int      `json:"max_count"`
+}
+
+// Assignment invites a validator to score a release.
+type Assignment struct {
+	Sequence      uint64        `json:"sequence"`
+	Table         string        `json:"table"`
+	Publisher     string        `json:"publisher"`
+	ContentDigest digest.Digest `json:"content_digest"`
+	FileDigest    digest.Digest `json:"file_digest"`
+	FileSize      int64         `json:"file_size"`
+	// Source is the address of the storage node that took the upload and has the file in memory.
+	Source string `json:"source"`
+	// Ticket lets the validator read the pending file. See pki.ExchangeKey.IssueTicket.
+	Ticket string `json:"ticket"`
+}
+
+// Score is a validator's measurement of a release. The ledger compares it with the thresholds
+// that the release froze.
+type Score struct {
+	Sequence      uint64           `json:"sequence"`
+	ContentDigest digest.Digest    `json:"content_digest"`
+	Validator     string           `json:"validator"`
+	Statistics    check.Statistics `json:"statistics"`
+}
+
+func (Score) getFormat() codec.Format { return codec.Format{Name: "cirrus score", Version: 1} }

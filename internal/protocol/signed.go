@@ -1,0 +1,30 @@
+package protocol
+
+import (
+	"crypto/ed25519"
+
+	"cirrus.example/cirrus/internal/codec"
+)
+
+// Statement is a message that can be signed. Its format separates it from every other kind.
+type Statement interface{ getFormat() codec.Format }
+
+// Signed is a statement with its author's signature.
+type Signed[T Statement] struct {
+	Statement T      `json:"statement"`
+	Signature []byte `json:"signature"`
+}
+
+// Sign signs statement with key.
+func Sign[T Statement](key ed25519.PrivateKey, statement T) Signed[T] {
+	return Signed[T]{statement, ed25519.Sign(key, statement.getFormat().Marshal(statement))}
+}
+
+// VerifySignature checks that the holder of key signed the statement.
+func (s Signed[T]) VerifySignature(key ed25519.PublicKey) error {
+	format := s.Statement.getFormat()
+	if len(key) != ed25519.PublicKeySize || !ed25519.Verify(key, format.Marshal(s.Statement), s.Signature) {
+		return NewError(CodeForbidden, "the signature of the %s does not match the registered signing key", format.Name)
+	}
+	return nil
+}

@@ -1,0 +1,167 @@
+package rpc
+
+import (
+	"bytes"
+	"context"
+	"crypto/tls"
+	"encoding/base64"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"net"
+	"net/http"
+	"net/url"
+	"strings"
+	"time"
+
+	"cirrus.example/cirrus/internal/codec"
+	"cirrus.example/cirrus/internal/pki"
+	"cirrus.example/cirrus/internal/protocol"
+)
+
+const (
+	dialTimeout       = 5 * time.Second
+	clientIdleTimeout = 90 * time.Second
+	// maxIdleConnections is per server. HTTP/1.1 needs one connection for each concurrent call.
+	maxIdleConnections = 512
+	maxResponseSize    = 64 << 20
+)
+
+// Client calls servers as one member. It is safe for concurrent use.
+type Client struct {
+	Identity *pki.Identity
+
+	transport *http.Transport
+	leaders   *leaderTracker
+}
+
+// NewClient returns a client for calling coordinators and storage nodes.
+func NewClient(identity *pki.Identity) *Client { return newClient(identity, pki.NodeServerName) }
+
+// NewCacheClient returns a client for calling a cache.
+func NewCacheClient(identity *pki.Identity) *Client { return newClient(identity, pki.CacheServerName) }
+
+// OpenClient loads a profile directory and returns its client.
+func OpenClient(directory string) (*Client, error) {
+	identity, err := pki.LoadIdentity(directory)
+	if err != nil {
+		return nil, err
+	}
+	return NewClient(identity), nil
+}
+
+func newClient(identity *pki.Identity, serverName string) *Client {
+	client := &Client{Identity: identity, transport: &http.Transport{
+		DialContext:         (&net.Dialer{Timeout: dialTimeout}).DialContext,
+		TLSClientConfig:     identity.NewClientTLSConfig(serverName),
+		TLSHandshakeTimeout: dialTimeout,
+		MaxIdleConnsPerHost: maxIdleConnections,
+		IdleConnTimeout:     clientIdleTimeout,
+		DisableCompression:  true,
+	}}
+	if identity.Proxy != "" && serverName == pki.NodeServerName {
+		client.transport.Proxy = func(*http.Request) (*url.URL, error) { return url.Parse(identity.Proxy) }
+	}
+	client.leaders = newLeaderTracker(client)
+	return client
+}
+
+// Close releases idle connections and stops background work.
+func (c *Client) Close() {
+	c.leaders.stop()
+	c.transport.CloseIdleConnections()
+}
+
+// Send makes one request. On success the caller closes the response body; a response that
+// reports a failure is returned as a *protocol.Error.
+func (c *Client) Send(ctx context.Context, method, address, path string, header http.Header, body io.Reader) (*http.Response, error) {
+	request, err := http.NewRequestWithContext(ctx, method, "https://"+address+path, body)
+	if err != nil {
+		return nil, protocol.NewError(protocol.CodeInvalid, "address %q: %v", address, err)
+	}
+	if header != nil {
+		request.Header = header
+	}
+	response, err := c.transport.RoundTrip(request)
+	if err != nil {
+		return nil, classifyTransportError(address, err)
+	}
+	if response.StatusCode < http.StatusMultipleChoices {
+		return response, nil
+	}
+	failure := new(protocol.Error)
+	if err := decodeResponse(response, json.Unmarshal, failure); err != nil || failure.Code == "" {
+		return nil, fmt.Errorf("%s answered %s with status %s", address, path, response.Status)
+	}
+	return nil, failure
+}
+
+// classifyTransportError recognizes the failures that precede the delivery of a request.
+func classifyTransportError(address string, err error) error {
+	if errors.As(err, new(*tls.CertificateVerificationError)) {
+		return protocol.NewError(protocol.CodeUnavailable, "%s has no valid certificate of this alliance: %v", address, err)
+	}
+	if operation, isFound := errors.AsType[*net.OpError](err); isFound {
+		switch {
+		case operation.Op == "dial" || operation.Op == "proxyconnect":
+			return protocol.NewError(protocol.CodeUnavailable, "connect to %s: %v", address, operation.Err)
+		case operation.Op == "remote error" && strings.Contains(operation.Err.Error(), "certificate"):
+			// crypto/tls does not export the type of the alerts that it receives.
+			return protocol.NewError(protocol.CodeForbidden, "%s refused this member's certificate: %v", address, operation.Err)
+		}
+	}
+	return fmt.Errorf("call %s: %w", address, err)
+}
+
+func decodeResponse(response *http.Response, unmarshal func([]byte, any) error, target any) error {
+	body, err := io.ReadAll(io.LimitReader(response.Body, maxResponseSize))
+	if err = errors.Join(err, response.Body.Close()); err != nil {
+		return err
+	}
+	return unmarshal(body, target)
+}
+
+// ReadResponse decodes the output of WriteResponse into target, and closes the body.
+func ReadResponse(response *http.Response, target any) error {
+	return decodeResponse(response, codec.Unmarshal, target)
+}
+
+// Call makes one attempt at a control call to address.
+func Call[Request, Response any](
+	ctx context.Context, client *Client, address string, endpoint protocol.Endpoint[Request, Response], request Request,
+) (Response, error) {
+	var result Response
+	header := http.Header{"Content-Type": {contentTypeCBOR}}
+	response, err := client.Send(ctx, http.MethodPost, address, endpoint.Path, header, bytes.NewReader(codec.Marshal(request)))
+	if err == nil {
+		err = ReadResponse(response, &result)
+	}
+	return result, err
+}
+
+// ExpandPath substitutes parameters for the wildcards that end the path of route.
+func ExpandPath(route protocol.Route, parameters ...fmt.Stringer) string {
+	path, _, _ := strings.Cut(route.Path, "/{")
+	for _, parameter := range parameters {
+		path += "/" + url.PathEscape(parameter.String())
+	}
+	return path
+}
+
+// EncodeHeader encodes a message as a header value.
+func EncodeHeader(message any) string {
+	return base64.StdEncoding.EncodeToString(codec.Marshal(message))
+}
+
+// DecodeHeader decodes the named header, written by EncodeHeader, into target.
+func DecodeHeader(header http.Header, name string, target any) error {
+	encoded, err := base64.StdEncoding.DecodeString(header.Get(name))
+	if err == nil {
+		err = codec.Unmarshal(encoded, target)
+	}
+	if err != nil {
+		return protocol.NewError(protocol.CodeInvalid, "decode header %s: %v", name, err)
+	}
+	return nil
+}

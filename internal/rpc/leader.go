@@ -1,0 +1,162 @@
+package rpc
+
+import (
+	"context"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"time"
+
+	"cirrus.example/cirrus/internal/protocol"
+)
+
+const (
+	// attemptTimeout bounds one attempt. Failover does not wait for it; see leaderTracker.
+	attemptTimeout = protocol.PollTimeout + 3*time.Second
+	watchInterval  = 100 * time.Millisecond
+	watchTimeout   = protocol.PollTimeout + 500*time.Millisecond
+)
+
+// CallLeader makes a control call to the leading coordinator, and retries it across failovers.
+func CallLeader[Request, Response any](
+	ctx context.Context, client *Client, endpoint protocol.Endpoint[Request, Response], request Request,
+) (Response, error) {
+	tracker := client.leaders
+	return RetryTransient(ctx, func(ctx context.Context) (Response, error) {
+		target := tracker.startCall()
+		defer tracker.finishCall()
+		attemptContext, cancel := context.WithTimeout(ctx, attemptTimeout)
+		defer cancel()
+		defer context.AfterFunc(target.ctx, cancel)()
+
+		response, err := Call(attemptContext, client, target.address, endpoint, request)
+		if protocol.IsTransient(err) && ctx.Err() == nil {
+			tracker.reportFailure(target, protocol.ConvertError(err).Leader)
+		}
+		return response, err
+	})
+}
+
+// GetCoordinators returns the known coordinator addresses.
+func (c *Client) GetCoordinators() []string {
+	c.leaders.mutex.Lock()
+	defer c.leaders.mutex.Unlock()
+	return slices.Clone(c.leaders.addresses)
+}
+
+// SetCoordinators replaces the known coordinator addresses.
+func (c *Client) SetCoordinators(addresses []string) {
+	c.leaders.mutex.Lock()
+	defer c.leaders.mutex.Unlock()
+	c.leaders.addresses = slices.Clone(addresses)
+}
+
+// leaderTarget is a presumed leader. Its context ends when another leader becomes known.
+type leaderTarget struct {
+	address string
+	ctx     context.Context
+	cancel  context.CancelFunc
+}
+
+// leaderTracker follows the leader. A paused or partitioned leader returns no error, so while
+// calls are in flight the tracker long-polls another coordinator for news of an election, and
+// then cancels the attempts that are waiting on the old leader.
+type leaderTracker struct {
+	client *Client
+	ctx    context.Context
+	stop   context.CancelFunc
+
+	mutex      sync.Mutex
+	addresses  []string
+	targets    map[string]*leaderTarget
+	current    string
+	callCount  int
+	isWatching bool
+}
+
+func newLeaderTracker(client *Client) *leaderTracker {
+	tracker := &leaderTracker{client: client, addresses: client.Identity.Coordinators, targets: map[string]*leaderTarget{}}
+	tracker.ctx, tracker.stop = context.WithCancel(context.Background())
+	tracker.current = tracker.chooseOtherAddress()
+	return tracker
+}
+
+// chooseOtherAddress returns a random coordinator, other than the current one if possible.
+func (t *leaderTracker) chooseOtherAddress() string {
+	for _, index := range rand.Perm(len(t.addresses)) {
+		if t.addresses[index] != t.current {
+			return t.addresses[index]
+		}
+	}
+	return t.current
+}
+
+func (t *leaderTracker) startCall() *leaderTarget {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	t.callCount++
+	if !t.isWatching {
+		t.isWatching = true
+		go t.watchElections()
+	}
+	target := t.targets[t.current]
+	if target == nil {
+		target = &leaderTarget{address: t.current}
+		target.ctx, target.cancel = context.WithCancel(context.Background())
+		t.targets[t.current] = target
+	}
+	return target
+}
+
+func (t *leaderTracker) finishCall() {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	t.callCount--
+}
+
+// reportFailure moves on from target, unless a concurrent call already has.
+func (t *leaderTracker) reportFailure(target *leaderTarget, leaderHint string) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	switch {
+	case t.current != target.address:
+	case leaderHint != "":
+		t.adoptLeader(leaderHint)
+	default:
+		t.current = t.chooseOtherAddress()
+	}
+}
+
+func (t *leaderTracker) adoptLeader(leader string) {
+	t.current = leader
+	for address, target := range t.targets {
+		if address != leader {
+			target.cancel()
+			delete(t.targets, address)
+		}
+	}
+}
+
+func (t *leaderTracker) watchElections() {
+	for Sleep(t.ctx, watchInterval) == nil {
+		t.mutex.Lock()
+		t.isWatching = t.callCount > 0
+		isWatching, presumed, witness := t.isWatching, t.current, t.chooseOtherAddress()
+		if len(t.targets) > 1 {
+			// Calls may be waiting on several coordinators, so any known leader is news.
+			presumed = ""
+		}
+		t.mutex.Unlock()
+		if !isWatching {
+			return
+		}
+		ctx, cancel := context.WithTimeout(t.ctx, watchTimeout)
+		leader, err := Call(ctx, t.client, witness, protocol.WatchLeader, protocol.Leader{Address: presumed})
+		cancel()
+		if err == nil && leader.Address != "" && leader.Address != presumed {
+			t.mutex.Lock()
+			t.adoptLeader(leader.Address)
+			t.mutex.Unlock()
+		}
+	}
+}

@@ -1,0 +1,119 @@
+package rpc
+
+import (
+	"context"
+	"crypto/ed25519"
+	"log/slog"
+	"slices"
+	"time"
+
+	"cirrus.example/cirrus/internal/digest"
+	"cirrus.example/cirrus/internal/dp/budget"
+	"cirrus.example/cirrus/internal/pki"
+	"cirrus.example/cirrus/internal/protocol"
+)
+
+const renewalCheckInterval = time.Minute
+
+// InviteMember records a one-time invitation for peer. The cap applies to sites only.
+func (c *Client) InviteMember(ctx context.Context, peer protocol.Peer, budgetCap budget.Budget) (pki.Invitation, error) {
+	invitation := c.Identity.NewInvitation(peer, c.GetCoordinators())
+	request := protocol.InviteRequest{Peer: peer, TokenDigest: digest.Sum([]byte(invitation.Token)), Cap: budgetCap}
+	_, err := CallLeader(ctx, c, protocol.Invite, request)
+	return invitation, err
+}
+
+// JoinAlliance redeems invitation and writes the new member's profile to directory. The private
+// key never leaves that directory. Only sites have a signingKey.
+func JoinAlliance(ctx context.Context, directory string, invitation pki.Invitation, signingKey ed25519.PublicKey) error {
+	identity, err := pki.PrepareIdentity(directory, invitation)
+	if err != nil {
+		return err
+	}
+	request := protocol.JoinRequest{Name: identity.Name, Token: invitation.Token, SigningKey: signingKey}
+	if request.CertificateRequest, err = identity.CreateCertificateRequest(); err != nil {
+		return err
+	}
+	client := NewClient(identity)
+	defer client.Close()
+	certificate, err := CallLeader(ctx, client, protocol.Join, request)
+	if err != nil {
+		return err
+	}
+	if err := identity.InstallCertificate(certificate); err != nil {
+		return err
+	}
+	return pki.SaveProfile(directory, identity.Profile)
+}
+
+// RenewCertificateIfDue replaces the member's certificate once half of its validity has passed.
+func (c *Client) RenewCertificateIfDue(ctx context.Context) error {
+	if !c.Identity.IsRenewalDue() {
+		return nil
+	}
+	request, err := c.Identity.CreateCertificateRequest()
+	if err != nil {
+		return err
+	}
+	certificate, err := CallLeader(ctx, c, protocol.RenewCertificate, protocol.RenewRequest{CertificateRequest: request})
+	if err != nil {
+		return err
+	}
+	return c.Identity.InstallCertificate(certificate)
+}
+
+// MaintainCertificate renews the certificate whenever that is due, until ctx ends.
+// Every long-running process runs it.
+func (c *Client) MaintainCertificate(ctx context.Context) {
+	for {
+		if err := c.RenewCertificateIfDue(ctx); err != nil && ctx.Err() == nil {
+			slog.Warn("certificate renewal failed", "expiry", c.Identity.GetExpiry(), "error", err)
+		}
+		if Sleep(ctx, renewalCheckInterval) != nil {
+			return
+		}
+	}
+}
+
+// GetDirectory calls protocol.GetDirectory. It records a changed coordinator list in the
+// profile, so that the member still connects after every original coordinator is replaced.
+func (c *Client) GetDirectory(ctx context.Context, knownRevision uint64) (*protocol.Directory, error) {
+	directory, err := CallLeader(ctx, c, protocol.GetDirectory, protocol.DirectoryRequest{KnownRevision: knownRevision})
+	if err != nil {
+		return nil, err
+	}
+	if addresses := ListAddresses(directory.Coordinators); len(addresses) > 0 && !slices.Equal(addresses, c.GetCoordinators()) {
+		c.SetCoordinators(addresses)
+		profile, err := pki.LoadProfile(c.Identity.Directory)
+		if profile.Coordinators = addresses; err == nil {
+			err = pki.SaveProfile(c.Identity.Directory, profile)
+		}
+		if err != nil {
+			slog.Warn("the changed coordinator list was not saved", "error", err)
+		}
+	}
+	return &directory, nil
+}
+
+// WatchDirectory passes each revision of the directory to update, until ctx ends.
+func (c *Client) WatchDirectory(ctx context.Context, update func(*protocol.Directory)) {
+	var revision uint64
+	for ctx.Err() == nil {
+		directory, err := c.GetDirectory(ctx, revision)
+		if err == nil && directory.Revision != revision {
+			revision = directory.Revision
+			update(directory)
+		} else if err != nil && Sleep(ctx, time.Second) == nil {
+			slog.Warn("directory poll failed", "error", err)
+		}
+	}
+}
+
+// ListAddresses returns the address of each node.
+func ListAddresses(nodes []protocol.Node) []string {
+	addresses := make([]string, len(nodes))
+	for index, node := range nodes {
+		addresses[index] = node.Address
+	}
+	return addresses
+}

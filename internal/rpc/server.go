@@ -1,0 +1,184 @@
+// Package rpc carries the protocol over HTTP/1.1 with mutual TLS.
+//
+// A control call is a POST whose body and response are CBOR, or JSON if the request's
+// Content-Type says so. A failure on any route is a JSON protocol.Error.
+package rpc
+
+import (
+	"context"
+	"crypto/tls"
+	"encoding/json"
+	"errors"
+	"io"
+	"log/slog"
+	"net"
+	"net/http"
+	"slices"
+	"strconv"
+	"time"
+
+	"cirrus.example/cirrus/internal/codec"
+	"cirrus.example/cirrus/internal/pki"
+	"cirrus.example/cirrus/internal/protocol"
+)
+
+const (
+	contentTypeCBOR = "application/cbor"
+	contentTypeJSON = "application/json"
+
+	// MaxRequestSize limits the body of a control call.
+	MaxRequestSize = 2 << 20
+
+	maxHeaderSize = 64 << 10
+	headerTimeout = 10 * time.Second
+	// transferTimeout frees what a stalled client holds. A streaming handler extends it with
+	// http.ResponseController.
+	transferTimeout   = 2 * time.Minute
+	serverIdleTimeout = 5 * time.Minute
+	shutdownTimeout   = 5 * time.Second
+)
+
+// Router dispatches requests after checking the caller's role and membership.
+type Router struct {
+	http.ServeMux
+	authorize func(context.Context, protocol.Peer) error
+}
+
+// NewRouter returns a router that calls authorize for every caller with a certificate, so that
+// a suspended or removed member is refused.
+func NewRouter(authorize func(context.Context, protocol.Peer) error) *Router {
+	return &Router{authorize: authorize}
+}
+
+// RouteHandler serves a bulk route. It returns an error only before it writes the response.
+type RouteHandler func(writer http.ResponseWriter, request *http.Request, peer protocol.Peer) error
+
+// HandleRoute registers handler for one HTTP method of route.
+func (r *Router) HandleRoute(method string, route protocol.Route, handler RouteHandler) {
+	r.HandleFunc(method+" "+route.Path, func(writer http.ResponseWriter, request *http.Request) {
+		peer := pki.GetPeer(request.TLS)
+		err := r.checkAccess(request.Context(), route, peer)
+		if err == nil {
+			err = handler(writer, request, peer)
+		}
+		if err != nil {
+			WriteError(writer, err)
+		}
+	})
+}
+
+func (r *Router) checkAccess(ctx context.Context, route protocol.Route, peer protocol.Peer) error {
+	if !slices.Contains(route.Roles, peer.Role) {
+		return protocol.NewError(protocol.CodeForbidden, "%s requires one of the roles %v, not %s", route.Path, route.Roles, peer.Role)
+	}
+	if peer.Role == protocol.RoleAnonymous {
+		return nil
+	}
+	return r.authorize(ctx, peer)
+}
+
+// Handle registers the handler of a control endpoint.
+func Handle[Request, Response any](
+	router *Router,
+	endpoint protocol.Endpoint[Request, Response],
+	handler func(context.Context, protocol.Peer, Request) (Response, error),
+) {
+	router.HandleRoute(http.MethodPost, endpoint.Route, func(writer http.ResponseWriter, request *http.Request, peer protocol.Peer) error {
+		var message Request
+		if err := readRequest(writer, request, &message); err != nil {
+			return err
+		}
+		response, err := handler(request.Context(), peer, message)
+		if err == nil {
+			WriteResponse(writer, request, response)
+		}
+		return err
+	})
+}
+
+func isJSON(request *http.Request) bool { return request.Header.Get("Content-Type") == contentTypeJSON }
+
+func readRequest(writer http.ResponseWriter, request *http.Request, message any) error {
+	body, err := io.ReadAll(http.MaxBytesReader(writer, request.Body, MaxRequestSize))
+	if errors.As(err, new(*http.MaxBytesError)) {
+		return protocol.NewError(protocol.CodeTooLarge, "the request exceeds %d bytes", MaxRequestSize)
+	} else if err != nil {
+		return protocol.NewError(protocol.CodeUnavailable, "read request: %v", err)
+	}
+	unmarshal := codec.Unmarshal
+	if isJSON(request) {
+		unmarshal = json.Unmarshal
+	}
+	if err := unmarshal(body, message); err != nil {
+		return protocol.NewError(protocol.CodeInvalid, "decode request: %v", err)
+	}
+	return nil
+}
+
+// WriteResponse sends a successful response in the request's encoding. A write fails only if
+// the caller has disconnected, so errors are discarded.
+func WriteResponse(writer http.ResponseWriter, request *http.Request, response any) {
+	if isJSON(request) {
+		writeJSON(writer, http.StatusOK, response)
+		return
+	}
+	body := codec.Marshal(response)
+	writer.Header().Set("Content-Type", contentTypeCBOR)
+	writer.Header().Set("Content-Length", strconv.Itoa(len(body)))
+	_, _ = writer.Write(body)
+}
+
+var statusByCode = map[protocol.Code]int{
+	protocol.CodeInvalid:        http.StatusBadRequest,
+	protocol.CodeTooLarge:       http.StatusRequestEntityTooLarge,
+	protocol.CodeForbidden:      http.StatusForbidden,
+	protocol.CodeNotFound:       http.StatusNotFound,
+	protocol.CodeOverloaded:     http.StatusTooManyRequests,
+	protocol.CodeNotLeader:      http.StatusServiceUnavailable,
+	protocol.CodeUnavailable:    http.StatusServiceUnavailable,
+	protocol.CodeOutcomeUnknown: http.StatusInternalServerError,
+}
+
+// WriteError sends err as a protocol.Error.
+func WriteError(writer http.ResponseWriter, err error) {
+	failure := protocol.ConvertError(err)
+	status, isListed := statusByCode[failure.Code]
+	if !isListed {
+		status = http.StatusConflict
+	}
+	writeJSON(writer, status, failure)
+}
+
+func writeJSON(writer http.ResponseWriter, status int, body any) {
+	writer.Header().Set("Content-Type", contentTypeJSON)
+	writer.WriteHeader(status)
+	_ = json.NewEncoder(writer).Encode(body)
+}
+
+// Serve answers TLS connections on listener until ctx is canceled, which also cancels every
+// request. It then waits briefly for the handlers to return.
+func Serve(ctx context.Context, listener net.Listener, tlsConfig *tls.Config, handler http.Handler) error {
+	server := &http.Server{
+		Handler:           handler,
+		BaseContext:       func(net.Listener) context.Context { return ctx },
+		MaxHeaderBytes:    maxHeaderSize,
+		ReadHeaderTimeout: headerTimeout,
+		ReadTimeout:       transferTimeout,
+		WriteTimeout:      transferTimeout,
+		IdleTimeout:       serverIdleTimeout,
+		ErrorLog:          slog.NewLogLogger(slog.Default().Handler(), slog.LevelDebug),
+	}
+	serveError := make(chan error, 1)
+	go func() { serveError <- server.Serve(tls.NewListener(listener, tlsConfig)) }()
+	select {
+	case err := <-serveError:
+		return err
+	case <-ctx.Done():
+	}
+	shutdownContext, cancel := context.WithTimeout(context.Background(), shutdownTimeout)
+	defer cancel()
+	if server.Shutdown(shutdownContext) != nil {
+		return server.Close()
+	}
+	return nil
+}
