@@ -1,0 +1,9 @@
+//go:build !amd64 || purego
+
+package imaging
+
+var (
+	resample   = resamplePortable
+	quantize   = quantizePortable
+	addTexture = addTexturePortable
+)

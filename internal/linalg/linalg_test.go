@@ -1,0 +1,116 @@
+package linalg
+
+import (
+	"fmt"
+	"math"
+	"math/rand/v2"
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+// runOnEachInstructionSet runs test with every kernel family that this processor supports.
+func runOnEachInstructionSet(t *testing.T, test func(t *testing.T)) {
+	hasAVX2, hasAVX512 := HasAVX2, HasAVX512
+	defer func() { HasAVX2, HasAVX512 = hasAVX2, hasAVX512 }()
+	t.Run("native", test)
+	HasAVX512 = false
+	t.Run("without AVX-512", test)
+	HasAVX2 = false
+	t.Run("portable", test)
+}
+
+// newIntegerMatrix returns a strided view of small integers, on which arithmetic is exact.
+func newIntegerMatrix(random *rand.Rand, rowCount, columnCount int) Matrix {
+	m := NewMatrix(rowCount, columnCount+3)
+	for index := range m.Data {
+		m.Data[index] = float32(random.IntN(41) - 20)
+	}
+	return m.SliceColumns(1, 1+columnCount)
+}
+
+func TestProductsMatchNaiveLoopsAndStayInsideTheirView(t *testing.T) {
+	runOnEachInstructionSet(t, func(t *testing.T) {
+		random := rand.New(rand.NewPCG(1, 2))
+		for trial := range 600 {
+			rowCount, columnCount, depth := random.IntN(30), random.IntN(140), trial%150
+			a, b := newIntegerMatrix(random, rowCount, depth), newIntegerMatrix(random, depth, columnCount)
+			actual := newIntegerMatrix(random, rowCount, columnCount)
+			expected, operation := actual, random.IntN(3)
+			expected.Data = slices.Clone(actual.Data)
+			for row := range rowCount {
+				if operation == 0 {
+					clear(expected.Row(row))
+				}
+				for step, element := range a.Row(row) {
+					for column, factor := range b.Row(step) {
+						expected.Data[row*expected.Stride+column] += element * factor
+					}
+				}
+			}
+			switch operation {
+			case 0:
+				Multiply(actual, a, b)
+			case 1:
+				AddProduct(actual, a, b)
+			default:
+				AddTransposedProduct(actual, a.Transpose(), b)
+			}
+			require.True(t, slices.Equal(expected.Data, actual.Data), "operation %d on %dx%dx%d", operation, rowCount, columnCount, depth)
+		}
+	})
+}
+
+func TestProductRefusesBadShapes(t *testing.T) {
+	require.Panics(t, func() { Multiply(NewMatrix(2, 2), NewMatrix(2, 3), NewMatrix(2, 2)) })
+	require.Panics(t, func() { Multiply(NewMatrix(2, 2).SliceRows(0, 3), NewMatrix(3, 2), NewMatrix(2, 2)) })
+}
+
+func TestVectorKernelsMatchScalarArithmetic(t *testing.T) {
+	runOnEachInstructionSet(t, func(t *testing.T) {
+		random := rand.New(rand.NewPCG(3, 4))
+		for length := range 70 {
+			x, y := newIntegerMatrix(random, 1, length).Row(0), newIntegerMatrix(random, 1, length).Row(0)
+			combined, rounded, converted, codes := slices.Clone(y), slices.Clone(x), slices.Clone(x), make([]byte, length)
+			for index := range codes {
+				codes[index] = byte(random.Uint32())
+			}
+			Combine(combined, 2, x, -3)
+			RoundScaled(rounded, 0.25)
+			ConvertBytes(converted, codes)
+			var expectedDot float32
+			for index := range length {
+				expectedDot += x[index] * y[index]
+				require.Equal(t, 2*y[index]-3*x[index], combined[index])
+				require.Equal(t, float32(math.RoundToEven(float64(x[index])/4)), rounded[index])
+				require.Equal(t, float32(codes[index]), converted[index])
+			}
+			require.Equal(t, expectedDot, Dot(x, y))
+		}
+	})
+}
+
+func TestWhitenerAndEigenvaluesGiveTheSameInverse(t *testing.T) {
+	const size, ridge = 70, 500
+	scatter := NewMatrix(size, size)
+	rows := newIntegerMatrix(rand.New(rand.NewPCG(5, 6)), 40, size)
+	AddLowerScatter(scatter, rows)
+	whitener, actual, fullScatter := ComputeWhitener(scatter, ridge), NewMatrix(size, size), NewMatrix(size, size)
+	Multiply(actual, whitener, whitener.Transpose())
+	AddTransposedProduct(fullScatter, rows, rows)
+	expected := MapEigenvalues(fullScatter, func(value float64) float64 { return 1 / (value + ridge) })
+	require.InDeltaSlice(t, expected.Data, actual.Data, 1e-4/ridge)
+}
+
+func BenchmarkMultiply(b *testing.B) {
+	for _, shape := range [][3]int{{384, 384, 384}, {48, 784, 48}, {2000, 144, 144}, {12, 28, 28}} {
+		b.Run(fmt.Sprint(shape), func(b *testing.B) {
+			result, left, right := NewMatrix(shape[0], shape[1]), NewMatrix(shape[0], shape[2]), NewMatrix(shape[2], shape[1])
+			for b.Loop() {
+				Multiply(result, left, right)
+			}
+			b.ReportMetric(float64(2*shape[0]*shape[1]*shape[2]*b.N)/float64(b.Elapsed().Nanoseconds()), "GFLOP/s")
+		})
+	}
+}

@@ -1,0 +1,67 @@
+package linalg
+
+import (
+	"math"
+
+	"gonum.org/v1/gonum/mat"
+)
+
+// DecomposeSymmetric returns the eigenvalues of a finite symmetric matrix in decreasing order, and
+// its eigenvectors as rows. It reads the lower triangle.
+func DecomposeSymmetric(m Matrix) (values []float64, vectors Matrix) {
+	size := m.RowCount
+	symmetric := mat.NewSymDense(size, nil)
+	for row := range size {
+		for column, value := range m.Row(row)[:row+1] {
+			symmetric.SetSym(column, row, float64(value))
+		}
+	}
+	var decomposition mat.EigenSym
+	if !decomposition.Factorize(symmetric, true) {
+		panic("linalg: eigendecomposition did not converge; the matrix must be finite")
+	}
+	var columns mat.Dense
+	decomposition.VectorsTo(&columns)
+	values, vectors = make([]float64, size), NewMatrix(size, size)
+	for index, value := range decomposition.Values(nil) {
+		values[size-1-index] = value
+		for element := range size {
+			vectors.Row(size - 1 - index)[element] = float32(columns.At(element, index))
+		}
+	}
+	return values, vectors
+}
+
+// MapEigenvalues returns the symmetric matrix with m's eigenvectors and transformed eigenvalues.
+func MapEigenvalues(m Matrix, transform func(value float64) float64) Matrix {
+	values, vectors := DecomposeSymmetric(m)
+	scaled, result := NewMatrix(m.RowCount, m.RowCount), NewMatrix(m.RowCount, m.RowCount)
+	for index, value := range values {
+		AddScaled(scaled.Row(index), vectors.Row(index), float32(transform(value)))
+	}
+	AddTransposedProduct(result, vectors, scaled)
+	return result
+}
+
+// ComputeWhitener returns the upper triangular W for which W·Wᵀ is the inverse of covariance +
+// ridge·I, so that |x·W|² is the squared Mahalanobis length of a row x. It reads the lower triangle
+// of covariance, which must be positive semidefinite; ridge must be positive.
+func ComputeWhitener(covariance Matrix, ridge float32) Matrix {
+	size := covariance.RowCount
+	factor, inverse := NewMatrix(size, size), NewMatrix(size, size)
+	for index := range size {
+		source, row, inverseRow := covariance.Row(index), factor.Row(index), inverse.Row(index)
+		inverseRow[index] = 1
+		for column := range index {
+			// The elements past column are still zero, so whole vectors can be used.
+			length := min(size, (column+16)&^15)
+			row[column] = (source[column] - Dot(row[:length], factor.Row(column))) / factor.Row(column)[column]
+			AddScaled(inverseRow[:length], inverse.Row(column), -row[column])
+		}
+		// In exact arithmetic each Cholesky pivot is at least ridge; max absorbs rounding errors.
+		pivot := max(ridge, source[index]+ridge-Dot(row, row))
+		row[index] = float32(math.Sqrt(float64(pivot)))
+		Scale(inverseRow, 1/row[index])
+	}
+	return inverse.Transpose()
+}

@@ -1,0 +1,155 @@
+// Command imaging generates the assembly kernels of internal/imaging.
+package main
+
+import (
+	"math"
+
+	. "github.com/mmcloughlin/avo/build"   //nolint:staticcheck // avo is designed for dot imports.
+	. "github.com/mmcloughlin/avo/operand" //nolint:staticcheck // As above.
+	"github.com/mmcloughlin/avo/reg"
+
+	"cirrus.example/cirrus/tools/asm/internal/emit"
+)
+
+//go:generate go run . -out ../../../internal/imaging/kernels_amd64.s -stubs ../../../internal/imaging/kernels_amd64.go -pkg imaging
+
+const (
+	imageSide = 28
+	imageSize = imageSide * imageSide
+)
+
+func main() {
+	ConstraintExpr("!purego")
+	generateResample("resampleAVX2", 8, YMM)
+	generateResample("resampleAVX512", 16, ZMM)
+	generateQuantize()
+	generateAddTexture()
+	Generate()
+}
+
+// emitPixelLoop emits a loop over one image that runs body for each laneCount pixels.
+func emitPixelLoop(laneCount uint64, body func(index reg.Register)) {
+	index := GP64()
+	XORQ(index, index)
+	Label("loop")
+	body(index)
+	ADDQ(Imm(laneCount), index)
+	CMPQ(index, U32(imageSize))
+	JB(LabelRef("loop"))
+	VZEROUPPER()
+	RET()
+}
+
+func loadPointer(name string) Mem { return Mem{Base: Load(Param(name), GP64())} }
+
+func broadcastBits(bits uint32, vector reg.VecVirtual) reg.VecVirtual {
+	scalar := GP32()
+	MOVL(U32(bits), scalar)
+	VMOVD(scalar, vector.AsX())
+	VPBROADCASTD(vector.AsX(), vector)
+	return vector
+}
+
+func broadcastFloat(value float32, vector reg.VecVirtual) reg.VecVirtual {
+	return broadcastBits(math.Float32bits(value), vector)
+}
+
+// generateResample emits bilinear interpolation. One 32-bit gather fetches two adjacent pixels.
+// The lower pair is taken from the high half of its word, so that no load passes the image's end.
+func generateResample(name string, laneCount uint64, newVector func() reg.VecVirtual) {
+	TEXT(name, NOSPLIT, "func(output *float32, image *byte, x, y *float32)")
+	Pragma("noescape")
+	output, image, x, y := loadPointer("output"), loadPointer("image"), loadPointer("x"), loadPointer("y")
+	zero, limit := broadcastFloat(0, newVector()), broadcastFloat(imageSide-1-1.0/4096, newVector())
+	side, lowByte := broadcastBits(imageSide, newVector()), broadcastBits(0xff, newVector())
+	splitCoordinate := func(address Mem) (whole, fraction reg.VecVirtual) {
+		whole, fraction = newVector(), newVector()
+		floor := newVector()
+		VMOVUPS(address, fraction)
+		VMAXPS(zero, fraction, fraction) // In this operand order, NaN becomes zero.
+		VMINPS(limit, fraction, fraction)
+		VCVTTPS2DQ(fraction, whole)
+		VCVTDQ2PS(whole, floor)
+		VSUBPS(floor, fraction, fraction)
+		return whole, fraction
+	}
+	gatherWords := func(address Mem) reg.VecVirtual {
+		words := newVector()
+		VXORPS(zero, zero, words)
+		if laneCount == 16 {
+			mask := K()
+			KXNORW(reg.K0, reg.K0, mask)
+			VPGATHERDD(address, mask, words)
+		} else {
+			mask := newVector()
+			VPCMPEQD(zero, zero, mask)
+			VPGATHERDD(mask, address, words)
+		}
+		return words
+	}
+	extractPixel := func(words reg.VecVirtual, byteIndex uint64) reg.VecVirtual {
+		pixel := newVector()
+		VPSRLD(Imm(8*byteIndex), words, pixel)
+		VANDPS(lowByte, pixel, pixel)
+		VCVTDQ2PS(pixel, pixel)
+		return pixel
+	}
+	interpolate := func(start, end, fraction reg.VecVirtual) reg.VecVirtual {
+		VSUBPS(start, end, end)
+		VFMADD231PS(fraction, end, start)
+		return start
+	}
+	emitPixelLoop(laneCount, func(index reg.Register) {
+		column, xFraction := splitCoordinate(x.Idx(index, 4))
+		offset, yFraction := splitCoordinate(y.Idx(index, 4))
+		VPMULLW(side, offset, offset)
+		VPADDD(column, offset, offset)
+		upperWords := gatherWords(image.Idx(offset, 1))
+		lowerWords := gatherWords(image.Idx(offset, 1).Offset(imageSide - 2))
+		upper := interpolate(extractPixel(upperWords, 0), extractPixel(upperWords, 1), xFraction)
+		lower := interpolate(extractPixel(lowerWords, 2), extractPixel(lowerWords, 3), xFraction)
+		VMOVUPS(interpolate(upper, lower, yFraction), output.Idx(index, 4))
+	})
+}
+
+func generateQuantize() {
+	TEXT("quantizeAVX2", NOSPLIT, "func(image *byte, values *float32, gain float32)")
+	Pragma("noescape")
+	image, values := loadPointer("image"), loadPointer("values")
+	gain, limit := emit.BroadcastParameter("gain"), broadcastFloat(255, YMM())
+	emitPixelLoop(16, func(index reg.Register) {
+		halves := []reg.VecVirtual{YMM(), YMM()}
+		for half, vector := range halves {
+			VMULPS(values.Idx(index, 4).Offset(32*half), gain, vector)
+			VMINPS(vector, limit, vector)
+			VCVTPS2DQ(vector, vector)
+		}
+		words, packed := YMM(), XMM()
+		VPACKSSDW(halves[1], halves[0], words)
+		VPERMQ(Imm(0b11_01_10_00), words, words)
+		VEXTRACTI128(Imm(1), words, packed)
+		VPACKUSWB(packed, words.AsX(), packed)
+		VMOVDQU(packed, image.Idx(index, 1))
+	})
+}
+
+func generateAddTexture() {
+	TEXT("addTextureAVX2", NOSPLIT, "func(values, amplitudes, noise *float32, gateSlope, blackLevel float32)")
+	Pragma("noescape")
+	values, amplitudes, noise := loadPointer("values"), loadPointer("amplitudes"), loadPointer("noise")
+	gateSlope, blackLevel := emit.BroadcastParameter("gateSlope"), emit.BroadcastParameter("blackLevel")
+	zero, one := broadcastFloat(0, YMM()), broadcastFloat(1, YMM())
+	emitPixelLoop(8, func(index reg.Register) {
+		const greaterOrEqual = 13
+		value, gate, isVisible := YMM(), YMM(), YMM()
+		VMOVUPS(values.Idx(index, 4), value)
+		VMULPS(gateSlope, value, gate)
+		VMAXPS(zero, gate, gate)
+		VMINPS(one, gate, gate)
+		VMULPS(amplitudes.Idx(index, 4), gate, gate)
+		VFMADD231PS(noise.Idx(index, 4), gate, value)
+		VCMPPS(Imm(greaterOrEqual), blackLevel, value, isVisible)
+		VANDPS(isVisible, value, value)
+		VMOVUPS(value, values.Idx(index, 4))
+	})
+}

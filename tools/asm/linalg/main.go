@@ -1,0 +1,13 @@
+// Command linalg generates the assembly kernels of internal/linalg.
+package main
+
+import "github.com/mmcloughlin/avo/build"
+
+//go:generate go run . -out ../../../internal/linalg/kernels_amd64.s -stubs ../../../internal/linalg/kernels_amd64.go -pkg linalg
+
+func main() {
+	build.ConstraintExpr("!purego")
+	generateProductKernels()
+	generateVectorKernels()
+	build.Generate()
+}

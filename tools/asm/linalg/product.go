@@ -1,0 +1,139 @@
+package main
+
+import (
+	"fmt"
+
+	. "github.com/mmcloughlin/avo/build"   //nolint:staticcheck // avo is designed for dot imports.
+	. "github.com/mmcloughlin/avo/operand" //nolint:staticcheck // As above.
+	"github.com/mmcloughlin/avo/reg"
+)
+
+// instructionSet hides the differences between AVX2 and AVX-512 from the product kernel.
+type instructionSet struct {
+	name        string
+	vectorSize  int // in bytes
+	newVector   func() reg.VecVirtual
+	loadMask    func(address Mem) reg.Register
+	loadMasked  func(address Mem, mask, vector reg.Register)
+	storeMasked func(vector, mask reg.Register, address Mem)
+}
+
+var avx512 = instructionSet{
+	name: "AVX512", vectorSize: 64, newVector: ZMM,
+	loadMask: func(address Mem) reg.Register {
+		lanes, mask := ZMM(), K()
+		VMOVUPS(address, lanes)
+		VPTESTMD(lanes, lanes, mask)
+		return mask
+	},
+	loadMasked:  func(address Mem, mask, vector reg.Register) { VMOVUPS_Z(address, mask, vector) },
+	storeMasked: func(vector, mask reg.Register, address Mem) { VMOVUPS(vector, mask, address) },
+}
+
+var avx2 = instructionSet{
+	name: "AVX2", vectorSize: 32, newVector: YMM,
+	loadMask: func(address Mem) reg.Register {
+		mask := YMM()
+		VMOVUPS(address, mask)
+		return mask
+	},
+	loadMasked:  func(address Mem, mask, vector reg.Register) { VMASKMOVPS(address, mask, vector) },
+	storeMasked: func(vector, mask reg.Register, address Mem) { VMASKMOVPS(vector, mask, address) },
+}
+
+func generateProductKernels() {
+	for vectorCount := 1; vectorCount <= 4; vectorCount++ {
+		tallest := 6
+		if vectorCount <= 2 {
+			tallest = 12
+		}
+		for _, height := range []int{tallest, 4, 1} {
+			generateProductKernel(avx512, height, vectorCount)
+		}
+	}
+	for vectorCount := 1; vectorCount <= 2; vectorCount++ {
+		for _, height := range []int{6, 4, 1} {
+			generateProductKernel(avx2, height, vectorCount)
+		}
+	}
+}
+
+// generateProductKernel emits C = A·B, or C += A·B, for one tile of C that stays in registers.
+// Strides are in bytes. The mask selects the valid lanes of each row's last vector.
+func generateProductKernel(set instructionSet, height, vectorCount int) {
+	TEXT(fmt.Sprintf("multiply%dx%d%s", height, vectorCount, set.name), NOSPLIT,
+		"func(c, a, b *float32, mask *int32, cStride, aRowStride, aDepthStride, bStride, depth int, accumulate bool)")
+	Pragma("noescape")
+	mask := set.loadMask(Mem{Base: Load(Param("mask"), GP64())})
+	loadVector := func(row reg.Register, index int, vector reg.Register) {
+		if address := (Mem{Base: row, Disp: index * set.vectorSize}); index == vectorCount-1 {
+			set.loadMasked(address, mask, vector)
+		} else {
+			VMOVUPS(address, vector)
+		}
+	}
+	sums := make([]reg.VecVirtual, height*vectorCount)
+	for index := range sums {
+		sums[index] = set.newVector()
+		VXORPS(sums[index], sums[index], sums[index])
+	}
+	visitTile := func(visit func(row reg.Register, index int, sum reg.Register)) {
+		row, stride := Load(Param("c"), GP64()), Load(Param("cStride"), GP64())
+		for rowIndex := range height {
+			for index := range vectorCount {
+				visit(row, index, sums[rowIndex*vectorCount+index])
+			}
+			ADDQ(stride, row)
+		}
+	}
+	accumulate := Load(Param("accumulate"), GP8())
+	TESTB(accumulate, accumulate)
+	JZ(LabelRef("start"))
+	visitTile(loadVector)
+
+	Label("start")
+	// Each base register addresses three rows of A, at 0, 1 and 2 times the row stride.
+	rowStride := Load(Param("aRowStride"), GP64())
+	bases := []reg.Register{Load(Param("a"), GP64())}
+	for len(bases)*3 < height {
+		base := GP64()
+		LEAQ(Mem{Base: bases[len(bases)-1], Index: rowStride, Scale: 2}, base)
+		ADDQ(rowStride, base)
+		bases = append(bases, base)
+	}
+	b, bStride := Load(Param("b"), GP64()), Load(Param("bStride"), GP64())
+	depth, depthStride := Load(Param("depth"), GP64()), Load(Param("aDepthStride"), GP64())
+
+	Label("loop")
+	factors := make([]reg.VecVirtual, vectorCount)
+	for index := range factors {
+		factors[index] = set.newVector()
+		loadVector(b, index, factors[index])
+	}
+	for rowIndex := range height {
+		address, element := Mem{Base: bases[rowIndex/3]}, set.newVector()
+		if rowIndex%3 != 0 {
+			address.Index, address.Scale = rowStride, uint8(rowIndex%3)
+		}
+		VBROADCASTSS(address, element)
+		for index, factor := range factors {
+			VFMADD231PS(factor, element, sums[rowIndex*vectorCount+index])
+		}
+	}
+	for _, base := range bases {
+		ADDQ(depthStride, base)
+	}
+	ADDQ(bStride, b)
+	DECQ(depth)
+	JNZ(LabelRef("loop"))
+
+	visitTile(func(row reg.Register, index int, sum reg.Register) {
+		if address := (Mem{Base: row, Disp: index * set.vectorSize}); index == vectorCount-1 {
+			set.storeMasked(sum, mask, address)
+		} else {
+			VMOVUPS(sum, address)
+		}
+	})
+	VZEROUPPER()
+	RET()
+}
