@@ -1,0 +1,188 @@
+package scan
+
+import (
+	"fmt"
+	"math"
+	"runtime"
+	"slices"
+
+	"golang.org/x/sync/errgroup"
+
+	"cirrus.example/cirrus/internal/dataset"
+	"cirrus.example/cirrus/internal/dp"
+	"cirrus.example/cirrus/internal/dp/moments"
+	"cirrus.example/cirrus/internal/imaging"
+	"cirrus.example/cirrus/internal/linalg"
+	"cirrus.example/cirrus/internal/schema"
+)
+
+const (
+	maxComponentCount = 32
+	// maxConcurrentClasses bounds the memory of the scatter matrices.
+	maxConcurrentClasses = 10
+	// The public range of the norm of a feature residual.
+	minRadius, maxRadius = 0.22, 33
+	// radiusCount is the largest number of radii that one class releases.
+	radiusCount = 4
+)
+
+// Shares of one class's budget, after its count and radii. The covariances get the remainder.
+var ( //tune
+	classCountShare     = 0.01
+	roughMeanShare      = 0.02
+	classMeanShare      = 0.03
+	clusterShare        = 0.17
+	componentCountShare = 0.01
+	componentMeanShare  = 0.27
+	textureShare        = 0.03
+)
+
+var ( //tune
+	// signalPerComponent is the value of rows·√rho/RowBound that justifies one more component.
+	signalPerComponent = 400.0
+	rowsPerComponent   = 150.0
+	// dimensionFactor scales the number of DCT coefficients that the covariances cover.
+	dimensionFactor = 36.0
+	// meanClipFactor is the clipping norm of a mean, in radii.
+	meanClipFactor = 1.05
+	alignMode      = 1.0
+)
+
+// Fit trains a generator on data, and spends all of accountant's remaining budget. Whether it
+// succeeds does not depend on the rows.
+func Fit(data *dataset.Dataset, accountant *dp.Accountant) (*Generator, error) {
+	if data.Schema.Kind != schema.KindScan {
+		return nil, fmt.Errorf("table %q has kind %q; expected %q", data.Schema.Name, data.Schema.Kind, schema.KindScan)
+	}
+	classCount, rowBound := data.Schema.ClassCount(), data.Schema.RowBound()
+	classRows := moments.GroupRows(dp.SelectRows(data), data.Labels(), classCount)
+	images := &posedImages{pixels: data.Pixels(), poses: linalg.NewMatrix(data.RowCount(), poseSize)}
+	moments.RunTasks(classRows, func(_ int, rows []uint32) { images.estimateContrasts(rows) })
+
+	classComponents := make([][]component, classCount)
+	var workers errgroup.Group
+	workers.SetLimit(min(runtime.GOMAXPROCS(0), maxConcurrentClasses))
+	// A patient's rows may span classes. Every release declares the sensitivity of all RowBound
+	// rows, which is the condition under which Partition still gives each class the whole budget.
+	for label, classAccountant := range accountant.Partition("classes", classCount, accountant.RemainingShare()) {
+		workers.Go(func() error {
+			fit := &classFit{images: images, rowBound: rowBound, groups: classRows[label : label+1]}
+			classComponents[label] = fit.fitComponents(byte(label), classAccountant)
+			return nil
+		})
+	}
+	_ = workers.Wait() // No worker returns an error.
+	return newGenerator(data.Schema, slices.Concat(classComponents...))
+}
+
+// classFit is the state of one class's fit.
+type classFit struct {
+	// images and groups are private, and reach the model only through package moments.
+	images *posedImages
+	groups [][]uint32
+
+	rowBound                     int
+	accountant, radiusAccountant *dp.Accountant
+
+	// Released values. counts and means have one entry for each group.
+	rowCount float64
+	counts   []float64
+	means    linalg.Matrix
+}
+
+func (f *classFit) fitComponents(label byte, accountant *dp.Accountant) []component {
+	classCount := f.getResiduals(0).ReleaseCounts(accountant, "class count", classCountShare)
+	f.counts, f.rowCount = classCount.Values, classCount.Values[0]
+	signal := f.rowCount * math.Sqrt(accountant.Rho()) / float64(f.rowBound)
+	f.radiusAccountant = accountant.Split("radii", radiusCount*clamp(1500/(signal*signal), 0.002, 0.04))
+	f.accountant = accountant.Split("moments", accountant.RemainingShare())
+
+	f.fitClassMean()
+	countSigma := classCount.Sigma
+	componentCount := int(clamp(math.Round(min(signal/signalPerComponent, f.rowCount/rowsPerComponent)), 1, maxComponentCount))
+	if componentCount > 1 {
+		f.splitIntoClusters(componentCount)
+		counts := f.getResiduals(0).ReleaseCounts(f.accountant, "component counts", componentCountShare)
+		f.counts, countSigma = counts.Values, counts.Sigma
+		if int(alignMode)&1 != 0 {
+			f.images.align(f.groups, f.means)
+		}
+	}
+	radius := f.releaseRadius("component radius", featureCount)
+	f.correctMeans("component means", componentMeanShare, meanClipFactor*radius)
+	if int(alignMode)&2 != 0 {
+		f.images.align(f.groups, f.means)
+	}
+	subspaces := f.fitSubspaces(poseSize + int(clamp(dimensionFactor*math.Pow(signal, 0.25), 64, 320)))
+	amplitudes := f.fitTextureAmplitudes(subspaces, 0.8*radius)
+
+	var components []component
+	for group, count := range f.counts {
+		// A count within the noise is probably an empty group, whose samples would be pure noise.
+		if min(count, f.rowCount) < 3*countSigma {
+			continue
+		}
+		components = append(components, component{
+			Label: label, Weight: count, Mean: sharpen(f.means.Row(group)),
+			Loadings: subspaces[group].computeLoadings(), Amplitudes: amplitudes[group],
+		})
+	}
+	return components
+}
+
+var sharpening = 0.0 //tune
+
+func sharpen(features []float32) []float32 {
+	features = slices.Clone(features)
+	for index := range features[poseSize:] {
+		c := coefficients[index]
+		features[poseSize+index] *= float32(1 + sharpening*(2-math.Cos(math.Pi*float64(c.row)/imaging.Side)-math.Cos(math.Pi*float64(c.column)/imaging.Side)))
+	}
+	return decodeFeatures(features)
+}
+
+// fitClassMean alternates between releasing the mean and aligning the images to it.
+func (f *classFit) fitClassMean() {
+	// Contrast normalization puts most appearances within this distance of typicalAppearance.
+	const roughRadius = 7
+	f.means = linalg.NewMatrix(1, featureCount)
+	f.means.Data[poseSize] = typicalAppearance * imaging.Side * coefficients[0].weight
+	f.correctMeans("rough mean", roughMeanShare, roughRadius)
+	f.images.align(f.groups, f.means)
+	f.correctMeans("class mean", classMeanShare, meanClipFactor*f.releaseRadius("class radius", featureCount))
+	f.images.align(f.groups, f.means)
+}
+
+// getResiduals returns the source of each row's leading features, minus its group's mean.
+func (f *classFit) getResiduals(dimension int) moments.Source {
+	return moments.Source{
+		Groups: f.groups, RowBound: f.rowBound, Dimension: dimension,
+		Encode: func(vectors linalg.Matrix, group int, rows []uint32) {
+			scratch := workspaces.Get().(*workspace)
+			defer workspaces.Put(scratch)
+			f.images.encodeResiduals(scratch, vectors, rows, f.means.Row(group))
+		},
+	}
+}
+
+func (f *classFit) releaseRadius(name string, dimension int) float64 {
+	return f.getResiduals(dimension).ReleaseRadius(f.radiusAccountant, name, 1.0/radiusCount, f.rowCount, minRadius, maxRadius)
+}
+
+// correctMeans adds the released mean residual of each group to its mean.
+func (f *classFit) correctMeans(name string, share, clipNorm float64) {
+	sums, sigma := f.getResiduals(featureCount).ReleaseSums(f.accountant, name, share, clipNorm)
+	for group, count := range f.counts {
+		shrinkBands(sums.Row(group), sigma)
+		addClippedMean(f.means.Row(group), sums.Row(group), count, clipNorm)
+	}
+}
+
+// addClippedMean adds sum/count to mean. A mean of clipped vectors cannot be longer than clipNorm,
+// so any excess is noise and is removed, which keeps the model finite under any budget.
+func addClippedMean(mean, sum []float32, count, clipNorm float64) {
+	norm := math.Sqrt(float64(linalg.Dot(sum, sum)))
+	linalg.AddScaled(mean, sum, float32(1/max(count, norm/clipNorm)))
+}
+
+func clamp(value, low, high float64) float64 { return min(max(value, low), high) }

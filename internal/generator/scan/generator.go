@@ -1,0 +1,97 @@
+// Package scan is the differentially private generator of labeled 28×28 scans.
+//
+// Each class is a mixture of deformable templates. A component is a low-rank Gaussian over a
+// smooth warp, a contrast and an appearance, plus fine texture. Modeling the warp explicitly keeps
+// edges sharp, and shrinks the residuals, and with them the privacy noise.
+package scan
+
+import (
+	"fmt"
+	"math"
+	"slices"
+
+	"cirrus.example/cirrus/internal/codec"
+	"cirrus.example/cirrus/internal/imaging"
+	"cirrus.example/cirrus/internal/schema"
+)
+
+var format = codec.Format{Name: "scan generator", Version: 1}
+
+// Generator samples synthetic scans. It holds only released values, and is immutable.
+type Generator struct {
+	schema            *schema.Schema
+	components        []component
+	cumulativeWeights []float64
+}
+
+// component is one Gaussian. Mean, and each row of Loadings, is a pose and then an appearance.
+type component struct {
+	Label      byte      `cbor:"label"`
+	Weight     float64   `cbor:"weight"`
+	Mean       []float32 `cbor:"mean"`
+	Loadings   []float32 `cbor:"loadings"`
+	Amplitudes []float32 `cbor:"amplitudes"`
+}
+
+// Load decodes the output of Marshal.
+func Load(tableSchema *schema.Schema, encoded []byte) (*Generator, error) {
+	var components []component
+	if err := format.Unmarshal(encoded, &components); err != nil {
+		return nil, err
+	}
+	if tableSchema.Kind != schema.KindScan {
+		return nil, fmt.Errorf("table %q has kind %q; expected %q", tableSchema.Name, tableSchema.Kind, schema.KindScan)
+	}
+	return newGenerator(tableSchema, components)
+}
+
+// Marshal encodes the generator.
+func (g *Generator) Marshal() []byte { return format.Marshal(g.components) }
+
+func newGenerator(tableSchema *schema.Schema, components []component) (*Generator, error) {
+	if len(components) == 0 {
+		components = listBlankComponents(tableSchema.ClassCount())
+	}
+	g := &Generator{schema: tableSchema, components: components}
+	totalWeight := 0.0
+	for index := range components {
+		if err := components[index].validate(tableSchema.ClassCount()); err != nil {
+			return nil, fmt.Errorf("scan generator component %d: %w", index, err)
+		}
+		totalWeight += components[index].Weight
+		g.cumulativeWeights = append(g.cumulativeWeights, totalWeight)
+	}
+	return g, nil
+}
+
+// listBlankComponents is the model of a dataset in which no class stands out of the noise.
+func listBlankComponents(classCount int) []component {
+	components := make([]component, classCount)
+	for label := range components {
+		gray := slices.Repeat([]float32{typicalAppearance}, imaging.Size)
+		components[label] = component{
+			Label: byte(label), Weight: 1, Mean: append(make([]float32, poseSize), gray...),
+			Amplitudes: slices.Repeat([]float32{0.02}, imaging.Size),
+		}
+	}
+	return components
+}
+
+func (c *component) validate(classCount int) error {
+	isUnbounded := func(value float32) bool { return math.IsNaN(float64(value)) || math.Abs(float64(value)) > 1e6 }
+	switch isWeightValid := c.Weight > 0 && c.Weight < 1e30; {
+	case int(c.Label) >= classCount:
+		return fmt.Errorf("label is %d, but the schema has %d classes", c.Label, classCount)
+	case !isWeightValid:
+		return fmt.Errorf("weight is %g; expected a positive finite number", c.Weight)
+	case len(c.Mean) != featureCount || len(c.Loadings)%featureCount != 0 || len(c.Amplitudes) != imaging.Size:
+		return fmt.Errorf("mean, loadings and amplitudes have %d, %d and %d values; expected %d, a multiple of it, and %d",
+			len(c.Mean), len(c.Loadings), len(c.Amplitudes), featureCount, imaging.Size)
+	}
+	for _, values := range [][]float32{c.Mean, c.Loadings, c.Amplitudes} {
+		if index := slices.IndexFunc(values, isUnbounded); index >= 0 {
+			return fmt.Errorf("a parameter is %g; expected a magnitude of at most 1e6", values[index])
+		}
+	}
+	return nil
+}
