@@ -1,0 +1,114 @@
+package netfault
+
+import (
+	"bytes"
+	"context"
+	"io"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"cirrus.example/cirrus/internal/rpc"
+)
+
+const (
+	segmentSize = 32 << 10
+	// windowSegmentCount limits the bytes in flight to 4 MiB, like a TCP window.
+	windowSegmentCount = 128
+	routePollInterval  = 20 * time.Millisecond
+	bytesPerMbit       = 1e6 / 8
+)
+
+// Link describes a host's connection to the network.
+type Link struct {
+	// MbitS caps each direction, over all connections together. Zero is unlimited.
+	MbitS     float64
+	RoundTrip time.Duration
+	// CanFail must be set on a host that will be partitioned or slowed.
+	CanFail bool
+}
+
+// Host is one process's attachment to the network. It is safe for concurrent use.
+type Host struct {
+	link             Link
+	uplink, downlink *rate.Limiter
+	isPartitioned    atomic.Bool
+	sendDelay        atomic.Int64
+}
+
+// NewHost returns a host without faults.
+func NewHost(link Link) *Host {
+	limit := rate.Inf
+	if link.MbitS > 0 {
+		limit = rate.Limit(link.MbitS * bytesPerMbit)
+	}
+	// A burst of 5 ms absorbs timer inaccuracy.
+	burst := max(segmentSize, int(link.MbitS*bytesPerMbit/200))
+	return &Host{link: link, uplink: rate.NewLimiter(limit, burst), downlink: rate.NewLimiter(limit, burst)}
+}
+
+// SetPartitioned starts or ends a partition. As with dropped packets, peers get no error, and
+// connections that outlast the partition resume without loss.
+func (h *Host) SetPartitioned(isPartitioned bool) { h.isPartitioned.Store(isPartitioned) }
+
+// SetSendDelay delays everything that the host sends.
+func (h *Host) SetSendDelay(delay time.Duration) { h.sendDelay.Store(int64(delay)) }
+
+func (h *Host) getDelay(receiver *Host) time.Duration {
+	return time.Duration(h.sendDelay.Load()) + (h.link.RoundTrip+receiver.link.RoundTrip)/2
+}
+
+func waitForRoute(ctx context.Context, sender, receiver *Host) error {
+	for sender != receiver && (sender.isPartitioned.Load() || receiver.isPartitioned.Load()) {
+		if err := rpc.Sleep(ctx, routePollInterval); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+type segment struct {
+	data    []byte
+	arrival time.Time
+}
+
+// forwardStream copies one direction of a connection until it ends.
+func forwardStream(ctx context.Context, output io.Writer, input io.Reader, sender, receiver *Host) {
+	if sender.link == (Link{}) && receiver.link == (Link{}) {
+		_, _ = io.Copy(output, input) // Linux splices the sockets, with no copy through this process.
+		return
+	}
+	// Reading ahead of delivery makes a delay add latency without limiting throughput.
+	segments := make(chan segment, windowSegmentCount)
+	go readSegments(ctx, input, segments, sender, receiver)
+	for next := range segments {
+		time.Sleep(time.Until(next.arrival))
+		if waitForRoute(ctx, sender, receiver) != nil {
+			return
+		}
+		if _, err := output.Write(next.data); err != nil {
+			return
+		}
+	}
+}
+
+// readSegments ends with an empty segment, so that a close is delayed like data.
+func readSegments(ctx context.Context, input io.Reader, segments chan<- segment, sender, receiver *Host) {
+	defer close(segments)
+	buffer := make([]byte, segmentSize)
+	for {
+		size, err := input.Read(buffer)
+		if sender.uplink.WaitN(ctx, size) != nil || receiver.downlink.WaitN(ctx, size) != nil {
+			return
+		}
+		select {
+		case segments <- segment{bytes.Clone(buffer[:size]), time.Now().Add(sender.getDelay(receiver))}:
+		case <-ctx.Done():
+			return
+		}
+		if err != nil {
+			return
+		}
+	}
+}

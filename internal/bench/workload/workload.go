@@ -1,0 +1,198 @@
+// Package workload parses workload files and expands them into seeded schedules.
+package workload
+
+import (
+	"bytes"
+	"encoding/json"
+	"fmt"
+	"os"
+	"time"
+
+	"cirrus.example/cirrus/internal/batch"
+	"cirrus.example/cirrus/internal/dp/budget"
+)
+
+// The simulated tables.
+const (
+	TableLabs  = "labs"
+	TableScans = "scans"
+)
+
+// Reader modes.
+const (
+	ModeFollow   = "follow"
+	ModeSnapshot = "snapshot"
+	ModeSample   = "sample"
+)
+
+// Colluder attacks and votes.
+const (
+	AttackBackdoor   = "backdoor"
+	AttackLabelFlip  = "label_flip"
+	AttackNone       = "none"
+	VoteVouch        = "vouch"
+	VoteVouchAndVeto = "vouch_and_veto"
+	VoteWithhold     = "withhold"
+)
+
+// Fault actions.
+const (
+	ActionKill           = "kill"
+	ActionPause          = "pause"
+	ActionPartition      = "partition"
+	ActionSlow           = "slow"
+	ActionWipeDisk       = "wipe_disk"
+	ActionRestoreOldDisk = "restore_old_disk"
+	ActionCorruptFile    = "corrupt_file"
+	ActionFillDisk       = "fill_disk"
+)
+
+// Fault targets. Those other than TargetLeader equal the protocol's role names.
+const (
+	TargetLeader      = "leader"
+	TargetCoordinator = "coordinator"
+	TargetStorage     = "storage"
+	TargetSite        = "site"
+)
+
+// Seconds is a duration, or an offset from the start of the run.
+type Seconds float64
+
+// Duration converts s.
+func (s Seconds) Duration() time.Duration { return time.Duration(float64(s) * float64(time.Second)) }
+
+// Workload is a workload file. docs/workloads.md describes each field.
+type Workload struct {
+	Name      string        `json:"name"`
+	Seed      uint64        `json:"seed"`
+	DurationS Seconds       `json:"duration_s"`
+	Cluster   Cluster       `json:"cluster"`
+	Publish   Publish       `json:"publish"`
+	Readers   []ReaderGroup `json:"readers,omitempty"`
+	Colluders Colluders     `json:"colluders,omitzero"`
+	Faults    []Fault       `json:"faults,omitempty"`
+}
+
+// Cluster sizes the alliance.
+type Cluster struct {
+	CoordinatorCount    int     `json:"coordinators"`
+	StorageNodeCount    int     `json:"storage_nodes"`
+	SiteCount           int     `json:"sites"`
+	EpsilonCap          float64 `json:"epsilon_cap"`
+	SiteMbitS           float64 `json:"site_mbit_s,omitempty"`
+	SiteRoundTripMs     float64 `json:"site_round_trip_ms,omitempty"`
+	PreloadedBatchCount int     `json:"preloaded_batches,omitempty"`
+}
+
+// Publish describes the open-loop publish traffic.
+type Publish struct {
+	RowsPerBatch        int     `json:"rows_per_batch"`
+	SiteZipf            float64 `json:"site_zipf"`
+	ScanFraction        float64 `json:"scan_fraction"`
+	DuplicateFraction   float64 `json:"duplicate_fraction"`
+	ConflictFraction    float64 `json:"conflict_fraction,omitempty"`
+	EpsilonPerFit       float64 `json:"epsilon_per_fit"`
+	BatchesPerGenerator int     `json:"batches_per_generator,omitempty"`
+	Phases              []Phase `json:"phases"`
+}
+
+// Phase sets the publish rate until the next phase.
+type Phase struct {
+	AtS              Seconds `json:"at_s"`
+	BatchesPerMinute float64 `json:"batches_per_minute"`
+}
+
+// ReaderGroup describes identical training jobs.
+type ReaderGroup struct {
+	Count       int     `json:"count"`
+	Mode        string  `json:"mode"`
+	Table       string  `json:"table"`
+	VersionZipf float64 `json:"version_zipf,omitempty"`
+	MaxMbitS    float64 `json:"max_mbit_s,omitempty"`
+	StartS      Seconds `json:"start_s"`
+}
+
+// Colluders describes the dishonest sites.
+type Colluders struct {
+	Count          int     `json:"count"`
+	Attack         string  `json:"attack"`
+	PoisonFraction float64 `json:"poison_fraction"`
+	PublishShare   float64 `json:"publish_share"`
+	Vote           string  `json:"vote"`
+}
+
+// Fault is one scheduled failure of Count processes.
+type Fault struct {
+	AtS     Seconds `json:"at_s"`
+	ForS    Seconds `json:"for_s"`
+	Action  string  `json:"action"`
+	Target  string  `json:"target"`
+	Count   int     `json:"count"`
+	DelayMs float64 `json:"delay_ms,omitempty"`
+}
+
+// IsNetworkFault reports whether the fault acts on connections.
+func (f Fault) IsNetworkFault() bool { return f.Action == ActionPartition || f.Action == ActionSlow }
+
+// Load reads the workload file at path.
+func Load(path string) (*Workload, error) {
+	document, err := os.ReadFile(path)
+	if err != nil {
+		return nil, fmt.Errorf("read workload: %w", err)
+	}
+	parsed, err := Parse(document)
+	if err != nil {
+		return nil, fmt.Errorf("invalid workload %s: %w", path, err)
+	}
+	return parsed, nil
+}
+
+// Parse decodes a workload, applies its defaults and validates it.
+func Parse(document []byte) (*Workload, error) {
+	w := &Workload{
+		Cluster: Cluster{EpsilonCap: budget.DefaultEpsilonCap},
+		Publish: Publish{RowsPerBatch: batch.DefaultRowCount, EpsilonPerFit: 1},
+	}
+	decoder := json.NewDecoder(bytes.NewReader(document))
+	decoder.DisallowUnknownFields()
+	if err := decoder.Decode(w); err != nil {
+		return nil, err
+	}
+	for index := range w.Faults {
+		if w.Faults[index].Count == 0 {
+			w.Faults[index].Count = 1
+		}
+	}
+	return w, w.validate()
+}
+
+// ListTables returns the tables to which the workload publishes.
+func (w *Workload) ListTables() (tables []string) {
+	if w.Publish.ScanFraction < 1 {
+		tables = append(tables, TableLabs)
+	}
+	if w.Publish.ScanFraction > 0 {
+		tables = append(tables, TableScans)
+	}
+	return tables
+}
+
+// GetPhaseEnd returns the end of the phase at index.
+func (w *Workload) GetPhaseEnd(index int) Seconds {
+	if index+1 < len(w.Publish.Phases) {
+		return w.Publish.Phases[index+1].AtS
+	}
+	return w.DurationS
+}
+
+// GetFitCost returns the cost of one generator or reference.
+func (w *Workload) GetFitCost() budget.Budget {
+	cost, _ := budget.New(w.Publish.EpsilonPerFit, budget.DefaultDelta) // Parse checked the range.
+	return cost
+}
+
+// GetCap returns each site's cap at the exchange. Its delta is high enough that epsilon binds.
+func (w *Workload) GetCap() budget.Budget {
+	siteCap, _ := budget.New(w.Cluster.EpsilonCap, 1e-4) // Parse checked the range.
+	return siteCap
+}
