@@ -20,6 +20,9 @@ type Check struct {
 	// Factor multiplies the (c+1)-th largest value among the sites' calibration batches to give
 	// the threshold. Zero fixes the threshold at Floor.
 	Factor float64 `json:"factor"`
+	// IsWindow marks an inspection check over a generator's recent batches. Once it fails, the
+	// ledger rejects every later batch of that generator.
+	IsWindow bool `json:"is_window,omitempty"`
 }
 
 // Statistics holds one value in [0, MaxStatistic] for each check, in the checks' order.
