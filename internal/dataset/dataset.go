@@ -14,6 +14,9 @@ type Dataset struct {
 	// order, so one patient's rows need not be adjacent.
 	Patients     []uint32
 	PatientCount int
+	// PatientIDs holds each patient's identifier, for the split into training and held-out
+	// patients. It is nil if the input has none.
+	PatientIDs []string
 }
 
 // RowCount returns the number of rows, which is private.

@@ -8,6 +8,7 @@ import (
 	"math/rand/v2"
 	"runtime"
 	"slices"
+	"strconv"
 	"sync"
 
 	"cirrus.example/cirrus/internal/dataset"
@@ -38,6 +39,9 @@ func Simulate(tableSchema *schema.Schema, seed uint64, siteIndex, patientCount i
 			data.Patients = append(data.Patients, uint32(patient))
 		}
 		firstRows[patient+1] = data.RowCount()
+		if !tableSchema.OneRowPerPatient {
+			data.PatientIDs = append(data.PatientIDs, "p"+strconv.Itoa(patient+1))
+		}
 	}
 	for index := range tableSchema.Columns {
 		data.Columns = append(data.Columns, make([]byte, data.RowCount()*tableSchema.Columns[index].CellSize()))

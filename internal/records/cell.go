@@ -1,0 +1,242 @@
+package records
+
+import (
+	"cmp"
+	"fmt"
+	"maps"
+	"math"
+	"slices"
+
+	"cirrus.example/cirrus/internal/records/quantity"
+	"cirrus.example/cirrus/internal/records/source"
+	"cirrus.example/cirrus/internal/schema"
+)
+
+// rangeTolerance keeps a bound that was stored as a float32 or converted from counting as outside.
+const rangeTolerance = 1e-6
+
+// synonyms lists spellings that mean the same category.
+var synonyms = [][]string{{"true", "yes", "1"}, {"false", "no", "0"}, {"female", "f"}, {"male", "m"}, {"yes", "y"}, {"no", "n"}}
+
+// cellEncoder converts cells to the codes of one column. A code depends on the cell, the schema
+// and the mapping alone. It is immutable.
+type cellEncoder struct {
+	column      *schema.Column
+	rule        ColumnMapping
+	notation    quantity.Notation
+	missingCode byte
+	defaultCode byte
+	// exactCodes and normalizedCodes hold categories, replaced values and declared missing values.
+	exactCodes, normalizedCodes map[string]byte
+	// numberCodes holds the entries of normalizedCodes that are numbers.
+	numberCodes       map[float64]byte
+	factors           map[string]float64
+	defaultConversion quantity.Conversion
+}
+
+func newCellEncoder(column *schema.Column, mapping Mapping, origin field) (*cellEncoder, error) {
+	e := &cellEncoder{
+		column: column, rule: mapping.Columns[column.Name], notation: selectNotation(mapping, origin.file),
+		missingCode: column.MissingCode(), defaultConversion: quantity.Identity,
+		exactCodes: map[string]byte{}, normalizedCodes: map[string]byte{}, numberCodes: map[float64]byte{}, factors: map[string]float64{},
+	}
+	e.addCategories()
+	if err := e.addReplacements(slices.Concat(mapping.Missing, e.rule.Missing)); err != nil {
+		return nil, err
+	}
+	for unit, factor := range e.rule.Factors {
+		e.factors[quantity.NormalizeUnit(unit)] = factor
+	}
+	if unit := cmp.Or(e.rule.Unit, origin.headerUnit); unit != "" && column.IsNumeric() && e.rule.getStartDate() == "" {
+		var isKnown bool
+		if e.defaultConversion, isKnown = e.findConversion(unit); !isKnown {
+			return nil, fmt.Errorf("unit %q has no known conversion to %q; in the mapping, set the column's factors or unit", unit, column.Unit)
+		}
+	}
+	return e, nil
+}
+
+func selectNotation(mapping Mapping, file *inputFile) quantity.Notation {
+	switch {
+	case file == nil || file.Format == source.FormatExcel || file.Format == source.FormatFHIR:
+		return quantity.NotationLikelyPoint // These store numbers with a point in every locale.
+	case mapping.Decimal == ",":
+		return quantity.NotationComma
+	case mapping.Decimal == ".":
+		return quantity.NotationPoint
+	case file.Separator == ';':
+		return quantity.NotationUnknown
+	}
+	return quantity.NotationLikelyPoint
+}
+
+func (e *cellEncoder) addSpelling(text string, code byte) {
+	e.exactCodes[text], e.normalizedCodes[normalizeText(text)] = code, code
+	if number, isNumber := quantity.ParsePlain(text, quantity.NotationLikelyPoint); isNumber {
+		e.numberCodes[number] = code
+		if number != math.Trunc(number) {
+			e.numberCodes[float64(float32(number))] = code
+		}
+	}
+}
+
+// addCategories accepts the other spellings of each value, unless they could mean another value.
+func (e *cellEncoder) addCategories() {
+	codesBySpelling := map[string][]byte{}
+	for code, value := range e.column.Values {
+		spellings := []string{normalizeText(value)}
+		for _, group := range synonyms {
+			if slices.Contains(group, spellings[0]) && len(e.column.Values) <= 3 {
+				spellings = append(spellings, group...)
+			}
+		}
+		for _, spelling := range spellings {
+			codesBySpelling[spelling] = slices.Compact(append(codesBySpelling[spelling], byte(code)))
+		}
+	}
+	for spelling, codes := range codesBySpelling {
+		if len(codes) == 1 {
+			e.addSpelling(spelling, codes[0])
+		}
+	}
+	for code, value := range e.column.Values {
+		e.exactCodes[value] = byte(code)
+	}
+}
+
+func (e *cellEncoder) addReplacements(missingTokens []string) (err error) {
+	for _, token := range missingTokens {
+		// A token for all columns does not hide a category of this one.
+		if !slices.Contains(e.column.Values, token) || slices.Contains(e.rule.Missing, token) {
+			e.addSpelling(token, e.missingCode)
+		}
+	}
+	for _, text := range slices.Sorted(maps.Keys(e.rule.Values)) {
+		code, err := e.encodeConstant(e.rule.Values[text])
+		if err != nil {
+			return fmt.Errorf("values: %w", err)
+		}
+		e.addSpelling(text, code)
+	}
+	if e.defaultCode, err = e.encodeConstant(e.rule.Default); err != nil {
+		return fmt.Errorf("default: %w", err)
+	}
+	return nil
+}
+
+// encodeConstant encodes a value from the mapping, which is in the schema's terms and unit.
+func (e *cellEncoder) encodeConstant(text string) (byte, error) {
+	if text == "" {
+		return e.missingCode, nil
+	}
+	if !e.column.IsNumeric() {
+		if index := slices.Index(e.column.Values, text); index >= 0 {
+			return byte(index), nil
+		}
+		return 0, fmt.Errorf("%q is not one of %q", text, e.column.Values)
+	}
+	result := quantity.Parse(text, quantity.NotationPoint)
+	if len(result.Values) != 1 || result.Unit != "" || !e.isInRange(result.Values[0]) {
+		return 0, fmt.Errorf("%q is not a number from %g to %g", text, e.column.Min, e.column.Max)
+	}
+	code, _ := e.encodeNumber(result.Values[0], result.Censoring)
+	return code, nil
+}
+
+// findConversion accepts any unit if neither the schema nor the mapping names one.
+func (e *cellEncoder) findConversion(unit string) (quantity.Conversion, bool) {
+	if unit == "" {
+		return e.defaultConversion, true
+	}
+	if len(e.factors) == 0 && (e.column.Unit == "" || e.column.Unit == unit) {
+		return quantity.Identity, true
+	}
+	if factor, exists := e.factors[quantity.NormalizeUnit(unit)]; exists {
+		return quantity.Conversion{Factor: factor}, true
+	}
+	return quantity.FindConversion(unit, e.column.Unit)
+}
+
+// encodeCell returns the code of cell, and any issue. unit and censoring come from the other
+// fields of a long record.
+func (e *cellEncoder) encodeCell(cell *source.Cell, unit string, censoring quantity.Censoring) (byte, IssueKind) {
+	number, isNumber := cell.Number, cell.IsNumber
+	if !isNumber && cell.Text == "" {
+		return e.missingCode, ""
+	}
+	if !isNumber && e.column.IsNumeric() {
+		number, isNumber = quantity.ParsePlain(cell.Text, e.notation)
+	}
+	if !isNumber {
+		return e.encodeText(cell.Text, unit, censoring)
+	}
+	if len(e.numberCodes) > 0 {
+		if code, exists := e.numberCodes[number]; exists {
+			return code, ""
+		}
+	}
+	if !e.column.IsNumeric() {
+		return e.encodeText(cell.String(), unit, censoring)
+	}
+	conversion, isKnown := e.findConversion(unit)
+	if !isKnown {
+		return e.missingCode, IssueUnexpectedUnit
+	}
+	return e.encodeNumber(conversion.Apply(number), censoring)
+}
+
+func (e *cellEncoder) encodeText(text, unit string, censoring quantity.Censoring) (byte, IssueKind) {
+	if code, exists := e.exactCodes[text]; exists {
+		return code, ""
+	}
+	normalized := normalizeText(text)
+	switch code, exists := e.normalizedCodes[normalized]; {
+	case exists:
+		return code, ""
+	case isMissingToken(normalized):
+		return e.missingCode, ""
+	case !e.column.IsNumeric():
+		return e.missingCode, IssueUnknownCategory
+	}
+	result := quantity.Parse(text, e.notation)
+	conversion, isKnown := e.findConversion(cmp.Or(result.Unit, unit))
+	switch {
+	case result.HasPeriodGroups:
+		return e.missingCode, IssueLocaleDamage
+	case result.Values == nil || result.Unit != "" && e.column.Unit == "" && len(e.factors) == 0:
+		return e.missingCode, IssueUnreadableNumber
+	case !isKnown:
+		return e.missingCode, IssueUnexpectedUnit
+	}
+	if len(result.Values) > 1 {
+		// The public range may exclude one reading. Other records must not: see journal/record-isolation.md.
+		result.Values = slices.DeleteFunc(result.Values, func(value float64) bool { return !e.isInRange(conversion.Apply(value)) })
+		if len(result.Values) != 1 {
+			return e.missingCode, IssueAmbiguousNumber
+		}
+	}
+	return e.encodeNumber(conversion.Apply(result.Values[0]), cmp.Or(result.Censoring, censoring))
+}
+
+func (e *cellEncoder) isInRange(value float64) bool {
+	low, high := e.column.Min, e.column.Max
+	return low-rangeTolerance*math.Abs(low) <= value && value <= high+rangeTolerance*math.Abs(high)
+}
+
+func (e *cellEncoder) encodeNumber(value float64, censoring quantity.Censoring) (byte, IssueKind) {
+	code := e.column.EncodeNumber(value)
+	switch {
+	case censoring != quantity.Measured:
+		// The adjacent level differs from a measurement at the limit, and keeps the order of results.
+		levels, adjacent := e.column.Levels(), int(code)+int(censoring)
+		if adjacent < 0 || adjacent >= len(levels) || !e.isInRange(value) || value > 0 && levels[adjacent] <= 0 {
+			return code, IssueLimitOffGrid
+		}
+		return byte(adjacent), IssueCensored
+	case e.isInRange(value):
+		return code, ""
+	case e.rule.OutOfRange == "missing":
+		return e.missingCode, IssueOutOfRange
+	}
+	return code, IssueOutOfRange
+}

@@ -1,0 +1,129 @@
+package records
+
+import (
+	"strings"
+
+	"cirrus.example/cirrus/internal/dataset"
+)
+
+type groupKey struct {
+	patient uint32
+	fields  string
+}
+
+// collector assembles encoded blocks, in file order, into a dataset. It is the only step that
+// relates one record to another, and it relates only records of the same patient.
+type collector struct {
+	data         *dataset.Dataset
+	encoders     []*cellEncoder
+	issues       issueLog
+	patientsByID map[string]uint32
+	rowsByGroup  map[groupKey]int
+	// lines holds the line of each row's first record.
+	lines []int
+	// minutes holds the time of each cell, row by row, if the mapping has order_by.
+	minutes []int32
+}
+
+func newCollector(encoder *blockEncoder, rowCapacity int, issues issueLog) *collector {
+	data := &dataset.Dataset{Schema: encoder.schema}
+	for _, column := range encoder.schema.Columns {
+		data.Columns = append(data.Columns, make([]byte, 0, rowCapacity*column.CellSize()))
+	}
+	return &collector{data: data, encoders: encoder.cellEncoders, issues: issues, patientsByID: map[string]uint32{}, rowsByGroup: map[groupKey]int{}}
+}
+
+func (c *collector) addBlock(block *encodedBlock) {
+	for _, issue := range block.issues {
+		c.issues.mergeIssue(issue)
+	}
+	for start := 0; start < len(block.lines); start++ {
+		if block.groupKeys != nil {
+			if !block.isSkipped[start] {
+				c.mergeRecord(block, start)
+			}
+			continue
+		}
+		end := start
+		for end < len(block.lines) && !block.isSkipped[end] {
+			end++
+		}
+		c.appendRecords(block, start, end)
+		start = end
+	}
+}
+
+func (c *collector) appendRecords(block *encodedBlock, start, end int) {
+	for record := start; record < end; record++ {
+		c.data.Patients = append(c.data.Patients, c.findPatient(block, record))
+	}
+	c.lines = append(c.lines, block.lines[start:end]...)
+	for index, codes := range block.columns {
+		size := c.encoders[index].column.CellSize()
+		c.data.Columns[index] = append(c.data.Columns[index], codes[start*size:end*size]...)
+	}
+}
+
+// findPatient returns the index of a record's patient, whom it adds if necessary.
+func (c *collector) findPatient(block *encodedBlock, record int) uint32 {
+	if block.patientIDs != nil {
+		if patient, exists := c.patientsByID[block.patientIDs[record]]; exists {
+			return patient
+		}
+		id := strings.Clone(block.patientIDs[record]) // Releases the rest of the line.
+		c.patientsByID[id], c.data.PatientIDs = uint32(c.data.PatientCount), append(c.data.PatientIDs, id)
+	}
+	c.data.PatientCount++
+	return uint32(c.data.PatientCount - 1)
+}
+
+// mergeRecord keeps, for each column of the record's group, the earliest value that is not missing.
+func (c *collector) mergeRecord(block *encodedBlock, record int) {
+	key := groupKey{c.findPatient(block, record), block.groupKeys[record]}
+	row, exists := c.rowsByGroup[key]
+	if !exists {
+		c.rowsByGroup[key] = c.data.RowCount()
+		c.appendRecords(block, record, record+1)
+		for index := 0; block.minutes != nil && index < len(block.columns); index++ {
+			c.minutes = append(c.minutes, block.minutes[record])
+		}
+		return
+	}
+	for index, encoder := range c.encoders {
+		code, cellIndex := block.columns[index][record], row*len(c.encoders)+index
+		if code == encoder.missingCode {
+			continue
+		}
+		if c.data.Columns[index][row] == encoder.missingCode || block.minutes != nil && block.minutes[record] < c.minutes[cellIndex] {
+			c.data.Columns[index][row] = code
+			if block.minutes != nil {
+				c.minutes[cellIndex] = block.minutes[record]
+			}
+		}
+	}
+}
+
+// finishDataset applies default values and removes unusable rows.
+func (c *collector) finishDataset() *dataset.Dataset {
+	for index, encoder := range c.encoders {
+		for row := 0; encoder.defaultCode != encoder.missingCode && row < c.data.RowCount(); row++ {
+			if c.data.Columns[index][row] == encoder.missingCode {
+				c.data.Columns[index][row] = encoder.defaultCode
+			}
+		}
+	}
+	tableSchema := c.data.Schema
+	isKept, hasRow := make([]bool, c.data.RowCount()), make([]bool, c.data.PatientCount)
+	for row, label := range c.data.Labels() {
+		switch patient := c.data.Patients[row]; {
+		case int(label) == tableSchema.ClassCount():
+			c.issues.addIssue(IssueNoLabel, tableSchema.Label, c.lines[row], "")
+		case tableSchema.OneRowPerPatient && hasRow[patient]:
+			c.issues.addIssue(IssueRepeatedPatient, "", c.lines[row], "")
+		default:
+			isKept[row], hasRow[patient] = true, true
+		}
+	}
+	c.data.KeepRows(isKept)
+	return c.data
+}

@@ -1,0 +1,148 @@
+package imaging
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"slices"
+	"strconv"
+	"strings"
+)
+
+// The tags that are read (DICOM PS3.6).
+const (
+	tagTransferSyntax      = 0x00020010
+	tagSamplesPerPixel     = 0x00280002
+	tagPhotometric         = 0x00280004
+	tagFrameCount          = 0x00280008
+	tagRows                = 0x00280010
+	tagColumns             = 0x00280011
+	tagBitsAllocated       = 0x00280100
+	tagBitsStored          = 0x00280101
+	tagPixelRepresentation = 0x00280103
+	tagWindowCenter        = 0x00281050
+	tagWindowWidth         = 0x00281051
+	tagRescaleIntercept    = 0x00281052
+	tagRescaleSlope        = 0x00281053
+	tagPixelData           = 0x7fe00010
+	tagItemEnd             = 0xfffee00d
+	tagSequenceEnd         = 0xfffee0dd
+)
+
+const (
+	syntaxImplicit     = "1.2.840.10008.1.2"
+	syntaxExplicit     = "1.2.840.10008.1.2.1"
+	syntaxBaselineJPEG = "1.2.840.10008.1.2.4.50"
+
+	metadataGroup   = 0x0002
+	imageGroup      = 0x0028
+	delimiterGroup  = 0xfffe
+	preambleSize    = 132
+	undefinedLength = 0xffffffff
+	maxNestingDepth = 64
+)
+
+var (
+	errTruncated = errors.New("DICOM file is truncated or corrupt")
+	// These value representations have a four-byte length.
+	longRepresentations = strings.Fields("OB OD OF OL OV OW SQ SV UC UN UR UT UV")
+)
+
+// attributes maps top-level tags to their values.
+type attributes map[uint32][]byte
+
+func isDICOM(content []byte) bool {
+	return len(content) >= preambleSize && string(content[preambleSize-4:preambleSize]) == "DICM"
+}
+
+// elementReader slices values from the file and never allocates by a declared length, so that one
+// corrupt file cannot exhaust memory and abort a fit. See journal/record-isolation.md.
+type elementReader struct{ remaining []byte }
+
+// parseAttributes reads the elements up to the pixel data.
+func parseAttributes(content []byte) (attributes, error) {
+	reader, parsed := elementReader{content[preambleSize:]}, attributes{}
+	for len(reader.remaining) >= 2 {
+		isMetadata := binary.LittleEndian.Uint16(reader.remaining) == metadataGroup
+		syntax := parsed.getText(tagTransferSyntax)
+		if !isMetadata && syntax != syntaxImplicit && syntax != syntaxExplicit && syntax != syntaxBaselineJPEG {
+			return nil, fmt.Errorf("DICOM transfer syntax %q is not supported; convert the file with 'gdcmconv --raw'", syntax)
+		}
+		tag, value, err := reader.readElement(isMetadata || syntax != syntaxImplicit, 0)
+		if err != nil {
+			return nil, err
+		}
+		if isMetadata || tag>>16 == imageGroup || tag == tagPixelData {
+			parsed[tag] = value
+		}
+		if tag == tagPixelData {
+			return parsed, nil
+		}
+	}
+	return nil, errors.New("DICOM file has no pixel data")
+}
+
+func (r *elementReader) readElement(isExplicit bool, depth int) (tag uint32, value []byte, err error) {
+	header, order := r.remaining, binary.LittleEndian
+	if len(header) < 8 || depth > maxNestingDepth {
+		return 0, nil, errTruncated
+	}
+	tag = uint32(order.Uint16(header))<<16 | uint32(order.Uint16(header[2:]))
+	headerSize, length := 8, order.Uint32(header[4:])
+	if isExplicit && tag>>16 != delimiterGroup {
+		representation := string(header[4:6])
+		// The content of an element of unknown representation is always implicit.
+		length, isExplicit = uint32(order.Uint16(header[6:])), representation != "UN"
+		if slices.Contains(longRepresentations, representation) {
+			if headerSize = 12; len(header) < headerSize {
+				return 0, nil, errTruncated
+			}
+			length = order.Uint32(header[8:])
+		}
+	}
+	r.remaining = r.remaining[headerSize:]
+	if length == undefinedLength {
+		value, err = r.readChildren(isExplicit, depth+1, tag == tagPixelData)
+		return tag, value, err
+	}
+	if int64(length) > int64(len(r.remaining)) {
+		return 0, nil, errTruncated
+	}
+	value, r.remaining = r.remaining[:length], r.remaining[length:]
+	return tag, value, nil
+}
+
+// readChildren reads up to a delimiter. For pixel data, it returns the concatenated fragments.
+func (r *elementReader) readChildren(isExplicit bool, depth int, isPixelData bool) (fragments []byte, err error) {
+	for isOffsetTable := true; ; isOffsetTable = false {
+		tag, value, err := r.readElement(isExplicit, depth)
+		if err != nil || tag == tagItemEnd || tag == tagSequenceEnd {
+			return fragments, err
+		}
+		if isPixelData && !isOffsetTable {
+			fragments = append(fragments, value...)
+		}
+	}
+}
+
+// getText returns the first value of a string attribute.
+func (a attributes) getText(tag uint32) string {
+	const maxTextSize = 64
+	text, _, _ := strings.Cut(string(a[tag][:min(len(a[tag]), maxTextSize)]), `\`)
+	return strings.Trim(text, " \x00")
+}
+
+func (a attributes) getDecimal(tag uint32, defaultValue float64) float64 {
+	if value, err := strconv.ParseFloat(a.getText(tag), 64); err == nil && -1e15 < value && value < 1e15 {
+		return value
+	}
+	return defaultValue
+}
+
+// getShort returns an unsigned 16-bit attribute, or zero.
+func (a attributes) getShort(tag uint32) int {
+	if len(a[tag]) < 2 {
+		return 0
+	}
+	return int(binary.LittleEndian.Uint16(a[tag]))
+}

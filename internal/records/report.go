@@ -1,0 +1,134 @@
+package records
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"strings"
+
+	"cirrus.example/cirrus/internal/records/source"
+)
+
+const maxExampleCount = 3
+
+// IssueKind names a reason why a cell or row was not used as written.
+type IssueKind string
+
+// The kinds of issue.
+const (
+	IssueUnreadableNumber IssueKind = "unreadable_number"
+	IssueAmbiguousNumber  IssueKind = "ambiguous_number"
+	IssueLocaleDamage     IssueKind = "locale_damage"
+	IssueUnexpectedUnit   IssueKind = "unexpected_unit"
+	IssueUnreadableDate   IssueKind = "unreadable_date"
+	IssueDateOrder        IssueKind = "date_order"
+	IssueUnknownCategory  IssueKind = "unknown_category"
+	IssueOutOfRange       IssueKind = "out_of_range"
+	IssueCensored         IssueKind = "censored"
+	IssueLimitOffGrid     IssueKind = "limit_off_grid"
+	IssueUnmappedCode     IssueKind = "unmapped_code"
+	IssueUnmatchedKey     IssueKind = "unmatched_key"
+	IssueConflictingKey   IssueKind = "conflicting_key"
+	IssueMalformedRecord  IssueKind = "malformed_record"
+	IssueNoPatientID      IssueKind = "no_patient_id"
+	IssueNoLabel          IssueKind = "no_label"
+	IssueRepeatedPatient  IssueKind = "repeated_patient"
+	IssueUnreadableImage  IssueKind = "unreadable_image"
+)
+
+var adviceByKind = map[IssueKind]string{
+	IssueUnreadableNumber: "Not a number; read as missing. Translate such text with the column's values or missing setting.",
+	IssueAmbiguousNumber:  `The mark may be a decimal or a thousands separator; read as missing. Set the mapping's decimal to "." or ",".`,
+	IssueLocaleDamage: "Several periods in one number; read as missing. A spreadsheet with another locale probably removed the decimal marks, " +
+		`so OTHER VALUES IN THIS FILE MAY BE WRONG TOO: export it again. If periods do group thousands here, set decimal: ",".`,
+	IssueUnexpectedUnit:  "The unit has no known conversion to the schema's; read as missing. Add it to the column's factors.",
+	IssueUnreadableDate:  "Not a date in the mapping's date_format (default YYYY-MM-DD); read as missing.",
+	IssueDateOrder:       "The date is before its start date; read as missing.",
+	IssueUnknownCategory: "Not one of the schema's values; read as missing. Translate it with the column's values setting.",
+	IssueOutOfRange:      "Outside the schema's range; clamped, or missing with out_of_range: missing. Check the unit, and list placeholders under missing.",
+	IssueCensored:        "A detection limit; read as the adjacent level beyond the limit. No action is needed.",
+	IssueLimitOffGrid:    "A detection limit at the end of the schema's grid; read as the limit itself. A wider range or a log scale would keep it distinct.",
+	IssueUnmappedCode:    "No column lists this test code; the record is ignored.",
+	IssueUnmatchedKey:    "The joined file has no row with this key; its fields are blank.",
+	IssueConflictingKey:  "The joined file repeats a key with other values; the first row is used.",
+	IssueMalformedRecord: "Wrong number of fields, unclosed quote, invalid JSON or a line over 1 MiB; the record is dropped.",
+	IssueNoPatientID:     "The patient ID is blank or was rounded by a spreadsheet (1.2E+11); the record is dropped. If only a patient's first row has it, set fill_down.",
+	IssueNoLabel:         "The label is missing or unknown; the row is dropped. Set the label's values or default.",
+	IssueRepeatedPatient: "The schema allows one row per patient; the later rows are dropped. To merge them, set group_by to the patient ID.",
+	IssueUnreadableImage: "The image could not be decoded; the row is dropped.",
+}
+
+// Issue counts one kind of problem in one column.
+type Issue struct {
+	Kind IssueKind `json:"kind"`
+	// Column is a schema column, an input field or a joined file. It is empty for a whole record.
+	Column    string `json:"column,omitempty"`
+	Count     int    `json:"count"`
+	FirstLine int    `json:"first_line"`
+	// Examples holds the first distinct cells, which may be patient data.
+	Examples []string `json:"examples,omitempty"`
+	// Advice states the consequence and the fix.
+	Advice string `json:"advice"`
+}
+
+// Report describes a read. It is exact, not differentially private, and must not leave the site.
+type Report struct {
+	Format       source.Format `json:"format"`
+	RowCount     int           `json:"row_count"`
+	PatientCount int           `json:"patient_count"`
+	// The following counts summarize Issues.
+	DroppedRowCount     int     `json:"dropped_row_count"`
+	UnreadableCellCount int     `json:"unreadable_cell_count"`
+	UnknownCellCount    int     `json:"unknown_cell_count"`
+	ClampedCellCount    int     `json:"clamped_cell_count"`
+	Issues              []Issue `json:"issues"`
+}
+
+type issueKey struct {
+	kind   IssueKind
+	column string
+}
+
+// issueLog accumulates issues on one goroutine.
+type issueLog map[issueKey]*Issue
+
+func (l issueLog) addIssue(kind IssueKind, column string, line int, example string) {
+	l.mergeIssue(&Issue{Kind: kind, Column: column, Count: 1, FirstLine: line, Examples: []string{example}})
+}
+
+func (l issueLog) mergeIssue(added *Issue) {
+	key := issueKey{added.Kind, added.Column}
+	issue := l[key]
+	if issue == nil {
+		issue = &Issue{Kind: key.kind, Column: key.column, FirstLine: added.FirstLine, Advice: adviceByKind[key.kind]}
+		l[key] = issue
+	}
+	issue.Count += added.Count
+	for _, example := range added.Examples {
+		if example == "" || len(issue.Examples) == maxExampleCount || slices.Contains(issue.Examples, example) {
+			continue
+		}
+		if example = fmt.Sprintf("%.120s", strings.ToValidUTF8(example, "\ufffd")); !slices.Contains(issue.Examples, example) {
+			issue.Examples = append(issue.Examples, example)
+		}
+	}
+}
+
+func (l issueLog) buildReport() *Report {
+	report := &Report{Issues: []Issue{}}
+	for _, issue := range l {
+		report.Issues = append(report.Issues, *issue)
+		switch issue.Kind {
+		case IssueUnreadableNumber, IssueAmbiguousNumber, IssueLocaleDamage, IssueUnexpectedUnit, IssueUnreadableDate, IssueDateOrder:
+			report.UnreadableCellCount += issue.Count
+		case IssueUnknownCategory:
+			report.UnknownCellCount += issue.Count
+		case IssueOutOfRange:
+			report.ClampedCellCount += issue.Count
+		case IssueMalformedRecord, IssueNoPatientID, IssueNoLabel, IssueRepeatedPatient, IssueUnreadableImage:
+			report.DroppedRowCount += issue.Count
+		}
+	}
+	slices.SortFunc(report.Issues, func(a, b Issue) int { return cmp.Or(cmp.Compare(a.Kind, b.Kind), cmp.Compare(a.Column, b.Column)) })
+	return report
+}

@@ -1,0 +1,166 @@
+package source
+
+import (
+	"cmp"
+	"io"
+	"strings"
+)
+
+// maxRecordLineCount bounds the line breaks inside the quoted fields of one record.
+const maxRecordLineCount = 256
+
+// csvReader parses RFC 4180. It differs from encoding/csv in that a quote that is never closed
+// costs only its own record: a line that is a whole record is never part of another.
+// See journal/record-isolation.md.
+type csvReader struct {
+	lines     *lineReader
+	separator byte
+	// A record may omit the fields under the unnamed columns at the end of the header.
+	minFieldCount, maxFieldCount int
+}
+
+func (t *Table) openCSV(file io.Reader, options Options) error {
+	lines, err := newLineReader(file, options.Encoding)
+	if err != nil {
+		return err
+	}
+	search := headerSearch{required: options.Required}
+	for range maxHeaderLine {
+		first, _ := lines.readLine()
+		for _, separator := range []byte(",;\t|") {
+			reader := &csvReader{lines: lines, separator: separator}
+			text, continuationCount := reader.extendRecord(first.text)
+			header, _ := reader.splitFields(text, nil)
+			if !search.tryCandidate(header) {
+				continue
+			}
+			lines.skipLines(continuationCount)
+			reader.minFieldCount, reader.maxFieldCount = len(header), len(header)
+			for isBlankRow(header[reader.minFieldCount-1:]) {
+				reader.minFieldCount--
+			}
+			t.Format, t.Header, t.Separator, t.ReadBlocks = FormatCSV, header, separator, reader.readBlocks
+			return nil
+		}
+	}
+	return cmp.Or(lines.getError(), search.explainFailure())
+}
+
+func (r *csvReader) readBlocks(fields []int, submit SubmitFunc) error {
+	return r.lines.submitRecords(r.readRecord, func(records []line) *Block { return r.decodeBlock(records, fields) }, submit)
+}
+
+func (r *csvReader) readRecord() (line, bool) {
+	record, exists := r.lines.readLine()
+	text, continuationCount := r.extendRecord(record.text)
+	r.lines.skipLines(continuationCount)
+	record.text = text
+	return record, exists
+}
+
+// extendRecord appends the following lines to first if they close its quoted field and the
+// result is well formed. It returns the record and the number of lines appended.
+func (r *csvReader) extendRecord(first string) (string, int) {
+	if !hasOddQuoteCount(first) {
+		return first, 0
+	}
+	if _, quoting := r.splitFields(first, nil); quoting != quotingOpen {
+		return first, 0
+	}
+	parts := []string{first}
+	for size := len(first); size < maxLineSize && len(parts) < maxRecordLineCount; {
+		next, exists := r.lines.peekLine(len(parts) - 1)
+		if !exists || next.isOversized || r.isWholeRecord(next.text) {
+			break
+		}
+		parts, size = append(parts, next.text), size+len(next.text)
+		if hasOddQuoteCount(next.text) {
+			isHeader := r.maxFieldCount == 0
+			if joined := strings.Join(parts, "\n"); isHeader || r.isWholeRecord(joined) {
+				return joined, len(parts) - 1
+			}
+			break
+		}
+	}
+	return first, 0
+}
+
+func hasOddQuoteCount(text string) bool { return strings.Count(text, `"`)%2 == 1 }
+
+func (r *csvReader) isWholeRecord(text string) bool {
+	values, quoting := r.splitFields(text, nil)
+	return quoting == quotingStrict && r.hasFieldCount(values)
+}
+
+func (r *csvReader) hasFieldCount(values []string) bool {
+	return r.minFieldCount <= len(values) && len(values) <= r.maxFieldCount
+}
+
+func (r *csvReader) decodeBlock(records []line, fields []int) *Block {
+	block := newBlock(len(fields), len(records))
+	buffer := make([]string, 0, r.maxFieldCount)
+	for _, record := range records {
+		values, quoting := r.splitFields(record.text, buffer)
+		isIntact := quoting != quotingOpen && !record.isOversized
+		switch {
+		case isIntact && isBlankRow(values):
+		case isIntact && r.hasFieldCount(values):
+			block.appendRow(record.number, values, fields)
+		default:
+			block.MalformedLines = append(block.MalformedLines, record.number)
+		}
+	}
+	return block
+}
+
+// quoting classifies the use of quotes in a record.
+type quoting int
+
+const (
+	quotingStrict  quoting = iota // as RFC 4180 requires
+	quotingLiteral                // a quote inside an unquoted field, or text after a closing quote
+	quotingOpen                   // the last quoted field is not closed
+)
+
+// splitFields appends the fields of text to values.
+func (r *csvReader) splitFields(text string, values []string) ([]string, quoting) {
+	result := quotingStrict
+	for start := 0; start <= len(text); start++ {
+		for start < len(text) && text[start] == ' ' {
+			start++
+		}
+		quoted, isQuoted := "", start < len(text) && text[start] == '"'
+		if isQuoted {
+			end := findClosingQuote(text, start+1)
+			if end < 0 {
+				return values, quotingOpen
+			}
+			quoted, start = strings.ReplaceAll(text[start+1:end], `""`, `"`), end+1
+		}
+		end := start
+		for ; end < len(text) && text[end] != r.separator; end++ {
+			if text[end] == '"' || isQuoted && text[end] != ' ' {
+				result = quotingLiteral
+			}
+		}
+		value := text[start:end]
+		if isQuoted {
+			value = quoted + strings.TrimRight(value, " ")
+		}
+		values, start = append(values, value), end
+	}
+	return values, result
+}
+
+// findClosingQuote returns the index of the first quote from start on that is not doubled, or -1.
+func findClosingQuote(text string, start int) int {
+	for index := start; index < len(text); index++ {
+		if text[index] == '"' {
+			if index+1 == len(text) || text[index+1] != '"' {
+				return index
+			}
+			index++
+		}
+	}
+	return -1
+}

@@ -1,0 +1,97 @@
+package source
+
+import (
+	"fmt"
+	"io"
+	"slices"
+	"strconv"
+	"time"
+
+	"github.com/xuri/excelize/v2"
+)
+
+// maxWorkbookSize bounds the decompressed size of a workbook.
+const maxWorkbookSize = 4 << 30
+
+// Raw values are independent of a cell's display format, which may round or group digits.
+var excelOptions = excelize.Options{RawCellValue: true, UnzipSizeLimit: maxWorkbookSize, UnzipXMLSizeLimit: maxWorkbookSize}
+
+// openExcel holds the worksheets in memory, so that no patient record reaches a temporary file.
+func (t *Table) openExcel(file io.Reader, options Options) error {
+	workbook, err := excelize.OpenReader(file, excelOptions)
+	if err != nil {
+		return fmt.Errorf("open workbook: %w; save it as CSV", err)
+	}
+	t.Format, t.closers = FormatExcel, append(t.closers, workbook)
+	if properties, err := workbook.GetWorkbookProps(); err == nil && properties.Date1904 != nil {
+		t.hasEpoch1904 = *properties.Date1904
+	}
+	sheets := workbook.GetSheetList()
+	if options.Sheet != "" {
+		if !slices.Contains(sheets, options.Sheet) {
+			return fmt.Errorf("sheet is %q; expected one of %q", options.Sheet, sheets)
+		}
+		sheets = []string{options.Sheet}
+	}
+	search, selectedSheet := headerSearch{required: options.Required}, ""
+	for _, sheet := range sheets {
+		rows, err := workbook.Rows(sheet)
+		if err != nil {
+			continue // A chart sheet has no rows.
+		}
+		t.closers = append(t.closers, rows)
+		header, headerLine := findSheetHeader(rows, &search)
+		if header == nil {
+			continue
+		}
+		if selectedSheet != "" {
+			return fmt.Errorf("sheets %q and %q both have the columns; set the mapping's sheet, or combine them", selectedSheet, sheet)
+		}
+		selectedSheet, t.Header = sheet, header
+		t.ReadBlocks = func(fields []int, submit SubmitFunc) error { return readSheet(rows, headerLine+1, fields, submit) }
+	}
+	if selectedSheet == "" {
+		return search.explainFailure()
+	}
+	return nil
+}
+
+func findSheetHeader(rows *excelize.Rows, search *headerSearch) (Header, int) {
+	for lineNumber := 1; lineNumber <= maxHeaderLine && rows.Next(); lineNumber++ {
+		if values, err := rows.Columns(excelOptions); err == nil && search.tryCandidate(values) {
+			return values, lineNumber
+		}
+	}
+	return nil, 0
+}
+
+func readSheet(rows *excelize.Rows, lineNumber int, fields []int, submit SubmitFunc) error {
+	for {
+		block := newBlock(len(fields), blockRowCount)
+		for ; len(block.Lines) < blockRowCount && rows.Next(); lineNumber++ {
+			if values, err := rows.Columns(excelOptions); err != nil {
+				block.MalformedLines = append(block.MalformedLines, lineNumber)
+			} else if !isBlankRow(values) {
+				block.appendRow(lineNumber, values, fields)
+			}
+		}
+		isLast := len(block.Lines) < blockRowCount
+		if err := submit(func() *Block { return block }); err != nil {
+			return err
+		}
+		if isLast {
+			return rows.Error()
+		}
+	}
+}
+
+// ParseSerialDate converts the number as which a workbook stores a date.
+func (t *Table) ParseSerialDate(text string) (time.Time, bool) {
+	const maxSerial = 2958465 // 9999-12-31
+	serial, err := strconv.ParseFloat(text, 64)
+	if isInRange := 1 <= serial && serial <= maxSerial; t.Format != FormatExcel || err != nil || !isInRange {
+		return time.Time{}, false
+	}
+	date, err := excelize.ExcelDateToTime(serial, t.hasEpoch1904)
+	return date, err == nil
+}

@@ -1,0 +1,189 @@
+package source
+
+import (
+	"archive/zip"
+	"bufio"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io"
+	"math"
+	"regexp"
+	"slices"
+	"strconv"
+	"strings"
+
+	"github.com/klauspost/compress/flate"
+)
+
+const (
+	imagesArray = "images"
+	labelsArray = "labels"
+	// maxArrayHeaderSize bounds the dictionary at the start of an .npy entry.
+	maxArrayHeaderSize = 1 << 16
+)
+
+var (
+	dataTypePattern   = regexp.MustCompile(`'descr': *'([<>|=])(b1|[iu][1248]|f[48]|[SU]\d{1,3})'`)
+	shapePattern      = regexp.MustCompile(`'shape': *\((\d{1,12}),([\d, ]*)\)`)
+	imageShapePattern = regexp.MustCompile(`^(784|(1,)?28,28(,1)?)$`)
+)
+
+// array is an open .npy entry. An item is one element, or one image.
+type array struct {
+	reader             io.Reader
+	kind               byte
+	isBigEndian        bool
+	rowCount, itemSize int
+}
+
+func (t *Table) openNumPy(reader io.ReaderAt, size int64, options Options) error {
+	archive, err := zip.NewReader(reader, size)
+	if err != nil {
+		return fmt.Errorf("not a complete .npz file: %w", err)
+	}
+	archive.RegisterDecompressor(zip.Deflate, func(compressed io.Reader) io.ReadCloser {
+		return flate.NewReader(bufio.NewReaderSize(compressed, 1<<16))
+	})
+	var names []string
+	for _, entry := range archive.File {
+		names = append(names, strings.TrimSuffix(entry.Name, ".npy"))
+	}
+	imagesIndex, labelsIndex := slices.Index(names, imagesArray), slices.Index(names, labelsArray)
+	if imagesIndex < 0 || labelsIndex < 0 || options.ImageField == "" {
+		return fmt.Errorf("has arrays %.40q; expected %q and %q, and a schema of kind scan", names[:min(len(names), 10)], imagesArray, labelsArray)
+	}
+	images, err := t.openArray(archive.File[imagesIndex], true)
+	if err != nil {
+		return fmt.Errorf("array %q %w", imagesArray, err)
+	}
+	names[imagesIndex], names[labelsIndex] = options.ImageField, options.LabelField
+	t.Format, t.Header, t.RowCount = FormatNumPy, names, images.rowCount
+	openColumn := func(field int) (columnReader, error) {
+		opened, err := t.openArray(archive.File[field], field == imagesIndex)
+		switch {
+		case err != nil:
+			return nil, err
+		case opened.rowCount != t.RowCount:
+			return nil, fmt.Errorf("its length differs from that of array %q", imagesArray)
+		case field == imagesIndex:
+			return opened.newReader(func(item []byte) Cell { return Cell{Text: string(item)} }), nil
+		case field == labelsIndex:
+			return opened.newReader(func(item []byte) Cell { return getClassName(opened.convertItem(item), options.ClassNames) }), nil
+		}
+		return opened.newReader(opened.convertItem), nil
+	}
+	t.ReadBlocks = func(fields []int, submit SubmitFunc) error { return t.readColumns(fields, openColumn, submit) }
+	return nil
+}
+
+func getClassName(label Cell, classNames []string) Cell {
+	if !label.IsNumber {
+		return label
+	}
+	if index := int(label.Number); float64(index) == label.Number && 0 <= index && index < len(classNames) {
+		return Cell{Text: classNames[index]}
+	}
+	return Cell{Text: "index " + label.String()}
+}
+
+func (t *Table) openArray(entry *zip.File, isImage bool) (*array, error) {
+	reader, err := entry.Open()
+	if err != nil {
+		return nil, fmt.Errorf("cannot be opened: %w", err)
+	}
+	t.closers = append(t.closers, reader)
+	return parseArray(reader, isImage)
+}
+
+func parseArray(reader io.Reader, isImage bool) (*array, error) {
+	header, err := readArrayHeader(reader)
+	if err != nil {
+		return nil, fmt.Errorf("has no valid .npy header: %w", err)
+	}
+	dataType, shape := dataTypePattern.FindStringSubmatch(header), shapePattern.FindStringSubmatch(header)
+	if dataType == nil || shape == nil {
+		return nil, errors.New("is not an array of numbers or strings; convert Python objects with astype(str)")
+	}
+	parsed := &array{reader: reader, kind: dataType[2][0], isBigEndian: dataType[1] == ">"}
+	parsed.rowCount, _ = strconv.Atoi(shape[1]) // The patterns admit only short runs of digits.
+	parsed.itemSize, _ = strconv.Atoi(dataType[2][1:])
+	switch itemShape := strings.ReplaceAll(shape[2], " ", ""); {
+	case isImage && dataType[2] != "u1":
+		return nil, fmt.Errorf("has dtype %s; expected uint8 pixels from 0 to 255", dataType[2])
+	case isImage && !imageShapePattern.MatchString(itemShape):
+		return nil, fmt.Errorf("has shape (N,%s); expected (N,28,28)", itemShape)
+	case isImage && strings.Contains(header, "True"):
+		return nil, errors.New("is in Fortran order; save it after numpy.ascontiguousarray")
+	case isImage:
+		parsed.itemSize = 28 * 28
+	case itemShape != "" && itemShape != "1":
+		return nil, fmt.Errorf("has shape (N,%s); expected one value for each image", itemShape)
+	case parsed.kind == 'U':
+		parsed.itemSize *= 4
+	}
+	return parsed, nil
+}
+
+func readArrayHeader(reader io.Reader) (string, error) {
+	var signature [8]byte
+	if _, err := io.ReadFull(reader, signature[:]); err != nil || string(signature[:6]) != "\x93NUMPY" {
+		return "", errors.New("wrong signature")
+	}
+	var size [4]byte
+	sizeField := size[:]
+	if majorVersion := signature[6]; majorVersion == 1 {
+		sizeField = size[:2]
+	}
+	if _, err := io.ReadFull(reader, sizeField); err != nil || binary.LittleEndian.Uint32(size[:]) > maxArrayHeaderSize {
+		return "", errors.New("wrong size")
+	}
+	header := make([]byte, binary.LittleEndian.Uint32(size[:]))
+	_, err := io.ReadFull(reader, header)
+	return string(header), err
+}
+
+func (a *array) newReader(convert func(item []byte) Cell) columnReader {
+	buffer, remainingCount := make([]byte, blockRowCount*a.itemSize), a.rowCount
+	return func(cells []Cell, rowCount int) ([]Cell, error) {
+		_, err := io.ReadFull(a.reader, buffer[:rowCount*a.itemSize])
+		if remainingCount -= rowCount; err == nil && remainingCount == 0 {
+			// The archive verifies an entry's checksum only at its end.
+			_, err = io.ReadAll(io.LimitReader(a.reader, 1))
+		}
+		for row := range rowCount {
+			cells = append(cells, convert(buffer[row*a.itemSize:][:a.itemSize]))
+		}
+		return cells, err
+	}
+}
+
+func (a *array) convertItem(item []byte) Cell {
+	switch unusedBitCount := 64 - 8*len(item); {
+	case a.kind == 'S':
+		return Cell{Text: strings.TrimRight(string(item), "\x00")}
+	case a.kind == 'U':
+		var characters []rune
+		for encoded := range slices.Chunk(item, 4) {
+			characters = append(characters, rune(a.decodeBits(encoded)))
+		}
+		return Cell{Text: strings.TrimRight(string(characters), "\x00")}
+	case a.kind == 'f' && len(item) == 4:
+		return newFloatCell(float64(math.Float32frombits(uint32(a.decodeBits(item)))))
+	case a.kind == 'f':
+		return newFloatCell(math.Float64frombits(a.decodeBits(item)))
+	case a.kind == 'i':
+		return newIntegerCell(int64(a.decodeBits(item)) << unusedBitCount >> unusedBitCount)
+	}
+	return newIntegerCell(a.decodeBits(item))
+}
+
+func (a *array) decodeBits(encoded []byte) (bits uint64) {
+	for index, value := range encoded {
+		if a.isBigEndian {
+			index = len(encoded) - 1 - index
+		}
+		bits |= uint64(value) << (8 * index)
+	}
+	return bits
+}

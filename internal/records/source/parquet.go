@@ -1,0 +1,198 @@
+package source
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io"
+	"math"
+	"math/big"
+	"time"
+
+	"github.com/parquet-go/parquet-go"
+	"github.com/parquet-go/parquet-go/format"
+	"github.com/x448/float16"
+)
+
+// maxListLength bounds the pixels that are kept from one list cell.
+const maxListLength = 1 << 12
+
+func (t *Table) openParquet(reader io.ReaderAt, size int64) error {
+	file, err := parquet.OpenFile(reader, size, parquet.SkipPageIndex(true), parquet.SkipBloomFilters(true), parquet.ReadBufferSize(1<<16))
+	if err != nil {
+		return fmt.Errorf("not a complete Parquet file: %w", err)
+	}
+	t.Format, t.RowCount = FormatParquet, int(max(file.NumRows(), 0))
+	columns := file.Root().Columns()
+	for _, column := range columns {
+		t.Header = append(t.Header, column.Name())
+	}
+	t.ReadBlocks = func(fields []int, submit SubmitFunc) error {
+		return t.readColumns(fields, func(field int) (columnReader, error) { return t.openParquetColumn(columns[field]) }, submit)
+	}
+	return nil
+}
+
+// parquetColumn reads the values of one leaf column across pages and row groups.
+type parquetColumn struct {
+	pages           parquet.Pages
+	page            parquet.Page
+	values          parquet.ValueReader
+	buffer, pending []parquet.Value
+	convert         func(parquet.Value) Cell
+}
+
+func (t *Table) openParquetColumn(column *parquet.Column) (columnReader, error) {
+	for !column.Leaf() && len(column.Columns()) == 1 {
+		column = column.Columns()[0]
+	}
+	isList := column.MaxRepetitionLevel() > 0
+	if !column.Leaf() || isList && column.Type().Kind() != parquet.Int32 && column.Type().Kind() != parquet.Int64 {
+		return nil, errors.New("has a nested type; expected numbers, strings, bytes or a list of pixels")
+	}
+	reader := &parquetColumn{pages: column.Pages(), buffer: make([]parquet.Value, 1024), convert: selectConverter(column.Type())}
+	t.closers = append(t.closers, reader.pages)
+	if isList {
+		return reader.readLists, nil
+	}
+	return reader.readScalars, nil
+}
+
+// fillPending makes pending nonempty, or returns io.EOF.
+func (c *parquetColumn) fillPending() (err error) {
+	for len(c.pending) == 0 {
+		if c.values == nil {
+			parquet.Release(c.page)
+			if c.page, err = c.pages.ReadPage(); err != nil {
+				return err
+			}
+			c.values = c.page.Values()
+		}
+		count, err := c.values.ReadValues(c.buffer)
+		if err != nil && !errors.Is(err, io.EOF) {
+			return err
+		}
+		if c.pending = c.buffer[:count]; err != nil || count == 0 {
+			c.values = nil
+		}
+	}
+	return nil
+}
+
+func (c *parquetColumn) readScalars(cells []Cell, rowCount int) ([]Cell, error) {
+	for rowCount > 0 {
+		if err := c.fillPending(); err != nil {
+			return nil, err
+		}
+		count := min(rowCount, len(c.pending))
+		for _, value := range c.pending[:count] {
+			if value.IsNull() {
+				cells = append(cells, Cell{})
+			} else {
+				cells = append(cells, c.convert(value))
+			}
+		}
+		c.pending, rowCount = c.pending[count:], rowCount-count
+	}
+	return cells, nil
+}
+
+// readLists converts each list of integers to bytes. A list with any other element is blank.
+func (c *parquetColumn) readLists(cells []Cell, rowCount int) ([]Cell, error) {
+	buffer := make([]byte, 0, maxListLength)
+	for range rowCount {
+		pixels, isValid := buffer, true
+		for isFirst := true; ; isFirst = false {
+			err := c.fillPending()
+			if err != nil && (isFirst || !errors.Is(err, io.EOF)) {
+				return nil, err
+			}
+			if err != nil || !isFirst && c.pending[0].RepetitionLevel() == 0 {
+				break
+			}
+			value := c.pending[0]
+			if isValid = isValid && !value.IsNull() && value.Uint64() <= math.MaxUint8 && len(pixels) < maxListLength; isValid {
+				pixels = append(pixels, value.Byte())
+			}
+			c.pending = c.pending[1:]
+		}
+		if !isValid {
+			pixels = nil
+		}
+		cells = append(cells, Cell{Text: string(pixels)})
+	}
+	return cells, nil
+}
+
+func selectConverter(columnType parquet.Type) func(parquet.Value) Cell {
+	if columnType.LogicalType() == nil {
+		return convertPhysical
+	}
+	switch logical := columnType.LogicalType().Value.(type) {
+	case *format.DecimalType:
+		return func(value parquet.Value) Cell { return convertDecimal(value, int(logical.Scale)) }
+	case *format.DateType:
+		return func(value parquet.Value) Cell { return newTimeCell(int64(value.Int32()) * secondsPerDay) }
+	case *format.TimestampType:
+		ticksPerSecond := int64(time.Second / logical.Unit.Value.Duration())
+		return func(value parquet.Value) Cell { return newTimeCell(value.Int64() / ticksPerSecond) }
+	case *format.Float16Type:
+		return func(value parquet.Value) Cell {
+			return newFloatCell(float64(float16.Frombits(binary.LittleEndian.Uint16(value.ByteArray())).Float32()))
+		}
+	case *format.IntType:
+		if !logical.IsSigned {
+			mask := uint64(1)<<logical.BitWidth - 1
+			return func(value parquet.Value) Cell { return newIntegerCell(value.Uint64() & mask) }
+		}
+	}
+	return convertPhysical
+}
+
+const (
+	secondsPerDay      = 24 * 60 * 60
+	unixEpochJulianDay = 2440588
+)
+
+func newTimeCell(unixSeconds int64) Cell {
+	return Cell{Text: time.Unix(unixSeconds, 0).UTC().Format(time.DateTime), IsTime: true}
+}
+
+func convertPhysical(value parquet.Value) Cell {
+	switch value.Kind() {
+	case parquet.Double:
+		return newFloatCell(value.Double())
+	case parquet.Float:
+		return newFloatCell(float64(value.Float()))
+	case parquet.Int32:
+		return newIntegerCell(int64(value.Int32()))
+	case parquet.Int64:
+		return newIntegerCell(value.Int64())
+	case parquet.Boolean:
+		return Cell{Text: value.String()}
+	case parquet.Int96: // The timestamp of Spark and Hive: nanoseconds, then a Julian day.
+		words := value.Int96()
+		return newTimeCell((int64(words[2])-unixEpochJulianDay)*secondsPerDay + words.Int64()/int64(time.Second))
+	}
+	return Cell{Text: string(value.ByteArray())}
+}
+
+func convertDecimal(value parquet.Value, scale int) Cell {
+	unscaled := new(big.Int)
+	switch value.Kind() {
+	case parquet.Int32:
+		unscaled.SetInt64(int64(value.Int32()))
+	case parquet.Int64:
+		unscaled.SetInt64(value.Int64())
+	default: // Big-endian two's complement.
+		encoded := value.ByteArray()
+		if unscaled.SetBytes(encoded); len(encoded) > 0 && encoded[0] >= 0x80 {
+			unscaled.Sub(unscaled, new(big.Int).Lsh(big.NewInt(1), uint(8*len(encoded))))
+		}
+	}
+	number, _ := unscaled.Float64()
+	if scale == 0 && math.Abs(number) >= 1<<53 {
+		return Cell{Text: unscaled.String()}
+	}
+	return newFloatCell(number / math.Pow10(scale))
+}

@@ -1,0 +1,204 @@
+// Package source streams CSV, Parquet, Excel, NumPy and FHIR files as blocks of untyped cells.
+//
+// A file's format and dialect are chosen from its name, signature and header, never from its
+// records. A malformed record is skipped and counted; only damage to the file is an error.
+package source
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"io"
+	"math"
+	"os"
+	"path/filepath"
+	"strconv"
+	"strings"
+)
+
+// Format is the name of a file format.
+type Format string
+
+// The supported formats.
+const (
+	FormatCSV     Format = "CSV"
+	FormatParquet Format = "Parquet"
+	FormatExcel   Format = "Excel"
+	FormatNumPy   Format = "NumPy"
+	FormatFHIR    Format = "FHIR"
+)
+
+const (
+	// A block ends at blockRowCount rows or, in a text file, after blockSize bytes.
+	blockRowCount = 2048
+	blockSize     = 1 << 20
+)
+
+// Cell is a typed number, or else text or bytes. The zero value is blank.
+type Cell struct {
+	Text     string
+	Number   float64
+	IsNumber bool
+	// IsTime marks a typed date or timestamp, whose Text has the layout time.DateTime.
+	IsTime bool
+}
+
+func (c Cell) String() string {
+	if c.IsNumber {
+		return strconv.FormatFloat(c.Number, 'f', -1, 64)
+	}
+	return c.Text
+}
+
+// IsBlank reports whether the cell holds nothing but white space.
+func (c Cell) IsBlank() bool { return !c.IsNumber && strings.TrimSpace(c.Text) == "" }
+
+func newFloatCell(value float64) Cell {
+	if math.IsNaN(value) {
+		return Cell{}
+	}
+	return Cell{Number: value, IsNumber: true}
+}
+
+// newIntegerCell uses text where a float64 would merge neighboring identifiers.
+func newIntegerCell[T int64 | uint64](value T) Cell {
+	if number := float64(value); -1<<53 < number && number < 1<<53 {
+		return newFloatCell(number)
+	}
+	return Cell{Text: fmt.Sprint(value)}
+}
+
+// Block is a run of consecutive records.
+type Block struct {
+	// Columns holds the cells of each requested field.
+	Columns [][]Cell
+	// Lines holds each row's one-based line or row number in the file.
+	Lines []int
+	// MalformedLines holds the numbers of the records that were skipped.
+	MalformedLines []int
+}
+
+func newBlock(fieldCount, rowCapacity int) *Block {
+	block := &Block{Columns: make([][]Cell, fieldCount), Lines: make([]int, 0, rowCapacity)}
+	for index := range block.Columns {
+		block.Columns[index] = make([]Cell, 0, rowCapacity)
+	}
+	return block
+}
+
+// appendRow appends the values at the indexes in fields. Those past the end are blank.
+func (b *Block) appendRow(line int, values []string, fields []int) {
+	b.Lines = append(b.Lines, line)
+	for index, field := range fields {
+		var cell Cell
+		if field < len(values) {
+			cell.Text = values[field]
+		}
+		b.Columns[index] = append(b.Columns[index], cell)
+	}
+}
+
+// Options describes a file.
+type Options struct {
+	// Required holds the field names by which the header line is recognized.
+	Required []string
+	// Encoding is the character encoding of a text file with no byte order mark. The default is UTF-8.
+	Encoding string
+	// Sheet is the worksheet of a workbook. The default is the only one that has the Required names.
+	Sheet string
+	// IsLookup selects the Patient resources of a FHIR file, not its Observations.
+	IsLookup bool
+	// ImageField, LabelField and ClassNames interpret the arrays "images" and "labels" of a NumPy file.
+	ImageField, LabelField string
+	ClassNames             []string
+}
+
+// Table is an open file.
+type Table struct {
+	Format Format
+	Header Header
+	// Separator is the field separator of a CSV file.
+	Separator byte
+	// RowCount is the number of rows that the file declares, or zero.
+	RowCount int
+	// ReadBlocks reads the fields at the given Header indexes, once. For each block in order, it
+	// passes submit a function that finishes decoding it and may run on any goroutine.
+	ReadBlocks func(fields []int, submit SubmitFunc) error
+
+	closers      []io.Closer
+	hasEpoch1904 bool
+}
+
+// SubmitFunc receives the decoder of one block. An error stops the read.
+type SubmitFunc func(decode func() *Block) error
+
+// Open opens the file at path and reads its header.
+func Open(path string, options Options) (*Table, error) {
+	file, err := os.Open(path)
+	if err != nil {
+		return nil, err
+	}
+	table := &Table{closers: []io.Closer{file}}
+	if err = table.openFormat(file, options); err == nil {
+		err = table.Header.requireNames(options.Required)
+	}
+	if err != nil {
+		table.Close()
+		return nil, fmt.Errorf("%s: %w", path, err)
+	}
+	return table, nil
+}
+
+// IsFHIR reports whether path has the extension of a FHIR bulk export.
+func IsFHIR(path string) bool {
+	return getExtension(path) == ".ndjson" || getExtension(path) == ".jsonl"
+}
+
+func getExtension(path string) string {
+	return filepath.Ext(strings.TrimSuffix(strings.ToLower(path), ".gz"))
+}
+
+func (t *Table) openFormat(file *os.File, options Options) (err error) {
+	defer recoverError(&err)
+	info, err := file.Stat()
+	if err != nil {
+		return err
+	}
+	switch extension := getExtension(file.Name()); {
+	case info.IsDir():
+		return errors.New("is a directory; expected one file, or for scans a CSV manifest that lists the image files")
+	case hasSignature(file, "PAR1") || extension == ".parquet":
+		return t.openParquet(file, info.Size())
+	case extension == ".npz":
+		return t.openNumPy(file, info.Size(), options)
+	case extension == ".zip" || extension == ".ods" || extension == ".json" || extension == ".xml":
+		return fmt.Errorf("%s files are not supported; expected CSV, Parquet, .xlsx, .npz or FHIR .ndjson", extension)
+	case hasSignature(file, "PK\x03\x04"):
+		return t.openExcel(file, options)
+	case hasSignature(file, "\xd0\xcf\x11\xe0"):
+		return errors.New("is a legacy .xls or password-protected workbook; save it as an unprotected .xlsx or CSV file")
+	case IsFHIR(file.Name()):
+		return t.openFHIR(file, options)
+	}
+	return t.openCSV(file, options)
+}
+
+func hasSignature(file io.ReaderAt, signature string) bool {
+	prefix := make([]byte, len(signature))
+	_, err := file.ReadAt(prefix, 0)
+	return err == nil && bytes.Equal(prefix, []byte(signature))
+}
+
+// Close releases the file. It was only read, so errors are ignored.
+func (t *Table) Close() {
+	for index := range t.closers {
+		_ = t.closers[len(t.closers)-1-index].Close()
+	}
+}
+
+// recoverError converts a decoding library's panic on a corrupt file to an error.
+func recoverError(err *error) {
+	if value := recover(); value != nil {
+		*err = fmt.Errorf("the file is corrupt (%v); export it again", value)
+	}
+}
