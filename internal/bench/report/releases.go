@@ -1,0 +1,141 @@
+package report
+
+import (
+	"cmp"
+	"math"
+	"slices"
+	"time"
+
+	"cirrus.example/cirrus/internal/bench/history"
+	"cirrus.example/cirrus/internal/bench/workload"
+	"cirrus.example/cirrus/internal/protocol"
+)
+
+// infinity is the time of an event that did not happen.
+const infinity = time.Duration(math.MaxInt64)
+
+// release is the result of one scheduled publish, over all attempts.
+type release struct {
+	workload.ScheduledPublish
+	runner int
+	// state is empty if the release was never registered.
+	state protocol.ReleaseState
+	// lastCode is the error code of the attempt with the original content that ended last.
+	lastCode                                  protocol.Code
+	fileSize                                  int64
+	acknowledgedTime, finalTime, readableTime time.Duration
+	// hasFaultySite is set if the site was under a fault between the scheduled start and the
+	// acknowledgement, after which the release no longer depends on it.
+	hasFaultySite bool
+}
+
+// buildReleases starts from the schedule, so that a publish that was never attempted counts too.
+func buildReleases(h *history.History) []*release {
+	siteNames := map[int]string{}
+	for _, site := range h.Sites {
+		siteNames[site.Index] = site.Name
+	}
+	var releases []*release
+	releasesByKey := map[history.ReleaseKey]*release{}
+	acknowledgements, entries := h.FindAcknowledgements(), h.GroupBatchEntries()
+	for _, scheduled := range h.Runs[0].Workload.BuildSchedule() {
+		key := history.ReleaseKey{Site: siteNames[scheduled.SiteIndex], ReleaseID: h.Runs[0].FormatReleaseID(scheduled.Index)}
+		r := &release{ScheduledPublish: scheduled, acknowledgedTime: infinity, finalTime: infinity, readableTime: infinity}
+		if publish := acknowledgements[key]; publish != nil {
+			r.runner, r.acknowledgedTime, r.fileSize = publish.Runner, publish.End, publish.Release.FileSize
+		}
+		for _, observed := range entries[key] {
+			if observed.Runner == r.runner {
+				r.readableTime = min(r.readableTime, observed.Time)
+			}
+		}
+		r.hasFaultySite = slices.ContainsFunc(h.Faults, func(fault history.Fault) bool {
+			return fault.Victim == key.Site && fault.Start <= r.acknowledgedTime && r.Time <= fault.End
+		})
+		releases, releasesByKey[key] = append(releases, r), r
+	}
+	for _, publish := range h.Publishes {
+		if r := releasesByKey[publish.ReleaseKey]; r != nil && !publish.IsConflict {
+			r.lastCode = publish.Code
+		}
+	}
+	for status := range h.IterateReleaseAnswers() {
+		if r := releasesByKey[status.ReleaseKey]; r != nil && status.Release.State != protocol.StatePending {
+			r.state, r.finalTime = status.Release.State, min(r.finalTime, status.End, r.readableTime)
+		} else if r != nil {
+			r.state = cmp.Or(r.state, protocol.StatePending)
+		}
+	}
+	return releases
+}
+
+// isOverBudget relies on the checker to report a refusal that the budget did not justify.
+func (r *release) isOverBudget() bool { return r.state == "" && r.lastCode == protocol.CodeOverBudget }
+
+func (r *release) computeLatency() time.Duration {
+	if r.readableTime == infinity {
+		return infinity
+	}
+	return r.readableTime - r.Time
+}
+
+// Counts classifies publishes by their result.
+type Counts struct {
+	Published  int `json:"published"`
+	Accepted   int `json:"accepted"`
+	Rejected   int `json:"rejected"`
+	Refused    int `json:"refused"`
+	Unfinished int `json:"unfinished"`
+}
+
+func (c *Counts) addRelease(r *release) {
+	c.Published++
+	switch {
+	case r.readableTime != infinity:
+		c.Accepted++
+	case r.state == protocol.StateRejected:
+		c.Rejected++
+	case r.state == "" && r.lastCode != "" && r.lastCode != protocol.CodeOutcomeUnknown:
+		c.Refused++
+	default:
+		c.Unfinished++
+	}
+}
+
+// findLongestStall returns the longest interval without a new version in which one of releases
+// was acknowledged and waiting for its verdict.
+func findLongestStall(h *history.History, releases []*release) (longest history.Interval) {
+	for _, run := range h.Runs {
+		var versionTimes []time.Duration
+		for _, observed := range h.Entries {
+			if observed.Runner == run.Runner && observed.Entry.Index >= run.FirstVersion {
+				versionTimes = append(versionTimes, observed.Time)
+			}
+		}
+		versionTimes = append(versionTimes, infinity)
+		slices.Sort(versionTimes)
+		for _, waiting := range mergeWaitingIntervals(releases, run.Runner) {
+			index, _ := slices.BinarySearch(versionTimes, waiting.Start)
+			for start := waiting.Start; start < waiting.End; start, index = versionTimes[index], index+1 {
+				if end := min(versionTimes[index], waiting.End); end-start > longest.End-longest.Start {
+					longest = history.Interval{Start: start, End: end}
+				}
+			}
+		}
+	}
+	return longest
+}
+
+func mergeWaitingIntervals(releases []*release, runner int) (merged []history.Interval) {
+	byAcknowledgement := func(a, b *release) int { return cmp.Compare(a.acknowledgedTime, b.acknowledgedTime) }
+	for _, r := range slices.SortedFunc(slices.Values(releases), byAcknowledgement) {
+		switch last := len(merged) - 1; {
+		case r.runner != runner || r.finalTime <= r.acknowledgedTime:
+		case last >= 0 && r.acknowledgedTime <= merged[last].End:
+			merged[last].End = max(merged[last].End, r.finalTime)
+		default:
+			merged = append(merged, history.Interval{Start: r.acknowledgedTime, End: r.finalTime})
+		}
+	}
+	return merged
+}

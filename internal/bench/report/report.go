@@ -1,0 +1,236 @@
+// Package report computes the figures of a run from its history. docs/workloads.md defines them.
+package report
+
+import (
+	"cmp"
+	"math"
+	"slices"
+	"time"
+
+	"cirrus.example/cirrus/internal/bench/checker"
+	"cirrus.example/cirrus/internal/bench/history"
+	"cirrus.example/cirrus/internal/bench/workload"
+	"cirrus.example/cirrus/internal/protocol"
+)
+
+// Report is the content of report.json.
+type Report struct {
+	Name       string              `json:"name"`
+	Seed       uint64              `json:"seed"`
+	Violations []checker.Violation `json:"violations"`
+	Figures
+	LongestStallMs          Number            `json:"longest_stall_ms"`
+	LongestStallAtS         Number            `json:"longest_stall_at_s"`
+	PeakRSSMiB              map[string]Number `json:"peak_rss_mib"`
+	StoredBytesPerBatchByte Number            `json:"stored_bytes_per_batch_byte"`
+	FullRedundancy          []Redundancy      `json:"full_redundancy"`
+	// SkippedFaults lists the node faults of a run against an external cluster.
+	SkippedFaults []workload.Fault `json:"skipped_faults,omitempty"`
+	// Attempts counts all publish calls by error code, with "ok" for success.
+	Attempts map[protocol.Code]int `json:"attempts"`
+	Checked  Evidence              `json:"checked"`
+	Phases   []Phase               `json:"phases"`
+}
+
+// Figures describes an interval of the run.
+type Figures struct {
+	AcceptedPerMinute Number `json:"accepted_per_minute"`
+	HonestFigures
+	QuietSites          HonestFigures     `json:"quiet_sites"`
+	Poisoned            Counts            `json:"poisoned"`
+	FaultySites         Counts            `json:"faulty_sites"`
+	OverBudgetCount     int               `json:"over_budget"`
+	Read                ReadFigures       `json:"read"`
+	CPUMsPerBatch       Number            `json:"cpu_ms_per_batch"`
+	CPUMsPerBatchByRole map[string]Number `json:"cpu_ms_per_batch_by_role"`
+	BusyCoreCount       Number            `json:"busy_cores"`
+}
+
+// HonestFigures describes a set of honest publishes. The maps are keyed by table.
+type HonestFigures struct {
+	Honest            Counts             `json:"honest"`
+	LatencyMs         map[string]Latency `json:"latency_ms"`
+	AcknowledgementMs map[string]Latency `json:"acknowledgement_ms"`
+}
+
+// ReadFigures describes the readers.
+type ReadFigures struct {
+	MbitS           Number `json:"mbit_s"`
+	FirstBatchP99Ms Number `json:"first_batch_p99_ms"`
+	FailedCount     int    `json:"failed"`
+	BatchCount      int    `json:"batches"`
+}
+
+// Phase describes one phase of the publish rate.
+type Phase struct {
+	workload.Phase
+	Figures
+}
+
+// Redundancy is the time from the return of storage nodes until no repair remained.
+type Redundancy struct {
+	Action     string `json:"action"`
+	ReturnAtS  Number `json:"return_at_s"`
+	DurationMs Number `json:"duration_ms"`
+}
+
+// Evidence counts what the checker examined.
+type Evidence struct {
+	CallCount           int      `json:"calls"`
+	ListingCount        int      `json:"version_reads"`
+	VerdictCount        int      `json:"verdicts"`
+	FetchCount          int      `json:"fetches"`
+	StoppedStorageNodes []string `json:"stopped_storage_nodes"`
+}
+
+// Build checks h and computes its report. See checker.FindViolations for clockSkew.
+func Build(h *history.History, clockSkew time.Duration) *Report {
+	w, releases := h.Runs[0].Workload, buildReleases(h)
+	stall := findLongestStall(h, slices.DeleteFunc(slices.Clone(releases), func(r *release) bool { return w.IsColluder(r.SiteIndex) }))
+	report := &Report{
+		Name: w.Name, Seed: w.Seed,
+		Violations:      checker.FindViolations(h, clockSkew),
+		Figures:         computeFigures(h, releases, 0, w.DurationS.Duration()),
+		LongestStallMs:  measureInterval(stall, stall.End != infinity),
+		LongestStallAtS: Number(stall.Start.Seconds()),
+		PeakRSSMiB:      map[string]Number{},
+		Attempts:        map[protocol.Code]int{},
+	}
+	for index, phase := range w.Publish.Phases {
+		report.Phases = append(report.Phases, Phase{phase, computeFigures(h, releases, phase.AtS.Duration(), w.GetPhaseEnd(index).Duration())})
+	}
+	for _, usage := range h.Usages {
+		report.PeakRSSMiB[usage.Role] = max(report.PeakRSSMiB[usage.Role], Number(usage.PeakRSSBytes)/(1<<20))
+	}
+	for _, publish := range h.Publishes {
+		report.Attempts[cmp.Or(publish.Code, "ok")]++
+	}
+	for _, fault := range w.Faults {
+		if h.Runs[0].IsExternal && fault.Target != workload.TargetSite {
+			report.SkippedFaults = append(report.SkippedFaults, fault)
+		}
+	}
+	report.Checked = countEvidence(h)
+	report.addStorageFigures(h, releases)
+	return report
+}
+
+func measureInterval(interval history.Interval, hasEnded bool) Number {
+	if !hasEnded {
+		return convertToMilliseconds(infinity)
+	}
+	return convertToMilliseconds(interval.End - interval.Start)
+}
+
+func countEvidence(h *history.History) Evidence {
+	evidence := Evidence{
+		CallCount:  len(h.Publishes) + len(h.Statuses) + len(h.Charges) + len(h.Accounts) + len(h.LatestReads),
+		FetchCount: len(h.Fetches),
+	}
+	for _, listing := range h.Listings {
+		if listing.Code == "" {
+			evidence.ListingCount++
+		}
+	}
+	for _, verification := range h.Verifications {
+		evidence.StoppedStorageNodes = verification.StoppedNodes
+	}
+	return evidence
+}
+
+func (r *Report) addStorageFigures(h *history.History, releases []*release) {
+	var storedBytes, batchBytes int64
+	for _, verification := range h.Verifications {
+		storedBytes = max(storedBytes, verification.StoredBytes)
+	}
+	for _, acknowledged := range releases {
+		batchBytes += acknowledged.fileSize
+	}
+	if r.StoredBytesPerBatchByte = Number(storedBytes) / Number(batchBytes); h.Runs[0].IsExternal {
+		r.StoredBytesPerBatchByte = Number(math.NaN())
+	}
+	r.FullRedundancy = []Redundancy{}
+	for _, repair := range h.Repairs {
+		r.FullRedundancy = append(r.FullRedundancy,
+			Redundancy{repair.Action, Number(repair.Start.Seconds()), measureInterval(repair.Interval, repair.IsComplete)})
+	}
+}
+
+// computeFigures attributes results and latencies to the scheduled start of a publish, and
+// throughput and CPU to the time of its verdict.
+func computeFigures(h *history.History, releases []*release, start, end time.Duration) Figures {
+	w := h.Runs[0].Workload
+	isInside := func(offset time.Duration) bool { return start <= offset && offset < end }
+	figures := Figures{Read: computeReadFigures(h.Reads, start, end), CPUMsPerBatchByRole: map[string]Number{}}
+	var honest []*release
+	var screenedCount Number
+	for _, r := range releases {
+		if isInside(r.readableTime) {
+			figures.AcceptedPerMinute += Number(1 / (end - start).Minutes())
+		}
+		if isInside(r.finalTime) {
+			screenedCount++
+		}
+		switch {
+		case !isInside(r.Time):
+		case r.isOverBudget():
+			figures.OverBudgetCount++
+		case w.IsColluder(r.SiteIndex) && w.Colluders.Attack != workload.AttackNone:
+			figures.Poisoned.addRelease(r)
+		case r.hasFaultySite:
+			figures.FaultySites.addRelease(r)
+		default:
+			honest = append(honest, r)
+		}
+	}
+	figures.HonestFigures = computeHonestFigures(honest)
+	figures.QuietSites = computeHonestFigures(slices.DeleteFunc(honest, func(r *release) bool { return !w.IsQuietSite(r.SiteIndex) }))
+	for _, usage := range h.Usages {
+		cpuMs := convertToMilliseconds(usage.CPU) * computeOverlap(usage.Interval, start, end)
+		figures.BusyCoreCount += cpuMs / convertToMilliseconds(end-start)
+		if figures.CPUMsPerBatchByRole[usage.Role] += cpuMs / screenedCount; usage.Role != history.RoleRunner {
+			figures.CPUMsPerBatch += cpuMs / screenedCount
+		}
+	}
+	return figures
+}
+
+// computeOverlap returns the fraction of interval that lies between start and end.
+func computeOverlap(interval history.Interval, start, end time.Duration) Number {
+	return Number(max(0, min(interval.End, end)-max(interval.Start, start))) / Number(max(1, interval.End-interval.Start))
+}
+
+func computeHonestFigures(releases []*release) HonestFigures {
+	figures := HonestFigures{LatencyMs: map[string]Latency{}, AcknowledgementMs: map[string]Latency{}}
+	latencies, acknowledgements := map[string][]time.Duration{}, map[string][]time.Duration{}
+	for _, r := range releases {
+		if figures.Honest.addRelease(r); r.state != protocol.StateRejected {
+			latencies[r.Table] = append(latencies[r.Table], r.computeLatency())
+		}
+		if r.acknowledgedTime != infinity {
+			acknowledgements[r.Table] = append(acknowledgements[r.Table], r.acknowledgedTime-r.Time)
+		}
+	}
+	for _, table := range []string{workload.TableLabs, workload.TableScans} {
+		figures.LatencyMs[table], figures.AcknowledgementMs[table] = summarizeLatency(latencies[table]), summarizeLatency(acknowledgements[table])
+	}
+	return figures
+}
+
+func computeReadFigures(reads []history.Read, start, end time.Duration) (figures ReadFigures) {
+	var firstBatchLatencies []time.Duration
+	for _, read := range reads {
+		figures.MbitS += Number(read.ByteCount) * computeOverlap(read.Interval, start, end) * 8 / 1e6 / Number((end - start).Seconds())
+		if read.Start < start || read.Start >= end {
+			continue
+		}
+		if figures.BatchCount += read.BatchCount; read.Code != "" {
+			figures.FailedCount++
+		}
+		if read.FirstBatch > 0 {
+			firstBatchLatencies = append(firstBatchLatencies, read.FirstBatch)
+		}
+	}
+	figures.FirstBatchP99Ms = summarizeLatency(firstBatchLatencies).P99
+	return figures
+}
