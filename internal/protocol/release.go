@@ -93,6 +93,8 @@ type Release struct {
 	Reason string `json:"reason,omitempty"`
 	// Version is the first pool version that contains an accepted release.
 	Version int64 `json:"version,omitempty"`
+	// TimeMs is the leader's clock at the registration, in Unix milliseconds.
+	TimeMs int64 `json:"time_ms"`
 }
 
 // ReleaseRequest names a release of the caller.

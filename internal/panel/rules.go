@@ -1,0 +1,144 @@
+// Package panel holds the rules that choose the validators of a release and turn their scores
+// into a verdict. It is pure: the ledger, the leader and the offline audit all call it.
+// See docs/panels.md.
+package panel
+
+import (
+	"slices"
+
+	"cirrus.example/cirrus/internal/protocol"
+	"cirrus.example/cirrus/internal/screen/check"
+)
+
+const (
+	// MinScoreCount is the fewest scores behind any verdict of a panel.
+	MinScoreCount = 5
+	// honestMargin is the number by which skipping validators can raise a quorum above the
+	// colluder count.
+	honestMargin = 4
+	// sitesPerColluder sets the default colluder count to a tenth of the sites.
+	sitesPerColluder = 10
+)
+
+// GetDefaultColluderCount returns the number of dishonest sites tolerated among siteCount.
+func GetDefaultColluderCount(siteCount int) int {
+	return (siteCount + sitesPerColluder - 1) / sitesPerColluder
+}
+
+// Rules are the parameters that a release freezes.
+type Rules struct {
+	// ValidatorCount is the size of the roster without the publisher.
+	ValidatorCount int
+	ColluderCount  int
+	// IsCalibration selects a panel that only measures, and ends in protocol.StateCalibrated.
+	IsCalibration bool
+}
+
+// NewRules returns the rules for the release that manifest describes.
+func NewRules(policy *protocol.Policy, manifest *protocol.Manifest) Rules {
+	rules := Rules{len(policy.Validators), policy.ColluderCount, manifest.IsCalibration}
+	if _, isListed := slices.BinarySearch(policy.Validators, manifest.Site); isListed {
+		rules.ValidatorCount--
+	}
+	return rules
+}
+
+// GetMinValidatorCount returns the ValidatorCount below which a release is refused.
+func (r Rules) GetMinValidatorCount() int { return max(MinScoreCount, 2*r.ColluderCount+1) }
+
+// Tally is the progress of one panel. Silent validators count in InvitedCount only.
+type Tally struct{ InvitedCount, PassCount, FailCount int }
+
+// IsPassing reports whether no statistic exceeds its threshold.
+func IsPassing(statistics check.Statistics, thresholds []float64) bool {
+	score, _ := statistics.ComputeScore(thresholds)
+	return score <= 1
+}
+
+// AddScore counts one score.
+func (t *Tally) AddScore(isPassing bool) {
+	if isPassing {
+		t.PassCount++
+	} else {
+		t.FailCount++
+	}
+}
+
+// GetQuorum returns the number of passing scores that accept a release with no failing score.
+// A dishonest publisher is itself one of the colluders.
+func (r Rules) GetQuorum(invitedCount int) int {
+	partners := hypergeometric{r.ValidatorCount, max(0, r.ColluderCount-1), invitedCount}
+	return max(MinScoreCount, partners.getSafeCount(), r.getSkipFloor(invitedCount))
+}
+
+// GetMajority returns the number of agreeing scores that decide a panel with a failing score.
+func (r Rules) GetMajority(invitedCount int) int {
+	return max(r.getSafeMajority(invitedCount), r.getSkipFloor(invitedCount))
+}
+
+// GetSeatCount returns the number of scores whose median the colluders cannot control.
+func (r Rules) GetSeatCount(invitedCount int) int { return 2*r.getSafeMajority(invitedCount) - 1 }
+
+// getSkipFloor keeps a panel with many silent validators from being decided by one honest site.
+func (r Rules) getSkipFloor(invitedCount int) int {
+	return min((invitedCount+1)/2, r.ColluderCount+honestMargin)
+}
+
+// getSafeMajority returns the smallest majority of seats that the colluders cannot fill.
+func (r Rules) getSafeMajority(invitedCount int) int {
+	majority := (MinScoreCount + 1) / 2
+	for {
+		safeCount := hypergeometric{r.ValidatorCount, r.ColluderCount, max(invitedCount, 2*majority-1)}.getSafeCount()
+		if safeCount <= majority {
+			return majority
+		}
+		majority = safeCount
+	}
+}
+
+// CountMissingScores returns the fewest further scores that can end the panel without widening
+// it. Zero means that it has ended.
+func (r Rules) CountMissingScores(t Tally) int {
+	scoreCount := t.PassCount + t.FailCount
+	switch {
+	case r.IsCalibration:
+		return max(0, r.GetSeatCount(t.InvitedCount)-scoreCount)
+	case t.FailCount == 0:
+		return max(0, r.GetQuorum(t.InvitedCount)-t.PassCount)
+	}
+	majority := max(r.GetMajority(t.InvitedCount), min(t.PassCount, t.FailCount)+1)
+	return max(0, majority-max(t.PassCount, t.FailCount), MinScoreCount-scoreCount)
+}
+
+// DecideState returns the verdict, or protocol.StatePending.
+func (r Rules) DecideState(t Tally) protocol.ReleaseState {
+	switch {
+	case r.CountMissingScores(t) > 0:
+		return protocol.StatePending
+	case r.IsCalibration:
+		return protocol.StateCalibrated
+	case t.PassCount > t.FailCount:
+		return protocol.StateAccepted
+	}
+	return protocol.StateRejected
+}
+
+// NeedsInvitation reports whether the next validator should be invited, given that
+// expectedCount of the invited ones are still expected to answer.
+func (r Rules) NeedsInvitation(t Tally, expectedCount int) bool {
+	return t.InvitedCount < r.ValidatorCount && expectedCount < r.CountMissingScores(t)
+}
+
+// ComputeMedians returns each check's lower median over scores, which must not be empty.
+func ComputeMedians(scores []protocol.ScoreRecord) check.Statistics {
+	medians := make(check.Statistics, len(scores[0].Statistics))
+	values := make([]float64, len(scores))
+	for checkIndex := range medians {
+		for index, score := range scores {
+			values[index] = score.Statistics[checkIndex]
+		}
+		slices.Sort(values)
+		medians[checkIndex] = values[(len(values)-1)/2]
+	}
+	return medians
+}

@@ -1,0 +1,98 @@
+package panel
+
+import (
+	"cmp"
+	"slices"
+
+	"cirrus.example/cirrus/internal/protocol"
+	"cirrus.example/cirrus/internal/screen/check"
+)
+
+// State is a pending release and the scores that it has received.
+type State struct {
+	*protocol.Registration
+	Policy *protocol.Policy
+	// Source is the name of the storage node that took the upload.
+	Source string
+	// TimeMs is the time of the registration, in Unix milliseconds.
+	TimeMs       int64
+	InvitedCount int
+	Scores       []protocol.ScoreRecord
+}
+
+// NewState returns the panel that a registration event opens.
+func NewState(event *protocol.Event, policy *protocol.Policy) State {
+	return State{Registration: event.Registration, Policy: policy, Source: event.Actor, TimeMs: event.TimeMs}
+}
+
+// GetRules returns the rules that the release froze.
+func (s *State) GetRules() Rules { return NewRules(s.Policy, &s.Manifest) }
+
+// ListValidators returns the first count validators in the release's order.
+func (s *State) ListValidators(count int) []string {
+	return DrawValidators(s.Seed, s.Policy.Validators, s.Manifest.Site, count)
+}
+
+// IsPassing reports whether score is within the frozen thresholds. A calibration cannot fail.
+func (s *State) IsPassing(score protocol.ScoreRecord) bool {
+	return s.Manifest.IsCalibration || IsPassing(score.Statistics, s.Policy.ReferenceThresholds)
+}
+
+// ComputeTally counts the scores.
+func (s *State) ComputeTally() Tally {
+	tally := Tally{InvitedCount: s.InvitedCount}
+	for _, score := range s.Scores {
+		tally.AddScore(s.IsPassing(score))
+	}
+	return tally
+}
+
+// DecideState returns the verdict that the scores imply, or protocol.StatePending.
+func (s *State) DecideState() protocol.ReleaseState {
+	return s.GetRules().DecideState(s.ComputeTally())
+}
+
+// HasScore reports whether validator has answered.
+func (s *State) HasScore(validator string) bool {
+	return slices.ContainsFunc(s.Scores, func(score protocol.ScoreRecord) bool { return score.Validator == validator })
+}
+
+// AddScores adds the scores of the validators that have not answered yet, and returns those.
+// Each must be valid, signed, and from an invited validator; otherwise nothing changes.
+func (s *State) AddScores(
+	set *protocol.ScoreSet, verifySignature func(protocol.Signed[protocol.Score]) error,
+) ([]protocol.ScoreRecord, error) {
+	if limit := s.GetRules().ValidatorCount; set.InvitedCount < 0 || set.InvitedCount > limit {
+		return nil, protocol.NewError(protocol.CodeInvalid, "invited_count is %d; expected 0 to %d", set.InvitedCount, limit)
+	}
+	next := *s
+	next.InvitedCount, next.Scores = max(s.InvitedCount, set.InvitedCount), slices.Clone(s.Scores)
+	invited := s.ListValidators(next.InvitedCount)
+	for _, score := range set.Scores {
+		if next.HasScore(score.Validator) {
+			continue
+		}
+		if !slices.Contains(invited, score.Validator) {
+			return nil, newUninvitedError(score.Validator, s.Sequence)
+		}
+		if err := cmp.Or(s.ValidateScore(score), verifySignature(s.RestoreScore(score))); err != nil {
+			return nil, err
+		}
+		next.Scores = append(next.Scores, score)
+	}
+	added := next.Scores[len(s.Scores):]
+	*s = next
+	return added, nil
+}
+
+// ValidateScore checks that score has one bounded statistic for each threshold.
+func (s *State) ValidateScore(score protocol.ScoreRecord) error {
+	if err := score.Statistics.Validate(make([]check.Check, len(s.Policy.ReferenceThresholds))); err != nil {
+		return protocol.NewError(protocol.CodeInvalid, "score of %s: %v", score.Validator, err)
+	}
+	return nil
+}
+
+func newUninvitedError(validator string, sequence uint64) error {
+	return protocol.NewError(protocol.CodeForbidden, "%.80q is not invited to score release %d", validator, sequence)
+}

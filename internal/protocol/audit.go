@@ -1,0 +1,133 @@
+package protocol
+
+import (
+	"cirrus.example/cirrus/internal/digest"
+	"cirrus.example/cirrus/internal/dp/budget"
+	"cirrus.example/cirrus/internal/screen/check"
+)
+
+// Audit endpoints, served by the leading coordinator. The trail holds scores, which only
+// auditors may see.
+var (
+	// GetTrailHead returns the signed length and hash of the audit trail, linearizably.
+	GetTrailHead = newEndpoint[Empty, SignedTrailHead]("get-trail-head", RoleAuditor)
+	// ListEvents returns a non-empty prefix of the requested events.
+	ListEvents = newEndpoint[EventRange, []Event]("list-events", RoleAuditor)
+)
+
+// SignedTrailHead holds a note that audit.OpenHead verifies.
+type SignedTrailHead struct {
+	Note string `json:"note"`
+}
+
+// EventRange selects the events with Start <= Index < End.
+type EventRange struct {
+	Start uint64 `json:"start"`
+	End   uint64 `json:"end"`
+}
+
+// Event is one record of the audit trail. The trail's hash covers its binary encoding, so a
+// new field, here or in a nested type, must be omitted when it is empty.
+type Event struct {
+	Index uint64 `json:"index" cbor:"1,keyasint"`
+	// TimeMs is the leader's clock, in Unix milliseconds.
+	TimeMs int64 `json:"time_ms" cbor:"2,keyasint"`
+	// Actor is the member whose call caused the event. It is empty for the ledger's own decisions.
+	Actor string `json:"actor,omitempty" cbor:"3,keyasint,omitempty"`
+	// Action describes an administrative change in words.
+	Action string `json:"action,omitempty" cbor:"4,keyasint,omitempty"`
+
+	// Member has joined.
+	Member     *Member     `json:"member,omitempty" cbor:"5,keyasint,omitempty"`
+	Limits     *Limits     `json:"limits,omitempty" cbor:"6,keyasint,omitempty"`
+	Suspension *Suspension `json:"suspension,omitempty" cbor:"7,keyasint,omitempty"`
+	Tolerance  *Tolerance  `json:"tolerance,omitempty" cbor:"8,keyasint,omitempty"`
+	Table      *Table      `json:"table,omitempty" cbor:"9,keyasint,omitempty"`
+	// Charge is added to the account of Actor.
+	Charge       *Charge       `json:"charge,omitempty" cbor:"10,keyasint,omitempty"`
+	Policy       *Policy       `json:"policy,omitempty" cbor:"11,keyasint,omitempty"`
+	Registration *Registration `json:"registration,omitempty" cbor:"12,keyasint,omitempty"`
+	// Scores holds only scores that no earlier event has.
+	Scores  *ScoreSet `json:"scores,omitempty" cbor:"13,keyasint,omitempty"`
+	Verdict *Verdict  `json:"verdict,omitempty" cbor:"14,keyasint,omitempty"`
+	// Entry is a recall or a model. A batch's entry follows from its registration and verdict.
+	Entry *Entry `json:"entry,omitempty" cbor:"15,keyasint,omitempty"`
+}
+
+// ExtendTrailHash returns the hash of a trail after one more event, given in its binary encoding.
+func ExtendTrailHash(hash digest.Digest, encodedEvent []byte) digest.Digest {
+	return digest.Sum(append(hash[:], encodedEvent...))
+}
+
+// Policy is an immutable snapshot of how a table is screened. Many releases refer to one.
+type Policy struct {
+	Table string `json:"table"`
+	// Validators is the roster: the unsuspended sites that hold a reference, sorted by name.
+	Validators           []string  `json:"validators"`
+	ColluderCount        int       `json:"colluder_count"`
+	ReferenceThresholds  []float64 `json:"reference_thresholds"`
+	InspectionThresholds []float64 `json:"inspection_thresholds"`
+}
+
+// Registration is the immutable record of an acknowledged release.
+type Registration struct {
+	_           struct{}         `cbor:",toarray"`
+	Sequence    uint64           `json:"sequence"`
+	Manifest    Manifest         `json:"manifest"`
+	Signature   []byte           `json:"signature"`
+	FileDigest  digest.Digest    `json:"file_digest"`
+	FileSize    int64            `json:"file_size"`
+	ClassCounts []int            `json:"class_counts"`
+	Inspection  check.Statistics `json:"inspection"`
+	// PolicyIndex is the index of the event that holds the release's Policy.
+	PolicyIndex uint64 `json:"policy_index"`
+	// Seed orders the validators. The leader draws it after the file is durable.
+	Seed digest.Digest `json:"seed"`
+}
+
+// NewEntry returns the pool log entry of the release, without its Index.
+func (r *Registration) NewEntry(generatorCost budget.Budget, verdictTimeMs int64) *Entry {
+	return &Entry{
+		Kind: EntryBatch, TimeMs: verdictTimeMs,
+		Table: r.Manifest.Table, Site: r.Manifest.Site, GeneratorID: r.Manifest.GeneratorID, ReleaseID: r.Manifest.ReleaseID,
+		FileDigest: r.FileDigest, FileSize: r.FileSize,
+		GeneratorCost: generatorCost, RowCount: r.Manifest.RowCount, ClassCounts: r.ClassCounts,
+	}
+}
+
+// ScoreSet holds scores for one release.
+type ScoreSet struct {
+	_        struct{} `cbor:",toarray"`
+	Sequence uint64   `json:"sequence"`
+	// InvitedCount is the length of the invited prefix of the release's validator order.
+	InvitedCount int           `json:"invited_count"`
+	Scores       []ScoreRecord `json:"scores"`
+}
+
+// ScoreRecord is a Signed[Score] without the fields that its Registration implies.
+type ScoreRecord struct {
+	_          struct{}         `cbor:",toarray"`
+	Validator  string           `json:"validator"`
+	Statistics check.Statistics `json:"statistics"`
+	Signature  []byte           `json:"signature"`
+}
+
+// NewScoreRecord returns the stored form of score.
+func NewScoreRecord(score Signed[Score]) ScoreRecord {
+	return ScoreRecord{Validator: score.Statement.Validator, Statistics: score.Statement.Statistics, Signature: score.Signature}
+}
+
+// RestoreScore is the inverse of NewScoreRecord for a score of this release.
+func (r *Registration) RestoreScore(record ScoreRecord) Signed[Score] {
+	return Signed[Score]{Score{r.Sequence, r.Manifest.ContentDigest, record.Validator, record.Statistics}, record.Signature}
+}
+
+// Verdict is the final state of a release.
+type Verdict struct {
+	_        struct{}     `cbor:",toarray"`
+	Sequence uint64       `json:"sequence"`
+	State    ReleaseState `json:"state"`
+	Reason   string       `json:"reason"`
+	// Version is the first pool version that contains an accepted release.
+	Version int64 `json:"version"`
+}

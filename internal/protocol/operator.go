@@ -1,0 +1,49 @@
+package protocol
+
+import (
+	"cirrus.example/cirrus/internal/digest"
+	"cirrus.example/cirrus/internal/dp/budget"
+)
+
+// Operator endpoints, served by the leading coordinator. Each change enters the audit trail.
+var (
+	// SetLimits changes a site's cap or byte quota, and returns the resulting limits.
+	SetLimits = newEndpoint[Limits, Limits]("set-limits", RoleOperator)
+	// SetSuspension locks a member out or reinstates it.
+	SetSuspension = newEndpoint[Suspension, Empty]("set-suspension", RoleOperator)
+	// SetColluderCount changes the number of dishonest sites that later releases tolerate.
+	SetColluderCount = newEndpoint[Tolerance, Empty]("set-colluder-count", RoleOperator)
+	// Recall appends a recall to the pool log. A repeat returns the first entry.
+	Recall = newEndpoint[RecallRequest, Entry]("recall", RoleOperator)
+)
+
+// Limits bound what one site may spend and store. In a request, a zero number is left unchanged.
+type Limits struct {
+	Site       string        `json:"site"`
+	Cap        budget.Budget `json:"cap"`
+	QuotaBytes int64         `json:"quota_bytes"`
+}
+
+// Suspension locks a member out and rejects its pending releases. With IsSuspended false, it
+// reinstates the member and clears its rate limit and its generators' failed window checks.
+type Suspension struct {
+	Name        string `json:"name"`
+	IsSuspended bool   `json:"is_suspended"`
+	Reason      string `json:"reason"`
+}
+
+// Tolerance is the number of dishonest sites that panels and thresholds withstand.
+type Tolerance struct {
+	ColluderCount int `json:"colluder_count"`
+}
+
+// RecallRequest selects the accepted batches of Site that match every other selector that is set.
+type RecallRequest struct {
+	// RequestID is a random identifier that distinguishes a retry from a later, equal recall.
+	RequestID   string        `json:"request_id"`
+	Site        string        `json:"site"`
+	Table       string        `json:"table,omitempty"`
+	GeneratorID digest.Digest `json:"generator_id,omitzero"`
+	ReleaseID   string        `json:"release_id,omitempty"`
+	Reason      string        `json:"reason"`
+}

@@ -1,0 +1,99 @@
+package protocol
+
+// GetStatus returns an overview of the exchange. The leading coordinator serves it.
+var GetStatus = newEndpoint[Empty, Status]("get-status", RoleOperator, RoleAuditor, RoleCoordinator)
+
+// Status is the state of the exchange. Its size does not grow with the history.
+type Status struct {
+	TimeMs        int64  `json:"time_ms"`
+	Leader        string `json:"leader"`
+	Term          uint64 `json:"term"`
+	Version       int64  `json:"version"`
+	ColluderCount int    `json:"colluder_count"`
+	// PendingCount is the backlog: acknowledged releases without a verdict.
+	PendingCount       int           `json:"pending_count"`
+	OldestPendingAgeMs int64         `json:"oldest_pending_age_ms"`
+	Tables             []TableStatus `json:"tables"`
+	Sites              []SiteStatus  `json:"sites"`
+	Nodes              []NodeStatus  `json:"nodes"`
+	// RecentRejections is ordered newest first.
+	RecentRejections []Release `json:"recent_rejections"`
+}
+
+// ReleaseCounts sums the verdicts of a site or a table. Calibration batches are left out.
+type ReleaseCounts struct {
+	AcceptedCount    int64 `json:"accepted_count"`
+	RejectedCount    int64 `json:"rejected_count"`
+	AcceptedRowCount int64 `json:"accepted_row_count"`
+}
+
+// AddVerdict counts the final state of the release that manifest describes.
+func (c *ReleaseCounts) AddVerdict(manifest *Manifest, state ReleaseState) {
+	if state == StateAccepted {
+		c.AcceptedCount++
+		c.AcceptedRowCount += int64(manifest.RowCount)
+	} else if !manifest.IsCalibration {
+		c.RejectedCount++
+	}
+}
+
+// VotingRecord compares a validator's scores with the verdicts of its panels.
+type VotingRecord struct {
+	ScoreCount int64 `json:"score_count"`
+	// VouchCount is the number of passing scores for releases that their panels rejected.
+	VouchCount int64 `json:"vouch_count"`
+	// VetoCount is the number of failing scores for releases that their panels accepted.
+	VetoCount int64 `json:"veto_count"`
+}
+
+// AddScore counts one score for a release that a panel accepted or rejected.
+func (r *VotingRecord) AddScore(isPassing bool, state ReleaseState) {
+	r.ScoreCount++
+	if isPassing && state == StateRejected {
+		r.VouchCount++
+	} else if !isPassing && state == StateAccepted {
+		r.VetoCount++
+	}
+}
+
+// TableStatus is the state of one table.
+type TableStatus struct {
+	Name                string `json:"name"`
+	IsCalibrated        bool   `json:"is_calibrated"`
+	ValidatorCount      int    `json:"validator_count"`
+	CalibratedSiteCount int    `json:"calibrated_site_count"`
+	ReleaseCounts
+	VerdictLatency LatencySummary `json:"verdict_latency"`
+}
+
+// LatencySummary describes the time from registration to verdict, over the most recent releases
+// that the current leader decided.
+type LatencySummary struct {
+	SampleCount int   `json:"sample_count"`
+	P50Ms       int64 `json:"p50_ms"`
+	P99Ms       int64 `json:"p99_ms"`
+	MaxMs       int64 `json:"max_ms"`
+}
+
+// SiteStatus is the state of one site.
+type SiteStatus struct {
+	Name        string `json:"name"`
+	IsSuspended bool   `json:"is_suspended"`
+	// IsOnline reports whether the site is polling for assignments or answering them.
+	IsOnline bool `json:"is_online"`
+	Balance
+	StoredBytes  int64 `json:"stored_bytes"`
+	QuotaBytes   int64 `json:"quota_bytes"`
+	PendingCount int   `json:"pending_count"`
+	// MinReleaseIntervalMs is the rate limit that repeated rejections caused, or zero.
+	MinReleaseIntervalMs int64 `json:"min_release_interval_ms"`
+	ReleaseCounts
+	VotingRecord
+}
+
+// NodeStatus is the state of a coordinator or a storage node, as the leader sees it.
+type NodeStatus struct {
+	Node
+	Role     Role `json:"role"`
+	IsOnline bool `json:"is_online"`
+}
