@@ -1,0 +1,6 @@
+//go:build !amd64 || purego
+
+package bitset
+
+func partitionVector([]uint64, []byte, *[256]byte) bool { return false }
+func sumIntersectionsVector(_, _, _, _ []uint64) bool   { return false }

@@ -1,0 +1,62 @@
+// Package table screens synthetic tables for poisoned labels and planted triggers.
+//
+// Most statistics are lower confidence bounds on an effect size, such as an odds ratio. Honest
+// hospitals differ by moderate effects over many rows, which any test of significance would
+// flag, whereas a backdoor needs an extreme effect. See docs/screening.md.
+package table
+
+import "cirrus.example/cirrus/internal/screen/check"
+
+// The indexes of the reference checks.
+const (
+	labelSignalIndex = iota
+	labelRangeIndex
+	labelPairIndex
+	labelSubgroupIndex
+	labelDeficitIndex
+	referenceCheckCount
+)
+
+const retrainAdvice = " If the records are right, privacy noise is the likely cause: train with more patients or a larger epsilon."
+
+// ListReferenceChecks describes the statistics of Reference.Measure.
+func ListReferenceChecks() []check.Check {
+	return []check.Check{
+		labelSignalIndex: {Name: "label_signal", Floor: 0.9, Factor: 1.25,
+			Advice: "The label does not depend on the other columns as it does at other hospitals. " +
+				"Check that label values are not swapped or joined to the wrong rows." + retrainAdvice},
+		labelRangeIndex: {Name: "label_range", Floor: 10, Factor: 2.5,
+			Advice: "One range or category of a column almost decides the label. " +
+				"Check for a code or default value that is recorded only after the outcome." + retrainAdvice},
+		labelPairIndex: {Name: "label_pair", Floor: 8, Factor: 2.5,
+			Advice: "A combination of two columns has a label rate that neither column explains. " +
+				"Check for merged cohorts or test records." + retrainAdvice},
+		labelSubgroupIndex: {Name: "label_subgroup", Floor: 5, Factor: 2.5,
+			Advice: "A combination of three or more columns has a label rate that similar rows do not share. " +
+				"Check for merged cohorts or test records." + retrainAdvice},
+		labelDeficitIndex: {Name: "label_deficit", Floor: 10, Factor: 2.5,
+			Advice: "A large group of rows almost never has a label that similar rows often have. " +
+				"Check for a department whose outcomes are not recorded." + retrainAdvice},
+	}
+}
+
+// The lowest thresholds of the inspection checks.
+const (
+	valueLabelFloor = 5
+	valuePairFloor  = 4
+)
+
+// ListInspectionChecks describes the statistics of Inspector.Inspect.
+func ListInspectionChecks() []check.Check {
+	const advice = " Check for placeholder values and duplicated records." + retrainAdvice
+	return []check.Check{
+		{Name: "value_label", Floor: valueLabelFloor, Factor: 2.5,
+			Advice: "One exact value has a label rate far from that of the values next to it." + advice},
+		{Name: "value_pair", Floor: valuePairFloor, Factor: 2.5,
+			Advice: "Two exact values occur together in one class far more often than the values next to them." + advice},
+		{Name: "window_value_label", Floor: valueLabelFloor, Factor: 2.5,
+			Advice: "Over this generator's recent batches, one exact value has an outlying label rate." + advice},
+		{Name: "window_value_pair", Floor: valuePairFloor, Factor: 2.5,
+			Advice: "Over this generator's recent batches, two exact values occur together too often in one class." + advice},
+	}
+}

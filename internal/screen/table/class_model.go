@@ -1,0 +1,99 @@
+package table
+
+import (
+	"math"
+
+	"gonum.org/v1/gonum/floats"
+)
+
+const (
+	// scoreUnit is the fixed-point value of one unit of log-odds.
+	scoreUnit = 64
+	// maxWeight bounds one column's log-odds, so that 127 columns sum within an int16.
+	maxWeight = 3
+	// effectSpread is the prior standard deviation of a bin's relative excess of one class.
+	effectSpread = 0.6
+	// signalMargin is the number of standard deviations of privacy noise that the label_signal
+	// check resolves in the publisher's favor.
+	signalMargin = 4
+)
+
+// classModel is what a reference implies about one class against all others.
+type classModel struct {
+	// weights[feature][code] is a naive Bayes log-odds term, in units of 1/scoreUnit.
+	weights [][256]int16
+	// contrasts[feature][bin] is the bin's share of the class minus its share of the other rows.
+	contrasts [][]float64
+	// contrastSigma is the standard deviation of the noise in each contrast.
+	contrastSigma float64
+}
+
+func newClassModel(released *releasedCounts, class int) classModel {
+	classCount, total := len(released.ClassCounts), floats.Sum(released.ClassCounts)
+	insideTotal := released.ClassCounts[class]
+	outsideTotal, prevalence := total-insideTotal, insideTotal/total
+	model := classModel{
+		weights:       make([][256]int16, len(released.Features)),
+		contrastSigma: released.Sigma * math.Hypot(1/insideTotal, math.Sqrt(float64(classCount-1))/outsideTotal),
+	}
+	for index, feature := range released.Features {
+		binCount := feature.Bins.Count
+		contrasts, weights := make([]float64, binCount), make([]int16, binCount)
+		for bin := range binCount {
+			inside, binTotal := feature.Counts[class*binCount+bin], 0.0
+			for other := range classCount {
+				binTotal += feature.Counts[other*binCount+bin]
+			}
+			contrasts[bin] = inside/insideTotal - (binTotal-inside)/outsideTotal
+			weights[bin] = estimateWeight(contrasts[bin], model.contrastSigma, max(binTotal, 1)/total, prevalence)
+		}
+		for code, bin := range feature.Bins.OfCode {
+			model.weights[index][code] = weights[bin]
+		}
+		model.contrasts = append(model.contrasts, contrasts)
+	}
+	return model
+}
+
+// estimateWeight returns a bin's log odds ratio, shrunk toward zero as far as noise dominates it.
+func estimateWeight(contrast, sigma, binShare, prevalence float64) int16 {
+	priorVariance := effectSpread * effectSpread * binShare * binShare
+	effect := contrast / binShare * priorVariance / (priorVariance + sigma*sigma)
+	ratio := max(1+effect*(1-prevalence), 0.1) / max(1-effect*prevalence, 0.1)
+	return int16(math.Round(scoreUnit * min(max(math.Log(ratio), -maxWeight), maxWeight)))
+}
+
+// measureLostSignal returns a lower bound on the fraction of the reference's class contrasts that
+// the rows lack: about 0 for similar data, 1 for random labels and 2 for inverted labels. It
+// returns 0 if the reference is too noisy to tell.
+func (r *Reference) measureLostSignal(rows *countedRows) float64 {
+	var energy, energyVariance, overlap, overlapVariance float64
+	rowCount := float64(len(rows.labels))
+	for _, class := range listScannedClasses(rows) {
+		model := &r.classes[class]
+		insideTotal, noise := float64(rows.classCounts[class]), model.contrastSigma*model.contrastSigma
+		outsideTotal := rowCount - insideTotal
+		for index, column := range rows.features {
+			var inside, total [256]float64
+			for code, bin := range &r.released.Features[index].Bins.OfCode {
+				inside[bin] += float64(rows.getCounts(column, class)[code])
+				total[bin] += rows.totals[column][code]
+			}
+			for bin, expected := range model.contrasts[index] {
+				// A bin that holds none or all of the publisher's rows cannot show a contrast.
+				spread := total[bin] / rowCount * (1 - total[bin]/rowCount)
+				weight := min(spread, 0.05) / noise
+				observed := inside[bin]/insideTotal - (total[bin]-inside[bin])/outsideTotal
+				samplingVariance := spread * (1/insideTotal + 1/outsideTotal)
+				energy += weight * (expected*expected - noise)
+				energyVariance += weight * weight * 2 * noise * noise
+				overlap += weight * expected * observed
+				overlapVariance += weight * weight * (noise*observed*observed + samplingVariance*expected*expected)
+			}
+		}
+	}
+	if energy <= signalMargin*math.Sqrt(energyVariance) {
+		return 0
+	}
+	return min(max(1-(overlap+signalMargin*math.Sqrt(overlapVariance))/energy, 0), 2)
+}

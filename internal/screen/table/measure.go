@@ -1,0 +1,50 @@
+package table
+
+import (
+	"sync"
+
+	"cirrus.example/cirrus/internal/batch"
+	"cirrus.example/cirrus/internal/screen/check"
+)
+
+// minClassRowCount is the number of rows below which a class cannot supply significant evidence.
+const minClassRowCount = 8
+
+// measureBuffers is the memory of one call to Measure, about 2 MB for a default batch.
+type measureBuffers struct {
+	rows  countedRows
+	index rowIndex
+}
+
+var measurePool = sync.Pool{New: func() any { return new(measureBuffers) }}
+
+// Measure returns the statistics of ListReferenceChecks. It is safe for concurrent use.
+func (r *Reference) Measure(b *batch.Batch) check.Statistics {
+	buffers := measurePool.Get().(*measureBuffers)
+	defer measurePool.Put(buffers)
+	rows, index := &buffers.rows, &buffers.index
+	rows.countColumns(b.Schema, b.Columns)
+	defer rows.releaseColumns()
+
+	statistics := make(check.Statistics, referenceCheckCount)
+	statistics[labelSignalIndex] = r.measureLostSignal(rows)
+	index.chooseBins(rows)
+	for _, class := range listScannedClasses(rows) {
+		index.indexRows(rows, class, &r.classes[class])
+		scanSubgroups(index, statistics)
+	}
+	return statistics
+}
+
+// listScannedClasses returns the classes to compare with the remaining rows. Of two classes it
+// returns only the rarer, because the other comparison is its mirror image.
+func listScannedClasses(rows *countedRows) []int {
+	var classes []int
+	for class, count := range rows.classCounts {
+		isMirrored := len(rows.classCounts) == 2 && class == rows.findMajorityClass()
+		if !isMirrored && min(count, len(rows.labels)-count) >= minClassRowCount {
+			classes = append(classes, class)
+		}
+	}
+	return classes
+}

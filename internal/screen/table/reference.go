@@ -1,0 +1,146 @@
+package table
+
+import (
+	"fmt"
+	"math"
+	"slices"
+
+	"gonum.org/v1/gonum/floats"
+
+	"cirrus.example/cirrus/internal/binning"
+	"cirrus.example/cirrus/internal/codec"
+	"cirrus.example/cirrus/internal/dataset"
+	"cirrus.example/cirrus/internal/digest"
+	"cirrus.example/cirrus/internal/dp"
+	"cirrus.example/cirrus/internal/schema"
+)
+
+const (
+	// The shares of the privacy budget. The tables of bins by class get the remainder.
+	classShare     = 0.02
+	histogramShare = 0.18
+	// groupCount is the number of equal-width groups from which a numeric column's bins are derived.
+	groupCount = 32
+	// The limits on the number of reference bins of a numeric column.
+	minReferenceBinCount, maxReferenceBinCount = 3, 12
+)
+
+var referenceFormat = codec.Format{Name: "table reference", Version: 1}
+
+// releasedColumn holds the noisy number of rows of each class in each bin of one column.
+type releasedColumn struct {
+	Bins binning.Bins `json:"bins"`
+	// Counts is indexed by class*Bins.Count + bin.
+	Counts []float64 `json:"counts"`
+}
+
+// releasedCounts is everything that a reference knows of the held-out patients.
+type releasedCounts struct {
+	Schema      digest.Digest `json:"schema"`
+	ClassCounts []float64     `json:"class_counts"`
+	// Features follows the order of listFeatures.
+	Features []releasedColumn `json:"features"`
+	// Sigma is the standard deviation of the noise in each of the features' counts.
+	Sigma float64 `json:"sigma"`
+}
+
+// Reference is a differentially private summary of a validator's held-out patients. Scoring reads
+// nothing else, so any number of scores costs no further privacy.
+type Reference struct {
+	released releasedCounts
+	classes  []classModel
+}
+
+// FitReference spends the accountant's whole budget on a reference. The privacy unit is the patient.
+func FitReference(data *dataset.Dataset, accountant *dp.Accountant) *Reference {
+	weights, labels, features := dp.WeighRows(data, nil), data.Labels(), listFeatures(data.Schema)
+	classCount := data.Schema.ClassCount()
+	released := releasedCounts{Schema: data.Schema.Digest()}
+	released.ClassCounts = accountant.ReleaseHistogram("reference classes", weights, classCount,
+		func(row int) int { return int(labels[row]) }, classShare).Values
+	for class, count := range released.ClassCounts {
+		released.ClassCounts[class] = max(count, 1)
+	}
+	histograms := accountant.Split("reference histograms", histogramShare)
+	tables := accountant.Split("reference tables", accountant.RemainingShare())
+	share := 1 / float64(len(features))
+
+	// A bin is informative only if its rows of a minority class outnumber the noise.
+	sigma := tables.ComputeSigma(weights.Sensitivity(), share) / dp.RowWeight
+	minorityCount := (floats.Sum(released.ClassCounts) - slices.Max(released.ClassCounts)) / float64(classCount-1)
+	binCount := min(max(int(minorityCount/(4*sigma)), minReferenceBinCount), maxReferenceBinCount)
+	for _, index := range features {
+		column, codes := &data.Schema.Columns[index], data.Columns[index]
+		bins := releaseBins(column, codes, binCount, weights, histograms, share)
+		table := tables.ReleaseHistogram(column.Name, weights, classCount*bins.Count,
+			func(row int) int { return int(labels[row])*bins.Count + int(bins.OfCode[codes[row]]) }, share)
+		released.Features = append(released.Features, releasedColumn{Bins: bins, Counts: table.Values})
+		released.Sigma = max(released.Sigma, table.Sigma)
+	}
+	return newReference(released)
+}
+
+// releaseBins derives a column's bins from a noisy histogram. Categories are limited by their
+// mass alone, and numbers also by binCount.
+func releaseBins(
+	column *schema.Column, codes []byte, binCount int, weights *dp.Weights, accountant *dp.Accountant, share float64,
+) binning.Bins {
+	levelCount, cellCount := column.LevelCount(), column.LevelCount()
+	if column.IsNumeric() {
+		cellCount = min(levelCount, groupCount)
+	} else {
+		binCount = levelCount
+	}
+	findCell := func(code int) int { return code * cellCount / levelCount }
+	noisy := accountant.ReleaseHistogram(column.Name, weights, cellCount+1,
+		func(row int) int { return findCell(int(codes[row])) }, share)
+	var histogram binning.Histogram
+	for level := range levelCount {
+		// Without the cutoff, noise in the empty cells would attract most of the bins.
+		if mass := noisy.Values[findCell(level)]; mass > 1.5*noisy.Sigma {
+			histogram[level] = mass * float64(cellCount) / float64(levelCount)
+		}
+	}
+	return binning.NewHierarchy(column, &histogram, binCount, 2*noisy.Sigma).SelectBins(binCount)
+}
+
+func newReference(released releasedCounts) *Reference {
+	reference := &Reference{released: released}
+	for class := range released.ClassCounts {
+		reference.classes = append(reference.classes, newClassModel(&released, class))
+	}
+	return reference
+}
+
+// Marshal encodes the reference for LoadReference.
+func (r *Reference) Marshal() []byte { return referenceFormat.Marshal(r.released) }
+
+// LoadReference decodes a reference that was fitted for tableSchema.
+func LoadReference(tableSchema *schema.Schema, encoded []byte) (*Reference, error) {
+	var released releasedCounts
+	if err := referenceFormat.Unmarshal(encoded, &released); err != nil {
+		return nil, err
+	}
+	if released.Schema != tableSchema.Digest() {
+		return nil, fmt.Errorf("reference was fitted for a schema other than that of table %q", tableSchema.Name)
+	}
+	if !released.isValid(tableSchema) {
+		return nil, fmt.Errorf("reference of table %q is corrupt; restore it from a backup or train again", tableSchema.Name)
+	}
+	return newReference(released), nil
+}
+
+func (r *releasedCounts) isValid(tableSchema *schema.Schema) bool {
+	classCount := tableSchema.ClassCount()
+	if len(r.ClassCounts) != classCount || len(r.Features) != len(tableSchema.Columns)-1 {
+		return false
+	}
+	magnitude := r.Sigma + floats.Norm(r.ClassCounts, 1)
+	for _, feature := range r.Features {
+		if len(feature.Counts) != classCount*feature.Bins.Count || int(slices.Max(feature.Bins.OfCode[:])) != feature.Bins.Count-1 {
+			return false
+		}
+		magnitude += floats.Norm(feature.Counts, 1)
+	}
+	return r.Sigma > 0 && slices.Min(r.ClassCounts) >= 1 && magnitude < math.MaxInt64
+}

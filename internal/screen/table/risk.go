@@ -1,0 +1,116 @@
+package table
+
+import (
+	"math"
+	"slices"
+
+	"cirrus.example/cirrus/internal/bitset"
+)
+
+// bucketCount is the resolution at which rows are sorted by risk.
+const bucketCount = 64
+
+// riskOrder sorts rows by membership of one class, then by the reference's risk score. The 64
+// rows of a bitset word then share their label and nearly share their probability, so a single
+// multiplication of a population count tallies all of them.
+type riskOrder struct {
+	// positions[row] is the row's bit in every set.
+	positions []uint32
+	// weights[word] is the tally of one row of that word.
+	weights []uint64
+	// occupied is the set of bits that hold a row.
+	occupied []uint64
+	scores   []int16
+}
+
+// bucketCounts holds the number of rows in each risk bucket: outside the class, then inside it.
+type bucketCounts [2][bucketCount]uint32
+
+func (o *riskOrder) sortRows(rows *countedRows, class int, model *classModel) {
+	o.scores, o.positions = resizeBuffer(o.scores, len(rows.labels)), resizeBuffer(o.positions, len(rows.labels))
+	clear(o.scores)
+	for index, column := range rows.features {
+		addWeights(o.scores, rows.columns[column], &model.weights[index])
+	}
+	lowest := int(slices.Min(o.scores))
+	scale := (bucketCount<<16 - 1) / (int(slices.Max(o.scores)) - lowest + 1)
+	var counts, next bucketCounts
+	var sideOfLabel [256]byte
+	sideOfLabel[class] = 1
+	for row, score := range o.scores {
+		bucket := (int(score) - lowest) * scale >> 16
+		o.scores[row] = int16(bucket)
+		counts[sideOfLabel[rows.labels[row]]][bucket]++
+	}
+	next = o.assignWords(&counts, len(rows.labels))
+	for row, bucket := range o.scores {
+		position := &next[sideOfLabel[rows.labels[row]]][bucket]
+		o.positions[row] = *position
+		*position++
+	}
+}
+
+func addWeights(scores []int16, codes []byte, weights *[256]int16) {
+	scores = scores[:len(codes)]
+	for row, code := range codes {
+		scores[row] += weights[code]
+	}
+}
+
+// assignWords sets weights and occupied, and returns the first position of each bucket.
+func (o *riskOrder) assignWords(counts *bucketCounts, rowCount int) (starts bucketCounts) {
+	const wordSize = bitset.WordSize
+	wordCount := bitset.ComputeWordCount(rowCount + wordSize)
+	o.weights, o.occupied = resizeBuffer(o.weights, wordCount), resizeBuffer(o.occupied, wordCount)
+	clear(o.weights)
+	clear(o.occupied)
+	probabilities, position := fitProbabilities(counts), uint32(0)
+	for side := range counts {
+		sum := 0.0
+		for bucket, remaining := range counts[side] {
+			starts[side][bucket] = position
+			for remaining > 0 {
+				word, offset := position/wordSize, position%wordSize
+				if offset == 0 {
+					sum = 0
+				}
+				length := min(remaining, wordSize-offset)
+				sum += float64(length) * probabilities[bucket]
+				o.weights[word] = packRow(side, sum/float64(offset+length))
+				o.occupied[word] = 1<<(offset+length) - 1
+				position, remaining = position+length, remaining-length
+			}
+		}
+		position = (position + wordSize - 1) / wordSize * wordSize
+	}
+	return starts
+}
+
+// fitProbabilities regresses the label on the risk bucket. The free intercept and slope absorb
+// honest differences in prevalence, and the overconfidence of naive Bayes.
+func fitProbabilities(counts *bucketCounts) (probabilities [bucketCount]float64) {
+	const ridge, maxStep, iterationCount = 0.1, 1.5, 12
+	var intercept, slope float64
+	for range iterationCount {
+		interceptGradient, slopeGradient := -ridge*intercept, -ridge*slope
+		interceptCurvature, crossCurvature, slopeCurvature := ridge, 0.0, ridge
+		for bucket := range probabilities {
+			x := 4 * (float64(bucket)/bucketCount - 0.5)
+			probability := 1 / (1 + math.Exp(-intercept-slope*x))
+			probabilities[bucket] = probability
+			rowCount := float64(counts[0][bucket] + counts[1][bucket])
+			residual, variance := float64(counts[1][bucket])-rowCount*probability, rowCount*probability*(1-probability)
+			interceptGradient += residual
+			slopeGradient += residual * x
+			interceptCurvature += variance
+			crossCurvature += variance * x
+			slopeCurvature += variance * x * x
+		}
+		determinant := interceptCurvature*slopeCurvature - crossCurvature*crossCurvature
+		interceptStep := (slopeCurvature*interceptGradient - crossCurvature*slopeGradient) / determinant
+		slopeStep := (interceptCurvature*slopeGradient - crossCurvature*interceptGradient) / determinant
+		damping := maxStep / max(maxStep, math.Hypot(interceptStep, slopeStep))
+		intercept, slope = intercept+damping*interceptStep, slope+damping*slopeStep
+	}
+	return probabilities
+}

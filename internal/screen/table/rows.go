@@ -1,0 +1,77 @@
+package table
+
+import (
+	"slices"
+
+	"cirrus.example/cirrus/internal/binning"
+	"cirrus.example/cirrus/internal/schema"
+)
+
+// codeCounts holds the number of rows with each code of one column.
+type codeCounts [256]uint32
+
+// countedRows is a batch or a window, with the histograms that every check starts from.
+type countedRows struct {
+	schema      *schema.Schema
+	columns     [][]byte
+	labels      []byte
+	features    []int
+	classCounts []int
+	// byClass[column*len(classCounts)+class] and totals[column] are zero for the label column.
+	byClass []codeCounts
+	totals  []binning.Histogram
+}
+
+// listFeatures returns the indexes of all columns but the label.
+func listFeatures(tableSchema *schema.Schema) []int {
+	features := make([]int, 0, len(tableSchema.Columns))
+	for column := range tableSchema.Columns {
+		if column != tableSchema.LabelIndex() {
+			features = append(features, column)
+		}
+	}
+	return features
+}
+
+// resizeBuffer returns a slice of the given length with unspecified contents.
+func resizeBuffer[T any](buffer []T, length int) []T { return slices.Grow(buffer[:0], length)[:length] }
+
+// countColumns points r at columns and counts them, reusing r's memory.
+func (r *countedRows) countColumns(tableSchema *schema.Schema, columns [][]byte) {
+	classCount := tableSchema.ClassCount()
+	r.schema, r.columns, r.labels = tableSchema, columns, columns[tableSchema.LabelIndex()]
+	r.features, r.classCounts = listFeatures(tableSchema), make([]int, classCount)
+	r.byClass, r.totals = resizeBuffer(r.byClass, len(columns)*classCount), resizeBuffer(r.totals, len(columns))
+	clear(r.byClass)
+	clear(r.totals)
+	for _, class := range r.labels {
+		r.classCounts[class]++
+	}
+	for _, column := range r.features {
+		counts := r.byClass[column*classCount:][:classCount]
+		countCodes(counts, columns[column], r.labels)
+		for class := range counts {
+			for code, count := range &counts[class] {
+				r.totals[column][code] += float64(count)
+			}
+		}
+	}
+}
+
+func countCodes(counts []codeCounts, codes, labels []byte) {
+	labels = labels[:len(codes)]
+	for row, code := range codes {
+		counts[labels[row]][code]++
+	}
+}
+
+// releaseColumns drops the references to the caller's rows.
+func (r *countedRows) releaseColumns() { r.columns, r.labels = nil, nil }
+
+func (r *countedRows) getCounts(column, class int) *codeCounts {
+	return &r.byClass[column*len(r.classCounts)+class]
+}
+
+func (r *countedRows) findMajorityClass() int {
+	return slices.Index(r.classCounts, slices.Max(r.classCounts))
+}

@@ -1,0 +1,69 @@
+package table
+
+import (
+	"math"
+
+	"cirrus.example/cirrus/internal/batch"
+)
+
+// A packed tally holds three sums over rows in one uint64, so that tallies add and subtract as
+// integers: the row count, the count in the scanned class, and the fixed-point probability of it.
+const (
+	countBits       = 17
+	countMask       = 1<<countBits - 1
+	probabilityUnit = 1 << (64 - 3*countBits)
+	// This constant overflows, and compilation fails, if a batch can exceed a count field.
+	_ = uint(countMask - batch.MaxRowCount)
+)
+
+// packRow returns the tally of one row. side is 1 if the row is in the scanned class, and else 0.
+func packRow(side int, probability float64) uint64 {
+	units := min(max(math.Round(probability*probabilityUnit), 4), probabilityUnit-4)
+	return 1 | uint64(side)<<countBits | uint64(units)<<(2*countBits)
+}
+
+// direction selects which rows count as hits.
+type direction int
+
+const (
+	excess  direction = iota // the rows of the scanned class
+	deficit                  // all other rows
+)
+
+// tally compares the hits in a set of rows with the number that the reference expects.
+type tally struct{ rows, hits, expected float64 }
+
+func unpackTally(packed uint64, d direction) tally {
+	t := tally{
+		rows:     float64(int64(packed & countMask)),
+		hits:     float64(int64(packed >> countBits & countMask)),
+		expected: float64(int64(packed>>(2*countBits))) / probabilityUnit,
+	}
+	if d == deficit {
+		t.hits, t.expected = t.rows-t.hits, t.rows-t.expected
+	}
+	return t
+}
+
+// estimateOddsRatio returns the observed over the expected odds, shrunk toward 1 for few rows.
+func (t tally) estimateOddsRatio() float64 {
+	const prior = 2
+	return (t.hits + prior) * (t.rows - t.expected + prior) / ((t.expected + prior) * (t.rows - t.hits + prior))
+}
+
+// scoreExcess returns the evidence, in nats, that the odds of a hit exceed oddsRatio times the
+// expected odds. It may return 0 in place of any result below minScore.
+func (t tally) scoreExcess(oddsRatio, minScore float64) float64 {
+	hitWeight, missWeight := oddsRatio*t.expected, t.rows-t.expected
+	surplus := t.hits*missWeight - (t.rows-t.hits)*hitWeight
+	// The chi-squared statistic bounds the divergence, and needs no logarithm or division.
+	if surplus*math.Abs(surplus) <= minScore*t.rows*hitWeight*missWeight {
+		return 0
+	}
+	return computeDivergence(t.hits, t.rows, hitWeight/(hitWeight+missWeight))
+}
+
+// hasSurplus reports whether the odds of a hit exceed oddsRatio times the expected odds.
+func (t tally) hasSurplus(oddsRatio float64) bool {
+	return t.hits*(t.rows-t.expected) > (t.rows-t.hits)*oddsRatio*t.expected
+}

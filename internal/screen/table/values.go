@@ -1,0 +1,104 @@
+package table
+
+import (
+	"math"
+
+	"cirrus.example/cirrus/internal/schema"
+)
+
+const (
+	// minFineLevelCount is the number of levels above which adjacent values of a column are
+	// expected to behave alike.
+	minFineLevelCount = 32
+	// neighborFraction is the share of the rows on each side of a value that it is compared with.
+	neighborFraction = 0.015
+	// The evidence, in nats, that offsets the numbers of values and of pairs of values.
+	valueEvidence, pairEvidence = 10, 14
+	// minClusterSize is the smallest number of rows that is examined.
+	minClusterSize = 8
+)
+
+// valueStatistics holds the results of the exact-value checks on one set of rows.
+type valueStatistics struct{ label, pair float64 }
+
+// classValue identifies the rows of one class that have one exact value.
+type classValue struct {
+	column, class, code int
+	rowCount            int
+	// priority is a z-score of rowCount against the adjacent values.
+	priority float64
+}
+
+// valueScan finds exact values that behave unlike their neighbors. A generator draws a value
+// within its bin independently of all else, so only an edit ties exact values to each other
+// or to the label.
+type valueScan struct {
+	countedRows
+	values []classValue
+	pairs  pairScan
+}
+
+func (s *valueScan) measureValues(tableSchema *schema.Schema, columns [][]byte) valueStatistics {
+	s.countColumns(tableSchema, columns)
+	defer s.releaseColumns()
+	var result valueStatistics
+	for class, rowCount := range s.classCounts {
+		if rowCount < minClusterSize {
+			continue
+		}
+		s.values = s.values[:0]
+		for _, column := range s.features {
+			if len(tableSchema.Columns[column].Levels()) > minFineLevelCount {
+				result.label = s.measureLabelRates(column, class, result.label)
+			}
+		}
+		result.pair = max(result.pair, s.pairs.measurePairs(&s.countedRows, class, s.values))
+	}
+	return result
+}
+
+// measureLabelRates appends the column's values to s.values. It returns the largest ratio of a
+// value's odds of class to the odds on its higher side, or largest if that is larger.
+func (s *valueScan) measureLabelRates(column, class int, largest float64) float64 {
+	counts, totals := s.getCounts(column, class), &s.totals[column]
+	prevalence := float64(s.classCounts[class]) / float64(len(s.labels)+1)
+	for code := range s.schema.Columns[column].LevelCount() {
+		if counts[code] < minClusterSize {
+			continue
+		}
+		hitCount, rate := float64(counts[code]), 0.0
+		low, high := s.findNeighbors(column, code)
+		for _, side := range [2][2]int{{low, code}, {code + 1, high + 1}} {
+			var sideHits, sideRows float64
+			for neighbor := side[0]; neighbor < side[1]; neighbor++ {
+				sideHits, sideRows = sideHits+float64(counts[neighbor]), sideRows+totals[neighbor]
+			}
+			// The prior leaves a side with few rows at the prevalence.
+			const priorRowCount = 10
+			rate = max(rate, (sideHits+priorRowCount*prevalence)/(sideRows+priorRowCount))
+		}
+		odds := rate / (1 - rate)
+		if hitCount > largest*odds*(totals[code]-hitCount) {
+			largest = max(largest, computeLowerOdds(hitCount, totals[code], valueEvidence)/odds)
+		}
+		adjacent := float64(counts[max(code-1, 0)]+counts[min(code+1, high)]) / 2
+		expected := min(adjacent, rate*totals[code])
+		s.values = append(s.values, classValue{column, class, code, int(counts[code]), (hitCount - expected) / math.Sqrt(expected+4)})
+	}
+	return largest
+}
+
+// findNeighbors returns the range [low, high] of levels around code that holds neighborFraction
+// of the rows on each side, or else reaches the end of the grid.
+func (r *countedRows) findNeighbors(column, code int) (low, high int) {
+	totals, minMass := &r.totals[column], neighborFraction*float64(len(r.labels))
+	lastLevel := r.schema.Columns[column].LevelCount() - 1
+	low, high = code, code
+	for mass := 0.0; low > 0 && mass < minMass; mass += totals[low] {
+		low--
+	}
+	for mass := 0.0; high < lastLevel && mass < minMass; mass += totals[high] {
+		high++
+	}
+	return low, high
+}
