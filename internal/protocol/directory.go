@@ -94,6 +94,14 @@ type Table struct {
 	InspectionThresholds []float64     `json:"inspection_thresholds"`
 }
 
+// CalibrateThresholds sets the thresholds and IsCalibrated from the statistics of each site's
+// calibration batch.
+func (t *Table) CalibrateThresholds(reference, inspection []check.Statistics, colluderCount int) {
+	t.IsCalibrated = len(reference) > 2*colluderCount
+	t.ReferenceThresholds = check.CalibrateThresholds(t.ReferenceChecks, reference, colluderCount)
+	t.InspectionThresholds = check.CalibrateThresholds(t.InspectionChecks, inspection, colluderCount)
+}
+
 // InviteRequest authorizes the holder of a token to join as Peer.
 type InviteRequest struct {
 	Peer

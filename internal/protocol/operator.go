@@ -47,3 +47,23 @@ type RecallRequest struct {
 	ReleaseID   string        `json:"release_id,omitempty"`
 	Reason      string        `json:"reason"`
 }
+
+// IsSelectedBy reports whether a recall with the selectors of selector would cover the release.
+func (r *Registration) IsSelectedBy(selector *Entry) bool {
+	recall := *selector
+	recall.Kind, recall.Index = EntryRecall, 1
+	return r.NewEntry(budget.Budget{}, 0).IsRecalledBy(&recall)
+}
+
+// DescribeSelection names the batches that a recall covers.
+func (e *Entry) DescribeSelection() string {
+	switch {
+	case e.ReleaseID != "":
+		return "release " + e.ReleaseID + " of " + e.Site
+	case !e.GeneratorID.IsZero():
+		return "generator " + e.GeneratorID.String() + " of " + e.Site
+	case e.Table != "":
+		return "the batches of " + e.Site + " in table " + e.Table
+	}
+	return "all batches of " + e.Site
+}

@@ -1,0 +1,137 @@
+package ledger
+
+import (
+	"cmp"
+
+	"cirrus.example/cirrus/internal/digest"
+	"cirrus.example/cirrus/internal/dp/budget"
+	"cirrus.example/cirrus/internal/kv"
+	"cirrus.example/cirrus/internal/protocol"
+)
+
+// DefaultQuotaBytes holds about a million scan batches.
+const DefaultQuotaBytes = 16 << 40
+
+var (
+	accounts = newCollection[accountRecord]("account")
+	// artifacts is grouped by site.
+	artifacts = newCollection[artifactRecord]("artifact")
+)
+
+type accountRecord struct {
+	protocol.Balance
+	protocol.ReleaseCounts
+	QuotaBytes  int64
+	StoredBytes int64
+	Penalty     penalty
+}
+
+type artifactRecord struct {
+	protocol.Charge
+	// BlockReason, if not empty, is the reason for which the generator's releases are rejected.
+	BlockReason string
+	IsRecalled  bool
+}
+
+func init() {
+	declareCommand[ChargeArtifact]("charge-artifact", protocol.RoleSite)
+	declareCommand[SetLimits]("set-limits", protocol.RoleOperator)
+}
+
+func getAccountRecord(store kv.Reader, site string) (accountRecord, error) {
+	account, isFound := accounts.get(store, site)
+	if !isFound {
+		return account, protocol.NewError(protocol.CodeNotFound, "site %.80q has not joined the alliance", site)
+	}
+	return account, nil
+}
+
+func getArtifact(store kv.Reader, site string, id digest.Digest) (artifactRecord, bool) {
+	return artifacts.selectGroup(site).get(store, string(id[:]))
+}
+
+func (tx *transaction) setArtifact(site string, artifact artifactRecord) {
+	artifacts.selectGroup(site).set(tx, string(artifact.ArtifactID[:]), artifact)
+}
+
+// GetAccount returns the balance of site and its charges, ordered by artifact ID.
+func GetAccount(store kv.Reader, site string) (protocol.Account, error) {
+	record, err := getAccountRecord(store, site)
+	account := protocol.Account{Balance: record.Balance}
+	for _, artifact := range artifacts.selectGroup(site).scan(store, "") {
+		account.Charges = append(account.Charges, artifact.Charge)
+	}
+	return account, err
+}
+
+// ChargeArtifact charges an artifact to the actor once, and returns the balance.
+type ChargeArtifact protocol.Charge
+
+func (c ChargeArtifact) apply(tx *transaction) (protocol.Balance, error) {
+	site, charge := tx.actor.Name, protocol.Charge(c)
+	account, _ := accounts.get(tx, site)
+	if existing, isCharged := getArtifact(tx, site, c.ArtifactID); isCharged && existing.Charge == charge {
+		return account.Balance, nil
+	} else if isCharged {
+		return protocol.Balance{}, protocol.NewError(protocol.CodeConflict,
+			"artifact %s is already charged as a %s of table %s, at %s", c.ArtifactID, existing.Kind, existing.Table, existing.Cost)
+	}
+	if err := c.validateCharge(tx, account.Balance); err != nil {
+		return protocol.Balance{}, err
+	}
+	account.Spent = account.Spent.Add(c.Cost)
+	accounts.set(tx, site, account)
+	tx.setArtifact(site, artifactRecord{Charge: charge})
+	tx.appendEvent(&protocol.Event{Charge: &charge})
+	if c.Kind == protocol.ArtifactReference {
+		tx.addValidator(c.Table, site)
+	}
+	return account.Balance, nil
+}
+
+func (c ChargeArtifact) validateCharge(store kv.Reader, balance protocol.Balance) error {
+	if c.ArtifactID.IsZero() || (c.Kind != protocol.ArtifactGenerator && c.Kind != protocol.ArtifactReference) {
+		return protocol.NewError(protocol.CodeInvalid, "a charge needs an artifact_id and the kind %q or %q", protocol.ArtifactGenerator, protocol.ArtifactReference)
+	}
+	if err := c.Cost.Validate(); err != nil {
+		return protocol.NewError(protocol.CodeInvalid, "cost: %v", err)
+	}
+	if _, err := getTableState(store, c.Table); err != nil {
+		return err
+	}
+	if balance.Spent.Add(c.Cost).Exceeds(balance.Cap) {
+		return protocol.NewError(protocol.CodeOverBudget,
+			"the cost (%s) and the amount spent (%s) exceed the cap (%s); only the alliance operator can raise it", c.Cost, balance.Spent, balance.Cap)
+	}
+	return nil
+}
+
+// SetLimits changes the limits that are not zero, and returns all of them.
+type SetLimits protocol.Limits
+
+func (c SetLimits) apply(tx *transaction) (protocol.Limits, error) {
+	account, err := getAccountRecord(tx, c.Site)
+	if err != nil {
+		return protocol.Limits{}, err
+	}
+	limits := protocol.Limits{Site: c.Site, QuotaBytes: cmp.Or(c.QuotaBytes, account.QuotaBytes), Cap: budget.Budget{
+		MicroEpsilon: cmp.Or(c.Cap.MicroEpsilon, account.Cap.MicroEpsilon),
+		PicoDelta:    cmp.Or(c.Cap.PicoDelta, account.Cap.PicoDelta),
+	}}
+	switch err := limits.Cap.Validate(); {
+	case err != nil:
+		return limits, protocol.NewError(protocol.CodeInvalid, "cap: %v", err)
+	case limits.QuotaBytes < 0:
+		return limits, protocol.NewError(protocol.CodeInvalid, "quota_bytes %d is negative", limits.QuotaBytes)
+	case account.Spent.Exceeds(limits.Cap):
+		return limits, protocol.NewError(protocol.CodeInvalid, "the cap (%s) is below what %s has already spent (%s)", limits.Cap, c.Site, account.Spent)
+	case limits.Cap != account.Cap || limits.QuotaBytes != account.QuotaBytes:
+		tx.setLimits(limits)
+	}
+	return limits, nil
+}
+
+func (tx *transaction) setLimits(limits protocol.Limits) {
+	accounts.update(tx, limits.Site, func(account *accountRecord) { account.Cap, account.QuotaBytes = limits.Cap, limits.QuotaBytes })
+	tx.recordAction(protocol.Event{Limits: &limits}, "limits of %s: %s, %d bytes", limits.Site, limits.Cap, limits.QuotaBytes)
+}

@@ -1,0 +1,132 @@
+package ledger
+
+import (
+	"fmt"
+
+	"cirrus.example/cirrus/internal/kv"
+	"cirrus.example/cirrus/internal/panel"
+	"cirrus.example/cirrus/internal/protocol"
+)
+
+// formatVersion identifies the layout of all keys and records.
+const formatVersion = 1
+
+var alliance = newSingleton[allianceRecord]("alliance")
+
+type allianceRecord struct {
+	FormatVersion    int
+	Revision         uint64
+	Coordinators     []protocol.Node
+	StorageNodes     []protocol.Node
+	NextStorageNodes []protocol.Node
+	StorageEpoch     uint64
+	SiteCount        int
+	ColluderCount    int
+}
+
+func init() { declareCommand[SetColluderCount]("set-colluder-count", protocol.RoleOperator) }
+
+// Initialize writes the state of a new alliance to an empty store.
+func Initialize(store kv.ReadWriter, genesis *protocol.Genesis) {
+	operator := protocol.Peer{Name: genesis.Operator, Role: protocol.RoleOperator}
+	tx := &transaction{ReadWriter: store, actor: operator, result: new(Result)}
+	tx.updateAlliance(func(record *allianceRecord) {
+		record.FormatVersion, record.StorageEpoch = formatVersion, 1
+		record.Coordinators, record.StorageNodes = genesis.Coordinators, genesis.StorageNodes
+	})
+	members.set(tx, operator.Name, protocol.Member{Peer: operator})
+	tx.replaceNodeMembers(protocol.RoleCoordinator, nil, genesis.Coordinators)
+	tx.replaceNodeMembers(protocol.RoleStorage, nil, genesis.StorageNodes)
+	tx.recordAction(protocol.Event{}, "founded the alliance with coordinators %v and storage nodes %v", genesis.Coordinators, genesis.StorageNodes)
+}
+
+// CheckFormat refuses a store that a release with another layout wrote. An empty store passes.
+func CheckFormat(store kv.Reader) error {
+	if version := alliance.get(store).FormatVersion; version != 0 && version != formatVersion {
+		return fmt.Errorf("the ledger has format version %d, but this release reads version %d", version, formatVersion)
+	}
+	return nil
+}
+
+// SetCoordinators records a change of the replication group.
+func SetCoordinators(store kv.ReadWriter, nodes []protocol.Node) {
+	tx := &transaction{ReadWriter: store, result: new(Result)}
+	// A membership change carries no time, so its event repeats that of the preceding event.
+	tx.timeMs = getEvent(tx, trailHead.get(tx).EventCount-1).TimeMs
+	tx.replaceNodeMembers(protocol.RoleCoordinator, alliance.get(tx).Coordinators, nodes)
+	tx.updateAlliance(func(record *allianceRecord) { record.Coordinators = nodes })
+	tx.recordAction(protocol.Event{}, "changed the coordinators to %v", nodes)
+}
+
+func (tx *transaction) replaceNodeMembers(role protocol.Role, oldNodes, newNodes []protocol.Node) {
+	for _, node := range oldNodes {
+		members.delete(tx, node.Name)
+	}
+	for _, node := range newNodes {
+		members.set(tx, node.Name, protocol.Member{Peer: protocol.Peer{Name: node.Name, Role: role}})
+	}
+}
+
+// updateAlliance applies change and publishes a new revision of the directory.
+func (tx *transaction) updateAlliance(change func(*allianceRecord)) {
+	record := alliance.get(tx)
+	change(&record)
+	record.Revision++
+	alliance.set(tx, record)
+	tx.result.HasNewDirectory = true
+}
+
+// incrementRevision publishes a change of a member or a table.
+func (tx *transaction) incrementRevision() { tx.updateAlliance(func(*allianceRecord) {}) }
+
+// GetRevision returns the revision of the directory.
+func GetRevision(store kv.Reader) uint64 { return alliance.get(store).Revision }
+
+// GetDirectory returns the public state of the alliance, with members and tables sorted by name.
+func GetDirectory(store kv.Reader) *protocol.Directory {
+	record := alliance.get(store)
+	directory := &protocol.Directory{
+		Revision: record.Revision, Coordinators: record.Coordinators, ColluderCount: record.ColluderCount,
+		StorageNodes: record.StorageNodes, NextStorageNodes: record.NextStorageNodes, StorageEpoch: record.StorageEpoch,
+	}
+	for _, member := range members.scan(store, "") {
+		directory.Members = append(directory.Members, member)
+	}
+	for _, table := range tables.scan(store, "") {
+		directory.Tables = append(directory.Tables, table)
+	}
+	return directory
+}
+
+// SetColluderCount changes the tolerated number of dishonest sites, to no less than the default.
+type SetColluderCount protocol.Tolerance
+
+func (c SetColluderCount) apply(tx *transaction) (protocol.Empty, error) {
+	activeCount := 0
+	for _, member := range members.scan(tx, "") {
+		if member.Role == protocol.RoleSite && !member.IsSuspended {
+			activeCount++
+		}
+	}
+	// A publisher needs 2c+1 other sites.
+	minCount := panel.GetDefaultColluderCount(activeCount)
+	maxCount := max(minCount, (activeCount-2)/2)
+	if c.ColluderCount < minCount || c.ColluderCount > maxCount {
+		return protocol.Empty{}, protocol.NewError(protocol.CodeInvalid,
+			"colluder_count is %d; expected %d to %d for %d active sites", c.ColluderCount, minCount, maxCount, activeCount)
+	}
+	tx.setColluderCount(c.ColluderCount)
+	return protocol.Empty{}, nil
+}
+
+func (tx *transaction) setColluderCount(count int) {
+	if alliance.get(tx).ColluderCount == count {
+		return
+	}
+	tx.updateAlliance(func(record *allianceRecord) { record.ColluderCount = count })
+	tx.recordAction(protocol.Event{Tolerance: &protocol.Tolerance{ColluderCount: count}}, "changed the tolerated colluder count to %d", count)
+	for _, name := range tables.listKeys(tx) {
+		tx.recomputeThresholds(name)
+		tx.invalidatePolicy(name)
+	}
+}

@@ -1,0 +1,105 @@
+package ledger
+
+import (
+	"encoding/binary"
+	"fmt"
+	"iter"
+	"math"
+
+	"cirrus.example/cirrus/internal/codec"
+	"cirrus.example/cirrus/internal/kv"
+)
+
+// collection is the set of records of one type, under one key prefix.
+type collection[Record any] struct{ prefix string }
+
+// usedPrefixes starts with the prefix of package poollog.
+var usedPrefixes = map[string]bool{"p": true}
+
+// newCollection reserves the keys that start with prefix and a slash.
+func newCollection[Record any](prefix string) collection[Record] {
+	if usedPrefixes[prefix] {
+		panic("key prefix " + prefix + " is used twice")
+	}
+	usedPrefixes[prefix] = true
+	return collection[Record]{prefix + "/"}
+}
+
+// selectGroup returns the part of the collection that belongs to a site or table name.
+func (c collection[Record]) selectGroup(name string) collection[Record] {
+	return collection[Record]{c.prefix + name + "/"}
+}
+
+// get returns the record at key, or the zero record and false.
+func (c collection[Record]) get(store kv.Reader, key string) (record Record, isFound bool) {
+	encoded := store.Get([]byte(c.prefix + key))
+	if encoded == nil {
+		return record, false
+	}
+	return c.decodeRecord(encoded), true
+}
+
+// set stores record and returns its encoding.
+func (c collection[Record]) set(store kv.ReadWriter, key string, record Record) []byte {
+	encoded := codec.Marshal(&record)
+	store.Set([]byte(c.prefix+key), encoded)
+	return encoded
+}
+
+// update stores the result of applying change to the record at key, or to the zero record.
+func (c collection[Record]) update(store kv.ReadWriter, key string, change func(*Record)) {
+	record, _ := c.get(store, key)
+	change(&record)
+	c.set(store, key, record)
+}
+
+func (c collection[Record]) delete(store kv.ReadWriter, key string) {
+	store.Delete([]byte(c.prefix + key))
+}
+
+// scan yields the keys and records from startKey on. The store must not be written meanwhile.
+func (c collection[Record]) scan(store kv.Reader, startKey string) iter.Seq2[string, Record] {
+	return func(yield func(string, Record) bool) {
+		end := []byte(c.prefix)
+		end[len(end)-1]++
+		for key, encoded := range store.Scan([]byte(c.prefix+startKey), end) {
+			if !yield(string(key[len(c.prefix):]), c.decodeRecord(encoded)) {
+				return
+			}
+		}
+	}
+}
+
+func (c collection[Record]) listKeys(store kv.Reader) (keys []string) {
+	for key := range c.scan(store, "") {
+		keys = append(keys, key)
+	}
+	return keys
+}
+
+func (c collection[Record]) decodeRecord(encoded []byte) (record Record) {
+	if err := codec.Unmarshal(encoded, &record); err != nil {
+		panic(fmt.Sprintf("decode a ledger record under %q: %v", c.prefix, err))
+	}
+	return record
+}
+
+// singleton is a record of which there is only one.
+type singleton[Record any] struct{ records collection[Record] }
+
+func newSingleton[Record any](name string) singleton[Record] {
+	return singleton[Record]{newCollection[Record](name)}
+}
+
+func (s singleton[Record]) get(store kv.Reader) Record {
+	record, _ := s.records.get(store, "")
+	return record
+}
+
+func (s singleton[Record]) set(store kv.ReadWriter, record Record) { s.records.set(store, "", record) }
+
+// encodeAscending returns a key that sorts like number.
+func encodeAscending(number uint64) string { return string(binary.BigEndian.AppendUint64(nil, number)) }
+
+// encodeDescending returns a key that sorts the largest number first.
+func encodeDescending(number uint64) string { return encodeAscending(math.MaxUint64 - number) }

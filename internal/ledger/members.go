@@ -1,0 +1,142 @@
+package ledger
+
+import (
+	"crypto/ed25519"
+	"slices"
+	"time"
+
+	"cirrus.example/cirrus/internal/digest"
+	"cirrus.example/cirrus/internal/kv"
+	"cirrus.example/cirrus/internal/panel"
+	"cirrus.example/cirrus/internal/protocol"
+)
+
+// InvitationLifetime is the time within which an invitation must be redeemed.
+const InvitationLifetime = 14 * 24 * time.Hour
+
+var (
+	members     = newCollection[protocol.Member]("member")
+	invitations = newCollection[invitationRecord]("invitation")
+
+	// Nodes get their certificates from the operator, together with the exchange key.
+	invitableRoles = []protocol.Role{protocol.RoleSite, protocol.RoleReader, protocol.RoleCache, protocol.RoleAuditor, protocol.RoleOperator}
+)
+
+type invitationRecord struct {
+	protocol.InviteRequest
+	ExpiryMs int64
+	// KeyDigest identifies the key that redeemed the invitation, or is zero.
+	KeyDigest digest.Digest
+}
+
+func init() {
+	declareCommand[Invite]("invite", protocol.RoleOperator)
+	declareCommand[Join]("join", protocol.RoleAnonymous)
+}
+
+// Authorize refuses a peer that is suspended or not a member. Coordinators hold the keys of the
+// alliance, and anonymous callers can only join, so neither is looked up.
+func Authorize(store kv.Reader, peer protocol.Peer) error {
+	if peer.Role == protocol.RoleCoordinator || peer.Role == protocol.RoleAnonymous {
+		return nil
+	}
+	member, isFound := members.get(store, peer.Name)
+	if !isFound || member.Role != peer.Role {
+		return protocol.NewError(protocol.CodeForbidden, "%s %.80q is not a member of this alliance", peer.Role, peer.Name)
+	}
+	if member.IsSuspended {
+		return protocol.NewError(protocol.CodeForbidden, "%s is suspended; contact the alliance operator", peer.Name)
+	}
+	return nil
+}
+
+// Invite records a one-time invitation. It replaces an unredeemed one for the same name.
+type Invite protocol.InviteRequest
+
+func (c Invite) apply(tx *transaction) (protocol.Empty, error) {
+	request := protocol.InviteRequest(c)
+	if existing, isFound := invitations.get(tx, c.Name); isFound && existing.InviteRequest == request {
+		return protocol.Empty{}, nil
+	}
+	if err := c.validateRequest(tx); err != nil {
+		return protocol.Empty{}, err
+	}
+	invitations.set(tx, c.Name, invitationRecord{InviteRequest: request, ExpiryMs: tx.timeMs + InvitationLifetime.Milliseconds()})
+	tx.recordAction(protocol.Event{}, "invited %s as %s", c.Name, c.Role)
+	return protocol.Empty{}, nil
+}
+
+func (c Invite) validateRequest(store kv.Reader) error {
+	if err := protocol.ValidateIdentifier("name", c.Name); err != nil {
+		return err
+	}
+	if !slices.Contains(invitableRoles, c.Role) {
+		return protocol.NewError(protocol.CodeInvalid, "role is %.80q; expected one of %v", c.Role, invitableRoles)
+	}
+	if err := c.Cap.Validate(); c.Role == protocol.RoleSite && err != nil {
+		return protocol.NewError(protocol.CodeInvalid, "cap: %v", err)
+	}
+	return refuseExistingMember(store, c.Name)
+}
+
+func refuseExistingMember(store kv.Reader, name string) error {
+	if member, exists := members.get(store, name); exists {
+		return protocol.NewError(protocol.CodeConflict, "%s is already a member, with role %s; choose another name", name, member.Role)
+	}
+	return nil
+}
+
+// Join redeems an invitation and returns the new member. A repeat succeeds only with the same keys.
+type Join struct {
+	Name        string
+	TokenDigest digest.Digest
+	// KeyDigest identifies the public key of the requested certificate.
+	KeyDigest  digest.Digest
+	SigningKey ed25519.PublicKey
+}
+
+// CheckInvitation returns the error with which the command would be refused. The leader calls it
+// first, so that anonymous callers cannot write to the log.
+func (c Join) CheckInvitation(store kv.Reader, timeMs int64) error {
+	invitation, isFound := invitations.get(store, c.Name)
+	member, _ := members.get(store, c.Name)
+	switch isRedeemed := !invitation.KeyDigest.IsZero(); {
+	case !isFound || invitation.TokenDigest != c.TokenDigest || c.KeyDigest.IsZero():
+		return protocol.NewError(protocol.CodeForbidden, "%.80q has no invitation with this token; ask the operator for a new one", c.Name)
+	case isRedeemed && (invitation.KeyDigest != c.KeyDigest || !member.SigningKey.Equal(c.SigningKey)):
+		return protocol.NewError(protocol.CodeForbidden, "the invitation of %s was already redeemed with other keys", c.Name)
+	case isRedeemed:
+		return Authorize(store, invitation.Peer)
+	case timeMs > invitation.ExpiryMs:
+		return protocol.NewError(protocol.CodeForbidden, "the invitation of %s has expired; ask the operator for a new one", c.Name)
+	case invitation.Role == protocol.RoleSite && len(c.SigningKey) != ed25519.PublicKeySize:
+		return protocol.NewError(protocol.CodeInvalid, "signing_key has %d bytes; a site needs %d", len(c.SigningKey), ed25519.PublicKeySize)
+	case invitation.Role != protocol.RoleSite && len(c.SigningKey) != 0:
+		return protocol.NewError(protocol.CodeInvalid, "the invitation is for role %s, but only a site has a signing_key", invitation.Role)
+	}
+	return refuseExistingMember(store, c.Name)
+}
+
+func (c Join) apply(tx *transaction) (protocol.Peer, error) {
+	if err := c.CheckInvitation(tx, tx.timeMs); err != nil {
+		return protocol.Peer{}, err
+	}
+	invitation, _ := invitations.get(tx, c.Name)
+	if !invitation.KeyDigest.IsZero() {
+		return invitation.Peer, nil
+	}
+	invitation.KeyDigest = c.KeyDigest
+	invitations.set(tx, c.Name, invitation)
+	member := protocol.Member{Peer: invitation.Peer, SigningKey: c.SigningKey}
+	members.set(tx, c.Name, member)
+	tx.incrementRevision()
+	tx.actor = member.Peer
+	tx.recordAction(protocol.Event{Member: &member}, "joined as %s", member.Role)
+	if member.Role == protocol.RoleSite {
+		tx.setLimits(protocol.Limits{Site: c.Name, Cap: invitation.Cap, QuotaBytes: DefaultQuotaBytes})
+		tx.updateAlliance(func(record *allianceRecord) { record.SiteCount++ })
+		record := alliance.get(tx)
+		tx.setColluderCount(max(record.ColluderCount, panel.GetDefaultColluderCount(record.SiteCount)))
+	}
+	return member.Peer, nil
+}

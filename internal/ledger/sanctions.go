@@ -1,0 +1,140 @@
+package ledger
+
+import (
+	"cmp"
+	"strings"
+	"unicode"
+
+	"cirrus.example/cirrus/internal/kv"
+	"cirrus.example/cirrus/internal/protocol"
+)
+
+const maxReasonLength = 1000
+
+// recalls is keyed by request ID.
+var recalls = newCollection[recallRecord]("recall")
+
+type recallRecord struct {
+	Request Recall
+	Entry   protocol.Entry
+}
+
+func init() {
+	declareCommand[SetSuspension]("set-suspension", protocol.RoleOperator)
+	declareCommand[Recall]("recall", protocol.RoleOperator)
+}
+
+func validateReason(reason string) error {
+	if strings.TrimSpace(reason) == "" || len(reason) > maxReasonLength || strings.ContainsFunc(reason, unicode.IsControl) {
+		return protocol.NewError(protocol.CodeInvalid, "reason must be one line of 1 to %d bytes", maxReasonLength)
+	}
+	return nil
+}
+
+// SetSuspension suspends or reinstates a member.
+type SetSuspension protocol.Suspension
+
+func (c SetSuspension) apply(tx *transaction) (empty protocol.Empty, err error) {
+	member, isFound := members.get(tx, c.Name)
+	switch {
+	case !isFound:
+		return empty, protocol.NewError(protocol.CodeNotFound, "%.80q is not a member", c.Name)
+	case member.Role == protocol.RoleCoordinator || member.Role == protocol.RoleStorage:
+		return empty, protocol.NewError(protocol.CodeInvalid, "%s is a node; use 'cirrus alliance remove-node'", c.Name)
+	case member.Peer == tx.actor:
+		return empty, protocol.NewError(protocol.CodeInvalid, "an operator cannot suspend itself")
+	}
+	if err := validateReason(c.Reason); err != nil || member.IsSuspended == c.IsSuspended {
+		return empty, err
+	}
+	member.IsSuspended = c.IsSuspended
+	members.set(tx, c.Name, member)
+	tx.incrementRevision()
+	for _, table := range tableStates.listKeys(tx) {
+		tx.invalidatePolicy(table)
+	}
+	event := protocol.Event{Suspension: (*protocol.Suspension)(&c)}
+	if c.IsSuspended {
+		tx.recordAction(event, "suspended %s: %s", c.Name, c.Reason)
+		tx.rejectPendingReleases(&protocol.Entry{Site: c.Name}, "the publisher was suspended: "+c.Reason)
+	} else {
+		tx.recordAction(event, "reinstated %s: %s", c.Name, c.Reason)
+		tx.clearPenalties(c.Name)
+	}
+	return empty, nil
+}
+
+func (tx *transaction) clearPenalties(site string) {
+	if account, isSite := accounts.get(tx, site); isSite {
+		account.Penalty = penalty{}
+		accounts.set(tx, site, account)
+	}
+	for _, key := range artifacts.selectGroup(site).listKeys(tx) {
+		artifacts.selectGroup(site).update(tx, key, func(artifact *artifactRecord) {
+			if !artifact.IsRecalled {
+				artifact.BlockReason = ""
+			}
+		})
+	}
+}
+
+// rejectPendingReleases rejects the pending releases that match selector.
+func (tx *transaction) rejectPendingReleases(selector *protocol.Entry, reason string) {
+	for _, state := range ListPanels(tx) {
+		if state.IsSelectedBy(selector) {
+			tx.appendEvent(&protocol.Event{Verdict: tx.finishRelease(&state, protocol.StateRejected, reason)})
+		}
+	}
+}
+
+// Recall appends a recall to the pool log and returns its entry. It also rejects the matching
+// pending releases and, if it selects a whole generator, that generator's later releases.
+type Recall protocol.RecallRequest
+
+func (c Recall) apply(tx *transaction) (protocol.Entry, error) {
+	if existing, isRepeat := recalls.get(tx, c.RequestID); isRepeat && existing.Request == c {
+		return existing.Entry, nil
+	} else if isRepeat {
+		return protocol.Entry{}, protocol.NewError(protocol.CodeConflict, "request_id %s belongs to another recall", c.RequestID)
+	}
+	entry := protocol.Entry{
+		Kind: protocol.EntryRecall, TimeMs: tx.timeMs, Reason: c.Reason,
+		Site: c.Site, Table: c.Table, GeneratorID: c.GeneratorID, ReleaseID: c.ReleaseID,
+	}
+	if err := cmp.Or(protocol.ValidateIdentifier("request_id", c.RequestID), validateReason(c.Reason), validateSelector(tx, &entry)); err != nil {
+		return protocol.Entry{}, err
+	}
+	version := tx.appendEntry(&entry)
+	recalls.set(tx, c.RequestID, recallRecord{c, entry})
+	tx.recordAction(protocol.Event{Entry: &entry}, "recalled %s from version %d on: %s", entry.DescribeSelection(), version, c.Reason)
+	reason := "the operator recalled " + entry.DescribeSelection() + ": " + c.Reason
+	if generator, isSelected := getArtifact(tx, c.Site, c.GeneratorID); isSelected && c.ReleaseID == "" {
+		generator.IsRecalled, generator.BlockReason = true, reason
+		tx.setArtifact(c.Site, generator)
+	}
+	tx.rejectPendingReleases(&entry, reason)
+	return entry, nil
+}
+
+// validateSelector refuses a mistyped recall, which would be permanent and cover nothing.
+func validateSelector(store kv.Reader, selector *protocol.Entry) error {
+	if _, err := getAccountRecord(store, selector.Site); err != nil {
+		return err
+	}
+	if _, err := getTableState(store, selector.Table); selector.Table != "" && err != nil {
+		return err
+	}
+	generator, _ := getArtifact(store, selector.Site, selector.GeneratorID)
+	isGenerator := generator.Kind == protocol.ArtifactGenerator && (selector.Table == "" || selector.Table == generator.Table)
+	if !selector.GeneratorID.IsZero() && !isGenerator {
+		return protocol.NewError(protocol.CodeNotFound, "%s has no such generator %s", selector.Site, selector.GeneratorID)
+	}
+	if selector.ReleaseID == "" {
+		return nil
+	}
+	release, err := FindRelease(store, selector.Site, selector.ReleaseID)
+	if registration := (protocol.Registration{Manifest: release.Manifest}); err == nil && !registration.IsSelectedBy(selector) {
+		return protocol.NewError(protocol.CodeInvalid, "release %s has table %s and generator %s", release.ReleaseID, release.Table, release.GeneratorID)
+	}
+	return err
+}

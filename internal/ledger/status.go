@@ -1,0 +1,38 @@
+package ledger
+
+import (
+	"cirrus.example/cirrus/internal/kv"
+	"cirrus.example/cirrus/internal/poollog"
+	"cirrus.example/cirrus/internal/protocol"
+)
+
+const recentRejectionCount = 50
+
+// GetStatus returns the replicated part of the status. The leader adds liveness, the backlog
+// and latencies.
+func GetStatus(store kv.Reader) protocol.Status {
+	status := protocol.Status{
+		Version:          poollog.GetVersion(store),
+		ColluderCount:    alliance.get(store).ColluderCount,
+		RecentRejections: listIndexedReleases(store, rejectedReleases, protocol.ListReleasesRequest{MaxCount: recentRejectionCount}),
+	}
+	for name, table := range tables.scan(store, "") {
+		state, _ := tableStates.get(store, name)
+		calibrated, _ := listCalibrations(store, name)
+		status.Tables = append(status.Tables, protocol.TableStatus{
+			Name: name, IsCalibrated: table.IsCalibrated, ReleaseCounts: state.ReleaseCounts,
+			ValidatorCount: len(listValidators(store, name)), CalibratedSiteCount: len(calibrated),
+		})
+	}
+	for name, account := range accounts.scan(store, "") {
+		member, _ := members.get(store, name)
+		votes, _ := votingRecords.get(store, name)
+		status.Sites = append(status.Sites, protocol.SiteStatus{
+			Name: name, IsSuspended: member.IsSuspended, Balance: account.Balance,
+			StoredBytes: account.StoredBytes, QuotaBytes: account.QuotaBytes,
+			MinReleaseIntervalMs: account.Penalty.getMinInterval().Milliseconds(),
+			ReleaseCounts:        account.ReleaseCounts, VotingRecord: votes,
+		})
+	}
+	return status
+}

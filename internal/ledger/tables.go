@@ -1,0 +1,154 @@
+package ledger
+
+import (
+	"slices"
+	"time"
+
+	"cirrus.example/cirrus/internal/kv"
+	"cirrus.example/cirrus/internal/panel"
+	"cirrus.example/cirrus/internal/protocol"
+	"cirrus.example/cirrus/internal/screen/check"
+)
+
+// RecalibrationInterval is the least time between two calibration batches of a site and table.
+// They skip screening and occupy a full panel.
+const RecalibrationInterval = time.Hour
+
+var (
+	tables      = newCollection[protocol.Table]("table")
+	tableStates = newCollection[tableState]("table-state")
+	// validators and calibrations are grouped by table and keyed by site.
+	validators   = newCollection[bool]("validator")
+	calibrations = newCollection[calibrationRecord]("calibration")
+)
+
+// tableState is the small part of a table that releases update.
+type tableState struct {
+	protocol.ReleaseCounts
+	// PolicyIndex is the event of the current policy, or zero if the next release must record one.
+	PolicyIndex uint64
+}
+
+type calibrationRecord struct {
+	// RegistrationTimeMs belongs to the site's last calibration batch, which may be pending.
+	RegistrationTimeMs int64
+	// Sequence is the release that the statistics come from, or zero.
+	Sequence              uint64
+	Reference, Inspection check.Statistics
+}
+
+func init() { declareCommand[AddTable]("add-table", protocol.RoleOperator) }
+
+func getTableState(store kv.Reader, name string) (tableState, error) {
+	state, isFound := tableStates.get(store, name)
+	if !isFound {
+		return state, protocol.NewError(protocol.CodeNotFound, "table %.80q is not registered; the tables are %q", name, tableStates.listKeys(store))
+	}
+	return state, nil
+}
+
+// AddTable registers a table. The leader parses the schema and lists its checks, so that
+// replicas of different releases store the same table.
+type AddTable struct {
+	Name, Schema                      string
+	ReferenceChecks, InspectionChecks []check.Check
+}
+
+func (c AddTable) apply(tx *transaction) (protocol.Empty, error) {
+	if existing, exists := tables.get(tx, c.Name); exists && existing.Schema == c.Schema {
+		return protocol.Empty{}, nil
+	} else if exists {
+		return protocol.Empty{}, protocol.NewError(protocol.CodeConflict, "table %s already has another schema; give the new schema a new name", c.Name)
+	}
+	if err := c.validateTable(); err != nil {
+		return protocol.Empty{}, err
+	}
+	table := protocol.Table{Name: c.Name, Schema: c.Schema, ReferenceChecks: c.ReferenceChecks, InspectionChecks: c.InspectionChecks}
+	table.CalibrateThresholds(nil, nil, 0)
+	tables.set(tx, c.Name, table)
+	tableStates.set(tx, c.Name, tableState{})
+	tx.incrementRevision()
+	tx.recordAction(protocol.Event{Table: &table}, "added table %s", c.Name)
+	return protocol.Empty{}, nil
+}
+
+func (c AddTable) validateTable() error {
+	if len(c.ReferenceChecks) == 0 {
+		return protocol.NewError(protocol.CodeInvalid, "table %.80q has no reference check, so validators could not reject a batch", c.Name)
+	}
+	for _, declared := range slices.Concat(c.ReferenceChecks, c.InspectionChecks) {
+		if isValid := declared.Floor > 0 && declared.Factor >= 0 && max(declared.Floor, declared.Factor) <= check.MaxStatistic; !isValid {
+			return protocol.NewError(protocol.CodeInvalid, "check %.80q has the invalid floor %g or factor %g", declared.Name, declared.Floor, declared.Factor)
+		}
+	}
+	return protocol.ValidateIdentifier("name", c.Name)
+}
+
+func (tx *transaction) addValidator(table, site string) {
+	if _, exists := validators.selectGroup(table).get(tx, site); !exists {
+		validators.selectGroup(table).set(tx, site, true)
+		tx.invalidatePolicy(table)
+	}
+}
+
+func listValidators(store kv.Reader, table string) []string {
+	return slices.DeleteFunc(validators.selectGroup(table).listKeys(store), func(site string) bool {
+		member, _ := members.get(store, site)
+		return member.IsSuspended
+	})
+}
+
+func (tx *transaction) invalidatePolicy(table string) {
+	tableStates.update(tx, table, func(state *tableState) { state.PolicyIndex = 0 })
+}
+
+// getPolicyEvent returns the event that holds the current policy of table. An Index of zero
+// means that the event is new, and savePolicyEvent must append it.
+func getPolicyEvent(store kv.Reader, table *protocol.Table, state tableState) *protocol.Event {
+	if state.PolicyIndex != 0 {
+		return getEvent(store, state.PolicyIndex)
+	}
+	return &protocol.Event{Policy: &protocol.Policy{
+		Table: table.Name, Validators: listValidators(store, table.Name), ColluderCount: alliance.get(store).ColluderCount,
+		ReferenceThresholds: table.ReferenceThresholds, InspectionThresholds: table.InspectionThresholds,
+	}}
+}
+
+func (tx *transaction) savePolicyEvent(event *protocol.Event) {
+	if event.Index == 0 {
+		tx.appendEvent(event)
+		tableStates.update(tx, event.Policy.Table, func(state *tableState) { state.PolicyIndex = event.Index })
+	}
+}
+
+func listCalibrations(store kv.Reader, table string) (reference, inspection []check.Statistics) {
+	for _, calibration := range calibrations.selectGroup(table).scan(store, "") {
+		if calibration.Sequence != 0 {
+			reference, inspection = append(reference, calibration.Reference), append(inspection, calibration.Inspection)
+		}
+	}
+	return reference, inspection
+}
+
+// saveCalibration replaces the publisher's calibration, unless a later release already has.
+func (tx *transaction) saveCalibration(state *panel.State) {
+	calibrations.selectGroup(state.Manifest.Table).update(tx, state.Manifest.Site, func(record *calibrationRecord) {
+		if state.Sequence > record.Sequence {
+			record.Sequence, record.Reference, record.Inspection = state.Sequence, panel.ComputeMedians(state.Scores), state.Inspection
+		}
+	})
+	tx.recomputeThresholds(state.Manifest.Table)
+}
+
+func (tx *transaction) recomputeThresholds(name string) {
+	old, _ := tables.get(tx, name)
+	table := old
+	reference, inspection := listCalibrations(tx, name)
+	table.CalibrateThresholds(reference, inspection, alliance.get(tx).ColluderCount)
+	if table.IsCalibrated != old.IsCalibrated || !slices.Equal(table.ReferenceThresholds, old.ReferenceThresholds) ||
+		!slices.Equal(table.InspectionThresholds, old.InspectionThresholds) {
+		tables.set(tx, name, table)
+		tx.invalidatePolicy(name)
+		tx.incrementRevision()
+	}
+}

@@ -1,0 +1,67 @@
+package ledger
+
+import (
+	"fmt"
+
+	"cirrus.example/cirrus/internal/digest"
+	"cirrus.example/cirrus/internal/kv"
+	"cirrus.example/cirrus/internal/poollog"
+	"cirrus.example/cirrus/internal/protocol"
+)
+
+// The audit trail is the only copy of registrations, scores and policies. Other records refer
+// to its events by index.
+var (
+	events    = newCollection[*protocol.Event]("e")
+	trailHead = newSingleton[TrailHead]("trail")
+)
+
+// TrailHead commits to the whole audit trail.
+type TrailHead struct {
+	_          struct{} `cbor:",toarray"`
+	EventCount uint64
+	Hash       digest.Digest
+}
+
+// GetTrailHead returns the current length and hash of the audit trail.
+func GetTrailHead(store kv.Reader) TrailHead { return trailHead.get(store) }
+
+// ListEvents returns up to maxCount events, from the index start on.
+func ListEvents(store kv.Reader, start uint64, maxCount int) (list []protocol.Event) {
+	for _, event := range events.scan(store, encodeAscending(start)) {
+		if len(list) == maxCount {
+			break
+		}
+		list = append(list, *event)
+	}
+	return list
+}
+
+func getEvent(store kv.Reader, index uint64) *protocol.Event {
+	event, _ := events.get(store, encodeAscending(index))
+	return event
+}
+
+// appendEvent sets the index, time and actor of event, and appends it to the audit trail.
+func (tx *transaction) appendEvent(event *protocol.Event) {
+	head := trailHead.get(tx)
+	event.Index, event.TimeMs = head.EventCount, tx.timeMs
+	if tx.actor.Role != protocol.RoleCoordinator {
+		event.Actor = tx.actor.Name
+	}
+	encoded := events.set(tx, encodeAscending(event.Index), event)
+	trailHead.set(tx, TrailHead{EventCount: event.Index + 1, Hash: protocol.ExtendTrailHash(head.Hash, encoded)})
+}
+
+// recordAction appends event with a description. Every command of an operator calls it.
+func (tx *transaction) recordAction(event protocol.Event, format string, arguments ...any) {
+	event.Action = fmt.Sprintf(format, arguments...)
+	tx.appendEvent(&event)
+}
+
+// appendEntry appends to the pool log and returns the new version. The caller puts a recall or
+// a model in the Entry field of an event, so that an audit can recompute the log.
+func (tx *transaction) appendEntry(entry *protocol.Entry) int64 {
+	tx.result.HasNewVersion = true
+	return poollog.AppendEntry(tx, entry)
+}

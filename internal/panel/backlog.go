@@ -1,0 +1,53 @@
+package panel
+
+import (
+	"slices"
+	"time"
+
+	"cirrus.example/cirrus/internal/protocol"
+)
+
+const (
+	// priorityStep defers a release, in validators' queues, for each earlier pending release of
+	// its publisher. Under overload, only the busiest publishers thus see their backlog age.
+	priorityStep = 500 * time.Millisecond
+	// A publisher is refused while staleReleaseLimit of its releases are older than staleAge.
+	staleReleaseLimit = 8
+	staleAge          = 4 * time.Second
+	// maxSiteBacklog and maxBacklog bound bursts. Beyond maxBacklog, each site still gets
+	// reservedBacklog releases.
+	maxSiteBacklog  = 256
+	maxBacklog      = 4096
+	reservedBacklog = 4
+
+	backlogRetryInterval = time.Second
+)
+
+func (s *Scheduler) addToBacklog(p *openPanel) {
+	backlog := s.backlogs[p.Manifest.Site]
+	p.priority = p.openTime.Add(priorityStep * time.Duration(min(len(backlog), staleReleaseLimit)))
+	s.backlogs[p.Manifest.Site] = append(backlog, p)
+}
+
+func (s *Scheduler) removeFromBacklog(p *openPanel) {
+	s.backlogs[p.Manifest.Site] = slices.DeleteFunc(s.backlogs[p.Manifest.Site], func(other *openPanel) bool { return other == p })
+}
+
+// CheckAdmission refuses a new release of site, with a retry time, if its backlog is too long.
+func (s *Scheduler) CheckAdmission(site string, now time.Time) error {
+	backlog := s.backlogs[site]
+	isStale := len(backlog) >= staleReleaseLimit && now.Sub(backlog[staleReleaseLimit-1].openTime) > staleAge
+	if isStale || len(backlog) >= maxSiteBacklog || (len(s.panels) >= maxBacklog && len(backlog) >= reservedBacklog) {
+		return protocol.NewOverloadError(backlogRetryInterval, "%s has %d releases waiting for validators", site, len(backlog))
+	}
+	return nil
+}
+
+// GetBacklog returns the number of pending releases of site and the age of the oldest.
+func (s *Scheduler) GetBacklog(site string, now time.Time) (pendingCount int, oldestAge time.Duration) {
+	backlog := s.backlogs[site]
+	if len(backlog) == 0 {
+		return 0, 0
+	}
+	return len(backlog), max(0, now.Sub(time.UnixMilli(backlog[0].TimeMs)))
+}

@@ -1,0 +1,105 @@
+package panel
+
+import (
+	"time"
+
+	"cirrus.example/cirrus/internal/protocol"
+)
+
+const (
+	// TickInterval is the resolution of score timeouts.
+	TickInterval = 20 * time.Millisecond
+	// OfflineTimeout is the silence after which a caller that long-polls is presumed offline.
+	OfflineTimeout = protocol.PollTimeout + time.Second
+	// maxTickGap is the longest gap between ticks that does not indicate a stalled leader.
+	maxTickGap = 500 * time.Millisecond
+
+	// The score timeout is timeoutFactor times a quantile of recent latencies. The quantile
+	// leaves out the tenth of the sites that may lie, and as many slow ones.
+	timeoutQuantile       = 0.75
+	timeoutFactor         = 3
+	timeoutUpdateInterval = 16
+	minScoreTimeout       = 100 * time.Millisecond
+	initialScoreTimeout   = 300 * time.Millisecond
+
+	// A spare for an online validator adds load, so it costs a token. When every validator is
+	// slow, spares thus add at most tokensPerScore to the work.
+	tokensPerScore  = 0.25
+	tokensPerSecond = 10
+	maxTokenCount   = 64
+	// abandonTimeout is the time past its timeout after which an answer is no longer expected,
+	// even with no token left.
+	abandonTimeout = 15 * time.Second
+)
+
+// sparePolicy decides which invited validators get a spare. See journal/panel-spares.md.
+type sparePolicy struct {
+	workloads  map[workloadKey]*workload
+	tokenCount float64
+	lastTick   time.Time
+	// listenTime is the time since which the leader has been able to receive calls.
+	listenTime time.Time
+}
+
+// Calibration batches arrive in a burst, so their latencies say little about other releases.
+type workloadKey struct {
+	table         string
+	isCalibration bool
+}
+
+// workload is the recent behavior of validators on one kind of release.
+type workload struct {
+	latencies LatencyWindow
+	timeout   time.Duration
+	// isSlow marks the validators that missed their last timeout.
+	isSlow map[*validator]bool
+}
+
+func newSparePolicy(now time.Time) sparePolicy {
+	return sparePolicy{workloads: map[workloadKey]*workload{}, tokenCount: maxTokenCount, lastTick: now, listenTime: now}
+}
+
+func (s *sparePolicy) getWorkload(manifest *protocol.Manifest) *workload {
+	key := workloadKey{manifest.Table, manifest.IsCalibration}
+	if s.workloads[key] == nil {
+		s.workloads[key] = &workload{timeout: initialScoreTimeout, isSlow: map[*validator]bool{}}
+	}
+	return s.workloads[key]
+}
+
+func (s *sparePolicy) advanceClock(now time.Time) {
+	gap := now.Sub(s.lastTick)
+	if gap > maxTickGap {
+		s.listenTime = now
+	}
+	s.lastTick, s.tokenCount = now, min(maxTokenCount, s.tokenCount+tokensPerSecond*gap.Seconds())
+}
+
+func (s *sparePolicy) recordAnswer(w *workload, invited *invitation, now time.Time) {
+	latency := now.Sub(invited.time)
+	w.isSlow[invited.validator] = latency > w.timeout
+	if w.latencies.AddSample(latency); w.latencies.totalCount%timeoutUpdateInterval == 0 {
+		w.timeout = max(minScoreTimeout, timeoutFactor*w.latencies.GetQuantile(timeoutQuantile))
+	}
+	s.tokenCount = min(maxTokenCount, s.tokenCount+tokensPerScore)
+}
+
+// expectsAnswer reports whether the panel should still count on a score from invited. Once it
+// returns false for an invitation it always does, although a late score still counts.
+func (s *sparePolicy) expectsAnswer(w *workload, invited *invitation, now time.Time) bool {
+	if invited.isAnswered || invited.isReplaced {
+		return false
+	}
+	overdueTime := now.Sub(invited.time) - w.timeout
+	if overdueTime > 0 && !invited.isOverdue {
+		invited.isOverdue, w.isSlow[invited.validator] = true, true
+	}
+	silence := min(now.Sub(invited.validator.lastContact), now.Sub(s.listenTime))
+	if silence > max(OfflineTimeout, w.timeout) || overdueTime > abandonTimeout {
+		invited.isReplaced = true
+	} else if (invited.isOverdue || w.isSlow[invited.validator]) && s.tokenCount >= 1 {
+		invited.isReplaced = true
+		s.tokenCount--
+	}
+	return !invited.isReplaced
+}
