@@ -31,10 +31,10 @@ type releaseRecord struct {
 // makeContentKey keeps 128 bits, which no site can match to another site's batch.
 func makeContentKey(contentDigest digest.Digest) string { return string(contentDigest[:16]) }
 
-func newRelease(registration *protocol.Registration, timeMs int64, verdict protocol.Verdict) protocol.Release {
+func newRelease(submission *protocol.Submission, timeMs int64, verdict protocol.Verdict) protocol.Release {
 	return protocol.Release{
-		Manifest: registration.Manifest, Sequence: registration.Sequence, TimeMs: timeMs,
-		FileDigest: registration.FileDigest, FileSize: registration.FileSize,
+		Manifest: submission.Manifest, Sequence: submission.Sequence, TimeMs: timeMs,
+		FileDigest: submission.FileDigest, FileSize: submission.FileSize,
 		State: verdict.State, Reason: verdict.Reason, Version: verdict.Version,
 	}
 }
@@ -46,7 +46,7 @@ func GetLastSequence(store kv.Reader) uint64 { return lastSequence.get(store) }
 func GetRelease(store kv.Reader, sequence uint64) protocol.Release {
 	record, _ := releases.get(store, encodeAscending(sequence))
 	event := getEvent(store, record.EventIndex)
-	return newRelease(event.Registration, event.TimeMs, record.Verdict)
+	return newRelease(event.Submission, event.TimeMs, record.Verdict)
 }
 
 // FindRelease returns the release that site registered under releaseID.
@@ -95,7 +95,7 @@ func ListPanels(store kv.Reader) (states []panel.State) {
 func loadPanel(store kv.Reader, scores protocol.ScoreSet) panel.State {
 	record, _ := releases.get(store, encodeAscending(scores.Sequence))
 	event := getEvent(store, record.EventIndex)
-	state := panel.NewState(event, getEvent(store, event.Registration.PolicyIndex).Policy)
+	state := panel.NewState(event, getEvent(store, event.Submission.PolicyIndex).Policy)
 	state.InvitedCount, state.Scores = scores.InvitedCount, scores.Scores
 	return state
 }

@@ -133,7 +133,7 @@ func validateSelector(store kv.Reader, selector *protocol.Entry) error {
 		return nil
 	}
 	release, err := FindRelease(store, selector.Site, selector.ReleaseID)
-	if registration := (protocol.Registration{Manifest: release.Manifest}); err == nil && !registration.IsSelectedBy(selector) {
+	if submission := (protocol.Submission{Manifest: release.Manifest}); err == nil && !submission.IsSelectedBy(selector) {
 		return protocol.NewError(protocol.CodeInvalid, "release %s has table %s and generator %s", release.ReleaseID, release.Table, release.GeneratorID)
 	}
 	return err

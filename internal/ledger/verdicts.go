@@ -95,6 +95,6 @@ func (tx *transaction) finishRelease(state *panel.State, outcome protocol.Releas
 		account.Penalty.addVerdict(outcome)
 	})
 	tableStates.update(tx, manifest.Table, func(table *tableState) { table.AddVerdict(manifest, outcome) })
-	tx.result.Decided = append(tx.result.Decided, newRelease(state.Registration, state.TimeMs, verdict))
+	tx.result.Decided = append(tx.result.Decided, newRelease(state.Submission, state.TimeMs, verdict))
 	return &verdict
 }

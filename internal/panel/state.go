@@ -10,7 +10,7 @@ import (
 
 // State is a pending release and the scores that it has received.
 type State struct {
-	*protocol.Registration
+	*protocol.Submission
 	Policy *protocol.Policy
 	// Source is the name of the storage node that took the upload.
 	Source string
@@ -22,7 +22,7 @@ type State struct {
 
 // NewState returns the panel that a registration event opens.
 func NewState(event *protocol.Event, policy *protocol.Policy) State {
-	return State{Registration: event.Registration, Policy: policy, Source: event.Actor, TimeMs: event.TimeMs}
+	return State{Submission: event.Submission, Policy: policy, Source: event.Actor, TimeMs: event.TimeMs}
 }
 
 // GetRules returns the rules that the release froze.

@@ -44,9 +44,9 @@ type Event struct {
 	Tolerance  *Tolerance  `json:"tolerance,omitempty" cbor:"8,keyasint,omitempty"`
 	Table      *Table      `json:"table,omitempty" cbor:"9,keyasint,omitempty"`
 	// Charge is added to the account of Actor.
-	Charge       *Charge       `json:"charge,omitempty" cbor:"10,keyasint,omitempty"`
-	Policy       *Policy       `json:"policy,omitempty" cbor:"11,keyasint,omitempty"`
-	Registration *Registration `json:"registration,omitempty" cbor:"12,keyasint,omitempty"`
+	Charge     *Charge     `json:"charge,omitempty" cbor:"10,keyasint,omitempty"`
+	Policy     *Policy     `json:"policy,omitempty" cbor:"11,keyasint,omitempty"`
+	Submission *Submission `json:"submission,omitempty" cbor:"12,keyasint,omitempty"`
 	// Scores holds only scores that no earlier event has.
 	Scores  *ScoreSet `json:"scores,omitempty" cbor:"13,keyasint,omitempty"`
 	Verdict *Verdict  `json:"verdict,omitempty" cbor:"14,keyasint,omitempty"`
@@ -69,8 +69,8 @@ type Policy struct {
 	InspectionThresholds []float64 `json:"inspection_thresholds"`
 }
 
-// Registration is the immutable record of an acknowledged release.
-type Registration struct {
+// Submission is the immutable record of an acknowledged release.
+type Submission struct {
 	_           struct{}         `cbor:",toarray"`
 	Sequence    uint64           `json:"sequence"`
 	Manifest    Manifest         `json:"manifest"`
@@ -86,7 +86,7 @@ type Registration struct {
 }
 
 // NewEntry returns the pool log entry of the release, without its Index.
-func (r *Registration) NewEntry(generatorCost budget.Budget, verdictTimeMs int64) *Entry {
+func (r *Submission) NewEntry(generatorCost budget.Budget, verdictTimeMs int64) *Entry {
 	return &Entry{
 		Kind: EntryBatch, TimeMs: verdictTimeMs,
 		Table: r.Manifest.Table, Site: r.Manifest.Site, GeneratorID: r.Manifest.GeneratorID, ReleaseID: r.Manifest.ReleaseID,
@@ -104,7 +104,7 @@ type ScoreSet struct {
 	Scores       []ScoreRecord `json:"scores"`
 }
 
-// ScoreRecord is a Signed[Score] without the fields that its Registration implies.
+// ScoreRecord is a Signed[Score] without the fields that its Submission implies.
 type ScoreRecord struct {
 	_          struct{}         `cbor:",toarray"`
 	Validator  string           `json:"validator"`
@@ -118,7 +118,7 @@ func NewScoreRecord(score Signed[Score]) ScoreRecord {
 }
 
 // RestoreScore is the inverse of NewScoreRecord for a score of this release.
-func (r *Registration) RestoreScore(record ScoreRecord) Signed[Score] {
+func (r *Submission) RestoreScore(record ScoreRecord) Signed[Score] {
 	return Signed[Score]{Score{r.Sequence, r.Manifest.ContentDigest, record.Validator, record.Statistics}, record.Signature}
 }
 

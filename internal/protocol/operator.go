@@ -49,7 +49,7 @@ type RecallRequest struct {
 }
 
 // IsSelectedBy reports whether a recall with the selectors of selector would cover the release.
-func (r *Registration) IsSelectedBy(selector *Entry) bool {
+func (r *Submission) IsSelectedBy(selector *Entry) bool {
 	recall := *selector
 	recall.Kind, recall.Index = EntryRecall, 1
 	return r.NewEntry(budget.Budget{}, 0).IsRecalledBy(&recall)
