@@ -1,0 +1,150 @@
+package protocol
+
+import (
+	"encoding/hex"
+
+	"cirrus.example/cirrus/internal/digest"
+	"cirrus.example/cirrus/internal/screen/check"
+)
+
+// Storage endpoints, served by the leading coordinator. The reads are linearizable.
+var (
+	// CheckUpload is RegisterRelease without its effects: it returns the refusal that the manifest
+	// would get, or the first outcome of a repeat. A storage node calls it before it reads a body.
+	CheckUpload = newEndpoint[Manifest, UploadCheck]("check-upload", RoleStorage)
+	// RegisterRelease records a release whose file is durable. A repeat returns the first outcome.
+	RegisterRelease = newEndpoint[ReleaseRegistration, Release]("register-release", RoleStorage)
+	// RegisterModel appends an EntryModel for a durable file.
+	RegisterModel = newEndpoint[ModelRegistration, Empty]("register-model", RoleStorage)
+	// ReplaceLayouts commits the new layouts of re-encoded files. It skips outdated replacements.
+	ReplaceLayouts = newEndpoint[[]LayoutReplacement, Empty]("replace-layouts", RoleStorage)
+	// AbortAttempts permanently aborts each attempt that is not its file's committed layout.
+	AbortAttempts = newEndpoint[[]Attempt, AbortResponse]("abort-attempts", RoleStorage)
+	// GetCatalogChanges returns what follows a storage node's copy of the layouts and the pool log.
+	// Storage nodes also serve it from their copies, for peers that reach no coordinator.
+	GetCatalogChanges = newEndpoint[CatalogRequest, CatalogChanges]("get-catalog-changes", RoleStorage)
+	// ChangeStorageNodes starts a migration to a new membership. The migration has finished when
+	// Directory.NextStorageNodes is empty.
+	ChangeStorageNodes = newEndpoint[StorageChange, Empty]("change-storage-nodes", RoleOperator)
+)
+
+// GetStorageStatus is served by each storage node, about itself.
+var GetStorageStatus = newEndpoint[Empty, StorageStatus]("get-storage-status", RoleOperator, RoleAuditor, RoleCoordinator, RoleStorage)
+
+// AttemptID identifies one encoding of a file, so that the shards of two encodings never mix.
+type AttemptID [16]byte
+
+func (a AttemptID) String() string { return hex.EncodeToString(a[:]) }
+
+// Attempt names the shards of one encoding. A node holds at most one of them.
+type Attempt struct {
+	FileDigest digest.Digest `json:"file_digest"`
+	AttemptID  AttemptID     `json:"attempt_id"`
+}
+
+// Layout describes a Reed-Solomon coded file. Shard i belongs on Nodes[i], and any
+// DataShardCount shards restore the file.
+type Layout struct {
+	Attempt
+	FileSize int64 `json:"file_size"`
+	// Epoch is the Directory.StorageEpoch under which the shards were written.
+	Epoch          uint64          `json:"epoch"`
+	DataShardCount int             `json:"data_shard_count"`
+	Nodes          []string        `json:"nodes"`
+	ShardDigests   []digest.Digest `json:"shard_digests"`
+}
+
+// UploadCheck holds the first outcome of a repeated manifest, or nil for a new one.
+type UploadCheck struct {
+	Release *Release `json:"release,omitempty"`
+}
+
+// ReleaseRegistration reports a durable upload.
+type ReleaseRegistration struct {
+	Manifest    Signed[Manifest] `json:"manifest"`
+	Layout      Layout           `json:"layout"`
+	ClassCounts []int            `json:"class_counts"`
+	// Inspection holds one value for each of Table.InspectionChecks.
+	Inspection check.Statistics `json:"inspection"`
+	// Source is the address of the registering node. It becomes Assignment.Source.
+	Source string `json:"source"`
+}
+
+// ModelRegistration reports a durable consensus model.
+type ModelRegistration struct {
+	Table         string  `json:"table"`
+	Layout        Layout  `json:"layout"`
+	SourceIndexes []int64 `json:"source_indexes"`
+	ColluderCount int     `json:"colluder_count"`
+	// PreviousModelIndex is the model entry that this one follows, or -1. If another model has
+	// followed it already, the call fails with CodeConflict.
+	PreviousModelIndex int64 `json:"previous_model_index"`
+}
+
+// LayoutReplacement replaces the layout whose attempt is PreviousAttemptID.
+type LayoutReplacement struct {
+	PreviousAttemptID AttemptID `json:"previous_attempt_id"`
+	Layout            Layout    `json:"layout"`
+}
+
+// AbortResponse lists the attempts whose shards may be deleted.
+type AbortResponse struct {
+	Aborted []Attempt `json:"aborted"`
+}
+
+// CatalogPosition is a position in the ledger's sequence of layouts and in the pool log.
+type CatalogPosition struct {
+	// LayoutRevision counts the layouts ever committed, replacements included.
+	LayoutRevision uint64 `json:"layout_revision"`
+	Version        int64  `json:"version"`
+}
+
+// CatalogRequest names the caller's position.
+type CatalogRequest struct {
+	CatalogPosition
+	// WaitForChange makes the call a long poll.
+	WaitForChange bool `json:"wait_for_change,omitempty"`
+}
+
+// CatalogChanges continues a catalog. A leaf never precedes the layout of its file.
+type CatalogChanges struct {
+	Layouts []Layout `json:"layouts"`
+	// LayoutRevision is the caller's revision once it has applied Layouts.
+	LayoutRevision uint64   `json:"layout_revision"`
+	Leaves         []string `json:"leaves"`
+	HasMore        bool     `json:"has_more,omitempty"`
+}
+
+// StorageChange adds and removes storage nodes. Adding a known name changes its address.
+type StorageChange struct {
+	Add    []Node   `json:"add,omitempty"`
+	Remove []string `json:"remove,omitempty"`
+}
+
+// StorageStatus describes one storage node.
+type StorageStatus struct {
+	Name string `json:"name"`
+	CatalogPosition
+	// FileCount and FileBytes cover every committed file of the exchange, before coding.
+	FileCount int64 `json:"file_count"`
+	FileBytes int64 `json:"file_bytes"`
+	// StoredBytes is the disk space of this node's shards.
+	StoredBytes int64 `json:"stored_bytes"`
+	// IsWritable is false while the disk is full, failing or stalled.
+	IsWritable bool `json:"is_writable"`
+	// MissingShardCount is this node's repair backlog.
+	MissingShardCount int64 `json:"missing_shard_count"`
+	// OutdatedLayoutCount counts the files of the exchange that await re-encoding, because they
+	// were written with nodes down or under an earlier membership.
+	OutdatedLayoutCount int64 `json:"outdated_layout_count"`
+	// IsFullyRedundant reports that the node has caught up with the ledger and has no repair
+	// backlog. The exchange has full redundancy when every node reports it.
+	IsFullyRedundant bool `json:"is_fully_redundant"`
+
+	// These count events since the process started.
+	ScrubPassCount      int64 `json:"scrub_pass_count"`
+	CorruptShardCount   int64 `json:"corrupt_shard_count"`
+	RepairedShardCount  int64 `json:"repaired_shard_count"`
+	CollectedShardCount int64 `json:"collected_shard_count"`
+	RefusedUploadCount  int64 `json:"refused_upload_count"`
+}
