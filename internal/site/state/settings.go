@@ -24,6 +24,12 @@ func GetDefaultCap() budget.Budget {
 	return defaultCap
 }
 
+// GetCap returns the local cap, even if the ledger is missing.
+func (s *Site) GetCap() (budget.Budget, error) {
+	configured, err := s.readSettings()
+	return configured.Cap, err
+}
+
 // SetCap replaces the local cap. A cap below the spent total refuses every further fit.
 func (s *Site) SetCap(budgetCap budget.Budget) error {
 	if err := budgetCap.Validate(); err != nil {

@@ -1,5 +1,5 @@
 // Package state stores a site's secret, budget ledger, table schemas and artifacts in one
-// directory. It holds no patient record. Several processes may use the directory at once.
+// directory. It reads no patient data. Several processes may use the directory at once.
 package state
 
 import (
@@ -28,6 +28,7 @@ const (
 	lockFile          = "budget.lock"
 	schemaDirectory   = "schemas"
 	artifactDirectory = "artifacts"
+	reportDirectory   = "private-reports"
 )
 
 var secretFormat = codec.Format{Name: "site secret", Version: 1}
@@ -146,4 +147,13 @@ func readRecord(path string, format codec.Format, target any) error {
 		return fmt.Errorf("%s: %w", path, err)
 	}
 	return nil
+}
+
+// SaveReport writes a file that only the site's operator reads, and returns its path.
+func (s *Site) SaveReport(name string, content []byte) (string, error) {
+	if err := durable.MakeDirectory(s.getPath(reportDirectory)); err != nil {
+		return "", err
+	}
+	path := s.getPath(reportDirectory, name)
+	return path, durable.WriteFile(path, content)
 }

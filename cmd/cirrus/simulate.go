@@ -1,0 +1,73 @@
+package main
+
+import (
+	"errors"
+	"os"
+	"path/filepath"
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	"cirrus.example/cirrus/internal/cli"
+	"cirrus.example/cirrus/internal/schema"
+	"cirrus.example/cirrus/internal/simulator"
+)
+
+const maxSimulatedPatientCount = 10_000_000
+
+func init() {
+	var extract simulator.Extract
+	var table, outputPath string
+	command := &cobra.Command{
+		Use:   "simulate",
+		Short: "Write the records of a fictional hospital",
+		Long: "Write the records of a fictional hospital, and beside them the table's schema as TABLE.schema.yaml.\n" +
+			"Each --site has its own population. Another --seed gives other patients of the same population.",
+		Example: "  cirrus simulate --output labs.csv\n  cirrus simulate --table scans --site 3 --patients 20000 --output scans.npz",
+		RunE: func(command *cobra.Command, _ []string) error {
+			extract.Schema = map[string]*schema.Schema{"labs": simulator.LabSchema(), "scans": simulator.ScanSchema()}[table]
+			if extract.Schema == nil {
+				return cli.NewUsageError("--table is %q; expected labs or scans", table)
+			}
+			if extract.PatientCount < 1 || extract.PatientCount > maxSimulatedPatientCount || extract.SiteIndex < 0 {
+				return cli.NewUsageError("--patients must be 1 to %d, and --site must not be negative", maxSimulatedPatientCount)
+			}
+			schemaPath := filepath.Join(filepath.Dir(outputPath), table+".schema.yaml")
+			if err := writeExtract(extract, outputPath, schemaPath); err != nil {
+				return err
+			}
+			return cli.PrintReport(command, map[string]string{"records": outputPath, "schema": schemaPath}, func(text *cli.Text) {
+				text.AddLine("Wrote %d simulated patients to %s, and their schema to %s.", extract.PatientCount, outputPath, schemaPath)
+			})
+		},
+	}
+	flags := command.Flags()
+	flags.StringVar(&table, "table", "labs", "labs or scans")
+	flags.StringVar(&outputPath, "output", "", "file to write: .csv (labs), .npz (scans) or .parquet")
+	flags.IntVar(&extract.SiteIndex, "site", 0, "index of the hospital")
+	flags.IntVar(&extract.PatientCount, "patients", 200_000, "number of patients")
+	flags.Uint64Var(&extract.Seed, "seed", 1, "seed that selects the patients")
+	cli.RequireFlags(command, "output")
+	cli.AddJSONFlag(command)
+	rootCommand.AddCommand(command)
+}
+
+func writeExtract(extract simulator.Extract, outputPath, schemaPath string) error {
+	write, err := extract.SelectWriter(strings.ToLower(filepath.Ext(outputPath)))
+	if err != nil {
+		return cli.NewUsageError("--output: %w", err)
+	}
+	defer cli.StartProgress("Simulating patients", -1).Finish()
+	document, err := simulator.FormatSchema(extract.Schema)
+	if err != nil {
+		return err
+	}
+	if err := os.MkdirAll(filepath.Dir(outputPath), 0o755); err != nil {
+		return err
+	}
+	file, err := os.Create(outputPath)
+	if err != nil {
+		return err
+	}
+	return errors.Join(write(file), file.Close(), os.WriteFile(schemaPath, document, 0o644))
+}

@@ -1,0 +1,77 @@
+package main
+
+import (
+	"cmp"
+
+	"github.com/spf13/cobra"
+
+	"cirrus.example/cirrus/internal/cli"
+	"cirrus.example/cirrus/internal/dp/budget"
+	"cirrus.example/cirrus/internal/site/state"
+)
+
+type configureFlags struct {
+	directory, mirrorPath string
+	epsilonCap, deltaCap  float64
+}
+
+func init() {
+	var flags configureFlags
+	command := &cobra.Command{
+		Use:   "configure",
+		Short: "Set this site's own privacy cap and the mirror of its budget ledger",
+		Long: "Set this site's own privacy cap, which the exchange cannot raise, and the mirror of its budget ledger.\n" +
+			"A mirror on a second disk remembers charges when the site directory is restored from a backup.\n" +
+			"Naming an existing mirror merges its charges, which also recovers a lost ledger.",
+		Example: "  cirrus site configure --dir site --epsilon-cap 6 --mirror /mnt/second-disk/cirrus.ledger",
+		RunE:    func(command *cobra.Command, _ []string) error { return flags.configureSite(command) },
+	}
+	command.Flags().StringVar(&flags.directory, "dir", "", "site directory")
+	command.Flags().Float64Var(&flags.epsilonCap, "epsilon-cap", 0, "limit on the total epsilon of all fits (default unchanged)")
+	command.Flags().Float64Var(&flags.deltaCap, "delta-cap", 0, "limit on the total delta of all fits (default unchanged)")
+	command.Flags().StringVar(&flags.mirrorPath, "mirror", "", `file for a second copy of the ledger, or "" for none (default unchanged)`)
+	cli.RequireFlags(command, "dir")
+	cli.AddJSONFlag(command)
+	siteCommand.AddCommand(command)
+}
+
+func (f configureFlags) configureSite(command *cobra.Command) error {
+	site, err := state.Open(f.directory)
+	if err != nil {
+		return err
+	}
+	oldCap, err := site.GetCap()
+	if err != nil {
+		return err
+	}
+	isSet := command.Flags().Changed
+	if !isSet("epsilon-cap") {
+		f.epsilonCap = oldCap.Epsilon()
+	}
+	if !isSet("delta-cap") {
+		f.deltaCap = oldCap.Delta()
+	}
+	newCap, err := budget.New(f.epsilonCap, f.deltaCap)
+	if err != nil {
+		return cli.NewUsageError("invalid cap: %w", err)
+	}
+	if isSet("mirror") {
+		if err := site.SetMirror(f.mirrorPath); err != nil {
+			return err
+		}
+	}
+	if newCap != oldCap {
+		if err := site.SetCap(newCap); err != nil {
+			return err
+		}
+	}
+	status, err := site.GetBudget()
+	if err != nil {
+		return err
+	}
+	return cli.PrintReport(command, status, func(text *cli.Text) {
+		text.AddLine("Local cap:\t%v", status.Cap)
+		text.AddLine("Spent:\t%v", status.Spent)
+		text.AddLine("Mirror:\t%s", cmp.Or(status.MirrorPath, "none"))
+	})
+}

@@ -1,0 +1,163 @@
+package simulator
+
+import (
+	"archive/zip"
+	"encoding/binary"
+	"encoding/csv"
+	"errors"
+	"fmt"
+	"io"
+	"strconv"
+
+	"github.com/parquet-go/parquet-go"
+	"go.yaml.in/yaml/v3"
+
+	"cirrus.example/cirrus/internal/dataset"
+	"cirrus.example/cirrus/internal/schema"
+)
+
+// Extract identifies the simulated patients of one file. Writers take an Extract, not a Dataset,
+// so that no code can store real rows.
+type Extract struct {
+	Schema                  *schema.Schema
+	Seed                    uint64
+	SiteIndex, PatientCount int
+}
+
+// SelectWriter returns the function that writes the extract in the format of a file extension.
+func (e Extract) SelectWriter(extension string) (func(io.Writer) error, error) {
+	write := writeParquet
+	switch isScan := e.Schema.Kind == schema.KindScan; {
+	case extension == ".csv" && !isScan:
+		write = writeCSV
+	case extension == ".npz" && isScan:
+		write = writeNumPy
+	case extension != ".parquet":
+		return nil, fmt.Errorf("extension is %q; expected .parquet, .csv for labs, or .npz for scans", extension)
+	}
+	return func(output io.Writer) error {
+		return write(output, Simulate(e.Schema, e.Seed, e.SiteIndex, e.PatientCount))
+	}, nil
+}
+
+// decodeCell returns a float64, a string, pixels, or nil for a missing cell.
+func decodeCell(data *dataset.Dataset, columnIndex, row int) any {
+	column, cells := &data.Schema.Columns[columnIndex], data.Columns[columnIndex]
+	switch {
+	case column.Type == schema.TypeImage:
+		return cells[row*schema.ImageSize:][:schema.ImageSize]
+	case cells[row] == column.MissingCode():
+		return nil
+	case column.IsNumeric():
+		return column.Levels()[cells[row]]
+	}
+	return column.Values[cells[row]]
+}
+
+// decodeRow appends the row's patient ID, if there is one, and its cells to values.
+func decodeRow(values []any, data *dataset.Dataset, row int) []any {
+	if data.PatientIDs != nil {
+		values = append(values, data.PatientIDs[data.Patients[row]])
+	}
+	for index := range data.Columns {
+		values = append(values, decodeCell(data, index, row))
+	}
+	return values
+}
+
+func listFieldNames(tableSchema *schema.Schema) (names []string) {
+	if tableSchema.PatientID != "" {
+		names = append(names, tableSchema.PatientID)
+	}
+	for _, column := range tableSchema.Columns {
+		names = append(names, column.Name)
+	}
+	return names
+}
+
+func writeCSV(output io.Writer, data *dataset.Dataset) error {
+	writer, record := csv.NewWriter(output), listFieldNames(data.Schema)
+	err := writer.Write(record)
+	values := make([]any, 0, len(record))
+	for row := 0; err == nil && row < data.RowCount(); row++ {
+		for index, value := range decodeRow(values, data, row) {
+			record[index], _ = value.(string)
+			if number, isNumber := value.(float64); isNumber {
+				record[index] = strconv.FormatFloat(number, 'f', -1, 64)
+			}
+		}
+		err = writer.Write(record)
+	}
+	writer.Flush()
+	return writer.Error()
+}
+
+func writeParquet(output io.Writer, data *dataset.Dataset) (err error) {
+	names, fields := listFieldNames(data.Schema), parquet.Group{}
+	for _, name := range names {
+		node := parquet.String()
+		if index := data.Schema.FindColumn(name); index >= 0 && data.Schema.Columns[index].IsNumeric() {
+			node = parquet.Encoded(parquet.Leaf(parquet.DoubleType), &parquet.RLEDictionary)
+		} else if index >= 0 && index == data.Schema.ImageIndex() {
+			node = parquet.Leaf(parquet.ByteArrayType)
+		}
+		fields[name] = parquet.Optional(node)
+	}
+	fileSchema := parquet.NewSchema(data.Schema.Name, fields)
+	leafIndexes := make([]int, len(names))
+	for index, name := range names {
+		leaf, _ := fileSchema.Lookup(name)
+		leafIndexes[index] = leaf.ColumnIndex
+	}
+	writer := parquet.NewWriter(output, fileSchema, parquet.Compression(&parquet.Snappy), parquet.MaxRowsPerRowGroup(1<<17))
+	record, values := make(parquet.Row, len(names)), make([]any, 0, len(names))
+	for row := 0; err == nil && row < data.RowCount(); row++ {
+		for index, value := range decodeRow(values, data, row) {
+			definitionLevel := 1
+			if value == nil {
+				definitionLevel = 0
+			}
+			record[leafIndexes[index]] = parquet.ValueOf(value).Level(0, definitionLevel, leafIndexes[index])
+		}
+		_, err = writer.WriteRows([]parquet.Row{record})
+	}
+	return errors.Join(err, writer.Close())
+}
+
+func writeNumPy(output io.Writer, data *dataset.Dataset) error {
+	archive := zip.NewWriter(output)
+	writeArray := func(name, itemShape string, content []byte) error {
+		entry, err := archive.CreateHeader(&zip.FileHeader{Name: name + ".npy"})
+		if err != nil {
+			return err
+		}
+		// The padding aligns the content to 128 bytes.
+		dictionary := fmt.Sprintf("%-117s\n", fmt.Sprintf("{'descr': '|u1', 'fortran_order': False, 'shape': (%d,%s), }", data.RowCount(), itemShape))
+		header := binary.LittleEndian.AppendUint16([]byte("\x93NUMPY\x01\x00"), uint16(len(dictionary)))
+		if _, err = entry.Write(append(header, dictionary...)); err == nil {
+			_, err = entry.Write(content)
+		}
+		return err
+	}
+	return errors.Join(writeArray("images", " 28, 28", data.Pixels()), writeArray("labels", "", data.Labels()), archive.Close())
+}
+
+// FormatSchema returns the schema as YAML, with one line for each column.
+func FormatSchema(tableSchema *schema.Schema) ([]byte, error) {
+	var document yaml.Node
+	if err := yaml.Unmarshal([]byte(tableSchema.Document()), &document); err != nil {
+		return nil, err
+	}
+	var clearStyle func(node *yaml.Node, depth int)
+	clearStyle = func(node *yaml.Node, depth int) {
+		const columnDepth = 3
+		if depth < columnDepth || node.Kind == yaml.ScalarNode {
+			node.Style = 0
+		}
+		for _, child := range node.Content {
+			clearStyle(child, depth+1)
+		}
+	}
+	clearStyle(&document, 0)
+	return yaml.Marshal(&document)
+}

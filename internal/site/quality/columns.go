@@ -1,0 +1,122 @@
+package quality
+
+import (
+	"cmp"
+	"math"
+	"slices"
+
+	"gonum.org/v1/gonum/stat"
+
+	"cirrus.example/cirrus/internal/schema"
+)
+
+const (
+	maxBinCount = 24
+	// rareRowCount is the size below which a category is comparable to the noise at epsilon 1.
+	rareRowCount = 100
+	maxPairCount = 10
+	// maxPairRowCount bounds the rows over which each correlation is computed.
+	maxPairRowCount = 20_000
+)
+
+// bin holds the fractions of all real and all synthetic rows in one range or category.
+type bin struct {
+	Label           string
+	Real, Synthetic float64
+}
+
+// columnView compares the distributions of one column.
+type columnView struct {
+	Column  *schema.Column
+	Bins    []bin
+	Missing bin
+	// Low and High label the axis of a numeric column.
+	Low, High string
+	// Peak is the largest fraction in Bins.
+	Peak float64
+	// Distance is the total variation distance over Bins and Missing.
+	Distance       float64
+	RareCategories []string
+}
+
+func compareColumn(column *schema.Column, realCodes, syntheticCodes []byte) columnView {
+	realCounts, syntheticCounts := countCodes(realCodes), countCodes(syntheticCodes)
+	view := columnView{Column: column, Peak: 1e-9}
+	measureBin := func(label string, start, end int) bin {
+		measured := bin{
+			Label:     label,
+			Real:      float64(sumCounts(realCounts[start:end])) / float64(max(len(realCodes), 1)),
+			Synthetic: float64(sumCounts(syntheticCounts[start:end])) / float64(len(syntheticCodes)),
+		}
+		view.Distance += math.Abs(measured.Real-measured.Synthetic) / 2
+		return measured
+	}
+	levelCount := column.LevelCount()
+	view.Missing = measureBin("missing", levelCount, levelCount+1)
+	for code, value := range column.Values {
+		view.Bins = append(view.Bins, measureBin(value, code, code+1))
+		if 0 < realCounts[code] && realCounts[code] < rareRowCount {
+			view.RareCategories = append(view.RareCategories, value)
+		}
+	}
+	if levels := column.Levels(); levels != nil {
+		// The outer bins also hold the tails, so that the axis spans the bulk of the real values.
+		low, high := findQuantile(realCounts[:levelCount], 0.002), findQuantile(realCounts[:levelCount], 0.998)
+		view.Low, view.High = formatLevel(levels[low]), formatLevel(levels[high])
+		width := (high-low)/maxBinCount + 1
+		for start, end := 0, low+width; start < levelCount; start, end = end, end+width {
+			if end > high {
+				end = levelCount
+			}
+			view.Bins = append(view.Bins, measureBin(formatLevel(levels[start])+" to "+formatLevel(levels[end-1]), start, end))
+		}
+	}
+	for _, measured := range view.Bins {
+		view.Peak = max(view.Peak, measured.Real, measured.Synthetic)
+	}
+	return view
+}
+
+// compareCorrelations returns the pairs of numeric or two-valued columns that are most strongly
+// correlated in the real rows: those with the label, and the others.
+func compareCorrelations(tableSchema *schema.Schema, realColumns, syntheticColumns [][]byte) (labelPairs, otherPairs []bin) {
+	isOrdered := func(column *schema.Column) bool { return column.IsNumeric() || column.LevelCount() == 2 }
+	for second := range tableSchema.Columns {
+		for first := range second {
+			a, b := &tableSchema.Columns[first], &tableSchema.Columns[second]
+			if !isOrdered(a) || !isOrdered(b) {
+				continue
+			}
+			pairs := &otherPairs
+			if first == tableSchema.LabelIndex() || second == tableSchema.LabelIndex() {
+				pairs = &labelPairs
+			}
+			*pairs = append(*pairs, bin{
+				Label:     a.Name + " × " + b.Name,
+				Real:      computeCorrelation(a, b, realColumns[first], realColumns[second]),
+				Synthetic: computeCorrelation(a, b, syntheticColumns[first], syntheticColumns[second]),
+			})
+		}
+	}
+	return selectStrongest(labelPairs), selectStrongest(otherPairs)
+}
+
+func selectStrongest(pairs []bin) []bin {
+	slices.SortStableFunc(pairs, func(a, b bin) int { return cmp.Compare(math.Abs(b.Real), math.Abs(a.Real)) })
+	return pairs[:min(len(pairs), maxPairCount)]
+}
+
+// computeCorrelation returns the correlation of codes where both are present, or zero if it is
+// undefined or rests on few rows.
+func computeCorrelation(a, b *schema.Column, aCodes, bCodes []byte) float64 {
+	var aValues, bValues []float64
+	for row := 0; row < len(aCodes); row += (len(aCodes)-1)/maxPairRowCount + 1 {
+		if aCodes[row] != a.MissingCode() && bCodes[row] != b.MissingCode() {
+			aValues, bValues = append(aValues, float64(aCodes[row])), append(bValues, float64(bCodes[row]))
+		}
+	}
+	if correlation := stat.Correlation(aValues, bValues, nil); len(aValues) >= rareRowCount && !math.IsNaN(correlation) {
+		return correlation
+	}
+	return 0
+}

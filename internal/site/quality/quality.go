@@ -1,0 +1,59 @@
+// Package quality compares real records with a generator's output, for the site's own staff.
+// Its results are exact, not differentially private, and must not leave the site.
+package quality
+
+import (
+	"bytes"
+	_ "embed"
+	"fmt"
+	"html/template"
+
+	"cirrus.example/cirrus/internal/batch"
+	"cirrus.example/cirrus/internal/dataset"
+	"cirrus.example/cirrus/internal/records"
+	"cirrus.example/cirrus/internal/schema"
+	"cirrus.example/cirrus/internal/site/state"
+)
+
+//go:embed report.html
+var reportSource string
+
+type page struct {
+	Generator              state.ArtifactInfo
+	Input                  *records.Report
+	SampleRowCount         int
+	Columns                []columnView
+	Worst                  columnView
+	MeanDistance           float64
+	LabelPairs, OtherPairs []bin
+	Classes                []classView
+}
+
+// RenderReport returns a self-contained HTML page that shows data beside a sample of generator.
+func RenderReport(data *dataset.Dataset, input *records.Report, generator state.ArtifactInfo, sample *batch.Batch) ([]byte, error) {
+	content := page{Generator: generator, Input: input, SampleRowCount: sample.RowCount}
+	for index := range data.Schema.Columns {
+		if index != data.Schema.ImageIndex() {
+			content.Columns = append(content.Columns, compareColumn(&data.Schema.Columns[index], data.Columns[index], sample.Columns[index]))
+		}
+	}
+	for _, view := range content.Columns {
+		content.MeanDistance += view.Distance / float64(len(content.Columns))
+		if view.Distance >= content.Worst.Distance {
+			content.Worst = view
+		}
+	}
+	if data.Schema.Kind == schema.KindScan {
+		content.Classes = compareScans(data, sample)
+	} else {
+		content.LabelPairs, content.OtherPairs = compareCorrelations(data.Schema, data.Columns, sample.Columns)
+	}
+
+	functions := template.FuncMap{
+		"formatPercent": func(fraction float64) string { return fmt.Sprintf("%.1f%%", 100*fraction) },
+		"scaleBar":      func(value, peak float64) string { return fmt.Sprintf("%.1f", 100*value/peak) },
+	}
+	var output bytes.Buffer
+	err := template.Must(template.New("report").Funcs(functions).Parse(reportSource)).Execute(&output, content)
+	return output.Bytes(), err
+}
