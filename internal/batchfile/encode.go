@@ -1,0 +1,182 @@
+// Package batchfile writes and reads the Parquet files that the exchange serves.
+//
+// A file has one uncompressed row group. Each column's dictionary is the schema's grid, so a
+// batch's codes are its dictionary indexes and no value is ever converted. The bytes depend only
+// on the batch, which keeps the digest of a rendered view constant.
+package batchfile
+
+import (
+	"encoding/binary"
+	"fmt"
+	"math"
+
+	"github.com/parquet-go/parquet-go/encoding/thrift"
+	"github.com/parquet-go/parquet-go/format"
+
+	"cirrus.example/cirrus/internal/batch"
+	"cirrus.example/cirrus/internal/schema"
+)
+
+// Encode returns the Parquet file of b.
+func Encode(b *batch.Batch) []byte { return Append(make([]byte, 0, ComputeMaxSize(b)), b) }
+
+// Append is Encode into an empty buffer, whose capacity should be ComputeMaxSize(b).
+func Append(buffer []byte, b *batch.Batch) []byte { return writeColumns(buffer, b).writeFooter(b) }
+
+// EncodeView returns the Parquet file of b with the additional schema.ProbabilitiesColumn.
+// probabilities is row-major, with one value for each row and class.
+func EncodeView(b *batch.Batch, probabilities []float32) []byte {
+	classCount := b.Schema.ClassCount()
+	if len(probabilities) != b.RowCount*classCount {
+		panic(fmt.Sprintf("got %d probabilities for %d rows of %d classes", len(probabilities), b.RowCount, classCount))
+	}
+	writer := writeColumns(make([]byte, 0, ComputeMaxSize(b)+len(probabilities)*33/8), b)
+	writer.writeProbabilities(probabilities, classCount)
+	return writer.writeFooter(b)
+}
+
+// ComputeMaxSize returns an upper bound on the size of Encode(b).
+func ComputeMaxSize(b *batch.Batch) int {
+	const metadataSize = 256
+	size := 2 * metadataSize
+	for index := range b.Schema.Columns {
+		column := &b.Schema.Columns[index]
+		size += metadataSize + 2*len(column.Name) + 8*column.LevelCount() + b.RowCount/8 + len(b.Columns[index])
+		for _, value := range column.Values {
+			size += len(value)
+		}
+	}
+	return size
+}
+
+type fileWriter struct {
+	file     []byte
+	elements []format.SchemaElement
+	chunks   []format.ColumnChunk
+
+	// Buffers reused across columns.
+	dictionary, bitmap, presentCodes, prefix []byte
+}
+
+func writeColumns(buffer []byte, b *batch.Batch) *fileWriter {
+	writer := &fileWriter{
+		file:         append(buffer[:0], magic...),
+		elements:     make([]format.SchemaElement, 1, len(b.Columns)+1),
+		chunks:       make([]format.ColumnChunk, 0, len(b.Columns)+1),
+		bitmap:       make([]byte, countGroups(b.RowCount)),
+		presentCodes: make([]byte, b.RowCount+codePadding),
+	}
+	for index, cells := range b.Columns {
+		column := &b.Schema.Columns[index]
+		element := describeColumn(column)
+		writer.elements = append(writer.elements, element)
+		if column.Type == schema.TypeImage {
+			writer.writeImages(element, cells)
+		} else {
+			writer.writeCodes(element, column, cells)
+		}
+	}
+	return writer
+}
+
+func (w *fileWriter) writeCodes(element format.SchemaElement, column *schema.Column, codes []byte) {
+	chunkOffset := len(w.file)
+	w.dictionary = appendDictionary(w.dictionary[:0], column)
+	w.writePageHeader(len(w.dictionary), format.PageHeader{
+		Type:                 format.DictionaryPage,
+		DictionaryPageHeader: thrift.New(format.DictionaryPageHeader{NumValues: int32(column.LevelCount())}),
+	})
+	w.file = append(w.file, w.dictionary...)
+
+	presentCount := removeMissing(w.presentCodes, w.bitmap, codes, column.MissingCode())
+	groupCount, bitWidth := countGroups(presentCount), getBitWidth(column)
+	clear(w.presentCodes[presentCount : groupCount*groupSize])
+	if presentCount == len(codes) {
+		w.prefix = appendLevelRun(w.prefix[:0], presentCount)
+	} else {
+		w.prefix = appendLevelBitmap(w.prefix[:0], w.bitmap)
+	}
+	w.prefix = appendIndexHeader(w.prefix, groupCount, bitWidth)
+
+	dataOffset := w.writeDataHeader(len(w.prefix)+groupCount*bitWidth, len(codes), format.RLEDictionary)
+	w.file = appendPacked(append(w.file, w.prefix...), w.presentCodes[:groupCount*groupSize], bitWidth)
+	w.finishChunk(chunkOffset, format.ColumnMetaData{
+		Type:                 element.Type.V,
+		Encoding:             []format.Encoding{format.Plain, format.RLE, format.RLEDictionary},
+		PathInSchema:         []string{element.Name},
+		NumValues:            int64(len(codes)),
+		DataPageOffset:       int64(dataOffset),
+		DictionaryPageOffset: int64(chunkOffset),
+	})
+}
+
+func (w *fileWriter) writeImages(element format.SchemaElement, pixels []byte) {
+	imageCount := len(pixels) / schema.ImageSize
+	dataOffset := w.writeDataHeader(len(pixels), imageCount, format.Plain)
+	w.file = append(w.file, pixels...)
+	w.finishPlainChunk(dataOffset, element.Type.V, imageCount, element.Name)
+}
+
+func (w *fileWriter) writeProbabilities(probabilities []float32, classCount int) {
+	// A repetition level of 0 starts a row, and 1 continues it.
+	repetitions := make([]byte, countGroups(len(probabilities)))
+	for rowStart := 0; rowStart < len(probabilities); rowStart += classCount {
+		for index := rowStart + 1; index < rowStart+classCount; index++ {
+			repetitions[index/groupSize] |= 1 << (index % groupSize)
+		}
+	}
+	levels := appendLevelRun(appendLevelBitmap(nil, repetitions), len(probabilities))
+	dataOffset := w.writeDataHeader(len(levels)+4*len(probabilities), len(probabilities), format.Plain)
+	file := append(w.file, levels...)
+	for _, probability := range probabilities {
+		file = binary.LittleEndian.AppendUint32(file, math.Float32bits(probability))
+	}
+	w.file = file
+	w.elements = append(w.elements, probabilityElements...)
+	w.finishPlainChunk(dataOffset, format.Float, len(probabilities), schema.ProbabilitiesColumn, "list", "element")
+}
+
+func (w *fileWriter) writeDataHeader(pageSize, valueCount int, encoding format.Encoding) (offset int) {
+	offset = len(w.file)
+	w.writePageHeader(pageSize, format.PageHeader{
+		Type: format.DataPage,
+		DataPageHeader: thrift.New(format.DataPageHeader{
+			NumValues: int32(valueCount), Encoding: encoding,
+			DefinitionLevelEncoding: format.RLE, RepetitionLevelEncoding: format.RLE,
+		}),
+	})
+	return offset
+}
+
+func (w *fileWriter) writePageHeader(pageSize int, header format.PageHeader) {
+	header.UncompressedPageSize, header.CompressedPageSize = int32(pageSize), int32(pageSize)
+	w.file = append(w.file, marshalThrift(&header)...)
+}
+
+func (w *fileWriter) finishPlainChunk(offset int, valueType format.Type, valueCount int, path ...string) {
+	w.finishChunk(offset, format.ColumnMetaData{
+		Type: valueType, Encoding: []format.Encoding{format.Plain, format.RLE},
+		PathInSchema: path, NumValues: int64(valueCount), DataPageOffset: int64(offset),
+	})
+}
+
+func (w *fileWriter) finishChunk(offset int, metadata format.ColumnMetaData) {
+	size := int64(len(w.file) - offset)
+	metadata.TotalUncompressedSize, metadata.TotalCompressedSize = size, size
+	w.chunks = append(w.chunks, format.ColumnChunk{MetaData: metadata})
+}
+
+func (w *fileWriter) writeFooter(b *batch.Batch) []byte {
+	w.elements[0] = format.SchemaElement{Name: b.Schema.Name, NumChildren: thrift.New(int32(len(w.chunks)))}
+	rowGroup := format.RowGroup{Columns: w.chunks, TotalByteSize: int64(len(w.file) - len(magic)), NumRows: int64(b.RowCount)}
+	footer := marshalThrift(&format.FileMetaData{
+		Version:          1,
+		Schema:           w.elements,
+		NumRows:          rowGroup.NumRows,
+		RowGroups:        []format.RowGroup{rowGroup},
+		KeyValueMetadata: describeOrigin(b.Schema),
+		CreatedBy:        writerName,
+	})
+	file := binary.LittleEndian.AppendUint32(append(w.file, footer...), uint32(len(footer)))
+	return append(file, magic...)
+}
