@@ -3,7 +3,6 @@ package dp
 import (
 	"fmt"
 	"math"
-	"slices"
 )
 
 // maxScale keeps noise inside int64. A release that needs more ignores its input.
@@ -14,6 +13,15 @@ type Noisy struct {
 	Values []float64
 	// Sigma is the standard deviation of the independent noise in each value.
 	Sigma float64
+}
+
+// Divide returns a copy of n in a unit that is divisor times as large.
+func (n Noisy) Divide(divisor float64) Noisy {
+	divided := Noisy{Values: make([]float64, len(n.Values)), Sigma: n.Sigma / divisor}
+	for index, value := range n.Values {
+		divided.Values[index] = value / divisor
+	}
+	return divided
 }
 
 // ComputeSigma returns the Sigma that ReleaseVector would use. It spends nothing.
@@ -66,29 +74,7 @@ func (a *Accountant) ReleaseHistogram(
 	for row, weight := range weights.values {
 		counts[findCell(row)] += int64(weight)
 	}
-	noisy := a.ReleaseVector(name, counts, weights.Sensitivity(), share)
-	for index := range noisy.Values {
-		noisy.Values[index] /= RowWeight
-	}
-	noisy.Sigma /= RowWeight
-	return noisy
-}
-
-// SelectIndex is the exponential mechanism: it returns index i with probability proportional to
-// exp(scores[i] / scale).
-//
-// Adding or removing one patient must move each score by at most sensitivity, and must not change
-// the list of candidates, which must not be empty. The mechanism then has bounded range
-// epsilon = 2 sensitivity / scale, which implies epsilon²/8-zCDP (Cesar and Rogers, 2021).
-func (a *Accountant) SelectIndex(name string, scores []int64, sensitivity int64, share float64) int {
-	scale := a.chargeScale(name, MechanismExponential, sensitivity, share)
-	source, bestScore := newSampler(), slices.Max(scores)
-	for {
-		index := source.IntN(len(scores))
-		if scale == 0 || source.drawExpBernoulli(uint64(bestScore-scores[index]), scale) {
-			return index
-		}
-	}
+	return a.ReleaseVector(name, counts, weights.Sensitivity(), share).Divide(RowWeight)
 }
 
 // QuantizeVector clips vector to L2 norm clipNorm, scales it so that clipNorm becomes integerNorm,

@@ -1,0 +1,92 @@
+package table
+
+import (
+	"math"
+
+	"gonum.org/v1/gonum/floats"
+
+	"cirrus.example/cirrus/internal/dataset"
+	"cirrus.example/cirrus/internal/dp"
+	"cirrus.example/cirrus/internal/schema"
+)
+
+// maxGroupCount is the resolution at which a numeric column's distribution is mainly measured.
+const maxGroupCount = 32
+
+// histogram is the released distribution of one column.
+type histogram struct {
+	// starts holds the first code of each group of adjacent codes, then the code count.
+	starts []int
+	groups dp.Noisy
+	// codes is measured only if some group has several codes.
+	codes dp.Noisy
+}
+
+// listGroupStarts groups a wide numeric column into equal intervals on its scale. The missing
+// code, and each code of any other column, is its own group.
+func listGroupStarts(column *schema.Column, codeCount int) (starts []int) {
+	levels, previousGroup := column.Levels(), -1
+	for code := range codeCount {
+		group := code
+		if len(levels) > maxGroupCount && code < len(levels) {
+			low, value, high := column.Min, levels[code], column.Max
+			if column.Type == schema.TypeInteger {
+				high++
+			}
+			if column.Scale == schema.ScaleLog {
+				low, value, high = math.Log(low), math.Log(value), math.Log(high)
+			}
+			group = min(int((value-low)*maxGroupCount/(high-low)+1e-9), maxGroupCount-1)
+		}
+		if group != previousGroup {
+			starts = append(starts, code)
+		}
+		previousGroup = group
+	}
+	return append(starts, codeCount)
+}
+
+// measureHistograms spends the whole of accountant on the distribution of each column.
+func measureHistograms(data *dataset.Dataset, weights *dp.Weights, accountant *dp.Accountant) []histogram {
+	histograms := make([]histogram, len(data.Columns))
+	groupShares, codeShares := make([]float64, len(histograms)), make([]float64, len(histograms))
+	for index := range histograms {
+		codeCount := countCodes(data.Schema, index)
+		histograms[index].starts = listGroupStarts(&data.Schema.Columns[index], codeCount)
+		groupCount := len(histograms[index].starts) - 1
+		// This exponent minimizes the sum of the histograms' L1 errors.
+		groupShares[index] = math.Pow(float64(min(groupCount, maxGroupCount)), 2.0/3)
+		if groupCount < codeCount {
+			codeShares[index] = tune("fine", 0.25) * groupShares[index]
+		}
+	}
+	shareSum := floats.Sum(groupShares) + floats.Sum(codeShares)
+	for index, codes := range data.Columns {
+		h, name := &histograms[index], data.Schema.Columns[index].Name
+		var groupOfCode []int
+		for group, end := range h.starts[1:] {
+			for len(groupOfCode) < end {
+				groupOfCode = append(groupOfCode, group)
+			}
+		}
+		h.groups = accountant.ReleaseHistogram(name+" groups", weights, len(h.starts)-1,
+			func(row int) int { return groupOfCode[codes[row]] }, groupShares[index]/shareSum)
+		if codeShares[index] > 0 {
+			h.codes = accountant.ReleaseHistogram(name+" codes", weights, len(groupOfCode),
+				func(row int) int { return int(codes[row]) }, codeShares[index]/shareSum)
+		}
+	}
+	return histograms
+}
+
+// estimateRowCount averages the histograms' totals by inverse variance. The result is at least
+// its own standard deviation, so it is positive even without data.
+func estimateRowCount(histograms []histogram) float64 {
+	var weightedSum, precision float64
+	for _, h := range histograms {
+		weight := 1 / (h.groups.Sigma * h.groups.Sigma * float64(len(h.groups.Values)))
+		weightedSum += weight * floats.Sum(h.groups.Values)
+		precision += weight
+	}
+	return max(weightedSum/precision, 1/math.Sqrt(precision))
+}

@@ -1,0 +1,187 @@
+package table
+
+import (
+	"math"
+	"slices"
+
+	"cirrus.example/cirrus/internal/dp"
+	"cirrus.example/cirrus/internal/parallel"
+)
+
+// maxFamilyCellCount bounds the memory of the true counts, at 8 bytes a cell.
+const maxFamilyCellCount = 32 << 20
+
+// family is the contingency table of two columns at their finest stages, and usually the label.
+// Every candidate marginal is a coarsening of one family.
+type family struct {
+	// axes are the table's dimensions, in order. The last is the label, or has stage 0.
+	axes [3]axis
+	// counts is private. Each row adds its weight to one cell.
+	counts     []int64
+	candidates []int
+}
+
+// candidateSet holds the marginals that a fit may measure. Its scopes are public.
+type candidateSet struct {
+	domain   domain
+	families []*family
+	scopes   []scope
+	familyOf map[scope]*family
+	// labelAxis is the label's resolution in the families of two other columns.
+	labelAxis axis
+}
+
+// newCandidateSet lists every column and pair of columns, at every stage, with and without the
+// label, and counts the private rows for each.
+func newCandidateSet(d domain, labelIndex int, columns [][]byte, weights *dp.Weights) *candidateSet {
+	set := &candidateSet{domain: d, familyOf: map[scope]*family{}, labelAxis: d.chooseLabelAxis(labelIndex)}
+	for second := range d {
+		for first := range second {
+			f := &family{axes: [3]axis{d.getFinestAxis(first), d.getFinestAxis(second), set.labelAxis}}
+			if first == labelIndex || second == labelIndex {
+				f.axes[2].stage = 0
+			}
+			set.addFamily(f)
+		}
+	}
+	bins := make([][]byte, len(d))
+	parallel.RunTasks(len(d), func(column int) { bins[column] = translateBytes(columns[column], d[column].mapCodes()) })
+	set.countFamilies(bins, weights.Values(), func(f *family, counts []int64) { f.counts = counts })
+	return set
+}
+
+// chooseLabelAxis returns the finest stage of the label that is affordable beside two other columns.
+func (d domain) chooseLabelAxis(labelIndex int) axis {
+	binSum := 0
+	for column := range d {
+		binSum += d.countBins(d.getFinestAxis(column))
+	}
+	label := d.getFinestAxis(labelIndex)
+	for label.stage > 0 && d.countBins(label) > min(8, 2*maxFamilyCellCount/(binSum*binSum)) {
+		label.stage--
+	}
+	return label
+}
+
+// addFamily registers the family's coarsenings, in the order in which scoreFamily visits them.
+func (c *candidateSet) addFamily(f *family) {
+	c.families = append(c.families, f)
+	for _, labelStage := range slices.Compact([]int{f.axes[2].stage, 0}) {
+		for firstStage := f.axes[0].stage; firstStage >= 0; firstStage-- {
+			for secondStage := f.axes[1].stage; secondStage >= 0; secondStage-- {
+				s := newScope(axis{f.axes[2].column, labelStage}, axis{f.axes[0].column, firstStage}, axis{f.axes[1].column, secondStage})
+				index := -1
+				if s != (scope{}) && c.familyOf[s] == nil {
+					index, c.scopes, c.familyOf[s] = len(c.scopes), append(c.scopes, s), f
+				}
+				f.candidates = append(f.candidates, index)
+			}
+		}
+	}
+}
+
+// countFamilies passes the weighted counts of each family to use, concurrently. bins holds each
+// row's finest bin in each column.
+func (c *candidateSet) countFamilies(bins [][]byte, weights []uint32, use func(f *family, counts []int64)) {
+	label := c.domain[c.labelAxis.column]
+	labelBins := translateBytes(bins[c.labelAxis.column], label.mapBins(label.finestStage, c.labelAxis.stage))
+	zeroBins := make([]byte, len(weights))
+	parallel.RunTasks(len(c.families), func(index int) {
+		f, third := c.families[index], labelBins
+		if f.axes[2].stage == 0 {
+			third = zeroBins
+		}
+		first, second, third := bins[f.axes[0].column][:len(weights)], bins[f.axes[1].column][:len(weights)], third[:len(weights)]
+		secondSize, thirdSize := c.domain.countBins(f.axes[1]), c.domain.countBins(f.axes[2])
+		counts := make([]int64, c.domain.countBins(f.axes[0])*secondSize*thirdSize)
+		for row, weight := range weights {
+			counts[(int(first[row])*secondSize+int(second[row]))*thirdSize+int(third[row])] += int64(weight)
+		}
+		use(f, counts)
+	})
+}
+
+// countMarginal returns the private counts over s. Each row adds its weight to one cell.
+func (c *candidateSet) countMarginal(s scope) []int64 {
+	f, counts := c.familyOf[s], make([]int64, int(c.domain.countCells(&s)))
+	for cell, target := range c.domain.mapCells(f.axes[:], &s) {
+		counts[target] += f.counts[cell]
+	}
+	return counts
+}
+
+// cellPair is a cell's private count and the model's public estimate of it, in weight units.
+type cellPair struct{ actual, estimate int64 }
+
+// computeScores returns each candidate's private score: the L1 error of the model's marginal,
+// less the error that measurement noise and the estimate's own sampling would leave.
+//
+// Only Σ|actual - estimate| depends on private data. It is computed in integers, and one patient
+// moves it by at most the sum of that patient's weights.
+func (c *candidateSet) computeScores(m *model, seed [32]byte, sampleCount int, cellPenalty float64) []int64 {
+	bins := make([][]byte, len(c.domain))
+	for column := range bins {
+		bins[column] = make([]byte, sampleCount)
+	}
+	network, outputs := m.compileBins()
+	network.Sample(seed, outputs, bins)
+
+	sampleWeight := m.rowCount * dp.RowWeight / float64(sampleCount)
+	squaredPenalty := math.Pow(cellPenalty*dp.RowWeight, 2)
+	varianceScale := 2 / math.Pi * (sampleWeight + tune("datanoise", 0)*dp.RowWeight)
+	scores := make([]int64, len(c.scopes))
+	c.countFamilies(bins, slices.Repeat([]uint32{1}, sampleCount), func(f *family, sampledCounts []int64) {
+		cells := make([]cellPair, len(f.counts))
+		for index := range cells {
+			cells[index] = cellPair{f.counts[index], int64(float64(sampledCounts[index]) * sampleWeight)}
+		}
+		c.visitCoarsenings(f, cells, func(candidate int, cells []cellPair) {
+			distance, penalty := int64(0), 0.0
+			for _, cell := range cells {
+				distance += max(cell.actual-cell.estimate, cell.estimate-cell.actual)
+				penalty += math.Sqrt(squaredPenalty + varianceScale*float64(cell.estimate))
+			}
+			scores[candidate] = distance - int64(penalty)
+		})
+	})
+	return scores
+}
+
+// visitCoarsenings passes the table of each of the family's candidates to visit. It derives each
+// table from the next finer one.
+func (c *candidateSet) visitCoarsenings(f *family, cells []cellPair, visit func(candidate int, cells []cellPair)) {
+	first, second, candidates := c.domain[f.axes[0].column], c.domain[f.axes[1].column], f.candidates
+	for labelBinCount := c.domain.countBins(f.axes[2]); len(candidates) > 0; labelBinCount = 1 {
+		firstCells := cells
+		for firstStage := first.finestStage; firstStage >= 0; firstStage-- {
+			secondCells := firstCells
+			for secondStage := second.finestStage; secondStage >= 0; secondStage-- {
+				if candidates[0] >= 0 {
+					visit(candidates[0], secondCells)
+				}
+				candidates = candidates[1:]
+				secondCells = mergeBins(secondCells, second.mapBins(secondStage, max(secondStage-1, 0)), labelBinCount)
+			}
+			stride := second.binCounts[second.finestStage] * labelBinCount
+			firstCells = mergeBins(firstCells, first.mapBins(firstStage, max(firstStage-1, 0)), stride)
+		}
+		cells = mergeBins(cells, make([]byte, labelBinCount), 1)
+	}
+}
+
+// mergeBins coarsens the dimension that has the given stride. coarseBins is nondecreasing.
+func mergeBins(cells []cellPair, coarseBins []byte, stride int) []cellPair {
+	coarseBinCount := int(coarseBins[len(coarseBins)-1]) + 1
+	merged := make([]cellPair, len(cells)/len(coarseBins)*coarseBinCount)
+	for block := merged; len(block) > 0; block = block[coarseBinCount*stride:] {
+		for _, bin := range coarseBins {
+			target := block[int(bin)*stride:][:stride]
+			for index, cell := range cells[:stride] {
+				target[index].actual += cell.actual
+				target[index].estimate += cell.estimate
+			}
+			cells = cells[stride:]
+		}
+	}
+	return merged
+}

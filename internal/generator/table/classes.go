@@ -1,0 +1,50 @@
+package table
+
+import (
+	"slices"
+
+	"gonum.org/v1/gonum/floats"
+
+	"cirrus.example/cirrus/internal/dataset"
+	"cirrus.example/cirrus/internal/dp"
+)
+
+const (
+	classCountShare  = 0.01
+	maxClassPriority = 16
+	// targetSignalToNoise is the ratio of a class's count to its noise above which more weight
+	// would add bias and little accuracy.
+	targetSignalToNoise = 150
+)
+
+// weighRows bounds each patient's contribution.
+//
+// Noise is sized for a patient with the full number of rows, yet a rare class, such as the hours
+// before sepsis, covers few of any patient's rows. Such rows get a larger part of their patient's
+// weight. The second result then holds the released class counts without that bias; else it is nil.
+func weighRows(data *dataset.Dataset, accountant *dp.Accountant) (*dp.Weights, []float64) {
+	weights, labels := dp.WeighRows(data, nil), data.Labels()
+	priorityLimit := float64(min(data.Schema.RowBound()/2, int(tune("priority", maxClassPriority))))
+	if priorityLimit < 4 {
+		return weights, nil
+	}
+	counts := accountant.ReleaseHistogram("classes", weights, data.Schema.ClassCount(),
+		func(row int) int { return int(labels[row]) }, classCountShare*accountant.RemainingShare())
+	targetCount := min(floats.Max(counts.Values)/3, targetSignalToNoise*counts.Sigma)
+	priorities := make([]uint8, len(counts.Values))
+	for class, count := range counts.Values {
+		counts.Values[class] = max(count, counts.Sigma/10)
+		priorities[class] = uint8(min(max(targetCount/counts.Values[class], 1), priorityLimit))
+	}
+	if slices.Max(priorities) == 1 {
+		return weights, nil
+	}
+	return dp.WeighRows(data, priorities), counts.Values
+}
+
+// restoreClassCounts undoes the effect of class priorities on the label's distribution.
+func restoreClassCounts(m *model, classCounts []float64) {
+	label := m.domain[m.labelIndex]
+	label.base = classCounts
+	m.setMarginal(newScope(m.domain.getFinestAxis(m.labelIndex)), label.computeBinMasses())
+}

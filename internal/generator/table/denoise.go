@@ -1,0 +1,119 @@
+package table
+
+import (
+	"math"
+	"slices"
+
+	"gonum.org/v1/gonum/floats"
+	"gonum.org/v1/gonum/mat"
+)
+
+// estimateProbabilities returns the probability of each code.
+func (h *histogram) estimateProbabilities(rowCount float64, isNumeric bool) []float64 {
+	counts, sigma := slices.Clone(h.groups.Values), h.groups.Sigma
+	widths := make([]float64, len(counts))
+	for group := range counts {
+		start, end := h.starts[group], h.starts[group+1]
+		widths[group] = float64(end - start)
+		if h.codes.Values != nil {
+			weight := sigma * sigma / (sigma*sigma + h.codes.Sigma*h.codes.Sigma*widths[group])
+			counts[group] += weight * (floats.Sum(h.codes.Values[start:end]) - counts[group])
+		}
+	}
+	if missing := len(counts) - 1; isNumeric && tune("tau", .4) > 0 {
+		smoothCounts(counts[:missing], widths, sigma)
+	}
+	projectToSimplex(counts, rowCount)
+	floats.AddConst(tune("floor", .02)*sigma, counts)
+
+	probabilities := make([]float64, h.starts[len(counts)])
+	for group, count := range counts {
+		codeCounts := probabilities[h.starts[group]:h.starts[group+1]]
+		if codeCounts[0] = count; len(codeCounts) > 1 {
+			// The last group is the missing code, which is no neighbor of any level.
+			previous, next := max(group-1, 0), min(group+1, len(counts)-2)
+			slope := math.Log(counts[next]/widths[next]*widths[previous]/counts[previous]) / float64(next-previous)
+			distributeCount(codeCounts, count, slope, h.codes.Values[h.starts[group]:h.starts[group+1]], h.codes.Sigma)
+		}
+	}
+	floats.Scale(1/floats.Sum(probabilities), probabilities)
+	return probabilities
+}
+
+// smoothCounts replaces noisy counts of adjacent intervals with their most probable values, if
+// second differences of the log density have a Cauchy prior. That prior removes noise from the
+// tails, yet keeps any spike that stands clear of the noise. The solver is damped Gauss-Newton.
+func smoothCounts(counts, widths []float64, sigma float64) {
+	size := len(counts)
+	if size < 3 {
+		return
+	}
+	logDensities := make([]float64, size)
+	for index, count := range counts {
+		logDensities[index] = math.Log(max(count, tune("init", 1)*sigma) / widths[index])
+	}
+	stencil := [3]float64{1, -2, 1}
+	for range 40 {
+		hessian, gradient := mat.NewSymBandDense(size, 2, nil), make([]float64, size)
+		for index, count := range counts {
+			fitted := widths[index] * math.Exp(logDensities[index]) / sigma
+			gradient[index] = (fitted - count/sigma) * fitted
+			hessian.SetSymBand(index, index, fitted*fitted+max(gradient[index], 0)+0.01)
+		}
+		for first := range size - 2 {
+			curvature := floats.Dot(stencil[:], logDensities[first:first+3])
+			weight := tune("nu", 2) / (tune("tau", .4)*tune("tau", .4) + curvature*curvature)
+			for row, coefficient := range stencil {
+				gradient[first+row] += weight * coefficient * curvature
+				for column := row; column < len(stencil); column++ {
+					hessian.SetSymBand(first+row, first+column, hessian.At(first+row, first+column)+weight*coefficient*stencil[column])
+				}
+			}
+		}
+		var cholesky mat.BandCholesky
+		var step mat.VecDense
+		if !cholesky.Factorize(hessian) || cholesky.SolveVecTo(&step, mat.NewVecDense(size, gradient)) != nil {
+			break
+		}
+		for index := range logDensities {
+			logDensities[index] -= step.AtVec(index) / max(1, step.Norm(math.Inf(1)))
+		}
+	}
+	for index := range counts {
+		counts[index] = widths[index] * math.Exp(logDensities[index])
+	}
+}
+
+// distributeCount divides total among the codes of one group. It starts from an exponential
+// trend with the given slope across the group, and moves toward noisyCounts only as far as they
+// differ from that trend by more than noise would.
+func distributeCount(counts []float64, total, slope float64, noisyCounts []float64, sigma float64) {
+	size, variance := float64(len(counts)), sigma*sigma
+	for index := range counts {
+		counts[index] = math.Exp(slope * float64(index) / size)
+	}
+	floats.Scale(total/floats.Sum(counts), counts)
+	deviations := floats.SubTo(make([]float64, len(counts)), noisyCounts, counts)
+	floats.AddConst(-floats.Sum(deviations)/size, deviations)
+	jamesSteinWeight := max(0, 1-(size+1)*variance/floats.Dot(deviations, deviations))
+	// No true deviation can exceed the group's total, so a larger one is noise.
+	weightLimit := total * total / (total*total + size*variance)
+	floats.AddScaled(counts, min(jamesSteinWeight, weightLimit), deviations)
+	projectToSimplex(counts, total)
+}
+
+// projectToSimplex moves values to the nearest nonnegative vector that sums to total.
+func projectToSimplex(values []float64, total float64) {
+	sorted := slices.Sorted(slices.Values(values))
+	slices.Reverse(sorted)
+	var sum, shift float64
+	for index, value := range sorted {
+		sum += value
+		if candidate := (sum - total) / float64(index+1); value >= candidate {
+			shift = candidate
+		}
+	}
+	for index, value := range values {
+		values[index] = max(0, value-shift)
+	}
+}

@@ -1,0 +1,65 @@
+package table
+
+import "slices"
+
+// eligibility decides which candidates may be selected next in one round.
+//
+// A candidate is eligible if it shares no column but the label with the round's selections, and
+// if the junction tree stays within cellLimit when the candidate is added after each prefix of
+// those selections. That is a function of released values alone. It can only change from true to
+// false, so cached answers equal fresh ones, whichever candidates private scores caused to be
+// asked about.
+type eligibility struct {
+	model     *model
+	scopes    []scope
+	cellLimit float64
+	// graphs[i] is the model's graph after the round's first i selections.
+	graphs       []graph
+	scratch      graph
+	isColumnUsed []bool
+	// passedCounts holds the number of graphs that each candidate fits, or -1 once it failed.
+	passedCounts []int
+}
+
+func newEligibility(m *model, scopes []scope, cellLimit float64) *eligibility {
+	g := make(graph, len(m.domain))
+	for _, f := range m.factors {
+		g.connect(&f.scope)
+	}
+	return &eligibility{
+		model: m, scopes: scopes, graphs: []graph{g}, scratch: slices.Clone(g),
+		cellLimit:    max(cellLimit, m.domain.eliminate(slices.Clone(g), 1e18, nil)),
+		isColumnUsed: make([]bool, len(g)), passedCounts: make([]int, len(scopes)),
+	}
+}
+
+func (e *eligibility) isEligible(candidate int) bool {
+	s, passedCount := &e.scopes[candidate], e.passedCounts[candidate]
+	if passedCount < 0 {
+		return false
+	}
+	e.passedCounts[candidate] = -1
+	for a := range s.iterateAxes() {
+		if e.isColumnUsed[a.column] {
+			return false
+		}
+	}
+	for _, g := range slices.Backward(e.graphs[passedCount:]) {
+		copy(e.scratch, g)
+		e.scratch.connect(s)
+		if e.model.domain.eliminate(e.scratch, e.cellLimit, nil) > e.cellLimit {
+			return false
+		}
+	}
+	e.passedCounts[candidate] = len(e.graphs)
+	return true
+}
+
+func (e *eligibility) addSelection(candidate int) {
+	g := slices.Clone(e.graphs[len(e.graphs)-1])
+	g.connect(&e.scopes[candidate])
+	e.graphs = append(e.graphs, g)
+	for a := range e.scopes[candidate].iterateAxes() {
+		e.isColumnUsed[a.column] = a.column != e.model.labelIndex
+	}
+}

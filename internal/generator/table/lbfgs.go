@@ -1,0 +1,80 @@
+package table
+
+import (
+	"math"
+	"slices"
+
+	"gonum.org/v1/gonum/floats"
+)
+
+const (
+	historyLength     = 8
+	maxBacktrackCount = 20
+)
+
+// objective returns the loss at point, and writes its gradient and an estimate of the inverse of
+// its Hessian's diagonal.
+type objective func(point, gradient, preconditioner []float64) float64
+
+type correction struct {
+	step, gradientChange []float64
+	curvature            float64
+}
+
+// minimize improves point in place by L-BFGS, and leaves evaluate's last call at the result. It
+// stops once an iteration gains less than tolerance. Unlike gonum's, it takes a preconditioner:
+// cell probabilities, and hence curvatures, span six orders of magnitude.
+func minimize(evaluate objective, point []float64, iterationCount int, tolerance float64) {
+	newVector := func() []float64 { return make([]float64, len(point)) }
+	gradient, preconditioner, direction := newVector(), newVector(), newVector()
+	trial, trialGradient := newVector(), newVector()
+	loss, scale := evaluate(point, gradient, preconditioner), 0.2
+	var history []correction
+	for range iterationCount {
+		computeDirection(direction, gradient, preconditioner, scale, history)
+		slope, previousLoss, isAccepted := floats.Dot(gradient, direction), loss, false
+		for backtrackCount := 0; !isAccepted; backtrackCount++ {
+			if backtrackCount == maxBacktrackCount {
+				evaluate(point, gradient, preconditioner)
+				return
+			}
+			stepSize := math.Ldexp(1, -backtrackCount)
+			loss = evaluate(floats.AddScaledTo(trial, point, -stepSize, direction), trialGradient, preconditioner)
+			isAccepted = loss <= previousLoss-1e-4*stepSize*slope && !math.IsInf(loss, 0)
+		}
+
+		var latest correction
+		if len(history) == historyLength {
+			latest, history = history[0], history[1:]
+		} else {
+			latest = correction{step: newVector(), gradientChange: newVector()}
+		}
+		floats.SubTo(latest.step, trial, point)
+		floats.SubTo(latest.gradientChange, trialGradient, gradient)
+		if latest.curvature = floats.Dot(latest.step, latest.gradientChange); latest.curvature > 1e-18 {
+			history = append(history, latest)
+			floats.MulTo(direction, latest.gradientChange, preconditioner)
+			scale = latest.curvature / floats.Dot(direction, latest.gradientChange)
+		}
+		copy(point, trial)
+		gradient, trialGradient = trialGradient, gradient
+		if previousLoss-loss < tolerance {
+			return
+		}
+	}
+}
+
+// computeDirection is the two-loop recursion. The descent direction is minus its output.
+func computeDirection(direction, gradient, preconditioner []float64, scale float64, history []correction) {
+	copy(direction, gradient)
+	var coefficients [historyLength]float64
+	for index, c := range slices.Backward(history) {
+		coefficients[index] = floats.Dot(c.step, direction) / c.curvature
+		floats.AddScaled(direction, -coefficients[index], c.gradientChange)
+	}
+	floats.Mul(direction, preconditioner)
+	floats.Scale(scale, direction)
+	for index, c := range history {
+		floats.AddScaled(direction, coefficients[index]-floats.Dot(c.gradientChange, direction)/c.curvature, c.step)
+	}
+}

@@ -1,0 +1,45 @@
+package sampler
+
+import (
+	"encoding/binary"
+	"math/bits"
+)
+
+// randomState holds laneCount xoshiro128++ generators, word by word. Sampling only post-processes
+// a private model, so privacy does not depend on these generators being unpredictable.
+type randomState [4][laneCount]uint32
+
+// parentColumn adds values[row]·stride to the index of a row's first table entry.
+type parentColumn struct {
+	values []byte
+	stride uint64
+}
+
+// drawValuesPortable draws one variable for every row of output.
+//
+// The product of 24 random bits and width selects an entry with its integer part. The top 16
+// bits of its fraction select the entry's value if below the threshold, and otherwise the alias.
+func drawValuesPortable(output []byte, parents []parentColumn, table []byte, width uint32, state *randomState) {
+	for firstRow := 0; firstRow < len(output); firstRow += laneCount {
+		var indexes [laneCount]uint32
+		for _, parent := range parents {
+			for lane, value := range (*[laneCount]byte)(parent.values[firstRow:]) {
+				indexes[lane] += uint32(value) * uint32(parent.stride)
+			}
+		}
+		values := (*[laneCount]byte)(output[firstRow:])
+		for lane, index := range &indexes {
+			s0, s1, s2, s3 := state[0][lane], state[1][lane], state[2][lane], state[3][lane]
+			product := (bits.RotateLeft32(s0+s3, 7) + s0) >> 8 * width
+			s2, s3 = s2^s0, s3^s1
+			state[0][lane], state[1][lane] = s0^s3, s1^s2
+			state[2][lane], state[3][lane] = s2^s1<<9, bits.RotateLeft32(s3, 11)
+
+			entry := binary.LittleEndian.Uint32(table[(index+product>>24)*entrySize:])
+			isAlias := (entry>>16 - product>>8&0xffff - 1) >> 31
+			values[lane] = byte(entry >> (isAlias * 8))
+		}
+	}
+}
+
+var drawValues = drawValuesPortable

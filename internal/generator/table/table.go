@@ -1,0 +1,80 @@
+// Package table is the differentially private generator for tables.
+//
+// It follows the select, measure and fit loop of AIM (McKenna et al., 2022) over nested bins:
+// a dependency between two columns is measured at whichever resolution the budget can afford.
+// Only fit.go, base.go and candidates.go touch private data.
+package table
+
+import (
+	"fmt"
+
+	"cirrus.example/cirrus/internal/batch"
+	"cirrus.example/cirrus/internal/codec"
+	"cirrus.example/cirrus/internal/digest"
+	"cirrus.example/cirrus/internal/generator/table/sampler"
+	"cirrus.example/cirrus/internal/schema"
+)
+
+var format = codec.Format{Name: "table generator", Version: 1}
+
+// Generator draws synthetic rows. It is immutable.
+type Generator struct {
+	schema *schema.Schema
+	stored storedGenerator
+}
+
+type storedGenerator struct {
+	SchemaDigest digest.Digest   `json:"schema_digest"`
+	Network      sampler.Network `json:"network"`
+	// Outputs holds the variable of Network that draws each column's code.
+	Outputs []int `json:"outputs"`
+}
+
+func newGenerator(tableSchema *schema.Schema, m *model) *Generator {
+	network, outputs := m.compileBins()
+	for index, column := range m.domain {
+		network = append(network, column.compileCodes(outputs[index]))
+		outputs[index] = len(network) - 1
+	}
+	return &Generator{tableSchema, storedGenerator{tableSchema.Digest(), network, outputs}}
+}
+
+// Sample draws rowCount independent rows. Equal arguments give equal rows on every processor.
+func (g *Generator) Sample(seed [32]byte, rowCount int) *batch.Batch {
+	rows := batch.New(g.schema, rowCount)
+	g.stored.Network.Sample(seed, g.stored.Outputs, rows.Columns)
+	return rows
+}
+
+// Marshal returns the encoding that Load reads.
+func (g *Generator) Marshal() []byte { return format.Marshal(g.stored) }
+
+// Load decodes and validates a generator that was fitted for tableSchema.
+func Load(tableSchema *schema.Schema, encoded []byte) (*Generator, error) {
+	g := &Generator{schema: tableSchema}
+	if err := format.Unmarshal(encoded, &g.stored); err != nil {
+		return nil, err
+	}
+	if g.stored.SchemaDigest != tableSchema.Digest() || len(g.stored.Outputs) != len(tableSchema.Columns) {
+		return nil, fmt.Errorf("generator was fitted for a schema other than that of table %q", tableSchema.Name)
+	}
+	network := g.stored.Network
+	if err := network.Validate(); err != nil {
+		return nil, fmt.Errorf("generator is corrupt: %w", err)
+	}
+	for column, output := range g.stored.Outputs {
+		if output < 0 || output >= len(network) || network[output].ValueCount != countCodes(tableSchema, column) {
+			return nil, fmt.Errorf("generator is corrupt: variable %d does not draw the codes of column %q",
+				output, tableSchema.Columns[column].Name)
+		}
+	}
+	return g, nil
+}
+
+// countCodes returns the number of valid codes of a column. The label is never missing.
+func countCodes(tableSchema *schema.Schema, column int) int {
+	if column == tableSchema.LabelIndex() {
+		return tableSchema.ClassCount()
+	}
+	return tableSchema.Columns[column].LevelCount() + 1
+}
