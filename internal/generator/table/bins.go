@@ -17,6 +17,8 @@ type binnedColumn struct {
 	starts      [maxStageCount + 1][]int
 	binCounts   [maxStageCount + 1]int
 	finestStage int
+	// childCounts[stage] holds the number of bins into which the next stage splits each bin.
+	childCounts [maxStageCount][]int
 	// isNumeric is set if adjacent bins hold adjacent numbers, and hasMissingBin if the last bin
 	// of such a column holds only the missing code.
 	isNumeric, hasMissingBin bool
@@ -43,6 +45,11 @@ func (c *binnedColumn) addStage(starts []int) {
 	if binCount := len(starts) - 1; c.finestStage == 0 || binCount > c.binCounts[c.finestStage] {
 		c.finestStage++
 		c.starts[c.finestStage], c.binCounts[c.finestStage] = slices.Clone(starts), binCount
+		childCounts := make([]int, c.binCounts[c.finestStage-1])
+		for _, parentBin := range c.mapBins(c.finestStage, c.finestStage-1) {
+			childCounts[parentBin]++
+		}
+		c.childCounts[c.finestStage-1] = childCounts
 	}
 }
 

@@ -3,6 +3,7 @@ package table
 import (
 	"math"
 	"slices"
+	"sync"
 
 	"cirrus.example/cirrus/internal/dp"
 	"cirrus.example/cirrus/internal/parallel"
@@ -63,7 +64,7 @@ func (d domain) chooseLabelAxis(labelIndex int) axis {
 	return label
 }
 
-// addFamily registers the family's coarsenings, in the order in which scoreFamily visits them.
+// addFamily registers the family's coarsenings, in the order in which visitCoarsenings visits them.
 func (c *candidateSet) addFamily(f *family) {
 	c.families = append(c.families, f)
 	for _, labelStage := range slices.Compact([]int{f.axes[2].stage, 0}) {
@@ -113,6 +114,8 @@ func (c *candidateSet) countMarginal(s scope) []int64 {
 // cellPair is a cell's private count and the model's public estimate of it, in weight units.
 type cellPair struct{ actual, estimate int64 }
 
+var cellBufferPool = sync.Pool{New: func() any { return new([]cellPair) }}
+
 // computeScores returns each candidate's private score: the L1 error of the model's marginal,
 // less the error that measurement noise and the estimate's own sampling would leave.
 //
@@ -131,11 +134,14 @@ func (c *candidateSet) computeScores(m *model, seed [32]byte, sampleCount int, c
 	varianceScale := 2 / math.Pi * (sampleWeight + tune("datanoise", 0)*dp.RowWeight)
 	scores := make([]int64, len(c.scopes))
 	c.countFamilies(bins, slices.Repeat([]uint32{1}, sampleCount), func(f *family, sampledCounts []int64) {
-		cells := make([]cellPair, len(f.counts))
+		buffer := cellBufferPool.Get().(*[]cellPair)
+		defer cellBufferPool.Put(buffer)
+		*buffer = slices.Grow((*buffer)[:0], 3*len(f.counts))[:3*len(f.counts)]
+		cells, scratch := (*buffer)[:len(f.counts)], (*buffer)[len(f.counts):]
 		for index := range cells {
 			cells[index] = cellPair{f.counts[index], int64(float64(sampledCounts[index]) * sampleWeight)}
 		}
-		c.visitCoarsenings(f, cells, func(candidate int, cells []cellPair) {
+		c.visitCoarsenings(f, cells, scratch, func(candidate int, cells []cellPair) {
 			distance, penalty := int64(0), 0.0
 			for _, cell := range cells {
 				distance += max(cell.actual-cell.estimate, cell.estimate-cell.actual)
@@ -148,40 +154,48 @@ func (c *candidateSet) computeScores(m *model, seed [32]byte, sampleCount int, c
 }
 
 // visitCoarsenings passes the table of each of the family's candidates to visit. It derives each
-// table from the next finer one.
-func (c *candidateSet) visitCoarsenings(f *family, cells []cellPair, visit func(candidate int, cells []cellPair)) {
+// table from the next finer one. scratch is twice as long as cells; both are overwritten.
+func (c *candidateSet) visitCoarsenings(f *family, cells, scratch []cellPair, visit func(int, []cellPair)) {
 	first, second, candidates := c.domain[f.axes[0].column], c.domain[f.axes[1].column], f.candidates
+	firstScratch, secondScratch := scratch[:len(cells)], scratch[len(cells):]
 	for labelBinCount := c.domain.countBins(f.axes[2]); len(candidates) > 0; labelBinCount = 1 {
-		firstCells := cells
+		firstCells, firstStride := cells, c.domain.countBins(f.axes[1])*labelBinCount
 		for firstStage := first.finestStage; firstStage >= 0; firstStage-- {
+			if firstStage < first.finestStage {
+				firstCells = mergeBins(firstScratch, firstCells, first.childCounts[firstStage], firstStride)
+			}
 			secondCells := firstCells
 			for secondStage := second.finestStage; secondStage >= 0; secondStage-- {
+				if secondStage < second.finestStage {
+					secondCells = mergeBins(secondScratch, secondCells, second.childCounts[secondStage], labelBinCount)
+				}
 				if candidates[0] >= 0 {
 					visit(candidates[0], secondCells)
 				}
 				candidates = candidates[1:]
-				secondCells = mergeBins(secondCells, second.mapBins(secondStage, max(secondStage-1, 0)), labelBinCount)
 			}
-			stride := second.binCounts[second.finestStage] * labelBinCount
-			firstCells = mergeBins(firstCells, first.mapBins(firstStage, max(firstStage-1, 0)), stride)
 		}
-		cells = mergeBins(cells, make([]byte, labelBinCount), 1)
+		cells = mergeBins(cells, cells, []int{labelBinCount}, 1)
 	}
 }
 
-// mergeBins coarsens the dimension that has the given stride. coarseBins is nondecreasing.
-func mergeBins(cells []cellPair, coarseBins []byte, stride int) []cellPair {
-	coarseBinCount := int(coarseBins[len(coarseBins)-1]) + 1
-	merged := make([]cellPair, len(cells)/len(coarseBins)*coarseBinCount)
-	for block := merged; len(block) > 0; block = block[coarseBinCount*stride:] {
-		for _, bin := range coarseBins {
-			target := block[int(bin)*stride:][:stride]
-			for index, cell := range cells[:stride] {
-				target[index].actual += cell.actual
-				target[index].estimate += cell.estimate
+// mergeBins sums runs of bins along the dimension that has the given stride. merged may alias cells.
+func mergeBins(merged, cells []cellPair, runLengths []int, stride int) []cellPair {
+	mergedCount := 0
+	for len(cells) > 0 {
+		for _, runLength := range runLengths {
+			run := cells[:runLength*stride]
+			for offset := range stride {
+				var sum cellPair
+				for index := uint(offset); index < uint(len(run)); index += uint(stride) {
+					sum.actual += run[index].actual
+					sum.estimate += run[index].estimate
+				}
+				merged[mergedCount] = sum
+				mergedCount++
 			}
-			cells = cells[stride:]
+			cells = cells[len(run):]
 		}
 	}
-	return merged
+	return merged[:mergedCount]
 }
