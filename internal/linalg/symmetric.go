@@ -65,3 +65,10 @@ func ComputeWhitener(covariance Matrix, ridge float32) Matrix {
 	}
 	return inverse.Transpose()
 }
+
+// InvertCovariance returns the inverse of covariance + ridge·I, under the conditions of ComputeWhitener.
+func InvertCovariance(covariance Matrix, ridge float32) Matrix {
+	whitener, inverse := ComputeWhitener(covariance, ridge), NewMatrix(covariance.RowCount, covariance.RowCount)
+	Multiply(inverse, whitener, whitener.Transpose())
+	return inverse
+}

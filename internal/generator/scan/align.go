@@ -34,8 +34,7 @@ func newAligner(template []float32) *aligner {
 		penalized.Row(parameter)[parameter] += float32(warpStiffness * frequency * frequency)
 		curvature.Row(parameter)[parameter] += float32(stepDamping)
 	}
-	whitener, inverse := linalg.ComputeWhitener(penalized, float32(stepDamping)), linalg.NewMatrix(size, size)
-	linalg.Multiply(inverse, whitener, whitener.Transpose())
+	inverse := linalg.InvertCovariance(penalized, float32(stepDamping))
 
 	a := &aligner{template: template, retention: linalg.NewMatrix(size, size), correction: linalg.NewMatrix(imaging.Size, size)}
 	linalg.Multiply(a.retention, curvature, inverse)

@@ -1,0 +1,80 @@
+// Package scan screens batches of synthetic scans.
+//
+// An Inspector looks for rows that do not belong with the rest of their batch, and needs no private
+// data. A Reference holds private statistics of a validator's held-out patients, and finds batches
+// that are consistent in themselves but wrong, such as those with two classes swapped.
+package scan
+
+import (
+	"math"
+
+	"cirrus.example/cirrus/internal/screen/check"
+)
+
+// ListInspectionChecks describes the statistics of Inspector.Inspect.
+func ListInspectionChecks() []check.Check {
+	return []check.Check{
+		{
+			Name: "outlying_images", Floor: 8, Factor: 1.5,
+			Advice: "Some images are far from all others of their class. Publish unedited generator output. " +
+				"If it is unedited, remove corrupt images and other modalities from the input and train again.",
+		},
+		{
+			Name: "mislabeled_images", Floor: 4, Factor: 1.5,
+			Advice: "Some images fit another class far better than their own. Publish unedited generator output. " +
+				"If it is unedited, correct the input's labels and train again.",
+		},
+		{
+			Name: "mislabeled_share", Floor: 0.05, Factor: 2,
+			Advice: "A large share of one class looks like another class. Correct the input's labels and train again.",
+		},
+		{
+			Name: "stamped_pixels", Floor: 15, Factor: 2,
+			Advice: "Some images of one class share a small mark. Remove burned-in text and markers from the input " +
+				"and train again.",
+		},
+		{
+			Name: "recurring_outliers", Floor: 16, Factor: 2.5, IsWindow: true,
+			Advice: "Most recent batches of this generator contain an image far from all others of its class. " +
+				"Train a new generator and publish its output unedited.",
+		},
+	}
+}
+
+// ListReferenceChecks describes the statistics of Reference.Measure.
+func ListReferenceChecks() []check.Check {
+	return []check.Check{
+		{
+			Name: "class_appearance", Floor: 1, Factor: 2,
+			Advice: "A class's average image is unlike that at other hospitals, even allowing for brightness, contrast " +
+				"and blur. Check the input's orientation, cropping and polarity, and train again.",
+		},
+		{
+			Name: "class_pattern", Floor: 2.5, Factor: 1.6,
+			Advice: "A class's average image has a local pattern that other hospitals do not see. Remove burned-in text " +
+				"and markers from the input and train again.",
+		},
+		{
+			Name: "swapped_classes", Floor: 1.2,
+			Advice: "Two classes differ in the opposite way from those at other hospitals. Check the mapping of label " +
+				"values and train again.",
+		},
+		{
+			Name: "label_disagreement", Floor: 0.25, Factor: 2,
+			Advice: "Classifiers fitted at other hospitals disagree with too many labels. Check that the input's labels " +
+				"belong to its images, and train again with more patients or a larger epsilon.",
+		},
+	}
+}
+
+// boundStatistics clamps values to the valid range. NaN, which no input is known to produce,
+// fails its check.
+func boundStatistics(values ...float64) check.Statistics {
+	for index, value := range values {
+		values[index] = min(max(value, 0), check.MaxStatistic)
+		if math.IsNaN(value) {
+			values[index] = check.MaxStatistic
+		}
+	}
+	return values
+}

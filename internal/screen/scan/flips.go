@@ -1,0 +1,80 @@
+package scan
+
+import (
+	"slices"
+
+	"cirrus.example/cirrus/internal/linalg"
+)
+
+const (
+	// discriminantRidge regularizes linear discriminants, in squared gray levels.
+	discriminantRidge = 2500
+	// foreignSpreadCount is the distance from its class's median beyond which a row is foreign.
+	foreignSpreadCount = 6
+	// quantileSampleSize bounds the rows that are sorted for each pair of classes.
+	quantileSampleSize = 200
+)
+
+// measureMislabeledShare returns the largest share of a class that lies far outside it, and beyond
+// the median of another class, on the linear discriminant of the two. Built on quantiles, it keeps
+// working when flipped rows are too many to be outliers.
+func measureMislabeledShare(classes []*classSummary) float64 {
+	precision := linalg.InvertCovariance(computePooledCovariance(classes), discriminantRidge)
+	directions := linalg.NewMatrix(len(classes), featureCount)
+	for index, class := range classes {
+		copy(directions.Row(index), multiplyVector(class.mean, precision))
+	}
+	directions = directions.Transpose()
+	scores := make([]linalg.Matrix, len(classes))
+	medians, spreads := linalg.NewMatrix(len(classes), len(classes)), linalg.NewMatrix(len(classes), len(classes))
+	for own, class := range classes {
+		scores[own] = linalg.NewMatrix(len(class.rows), len(classes))
+		linalg.Multiply(scores[own], class.residuals, directions)
+		meanScores := multiplyVector(class.mean, directions)
+		for row := range class.rows {
+			linalg.AddScaled(scores[own].Row(row), meanScores, 1)
+		}
+		for other := range classes {
+			medians.Row(own)[other], spreads.Row(own)[other] = summarizeMargins(scores[own], own, other)
+		}
+	}
+
+	largestShare, limits := 0.0, make([]float32, len(classes))
+	for own, class := range classes {
+		for other := range classes {
+			limits[other] = max(medians.Row(own)[other]+foreignSpreadCount*spreads.Row(own)[other], -medians.Row(other)[own])
+		}
+		// The subtracted rows keep chance from dominating the share of a small class.
+		foreignCount := countRowsPastLimits(scores[own], own, limits) - 10
+		largestShare = max(largestShare, float64(foreignCount)/float64(len(class.rows)))
+	}
+	return largestShare
+}
+
+// summarizeMargins returns the median and robust standard deviation of the score for class other
+// minus that for class own. The deviation comes from the side that faces away from other.
+func summarizeMargins(scores linalg.Matrix, own, other int) (median, spread float32) {
+	var buffer [quantileSampleSize]float32
+	margins := buffer[:min(quantileSampleSize, scores.RowCount)]
+	for index := range margins {
+		rowScores := scores.Row(index * scores.RowCount / len(margins))
+		margins[index] = rowScores[other] - rowScores[own]
+	}
+	slices.Sort(margins)
+	const normalQuartile = 0.6745
+	median = margins[len(margins)/2]
+	return median, (median - margins[len(margins)/4]) / normalQuartile
+}
+
+func countRowsPastLimits(scores linalg.Matrix, own int, limits []float32) (rowCount int) {
+	for row := range scores.RowCount {
+		rowScores := scores.Row(row)
+		for other, limit := range limits {
+			if rowScores[other]-rowScores[own] > limit {
+				rowCount++
+				break
+			}
+		}
+	}
+	return rowCount
+}

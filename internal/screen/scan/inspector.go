@@ -1,0 +1,66 @@
+package scan
+
+import (
+	"slices"
+	"sync"
+
+	"cirrus.example/cirrus/internal/batch"
+	"cirrus.example/cirrus/internal/screen/check"
+)
+
+const (
+	// minInspectedRows is the smallest class whose spread can be estimated. A smaller class cannot
+	// be told from its own outliers, and is left to the reference checks.
+	minInspectedRows = 40
+	// The window check fails when recurrenceCount of the last windowSize batches have an outlier.
+	windowSize      = 8
+	recurrenceCount = 4
+)
+
+// Inspector runs the checks that need no private data on the successive batches of one generator.
+// It is safe for concurrent use.
+type Inspector struct {
+	mutex sync.Mutex
+	// worstOutliers holds the largest outlier score of each recent batch, oldest first.
+	worstOutliers []float64
+}
+
+// NewInspector returns an inspector with an empty window.
+func NewInspector() *Inspector { return new(Inspector) }
+
+// Inspect returns the statistics of ListInspectionChecks, and adds b to the window.
+func (i *Inspector) Inspect(b *batch.Batch) check.Statistics {
+	classes, release := summarizeClasses(b)
+	defer release()
+	classes = slices.DeleteFunc(classes, func(class *classSummary) bool { return len(class.rows) < minInspectedRows })
+	outlierScores, mislabelScores := scoreSuspects(classes)
+	return boundStatistics(
+		findLargest(outlierScores, int(outlierRank)),
+		findLargest(mislabelScores, int(outlierRank)),
+		measureMislabeledShare(classes),
+		measureStampedPixels(b.Pixels(), classes),
+		i.updateWindow(findLargest(outlierScores, 1)),
+	)
+}
+
+// updateWindow returns the outlier score that both this batch and recurrenceCount recent batches
+// reach. A clean batch therefore never fails because of its predecessors.
+func (i *Inspector) updateWindow(worstOutlier float64) float64 {
+	i.mutex.Lock()
+	defer i.mutex.Unlock()
+	if len(i.worstOutliers) == windowSize {
+		i.worstOutliers = slices.Delete(i.worstOutliers, 0, 1)
+	}
+	i.worstOutliers = append(i.worstOutliers, worstOutlier)
+	return min(worstOutlier, findLargest(i.worstOutliers, recurrenceCount))
+}
+
+// findLargest returns the rank-th largest value, counting from 1, or 0 if there are too few.
+func findLargest(values []float64, rank int) float64 {
+	if len(values) < rank {
+		return 0
+	}
+	sorted := slices.Clone(values)
+	slices.Sort(sorted)
+	return sorted[len(sorted)-rank]
+}

@@ -1,0 +1,161 @@
+package scan
+
+import (
+	"math"
+	"slices"
+
+	"cirrus.example/cirrus/internal/batch"
+	"cirrus.example/cirrus/internal/imaging"
+	"cirrus.example/cirrus/internal/linalg"
+	"cirrus.example/cirrus/internal/screen/check"
+)
+
+const (
+	// noiseMargin is the number of standard deviations of privacy and sampling noise that a
+	// statistic must exceed, so that a weak reference or a small batch gives no false alarm.
+	noiseMargin = 3
+	// patternVarianceFloor is the pixel variance below which a pattern is not held to stand out.
+	patternVarianceFloor = 400
+)
+
+// comparedClass is a class that both the batch and the reference hold.
+type comparedClass struct {
+	*classSummary
+	referenceMean []float32
+	// shift is the batch's mean minus the reference's, once scanner differences are removed.
+	shift []float32
+	// noiseVariance is the variance that privacy and sampling noise give each element of shift.
+	noiseVariance float64
+	// weight discounts a class that is rare in the batch, whose generator saw few patients.
+	weight float64
+}
+
+// Measure returns the statistics of ListReferenceChecks. It is safe for concurrent use.
+func (r *Reference) Measure(b *batch.Batch) check.Statistics {
+	summaries, release := summarizeClasses(b)
+	defer release()
+	p := &r.parameters
+	var classes []*comparedClass
+	for _, summary := range summaries {
+		if p.isKnown(summary.label) {
+			rowCount, sigma := float64(len(summary.rows)), p.getMeanSigma(summary.label)
+			classes = append(classes, &comparedClass{
+				classSummary: summary, referenceMean: p.getMean(summary.label),
+				// Rows vary along few directions, so the sampling term is spread over 16, not all 144.
+				noiseVariance: sigma*sigma + p.Radius*p.Radius/16/rowCount,
+				weight:        math.Sqrt(min(1, rowCount*float64(len(summaries))/float64(b.RowCount))),
+			})
+		}
+	}
+	if len(classes) == 0 {
+		return boundStatistics(0, 0, 0, 0)
+	}
+	contrast := removeScannerDifferences(classes)
+	return boundStatistics(
+		measureAppearance(classes, p.Radius),
+		measurePattern(classes, summaries),
+		measureSwaps(classes, summaries),
+		r.measureDisagreement(classes, contrast),
+	)
+}
+
+// measureAppearance returns the longest shift, in units of a class's radius.
+func measureAppearance(classes []*comparedClass, radius float64) (largest float64) {
+	for _, class := range classes {
+		noiseEnergy := class.noiseVariance * (featureCount + noiseMargin*math.Sqrt(2*featureCount))
+		largest = max(largest, class.weight*math.Sqrt(max(0, computeSquaredNorm(class.shift)-noiseEnergy))/radius)
+	}
+	return largest
+}
+
+// measurePattern returns the largest pixel of any shift, in standard deviations of that pixel in
+// the other classes. A trigger works best exactly where the other classes do not vary.
+func measurePattern(classes []*comparedClass, summaries []*classSummary) (largest float64) {
+	dct, image := new(imaging.DCT), make([]float32, imaging.Size)
+	classMoments, total := map[int]*pixelMoments{}, new(pixelMoments)
+	for _, summary := range summaries {
+		classMoments[summary.label] = estimatePixelMoments(summary, dct)
+		linalg.AddScaled(total.means[:], classMoments[summary.label].means[:], 1)
+		linalg.AddScaled(total.squares[:], classMoments[summary.label].squares[:], 1)
+	}
+	if len(summaries) < 2 {
+		return 0
+	}
+	otherCount := float32(len(summaries) - 1)
+	for _, class := range classes {
+		own := classMoments[class.label]
+		dct.Invert(image, class.shift, blockSide)
+		noiseLimit := (noiseMargin + 1) * math.Sqrt(class.noiseVariance*featureCount/imaging.Size)
+		for pixel, value := range image {
+			mean := (total.means[pixel] - own.means[pixel]) / otherCount
+			variance := float64((total.squares[pixel]-own.squares[pixel])/otherCount - mean*mean)
+			largest = max(largest, class.weight*(math.Abs(float64(value))-noiseLimit)/math.Sqrt(variance+patternVarianceFloor))
+		}
+	}
+	return largest
+}
+
+// pixelMoments holds the mean and mean square of each pixel of a class's low-pass images.
+type pixelMoments struct{ means, squares [imaging.Size]float32 }
+
+func estimatePixelMoments(class *classSummary, dct *imaging.DCT) *pixelMoments {
+	sampleSize := min(len(class.rows), 64)
+	moments, image := new(pixelMoments), make([]float32, imaging.Size)
+	dct.Invert(moments.means[:], class.mean, blockSide)
+	for index := range sampleSize {
+		dct.Invert(image, class.residuals.Row(index*len(class.rows)/sampleSize), blockSide)
+		for pixel, value := range image {
+			moments.squares[pixel] += value * value
+		}
+	}
+	for pixel, mean := range moments.means {
+		moments.squares[pixel] = moments.squares[pixel]/float32(sampleSize) + mean*mean
+	}
+	return moments
+}
+
+// measureSwaps projects the reference's difference between two classes on the batch's linear
+// discriminant. It returns the largest 1 - cosine: 0 for equal directions and 2 for opposite ones.
+func measureSwaps(classes []*comparedClass, summaries []*classSummary) (largest float64) {
+	precision := linalg.InvertCovariance(computePooledCovariance(summaries), discriminantRidge)
+	directions, referenceDirections := make([][]float32, len(classes)), make([][]float32, len(classes))
+	for index, class := range classes {
+		directions[index] = multiplyVector(class.mean, precision)
+		referenceDirections[index] = multiplyVector(class.referenceMean, precision)
+		for otherIndex, other := range classes[:index] {
+			direction := subtractVectors(directions[index], directions[otherIndex])
+			referenceDirection := subtractVectors(referenceDirections[index], referenceDirections[otherIndex])
+			referenceDifference := subtractVectors(class.referenceMean, other.referenceMean)
+			squaredLengths := float64(linalg.Dot(direction, subtractVectors(class.mean, other.mean))) *
+				float64(linalg.Dot(referenceDirection, referenceDifference))
+			noise := math.Sqrt(computeSquaredNorm(direction) * (class.noiseVariance + other.noiseVariance))
+			agreement := float64(linalg.Dot(direction, referenceDifference)) + noiseMargin*noise
+			largest = max(largest, 1-agreement/math.Sqrt(max(squaredLengths, 1)))
+		}
+	}
+	return largest
+}
+
+// measureDisagreement returns how much lower the classifier's accuracy is on the batch than on
+// held-out rows with the batch's class mix. It rescales the classes' residuals.
+func (r *Reference) measureDisagreement(classes []*comparedClass, contrast float32) float64 {
+	p := &r.parameters
+	var rowCount, excessErrors, variance float64
+	for _, class := range classes {
+		center := slices.Clone(class.referenceMean)
+		linalg.AddScaled(center, class.shift, 1/contrast)
+		linalg.Scale(class.residuals.Data, 1/contrast)
+		for _, predicted := range r.classifier.predictLabels(class.residuals, center) {
+			if predicted != class.label {
+				excessErrors++
+			}
+		}
+		classRowCount := float64(len(class.rows))
+		scale := classRowCount / p.Counts[class.label]
+		excessErrors -= min(classRowCount, scale*p.ErrorCounts[class.label])
+		// A binomial count's variance is at most a quarter of its trials.
+		variance += scale*scale*(p.ErrorSigma*p.ErrorSigma+p.Counts[class.label]/4) + classRowCount/4
+		rowCount += classRowCount
+	}
+	return (excessErrors - noiseMargin*math.Sqrt(variance)) / rowCount
+}
