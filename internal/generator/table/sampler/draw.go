@@ -7,27 +7,28 @@ import (
 
 // randomState holds laneCount xoshiro128++ generators, word by word. Sampling only post-processes
 // a private model, so privacy does not depend on these generators being unpredictable.
-type randomState [4][laneCount]uint32
+type randomState = [4][laneCount]uint32
 
-// parentColumn adds values[row]·stride to the index of a row's first table entry.
-type parentColumn struct {
-	values []byte
-	stride uint64
-}
+// parentColumn is an offset and a stride. It adds values[offset+row]·stride to the index of a
+// row's first table entry.
+type parentColumn = [2]uint32
+
+// drawValues is the fastest kernel that the processor supports. All give identical output.
+var drawValues = drawValuesPortable
 
 // drawValuesPortable draws one variable for every row of output.
 //
 // The product of 24 random bits and width selects an entry with its integer part. The top 16
 // bits of its fraction select the entry's value if below the threshold, and otherwise the alias.
-func drawValuesPortable(output []byte, parents []parentColumn, table []byte, width uint32, state *randomState) {
+func drawValuesPortable(output, values []byte, parents []parentColumn, table []byte, width uint32, state *randomState) {
 	for firstRow := 0; firstRow < len(output); firstRow += laneCount {
 		var indexes [laneCount]uint32
 		for _, parent := range parents {
-			for lane, value := range (*[laneCount]byte)(parent.values[firstRow:]) {
-				indexes[lane] += uint32(value) * uint32(parent.stride)
+			for lane, value := range (*[laneCount]byte)(values[int(parent[0])+firstRow:]) {
+				indexes[lane] += uint32(value) * parent[1]
 			}
 		}
-		values := (*[laneCount]byte)(output[firstRow:])
+		drawn := (*[laneCount]byte)(output[firstRow:])
 		for lane, index := range &indexes {
 			s0, s1, s2, s3 := state[0][lane], state[1][lane], state[2][lane], state[3][lane]
 			product := (bits.RotateLeft32(s0+s3, 7) + s0) >> 8 * width
@@ -37,9 +38,7 @@ func drawValuesPortable(output []byte, parents []parentColumn, table []byte, wid
 
 			entry := binary.LittleEndian.Uint32(table[(index+product>>24)*entrySize:])
 			isAlias := (entry>>16 - product>>8&0xffff - 1) >> 31
-			values[lane] = byte(entry >> (isAlias * 8))
+			drawn[lane] = byte(entry >> (isAlias * 8))
 		}
 	}
 }
-
-var drawValues = drawValuesPortable

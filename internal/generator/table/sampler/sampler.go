@@ -12,7 +12,7 @@ import (
 
 const (
 	// laneCount is the number of interleaved random streams. Row r uses stream r % laneCount.
-	laneCount = 16
+	laneCount = 8
 	// blockRowCount bounds the scratch memory of Sample. It is a multiple of laneCount.
 	blockRowCount = 20_000
 	// entrySize is the size of a table entry: value, alias, and a little-endian uint16 threshold.
@@ -76,9 +76,9 @@ func (n Network) Sample(seed [32]byte, variables []int, outputs [][]byte) {
 			stride := len(variable.Table) / entrySize
 			for _, parent := range variable.Parents {
 				stride /= n[parent].ValueCount
-				parents = append(parents, parentColumn{values: getValues(parent), stride: uint64(stride)})
+				parents = append(parents, parentColumn{uint32(parent * blockRowCount), uint32(stride)})
 			}
-			drawValues(getValues(index), parents, variable.Table, uint32(variable.Width), &state)
+			drawValues(getValues(index), *scratch, parents, variable.Table, uint32(variable.Width), &state)
 		}
 		for index, variable := range variables {
 			copy(outputs[index][firstRow:], getValues(variable))
