@@ -51,8 +51,7 @@ type Tally struct{ InvitedCount, PassCount, FailCount int }
 
 // IsPassing reports whether no statistic exceeds its threshold.
 func IsPassing(statistics check.Statistics, thresholds []float64) bool {
-	score, _ := statistics.ComputeScore(thresholds)
-	return score <= 1
+	return slices.EqualFunc(statistics, thresholds, func(value, threshold float64) bool { return value <= threshold })
 }
 
 // AddScore counts one score.

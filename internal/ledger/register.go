@@ -1,0 +1,202 @@
+package ledger
+
+import (
+	"slices"
+
+	"cirrus.example/cirrus/internal/batch"
+	"cirrus.example/cirrus/internal/digest"
+	"cirrus.example/cirrus/internal/kv"
+	"cirrus.example/cirrus/internal/panel"
+	"cirrus.example/cirrus/internal/protocol"
+)
+
+func init() { declareCommand[RegisterRelease]("register-release", protocol.RoleStorage) }
+
+// RegisterRelease acknowledges a durable upload and fixes its panel. A repeat of the manifest
+// returns the first release, with its first seed and file.
+type RegisterRelease struct {
+	protocol.ReleaseRegistration
+	Seed digest.Digest `json:"seed"`
+}
+
+// admission is what the checks of a manifest have loaded.
+type admission struct {
+	// existing is set for a repeat, and the other fields for a new release.
+	existing    *protocol.Release
+	table       protocol.Table
+	generator   artifactRecord
+	account     accountRecord
+	policyEvent *protocol.Event
+}
+
+// CheckManifest returns the release of a repeated manifest, nil for one that could be
+// registered at timeMs, or the refusal.
+func CheckManifest(store kv.Reader, manifest *protocol.Manifest, timeMs int64) (*protocol.Release, error) {
+	const minFileSize = 1
+	admitted, err := admitManifest(store, manifest, minFileSize, timeMs)
+	return admitted.existing, err
+}
+
+func admitManifest(store kv.Reader, manifest *protocol.Manifest, fileSize, timeMs int64) (a admission, err error) {
+	if err := Authorize(store, protocol.Peer{Name: manifest.Site, Role: protocol.RoleSite}); err != nil {
+		return a, err
+	}
+	if a.existing, err = findDuplicate(store, manifest); a.existing != nil || err != nil {
+		return a, err
+	}
+	if manifest.RowCount < 1 || manifest.RowCount > batch.MaxRowCount {
+		return a, protocol.NewError(protocol.CodeInvalid, "row_count is %d; expected 1 to %d", manifest.RowCount, batch.MaxRowCount)
+	}
+	state, err := getTableState(store, manifest.Table)
+	if err != nil {
+		return a, err
+	}
+	a.generator, _ = getArtifact(store, manifest.Site, manifest.GeneratorID)
+	if a.generator.Kind != protocol.ArtifactGenerator || a.generator.Table != manifest.Table {
+		return a, protocol.NewError(protocol.CodeUncharged, "generator %s is not charged to %s for table %s", manifest.GeneratorID, manifest.Site, manifest.Table)
+	}
+	a.table, _ = tables.get(store, manifest.Table)
+	a.account, _ = accounts.get(store, manifest.Site)
+	a.policyEvent = getPolicyEvent(store, &a.table, state)
+	if err := a.checkReadiness(manifest); err != nil {
+		return a, err
+	}
+	return a, a.checkLimits(store, manifest, fileSize, timeMs)
+}
+
+// findDuplicate gives a release ID one content, and a content one release ID. Without the
+// second rule, a publisher could redraw a panel by renaming a rejected batch.
+func findDuplicate(store kv.Reader, manifest *protocol.Manifest) (*protocol.Release, error) {
+	if err := protocol.ValidateIdentifier("release_id", manifest.ReleaseID); err != nil {
+		return nil, err
+	}
+	if existing, err := FindRelease(store, manifest.Site, manifest.ReleaseID); err == nil && existing.Manifest == *manifest {
+		return &existing, nil
+	} else if err == nil {
+		return nil, protocol.NewError(protocol.CodeConflict, "release ID %s is already used for other content; choose a new ID", manifest.ReleaseID)
+	}
+	if _, isKnown := releasesByContent.get(store, makeContentKey(manifest.ContentDigest)); isKnown {
+		return nil, protocol.NewError(protocol.CodeConflict, "the content of release %s was already published under another release ID", manifest.ReleaseID)
+	}
+	return nil, nil
+}
+
+func (a *admission) checkReadiness(manifest *protocol.Manifest) error {
+	rules := panel.NewRules(a.policyEvent.Policy, manifest)
+	if rules.ValidatorCount < rules.GetMinValidatorCount() {
+		return protocol.NewError(protocol.CodeNotReady, "table %s has %d other validators and needs %d; more sites must train on it and start 'cirrus site run'",
+			manifest.Table, rules.ValidatorCount, rules.GetMinValidatorCount())
+	}
+	if !a.table.IsCalibrated && !manifest.IsCalibration {
+		return protocol.NewError(protocol.CodeNotReady, "table %s needs the calibration batches of %d sites; 'cirrus site run' submits each site's automatically",
+			manifest.Table, 2*rules.ColluderCount+1)
+	}
+	return nil
+}
+
+func (a *admission) checkLimits(store kv.Reader, manifest *protocol.Manifest, fileSize, timeMs int64) error {
+	if fileSize > a.account.QuotaBytes-a.account.StoredBytes {
+		return protocol.NewError(protocol.CodeOverQuota, "%s has stored %d bytes of its quota of %d; only the alliance operator can raise it",
+			manifest.Site, a.account.StoredBytes, a.account.QuotaBytes)
+	}
+	if delay := getRemainingTime(a.account.Penalty.getMinInterval(), a.account.Penalty.LastReleaseMs, timeMs); delay > 0 {
+		return protocol.NewOverloadError(delay, "after repeated rejections, %s may publish one batch every %s; 'cirrus site status' shows the reasons",
+			manifest.Site, a.account.Penalty.getMinInterval())
+	}
+	if !manifest.IsCalibration {
+		return nil
+	}
+	last, hasCalibrated := calibrations.selectGroup(manifest.Table).get(store, manifest.Site)
+	if delay := getRemainingTime(RecalibrationInterval, last.RegistrationTimeMs, timeMs); hasCalibrated && delay > 0 {
+		return protocol.NewOverloadError(delay, "%s may calibrate table %s once every %s", manifest.Site, manifest.Table, RecalibrationInterval)
+	}
+	return nil
+}
+
+func (c RegisterRelease) apply(tx *transaction) (protocol.Release, error) {
+	manifest := &c.Manifest.Statement
+	if err := verifySignature(tx, manifest.Site, c.Manifest); err != nil {
+		return protocol.Release{}, err
+	}
+	admitted, err := admitManifest(tx, manifest, c.Layout.FileSize, tx.timeMs)
+	if err != nil {
+		return protocol.Release{}, err
+	}
+	if admitted.existing != nil {
+		return *admitted.existing, nil
+	}
+	if err := c.validateMeasurements(&admitted.table); err != nil {
+		return protocol.Release{}, err
+	}
+	return tx.openRelease(&c, &admitted), nil
+}
+
+func (c RegisterRelease) validateMeasurements(table *protocol.Table) error {
+	if err := c.Inspection.Validate(table.InspectionChecks); err != nil {
+		return protocol.NewError(protocol.CodeInvalid, "inspection: %v", err)
+	}
+	if c.Layout.FileSize < 1 || c.Layout.FileDigest.IsZero() {
+		return protocol.NewError(protocol.CodeInvalid, "the layout needs a file_digest and a positive file_size")
+	}
+	return nil
+}
+
+func (tx *transaction) openRelease(command *RegisterRelease, admitted *admission) protocol.Release {
+	tx.savePolicyEvent(admitted.policyEvent)
+	event := &protocol.Event{Actor: tx.actor.Name, TimeMs: tx.timeMs, Submission: &protocol.Submission{
+		Sequence: lastSequence.get(tx) + 1, Manifest: command.Manifest.Statement, Signature: command.Manifest.Signature,
+		FileDigest: command.Layout.FileDigest, FileSize: command.Layout.FileSize,
+		ClassCounts: command.ClassCounts, Inspection: command.Inspection,
+		PolicyIndex: admitted.policyEvent.Index, Seed: command.Seed,
+	}}
+	state := panel.NewState(event, admitted.policyEvent.Policy)
+	verdict := protocol.Verdict{Sequence: state.Sequence, State: protocol.StatePending}
+	tx.indexRelease(&state.Manifest, releaseRecord{EventIndex: trailHead.get(tx).EventCount, Verdict: verdict})
+	tx.recordUsage(state.Submission, admitted.account)
+	if reason := tx.inspectRelease(state.Submission, admitted); reason != "" {
+		event.Verdict = tx.finishRelease(&state, protocol.StateRejected, reason)
+		verdict = *event.Verdict
+	} else {
+		tx.savePanel(&state)
+	}
+	tx.appendEvent(event)
+	return newRelease(state.Submission, tx.timeMs, verdict)
+}
+
+func (tx *transaction) indexRelease(manifest *protocol.Manifest, record releaseRecord) {
+	sequence := record.Verdict.Sequence
+	lastSequence.set(tx, sequence)
+	releases.set(tx, encodeAscending(sequence), record)
+	releasesByID.selectGroup(manifest.Site).set(tx, manifest.ReleaseID, sequence)
+	releasesByRecency.selectGroup(manifest.Site).set(tx, encodeDescending(sequence), sequence)
+	releasesByContent.set(tx, makeContentKey(manifest.ContentDigest), sequence)
+}
+
+func (tx *transaction) recordUsage(submission *protocol.Submission, account accountRecord) {
+	manifest := &submission.Manifest
+	account.StoredBytes += submission.FileSize
+	account.Penalty.LastReleaseMs = tx.timeMs
+	accounts.set(tx, manifest.Site, account)
+	if manifest.IsCalibration {
+		calibrations.selectGroup(manifest.Table).update(tx, manifest.Site, func(record *calibrationRecord) { record.RegistrationTimeMs = tx.timeMs })
+	}
+}
+
+// inspectRelease returns the reason for rejecting a release without a panel, or "". A failed
+// window check blocks the generator, because storage nodes forget their windows on a restart.
+func (tx *transaction) inspectRelease(submission *protocol.Submission, admitted *admission) string {
+	if admitted.generator.BlockReason != "" || submission.Manifest.IsCalibration {
+		return admitted.generator.BlockReason
+	}
+	reason := ""
+	for index, declared := range slices.Backward(admitted.table.InspectionChecks) {
+		if submission.Inspection[index] <= admitted.table.InspectionThresholds[index] {
+			continue
+		}
+		if reason = describeFailure(declared); declared.IsWindow {
+			admitted.generator.BlockReason = "the generator is blocked since release " + submission.Manifest.ReleaseID + "; " + reason
+			tx.setArtifact(submission.Manifest.Site, admitted.generator)
+		}
+	}
+	return reason
+}
