@@ -1,0 +1,24 @@
+package protocol
+
+// ReplicationStream is a long-lived POST that carries one coordinator's messages to another.
+var ReplicationStream = newRoute("/v1/replication-stream", RoleCoordinator)
+
+// Changes of the coordinators, served by the leader.
+var (
+	// AddCoordinator adds a learner, which need not be running yet. It becomes a voter by itself
+	// once it has caught up. The name of a removed coordinator cannot be reused; its address can.
+	AddCoordinator = newEndpoint[Node, Empty]("add-coordinator", RoleOperator)
+	// RemoveCoordinator removes the coordinator with the request's Name, running or not.
+	RemoveCoordinator = newEndpoint[Node, Empty]("remove-coordinator", RoleOperator)
+	// GetCoordinators returns the current coordinators.
+	GetCoordinators = newEndpoint[Empty, Coordinators]("get-coordinators", RoleOperator, RoleCoordinator)
+)
+
+// Coordinators is the membership of the replication group.
+type Coordinators struct {
+	Leader  string `json:"leader"`
+	Term    uint64 `json:"term"`
+	Members []Node `json:"members"`
+	// Learners names the Members that do not vote yet.
+	Learners []string `json:"learners"`
+}

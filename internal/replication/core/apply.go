@@ -1,0 +1,59 @@
+package core
+
+import (
+	"encoding/binary"
+	"slices"
+
+	"go.etcd.io/raft/v3/raftpb"
+)
+
+// outcome is the result of the proposal with a sequence number in this node's term as leader.
+type outcome struct {
+	sequence uint64
+	result   any
+}
+
+// applyEntries executes committed entries in one transaction. The log can repeat it after a crash,
+// so it needs no sync. A membership change is synced because it decides whom recovery polls.
+func (n *Node) applyEntries(entries []*raftpb.Entry) {
+	if len(entries) == 0 {
+		return
+	}
+	var results []any
+	var outcomes []outcome
+	n.log.update(slices.ContainsFunc(entries, isMembershipEntry), func(transaction Transaction) {
+		state := newStateWriter(transaction, getGeneration(transaction))
+		for _, entry := range entries {
+			var applied outcome
+			if isMembershipEntry(entry) {
+				applied.sequence = n.applyMembership(transaction, state, entry)
+			} else if len(entry.Data) >= sequenceSize {
+				applied.sequence = binary.BigEndian.Uint64(entry.Data)
+				if command := entry.Data[sequenceSize:]; len(command) > 0 {
+					applied.result = n.config.Machine.Apply(state, command)
+					results = append(results, applied.result)
+				}
+			}
+			if n.leadership != nil && n.leadership.term == entry.GetTerm() {
+				outcomes = append(outcomes, applied)
+			}
+		}
+		stored := &n.log.metadata
+		stored.Applied = getPosition(entries[len(entries)-1])
+		stored.Commit = max(stored.Commit, stored.Applied.Index)
+	})
+	// A membership change has no result, but it changes the state too.
+	n.config.OnApplied(results)
+	for _, applied := range outcomes {
+		n.leadership.finishProposal(applied.sequence, applied.result, nil)
+	}
+}
+
+// applyCommittedEntries does the work of the library's apply loop while Raft is stopped.
+func (n *Node) applyCommittedEntries() {
+	for stored := &n.log.metadata; stored.Applied.Index < stored.Commit; {
+		entries, err := n.log.Entries(stored.Applied.Index+1, stored.Commit+1, uint64(n.config.ChunkSize))
+		assertNoError(err)
+		n.applyEntries(entries)
+	}
+}

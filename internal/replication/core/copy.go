@@ -1,0 +1,133 @@
+package core
+
+import (
+	"slices"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	"cirrus.example/cirrus/internal/protocol"
+)
+
+const (
+	copyRetryTicks   = 40
+	copyTimeoutTicks = 200
+)
+
+// copier adopts a peer's log, chunk by chunk. It fetches the entries after the applied one, and
+// first the whole state if the peer has compacted them. No step drops an entry that the peer's
+// log holds, so a crash between steps leaves a valid disk.
+type copier struct {
+	source protocol.Node
+	// minLast is the position that the source's log must reach; its disk may be rolled back too.
+	minLast Position
+	// term is the minimum term at which Raft starts afterwards.
+	term       uint64
+	request    CopyRequest
+	snapshotID uint64
+	idleTicks  int
+}
+
+func (n *Node) startCopy(source protocol.Node, minLast Position, term uint64) {
+	n.stopRaft()
+	stored := &n.log.metadata
+	if minLast.isBefore(stored.Last) {
+		minLast = stored.Last
+	}
+	request := CopyRequest{CopyID: n.config.Random.Uint64(), NextIndex: stored.Applied.Index + 1}
+	n.poll, n.copier = nil, &copier{source: source, minLast: minLast, term: term, request: request}
+	n.sendCopyRequest()
+}
+
+func (n *Node) sendCopyRequest() {
+	n.sendMessage(n.copier.source.Address, &Message{CopyRequest: new(n.copier.request)})
+}
+
+func (n *Node) tickCopy() {
+	if n.copier.idleTicks++; n.copier.idleTicks >= copyTimeoutTicks {
+		n.abortCopy()
+	} else if n.copier.idleTicks%copyRetryTicks == 0 {
+		n.sendCopyRequest()
+	}
+}
+
+func (n *Node) abortCopy() {
+	n.config.Logger.Warn("the copy was interrupted", "source", n.copier.source.Name)
+	n.log.store.Update(false, func(transaction Transaction) { stagePairs(transaction, nil, true) })
+	if n.isRecovered {
+		n.startRaft(n.copier.term)
+	} else {
+		n.startPoll()
+	}
+}
+
+func (n *Node) receiveChunk(chunk *CopyChunk) {
+	copier := n.copier
+	if chunk.CopyID != copier.request.CopyID || chunk.Sequence != copier.request.Sequence {
+		return
+	}
+	if chunk.Last.isBefore(copier.minLast) || chunk.Sequence > 0 && chunk.SnapshotID != copier.snapshotID {
+		n.abortCopy()
+		return
+	}
+	copier.snapshotID, copier.idleTicks = chunk.SnapshotID, 0
+	copier.request.Sequence++
+	if chunk.State != nil {
+		n.receiveState(chunk)
+	} else {
+		n.receiveEntries(chunk)
+	}
+}
+
+func (n *Node) receiveState(chunk *CopyChunk) {
+	state, request := chunk.State, &n.copier.request
+	if chunk.Sequence == 0 {
+		n.config.Logger.Info("copying the whole state", "source", n.copier.source.Name, "applied_index", state.Applied.Index)
+	}
+	if state.IsLast {
+		request.NextIndex = state.Applied.Index + 1
+	} else {
+		request.NextKey = slices.Concat(state.Pairs[len(state.Pairs)-1].Key, []byte{0})
+	}
+	n.sendCopyRequest() // The source reads the next chunk while this one is written.
+	n.log.store.Update(false, func(transaction Transaction) { stagePairs(transaction, state.Pairs, chunk.Sequence == 0) })
+	if !state.IsLast {
+		return
+	}
+	n.log.update(true, func(transaction Transaction) {
+		activateStagedState(transaction)
+		if stored := &n.log.metadata; n.log.hasEntry(state.Applied) {
+			n.log.compactThrough(transaction, state.Applied)
+			stored.Applied, stored.Commit = state.Applied, max(stored.Commit, state.Applied.Index)
+		} else {
+			n.log.resetTo(transaction, state.Applied)
+		}
+		n.log.setMembership(transaction, state.Membership)
+		n.adoptTerm(chunk.Term)
+	})
+	n.recordMembers()
+	n.config.OnSnapshot()
+}
+
+func (n *Node) receiveEntries(chunk *CopyChunk) {
+	request := &n.copier.request
+	var missing []*raftpb.Entry
+	for _, encoded := range chunk.Entries {
+		if entry := decodeEntry(request.NextIndex, encoded); len(missing) > 0 || !n.log.hasEntry(getPosition(entry)) {
+			missing = append(missing, entry)
+		}
+		request.NextIndex++
+	}
+	isComplete := request.NextIndex > chunk.Last.Index
+	if !isComplete {
+		n.sendCopyRequest()
+	}
+	n.log.update(true, func(transaction Transaction) {
+		n.log.appendEntries(transaction, missing)
+		n.log.metadata.Commit = max(n.log.metadata.Commit, min(chunk.Commit, request.NextIndex-1))
+		n.adoptTerm(chunk.Term)
+	})
+	n.applyCommittedEntries()
+	if isComplete {
+		n.startRaft(n.copier.term)
+	}
+}

@@ -1,0 +1,146 @@
+package core
+
+import (
+	"slices"
+
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+	"go.etcd.io/raft/v3/tracker"
+)
+
+// Timeouts, in units of TickInterval.
+const (
+	heartbeatTicks = 3
+	// leaderTimeoutTicks is the silence after which a follower grants votes to other candidates.
+	leaderTimeoutTicks = 22
+	// staggerTicks separates the followers' first campaigns by more than a one-way delay.
+	staggerTicks = 4
+	// campaignTicks is the minimum timeout of a campaign.
+	campaignTicks      = 15
+	maxCampaignBackoff = 8
+	// quorumCheckTicks is the period in which a leader must hear from a quorum.
+	quorumCheckTicks = 30
+)
+
+// election is the election timer. The library draws its own timeouts from an unseedable source,
+// so it is ticked only while it leads.
+type election struct {
+	term, leaderID             uint64
+	elapsedTicks, timeoutTicks int
+	// leaderlessTermCount lengthens the timeout, so that slow disks or links still elect a leader.
+	leaderlessTermCount int
+}
+
+func (n *Node) tickRaft() {
+	if n.leadership != nil {
+		n.raft.Tick()
+		n.observeRole()
+		n.promoteLearner()
+		return
+	}
+	if n.election.elapsedTicks++; n.election.elapsedTicks < n.election.timeoutTicks {
+		return
+	}
+	if n.election.leaderID != raft.None {
+		n.forgetLeader()
+		return
+	}
+	assertNoError(n.raft.Campaign())
+	n.resetElectionTimer()
+}
+
+// ReportDisconnect notes that the connection from the named peer was closed. If that is the
+// leader, its process has probably ended, so the election need not wait for a timeout. After a
+// false alarm the other followers refuse the pre-vote.
+func (n *Node) ReportDisconnect(name string) {
+	if n.leadership == nil && n.election.leaderID == computeID(name) {
+		n.forgetLeader()
+	}
+}
+
+func (n *Node) forgetLeader() {
+	assertNoError(n.raft.ForgetLeader())
+	n.election = election{term: n.election.term, timeoutTicks: n.computeStaggerTicks()}
+}
+
+// computeStaggerTicks orders the voters' campaigns, beginning with the leader's successor. The
+// first waits two ticks, so that the others have timed out too.
+func (n *Node) computeStaggerTicks() int {
+	voters := n.log.membership.makeConfState().Voters
+	rank := slices.Index(voters, n.id) - slices.Index(voters, n.election.leaderID) - 1
+	if rank < 0 {
+		rank += len(voters)
+	}
+	return 2 + rank*staggerTicks
+}
+
+func (n *Node) resetElectionTimer() {
+	timer := &n.election
+	timer.elapsedTicks = 0
+	if timer.leaderID != raft.None {
+		timer.timeoutTicks, timer.leaderlessTermCount = leaderTimeoutTicks, 0
+		return
+	}
+	backoff := min(max(timer.leaderlessTermCount, 1), maxCampaignBackoff)
+	timer.timeoutTicks = backoff * (campaignTicks + n.config.Random.IntN(campaignTicks))
+}
+
+// observeRole follows the library's term and leader. It runs after every call that can change them.
+func (n *Node) observeRole() {
+	status := n.raft.BasicStatus()
+	if status.GetTerm() == n.election.term && status.Lead == n.election.leaderID {
+		return
+	}
+	n.election.term, n.election.leaderID = status.GetTerm(), status.Lead
+	n.election.leaderlessTermCount++
+	n.resetElectionTimer()
+	n.endLeadership()
+	if status.RaftState == raft.StateLeader {
+		n.startLeadership()
+	}
+}
+
+// isActive reports whether the member has recently taken part in Raft.
+func (n *Node) isActive(id uint64) bool {
+	lastTick := n.peers[id].lastMessageTick
+	return id == n.id || lastTick > 0 && n.tickCount-lastTick < quorumCheckTicks
+}
+
+// TransferLeadership asks the most up-to-date active voter to take over, and reports whether
+// this node leads and has such a successor.
+func (n *Node) TransferLeadership() bool {
+	if n.leadership == nil {
+		return false
+	}
+	var successorID, successorMatch, successorTick uint64
+	n.raft.WithProgress(func(id uint64, _ raft.ProgressType, progress tracker.Progress) {
+		if id == n.id || progress.IsLearner || !n.isActive(id) {
+			return
+		}
+		lastTick := n.peers[id].lastMessageTick
+		if progress.Match > successorMatch || progress.Match == successorMatch && lastTick > successorTick {
+			successorID, successorMatch, successorTick = id, progress.Match, lastTick
+		}
+	})
+	if successorID != raft.None {
+		n.raft.TransferLeader(successorID)
+	}
+	return successorID != raft.None
+}
+
+// MakeKeepalives returns, by address, heartbeats or heartbeat responses that the driver may repeat
+// while Flush waits for the disk. They carry only a term, so they act like delayed duplicates.
+func (n *Node) MakeKeepalives() map[string]*Message {
+	keepalives := map[string]*Message{}
+	for _, member := range n.log.membership.Members {
+		id, kind := computeID(member.Name), raftpb.MsgHeartbeatResp
+		if n.leadership != nil {
+			kind = raftpb.MsgHeartbeat
+		}
+		if id != n.id && (n.leadership != nil || id == n.election.leaderID) {
+			message := &raftpb.Message{Type: &kind, From: new(n.id), To: &id, Term: new(n.election.term)}
+			keepalives[member.Address] = n.addSender(&Message{Raft: message})
+		}
+	}
+	return keepalives
+}

@@ -1,0 +1,92 @@
+package core
+
+import (
+	"errors"
+	"iter"
+	"slices"
+
+	"cirrus.example/cirrus/internal/kv"
+	"cirrus.example/cirrus/internal/protocol"
+)
+
+// checkEpoch reports whether message belongs to this node's epoch. A blank node follows a later
+// epoch. Any other holds data that the later epoch may lack, so it stops and keeps its disk.
+func (n *Node) checkEpoch(message *Message) bool {
+	switch stored := &n.log.metadata; {
+	case message.Epoch == stored.Epoch:
+		return true
+	case message.Epoch < stored.Epoch:
+		n.sendMessage(message.From.Address, &Message{})
+	case stored.HasRecovered:
+		n.isSuperseded = true
+	default:
+		n.log.update(true, func(transaction Transaction) {
+			*stored = metadata{Epoch: message.Epoch}
+			n.log.resetTo(transaction, Position{})
+			n.log.setMembership(transaction, Membership{})
+		})
+		n.removed = nil
+		n.recordPeer(message.From)
+		n.startPoll()
+	}
+	return false
+}
+
+// IsSuperseded reports that a quorum was forced without this node. The driver must stop it.
+func (n *Node) IsSuperseded() bool { return n.isSuperseded }
+
+// Override is an operator's decision to continue without a majority.
+type Override struct {
+	// MinEpoch must exceed every epoch that this Store has not seen.
+	MinEpoch uint64
+	// State yields the chunks of a backup. If it is nil, the node's own state and log are used.
+	State iter.Seq2[[]Pair, error]
+	// Prepare updates the chosen state, and returns the members that it lists.
+	Prepare func(state kv.ReadWriter) []protocol.Node
+}
+
+// ForceQuorum makes a node that has not run yet the only voter of a new epoch, atomically. The
+// other members become learners. Entries that were committed without this node are lost.
+func (n *Node) ForceQuorum(override Override) error {
+	stored := &n.log.metadata
+	if override.State != nil {
+		n.log.store.Update(false, func(transaction Transaction) { stagePairs(transaction, nil, true) })
+		for pairs, err := range override.State {
+			if err != nil {
+				return err
+			}
+			n.log.store.Update(false, func(transaction Transaction) { stagePairs(transaction, pairs, false) })
+		}
+	} else if stored.HasRecovered {
+		// The lost majority may have committed any entry of the log.
+		stored.Commit = stored.Last.Index
+		n.applyCommittedEntries()
+	} else {
+		return errors.New("this coordinator holds no ledger; use a surviving coordinator or a backup")
+	}
+	n.log.update(true, func(transaction Transaction) {
+		if override.State != nil {
+			activateStagedState(transaction)
+		}
+		state := newStateWriter(transaction, getGeneration(transaction))
+		membership := n.makeSoleVoterMembership(override.Prepare(state))
+		n.config.Machine.SetMembers(state, slices.Clone(membership.Members))
+		n.log.setMembership(transaction, membership)
+		*stored = metadata{Epoch: max(stored.Epoch+1, override.MinEpoch), HasRecovered: true, Term: 1}
+		n.log.resetTo(transaction, Position{Term: 1, Index: 1})
+	})
+	return nil
+}
+
+func (n *Node) makeSoleVoterMembership(members []protocol.Node) Membership {
+	self := n.config.Self
+	membership := Membership{Revision: 1, Members: []protocol.Node{self}}
+	for _, member := range members {
+		if member.Name != self.Name && member.Address != self.Address {
+			membership.Members = append(membership.Members, member)
+			membership.Learners = append(membership.Learners, member.Name)
+		}
+	}
+	membership.Removed = slices.DeleteFunc(slices.Clone(n.log.membership.Removed), membership.hasMember)
+	return membership
+}

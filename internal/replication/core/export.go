@@ -1,0 +1,82 @@
+package core
+
+import (
+	"bytes"
+
+	"cirrus.example/cirrus/internal/kv"
+	"cirrus.example/cirrus/internal/protocol"
+)
+
+// exportTimeoutTicks outlasts the receiver's write stalls. After the last chunk it keeps the log
+// from being compacted until the receiver has joined Raft.
+const exportTimeoutTicks = 1000
+
+// export is the Snapshot from which one peer's copy is served.
+type export struct {
+	copyID, snapshotID uint64
+	snapshot           Snapshot
+	metadata           metadata
+	membership         Membership
+	lastRequestTick    uint64
+}
+
+func (n *Node) answerCopyRequest(receiver protocol.Node, request *CopyRequest) {
+	current := n.exports[receiver.Name]
+	if current == nil || current.copyID != request.CopyID {
+		n.closeExport(receiver.Name)
+		current = &export{
+			copyID: request.CopyID, snapshotID: n.config.Random.Uint64(),
+			snapshot: n.log.store.NewSnapshot(), metadata: n.log.metadata, membership: n.log.membership,
+		}
+		n.exports[receiver.Name] = current
+	}
+	current.lastRequestTick = n.tickCount
+	n.sendMessage(receiver.Address, &Message{CopyChunk: current.readChunk(request, n.config.ChunkSize)})
+}
+
+func (e *export) readChunk(request *CopyRequest, chunkSize int) *CopyChunk {
+	chunk := &CopyChunk{
+		CopyID: e.copyID, Sequence: request.Sequence, SnapshotID: e.snapshotID,
+		Term: e.metadata.Term, Commit: e.metadata.Commit, Last: e.metadata.Last,
+	}
+	if request.NextIndex <= e.metadata.Compacted.Index {
+		chunk.State = &StateChunk{Applied: e.metadata.Applied, Membership: e.membership}
+		chunk.State.Pairs, chunk.State.IsLast = ReadPairs(NewStateReader(e.snapshot), request.NextKey, chunkSize)
+		return chunk
+	}
+	for _, value := range e.snapshot.Scan(makeEntryKey(request.NextIndex), []byte{entryPrefix + 1}) {
+		chunk.Entries = append(chunk.Entries, bytes.Clone(value))
+		if chunkSize -= len(value); chunkSize <= 0 {
+			break
+		}
+	}
+	return chunk
+}
+
+// ReadPairs returns about chunkSize bytes of a NewStateReader, from the key start on. Unless
+// isLast, it returns at least one pair.
+func ReadPairs(state kv.Reader, start []byte, chunkSize int) (pairs []Pair, isLast bool) {
+	for key, value := range state.Scan(start, nil) {
+		if chunkSize <= 0 {
+			return pairs, false
+		}
+		pairs = append(pairs, Pair{Key: bytes.Clone(key), Value: bytes.Clone(value)})
+		chunkSize -= len(key) + len(value)
+	}
+	return pairs, true
+}
+
+func (n *Node) expireExports() {
+	for name, export := range n.exports {
+		if n.tickCount-export.lastRequestTick > exportTimeoutTicks {
+			n.closeExport(name)
+		}
+	}
+}
+
+func (n *Node) closeExport(name string) {
+	if export := n.exports[name]; export != nil {
+		export.snapshot.Close()
+		delete(n.exports, name)
+	}
+}

@@ -1,0 +1,150 @@
+package core
+
+import (
+	"bytes"
+	"encoding/binary"
+	"fmt"
+
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+
+	"cirrus.example/cirrus/internal/codec"
+)
+
+// Position identifies a log entry.
+type Position struct {
+	_           struct{} `cbor:",toarray"`
+	Term, Index uint64
+}
+
+// isBefore is Raft's order of logs: a log that ends at p is less up to date than one that ends at other.
+func (p Position) isBefore(other Position) bool {
+	return p.Term < other.Term || p.Term == other.Term && p.Index < other.Index
+}
+
+func getPosition(entry *raftpb.Entry) Position {
+	return Position{Term: entry.GetTerm(), Index: entry.GetIndex()}
+}
+
+// A stored entry is its term, its type and its data.
+const entryHeaderSize = 9
+
+func encodeEntry(entry *raftpb.Entry) []byte {
+	encoded := binary.BigEndian.AppendUint64(make([]byte, 0, entryHeaderSize+len(entry.Data)), entry.GetTerm())
+	return append(append(encoded, byte(entry.GetType())), entry.Data...)
+}
+
+func decodeEntry(index uint64, encoded []byte) *raftpb.Entry {
+	return &raftpb.Entry{
+		Index: &index,
+		Term:  new(binary.BigEndian.Uint64(encoded)),
+		Type:  new(raftpb.EntryType(encoded[entryHeaderSize-1])),
+		Data:  bytes.Clone(encoded[entryHeaderSize:]),
+	}
+}
+
+// raftLog is the raft.Storage in a Store. Its fields mirror the stored records.
+type raftLog struct {
+	store      Store
+	metadata   metadata
+	membership Membership
+}
+
+// update commits the writes of update together with the metadata.
+func (l *raftLog) update(isSynced bool, update func(Transaction)) {
+	l.store.Update(isSynced, func(transaction Transaction) {
+		update(transaction)
+		transaction.Set(metadataKey, metadataFormat.Marshal(&l.metadata))
+	})
+}
+
+func (l *raftLog) setMembership(transaction Transaction, membership Membership) {
+	l.membership = membership
+	transaction.Set(membershipKey, codec.Marshal(membership))
+}
+
+// appendEntries replaces the log from the index of the first entry on.
+func (l *raftLog) appendEntries(transaction Transaction, entries []*raftpb.Entry) {
+	if len(entries) == 0 {
+		return
+	}
+	last := getPosition(entries[len(entries)-1])
+	if last.Index < l.metadata.Last.Index {
+		transaction.DeleteRange(makeEntryKey(last.Index+1), makeEntryKey(l.metadata.Last.Index+1))
+	}
+	for _, entry := range entries {
+		transaction.Set(makeEntryKey(entry.GetIndex()), encodeEntry(entry))
+	}
+	l.metadata.Last = last
+}
+
+// compactThrough deletes the entries up to and including position.
+func (l *raftLog) compactThrough(transaction Transaction, position Position) {
+	transaction.DeleteRange(makeEntryKey(l.metadata.Compacted.Index), makeEntryKey(position.Index+1))
+	l.metadata.Compacted = position
+}
+
+// resetTo empties the log of a Store whose state is that of position.
+func (l *raftLog) resetTo(transaction Transaction, position Position) {
+	transaction.DeleteRange([]byte{entryPrefix}, []byte{entryPrefix + 1})
+	l.metadata.Compacted, l.metadata.Applied, l.metadata.Last = position, position, position
+	l.metadata.Commit = position.Index
+}
+
+func (l *raftLog) hasEntry(position Position) bool {
+	term, err := l.Term(position.Index)
+	return err == nil && term == position.Term
+}
+
+// InitialState implements raft.Storage.
+func (l *raftLog) InitialState() (*raftpb.HardState, *raftpb.ConfState, error) {
+	stored := l.metadata
+	return &raftpb.HardState{Term: &stored.Term, Vote: &stored.Vote, Commit: &stored.Commit}, l.membership.makeConfState(), nil
+}
+
+// Entries implements raft.Storage.
+func (l *raftLog) Entries(start, end, maxSize uint64) ([]*raftpb.Entry, error) {
+	if start <= l.metadata.Compacted.Index {
+		return nil, raft.ErrCompacted
+	}
+	var entries []*raftpb.Entry
+	var size uint64
+	for key, value := range l.store.Scan(makeEntryKey(start), makeEntryKey(end)) {
+		if size += uint64(len(value)); size > maxSize && len(entries) > 0 {
+			return entries, nil
+		}
+		entries = append(entries, decodeEntry(binary.BigEndian.Uint64(key[1:]), value))
+	}
+	if uint64(len(entries)) != end-start {
+		return nil, fmt.Errorf("the log holds %d entries in [%d, %d)", len(entries), start, end)
+	}
+	return entries, nil
+}
+
+// Term implements raft.Storage.
+func (l *raftLog) Term(index uint64) (uint64, error) {
+	switch stored := &l.metadata; {
+	case index < stored.Compacted.Index:
+		return 0, raft.ErrCompacted
+	case index > stored.Last.Index:
+		return 0, raft.ErrUnavailable
+	case index == stored.Compacted.Index:
+		return stored.Compacted.Term, nil
+	case index >= stored.Applied.Index && stored.Applied.Term == stored.Last.Term:
+		return stored.Last.Term, nil
+	}
+	return binary.BigEndian.Uint64(l.store.Get(makeEntryKey(index))), nil
+}
+
+// LastIndex implements raft.Storage.
+func (l *raftLog) LastIndex() (uint64, error) { return l.metadata.Last.Index, nil }
+
+// FirstIndex implements raft.Storage.
+func (l *raftLog) FirstIndex() (uint64, error) { return l.metadata.Compacted.Index + 1, nil }
+
+// Snapshot implements raft.Storage. The result carries no data: it tells a follower where the
+// log begins, and the follower then copies the state itself.
+func (l *raftLog) Snapshot() (*raftpb.Snapshot, error) {
+	compacted := l.metadata.Compacted
+	return &raftpb.Snapshot{Metadata: &raftpb.SnapshotMetadata{Index: &compacted.Index, Term: &compacted.Term}}, nil
+}

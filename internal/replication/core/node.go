@@ -1,0 +1,217 @@
+// Package core is the deterministic part of a replica: recovery, Raft and log storage.
+//
+// A Node has no clock, goroutine or socket. Its driver calls Tick, Receive and the request
+// methods from one goroutine, and then Flush. The product's driver is package replication, and
+// the other is package simulation. docs/recovery.md describes the protocol.
+package core
+
+import (
+	"log/slog"
+	"math/rand/v2"
+	"time"
+
+	"go.etcd.io/raft/v3"
+
+	"cirrus.example/cirrus/internal/kv"
+	"cirrus.example/cirrus/internal/protocol"
+)
+
+// TickInterval is the intended time between calls of Tick. Safety does not depend on it.
+const TickInterval = 20 * time.Millisecond
+
+// StateMachine is the replicated application. Each function must depend on its arguments only.
+type StateMachine struct {
+	// Initialize writes the genesis state. It runs on founding members only.
+	Initialize func(state kv.ReadWriter)
+	// Apply executes a committed command and returns its result.
+	Apply func(state kv.ReadWriter, command []byte) any
+	// SetMembers records the members, learners included, after each change.
+	SetMembers func(state kv.ReadWriter, members []protocol.Node)
+}
+
+// Config holds the parameters and the environment of a Node. No callback may call the Node.
+type Config struct {
+	Self protocol.Node
+	// Genesis is the founding membership, or nil on a member that was added later.
+	Genesis []protocol.Node
+	// SeedAddresses are polled during recovery, besides the members that Store lists.
+	SeedAddresses []string
+	// HasRunBefore is evidence from outside Store that an empty Store is a loss, not a first start.
+	HasRunBefore bool
+	// RetainedEntryCount is the number of applied entries kept for followers that lag.
+	RetainedEntryCount uint64
+	// ChunkSize is the approximate limit in bytes on the data in one message.
+	ChunkSize int
+
+	Machine StateMachine
+	Store   Store
+	// Random must yield a different sequence at every start.
+	Random *rand.Rand
+	Logger *slog.Logger
+	Send   func(address string, message *Message)
+	// OnApplied receives the results of commands, in log order, once Store shows their writes.
+	OnApplied func(results []any)
+	// OnSnapshot is called after the state was replaced by a peer's.
+	OnSnapshot func()
+}
+
+// Status is a replica's view of the group.
+type Status struct {
+	// IsRecovered reports that the replica has caught up since it started.
+	IsRecovered bool
+	// IsLeader reports that the replica leads and has applied the entries of all earlier terms.
+	IsLeader bool
+	Term     uint64
+	// Leader is the zero value if none is known.
+	Leader protocol.Node
+	// Members includes the Learners, which do not vote until they have caught up.
+	Members  []protocol.Node
+	Learners []string
+}
+
+// peer is what a Node remembers about another.
+type peer struct {
+	protocol.Node
+	lastMessageTick uint64
+	// candidateIncarnation sent the peer's latest vote request.
+	candidateIncarnation uint64
+}
+
+// Node is one replica. At any time exactly one of poll, copier and raft is set.
+type Node struct {
+	config      Config
+	id          uint64
+	incarnation uint64
+	log         raftLog
+	tickCount   uint64
+	peers       map[uint64]*peer
+	// removed names the former members, whose messages are ignored.
+	removed      []string
+	exports      map[string]*export
+	isRecovered  bool
+	isSuperseded bool
+
+	poll   *poll
+	copier *copier
+	raft   *raft.RawNode
+
+	election   election
+	leadership *leadership
+}
+
+// NewNode loads config.Store and starts recovery.
+func NewNode(config Config) (*Node, error) {
+	stored, membership, err := readMetadata(config.Store)
+	if err != nil {
+		return nil, err
+	}
+	node := &Node{
+		config:      config,
+		id:          computeID(config.Self.Name),
+		incarnation: config.Random.Uint64() | 1,
+		log:         raftLog{config.Store, stored, membership},
+		peers:       map[uint64]*peer{},
+		exports:     map[string]*export{},
+	}
+	if stored == (metadata{}) && config.Genesis != nil {
+		node.writeGenesis()
+	}
+	node.recordMembers()
+	node.startPoll()
+	return node, nil
+}
+
+func (n *Node) writeGenesis() {
+	n.log.update(true, func(transaction Transaction) {
+		n.log.metadata.Term = 1
+		n.log.resetTo(transaction, Position{Term: 1, Index: 1})
+		n.log.setMembership(transaction, Membership{Revision: 1, Members: n.config.Genesis})
+		n.config.Machine.Initialize(newStateWriter(transaction, getGeneration(transaction)))
+	})
+}
+
+// Tick advances the timers by one TickInterval.
+func (n *Node) Tick() {
+	n.tickCount++
+	n.expireExports()
+	switch {
+	case n.poll != nil:
+		n.tickPoll()
+	case n.copier != nil:
+		n.tickCopy()
+	default:
+		n.tickRaft()
+		n.compactLog()
+	}
+}
+
+// Receive handles a message from a peer.
+func (n *Node) Receive(message *Message) {
+	if !n.admitMessage(message) {
+		return
+	}
+	sender := n.recordPeer(message.From)
+	switch {
+	case message.Raft != nil && n.raft != nil:
+		n.receiveRaft(sender, message)
+	case message.Poll != nil:
+		n.answerPoll(message)
+	case message.PollReply != nil && n.poll != nil:
+		n.receivePollReply(message)
+	case message.CopyRequest != nil:
+		n.answerCopyRequest(message.From, message.CopyRequest)
+	case message.CopyChunk != nil && n.copier != nil:
+		n.receiveChunk(message.CopyChunk)
+	}
+}
+
+func (n *Node) admitMessage(message *Message) bool {
+	if message.From.Name == n.config.Self.Name || message.ReplyTo != 0 && message.ReplyTo != n.incarnation {
+		return false
+	}
+	return n.checkEpoch(message) && !n.isRemoved(message.From.Name)
+}
+
+func (n *Node) recordPeer(node protocol.Node) *peer {
+	id := computeID(node.Name)
+	if n.peers[id] == nil {
+		n.peers[id] = &peer{Node: node}
+	}
+	return n.peers[id]
+}
+
+func (n *Node) addSender(message *Message) *Message {
+	message.From, message.Epoch, message.Incarnation = n.config.Self, n.log.metadata.Epoch, n.incarnation
+	return message
+}
+
+func (n *Node) sendMessage(address string, message *Message) {
+	n.config.Send(address, n.addSender(message))
+}
+
+// GetStatus returns the status as of the last Flush. The caller must not modify its slices.
+func (n *Node) GetStatus() Status {
+	return Status{
+		IsRecovered: n.isRecovered,
+		IsLeader:    n.isServing(),
+		Term:        n.log.metadata.Term,
+		Leader:      n.getLeader(),
+		Members:     n.log.membership.Members,
+		Learners:    n.log.membership.Learners,
+	}
+}
+
+func (n *Node) getLeader() protocol.Node {
+	if leader := n.peers[n.election.leaderID]; leader != nil {
+		return leader.Node
+	}
+	return protocol.Node{}
+}
+
+// Close fails the pending requests and releases the snapshots of Store.
+func (n *Node) Close() {
+	n.stopRaft()
+	for name := range n.exports {
+		n.closeExport(name)
+	}
+}

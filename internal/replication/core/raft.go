@@ -1,0 +1,185 @@
+package core
+
+import (
+	"io"
+	"log"
+
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+	"go.etcd.io/raft/v3/tracker"
+)
+
+const (
+	maxInflightMessages = 512
+	maxInflightSize     = 16 << 20
+	// maxRetentionFactor limits the log kept for a slow peer, as a multiple of RetainedEntryCount.
+	maxRetentionFactor = 50
+)
+
+// raftLogger discards the library's messages, which name nodes by ID. Its Panicf still panics.
+var raftLogger = &raft.DefaultLogger{Logger: log.New(io.Discard, "", 0)}
+
+// startRaft joins the group at a term of at least term. The node may have voted in that term and
+// lost the record, so it records a vote for itself, which prevents a second one.
+func (n *Node) startRaft(term uint64) {
+	n.log.update(true, func(Transaction) {
+		n.adoptTerm(term)
+		n.log.metadata.HasRecovered = true
+	})
+	rawNode, err := raft.NewRawNode(&raft.Config{
+		ID:                        n.id,
+		ElectionTick:              quorumCheckTicks,
+		HeartbeatTick:             heartbeatTicks,
+		Storage:                   &n.log,
+		Applied:                   n.log.metadata.Applied.Index,
+		MaxSizePerMsg:             uint64(n.config.ChunkSize),
+		MaxInflightMsgs:           maxInflightMessages,
+		MaxInflightBytes:          maxInflightSize,
+		CheckQuorum:               true,
+		PreVote:                   true,
+		DisableProposalForwarding: true,
+		StepDownOnRemoval:         true,
+		Logger:                    raftLogger,
+	})
+	assertNoError(err)
+	n.poll, n.copier, n.raft, n.isRecovered = nil, nil, rawNode, true
+	n.election = election{term: n.log.metadata.Term, timeoutTicks: n.computeStaggerTicks()}
+	n.config.Logger.Info("replica joined the group", "term", n.log.metadata.Term, "last_index", n.log.metadata.Last.Index)
+}
+
+func (n *Node) adoptTerm(term uint64) {
+	n.log.metadata.Term, n.log.metadata.Vote = max(n.log.metadata.Term, term), n.id
+}
+
+func (n *Node) stopRaft() {
+	n.raft, n.election = nil, election{}
+	n.endLeadership()
+}
+
+func (n *Node) receiveRaft(sender *peer, envelope *Message) {
+	message := envelope.Raft
+	if message.GetTo() != n.id {
+		return // The addressee is a former member that had this address.
+	}
+	sender.lastMessageTick = n.tickCount
+	switch message.GetType() {
+	case raftpb.MsgVote:
+		sender.candidateIncarnation = envelope.Incarnation
+	case raftpb.MsgSnap:
+		n.Flush()
+		if start := message.GetSnapshot().GetMetadata(); start.GetIndex() > n.log.metadata.Commit {
+			if message.GetTerm() >= n.log.metadata.Term {
+				n.startCopy(sender.Node, Position{Term: start.GetTerm(), Index: start.GetIndex()}, message.GetTerm())
+			}
+			return
+		}
+	}
+	// Step refuses only responses from nodes that are no longer members.
+	_ = n.raft.Step(message)
+	n.observeRole()
+	if message.GetFrom() == n.election.leaderID && message.GetTerm() == n.election.term && isLeaderMessage(message) {
+		n.election.elapsedTicks = 0
+	}
+}
+
+func isLeaderMessage(message *raftpb.Message) bool {
+	kind := message.GetType()
+	return kind == raftpb.MsgApp || kind == raftpb.MsgHeartbeat || kind == raftpb.MsgSnap
+}
+
+// Flush persists, sends and applies the effects of the preceding calls. All the entries that
+// they appended share one sync.
+func (n *Node) Flush() {
+	for n.raft != nil {
+		n.startReadRound()
+		if !n.raft.HasReady() {
+			return
+		}
+		n.processReady(n.raft.Ready())
+	}
+}
+
+func (n *Node) processReady(ready raft.Ready) {
+	// A leader's term is already durable, so its followers can sync while it does.
+	for _, message := range ready.Messages {
+		if isLeaderMessage(message) {
+			n.sendRaft(message)
+		}
+	}
+	// Committed entries that are already stored need not wait for the sync of later ones.
+	committed := ready.CommittedEntries
+	storedCount := len(committed)
+	for storedCount > 0 && len(ready.Entries) > 0 && committed[storedCount-1].GetIndex() >= ready.Entries[0].GetIndex() {
+		storedCount--
+	}
+	n.applyEntries(committed[:storedCount])
+	n.persistReady(ready)
+	for _, message := range ready.Messages {
+		if !isLeaderMessage(message) {
+			n.sendRaft(message)
+		}
+	}
+	n.applyEntries(committed[storedCount:])
+	n.finishReads(ready.ReadStates)
+	n.raft.Advance(ready)
+	for _, message := range ready.Messages {
+		if message.GetType() == raftpb.MsgSnap {
+			// The leader resumes probing, and so learns when the follower's copy has finished.
+			n.raft.ReportSnapshot(message.GetTo(), raft.SnapshotFailure)
+		}
+	}
+	n.observeRole()
+}
+
+func (n *Node) persistReady(ready raft.Ready) {
+	stored := &n.log.metadata
+	if !ready.MustSync && ready.GetCommit() <= stored.Commit {
+		return
+	}
+	n.log.update(ready.MustSync, func(transaction Transaction) {
+		n.log.appendEntries(transaction, ready.Entries)
+		if !raft.IsEmptyHardState(ready.HardState) {
+			stored.Term, stored.Vote, stored.Commit = ready.GetTerm(), ready.GetVote(), ready.GetCommit()
+		}
+	})
+}
+
+func (n *Node) sendRaft(message *raftpb.Message) {
+	receiver, envelope := n.peers[message.GetTo()], &Message{Raft: message}
+	if message.GetType() == raftpb.MsgVoteResp {
+		// A candidate that lost its disk may campaign for the same term again.
+		envelope.ReplyTo = receiver.candidateIncarnation
+	}
+	n.sendMessage(receiver.Address, envelope)
+}
+
+// compactLog deletes old applied entries, except those that a peer is still catching up from.
+func (n *Node) compactLog() {
+	stored, retainedCount := &n.log.metadata, n.config.RetainedEntryCount
+	minIndex := stored.Compacted.Index + retainedCount/8 + 1
+	if stored.Applied.Index < minIndex+retainedCount {
+		return
+	}
+	index := stored.Applied.Index - retainedCount
+	retainAfter := func(peerIndex uint64) {
+		if peerIndex >= stored.Compacted.Index && peerIndex+maxRetentionFactor*retainedCount > stored.Applied.Index {
+			index = min(index, peerIndex)
+		}
+	}
+	for _, export := range n.exports {
+		retainAfter(export.metadata.Applied.Index)
+	}
+	if n.leadership != nil {
+		n.raft.WithProgress(func(id uint64, _ raft.ProgressType, progress tracker.Progress) {
+			if n.isActive(id) {
+				retainAfter(progress.Match)
+			}
+		})
+	}
+	if index < minIndex {
+		return
+	}
+	term, err := n.log.Term(index)
+	assertNoError(err)
+	n.log.update(false, func(transaction Transaction) { n.log.compactThrough(transaction, Position{Term: term, Index: index}) })
+}

@@ -1,0 +1,130 @@
+package pebblestore
+
+import (
+	"errors"
+	"fmt"
+	"log/slog"
+	"os"
+	"path/filepath"
+	"syscall"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/bloom"
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"cirrus.example/cirrus/internal/durable"
+)
+
+const (
+	databaseDirectory = "replica"
+	// corruptionMarker is a file in the database that makes the next Open set it aside.
+	corruptionMarker = "CORRUPT"
+
+	// cacheSize includes the memtables.
+	cacheSize       = 256 << 20
+	memTableSize    = 32 << 20
+	bloomBitsPerKey = 10
+)
+
+// Open opens or creates the database under directory. A corrupt database is renamed and replaced
+// by an empty one. After a later failure, the Store calls onFatal, which must not return.
+func Open(directory string, onFatal func(error)) (*Store, error) {
+	path := filepath.Join(directory, databaseDirectory)
+	if err := durable.MakeDirectory(path); err != nil {
+		return nil, err
+	}
+	lock, err := pebble.LockDirectory(directory, vfs.Default)
+	if err != nil {
+		return nil, fmt.Errorf("lock %s; stop the coordinator that uses it: %w", directory, err)
+	}
+	monitor := &monitor{path: path, onFatal: onFatal}
+	database, err := openDatabase(monitor)
+	if isCorruption(err) {
+		if err = quarantineDatabase(path, err); err == nil {
+			database, err = openDatabase(monitor)
+		}
+	}
+	if err != nil {
+		return nil, errors.Join(fmt.Errorf("open %s: %w", path, err), lock.Close())
+	}
+	return &Store{reader{database, monitor}, database, lock}, nil
+}
+
+func openDatabase(monitor *monitor) (*pebble.DB, error) {
+	if _, err := os.Stat(filepath.Join(monitor.path, corruptionMarker)); err == nil {
+		return nil, errors.New("an earlier run detected corruption")
+	}
+	options := &pebble.Options{
+		FS:                         retryingFS{vfs.Default},
+		FormatMajorVersion:         pebble.FormatTableFormatV6,
+		CacheSize:                  cacheSize,
+		MemTableSize:               memTableSize,
+		CompactionConcurrencyRange: func() (int, int) { return 1, 3 },
+		// A write stall on the leader stalls every client, so bursts are absorbed instead.
+		MemTableStopWritesThreshold: 4,
+		L0StopWritesThreshold:       100,
+		Logger:                      monitor,
+		EventListener: &pebble.EventListener{
+			BackgroundError: func(err error) { monitor.Errorf("%v", err) },
+			DataCorruption:  func(info pebble.DataCorruptionInfo) { monitor.reportCorruption(info.Details) },
+		},
+	}
+	options.Levels[0].FilterPolicy = bloom.FilterPolicy(bloomBitsPerKey) // The other levels inherit it.
+	return pebble.Open(monitor.path, options)
+}
+
+// isCorruption reports whether err from opening a database concerns its content. Pebble does not
+// mark all such errors, so this is every error but the operating system's, plus a missing file.
+func isCorruption(err error) bool {
+	errno, isSystemError := errors.AsType[syscall.Errno](err)
+	return err != nil && (!isSystemError || errno == syscall.ENOENT || pebble.IsCorruptionError(err))
+}
+
+// quarantineDatabase renames the database at path. It is never deleted: it may be the last copy.
+func quarantineDatabase(path string, cause error) error {
+	target := path + ".corrupt-" + time.Now().UTC().Format("20060102T150405.000")
+	slog.Error("the database is corrupt and will be copied from the other coordinators; delete the renamed one afterwards",
+		"renamed_to", target, "error", cause.Error())
+	if err := os.Rename(path, target); err != nil {
+		return err
+	}
+	return durable.MakeDirectory(path)
+}
+
+// monitor handles the failures of one database. It implements pebble.Logger.
+type monitor struct {
+	path    string
+	onFatal func(error)
+}
+
+// checkError returns only if err is nil.
+func (m *monitor) checkError(err error) {
+	if err == nil {
+		return
+	}
+	if pebble.IsCorruptionError(err) {
+		m.reportCorruption(err)
+	}
+	m.reportFatal(err)
+}
+
+func (m *monitor) reportCorruption(err error) {
+	m.reportFatal(errors.Join(err, durable.WriteFile(filepath.Join(m.path, corruptionMarker), nil)))
+}
+
+func (m *monitor) reportFatal(err error) {
+	err = fmt.Errorf("database %s: %w", m.path, err)
+	m.onFatal(err)
+	panic(err)
+}
+
+func (m *monitor) Infof(string, ...any) {}
+
+func (m *monitor) Errorf(format string, arguments ...any) {
+	slog.Error("database error", "path", m.path, "error", fmt.Sprintf(format, arguments...))
+}
+
+func (m *monitor) Fatalf(format string, arguments ...any) {
+	m.reportFatal(fmt.Errorf(format, arguments...))
+}

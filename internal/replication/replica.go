@@ -1,0 +1,216 @@
+// Package replication replicates a deterministic state machine with Raft, and stays safe when
+// a minority of the replicas restart with an old, empty or corrupt disk.
+//
+// It is the real-time driver of package core: it supplies the clock, the network and the disk.
+package replication
+
+import (
+	"context"
+	"log/slog"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"cirrus.example/cirrus/internal/kv"
+	"cirrus.example/cirrus/internal/protocol"
+	"cirrus.example/cirrus/internal/replication/core"
+	"cirrus.example/cirrus/internal/replication/pebblestore"
+	"cirrus.example/cirrus/internal/rpc"
+)
+
+const (
+	// MaxCommandSize limits one command.
+	MaxCommandSize = 8 << 20
+
+	// defaultRetainedEntryCount covers an outage of 16 hours at the alliance's peak rate, and of
+	// 5 minutes at 3,000 commands a second. A longer one ends with a copy of the whole state.
+	defaultRetainedEntryCount = 1_000_000
+	chunkSize                 = 1 << 20
+	queueLength               = 8192
+	queueRetryAfter           = 100 * time.Millisecond
+
+	// startedMarker is a file in the profile directory, which outlives the data directory.
+	startedMarker = "replica-started"
+)
+
+type (
+	// StateMachine is the replicated application.
+	StateMachine = core.StateMachine
+	// Status is a replica's view of the group.
+	Status = core.Status
+)
+
+// Config configures a Replica.
+type Config struct {
+	// Directory holds the replica's database.
+	Directory string
+	// Client calls the peers. Its identity supplies this replica's name, address and genesis.
+	Client  *rpc.Client
+	Machine StateMachine
+	// OnApplied, if set, receives the results of commands on every replica, in log order, after
+	// View shows their writes and before Propose returns. results may be empty. It must not block.
+	OnApplied func(results []any)
+	// OnSnapshot, if set, is called on the goroutine of Machine after the state was replaced.
+	OnSnapshot func()
+	// OnFatal ends the process after a disk failure; see RestartProcess. The default panics.
+	OnFatal func(error)
+	// RetainedEntryCount, if not zero, overrides the length to which the log is compacted.
+	RetainedEntryCount uint64
+}
+
+// Replica is one member of the group. It is safe for concurrent use.
+type Replica struct {
+	self       protocol.Node
+	markerPath string
+	store      *pebblestore.Store
+	transport  *transport
+
+	// node belongs to the goroutine of Run, which takes work from the two queues.
+	node      *core.Node
+	events    chan func()
+	proposals chan core.Proposal
+	stopped   chan struct{}
+	// iterationCount lets the watchdog see that Run is blocked.
+	iterationCount atomic.Uint64
+	published      atomic.Pointer[publication]
+}
+
+// Open opens the replica's database. The replica takes part in the group while Run executes.
+func Open(config Config) (*Replica, error) {
+	config.setDefaults()
+	store, err := pebblestore.Open(config.Directory, config.OnFatal)
+	if err != nil {
+		return nil, err
+	}
+	identity := config.Client.Identity
+	replica := &Replica{
+		self:       protocol.Node{Name: identity.Name, Address: identity.Address},
+		markerPath: filepath.Join(identity.Directory, startedMarker),
+		store:      store,
+		transport:  newTransport(config.Client),
+		events:     make(chan func(), queueLength),
+		proposals:  make(chan core.Proposal, queueLength),
+		stopped:    make(chan struct{}),
+	}
+	_, markerError := os.Stat(replica.markerPath)
+	nodeConfig := core.Config{
+		Self:               replica.self,
+		SeedAddresses:      identity.Coordinators,
+		HasRunBefore:       markerError == nil,
+		RetainedEntryCount: config.RetainedEntryCount,
+		ChunkSize:          chunkSize,
+		Machine:            config.Machine,
+		Store:              store,
+		Random:             rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())),
+		Logger:             slog.With("replica", identity.Name),
+		Send:               replica.transport.sendMessage,
+		OnApplied:          config.OnApplied,
+		OnSnapshot:         config.OnSnapshot,
+	}
+	if identity.Genesis != nil {
+		nodeConfig.Genesis = identity.Genesis.Coordinators
+	}
+	if replica.node, err = core.NewNode(nodeConfig); err != nil {
+		_ = replica.Close() // The first error is the cause.
+		return nil, err
+	}
+	replica.published.Store(&publication{status: replica.node.GetStatus(), changed: make(chan struct{})})
+	return replica, nil
+}
+
+func (c *Config) setDefaults() {
+	if c.OnApplied == nil {
+		c.OnApplied = func([]any) {}
+	}
+	if c.OnSnapshot == nil {
+		c.OnSnapshot = func() {}
+	}
+	if c.OnFatal == nil {
+		c.OnFatal = func(err error) {
+			go panic(err) // On this goroutine, an HTTP server could recover it.
+			select {}
+		}
+	}
+	if c.RetainedEntryCount == 0 {
+		c.RetainedEntryCount = defaultRetainedEntryCount
+	}
+}
+
+// Close closes the database. Run and every View must have returned.
+func (r *Replica) Close() error {
+	r.transport.close()
+	return r.store.Close()
+}
+
+// View calls read with a consistent snapshot of the applied state. The state may be old or empty,
+// unless WaitForReadIndex or Propose has just succeeded.
+func (r *Replica) View(read func(kv.Reader)) {
+	snapshot := r.store.NewSnapshot()
+	defer snapshot.Close()
+	read(core.NewStateReader(snapshot))
+}
+
+type response struct {
+	result any
+	err    error
+}
+
+// Propose replicates command and returns the result of applying it. Only an error with
+// protocol.CodeOutcomeUnknown leaves it open whether the command is applied.
+func (r *Replica) Propose(ctx context.Context, command []byte) (any, error) {
+	if len(command) > MaxCommandSize {
+		return nil, protocol.NewError(protocol.CodeTooLarge, "the command has %d bytes; the limit is %d", len(command), MaxCommandSize)
+	}
+	done := make(chan response, 1)
+	proposal := core.Proposal{Command: command, Finish: func(result any, err error) { done <- response{result, err} }}
+	return submitRequest(ctx, r, r.proposals, proposal, done, protocol.CodeOutcomeUnknown)
+}
+
+// WaitForReadIndex returns nil once View shows every command that was committed before the call.
+// Only the leader serves it. Concurrent calls share a heartbeat round, and no clock is trusted.
+func (r *Replica) WaitForReadIndex(ctx context.Context) error {
+	return r.callNode(ctx, protocol.CodeUnavailable, r.node.RequestReadIndex)
+}
+
+// AddMember adds a learner, which becomes a voter once it runs and has caught up. It is idempotent.
+func (r *Replica) AddMember(ctx context.Context, member protocol.Node) error {
+	return r.callNode(ctx, protocol.CodeOutcomeUnknown, func(finish func(error)) { r.node.AddMember(member, finish) })
+}
+
+// RemoveMember removes a member for good. It is idempotent. A leader that is asked to remove
+// itself transfers its leadership and answers protocol.CodeNotLeader.
+func (r *Replica) RemoveMember(ctx context.Context, name string) error {
+	return r.callNode(ctx, protocol.CodeOutcomeUnknown, func(finish func(error)) { r.node.RemoveMember(name, finish) })
+}
+
+func (r *Replica) callNode(ctx context.Context, timeoutCode protocol.Code, call func(finish func(error))) error {
+	done := make(chan response, 1)
+	event := func() { call(func(err error) { done <- response{err: err} }) }
+	_, err := submitRequest(ctx, r, r.events, event, done, timeoutCode)
+	return err
+}
+
+// submitRequest queues a request that only the leader serves, and waits for its response.
+func submitRequest[Request any](
+	ctx context.Context, r *Replica, queue chan<- Request, request Request, done <-chan response, timeoutCode protocol.Code,
+) (any, error) {
+	if status, _ := r.GetStatus(); !status.IsLeader {
+		return nil, core.NewNotLeaderError(r.self, status.Leader)
+	}
+	select {
+	case queue <- request:
+	default:
+		return nil, protocol.NewOverloadError(queueRetryAfter, "%s has %d queued requests", r.self.Name, queueLength)
+	}
+	select {
+	case response := <-done:
+		return response.result, response.err
+	case <-ctx.Done():
+		return nil, protocol.NewError(timeoutCode, "wait for a quorum of coordinators: %v", ctx.Err())
+	case <-r.stopped:
+		return nil, protocol.NewError(timeoutCode, "%s has stopped", r.self.Name)
+	}
+}

@@ -1,0 +1,138 @@
+package replication
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"os"
+	"slices"
+	"sync"
+	"syscall"
+	"time"
+
+	"cirrus.example/cirrus/internal/durable"
+	"cirrus.example/cirrus/internal/replication/core"
+	"cirrus.example/cirrus/internal/rpc"
+)
+
+const (
+	// transferTimeout limits how long a stopping leader waits for its successor.
+	transferTimeout = time.Second
+	restartDelay    = 200 * time.Millisecond
+
+	// The scrubber reads one chunk for each scrubChunkInterval: 5 MiB a second.
+	scrubChunkInterval = 200 * time.Millisecond
+	scrubInterval      = 24 * time.Hour
+)
+
+// ErrSuperseded is the error of Run on a replica that an operator's override left out.
+var ErrSuperseded = errors.New("the exchange was restored without this coordinator; " +
+	"move its data directory elsewhere and start it again, and it will copy the restored ledger")
+
+// Run takes part in the group until ctx ends. A leader then transfers its leadership, so the
+// routes must be served until Run returns.
+func (r *Replica) Run(ctx context.Context) error {
+	background, cancel := context.WithCancel(context.Background())
+	var group sync.WaitGroup
+	group.Go(func() { r.watchForStalls(background) })
+	group.Go(func() { r.scrubStore(background) })
+	group.Go(func() { r.writeStartedMarker(background) })
+	defer func() {
+		r.node.Close()
+		r.publishStatus()
+		close(r.stopped)
+		cancel()
+		group.Wait()
+	}()
+
+	if err := r.driveNode(ctx, func() bool { return false }); err != nil || !r.node.TransferLeadership() {
+		return err
+	}
+	transferContext, cancelTransfer := context.WithTimeout(background, transferTimeout)
+	defer cancelTransfer()
+	r.node.Flush()
+	return r.driveNode(transferContext, func() bool {
+		leader := r.node.GetStatus().Leader
+		return leader.Name != "" && leader != r.self
+	})
+}
+
+// driveNode feeds the node until ctx ends or isDone. Everything that was queued during one
+// Flush shares the next, which is the group commit.
+func (r *Replica) driveNode(ctx context.Context, isDone func() bool) error {
+	// A Ticker drops the ticks that a paused or starved process misses, so that such a process
+	// reads its queued heartbeats before it suspects the leader.
+	ticker := time.NewTicker(core.TickInterval)
+	defer ticker.Stop()
+	for !isDone() {
+		var proposals []core.Proposal
+		select {
+		case <-ctx.Done():
+			return nil
+		case <-ticker.C:
+			r.node.Tick()
+		case event := <-r.events:
+			event()
+		case proposal := <-r.proposals:
+			proposals = append(proposals, proposal)
+		}
+		for range len(r.events) {
+			(<-r.events)()
+		}
+		if r.node.IsSuperseded() {
+			return ErrSuperseded
+		}
+		for range len(r.proposals) {
+			proposals = append(proposals, <-r.proposals)
+		}
+		r.node.Propose(proposals...)
+		r.node.Flush()
+		r.iterationCount.Add(1)
+		r.publishStatus()
+	}
+	return nil
+}
+
+// writeStartedMarker records the first recovery, so that an empty data directory is never again
+// taken for a new alliance.
+func (r *Replica) writeStartedMarker(ctx context.Context) {
+	status, changed := r.GetStatus()
+	for ; !status.IsRecovered && ctx.Err() == nil; status, changed = r.GetStatus() {
+		select {
+		case <-changed:
+		case <-ctx.Done():
+		}
+	}
+	if _, err := os.Stat(r.markerPath); err == nil || !status.IsRecovered {
+		return
+	}
+	if err := durable.WriteFile(r.markerPath, nil); err != nil {
+		slog.Warn("the marker of the first start was not written", "path", r.markerPath, "error", err)
+	}
+}
+
+// scrubStore reads the whole database periodically. Pebble verifies each block that it reads, so
+// corruption of cold data is found while the other replicas still have a good copy.
+func (r *Replica) scrubStore(ctx context.Context) {
+	var start []byte
+	for delay := scrubChunkInterval; rpc.Sleep(ctx, delay) == nil; {
+		if pairs, isLast := core.ReadPairs(r.store, start, chunkSize); isLast {
+			start, delay = nil, scrubInterval
+		} else {
+			start, delay = slices.Concat(pairs[len(pairs)-1].Key, []byte{0}), scrubChunkInterval
+		}
+	}
+}
+
+// RestartProcess is a Config.OnFatal that executes the program again under the same process ID.
+// The restart discards all that was derived from the failed database, and recovery does the rest.
+func RestartProcess(cause error) {
+	slog.Error("restarting after a disk failure", "error", cause.Error())
+	time.Sleep(restartDelay)
+	executable, err := os.Executable()
+	if err == nil {
+		err = syscall.Exec(executable, os.Args, os.Environ())
+	}
+	slog.Error("the restart failed; start the coordinator again", "error", err)
+	os.Exit(1)
+}

@@ -1,0 +1,63 @@
+package replication
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"cirrus.example/cirrus/internal/protocol"
+	"cirrus.example/cirrus/internal/replication/core"
+	"cirrus.example/cirrus/internal/rpc"
+)
+
+const (
+	keepaliveInterval = 60 * time.Millisecond
+	// maxKeepaliveCount bounds how long a blocked leader keeps its followers: about one second.
+	maxKeepaliveCount = 16
+)
+
+// publication is what other goroutines may read of the node. It is immutable.
+type publication struct {
+	status     Status
+	keepalives map[string]*core.Message
+	// changed is closed when the publication is replaced.
+	changed chan struct{}
+}
+
+// GetStatus returns the status, and a channel that is closed when it changes. The caller must
+// not modify the slices of the status.
+func (r *Replica) GetStatus() (status Status, changed <-chan struct{}) {
+	current := r.published.Load()
+	return current.status, current.changed
+}
+
+func (r *Replica) publishStatus() {
+	previous, status := r.published.Load().status, r.node.GetStatus()
+	if status.IsRecovered == previous.IsRecovered && status.IsLeader == previous.IsLeader &&
+		status.Term == previous.Term && status.Leader == previous.Leader &&
+		slices.Equal(status.Members, previous.Members) && slices.Equal(status.Learners, previous.Learners) {
+		return
+	}
+	close(r.published.Swap(&publication{status, r.node.MakeKeepalives(), make(chan struct{})}).changed)
+}
+
+// watchForStalls sends keepalives while the node is blocked, so that one slow sync causes no
+// election. If it stays blocked, as on a full disk, they end and requests are refused.
+func (r *Replica) watchForStalls(ctx context.Context) {
+	var lastIteration uint64
+	for keepaliveCount := 0; rpc.Sleep(ctx, keepaliveInterval) == nil; {
+		current := r.published.Load()
+		if iteration := r.iterationCount.Load(); iteration != lastIteration {
+			lastIteration, keepaliveCount = iteration, 0
+		} else if keepaliveCount++; keepaliveCount <= maxKeepaliveCount {
+			for address, message := range current.keepalives {
+				r.transport.sendMessage(address, message)
+			}
+		} else if status := current.status; status.Leader.Name != "" {
+			status.IsLeader, status.Leader = false, protocol.Node{}
+			if r.published.CompareAndSwap(current, &publication{status: status, changed: make(chan struct{})}) {
+				close(current.changed)
+			}
+		}
+	}
+}

@@ -1,0 +1,128 @@
+package replication
+
+import (
+	"context"
+	"io"
+	"log/slog"
+	"net/http"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"cirrus.example/cirrus/internal/protocol"
+	"cirrus.example/cirrus/internal/replication/core"
+	"cirrus.example/cirrus/internal/rpc"
+)
+
+const (
+	// The receiver answers each ping with one byte. A stream without answers is replaced, because
+	// TCP's own backoff would keep it silent long after a partition has healed.
+	pingInterval   = 250 * time.Millisecond
+	streamTimeout  = 3 * time.Second
+	reconnectDelay = 20 * time.Millisecond
+
+	sendQueueLength = 1024
+)
+
+// transport keeps one stream to each peer, and writes messages without waiting for replies.
+type transport struct {
+	client *rpc.Client
+	ctx    context.Context
+	cancel context.CancelFunc
+	group  sync.WaitGroup
+
+	mutex  sync.Mutex
+	queues map[string]chan *core.Message
+}
+
+func newTransport(client *rpc.Client) *transport {
+	ctx, cancel := context.WithCancel(context.Background())
+	return &transport{client: client, ctx: ctx, cancel: cancel, queues: map[string]chan *core.Message{}}
+}
+
+func (t *transport) close() {
+	t.cancel()
+	t.group.Wait()
+}
+
+// sendMessage queues message, or drops it if the peer's queue is full.
+func (t *transport) sendMessage(address string, message *core.Message) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	queue := t.queues[address]
+	if queue == nil {
+		queue = make(chan *core.Message, sendQueueLength)
+		t.queues[address] = queue
+		t.group.Go(func() { t.serveQueue(address, queue) })
+	}
+	select {
+	case queue <- message:
+	default:
+	}
+}
+
+// serveQueue connects whenever there is a message, so an address that is no longer used is not dialed.
+func (t *transport) serveQueue(address string, queue <-chan *core.Message) {
+	for {
+		select {
+		case <-t.ctx.Done():
+			return
+		case first := <-queue:
+			err := t.streamMessages(address, first, queue)
+			slog.Debug("replication stream ended", "address", address, "error", err)
+		}
+		for range len(queue) {
+			<-queue
+		}
+		_ = rpc.Sleep(t.ctx, reconnectDelay) // The select above handles cancellation.
+	}
+}
+
+func (t *transport) streamMessages(address string, first *core.Message, queue <-chan *core.Message) error {
+	ctx, cancel := context.WithCancel(t.ctx)
+	defer cancel()
+	timeout := time.AfterFunc(streamTimeout, cancel)
+	defer timeout.Stop()
+	group, ctx := errgroup.WithContext(ctx)
+	body, writer := io.Pipe()
+	context.AfterFunc(ctx, func() { writer.CloseWithError(ctx.Err()) })
+
+	group.Go(func() error { return writeFrames(ctx, writer, first, queue) })
+	group.Go(func() error {
+		response, err := t.client.Send(ctx, http.MethodPost, address, protocol.ReplicationStream.Path, nil, body)
+		if err != nil {
+			return err
+		}
+		defer func() { _ = response.Body.Close() }()
+		for answers := make([]byte, 16); err == nil; _, err = response.Body.Read(answers) {
+			timeout.Reset(streamTimeout)
+		}
+		return err
+	})
+	return group.Wait()
+}
+
+// writeFrames writes until it fails. Messages that are queued together share one write.
+func writeFrames(ctx context.Context, writer io.Writer, first *core.Message, queue <-chan *core.Message) error {
+	ticker := time.NewTicker(pingInterval)
+	defer ticker.Stop()
+	buffer, err := appendFrame(nil, first)
+	for err == nil {
+		if len(queue) == 0 || len(buffer) >= chunkSize {
+			if _, err := writer.Write(buffer); err != nil {
+				return err
+			}
+			buffer = buffer[:0]
+		}
+		select {
+		case <-ctx.Done():
+			err = ctx.Err()
+		case <-ticker.C:
+			buffer = append(buffer, make([]byte, frameHeaderSize)...)
+		case message := <-queue:
+			buffer, err = appendFrame(buffer, message)
+		}
+	}
+	return err
+}
