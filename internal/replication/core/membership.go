@@ -104,10 +104,10 @@ func (n *Node) RemoveMember(name string, finish func(error)) {
 		n.RequestReadIndex(finish)
 	case !current.hasMember(name):
 		finish(protocol.NewError(protocol.CodeNotFound, "no coordinator is named %.80q", name))
-	case len(next.listVoters()) == 0:
-		finish(protocol.NewError(protocol.CodeConflict, "%s is the only voting coordinator; add another first", name))
+	case len(next.Members) == 0:
+		finish(protocol.NewError(protocol.CodeConflict, "%s is the only coordinator; add another first", name))
 	case !next.hasQuorum(func(voter string) bool { return n.isActive(computeID(voter)) }):
-		finish(protocol.NewError(protocol.CodeUnavailable, "without %s, no majority of %v is reachable; start or remove the others first", name, next.listVoters()))
+		finish(protocol.NewError(protocol.CodeUnavailable, "without %s, no majority of the voters %v is reachable; start or remove the others first", name, next.listVoters()))
 	case name == n.config.Self.Name:
 		n.TransferLeadership()
 		finish(n.newNotLeaderError())

@@ -1,0 +1,191 @@
+package replication
+
+import (
+	"context"
+	"encoding/binary"
+	"fmt"
+	"net"
+	"path/filepath"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"cirrus.example/cirrus/internal/kv"
+	"cirrus.example/cirrus/internal/pki"
+	"cirrus.example/cirrus/internal/protocol"
+	"cirrus.example/cirrus/internal/rpc"
+)
+
+const testTimeout = 60 * time.Second
+
+var countKey = []byte("count")
+
+func getCommandCount(state kv.Reader) uint64 {
+	if value := state.Get(countKey); value != nil {
+		return binary.BigEndian.Uint64(value)
+	}
+	return 0
+}
+
+// applyCommand adds command to a set, and returns the size of the set.
+func applyCommand(state kv.ReadWriter, command []byte) any {
+	if key := slices.Concat([]byte("set/"), command); state.Get(key) == nil {
+		state.Set(key, nil)
+		state.Set(countKey, binary.BigEndian.AppendUint64(nil, getCommandCount(state)+1))
+	}
+	return getCommandCount(state)
+}
+
+// testMember is a replica with its own TLS server. Its socket outlives restarts.
+type testMember struct {
+	*Replica
+	directory string
+	socket    *net.TCPListener
+	stop      func()
+	// applyGate blocks the replica's goroutine while it is locked, as a stalled disk would.
+	applyGate     sync.RWMutex
+	snapshotCount atomic.Int32
+	runError      atomic.Pointer[error]
+}
+
+type testGroup struct {
+	t                  testing.TB
+	directory          string
+	members            []*testMember
+	retainedEntryCount uint64
+}
+
+func newTestGroup(t testing.TB, size int, retainedEntryCount uint64) *testGroup {
+	group := &testGroup{t: t, directory: t.TempDir(), retainedEntryCount: retainedEntryCount}
+	var addresses []string
+	for range size {
+		addresses = append(addresses, group.createMember().socket.Addr().String())
+	}
+	_, err := pki.CreateAlliance(group.directory, addresses, []string{"storage.invalid:1"})
+	require.NoError(t, err)
+	for _, member := range group.members {
+		group.startMember(member)
+	}
+	return group
+}
+
+func (g *testGroup) createMember() *testMember {
+	socket, err := net.ListenTCP("tcp", &net.TCPAddr{IP: net.IPv4(127, 0, 0, 1)})
+	require.NoError(g.t, err)
+	name := fmt.Sprintf("coordinator-%d", len(g.members)+1)
+	member := &testMember{directory: filepath.Join(g.directory, name), socket: socket, stop: func() {}}
+	g.t.Cleanup(func() {
+		member.stop()
+		assert.NoError(g.t, socket.Close())
+	})
+	g.members = append(g.members, member)
+	return member
+}
+
+func (m *testMember) getDataDirectory() string { return filepath.Join(m.directory, pki.DataDirectory) }
+
+func (g *testGroup) makeConfig(member *testMember) Config {
+	client, err := rpc.OpenClient(member.directory)
+	require.NoError(g.t, err)
+	return Config{
+		Directory: member.getDataDirectory(), Client: client, RetainedEntryCount: g.retainedEntryCount,
+		OnSnapshot: func() { member.snapshotCount.Add(1) },
+		Machine: StateMachine{
+			Initialize: func(kv.ReadWriter) {},
+			SetMembers: func(kv.ReadWriter, []protocol.Node) {},
+			Apply: func(state kv.ReadWriter, command []byte) any {
+				member.applyGate.RLock()
+				defer member.applyGate.RUnlock()
+				return applyCommand(state, command)
+			},
+		},
+	}
+}
+
+func (g *testGroup) startMember(member *testMember) {
+	config := g.makeConfig(member)
+	replica, err := Open(config)
+	require.NoError(g.t, err)
+	router := rpc.NewRouter(func(context.Context, protocol.Peer) error { return nil })
+	replica.RegisterRoutes(router)
+	file, err := member.socket.File()
+	require.NoError(g.t, err)
+	listener, err := net.FileListener(file)
+	require.NoError(g.t, err)
+	require.NoError(g.t, file.Close())
+
+	runContext, stopRun := context.WithCancel(context.Background())
+	serveContext, stopServing := context.WithCancel(context.Background())
+	var goroutines sync.WaitGroup
+	goroutines.Go(func() {
+		member.runError.Store(new(replica.Run(runContext)))
+		stopServing()
+	})
+	goroutines.Go(func() {
+		assert.NoError(g.t, rpc.Serve(serveContext, listener, config.Client.Identity.NewServerTLSConfig(), router))
+	})
+	member.Replica = replica
+	member.stop = sync.OnceFunc(func() {
+		stopRun()
+		goroutines.Wait()
+		assert.NoError(g.t, replica.Close())
+		config.Client.Close()
+	})
+}
+
+func waitUntil(t testing.TB, description string, condition func() bool) {
+	t.Helper()
+	for deadline := time.Now().Add(testTimeout); !condition(); time.Sleep(2 * time.Millisecond) {
+		require.True(t, time.Now().Before(deadline), "timed out waiting until %s", description)
+	}
+}
+
+func (g *testGroup) waitForLeader() *testMember {
+	var index int
+	waitUntil(g.t, "a leader is elected", func() bool {
+		index = slices.IndexFunc(g.members, func(member *testMember) bool { return member.Replica != nil && member.readStatus().IsLeader })
+		return index >= 0
+	})
+	return g.members[index]
+}
+
+func (m *testMember) readStatus() Status {
+	status, _ := m.GetStatus()
+	return status
+}
+
+func (g *testGroup) callLeader(call func(context.Context, *Replica) error) error {
+	ctx, cancel := context.WithTimeout(context.Background(), testTimeout)
+	defer cancel()
+	_, err := rpc.RetryTransient(ctx, func(ctx context.Context) (any, error) { return nil, call(ctx, g.waitForLeader().Replica) })
+	return err
+}
+
+// commitCommands adds the commands numbered start to end-1, and checks that all earlier ones survive.
+func (g *testGroup) commitCommands(start, end uint64) {
+	for number := start; number < end; number++ {
+		var result any
+		require.NoError(g.t, g.callLeader(func(ctx context.Context, leader *Replica) (err error) {
+			result, err = leader.Propose(ctx, fmt.Appendf(nil, "command-%d", number))
+			return err
+		}))
+		require.Equal(g.t, number+1, result)
+	}
+}
+
+func (g *testGroup) waitForCommandCount(member *testMember, expected uint64) {
+	waitUntil(g.t, fmt.Sprintf("%s holds %d commands", member.self.Name, expected), func() bool {
+		var count uint64
+		member.View(func(state kv.Reader) {
+			for range state.Scan([]byte("set/"), nil) {
+				count++
+			}
+		})
+		return count == expected && member.readStatus().IsRecovered
+	})
+}

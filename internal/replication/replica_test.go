@@ -1,0 +1,187 @@
+package replication
+
+import (
+	"context"
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
+
+	"cirrus.example/cirrus/internal/pki"
+	"cirrus.example/cirrus/internal/protocol"
+)
+
+func TestCommandsSurviveARestartOfEveryMember(t *testing.T) {
+	t.Parallel()
+	for _, size := range []int{1, 3} {
+		group := newTestGroup(t, size, 0)
+		group.commitCommands(0, 10)
+		for _, member := range group.members {
+			member.stop()
+		}
+		for _, member := range group.members {
+			group.startMember(member)
+		}
+		group.commitCommands(10, 20)
+		require.NoError(t, group.callLeader(func(ctx context.Context, leader *Replica) error { return leader.WaitForReadIndex(ctx) }))
+	}
+}
+
+func TestRollingRestartCopiesOnlyTheLog(t *testing.T) {
+	t.Parallel()
+	group := newTestGroup(t, 3, 0)
+	var count uint64
+	for _, member := range group.members {
+		for _, other := range group.members {
+			group.waitForCommandCount(other, count)
+		}
+		member.stop()
+		group.commitCommands(count, count+5)
+		count += 5
+		group.startMember(member)
+		group.waitForCommandCount(member, count)
+		require.Zero(t, member.snapshotCount.Load())
+	}
+}
+
+func (g *testGroup) waitForFollower() *testMember {
+	for _, member := range g.members {
+		waitUntil(g.t, "every member has recovered", func() bool { return member.readStatus().IsRecovered })
+	}
+	return g.members[(slices.Index(g.members, g.waitForLeader())+1)%len(g.members)]
+}
+
+func TestFollowerRefusesWithALeaderHint(t *testing.T) {
+	t.Parallel()
+	group := newTestGroup(t, 3, 0)
+	waitUntil(t, "a follower names the leader", func() bool {
+		_, err := group.waitForFollower().Propose(t.Context(), nil)
+		return protocol.GetCode(err) == protocol.CodeNotLeader && protocol.ConvertError(err).Leader == group.waitForLeader().self.Address
+	})
+	_, err := group.waitForLeader().Propose(t.Context(), make([]byte, MaxCommandSize+1))
+	require.Equal(t, protocol.CodeTooLarge, protocol.GetCode(err))
+}
+
+func TestDamagedDiskIsRebuiltFromAPeer(t *testing.T) {
+	t.Parallel()
+	for name, damage := range map[string]func(t *testing.T, directory string){
+		"old":   func(*testing.T, string) {},
+		"empty": func(t *testing.T, directory string) { require.NoError(t, os.RemoveAll(directory)) },
+		"corrupt": func(t *testing.T, directory string) {
+			paths, err := filepath.Glob(filepath.Join(directory, "replica", "MANIFEST-*"))
+			require.NoError(t, err)
+			require.NotEmpty(t, paths)
+			for _, path := range paths {
+				require.NoError(t, os.WriteFile(path, []byte("these bytes are not a manifest"), 0o600))
+			}
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			group := newTestGroup(t, 3, 1)
+			group.commitCommands(0, 5)
+			member := group.waitForFollower()
+			member.stop()
+			damage(t, member.getDataDirectory())
+			group.commitCommands(5, 100)
+			group.waitForCompaction()
+			group.startMember(member)
+			group.waitForCommandCount(member, 100)
+			require.NotZero(t, member.snapshotCount.Load())
+
+			group.members[(slices.Index(group.members, member)+1)%3].stop()
+			group.commitCommands(100, 105)
+		})
+	}
+}
+
+// waitForCompaction delivers a tick, which compacts the log, to every running member.
+func (g *testGroup) waitForCompaction() {
+	for _, member := range g.members {
+		done := make(chan struct{})
+		member.events <- func() {
+			member.node.Tick()
+			close(done)
+		}
+		select {
+		case <-done:
+		case <-member.stopped:
+		}
+	}
+}
+
+func TestBlockedLeaderIsReplacedAndRefusesRequests(t *testing.T) {
+	t.Parallel()
+	group := newTestGroup(t, 3, 0)
+	group.waitForFollower()
+	blocked := group.waitForLeader()
+	func() {
+		blocked.applyGate.Lock()
+		defer blocked.applyGate.Unlock()
+		ctx, cancel := context.WithTimeout(t.Context(), 10*time.Millisecond)
+		defer cancel()
+		_, err := blocked.Propose(ctx, []byte("command-0"))
+		require.True(t, protocol.IsTransient(err))
+		waitUntil(t, "the blocked member stops leading", func() bool { return !blocked.readStatus().IsLeader })
+		group.commitCommands(0, 5)
+		require.Equal(t, protocol.CodeNotLeader, protocol.GetCode(blocked.WaitForReadIndex(t.Context())))
+	}()
+	group.waitForCommandCount(blocked, 5)
+}
+
+func TestLeaderIsReplacedByANewMemberWhileServing(t *testing.T) {
+	t.Parallel()
+	group := newTestGroup(t, 1, 0)
+	group.commitCommands(0, 5)
+	founder, successor := group.members[0], group.createMember()
+	removeFounder := func(ctx context.Context, leader *Replica) error { return leader.RemoveMember(ctx, founder.self.Name) }
+	require.Equal(t, protocol.CodeConflict, protocol.GetCode(group.callLeader(removeFounder)))
+
+	issuer, err := pki.LoadIssuer(filepath.Join(group.directory, pki.OperatorName))
+	require.NoError(t, err)
+	profile, err := pki.LoadProfile(founder.directory)
+	require.NoError(t, err)
+	profile.Name, profile.Address, profile.Genesis = "coordinator-2", successor.socket.Addr().String(), nil
+	require.NoError(t, issuer.CreateProfile(successor.directory, profile))
+	group.startMember(successor)
+	for range 2 {
+		require.NoError(t, group.callLeader(func(ctx context.Context, leader *Replica) error { return leader.AddMember(ctx, successor.self) }))
+		require.NoError(t, group.callLeader(removeFounder))
+	}
+	founder.stop()
+	group.commitCommands(5, 10)
+	require.Equal(t, []protocol.Node{successor.self}, successor.readStatus().Members)
+	err = group.callLeader(func(ctx context.Context, leader *Replica) error { return leader.AddMember(ctx, founder.self) })
+	require.Equal(t, protocol.CodeConflict, protocol.GetCode(err))
+}
+
+// BenchmarkPropose commits 300-byte commands on five replicas.
+func BenchmarkPropose(b *testing.B) {
+	for _, clientCount := range []int{1, 16, 256} {
+		b.Run(fmt.Sprintf("clients=%d", clientCount), func(b *testing.B) {
+			group := newTestGroup(b, 5, 0)
+			group.waitForFollower()
+			leader := group.waitForLeader()
+			var sequence atomic.Int64
+			var clients errgroup.Group
+			b.ResetTimer()
+			for range clientCount {
+				clients.Go(func() (err error) {
+					for number := sequence.Add(1); err == nil && number <= int64(b.N); number = sequence.Add(1) {
+						_, err = leader.Propose(b.Context(), fmt.Appendf(nil, "%-300d", number))
+					}
+					return err
+				})
+			}
+			require.NoError(b, clients.Wait())
+			b.StopTimer()
+			b.ReportMetric(float64(b.N)/b.Elapsed().Seconds(), "commands/s")
+		})
+	}
+}
