@@ -54,9 +54,9 @@ func ListInspectionChecks() []check.Check {
 			Advice: "One exact value has a label rate far from that of the values next to it." + advice},
 		{Name: "value_pair", Floor: valuePairFloor, Factor: 2.5,
 			Advice: "Two exact values occur together in one class far more often than the values next to them." + advice},
-		{Name: "window_value_label", Floor: valueLabelFloor, Factor: 2.5,
+		{Name: "window_value_label", Floor: valueLabelFloor, Factor: 2.5, IsWindow: true,
 			Advice: "Over this generator's recent batches, one exact value has an outlying label rate." + advice},
-		{Name: "window_value_pair", Floor: valuePairFloor, Factor: 2.5,
+		{Name: "window_value_pair", Floor: valuePairFloor, Factor: 2.5, IsWindow: true,
 			Advice: "Over this generator's recent batches, two exact values occur together too often in one class." + advice},
 	}
 }

@@ -1,0 +1,35 @@
+package main
+
+import (
+	"encoding/json"
+	"fmt"
+
+	"cirrus.example/cirrus/internal/batch"
+	"cirrus.example/cirrus/internal/records"
+	"cirrus.example/cirrus/internal/schema"
+)
+
+// readPublishedRows reads a file of synthetic rows from any Parquet writer, and snaps its values
+// to the schema's grid. The result may have any number of rows.
+func readPublishedRows(tableSchema *schema.Schema, path string) (*batch.Batch, *records.Report, error) {
+	// Published rows have no patient ID.
+	anonymous := *tableSchema
+	anonymous.PatientID, anonymous.MaxRowsPerPatient, anonymous.OneRowPerPatient = "", 0, true
+	document, err := json.Marshal(&anonymous)
+	if err != nil {
+		return nil, nil, fmt.Errorf("encode schema: %w", err)
+	}
+	fileSchema, err := schema.Parse(document)
+	if err != nil {
+		return nil, nil, err
+	}
+	data, report, err := records.Read(fileSchema, path, records.Options{})
+	if err != nil {
+		return nil, nil, err
+	}
+	rows := batch.New(tableSchema, data.RowCount())
+	for column, cells := range data.Columns {
+		copy(rows.Columns[column], cells)
+	}
+	return rows, report, nil
+}

@@ -1,0 +1,141 @@
+package main
+
+import (
+	"fmt"
+	"os"
+	"path/filepath"
+	"runtime"
+	"slices"
+	"strings"
+
+	"github.com/spf13/cobra"
+	"golang.org/x/sync/errgroup"
+
+	"cirrus.example/cirrus/internal/batch"
+	"cirrus.example/cirrus/internal/batchfile"
+	"cirrus.example/cirrus/internal/cli"
+	"cirrus.example/cirrus/internal/consensus"
+	"cirrus.example/cirrus/internal/digest"
+	"cirrus.example/cirrus/internal/schema"
+)
+
+// maxConsensusOutputSize bounds the rows and probabilities that the command holds in memory, in bytes.
+const maxConsensusOutputSize = 1 << 30
+
+type consensusOptions struct {
+	schemaPath, inputDirectory, outputPath string
+	colluderCount, rowCount                int
+}
+
+func init() {
+	var options consensusOptions
+	command := &cobra.Command{
+		Use:   "consensus",
+		Short: "Fit the consensus view of a directory of batches, and write its rows",
+		Long: "Reads one subdirectory of Parquet batches for each publisher, and writes rows of the view that\n" +
+			"tolerates the given number of colluders. The output has the schema's columns and label_probabilities.",
+		Example: "  cirrus-bench consensus --schema labs.yaml --input pool --colluders 6 --rows 400000 --output view.parquet",
+		RunE:    func(*cobra.Command, []string) error { return options.runConsensus() },
+	}
+	flags := command.Flags()
+	flags.StringVar(&options.schemaPath, "schema", "", "table schema file")
+	flags.StringVar(&options.inputDirectory, "input", "", "directory with one subdirectory of Parquet files for each publisher")
+	flags.IntVar(&options.colluderCount, "colluders", 0, "number of dishonest publishers to tolerate")
+	flags.IntVar(&options.rowCount, "rows", 0, "number of rows to write")
+	flags.StringVar(&options.outputPath, "output", "", "Parquet file to write")
+	cli.RequireFlags(command, "schema", "input", "colluders", "rows", "output")
+	rootCommand.AddCommand(command)
+}
+
+func (o *consensusOptions) runConsensus() error {
+	if o.colluderCount < 0 {
+		return cli.NewUsageError("--colluders is %d; expected 0 or more", o.colluderCount)
+	}
+	tableSchema, err := schema.Load(o.schemaPath)
+	if err != nil {
+		return err
+	}
+	rowSize := batch.ComputeSize(tableSchema, 1) - batch.ComputeSize(tableSchema, 0) + 4*tableSchema.ClassCount()
+	if maxRowCount := maxConsensusOutputSize / rowSize; o.rowCount < 1 || o.rowCount > maxRowCount {
+		return cli.NewUsageError("--rows is %d; expected 1 to %d", o.rowCount, maxRowCount)
+	}
+	publishers, err := readPublishers(tableSchema, o.inputDirectory)
+	if err != nil {
+		return err
+	}
+	model, err := consensus.Fit(tableSchema, publishers, o.colluderCount)
+	if err != nil {
+		return err
+	}
+	var source *batch.Batch
+	if tableSchema.Kind == schema.KindScan {
+		source = interleavePublishers(tableSchema, publishers, o.rowCount)
+	}
+	view := batchfile.EncodeView(model.Render(source, digest.Sum(model.Marshal()), o.rowCount))
+	return os.WriteFile(o.outputPath, view, 0o644)
+}
+
+// readPublishers returns the batches of each subdirectory that has any rows.
+func readPublishers(tableSchema *schema.Schema, inputDirectory string) ([][]*batch.Batch, error) {
+	entries, err := os.ReadDir(inputDirectory)
+	if err != nil {
+		return nil, err
+	}
+	publishers := make([][]*batch.Batch, len(entries))
+	var group errgroup.Group
+	group.SetLimit(runtime.GOMAXPROCS(0))
+	for index, entry := range entries {
+		group.Go(func() error {
+			path := filepath.Join(inputDirectory, entry.Name())
+			info, err := os.Stat(path)
+			if err == nil && info.IsDir() {
+				publishers[index], err = readPublisher(tableSchema, path)
+			}
+			return err
+		})
+	}
+	if err := group.Wait(); err != nil {
+		return nil, err
+	}
+	publishers = slices.DeleteFunc(publishers, func(batches []*batch.Batch) bool { return len(batches) == 0 })
+	if len(publishers) == 0 {
+		return nil, fmt.Errorf("%s has no batches; expected PUBLISHER/*.parquet below it", inputDirectory)
+	}
+	return publishers, nil
+}
+
+func readPublisher(tableSchema *schema.Schema, directory string) (batches []*batch.Batch, err error) {
+	entries, err := os.ReadDir(directory)
+	for _, entry := range entries {
+		if !strings.EqualFold(filepath.Ext(entry.Name()), ".parquet") {
+			continue
+		}
+		rows, _, err := readPublishedRows(tableSchema, filepath.Join(directory, entry.Name()))
+		if err != nil {
+			return nil, err
+		}
+		if rows.RowCount > 0 {
+			batches = append(batches, rows)
+		}
+	}
+	return batches, err
+}
+
+// interleavePublishers takes one row from each publisher in turn. A publisher whose rows run out
+// starts again, so that publishing more buys no larger share.
+func interleavePublishers(tableSchema *schema.Schema, publishers [][]*batch.Batch, rowCount int) *batch.Batch {
+	output := batch.New(tableSchema, rowCount)
+	for publisher, batches := range publishers {
+		batchIndex, row := 0, 0
+		for outputRow := publisher; outputRow < rowCount; outputRow += len(publishers) {
+			for column, cells := range batches[batchIndex].Columns {
+				size := tableSchema.Columns[column].CellSize()
+				copy(output.Columns[column][outputRow*size:], cells[row*size:][:size])
+			}
+			if row++; row == batches[batchIndex].RowCount {
+				batchIndex, row = (batchIndex+1)%len(batches), 0
+			}
+		}
+	}
+	return output
+}

@@ -1,0 +1,134 @@
+package main
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io/fs"
+	"slices"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"cirrus.example/cirrus/internal/batch"
+	"cirrus.example/cirrus/internal/cli"
+	"cirrus.example/cirrus/internal/digest"
+	"cirrus.example/cirrus/internal/dp"
+	"cirrus.example/cirrus/internal/dp/budget"
+	"cirrus.example/cirrus/internal/records"
+	"cirrus.example/cirrus/internal/schema"
+	"cirrus.example/cirrus/internal/screen"
+	"cirrus.example/cirrus/internal/screen/check"
+)
+
+type screenOptions struct {
+	schemaPath, heldOutPath string
+	epsilon                 float64
+}
+
+// screenResult is one line of output.
+type screenResult struct {
+	File   string  `json:"file"`
+	Score  float64 `json:"score"`
+	Pass   bool    `json:"pass"`
+	Reason string  `json:"reason"`
+	// ElapsedMS covers the checks, and not the reading of the file.
+	ElapsedMS  float64            `json:"elapsed_ms"`
+	Statistics map[string]float64 `json:"statistics,omitempty"`
+}
+
+func init() {
+	var options screenOptions
+	command := &cobra.Command{
+		Use:   "screen BATCH.parquet...",
+		Short: "Score batches as one validator and the exchange would",
+		Long: "Builds one private reference from the held-out records, then scores the files in order, as successive\n" +
+			"batches of one generator. It prints one JSON line for each; a score of 1 or less passes.\n" +
+			"There are no other sites to calibrate with, so every threshold is at its floor.",
+		Example: "  cirrus-bench screen --schema labs.yaml --held-out held_out.csv --epsilon 1 batches/*.parquet",
+		Args:    cobra.MinimumNArgs(1),
+		RunE:    options.runScreen,
+	}
+	command.Flags().StringVar(&options.schemaPath, "schema", "", "table schema file")
+	command.Flags().StringVar(&options.heldOutPath, "held-out", "", "the validator's held-out records")
+	command.Flags().Float64Var(&options.epsilon, "epsilon", 0, "privacy budget of the reference")
+	cli.RequireFlags(command, "schema", "held-out", "epsilon")
+	rootCommand.AddCommand(command)
+}
+
+func (o *screenOptions) runScreen(command *cobra.Command, paths []string) error {
+	cost, err := budget.New(o.epsilon, budget.DefaultDelta)
+	if err != nil {
+		return cli.NewUsageError("%w", err)
+	}
+	tableSchema, err := schema.Load(o.schemaPath)
+	if err != nil {
+		return err
+	}
+	reference, err := fitHeldOutReference(tableSchema, o.heldOutPath, cost)
+	if err != nil {
+		return err
+	}
+	inspector, encoder := screen.NewInspector(tableSchema), json.NewEncoder(command.OutOrStdout())
+	checks := slices.Concat(screen.ListReferenceChecks(tableSchema), screen.ListInspectionChecks(tableSchema))
+	// As at the exchange, repeated content gets its first outcome and does not enter the window again.
+	statisticsByContent := make(map[digest.Digest]check.Statistics)
+	for _, path := range paths {
+		if err := command.Context().Err(); err != nil {
+			return err
+		}
+		result := screenResult{File: path, Score: check.MaxStatistic}
+		if rows, err := readUploadableBatch(tableSchema, path); errors.Is(err, fs.ErrNotExist) {
+			return err
+		} else if err != nil {
+			result.Reason = "malformed: " + err.Error()
+		} else {
+			content, start := digest.Sum(rows.Bytes()), time.Now()
+			if statisticsByContent[content] == nil {
+				statisticsByContent[content] = slices.Concat(reference.Measure(rows), inspector.Inspect(rows))
+			}
+			result.ElapsedMS = float64(time.Since(start).Microseconds()) / 1000
+			result.setVerdict(checks, statisticsByContent[content])
+		}
+		if err := encoder.Encode(result); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func fitHeldOutReference(tableSchema *schema.Schema, path string, cost budget.Budget) (screen.Reference, error) {
+	heldOut, _, err := records.Read(tableSchema, path, records.Options{})
+	if err != nil {
+		return nil, err
+	}
+	accountant, err := dp.NewAccountant(cost)
+	if err != nil {
+		return nil, err
+	}
+	return screen.FitReference(heldOut, accountant)
+}
+
+// readUploadableBatch refuses a file that has no encoding as an upload.
+func readUploadableBatch(tableSchema *schema.Schema, path string) (*batch.Batch, error) {
+	rows, report, err := readPublishedRows(tableSchema, path)
+	if err != nil {
+		return nil, err
+	}
+	if len(report.Issues) > 0 {
+		issue := report.Issues[0]
+		return nil, fmt.Errorf("%d cells of column %q are outside the schema (%s)", issue.Count, issue.Column, issue.Kind)
+	}
+	return batch.Parse(tableSchema, rows.Bytes())
+}
+
+func (r *screenResult) setVerdict(checks []check.Check, statistics check.Statistics) {
+	score, checkIndex := statistics.ComputeScore(check.CalibrateThresholds(checks, nil, 0))
+	r.Score, r.Pass, r.Statistics = score, score <= 1, make(map[string]float64)
+	if !r.Pass {
+		r.Reason = checks[checkIndex].Name + ": " + checks[checkIndex].Advice
+	}
+	for index, value := range statistics {
+		r.Statistics[checks[index].Name] = value
+	}
+}

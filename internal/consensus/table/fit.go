@@ -1,0 +1,155 @@
+package table
+
+import (
+	"math"
+	"runtime"
+	"slices"
+
+	"golang.org/x/sync/errgroup"
+	"gonum.org/v1/gonum/floats"
+
+	"cirrus.example/cirrus/internal/batch"
+	"cirrus.example/cirrus/internal/binning"
+	"cirrus.example/cirrus/internal/schema"
+)
+
+var (
+	// sampleRowCount is the most rows that a fit reads of one publisher.
+	sampleRowCount = 20_000
+	// The limits on the number of bins of a column, besides the missing bin.
+	coarseBinCount, fineNumberBinCount, fineCategoryBinCount = 6, 20, 64
+	// minBinShare is the least share of all rows in one bin.
+	minBinShare = 0.0005
+)
+
+// binnedColumn holds the nested bins that all publishers share for one column.
+type binnedColumn struct {
+	shares       binning.Histogram
+	coarse, fine binning.Bins
+}
+
+// pool is the input of a fit.
+type pool struct {
+	schema        *schema.Schema
+	colluderCount int
+	// samples holds one batch for each publisher.
+	samples []*batch.Batch
+	columns []binnedColumn
+}
+
+// Fit requires more than 2*colluderCount publishers, each with at least one row.
+func Fit(tableSchema *schema.Schema, publishers [][]*batch.Batch, colluderCount int) *Model {
+	p := &pool{
+		schema: tableSchema, colluderCount: colluderCount,
+		samples: make([]*batch.Batch, len(publishers)), columns: make([]binnedColumn, len(tableSchema.Columns)),
+	}
+	runParallel(len(publishers), func(index int) { p.samples[index] = sampleRows(tableSchema, publishers[index]) })
+	runParallel(len(p.columns), p.chooseBins)
+
+	model := &Model{schema: tableSchema, stored: storedModel{Schema: tableSchema.Digest(), Terms: p.fitLabelTerms()}}
+	model.stored.Network, model.stored.Outputs = p.fitNetwork()
+	model.fitIntercepts(p.getPrevalences())
+	return model
+}
+
+// runParallel calls run for each index below count. The results must not depend on the order.
+func runParallel(count int, run func(index int)) {
+	var group errgroup.Group
+	group.SetLimit(runtime.GOMAXPROCS(0))
+	for index := range count {
+		group.Go(func() error {
+			run(index)
+			return nil
+		})
+	}
+	_ = group.Wait() // No task returns an error.
+}
+
+// sampleRows takes evenly spaced rows, so that each of a publisher's generators contributes.
+func sampleRows(tableSchema *schema.Schema, batches []*batch.Batch) *batch.Batch {
+	total := 0
+	for _, b := range batches {
+		total += b.RowCount
+	}
+	sample := batch.New(tableSchema, min(total, sampleRowCount))
+	batchStart, filled := 0, 0
+	for _, b := range batches {
+		var rows []int
+		for next := filled; next*total/sample.RowCount < batchStart+b.RowCount; next++ {
+			rows = append(rows, next*total/sample.RowCount-batchStart)
+		}
+		for column, codes := range b.Columns {
+			for index, row := range rows {
+				sample.Columns[column][filled+index] = codes[row]
+			}
+		}
+		batchStart, filled = batchStart+b.RowCount, filled+len(rows)
+	}
+	return sample
+}
+
+func (p *pool) chooseBins(index int) {
+	column, binned := &p.schema.Columns[index], &p.columns[index]
+	codeCount := column.LevelCount() + 1
+	if index == p.schema.LabelIndex() {
+		codeCount--
+	}
+	shares := p.combineShares(codeCount, func(publisher int, counts []uint32) {
+		for _, code := range p.samples[publisher].Columns[index] {
+			counts[code]++
+		}
+	})
+	// The constant keeps the distribution defined even if the publishers have no code in common.
+	floats.AddConst(1e-12, shares)
+	floats.ScaleTo(binned.shares[:codeCount], 1/floats.Sum(shares), shares)
+	fineBinCount := fineCategoryBinCount
+	if column.IsNumeric() {
+		fineBinCount = fineNumberBinCount
+	}
+	hierarchy := binning.NewHierarchy(column, &binned.shares, fineBinCount, minBinShare)
+	binned.coarse, binned.fine = hierarchy.SelectBins(coarseBinCount), hierarchy.SelectBins(fineBinCount)
+}
+
+func (p *pool) getPrevalences() []float64 {
+	return p.columns[p.schema.LabelIndex()].shares[:p.schema.ClassCount()]
+}
+
+// findMedianRowCount returns the size of a typical publisher's sample.
+func (p *pool) findMedianRowCount() float64 {
+	var rowCounts []int
+	for _, sample := range p.samples {
+		rowCounts = append(rowCounts, sample.RowCount)
+	}
+	slices.Sort(rowCounts)
+	return float64(rowCounts[len(rowCounts)/2])
+}
+
+// fitIntercepts makes the mean probabilities of rendered rows equal to prevalences.
+func (m *Model) fitIntercepts(prevalences []float64) {
+	const rowCount, maxIterationCount, maxIntercept = 10_000, 100, 60
+	logits := m.sumTerms(m.drawFeatures([32]byte{}, rowCount))
+	intercepts := make([]float64, len(prevalences))
+	m.stored.Intercepts = quantizeLogits(intercepts)
+	for range maxIterationCount {
+		means, largestError := make([]float64, len(prevalences)), 0.0
+		for index, probability := range normalizeWeights(m.computeClassWeights(logits), len(means)) {
+			means[index%len(means)] += float64(probability) / rowCount
+		}
+		for class, prevalence := range prevalences {
+			intercepts[class] = min(max(intercepts[class]+math.Log(prevalence/means[class]), -maxIntercept), maxIntercept)
+			largestError = max(largestError, math.Abs(prevalence-means[class])/(prevalence+1e-4))
+		}
+		m.stored.Intercepts = quantizeLogits(intercepts)
+		if largestError < 1.0/logitUnit {
+			return
+		}
+	}
+}
+
+func quantizeLogits(logits []float64) []int16 {
+	quantized := make([]int16, len(logits))
+	for index, logit := range logits {
+		quantized[index] = int16(min(max(math.Round(logit*logitUnit), math.MinInt16), math.MaxInt16))
+	}
+	return quantized
+}

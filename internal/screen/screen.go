@@ -1,0 +1,59 @@
+// Package screen measures how suspicious a batch is, for any kind of table.
+//
+// Validators compare each batch with a private Reference. The storage node that takes the upload
+// runs an Inspector, which needs no private data. Package check turns both into scores.
+package screen
+
+import (
+	"fmt"
+
+	"cirrus.example/cirrus/internal/batch"
+	"cirrus.example/cirrus/internal/dataset"
+	"cirrus.example/cirrus/internal/dp"
+	"cirrus.example/cirrus/internal/schema"
+	"cirrus.example/cirrus/internal/screen/check"
+	"cirrus.example/cirrus/internal/screen/table"
+)
+
+// Reference is a differentially private summary of one site's held-out patients.
+type Reference interface {
+	// Measure returns the statistics of ListReferenceChecks. It is safe for concurrent use.
+	Measure(b *batch.Batch) check.Statistics
+	// Marshal encodes the reference for LoadReference.
+	Marshal() []byte
+}
+
+// Inspector examines the successive batches of one generator, in bounded memory.
+type Inspector interface {
+	// Inspect returns the statistics of ListInspectionChecks. It is safe for concurrent use and
+	// does not retain b. The caller must not pass the same batch twice.
+	Inspect(b *batch.Batch) check.Statistics
+}
+
+// FitReference spends the accountant's whole budget on a reference for data.
+func FitReference(data *dataset.Dataset, accountant *dp.Accountant) (Reference, error) {
+	if data.Schema.Kind != schema.KindTable {
+		return nil, fmt.Errorf("kind %q has no screen", data.Schema.Kind)
+	}
+	return table.FitReference(data, accountant), nil
+}
+
+// LoadReference decodes a reference that was fitted for tableSchema.
+func LoadReference(tableSchema *schema.Schema, encoded []byte) (Reference, error) {
+	return table.LoadReference(tableSchema, encoded)
+}
+
+// NewInspector returns an Inspector that has seen no batch.
+func NewInspector(tableSchema *schema.Schema) Inspector {
+	return table.NewInspector(tableSchema)
+}
+
+// ListReferenceChecks describes the statistics of Reference.Measure.
+func ListReferenceChecks(tableSchema *schema.Schema) []check.Check {
+	return table.ListReferenceChecks()
+}
+
+// ListInspectionChecks describes the statistics of Inspector.Inspect.
+func ListInspectionChecks(tableSchema *schema.Schema) []check.Check {
+	return table.ListInspectionChecks()
+}
