@@ -63,7 +63,7 @@ func prepareCommands(command *cobra.Command, hasStarted *bool) {
 			return errors.Join(command.Help(), NewUsageError("a subcommand is required"))
 		}
 		*hasStarted = true
-		return run(command, arguments)
+		return runWithCPUProfile(func() error { return run(command, arguments) })
 	}
 	for _, child := range command.Commands() {
 		prepareCommands(child, hasStarted)

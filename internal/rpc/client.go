@@ -53,12 +53,13 @@ func OpenClient(directory string) (*Client, error) {
 
 func newClient(identity *pki.Identity, serverName string) *Client {
 	client := &Client{Identity: identity, transport: &http.Transport{
-		DialContext:         (&net.Dialer{Timeout: dialTimeout}).DialContext,
-		TLSClientConfig:     identity.NewClientTLSConfig(serverName),
-		TLSHandshakeTimeout: dialTimeout,
-		MaxIdleConnsPerHost: maxIdleConnections,
-		IdleConnTimeout:     clientIdleTimeout,
-		DisableCompression:  true,
+		DialContext:           (&net.Dialer{Timeout: dialTimeout}).DialContext,
+		TLSClientConfig:       identity.NewClientTLSConfig(serverName),
+		TLSHandshakeTimeout:   dialTimeout,
+		MaxIdleConnsPerHost:   maxIdleConnections,
+		IdleConnTimeout:       clientIdleTimeout,
+		DisableCompression:    true,
+		ExpectContinueTimeout: transferTimeout,
 	}}
 	if identity.Proxy != "" && serverName == pki.NodeServerName {
 		client.transport.Proxy = func(*http.Request) (*url.URL, error) { return url.Parse(identity.Proxy) }
@@ -87,14 +88,22 @@ func (c *Client) Send(ctx context.Context, method, address, path string, header 
 	if err != nil {
 		return nil, classifyTransportError(address, err)
 	}
+	if err := readFailure(response); err != nil {
+		return nil, err
+	}
+	return response, nil
+}
+
+// readFailure returns the error that response reports, if any, and then closes its body.
+func readFailure(response *http.Response) error {
 	if response.StatusCode < http.StatusMultipleChoices {
-		return response, nil
+		return nil
 	}
 	failure := new(protocol.Error)
 	if err := decodeResponse(response, json.Unmarshal, failure); err != nil || failure.Code == "" {
-		return nil, fmt.Errorf("%s answered %s with status %s", address, path, response.Status)
+		return fmt.Errorf("%s answered with status %s", response.Request.URL, response.Status)
 	}
-	return nil, failure
+	return failure
 }
 
 // classifyTransportError recognizes the failures that precede the delivery of a request.

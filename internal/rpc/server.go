@@ -53,18 +53,21 @@ func NewRouter(authorize func(context.Context, protocol.Peer) error) *Router {
 // RouteHandler serves a bulk route. It returns an error only before it writes the response.
 type RouteHandler func(writer http.ResponseWriter, request *http.Request, peer protocol.Peer) error
 
+// ServeHTTP calls h without checking the caller's role.
+func (h RouteHandler) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
+	if err := h(writer, request, pki.GetPeer(request.TLS)); err != nil {
+		WriteError(writer, err)
+	}
+}
+
 // HandleRoute registers handler for one HTTP method of route.
 func (r *Router) HandleRoute(method string, route protocol.Route, handler RouteHandler) {
-	r.HandleFunc(method+" "+route.Path, func(writer http.ResponseWriter, request *http.Request) {
-		peer := pki.GetPeer(request.TLS)
-		err := r.checkAccess(request.Context(), route, peer)
-		if err == nil {
-			err = handler(writer, request, peer)
+	r.Handle(method+" "+route.Path, RouteHandler(func(writer http.ResponseWriter, request *http.Request, peer protocol.Peer) error {
+		if err := r.checkAccess(request.Context(), route, peer); err != nil {
+			return err
 		}
-		if err != nil {
-			WriteError(writer, err)
-		}
-	})
+		return handler(writer, request, peer)
+	}))
 }
 
 func (r *Router) checkAccess(ctx context.Context, route protocol.Route, peer protocol.Peer) error {
@@ -83,7 +86,12 @@ func Handle[Request, Response any](
 	endpoint protocol.Endpoint[Request, Response],
 	handler func(context.Context, protocol.Peer, Request) (Response, error),
 ) {
-	router.HandleRoute(http.MethodPost, endpoint.Route, func(writer http.ResponseWriter, request *http.Request, peer protocol.Peer) error {
+	router.HandleRoute(http.MethodPost, endpoint.Route, NewCallHandler(handler))
+}
+
+// NewCallHandler adapts the handler of a control call to HTTP.
+func NewCallHandler[Request, Response any](handler func(context.Context, protocol.Peer, Request) (Response, error)) RouteHandler {
+	return func(writer http.ResponseWriter, request *http.Request, peer protocol.Peer) error {
 		var message Request
 		if err := readRequest(writer, request, &message); err != nil {
 			return err
@@ -93,7 +101,7 @@ func Handle[Request, Response any](
 			WriteResponse(writer, request, response)
 		}
 		return err
-	})
+	}
 }
 
 func isJSON(request *http.Request) bool { return request.Header.Get("Content-Type") == contentTypeJSON }
@@ -155,8 +163,8 @@ func writeJSON(writer http.ResponseWriter, status int, body any) {
 	_ = json.NewEncoder(writer).Encode(body)
 }
 
-// Serve answers TLS connections on listener until ctx is canceled, which also cancels every
-// request. It then waits briefly for the handlers to return.
+// Serve answers connections on listener until ctx is canceled, which also cancels every
+// request. It then waits briefly for the handlers to return. A nil tlsConfig serves plain HTTP.
 func Serve(ctx context.Context, listener net.Listener, tlsConfig *tls.Config, handler http.Handler) error {
 	server := &http.Server{
 		Handler:           handler,
@@ -169,7 +177,10 @@ func Serve(ctx context.Context, listener net.Listener, tlsConfig *tls.Config, ha
 		ErrorLog:          slog.NewLogLogger(slog.Default().Handler(), slog.LevelDebug),
 	}
 	serveError := make(chan error, 1)
-	go func() { serveError <- server.Serve(tls.NewListener(listener, tlsConfig)) }()
+	if tlsConfig != nil {
+		listener = tls.NewListener(listener, tlsConfig)
+	}
+	go func() { serveError <- server.Serve(listener) }()
 	select {
 	case err := <-serveError:
 		return err

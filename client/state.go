@@ -1,0 +1,122 @@
+package client
+
+import (
+	"bytes"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io/fs"
+	"log/slog"
+	"os"
+	"path/filepath"
+	"time"
+
+	"cirrus.example/cirrus/internal/durable"
+	"cirrus.example/cirrus/internal/poollog"
+	"cirrus.example/cirrus/internal/protocol"
+	"cirrus.example/cirrus/internal/rpc"
+)
+
+const (
+	stateFormatVersion       = 1
+	directoryRefreshInterval = time.Minute
+)
+
+// savedState is what a client keeps between runs: enough to read without coordinators, and to
+// notice a pool that was rolled back.
+type savedState struct {
+	FormatVersion int                `json:"format_version"`
+	Checkpoint    string             `json:"checkpoint"`
+	Directory     protocol.Directory `json:"directory"`
+}
+
+func (c *Client) getStatePath() string {
+	return filepath.Join(c.rpc.Identity.Directory, filepath.Base(c.GetPoolID())+".state.json")
+}
+
+func (c *Client) loadState() error {
+	c.saved.FormatVersion = stateFormatVersion
+	document, err := os.ReadFile(c.getStatePath())
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil
+	}
+	if err == nil {
+		err = json.Unmarshal(document, &c.saved)
+	}
+	if err == nil && c.saved.FormatVersion != stateFormatVersion {
+		err = fmt.Errorf("format_version is %d; expected %d", c.saved.FormatVersion, stateFormatVersion)
+	}
+	if err == nil && c.saved.Checkpoint != "" {
+		c.trusted, err = poollog.OpenCheckpoint(c.saved.Checkpoint, c.rpc.Identity.PoolVerifier)
+	}
+	if err != nil {
+		return fmt.Errorf("load %s: %w", c.getStatePath(), err)
+	}
+	c.nodes.SetAddresses(rpc.ListAddresses(c.saved.Directory.StorageNodes))
+	return nil
+}
+
+// saveState tolerates failure, because jobs often mount their profile read-only.
+func (c *Client) saveState() {
+	c.mutex.Lock()
+	document, err := json.Marshal(c.saved)
+	c.mutex.Unlock()
+	if stored, _ := os.ReadFile(c.getStatePath()); err == nil && !bytes.Equal(stored, document) {
+		err = durable.WriteFile(c.getStatePath(), document)
+	}
+	if err != nil {
+		slog.Debug("client state was not saved", "error", err)
+	}
+}
+
+func (c *Client) maintainDirectory(ctx context.Context) {
+	for {
+		interval := directoryRefreshInterval
+		if _, err := c.refreshDirectory(ctx); err != nil {
+			interval = time.Second
+		}
+		if rpc.Sleep(ctx, interval) != nil {
+			return
+		}
+	}
+}
+
+// refreshDirectory returns the last known tables and storage nodes even with an error.
+func (c *Client) refreshDirectory(ctx context.Context) (protocol.Directory, error) {
+	directory, err := c.rpc.GetDirectory(ctx, 0)
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if err == nil {
+		c.saved.Directory = protocol.Directory{StorageNodes: directory.StorageNodes, Tables: directory.Tables}
+		c.nodes.SetAddresses(rpc.ListAddresses(directory.StorageNodes))
+	}
+	return c.saved.Directory, err
+}
+
+// ListTables returns the names of the registered tables.
+func (c *Client) ListTables(ctx context.Context) ([]string, error) {
+	directory, err := c.refreshDirectory(ctx)
+	names := make([]string, len(directory.Tables))
+	for index, table := range directory.Tables {
+		names[index] = table.Name
+	}
+	return names, err
+}
+
+// GetSchema returns the schema of table as a JSON document. A schema never changes.
+func (c *Client) GetSchema(ctx context.Context, table string) (string, error) {
+	c.mutex.Lock()
+	directory := c.saved.Directory
+	c.mutex.Unlock()
+	found, err := directory.FindTable(table)
+	if err != nil {
+		if directory, err = c.refreshDirectory(ctx); err == nil {
+			found, err = directory.FindTable(table)
+		}
+	}
+	if err != nil {
+		return "", err
+	}
+	return found.Schema, nil
+}

@@ -1,0 +1,82 @@
+package client
+
+import (
+	"context"
+	"iter"
+	"slices"
+
+	"golang.org/x/mod/sumdb/tlog"
+
+	"cirrus.example/cirrus/internal/poollog"
+	"cirrus.example/cirrus/internal/protocol"
+	"cirrus.example/cirrus/internal/transfer"
+)
+
+// Version is an immutable state of the pool: the first Number entries of its log.
+type Version struct {
+	Number int64 `json:"version"`
+	// RootHash is the base64 Merkle root. With the pool ID and Number, it cites the version.
+	RootHash string `json:"root_hash"`
+	// Checkpoint is the exchange's signed statement of the above.
+	Checkpoint string `json:"checkpoint"`
+
+	client *Client
+	tree   tlog.Tree
+}
+
+// page is a verified prefix of one page of the log. Versions are prefixes of each other, so all
+// of them share it. It is immutable.
+type page struct {
+	entries    []*Entry
+	leafHashes []tlog.Hash
+}
+
+// GetEntry returns the entry at index, which is below Number. The caller must not modify it.
+func (v *Version) GetEntry(ctx context.Context, index int64) (*Entry, error) {
+	if index < 0 || index >= v.Number {
+		return nil, protocol.NewError(protocol.CodeNotFound, "version %d has no entry %d", v.Number, index)
+	}
+	pageIndex, offset := index/protocol.PageSize, int(index%protocol.PageSize)
+	cached, isCached := v.client.pages.Get(pageIndex)
+	if !isCached {
+		cached = new(page)
+	}
+	if offset >= len(cached.entries) {
+		var err error
+		if cached, err = v.extendPage(ctx, pageIndex, cached); err != nil {
+			return nil, err
+		}
+		v.client.pages.Add(pageIndex, cached)
+	}
+	return cached.entries[offset], nil
+}
+
+// extendPage downloads only the entries that follow prefix.
+func (v *Version) extendPage(ctx context.Context, pageIndex int64, prefix *page) (*page, error) {
+	request := protocol.PageRequest{Version: v.Number, Start: pageIndex*protocol.PageSize + int64(len(prefix.entries))}
+	response, err := transfer.CallAny(ctx, v.client.nodes, protocol.GetPage, request)
+	if err != nil {
+		return nil, err
+	}
+	extended := &page{slices.Clip(prefix.entries), slices.Clip(prefix.leafHashes)}
+	for offset, leaf := range response.Leaves {
+		entry, err := poollog.ParseLeaf(leaf, request.Start+int64(offset))
+		if err != nil {
+			return nil, err
+		}
+		extended.entries = append(extended.entries, entry)
+		extended.leafHashes = append(extended.leafHashes, tlog.RecordHash([]byte(leaf)))
+	}
+	return extended, poollog.VerifyPage(v.tree, pageIndex, extended.leafHashes, response.Proof)
+}
+
+// ListEntries yields the entries from index start on. It ends after the first error.
+func (v *Version) ListEntries(ctx context.Context, start int64) iter.Seq2[*Entry, error] {
+	return func(yield func(*Entry, error) bool) {
+		for index := start; index < v.Number; index++ {
+			if entry, err := v.GetEntry(ctx, index); !yield(entry, err) || err != nil {
+				return
+			}
+		}
+	}
+}

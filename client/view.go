@@ -1,0 +1,141 @@
+package client
+
+import (
+	"context"
+	"iter"
+	"slices"
+
+	"cirrus.example/cirrus/internal/protocol"
+	"cirrus.example/cirrus/internal/transfer"
+)
+
+// ViewKind selects what ReadBatch returns.
+type ViewKind string
+
+const (
+	// ViewConsensus is the poison-resistant view, and the one to train on. Its files have the
+	// schema's columns and label_probabilities.
+	ViewConsensus ViewKind = "consensus"
+	// ViewPublished is the accepted batches, byte for byte.
+	ViewPublished ViewKind = "published"
+)
+
+// View is one table of one version.
+type View struct {
+	Version *Version
+	Table   string
+	Kind    ViewKind
+	// Recalls holds every known recall. Those whose Index is Version.Number or more came after
+	// the version, and do not change it.
+	Recalls []*Entry
+
+	model *Entry
+}
+
+// Batch is an accepted batch of a view.
+type Batch struct {
+	*Entry
+	// Recall is the first recall that covers the batch, or nil. It may postdate the version.
+	Recall *Entry `json:"recall,omitempty"`
+}
+
+// OpenView returns a view of table.
+func (v *Version) OpenView(ctx context.Context, table string, kind ViewKind) (*View, error) {
+	if kind != ViewConsensus && kind != ViewPublished {
+		return nil, protocol.NewError(protocol.CodeInvalid, "view is %q; expected %q or %q", kind, ViewConsensus, ViewPublished)
+	}
+	if _, err := v.client.GetSchema(ctx, table); err != nil {
+		return nil, err
+	}
+	logIndex, err := transfer.CallAny(ctx, v.client.nodes, protocol.GetLogIndex, protocol.LogIndexRequest{Table: table, Version: v.Number})
+	if err != nil {
+		return nil, err
+	}
+	view := &View{Version: v, Table: table, Kind: kind}
+	if view.Recalls, err = v.client.getEntries(ctx, logIndex.RecallIndexes); err != nil {
+		return nil, err
+	}
+	if kind == ViewConsensus {
+		if err := view.loadModel(ctx, logIndex.ModelIndex); err != nil {
+			return nil, err
+		}
+	}
+	return view, nil
+}
+
+// getEntries returns the entries at indexes, from the first version that has them all.
+func (c *Client) getEntries(ctx context.Context, indexes []int64) ([]*Entry, error) {
+	entries := make([]*Entry, len(indexes))
+	if len(indexes) == 0 {
+		return entries, nil
+	}
+	version, err := c.OpenVersion(ctx, slices.Max(indexes)+1)
+	for position := 0; position < len(indexes) && err == nil; position++ {
+		entries[position], err = version.GetEntry(ctx, indexes[position])
+	}
+	return entries, err
+}
+
+func (v *View) loadModel(ctx context.Context, modelIndex int64) (err error) {
+	if modelIndex < 0 {
+		return protocol.NewError(protocol.CodeNotReady, "version %d has no consensus model of table %q, because too few "+
+			"sites had published; use a later version, or the published view", v.Version.Number, v.Table)
+	}
+	if v.model, err = v.Version.GetEntry(ctx, modelIndex); err != nil {
+		return err
+	}
+	if !slices.ContainsFunc(v.Recalls, func(recall *Entry) bool { return recall.Index > modelIndex && v.isInEffect(recall) }) {
+		return nil
+	}
+	for _, sourceIndex := range v.model.SourceIndexes {
+		source, err := v.Version.GetEntry(ctx, sourceIndex)
+		if err != nil {
+			return err
+		}
+		if v.isInEffect(v.findRecall(source)) {
+			return protocol.NewError(protocol.CodeNotReady, "version %d recalls a source of its consensus model of table %q; "+
+				"use a later version, which has the refitted model", v.Version.Number, v.Table)
+		}
+	}
+	return nil
+}
+
+func (v *View) findRecall(entry *Entry) *Entry {
+	if position := slices.IndexFunc(v.Recalls, entry.IsRecalledBy); position >= 0 {
+		return v.Recalls[position]
+	}
+	return nil
+}
+
+func (v *View) isInEffect(recall *Entry) bool {
+	return recall != nil && recall.Index < v.Version.Number
+}
+
+// ListBatches yields the view's batches in log order, and ends after the first error. The
+// consensus view omits the batches that its version recalls; the published view omits none.
+func (v *View) ListBatches(ctx context.Context) iter.Seq2[Batch, error] {
+	return func(yield func(Batch, error) bool) {
+		for entry, err := range v.Version.ListEntries(ctx, 0) {
+			if err != nil {
+				yield(Batch{}, err)
+				return
+			}
+			if entry.Kind != EntryBatch || entry.Table != v.Table {
+				continue
+			}
+			batch := Batch{entry, v.findRecall(entry)}
+			if isOmitted := v.Kind == ViewConsensus && v.isInEffect(batch.Recall); !isOmitted && !yield(batch, nil) {
+				return
+			}
+		}
+	}
+}
+
+// ReadBatch returns the Parquet file of batch. It reuses buffer, which may be nil, if that is
+// large enough.
+func (v *View) ReadBatch(ctx context.Context, batch Batch, buffer []byte) ([]byte, error) {
+	if v.Kind == ViewConsensus {
+		return v.Version.client.nodes.DownloadView(ctx, v.model.FileDigest, batch.FileDigest, buffer)
+	}
+	return v.Version.client.ReadFile(ctx, batch.Entry, buffer)
+}

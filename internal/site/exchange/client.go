@@ -1,0 +1,136 @@
+// Package exchange is a site's only connection to the alliance. Its methods are the inventory
+// of what a site sends.
+package exchange
+
+import (
+	"context"
+	"crypto/ed25519"
+	"sync/atomic"
+
+	"cirrus.example/cirrus/internal/batch"
+	"cirrus.example/cirrus/internal/digest"
+	"cirrus.example/cirrus/internal/protocol"
+	"cirrus.example/cirrus/internal/rpc"
+	"cirrus.example/cirrus/internal/site/state"
+	"cirrus.example/cirrus/internal/transfer"
+)
+
+// Client makes a site's calls, and retries each across failovers. It is safe for concurrent use.
+type Client struct {
+	RPC *rpc.Client
+
+	signingKey ed25519.PrivateKey
+	nodes      *transfer.Nodes
+	directory  atomic.Pointer[protocol.Directory]
+}
+
+// Open returns the client of a joined site, or ErrEgressStopped. It makes no connection.
+func Open(site *state.Site) (*Client, error) {
+	if mode, err := LoadMode(site.Directory()); err != nil {
+		return nil, err
+	} else if mode == ModeEgressStopped {
+		return nil, ErrEgressStopped
+	}
+	client, err := rpc.OpenClient(site.Directory())
+	if err != nil {
+		return nil, err
+	}
+	return &Client{RPC: client, signingKey: site.SigningKey(), nodes: transfer.NewNodes(client)}, nil
+}
+
+// Close releases the connections.
+func (c *Client) Close() {
+	c.nodes.Close()
+	c.RPC.Close()
+}
+
+// GetDirectory returns the last known directory, and fetches it if there is none.
+func (c *Client) GetDirectory(ctx context.Context) (*protocol.Directory, error) {
+	if directory := c.directory.Load(); directory != nil {
+		return directory, nil
+	}
+	directory, err := c.RPC.GetDirectory(ctx, 0)
+	if err == nil && c.directory.Load() == nil {
+		c.setDirectory(directory)
+	}
+	return directory, err
+}
+
+// WatchDirectory keeps the directory current and passes each revision to update, until ctx ends.
+func (c *Client) WatchDirectory(ctx context.Context, update func(*protocol.Directory)) {
+	c.RPC.WatchDirectory(ctx, func(directory *protocol.Directory) {
+		c.setDirectory(directory)
+		update(directory)
+	})
+}
+
+func (c *Client) setDirectory(directory *protocol.Directory) {
+	c.nodes.SetAddresses(rpc.ListAddresses(directory.StorageNodes))
+	c.directory.Store(directory)
+}
+
+// ChargeArtifact registers the cost of an artifact.
+func (c *Client) ChargeArtifact(ctx context.Context, charge protocol.Charge) (protocol.Balance, error) {
+	return rpc.CallLeader(ctx, c.RPC, protocol.ChargeArtifact, charge)
+}
+
+// GetAccount returns the site's budget at the exchange.
+func (c *Client) GetAccount(ctx context.Context) (protocol.Account, error) {
+	return rpc.CallLeader(ctx, c.RPC, protocol.GetAccount, protocol.Empty{})
+}
+
+// UploadBatch signs and uploads rows, and returns the acknowledgement. The caller sets the
+// manifest's ReleaseID, GeneratorID and IsCalibration.
+func (c *Client) UploadBatch(ctx context.Context, manifest protocol.Manifest, rows *batch.Batch) (protocol.Release, error) {
+	if _, err := c.GetDirectory(ctx); err != nil {
+		return protocol.Release{}, err
+	}
+	manifest.Site, manifest.Table, manifest.RowCount = c.RPC.Identity.Name, rows.Schema.Name, rows.RowCount
+	manifest.ContentDigest = digest.Sum(rows.Bytes())
+	return c.nodes.UploadBatch(ctx, protocol.Sign(c.signingKey, manifest), rows.Bytes())
+}
+
+// GetRelease returns the current state of a release.
+func (c *Client) GetRelease(ctx context.Context, releaseID string) (protocol.Release, error) {
+	return rpc.CallLeader(ctx, c.RPC, protocol.GetRelease, protocol.ReleaseRequest{ReleaseID: releaseID})
+}
+
+// WaitForVerdict polls an acknowledged release until its state is final. With an error, it
+// returns the last known state.
+func (c *Client) WaitForVerdict(ctx context.Context, release protocol.Release) (protocol.Release, error) {
+	request := protocol.ReleaseRequest{ReleaseID: release.ReleaseID, WaitForVerdict: true}
+	for release.State == protocol.StatePending {
+		current, err := rpc.CallLeader(ctx, c.RPC, protocol.GetRelease, request)
+		if err != nil {
+			return release, err
+		}
+		release = current
+	}
+	return release, nil
+}
+
+// ListReleases returns a page of the site's releases, newest first.
+func (c *Client) ListReleases(ctx context.Context, request protocol.ListReleasesRequest) ([]protocol.Release, error) {
+	return rpc.CallLeader(ctx, c.RPC, protocol.ListReleases, request)
+}
+
+// PollAssignments waits up to protocol.PollTimeout for batches to score.
+func (c *Client) PollAssignments(ctx context.Context, request protocol.PollRequest) ([]protocol.Assignment, error) {
+	return rpc.CallLeader(ctx, c.RPC, protocol.PollAssignments, request)
+}
+
+// DownloadAssignment returns the Parquet file to score. It reuses buffer if that is large enough.
+func (c *Client) DownloadAssignment(ctx context.Context, assignment protocol.Assignment, buffer []byte) ([]byte, error) {
+	return c.nodes.DownloadAssignment(ctx, assignment, buffer)
+}
+
+// SubmitScore signs and sends the statistics of an assignment.
+func (c *Client) SubmitScore(ctx context.Context, assignment protocol.Assignment, statistics []float64) error {
+	_, err := rpc.CallLeader(ctx, c.RPC, protocol.SubmitScore, protocol.Sign(c.signingKey, protocol.Score{
+		Sequence:      assignment.Sequence,
+		ContentDigest: assignment.ContentDigest,
+		Validator:     c.RPC.Identity.Name,
+		Statistics:    statistics,
+	}))
+	return err
+}

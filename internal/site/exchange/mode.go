@@ -1,0 +1,51 @@
+package exchange
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"strings"
+
+	"cirrus.example/cirrus/internal/durable"
+	"cirrus.example/cirrus/internal/protocol"
+)
+
+// Mode is a site's operating mode. It persists across restarts.
+type Mode string
+
+// The modes.
+const (
+	ModeActive Mode = "active"
+	// ModePaused suspends validating and publishing, for maintenance.
+	ModePaused Mode = "paused"
+	// ModeEgressStopped forbids every connection.
+	ModeEgressStopped Mode = "egress-stopped"
+)
+
+const modeFile = "mode"
+
+// ErrEgressStopped is the refusal to connect in ModeEgressStopped.
+var ErrEgressStopped = protocol.NewError(protocol.CodeForbidden, "egress is stopped at this site; 'cirrus site resume' allows it again")
+
+// LoadMode returns the mode of the site in directory.
+func LoadMode(directory string) (Mode, error) {
+	path := filepath.Join(directory, modeFile)
+	content, err := os.ReadFile(path)
+	if errors.Is(err, fs.ErrNotExist) {
+		return ModeActive, nil
+	} else if err != nil {
+		return "", err
+	}
+	mode := Mode(strings.TrimSpace(string(content)))
+	if mode != ModeActive && mode != ModePaused && mode != ModeEgressStopped {
+		return "", fmt.Errorf("%s holds the unknown mode %.40q; 'cirrus site resume' replaces it", path, mode)
+	}
+	return mode, nil
+}
+
+// SaveMode records the mode of the site in directory.
+func SaveMode(directory string, mode Mode) error {
+	return durable.WriteFile(filepath.Join(directory, modeFile), []byte(mode+"\n"))
+}

@@ -1,0 +1,112 @@
+package transfer
+
+import (
+	"context"
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"slices"
+
+	"cirrus.example/cirrus/internal/codec"
+	"cirrus.example/cirrus/internal/digest"
+	"cirrus.example/cirrus/internal/protocol"
+	"cirrus.example/cirrus/internal/rpc"
+)
+
+const (
+	// maxFileSize is above the largest consensus view of the largest batch.
+	maxFileSize = 512 << 20
+	// chunkSize lets each chunk be hashed while it is still in the processor's cache.
+	chunkSize = 64 << 10
+)
+
+// CallAny makes a pinned read at whichever server answers.
+func CallAny[Request, Response any](
+	ctx context.Context, nodes *Nodes, endpoint protocol.Endpoint[Request, Response], request Request,
+) (Response, error) {
+	route := nodes.routeRead(digest.Sum(codec.Marshal(request)))
+	return runWithFailover(ctx, nodes, route, func(ctx context.Context, current *attempt) (Response, error) {
+		response, err := rpc.Call(ctx, current.client, current.address, endpoint, request)
+		return response, classifyReadError(err)
+	})
+}
+
+// classifyReadError makes the refusals transient that another node need not repeat: one node
+// may be overloaded, or have an old disk.
+func classifyReadError(err error) error {
+	if code := protocol.GetCode(err); code == protocol.CodeNotFound || code == protocol.CodeOverloaded {
+		return protocol.NewError(protocol.CodeUnavailable, "%v", err)
+	}
+	return err
+}
+
+// DownloadFile returns a verified file of the pool. It reuses buffer if that is large enough.
+func (n *Nodes) DownloadFile(ctx context.Context, fileDigest digest.Digest, buffer []byte) ([]byte, error) {
+	request := download{path: rpc.ExpandPath(protocol.FileRoute, fileDigest), digest: fileDigest, buffer: buffer}
+	return runWithFailover(ctx, n, n.routeRead(fileDigest), request.send)
+}
+
+// DownloadView returns the consensus view of one batch. It reuses buffer if that is large enough.
+func (n *Nodes) DownloadView(ctx context.Context, modelDigest, fileDigest digest.Digest, buffer []byte) ([]byte, error) {
+	request := download{path: rpc.ExpandPath(protocol.ViewRoute, modelDigest, fileDigest), buffer: buffer}
+	return runWithFailover(ctx, n, n.routeRead(fileDigest), request.send)
+}
+
+// DownloadAssignment returns the verified file that a validator is invited to score. It reuses
+// buffer if that is large enough.
+func (n *Nodes) DownloadAssignment(ctx context.Context, assignment protocol.Assignment, buffer []byte) ([]byte, error) {
+	request := download{
+		path:   rpc.ExpandPath(protocol.FileRoute, assignment.FileDigest),
+		header: http.Header{protocol.TicketHeader: {assignment.Ticket}},
+		digest: assignment.FileDigest,
+		buffer: buffer,
+	}
+	return runWithFailover(ctx, n, routing{assignment.FileDigest, assignment.Source}, request.send)
+}
+
+type download struct {
+	path   string
+	header http.Header
+	// digest is zero if the response's header supplies it.
+	digest digest.Digest
+	buffer []byte
+}
+
+func (d *download) send(ctx context.Context, current *attempt) ([]byte, error) {
+	response, err := current.client.Send(ctx, http.MethodGet, current.address, d.path, d.header, nil)
+	if err != nil {
+		return nil, classifyReadError(err)
+	}
+	if err := errors.Join(d.readBody(response, current), response.Body.Close()); err != nil {
+		return nil, protocol.NewError(protocol.CodeUnavailable, "read %s from %s: %v", d.path, current.address, err)
+	}
+	return d.buffer, nil
+}
+
+func (d *download) readBody(response *http.Response, current *attempt) (err error) {
+	size := response.ContentLength
+	if size < 0 || size > maxFileSize {
+		return fmt.Errorf("the Content-Length is %d; expected 0 to %d", size, maxFileSize)
+	}
+	expected := d.digest
+	if expected.IsZero() {
+		if expected, err = digest.Parse(response.Header.Get(protocol.DigestHeader)); err != nil {
+			return err
+		}
+	}
+	d.buffer = slices.Grow(d.buffer[:0], int(size))[:size]
+	hash := sha256.New()
+	for chunk := range slices.Chunk(d.buffer, chunkSize) {
+		current.reportProgress()
+		if _, err := io.ReadFull(response.Body, chunk); err != nil {
+			return err
+		}
+		hash.Write(chunk)
+	}
+	if actual := digest.Digest(hash.Sum(nil)); actual != expected {
+		return fmt.Errorf("the content has digest %s; expected %s", actual, expected)
+	}
+	return nil
+}

@@ -1,0 +1,37 @@
+package transfer
+
+import (
+	"bytes"
+	"context"
+	"net/http"
+	"net/http/httptrace"
+	"time"
+
+	"cirrus.example/cirrus/internal/protocol"
+	"cirrus.example/cirrus/internal/rpc"
+)
+
+const (
+	// acknowledgementTimeout covers storing and registering an upload, across an election.
+	acknowledgementTimeout = 10 * time.Second
+	// minUploadRate is the slowest supported link, in bytes per second for each upload.
+	minUploadRate = 256 << 10
+)
+
+// UploadBatch sends content until a storage node acknowledges or refuses it.
+func (n *Nodes) UploadBatch(ctx context.Context, manifest protocol.Signed[protocol.Manifest], content []byte) (protocol.Release, error) {
+	// With Expect, a refusal costs no bandwidth and a paused node is noticed before the transfer.
+	header := http.Header{protocol.ManifestHeader: {rpc.EncodeHeader(manifest)}, "Expect": {"100-continue"}}
+	transferTimeout := acknowledgementTimeout + time.Duration(len(content)/minUploadRate)*time.Second
+	route := routing{key: manifest.Statement.ContentDigest}
+	return runWithFailover(ctx, n, route, func(ctx context.Context, current *attempt) (release protocol.Release, err error) {
+		ctx = httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{
+			Got100Continue: func() { current.stallTimer.Reset(transferTimeout) },
+		})
+		response, err := current.client.Send(ctx, http.MethodPost, current.address, protocol.UploadRoute.Path, header, bytes.NewReader(content))
+		if err == nil {
+			err = rpc.ReadResponse(response, &release)
+		}
+		return release, err
+	})
+}
