@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"fmt"
 	"iter"
 	"slices"
 
@@ -138,4 +139,13 @@ func (v *View) ReadBatch(ctx context.Context, batch Batch, buffer []byte) ([]byt
 		return v.Version.client.nodes.DownloadView(ctx, v.model.FileDigest, batch.FileDigest, buffer)
 	}
 	return v.Version.client.ReadFile(ctx, batch.Entry, buffer)
+}
+
+// GetFileName returns a name that sorts in log order and differs whenever the content does.
+func (v *View) GetFileName(batch Batch) string {
+	name := fmt.Sprintf("%010d-%s-%.8s", batch.Index, batch.Site, batch.FileDigest)
+	if v.Kind == ViewConsensus {
+		name += fmt.Sprintf("-consensus-%.8s", v.model.FileDigest)
+	}
+	return name + ".parquet"
 }

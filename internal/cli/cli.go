@@ -103,3 +103,9 @@ func PrintReport(command *cobra.Command, report any, formatText func(*Text)) err
 	_, err := io.WriteString(writer, text.builder.String())
 	return errors.Join(err, writer.Flush())
 }
+
+// PrintLine prints one formatted line to standard output.
+func PrintLine(command *cobra.Command, format string, arguments ...any) error {
+	_, err := fmt.Fprintf(command.OutOrStdout(), format+"\n", arguments...)
+	return err
+}

@@ -1,0 +1,136 @@
+package client
+
+import (
+	"cmp"
+	"context"
+	"encoding/json"
+	"fmt"
+	"maps"
+	"slices"
+
+	"cirrus.example/cirrus/internal/digest"
+	"cirrus.example/cirrus/internal/dp/budget"
+	"cirrus.example/cirrus/internal/protocol"
+	"cirrus.example/cirrus/internal/schema"
+)
+
+// Card describes one table of one version.
+type Card struct {
+	// Citation identifies the version's content: pool ID, version number and root hash.
+	Citation string          `json:"citation"`
+	Version  int64           `json:"version"`
+	Table    string          `json:"table"`
+	Schema   json.RawMessage `json:"schema"`
+	// The counts cover the published view, recalled batches included.
+	BatchCount         int           `json:"batch_count"`
+	RowCount           int64         `json:"row_count"`
+	ByteCount          int64         `json:"byte_count"`
+	Classes            []ClassCount  `json:"classes"`
+	Sites              []SiteSummary `json:"sites"`
+	HasConsensusView   bool          `json:"has_consensus_view"`
+	RecalledBatchCount int           `json:"recalled_batch_count"`
+	// Recalls lists the recalls of this version's batches, later ones included.
+	Recalls []*Entry `json:"recalls"`
+}
+
+// ClassCount is the number of rows with one label value.
+type ClassCount struct {
+	Value    string `json:"value"`
+	RowCount int64  `json:"row_count"`
+}
+
+// SiteSummary is one site's contribution.
+type SiteSummary struct {
+	Site           string `json:"site"`
+	BatchCount     int    `json:"batch_count"`
+	RowCount       int64  `json:"row_count"`
+	GeneratorCount int    `json:"generator_count"`
+	// Epsilon and Delta are summed over the distinct generators.
+	Epsilon float64 `json:"epsilon"`
+	Delta   float64 `json:"delta"`
+
+	generatorCosts map[digest.Digest]budget.Budget
+}
+
+// GetCitation returns a string that identifies the version's content.
+func (v *Version) GetCitation() string {
+	return fmt.Sprintf("%s/%d/%s", v.client.GetPoolID(), v.Number, v.RootHash)
+}
+
+// BuildCard summarizes table from the version's log. It downloads no batch.
+func (v *Version) BuildCard(ctx context.Context, table string) (*Card, error) {
+	card, err := v.createEmptyCard(ctx, table)
+	if err != nil {
+		return nil, err
+	}
+	view, err := v.OpenView(ctx, table, ViewPublished)
+	if err != nil {
+		return nil, err
+	}
+	sites := map[string]SiteSummary{}
+	for batch, err := range view.ListBatches(ctx) {
+		if err != nil {
+			return nil, err
+		}
+		card.addBatch(batch)
+		sites[batch.Site] = sites[batch.Site].addBatch(batch)
+	}
+	card.Sites = slices.AppendSeq(card.Sites, maps.Values(sites))
+	slices.SortFunc(card.Sites, func(a, b SiteSummary) int { return cmp.Compare(a.Site, b.Site) })
+
+	if _, err = v.OpenView(ctx, table, ViewConsensus); err != nil && protocol.GetCode(err) != protocol.CodeNotReady {
+		return nil, err
+	}
+	card.HasConsensusView = err == nil
+	return card, nil
+}
+
+func (v *Version) createEmptyCard(ctx context.Context, table string) (*Card, error) {
+	document, err := v.client.GetSchema(ctx, table)
+	if err != nil {
+		return nil, err
+	}
+	tableSchema, err := schema.Parse([]byte(document))
+	if err != nil {
+		return nil, err
+	}
+	card := &Card{
+		Citation: v.GetCitation(), Version: v.Number, Table: table, Schema: json.RawMessage(document),
+		Sites: []SiteSummary{}, Recalls: []*Entry{},
+	}
+	for _, value := range tableSchema.Columns[tableSchema.LabelIndex()].Values {
+		card.Classes = append(card.Classes, ClassCount{Value: value})
+	}
+	return card, nil
+}
+
+func (c *Card) addBatch(batch Batch) {
+	c.BatchCount++
+	c.RowCount += int64(batch.RowCount)
+	c.ByteCount += batch.FileSize
+	for class, rowCount := range batch.ClassCounts[:min(len(batch.ClassCounts), len(c.Classes))] {
+		c.Classes[class].RowCount += int64(rowCount)
+	}
+	if batch.Recall != nil {
+		c.RecalledBatchCount++
+		if !slices.Contains(c.Recalls, batch.Recall) {
+			c.Recalls = append(c.Recalls, batch.Recall)
+		}
+	}
+}
+
+func (s SiteSummary) addBatch(batch Batch) SiteSummary {
+	if s.generatorCosts == nil {
+		s.Site, s.generatorCosts = batch.Site, map[digest.Digest]budget.Budget{}
+	}
+	s.BatchCount++
+	s.RowCount += int64(batch.RowCount)
+	if s.generatorCosts[batch.GeneratorID] = batch.GeneratorCost; len(s.generatorCosts) > s.GeneratorCount {
+		var total budget.Budget
+		for _, cost := range s.generatorCosts {
+			total = total.Add(cost)
+		}
+		s.GeneratorCount, s.Epsilon, s.Delta = len(s.generatorCosts), total.Epsilon(), total.Delta()
+	}
+	return s
+}

@@ -1,0 +1,40 @@
+package main
+
+import (
+	"github.com/spf13/cobra"
+
+	"cirrus.example/cirrus/internal/cli"
+	"cirrus.example/cirrus/internal/dp/budget"
+	"cirrus.example/cirrus/internal/pki"
+	"cirrus.example/cirrus/internal/protocol"
+	"cirrus.example/cirrus/internal/rpc"
+)
+
+func init() {
+	command := &cobra.Command{
+		Use:     "invite",
+		Short:   "Write a one-time invitation for a new member",
+		Example: "  cirrus alliance invite --profile operator --name st-marys --output st-marys.invitation",
+	}
+	name := command.Flags().String("name", "", "name of the new member")
+	role := command.Flags().String("role", string(protocol.RoleSite), "site, reader, cache, auditor or operator")
+	epsilonCap := command.Flags().Float64("epsilon-cap", budget.DefaultEpsilonCap, "a site's total epsilon at the exchange")
+	deltaCap := command.Flags().Float64("delta-cap", budget.DefaultDeltaCap, "a site's total delta at the exchange")
+	outputPath := command.Flags().String("output", "", "invitation file to write")
+	cli.RequireFlags(command, "name", "output")
+	runWithProfile(command, func(command *cobra.Command, operator *rpc.Client) error {
+		budgetCap, err := budget.New(*epsilonCap, *deltaCap)
+		if err != nil {
+			return cli.NewUsageError("invalid cap: %w", err)
+		}
+		invitation, err := operator.InviteMember(command.Context(), protocol.Peer{Name: *name, Role: protocol.Role(*role)}, budgetCap)
+		if err != nil {
+			return err
+		}
+		if err := pki.SaveInvitation(*outputPath, invitation); err != nil {
+			return err
+		}
+		return cli.PrintLine(command, "Send %s to %s over a confidential channel. It can be redeemed once.", *outputPath, *name)
+	})
+	allianceCommand.AddCommand(command)
+}

@@ -1,0 +1,70 @@
+package main
+
+import (
+	"github.com/spf13/cobra"
+
+	"cirrus.example/cirrus/client"
+	"cirrus.example/cirrus/internal/cli"
+	"cirrus.example/cirrus/internal/schema"
+)
+
+func init() {
+	command := &cobra.Command{
+		Use:     "show",
+		Short:   "Print a version's card: schema, sites, rows, epsilon, class balance and recalls",
+		Example: "  cirrus pool show --profile reader --table labs --version 120",
+	}
+	tables := command.Flags().StringSlice("table", nil, "tables to describe (default: all)")
+	cli.AddJSONFlag(command)
+	runWithVersion(command, func(command *cobra.Command, pool *client.Client, version *client.Version) (err error) {
+		if len(*tables) == 0 {
+			if *tables, err = pool.ListTables(command.Context()); err != nil {
+				return err
+			}
+		}
+		cards := make([]*client.Card, len(*tables))
+		for index, table := range *tables {
+			if cards[index], err = version.BuildCard(command.Context(), table); err != nil {
+				return err
+			}
+		}
+		return cli.PrintReport(command, cards, func(text *cli.Text) {
+			text.AddLine("Version %d, cited as %s", version.Number, version.GetCitation())
+			for _, card := range cards {
+				formatCard(text, card)
+			}
+		})
+	})
+	poolCommand.AddCommand(command)
+}
+
+func formatCard(text *cli.Text, card *client.Card) {
+	text.AddLine("\nTable %s: %d rows in %d batches (%.1f MB) from %d sites",
+		card.Table, card.RowCount, card.BatchCount, float64(card.ByteCount)/1e6, len(card.Sites))
+	if !card.HasConsensusView {
+		text.AddLine("This version has no consensus view of the table.")
+	}
+	text.AddLine("\nCOLUMN\tTYPE\tVALUES")
+	for _, column := range schema.MustParse(string(card.Schema)).Columns {
+		switch {
+		case column.IsNumeric():
+			text.AddLine("%s\t%s\t%g to %g %s", column.Name, column.Type, column.Min, column.Max, column.Unit)
+		case column.Type == schema.TypeImage:
+			text.AddLine("%s\t%s\t%dx%d", column.Name, column.Type, column.Height, column.Width)
+		default:
+			text.AddLine("%s\t%s\t%q", column.Name, column.Type, column.Values)
+		}
+	}
+	text.AddLine("\nCLASS\tROWS\tSHARE")
+	for _, class := range card.Classes {
+		text.AddLine("%q\t%d\t%.1f%%", class.Value, class.RowCount, 100*float64(class.RowCount)/float64(max(1, card.RowCount)))
+	}
+	text.AddLine("\nSITE\tBATCHES\tROWS\tGENERATORS\tEPSILON\tDELTA")
+	for _, site := range card.Sites {
+		text.AddLine("%s\t%d\t%d\t%d\t%g\t%g", site.Site, site.BatchCount, site.RowCount, site.GeneratorCount, site.Epsilon, site.Delta)
+	}
+	text.AddLine("\nRecalled batches: %d", card.RecalledBatchCount)
+	for _, recall := range card.Recalls {
+		text.AddLine("  from version %d, site %s: %q", recall.Index+1, recall.Site, recall.Reason)
+	}
+}

@@ -1,0 +1,60 @@
+package main
+
+import (
+	"os"
+
+	"github.com/spf13/cobra"
+
+	"cirrus.example/cirrus/client"
+	"cirrus.example/cirrus/internal/cli"
+	"cirrus.example/cirrus/internal/rpc"
+)
+
+const profileVariable = "CIRRUS_PROFILE"
+
+func addProfileFlag(command *cobra.Command) *string {
+	directory := command.Flags().String("profile", os.Getenv(profileVariable), "profile directory; "+profileVariable+" sets the default")
+	if *directory == "" {
+		cli.RequireFlags(command, "profile")
+	}
+	return directory
+}
+
+// runWithProfile adds --profile to command, and makes it call run as that member.
+func runWithProfile(command *cobra.Command, run func(*cobra.Command, *rpc.Client) error) {
+	directory := addProfileFlag(command)
+	command.RunE = func(command *cobra.Command, _ []string) error {
+		member, err := rpc.OpenClient(*directory)
+		if err != nil {
+			return err
+		}
+		defer member.Close()
+		if err := member.RenewCertificateIfDue(command.Context()); err != nil {
+			command.PrintErrf("warning: the certificate expires on %s and was not renewed: %v\n", member.Identity.GetExpiry(), err)
+		}
+		return run(command, member)
+	}
+}
+
+// runWithVersion adds --profile and --version to command, and makes it call run on that version.
+func runWithVersion(command *cobra.Command, run func(*cobra.Command, *client.Client, *client.Version) error) {
+	directory := addProfileFlag(command)
+	number := command.Flags().Int64("version", 0, "pool version (default: the latest)")
+	command.RunE = func(command *cobra.Command, _ []string) error {
+		pool, err := client.Open(*directory)
+		if err != nil {
+			return err
+		}
+		defer pool.Close()
+		var version *client.Version
+		if command.Flags().Changed("version") {
+			version, err = pool.OpenVersion(command.Context(), *number)
+		} else {
+			version, err = pool.GetLatest(command.Context())
+		}
+		if err != nil {
+			return err
+		}
+		return run(command, pool, version)
+	}
+}
