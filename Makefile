@@ -1,0 +1,41 @@
+# Slow evaluations have their own targets, in make/*.mk.
+export CGO_ENABLED := 0
+
+GOLANGCI_LINT_VERSION := v2.15.0
+TOOLS := $(CURDIR)/.tools
+GOLANGCI_LINT ?= $(TOOLS)/golangci-lint
+PYTHON ?= $(TOOLS)/venv/bin/python
+EVAL_PYTHON ?= $(PYTHON)
+# The public data sets that the evaluations read; see docs/development.md.
+DATA_DIRECTORY ?= data
+
+.PHONY: build demo test test-go lint
+
+build:
+	go build -trimpath -o bin/ ./cmd/...
+
+demo: build
+	bin/cirrus demo
+
+test: lint test-go
+
+test-go:
+	go test ./...
+
+lint: $(GOLANGCI_LINT) $(PYTHON)
+	test -z "$$(gofmt -l client cmd internal tools | tee /dev/stderr)"
+	$(GOLANGCI_LINT) run ./...
+	$(PYTHON) -m ruff check .
+	$(PYTHON) -m ruff format --check .
+
+$(TOOLS)/golangci-lint:
+	GOBIN=$(TOOLS) go install github.com/golangci/golangci-lint/v2/cmd/golangci-lint@$(GOLANGCI_LINT_VERSION)
+
+$(TOOLS)/venv/bin/python: | $(TOOLS)/venv/installed ;
+
+$(TOOLS)/venv/installed: tools/requirements.txt
+	python3 -m venv $(TOOLS)/venv
+	$(TOOLS)/venv/bin/pip install --quiet --requirement $<
+	touch $@
+
+include $(wildcard make/*.mk)
