@@ -1,0 +1,46 @@
+package main
+
+import (
+	"context"
+
+	"github.com/spf13/cobra"
+
+	"cirrus.example/cirrus/internal/cli"
+	"cirrus.example/cirrus/internal/pki"
+	"cirrus.example/cirrus/internal/protocol"
+	"cirrus.example/cirrus/internal/rpc"
+	"cirrus.example/cirrus/internal/site/agent"
+)
+
+func init() {
+	rootCommand.AddCommand(newJoinCommand("  cirrus join --invitation researcher.invitation --dir reader"))
+	siteCommand.AddCommand(newJoinCommand("  cirrus site join --invitation st-marys.invitation --dir site"))
+}
+
+func newJoinCommand(example string) *cobra.Command {
+	command := &cobra.Command{Use: "join", Short: "Redeem an invitation; the private key is created here and stays here", Example: example}
+	invitationPath := command.Flags().String("invitation", "", "file from 'cirrus alliance invite'")
+	directory := command.Flags().String("dir", "", "profile directory to create")
+	proxy := command.Flags().String("proxy", "", "URL of an HTTP CONNECT proxy for all connections to the exchange")
+	cache := command.Flags().String("cache", "", "HOST:PORT of a cache to read from first")
+	cli.RequireFlags(command, "invitation", "dir")
+	command.RunE = func(command *cobra.Command, _ []string) error {
+		invitation, err := pki.LoadInvitation(*invitationPath)
+		if err != nil {
+			return err
+		}
+		invitation.Profile.Proxy, invitation.Profile.Cache = *proxy, *cache
+		if err := redeemInvitation(command.Context(), *directory, invitation); err != nil {
+			return err
+		}
+		return cli.PrintLine(command, "Joined as %s %s. The profile is in %s.", invitation.Profile.Role, invitation.Profile.Name, *directory)
+	}
+	return command
+}
+
+func redeemInvitation(ctx context.Context, directory string, invitation pki.Invitation) error {
+	if invitation.Profile.Role == protocol.RoleSite {
+		return agent.JoinAlliance(ctx, directory, invitation)
+	}
+	return rpc.JoinAlliance(ctx, directory, invitation, nil)
+}

@@ -1,0 +1,118 @@
+package main
+
+import (
+	"cmp"
+	"context"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+	"golang.org/x/sync/errgroup"
+
+	"cirrus.example/cirrus/internal/batch"
+	"cirrus.example/cirrus/internal/cli"
+	"cirrus.example/cirrus/internal/digest"
+	"cirrus.example/cirrus/internal/protocol"
+	"cirrus.example/cirrus/internal/site/agent"
+	"cirrus.example/cirrus/internal/site/exchange"
+	"cirrus.example/cirrus/internal/site/state"
+)
+
+const (
+	publishWorkerCount   = 16
+	maxPublishBatchCount = 100_000
+)
+
+func init() {
+	command := &cobra.Command{
+		Use:   "publish",
+		Short: "Publish batches from a trained generator and wait for their verdicts",
+		Long: "Publish batches from a trained generator and wait for their verdicts. Sampling costs no epsilon.\n" +
+			"Repeating the command with the same --release-id returns the first outcomes and publishes nothing twice.",
+		Example: "  cirrus site publish --dir site --table labs --batches 10 --release-id 2027-01-08",
+	}
+	var request agent.PublishRequest
+	command.Flags().StringVar(&request.Table, "table", "", "table to publish")
+	command.Flags().StringVar(&request.ReleaseID, "release-id", "", "ID of the first batch; later ones append .2, .3, ... (default: random)")
+	command.Flags().IntVar(&request.RowCount, "rows", batch.DefaultRowCount, "rows in each batch")
+	addGeneratorFlag(command, &request.GeneratorID)
+	batchCount := command.Flags().Int("batches", 1, "number of batches")
+	timeout := command.Flags().Duration("timeout", 5*time.Minute, "longest wait for each batch's verdict")
+	cli.RequireFlags(command, "table")
+	cli.AddJSONFlag(command)
+	runWithSite(command, func(command *cobra.Command, site *state.Site) error {
+		if *batchCount < 1 || *batchCount > maxPublishBatchCount || request.RowCount < 1 {
+			return cli.NewUsageError("--batches is %d and --rows is %d; expected 1 to %d batches of at least 1 row",
+				*batchCount, request.RowCount, maxPublishBatchCount)
+		}
+		request.ReleaseID = cmp.Or(request.ReleaseID, strings.ToLower(rand.Text()[:16]))
+		releases, err := publishBatches(command.Context(), site, request, *batchCount, *timeout)
+		if len(releases) == 0 {
+			return err
+		}
+		return errors.Join(err, cli.PrintReport(command, releases, func(text *cli.Text) { formatReleases(text, releases) }))
+	})
+	siteCommand.AddCommand(command)
+}
+
+func addGeneratorFlag(command *cobra.Command, generatorID *digest.Digest) {
+	command.Flags().Func("generator", "generator `ID`, from 'cirrus site budget' (default: the table's newest)",
+		func(text string) error { return generatorID.UnmarshalText([]byte(text)) })
+}
+
+// publishBatches returns the acknowledged releases. It starts no batch after a refusal or rejection.
+func publishBatches(
+	ctx context.Context, site *state.Site, request agent.PublishRequest, batchCount int, timeout time.Duration,
+) ([]protocol.Release, error) {
+	client, err := exchange.Open(site)
+	if err != nil {
+		return nil, err
+	}
+	defer client.Close()
+	progress := cli.StartProgress("publishing", batchCount)
+	defer progress.Finish()
+
+	releases := make([]protocol.Release, batchCount)
+	group, groupContext := errgroup.WithContext(ctx)
+	group.SetLimit(publishWorkerCount)
+	for index := 0; index < batchCount && groupContext.Err() == nil; index++ {
+		batchRequest := request
+		if index > 0 {
+			batchRequest.ReleaseID = fmt.Sprintf("%s.%d", request.ReleaseID, index+1)
+		}
+		group.Go(func() (err error) {
+			defer progress.AddStep()
+			batchContext, cancel := context.WithTimeout(ctx, timeout)
+			defer cancel()
+			releases[index], err = agent.Control{Directory: site.Directory()}.PublishBatch(batchContext, batchRequest)
+			if err == nil {
+				releases[index], err = client.WaitForVerdict(batchContext, releases[index])
+			}
+			if releases[index].State == protocol.StateRejected {
+				return errReleaseRejected
+			}
+			return err
+		})
+	}
+	if err = cmp.Or(group.Wait(), ctx.Err()); protocol.IsTransient(err) && !errors.Is(err, errReleaseRejected) {
+		err = fmt.Errorf("%w; repeating the command with --release-id %s is safe", err, request.ReleaseID)
+	}
+	return slices.DeleteFunc(releases, func(release protocol.Release) bool { return release.State == "" }), err
+}
+
+var errReleaseRejected = errors.New("a release was rejected; its reason says what to do")
+
+func formatReleases(text *cli.Text, releases []protocol.Release) {
+	text.AddLine("RELEASE\tTABLE\tROWS\tSTATE\tDETAIL")
+	for _, release := range releases {
+		detail := release.Reason
+		if release.State == protocol.StateAccepted {
+			detail = fmt.Sprintf("in version %d", release.Version)
+		}
+		text.AddLine("%s\t%s\t%d\t%s\t%s", release.ReleaseID, release.Table, release.RowCount, release.State, detail)
+	}
+}

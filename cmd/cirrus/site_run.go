@@ -1,0 +1,36 @@
+package main
+
+import (
+	"runtime"
+
+	"github.com/spf13/cobra"
+
+	"cirrus.example/cirrus/internal/cli"
+	"cirrus.example/cirrus/internal/site/agent"
+)
+
+func init() {
+	command := &cobra.Command{
+		Use:     "run",
+		Short:   "Connect to the exchange, score other sites' batches and publish this site's",
+		Example: "  cirrus site run --dir site --publish labs=15m --validator-cores 2",
+	}
+	directory := addSiteDirectoryFlag(command)
+	schedules := command.Flags().StringSlice("publish", nil, "TABLE=INTERVAL: publish one batch of TABLE in every INTERVAL")
+	coreCount := command.Flags().Int("validator-cores", max(1, runtime.GOMAXPROCS(0)/2), "most cores to use for scoring")
+	command.RunE = func(command *cobra.Command, _ []string) error {
+		if *coreCount < 1 {
+			return cli.NewUsageError("--validator-cores is %d; expected at least 1", *coreCount)
+		}
+		options := agent.Options{ValidatorCoreCount: *coreCount}
+		for _, text := range *schedules {
+			schedule, err := agent.ParseSchedule(text)
+			if err != nil {
+				return cli.NewUsageError("--publish: %w", err)
+			}
+			options.Schedules = append(options.Schedules, schedule)
+		}
+		return agent.Run(command.Context(), *directory, options)
+	}
+	siteCommand.AddCommand(command)
+}

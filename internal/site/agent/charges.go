@@ -1,0 +1,125 @@
+package agent
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"slices"
+
+	"golang.org/x/sync/semaphore"
+
+	"cirrus.example/cirrus/internal/codec"
+	"cirrus.example/cirrus/internal/durable"
+	"cirrus.example/cirrus/internal/protocol"
+	"cirrus.example/cirrus/internal/site/exchange"
+	"cirrus.example/cirrus/internal/site/state"
+)
+
+// receiptsFile lists the charges that the exchange has confirmed.
+const receiptsFile = "budget.receipts"
+
+var receiptsFormat = codec.Format{Name: "site charge receipts", Version: 1}
+
+// chargeRegistry keeps the site's ledger and the exchange's ledger in agreement, whichever of
+// them was rolled back.
+type chargeRegistry struct {
+	site     *state.Site
+	exchange *exchange.Client
+	// lock is a mutex whose waiters observe their contexts.
+	lock *semaphore.Weighted
+}
+
+// reconcileLedgers copies missing charges in both directions. It then charges each of artifacts
+// at the exchange, if the local cap covers it.
+func (r *chargeRegistry) reconcileLedgers(ctx context.Context, artifacts ...state.ArtifactInfo) error {
+	if err := r.lock.Acquire(ctx, 1); err != nil {
+		return err
+	}
+	defer r.lock.Release(1)
+	receipts, err := r.synchronizeCharges(ctx)
+	if err != nil {
+		return err
+	}
+	for _, artifact := range artifacts {
+		charge := protocol.Charge{ArtifactID: artifact.ID, Kind: protocol.ArtifactKind(artifact.Kind), Table: artifact.Table, Cost: artifact.Cost}
+		if slices.Contains(receipts, charge) {
+			continue
+		}
+		receipts = append(receipts, charge)
+		if err := r.checkLocalCap(receipts); err != nil {
+			return err
+		}
+		if _, err := r.exchange.ChargeArtifact(ctx, charge); err != nil {
+			return err
+		}
+		if err := r.saveReceipts(receipts); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// synchronizeCharges returns every charge whose artifact may have been used.
+func (r *chargeRegistry) synchronizeCharges(ctx context.Context) ([]protocol.Charge, error) {
+	account, err := r.exchange.GetAccount(ctx)
+	if err != nil {
+		return nil, err
+	}
+	receipts, err := r.loadReceipts()
+	if err != nil {
+		return nil, err
+	}
+	receiptCount := len(receipts)
+	localCharges := make([]state.Charge, len(account.Charges))
+	for index, charge := range account.Charges {
+		localCharges[index] = state.Charge{ArtifactID: charge.ArtifactID, Kind: state.Kind(charge.Kind), Table: charge.Table, Cost: charge.Cost}
+		if !slices.Contains(receipts, charge) {
+			receipts = append(receipts, charge)
+		}
+	}
+	if err = r.site.MergeCharges(localCharges); err == nil && len(receipts) > receiptCount {
+		err = r.saveReceipts(receipts)
+	}
+	for _, charge := range receipts {
+		if err == nil && !slices.Contains(account.Charges, charge) {
+			_, err = r.exchange.ChargeArtifact(ctx, charge)
+		}
+	}
+	return receipts, err
+}
+
+// checkLocalCap refuses an artifact that was trained while an old disk hid earlier charges.
+func (r *chargeRegistry) checkLocalCap(charges []protocol.Charge) error {
+	local, err := r.site.GetBudget()
+	if err != nil {
+		return err
+	}
+	total := charges[0].Cost
+	for _, charge := range charges[1:] {
+		total = total.Add(charge.Cost)
+	}
+	if total.Exceeds(local.Cap) {
+		return protocol.NewError(protocol.CodeOverBudget, "using this artifact would bring the site's total to (%v), "+
+			"above its local cap (%v); publish from an earlier generator with --generator", total, local.Cap)
+	}
+	return nil
+}
+
+func (r *chargeRegistry) loadReceipts() (receipts []protocol.Charge, err error) {
+	path := filepath.Join(r.site.Directory(), receiptsFile)
+	content, err := os.ReadFile(path)
+	if err == nil {
+		err = receiptsFormat.Unmarshal(content, &receipts)
+	}
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return nil, fmt.Errorf("load %s: %w", path, err)
+	}
+	return receipts, nil
+}
+
+func (r *chargeRegistry) saveReceipts(receipts []protocol.Charge) error {
+	return durable.WriteFile(filepath.Join(r.site.Directory(), receiptsFile), receiptsFormat.Marshal(receipts))
+}

@@ -1,0 +1,81 @@
+package agent
+
+import (
+	"context"
+	"crypto/rand"
+	"crypto/subtle"
+	"encoding/json"
+	"errors"
+	"net"
+	"net/http"
+	"os"
+	"path/filepath"
+
+	"cirrus.example/cirrus/internal/durable"
+	"cirrus.example/cirrus/internal/protocol"
+	"cirrus.example/cirrus/internal/rpc"
+	"cirrus.example/cirrus/internal/site/exchange"
+)
+
+const (
+	controlFile = "control.json"
+	tokenHeader = "Cirrus-Control-Token"
+
+	publishPath   = "/publish"
+	previewPath   = "/preview"
+	applyModePath = "/apply-mode"
+)
+
+// controlAccess lets whoever can read the site directory command the agent. A Unix socket there
+// would do the same, but would limit the directory's path to about 90 bytes.
+type controlAccess struct {
+	Port  int    `json:"port"`
+	Token string `json:"token"`
+}
+
+func (a *agent) serveControl(ctx context.Context) error {
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	if err != nil {
+		return err
+	}
+	access := controlAccess{listener.Addr().(*net.TCPAddr).Port, rand.Text()}
+	path := filepath.Join(a.site.Directory(), controlFile)
+	document, err := json.Marshal(access)
+	if err == nil {
+		err = durable.WriteFile(path, document)
+	}
+	if err == nil {
+		// The mode is read after the file is written, so that no concurrent change is missed.
+		_, err = a.applyMode()
+	}
+	if err != nil {
+		return errors.Join(err, listener.Close())
+	}
+	router := a.newControlRouter()
+	err = rpc.Serve(ctx, listener, nil, http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		if subtle.ConstantTimeCompare([]byte(request.Header.Get(tokenHeader)), []byte(access.Token)) != 1 {
+			rpc.WriteError(writer, ErrNotRunning) // A stale control file can name another site's port.
+			return
+		}
+		router.ServeHTTP(writer, request)
+	}))
+	return errors.Join(err, os.Remove(path))
+}
+
+func (a *agent) newControlRouter() http.Handler {
+	router := http.NewServeMux()
+	router.Handle(applyModePath, rpc.NewCallHandler(func(context.Context, protocol.Peer, protocol.Empty) (exchange.Mode, error) {
+		return a.applyMode()
+	}))
+	router.Handle(publishPath, rpc.NewCallHandler(func(ctx context.Context, _ protocol.Peer, request PublishRequest) (protocol.Release, error) {
+		return runInSession(ctx, a, func(ctx context.Context, current *session) (protocol.Release, error) {
+			return current.publisher.publishBatch(ctx, request, false)
+		})
+	}))
+	router.Handle(previewPath, rpc.NewCallHandler(func(ctx context.Context, _ protocol.Peer, request PreviewRequest) ([]CheckResult, error) {
+		return runInSession(ctx, a, func(ctx context.Context, current *session) ([]CheckResult, error) {
+			return current.previewBatch(ctx, request)
+		})
+	}))
+	return router
+}

@@ -1,0 +1,65 @@
+package agent
+
+import (
+	"context"
+	"crypto/ed25519"
+	"errors"
+	"fmt"
+	"io/fs"
+
+	"cirrus.example/cirrus/internal/pki"
+	"cirrus.example/cirrus/internal/protocol"
+	"cirrus.example/cirrus/internal/rpc"
+	"cirrus.example/cirrus/internal/schema"
+	"cirrus.example/cirrus/internal/site/exchange"
+	"cirrus.example/cirrus/internal/site/state"
+)
+
+// JoinAlliance creates a site with the default local cap in directory, redeems its invitation,
+// and caches the schemas. An interrupted call can be repeated.
+func JoinAlliance(ctx context.Context, directory string, invitation pki.Invitation) error {
+	if role := invitation.Profile.Role; role != protocol.RoleSite {
+		return fmt.Errorf("the invitation is for role %q; redeem it with 'cirrus join'", role)
+	}
+	site, err := state.Create(directory, state.GetDefaultCap())
+	if errors.Is(err, fs.ErrExist) {
+		site, err = state.Open(directory)
+	}
+	if err != nil {
+		return err
+	}
+	if err := rpc.JoinAlliance(ctx, directory, invitation, site.SigningKey().Public().(ed25519.PublicKey)); err != nil {
+		return err
+	}
+	client, err := exchange.Open(site)
+	if err != nil {
+		return err
+	}
+	defer client.Close()
+	allianceDirectory, err := client.GetDirectory(ctx)
+	if err != nil {
+		return err
+	}
+	return saveSchemas(site, allianceDirectory)
+}
+
+// saveSchemas never replaces a cached schema: its patient_id and row bound define the privacy
+// unit, which the exchange must not be able to change.
+func saveSchemas(site *state.Site, directory *protocol.Directory) error {
+	var failures []error
+	for _, table := range directory.Tables {
+		registered, err := schema.Parse([]byte(table.Schema))
+		if err != nil {
+			failures = append(failures, err)
+			continue
+		}
+		cached, err := site.LoadSchema(registered.Name)
+		if errors.Is(err, fs.ErrNotExist) {
+			err = site.SaveSchema(registered)
+		} else if err == nil && cached.Digest() != registered.Digest() {
+			err = fmt.Errorf("the exchange lists another schema for table %q than this site holds", table.Name)
+		}
+		failures = append(failures, err)
+	}
+	return errors.Join(failures...)
+}

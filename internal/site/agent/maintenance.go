@@ -1,0 +1,104 @@
+package agent
+
+import (
+	"context"
+	"log/slog"
+	"slices"
+	"time"
+
+	"cirrus.example/cirrus/internal/digest"
+	"cirrus.example/cirrus/internal/protocol"
+	"cirrus.example/cirrus/internal/rpc"
+	"cirrus.example/cirrus/internal/site/state"
+)
+
+const (
+	reconcileInterval    = 30 * time.Second
+	artifactScanInterval = 500 * time.Millisecond
+	maxActivationBackoff = 5 * time.Minute
+	// activationBackoffDivisor makes the backoff a fraction of the time already spent failing.
+	activationBackoffDivisor = 20
+)
+
+// GetCalibrationReleaseID returns the release ID of a generator's calibration batch.
+func GetCalibrationReleaseID(generatorID digest.Digest) string {
+	return "calibration-" + generatorID.String()[:16]
+}
+
+func (s *session) maintainCharges(ctx context.Context) {
+	for {
+		if err := s.charges.reconcileLedgers(ctx); err != nil && ctx.Err() == nil {
+			slog.Warn("reconciling the budget ledgers failed", "error", err)
+		}
+		if rpc.Sleep(ctx, reconcileInterval) != nil {
+			return
+		}
+	}
+}
+
+// activation is the progress of putting one artifact to use.
+type activation struct {
+	isDone                    bool
+	code                      protocol.Code
+	firstAttempt, nextAttempt time.Time
+}
+
+// maintainArtifacts activates the artifacts that 'cirrus site train' writes: for each table and
+// kind, the newest one that the budget covers.
+func (s *session) maintainArtifacts(ctx context.Context) {
+	activations := map[digest.Digest]*activation{}
+	for {
+		artifacts, err := s.site.ListArtifacts()
+		interval := artifactScanInterval
+		if err != nil {
+			slog.Warn("listing artifacts failed", "error", err)
+			interval = reconcileInterval
+		}
+		// References come first, because other sites' calibration batches wait for them.
+		for _, kind := range []state.Kind{state.KindReference, state.KindGenerator} {
+			isTableServed := map[string]bool{}
+			for _, artifact := range slices.Backward(artifacts) {
+				if artifact.Kind != kind || isTableServed[artifact.Table] {
+					continue
+				}
+				if activations[artifact.ID] == nil {
+					activations[artifact.ID] = &activation{firstAttempt: time.Now()}
+				}
+				s.advanceActivation(ctx, artifact, activations[artifact.ID])
+				isTableServed[artifact.Table] = activations[artifact.ID].code != protocol.CodeOverBudget
+			}
+		}
+		if rpc.Sleep(ctx, interval) != nil {
+			return
+		}
+	}
+}
+
+func (s *session) advanceActivation(ctx context.Context, artifact state.ArtifactInfo, progress *activation) {
+	if progress.isDone || time.Now().Before(progress.nextAttempt) {
+		return
+	}
+	var err error
+	if artifact.Kind == state.KindReference {
+		err = s.validator.activateReference(artifact.Table, artifact.ID)
+	} else {
+		err = s.calibrateGenerator(ctx, artifact)
+	}
+	if code := protocol.GetCode(err); err != nil && code != progress.code && ctx.Err() == nil {
+		slog.Warn("artifact is not in use yet", "kind", artifact.Kind, "table", artifact.Table, "id", artifact.ID, "error", err)
+	}
+	progress.isDone, progress.code = err == nil, protocol.GetCode(err)
+	progress.nextAttempt = time.Now().Add(min(time.Since(progress.firstAttempt)/activationBackoffDivisor, maxActivationBackoff))
+	if progress.code == protocol.CodeOverBudget {
+		progress.nextAttempt = progress.nextAttempt.Add(reconcileInterval)
+	}
+}
+
+func (s *session) calibrateGenerator(ctx context.Context, artifact state.ArtifactInfo) error {
+	request := PublishRequest{Table: artifact.Table, ReleaseID: GetCalibrationReleaseID(artifact.ID), GeneratorID: artifact.ID}
+	_, err := s.exchange.GetRelease(ctx, request.ReleaseID)
+	if protocol.GetCode(err) == protocol.CodeNotFound {
+		_, err = s.publisher.publishBatch(ctx, request, true)
+	}
+	return err
+}

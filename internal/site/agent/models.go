@@ -1,0 +1,95 @@
+package agent
+
+import (
+	"context"
+	"errors"
+	"io/fs"
+	"slices"
+
+	"github.com/hashicorp/golang-lru/v2/expirable"
+	"golang.org/x/sync/singleflight"
+
+	"cirrus.example/cirrus/internal/digest"
+	"cirrus.example/cirrus/internal/protocol"
+	"cirrus.example/cirrus/internal/schema"
+	"cirrus.example/cirrus/internal/site/state"
+)
+
+const cachedModelCount = 16
+
+// chargedModel is a decoded artifact whose charge both ledgers hold.
+type chargedModel[Model any] struct {
+	state.ArtifactInfo
+	schema         *schema.Schema
+	samplingSecret [32]byte
+	model          Model
+}
+
+// modelCache is the only source of generators and references, so none is used before its charge.
+type modelCache[Model any] struct {
+	// ctx is the session's, because concurrent callers share one load.
+	ctx     context.Context
+	charges *chargeRegistry
+	kind    state.Kind
+	decode  func(*schema.Schema, []byte) (Model, error)
+	models  *expirable.LRU[digest.Digest, *chargedModel[Model]]
+	loads   singleflight.Group
+}
+
+func newModelCache[Model any](
+	ctx context.Context, charges *chargeRegistry, kind state.Kind, decode func(*schema.Schema, []byte) (Model, error),
+) *modelCache[Model] {
+	models := expirable.NewLRU[digest.Digest, *chargedModel[Model]](cachedModelCount, nil, 0)
+	return &modelCache[Model]{ctx: ctx, charges: charges, kind: kind, decode: decode, models: models}
+}
+
+// getModel returns the artifact of table with the given ID, or the newest one if id is zero.
+func (c *modelCache[Model]) getModel(table string, id digest.Digest) (*chargedModel[Model], error) {
+	if id.IsZero() {
+		newest, err := listNewestArtifacts(c.charges.site, c.kind)
+		if err != nil {
+			return nil, err
+		}
+		if id = newest[table].ID; id.IsZero() {
+			return nil, protocol.NewError(protocol.CodeNotFound, "this site has no %s for table %q; run 'cirrus site train'", c.kind, table)
+		}
+	}
+	loaded, err, _ := c.loads.Do(table+"/"+id.String(), func() (any, error) {
+		if cached, isCached := c.models.Get(id); isCached && cached.Table == table {
+			return cached, nil
+		}
+		return c.loadModel(table, id)
+	})
+	return loaded.(*chargedModel[Model]), err
+}
+
+func (c *modelCache[Model]) loadModel(table string, id digest.Digest) (*chargedModel[Model], error) {
+	artifact, err := c.charges.site.LoadArtifact(id)
+	if errors.Is(err, fs.ErrNotExist) || err == nil && (artifact.Kind != c.kind || artifact.Table != table) {
+		return nil, protocol.NewError(protocol.CodeNotFound, "this site has no %s %s for table %q; 'cirrus site budget' lists them", c.kind, id, table)
+	} else if err != nil {
+		return nil, err
+	}
+	loaded := &chargedModel[Model]{ArtifactInfo: artifact.ArtifactInfo, samplingSecret: artifact.SamplingSecret}
+	if loaded.schema, err = c.charges.site.LoadSchema(table); err != nil {
+		return nil, err
+	}
+	if loaded.model, err = c.decode(loaded.schema, artifact.Model); err != nil {
+		return nil, err
+	}
+	if err := c.charges.reconcileLedgers(c.ctx, artifact.ArtifactInfo); err != nil {
+		return nil, err
+	}
+	c.models.Add(id, loaded)
+	return loaded, nil
+}
+
+// listNewestArtifacts returns each table's newest artifact of the given kind.
+func listNewestArtifacts(site *state.Site, kind state.Kind) (map[string]state.ArtifactInfo, error) {
+	artifacts, err := site.ListArtifacts()
+	newest := map[string]state.ArtifactInfo{}
+	for _, artifact := range slices.DeleteFunc(artifacts, func(a state.ArtifactInfo) bool { return a.Kind != kind }) {
+		newest[artifact.Table] = artifact
+	}
+	return newest, err
+}

@@ -1,0 +1,113 @@
+package agent
+
+import (
+	"cmp"
+	"context"
+	"crypto/hmac"
+	"crypto/sha256"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/semaphore"
+
+	"cirrus.example/cirrus/internal/batch"
+	"cirrus.example/cirrus/internal/digest"
+	"cirrus.example/cirrus/internal/generator"
+	"cirrus.example/cirrus/internal/protocol"
+	"cirrus.example/cirrus/internal/rpc"
+	"cirrus.example/cirrus/internal/site/exchange"
+)
+
+const (
+	// publishTimeout bounds the time from a request to its acknowledgement.
+	publishTimeout = 2 * time.Minute
+	// maxPublishCount bounds the requests that are queued or in progress.
+	maxPublishCount = 256
+	// maxRetryAfter is the longest refusal that is retried here; a longer one goes to the caller.
+	maxRetryAfter = 2 * time.Second
+	// memoryLimit bounds the batches that are being published, and those being scored, in bytes.
+	memoryLimit = 256 << 20
+	// minBatchWeight makes memoryLimit bound the number of small batches too.
+	minBatchWeight = 8 << 20
+)
+
+// PublishRequest asks for one release. Repeating it returns the first outcome.
+type PublishRequest struct {
+	Table     string `json:"table"`
+	ReleaseID string `json:"release_id"`
+	// RowCount defaults to batch.DefaultRowCount.
+	RowCount int `json:"row_count,omitempty"`
+	// GeneratorID defaults to the table's newest generator.
+	GeneratorID digest.Digest `json:"generator_id,omitzero"`
+}
+
+// publisher stores no batch between attempts: the rows follow from the generator and the release
+// ID, and the exchange's ledger decides which attempt counts. See journal/publish-without-spool.md.
+type publisher struct {
+	exchange     *exchange.Client
+	generators   *modelCache[generator.Generator]
+	memory       *semaphore.Weighted
+	publishCount atomic.Int64
+}
+
+func sampleBatch(source *chargedModel[generator.Generator], releaseID string, rowCount int) *batch.Batch {
+	mac := hmac.New(sha256.New, source.samplingSecret[:])
+	mac.Write([]byte(releaseID))
+	return source.model.Sample([32]byte(mac.Sum(nil)), rowCount)
+}
+
+// publishBatch returns the acknowledged release, which is usually still pending.
+func (p *publisher) publishBatch(ctx context.Context, request PublishRequest, isCalibration bool) (release protocol.Release, err error) {
+	request.RowCount = cmp.Or(request.RowCount, batch.DefaultRowCount)
+	if request.RowCount < 1 || request.RowCount > batch.MaxRowCount {
+		return release, protocol.NewError(protocol.CodeInvalid, "row_count is %d; expected 1 to %d", request.RowCount, batch.MaxRowCount)
+	}
+	if err := protocol.ValidateIdentifier("release_id", request.ReleaseID); err != nil {
+		return release, err
+	}
+	defer p.publishCount.Add(-1)
+	if p.publishCount.Add(1) > maxPublishCount {
+		return release, protocol.NewOverloadError(time.Second, "this site already has %d publishes in progress", maxPublishCount)
+	}
+	source, err := p.generators.getModel(request.Table, request.GeneratorID)
+	if err != nil {
+		return release, err
+	}
+	ctx, cancel := context.WithTimeout(ctx, publishTimeout)
+	defer cancel()
+	weight := int64(max(minBatchWeight, batch.ComputeSize(source.schema, request.RowCount)))
+	if p.memory.Acquire(ctx, weight) != nil {
+		return release, protocol.NewOverloadError(time.Second, "release %q timed out in this site's queue", request.ReleaseID)
+	}
+	defer p.memory.Release(weight)
+
+	manifest := protocol.Manifest{ReleaseID: request.ReleaseID, GeneratorID: source.ID, IsCalibration: isCalibration}
+	release, err = p.uploadBatch(ctx, manifest, sampleBatch(source, request.ReleaseID, request.RowCount))
+	if protocol.GetCode(err) == protocol.CodeConflict {
+		// A retry after retraining or an upgrade samples other rows, but is the same request.
+		first, lookupError := p.exchange.GetRelease(ctx, request.ReleaseID)
+		if protocol.IsTransient(lookupError) || lookupError == nil && first.IsCalibration == isCalibration && request.matchesRelease(first) {
+			return first, lookupError
+		}
+	}
+	return release, err
+}
+
+func (r PublishRequest) matchesRelease(release protocol.Release) bool {
+	return r.Table == release.Table && r.RowCount == release.RowCount && cmp.Or(r.GeneratorID, release.GeneratorID) == release.GeneratorID
+}
+
+// uploadBatch keeps its share of memoryLimit while the exchange is overloaded, so that the excess
+// is refused before it is sampled.
+func (p *publisher) uploadBatch(ctx context.Context, manifest protocol.Manifest, rows *batch.Batch) (protocol.Release, error) {
+	for {
+		release, err := p.exchange.UploadBatch(ctx, manifest, rows)
+		if protocol.GetCode(err) != protocol.CodeOverloaded {
+			return release, err
+		}
+		retryAfter := time.Duration(protocol.ConvertError(err).RetryAfterMs) * time.Millisecond
+		if retryAfter > maxRetryAfter || rpc.Sleep(ctx, retryAfter) != nil {
+			return release, err
+		}
+	}
+}

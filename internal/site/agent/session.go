@@ -1,0 +1,76 @@
+package agent
+
+import (
+	"context"
+	"log/slog"
+	"sync"
+
+	"golang.org/x/sync/semaphore"
+
+	"cirrus.example/cirrus/internal/digest"
+	"cirrus.example/cirrus/internal/generator"
+	"cirrus.example/cirrus/internal/protocol"
+	"cirrus.example/cirrus/internal/screen"
+	"cirrus.example/cirrus/internal/site/exchange"
+	"cirrus.example/cirrus/internal/site/state"
+)
+
+// session owns all network activity of an active site, so ending it stops all egress.
+type session struct {
+	site      *state.Site
+	exchange  *exchange.Client
+	charges   *chargeRegistry
+	publisher *publisher
+	validator *validator
+
+	ctx    context.Context
+	cancel context.CancelFunc
+	tasks  sync.WaitGroup
+}
+
+func startSession(ctx context.Context, site *state.Site, options Options) (*session, error) {
+	client, err := exchange.Open(site)
+	if err != nil {
+		return nil, err
+	}
+	s := &session{site: site, exchange: client, charges: &chargeRegistry{site, client, semaphore.NewWeighted(1)}}
+	s.ctx, s.cancel = context.WithCancel(ctx)
+	s.publisher = &publisher{
+		exchange:   client,
+		generators: newModelCache(s.ctx, s.charges, state.KindGenerator, generator.Load),
+		memory:     semaphore.NewWeighted(memoryLimit),
+	}
+	s.validator = &validator{
+		exchange:        client,
+		references:      newModelCache(s.ctx, s.charges, state.KindReference, screen.LoadReference),
+		memory:          semaphore.NewWeighted(memoryLimit),
+		cores:           semaphore.NewWeighted(int64(max(1, options.ValidatorCoreCount))),
+		buffers:         sync.Pool{New: func() any { return new([]byte) }},
+		activeSequences: map[uint64]struct{}{},
+		referenceIDs:    map[string]digest.Digest{},
+	}
+	for _, task := range []func(context.Context){
+		client.RPC.MaintainCertificate, s.maintainSchemas, s.maintainCharges, s.maintainArtifacts, s.validator.serveAssignments,
+	} {
+		s.tasks.Go(func() { task(s.ctx) })
+	}
+	for _, schedule := range options.Schedules {
+		s.tasks.Go(func() { s.publisher.runSchedule(s.ctx, schedule) })
+	}
+	return s, nil
+}
+
+// stop returns once no request is in progress.
+func (s *session) stop() {
+	s.cancel()
+	s.tasks.Wait()
+	s.exchange.Close()
+}
+
+func (s *session) maintainSchemas(ctx context.Context) {
+	s.exchange.WatchDirectory(ctx, func(directory *protocol.Directory) {
+		if err := saveSchemas(s.site, directory); err != nil {
+			slog.Warn("saving schemas failed", "error", err)
+		}
+	})
+}

@@ -1,0 +1,173 @@
+package agent
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"sync"
+	"time"
+
+	"cirrus.example/cirrus/internal/protocol"
+	"cirrus.example/cirrus/internal/rpc"
+	"cirrus.example/cirrus/internal/site/exchange"
+	"cirrus.example/cirrus/internal/site/state"
+)
+
+const statusCallTimeout = 3 * time.Second
+
+// Level is the severity of a Finding.
+type Level string
+
+// The levels.
+const (
+	LevelOK      Level = "ok"
+	LevelWarning Level = "warning"
+	LevelFailure Level = "failure"
+)
+
+// Finding is the result of one preflight check. Unless it is LevelOK, Detail gives the fix.
+type Finding struct {
+	Level   Level  `json:"level"`
+	Subject string `json:"subject"`
+	Detail  string `json:"detail"`
+}
+
+// StatusRequest selects the releases of a Status.
+type StatusRequest struct {
+	ReleaseCount int
+	ReleaseID    string
+}
+
+// Status is a site's preflight findings and releases.
+type Status struct {
+	Findings []Finding          `json:"findings"`
+	Releases []protocol.Release `json:"releases"`
+}
+
+// HasFailure reports whether a finding has LevelFailure.
+func (s *Status) HasFailure() bool {
+	return slices.ContainsFunc(s.Findings, func(finding Finding) bool { return finding.Level == LevelFailure })
+}
+
+func (s *Status) addFinding(level Level, subject, format string, arguments ...any) {
+	s.Findings = append(s.Findings, Finding{level, subject, fmt.Sprintf(format, arguments...)})
+}
+
+// GetStatus checks everything that publishing needs. It works without a running agent.
+func GetStatus(ctx context.Context, site *state.Site, request StatusRequest) *Status {
+	status := &Status{Releases: []protocol.Release{}}
+	status.checkLocalState(ctx, site)
+	client, err := exchange.Open(site)
+	if err != nil {
+		status.addFinding(LevelFailure, "exchange", "%v", err)
+		return status
+	}
+	defer client.Close()
+	status.checkCertificate(client.RPC.Identity.GetExpiry())
+	if directory := status.checkCoordinators(ctx, client, request); directory != nil {
+		status.checkStorageNodes(ctx, client.RPC, directory.StorageNodes)
+		status.checkTables(site, directory)
+	}
+	return status
+}
+
+func (s *Status) checkLocalState(ctx context.Context, site *state.Site) {
+	ctx, cancel := context.WithTimeout(ctx, statusCallTimeout)
+	defer cancel()
+	switch mode, err := (Control{site.Directory()}).ApplyMode(ctx); {
+	case err != nil:
+		s.addFinding(LevelFailure, "process", "%v", err)
+	case mode != exchange.ModeActive:
+		s.addFinding(LevelWarning, "process", "the mode is %s; run 'cirrus site resume'", mode)
+	default:
+		s.addFinding(LevelOK, "process", "running")
+	}
+	if local, err := site.GetBudget(); err != nil {
+		s.addFinding(LevelFailure, "local budget", "%v", err)
+	} else {
+		s.addFinding(LevelOK, "local budget", "spent epsilon %g of %g", local.Spent.Epsilon(), local.Cap.Epsilon())
+	}
+}
+
+func (s *Status) checkCertificate(expiry time.Time) {
+	if date := expiry.UTC().Format(time.DateOnly); time.Now().After(expiry) {
+		s.addFinding(LevelFailure, "certificate", "expired on %s; check this machine's clock, or ask the operator for a new invitation", date)
+	} else {
+		s.addFinding(LevelOK, "certificate", "valid until %s", date)
+	}
+}
+
+func (s *Status) checkCoordinators(ctx context.Context, client *exchange.Client, request StatusRequest) *protocol.Directory {
+	ctx, cancel := context.WithTimeout(ctx, statusCallTimeout)
+	defer cancel()
+	directory, err := client.GetDirectory(ctx)
+	var account protocol.Account
+	if err == nil {
+		account, err = client.GetAccount(ctx)
+	}
+	if err == nil {
+		s.addFinding(LevelOK, "exchange budget", "spent epsilon %g of %g", account.Spent.Epsilon(), account.Cap.Epsilon())
+		err = s.loadReleases(ctx, client, request)
+	}
+	if protocol.IsTransient(err) {
+		s.addFinding(LevelFailure, "coordinators", "%v; allow outbound TCP to %v, or set proxy in profile.json", err, client.RPC.GetCoordinators())
+	} else if err != nil {
+		s.addFinding(LevelFailure, "exchange", "%v", err)
+	}
+	return directory
+}
+
+func (s *Status) loadReleases(ctx context.Context, client *exchange.Client, request StatusRequest) error {
+	if request.ReleaseID == "" {
+		releases, err := client.ListReleases(ctx, protocol.ListReleasesRequest{MaxCount: request.ReleaseCount})
+		s.Releases = append(s.Releases, releases...)
+		return err
+	}
+	release, err := client.GetRelease(ctx, request.ReleaseID)
+	if err == nil {
+		s.Releases = append(s.Releases, release)
+	}
+	return err
+}
+
+func (s *Status) checkStorageNodes(ctx context.Context, client *rpc.Client, nodes []protocol.Node) {
+	ctx, cancel := context.WithTimeout(ctx, statusCallTimeout)
+	defer cancel()
+	unreachable := rpc.ListAddresses(nodes)
+	var probes sync.WaitGroup
+	for index, node := range nodes {
+		probes.Go(func() {
+			if _, err := rpc.Call(ctx, client, node.Address, protocol.GetCheckpoint, protocol.CheckpointRequest{}); err == nil {
+				unreachable[index] = ""
+			}
+		})
+	}
+	probes.Wait()
+	unreachable = slices.DeleteFunc(unreachable, func(address string) bool { return address == "" })
+	switch len(unreachable) {
+	case 0:
+		s.addFinding(LevelOK, "storage nodes", "all %d answer", len(nodes))
+	case len(nodes):
+		s.addFinding(LevelFailure, "storage nodes", "none answers; allow outbound TCP to %v", unreachable)
+	default:
+		s.addFinding(LevelWarning, "storage nodes", "%v do not answer; check the firewall, or tell the operator", unreachable)
+	}
+}
+
+func (s *Status) checkTables(site *state.Site, directory *protocol.Directory) {
+	generators, err := listNewestArtifacts(site, state.KindGenerator)
+	if err != nil {
+		s.addFinding(LevelFailure, "artifacts", "%v", err)
+		return
+	}
+	for _, table := range directory.Tables {
+		switch subject := "table " + table.Name; {
+		case generators[table.Name].ID.IsZero():
+			s.addFinding(LevelWarning, subject, "no generator; run 'cirrus site check', then 'cirrus site train'")
+		case !table.IsCalibrated:
+			s.addFinding(LevelWarning, subject, "trained; the table opens once enough sites have trained and are running")
+		default:
+			s.addFinding(LevelOK, subject, "ready to publish")
+		}
+	}
+}
