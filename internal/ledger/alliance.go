@@ -20,7 +20,6 @@ type allianceRecord struct {
 	StorageNodes     []protocol.Node
 	NextStorageNodes []protocol.Node
 	StorageEpoch     uint64
-	SiteCount        int
 	ColluderCount    int
 }
 
@@ -102,12 +101,7 @@ func GetDirectory(store kv.Reader) *protocol.Directory {
 type SetColluderCount protocol.Tolerance
 
 func (c SetColluderCount) apply(tx *transaction) (protocol.Empty, error) {
-	activeCount := 0
-	for _, member := range members.scan(tx, "") {
-		if member.Role == protocol.RoleSite && !member.IsSuspended {
-			activeCount++
-		}
-	}
+	activeCount := countActiveSites(tx)
 	// A publisher needs 2c+1 other sites.
 	minCount := panel.GetDefaultColluderCount(activeCount)
 	maxCount := max(minCount, (activeCount-2)/2)
@@ -117,6 +111,20 @@ func (c SetColluderCount) apply(tx *transaction) (protocol.Empty, error) {
 	}
 	tx.setColluderCount(c.ColluderCount)
 	return protocol.Empty{}, nil
+}
+
+func countActiveSites(store kv.Reader) (count int) {
+	for _, member := range members.scan(store, "") {
+		if member.Role == protocol.RoleSite && !member.IsSuspended {
+			count++
+		}
+	}
+	return count
+}
+
+// raiseColluderCount follows a growing alliance. Only the operator lowers the count.
+func (tx *transaction) raiseColluderCount() {
+	tx.setColluderCount(max(alliance.get(tx).ColluderCount, panel.GetDefaultColluderCount(countActiveSites(tx))))
 }
 
 func (tx *transaction) setColluderCount(count int) {

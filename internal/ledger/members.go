@@ -7,7 +7,6 @@ import (
 
 	"cirrus.example/cirrus/internal/digest"
 	"cirrus.example/cirrus/internal/kv"
-	"cirrus.example/cirrus/internal/panel"
 	"cirrus.example/cirrus/internal/protocol"
 )
 
@@ -133,10 +132,9 @@ func (c Join) apply(tx *transaction) (protocol.Peer, error) {
 	tx.actor = member.Peer
 	tx.recordAction(protocol.Event{Member: &member}, "joined as %s", member.Role)
 	if member.Role == protocol.RoleSite {
+		tx.actor = protocol.Peer{}
 		tx.setLimits(protocol.Limits{Site: c.Name, Cap: invitation.Cap, QuotaBytes: DefaultQuotaBytes})
-		tx.updateAlliance(func(record *allianceRecord) { record.SiteCount++ })
-		record := alliance.get(tx)
-		tx.setColluderCount(max(record.ColluderCount, panel.GetDefaultColluderCount(record.SiteCount)))
+		tx.raiseColluderCount()
 	}
 	return member.Peer, nil
 }

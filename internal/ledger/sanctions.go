@@ -60,6 +60,7 @@ func (c SetSuspension) apply(tx *transaction) (empty protocol.Empty, err error) 
 	} else {
 		tx.recordAction(event, "reinstated %s: %s", c.Name, c.Reason)
 		tx.clearPenalties(c.Name)
+		tx.raiseColluderCount()
 	}
 	return empty, nil
 }

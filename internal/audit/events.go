@@ -1,0 +1,154 @@
+package audit
+
+import (
+	"fmt"
+	"runtime"
+
+	"golang.org/x/sync/errgroup"
+
+	"cirrus.example/cirrus/internal/digest"
+	"cirrus.example/cirrus/internal/protocol"
+)
+
+// verifier is the state that the events so far imply.
+type verifier struct {
+	sites         map[string]*SiteReport
+	tables        map[string]*tableState
+	colluderCount int
+	pool          merkleRange
+	lastRecall    *protocol.Entry
+	actions       []Action
+
+	lastSequence uint64
+	pending      map[uint64]*Release
+	// usedKeys holds truncated digests of all release IDs and contents.
+	usedKeys map[[16]byte]struct{}
+	visit    func(*Release)
+	// signatures verifies in parallel, because that takes most of the time.
+	signatures errgroup.Group
+}
+
+func newVerifier(visit func(*Release)) *verifier {
+	if visit == nil {
+		visit = func(*Release) {}
+	}
+	v := &verifier{
+		sites: map[string]*SiteReport{}, tables: map[string]*tableState{}, lastRecall: new(protocol.Entry),
+		pending: map[uint64]*Release{}, usedKeys: map[[16]byte]struct{}{}, visit: visit,
+	}
+	v.signatures.SetLimit(runtime.GOMAXPROCS(0))
+	return v
+}
+
+func (v *verifier) checkEvent(event *protocol.Event) error {
+	defer v.addAction(event)
+	switch {
+	case event.Submission != nil:
+		return v.checkSubmission(event)
+	case event.Scores != nil:
+		return v.checkScores(event)
+	case event.Verdict != nil:
+		return v.checkSanction(event)
+	case event.Entry != nil:
+		return v.addEntry(event.Entry)
+	case event.Policy != nil:
+		return v.addPolicy(event)
+	case event.Limits != nil:
+		return v.setLimits(event.Limits)
+	case event.Charge != nil:
+		return v.addCharge(event)
+	case event.Member != nil && event.Member.Role == protocol.RoleSite:
+		return v.addSite(event.Member)
+	case event.Suspension != nil:
+		v.setSuspension(event.Suspension)
+	case event.Table != nil:
+		return v.addTable(event.Table)
+	case event.Tolerance != nil:
+		v.colluderCount = event.Tolerance.ColluderCount
+		v.invalidatePolicies()
+	}
+	return nil
+}
+
+func (v *verifier) findSite(name string) (*SiteReport, error) {
+	if v.sites[name] == nil {
+		return nil, fmt.Errorf("site %q has not joined", name)
+	}
+	return v.sites[name], nil
+}
+
+func (v *verifier) addSite(member *protocol.Member) error {
+	if v.sites[member.Name] != nil {
+		return fmt.Errorf("site %q joined twice", member.Name)
+	}
+	v.sites[member.Name] = &SiteReport{Name: member.Name, signingKey: member.SigningKey, artifacts: map[digest.Digest]*ArtifactReport{}}
+	v.invalidatePolicies()
+	return nil
+}
+
+func (v *verifier) setLimits(limits *protocol.Limits) error {
+	site, err := v.findSite(limits.Site)
+	if err != nil {
+		return err
+	}
+	site.Cap = limits.Cap
+	return site.checkBalance()
+}
+
+func (s *SiteReport) checkBalance() error {
+	if s.Spent.Exceeds(s.Cap) {
+		return fmt.Errorf("site %q has spent %s, which exceeds its cap of %s", s.Name, s.Spent, s.Cap)
+	}
+	return nil
+}
+
+func (v *verifier) addCharge(event *protocol.Event) error {
+	charge := event.Charge
+	site, err := v.findSite(event.Actor)
+	if err != nil {
+		return err
+	}
+	table, err := v.findTable(charge.Table)
+	if err != nil {
+		return err
+	}
+	if site.artifacts[charge.ArtifactID] != nil || charge.Cost.Validate() != nil {
+		return fmt.Errorf("artifact %s is charged twice or at an invalid cost", charge.ArtifactID)
+	}
+	artifact := &ArtifactReport{Charge: *charge, TimeMs: event.TimeMs}
+	site.artifacts[charge.ArtifactID], site.Artifacts = artifact, append(site.Artifacts, artifact)
+	site.Spent = site.Spent.Add(charge.Cost)
+	if charge.Kind == protocol.ArtifactReference {
+		table.validators[site.Name], table.isPolicyChecked = site, false
+	}
+	return site.checkBalance()
+}
+
+func (v *verifier) setSuspension(suspension *protocol.Suspension) {
+	site := v.sites[suspension.Name]
+	if site == nil {
+		return
+	}
+	site.IsSuspended = suspension.IsSuspended
+	for _, artifact := range site.Artifacts {
+		artifact.HasFailedWindow = artifact.HasFailedWindow && site.IsSuspended
+	}
+	v.invalidatePolicies()
+}
+
+func (v *verifier) addEntry(entry *protocol.Entry) error {
+	if entry.Kind == protocol.EntryBatch {
+		return fmt.Errorf("release %q of %q enters the pool without a verdict", entry.ReleaseID, entry.Site)
+	}
+	if entry.Kind == protocol.EntryRecall {
+		site, err := v.findSite(entry.Site)
+		if err != nil {
+			return err
+		}
+		if generator := site.artifacts[entry.GeneratorID]; generator != nil && entry.ReleaseID == "" {
+			generator.IsRecalled = true
+		}
+		v.lastRecall = entry
+	}
+	return v.pool.appendEntry(*entry)
+}

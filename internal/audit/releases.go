@@ -1,0 +1,145 @@
+package audit
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+
+	"cirrus.example/cirrus/internal/digest"
+	"cirrus.example/cirrus/internal/panel"
+	"cirrus.example/cirrus/internal/protocol"
+)
+
+// queueSignature checks in the background that the named site signed statement.
+func queueSignature[T protocol.Statement](v *verifier, event *protocol.Event, name string, statement protocol.Signed[T]) error {
+	site, err := v.findSite(name)
+	if err != nil {
+		return err
+	}
+	v.signatures.Go(func() error {
+		if statement.VerifySignature(site.signingKey) != nil {
+			return fmt.Errorf("event %d: the signature of %q is invalid", event.Index, name)
+		}
+		return nil
+	})
+	return nil
+}
+
+func (v *verifier) checkSubmission(event *protocol.Event) error {
+	submission, manifest := event.Submission, &event.Submission.Manifest
+	table, err := v.findTable(manifest.Table)
+	if err != nil {
+		return err
+	}
+	generator, err := v.findGenerator(manifest)
+	signed := protocol.Signed[protocol.Manifest]{Statement: *manifest, Signature: submission.Signature}
+	if err = cmp.Or(err, v.checkUniqueness(submission), v.checkPolicy(table, submission.PolicyIndex),
+		submission.Inspection.Validate(table.InspectionChecks), queueSignature(v, event, manifest.Site, signed)); err != nil {
+		return err
+	}
+	release := &Release{panel.NewState(event, table.policyEvent.Policy), protocol.Verdict{Sequence: submission.Sequence, State: protocol.StatePending}}
+	if rules := release.GetRules(); rules.ValidatorCount < rules.GetMinValidatorCount() || (!table.IsCalibrated && !manifest.IsCalibration) {
+		return fmt.Errorf("table %q lacked the validators or the calibration for a release", table.Name)
+	}
+	v.pending[submission.Sequence] = release
+	generator.UploadedCount++
+	for index, declared := range table.InspectionChecks {
+		if declared.IsWindow && !manifest.IsCalibration && submission.Inspection[index] > table.InspectionThresholds[index] {
+			generator.HasFailedWindow = true
+		}
+	}
+	passesInspection := manifest.IsCalibration || panel.IsPassing(submission.Inspection, table.InspectionThresholds)
+	if !passesInspection || generator.HasFailedWindow || generator.IsRecalled {
+		return v.checkVerdict(event, release, protocol.StateRejected)
+	}
+	return v.checkVerdict(event, release, protocol.StatePending)
+}
+
+func (v *verifier) findGenerator(manifest *protocol.Manifest) (*ArtifactReport, error) {
+	site, err := v.findSite(manifest.Site)
+	if err != nil {
+		return nil, err
+	}
+	if site.IsSuspended {
+		return nil, fmt.Errorf("site %q published while suspended", site.Name)
+	}
+	generator := site.artifacts[manifest.GeneratorID]
+	if generator == nil || generator.Kind != protocol.ArtifactGenerator || generator.Table != manifest.Table {
+		return nil, fmt.Errorf("generator %s of %q was not charged", manifest.GeneratorID, site.Name)
+	}
+	return generator, nil
+}
+
+func (v *verifier) checkUniqueness(submission *protocol.Submission) error {
+	if v.lastSequence++; submission.Sequence != v.lastSequence {
+		return fmt.Errorf("the release has sequence %d; expected %d", submission.Sequence, v.lastSequence)
+	}
+	manifest := &submission.Manifest
+	for _, key := range []digest.Digest{digest.Sum([]byte(manifest.Site + "/" + manifest.ReleaseID)), manifest.ContentDigest} {
+		if _, isUsed := v.usedKeys[[16]byte(key[:])]; isUsed {
+			return fmt.Errorf("the ID or the content of release %q of %q is registered twice", manifest.ReleaseID, manifest.Site)
+		}
+		v.usedKeys[[16]byte(key[:])] = struct{}{}
+	}
+	return nil
+}
+
+func (v *verifier) checkScores(event *protocol.Event) error {
+	release := v.pending[event.Scores.Sequence]
+	if release == nil {
+		return fmt.Errorf("release %d is scored but not pending", event.Scores.Sequence)
+	}
+	_, err := release.AddScores(event.Scores, func(score protocol.Signed[protocol.Score]) error {
+		return queueSignature(v, event, score.Statement.Validator, score)
+	})
+	if err != nil {
+		return errors.New(protocol.ConvertError(err).Message)
+	}
+	state := release.DecideState()
+	if state == protocol.StateAccepted || state == protocol.StateRejected {
+		for _, score := range release.Scores {
+			v.sites[score.Validator].AddScore(release.IsPassing(score), state)
+		}
+	}
+	return v.checkVerdict(event, release, state)
+}
+
+// checkSanction checks a verdict without scores, which only a suspension or a recall can cause.
+func (v *verifier) checkSanction(event *protocol.Event) error {
+	release := v.pending[event.Verdict.Sequence]
+	if release == nil {
+		return fmt.Errorf("release %d gets a verdict but is not pending", event.Verdict.Sequence)
+	}
+	if !v.sites[release.Manifest.Site].IsSuspended && !release.IsSelectedBy(v.lastRecall) {
+		return fmt.Errorf("release %d gets a verdict without scores, a suspension or a recall", release.Sequence)
+	}
+	return v.checkVerdict(event, release, protocol.StateRejected)
+}
+
+// checkVerdict compares the verdict in event, if any, with the recomputed state of release.
+func (v *verifier) checkVerdict(event *protocol.Event, release *Release, expected protocol.ReleaseState) error {
+	if event.Verdict != nil {
+		release.Verdict = *event.Verdict
+	}
+	if release.Verdict.State != expected || release.Verdict.Sequence != release.Sequence {
+		return fmt.Errorf("release %d is recorded as %q, but the rules make it %q", release.Sequence, release.Verdict.State, expected)
+	}
+	manifest := &release.Manifest
+	site := v.sites[manifest.Site]
+	generator := site.artifacts[manifest.GeneratorID]
+	switch expected {
+	case protocol.StatePending:
+		return nil
+	case protocol.StateCalibrated:
+		v.tables[manifest.Table].addCalibration(release)
+	case protocol.StateAccepted:
+		if err := v.pool.appendEntry(*release.NewEntry(generator.Cost, event.TimeMs)); err != nil || release.Verdict.Version != v.pool.version {
+			return cmp.Or(err, fmt.Errorf("release %d has version %d; expected %d", release.Sequence, release.Verdict.Version, v.pool.version))
+		}
+	}
+	site.AddVerdict(manifest, expected)
+	generator.AddVerdict(manifest, expected)
+	delete(v.pending, release.Sequence)
+	v.visit(release)
+	return nil
+}

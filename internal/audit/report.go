@@ -1,0 +1,95 @@
+package audit
+
+import (
+	"crypto/ed25519"
+	"maps"
+	"slices"
+
+	"cirrus.example/cirrus/internal/digest"
+	"cirrus.example/cirrus/internal/protocol"
+)
+
+// Report summarizes a verified export.
+type Report struct {
+	PoolID string `json:"pool_id"`
+	Head
+	ReleaseCount uint64 `json:"release_count"`
+	PendingCount int    `json:"pending_count"`
+	// Sites is sorted by name.
+	Sites []*SiteReport `json:"sites,omitempty"`
+	// Actions lists every administrative change, oldest first.
+	Actions []Action `json:"actions,omitempty"`
+}
+
+// SiteReport is everything that the trail records about one hospital.
+type SiteReport struct {
+	Name        string `json:"name"`
+	IsSuspended bool   `json:"is_suspended"`
+	protocol.Balance
+	protocol.ReleaseCounts
+	protocol.VotingRecord
+	// Artifacts lists the site's charges, oldest first.
+	Artifacts []*ArtifactReport `json:"artifacts"`
+
+	signingKey ed25519.PublicKey
+	artifacts  map[digest.Digest]*ArtifactReport
+}
+
+// ArtifactReport is one charge and, for a generator, the batches sampled from it.
+type ArtifactReport struct {
+	protocol.Charge
+	TimeMs int64 `json:"time_ms"`
+	// UploadedCount also counts calibration batches and pending ones.
+	UploadedCount int64 `json:"uploaded_count"`
+	protocol.ReleaseCounts
+	HasFailedWindow bool `json:"has_failed_window"`
+	IsRecalled      bool `json:"is_recalled"`
+}
+
+// Action is an administrative change.
+type Action struct {
+	EventIndex uint64 `json:"event_index"`
+	TimeMs     int64  `json:"time_ms"`
+	// Actor is empty for a change that the ledger made by itself.
+	Actor       string `json:"actor"`
+	Description string `json:"description"`
+	// Subject is the member that the change concerns, or empty.
+	Subject string `json:"subject,omitempty"`
+}
+
+func (v *verifier) addAction(event *protocol.Event) {
+	if event.Action == "" {
+		return
+	}
+	action := Action{EventIndex: event.Index, TimeMs: event.TimeMs, Actor: event.Actor, Description: event.Action}
+	switch {
+	case event.Member != nil:
+		action.Subject = event.Member.Name
+	case event.Limits != nil:
+		action.Subject = event.Limits.Site
+	case event.Suspension != nil:
+		action.Subject = event.Suspension.Name
+	case event.Entry != nil:
+		action.Subject = event.Entry.Site
+	}
+	v.actions = append(v.actions, action)
+}
+
+func (v *verifier) finishReport(poolID string, head Head) *Report {
+	for _, sequence := range slices.Sorted(maps.Keys(v.pending)) {
+		v.visit(v.pending[sequence])
+	}
+	report := &Report{PoolID: poolID, Head: head, ReleaseCount: v.lastSequence, PendingCount: len(v.pending), Actions: v.actions}
+	for _, name := range slices.Sorted(maps.Keys(v.sites)) {
+		report.Sites = append(report.Sites, v.sites[name])
+	}
+	return report
+}
+
+// SelectSite removes everything that does not concern the named site, and reports whether
+// that site exists.
+func (r *Report) SelectSite(name string) bool {
+	r.Sites = slices.DeleteFunc(r.Sites, func(site *SiteReport) bool { return site.Name != name })
+	r.Actions = slices.DeleteFunc(r.Actions, func(action Action) bool { return action.Subject != name })
+	return len(r.Sites) > 0
+}

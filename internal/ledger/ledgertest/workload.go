@@ -1,0 +1,177 @@
+package ledgertest
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"strings"
+	"sync"
+
+	"cirrus.example/cirrus/internal/dp/budget"
+	"cirrus.example/cirrus/internal/kv"
+	"cirrus.example/cirrus/internal/ledger"
+	"cirrus.example/cirrus/internal/protocol"
+)
+
+const (
+	poisonPrefix = "poison-"
+	// generatorVariantCount generators of extraGeneratorCost each do not fit under SiteCap.
+	generatorVariantCount = 4
+)
+
+var extraGeneratorCost = budget.Budget{MicroEpsilon: 3_000_000, PicoDelta: 1_000}
+
+// Workload generates a seeded stream of commands: charges up to and past the caps, honest and
+// poisoned releases, retries, conflicts, scores with silent validators, and sanctions. The first
+// sites collude: they always answer, pass poison and fail everything else.
+//
+// The commands may be lost, repeated, reordered, or derived from a stale store.
+type Workload struct {
+	random    *rand.Rand
+	initial   *Ledger
+	directory *protocol.Directory
+	siteCount int
+	timeMs    int64
+	history   []func() []byte
+
+	// The invariants compare each store with what any earlier store showed.
+	seenEntries  []string
+	seenReleases []protocol.Release
+}
+
+func newCalibratedLedger(siteCount int, isSigned bool) (*Ledger, *protocol.Directory) {
+	initial := NewLedger(siteCount, isSigned)
+	initial.CalibrateTable()
+	return initial, ledger.GetDirectory(initial)
+}
+
+const smallSiteCount = 7
+
+var getSmallLedger = sync.OnceValues(func() (*Ledger, *protocol.Directory) { return newCalibratedLedger(smallSiteCount, false) })
+
+// NewWorkload returns a cheap workload for simulations: few sites and no signatures.
+func NewWorkload(seed uint64) *Workload {
+	w := &Workload{random: rand.New(rand.NewPCG(seed, 0)), siteCount: smallSiteCount}
+	w.initial, w.directory = getSmallLedger()
+	return w
+}
+
+// NewSignedWorkload returns a workload with real signatures.
+func NewSignedWorkload(seed uint64, siteCount int) *Workload {
+	w := &Workload{random: rand.New(rand.NewPCG(seed, 0)), siteCount: siteCount}
+	w.initial, w.directory = newCalibratedLedger(siteCount, true)
+	return w
+}
+
+// Initialize writes an alliance that is ready for releases to an empty store.
+func (w *Workload) Initialize(store kv.ReadWriter) {
+	for key, value := range w.initial.Scan(nil, []byte{0xff}) {
+		store.Set(key, value)
+	}
+}
+
+// Apply executes a command of this workload, and returns a *ledger.Result.
+func (w *Workload) Apply(store kv.ReadWriter, command []byte) any { return w.initial.Apply(store, command) }
+
+// NextCommand returns a command that a leader with the given store might propose.
+func (w *Workload) NextCommand(store kv.Reader) []byte {
+	w.timeMs += w.random.Int64N(60_000)
+	var encode func() []byte
+	switch percentile := w.random.IntN(100); {
+	case percentile < 15 && len(w.history) > 0:
+		return w.history[w.random.IntN(len(w.history))]()
+	case percentile < 25:
+		encode = w.drawCharge()
+	case percentile < 30:
+		encode = w.drawOperatorAction()
+	case percentile < 55:
+		encode = w.drawRegistration()
+	default:
+		encode = w.drawScores(store)
+	}
+	w.history = append(w.history, encode)
+	return encode()
+}
+
+// bindCommand returns a function that encodes command with the time of each attempt.
+func bindCommand[Value any](w *Workload, actor protocol.Peer, command ledger.Command[Value]) func() []byte {
+	return func() []byte { return ledger.EncodeCommand(actor, w.initial.TimeMs+w.timeMs, command) }
+}
+
+func (w *Workload) drawSite() string { return GetSiteName(w.random.IntN(w.siteCount)) }
+
+func (w *Workload) drawBool(probability float64) bool { return w.random.Float64() < probability }
+
+func (w *Workload) isColluder(site string) bool { return site < GetSiteName(w.directory.ColluderCount) }
+
+func isPoisoned(releaseID string) bool { return strings.HasPrefix(releaseID, poisonPrefix) }
+
+func (w *Workload) drawExtraGenerator(site string) protocol.Charge {
+	id := MakeDigest(site, w.random.IntN(generatorVariantCount))
+	return protocol.Charge{ArtifactID: id, Kind: protocol.ArtifactGenerator, Table: TableName, Cost: extraGeneratorCost}
+}
+
+func (w *Workload) drawCharge() func() []byte {
+	site := w.drawSite()
+	return bindCommand(w, GetSitePeer(site), ledger.ChargeArtifact(w.drawExtraGenerator(site)))
+}
+
+func (w *Workload) drawOperatorAction() func() []byte {
+	site := w.drawSite()
+	switch w.random.IntN(4) {
+	case 0:
+		return bindCommand(w, Operator, ledger.SetLimits{Site: site, Cap: budget.Budget{MicroEpsilon: w.random.Int64N(SiteCap.MicroEpsilon)}})
+	case 1:
+		recall := ledger.Recall{RequestID: fmt.Sprint(len(w.history)), Site: site, Reason: "poison"}
+		if w.drawBool(0.5) {
+			recall.GeneratorID = w.drawExtraGenerator(site).ArtifactID
+		}
+		return bindCommand(w, Operator, recall)
+	}
+	// Only the last site is ever suspended, so that enough validators remain.
+	return bindCommand(w, Operator, ledger.SetSuspension{Name: GetSiteName(w.siteCount - 1), IsSuspended: w.drawBool(0.4), Reason: "review"})
+}
+
+func (w *Workload) drawRegistration() func() []byte {
+	site, releaseID := w.drawSite(), fmt.Sprint(len(w.history))
+	if w.drawBool(0.1) {
+		releaseID = "reused"
+	}
+	if w.isColluder(site) {
+		releaseID = poisonPrefix + releaseID
+	}
+	manifest := NewManifest(site, TableName, releaseID)
+	manifest.ContentDigest, manifest.IsCalibration = MakeDigest(len(w.history)), w.drawBool(0.05)
+	if w.drawBool(0.05) {
+		manifest.ContentDigest = MakeDigest("reused")
+	}
+	if w.drawBool(0.2) {
+		manifest.GeneratorID = w.drawExtraGenerator(site).ArtifactID
+	}
+	registration := NewRegistration(w.directory, signStatement(w.initial, site, manifest))
+	if w.drawBool(0.03) {
+		registration.Inspection[w.random.IntN(len(registration.Inspection))] = 100
+	}
+	return func() []byte {
+		// As at a real leader, each attempt draws another seed.
+		return bindCommand(w, StorageNode, ledger.RegisterRelease{ReleaseRegistration: registration, Seed: MakeDigest(w.random.Uint64())})()
+	}
+}
+
+func (w *Workload) drawScores(store kv.Reader) func() []byte {
+	states := ledger.ListPanels(store)
+	if len(states) == 0 {
+		return w.drawRegistration()
+	}
+	state := &states[w.random.IntN(len(states))]
+	validatorCount := state.GetRules().ValidatorCount
+	command := ledger.RecordScores{Sequence: state.Sequence, InvitedCount: validatorCount - w.random.IntN(validatorCount/2)}
+	for _, validator := range state.ListValidators(command.InvitedCount) {
+		if w.isColluder(validator) || w.drawBool(0.8) {
+			isPassing := w.isColluder(validator) == isPoisoned(state.Manifest.ReleaseID)
+			statistics := NewStatistics(len(state.Policy.ReferenceThresholds), isPassing)
+			statistics[1] = w.random.Float64()
+			command.Scores = append(command.Scores, w.initial.NewScore(state, validator, statistics))
+		}
+	}
+	return bindCommand(w, Coordinator, command)
+}
