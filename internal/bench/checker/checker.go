@@ -60,6 +60,7 @@ func FindViolations(h *history.History, clockSkew time.Duration) []Violation {
 	c.checkVersions()
 	c.checkLatest(clockSkew)
 	c.checkScreening()
+	c.checkVerdicts()
 
 	violations := []Violation{}
 	for _, promise := range slices.Sorted(maps.Keys(c.violations)) {

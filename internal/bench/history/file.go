@@ -30,6 +30,8 @@ func indexEventTypes() (map[reflect.Type]string, map[string]int) {
 
 // Recorder writes one line, {"<type>": <event>}, for each event. It is safe for concurrent use.
 type Recorder struct {
+	Clock
+
 	mutex  sync.Mutex
 	file   *os.File
 	writer *bufio.Writer
@@ -37,9 +39,9 @@ type Recorder struct {
 }
 
 // OpenRecorder appends to the history at path, which it creates if necessary.
-func OpenRecorder(path string) (*Recorder, error) {
+func OpenRecorder(path string, clock Clock) (*Recorder, error) {
 	file, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o644)
-	return &Recorder{file: file, writer: bufio.NewWriterSize(file, 1<<16)}, err
+	return &Recorder{Clock: clock, file: file, writer: bufio.NewWriterSize(file, 1<<16)}, err
 }
 
 // RecordEvent appends event, whose type must be an element type of History. Close reports errors.

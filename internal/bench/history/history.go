@@ -30,6 +30,8 @@ type History struct {
 	Crashes       []Crash        `event:"crash"`
 	Usages        []Usage        `event:"usage"`
 	Listings      []Listing      `event:"listing"`
+	Policies      []Policy       `event:"policy"`
+	Panels        []Panel        `event:"panel"`
 	Fetches       []Fetch        `event:"fetch"`
 	Verifications []Verification `event:"verification"`
 }
@@ -155,8 +157,8 @@ type Read struct {
 // Fault is the interval in which a process was under a fault.
 type Fault struct {
 	Interval
-	Action string `json:"action"`
-	Victim string `json:"victim"`
+	Action string        `json:"action"`
+	Victim protocol.Peer `json:"victim"`
 }
 
 // Repair is the interval from the return of storage nodes to full redundancy.
@@ -191,6 +193,20 @@ type Listing struct {
 	// Root is the signed root hash, against which the entries were verified.
 	Root string `json:"root,omitempty"`
 	Outcome
+}
+
+// Policy is an event of the audit trail to which registrations refer by Index.
+type Policy struct {
+	Index  uint64          `json:"index"`
+	Policy protocol.Policy `json:"policy"`
+}
+
+// Panel collects the events of the audit trail that concern one release.
+type Panel struct {
+	Registration protocol.Registration  `json:"registration"`
+	InvitedCount int                    `json:"invited_count"`
+	Scores       []protocol.ScoreRecord `json:"scores"`
+	Verdicts     []protocol.Verdict     `json:"verdicts"`
 }
 
 // Fetch is a download of an acknowledged batch after the load.

@@ -50,7 +50,7 @@ func buildReleases(h *history.History) []*release {
 			}
 		}
 		r.hasFaultySite = slices.ContainsFunc(h.Faults, func(fault history.Fault) bool {
-			return fault.Victim == key.Site && fault.Start <= r.acknowledgedTime && r.Time <= fault.End
+			return fault.Victim.Name == key.Site && fault.Start <= r.acknowledgedTime && r.Time <= fault.End
 		})
 		releases, releasesByKey[key] = append(releases, r), r
 	}

@@ -124,8 +124,9 @@ func measureInterval(interval history.Interval, hasEnded bool) Number {
 
 func countEvidence(h *history.History) Evidence {
 	evidence := Evidence{
-		CallCount:  len(h.Publishes) + len(h.Statuses) + len(h.Charges) + len(h.Accounts) + len(h.LatestReads),
-		FetchCount: len(h.Fetches),
+		CallCount:    len(h.Publishes) + len(h.Statuses) + len(h.Charges) + len(h.Accounts) + len(h.LatestReads),
+		FetchCount:   len(h.Fetches),
+		VerdictCount: len(h.Panels),
 	}
 	for _, listing := range h.Listings {
 		if listing.Code == "" {

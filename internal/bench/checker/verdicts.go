@@ -1,0 +1,131 @@
+package checker
+
+import (
+	"crypto/ed25519"
+	"errors"
+	"fmt"
+	"math"
+	"slices"
+
+	"gonum.org/v1/gonum/stat/combin"
+
+	"cirrus.example/cirrus/internal/bench/history"
+	"cirrus.example/cirrus/internal/panel"
+	"cirrus.example/cirrus/internal/protocol"
+)
+
+const (
+	minScoreCount = 5
+	// maxCaptureProbability is the tolerated chance that colluders alone fill a quorum.
+	maxCaptureProbability = 1e-9
+)
+
+// checkVerdicts checks P7 against the audit trail, and that the trail agrees with what each
+// publisher was told.
+func (c *checker) checkVerdicts() {
+	keys := map[string]ed25519.PublicKey{}
+	for _, member := range c.Runs[0].Directory.Members {
+		keys[member.Name] = member.SigningKey
+	}
+	panels := groupEvents(c.Panels, func(event *history.Panel) history.ReleaseKey {
+		return history.ReleaseKey{Site: event.Registration.Manifest.Site, ReleaseID: event.Registration.Manifest.ReleaseID}
+	})
+	policies := groupEvents(c.Policies, func(event *history.Policy) uint64 { return event.Index })
+	for key, records := range panels {
+		for _, record := range records {
+			if policy := policies[record.Registration.PolicyIndex]; policy == nil {
+				c.addViolation(PromiseQuorum, "release %v names no policy of the audit trail", key)
+			} else if err := verifyPanel(record, &policy[0].Policy, keys, c.Runs[0].Directory.ColluderCount); err != nil {
+				c.addViolation(PromiseQuorum, "release %v: %v", key, err)
+			}
+			if first := records[0].Registration.Sequence; record.Registration.Sequence != first {
+				c.addViolation(PromiseReleaseID, "release %v was registered as sequences %d and %d", key, first, record.Registration.Sequence)
+			}
+		}
+	}
+	for status := range c.IterateReleaseAnswers() {
+		release := status.Release
+		isRecorded := slices.ContainsFunc(panels[status.ReleaseKey], func(record *history.Panel) bool {
+			return record.Registration.Manifest == release.Manifest && record.Registration.FileDigest == release.FileDigest &&
+				len(record.Verdicts) == 1 && record.Verdicts[0].State == release.State && record.Verdicts[0].Version == release.Version
+		})
+		if release.State != protocol.StatePending && !isRecorded {
+			c.addViolation(PromiseQuorum, "release %v was %s, but that is not its only verdict in the audit trail", status.ReleaseKey, release.State)
+		}
+	}
+}
+
+func verifyPanel(record *history.Panel, policy *protocol.Policy, keys map[string]ed25519.PublicKey, minColluderCount int) error {
+	registration := &record.Registration
+	manifest := protocol.Signed[protocol.Manifest]{Statement: registration.Manifest, Signature: registration.Signature}
+	if err := manifest.VerifySignature(keys[registration.Manifest.Site]); err != nil {
+		return err
+	}
+	passCount, failCount, err := countScores(record, policy, keys)
+	if err != nil || !slices.ContainsFunc(record.Verdicts, func(v protocol.Verdict) bool { return v.State == protocol.StateAccepted }) {
+		return err
+	}
+	if exceedsThresholds(registration.Inspection, policy.InspectionThresholds) {
+		return errors.New("accepted although it failed inspection")
+	}
+	validatorCount := len(policy.Validators)
+	if slices.Contains(policy.Validators, registration.Manifest.Site) {
+		validatorCount--
+	}
+	quorum := computeQuorum(validatorCount, max(policy.ColluderCount, minColluderCount), record.InvitedCount, failCount > 0)
+	if passCount < quorum || passCount <= failCount || passCount+failCount < minScoreCount {
+		return fmt.Errorf("accepted with %d passing and %d failing scores of %d invited; expected at least %d scores and a majority of at least %d",
+			passCount, failCount, record.InvitedCount, minScoreCount, quorum)
+	}
+	return nil
+}
+
+func countScores(record *history.Panel, policy *protocol.Policy, keys map[string]ed25519.PublicKey) (passCount, failCount int, err error) {
+	registration := &record.Registration
+	invited := panel.DrawValidators(registration.Seed, policy.Validators, registration.Manifest.Site, record.InvitedCount)
+	for _, score := range record.Scores {
+		seat := slices.Index(invited, score.Validator)
+		if seat < 0 || score.Validator == registration.Manifest.Site {
+			return 0, 0, fmt.Errorf("%s scored twice or without an invitation", score.Validator)
+		}
+		invited = slices.Delete(invited, seat, seat+1)
+		if err := registration.RestoreScore(score).VerifySignature(keys[score.Validator]); err != nil {
+			return 0, 0, fmt.Errorf("score of %s: %w", score.Validator, err)
+		}
+		if exceedsThresholds(score.Statistics, policy.ReferenceThresholds) {
+			failCount++
+		} else {
+			passCount++
+		}
+	}
+	return passCount, failCount, nil
+}
+
+func exceedsThresholds(statistics, thresholds []float64) bool {
+	return !slices.EqualFunc(statistics, thresholds, func(statistic, threshold float64) bool { return statistic <= threshold })
+}
+
+// computeQuorum restates the rule of docs/panels.md independently of package panel: the fewest
+// passing scores that the colluders cannot supply, and at least half of the invited validators.
+func computeQuorum(validatorCount, colluderCount, invitedCount int, isContested bool) int {
+	partnerCount := colluderCount
+	if !isContested {
+		partnerCount = max(0, colluderCount-1)
+	}
+	computeLogBinomial := func(n, k int) float64 {
+		if k > n {
+			return math.Inf(-1)
+		}
+		return combin.LogGeneralizedBinomial(float64(n), float64(k))
+	}
+	invitedCount = min(invitedCount, validatorCount)
+	count := min(partnerCount, invitedCount)
+	for tail := 0.0; count > 0; count-- {
+		tail += math.Exp(computeLogBinomial(partnerCount, count) +
+			computeLogBinomial(validatorCount-partnerCount, invitedCount-count) - computeLogBinomial(validatorCount, invitedCount))
+		if tail >= maxCaptureProbability {
+			break
+		}
+	}
+	return max(count+1, min((invitedCount+1)/2, colluderCount+4))
+}

@@ -1,0 +1,124 @@
+// Package models trains the generators and references of simulated sites, and caches them
+// between runs.
+package models
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"strings"
+	"sync"
+	"time"
+
+	"cirrus.example/cirrus/internal"
+	"cirrus.example/cirrus/internal/digest"
+	"cirrus.example/cirrus/internal/dp"
+	"cirrus.example/cirrus/internal/dp/budget"
+	"cirrus.example/cirrus/internal/durable"
+	"cirrus.example/cirrus/internal/generator"
+	"cirrus.example/cirrus/internal/schema"
+	"cirrus.example/cirrus/internal/screen"
+	"cirrus.example/cirrus/internal/simulator"
+	"cirrus.example/cirrus/internal/site/state"
+)
+
+const (
+	// Each site has the 200,000 patients of the alliance's smallest hospital.
+	trainingPatientCount = 160_000
+	heldOutPatientCount  = 40_000
+	trainingSeed         = 1
+	heldOutSeed          = 2
+
+	directoryPrefix = "models-"
+	maxUnusedAge    = 7 * 24 * time.Hour
+)
+
+// Key identifies a model.
+type Key struct {
+	Schema    *schema.Schema
+	Kind      state.Kind
+	SiteIndex int
+	Cost      budget.Budget
+	// FitIndex distinguishes independent fits to the same patients.
+	FitIndex int
+}
+
+// Cache is a directory of encoded models. Concurrent runs may share one.
+type Cache struct {
+	Directory string
+
+	// subdirectories maps a package name to the subdirectory for its current source code.
+	subdirectories sync.Map
+}
+
+// LoadModel returns the encoded model for key, and trains it if it is not cached.
+func (c *Cache) LoadModel(key Key) ([]byte, error) {
+	packageName, seed, patientCount := "generator", uint64(trainingSeed), trainingPatientCount
+	if key.Kind == state.KindReference {
+		packageName, seed, patientCount = "screen", heldOutSeed, heldOutPatientCount
+	}
+	directory, err := c.prepareSubdirectory(packageName + "/" + string(key.Schema.Kind))
+	if err != nil {
+		return nil, fmt.Errorf("open the model cache: %w", err)
+	}
+	path := filepath.Join(directory, fmt.Sprintf("site%d-patients%d-epsilon%g-delta%g-fit%d.%s",
+		key.SiteIndex, patientCount, key.Cost.Epsilon(), key.Cost.Delta(), key.FitIndex, key.Kind))
+	model, err := os.ReadFile(path)
+	if !errors.Is(err, fs.ErrNotExist) {
+		return model, err
+	}
+	if model, err = fitModel(key, seed, patientCount); err != nil {
+		return nil, fmt.Errorf("train the %s %s of site index %d: %w", key.Schema.Name, key.Kind, key.SiteIndex, err)
+	}
+	return model, durable.WriteFile(path, model)
+}
+
+func fitModel(key Key, seed uint64, patientCount int) ([]byte, error) {
+	accountant, err := dp.NewAccountant(key.Cost)
+	if err != nil {
+		return nil, err
+	}
+	data := simulator.Simulate(key.Schema, seed, key.SiteIndex, patientCount)
+	var model interface{ Marshal() []byte }
+	if key.Kind == state.KindReference {
+		model, err = screen.FitReference(data, accountant)
+	} else {
+		model, err = generator.Fit(data, accountant)
+	}
+	if err != nil {
+		return nil, err
+	}
+	return model.Marshal(), nil
+}
+
+func (c *Cache) prepareSubdirectory(packageName string) (string, error) {
+	if directory, isKnown := c.subdirectories.Load(packageName); isKnown {
+		return directory.(string), nil
+	}
+	fingerprint, err := computeFingerprint(internal.Sources, packageName, "simulator")
+	if err != nil {
+		return "", err
+	}
+	directory := filepath.Join(c.Directory, directoryPrefix+fingerprint.String())
+	if err := errors.Join(os.MkdirAll(directory, 0o700), os.Chtimes(directory, time.Now(), time.Now())); err != nil {
+		return "", err
+	}
+	c.subdirectories.Store(packageName, directory)
+	return directory, nil
+}
+
+// RemoveUnusedModels deletes the models of source code that no run has used for a week.
+func (c *Cache) RemoveUnusedModels() error {
+	entries, err := os.ReadDir(c.Directory)
+	for _, entry := range entries {
+		fingerprint, hasPrefix := strings.CutPrefix(entry.Name(), directoryPrefix)
+		_, parseError := digest.Parse(fingerprint)
+		info, infoError := entry.Info()
+		if hasPrefix && parseError == nil && infoError == nil && time.Since(info.ModTime()) > maxUnusedAge {
+			err = errors.Join(err, os.RemoveAll(filepath.Join(c.Directory, entry.Name())))
+		}
+	}
+	return err
+}
