@@ -28,25 +28,25 @@ func (c *checker) checkVerdicts() {
 		keys[member.Name] = member.SigningKey
 	}
 	panels := groupEvents(c.Panels, func(event *history.Panel) history.ReleaseKey {
-		return history.ReleaseKey{Site: event.Registration.Manifest.Site, ReleaseID: event.Registration.Manifest.ReleaseID}
+		return history.ReleaseKey{Site: event.Submission.Manifest.Site, ReleaseID: event.Submission.Manifest.ReleaseID}
 	})
 	policies := groupEvents(c.Policies, func(event *history.Policy) uint64 { return event.Index })
 	for key, records := range panels {
 		for _, record := range records {
-			if policy := policies[record.Registration.PolicyIndex]; policy == nil {
+			if policy := policies[record.Submission.PolicyIndex]; policy == nil {
 				c.addViolation(PromiseQuorum, "release %v names no policy of the audit trail", key)
 			} else if err := verifyPanel(record, &policy[0].Policy, keys, c.Runs[0].Directory.ColluderCount); err != nil {
 				c.addViolation(PromiseQuorum, "release %v: %v", key, err)
 			}
-			if first := records[0].Registration.Sequence; record.Registration.Sequence != first {
-				c.addViolation(PromiseReleaseID, "release %v was registered as sequences %d and %d", key, first, record.Registration.Sequence)
+			if first := records[0].Submission.Sequence; record.Submission.Sequence != first {
+				c.addViolation(PromiseReleaseID, "release %v was registered as sequences %d and %d", key, first, record.Submission.Sequence)
 			}
 		}
 	}
 	for status := range c.IterateReleaseAnswers() {
 		release := status.Release
 		isRecorded := slices.ContainsFunc(panels[status.ReleaseKey], func(record *history.Panel) bool {
-			return record.Registration.Manifest == release.Manifest && record.Registration.FileDigest == release.FileDigest &&
+			return record.Submission.Manifest == release.Manifest && record.Submission.FileDigest == release.FileDigest &&
 				len(record.Verdicts) == 1 && record.Verdicts[0].State == release.State && record.Verdicts[0].Version == release.Version
 		})
 		if release.State != protocol.StatePending && !isRecorded {
@@ -56,20 +56,20 @@ func (c *checker) checkVerdicts() {
 }
 
 func verifyPanel(record *history.Panel, policy *protocol.Policy, keys map[string]ed25519.PublicKey, minColluderCount int) error {
-	registration := &record.Registration
-	manifest := protocol.Signed[protocol.Manifest]{Statement: registration.Manifest, Signature: registration.Signature}
-	if err := manifest.VerifySignature(keys[registration.Manifest.Site]); err != nil {
+	submission := &record.Submission
+	manifest := protocol.Signed[protocol.Manifest]{Statement: submission.Manifest, Signature: submission.Signature}
+	if err := manifest.VerifySignature(keys[submission.Manifest.Site]); err != nil {
 		return err
 	}
 	passCount, failCount, err := countScores(record, policy, keys)
 	if err != nil || !slices.ContainsFunc(record.Verdicts, func(v protocol.Verdict) bool { return v.State == protocol.StateAccepted }) {
 		return err
 	}
-	if exceedsThresholds(registration.Inspection, policy.InspectionThresholds) {
+	if exceedsThresholds(submission.Inspection, policy.InspectionThresholds) {
 		return errors.New("accepted although it failed inspection")
 	}
 	validatorCount := len(policy.Validators)
-	if slices.Contains(policy.Validators, registration.Manifest.Site) {
+	if slices.Contains(policy.Validators, submission.Manifest.Site) {
 		validatorCount--
 	}
 	quorum := computeQuorum(validatorCount, max(policy.ColluderCount, minColluderCount), record.InvitedCount, failCount > 0)
@@ -81,15 +81,15 @@ func verifyPanel(record *history.Panel, policy *protocol.Policy, keys map[string
 }
 
 func countScores(record *history.Panel, policy *protocol.Policy, keys map[string]ed25519.PublicKey) (passCount, failCount int, err error) {
-	registration := &record.Registration
-	invited := panel.DrawValidators(registration.Seed, policy.Validators, registration.Manifest.Site, record.InvitedCount)
+	submission := &record.Submission
+	invited := panel.DrawValidators(submission.Seed, policy.Validators, submission.Manifest.Site, record.InvitedCount)
 	for _, score := range record.Scores {
 		seat := slices.Index(invited, score.Validator)
-		if seat < 0 || score.Validator == registration.Manifest.Site {
+		if seat < 0 || score.Validator == submission.Manifest.Site {
 			return 0, 0, fmt.Errorf("%s scored twice or without an invitation", score.Validator)
 		}
 		invited = slices.Delete(invited, seat, seat+1)
-		if err := registration.RestoreScore(score).VerifySignature(keys[score.Validator]); err != nil {
+		if err := submission.RestoreScore(score).VerifySignature(keys[score.Validator]); err != nil {
 			return 0, 0, fmt.Errorf("score of %s: %w", score.Validator, err)
 		}
 		if exceedsThresholds(score.Statistics, policy.ReferenceThresholds) {

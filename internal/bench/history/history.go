@@ -195,7 +195,7 @@ type Listing struct {
 	Outcome
 }
 
-// Policy is an event of the audit trail to which registrations refer by Index.
+// Policy is an event of the audit trail to which submissions refer by Index.
 type Policy struct {
 	Index  uint64          `json:"index"`
 	Policy protocol.Policy `json:"policy"`
@@ -203,7 +203,7 @@ type Policy struct {
 
 // Panel collects the events of the audit trail that concern one release.
 type Panel struct {
-	Registration protocol.Registration  `json:"registration"`
+	Submission protocol.Submission  `json:"submission"`
 	InvitedCount int                    `json:"invited_count"`
 	Scores       []protocol.ScoreRecord `json:"scores"`
 	Verdicts     []protocol.Verdict     `json:"verdicts"`
