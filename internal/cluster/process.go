@@ -31,8 +31,8 @@ type Process struct {
 	Directory string
 	// Address is empty for a site.
 	Address string
-	// Environment holds additional variables for the next Start.
-	Environment []string
+	// CPUProfilePath, if set before Start, receives a CPU profile when the process shuts down.
+	CPUProfilePath string
 
 	cluster *Cluster
 	// mutex hides the interval in which the PID file is locked but still empty.
@@ -106,7 +106,7 @@ func (p *Process) buildCommand(logFile, pidFile *os.File) *exec.Cmd {
 		arguments = append(arguments, "run")
 	}
 	command := exec.Command(p.cluster.Executable, append(arguments, "--dir", p.Directory)...)
-	command.Env = append(os.Environ(), p.Environment...)
+	command.Env = append(os.Environ(), "CIRRUS_CPU_PROFILE="+p.CPUProfilePath)
 	command.ExtraFiles = []*os.File{pidFile}
 	command.SysProcAttr = &syscall.SysProcAttr{Setsid: true}
 	var output io.Writer = logFile

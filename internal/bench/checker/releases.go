@@ -129,11 +129,15 @@ func (c *checker) checkDurability() {
 // checkScreening checks P6: the log holds exactly the releases whose verdict is an acceptance.
 func (c *checker) checkScreening() {
 	entries := c.GroupBatchEntries()
+	var observedVersion int64
+	for _, observed := range c.Entries {
+		observedVersion = max(observedVersion, observed.Entry.Index+1)
+	}
 	isAccepted := map[history.ReleaseKey]bool{}
 	for status := range c.IterateReleaseAnswers() {
 		key, release := status.ReleaseKey, status.Release
 		if release.State == protocol.StateAccepted {
-			if isAccepted[key] = true; len(entries[key]) == 0 {
+			if isAccepted[key] = true; len(entries[key]) == 0 && release.Version <= observedVersion {
 				c.addViolation(PromiseScreening, "release %v was accepted in version %d, but is not in the log", key, release.Version)
 			}
 		}

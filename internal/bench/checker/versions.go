@@ -9,7 +9,7 @@ import (
 	"cirrus.example/cirrus/internal/bench/history"
 )
 
-// minListingCount is the number of nodes from which each sampled version must be read.
+// minListingCount is the number of nodes from which each version must be read.
 const minListingCount = 2
 
 // checkVersions checks the second half of P5: all clients and nodes agree on each version.

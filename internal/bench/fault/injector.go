@@ -21,53 +21,36 @@ import (
 	"cirrus.example/cirrus/internal/rpc"
 )
 
-const (
-	maxSnapshotAge    = 60 * time.Second
-	crashPollInterval = 250 * time.Millisecond
-)
+const maxSnapshotAge = 60 * time.Second
 
 // Injector applies faults to the processes of one machine, and ignores victims on others.
 type Injector struct {
-	workload *workload.Workload
-	cluster  *cluster.Cluster
-	network  *netfault.Network
-	victims  map[string]*victim
+	workload         *workload.Workload
+	clusterDirectory string
+	network          *netfault.Network
+	victims          []*victim
 	// candidates holds each fault's victims. For a leader fault it holds every coordinator.
-	candidates [][]*victim
+	candidates       [][]*victim
+	canNodeLinksFail bool
 }
 
-// NewInjector chooses the victims among the processes of localCluster. siteNames holds the names
-// of all sites by site index.
-func NewInjector(w *workload.Workload, localCluster *cluster.Cluster, siteNames []string) *Injector {
-	injector := &Injector{w, localCluster, netfault.NewNetwork(), map[string]*victim{}, make([][]*victim, len(w.Faults))}
-	namesByTarget := map[string][]string{}
-	for _, process := range localCluster.ListProcesses(cluster.ProcessRoles...) {
-		injector.victims[process.Name] = &victim{Process: process}
-		namesByTarget[string(process.Role)] = append(namesByTarget[string(process.Role)], process.Name)
-	}
-	namesByTarget[workload.TargetSite], namesByTarget[workload.TargetLeader] = siteNames, namesByTarget[workload.TargetCoordinator]
-	for faultIndex, victimIndexes := range w.ChooseVictims() {
-		target := w.Faults[faultIndex].Target
-		for index, name := range namesByTarget[target] {
-			if local := injector.victims[name]; local != nil && (target == workload.TargetLeader || slices.Contains(victimIndexes, index)) {
-				injector.candidates[faultIndex] = append(injector.candidates[faultIndex], local)
-			}
-		}
-	}
-	return injector
+// NewInjector returns an injector without processes. It keeps disk copies in clusterDirectory.
+func NewInjector(w *workload.Workload, clusterDirectory string) *Injector {
+	return &Injector{workload: w, clusterDirectory: clusterDirectory, network: netfault.NewNetwork(), candidates: make([][]*victim, len(w.Faults))}
 }
 
 // Close stops the proxies.
 func (i *Injector) Close() { i.network.Close() }
 
-// InjectFaults returns once every fault has ended. It asks operator for the current leader.
-func (i *Injector) InjectFaults(ctx context.Context, recorder *history.Recorder, operator *rpc.Client) error {
+// InjectFaults returns once every fault has ended and onEnd has returned for each victim. It asks
+// operator for the current leader.
+func (i *Injector) InjectFaults(ctx context.Context, clock history.Clock, operator *rpc.Client, onEnd func(history.Fault)) error {
 	group, ctx := errgroup.WithContext(ctx)
 	for faultIndex := range i.workload.Faults {
 		group.Go(func() error {
-			victims, err := i.prepareFault(ctx, recorder, operator, faultIndex)
+			victims, err := i.prepareFault(ctx, clock, operator, faultIndex)
 			for _, target := range victims {
-				group.Go(func() error { return i.injectFault(ctx, recorder, faultIndex, target) })
+				group.Go(func() error { return i.injectFault(ctx, clock, faultIndex, target, onEnd) })
 			}
 			return err
 		})
@@ -76,7 +59,7 @@ func (i *Injector) InjectFaults(ctx context.Context, recorder *history.Recorder,
 }
 
 // prepareFault waits until the fault is due, and returns its victims.
-func (i *Injector) prepareFault(ctx context.Context, recorder *history.Recorder, operator *rpc.Client, faultIndex int) ([]*victim, error) {
+func (i *Injector) prepareFault(ctx context.Context, clock history.Clock, operator *rpc.Client, faultIndex int) ([]*victim, error) {
 	fault, candidates := i.workload.Faults[faultIndex], i.candidates[faultIndex]
 	if len(candidates) == 0 {
 		return nil, nil
@@ -84,7 +67,7 @@ func (i *Injector) prepareFault(ctx context.Context, recorder *history.Recorder,
 	if fault.Action == workload.ActionRestoreOldDisk {
 		ageFraction := 0.25 + 0.75*i.workload.NewRandom(workload.StreamFault, faultIndex).Float64()
 		age := time.Duration(ageFraction * float64(min(fault.AtS.Duration(), maxSnapshotAge)))
-		if err := recorder.SleepUntil(ctx, fault.AtS.Duration()-age); err != nil {
+		if err := clock.SleepUntil(ctx, fault.AtS.Duration()-age); err != nil {
 			return nil, err
 		}
 		for _, candidate := range candidates {
@@ -93,7 +76,7 @@ func (i *Injector) prepareFault(ctx context.Context, recorder *history.Recorder,
 			}
 		}
 	}
-	if err := recorder.SleepUntil(ctx, fault.AtS.Duration()); err != nil {
+	if err := clock.SleepUntil(ctx, fault.AtS.Duration()); err != nil {
 		return nil, err
 	}
 	if fault.Target != workload.TargetLeader {
@@ -108,11 +91,11 @@ func (i *Injector) prepareFault(ctx context.Context, recorder *history.Recorder,
 }
 
 func (i *Injector) getSnapshotDirectory(faultIndex int, target *victim) string {
-	return filepath.Join(i.cluster.Directory, "snapshots", fmt.Sprintf("%d-%s", faultIndex, target.Name))
+	return filepath.Join(i.clusterDirectory, "snapshots", fmt.Sprintf("%d-%s", faultIndex, target.Name))
 }
 
-func (i *Injector) injectFault(ctx context.Context, recorder *history.Recorder, faultIndex int, target *victim) error {
-	fault, start := &i.workload.Faults[faultIndex], recorder.GetTime()
+func (i *Injector) injectFault(ctx context.Context, clock history.Clock, faultIndex int, target *victim, onEnd func(history.Fault)) error {
+	fault, start := &i.workload.Faults[faultIndex], clock.GetTime()
 	err := target.startFault(fault, func(directory string) error {
 		switch fault.Action {
 		case workload.ActionWipeDisk:
@@ -125,41 +108,41 @@ func (i *Injector) injectFault(ctx context.Context, recorder *history.Recorder, 
 		return nil
 	})
 	if err == nil {
-		err = recorder.SleepUntil(ctx, start+fault.ForS.Duration())
+		err = clock.SleepUntil(ctx, start+fault.ForS.Duration())
 	}
 	if err != nil {
 		return fmt.Errorf("%s on %s: %w", fault.Action, target.Name, err)
 	}
 	isDestroyed, err := target.endFault(fault)
-	event := history.Fault{Interval: recorder.EndInterval(start), Action: fault.Action, Victim: target.Peer}
+	event := history.Fault{Interval: clock.EndInterval(start), Action: fault.Action, Victim: target.Peer}
 	if isDestroyed {
 		event.End = math.MaxInt64
 	}
-	recorder.RecordEvent(event)
+	onEnd(event)
 	return err
 }
 
-// WatchCrashes records the first unexplained exit of each process, until ctx ends.
-func (i *Injector) WatchCrashes(ctx context.Context, recorder *history.Recorder) {
-	hasCrashed := map[string]bool{}
-	for rpc.Sleep(ctx, crashPollInterval) == nil {
-		for name, candidate := range i.victims {
-			if err := candidate.detectCrash(); err != nil && !hasCrashed[name] {
-				hasCrashed[name] = true
-				recorder.RecordEvent(history.Crash{Time: recorder.GetTime(), Message: err.Error()})
-			}
+// DetectCrashes returns the unexplained exits that no earlier call has returned.
+func (i *Injector) DetectCrashes() (crashes []error) {
+	for _, candidate := range i.victims {
+		if err := candidate.detectCrash(); err != nil {
+			crashes = append(crashes, err)
 		}
 	}
+	return crashes
 }
 
 // ListStorageNodes returns the storage nodes, those that no fault targets first.
-func (i *Injector) ListStorageNodes() []*cluster.Process {
+func (i *Injector) ListStorageNodes() (nodes []*cluster.Process) {
 	faultCounts := map[*cluster.Process]int{}
 	for _, target := range slices.Concat(i.candidates...) {
 		faultCounts[target.Process]++
 	}
-	nodes := i.cluster.ListProcesses(protocol.RoleStorage)
-	i.workload.NewRandom(workload.StreamVerification, 0).Shuffle(len(nodes), func(a, b int) { nodes[a], nodes[b] = nodes[b], nodes[a] })
+	for _, index := range i.workload.NewRandom(workload.StreamVerification, 0).Perm(len(i.victims)) {
+		if i.victims[index].Role == protocol.RoleStorage {
+			nodes = append(nodes, i.victims[index].Process)
+		}
+	}
 	slices.SortStableFunc(nodes, func(a, b *cluster.Process) int { return faultCounts[a] - faultCounts[b] })
 	return nodes
 }

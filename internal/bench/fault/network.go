@@ -5,50 +5,48 @@ import (
 	"time"
 
 	"cirrus.example/cirrus/internal/bench/netfault"
+	"cirrus.example/cirrus/internal/bench/workload"
+	"cirrus.example/cirrus/internal/cluster"
 	"cirrus.example/cirrus/internal/pki"
 	"cirrus.example/cirrus/internal/protocol"
 )
 
-// StartProxies writes a proxy to the profile of each process that has a connection which the
-// workload limits or breaks. It takes effect when the process next starts. clientDirectories are
-// the profiles that the runner itself uses.
-func (i *Injector) StartProxies(nodes []protocol.Node, clientDirectories ...string) error {
-	canNodesFail := false
-	links := map[string]netfault.Link{}
-	for name, candidate := range i.victims {
-		links[name] = i.describeLink(candidate)
-		candidate.host = netfault.NewHost(links[name])
-		canNodesFail = canNodesFail || candidate.Role != protocol.RoleSite && links[name].CanFail
-	}
-	for _, node := range nodes {
-		host := netfault.NewHost(netfault.Link{})
-		if local := i.victims[node.Name]; local != nil {
-			host = local.host
-		}
-		i.network.AddDestination(node.Address, host)
-	}
-	for name, candidate := range i.victims {
-		if err := i.configureProxy(candidate.Directory, candidate.host, canNodesFail || links[name] != netfault.Link{}); err != nil {
-			return err
-		}
-	}
-	for _, directory := range clientDirectories {
-		if err := i.configureProxy(directory, netfault.NewHost(netfault.Link{}), canNodesFail); err != nil {
-			return err
-		}
-	}
-	return nil
-}
-
-func (i *Injector) describeLink(candidate *victim) (link netfault.Link) {
-	if candidate.Role == protocol.RoleSite {
+// AddProcess makes process a possible victim; index is its position among the members of its
+// role. If the workload limits or breaks any of its connections, its profile gets a proxy.
+// Add nodes before sites, and each process before it starts.
+func (i *Injector) AddProcess(process *cluster.Process, index int) error {
+	added, isNode := &victim{Process: process}, process.Role != protocol.RoleSite
+	var link netfault.Link
+	if !isNode {
 		link.MbitS = i.workload.Cluster.SiteMbitS
 		link.RoundTrip = time.Duration(i.workload.Cluster.SiteRoundTripMs * float64(time.Millisecond))
 	}
-	for index, fault := range i.workload.Faults {
-		link.CanFail = link.CanFail || fault.IsNetworkFault() && slices.Contains(i.candidates[index], candidate)
+	for faultIndex, victimIndexes := range i.workload.ChooseVictims() {
+		fault := i.workload.Faults[faultIndex]
+		if fault.Target == workload.TargetLeader && process.Role == protocol.RoleCoordinator ||
+			fault.Target == string(process.Role) && slices.Contains(victimIndexes, index) {
+			i.candidates[faultIndex] = append(i.candidates[faultIndex], added)
+			link.CanFail = link.CanFail || fault.IsNetworkFault()
+		}
+		i.canNodeLinksFail = i.canNodeLinksFail || isNode && fault.IsNetworkFault() && fault.Target != workload.TargetSite
 	}
-	return link
+	if added.host = netfault.NewHost(link); isNode {
+		i.network.AddDestination(process.Address, added.host)
+	}
+	i.victims = append(i.victims, added)
+	return i.configureProxy(process.Directory, added.host, i.canNodeLinksFail || link != netfault.Link{})
+}
+
+// AddClient subjects a profile that the runner itself uses to the network faults of the nodes.
+func (i *Injector) AddClient(profileDirectory string) error {
+	return i.configureProxy(profileDirectory, netfault.NewHost(netfault.Link{}), i.canNodeLinksFail)
+}
+
+// AddExternalNodes lets the proxies of sites reach nodes that the runner did not start.
+func (i *Injector) AddExternalNodes(nodes []protocol.Node) {
+	for _, node := range nodes {
+		i.network.AddDestination(node.Address, netfault.NewHost(netfault.Link{}))
+	}
 }
 
 func (i *Injector) configureProxy(directory string, source *netfault.Host, isNeeded bool) error {

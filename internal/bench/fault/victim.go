@@ -27,6 +27,7 @@ type victim struct {
 	activeFaults []*workload.Fault
 	// isDestroyed marks a site that lost its keys or models, which nothing can replace.
 	isDestroyed bool
+	hasCrashed  bool
 }
 
 func (v *victim) hasFault(actions ...string) bool {
@@ -86,12 +87,14 @@ func (v *victim) saveSnapshot(destination string) error {
 	return errors.Join(snapshotDisk(v.Process, destination), v.applyFaults(""))
 }
 
-// detectCrash returns an error if the process has exited and no fault explains it.
+// detectCrash returns an error, once, if the process has exited and no fault explains it.
 func (v *victim) detectCrash() error {
 	v.mutex.Lock()
 	defer v.mutex.Unlock()
-	if v.isDestroyed || v.hasFault(stoppingActions...) || v.hasFault(workload.ActionFillDisk) {
+	if v.isDestroyed || v.hasCrashed || v.hasFault(stoppingActions...) || v.hasFault(workload.ActionFillDisk) {
 		return nil
 	}
-	return v.RequireRunning()
+	err := v.RequireRunning()
+	v.hasCrashed = err != nil
+	return err
 }

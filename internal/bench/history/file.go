@@ -61,11 +61,14 @@ func (r *Recorder) RecordEvent(event any) {
 	}
 }
 
-// Close flushes the history and returns the first error of any write.
-func (r *Recorder) Close() error {
+// Close flushes and closes the history.
+func (r *Recorder) Close() error { return errors.Join(r.Flush(), r.file.Close()) }
+
+// Flush writes the buffered events, and returns the first error of any write.
+func (r *Recorder) Flush() error {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	return errors.Join(r.err, r.writer.Flush(), r.file.Close())
+	return errors.Join(r.err, r.writer.Flush())
 }
 
 // Load merges the histories of all runners of one run. A name that ends in .gz is decompressed.

@@ -71,6 +71,8 @@ type Run struct {
 	IsExternal bool `json:"is_external,omitempty"`
 	// FirstVersion is the pool's version before the run.
 	FirstVersion int64 `json:"first_version"`
+	// StoredBytes is the size of the storage nodes' data before the run, or -1 if it is unknown.
+	StoredBytes int64 `json:"stored_bytes"`
 	// Directory holds the signing keys and the colluder count before the run.
 	Directory *protocol.Directory `json:"directory"`
 }
@@ -165,6 +167,7 @@ type Fault struct {
 type Repair struct {
 	Interval
 	Action     string `json:"action"`
+	Node       string `json:"node"`
 	IsComplete bool   `json:"is_complete"`
 }
 
@@ -203,7 +206,7 @@ type Policy struct {
 
 // Panel collects the events of the audit trail that concern one release.
 type Panel struct {
-	Submission protocol.Submission  `json:"submission"`
+	Submission   protocol.Submission    `json:"submission"`
 	InvitedCount int                    `json:"invited_count"`
 	Scores       []protocol.ScoreRecord `json:"scores"`
 	Verdicts     []protocol.Verdict     `json:"verdicts"`
@@ -222,7 +225,7 @@ type Verification struct {
 	Runner int `json:"runner,omitempty"`
 	// StoppedNodes lists the storage nodes that did not answer during the fetches.
 	StoppedNodes []string `json:"stopped_nodes"`
-	// StoredBytes is the growth of the storage nodes' disks, if they are on the runner's machine.
+	// StoredBytes is the size of the storage nodes' data after the run, or -1 if it is unknown.
 	StoredBytes int64 `json:"stored_bytes,omitempty"`
 	Outcome
 }

@@ -13,6 +13,9 @@ import (
 	"cirrus.example/cirrus/internal/protocol"
 )
 
+// FileName is the name of the report in a run's output directory.
+const FileName = "report.json"
+
 // Report is the content of report.json.
 type Report struct {
 	Name       string              `json:"name"`
@@ -70,6 +73,7 @@ type Phase struct {
 // Redundancy is the time from the return of storage nodes until no repair remained.
 type Redundancy struct {
 	Action     string `json:"action"`
+	Node       string `json:"node"`
 	ReturnAtS  Number `json:"return_at_s"`
 	DurationMs Number `json:"duration_ms"`
 }
@@ -147,13 +151,13 @@ func (r *Report) addStorageFigures(h *history.History, releases []*release) {
 	for _, acknowledged := range releases {
 		batchBytes += acknowledged.fileSize
 	}
-	if r.StoredBytesPerBatchByte = Number(storedBytes) / Number(batchBytes); h.Runs[0].IsExternal {
+	if r.StoredBytesPerBatchByte = Number(storedBytes-h.Runs[0].StoredBytes) / Number(batchBytes); storedBytes <= 0 || h.Runs[0].StoredBytes < 0 {
 		r.StoredBytesPerBatchByte = Number(math.NaN())
 	}
 	r.FullRedundancy = []Redundancy{}
 	for _, repair := range h.Repairs {
 		r.FullRedundancy = append(r.FullRedundancy,
-			Redundancy{repair.Action, Number(repair.Start.Seconds()), measureInterval(repair.Interval, repair.IsComplete)})
+			Redundancy{repair.Action, repair.Node, Number(repair.Start.Seconds()), measureInterval(repair.Interval, repair.IsComplete)})
 	}
 }
 

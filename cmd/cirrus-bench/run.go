@@ -1,0 +1,109 @@
+package main
+
+import (
+	"cmp"
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"cirrus.example/cirrus/internal/bench/history"
+	"cirrus.example/cirrus/internal/bench/runner"
+	"cirrus.example/cirrus/internal/bench/workload"
+	"cirrus.example/cirrus/internal/cli"
+)
+
+func init() { rootCommand.AddCommand(newRunCommand()) }
+
+type runFlags struct {
+	runner.Options
+	workloadPath      string
+	seed              uint64
+	startUnixTime     int64
+	shouldKeepCluster bool
+}
+
+func newRunCommand() *cobra.Command {
+	var options runFlags
+	command := &cobra.Command{
+		Use:   "run",
+		Short: "Play a workload against real processes and check the promises",
+		Long: "Start a cluster, play the workload, and write history.jsonl, report.json and the processes'\n" +
+			"logs to the output directory. The exit status is 1 on any violation. See docs/workloads.md.",
+		Example: "  cirrus-bench run --workload workloads/smoke.json --output out/smoke",
+		RunE:    func(command *cobra.Command, _ []string) error { return runWorkload(command, options) },
+	}
+	flags := command.Flags()
+	flags.StringVar(&options.workloadPath, "workload", "", "workload file")
+	flags.StringVar(&options.OutputDirectory, "output", "", "output directory")
+	flags.Uint64Var(&options.seed, "seed", 0, "seed to use instead of the workload's")
+	flags.StringVar(&options.Executable, "cirrus", "", "cirrus binary (default: beside this program, or on PATH)")
+	flags.StringVar(&options.CacheDirectory, "cache", "", "directory of trained models (default: cirrus-bench in the user's cache directory)")
+	flags.DurationVar(&options.DrainTimeout, "drain-timeout", 30*time.Second, "time after the load in which publishes may still finish")
+	flags.BoolVar(&options.IsProfiling, "cpu-profile", false, "write a CPU profile of each process to OUTPUT/profiles")
+	flags.BoolVar(&options.shouldKeepCluster, "keep-cluster", false, "keep the cluster's data even if the run has no violation")
+	flags.StringVar(&options.OperatorProfile, "profile", "", "operator profile of a running test cluster, to which the run adds its sites")
+	flags.IntVar(&options.RunnerCount, "runner-count", 1, "with --profile: number of runners that share the sites and readers")
+	flags.IntVar(&options.RunnerIndex, "runner-index", 0, "with --profile: index of this runner, from 0")
+	flags.Int64Var(&options.startUnixTime, "start-at", 0, "earliest start of the load, in Unix seconds")
+	cli.RequireFlags(command, "workload", "output")
+	cli.AddJSONFlag(command)
+	return command
+}
+
+func (f *runFlags) resolveOptions(command *cobra.Command) (err error) {
+	if f.RunnerIndex < 0 || f.RunnerIndex >= f.RunnerCount {
+		return cli.NewUsageError("--runner-index is %d; expected a value from 0 and below --runner-count %d", f.RunnerIndex, f.RunnerCount)
+	}
+	if f.RunnerCount > 1 && f.OperatorProfile == "" {
+		return cli.NewUsageError("--runner-count requires --profile")
+	}
+	if f.Workload, err = workload.Load(f.workloadPath); err != nil {
+		return err
+	}
+	if command.Flag("seed").Changed {
+		f.Workload.Seed = f.seed
+	}
+	f.EarliestStart = time.Unix(f.startUnixTime, 0)
+	userCache, _ := os.UserCacheDir() // Without a home directory, models are cached with the output.
+	f.CacheDirectory = cmp.Or(f.CacheDirectory, filepath.Join(cmp.Or(userCache, f.OutputDirectory), "cirrus-bench"))
+	if f.Executable == "" {
+		f.Executable, err = findCirrusBinary()
+	}
+	return err
+}
+
+func findCirrusBinary() (string, error) {
+	self, err := os.Executable()
+	if err != nil {
+		return "", err
+	}
+	for _, candidate := range []string{filepath.Join(filepath.Dir(self), "cirrus"), "cirrus"} {
+		if path, err := exec.LookPath(candidate); err == nil {
+			return path, nil
+		}
+	}
+	return "", fmt.Errorf("found no cirrus binary beside %s or on PATH; run 'make build', or set --cirrus", self)
+}
+
+func runWorkload(command *cobra.Command, options runFlags) error {
+	if err := options.resolveOptions(command); err != nil {
+		return err
+	}
+	if err := runner.RunWorkload(command.Context(), options.Options); err != nil {
+		return err
+	}
+	historyPath := filepath.Join(options.OutputDirectory, history.FileName)
+	if options.RunnerCount > 1 {
+		command.PrintErrf("Wrote %s. Pass the histories of all runners to 'cirrus-bench check'.\n", historyPath)
+		return nil
+	}
+	err := checkHistories(command, []string{historyPath}, options.OutputDirectory, 0)
+	if err != nil || options.shouldKeepCluster || options.OperatorProfile != "" {
+		return err
+	}
+	return os.RemoveAll(runner.GetClusterDirectory(options.OutputDirectory))
+}

@@ -1,0 +1,65 @@
+package runner
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+	"slices"
+	"time"
+
+	"cirrus.example/cirrus/internal/cluster"
+	"cirrus.example/cirrus/internal/dp/budget"
+	"cirrus.example/cirrus/internal/protocol"
+)
+
+const (
+	barrierNameFormat = "bench-ready-%d-%d"
+	// barrierDelay lets every runner see the last one's marker before the start.
+	barrierDelay    = 3 * time.Second
+	localStartDelay = 200 * time.Millisecond
+)
+
+// agreeOnStartTime is a barrier across all runners. They share nothing but the exchange, so each
+// joins a member whose name holds its proposed time, and all take the latest proposal.
+func (r *runner) agreeOnStartTime(ctx context.Context) (time.Time, error) {
+	if r.RunnerCount == 1 {
+		return time.UnixMilli(max(time.Now().Add(localStartDelay).UnixMilli(), r.EarliestStart.UnixMilli())), nil
+	}
+	previousRunCount := len(listProposals(r.run.Directory)[r.RunnerIndex])
+	startMs := max(time.Now().Add(barrierDelay).UnixMilli(), r.EarliestStart.UnixMilli())
+	marker := protocol.Peer{Name: fmt.Sprintf(barrierNameFormat, r.RunnerIndex, startMs), Role: protocol.RoleReader}
+	if err := r.cluster.JoinMember(ctx, r.operator, marker, budget.Budget{}); err != nil {
+		return time.Time{}, err
+	}
+	slog.Info("waiting for the other runners", "runner_count", r.RunnerCount)
+	var revision uint64
+	err := cluster.WaitUntil(ctx, setupTimeout, "the other runners", func() (bool, error) {
+		directory, err := r.operator.GetDirectory(ctx, revision)
+		if err != nil {
+			return false, err
+		}
+		revision = directory.Revision
+		proposals := listProposals(directory)
+		for index := range r.RunnerCount {
+			if len(proposals[index]) <= previousRunCount {
+				return false, nil
+			}
+			startMs = max(startMs, slices.Max(proposals[index]))
+		}
+		return true, nil
+	})
+	return time.UnixMilli(startMs), err
+}
+
+// listProposals returns the start times that each runner has ever proposed, in Unix milliseconds.
+func listProposals(directory *protocol.Directory) map[int][]int64 {
+	proposals := map[int][]int64{}
+	for _, member := range directory.Members {
+		var runnerIndex int
+		var startMs int64
+		if _, err := fmt.Sscanf(member.Name, barrierNameFormat, &runnerIndex, &startMs); err == nil {
+			proposals[runnerIndex] = append(proposals[runnerIndex], startMs)
+		}
+	}
+	return proposals
+}

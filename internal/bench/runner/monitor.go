@@ -1,0 +1,122 @@
+package runner
+
+import (
+	"context"
+	"maps"
+	"os"
+	"slices"
+	"time"
+
+	"github.com/prometheus/procfs"
+
+	"cirrus.example/cirrus/internal/bench/fault"
+	"cirrus.example/cirrus/internal/bench/history"
+	"cirrus.example/cirrus/internal/bench/workload"
+	"cirrus.example/cirrus/internal/cluster"
+	"cirrus.example/cirrus/internal/protocol"
+	"cirrus.example/cirrus/internal/rpc"
+)
+
+const (
+	// usageInterval bounds the CPU time that is lost from the record when a process is killed.
+	usageInterval = 500 * time.Millisecond
+	repairTimeout = 2 * time.Minute
+	probeTimeout  = 2 * time.Second
+)
+
+// monitorProcesses records resource use and crashes until ctx ends. Resource use requires Linux.
+func (r *runner) monitorProcesses(ctx context.Context) error {
+	if r.SleepUntil(ctx, 0) != nil {
+		return nil
+	}
+	cpuTimes := map[int]time.Duration{}
+	start := r.GetTime()
+	r.sampleUsage(cpuTimes)
+	for isRunning := true; isRunning; {
+		isRunning = rpc.Sleep(ctx, usageInterval) == nil
+		interval := r.EndInterval(start)
+		for role, usage := range r.sampleUsage(cpuTimes) {
+			usage.Interval, usage.Role = interval, role
+			r.RecordEvent(usage)
+		}
+		start = interval.End
+		r.recordCrashes()
+	}
+	return nil
+}
+
+func (r *runner) recordCrashes() {
+	for _, crash := range r.injector.DetectCrashes() {
+		r.RecordEvent(history.Crash{Time: r.GetTime(), Message: crash.Error()})
+	}
+}
+
+// sampleUsage returns each role's use since the CPU times by PID in cpuTimes, which it updates.
+func (r *runner) sampleUsage(cpuTimes map[int]time.Duration) map[string]history.Usage {
+	roles := map[int]string{os.Getpid(): history.RoleRunner}
+	for _, process := range r.cluster.ListProcesses(cluster.ProcessRoles...) {
+		roles[process.GetPID()] = string(process.Role)
+	}
+	maps.DeleteFunc(cpuTimes, func(pid int, _ time.Duration) bool { return roles[pid] == "" })
+	usages := map[string]history.Usage{}
+	for pid, role := range roles {
+		process, err := procfs.NewProc(pid)
+		if err != nil {
+			continue
+		}
+		stat, statError := process.Stat()
+		if status, err := process.NewStatus(); err == nil && statError == nil {
+			cpuTime := workload.Seconds(stat.CPUTime()).Duration()
+			usages[role] = history.Usage{CPU: usages[role].CPU + cpuTime - cpuTimes[pid], PeakRSSBytes: max(usages[role].PeakRSSBytes, status.VmHWM)}
+			cpuTimes[pid] = cpuTime
+		}
+	}
+	return usages
+}
+
+// listStorageStatuses returns the status of each storage node that answers, by name.
+func listStorageStatuses(ctx context.Context, caller *rpc.Client, nodes []protocol.Node) map[string]protocol.StorageStatus {
+	statuses := map[string]protocol.StorageStatus{}
+	for _, node := range nodes {
+		probeContext, cancel := context.WithTimeout(ctx, probeTimeout)
+		if status, err := rpc.Call(probeContext, caller, node.Address, protocol.GetStorageStatus, protocol.Empty{}); err == nil {
+			statuses[node.Name] = status
+		}
+		cancel()
+	}
+	return statuses
+}
+
+// waitForRedundancy records the time that the storage nodes need to recover from a fault.
+func (r *runner) waitForRedundancy(ctx context.Context, ended history.Fault) {
+	nodes := r.run.Directory.StorageNodes
+	err := cluster.WaitUntil(ctx, repairTimeout, "full redundancy", func() (bool, error) {
+		statuses := listStorageStatuses(ctx, r.operator, nodes)
+		// A node knows of corruption only after it has scrubbed its disk.
+		isScrubbed := ended.Action != workload.ActionCorruptFile || statuses[ended.Victim.Name].ScrubPassCount > 0
+		return isScrubbed && !slices.ContainsFunc(nodes, func(node protocol.Node) bool { return !statuses[node.Name].IsFullyRedundant }), nil
+	})
+	r.RecordEvent(history.Repair{Interval: r.EndInterval(ended.End), Action: ended.Action, Node: ended.Victim.Name, IsComplete: err == nil})
+}
+
+// measureStorage returns the size of the storage nodes' data directories. For an external cluster
+// it returns the size of the shards that the nodes report, or -1 if a node does not answer.
+func (r *runner) measureStorage(ctx context.Context) (totalSize int64) {
+	for _, process := range r.cluster.ListProcesses(protocol.RoleStorage) {
+		size, err := fault.MeasureDisk(process)
+		if err != nil {
+			return -1
+		}
+		totalSize += size
+	}
+	if nodes := r.run.Directory.StorageNodes; r.isExternal() {
+		statuses := listStorageStatuses(ctx, r.operator, nodes)
+		if len(statuses) < len(nodes) {
+			return -1
+		}
+		for _, status := range statuses {
+			totalSize += status.StoredBytes
+		}
+	}
+	return totalSize
+}

@@ -1,0 +1,207 @@
+package runner
+
+import (
+	"cmp"
+	"context"
+	"math"
+	"math/rand/v2"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"cirrus.example/cirrus/client"
+	"cirrus.example/cirrus/internal/bench/history"
+	"cirrus.example/cirrus/internal/bench/workload"
+	"cirrus.example/cirrus/internal/protocol"
+	"cirrus.example/cirrus/internal/rpc"
+)
+
+const (
+	// jobDuration is the mean time for which a sampling reader keeps one version pinned.
+	jobDuration = 10 * time.Second
+	// followInterval is the time that one event of a following reader covers.
+	followInterval = time.Second
+	idleDelay      = 100 * time.Millisecond
+	// maxMissCount is the number of consecutive random entries of other tables after which a
+	// sampling reader pins a newer version.
+	maxMissCount = 1000
+)
+
+// reader is one training job, with its own connections.
+type reader struct {
+	*recorder
+	workload.ReaderGroup
+	pool   *client.Client
+	random *rand.Rand
+	buffer []byte
+	// loadContext ends with the load. A download in progress still finishes or fails.
+	loadContext context.Context
+	// nextIndex is the first entry that a following reader has not read.
+	nextIndex int64
+	// openTime is when the reader opened its version, or zero once it has the first batch.
+	openTime time.Duration
+	current  history.Read
+}
+
+func (r *runner) runReaders(ctx context.Context) error {
+	loadContext, endLoad := context.WithCancel(ctx)
+	defer endLoad()
+	defer time.AfterFunc(r.Workload.DurationS.Duration()-r.GetTime(), endLoad).Stop()
+	var readers errgroup.Group
+	var firstIndex int
+	for _, group := range r.Workload.Readers {
+		for index := firstIndex; index < firstIndex+group.Count; index++ {
+			if r.isLocalIndex(index) {
+				readers.Go(func() error { return r.runReader(ctx, loadContext, group, index) })
+			}
+		}
+		firstIndex += group.Count
+	}
+	return readers.Wait()
+}
+
+// observeLog follows the log without downloading batches, and so times when each becomes readable.
+func (r *runner) observeLog(ctx context.Context) error {
+	return r.runReader(ctx, ctx, workload.ReaderGroup{Mode: workload.ModeFollow}, -1)
+}
+
+func (r *runner) runReader(ctx, loadContext context.Context, group workload.ReaderGroup, index int) error {
+	if r.SleepUntil(loadContext, group.StartS.Duration()) != nil {
+		return nil
+	}
+	pool, err := client.Open(r.cluster.GetProfileDirectory(r.readerName))
+	if err != nil {
+		return err
+	}
+	defer pool.Close()
+	job := &reader{
+		recorder: r.recorder, ReaderGroup: group, pool: pool, loadContext: loadContext,
+		random: r.Workload.NewRandom(workload.StreamReader, index), nextIndex: -1,
+	}
+	if group.StartS == 0 {
+		job.nextIndex = r.run.FirstVersion
+	}
+	readBatches := map[string]func(context.Context) error{
+		workload.ModeFollow: job.followLog, workload.ModeSnapshot: job.readSnapshot, workload.ModeSample: job.readSamples,
+	}[group.Mode]
+	for loadContext.Err() == nil {
+		job.current = history.Read{Interval: history.Interval{Start: r.GetTime()}, Reader: index}
+		err := readBatches(ctx)
+		if job.current.Interval = r.EndInterval(job.current.Start); ctx.Err() == nil {
+			job.current.Outcome = classifyReadError(err)
+		}
+		if job.current.Code != "" || job.current.BatchCount > 0 {
+			r.RecordEvent(job.current)
+		}
+		if err != nil || job.current.BatchCount == 0 && group.Mode != workload.ModeFollow {
+			_ = rpc.Sleep(loadContext, idleDelay) // The loop condition checks the context.
+		}
+	}
+	return nil
+}
+
+func (r *reader) followLog(ctx context.Context) error {
+	for r.GetTime() < r.current.Start+followInterval {
+		version, err := r.readLatest(r.loadContext, r.pool, r.nextIndex+1)
+		if r.loadContext.Err() != nil {
+			return nil
+		} else if err != nil {
+			return err
+		}
+		if r.current.Version = version.Number; r.nextIndex < 0 {
+			r.nextIndex = version.Number
+		}
+		if r.buffer == nil {
+			r.openTime = r.GetTime()
+		}
+		if err := r.readRemainingEntries(ctx, version); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (r *reader) readSnapshot(ctx context.Context) error {
+	version, err := r.pinVersion(ctx)
+	if err != nil {
+		return err
+	}
+	r.nextIndex = 0
+	return r.readRemainingEntries(ctx, version)
+}
+
+func (r *reader) readRemainingEntries(ctx context.Context, version *client.Version) error {
+	for ; r.nextIndex < version.Number && r.loadContext.Err() == nil; r.nextIndex++ {
+		if _, err := r.readEntry(ctx, version, r.nextIndex); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (r *reader) readSamples(ctx context.Context) error {
+	version, err := r.pinVersion(ctx)
+	if err != nil || version.Number == 0 {
+		return err
+	}
+	end := r.GetTime() + time.Duration((0.5+r.random.Float64())*float64(jobDuration))
+	for missCount := 0; missCount < maxMissCount && r.GetTime() < end && r.loadContext.Err() == nil; missCount++ {
+		if isBatch, err := r.readEntry(ctx, version, r.random.Int64N(version.Number)); err != nil {
+			return err
+		} else if isBatch {
+			missCount = 0
+		}
+	}
+	return nil
+}
+
+// pinVersion ranks versions from the newest. Without version_zipf, it pins the newest.
+func (r *reader) pinVersion(ctx context.Context) (*client.Version, error) {
+	r.openTime = r.GetTime()
+	version, err := r.readLatest(ctx, r.pool, 0)
+	if err != nil {
+		return nil, err
+	}
+	if r.current.Version = version.Number; r.VersionZipf > 0 && version.Number > 0 {
+		r.current.Version -= drawZipfRank(r.random, r.VersionZipf, version.Number) - 1
+	}
+	if r.current.Version == version.Number {
+		return version, nil
+	}
+	return r.pool.OpenVersion(ctx, r.current.Version)
+}
+
+// drawZipfRank returns a rank from 1 to count by inverting a continuous power law. Unlike
+// rand.Zipf, it accepts exponents of 1 and below.
+func drawZipfRank(random *rand.Rand, exponent float64, count int64) int64 {
+	power := cmp.Or(1-exponent, 1e-9)
+	rank := math.Pow(1+random.Float64()*(math.Pow(float64(count+1), power)-1), 1/power)
+	return min(max(int64(rank), 1), count)
+}
+
+// readEntry downloads the entry at index if it is a batch of the reader's table.
+func (r *reader) readEntry(ctx context.Context, version *client.Version, index int64) (isBatch bool, err error) {
+	entry, err := version.GetEntry(ctx, index)
+	if err != nil {
+		return false, err
+	}
+	if r.recordEntry(entry); entry.Kind != protocol.EntryBatch || entry.Table != r.Table {
+		return false, nil
+	}
+	start := r.GetTime()
+	file, err := r.pool.ReadFile(ctx, entry, r.buffer)
+	if err != nil {
+		return true, err
+	}
+	if r.openTime != 0 {
+		r.current.FirstBatch, r.openTime = r.GetTime()-r.openTime, 0
+	}
+	r.buffer = file
+	r.current.BatchCount++
+	r.current.ByteCount += int64(len(file))
+	if r.MaxMbitS > 0 {
+		transferTime := workload.Seconds(float64(len(file)) * 8 / 1e6 / r.MaxMbitS)
+		_ = r.SleepUntil(r.loadContext, start+transferTime.Duration()) // The callers check the context.
+	}
+	return true, nil
+}

@@ -1,0 +1,219 @@
+package runner
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"maps"
+	"path/filepath"
+	"slices"
+	"time"
+
+	"cirrus.example/cirrus/internal/audit"
+	"cirrus.example/cirrus/internal/bench/history"
+	"cirrus.example/cirrus/internal/cluster"
+	"cirrus.example/cirrus/internal/digest"
+	"cirrus.example/cirrus/internal/pki"
+	"cirrus.example/cirrus/internal/protocol"
+	"cirrus.example/cirrus/internal/rpc"
+	"cirrus.example/cirrus/internal/transfer"
+)
+
+const (
+	concurrentReadCount = 16
+	// nodeTimeout is the time that a lagging or restarting node gets to answer one read.
+	nodeTimeout = 5 * time.Second
+)
+
+// verifier makes the reads that follow the load. It judges nothing: the checker does.
+type verifier struct {
+	members
+	*recorder
+	recorded *history.History
+	run      *history.Run
+	auditor  *rpc.Client
+	// directory is current, since nodes may have been replaced during the run.
+	directory *protocol.Directory
+}
+
+func (r *runner) verifyRun(ctx context.Context) error {
+	slog.Info("reading back versions, verdicts and batches")
+	if err := r.Flush(); err != nil {
+		return err
+	}
+	recorded, err := history.Load(filepath.Join(r.OutputDirectory, history.FileName))
+	if err != nil {
+		return err
+	}
+	v := &verifier{members: r.members, recorder: r.recorder, recorded: recorded, run: r.run}
+	v.recordFinalReads(ctx, r.measureStorage(ctx), func() error { return r.stopStorageMinority(ctx) })
+	return nil
+}
+
+// stopStorageMinority kills every storage node, so that no batch is served from memory, and
+// restarts a bare majority that includes the victims of faults.
+func (r *runner) stopStorageMinority(ctx context.Context) error {
+	r.recordCrashes()
+	nodes := r.injector.ListStorageNodes()
+	err := cluster.ApplyToProcesses(nodes, func(process *cluster.Process) error {
+		if process.CPUProfilePath = ""; r.IsProfiling {
+			return process.Stop() // A killed process writes no profile.
+		}
+		return process.Kill()
+	})
+	return errors.Join(err, r.cluster.StartProcesses(ctx, nodes[max(0, len(nodes)-1)/2:]))
+}
+
+// RepeatFinalReads appends another round of final reads to the history of a run against an
+// external cluster, whose operator may meanwhile have stopped or restarted nodes.
+func RepeatFinalReads(ctx context.Context, outputDirectory string) error {
+	recorded, err := history.Load(filepath.Join(outputDirectory, history.FileName))
+	if err != nil {
+		return err
+	}
+	v := &verifier{recorded: recorded, run: &recorded.Runs[0]}
+	if !v.run.IsExternal {
+		return fmt.Errorf("the run in %s had no --profile, so its cluster is no longer running", outputDirectory)
+	}
+	if v.members, err = openMembers(outputDirectory, v.run.Runner); err != nil {
+		return err
+	}
+	if v.recorder, err = openRecorder(outputDirectory, v.run); err != nil {
+		return err
+	}
+	for index, observed := range recorded.Entries {
+		v.entries.Store(observed.Entry.Index, &recorded.Entries[index].Entry)
+	}
+	v.recordFinalReads(ctx, -1, func() error { return nil })
+	return v.Close()
+}
+
+func (v *verifier) recordFinalReads(ctx context.Context, storedBytes int64, stopNodes func() error) {
+	event := history.Verification{Runner: v.run.Runner, StoredBytes: storedBytes}
+	var err error
+	if v.auditor, err = rpc.OpenClient(v.cluster.GetProfileDirectory(v.auditorName)); err == nil {
+		defer v.auditor.Close()
+		v.directory, err = v.auditor.GetDirectory(ctx, 0)
+	}
+	if err == nil {
+		err = errors.Join(v.readLedger(ctx), stopNodes())
+		event.StoppedNodes = v.fetchBatches(ctx)
+	}
+	event.Outcome = history.NewOutcome(err)
+	v.RecordEvent(event)
+}
+
+// readLedger reads undecided releases again after the log, and the audit trail last, so that each
+// read accounts for the verdicts that the previous one saw.
+func (v *verifier) readLedger(ctx context.Context) error {
+	releaseIDs := map[string]map[string]bool{}
+	for _, publish := range v.recorded.Publishes {
+		if releaseIDs[publish.Site] == nil {
+			releaseIDs[publish.Site] = map[string]bool{}
+		}
+		releaseIDs[publish.Site][publish.ReleaseID] = true
+	}
+	readSites := func(ctx context.Context) error {
+		return applyConcurrently(ctx, v.recorded.Sites, concurrentReadCount, func(ctx context.Context, recorded history.Site) error {
+			return v.readSite(ctx, recorded.Name, releaseIDs[recorded.Name])
+		})
+	}
+	for _, step := range []func(context.Context) error{readSites, v.readVersions, readSites, v.readAuditTrail} {
+		if err := step(ctx); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// readSite removes from releaseIDs those whose state is final.
+func (v *verifier) readSite(ctx context.Context, name string, releaseIDs map[string]bool) error {
+	identity, err := pki.LoadIdentity(v.cluster.GetProfileDirectory(name))
+	if err != nil {
+		return err
+	}
+	identity.Proxy = ""
+	siteClient := rpc.NewClient(identity)
+	defer siteClient.Close()
+	for releaseID := range releaseIDs {
+		release, err := v.readStatus(ctx, siteClient, protocol.ReleaseRequest{ReleaseID: releaseID})
+		if err != nil {
+			return fmt.Errorf("read release %s of %s: %w", releaseID, name, err)
+		}
+		if release != nil && release.State != protocol.StatePending {
+			delete(releaseIDs, releaseID)
+		}
+	}
+	return v.readAccount(ctx, siteClient)
+}
+
+// readAuditTrail records the panel of every release of this runner's sites.
+func (v *verifier) readAuditTrail(ctx context.Context) error {
+	isLocal := map[string]bool{}
+	for _, recorded := range v.recorded.Sites {
+		isLocal[recorded.Name] = true
+	}
+	panels := map[uint64]*history.Panel{}
+	err := v.visitEvents(ctx, func(event *protocol.Event) {
+		if event.Policy != nil {
+			v.RecordEvent(history.Policy{Index: event.Index, Policy: *event.Policy})
+		}
+		if submission := event.Submission; submission != nil && isLocal[submission.Manifest.Site] && !submission.Manifest.IsCalibration {
+			panels[submission.Sequence] = &history.Panel{Submission: *submission}
+		}
+		if scores := event.Scores; scores != nil && panels[scores.Sequence] != nil {
+			record := panels[scores.Sequence]
+			record.InvitedCount, record.Scores = max(record.InvitedCount, scores.InvitedCount), append(record.Scores, scores.Scores...)
+		}
+		if verdict := event.Verdict; verdict != nil && panels[verdict.Sequence] != nil {
+			panels[verdict.Sequence].Verdicts = append(panels[verdict.Sequence].Verdicts, *verdict)
+		}
+	})
+	for _, record := range panels {
+		v.RecordEvent(*record)
+	}
+	return err
+}
+
+func (v *verifier) visitEvents(ctx context.Context, visit func(*protocol.Event)) error {
+	signed, err := rpc.CallLeader(ctx, v.auditor, protocol.GetTrailHead, protocol.Empty{})
+	if err != nil {
+		return err
+	}
+	head, err := audit.OpenHead(signed, v.auditor.Identity.PoolVerifier)
+	for remaining := (protocol.EventRange{End: head.EventCount}); err == nil && remaining.Start < remaining.End; {
+		var events []protocol.Event
+		events, err = rpc.CallLeader(ctx, v.auditor, protocol.ListEvents, remaining)
+		for index := range events {
+			visit(&events[index])
+		}
+		remaining.Start += uint64(len(events))
+	}
+	return err
+}
+
+// fetchBatches downloads every acknowledged batch, rejected ones too, and stops at the first
+// failure. It returns the storage nodes that were down.
+func (v *verifier) fetchBatches(ctx context.Context) (stoppedNodes []string) {
+	statuses := listStorageStatuses(ctx, v.auditor, v.directory.StorageNodes)
+	var addresses []string
+	for _, node := range v.directory.StorageNodes {
+		if _, isRunning := statuses[node.Name]; isRunning {
+			addresses = append(addresses, node.Address)
+		} else {
+			stoppedNodes = append(stoppedNodes, node.Name)
+		}
+	}
+	nodes := transfer.NewNodes(v.auditor)
+	defer nodes.Close()
+	nodes.SetAddresses(addresses)
+	acknowledgements := slices.Collect(maps.Values(v.recorded.FindAcknowledgements()))
+	// A download in progress keeps the outer context, so that another's failure is not recorded as its own.
+	_ = applyConcurrently(ctx, acknowledgements, concurrentReadCount, func(_ context.Context, publish *history.Publish) error {
+		file, err := nodes.DownloadFile(ctx, publish.Release.FileDigest, nil)
+		v.RecordEvent(history.Fetch{ReleaseKey: publish.ReleaseKey, Digest: digest.Sum(file), Outcome: history.NewOutcome(err)})
+		return err
+	})
+	return stoppedNodes
+}

@@ -1,0 +1,183 @@
+package cluster
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"slices"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"cirrus.example/cirrus/internal/dp/budget"
+	"cirrus.example/cirrus/internal/pki"
+	"cirrus.example/cirrus/internal/protocol"
+	"cirrus.example/cirrus/internal/rpc"
+	"cirrus.example/cirrus/internal/schema"
+	"cirrus.example/cirrus/internal/site/agent"
+	"cirrus.example/cirrus/internal/site/state"
+)
+
+const (
+	// ReaderName and AuditorName are the members that every local cluster has.
+	ReaderName  = "reader"
+	AuditorName = "auditor"
+
+	readinessTimeout    = 2 * time.Minute
+	probeTimeout        = 2 * time.Second
+	probeInterval       = 50 * time.Millisecond
+	concurrentJoinCount = 16
+)
+
+// Config describes a local cluster.
+type Config struct {
+	// The node counts apply only when the alliance is created.
+	CoordinatorCount, StorageNodeCount int
+	SiteNames                          []string
+	// SiteCap is the cap of a new site, both locally and at the exchange.
+	SiteCap budget.Budget
+	Schemas []*schema.Schema
+}
+
+// ListSiteNames returns "site-1" to "site-N".
+func ListSiteNames(siteCount int) []string {
+	names := make([]string, siteCount)
+	for index := range names {
+		names[index] = fmt.Sprintf("site-%d", index+1)
+	}
+	return names
+}
+
+// Start creates what the directory lacks of config, starts every process and waits until each serves.
+func (c *Cluster) Start(ctx context.Context, config Config) error {
+	if err := c.StartNodes(ctx, config); err != nil {
+		return err
+	}
+	operator, err := rpc.OpenClient(c.GetProfileDirectory(pki.OperatorName))
+	if err != nil {
+		return err
+	}
+	defer operator.Close()
+	if err := c.AddMembers(ctx, operator, config, ReaderName, AuditorName); err != nil {
+		return err
+	}
+	return c.StartProcesses(ctx, c.ListProcesses(protocol.RoleSite))
+}
+
+// StartNodes creates the alliance if necessary, and starts its coordinators and storage nodes.
+func (c *Cluster) StartNodes(ctx context.Context, config Config) error {
+	if len(c.ListProcesses(protocol.NodeRoles...)) == 0 {
+		if err := c.CreateAlliance(config.CoordinatorCount, config.StorageNodeCount); err != nil {
+			return err
+		}
+	}
+	return c.StartProcesses(ctx, c.ListProcesses(protocol.NodeRoles...))
+}
+
+// AddMembers registers the tables of config, and joins its sites, a reader and an auditor.
+func (c *Cluster) AddMembers(ctx context.Context, operator *rpc.Client, config Config, readerName, auditorName string) error {
+	for _, tableSchema := range config.Schemas {
+		if _, err := rpc.CallLeader(ctx, operator, protocol.AddTable, protocol.AddTableRequest{Schema: tableSchema.Document()}); err != nil {
+			return fmt.Errorf("add table %s: %w", tableSchema.Name, err)
+		}
+	}
+	peers := []protocol.Peer{{Name: readerName, Role: protocol.RoleReader}, {Name: auditorName, Role: protocol.RoleAuditor}}
+	for _, name := range config.SiteNames {
+		peers = append(peers, protocol.Peer{Name: name, Role: protocol.RoleSite})
+	}
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(concurrentJoinCount)
+	for _, peer := range peers {
+		group.Go(func() error { return c.JoinMember(ctx, operator, peer, config.SiteCap) })
+	}
+	return group.Wait()
+}
+
+// JoinMember invites peer and redeems the invitation, unless the cluster has its profile.
+func (c *Cluster) JoinMember(ctx context.Context, operator *rpc.Client, peer protocol.Peer, siteCap budget.Budget) error {
+	directory := c.GetProfileDirectory(peer.Name)
+	if _, err := pki.LoadProfile(directory); !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	invitation, err := operator.InviteMember(ctx, peer, siteCap)
+	if err != nil {
+		return fmt.Errorf("invite %s: %w", peer.Name, err)
+	}
+	if peer.Role != protocol.RoleSite {
+		err = rpc.JoinAlliance(ctx, directory, invitation, nil)
+	} else if _, err = state.Create(directory, siteCap); err == nil || errors.Is(err, fs.ErrExist) {
+		err = agent.JoinAlliance(ctx, directory, invitation)
+	}
+	if err != nil {
+		return fmt.Errorf("join %s: %w", peer.Name, err)
+	}
+	c.addProcess(peer, "")
+	return nil
+}
+
+// StartProcesses starts processes and waits until each serves.
+func (c *Cluster) StartProcesses(ctx context.Context, processes []*Process) error {
+	group, ctx := errgroup.WithContext(ctx)
+	for _, process := range processes {
+		group.Go(func() error {
+			if err := process.Start(); err != nil {
+				return err
+			}
+			return WaitUntil(ctx, readinessTimeout, process.Name+" to serve", func() (bool, error) {
+				return process.IsServing(ctx), process.RequireRunning()
+			})
+		})
+	}
+	return group.Wait()
+}
+
+// IsServing reports whether the process answers calls. A coordinator must also know a leader.
+func (p *Process) IsServing(ctx context.Context) bool {
+	if p.GetPID() == 0 {
+		return false
+	}
+	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
+	defer cancel()
+	if p.Role == protocol.RoleSite {
+		_, err := agent.Control{Directory: p.Directory}.ApplyMode(ctx)
+		return err == nil
+	}
+	operator, err := rpc.OpenClient(p.cluster.GetProfileDirectory(pki.OperatorName))
+	if err != nil {
+		return false
+	}
+	defer operator.Close()
+	if p.Role == protocol.RoleStorage {
+		_, err := rpc.Call(ctx, operator, p.Address, protocol.GetStorageStatus, protocol.Empty{})
+		return err == nil
+	}
+	leader, err := rpc.Call(ctx, operator, p.Address, protocol.WatchLeader, protocol.Leader{})
+	return err == nil && leader.Address != ""
+}
+
+// WaitForCalibration waits until siteCount sites have calibrated table.
+func WaitForCalibration(ctx context.Context, operator *rpc.Client, table string, siteCount int, timeout time.Duration) error {
+	return WaitUntil(ctx, timeout, fmt.Sprintf("%d sites to calibrate table %s", siteCount, table), func() (bool, error) {
+		status, err := rpc.CallLeader(ctx, operator, protocol.GetStatus, protocol.Empty{})
+		return slices.ContainsFunc(status.Tables, func(current protocol.TableStatus) bool {
+			return current.Name == table && current.IsCalibrated && current.CalibratedSiteCount >= siteCount
+		}), err
+	})
+}
+
+// WaitUntil polls condition until it is true, fails or times out. description follows "waiting for".
+func WaitUntil(ctx context.Context, timeout time.Duration, description string, condition func() (bool, error)) error {
+	for deadline := time.Now().Add(timeout); time.Now().Before(deadline); {
+		isMet, err := condition()
+		if err == nil && !isMet {
+			err = rpc.Sleep(ctx, probeInterval)
+		}
+		if err != nil {
+			return fmt.Errorf("waiting for %s: %w", description, err)
+		} else if isMet {
+			return nil
+		}
+	}
+	return fmt.Errorf("timed out after %v waiting for %s", timeout, description)
+}
