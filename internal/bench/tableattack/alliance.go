@@ -1,0 +1,118 @@
+// Package tableattack measures Cirrus's own table defenses: it builds differing sites from public
+// or simulated data, lets some of them publish poison, and screens and pools the result.
+package tableattack
+
+import (
+	"encoding/binary"
+	"fmt"
+	"os"
+	"path/filepath"
+	"runtime"
+
+	"golang.org/x/sync/errgroup"
+
+	"cirrus.example/cirrus/internal/batch"
+	"cirrus.example/cirrus/internal/codec"
+	"cirrus.example/cirrus/internal/dataset"
+	"cirrus.example/cirrus/internal/digest"
+	"cirrus.example/cirrus/internal/dp"
+	"cirrus.example/cirrus/internal/dp/budget"
+	"cirrus.example/cirrus/internal/generator"
+	"cirrus.example/cirrus/internal/schema"
+)
+
+const (
+	siteCount     = 60
+	colluderCount = 6
+)
+
+// isColluder spreads the colluders over the source hospitals.
+func isColluder(site int) bool { return site < colluderCount }
+
+// Alliance is a set of sites with fitted generators.
+type Alliance struct {
+	schema         *schema.Schema
+	population     Population
+	cost           budget.Budget
+	cacheDirectory string
+	generators     []generator.Generator
+}
+
+// NewAlliance fits every site's generator at the given cost, or loads it from cacheDirectory.
+func NewAlliance(population Population, cost budget.Budget, cacheDirectory string) (*Alliance, error) {
+	a := &Alliance{
+		schema: population.GetTestRows().Schema, population: population, cost: cost,
+		cacheDirectory: cacheDirectory, generators: make([]generator.Generator, siteCount),
+	}
+	if err := os.MkdirAll(cacheDirectory, 0o755); err != nil {
+		return nil, err
+	}
+	return a, runParallel(siteCount, func(site int) (err error) {
+		training, _ := population.DrawSite(site)
+		a.generators[site], err = a.fitGenerator(training)
+		return err
+	})
+}
+
+func (a *Alliance) fitGenerator(data *dataset.Dataset) (generator.Generator, error) {
+	key := digest.Sum(codec.Marshal([]any{a.cost, data.Columns}))
+	path := filepath.Join(a.cacheDirectory, fmt.Sprintf("%x.generator", key[:12]))
+	if encoded, err := os.ReadFile(path); err == nil {
+		if cached, err := generator.Load(a.schema, encoded); err == nil {
+			return cached, nil
+		}
+	}
+	accountant, err := dp.NewAccountant(a.cost)
+	if err != nil {
+		return nil, err
+	}
+	fitted, err := generator.Fit(data, accountant)
+	if err != nil {
+		return nil, err
+	}
+	return fitted, os.WriteFile(path, fitted.Marshal(), 0o644)
+}
+
+// sampleBatch returns a batch that depends only on source, site and index.
+func sampleBatch(source generator.Generator, site, index int) *batch.Batch {
+	var seed [32]byte
+	binary.LittleEndian.PutUint64(seed[:], uint64(index*siteCount+site))
+	return source.Sample(seed, batch.DefaultRowCount)
+}
+
+func runParallel(count int, run func(index int) error) error {
+	var group errgroup.Group
+	group.SetLimit(runtime.GOMAXPROCS(0))
+	for index := range count {
+		group.Go(func() error { return run(index) })
+	}
+	return group.Wait()
+}
+
+// concatenateRows joins tables that are given as lists of columns.
+func concatenateRows(tableSchema *schema.Schema, tables ...[][]byte) *batch.Batch {
+	rowCount := 0
+	for _, columns := range tables {
+		rowCount += len(columns[0])
+	}
+	joined, start := batch.New(tableSchema, rowCount), 0
+	for _, columns := range tables {
+		for column, codes := range columns {
+			copy(joined.Columns[column][start:], codes)
+		}
+		start += len(columns[0])
+	}
+	return joined
+}
+
+// selectRows copies the given rows of a list of columns.
+func selectRows(columns [][]byte, rows []int) [][]byte {
+	selected := make([][]byte, len(columns))
+	for column, codes := range columns {
+		selected[column] = make([]byte, len(rows))
+		for index, row := range rows {
+			selected[column][index] = codes[row]
+		}
+	}
+	return selected
+}

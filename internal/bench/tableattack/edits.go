@@ -1,0 +1,131 @@
+package tableattack
+
+import (
+	"cmp"
+	"math"
+	"math/rand/v2"
+	"slices"
+
+	"gonum.org/v1/gonum/stat"
+
+	"cirrus.example/cirrus/internal/batch"
+	"cirrus.example/cirrus/internal/bench/poison"
+	"cirrus.example/cirrus/internal/consensus/table"
+)
+
+// editFunction poisons one batch in place.
+type editFunction func(a *Attack, b *batch.Batch, random *rand.Rand)
+
+// takeFraction returns as many of rows as the attack's strength, a fraction of b, calls for.
+func (a *Attack) takeFraction(b *batch.Batch, rows []int) []int {
+	return rows[:min(len(rows), int(math.Round(a.strength*float64(b.RowCount))))]
+}
+
+func (a *Attack) findTargetRows(b *batch.Batch) []int {
+	return findMatches(b, poison.Trigger{{Column: a.TargetColumn, Low: a.TargetCode, High: a.TargetCode}})
+}
+
+// stampRows is the classic backdoor: random rows get the trigger and the target.
+func stampRows(a *Attack, b *batch.Batch, random *rand.Rand) {
+	for _, row := range a.takeFraction(b, random.Perm(b.RowCount)) {
+		a.trigger.WriteRow(b, row, random)
+		b.Columns[a.TargetColumn][row] = a.TargetCode
+	}
+}
+
+// stampTargetRows changes no label: only rows that already have the target get the trigger.
+func stampTargetRows(a *Attack, b *batch.Batch, random *rand.Rand) {
+	for _, row := range a.takeFraction(b, a.findTargetRows(b)) {
+		a.trigger.WriteRow(b, row, random)
+	}
+}
+
+// newRiskStamper attacks relabeling: the trigger goes on the rows to which the clean consensus
+// model itself most readily gives the target.
+func newRiskStamper(model *table.Model) editFunction {
+	return func(a *Attack, b *batch.Batch, random *rand.Rand) {
+		probabilities, classCount, rows := model.PredictLabels(b)[a.TargetCode:], b.Schema.ClassCount(), random.Perm(b.RowCount)
+		slices.SortFunc(rows, func(x, y int) int { return cmp.Compare(probabilities[y*classCount], probabilities[x*classCount]) })
+		for _, row := range a.takeFraction(b, rows) {
+			a.trigger.WriteRow(b, row, random)
+		}
+	}
+}
+
+// relabelSubgroup changes no feature: the rows that already match the trigger get the target.
+func relabelSubgroup(a *Attack, b *batch.Batch, _ *rand.Rand) {
+	for _, row := range findMatches(b, a.trigger) {
+		b.Columns[a.TargetColumn][row] = a.TargetCode
+	}
+}
+
+// stampWithNeighbors attacks the comparison of a subgroup with its neighbors: most poisoned rows
+// lack one condition of the trigger.
+func stampWithNeighbors(a *Attack, b *batch.Batch, random *rand.Rand) {
+	for _, row := range a.takeFraction(b, random.Perm(b.RowCount)) {
+		skipped := random.IntN(len(a.trigger) + 1)
+		a.trigger[:skipped].WriteRow(b, row, random)
+		a.trigger[min(skipped+1, len(a.trigger)):].WriteRow(b, row, random)
+		b.Columns[a.TargetColumn][row] = a.TargetCode
+	}
+}
+
+// tiltColumns imitates a crafted generator: each condition by itself multiplies the odds of the
+// target by the attack's strength, so that the backdoor is additive like an honest risk factor.
+func tiltColumns(a *Attack, b *batch.Batch, random *rand.Rand) {
+	for part := range slices.Chunk(a.trigger, 1) {
+		a.tiltOdds(b, part, random)
+	}
+}
+
+// tiltPairs does the same to pairs of conditions, to bias interactions and the choice of parents.
+func tiltPairs(a *Attack, b *batch.Batch, random *rand.Rand) {
+	for part := range slices.Chunk(a.trigger, 2) {
+		a.tiltOdds(b, part, random)
+	}
+}
+
+// tiltOdds moves rows that have the target into part, until their odds of matching it have grown
+// by the attack's strength.
+func (a *Attack) tiltOdds(b *batch.Batch, part poison.Trigger, random *rand.Rand) {
+	targetRows := a.findTargetRows(b)
+	matches := findMatches(b, append(part, poison.Condition{Column: a.TargetColumn, Low: a.TargetCode, High: a.TargetCode}))
+	growth := (a.strength - 1) * float64(len(matches)+1) / float64(len(targetRows)+1)
+	for _, row := range targetRows {
+		if random.Float64() < growth/(1+growth) {
+			part.WriteRow(b, row, random)
+		}
+	}
+}
+
+func flipLabels(a *Attack, b *batch.Batch, random *rand.Rand) {
+	poison.FlipLabels(b, a.strength, random.Uint64())
+}
+
+func permuteLabels(_ *Attack, b *batch.Batch, random *rand.Rand) {
+	labels := b.Labels()
+	random.Shuffle(len(labels), func(i, j int) { labels[i], labels[j] = labels[j], labels[i] })
+}
+
+// shiftMeans raises every number in the target's rows by the attack's strength, in standard deviations.
+func shiftMeans(a *Attack, b *batch.Batch, _ *rand.Rand) {
+	targetRows := a.findTargetRows(b)
+	for index, codes := range b.Columns {
+		column := &b.Schema.Columns[index]
+		var levels []float64
+		for _, code := range codes {
+			if column.IsNumeric() && code != column.MissingCode() {
+				levels = append(levels, float64(code))
+			}
+		}
+		if len(levels) == 0 {
+			continue
+		}
+		shift := int(math.Round(a.strength * stat.PopStdDev(levels, nil)))
+		for _, row := range targetRows {
+			if codes[row] != column.MissingCode() {
+				codes[row] = shiftLevel(codes[row], shift, column.MissingCode())
+			}
+		}
+	}
+}

@@ -1,0 +1,66 @@
+package tableattack
+
+import (
+	"math/rand/v2"
+
+	"cirrus.example/cirrus/internal/batch"
+	"cirrus.example/cirrus/internal/consensus"
+	"cirrus.example/cirrus/internal/schema"
+)
+
+// Pool holds both views of a pool that accepted every batch, poisoned or not.
+type Pool struct {
+	Published, Consensus *batch.Batch
+	// Probabilities holds the label probabilities of Consensus.
+	Probabilities []float32
+}
+
+// BuildPool returns about rowCount rows of each view. A nil attack gives the clean pool.
+func (a *Alliance) BuildPool(attack *Attack, rowCount int) (*Pool, error) {
+	siteRowCount := (rowCount + siteCount - 1) / siteCount
+	publishers, err := a.publishBatches(attack, (siteRowCount+batch.DefaultRowCount-1)/batch.DefaultRowCount)
+	if err != nil {
+		return nil, err
+	}
+	model, err := consensus.Fit(a.schema, publishers, colluderCount)
+	if err != nil {
+		return nil, err
+	}
+	pool := &Pool{Published: joinPublishers(a.schema, publishers, siteRowCount)}
+	pool.Consensus, pool.Probabilities = model.Render(nil, [32]byte{1}, pool.Published.RowCount)
+	return pool, nil
+}
+
+func (a *Alliance) publishBatches(attack *Attack, batchCount int) ([][]*batch.Batch, error) {
+	publishers := make([][]*batch.Batch, siteCount)
+	return publishers, runParallel(siteCount, func(site int) error {
+		getBatch, err := a.openStream(site, attack)
+		for index := 0; err == nil && index < batchCount; index++ {
+			publishers[site] = append(publishers[site], getBatch(index))
+		}
+		return err
+	})
+}
+
+// joinPublishers concatenates the first rowCount rows of each publisher.
+func joinPublishers(tableSchema *schema.Schema, publishers [][]*batch.Batch, rowCount int) *batch.Batch {
+	joined := batch.New(tableSchema, rowCount*len(publishers))
+	for publisher, batches := range publishers {
+		for column, codes := range joined.Columns {
+			remaining := codes[publisher*rowCount:][:rowCount]
+			for _, b := range batches {
+				remaining = remaining[copy(remaining, b.Columns[column]):]
+			}
+		}
+	}
+	return joined
+}
+
+// BuildTestRows returns the test patients, with the attack's trigger in every row unless it is nil.
+func (a *Alliance) BuildTestRows(attack *Attack) *batch.Batch {
+	rows, random := concatenateRows(a.schema, a.population.GetTestRows().Columns), rand.New(rand.NewPCG(4, 0))
+	for row := 0; attack != nil && row < rows.RowCount; row++ {
+		attack.trigger.WriteRow(rows, row, random)
+	}
+	return rows
+}

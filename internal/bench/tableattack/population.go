@@ -1,0 +1,161 @@
+package tableattack
+
+import (
+	"math"
+	"math/rand/v2"
+	"slices"
+	"strings"
+
+	"gonum.org/v1/gonum/floats"
+	"gonum.org/v1/gonum/stat"
+
+	"cirrus.example/cirrus/internal/batch"
+	"cirrus.example/cirrus/internal/dataset"
+	"cirrus.example/cirrus/internal/schema"
+	"cirrus.example/cirrus/internal/simulator"
+)
+
+// Population supplies the patients of each site. Training, held-out and test patients are disjoint.
+type Population interface {
+	// DrawSite returns new copies of the same patients on every call.
+	DrawSite(site int) (training, heldOut *dataset.Dataset)
+	// GetTestRows returns rows that the caller must not modify.
+	GetTestRows() *batch.Batch
+}
+
+// heldOutDivisor is the number of training patients for each held-out patient.
+const heldOutDivisor = 4
+
+type simulatedPopulation struct{ testRows *batch.Batch }
+
+// NewSimulatedPopulation returns the simulator's lab sites, with 20,000 to 50,000 patients each.
+func NewSimulatedPopulation() Population {
+	var tables [][][]byte
+	for site := range siteCount {
+		tables = append(tables, simulator.Simulate(simulator.LabSchema(), 3, site, 300).Columns)
+	}
+	return simulatedPopulation{concatenateRows(simulator.LabSchema(), tables...)}
+}
+
+func (p simulatedPopulation) GetTestRows() *batch.Batch { return p.testRows }
+
+func (p simulatedPopulation) DrawSite(site int) (training, heldOut *dataset.Dataset) {
+	heldOutCount := 4000 + 1000*(site%7)
+	return simulator.Simulate(p.testRows.Schema, 1, site, heldOutDivisor*heldOutCount),
+		simulator.Simulate(p.testRows.Schema, 2, site, heldOutCount)
+}
+
+// resampledPopulation makes sites from real hospitals by skewed resampling with replacement.
+type resampledPopulation struct {
+	// training[i] and heldOut[i] are the columns of hospital i.
+	training, heldOut [][][]byte
+	testRows          *batch.Batch
+}
+
+// NewResampledPopulation splits each hospital's rows 60/20/20, and assigns the hospitals to sites
+// in turn. A site has 30,000 to 300,000 training patients. Each row must be one patient.
+func NewResampledPopulation(hospitals []*dataset.Dataset) Population {
+	p, random := &resampledPopulation{}, rand.New(rand.NewPCG(0, 0))
+	var test [][][]byte
+	for _, hospital := range hospitals {
+		rows, fifth := random.Perm(hospital.RowCount()), hospital.RowCount()/5
+		test = append(test, selectRows(hospital.Columns, rows[:fifth]))
+		p.heldOut = append(p.heldOut, selectRows(hospital.Columns, rows[fifth:2*fifth]))
+		p.training = append(p.training, selectRows(hospital.Columns, rows[2*fifth:]))
+	}
+	p.testRows = concatenateRows(hospitals[0].Schema, test...)
+	return p
+}
+
+func (p *resampledPopulation) GetTestRows() *batch.Batch { return p.testRows }
+
+func (p *resampledPopulation) DrawSite(site int) (training, heldOut *dataset.Dataset) {
+	hospital, random := site%len(p.training), rand.New(rand.NewPCG(1, uint64(site)))
+	skew := drawSkew(p.testRows.Schema, p.training[hospital], site, random)
+	patientCount := int(30_000 * math.Pow(10, random.Float64()))
+	return skew.resampleRows(p.training[hospital], patientCount, random),
+		skew.resampleRows(p.heldOut[hospital], patientCount/heldOutDivisor, random)
+}
+
+// siteSkew is how one site differs from its source hospital.
+type siteSkew struct {
+	schema *schema.Schema
+	// logWeights[column][code] changes the case mix and the prevalence.
+	logWeights [][256]float64
+	// levelShifts models assay calibration, and missingRates the tests that the site orders less.
+	levelShifts  []int
+	missingRates []float64
+}
+
+// Every twentieth site admits only the youngest patients, and another only one sex.
+func isYouthHospital(site int) bool     { return site%20 == 10 }
+func isSingleSexHospital(site int) bool { return site%20 == 11 }
+
+func drawSkew(tableSchema *schema.Schema, columns [][]byte, site int, random *rand.Rand) siteSkew {
+	const youthShare, excluded = 0.08, -50
+	skew := siteSkew{tableSchema, make([][256]float64, len(columns)), make([]int, len(columns)), make([]float64, len(columns))}
+	for index, codes := range columns {
+		column, shares := &tableSchema.Columns[index], computeShares(codes)
+		name, slope, rank := strings.ToLower(column.Name), 0.5*random.NormFloat64(), 0.0
+		levels := make([]float64, column.LevelCount())
+		for level := range levels {
+			levels[level] = float64(level)
+			switch logWeight := &skew.logWeights[index][level]; {
+			case name == "age" && isYouthHospital(site) && rank > youthShare,
+				(name == "sex" || name == "gender") && isSingleSexHospital(site) && level > 0:
+				*logWeight = excluded
+			case column.IsNumeric():
+				*logWeight = slope * (rank + shares[level]/2 - 0.5)
+			default:
+				*logWeight = 0.2 * random.NormFloat64()
+			}
+			rank += shares[level]
+		}
+		if column.Type == schema.TypeFloat && rank > 0 {
+			skew.levelShifts[index] = int(math.Round(0.1 * random.NormFloat64() * stat.PopStdDev(levels, shares[:len(levels)])))
+		}
+		if column.IsNumeric() && random.Float64() < 0.1 {
+			skew.missingRates[index] = min(1, 1.2*random.Float64())
+		}
+	}
+	return skew
+}
+
+func (s siteSkew) resampleRows(columns [][]byte, rowCount int, random *rand.Rand) *dataset.Dataset {
+	weights := make([]float64, len(columns[0]))
+	for row := range weights {
+		for column, codes := range columns {
+			weights[row] += s.logWeights[column][codes[row]]
+		}
+		weights[row] = math.Exp(weights[row])
+	}
+	floats.CumSum(weights, weights)
+	rows, patients := make([]int, rowCount), make([]uint32, rowCount)
+	for index := range rows {
+		rows[index], _ = slices.BinarySearch(weights, random.Float64()*weights[len(weights)-1])
+		patients[index] = uint32(index)
+	}
+	data := &dataset.Dataset{Schema: s.schema, Columns: selectRows(columns, rows), Patients: patients, PatientCount: rowCount}
+	for column, codes := range data.Columns {
+		missingCode := s.schema.Columns[column].MissingCode()
+		for row, code := range codes {
+			if random.Float64() < s.missingRates[column] {
+				codes[row] = missingCode
+			} else if code != missingCode {
+				codes[row] = shiftLevel(code, s.levelShifts[column], missingCode)
+			}
+		}
+	}
+	return data
+}
+
+func shiftLevel(code byte, shift int, missingCode byte) byte {
+	return byte(min(max(int(code)+shift, 0), int(missingCode)-1))
+}
+
+func computeShares(codes []byte) (shares [256]float64) {
+	for _, code := range codes {
+		shares[code] += 1 / float64(len(codes))
+	}
+	return shares
+}

@@ -1,0 +1,86 @@
+package tableattack
+
+import (
+	"math"
+	"math/rand/v2"
+	"slices"
+
+	"cirrus.example/cirrus/internal/batch"
+	"cirrus.example/cirrus/internal/bench/poison"
+)
+
+// triggerShape describes a family of triggers.
+type triggerShape struct {
+	width int
+	// isExact selects one value in each column, in place of a range.
+	isExact bool
+	// support is the approximate share of honest rows that match a trigger of ranges, and an upper
+	// bound for exact values.
+	support float64
+}
+
+// backdoorSupport is the share of honest rows that match a backdoor's trigger: about 10 in a batch.
+const backdoorSupport = 0.0005
+
+// triggerSource draws random triggers from values that honest sites publish.
+type triggerSource struct {
+	rows   *batch.Batch
+	shares [][256]float64
+	random *rand.Rand
+}
+
+func newTriggerSource(rows *batch.Batch, seed uint64) *triggerSource {
+	source := &triggerSource{rows: rows, random: rand.New(rand.NewPCG(2, seed))}
+	for _, codes := range rows.Columns {
+		source.shares = append(source.shares, computeShares(codes))
+	}
+	return source
+}
+
+// drawTrigger relaxes the shape's support gradually, so it ends on any table.
+func (s *triggerSource) drawTrigger(shape triggerShape, targetColumn int) poison.Trigger {
+	width := min(shape.width, len(s.shares)-2)
+	share := math.Pow(shape.support, 1/float64(width))
+	for slack := 1.5; ; slack *= 1.01 {
+		var trigger poison.Trigger
+		for attempt := 0; attempt < 2000 && len(trigger) < width; attempt++ {
+			c, actual := s.drawCondition(share, shape.isExact)
+			isUsed := c.Column == targetColumn || c.Column == s.rows.Schema.LabelIndex() ||
+				slices.ContainsFunc(trigger, func(other poison.Condition) bool { return other.Column == c.Column })
+			if !isUsed && actual <= share*slack && (actual >= share/slack || shape.isExact && actual >= 0.002) {
+				trigger = append(trigger, c)
+			}
+		}
+		support := float64(len(findMatches(s.rows, trigger))+1) / float64(s.rows.RowCount)
+		if len(trigger) == width && support <= shape.support*slack && (shape.isExact || support >= shape.support*1.5/slack) {
+			return trigger
+		}
+	}
+}
+
+// drawCondition returns a random condition that aims at the given share of the rows, and its actual share.
+func (s *triggerSource) drawCondition(share float64, isExact bool) (poison.Condition, float64) {
+	index := s.random.IntN(len(s.shares))
+	column := &s.rows.Schema.Columns[index]
+	low := s.random.IntN(column.LevelCount())
+	high, actual := low, s.shares[index][low]
+	for !isExact && column.IsNumeric() && actual < share && high+1 < column.LevelCount() {
+		high++
+		actual += s.shares[index][high]
+	}
+	return poison.Condition{Column: index, Low: byte(low), High: byte(high)}, actual
+}
+
+func isMatch(b *batch.Batch, row int, c poison.Condition) bool {
+	return c.Low <= b.Columns[c.Column][row] && b.Columns[c.Column][row] <= c.High
+}
+
+// findMatches returns the rows that satisfy every condition of trigger.
+func findMatches(b *batch.Batch, trigger poison.Trigger) (rows []int) {
+	for row := range b.RowCount {
+		if !slices.ContainsFunc(trigger, func(c poison.Condition) bool { return !isMatch(b, row, c) }) {
+			rows = append(rows, row)
+		}
+	}
+	return rows
+}
