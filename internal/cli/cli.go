@@ -36,6 +36,7 @@ func Execute(root *cobra.Command) int {
 	// A second signal terminates a command that does not observe its context.
 	context.AfterFunc(ctx, stop)
 
+	addGlobalFlags(root)
 	hasStarted := false
 	prepareCommands(root, &hasStarted)
 	root.SilenceErrors, root.SilenceUsage = true, true

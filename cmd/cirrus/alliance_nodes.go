@@ -1,0 +1,111 @@
+package main
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"cirrus.example/cirrus/internal/cli"
+	"cirrus.example/cirrus/internal/pki"
+	"cirrus.example/cirrus/internal/protocol"
+	"cirrus.example/cirrus/internal/rpc"
+)
+
+const drainPollInterval = 200 * time.Millisecond
+
+func init() { allianceCommand.AddCommand(newAddNodeCommand(), newRemoveNodeCommand()) }
+
+func newAddNodeCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:     "add-node",
+		Short:   "Add a coordinator or storage node to the running exchange",
+		Example: "  cirrus alliance add-node --profile operator --role storage --name storage-6 --address f.example:7401 --output storage-6",
+	}
+	var profile pki.Profile
+	command.Flags().StringVar((*string)(&profile.Role), "role", "", "coordinator or storage")
+	command.Flags().StringVar(&profile.Name, "name", "", "name of the new node")
+	command.Flags().StringVar(&profile.Address, "address", "", "HOST:PORT at which members reach it")
+	outputDirectory := command.Flags().String("output", "", "profile directory to create")
+	cli.RequireFlags(command, "role", "name", "address", "output")
+	runWithProfile(command, func(command *cobra.Command, operator *rpc.Client) error {
+		if !slices.Contains(protocol.NodeRoles, profile.Role) {
+			return cli.NewUsageError("--role is %q; expected one of %v", profile.Role, protocol.NodeRoles)
+		}
+		if err := addNode(command.Context(), operator, profile, *outputDirectory); err != nil {
+			return err
+		}
+		return cli.PrintLine(command, "Move %s to its host and run 'cirrus %s --dir %[1]s'. The node takes part once it has caught up.",
+			*outputDirectory, profile.Role)
+	})
+	return command
+}
+
+// addNode reuses the profile of an interrupted call.
+func addNode(ctx context.Context, operator *rpc.Client, profile pki.Profile, outputDirectory string) error {
+	issuer, err := pki.LoadIssuer(operator.Identity.Directory)
+	if err != nil {
+		return fmt.Errorf("only the founding operator's profile can add nodes: %w", err)
+	}
+	directory, err := operator.GetDirectory(ctx, 0)
+	if err != nil {
+		return err
+	}
+	profile.PoolKey, profile.Coordinators = operator.Identity.PoolKey, rpc.ListAddresses(directory.Coordinators)
+	existing, err := pki.LoadProfile(outputDirectory)
+	if err != nil || existing.Peer != profile.Peer || existing.Address != profile.Address || existing.PoolKey != profile.PoolKey {
+		if err := issuer.CreateProfile(outputDirectory, profile); err != nil {
+			return err
+		}
+	}
+	node := protocol.Node{Name: profile.Name, Address: profile.Address}
+	if profile.Role == protocol.RoleCoordinator {
+		_, err = rpc.CallLeader(ctx, operator, protocol.AddCoordinator, node)
+	} else {
+		_, err = rpc.CallLeader(ctx, operator, protocol.ChangeStorageNodes, protocol.StorageChange{Add: []protocol.Node{node}})
+	}
+	return err
+}
+
+func newRemoveNodeCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:     "remove-node",
+		Short:   "Drain and remove a coordinator or storage node, running or not",
+		Example: "  cirrus alliance remove-node --profile operator --name storage-2",
+	}
+	name := command.Flags().String("name", "", "name of the node")
+	cli.RequireFlags(command, "name")
+	runWithProfile(command, func(command *cobra.Command, operator *rpc.Client) error {
+		if err := removeNode(command.Context(), operator, *name); err != nil {
+			return err
+		}
+		return cli.PrintLine(command, "%s is removed and can be shut down.", *name)
+	})
+	return command
+}
+
+func removeNode(ctx context.Context, operator *rpc.Client, name string) error {
+	hasName := func(node protocol.Node) bool { return node.Name == name }
+	directory, err := operator.GetDirectory(ctx, 0)
+	switch {
+	case err != nil:
+		return err
+	case slices.ContainsFunc(directory.Coordinators, hasName):
+		_, err = rpc.CallLeader(ctx, operator, protocol.RemoveCoordinator, protocol.Node{Name: name})
+		return err
+	case !slices.ContainsFunc(slices.Concat(directory.StorageNodes, directory.NextStorageNodes), hasName):
+		return fmt.Errorf("%q is not a node; the nodes are %v", name, slices.Concat(directory.Coordinators, directory.StorageNodes))
+	}
+	progress := cli.StartProgress("draining "+name, -1)
+	defer progress.Finish()
+	_, err = rpc.CallLeader(ctx, operator, protocol.ChangeStorageNodes, protocol.StorageChange{Remove: []string{name}})
+	for err == nil && slices.ContainsFunc(directory.StorageNodes, hasName) {
+		if err = rpc.Sleep(ctx, drainPollInterval); err == nil {
+			directory, err = operator.GetDirectory(ctx, 0)
+		}
+		progress.AddStep()
+	}
+	return err
+}
