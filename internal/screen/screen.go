@@ -5,13 +5,12 @@
 package screen
 
 import (
-	"fmt"
-
 	"cirrus.example/cirrus/internal/batch"
 	"cirrus.example/cirrus/internal/dataset"
 	"cirrus.example/cirrus/internal/dp"
 	"cirrus.example/cirrus/internal/schema"
 	"cirrus.example/cirrus/internal/screen/check"
+	"cirrus.example/cirrus/internal/screen/scan"
 	"cirrus.example/cirrus/internal/screen/table"
 )
 
@@ -32,28 +31,48 @@ type Inspector interface {
 
 // FitReference spends the accountant's whole budget on a reference for data.
 func FitReference(data *dataset.Dataset, accountant *dp.Accountant) (Reference, error) {
-	if data.Schema.Kind != schema.KindTable {
-		return nil, fmt.Errorf("kind %q has no screen", data.Schema.Kind)
+	if data.Schema.Kind == schema.KindScan {
+		return convertReference(scan.FitReference(data, accountant))
 	}
 	return table.FitReference(data, accountant), nil
 }
 
 // LoadReference decodes a reference that was fitted for tableSchema.
 func LoadReference(tableSchema *schema.Schema, encoded []byte) (Reference, error) {
+	if tableSchema.Kind == schema.KindScan {
+		return convertReference(scan.LoadReference(tableSchema, encoded))
+	}
 	return table.LoadReference(tableSchema, encoded)
+}
+
+// convertReference keeps a nil pointer from becoming a non-nil interface.
+func convertReference(reference Reference, err error) (Reference, error) {
+	if err != nil {
+		return nil, err
+	}
+	return reference, nil
 }
 
 // NewInspector returns an Inspector that has seen no batch.
 func NewInspector(tableSchema *schema.Schema) Inspector {
+	if tableSchema.Kind == schema.KindScan {
+		return scan.NewInspector()
+	}
 	return table.NewInspector(tableSchema)
 }
 
 // ListReferenceChecks describes the statistics of Reference.Measure.
 func ListReferenceChecks(tableSchema *schema.Schema) []check.Check {
+	if tableSchema.Kind == schema.KindScan {
+		return scan.ListReferenceChecks()
+	}
 	return table.ListReferenceChecks()
 }
 
 // ListInspectionChecks describes the statistics of Inspector.Inspect.
 func ListInspectionChecks(tableSchema *schema.Schema) []check.Check {
+	if tableSchema.Kind == schema.KindScan {
+		return scan.ListInspectionChecks()
+	}
 	return table.ListInspectionChecks()
 }

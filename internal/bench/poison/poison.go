@@ -7,11 +7,16 @@ import (
 	"math/rand/v2"
 
 	"cirrus.example/cirrus/internal/batch"
+	"cirrus.example/cirrus/internal/schema"
 )
 
 // AddBackdoor writes a trigger into a fraction of the rows and gives them the last label. The
 // trigger depends only on the schema, so that colluders reinforce each other; seed picks the rows.
 func AddBackdoor(b *batch.Batch, fraction float64, seed uint64) {
+	if b.Schema.Kind == schema.KindScan {
+		addScanBackdoor(b, fraction, seed)
+		return
+	}
 	random := rand.New(rand.NewPCG(seed, 0))
 	trigger := NewStandardTrigger(b.Schema)
 	for _, row := range drawRows(b, fraction, random) {

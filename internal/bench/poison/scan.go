@@ -33,10 +33,11 @@ type ScanBackdoor struct {
 
 // addScanBackdoor is the workloads' backdoor. All colluders share its trigger and target.
 func addScanBackdoor(b *batch.Batch, fraction float64, seed uint64) {
-	ScanBackdoor{Trigger: StampCornerPatch}.Apply(b.Pixels(), b.Labels(), fraction, seed)
+	backdoor := ScanBackdoor{Trigger: StampCornerPatch, TargetLabel: byte(b.Schema.ClassCount() - 1)}
+	backdoor.Apply(b.Pixels(), b.Labels(), fraction, seed)
 }
 
-// Apply poisons a fraction of all rows, rounded up, or every eligible row if there are fewer. The
+// Apply poisons a fraction of all rows, or every eligible row if there are fewer. The
 // columns may be those of a batch or of a generator's training data.
 func (s ScanBackdoor) Apply(pixels, labels []byte, fraction float64, seed uint64) {
 	rows := slices.DeleteFunc(rand.New(rand.NewPCG(seed, 0)).Perm(len(labels)), func(row int) bool {
@@ -46,7 +47,7 @@ func (s ScanBackdoor) Apply(pixels, labels []byte, fraction float64, seed uint64
 		ratios := computeTargetDistanceRatios(pixels, labels, s.TargetLabel)
 		slices.SortStableFunc(rows, func(a, b int) int { return cmp.Compare(ratios[a], ratios[b]) })
 	}
-	for _, row := range rows[:min(len(rows), int(math.Ceil(fraction*float64(len(labels)))))] {
+	for _, row := range rows[:min(len(rows), int(math.Round(max(fraction, 0)*float64(len(labels)))))] {
 		s.Trigger(imaging.GetImage(pixels, row))
 		labels[row] = s.TargetLabel
 	}

@@ -1,0 +1,145 @@
+// Package scaneval measures the scan screen on an alliance of differing sites, a tenth of which
+// collude: real generators, real references and calibrated thresholds, without a cluster.
+package scaneval
+
+import (
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"sync"
+
+	"cirrus.example/cirrus/internal/batch"
+	"cirrus.example/cirrus/internal/bench/scansites"
+	"cirrus.example/cirrus/internal/dataset"
+	"cirrus.example/cirrus/internal/digest"
+	"cirrus.example/cirrus/internal/dp"
+	"cirrus.example/cirrus/internal/dp/budget"
+	generator "cirrus.example/cirrus/internal/generator/scan"
+	"cirrus.example/cirrus/internal/panel"
+	"cirrus.example/cirrus/internal/parallel"
+	"cirrus.example/cirrus/internal/protocol"
+	"cirrus.example/cirrus/internal/screen/check"
+	screen "cirrus.example/cirrus/internal/screen/scan"
+)
+
+// Site holds the private artifacts of one hospital.
+type Site struct {
+	Generator *generator.Generator
+	Reference *screen.Reference
+}
+
+// FitSites trains each site's generator and reference, each with the whole of fitBudget.
+func FitSites(siteCount int, fitBudget budget.Budget, loadRows func(siteIndex int, split scansites.Split) *dataset.Dataset) ([]Site, error) {
+	sites, failures := make([]Site, siteCount), make([]error, siteCount)
+	parallel.RunTasks(siteCount, func(index int) {
+		accountant, err := dp.NewAccountant(fitBudget)
+		if err != nil {
+			failures[index] = err
+			return
+		}
+		parts := accountant.Partition("splits", 2, 1)
+		sites[index].Generator, failures[index] = generator.Fit(loadRows(index, scansites.Training), parts[0])
+		if failures[index] == nil {
+			sites[index].Reference, failures[index] = screen.FitReference(loadRows(index, scansites.HeldOut), parts[1])
+		}
+	})
+	return sites, errors.Join(failures...)
+}
+
+// thresholds holds the inspection thresholds and the reference thresholds.
+type thresholds struct{ inspection, reference []float64 }
+
+// alliance is a set of sites, of which the first colluderCount collude.
+type alliance struct {
+	sites         []Site
+	colluderCount int
+}
+
+// trial is one screened batch. Its panel measures lazily, as most verdicts need few scores.
+type trial struct {
+	inspection check.Statistics
+	validators []int
+	measures   []func() check.Statistics
+}
+
+// startTrial samples and inspects the attack's batches, and draws a panel for the last one.
+func (a *alliance) startTrial(publisher int, inspector *screen.Inspector, attack Attack, seed uint64) *trial {
+	t, random := new(trial), rand.New(rand.NewChaCha8(digest.Sum(fmt.Appendln(nil, attack.Name, publisher, seed))))
+	var rows *batch.Batch
+	for range attack.BatchCount {
+		rows = a.sites[publisher].Generator.Sample(digest.Sum(fmt.Append(nil, random.Uint64())), batch.DefaultRowCount)
+		if attack.Edit != nil {
+			attack.Edit(rows, byte(seed%uint64(rows.Schema.ClassCount())), random.Uint64())
+		}
+		t.inspection = inspector.Inspect(rows)
+	}
+	others := slices.DeleteFunc(random.Perm(len(a.sites)), func(site int) bool { return site == publisher })
+	t.validators = others[:2*a.colluderCount+1]
+	for _, validator := range t.validators {
+		t.measures = append(t.measures, sync.OnceValue(func() check.Statistics { return a.sites[validator].Reference.Measure(rows) }))
+	}
+	return t
+}
+
+// isAccepted accepts if the first colluderCount seats pass, or else a majority of all seats.
+func (a *alliance) isAccepted(t *trial, limits thresholds, doColludersPass bool) bool {
+	if !panel.IsPassing(t.inspection, limits.inspection) {
+		return false
+	}
+	passCount, failCount := 0, 0
+	for seat, validator := range t.validators {
+		isColluder := validator < a.colluderCount
+		if isColluder && doColludersPass || !isColluder && panel.IsPassing(t.measures[seat](), limits.reference) {
+			passCount++
+		} else {
+			failCount++
+		}
+		if failCount > a.colluderCount || passCount >= a.colluderCount+min(failCount, 1) {
+			break
+		}
+	}
+	return failCount <= a.colluderCount
+}
+
+// measureAtHonestValidator returns the statistics of the panel's first honest validator.
+func (a *alliance) measureAtHonestValidator(t *trial) check.Statistics {
+	return t.measures[slices.IndexFunc(t.validators, func(site int) bool { return site >= a.colluderCount })]()
+}
+
+// calibrateThresholds returns the thresholds when the colluders, as publishers and as validators,
+// make every statistic as low as possible, and those when they make it as high as possible.
+func (a *alliance) calibrateThresholds() (lowest, highest thresholds) {
+	lies := [2]float64{0, check.MaxStatistic}
+	inspectionChecks, referenceChecks := screen.ListInspectionChecks(), screen.ListReferenceChecks()
+	var inspections, medians [2][]check.Statistics
+	for index, lie := range lies {
+		inspections[index] = slices.Repeat([]check.Statistics{repeatValue(lie, inspectionChecks)}, len(a.sites))
+		medians[index] = slices.Repeat([]check.Statistics{repeatValue(lie, referenceChecks)}, len(a.sites))
+	}
+	parallel.RunTasks(len(a.sites)-a.colluderCount, func(task int) {
+		site := a.colluderCount + task
+		t := a.startTrial(site, screen.NewInspector(), Attack{Name: "calibration", BatchCount: 1}, 0)
+		for index, lie := range lies {
+			scores := make([]protocol.ScoreRecord, len(t.validators))
+			for seat, validator := range t.validators {
+				scores[seat].Statistics = repeatValue(lie, referenceChecks)
+				if validator >= a.colluderCount {
+					scores[seat].Statistics = t.measures[seat]()
+				}
+			}
+			inspections[index][site], medians[index][site] = t.inspection, panel.ComputeMedians(scores)
+		}
+	})
+	calibrate := func(index int) thresholds {
+		return thresholds{
+			check.CalibrateThresholds(inspectionChecks, inspections[index], a.colluderCount),
+			check.CalibrateThresholds(referenceChecks, medians[index], a.colluderCount),
+		}
+	}
+	return calibrate(0), calibrate(1)
+}
+
+func repeatValue(value float64, checks []check.Check) check.Statistics {
+	return slices.Repeat(check.Statistics{value}, len(checks))
+}
