@@ -75,7 +75,9 @@ func MustExecute[Value any](l *Ledger, actor protocol.Peer, command ledger.Comma
 }
 
 // GetSitePeer returns the peer of the named site.
-func GetSitePeer(site string) protocol.Peer { return protocol.Peer{Name: site, Role: protocol.RoleSite} }
+func GetSitePeer(site string) protocol.Peer {
+	return protocol.Peer{Name: site, Role: protocol.RoleSite}
+}
 
 // JoinSite invites and joins a site.
 func (l *Ledger) JoinSite(site string) {

@@ -70,7 +70,9 @@ func (w *Workload) Initialize(store kv.ReadWriter) {
 }
 
 // Apply executes a command of this workload, and returns a *ledger.Result.
-func (w *Workload) Apply(store kv.ReadWriter, command []byte) any { return w.initial.Apply(store, command) }
+func (w *Workload) Apply(store kv.ReadWriter, command []byte) any {
+	return w.initial.Apply(store, command)
+}
 
 // NextCommand returns a command that a leader with the given store might propose.
 func (w *Workload) NextCommand(store kv.Reader) []byte {

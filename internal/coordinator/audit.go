@@ -1,0 +1,41 @@
+package coordinator
+
+import (
+	"context"
+
+	"cirrus.example/cirrus/internal/audit"
+	"cirrus.example/cirrus/internal/kv"
+	"cirrus.example/cirrus/internal/ledger"
+	"cirrus.example/cirrus/internal/poollog"
+	"cirrus.example/cirrus/internal/protocol"
+	"cirrus.example/cirrus/internal/rpc"
+)
+
+const maxEventPageSize = 1000
+
+func init() {
+	addRoutes(func(s *Server) {
+		rpc.Handle(s.router, protocol.GetTrailHead, s.getTrailHead)
+		rpc.Handle(s.router, protocol.ListEvents, s.listEvents)
+	})
+}
+
+func (s *Server) getTrailHead(ctx context.Context, _ protocol.Peer, _ protocol.Empty) (protocol.SignedTrailHead, error) {
+	return readLinearizable(ctx, s, func(store kv.Reader) (protocol.SignedTrailHead, error) {
+		tree, err := poollog.GetTree(store, poollog.GetVersion(store))
+		if err != nil {
+			return protocol.SignedTrailHead{}, err
+		}
+		trail := ledger.GetTrailHead(store)
+		return audit.SignHead(audit.Head{EventCount: trail.EventCount, TrailHash: trail.Hash, Version: tree.N, RootHash: tree.Hash}, s.exchangeKey)
+	})
+}
+
+func (s *Server) listEvents(ctx context.Context, _ protocol.Peer, request protocol.EventRange) ([]protocol.Event, error) {
+	return readLinearizable(ctx, s, func(store kv.Reader) ([]protocol.Event, error) {
+		if eventCount := ledger.GetTrailHead(store).EventCount; request.Start >= request.End || request.End > eventCount {
+			return nil, protocol.NewError(protocol.CodeInvalid, "start is %d and end is %d; expected start < end <= %d", request.Start, request.End, eventCount)
+		}
+		return ledger.ListEvents(store, request.Start, int(min(request.End-request.Start, maxEventPageSize))), nil
+	})
+}

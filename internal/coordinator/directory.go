@@ -1,0 +1,111 @@
+package coordinator
+
+import (
+	"context"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"cirrus.example/cirrus/internal/ledger"
+	"cirrus.example/cirrus/internal/protocol"
+	"cirrus.example/cirrus/internal/rpc"
+)
+
+// directoryBatchDelay merges revisions for watchers that do not authorize callers. While n sites
+// join, each would otherwise download n revisions of n members.
+const directoryBatchDelay = 500 * time.Millisecond
+
+// directoryView is an immutable, indexed directory.
+type directoryView struct {
+	*protocol.Directory
+	generation       uint64
+	members          map[string]protocol.Member
+	storageAddresses map[string]string
+}
+
+// directoryCache keeps authorization off the disk.
+type directoryCache struct {
+	generation atomic.Uint64
+	mutex      sync.Mutex
+	view       *directoryView
+}
+
+func init() {
+	addRoutes(func(s *Server) {
+		rpc.Handle(s.router, protocol.WatchLeader, s.watchLeader)
+		rpc.Handle(s.router, protocol.GetDirectory, s.getDirectory)
+	})
+}
+
+func (s *Server) invalidateDirectory() {
+	s.directory.generation.Add(1)
+	s.changes.notify(topicDirectory)
+}
+
+// loadDirectory returns this replica's directory.
+func (s *Server) loadDirectory() *directoryView {
+	cache := &s.directory
+	cache.mutex.Lock()
+	defer cache.mutex.Unlock()
+	if generation := cache.generation.Load(); cache.view == nil || cache.view.generation != generation {
+		view := &directoryView{readLocal(s, ledger.GetDirectory), generation, map[string]protocol.Member{}, map[string]string{}}
+		for _, member := range view.Members {
+			view.members[member.Name] = member
+		}
+		for _, node := range slices.Concat(view.StorageNodes, view.NextStorageNodes) {
+			view.storageAddresses[node.Name] = node.Address
+		}
+		cache.view = view
+	}
+	return cache.view
+}
+
+func (s *Server) getDirectory(ctx context.Context, peer protocol.Peer, request protocol.DirectoryRequest) (protocol.Directory, error) {
+	directory := protocol.Directory{Revision: request.KnownRevision}
+	if request.KnownRevision != 0 && (peer.Role == protocol.RoleSite || peer.Role == protocol.RoleReader) {
+		if err := rpc.Sleep(ctx, directoryBatchDelay); err != nil {
+			return directory, err
+		}
+	}
+	driver, err := s.confirmLeadership(ctx)
+	if err != nil {
+		return directory, err
+	}
+	// A command is visible in the store shortly before its result invalidates the cache.
+	if readLocal(s, ledger.GetRevision) > s.loadDirectory().Revision {
+		s.invalidateDirectory()
+	}
+	err = s.changes.waitUntil(ctx, driver, topicDirectory, func() bool {
+		if view := s.loadDirectory(); view.Revision != request.KnownRevision {
+			directory = *view.Directory
+		}
+		return directory.Revision != request.KnownRevision
+	})
+	return directory, s.finishPoll(ctx, peer, err)
+}
+
+// finishPoll returns waitError, or else refuses a peer that was suspended during its long poll.
+func (s *Server) finishPoll(ctx context.Context, peer protocol.Peer, waitError error) error {
+	if waitError != nil {
+		return waitError
+	}
+	return s.authorizePeer(ctx, peer)
+}
+
+func (s *Server) watchLeader(ctx context.Context, _ protocol.Peer, known protocol.Leader) (protocol.Leader, error) {
+	ctx, cancel := context.WithTimeout(ctx, protocol.PollTimeout)
+	defer cancel()
+	for {
+		status, changed := s.replica.GetStatus()
+		leader := protocol.Leader{Address: status.Leader.Address}
+		if leader.Address != "" && leader != known {
+			return leader, nil
+		}
+		select {
+		case <-changed:
+		case <-ctx.Done():
+			return leader, nil
+		}
+	}
+}

@@ -1,0 +1,69 @@
+package coordinator
+
+import (
+	"context"
+	"sync"
+	"time"
+
+	"cirrus.example/cirrus/internal/protocol"
+)
+
+// notifier wakes only the long polls that wait on a given key. The zero value is ready for use.
+type notifier[Key comparable] struct {
+	mutex   sync.Mutex
+	waiters map[Key]map[chan struct{}]bool
+}
+
+func (n *notifier[Key]) notify(key Key) {
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	for waiter := range n.waiters[key] {
+		select {
+		case waiter <- struct{}{}:
+		default:
+		}
+	}
+}
+
+func (n *notifier[Key]) addWaiter(key Key) chan struct{} {
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	if n.waiters == nil {
+		n.waiters = map[Key]map[chan struct{}]bool{}
+	}
+	if n.waiters[key] == nil {
+		n.waiters[key] = map[chan struct{}]bool{}
+	}
+	waiter := make(chan struct{}, 1)
+	n.waiters[key][waiter] = true
+	return waiter
+}
+
+func (n *notifier[Key]) removeWaiter(key Key, waiter chan struct{}) {
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	if delete(n.waiters[key], waiter); len(n.waiters[key]) == 0 {
+		delete(n.waiters, key)
+	}
+}
+
+// waitUntil calls isReady at once and after each notification of key, until it returns true or
+// protocol.PollTimeout has passed. It fails if the request or the leadership of d ends first.
+func (n *notifier[Key]) waitUntil(ctx context.Context, d *driver, key Key, isReady func() bool) error {
+	waiter := n.addWaiter(key)
+	defer n.removeWaiter(key, waiter)
+	timeout := time.NewTimer(protocol.PollTimeout)
+	defer timeout.Stop()
+	for !isReady() {
+		select {
+		case <-waiter:
+		case <-timeout.C:
+			return nil
+		case <-d.ctx.Done():
+			return d.server.newNotLeaderError()
+		case <-ctx.Done():
+			return protocol.NewError(protocol.CodeUnavailable, "the long poll was canceled")
+		}
+	}
+	return nil
+}

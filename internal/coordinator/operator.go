@@ -1,0 +1,33 @@
+package coordinator
+
+import (
+	"context"
+
+	"cirrus.example/cirrus/internal/ledger"
+	"cirrus.example/cirrus/internal/protocol"
+	"cirrus.example/cirrus/internal/rpc"
+	"cirrus.example/cirrus/internal/schema"
+	"cirrus.example/cirrus/internal/screen"
+)
+
+func init() {
+	addRoutes(func(s *Server) {
+		handleCommand(s, protocol.Invite, func(request protocol.InviteRequest) ledger.Invite { return ledger.Invite(request) })
+		handleCommand(s, protocol.SetLimits, func(request protocol.Limits) ledger.SetLimits { return ledger.SetLimits(request) })
+		handleCommand(s, protocol.SetSuspension, func(request protocol.Suspension) ledger.SetSuspension { return ledger.SetSuspension(request) })
+		handleCommand(s, protocol.SetColluderCount, func(request protocol.Tolerance) ledger.SetColluderCount { return ledger.SetColluderCount(request) })
+		handleCommand(s, protocol.Recall, func(request protocol.RecallRequest) ledger.Recall { return ledger.Recall(request) })
+		rpc.Handle(s.router, protocol.AddTable, s.addTable)
+	})
+}
+
+func (s *Server) addTable(ctx context.Context, peer protocol.Peer, request protocol.AddTableRequest) (protocol.Empty, error) {
+	parsed, err := schema.Parse([]byte(request.Schema))
+	if err != nil {
+		return protocol.Empty{}, protocol.NewError(protocol.CodeInvalid, "%v", err)
+	}
+	return proposeCommand(ctx, s, peer, ledger.AddTable{
+		Name: parsed.Name, Schema: parsed.Document(),
+		ReferenceChecks: screen.ListReferenceChecks(parsed), InspectionChecks: screen.ListInspectionChecks(parsed),
+	})
+}

@@ -1,0 +1,55 @@
+package coordinator
+
+import (
+	"context"
+
+	"cirrus.example/cirrus/internal/kv"
+	"cirrus.example/cirrus/internal/poollog"
+	"cirrus.example/cirrus/internal/protocol"
+	"cirrus.example/cirrus/internal/rpc"
+)
+
+func init() {
+	addRoutes(func(s *Server) {
+		rpc.Handle(s.router, protocol.GetLatest, s.getLatest)
+		rpc.Handle(s.router, protocol.GetCheckpoint, s.getCheckpoint)
+		handlePinnedRead(s, protocol.GetPage, poollog.GetPage)
+		handlePinnedRead(s, protocol.GetLogIndex, poollog.GetLogIndex)
+	})
+}
+
+// handlePinnedRead serves a read of an immutable version from the local replica.
+func handlePinnedRead[Request, Response any](s *Server, endpoint protocol.Endpoint[Request, Response], read func(kv.Reader, Request) (Response, error)) {
+	rpc.Handle(s.router, endpoint, func(_ context.Context, _ protocol.Peer, request Request) (response Response, err error) {
+		s.replica.View(func(store kv.Reader) { response, err = read(store, request) })
+		return response, err
+	})
+}
+
+func (s *Server) getLatest(ctx context.Context, peer protocol.Peer, request protocol.LatestRequest) (protocol.CheckpointResponse, error) {
+	driver, err := s.confirmLeadership(ctx)
+	if err != nil {
+		return protocol.CheckpointResponse{}, err
+	}
+	var version int64
+	err = s.changes.waitUntil(ctx, driver, topicVersion, func() bool {
+		version = readLocal(s, poollog.GetVersion)
+		return version >= request.MinVersion
+	})
+	if err := s.finishPoll(ctx, peer, err); err != nil {
+		return protocol.CheckpointResponse{}, err
+	}
+	return s.getCheckpoint(ctx, peer, protocol.CheckpointRequest{Version: version, KnownVersion: request.KnownVersion})
+}
+
+// getCheckpoint caches its answers, because readers that follow the log all ask the same.
+func (s *Server) getCheckpoint(_ context.Context, _ protocol.Peer, request protocol.CheckpointRequest) (response protocol.CheckpointResponse, err error) {
+	if cached, isCached := s.checkpoints.Get(request); isCached {
+		return cached, nil
+	}
+	s.replica.View(func(store kv.Reader) { response, err = poollog.GetCheckpoint(store, s.exchangeKey, request) })
+	if err == nil {
+		s.checkpoints.Add(request, response)
+	}
+	return response, err
+}

@@ -1,0 +1,184 @@
+package coordinator_test
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+	"sync/atomic"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
+
+	"cirrus.example/cirrus/internal/audit"
+	"cirrus.example/cirrus/internal/coordinator/coordinatortest"
+	"cirrus.example/cirrus/internal/ledger/ledgertest"
+	"cirrus.example/cirrus/internal/pki"
+	"cirrus.example/cirrus/internal/poollog"
+	"cirrus.example/cirrus/internal/protocol"
+	"cirrus.example/cirrus/internal/rpc"
+	"cirrus.example/cirrus/internal/simulator"
+)
+
+// exchange is a cluster with a calibrated table, whose validators are stopped.
+type exchange struct {
+	*coordinatortest.Cluster
+	t         *testing.T
+	sites     []*coordinatortest.Site
+	registrar *coordinatortest.Registrar
+	auditor   *rpc.Client
+}
+
+func startExchange(t *testing.T, coordinatorCount, siteCount int) *exchange {
+	t.Parallel()
+	cluster := coordinatortest.Start(t, coordinatorCount, 1)
+	sites := cluster.AddSites(simulator.LabSchema(), siteCount)
+	stopValidators := cluster.StartValidators(sites, nil)
+	cluster.CalibrateTable(sites)
+	stopValidators()
+	return &exchange{cluster, t, sites, cluster.NewRegistrar(), cluster.JoinMember("auditor", protocol.RoleAuditor)}
+}
+
+func (e *exchange) registerRelease(site *coordinatortest.Site, releaseID string) protocol.Release {
+	release, err := e.registrar.RegisterRelease(e.t.Context(), ledgertest.NewManifest(site.Name, site.Table, releaseID))
+	require.NoError(e.t, err)
+	return release
+}
+
+func (e *exchange) publishRelease(site *coordinatortest.Site, releaseID string) protocol.Release {
+	e.registerRelease(site, releaseID)
+	release, err := site.WaitForVerdict(e.t.Context(), releaseID)
+	require.NoError(e.t, err)
+	return release
+}
+
+func (e *exchange) verifyTrail() (*audit.Report, map[string]*audit.Release) {
+	var export bytes.Buffer
+	_, err := audit.Export(e.t.Context(), e.auditor, &export)
+	require.NoError(e.t, err)
+	releases := map[string]*audit.Release{}
+	report, err := audit.Verify(&export, e.auditor.Identity.PoolVerifier, func(release *audit.Release) { releases[release.Manifest.ReleaseID] = release })
+	require.NoError(e.t, err)
+	return report, releases
+}
+
+// openPanel registers a release of the first site, and returns its validators in order.
+func (e *exchange) openPanel(releaseID string) (assignment protocol.Assignment, validators []*coordinatortest.Site) {
+	release := e.registerRelease(e.sites[0], releaseID)
+	_, releases := e.verifyTrail()
+	for _, name := range releases[releaseID].ListValidators(len(e.sites)) {
+		validators = append(validators, e.sites[slices.IndexFunc(e.sites, func(site *coordinatortest.Site) bool { return site.Name == name })])
+	}
+	return protocol.Assignment{Sequence: release.Sequence, ContentDigest: release.ContentDigest}, validators
+}
+
+func getRefusal[Request, Response any](t *testing.T, client *rpc.Client, endpoint protocol.Endpoint[Request, Response], request Request) protocol.Code {
+	_, err := rpc.CallLeader(t.Context(), client, endpoint, request)
+	return protocol.GetCode(err)
+}
+
+func TestOnlyAcceptedReleasesEnterThePool(t *testing.T) {
+	e := startExchange(t, 3, 8)
+	e.StartValidators(e.sites, func(_ *coordinatortest.Site, assignment protocol.Assignment) bool {
+		return assignment.Publisher != e.sites[1].Name
+	})
+	rejected, accepted := e.publishRelease(e.sites[1], "poisoned"), e.publishRelease(e.sites[0], "honest")
+	require.Equal(t, protocol.StateRejected, rejected.State)
+	require.Contains(t, rejected.Reason, e.GetDirectory().Tables[0].ReferenceChecks[0].Advice)
+	require.Equal(t, protocol.StateAccepted, accepted.State)
+
+	reader := e.JoinMember("reader", protocol.RoleReader)
+	latest := coordinatortest.Call(t, reader, protocol.GetLatest, protocol.LatestRequest{})
+	tree, err := poollog.OpenCheckpoint(latest.Note, reader.Identity.PoolVerifier)
+	require.NoError(t, err)
+	require.Equal(t, accepted.Version, tree.N)
+	page := coordinatortest.Call(t, reader, protocol.GetPage, protocol.PageRequest{Version: tree.N})
+	require.Len(t, page.Leaves, 1)
+	require.Contains(t, page.Leaves[0], accepted.FileDigest.String())
+
+	status := coordinatortest.Call(t, e.auditor, protocol.GetStatus, protocol.Empty{})
+	require.Equal(t, []protocol.Release{rejected}, status.RecentRejections)
+	require.Equal(t, protocol.ReleaseCounts{AcceptedCount: 1, RejectedCount: 1, AcceptedRowCount: ledgertest.RowCount}, status.Tables[0].ReleaseCounts)
+	require.EqualValues(t, 1, status.Sites[1].RejectedCount)
+	require.Len(t, status.Nodes, 4)
+}
+
+func TestSparesCoverSilentValidators(t *testing.T) {
+	e := startExchange(t, 1, 9)
+	_, validators := e.openPanel("batch")
+	e.StartValidators(validators[3:], nil)
+	require.Equal(t, protocol.StateAccepted, e.publishRelease(e.sites[0], "batch").State)
+	_, releases := e.verifyTrail()
+	require.Equal(t, 8, releases["batch"].InvitedCount)
+}
+
+func TestFailingScoreAndSeedSurviveFailover(t *testing.T) {
+	e := startExchange(t, 3, 8)
+	assignment, validators := e.openPanel("batch")
+	coordinatortest.Call(t, validators[0].Client, protocol.SubmitScore, validators[0].SignScore(assignment, false))
+	e.StopCoordinator(e.FindLeader())
+
+	_, validatorsAfterRetry := e.openPanel("batch")
+	require.True(t, slices.Equal(validators, validatorsAfterRetry))
+	e.StartValidators(validators[1:], nil)
+	require.Equal(t, protocol.StateAccepted, e.publishRelease(e.sites[0], "batch").State)
+	report, releases := e.verifyTrail()
+	require.Equal(t, 1, releases["batch"].ComputeTally().FailCount)
+	require.True(t, report.SelectSite(validators[0].Name))
+	require.EqualValues(t, 1, report.Sites[0].VetoCount)
+}
+
+func TestConcurrentRetriesAcrossFailoversAcceptOnce(t *testing.T) {
+	e := startExchange(t, 3, 7)
+	e.StartValidators(e.sites, nil)
+	var isFinished atomic.Bool
+	var attemptCount atomic.Int64
+	var publishers errgroup.Group
+	const attemptsPerRelease = 3
+	for range 6 {
+		publishers.Go(func() (err error) {
+			for err == nil && !isFinished.Load() {
+				index := (attemptCount.Add(1) - 1) / attemptsPerRelease
+				site, releaseID := e.sites[index%7], fmt.Sprint(index)
+				if _, err = e.registrar.RegisterRelease(t.Context(), ledgertest.NewManifest(site.Name, site.Table, releaseID)); err == nil {
+					_, err = site.WaitForVerdict(t.Context(), releaseID)
+				}
+			}
+			return err
+		})
+	}
+	const failoverCount = 3
+	for index := range failoverCount {
+		e.publishRelease(e.sites[0], fmt.Sprint("before-failover-", index))
+		e.RestartCoordinator(e.FindLeader())
+	}
+	isFinished.Store(true)
+	require.NoError(t, publishers.Wait())
+	report, _ := e.verifyTrail()
+	require.Equal(t, failoverCount+(attemptCount.Load()+attemptsPerRelease-1)/attemptsPerRelease, report.Version)
+}
+
+func TestLaggingCoordinatorNeverRefusesAMember(t *testing.T) {
+	t.Parallel()
+	cluster := coordinatortest.Start(t, 3, 1)
+	index := (cluster.FindLeader() + 1) % 3
+	follower := cluster.Coordinators[index]
+	for _, node := range cluster.Coordinators {
+		require.NoError(t, readCheckpoint(t, cluster.OperatorClient, node))
+	}
+	cluster.StopCoordinator(index)
+	require.NoError(t, os.RemoveAll(filepath.Join(cluster.GetProfileDirectory(follower.Name), pki.DataDirectory)))
+	reader := cluster.JoinMember("reader", protocol.RoleReader)
+	cluster.RestartCoordinator(index)
+	require.NoError(t, readCheckpoint(t, reader, follower))
+}
+
+func readCheckpoint(t *testing.T, client *rpc.Client, node protocol.Node) error {
+	_, err := rpc.RetryTransient(t.Context(), func(ctx context.Context) (protocol.CheckpointResponse, error) {
+		return rpc.Call(ctx, client, node.Address, protocol.GetCheckpoint, protocol.CheckpointRequest{})
+	})
+	return err
+}

@@ -1,0 +1,89 @@
+package coordinator
+
+import (
+	"context"
+	"crypto/rand"
+	"time"
+
+	"cirrus.example/cirrus/internal/digest"
+	"cirrus.example/cirrus/internal/kv"
+	"cirrus.example/cirrus/internal/ledger"
+	"cirrus.example/cirrus/internal/panel"
+	"cirrus.example/cirrus/internal/protocol"
+	"cirrus.example/cirrus/internal/rpc"
+)
+
+// maxReleasePageSize also applies to a request without a max_count.
+const maxReleasePageSize = 1000
+
+func init() {
+	addRoutes(func(s *Server) {
+		handleCommand(s, protocol.ChargeArtifact, func(charge protocol.Charge) ledger.ChargeArtifact { return ledger.ChargeArtifact(charge) })
+		handleCommand(s, protocol.RegisterRelease, drawSeed)
+		rpc.Handle(s.router, protocol.CheckUpload, s.checkUpload)
+		rpc.Handle(s.router, protocol.GetAccount, s.getAccount)
+		rpc.Handle(s.router, protocol.GetRelease, s.getRelease)
+		rpc.Handle(s.router, protocol.ListReleases, s.listReleases)
+	})
+}
+
+// drawSeed runs after the file is durable, and nobody learns the seed unless it is committed,
+// so a publisher cannot fit a batch to its panel.
+func drawSeed(registration protocol.ReleaseRegistration) ledger.RegisterRelease {
+	return ledger.RegisterRelease{ReleaseRegistration: registration, Seed: digest.Sum([]byte(rand.Text()))}
+}
+
+// checkUpload is also where the backlog refuses a release, before any work is spent on it.
+func (s *Server) checkUpload(ctx context.Context, _ protocol.Peer, manifest protocol.Manifest) (protocol.UploadCheck, error) {
+	driver, err := s.getDriver()
+	if err != nil {
+		return protocol.UploadCheck{}, err
+	}
+	// Admitting a manifest promises nothing, so only the other answers need a read index.
+	if check, err := driver.checkManifest(&manifest); check.Release == nil && err == nil {
+		return check, nil
+	}
+	if driver, err = s.confirmLeadership(ctx); err != nil {
+		return protocol.UploadCheck{}, err
+	}
+	return driver.checkManifest(&manifest)
+}
+
+func (d *driver) checkManifest(manifest *protocol.Manifest) (check protocol.UploadCheck, err error) {
+	d.server.replica.View(func(store kv.Reader) {
+		check.Release, err = ledger.CheckManifest(store, manifest, time.Now().UnixMilli())
+	})
+	if check.Release == nil && err == nil {
+		d.useScheduler(func(scheduler *panel.Scheduler, now time.Time) { err = scheduler.CheckAdmission(manifest.Site, now) })
+	}
+	return check, err
+}
+
+func (s *Server) getAccount(ctx context.Context, peer protocol.Peer, _ protocol.Empty) (protocol.Account, error) {
+	return readLinearizable(ctx, s, func(store kv.Reader) (protocol.Account, error) { return ledger.GetAccount(store, peer.Name) })
+}
+
+func (s *Server) getRelease(ctx context.Context, peer protocol.Peer, request protocol.ReleaseRequest) (release protocol.Release, err error) {
+	driver, err := s.confirmLeadership(ctx)
+	if err != nil {
+		return release, err
+	}
+	s.replica.View(func(store kv.Reader) { release, err = ledger.FindRelease(store, peer.Name, request.ReleaseID) })
+	if err != nil || !request.WaitForVerdict || release.State != protocol.StatePending {
+		return release, err
+	}
+	err = s.verdicts.waitUntil(ctx, driver, release.Sequence, func() bool {
+		s.replica.View(func(store kv.Reader) { release = ledger.GetRelease(store, release.Sequence) })
+		return release.State != protocol.StatePending
+	})
+	return release, err
+}
+
+func (s *Server) listReleases(ctx context.Context, peer protocol.Peer, request protocol.ListReleasesRequest) ([]protocol.Release, error) {
+	if request.MaxCount < 1 || request.MaxCount > maxReleasePageSize {
+		request.MaxCount = maxReleasePageSize
+	}
+	return readLinearizable(ctx, s, func(store kv.Reader) ([]protocol.Release, error) {
+		return ledger.ListReleases(store, peer.Name, request), nil
+	})
+}

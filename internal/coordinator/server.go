@@ -1,0 +1,161 @@
+// Package coordinator is the server that replicates the ledger and serves it to members.
+//
+// To add an endpoint, call addRoutes from an init function.
+package coordinator
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"path/filepath"
+	"sync"
+	"sync/atomic"
+
+	lru "github.com/hashicorp/golang-lru/v2"
+	"golang.org/x/sync/errgroup"
+
+	"cirrus.example/cirrus/internal/kv"
+	"cirrus.example/cirrus/internal/ledger"
+	"cirrus.example/cirrus/internal/pki"
+	"cirrus.example/cirrus/internal/protocol"
+	"cirrus.example/cirrus/internal/replication"
+	"cirrus.example/cirrus/internal/rpc"
+)
+
+const checkpointCacheSize = 1024
+
+// Server is one coordinator.
+type Server struct {
+	client      *rpc.Client
+	authority   *pki.Authority
+	exchangeKey *pki.ExchangeKey
+	replica     *replication.Replica
+	router      *rpc.Router
+
+	// driver is set while this coordinator leads.
+	driver atomic.Pointer[driver]
+	// changes wakes the long polls on a topic, and verdicts those on a release's sequence.
+	changes  notifier[topic]
+	verdicts notifier[uint64]
+
+	directory   directoryCache
+	checkpoints *lru.Cache[protocol.CheckpointRequest, protocol.CheckpointResponse]
+	// storageContacts maps the name of a storage node to the time of its last call.
+	storageContacts sync.Map
+}
+
+type topic int
+
+const (
+	topicDirectory topic = iota
+	topicVersion
+	// topicCommand fires after any command.
+	topicCommand
+)
+
+var routeRegistrars []func(*Server)
+
+// addRoutes makes every server call register, which adds handlers to the server's router.
+func addRoutes(register func(*Server)) { routeRegistrars = append(routeRegistrars, register) }
+
+// Open loads the coordinator whose profile is in directory. The caller must then call Run.
+// For onFatal, which may be nil, see replication.Config.
+func Open(directory string, onFatal func(error)) (*Server, error) {
+	client, err := rpc.OpenClient(directory)
+	if err != nil {
+		return nil, err
+	}
+	if role := client.Identity.Role; role != protocol.RoleCoordinator {
+		return nil, fmt.Errorf("%s holds the profile of a %s, not of a coordinator", directory, role)
+	}
+	s := &Server{client: client}
+	if s.authority, err = pki.LoadAuthority(directory); err != nil {
+		return nil, err
+	}
+	if s.exchangeKey, err = pki.LoadExchangeKey(directory); err != nil {
+		return nil, err
+	}
+	if s.checkpoints, err = lru.New[protocol.CheckpointRequest, protocol.CheckpointResponse](checkpointCacheSize); err != nil {
+		return nil, err
+	}
+	if err := s.openReplica(filepath.Join(directory, pki.DataDirectory), onFatal); err != nil {
+		return nil, err
+	}
+	s.router = rpc.NewRouter(s.authorizePeer)
+	s.replica.RegisterRoutes(s.router)
+	for _, register := range routeRegistrars {
+		register(s)
+	}
+	return s, nil
+}
+
+func (s *Server) openReplica(directory string, onFatal func(error)) (err error) {
+	s.replica, err = replication.Open(replication.Config{
+		Directory: directory,
+		Client:    s.client,
+		Machine: replication.StateMachine{
+			Initialize: func(store kv.ReadWriter) { ledger.Initialize(store, s.client.Identity.Genesis) },
+			Apply:      func(store kv.ReadWriter, command []byte) any { return ledger.Apply(store, command) },
+			SetMembers: ledger.SetCoordinators,
+		},
+		OnApplied:  s.handleResults,
+		OnSnapshot: s.invalidateDirectory,
+		OnFatal:    onFatal,
+	})
+	if err != nil {
+		return err
+	}
+	if err := readLocal(s, ledger.CheckFormat); err != nil {
+		return errors.Join(err, s.replica.Close())
+	}
+	return nil
+}
+
+// GetAddress returns the address at which other members reach this coordinator.
+func (s *Server) GetAddress() string { return s.client.Identity.Address }
+
+// Run serves on listener until ctx ends, hands over leadership, and closes the server.
+func (s *Server) Run(ctx context.Context, listener net.Listener) error {
+	slog.Info("coordinator started", "name", s.client.Identity.Name, "address", listener.Addr().String())
+	group, ctx := errgroup.WithContext(ctx)
+	// The handover needs the HTTP server, so that stops last.
+	serveContext, stopServing := context.WithCancel(context.WithoutCancel(ctx))
+	group.Go(func() error {
+		defer stopServing()
+		return s.replica.Run(ctx)
+	})
+	group.Go(func() error {
+		return rpc.Serve(serveContext, listener, s.client.Identity.NewServerTLSConfig(), s.router)
+	})
+	var background sync.WaitGroup
+	background.Go(func() { s.followLeadership(serveContext) })
+	background.Go(func() { s.client.MaintainCertificate(serveContext) })
+	err := group.Wait()
+	background.Wait()
+	s.client.Close()
+	return errors.Join(err, s.replica.Close())
+}
+
+// handleResults runs on every replica after it has applied commands.
+func (s *Server) handleResults(results []any) {
+	hasNewVersion := false
+	for _, untyped := range results {
+		result := untyped.(*ledger.Result)
+		if result.HasNewDirectory {
+			s.invalidateDirectory()
+		}
+		if driver := s.driver.Load(); driver != nil && len(result.Panels)+len(result.Decided) > 0 {
+			driver.handleResult(result)
+		}
+		for _, release := range result.Decided {
+			s.verdicts.notify(release.Sequence)
+		}
+		hasNewVersion = hasNewVersion || result.HasNewVersion
+	}
+	s.changes.notify(topicCommand)
+	if hasNewVersion {
+		s.changes.notify(topicVersion)
+	}
+}

@@ -1,0 +1,81 @@
+package coordinator
+
+import (
+	"context"
+	"maps"
+	"slices"
+	"sync"
+	"time"
+
+	"cirrus.example/cirrus/internal/ledger"
+	"cirrus.example/cirrus/internal/panel"
+	"cirrus.example/cirrus/internal/protocol"
+	"cirrus.example/cirrus/internal/rpc"
+)
+
+const probeTimeout = time.Second
+
+func init() { addRoutes(func(s *Server) { rpc.Handle(s.router, protocol.GetStatus, s.getStatus) }) }
+
+func (s *Server) getStatus(ctx context.Context, _ protocol.Peer, _ protocol.Empty) (protocol.Status, error) {
+	driver, err := s.confirmLeadership(ctx)
+	if err != nil {
+		return protocol.Status{}, err
+	}
+	status := readLocal(s, ledger.GetStatus)
+	status.Leader, status.Term = s.client.Identity.Name, driver.term
+	driver.useScheduler(func(scheduler *panel.Scheduler, now time.Time) {
+		status.TimeMs = now.UnixMilli()
+		for index := range status.Sites {
+			site := &status.Sites[index]
+			pendingCount, oldestAge := scheduler.GetBacklog(site.Name, now)
+			site.PendingCount, site.IsOnline = pendingCount, scheduler.IsOnline(site.Name, now)
+			status.PendingCount += pendingCount
+			status.OldestPendingAgeMs = max(status.OldestPendingAgeMs, oldestAge.Milliseconds())
+		}
+		for index, table := range status.Tables {
+			status.Tables[index].VerdictLatency = summarizeLatencies(driver.getLatencies(table.Name))
+		}
+	})
+	status.Nodes = append(s.probeCoordinators(ctx), s.listStorageStatuses()...)
+	return status, nil
+}
+
+func summarizeLatencies(window *panel.LatencyWindow) protocol.LatencySummary {
+	return protocol.LatencySummary{
+		SampleCount: window.GetSampleCount(),
+		P50Ms:       window.GetQuantile(0.5).Milliseconds(),
+		P99Ms:       window.GetQuantile(0.99).Milliseconds(),
+		MaxMs:       window.GetQuantile(1).Milliseconds(),
+	}
+}
+
+// probeCoordinators reports a coordinator as online if it answers and follows this leader.
+func (s *Server) probeCoordinators(ctx context.Context) []protocol.NodeStatus {
+	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
+	defer cancel()
+	nodes := s.loadDirectory().Coordinators
+	statuses := make([]protocol.NodeStatus, len(nodes))
+	var probes sync.WaitGroup
+	for index, node := range nodes {
+		probes.Go(func() {
+			leader, err := rpc.Call(ctx, s.client, node.Address, protocol.WatchLeader, protocol.Leader{})
+			statuses[index] = protocol.NodeStatus{Node: node, Role: protocol.RoleCoordinator, IsOnline: err == nil && leader.Address == s.GetAddress()}
+		})
+	}
+	probes.Wait()
+	return statuses
+}
+
+// listStorageStatuses relies on the long polls that every storage node keeps open.
+func (s *Server) listStorageStatuses() (statuses []protocol.NodeStatus) {
+	addresses := s.loadDirectory().storageAddresses
+	for _, name := range slices.Sorted(maps.Keys(addresses)) {
+		contact, hasCalled := s.storageContacts.Load(name)
+		statuses = append(statuses, protocol.NodeStatus{
+			Node: protocol.Node{Name: name, Address: addresses[name]}, Role: protocol.RoleStorage,
+			IsOnline: hasCalled && time.Since(contact.(time.Time)) <= panel.OfflineTimeout,
+		})
+	}
+	return statuses
+}
