@@ -8,6 +8,7 @@ package core
 import (
 	"log/slog"
 	"math/rand/v2"
+	"slices"
 	"time"
 
 	"go.etcd.io/raft/v3"
@@ -85,7 +86,8 @@ type Node struct {
 	log         raftLog
 	tickCount   uint64
 	peers       map[uint64]*peer
-	// removed names the former members, whose messages are ignored.
+	// removed names the former members, which get no vote. It includes removals that only a peer
+	// has applied; until this node applies one, it may still need the former member's vote.
 	removed      []string
 	exports      map[string]*export
 	isRecovered  bool
@@ -169,7 +171,7 @@ func (n *Node) admitMessage(message *Message) bool {
 	if message.From.Name == n.config.Self.Name || message.ReplyTo != 0 && message.ReplyTo != n.incarnation {
 		return false
 	}
-	return n.checkEpoch(message) && !n.isRemoved(message.From.Name)
+	return n.checkEpoch(message) && !slices.Contains(n.log.membership.Removed, message.From.Name)
 }
 
 func (n *Node) recordPeer(node protocol.Node) *peer {

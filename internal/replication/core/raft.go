@@ -63,7 +63,10 @@ func (n *Node) receiveRaft(sender *peer, envelope *Message) {
 	}
 	sender.lastMessageTick = n.tickCount
 	switch message.GetType() {
-	case raftpb.MsgVote:
+	case raftpb.MsgPreVote, raftpb.MsgVote:
+		if n.isRemoved(sender.Name) {
+			return
+		}
 		sender.candidateIncarnation = envelope.Incarnation
 	case raftpb.MsgSnap:
 		n.Flush()

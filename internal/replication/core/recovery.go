@@ -51,7 +51,7 @@ func (n *Node) startPollRound(previous map[string]*Message) {
 func (n *Node) sendPolls() {
 	addresses := slices.Clone(n.config.SeedAddresses)
 	for _, peer := range n.peers {
-		if !n.isRemoved(peer.Name) {
+		if !slices.Contains(n.log.membership.Removed, peer.Name) {
 			addresses = append(addresses, peer.Address)
 		}
 	}
@@ -67,7 +67,7 @@ func (n *Node) tickPoll() {
 	n.poll.elapsedTicks++
 	switch {
 	case n.poll.elapsedTicks >= pollTimeoutTicks:
-		if summary := n.poll.summarizeReplies(); summary.isMajorityLost {
+		if summary := n.poll.summarizeReplies(n.removed); summary.isMajorityLost {
 			n.config.Logger.Error("a majority of the coordinators lost their data; see `cirrus alliance restore --help`")
 		} else {
 			n.config.Logger.Warn("recovery needs a leader, or a reply from every coordinator", "missing", summary.missing)
@@ -143,11 +143,13 @@ func (n *Node) receivePollReply(message *Message) {
 // committed with this node's forgotten acknowledgement, and vanish from a leader that has yet to
 // reply. Two rounds with the same incarnations exclude that.
 func (n *Node) evaluatePoll() {
-	summary := n.poll.summarizeReplies()
+	summary := n.poll.summarizeReplies(n.removed)
 	best := summary.best.PollReply
-	isMember := slices.ContainsFunc(best.Memberships, func(m Membership) bool { return m.hasMember(n.config.Self.Name) })
+	// A former member recovers too: those that have not applied its removal may need its vote.
+	wasAdded := n.isRemoved(n.config.Self.Name) ||
+		slices.ContainsFunc(best.Memberships, func(m Membership) bool { return m.hasMember(n.config.Self.Name) })
 	switch {
-	case !isMember || len(summary.missing) > 0 || summary.isMajorityLost:
+	case !wasAdded || len(summary.missing) > 0 || summary.isMajorityLost:
 	case !summary.isStable:
 		n.startPollRound(n.poll.replies)
 		n.evaluatePoll()
@@ -170,7 +172,7 @@ type pollSummary struct {
 	isMajorityLost bool
 }
 
-func (p *poll) summarizeReplies() pollSummary {
+func (p *poll) summarizeReplies(removed []string) pollSummary {
 	summary := pollSummary{isStable: true}
 	var appliedRevision uint64
 	for _, name := range slices.Sorted(maps.Keys(p.replies)) {
@@ -187,8 +189,9 @@ func (p *poll) summarizeReplies() pollSummary {
 		return message != nil && message.PollReply.IsBlank && (message.PollReply.HasRunBefore || hasHistory)
 	}
 	// Any membership in the best log may be in force, unless a later one is known to be committed.
-	for _, membership := range summary.best.PollReply.Memberships {
-		if membership.Revision < appliedRevision {
+	memberships := summary.best.PollReply.Memberships
+	for index, membership := range memberships {
+		if index+1 < len(memberships) && (membership.Revision < appliedRevision || slices.ContainsFunc(removed, membership.hasMember)) {
 			continue
 		}
 		summary.isMajorityLost = summary.isMajorityLost || membership.hasQuorum(hasLostData)
@@ -200,5 +203,7 @@ func (p *poll) summarizeReplies() pollSummary {
 			}
 		}
 	}
+	slices.Sort(summary.missing)
+	summary.missing = slices.Compact(summary.missing)
 	return summary
 }

@@ -1,0 +1,167 @@
+package simulation
+
+import (
+	"encoding/binary"
+	"flag"
+	"fmt"
+	"log/slog"
+	"math/rand/v2"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	"cirrus.example/cirrus/internal/kv"
+	"cirrus.example/cirrus/internal/protocol"
+	"cirrus.example/cirrus/internal/replication/core"
+)
+
+var isTracing = flag.Bool("trace-events", false, "log every fault, election and recovery")
+
+// host is a simulated machine. Its address equals its name.
+type host struct {
+	self    protocol.Node
+	genesis []protocol.Node
+	disk    *disk
+	// node is nil while the process is down.
+	node         *core.Node
+	hasRunBefore bool
+	// isStale holds from a rollback, or from the first start, until recovery has finished.
+	isStale bool
+	backups []*kv.Memory
+}
+
+type packet struct {
+	to      string
+	message *core.Message
+}
+
+// cluster is the hosts and the checks that apply to every schedule, random or scripted.
+type cluster struct {
+	random             *rand.Rand
+	workload           workload
+	retainedEntryCount uint64
+	chunkSize          int
+	logger             *slog.Logger
+
+	hosts   []*host
+	byName  map[string]*host
+	outbox  []packet
+	history history
+	// commandCount is also the ID of the latest command.
+	commandCount uint64
+	eventCounts  map[string]int
+}
+
+func makeMember(number int) protocol.Node {
+	name := fmt.Sprintf("coordinator-%d", number)
+	return protocol.Node{Name: name, Address: name}
+}
+
+func newCluster(seed uint64, size int, newWorkload func(seed uint64, genesis []protocol.Node) workload) *cluster {
+	var genesis []protocol.Node
+	for index := range size {
+		genesis = append(genesis, makeMember(index+1))
+	}
+	c := &cluster{
+		random: rand.New(rand.NewPCG(seed, 1)), workload: newWorkload(seed, genesis),
+		retainedEntryCount: 1000, chunkSize: 1 << 20, logger: slog.New(slog.DiscardHandler),
+		byName: map[string]*host{}, eventCounts: map[string]int{},
+		history: history{members: genesis, appliedIDs: map[uint64]bool{}, refusedIDs: map[uint64]bool{}, leaderIncarnations: map[uint64]uint64{}},
+	}
+	if *isTracing {
+		c.logger = slog.Default()
+	}
+	for range size {
+		c.addHost().genesis = genesis
+	}
+	return c
+}
+
+func (c *cluster) addHost() *host {
+	added := &host{self: makeMember(len(c.hosts) + 1), disk: &disk{Memory: kv.NewMemory()}, isStale: true}
+	c.hosts, c.byName[added.self.Name] = append(c.hosts, added), added
+	return added
+}
+
+func (c *cluster) recordEvent(event string, h *host) {
+	c.eventCounts[event]++
+	c.logger.Info(event, "replica", h.self.Name)
+}
+
+func (h *host) getState() kv.Reader { return core.NewStateReader(h.disk) }
+
+func (c *cluster) startHost(h *host) {
+	config := core.Config{
+		Self: h.self, Genesis: h.genesis, HasRunBefore: h.hasRunBefore,
+		RetainedEntryCount: c.retainedEntryCount, ChunkSize: c.chunkSize,
+		Store: h.disk, Random: c.random, Logger: c.logger.With("replica", h.self.Name),
+		Machine:   wrapMachine(c.workload.machine, c.history.recordStep),
+		Send:      c.sendMessage,
+		OnApplied: func([]any) {},
+		OnSnapshot: func() {
+			c.recordEvent("snapshot installed", h)
+			c.history.checkState(h.getState())
+		},
+	}
+	c.runOnHost(h, func() {
+		node, err := core.NewNode(config)
+		assertTrue(err == nil, "start %s: %v", h.self.Name, err)
+		h.node = node
+	})
+}
+
+func (c *cluster) sendMessage(address string, message *core.Message) {
+	if message.Raft.GetType() == raftpb.MsgApp {
+		c.history.recordLeader(message.Raft.GetTerm(), message.Incarnation)
+	}
+	c.outbox = append(c.outbox, packet{address, message})
+}
+
+// runOnHost executes action and a Flush in the host's process, which a failed write ends.
+func (c *cluster) runOnHost(h *host, action func()) {
+	defer func() {
+		if cause := recover(); cause == (writeFailure{}) {
+			if c.crashHost(h) == 0 {
+				c.recordEvent("failed write landed", h)
+			}
+		} else if cause != nil {
+			panic(cause)
+		}
+	}()
+	action()
+	h.node.Flush()
+	if h.node.GetStatus().IsRecovered {
+		h.isStale, h.hasRunBefore = false, true
+	}
+}
+
+func (c *cluster) crashHost(h *host) (lostUpdateCount int) {
+	h.node = nil
+	c.recordEvent("crash", h)
+	if lostUpdateCount = h.disk.loseUnsyncedUpdates(c.random); lostUpdateCount > 0 {
+		c.recordEvent("unsynced writes lost", h)
+	}
+	return lostUpdateCount
+}
+
+func (c *cluster) replaceDisk(h *host, content *kv.Memory) {
+	c.recordEvent("old or empty disk", h)
+	h.node, h.disk, h.isStale = nil, &disk{Memory: content}, true
+}
+
+func (c *cluster) proposeCommand(h *host) {
+	c.commandCount++
+	id := c.commandCount
+	command := append(binary.BigEndian.AppendUint64(nil, id), c.workload.nextCommand(h.getState())...)
+	h.node.Propose(core.Proposal{Command: command, Finish: func(result any, err error) { c.history.recordResponse(id, result, err) }})
+}
+
+func (c *cluster) requestRead(h *host) {
+	minStepCount := c.history.getStepCount()
+	h.node.RequestReadIndex(func(err error) {
+		if err == nil {
+			c.eventCounts["linearizable read"]++
+			stepCount := readProgress(h.getState()).stepCount
+			assertTrue(stepCount >= minStepCount, "stale read: step %d was returned after step %d was applied", stepCount, minStepCount)
+		}
+	})
+}

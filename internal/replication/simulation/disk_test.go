@@ -1,0 +1,89 @@
+package simulation
+
+import (
+	"bytes"
+	"math/rand/v2"
+	"slices"
+
+	"cirrus.example/cirrus/internal/kv"
+	"cirrus.example/cirrus/internal/replication/core"
+)
+
+// writeFailure is the panic with which a failed write ends the simulated process.
+type writeFailure struct{}
+
+// disk is a core.Store that can fail a write and lose unsynced updates.
+type disk struct {
+	*kv.Memory
+	// undoRecords holds, for each update since the last sync, the pairs that it overwrote.
+	undoRecords [][]core.Pair
+	// writesUntilFailure, if positive, counts down to the update that fails.
+	writesUntilFailure int
+	openSnapshotCount  int
+}
+
+func (d *disk) Update(isSynced bool, update func(core.Transaction)) {
+	transaction := &transaction{Memory: d.Memory}
+	update(transaction)
+	d.undoRecords = append(d.undoRecords, transaction.overwritten)
+	if d.writesUntilFailure--; d.writesUntilFailure == 0 {
+		panic(writeFailure{})
+	}
+	if isSynced {
+		d.undoRecords = nil
+	}
+}
+
+// loseUnsyncedUpdates keeps a random prefix of the unsynced updates, as the replay of a
+// write-ahead log does when it meets a torn record. A failed write may thus have landed.
+func (d *disk) loseUnsyncedUpdates(random *rand.Rand) (lostCount int) {
+	if random.IntN(3) > 0 {
+		lostCount = random.IntN(len(d.undoRecords) + 1)
+	}
+	for _, pair := range slices.Backward(slices.Concat(d.undoRecords[len(d.undoRecords)-lostCount:]...)) {
+		if pair.Value == nil {
+			d.Delete(pair.Key)
+		} else {
+			d.Set(pair.Key, pair.Value)
+		}
+	}
+	*d = disk{Memory: d.Memory}
+	return lostCount
+}
+
+func (d *disk) NewSnapshot() core.Snapshot {
+	d.openSnapshotCount++
+	return snapshot{d.Clone(), d}
+}
+
+type snapshot struct {
+	*kv.Memory
+	disk *disk
+}
+
+func (s snapshot) Close() { s.disk.openSnapshotCount-- }
+
+type transaction struct {
+	*kv.Memory
+	overwritten []core.Pair
+}
+
+func (t *transaction) recordOverwrite(key []byte) {
+	t.overwritten = append(t.overwritten, core.Pair{Key: bytes.Clone(key), Value: t.Get(key)})
+}
+
+func (t *transaction) Set(key, value []byte) {
+	t.recordOverwrite(key)
+	t.Memory.Set(key, value)
+}
+
+func (t *transaction) Delete(key []byte) {
+	t.recordOverwrite(key)
+	t.Memory.Delete(key)
+}
+
+func (t *transaction) DeleteRange(start, end []byte) {
+	for key := range t.Clone().Scan(start, end) {
+		t.Delete(key)
+	}
+}

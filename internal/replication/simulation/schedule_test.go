@@ -1,0 +1,267 @@
+package simulation
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"runtime/debug"
+	"slices"
+
+	"cirrus.example/cirrus/internal/kv"
+	"cirrus.example/cirrus/internal/protocol"
+)
+
+const (
+	faultyRoundCount = 400
+	// maxHealthyRoundCount bounds the time to converge once the faults end.
+	maxHealthyRoundCount = 2000
+	maxHostCount         = 9
+)
+
+// schedule is one random run. In each round, every host receives its messages and ticks.
+// Each schedule draws its own rates, so that some concentrate on one kind of fault.
+type schedule struct {
+	*cluster
+	size                                                  int
+	lossRate, delayRate, crashRate, partitionRate         float64
+	rollbackRate, membershipRate, commandRate, returnRate float64
+	maxDelay                                              int
+
+	round    int
+	isFaulty bool
+	inFlight map[int][]packet
+	// blockedLinks holds sender and receiver names.
+	blockedLinks map[[2]string]bool
+	pausedUntil  map[*host]int
+}
+
+func chooseFrom[T any](random *rand.Rand, options ...T) T { return options[random.IntN(len(options))] }
+
+func newSchedule(seed uint64, newWorkload func(uint64, []protocol.Node) workload) *schedule {
+	random := rand.New(rand.NewPCG(seed, 0))
+	size := chooseFrom(random, 1, 3, 3, 3, 3, 5, 5, 5, 5)
+	s := &schedule{
+		cluster: newCluster(seed, size, newWorkload), size: size,
+		lossRate: chooseFrom(random, 0, 0.01, 0.08), delayRate: chooseFrom(random, 0.01, 0.05, 0.2), maxDelay: chooseFrom(random, 4, 20, 100),
+		crashRate: chooseFrom(random, 0.005, 0.02, 0.05), partitionRate: chooseFrom(random, 0, 0.02, 0.05),
+		rollbackRate: chooseFrom(random, 0, 0.5, 1), membershipRate: chooseFrom(random, 0, 0.02, 0.1),
+		commandRate: chooseFrom(random, 0.1, 0.4, 0.6), returnRate: chooseFrom(random, 0.05, 0.5),
+		inFlight: map[int][]packet{}, blockedLinks: map[[2]string]bool{}, pausedUntil: map[*host]int{},
+	}
+	s.retainedEntryCount, s.chunkSize = chooseFrom[uint64](random, 1, 8, 1000), chooseFrom(random, 2<<10, 8<<10, 1<<20)
+	return s
+}
+
+// catchViolation converts the panic of a failed check, or of the product, to an error.
+func catchViolation(run func()) (err error) {
+	defer func() {
+		if cause := recover(); cause != nil {
+			err = fmt.Errorf("%v", cause)
+			if *isTracing {
+				debug.PrintStack()
+			}
+		}
+	}()
+	run()
+	return nil
+}
+
+func (s *schedule) runToConvergence() {
+	for s.isFaulty = true; s.round < faultyRoundCount; {
+		s.injectFaults()
+		s.runRound()
+	}
+	s.isFaulty = false
+	clear(s.blockedLinks)
+	for _, h := range s.hosts {
+		h.disk.writesUntilFailure = 0
+	}
+	minStepCount := s.history.getStepCount() + 3
+	isBehind := func(member protocol.Node) bool {
+		h := s.byName[member.Name]
+		return h.node == nil || !h.node.GetStatus().IsRecovered || readProgress(h.getState()).stepCount < minStepCount
+	}
+	for slices.ContainsFunc(s.history.members, isBehind) {
+		assertTrue(s.round < faultyRoundCount+maxHealthyRoundCount, "the members did not converge after the faults ended")
+		s.runRound()
+	}
+	s.checkFinalStates()
+}
+
+func (s *schedule) checkFinalStates() {
+	newest := s.hosts[0].getState()
+	for _, h := range s.hosts {
+		s.history.checkState(h.getState())
+		if readProgress(h.getState()).stepCount > readProgress(newest).stepCount {
+			newest = h.getState()
+		}
+		if h.node != nil {
+			h.node.Close()
+			assertTrue(h.disk.openSnapshotCount == 0, "%s leaked %d snapshots", h.self.Name, h.disk.openSnapshotCount)
+		}
+	}
+	err := s.workload.checkInvariants(newest)
+	assertTrue(err == nil, "invariant violated: %v", err)
+	s.eventCounts["command committed"] = len(s.history.appliedIDs)
+	s.eventCounts["leader elected"] = len(s.history.leaderIncarnations)
+}
+
+func (s *schedule) drawEvent(probability float64) bool { return s.random.Float64() < probability }
+
+func (s *schedule) drawFault(probability float64) bool { return s.isFaulty && s.drawEvent(probability) }
+
+func (s *schedule) runRound() {
+	s.round++
+	arrived := s.inFlight[s.round]
+	delete(s.inFlight, s.round)
+	for _, h := range s.hosts {
+		if h.node == nil && s.drawEvent(s.returnRate) {
+			s.startHost(h)
+		}
+		if h.node != nil && s.round >= s.pausedUntil[h] {
+			s.runOnHost(h, func() { s.runProcess(h, arrived) })
+		}
+	}
+	for _, sent := range s.outbox {
+		if !s.drawFault(s.lossRate) {
+			s.schedulePacket(sent)
+		}
+		if s.drawFault(s.delayRate / 4) {
+			s.schedulePacket(sent)
+		}
+	}
+	s.outbox = s.outbox[:0]
+}
+
+func (s *schedule) schedulePacket(sent packet) {
+	round := max(s.round+1, s.pausedUntil[s.byName[sent.to]])
+	if s.drawFault(s.delayRate) {
+		round += s.random.IntN(s.maxDelay)
+	}
+	s.inFlight[round] = append(s.inFlight[round], sent)
+}
+
+func (s *schedule) runProcess(h *host, arrived []packet) {
+	if h.node.GetStatus().IsLeader {
+		s.submitRequests(h)
+	}
+	for _, received := range arrived {
+		if received.to == h.self.Address && !s.blockedLinks[[2]string{received.message.From.Name, received.to}] {
+			s.deliverPacket(h, received)
+		}
+	}
+	for range 1 + s.random.IntN(4) {
+		h.node.Tick()
+	}
+}
+
+func (s *schedule) deliverPacket(h *host, received packet) {
+	if chunk := received.message.CopyChunk; chunk != nil && chunk.State != nil && chunk.State.IsLast && s.drawFault(0.2) {
+		s.recordEvent("write failure during snapshot installation", h)
+		h.disk.writesUntilFailure = 1 + s.random.IntN(2)
+	}
+	h.node.Receive(received.message)
+	if s.drawEvent(0.2) {
+		h.node.Flush()
+	}
+}
+
+func (s *schedule) submitRequests(leader *host) {
+	for s.drawEvent(s.commandRate) {
+		s.proposeCommand(leader)
+	}
+	if s.drawEvent(0.2) {
+		s.requestRead(leader)
+	}
+	if s.drawFault(s.membershipRate) {
+		s.changeMembership(leader)
+	}
+}
+
+// changeMembership keeps between size and size+1 voters.
+func (s *schedule) changeMembership(leader *host) {
+	status := leader.node.GetStatus()
+	recordSuccess := func(event string) func(error) {
+		return func(err error) {
+			if err == nil {
+				s.recordEvent(event, leader)
+			}
+		}
+	}
+	if len(status.Members) == s.size && len(s.hosts) < maxHostCount {
+		leader.node.AddMember(s.addHost().self, recordSuccess("member added"))
+	} else if name := chooseFrom(s.random, status.Members...).Name; len(status.Members)-len(status.Learners) > s.size || slices.Contains(status.Learners, name) {
+		leader.node.RemoveMember(name, recordSuccess("member removed"))
+	}
+}
+
+func (s *schedule) injectFaults() {
+	h := chooseFrom(s.random, s.hosts...)
+	switch {
+	case s.drawEvent(s.partitionRate):
+		s.drawPartition()
+	case s.drawEvent(s.crashRate / 20):
+		s.recordEvent("power loss on every host", h)
+		for _, h := range s.hosts {
+			s.crashAndRollBack(h)
+		}
+	case s.drawEvent(s.crashRate):
+		s.crashAndRollBack(h)
+	case s.drawEvent(s.crashRate / 2):
+		h.disk.writesUntilFailure = 1 + s.random.IntN(6)
+	case s.drawEvent(s.crashRate):
+		s.recordEvent("pause", h)
+		s.pausedUntil[h] = s.round + s.random.IntN(40)
+	case s.drawEvent(0.05):
+		h.backups = append(h.backups, h.disk.Clone())
+	case h.node != nil && s.drawEvent(0.1):
+		s.runOnHost(h, func() { s.imitateDriver(h) })
+	}
+}
+
+// imitateDriver makes one of the calls that the product's driver makes on its own.
+func (s *schedule) imitateDriver(h *host) {
+	switch s.random.IntN(3) {
+	case 0:
+		h.node.TransferLeadership()
+	case 1:
+		h.node.ReportDisconnect(h.node.GetStatus().Leader.Name)
+	default:
+		receiver := chooseFrom(s.random, s.hosts...).self.Address
+		if keepalive := h.node.MakeKeepalives()[receiver]; keepalive != nil {
+			s.sendMessage(receiver, keepalive)
+		}
+	}
+}
+
+// drawPartition heals the network, or blocks random links in one direction or both.
+func (s *schedule) drawPartition() {
+	clear(s.blockedLinks)
+	probability, isSymmetric := chooseFrom(s.random, 0, 0, 0.1, 0.3), s.drawEvent(0.5)
+	for _, from := range s.hosts {
+		for _, to := range s.hosts {
+			if s.drawEvent(probability) {
+				s.blockedLinks[[2]string{from.self.Name, to.self.Name}] = true
+				s.blockedLinks[[2]string{to.self.Name, from.self.Name}] = isSymmetric
+			}
+		}
+	}
+}
+
+// crashAndRollBack keeps the protocol's one assumption: at most a minority of disks are stale.
+func (s *schedule) crashAndRollBack(h *host) {
+	s.crashHost(h)
+	staleCount := 1
+	for _, member := range s.history.members {
+		if member != h.self && s.byName[member.Name].isStale {
+			staleCount++
+		}
+	}
+	if 2*staleCount >= s.size || !slices.Contains(s.history.members, h.self) || !s.drawEvent(s.rollbackRate) {
+		return
+	}
+	if len(h.backups) > 0 && s.drawEvent(0.6) {
+		s.replaceDisk(h, chooseFrom(s.random, h.backups...).Clone())
+	} else {
+		s.replaceDisk(h, kv.NewMemory())
+	}
+}

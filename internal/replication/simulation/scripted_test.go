@@ -1,0 +1,238 @@
+package simulation
+
+import (
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+	"go.etcd.io/raft/v3/raftpb"
+
+	"cirrus.example/cirrus/internal/kv"
+)
+
+// script delivers messages by hand, for interleavings that random schedules seldom produce.
+// Hosts are numbered from 1, and a message stays in the outbox until it is delivered or dropped.
+type script struct {
+	*cluster
+	t *testing.T
+}
+
+// runScript runs steps on a recovered group that host 1 leads.
+func runScript(t *testing.T, size int, steps func(s script)) {
+	s := script{newCluster(1, size, newRegisterWorkload), t}
+	s.retainedEntryCount = 4
+	require.NoError(t, catchViolation(func() {
+		var numbers []int
+		for index, h := range s.hosts {
+			s.startHost(h)
+			numbers = append(numbers, index+1)
+		}
+		s.deliverAmong(numbers...)
+		s.runTicks(10, numbers...)
+		require.True(t, s.isLeader(1))
+		steps(s)
+	}))
+}
+
+func (s script) isLeader(number int) bool { return s.hosts[number-1].node.GetStatus().IsLeader }
+
+func (s script) isRecovered(number int) bool { return s.hosts[number-1].node.GetStatus().IsRecovered }
+
+func (s script) hasEveryCommand(number int) bool {
+	return readProgress(s.hosts[number-1].getState()).stepCount == s.history.getStepCount()
+}
+
+func (s script) getNumber(name string) int { return slices.Index(s.hosts, s.byName[name]) + 1 }
+
+func (s script) takePackets(senders, receivers []int) (taken []packet) {
+	s.outbox = slices.DeleteFunc(s.outbox, func(sent packet) bool {
+		isTaken := slices.Contains(senders, s.getNumber(sent.message.From.Name)) && slices.Contains(receivers, s.getNumber(sent.to))
+		if isTaken {
+			taken = append(taken, sent)
+		}
+		return isTaken
+	})
+	return taken
+}
+
+func (s script) deliverPackets(packets []packet) {
+	for _, received := range packets {
+		h := s.byName[received.to]
+		s.runOnHost(h, func() { h.node.Receive(received.message) })
+	}
+}
+
+// deliverFrom delivers the waiting messages of sender to receivers, but not the responses.
+func (s script) deliverFrom(sender int, receivers ...int) {
+	s.deliverPackets(s.takePackets([]int{sender}, receivers))
+}
+
+func (s script) deliverRoundTrip(sender int, receivers ...int) {
+	s.deliverFrom(sender, receivers...)
+	s.deliverPackets(s.takePackets(receivers, []int{sender}))
+}
+
+// deliverAmong delivers messages between the given hosts until there are no more.
+func (s script) deliverAmong(numbers ...int) {
+	for packets := s.takePackets(numbers, numbers); len(packets) > 0; packets = s.takePackets(numbers, numbers) {
+		s.deliverPackets(packets)
+	}
+}
+
+// runTicks lets time pass on the given hosts, which reach only each other.
+func (s script) runTicks(tickCount int, numbers ...int) {
+	for range tickCount {
+		for _, number := range numbers {
+			s.runOnHost(s.hosts[number-1], s.hosts[number-1].node.Tick)
+		}
+		s.deliverAmong(numbers...)
+	}
+}
+
+func (s script) dropPackets() { s.outbox = nil }
+
+func (s script) proposeAt(number int) {
+	s.runOnHost(s.hosts[number-1], func() { s.proposeCommand(s.hosts[number-1]) })
+}
+
+func (s script) restartEmpty(number int) {
+	s.replaceDisk(s.hosts[number-1], kv.NewMemory())
+	s.startHost(s.hosts[number-1])
+}
+
+// winPreVote leaves the vote requests of candidate in the outbox.
+func (s script) winPreVote(candidate int, voters ...int) {
+	for _, number := range append(voters, candidate) {
+		node := s.hosts[number-1].node
+		node.ReportDisconnect(node.GetStatus().Leader.Name)
+	}
+	hasSent := func(kind raftpb.MessageType) bool {
+		return slices.ContainsFunc(s.outbox, func(sent packet) bool {
+			return sent.message.Raft.GetType() == kind && s.getNumber(sent.message.From.Name) == candidate
+		})
+	}
+	for tickCount := 0; !hasSent(raftpb.MsgPreVote); tickCount++ {
+		require.Less(s.t, tickCount, 1000)
+		s.runTicks(1, candidate)
+	}
+	s.deliverRoundTrip(candidate, voters...)
+	require.True(s.t, hasSent(raftpb.MsgVote))
+}
+
+// Host 3 votes for 2 and forgets it. A majority that excludes 2 cannot tell 3 of that term.
+func TestForgottenVoteBlocksRecoveryFromAMajority(t *testing.T) {
+	runScript(t, 5, func(s script) {
+		s.runTicks(100, 1) // The leader steps down.
+		s.dropPackets()
+		s.winPreVote(2, 3, 4)
+		s.deliverRoundTrip(2, 3)
+		s.restartEmpty(3)
+		s.deliverAmong(1, 3, 4, 5)
+		require.False(t, s.isRecovered(3))
+	})
+}
+
+// Host 3 votes for 2 and forgets it. Host 5 campaigns in the same term.
+func TestForgottenVoteIsNotCastAgain(t *testing.T) {
+	runScript(t, 5, func(s script) {
+		s.runTicks(100, 1)
+		s.dropPackets()
+		s.winPreVote(2, 3, 4)
+		s.winPreVote(5, 1, 3)
+		s.deliverRoundTrip(2, 3)
+		s.deliverRoundTrip(5, 1)
+		delayed := slices.Concat(s.takePackets([]int{2}, []int{4}), s.takePackets([]int{5}, []int{3}))
+		s.dropPackets()
+		s.restartEmpty(3)
+		s.deliverAmong(1, 2, 3, 4, 5)
+		require.True(t, s.isRecovered(3))
+		s.deliverPackets(delayed)
+		s.deliverAmong(1, 2, 3, 4, 5)
+		require.True(t, s.isLeader(2))
+	})
+}
+
+// Host 3's vote for 2 is delayed while both lose their disks, and 2 campaigns for that term again.
+func TestDelayedVoteForAnEarlierIncarnationIsIgnored(t *testing.T) {
+	runScript(t, 5, func(s script) {
+		s.winPreVote(2, 3, 4)
+		s.deliverFrom(2, 3)
+		delayedVote := s.takePackets([]int{3}, []int{2})
+		s.dropPackets()
+		s.restartEmpty(2)
+		s.restartEmpty(3)
+		s.runTicks(10, 1, 2, 3, 4, 5)
+		s.runTicks(100, 1)
+		s.dropPackets()
+		s.winPreVote(2, 3, 4)
+		s.winPreVote(5, 1, 3)
+		s.deliverAmong(1, 3, 5)
+		require.True(t, s.isLeader(5))
+		s.deliverRoundTrip(2, 4)
+		s.deliverPackets(delayedVote)
+	})
+}
+
+// A command is committed with host 2's forgotten acknowledgement. It reaches host 3 after 3 has
+// answered 2's poll, and the leader loses it before answering, so no reply of that round shows it.
+func TestPollSeesACommitBetweenItsReplies(t *testing.T) {
+	runScript(t, 5, func(s script) {
+		s.proposeAt(1)
+		s.deliverRoundTrip(1, 2)
+		s.restartEmpty(2)
+		s.deliverRoundTrip(2, 3, 4, 5)
+		s.deliverRoundTrip(1, 3)
+		require.Len(t, s.history.appliedIDs, 1)
+		delayedPoll := s.takePackets([]int{2}, []int{1})
+		s.dropPackets()
+		s.restartEmpty(1)
+		s.deliverPackets(delayedPoll)
+		s.deliverAmong(1, 2, 3, 4, 5)
+		s.runTicks(100, 2, 4, 5)
+		require.True(t, s.hasEveryCommand(2))
+	})
+}
+
+func TestDeposedLeaderServesNoRead(t *testing.T) {
+	runScript(t, 3, func(s script) {
+		s.runTicks(50, 2, 3)
+		s.proposeAt(2)
+		s.deliverAmong(2, 3)
+		require.False(t, s.hasEveryCommand(1))
+		s.dropPackets()
+		s.runOnHost(s.hosts[0], func() { s.requestRead(s.hosts[0]) })
+		s.runTicks(10, 1, 2, 3)
+		require.Zero(t, s.eventCounts["linearizable read"])
+	})
+}
+
+// No barrier can be committed without host 3, so it must catch up without one.
+func TestLaggingFollowerCopiesTheStateWhileTheQuorumNeedsIt(t *testing.T) {
+	runScript(t, 3, func(s script) {
+		for range 50 {
+			s.proposeAt(1)
+			s.runTicks(1, 1, 2)
+		}
+		s.dropPackets()
+		s.proposeAt(1)
+		s.runTicks(20, 1, 3)
+		require.Equal(t, 1, s.eventCounts["snapshot installed"])
+		require.Len(t, s.history.appliedIDs, 51)
+		require.True(t, s.hasEveryCommand(3))
+	})
+}
+
+func TestEmptyDisksOnAMajorityAreNotAFreshStart(t *testing.T) {
+	for _, wiped := range [][]int{{1, 2}, {1, 2, 3}} {
+		runScript(t, 3, func(s script) {
+			s.proposeAt(1)
+			s.deliverAmong(1, 2)
+			s.dropPackets()
+			for _, number := range wiped {
+				s.restartEmpty(number)
+			}
+			s.runTicks(600, 1, 2, 3)
+			require.False(t, s.isRecovered(1) || s.isRecovered(2))
+		})
+	}
+}

@@ -1,0 +1,64 @@
+package simulation
+
+import (
+	"flag"
+	"maps"
+	"runtime"
+	"runtime/debug"
+	"slices"
+	"sync"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
+)
+
+var (
+	firstSeed     = flag.Uint64("seed", 0, "the seed of the first schedule")
+	scheduleCount = flag.Uint64("schedules", 200, "the number of schedules")
+)
+
+func TestSchedules(t *testing.T) {
+	defer debug.SetGCPercent(debug.SetGCPercent(1000)) // The live heap is tiny.
+	var mutex sync.Mutex
+	var failureCount int
+	eventCounts := map[string]int{}
+	var group errgroup.Group
+	group.SetLimit(runtime.GOMAXPROCS(0))
+	for seed := *firstSeed; seed < *firstSeed+*scheduleCount; seed++ {
+		group.Go(func() error {
+			s := newSchedule(seed, newRegisterWorkload)
+			err := catchViolation(s.runToConvergence)
+			mutex.Lock()
+			defer mutex.Unlock()
+			for event, count := range s.eventCounts {
+				eventCounts[event] += count
+			}
+			if err != nil {
+				failureCount++
+				t.Logf("seed %d, %d founders, round %d: %v", seed, s.size, s.round, err)
+			}
+			return err
+		})
+	}
+	err := group.Wait()
+	for _, event := range slices.Sorted(maps.Keys(eventCounts)) {
+		t.Logf("%10d %s", eventCounts[event], event)
+	}
+	require.NoError(t, err, "%d of %d schedules failed", failureCount, *scheduleCount)
+	if *scheduleCount >= 100 {
+		require.Subset(t, slices.Collect(maps.Keys(eventCounts)), []string{
+			"failed write landed", "unsynced writes lost", "old or empty disk", "power loss on every host", "linearizable read",
+			"snapshot installed", "write failure during snapshot installation", "member added", "member removed",
+		})
+	}
+}
+
+func TestSeedReproducesTheSchedule(t *testing.T) {
+	for seed := range uint64(15) {
+		first, second := newSchedule(seed, newRegisterWorkload), newSchedule(seed, newRegisterWorkload)
+		require.Equal(t, catchViolation(first.runToConvergence), catchViolation(second.runToConvergence))
+		require.Equal(t, first.history, second.history)
+		require.Equal(t, first.random.Uint64(), second.random.Uint64())
+	}
+}

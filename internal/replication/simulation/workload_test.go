@@ -1,0 +1,32 @@
+package simulation
+
+import (
+	"math/rand/v2"
+
+	"cirrus.example/cirrus/internal/kv"
+	"cirrus.example/cirrus/internal/protocol"
+	"cirrus.example/cirrus/internal/replication/core"
+)
+
+// newRegisterWorkload overwrites and deletes a few keys. It is much cheaper than the ledger.
+func newRegisterWorkload(seed uint64, _ []protocol.Node) workload {
+	random := rand.New(rand.NewPCG(seed, 2))
+	return workload{
+		machine: core.StateMachine{
+			Initialize: func(kv.ReadWriter) {},
+			SetMembers: func(kv.ReadWriter, []protocol.Node) {},
+			Apply: func(state kv.ReadWriter, command []byte) any {
+				if len(command) == 1 {
+					state.Delete(command)
+				} else {
+					state.Set(command[:1], command[1:])
+				}
+				return nil
+			},
+		},
+		nextCommand: func(kv.Reader) []byte {
+			return append([]byte{byte(random.IntN(16))}, make([]byte, 300*random.IntN(4))...)
+		},
+		checkInvariants: func(kv.Reader) error { return nil },
+	}
+}
