@@ -116,17 +116,30 @@ func (c *Column) buildLevels() []float64 {
 		if c.Type == TypeInteger {
 			exponent = max(exponent, 0)
 		}
-		if level = roundToDecimal(level, exponent); level > levels[len(levels)-1] && level < c.Max {
+		if level = findRoundestNumber(level, (level-computeLevel(step-1))/2, exponent); level > levels[len(levels)-1] && level < c.Max {
 			levels = append(levels, level)
 		}
 	}
 	return append(levels, c.Max)
 }
 
-// roundToDecimal rounds value to a multiple of 10^exponent. The bias resolves ties identically
+// findRoundestNumber returns the roundest multiple of 10^exponent within tolerance of value, so
+// that the values which laboratories report, such as 80 and 37.5, are levels themselves. Multiples
+// of 5 or 10 are no more common than other integers, so a grid coarser than 1 stays even.
+func findRoundestNumber(value, tolerance float64, exponent int) float64 {
+	for _, multiplier := range []float64{10, 5} {
+		rounded := roundToDecimal(value, multiplier, exponent)
+		if exponent < 0 && math.Abs(rounded-value) < tolerance*0.999999 {
+			return rounded
+		}
+	}
+	return roundToDecimal(value, 1, exponent)
+}
+
+// roundToDecimal rounds value to a multiple of multiplier·10^exponent. The bias resolves ties identically
 // on processors whose last bits differ.
-func roundToDecimal(value float64, exponent int) float64 {
-	unitCount := math.Floor(value/math.Pow10(exponent) + 0.500001)
+func roundToDecimal(value, multiplier float64, exponent int) float64 {
+	unitCount := multiplier * math.Floor(value/math.Pow10(exponent)/multiplier+0.500001)
 	if exponent < 0 {
 		return unitCount / math.Pow10(-exponent)
 	}
