@@ -59,14 +59,7 @@ func listSimpleUnits() map[string]unit {
 
 // NormalizeUnit returns a form in which the spellings of one unit are equal.
 func NormalizeUnit(name string) string {
-	// Hematology reports write giga and tera per liter, which must not become grams.
-	switch name = strings.TrimSpace(name); name {
-	case "G/l":
-		name = "10^9/L"
-	case "T/l", "T/L":
-		name = "10^12/L"
-	}
-	return unitReplacer.Replace(strings.ToLower(name))
+	return unitReplacer.Replace(strings.ToLower(strings.TrimSpace(name)))
 }
 
 func parseUnit(name string) (unit, bool) {

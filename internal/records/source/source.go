@@ -167,6 +167,8 @@ func (t *Table) openFormat(file *os.File, options Options) (err error) {
 	switch extension := getExtension(file.Name()); {
 	case info.IsDir():
 		return errors.New("is a directory; expected one file, or for scans a CSV manifest that lists the image files")
+	case IsFHIR(file.Name()):
+		return t.openFHIR(file, options)
 	case hasSignature(file, "PAR1") || extension == ".parquet":
 		return t.openParquet(file, info.Size())
 	case extension == ".npz":
@@ -177,8 +179,6 @@ func (t *Table) openFormat(file *os.File, options Options) (err error) {
 		return t.openExcel(file, options)
 	case hasSignature(file, "\xd0\xcf\x11\xe0"):
 		return errors.New("is a legacy .xls or password-protected workbook; save it as an unprotected .xlsx or CSV file")
-	case IsFHIR(file.Name()):
-		return t.openFHIR(file, options)
 	}
 	return t.openCSV(file, options)
 }

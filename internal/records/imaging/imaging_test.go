@@ -1,0 +1,121 @@
+package imaging
+
+import (
+	"bytes"
+	"encoding/binary"
+	"image"
+	"image/jpeg"
+	"image/png"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"cirrus.example/cirrus/internal/schema"
+)
+
+// dicomWriter appends elements in explicit or implicit little-endian syntax.
+type dicomWriter struct {
+	content    []byte
+	isImplicit bool
+}
+
+func (w *dicomWriter) addElement(tag uint32, representation string, length uint32, value string) *dicomWriter {
+	order := binary.LittleEndian
+	w.content = order.AppendUint32(w.content, tag<<16|tag>>16)
+	switch {
+	case w.isImplicit || representation == "":
+		w.content = order.AppendUint32(w.content, length)
+	case slices.Contains(longRepresentations, representation):
+		w.content = order.AppendUint32(append(w.content, representation+"\x00\x00"...), length)
+	default:
+		w.content = order.AppendUint16(append(w.content, representation...), uint16(length))
+	}
+	w.content = append(w.content, value...)
+	return w
+}
+
+func (w *dicomWriter) addValue(tag uint32, representation, value string) *dicomWriter {
+	return w.addElement(tag, representation, uint32(len(value)), value)
+}
+
+const tagItem, tagIconSequence = 0xfffee000, 0x00880200
+
+// startDICOM describes one row of four signed 12-bit samples, and an icon with other dimensions.
+func startDICOM(syntax, photometric string) *dicomWriter {
+	w := &dicomWriter{content: append(make([]byte, 128), "DICM"...)}
+	w.addValue(tagTransferSyntax, "UI", syntax).isImplicit = syntax == syntaxImplicit
+	for _, attribute := range [][2]uint32{{tagRows, 1}, {tagColumns, 4}, {tagBitsAllocated, 16}, {tagBitsStored, 12}, {tagPixelRepresentation, 1}} {
+		w.addValue(attribute[0], "US", string([]byte{byte(attribute[1]), 0}))
+	}
+	return w.addValue(tagPhotometric, "CS", photometric).
+		addElement(tagIconSequence, "SQ", undefinedLength, "").addElement(tagItem, "", undefinedLength, "").
+		addValue(tagRows, "US", "\x40\x00").addValue(tagItemEnd, "", "").addValue(tagSequenceEnd, "", "")
+}
+
+// addSamples appends the samples -100, 0, 50 and 100.
+func (w *dicomWriter) addSamples() []byte {
+	return w.addValue(tagPixelData, "OW", "\x9c\x0f\x00\x00\x32\x00\x64\x00").content
+}
+
+func TestDICOMRendering(t *testing.T) {
+	var compressed bytes.Buffer
+	require.NoError(t, jpeg.Encode(&compressed, &image.Gray{Pix: []byte{80}, Stride: 1, Rect: image.Rect(0, 0, 1, 1)}, nil))
+	for expected, content := range map[[4]byte][]byte{
+		{0, 128, 191, 255}: startDICOM(syntaxExplicit, "MONOCHROME2").addSamples(),
+		{255, 127, 64, 0}:  startDICOM(syntaxImplicit, "MONOCHROME1").addSamples(),
+		{0, 100, 200, 255}: startDICOM(syntaxExplicit, "MONOCHROME2").addValue(tagRescaleSlope, "DS", "2").addValue(tagRescaleIntercept, "DS", "100").
+			addValue(tagWindowCenter, "DS", `128\40`).addValue(tagWindowWidth, "DS", `256\400`).addSamples(),
+		{80, 80, 80, 80}: startDICOM(syntaxBaselineJPEG, "MONOCHROME2").addElement(tagPixelData, "OB", undefinedLength, "").
+			addValue(tagItem, "", "").addValue(tagItem, "", compressed.String()).addValue(tagSequenceEnd, "", "").content,
+	} {
+		pixels, err := Decode(content)
+		require.NoError(t, err)
+		require.InDeltaSlice(t, expected[:], []byte{pixels[0], pixels[7], pixels[14], pixels[21]}, 1)
+	}
+}
+
+func TestUnusableImagesNameTheCause(t *testing.T) {
+	nested := startDICOM(syntaxImplicit, "MONOCHROME2")
+	nested.content = append(nested.content, strings.Repeat("\xfe\xff\x00\xe0\xff\xff\xff\xff", 100_000)...)
+	for expected, content := range map[string][]byte{
+		"not a PNG":       []byte("text"),
+		"gdcmconv":        startDICOM("1.2.840.10008.1.2.4.90", "MONOCHROME2").addSamples(),
+		`is "RGB"`:        startDICOM(syntaxExplicit, "RGB").addSamples(),
+		"has 30 frames":   startDICOM(syntaxExplicit, "MONOCHROME2").addValue(tagFrameCount, "IS", "30").addSamples(),
+		"is truncated":    startDICOM(syntaxExplicit, "MONOCHROME2").addElement(tagPixelData, "OW", 0xfffffff0, "").content,
+		"or corrupt":      nested.content,
+		"65535 by 65535;": startDICOM(syntaxExplicit, "MONOCHROME2").addValue(tagRows, "US", "\xff\xff").addValue(tagColumns, "US", "\xff\xff").addSamples(),
+	} {
+		_, err := Decode(content)
+		require.ErrorContains(t, err, expected)
+	}
+}
+
+func TestResizeAveragesWithoutAliasing(t *testing.T) {
+	pixels := resizeImage(56, 33, func(index int) float64 { return float64(index%2) * 200 })
+	require.Equal(t, bytes.Repeat([]byte{100}, schema.ImageSize), pixels)
+}
+
+func TestScanSizedPNGIsUnchanged(t *testing.T) {
+	scan := image.NewGray(image.Rect(0, 0, schema.ImageSide, schema.ImageSide))
+	for index := range scan.Pix {
+		scan.Pix[index] = byte(index * 7)
+	}
+	var encoded bytes.Buffer
+	require.NoError(t, png.Encode(&encoded, scan))
+	pixels, err := Decode(encoded.Bytes())
+	require.NoError(t, err)
+	require.Equal(t, scan.Pix, pixels)
+}
+
+func FuzzDecodeDICOM(f *testing.F) {
+	f.Add(startDICOM(syntaxExplicit, "MONOCHROME2").addSamples())
+	f.Add(startDICOM(syntaxImplicit, "MONOCHROME1").addValue(tagWindowWidth, "DS", "400").addSamples())
+	f.Fuzz(func(t *testing.T, content []byte) {
+		if pixels, err := Decode(content); err == nil {
+			require.Len(t, pixels, schema.ImageSize)
+		}
+	})
+}

@@ -1,0 +1,196 @@
+package state
+
+import (
+	"errors"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"sync"
+	"sync/atomic"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"cirrus.example/cirrus/internal/dp/budget"
+	"cirrus.example/cirrus/internal/simulator"
+)
+
+func newCost(microEpsilon int64) budget.Budget {
+	return budget.Budget{MicroEpsilon: microEpsilon, PicoDelta: 1}
+}
+
+const tenth = 100_000
+
+// createSite returns a site with a cap of epsilon 0.3.
+func createSite(t *testing.T) *Site {
+	site, err := Create(filepath.Join(t.TempDir(), "site"), budget.Budget{MicroEpsilon: 3 * tenth, PicoDelta: 100})
+	require.NoError(t, err)
+	return site
+}
+
+func newFit(microEpsilon int64) Fit {
+	return Fit{KindGenerator, newCost(microEpsilon), func() ([]byte, error) { return []byte("model"), nil }}
+}
+
+func createArtifact(t *testing.T, site *Site) ArtifactInfo {
+	artifacts, err := site.CreateArtifacts(simulator.LabSchema(), newFit(tenth))
+	require.NoError(t, err)
+	return artifacts[0]
+}
+
+func tryFits(site *Site, fits ...Fit) error {
+	_, err := site.CreateArtifacts(simulator.ScanSchema(), fits...)
+	return err
+}
+
+func requireSpent(t *testing.T, site *Site, expected int64) {
+	t.Helper()
+	reopened, err := Open(site.Directory())
+	require.NoError(t, err)
+	status, err := reopened.GetBudget()
+	require.NoError(t, err)
+	require.Equal(t, expected, status.Spent.MicroEpsilon)
+}
+
+// takeBackup returns a function that restores the site directory to its present content.
+func takeBackup(t *testing.T, site *Site) func() {
+	backup := t.TempDir()
+	require.NoError(t, os.CopyFS(backup, os.DirFS(site.Directory())))
+	return func() {
+		require.NoError(t, os.RemoveAll(site.Directory()))
+		require.NoError(t, os.CopyFS(site.Directory(), os.DirFS(backup)))
+	}
+}
+
+func TestCapIsExactAndSharedByTables(t *testing.T) {
+	site := createSite(t)
+	createArtifact(t, site)
+	createArtifact(t, site)
+	require.ErrorIs(t, tryFits(site, newFit(tenth), newFit(1)), ErrOverBudget)
+	require.ErrorIs(t, tryFits(site, Fit{Cost: budget.Budget{MicroEpsilon: 1, PicoDelta: 99}}), ErrOverBudget)
+	require.ErrorContains(t, tryFits(site, newFit(-tenth)), "invalid")
+	require.NoError(t, tryFits(site, newFit(tenth)))
+	require.ErrorIs(t, tryFits(site, newFit(1)), ErrOverBudget)
+	requireSpent(t, site, 3*tenth)
+	require.NoError(t, site.SetCap(GetDefaultCap()))
+	require.NoError(t, tryFits(site, newFit(1)))
+}
+
+func TestChargePrecedesFitAndIsNeverRefunded(t *testing.T) {
+	site := createSite(t)
+	require.ErrorContains(t, tryFits(site, Fit{KindGenerator, newCost(3 * tenth), func() ([]byte, error) {
+		requireSpent(t, site, 3*tenth)
+		return nil, errors.New("interrupted")
+	}}), "not refunded")
+	require.ErrorIs(t, tryFits(site, newFit(3*tenth)), ErrOverBudget)
+	artifacts, err := site.ListArtifacts()
+	require.NoError(t, err)
+	require.Empty(t, artifacts)
+}
+
+func TestConcurrentFitsCannotOverspend(t *testing.T) {
+	directory := createSite(t).Directory()
+	var successCount atomic.Int32
+	var group sync.WaitGroup
+	for range 16 {
+		site, err := Open(directory)
+		require.NoError(t, err)
+		group.Go(func() {
+			if tryFits(site, newFit(tenth)) == nil {
+				successCount.Add(1)
+			}
+		})
+	}
+	group.Wait()
+	require.EqualValues(t, 3, successCount.Load())
+}
+
+func TestMissingOrCorruptLedgerIsNotAFullBudget(t *testing.T) {
+	site := createSite(t)
+	content, err := os.ReadFile(site.getPath(ledgerFile))
+	require.NoError(t, err)
+	content[len(content)/2] ^= 1
+	require.NoError(t, os.WriteFile(site.getPath(ledgerFile), content, 0o600))
+	require.ErrorContains(t, tryFits(site, newFit(1)), "corrupt")
+
+	require.NoError(t, os.Remove(site.getPath(ledgerFile)))
+	require.ErrorIs(t, tryFits(site, newFit(1)), ErrLedgerMissing)
+	require.ErrorIs(t, site.MergeCharges(nil), ErrLedgerMissing)
+	require.ErrorIs(t, site.SetMirror(filepath.Join(t.TempDir(), "mirror")), ErrLedgerMissing)
+	_, err = Create(site.Directory(), GetDefaultCap())
+	require.ErrorIs(t, err, fs.ErrExist)
+}
+
+func TestMergeRestoresChargesAfterRollback(t *testing.T) {
+	site := createSite(t)
+	kept := createArtifact(t, site)
+	restore := takeBackup(t, site)
+	forgotten := createArtifact(t, site)
+	restore()
+	requireSpent(t, site, tenth)
+	require.NotEqual(t, forgotten.ID, createArtifact(t, site).ID, "the same model must not reuse an old charge")
+	for range 2 {
+		require.NoError(t, site.MergeCharges([]Charge{{ArtifactID: kept.ID, Cost: newCost(1)}, {ArtifactID: forgotten.ID, Cost: forgotten.Cost}}))
+		requireSpent(t, site, 3*tenth)
+	}
+	require.Error(t, site.MergeCharges([]Charge{{ArtifactID: generateSecret(), Cost: newCost(-tenth)}}))
+}
+
+func TestMirrorSurvivesRollbackAndLoss(t *testing.T) {
+	site, mirrorPath := createSite(t), filepath.Join(t.TempDir(), "mirror")
+	restoreUnmirrored := takeBackup(t, site)
+	require.ErrorContains(t, site.SetMirror(site.getPath("mirror")), "another disk")
+	require.NoError(t, site.SetMirror(mirrorPath))
+	require.ErrorContains(t, createSite(t).SetMirror(mirrorPath), "another site")
+	restore := takeBackup(t, site)
+	createArtifact(t, site)
+	restore()
+	requireSpent(t, site, tenth)
+
+	restoreUnmirrored()
+	require.NoError(t, os.Remove(site.getPath(ledgerFile)))
+	require.NoError(t, site.SetMirror(mirrorPath))
+	requireSpent(t, site, tenth)
+
+	require.NoError(t, os.Remove(mirrorPath))
+	require.ErrorContains(t, tryFits(site, newFit(1)), "mount its disk")
+	require.NoError(t, site.SetMirror(mirrorPath))
+	requireSpent(t, site, tenth)
+}
+
+func TestArtifactsRestoreAnOldLedgerFile(t *testing.T) {
+	site := createSite(t)
+	createArtifact(t, site)
+	require.NoError(t, site.writeCharges(site.getPath(ledgerFile), nil))
+	requireSpent(t, site, tenth)
+}
+
+func TestArtifactIDCommitsToModel(t *testing.T) {
+	site := createSite(t)
+	expected := []ArtifactInfo{createArtifact(t, site), createArtifact(t, site), createArtifact(t, site)}
+	listed, err := site.ListArtifacts()
+	require.NoError(t, err)
+	require.Equal(t, expected, listed)
+	artifact, err := site.LoadArtifact(listed[2].ID)
+	require.NoError(t, err)
+	require.Equal(t, "model", string(artifact.Model))
+	require.Equal(t, 3, artifact.Sequence)
+	require.NotZero(t, artifact.SamplingSecret)
+
+	require.NoError(t, os.WriteFile(site.getPath(artifactDirectory, artifact.ID.String()+modelSuffix), []byte("other"), 0o600))
+	_, err = site.LoadArtifact(artifact.ID)
+	require.ErrorContains(t, err, "corrupt")
+}
+
+func TestSchemasAndKeysPersist(t *testing.T) {
+	site := createSite(t)
+	require.NoError(t, site.SaveSchema(simulator.LabSchema()))
+	reopened, err := Open(site.Directory())
+	require.NoError(t, err)
+	require.Equal(t, site, reopened)
+	loaded, err := reopened.LoadSchema("labs")
+	require.NoError(t, err)
+	require.Equal(t, simulator.LabSchema().Digest(), loaded.Digest())
+	_, err = reopened.LoadSchema("../schemas/labs")
+	require.ErrorIs(t, err, fs.ErrNotExist)
+}
