@@ -1,0 +1,68 @@
+package main
+
+import (
+	"os"
+	"path/filepath"
+	"regexp"
+	"strings"
+	"testing"
+
+	"github.com/spf13/cobra"
+	"github.com/stretchr/testify/require"
+
+	"cirrus.example/cirrus/internal/schema"
+	"cirrus.example/cirrus/internal/site/state"
+)
+
+var trainingSchema = schema.MustParse(`{name: t, kind: table, patient_id: id, max_rows_per_patient: 2, label: y,
+	columns: [{name: age, type: integer, min: 0, max: 110}, {name: y, type: category, values: [a, b]}]}`)
+
+func prepareFit(t *testing.T, rows string) (*state.Site, *fitFlags, *cobra.Command, *strings.Builder) {
+	flags := &fitFlags{directory: t.TempDir(), table: "t", inputPath: filepath.Join(t.TempDir(), "input.csv"), fit: "auto", epsilon: 3, delta: 1e-9}
+	site, err := state.Create(flags.directory, state.GetDefaultCap())
+	require.NoError(t, err)
+	require.NoError(t, site.SaveSchema(trainingSchema))
+	require.NoError(t, os.WriteFile(flags.inputPath, []byte("id,age,y\n"+rows), 0o600))
+	command, output := new(cobra.Command), new(strings.Builder)
+	command.SetContext(t.Context())
+	command.SetOut(output)
+	return site, flags, command, output
+}
+
+func requireSpentEpsilon(t *testing.T, site *state.Site, expected float64) {
+	status, err := site.GetBudget()
+	require.NoError(t, err)
+	require.Equal(t, expected, status.Spent.Epsilon())
+}
+
+func TestCheckIsFreeAndTrainFitsOneReference(t *testing.T) {
+	site, flags, command, output := prepareFit(t, "1,50,a\n2,old,b\n")
+	require.NoError(t, flags.checkInput(command, site, trainingSchema))
+	require.Contains(t, output.String(), "would cost epsilon 6")
+	require.Contains(t, output.String(), `first at line 3  ["old"]`)
+	requireSpentEpsilon(t, site, 0)
+	for _, expected := range []float64{6, 9} {
+		require.NoError(t, flags.trainSite(command))
+		requireSpentEpsilon(t, site, expected)
+	}
+	require.ErrorIs(t, flags.trainSite(command), state.ErrOverBudget)
+	require.ErrorIs(t, flags.checkInput(command, site, trainingSchema), state.ErrOverBudget)
+}
+
+func TestTrainSpendsNothingOnUnusableInput(t *testing.T) {
+	site, flags, command, _ := prepareFit(t, "1,50,positive\n")
+	require.ErrorIs(t, flags.trainSite(command), errNoUsableRows)
+	requireSpentEpsilon(t, site, 0)
+}
+
+func TestTrainOutputDoesNotDependOnPatients(t *testing.T) {
+	var outputs []string
+	for _, rows := range []string{"1,50,a\n", "1,50,a\nplanted,117,a\nplanted,1e308,unique diagnosis\n\"unclosed\n"} {
+		_, flags, command, output := prepareFit(t, rows)
+		require.NoError(t, flags.trainSite(command))
+		randomText := regexp.MustCompile(regexp.QuoteMeta(flags.directory) + `|[0-9a-f]{8,}`)
+		outputs = append(outputs, randomText.ReplaceAllString(output.String(), ""))
+	}
+	require.Contains(t, outputs[0], "Fitted generator")
+	require.Equal(t, outputs[0], outputs[1])
+}

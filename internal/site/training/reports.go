@@ -1,0 +1,49 @@
+package training
+
+import (
+	"encoding/json"
+	"fmt"
+
+	"cirrus.example/cirrus/internal/batch"
+	"cirrus.example/cirrus/internal/dataset"
+	"cirrus.example/cirrus/internal/digest"
+	"cirrus.example/cirrus/internal/dp"
+	"cirrus.example/cirrus/internal/generator"
+	"cirrus.example/cirrus/internal/records"
+	"cirrus.example/cirrus/internal/site/quality"
+	"cirrus.example/cirrus/internal/site/state"
+)
+
+// SaveQualityReport compares data with a sample of a stored generator, and returns the path of the
+// HTML report, which is private.
+func SaveQualityReport(site *state.Site, generatorID digest.Digest, data *dataset.Dataset, input *records.Report) (string, error) {
+	artifact, err := site.LoadArtifact(generatorID)
+	if err != nil {
+		return "", err
+	}
+	model, err := generator.Load(data.Schema, artifact.Model)
+	if err != nil {
+		return "", err
+	}
+	page, err := quality.RenderReport(data, input, artifact.ArtifactInfo, model.Sample(generatorID, batch.DefaultRowCount))
+	if err != nil {
+		return "", err
+	}
+	return site.SaveReport(formatReportName(artifact.ArtifactInfo, "html"), page)
+}
+
+// saveNoiseRecords lets a privacy officer recompute an artifact's cost with another accountant.
+func saveNoiseRecords(site *state.Site, artifact state.ArtifactInfo, accountant *dp.Accountant) error {
+	content, err := json.Marshal(map[string]any{"version": 1, "artifact": artifact, "records": accountant.Records()})
+	if err == nil {
+		_, err = site.SaveReport(formatReportName(artifact, "noise.json"), content)
+	}
+	if err != nil {
+		return fmt.Errorf("the artifacts are saved, but the noise record of the %s is not: %w", artifact.Kind, err)
+	}
+	return nil
+}
+
+func formatReportName(artifact state.ArtifactInfo, suffix string) string {
+	return fmt.Sprintf("%s-%s-%d-%.8s.%s", artifact.Table, artifact.Kind, artifact.Sequence, artifact.ID, suffix)
+}

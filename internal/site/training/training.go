@@ -1,0 +1,81 @@
+// Package training turns a site's records into its differentially private artifacts. It has no
+// network code.
+package training
+
+import (
+	"fmt"
+	"slices"
+
+	"cirrus.example/cirrus/internal/dataset"
+	"cirrus.example/cirrus/internal/dp"
+	"cirrus.example/cirrus/internal/dp/budget"
+	"cirrus.example/cirrus/internal/generator"
+	"cirrus.example/cirrus/internal/schema"
+	"cirrus.example/cirrus/internal/screen"
+	"cirrus.example/cirrus/internal/site/state"
+)
+
+// Options holds the cost of each artifact. An artifact whose cost is zero is not built.
+type Options struct {
+	GeneratorCost budget.Budget `json:"generator_cost"`
+	ReferenceCost budget.Budget `json:"reference_cost"`
+}
+
+// ComputeTotalCost returns what Train would charge.
+func (o Options) ComputeTotalCost() budget.Budget { return o.GeneratorCost.Add(o.ReferenceCost) }
+
+// HasReference reports whether site holds a reference for tableSchema.
+func HasReference(site *state.Site, tableSchema *schema.Schema) (bool, error) {
+	artifacts, err := site.ListArtifacts()
+	return slices.ContainsFunc(artifacts, func(artifact state.ArtifactInfo) bool {
+		return artifact.Kind == state.KindReference && artifact.SchemaDigest == tableSchema.Digest()
+	}), err
+}
+
+// Train charges site, then fits a generator on the training patients of data and a reference on
+// the held-out ones, and returns them in that order. It does not modify data. The error matches
+// state.ErrOverBudget if the total cost is above the local cap; nothing is then charged.
+//
+// The two costs add up although the parts are disjoint, so the guarantee does not depend on
+// patient IDs staying the same from one extract to the next.
+func Train(site *state.Site, data *dataset.Dataset, options Options) ([]state.ArtifactInfo, error) {
+	isHeldOut := findHeldOutRows(data, site.SplitKey())
+	var fits []state.Fit
+	var accountants []*dp.Accountant
+	for _, fit := range []state.Fit{
+		{Kind: state.KindGenerator, Cost: options.GeneratorCost},
+		{Kind: state.KindReference, Cost: options.ReferenceCost},
+	} {
+		if fit.Cost == (budget.Budget{}) {
+			continue
+		}
+		accountant, err := dp.NewAccountant(fit.Cost)
+		if err != nil {
+			return nil, fmt.Errorf("invalid %s cost: %w", fit.Kind, err)
+		}
+		fit.BuildModel = func() ([]byte, error) { return fitModel(fit.Kind, data, isHeldOut, accountant) }
+		fits, accountants = append(fits, fit), append(accountants, accountant)
+	}
+	artifacts, err := site.CreateArtifacts(data.Schema, fits...)
+	for index := 0; err == nil && index < len(artifacts); index++ {
+		err = saveNoiseRecords(site, artifacts[index], accountants[index])
+	}
+	return artifacts, err
+}
+
+func fitModel(kind state.Kind, data *dataset.Dataset, isHeldOut []bool, accountant *dp.Accountant) (_ []byte, err error) {
+	var model interface{ Marshal() []byte }
+	if kind == state.KindReference {
+		model, err = screen.FitReference(data.CopyRows(isHeldOut), accountant)
+	} else {
+		isTraining := make([]bool, len(isHeldOut))
+		for row := range isTraining {
+			isTraining[row] = !isHeldOut[row]
+		}
+		model, err = generator.Fit(data.CopyRows(isTraining), accountant)
+	}
+	if err != nil {
+		return nil, err
+	}
+	return model.Marshal(), nil
+}
