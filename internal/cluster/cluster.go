@@ -20,6 +20,7 @@ import (
 
 	"cirrus.example/cirrus/internal/pki"
 	"cirrus.example/cirrus/internal/protocol"
+	"cirrus.example/cirrus/internal/rpc"
 )
 
 // Nodes listen below the ephemeral port range, so that no outbound connection takes the port of
@@ -92,6 +93,11 @@ func (c *Cluster) addProcess(peer protocol.Peer, address string) {
 
 // GetProfileDirectory returns the profile directory of the named member.
 func (c *Cluster) GetProfileDirectory(name string) string { return filepath.Join(c.Directory, name) }
+
+// OpenOperator returns a new client of the founding operator.
+func (c *Cluster) OpenOperator() (*rpc.Client, error) {
+	return rpc.OpenClient(c.GetProfileDirectory(pki.OperatorName))
+}
 
 // ListProcesses returns the processes with any of roles, ordered by role and number.
 func (c *Cluster) ListProcesses(roles ...protocol.Role) []*Process {

@@ -54,7 +54,7 @@ func (c *Cluster) Start(ctx context.Context, config Config) error {
 	if err := c.StartNodes(ctx, config); err != nil {
 		return err
 	}
-	operator, err := rpc.OpenClient(c.GetProfileDirectory(pki.OperatorName))
+	operator, err := c.OpenOperator()
 	if err != nil {
 		return err
 	}
@@ -143,7 +143,7 @@ func (p *Process) IsServing(ctx context.Context) bool {
 		_, err := agent.Control{Directory: p.Directory}.ApplyMode(ctx)
 		return err == nil
 	}
-	operator, err := rpc.OpenClient(p.cluster.GetProfileDirectory(pki.OperatorName))
+	operator, err := p.cluster.OpenOperator()
 	if err != nil {
 		return false
 	}

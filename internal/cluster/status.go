@@ -5,7 +5,6 @@ import (
 	"slices"
 	"sync"
 
-	"cirrus.example/cirrus/internal/pki"
 	"cirrus.example/cirrus/internal/protocol"
 	"cirrus.example/cirrus/internal/rpc"
 )
@@ -61,7 +60,7 @@ func (p *Process) getStatus(ctx context.Context) ProcessStatus {
 }
 
 func (c *Cluster) addExchangeStatus(ctx context.Context, status *Status) {
-	operator, err := rpc.OpenClient(c.GetProfileDirectory(pki.OperatorName))
+	operator, err := c.OpenOperator()
 	if err != nil {
 		return
 	}

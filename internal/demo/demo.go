@@ -20,6 +20,7 @@ import (
 	"cirrus.example/cirrus/internal/site/agent"
 	"cirrus.example/cirrus/internal/site/exchange"
 	"cirrus.example/cirrus/internal/site/state"
+	"cirrus.example/cirrus/internal/site/training"
 )
 
 const (

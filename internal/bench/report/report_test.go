@@ -1,0 +1,100 @@
+package report
+
+import (
+	"encoding/json"
+	"math"
+	"strconv"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"cirrus.example/cirrus/internal/bench/history"
+	"cirrus.example/cirrus/internal/bench/workload"
+	"cirrus.example/cirrus/internal/protocol"
+)
+
+type fixture struct {
+	*history.History
+	schedule []workload.ScheduledPublish
+}
+
+// newFixture schedules 100 publishes in 10 minutes, and records none of them.
+func newFixture(t *testing.T) fixture {
+	w, err := workload.Parse([]byte(`{"duration_s": 600, "cluster": {"coordinators": 1, "storage_nodes": 1, "sites": 6},
+		"publish": {"phases": [{"at_s": 0, "batches_per_minute": 20}, {"at_s": 300, "batches_per_minute": 0}]}}`))
+	require.NoError(t, err)
+	f := fixture{&history.History{Runs: []history.Run{{Workload: w, RunnerCount: 1, Directory: new(protocol.Directory)}}}, w.BuildSchedule()}
+	for index := range w.Cluster.SiteCount {
+		f.Sites = append(f.Sites, history.Site{Name: strconv.Itoa(index), Index: index})
+	}
+	return f
+}
+
+// recordPublish records an attempt that starts 40 ms late and returns 10 ms later.
+func (f fixture) recordPublish(index int, code protocol.Code) history.ReleaseKey {
+	scheduled := f.schedule[index]
+	publish := history.Publish{
+		Interval:   history.Interval{Start: scheduled.Time + 40*time.Millisecond, End: scheduled.Time + 50*time.Millisecond},
+		ReleaseKey: history.ReleaseKey{Site: strconv.Itoa(scheduled.SiteIndex), ReleaseID: f.Runs[0].FormatReleaseID(index)},
+		Outcome:    history.Outcome{Code: code},
+	}
+	if code == "" {
+		publish.Release = &protocol.Release{State: protocol.StatePending}
+	}
+	f.Publishes = append(f.Publishes, publish)
+	return publish.ReleaseKey
+}
+
+func (f fixture) recordAcceptance(index int, latency time.Duration) {
+	key, readableTime := f.recordPublish(index, ""), f.schedule[index].Time+latency
+	f.Statuses = append(f.Statuses, history.Status{
+		Interval: history.Interval{Start: readableTime, End: readableTime}, ReleaseKey: key, Release: &protocol.Release{State: protocol.StateAccepted},
+	})
+	f.Entries = append(f.Entries, history.Entry{
+		Time: readableTime, Entry: protocol.Entry{Index: int64(index), Kind: protocol.EntryBatch, Site: key.Site, ReleaseID: key.ReleaseID},
+	})
+}
+
+func TestMissingPublishesCountAsInfiniteLatency(t *testing.T) {
+	f := newFixture(t)
+	f.recordPublish(0, protocol.CodeOverloaded)
+	f.recordPublish(1, protocol.CodeOverBudget)
+	for index := 3; index < len(f.schedule); index++ {
+		f.recordAcceptance(index, 80*time.Millisecond)
+	}
+	result := Build(f.History, 0)
+	require.Equal(t, Counts{Published: 99, Accepted: 97, Refused: 1, Unfinished: 1}, result.Honest)
+	require.Equal(t, 1, result.OverBudgetCount)
+	require.InDelta(t, 9.7, float64(result.AcceptedPerMinute), 1e-6)
+	require.InDelta(t, 19.4, float64(result.Phases[0].AcceptedPerMinute), 1e-6)
+	require.Zero(t, result.Phases[1].Honest)
+
+	encoded, err := json.Marshal(result)
+	require.NoError(t, err)
+	require.Contains(t, string(encoded), `"labs":{"p50":80,"p99":null,"max":null,"count":99}`)
+}
+
+func TestStallExcludesTimeInWhichNothingWaits(t *testing.T) {
+	f := newFixture(t)
+	f.recordAcceptance(0, 150*time.Millisecond)
+	f.recordAcceptance(50, 750*time.Millisecond)
+	require.Equal(t, Number(700), Build(f.History, 0).LongestStallMs)
+
+	f.Entries = append(f.Entries, history.Entry{Time: f.schedule[50].Time + 250*time.Millisecond, Entry: protocol.Entry{Index: 1}})
+	require.Equal(t, Number(500), Build(f.History, 0).LongestStallMs)
+
+	f.recordPublish(99, "")
+	require.True(t, math.IsInf(float64(Build(f.History, 0).LongestStallMs), 1))
+}
+
+func TestOnlyPublishesDuringTheirSitesFaultAreSetApart(t *testing.T) {
+	f := newFixture(t)
+	for index := range f.schedule {
+		f.recordAcceptance(index, time.Second)
+	}
+	f.Faults = []history.Fault{{Interval: f.Publishes[7].Interval, Victim: protocol.Peer{Name: f.Publishes[7].Site}}}
+	result := Build(f.History, 0)
+	require.Equal(t, Counts{Published: 1, Accepted: 1}, result.FaultySites)
+	require.Equal(t, 99, result.Honest.Published)
+}
