@@ -26,5 +26,11 @@ func StartProgress(description string, stepCount int) Progress {
 // AddStep records one completed step. It is safe for concurrent use.
 func (p Progress) AddStep() { _ = p.bar.Add(1) }
 
+// Write records one step for each call, so that a spinner can follow a stream.
+func (p Progress) Write(data []byte) (int, error) {
+	p.AddStep()
+	return len(data), nil
+}
+
 // Finish removes the bar.
 func (p Progress) Finish() { _ = p.bar.Finish() }

@@ -3,6 +3,7 @@ package durable
 
 import (
 	"errors"
+	"io"
 	"io/fs"
 	"os"
 	"path/filepath"
@@ -11,13 +12,20 @@ import (
 // WriteFile atomically replaces path with data, readable by the owner only. After an error,
 // path holds either its old or its new content.
 func WriteFile(path string, data []byte) error {
+	return WriteStream(path, func(output io.Writer) error {
+		_, err := output.Write(data)
+		return err
+	})
+}
+
+// WriteStream is WriteFile for content that write produces.
+func WriteStream(path string, write func(io.Writer) error) error {
 	directory := filepath.Dir(path)
 	file, err := os.CreateTemp(directory, ".tmp-*")
 	if err != nil {
 		return err
 	}
-	_, err = file.Write(data)
-	if err = errors.Join(err, file.Sync(), file.Close()); err == nil {
+	if err = errors.Join(write(file), file.Sync(), file.Close()); err == nil {
 		err = os.Rename(file.Name(), path)
 	}
 	if err != nil {

@@ -1,0 +1,47 @@
+package main
+
+import (
+	"crypto/rand"
+
+	"github.com/spf13/cobra"
+
+	"cirrus.example/cirrus/internal/cli"
+	"cirrus.example/cirrus/internal/protocol"
+	"cirrus.example/cirrus/internal/rpc"
+)
+
+func init() {
+	command := &cobra.Command{
+		Use:   "recall",
+		Short: "Permanently flag accepted batches as recalled",
+		Long: "Append a recall to the pool log. Earlier versions do not change, but their readers are warned.\n" +
+			"Matching pending releases are rejected, and a recalled generator can publish no more. A recall cannot be undone.",
+		Example: "  cirrus alliance recall --profile operator --site st-marys --release-id monday-7 --reason 'backdoor found'",
+	}
+	var request protocol.RecallRequest
+	flags := command.Flags()
+	flags.StringVar(&request.Site, "site", "", "publisher of the batches")
+	flags.StringVar(&request.Reason, "reason", "", "explanation that every reader sees")
+	flags.StringVar(&request.ReleaseID, "release-id", "", "recall one release")
+	flags.Func("generator", "recall the batches of the generator with this `ID`", func(text string) error {
+		return request.GeneratorID.UnmarshalText([]byte(text))
+	})
+	flags.StringVar(&request.Table, "table", "", "recall the site's batches in one table")
+	selectsAll := flags.Bool("all", false, "recall all batches of the site")
+	cli.RequireFlags(command, "site", "reason")
+	cli.AddJSONFlag(command)
+	runWithProfile(command, func(command *cobra.Command, operator *rpc.Client) error {
+		if hasSelector := request.ReleaseID != "" || request.Table != "" || !request.GeneratorID.IsZero(); hasSelector == *selectsAll {
+			return cli.NewUsageError("select batches with --release-id, --generator or --table, or else with --all")
+		}
+		request.RequestID = rand.Text()
+		entry, err := rpc.CallLeader(command.Context(), operator, protocol.Recall, request)
+		if err != nil {
+			return err
+		}
+		return cli.PrintReport(command, entry, func(text *cli.Text) {
+			text.AddLine("Recalled %s, from version %d on.", entry.DescribeSelection(), entry.Index+1)
+		})
+	})
+	allianceCommand.AddCommand(command)
+}

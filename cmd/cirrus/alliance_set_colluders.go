@@ -1,0 +1,27 @@
+package main
+
+import (
+	"github.com/spf13/cobra"
+
+	"cirrus.example/cirrus/internal/cli"
+	"cirrus.example/cirrus/internal/protocol"
+	"cirrus.example/cirrus/internal/rpc"
+)
+
+func init() {
+	command := &cobra.Command{
+		Use:     "set-colluders",
+		Short:   "Change how many dishonest sites panels and thresholds withstand",
+		Example: "  cirrus alliance set-colluders --profile operator --count 8",
+	}
+	var request protocol.Tolerance
+	command.Flags().IntVar(&request.ColluderCount, "count", 0, "tolerated dishonest sites; at least a tenth of the active sites")
+	cli.RequireFlags(command, "count")
+	runWithProfile(command, func(command *cobra.Command, operator *rpc.Client) error {
+		if _, err := rpc.CallLeader(command.Context(), operator, protocol.SetColluderCount, request); err != nil {
+			return err
+		}
+		return cli.PrintLine(command, "New releases tolerate %d colluding sites.", request.ColluderCount)
+	})
+	allianceCommand.AddCommand(command)
+}

@@ -1,0 +1,35 @@
+package main
+
+import (
+	"github.com/spf13/cobra"
+
+	"cirrus.example/cirrus/internal/cli"
+	"cirrus.example/cirrus/internal/protocol"
+	"cirrus.example/cirrus/internal/rpc"
+)
+
+func init() {
+	command := &cobra.Command{
+		Use:   "suspend",
+		Short: "Lock a member out, or reinstate it",
+		Long: "Lock a member out at once. A suspended site's pending releases are rejected, and it joins no new panel.\n" +
+			"Its accepted batches stay in the pool until 'cirrus alliance recall' withdraws them.",
+		Example: "  cirrus alliance suspend --profile operator --name st-marys --reason 'vouched for 40 rejected batches'\n" +
+			"  cirrus alliance suspend --profile operator --name st-marys --lift --reason 'host rebuilt'",
+	}
+	name := command.Flags().String("name", "", "name of the member")
+	reason := command.Flags().String("reason", "", "explanation for the audit trail")
+	isLifted := command.Flags().Bool("lift", false, "reinstate the member, and clear its rate limit and failed window checks")
+	cli.RequireFlags(command, "name", "reason")
+	runWithProfile(command, func(command *cobra.Command, operator *rpc.Client) error {
+		request := protocol.Suspension{Name: *name, IsSuspended: !*isLifted, Reason: *reason}
+		if _, err := rpc.CallLeader(command.Context(), operator, protocol.SetSuspension, request); err != nil {
+			return err
+		}
+		if *isLifted {
+			return cli.PrintLine(command, "%s is active.", *name)
+		}
+		return cli.PrintLine(command, "%s is suspended.", *name)
+	})
+	allianceCommand.AddCommand(command)
+}

@@ -1,0 +1,72 @@
+package main
+
+import (
+	"cmp"
+	"fmt"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"cirrus.example/cirrus/internal/audit"
+	"cirrus.example/cirrus/internal/cli"
+	"cirrus.example/cirrus/internal/protocol"
+)
+
+func init() {
+	command := &cobra.Command{
+		Use:     "report EXPORT",
+		Short:   "Verify an export, and show what each hospital spent and released",
+		Example: "  cirrus audit report --profile auditor --site st-marys ledger.jsonl",
+	}
+	siteName := command.Flags().String("site", "", "report on this hospital only")
+	runWithVerifiedExport(command, func(command *cobra.Command, report *audit.Report) error {
+		if *siteName != "" && !report.SelectSite(*siteName) {
+			return fmt.Errorf("the export has no site %q; omit --site to see all sites", *siteName)
+		}
+		return cli.PrintReport(command, report, func(text *cli.Text) {
+			text.AddLine("Pool %s at version %d, verified from %d events. Times are UTC.", report.PoolID, report.Version, report.EventCount)
+			for _, site := range report.Sites {
+				formatSiteAudit(text, site)
+			}
+			text.AddLine("\nAdministrative actions\n  TIME\tBY\tACTION")
+			for _, action := range report.Actions {
+				text.AddLine("  %s\t%s\t%s", formatEventTime(action.TimeMs), cmp.Or(action.Actor, "(ledger)"), action.Description)
+			}
+		})
+	})
+	auditCommand.AddCommand(command)
+}
+
+func formatSiteAudit(text *cli.Text, site *audit.SiteReport) {
+	if text.AddLine("\n%s", site.Name); site.IsSuspended {
+		text.AddLine("  This site is suspended.")
+	}
+	text.AddLine("  Privacy budget: spent epsilon %g of %g, and delta %g of %g.", site.Spent.Epsilon(), site.Cap.Epsilon(), site.Spent.Delta(), site.Cap.Delta())
+	text.AddLine("  Batches: %d accepted (%d synthetic rows), %d rejected.", site.AcceptedCount, site.AcceptedRowCount, site.RejectedCount)
+	text.AddLine("  Scores given: %d, of which %d passed a rejected batch and %d failed an accepted one.", site.ScoreCount, site.VouchCount, site.VetoCount)
+	text.AddLine("  CHARGED\tTABLE\tKIND\tEPSILON\tDELTA\tID\tUSE")
+	for _, artifact := range site.Artifacts {
+		text.AddLine("  %s\t%s\t%s\t%g\t%g\t%.12s\t%s", formatEventTime(artifact.TimeMs), artifact.Table, artifact.Kind,
+			artifact.Cost.Epsilon(), artifact.Cost.Delta(), artifact.ArtifactID, describeArtifactUse(artifact))
+	}
+}
+
+func describeArtifactUse(artifact *audit.ArtifactReport) string {
+	use := fmt.Sprintf("%d uploaded, %d accepted, %d rejected", artifact.UploadedCount, artifact.AcceptedCount, artifact.RejectedCount)
+	switch {
+	case artifact.Kind == protocol.ArtifactReference:
+		return "scoring"
+	case artifact.IsRecalled:
+		return use + "; recalled"
+	case artifact.HasFailedWindow:
+		return use + "; blocked by a window check"
+	}
+	return use
+}
+
+func formatEventTime(timeMs int64) string {
+	if timeMs == 0 {
+		return "at founding"
+	}
+	return time.UnixMilli(timeMs).UTC().Format(time.DateTime)
+}
