@@ -15,12 +15,12 @@ import (
 func ListInspectionChecks() []check.Check {
 	return []check.Check{
 		{
-			Name: "outlying_images", Floor: 8, Factor: 1.5,
+			Name: "outlying_images", Floor: 14, Factor: 1.5,
 			Advice: "Some images are far from all others of their class. Publish unedited generator output. " +
 				"If it is unedited, remove corrupt images and other modalities from the input and train again.",
 		},
 		{
-			Name: "mislabeled_images", Floor: 4, Factor: 1.5,
+			Name: "mislabeled_images", Floor: 3, Factor: 1.5,
 			Advice: "Some images fit another class far better than their own. Publish unedited generator output. " +
 				"If it is unedited, correct the input's labels and train again.",
 		},
@@ -34,7 +34,7 @@ func ListInspectionChecks() []check.Check {
 				"and train again.",
 		},
 		{
-			Name: "recurring_outliers", Floor: 16, Factor: 2.5, IsWindow: true,
+			Name: "recurring_outliers", Floor: 30, Factor: 2.5, IsWindow: true,
 			Advice: "Most recent batches of this generator contain an image far from all others of its class. " +
 				"Train a new generator and publish its output unedited.",
 		},
@@ -45,12 +45,12 @@ func ListInspectionChecks() []check.Check {
 func ListReferenceChecks() []check.Check {
 	return []check.Check{
 		{
-			Name: "class_appearance", Floor: 1, Factor: 2,
+			Name: "class_appearance", Floor: 1.8, Factor: 2,
 			Advice: "A class's average image is unlike that at other hospitals, even allowing for brightness, contrast " +
 				"and blur. Check the input's orientation, cropping and polarity, and train again.",
 		},
 		{
-			Name: "class_pattern", Floor: 2.5, Factor: 1.6,
+			Name: "class_pattern", Floor: 4, Factor: 1.6,
 			Advice: "A class's average image has a local pattern that other hospitals do not see. Remove burned-in text " +
 				"and markers from the input and train again.",
 		},
