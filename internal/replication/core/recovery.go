@@ -146,8 +146,8 @@ func (n *Node) evaluatePoll() {
 	summary := n.poll.summarizeReplies(n.removed)
 	best := summary.best.PollReply
 	// A former member recovers too: those that have not applied its removal may need its vote.
-	wasAdded := n.isRemoved(n.config.Self.Name) ||
-		slices.ContainsFunc(best.Memberships, func(m Membership) bool { return m.hasMember(n.config.Self.Name) })
+	name := n.config.Self.Name
+	wasAdded := slices.ContainsFunc(best.Memberships, func(m Membership) bool { return m.hasMember(name) || slices.Contains(m.Removed, name) })
 	switch {
 	case !wasAdded || len(summary.missing) > 0 || summary.isMajorityLost:
 	case !summary.isStable:

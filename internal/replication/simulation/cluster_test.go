@@ -56,13 +56,13 @@ func makeMember(number int) protocol.Node {
 	return protocol.Node{Name: name, Address: name}
 }
 
-func newCluster(seed uint64, size int, newWorkload func(seed uint64, genesis []protocol.Node) workload) *cluster {
+func newCluster(seed uint64, size int, newWorkload func(seed uint64) workload) *cluster {
 	var genesis []protocol.Node
 	for index := range size {
 		genesis = append(genesis, makeMember(index+1))
 	}
 	c := &cluster{
-		random: rand.New(rand.NewPCG(seed, 1)), workload: newWorkload(seed, genesis),
+		random: rand.New(rand.NewPCG(seed, 1)), workload: newWorkload(seed),
 		retainedEntryCount: 1000, chunkSize: 1 << 20, logger: slog.New(slog.DiscardHandler),
 		byName: map[string]*host{}, eventCounts: map[string]int{},
 		history: history{members: genesis, appliedIDs: map[uint64]bool{}, refusedIDs: map[uint64]bool{}, leaderIncarnations: map[uint64]uint64{}},

@@ -36,7 +36,7 @@ type schedule struct {
 
 func chooseFrom[T any](random *rand.Rand, options ...T) T { return options[random.IntN(len(options))] }
 
-func newSchedule(seed uint64, newWorkload func(uint64, []protocol.Node) workload) *schedule {
+func newSchedule(seed uint64, newWorkload func(seed uint64) workload) *schedule {
 	random := rand.New(rand.NewPCG(seed, 0))
 	size := chooseFrom(random, 1, 3, 3, 3, 3, 5, 5, 5, 5)
 	s := &schedule{

@@ -15,11 +15,16 @@ import (
 
 var (
 	firstSeed     = flag.Uint64("seed", 0, "the seed of the first schedule")
-	scheduleCount = flag.Uint64("schedules", 200, "the number of schedules")
+	scheduleCount = flag.Uint64("schedules", 100, "the number of schedules")
+	usesRegisters = flag.Bool("registers", false, "replicate a few registers instead of the ledger, which is faster")
 )
 
 func TestSchedules(t *testing.T) {
 	defer debug.SetGCPercent(debug.SetGCPercent(1000)) // The live heap is tiny.
+	newWorkload := newLedgerWorkload
+	if *usesRegisters {
+		newWorkload = newRegisterWorkload
+	}
 	var mutex sync.Mutex
 	var failureCount int
 	eventCounts := map[string]int{}
@@ -27,7 +32,7 @@ func TestSchedules(t *testing.T) {
 	group.SetLimit(runtime.GOMAXPROCS(0))
 	for seed := *firstSeed; seed < *firstSeed+*scheduleCount; seed++ {
 		group.Go(func() error {
-			s := newSchedule(seed, newRegisterWorkload)
+			s := newSchedule(seed, newWorkload)
 			err := catchViolation(s.runToConvergence)
 			mutex.Lock()
 			defer mutex.Unlock()
@@ -55,8 +60,8 @@ func TestSchedules(t *testing.T) {
 }
 
 func TestSeedReproducesTheSchedule(t *testing.T) {
-	for seed := range uint64(15) {
-		first, second := newSchedule(seed, newRegisterWorkload), newSchedule(seed, newRegisterWorkload)
+	for seed := range uint64(8) {
+		first, second := newSchedule(seed, newLedgerWorkload), newSchedule(seed, newLedgerWorkload)
 		require.Equal(t, catchViolation(first.runToConvergence), catchViolation(second.runToConvergence))
 		require.Equal(t, first.history, second.history)
 		require.Equal(t, first.random.Uint64(), second.random.Uint64())

@@ -4,12 +4,24 @@ import (
 	"math/rand/v2"
 
 	"cirrus.example/cirrus/internal/kv"
+	"cirrus.example/cirrus/internal/ledger"
+	"cirrus.example/cirrus/internal/ledger/ledgertest"
 	"cirrus.example/cirrus/internal/protocol"
 	"cirrus.example/cirrus/internal/replication/core"
 )
 
+// newLedgerWorkload runs the product's ledger and panels, without signature checks.
+func newLedgerWorkload(seed uint64) workload {
+	generator := ledgertest.NewWorkload(seed)
+	return workload{
+		machine:         core.StateMachine{Initialize: generator.Initialize, Apply: generator.Apply, SetMembers: ledger.SetCoordinators},
+		nextCommand:     generator.NextCommand,
+		checkInvariants: generator.CheckInvariants,
+	}
+}
+
 // newRegisterWorkload overwrites and deletes a few keys. It is much cheaper than the ledger.
-func newRegisterWorkload(seed uint64, _ []protocol.Node) workload {
+func newRegisterWorkload(seed uint64) workload {
 	random := rand.New(rand.NewPCG(seed, 2))
 	return workload{
 		machine: core.StateMachine{
