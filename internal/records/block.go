@@ -52,7 +52,7 @@ func newBlockEncoder(tableSchema *schema.Schema, in *input) (_ *blockEncoder, er
 		rule := in.mapping.Columns[column.Name]
 		origin := in.fieldsByName[rule.Source]
 		for _, code := range rule.Codes {
-			key := normalizeKey(source.Cell{Text: code})
+			key := normalizeCode(code)
 			e.columnsByCode[key], origin = append(e.columnsByCode[key], index), in.fieldsByName[in.mapping.Long.Value[0]]
 		}
 		encoder, err := newCellEncoder(column, in.mapping, origin)
@@ -137,7 +137,7 @@ func (e *blockEncoder) encodeResults(block *source.Block, encoded *encodedBlock)
 	layout := e.mapping.Long
 	units, comparators := e.getCells(block, layout.Unit), e.getCells(block, layout.Comparator)
 	for row, code := range e.getCells(block, layout.Code) {
-		columnIndexes := e.columnsByCode[normalizeKey(code)]
+		columnIndexes := e.columnsByCode[normalizeCode(code.String())]
 		if columnIndexes == nil {
 			encoded.skipRow(row, IssueUnmappedCode, layout.Code, code.String())
 			continue

@@ -6,6 +6,7 @@ import (
 	"maps"
 	"math"
 	"slices"
+	"strings"
 
 	"cirrus.example/cirrus/internal/records/quantity"
 	"cirrus.example/cirrus/internal/records/source"
@@ -21,11 +22,12 @@ var synonyms = [][]string{{"true", "yes", "1"}, {"false", "no", "0"}, {"female",
 // cellEncoder converts cells to the codes of one column. A code depends on the cell, the schema
 // and the mapping alone. It is immutable.
 type cellEncoder struct {
-	column      *schema.Column
-	rule        ColumnMapping
-	notation    quantity.Notation
-	missingCode byte
-	defaultCode byte
+	column          *schema.Column
+	rule            ColumnMapping
+	notation        quantity.Notation
+	hasDecimalComma bool
+	missingCode     byte
+	defaultCode     byte
 	// exactCodes and normalizedCodes hold categories, replaced values and declared missing values.
 	exactCodes, normalizedCodes map[string]byte
 	// numberCodes holds the entries of normalizedCodes that are numbers.
@@ -37,7 +39,7 @@ type cellEncoder struct {
 func newCellEncoder(column *schema.Column, mapping Mapping, origin field) (*cellEncoder, error) {
 	e := &cellEncoder{
 		column: column, rule: mapping.Columns[column.Name], notation: selectNotation(mapping, origin.file),
-		missingCode: column.MissingCode(), defaultConversion: quantity.Identity,
+		missingCode: column.MissingCode(), defaultConversion: quantity.Identity, hasDecimalComma: mapping.Decimal == ",",
 		exactCodes: map[string]byte{}, normalizedCodes: map[string]byte{}, numberCodes: map[float64]byte{}, factors: map[string]float64{},
 	}
 	e.addCategories()
@@ -58,12 +60,12 @@ func newCellEncoder(column *schema.Column, mapping Mapping, origin field) (*cell
 
 func selectNotation(mapping Mapping, file *inputFile) quantity.Notation {
 	switch {
+	case mapping.Decimal == ".":
+		return quantity.NotationPoint
 	case file == nil || file.Format == source.FormatExcel || file.Format == source.FormatFHIR:
 		return quantity.NotationLikelyPoint // These store numbers with a point in every locale.
 	case mapping.Decimal == ",":
 		return quantity.NotationComma
-	case mapping.Decimal == ".":
-		return quantity.NotationPoint
 	case file.Separator == ';':
 		return quantity.NotationUnknown
 	}
@@ -198,7 +200,11 @@ func (e *cellEncoder) encodeText(text, unit string, censoring quantity.Censoring
 	case !e.column.IsNumeric():
 		return e.missingCode, IssueUnknownCategory
 	}
-	result := quantity.Parse(text, e.notation)
+	notation := e.notation
+	if e.hasDecimalComma && strings.Contains(text, ",") {
+		notation = quantity.NotationComma // Also in the text cells of a format that has typed numbers.
+	}
+	result := quantity.Parse(cleanText(text), notation)
 	conversion, isKnown := e.findConversion(cmp.Or(result.Unit, unit))
 	switch {
 	case result.HasPeriodGroups:

@@ -37,7 +37,7 @@ func TestDialectsGiveTheSameRows(t *testing.T) {
 		"decimal commas":   {content: "sep=;\n" + strings.NewReplacer(",", ";", ".", ",").Replace(plain)},
 		"title rows":       {content: "Lab export, March\n\n,,,,\n" + plain + ",,,,\n\n"},
 		"empty column":     {content: strings.ReplaceAll(plain, "\n", ",\n")},
-		"spellings":        {content: "ID, Heart Rate ,CRP [mg/dL],SEX,Sepsis\n001,80.0,0.15,\tfemale,FALSE\n2.0,NA,1.2e0, m,1.0\n"},
+		"spellings":        {content: "ID, Heart Rate ,CRP [mg/dL],SEX,Sepsis\n001,８０.0,0.15,\tfemale\x00,FALSE\n2.0,NA,1.2e0, m,1.0\n"},
 		"quoted notes":     {content: "\"free\ntext\"," + labHeader + "\"a, \"\"b\"\"\n\nc\",\"1\",80,\"1,5\",F,0\n5'9\" tall,2,\t?,12,M,1\n"},
 		"mapped": {
 			content: "Nr;Puls;CRP;Geschlecht;Sepsis\n1;80;1,500;weiblich;nein\n2;k.A.;12;m\xe4nnlich;ja\n",

@@ -36,6 +36,12 @@ columns:
 		"censored crp 2", "unmapped_code concept 1", "conflicting_key person.csv 1", "unmatched_key person.csv 1", "unmatched_key cases.csv 4")
 }
 
+func TestCodeNaIsSodiumNotMissing(t *testing.T) {
+	input := newColumnFixture("type: integer, min: 100, max: 180", "{patient_id: id, long: {code: test, value: result}, columns: {x: {codes: Na}}}")
+	input.content = "id,test,result,y\n1,,101,a\n1,NA,140,a\n"
+	input.requireResult(t, []string{"1 140 a"}, "unmapped_code test 1")
+}
+
 const observations = `
 {"resourceType":"Observation","status":"entered-in-error","subject":{"reference":"Patient/a"},"encounter":{"reference":"Encounter/1"},"effectiveDateTime":"2020-05-01","code":{"coding":[{"code":"1988-5"}]},"valueQuantity":{"value":9}}
 {"resourceType":"Observation","subject":{"reference":"Patient/a"},"encounter":{"reference":"Encounter/1"},"effectiveDateTime":"2020-05-30T20:42:24+12:00","code":{"coding":[{"code":"1988-5"}]},"valueQuantity":{"value":0.5,"comparator":"<","code":"mg/dL"}}

@@ -182,7 +182,8 @@ func (s *Site) readLedgerCopies(mirrorPath string) ([]ledgerCopy, error) {
 	}
 	path := s.getPath(ledgerFile)
 	charges, err := s.readCharges(path)
-	isMissing := errors.Is(err, fs.ErrNotExist)
+	// The mirror is written first, so it holds every charge of a corrupt local ledger.
+	isMissing := errors.Is(err, fs.ErrNotExist) || mirrorPath != "" && errors.Is(err, errChecksum)
 	if isMissing && mirrorPath == "" {
 		return nil, fmt.Errorf("%w: restore %s from a backup, or from a mirror with 'cirrus site configure --mirror'",
 			ErrLedgerMissing, path)

@@ -31,7 +31,10 @@ const (
 	reportDirectory   = "private-reports"
 )
 
-var secretFormat = codec.Format{Name: "site secret", Version: 1}
+var (
+	secretFormat = codec.Format{Name: "site secret", Version: 1}
+	errChecksum  = errors.New("checksum mismatch")
+)
 
 type secret struct{ SplitKey, SigningSeed [32]byte }
 
@@ -141,7 +144,7 @@ func readRecord(path string, format codec.Format, target any) error {
 	}
 	body := content[:max(len(content)-len(digest.Digest{}), 0)]
 	if checksum := digest.Sum(body); !bytes.Equal(checksum[:], content[len(body):]) {
-		return fmt.Errorf("%s is corrupt (checksum mismatch); restore it from a backup", path)
+		return fmt.Errorf("%s is corrupt (%w); restore it from a backup", path, errChecksum)
 	}
 	if err := format.Unmarshal(body, target); err != nil {
 		return fmt.Errorf("%s: %w", path, err)

@@ -152,6 +152,9 @@ func TestMirrorSurvivesRollbackAndLoss(t *testing.T) {
 	require.NoError(t, site.SetMirror(mirrorPath))
 	requireSpent(t, site, tenth)
 
+	require.NoError(t, os.WriteFile(site.getPath(ledgerFile), []byte("corrupt"), 0o600))
+	requireSpent(t, site, tenth)
+
 	require.NoError(t, os.Remove(mirrorPath))
 	require.ErrorContains(t, tryFits(site, newFit(1)), "mount its disk")
 	require.NoError(t, site.SetMirror(mirrorPath))
