@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"log/slog"
 	"maps"
 	"path/filepath"
@@ -119,7 +120,7 @@ func (v *verifier) readLedger(ctx context.Context) error {
 			return v.readSite(ctx, recorded.Name, releaseIDs[recorded.Name])
 		})
 	}
-	for _, step := range []func(context.Context) error{readSites, v.readVersions, readSites, v.readAuditTrail} {
+	for _, step := range []func(context.Context) error{readSites, v.readVersions, readSites, v.readAuditTrail, v.runOfflineAudit} {
 		if err := step(ctx); err != nil {
 			return err
 		}
@@ -174,6 +175,23 @@ func (v *verifier) readAuditTrail(ctx context.Context) error {
 		v.RecordEvent(*record)
 	}
 	return err
+}
+
+// runOfflineAudit runs 'cirrus audit verify', which also recomputes the rosters and thresholds
+// that the checker takes as given.
+func (v *verifier) runOfflineAudit(ctx context.Context) error {
+	if v.run.Runner != 0 {
+		return nil
+	}
+	export, output := io.Pipe()
+	go func() {
+		_, err := audit.Export(ctx, v.auditor, output)
+		output.CloseWithError(err)
+	}()
+	if _, err := audit.Verify(export, v.auditor.Identity.PoolVerifier, nil); err != nil {
+		return errors.Join(fmt.Errorf("verify the audit export: %w", err), export.Close())
+	}
+	return export.Close()
 }
 
 func (v *verifier) visitEvents(ctx context.Context, visit func(*protocol.Event)) error {

@@ -1,0 +1,62 @@
+package e2e
+
+import (
+	"net"
+	"os"
+	"path/filepath"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"cirrus.example/cirrus/internal/cluster"
+	"cirrus.example/cirrus/internal/demo"
+	"cirrus.example/cirrus/internal/protocol"
+	"cirrus.example/cirrus/internal/simulator"
+)
+
+func countProcessStates(t *testing.T, subcommand, directory string, arguments ...string) map[string]int {
+	result := runCommand("cirrus", append([]string{"cluster", subcommand, "--json", "--dir", directory}, arguments...)...)
+	counts := map[string]int{}
+	for _, process := range decodeOutput[cluster.Status](t, result, 0).Processes {
+		counts[process.State]++
+	}
+	return counts
+}
+
+func TestClusterRestartsAndGrows(t *testing.T) {
+	schemaPath := filepath.Join(t.TempDir(), "labs.json")
+	require.NoError(t, os.WriteFile(schemaPath, []byte(simulator.LabSchema().Document()), 0o600))
+	directory := startCluster(t, "--sites", "2", "--schema", schemaPath)
+
+	killProcess(t, directory, "storage-2")
+	require.Equal(t, map[string]int{cluster.StateReady: 7, cluster.StateStopped: 1}, countProcessStates(t, "status", directory))
+	require.Equal(t, map[string]int{cluster.StateReady: 9}, countProcessStates(t, "up", directory, "--sites", "3"))
+	require.Equal(t, map[string]int{cluster.StateStopped: 9}, countProcessStates(t, "down", directory))
+
+	refusal := runCommand("cirrus", "cluster", "up", "--dir", directory, "--coordinators", "5").requireExitStatus(t, 2)
+	require.Contains(t, refusal.stderr, "the cluster has 3")
+	status := decodeOutput[cluster.Status](t, runCommand("cirrus", "cluster", "up", "--json", "--dir", directory), 0)
+	require.Len(t, status.Processes, 9)
+	require.Equal(t, []string{"labs"}, status.Tables)
+}
+
+func TestFailedStartLeavesNoProcess(t *testing.T) {
+	directory := startCluster(t, "--sites", "1")
+	status := decodeOutput[cluster.Status](t, runCommand("cirrus", "cluster", "down", "--json", "--dir", directory), 0)
+	// This server only occupies the port of a storage node.
+	listener, err := net.Listen("tcp", status.Processes[3].Address)
+	require.NoError(t, err)
+	defer func() { require.NoError(t, listener.Close()) }()
+
+	failure := runCommand("cirrus", "cluster", "up", "--dir", directory).requireExitStatus(t, 1)
+	require.Contains(t, failure.stderr, "address already in use")
+	require.Equal(t, map[string]int{cluster.StateStopped: 7}, countProcessStates(t, "status", directory))
+}
+
+func TestDemoRejectsPoisonAndTrainsAUsefulModel(t *testing.T) {
+	result := decodeOutput[demo.Result](t, runCommand("cirrus", "demo", "--json"), 0)
+	require.Equal(t, protocol.StateRejected, result.PoisonedRelease.State)
+	require.Greater(t, result.AcceptedCount, 12)
+	require.Greater(t, result.Real.AUC, 0.8)
+	require.InDelta(t, result.Real.AUC, result.Synthetic.AUC, 0.06)
+}
