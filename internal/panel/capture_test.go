@@ -1,0 +1,112 @@
+package panel
+
+import (
+	"flag"
+	"fmt"
+	"math/rand/v2"
+	"runtime"
+	"slices"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
+
+	"cirrus.example/cirrus/internal/protocol"
+)
+
+var panelCount = flag.Int("panels", 10_000, "number of simulated panels for each scenario with 60 sites")
+
+// attackedPanel runs one release through the Scheduler under an adversarial schedule. Colluders
+// answer first and against the truth, a random share of the honest sites is paused for as long
+// as anyone else can answer, and timeouts and failovers occur at any step.
+type attackedPanel struct {
+	random     *rand.Rand
+	isPoisoned bool
+	committed  State
+	now        time.Time
+	leader     *recordingScheduler
+	// ranks orders the answers: 0 for colluders, 1 for running sites and 2 for paused ones.
+	ranks map[string]int
+}
+
+func newAttackedPanel(policy *protocol.Policy, sequence uint64, isPoisoned bool) *attackedPanel {
+	a := &attackedPanel{random: rand.New(rand.NewPCG(sequence, 0)), isPoisoned: isPoisoned, now: startTime, ranks: make(map[string]int, len(policy.Validators))}
+	a.committed = newTestState(policy, policy.Validators[policy.ColluderCount], sequence)
+	if isPoisoned {
+		a.committed.Manifest.Site = policy.Validators[0]
+	}
+	pausedShare := []float64{0.05, 0.05, 0.3, 0.9}[a.random.IntN(4)]
+	for _, name := range policy.Validators[policy.ColluderCount:] {
+		if a.ranks[name] = 1; a.random.Float64() < pausedShare {
+			a.ranks[name] = 2
+		}
+	}
+	return a
+}
+
+func (a *attackedPanel) electLeader() {
+	a.leader = newRecordingScheduler(a.now)
+	a.leader.UpdatePanel(a.committed, a.now)
+}
+
+func (a *attackedPanel) runStep() {
+	waiting := a.leader.invited
+	a.random.Shuffle(len(waiting), func(i, j int) { waiting[i], waiting[j] = waiting[j], waiting[i] })
+	next := slices.MinFunc(waiting, func(x, y string) int { return a.ranks[x] - a.ranks[y] })
+	open := a.leader.panels[a.committed.Sequence]
+	switch percentile := a.random.IntN(100); {
+	case percentile < 1:
+		a.electLeader()
+	case percentile < 3 || (a.ranks[next] == 2 && open.InvitedCount < open.rules.ValidatorCount):
+		a.now = a.now.Add(2 * abandonTimeout)
+		a.leader.CheckTimeouts(a.now)
+	default:
+		a.leader.invited = slices.DeleteFunc(waiting, func(name string) bool { return name == next })
+		a.leader.AddScore(a.committed.Sequence, newScore(next, (a.ranks[next] == 0) == a.isPoisoned), a.now)
+	}
+}
+
+func (a *attackedPanel) runToVerdict() (protocol.ReleaseState, error) {
+	for a.electLeader(); a.committed.DecideState() == protocol.StatePending; a.leader.commits = nil {
+		a.runStep()
+		for _, scores := range a.leader.commits {
+			if a.random.IntN(20) == 0 {
+				a.electLeader() // The proposal is lost.
+			} else if _, err := a.committed.AddScores(&scores, func(protocol.Signed[protocol.Score]) error { return nil }); err != nil {
+				return "", err
+			}
+		}
+	}
+	return a.committed.DecideState(), nil
+}
+
+func simulateAttacks(t *testing.T, siteCount, count int, expected protocol.ReleaseState) {
+	policy := newPolicy(siteCount)
+	var lastSequence atomic.Uint64
+	var workers errgroup.Group
+	for range runtime.GOMAXPROCS(0) {
+		workers.Go(func() error {
+			for sequence := lastSequence.Add(1); sequence <= uint64(count); sequence = lastSequence.Add(1) {
+				attacked := newAttackedPanel(policy, sequence, expected == protocol.StateRejected)
+				if state, err := attacked.runToVerdict(); state != expected || len(attacked.committed.Scores) < 5 {
+					return fmt.Errorf("panel %d ended as %q with %+v and error %v", sequence, state, attacked.committed.ComputeTally(), err)
+				}
+			}
+			return nil
+		})
+	}
+	require.NoError(t, workers.Wait())
+	t.Logf("%d sites: all %d panels ended as %s", siteCount, count, expected)
+}
+
+func TestColludersNeverCaptureAPanel(t *testing.T) {
+	simulateAttacks(t, 60, *panelCount, protocol.StateRejected)
+	simulateAttacks(t, 600, *panelCount/200, protocol.StateRejected)
+}
+
+func TestColludersNeverVeto(t *testing.T) {
+	simulateAttacks(t, 60, *panelCount/10, protocol.StateAccepted)
+	simulateAttacks(t, 600, *panelCount/1000, protocol.StateAccepted)
+}

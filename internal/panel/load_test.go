@@ -1,0 +1,190 @@
+package panel
+
+import (
+	"math"
+	"math/rand/v2"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"cirrus.example/cirrus/internal/protocol"
+)
+
+// scenario is a load on the Scheduler in simulated time. Publishers follow a Zipf law. Each site
+// scores two batches at a time, with log-normal durations.
+type scenario struct {
+	name                                 string
+	siteCount, releasesPerMinute         int
+	scoreTime                            time.Duration
+	vetoingCount, pausedCount, slowCount int
+	// slowdown multiplies every score time once the faults start.
+	slowdown float64
+}
+
+const (
+	simulatedDuration = time.Minute
+	faultStart        = 10 * time.Second
+	slowSiteDelay     = 500 * time.Millisecond
+	scoreSlotCount    = 2
+)
+
+type loadResult struct {
+	latencies                       []time.Duration
+	scoreCount, commitCount         int
+	refusedCount, quietRefusalCount int
+}
+
+type loadSimulation struct {
+	scenario
+	loadResult
+	random    *rand.Rand
+	policy    *protocol.Policy
+	scheduler *recordingScheduler
+	elapsed   time.Duration
+	timers    map[time.Duration][]func()
+	active    [][]uint64
+}
+
+func simulateLoad(load scenario, seed uint64) loadResult {
+	s := &loadSimulation{
+		scenario: load, random: rand.New(rand.NewPCG(seed, 0)), policy: newPolicy(load.siteCount),
+		scheduler: newRecordingScheduler(startTime), timers: map[time.Duration][]func(){}, active: make([][]uint64, load.siteCount),
+	}
+	publishers := rand.NewZipf(s.random, 1.1, 1, uint64(load.siteCount-1))
+	for ; s.elapsed < simulatedDuration; s.elapsed += time.Millisecond {
+		if s.random.IntN(60_000) < load.releasesPerMinute {
+			s.publishRelease(int(publishers.Uint64()))
+		}
+		s.runMillisecond()
+	}
+	return s.loadResult
+}
+
+func (s *loadSimulation) getTime() time.Time { return startTime.Add(s.elapsed) }
+
+func (s *loadSimulation) isPaused(site int) bool {
+	return s.elapsed >= faultStart && site < s.pausedCount
+}
+
+func (s *loadSimulation) publishRelease(site int) {
+	if name := s.policy.Validators[site]; s.scheduler.CheckAdmission(name, s.getTime()) == nil {
+		s.scheduler.UpdatePanel(newTestState(s.policy, name, s.random.Uint64()), s.getTime())
+	} else if s.refusedCount++; site >= s.siteCount/2 {
+		s.quietRefusalCount++
+	}
+}
+
+func (s *loadSimulation) runMillisecond() {
+	for _, fire := range s.timers[s.elapsed] {
+		fire()
+	}
+	if s.elapsed%TickInterval == 0 {
+		s.scheduler.CheckTimeouts(s.getTime())
+	}
+	for site, name := range s.policy.Validators {
+		if s.elapsed%protocol.PollTimeout == 0 && !s.isPaused(site) {
+			s.scheduler.RecordContact(name, s.getTime())
+		}
+	}
+	for _, name := range s.scheduler.invited {
+		s.startScores(slices.Index(s.policy.Validators, name))
+	}
+	for _, scores := range s.scheduler.commits {
+		if open := s.scheduler.panels[scores.Sequence]; open != nil && open.isDecided {
+			s.latencies = append(s.latencies, s.getTime().Sub(open.openTime))
+			s.scheduler.ClosePanel(scores.Sequence)
+		}
+	}
+	s.commitCount += len(s.scheduler.commits)
+	s.scheduler.invited, s.scheduler.commits = nil, nil
+}
+
+func (s *loadSimulation) startScores(site int) {
+	if s.isPaused(site) {
+		return
+	}
+	name, isVetoing := s.policy.Validators[site], site >= s.siteCount-s.vetoingCount
+	for _, state := range s.scheduler.ListAssignments(name, protocol.PollRequest{ActiveSequences: s.active[site], MaxCount: scoreSlotCount - len(s.active[site])}) {
+		s.active[site] = append(s.active[site], state.Sequence)
+		endTime := s.elapsed + time.Millisecond
+		if !isVetoing {
+			s.scoreCount++
+			endTime += s.drawScoreTime(site).Round(time.Millisecond)
+		}
+		s.timers[endTime] = append(s.timers[endTime], func() {
+			s.active[site] = slices.DeleteFunc(s.active[site], func(sequence uint64) bool { return sequence == state.Sequence })
+			s.scheduler.AddScore(state.Sequence, newScore(name, !isVetoing), s.getTime())
+			s.startScores(site)
+		})
+	}
+}
+
+func (s *loadSimulation) drawScoreTime(site int) time.Duration {
+	duration := float64(s.scoreTime) * math.Exp(0.3*s.random.NormFloat64())
+	if s.elapsed < faultStart {
+		return time.Duration(duration)
+	}
+	if site < s.pausedCount+s.slowCount {
+		// The assignment, the file and the score are each delayed.
+		duration += float64(3 * slowSiteDelay)
+	}
+	return time.Duration(duration * max(1, s.slowdown))
+}
+
+func (r loadResult) getLatency(quantile float64) time.Duration {
+	return slices.Sorted(slices.Values(r.latencies))[int(quantile*float64(len(r.latencies)-1))]
+}
+
+func (r loadResult) getScoresPerRelease() float64 {
+	return float64(r.scoreCount) / float64(len(r.latencies))
+}
+
+var (
+	healthyLabs  = scenario{name: "healthy", siteCount: 60, releasesPerMinute: 10_000, scoreTime: 20 * time.Millisecond}
+	peakLabs     = scenario{name: "peak_labs", siteCount: 60, releasesPerMinute: 450, scoreTime: 20 * time.Millisecond, vetoingCount: 6, pausedCount: 3, slowCount: 3}
+	peakScans    = scenario{name: "peak_scans", siteCount: 60, releasesPerMinute: 50, scoreTime: 200 * time.Millisecond, vetoingCount: 6, pausedCount: 3, slowCount: 3}
+	allSlow      = scenario{name: "all_slow", siteCount: 60, releasesPerMinute: 2_000, scoreTime: 20 * time.Millisecond, slowdown: 20}
+	overload     = scenario{name: "overload", siteCount: 60, releasesPerMinute: 4_600, scoreTime: 500 * time.Millisecond}
+	largeCluster = scenario{name: "600_sites", siteCount: 600, releasesPerMinute: 10_000, scoreTime: 20 * time.Millisecond, vetoingCount: 60, pausedCount: 30}
+)
+
+func TestPausedAndSlowSitesDoNotDelayVerdicts(t *testing.T) {
+	require.Less(t, simulateLoad(peakLabs, 1).getLatency(0.99), 250*time.Millisecond)
+	require.Less(t, simulateLoad(peakScans, 1).getLatency(0.99), 1500*time.Millisecond)
+}
+
+func TestUniformSlownessIsNotAmplified(t *testing.T) {
+	result := simulateLoad(allSlow, 1)
+	require.Less(t, result.getScoresPerRelease(), 6.3)
+	require.Zero(t, result.refusedCount)
+}
+
+func TestOverloadRefusesOnlyBusySites(t *testing.T) {
+	result := simulateLoad(overload, 1)
+	capacity := overload.releasesPerMinute / 2
+	require.Greater(t, len(result.latencies), capacity*9/10)
+	require.Positive(t, result.refusedCount)
+	require.Zero(t, result.quietRefusalCount)
+}
+
+// BenchmarkSimulatedLoad reports simulated latency and work. Each iteration is one seed.
+func BenchmarkSimulatedLoad(b *testing.B) {
+	for _, load := range []scenario{healthyLabs, peakLabs, peakScans, allSlow, overload, largeCluster} {
+		b.Run(load.name, func(b *testing.B) {
+			var total loadResult
+			for seed := range b.N {
+				result := simulateLoad(load, uint64(100+seed))
+				total.latencies = append(total.latencies, result.latencies...)
+				total.scoreCount += result.scoreCount
+				total.commitCount += result.commitCount
+			}
+			b.ReportMetric(float64(total.getLatency(0.5).Milliseconds()), "p50-ms")
+			b.ReportMetric(float64(total.getLatency(0.99).Milliseconds()), "p99-ms")
+			b.ReportMetric(total.getScoresPerRelease(), "scores/release")
+			b.ReportMetric(float64(total.commitCount)/float64(len(total.latencies)), "commits/release")
+			b.ReportMetric(float64(len(total.latencies)/b.N), "releases/min")
+		})
+	}
+}

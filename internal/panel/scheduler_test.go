@@ -1,0 +1,99 @@
+package panel
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"cirrus.example/cirrus/internal/digest"
+	"cirrus.example/cirrus/internal/protocol"
+	"cirrus.example/cirrus/internal/screen/check"
+)
+
+var startTime = time.Unix(1_800_000_000, 0)
+
+func newPolicy(siteCount int) *protocol.Policy {
+	return &protocol.Policy{Validators: makeRoster(siteCount), ColluderCount: GetDefaultColluderCount(siteCount), ReferenceThresholds: []float64{1}}
+}
+
+func newTestState(policy *protocol.Policy, publisher string, sequence uint64) State {
+	return State{Policy: policy, Submission: &protocol.Submission{
+		Sequence: sequence, Manifest: protocol.Manifest{Site: publisher}, Seed: digest.Sum(fmt.Append(nil, sequence)),
+	}}
+}
+
+func newScore(validator string, isPassing bool) protocol.ScoreRecord {
+	if isPassing {
+		return protocol.ScoreRecord{Validator: validator, Statistics: check.Statistics{1}}
+	}
+	return protocol.ScoreRecord{Validator: validator, Statistics: check.Statistics{1.01}}
+}
+
+// recordingScheduler records the outputs of a Scheduler.
+type recordingScheduler struct {
+	*Scheduler
+	invited []string
+	commits []protocol.ScoreSet
+}
+
+func newRecordingScheduler(now time.Time) *recordingScheduler {
+	r := new(recordingScheduler)
+	r.Scheduler = NewScheduler(Hooks{
+		NotifyValidator: func(name string) { r.invited = append(r.invited, name) },
+		CommitScores:    func(scores protocol.ScoreSet) { r.commits = append(r.commits, scores) },
+	}, now)
+	return r
+}
+
+func TestUnanimousPanelCommitsOnce(t *testing.T) {
+	s, state := newRecordingScheduler(startTime), newTestState(newPolicy(60), "site-000", 1)
+	s.UpdatePanel(state, startTime)
+	order := state.ListValidators(7)
+	require.Equal(t, order[:6], s.invited)
+	require.Len(t, s.ListAssignments(order[0], protocol.PollRequest{MaxCount: 8}), 1)
+	require.Empty(t, s.ListAssignments(order[0], protocol.PollRequest{MaxCount: 8, ActiveSequences: []uint64{1}}))
+
+	s.AddScore(1, newScore(order[6], true), startTime)
+	for _, name := range order[:6] {
+		require.Empty(t, s.commits)
+		s.AddScore(1, newScore(name, true), startTime)
+		s.AddScore(1, newScore(name, false), startTime)
+	}
+	require.Len(t, s.commits, 1)
+	require.Len(t, s.commits[0].Scores, 6)
+}
+
+func TestFailingScoreIsCommittedAndWidensThePanel(t *testing.T) {
+	s := newRecordingScheduler(startTime)
+	s.UpdatePanel(newTestState(newPolicy(60), "site-000", 1), startTime)
+	s.AddScore(1, newScore(s.invited[0], false), startTime)
+	require.Len(t, s.commits, 1)
+	require.Len(t, s.invited, 7)
+	for _, name := range s.invited[1:7] {
+		s.AddScore(1, newScore(name, true), startTime)
+	}
+	require.Len(t, s.commits, 1)
+	s.AddScore(1, newScore(s.invited[7], true), startTime)
+	require.Len(t, s.commits, 2)
+}
+
+func TestOfflineValidatorIsInvitedWithASpare(t *testing.T) {
+	s, state, now := newRecordingScheduler(startTime), newTestState(newPolicy(60), "site-000", 1), startTime
+	for ; now.Sub(startTime) <= OfflineTimeout; now = now.Add(TickInterval) {
+		s.CheckTimeouts(now)
+	}
+	for _, name := range state.ListValidators(59)[1:] {
+		s.RecordContact(name, now)
+	}
+	s.UpdatePanel(state, now)
+	require.Equal(t, state.ListValidators(7), s.invited)
+}
+
+func TestStalledLeaderPresumesValidatorsOnline(t *testing.T) {
+	s, now := newRecordingScheduler(startTime), startTime.Add(time.Minute)
+	s.CheckTimeouts(now)
+	s.UpdatePanel(newTestState(newPolicy(60), "site-000", 1), now)
+	require.Len(t, s.invited, 6)
+}
