@@ -135,6 +135,14 @@ func GetTree(store kv.Reader, version int64) (tlog.Tree, error) {
 	return tlog.Tree{N: version, Hash: root}, err
 }
 
+// ListLeaves returns the leaves with start <= index < end.
+func ListLeaves(store kv.Reader, start, end int64) (leaves []string) {
+	for _, leaf := range store.Scan(makeKey(leafPrefix, start), makeKey(leafPrefix, end)) {
+		leaves = append(leaves, string(leaf))
+	}
+	return leaves
+}
+
 // GetPage answers protocol.GetPage.
 func GetPage(store kv.Reader, request protocol.PageRequest) (protocol.Page, error) {
 	var page protocol.Page
@@ -146,9 +154,7 @@ func GetPage(store kv.Reader, request protocol.PageRequest) (protocol.Page, erro
 	}
 	pageStart := request.Start - request.Start%protocol.PageSize
 	pageEnd := min(pageStart+protocol.PageSize, request.Version)
-	for _, leaf := range store.Scan(makeKey(leafPrefix, request.Start), makeKey(leafPrefix, pageEnd)) {
-		page.Leaves = append(page.Leaves, string(leaf))
-	}
+	page.Leaves = ListLeaves(store, request.Start, pageEnd)
 	proof, err := tlog.ProveRecord(request.Version, pageStart, newHashReader(store))
 	if err != nil {
 		return page, err

@@ -11,6 +11,9 @@ var (
 	// ViewRoute serves a GET of the consensus view of one accepted batch, as a Parquet file with
 	// DigestHeader. Both parameters are file digests from the pool log.
 	ViewRoute = newRoute("/v1/views/{model}/{digest}", MemberRoles...)
+	// ShardRoute serves a GET of the node's shard of an attempt, and a PUT with ShardHeader, which
+	// succeeds once the shard is durable.
+	ShardRoute = newRoute("/v1/shards/{digest}/{attempt}", RoleStorage)
 )
 
 // Headers of the bulk routes.
@@ -21,4 +24,6 @@ const (
 	TicketHeader = "Cirrus-Ticket"
 	// DigestHeader holds the hexadecimal SHA-256 digest of the response body.
 	DigestHeader = "Cirrus-Digest"
+	// ShardHeader holds the name of the node that a shard belongs on, and the shard's digest.
+	ShardHeader = "Cirrus-Shard"
 )

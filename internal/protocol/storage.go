@@ -3,6 +3,8 @@ package protocol
 import (
 	"encoding/hex"
 
+	"golang.org/x/mod/sumdb/tlog"
+
 	"cirrus.example/cirrus/internal/digest"
 	"cirrus.example/cirrus/internal/screen/check"
 )
@@ -28,8 +30,12 @@ var (
 	ChangeStorageNodes = newEndpoint[StorageChange, Empty]("change-storage-nodes", RoleOperator)
 )
 
-// GetStorageStatus is served by each storage node, about itself.
-var GetStorageStatus = newEndpoint[Empty, StorageStatus]("get-storage-status", RoleOperator, RoleAuditor, RoleCoordinator, RoleStorage)
+// Endpoints that each storage node serves about itself.
+var (
+	GetStorageStatus = newEndpoint[Empty, StorageStatus]("get-storage-status", RoleOperator, RoleAuditor, RoleCoordinator, RoleStorage)
+	// GetStorageHealth is the heartbeat between storage nodes.
+	GetStorageHealth = newEndpoint[Empty, StorageHealth]("get-storage-health", RoleStorage)
+)
 
 // AttemptID identifies one encoding of a file, so that the shards of two encodings never mix.
 type AttemptID [16]byte
@@ -45,13 +51,18 @@ type Attempt struct {
 // Layout describes a Reed-Solomon coded file. Shard i belongs on Nodes[i], and any
 // DataShardCount shards restore the file.
 type Layout struct {
+	_ struct{} `cbor:",toarray"`
 	Attempt
 	FileSize int64 `json:"file_size"`
 	// Epoch is the Directory.StorageEpoch under which the shards were written.
-	Epoch          uint64          `json:"epoch"`
-	DataShardCount int             `json:"data_shard_count"`
-	Nodes          []string        `json:"nodes"`
-	ShardDigests   []digest.Digest `json:"shard_digests"`
+	Epoch          uint64   `json:"epoch"`
+	DataShardCount int      `json:"data_shard_count"`
+	Nodes          []string `json:"nodes"`
+	// ShardDigests holds the XXH64 digest of each shard. Nodes are trusted, so it only has to
+	// detect corruption.
+	ShardDigests []uint64 `json:"shard_digests"`
+	// Revision is the layout's position in the ledger's sequence of layouts. The ledger sets it.
+	Revision uint64 `json:"revision"`
 }
 
 // UploadCheck holds the first outcome of a repeated manifest, or nil for a new one.
@@ -109,10 +120,10 @@ type CatalogRequest struct {
 // CatalogChanges continues a catalog. A leaf never precedes the layout of its file.
 type CatalogChanges struct {
 	Layouts []Layout `json:"layouts"`
-	// LayoutRevision is the caller's revision once it has applied Layouts.
-	LayoutRevision uint64   `json:"layout_revision"`
-	Leaves         []string `json:"leaves"`
-	HasMore        bool     `json:"has_more,omitempty"`
+	Leaves  []string `json:"leaves"`
+	// Tree is the version and root hash of the log that ends with Leaves, if there are any.
+	Tree    tlog.Tree `json:"tree"`
+	HasMore bool      `json:"has_more,omitempty"`
 }
 
 // StorageChange adds and removes storage nodes. Adding a known name changes its address.
@@ -121,17 +132,22 @@ type StorageChange struct {
 	Remove []string `json:"remove,omitempty"`
 }
 
+// StorageHealth tells whether a storage node takes shards.
+type StorageHealth struct {
+	Name string `json:"name"`
+	// IsWritable is false while the disk is full, failing or stalled.
+	IsWritable bool `json:"is_writable"`
+}
+
 // StorageStatus describes one storage node.
 type StorageStatus struct {
-	Name string `json:"name"`
+	StorageHealth
 	CatalogPosition
 	// FileCount and FileBytes cover every committed file of the exchange, before coding.
 	FileCount int64 `json:"file_count"`
 	FileBytes int64 `json:"file_bytes"`
 	// StoredBytes is the disk space of this node's shards.
 	StoredBytes int64 `json:"stored_bytes"`
-	// IsWritable is false while the disk is full, failing or stalled.
-	IsWritable bool `json:"is_writable"`
 	// MissingShardCount is this node's repair backlog.
 	MissingShardCount int64 `json:"missing_shard_count"`
 	// OutdatedLayoutCount counts the files of the exchange that await re-encoding, because they

@@ -1,0 +1,103 @@
+// Package admission bounds the uploads in progress at a storage node, fairly between sites.
+//
+// It applies dynamic thresholds, as shared-buffer switches do: a site may take only a part of the
+// capacity that is still free. A lone site thus gets many concurrent uploads, busy sites converge
+// on equal shares, and capacity remains for a site that has nothing in progress.
+package admission
+
+import (
+	"context"
+	"math/rand/v2"
+	"sync"
+	"time"
+
+	"cirrus.example/cirrus/internal/protocol"
+	"cirrus.example/cirrus/internal/storage/coalesce"
+)
+
+const (
+	// An upload costs one unit, and another for each bytesPerUnit of its body.
+	bytesPerUnit = 2 << 20
+	// sharedCapacity applies to a site that already has an upload in progress. It bounds latency.
+	sharedCapacity = 32
+	// totalCapacity applies to a site's only upload. It bounds memory.
+	totalCapacity = 192
+
+	// An upload over its threshold waits briefly, so that a burst is delayed and not refused.
+	maxWait           = 250 * time.Millisecond
+	maxWaitersPerSite = 8
+	minRetryAfter     = 250 * time.Millisecond
+)
+
+// Controller is safe for concurrent use.
+type Controller struct {
+	released coalesce.Signal
+
+	mutex        sync.Mutex
+	totalUsage   int
+	usages       map[string]int
+	waiterCounts map[string]int
+}
+
+// NewController returns an idle controller.
+func NewController() *Controller {
+	return &Controller{usages: map[string]int{}, waiterCounts: map[string]int{}}
+}
+
+// Admit reserves capacity for an upload of bodySize bytes until release is called, or returns
+// protocol.CodeOverloaded with a retry time.
+func (c *Controller) Admit(ctx context.Context, site string, bodySize int64) (release func(), err error) {
+	cost := 1 + int(bodySize/bytesPerUnit)
+	if !c.tryReserve(site, cost) && !c.waitForCapacity(ctx, site, cost) {
+		return nil, protocol.NewOverloadError(minRetryAfter+rand.N(3*minRetryAfter), "this storage node has no capacity for another upload of %s", site)
+	}
+	return func() {
+		c.mutex.Lock()
+		defer c.mutex.Unlock()
+		c.totalUsage -= cost
+		c.usages[site] -= cost
+		c.released.Broadcast()
+	}, nil
+}
+
+func (c *Controller) tryReserve(site string, cost int) bool {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	threshold := sharedCapacity - c.totalUsage
+	if c.usages[site] == 0 {
+		threshold = (totalCapacity - c.totalUsage) / 2
+	}
+	if c.usages[site]+cost > threshold {
+		return false
+	}
+	c.totalUsage += cost
+	c.usages[site] += cost
+	return true
+}
+
+func (c *Controller) addWaiters(site string, delta int) (waiterCount int) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.waiterCounts[site] += delta
+	return c.waiterCounts[site]
+}
+
+func (c *Controller) waitForCapacity(ctx context.Context, site string, cost int) (isReserved bool) {
+	defer c.addWaiters(site, -1)
+	if c.addWaiters(site, 1) > maxWaitersPerSite {
+		return false
+	}
+	ctx, cancel := context.WithTimeout(ctx, maxWait)
+	defer cancel()
+	for {
+		released := c.released.Subscribe()
+		if c.tryReserve(site, cost) {
+			return true
+		}
+		select {
+		case <-released:
+		case <-ctx.Done():
+			return false
+		}
+	}
+}

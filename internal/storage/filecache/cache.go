@@ -1,0 +1,208 @@
+// Package filecache keeps immutable files in memory and serves them over HTTP.
+//
+// Concurrent requests for a file share one load and one copy. A file is pinned while it is in
+// use, and pinned bytes are limited, so memory stays bounded however slowly clients read.
+package filecache
+
+import (
+	"container/list"
+	"context"
+	"sync"
+	"time"
+
+	"cirrus.example/cirrus/internal/digest"
+	"cirrus.example/cirrus/internal/protocol"
+	"cirrus.example/cirrus/internal/storage/coalesce"
+)
+
+const (
+	maxPinWait  = time.Second
+	loadTimeout = time.Minute
+)
+
+// File is an immutable file and the digest of its content.
+type File struct {
+	Content []byte
+	Digest  digest.Digest
+}
+
+// Request describes a file and how to load it.
+type Request struct {
+	Key digest.Digest
+	// Size is the memory to reserve until the file is loaded, in bytes.
+	Size int64
+	// HasPriority lets the request pin up to twice the capacity, so that other requests cannot block it.
+	HasPriority bool
+	Load        func(context.Context) (File, error)
+}
+
+type entry struct {
+	key      digest.Digest
+	size     int64
+	pinCount int
+	// idleElement is the entry's element of Cache.idleEntries while it is not pinned.
+	idleElement *list.Element
+
+	// file and err are set before loaded is closed.
+	loaded chan struct{}
+	file   File
+	err    error
+}
+
+// Cache evicts the least recently used files that are not pinned. It is safe for concurrent use.
+type Cache struct {
+	capacity int64
+	unpinned coalesce.Signal
+
+	mutex                  sync.Mutex
+	entries                map[digest.Digest]*entry
+	idleEntries            list.List
+	pinnedBytes, idleBytes int64
+}
+
+// New returns a cache of capacity bytes.
+func New(capacity int64) *Cache {
+	return &Cache{capacity: capacity, entries: map[digest.Digest]*entry{}}
+}
+
+// GetSize returns the size of a cached file.
+func (c *Cache) GetSize(key digest.Digest) (size int64, isCached bool) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if cached := c.entries[key]; cached != nil {
+		return cached.size, true
+	}
+	return 0, false
+}
+
+// Add caches a file under its digest.
+func (c *Cache) Add(file File) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.entries[file.Digest] == nil {
+		added := &entry{key: file.Digest, size: int64(cap(file.Content)), file: file, loaded: make(chan struct{})}
+		close(added.loaded)
+		c.entries[added.key] = added
+		c.markIdle(added)
+	}
+}
+
+// Acquire returns the requested file, pinned until release is called. It returns
+// protocol.CodeOverloaded if too many bytes stay pinned.
+func (c *Cache) Acquire(ctx context.Context, request Request) (file File, release func(), err error) {
+	pinned := c.tryPin(ctx, request)
+	if pinned == nil {
+		if pinned = c.waitForPin(ctx, request); pinned == nil {
+			return file, nil, protocol.NewOverloadError(maxPinWait/2, "transfers in progress occupy this server's %d MiB of file memory", c.capacity>>20)
+		}
+	}
+	select {
+	case <-pinned.loaded:
+		file, err = pinned.file, pinned.err
+	case <-ctx.Done():
+		err = ctx.Err()
+	}
+	if err != nil {
+		c.unpinEntry(pinned)
+		return file, nil, err
+	}
+	return file, func() { c.unpinEntry(pinned) }, nil
+}
+
+func (c *Cache) waitForPin(ctx context.Context, request Request) *entry {
+	ctx, cancel := context.WithTimeout(ctx, maxPinWait)
+	defer cancel()
+	for {
+		unpinned := c.unpinned.Subscribe()
+		if pinned := c.tryPin(ctx, request); pinned != nil {
+			return pinned
+		}
+		select {
+		case <-unpinned:
+		case <-ctx.Done():
+			return nil
+		}
+	}
+}
+
+// tryPin pins the requested entry and starts its load if it is new, or returns nil.
+func (c *Cache) tryPin(ctx context.Context, request Request) *entry {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	pinned, isCached := c.entries[request.Key]
+	if !isCached {
+		pinned = &entry{key: request.Key, size: request.Size, loaded: make(chan struct{})}
+	}
+	if pinned.pinCount == 0 {
+		limit := c.capacity
+		if request.HasPriority {
+			limit *= 2
+		}
+		// A file larger than the limit is served alone.
+		if c.pinnedBytes > 0 && c.pinnedBytes+pinned.size > limit {
+			return nil
+		}
+		c.pinnedBytes += pinned.size
+		c.unmarkIdle(pinned)
+	}
+	pinned.pinCount++
+	if !isCached {
+		// The load has its own pin and context, because it outlives a caller that disconnects.
+		pinned.pinCount++
+		c.entries[pinned.key] = pinned
+		c.evictExcess()
+		go c.loadEntry(context.WithoutCancel(ctx), pinned, request)
+	}
+	return pinned
+}
+
+func (c *Cache) loadEntry(ctx context.Context, pinned *entry, request Request) {
+	ctx, cancel := context.WithTimeout(ctx, loadTimeout)
+	defer cancel()
+	defer c.unpinEntry(pinned)
+	file, err := request.Load(ctx)
+
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.pinnedBytes += int64(cap(file.Content)) - pinned.size
+	pinned.file, pinned.err, pinned.size = file, err, int64(cap(file.Content))
+	if err != nil {
+		delete(c.entries, pinned.key)
+	}
+	close(pinned.loaded)
+}
+
+func (c *Cache) unpinEntry(pinned *entry) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if pinned.pinCount--; pinned.pinCount > 0 {
+		return
+	}
+	c.pinnedBytes -= pinned.size
+	if pinned.err == nil {
+		c.markIdle(pinned)
+	}
+	c.unpinned.Broadcast()
+}
+
+func (c *Cache) markIdle(idle *entry) {
+	idle.idleElement = c.idleEntries.PushBack(idle)
+	c.idleBytes += idle.size
+	c.evictExcess()
+}
+
+func (c *Cache) unmarkIdle(idle *entry) {
+	if idle.idleElement != nil {
+		c.idleEntries.Remove(idle.idleElement)
+		c.idleBytes -= idle.size
+		idle.idleElement = nil
+	}
+}
+
+func (c *Cache) evictExcess() {
+	for c.pinnedBytes+c.idleBytes > c.capacity && c.idleEntries.Len() > 0 {
+		oldest := c.idleEntries.Front().Value.(*entry)
+		c.unmarkIdle(oldest)
+		delete(c.entries, oldest.key)
+	}
+}

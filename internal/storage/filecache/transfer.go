@@ -1,0 +1,51 @@
+package filecache
+
+import (
+	"io"
+	"net/http"
+	"slices"
+	"strconv"
+	"time"
+
+	"cirrus.example/cirrus/internal/protocol"
+)
+
+// A transfer may take any time, but is disconnected once a chunk takes longer than chunkTimeout.
+const (
+	chunkSize    = 1 << 20
+	chunkTimeout = 30 * time.Second
+)
+
+// ServeFile answers an HTTP request with the requested file. It returns an error only before
+// it writes the response.
+func (c *Cache) ServeFile(writer http.ResponseWriter, httpRequest *http.Request, request Request) error {
+	file, release, err := c.Acquire(httpRequest.Context(), request)
+	if err != nil {
+		return err
+	}
+	defer release()
+	writer.Header().Set("Content-Type", "application/octet-stream")
+	writer.Header().Set("Content-Length", strconv.Itoa(len(file.Content)))
+	writer.Header().Set(protocol.DigestHeader, file.Digest.String())
+	controller := http.NewResponseController(writer)
+	for chunk := range slices.Chunk(file.Content, chunkSize) {
+		// Setting a deadline fails only on a closed connection, on which the write fails too.
+		_ = controller.SetWriteDeadline(time.Now().Add(chunkTimeout))
+		if _, err := writer.Write(chunk); err != nil {
+			break
+		}
+	}
+	return nil
+}
+
+// ReadBody fills body from an HTTP request, under the same timeouts as ServeFile.
+func ReadBody(writer http.ResponseWriter, request *http.Request, body []byte) error {
+	controller := http.NewResponseController(writer)
+	for chunk := range slices.Chunk(body, chunkSize) {
+		_ = controller.SetReadDeadline(time.Now().Add(chunkTimeout))
+		if _, err := io.ReadFull(request.Body, chunk); err != nil {
+			return protocol.NewError(protocol.CodeUnavailable, "read a request body of %d bytes: %v", len(body), err)
+		}
+	}
+	return controller.SetWriteDeadline(time.Now().Add(2 * chunkTimeout))
+}

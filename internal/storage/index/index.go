@@ -1,0 +1,190 @@
+// Package index is a key-value store, on Pebble, for state that a storage node can rebuild.
+//
+// It holds the result of a prefix of its updates, or nothing: a crash may lose the last updates,
+// and any corruption empties it. Neither corruption nor a full disk stops the process.
+package index
+
+import (
+	"bytes"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"log/slog"
+	"os"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/bloom"
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"cirrus.example/cirrus/internal/kv"
+	"cirrus.example/cirrus/internal/protocol"
+)
+
+const (
+	syncDelay      = 50 * time.Millisecond
+	blockCacheSize = 32 << 20
+
+	// The index owns every key that starts with "#". The first update writes labelKey, and each
+	// update replaces its predecessor's marker key. Pebble can mistake a corrupt manifest or log for
+	// a truncated one and skip updates, which leaves a second marker or no label.
+	labelKey     = "#l"
+	markerPrefix = "#m"
+	markerEnd    = "#n"
+)
+
+// Index is safe for concurrent use.
+type Index struct {
+	directory, label string
+	fileSystem       *retryingFileSystem
+	isCorrupt        atomic.Bool
+	isSyncScheduled  atomic.Bool
+
+	// databaseMutex is held exclusively only to replace or close database.
+	databaseMutex sync.RWMutex
+	database      *pebble.DB
+	isClosed      bool
+
+	updateMutex sync.Mutex
+	updateCount uint64
+}
+
+// Open opens or creates the index in directory, which the caller must have locked. label names
+// the format and the source of the content; content with another label is discarded.
+func Open(directory, label string) (*Index, error) {
+	index := &Index{directory: directory, label: label, fileSystem: &retryingFileSystem{FS: vfs.Default}}
+	if err := index.openDatabase(); err != nil {
+		slog.Warn("the index is unusable and will be rebuilt", "directory", directory, "error", err)
+		return index, index.recreateDatabase()
+	}
+	return index, nil
+}
+
+func (i *Index) openDatabase() (err error) {
+	options := &pebble.Options{
+		FS: i.fileSystem, CacheSize: blockCacheSize, Logger: quietLogger{pebble.DefaultLogger},
+		FormatMajorVersion: pebble.FormatTableFormatV6, // The first version with checksummed table footers.
+		EventListener:      &pebble.EventListener{DataCorruption: func(pebble.DataCorruptionInfo) { i.isCorrupt.Store(true) }},
+	}
+	options.Levels[0].FilterPolicy = bloom.FilterPolicy(10)
+	if i.database, err = pebble.Open(i.directory, options); err != nil {
+		return err
+	}
+	return catchReadError(func() error { return i.verifyContinuity(reader{i.database}) })
+}
+
+func (i *Index) verifyContinuity(store kv.Reader) error {
+	markerCount := 0
+	i.updateCount = 0
+	for key := range store.Scan([]byte(markerPrefix), []byte(markerEnd)) {
+		i.updateCount = binary.BigEndian.Uint64(key[len(markerPrefix):])
+		markerCount++
+	}
+	label := store.Get([]byte(labelKey))
+	if markerCount == 0 && label == nil || markerCount == 1 && bytes.Equal(label, []byte(i.label)) {
+		return nil
+	}
+	return fmt.Errorf("found %d update markers and label %q; expected 1 and %q", markerCount, label, i.label)
+}
+
+func (i *Index) recreateDatabase() error {
+	if i.database != nil {
+		_ = i.database.Close() // The files are deleted next.
+		i.database = nil
+	}
+	err := os.RemoveAll(i.directory)
+	if err == nil {
+		err = i.openDatabase()
+	}
+	i.isCorrupt.Store(err != nil)
+	return err
+}
+
+// useDatabase runs action, after replacing a corrupt database with an empty one.
+func (i *Index) useDatabase(action func() error) error {
+	if i.isCorrupt.Load() {
+		i.databaseMutex.Lock()
+		if i.isCorrupt.Load() && !i.isClosed {
+			slog.Warn("the index is corrupt and will be rebuilt", "directory", i.directory, "error", i.recreateDatabase())
+		}
+		i.databaseMutex.Unlock()
+	}
+	i.databaseMutex.RLock()
+	defer i.databaseMutex.RUnlock()
+	if i.database == nil {
+		return protocol.NewError(protocol.CodeUnavailable, "this node's index is closed")
+	}
+	err := catchReadError(action)
+	if errors.As(err, new(readError)) {
+		i.isCorrupt.Store(true)
+		return protocol.NewError(protocol.CodeUnavailable, "this node is rebuilding its index: %v", err)
+	}
+	return err
+}
+
+// Read returns the result of query on a consistent snapshot.
+func Read[Result any](index *Index, query func(kv.Reader) (Result, error)) (result Result, err error) {
+	err = index.useDatabase(func() error {
+		snapshot := index.database.NewSnapshot()
+		defer closeOrPanic(snapshot)
+		result, err = query(reader{snapshot})
+		return err
+	})
+	return result, err
+}
+
+// Update applies the writes of change atomically, unless it fails. They become durable shortly
+// after Update returns.
+func (i *Index) Update(change func(kv.ReadWriter) error) error {
+	return i.useDatabase(func() error {
+		i.updateMutex.Lock()
+		defer i.updateMutex.Unlock()
+		batch := i.database.NewIndexedBatch()
+		defer closeOrPanic(batch)
+		transaction := writer{reader{batch}, batch}
+		if err := change(transaction); err != nil || batch.Empty() {
+			return err
+		}
+		if i.updateCount == 0 {
+			transaction.Set([]byte(labelKey), []byte(i.label))
+		}
+		transaction.Delete(binary.BigEndian.AppendUint64([]byte(markerPrefix), i.updateCount))
+		i.updateCount++
+		transaction.Set(binary.BigEndian.AppendUint64([]byte(markerPrefix), i.updateCount), nil)
+		if !i.isSyncScheduled.Swap(true) {
+			time.AfterFunc(syncDelay, i.syncLog)
+		}
+		return batch.Commit(pebble.NoSync)
+	})
+}
+
+func (i *Index) syncLog() {
+	if i.fileSystem.isBlocked() {
+		time.AfterFunc(syncDelay, i.syncLog)
+		return
+	}
+	// The call fails only if the index was closed, which also syncs it.
+	_ = i.useDatabase(func() error {
+		i.updateMutex.Lock()
+		i.isSyncScheduled.Store(false)
+		i.updateMutex.Unlock()
+		return i.database.LogData(nil, pebble.Sync)
+	})
+}
+
+// Close syncs and closes the index.
+func (i *Index) Close() error {
+	if i.fileSystem.isBlocked() {
+		return fmt.Errorf("the last updates of %s were not saved, because the disk is full", i.directory)
+	}
+	i.databaseMutex.Lock()
+	defer i.databaseMutex.Unlock()
+	database := i.database
+	i.database, i.isClosed = nil, true
+	if database == nil {
+		return nil
+	}
+	return database.Close()
+}

@@ -1,0 +1,175 @@
+// Package layoutlog keeps the committed layout of every file on a key-value store, in the order
+// of their commits. The ledger appends to it and storage nodes mirror it. A replaced layout
+// leaves the log, so the log holds one record for each file.
+package layoutlog
+
+import (
+	"encoding/binary"
+	"fmt"
+	"iter"
+	"math"
+
+	"cirrus.example/cirrus/internal/codec"
+	"cirrus.example/cirrus/internal/digest"
+	"cirrus.example/cirrus/internal/kv"
+	"cirrus.example/cirrus/internal/poollog"
+	"cirrus.example/cirrus/internal/protocol"
+	"cirrus.example/cirrus/internal/storage/erasure"
+)
+
+// The log owns every key that starts with "l/".
+const (
+	totalsKey      = "l/t"
+	layoutPrefix   = "l/r" // Revision to layout.
+	filePrefix     = "l/f" // File digest to the key of its layout.
+	degradedPrefix = "l/d" // Revision to the key of its layout.
+
+	maxChangeCount = 8 * protocol.PageSize
+)
+
+// Totals summarizes the log.
+type Totals struct {
+	_         struct{} `cbor:",toarray"`
+	Revision  uint64
+	FileCount int64
+	FileBytes int64
+	// Epoch is that of the last layout. Epochs never decrease along the log.
+	Epoch uint64
+	// EpochFileCount counts the layouts of Epoch, and EpochDegradedCount the degraded ones of them.
+	EpochFileCount, EpochDegradedCount int64
+}
+
+// CountFilesBeforeEpoch returns the number of files that were written before epoch.
+func (t Totals) CountFilesBeforeEpoch(epoch uint64) int64 {
+	if t.Epoch < epoch {
+		return t.FileCount
+	}
+	return t.FileCount - t.EpochFileCount
+}
+
+// CountOutdated returns the number of layouts that ScanOutdated yields.
+func (t Totals) CountOutdated(epoch uint64) int64 {
+	return min(t.FileCount, t.CountFilesBeforeEpoch(epoch)+t.EpochDegradedCount)
+}
+
+// addLayout counts layout if sign is 1, and discounts it if sign is -1.
+func (t *Totals) addLayout(layout *protocol.Layout, sign int64) {
+	t.FileCount += sign
+	t.FileBytes += sign * layout.FileSize
+	if layout.Epoch > t.Epoch {
+		t.Epoch, t.EpochFileCount, t.EpochDegradedCount = layout.Epoch, 0, 0
+	}
+	if layout.Epoch == t.Epoch {
+		t.EpochFileCount += sign
+		if erasure.IsDegraded(layout) {
+			t.EpochDegradedCount += sign
+		}
+	}
+}
+
+func makeKey(prefix string, revision uint64) []byte {
+	return binary.BigEndian.AppendUint64([]byte(prefix), revision)
+}
+
+func makeFileKey(fileDigest digest.Digest) []byte {
+	return append([]byte(filePrefix), fileDigest[:]...)
+}
+
+func decodeRecord[Record any](encoded []byte) *Record {
+	record := new(Record)
+	if err := codec.Unmarshal(encoded, record); err != nil {
+		panic(fmt.Errorf("decode a %T of the layout log: %w", record, err))
+	}
+	return record
+}
+
+// GetTotals returns the summary of the log.
+func GetTotals(store kv.Reader) Totals {
+	if encoded := store.Get([]byte(totalsKey)); encoded != nil {
+		return *decodeRecord[Totals](encoded)
+	}
+	return Totals{}
+}
+
+// GetPosition returns the ends of the layout log and of the pool log in store.
+func GetPosition(store kv.Reader) protocol.CatalogPosition {
+	return protocol.CatalogPosition{LayoutRevision: GetTotals(store).Revision, Version: poollog.GetVersion(store)}
+}
+
+// FindLayout returns the committed layout of a file, or nil.
+func FindLayout(store kv.Reader, fileDigest digest.Digest) *protocol.Layout {
+	if key := store.Get(makeFileKey(fileDigest)); key != nil {
+		return decodeRecord[protocol.Layout](store.Get(key))
+	}
+	return nil
+}
+
+// AppendLayout commits a layout whose Revision exceeds that of the log. It returns the layout
+// that it replaces, or nil.
+func AppendLayout(store kv.ReadWriter, layout *protocol.Layout) *protocol.Layout {
+	totals, replaced := GetTotals(store), FindLayout(store, layout.FileDigest)
+	if replaced != nil {
+		totals.addLayout(replaced, -1)
+		store.Delete(makeKey(layoutPrefix, replaced.Revision))
+		store.Delete(makeKey(degradedPrefix, replaced.Revision))
+	}
+	totals.addLayout(layout, 1)
+	totals.Revision = layout.Revision
+	key := makeKey(layoutPrefix, layout.Revision)
+	store.Set(key, codec.Marshal(layout))
+	store.Set(makeFileKey(layout.FileDigest), key)
+	if erasure.IsDegraded(layout) {
+		store.Set(makeKey(degradedPrefix, layout.Revision), key)
+	}
+	store.Set([]byte(totalsKey), codec.Marshal(totals))
+	return replaced
+}
+
+// ScanLayouts yields the layouts after afterRevision, in order.
+func ScanLayouts(store kv.Reader, afterRevision uint64) iter.Seq[*protocol.Layout] {
+	return func(yield func(*protocol.Layout) bool) {
+		for _, encoded := range store.Scan(makeKey(layoutPrefix, afterRevision+1), makeKey(layoutPrefix, math.MaxUint64)) {
+			if !yield(decodeRecord[protocol.Layout](encoded)) {
+				return
+			}
+		}
+	}
+}
+
+// ScanOutdated yields the layouts after afterRevision that precede epoch or are degraded, in order.
+func ScanOutdated(store kv.Reader, afterRevision, epoch uint64) iter.Seq[*protocol.Layout] {
+	return func(yield func(*protocol.Layout) bool) {
+		lastRevision := afterRevision
+		for layout := range ScanLayouts(store, afterRevision) {
+			if layout.Epoch >= epoch {
+				break
+			}
+			if lastRevision = layout.Revision; !yield(layout) {
+				return
+			}
+		}
+		for _, key := range store.Scan(makeKey(degradedPrefix, lastRevision+1), makeKey(degradedPrefix, math.MaxUint64)) {
+			if !yield(decodeRecord[protocol.Layout](store.Get(key))) {
+				return
+			}
+		}
+	}
+}
+
+// GetChanges answers protocol.GetCatalogChanges.
+func GetChanges(store kv.Reader, position protocol.CatalogPosition) (changes protocol.CatalogChanges, err error) {
+	for layout := range ScanLayouts(store, position.LayoutRevision) {
+		if changes.HasMore = len(changes.Layouts) == maxChangeCount; changes.HasMore {
+			return changes, nil
+		}
+		changes.Layouts = append(changes.Layouts, *layout)
+	}
+	version := poollog.GetVersion(store)
+	if position.Version < 0 || position.Version >= version {
+		return changes, nil
+	}
+	end := min(version, position.Version+maxChangeCount)
+	changes.Leaves, changes.HasMore = poollog.ListLeaves(store, position.Version, end), end < version
+	changes.Tree, err = poollog.GetTree(store, end)
+	return changes, err
+}

@@ -1,0 +1,180 @@
+// Package membership follows the alliance's directory for a server that is not a coordinator,
+// and authorizes callers against it.
+package membership
+
+import (
+	"context"
+	"errors"
+	"io/fs"
+	"log/slog"
+	"os"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"cirrus.example/cirrus/internal/codec"
+	"cirrus.example/cirrus/internal/digest"
+	"cirrus.example/cirrus/internal/durable"
+	"cirrus.example/cirrus/internal/protocol"
+	"cirrus.example/cirrus/internal/rpc"
+	"cirrus.example/cirrus/internal/schema"
+	"cirrus.example/cirrus/internal/storage/coalesce"
+)
+
+const refreshTimeout = time.Second
+
+var savedFormat = codec.Format{Name: "cirrus saved directory", Version: 1}
+
+type savedDirectory struct {
+	Directory *protocol.Directory
+	Digest    digest.Digest
+}
+
+// Snapshot is one immutable revision of the directory, indexed for lookups.
+type Snapshot struct {
+	*protocol.Directory
+	members map[string]protocol.Member
+	schemas map[string]func() (*schema.Schema, error)
+}
+
+// GetTargetNodes returns the storage nodes to which new layouts are written.
+func (s *Snapshot) GetTargetNodes() []protocol.Node {
+	if len(s.NextStorageNodes) > 0 {
+		return s.NextStorageNodes
+	}
+	return s.StorageNodes
+}
+
+// Tracker holds the newest known directory. It saves each revision, so that a server which
+// restarts while every coordinator is down can still authorize readers.
+type Tracker struct {
+	// Changed is broadcast after each new revision.
+	Changed coalesce.Signal
+
+	client   *rpc.Client
+	path     string
+	snapshot atomic.Pointer[Snapshot]
+	barrier  coalesce.Barrier
+
+	installMutex sync.Mutex
+	// liveRevision is the last revision received from a coordinator.
+	liveRevision uint64
+}
+
+// NewTracker returns a tracker that starts from the directory saved at path, if that is intact.
+func NewTracker(client *rpc.Client, path string) *Tracker {
+	tracker := &Tracker{client: client, path: path}
+	directory, err := loadDirectory(path)
+	if err != nil {
+		directory = new(protocol.Directory)
+		if !errors.Is(err, fs.ErrNotExist) {
+			slog.Warn("the saved directory is unusable", "path", path, "error", err)
+		}
+	}
+	tracker.snapshot.Store(newSnapshot(directory))
+	return tracker
+}
+
+func loadDirectory(path string) (*protocol.Directory, error) {
+	var saved savedDirectory
+	encoded, err := os.ReadFile(path)
+	if err == nil {
+		err = savedFormat.Unmarshal(encoded, &saved)
+	}
+	if err == nil && saved.Digest != digest.Sum(codec.Marshal(saved.Directory)) {
+		err = errors.New("the content does not match its digest")
+	}
+	return saved.Directory, err
+}
+
+func newSnapshot(directory *protocol.Directory) *Snapshot {
+	snapshot := &Snapshot{directory, map[string]protocol.Member{}, map[string]func() (*schema.Schema, error){}}
+	for _, member := range directory.Members {
+		snapshot.members[member.Name] = member
+	}
+	for _, table := range directory.Tables {
+		snapshot.schemas[table.Name] = sync.OnceValues(func() (*schema.Schema, error) { return schema.Parse([]byte(table.Schema)) })
+	}
+	return snapshot
+}
+
+// Run follows the directory until ctx ends.
+func (t *Tracker) Run(ctx context.Context) {
+	t.client.WatchDirectory(ctx, func(directory *protocol.Directory) {
+		t.installDirectory(directory)
+		saved := savedDirectory{directory, digest.Sum(codec.Marshal(directory))}
+		if err := durable.WriteFile(t.path, savedFormat.Marshal(saved)); err != nil {
+			// An outdated copy could admit a suspended member after a restart.
+			slog.Warn("the directory was not saved", "error", errors.Join(err, os.RemoveAll(t.path)))
+		}
+	})
+}
+
+func (t *Tracker) installDirectory(directory *protocol.Directory) {
+	t.installMutex.Lock()
+	defer t.installMutex.Unlock()
+	if directory.Revision > t.liveRevision {
+		t.liveRevision = directory.Revision
+		t.snapshot.Store(newSnapshot(directory))
+		t.Changed.Broadcast()
+	}
+}
+
+// GetSnapshot returns the newest known directory, which is empty before the first one arrives.
+func (t *Tracker) GetSnapshot() *Snapshot { return t.snapshot.Load() }
+
+// Refresh fetches the current directory from the leading coordinator.
+func (t *Tracker) Refresh(ctx context.Context) error {
+	err := t.barrier.Run(ctx, func() error {
+		ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), refreshTimeout)
+		defer cancel()
+		directory, err := t.client.GetDirectory(ctx, 0)
+		if err == nil {
+			t.installDirectory(directory)
+		}
+		return err
+	})
+	if err != nil {
+		return protocol.NewError(protocol.CodeUnavailable, "%s cannot refresh its directory: %v", t.client.Identity.Name, err)
+	}
+	return nil
+}
+
+// FindMember returns the active member that peer names. It refuses a peer only on the evidence
+// of a refreshed directory, or of a suspension.
+func (t *Tracker) FindMember(ctx context.Context, peer protocol.Peer) (protocol.Member, error) {
+	member := t.GetSnapshot().members[peer.Name]
+	if member.Peer != peer || member.IsSuspended {
+		if err := t.Refresh(ctx); err != nil && !member.IsSuspended {
+			return member, err
+		}
+		member = t.GetSnapshot().members[peer.Name]
+	}
+	switch {
+	case member.Peer != peer:
+		return member, protocol.NewError(protocol.CodeForbidden, "%s %.80q is not a member of this alliance", peer.Role, peer.Name)
+	case member.IsSuspended:
+		return member, protocol.NewError(protocol.CodeForbidden, "%s is suspended; contact the alliance operator", peer.Name)
+	}
+	return member, nil
+}
+
+// Authorize is the authorization function of an rpc.Router.
+func (t *Tracker) Authorize(ctx context.Context, peer protocol.Peer) error {
+	_, err := t.FindMember(ctx, peer)
+	return err
+}
+
+// FindSchema returns the schema of a table, and refreshes the directory for an unknown name.
+func (t *Tracker) FindSchema(ctx context.Context, table string) (*schema.Schema, error) {
+	if t.GetSnapshot().schemas[table] == nil {
+		if err := t.Refresh(ctx); err != nil {
+			return nil, err
+		}
+	}
+	snapshot := t.GetSnapshot()
+	if _, err := snapshot.FindTable(table); err != nil {
+		return nil, err
+	}
+	return snapshot.schemas[table]()
+}
