@@ -13,8 +13,8 @@ import (
 // collection is the set of records of one type, under one key prefix.
 type collection[Record any] struct{ prefix string }
 
-// usedPrefixes starts with the prefix of package poollog.
-var usedPrefixes = map[string]bool{"p": true}
+// usedPrefixes starts with the prefixes of packages poollog and layoutlog.
+var usedPrefixes = map[string]bool{"p": true, "l": true}
 
 // newCollection reserves the keys that start with prefix and a slash.
 func newCollection[Record any](prefix string) collection[Record] {

@@ -125,20 +125,13 @@ func (c RegisterRelease) apply(tx *transaction) (protocol.Release, error) {
 	if admitted.existing != nil {
 		return *admitted.existing, nil
 	}
-	if err := c.validateMeasurements(&admitted.table); err != nil {
+	if err := c.Inspection.Validate(admitted.table.InspectionChecks); err != nil {
+		return protocol.Release{}, protocol.NewError(protocol.CodeInvalid, "inspection: %v", err)
+	}
+	if err := tx.commitLayout(c.Layout); err != nil {
 		return protocol.Release{}, err
 	}
 	return tx.openRelease(&c, &admitted), nil
-}
-
-func (c RegisterRelease) validateMeasurements(table *protocol.Table) error {
-	if err := c.Inspection.Validate(table.InspectionChecks); err != nil {
-		return protocol.NewError(protocol.CodeInvalid, "inspection: %v", err)
-	}
-	if c.Layout.FileSize < 1 || c.Layout.FileDigest.IsZero() {
-		return protocol.NewError(protocol.CodeInvalid, "the layout needs a file_digest and a positive file_size")
-	}
-	return nil
 }
 
 func (tx *transaction) openRelease(command *RegisterRelease, admitted *admission) protocol.Release {

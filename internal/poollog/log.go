@@ -185,3 +185,23 @@ func ListRecallIndexes(store kv.Reader) []int64 {
 	}
 	return indexes
 }
+
+// GetEntries returns the entry at each index.
+func GetEntries(store kv.Reader, indexes []int64) (entries []*protocol.Entry, err error) {
+	entries = make([]*protocol.Entry, len(indexes))
+	for position, index := range indexes {
+		if entries[position], err = GetEntry(store, index); err != nil {
+			return nil, err
+		}
+	}
+	return entries, nil
+}
+
+// FindLastModel returns the newest model entry of table, or an entry whose Index is -1.
+func FindLastModel(store kv.Reader, table string) (*protocol.Entry, error) {
+	logIndex, err := GetLogIndex(store, protocol.LogIndexRequest{Table: table, Version: GetVersion(store)})
+	if err != nil || logIndex.ModelIndex < 0 {
+		return &protocol.Entry{Index: -1}, err
+	}
+	return GetEntry(store, logIndex.ModelIndex)
+}

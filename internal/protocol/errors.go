@@ -23,6 +23,8 @@ const (
 	CodeUncharged Code = "uncharged"
 	// CodeNotReady: the table lacks the validators, calibration or publishers for this call.
 	CodeNotReady Code = "not_ready"
+	// CodeOutdatedLayout: the attempt was aborted or its epoch has ended, so the file must be written again.
+	CodeOutdatedLayout Code = "outdated_layout"
 	// CodeOverloaded: retry after Error.RetryAfterMs.
 	CodeOverloaded Code = "overloaded"
 	// CodeNotLeader: retry at Error.Leader, or at any other coordinator if that is empty.

@@ -2,6 +2,7 @@ package protocol
 
 import (
 	"encoding/hex"
+	"slices"
 
 	"golang.org/x/mod/sumdb/tlog"
 
@@ -163,4 +164,34 @@ type StorageStatus struct {
 	RepairedShardCount  int64 `json:"repaired_shard_count"`
 	CollectedShardCount int64 `json:"collected_shard_count"`
 	RefusedUploadCount  int64 `json:"refused_upload_count"`
+}
+
+// GetTargetNodes returns the storage nodes to which new layouts are written.
+func (d *Directory) GetTargetNodes() []Node {
+	if len(d.NextStorageNodes) > 0 {
+		return d.NextStorageNodes
+	}
+	return d.StorageNodes
+}
+
+// ListNames returns the name of each node.
+func ListNames(nodes []Node) []string {
+	names := make([]string, len(nodes))
+	for index, node := range nodes {
+		names[index] = node.Name
+	}
+	return names
+}
+
+// MergeNodes returns a copy of nodes in which each update replaces the node of its name, or is appended.
+func MergeNodes(nodes, updates []Node) []Node {
+	merged := slices.Clone(nodes)
+	for _, update := range updates {
+		if index := slices.IndexFunc(merged, func(node Node) bool { return node.Name == update.Name }); index >= 0 {
+			merged[index] = update
+		} else {
+			merged = append(merged, update)
+		}
+	}
+	return merged
 }

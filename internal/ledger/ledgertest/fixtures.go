@@ -10,6 +10,7 @@ import (
 	"cirrus.example/cirrus/internal/dp/budget"
 	"cirrus.example/cirrus/internal/protocol"
 	"cirrus.example/cirrus/internal/screen/check"
+	"cirrus.example/cirrus/internal/storage/erasure"
 )
 
 // The size of a fixture batch.
@@ -74,7 +75,7 @@ func NewRegistration(directory *protocol.Directory, manifest protocol.Signed[pro
 	}
 	for _, node := range directory.StorageNodes {
 		registration.Layout.Nodes = append(registration.Layout.Nodes, node.Name)
-		registration.Layout.ShardDigests = append(registration.Layout.ShardDigests, digest.Sum(append(fileDigest[:], node.Name...)))
+		registration.Layout.ShardDigests = append(registration.Layout.ShardDigests, erasure.ComputeShardDigest(append(fileDigest[:], node.Name...)))
 	}
 	if table, err := directory.FindTable(manifest.Statement.Table); err == nil {
 		registration.Inspection = NewStatistics(len(table.InspectionChecks), true)

@@ -26,6 +26,9 @@ type File struct {
 	Digest  digest.Digest
 }
 
+// NewFile returns content with its digest.
+func NewFile(content []byte) File { return File{content, digest.Sum(content)} }
+
 // Request describes a file and how to load it.
 type Request struct {
 	Key digest.Digest

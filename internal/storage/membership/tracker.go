@@ -37,14 +37,6 @@ type Snapshot struct {
 	schemas map[string]func() (*schema.Schema, error)
 }
 
-// GetTargetNodes returns the storage nodes to which new layouts are written.
-func (s *Snapshot) GetTargetNodes() []protocol.Node {
-	if len(s.NextStorageNodes) > 0 {
-		return s.NextStorageNodes
-	}
-	return s.StorageNodes
-}
-
 // Tracker holds the newest known directory. It saves each revision, so that a server which
 // restarts while every coordinator is down can still authorize readers.
 type Tracker struct {

@@ -1,0 +1,80 @@
+package ledger
+
+import (
+	"net"
+	"slices"
+
+	"cirrus.example/cirrus/internal/protocol"
+	"cirrus.example/cirrus/internal/storage/erasure"
+	"cirrus.example/cirrus/internal/storage/layoutlog"
+)
+
+func init() { declareCommand[ChangeStorageNodes]("change-storage-nodes", protocol.RoleOperator) }
+
+// getTargetNodes returns the storage nodes of the current epoch.
+func (r *allianceRecord) getTargetNodes() []protocol.Node {
+	directory := protocol.Directory{StorageNodes: r.StorageNodes, NextStorageNodes: r.NextStorageNodes}
+	return directory.GetTargetNodes()
+}
+
+// ChangeStorageNodes starts a new epoch, which ends the previous one's migration if that is
+// unfinished. Removed nodes remain members until every file has a layout of the new epoch.
+type ChangeStorageNodes protocol.StorageChange
+
+func (c ChangeStorageNodes) apply(tx *transaction) (protocol.Empty, error) {
+	record := alliance.get(tx)
+	previousTargets := record.getTargetNodes()
+	targets := slices.DeleteFunc(protocol.MergeNodes(previousTargets, c.Add), func(node protocol.Node) bool { return slices.Contains(c.Remove, node.Name) })
+	// The targets of an unfinished migration hold shards too. Added nodes only update addresses here.
+	holders := protocol.MergeNodes(record.StorageNodes, record.NextStorageNodes)
+	allNodes := protocol.MergeNodes(holders, c.Add)
+	if err := c.validateChange(tx, targets, slices.Concat(allNodes, record.Coordinators)); err != nil || slices.Equal(targets, previousTargets) {
+		return protocol.Empty{}, err
+	}
+	tx.replaceNodeMembers(protocol.RoleStorage, nil, allNodes[len(holders):])
+	tx.updateAlliance(func(record *allianceRecord) {
+		record.StorageNodes, record.NextStorageNodes = allNodes[:len(holders)], targets
+		if !slices.Equal(protocol.ListNames(targets), protocol.ListNames(previousTargets)) {
+			record.StorageEpoch++
+		}
+	})
+	tx.recordAction(protocol.Event{}, "changed the storage nodes to %v", targets)
+	tx.finishMigrationIfDone()
+	return protocol.Empty{}, nil
+}
+
+func (c ChangeStorageNodes) validateChange(tx *transaction, targets, allNodes []protocol.Node) error {
+	if len(targets) < 1 || len(targets) > erasure.MaxNodeCount {
+		return protocol.NewError(protocol.CodeInvalid, "the change leaves %d storage nodes; expected 1 to %d", len(targets), erasure.MaxNodeCount)
+	}
+	for _, added := range c.Add {
+		if err := protocol.ValidateIdentifier("name", added.Name); err != nil {
+			return err
+		}
+		_, _, addressError := net.SplitHostPort(added.Address)
+		switch member, exists := members.get(tx, added.Name); {
+		case exists && member.Role != protocol.RoleStorage:
+			return refuseExistingMember(tx, added.Name)
+		case slices.Contains(c.Remove, added.Name):
+			return protocol.NewError(protocol.CodeInvalid, "%s is both added and removed", added.Name)
+		case addressError != nil:
+			return protocol.NewError(protocol.CodeInvalid, "address %.80q of %s is not HOST:PORT", added.Address, added.Name)
+		case slices.ContainsFunc(allNodes, func(node protocol.Node) bool { return node.Address == added.Address && node.Name != added.Name }):
+			return protocol.NewError(protocol.CodeConflict, "address %s belongs to another node", added.Address)
+		}
+	}
+	return nil
+}
+
+func (tx *transaction) finishMigrationIfDone() {
+	record := alliance.get(tx)
+	if len(record.NextStorageNodes) == 0 || layoutlog.GetTotals(tx).CountFilesBeforeEpoch(record.StorageEpoch) > 0 {
+		return
+	}
+	removed := slices.DeleteFunc(record.StorageNodes, func(node protocol.Node) bool { return slices.Contains(record.NextStorageNodes, node) })
+	tx.replaceNodeMembers(protocol.RoleStorage, removed, nil)
+	tx.updateAlliance(func(record *allianceRecord) {
+		record.StorageNodes, record.NextStorageNodes = record.NextStorageNodes, nil
+	})
+	tx.recordAction(protocol.Event{}, "finished the migration to storage epoch %d", record.StorageEpoch)
+}

@@ -1,0 +1,79 @@
+package ledger
+
+import (
+	"slices"
+
+	"cirrus.example/cirrus/internal/kv"
+	"cirrus.example/cirrus/internal/protocol"
+	"cirrus.example/cirrus/internal/storage/layoutlog"
+)
+
+// abortedAttempts is keyed by attempt ID. Nodes delete only the shards of these attempts, and
+// none of them can be committed, so garbage collection cannot race with a delayed registration.
+var abortedAttempts = newCollection[bool]("aborted")
+
+func init() {
+	declareCommand[ReplaceLayouts]("replace-layouts", protocol.RoleStorage)
+	declareCommand[AbortAttempts]("abort-attempts", protocol.RoleStorage)
+}
+
+func isCommitted(store kv.Reader, attempt protocol.Attempt) bool {
+	layout := layoutlog.FindLayout(store, attempt.FileDigest)
+	return layout != nil && layout.Attempt == attempt
+}
+
+func validateLayout(store kv.Reader, layout *protocol.Layout) error {
+	record := alliance.get(store)
+	if layout.Epoch != record.StorageEpoch {
+		return protocol.NewError(protocol.CodeOutdatedLayout, "the layout has storage epoch %d; expected %d", layout.Epoch, record.StorageEpoch)
+	}
+	if _, isAborted := abortedAttempts.get(store, string(layout.AttemptID[:])); isAborted {
+		return protocol.NewError(protocol.CodeOutdatedLayout, "attempt %s was aborted", layout.AttemptID)
+	}
+	expectedNames := slices.Sorted(slices.Values(protocol.ListNames(record.getTargetNodes())))
+	if !slices.Equal(slices.Sorted(slices.Values(layout.Nodes)), expectedNames) || len(layout.ShardDigests) != len(layout.Nodes) {
+		return protocol.NewError(protocol.CodeInvalid, "the layout needs one shard for each storage node of epoch %d", layout.Epoch)
+	}
+	if layout.FileSize < 1 || layout.FileDigest.IsZero() || layout.DataShardCount < 1 || layout.DataShardCount > len(layout.Nodes) {
+		return protocol.NewError(protocol.CodeInvalid, "the layout needs a file_digest, a positive file_size and 1 to %d data shards", len(layout.Nodes))
+	}
+	return nil
+}
+
+// commitLayout makes layout that of its file, or refuses it and writes nothing.
+func (tx *transaction) commitLayout(layout protocol.Layout) error {
+	if err := validateLayout(tx, &layout); err != nil {
+		return err
+	}
+	layout.Revision = layoutlog.GetTotals(tx).Revision + 1
+	if replaced := layoutlog.AppendLayout(tx, &layout); replaced != nil {
+		tx.finishMigrationIfDone()
+	}
+	return nil
+}
+
+// ReplaceLayouts commits re-encoded files. It skips each replacement that is outdated.
+type ReplaceLayouts []protocol.LayoutReplacement
+
+func (c ReplaceLayouts) apply(tx *transaction) (protocol.Empty, error) {
+	for _, replacement := range c {
+		if isCommitted(tx, protocol.Attempt{FileDigest: replacement.Layout.FileDigest, AttemptID: replacement.PreviousAttemptID}) {
+			// After a refusal, the file keeps its layout and a node re-encodes it again.
+			_ = tx.commitLayout(replacement.Layout)
+		}
+	}
+	return protocol.Empty{}, nil
+}
+
+// AbortAttempts permanently aborts each attempt that is not its file's committed layout.
+type AbortAttempts []protocol.Attempt
+
+func (c AbortAttempts) apply(tx *transaction) (response protocol.AbortResponse, err error) {
+	for _, attempt := range c {
+		if !isCommitted(tx, attempt) {
+			abortedAttempts.set(tx, string(attempt.AttemptID[:]), true)
+			response.Aborted = append(response.Aborted, attempt)
+		}
+	}
+	return response, nil
+}

@@ -1,0 +1,183 @@
+// Package catalog is a storage node's copy of the ledger's layouts and pool log. It lets the node
+// serve pinned reads without a coordinator.
+package catalog
+
+import (
+	"context"
+	"encoding/binary"
+	"iter"
+	"math"
+	"time"
+
+	"golang.org/x/mod/sumdb/note"
+
+	"cirrus.example/cirrus/internal/digest"
+	"cirrus.example/cirrus/internal/kv"
+	"cirrus.example/cirrus/internal/poollog"
+	"cirrus.example/cirrus/internal/protocol"
+	"cirrus.example/cirrus/internal/rpc"
+	"cirrus.example/cirrus/internal/storage/coalesce"
+	"cirrus.example/cirrus/internal/storage/index"
+	"cirrus.example/cirrus/internal/storage/layoutlog"
+	"cirrus.example/cirrus/internal/storage/membership"
+)
+
+const (
+	formatLabel = "cirrus catalog 1 "
+
+	// The values under both prefixes are indexes of the pool log.
+	filePrefix      = "f/"
+	publisherPrefix = "s/"
+
+	// arrivalWait covers a reader that hears of a version just before this node does.
+	arrivalWait = 20 * time.Millisecond
+)
+
+// Catalog is safe for concurrent use.
+type Catalog struct {
+	index      *index.Index
+	client     *rpc.Client
+	members    *membership.Tracker
+	onReplaced func(protocol.Attempt)
+
+	changed       coalesce.Signal
+	leaderBarrier coalesce.Barrier
+}
+
+// Open opens or creates the catalog in directory. It calls onReplaced for each layout that a
+// newer one replaces.
+func Open(directory string, client *rpc.Client, members *membership.Tracker, onReplaced func(protocol.Attempt)) (*Catalog, error) {
+	store, err := index.Open(directory, formatLabel+client.Identity.PoolKey)
+	return &Catalog{index: store, client: client, members: members, onReplaced: onReplaced}, err
+}
+
+// Close saves and closes the catalog.
+func (c *Catalog) Close() error { return c.index.Close() }
+
+// Read returns the result of query on a snapshot, which packages layoutlog and poollog can read.
+func Read[Result any](c *Catalog, query func(kv.Reader) (Result, error)) (Result, error) {
+	return index.Read(c.index, query)
+}
+
+// GetTotals summarizes the layouts.
+func (c *Catalog) GetTotals() (layoutlog.Totals, error) {
+	return Read(c, func(store kv.Reader) (layoutlog.Totals, error) { return layoutlog.GetTotals(store), nil })
+}
+
+// GetPosition returns how much of the ledger the catalog has copied.
+func (c *Catalog) GetPosition() (protocol.CatalogPosition, error) {
+	return Read(c, func(store kv.Reader) (protocol.CatalogPosition, error) { return layoutlog.GetPosition(store), nil })
+}
+
+// GetLocalLayout returns the layout of a file, or nil. The result may be stale.
+func (c *Catalog) GetLocalLayout(fileDigest digest.Digest) (*protocol.Layout, error) {
+	return Read(c, func(store kv.Reader) (*protocol.Layout, error) { return layoutlog.FindLayout(store, fileDigest), nil })
+}
+
+// ListLayouts returns up to maxCount layouts after afterRevision.
+func (c *Catalog) ListLayouts(afterRevision uint64, maxCount int) ([]*protocol.Layout, error) {
+	return Read(c, func(store kv.Reader) ([]*protocol.Layout, error) {
+		return collectLayouts(layoutlog.ScanLayouts(store, afterRevision), maxCount), nil
+	})
+}
+
+// ListOutdatedLayouts is ListLayouts for the layouts that precede epoch or are degraded.
+func (c *Catalog) ListOutdatedLayouts(afterRevision, epoch uint64, maxCount int) ([]*protocol.Layout, error) {
+	return Read(c, func(store kv.Reader) ([]*protocol.Layout, error) {
+		return collectLayouts(layoutlog.ScanOutdated(store, afterRevision, epoch), maxCount), nil
+	})
+}
+
+func collectLayouts(sequence iter.Seq[*protocol.Layout], maxCount int) (layouts []*protocol.Layout) {
+	for layout := range sequence {
+		if layouts = append(layouts, layout); len(layouts) == maxCount {
+			break
+		}
+	}
+	return layouts
+}
+
+// FindLayout returns the layout of a file. Only the ledger can make it return protocol.CodeNotFound.
+func (c *Catalog) FindLayout(ctx context.Context, fileDigest digest.Digest) (*protocol.Layout, error) {
+	return readCurrent(ctx, c, func(store kv.Reader) (*protocol.Layout, error) {
+		if layout := layoutlog.FindLayout(store, fileDigest); layout != nil {
+			return layout, nil
+		}
+		return nil, protocol.NewError(protocol.CodeNotFound, "the ledger has no file %s", fileDigest)
+	})
+}
+
+// FindEntry returns the pool log entry of a file. Only the ledger can make it return
+// protocol.CodeForbidden, which does not reveal whether the file is pending, rejected or unknown.
+func (c *Catalog) FindEntry(ctx context.Context, fileDigest digest.Digest) (*protocol.Entry, error) {
+	return readCurrent(ctx, c, func(store kv.Reader) (*protocol.Entry, error) {
+		if value := store.Get(append([]byte(filePrefix), fileDigest[:]...)); value != nil {
+			return poollog.GetEntry(store, int64(binary.BigEndian.Uint64(value)))
+		}
+		return nil, protocol.NewError(protocol.CodeForbidden, "file %s is not in the pool", fileDigest)
+	})
+}
+
+// readCurrent repeats a query that fails until the catalog is known to be current.
+func readCurrent[Result any](ctx context.Context, c *Catalog, query func(kv.Reader) (Result, error)) (result Result, err error) {
+	for deadline := time.Now().Add(arrivalWait); time.Now().Before(deadline); {
+		changed := c.changed.Subscribe()
+		if result, err = Read(c, query); err == nil || protocol.GetCode(err) == protocol.CodeInvalid {
+			return result, err
+		}
+		select {
+		case <-changed:
+		case <-time.After(time.Until(deadline)):
+		}
+	}
+	syncError := c.Synchronize(ctx)
+	if result, err = Read(c, query); err != nil && syncError != nil {
+		return result, syncError
+	}
+	return result, err
+}
+
+func makePublisherKey(table, site string, entryIndex int64) []byte {
+	return binary.BigEndian.AppendUint64([]byte(publisherPrefix+table+"/"+site+"/"), uint64(math.MaxInt64-entryIndex))
+}
+
+// ScanPublisher yields the pool log indexes of the batches of one site in one table, newest first.
+func ScanPublisher(store kv.Reader, table, site string) iter.Seq[int64] {
+	return func(yield func(int64) bool) {
+		for _, value := range store.Scan(makePublisherKey(table, site, math.MaxInt64), makePublisherKey(table, site, -1)) {
+			if !yield(int64(binary.BigEndian.Uint64(value))) {
+				return
+			}
+		}
+	}
+}
+
+func indexEntry(store kv.ReadWriter, entry *protocol.Entry) {
+	value := binary.BigEndian.AppendUint64(nil, uint64(entry.Index))
+	if entry.Kind != protocol.EntryRecall {
+		store.Set(append([]byte(filePrefix), entry.FileDigest[:]...), value)
+	}
+	if entry.Kind == protocol.EntryBatch {
+		store.Set(makePublisherKey(entry.Table, entry.Site, entry.Index), value)
+	}
+}
+
+// RegisterRoutes serves the pinned reads, and the catalog's changes for other storage nodes.
+func (c *Catalog) RegisterRoutes(router *rpc.Router, signer note.Signer) {
+	handleQuery(c, router, protocol.GetPage, poollog.GetPage)
+	handleQuery(c, router, protocol.GetLogIndex, poollog.GetLogIndex)
+	handleQuery(c, router, protocol.GetCheckpoint, func(store kv.Reader, request protocol.CheckpointRequest) (protocol.CheckpointResponse, error) {
+		return poollog.GetCheckpoint(store, signer, request)
+	})
+	handleQuery(c, router, protocol.GetCatalogChanges, func(store kv.Reader, request protocol.CatalogRequest) (protocol.CatalogChanges, error) {
+		return layoutlog.GetChanges(store, request.CatalogPosition)
+	})
+}
+
+func handleQuery[Request, Response any](
+	c *Catalog, router *rpc.Router, endpoint protocol.Endpoint[Request, Response], query func(kv.Reader, Request) (Response, error),
+) {
+	rpc.Handle(router, endpoint, func(ctx context.Context, _ protocol.Peer, request Request) (Response, error) {
+		return readCurrent(ctx, c, func(store kv.Reader) (Response, error) { return query(store, request) })
+	})
+}

@@ -1,0 +1,132 @@
+package catalog
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+	"sync"
+	"time"
+
+	"golang.org/x/mod/sumdb/tlog"
+
+	"cirrus.example/cirrus/internal/kv"
+	"cirrus.example/cirrus/internal/poollog"
+	"cirrus.example/cirrus/internal/protocol"
+	"cirrus.example/cirrus/internal/rpc"
+	"cirrus.example/cirrus/internal/storage/layoutlog"
+)
+
+const (
+	syncTimeout = time.Second
+	// pollInterval lets one poll collect several changes under load.
+	pollInterval  = 5 * time.Millisecond
+	retryInterval = 200 * time.Millisecond
+)
+
+// Run follows the ledger until ctx ends. While no coordinator answers, it copies what other
+// storage nodes have.
+func (c *Catalog) Run(ctx context.Context) {
+	isFailing := false
+	for delay := time.Duration(0); rpc.Sleep(ctx, delay) == nil; {
+		err := c.copyFromLeader(ctx, protocol.PollTimeout+syncTimeout, true)
+		if delay = pollInterval; err != nil && ctx.Err() == nil {
+			if !isFailing {
+				slog.Warn("the catalog cannot follow the ledger", "error", err)
+			}
+			c.copyFromPeers(ctx)
+			delay = retryInterval
+		}
+		isFailing = err != nil
+	}
+}
+
+// Synchronize returns nil once the catalog holds everything that the ledger had committed at
+// the time of the call.
+func (c *Catalog) Synchronize(ctx context.Context) error {
+	err := c.leaderBarrier.Run(ctx, func() error {
+		ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), syncTimeout)
+		defer cancel()
+		return c.copyFromLeader(ctx, syncTimeout, false)
+	})
+	if err != nil {
+		return protocol.NewError(protocol.CodeUnavailable, "%s has not caught up with the ledger: %v", c.client.Identity.Name, err)
+	}
+	return nil
+}
+
+func (c *Catalog) copyFromLeader(ctx context.Context, callTimeout time.Duration, waitForChange bool) error {
+	return c.copyChanges(ctx, callTimeout, func(ctx context.Context, request protocol.CatalogRequest) (protocol.CatalogChanges, error) {
+		request.WaitForChange = waitForChange
+		return rpc.CallLeader(ctx, c.client, protocol.GetCatalogChanges, request)
+	})
+}
+
+func (c *Catalog) copyFromPeers(ctx context.Context) {
+	var group sync.WaitGroup
+	defer group.Wait()
+	for _, peer := range c.members.GetSnapshot().StorageNodes {
+		group.Go(func() {
+			// An unreachable peer is tried again in the next round.
+			_ = c.copyChanges(ctx, syncTimeout, func(ctx context.Context, request protocol.CatalogRequest) (protocol.CatalogChanges, error) {
+				return rpc.Call(ctx, c.client, peer.Address, protocol.GetCatalogChanges, request)
+			})
+		})
+	}
+}
+
+func (c *Catalog) copyChanges(
+	ctx context.Context, callTimeout time.Duration, fetch func(context.Context, protocol.CatalogRequest) (protocol.CatalogChanges, error),
+) error {
+	for {
+		position, err := c.GetPosition()
+		if err != nil {
+			return err
+		}
+		callContext, cancel := context.WithTimeout(ctx, callTimeout)
+		changes, err := fetch(callContext, protocol.CatalogRequest{CatalogPosition: position})
+		cancel()
+		if err == nil {
+			err = c.applyChanges(position, &changes)
+		}
+		if err != nil || !changes.HasMore {
+			return err
+		}
+	}
+}
+
+// applyChanges appends the part of changes that a concurrent copy has not appended already.
+func (c *Catalog) applyChanges(start protocol.CatalogPosition, changes *protocol.CatalogChanges) error {
+	defer c.changed.Broadcast()
+	return c.index.Update(func(store kv.ReadWriter) error {
+		current := layoutlog.GetPosition(store)
+		if current.LayoutRevision < start.LayoutRevision || current.Version < start.Version {
+			return fmt.Errorf("the catalog was reset while it copied from %+v", start)
+		}
+		for _, layout := range changes.Layouts {
+			if layout.Revision <= current.LayoutRevision {
+				continue
+			}
+			if replaced := layoutlog.AppendLayout(store, &layout); replaced != nil {
+				c.onReplaced(replaced.Attempt)
+			}
+		}
+		if knownCount := int(current.Version - start.Version); knownCount < len(changes.Leaves) {
+			return appendLeaves(store, changes.Leaves[knownCount:], changes.Tree)
+		}
+		return nil
+	})
+}
+
+func appendLeaves(store kv.ReadWriter, leaves []string, expected tlog.Tree) error {
+	for _, leaf := range leaves {
+		entry, err := poollog.AppendLeaf(store, leaf)
+		if err != nil {
+			return err
+		}
+		indexEntry(store, entry)
+	}
+	if actual, err := poollog.GetTree(store, expected.N); err != nil || actual != expected {
+		return fmt.Errorf("version %d of the ledger does not extend this node's pool log", expected.N)
+	}
+	return nil
+}

@@ -1,0 +1,73 @@
+package storage
+
+import (
+	"sync"
+
+	lru "github.com/hashicorp/golang-lru/v2"
+
+	"cirrus.example/cirrus/internal/batch"
+	"cirrus.example/cirrus/internal/digest"
+	"cirrus.example/cirrus/internal/protocol"
+	"cirrus.example/cirrus/internal/screen"
+	"cirrus.example/cirrus/internal/screen/check"
+)
+
+// The limits are for each site, so that no site can evict another's windows.
+const (
+	maxInspectorCount        = 8
+	maxInspectionResultCount = 256
+)
+
+// inspectionCache runs the reference-free checks. It holds each generator's window, and
+// remembers results so that a retried upload does not enter the window twice.
+type inspectionCache struct {
+	mutex sync.Mutex
+	sites map[string]*siteInspections
+}
+
+type siteInspections struct {
+	inspectors *lru.Cache[digest.Digest, screen.Inspector]
+	// results is keyed by generator ID and content digest.
+	results *lru.Cache[[2]digest.Digest, func() check.Statistics]
+}
+
+func newInspectionCache() *inspectionCache {
+	return &inspectionCache{sites: map[string]*siteInspections{}}
+}
+
+// inspectBatch requires that the ledger has matched the manifest's generator to its table.
+func (c *inspectionCache) inspectBatch(manifest *protocol.Manifest, rows *batch.Batch) check.Statistics {
+	c.mutex.Lock()
+	site := c.sites[manifest.Site]
+	if site == nil {
+		site = &siteInspections{
+			newLRU[digest.Digest, screen.Inspector](maxInspectorCount),
+			newLRU[[2]digest.Digest, func() check.Statistics](maxInspectionResultCount),
+		}
+		c.sites[manifest.Site] = site
+	}
+	inspector := getOrCreate(site.inspectors, manifest.GeneratorID, func() screen.Inspector { return screen.NewInspector(rows.Schema) })
+	inspect := getOrCreate(site.results, [2]digest.Digest{manifest.GeneratorID, manifest.ContentDigest}, func() func() check.Statistics {
+		// OnceValue releases the closure, and so the batch, after its first call.
+		return sync.OnceValue(func() check.Statistics { return inspector.Inspect(rows) })
+	})
+	c.mutex.Unlock()
+	return inspect()
+}
+
+func newLRU[Key comparable, Value any](capacity int) *lru.Cache[Key, Value] {
+	cache, err := lru.New[Key, Value](capacity)
+	if err != nil {
+		panic(err) // Only a capacity below 1 is refused.
+	}
+	return cache
+}
+
+func getOrCreate[Key comparable, Value any](cache *lru.Cache[Key, Value], key Key, create func() Value) Value {
+	value, isCached := cache.Get(key)
+	if !isCached {
+		value = create()
+		cache.Add(key, value)
+	}
+	return value
+}

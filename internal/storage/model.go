@@ -1,0 +1,113 @@
+package storage
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"slices"
+	"time"
+
+	"cirrus.example/cirrus/internal/batch"
+	"cirrus.example/cirrus/internal/consensus"
+	"cirrus.example/cirrus/internal/digest"
+	"cirrus.example/cirrus/internal/kv"
+	"cirrus.example/cirrus/internal/protocol"
+	"cirrus.example/cirrus/internal/rpc"
+	"cirrus.example/cirrus/internal/schema"
+	"cirrus.example/cirrus/internal/storage/catalog"
+	"cirrus.example/cirrus/internal/storage/filecache"
+)
+
+const (
+	modelCheckInterval = 500 * time.Millisecond
+	// refitPauseFactor keeps the fits of a table, unless urgent, below a tenth of the time.
+	refitPauseFactor = 9
+	// maxSourceBytes bounds the memory of a fit. Above it, every batch is truncated equally.
+	maxSourceBytes = 512 << 20
+)
+
+// maintainModels refits the consensus models of the tables that this node is responsible for.
+func (n *Node) maintainModels(ctx context.Context) {
+	nextFitTimes := map[string]time.Time{}
+	hasFailed := map[string]bool{}
+	runPeriodically(ctx, "the consensus fit", modelCheckInterval, func(ctx context.Context) (failures error) {
+		directory := n.members.GetSnapshot().Directory
+		for _, table := range directory.Tables {
+			if !n.peers.isResponsible(digest.Sum([]byte(table.Name))) {
+				continue
+			}
+			plan, err := catalog.Read(n.catalog, func(store kv.Reader) (modelPlan, error) { return planModel(store, directory, table.Name) })
+			startTime := time.Now()
+			if err == nil && (plan.isUrgent && !hasFailed[table.Name] || plan.isDue && startTime.After(nextFitTimes[table.Name])) {
+				err = n.publishModel(ctx, table.Name, plan, directory.ColluderCount)
+				pause := refitPauseFactor * time.Since(startTime)
+				if protocol.GetCode(err) == protocol.CodeUnavailable {
+					pause = 0
+				}
+				nextFitTimes[table.Name], hasFailed[table.Name] = time.Now().Add(pause), err != nil
+			}
+			failures = errors.Join(failures, err)
+		}
+		return failures
+	})
+}
+
+func (n *Node) publishModel(ctx context.Context, table string, plan modelPlan, colluderCount int) error {
+	// Without a ledger, the model could not be registered.
+	if err := n.catalog.Synchronize(ctx); err != nil {
+		return err
+	}
+	tableSchema, err := n.members.FindSchema(ctx, table)
+	if err != nil {
+		return err
+	}
+	publishers, err := n.loadSources(ctx, tableSchema, plan.sources)
+	if err != nil {
+		return err
+	}
+	model, err := consensus.Fit(tableSchema, publishers, colluderCount)
+	if err != nil {
+		return err
+	}
+	registration := protocol.ModelRegistration{Table: table, ColluderCount: colluderCount, PreviousModelIndex: plan.previous.Index}
+	for _, source := range slices.Concat(plan.sources...) {
+		registration.SourceIndexes = append(registration.SourceIndexes, source.Index)
+	}
+	slices.Sort(registration.SourceIndexes)
+	err = n.storeFile(ctx, filecache.NewFile(model.Marshal()), func(ctx context.Context, layout protocol.Layout) error {
+		registration.Layout = layout
+		_, err := rpc.CallLeader(ctx, n.client, protocol.RegisterModel, registration)
+		return err
+	})
+	if err != nil {
+		return protocol.NewError(protocol.CodeUnavailable, "register a model of table %s: %v", table, err)
+	}
+	slog.Info("consensus model registered", "table", table, "publisher_count", len(publishers))
+	return n.catalog.Synchronize(ctx)
+}
+
+func (n *Node) loadSources(ctx context.Context, tableSchema *schema.Schema, sources [][]*protocol.Entry) ([][]*batch.Batch, error) {
+	rowSize := batch.ComputeSize(tableSchema, 1) - batch.ComputeSize(tableSchema, 0)
+	publishers := make([][]*batch.Batch, len(sources))
+	for index, entries := range sources {
+		for _, entry := range entries {
+			rows, err := n.loadBatch(ctx, tableSchema, entry.FileDigest)
+			if err != nil {
+				return nil, err
+			}
+			publishers[index] = append(publishers[index], truncateBatch(rows, maxSourceBytes/(len(sources)*len(entries)*rowSize)))
+		}
+	}
+	return publishers, nil
+}
+
+func truncateBatch(rows *batch.Batch, maxRowCount int) *batch.Batch {
+	if rows.RowCount <= maxRowCount {
+		return rows
+	}
+	truncated := batch.New(rows.Schema, maxRowCount)
+	for index, cells := range truncated.Columns {
+		copy(cells, rows.Columns[index])
+	}
+	return truncated
+}

@@ -1,0 +1,89 @@
+package storage
+
+import (
+	"maps"
+	"slices"
+
+	"cirrus.example/cirrus/internal/batch"
+	"cirrus.example/cirrus/internal/kv"
+	"cirrus.example/cirrus/internal/poollog"
+	"cirrus.example/cirrus/internal/protocol"
+	"cirrus.example/cirrus/internal/storage/catalog"
+)
+
+// A publisher is represented by its newest unrecalled batches, up to these limits.
+const (
+	sourceRowCount      = batch.DefaultRowCount
+	maxSourceBatchCount = 8
+	// maxExaminedCount bounds the search through the batches of a recalled site.
+	maxExaminedCount = 1024
+)
+
+// modelPlan is what a table's next model would be fitted to. It is a function of the pool log.
+type modelPlan struct {
+	previous *protocol.Entry
+	// sources holds the batches of each publisher, in the order of the publishers' names.
+	sources [][]*protocol.Entry
+	// isUrgent means that the previous model is unsafe: it was fitted to a batch that is now
+	// recalled, or for fewer colluders.
+	isUrgent bool
+	// isDue means that the model would change by more than sampling noise.
+	isDue bool
+}
+
+func planModel(store kv.Reader, directory *protocol.Directory, table string) (plan modelPlan, err error) {
+	recalls, err := poollog.GetEntries(store, poollog.ListRecallIndexes(store))
+	if err != nil {
+		return plan, err
+	}
+	for _, member := range directory.Members {
+		if member.Role != protocol.RoleSite {
+			continue
+		}
+		batches, err := selectSources(store, table, member.Name, recalls)
+		if err != nil {
+			return plan, err
+		}
+		if len(batches) > 0 {
+			plan.sources = append(plan.sources, batches)
+		}
+	}
+	if plan.previous, err = poollog.FindLastModel(store, table); err != nil || len(plan.sources) <= 2*directory.ColluderCount {
+		return plan, err
+	}
+	previousSources, err := poollog.GetEntries(store, plan.previous.SourceIndexes)
+	isRecalled := func(source *protocol.Entry) bool { return slices.ContainsFunc(recalls, source.IsRecalledBy) }
+	plan.isUrgent = plan.previous.ColluderCount < directory.ColluderCount || slices.ContainsFunc(previousSources, isRecalled)
+	plan.isDue = plan.isUrgent || plan.previous.ColluderCount != directory.ColluderCount ||
+		!maps.Equal(summarizeSources(previousSources), summarizeSources(slices.Concat(plan.sources...)))
+	return plan, err
+}
+
+func selectSources(store kv.Reader, table, site string, recalls []*protocol.Entry) (sources []*protocol.Entry, err error) {
+	rowCount, examinedCount := 0, 0
+	for entryIndex := range catalog.ScanPublisher(store, table, site) {
+		entry, err := poollog.GetEntry(store, entryIndex)
+		if err != nil {
+			return nil, err
+		}
+		if !slices.ContainsFunc(recalls, entry.IsRecalledBy) {
+			sources = append(sources, entry)
+			rowCount += entry.RowCount
+		}
+		if examinedCount++; rowCount >= sourceRowCount || len(sources) == maxSourceBatchCount || examinedCount == maxExaminedCount {
+			break
+		}
+	}
+	return sources, nil
+}
+
+// summarizeSources returns the usable row count of each site's generators. More samples of the
+// same generators hold no new information, so they leave the summary unchanged.
+func summarizeSources(sources []*protocol.Entry) map[string]int {
+	rowCounts := map[string]int{}
+	for _, source := range sources {
+		key := source.Site + "/" + source.GeneratorID.String()
+		rowCounts[key] = min(sourceRowCount, rowCounts[key]+source.RowCount)
+	}
+	return rowCounts
+}

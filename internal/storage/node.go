@@ -1,0 +1,162 @@
+// Package storage is the server that stores and serves the pool's files.
+//
+// Any node takes an upload, codes it over all nodes and registers it in the ledger, and any node
+// serves any file. The ledger alone says which files exist and where their shards belong; a node
+// never concludes anything from what its own disk lacks.
+package storage
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"net/http"
+	"path/filepath"
+	"sync"
+	"time"
+
+	"github.com/gofrs/flock"
+	"golang.org/x/time/rate"
+
+	"cirrus.example/cirrus/internal/durable"
+	"cirrus.example/cirrus/internal/pki"
+	"cirrus.example/cirrus/internal/protocol"
+	"cirrus.example/cirrus/internal/rpc"
+	"cirrus.example/cirrus/internal/storage/admission"
+	"cirrus.example/cirrus/internal/storage/catalog"
+	"cirrus.example/cirrus/internal/storage/filecache"
+	"cirrus.example/cirrus/internal/storage/membership"
+)
+
+// DefaultCacheSize is the default of Options.CacheSize.
+const DefaultCacheSize = 512 << 20
+
+// Options configure a node. The zero value of each field selects its default.
+type Options struct {
+	// CacheSize is the memory for assembled files, in bytes.
+	CacheSize int64
+	// CollectionDelay is the time that an upload has to register its shards before they are garbage.
+	CollectionDelay time.Duration
+}
+
+// Node is one storage node.
+type Node struct {
+	name        string
+	client      *rpc.Client
+	exchangeKey *pki.ExchangeKey
+	lock        *flock.Flock
+	router      *rpc.Router
+
+	members *membership.Tracker
+	catalog *catalog.Catalog
+	disk    *disk
+	peers   *peerSet
+	files   *filecache.Cache
+
+	admission   *admission.Controller
+	inspections *inspectionCache
+	reads       readLimits
+	views       *viewRenderer
+	repairs     *repairQueue
+	garbage     *garbageQueue
+	counters    counters
+}
+
+// Open loads the storage node whose profile is in directory. The caller must then call Run.
+func Open(directory string, options Options) (*Node, error) {
+	client, err := rpc.OpenClient(directory)
+	if err != nil {
+		return nil, err
+	}
+	if role := client.Identity.Role; role != protocol.RoleStorage {
+		return nil, fmt.Errorf("%s holds the profile of a %s, not of a storage node", directory, role)
+	}
+	dataDirectory := filepath.Join(directory, pki.DataDirectory)
+	n := &Node{
+		name:        client.Identity.Name,
+		client:      client,
+		lock:        flock.New(filepath.Join(dataDirectory, "lock")),
+		members:     membership.NewTracker(client, filepath.Join(dataDirectory, "directory")),
+		files:       filecache.New(cmp.Or(options.CacheSize, DefaultCacheSize)),
+		admission:   admission.NewController(),
+		inspections: newInspectionCache(),
+		reads:       newReadLimits(),
+		views:       newViewRenderer(),
+		repairs:     newRepairQueue(),
+		garbage:     &garbageQueue{delay: cmp.Or(options.CollectionDelay, defaultCollectionDelay)},
+	}
+	if n.exchangeKey, err = pki.LoadExchangeKey(directory); err != nil {
+		return nil, err
+	}
+	if err := n.openData(dataDirectory); err != nil {
+		return nil, errors.Join(err, n.lock.Close())
+	}
+	n.peers = newPeerSet(client, n.members, n.disk)
+	n.registerRoutes()
+	return n, nil
+}
+
+func (n *Node) openData(directory string) (err error) {
+	if err := durable.MakeDirectory(directory); err != nil {
+		return err
+	}
+	if isLocked, err := n.lock.TryLock(); !isLocked {
+		return cmp.Or(err, fmt.Errorf("another storage node is using %s; stop it first", directory))
+	}
+	if n.disk, err = openDisk(filepath.Join(directory, "shards"), n.garbage.addCandidate); err != nil {
+		return err
+	}
+	if n.catalog, err = catalog.Open(filepath.Join(directory, "catalog"), n.client, n.members, n.garbage.addCandidate); err != nil {
+		return errors.Join(err, n.disk.Close())
+	}
+	return nil
+}
+
+func (n *Node) registerRoutes() {
+	n.router = rpc.NewRouter(n.members.Authorize)
+	n.router.HandleRoute(http.MethodPost, protocol.UploadRoute, n.handleUpload)
+	n.router.HandleRoute(http.MethodGet, protocol.FileRoute, n.serveFile)
+	n.router.HandleRoute(http.MethodGet, protocol.ViewRoute, n.serveView)
+	n.router.HandleRoute(http.MethodGet, protocol.ShardRoute, n.serveShard)
+	n.router.HandleRoute(http.MethodPut, protocol.ShardRoute, n.receiveShard)
+	rpc.Handle(n.router, protocol.GetStorageHealth, n.getHealth)
+	rpc.Handle(n.router, protocol.GetStorageStatus, n.getStatus)
+	n.catalog.RegisterRoutes(n.router, n.exchangeKey)
+}
+
+// GetAddress returns the address at which other members reach this node.
+func (n *Node) GetAddress() string { return n.client.Identity.Address }
+
+// Run serves on listener until ctx ends, and closes the node.
+func (n *Node) Run(ctx context.Context, listener net.Listener) error {
+	// The saved directory may predate a suspension, so it is used only if no coordinator answers.
+	refreshError := n.members.Refresh(ctx)
+	slog.Info("storage node started", "name", n.name, "address", listener.Addr().String(), "has_current_directory", refreshError == nil)
+
+	ctx, cancel := context.WithCancel(ctx)
+	var background sync.WaitGroup
+	for _, task := range []func(context.Context){
+		n.client.MaintainCertificate, n.members.Run, n.catalog.Run, n.peers.monitorPeers, n.disk.monitorDisk,
+		n.repairShards, n.scrubShards, n.reencodeFiles, n.collectGarbage, n.maintainModels,
+	} {
+		background.Go(func() { task(ctx) })
+	}
+	err := rpc.Serve(ctx, listener, n.client.Identity.NewServerTLSConfig(), n.router)
+	cancel()
+	background.Wait()
+	n.client.Close()
+	return errors.Join(err, n.catalog.Close(), n.disk.Close(), n.lock.Close())
+}
+
+// runPeriodically calls step after each interval, until ctx ends. It logs a failure at most
+// every ten seconds.
+func runPeriodically(ctx context.Context, taskName string, interval time.Duration, step func(context.Context) error) {
+	logLimit := rate.Sometimes{Interval: 10 * time.Second}
+	for rpc.Sleep(ctx, interval) == nil {
+		if err := step(ctx); err != nil && ctx.Err() == nil {
+			logLimit.Do(func() { slog.Warn(taskName+" failed and will be retried", "error", err) })
+		}
+	}
+}

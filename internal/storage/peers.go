@@ -1,0 +1,117 @@
+package storage
+
+import (
+	"context"
+	"encoding/binary"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/semaphore"
+
+	"cirrus.example/cirrus/internal/digest"
+	"cirrus.example/cirrus/internal/protocol"
+	"cirrus.example/cirrus/internal/rpc"
+	"cirrus.example/cirrus/internal/storage/coalesce"
+	"cirrus.example/cirrus/internal/storage/membership"
+)
+
+const (
+	heartbeatInterval = 200 * time.Millisecond
+	heartbeatTimeout  = time.Second
+	// maxPendingBytes bounds the shards that are held in memory for one slow node.
+	maxPendingBytes = 512 << 20
+)
+
+// peer is one storage node, possibly this one, as this node sees it. It is presumed healthy
+// until a call fails. Health only steers requests; no guarantee depends on it.
+type peer struct {
+	name   string
+	client *rpc.Client
+	// disk is set only for this node.
+	disk    *disk
+	members *membership.Tracker
+
+	isUnreachable, isUnwritable atomic.Bool
+	hasPendingHeartbeat         atomic.Bool
+	pendingBytes                *semaphore.Weighted
+}
+
+func (p *peer) getAddress() (string, error) {
+	directory := p.members.GetSnapshot()
+	for _, nodes := range [][]protocol.Node{directory.NextStorageNodes, directory.StorageNodes} {
+		if index := slices.IndexFunc(nodes, func(node protocol.Node) bool { return node.Name == p.name }); index >= 0 {
+			return nodes[index].Address, nil
+		}
+	}
+	return "", protocol.NewError(protocol.CodeUnavailable, "storage node %s is not in the directory", p.name)
+}
+
+type peerSet struct {
+	client  *rpc.Client
+	members *membership.Tracker
+	disk    *disk
+	// heartbeatFailed is broadcast whenever a heartbeat finds a node unwritable.
+	heartbeatFailed coalesce.Signal
+
+	mutex sync.Mutex
+	peers map[string]*peer
+}
+
+func newPeerSet(client *rpc.Client, members *membership.Tracker, disk *disk) *peerSet {
+	return &peerSet{client: client, members: members, disk: disk, peers: map[string]*peer{}}
+}
+
+func (s *peerSet) getPeer(name string) *peer {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.peers[name] == nil {
+		s.peers[name] = &peer{name: name, client: s.client, members: s.members, pendingBytes: semaphore.NewWeighted(maxPendingBytes)}
+		if name == s.client.Identity.Name {
+			s.peers[name].disk = s.disk
+		}
+	}
+	return s.peers[name]
+}
+
+// listWritable returns the names of the nodes that are presumed to take shards.
+func (s *peerSet) listWritable(nodes []protocol.Node) []string {
+	return slices.DeleteFunc(protocol.ListNames(nodes), func(name string) bool { return s.getPeer(name).isUnwritable.Load() })
+}
+
+// isResponsible reports whether the background work for key falls to this node. Nodes may
+// briefly disagree, in which case the ledger commits only one result.
+func (s *peerSet) isResponsible(key digest.Digest) bool {
+	names := s.listWritable(s.members.GetSnapshot().GetTargetNodes())
+	return len(names) > 0 && names[binary.BigEndian.Uint64(key[:])%uint64(len(names))] == s.client.Identity.Name
+}
+
+func (s *peerSet) monitorPeers(ctx context.Context) {
+	var heartbeats sync.WaitGroup
+	defer heartbeats.Wait()
+	for rpc.Sleep(ctx, heartbeatInterval) == nil {
+		directory := s.members.GetSnapshot()
+		for _, node := range protocol.MergeNodes(directory.StorageNodes, directory.NextStorageNodes) {
+			if target := s.getPeer(node.Name); !target.hasPendingHeartbeat.Swap(true) {
+				heartbeats.Go(func() { s.sendHeartbeat(ctx, target, node.Address) })
+			}
+		}
+	}
+}
+
+func (s *peerSet) sendHeartbeat(ctx context.Context, target *peer, address string) {
+	defer target.hasPendingHeartbeat.Store(false)
+	health := protocol.StorageHealth{Name: target.name, IsWritable: s.disk.checkWritable() == nil}
+	if target.disk == nil {
+		ctx, cancel := context.WithTimeout(ctx, heartbeatTimeout)
+		defer cancel()
+		// A failed call leaves the name empty.
+		health, _ = rpc.Call(ctx, s.client, address, protocol.GetStorageHealth, protocol.Empty{})
+	}
+	target.isUnreachable.Store(health.Name != target.name)
+	target.isUnwritable.Store(health.Name != target.name || !health.IsWritable)
+	if target.isUnwritable.Load() {
+		s.heartbeatFailed.Broadcast()
+	}
+}

@@ -1,0 +1,90 @@
+package storage
+
+import (
+	"context"
+	"net/http"
+	"slices"
+	"sync"
+
+	"golang.org/x/sync/semaphore"
+
+	"cirrus.example/cirrus/internal/digest"
+	"cirrus.example/cirrus/internal/protocol"
+	"cirrus.example/cirrus/internal/storage/filecache"
+)
+
+const (
+	maxReaderAssemblyCount = 16
+	// maxPriorityReadCount is for each validator, so that a dishonest one cannot pin all memory.
+	maxPriorityReadCount = 4
+)
+
+// readLimits keeps readers from starving screening: a validator's read skips the readers' queue
+// for assembly and has its own memory.
+type readLimits struct {
+	readerAssemblies *semaphore.Weighted
+	// priorityReads maps a validator's name to a *semaphore.Weighted.
+	priorityReads *sync.Map
+}
+
+func newReadLimits() readLimits {
+	return readLimits{semaphore.NewWeighted(maxReaderAssemblyCount), new(sync.Map)}
+}
+
+func (l readLimits) getPrioritySlots(validator string) *semaphore.Weighted {
+	slots, _ := l.priorityReads.LoadOrStore(validator, semaphore.NewWeighted(maxPriorityReadCount))
+	return slots.(*semaphore.Weighted)
+}
+
+func (n *Node) serveFile(writer http.ResponseWriter, request *http.Request, caller protocol.Peer) error {
+	fileDigest, err := parsePathDigest(request, "digest")
+	if err != nil {
+		return err
+	}
+	ticket := request.Header.Get(protocol.TicketHeader)
+	hasTicket := ticket != "" && n.exchangeKey.VerifyTicket(caller.Name, fileDigest.String(), ticket) == nil
+	mayReadAnyFile := caller.Role == protocol.RoleAuditor || slices.Contains(protocol.NodeRoles, caller.Role)
+	size, err := n.findFileSize(request.Context(), fileDigest, hasTicket || mayReadAnyFile)
+	if err != nil {
+		return err
+	}
+	hasPriority := false
+	if hasTicket {
+		slots := n.reads.getPrioritySlots(caller.Name)
+		if hasPriority = slots.TryAcquire(1); hasPriority {
+			defer slots.Release(1)
+		}
+	}
+	return n.files.ServeFile(writer, request, n.describeFile(fileDigest, size, hasPriority))
+}
+
+// findFileSize refuses a file outside the pool log, unless includesUnpooled is set.
+func (n *Node) findFileSize(ctx context.Context, fileDigest digest.Digest, includesUnpooled bool) (int64, error) {
+	if !includesUnpooled {
+		entry, err := n.catalog.FindEntry(ctx, fileDigest)
+		if err != nil {
+			return 0, err
+		}
+		return entry.FileSize, nil
+	}
+	if size, isCached := n.files.GetSize(fileDigest); isCached {
+		return size, nil
+	}
+	layout, err := n.catalog.FindLayout(ctx, fileDigest)
+	if err != nil {
+		return 0, err
+	}
+	return layout.FileSize, nil
+}
+
+func (n *Node) describeFile(fileDigest digest.Digest, size int64, hasPriority bool) filecache.Request {
+	return filecache.Request{Key: fileDigest, Size: size, HasPriority: hasPriority, Load: func(ctx context.Context) (filecache.File, error) {
+		if !hasPriority {
+			if err := n.reads.readerAssemblies.Acquire(ctx, 1); err != nil {
+				return filecache.File{}, err
+			}
+			defer n.reads.readerAssemblies.Release(1)
+		}
+		return n.loadFile(ctx, fileDigest)
+	}}
+}

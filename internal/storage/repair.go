@@ -1,0 +1,175 @@
+package storage
+
+import (
+	"context"
+	"errors"
+	"io/fs"
+	"log/slog"
+	"slices"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+	"golang.org/x/sync/semaphore"
+
+	"cirrus.example/cirrus/internal/protocol"
+	"cirrus.example/cirrus/internal/storage/erasure"
+)
+
+const (
+	repairInterval = 200 * time.Millisecond
+	// repairDelay lets a shard that is still in transit arrive, and spaces out failed repairs.
+	repairDelay = time.Second
+	// maxQueuedRepairCount bounds memory. The presence check resumes as the queue drains.
+	maxQueuedRepairCount = 50_000
+	layoutPageSize       = 1024
+
+	// Background work holds at most maxBackgroundBytes of files, and maxBackgroundFileCount files.
+	maxBackgroundBytes     = 64 << 20
+	maxBackgroundFileCount = 16
+)
+
+type repairTask struct {
+	layout  *protocol.Layout
+	dueTime time.Time
+}
+
+// repairQueue holds the shards that belong on this node and are absent or corrupt. It is rebuilt
+// from the catalog after each start, so an old or empty disk needs no special handling.
+type repairQueue struct {
+	// checkMutex guards checkedRevision, the last layout whose shard was looked for.
+	checkMutex      sync.Mutex
+	checkedRevision uint64
+
+	mutex sync.Mutex
+	tasks map[protocol.Attempt]repairTask
+}
+
+func newRepairQueue() *repairQueue { return &repairQueue{tasks: map[protocol.Attempt]repairTask{}} }
+
+func (q *repairQueue) addTask(layout *protocol.Layout) (isNew bool) {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	if _, exists := q.tasks[layout.Attempt]; exists {
+		return false
+	}
+	q.tasks[layout.Attempt] = repairTask{layout, time.Now().Add(repairDelay)}
+	return true
+}
+
+func (q *repairQueue) removeTask(attempt protocol.Attempt) {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	delete(q.tasks, attempt)
+}
+
+func (q *repairQueue) countTasks() int {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	return len(q.tasks)
+}
+
+// startDueTasks returns the layouts to repair now, and schedules their retries.
+func (q *repairQueue) startDueTasks() (layouts []*protocol.Layout) {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	now := time.Now()
+	for attempt, task := range q.tasks {
+		if task.dueTime.Before(now) {
+			q.tasks[attempt] = repairTask{task.layout, now.Add(repairDelay)}
+			layouts = append(layouts, task.layout)
+		}
+	}
+	return layouts
+}
+
+// reportUnreadableShard schedules the repair of a local shard. If the queue is full, the next
+// scrub reports it again.
+func (n *Node) reportUnreadableShard(layout *protocol.Layout, err error) {
+	if n.repairs.countTasks() < maxQueuedRepairCount && n.repairs.addTask(layout) && !errors.Is(err, fs.ErrNotExist) {
+		n.counters.corruptShards.Add(1)
+		slog.Warn("a shard is corrupt and will be repaired", "error", err)
+	}
+}
+
+// checkPresence schedules the repair of every shard that new layouts assign to this node and
+// that it lacks. It stops early if ctx ends or the queue is full.
+func (n *Node) checkPresence(ctx context.Context) error {
+	for ctx.Err() == nil && n.repairs.countTasks() < maxQueuedRepairCount {
+		if hasMore, err := n.checkNextPage(); err != nil || !hasMore {
+			return err
+		}
+	}
+	return ctx.Err()
+}
+
+func (n *Node) checkNextPage() (hasMore bool, err error) {
+	n.repairs.checkMutex.Lock()
+	defer n.repairs.checkMutex.Unlock()
+	layouts, err := n.catalog.ListLayouts(n.repairs.checkedRevision, layoutPageSize)
+	for _, layout := range layouts {
+		if slices.Contains(layout.Nodes, n.name) && !n.disk.Contains(layout.Attempt) {
+			n.repairs.addTask(layout)
+		}
+		n.repairs.checkedRevision = layout.Revision
+	}
+	return len(layouts) == layoutPageSize, err
+}
+
+func (n *Node) repairShards(ctx context.Context) {
+	runPeriodically(ctx, "shard repair", repairInterval, func(ctx context.Context) error {
+		return errors.Join(n.checkPresence(ctx), processLayouts(ctx, n.repairs.startDueTasks(), n.repairShard))
+	})
+}
+
+// processLayouts calls process concurrently for each layout, and returns the first error.
+func processLayouts(ctx context.Context, layouts []*protocol.Layout, process func(context.Context, *protocol.Layout) error) error {
+	var group errgroup.Group
+	memory := semaphore.NewWeighted(maxBackgroundBytes)
+	for _, layout := range layouts {
+		weight := min(maxBackgroundBytes, max(layout.FileSize, maxBackgroundBytes/maxBackgroundFileCount))
+		if memory.Acquire(ctx, weight) != nil {
+			break
+		}
+		group.Go(func() error {
+			defer memory.Release(weight)
+			return process(ctx, layout)
+		})
+	}
+	return group.Wait()
+}
+
+func (n *Node) repairShard(ctx context.Context, layout *protocol.Layout) error {
+	current, err := n.catalog.GetLocalLayout(layout.FileDigest)
+	if err != nil || n.disk.isWriting(layout.Attempt) {
+		return err
+	}
+	shardIndex := slices.Index(layout.Nodes, n.name)
+	isReplaced := current != nil && current.Revision > layout.Revision
+	if !isReplaced && n.fetchShard(ctx, layout, shardIndex).err != nil {
+		if err := n.rebuildShard(ctx, layout, shardIndex); err != nil {
+			return err
+		}
+		n.counters.repairedShards.Add(1)
+	}
+	n.repairs.removeTask(layout.Attempt)
+	return nil
+}
+
+func (n *Node) rebuildShard(ctx context.Context, layout *protocol.Layout, shardIndex int) error {
+	if err := n.disk.checkWritable(); err != nil {
+		return err
+	}
+	file, err := n.assembleFile(ctx, layout)
+	if err != nil {
+		return err
+	}
+	shards, err := erasure.EncodeShards(layout, file.Content)
+	if err == nil {
+		err = erasure.VerifyShard(layout, shardIndex, shards[shardIndex])
+	}
+	if err != nil {
+		return err
+	}
+	return n.disk.writeShard(layout.Attempt, shards[shardIndex])
+}

@@ -1,0 +1,138 @@
+package storage
+
+import (
+	"bytes"
+	"context"
+	"encoding/hex"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"strconv"
+	"time"
+
+	"cirrus.example/cirrus/internal/digest"
+	"cirrus.example/cirrus/internal/protocol"
+	"cirrus.example/cirrus/internal/rpc"
+	"cirrus.example/cirrus/internal/storage/erasure"
+	"cirrus.example/cirrus/internal/storage/filecache"
+)
+
+// This file holds both ends of protocol.ShardRoute.
+
+const (
+	// maxShardSize is above the file of the largest batch.
+	maxShardSize = 128 << 20
+	shardTimeout = 10 * time.Second
+)
+
+// formatShardHeader names the receiver, so that one node reached at two addresses cannot count
+// as two durable copies.
+func formatShardHeader(nodeName string, shardDigest uint64) string {
+	return fmt.Sprintf("%s %016x", nodeName, shardDigest)
+}
+
+func (p *peer) sendShardRequest(ctx context.Context, method string, attempt protocol.Attempt, header http.Header, body io.Reader) (*http.Response, error) {
+	address, err := p.getAddress()
+	if err != nil {
+		return nil, err
+	}
+	return p.client.Send(ctx, method, address, rpc.ExpandPath(protocol.ShardRoute, attempt.FileDigest, attempt.AttemptID), header, body)
+}
+
+// putShard returns nil once the shard is durable on the peer.
+func (p *peer) putShard(ctx context.Context, layout *protocol.Layout, shardIndex int, shard []byte) error {
+	if !p.pendingBytes.TryAcquire(int64(len(shard))) {
+		return fmt.Errorf("%s has over %d MiB of unacknowledged shards", p.name, maxPendingBytes>>20)
+	}
+	defer p.pendingBytes.Release(int64(len(shard)))
+	if p.disk != nil {
+		return p.disk.writeShard(layout.Attempt, shard)
+	}
+	ctx, cancel := context.WithTimeout(ctx, shardTimeout)
+	defer cancel()
+	// The empty Idempotency-Key lets net/http retry on a connection that a restart has closed.
+	header := http.Header{protocol.ShardHeader: {formatShardHeader(p.name, layout.ShardDigests[shardIndex])}, "Idempotency-Key": nil}
+	response, err := p.sendShardRequest(ctx, http.MethodPut, layout.Attempt, header, bytes.NewReader(shard))
+	if err != nil {
+		return err
+	}
+	return response.Body.Close()
+}
+
+// getShard returns the peer's shard, verified against layout.
+func (p *peer) getShard(ctx context.Context, layout *protocol.Layout, shardIndex int) (shard []byte, err error) {
+	if p.disk != nil {
+		shard, err = p.disk.Get(layout.Attempt)
+	} else {
+		shard, err = p.downloadShard(ctx, layout)
+	}
+	if err == nil {
+		err = erasure.VerifyShard(layout, shardIndex, shard)
+	}
+	if err != nil {
+		return nil, fmt.Errorf("%s: %w", p.name, err)
+	}
+	return shard, nil
+}
+
+func (p *peer) downloadShard(ctx context.Context, layout *protocol.Layout) ([]byte, error) {
+	response, err := p.sendShardRequest(ctx, http.MethodGet, layout.Attempt, nil, nil)
+	if err != nil {
+		return nil, err
+	}
+	shard := make([]byte, erasure.GetShardSize(layout))
+	_, err = io.ReadFull(response.Body, shard)
+	return shard, errors.Join(err, response.Body.Close())
+}
+
+func parsePathDigest(request *http.Request, name string) (digest.Digest, error) {
+	parsed, err := digest.Parse(request.PathValue(name))
+	if err != nil {
+		return parsed, protocol.NewError(protocol.CodeInvalid, "%v", err)
+	}
+	return parsed, nil
+}
+
+func parseAttempt(request *http.Request) (attempt protocol.Attempt, err error) {
+	attemptID, err := hex.DecodeString(request.PathValue("attempt"))
+	if err != nil || len(attemptID) != len(attempt.AttemptID) {
+		return attempt, protocol.NewError(protocol.CodeInvalid, "the attempt ID is not %d hexadecimal digits", 2*len(attempt.AttemptID))
+	}
+	attempt.AttemptID = protocol.AttemptID(attemptID)
+	attempt.FileDigest, err = parsePathDigest(request, "digest")
+	return attempt, err
+}
+
+func (n *Node) receiveShard(writer http.ResponseWriter, request *http.Request, _ protocol.Peer) error {
+	attempt, err := parseAttempt(request)
+	if err != nil {
+		return err
+	}
+	if request.ContentLength < 1 || request.ContentLength > maxShardSize {
+		return protocol.NewError(protocol.CodeInvalid, "Content-Length is %d; expected 1 to %d", request.ContentLength, maxShardSize)
+	}
+	shard := make([]byte, request.ContentLength)
+	if err := filecache.ReadBody(writer, request, shard); err != nil {
+		return err
+	}
+	if expected := formatShardHeader(n.name, erasure.ComputeShardDigest(shard)); request.Header.Get(protocol.ShardHeader) != expected {
+		return protocol.NewError(protocol.CodeInvalid, "header %s does not match this node and body, %q", protocol.ShardHeader, expected)
+	}
+	return n.disk.writeShard(attempt, shard)
+}
+
+func (n *Node) serveShard(writer http.ResponseWriter, request *http.Request, _ protocol.Peer) error {
+	attempt, err := parseAttempt(request)
+	if err != nil {
+		return err
+	}
+	shard, err := n.disk.Get(attempt)
+	if err != nil {
+		return protocol.NewError(protocol.CodeUnavailable, "read shard: %v", err)
+	}
+	writer.Header().Set("Content-Type", "application/octet-stream")
+	writer.Header().Set("Content-Length", strconv.Itoa(len(shard)))
+	_, _ = writer.Write(shard) // The caller detects an incomplete response.
+	return nil
+}

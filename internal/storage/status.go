@@ -1,0 +1,43 @@
+package storage
+
+import (
+	"cmp"
+	"context"
+	"sync/atomic"
+	"time"
+
+	"cirrus.example/cirrus/internal/protocol"
+)
+
+// statusTimeout bounds the wait for the ledger, so that a node reports even when it is cut off.
+const statusTimeout = time.Second
+
+type counters struct {
+	scrubPasses, corruptShards, repairedShards, collectedShards, refusedUploads atomic.Int64
+}
+
+func (n *Node) getHealth(context.Context, protocol.Peer, protocol.Empty) (protocol.StorageHealth, error) {
+	return protocol.StorageHealth{Name: n.name, IsWritable: n.disk.checkWritable() == nil}, nil
+}
+
+func (n *Node) getStatus(ctx context.Context, caller protocol.Peer, request protocol.Empty) (protocol.StorageStatus, error) {
+	ctx, cancel := context.WithTimeout(ctx, statusTimeout)
+	defer cancel()
+	isCaughtUp := n.catalog.Synchronize(ctx) == nil && n.checkPresence(ctx) == nil
+	health, healthError := n.getHealth(ctx, caller, request)
+	position, positionError := n.catalog.GetPosition()
+	totals, totalsError := n.catalog.GetTotals()
+	status := protocol.StorageStatus{
+		StorageHealth: health, CatalogPosition: position,
+		FileCount: totals.FileCount, FileBytes: totals.FileBytes, StoredBytes: n.disk.GetStoredBytes(),
+		MissingShardCount:   int64(n.repairs.countTasks()),
+		OutdatedLayoutCount: totals.CountOutdated(n.members.GetSnapshot().StorageEpoch),
+		ScrubPassCount:      n.counters.scrubPasses.Load(),
+		CorruptShardCount:   n.counters.corruptShards.Load(),
+		RepairedShardCount:  n.counters.repairedShards.Load(),
+		CollectedShardCount: n.counters.collectedShards.Load(),
+		RefusedUploadCount:  n.counters.refusedUploads.Load(),
+	}
+	status.IsFullyRedundant = isCaughtUp && status.MissingShardCount == 0 && status.OutdatedLayoutCount == 0
+	return status, cmp.Or(healthError, positionError, totalsError)
+}

@@ -1,0 +1,117 @@
+package storage
+
+import (
+	"context"
+	"net/http"
+
+	"cirrus.example/cirrus/internal/batch"
+	"cirrus.example/cirrus/internal/batchfile"
+	"cirrus.example/cirrus/internal/digest"
+	"cirrus.example/cirrus/internal/protocol"
+	"cirrus.example/cirrus/internal/rpc"
+	"cirrus.example/cirrus/internal/schema"
+	"cirrus.example/cirrus/internal/storage/filecache"
+)
+
+// handleUpload makes every check that needs no body before it reads one, and every other check
+// before it writes anything.
+func (n *Node) handleUpload(writer http.ResponseWriter, request *http.Request, caller protocol.Peer) error {
+	ctx := request.Context()
+	var manifest protocol.Signed[protocol.Manifest]
+	if err := rpc.DecodeHeader(request.Header, protocol.ManifestHeader, &manifest); err != nil {
+		return err
+	}
+	tableSchema, err := n.validateManifest(ctx, caller, manifest, request.ContentLength)
+	if err != nil {
+		return err
+	}
+	finishUpload, err := n.admission.Admit(ctx, caller.Name, request.ContentLength)
+	if err != nil {
+		n.counters.refusedUploads.Add(1)
+		return err
+	}
+	defer finishUpload()
+
+	outcome, err := rpc.CallLeader(ctx, n.client, protocol.CheckUpload, manifest.Statement)
+	if protocol.IsTransient(err) {
+		return protocol.NewError(protocol.CodeUnavailable, "%s cannot reach the ledger: %v", n.name, err)
+	}
+	if err == nil && outcome.Release == nil {
+		content := make([]byte, request.ContentLength)
+		if err = filecache.ReadBody(writer, request, content); err == nil {
+			outcome.Release, err = n.publishBatch(ctx, manifest, tableSchema, content)
+		}
+	}
+	if err != nil {
+		return n.translateRefusal(ctx, caller, err)
+	}
+	rpc.WriteResponse(writer, request, outcome.Release)
+	return nil
+}
+
+// translateRefusal sends the site to another node if the ledger refused this node, which has
+// been removed, and not the site.
+func (n *Node) translateRefusal(ctx context.Context, caller protocol.Peer, refusal error) error {
+	if protocol.GetCode(refusal) == protocol.CodeForbidden && n.members.Refresh(ctx) != nil {
+		return protocol.NewError(protocol.CodeUnavailable, "%s cannot register a release of %s: %v", n.name, caller.Name, refusal)
+	}
+	return refusal
+}
+
+func (n *Node) validateManifest(ctx context.Context, caller protocol.Peer, signed protocol.Signed[protocol.Manifest], bodySize int64) (*schema.Schema, error) {
+	manifest := &signed.Statement
+	if manifest.Site != caller.Name {
+		return nil, protocol.NewError(protocol.CodeForbidden, "%s cannot publish a manifest of site %.80q", caller.Name, manifest.Site)
+	}
+	member, err := n.members.FindMember(ctx, caller)
+	if err == nil {
+		err = signed.VerifySignature(member.SigningKey)
+	}
+	if err != nil {
+		return nil, err
+	}
+	tableSchema, err := n.members.FindSchema(ctx, manifest.Table)
+	if err != nil {
+		return nil, err
+	}
+	return tableSchema, validateSize(tableSchema, manifest.RowCount, bodySize)
+}
+
+func validateSize(tableSchema *schema.Schema, rowCount int, bodySize int64) error {
+	if maxSize := batch.ComputeSize(tableSchema, batch.MaxRowCount); rowCount > batch.MaxRowCount || bodySize > int64(maxSize) {
+		return protocol.NewError(protocol.CodeTooLarge, "the batch has %d rows in %d bytes; the limits are %d and %d", rowCount, bodySize, batch.MaxRowCount, maxSize)
+	}
+	if rowCount < 1 {
+		return protocol.NewError(protocol.CodeInvalid, "row_count is %d; expected at least 1", rowCount)
+	}
+	if expected := batch.ComputeSize(tableSchema, rowCount); bodySize != int64(expected) {
+		return protocol.NewError(protocol.CodeInvalid, "Content-Length is %d; expected %d for %d rows", bodySize, expected, rowCount)
+	}
+	return nil
+}
+
+func (n *Node) publishBatch(ctx context.Context, manifest protocol.Signed[protocol.Manifest], tableSchema *schema.Schema, content []byte) (*protocol.Release, error) {
+	if actual := digest.Sum(content); actual != manifest.Statement.ContentDigest {
+		return nil, protocol.NewError(protocol.CodeInvalid, "the body has digest %s, but content_digest is %s", actual, manifest.Statement.ContentDigest)
+	}
+	rows, err := batch.Parse(tableSchema, content)
+	if err != nil {
+		return nil, protocol.NewError(protocol.CodeInvalid, "%v", err)
+	}
+	registration := protocol.ReleaseRegistration{
+		Manifest: manifest, Source: n.GetAddress(), ClassCounts: make([]int, tableSchema.ClassCount()),
+		Inspection: n.inspections.inspectBatch(&manifest.Statement, rows),
+	}
+	for _, label := range rows.Labels() {
+		registration.ClassCounts[label]++
+	}
+	file := filecache.NewFile(batchfile.Encode(rows))
+	// Validators ask this node for the file as soon as the release is registered.
+	n.files.Add(file)
+	var release protocol.Release
+	return &release, n.storeFile(ctx, file, func(ctx context.Context, layout protocol.Layout) (err error) {
+		registration.Layout = layout
+		release, err = rpc.CallLeader(ctx, n.client, protocol.RegisterRelease, registration)
+		return err
+	})
+}
