@@ -1,16 +1,12 @@
 package main
 
 import (
-	"cmp"
 	"errors"
-	"fmt"
-	"net"
 
 	"github.com/spf13/cobra"
 
 	"cirrus.example/cirrus/internal/cli"
 	"cirrus.example/cirrus/internal/coordinator"
-	"cirrus.example/cirrus/internal/pki"
 	"cirrus.example/cirrus/internal/replication"
 )
 
@@ -21,13 +17,9 @@ func init() {
 		Short:   "Run one replica of the ledger",
 		Example: "  cirrus coordinator --dir alliance/coordinator-1",
 		RunE: func(command *cobra.Command, _ []string) error {
-			profile, err := pki.LoadProfile(directory)
+			listener, err := openListener(directory, listenAddress)
 			if err != nil {
 				return err
-			}
-			listener, err := net.Listen("tcp", cmp.Or(listenAddress, profile.Address))
-			if err != nil {
-				return fmt.Errorf("%w; stop the process that uses this address, or set --listen", err)
 			}
 			server, err := coordinator.Open(directory, replication.RestartProcess)
 			if err != nil {

@@ -18,6 +18,7 @@ import (
 	"time"
 
 	"cirrus.example/cirrus/internal/codec"
+	"cirrus.example/cirrus/internal/digest"
 	"cirrus.example/cirrus/internal/pki"
 	"cirrus.example/cirrus/internal/protocol"
 )
@@ -102,6 +103,15 @@ func NewCallHandler[Request, Response any](handler func(context.Context, protoco
 		}
 		return err
 	}
+}
+
+// ParsePathDigest returns the digest in the named wildcard of a request's path.
+func ParsePathDigest(request *http.Request, name string) (digest.Digest, error) {
+	parsed, err := digest.Parse(request.PathValue(name))
+	if err != nil {
+		return parsed, protocol.NewError(protocol.CodeInvalid, "%v", err)
+	}
+	return parsed, nil
 }
 
 func isJSON(request *http.Request) bool { return request.Header.Get("Content-Type") == contentTypeJSON }

@@ -10,6 +10,7 @@ import (
 
 	"cirrus.example/cirrus/internal/digest"
 	"cirrus.example/cirrus/internal/protocol"
+	"cirrus.example/cirrus/internal/rpc"
 	"cirrus.example/cirrus/internal/storage/filecache"
 )
 
@@ -37,7 +38,7 @@ func (l readLimits) getPrioritySlots(validator string) *semaphore.Weighted {
 }
 
 func (n *Node) serveFile(writer http.ResponseWriter, request *http.Request, caller protocol.Peer) error {
-	fileDigest, err := parsePathDigest(request, "digest")
+	fileDigest, err := rpc.ParsePathDigest(request, "digest")
 	if err != nil {
 		return err
 	}

@@ -11,7 +11,6 @@ import (
 	"cirrus.example/cirrus/internal/digest"
 	"cirrus.example/cirrus/internal/protocol"
 	"cirrus.example/cirrus/internal/rpc"
-	"cirrus.example/cirrus/internal/storage/erasure"
 )
 
 const (

@@ -11,7 +11,6 @@ import (
 	"strconv"
 	"time"
 
-	"cirrus.example/cirrus/internal/digest"
 	"cirrus.example/cirrus/internal/protocol"
 	"cirrus.example/cirrus/internal/rpc"
 	"cirrus.example/cirrus/internal/storage/erasure"
@@ -86,21 +85,13 @@ func (p *peer) downloadShard(ctx context.Context, layout *protocol.Layout) ([]by
 	return shard, errors.Join(err, response.Body.Close())
 }
 
-func parsePathDigest(request *http.Request, name string) (digest.Digest, error) {
-	parsed, err := digest.Parse(request.PathValue(name))
-	if err != nil {
-		return parsed, protocol.NewError(protocol.CodeInvalid, "%v", err)
-	}
-	return parsed, nil
-}
-
 func parseAttempt(request *http.Request) (attempt protocol.Attempt, err error) {
 	attemptID, err := hex.DecodeString(request.PathValue("attempt"))
 	if err != nil || len(attemptID) != len(attempt.AttemptID) {
 		return attempt, protocol.NewError(protocol.CodeInvalid, "the attempt ID is not %d hexadecimal digits", 2*len(attempt.AttemptID))
 	}
 	attempt.AttemptID = protocol.AttemptID(attemptID)
-	attempt.FileDigest, err = parsePathDigest(request, "digest")
+	attempt.FileDigest, err = rpc.ParsePathDigest(request, "digest")
 	return attempt, err
 }
 

@@ -14,6 +14,7 @@ import (
 	"cirrus.example/cirrus/internal/consensus"
 	"cirrus.example/cirrus/internal/digest"
 	"cirrus.example/cirrus/internal/protocol"
+	"cirrus.example/cirrus/internal/rpc"
 	"cirrus.example/cirrus/internal/schema"
 	"cirrus.example/cirrus/internal/storage/filecache"
 )
@@ -49,6 +50,14 @@ func (n *Node) serveView(writer http.ResponseWriter, request *http.Request, _ pr
 			model.Kind, model.Table, source.Kind, source.Table)
 	}
 	return n.files.ServeFile(writer, request, n.describeView(model, source))
+}
+
+func (n *Node) findPathEntry(request *http.Request, name string) (*protocol.Entry, error) {
+	fileDigest, err := rpc.ParsePathDigest(request, name)
+	if err != nil {
+		return nil, err
+	}
+	return n.catalog.FindEntry(request.Context(), fileDigest)
 }
 
 func (n *Node) describeView(model, source *protocol.Entry) filecache.Request {

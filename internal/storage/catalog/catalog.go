@@ -23,7 +23,7 @@ import (
 )
 
 const (
-	formatLabel = "cirrus catalog 1 "
+	formatLabel = "cirrus catalog 1"
 
 	// The values under both prefixes are indexes of the pool log.
 	filePrefix      = "f/"
@@ -47,7 +47,7 @@ type Catalog struct {
 // Open opens or creates the catalog in directory. It calls onReplaced for each layout that a
 // newer one replaces.
 func Open(directory string, client *rpc.Client, members *membership.Tracker, onReplaced func(protocol.Attempt)) (*Catalog, error) {
-	store, err := index.Open(directory, formatLabel+client.Identity.PoolKey)
+	store, err := index.Open(directory, formatLabel)
 	return &Catalog{index: store, client: client, members: members, onReplaced: onReplaced}, err
 }
 
@@ -154,7 +154,7 @@ func ScanPublisher(store kv.Reader, table, site string) iter.Seq[int64] {
 
 func indexEntry(store kv.ReadWriter, entry *protocol.Entry) {
 	value := binary.BigEndian.AppendUint64(nil, uint64(entry.Index))
-	if entry.Kind != protocol.EntryRecall {
+	if !entry.FileDigest.IsZero() {
 		store.Set(append([]byte(filePrefix), entry.FileDigest[:]...), value)
 	}
 	if entry.Kind == protocol.EntryBatch {

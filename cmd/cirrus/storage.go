@@ -1,0 +1,53 @@
+package main
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"net"
+
+	"github.com/spf13/cobra"
+
+	"cirrus.example/cirrus/internal/cli"
+	"cirrus.example/cirrus/internal/pki"
+	"cirrus.example/cirrus/internal/storage"
+)
+
+func init() {
+	var directory, listenAddress string
+	var memoryMiB uint32
+	command := &cobra.Command{
+		Use:     "storage",
+		Short:   "Run one storage node",
+		Example: "  cirrus storage --dir alliance/storage-1",
+		RunE: func(command *cobra.Command, _ []string) error {
+			listener, err := openListener(directory, listenAddress)
+			if err != nil {
+				return err
+			}
+			node, err := storage.Open(directory, storage.Options{CacheSize: int64(memoryMiB) << 20})
+			if err != nil {
+				return errors.Join(err, listener.Close())
+			}
+			return node.Run(command.Context(), listener)
+		},
+	}
+	command.Flags().StringVar(&directory, "dir", "", "profile directory of the node; its state is kept in the subdirectory data")
+	command.Flags().StringVar(&listenAddress, "listen", "", "HOST:PORT to listen on (default: the address in the profile)")
+	command.Flags().Uint32Var(&memoryMiB, "memory-mib", storage.DefaultCacheSize>>20, "memory for cached files")
+	cli.RequireFlags(command, "dir")
+	rootCommand.AddCommand(command)
+}
+
+// openListener listens on listenAddress or, if that is empty, on the address in the profile.
+func openListener(profileDirectory, listenAddress string) (net.Listener, error) {
+	profile, err := pki.LoadProfile(profileDirectory)
+	if err != nil {
+		return nil, err
+	}
+	listener, err := net.Listen("tcp", cmp.Or(listenAddress, profile.Address))
+	if err != nil {
+		return nil, fmt.Errorf("%w; stop the process that uses this address, or set --listen", err)
+	}
+	return listener, nil
+}

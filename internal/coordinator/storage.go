@@ -1,0 +1,56 @@
+package coordinator
+
+import (
+	"context"
+
+	"cirrus.example/cirrus/internal/kv"
+	"cirrus.example/cirrus/internal/ledger"
+	"cirrus.example/cirrus/internal/protocol"
+	"cirrus.example/cirrus/internal/rpc"
+	"cirrus.example/cirrus/internal/storage/layoutlog"
+)
+
+func init() {
+	addRoutes(func(s *Server) {
+		handleCommand(s, protocol.RegisterModel, func(model protocol.ModelRegistration) ledger.RegisterModel { return ledger.RegisterModel(model) })
+		handleCommand(s, protocol.ReplaceLayouts, func(replacements []protocol.LayoutReplacement) ledger.ReplaceLayouts { return replacements })
+		handleCommand(s, protocol.AbortAttempts, func(attempts []protocol.Attempt) ledger.AbortAttempts { return attempts })
+		handleCommand(s, protocol.ChangeStorageNodes, func(change protocol.StorageChange) ledger.ChangeStorageNodes {
+			return ledger.ChangeStorageNodes(change)
+		})
+		rpc.Handle(s.router, protocol.GetCatalogChanges, s.getCatalogChanges)
+	})
+}
+
+func (s *Server) getCatalogChanges(ctx context.Context, peer protocol.Peer, request protocol.CatalogRequest) (changes protocol.CatalogChanges, err error) {
+	if request.WaitForChange {
+		// A poll claims nothing about freshness, so it needs no read index.
+		err = s.finishPoll(ctx, peer, s.waitForCatalogChange(ctx, request.CatalogPosition))
+		if err == nil {
+			s.replica.View(func(store kv.Reader) { changes, err = readCatalogChanges(store, request.CatalogPosition) })
+		}
+		if protocol.GetCode(err) != protocol.CodeConflict {
+			return changes, err
+		}
+	}
+	return readLinearizable(ctx, s, func(store kv.Reader) (protocol.CatalogChanges, error) {
+		return readCatalogChanges(store, request.CatalogPosition)
+	})
+}
+
+// waitForCatalogChange wakes for new versions only. Layouts alone are not urgent, because a node
+// asks for one that it needs.
+func (s *Server) waitForCatalogChange(ctx context.Context, known protocol.CatalogPosition) error {
+	driver, err := s.getDriver()
+	if err != nil {
+		return err
+	}
+	return s.changes.waitUntil(ctx, driver, topicVersion, func() bool { return readLocal(s, layoutlog.GetPosition) != known })
+}
+
+func readCatalogChanges(store kv.Reader, known protocol.CatalogPosition) (protocol.CatalogChanges, error) {
+	if position := layoutlog.GetPosition(store); position.Version < known.Version || position.LayoutRevision < known.LayoutRevision {
+		return protocol.CatalogChanges{}, protocol.NewError(protocol.CodeConflict, "the ledger is at %+v, behind the caller's %+v", position, known)
+	}
+	return layoutlog.GetChanges(store, known)
+}
