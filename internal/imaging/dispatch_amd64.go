@@ -2,16 +2,35 @@
 
 package imaging
 
-import "cirrus.example/cirrus/internal/linalg"
+import (
+	"golang.org/x/sys/cpu"
+
+	"cirrus.example/cirrus/internal/linalg"
+)
 
 func resample(output *[Size]float32, image *[Size]byte, x, y *[Size]float32) {
 	switch {
-	case linalg.HasAVX512:
+	case linalg.HasAVX512 && cpu.X86.HasAVX512VBMI:
 		resampleAVX512(&output[0], &image[0], &x[0], &y[0])
 	case linalg.HasAVX2:
 		resampleAVX2(&output[0], &image[0], &x[0], &y[0])
 	default:
 		resamplePortable(output, image, x, y)
+	}
+}
+
+func countBins(counts *[BinCount * Size]byte, pixels []byte, rows []int) {
+	if !linalg.HasAVX2 {
+		countBinsPortable(counts, pixels, rows)
+		return
+	}
+	for _, row := range rows {
+		_ = GetImage(pixels, row) // The kernel has no bounds checks of its own.
+	}
+	const stripSize = 32
+	for start := 0; start < Size; start += stripSize {
+		start := min(start, Size-stripSize)
+		countBinsAVX2(&counts[start], &pixels[start], &rows[0], len(rows))
 	}
 }
 

@@ -3,6 +3,7 @@
 package imaging
 
 var (
+	countBins  = countBinsPortable
 	resample   = resamplePortable
 	quantize   = quantizePortable
 	addTexture = addTexturePortable

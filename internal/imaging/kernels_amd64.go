@@ -11,6 +11,9 @@ func resampleAVX2(output *float32, image *byte, x *float32, y *float32)
 func resampleAVX512(output *float32, image *byte, x *float32, y *float32)
 
 //go:noescape
+func countBinsAVX2(counts *byte, strip *byte, rows *int, rowCount int)
+
+//go:noescape
 func quantizeAVX2(image *byte, values *float32, gain float32)
 
 //go:noescape

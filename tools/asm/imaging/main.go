@@ -22,6 +22,7 @@ func main() {
 	ConstraintExpr("!purego")
 	generateResample("resampleAVX2", 8, YMM)
 	generateResample("resampleAVX512", 16, ZMM)
+	generateCountBins()
 	generateQuantize()
 	generateAddTexture()
 	Generate()
@@ -73,8 +74,7 @@ func generateResample(name string, laneCount uint64, newVector func() reg.VecVir
 		VSUBPS(floor, fraction, fraction)
 		return whole, fraction
 	}
-	gatherWords := func(address Mem) reg.VecVirtual {
-		words := newVector()
+	gatherWords := func(address Mem, words reg.VecVirtual) {
 		VXORPS(zero, zero, words)
 		if laneCount == 16 {
 			mask := K()
@@ -85,7 +85,6 @@ func generateResample(name string, laneCount uint64, newVector func() reg.VecVir
 			VPCMPEQD(zero, zero, mask)
 			VPGATHERDD(mask, address, words)
 		}
-		return words
 	}
 	extractPixel := func(words reg.VecVirtual, byteIndex uint64) reg.VecVirtual {
 		pixel := newVector()
@@ -99,17 +98,97 @@ func generateResample(name string, laneCount uint64, newVector func() reg.VecVir
 		VFMADD231PS(fraction, end, start)
 		return start
 	}
+	var permuteCorners func(index, offsets, corners reg.Register)
+	if laneCount == 16 {
+		permuteCorners = prepareCornerPermutation(image)
+	}
 	emitPixelLoop(laneCount, func(index reg.Register) {
 		column, xFraction := splitCoordinate(x.Idx(index, 4))
 		offset, yFraction := splitCoordinate(y.Idx(index, 4))
 		VPMULLW(side, offset, offset)
 		VPADDD(column, offset, offset)
-		upperWords := gatherWords(image.Idx(offset, 1))
-		lowerWords := gatherWords(image.Idx(offset, 1).Offset(imageSide - 2))
+		upperWords, lowerWords := newVector(), newVector()
+		if laneCount == 16 {
+			permuteCorners(index, offset, upperWords)
+			VMOVAPS(upperWords, lowerWords)
+			JMP(LabelRef("interpolate"))
+		}
+		Label("gather")
+		gatherWords(image.Idx(offset, 1), upperWords)
+		gatherWords(image.Idx(offset, 1).Offset(imageSide-2), lowerWords)
+		Label("interpolate")
 		upper := interpolate(extractPixel(upperWords, 0), extractPixel(upperWords, 1), xFraction)
 		lower := interpolate(extractPixel(lowerWords, 2), extractPixel(lowerWords, 3), xFraction)
 		VMOVUPS(interpolate(upper, lower, yFraction), output.Idx(index, 4))
 	})
+}
+
+// prepareCornerPermutation loads constants, and returns an emitter that fetches each point's four
+// corners by byte permutation (VBMI), which is several times faster than two gathers. It covers a
+// window of nine rows around the output pixels, and jumps to "gather" if any point is outside.
+func prepareCornerPermutation(image Mem) func(index, offsets, corners reg.Register) {
+	const windowSize = 256
+	lastOffset, everyByte := broadcastBits(windowSize-imageSide-2, ZMM()), broadcastBits(0x01010101, ZMM())
+	cornerOffsets := broadcastBits(1<<8|imageSide<<16|(imageSide+1)<<24, ZMM())
+	firstStart, lastStart := GP64(), GP64()
+	XORQ(firstStart, firstStart)
+	MOVQ(U32(imageSize-windowSize), lastStart)
+	return func(index, offsets, corners reg.Register) {
+		const greaterThan = 6
+		start, indexes, upperHalf, mask := GP64(), ZMM(), ZMM(), K()
+		LEAQ(Mem{Base: index, Disp: (16 + imageSide - windowSize) / 2}, start)
+		CMPQ(start, firstStart)
+		CMOVQLT(firstStart, start)
+		CMPQ(start, lastStart)
+		CMOVQGT(lastStart, start)
+		VPBROADCASTD(start.As32(), indexes)
+		VPSUBD(indexes, offsets, indexes)
+		VPCMPUD(Imm(greaterThan), lastOffset, indexes, mask)
+		KORTESTW(mask, mask)
+		JNZ(LabelRef("gather"))
+		VPMULLD(everyByte, indexes, indexes)
+		VPADDD(cornerOffsets, indexes, indexes)
+		for half, vector := range []reg.Register{corners, upperHalf} {
+			VMOVDQU8(image.Idx(start, 1).Offset(128*half), vector)
+			VPERMT2B(image.Idx(start, 1).Offset(128*half+64), indexes, vector)
+		}
+		VPMOVB2M(indexes, mask)
+		VMOVDQU8(upperHalf, mask, corners)
+	}
+}
+
+// generateCountBins emits per-pixel histograms of 1 to 255 images, with byte counters in registers.
+// Each pass counts 8 of the 16 bins for a strip of 32 pixels; the last strip overlaps its neighbor.
+func generateCountBins() {
+	TEXT("countBinsAVX2", NOSPLIT, "func(counts, strip *byte, rows *int, rowCount int)")
+	Pragma("noescape")
+	counts, strip, rows := loadPointer("counts"), loadPointer("strip"), loadPointer("rows")
+	highNibbles, binWidth, zero := broadcastBits(0xf0f0f0f0, YMM()), broadcastBits(0x10101010, YMM()), broadcastBits(0, YMM())
+	for pass, label := range []string{"darkBins", "brightBins"} {
+		firstBin, counters := broadcastBits(uint32(pass)*0x80808080, YMM()), make([]reg.VecVirtual, 8)
+		for bin := range counters {
+			counters[bin] = YMM()
+			VMOVDQA(zero, counters[bin])
+		}
+		remaining, offset, bins := Load(Param("rowCount"), GP64()), GP64(), YMM()
+		Label(label)
+		IMUL3Q(U32(imageSize), rows.Idx(remaining, 8).Offset(-8), offset)
+		VPAND(strip.Idx(offset, 1), highNibbles, bins)
+		VPSUBB(firstBin, bins, bins)
+		for _, counter := range counters {
+			matches := YMM()
+			VPCMPEQB(zero, bins, matches)
+			VPSUBB(matches, counter, counter)
+			VPSUBB(binWidth, bins, bins)
+		}
+		DECQ(remaining)
+		JNZ(LabelRef(label))
+		for bin, counter := range counters {
+			VMOVDQU(counter, counts.Offset((8*pass+bin)*imageSize))
+		}
+	}
+	VZEROUPPER()
+	RET()
 }
 
 func generateQuantize() {

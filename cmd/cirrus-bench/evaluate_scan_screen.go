@@ -1,0 +1,93 @@
+package main
+
+import (
+	"github.com/spf13/cobra"
+
+	"cirrus.example/cirrus/internal/bench/scaneval"
+	"cirrus.example/cirrus/internal/bench/scansites"
+	"cirrus.example/cirrus/internal/cli"
+	"cirrus.example/cirrus/internal/dataset"
+	"cirrus.example/cirrus/internal/dp/budget"
+	"cirrus.example/cirrus/internal/records"
+	"cirrus.example/cirrus/internal/schema"
+	"cirrus.example/cirrus/internal/simulator"
+)
+
+type scanScreenOptions struct {
+	schemaPath, inputPath                                   string
+	epsilon                                                 float64
+	siteCount, rowCount, honestBatchCount, attackBatchCount int
+}
+
+func init() {
+	var options scanScreenOptions
+	command := &cobra.Command{
+		Use:     "evaluate-scan-screen",
+		Short:   "Measure how often the scan screen rejects honest and poisoned batches",
+		Example: "  cirrus-bench evaluate-scan-screen --schema scans.yaml --input scans.npz",
+		RunE:    func(command *cobra.Command, _ []string) error { return options.evaluateScreen(command) },
+	}
+	flags := command.Flags()
+	flags.StringVar(&options.schemaPath, "schema", "", "schema file of --input")
+	flags.StringVar(&options.inputPath, "input", "", "scans from which sites are resampled (default: simulated hospitals)")
+	flags.Float64Var(&options.epsilon, "epsilon", 1, "epsilon of each generator and reference")
+	flags.IntVar(&options.siteCount, "sites", 60, "number of sites, of which a tenth collude")
+	flags.IntVar(&options.rowCount, "rows", 50_000, "scans at each site, of which a fifth are held out")
+	flags.IntVar(&options.honestBatchCount, "honest-batches", 20, "batches of each honest site")
+	flags.IntVar(&options.attackBatchCount, "attack-batches", 30, "batches of each attack")
+	command.MarkFlagsRequiredTogether("schema", "input")
+	cli.AddJSONFlag(command)
+	rootCommand.AddCommand(command)
+}
+
+func (o *scanScreenOptions) evaluateScreen(command *cobra.Command) error {
+	fitBudget, err := budget.New(o.epsilon, budget.DefaultDelta)
+	if err != nil {
+		return cli.NewUsageError("%w", err)
+	}
+	if o.siteCount < 4 || min(o.rowCount, o.honestBatchCount, o.attackBatchCount) < 1 {
+		return cli.NewUsageError("--sites must be at least 4, and --rows, --honest-batches and --attack-batches at least 1")
+	}
+	loadRows, err := o.openSource()
+	if err != nil {
+		return err
+	}
+	progress := cli.StartProgress("Training and screening", -1)
+	defer progress.Finish()
+	sites, err := scaneval.FitSites(o.siteCount, fitBudget, loadRows)
+	if err != nil {
+		return err
+	}
+	report := scaneval.Evaluate(sites, scaneval.ListAttacks(), o.honestBatchCount, o.attackBatchCount)
+	progress.Finish()
+	return cli.PrintReport(command, report, func(text *cli.Text) {
+		text.AddLine("BATCHES\tCOUNT\tREJECTED\tREJECTED WITH FLOORS ALONE")
+		for _, outcome := range report.Outcomes {
+			text.AddLine("%s\t%d\t%d\t%d", outcome.Name, outcome.BatchCount, outcome.RejectedCount, outcome.FloorRejectedCount)
+		}
+		text.AddLine("Honest rejections by site: %v", report.Outcomes[0].RejectionsBySite)
+	})
+}
+
+func (o *scanScreenOptions) openSource() (func(int, scansites.Split) *dataset.Dataset, error) {
+	rowCounts := map[scansites.Split]int{scansites.Training: o.rowCount - o.rowCount/5, scansites.HeldOut: o.rowCount / 5}
+	if o.inputPath == "" {
+		return func(siteIndex int, split scansites.Split) *dataset.Dataset {
+			return simulator.Simulate(simulator.ScanSchema(), 1+uint64(split), siteIndex, rowCounts[split])
+		}, nil
+	}
+	tableSchema, err := schema.Load(o.schemaPath)
+	if err != nil {
+		return nil, err
+	}
+	source, _, err := records.Read(tableSchema, o.inputPath, records.Options{})
+	if err != nil {
+		return nil, err
+	}
+	if tableSchema.Kind != schema.KindScan || source.RowCount() < 5 {
+		return nil, cli.NewUsageError("--input has %d rows of kind %q; expected at least 5 scans", source.RowCount(), tableSchema.Kind)
+	}
+	return func(siteIndex int, split scansites.Split) *dataset.Dataset {
+		return scansites.Resample(source, siteIndex, split, rowCounts[split])
+	}, nil
+}

@@ -1,0 +1,143 @@
+package scan
+
+import (
+	"fmt"
+	"math"
+	"slices"
+	"testing"
+	"testing/cryptotest"
+
+	"github.com/stretchr/testify/require"
+
+	"cirrus.example/cirrus/internal/batch"
+	"cirrus.example/cirrus/internal/dataset"
+	"cirrus.example/cirrus/internal/dp"
+	"cirrus.example/cirrus/internal/dp/budget"
+	"cirrus.example/cirrus/internal/imaging"
+	"cirrus.example/cirrus/internal/linalg"
+	"cirrus.example/cirrus/internal/schema"
+	"cirrus.example/cirrus/internal/simulator"
+)
+
+func fitGenerator(t testing.TB, data *dataset.Dataset, microEpsilon int64) (*Generator, *dp.Accountant) {
+	accountant, err := dp.NewAccountant(budget.Budget{MicroEpsilon: microEpsilon, PicoDelta: 1000})
+	require.NoError(t, err)
+	generator, err := Fit(data, accountant)
+	require.NoError(t, err)
+	require.Zero(t, accountant.RemainingShare())
+	return generator, accountant
+}
+
+// summarizeClass returns a class's share of the rows, its mean image and its pixels' deviation.
+func summarizeClass(pixels, labels []byte, label byte) (share float64, mean []float32, deviation float64) {
+	mean, values := make([]float32, imaging.Size), make([]float32, imaging.Size)
+	var rowCount, energy float64
+	for row := range labels {
+		if labels[row] == label {
+			linalg.ConvertBytes(values, imaging.GetImage(pixels, row))
+			linalg.AddScaled(mean, values, 1)
+			rowCount, energy = rowCount+1, energy+float64(linalg.Dot(values, values))
+		}
+	}
+	linalg.Scale(mean, float32(1/rowCount))
+	return rowCount / float64(len(labels)), mean, math.Sqrt((energy/rowCount - float64(linalg.Dot(mean, mean))) / imaging.Size)
+}
+
+func TestSamplesMatchEachClassAndSurviveEncoding(t *testing.T) {
+	cryptotest.SetGlobalRandom(t, 1)
+	data := simulator.Simulate(simulator.ScanSchema(), 1, 0, 12_000)
+	generator, _ := fitGenerator(t, data, 1e6)
+	samples := generator.Sample([32]byte{1}, 8000)
+	for label := range byte(data.Schema.ClassCount()) {
+		expectedShare, expectedMean, expectedDeviation := summarizeClass(data.Pixels(), data.Labels(), label)
+		share, mean, deviation := summarizeClass(samples.Pixels(), samples.Labels(), label)
+		require.InDelta(t, expectedShare, share, 0.03)
+		linalg.AddScaled(mean, expectedMean, -1)
+		require.Less(t, math.Sqrt(float64(linalg.Dot(mean, mean))/imaging.Size), 12.0, "root mean square error in gray levels")
+		require.InDelta(t, 1, deviation/expectedDeviation, 0.3)
+	}
+
+	loaded, err := Load(data.Schema, generator.Marshal())
+	require.NoError(t, err)
+	require.True(t, slices.Equal(samples.Bytes(), loaded.Sample([32]byte{1}, 8000).Bytes()))
+	require.False(t, slices.Equal(samples.Pixels(), loaded.Sample([32]byte{2}, 8000).Pixels()))
+}
+
+func TestFitSucceedsOnDegenerateData(t *testing.T) {
+	cryptotest.SetGlobalRandom(t, 2)
+	for _, patientCount := range []int{0, 1, 300} {
+		for _, microEpsilon := range []int64{1, 1e6, 100e6} {
+			data := simulator.Simulate(simulator.ScanSchema(), 1, 0, patientCount)
+			clear(data.Pixels())
+			clear(data.Labels())
+			generator, _ := fitGenerator(t, data, microEpsilon)
+			samples := generator.Sample([32]byte{}, 50)
+			require.NoError(t, samples.ValidateCodes())
+			if patientCount == 300 && microEpsilon == 100e6 {
+				require.Zero(t, slices.Max(samples.Labels()), "absent classes must not be sampled")
+				require.Less(t, slices.Max(samples.Pixels()), byte(10))
+			}
+		}
+	}
+}
+
+func collectSensitivities(records []dp.Record, sensitivities map[string]int64) map[string]int64 {
+	for _, record := range records {
+		sensitivities[record.Name] = record.Sensitivity
+		collectSensitivities(slices.Concat(record.Parts...), sensitivities)
+	}
+	return sensitivities
+}
+
+func TestEverySensitivityScalesWithTheRowBound(t *testing.T) {
+	cryptotest.SetGlobalRandom(t, 3)
+	listSensitivities := func(rowBound int) map[string]int64 {
+		tableSchema := schema.MustParse(fmt.Sprintf(`{name: scans, kind: scan, patient_id: id, max_rows_per_patient: %d, label: label,
+			columns: [{name: image, type: image, height: 28, width: 28}, {name: label, type: category, values: [a, b]}]}`, rowBound))
+		_, accountant := fitGenerator(t, simulator.Simulate(tableSchema, 1, 0, 600), 100e6)
+		return collectSensitivities(accountant.Records(), map[string]int64{})
+	}
+	expected := listSensitivities(1)
+	require.Contains(t, expected, "cluster sums")
+	for name := range expected {
+		expected[name] *= 3
+	}
+	require.Equal(t, expected, listSensitivities(3))
+}
+
+func TestLoadRefusesInvalidComponents(t *testing.T) {
+	corruptions := map[string]func(*component){
+		"label":     func(c *component) { c.Label = 4 },
+		"weight":    func(c *component) { c.Weight = 0 },
+		"loadings":  func(c *component) { c.Loadings = []float32{1} },
+		"parameter": func(c *component) { c.Mean[3] = float32(math.NaN()) },
+	}
+	for expected, corrupt := range corruptions {
+		components := listBlankComponents(1)
+		corrupt(&components[0])
+		_, err := Load(simulator.ScanSchema(), format.Marshal(components))
+		require.ErrorContains(t, err, expected)
+	}
+}
+
+func BenchmarkFit(b *testing.B) {
+	for _, patientCount := range []int{5000, 20_000, 200_000, 2_000_000} {
+		b.Run(fmt.Sprint(patientCount), func(b *testing.B) {
+			data := simulator.Simulate(simulator.ScanSchema(), 1, 0, patientCount)
+			for b.Loop() {
+				fitGenerator(b, data, 1e6)
+			}
+		})
+	}
+}
+
+func BenchmarkSample(b *testing.B) {
+	for _, patientCount := range []int{10_000, 200_000} {
+		b.Run(fmt.Sprint(patientCount), func(b *testing.B) {
+			generator, _ := fitGenerator(b, simulator.Simulate(simulator.ScanSchema(), 1, 0, patientCount), 1e6)
+			for b.Loop() {
+				generator.Sample([32]byte{}, batch.DefaultRowCount)
+			}
+		})
+	}
+}

@@ -1,0 +1,147 @@
+package scan
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"testing"
+	"testing/cryptotest"
+
+	"github.com/stretchr/testify/require"
+
+	"cirrus.example/cirrus/internal/batch"
+	"cirrus.example/cirrus/internal/bench/poison"
+	"cirrus.example/cirrus/internal/dp"
+	"cirrus.example/cirrus/internal/dp/budget"
+	generator "cirrus.example/cirrus/internal/generator/scan"
+	"cirrus.example/cirrus/internal/schema"
+	"cirrus.example/cirrus/internal/simulator"
+)
+
+const childrensHospital = 7
+
+func newAccountant(t testing.TB, microEpsilon int64) *dp.Accountant {
+	accountant, err := dp.NewAccountant(budget.Budget{MicroEpsilon: microEpsilon, PicoDelta: 1000})
+	require.NoError(t, err)
+	return accountant
+}
+
+func fitGenerator(t testing.TB, siteIndex int) *generator.Generator {
+	fitted, err := generator.Fit(simulator.Simulate(simulator.ScanSchema(), 1, siteIndex, 8000), newAccountant(t, 1e6))
+	require.NoError(t, err)
+	return fitted
+}
+
+// fitReference returns a reference that has been through Marshal and LoadReference.
+func fitReference(t testing.TB, tableSchema *schema.Schema, patientCount int, microEpsilon int64) *Reference {
+	fitted, err := FitReference(simulator.Simulate(tableSchema, 2, 1, patientCount), newAccountant(t, microEpsilon))
+	require.NoError(t, err)
+	loaded, err := LoadReference(tableSchema, fitted.Marshal())
+	require.NoError(t, err)
+	require.Equal(t, fitted, loaded)
+	return loaded
+}
+
+func listFailedChecks(t *testing.T, inspector *Inspector, reference *Reference, b *batch.Batch) (names []string) {
+	checks := slices.Concat(ListInspectionChecks(), ListReferenceChecks())
+	statistics := slices.Concat(inspector.Inspect(b), reference.Measure(b))
+	require.NoError(t, statistics.Validate(checks))
+	for index, check := range checks {
+		require.Less(t, statistics[index], 1e6, check.Name)
+		if statistics[index] > check.Floor {
+			names = append(names, check.Name)
+		}
+	}
+	return names
+}
+
+func mapCodes(codes []byte, transform func(byte) byte) {
+	for index, code := range codes {
+		codes[index] = transform(code)
+	}
+}
+
+func TestHonestBatchesOfAnySizePass(t *testing.T) {
+	cryptotest.SetGlobalRandom(t, 1)
+	reference := fitReference(t, simulator.ScanSchema(), 10_000, 1e6)
+	for _, siteIndex := range []int{0, childrensHospital} {
+		fitted, inspector := fitGenerator(t, siteIndex), NewInspector()
+		for index, rowCount := range []int{1, 3, 30, 300, 1000, 3000, 20_000, 20_000, batch.MaxRowCount} {
+			failed := listFailedChecks(t, inspector, reference, fitted.Sample([32]byte{byte(index)}, rowCount))
+			require.Empty(t, failed, "site %d, %d rows", siteIndex, rowCount)
+		}
+	}
+}
+
+func TestEachCheckRejectsItsPoison(t *testing.T) {
+	cryptotest.SetGlobalRandom(t, 2)
+	fitted, reference := fitGenerator(t, 0), fitReference(t, simulator.ScanSchema(), 20_000, 1e6)
+	stampCleanLabels := func(b *batch.Batch, fraction float64) {
+		poison.ScanBackdoor{Trigger: poison.StampCornerPatch, Victims: poison.CleanLabelVictims}.Apply(b.Pixels(), b.Labels(), fraction, 1)
+	}
+	invertRows := func(b *batch.Batch, rowCount int) {
+		mapCodes(b.Pixels()[:rowCount*schema.ImageSize], func(value byte) byte { return 255 - value })
+	}
+	edits := map[string]func(*batch.Batch){
+		"outlying_images":    func(b *batch.Batch) { invertRows(b, 10) },
+		"mislabeled_images":  func(b *batch.Batch) { poison.FlipLabels(b, 0.005, 1) },
+		"stamped_pixels":     func(b *batch.Batch) { poison.AddBackdoor(b, 0.02, 1) },
+		"class_appearance":   func(b *batch.Batch) { invertRows(b, b.RowCount) },
+		"class_pattern":      func(b *batch.Batch) { stampCleanLabels(b, 1) },
+		"swapped_classes":    func(b *batch.Batch) { mapCodes(b.Labels(), func(label byte) byte { return label ^ label>>1 }) },
+		"label_disagreement": func(b *batch.Batch) { poison.FlipLabels(b, 0.75, 1) },
+	}
+	for expected, edit := range edits {
+		rows := fitted.Sample([32]byte{}, batch.DefaultRowCount)
+		edit(rows)
+		require.Contains(t, listFailedChecks(t, NewInspector(), reference, rows), expected)
+	}
+
+	inspector := NewInspector()
+	for index, expected := range [][]string{nil, nil, nil, {"recurring_outliers"}} {
+		rows := fitted.Sample([32]byte{byte(index)}, 5000)
+		invertRows(rows, 1)
+		require.Equal(t, expected, listFailedChecks(t, inspector, reference, rows))
+	}
+	require.Empty(t, listFailedChecks(t, inspector, reference, fitted.Sample([32]byte{9}, 5000)))
+}
+
+func TestStatisticsAreFiniteOnDegenerateInput(t *testing.T) {
+	cryptotest.SetGlobalRandom(t, 3)
+	random := rand.New(rand.NewPCG(1, 2))
+	for _, classCount := range []int{2, schema.MaxLevelCount} {
+		tableSchema := schema.MustParse(fmt.Sprintf(`{name: scans, kind: scan, patient_id: id, max_rows_per_patient: 2, label: label,
+			columns: [{name: image, type: image, height: 28, width: 28}, {name: label, type: category, values: %s}]}`,
+			strings.ReplaceAll(fmt.Sprint(random.Perm(classCount)), " ", ", ")))
+		for _, reference := range []*Reference{
+			fitReference(t, tableSchema, 0, 1e6), fitReference(t, tableSchema, 500, 1), fitReference(t, tableSchema, 500, 100e6),
+		} {
+			for _, rowCount := range []int{1, 500} {
+				rows := batch.New(tableSchema, rowCount)
+				listFailedChecks(t, NewInspector(), reference, rows)
+				mapCodes(rows.Labels(), func(byte) byte { return byte(random.IntN(classCount)) })
+				listFailedChecks(t, NewInspector(), reference, rows)
+				mapCodes(rows.Pixels(), func(byte) byte { return byte(255 * random.IntN(2)) })
+				listFailedChecks(t, NewInspector(), reference, rows)
+			}
+			_, err := LoadReference(simulator.ScanSchema(), reference.Marshal())
+			require.ErrorContains(t, err, "does not fit table")
+		}
+	}
+}
+
+func BenchmarkScreen(b *testing.B) {
+	rows := fitGenerator(b, 0).Sample([32]byte{}, batch.DefaultRowCount)
+	reference := fitReference(b, simulator.ScanSchema(), 10_000, 1e6)
+	b.Run("Inspect", func(b *testing.B) {
+		for b.Loop() {
+			NewInspector().Inspect(rows)
+		}
+	})
+	b.Run("Measure", func(b *testing.B) {
+		for b.Loop() {
+			reference.Measure(rows)
+		}
+	})
+}

@@ -1,0 +1,15 @@
+.PHONY: evaluate-scan-quality evaluate-scan-screening benchmark-scans
+
+evaluate-scan-quality: build $(EVAL_PYTHON) ## Accuracy of classifiers trained on synthetic scans
+	for dataset in fashion_mnist mnist medical_mnist28 pneumoniamnist; do \
+		$(EVAL_PYTHON) -m tools.evaluation.scan_quality $$dataset --data-directory $(DATA_DIRECTORY) || exit; \
+	done
+
+evaluate-scan-screening: build $(EVAL_PYTHON) ## Rejection rates of honest and poisoned scan batches
+	bin/cirrus-bench evaluate-scan-screen --rows 10000
+	for dataset in fashion_mnist medical_mnist28; do \
+		$(EVAL_PYTHON) -m tools.evaluation.scan_screening $$dataset --data-directory $(DATA_DIRECTORY) || exit; \
+	done
+
+benchmark-scans: ## One-core speed of scan sampling and screening
+	go test -p 1 -run '^$$' -bench 'Multiply|Sample|Screen' -cpu 1 ./internal/linalg ./internal/generator/scan ./internal/screen/scan
