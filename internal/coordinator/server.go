@@ -142,7 +142,10 @@ func (s *Server) Run(ctx context.Context, listener net.Listener) error {
 func (s *Server) handleResults(results []any) {
 	hasNewVersion := false
 	for _, untyped := range results {
-		result := untyped.(*ledger.Result)
+		result, isCommand := untyped.(*ledger.Result)
+		if !isCommand {
+			result = &ledger.Result{HasNewDirectory: true} // The coordinators changed.
+		}
 		if result.HasNewDirectory {
 			s.invalidateDirectory()
 		}

@@ -87,6 +87,19 @@ func (g *testGroup) createMember() *testMember {
 	return member
 }
 
+// startNewMember starts a replica that is not in the genesis.
+func (g *testGroup) startNewMember() *testMember {
+	member := g.createMember()
+	issuer, err := pki.LoadIssuer(filepath.Join(g.directory, pki.OperatorName))
+	require.NoError(g.t, err)
+	profile, err := pki.LoadProfile(g.members[0].directory)
+	require.NoError(g.t, err)
+	profile.Name, profile.Address, profile.Genesis = filepath.Base(member.directory), member.socket.Addr().String(), nil
+	require.NoError(g.t, issuer.CreateProfile(member.directory, profile))
+	g.startMember(member)
+	return member
+}
+
 func (m *testMember) getDataDirectory() string { return filepath.Join(m.directory, pki.DataDirectory) }
 
 func (g *testGroup) makeConfig(member *testMember) Config {

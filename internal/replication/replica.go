@@ -50,7 +50,8 @@ type Config struct {
 	Client  *rpc.Client
 	Machine StateMachine
 	// OnApplied, if set, receives the results of commands on every replica, in log order, after
-	// View shows their writes and before Propose returns. results may be empty. It must not block.
+	// View shows their writes and before Propose returns. The result of a membership change is nil.
+	// It must not block.
 	OnApplied func(results []any)
 	// OnSnapshot, if set, is called on the goroutine of Machine after the state was replaced.
 	OnSnapshot func()

@@ -2,18 +2,14 @@ package replication
 
 import (
 	"context"
-	"fmt"
 	"os"
 	"path/filepath"
 	"slices"
-	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
-	"golang.org/x/sync/errgroup"
 
-	"cirrus.example/cirrus/internal/pki"
 	"cirrus.example/cirrus/internal/protocol"
 )
 
@@ -139,17 +135,9 @@ func TestLeaderIsReplacedByANewMemberWhileServing(t *testing.T) {
 	t.Parallel()
 	group := newTestGroup(t, 1, 0)
 	group.commitCommands(0, 5)
-	founder, successor := group.members[0], group.createMember()
+	founder, successor := group.members[0], group.startNewMember()
 	removeFounder := func(ctx context.Context, leader *Replica) error { return leader.RemoveMember(ctx, founder.self.Name) }
 	require.Equal(t, protocol.CodeConflict, protocol.GetCode(group.callLeader(removeFounder)))
-
-	issuer, err := pki.LoadIssuer(filepath.Join(group.directory, pki.OperatorName))
-	require.NoError(t, err)
-	profile, err := pki.LoadProfile(founder.directory)
-	require.NoError(t, err)
-	profile.Name, profile.Address, profile.Genesis = "coordinator-2", successor.socket.Addr().String(), nil
-	require.NoError(t, issuer.CreateProfile(successor.directory, profile))
-	group.startMember(successor)
 	for range 2 {
 		require.NoError(t, group.callLeader(func(ctx context.Context, leader *Replica) error { return leader.AddMember(ctx, successor.self) }))
 		require.NoError(t, group.callLeader(removeFounder))
@@ -157,31 +145,6 @@ func TestLeaderIsReplacedByANewMemberWhileServing(t *testing.T) {
 	founder.stop()
 	group.commitCommands(5, 10)
 	require.Equal(t, []protocol.Node{successor.self}, successor.readStatus().Members)
-	err = group.callLeader(func(ctx context.Context, leader *Replica) error { return leader.AddMember(ctx, founder.self) })
+	err := group.callLeader(func(ctx context.Context, leader *Replica) error { return leader.AddMember(ctx, founder.self) })
 	require.Equal(t, protocol.CodeConflict, protocol.GetCode(err))
-}
-
-// BenchmarkPropose commits 300-byte commands on five replicas.
-func BenchmarkPropose(b *testing.B) {
-	for _, clientCount := range []int{1, 16, 256} {
-		b.Run(fmt.Sprintf("clients=%d", clientCount), func(b *testing.B) {
-			group := newTestGroup(b, 5, 0)
-			group.waitForFollower()
-			leader := group.waitForLeader()
-			var sequence atomic.Int64
-			var clients errgroup.Group
-			b.ResetTimer()
-			for range clientCount {
-				clients.Go(func() (err error) {
-					for number := sequence.Add(1); err == nil && number <= int64(b.N); number = sequence.Add(1) {
-						_, err = leader.Propose(b.Context(), fmt.Appendf(nil, "%-300d", number))
-					}
-					return err
-				})
-			}
-			require.NoError(b, clients.Wait())
-			b.StopTimer()
-			b.ReportMetric(float64(b.N)/b.Elapsed().Seconds(), "commands/s")
-		})
-	}
 }

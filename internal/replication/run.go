@@ -5,7 +5,6 @@ import (
 	"errors"
 	"log/slog"
 	"os"
-	"slices"
 	"sync"
 	"syscall"
 	"time"
@@ -119,7 +118,7 @@ func (r *Replica) scrubStore(ctx context.Context) {
 		if pairs, isLast := core.ReadPairs(r.store, start, chunkSize); isLast {
 			start, delay = nil, scrubInterval
 		} else {
-			start, delay = slices.Concat(pairs[len(pairs)-1].Key, []byte{0}), scrubChunkInterval
+			start, delay = core.GetKeyAfter(pairs), scrubChunkInterval
 		}
 	}
 }

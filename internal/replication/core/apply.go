@@ -27,6 +27,7 @@ func (n *Node) applyEntries(entries []*raftpb.Entry) {
 			var applied outcome
 			if isMembershipEntry(entry) {
 				applied.sequence = n.applyMembership(transaction, state, entry)
+				results = append(results, nil)
 			} else if len(entry.Data) >= sequenceSize {
 				applied.sequence = binary.BigEndian.Uint64(entry.Data)
 				if command := entry.Data[sequenceSize:]; len(command) > 0 {
@@ -42,8 +43,9 @@ func (n *Node) applyEntries(entries []*raftpb.Entry) {
 		stored.Applied = getPosition(entries[len(entries)-1])
 		stored.Commit = max(stored.Commit, stored.Applied.Index)
 	})
-	// A membership change has no result, but it changes the state too.
-	n.config.OnApplied(results)
+	if len(results) > 0 {
+		n.config.OnApplied(results)
+	}
 	for _, applied := range outcomes {
 		n.leadership.finishProposal(applied.sequence, applied.result, nil)
 	}

@@ -1,8 +1,6 @@
 package core
 
 import (
-	"slices"
-
 	"go.etcd.io/raft/v3/raftpb"
 
 	"cirrus.example/cirrus/internal/protocol"
@@ -86,7 +84,7 @@ func (n *Node) receiveState(chunk *CopyChunk) {
 	if state.IsLast {
 		request.NextIndex = state.Applied.Index + 1
 	} else {
-		request.NextKey = slices.Concat(state.Pairs[len(state.Pairs)-1].Key, []byte{0})
+		request.NextKey = GetKeyAfter(state.Pairs)
 	}
 	n.sendCopyRequest() // The source reads the next chunk while this one is written.
 	n.log.store.Update(false, func(transaction Transaction) { stagePairs(transaction, state.Pairs, chunk.Sequence == 0) })

@@ -49,7 +49,10 @@ type Override struct {
 // other members become learners. Entries that were committed without this node are lost.
 func (n *Node) ForceQuorum(override Override) error {
 	stored := &n.log.metadata
-	if override.State != nil {
+	switch {
+	case override.State != nil && stored.HasRecovered:
+		return errors.New("this coordinator holds a ledger, which may be newer than the backup; force a quorum with it, or move its data directory elsewhere")
+	case override.State != nil:
 		n.log.store.Update(false, func(transaction Transaction) { stagePairs(transaction, nil, true) })
 		for pairs, err := range override.State {
 			if err != nil {
@@ -57,11 +60,11 @@ func (n *Node) ForceQuorum(override Override) error {
 			}
 			n.log.store.Update(false, func(transaction Transaction) { stagePairs(transaction, pairs, false) })
 		}
-	} else if stored.HasRecovered {
+	case stored.HasRecovered:
 		// The lost majority may have committed any entry of the log.
 		stored.Commit = stored.Last.Index
 		n.applyCommittedEntries()
-	} else {
+	default:
 		return errors.New("this coordinator holds no ledger; use a surviving coordinator or a backup")
 	}
 	n.log.update(true, func(transaction Transaction) {

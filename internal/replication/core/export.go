@@ -66,6 +66,14 @@ func ReadPairs(state kv.Reader, start []byte, chunkSize int) (pairs []Pair, isLa
 	return pairs, true
 }
 
+// GetKeyAfter returns the start at which ReadPairs continues after pairs.
+func GetKeyAfter(pairs []Pair) []byte {
+	if len(pairs) == 0 {
+		return nil
+	}
+	return append(bytes.Clone(pairs[len(pairs)-1].Key), 0)
+}
+
 func (n *Node) expireExports() {
 	for name, export := range n.exports {
 		if n.tickCount-export.lastRequestTick > exportTimeoutTicks {

@@ -51,6 +51,7 @@ type Config struct {
 	Logger *slog.Logger
 	Send   func(address string, message *Message)
 	// OnApplied receives the results of commands, in log order, once Store shows their writes.
+	// The result of a membership change is nil.
 	OnApplied func(results []any)
 	// OnSnapshot is called after the state was replaced by a peer's.
 	OnSnapshot func()

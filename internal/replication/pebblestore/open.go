@@ -14,6 +14,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"cirrus.example/cirrus/internal/durable"
+	"cirrus.example/cirrus/internal/kv/pebblekv"
 )
 
 const (
@@ -38,25 +39,41 @@ func Open(directory string, onFatal func(error)) (*Store, error) {
 	if err != nil {
 		return nil, fmt.Errorf("lock %s; stop the coordinator that uses it: %w", directory, err)
 	}
-	monitor := &monitor{path: path, onFatal: onFatal}
-	database, err := openDatabase(monitor)
+	store, err := openDatabase(path, onFatal)
 	if isCorruption(err) {
 		if err = quarantineDatabase(path, err); err == nil {
-			database, err = openDatabase(monitor)
+			store, err = openDatabase(path, onFatal)
 		}
 	}
 	if err != nil {
 		return nil, errors.Join(fmt.Errorf("open %s: %w", path, err), lock.Close())
 	}
-	return &Store{reader{database, monitor}, database, lock}, nil
+	store.lock = lock
+	return store, nil
 }
 
-func openDatabase(monitor *monitor) (*pebble.DB, error) {
-	if _, err := os.Stat(filepath.Join(monitor.path, corruptionMarker)); err == nil {
+func openDatabase(path string, onFatal func(error)) (*Store, error) {
+	if _, err := os.Stat(filepath.Join(path, corruptionMarker)); err == nil {
 		return nil, errors.New("an earlier run detected corruption")
 	}
+	monitor := &monitor{path: path, onFatal: onFatal}
+	database, err := pebble.Open(path, makeOptions(monitor))
+	if err != nil {
+		return nil, err
+	}
+	store := &Store{
+		Reader: pebblekv.NewReader(database, monitor.checkError), database: database,
+		monitor: monitor, continuity: pebblekv.Continuity{Label: databaseDirectory},
+	}
+	if err := store.continuity.VerifyStore(store); err != nil {
+		return nil, errors.Join(err, database.Close())
+	}
+	return store, nil
+}
+
+func makeOptions(monitor *monitor) *pebble.Options {
 	options := &pebble.Options{
-		FS:                         retryingFS{vfs.Default},
+		FS:                         &pebblekv.RetryingFS{FS: vfs.Default},
 		FormatMajorVersion:         pebble.FormatTableFormatV6,
 		CacheSize:                  cacheSize,
 		MemTableSize:               memTableSize,
@@ -71,7 +88,7 @@ func openDatabase(monitor *monitor) (*pebble.DB, error) {
 		},
 	}
 	options.Levels[0].FilterPolicy = bloom.FilterPolicy(bloomBitsPerKey) // The other levels inherit it.
-	return pebble.Open(monitor.path, options)
+	return options
 }
 
 // isCorruption reports whether err from opening a database concerns its content. Pebble does not

@@ -1,0 +1,58 @@
+package coordinator
+
+import (
+	"context"
+	"net"
+	"slices"
+
+	"cirrus.example/cirrus/internal/kv"
+	"cirrus.example/cirrus/internal/ledger"
+	"cirrus.example/cirrus/internal/protocol"
+	"cirrus.example/cirrus/internal/rpc"
+)
+
+func init() {
+	addRoutes(func(s *Server) {
+		rpc.Handle(s.router, protocol.AddCoordinator, s.addCoordinator)
+		rpc.Handle(s.router, protocol.RemoveCoordinator, s.removeCoordinator)
+		rpc.Handle(s.router, protocol.GetCoordinators, s.getCoordinators)
+	})
+}
+
+func (s *Server) addCoordinator(ctx context.Context, _ protocol.Peer, node protocol.Node) (empty protocol.Empty, err error) {
+	if _, err := readLinearizable(ctx, s, func(store kv.Reader) (protocol.Empty, error) {
+		return empty, validateCoordinator(ledger.GetDirectory(store), node)
+	}); err != nil {
+		return empty, err
+	}
+	return empty, s.replica.AddMember(ctx, node)
+}
+
+// validateCoordinator checks node against the members that the replication group does not know.
+func validateCoordinator(directory *protocol.Directory, node protocol.Node) error {
+	if err := protocol.ValidateIdentifier("name", node.Name); err != nil {
+		return err
+	}
+	if host, port, err := net.SplitHostPort(node.Address); err != nil || host == "" || port == "" {
+		return protocol.NewError(protocol.CodeInvalid, "address is %.80q; expected HOST:PORT", node.Address)
+	}
+	for _, member := range directory.Members {
+		if member.Name == node.Name && member.Role != protocol.RoleCoordinator {
+			return protocol.NewError(protocol.CodeConflict, "%s is already a member, with role %s; choose another name", node.Name, member.Role)
+		}
+	}
+	if slices.Contains(rpc.ListAddresses(slices.Concat(directory.StorageNodes, directory.NextStorageNodes)), node.Address) {
+		return protocol.NewError(protocol.CodeConflict, "address %s belongs to a storage node", node.Address)
+	}
+	return nil
+}
+
+func (s *Server) removeCoordinator(ctx context.Context, _ protocol.Peer, node protocol.Node) (protocol.Empty, error) {
+	return protocol.Empty{}, s.replica.RemoveMember(ctx, node.Name)
+}
+
+func (s *Server) getCoordinators(ctx context.Context, _ protocol.Peer, _ protocol.Empty) (protocol.Coordinators, error) {
+	err := s.replica.WaitForReadIndex(ctx)
+	status, _ := s.replica.GetStatus()
+	return protocol.Coordinators{Leader: status.Leader.Name, Term: status.Term, Members: status.Members, Learners: status.Learners}, err
+}

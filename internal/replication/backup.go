@@ -1,0 +1,104 @@
+package replication
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io"
+	"iter"
+	"time"
+
+	"github.com/klauspost/compress/zstd"
+
+	"cirrus.example/cirrus/internal/codec"
+	"cirrus.example/cirrus/internal/kv"
+	"cirrus.example/cirrus/internal/protocol"
+	"cirrus.example/cirrus/internal/replication/core"
+)
+
+// A backup is a Zstandard stream, with its checksum, of chunks that each follow their 32-bit size.
+var backupFormat = codec.Format{Name: "cirrus ledger backup", Version: 1}
+
+type backupChunk struct {
+	// AllianceID prevents a restore into another alliance.
+	AllianceID string
+	Pairs      []core.Pair
+	IsLast     bool
+}
+
+// WriteBackup writes a consistent snapshot of the applied state to output.
+func (r *Replica) WriteBackup(output io.Writer, allianceID string) error {
+	compressor, err := zstd.NewWriter(output, zstd.WithEncoderLevel(zstd.SpeedFastest), zstd.WithEncoderConcurrency(1))
+	if err != nil {
+		return err
+	}
+	r.View(func(state kv.Reader) {
+		for chunk := (backupChunk{AllianceID: allianceID}); err == nil && !chunk.IsLast; {
+			chunk.Pairs, chunk.IsLast = core.ReadPairs(state, core.GetKeyAfter(chunk.Pairs), chunkSize)
+			encoded := backupFormat.Marshal(chunk)
+			_, err = compressor.Write(append(binary.BigEndian.AppendUint32(nil, uint32(len(encoded))), encoded...))
+		}
+	})
+	return errors.Join(err, compressor.Close())
+}
+
+// VerifyBackup reads a backup of any alliance to its end.
+func VerifyBackup(input io.Reader) error {
+	for _, err := range readBackup(input, "") {
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// readBackup yields the chunks of a backup. They are valid only if it ends without an error.
+func readBackup(input io.Reader, allianceID string) iter.Seq2[[]core.Pair, error] {
+	return func(yield func([]core.Pair, error) bool) {
+		decompressor, err := zstd.NewReader(input, zstd.WithDecoderConcurrency(1))
+		if err != nil {
+			yield(nil, err)
+			return
+		}
+		defer decompressor.Close()
+		for {
+			chunk, err := readBackupChunk(decompressor)
+			if err != nil {
+				err = fmt.Errorf("the backup is truncated or damaged: %w", err)
+			} else if allianceID != "" && chunk.AllianceID != allianceID {
+				err = fmt.Errorf("the backup belongs to %.80q, not to %s", chunk.AllianceID, allianceID)
+			}
+			if !yield(chunk.Pairs, err) || err != nil || chunk.IsLast {
+				return
+			}
+		}
+	}
+}
+
+func readBackupChunk(input io.Reader) (chunk backupChunk, err error) {
+	var size uint32
+	if err := binary.Read(input, binary.BigEndian, &size); err != nil {
+		return chunk, err
+	}
+	encoded, err := io.ReadAll(io.LimitReader(input, int64(min(size, maxFrameSize))))
+	if err == nil {
+		err = backupFormat.Unmarshal(encoded, &chunk)
+	}
+	if err == nil && chunk.IsLast {
+		_, err = io.Copy(io.Discard, input) // The checksum is verified at the end of the stream.
+	}
+	return chunk, err
+}
+
+// ForceQuorum makes this replica, on which Run was not called, the only voter of a new epoch.
+// Its state is that of backup, or its own if backup is nil; prepare updates that state and returns
+// the members that it lists. Commands that only other replicas hold are lost. After an error, the
+// replica's membership is unchanged.
+func (r *Replica) ForceQuorum(backup io.Reader, allianceID string, prepare func(kv.ReadWriter) []protocol.Node) error {
+	// A backup may predate an earlier override, so only the clock orders the epochs.
+	override := core.Override{MinEpoch: uint64(time.Now().UnixMilli()), Prepare: prepare}
+	if backup != nil {
+		override.State = readBackup(backup, allianceID)
+	}
+	return r.node.ForceQuorum(override)
+}
