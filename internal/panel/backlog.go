@@ -12,7 +12,7 @@ const (
 	// its publisher. Under overload, only the busiest publishers thus see their backlog age.
 	priorityStep = time.Second
 	// A publisher is refused while staleReleaseLimit of its releases are older than staleAge.
-	staleReleaseLimit = 4
+	staleReleaseLimit = 8
 	staleAge          = 4 * time.Second
 	// maxSiteBacklog and maxBacklog bound bursts. Beyond maxBacklog, each site still gets
 	// reservedBacklog releases.

@@ -21,6 +21,8 @@ type scenario struct {
 	vetoingCount, pausedCount, slowCount int
 	// slowdown multiplies every score time once the faults start.
 	slowdown float64
+	// warmUp is simulated before the measured minute.
+	warmUp time.Duration
 }
 
 const (
@@ -53,7 +55,10 @@ func simulateLoad(load scenario, seed uint64) loadResult {
 		scheduler: newRecordingScheduler(startTime), timers: map[time.Duration][]func(){}, active: make([][]uint64, load.siteCount),
 	}
 	publishers := rand.NewZipf(s.random, 1.1, 1, uint64(load.siteCount-1))
-	for ; s.elapsed < simulatedDuration; s.elapsed += time.Millisecond {
+	for ; s.elapsed < load.warmUp+simulatedDuration; s.elapsed += time.Millisecond {
+		if s.elapsed == load.warmUp {
+			s.loadResult = loadResult{}
+		}
 		if s.random.IntN(60_000) < load.releasesPerMinute {
 			s.publishRelease(int(publishers.Uint64()))
 		}
@@ -146,7 +151,7 @@ var (
 	peakLabs     = scenario{name: "peak_labs", siteCount: 60, releasesPerMinute: 450, scoreTime: 20 * time.Millisecond, vetoingCount: 6, pausedCount: 3, slowCount: 3}
 	peakScans    = scenario{name: "peak_scans", siteCount: 60, releasesPerMinute: 50, scoreTime: 200 * time.Millisecond, vetoingCount: 6, pausedCount: 3, slowCount: 3}
 	allSlow      = scenario{name: "all_slow", siteCount: 60, releasesPerMinute: 2_000, scoreTime: 20 * time.Millisecond, slowdown: 20}
-	overload     = scenario{name: "overload", siteCount: 60, releasesPerMinute: 4_600, scoreTime: 500 * time.Millisecond}
+	overload     = scenario{name: "overload", siteCount: 60, releasesPerMinute: 4_600, scoreTime: 500 * time.Millisecond, warmUp: 30 * time.Second}
 	largeCluster = scenario{name: "600_sites", siteCount: 600, releasesPerMinute: 10_000, scoreTime: 20 * time.Millisecond, vetoingCount: 60, pausedCount: 30}
 )
 
@@ -157,7 +162,7 @@ func TestPausedAndSlowSitesDoNotDelayVerdicts(t *testing.T) {
 
 func TestUniformSlownessIsNotAmplified(t *testing.T) {
 	result := simulateLoad(allSlow, 1)
-	require.Less(t, result.getScoresPerRelease(), 6.3)
+	require.Less(t, result.getScoresPerRelease(), 6*1.1, "spares may add a tenth to the six scores")
 	require.Zero(t, result.refusedCount)
 }
 

@@ -105,11 +105,11 @@ func (r Rules) CountMissingScores(t Tally) int {
 	case t.FailCount == 0:
 		return max(0, r.GetQuorum(t.InvitedCount)-t.PassCount)
 	}
-	majority := max(r.GetMajority(t.InvitedCount), min(t.PassCount, t.FailCount)+1)
-	return max(0, majority-max(t.PassCount, t.FailCount), MinScoreCount-scoreCount)
+	return max(0, r.GetMajority(t.InvitedCount)-max(t.PassCount, t.FailCount), MinScoreCount-scoreCount)
 }
 
-// DecideState returns the verdict, or protocol.StatePending.
+// DecideState returns the verdict, or protocol.StatePending. A tie, which only the merged scores
+// of two leaders can produce, rejects.
 func (r Rules) DecideState(t Tally) protocol.ReleaseState {
 	switch {
 	case r.CountMissingScores(t) > 0:

@@ -84,7 +84,7 @@ func findViolation(rules Rules, tally Tally) string {
 		return "acceptance of a contested batch without a majority"
 	case isAccepted && 2*tally.PassCount < min(tally.InvitedCount, 2*(colluderCount+4)):
 		return "acceptance after skipping most invited validators"
-	case state == protocol.StateRejected && tally.FailCount <= max(colluderCount, tally.PassCount):
+	case state == protocol.StateRejected && tally.FailCount < max(colluderCount+1, tally.PassCount):
 		return "a veto"
 	case isPending && scoreCount == rules.ValidatorCount:
 		return "no verdict although every validator answered"

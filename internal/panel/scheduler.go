@@ -2,6 +2,7 @@ package panel
 
 import (
 	"cmp"
+	"maps"
 	"slices"
 	"time"
 
@@ -108,8 +109,9 @@ func (s *Scheduler) ClosePanel(sequence uint64) {
 // CheckTimeouts invites spares for late validators. Call it every TickInterval.
 func (s *Scheduler) CheckTimeouts(now time.Time) {
 	s.spares.advanceClock(now)
-	for _, p := range s.panels {
-		if !p.isDecided {
+	// The oldest panels get the spares first.
+	for _, sequence := range slices.Sorted(maps.Keys(s.panels)) {
+		if p := s.panels[sequence]; !p.isDecided {
 			s.fillPanel(p, now)
 		}
 	}
