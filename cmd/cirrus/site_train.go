@@ -147,7 +147,7 @@ func (f *fitFlags) trainSite(command *cobra.Command) error {
 func fitArtifacts(site *state.Site, data *dataset.Dataset, input *records.Report, options training.Options) (result trainResult, err error) {
 	defer cli.StartProgress("Fitting", -1).Finish()
 	// Most of the heap is the dataset, which the collector need not scan. The default would double it.
-	defer debug.SetGCPercent(debug.SetGCPercent(20))
+	defer debug.SetGCPercent(debug.SetGCPercent(10))
 	if result.Artifacts, err = training.Train(site, data, options); err != nil {
 		return result, err
 	}

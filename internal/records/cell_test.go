@@ -70,7 +70,7 @@ func TestCategoriesComeOnlyFromTheSchema(t *testing.T) {
 func TestDatesUseOnlyTheDeclaredFormat(t *testing.T) {
 	const column, rule = "type: integer, min: 0, max: 250", "\ncolumns: {x: {days_since: 2023-01-01}}"
 	for format, expected := range map[string]string{"YYYYMMDD": "173 _ _", "YYYY-MM-DD": "_ 173 _", "DD/MM/YYYY": "_ _ 92", "MM/DD/YYYY": "_ _ 62"} {
-		newColumnFixture(column, "date_format: "+format+rule, "20230623", "2023-06-23T23:30:00-05:00", "03/04/2023 9:30").
+		newColumnFixture(column, "date_format: "+format+rule, "20230623", "2023-06-23T23:30:00-0500", "03/04/2023 9:30").
 			requireResult(t, listRows(expected), "unreadable_date x 2")
 	}
 }

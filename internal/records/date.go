@@ -17,8 +17,11 @@ var (
 	dateReplacer = strings.NewReplacer("YYYYMMDD", "20060102", "DDMMYYYY", "02012006", "MMDDYYYY", "01022006",
 		"YYYY", "2006", "MMM", "Jan", "MM", "1", "DD", "2")
 	dateFormatPattern = regexp.MustCompile(`^(YYYY[-./ ]?MMM?[-./ ]?DD|(DD[-./ ]?MMM?|MMM?[-./ ]?DD,?)[-./ ]?YYYY)$`)
-	timeLayouts       = []string{"", " 15:04:05", "T15:04:05Z07:00", "T15:04:05", " 15:04", "T15:04", " 15:04:05Z07:00", " 15:04:05Z07", " 3:04:05 PM", " 3:04 PM"}
-	isoLayouts        = listDateLayouts(time.DateOnly)
+	timeLayouts       = []string{
+		"", " 15:04:05", "T15:04:05Z07:00", "T15:04:05", " 15:04", "T15:04", " 3:04:05 PM", " 3:04 PM",
+		"T15:04:05Z0700", " 15:04:05Z07:00", " 15:04:05Z0700", " 15:04:05Z07", " 15:04:05 Z07:00", " 15:04:05 UTC",
+	}
+	isoLayouts = listDateLayouts(time.DateOnly)
 )
 
 // dateParser holds the layouts of one declared date format, with and without a time of day.

@@ -86,8 +86,12 @@ func decodeResources(records []line, flatten func(*resource) [][]string, fields 
 	return block
 }
 
+func (r *resource) hasType(name string) bool {
+	return strings.EqualFold(strings.TrimSpace(r.ResourceType), name)
+}
+
 func (r *resource) flattenPatient() [][]string {
-	if r.ResourceType != "Patient" {
+	if !r.hasType("Patient") {
 		return nil
 	}
 	return [][]string{{r.ID, r.Gender, r.BirthDate, strconv.FormatBool(r.DeceasedBoolean || r.DeceasedDateTime != "")}}
@@ -95,7 +99,7 @@ func (r *resource) flattenPatient() [][]string {
 
 // flattenObservation returns a row for each coding of the observation and of its components.
 func (r *resource) flattenObservation() (rows [][]string) {
-	if r.ResourceType != "Observation" || r.Status == "entered-in-error" || r.Status == "cancelled" {
+	if !r.hasType("Observation") || r.Status == "entered-in-error" || r.Status == "cancelled" {
 		return nil
 	}
 	effective := cmp.Or(r.EffectiveDateTime, r.EffectiveInstant, r.EffectivePeriod.Start)
