@@ -15,6 +15,7 @@ import (
 	"net/http"
 	"slices"
 	"strconv"
+	"sync"
 	"time"
 
 	"cirrus.example/cirrus/internal/codec"
@@ -186,6 +187,7 @@ func Serve(ctx context.Context, listener net.Listener, tlsConfig *tls.Config, ha
 		IdleTimeout:       serverIdleTimeout,
 		ErrorLog:          slog.NewLogLogger(slog.Default().Handler(), slog.LevelDebug),
 	}
+	closeUnusedConnectionsOnShutdown(server)
 	serveError := make(chan error, 1)
 	if tlsConfig != nil {
 		listener = tls.NewListener(listener, tlsConfig)
@@ -202,4 +204,22 @@ func Serve(ctx context.Context, listener net.Listener, tlsConfig *tls.Config, ha
 		return server.Close()
 	}
 	return nil
+}
+
+// closeUnusedConnectionsOnShutdown covers the connections that a client dialed and then did not
+// need, for which http.Server.Shutdown would wait five seconds.
+func closeUnusedConnectionsOnShutdown(server *http.Server) {
+	var unused sync.Map
+	server.ConnState = func(connection net.Conn, state http.ConnState) {
+		if state == http.StateNew {
+			unused.Store(connection, nil)
+		} else {
+			unused.Delete(connection)
+		}
+	}
+	server.RegisterOnShutdown(func() {
+		for connection := range unused.Range {
+			_ = connection.(net.Conn).Close()
+		}
+	})
 }

@@ -1,0 +1,91 @@
+package e2e
+
+import (
+	"os"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"cirrus.example/cirrus/internal/site/agent"
+	"cirrus.example/cirrus/internal/site/state"
+)
+
+func TestHospitalCommands(t *testing.T) {
+	a := startTrainedAlliance(t)
+	retrainSite := func(t *testing.T, site string) {
+		a.runAtSite(site, "train", "--table", "labs", "--input", a.getPath(site+".csv")).requireExitStatus(t, 0)
+	}
+	requireRefusal := func(t *testing.T, site, expectedMessage string, arguments ...string) {
+		t.Helper()
+		result := a.runAtSite(site, "publish", append([]string{"--table", "labs"}, arguments...)...)
+		require.Contains(t, result.requireExitStatus(t, 1).stderr, expectedMessage)
+	}
+
+	t.Run("a release ID keeps its outcome across a crash and retraining", func(t *testing.T) {
+		first := a.publishBatch(t, "site-1", "nightly")
+		require.NotEqual(t, first.ContentDigest, a.publishBatch(t, "site-1", "other").ContentDigest)
+		killProcess(t, a.directory, "site-1")
+		requireRefusal(t, "site-1", "cirrus site run")
+		retrainSite(t, "site-1")
+		a.startStoppedProcesses(t)
+		require.Equal(t, first, a.publishBatch(t, "site-1", "nightly"))
+		requireRefusal(t, "site-1", "conflict", "--release-id", "nightly", "--rows", "19999")
+		require.NotEqual(t, first.GeneratorID, a.publishBatch(t, "site-1", "next").GeneratorID)
+	})
+
+	t.Run("invalid requests name their cause", func(t *testing.T) {
+		requireRefusal(t, "site-2", "release_id", "--release-id", "../escape")
+		requireRefusal(t, "site-2", "row_count", "--rows", "100001")
+		requireRefusal(t, "site-2", "no generator", "--table", "vitals")
+		requireRefusal(t, "site-2", "no generator", "--generator", strings.Repeat("ab", 32))
+	})
+
+	t.Run("a site scores its own batch", func(t *testing.T) {
+		results := decodeOutput[[]agent.CheckResult](t, a.runAtSite("site-2", "score", "--table", "labs", "--json"), 0)
+		require.Greater(t, len(results), 2)
+	})
+
+	t.Run("stopped egress survives a restart", func(t *testing.T) {
+		a.runAtSite("site-3", "stop-egress").requireExitStatus(t, 0)
+		a.runAtSite("site-3", "pause").requireExitStatus(t, 1)
+		killProcess(t, a.directory, "site-3")
+		a.startStoppedProcesses(t)
+		requireRefusal(t, "site-3", "egress is stopped")
+		a.runAtSite("site-3", "resume").requireExitStatus(t, 0)
+		a.publishBatch(t, "site-3", "resumed")
+	})
+
+	t.Run("an old disk cannot exceed the local cap", func(t *testing.T) {
+		a.runAtSite("site-4", "configure", "--epsilon-cap", "3").requireExitStatus(t, 0)
+		backupDirectory := t.TempDir()
+		killProcess(t, a.directory, "site-4")
+		require.NoError(t, os.CopyFS(backupDirectory, os.DirFS(a.getPath("site-4"))))
+		a.startStoppedProcesses(t)
+		retrainSite(t, "site-4")
+		a.publishBatch(t, "site-4", "third-epsilon")
+
+		killProcess(t, a.directory, "site-4")
+		require.NoError(t, os.RemoveAll(a.getPath("site-4")))
+		require.NoError(t, os.Rename(backupDirectory, a.getPath("site-4")))
+		retrainSite(t, "site-4")
+		a.startStoppedProcesses(t)
+		requireRefusal(t, "site-4", "local cap")
+		require.Equal(t, 4.0, decodeOutput[state.BudgetStatus](t, a.runAtSite("site-4", "budget", "--json"), 0).Spent.Epsilon())
+	})
+
+	t.Run("the exchange enforces its own cap", func(t *testing.T) {
+		first := a.publishBatch(t, "site-5", "within-cap")
+		a.runAs("operator", "alliance", "set-cap", "--site", "site-5", "--epsilon", "2").requireExitStatus(t, 0)
+		retrainSite(t, "site-5")
+		requireRefusal(t, "site-5", "over_budget")
+		a.publishBatch(t, "site-5", "charged-generator", "--generator", first.GeneratorID.String())
+	})
+
+	t.Run("an invitation works once", func(t *testing.T) {
+		invitationPath := a.inviteSite(t, "newcomer")
+		runCommand("cirrus", "site", "join", "--dir", t.TempDir(), "--invitation", invitationPath).requireExitStatus(t, 0)
+		refusal := runCommand("cirrus", "site", "join", "--dir", t.TempDir(), "--invitation", invitationPath)
+		require.Contains(t, refusal.requireExitStatus(t, 1).stderr, "invitation")
+	})
+}

@@ -1,0 +1,77 @@
+package e2e
+
+import (
+	"os"
+	"path/filepath"
+	"strconv"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"cirrus.example/cirrus/client"
+	"cirrus.example/cirrus/internal/cluster"
+	"cirrus.example/cirrus/internal/digest"
+	"cirrus.example/cirrus/internal/learner"
+)
+
+// waitForConsensus returns the card of the first version seen that has a consensus view.
+func (a alliance) waitForConsensus(t *testing.T) (card client.Card) {
+	require.Eventually(t, func() bool {
+		card = decodeOutput[[]client.Card](t, a.runAs("reader", "pool", "show", "--json"), 0)[0]
+		return card.HasConsensusView
+	}, waitTimeout, pollInterval)
+	return card
+}
+
+// pullVersion returns the digest of each file by name.
+func (a alliance) pullVersion(t *testing.T, version int64, view string) map[string]digest.Digest {
+	outputDirectory := t.TempDir()
+	a.runAs("reader", "pool", "pull", "--table", "labs", "--version", strconv.FormatInt(version, 10),
+		"--view", view, "--output", outputDirectory).requireExitStatus(t, 0)
+	files, err := os.ReadDir(outputDirectory)
+	require.NoError(t, err)
+	digests := map[string]digest.Digest{}
+	for _, file := range files {
+		content, err := os.ReadFile(filepath.Join(outputDirectory, file.Name()))
+		require.NoError(t, err)
+		digests[file.Name()] = digest.Sum(content)
+	}
+	return digests
+}
+
+func TestPinnedVersionSurvivesGrowthRecallAndOutage(t *testing.T) {
+	a := startTrainedAlliance(t)
+	outputDirectory := t.TempDir()
+	pullLatest := func(arguments ...string) commandResult {
+		return a.runAs("reader", append([]string{"pool", "pull", "--table", "labs", "--output", outputDirectory}, arguments...)...)
+	}
+	a.publishBatch(t, "site-1", "first")
+	require.Contains(t, pullLatest("--view", "consensus").requireExitStatus(t, 1).stderr, "too few sites")
+	require.Contains(t, pullLatest("--version", "99").requireExitStatus(t, 1).stderr, "does not exist")
+	for _, site := range cluster.ListSiteNames(siteCount) {
+		a.publishBatch(t, site, "first")
+	}
+	pinned := a.waitForConsensus(t)
+	require.Len(t, pinned.Sites, siteCount)
+	require.Equal(t, 1.0, pinned.Sites[0].Epsilon)
+	require.Equal(t, int64(siteCount*20_000), pinned.Classes[0].RowCount+pinned.Classes[1].RowCount)
+	published, consensus := a.pullVersion(t, pinned.Version, "published"), a.pullVersion(t, pinned.Version, "consensus")
+	require.Len(t, published, siteCount)
+	pullLatest().requireExitStatus(t, 0)
+	require.Contains(t, pullLatest("--view", "consensus").requireExitStatus(t, 1).stderr, "not part of this pull")
+
+	evaluation := a.runAs("reader", "pool", "evaluate", "--table", "labs", "--json", "--input", a.simulateRecords(t, "test-9"))
+	require.Greater(t, decodeOutput[learner.Metrics](t, evaluation, 0).AUC, 0.75)
+
+	a.runAs("operator", "alliance", "recall", "--site", "site-2", "--reason", "mislabeled").requireExitStatus(t, 0)
+	recalled := a.waitForConsensus(t)
+	require.Equal(t, 1, recalled.RecalledBatchCount)
+	require.Len(t, a.pullVersion(t, recalled.Version, "consensus"), siteCount-1)
+	require.Contains(t, pullLatest("--version", strconv.FormatInt(pinned.Version, 10)).requireExitStatus(t, 0).stderr, "1 of these batches are recalled")
+
+	for _, name := range []string{"coordinator-1", "coordinator-2", "coordinator-3", "storage-1"} {
+		killProcess(t, a.directory, name)
+	}
+	require.Equal(t, published, a.pullVersion(t, pinned.Version, "published"))
+	require.Equal(t, consensus, a.pullVersion(t, pinned.Version, "consensus"))
+}
