@@ -76,7 +76,7 @@ func TestHospitalCommands(t *testing.T) {
 
 	t.Run("the exchange enforces its own cap", func(t *testing.T) {
 		first := a.publishBatch(t, "site-5", "within-cap")
-		a.runAs("operator", "alliance", "set-cap", "--site", "site-5", "--epsilon", "2").requireExitStatus(t, 0)
+		a.runAs("operator", "alliance", "set-cap", "--site", "site-5", "--epsilon-cap", "2").requireExitStatus(t, 0)
 		retrainSite(t, "site-5")
 		requireRefusal(t, "site-5", "over_budget")
 		a.publishBatch(t, "site-5", "charged-generator", "--generator", first.GeneratorID.String())

@@ -63,7 +63,7 @@ func TestPinnedVersionSurvivesGrowthRecallAndOutage(t *testing.T) {
 	evaluation := a.runAs("reader", "pool", "evaluate", "--table", "labs", "--json", "--input", a.simulateRecords(t, "test-9"))
 	require.Greater(t, decodeOutput[learner.Metrics](t, evaluation, 0).AUC, 0.75)
 
-	a.runAs("operator", "alliance", "recall", "--site", "site-2", "--reason", "mislabeled").requireExitStatus(t, 0)
+	a.runAs("operator", "alliance", "recall", "--site", "site-2", "--all", "--reason", "mislabeled").requireExitStatus(t, 0)
 	recalled := a.waitForConsensus(t)
 	require.Equal(t, 1, recalled.RecalledBatchCount)
 	require.Len(t, a.pullVersion(t, recalled.Version, "consensus"), siteCount-1)
