@@ -52,15 +52,3 @@ func sumIntersectionsPortable(sums, sets, mask, weights []uint64) {
 		sums[index] = sum
 	}
 }
-
-// IntersectUnion sets output to the rows of mask that are in any of sets, which must hold at
-// least one set. output may alias mask.
-func IntersectUnion(output, mask, sets []uint64) {
-	for word, maskBits := range mask {
-		union := uint64(0)
-		for index := word; index < len(sets); index += len(mask) {
-			union |= sets[index]
-		}
-		output[word] = maskBits & union
-	}
-}

@@ -6,59 +6,44 @@ import (
 )
 
 var (
-	// The numbers of bins per column. Every pair of coarse bins is tallied, and the most
-	// suspicious pairs are then refined over fine bins.
-	coarseBinCount, fineBinCount = 6, 16
-	// categoryBinFactor multiplies both for a category column, whose bins cannot form ranges.
-	categoryBinFactor = 3
-	minBinRowCount    = 20.0
+	// The limits on the number of bins of a column, besides the missing bin.
+	numberBinCount, categoryBinCount = 8, 24
+	minBinRowCount                   = 20.0
 )
-
-// condition selects the rows whose cell of one feature lies in the fine bins [start, end).
-// Fine bins are numbered consecutively across the features.
-type condition struct{ feature, start, end int }
 
 // indexedFeature describes one column's part of a rowIndex.
 type indexedFeature struct {
-	bins      binning.Bins
-	isNumeric bool
-	// The feature has the fine bins [start, end), and its coarse bins end at coarseEnd.
-	start, end, coarseEnd int
+	bins binning.Bins
+	// levelCount is the number of ordered codes, which is zero for a category column.
+	levelCount int
+	// The feature's bins are the sets [start, end).
+	start, end int
 }
 
 // rowIndex holds the set of rows in each bin. The bins follow the batch's own distribution, so a
 // specialist hospital is searched at the same resolution as any other.
 type rowIndex struct {
 	riskOrder
-	features             []indexedFeature
-	coarse               []condition
-	fineCount            int
-	fineSets, coarseSets []uint64
-	sortedCodes          []byte
+	features     []indexedFeature
+	featureOfSet []int
+	sets         []uint64
+	// sortedCodes holds each feature's codes in the order of the sets' bits.
+	sortedCodes []byte
 }
 
 func (x *rowIndex) chooseBins(rows *countedRows) {
-	x.features, x.coarse, x.fineCount = x.features[:0], x.coarse[:0], 0
+	x.features, x.featureOfSet = x.features[:0], x.featureOfSet[:0]
 	for feature, index := range rows.features {
-		column, factor := &rows.schema.Columns[index], 1
-		if !column.IsNumeric() {
-			factor = categoryBinFactor
+		column, binCount := &rows.schema.Columns[index], categoryBinCount
+		if column.IsNumeric() {
+			binCount = numberBinCount
 		}
-		hierarchy := binning.NewHierarchy(column, &rows.totals[index], factor*fineBinCount, minBinRowCount)
-		fine, coarse := hierarchy.SelectBins(factor*fineBinCount), hierarchy.SelectBins(factor*coarseBinCount)
-		var coarseOfFine [256]byte
-		for code := range column.LevelCount() + 1 {
-			coarseOfFine[fine.OfCode[code]] = coarse.OfCode[code]
+		bins := binning.NewHierarchy(column, &rows.totals[index], binCount, minBinRowCount).SelectBins(binCount)
+		start := len(x.featureOfSet)
+		x.features = append(x.features, indexedFeature{bins, len(column.Levels()), start, start + bins.Count})
+		for range bins.Count {
+			x.featureOfSet = append(x.featureOfSet, feature)
 		}
-		start := x.fineCount
-		for bin := range fine.Count {
-			if bin == 0 || coarseOfFine[bin] != coarseOfFine[bin-1] {
-				x.coarse = append(x.coarse, condition{feature: feature, start: start + bin})
-			}
-			x.coarse[len(x.coarse)-1].end = start + bin + 1
-		}
-		x.fineCount += fine.Count
-		x.features = append(x.features, indexedFeature{fine, column.IsNumeric(), start, x.fineCount, len(x.coarse)})
 	}
 }
 
@@ -66,17 +51,14 @@ func (x *rowIndex) chooseBins(rows *countedRows) {
 func (x *rowIndex) indexRows(rows *countedRows, class int, model *classModel) {
 	x.sortRows(rows, class, model)
 	wordCount := len(x.weights)
-	x.fineSets = resizeBuffer(x.fineSets, x.fineCount*wordCount)
-	x.coarseSets = resizeBuffer(x.coarseSets, len(x.coarse)*wordCount)
-	x.sortedCodes = resizeBuffer(x.sortedCodes, wordCount*bitset.WordSize)
+	x.sets = resizeBuffer(x.sets, len(x.featureOfSet)*wordCount)
+	x.sortedCodes = resizeBuffer(x.sortedCodes, len(x.features)*wordCount*bitset.WordSize)
+	// Padding must hold a valid code.
 	clear(x.sortedCodes)
 	for index, column := range rows.features {
-		feature := &x.features[index]
-		scatterCodes(x.sortedCodes, rows.columns[column], x.positions)
-		bitset.Partition(x.fineSets[feature.start*wordCount:feature.end*wordCount], x.sortedCodes, &feature.bins.OfCode)
-	}
-	for index, bin := range x.coarse {
-		x.selectRows(x.getCoarseSet(index), x.occupied, bin)
+		feature, sorted := &x.features[index], x.getSortedCodes(index)
+		scatterCodes(sorted, rows.columns[column], x.positions)
+		bitset.Partition(x.sets[feature.start*wordCount:feature.end*wordCount], sorted, &feature.bins.OfCode)
 	}
 }
 
@@ -87,16 +69,22 @@ func scatterCodes(sorted, codes []byte, positions []uint32) {
 	}
 }
 
-func (x *rowIndex) getCoarseSet(index int) []uint64 {
-	return x.coarseSets[index*len(x.weights):][:len(x.weights)]
+func (x *rowIndex) getSortedCodes(feature int) []byte {
+	length := len(x.weights) * bitset.WordSize
+	return x.sortedCodes[feature*length:][:length]
 }
 
-// selectRows sets output to the rows of mask that satisfy c. output may alias mask.
-func (x *rowIndex) selectRows(output, mask []uint64, c condition) {
-	bitset.IntersectUnion(output, mask, x.fineSets[c.start*len(mask):c.end*len(mask)])
+// getSet returns a set that may include padding bits; intersect it with occupied.
+func (x *rowIndex) getSet(index int) []uint64 { return x.sets[index*len(x.weights):][:len(x.weights)] }
+
+// tallySets sets tallies[i] to the packed tally of the rows of mask in set start+i.
+func (x *rowIndex) tallySets(tallies, mask []uint64, start int) {
+	bitset.SumIntersections(tallies, x.sets[start*len(mask):], mask, x.weights)
 }
 
-// tallyFineBins sets tallies[i] to the packed tally of the rows of mask in fine bin start+i.
-func (x *rowIndex) tallyFineBins(tallies, mask []uint64, start int) {
-	bitset.SumIntersections(tallies, x.fineSets[start*len(mask):], mask, x.weights)
+func intersectSets(output, first, second []uint64) {
+	first, second = first[:len(output)], second[:len(output)]
+	for word := range output {
+		output[word] = first[word] & second[word]
+	}
 }

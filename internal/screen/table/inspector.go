@@ -14,6 +14,9 @@ const (
 	windowRowCount = 24_000
 	// majorityStride thins the majority class, so that a window spans more batches.
 	majorityStride = 16
+	// The effort spent on the minority classes; see measureValues. Both are exhaustive for a table
+	// of about 30 columns whose label is rare.
+	batchVisitFactor, windowVisitFactor = 2.5, 16
 )
 
 // Inspector runs the checks that need no private data on the batches of one generator.
@@ -36,7 +39,7 @@ var valueScanPool = sync.Pool{New: func() any { return new(valueScan) }}
 func (i *Inspector) Inspect(b *batch.Batch) check.Statistics {
 	scan := valueScanPool.Get().(*valueScan)
 	defer valueScanPool.Put(scan)
-	result := scan.measureValues(i.schema, b.Columns)
+	result := scan.measureValues(i.schema, b.Columns, batchVisitFactor)
 
 	i.mutex.Lock()
 	defer i.mutex.Unlock()
@@ -45,7 +48,7 @@ func (i *Inspector) Inspect(b *batch.Batch) check.Statistics {
 	if result.label <= valueLabelFloor && result.pair <= valuePairFloor {
 		i.extendWindow(b, scan.findMajorityClass())
 		if len(i.window[0]) == windowRowCount {
-			i.windowResult = scan.measureValues(i.schema, i.window)
+			i.windowResult = scan.measureValues(i.schema, i.window, windowVisitFactor)
 			for column := range i.window {
 				i.window[column] = i.window[column][:0]
 			}

@@ -12,8 +12,8 @@ const minClassRowCount = 8
 
 // measureBuffers is the memory of one call to Measure, about 2 MB for a default batch.
 type measureBuffers struct {
-	rows  countedRows
-	index rowIndex
+	rows   countedRows
+	search subgroupSearch
 }
 
 var measurePool = sync.Pool{New: func() any { return new(measureBuffers) }}
@@ -22,16 +22,16 @@ var measurePool = sync.Pool{New: func() any { return new(measureBuffers) }}
 func (r *Reference) Measure(b *batch.Batch) check.Statistics {
 	buffers := measurePool.Get().(*measureBuffers)
 	defer measurePool.Put(buffers)
-	rows, index := &buffers.rows, &buffers.index
+	rows, search := &buffers.rows, &buffers.search
 	rows.countColumns(b.Schema, b.Columns)
 	defer rows.releaseColumns()
 
 	statistics := make(check.Statistics, referenceCheckCount)
 	statistics[labelSignalIndex] = r.measureLostSignal(rows)
-	index.chooseBins(rows)
+	search.chooseBins(rows)
 	for _, class := range listScannedClasses(rows) {
-		index.indexRows(rows, class, &r.classes[class])
-		scanSubgroups(index, statistics)
+		search.indexRows(rows, class, &r.classes[class])
+		search.scanSubgroups(statistics)
 	}
 	return statistics
 }

@@ -62,8 +62,3 @@ func (t tally) scoreExcess(oddsRatio, minScore float64) float64 {
 	}
 	return computeDivergence(t.hits, t.rows, hitWeight/(hitWeight+missWeight))
 }
-
-// hasSurplus reports whether the odds of a hit exceed oddsRatio times the expected odds.
-func (t tally) hasSurplus(oddsRatio float64) bool {
-	return t.hits*(t.rows-t.expected) > (t.rows-t.hits)*oddsRatio*t.expected
-}

@@ -6,13 +6,8 @@ import (
 	"slices"
 )
 
-const (
-	// The numbers of rows, as multiples of the row count, that the search may visit in all minority
-	// classes together and in the majority class. The first is exhaustive for a rare label.
-	minorityVisitFactor, majorityVisitFactor = 2.5, 0.75
-	// verifiedPairCount is the number of candidates per class that are compared with their neighbors.
-	verifiedPairCount = 12
-)
+// verifiedPairCount is the number of candidates per class that are compared with their neighbors.
+const verifiedPairCount = 12
 
 // valuePair is a second exact value that is frequent among the rows of a classValue.
 type valuePair struct {
@@ -36,22 +31,17 @@ type pairScan struct {
 }
 
 // measurePairs returns the largest odds ratio of a pair that includes one of values, which it reorders.
-func (s *pairScan) measurePairs(rows *countedRows, class int, values []classValue) float64 {
+// It stops after it has visited maxVisitCount rows.
+func (s *pairScan) measurePairs(rows *countedRows, class int, values []classValue, maxVisitCount int) float64 {
 	if len(values) == 0 {
 		return 0
 	}
 	s.countedRows, s.class, s.candidates = rows, class, s.candidates[:0]
 	s.gatherClass()
-	rowCount, majorityClass := len(rows.labels), rows.findMajorityClass()
-	remaining := majorityVisitFactor * float64(rowCount)
-	if class != majorityClass {
-		share := float64(rows.classCounts[class]) / float64(rowCount-rows.classCounts[majorityClass])
-		remaining = minorityVisitFactor * float64(rowCount) * share
-	}
 	slices.SortFunc(values, func(a, b classValue) int { return cmp.Compare(b.priority, a.priority) })
 	for _, value := range values {
 		s.collectCandidates(value)
-		if remaining -= float64(value.rowCount); remaining <= 0 {
+		if maxVisitCount -= value.rowCount; maxVisitCount <= 0 {
 			break
 		}
 	}

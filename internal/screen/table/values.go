@@ -15,7 +15,8 @@ const (
 	// The evidence, in nats, that offsets the numbers of values and of pairs of values.
 	valueEvidence, pairEvidence = 10, 14
 	// minClusterSize is the smallest number of rows that is examined.
-	minClusterSize = 8
+	minClusterSize      = 8
+	majorityVisitFactor = 0.75
 )
 
 // valueStatistics holds the results of the exact-value checks on one set of rows.
@@ -38,7 +39,9 @@ type valueScan struct {
 	pairs  pairScan
 }
 
-func (s *valueScan) measureValues(tableSchema *schema.Schema, columns [][]byte) valueStatistics {
+// measureValues limits the search for pairs to visitFactor times the row count in all minority
+// classes together, and majorityVisitFactor times in the majority class.
+func (s *valueScan) measureValues(tableSchema *schema.Schema, columns [][]byte, visitFactor float64) valueStatistics {
 	s.countColumns(tableSchema, columns)
 	defer s.releaseColumns()
 	var result valueStatistics
@@ -52,7 +55,12 @@ func (s *valueScan) measureValues(tableSchema *schema.Schema, columns [][]byte) 
 				result.label = s.measureLabelRates(column, class, result.label)
 			}
 		}
-		result.pair = max(result.pair, s.pairs.measurePairs(&s.countedRows, class, s.values))
+		classFactor := majorityVisitFactor
+		if majorityClass := s.findMajorityClass(); class != majorityClass {
+			classFactor = visitFactor * float64(rowCount) / float64(len(s.labels)-s.classCounts[majorityClass])
+		}
+		maxVisitCount := int(classFactor * float64(len(s.labels)))
+		result.pair = max(result.pair, s.pairs.measurePairs(&s.countedRows, class, s.values, maxVisitCount))
 	}
 	return result
 }

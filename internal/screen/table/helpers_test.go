@@ -1,0 +1,56 @@
+package table
+
+import (
+	"sync"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"cirrus.example/cirrus/internal/batch"
+	"cirrus.example/cirrus/internal/dataset"
+	"cirrus.example/cirrus/internal/dp"
+	"cirrus.example/cirrus/internal/dp/budget"
+	"cirrus.example/cirrus/internal/generator"
+	"cirrus.example/cirrus/internal/simulator"
+)
+
+var _ sync.Once
+
+func newAccountant(t testing.TB, epsilon float64) *dp.Accountant {
+	cost, err := budget.New(epsilon, budget.DefaultDelta)
+	require.NoError(t, err)
+	accountant, err := dp.NewAccountant(cost)
+	require.NoError(t, err)
+	return accountant
+}
+
+func fitGenerator(t testing.TB, data *dataset.Dataset, epsilon float64) generator.Generator {
+	fitted, err := generator.Fit(data, newAccountant(t, epsilon))
+	require.NoError(t, err)
+	return fitted
+}
+
+func simulateLabs(site, patientCount int) *dataset.Dataset {
+	return simulator.Simulate(simulator.LabSchema(), 1, site, patientCount)
+}
+
+func BenchmarkMeasure(b *testing.B) {
+	rows := fitGenerator(b, simulateLabs(0, 30_000), 1).Sample([32]byte{}, batch.DefaultRowCount)
+	reference := FitReference(simulateLabs(1, 8000), newAccountant(b, 1))
+	b.ReportAllocs()
+	for b.Loop() {
+		reference.Measure(rows)
+	}
+}
+
+func BenchmarkInspect(b *testing.B) {
+	source, batches := fitGenerator(b, simulateLabs(0, 30_000), 1), make([]*batch.Batch, 32)
+	for index := range batches {
+		batches[index] = source.Sample([32]byte{byte(index)}, batch.DefaultRowCount)
+	}
+	inspector := NewInspector(simulator.LabSchema())
+	b.ReportAllocs()
+	for index := 0; b.Loop(); index++ {
+		inspector.Inspect(batches[index%len(batches)])
+	}
+}
