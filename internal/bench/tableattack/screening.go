@@ -1,6 +1,7 @@
 package tableattack
 
 import (
+	"fmt"
 	"math/rand/v2"
 	"slices"
 
@@ -45,6 +46,15 @@ const (
 	// CalibrationHonest has the colluders behave until the thresholds are set.
 	CalibrationHonest Calibration = "honest"
 )
+
+// ParseCalibration returns the calibration of the given name.
+func ParseCalibration(name string) (Calibration, error) {
+	known := []Calibration{CalibrationNone, CalibrationLowest, CalibrationHighest, CalibrationHonest}
+	if !slices.Contains(known, Calibration(name)) {
+		return "", fmt.Errorf("calibration is %q; expected one of %q", name, known)
+	}
+	return Calibration(name), nil
+}
 
 // NewScreening fits every site's reference and calibrates the thresholds.
 func (a *Alliance) NewScreening(calibration Calibration) (*Screening, error) {

@@ -1,6 +1,10 @@
 package table
 
-import "math"
+import (
+	"math"
+
+	"cirrus.example/cirrus/internal/screen/check"
+)
 
 // computeDivergence returns the log-likelihood ratio, in nats, of hitCount hits in rowCount rows
 // at their own rate against rate, which must be in (0, 1).
@@ -15,13 +19,16 @@ func computeDivergence(hitCount, rowCount, rate float64) float64 {
 	return divergence
 }
 
-// computeLowerOdds returns the lowest odds of a hit that the counts do not contradict by more
-// than evidence nats. The true odds are lower with probability at most exp(-evidence).
-func computeLowerOdds(hitCount, rowCount, evidence float64) float64 {
-	if hitCount <= 0 {
-		return 0
+// raiseOddsRatio returns the larger of ratio and a lower confidence bound on the odds of a hit
+// over expectedOdds. The bound is the lowest ratio that the counts do not contradict by more than
+// evidence nats, so the true ratio is lower with probability at most exp(-evidence).
+func raiseOddsRatio(ratio, hitCount, rowCount, expectedOdds, evidence float64) float64 {
+	// If half of the rows are expected to be hits, a tally's odds ratio is the odds itself.
+	odds, counts := max(ratio*expectedOdds, 1e-12), tally{rowCount, hitCount, rowCount / 2}
+	if counts.scoreExcess(odds, evidence) <= evidence {
+		return ratio
 	}
-	low, high := 0.0, hitCount/rowCount
+	low, high := odds/(1+odds), hitCount/rowCount
 	for range 16 {
 		if middle := (low + high) / 2; computeDivergence(hitCount, rowCount, middle) > evidence {
 			low = middle
@@ -29,5 +36,5 @@ func computeLowerOdds(hitCount, rowCount, evidence float64) float64 {
 			high = middle
 		}
 	}
-	return low / (1 - low)
+	return min(low/(1-low)/expectedOdds, check.MaxStatistic)
 }

@@ -20,7 +20,8 @@ const (
 
 // classModel is what a reference implies about one class against all others.
 type classModel struct {
-	// weights[feature][code] is a naive Bayes log-odds term, in units of 1/scoreUnit.
+	// weights[feature][code] is a naive Bayes log-odds term, in units of 1/scoreUnit. Zeros pad
+	// the features to whole groups.
 	weights [][256]int16
 	// contrasts[feature][bin] is the bin's share of the class minus its share of the other rows.
 	contrasts [][]float64
@@ -33,7 +34,7 @@ func newClassModel(released *releasedCounts, class int) classModel {
 	insideTotal := released.ClassCounts[class]
 	outsideTotal, prevalence := total-insideTotal, insideTotal/total
 	model := classModel{
-		weights:       make([][256]int16, len(released.Features)),
+		weights:       make([][256]int16, len(released.Features)+groupSize-1),
 		contrastSigma: released.Sigma * math.Hypot(1/insideTotal, math.Sqrt(float64(classCount-1))/outsideTotal),
 	}
 	for index, feature := range released.Features {

@@ -53,19 +53,15 @@ func (x *rowIndex) indexRows(rows *countedRows, class int, model *classModel) {
 	wordCount := len(x.weights)
 	x.sets = resizeBuffer(x.sets, len(x.featureOfSet)*wordCount)
 	x.sortedCodes = resizeBuffer(x.sortedCodes, len(x.features)*wordCount*bitset.WordSize)
-	// Padding must hold a valid code.
-	clear(x.sortedCodes)
 	for index, column := range rows.features {
 		feature, sorted := &x.features[index], x.getSortedCodes(index)
-		scatterCodes(sorted, rows.columns[column], x.positions)
+		gatherCodes(sorted, rows.columns[column], x.rowOfBit)
 		bitset.Partition(x.sets[feature.start*wordCount:feature.end*wordCount], sorted, &feature.bins.OfCode)
 	}
-}
-
-func scatterCodes(sorted, codes []byte, positions []uint32) {
-	positions = positions[:len(codes)]
-	for row, code := range codes {
-		sorted[positions[row]] = code
+	for word, occupied := range x.occupied {
+		for index := word; ^occupied != 0 && index < len(x.sets); index += wordCount {
+			x.sets[index] &= occupied
+		}
 	}
 }
 
@@ -74,7 +70,6 @@ func (x *rowIndex) getSortedCodes(feature int) []byte {
 	return x.sortedCodes[feature*length:][:length]
 }
 
-// getSet returns a set that may include padding bits; intersect it with occupied.
 func (x *rowIndex) getSet(index int) []uint64 { return x.sets[index*len(x.weights):][:len(x.weights)] }
 
 // tallySets sets tallies[i] to the packed tally of the rows of mask in set start+i.

@@ -16,7 +16,7 @@ const (
 	majorityStride = 16
 	// The effort spent on the minority classes; see measureValues. Both are exhaustive for a table
 	// of about 30 columns whose label is rare.
-	batchVisitFactor, windowVisitFactor = 2.5, 16
+	batchVisitFactor, windowVisitFactor = 2, 10
 )
 
 // Inspector runs the checks that need no private data on the batches of one generator.

@@ -31,7 +31,7 @@ func (r *Reference) Measure(b *batch.Batch) check.Statistics {
 	search.chooseBins(rows)
 	for _, class := range listScannedClasses(rows) {
 		search.indexRows(rows, class, &r.classes[class])
-		search.scanSubgroups(statistics)
+		search.scanSubgroups(rows, class, statistics)
 	}
 	return statistics
 }

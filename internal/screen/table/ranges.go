@@ -3,6 +3,7 @@ package table
 import (
 	"math/bits"
 
+	"cirrus.example/cirrus/internal/binning"
 	"cirrus.example/cirrus/internal/bitset"
 )
 
@@ -20,6 +21,18 @@ func (x *rowIndex) tallyCodes(prefixes *codeTallies, mask []uint64, feature int)
 	}
 	for code := range 256 {
 		prefixes[code+1] += prefixes[code]
+	}
+}
+
+// approximateFeature tallies all rows by code without reading them: the counts are exact, and each
+// row gets the mean probability of its bin.
+func (p *codeTallies) approximateFeature(feature *indexedFeature, setTallies []uint64, hits *codeCounts, totals *binning.Histogram) {
+	var rowTallies [256]uint64
+	for bin, packed := range setTallies[feature.start:feature.end] {
+		rowTallies[bin] = 1 | packed>>(2*countBits)/max(packed&countMask, 1)<<(2*countBits)
+	}
+	for code, bin := range &feature.bins.OfCode {
+		p[code+1] = p[code] + uint64(totals[code])*rowTallies[bin] + uint64(hits[code])<<countBits
 	}
 }
 

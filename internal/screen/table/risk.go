@@ -14,8 +14,8 @@ const bucketCount = 64
 // rows of a bitset word then share their label and nearly share their probability, so a single
 // multiplication of a population count tallies all of them.
 type riskOrder struct {
-	// positions[row] is the row's bit in every set.
-	positions []uint32
+	// rowOfBit is the row that each bit of a set stands for, and zero for padding.
+	rowOfBit []uint32
 	// weights[word] is the tally of one row of that word.
 	weights []uint64
 	// occupied is the set of bits that hold a row.
@@ -27,14 +27,14 @@ type riskOrder struct {
 type bucketCounts [2][bucketCount]uint32
 
 func (o *riskOrder) sortRows(rows *countedRows, class int, model *classModel) {
-	o.scores, o.positions = resizeBuffer(o.scores, len(rows.labels)), resizeBuffer(o.positions, len(rows.labels))
+	o.scores = resizeBuffer(o.scores, len(rows.labels))
 	clear(o.scores)
-	for index, column := range rows.features {
-		addWeights(o.scores, rows.columns[column], &model.weights[index])
+	for first := 0; first < len(rows.features); first += groupSize {
+		addWeights(o.scores, rows, first, (*[groupSize][256]int16)(model.weights[first:]))
 	}
 	lowest := int(slices.Min(o.scores))
 	scale := (bucketCount<<16 - 1) / (int(slices.Max(o.scores)) - lowest + 1)
-	var counts, next bucketCounts
+	var counts bucketCounts
 	var sideOfLabel [256]byte
 	sideOfLabel[class] = 1
 	for row, score := range o.scores {
@@ -42,18 +42,24 @@ func (o *riskOrder) sortRows(rows *countedRows, class int, model *classModel) {
 		o.scores[row] = int16(bucket)
 		counts[sideOfLabel[rows.labels[row]]][bucket]++
 	}
-	next = o.assignWords(&counts, len(rows.labels))
+	next := o.assignWords(&counts, len(rows.labels))
+	o.rowOfBit = resizeBuffer(o.rowOfBit, len(o.weights)*bitset.WordSize)
+	clear(o.rowOfBit)
 	for row, bucket := range o.scores {
 		position := &next[sideOfLabel[rows.labels[row]]][bucket]
-		o.positions[row] = *position
+		o.rowOfBit[*position] = uint32(row)
 		*position++
 	}
 }
 
-func addWeights(scores []int16, codes []byte, weights *[256]int16) {
-	scores = scores[:len(codes)]
-	for row, code := range codes {
-		scores[row] += weights[code]
+// addWeights adds the weights of one group of features, from first on.
+func addWeights(scores []int16, rows *countedRows, first int, weights *[groupSize][256]int16) {
+	getCodes := func(index int) []byte {
+		return rows.columns[rows.features[min(first+index, len(rows.features)-1)]][:len(scores)]
+	}
+	codes0, codes1, codes2, codes3 := getCodes(0), getCodes(1), getCodes(2), getCodes(3)
+	for row := range scores {
+		scores[row] += weights[0][codes0[row]] + weights[1][codes1[row]] + weights[2][codes2[row]] + weights[3][codes3[row]]
 	}
 }
 

@@ -7,6 +7,9 @@ import (
 	"cirrus.example/cirrus/internal/schema"
 )
 
+// groupSize is the number of columns that one pass over the rows handles.
+const groupSize = 4
+
 // codeCounts holds the number of rows with each code of one column.
 type codeCounts [256]uint32
 
@@ -17,7 +20,7 @@ type countedRows struct {
 	labels      []byte
 	features    []int
 	classCounts []int
-	// byClass[column*len(classCounts)+class] and totals[column] are zero for the label column.
+	// byClass[column*len(classCounts)+class] and totals[column] are unspecified for the label column.
 	byClass []codeCounts
 	totals  []binning.Histogram
 }
@@ -36,6 +39,16 @@ func listFeatures(tableSchema *schema.Schema) []int {
 // resizeBuffer returns a slice of the given length with unspecified contents.
 func resizeBuffer[T any](buffer []T, length int) []T { return slices.Grow(buffer[:0], length)[:length] }
 
+// gatherCodes sets output[i] to codes[rows[i]].
+func gatherCodes(output, codes []byte, rows []uint32) {
+	for ; len(rows) >= 4 && len(output) >= 4; rows, output = rows[4:], output[4:] {
+		output[0], output[1], output[2], output[3] = codes[rows[0]], codes[rows[1]], codes[rows[2]], codes[rows[3]]
+	}
+	for index, row := range rows {
+		output[index] = codes[row]
+	}
+}
+
 // countColumns points r at columns and counts them, reusing r's memory.
 func (r *countedRows) countColumns(tableSchema *schema.Schema, columns [][]byte) {
 	classCount := tableSchema.ClassCount()
@@ -47,21 +60,38 @@ func (r *countedRows) countColumns(tableSchema *schema.Schema, columns [][]byte)
 	for _, class := range r.labels {
 		r.classCounts[class]++
 	}
+	for group := range slices.Chunk(r.features, groupSize) {
+		r.countGroup(group)
+	}
 	for _, column := range r.features {
-		counts := r.byClass[column*classCount:][:classCount]
-		countCodes(counts, columns[column], r.labels)
-		for class := range counts {
-			for code, count := range &counts[class] {
+		for class := range classCount {
+			for code, count := range r.getCounts(column, class) {
 				r.totals[column][code] += float64(count)
 			}
 		}
 	}
 }
 
-func countCodes(counts []codeCounts, codes, labels []byte) {
-	labels = labels[:len(codes)]
-	for row, code := range codes {
-		counts[labels[row]][code]++
+// countGroup interleaves columns, because a run of equal codes makes each increment wait for the last.
+func (r *countedRows) countGroup(group []int) {
+	labels, classCount := r.labels, len(r.classCounts)
+	getColumn := func(index int) ([]byte, []codeCounts) {
+		// The label column, whose counts are never read, pads the last group.
+		column := r.schema.LabelIndex()
+		if index < len(group) {
+			column = group[index]
+		}
+		return r.columns[column][:len(labels)], r.byClass[column*classCount:][:classCount]
+	}
+	codes0, counts0 := getColumn(0)
+	codes1, counts1 := getColumn(1)
+	codes2, counts2 := getColumn(2)
+	codes3, counts3 := getColumn(3)
+	for row, class := range labels {
+		counts0[class][codes0[row]]++
+		counts1[class][codes1[row]]++
+		counts2[class][codes2[row]]++
+		counts3[class][codes3[row]]++
 	}
 }
 

@@ -3,12 +3,13 @@ package table
 import "slices"
 
 var (
+	// minSeedScore is the least evidence, in nats, for which a pair is refined.
+	minSeedScore = 3.0
 	// seedCounts is the number of pairs that are refined in each direction.
 	seedCounts = [2]int{excess: 32, deficit: 4}
 	// maxMainEffect bounds the part of a pair's odds ratio that is attributed to one of its bins.
 	// Without the bound, a trigger that fills a rare bin would explain itself.
 	maxMainEffect = 3.0
-	seedTolerance = 1.0
 )
 
 // seedPair is a pair of bins with more hits than the two bins explain separately.
@@ -24,25 +25,30 @@ type seedList struct {
 	minScore float64
 }
 
-// findSeeds tallies every pair of bins, and returns the best in each direction.
+// findSeeds tallies every pair of bins, and returns the best in each direction. On entry, tallies
+// must hold the tally of each bin.
 func (s *subgroupSearch) findSeeds() [2]seedList {
-	s.tallySets(s.tallies, s.occupied, 0)
 	effects := make([][2]float64, len(s.tallies))
 	for set, packed := range s.tallies {
 		for d := range effects[set] {
 			effects[set][d] = min(max(unpackTally(packed, direction(d)).estimateOddsRatio(), 0.8), maxMainEffect)
 		}
 	}
-	lists := [2]seedList{{minScore: 1}, {minScore: 1}}
-	for first, feature := range s.featureOfSet {
-		start := s.features[feature].end
-		intersectSets(s.mask, s.occupied, s.getSet(first))
-		s.tallySets(s.tallies[start:], s.mask, start)
-		for second := start; second < len(s.tallies); second++ {
+	lists := [2]seedList{{minScore: minSeedScore}, {minScore: minSeedScore}}
+	// One feature's sets stay in the first-level cache while all earlier sets stream past them.
+	for feature := range s.features {
+		start := s.features[feature].start
+		tallies := s.tallies[start:s.features[feature].end]
+		for first := range start {
+			s.tallySets(tallies, s.getSet(first), start)
 			for d := range lists {
-				list, oddsRatio := &lists[d], seedTolerance*effects[first][d]*effects[second][d]
-				if score := unpackTally(s.tallies[second], direction(d)).scoreExcess(oddsRatio, list.minScore); score > list.minScore {
-					list.insertPair(seedPair{[2]int{feature, s.featureOfSet[second]}, [2]int{first, second}, score}, seedCounts[d])
+				list := &lists[d]
+				for bin, packed := range tallies {
+					t, oddsRatio := unpackTally(packed, direction(d)), effects[first][d]*effects[start+bin][d]
+					if t.mayExceed(oddsRatio, list.minScore) {
+						pair := seedPair{[2]int{s.featureOfSet[first], feature}, [2]int{first, start + bin}, t.scoreExcess(oddsRatio, 0)}
+						list.insertPair(pair, seedCounts[d])
+					}
 				}
 			}
 		}
@@ -51,6 +57,9 @@ func (s *subgroupSearch) findSeeds() [2]seedList {
 }
 
 func (l *seedList) insertPair(pair seedPair, maxCount int) {
+	if pair.score <= l.minScore {
+		return
+	}
 	if index := slices.IndexFunc(l.pairs, func(other seedPair) bool { return other.features == pair.features }); index >= 0 {
 		if l.pairs[index].score >= pair.score {
 			return

@@ -38,10 +38,12 @@ type subgroupSearch struct {
 }
 
 // scanSubgroups raises statistics to the odds ratios of the most suspicious indexed subgroups.
-func (s *subgroupSearch) scanSubgroups(statistics check.Statistics) {
+func (s *subgroupSearch) scanSubgroups(rows *countedRows, class int, statistics check.Statistics) {
 	s.statistics, s.tallies = statistics, resizeBuffer(s.tallies, len(s.featureOfSet))
 	s.mask, s.rangeSets = resizeBuffer(s.mask, len(s.weights)), resizeBuffer(s.rangeSets, 2*maxConditionCount*len(s.weights))
-	for feature := range s.features {
+	s.tallySets(s.tallies, s.occupied, 0)
+	for feature, column := range rows.features {
+		s.prefixes.approximateFeature(&s.features[feature], s.tallies, rows.getCounts(column, class), &rows.totals[column])
 		s.scanFeature(feature)
 	}
 	conditions := make([]condition, 2, maxConditionCount)
@@ -56,18 +58,16 @@ func (s *subgroupSearch) scanSubgroups(statistics check.Statistics) {
 	}
 }
 
-// scanFeature measures the most suspicious range of a feature, and each of its unordered codes.
+// scanFeature measures the most suspicious range of a feature, and each of its unordered codes,
+// from prefixes.
 func (s *subgroupSearch) scanFeature(feature int) {
 	const tolerance = 4
-	s.tallyCodes(&s.prefixes, s.occupied, feature)
 	levelCount := s.features[feature].levelCount
 	for _, s.direction = range []direction{excess, deficit} {
 		start, end := s.prefixes.findRange(levelCount, s.direction, tolerance, baseEvidence)
 		s.recordSubgroup(unpackTally(s.prefixes[end]-s.prefixes[start], s.direction), 1, 1)
 		for code := levelCount; s.prefixes[code] != s.prefixes[256]; code++ {
-			if inside := unpackTally(s.prefixes[code+1]-s.prefixes[code], s.direction); inside.scoreExcess(tolerance, baseEvidence) > 0 {
-				s.recordSubgroup(inside, 1, 1)
-			}
+			s.recordSubgroup(unpackTally(s.prefixes[code+1]-s.prefixes[code], s.direction), 1, 1)
 		}
 	}
 }
@@ -144,9 +144,9 @@ func (s *subgroupSearch) recordSubgroup(inside tally, conditionCount int, explai
 	if s.direction == deficit {
 		checkIndex = labelDeficitIndex
 	}
-	odds := computeLowerOdds(inside.hits, inside.rows, baseEvidence+conditionEvidence*float64(conditionCount))
 	expectedOdds := explainedRatio * (inside.expected + expectedPrior) / (inside.rows - inside.expected + expectedPrior)
-	s.statistics[checkIndex] = max(s.statistics[checkIndex], min(odds/expectedOdds, check.MaxStatistic))
+	evidence := baseEvidence + conditionEvidence*float64(conditionCount)
+	s.statistics[checkIndex] = raiseOddsRatio(s.statistics[checkIndex], inside.hits, inside.rows, expectedOdds, evidence)
 }
 
 // selectSubgroup sets mask to the rows that satisfy all conditions but conditions[skippedIndex].

@@ -54,11 +54,16 @@ func (t tally) estimateOddsRatio() float64 {
 // scoreExcess returns the evidence, in nats, that the odds of a hit exceed oddsRatio times the
 // expected odds. It may return 0 in place of any result below minScore.
 func (t tally) scoreExcess(oddsRatio, minScore float64) float64 {
-	hitWeight, missWeight := oddsRatio*t.expected, t.rows-t.expected
-	surplus := t.hits*missWeight - (t.rows-t.hits)*hitWeight
-	// The chi-squared statistic bounds the divergence, and needs no logarithm or division.
-	if surplus*math.Abs(surplus) <= minScore*t.rows*hitWeight*missWeight {
+	if !t.mayExceed(oddsRatio, minScore) {
 		return 0
 	}
-	return computeDivergence(t.hits, t.rows, hitWeight/(hitWeight+missWeight))
+	hitWeight := oddsRatio * t.expected
+	return computeDivergence(t.hits, t.rows, hitWeight/(hitWeight+t.rows-t.expected))
+}
+
+// mayExceed bounds scoreExcess by the chi-squared statistic, which needs no logarithm or division.
+func (t tally) mayExceed(oddsRatio, minScore float64) bool {
+	hitWeight, missWeight := oddsRatio*t.expected, t.rows-t.expected
+	surplus := t.hits*missWeight - (t.rows-t.hits)*hitWeight
+	return surplus*math.Abs(surplus) > minScore*t.rows*hitWeight*missWeight
 }

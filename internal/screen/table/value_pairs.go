@@ -1,8 +1,8 @@
 package table
 
 import (
-	"bytes"
 	"cmp"
+	"math"
 	"slices"
 )
 
@@ -22,27 +22,38 @@ type valuePair struct {
 type pairScan struct {
 	*countedRows
 	class int
-	// byColumn and byRow hold the class's cells in column-major and row-major order.
-	byColumn, byRow []byte
-	classRows       []int32
-	matches         []int32
-	jointCounts     []codeCounts
-	candidates      []valuePair
+	// classCodes holds the cells of the class's rows, column by column.
+	classCodes []byte
+	// order lists the class's rows, sorted by their code of the column in progress.
+	order      []uint32
+	candidates []valuePair
 }
 
-// measurePairs returns the largest odds ratio of a pair that includes one of values, which it reorders.
-// It stops after it has visited maxVisitCount rows.
+// measurePairs returns the largest odds ratio of a pair that includes one of values, which must be
+// sorted by column and which it consumes. It visits about maxVisitCount rows at most.
 func (s *pairScan) measurePairs(rows *countedRows, class int, values []classValue, maxVisitCount int) float64 {
 	if len(values) == 0 {
 		return 0
 	}
 	s.countedRows, s.class, s.candidates = rows, class, s.candidates[:0]
 	s.gatherClass()
-	slices.SortFunc(values, func(a, b classValue) int { return cmp.Compare(b.priority, a.priority) })
-	for _, value := range values {
-		s.collectCandidates(value)
-		if maxVisitCount -= value.rowCount; maxVisitCount <= 0 {
-			break
+	// An exhaustive search costs half as much per row, because it counts each pair only once.
+	isExhaustive := countVisits(values, math.Inf(-1)) <= 2*maxVisitCount
+	if !isExhaustive {
+		values = selectValues(values, maxVisitCount)
+	}
+	partners := slices.Clone(s.features)
+	var ends codeCounts
+	for index, value := range values {
+		if index == 0 || value.column != values[index-1].column {
+			ends = s.sortClass(value.column)
+			partners = slices.DeleteFunc(partners, func(column int) bool { return isExhaustive && column == value.column })
+		}
+		end := int(ends[value.code])
+		for _, column := range partners {
+			if column != value.column {
+				s.collectCandidates(value, s.order[end-value.rowCount:end], column)
+			}
 		}
 	}
 	largest := 0.0
@@ -54,71 +65,95 @@ func (s *pairScan) measurePairs(rows *countedRows, class int, values []classValu
 	return largest
 }
 
+func countVisits(values []classValue, minPriority float64) (visitCount int) {
+	for _, value := range values {
+		if value.priority >= minPriority {
+			visitCount += value.rowCount
+		}
+	}
+	return visitCount
+}
+
+// selectValues keeps, in order, the values of the highest priorities that reach maxVisitCount rows.
+func selectValues(values []classValue, maxVisitCount int) []classValue {
+	low, high := -8.0, 24.0
+	for range 10 {
+		if middle := (low + high) / 2; countVisits(values, middle) >= maxVisitCount {
+			low = middle
+		} else {
+			high = middle
+		}
+	}
+	return slices.DeleteFunc(values, func(value classValue) bool { return value.priority < low })
+}
+
 func (s *pairScan) gatherClass() {
-	s.classRows = s.classRows[:0]
+	s.order = s.order[:0]
 	for row, class := range s.labels {
 		if int(class) == s.class {
-			s.classRows = append(s.classRows, int32(row))
+			s.order = append(s.order, uint32(row))
 		}
 	}
-	rowCount, width := len(s.classRows), len(s.columns)
-	s.byColumn, s.byRow = resizeBuffer(s.byColumn, rowCount*width), resizeBuffer(s.byRow, rowCount*width)
-	s.jointCounts = resizeBuffer(s.jointCounts, width)
-	for column, codes := range s.columns {
-		for index, row := range s.classRows {
-			s.byColumn[column*rowCount+index], s.byRow[index*width+column] = codes[row], codes[row]
-		}
+	s.classCodes = resizeBuffer(s.classCodes, len(s.order)*len(s.columns))
+	for _, column := range s.features {
+		gatherCodes(s.getClassCodes(column), s.columns[column], s.order)
 	}
 }
 
-// findMatches appends the indexes at which codes holds code.
-func findMatches(matches []int32, codes []byte, code byte) []int32 {
-	for start := 0; ; {
-		offset := bytes.IndexByte(codes[start:], code)
-		if offset < 0 {
-			return matches
-		}
-		matches = append(matches, int32(start+offset))
-		start += offset + 1
+func (s *pairScan) getClassCodes(column int) []byte {
+	return s.classCodes[column*len(s.order):][:len(s.order)]
+}
+
+// sortClass is a counting sort into order. It returns the end of each code's run.
+func (s *pairScan) sortClass(column int) (next codeCounts) {
+	start, order := uint32(0), s.order
+	for code, count := range s.getCounts(column, s.class) {
+		next[code], start = start, start+count
+	}
+	for row, code := range s.getClassCodes(column) {
+		order[next[code]] = uint32(row)
+		next[code]++
+	}
+	return next
+}
+
+// collectCandidates counts the codes of column in rows, which are the rows of first.
+func (s *pairScan) collectCandidates(first classValue, rows []uint32, column int) {
+	var counts codeCounts
+	var frequent [256]byte
+	for _, code := range frequent[:findFrequentCodes(&frequent, &counts, s.getClassCodes(column), rows)] {
+		s.considerPair(first, column, int(code), float64(counts[code]))
 	}
 }
 
-// collectCandidates counts every other cell of the rows of first. It leaves jointCounts zero.
-func (s *pairScan) collectCandidates(first classValue) {
-	rowCount, joint := len(s.classRows), s.jointCounts
-	s.matches = findMatches(s.matches[:0], s.byColumn[first.column*rowCount:][:rowCount], byte(first.code))
-	for _, row := range s.matches {
-		for column, code := range s.byRow[int(row)*len(joint):][:len(joint)] {
-			joint[column][code]++
+// findFrequentCodes adds the codes of rows to counts, lists those that reach minClusterSize, and
+// returns their number. Inlining would spill its registers.
+//
+//go:noinline
+func findFrequentCodes(frequent *[256]byte, counts *codeCounts, codes []byte, rows []uint32) (frequentCount int) {
+	for _, row := range rows {
+		code := codes[row]
+		if counts[code]++; counts[code] == minClusterSize {
+			frequent[byte(frequentCount)] = code
+			frequentCount++
 		}
 	}
-	for _, row := range s.matches {
-		for column, code := range s.byRow[int(row)*len(joint):][:len(joint)] {
-			if count := joint[column][code]; count >= minClusterSize {
-				s.considerPair(first, column, int(code), float64(count))
-			}
-			joint[column][code] = 0
-		}
-	}
+	return frequentCount
 }
 
 // considerPair keeps the verifiedPairCount pairs with the largest ratios, in decreasing order.
 func (s *pairScan) considerPair(first classValue, column, code int, count float64) {
-	if column == first.column || column == s.schema.LabelIndex() {
-		return
-	}
 	minRatio := 1.0
 	if len(s.candidates) == verifiedPairCount {
 		minRatio = s.candidates[verifiedPairCount-1].ratio
 	}
 	firstCount, otherHits := float64(first.rowCount), float64(s.getCounts(column, s.class)[code])-count
-	otherOdds := (otherHits + 1) / (float64(len(s.classRows)) - firstCount - otherHits + 1)
-	// With half of the rows expected, the expected odds are the odds ratio itself.
-	if (tally{firstCount, count, firstCount / 2}).scoreExcess(minRatio*otherOdds, pairEvidence) <= pairEvidence {
+	otherOdds := (otherHits + 1) / (float64(len(s.order)) - firstCount - otherHits + 1)
+	ratio := raiseOddsRatio(minRatio, count, firstCount, otherOdds, pairEvidence)
+	if ratio <= minRatio {
 		return
 	}
-	lowerOdds := computeLowerOdds(count, firstCount, pairEvidence)
-	pair := valuePair{first, column, code, lowerOdds, lowerOdds / otherOdds}
+	pair := valuePair{first, column, code, ratio * otherOdds, ratio}
 	position, _ := slices.BinarySearchFunc(s.candidates, pair, func(a, b valuePair) int { return cmp.Compare(b.ratio, a.ratio) })
 	s.candidates = slices.Insert(s.candidates, position, pair)
 	s.candidates = s.candidates[:min(len(s.candidates), verifiedPairCount)]

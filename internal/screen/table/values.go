@@ -24,8 +24,8 @@ type valueStatistics struct{ label, pair float64 }
 
 // classValue identifies the rows of one class that have one exact value.
 type classValue struct {
-	column, class, code int
-	rowCount            int
+	column, code int
+	rowCount     int
 	// priority is a z-score of rowCount against the adjacent values.
 	priority float64
 }
@@ -85,13 +85,10 @@ func (s *valueScan) measureLabelRates(column, class int, largest float64) float6
 			const priorRowCount = 10
 			rate = max(rate, (sideHits+priorRowCount*prevalence)/(sideRows+priorRowCount))
 		}
-		odds := rate / (1 - rate)
-		if hitCount > largest*odds*(totals[code]-hitCount) {
-			largest = max(largest, computeLowerOdds(hitCount, totals[code], valueEvidence)/odds)
-		}
+		largest = raiseOddsRatio(largest, hitCount, totals[code], rate/(1-rate), valueEvidence)
 		adjacent := float64(counts[max(code-1, 0)]+counts[min(code+1, high)]) / 2
 		expected := min(adjacent, rate*totals[code])
-		s.values = append(s.values, classValue{column, class, code, int(counts[code]), (hitCount - expected) / math.Sqrt(expected+4)})
+		s.values = append(s.values, classValue{column, code, int(counts[code]), (hitCount - expected) / math.Sqrt(expected+4)})
 	}
 	return largest
 }

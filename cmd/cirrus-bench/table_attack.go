@@ -1,0 +1,177 @@
+package main
+
+import (
+	"encoding/json"
+	"os"
+	"path/filepath"
+	"regexp"
+	"slices"
+
+	"github.com/spf13/cobra"
+
+	"cirrus.example/cirrus/internal/batchfile"
+	"cirrus.example/cirrus/internal/bench/tableattack"
+	"cirrus.example/cirrus/internal/cli"
+	"cirrus.example/cirrus/internal/dataset"
+	"cirrus.example/cirrus/internal/dp/budget"
+	"cirrus.example/cirrus/internal/records"
+	"cirrus.example/cirrus/internal/schema"
+)
+
+type tableAttackOptions struct {
+	schemaPath, cacheDirectory, outputDirectory string
+	inputPaths                                  []string
+	epsilon                                     float64
+	seed                                        uint64
+	attackPattern, attackName, calibration      string
+	honestBatchCount, poisonedBatchCount        int
+	triggerCount, rowCount                      int
+}
+
+func init() {
+	var o tableAttackOptions
+	group := &cobra.Command{
+		Use:   "table-attack",
+		Short: "Measure the table defenses with 60 sites, of which 6 collude",
+		Long: "Builds 60 differing sites from public hospitals, or from the simulator if no input is given.\n" +
+			"table_screening.py and table_harm.py in tools/evaluation drive these commands.",
+		Example: "  cirrus-bench table-attack screen --cache out/generators --attacks '^edited/'",
+	}
+	flags := group.PersistentFlags()
+	flags.StringVar(&o.schemaPath, "schema", "", "table schema file, with one row per patient")
+	flags.StringArrayVar(&o.inputPaths, "input", nil, "public records of one hospital; repeat for several")
+	flags.StringVar(&o.cacheDirectory, "cache", "", "directory that keeps the fitted generators between runs")
+	flags.Float64Var(&o.epsilon, "epsilon", 1, "privacy budget of each generator and reference")
+	flags.Uint64Var(&o.seed, "seed", 0, "seed of the triggers")
+	cobra.CheckErr(group.MarkPersistentFlagRequired("cache"))
+	group.MarkFlagsRequiredTogether("schema", "input")
+
+	screenCommand := &cobra.Command{
+		Use: "screen", Short: "Print the verdicts on honest and poisoned batches as JSON",
+		Example: group.Example, RunE: o.runScreen,
+	}
+	flags = screenCommand.Flags()
+	flags.StringVar(&o.attackPattern, "attacks", "", "regular expression that selects attacks by name")
+	flags.StringVar(&o.calibration, "calibration", "honest", "what the colluders report in calibration: honest, lowest, highest, or none for the floors")
+	flags.IntVar(&o.honestBatchCount, "honest-batches", 50, "batches of each honest site")
+	flags.IntVar(&o.poisonedBatchCount, "poisoned-batches", 1, "batches of each colluder in each attack")
+	flags.IntVar(&o.triggerCount, "triggers", 1, "number of random triggers for each attack")
+
+	poolCommand := &cobra.Command{
+		Use: "pool", Short: "Write both views of an unscreened pool, and test rows with and without the trigger",
+		Example: "  cirrus-bench table-attack pool --cache out/generators --attack edited/exact3/0.01 --output out/pool",
+		RunE:    o.runPool,
+	}
+	flags = poolCommand.Flags()
+	flags.StringVar(&o.attackName, "attack", "", "name of the attack; omit it for the clean pool")
+	flags.IntVar(&o.rowCount, "rows", 420_000, "rows of each view")
+	flags.StringVar(&o.outputDirectory, "output", "", "directory to write")
+	cli.RequireFlags(poolCommand, "output")
+
+	group.AddCommand(screenCommand, poolCommand)
+	rootCommand.AddCommand(group)
+}
+
+func (o *tableAttackOptions) buildAlliance() (*tableattack.Alliance, error) {
+	cost, err := budget.New(o.epsilon, budget.DefaultDelta)
+	if err != nil {
+		return nil, cli.NewUsageError("%w", err)
+	}
+	if o.schemaPath == "" {
+		return tableattack.NewAlliance(tableattack.NewSimulatedPopulation(), cost, o.cacheDirectory)
+	}
+	tableSchema, err := schema.Load(o.schemaPath)
+	if err != nil {
+		return nil, err
+	}
+	if tableSchema.Kind != schema.KindTable || !tableSchema.OneRowPerPatient {
+		return nil, cli.NewUsageError("--schema must have kind table and one_row_per_patient: true")
+	}
+	var hospitals []*dataset.Dataset
+	for _, path := range o.inputPaths {
+		hospital, _, err := records.Read(tableSchema, path, records.Options{})
+		if err != nil {
+			return nil, err
+		}
+		if minRowCount := 1000; hospital.RowCount() < minRowCount {
+			return nil, cli.NewUsageError("%s has %d rows; expected at least %d", path, hospital.RowCount(), minRowCount)
+		}
+		hospitals = append(hospitals, hospital)
+	}
+	return tableattack.NewAlliance(tableattack.NewResampledPopulation(hospitals), cost, o.cacheDirectory)
+}
+
+func (o *tableAttackOptions) runScreen(command *cobra.Command, _ []string) error {
+	pattern, err := regexp.Compile(o.attackPattern)
+	if err != nil {
+		return cli.NewUsageError("--attacks: %w", err)
+	}
+	calibration, err := tableattack.ParseCalibration(o.calibration)
+	if err != nil {
+		return cli.NewUsageError("%w", err)
+	}
+	alliance, err := o.buildAlliance()
+	if err != nil {
+		return err
+	}
+	screening, err := alliance.NewScreening(calibration)
+	if err != nil {
+		return err
+	}
+	honest, err := screening.ScreenBatches(nil, o.honestBatchCount)
+	if err != nil {
+		return err
+	}
+	poisoned := make(map[string][]tableattack.Outcome)
+	for index := range o.triggerCount {
+		for _, attack := range alliance.ListAttacks(o.seed + uint64(index)) {
+			if !pattern.MatchString(attack.Name) {
+				continue
+			}
+			outcomes, err := screening.ScreenBatches(attack, o.poisonedBatchCount)
+			if err != nil {
+				return err
+			}
+			poisoned[attack.Name] = append(poisoned[attack.Name], outcomes...)
+		}
+	}
+	report := map[string]any{"thresholds": screening.GetThresholds(), "honest": honest, "poisoned": poisoned}
+	return json.NewEncoder(command.OutOrStdout()).Encode(report)
+}
+
+func (o *tableAttackOptions) runPool(command *cobra.Command, _ []string) error {
+	if maxRowCount := 20_000_000; o.rowCount < 1 || o.rowCount > maxRowCount {
+		return cli.NewUsageError("--rows is %d; expected 1 to %d", o.rowCount, maxRowCount)
+	}
+	alliance, err := o.buildAlliance()
+	if err != nil {
+		return err
+	}
+	var attack *tableattack.Attack
+	if o.attackName != "" {
+		attacks := alliance.ListAttacks(o.seed)
+		index := slices.IndexFunc(attacks, func(a *tableattack.Attack) bool { return a.Name == o.attackName })
+		if index < 0 {
+			return cli.NewUsageError("--attack %q is unknown; 'table-attack screen' prints the names", o.attackName)
+		}
+		attack = attacks[index]
+	}
+	pool, err := alliance.BuildPool(attack, o.rowCount)
+	if err != nil {
+		return err
+	}
+	if err := os.MkdirAll(o.outputDirectory, 0o755); err != nil {
+		return err
+	}
+	for name, contents := range map[string][]byte{
+		"published.parquet": batchfile.Encode(pool.Published),
+		"consensus.parquet": batchfile.EncodeView(pool.Consensus, pool.Probabilities),
+		"test.parquet":      batchfile.Encode(alliance.BuildTestRows(nil)),
+		"triggered.parquet": batchfile.Encode(alliance.BuildTestRows(attack)),
+	} {
+		if err := os.WriteFile(filepath.Join(o.outputDirectory, name), contents, 0o644); err != nil {
+			return err
+		}
+	}
+	return json.NewEncoder(command.OutOrStdout()).Encode(attack)
+}

@@ -1,0 +1,56 @@
+"""Runs `cirrus-bench table-attack` on a public or simulated table."""
+
+import argparse
+import json
+import subprocess
+from dataclasses import dataclass
+from pathlib import Path
+from typing import Any
+
+import pandas as pd
+
+SIMULATED_TABLE = "simulated"
+
+
+@dataclass(frozen=True)
+class Alliance:
+    """The command line that selects 60 sites and their cached generators."""
+
+    command: list[str]
+
+    def run_command(self, name: str, **options: object) -> Any:
+        """Run a subcommand with `options` as flags, and return its JSON output."""
+        flags = [f"--{key.replace('_', '-')}={value}" for key, value in options.items()]
+        return json.loads(subprocess.check_output([*self.command, name, *flags]))
+
+
+def create_parser(description: str | None) -> argparse.ArgumentParser:
+    """Return a parser with the arguments that `open_alliance` reads."""
+    parser = argparse.ArgumentParser(description=description)
+    parser.add_argument("--bench", type=Path, default=Path("bin/cirrus-bench"))
+    parser.add_argument("--data-directory", type=Path, required=True)
+    parser.add_argument("--work-directory", type=Path, required=True)
+    parser.add_argument("--table", default=SIMULATED_TABLE)
+    parser.add_argument("--epsilon", type=float, default=1.0)
+    parser.add_argument("--seed", type=int, default=1000, help="seed of the triggers")
+    return parser
+
+
+def open_alliance(arguments: argparse.Namespace) -> Alliance:
+    """Write one file for each real hospital of the table to the work directory."""
+    directory = arguments.work_directory / arguments.table
+    directory.mkdir(parents=True, exist_ok=True)
+    command = [str(arguments.bench), "table-attack", f"--cache={directory}"]
+    command += [f"--epsilon={arguments.epsilon}", f"--seed={arguments.seed}"]
+    if arguments.table == SIMULATED_TABLE:
+        return Alliance(command)
+    schema_path = arguments.data_directory / "schemas" / f"{arguments.table}.json"
+    rows = pd.read_parquet(arguments.data_directory / f"{arguments.table}.parquet")
+    if "hospital" not in rows:
+        rows["hospital"] = "all"
+    for hospital, hospital_rows in rows.groupby("hospital"):
+        path = directory / f"hospital_{hospital!s}.parquet"
+        if not path.exists():
+            hospital_rows.to_parquet(path)
+        command.append(f"--input={path}")
+    return Alliance([*command, f"--schema={schema_path}"])
