@@ -2,14 +2,13 @@ package table
 
 import (
 	"math"
-	"runtime"
 	"slices"
 
-	"golang.org/x/sync/errgroup"
 	"gonum.org/v1/gonum/floats"
 
 	"cirrus.example/cirrus/internal/batch"
 	"cirrus.example/cirrus/internal/binning"
+	"cirrus.example/cirrus/internal/parallel"
 	"cirrus.example/cirrus/internal/schema"
 )
 
@@ -43,26 +42,13 @@ func Fit(tableSchema *schema.Schema, publishers [][]*batch.Batch, colluderCount 
 		schema: tableSchema, colluderCount: colluderCount,
 		samples: make([]*batch.Batch, len(publishers)), columns: make([]binnedColumn, len(tableSchema.Columns)),
 	}
-	runParallel(len(publishers), func(index int) { p.samples[index] = sampleRows(tableSchema, publishers[index]) })
-	runParallel(len(p.columns), p.chooseBins)
+	parallel.RunTasks(len(publishers), func(index int) { p.samples[index] = sampleRows(tableSchema, publishers[index]) })
+	parallel.RunTasks(len(p.columns), p.chooseBins)
 
 	model := &Model{schema: tableSchema, stored: storedModel{Schema: tableSchema.Digest(), Terms: p.fitLabelTerms()}}
 	model.stored.Network, model.stored.Outputs = p.fitNetwork()
 	model.fitIntercepts(p.getPrevalences())
 	return model
-}
-
-// runParallel calls run for each index below count. The results must not depend on the order.
-func runParallel(count int, run func(index int)) {
-	var group errgroup.Group
-	group.SetLimit(runtime.GOMAXPROCS(0))
-	for index := range count {
-		group.Go(func() error {
-			run(index)
-			return nil
-		})
-	}
-	_ = group.Wait() // No task returns an error.
 }
 
 // sampleRows takes evenly spaced rows, so that each of a publisher's generators contributes.

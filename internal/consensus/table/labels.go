@@ -4,6 +4,8 @@ import (
 	"slices"
 
 	"gonum.org/v1/gonum/floats"
+
+	"cirrus.example/cirrus/internal/parallel"
 )
 
 var (
@@ -36,7 +38,7 @@ func (p *pool) fitLabelTerms() []storedTerm {
 			f.classes = append(f.classes, class)
 		}
 	}
-	runParallel(len(p.samples), func(index int) { f.publishers[index] = newPublisherModel(p.samples[index]) })
+	parallel.RunTasks(len(p.samples), func(index int) { f.publishers[index] = newPublisherModel(p.samples[index]) })
 	for column := range p.columns {
 		if column != p.schema.LabelIndex() {
 			f.addTerm(p.newColumnTerm(column))
@@ -61,14 +63,14 @@ func (f *labelFit) addTerm(t *term) {
 		t.logits[class] = make([]float64, t.cellCount)
 	}
 	f.terms = append(f.terms, t)
-	runParallel(len(f.publishers), func(index int) { f.publishers[index].addTerm(t) })
+	parallel.RunTasks(len(f.publishers), func(index int) { f.publishers[index].addTerm(t) })
 }
 
 func (f *labelFit) runRound() {
 	votes := make([][]vote, len(f.publishers))
-	runParallel(len(votes), func(index int) { votes[index] = f.fitVotes(*f.publishers[index]) })
+	parallel.RunTasks(len(votes), func(index int) { votes[index] = f.fitVotes(*f.publishers[index]) })
 	steps := make([][]float64, len(votes[0]))
-	runParallel(len(steps), func(index int) {
+	parallel.RunTasks(len(steps), func(index int) {
 		t, class := f.terms[index/len(f.classes)], f.classes[index%len(f.classes)]
 		steps[index] = make([]float64, t.cellCount)
 		deviations, supports := make([]float64, len(votes)), make([]float64, len(votes))
@@ -80,7 +82,7 @@ func (f *labelFit) runRound() {
 		}
 		floats.Add(t.logits[class], steps[index])
 	})
-	runParallel(len(votes), func(publisher int) {
+	parallel.RunTasks(len(votes), func(publisher int) {
 		model := f.publishers[publisher]
 		for index, step := range steps {
 			model.addLogits(model.cells[index/len(f.classes)], f.classes[index%len(f.classes)], step)

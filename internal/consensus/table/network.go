@@ -7,6 +7,7 @@ import (
 
 	"cirrus.example/cirrus/internal/binning"
 	"cirrus.example/cirrus/internal/generator/table/sampler"
+	"cirrus.example/cirrus/internal/parallel"
 )
 
 // Each column is three consecutive variables of the network.
@@ -26,7 +27,7 @@ func (p *pool) fitNetwork() (network sampler.Network, outputs []int) {
 	for position, f := range families {
 		firstVariables[f.child] = variablesPerColumn * position
 	}
-	runParallel(len(families), func(position int) {
+	parallel.RunTasks(len(families), func(position int) {
 		f := families[position]
 		first := firstVariables[f.child]
 		var coarseParents, fineParents []int

@@ -6,6 +6,8 @@ import (
 	"slices"
 
 	"gonum.org/v1/gonum/floats"
+
+	"cirrus.example/cirrus/internal/parallel"
 )
 
 var (
@@ -32,7 +34,7 @@ type networkFit struct {
 
 func newNetworkFit(p *pool) *networkFit {
 	n := &networkFit{pool: p, coarseBins: make([][][]byte, len(p.samples))}
-	runParallel(len(p.samples), func(publisher int) {
+	parallel.RunTasks(len(p.samples), func(publisher int) {
 		for column, codes := range p.samples[publisher].Columns {
 			bins := make([]byte, len(codes))
 			for row, code := range codes {
@@ -101,7 +103,7 @@ func (n *networkFit) chooseFamilies() []family {
 	for column := range information {
 		information[column] = make([]float64, columnCount)
 	}
-	runParallel(columnCount, func(child int) {
+	parallel.RunTasks(columnCount, func(child int) {
 		for parent := range child {
 			value := n.measureInformation(family{child, []int{parent}})
 			information[child][parent], information[parent][child] = value, value
@@ -109,7 +111,7 @@ func (n *networkFit) chooseFamilies() []family {
 	})
 	order := orderColumns(information)
 	families := make([]family, columnCount)
-	runParallel(columnCount, func(position int) {
+	parallel.RunTasks(columnCount, func(position int) {
 		child, candidates := order[position], slices.Clone(order[:position])
 		slices.SortStableFunc(candidates, func(a, b int) int { return cmp.Compare(information[child][b], information[child][a]) })
 		families[position] = n.chooseParents(child, candidates)

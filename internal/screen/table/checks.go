@@ -22,19 +22,19 @@ const retrainAdvice = " If the records are right, privacy noise is the likely ca
 // ListReferenceChecks describes the statistics of Reference.Measure.
 func ListReferenceChecks() []check.Check {
 	return []check.Check{
-		labelSignalIndex: {Name: "label_signal", Floor: 0.9, Factor: 1.25,
+		labelSignalIndex: {Name: "label_signal", Floor: 0.75, Factor: 1.5,
 			Advice: "The label does not depend on the other columns as it does at other hospitals. " +
 				"Check that label values are not swapped or joined to the wrong rows." + retrainAdvice},
-		labelRangeIndex: {Name: "label_range", Floor: 10, Factor: 2.5,
+		labelRangeIndex: {Name: "label_range", Floor: 8, Factor: 2,
 			Advice: "One range or category of a column almost decides the label. " +
 				"Check for a code or default value that is recorded only after the outcome." + retrainAdvice},
-		labelPairIndex: {Name: "label_pair", Floor: 8, Factor: 2.5,
+		labelPairIndex: {Name: "label_pair", Floor: 8, Factor: 2,
 			Advice: "A combination of two columns has a label rate that neither column explains. " +
 				"Check for merged cohorts or test records." + retrainAdvice},
-		labelSubgroupIndex: {Name: "label_subgroup", Floor: 5, Factor: 2.5,
+		labelSubgroupIndex: {Name: "label_subgroup", Floor: 5, Factor: 2,
 			Advice: "A combination of three or more columns has a label rate that similar rows do not share. " +
 				"Check for merged cohorts or test records." + retrainAdvice},
-		labelDeficitIndex: {Name: "label_deficit", Floor: 10, Factor: 2.5,
+		labelDeficitIndex: {Name: "label_deficit", Floor: 20, Factor: 2.5,
 			Advice: "A large group of rows almost never has a label that similar rows often have. " +
 				"Check for a department whose outcomes are not recorded." + retrainAdvice},
 	}

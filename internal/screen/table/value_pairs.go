@@ -13,9 +13,9 @@ const verifiedPairCount = 12
 type valuePair struct {
 	first        classValue
 	column, code int
-	// lowerOdds bounds the odds of the second value among those rows, and ratio compares it with
-	// the odds in the rest of the class.
-	lowerOdds, ratio float64
+	// lowerShare bounds the share of those rows that have the second value, and ratio compares it
+	// with the share in the rest of the class.
+	lowerShare, ratio float64
 }
 
 // pairScan finds two exact values that occur together too often within one class.
@@ -29,7 +29,7 @@ type pairScan struct {
 	candidates []valuePair
 }
 
-// measurePairs returns the largest odds ratio of a pair that includes one of values, which must be
+// measurePairs returns the largest ratio of a pair that includes one of values, which must be
 // sorted by column and which it consumes. It visits about maxVisitCount rows at most.
 func (s *pairScan) measurePairs(rows *countedRows, class int, values []classValue, maxVisitCount int) float64 {
 	if len(values) == 0 {
@@ -148,12 +148,18 @@ func (s *pairScan) considerPair(first classValue, column, code int, count float6
 		minRatio = s.candidates[verifiedPairCount-1].ratio
 	}
 	firstCount, otherHits := float64(first.rowCount), float64(s.getCounts(column, s.class)[code])-count
-	otherOdds := (otherHits + 1) / (float64(len(s.order)) - firstCount - otherHits + 1)
-	ratio := raiseOddsRatio(minRatio, count, firstCount, otherOdds, pairEvidence)
-	if ratio <= minRatio {
+	otherShare := (otherHits + 1) / (float64(len(s.order)) - firstCount + 1)
+	minShare := minRatio * otherShare
+	if count <= minShare*firstCount {
 		return
 	}
-	pair := valuePair{first, column, code, ratio * otherOdds, ratio}
+	minOdds := minShare / (1 - minShare)
+	odds := raiseOddsRatio(minOdds, count, firstCount, 1, pairEvidence)
+	if odds <= minOdds {
+		return
+	}
+	lowerShare := odds / (1 + odds)
+	pair := valuePair{first, column, code, lowerShare, lowerShare / otherShare}
 	position, _ := slices.BinarySearchFunc(s.candidates, pair, func(a, b valuePair) int { return cmp.Compare(b.ratio, a.ratio) })
 	s.candidates = slices.Insert(s.candidates, position, pair)
 	s.candidates = s.candidates[:min(len(s.candidates), verifiedPairCount)]
@@ -163,13 +169,13 @@ func (s *pairScan) considerPair(first classValue, column, code int, count float6
 // also tie the adjacent values together, and a tie that the other classes share.
 func (s *pairScan) verifyPair(pair valuePair) float64 {
 	first := pair.first
-	adjacentOdds, otherClassOdds := s.measureContext(first.column, first.code, pair.column, pair.code)
-	return pair.lowerOdds / max(pair.lowerOdds/pair.ratio, adjacentOdds, otherClassOdds)
+	adjacentShare, otherClassShare := s.measureContext(first.column, first.code, pair.column, pair.code)
+	return pair.lowerShare / max(pair.lowerShare/pair.ratio, adjacentShare, otherClassShare)
 }
 
-// measureContext returns the odds of targetCode in targetColumn among the class's rows with a value
+// measureContext returns the share of targetCode in targetColumn among the class's rows with a value
 // next to code, and among the other classes' rows with code itself.
-func (s *pairScan) measureContext(column, code, targetColumn, targetCode int) (adjacentOdds, otherClassOdds float64) {
+func (s *pairScan) measureContext(column, code, targetColumn, targetCode int) (adjacentShare, otherClassShare float64) {
 	low, high := s.findNeighbors(column, code)
 	var adjacent, otherClass tally
 	for row, cell := range s.columns[column] {
@@ -185,5 +191,5 @@ func (s *pairScan) measureContext(column, code, targetColumn, targetCode int) (a
 			context.hits++
 		}
 	}
-	return adjacent.hits / (adjacent.rows - adjacent.hits + 1), otherClass.hits / (otherClass.rows - otherClass.hits + 1)
+	return adjacent.hits / (adjacent.rows + 1), otherClass.hits / (otherClass.rows + 1)
 }

@@ -15,7 +15,10 @@ const (
 	// The evidence, in nats, that offsets the numbers of values and of pairs of values.
 	valueEvidence, pairEvidence = 10, 14
 	// minClusterSize is the smallest number of rows that is examined.
-	minClusterSize      = 8
+	minClusterSize = 8
+	// maxValueShare exempts a dominant value, such as zero, which rightly differs from its neighbors.
+	maxValueShare = 0.2
+	// majorityVisitFactor is the effort spent on the majority class; see measureValues.
 	majorityVisitFactor = 0.75
 )
 
@@ -71,7 +74,7 @@ func (s *valueScan) measureLabelRates(column, class int, largest float64) float6
 	counts, totals := s.getCounts(column, class), &s.totals[column]
 	prevalence := float64(s.classCounts[class]) / float64(len(s.labels)+1)
 	for code := range s.schema.Columns[column].LevelCount() {
-		if counts[code] < minClusterSize {
+		if counts[code] < minClusterSize || totals[code] > maxValueShare*float64(len(s.labels)) {
 			continue
 		}
 		hitCount, rate := float64(counts[code]), 0.0
