@@ -25,7 +25,7 @@ var (
 	AbortAttempts = newEndpoint[[]Attempt, AbortResponse]("abort-attempts", RoleStorage)
 	// GetCatalogChanges returns what follows a storage node's copy of the layouts and the pool log.
 	// Storage nodes also serve it from their copies, for peers that reach no coordinator.
-	GetCatalogChanges = newEndpoint[CatalogRequest, CatalogChanges]("get-catalog-changes", RoleStorage)
+	GetCatalogChanges = newEndpoint[CatalogRequest, CatalogChanges]("get-catalog-changes", NodeRoles...)
 	// ChangeStorageNodes starts a migration to a new membership. The migration has finished when
 	// Directory.NextStorageNodes is empty.
 	ChangeStorageNodes = newEndpoint[StorageChange, Empty]("change-storage-nodes", RoleOperator)

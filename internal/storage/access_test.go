@@ -1,0 +1,187 @@
+package storage_test
+
+import (
+	"net"
+	"net/http"
+	"os"
+	"path/filepath"
+	"slices"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"cirrus.example/cirrus/internal/batch"
+	"cirrus.example/cirrus/internal/coordinator/coordinatortest"
+	"cirrus.example/cirrus/internal/digest"
+	"cirrus.example/cirrus/internal/pki"
+	"cirrus.example/cirrus/internal/protocol"
+	"cirrus.example/cirrus/internal/rpc"
+	"cirrus.example/cirrus/internal/storage/cache"
+)
+
+func TestInvalidUploadsLeaveNothingBehind(t *testing.T) {
+	c := startCluster(t, 1)
+	node, first := c.nodes[0], c.newUpload(c.sites[0])
+	c.publishUpload(node, first)
+	before := c.getStatus(t, node)
+	for name, test := range map[string]struct {
+		expected protocol.Code
+		change   func(*upload)
+	}{
+		"truncated body": {protocol.CodeInvalid, func(u *upload) { u.content = u.content[1:] }},
+		"wrong digest":   {protocol.CodeInvalid, func(u *upload) { u.content[100] ^= 1 }},
+		"negative rows":  {protocol.CodeInvalid, func(u *upload) { u.RowCount = -1 }},
+		"too many rows":  {protocol.CodeTooLarge, func(u *upload) { u.RowCount = batch.MaxRowCount + 1 }},
+		"oversized body": {protocol.CodeTooLarge, func(u *upload) { u.content = make([]byte, 1<<20) }},
+		"unknown table":  {protocol.CodeNotFound, func(u *upload) { u.Table = "unknown" }},
+		"uncharged":      {protocol.CodeUncharged, func(u *upload) { u.GeneratorID = c.sites[1].GeneratorID }},
+		"reused ID":      {protocol.CodeConflict, func(u *upload) { u.ReleaseID = first.ReleaseID }},
+		"unknown code": {protocol.CodeInvalid, func(u *upload) {
+			u.content[100] = 255
+			u.ContentDigest = digest.Sum(u.content)
+		}},
+		"wrong signature": {protocol.CodeForbidden, func(u *upload) {
+			u.site = &coordinatortest.Site{Client: c.sites[0].Client, SigningKey: c.sites[1].SigningKey}
+		}},
+		"another site's manifest": {protocol.CodeForbidden, func(u *upload) {
+			u.site = &coordinatortest.Site{Client: c.sites[1].Client, SigningKey: c.sites[0].SigningKey}
+		}},
+	} {
+		invalid := c.newUpload(c.sites[0])
+		test.change(invalid)
+		_, err := c.sendUpload(node, invalid)
+		require.Equal(t, test.expected, protocol.GetCode(err), "%s: %v", name, err)
+	}
+	after := c.getStatus(t, node)
+	require.Equal(t, before.StoredBytes, after.StoredBytes)
+	require.Equal(t, before.CatalogPosition, after.CatalogPosition)
+}
+
+func TestConcurrentRepeatsShareOneOutcome(t *testing.T) {
+	c := startCluster(t, 3)
+	repeated := c.newUpload(c.sites[0])
+	sequences := make([]uint64, 6)
+	var group sync.WaitGroup
+	for index := range sequences {
+		group.Go(func() {
+			release, err := c.sendUpload(c.nodes[index%3], repeated)
+			assert.NoError(t, err)
+			sequences[index] = release.Sequence
+		})
+	}
+	group.Wait()
+	release := c.publishUpload(c.nodes[0], repeated)
+	require.Equal(t, protocol.StateAccepted, release.State)
+	require.Equal(t, []uint64{release.Sequence}, slices.Compact(sequences))
+	require.Len(t, c.listLayouts(), len(c.acknowledged))
+	c.requireAllFiles(c.nodes...)
+}
+
+func TestEveryRouteAdmitsOnlyItsRoles(t *testing.T) {
+	c := startCluster(t, 1)
+	anonymous, err := pki.PrepareIdentity(t.TempDir(), c.InviteMember("invited", protocol.RoleReader))
+	require.NoError(t, err)
+	clients := map[protocol.Role]*rpc.Client{
+		protocol.RoleAnonymous: rpc.NewClient(anonymous), protocol.RoleSite: c.sites[0].Client, protocol.RoleReader: c.reader,
+		protocol.RoleAuditor: c.auditor, protocol.RoleOperator: c.OperatorClient, protocol.RoleCache: c.JoinMember("cache", protocol.RoleCache),
+		protocol.RoleStorage: c.OpenClient(c.nodes[0].Name), protocol.RoleCoordinator: c.OpenClient(c.Coordinators[0].Name),
+	}
+	file, storageOnly := c.publishBatches(c.nodes[0], 1).FileDigest, []protocol.Role{protocol.RoleStorage}
+	shardPath := rpc.ExpandPath(protocol.ShardRoute, file, protocol.AttemptID{})
+	for _, route := range []struct {
+		method, path string
+		roles        []protocol.Role
+	}{
+		{http.MethodPost, protocol.UploadRoute.Path, []protocol.Role{protocol.RoleSite}},
+		{http.MethodGet, rpc.ExpandPath(protocol.FileRoute, file), protocol.MemberRoles},
+		{http.MethodGet, rpc.ExpandPath(protocol.ViewRoute, file, file), protocol.MemberRoles},
+		{http.MethodGet, shardPath, storageOnly},
+		{http.MethodPut, shardPath, storageOnly},
+		{http.MethodPost, protocol.GetStorageHealth.Path, storageOnly},
+		{http.MethodPost, protocol.GetCatalogChanges.Path, protocol.NodeRoles},
+		{http.MethodPost, protocol.GetStorageStatus.Path, append([]protocol.Role{protocol.RoleOperator, protocol.RoleAuditor}, protocol.NodeRoles...)},
+		{http.MethodPost, protocol.GetPage.Path, protocol.MemberRoles},
+		{http.MethodPost, protocol.GetCheckpoint.Path, protocol.MemberRoles},
+		{http.MethodPost, protocol.GetLogIndex.Path, protocol.MemberRoles},
+	} {
+		for role, client := range clients {
+			response, err := client.Send(t.Context(), route.method, c.nodes[0].Address, route.path, nil, nil)
+			if err == nil {
+				require.NoError(t, response.Body.Close())
+			}
+			require.Equal(t, !slices.Contains(route.roles, role), protocol.GetCode(err) == protocol.CodeForbidden, "%s at %s: %v", role, route.path, err)
+		}
+	}
+}
+
+func TestFilesOutsideThePoolNeedATicket(t *testing.T) {
+	c := startCluster(t, 1)
+	address, accepted := c.nodes[0].Address, c.publishBatches(c.nodes[0], 1)
+	c.stopValidators()
+	stopRejecting := c.StartValidators(c.sites, func(*coordinatortest.Site, protocol.Assignment) bool { return false })
+	rejected := c.publishUpload(c.nodes[0], c.newUpload(c.sites[1]))
+	require.Equal(t, protocol.StateRejected, rejected.State)
+	stopRejecting()
+	pending, err := c.sendUpload(c.nodes[0], c.newUpload(c.sites[0]))
+	require.NoError(t, err)
+
+	key, err := pki.LoadExchangeKey(c.GetProfileDirectory(c.Operator))
+	require.NoError(t, err)
+	validator, expiry := c.sites[2], time.Now().Add(time.Hour)
+	for _, file := range []digest.Digest{pending.FileDigest, rejected.FileDigest, c.acknowledged[0]} {
+		ticket := key.IssueTicket(validator.Name, file.String(), expiry)
+		require.NoError(t, c.downloadFile(validator.Client, address, file, ticket))
+		require.NoError(t, c.downloadFile(c.auditor, address, file, ""))
+		for _, client := range []*rpc.Client{c.sites[0].Client, c.reader, c.OperatorClient} {
+			requireCode(t, protocol.CodeForbidden, c.downloadFile(client, address, file, ticket))
+		}
+		for _, invalid := range []string{
+			"", key.IssueTicket(validator.Name, accepted.FileDigest.String(), expiry), key.IssueTicket(validator.Name, file.String(), time.Unix(1, 0)),
+		} {
+			requireCode(t, protocol.CodeForbidden, c.downloadFile(validator.Client, address, file, invalid))
+		}
+	}
+
+	require.NoError(t, c.downloadFile(validator.Client, address, accepted.FileDigest, ""))
+	coordinatortest.Call(t, c.OperatorClient, protocol.SetSuspension, protocol.Suspension{Name: validator.Name, IsSuspended: true, Reason: "test"})
+	c.waitUntil(func(t *assert.CollectT) {
+		requireCode(t, protocol.CodeForbidden, c.downloadFile(validator.Client, address, accepted.FileDigest, ""))
+	})
+}
+
+func TestCacheServesPoolFilesWithoutStorageNodes(t *testing.T) {
+	c := startCluster(t, 1)
+	file := c.publishBatches(c.nodes[0], 1).FileDigest
+	c.JoinMember("cache", protocol.RoleCache)
+	startCache := func(diskSize int64) (address string, stop func()) {
+		listener, err := net.Listen("tcp", "127.0.0.1:0")
+		require.NoError(t, err)
+		server, err := cache.Open(c.GetProfileDirectory("cache"), cache.Options{DiskSize: diskSize})
+		require.NoError(t, err)
+		return listener.Addr().String(), c.startServer(server.Run, listener)
+	}
+	reader, cacheDirectory := rpc.NewCacheClient(c.reader.Identity), filepath.Join(c.GetProfileDirectory("cache"), pki.DataDirectory, "files-v1")
+	defer reader.Close()
+	address, stop := startCache(1 << 20)
+	require.NoError(t, c.downloadFile(reader, address, file, ""))
+	requireCode(t, protocol.CodeForbidden, c.downloadFile(reader, address, c.acknowledged[0], ""))
+	page, err := rpc.Call(t.Context(), reader, address, protocol.GetPage, protocol.PageRequest{Version: 1})
+	require.NoError(t, err)
+	require.Len(t, page.Leaves, 1)
+	flipBits(t, cacheDirectory)
+	require.NoError(t, c.downloadFile(reader, address, file, ""))
+	stop()
+
+	c.nodes[0].stop()
+	address, stop = startCache(1 << 20)
+	require.NoError(t, c.downloadFile(reader, address, file, ""))
+	stop()
+
+	startCache(1)
+	entries, err := os.ReadDir(cacheDirectory)
+	require.NoError(t, err)
+	require.Empty(t, entries)
+}

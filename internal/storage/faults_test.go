@@ -1,0 +1,205 @@
+package storage_test
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"io/fs"
+	"math/rand/v2"
+	"net"
+	"net/http"
+	"os"
+	"path/filepath"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"cirrus.example/cirrus/internal/coordinator/coordinatortest"
+	"cirrus.example/cirrus/internal/digest"
+	"cirrus.example/cirrus/internal/pki"
+	"cirrus.example/cirrus/internal/protocol"
+	"cirrus.example/cirrus/internal/rpc"
+	"cirrus.example/cirrus/internal/storage/erasure"
+)
+
+func TestAcknowledgedFilesSurviveEveryMinority(t *testing.T) {
+	c := startCluster(t, 5)
+	// With one node down, the files have no more shards than an acknowledgement requires.
+	c.nodes[4].stop()
+	c.publishBatches(c.nodes[0], 2)
+	c.nodes[0].stop()
+	c.nodes[1].stop()
+	c.requireAllFiles(c.nodes[2], c.nodes[3])
+
+	_, err := c.sendUploadOnce(c.nodes[2], c.newUpload(c.sites[0]))
+	requireCode(t, protocol.CodeUnavailable, err)
+
+	c.restartNode(c.nodes[4])
+	c.publishBatches(c.nodes[2], 2)
+	c.nodes[2].stop()
+	c.nodes[3].stop()
+	c.restartNode(c.nodes[0])
+	c.restartNode(c.nodes[1])
+	c.requireAllFiles(c.nodes[0], c.nodes[1], c.nodes[4])
+}
+
+func TestPausedNodesDegradeLayoutsUntilTheyResume(t *testing.T) {
+	c := startCluster(t, 5)
+	c.nodes[3].isPaused.Store(true)
+	c.nodes[4].isPaused.Store(true)
+	c.publishBatches(c.nodes[0], 1)
+	c.requireAllFiles(c.nodes[1])
+	degraded := c.listLayouts()[len(c.acknowledged)-1]
+	require.Equal(t, 1, degraded.DataShardCount)
+	require.False(t, c.getStatus(t, c.nodes[0]).IsFullyRedundant)
+
+	c.nodes[3].isPaused.Store(false)
+	c.nodes[4].isPaused.Store(false)
+	c.waitForFullRedundancy(c.nodes...)
+	for _, layout := range c.listLayouts() {
+		require.Equal(t, 2, layout.DataShardCount)
+	}
+	c.waitForDeletion(c.nodes[0], degraded.Attempt)
+	c.requireAllFiles(c.nodes...)
+}
+
+func (c *testCluster) downloadShard(node *testNode, attempt protocol.Attempt) ([]byte, error) {
+	path := rpc.ExpandPath(protocol.ShardRoute, attempt.FileDigest, attempt.AttemptID)
+	return downloadPath(c.t.Context(), c.OpenClient(node.Name), node.Address, path, "")
+}
+
+func (c *testCluster) waitForDeletion(node *testNode, attempt protocol.Attempt) {
+	c.waitUntil(func(t *assert.CollectT) {
+		_, err := c.downloadShard(node, attempt)
+		requireCode(t, protocol.CodeUnavailable, err)
+		require.Positive(t, c.getStatus(t, node).CollectedShardCount)
+	})
+}
+
+// flipBits corrupts every file under directory about once in 2 kB.
+func flipBits(t *testing.T, directory string) {
+	random := rand.New(rand.NewPCG(1, 2))
+	require.NoError(t, filepath.WalkDir(directory, func(path string, entry fs.DirEntry, err error) error {
+		if err != nil || entry.IsDir() {
+			return err
+		}
+		content, err := os.ReadFile(path)
+		for range (len(content) + 1999) / 2000 {
+			content[random.IntN(len(content))] ^= 1 << random.IntN(8)
+		}
+		return errors.Join(err, os.WriteFile(path, content, 0o600))
+	}))
+}
+
+func TestEmptyOldAndCorruptDisksAreRepaired(t *testing.T) {
+	c := startCluster(t, 5)
+	wiped, restored := c.nodes[3], c.nodes[4]
+	oldDisk := filepath.Join(t.TempDir(), "old")
+	restored.stop()
+	require.NoError(t, os.CopyFS(oldDisk, os.DirFS(restored.dataDirectory)))
+	c.restartNode(restored)
+	c.publishBatches(c.nodes[0], 6)
+
+	wiped.stop()
+	restored.stop()
+	require.NoError(t, errors.Join(os.RemoveAll(wiped.dataDirectory), os.RemoveAll(restored.dataDirectory), os.Rename(oldDisk, restored.dataDirectory)))
+	c.restartNode(wiped)
+	c.restartNode(restored)
+	c.requireAllFiles(wiped, restored)
+	c.waitForFullRedundancy(c.nodes...)
+
+	wiped.stop()
+	flipBits(t, wiped.dataDirectory)
+	c.restartNode(wiped)
+	c.requireAllFiles(c.nodes[0])
+	c.waitForFullRedundancy(c.nodes...)
+	require.Positive(t, c.getStatus(t, wiped).CorruptShardCount)
+
+	// Only the repaired shards remain.
+	for _, node := range c.nodes[:3] {
+		node.stop()
+	}
+	c.requireAllFiles(wiped, restored)
+}
+
+func TestPinnedReadsNeedNoCoordinator(t *testing.T) {
+	c := startCluster(t, 3)
+	c.waitForFullRedundancy(c.nodes...)
+	c.nodes[2].stop()
+	release := c.publishBatches(c.nodes[0], 2)
+	request := protocol.PageRequest{Version: release.Version}
+	expected, err := rpc.Call(t.Context(), c.reader, c.nodes[0].Address, protocol.GetPage, request)
+	require.NoError(t, err)
+	require.Equal(t, coordinatortest.Call(t, c.reader, protocol.GetPage, request), expected)
+
+	c.StopCoordinator(0)
+	c.restartNode(c.nodes[0])
+	c.restartNode(c.nodes[2])
+	for _, node := range []*testNode{c.nodes[0], c.nodes[2]} {
+		c.waitUntil(func(collect *assert.CollectT) {
+			page, err := rpc.Call(t.Context(), c.reader, node.Address, protocol.GetPage, request)
+			require.NoError(collect, err)
+			require.Equal(collect, expected, page)
+		})
+		require.NoError(t, c.downloadFile(c.reader, node.Address, release.FileDigest, ""))
+	}
+	requireCode(t, protocol.CodeUnavailable, c.downloadFile(c.auditor, c.nodes[0].Address, digest.Sum(nil), ""))
+}
+
+func TestOnlyTheLedgerMakesAShardGarbage(t *testing.T) {
+	c := startCluster(t, 1)
+	node, shard := c.nodes[0], []byte("unregistered shard")
+	orphan := protocol.Attempt{FileDigest: digest.Sum(shard), AttemptID: protocol.AttemptID{1}}
+	putShard := func(receiver string) error {
+		header := http.Header{protocol.ShardHeader: {fmt.Sprintf("%s %016x", receiver, erasure.ComputeShardDigest(shard))}}
+		path := rpc.ExpandPath(protocol.ShardRoute, orphan.FileDigest, orphan.AttemptID)
+		response, err := c.OpenClient(node.Name).Send(t.Context(), http.MethodPut, node.Address, path, header, bytes.NewReader(shard))
+		if err != nil {
+			return err
+		}
+		return response.Body.Close()
+	}
+	c.StopCoordinator(0)
+	requireCode(t, protocol.CodeInvalid, putShard("another-node"))
+	require.NoError(t, putShard(node.Name))
+	require.Never(t, func() bool {
+		_, err := c.downloadShard(node, orphan)
+		return err != nil
+	}, 2*time.Second, 10*waitInterval)
+
+	c.restartNode(node)
+	c.RestartCoordinator(0)
+	c.waitForDeletion(node, orphan)
+	c.requireAllFiles(node)
+}
+
+func TestEveryNodeIsReplacedWhileServing(t *testing.T) {
+	c := startCluster(t, 3)
+	c.publishBatches(c.nodes[0], 6)
+	issuer, err := pki.LoadIssuer(c.GetProfileDirectory(c.Operator))
+	require.NoError(t, err)
+	change := protocol.StorageChange{Remove: protocol.ListNames(c.StorageNodes)}
+	for index := range 5 {
+		listener, err := net.Listen("tcp", "127.0.0.1:0")
+		require.NoError(t, err)
+		profile := c.OpenClient(c.nodes[0].Name).Identity.Profile
+		profile.Name, profile.Address = fmt.Sprint("new-", index), listener.Addr().String()
+		require.NoError(t, issuer.CreateProfile(c.GetProfileDirectory(profile.Name), profile))
+		change.Add = append(change.Add, protocol.Node{Name: profile.Name, Address: profile.Address})
+		c.addNode(change.Add[index], listener)
+	}
+	c.nodes[2].stop()
+	coordinatortest.Call(t, c.OperatorClient, protocol.ChangeStorageNodes, change)
+	c.publishBatches(c.nodes[3], 6)
+	c.waitUntil(func(t *assert.CollectT) { require.Equal(t, change.Add, c.GetDirectory().StorageNodes) })
+
+	// A removed node sends sites elsewhere, instead of passing on the ledger's refusal of itself.
+	_, err = c.sendUploadOnce(c.nodes[0], c.newUpload(c.sites[0]))
+	requireCode(t, protocol.CodeUnavailable, err)
+	for _, node := range c.nodes[:5] {
+		node.stop()
+	}
+	c.requireAllFiles(c.nodes[5:]...)
+}
