@@ -28,6 +28,9 @@ func init() {
 			text.AddLine("Events\t%d, with hash %s", report.EventCount, report.TrailHash)
 			text.AddLine("Budgets\t%d sites, none ever over its cap", siteCount)
 			text.AddLine("Releases\t%d (%d pending); every verdict follows from the rules and signed scores", report.ReleaseCount, report.PendingCount)
+			if report.RecoveredCount > 0 {
+				text.AddLine("Not verified\t%d batches, whose scores were lost in a restore of the ledger", report.RecoveredCount)
+			}
 			text.AddLine("Pool log\tversion %d, with root %s", report.Version, report.RootHash)
 		})
 	})

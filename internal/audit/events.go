@@ -12,12 +12,14 @@ import (
 
 // verifier is the state that the events so far imply.
 type verifier struct {
-	sites         map[string]*SiteReport
-	tables        map[string]*tableState
-	colluderCount int
-	pool          merkleRange
-	lastRecall    *protocol.Entry
-	actions       []Action
+	sites          map[string]*SiteReport
+	tables         map[string]*tableState
+	colluderCount  int
+	pool           merkleRange
+	lastRecall     *protocol.Entry
+	actions        []Action
+	isRestoring    bool
+	recoveredCount int64
 
 	lastSequence uint64
 	pending      map[uint64]*Release
@@ -43,6 +45,8 @@ func newVerifier(visit func(*Release)) *verifier {
 func (v *verifier) checkEvent(event *protocol.Event) error {
 	defer v.addAction(event)
 	switch {
+	case event.Restore != "":
+		return v.checkRestore(event)
 	case event.Submission != nil:
 		return v.checkSubmission(event)
 	case event.Scores != nil:

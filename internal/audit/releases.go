@@ -137,9 +137,15 @@ func (v *verifier) checkVerdict(event *protocol.Event, release *Release, expecte
 			return cmp.Or(err, fmt.Errorf("release %d has version %d; expected %d", release.Sequence, release.Verdict.Version, v.pool.version))
 		}
 	}
-	site.AddVerdict(manifest, expected)
-	generator.AddVerdict(manifest, expected)
+	v.closeRelease(release)
+	return nil
+}
+
+func (v *verifier) closeRelease(release *Release) {
+	manifest := &release.Manifest
+	site := v.sites[manifest.Site]
+	site.AddVerdict(manifest, release.Verdict.State)
+	site.artifacts[manifest.GeneratorID].AddVerdict(manifest, release.Verdict.State)
 	delete(v.pending, release.Sequence)
 	v.visit(release)
-	return nil
 }

@@ -15,6 +15,8 @@ type Report struct {
 	Head
 	ReleaseCount uint64 `json:"release_count"`
 	PendingCount int    `json:"pending_count"`
+	// RecoveredCount counts the batches that a restore took from storage nodes, without their scores.
+	RecoveredCount int64 `json:"recovered_count"`
 	// Sites is sorted by name.
 	Sites []*SiteReport `json:"sites,omitempty"`
 	// Actions lists every administrative change, oldest first.
@@ -79,7 +81,7 @@ func (v *verifier) finishReport(poolID string, head Head) *Report {
 	for _, sequence := range slices.Sorted(maps.Keys(v.pending)) {
 		v.visit(v.pending[sequence])
 	}
-	report := &Report{PoolID: poolID, Head: head, ReleaseCount: v.lastSequence, PendingCount: len(v.pending), Actions: v.actions}
+	report := &Report{PoolID: poolID, Head: head, ReleaseCount: v.lastSequence, PendingCount: len(v.pending), RecoveredCount: v.recoveredCount, Actions: v.actions}
 	for _, name := range slices.Sorted(maps.Keys(v.sites)) {
 		report.Sites = append(report.Sites, v.sites[name])
 	}

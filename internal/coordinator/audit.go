@@ -27,7 +27,7 @@ func (s *Server) getTrailHead(ctx context.Context, _ protocol.Peer, _ protocol.E
 			return protocol.SignedTrailHead{}, err
 		}
 		trail := ledger.GetTrailHead(store)
-		return audit.SignHead(audit.Head{EventCount: trail.EventCount, TrailHash: trail.Hash, Version: tree.N, RootHash: tree.Hash}, s.exchangeKey)
+		return audit.SignHead(audit.Head{EventCount: trail.EventCount, TrailHash: trail.Hash, Version: tree.N, RootHash: tree.Hash}, poollog.SelectSigner(store, s.exchangeKey))
 	})
 }
 

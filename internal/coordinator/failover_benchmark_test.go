@@ -160,7 +160,7 @@ func BenchmarkFailover(b *testing.B) {
 				firstTerm := getCoordinators().Term
 				var stalls []time.Duration
 				for b.Loop() {
-					leader := getCoordinators().Leader
+					leader := getCoordinators().Leader.Name
 					require.NoError(b, group.processes[leader].Process.Signal(fault))
 					stalls = append(stalls, group.commitFor(500*time.Millisecond))
 					group.killProcess(leader)

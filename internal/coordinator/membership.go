@@ -54,5 +54,5 @@ func (s *Server) removeCoordinator(ctx context.Context, _ protocol.Peer, node pr
 func (s *Server) getCoordinators(ctx context.Context, _ protocol.Peer, _ protocol.Empty) (protocol.Coordinators, error) {
 	err := s.replica.WaitForReadIndex(ctx)
 	status, _ := s.replica.GetStatus()
-	return protocol.Coordinators{Leader: status.Leader.Name, Term: status.Term, Members: status.Members, Learners: status.Learners}, err
+	return protocol.Coordinators{Leader: status.Leader, Term: status.Term, Members: status.Members, Learners: status.Learners}, err
 }

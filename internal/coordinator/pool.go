@@ -4,6 +4,7 @@ import (
 	"context"
 
 	"cirrus.example/cirrus/internal/kv"
+	"cirrus.example/cirrus/internal/ledger"
 	"cirrus.example/cirrus/internal/poollog"
 	"cirrus.example/cirrus/internal/protocol"
 	"cirrus.example/cirrus/internal/rpc"
@@ -31,6 +32,10 @@ func (s *Server) getLatest(ctx context.Context, peer protocol.Peer, request prot
 	if err != nil {
 		return protocol.CheckpointResponse{}, err
 	}
+	// The latest version of a restored ledger may be lower than one that a client has seen.
+	if readLocal(s, ledger.IsRestoring) {
+		return protocol.CheckpointResponse{}, ledger.ErrRestoring
+	}
 	var version int64
 	err = s.changes.waitUntil(ctx, driver, topicVersion, func() bool {
 		version = readLocal(s, poollog.GetVersion)
@@ -42,14 +47,20 @@ func (s *Server) getLatest(ctx context.Context, peer protocol.Peer, request prot
 	return s.getCheckpoint(ctx, peer, protocol.CheckpointRequest{Version: version, KnownVersion: request.KnownVersion})
 }
 
+type checkpointKey struct {
+	protocol.CheckpointRequest
+	newPoolID string
+}
+
 // getCheckpoint caches its answers, because readers that follow the log all ask the same.
 func (s *Server) getCheckpoint(_ context.Context, _ protocol.Peer, request protocol.CheckpointRequest) (response protocol.CheckpointResponse, err error) {
-	if cached, isCached := s.checkpoints.Get(request); isCached {
-		return cached, nil
-	}
-	s.replica.View(func(store kv.Reader) { response, err = poollog.GetCheckpoint(store, s.exchangeKey, request) })
-	if err == nil {
-		s.checkpoints.Add(request, response)
-	}
+	s.replica.View(func(store kv.Reader) {
+		key := checkpointKey{request, poollog.GetNewPoolID(store)}
+		if cached, isCached := s.checkpoints.Get(key); isCached {
+			response = cached
+		} else if response, err = poollog.GetCheckpoint(store, s.exchangeKey, request); err == nil {
+			s.checkpoints.Add(key, response)
+		}
+	})
 	return response, err
 }

@@ -41,7 +41,7 @@ type Server struct {
 	verdicts notifier[uint64]
 
 	directory   directoryCache
-	checkpoints *lru.Cache[protocol.CheckpointRequest, protocol.CheckpointResponse]
+	checkpoints *lru.Cache[checkpointKey, protocol.CheckpointResponse]
 	// storageContacts maps the name of a storage node to the time of its last call.
 	storageContacts sync.Map
 }
@@ -77,7 +77,7 @@ func Open(directory string, onFatal func(error)) (*Server, error) {
 	if s.exchangeKey, err = pki.LoadExchangeKey(directory); err != nil {
 		return nil, err
 	}
-	if s.checkpoints, err = lru.New[protocol.CheckpointRequest, protocol.CheckpointResponse](checkpointCacheSize); err != nil {
+	if s.checkpoints, err = lru.New[checkpointKey, protocol.CheckpointResponse](checkpointCacheSize); err != nil {
 		return nil, err
 	}
 	if err := s.openReplica(filepath.Join(directory, pki.DataDirectory), onFatal); err != nil {

@@ -24,6 +24,8 @@ type accountRecord struct {
 	QuotaBytes  int64
 	StoredBytes int64
 	Penalty     penalty
+	// RestoreID is not zero from a restore until ConfirmCharges.
+	RestoreID int64 `cbor:",omitempty"`
 }
 
 type artifactRecord struct {
@@ -57,7 +59,7 @@ func (tx *transaction) setArtifact(site string, artifact artifactRecord) {
 // GetAccount returns the balance of site and its charges, ordered by artifact ID.
 func GetAccount(store kv.Reader, site string) (protocol.Account, error) {
 	record, err := getAccountRecord(store, site)
-	account := protocol.Account{Balance: record.Balance}
+	account := protocol.Account{Balance: record.Balance, RestoreID: record.RestoreID}
 	for _, artifact := range artifacts.selectGroup(site).scan(store, "") {
 		account.Charges = append(account.Charges, artifact.Charge)
 	}

@@ -119,6 +119,9 @@ func applyCommand(tx *transaction, encoded []byte) *Result {
 	if err := Authorize(tx, tx.actor); err != nil {
 		return &Result{Err: err}
 	}
+	if IsRestoring(tx) && !slices.Contains(commandsDuringRestore, command.Name) {
+		return &Result{Err: ErrRestoring}
+	}
 	tx.result.Value, tx.result.Err = declared.apply(tx, command.Body)
 	return tx.result
 }

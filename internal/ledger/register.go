@@ -41,6 +41,9 @@ func admitManifest(store kv.Reader, manifest *protocol.Manifest, fileSize, timeM
 	if err := Authorize(store, protocol.Peer{Name: manifest.Site, Role: protocol.RoleSite}); err != nil {
 		return a, err
 	}
+	if IsRestoring(store) {
+		return a, ErrRestoring
+	}
 	if a.existing, err = findDuplicate(store, manifest); a.existing != nil || err != nil {
 		return a, err
 	}
@@ -72,6 +75,8 @@ func findDuplicate(store kv.Reader, manifest *protocol.Manifest) (*protocol.Rele
 	}
 	if existing, err := FindRelease(store, manifest.Site, manifest.ReleaseID); err == nil && existing.Manifest == *manifest {
 		return &existing, nil
+	} else if err == nil && existing.Sequence == 0 {
+		return nil, protocol.NewError(protocol.CodeConflict, "release %s was accepted into version %d before the exchange was restored", manifest.ReleaseID, existing.Version)
 	} else if err == nil {
 		return nil, protocol.NewError(protocol.CodeConflict, "release ID %s is already used for other content; choose a new ID", manifest.ReleaseID)
 	}
@@ -95,6 +100,9 @@ func (a *admission) checkReadiness(manifest *protocol.Manifest) error {
 }
 
 func (a *admission) checkLimits(store kv.Reader, manifest *protocol.Manifest, fileSize, timeMs int64) error {
+	if a.account.RestoreID != 0 {
+		return protocol.NewError(protocol.CodeNotReady, "the exchange was restored, and 'cirrus site run' has not yet re-sent the charges of %s", manifest.Site)
+	}
 	if fileSize > a.account.QuotaBytes-a.account.StoredBytes {
 		return protocol.NewError(protocol.CodeOverQuota, "%s has stored %d bytes of its quota of %d; only the alliance operator can raise it",
 			manifest.Site, a.account.StoredBytes, a.account.QuotaBytes)
@@ -124,6 +132,9 @@ func (c RegisterRelease) apply(tx *transaction) (protocol.Release, error) {
 	}
 	if admitted.existing != nil {
 		return *admitted.existing, nil
+	}
+	if err := refuseRecoveredFile(tx, c.Layout.FileDigest); err != nil {
+		return protocol.Release{}, err
 	}
 	if err := c.Inspection.Validate(admitted.table.InspectionChecks); err != nil {
 		return protocol.Release{}, protocol.NewError(protocol.CodeInvalid, "inspection: %v", err)

@@ -53,7 +53,7 @@ func GetRelease(store kv.Reader, sequence uint64) protocol.Release {
 func FindRelease(store kv.Reader, site, releaseID string) (protocol.Release, error) {
 	sequence, isFound := releasesByID.selectGroup(site).get(store, releaseID)
 	if !isFound {
-		return protocol.Release{}, protocol.NewError(protocol.CodeNotFound, "%.80s has no release %.80q", site, releaseID)
+		return findRecoveredRelease(store, site, releaseID)
 	}
 	return GetRelease(store, sequence), nil
 }

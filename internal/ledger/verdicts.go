@@ -79,7 +79,7 @@ func (tx *transaction) updateVotingRecords(state *panel.State, outcome protocol.
 // finishRelease makes outcome final, and appends an accepted release to the pool log. The
 // caller puts the verdict in an event.
 func (tx *transaction) finishRelease(state *panel.State, outcome protocol.ReleaseState, reason string) *protocol.Verdict {
-	manifest, key := &state.Manifest, encodeAscending(state.Sequence)
+	manifest := &state.Manifest
 	verdict := protocol.Verdict{Sequence: state.Sequence, State: outcome, Reason: reason}
 	switch outcome {
 	case protocol.StateAccepted:
@@ -88,6 +88,11 @@ func (tx *transaction) finishRelease(state *panel.State, outcome protocol.Releas
 	case protocol.StateRejected:
 		rejectedReleases.set(tx, encodeDescending(state.Sequence), state.Sequence)
 	}
+	return tx.recordVerdict(state, verdict)
+}
+
+func (tx *transaction) recordVerdict(state *panel.State, verdict protocol.Verdict) *protocol.Verdict {
+	manifest, key, outcome := &state.Manifest, encodeAscending(state.Sequence), verdict.State
 	releases.update(tx, key, func(record *releaseRecord) { record.Verdict = verdict })
 	pendingPanels.delete(tx, key)
 	accounts.update(tx, manifest.Site, func(account *accountRecord) {

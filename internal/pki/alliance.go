@@ -34,6 +34,9 @@ func LoadIssuer(directory string) (*Issuer, error) {
 	return &Issuer{authority, string(exchangeKey.secret)}, nil
 }
 
+// GeneratePoolID returns a random pool ID.
+func GeneratePoolID() string { return "cirrus-" + strings.ToLower(rand.Text()[:12]) }
+
 // CreateAlliance creates the keys of a new alliance, and under directory one profile directory
 // for the operator and for each node: "operator", "coordinator-1", ..., "storage-1", ....
 func CreateAlliance(directory string, coordinatorAddresses, storageAddresses []string) (*protocol.Genesis, error) {
@@ -42,7 +45,7 @@ func CreateAlliance(directory string, coordinatorAddresses, storageAddresses []s
 		return nil, fmt.Errorf("coordinator addresses %q and storage addresses %q must be non-empty and distinct",
 			coordinatorAddresses, storageAddresses)
 	}
-	poolID := "cirrus-" + strings.ToLower(rand.Text()[:12])
+	poolID := GeneratePoolID()
 	authority, err := createAuthority(poolID)
 	if err != nil {
 		return nil, err

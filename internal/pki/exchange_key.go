@@ -1,6 +1,7 @@
 package pki
 
 import (
+	"bytes"
 	"crypto/hmac"
 	"crypto/sha256"
 	"fmt"
@@ -30,6 +31,21 @@ func LoadExchangeKey(directory string) (*ExchangeKey, error) {
 	}
 	signer, err := note.NewSigner(string(secret))
 	return &ExchangeKey{signer, secret}, err
+}
+
+// DerivePoolKey returns the signer and the public key of a pool ID that replaced the founding one.
+// Every node derives the same key, so a new pool ID needs no new secret.
+func (k *ExchangeKey) DerivePoolKey(poolID string) (signer note.Signer, poolKey string) {
+	mac := hmac.New(sha256.New, k.secret)
+	mac.Write(codec.Marshal([]any{"cirrus pool key", poolID}))
+	signerKey, poolKey, err := note.GenerateKey(bytes.NewReader(mac.Sum(nil)), poolID)
+	if err == nil {
+		signer, err = note.NewSigner(signerKey)
+	}
+	if err != nil {
+		panic(fmt.Errorf("pool ID %q is not from GeneratePoolID: %w", poolID, err))
+	}
+	return signer, poolKey
 }
 
 // IssueTicket lets the member named holder read resource until expiry. For a pending file,

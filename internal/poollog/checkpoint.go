@@ -13,8 +13,27 @@ import (
 // checkpointFormat is the C2SP tlog-checkpoint body. The origin is the key's name, the pool ID.
 const checkpointFormat = "%s\n%d\n%s\n"
 
+// Key signs for the founding pool ID, and derives the keys of later ones.
+type Key interface {
+	note.Signer
+	DerivePoolKey(poolID string) (signer note.Signer, poolKey string)
+}
+
+// GetNewPoolID returns the ID in the last protocol.EntryPool, or "" if there is none.
+func GetNewPoolID(store kv.Reader) string { return string(store.Get([]byte(poolIDKey))) }
+
+// SelectSigner returns the signer of the log's pool ID. The ID is part of the log, so no copy can
+// sign a later entry under an earlier ID.
+func SelectSigner(store kv.Reader, key Key) note.Signer {
+	if poolID := GetNewPoolID(store); poolID != "" {
+		signer, _ := key.DerivePoolKey(poolID)
+		return signer
+	}
+	return key
+}
+
 // GetCheckpoint answers protocol.GetCheckpoint.
-func GetCheckpoint(store kv.Reader, signer note.Signer, request protocol.CheckpointRequest) (protocol.CheckpointResponse, error) {
+func GetCheckpoint(store kv.Reader, key Key, request protocol.CheckpointRequest) (protocol.CheckpointResponse, error) {
 	var response protocol.CheckpointResponse
 	if err := requireVersion(store, request.KnownVersion); err != nil {
 		return response, err
@@ -23,6 +42,7 @@ func GetCheckpoint(store kv.Reader, signer note.Signer, request protocol.Checkpo
 	if err != nil {
 		return response, err
 	}
+	signer := SelectSigner(store, key)
 	signed, err := note.Sign(&note.Note{Text: fmt.Sprintf(checkpointFormat, signer.Name(), tree.N, tree.Hash)}, signer)
 	if err != nil {
 		return response, err

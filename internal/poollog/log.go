@@ -22,6 +22,7 @@ const (
 	hashPrefix   = "p/h"
 	recallPrefix = "p/r"
 	modelPrefix  = "p/m"
+	poolIDKey    = "p/i"
 )
 
 func makeKey(prefix string, index int64) []byte {
@@ -90,6 +91,8 @@ func storeLeaf(store kv.ReadWriter, entry *protocol.Entry, leaf []byte) {
 	switch entry.Kind {
 	case protocol.EntryRecall:
 		store.Set(makeKey(recallPrefix, entry.Index), makeKey("", entry.Index))
+	case protocol.EntryPool:
+		store.Set([]byte(poolIDKey), []byte(entry.PoolID))
 	case protocol.EntryModel:
 		store.Set(makeModelKey(entry.Table, entry.Index), makeKey("", entry.Index))
 	}

@@ -10,6 +10,7 @@ import (
 	"golang.org/x/mod/sumdb/tlog"
 
 	"cirrus.example/cirrus/internal/kv"
+	"cirrus.example/cirrus/internal/pki"
 	"cirrus.example/cirrus/internal/protocol"
 )
 
@@ -53,7 +54,8 @@ func TestEveryPageOfEveryVersionVerifiesUntilItIsAltered(t *testing.T) {
 }
 
 func TestCheckpointsExposeForksAndForgeries(t *testing.T) {
-	signer, verifier := generateKeys(t)
+	foundingSigner, verifier := generateKeys(t)
+	signer := &pki.ExchangeKey{Signer: foundingSigner}
 	store, fork := buildLog("a", 9), buildLog("b", 9)
 	trusted, err := GetTree(store, 5)
 	require.NoError(t, err)

@@ -52,6 +52,8 @@ type Event struct {
 	Verdict *Verdict  `json:"verdict,omitempty" cbor:"14,keyasint,omitempty"`
 	// Entry is a recall or a model. A batch's entry follows from its registration and verdict.
 	Entry *Entry `json:"entry,omitempty" cbor:"15,keyasint,omitempty"`
+
+	Restore RestoreStep `json:"restore,omitempty" cbor:"23,keyasint,omitempty"`
 }
 
 // ExtendTrailHash returns the hash of a trail after one more event, given in its binary encoding.

@@ -31,6 +31,8 @@ const (
 	EntryBatch  EntryKind = "batch"
 	EntryRecall EntryKind = "recall"
 	EntryModel  EntryKind = "model"
+	// EntryPool changes the pool ID, after a restore that may have lost versions.
+	EntryPool EntryKind = "pool"
 )
 
 // Entry is one record of the pool log. Version N of the pool is the entries with Index < N.
@@ -57,6 +59,9 @@ type Entry struct {
 
 	// Reason explains a recall.
 	Reason string `json:"reason,omitempty"`
+
+	// PoolID is the new ID in an EntryPool.
+	PoolID string `json:"pool_id,omitempty"`
 
 	// SourceIndexes lists the batches that a model was fitted to. None was recalled before Index.
 	SourceIndexes []int64 `json:"source_indexes,omitempty"`

@@ -51,7 +51,9 @@ type Balance struct {
 // Account is a site's record in the ledger.
 type Account struct {
 	Balance
-	Charges []Charge `json:"charges"`
+	// RestoreID is not zero while the site must re-send its charges and call ConfirmCharges.
+	RestoreID int64    `json:"restore_id,omitempty"`
+	Charges   []Charge `json:"charges"`
 }
 
 // Manifest describes an uploaded batch.

@@ -16,7 +16,7 @@ var (
 
 // Coordinators is the membership of the replication group.
 type Coordinators struct {
-	Leader  string `json:"leader"`
+	Leader  Node   `json:"leader"`
 	Term    uint64 `json:"term"`
 	Members []Node `json:"members"`
 	// Learners names the Members that do not vote yet.

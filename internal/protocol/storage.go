@@ -24,7 +24,8 @@ var (
 	// AbortAttempts permanently aborts each attempt that is not its file's committed layout.
 	AbortAttempts = newEndpoint[[]Attempt, AbortResponse]("abort-attempts", RoleStorage)
 	// GetCatalogChanges returns what follows a storage node's copy of the layouts and the pool log.
-	// Storage nodes also serve it from their copies, for peers that reach no coordinator.
+	// Storage nodes also serve it from their copies, for peers that reach no coordinator and for a
+	// restored ledger.
 	GetCatalogChanges = newEndpoint[CatalogRequest, CatalogChanges]("get-catalog-changes", NodeRoles...)
 	// ChangeStorageNodes starts a migration to a new membership. The migration has finished when
 	// Directory.NextStorageNodes is empty.

@@ -88,6 +88,9 @@ func (r *chargeRegistry) synchronizeCharges(ctx context.Context) ([]protocol.Cha
 			_, err = r.exchange.ChargeArtifact(ctx, charge)
 		}
 	}
+	if err == nil && account.RestoreID != 0 {
+		err = r.exchange.ConfirmCharges(ctx, account.RestoreID)
+	}
 	return receipts, err
 }
 

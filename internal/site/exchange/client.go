@@ -79,6 +79,12 @@ func (c *Client) GetAccount(ctx context.Context) (protocol.Account, error) {
 	return rpc.CallLeader(ctx, c.RPC, protocol.GetAccount, protocol.Empty{})
 }
 
+// ConfirmCharges tells a restored exchange that the site has re-sent all its charges.
+func (c *Client) ConfirmCharges(ctx context.Context, restoreID int64) error {
+	_, err := rpc.CallLeader(ctx, c.RPC, protocol.ConfirmCharges, protocol.ChargeConfirmation{RestoreID: restoreID})
+	return err
+}
+
 // UploadBatch signs and uploads rows, and returns the acknowledgement. The caller sets the
 // manifest's ReleaseID, GeneratorID and IsCalibration.
 func (c *Client) UploadBatch(ctx context.Context, manifest protocol.Manifest, rows *batch.Batch) (protocol.Release, error) {

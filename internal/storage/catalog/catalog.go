@@ -9,8 +9,6 @@ import (
 	"math"
 	"time"
 
-	"golang.org/x/mod/sumdb/note"
-
 	"cirrus.example/cirrus/internal/digest"
 	"cirrus.example/cirrus/internal/kv"
 	"cirrus.example/cirrus/internal/poollog"
@@ -163,7 +161,7 @@ func indexEntry(store kv.ReadWriter, entry *protocol.Entry) {
 }
 
 // RegisterRoutes serves the pinned reads, and the catalog's changes for other storage nodes.
-func (c *Catalog) RegisterRoutes(router *rpc.Router, signer note.Signer) {
+func (c *Catalog) RegisterRoutes(router *rpc.Router, signer poollog.Key) {
 	handleQuery(c, router, protocol.GetPage, poollog.GetPage)
 	handleQuery(c, router, protocol.GetLogIndex, poollog.GetLogIndex)
 	handleQuery(c, router, protocol.GetCheckpoint, func(store kv.Reader, request protocol.CheckpointRequest) (protocol.CheckpointResponse, error) {

@@ -5,8 +5,6 @@
 package index
 
 import (
-	"bytes"
-	"encoding/binary"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -20,27 +18,21 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"cirrus.example/cirrus/internal/kv"
+	"cirrus.example/cirrus/internal/kv/pebblekv"
 	"cirrus.example/cirrus/internal/protocol"
 )
 
 const (
 	syncDelay      = 50 * time.Millisecond
 	blockCacheSize = 32 << 20
-
-	// The index owns every key that starts with "#". The first update writes labelKey, and each
-	// update replaces its predecessor's marker key. Pebble can mistake a corrupt manifest or log for
-	// a truncated one and skip updates, which leaves a second marker or no label.
-	labelKey     = "#l"
-	markerPrefix = "#m"
-	markerEnd    = "#n"
 )
 
 // Index is safe for concurrent use.
 type Index struct {
-	directory, label string
-	fileSystem       *retryingFileSystem
-	isCorrupt        atomic.Bool
-	isSyncScheduled  atomic.Bool
+	directory       string
+	fileSystem      *pebblekv.RetryingFS
+	isCorrupt       atomic.Bool
+	isSyncScheduled atomic.Bool
 
 	// databaseMutex is held exclusively only to replace or close database.
 	databaseMutex sync.RWMutex
@@ -48,13 +40,13 @@ type Index struct {
 	isClosed      bool
 
 	updateMutex sync.Mutex
-	updateCount uint64
+	continuity  pebblekv.Continuity
 }
 
 // Open opens or creates the index in directory, which the caller must have locked. label names
 // the format and the source of the content; content with another label is discarded.
 func Open(directory, label string) (*Index, error) {
-	index := &Index{directory: directory, label: label, fileSystem: &retryingFileSystem{FS: vfs.Default}}
+	index := &Index{directory: directory, continuity: pebblekv.Continuity{Label: label}, fileSystem: &pebblekv.RetryingFS{FS: vfs.Default}}
 	if err := index.openDatabase(); err != nil {
 		slog.Warn("the index is unusable and will be rebuilt", "directory", directory, "error", err)
 		return index, index.recreateDatabase()
@@ -72,21 +64,7 @@ func (i *Index) openDatabase() (err error) {
 	if i.database, err = pebble.Open(i.directory, options); err != nil {
 		return err
 	}
-	return catchReadError(func() error { return i.verifyContinuity(reader{i.database}) })
-}
-
-func (i *Index) verifyContinuity(store kv.Reader) error {
-	markerCount := 0
-	i.updateCount = 0
-	for key := range store.Scan([]byte(markerPrefix), []byte(markerEnd)) {
-		i.updateCount = binary.BigEndian.Uint64(key[len(markerPrefix):])
-		markerCount++
-	}
-	label := store.Get([]byte(labelKey))
-	if markerCount == 0 && label == nil || markerCount == 1 && bytes.Equal(label, []byte(i.label)) {
-		return nil
-	}
-	return fmt.Errorf("found %d update markers and label %q; expected 1 and %q", markerCount, label, i.label)
+	return catchReadError(func() error { return i.continuity.VerifyStore(pebblekv.NewReader(i.database, panicOnError)) })
 }
 
 func (i *Index) recreateDatabase() error {
@@ -129,7 +107,7 @@ func Read[Result any](index *Index, query func(kv.Reader) (Result, error)) (resu
 	err = index.useDatabase(func() error {
 		snapshot := index.database.NewSnapshot()
 		defer closeOrPanic(snapshot)
-		result, err = query(reader{snapshot})
+		result, err = query(pebblekv.NewReader(snapshot, panicOnError))
 		return err
 	})
 	return result, err
@@ -143,16 +121,11 @@ func (i *Index) Update(change func(kv.ReadWriter) error) error {
 		defer i.updateMutex.Unlock()
 		batch := i.database.NewIndexedBatch()
 		defer closeOrPanic(batch)
-		transaction := writer{reader{batch}, batch}
+		transaction := pebblekv.NewWriter(batch, panicOnError)
 		if err := change(transaction); err != nil || batch.Empty() {
 			return err
 		}
-		if i.updateCount == 0 {
-			transaction.Set([]byte(labelKey), []byte(i.label))
-		}
-		transaction.Delete(binary.BigEndian.AppendUint64([]byte(markerPrefix), i.updateCount))
-		i.updateCount++
-		transaction.Set(binary.BigEndian.AppendUint64([]byte(markerPrefix), i.updateCount), nil)
+		i.continuity.RecordUpdate(transaction)
 		if !i.isSyncScheduled.Swap(true) {
 			time.AfterFunc(syncDelay, i.syncLog)
 		}
@@ -161,7 +134,7 @@ func (i *Index) Update(change func(kv.ReadWriter) error) error {
 }
 
 func (i *Index) syncLog() {
-	if i.fileSystem.isBlocked() {
+	if i.fileSystem.IsBlocked() {
 		time.AfterFunc(syncDelay, i.syncLog)
 		return
 	}
@@ -176,7 +149,7 @@ func (i *Index) syncLog() {
 
 // Close syncs and closes the index.
 func (i *Index) Close() error {
-	if i.fileSystem.isBlocked() {
+	if i.fileSystem.IsBlocked() {
 		return fmt.Errorf("the last updates of %s were not saved, because the disk is full", i.directory)
 	}
 	i.databaseMutex.Lock()

@@ -1,0 +1,46 @@
+package audit
+
+import (
+	"errors"
+	"fmt"
+
+	"cirrus.example/cirrus/internal/protocol"
+)
+
+// checkRestore admits entries and verdicts without scores, but only during a declared restore,
+// and counts the batches so that the report can say what was not verified.
+func (v *verifier) checkRestore(event *protocol.Event) error {
+	if event.Restore != protocol.RestoreRecovered {
+		v.isRestoring = event.Restore == protocol.RestoreStarted
+		return nil
+	}
+	if !v.isRestoring {
+		return errors.New("an event is marked as recovered outside a restore")
+	}
+	expected := protocol.StateRejected
+	if entry := event.Entry; entry != nil {
+		expected = protocol.StateAccepted
+		if err := v.addRecoveredEntry(entry); err != nil {
+			return err
+		}
+	}
+	if event.Verdict == nil {
+		return nil
+	}
+	release := v.pending[event.Verdict.Sequence]
+	if release == nil || event.Verdict.State != expected || event.Entry != nil && event.Entry.FileDigest != release.FileDigest {
+		return fmt.Errorf("the recovered verdict of release %d matches no pending release", event.Verdict.Sequence)
+	}
+	release.Verdict = *event.Verdict
+	v.closeRelease(release)
+	return nil
+}
+
+func (v *verifier) addRecoveredEntry(entry *protocol.Entry) error {
+	if entry.Kind == protocol.EntryBatch {
+		v.recoveredCount++
+	} else if v.sites[entry.Site] != nil {
+		return v.addEntry(entry)
+	}
+	return v.pool.appendEntry(*entry)
+}

@@ -1,0 +1,101 @@
+package coordinator
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"log/slog"
+	"net/http"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"cirrus.example/cirrus/internal/kv"
+	"cirrus.example/cirrus/internal/ledger"
+	"cirrus.example/cirrus/internal/protocol"
+	"cirrus.example/cirrus/internal/replication"
+	"cirrus.example/cirrus/internal/rpc"
+)
+
+// backupWriteTimeout applies to each write, because a whole backup can take hours.
+const backupWriteTimeout = time.Minute
+
+func init() {
+	addRoutes(func(s *Server) { s.router.HandleRoute(http.MethodGet, protocol.BackupRoute, s.serveBackup) })
+}
+
+type deadlineWriter struct{ http.ResponseWriter }
+
+func (w deadlineWriter) Write(data []byte) (int, error) {
+	if err := http.NewResponseController(w.ResponseWriter).SetWriteDeadline(time.Now().Add(backupWriteTimeout)); err != nil {
+		return 0, err
+	}
+	return w.ResponseWriter.Write(data)
+}
+
+func (s *Server) serveBackup(writer http.ResponseWriter, request *http.Request, _ protocol.Peer) error {
+	if err := s.replica.WaitForReadIndex(request.Context()); err != nil {
+		return err
+	}
+	if err := s.replica.WriteBackup(deadlineWriter{writer}, s.exchangeKey.Name()); err != nil {
+		slog.Warn("a backup was interrupted", "error", err)
+	}
+	return nil
+}
+
+// DownloadBackup writes a backup of the ledger to output, and verifies that it is complete.
+func DownloadBackup(ctx context.Context, operator *rpc.Client, output io.Writer) error {
+	response, err := rpc.RetryTransient(ctx, func(ctx context.Context) (*http.Response, error) {
+		coordinators, err := rpc.CallLeader(ctx, operator, protocol.GetCoordinators, protocol.Empty{})
+		if err != nil {
+			return nil, err
+		}
+		return operator.Send(ctx, http.MethodGet, coordinators.Leader.Address, protocol.BackupRoute.Path, nil, nil)
+	})
+	if err != nil {
+		return err
+	}
+	return errors.Join(replication.VerifyBackup(io.TeeReader(response.Body, output)), response.Body.Close())
+}
+
+// RestoreLedger makes the stopped coordinator in directory the only voter of a read-only exchange.
+// The ledger is that of backup, or the coordinator's own if backup is nil.
+func RestoreLedger(ctx context.Context, directory string, backup io.Reader) error {
+	s, err := Open(directory, nil)
+	if err != nil {
+		return err
+	}
+	defer s.client.Close()
+	source := "a backup"
+	if backup == nil {
+		source = "the disk of " + s.client.Identity.Name
+	}
+	if err = s.refuseRunningCoordinators(ctx); err == nil {
+		err = s.replica.ForceQuorum(backup, s.exchangeKey.Name(), func(store kv.ReadWriter) []protocol.Node {
+			if ledger.CheckFormat(store) != nil {
+				return nil // The check below reports it.
+			}
+			return ledger.BeginRestore(store, time.Now().UnixMilli(), source)
+		})
+	}
+	return errors.Join(err, readLocal(s, ledger.CheckFormat), s.replica.Close())
+}
+
+// refuseRunningCoordinators prevents two ledgers under one pool ID. Coordinators that were stopped
+// cannot form a quorum again, because their recovery must poll the restored one.
+func (s *Server) refuseRunningCoordinators(ctx context.Context) error {
+	ctx, cancel := context.WithTimeout(ctx, protocol.PollTimeout)
+	defer cancel()
+	status, _ := s.replica.GetStatus()
+	var group errgroup.Group
+	for _, address := range append(s.client.GetCoordinators(), rpc.ListAddresses(status.Members)...) {
+		group.Go(func() error {
+			if _, err := rpc.Call(ctx, s.client, address, protocol.GetCoordinators, protocol.Empty{}); err == nil || protocol.GetCode(err) == protocol.CodeNotLeader {
+				return fmt.Errorf("the coordinator at %s is running; stop every coordinator before a restore", address)
+			}
+			return nil
+		})
+	}
+	return group.Wait()
+}

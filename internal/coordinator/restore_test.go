@@ -1,0 +1,191 @@
+package coordinator_test
+
+import (
+	"bytes"
+	"context"
+	"io"
+	"os"
+	"path/filepath"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+	"golang.org/x/mod/sumdb/note"
+
+	"cirrus.example/cirrus/internal/coordinator"
+	"cirrus.example/cirrus/internal/coordinator/coordinatortest"
+	"cirrus.example/cirrus/internal/ledger/ledgertest"
+	"cirrus.example/cirrus/internal/pki"
+	"cirrus.example/cirrus/internal/poollog"
+	"cirrus.example/cirrus/internal/protocol"
+	"cirrus.example/cirrus/internal/rpc"
+	"cirrus.example/cirrus/internal/storage"
+)
+
+func (e *exchange) startStorageNode() {
+	node, err := storage.Open(e.GetProfileDirectory(e.StorageNodes[0].Name), storage.Options{})
+	require.NoError(e.t, err)
+	runError := make(chan error, 1)
+	go func() { runError <- node.Run(e.t.Context(), e.StorageListeners[0]) }()
+	e.t.Cleanup(func() { assert.NoError(e.t, <-runError) })
+}
+
+// getStorageCheckpoint waits until the storage node has copied version.
+func (e *exchange) getStorageCheckpoint(version int64) string {
+	response, err := rpc.RetryTransient(e.t.Context(), func(ctx context.Context) (protocol.CheckpointResponse, error) {
+		return rpc.Call(ctx, e.auditor, e.StorageNodes[0].Address, protocol.GetCheckpoint, protocol.CheckpointRequest{Version: version})
+	})
+	require.NoError(e.t, err)
+	return response.Note
+}
+
+func (e *exchange) getLatestCheckpoint() string {
+	return coordinatortest.Call(e.t, e.auditor, protocol.GetLatest, protocol.LatestRequest{}).Note
+}
+
+func (e *exchange) downloadBackup() io.Reader {
+	backup := new(bytes.Buffer)
+	require.NoError(e.t, coordinator.DownloadBackup(e.t.Context(), e.OperatorClient, backup))
+	return backup
+}
+
+// loseAndRestore empties the coordinators' disks, except the first one's if backup is nil.
+func (e *exchange) loseAndRestore(backup io.Reader) {
+	for index, node := range e.Coordinators {
+		if e.StopCoordinator(index); index > 0 || backup != nil {
+			require.NoError(e.t, os.RemoveAll(filepath.Join(e.GetProfileDirectory(node.Name), pki.DataDirectory)))
+		}
+	}
+	require.NoError(e.t, coordinator.RestoreLedger(e.t.Context(), e.GetProfileDirectory(e.Coordinators[0].Name), backup))
+	e.RestartCoordinator(0)
+}
+
+func (e *exchange) confirmCharges(site *coordinatortest.Site) {
+	account := coordinatortest.Call(e.t, site.Client, protocol.GetAccount, protocol.Empty{})
+	coordinatortest.Call(e.t, site.Client, protocol.ConfirmCharges, protocol.ChargeConfirmation{RestoreID: account.RestoreID})
+}
+
+func (e *exchange) getRegistrationRefusal(site *coordinatortest.Site, releaseID string) protocol.Code {
+	_, err := e.registrar.RegisterRelease(e.t.Context(), ledgertest.NewManifest(site.Name, site.Table, releaseID))
+	return protocol.GetCode(err)
+}
+
+// publishPastTheCap raises the cap of site, and publishes from a generator that needs the raise.
+func (e *exchange) publishPastTheCap(site *coordinatortest.Site) protocol.Charge {
+	coordinatortest.Call(e.t, e.OperatorClient, protocol.SetLimits, protocol.Limits{Site: site.Name, Cap: ledgertest.SiteCap.Add(ledgertest.SiteCap)})
+	charge := protocol.Charge{ArtifactID: ledgertest.MakeDigest("costly"), Kind: protocol.ArtifactGenerator, Table: site.Table, Cost: ledgertest.SiteCap}
+	coordinatortest.Call(e.t, site.Client, protocol.ChargeArtifact, charge)
+	manifest := ledgertest.NewManifest(site.Name, site.Table, "costly")
+	manifest.GeneratorID = charge.ArtifactID
+	_, err := e.registrar.RegisterRelease(e.t.Context(), manifest)
+	require.NoError(e.t, err)
+	_, err = site.WaitForVerdict(e.t.Context(), manifest.ReleaseID)
+	require.NoError(e.t, err)
+	return charge
+}
+
+func TestOldBackupCatchesUpFromStorageAndKeepsThePool(t *testing.T) {
+	e := startExchange(t, 1, 7)
+	e.startStorageNode()
+	site := e.sites[0]
+	e.registerRelease(site, "pending-accepted")
+	e.registerRelease(e.sites[1], "pending-rejected")
+	backup := e.downloadBackup()
+	stopValidators := e.StartValidators(e.sites, func(_ *coordinatortest.Site, assignment protocol.Assignment) bool {
+		return assignment.Publisher != e.sites[1].Name
+	})
+	e.publishRelease(site, "pending-accepted")
+	e.publishRelease(e.sites[1], "rejected")
+	charge := e.publishPastTheCap(site)
+	last := e.publishRelease(site, "accepted")
+	checkpoint := e.getStorageCheckpoint(last.Version)
+	stopValidators()
+
+	e.loseAndRestore(backup)
+	e.StartValidators(e.sites, nil)
+	attempts := []protocol.Attempt{ledgertest.NewRegistration(e.GetDirectory(), protocol.Signed[protocol.Manifest]{Statement: last.Manifest}).Layout.Attempt}
+	require.Equal(t, protocol.CodeNotReady, getRefusal(t, e.registrar.Client, protocol.AbortAttempts, attempts))
+	require.Equal(t, protocol.CodeNotReady, getRefusal(t, e.auditor, protocol.GetLatest, protocol.LatestRequest{}))
+	e.confirmCharges(e.sites[1])
+	require.Equal(t, protocol.CodeNotReady, e.getRegistrationRefusal(e.sites[1], "early"))
+
+	resumed := coordinatortest.Call(t, e.OperatorClient, protocol.Resume, protocol.ResumeRequest{Checkpoints: []string{checkpoint}})
+	require.Empty(t, resumed.NewPoolKey)
+	require.Len(t, resumed.UnconfirmedSites, len(e.sites)-1)
+	require.Equal(t, checkpoint, e.getLatestCheckpoint())
+	require.Empty(t, coordinatortest.Call(t, e.registrar.Client, protocol.AbortAttempts, attempts).Aborted)
+	require.Contains(t, coordinatortest.Call(t, site.Client, protocol.GetAccount, protocol.Empty{}).Charges, charge)
+	require.Equal(t, protocol.CodeNotReady, e.getRegistrationRefusal(site, "new"))
+	e.confirmCharges(site)
+	require.Equal(t, protocol.CodeConflict, e.getRegistrationRefusal(site, "accepted"))
+	require.Equal(t, protocol.CodeConflict, e.getRegistrationRefusal(e.sites[1], "rejected"))
+	require.Equal(t, last.Version+1, e.publishRelease(site, "new").Version)
+	require.Equal(t, e.getLatestCheckpoint(), e.getStorageCheckpoint(last.Version+1))
+
+	report, releases := e.verifyTrail()
+	require.EqualValues(t, 3, report.RecoveredCount)
+	require.Equal(t, protocol.StateAccepted, releases["pending-accepted"].Verdict.State)
+	require.Equal(t, protocol.StateRejected, releases["pending-rejected"].Verdict.State)
+}
+
+func TestLostVersionsRequireANewPoolID(t *testing.T) {
+	e := startExchange(t, 1, 7)
+	e.StartValidators(e.sites, nil)
+	kept := e.publishRelease(e.sites[0], "kept")
+	backup := e.downloadBackup()
+	e.publishRelease(e.sites[0], "lost")
+	request := protocol.ResumeRequest{Checkpoints: []string{e.getLatestCheckpoint()}}
+	e.loseAndRestore(backup)
+	getPinnedCheckpoint := func() string {
+		return coordinatortest.Call(t, e.auditor, protocol.GetCheckpoint, protocol.CheckpointRequest{Version: kept.Version}).Note
+	}
+	expected, err := poollog.OpenCheckpoint(getPinnedCheckpoint(), e.auditor.Identity.PoolVerifier)
+	require.NoError(t, err)
+
+	require.Equal(t, protocol.CodeConflict, getRefusal(t, e.OperatorClient, protocol.Resume, protocol.ResumeRequest{}), "the storage node is down")
+	e.startStorageNode()
+	e.getStorageCheckpoint(kept.Version)
+	require.Equal(t, protocol.CodeConflict, getRefusal(t, e.OperatorClient, protocol.Resume, request), "a reader is ahead")
+	forged := protocol.ResumeRequest{Checkpoints: []string{"x" + request.Checkpoints[0]}, AllowsNewPoolID: true}
+	require.Equal(t, protocol.CodeInvalid, getRefusal(t, e.OperatorClient, protocol.Resume, forged))
+
+	request.AllowsNewPoolID = true
+	verifier, err := note.NewVerifier(coordinatortest.Call(t, e.OperatorClient, protocol.Resume, request).NewPoolKey)
+	require.NoError(t, err)
+	e.getStorageCheckpoint(kept.Version + 1)
+	for _, checkpoint := range []string{getPinnedCheckpoint(), e.getStorageCheckpoint(kept.Version)} {
+		_, err := poollog.OpenCheckpoint(checkpoint, e.auditor.Identity.PoolVerifier)
+		require.ErrorContains(t, err, "new pool ID")
+		actual, err := poollog.OpenCheckpoint(checkpoint, verifier)
+		require.NoError(t, err)
+		require.Equal(t, expected, actual)
+	}
+}
+
+func TestSurvivorForcesAQuorumAndTheGroupIsRebuilt(t *testing.T) {
+	e := startExchange(t, 3, 7)
+	e.startStorageNode()
+	e.StartValidators(e.sites, nil)
+	last := e.publishRelease(e.sites[0], "before")
+	checkpoint := e.getStorageCheckpoint(last.Version)
+	require.Eventually(t, func() bool {
+		_, err := rpc.Call(t.Context(), e.auditor, e.Coordinators[0].Address, protocol.GetCheckpoint, protocol.CheckpointRequest{Version: last.Version})
+		return err == nil
+	}, time.Minute, 10*time.Millisecond)
+	e.StopCoordinator(0)
+	require.ErrorContains(t, coordinator.RestoreLedger(t.Context(), e.GetProfileDirectory(e.Coordinators[0].Name), nil), "is running")
+
+	e.loseAndRestore(nil)
+	coordinatortest.Call(t, e.OperatorClient, protocol.Resume, protocol.ResumeRequest{})
+	require.Equal(t, checkpoint, e.getLatestCheckpoint())
+	e.RestartCoordinator(1)
+	coordinatortest.Call(t, e.OperatorClient, protocol.RemoveCoordinator, e.Coordinators[2])
+	require.Equal(t, e.Coordinators[:2], e.GetDirectory().Coordinators)
+	require.Eventually(t, func() bool {
+		group, err := rpc.CallLeader(t.Context(), e.OperatorClient, protocol.GetCoordinators, protocol.Empty{})
+		return err == nil && len(group.Learners) == 0
+	}, time.Minute, 10*time.Millisecond)
+	e.confirmCharges(e.sites[0])
+	require.Equal(t, last.Version+1, e.publishRelease(e.sites[0], "after").Version)
+}

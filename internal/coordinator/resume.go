@@ -1,0 +1,121 @@
+package coordinator
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"sync"
+
+	"golang.org/x/mod/sumdb/note"
+
+	"cirrus.example/cirrus/internal/kv"
+	"cirrus.example/cirrus/internal/ledger"
+	"cirrus.example/cirrus/internal/pki"
+	"cirrus.example/cirrus/internal/poollog"
+	"cirrus.example/cirrus/internal/protocol"
+	"cirrus.example/cirrus/internal/rpc"
+	"cirrus.example/cirrus/internal/storage/layoutlog"
+)
+
+func init() {
+	addRoutes(func(s *Server) {
+		rpc.Handle(s.router, protocol.CatchUp, s.catchUp)
+		rpc.Handle(s.router, protocol.Resume, s.resumeExchange)
+		handleCommand(s, protocol.ConfirmCharges, func(request protocol.ChargeConfirmation) ledger.ConfirmCharges { return ledger.ConfirmCharges(request) })
+	})
+}
+
+// catchUp asks every storage node for what follows the restored ledger, and commits one answer.
+func (s *Server) catchUp(ctx context.Context, operator protocol.Peer, _ protocol.Empty) (status protocol.CatchUpStatus, err error) {
+	if err := s.replica.WaitForReadIndex(ctx); err != nil || !readLocal(s, ledger.IsRestoring) {
+		return status, err
+	}
+	start, nodes := readLocal(s, layoutlog.GetPosition), s.loadDirectory().GetTargetNodes()
+	changes, failures := s.fetchCatalogChanges(ctx, nodes, start)
+	for index, failure := range failures {
+		if failure == nil && len(changes[index].Layouts)+len(changes[index].Leaves) > 0 {
+			_, failure = proposeCommand(ctx, s, operator, ledger.RecoverCatalog{Start: start, Changes: changes[index]})
+			if protocol.GetCode(failure) != protocol.CodeConflict {
+				return protocol.CatchUpStatus{HasMore: true}, failure
+			}
+		}
+		if failure != nil {
+			status.Problems = append(status.Problems, fmt.Sprintf("storage node %s: %v", nodes[index].Name, failure))
+		}
+	}
+	return status, nil
+}
+
+func (s *Server) fetchCatalogChanges(ctx context.Context, nodes []protocol.Node, start protocol.CatalogPosition) ([]protocol.CatalogChanges, []error) {
+	ctx, cancel := context.WithTimeout(ctx, protocol.PollTimeout)
+	defer cancel()
+	changes, failures := make([]protocol.CatalogChanges, len(nodes)), make([]error, len(nodes))
+	var group sync.WaitGroup
+	for index, node := range nodes {
+		group.Go(func() {
+			changes[index], failures[index] = rpc.Call(ctx, s.client, node.Address, protocol.GetCatalogChanges, protocol.CatalogRequest{CatalogPosition: start})
+		})
+	}
+	group.Wait()
+	return changes, failures
+}
+
+func (s *Server) resumeExchange(ctx context.Context, operator protocol.Peer, request protocol.ResumeRequest) (response protocol.ResumeResponse, err error) {
+	status, err := s.catchUp(ctx, operator, protocol.Empty{})
+	if err != nil {
+		return response, err
+	} else if status.HasMore {
+		return response, protocol.NewError(protocol.CodeUnavailable, "the ledger is still catching up with the storage nodes")
+	}
+	var command ledger.Resume
+	if readLocal(s, ledger.IsRestoring) {
+		s.replica.View(func(store kv.Reader) { response.Problems, err = s.checkCheckpoints(store, request.Checkpoints) })
+		response.Problems = slices.Concat(status.Problems, response.Problems)
+	}
+	switch {
+	case err != nil:
+		return response, err
+	case len(response.Problems) > 0 && !request.AllowsNewPoolID:
+		return response, protocol.NewError(protocol.CodeConflict, "the pool log may lack published versions: %q; "+
+			"start every storage node and try again, or use --allow-new-pool-id", response.Problems)
+	case len(response.Problems) > 0:
+		command.NewPoolID = pki.GeneratePoolID()
+	}
+	if _, err := proposeCommand(ctx, s, operator, command); err != nil {
+		return response, err
+	}
+	s.replica.View(func(store kv.Reader) {
+		response.Version, response.UnconfirmedSites = poollog.GetVersion(store), ledger.ListUnconfirmedSites(store)
+		response.NewPoolKey = s.getNewPoolKey(store)
+	})
+	return response, nil
+}
+
+// getNewPoolKey returns "" while the pool has its founding ID.
+func (s *Server) getNewPoolKey(store kv.Reader) (poolKey string) {
+	if poolID := poollog.GetNewPoolID(store); poolID != "" {
+		_, poolKey = s.exchangeKey.DerivePoolKey(poolID)
+	}
+	return poolKey
+}
+
+// checkCheckpoints describes the checkpoints that the pool log does not contain. An invalid
+// signature is an error instead, so that no member can force a new pool ID.
+func (s *Server) checkCheckpoints(store kv.Reader, checkpoints []string) (problems []string, err error) {
+	verifier := s.client.Identity.PoolVerifier
+	if poolKey := s.getNewPoolKey(store); poolKey != "" {
+		if verifier, err = note.NewVerifier(poolKey); err != nil {
+			return nil, err
+		}
+	}
+	for _, checkpoint := range checkpoints {
+		expected, err := poollog.OpenCheckpoint(checkpoint, verifier)
+		if err != nil {
+			return nil, protocol.NewError(protocol.CodeInvalid, "%v", err)
+		}
+		if actual, err := poollog.GetTree(store, expected.N); err != nil || actual != expected {
+			problems = append(problems, fmt.Sprintf("a member holds a checkpoint of version %d that the pool log lacks", expected.N))
+		}
+	}
+	return problems, nil
+}

@@ -1,0 +1,113 @@
+package ledger
+
+import (
+	"slices"
+
+	"cirrus.example/cirrus/internal/kv"
+	"cirrus.example/cirrus/internal/protocol"
+	"cirrus.example/cirrus/internal/storage/layoutlog"
+)
+
+// A restored ledger may have forgotten charges, releases and versions. Until it is resumed, it
+// runs only the commands that bring them back, and those with which the operator repeats lost
+// administrative changes. In particular it issues no version and aborts no attempt.
+var commandsDuringRestore = []string{
+	"recover-catalog", "resume", "charge-artifact", "confirm-charges",
+	"invite", "join", "add-table", "set-limits", "set-suspension", "set-colluder-count", "change-storage-nodes",
+}
+
+// ErrRestoring is the refusal of a restored ledger that has not been resumed.
+var ErrRestoring = protocol.NewError(protocol.CodeNotReady, "the exchange was restored, and is read-only until its operator runs 'cirrus alliance resume'")
+
+func init() {
+	declareCommand[ConfirmCharges]("confirm-charges", protocol.RoleSite)
+	declareCommand[Resume]("resume", protocol.RoleOperator)
+}
+
+// isRestoring is apart from the alliance record because every command reads it.
+var isRestoring = newSingleton[bool]("restoring")
+
+// IsRestoring reports whether the ledger is between BeginRestore and Resume.
+func IsRestoring(store kv.Reader) bool { return isRestoring.get(store) }
+
+// BeginRestore makes a ledger that was taken from source read-only, and requires every site to
+// confirm its charges. It returns the coordinators that the ledger lists.
+func BeginRestore(store kv.ReadWriter, timeMs int64, source string) []protocol.Node {
+	tx := &transaction{ReadWriter: store, timeMs: timeMs, result: new(Result)}
+	isRestoring.set(tx, true)
+	// Nodes ignore a directory whose revision is below one that they saw before the restore.
+	tx.updateAlliance(func(record *allianceRecord) { record.Revision = max(record.Revision, uint64(timeMs)) })
+	for _, site := range accounts.listKeys(tx) {
+		accounts.update(tx, site, func(account *accountRecord) { account.RestoreID = timeMs })
+	}
+	tx.recordAction(protocol.Event{Restore: protocol.RestoreStarted}, "restored the ledger from %s; later events are lost", source)
+	return alliance.get(tx).Coordinators
+}
+
+// ConfirmCharges lets the actor publish again after a restore.
+type ConfirmCharges protocol.ChargeConfirmation
+
+func (c ConfirmCharges) apply(tx *transaction) (protocol.Empty, error) {
+	accounts.update(tx, tx.actor.Name, func(account *accountRecord) {
+		if account.RestoreID == c.RestoreID {
+			account.RestoreID = 0
+		}
+	})
+	return protocol.Empty{}, nil
+}
+
+// ListUnconfirmedSites returns the sites that have not confirmed their charges since a restore.
+func ListUnconfirmedSites(store kv.Reader) []string {
+	sites := []string{}
+	for site, account := range accounts.scan(store, "") {
+		if account.RestoreID != 0 {
+			sites = append(sites, site)
+		}
+	}
+	return sites
+}
+
+// Resume makes a restored ledger writable, under NewPoolID if that is not empty.
+type Resume struct{ NewPoolID string }
+
+func (c Resume) apply(tx *transaction) (empty protocol.Empty, err error) {
+	if !IsRestoring(tx) {
+		return empty, nil
+	}
+	if err := tx.adoptStorageEpoch(); err != nil {
+		return empty, err
+	}
+	// The lost ledger may have rejected these, and a rejected batch must never be accepted.
+	for _, state := range ListPanels(tx) {
+		verdict := tx.finishRelease(&state, protocol.StateRejected, "the exchange was restored and may have lost the verdict; publish under a new release ID")
+		tx.appendEvent(&protocol.Event{Restore: protocol.RestoreRecovered, Verdict: verdict})
+	}
+	if c.NewPoolID != "" {
+		entry := &protocol.Entry{Kind: protocol.EntryPool, TimeMs: tx.timeMs, PoolID: c.NewPoolID}
+		tx.appendEntry(entry)
+		tx.recordAction(protocol.Event{Entry: entry}, "changed the pool ID to %s, because versions after %d may be lost", c.NewPoolID, entry.Index)
+	}
+	isRestoring.set(tx, false)
+	tx.recordAction(protocol.Event{Restore: protocol.RestoreFinished}, "resumed the exchange")
+	return empty, nil
+}
+
+// adoptStorageEpoch reconciles the storage membership with the newest recovered layout.
+func (tx *transaction) adoptStorageEpoch() error {
+	record := alliance.get(tx)
+	for newest := range layoutlog.ScanLayouts(tx, max(layoutlog.GetTotals(tx).Revision, 1)-1) {
+		for _, name := range newest.Nodes {
+			if _, isMember := members.get(tx, name); !isMember {
+				return protocol.NewError(protocol.CodeConflict, "storage node %s holds shards but was added after the backup; repeat 'cirrus alliance add-node'", name)
+			}
+		}
+		record.StorageEpoch = max(record.StorageEpoch, newest.Epoch)
+		targetNames := slices.Sorted(slices.Values(protocol.ListNames(record.getTargetNodes())))
+		if !slices.Equal(slices.Sorted(slices.Values(newest.Nodes)), targetNames) {
+			record.StorageEpoch = max(record.StorageEpoch, newest.Epoch+1)
+		}
+	}
+	tx.updateAlliance(func(stored *allianceRecord) { stored.StorageEpoch = record.StorageEpoch })
+	tx.finishMigrationIfDone()
+	return nil
+}
