@@ -24,9 +24,10 @@ func (c *checker) checkVersions() {
 	for version, listings := range groupEvents(c.Listings, func(event *history.Listing) int64 { return event.Version }) {
 		var successes []*history.Listing
 		for _, listing := range listings {
-			if listing.Code == history.CodeUnverifiable {
+			switch listing.Code {
+			case history.CodeUnverifiable:
 				c.addViolation(PromiseVersions, "version %d from %s: %s", version, listing.Node, listing.Message)
-			} else if listing.Code == "" {
+			case "":
 				if successes = append(successes, listing); listing.Root != successes[0].Root {
 					c.addViolation(PromiseVersions, "version %d differs between %s and %s", version, successes[0].Node, listing.Node)
 				}
