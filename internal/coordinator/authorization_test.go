@@ -1,0 +1,125 @@
+package coordinator_test
+
+import (
+	"context"
+	"math"
+	"net/http"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"cirrus.example/cirrus/internal/coordinator/coordinatortest"
+	"cirrus.example/cirrus/internal/ledger/ledgertest"
+	"cirrus.example/cirrus/internal/pki"
+	"cirrus.example/cirrus/internal/protocol"
+	"cirrus.example/cirrus/internal/rpc"
+)
+
+// listOpenRoutes returns the coordinator routes that admit client. It sends a malformed body,
+// so an admitted call fails with another code than protocol.CodeForbidden and has no effect.
+func listOpenRoutes(t *testing.T, client *rpc.Client) (names []string) {
+	for _, route := range protocol.ListRoutes() {
+		isOpen := false
+		for _, method := range []string{http.MethodGet, http.MethodPost, http.MethodPut} {
+			response, err := client.Send(t.Context(), method, client.GetCoordinators()[0], route.Path, nil, strings.NewReader("\xff"))
+			if err == nil {
+				require.NoError(t, response.Body.Close())
+			}
+			isServed := err == nil || !strings.Contains(err.Error(), "with status 40")
+			isOpen = isOpen || (isServed && protocol.GetCode(err) != protocol.CodeForbidden)
+		}
+		if isOpen {
+			require.Contains(t, route.Roles, client.Identity.Role, route.Path)
+			names = append(names, strings.TrimPrefix(route.Path, "/v1/"))
+		}
+	}
+	return names
+}
+
+func TestEachRoleReachesOnlyItsRoutes(t *testing.T) {
+	t.Parallel()
+	cluster := coordinatortest.Start(t, 1, 1)
+	memberRoutes := []string{"watch-leader", "get-directory", "renew-certificate", "get-latest", "get-checkpoint", "get-page", "get-log-index"}
+	roleRoutes := map[protocol.Role][]string{
+		protocol.RoleReader:  nil,
+		protocol.RoleCache:   nil,
+		protocol.RoleSite:    {"charge-artifact", "get-account", "get-release", "list-releases", "poll-assignments", "submit-score"},
+		protocol.RoleAuditor: {"get-status", "get-trail-head", "list-events"},
+	}
+	for role, routes := range roleRoutes {
+		member := cluster.JoinMember(string(role), role)
+		require.ElementsMatch(t, slices.Concat(memberRoutes, routes), listOpenRoutes(t, member), role)
+		coordinatortest.Call(t, cluster.OperatorClient, protocol.SetSuspension, protocol.Suspension{Name: string(role), IsSuspended: true, Reason: "test"})
+		require.Empty(t, listOpenRoutes(t, member), "suspended %s", role)
+	}
+	for name, ownRoute := range map[string]string{cluster.Operator: "invite", cluster.StorageNodes[0].Name: "register-release", cluster.Coordinators[0].Name: "replication-stream"} {
+		open := listOpenRoutes(t, cluster.OpenClient(name))
+		for _, route := range append(roleRoutes[protocol.RoleSite], "list-events", "invite", "register-release", "replication-stream") {
+			require.Equal(t, route == ownRoute, slices.Contains(open, route), "%s calls %s", name, route)
+		}
+	}
+	identity, err := pki.PrepareIdentity(t.TempDir(), cluster.InviteMember("invited", protocol.RoleSite))
+	require.NoError(t, err)
+	identity.Role = protocol.RoleAnonymous
+	anonymous := rpc.NewClient(identity)
+	defer anonymous.Close()
+	require.ElementsMatch(t, []string{"watch-leader", "join"}, listOpenRoutes(t, anonymous))
+}
+
+func TestCertificateWithoutMembershipIsRefused(t *testing.T) {
+	t.Parallel()
+	cluster := coordinatortest.Start(t, 1, 1)
+	cluster.JoinMember("reader", protocol.RoleReader)
+	issuer, err := pki.LoadIssuer(cluster.GetProfileDirectory(cluster.Operator))
+	require.NoError(t, err)
+	for _, name := range []string{"unknown", "reader"} {
+		profile := cluster.OperatorClient.Identity.Profile
+		profile.Name = name
+		require.NoError(t, issuer.CreateProfile(cluster.GetProfileDirectory(name+"-operator"), profile))
+		require.Empty(t, listOpenRoutes(t, cluster.OpenClient(name+"-operator")))
+	}
+}
+
+func TestSiteCannotActAsAnotherOrScoreUninvited(t *testing.T) {
+	e := startExchange(t, 1, 7)
+	assignment, validators := e.openPanel("batch")
+	otherAssignment, _ := e.openPanel("other")
+	publisher, first, second := e.sites[0], validators[0], validators[1]
+	require.Equal(t, protocol.CodeNotFound, getRefusal(t, first.Client, protocol.GetRelease, protocol.ReleaseRequest{ReleaseID: "batch"}))
+	require.Equal(t, protocol.CodeForbidden, getRefusal(t, publisher.Client, protocol.SubmitScore, publisher.SignScore(assignment, true)))
+
+	score, replayed := first.SignScore(assignment, true), first.SignScore(otherAssignment, true)
+	replayed.Statement = score.Statement
+	otherContent := first.SignScore(protocol.Assignment{Sequence: assignment.Sequence, ContentDigest: otherAssignment.ContentDigest}, true)
+	for _, forged := range []protocol.Signed[protocol.Score]{replayed, otherContent, second.SignScore(assignment, true), protocol.Sign(second.SigningKey, score.Statement)} {
+		require.Equal(t, protocol.CodeForbidden, getRefusal(t, first.Client, protocol.SubmitScore, forged))
+	}
+	for range 6 {
+		coordinatortest.Call(t, first.Client, protocol.SubmitScore, score)
+	}
+	score.Statement.Statistics[0] = math.NaN()
+	require.Equal(t, protocol.CodeInvalid, getRefusal(t, first.Client, protocol.SubmitScore, protocol.Sign(first.SigningKey, score.Statement)))
+	require.Equal(t, protocol.StatePending, e.registerRelease(publisher, "batch").State)
+}
+
+func TestEveryOperatorActionIsInTheTrail(t *testing.T) {
+	e := startExchange(t, 1, 7)
+	site := e.sites[0].Name
+	coordinatortest.Call(t, e.OperatorClient, protocol.SetLimits, protocol.Limits{Site: site, QuotaBytes: 12345})
+	coordinatortest.Call(t, e.OperatorClient, protocol.SetColluderCount, protocol.Tolerance{ColluderCount: 2})
+	coordinatortest.Call(t, e.OperatorClient, protocol.Recall, protocol.RecallRequest{RequestID: "1", Site: site, Reason: "backdoor"})
+	coordinatortest.Call(t, e.OperatorClient, protocol.SetSuspension, protocol.Suspension{Name: site, IsSuspended: true, Reason: "collusion"})
+	coordinatortest.Call(t, e.OperatorClient, protocol.ChangeStorageNodes, protocol.StorageChange{Add: []protocol.Node{{Name: "storage-2", Address: "storage.invalid:7200"}}})
+	report, _ := e.verifyTrail()
+	var descriptions []string
+	for _, action := range report.Actions {
+		if action.Actor == e.Operator {
+			descriptions = append(descriptions, action.Description)
+		}
+	}
+	for _, expected := range []string{"founded", "added table", "invited auditor", "12345", "count to 2", "backdoor", "collusion", "storage-2"} {
+		require.Contains(t, strings.Join(descriptions, "\n"), expected)
+	}
+}

@@ -1,0 +1,103 @@
+package ledger_test
+
+import (
+	"math"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"cirrus.example/cirrus/internal/dp/budget"
+	"cirrus.example/cirrus/internal/ledger"
+	"cirrus.example/cirrus/internal/ledger/ledgertest"
+	"cirrus.example/cirrus/internal/poollog"
+	"cirrus.example/cirrus/internal/protocol"
+)
+
+func TestInvitationIsRedeemedOnce(t *testing.T) {
+	l, token := ledgertest.NewLedger(0, true), ledgertest.MakeDigest("token")
+	invite := ledger.Invite{Peer: publisher, TokenDigest: token, Cap: ledgertest.SiteCap}
+	join := ledger.Join{Name: publisher.Name, TokenDigest: token, KeyDigest: ledgertest.MakeDigest("key"), SigningKey: ledgertest.GetPublicKey(publisher.Name)}
+	otherToken, otherKey, otherSigningKey := join, join, join
+	otherToken.TokenDigest, otherKey.KeyDigest, otherSigningKey.SigningKey = join.KeyDigest, token, ledgertest.GetPublicKey("other")
+
+	requireNoChange(t, l, protocol.CodeForbidden, ledgertest.Anonymous, join)
+	ledgertest.MustExecute(l, ledgertest.Operator, invite)
+	requireNoChange(t, l, protocol.CodeForbidden, ledgertest.Anonymous, otherToken)
+	l.TimeMs += ledger.InvitationLifetime.Milliseconds() + 1
+	requireNoChange(t, l, protocol.CodeForbidden, ledgertest.Anonymous, join)
+	l.TimeMs--
+	require.Equal(t, publisher, ledgertest.MustExecute(l, ledgertest.Anonymous, join))
+	requireNoChange(t, l, "", ledgertest.Anonymous, join)
+	requireNoChange(t, l, "", ledgertest.Operator, invite)
+	requireNoChange(t, l, protocol.CodeForbidden, ledgertest.Anonymous, otherKey)
+	requireNoChange(t, l, protocol.CodeForbidden, ledgertest.Anonymous, otherSigningKey)
+
+	invite.TokenDigest = otherToken.TokenDigest
+	requireNoChange(t, l, protocol.CodeConflict, ledgertest.Operator, invite)
+	invite.Peer = protocol.Peer{Name: "node", Role: protocol.RoleCoordinator}
+	requireNoChange(t, l, protocol.CodeInvalid, ledgertest.Operator, invite)
+}
+
+func TestBudgetIsExactAndChargedOnce(t *testing.T) {
+	l := ledgertest.NewLedger(0, true)
+	l.JoinSite(publisher.Name)
+	ledgertest.MustExecute(l, ledgertest.Operator, ledger.SetLimits{Site: publisher.Name, Cap: budget.Budget{MicroEpsilon: 300_000}})
+	newCharge := func(index int, microEpsilon, picoDelta int64) ledger.ChargeArtifact {
+		cost := budget.Budget{MicroEpsilon: microEpsilon, PicoDelta: picoDelta}
+		return ledger.ChargeArtifact{ArtifactID: ledgertest.MakeDigest(index), Kind: protocol.ArtifactGenerator, Table: ledgertest.TableName, Cost: cost}
+	}
+	requireNoChange(t, l, protocol.CodeOverBudget, publisher, newCharge(0, 1, ledgertest.SiteCap.PicoDelta+1))
+	for index := range 3 {
+		balance := ledgertest.MustExecute(l, publisher, newCharge(index, 100_000, 1))
+		require.Equal(t, balance, requireNoChange(t, l, "", publisher, newCharge(index, 100_000, 1)))
+	}
+	requireNoChange(t, l, protocol.CodeOverBudget, publisher, newCharge(3, 1, 1))
+	requireNoChange(t, l, protocol.CodeConflict, publisher, newCharge(0, 1, 1))
+	for _, microEpsilon := range []int64{0, -100_000, math.MaxInt64} {
+		requireNoChange(t, l, protocol.CodeInvalid, publisher, newCharge(3, microEpsilon, 1))
+	}
+	requireNoChange(t, l, protocol.CodeInvalid, ledgertest.Operator, ledger.SetLimits{Site: publisher.Name, Cap: budget.Budget{MicroEpsilon: 299_999}})
+	requireNoChange(t, l, protocol.CodeForbidden, publisher, ledger.SetLimits{Site: publisher.Name, Cap: ledgertest.SiteCap})
+}
+
+func TestSuspensionRejectsPendingReleasesAndKeepsTheColluderCount(t *testing.T) {
+	l := newCalibratedLedger(11)
+	pending := registerRelease(l, "pending")
+	suspension := ledger.SetSuspension{Name: publisher.Name, IsSuspended: true}
+	requireNoChange(t, l, protocol.CodeInvalid, ledgertest.Operator, suspension)
+	suspension.Reason = "collusion"
+	ledgertest.MustExecute(l, ledgertest.Operator, suspension)
+	requireNoChange(t, l, "", ledgertest.Operator, suspension)
+	require.Equal(t, protocol.StateRejected, ledger.GetRelease(l, pending.Sequence).State)
+	requireRefusedManifest(t, l, protocol.CodeForbidden, newManifest("later"))
+
+	other := ledgertest.MustExecute(l, ledgertest.StorageNode, l.NewRegisterCommand(ledgertest.NewManifest("site-001", ledgertest.TableName, "batch")))
+	state, _ := ledger.GetPanel(l, other.Sequence)
+	require.NotContains(t, state.Policy.Validators, publisher.Name)
+	require.Equal(t, 2, state.Policy.ColluderCount)
+
+	requireNoChange(t, l, protocol.CodeInvalid, ledgertest.Operator, ledger.SetColluderCount{ColluderCount: 0})
+	ledgertest.MustExecute(l, ledgertest.Operator, ledger.SetColluderCount{ColluderCount: 1})
+	ledgertest.MustExecute(l, ledgertest.Operator, ledger.SetSuspension{Name: publisher.Name, Reason: "cleared"})
+	require.Equal(t, 2, ledger.GetDirectory(l).ColluderCount)
+	for _, suspension.Name = range []string{ledgertest.Operator.Name, ledgertest.StorageNode.Name} {
+		requireNoChange(t, l, protocol.CodeInvalid, ledgertest.Operator, suspension)
+	}
+}
+
+func TestRecallAppendsOnceAndBlocksTheGenerator(t *testing.T) {
+	l := newCalibratedLedger(7)
+	accepted, pending := registerRelease(l, "accepted"), registerRelease(l, "pending")
+	l.DecideRelease(accepted.Sequence, passing)
+	requireNoChange(t, l, protocol.CodeNotFound, ledgertest.Operator, ledger.Recall{RequestID: "1", Site: publisher.Name, ReleaseID: "unknown", Reason: "backdoor"})
+	recall := ledger.Recall{RequestID: "1", Site: publisher.Name, GeneratorID: accepted.GeneratorID, Reason: "backdoor"}
+	entry := ledgertest.MustExecute(l, ledgertest.Operator, recall)
+	require.Equal(t, entry, requireNoChange(t, l, "", ledgertest.Operator, recall))
+
+	batchEntry, err := poollog.GetEntry(l, 0)
+	require.NoError(t, err)
+	require.True(t, batchEntry.IsRecalledBy(&entry))
+	require.Equal(t, protocol.StateAccepted, ledger.GetRelease(l, accepted.Sequence).State)
+	require.Equal(t, protocol.StateRejected, ledger.GetRelease(l, pending.Sequence).State)
+	require.Contains(t, registerRelease(l, "later").Reason, "backdoor")
+}

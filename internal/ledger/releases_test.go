@@ -1,0 +1,207 @@
+package ledger_test
+
+import (
+	"fmt"
+	"math"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"cirrus.example/cirrus/internal/kv"
+	"cirrus.example/cirrus/internal/ledger"
+	"cirrus.example/cirrus/internal/ledger/ledgertest"
+	"cirrus.example/cirrus/internal/poollog"
+	"cirrus.example/cirrus/internal/protocol"
+	"cirrus.example/cirrus/internal/screen/check"
+)
+
+var (
+	publisher        = ledgertest.GetSitePeer(ledgertest.GetSiteName(0))
+	passing, failing = check.Statistics{1, 1}, check.Statistics{1.5, 1}
+)
+
+func newCalibratedLedger(siteCount int) *ledgertest.Ledger {
+	l := ledgertest.NewLedger(siteCount, true)
+	l.CalibrateTable()
+	return l
+}
+
+func newManifest(releaseID string) protocol.Manifest {
+	return ledgertest.NewManifest(publisher.Name, ledgertest.TableName, releaseID)
+}
+
+func registerRelease(l *ledgertest.Ledger, releaseID string) protocol.Release {
+	return ledgertest.MustExecute(l, ledgertest.StorageNode, l.NewRegisterCommand(newManifest(releaseID)))
+}
+
+func dumpStore(store kv.Reader) map[string]string {
+	pairs := map[string]string{}
+	for key, value := range store.Scan(nil, []byte{0xff}) {
+		pairs[string(key)] = string(value)
+	}
+	return pairs
+}
+
+// requireNoChange checks that command has the expected code, "" for success, and writes nothing.
+func requireNoChange[Value any](t *testing.T, l *ledgertest.Ledger, expected protocol.Code, actor protocol.Peer, command ledger.Command[Value]) Value {
+	t.Helper()
+	before := dumpStore(l)
+	value, err := ledgertest.Execute(l, actor, command)
+	require.Equal(t, expected, protocol.GetCode(err), "%v", err)
+	require.Equal(t, before, dumpStore(l))
+	return value
+}
+
+func requireRefusedManifest(t *testing.T, l *ledgertest.Ledger, expected protocol.Code, manifest protocol.Manifest) {
+	t.Helper()
+	requireNoChange(t, l, expected, ledgertest.StorageNode, l.NewRegisterCommand(manifest))
+	_, err := ledger.CheckManifest(l, &manifest, l.TimeMs)
+	require.Equal(t, expected, protocol.GetCode(err))
+}
+
+func TestReleaseIDKeepsItsFirstOutcome(t *testing.T) {
+	l := newCalibratedLedger(7)
+	for expected, statistics := range map[protocol.ReleaseState]check.Statistics{protocol.StateAccepted: passing, protocol.StateRejected: failing} {
+		first := registerRelease(l, string(expected))
+		l.TimeMs++
+		retry := l.NewRegisterCommand(first.Manifest)
+		require.Equal(t, first, requireNoChange(t, l, "", ledgertest.StorageNode, retry))
+		require.Equal(t, expected, l.DecideRelease(first.Sequence, statistics))
+		require.Equal(t, expected, requireNoChange(t, l, "", ledgertest.StorageNode, retry).State)
+		require.Equal(t, expected, requireNoChange(t, l, "", ledgertest.Coordinator, ledger.RecordScores{Sequence: first.Sequence}))
+	}
+	require.EqualValues(t, 1, poollog.GetVersion(l))
+}
+
+func TestInvalidManifestsAreRefused(t *testing.T) {
+	l := newCalibratedLedger(7)
+	first := registerRelease(l, "first")
+	referenceID := ledgertest.NewCharge(publisher.Name, ledgertest.TableName, protocol.ArtifactReference).ArtifactID
+	for _, row := range []struct {
+		expected protocol.Code
+		edit     func(*protocol.Manifest)
+	}{
+		{protocol.CodeConflict, func(m *protocol.Manifest) { m.ReleaseID = first.ReleaseID }},
+		{protocol.CodeConflict, func(m *protocol.Manifest) { m.ContentDigest = first.ContentDigest }},
+		{protocol.CodeUncharged, func(m *protocol.Manifest) { m.GeneratorID = referenceID }},
+		{protocol.CodeUncharged, func(m *protocol.Manifest) { m.Site = ledgertest.GetSiteName(1) }},
+		{protocol.CodeForbidden, func(m *protocol.Manifest) { m.Site = "unknown" }},
+		{protocol.CodeNotFound, func(m *protocol.Manifest) { m.Table = "unknown" }},
+		{protocol.CodeInvalid, func(m *protocol.Manifest) { m.ReleaseID = "a/b" }},
+		{protocol.CodeInvalid, func(m *protocol.Manifest) { m.RowCount = 0 }},
+	} {
+		manifest := newManifest("second")
+		row.edit(&manifest)
+		requireRefusedManifest(t, l, row.expected, manifest)
+	}
+	forged := l.NewRegisterCommand(newManifest("second"))
+	forged.Manifest.Statement.RowCount--
+	requireNoChange(t, l, protocol.CodeForbidden, ledgertest.StorageNode, forged)
+	requireNoChange(t, l, protocol.CodeForbidden, publisher, l.NewRegisterCommand(newManifest("second")))
+
+	ledgertest.MustExecute(l, ledgertest.Operator, ledger.SetLimits{Site: publisher.Name, QuotaBytes: 3 * ledgertest.FileSize})
+	registerRelease(l, "second")
+	requireRefusedManifest(t, l, protocol.CodeOverQuota, newManifest("third"))
+	require.Equal(t, first, registerRelease(l, "first"))
+}
+
+func TestLedgerChecksEveryScore(t *testing.T) {
+	l := newCalibratedLedger(7)
+	state, _ := ledger.GetPanel(l, registerRelease(l, "batch").Sequence)
+	other, _ := ledger.GetPanel(l, registerRelease(l, "other").Sequence)
+	order := state.ListValidators(6)
+	withFifthScore := func(fifth protocol.ScoreRecord) ledger.RecordScores {
+		command := ledger.RecordScores{Sequence: state.Sequence, InvitedCount: 5, Scores: []protocol.ScoreRecord{fifth}}
+		for _, validator := range order[:4] {
+			command.Scores = append(command.Scores, l.NewScore(&state, validator, passing))
+		}
+		return command
+	}
+	forged := l.NewScore(&state, order[0], passing)
+	forged.Validator = order[4]
+	for _, score := range []protocol.ScoreRecord{forged, l.NewScore(&state, order[5], passing), l.NewScore(&state, publisher.Name, passing), l.NewScore(&other, order[4], passing)} {
+		requireNoChange(t, l, protocol.CodeForbidden, ledgertest.Coordinator, withFifthScore(score))
+	}
+	for _, statistics := range []check.Statistics{nil, {0}, {0, math.NaN()}, {0, math.Inf(1)}, {-1, 0}} {
+		requireNoChange(t, l, protocol.CodeInvalid, ledgertest.Coordinator, withFifthScore(l.NewScore(&state, order[4], statistics)))
+	}
+	require.Equal(t, protocol.StatePending, ledgertest.MustExecute(l, ledgertest.Coordinator, withFifthScore(l.NewScore(&state, order[0], passing))))
+	require.Zero(t, poollog.GetVersion(l))
+	require.Equal(t, protocol.StateAccepted, ledgertest.MustExecute(l, ledgertest.Coordinator, withFifthScore(l.NewScore(&state, order[4], passing))))
+}
+
+func TestCalibrationSetsThresholdsThatReleasesFreeze(t *testing.T) {
+	l := ledgertest.NewLedger(5, true)
+	newCalibration := func(siteIndex int, releaseID string) protocol.Manifest {
+		manifest := ledgertest.NewManifest(ledgertest.GetSiteName(siteIndex), ledgertest.TableName, releaseID)
+		manifest.IsCalibration = true
+		return manifest
+	}
+	calibrateSite := func(siteIndex int, value float64) {
+		command := l.NewRegisterCommand(newCalibration(siteIndex, fmt.Sprint(int(value))))
+		command.Inspection = check.Statistics{value, value}
+		release := ledgertest.MustExecute(l, ledgertest.StorageNode, command)
+		require.Equal(t, protocol.StateCalibrated, l.DecideRelease(release.Sequence, check.Statistics{value, 0}))
+	}
+	requireRefusedManifest(t, l, protocol.CodeNotReady, newCalibration(0, "early"))
+	l.AddSite("site-005", ledgertest.TableName)
+	for siteIndex, value := range []float64{check.MaxStatistic, 2, 3} {
+		requireRefusedManifest(t, l, protocol.CodeNotReady, newManifest("batch"))
+		calibrateSite(siteIndex, value)
+	}
+	table := ledger.GetDirectory(l).Tables[0]
+	require.Equal(t, []float64{6, 1}, table.ReferenceThresholds)
+	require.Equal(t, []float64{6, 1}, table.InspectionThresholds)
+	require.Zero(t, poollog.GetVersion(l))
+
+	frozen := registerRelease(l, "frozen")
+	requireRefusedManifest(t, l, protocol.CodeOverloaded, newCalibration(1, "again"))
+	l.TimeMs += ledger.RecalibrationInterval.Milliseconds()
+	calibrateSite(1, 10)
+	l.AddSite("site-006", ledgertest.TableName)
+	state, _ := ledger.GetPanel(l, frozen.Sequence)
+	require.Len(t, state.Policy.Validators, 6)
+	require.Equal(t, protocol.StateRejected, l.DecideRelease(frozen.Sequence, check.Statistics{7, 0}))
+	require.Equal(t, protocol.StateAccepted, l.DecideRelease(registerRelease(l, "later").Sequence, check.Statistics{7, 0}))
+}
+
+func TestFailedInspectionRejectsAndFailedWindowBlocks(t *testing.T) {
+	l := newCalibratedLedger(7)
+	for checkIndex, expectedNext := range []protocol.ReleaseState{protocol.StatePending, protocol.StateRejected} {
+		command := l.NewRegisterCommand(newManifest(fmt.Sprint("failing-", checkIndex)))
+		command.Inspection[checkIndex] = 2
+		require.Equal(t, protocol.StateRejected, ledgertest.MustExecute(l, ledgertest.StorageNode, command).State)
+		require.Equal(t, expectedNext, registerRelease(l, fmt.Sprint("next-", checkIndex)).State)
+	}
+	for _, isSuspended := range []bool{true, false} {
+		ledgertest.MustExecute(l, ledgertest.Operator, ledger.SetSuspension{Name: publisher.Name, IsSuspended: isSuspended, Reason: "false alarm"})
+	}
+	require.Equal(t, protocol.StatePending, registerRelease(l, "reinstated").State)
+}
+
+func TestRepeatedRejectionsSlowOnlyTheOffender(t *testing.T) {
+	l := newCalibratedLedger(7)
+	for index := range 120 {
+		l.DecideRelease(registerRelease(l, fmt.Sprint("honest-", index)).Sequence, ledgertest.NewStatistics(2, index%10 != 0))
+	}
+	for index := range 9 {
+		l.DecideRelease(registerRelease(l, fmt.Sprint("probe-", index)).Sequence, failing)
+	}
+	for _, interval := range []time.Duration{time.Second, 2 * time.Second, 4 * time.Second} {
+		l.TimeMs += interval.Milliseconds() - 1
+		requireRefusedManifest(t, l, protocol.CodeOverloaded, newManifest(interval.String()))
+		l.TimeMs++
+		l.DecideRelease(registerRelease(l, interval.String()).Sequence, failing)
+	}
+	_, err := ledgertest.Execute(l, ledgertest.StorageNode, l.NewRegisterCommand(ledgertest.NewManifest("site-001", ledgertest.TableName, "batch")))
+	require.NoError(t, err)
+}
+
+func TestListReleasesPagesNewestFirst(t *testing.T) {
+	l := newCalibratedLedger(7)
+	first, second, third := registerRelease(l, "z"), registerRelease(l, "a"), registerRelease(l, "m")
+	require.Equal(t, []protocol.Release{third, second}, ledger.ListReleases(l, publisher.Name, protocol.ListReleasesRequest{MaxCount: 2}))
+	require.Equal(t, []protocol.Release{first}, ledger.ListReleases(l, publisher.Name, protocol.ListReleasesRequest{BeforeSequence: second.Sequence, MaxCount: 1}))
+	require.Empty(t, ledger.ListReleases(l, "site-006", protocol.ListReleasesRequest{MaxCount: 2}))
+}

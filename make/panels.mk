@@ -1,0 +1,6 @@
+.PHONY: evaluate-panels
+
+# Ten million attacked panels, then simulated latency and work under load. About one CPU hour.
+evaluate-panels:
+	go test ./internal/panel -run ColludersNever -v -timeout 0 -panels 10000000
+	go test ./internal/panel -run '^$$' -bench SimulatedLoad -benchtime 10x
