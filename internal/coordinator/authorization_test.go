@@ -1,7 +1,6 @@
 package coordinator_test
 
 import (
-	"context"
 	"math"
 	"net/http"
 	"slices"
@@ -11,7 +10,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"cirrus.example/cirrus/internal/coordinator/coordinatortest"
-	"cirrus.example/cirrus/internal/ledger/ledgertest"
 	"cirrus.example/cirrus/internal/pki"
 	"cirrus.example/cirrus/internal/protocol"
 	"cirrus.example/cirrus/internal/rpc"

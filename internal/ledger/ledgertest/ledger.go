@@ -125,13 +125,18 @@ func (l *Ledger) DecideRelease(sequence uint64, statistics check.Statistics) pro
 	return MustExecute(l, Coordinator, ledger.RecordScores{Sequence: sequence, InvitedCount: state.InvitedCount, Scores: state.Scores})
 }
 
+// CalibrateSite completes a calibration release whose statistics are zero, and returns its policy.
+func (l *Ledger) CalibrateSite(site, table string) *protocol.Policy {
+	manifest := NewManifest(site, table, "calibration")
+	manifest.IsCalibration = true
+	state, _ := ledger.GetPanel(l, MustExecute(l, StorageNode, l.NewRegisterCommand(manifest)).Sequence)
+	l.DecideRelease(state.Sequence, NewStatistics(len(state.Policy.ReferenceThresholds), true))
+	return state.Policy
+}
+
 // CalibrateTable opens the table for ordinary releases, with its floors as thresholds.
 func (l *Ledger) CalibrateTable() {
-	directory := ledger.GetDirectory(l)
-	for index := range 2*directory.ColluderCount + 1 {
-		manifest := NewManifest(GetSiteName(index), TableName, "calibration")
-		manifest.IsCalibration = true
-		release := MustExecute(l, StorageNode, l.NewRegisterCommand(manifest))
-		l.DecideRelease(release.Sequence, NewStatistics(len(directory.Tables[0].ReferenceChecks), true))
+	for index := range 2*ledger.GetDirectory(l).ColluderCount + 1 {
+		l.CalibrateSite(GetSiteName(index), TableName)
 	}
 }

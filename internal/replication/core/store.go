@@ -113,6 +113,12 @@ func NewStateReader(store kv.Reader) kv.Reader {
 	return stateReader{store, statePrefix + getGeneration(store)}
 }
 
+// NewStateWriter is NewStateReader for a transaction on a stopped replica's Store. Every replica
+// must receive the same writes.
+func NewStateWriter(transaction Transaction) kv.ReadWriter {
+	return newStateWriter(transaction, getGeneration(transaction))
+}
+
 type stateReader struct {
 	store  kv.Reader
 	prefix byte

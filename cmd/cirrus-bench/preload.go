@@ -1,0 +1,27 @@
+package main
+
+import (
+	"github.com/spf13/cobra"
+
+	"cirrus.example/cirrus/internal/bench/preload"
+	"cirrus.example/cirrus/internal/cli"
+)
+
+func init() {
+	var options preload.Options
+	command := &cobra.Command{
+		Use:     "preload COORDINATOR_DIRECTORY...",
+		Short:   "Write a history of accepted releases into the stopped coordinators of a test alliance",
+		Example: "  cirrus-bench preload --releases 11000000 alliance/coordinator-*",
+		Args:    cobra.MinimumNArgs(1),
+		RunE: func(command *cobra.Command, directories []string) error {
+			defer cli.StartProgress("preloading", -1).Finish()
+			return preload.AddReleases(command.Context(), directories, options)
+		},
+	}
+	command.Flags().IntVar(&options.ReleaseCount, "releases", 0, "number of releases")
+	command.Flags().BoolVar(&options.IsSigned, "signed", false, "use real signatures, so that 'cirrus audit verify' passes")
+	command.Flags().BoolVar(&options.HasLayouts, "layouts", false, "also store file layouts; only for runs without storage nodes")
+	cli.RequireFlags(command, "releases")
+	rootCommand.AddCommand(command)
+}

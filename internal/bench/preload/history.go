@@ -1,0 +1,131 @@
+package preload
+
+import (
+	"context"
+	"crypto/ed25519"
+	"fmt"
+	"math"
+	"math/rand/v2"
+	"strings"
+	"time"
+
+	"cirrus.example/cirrus/internal/ledger"
+	"cirrus.example/cirrus/internal/ledger/ledgertest"
+	"cirrus.example/cirrus/internal/panel"
+	"cirrus.example/cirrus/internal/protocol"
+	"cirrus.example/cirrus/internal/screen"
+	"cirrus.example/cirrus/internal/screen/check"
+	"cirrus.example/cirrus/internal/simulator"
+)
+
+const (
+	// With one publisher, storage nodes fit no consensus model to the missing files.
+	publisher = TableName + "-000"
+	// minScoreCount gives releases the size that they have in an alliance of 60 sites.
+	minScoreCount = 6
+	chunkSize     = 4096
+	encoderCount  = 3
+)
+
+// history encodes the commands of releases. It is safe for concurrent use.
+type history struct {
+	Options
+	directory     *protocol.Directory
+	policy        *protocol.Policy
+	firstSequence uint64
+	timeMs        int64
+}
+
+func writeHistory(ctx context.Context, buffer *writeBuffer, options Options) error {
+	defer buffer.flushWrites()
+	l := &ledgertest.Ledger{ReadWriter: buffer, TimeMs: time.Now().UnixMilli(), IsSigned: true}
+	if _, err := ledger.GetDirectory(l).FindTable(TableName); err == nil {
+		return fmt.Errorf("the ledger already has the table %s; preload a new alliance", TableName)
+	}
+	colluderCount := ledger.GetDirectory(l).ColluderCount
+	policy := prepareTable(l)
+	h := &history{options, ledger.GetDirectory(l), policy, ledger.GetLastSequence(l) + 1, l.TimeMs}
+	var chunks []chan [][]byte
+	for start := 0; (start < options.ReleaseCount || len(chunks) > 0) && ctx.Err() == nil; chunks = chunks[1:] {
+		for ; start < options.ReleaseCount && len(chunks) < encoderCount; start += chunkSize {
+			chunks = append(chunks, h.startEncoding(start))
+		}
+		for _, command := range <-chunks[0] {
+			if err := ledger.ApplyUnsigned(buffer, command).Err; err != nil {
+				return err
+			}
+		}
+		buffer.startFlush(maxDeferredCount)
+	}
+	for _, site := range policy.Validators {
+		ledgertest.MustExecute(l, ledgertest.Operator, ledger.SetSuspension{Name: site, IsSuspended: true, Reason: "generated history"})
+	}
+	ledgertest.MustExecute(l, ledgertest.Operator, ledger.SetColluderCount{ColluderCount: colluderCount})
+	return ctx.Err()
+}
+
+// prepareTable registers and calibrates the table, with as few sites as it needs.
+func prepareTable(l *ledgertest.Ledger) (policy *protocol.Policy) {
+	labs := simulator.LabSchema()
+	ledgertest.MustExecute(l, ledgertest.Operator, ledger.AddTable{
+		Name: TableName, Schema: strings.Replace(labs.Document(), labs.Name, TableName, 1),
+		ReferenceChecks: screen.ListReferenceChecks(labs), InspectionChecks: screen.ListInspectionChecks(labs),
+	})
+	var sites []string
+	for len(sites) <= max(minScoreCount, 2*ledger.GetDirectory(l).ColluderCount+1) {
+		sites = append(sites, fmt.Sprintf("%s-%03d", TableName, len(sites)))
+		l.AddSite(sites[len(sites)-1], TableName)
+	}
+	ledgertest.MustExecute(l, ledgertest.Operator, ledger.SetLimits{Site: publisher, QuotaBytes: math.MaxInt64})
+	for _, site := range sites {
+		policy = l.CalibrateSite(site, TableName)
+	}
+	return policy
+}
+
+func (h *history) startEncoding(start int) chan [][]byte {
+	result := make(chan [][]byte, 1)
+	go func() {
+		var commands [][]byte
+		for index := start; index < min(start+chunkSize, h.ReleaseCount); index++ {
+			commands = append(commands, h.encodeRelease(h.firstSequence+uint64(index))...)
+		}
+		result <- commands
+	}()
+	return result
+}
+
+func (h *history) encodeRelease(sequence uint64) [][]byte {
+	manifest, seed := ledgertest.NewManifest(publisher, TableName, fmt.Sprintf("release-%010d", sequence)), ledgertest.MakeDigest(sequence)
+	random := rand.NewChaCha8(seed)
+	register := ledger.RegisterRelease{ReleaseRegistration: ledgertest.NewRegistration(h.directory, signStatement(h, random, publisher, manifest)), Seed: seed}
+	register.Inspection = drawStatistics(random, h.policy.InspectionThresholds)
+
+	rules, scores := panel.NewRules(h.policy, &manifest), ledger.RecordScores{Sequence: sequence, InvitedCount: minScoreCount}
+	for scores.InvitedCount < rules.GetQuorum(scores.InvitedCount) {
+		scores.InvitedCount++
+	}
+	for _, validator := range panel.DrawValidators(seed, h.policy.Validators, publisher, scores.InvitedCount) {
+		score := protocol.Score{Sequence: sequence, ContentDigest: manifest.ContentDigest, Validator: validator, Statistics: drawStatistics(random, h.policy.ReferenceThresholds)}
+		scores.Scores = append(scores.Scores, protocol.NewScoreRecord(signStatement(h, random, validator, score)))
+	}
+	return [][]byte{ledger.EncodeCommand(ledgertest.StorageNode, h.timeMs, register), ledger.EncodeCommand(ledgertest.Coordinator, h.timeMs, scores)}
+}
+
+// drawStatistics returns passing statistics that compress no better than real ones.
+func drawStatistics(random *rand.ChaCha8, thresholds []float64) check.Statistics {
+	statistics := make(check.Statistics, len(thresholds))
+	for index, threshold := range thresholds {
+		statistics[index] = threshold * rand.New(random).Float64()
+	}
+	return statistics
+}
+
+func signStatement[T protocol.Statement](h *history, random *rand.ChaCha8, site string, statement T) protocol.Signed[T] {
+	if h.IsSigned {
+		return protocol.Sign(ledgertest.GetSigningKey(site), statement)
+	}
+	signature := make([]byte, ed25519.SignatureSize)
+	_, _ = random.Read(signature) // ChaCha8 never fails.
+	return protocol.Signed[T]{Statement: statement, Signature: signature}
+}

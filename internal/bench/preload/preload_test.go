@@ -1,0 +1,61 @@
+package preload_test
+
+import (
+	"bytes"
+	"context"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"cirrus.example/cirrus/internal/audit"
+	"cirrus.example/cirrus/internal/bench/preload"
+	"cirrus.example/cirrus/internal/coordinator/coordinatortest"
+	"cirrus.example/cirrus/internal/protocol"
+	"cirrus.example/cirrus/internal/rpc"
+)
+
+// listCheckpoints waits until every coordinator has version, and returns their checkpoints.
+func listCheckpoints(t testing.TB, cluster *coordinatortest.Cluster, version int64) (notes []string) {
+	for _, node := range cluster.Coordinators {
+		response, err := rpc.RetryTransient(t.Context(), func(ctx context.Context) (protocol.CheckpointResponse, error) {
+			return rpc.Call(ctx, cluster.OperatorClient, node.Address, protocol.GetCheckpoint, protocol.CheckpointRequest{Version: version})
+		})
+		require.NoError(t, err)
+		notes = append(notes, response.Note)
+	}
+	return notes
+}
+
+func preloadCluster(t testing.TB, cluster *coordinatortest.Cluster, options preload.Options) {
+	listCheckpoints(t, cluster, 0)
+	var directories []string
+	for index, node := range cluster.Coordinators {
+		cluster.StopCoordinator(index)
+		directories = append(directories, cluster.GetProfileDirectory(node.Name))
+	}
+	require.NoError(t, preload.AddReleases(t.Context(), directories, options))
+	for index := range cluster.Coordinators {
+		cluster.RestartCoordinator(index)
+	}
+}
+
+func TestSignedHistoryIsReplicatedAndPassesTheAudit(t *testing.T) {
+	const releaseCount = 300
+	cluster := coordinatortest.Start(t, 3, 3)
+	preloadCluster(t, cluster, preload.Options{ReleaseCount: releaseCount, IsSigned: true})
+	notes := listCheckpoints(t, cluster, releaseCount)
+	require.Equal(t, []string{notes[0], notes[0], notes[0]}, notes)
+	require.Zero(t, cluster.GetDirectory().ColluderCount)
+	require.Empty(t, coordinatortest.Call(t, cluster.NewRegistrar().Client, protocol.GetCatalogChanges, protocol.CatalogRequest{}).Layouts)
+
+	auditor, export := cluster.JoinMember("auditor", protocol.RoleAuditor), new(bytes.Buffer)
+	_, err := audit.Export(t.Context(), auditor, export)
+	require.NoError(t, err)
+	report, err := audit.Verify(export, auditor.Identity.PoolVerifier, nil)
+	require.NoError(t, err)
+	require.EqualValues(t, releaseCount, report.Version)
+}
+
+func BenchmarkAddReleases(b *testing.B) {
+	preloadCluster(b, coordinatortest.Start(b, 1, 5), preload.Options{ReleaseCount: b.N, HasLayouts: true})
+}
