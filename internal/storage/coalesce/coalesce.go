@@ -36,10 +36,9 @@ func (s *Signal) Broadcast() {
 // result of a run that started after the call, so the result is never stale. The zero value is
 // ready for use.
 type Barrier struct {
-	runMutex sync.Mutex
-
 	mutex sync.Mutex
-	next  *run
+	// next has not started yet, and last is the run that started last.
+	next, last *run
 }
 
 type run struct {
@@ -52,7 +51,7 @@ func (b *Barrier) Run(ctx context.Context, refresh func() error) error {
 	b.mutex.Lock()
 	if b.next == nil {
 		b.next = &run{done: make(chan struct{})}
-		go b.executeRun(b.next, refresh)
+		go b.executeRun(b.last, b.next, refresh)
 	}
 	next := b.next
 	b.mutex.Unlock()
@@ -64,11 +63,12 @@ func (b *Barrier) Run(ctx context.Context, refresh func() error) error {
 	}
 }
 
-func (b *Barrier) executeRun(current *run, refresh func() error) {
-	b.runMutex.Lock()
-	defer b.runMutex.Unlock()
+func (b *Barrier) executeRun(previous, current *run, refresh func() error) {
+	if previous != nil {
+		<-previous.done
+	}
 	b.mutex.Lock()
-	b.next = nil
+	b.next, b.last = nil, current
 	b.mutex.Unlock()
 	current.err = refresh()
 	close(current.done)

@@ -1,0 +1,103 @@
+package ledger
+
+import (
+	"errors"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"cirrus.example/cirrus/internal/digest"
+	"cirrus.example/cirrus/internal/kv"
+	"cirrus.example/cirrus/internal/protocol"
+	"cirrus.example/cirrus/internal/storage/layoutlog"
+)
+
+func listStorageNodes(names ...string) (nodes []protocol.Node) {
+	for _, name := range names {
+		nodes = append(nodes, protocol.Node{Name: name, Address: name + ":1"})
+	}
+	return nodes
+}
+
+func newStorageTransaction() *transaction {
+	store := kv.NewMemory()
+	Initialize(store, &protocol.Genesis{Operator: "operator", StorageNodes: listStorageNodes("a", "b", "c")})
+	return &transaction{ReadWriter: store, result: new(Result)}
+}
+
+func newCurrentLayout(tx *transaction, file, attempt byte) protocol.Layout {
+	directory := GetDirectory(tx)
+	return protocol.Layout{
+		Attempt:  protocol.Attempt{FileDigest: digest.Digest{file}, AttemptID: protocol.AttemptID{file, attempt}},
+		FileSize: 100, Epoch: directory.StorageEpoch, DataShardCount: 1,
+		Nodes: protocol.ListNames(directory.GetTargetNodes()), ShardDigests: make([]uint64, len(directory.GetTargetNodes())),
+	}
+}
+
+func applyStorageCommand[Value any](t *testing.T, tx *transaction, command Command[Value]) Value {
+	value, err := command.apply(tx)
+	require.NoError(t, err)
+	return value
+}
+
+func TestAnAttemptIsCommittedOrAbortedButNeverBoth(t *testing.T) {
+	tx := newStorageTransaction()
+	first, delayed, replacement := newCurrentLayout(tx, 1, 1), newCurrentLayout(tx, 1, 2), newCurrentLayout(tx, 1, 3)
+	require.NoError(t, tx.commitLayout(first))
+	require.Equal(t, []protocol.Attempt{delayed.Attempt}, applyStorageCommand(t, tx, AbortAttempts{first.Attempt, delayed.Attempt}).Aborted)
+	require.Equal(t, protocol.CodeOutdatedLayout, protocol.GetCode(tx.commitLayout(delayed)))
+
+	applyStorageCommand(t, tx, ReplaceLayouts{
+		{PreviousAttemptID: first.AttemptID, Layout: delayed},
+		{PreviousAttemptID: first.AttemptID, Layout: replacement},
+		{PreviousAttemptID: first.AttemptID, Layout: newCurrentLayout(tx, 1, 4)},
+	})
+	require.Equal(t, []protocol.Attempt{first.Attempt}, applyStorageCommand(t, tx, AbortAttempts{first.Attempt, replacement.Attempt}).Aborted)
+	require.EqualValues(t, 1, layoutlog.GetTotals(tx).FileCount)
+}
+
+func TestNodesLeaveOnlyAfterEveryFileHasMigrated(t *testing.T) {
+	tx := newStorageTransaction()
+	require.NoError(t, errors.Join(tx.commitLayout(newCurrentLayout(tx, 1, 1)), tx.commitLayout(newCurrentLayout(tx, 2, 1))))
+	migrateFile := func(file, attempt byte) {
+		applyStorageCommand(t, tx, ReplaceLayouts{{PreviousAttemptID: protocol.AttemptID{file, attempt - 1}, Layout: newCurrentLayout(tx, file, attempt)}})
+	}
+	delayed := newCurrentLayout(tx, 3, 1)
+	for range 2 {
+		applyStorageCommand(t, tx, ChangeStorageNodes{Add: listStorageNodes("d")})
+		require.EqualValues(t, 2, GetDirectory(tx).StorageEpoch)
+	}
+	require.Equal(t, protocol.CodeOutdatedLayout, protocol.GetCode(tx.commitLayout(delayed)))
+	migrateFile(1, 2)
+
+	// Node d now holds a shard, so it must stay until the second migration ends.
+	applyStorageCommand(t, tx, ChangeStorageNodes{Remove: []string{"a", "d"}})
+	migrateFile(2, 2)
+	require.NoError(t, Authorize(tx, protocol.Peer{Name: "d", Role: protocol.RoleStorage}))
+	require.Equal(t, listStorageNodes("a", "b", "c", "d"), GetDirectory(tx).StorageNodes)
+	migrateFile(1, 3)
+	require.Error(t, Authorize(tx, protocol.Peer{Name: "d", Role: protocol.RoleStorage}))
+	require.Equal(t, listStorageNodes("b", "c"), GetDirectory(tx).StorageNodes)
+
+	applyStorageCommand(t, tx, ChangeStorageNodes{Add: []protocol.Node{{Name: "b", Address: "moved:1"}}})
+	require.Equal(t, "moved:1", GetDirectory(tx).StorageNodes[0].Address)
+	require.Empty(t, GetDirectory(tx).NextStorageNodes)
+	require.NoError(t, Authorize(tx, protocol.Peer{Name: "b", Role: protocol.RoleStorage}))
+}
+
+func TestInvalidStorageChangesAreRefused(t *testing.T) {
+	tx := newStorageTransaction()
+	expected := GetDirectory(tx)
+	for _, change := range []ChangeStorageNodes{
+		{Remove: []string{"a", "b", "c"}},
+		{Add: listStorageNodes("operator")},
+		{Add: listStorageNodes("../d")},
+		{Add: listStorageNodes("d"), Remove: []string{"d"}},
+		{Add: []protocol.Node{{Name: "d", Address: "a:1"}}},
+		{Add: []protocol.Node{{Name: "d", Address: "no-port"}}},
+	} {
+		_, err := change.apply(tx)
+		require.Error(t, err, "%+v", change)
+		require.Equal(t, expected, GetDirectory(tx))
+	}
+}

@@ -1,0 +1,65 @@
+package admission
+
+import (
+	"fmt"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"cirrus.example/cirrus/internal/protocol"
+)
+
+// The simulated node completes 100 uploads a second and is offered 200.
+func TestOverloadIsRefusedFairly(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const seconds = 20
+		controller, processor := NewController(), make(chan struct{}, 1)
+		offeredRates := []int{120, 70, 2, 2, 2, 2, 2}
+		acceptedCounts := make([]atomic.Int64, len(offeredRates))
+		var group sync.WaitGroup
+		for site, rate := range offeredRates {
+			for index := range rate * seconds {
+				group.Go(func() {
+					time.Sleep(time.Duration(index) * time.Second / time.Duration(rate))
+					release, err := controller.Admit(t.Context(), fmt.Sprint(site), 700_000)
+					if err != nil {
+						assert.Positive(t, protocol.ConvertError(err).RetryAfterMs)
+						return
+					}
+					defer release()
+					processor <- struct{}{}
+					time.Sleep(10 * time.Millisecond)
+					<-processor
+					acceptedCounts[site].Add(1)
+				})
+			}
+		}
+		group.Wait()
+		for site, expectedRate := range []int{45, 45} {
+			require.InEpsilon(t, expectedRate*seconds, acceptedCounts[site].Load(), 0.15)
+		}
+		for site := 2; site < len(offeredRates); site++ {
+			require.EqualValues(t, offeredRates[site]*seconds, acceptedCounts[site].Load())
+		}
+		require.Zero(t, controller.totalUsage)
+	})
+}
+
+func TestStalledLargeUploadsLeaveCapacityForOtherSites(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		controller, admittedCount := NewController(), 0
+		for index := range 24 {
+			if _, err := controller.Admit(t.Context(), fmt.Sprint("colluder-", index%6), 78_500_000); err == nil {
+				admittedCount++
+			}
+		}
+		require.Equal(t, 4, admittedCount)
+		_, err := controller.Admit(t.Context(), "honest", 15_700_000)
+		require.NoError(t, err)
+	})
+}
