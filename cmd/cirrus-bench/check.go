@@ -95,6 +95,7 @@ func formatRunReport(text *cli.Text, result *report.Report) {
 		}
 	}
 	text.AddLine("Longest stall\t%.0f ms, at %.1f s", result.LongestStallMs, result.LongestStallAtS)
+	text.AddLine("Longest outage\t%.0f ms, at %.1f s", result.LongestOutageMs, result.LongestOutageAtS)
 	text.AddLine("Reads\t%.0f Mbit/s, first batch p99 %.0f ms, %d failed", result.Read.MbitS, result.Read.FirstBatchP99Ms, result.Read.FailedCount)
 	for _, repair := range result.FullRedundancy {
 		text.AddLine("Full redundancy\t%.0f ms after %s on %s", repair.DurationMs, repair.Action, repair.Node)

@@ -132,17 +132,22 @@ func (i *Injector) DetectCrashes() (crashes []error) {
 	return crashes
 }
 
-// ListStorageNodes returns the storage nodes, those that no fault targets first.
+// ListStorageNodes returns the storage nodes, those that no fault targets first and those with
+// damaged disks last.
 func (i *Injector) ListStorageNodes() (nodes []*cluster.Process) {
-	faultCounts := map[*cluster.Process]int{}
-	for _, target := range slices.Concat(i.candidates...) {
-		faultCounts[target.Process]++
+	faultWeights := map[*cluster.Process]int{}
+	for faultIndex, targets := range i.candidates {
+		for _, target := range targets {
+			if faultWeights[target.Process]++; slices.Contains(damagingActions, i.workload.Faults[faultIndex].Action) {
+				faultWeights[target.Process] += len(i.candidates)
+			}
+		}
 	}
 	for _, index := range i.workload.NewRandom(workload.StreamVerification, 0).Perm(len(i.victims)) {
 		if i.victims[index].Role == protocol.RoleStorage {
 			nodes = append(nodes, i.victims[index].Process)
 		}
 	}
-	slices.SortStableFunc(nodes, func(a, b *cluster.Process) int { return faultCounts[a] - faultCounts[b] })
+	slices.SortStableFunc(nodes, func(a, b *cluster.Process) int { return faultWeights[a] - faultWeights[b] })
 	return nodes
 }

@@ -14,8 +14,11 @@ import (
 	"cirrus.example/cirrus/internal/protocol"
 )
 
-// stoppingActions keep their victim's process down.
-var stoppingActions = []string{workload.ActionKill, workload.ActionWipeDisk, workload.ActionRestoreOldDisk, workload.ActionCorruptFile}
+var (
+	damagingActions = []string{workload.ActionWipeDisk, workload.ActionRestoreOldDisk, workload.ActionCorruptFile}
+	// stoppingActions keep their victim's process down.
+	stoppingActions = append([]string{workload.ActionKill}, damagingActions...)
+)
 
 // victim derives the state of a process from the set of its active faults, so that faults may
 // overlap in any order.

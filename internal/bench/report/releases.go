@@ -103,8 +103,8 @@ func (c *Counts) addRelease(r *release) {
 }
 
 // findLongestStall returns the longest interval without a new version in which one of releases
-// was acknowledged and waiting for its verdict.
-func findLongestStall(h *history.History, releases []*release) (longest history.Interval) {
+// was waiting for its verdict. getWaitStart returns the time from which a release waits.
+func findLongestStall(h *history.History, releases []*release, getWaitStart func(*release) time.Duration) (longest history.Interval) {
 	for _, run := range h.Runs {
 		var versionTimes []time.Duration
 		for _, observed := range h.Entries {
@@ -114,7 +114,7 @@ func findLongestStall(h *history.History, releases []*release) (longest history.
 		}
 		versionTimes = append(versionTimes, infinity)
 		slices.Sort(versionTimes)
-		for _, waiting := range mergeWaitingIntervals(releases, run.Runner) {
+		for _, waiting := range mergeWaitingIntervals(releases, run.Runner, getWaitStart) {
 			index, _ := slices.BinarySearch(versionTimes, waiting.Start)
 			for start := waiting.Start; start < waiting.End; start, index = versionTimes[index], index+1 {
 				if end := min(versionTimes[index], waiting.End); end-start > longest.End-longest.Start {
@@ -126,15 +126,15 @@ func findLongestStall(h *history.History, releases []*release) (longest history.
 	return longest
 }
 
-func mergeWaitingIntervals(releases []*release, runner int) (merged []history.Interval) {
-	byAcknowledgement := func(a, b *release) int { return cmp.Compare(a.acknowledgedTime, b.acknowledgedTime) }
-	for _, r := range slices.SortedFunc(slices.Values(releases), byAcknowledgement) {
+func mergeWaitingIntervals(releases []*release, runner int, getWaitStart func(*release) time.Duration) (merged []history.Interval) {
+	byWaitStart := func(a, b *release) int { return cmp.Compare(getWaitStart(a), getWaitStart(b)) }
+	for _, r := range slices.SortedFunc(slices.Values(releases), byWaitStart) {
 		switch last := len(merged) - 1; {
-		case r.runner != runner || r.finalTime <= r.acknowledgedTime:
-		case last >= 0 && r.acknowledgedTime <= merged[last].End:
+		case r.runner != runner || r.acknowledgedTime == infinity || r.finalTime <= getWaitStart(r):
+		case last >= 0 && getWaitStart(r) <= merged[last].End:
 			merged[last].End = max(merged[last].End, r.finalTime)
 		default:
-			merged = append(merged, history.Interval{Start: r.acknowledgedTime, End: r.finalTime})
+			merged = append(merged, history.Interval{Start: getWaitStart(r), End: r.finalTime})
 		}
 	}
 	return merged

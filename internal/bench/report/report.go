@@ -24,6 +24,8 @@ type Report struct {
 	Figures
 	LongestStallMs          Number            `json:"longest_stall_ms"`
 	LongestStallAtS         Number            `json:"longest_stall_at_s"`
+	LongestOutageMs         Number            `json:"longest_outage_ms"`
+	LongestOutageAtS        Number            `json:"longest_outage_at_s"`
 	PeakRSSMiB              map[string]Number `json:"peak_rss_mib"`
 	StoredBytesPerBatchByte Number            `json:"stored_bytes_per_batch_byte"`
 	FullRedundancy          []Redundancy      `json:"full_redundancy"`
@@ -90,15 +92,20 @@ type Evidence struct {
 // Build checks h and computes its report. See checker.FindViolations for clockSkew.
 func Build(h *history.History, clockSkew time.Duration) *Report {
 	w, releases := h.Runs[0].Workload, buildReleases(h)
-	stall := findLongestStall(h, slices.DeleteFunc(slices.Clone(releases), func(r *release) bool { return w.IsColluder(r.SiteIndex) }))
+	honest := slices.DeleteFunc(slices.Clone(releases), func(r *release) bool { return w.IsColluder(r.SiteIndex) })
+	stall := findLongestStall(h, honest, func(r *release) time.Duration { return r.acknowledgedTime })
+	honest = slices.DeleteFunc(honest, func(r *release) bool { return r.hasFaultySite })
+	outage := findLongestStall(h, honest, func(r *release) time.Duration { return r.Time })
 	report := &Report{
 		Name: w.Name, Seed: w.Seed,
-		Violations:      checker.FindViolations(h, clockSkew),
-		Figures:         computeFigures(h, releases, 0, w.DurationS.Duration()),
-		LongestStallMs:  measureInterval(stall, stall.End != infinity),
-		LongestStallAtS: Number(stall.Start.Seconds()),
-		PeakRSSMiB:      map[string]Number{},
-		Attempts:        map[protocol.Code]int{},
+		Violations:       checker.FindViolations(h, clockSkew),
+		Figures:          computeFigures(h, releases, 0, w.DurationS.Duration()),
+		LongestStallMs:   measureInterval(stall, stall.End != infinity),
+		LongestStallAtS:  Number(stall.Start.Seconds()),
+		LongestOutageMs:  measureInterval(outage, outage.End != infinity),
+		LongestOutageAtS: Number(outage.Start.Seconds()),
+		PeakRSSMiB:       map[string]Number{},
+		Attempts:         map[protocol.Code]int{},
 	}
 	for index, phase := range w.Publish.Phases {
 		report.Phases = append(report.Phases, Phase{phase, computeFigures(h, releases, phase.AtS.Duration(), w.GetPhaseEnd(index).Duration())})

@@ -80,6 +80,7 @@ func TestStallExcludesTimeInWhichNothingWaits(t *testing.T) {
 	f.recordAcceptance(0, 150*time.Millisecond)
 	f.recordAcceptance(50, 750*time.Millisecond)
 	require.Equal(t, Number(700), Build(f.History, 0).LongestStallMs)
+	require.Equal(t, Number(750), Build(f.History, 0).LongestOutageMs)
 
 	f.Entries = append(f.Entries, history.Entry{Time: f.schedule[50].Time + 250*time.Millisecond, Entry: protocol.Entry{Index: 1}})
 	require.Equal(t, Number(500), Build(f.History, 0).LongestStallMs)

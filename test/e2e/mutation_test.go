@@ -1,0 +1,91 @@
+package e2e
+
+import (
+	"encoding/json"
+	"errors"
+	"flag"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"cirrus.example/cirrus/internal/bench/checker"
+	"cirrus.example/cirrus/internal/bench/report"
+)
+
+var shouldTestMutations = flag.Bool("mutations", false, "build cirrus with each planted bug and require the checker to report it")
+
+// mutation is a bug: the replacement of one piece of text in a file under internal/.
+type mutation struct {
+	promise               checker.Promise
+	name, path            string
+	original, replacement string
+}
+
+var mutations = []mutation{
+	{checker.PromiseDurability, "write quorum without the tolerated faults", "storage/write.go",
+		"plan.faultCount = min(", "plan.faultCount = min(0, "},
+	{checker.PromiseDurability, "repair that writes nothing", "storage/repair.go",
+		"if !isReplaced && ", "if isReplaced && "},
+	{checker.PromiseBudget, "cap checked without the new cost", "ledger/accounts.go",
+		"balance.Spent.Add(c.Cost).Exceeds(", "balance.Spent.Exceeds("},
+	{checker.PromiseBudget, "retried charge applied twice", "ledger/accounts.go",
+		"getArtifact(tx, site, c.ArtifactID)", `getArtifact(tx, "none", c.ArtifactID)`},
+	{checker.PromiseReleaseID, "retried release registered twice", "ledger/register.go",
+		"return &existing, nil", "return nil, nil"},
+	{checker.PromiseReleaseID, "other content acknowledged as a retry", "ledger/register.go",
+		"existing.Manifest == *manifest", "existing.Table == manifest.Table"},
+	{checker.PromiseVersions, "stale latest", "coordinator/pool.go",
+		"version = readLocal(s, poollog.GetVersion)", "version = readLocal(s, poollog.GetVersion) &^ 1"},
+	{checker.PromiseVersions, "log entry with the replica's own clock", "ledger/verdicts.go",
+		"NewEntry(generator.Cost, tx.timeMs)", "NewEntry(generator.Cost, time.Now().UnixMicro())"},
+	{checker.PromiseScreening, "rejected batch appended to the log", "ledger/verdicts.go",
+		"rejectedReleases.set(", "tx.appendEntry(state.NewEntry(artifactRecord{}.Cost, tx.timeMs)); rejectedReleases.set("},
+	{checker.PromiseQuorum, "quorum one score short", "panel/rules.go",
+		"r.GetQuorum(t.InvitedCount)-", "r.GetQuorum(t.InvitedCount)-1-"},
+	{checker.PromiseQuorum, "failing scores ignored", "panel/rules.go",
+		"return score <= 1", "return score >= 0"},
+}
+
+// buildMutant compiles through an overlay, so that the source tree never holds the bug.
+func buildMutant(t *testing.T, bug mutation) string {
+	path, err := filepath.Abs(filepath.Join(repositoryRoot, "internal", bug.path))
+	require.NoError(t, err)
+	source, err := os.ReadFile(path)
+	require.NoError(t, err)
+	require.Equal(t, 1, strings.Count(string(source), bug.original), "occurrences of %q in %s", bug.original, bug.path)
+	mutated := strings.Replace(string(source), bug.original, bug.replacement, 1)
+	if strings.Contains(bug.replacement, "time.") && !strings.Contains(mutated, `"time"`) {
+		mutated = strings.Replace(mutated, "import (", `import ("time";`, 1)
+	}
+
+	directory := t.TempDir()
+	mutatedPath, overlayPath, executable := filepath.Join(directory, "mutated.go"), filepath.Join(directory, "overlay.json"), filepath.Join(directory, "cirrus")
+	overlay, err := json.Marshal(map[string]map[string]string{"Replace": {path: mutatedPath}})
+	require.NoError(t, errors.Join(err, os.WriteFile(mutatedPath, []byte(mutated), 0o600), os.WriteFile(overlayPath, overlay, 0o600)))
+	require.NoError(t, runGoBuild("-overlay", overlayPath, "-o", executable, "./cmd/cirrus"))
+	return executable
+}
+
+func TestCheckerReportsPlantedBugs(t *testing.T) {
+	if !*shouldTestMutations {
+		t.Skip("run 'make check-mutations'")
+	}
+	runWorkload := func(t *testing.T, executable string) commandResult {
+		return runCommand("cirrus-bench", "run", "--json", "--workload", "testdata/mutations.json", "--output", t.TempDir(),
+			"--cirrus", executable, "--drain-timeout", "10s")
+	}
+	runWorkload(t, filepath.Join(binaryDirectory, "cirrus")).requireExitStatus(t, 0)
+	for _, bug := range mutations {
+		t.Run(string(bug.promise)+" "+bug.name, func(t *testing.T) {
+			t.Parallel()
+			violations := decodeOutput[report.Report](t, runWorkload(t, buildMutant(t, bug)), 1).Violations
+			index := slices.IndexFunc(violations, func(violation checker.Violation) bool { return violation.Promise == bug.promise })
+			require.GreaterOrEqual(t, index, 0, "violations: %v", violations)
+			t.Log(violations[index].Message)
+		})
+	}
+}
