@@ -21,6 +21,7 @@ type allianceRecord struct {
 	NextStorageNodes []protocol.Node
 	StorageEpoch     uint64
 	ColluderCount    int
+	RestoreID        int64
 }
 
 func init() { declareCommand[SetColluderCount]("set-colluder-count", protocol.RoleOperator) }
@@ -85,7 +86,7 @@ func GetRevision(store kv.Reader) uint64 { return alliance.get(store).Revision }
 func GetDirectory(store kv.Reader) *protocol.Directory {
 	record := alliance.get(store)
 	directory := &protocol.Directory{
-		Revision: record.Revision, Coordinators: record.Coordinators, ColluderCount: record.ColluderCount,
+		Revision: record.Revision, Coordinators: record.Coordinators, ColluderCount: record.ColluderCount, RestoreID: record.RestoreID,
 		StorageNodes: record.StorageNodes, NextStorageNodes: record.NextStorageNodes, StorageEpoch: record.StorageEpoch,
 	}
 	for _, member := range members.scan(store, "") {

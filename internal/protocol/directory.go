@@ -60,6 +60,8 @@ type Directory struct {
 	ColluderCount    int      `json:"colluder_count"`
 	Members          []Member `json:"members"`
 	Tables           []Table  `json:"tables"`
+	// RestoreID identifies the last restore of the ledger, or is zero.
+	RestoreID int64 `json:"restore_id,omitempty"`
 }
 
 // FindTable returns the named table.

@@ -50,7 +50,7 @@ func startSession(ctx context.Context, site *state.Site, options Options) (*sess
 		referenceIDs:    map[string]digest.Digest{},
 	}
 	for _, task := range []func(context.Context){
-		client.RPC.MaintainCertificate, s.maintainSchemas, s.maintainCharges, s.maintainArtifacts, s.validator.serveAssignments,
+		client.RPC.MaintainCertificate, s.followDirectory, s.maintainCharges, s.maintainArtifacts, s.validator.serveAssignments,
 	} {
 		s.tasks.Go(func() { task(s.ctx) })
 	}
@@ -67,8 +67,13 @@ func (s *session) stop() {
 	s.exchange.Close()
 }
 
-func (s *session) maintainSchemas(ctx context.Context) {
+func (s *session) followDirectory(ctx context.Context) {
+	var restoreID int64
 	s.exchange.WatchDirectory(ctx, func(directory *protocol.Directory) {
+		if directory.RestoreID != restoreID {
+			restoreID = directory.RestoreID
+			_ = s.charges.reconcileLedgers(ctx) // maintainCharges retries it and reports a failure.
+		}
 		if err := saveSchemas(s.site, directory); err != nil {
 			slog.Warn("saving schemas failed", "error", err)
 		}
