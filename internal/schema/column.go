@@ -129,7 +129,7 @@ func (c *Column) buildLevels() []float64 {
 func findRoundestNumber(value, tolerance float64, exponent int) float64 {
 	for _, multiplier := range []float64{10, 5} {
 		rounded := roundToDecimal(value, multiplier, exponent)
-		if exponent < 0 && math.Abs(rounded-value) < tolerance*0.999999 {
+		if exponent < 0 && math.Abs(rounded-value) < tolerance*1.000001 {
 			return rounded
 		}
 	}

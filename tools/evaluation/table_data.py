@@ -24,14 +24,14 @@ class Table:
     test: pd.DataFrame
 
 
-def load_table(data_directory: Path, name: str) -> Table:
+def load_table(data_directory: Path, name: str, split_seed: int = 0) -> Table:
     """Read NAME.parquet and schemas/NAME.json, and split the patients 80/20."""
     schema_path = data_directory / "schemas" / f"{name}.json"
     schema = json.loads(schema_path.read_text())
     rows = pd.read_parquet(data_directory / f"{name}.parquet")
     patient_ids = rows[schema["patient_id"]] if "patient_id" in schema else rows.index
     patients, distinct_ids = pd.factorize(patient_ids)
-    ranks = np.random.default_rng(0).permutation(len(distinct_ids))
+    ranks = np.random.default_rng(split_seed).permutation(len(distinct_ids))
     is_test = ranks[patients] < TEST_FRACTION * len(distinct_ids)
     return Table(schema, schema_path, rows[~is_test], rows[is_test])
 

@@ -1,0 +1,78 @@
+package dp
+
+import (
+	"math"
+	"testing"
+	"testing/cryptotest"
+
+	"github.com/stretchr/testify/require"
+	"gonum.org/v1/gonum/floats"
+	"gonum.org/v1/gonum/stat"
+	"gonum.org/v1/gonum/stat/distuv"
+)
+
+// requireDistribution is a chi-square test with a false-alarm probability of 1e-6.
+func requireDistribution(t *testing.T, weights, counts []float64) {
+	t.Helper()
+	expected := floats.ScaleTo(make([]float64, len(weights)), floats.Sum(counts)/floats.Sum(weights), weights)
+	limit := distuv.ChiSquared{K: float64(len(counts) - 1)}.Quantile(1 - 1e-6)
+	require.Less(t, stat.ChiSquare(counts, expected), limit, "counts %v; expected %v", counts, expected)
+}
+
+func TestGaussianMatchesExactProbabilities(t *testing.T) {
+	cryptotest.SetGlobalRandom(t, 1)
+	source := newSampler()
+	for _, sigma := range []int64{1, 2, 7} {
+		weights, counts := make([]float64, 8*sigma+1), make([]float64, 8*sigma+1)
+		findCell := func(value int64) int64 { return min(max(value, -4*sigma), 4*sigma) + 4*sigma }
+		for value := -20 * sigma; value <= 20*sigma; value++ {
+			weights[findCell(value)] += math.Exp(-float64(value*value) / float64(2*sigma*sigma))
+		}
+		for range 500_000 {
+			counts[findCell(source.drawGaussian(uint64(sigma)))]++
+		}
+		requireDistribution(t, weights, counts)
+	}
+}
+
+func TestGaussianWithLargeSigmaHasNormalShapeAndUniformLowBits(t *testing.T) {
+	cryptotest.SetGlobalRandom(t, 1)
+	source := newSampler()
+	for _, sigma := range []uint64{1<<26 + 1, 1<<40 + 12345, maxScale} {
+		weights, counts, lowBitCounts := make([]float64, 32), make([]float64, 32), make([]float64, 4)
+		findCell := func(quarter float64) int { return int(min(max(math.Floor(quarter), -16), 15)) + 16 }
+		for quarter := -40.0; quarter < 40; quarter++ {
+			weights[findCell(quarter)] += distuv.UnitNormal.CDF((quarter+1)/4) - distuv.UnitNormal.CDF(quarter/4)
+		}
+		for range 500_000 {
+			value := source.drawGaussian(sigma)
+			counts[findCell(4*float64(value)/float64(sigma))]++
+			lowBitCounts[value&3]++
+		}
+		requireDistribution(t, weights, counts)
+		requireDistribution(t, []float64{1, 1, 1, 1}, lowBitCounts)
+	}
+}
+
+func TestSelectIndexMatchesExponentialMechanism(t *testing.T) {
+	cryptotest.SetGlobalRandom(t, 1)
+	scores := []int64{-100, 0, 150, 40, 9000}
+	ranking, counts, weights := NewRanking(scores), make([]float64, 4), make([]float64, 4)
+	var accountant *Accountant
+	for range 50_000 {
+		accountant = &Accountant{rho: 0.005}
+		counts[accountant.SelectIndex("index", ranking, func(index int) bool { return index < 4 }, 10, 1)]++
+	}
+	for index := range weights {
+		weights[index] = math.Exp(float64(scores[index]) / float64(accountant.Records()[0].Scale))
+	}
+	requireDistribution(t, weights, counts)
+	require.Equal(t, -1, (&Accountant{rho: 1}).SelectIndex("none", ranking, func(int) bool { return false }, 1, 1))
+}
+
+func BenchmarkGaussian(b *testing.B) {
+	source := newSampler()
+	for b.Loop() {
+		source.drawGaussian(1_000_000_007)
+	}
+}

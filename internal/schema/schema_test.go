@@ -1,0 +1,87 @@
+package schema
+
+import (
+	"math"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+const labsDocument = `
+name: labs
+kind: table
+patient_id: patient_id
+max_rows_per_patient: 4
+label: sepsis
+columns:
+  - {name: age, type: integer, min: 0, max: 110}
+  - {name: lactate, type: float, min: 0.1, max: 30, scale: log, unit: mmol/L}
+  - {name: sepsis, type: category, values: ["0", "1"]}
+`
+
+func TestDigestIdentifiesTheSchemaAndNotItsFormatting(t *testing.T) {
+	labs := MustParse(labsDocument)
+	require.Equal(t, labs, MustParse(labs.Document()))
+	require.NotEqual(t, labs.Digest(), MustParse(strings.Replace(labsDocument, "110", "111", 1)).Digest())
+	require.Equal(t, []int{2, 2, 4, -1}, []int{labs.LabelIndex(), labs.ClassCount(), labs.RowBound(), labs.ImageIndex()})
+}
+
+func TestParseNamesTheCauseOfAnInvalidSchema(t *testing.T) {
+	for _, test := range []struct{ old, replacement, expected string }{
+		{"name: labs", "name: ../labs", "must match"},
+		{"kind: table", "kind: graph", `kind is "graph"`},
+		{"kind: table", "kind: scan", "exactly one image column"},
+		{"patient_id: patient_id", "", "set either patient_id"},
+		{"patient_id: patient_id", "one_row_per_patient: true", "max_rows_per_patient is 4"},
+		{"patient_id: patient_id", "patient_id: age", "never published"},
+		{"max_rows_per_patient: 4", "", "max_rows_per_patient is 0"},
+		{"label: sepsis", "label: age", "must name a category column"},
+		{"label: sepsis", "target: sepsis", "field target not found"},
+		{"name: lactate", "name: age", "declared twice"},
+		{"name: lactate", "name: label_probabilities", "reserved name"},
+		{"max: 110", "max: 0", "must be below max"},
+		{"max: 110", "max: .nan", "must be below max"},
+		{"max: 110", "max: 1.5", "must be integers"},
+		{"min: 0.1", "min: 0", "requires a positive min"},
+		{"type: float", "type: date", `type is "date"`},
+		{`"0", "1"`, `"0", "0"`, "empty or repeated"},
+	} {
+		_, err := Parse([]byte(strings.Replace(labsDocument, test.old, test.replacement, 1)))
+		require.ErrorContains(t, err, test.expected)
+	}
+}
+
+func TestLevelsIncreaseAndEncodeToThemselves(t *testing.T) {
+	for _, column := range []Column{
+		{Type: TypeInteger, Min: 0, Max: 1},
+		{Type: TypeInteger, Min: -127, Max: 128},
+		{Type: TypeInteger, Min: 1, Max: 1e15, Scale: ScaleLog},
+		{Type: TypeFloat, Min: -500, Max: 24},
+		{Type: TypeFloat, Min: 1e-9, Max: 2e-9},
+		{Type: TypeFloat, Min: 1e14, Max: 1e14 + 1},
+		{Type: TypeFloat, Min: 0.01, Max: 440, Scale: ScaleLog},
+	} {
+		require.NoError(t, column.initialize())
+		levels := column.Levels()
+		require.IsIncreasing(t, levels)
+		require.LessOrEqual(t, len(levels), MaxLevelCount)
+		for code, level := range levels {
+			require.EqualValues(t, code, column.EncodeNumber(level))
+			require.True(t, column.Type == TypeFloat || level == math.Trunc(level))
+		}
+		require.Equal(t, column.Min, levels[column.EncodeNumber(math.Inf(-1))])
+		require.Equal(t, column.Max, levels[column.EncodeNumber(1e308)])
+		require.Equal(t, column.MissingCode(), column.EncodeNumber(math.NaN()))
+	}
+}
+
+func TestRoundLaboratoryValuesAreLevels(t *testing.T) {
+	for _, test := range []struct{ low, high, stepsPerUnit float64 }{{20, 200, 1}, {3, 22, 10}, {70, 100, 2}, {6.8, 7.8, 100}} {
+		column := Column{Type: TypeFloat, Min: test.low, Max: test.high}
+		require.NoError(t, column.initialize())
+		for step := math.Round(test.low * test.stepsPerUnit); step <= test.high*test.stepsPerUnit; step++ {
+			require.Contains(t, column.Levels(), step/test.stepsPerUnit)
+		}
+	}
+}

@@ -1,0 +1,11 @@
+.PHONY: audit-privacy audit-accounting
+
+# Replay and membership audits of both generators and both references.
+audit-privacy:
+	go test -v -count=1 -timeout=2h ./tools/privacyaudit -trials=2000
+
+# Recomputes the privacy loss of a grid of fits with OpenDP.
+audit-accounting: $(EVAL_PYTHON)
+	mkdir -p out
+	go run ./tools/privacyaudit/noiselog > out/noise.jsonl
+	$(EVAL_PYTHON) -m tools.evaluation.privacy_accounting < out/noise.jsonl

@@ -1,0 +1,88 @@
+package privacyaudit
+
+import (
+	"encoding/json"
+	"flag"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"regexp"
+	"strconv"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+var trialCount = flag.Int("trials", 0, "fits for each dataset in the membership audit; 0 runs a short audit of tables only")
+
+var (
+	targets         = []string{"table_generator", "table_reference", "scan_generator", "scan_reference"}
+	wrappedFunction = regexp.MustCompile(`(?m)^(func (?:\(a \*Accountant\) )?)(Partition|ReleaseVector|SelectIndex|SelectRows|WeighRows)\(`)
+)
+
+type probeResult struct {
+	Violations        []string
+	ReleaseCount      int
+	BudgetFraction    float64
+	EpsilonLowerBound float64
+}
+
+func buildProbe(t *testing.T) string {
+	directory := t.TempDir()
+	packageDirectory, err := filepath.Abs("../../internal/dp")
+	require.NoError(t, err)
+	sourcePaths, err := filepath.Glob(filepath.Join(packageDirectory, "*.go"))
+	require.NoError(t, err)
+	replacements := map[string]string{filepath.Join(packageDirectory, "hooks.go"): "testdata/hooks.go"}
+	for _, path := range sourcePaths {
+		source, err := os.ReadFile(path)
+		require.NoError(t, err)
+		replacements[path] = filepath.Join(directory, filepath.Base(path))
+		require.NoError(t, os.WriteFile(replacements[path], wrappedFunction.ReplaceAll(source, []byte("${1}original${2}(")), 0o600))
+	}
+	overlay, err := json.Marshal(map[string]any{"Replace": replacements})
+	require.NoError(t, err)
+	overlayPath, probePath := filepath.Join(directory, "overlay.json"), filepath.Join(directory, "probe")
+	require.NoError(t, os.WriteFile(overlayPath, overlay, 0o600))
+	output, err := exec.Command("go", "build", "-buildvcs=false", "-tags=privacyaudit", "-overlay", overlayPath, "-o", probePath, "./probe").CombinedOutput()
+	require.NoError(t, err, "%s", output)
+	return probePath
+}
+
+func runProbe(t *testing.T, probePath, target, fault string, trialCount int) (result probeResult) {
+	command := exec.Command(probePath, "-target", target, "-fault", fault, "-trials", strconv.Itoa(trialCount))
+	command.Stderr = os.Stderr
+	output, err := command.Output()
+	require.NoError(t, err)
+	require.NoError(t, json.Unmarshal(output, &result))
+	return result
+}
+
+func TestPrivacy(t *testing.T) {
+	probePath := buildProbe(t)
+	for index, target := range targets {
+		t.Run("replay/"+target, func(t *testing.T) {
+			result := runProbe(t, probePath, target, "none", 0)
+			t.Logf("%d releases; the worst planted patient loses %.3f of the budget", result.ReleaseCount, result.BudgetFraction)
+			require.Empty(t, result.Violations)
+			require.Positive(t, result.BudgetFraction)
+			for _, fault := range []string{"halved_sensitivity", "unbounded_rows"} {
+				require.NotEmpty(t, runProbe(t, probePath, target, fault, 0).Violations, fault)
+			}
+		})
+		t.Run("membership/"+target, func(t *testing.T) {
+			if *trialCount == 0 && index >= 2 {
+				t.Skip("scan fits are slow; run make audit-privacy")
+			}
+			for _, fault := range []string{"none", "weak_noise", "unbounded_rows"} {
+				count := 100
+				if fault == "none" {
+					count = max(count, *trialCount)
+				}
+				bound := runProbe(t, probePath, target, fault, count).EpsilonLowerBound
+				t.Logf("fault %s, %d trials: epsilon is at least %.2f", fault, count, bound)
+				require.Equal(t, fault != "none", bound > 1, "fault %s gives the bound %.2f at a declared epsilon of 1", fault, bound)
+			}
+		})
+	}
+}

@@ -1,0 +1,74 @@
+//go:build privacyaudit
+
+package main
+
+import (
+	"bytes"
+	"encoding/json"
+	"slices"
+
+	"cirrus.example/cirrus/internal/dataset"
+	"cirrus.example/cirrus/internal/schema"
+	"cirrus.example/cirrus/internal/simulator"
+)
+
+const (
+	plantedRowCount = 900
+	// featureCount keeps table fits fast, and concentrates the planted patient's signal.
+	featureCount = 6
+)
+
+// simulateBackground returns about patientCount one-row patients, under a schema with rowBound.
+func simulateBackground(source *schema.Schema, patientCount, rowBound int) *dataset.Dataset {
+	simulated := simulator.Simulate(source, 1, 0, patientCount)
+	definition := schema.Schema{Name: "audit", Kind: source.Kind, PatientID: "patient", MaxRowsPerPatient: rowBound, Label: source.Label}
+	data := &dataset.Dataset{PatientCount: simulated.RowCount()}
+	for index, column := range source.Columns {
+		if index < featureCount || index == source.LabelIndex() {
+			definition.Columns, data.Columns = append(definition.Columns, column), append(data.Columns, simulated.Columns[index])
+		}
+	}
+	for row := range simulated.RowCount() {
+		data.Patients = append(data.Patients, uint32(row))
+	}
+	data.Schema = must(schema.Parse(must(json.Marshal(definition))))
+	return data
+}
+
+// cellSource returns the cells of a planted patient's rows in one column.
+type cellSource func(data *dataset.Dataset, column int) []byte
+
+// plantPatient returns the neighbor of data that has one more patient, with plantedRowCount rows.
+func plantPatient(data *dataset.Dataset, buildCells cellSource) *dataset.Dataset {
+	neighbor := &dataset.Dataset{
+		Schema: data.Schema, PatientCount: data.PatientCount + 1,
+		Patients: slices.Concat(slices.Repeat([]uint32{uint32(data.PatientCount)}, plantedRowCount), data.Patients),
+	}
+	// The planted rows come first, to expose any dependence on the index of other patients' rows.
+	for column, cells := range data.Columns {
+		neighbor.Columns = append(neighbor.Columns, slices.Concat(buildCells(data, column), cells))
+	}
+	return neighbor
+}
+
+// buildOutlierCells repeats one extreme row, which moves every sum as far as possible.
+func buildOutlierCells(data *dataset.Dataset, column int) []byte {
+	cell := []byte{data.Schema.Columns[column].MissingCode() - 1}
+	if column == data.Schema.ImageIndex() {
+		cell = make([]byte, schema.ImageSize)
+		for pixel := range cell {
+			cell[pixel] = byte((pixel/schema.ImageSide/7 + pixel%schema.ImageSide/7) % 2 * 255)
+		}
+	}
+	return bytes.Repeat(cell, plantedRowCount)
+}
+
+// buildZeroCells repeats the lowest codes, or a black image.
+func buildZeroCells(data *dataset.Dataset, column int) []byte {
+	return make([]byte, plantedRowCount*data.Schema.Columns[column].CellSize())
+}
+
+// buildTypicalCells copies rows of every class, which tests parallel composition.
+func buildTypicalCells(data *dataset.Dataset, column int) []byte {
+	return data.Columns[column][:plantedRowCount*data.Schema.Columns[column].CellSize()]
+}

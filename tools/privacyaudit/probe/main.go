@@ -1,0 +1,68 @@
+//go:build privacyaudit
+
+// Command probe audits one private fit and prints the result as JSON. It compiles only with the
+// overlay that package privacyaudit builds.
+package main
+
+import (
+	"encoding/json"
+	"flag"
+	"log"
+	"os"
+
+	"cirrus.example/cirrus/internal/dataset"
+	"cirrus.example/cirrus/internal/dp"
+	"cirrus.example/cirrus/internal/dp/budget"
+	"cirrus.example/cirrus/internal/generator"
+	"cirrus.example/cirrus/internal/schema"
+	"cirrus.example/cirrus/internal/screen"
+	"cirrus.example/cirrus/internal/simulator"
+)
+
+const declaredEpsilon = 1
+
+type artifact interface{ Marshal() []byte }
+
+type target struct {
+	schema      *schema.Schema
+	isGenerator bool
+}
+
+var targets = map[string]target{
+	"table_generator": {simulator.LabSchema(), true},
+	"table_reference": {simulator.LabSchema(), false},
+	"scan_generator":  {simulator.ScanSchema(), true},
+	"scan_reference":  {simulator.ScanSchema(), false},
+}
+
+func main() {
+	name := flag.String("target", "table_generator", "fit to audit")
+	trialCount := flag.Int("trials", 0, "fits for each dataset in a membership audit; 0 selects the replay audit")
+	flag.StringVar(&dp.Fault, "fault", "none", "fault to inject")
+	flag.Parse()
+	var result any
+	if *trialCount == 0 {
+		result = auditByReplay(targets[*name])
+	} else {
+		result = auditMembership(targets[*name], *trialCount)
+	}
+	must(os.Stdout.Write(must(json.Marshal(result))))
+}
+
+func (t target) fitArtifact(data *dataset.Dataset, accountant *dp.Accountant) artifact {
+	if t.isGenerator {
+		return must(generator.Fit(data, accountant))
+	}
+	return must(screen.FitReference(data, accountant))
+}
+
+func newAccountant(epsilon float64) *dp.Accountant {
+	return must(dp.NewAccountant(must(budget.New(epsilon, budget.DefaultDelta))))
+}
+
+func must[T any](value T, err error) T {
+	if err != nil {
+		log.Fatal(err)
+	}
+	return value
+}
