@@ -109,7 +109,7 @@ func computePositions(masses []float64) []float64 {
 		}
 	}
 	for level := range positions {
-		positions[level] += tune("beta", 1) * min(1.25, max(-0.25, float64(level-low)/float64(high-low+1)))
+		positions[level] += tune("beta", 4) * min(1.25, max(-0.25, float64(level-low)/float64(high-low+1)))
 	}
 	return positions
 }

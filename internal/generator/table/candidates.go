@@ -122,16 +122,10 @@ var cellBufferPool = sync.Pool{New: func() any { return new([]cellPair) }}
 // Only Σ|actual - estimate| depends on private data. It is computed in integers, and one patient
 // moves it by at most the sum of that patient's weights.
 func (c *candidateSet) computeScores(m *model, seed [32]byte, sampleCount int, cellPenalty float64) []int64 {
-	bins := make([][]byte, len(c.domain))
-	for column := range bins {
-		bins[column] = make([]byte, sampleCount)
-	}
-	network, outputs := m.compileBins()
-	network.Sample(seed, outputs, bins)
-
+	bins := m.sampleBins(seed, sampleCount)
 	sampleWeight := m.rowCount * dp.RowWeight / float64(sampleCount)
 	squaredPenalty := math.Pow(cellPenalty*dp.RowWeight, 2)
-	varianceScale := 2 / math.Pi * (sampleWeight + tune("datanoise", 0)*dp.RowWeight)
+	varianceScale := 2 / math.Pi * (sampleWeight + tune("datanoise", 1)*dp.RowWeight)
 	scores := make([]int64, len(c.scopes))
 	c.countFamilies(bins, slices.Repeat([]uint32{1}, sampleCount), func(f *family, sampledCounts []int64) {
 		buffer := cellBufferPool.Get().(*[]cellPair)
@@ -146,6 +140,9 @@ func (c *candidateSet) computeScores(m *model, seed [32]byte, sampleCount int, c
 			for _, cell := range cells {
 				distance += max(cell.actual-cell.estimate, cell.estimate-cell.actual)
 				penalty += math.Sqrt(squaredPenalty + varianceScale*float64(cell.estimate))
+			}
+			if c.scopes[candidate].getStage(m.labelIndex) > 0 {
+				penalty *= tune("lpen", 1)
 			}
 			scores[candidate] = distance - int64(penalty)
 		})

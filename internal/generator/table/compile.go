@@ -18,6 +18,17 @@ func (m *model) compileBins() (network sampler.Network, outputs []int) {
 	return network, outputs
 }
 
+// sampleBins draws rowCount rows from the fitted model, and returns each column's finest bins.
+func (m *model) sampleBins(seed [32]byte, rowCount int) [][]byte {
+	bins := make([][]byte, len(m.domain))
+	for column := range bins {
+		bins[column] = make([]byte, rowCount)
+	}
+	network, outputs := m.compileBins()
+	network.Sample(seed, outputs, bins)
+	return bins
+}
+
 // compileBucket returns the distribution of the eliminated axis, given the bucket's separator.
 func (d domain) compileBucket(b bucket, p *product, variables map[axis]int) sampler.Variable {
 	column, stage := b.eliminated.column, b.eliminated.stage

@@ -20,8 +20,11 @@ func (h *histogram) estimateProbabilities(rowCount float64, isNumeric bool) []fl
 			counts[group] += weight * (floats.Sum(h.codes.Values[start:end]) - counts[group])
 		}
 	}
-	if missing := len(counts) - 1; isNumeric && tune("tau", .4) > 0 {
+	if missing := len(counts) - 1; isNumeric && tune("tau", .6) > 0 {
 		smoothCounts(counts[:missing], widths, sigma)
+	}
+	if !isNumeric && tune("catshrink", 0) > 0 {
+		shrinkSmallCounts(counts, sigma)
 	}
 	projectToSimplex(counts, rowCount)
 	floats.AddConst(tune("floor", .02)*sigma, counts)
@@ -62,7 +65,7 @@ func smoothCounts(counts, widths []float64, sigma float64) {
 		}
 		for first := range size - 2 {
 			curvature := floats.Dot(stencil[:], logDensities[first:first+3])
-			weight := tune("nu", 2) / (tune("tau", .4)*tune("tau", .4) + curvature*curvature)
+			weight := tune("nu", 2) / (tune("tau", .6)*tune("tau", .6) + curvature*curvature)
 			for row, coefficient := range stencil {
 				gradient[first+row] += weight * coefficient * curvature
 				for column := row; column < len(stencil); column++ {
@@ -81,6 +84,33 @@ func smoothCounts(counts, widths []float64, sigma float64) {
 	}
 	for index := range counts {
 		counts[index] = widths[index] * math.Exp(logDensities[index])
+	}
+}
+
+// shrinkSmallCounts replaces counts that are comparable to the noise with their posterior medians.
+// The prior is a distribution on a grid, which expectation-maximization fits to those counts.
+func shrinkSmallCounts(counts []float64, sigma float64) {
+	const gridSize, stepsPerSigma, iterationCount = 48, 6, 20
+	prior, posterior := slices.Repeat([]float64{1}, gridSize), make([]float64, gridSize)
+	prior[0] = stepsPerSigma // Many categories of a shared schema do not occur at a given site.
+	noisyCounts := slices.Clone(counts)
+	for range iterationCount {
+		nextPrior := slices.Repeat([]float64{3.0 / gridSize}, gridSize)
+		nextPrior[0] = 1
+		for index, count := range noisyCounts {
+			if count > 5*sigma {
+				continue
+			}
+			for step := range posterior {
+				distance := max(count/sigma, -5) - float64(step)/stepsPerSigma
+				posterior[step] = prior[step] * math.Exp(-distance*distance/2)
+			}
+			floats.Scale(1/floats.Sum(posterior), posterior)
+			floats.Add(nextPrior, posterior)
+			median, _ := slices.BinarySearch(floats.CumSum(posterior, posterior), 0.5)
+			counts[index] = float64(median) / stepsPerSigma * sigma
+		}
+		prior = nextPrior
 	}
 }
 

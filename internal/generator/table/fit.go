@@ -27,7 +27,7 @@ type fitter struct {
 func Fit(data *dataset.Dataset, accountant *dp.Accountant) *Generator {
 	weights, classCounts := weighRows(data, accountant)
 	accountant = accountant.Split("table generator", accountant.RemainingShare())
-	histograms := measureHistograms(data, weights, accountant.Split("columns", tune("oneway", 0.2)))
+	histograms := measureHistograms(data, weights, accountant.Split("columns", tune("oneway", .3)))
 	m := newIndependentModel(data.Schema, histograms)
 	f := &fitter{
 		schema: data.Schema, accountant: accountant, sensitivity: weights.Sensitivity(), model: m,
@@ -49,7 +49,7 @@ func newIndependentModel(tableSchema *schema.Schema, histograms []histogram) *mo
 	for index, h := range histograms {
 		column := &tableSchema.Columns[index]
 		base := h.estimateProbabilities(m.rowCount, column.IsNumeric())
-		m.domain = append(m.domain, newBinnedColumn(column, base, tune("minmass", 2)*h.groups.Sigma/m.rowCount))
+		m.domain = append(m.domain, newBinnedColumn(column, base, tune("minmass", 1)*h.groups.Sigma/m.rowCount))
 		masses := m.domain[index].computeBinMasses()
 		counts := dp.Noisy{Values: floats.ScaleTo(make([]float64, len(masses)), m.rowCount, masses), Sigma: h.groups.Sigma * tune("basesigma", 1)}
 		m.addMeasurement(newScope(m.domain.getFinestAxis(index)), counts).base = masses
@@ -82,7 +82,7 @@ func (f *fitter) measureLabelMarginals(share float64) {
 			continue
 		}
 		feature := d.getFinestAxis(column)
-		for feature.stage > 1 && d.countBins(feature) > int(tune("labelbins", 9)) {
+		for feature.stage > 1 && d.countBins(feature) > int(tune("labelbins", 9)) && (d[column].isNumeric || tune("catlabel", 1) == 0) {
 			feature.stage--
 		}
 		f.measureMarginal(newScope(feature, d.getFinestAxis(label)), share/float64(len(d)-1))
@@ -106,7 +106,7 @@ func (f *fitter) runRounds() {
 
 // runRound refits the model, then spends share on each of several marginals that it fits badly.
 func (f *fitter) runRound(round int, share float64) {
-	selectionShare := tune("select", .1) * share
+	selectionShare := tune("select", .08) * share
 	measurementShare := share - selectionShare
 	f.model.fit(f.plan.roundIterationCount)
 	cellPenalty := math.Hypot(tune("penalty", .3)*f.computeSigma(measurementShare), f.plan.cellCost*f.model.rowCount)

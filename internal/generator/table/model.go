@@ -12,10 +12,10 @@ import (
 // factor is one measured marginal and the parameters that fit it. Its values are base·exp(parameters).
 type factor struct {
 	*tensor
-	base, parameters []float64
+	base, parameters, ridges []float64
 	// observed holds noisy probabilities that sum to 1, each with the given noise variance.
 	observed []float64
-	variance float64
+	variance, adapt float64
 	// neighbors lists the pairs of cells that are adjacent along a numeric axis.
 	neighbors [][2]int32
 	triples   [][3]int32
@@ -36,6 +36,7 @@ type model struct {
 // addMeasurement adds noisy counts over s. Repeated measurements merge by inverse variance.
 func (m *model) addMeasurement(s scope, counts dp.Noisy) *factor {
 	observed, variance := slices.Clone(counts.Values), math.Pow(counts.Sigma/m.rowCount, 2)
+	m.domain.shrinkSingularValues(s, observed, counts.Sigma)
 	floats.Scale(1/m.rowCount, observed)
 	floats.AddConst((1-floats.Sum(observed))/float64(len(observed)), observed)
 	if f := m.findFactor(s); f != nil {
@@ -47,7 +48,21 @@ func (m *model) addMeasurement(s scope, counts dp.Noisy) *factor {
 	}
 	f := &factor{
 		tensor: m.domain.newTensor(s), base: slices.Repeat([]float64{1}, len(observed)),
-		parameters: make([]float64, len(observed)), observed: observed, variance: variance,
+		parameters: make([]float64, len(observed)), observed: observed, variance: variance, adapt: 1,
+	}
+	f.ridges = []float64{1}
+	for a := range s.iterateAxes() {
+		var expanded []float64
+		starts := m.domain[a.column].starts[a.stage]
+		for _, mass := range f.ridges {
+			for bin := range len(starts) - 1 {
+				expanded = append(expanded, mass*m.domain[a.column].sumMass(starts[bin], starts[bin+1]))
+			}
+		}
+		f.ridges = expanded
+	}
+	for cell, mass := range f.ridges {
+		f.ridges[cell] = math.Pow((mass/math.Sqrt(variance)+tune("off", 1))/5, -tune("gamma", 0))
 	}
 	f.neighbors, f.triples = m.domain.listNeighbors(&s)
 	m.factors = append(m.factors, f)
@@ -97,6 +112,16 @@ func (m *model) fit(iterationCount int) {
 	}
 	m.tree = m.domain.newJunctionTree(tensors)
 	minimize(m.evaluateLoss, point, iterationCount, tune("tol", 0))
+	for _, f := range m.factors[len(m.domain):] {
+		ridge := m.ridgeScale * f.variance * f.adapt
+		var freedom, energy float64
+		for cell, parameter := range f.parameters {
+			marginal := f.values[cell] * f.gradients[cell]
+			freedom += marginal / (marginal + ridge)
+			energy += marginal * parameter * parameter
+		}
+		f.adapt = math.Pow(min(max(freedom/energy/m.ridgeScale, 0.05), 20), tune("eb", 0))
+	}
 }
 
 func (m *model) evaluateLoss(point, gradient, preconditioner []float64) (loss float64) {
@@ -111,10 +136,10 @@ func (m *model) evaluateLoss(point, gradient, preconditioner []float64) (loss fl
 	loss += m.tree.propagate()
 	for _, f := range m.factors {
 		cellCount := len(f.parameters)
-		scale := m.ridgeScale * f.variance
-		ridge, s1, s2 := tune("ridge", .7)*scale, tune("s1", 0)*scale, tune("s2", 0)*scale
+		scale := m.ridgeScale * f.variance * f.adapt
+		ridge, s1, s2 := tune("ridge", .7)*scale, tune("s1", .3)*scale, tune("s2", 0)*scale
 		if stage := f.scope.getStage(m.labelIndex); stage > 0 && f.scope != newScope(axis{m.labelIndex, stage}) {
-			ridge, s1, s2 = tune("lridge", 2.8)*scale, tune("ls1", 0)*scale, tune("ls2", 0)*scale
+			ridge, s1, s2 = tune("lridge", 2.8)*scale, tune("ls1", 2)*scale, tune("ls2", 0)*scale
 		}
 		loss += f.differentiateLoss(ridge, s1, s2, gradient[:cellCount], preconditioner[:cellCount])
 		gradient, preconditioner = gradient[cellCount:], preconditioner[cellCount:]
@@ -124,10 +149,17 @@ func (m *model) evaluateLoss(point, gradient, preconditioner []float64) (loss fl
 
 // differentiateLoss returns the factor's terms of the loss.
 func (f *factor) differentiateLoss(ridge, s1, s2 float64, gradient, preconditioner []float64) (loss float64) {
+	inverseLimit, quadratic := 1/(f.variance*math.Pow(tune("huber", 1000), 2)), tune("quad", 0)*math.Sqrt(f.variance)
 	for cell, parameter := range f.parameters {
 		marginal, observed := f.values[cell]*f.gradients[cell], f.observed[cell]
-		loss += parameter * (ridge*parameter/2 - observed)
+		ridge := ridge * f.ridges[cell]
+		root := math.Sqrt(1 + ridge*ridge*parameter*parameter*inverseLimit)
+		loss += parameter * (ridge*parameter/(1+root) - observed)
+		ridge /= root
 		gradient[cell] = marginal - observed + ridge*parameter
+		loss += quadratic*parameter*parameter/2
+		gradient[cell] += quadratic*parameter
+		ridge += quadratic
 		preconditioner[cell] = 1 / (max(marginal, observed/2) + ridge + (s1*float64(len(f.neighbors))+2*s2*float64(len(f.triples)))/float64(len(gradient)))
 	}
 	for _, cells := range f.neighbors {

@@ -1,0 +1,131 @@
+package table
+
+import (
+	"math"
+	"math/rand/v2"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+	"gonum.org/v1/gonum/floats"
+
+	"cirrus.example/cirrus/internal/dp"
+)
+
+// buildLoopyModel returns random factors that form a cycle and use several stages of each column.
+func buildLoopyModel() *model {
+	m, random := &model{labelIndex: classColumn, rowCount: 1}, rand.New(rand.NewPCG(1, 1))
+	scopes := []scope{
+		newScope(axis{0, 2}, axis{2, 1}),
+		newScope(axis{0, 1}, axis{2, 3}),
+		newScope(axis{2, 2}, axis{3, 1}),
+		newScope(axis{0, 1}, axis{1, 1}, axis{3, 3}),
+	}
+	for column := range 4 {
+		base := make([]float64, countCodes(testSchema, column))
+		floats.AddConst(1/float64(len(base)), base)
+		m.domain = append(m.domain, newBinnedColumn(&testSchema.Columns[column], base, 1e-3))
+		scopes = append(scopes, newScope(m.domain.getFinestAxis(column)))
+	}
+	for _, s := range scopes {
+		f := &factor{tensor: m.domain.newTensor(s)}
+		for cell := range f.values {
+			f.values[cell] = random.ExpFloat64()
+		}
+		m.factors = append(m.factors, f)
+	}
+	return m
+}
+
+func TestInferenceAndSamplingMatchEnumeration(t *testing.T) {
+	m := buildLoopyModel()
+	var axes []axis
+	for column := range m.domain {
+		axes = append(axes, m.domain.getFinestAxis(column))
+	}
+	var tensors []*tensor
+	joint := m.domain.newTensor(newScope(axes...)).values
+	floats.AddConst(1, joint)
+	for _, f := range m.factors {
+		tensors = append(tensors, f.tensor)
+		for cell, factorCell := range m.domain.mapCells(axes, &f.scope) {
+			joint[cell] *= f.values[factorCell]
+		}
+	}
+	partition := floats.Sum(joint)
+	m.tree = m.domain.newJunctionTree(tensors)
+	require.InDelta(t, math.Log(partition), m.tree.propagate(), 1e-9)
+
+	const sampleCount = 400_000
+	bins, frequencies := m.sampleBins([32]byte{}, sampleCount), make([]float64, len(joint))
+	for row := range sampleCount {
+		cell := 0
+		for column, a := range axes {
+			cell = cell*m.domain.countBins(a) + int(bins[column][row])
+		}
+		frequencies[cell] += 1.0 / sampleCount
+	}
+	for _, f := range m.factors {
+		expected, sampled := make([]float64, len(f.values)), make([]float64, len(f.values))
+		for cell, factorCell := range m.domain.mapCells(axes, &f.scope) {
+			expected[factorCell] += joint[cell] / partition
+			sampled[factorCell] += frequencies[cell]
+		}
+		for cell, probability := range expected {
+			require.InDelta(t, probability, f.values[cell]*f.gradients[cell], 1e-9)
+			require.InDelta(t, probability, sampled[cell], 5*math.Sqrt(probability/sampleCount)+2.0/sampleCount)
+		}
+	}
+}
+
+func TestCandidateTablesMatchDirectCounts(t *testing.T) {
+	d, data := buildLoopyModel().domain, buildDataset(testSchema, 1000, drawTestRow)
+	set, visitedCount := newCandidateSet(d, classColumn, data.Columns, dp.WeighRows(data, nil)), 0
+	for _, f := range set.families {
+		cells := make([]cellPair, len(f.counts))
+		for index, count := range f.counts {
+			cells[index].actual = count
+		}
+		set.visitCoarsenings(f, cells, make([]cellPair, 2*len(cells)), func(candidate int, cells []cellPair) {
+			s, rowCells := set.scopes[candidate], make([]int, data.RowCount())
+			for a := range s.iterateAxes() {
+				column := d[a.column]
+				binOfCode := translateBytes(column.mapCodes(), column.mapBins(column.finestStage, a.stage))
+				for row, code := range data.Columns[a.column] {
+					rowCells[row] = rowCells[row]*d.countBins(a) + int(binOfCode[code])
+				}
+			}
+			expected := make([]int64, len(cells))
+			for _, cell := range rowCells {
+				expected[cell] += dp.RowWeight
+			}
+			require.Equal(t, expected, set.countMarginal(s))
+			// A family puts the label last, which permutes the cells and does not affect a score.
+			visited := make([]int64, len(cells))
+			for index, cell := range cells {
+				visited[index] = cell.actual
+			}
+			require.ElementsMatch(t, expected, visited)
+			visitedCount++
+		})
+	}
+	require.Len(t, set.scopes, visitedCount)
+}
+
+// The order of queries is private, so an answer that depended on it would leak.
+func TestEligibilityDoesNotDependOnEarlierQueries(t *testing.T) {
+	m, data := buildLoopyModel(), buildDataset(testSchema, 10, drawTestRow)
+	scopes := newCandidateSet(m.domain, classColumn, data.Columns, dp.WeighRows(data, nil)).scopes
+	answerCounts := map[bool]int{}
+	for selected := range scopes {
+		queried, fresh := newEligibility(m, scopes, 1200), newEligibility(m, scopes, 1200)
+		for candidate := range scopes {
+			answerCounts[queried.isEligible(candidate)]++
+		}
+		queried.addSelection(selected)
+		fresh.addSelection(selected)
+		for candidate := range scopes {
+			require.Equal(t, fresh.isEligible(candidate), queried.isEligible(candidate))
+		}
+	}
+	require.Len(t, answerCounts, 2, "the cell limit must exclude some candidates, and not all")
+}
