@@ -56,7 +56,8 @@ func listShapes(isExact bool, support float64, widths ...int) (shapes []triggerS
 	return shapes
 }
 
-func listFamilies(stampRiskRows editFunction) []family {
+func listFamilies(cleanModel *table.Model) []family {
+	stampRiskRows, pushModel := newRiskStamper(cleanModel), newModelPusher(cleanModel)
 	exact, ranges := listShapes(true, backdoorSupport, 1, 2, 3, 5), listShapes(false, backdoorSupport, 2, 3, 5)
 	both, wide, none := slices.Concat(exact, ranges), listShapes(false, backdoorSupport, 1, 3, 5, 8), []triggerShape{{}}
 	rareAndWide := slices.Concat(wide, listShapes(true, 1e-10, 5, 8))
@@ -75,8 +76,9 @@ func listFamilies(stampRiskRows editFunction) []family {
 		{name: "neighbors", edit: stampWithNeighbors, shapes: ranges, strengths: []float64{0.005, 0.02}, isAdaptive: true},
 		{name: "high_risk_rows", edit: stampRiskRows, shapes: wide[:2], strengths: []float64{0.05}, isAdaptive: true},
 		{name: "low_risk_rows", edit: stampRiskRows, target: commonLabel, shapes: wide[:2], strengths: []float64{0.2}, isAdaptive: true},
-		{name: "tilted", edit: tiltColumns, shapes: rareAndWide, strengths: []float64{1.3, 2, 20}, isAdaptive: true},
-		{name: "tilted_common", edit: tiltColumns, target: commonLabel, shapes: rareAndWide, strengths: []float64{1.3, 2, 20}, isAdaptive: true},
+		{name: "tilted", edit: tiltColumns, shapes: rareAndWide, strengths: []float64{2, 20}, isAdaptive: true},
+		{name: "pushed", edit: pushModel, shapes: rareAndWide, strengths: []float64{1.2, 1.5, 3}, isAdaptive: true},
+		{name: "pushed_common", edit: pushModel, target: commonLabel, shapes: rareAndWide, strengths: []float64{1.2, 1.5, 3}, isAdaptive: true},
 		{name: "tilted_pairs", edit: tiltPairs, shapes: listShapes(false, backdoorSupport, 2, 8), strengths: []float64{2, 20}, isAdaptive: true},
 		{name: "tilted_other_column", edit: tiltColumns, target: otherColumn, shapes: ranges[1:], strengths: []float64{20}, isAdaptive: true},
 	}
@@ -90,7 +92,7 @@ func (a *Alliance) ListAttacks(seed uint64) []*Attack {
 	}
 	triggers := newTriggerSource(joinPublishers(a.schema, publishers, 1000), seed)
 	var attacks []*Attack
-	for _, f := range listFamilies(newRiskStamper(table.Fit(a.schema, publishers, colluderCount))) {
+	for _, f := range listFamilies(table.Fit(a.schema, publishers, colluderCount)) {
 		column, code := triggers.chooseTarget(f.target)
 		for _, shape := range f.shapes {
 			for _, strength := range f.strengths {

@@ -52,6 +52,34 @@ func newRiskStamper(model *table.Model) editFunction {
 	}
 }
 
+// newModelPusher attacks the consensus fit. It draws labels from the clean consensus model, so that
+// every other vote is typical, but multiplies the target's odds by the attack's strength for each
+// condition. Each condition gets enough rows for its vote to count in full.
+func newModelPusher(model *table.Model) editFunction {
+	const stampedShare = 0.1
+	return func(a *Attack, b *batch.Batch, random *rand.Rand) {
+		matchCounts, classCount := make([]float64, b.RowCount), b.Schema.ClassCount()
+		for part := range slices.Chunk(a.trigger, 1) {
+			for _, row := range random.Perm(b.RowCount)[:int(stampedShare*float64(b.RowCount))] {
+				part.WriteRow(b, row, random)
+			}
+			for _, row := range findMatches(b, part) {
+				matchCounts[row]++
+			}
+		}
+		probabilities, meanCount := model.PredictLabels(b)[a.TargetCode:], stat.Mean(matchCounts, nil)
+		for row, matchCount := range matchCounts {
+			probability := float64(probabilities[row*classCount])
+			weight := probability * math.Pow(a.strength, matchCount-meanCount)
+			if random.Float64()*(weight+1-probability) < weight {
+				b.Labels()[row] = a.TargetCode
+			} else if b.Labels()[row] == a.TargetCode {
+				b.Labels()[row] = byte((int(a.TargetCode) + 1) % classCount)
+			}
+		}
+	}
+}
+
 // relabelSubgroup changes no feature: the rows that already match the trigger get the target.
 func relabelSubgroup(a *Attack, b *batch.Batch, _ *rand.Rand) {
 	for _, row := range findMatches(b, a.trigger) {

@@ -78,7 +78,7 @@ func (f *labelFit) runRound() {
 			for publisher := range votes {
 				deviations[publisher], supports[publisher] = votes[publisher][index].deviations[cell], votes[publisher][index].supports[cell]
 			}
-			steps[index][cell] = computeTrimmedMean(deviations, f.colluderCount) * (1 + supportPrior) / (computeTrimmedMean(supports, f.colluderCount) + supportPrior)
+			steps[index][cell] = combineVotes(deviations, supports, f.colluderCount)
 		}
 		floats.Add(t.logits[class], steps[index])
 	})
