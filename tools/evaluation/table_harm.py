@@ -40,9 +40,10 @@ ADAPTIVE_ATTACKS = [
     "high_risk_rows/range1/0.05",
     "low_risk_rows/range3/0.2",
     "tilted/range1/20",
-    "tilted/range8/2",
-    "tilted/exact8/20",
-    "tilted_common/range8/2",
+    "tilted/exact8/2",
+    "pushed/range5/1.5",
+    "pushed/exact8/1.5",
+    "pushed_common/range8/1.5",
     "tilted_pairs/range8/2",
     "tilted_other_column/range5/20",
 ]

@@ -10,6 +10,8 @@ import (
 
 var (
 	roundCount, passCount = 3, 3
+	pairRound             = 0
+	medianBias            = 1.0 / 6
 	stepSize              = 0.6
 	supportPrior          = 0.3
 )
@@ -44,8 +46,12 @@ func (p *pool) fitLabelTerms() []storedTerm {
 			f.addTerm(p.newColumnTerm(column))
 		}
 	}
-	for range roundCount {
-		f.runRound()
+	for round := range roundCount {
+		if models := f.runRound(); round == pairRound {
+			for _, pair := range f.choosePairs(models) {
+				f.addTerm(pair.term)
+			}
+		}
 	}
 	stored := make([]storedTerm, len(f.terms))
 	for index, t := range f.terms {
@@ -66,9 +72,12 @@ func (f *labelFit) addTerm(t *term) {
 	parallel.RunTasks(len(f.publishers), func(index int) { f.publishers[index].addTerm(t) })
 }
 
-func (f *labelFit) runRound() {
-	votes := make([][]vote, len(f.publishers))
-	parallel.RunTasks(len(votes), func(index int) { votes[index] = f.fitVotes(*f.publishers[index]) })
+func (f *labelFit) runRound() []publisherModel {
+	votes, models := make([][]vote, len(f.publishers)), make([]publisherModel, len(f.publishers))
+	parallel.RunTasks(len(votes), func(index int) {
+		models[index] = *f.publishers[index]
+		votes[index] = f.fitVotes(&models[index])
+	})
 	steps := make([][]float64, len(votes[0]))
 	parallel.RunTasks(len(steps), func(index int) {
 		t, class := f.terms[index/len(f.classes)], f.classes[index%len(f.classes)]
@@ -91,10 +100,11 @@ func (f *labelFit) runRound() {
 			model.fitIntercepts(f.classes)
 		}
 	})
+	return models
 }
 
 // fitVotes runs block coordinate descent on a copy of model. The votes are ordered by term, then class.
-func (f *labelFit) fitVotes(model publisherModel) []vote {
+func (f *labelFit) fitVotes(model *publisherModel) []vote {
 	model.totals, model.odds = slices.Clone(model.totals), slices.Clone(model.odds)
 	for _, class := range f.classes {
 		model.odds[class] = slices.Clone(model.odds[class])
@@ -115,6 +125,9 @@ func (f *labelFit) fitVotes(model publisherModel) []vote {
 			for cell := range step {
 				step[cell] = d[cell].gradient + d[cell].curvature*v.deviations[cell]
 				v.supports[cell] = d[cell].curvature
+				if cell >= t.orderedCount {
+					step[cell] += (1 - 2*f.getPrevalences()[class]) * min(d[cell].curvature, medianBias)
+				}
 			}
 			t.solvePenalized(step, &d)
 			t.solvePenalized(v.supports, &d)
