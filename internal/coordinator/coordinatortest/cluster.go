@@ -66,6 +66,16 @@ func Start(t testing.TB, coordinatorCount, storageCount int) *Cluster {
 	return c
 }
 
+// Connect returns the alliance that 'cirrus alliance init' wrote to directory, whose coordinators
+// run as other processes. They cannot be stopped through the result.
+func Connect(t testing.TB, directory string) *Cluster {
+	profile, err := pki.LoadProfile(filepath.Join(directory, ledgertest.Coordinator.Name))
+	require.NoError(t, err)
+	c := &Cluster{Genesis: profile.Genesis, Directory: directory, t: t}
+	c.OperatorClient = c.OpenClient(c.Operator)
+	return c
+}
+
 // openListener retries, because an outbound connection can briefly hold a released port.
 func (c *Cluster) openListener(address string) net.Listener {
 	listener, err := net.Listen("tcp", address)
