@@ -8,6 +8,7 @@ import (
 	"slices"
 
 	"cirrus.example/cirrus/internal/batch"
+	"cirrus.example/cirrus/internal/consensus/scan"
 	"cirrus.example/cirrus/internal/consensus/table"
 	"cirrus.example/cirrus/internal/schema"
 )
@@ -38,13 +39,16 @@ func Fit(tableSchema *schema.Schema, publishers [][]*batch.Batch, colluderCount 
 		return nil, fmt.Errorf("%w: table %q has %d, and tolerating %d colluders requires more than twice as many; "+
 			"read the published view until more sites publish", ErrTooFewPublishers, tableSchema.Name, len(publishers), colluderCount)
 	}
-	if tableSchema.Kind != schema.KindTable {
-		return nil, fmt.Errorf("kind %q has no consensus view: %w", tableSchema.Kind, errors.ErrUnsupported)
+	if tableSchema.Kind == schema.KindScan {
+		return scan.Fit(tableSchema, publishers, colluderCount), nil
 	}
 	return table.Fit(tableSchema, publishers, colluderCount), nil
 }
 
 // Load decodes a model that was fitted for tableSchema.
 func Load(tableSchema *schema.Schema, encoded []byte) (Model, error) {
+	if tableSchema.Kind == schema.KindScan {
+		return scan.Load(tableSchema, encoded)
+	}
 	return table.Load(tableSchema, encoded)
 }

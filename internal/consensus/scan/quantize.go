@@ -1,0 +1,89 @@
+package scan
+
+import (
+	"fmt"
+	"math"
+	"slices"
+
+	"cirrus.example/cirrus/internal/consensus/softlabel"
+	"cirrus.example/cirrus/internal/linalg"
+	"cirrus.example/cirrus/internal/schema"
+)
+
+const (
+	// maxExactSum is the magnitude up to which float32 sums of integers are exact in any order.
+	maxExactSum = 1 << 24
+	maxShift    = 24
+)
+
+// storedLayer computes (inputs·weights + biases) >> Shift.
+type storedLayer struct {
+	// Parameters is row-major: one row of weights for each input, then the biases.
+	Parameters []int32 `json:"parameters"`
+	Shift      uint8   `json:"shift"`
+}
+
+// quantizeNetwork converts n to fixed point. queries determines the range of the hidden units.
+func quantizeNetwork(tableSchema *schema.Schema, n network, classes []class, queries linalg.Matrix) *Model {
+	activations := linalg.NewMatrix(queries.RowCount, n.hidden.ColumnCount)
+	n.hidden.computeOutputs(activations, queries)
+	activationUnit := maxActivation / float64(max(slices.Max(activations.Data), 1))
+	linalg.AddScaled(n.hidden.getBiases(), n.hidden.Row(0), -typicalBrightness)
+	stored := storedModel{
+		Schema: tableSchema.Digest(),
+		Hidden: quantizeLayer(n.hidden, featureUnit, activationUnit),
+		Output: quantizeLayer(n.output, activationUnit, softlabel.LogitUnit),
+	}
+	for _, c := range classes {
+		stored.Labels = append(stored.Labels, c.label)
+	}
+	return newModel(tableSchema, stored)
+}
+
+// quantizeLayer uses the largest shift at which the layer is exact. inputUnit and outputUnit are
+// the fixed-point values of 1.
+func quantizeLayer(l layer, inputUnit, outputUnit float64) storedLayer {
+	stored := storedLayer{Parameters: make([]int32, len(l.Data))}
+	for shift := maxShift; ; shift-- {
+		// A negative shift scales the outputs down instead of overflowing.
+		stored.Shift = uint8(max(shift, 0))
+		for index, parameter := range l.Data {
+			value := float64(parameter) * outputUnit / inputUnit
+			if isBias := index >= len(l.Data)-l.ColumnCount; isBias {
+				value = float64(parameter)*outputUnit + 0.5 // The shift rounds down.
+			}
+			stored.Parameters[index] = int32(min(max(math.Round(math.Ldexp(value, shift)), math.MinInt32), math.MaxInt32))
+		}
+		if stored.validate(l.RowCount-1, l.ColumnCount) == nil {
+			return stored
+		}
+	}
+}
+
+// validate checks the layer's shape, and that no input can make a partial sum inexact.
+func (s storedLayer) validate(inputCount, outputCount int) error {
+	if len(s.Parameters) != (inputCount+1)*outputCount || s.Shift > maxShift {
+		return fmt.Errorf("a layer has %d parameters and shift %d; expected %d and at most %d",
+			len(s.Parameters), s.Shift, (inputCount+1)*outputCount, maxShift)
+	}
+	bounds := make([]int64, outputCount)
+	for index, parameter := range s.Parameters {
+		magnitude := max(int64(parameter), -int64(parameter))
+		if index < inputCount*outputCount {
+			magnitude *= maxActivation
+		}
+		if bounds[index%outputCount] += magnitude; bounds[index%outputCount] > maxExactSum {
+			return fmt.Errorf("output %d of a layer can exceed %d", index%outputCount, maxExactSum)
+		}
+	}
+	return nil
+}
+
+// convertToFloats returns the same integers in the type of the matrix kernels.
+func (s storedLayer) convertToFloats(inputCount int) layer {
+	l := layer{linalg.NewMatrix(inputCount+1, len(s.Parameters)/(inputCount+1))}
+	for index, parameter := range s.Parameters {
+		l.Data[index] = float32(parameter)
+	}
+	return l
+}

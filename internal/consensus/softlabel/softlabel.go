@@ -1,0 +1,63 @@
+// Package softlabel converts fixed-point logits to class probabilities and sampled labels, with
+// results that are bit-for-bit equal on every CPU.
+package softlabel
+
+import (
+	"crypto/sha256"
+	"math/rand/v2"
+	"slices"
+)
+
+const (
+	// LogitUnit is the fixed-point value of one unit of log-odds.
+	LogitUnit = 256
+	// maxLogitGap bounds how far a class's logit lies below the largest, so no probability is zero.
+	maxLogitGap = 16 * LogitUnit
+)
+
+// exponentials[gap] is 2^24 exp(-gap/LogitUnit). Integer arithmetic makes it equal on every CPU.
+var exponentials = func() (table [maxLogitGap + 1]uint32) {
+	const ratio = 4278222805 // 2^32 exp(-1/LogitUnit)
+	value := uint64(1 << 32)
+	for gap := range table {
+		table[gap] = uint32(value >> 8)
+		value = (value*ratio + 1<<31) >> 32
+	}
+	return table
+}()
+
+// ComputeProbabilities returns the softmax of each row of classCount logits. Its only
+// floating-point operations are conversion and division, which IEEE 754 defines exactly.
+func ComputeProbabilities(logits []int32, classCount int) []float32 {
+	probabilities, weights := make([]float32, 0, len(logits)), make([]uint32, classCount)
+	for row := range slices.Chunk(logits, classCount) {
+		sum := float64(exponentiate(weights, row))
+		for _, weight := range weights {
+			probabilities = append(probabilities, float32(float64(weight)/sum))
+		}
+	}
+	return probabilities
+}
+
+// DrawLabels samples each element of labels from the softmax of its row of classCount logits.
+func DrawLabels(labels []byte, logits []int32, classCount int, seed [32]byte) {
+	random, weights := rand.NewChaCha8(sha256.Sum256(append(seed[:], "consensus labels"...))), make([]uint32, classCount)
+	for row := range labels {
+		sum := exponentiate(weights, logits[row*classCount:][:classCount])
+		draw, class := uint32(random.Uint64()>>32*uint64(sum)>>32), 0
+		for ; draw >= weights[class]; class++ {
+			draw -= weights[class]
+		}
+		labels[row] = byte(class)
+	}
+}
+
+// exponentiate writes the unnormalized softmax of logits to weights, and returns its sum.
+func exponentiate(weights []uint32, logits []int32) (sum uint32) {
+	largest := slices.Max(logits)
+	for class, logit := range logits {
+		weights[class] = exponentials[min(largest-logit, maxLogitGap)]
+		sum += weights[class]
+	}
+	return sum
+}
