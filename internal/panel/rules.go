@@ -13,8 +13,6 @@ import (
 const (
 	// MinScoreCount is the fewest scores behind any verdict of a panel.
 	MinScoreCount = 5
-	// immediateSpareCount validators are invited beyond those needed.
-	immediateSpareCount = 3
 	// honestMargin is the number by which skipping validators can raise a quorum above the
 	// colluder count.
 	honestMargin = 4
@@ -127,7 +125,7 @@ func (r Rules) DecideState(t Tally) protocol.ReleaseState {
 // NeedsInvitation reports whether the next validator should be invited, given that
 // expectedCount of the invited ones are still expected to answer.
 func (r Rules) NeedsInvitation(t Tally, expectedCount int) bool {
-	return t.InvitedCount < r.ValidatorCount && expectedCount < r.CountMissingScores(t)+immediateSpareCount
+	return t.InvitedCount < r.ValidatorCount && expectedCount < r.CountMissingScores(t)
 }
 
 // ComputeMedians returns each check's lower median over scores, which must not be empty.
