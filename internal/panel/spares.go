@@ -95,9 +95,9 @@ func (s *sparePolicy) expectsAnswer(w *workload, invited *invitation, now time.T
 		invited.isOverdue, w.isSlow[invited.validator] = true, true
 	}
 	silence := min(now.Sub(invited.validator.lastContact), now.Sub(s.listenTime))
-	if (invited.isOverdue && silence > OfflineTimeout) || overdueTime > abandonTimeout {
+	if silence > max(OfflineTimeout, w.timeout) || overdueTime > abandonTimeout {
 		invited.isReplaced = true
-	} else if invited.isOverdue && s.tokenCount >= 1 {
+	} else if (invited.isOverdue || w.isSlow[invited.validator]) && s.tokenCount >= 1 {
 		invited.isReplaced = true
 		s.tokenCount--
 	}
