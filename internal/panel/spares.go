@@ -97,7 +97,7 @@ func (s *sparePolicy) expectsAnswer(w *workload, invited *invitation, now time.T
 	silence := min(now.Sub(invited.validator.lastContact), now.Sub(s.listenTime))
 	if silence > max(OfflineTimeout, w.timeout) || overdueTime > abandonTimeout {
 		invited.isReplaced = true
-	} else if (invited.isOverdue || w.isSlow[invited.validator]) {
+	} else if (invited.isOverdue || w.isSlow[invited.validator]) && s.tokenCount >= 1 {
 		invited.isReplaced = true
 		s.tokenCount--
 	}
