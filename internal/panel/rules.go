@@ -125,7 +125,7 @@ func (r Rules) DecideState(t Tally) protocol.ReleaseState {
 // NeedsInvitation reports whether the next validator should be invited, given that
 // expectedCount of the invited ones are still expected to answer.
 func (r Rules) NeedsInvitation(t Tally, expectedCount int) bool {
-	return t.InvitedCount < r.ValidatorCount && (expectedCount < r.CountMissingScores(t) || (t.FailCount > 0 && t.InvitedCount < r.GetSeatCount(0)))
+	return t.InvitedCount < r.ValidatorCount && expectedCount < r.CountMissingScores(t)
 }
 
 // ComputeMedians returns each check's lower median over scores, which must not be empty.
