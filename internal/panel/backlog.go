@@ -10,7 +10,7 @@ import (
 const (
 	// priorityStep defers a release, in validators' queues, for each earlier pending release of
 	// its publisher. Under overload, only the busiest publishers thus see their backlog age.
-	priorityStep = 0
+	priorityStep = time.Second
 	// A publisher is refused while staleReleaseLimit of its releases are older than staleAge.
 	staleReleaseLimit = 8
 	staleAge          = 4 * time.Second
