@@ -166,7 +166,7 @@ func (s *Scheduler) AddScore(sequence uint64, score protocol.ScoreRecord, now ti
 	if invited := p.findInvitation(score.Validator); invited != nil && !invited.isAnswered {
 		s.spares.recordAnswer(p.workload, invited, now)
 		p.recordAnswer(invited, score)
-		s.evaluatePanel(p, true, now)
+		s.evaluatePanel(p, !p.IsPassing(score), now)
 	}
 }
 
