@@ -97,14 +97,29 @@ func (b *Batch) ValidateCodes() error {
 		if index == b.Schema.LabelIndex() {
 			maxCode--
 		}
-		for row, code := range codes {
-			if code > maxCode {
+		for row := skipValidWords(codes, maxCode); row < len(codes); row++ {
+			if codes[row] > maxCode {
 				return fmt.Errorf("column %q has unknown code %d in row %d; the largest is %d",
-					column.Name, code, row, maxCode)
+					column.Name, codes[row], row, maxCode)
 			}
 		}
 	}
 	return nil
+}
+
+// skipValidWords returns the length of a prefix of codes in which none exceeds maxCode. It tests
+// eight codes at once: a code is too large if adding 255 - maxCode carries out of its byte.
+func skipValidWords(codes []byte, maxCode byte) int {
+	const highBits = 0x8080808080808080
+	addend, remaining := uint64(255-maxCode)*0x0101010101010101, codes
+	for ; len(remaining) > 8; remaining = remaining[8:] {
+		word := binary.LittleEndian.Uint64(remaining)
+		lowSum := word&^highBits + addend&^highBits
+		if (word&addend|(word|addend)&lowSum)&highBits != 0 {
+			break
+		}
+	}
+	return len(codes) - len(remaining)
 }
 
 // Bytes returns the encoded batch without copying it.

@@ -56,7 +56,7 @@ func TestFilesHoldTheBatch(t *testing.T) {
 		for _, rowCount := range []int{1, 7, 8, 63, 64, 65, 1003} {
 			for _, missingFraction := range []float64{0, 0.3, 1} {
 				original, probabilities := newRandomBatch(tableSchema, rowCount, missingFraction)
-				require.LessOrEqual(t, len(Encode(original)), ComputeMaxSize(original))
+				require.LessOrEqual(t, len(Encode(original)), computeMaxSize(original))
 				view := EncodeView(original, probabilities)
 				for _, file := range [][]byte{Encode(original), view} {
 					decoded, err := Decode(tableSchema, file)

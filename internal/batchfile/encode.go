@@ -18,10 +18,7 @@ import (
 )
 
 // Encode returns the Parquet file of b.
-func Encode(b *batch.Batch) []byte { return Append(make([]byte, 0, ComputeMaxSize(b)), b) }
-
-// Append is Encode into an empty buffer, whose capacity should be ComputeMaxSize(b).
-func Append(buffer []byte, b *batch.Batch) []byte { return writeColumns(buffer, b).writeFooter(b) }
+func Encode(b *batch.Batch) []byte { return writeColumns(b, computeMaxSize(b)).writeFooter(b) }
 
 // EncodeView returns the Parquet file of b with the additional schema.ProbabilitiesColumn.
 // probabilities is row-major, with one value for each row and class.
@@ -30,13 +27,13 @@ func EncodeView(b *batch.Batch, probabilities []float32) []byte {
 	if len(probabilities) != b.RowCount*classCount {
 		panic(fmt.Sprintf("got %d probabilities for %d rows of %d classes", len(probabilities), b.RowCount, classCount))
 	}
-	writer := writeColumns(make([]byte, 0, ComputeMaxSize(b)+len(probabilities)*33/8), b)
+	writer := writeColumns(b, computeMaxSize(b)+4*len(probabilities)+countGroups(len(probabilities)))
 	writer.writeProbabilities(probabilities, classCount)
 	return writer.writeFooter(b)
 }
 
-// ComputeMaxSize returns an upper bound on the size of Encode(b).
-func ComputeMaxSize(b *batch.Batch) int {
+// computeMaxSize returns an upper bound on the size of Encode(b).
+func computeMaxSize(b *batch.Batch) int {
 	const metadataSize = 256
 	size := 2 * metadataSize
 	for index := range b.Schema.Columns {
@@ -58,9 +55,9 @@ type fileWriter struct {
 	dictionary, bitmap, presentCodes, prefix []byte
 }
 
-func writeColumns(buffer []byte, b *batch.Batch) *fileWriter {
+func writeColumns(b *batch.Batch, capacity int) *fileWriter {
 	writer := &fileWriter{
-		file:         append(buffer[:0], magic...),
+		file:         append(make([]byte, 0, capacity), magic...),
 		elements:     make([]format.SchemaElement, 1, len(b.Columns)+1),
 		chunks:       make([]format.ColumnChunk, 0, len(b.Columns)+1),
 		bitmap:       make([]byte, countGroups(b.RowCount)),

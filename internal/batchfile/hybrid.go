@@ -3,6 +3,7 @@ package batchfile
 import (
 	"encoding/binary"
 	"math/bits"
+	"slices"
 
 	"cirrus.example/cirrus/internal/schema"
 )
@@ -39,27 +40,37 @@ func appendLevelRun(output []byte, levelCount int) []byte {
 
 // appendPacked appends the low bitWidth bits of each code. The codes are whole groups.
 func appendPacked(output, codes []byte, bitWidth int) []byte {
-	if bitWidth == 8 {
+	if bitWidth == 8 || len(codes) == 0 {
 		return append(output, codes...)
 	}
+	packedSize := len(codes) / groupSize * bitWidth
+	output = slices.Grow(output, packedSize+groupSize)
+	packGroups(output[len(output):][:packedSize+groupSize], codes, bitWidth)
+	return output[:len(output)+packedSize]
+}
+
+// unpackCodes reverses appendPacked. packed must extend groupSize bytes beyond the last group.
+func unpackCodes(codes, packed []byte, bitWidth int) {
+	if bitWidth == 8 || len(codes) == 0 {
+		copy(codes, packed)
+	} else {
+		unpackGroups(codes, packed, bitWidth)
+	}
+}
+
+func packGroupsPortable(packed, codes []byte, bitWidth int) {
 	gap := uint(8-bitWidth) % 8
-	for ; len(codes) >= groupSize; codes = codes[groupSize:] {
+	for ; len(codes) >= groupSize; codes, packed = codes[groupSize:], packed[bitWidth:] {
 		// Each step closes the gap between adjacent lanes and doubles the lane size.
 		word := binary.LittleEndian.Uint64(codes)
 		word = word&0x00ff00ff00ff00ff | word&0xff00ff00ff00ff00>>gap
 		word = word&0x0000ffff0000ffff | word&0xffff0000ffff0000>>(2*gap)
 		word = word&0x00000000ffffffff | word&0xffffffff00000000>>(4*gap)
-		output = binary.LittleEndian.AppendUint64(output, word)[:len(output)+bitWidth]
+		binary.LittleEndian.PutUint64(packed, word)
 	}
-	return output
 }
 
-// unpackCodes reverses appendPacked. It reads up to 7 bytes of packed beyond the last group.
-func unpackCodes(codes, packed []byte, bitWidth int) {
-	if bitWidth == 8 {
-		copy(codes, packed)
-		return
-	}
+func unpackGroupsPortable(codes, packed []byte, bitWidth int) {
 	width := uint(bitWidth) % 8
 	mask32 := uint64(1)<<(4*width) - 1
 	mask16 := (uint64(1)<<(2*width) - 1) * 0x0000000100000001

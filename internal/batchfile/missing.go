@@ -3,9 +3,9 @@ package batchfile
 // codePadding is the number of bytes beyond the row count that a buffer of present codes needs.
 const codePadding = 64
 
-// removeMissing copies the codes other than missingCode to presentCodes, sets one bit of bitmap
+// removeMissingPortable copies the codes other than missingCode to presentCodes, sets one bit of bitmap
 // for each of them, and returns their number.
-func removeMissing(presentCodes, bitmap, codes []byte, missingCode byte) (presentCount int) {
+func removeMissingPortable(presentCodes, bitmap, codes []byte, missingCode byte) (presentCount int) {
 	clear(bitmap)
 	for row, code := range codes {
 		// The comparison is arithmetic because a branch on missingness is unpredictable.
@@ -17,8 +17,8 @@ func removeMissing(presentCodes, bitmap, codes []byte, missingCode byte) (presen
 	return presentCount
 }
 
-// insertMissing reverses removeMissing.
-func insertMissing(codes, bitmap, presentCodes []byte, missingCode byte) {
+// insertMissingPortable reverses removeMissingPortable.
+func insertMissingPortable(codes, bitmap, presentCodes []byte, missingCode byte) {
 	presentIndex := 0
 	for row := range codes {
 		presenceBit := bitmap[row/groupSize] >> (row % groupSize) & 1

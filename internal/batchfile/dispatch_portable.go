@@ -1,0 +1,10 @@
+//go:build !amd64 || purego
+
+package batchfile
+
+var (
+	removeMissing = removeMissingPortable
+	insertMissing = insertMissingPortable
+	packGroups    = packGroupsPortable
+	unpackGroups  = unpackGroupsPortable
+)
