@@ -152,6 +152,9 @@ func (p *Process) IsServing(ctx context.Context) bool {
 		_, err := rpc.Call(ctx, operator, p.Address, protocol.GetStorageStatus, protocol.Empty{})
 		return err == nil
 	}
+	if _, err := rpc.Call(ctx, operator, p.Address, protocol.GetCheckpoint, protocol.CheckpointRequest{}); err != nil {
+		return false
+	}
 	leader, err := rpc.Call(ctx, operator, p.Address, protocol.WatchLeader, protocol.Leader{})
 	return err == nil && leader.Address != ""
 }

@@ -47,7 +47,7 @@ var mutations = []mutation{
 	{checker.PromiseQuorum, "quorum one score short", "panel/rules.go",
 		"r.GetQuorum(t.InvitedCount)-", "r.GetQuorum(t.InvitedCount)-1-"},
 	{checker.PromiseQuorum, "failing scores ignored", "panel/rules.go",
-		"return score <= 1", "return score >= 0"},
+		"return value <= threshold", "return value >= 0"},
 }
 
 // buildMutant compiles through an overlay, so that the source tree never holds the bug.

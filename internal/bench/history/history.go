@@ -69,8 +69,9 @@ type Run struct {
 	StartTime     time.Time          `json:"start_time"`
 	// IsExternal reports that the runner did not start the nodes, and could not inject their faults.
 	IsExternal bool `json:"is_external,omitempty"`
-	// FirstVersion is the pool's version before the run.
-	FirstVersion int64 `json:"first_version"`
+	// FirstVersion and FirstEventIndex are the lengths of the pool log and the audit trail before the run.
+	FirstVersion    int64  `json:"first_version"`
+	FirstEventIndex uint64 `json:"first_event_index"`
 	// StoredBytes is the size of the storage nodes' data before the run, or -1 if it is unknown.
 	StoredBytes int64 `json:"stored_bytes"`
 	// Directory holds the signing keys and the colluder count before the run.

@@ -36,6 +36,8 @@ type reader struct {
 	buffer []byte
 	// loadContext ends with the load. A download in progress still finishes or fails.
 	loadContext context.Context
+	// firstIndex is the first entry of the run. Earlier ones may be preloaded, and have no files.
+	firstIndex int64
 	// nextIndex is the first entry that a following reader has not read.
 	nextIndex int64
 	// openTime is when the reader opened its version, or zero once it has the first batch.
@@ -76,10 +78,10 @@ func (r *runner) runReader(ctx, loadContext context.Context, group workload.Read
 	defer pool.Close()
 	job := &reader{
 		recorder: r.recorder, ReaderGroup: group, pool: pool, loadContext: loadContext,
-		random: r.Workload.NewRandom(workload.StreamReader, index), nextIndex: -1,
+		random: r.Workload.NewRandom(workload.StreamReader, index), firstIndex: r.run.FirstVersion, nextIndex: -1,
 	}
 	if group.StartS == 0 {
-		job.nextIndex = r.run.FirstVersion
+		job.nextIndex = job.firstIndex
 	}
 	readBatches := map[string]func(context.Context) error{
 		workload.ModeFollow: job.followLog, workload.ModeSnapshot: job.readSnapshot, workload.ModeSample: job.readSamples,
@@ -126,7 +128,7 @@ func (r *reader) readSnapshot(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	r.nextIndex = 0
+	r.nextIndex = r.firstIndex
 	return r.readRemainingEntries(ctx, version)
 }
 
@@ -141,12 +143,12 @@ func (r *reader) readRemainingEntries(ctx context.Context, version *client.Versi
 
 func (r *reader) readSamples(ctx context.Context) error {
 	version, err := r.pinVersion(ctx)
-	if err != nil || version.Number == 0 {
+	if err != nil || version.Number <= r.firstIndex {
 		return err
 	}
 	end := r.GetTime() + time.Duration((0.5+r.random.Float64())*float64(jobDuration))
 	for missCount := 0; missCount < maxMissCount && r.GetTime() < end && r.loadContext.Err() == nil; missCount++ {
-		if isBatch, err := r.readEntry(ctx, version, r.random.Int64N(version.Number)); err != nil {
+		if isBatch, err := r.readEntry(ctx, version, r.firstIndex+r.random.Int64N(version.Number-r.firstIndex)); err != nil {
 			return err
 		} else if isBatch {
 			missCount = 0
@@ -162,8 +164,8 @@ func (r *reader) pinVersion(ctx context.Context) (*client.Version, error) {
 	if err != nil {
 		return nil, err
 	}
-	if r.current.Version = version.Number; r.VersionZipf > 0 && version.Number > 0 {
-		r.current.Version -= drawZipfRank(r.random, r.VersionZipf, version.Number) - 1
+	if r.current.Version = version.Number; r.VersionZipf > 0 && version.Number > r.firstIndex {
+		r.current.Version -= drawZipfRank(r.random, r.VersionZipf, version.Number-r.firstIndex) - 1
 	}
 	if r.current.Version == version.Number {
 		return version, nil

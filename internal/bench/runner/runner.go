@@ -17,6 +17,7 @@ import (
 
 	"cirrus.example/cirrus/internal/bench/fault"
 	"cirrus.example/cirrus/internal/bench/history"
+	"cirrus.example/cirrus/internal/bench/preload"
 	"cirrus.example/cirrus/internal/bench/report"
 	"cirrus.example/cirrus/internal/bench/workload"
 	"cirrus.example/cirrus/internal/cluster"
@@ -77,6 +78,10 @@ func GetClusterDirectory(outputDirectory string) string {
 func openMembers(outputDirectory string, runnerIndex int) (members, error) {
 	local, err := cluster.Open(GetClusterDirectory(outputDirectory))
 	return members{local, fmt.Sprintf("bench-reader-%d", runnerIndex), fmt.Sprintf("bench-auditor-%d", runnerIndex)}, err
+}
+
+func (m members) openAuditor() (*rpc.Client, error) {
+	return rpc.OpenClient(m.cluster.GetProfileDirectory(m.auditorName))
 }
 
 // RunWorkload writes the history of one run to the output directory. It leaves no process running.
@@ -149,8 +154,8 @@ func (r *runner) connectToNodes(ctx context.Context) (err error) {
 	}
 	r.injector = fault.NewInjector(w, r.cluster.Directory)
 	operatorProfile := r.OperatorProfile
-	if w.Cluster.PreloadedBatchCount > 0 {
-		return errors.New("cluster.preloaded_batches is not supported yet")
+	if w.Cluster.PreloadedBatchCount > 0 && r.isExternal() {
+		return errors.New("cluster.preloaded_batches writes to the coordinators' disks, so it excludes --profile")
 	}
 	if !r.isExternal() {
 		operatorProfile = r.cluster.GetProfileDirectory(pki.OperatorName)
@@ -184,7 +189,26 @@ func (r *runner) startNodes(ctx context.Context, operatorProfile string) error {
 	if err := r.injector.AddClient(operatorProfile); err != nil {
 		return err
 	}
+	if size.PreloadedBatchCount > 0 {
+		if err := r.preloadLedger(ctx, size.PreloadedBatchCount); err != nil {
+			return fmt.Errorf("preload the ledger: %w", err)
+		}
+	}
 	return r.startProcesses(ctx, r.cluster.ListProcesses(protocol.NodeRoles...))
+}
+
+// preloadLedger starts the coordinators once, so that each holds the founding state to extend.
+func (r *runner) preloadLedger(ctx context.Context, releaseCount int) error {
+	slog.Info("preloading the ledger", "batches", releaseCount)
+	coordinators := r.cluster.ListProcesses(protocol.RoleCoordinator)
+	if err := errors.Join(r.cluster.StartProcesses(ctx, coordinators), r.cluster.Stop()); err != nil {
+		return err
+	}
+	var directories []string
+	for _, process := range coordinators {
+		directories = append(directories, process.Directory)
+	}
+	return preload.AddReleases(ctx, directories, preload.Options{ReleaseCount: releaseCount})
 }
 
 func (r *runner) startProcesses(ctx context.Context, processes []*cluster.Process) error {
@@ -206,11 +230,16 @@ func (r *runner) startRecording(ctx context.Context) (err error) {
 		FormatVersion: history.FormatVersion, Workload: r.Workload,
 		Runner: r.RunnerIndex, RunnerCount: r.RunnerCount, IsExternal: r.isExternal(),
 	}
-	status, err := rpc.CallLeader(ctx, r.operator, protocol.GetStatus, protocol.Empty{})
+	auditor, err := r.openAuditor()
 	if err != nil {
 		return err
 	}
-	r.run.FirstVersion = status.Version
+	defer auditor.Close()
+	head, err := readTrailHead(ctx, auditor)
+	if err != nil {
+		return err
+	}
+	r.run.FirstVersion, r.run.FirstEventIndex = head.Version, head.EventCount
 	if r.run.Directory, err = r.operator.GetDirectory(ctx, 0); err != nil {
 		return err
 	}

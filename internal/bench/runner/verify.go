@@ -93,7 +93,7 @@ func RepeatFinalReads(ctx context.Context, outputDirectory string) error {
 func (v *verifier) recordFinalReads(ctx context.Context, storedBytes int64, stopNodes func() error) {
 	event := history.Verification{Runner: v.run.Runner, StoredBytes: storedBytes}
 	var err error
-	if v.auditor, err = rpc.OpenClient(v.cluster.GetProfileDirectory(v.auditorName)); err == nil {
+	if v.auditor, err = v.openAuditor(); err == nil {
 		defer v.auditor.Close()
 		v.directory, err = v.auditor.GetDirectory(ctx, 0)
 	}
@@ -156,10 +156,11 @@ func (v *verifier) readAuditTrail(ctx context.Context) error {
 		isLocal[recorded.Name] = true
 	}
 	panels := map[uint64]*history.Panel{}
-	err := v.visitEvents(ctx, func(event *protocol.Event) {
-		if event.Policy != nil {
-			v.RecordEvent(history.Policy{Index: event.Index, Policy: *event.Policy})
-		}
+	head, err := readTrailHead(ctx, v.auditor)
+	if err != nil {
+		return err
+	}
+	err = v.visitEvents(ctx, protocol.EventRange{Start: v.run.FirstEventIndex, End: head.EventCount}, func(event *protocol.Event) {
 		if submission := event.Submission; submission != nil && isLocal[submission.Manifest.Site] && !submission.Manifest.IsCalibration {
 			panels[submission.Sequence] = &history.Panel{Submission: *submission}
 		}
@@ -171,16 +172,26 @@ func (v *verifier) readAuditTrail(ctx context.Context) error {
 			panels[verdict.Sequence].Verdicts = append(panels[verdict.Sequence].Verdicts, *verdict)
 		}
 	})
+	policyIndexes := map[uint64]bool{}
 	for _, record := range panels {
 		v.RecordEvent(*record)
+		policyIndexes[record.Submission.PolicyIndex] = true
 	}
-	return err
+	return errors.Join(err, applyConcurrently(ctx, slices.Collect(maps.Keys(policyIndexes)), concurrentReadCount, v.readPolicy))
+}
+
+func (v *verifier) readPolicy(ctx context.Context, eventIndex uint64) error {
+	return v.visitEvents(ctx, protocol.EventRange{Start: eventIndex, End: eventIndex + 1}, func(event *protocol.Event) {
+		if event.Policy != nil {
+			v.RecordEvent(history.Policy{Index: event.Index, Policy: *event.Policy})
+		}
+	})
 }
 
 // runOfflineAudit runs 'cirrus audit verify', which also recomputes the rosters and thresholds
-// that the checker takes as given.
+// that the checker takes as given. Preloaded releases are unsigned, and would fail it.
 func (v *verifier) runOfflineAudit(ctx context.Context) error {
-	if v.run.Runner != 0 {
+	if v.run.Runner != 0 || v.run.Workload.Cluster.PreloadedBatchCount > 0 {
 		return nil
 	}
 	export, output := io.Pipe()
@@ -194,13 +205,16 @@ func (v *verifier) runOfflineAudit(ctx context.Context) error {
 	return export.Close()
 }
 
-func (v *verifier) visitEvents(ctx context.Context, visit func(*protocol.Event)) error {
-	signed, err := rpc.CallLeader(ctx, v.auditor, protocol.GetTrailHead, protocol.Empty{})
+func readTrailHead(ctx context.Context, auditor *rpc.Client) (audit.Head, error) {
+	signed, err := rpc.CallLeader(ctx, auditor, protocol.GetTrailHead, protocol.Empty{})
 	if err != nil {
-		return err
+		return audit.Head{}, err
 	}
-	head, err := audit.OpenHead(signed, v.auditor.Identity.PoolVerifier)
-	for remaining := (protocol.EventRange{End: head.EventCount}); err == nil && remaining.Start < remaining.End; {
+	return audit.OpenHead(signed, auditor.Identity.PoolVerifier)
+}
+
+func (v *verifier) visitEvents(ctx context.Context, remaining protocol.EventRange, visit func(*protocol.Event)) (err error) {
+	for err == nil && remaining.Start < remaining.End {
 		var events []protocol.Event
 		events, err = rpc.CallLeader(ctx, v.auditor, protocol.ListEvents, remaining)
 		for index := range events {
