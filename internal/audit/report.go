@@ -13,6 +13,8 @@ import (
 type Report struct {
 	PoolID string `json:"pool_id"`
 	Head
+	// TimeMs is the time of the last event. An older export of the same pool also verifies.
+	TimeMs       int64  `json:"time_ms"`
 	ReleaseCount uint64 `json:"release_count"`
 	PendingCount int    `json:"pending_count"`
 	// RecoveredCount counts the batches that a restore took from storage nodes, without their scores.
@@ -81,7 +83,7 @@ func (v *verifier) finishReport(poolID string, head Head) *Report {
 	for _, sequence := range slices.Sorted(maps.Keys(v.pending)) {
 		v.visit(v.pending[sequence])
 	}
-	report := &Report{PoolID: poolID, Head: head, ReleaseCount: v.lastSequence, PendingCount: len(v.pending), RecoveredCount: v.recoveredCount, Actions: v.actions}
+	report := &Report{PoolID: poolID, Head: head, TimeMs: v.timeMs, ReleaseCount: v.lastSequence, PendingCount: len(v.pending), RecoveredCount: v.recoveredCount, Actions: v.actions}
 	for _, name := range slices.Sorted(maps.Keys(v.sites)) {
 		report.Sites = append(report.Sites, v.sites[name])
 	}

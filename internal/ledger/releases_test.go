@@ -174,9 +174,9 @@ func TestFailedInspectionRejectsAndFailedWindowBlocks(t *testing.T) {
 		require.Equal(t, protocol.StateRejected, ledgertest.MustExecute(l, ledgertest.StorageNode, command).State)
 		require.Equal(t, expectedNext, registerRelease(l, fmt.Sprint("next-", checkIndex)).State)
 	}
-	for _, isSuspended := range []bool{true, false} {
-		ledgertest.MustExecute(l, ledgertest.Operator, ledger.SetSuspension{Name: publisher.Name, IsSuspended: isSuspended, Reason: "false alarm"})
-	}
+	lift := ledger.SetSuspension{Name: publisher.Name, Reason: "false alarm"}
+	ledgertest.MustExecute(l, ledgertest.Operator, lift)
+	requireNoChange(t, l, "", ledgertest.Operator, lift)
 	require.Equal(t, protocol.StatePending, registerRelease(l, "reinstated").State)
 }
 

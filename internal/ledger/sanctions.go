@@ -44,7 +44,8 @@ func (c SetSuspension) apply(tx *transaction) (empty protocol.Empty, err error) 
 	case member.Peer == tx.actor:
 		return empty, protocol.NewError(protocol.CodeInvalid, "an operator cannot suspend itself")
 	}
-	if err := validateReason(c.Reason); err != nil || member.IsSuspended == c.IsSuspended {
+	isRepeat := member.IsSuspended == c.IsSuspended && (c.IsSuspended || !hasPenalties(tx, c.Name))
+	if err := validateReason(c.Reason); err != nil || isRepeat {
 		return empty, err
 	}
 	member.IsSuspended = c.IsSuspended
@@ -63,6 +64,16 @@ func (c SetSuspension) apply(tx *transaction) (empty protocol.Empty, err error) 
 		tx.raiseColluderCount()
 	}
 	return empty, nil
+}
+
+func hasPenalties(store kv.Reader, site string) bool {
+	for _, artifact := range artifacts.selectGroup(site).scan(store, "") {
+		if artifact.BlockReason != "" && !artifact.IsRecalled {
+			return true
+		}
+	}
+	account, _ := accounts.get(store, site)
+	return account.Penalty.Points > 0
 }
 
 func (tx *transaction) clearPenalties(site string) {
