@@ -24,7 +24,7 @@ func init() {
 		siteCount := len(report.Sites)
 		report.Sites, report.Actions = nil, nil
 		return cli.PrintReport(command, report, func(text *cli.Text) {
-			text.AddLine("The export is complete, and pool %s signed it.", report.PoolID)
+			text.AddLine("Pool %s signed this export. It is complete up to its last event (UTC): %s.", report.PoolID, formatEventTime(report.TimeMs))
 			text.AddLine("Events\t%d, with hash %s", report.EventCount, report.TrailHash)
 			text.AddLine("Budgets\t%d sites, none ever over its cap", siteCount)
 			text.AddLine("Releases\t%d (%d pending); every verdict follows from the rules and signed scores", report.ReleaseCount, report.PendingCount)

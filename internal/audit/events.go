@@ -18,6 +18,7 @@ type verifier struct {
 	pool           merkleRange
 	lastRecall     *protocol.Entry
 	actions        []Action
+	timeMs         int64
 	isRestoring    bool
 	recoveredCount int64
 
@@ -43,7 +44,8 @@ func newVerifier(visit func(*Release)) *verifier {
 }
 
 func (v *verifier) checkEvent(event *protocol.Event) error {
-	defer v.addAction(event)
+	v.timeMs = event.TimeMs
+	v.addAction(event)
 	switch {
 	case event.Restore != "":
 		return v.checkRestore(event)

@@ -1,0 +1,47 @@
+package e2e
+
+import (
+	"bytes"
+	"os"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"cirrus.example/cirrus/internal/audit"
+)
+
+func TestPrivacyOfficerSeesEverySanction(t *testing.T) {
+	a := startTrainedAlliance(t)
+	a.publishBatch(t, "site-1", "monday")
+	runOperator := func(expectedExitStatus int, arguments ...string) {
+		a.runAs("operator", append([]string{"alliance"}, arguments...)...).requireExitStatus(t, expectedExitStatus)
+	}
+	runOperator(0, "set-cap", "--site", "site-1", "--epsilon-cap", "7.5")
+	runOperator(1, "set-cap", "--site", "site-1", "--epsilon-cap", "0.1")
+	runOperator(2, "recall", "--site", "site-1", "--reason", "backdoor found")
+	runOperator(0, "recall", "--site", "site-1", "--release-id", "monday", "--reason", "backdoor found")
+	runOperator(0, "suspend", "--name", "site-1", "--reason", "under review")
+	require.Contains(t, a.runAs("site-1", "pool", "versions").requireExitStatus(t, 1).stderr, "suspended")
+	runOperator(0, "set-colluders", "--count", "1")
+
+	invitation, exportPath := a.getPath("officer.invitation"), a.getPath("ledger.jsonl")
+	runOperator(0, "invite", "--name", "officer", "--role", "auditor", "--output", invitation)
+	runCommand("cirrus", "join", "--invitation", invitation, "--dir", a.getPath("officer")).requireExitStatus(t, 0)
+	a.runAs("site-2", "audit", "export", "--output", exportPath).requireExitStatus(t, 1)
+	require.NoFileExists(t, exportPath)
+	a.runAs("officer", "audit", "export", "--output", exportPath).requireExitStatus(t, 0)
+	runCommand("cirrus", "cluster", "down", "--dir", a.directory).requireExitStatus(t, 0)
+
+	require.EqualValues(t, 2, decodeOutput[audit.Report](t, a.runAs("officer", "audit", "verify", "--json", exportPath), 0).Version)
+	report := a.runAs("officer", "audit", "report", "--site", "site-1", exportPath).requireExitStatus(t, 0).stdout
+	t.Log(report)
+	for _, expected := range []string{"of 7.5", "1 accepted", "recalled release monday", "suspended site-1: under review"} {
+		require.Contains(t, report, expected)
+	}
+	require.NotContains(t, report, "site-2")
+
+	export, err := os.ReadFile(exportPath)
+	require.NoError(t, err)
+	require.NoError(t, os.WriteFile(exportPath, bytes.ReplaceAll(export, []byte("under review"), []byte("by mistake")), 0o600))
+	require.Contains(t, a.runAs("officer", "audit", "verify", exportPath).requireExitStatus(t, 1).stderr, "modified")
+}
