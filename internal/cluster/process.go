@@ -10,6 +10,7 @@ import (
 	"strconv"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"syscall"
 	"time"
 
@@ -37,6 +38,8 @@ type Process struct {
 	cluster *Cluster
 	// mutex hides the interval in which the PID file is locked but still empty.
 	mutex sync.Mutex
+	// childPID is set while a child of this program runs. Reading it cannot fail, unlike the PID file.
+	childPID atomic.Int64
 }
 
 // GetLogPath returns the file that receives the process's output.
@@ -52,6 +55,9 @@ func (p *Process) getPIDPath() string {
 func (p *Process) GetPID() int {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
+	if pid := p.childPID.Load(); pid != 0 {
+		return int(pid)
+	}
 	file, err := os.Open(p.getPIDPath())
 	if err != nil {
 		return 0
@@ -93,7 +99,11 @@ func (p *Process) Start() error {
 	if err := command.Start(); err != nil {
 		return errors.Join(fmt.Errorf("start %s: %w", p.Name, err), logFile.Close())
 	}
-	go func() { _, _ = command.Wait(), logFile.Close() }()
+	p.childPID.Store(int64(command.Process.Pid))
+	go func() {
+		_, _ = command.Wait(), logFile.Close()
+		p.childPID.Store(0)
+	}()
 	if _, err := pidFile.WriteString(strconv.Itoa(command.Process.Pid) + "\n"); err != nil {
 		return errors.Join(err, command.Process.Kill())
 	}

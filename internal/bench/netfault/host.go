@@ -3,7 +3,10 @@ package netfault
 import (
 	"bytes"
 	"context"
+	"errors"
 	"io"
+	"net"
+	"os"
 	"sync/atomic"
 	"time"
 
@@ -17,6 +20,8 @@ const (
 	// windowSegmentCount limits the bytes in flight to 4 MiB, like a TCP window.
 	windowSegmentCount = 128
 	routePollInterval  = 20 * time.Millisecond
+	minSpliceSize      = 8 << 10
+	spliceDuration     = 100 * time.Millisecond
 	bytesPerMbit       = 1e6 / 8
 )
 
@@ -74,9 +79,9 @@ type segment struct {
 }
 
 // forwardStream copies one direction of a connection until it ends.
-func forwardStream(ctx context.Context, output io.Writer, input io.Reader, sender, receiver *Host) {
+func forwardStream(ctx context.Context, output, input net.Conn, sender, receiver *Host) {
 	if sender.link == (Link{}) && receiver.link == (Link{}) {
-		_, _ = io.Copy(output, input) // Linux splices the sockets, with no copy through this process.
+		spliceStream(output, input)
 		return
 	}
 	// Reading ahead of delivery makes a delay add latency without limiting throughput.
@@ -88,6 +93,27 @@ func forwardStream(ctx context.Context, output io.Writer, input io.Reader, sende
 			return
 		}
 		if _, err := output.Write(next.data); err != nil {
+			return
+		}
+	}
+}
+
+// spliceStream forwards a connection that no fault affects. On Linux, io.Copy moves data between
+// sockets through a pipe in the kernel. An idle connection waits in Read instead, because a pipe
+// for each of thousands would exhaust the file descriptors.
+func spliceStream(output, input net.Conn) {
+	buffer := make([]byte, minSpliceSize)
+	for {
+		size, err := input.Read(buffer)
+		if err == nil {
+			_, err = output.Write(buffer[:size])
+		}
+		if err == nil && size == len(buffer) && input.SetReadDeadline(time.Now().Add(spliceDuration)) == nil {
+			if _, err = io.Copy(output, input); err == nil || errors.Is(err, os.ErrDeadlineExceeded) {
+				err = input.SetReadDeadline(time.Time{})
+			}
+		}
+		if err != nil {
 			return
 		}
 	}

@@ -80,7 +80,7 @@ func (n *Network) serveTunnel(writer http.ResponseWriter, request *http.Request,
 	}
 	go func() {
 		forwardStream(ctx, server, client, source, destination)
-		_ = server.(*net.TCPConn).CloseWrite()
+		closeTunnel() // HTTP clients do not half-close, and a paused server would keep the tunnel open.
 	}()
 	forwardStream(ctx, client, server, destination, source)
 }
