@@ -41,7 +41,9 @@ func (n *Node) sendCopyRequest() {
 }
 
 func (n *Node) tickCopy() {
-	if n.copier.idleTicks++; n.copier.idleTicks >= copyTimeoutTicks {
+	// The timeout grows with the work that a restart would discard.
+	timeoutTicks := int(min(copyTimeoutTicks+n.copier.request.Sequence, exportTimeoutTicks))
+	if n.copier.idleTicks++; n.copier.idleTicks >= timeoutTicks {
 		n.abortCopy()
 	} else if n.copier.idleTicks%copyRetryTicks == 0 {
 		n.sendCopyRequest()

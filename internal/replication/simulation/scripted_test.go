@@ -20,7 +20,7 @@ type script struct {
 // runScript runs steps on a recovered group that host 1 leads.
 func runScript(t *testing.T, size int, steps func(s script)) {
 	s := script{newCluster(1, size, newRegisterWorkload), t}
-	s.retainedEntryCount = 4
+	s.retainedEntryCount, s.chunkSize = 4, 512
 	require.NoError(t, catchViolation(func() {
 		var numbers []int
 		for index, h := range s.hosts {
@@ -173,7 +173,7 @@ func TestDelayedVoteForAnEarlierIncarnationIsIgnored(t *testing.T) {
 	})
 }
 
-// A command is committed with host 2's forgotten acknowledgement. It reaches host 3 after 3 has
+// A command is committed with host 2's forgotten acknowledgement. It reaches host 5 after 5 has
 // answered 2's poll, and the leader loses it before answering, so no reply of that round shows it.
 func TestPollSeesACommitBetweenItsReplies(t *testing.T) {
 	runScript(t, 5, func(s script) {
@@ -181,15 +181,50 @@ func TestPollSeesACommitBetweenItsReplies(t *testing.T) {
 		s.deliverRoundTrip(1, 2)
 		s.restartEmpty(2)
 		s.deliverRoundTrip(2, 3, 4, 5)
-		s.deliverRoundTrip(1, 3)
+		s.deliverRoundTrip(1, 5)
 		require.Len(t, s.history.appliedIDs, 1)
 		delayedPoll := s.takePackets([]int{2}, []int{1})
 		s.dropPackets()
 		s.restartEmpty(1)
 		s.deliverPackets(delayedPoll)
 		s.deliverAmong(1, 2, 3, 4, 5)
-		s.runTicks(100, 2, 4, 5)
+		s.runTicks(100, 2, 3, 4)
 		require.True(t, s.hasEveryCommand(2))
+	})
+}
+
+func TestDeposedLeaderGrantsNoBarrier(t *testing.T) {
+	runScript(t, 3, func(s script) {
+		s.runTicks(50, 2, 3)
+		s.proposeAt(2)
+		s.deliverAmong(2, 3)
+		s.dropPackets()
+		s.restartEmpty(3)
+		s.runTicks(100, 1, 3)
+		require.False(t, s.isRecovered(3))
+	})
+}
+
+// The source's snapshot expires after the first chunk, and its state changes before the second.
+func TestCopyRestartsWhenTheSourceChangesItsSnapshot(t *testing.T) {
+	runScript(t, 3, func(s script) {
+		commitCommands := func() {
+			for range 50 {
+				s.proposeAt(1)
+				s.runTicks(30, 1, 2)
+			}
+		}
+		commitCommands()
+		s.dropPackets()
+		s.restartEmpty(3)
+		s.deliverFrom(3, 1)
+		s.deliverAmong(1, 2)
+		s.deliverRoundTrip(1, 3)
+		s.deliverFrom(1, 3)
+		require.Zero(t, s.eventCounts["snapshot installed"])
+		commitCommands()
+		s.runTicks(20, 1, 2, 3)
+		require.True(t, s.hasEveryCommand(3))
 	})
 }
 

@@ -1,0 +1,36 @@
+package replication
+
+import (
+	"bytes"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+	"go.etcd.io/raft/v3/raftpb"
+
+	"cirrus.example/cirrus/internal/replication/core"
+)
+
+func FuzzReadFrame(f *testing.F) {
+	for _, message := range []*core.Message{
+		{Raft: &raftpb.Message{Type: raftpb.MsgApp.Enum(), Entries: []*raftpb.Entry{{Data: []byte("command")}}}},
+		{CopyChunk: &core.CopyChunk{State: &core.StateChunk{Pairs: []core.Pair{{Key: []byte("key")}}}}},
+	} {
+		frame, err := appendFrame(nil, message)
+		require.NoError(f, err)
+		f.Add(frame)
+	}
+	f.Add(bytes.Repeat([]byte{0xff}, frameHeaderSize))
+	f.Fuzz(func(t *testing.T, input []byte) {
+		message, err := readFrame(bytes.NewReader(input))
+		if err != nil || message == nil {
+			return
+		}
+		expected, err := appendFrame(nil, message)
+		require.NoError(t, err)
+		message, err = readFrame(bytes.NewReader(expected))
+		require.NoError(t, err)
+		actual, err := appendFrame(nil, message)
+		require.NoError(t, err)
+		require.Equal(t, expected, actual)
+	})
+}
