@@ -145,9 +145,9 @@ func (c *binnedColumn) sumMass(start, end int) (mass float64) {
 	return mass
 }
 
-// computeBinMasses returns the probability of each bin of the finest stage.
-func (c *binnedColumn) computeBinMasses() []float64 {
-	starts := c.starts[c.finestStage]
+// computeBinMasses returns the probability of each bin of stage.
+func (c *binnedColumn) computeBinMasses(stage int) []float64 {
+	starts := c.starts[stage]
 	masses := make([]float64, len(starts)-1)
 	for bin := range masses {
 		masses[bin] = c.sumMass(starts[bin], starts[bin+1])

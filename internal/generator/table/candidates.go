@@ -126,6 +126,8 @@ func (c *candidateSet) computeScores(m *model, seed [32]byte, sampleCount int, c
 	sampleWeight := m.rowCount * dp.RowWeight / float64(sampleCount)
 	squaredPenalty := math.Pow(cellPenalty*dp.RowWeight, 2)
 	varianceScale := 2 / math.Pi * (sampleWeight + tune("datanoise", 1)*dp.RowWeight)
+	knee := 1 + tune("knee", 5)*cellPenalty*dp.RowWeight
+	low := 1 + tune("low", .05)*(knee-1)
 	scores := make([]int64, len(c.scopes))
 	c.countFamilies(bins, slices.Repeat([]uint32{1}, sampleCount), func(f *family, sampledCounts []int64) {
 		buffer := cellBufferPool.Get().(*[]cellPair)
@@ -139,7 +141,7 @@ func (c *candidateSet) computeScores(m *model, seed [32]byte, sampleCount int, c
 			distance, penalty := int64(0), 0.0
 			for _, cell := range cells {
 				distance += max(cell.actual-cell.estimate, cell.estimate-cell.actual)
-				penalty += math.Sqrt(squaredPenalty + varianceScale*float64(cell.estimate))
+				penalty += math.Sqrt(squaredPenalty*(float64(cell.estimate)+low)/(float64(cell.estimate)+knee) + varianceScale*float64(cell.estimate))
 			}
 			if c.scopes[candidate].getStage(m.labelIndex) > 0 {
 				penalty *= tune("lpen", 1)

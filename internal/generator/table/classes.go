@@ -46,5 +46,5 @@ func weighRows(data *dataset.Dataset, accountant *dp.Accountant) (*dp.Weights, [
 func restoreClassCounts(m *model, classCounts []float64) {
 	label := m.domain[m.labelIndex]
 	label.base = classCounts
-	m.setMarginal(newScope(m.domain.getFinestAxis(m.labelIndex)), label.computeBinMasses())
+	m.setMarginal(newScope(m.domain.getFinestAxis(m.labelIndex)), label.computeBinMasses(label.finestStage))
 }

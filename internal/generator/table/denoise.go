@@ -23,7 +23,7 @@ func (h *histogram) estimateProbabilities(rowCount float64, isNumeric bool) []fl
 	if missing := len(counts) - 1; isNumeric && tune("tau", .6) > 0 {
 		smoothCounts(counts[:missing], widths, sigma)
 	}
-	if !isNumeric && tune("catshrink", 0) > 0 {
+	if !isNumeric && tune("catshrink", 1) > 0 {
 		shrinkSmallCounts(counts, sigma)
 	}
 	projectToSimplex(counts, rowCount)

@@ -25,9 +25,9 @@ func newPlan(signalToNoise float64, columnCount int) plan {
 		roundCount:          int(math.Ceil(selectionsPerColumn * float64(columnCount) / selectionsPerRound)),
 		selectionsPerRound:  int(selectionsPerRound),
 		roundIterationCount: int(tune("iters", 30)),
-		finalIterationCount: int(tune("final", 100)),
+		finalIterationCount: int(tune("final", 300)),
 		sampleCount:         int(clamp(tune("samples", 40000)*quality, 5000, 200_000)),
 		cellLimit:           clamp(tune("cap", 2e5)*quality, 10_000, tune("maxcap", 1e6)),
-		cellCost:            tune("cellcost", 0),
+		cellCost:            tune("cellcost", .0001),
 	}
 }

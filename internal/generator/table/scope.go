@@ -72,6 +72,8 @@ func (d domain) countBins(a axis) int { return d[a.column].binCounts[a.stage] }
 
 func (d domain) getFinestAxis(column int) axis { return axis{column, d[column].finestStage} }
 
+func (d domain) computeBinMasses(a axis) []float64 { return d[a.column].computeBinMasses(a.stage) }
+
 // countCells returns the size of a table over s, as a float because it can exceed any integer.
 func (d domain) countCells(s *scope) float64 {
 	cellCount := 1.0
