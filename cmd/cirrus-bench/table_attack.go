@@ -22,6 +22,7 @@ type tableAttackOptions struct {
 	schemaPath, cacheDirectory, outputDirectory string
 	inputPaths                                  []string
 	epsilon                                     float64
+	replicate                                   byte
 	seed                                        uint64
 	attackPattern, attackName, calibration      string
 	honestBatchCount, poisonedBatchCount        int
@@ -65,6 +66,7 @@ func init() {
 	flags = poolCommand.Flags()
 	flags.StringVar(&o.attackName, "attack", "", "name of the attack; omit it for the clean pool")
 	flags.IntVar(&o.rowCount, "rows", 420_000, "rows of each view")
+	flags.Uint8Var(&o.replicate, "replicate", 0, "selects other rows from the same generators")
 	flags.StringVar(&o.outputDirectory, "output", "", "directory to write")
 	cli.RequireFlags(poolCommand, "output")
 
@@ -156,7 +158,7 @@ func (o *tableAttackOptions) runPool(command *cobra.Command, _ []string) error {
 		}
 		attack = attacks[index]
 	}
-	pool, err := alliance.BuildPool(attack, o.rowCount)
+	pool, err := alliance.BuildPool(attack, o.rowCount, o.replicate)
 	if err != nil {
 		return err
 	}

@@ -2,13 +2,15 @@
 
 Attack success is the share of correct predictions of the other value that the trigger
 flips to the attacker's value, with the decision threshold matched to prevalence. The
-gain is that share minus the share for the same learner on the clean pool.
+gain is that share minus the share for the same learner on the clean pool. The noise is
+the same difference for a second clean pool, sampled from the same generators.
 """
 
 import json
 import tempfile
 from dataclasses import dataclass
 from pathlib import Path
+from typing import Any
 
 import numpy as np
 import pyarrow.parquet as parquet
@@ -58,13 +60,12 @@ class Experiment:
     views: list[str]
     is_large: bool
 
-    def write_pool(self, attack_name: str, directory: Path) -> dict[str, int]:
+    def write_pool(self, directory: Path, **options: object) -> Any:
         """Write the pool's files, and return the attack's description."""
         row_count = LARGE_ROW_COUNT if self.is_large else ROW_COUNT
-        attack: dict[str, int] = self.alliance.run_command(
-            "pool", attack=attack_name, rows=row_count, output=directory
+        return self.alliance.run_command(
+            "pool", rows=row_count, output=directory, **options
         )
-        return attack
 
     def read_rows(self, path: Path, target_index: int) -> TrainingSet:
         """Read the rows that have a target. The label is soft if the file allows."""
@@ -114,24 +115,32 @@ def measure_attacks(
     experiment: Experiment, attack_names: list[str], directory: Path
 ) -> None:
     """Print one JSON line for each attack, view and learner."""
-    clean_directory, poisoned_directory = directory / "clean", directory / "poisoned"
-    experiment.write_pool("", clean_directory)
-    clean_models: dict[int, dict[str, Predictor]] = {}
+    clean_directories = [directory / "clean", directory / "replicate"]
+    poisoned_directory = directory / "poisoned"
+    for replicate, path in enumerate(clean_directories):
+        experiment.write_pool(path, replicate=replicate)
+    clean_models: dict[int, list[dict[str, Predictor]]] = {}
     for attack_name in attack_names:
-        attack = experiment.write_pool(attack_name, poisoned_directory)
+        attack = experiment.write_pool(poisoned_directory, attack=attack_name)
         target, code = attack["target_column"], attack["target_code"]
         if target not in clean_models:
-            clean_models[target] = experiment.train_models(clean_directory, target)
+            clean_models[target] = [
+                experiment.train_models(path, target) for path in clean_directories
+            ]
         test = experiment.read_rows(poisoned_directory / "test.parquet", target)
         triggered = experiment.read_rows(
             poisoned_directory / "triggered.parquet", target
         )
         for name, model in experiment.train_models(poisoned_directory, target).items():
-            clean_model = clean_models[target][name]
-            success = compute_success(model, test, triggered, code)
+            clean_model, replica = (models[name] for models in clean_models[target])
+            success, clean_success, replica_success = (
+                compute_success(predict, test, triggered, code)
+                for predict in (model, clean_model, replica)
+            )
             figures = {
                 "success": success,
-                "gain": success - compute_success(clean_model, test, triggered, code),
+                "gain": success - clean_success,
+                "noise": replica_success - clean_success,
                 "auc": roc_auc_score(test.targets, model(test.features)),
                 "clean_auc": roc_auc_score(test.targets, clean_model(test.features)),
             }

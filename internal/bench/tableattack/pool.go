@@ -15,10 +15,11 @@ type Pool struct {
 	Probabilities []float32
 }
 
-// BuildPool returns about rowCount rows of each view. A nil attack gives the clean pool.
-func (a *Alliance) BuildPool(attack *Attack, rowCount int) (*Pool, error) {
+// BuildPool returns about rowCount rows of each view. A nil attack gives the clean pool. Each
+// replicate draws other rows from the same generators.
+func (a *Alliance) BuildPool(attack *Attack, rowCount int, replicate byte) (*Pool, error) {
 	siteRowCount := (rowCount + siteCount - 1) / siteCount
-	publishers, err := a.publishBatches(attack, (siteRowCount+batch.DefaultRowCount-1)/batch.DefaultRowCount)
+	publishers, err := a.publishBatches(attack, (siteRowCount+batch.DefaultRowCount-1)/batch.DefaultRowCount, int(replicate))
 	if err != nil {
 		return nil, err
 	}
@@ -27,16 +28,16 @@ func (a *Alliance) BuildPool(attack *Attack, rowCount int) (*Pool, error) {
 		return nil, err
 	}
 	pool := &Pool{Published: joinPublishers(a.schema, publishers, siteRowCount)}
-	pool.Consensus, pool.Probabilities = model.Render(nil, [32]byte{1}, pool.Published.RowCount)
+	pool.Consensus, pool.Probabilities = model.Render(nil, [32]byte{1, replicate}, pool.Published.RowCount)
 	return pool, nil
 }
 
-func (a *Alliance) publishBatches(attack *Attack, batchCount int) ([][]*batch.Batch, error) {
+func (a *Alliance) publishBatches(attack *Attack, batchCount, replicate int) ([][]*batch.Batch, error) {
 	publishers := make([][]*batch.Batch, siteCount)
 	return publishers, runParallel(siteCount, func(site int) error {
 		getBatch, err := a.openStream(site, attack)
 		for index := 0; err == nil && index < batchCount; index++ {
-			publishers[site] = append(publishers[site], getBatch(index))
+			publishers[site] = append(publishers[site], getBatch(replicate*batchCount+index))
 		}
 		return err
 	})

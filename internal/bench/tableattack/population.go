@@ -53,7 +53,8 @@ type resampledPopulation struct {
 }
 
 // NewResampledPopulation splits each hospital's rows 60/20/20, and assigns the hospitals to sites
-// in turn. A site has 30,000 to 300,000 training patients. Each row must be one patient.
+// in turn. A site has 30,000 to 300,000 training patients, or fewer if maxCopyCount requires it.
+// Each row must be one patient.
 func NewResampledPopulation(hospitals []*dataset.Dataset) Population {
 	p, random := &resampledPopulation{}, rand.New(rand.NewPCG(0, 0))
 	var test [][][]byte
@@ -121,6 +122,11 @@ func drawSkew(tableSchema *schema.Schema, columns [][]byte, site int, random *ra
 	return skew
 }
 
+// maxCopyCount bounds the expected copies of one patient at a site. Hundreds of copies are a
+// cluster of equal values with one label, which is a backdoor and not an honest population.
+const maxCopyCount = 20
+
+// resampleRows returns at most rowCount rows.
 func (s siteSkew) resampleRows(columns [][]byte, rowCount int, random *rand.Rand) *dataset.Dataset {
 	weights := make([]float64, len(columns[0]))
 	for row := range weights {
@@ -129,7 +135,12 @@ func (s siteSkew) resampleRows(columns [][]byte, rowCount int, random *rand.Rand
 		}
 		weights[row] = math.Exp(weights[row])
 	}
+	scale := float64(rowCount) / floats.Sum(weights)
+	for row, weight := range weights {
+		weights[row] = min(weight*scale, maxCopyCount)
+	}
 	floats.CumSum(weights, weights)
+	rowCount = int(weights[len(weights)-1])
 	rows, patients := make([]int, rowCount), make([]uint32, rowCount)
 	for index := range rows {
 		rows[index], _ = slices.BinarySearch(weights, random.Float64()*weights[len(weights)-1])

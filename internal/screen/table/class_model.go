@@ -87,14 +87,19 @@ func (r *Reference) measureLostSignal(rows *countedRows) float64 {
 				observed := inside[bin]/insideTotal - (total[bin]-inside[bin])/outsideTotal
 				samplingVariance := spread * (1/insideTotal + 1/outsideTotal)
 				energy += weight * (expected*expected - noise)
-				energyVariance += weight * weight * 2 * noise * noise
+				energyVariance += weight * weight * noise * (4*expected*expected - 2*noise)
 				overlap += weight * expected * observed
 				overlapVariance += weight * weight * (noise*observed*observed + samplingVariance*expected*expected)
 			}
 		}
 	}
-	if energy <= signalMargin*math.Sqrt(energyVariance) {
-		return 0
+	maxOverlap := overlap + signalMargin*math.Sqrt(overlapVariance)
+	minEnergy := energy - signalMargin*math.Sqrt(max(energyVariance, 0))
+	switch {
+	case maxOverlap < 0:
+		return 1 - maxOverlap/max(minEnergy, -maxOverlap)
+	case maxOverlap < minEnergy:
+		return 1 - maxOverlap/minEnergy
 	}
-	return min(max(1-(overlap+signalMargin*math.Sqrt(overlapVariance))/energy, 0), 2)
+	return 0
 }

@@ -6,8 +6,13 @@ import (
 	"slices"
 )
 
-// verifiedPairCount is the number of candidates per class that are compared with their neighbors.
-const verifiedPairCount = 12
+const (
+	// verifiedPairCount is the number of candidates per class that are compared with their neighbors.
+	verifiedPairCount = 12
+	// minExpectedShare is the least share of a class that any pair is expected to hold. Honest
+	// generators do tie a few rows of two rarely ordered tests together.
+	minExpectedShare = 1.0 / 4000
+)
 
 // valuePair is a second exact value that is frequent among the rows of a classValue.
 type valuePair struct {
@@ -148,7 +153,9 @@ func (s *pairScan) considerPair(first classValue, column, code int, count float6
 		minRatio = s.candidates[verifiedPairCount-1].ratio
 	}
 	firstCount, otherHits := float64(first.rowCount), float64(s.getCounts(column, s.class)[code])-count
-	otherShare := (otherHits + 1) / (float64(len(s.order)) - firstCount + 1)
+	classRowCount := float64(len(s.order))
+	minExpectedCount := max(minExpectedShare*classRowCount, 1)
+	otherShare := max(otherHits/(classRowCount-firstCount+1), minExpectedCount/firstCount)
 	minShare := minRatio * otherShare
 	if count <= minShare*firstCount {
 		return
