@@ -72,8 +72,6 @@ type Run struct {
 	// FirstVersion and FirstEventIndex are the lengths of the pool log and the audit trail before the run.
 	FirstVersion    int64  `json:"first_version"`
 	FirstEventIndex uint64 `json:"first_event_index"`
-	// StoredBytes is the size of the storage nodes' data before the run, or -1 if it is unknown.
-	StoredBytes int64 `json:"stored_bytes"`
 	// Directory holds the signing keys and the colluder count before the run.
 	Directory *protocol.Directory `json:"directory"`
 }
@@ -226,7 +224,13 @@ type Verification struct {
 	Runner int `json:"runner,omitempty"`
 	// StoppedNodes lists the storage nodes that did not answer during the fetches.
 	StoppedNodes []string `json:"stopped_nodes"`
-	// StoredBytes is the size of the storage nodes' data after the run, or -1 if it is unknown.
-	StoredBytes int64 `json:"stored_bytes,omitempty"`
+	StorageSize
 	Outcome
+}
+
+// StorageSize compares the disk space of all storage nodes with the files that they hold.
+// It is zero if unknown.
+type StorageSize struct {
+	StoredBytes int64 `json:"stored_bytes,omitempty"`
+	FileBytes   int64 `json:"file_bytes,omitempty"`
 }

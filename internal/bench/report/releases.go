@@ -22,7 +22,6 @@ type release struct {
 	state protocol.ReleaseState
 	// lastCode is the error code of the attempt with the original content that ended last.
 	lastCode                                  protocol.Code
-	fileSize                                  int64
 	acknowledgedTime, finalTime, readableTime time.Duration
 	// hasFaultySite is set if the site was under a fault between the scheduled start and the
 	// acknowledgement, after which the release no longer depends on it.
@@ -42,7 +41,7 @@ func buildReleases(h *history.History) []*release {
 		key := history.ReleaseKey{Site: siteNames[scheduled.SiteIndex], ReleaseID: h.Runs[0].FormatReleaseID(scheduled.Index)}
 		r := &release{ScheduledPublish: scheduled, acknowledgedTime: infinity, finalTime: infinity, readableTime: infinity}
 		if publish := acknowledgements[key]; publish != nil {
-			r.runner, r.acknowledgedTime, r.fileSize = publish.Runner, publish.End, publish.Release.FileSize
+			r.runner, r.acknowledgedTime = publish.Runner, publish.End
 		}
 		for _, observed := range entries[key] {
 			if observed.Runner == r.runner {

@@ -122,7 +122,7 @@ func Build(h *history.History, clockSkew time.Duration) *Report {
 		}
 	}
 	report.Checked = countEvidence(h)
-	report.addStorageFigures(h, releases)
+	report.addStorageFigures(h)
 	return report
 }
 
@@ -150,16 +150,12 @@ func countEvidence(h *history.History) Evidence {
 	return evidence
 }
 
-func (r *Report) addStorageFigures(h *history.History, releases []*release) {
-	var storedBytes, batchBytes int64
+func (r *Report) addStorageFigures(h *history.History) {
+	r.StoredBytesPerBatchByte = Number(math.NaN())
 	for _, verification := range h.Verifications {
-		storedBytes = max(storedBytes, verification.StoredBytes)
-	}
-	for _, acknowledged := range releases {
-		batchBytes += acknowledged.fileSize
-	}
-	if r.StoredBytesPerBatchByte = Number(storedBytes-h.Runs[0].StoredBytes) / Number(batchBytes); storedBytes <= 0 || h.Runs[0].StoredBytes < 0 {
-		r.StoredBytesPerBatchByte = Number(math.NaN())
+		if verification.FileBytes > 0 {
+			r.StoredBytesPerBatchByte = Number(verification.StoredBytes) / Number(verification.FileBytes)
+		}
 	}
 	r.FullRedundancy = []Redundancy{}
 	for _, repair := range h.Repairs {

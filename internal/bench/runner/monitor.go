@@ -99,24 +99,20 @@ func (r *runner) waitForRedundancy(ctx context.Context, ended history.Fault) {
 	r.RecordEvent(history.Repair{Interval: r.EndInterval(ended.End), Action: ended.Action, Node: ended.Victim.Name, IsComplete: err == nil})
 }
 
-// measureStorage returns the size of the storage nodes' data directories. For an external cluster
-// it returns the size of the shards that the nodes report, or -1 if a node does not answer.
-func (r *runner) measureStorage(ctx context.Context) (totalSize int64) {
-	for _, process := range r.cluster.ListProcesses(protocol.RoleStorage) {
-		size, err := fault.MeasureDisk(process)
-		if err != nil {
-			return -1
+// measureStorage returns zero unless every storage node answers. It measures whole data
+// directories if they are local, and otherwise takes the size of the shards that nodes report.
+func (r *runner) measureStorage(ctx context.Context) (size history.StorageSize) {
+	statuses := listStorageStatuses(ctx, r.operator, r.run.Directory.StorageNodes)
+	for _, node := range r.run.Directory.StorageNodes {
+		status, isRunning := statuses[node.Name]
+		var err error
+		if process := r.cluster.FindProcess(node.Name); process != nil {
+			status.StoredBytes, err = fault.MeasureDisk(process)
 		}
-		totalSize += size
+		if err != nil || !isRunning {
+			return history.StorageSize{}
+		}
+		size.StoredBytes, size.FileBytes = size.StoredBytes+status.StoredBytes, max(size.FileBytes, status.FileBytes)
 	}
-	if nodes := r.run.Directory.StorageNodes; r.isExternal() {
-		statuses := listStorageStatuses(ctx, r.operator, nodes)
-		if len(statuses) < len(nodes) {
-			return -1
-		}
-		for _, status := range statuses {
-			totalSize += status.StoredBytes
-		}
-	}
-	return totalSize
+	return size
 }

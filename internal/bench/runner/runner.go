@@ -243,7 +243,6 @@ func (r *runner) startRecording(ctx context.Context) (err error) {
 	if r.run.Directory, err = r.operator.GetDirectory(ctx, 0); err != nil {
 		return err
 	}
-	r.run.StoredBytes = r.measureStorage(ctx)
 	var sites []history.Site
 	for index, local := range r.sites {
 		account, err := local.exchange.GetAccount(ctx)

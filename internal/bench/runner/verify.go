@@ -86,12 +86,12 @@ func RepeatFinalReads(ctx context.Context, outputDirectory string) error {
 	for index, observed := range recorded.Entries {
 		v.entries.Store(observed.Entry.Index, &recorded.Entries[index].Entry)
 	}
-	v.recordFinalReads(ctx, -1, func() error { return nil })
+	v.recordFinalReads(ctx, history.StorageSize{}, func() error { return nil })
 	return v.Close()
 }
 
-func (v *verifier) recordFinalReads(ctx context.Context, storedBytes int64, stopNodes func() error) {
-	event := history.Verification{Runner: v.run.Runner, StoredBytes: storedBytes}
+func (v *verifier) recordFinalReads(ctx context.Context, size history.StorageSize, stopNodes func() error) {
+	event := history.Verification{Runner: v.run.Runner, StorageSize: size}
 	var err error
 	if v.auditor, err = v.openAuditor(); err == nil {
 		defer v.auditor.Close()
