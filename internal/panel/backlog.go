@@ -10,9 +10,9 @@ import (
 const (
 	// priorityStep defers a release, in validators' queues, for each earlier pending release of
 	// its publisher. Under overload, only the busiest publishers thus see their backlog age.
-	priorityStep = time.Second
+	priorityStep = staleAge
 	// A publisher is refused while staleReleaseLimit of its releases are older than staleAge.
-	staleReleaseLimit = 8
+	staleReleaseLimit = 4
 	staleAge          = 4 * time.Second
 	// maxSiteBacklog and maxBacklog bound bursts. Beyond maxBacklog, each site still gets
 	// reservedBacklog releases.

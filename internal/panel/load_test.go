@@ -33,7 +33,8 @@ const (
 )
 
 type loadResult struct {
-	latencies                       []time.Duration
+	// The quiet sites are the less active half of the publishers.
+	latencies, quietLatencies       []time.Duration
 	scoreCount, commitCount         int
 	refusedCount, quietRefusalCount int
 }
@@ -99,6 +100,9 @@ func (s *loadSimulation) runMillisecond() {
 	for _, scores := range s.scheduler.commits {
 		if open := s.scheduler.panels[scores.Sequence]; open != nil && open.isDecided {
 			s.latencies = append(s.latencies, s.getTime().Sub(open.openTime))
+			if open.Manifest.Site >= s.policy.Validators[s.siteCount/2] {
+				s.quietLatencies = append(s.quietLatencies, s.getTime().Sub(open.openTime))
+			}
 			s.scheduler.ClosePanel(scores.Sequence)
 		}
 	}
@@ -138,8 +142,8 @@ func (s *loadSimulation) drawScoreTime(site int) time.Duration {
 	return time.Duration(duration * max(1, s.slowdown))
 }
 
-func (r loadResult) getLatency(quantile float64) time.Duration {
-	return slices.Sorted(slices.Values(r.latencies))[int(quantile*float64(len(r.latencies)-1))]
+func getQuantile(latencies []time.Duration, quantile float64) time.Duration {
+	return slices.Sorted(slices.Values(latencies))[int(quantile*float64(len(latencies)-1))]
 }
 
 func (r loadResult) getScoresPerRelease() float64 {
@@ -156,8 +160,8 @@ var (
 )
 
 func TestPausedAndSlowSitesDoNotDelayVerdicts(t *testing.T) {
-	require.Less(t, simulateLoad(peakLabs, 1).getLatency(0.99), 250*time.Millisecond)
-	require.Less(t, simulateLoad(peakScans, 1).getLatency(0.99), 1500*time.Millisecond)
+	require.Less(t, getQuantile(simulateLoad(peakLabs, 1).latencies, 0.99), 250*time.Millisecond)
+	require.Less(t, getQuantile(simulateLoad(peakScans, 1).latencies, 0.99), 1500*time.Millisecond)
 }
 
 func TestUniformSlownessIsNotAmplified(t *testing.T) {
@@ -172,6 +176,7 @@ func TestOverloadRefusesOnlyBusySites(t *testing.T) {
 	require.Greater(t, len(result.latencies), capacity*9/10)
 	require.Positive(t, result.refusedCount)
 	require.Zero(t, result.quietRefusalCount)
+	require.Less(t, getQuantile(result.quietLatencies, 0.5), 3*overload.scoreTime)
 }
 
 // BenchmarkSimulatedLoad reports simulated latency and work. Each iteration is one seed.
@@ -182,11 +187,13 @@ func BenchmarkSimulatedLoad(b *testing.B) {
 			for seed := range b.N {
 				result := simulateLoad(load, uint64(100+seed))
 				total.latencies = append(total.latencies, result.latencies...)
+				total.quietLatencies = append(total.quietLatencies, result.quietLatencies...)
 				total.scoreCount += result.scoreCount
 				total.commitCount += result.commitCount
 			}
-			b.ReportMetric(float64(total.getLatency(0.5).Milliseconds()), "p50-ms")
-			b.ReportMetric(float64(total.getLatency(0.99).Milliseconds()), "p99-ms")
+			b.ReportMetric(float64(getQuantile(total.latencies, 0.5).Milliseconds()), "p50-ms")
+			b.ReportMetric(float64(getQuantile(total.latencies, 0.99).Milliseconds()), "p99-ms")
+			b.ReportMetric(float64(getQuantile(total.quietLatencies, 0.5).Milliseconds()), "quiet-p50-ms")
 			b.ReportMetric(total.getScoresPerRelease(), "scores/release")
 			b.ReportMetric(float64(total.commitCount)/float64(len(total.latencies)), "commits/release")
 			b.ReportMetric(float64(len(total.latencies)/b.N), "releases/min")
