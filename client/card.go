@@ -3,7 +3,6 @@ package client
 import (
 	"cmp"
 	"context"
-	"encoding/json"
 	"fmt"
 	"maps"
 	"slices"
@@ -11,16 +10,15 @@ import (
 	"cirrus.example/cirrus/internal/digest"
 	"cirrus.example/cirrus/internal/dp/budget"
 	"cirrus.example/cirrus/internal/protocol"
-	"cirrus.example/cirrus/internal/schema"
 )
 
 // Card describes one table of one version.
 type Card struct {
 	// Citation identifies the version's content: pool ID, version number and root hash.
-	Citation string          `json:"citation"`
-	Version  int64           `json:"version"`
-	Table    string          `json:"table"`
-	Schema   json.RawMessage `json:"schema"`
+	Citation string  `json:"citation"`
+	Version  int64   `json:"version"`
+	Table    string  `json:"table"`
+	Schema   *Schema `json:"schema"`
 	// The counts cover the published view, recalled batches included.
 	BatchCount         int           `json:"batch_count"`
 	RowCount           int64         `json:"row_count"`
@@ -59,15 +57,11 @@ func (v *Version) GetCitation() string {
 
 // BuildCard summarizes table from the version's log. It downloads no batch.
 func (v *Version) BuildCard(ctx context.Context, table string) (*Card, error) {
-	card, err := v.createEmptyCard(ctx, table)
-	if err != nil {
-		return nil, err
-	}
 	view, err := v.OpenView(ctx, table, ViewPublished)
 	if err != nil {
 		return nil, err
 	}
-	sites := map[string]SiteSummary{}
+	card, sites := view.createEmptyCard(), map[string]SiteSummary{}
 	for batch, err := range view.ListBatches(ctx) {
 		if err != nil {
 			return nil, err
@@ -85,23 +79,15 @@ func (v *Version) BuildCard(ctx context.Context, table string) (*Card, error) {
 	return card, nil
 }
 
-func (v *Version) createEmptyCard(ctx context.Context, table string) (*Card, error) {
-	document, err := v.client.GetSchema(ctx, table)
-	if err != nil {
-		return nil, err
-	}
-	tableSchema, err := schema.Parse([]byte(document))
-	if err != nil {
-		return nil, err
-	}
+func (v *View) createEmptyCard() *Card {
 	card := &Card{
-		Citation: v.GetCitation(), Version: v.Number, Table: table, Schema: json.RawMessage(document),
+		Citation: v.Version.GetCitation(), Version: v.Version.Number, Table: v.Table, Schema: v.Schema,
 		Sites: []SiteSummary{}, Recalls: []*Entry{},
 	}
-	for _, value := range tableSchema.Columns[tableSchema.LabelIndex()].Values {
+	for _, value := range v.Schema.Columns[v.Schema.LabelIndex()].Values {
 		card.Classes = append(card.Classes, ClassCount{Value: value})
 	}
-	return card, nil
+	return card
 }
 
 func (c *Card) addBatch(batch Batch) {

@@ -25,13 +25,17 @@ import (
 	"cirrus.example/cirrus/internal/poollog"
 	"cirrus.example/cirrus/internal/protocol"
 	"cirrus.example/cirrus/internal/rpc"
+	"cirrus.example/cirrus/internal/schema"
 	"cirrus.example/cirrus/internal/transfer"
 )
 
 // Entry is one record of the pool log: a batch, a recall or a consensus model.
 type Entry = protocol.Entry
 
-// The kinds of Entry.
+// Schema is the public description of a table.
+type Schema = schema.Schema
+
+// The kinds of Entry. A reader skips any other kind.
 const (
 	EntryBatch  = protocol.EntryBatch
 	EntryRecall = protocol.EntryRecall

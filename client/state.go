@@ -16,6 +16,7 @@ import (
 	"cirrus.example/cirrus/internal/poollog"
 	"cirrus.example/cirrus/internal/protocol"
 	"cirrus.example/cirrus/internal/rpc"
+	"cirrus.example/cirrus/internal/schema"
 )
 
 const (
@@ -104,8 +105,8 @@ func (c *Client) ListTables(ctx context.Context) ([]string, error) {
 	return names, err
 }
 
-// GetSchema returns the schema of table as a JSON document. A schema never changes.
-func (c *Client) GetSchema(ctx context.Context, table string) (string, error) {
+// GetSchema returns the schema of table that the alliance registered. A schema never changes.
+func (c *Client) GetSchema(ctx context.Context, table string) (*Schema, error) {
 	c.mutex.Lock()
 	directory := c.saved.Directory
 	c.mutex.Unlock()
@@ -116,7 +117,7 @@ func (c *Client) GetSchema(ctx context.Context, table string) (string, error) {
 		}
 	}
 	if err != nil {
-		return "", err
+		return nil, err
 	}
-	return found.Schema, nil
+	return schema.Parse([]byte(found.Schema))
 }

@@ -25,6 +25,7 @@ const (
 type View struct {
 	Version *Version
 	Table   string
+	Schema  *Schema
 	Kind    ViewKind
 	// Recalls holds every known recall. Those whose Index is Version.Number or more came after
 	// the version, and do not change it.
@@ -45,14 +46,15 @@ func (v *Version) OpenView(ctx context.Context, table string, kind ViewKind) (*V
 	if kind != ViewConsensus && kind != ViewPublished {
 		return nil, protocol.NewError(protocol.CodeInvalid, "view is %q; expected %q or %q", kind, ViewConsensus, ViewPublished)
 	}
-	if _, err := v.client.GetSchema(ctx, table); err != nil {
+	tableSchema, err := v.client.GetSchema(ctx, table)
+	if err != nil {
 		return nil, err
 	}
 	logIndex, err := transfer.CallAny(ctx, v.client.nodes, protocol.GetLogIndex, protocol.LogIndexRequest{Table: table, Version: v.Number})
 	if err != nil {
 		return nil, err
 	}
-	view := &View{Version: v, Table: table, Kind: kind}
+	view := &View{Version: v, Table: table, Schema: tableSchema, Kind: kind}
 	if view.Recalls, err = v.client.getEntries(ctx, logIndex.RecallIndexes); err != nil {
 		return nil, err
 	}
@@ -139,6 +141,15 @@ func (v *View) ReadBatch(ctx context.Context, batch Batch, buffer []byte) ([]byt
 		return v.Version.client.nodes.DownloadView(ctx, v.model.FileDigest, batch.FileDigest, buffer)
 	}
 	return v.Version.client.ReadFile(ctx, batch.Entry, buffer)
+}
+
+// GetFileSize returns the size of the file that ReadBatch returns. For the consensus view, it
+// asks a storage node.
+func (v *View) GetFileSize(ctx context.Context, batch Batch) (int64, error) {
+	if v.Kind == ViewConsensus {
+		return v.Version.client.nodes.GetViewSize(ctx, v.model.FileDigest, batch.FileDigest)
+	}
+	return batch.FileSize, nil
 }
 
 // GetFileName returns a name that sorts in log order and differs whenever the content does.

@@ -9,10 +9,14 @@ import (
 	"cirrus.example/cirrus/internal/cli"
 )
 
+// releaseVersion is set by the linker for a release archive.
+var releaseVersion = "development"
+
 // Each command's file adds it to one of these groups.
 var (
 	rootCommand = &cobra.Command{
 		Use:     "cirrus",
+		Version: releaseVersion,
 		Short:   "Exchange differentially private synthetic data between hospitals",
 		Example: "  cirrus demo",
 	}
@@ -45,5 +49,6 @@ var (
 
 func main() {
 	rootCommand.AddCommand(clusterCommand, allianceCommand, siteCommand, poolCommand, auditCommand)
+	addMonitoring(rootCommand)
 	os.Exit(cli.Execute(rootCommand))
 }

@@ -10,7 +10,6 @@ import (
 	"cirrus.example/cirrus/internal/batchfile"
 	"cirrus.example/cirrus/internal/cli"
 	"cirrus.example/cirrus/internal/learner"
-	"cirrus.example/cirrus/internal/schema"
 )
 
 // maxEvaluationBatchCount supplies about as many rows as learner.Train draws.
@@ -38,29 +37,21 @@ func init() {
 	command.Flags().StringVar(&input.mappingPath, "mapping", "", "YAML file that maps their names, codes and units to the schema")
 	cli.RequireFlags(command, "input")
 	cli.AddJSONFlag(command)
-	runWithVersion(command, func(command *cobra.Command, pool *client.Client, version *client.Version) error {
+	runWithVersion(command, func(command *cobra.Command, _ *client.Client, version *client.Version) error {
 		view, batches, err := selection.selectBatches(command, version)
 		if err != nil {
 			return err
 		}
-		document, err := pool.GetSchema(command.Context(), view.Table)
-		if err != nil {
-			return err
-		}
-		tableSchema, err := schema.Parse([]byte(document))
-		if err != nil {
-			return err
-		}
-		examples, err := downloadExamples(command.Context(), view, tableSchema, batches)
+		examples, err := downloadExamples(command.Context(), view, batches)
 		if err != nil {
 			return err
 		}
 		// The records are opened after the last request, so no request can depend on them.
-		testRows, _, err := input.readInput(tableSchema)
+		testRows, _, err := input.readInput(view.Schema)
 		if err != nil {
 			return err
 		}
-		model, err := learner.Train(tableSchema, examples, uint64(version.Number))
+		model, err := learner.Train(view.Schema, examples, uint64(version.Number))
 		if err != nil {
 			return err
 		}
@@ -77,7 +68,7 @@ func init() {
 }
 
 // downloadExamples reads evenly spaced batches.
-func downloadExamples(ctx context.Context, view *client.View, tableSchema *schema.Schema, batches []client.Batch) ([]learner.Examples, error) {
+func downloadExamples(ctx context.Context, view *client.View, batches []client.Batch) ([]learner.Examples, error) {
 	examples := make([]learner.Examples, min(len(batches), maxEvaluationBatchCount))
 	progress := cli.StartProgress("downloading", len(examples))
 	defer progress.Finish()
@@ -90,7 +81,7 @@ func downloadExamples(ctx context.Context, view *client.View, tableSchema *schem
 			if err != nil {
 				return err
 			}
-			rows, err := batchfile.Decode(tableSchema, file)
+			rows, err := batchfile.Decode(view.Schema, file)
 			if err == nil {
 				examples[index].Columns = rows.Columns
 			}

@@ -45,7 +45,7 @@ func formatCard(text *cli.Text, card *client.Card) {
 		text.AddLine("This version has no consensus view of the table.")
 	}
 	text.AddLine("\nCOLUMN\tTYPE\tVALUES")
-	for _, column := range schema.MustParse(string(card.Schema)).Columns {
+	for _, column := range card.Schema.Columns {
 		switch {
 		case column.IsNumeric():
 			text.AddLine("%s\t%s\t%g to %g %s", column.Name, column.Type, column.Min, column.Max, column.Unit)

@@ -31,7 +31,7 @@ func LoadIssuer(directory string) (*Issuer, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &Issuer{authority, string(exchangeKey.secret)}, nil
+	return &Issuer{authority, string(exchangeKey.TicketKey)}, nil
 }
 
 // GeneratePoolID returns a random pool ID.

@@ -65,10 +65,13 @@ func (h RouteHandler) ServeHTTP(writer http.ResponseWriter, request *http.Reques
 // HandleRoute registers handler for one HTTP method of route.
 func (r *Router) HandleRoute(method string, route protocol.Route, handler RouteHandler) {
 	r.Handle(method+" "+route.Path, RouteHandler(func(writer http.ResponseWriter, request *http.Request, peer protocol.Peer) error {
-		if err := r.checkAccess(request.Context(), route, peer); err != nil {
-			return err
+		start := time.Now()
+		err := r.checkAccess(request.Context(), route, peer)
+		if err == nil {
+			err = handler(writer, request, peer)
 		}
-		return handler(writer, request, peer)
+		recordRequest(route, start, err)
+		return err
 	}))
 }
 

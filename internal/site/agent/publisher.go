@@ -58,6 +58,7 @@ func sampleBatch(source *chargedModel[generator.Generator], releaseID string, ro
 
 // publishBatch returns the acknowledged release, which is usually still pending.
 func (p *publisher) publishBatch(ctx context.Context, request PublishRequest, isCalibration bool) (release protocol.Release, err error) {
+	defer func() { publishCounter.WithLabelValues(rpc.GetResultLabel(err)).Inc() }()
 	request.RowCount = cmp.Or(request.RowCount, batch.DefaultRowCount)
 	if request.RowCount < 1 || request.RowCount > batch.MaxRowCount {
 		return release, protocol.NewError(protocol.CodeInvalid, "row_count is %d; expected 1 to %d", request.RowCount, batch.MaxRowCount)

@@ -93,6 +93,7 @@ func (v *validator) completeAssignment(ctx context.Context, assignment protocol.
 	if err == nil {
 		err = v.exchange.SubmitScore(ctx, assignment, statistics)
 	}
+	assignmentCounter.WithLabelValues(rpc.GetResultLabel(err)).Inc()
 	if err != nil && rpc.Sleep(ctx, failureDelay) == nil {
 		slog.Warn("scoring failed", "sequence", assignment.Sequence, "table", assignment.Table, "error", err)
 	}

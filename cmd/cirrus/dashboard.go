@@ -1,0 +1,37 @@
+package main
+
+import (
+	"path/filepath"
+
+	"github.com/spf13/cobra"
+
+	"cirrus.example/cirrus/internal/cli"
+	"cirrus.example/cirrus/internal/dashboard"
+	"cirrus.example/cirrus/internal/rpc"
+	"cirrus.example/cirrus/internal/webserver"
+)
+
+func init() {
+	command := &cobra.Command{
+		Use:     "dashboard",
+		Short:   "Serve a read-only dashboard and the exchange's metrics, as an operator or auditor",
+		Example: "  cirrus dashboard --profile alliance/auditor",
+	}
+	config := addWebServerFlags(command, "127.0.0.1:7480")
+	runWithProfile(command, func(command *cobra.Command, member *rpc.Client) error {
+		tokenPath := filepath.Join(member.Identity.Directory, "dashboard.token")
+		token, err := webserver.LoadToken(tokenPath)
+		if err != nil {
+			return err
+		}
+		listener, err := config.Listen()
+		if err != nil {
+			return err
+		}
+		if err := cli.PrintLine(command, "Open %s and sign in with the token in %s", listener.URL, tokenPath); err != nil {
+			return err
+		}
+		return dashboard.Run(command.Context(), member, token, listener)
+	})
+	rootCommand.AddCommand(command)
+}

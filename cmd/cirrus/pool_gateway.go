@@ -1,0 +1,92 @@
+package main
+
+import (
+	"encoding/json"
+	"path/filepath"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"cirrus.example/cirrus/client"
+	"cirrus.example/cirrus/internal/cli"
+	"cirrus.example/cirrus/internal/durable"
+	"cirrus.example/cirrus/internal/gateway"
+	"cirrus.example/cirrus/internal/webserver"
+)
+
+const defaultGatewayAddress = "127.0.0.1:7490"
+
+func init() { poolCommand.AddCommand(newServeCommand(), newURLsCommand()) }
+
+func newServeCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:     "serve",
+		Short:   "Run a gateway for DuckDB, Polars and Delta Sharing clients",
+		Example: "  cirrus pool serve --profile reader",
+	}
+	directory := addProfileFlag(command)
+	config := addWebServerFlags(command, defaultGatewayAddress)
+	command.RunE = func(command *cobra.Command, _ []string) error {
+		pool, err := client.Open(*directory)
+		if err != nil {
+			return err
+		}
+		defer pool.Close()
+		token, err := webserver.LoadToken(filepath.Join(*directory, gateway.TokenFile))
+		if err != nil {
+			return err
+		}
+		listener, err := config.Listen()
+		if err != nil {
+			return err
+		}
+		sharePath := filepath.Join(*directory, "gateway.share")
+		if err := writeSharingProfile(sharePath, listener.URL, token); err != nil {
+			return err
+		}
+		if err := cli.PrintLine(command, "Serving at %s with the Delta Sharing profile %s", listener.URL, sharePath); err != nil {
+			return err
+		}
+		return listener.Serve(command.Context(), gateway.NewHandler(pool, token))
+	}
+	return command
+}
+
+func writeSharingProfile(path, url string, token webserver.Token) error {
+	document, err := json.Marshal(map[string]any{"shareCredentialsVersion": 1, "endpoint": url, "bearerToken": token})
+	if err != nil {
+		return err
+	}
+	return durable.WriteFile(path, document)
+}
+
+func newURLsCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:     "urls",
+		Short:   "List signed URLs of a version's files, which 'pool serve' answers",
+		Example: "  cirrus pool urls --profile reader --table labs > labs.urls",
+	}
+	selection := addSelectionFlags(command, client.ViewConsensus)
+	baseURL := command.Flags().String("gateway", "http://"+defaultGatewayAddress, "URL of 'pool serve' with this profile")
+	lifetime := command.Flags().Duration("lifetime", gateway.DefaultURLLifetime, "time until the URLs expire")
+	cli.AddJSONFlag(command)
+	runWithVersion(command, func(command *cobra.Command, _ *client.Client, version *client.Version) error {
+		view, batches, err := selection.selectBatches(command, version)
+		if err != nil {
+			return err
+		}
+		token, err := webserver.LoadToken(filepath.Join(command.Flag("profile").Value.String(), gateway.TokenFile))
+		if err != nil {
+			return err
+		}
+		signer := gateway.Signer{BaseURL: strings.TrimSuffix(*baseURL, "/"), Token: token, Expiry: time.Now().Add(*lifetime)}
+		urls := make([]string, len(batches))
+		for index, batch := range batches {
+			urls[index] = signer.SignURL(view, batch)
+		}
+		report := map[string]any{"version": version.Number, "citation": version.GetCitation(), "expiry": signer.Expiry, "urls": urls}
+		return cli.PrintReport(command, report, func(text *cli.Text) { text.AddLine("%s", strings.Join(urls, "\n")) })
+	})
+	return command
+}

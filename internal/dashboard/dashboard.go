@@ -1,0 +1,135 @@
+// Package dashboard is the operator's read-only web page, and the exchange's Prometheus metrics.
+package dashboard
+
+import (
+	"context"
+	"embed"
+	"html/template"
+	"log/slog"
+	"net/http"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/dustin/go-humanize"
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promhttp"
+
+	"cirrus.example/cirrus/client"
+	"cirrus.example/cirrus/internal/pki"
+	"cirrus.example/cirrus/internal/protocol"
+	"cirrus.example/cirrus/internal/rpc"
+	"cirrus.example/cirrus/internal/webserver"
+)
+
+const (
+	sessionCookie   = "cirrus_session"
+	sessionLifetime = 12 * time.Hour
+	maxFormSize     = 4 << 10
+	securityPolicy  = "default-src 'none'; style-src 'self'; img-src data:; form-action 'self'; frame-ancestors 'none'"
+)
+
+//go:embed page.html style.css
+var assets embed.FS
+
+var templates = template.Must(template.New("").Funcs(template.FuncMap{
+	"formatCount": humanize.Comma,
+	"formatBytes": func(size int64) string { return humanize.Bytes(uint64(size)) },
+	"formatTime":  func(timeMs int64) string { return time.UnixMilli(timeMs).UTC().Format(time.DateTime) },
+}).ParseFS(assets, "page.html"))
+
+// Dashboard polls the exchange, so the number of viewers does not affect its load.
+type Dashboard struct {
+	member   *rpc.Client
+	pool     *client.Client
+	token    webserver.Token
+	snapshot atomic.Pointer[snapshot]
+	// samples maps a table's name to its *scanSample.
+	samples sync.Map
+}
+
+// Run serves the dashboard as member, an operator or auditor, until ctx ends.
+func Run(ctx context.Context, member *rpc.Client, token webserver.Token, listener *webserver.Listener) error {
+	pool, err := client.Open(member.Identity.Directory)
+	if err != nil {
+		return err
+	}
+	defer pool.Close()
+	d := &Dashboard{member: member, pool: pool, token: token}
+	d.snapshot.Store(new(snapshot))
+	if d.refreshSnapshot(ctx); protocol.GetCode(d.snapshot.Load().Error) == protocol.CodeForbidden {
+		return d.snapshot.Load().Error
+	}
+	var background sync.WaitGroup
+	defer background.Wait()
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	for _, task := range []func(context.Context){d.pollExchange, d.pollSamples, member.MaintainCertificate} {
+		background.Go(func() { task(ctx) })
+	}
+	return listener.Serve(ctx, d.newHandler())
+}
+
+func (d *Dashboard) newHandler() http.Handler {
+	registry := prometheus.NewRegistry()
+	registry.MustRegister(exchangeCollector{d})
+	metrics := promhttp.HandlerFor(registry, promhttp.HandlerOpts{})
+
+	router := http.NewServeMux()
+	router.Handle("GET /style.css", http.FileServerFS(assets))
+	router.HandleFunc("GET /{$}", d.servePage)
+	router.Handle("POST /sign-in", http.MaxBytesHandler(http.HandlerFunc(d.signIn), maxFormSize))
+	router.HandleFunc("POST /sign-out", func(writer http.ResponseWriter, request *http.Request) { setSession(writer, request, "") })
+	router.HandleFunc("GET /metrics", func(writer http.ResponseWriter, request *http.Request) {
+		if !d.token.IsBearerOf(request) {
+			http.Error(writer, "send the dashboard's token as a bearer token", http.StatusUnauthorized)
+			return
+		}
+		metrics.ServeHTTP(writer, request)
+	})
+	return http.NewCrossOriginProtection().Handler(router)
+}
+
+func (d *Dashboard) servePage(writer http.ResponseWriter, request *http.Request) {
+	cookie, err := request.Cookie(sessionCookie)
+	if err != nil || pki.TicketKey(d.token).VerifyTicket("", sessionCookie, cookie.Value) != nil {
+		renderTemplate(writer, http.StatusUnauthorized, "sign-in", "")
+		return
+	}
+	page := struct {
+		*snapshot
+		PoolID  string
+		Samples []any
+	}{snapshot: d.snapshot.Load(), PoolID: d.member.Identity.PoolVerifier.Name()}
+	for _, table := range page.Tables {
+		if sample, hasSample := d.samples.Load(table.Name); hasSample {
+			page.Samples = append(page.Samples, sample)
+		}
+	}
+	renderTemplate(writer, http.StatusOK, "overview", page)
+}
+
+func (d *Dashboard) signIn(writer http.ResponseWriter, request *http.Request) {
+	if !d.token.Equal(request.PostFormValue("token")) {
+		renderTemplate(writer, http.StatusUnauthorized, "sign-in", "The token is incorrect.")
+		return
+	}
+	setSession(writer, request, pki.TicketKey(d.token).IssueTicket("", sessionCookie, time.Now().Add(sessionLifetime)))
+}
+
+func setSession(writer http.ResponseWriter, request *http.Request, ticket string) {
+	http.SetCookie(writer, &http.Cookie{
+		Name: sessionCookie, Value: ticket, HttpOnly: true, Secure: request.TLS != nil, SameSite: http.SameSiteLaxMode,
+	})
+	http.Redirect(writer, request, "/", http.StatusSeeOther)
+}
+
+func renderTemplate(writer http.ResponseWriter, status int, name string, content any) {
+	writer.Header().Set("Content-Type", "text/html; charset=utf-8")
+	writer.Header().Set("Content-Security-Policy", securityPolicy)
+	writer.Header().Set("Cache-Control", "no-store")
+	writer.WriteHeader(status)
+	if err := templates.ExecuteTemplate(writer, name, content); err != nil {
+		slog.Warn("rendering the page failed", "error", err)
+	}
+}

@@ -1,0 +1,63 @@
+package dashboard
+
+import (
+	"strings"
+
+	"github.com/prometheus/client_golang/prometheus"
+)
+
+// exchangeCollector exports the current snapshot. It is unchecked: it describes no metric in advance.
+type exchangeCollector struct{ dashboard *Dashboard }
+
+func (exchangeCollector) Describe(chan<- *prometheus.Desc) {}
+
+func (c exchangeCollector) Collect(metrics chan<- prometheus.Metric) {
+	current := c.dashboard.snapshot.Load()
+	var labels prometheus.Labels
+	emitMetric := func(name, help string, value float64) {
+		valueType := prometheus.GaugeValue
+		if strings.HasSuffix(name, "_total") {
+			valueType = prometheus.CounterValue
+		}
+		metrics <- prometheus.MustNewConstMetric(prometheus.NewDesc("cirrus_exchange_"+name, help, nil, labels), valueType, value)
+	}
+	if emitMetric("up", "Whether a leader answers.", convertBool(current.Error == nil)); current.Error != nil {
+		return
+	}
+	emitMetric("pool_version", "Number of entries in the pool log.", float64(current.Version))
+	emitMetric("raft_term", "Term of the leader.", float64(current.Term))
+	emitMetric("pending_releases", "Acknowledged releases without a verdict.", float64(current.PendingCount))
+	emitMetric("oldest_pending_age_seconds", "Age of the oldest release without a verdict.", float64(current.OldestPendingAgeMs)/1e3)
+	for _, table := range current.Tables {
+		labels = prometheus.Labels{"table": table.Name}
+		emitMetric("table_rows_total", "Accepted rows.", float64(table.AcceptedRowCount))
+		emitMetric("verdict_latency_p99_seconds", "Time from registration to verdict, over recent releases.", float64(table.VerdictLatency.P99Ms)/1e3)
+	}
+	for _, site := range current.Sites {
+		labels = prometheus.Labels{"site": site.Name}
+		emitMetric("site_online", "Whether the site polls for batches to score.", convertBool(site.IsOnline))
+		emitMetric("site_spent_epsilon", "Epsilon charged to the site.", site.Spent.Epsilon())
+		emitMetric("site_cap_epsilon", "Epsilon cap of the site.", site.Cap.Epsilon())
+		emitMetric("site_accepted_total", "Accepted releases of the site.", float64(site.AcceptedCount))
+		emitMetric("site_rejected_total", "Rejected releases of the site.", float64(site.RejectedCount))
+		emitMetric("site_scores_total", "Scores of the site that counted toward a verdict.", float64(site.ScoreCount))
+		emitMetric("site_dissents_total", "Scores of the site that opposed the verdict.", float64(site.CountDissents()))
+	}
+	for _, node := range current.Nodes {
+		labels = prometheus.Labels{"node": node.Name}
+		emitMetric("node_online", "Whether the leader is in contact with the node.", convertBool(node.IsOnline))
+		if storage := current.Storage[node.Name]; storage != nil {
+			emitMetric("storage_bytes", "Disk space of the node's shards.", float64(storage.StoredBytes))
+			emitMetric("storage_writable", "Whether the node takes shards.", convertBool(storage.IsWritable))
+			emitMetric("storage_fully_redundant", "Whether the node has no repair backlog.", convertBool(storage.IsFullyRedundant))
+			emitMetric("storage_corrupt_shards_total", "Corrupt shards found since the node started.", float64(storage.CorruptShardCount))
+		}
+	}
+}
+
+func convertBool(isTrue bool) float64 {
+	if isTrue {
+		return 1
+	}
+	return 0
+}

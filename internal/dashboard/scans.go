@@ -1,0 +1,104 @@
+package dashboard
+
+import (
+	"bytes"
+	"context"
+	"encoding/base64"
+	"html/template"
+	"image"
+	"image/png"
+	"log/slog"
+
+	"cirrus.example/cirrus/client"
+	"cirrus.example/cirrus/internal/batch"
+	"cirrus.example/cirrus/internal/batchfile"
+	"cirrus.example/cirrus/internal/rpc"
+	"cirrus.example/cirrus/internal/schema"
+)
+
+const (
+	sampleScanCount = 18
+	// maxSearchLength bounds the search for a table's newest batch, in log entries.
+	maxSearchLength = 4096
+	// sampleRefreshPollCount spaces the downloads of a table that has a sample.
+	sampleRefreshPollCount = 30
+)
+
+// scanSample is the first scans of one accepted batch.
+type scanSample struct {
+	*client.Entry
+	Scans []labeledScan
+}
+
+type labeledScan struct {
+	Label string
+	URL   template.URL
+}
+
+func (d *Dashboard) pollSamples(ctx context.Context) {
+	for pollCount := 0; ; pollCount++ {
+		current := d.snapshot.Load()
+		for _, table := range current.Tables {
+			if _, hasSample := d.samples.Load(table.Name); table.AcceptedCount == 0 || hasSample && pollCount%sampleRefreshPollCount != 0 {
+				continue
+			}
+			if sample, err := readSample(ctx, d.pool, table.Name, current.Version); err != nil && ctx.Err() == nil {
+				slog.Warn("reading sample scans failed", "table", table.Name, "error", err)
+			} else if sample != nil {
+				d.samples.Store(table.Name, sample)
+			}
+		}
+		if rpc.Sleep(ctx, pollInterval) != nil {
+			return
+		}
+	}
+}
+
+// readSample returns nil for a table that holds no scans or has no recent batch.
+func readSample(ctx context.Context, pool *client.Client, table string, number int64) (*scanSample, error) {
+	tableSchema, err := pool.GetSchema(ctx, table)
+	if err != nil || tableSchema.Kind != schema.KindScan {
+		return nil, err
+	}
+	entry, err := findNewestBatch(ctx, pool, table, number)
+	if entry == nil {
+		return nil, err
+	}
+	file, err := pool.ReadFile(ctx, entry, nil)
+	if err != nil {
+		return nil, err
+	}
+	rows, err := batchfile.Decode(tableSchema, file)
+	if err != nil {
+		return nil, err
+	}
+	return encodeSample(entry, rows)
+}
+
+func findNewestBatch(ctx context.Context, pool *client.Client, table string, number int64) (*client.Entry, error) {
+	version, err := pool.OpenVersion(ctx, number)
+	for index := number - 1; err == nil && index >= max(0, number-maxSearchLength); index-- {
+		var entry *client.Entry
+		if entry, err = version.GetEntry(ctx, index); err == nil && entry.Kind == client.EntryBatch && entry.Table == table {
+			return entry, nil
+		}
+	}
+	return nil, err
+}
+
+func encodeSample(entry *client.Entry, rows *batch.Batch) (*scanSample, error) {
+	sample := &scanSample{Entry: entry}
+	for row := range min(sampleScanCount, rows.RowCount) {
+		var encoded bytes.Buffer
+		scan := image.NewGray(image.Rect(0, 0, schema.ImageSide, schema.ImageSide))
+		copy(scan.Pix, rows.Pixels()[row*schema.ImageSize:])
+		if err := png.Encode(&encoded, scan); err != nil {
+			return nil, err
+		}
+		sample.Scans = append(sample.Scans, labeledScan{
+			Label: rows.Schema.Columns[rows.Schema.LabelIndex()].Values[rows.Labels()[row]],
+			URL:   template.URL("data:image/png;base64," + base64.StdEncoding.EncodeToString(encoded.Bytes())),
+		})
+	}
+	return sample, nil
+}

@@ -1,0 +1,132 @@
+// Package gateway serves the pool to tools that cannot present a client certificate: DuckDB and
+// Polars through signed URLs, and Delta Sharing clients.
+//
+// It runs at the researcher's side and reads through the verifying client, so the exchange needs
+// no listener without mutual TLS.
+package gateway
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+	"net/http"
+	"strconv"
+	"time"
+
+	"github.com/hashicorp/golang-lru/v2/expirable"
+	"golang.org/x/sync/singleflight"
+
+	"cirrus.example/cirrus/client"
+	"cirrus.example/cirrus/internal/pki"
+	"cirrus.example/cirrus/internal/protocol"
+	"cirrus.example/cirrus/internal/rpc"
+	"cirrus.example/cirrus/internal/webserver"
+)
+
+const (
+	// TokenFile is the name of the gateway's secret in the profile directory.
+	TokenFile = "gateway.token"
+	// DefaultURLLifetime outlasts a long training job.
+	DefaultURLLifetime = 7 * 24 * time.Hour
+
+	// cachedFileCount covers the files that query engines are reading by ranges.
+	cachedFileCount = 64
+	cacheLifetime   = time.Minute
+)
+
+// Signer makes the URLs that a gateway with the same Token serves.
+type Signer struct {
+	BaseURL string
+	Token   webserver.Token
+	Expiry  time.Time
+}
+
+// SignURL returns the URL of one batch. It names the version, so its content never changes.
+func (s Signer) SignURL(view *client.View, batch client.Batch) string {
+	resource := fmt.Sprintf("%d/%s/%s/%d", view.Version.Number, view.Table, view.Kind, batch.Index)
+	ticket := pki.TicketKey(s.Token).IssueTicket("", resource, s.Expiry)
+	return fmt.Sprintf("%s/files/%s/%s/%s", s.BaseURL, resource, ticket, view.GetFileName(batch))
+}
+
+type gateway struct {
+	pool  *client.Client
+	token webserver.Token
+	files *expirable.LRU[string, []byte]
+	views *expirable.LRU[viewKey, *client.View]
+	loads singleflight.Group
+}
+
+type viewKey struct {
+	version int64
+	table   string
+	kind    client.ViewKind
+}
+
+// NewHandler returns the gateway's routes.
+func NewHandler(pool *client.Client, token webserver.Token) http.Handler {
+	g := &gateway{
+		pool: pool, token: token,
+		files: expirable.NewLRU[string, []byte](cachedFileCount, nil, cacheLifetime),
+		views: expirable.NewLRU[viewKey, *client.View](cachedFileCount, nil, cacheLifetime),
+	}
+	router := http.NewServeMux()
+	router.Handle("GET /files/{version}/{table}/{view}/{index}/{ticket}/{name}", rpc.RouteHandler(g.serveFile))
+	g.addSharingRoutes(router)
+	return router
+}
+
+func (g *gateway) serveFile(writer http.ResponseWriter, request *http.Request, _ protocol.Peer) error {
+	resource := fmt.Sprintf("%s/%s/%s/%s",
+		request.PathValue("version"), request.PathValue("table"), request.PathValue("view"), request.PathValue("index"))
+	if err := pki.TicketKey(g.token).VerifyTicket("", resource, request.PathValue("ticket")); err != nil {
+		return err
+	}
+	file, err, _ := g.loads.Do(resource, func() (any, error) {
+		if cached, isCached := g.files.Get(resource); isCached {
+			return cached, nil
+		}
+		// Other requests share this download, so it outlives this one.
+		file, err := g.downloadFile(context.WithoutCancel(request.Context()), request)
+		if err == nil {
+			g.files.Add(resource, file)
+		}
+		return file, err
+	})
+	if err == nil {
+		writer.Header().Set("Content-Type", "application/vnd.apache.parquet")
+		http.ServeContent(writer, request, "", time.Time{}, bytes.NewReader(file.([]byte)))
+	}
+	return err
+}
+
+func (g *gateway) downloadFile(ctx context.Context, request *http.Request) ([]byte, error) {
+	// SignURL wrote both numbers.
+	version, _ := strconv.ParseInt(request.PathValue("version"), 10, 64)
+	index, _ := strconv.ParseInt(request.PathValue("index"), 10, 64)
+	view, err := g.openView(ctx, request, version)
+	if err != nil {
+		return nil, err
+	}
+	entry, err := view.Version.GetEntry(ctx, index)
+	if err != nil {
+		return nil, err
+	}
+	return view.ReadBatch(ctx, client.Batch{Entry: entry}, nil)
+}
+
+// openView returns the view that the request's path names.
+func (g *gateway) openView(ctx context.Context, request *http.Request, number int64) (*client.View, error) {
+	key := viewKey{number, request.PathValue("table"), client.ViewKind(request.PathValue("view"))}
+	if cached, isCached := g.views.Get(key); isCached {
+		return cached, nil
+	}
+	version, err := g.pool.OpenVersion(ctx, number)
+	if err != nil {
+		return nil, err
+	}
+	view, err := version.OpenView(ctx, key.table, key.kind)
+	if err == nil {
+		g.views.Add(key, view)
+	}
+	return view, err
+}

@@ -1,0 +1,156 @@
+package gateway
+
+import (
+	"encoding/json"
+	"net/http"
+	"strconv"
+	"time"
+
+	"cirrus.example/cirrus/client"
+	"cirrus.example/cirrus/internal/protocol"
+	"cirrus.example/cirrus/internal/rpc"
+	"cirrus.example/cirrus/internal/schema"
+)
+
+// shareName is the only Delta Sharing share. Its schemas are the two views.
+const shareName = "cirrus"
+
+var sparkTypes = map[schema.Type]string{
+	schema.TypeInteger: "long", schema.TypeFloat: "double", schema.TypeCategory: "string", schema.TypeImage: "binary",
+}
+
+type object = map[string]any
+
+// sharingHandler returns the lines of a newline-delimited JSON response.
+type sharingHandler func(header http.Header, request *http.Request) ([]object, error)
+
+func (g *gateway) addSharingRoutes(router *http.ServeMux) {
+	const share, table = "/shares/" + shareName, "/shares/" + shareName + "/schemas/{view}/tables/{table}"
+	for pattern, handler := range map[string]sharingHandler{
+		"GET /shares":                             listItems(object{"name": shareName}),
+		"GET " + share + "/schemas":               listItems(describeView(client.ViewConsensus), describeView(client.ViewPublished)),
+		"GET " + share + "/all-tables":            g.listTables,
+		"GET " + share + "/schemas/{view}/tables": g.listTables,
+		"GET " + table + "/version":               g.queryTable,
+		"GET " + table + "/metadata":              g.queryTable,
+		"POST " + table + "/query":                g.queryTable,
+	} {
+		router.Handle(pattern, http.MaxBytesHandler(g.adaptSharingHandler(handler), rpc.MaxRequestSize))
+	}
+}
+
+func (g *gateway) adaptSharingHandler(handler sharingHandler) rpc.RouteHandler {
+	return func(writer http.ResponseWriter, request *http.Request, _ protocol.Peer) error {
+		if !g.token.IsBearerOf(request) {
+			return protocol.NewError(protocol.CodeForbidden, "the bearer token is not the one in %s", TokenFile)
+		}
+		writer.Header().Set("Content-Type", "application/json; charset=utf-8")
+		lines, err := handler(writer.Header(), request)
+		for _, line := range lines {
+			_ = json.NewEncoder(writer).Encode(line) // This fails only if the caller has disconnected.
+		}
+		return err
+	}
+}
+
+func describeView(kind client.ViewKind) object { return object{"name": kind, "share": shareName} }
+
+func listItems(items ...object) sharingHandler {
+	return func(http.Header, *http.Request) ([]object, error) { return []object{{"items": items}}, nil }
+}
+
+func (g *gateway) listTables(_ http.Header, request *http.Request) ([]object, error) {
+	tables, err := g.pool.ListTables(request.Context())
+	if err != nil {
+		return nil, err
+	}
+	items := []object{}
+	for _, kind := range []client.ViewKind{client.ViewConsensus, client.ViewPublished} {
+		for _, table := range tables {
+			if requested := request.PathValue("view"); requested == "" || requested == string(kind) {
+				items = append(items, object{"name": table, "schema": kind, "share": shareName})
+			}
+		}
+	}
+	return []object{{"items": items}}, nil
+}
+
+// resolveVersion refuses the selectors that would otherwise silently read the latest version.
+func (g *gateway) resolveVersion(request *http.Request) (int64, error) {
+	var query struct {
+		Version                    *int64
+		Timestamp, StartingVersion any
+	}
+	if request.Method == http.MethodPost {
+		if err := json.NewDecoder(request.Body).Decode(&query); err != nil {
+			return 0, protocol.NewError(protocol.CodeInvalid, "decode query: %v", err)
+		}
+	}
+	if query.Timestamp != nil || query.StartingVersion != nil || request.URL.Query().Has("startingTimestamp") {
+		return 0, protocol.NewError(protocol.CodeInvalid, "timestamps and change feeds are not supported; select a version")
+	}
+	if query.Version != nil {
+		return *query.Version, nil
+	}
+	latest, err := g.pool.GetLatest(request.Context())
+	if err != nil {
+		return 0, err
+	}
+	return latest.Number, nil
+}
+
+// queryTable answers with the metadata, and for a POST also with the files.
+func (g *gateway) queryTable(header http.Header, request *http.Request) ([]object, error) {
+	number, err := g.resolveVersion(request)
+	if err != nil {
+		return nil, err
+	}
+	view, err := g.openView(request.Context(), request, number)
+	if err != nil {
+		return nil, err
+	}
+	schemaDocument, err := json.Marshal(convertSchema(view))
+	if err != nil {
+		return nil, err
+	}
+	header.Set("Content-Type", "application/x-ndjson; charset=utf-8")
+	header.Set("Delta-Table-Version", strconv.FormatInt(number, 10))
+	lines := []object{{"protocol": object{"minReaderVersion": 1}}, {"metaData": object{
+		"id":     g.pool.GetPoolID() + "/" + string(view.Kind) + "/" + view.Table,
+		"format": object{"provider": "parquet"}, "schemaString": string(schemaDocument), "partitionColumns": []string{},
+	}}}
+	if request.Method != http.MethodPost {
+		return lines, nil
+	}
+	signer := Signer{"http://" + request.Host, g.token, time.Now().Add(DefaultURLLifetime)}
+	if request.TLS != nil {
+		signer.BaseURL = "https://" + request.Host
+	}
+	for batch, err := range view.ListBatches(request.Context()) {
+		if err != nil {
+			return nil, err
+		}
+		size, err := view.GetFileSize(request.Context(), batch)
+		if err != nil {
+			return nil, err
+		}
+		lines = append(lines, object{"file": object{
+			"url": signer.SignURL(view, batch), "id": view.GetFileName(batch), "partitionValues": object{}, "size": size,
+		}})
+	}
+	return lines, nil
+}
+
+func convertSchema(view *client.View) object {
+	var fields []object
+	addField := func(name string, sparkType any) {
+		fields = append(fields, object{"name": name, "type": sparkType, "nullable": true, "metadata": object{}})
+	}
+	for _, column := range view.Schema.Columns {
+		addField(column.Name, sparkTypes[column.Type])
+	}
+	if view.Kind == client.ViewConsensus {
+		addField(schema.ProbabilitiesColumn, object{"type": "array", "elementType": "float", "containsNull": false})
+	}
+	return object{"type": "struct", "fields": fields}
+}

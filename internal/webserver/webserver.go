@@ -1,0 +1,90 @@
+// Package webserver serves callers that hold no alliance certificate, such as browsers and
+// query engines. They authenticate with a token, and connect over TLS unless they are local.
+package webserver
+
+import (
+	"context"
+	"crypto/rand"
+	"crypto/subtle"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"io/fs"
+	"net"
+	"net/http"
+	"os"
+	"strings"
+
+	"cirrus.example/cirrus/internal/durable"
+	"cirrus.example/cirrus/internal/rpc"
+)
+
+const minTokenLength = 20
+
+// Config is the address and the TLS files of a server.
+type Config struct{ Address, CertificatePath, KeyPath string }
+
+// Listener is an open port.
+type Listener struct {
+	// URL is the scheme and the bound address.
+	URL string
+
+	listener  net.Listener
+	tlsConfig *tls.Config
+}
+
+// Listen opens the port. It refuses to expose tokens and data in plaintext to other machines.
+func (c Config) Listen() (*Listener, error) {
+	opened, scheme := new(Listener), "http"
+	if c.CertificatePath != "" {
+		certificate, err := tls.LoadX509KeyPair(c.CertificatePath, c.KeyPath)
+		if err != nil {
+			return nil, fmt.Errorf("load --tls-certificate and --tls-key: %w", err)
+		}
+		opened.tlsConfig, scheme = &tls.Config{Certificates: []tls.Certificate{certificate}}, "https"
+	}
+	address, err := net.ResolveTCPAddr("tcp", c.Address)
+	if err != nil {
+		return nil, err
+	}
+	if opened.tlsConfig == nil && !address.IP.IsLoopback() {
+		return nil, fmt.Errorf("%s is reachable from other machines, so it requires --tls-certificate and --tls-key", c.Address)
+	}
+	if opened.listener, err = net.ListenTCP("tcp", address); err != nil {
+		return nil, err
+	}
+	opened.URL = scheme + "://" + opened.listener.Addr().String()
+	return opened, nil
+}
+
+// Serve answers requests until ctx ends, and closes the listener.
+func (l *Listener) Serve(ctx context.Context, handler http.Handler) error {
+	return rpc.Serve(ctx, l.listener, l.tlsConfig, handler)
+}
+
+// Token is the secret that grants access to a server.
+type Token string
+
+// LoadToken reads the token in the file at path, which it creates if necessary.
+func LoadToken(path string) (Token, error) {
+	content, err := os.ReadFile(path)
+	if errors.Is(err, fs.ErrNotExist) {
+		content = []byte(rand.Text())
+		err = durable.WriteFile(path, content)
+	}
+	token := Token(strings.TrimSpace(string(content)))
+	if err == nil && len(token) < minTokenLength {
+		err = fmt.Errorf("the token in %s has fewer than %d characters; delete the file to get a new one", path, minTokenLength)
+	}
+	return token, err
+}
+
+// Equal compares the token with candidate in constant time.
+func (t Token) Equal(candidate string) bool {
+	return subtle.ConstantTimeCompare([]byte(t), []byte(candidate)) == 1
+}
+
+// IsBearerOf reports whether request presents the token in its Authorization header.
+func (t Token) IsBearerOf(request *http.Request) bool {
+	return t.Equal(strings.TrimPrefix(request.Header.Get("Authorization"), "Bearer "))
+}
