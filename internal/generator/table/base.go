@@ -10,8 +10,12 @@ import (
 	"cirrus.example/cirrus/internal/schema"
 )
 
-// maxGroupCount is the resolution at which a numeric column's distribution is mainly measured.
-const maxGroupCount = 32
+const (
+	// maxGroupCount is the resolution at which a numeric column's distribution is mainly measured.
+	maxGroupCount = 32
+	// codeShareRatio is the budget of a column's histogram of codes over that of its groups.
+	codeShareRatio = 0.25
+)
 
 // histogram is the released distribution of one column.
 type histogram struct {
@@ -57,7 +61,7 @@ func measureHistograms(data *dataset.Dataset, weights *dp.Weights, accountant *d
 		// This exponent minimizes the sum of the histograms' L1 errors.
 		groupShares[index] = math.Pow(float64(min(groupCount, maxGroupCount)), 2.0/3)
 		if groupCount < codeCount {
-			codeShares[index] = tune("fine", 0.25) * groupShares[index]
+			codeShares[index] = codeShareRatio * groupShares[index]
 		}
 	}
 	shareSum := floats.Sum(groupShares) + floats.Sum(codeShares)

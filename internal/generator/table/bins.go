@@ -7,6 +7,13 @@ import (
 	"cirrus.example/cirrus/internal/schema"
 )
 
+// The most bins of each stage. A numeric column may also have a bin for missing values, in which
+// case its first stage says only whether the test was done.
+var (
+	numericBinCounts  = []int{1, 3, 8, 24}
+	categoryBinCounts = []int{3, 8, 64}
+)
+
 // binnedColumn groups a column's codes into nested bins. Every bin is a run of codes in order,
 // and every stage splits bins of the previous stage.
 type binnedColumn struct {
@@ -57,7 +64,7 @@ func (c *binnedColumn) addStage(starts []int) {
 func (c *binnedColumn) splitCategories(minimumMass float64) {
 	slices.SortStableFunc(c.order, func(a, b byte) int { return cmp.Compare(c.base[b], c.base[a]) })
 	starts := []int{0, 1}
-	for _, binCount := range tuneList("catbins", 3, 8, 64) {
+	for _, binCount := range categoryBinCounts {
 		for len(starts) < min(binCount, len(c.order)) && c.base[c.order[len(starts)-1]] > minimumMass &&
 			c.sumMass(len(starts), len(c.order)) > minimumMass {
 			starts = append(starts, len(starts))
@@ -72,7 +79,7 @@ func (c *binnedColumn) splitNumbers(minimumMass float64) {
 	positions := computePositions(c.base[:levelCount])
 	c.hasMissingBin = c.base[levelCount] > minimumMass
 	starts := []int{0, levelCount}
-	for _, binCount := range tuneList("numbins", 1, 3, 8, 24) {
+	for _, binCount := range numericBinCounts {
 		for len(starts) <= binCount {
 			split := findBestSplit(c.base, positions, starts, minimumMass)
 			if split == 0 {
@@ -89,7 +96,7 @@ func (c *binnedColumn) splitNumbers(minimumMass float64) {
 	}
 }
 
-// computePositions averages each level's quantile and its position in the 1% to 99% range.
+// computePositions adds each level's quantile to a multiple of its position in the 1% to 99% range.
 // Quantiles alone would merge the tails, which is where abnormal results are.
 func computePositions(masses []float64) []float64 {
 	total := 0.0
@@ -109,7 +116,7 @@ func computePositions(masses []float64) []float64 {
 		}
 	}
 	for level := range positions {
-		positions[level] += tune("beta", 4) * min(1.25, max(-0.25, float64(level-low)/float64(high-low+1)))
+		positions[level] += 4 * min(1.25, max(-0.25, float64(level-low)/float64(high-low+1)))
 	}
 	return positions
 }

@@ -9,8 +9,12 @@ import (
 	"cirrus.example/cirrus/internal/parallel"
 )
 
-// maxFamilyCellCount bounds the memory of the true counts, at 8 bytes a cell.
-const maxFamilyCellCount = 32 << 20
+const (
+	// maxFamilyCellCount bounds the true counts that include the label, at 8 bytes a cell.
+	maxFamilyCellCount = 32 << 20
+	// cellCost is the least error per cell, as a fraction of all rows, that justifies a larger model.
+	cellCost = 1e-4
+)
 
 // family is the contingency table of two columns at their finest stages, and usually the label.
 // Every candidate marginal is a coarsening of one family.
@@ -116,20 +120,17 @@ type cellPair struct{ actual, estimate int64 }
 
 var cellBufferPool = sync.Pool{New: func() any { return new([]cellPair) }}
 
-// computeScores returns each candidate's private score: the L1 error of the model's marginal,
-// less the error that measurement noise and the estimate's own sampling would leave.
+// computeScores returns each candidate's private score: the L1 error of the marginal of
+// sampledBins, less the error that a measurement with noise sigma would leave.
 //
 // Only Σ|actual - estimate| depends on private data. It is computed in integers, and one patient
 // moves it by at most the sum of that patient's weights.
-func (c *candidateSet) computeScores(m *model, seed [32]byte, sampleCount int, cellPenalty float64) []int64 {
-	bins := m.sampleBins(seed, sampleCount)
-	sampleWeight := m.rowCount * dp.RowWeight / float64(sampleCount)
-	squaredPenalty := math.Pow(cellPenalty*dp.RowWeight, 2)
-	varianceScale := 2 / math.Pi * (sampleWeight + tune("datanoise", 1)*dp.RowWeight)
-	knee := 1 + tune("knee", 5)*cellPenalty*dp.RowWeight
-	low := 1 + tune("low", .05)*(knee-1)
+func (c *candidateSet) computeScores(sampledBins [][]byte, rowCount, sigma float64) []int64 {
+	sampleCount := len(sampledBins[0])
+	sampleWeight := rowCount * dp.RowWeight / float64(sampleCount)
+	noise := math.Hypot(sigma/2, cellCost*rowCount) * dp.RowWeight
 	scores := make([]int64, len(c.scopes))
-	c.countFamilies(bins, slices.Repeat([]uint32{1}, sampleCount), func(f *family, sampledCounts []int64) {
+	c.countFamilies(sampledBins, slices.Repeat([]uint32{1}, sampleCount), func(f *family, sampledCounts []int64) {
 		buffer := cellBufferPool.Get().(*[]cellPair)
 		defer cellBufferPool.Put(buffer)
 		*buffer = slices.Grow((*buffer)[:0], 3*len(f.counts))[:3*len(f.counts)]
@@ -141,15 +142,19 @@ func (c *candidateSet) computeScores(m *model, seed [32]byte, sampleCount int, c
 			distance, penalty := int64(0), 0.0
 			for _, cell := range cells {
 				distance += max(cell.actual-cell.estimate, cell.estimate-cell.actual)
-				penalty += math.Sqrt(squaredPenalty*(float64(cell.estimate)+low)/(float64(cell.estimate)+knee) + varianceScale*float64(cell.estimate))
-			}
-			if c.scopes[candidate].getStage(m.labelIndex) > 0 {
-				penalty *= tune("lpen", 1)
+				penalty += estimateResidualError(float64(cell.estimate), noise, sampleWeight+dp.RowWeight)
 			}
 			scores[candidate] = distance - int64(penalty)
 		})
 	})
 	return scores
+}
+
+// estimateResidualError returns the error that a cell keeps after it is measured. The prior removes
+// most noise from nearly empty cells. Sampling adds a variance of estimate·dispersion.
+func estimateResidualError(estimate, noise, dispersion float64) float64 {
+	keptFraction := (estimate + noise/4) / (estimate + 5*noise)
+	return math.Sqrt(keptFraction*noise*noise + 2/math.Pi*estimate*dispersion)
 }
 
 // visitCoarsenings passes the table of each of the family's candidates to visit. It derives each

@@ -12,6 +12,8 @@ import (
 const (
 	classCountShare  = 0.01
 	maxClassPriority = 16
+	// minPriorityLimit is the smallest gain that is worth classCountShare.
+	minPriorityLimit = 4
 	// targetSignalToNoise is the ratio of a class's count to its noise above which more weight
 	// would add bias and little accuracy.
 	targetSignalToNoise = 150
@@ -24,8 +26,8 @@ const (
 // weight. The second result then holds the released class counts without that bias; else it is nil.
 func weighRows(data *dataset.Dataset, accountant *dp.Accountant) (*dp.Weights, []float64) {
 	weights, labels := dp.WeighRows(data, nil), data.Labels()
-	priorityLimit := float64(min(data.Schema.RowBound()/2, int(tune("priority", maxClassPriority))))
-	if priorityLimit < 4 {
+	priorityLimit := float64(min(data.Schema.RowBound()/2, maxClassPriority))
+	if priorityLimit < minPriorityLimit {
 		return weights, nil
 	}
 	counts := accountant.ReleaseHistogram("classes", weights, data.Schema.ClassCount(),

@@ -8,6 +8,14 @@ import (
 	"gonum.org/v1/gonum/mat"
 )
 
+const (
+	// countFloor, in units of the noise, keeps every group possible, so later measurements can raise it.
+	countFloor = 0.02
+	// curvatureScale is the typical second difference of a log density over adjacent groups.
+	curvatureScale          = 0.6
+	smoothingIterationCount = 40
+)
+
 // estimateProbabilities returns the probability of each code.
 func (h *histogram) estimateProbabilities(rowCount float64, isNumeric bool) []float64 {
 	counts, sigma := slices.Clone(h.groups.Values), h.groups.Sigma
@@ -20,14 +28,13 @@ func (h *histogram) estimateProbabilities(rowCount float64, isNumeric bool) []fl
 			counts[group] += weight * (floats.Sum(h.codes.Values[start:end]) - counts[group])
 		}
 	}
-	if missing := len(counts) - 1; isNumeric && tune("tau", .6) > 0 {
+	if missing := len(counts) - 1; isNumeric {
 		smoothCounts(counts[:missing], widths, sigma)
-	}
-	if !isNumeric && tune("catshrink", 1) > 0 {
+	} else {
 		shrinkSmallCounts(counts, sigma)
 	}
 	projectToSimplex(counts, rowCount)
-	floats.AddConst(tune("floor", .02)*sigma, counts)
+	floats.AddConst(countFloor*sigma, counts)
 
 	probabilities := make([]float64, h.starts[len(counts)])
 	for group, count := range counts {
@@ -53,10 +60,10 @@ func smoothCounts(counts, widths []float64, sigma float64) {
 	}
 	logDensities := make([]float64, size)
 	for index, count := range counts {
-		logDensities[index] = math.Log(max(count, tune("init", 1)*sigma) / widths[index])
+		logDensities[index] = math.Log(max(count, sigma) / widths[index])
 	}
 	stencil := [3]float64{1, -2, 1}
-	for range 40 {
+	for range smoothingIterationCount {
 		hessian, gradient := mat.NewSymBandDense(size, 2, nil), make([]float64, size)
 		for index, count := range counts {
 			fitted := widths[index] * math.Exp(logDensities[index]) / sigma
@@ -65,7 +72,7 @@ func smoothCounts(counts, widths []float64, sigma float64) {
 		}
 		for first := range size - 2 {
 			curvature := floats.Dot(stencil[:], logDensities[first:first+3])
-			weight := tune("nu", 2) / (tune("tau", .6)*tune("tau", .6) + curvature*curvature)
+			weight := 2 / (curvatureScale*curvatureScale + curvature*curvature)
 			for row, coefficient := range stencil {
 				gradient[first+row] += weight * coefficient * curvature
 				for column := row; column < len(stencil); column++ {

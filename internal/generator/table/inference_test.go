@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+	"gonum.org/v1/gonum/diff/fd"
 	"gonum.org/v1/gonum/floats"
 
 	"cirrus.example/cirrus/internal/dp"
@@ -128,4 +129,19 @@ func TestEligibilityDoesNotDependOnEarlierQueries(t *testing.T) {
 		}
 	}
 	require.Len(t, answerCounts, 2, "the cell limit must exclude some candidates, and not all")
+}
+
+func TestLossGradientMatchesFiniteDifferences(t *testing.T) {
+	source := buildLoopyModel()
+	m := &model{domain: source.domain, labelIndex: classColumn, rowCount: 100, ridgeScale: 1000}
+	var point []float64
+	for _, f := range source.factors {
+		m.addMeasurement(f.scope, dp.Noisy{Values: f.values, Sigma: 1})
+		point = append(point, f.values...)
+	}
+	m.fit(0)
+	gradient, unusedGradient, preconditioner := make([]float64, len(point)), make([]float64, len(point)), make([]float64, len(point))
+	m.evaluateLoss(point, gradient, preconditioner)
+	evaluate := func(point []float64) float64 { return m.evaluateLoss(point, unusedGradient, preconditioner) }
+	require.InDeltaSlice(t, fd.Gradient(nil, evaluate, point, &fd.Settings{Formula: fd.Central}), gradient, 1e-6)
 }

@@ -52,15 +52,6 @@ func (m *model) addMeasurement(s scope, counts dp.Noisy) *factor {
 	return f
 }
 
-// isLabelPair reports whether s consists of the label and one other column.
-func (m *model) isLabelPair(s *scope) bool {
-	axisCount := 0
-	for range s.iterateAxes() {
-		axisCount++
-	}
-	return axisCount == 2 && s.getStage(m.labelIndex) > 0
-}
-
 func (m *model) findFactor(s scope) *factor {
 	if index := slices.IndexFunc(m.factors, func(f *factor) bool { return f.scope == s }); index >= 0 {
 		return m.factors[index]
@@ -69,8 +60,8 @@ func (m *model) findFactor(s scope) *factor {
 }
 
 // fit minimizes log Z - Σ parameters·observed + penalty, starting from the current parameters.
-// This convex problem is the dual of matching the marginals in least squares while staying close,
-// in relative entropy, to independent columns.
+// This convex problem is the dual of matching the marginals in weighted least squares while
+// staying close, in relative entropy, to independent columns.
 func (m *model) fit(iterationCount int) {
 	var point []float64
 	tensors := make([]*tensor, len(m.factors))
@@ -78,7 +69,7 @@ func (m *model) fit(iterationCount int) {
 		tensors[index], point = f.tensor, append(point, f.parameters...)
 	}
 	m.tree = m.domain.newJunctionTree(tensors)
-	minimize(m.evaluateLoss, point, iterationCount, tune("tol", 0))
+	minimize(m.evaluateLoss, point, iterationCount)
 }
 
 func (m *model) evaluateLoss(point, gradient, preconditioner []float64) (loss float64) {

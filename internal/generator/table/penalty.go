@@ -6,6 +6,15 @@ import (
 	"gonum.org/v1/gonum/floats"
 )
 
+// The weights of the penalty's terms, in units of a typical measurement's noise.
+const (
+	ridgeWeight     = 0.7
+	roughnessWeight = 0.1
+	// Classes differ more in one column than in the interaction of two.
+	pairDeviationWeight, tripleDeviationWeight = 1.2, 3
+	deviationRoughnessWeight                   = 0.5
+)
+
 // penalty is the prior on one factor's parameters, as a quadratic form.
 //
 // A factor that includes the label is split into its mean over the classes and each class's
@@ -25,7 +34,7 @@ type penalty struct {
 }
 
 func (m *model) newPenalty(s scope) *penalty {
-	p := &penalty{neighbors: m.domain.listNeighbors(s), meanWeight: tune("ridge", .7), roughnessWeight: tune("s1", .1)}
+	p := &penalty{neighbors: m.domain.listNeighbors(s), meanWeight: ridgeWeight, roughnessWeight: roughnessWeight}
 	p.curvature = p.meanWeight + 2*p.roughnessWeight
 	label := axis{m.labelIndex, s.getStage(m.labelIndex)}
 	if label.stage == 0 || s == newScope(label) {
@@ -35,9 +44,9 @@ func (m *model) newPenalty(s scope) *penalty {
 	p.classStride = int(m.domain.mapCells([]axis{label}, &s)[1])
 	p.deviations = make([]float64, int(m.domain.countCells(&s)))
 	p.meanWeight /= floats.Dot(p.classMasses, p.classMasses)
-	p.deviationWeight, p.roughnessWeight = tune("lridge", 1.2), tune("ls1", .5)
+	p.deviationWeight, p.roughnessWeight = pairDeviationWeight, deviationRoughnessWeight
 	if len(slices.Collect(s.iterateAxes())) > 2 {
-		p.deviationWeight, p.roughnessWeight = tune("tridge", 3), tune("ts1", .5)
+		p.deviationWeight = tripleDeviationWeight
 	}
 	p.curvature = p.meanWeight + p.deviationWeight + p.roughnessWeight
 	return p

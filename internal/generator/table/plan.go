@@ -10,24 +10,24 @@ type plan struct {
 	sampleCount int
 	// cellLimit bounds the junction tree, and so the time of a fit and the size of a generator.
 	cellLimit float64
-	// cellCost is the least error per cell, as a fraction of all rows, that justifies a marginal.
-	cellCost float64
 }
 
 // newPlan scales the work with signalToNoise: the row count over the noise of one histogram that
 // has the whole budget. Noisy data supports few marginals, so its fits are also cheap.
 func newPlan(signalToNoise float64, columnCount int) plan {
-	quality := signalToNoise / 6000
+	// The scale is 1 for 35,000 one-row patients at epsilon 1.
+	scale := signalToNoise / 6000
 	clamp := func(value, low, high float64) float64 { return min(max(value, low), high) }
-	selectionsPerColumn := clamp(tune("picks", 3)*math.Pow(quality, tune("pickexp", .5)), 0.6, tune("maxpicks", 8))
-	selectionsPerRound := max(1, math.Round(tune("perround", .3)*float64(columnCount)))
+	width := float64(columnCount)
+	selectionCount := clamp(3.3*math.Sqrt(scale), 0.6, 8) * width
+	// Fewer selections per round choose better, but each round scores every pair of columns.
+	selectionsPerRound := max(1, math.Round(min(0.3, width/100)*width))
 	return plan{
-		roundCount:          int(math.Ceil(selectionsPerColumn * float64(columnCount) / selectionsPerRound)),
+		roundCount:          int(math.Ceil(selectionCount / selectionsPerRound)),
 		selectionsPerRound:  int(selectionsPerRound),
-		roundIterationCount: int(tune("iters", 30)),
-		finalIterationCount: int(tune("final", 300)),
-		sampleCount:         int(clamp(tune("samples", 40000)*quality, 5000, 200_000)),
-		cellLimit:           clamp(tune("cap", 2e5)*quality, 10_000, tune("maxcap", 1e6)),
-		cellCost:            tune("cellcost", .0001),
+		roundIterationCount: int(clamp(45*scale, 20, 45)),
+		finalIterationCount: int(clamp(300*scale, 100, 300)),
+		sampleCount:         int(clamp(40_000*scale, 5000, 200_000)),
+		cellLimit:           clamp(300_000*scale*math.Sqrt(scale), 10_000, 1_000_000),
 	}
 }

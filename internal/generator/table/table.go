@@ -2,7 +2,7 @@
 //
 // It follows the select, measure and fit loop of AIM (McKenna et al., 2022) over nested bins:
 // a dependency between two columns is measured at whichever resolution the budget can afford.
-// Only fit.go, base.go and candidates.go touch private data.
+// Only fit.go, classes.go, base.go and candidates.go touch private data.
 package table
 
 import (

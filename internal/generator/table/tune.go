@@ -1,4 +1,0 @@
-package table
-
-func tune(_ string, v float64) float64  { return v }
-func tuneList(_ string, v ...int) []int { return v }
