@@ -22,6 +22,8 @@ type Message struct {
 	PollReply   *PollReply      `cbor:"6,keyasint,omitempty"`
 	CopyRequest *CopyRequest    `cbor:"7,keyasint,omitempty"`
 	CopyChunk   *CopyChunk      `cbor:"8,keyasint,omitempty"`
+	// Committed is a former member's answer to a candidate that has not applied its removal.
+	Committed *Position `cbor:"9,keyasint,omitempty"`
 }
 
 // Poll asks for a peer's log position and, if the peer leads, for a barrier.

@@ -157,6 +157,8 @@ func (n *Node) Receive(message *Message) {
 	switch {
 	case message.Raft != nil && n.raft != nil:
 		n.receiveRaft(sender, message)
+	case message.Committed != nil && n.raft != nil:
+		n.commitThrough(*message.Committed)
 	case message.Poll != nil:
 		n.answerPoll(message)
 	case message.PollReply != nil && n.poll != nil:

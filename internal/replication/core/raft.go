@@ -68,6 +68,9 @@ func (n *Node) receiveRaft(sender *peer, envelope *Message) {
 			return
 		}
 		sender.candidateIncarnation = envelope.Incarnation
+		if n.isRemoved(n.config.Self.Name) {
+			n.sendMessage(sender.Address, &Message{Committed: new(n.log.metadata.Applied)})
+		}
 	case raftpb.MsgSnap:
 		n.Flush()
 		if start := message.GetSnapshot().GetMetadata(); start.GetIndex() > n.log.metadata.Commit {

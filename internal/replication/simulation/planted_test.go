@@ -26,6 +26,7 @@ var plantedBugs = []struct{ name, file, original, replacement string }{
 	{"lost majority ignored", "recovery.go", " || summary.isMajorityLost:", ":"},
 	{"no vote for self", "raft.go", "term), n.id", "term), raft.None"},
 	{"vote counts for any incarnation", "raft.go", "envelope.ReplyTo = receiver.candidateIncarnation", ""},
+	{"former member's commit ignored", "node.go", "n.commitThrough(*message.Committed)", ""},
 	{"log not synced", "raft.go", "n.log.update(ready.MustSync,", "n.log.update(false,"},
 	{"read without a quorum", "leader.go", "n.leadership.queuedReads = append(n.leadership.queuedReads, finish)", "finish(nil)"},
 	{"unknown outcome reported as a refusal", "leader.go", "protocol.CodeOutcomeUnknown", "protocol.CodeNotLeader"},

@@ -15,11 +15,13 @@ import (
 type script struct {
 	*cluster
 	t *testing.T
+	// dropsCommitted loses every Message.Committed.
+	dropsCommitted bool
 }
 
 // runScript runs steps on a recovered group that host 1 leads.
 func runScript(t *testing.T, size int, steps func(s script)) {
-	s := script{newCluster(1, size, newRegisterWorkload), t}
+	s := script{cluster: newCluster(1, size, newRegisterWorkload), t: t}
 	s.retainedEntryCount, s.chunkSize = 4, 512
 	require.NoError(t, catchViolation(func() {
 		var numbers []int
@@ -57,8 +59,9 @@ func (s script) takePackets(senders, receivers []int) (taken []packet) {
 
 func (s script) deliverPackets(packets []packet) {
 	for _, received := range packets {
-		h := s.byName[received.to]
-		s.runOnHost(h, func() { h.node.Receive(received.message) })
+		if h := s.byName[received.to]; !s.dropsCommitted || received.message.Committed == nil {
+			s.runOnHost(h, func() { h.node.Receive(received.message) })
+		}
 	}
 }
 
@@ -254,6 +257,36 @@ func TestLaggingFollowerCopiesTheStateWhileTheQuorumNeedsIt(t *testing.T) {
 		require.Equal(t, 1, s.eventCounts["snapshot installed"])
 		require.Len(t, s.history.appliedIDs, 51)
 		require.True(t, s.hasEveryCommand(3))
+	})
+}
+
+// Host 2 commits its own removal, which it inherited, and then holds an entry that host 1 loses.
+func TestSoleSurvivorLearnsOfTheRemovalFromTheFormerMember(t *testing.T) {
+	runScript(t, 2, func(s script) {
+		survivor := s.hosts[0]
+		s.runOnHost(survivor, func() { survivor.node.RemoveMember(s.hosts[1].self.Name, func(error) {}) })
+		s.deliverFrom(1, 2)
+		s.runTicks(100, 1)
+		s.dropPackets()
+		s.winPreVote(2, 1)
+		s.deliverRoundTrip(2, 1)
+		s.deliverRoundTrip(2, 1)
+		require.Len(t, s.history.members, 1)
+		s.dropPackets()
+
+		s.dropsCommitted = true
+		s.winPreVote(1, 2)
+		s.deliverFrom(1, 2)
+		syncedContent := survivor.disk.Clone()
+		s.deliverFrom(2, 1)
+		delayedEntry := s.takePackets([]int{1}, []int{2})
+		s.replaceDisk(survivor, syncedContent) // It sent its first entry as leader before the sync.
+		s.startHost(survivor)
+		s.deliverAmong(1, 2)
+		s.deliverPackets(delayedEntry)
+		s.dropsCommitted = false
+		s.runTicks(100, 1, 2)
+		require.True(t, s.isLeader(1))
 	})
 }
 
