@@ -11,6 +11,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"cirrus.example/cirrus/internal/dp/budget"
+	"cirrus.example/cirrus/internal/monitor"
 	"cirrus.example/cirrus/internal/pki"
 	"cirrus.example/cirrus/internal/protocol"
 	"cirrus.example/cirrus/internal/rpc"
@@ -148,15 +149,7 @@ func (p *Process) IsServing(ctx context.Context) bool {
 		return false
 	}
 	defer operator.Close()
-	if p.Role == protocol.RoleStorage {
-		_, err := rpc.Call(ctx, operator, p.Address, protocol.GetStorageStatus, protocol.Empty{})
-		return err == nil
-	}
-	if _, err := rpc.Call(ctx, operator, p.Address, protocol.GetCheckpoint, protocol.CheckpointRequest{}); err != nil {
-		return false
-	}
-	leader, err := rpc.Call(ctx, operator, p.Address, protocol.WatchLeader, protocol.Leader{})
-	return err == nil && leader.Address != ""
+	return monitor.CheckNodeReadiness(ctx, operator, p.Role, p.Address) == nil
 }
 
 // WaitForCalibration waits until siteCount sites have calibrated table.

@@ -54,13 +54,16 @@ type checker struct {
 func FindViolations(h *history.History, clockSkew time.Duration) []Violation {
 	c := checker{h, map[Promise][]string{}}
 	c.checkCompleteness()
+	isComplete := len(c.violations[PromiseEvidence]) == 0
 	c.checkDurability()
 	c.checkBudgets()
 	c.checkReleaseIDs()
 	c.checkVersions()
 	c.checkLatest(clockSkew)
 	c.checkScreening()
-	c.checkVerdicts()
+	if len(c.Panels) > 0 || isComplete {
+		c.checkVerdicts()
+	}
 
 	violations := []Violation{}
 	for _, promise := range slices.Sorted(maps.Keys(c.violations)) {

@@ -85,7 +85,12 @@ func (r *runner) uploadDirectly(ctx context.Context, publisher *site, attempt hi
 		return protocol.Release{}, err
 	}
 	seed := digest.Sum(codec.Marshal([]any{attempt.ReleaseKey, attempt.IsConflict}))
-	rows := sampler.Sample(seed, r.Workload.Publish.RowsPerBatch)
+	rowCount := r.Workload.Publish.RowsPerBatch
+	if attempt.IsConflict {
+		// A site takes any release with the requested generator and row count for its own retry.
+		rowCount--
+	}
+	rows := sampler.Sample(seed, rowCount)
 	switch colluders, poisonSeed := r.Workload.Colluders, binary.LittleEndian.Uint64(seed[:]); {
 	case !publisher.isColluder:
 	case colluders.Attack == workload.AttackBackdoor:

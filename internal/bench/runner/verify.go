@@ -31,9 +31,10 @@ const (
 type verifier struct {
 	members
 	*recorder
-	recorded *history.History
-	run      *history.Run
-	auditor  *rpc.Client
+	recorded    *history.History
+	run         *history.Run
+	auditor     *rpc.Client
+	siteClients map[string]*rpc.Client
 	// directory is current, since nodes may have been replaced during the run.
 	directory *protocol.Directory
 }
@@ -47,7 +48,10 @@ func (r *runner) verifyRun(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	v := &verifier{members: r.members, recorder: r.recorder, recorded: recorded, run: r.run}
+	v := &verifier{members: r.members, recorder: r.recorder, recorded: recorded, run: r.run, siteClients: map[string]*rpc.Client{}}
+	for _, local := range r.sites {
+		v.siteClients[local.name] = local.exchange.RPC // A fault may have destroyed the keys on disk.
+	}
 	v.recordFinalReads(ctx, r.measureStorage(ctx), func() error { return r.stopStorageMinority(ctx) })
 	return nil
 }
@@ -73,12 +77,21 @@ func RepeatFinalReads(ctx context.Context, outputDirectory string) error {
 	if err != nil {
 		return err
 	}
-	v := &verifier{recorded: recorded, run: &recorded.Runs[0]}
+	v := &verifier{recorded: recorded, run: &recorded.Runs[0], siteClients: map[string]*rpc.Client{}}
 	if !v.run.IsExternal {
 		return fmt.Errorf("the run in %s had no --profile, so its cluster is no longer running", outputDirectory)
 	}
 	if v.members, err = openMembers(outputDirectory, v.run.Runner); err != nil {
 		return err
+	}
+	for _, recordedSite := range recorded.Sites {
+		identity, err := pki.LoadIdentity(v.cluster.GetProfileDirectory(recordedSite.Name))
+		if err != nil {
+			return err
+		}
+		identity.Proxy = "" // The proxies ended with the run.
+		v.siteClients[recordedSite.Name] = rpc.NewClient(identity)
+		defer v.siteClients[recordedSite.Name].Close()
 	}
 	if v.recorder, err = openRecorder(outputDirectory, v.run); err != nil {
 		return err
@@ -130,13 +143,7 @@ func (v *verifier) readLedger(ctx context.Context) error {
 
 // readSite removes from releaseIDs those whose state is final.
 func (v *verifier) readSite(ctx context.Context, name string, releaseIDs map[string]bool) error {
-	identity, err := pki.LoadIdentity(v.cluster.GetProfileDirectory(name))
-	if err != nil {
-		return err
-	}
-	identity.Proxy = ""
-	siteClient := rpc.NewClient(identity)
-	defer siteClient.Close()
+	siteClient := v.siteClients[name]
 	for releaseID := range releaseIDs {
 		release, err := v.readStatus(ctx, siteClient, protocol.ReleaseRequest{ReleaseID: releaseID})
 		if err != nil {

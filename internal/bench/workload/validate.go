@@ -58,7 +58,7 @@ func (w *Workload) validate() error {
 func (w *Workload) validatePublish() error {
 	publish := w.Publish
 	err := errors.Join(
-		checkRange("publish.rows_per_batch", publish.RowsPerBatch, 1, batch.MaxRowCount),
+		checkRange("publish.rows_per_batch", publish.RowsPerBatch, 2, batch.MaxRowCount),
 		checkRange("publish.site_zipf", publish.SiteZipf, 0, 10),
 		checkRange("publish.scan_fraction", publish.ScanFraction, 0, 1),
 		checkRange("publish.duplicate_fraction", publish.DuplicateFraction, 0, 1),
