@@ -74,7 +74,7 @@ func (n *Node) publishModel(ctx context.Context, table string, plan modelPlan, c
 		registration.SourceIndexes = append(registration.SourceIndexes, source.Index)
 	}
 	slices.Sort(registration.SourceIndexes)
-	err = n.storeFile(ctx, filecache.NewFile(model.Marshal()), func(ctx context.Context, layout protocol.Layout) error {
+	err = n.StoreFile(ctx, filecache.NewFile(model.Marshal()), func(ctx context.Context, layout protocol.Layout) error {
 		registration.Layout = layout
 		_, err := rpc.CallLeader(ctx, n.client, protocol.RegisterModel, registration)
 		return err

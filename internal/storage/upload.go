@@ -109,7 +109,7 @@ func (n *Node) publishBatch(ctx context.Context, manifest protocol.Signed[protoc
 	// Validators ask this node for the file as soon as the release is registered.
 	n.files.Add(file)
 	var release protocol.Release
-	return &release, n.storeFile(ctx, file, func(ctx context.Context, layout protocol.Layout) (err error) {
+	return &release, n.StoreFile(ctx, file, func(ctx context.Context, layout protocol.Layout) (err error) {
 		registration.Layout = layout
 		release, err = rpc.CallLeader(ctx, n.client, protocol.RegisterRelease, registration)
 		return err

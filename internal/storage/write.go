@@ -40,9 +40,9 @@ func (n *Node) planWrite() writePlan {
 	return plan
 }
 
-// storeFile makes file durable and passes its layout to register. It writes the file again if
+// StoreFile makes file durable and passes its layout to register. It writes the file again if
 // nodes fail meanwhile, or if the ledger finds the layout outdated.
-func (n *Node) storeFile(ctx context.Context, file filecache.File, register func(context.Context, protocol.Layout) error) (err error) {
+func (n *Node) StoreFile(ctx context.Context, file filecache.File, register func(context.Context, protocol.Layout) error) (err error) {
 	ctx, cancel := context.WithTimeout(ctx, storeTimeout)
 	defer cancel()
 	for attemptIndex := 0; attemptIndex < maxAttemptCount && ctx.Err() == nil; attemptIndex++ {

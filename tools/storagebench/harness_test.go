@@ -84,8 +84,10 @@ func runClients(b *testing.B, clientCount int, newOperation func(clientIndex int
 // exchange is five coordinators, five storage nodes, and sites that pass batches without reading them.
 type exchange struct {
 	*coordinatortest.Cluster
-	sites    []*coordinatortest.Site
-	template *batch.Batch
+	sites          []*coordinatortest.Site
+	nodes          []*storage.Node
+	template       *batch.Batch
+	stopValidators func()
 }
 
 func startExchange(b *testing.B, siteCount int, options storage.Options) *exchange {
@@ -93,10 +95,11 @@ func startExchange(b *testing.B, siteCount int, options storage.Options) *exchan
 	for index, member := range e.StorageNodes {
 		node, err := storage.Open(e.GetProfileDirectory(member.Name), options)
 		require.NoError(b, err)
+		e.nodes = append(e.nodes, node)
 		startServer(b, func(ctx context.Context) error { return node.Run(ctx, e.StorageListeners[index]) })
 	}
 	e.sites = e.AddSites(narrowSchema, siteCount)
-	e.StartValidators(e.sites, nil)
+	e.stopValidators = e.StartValidators(e.sites, nil)
 	for index := range 2*e.GetDirectory().ColluderCount + 1 {
 		release, err := e.newUploader(index)(-1-index, true)
 		require.NoError(b, err)

@@ -1,10 +1,9 @@
 package storagebench
 
 import (
-	"context"
 	"errors"
-	"net"
 	"net/http"
+	"net/http/httptest"
 	"os"
 	"path/filepath"
 	"testing"
@@ -41,13 +40,11 @@ func BenchmarkRead(b *testing.B) {
 			path := filepath.Join(directory, rpc.ExpandPath(protocol.FileRoute, fileDigest))
 			require.NoError(b, errors.Join(err, os.MkdirAll(filepath.Dir(path), 0o700), os.WriteFile(path, content, 0o600)))
 		}
-		listener, err := net.Listen("tcp", "127.0.0.1:0")
-		require.NoError(b, err)
-		config := e.OpenClient(e.StorageNodes[0].Name).Identity.NewServerTLSConfig()
-		startServer(b, func(ctx context.Context) error {
-			return rpc.Serve(ctx, listener, config, http.FileServer(http.Dir(directory)))
-		})
-		nodes.SetAddresses([]string{listener.Addr().String()})
+		server := httptest.NewUnstartedServer(http.FileServer(http.Dir(directory)))
+		server.TLS = e.OpenClient(e.StorageNodes[0].Name).Identity.NewServerTLSConfig()
+		server.StartTLS()
+		defer server.Close()
+		nodes.SetAddresses([]string{server.Listener.Addr().String()})
 		measureReads(b, nodes, digests)
 	})
 }

@@ -3,8 +3,11 @@ package storagebench
 import (
 	"bytes"
 	"context"
+	"encoding/binary"
+	"errors"
 	"fmt"
 	"net"
+	"net/http"
 	"net/url"
 	"path/filepath"
 	"testing"
@@ -17,15 +20,21 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"cirrus.example/cirrus/internal/batchfile"
+	"cirrus.example/cirrus/internal/digest"
+	"cirrus.example/cirrus/internal/ledger/ledgertest"
 	"cirrus.example/cirrus/internal/pki"
+	"cirrus.example/cirrus/internal/protocol"
+	"cirrus.example/cirrus/internal/rpc"
 	"cirrus.example/cirrus/internal/storage"
+	"cirrus.example/cirrus/internal/storage/filecache"
 )
 
-// BenchmarkWrite measures durable writes of a 0.5 MB file. The Cirrus figure also includes the
-// inspection, the Parquet encoding, the ledger and the panel's signed scores.
+// BenchmarkWrite measures durable writes of a 0.5 MB file. cirrus-publish adds the inspection,
+// the Parquet encoding and the panel's signed scores to cirrus-store.
 func BenchmarkWrite(b *testing.B) {
 	for _, clientCount := range []int{1, 16} {
-		b.Run(fmt.Sprintf("clients=%d/cirrus", clientCount), func(b *testing.B) {
+		b.Run(fmt.Sprintf("clients=%d/cirrus-store", clientCount), func(b *testing.B) { measureUnscreenedWrites(b, clientCount) })
+		b.Run(fmt.Sprintf("clients=%d/cirrus-publish", clientCount), func(b *testing.B) {
 			e := startExchange(b, 16, storage.Options{})
 			runClients(b, clientCount, func(clientIndex int) func(int) error {
 				upload := e.newUploader(clientIndex)
@@ -39,6 +48,62 @@ func BenchmarkWrite(b *testing.B) {
 		// Each client has its own bucket, and so its own Raft group, and each object is one message.
 		b.Run(fmt.Sprintf("clients=%d/nats-tuned", clientCount), func(b *testing.B) { measureNATSWrites(b, clientCount, clientCount, 768<<10) })
 	}
+}
+
+// measureUnscreenedWrites gives each storage node a second listener, whose handler does what an
+// upload does apart from screening: it hashes the body, stores it and registers a signed release.
+func measureUnscreenedWrites(b *testing.B, clientCount int) {
+	e := startExchange(b, 16, storage.Options{})
+	e.stopValidators()
+	addresses := make([]string, nodeCount)
+	for index := range addresses {
+		addresses[index] = serveUnscreenedWrites(b, e, index)
+	}
+	runClients(b, clientCount, func(clientIndex int) func(int) error {
+		site, file := e.sites[clientIndex], batchfile.Encode(e.template)
+		return func(number int) error {
+			binary.LittleEndian.PutUint64(file, uint64(number))
+			manifest := ledgertest.NewManifest(site.Name, site.Table, fmt.Sprint(number))
+			manifest.ContentDigest = digest.Sum(file)
+			header := http.Header{protocol.ManifestHeader: {rpc.EncodeHeader(protocol.Sign(site.SigningKey, manifest))}}
+			response, err := site.Client.Send(b.Context(), http.MethodPost, addresses[number%nodeCount], protocol.UploadRoute.Path, header, bytes.NewReader(file))
+			if err != nil {
+				return err
+			}
+			return rpc.ReadResponse(response, new(protocol.Release))
+		}
+	})
+}
+
+func serveUnscreenedWrites(b *testing.B, e *exchange, nodeIndex int) (address string) {
+	client, directory := e.OpenClient(e.StorageNodes[nodeIndex].Name), e.GetDirectory()
+	router := rpc.NewRouter(func(context.Context, protocol.Peer) error { return nil })
+	router.HandleRoute(http.MethodPost, protocol.UploadRoute, func(writer http.ResponseWriter, request *http.Request, _ protocol.Peer) error {
+		var manifest protocol.Signed[protocol.Manifest]
+		content := make([]byte, request.ContentLength)
+		if err := errors.Join(rpc.DecodeHeader(request.Header, protocol.ManifestHeader, &manifest), filecache.ReadBody(writer, request, content)); err != nil {
+			return err
+		}
+		return e.nodes[nodeIndex].StoreFile(request.Context(), filecache.NewFile(content), func(ctx context.Context, layout protocol.Layout) error {
+			registration := ledgertest.NewRegistration(directory, manifest)
+			registration.Layout = layout
+			release, err := rpc.CallLeader(ctx, client, protocol.RegisterRelease, registration)
+			if err == nil {
+				rpc.WriteResponse(writer, request, release)
+			}
+			return err
+		})
+	})
+	return serveHandler(b, client, router)
+}
+
+func serveHandler(b *testing.B, node *rpc.Client, handler http.Handler) (address string) {
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	require.NoError(b, err)
+	startServer(b, func(ctx context.Context) error {
+		return rpc.Serve(ctx, listener, node.Identity.NewServerTLSConfig(), handler)
+	})
+	return listener.Addr().String()
 }
 
 func measureNATSWrites(b *testing.B, clientCount, bucketCount int, chunkSize uint32) {
