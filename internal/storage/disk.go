@@ -40,7 +40,7 @@ func openDisk(directory string, onWritten func(protocol.Attempt)) (*disk, error)
 }
 
 // writeShard returns nil once shard is durable.
-func (d *disk) writeShard(attempt protocol.Attempt, shard []byte) error {
+func (d *disk) writeShard(attempt protocol.Attempt, shard []byte, shardDigest uint64) error {
 	if err := d.checkWritable(); err != nil {
 		return err
 	}
@@ -48,7 +48,7 @@ func (d *disk) writeShard(attempt protocol.Attempt, shard []byte) error {
 	d.writeStartTimes[attempt] = time.Now()
 	d.mutex.Unlock()
 
-	err := d.Put(attempt, shard)
+	err := d.Put(attempt, shard, shardDigest)
 	d.onWritten(attempt)
 
 	d.mutex.Lock()

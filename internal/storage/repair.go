@@ -171,5 +171,5 @@ func (n *Node) rebuildShard(ctx context.Context, layout *protocol.Layout, shardI
 	if err != nil {
 		return err
 	}
-	return n.disk.writeShard(layout.Attempt, shards[shardIndex])
+	return n.disk.writeShard(layout.Attempt, shards[shardIndex], layout.ShardDigests[shardIndex])
 }

@@ -46,7 +46,7 @@ func (p *peer) putShard(ctx context.Context, layout *protocol.Layout, shardIndex
 	}
 	defer p.pendingBytes.Release(int64(len(shard)))
 	if p.disk != nil {
-		return p.disk.writeShard(layout.Attempt, shard)
+		return p.disk.writeShard(layout.Attempt, shard, layout.ShardDigests[shardIndex])
 	}
 	ctx, cancel := context.WithTimeout(ctx, shardTimeout)
 	defer cancel()
@@ -107,10 +107,11 @@ func (n *Node) receiveShard(writer http.ResponseWriter, request *http.Request, _
 	if err := filecache.ReadBody(writer, request, shard); err != nil {
 		return err
 	}
-	if expected := formatShardHeader(n.name, erasure.ComputeShardDigest(shard)); request.Header.Get(protocol.ShardHeader) != expected {
+	shardDigest := erasure.ComputeShardDigest(shard)
+	if expected := formatShardHeader(n.name, shardDigest); request.Header.Get(protocol.ShardHeader) != expected {
 		return protocol.NewError(protocol.CodeInvalid, "header %s does not match this node and body, %q", protocol.ShardHeader, expected)
 	}
-	return n.disk.writeShard(attempt, shard)
+	return n.disk.writeShard(attempt, shard, shardDigest)
 }
 
 func (n *Node) serveShard(writer http.ResponseWriter, request *http.Request, _ protocol.Peer) error {

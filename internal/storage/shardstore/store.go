@@ -1,94 +1,185 @@
-// Package shardstore keeps one storage node's shards on its disk, one file for each.
+// Package shardstore keeps one storage node's shards in append-only segment files.
+//
+// Concurrent writes share one sync. The segments alone hold the truth: the index of shard
+// locations records how far it has followed them, and catches up after a crash or its own loss.
+// Deleting a shard punches a hole in its segment, so nothing is ever compacted.
 package shardstore
 
 import (
-	"encoding/hex"
 	"errors"
 	"fmt"
 	"io/fs"
 	"os"
 	"path/filepath"
-	"strings"
+	"sync"
 	"sync/atomic"
 
-	"cirrus.example/cirrus/internal/digest"
 	"cirrus.example/cirrus/internal/durable"
 	"cirrus.example/cirrus/internal/protocol"
+	"cirrus.example/cirrus/internal/storage/bufferpool"
+	"cirrus.example/cirrus/internal/storage/index"
 )
 
-// Store is safe for concurrent use. It does not verify shards; their layouts hold the digests.
+const maxSegmentSize = 1 << 30
+
+// Store is safe for concurrent use. Callers verify shards against their layouts.
 type Store struct {
-	directory   string
+	directory string
+	index     *index.Index
+	// indexedEnd is where the index must end, unless corruption has emptied it.
+	indexedEnd  atomic.Pointer[position]
 	storedBytes atomic.Int64
+
+	queueMutex sync.Mutex
+	nextGroup  *writeGroup
+
+	// writeMutex guards the fields below, and every change of the segments or the index.
+	writeMutex sync.Mutex
+	// activeFile is nil before the first write and after a failed one.
+	activeFile *os.File
+	activeEnd  position
+	isClosed   bool
 }
 
-// Open opens or creates the store in directory.
+// writeGroup holds the writes that share a sync.
+type writeGroup struct {
+	records []record
+	buffers [][]byte
+	done    chan struct{}
+	err     error
+}
+
+// Open opens or creates the store in directory, which the caller must have locked.
 func Open(directory string) (*Store, error) {
-	store := &Store{directory: filepath.Join(directory, "files-v1")}
-	if err := durable.MakeDirectory(store.directory); err != nil {
+	if err := durable.MakeDirectory(directory); err != nil {
 		return nil, err
 	}
-	entries, err := os.ReadDir(store.directory)
-	for _, entry := range entries {
-		path := filepath.Join(store.directory, entry.Name())
-		if strings.HasPrefix(entry.Name(), ".tmp-") {
-			err = errors.Join(err, os.Remove(path))
-		}
-		store.storedBytes.Add(getFileSize(path))
+	locations, err := index.Open(filepath.Join(directory, "index"), "cirrus shard index 1")
+	if err != nil {
+		return nil, err
 	}
-	return store, err
-}
-
-func getFileSize(path string) int64 {
-	if info, err := os.Stat(path); err == nil {
-		return info.Size()
+	store := &Store{directory: directory, index: locations}
+	if err := store.recoverIndex(); err != nil {
+		return nil, errors.Join(err, store.Close())
 	}
-	return 0
-}
-
-func (s *Store) getPath(attempt protocol.Attempt) string {
-	return filepath.Join(s.directory, attempt.FileDigest.String()+attempt.AttemptID.String())
+	return store, nil
 }
 
 // Put stores or replaces the shard of attempt, and returns once it is durable.
-func (s *Store) Put(attempt protocol.Attempt, shard []byte) error {
-	previousSize := getFileSize(s.getPath(attempt))
-	if err := durable.WriteFile(s.getPath(attempt), shard); err != nil {
-		return fmt.Errorf("write shard: %w", err)
+func (s *Store) Put(attempt protocol.Attempt, shard []byte, shardDigest uint64) error {
+	added := record{Attempt: attempt, location: location{Size: int64(len(shard))}, ShardDigest: shardDigest}
+	buffer := bufferpool.Get(int(added.getPaddedSize()))
+	defer bufferpool.Put(buffer)
+	clear(buffer[headerSize+copy(buffer[headerSize:], shard):])
+
+	group, isFirst := s.joinGroup(added, buffer)
+	if isFirst {
+		s.writeMutex.Lock()
+		s.queueMutex.Lock()
+		s.nextGroup = nil
+		s.queueMutex.Unlock()
+		group.err = s.commitGroup(group)
+		s.writeMutex.Unlock()
+		close(group.done)
 	}
-	s.storedBytes.Add(int64(len(shard)) - previousSize)
+	<-group.done
+	return group.err
+}
+
+func (s *Store) joinGroup(added record, buffer []byte) (group *writeGroup, isFirst bool) {
+	s.queueMutex.Lock()
+	defer s.queueMutex.Unlock()
+	if isFirst = s.nextGroup == nil; isFirst {
+		s.nextGroup = &writeGroup{done: make(chan struct{})}
+	}
+	group = s.nextGroup
+	group.records, group.buffers = append(group.records, added), append(group.buffers, buffer)
+	return group, isFirst
+}
+
+func (s *Store) commitGroup(group *writeGroup) error {
+	if err := s.prepareSegment(); err != nil {
+		return fmt.Errorf("create a segment in %s: %w", s.directory, err)
+	}
+	end, err := s.appendRecords(group)
+	if err != nil {
+		// After a failed sync, a later one could succeed without writing the same blocks.
+		return errors.Join(fmt.Errorf("write shards: %w", err), s.activeFile.Truncate(s.activeEnd.Offset), s.closeSegment())
+	}
+	s.activeEnd = end
+	if s.indexRecords(group.records, end) != nil {
+		return s.recoverIndex()
+	}
 	return nil
 }
 
-// Get returns the shard of attempt, or an error that matches fs.ErrNotExist.
-func (s *Store) Get(attempt protocol.Attempt) ([]byte, error) { return os.ReadFile(s.getPath(attempt)) }
+func (s *Store) appendRecords(group *writeGroup) (end position, err error) {
+	end = s.activeEnd
+	for recordIndex, buffer := range group.buffers {
+		group.records[recordIndex].position = end
+		group.records[recordIndex].encodeHeader(buffer)
+		if _, err := s.activeFile.WriteAt(buffer, end.Offset); err != nil {
+			return end, err
+		}
+		end.Offset += int64(len(buffer))
+	}
+	return end, syncData(s.activeFile)
+}
 
-// Contains reports whether the store has a shard of attempt.
-func (s *Store) Contains(attempt protocol.Attempt) bool { return getFileSize(s.getPath(attempt)) > 0 }
-
-// Delete removes the shard of attempt, if there is one. A crash may undo it.
-func (s *Store) Delete(attempt protocol.Attempt) error {
-	s.storedBytes.Add(-getFileSize(s.getPath(attempt)))
-	if err := os.Remove(s.getPath(attempt)); !errors.Is(err, fs.ErrNotExist) {
+// prepareSegment never reopens a segment, because its end may be torn.
+func (s *Store) prepareSegment() (err error) {
+	if s.isClosed {
+		return fs.ErrClosed
+	}
+	if s.activeFile != nil && s.activeEnd.Offset < maxSegmentSize {
+		return nil
+	}
+	if err := s.closeSegment(); err != nil {
 		return err
 	}
+	s.activeEnd = position{Segment: max(s.activeEnd.Segment, s.indexedEnd.Load().Segment).drawSuccessor()}
+	if s.activeFile, err = createSegment(s.getPath(s.activeEnd.Segment)); err != nil {
+		return err
+	}
+	if err := durable.SyncDirectory(s.directory); err != nil {
+		return errors.Join(err, s.closeSegment())
+	}
 	return nil
 }
 
-// VisitAttempts calls visit for each stored shard, until it returns an error.
-func (s *Store) VisitAttempts(visit func(protocol.Attempt) error) error {
-	entries, err := os.ReadDir(s.directory)
-	for _, entry := range entries {
-		const digestSize = len(digest.Digest{})
-		if name, _ := hex.DecodeString(entry.Name()); err == nil && len(name) == digestSize+len(protocol.AttemptID{}) {
-			err = visit(protocol.Attempt{FileDigest: digest.Digest(name), AttemptID: protocol.AttemptID(name[digestSize:])})
-		}
+func (s *Store) closeSegment() error {
+	file := s.activeFile
+	if s.activeFile = nil; file == nil {
+		return nil
 	}
-	return err
+	if s.activeEnd.Offset == 0 {
+		return errors.Join(file.Close(), os.Remove(file.Name()))
+	}
+	return file.Close()
+}
+
+// Get returns the shard of attempt in a buffer from package bufferpool, or fs.ErrNotExist.
+func (s *Store) Get(attempt protocol.Attempt) ([]byte, error) {
+	found, err := s.findLocation(attempt)
+	if err != nil {
+		return nil, err
+	}
+	return s.readShard(found)
+}
+
+// Contains reports whether the store has a shard of attempt.
+func (s *Store) Contains(attempt protocol.Attempt) bool {
+	_, err := s.findLocation(attempt)
+	return err == nil
 }
 
 // GetStoredBytes returns the disk space of the shards.
 func (s *Store) GetStoredBytes() int64 { return s.storedBytes.Load() }
 
-// Close releases the store.
-func (s *Store) Close() error { return nil }
+// Close waits for the write in progress and releases the store.
+func (s *Store) Close() error {
+	s.writeMutex.Lock()
+	defer s.writeMutex.Unlock()
+	s.isClosed = true
+	return errors.Join(s.closeSegment(), s.index.Close())
+}

@@ -1,0 +1,149 @@
+package shardstore
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+
+	"github.com/cespare/xxhash/v2"
+
+	"cirrus.example/cirrus/internal/protocol"
+	"cirrus.example/cirrus/internal/storage/bufferpool"
+)
+
+// A segment is a sequence of records, each a header and a shard, padded to whole blocks. A header
+// is the fields of record in little-endian order, and their XXH64 digest.
+const (
+	segmentNameFormat = "%016x.v1.segment"
+	blockSize         = 4096
+	fieldsSize        = 80
+	headerSize        = fieldsSize + 8
+)
+
+// segmentID is a sequence number followed by 32 random bits. A header repeats it, so a site cannot
+// upload pixels that the search for the next header after a corrupt one would accept.
+type segmentID uint64
+
+func (id segmentID) drawSuccessor() segmentID { return (id>>32+1)<<32 | segmentID(rand.Uint32()) }
+
+type position struct {
+	Segment segmentID
+	Offset  int64
+}
+
+// location is the position of a record and the size of its shard.
+type location struct {
+	position
+	Size int64
+}
+
+func (l location) getPaddedSize() int64 {
+	return (headerSize + l.Size + blockSize - 1) / blockSize * blockSize
+}
+
+type record struct {
+	location
+	protocol.Attempt
+	ShardDigest uint64
+}
+
+// encodeFixed encodes a struct of fixed-size fields.
+func encodeFixed(value any) []byte {
+	encoded, err := binary.Append(nil, binary.LittleEndian, value)
+	if err != nil {
+		panic(err)
+	}
+	return encoded
+}
+
+// decodeFixed reverses encodeFixed. It returns the zero value and false for short input.
+func decodeFixed[Value any](encoded []byte) (value Value, isComplete bool) {
+	_, err := binary.Decode(encoded, binary.LittleEndian, &value)
+	return value, err == nil
+}
+
+func (r *record) encodeHeader(header []byte) {
+	copy(header, encodeFixed(r))
+	binary.LittleEndian.PutUint64(header[fieldsSize:], xxhash.Sum64(header[:fieldsSize]))
+}
+
+func decodeHeader(header *[headerSize]byte, expected position) (decoded record, isValid bool) {
+	if binary.LittleEndian.Uint64(header[fieldsSize:]) == xxhash.Sum64(header[:fieldsSize]) {
+		decoded, isValid = decodeFixed[record](header[:])
+	}
+	return decoded, isValid && decoded.position == expected && decoded.Size > 0 && decoded.Size <= maxSegmentSize
+}
+
+// scanRecords returns the records from start on. It skips blocks that are deleted, corrupt or
+// unreadable; the node repairs their shards.
+func scanRecords(segment io.ReaderAt, start position, segmentSize int64) (records []record) {
+	var header [headerSize]byte
+	for current := start; current.Offset < segmentSize; {
+		_, err := segment.ReadAt(header[:], current.Offset)
+		if found, isValid := decodeHeader(&header, current); err == nil && isValid && current.Offset+found.getPaddedSize() <= segmentSize {
+			records = append(records, found)
+			current.Offset += found.getPaddedSize()
+		} else {
+			current.Offset += blockSize
+		}
+	}
+	return records
+}
+
+func (s *Store) getPath(id segmentID) string {
+	return filepath.Join(s.directory, fmt.Sprintf(segmentNameFormat, uint64(id)))
+}
+
+// listSegments returns the segments in the order of their creation.
+func (s *Store) listSegments() (ids []segmentID, err error) {
+	entries, err := os.ReadDir(s.directory)
+	for _, entry := range entries {
+		var id segmentID
+		if _, err := fmt.Sscanf(entry.Name(), segmentNameFormat, &id); err == nil {
+			ids = append(ids, id)
+		} else if filepath.Ext(entry.Name()) == filepath.Ext(segmentNameFormat) {
+			return nil, fmt.Errorf("segment %s in %s has an unknown format version; upgrade this node", entry.Name(), s.directory)
+		}
+	}
+	return ids, err
+}
+
+func (s *Store) scanSegment(start position) (records []record, end position, err error) {
+	file, err := os.Open(s.getPath(start.Segment))
+	if err != nil {
+		return nil, end, err
+	}
+	size, err := file.Seek(0, io.SeekEnd)
+	records = scanRecords(file, start, size)
+	// A killed process leaves unsynced records, and an indexed record must be durable.
+	return records, position{start.Segment, size}, errors.Join(err, file.Sync(), file.Close())
+}
+
+func (s *Store) readShard(found location) ([]byte, error) {
+	file, err := os.Open(s.getPath(found.Segment))
+	if err != nil {
+		return nil, err
+	}
+	shard := bufferpool.Get(int(found.Size))
+	_, err = file.ReadAt(shard, found.Offset+headerSize)
+	return shard, errors.Join(err, file.Close())
+}
+
+// eraseRecord frees the blocks of a record, and so also hides it from scanRecords.
+func (s *Store) eraseRecord(found location) error {
+	file, err := os.OpenFile(s.getPath(found.Segment), os.O_WRONLY, 0)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	if err = punchHole(file, found.Offset, found.getPaddedSize()); errors.Is(err, errors.ErrUnsupported) {
+		_, err = file.WriteAt(make([]byte, headerSize), found.Offset)
+	}
+	return errors.Join(err, file.Close())
+}
