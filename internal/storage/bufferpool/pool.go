@@ -7,15 +7,12 @@ import (
 	"sync"
 )
 
-// minSizeClass makes every buffer a large object, which the Go allocator aligns to a page.
-const minSizeClass = 16
-
 // pools[i] holds buffers of 2^i bytes.
 var pools [bits.UintSize]sync.Pool
 
 // Get returns a buffer of size bytes with arbitrary content.
 func Get(size int) []byte {
-	sizeClass := max(minSizeClass, bits.Len(uint(max(1, size)-1)))
+	sizeClass := bits.Len(uint(max(1, size) - 1))
 	if buffer, isPooled := pools[sizeClass].Get().(*[]byte); isPooled {
 		return (*buffer)[:size]
 	}

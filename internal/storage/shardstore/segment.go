@@ -25,6 +25,8 @@ const (
 	headerSize        = fieldsSize + 8
 )
 
+var zeroBlock [blockSize]byte
+
 // segmentID is a sequence number followed by 32 random bits. A header repeats it, so a site cannot
 // upload pixels that the search for the next header after a corrupt one would accept.
 type segmentID uint64
@@ -143,7 +145,7 @@ func (s *Store) eraseRecord(found location) error {
 		return err
 	}
 	if err = punchHole(file, found.Offset, found.getPaddedSize()); errors.Is(err, errors.ErrUnsupported) {
-		_, err = file.WriteAt(make([]byte, headerSize), found.Offset)
+		_, err = file.WriteAt(zeroBlock[:], found.Offset)
 	}
 	return errors.Join(err, file.Close())
 }

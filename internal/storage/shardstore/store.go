@@ -16,7 +16,6 @@ import (
 
 	"cirrus.example/cirrus/internal/durable"
 	"cirrus.example/cirrus/internal/protocol"
-	"cirrus.example/cirrus/internal/storage/bufferpool"
 	"cirrus.example/cirrus/internal/storage/index"
 )
 
@@ -44,7 +43,7 @@ type Store struct {
 // writeGroup holds the writes that share a sync.
 type writeGroup struct {
 	records []record
-	buffers [][]byte
+	shards  [][]byte
 	done    chan struct{}
 	err     error
 }
@@ -68,11 +67,7 @@ func Open(directory string) (*Store, error) {
 // Put stores or replaces the shard of attempt, and returns once it is durable.
 func (s *Store) Put(attempt protocol.Attempt, shard []byte, shardDigest uint64) error {
 	added := record{Attempt: attempt, location: location{Size: int64(len(shard))}, ShardDigest: shardDigest}
-	buffer := bufferpool.Get(int(added.getPaddedSize()))
-	defer bufferpool.Put(buffer)
-	clear(buffer[headerSize+copy(buffer[headerSize:], shard):])
-
-	group, isFirst := s.joinGroup(added, buffer)
+	group, isFirst := s.joinGroup(added, shard)
 	if isFirst {
 		s.writeMutex.Lock()
 		s.queueMutex.Lock()
@@ -86,14 +81,14 @@ func (s *Store) Put(attempt protocol.Attempt, shard []byte, shardDigest uint64) 
 	return group.err
 }
 
-func (s *Store) joinGroup(added record, buffer []byte) (group *writeGroup, isFirst bool) {
+func (s *Store) joinGroup(added record, shard []byte) (group *writeGroup, isFirst bool) {
 	s.queueMutex.Lock()
 	defer s.queueMutex.Unlock()
 	if isFirst = s.nextGroup == nil; isFirst {
 		s.nextGroup = &writeGroup{done: make(chan struct{})}
 	}
 	group = s.nextGroup
-	group.records, group.buffers = append(group.records, added), append(group.buffers, buffer)
+	group.records, group.shards = append(group.records, added), append(group.shards, shard)
 	return group, isFirst
 }
 
@@ -115,13 +110,17 @@ func (s *Store) commitGroup(group *writeGroup) error {
 
 func (s *Store) appendRecords(group *writeGroup) (end position, err error) {
 	end = s.activeEnd
-	for recordIndex, buffer := range group.buffers {
-		group.records[recordIndex].position = end
-		group.records[recordIndex].encodeHeader(buffer)
-		if _, err := s.activeFile.WriteAt(buffer, end.Offset); err != nil {
-			return end, err
+	var header [headerSize]byte
+	for recordIndex, shard := range group.shards {
+		added := &group.records[recordIndex]
+		added.position = end
+		added.encodeHeader(header[:])
+		for _, part := range [][]byte{header[:], shard, zeroBlock[:added.getPaddedSize()-headerSize-added.Size]} {
+			if _, err := s.activeFile.WriteAt(part, end.Offset); err != nil {
+				return end, err
+			}
+			end.Offset += int64(len(part))
 		}
-		end.Offset += int64(len(buffer))
 	}
 	return end, syncData(s.activeFile)
 }
@@ -138,7 +137,7 @@ func (s *Store) prepareSegment() (err error) {
 		return err
 	}
 	s.activeEnd = position{Segment: max(s.activeEnd.Segment, s.indexedEnd.Load().Segment).drawSuccessor()}
-	if s.activeFile, err = createSegment(s.getPath(s.activeEnd.Segment)); err != nil {
+	if s.activeFile, err = os.OpenFile(s.getPath(s.activeEnd.Segment), os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600); err != nil {
 		return err
 	}
 	if err := durable.SyncDirectory(s.directory); err != nil {
