@@ -8,6 +8,7 @@ import (
 
 	"cirrus.example/cirrus/internal/digest"
 	"cirrus.example/cirrus/internal/protocol"
+	"cirrus.example/cirrus/internal/storage/bufferpool"
 	"cirrus.example/cirrus/internal/storage/erasure"
 	"cirrus.example/cirrus/internal/storage/filecache"
 )
@@ -39,6 +40,9 @@ func (n *Node) assembleFile(ctx context.Context, layout *protocol.Layout) (file 
 	if err == nil {
 		file.Digest = layout.FileDigest
 		file.Content, err = erasure.RestoreFile(layout, shards)
+	}
+	for _, shard := range shards {
+		bufferpool.Put(shard)
 	}
 	if err != nil {
 		return file, protocol.NewError(protocol.CodeUnavailable, "file %s needs %d intact shards: %v", layout.FileDigest, layout.DataShardCount, err)
@@ -99,6 +103,13 @@ func (n *Node) fetchShards(ctx context.Context, layout *protocol.Layout) ([][]by
 		requestNext()
 	}
 	return shards, nil
+}
+
+// verifyLocalShard reports whether this node's shard is intact, and schedules its repair if not.
+func (n *Node) verifyLocalShard(ctx context.Context, layout *protocol.Layout, shardIndex int) bool {
+	result := n.fetchShard(ctx, layout, shardIndex)
+	bufferpool.Put(result.shard)
+	return result.err == nil
 }
 
 func (n *Node) fetchShard(ctx context.Context, layout *protocol.Layout, shardIndex int) shardResult {

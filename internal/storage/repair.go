@@ -146,7 +146,7 @@ func (n *Node) repairShard(ctx context.Context, layout *protocol.Layout) error {
 	}
 	shardIndex := slices.Index(layout.Nodes, n.name)
 	isReplaced := current != nil && current.Revision > layout.Revision
-	if !isReplaced && n.fetchShard(ctx, layout, shardIndex).err != nil {
+	if !isReplaced && !n.verifyLocalShard(ctx, layout, shardIndex) {
 		if err := n.rebuildShard(ctx, layout, shardIndex); err != nil {
 			return err
 		}

@@ -57,8 +57,7 @@ func (n *Node) scrubRange(ctx context.Context, limiter *rate.Limiter, afterRevis
 				return nil
 			}
 			shardIndex := slices.Index(layout.Nodes, n.name)
-			// fetchShard schedules the repair of a shard that fails.
-			if shardIndex < 0 || n.fetchShard(ctx, layout, shardIndex).err != nil && ctx.Err() == nil {
+			if shardIndex < 0 || !n.verifyLocalShard(ctx, layout, shardIndex) && ctx.Err() == nil {
 				continue
 			}
 			if err := limiter.WaitN(ctx, erasure.GetShardSize(layout)); err != nil {

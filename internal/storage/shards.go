@@ -13,6 +13,7 @@ import (
 
 	"cirrus.example/cirrus/internal/protocol"
 	"cirrus.example/cirrus/internal/rpc"
+	"cirrus.example/cirrus/internal/storage/bufferpool"
 	"cirrus.example/cirrus/internal/storage/erasure"
 	"cirrus.example/cirrus/internal/storage/filecache"
 )
@@ -59,7 +60,7 @@ func (p *peer) putShard(ctx context.Context, layout *protocol.Layout, shardIndex
 	return response.Body.Close()
 }
 
-// getShard returns the peer's shard, verified against layout.
+// getShard returns the peer's shard, verified against layout, in a buffer from package bufferpool.
 func (p *peer) getShard(ctx context.Context, layout *protocol.Layout, shardIndex int) (shard []byte, err error) {
 	if p.disk != nil {
 		shard, err = p.disk.Get(layout.Attempt)
@@ -80,7 +81,7 @@ func (p *peer) downloadShard(ctx context.Context, layout *protocol.Layout) ([]by
 	if err != nil {
 		return nil, err
 	}
-	shard := make([]byte, erasure.GetShardSize(layout))
+	shard := bufferpool.Get(erasure.GetShardSize(layout))
 	_, err = io.ReadFull(response.Body, shard)
 	return shard, errors.Join(err, response.Body.Close())
 }
@@ -103,7 +104,8 @@ func (n *Node) receiveShard(writer http.ResponseWriter, request *http.Request, _
 	if request.ContentLength < 1 || request.ContentLength > maxShardSize {
 		return protocol.NewError(protocol.CodeInvalid, "Content-Length is %d; expected 1 to %d", request.ContentLength, maxShardSize)
 	}
-	shard := make([]byte, request.ContentLength)
+	shard := bufferpool.Get(int(request.ContentLength))
+	defer bufferpool.Put(shard)
 	if err := filecache.ReadBody(writer, request, shard); err != nil {
 		return err
 	}
@@ -123,6 +125,7 @@ func (n *Node) serveShard(writer http.ResponseWriter, request *http.Request, _ p
 	if err != nil {
 		return protocol.NewError(protocol.CodeUnavailable, "read shard: %v", err)
 	}
+	defer bufferpool.Put(shard)
 	writer.Header().Set("Content-Type", "application/octet-stream")
 	writer.Header().Set("Content-Length", strconv.Itoa(len(shard)))
 	_, _ = writer.Write(shard) // The caller detects an incomplete response.

@@ -24,6 +24,8 @@ func (n *Node) getStatus(ctx context.Context, caller protocol.Peer, request prot
 	ctx, cancel := context.WithTimeout(ctx, statusTimeout)
 	defer cancel()
 	isCaughtUp := n.catalog.Synchronize(ctx) == nil && n.checkPresence(ctx) == nil
+	// Read first, so that the backlog includes what the counted passes found.
+	scrubPassCount := n.counters.scrubPasses.Load()
 	health, healthError := n.getHealth(ctx, caller, request)
 	position, positionError := n.catalog.GetPosition()
 	totals, totalsError := n.catalog.GetTotals()
@@ -32,7 +34,7 @@ func (n *Node) getStatus(ctx context.Context, caller protocol.Peer, request prot
 		FileCount: totals.FileCount, FileBytes: totals.FileBytes, StoredBytes: n.disk.GetStoredBytes(),
 		MissingShardCount:   int64(n.repairs.countTasks()),
 		OutdatedLayoutCount: totals.CountOutdated(n.members.GetSnapshot().StorageEpoch),
-		ScrubPassCount:      n.counters.scrubPasses.Load(),
+		ScrubPassCount:      scrubPassCount,
 		CorruptShardCount:   n.counters.corruptShards.Load(),
 		RepairedShardCount:  n.counters.repairedShards.Load(),
 		CollectedShardCount: n.counters.collectedShards.Load(),

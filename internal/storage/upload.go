@@ -10,6 +10,7 @@ import (
 	"cirrus.example/cirrus/internal/protocol"
 	"cirrus.example/cirrus/internal/rpc"
 	"cirrus.example/cirrus/internal/schema"
+	"cirrus.example/cirrus/internal/storage/bufferpool"
 	"cirrus.example/cirrus/internal/storage/filecache"
 )
 
@@ -37,7 +38,8 @@ func (n *Node) handleUpload(writer http.ResponseWriter, request *http.Request, c
 		return protocol.NewError(protocol.CodeUnavailable, "%s cannot reach the ledger: %v", n.name, err)
 	}
 	if err == nil && outcome.Release == nil {
-		content := make([]byte, request.ContentLength)
+		content := bufferpool.Get(int(request.ContentLength))
+		defer bufferpool.Put(content)
 		if err = filecache.ReadBody(writer, request, content); err == nil {
 			outcome.Release, err = n.publishBatch(ctx, manifest, tableSchema, content)
 		}

@@ -3,6 +3,7 @@ package erasure
 
 import (
 	"fmt"
+	"slices"
 	"sync"
 
 	"github.com/cespare/xxhash/v2"
@@ -89,6 +90,7 @@ func RestoreFile(layout *protocol.Layout, shards [][]byte) ([]byte, error) {
 	}
 	shardSize := GetShardSize(layout)
 	file := make([]byte, layout.DataShardCount*shardSize)
+	shards = slices.Clone(shards)
 	var absentIndexes []int
 	for index, shard := range shards[:layout.DataShardCount] {
 		if copy(file[index*shardSize:], shard) == 0 {
