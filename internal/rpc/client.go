@@ -53,7 +53,7 @@ func OpenClient(directory string) (*Client, error) {
 
 func newClient(identity *pki.Identity, serverName string) *Client {
 	client := &Client{Identity: identity, transport: &http.Transport{
-		DialContext:           (&net.Dialer{Timeout: dialTimeout}).DialContext,
+		DialContext:           dialCoalescing,
 		TLSClientConfig:       identity.NewClientTLSConfig(serverName),
 		TLSHandshakeTimeout:   dialTimeout,
 		MaxIdleConnsPerHost:   maxIdleConnections,

@@ -193,7 +193,7 @@ func Serve(ctx context.Context, listener net.Listener, tlsConfig *tls.Config, ha
 	closeUnusedConnectionsOnShutdown(server)
 	serveError := make(chan error, 1)
 	if tlsConfig != nil {
-		listener = tls.NewListener(listener, tlsConfig)
+		listener = tls.NewListener(coalescingListener{listener}, tlsConfig)
 	}
 	go func() { serveError <- server.Serve(listener) }()
 	select {

@@ -1,0 +1,78 @@
+package rpc
+
+import (
+	"context"
+	"net"
+	"sync"
+	"time"
+)
+
+const (
+	// fullRecordSize is the payload of the largest TLS record. More data usually follows one.
+	fullRecordSize = 16 << 10
+	coalescedSize  = 256 << 10
+	// flushDelay applies only if a message ends with a full record.
+	flushDelay = time.Millisecond
+)
+
+var coalescingBuffers = sync.Pool{New: func() any { return new(make([]byte, 0, coalescedSize+2*fullRecordSize)) }}
+
+// coalescingConnection sends consecutive full TLS records with one system call, where crypto/tls
+// alone makes one for each. A shorter record is sent at once. An idle connection holds no buffer.
+type coalescingConnection struct {
+	net.Conn
+
+	mutex      sync.Mutex
+	pending    *[]byte
+	flushTimer *time.Timer
+	// writeError is permanent, as it is for a TLS connection.
+	writeError error
+}
+
+func (c *coalescingConnection) Write(record []byte) (int, error) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	switch {
+	case c.writeError != nil:
+		return 0, c.writeError
+	case c.pending == nil && len(record) < fullRecordSize:
+		return c.Conn.Write(record)
+	case c.pending == nil:
+		c.pending = coalescingBuffers.Get().(*[]byte)
+		c.flushTimer = time.AfterFunc(flushDelay, func() {
+			c.mutex.Lock()
+			defer c.mutex.Unlock()
+			c.flushPending()
+		})
+	}
+	if *c.pending = append(*c.pending, record...); len(record) < fullRecordSize || len(*c.pending) >= coalescedSize {
+		c.flushPending()
+	}
+	return len(record), c.writeError
+}
+
+func (c *coalescingConnection) flushPending() {
+	if c.pending == nil {
+		return
+	}
+	c.flushTimer.Stop()
+	_, c.writeError = c.Conn.Write(*c.pending)
+	*c.pending = (*c.pending)[:0]
+	coalescingBuffers.Put(c.pending)
+	c.pending = nil
+}
+
+type coalescingListener struct{ net.Listener }
+
+func (l coalescingListener) Accept() (net.Conn, error) { return wrapConnection(l.Listener.Accept()) }
+
+func dialCoalescing(ctx context.Context, network, address string) (net.Conn, error) {
+	return wrapConnection((&net.Dialer{Timeout: dialTimeout}).DialContext(ctx, network, address))
+}
+
+func wrapConnection(connection net.Conn, err error) (net.Conn, error) {
+	if err != nil {
+		return nil, err
+	}
+	return &coalescingConnection{Conn: connection}, nil
+}
