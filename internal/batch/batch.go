@@ -46,7 +46,12 @@ func ComputeSize(tableSchema *schema.Schema, rowCount int) int {
 
 // New returns a batch in which every code is zero.
 func New(tableSchema *schema.Schema, rowCount int) *Batch {
-	encoded := make([]byte, ComputeSize(tableSchema, rowCount))
+	return NewInBuffer(tableSchema, rowCount, make([]byte, ComputeSize(tableSchema, rowCount)))
+}
+
+// NewInBuffer returns a batch that aliases encoded, which must have ComputeSize bytes. The cells
+// keep the buffer's content, so the caller must overwrite every one.
+func NewInBuffer(tableSchema *schema.Schema, rowCount int, encoded []byte) *Batch {
 	schemaDigest := tableSchema.Digest()
 	copy(encoded, signature)
 	binary.LittleEndian.PutUint32(encoded[len(signature):], uint32(rowCount))

@@ -12,6 +12,7 @@ import (
 	"github.com/parquet-go/parquet-go/format"
 
 	"cirrus.example/cirrus/internal/batch"
+	"cirrus.example/cirrus/internal/bufferpool"
 	"cirrus.example/cirrus/internal/schema"
 )
 
@@ -19,13 +20,14 @@ import (
 const trailerSize = 4 + len(magic)
 
 // Decode returns the batch in a file written by Encode or EncodeView. It refuses other Parquet
-// files. The batch does not alias file.
+// files. The batch does not alias file, and its Bytes may be passed to bufferpool.Put.
 func Decode(tableSchema *schema.Schema, file []byte) (*batch.Batch, error) {
 	rowGroup, err := readRowGroup(tableSchema, file)
 	if err != nil {
 		return nil, fmt.Errorf("decode a batch file of table %q: %w", tableSchema.Name, err)
 	}
-	decoded := batch.New(tableSchema, int(rowGroup.NumRows))
+	rowCount := int(rowGroup.NumRows)
+	decoded := batch.NewInBuffer(tableSchema, rowCount, bufferpool.Get(batch.ComputeSize(tableSchema, rowCount)))
 	presentCodes := make([]byte, decoded.RowCount+codePadding)
 	for index, cells := range decoded.Columns {
 		column := &tableSchema.Columns[index]

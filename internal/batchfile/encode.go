@@ -14,10 +14,11 @@ import (
 	"github.com/parquet-go/parquet-go/format"
 
 	"cirrus.example/cirrus/internal/batch"
+	"cirrus.example/cirrus/internal/bufferpool"
 	"cirrus.example/cirrus/internal/schema"
 )
 
-// Encode returns the Parquet file of b.
+// Encode returns the Parquet file of b, in a buffer from package bufferpool.
 func Encode(b *batch.Batch) []byte { return writeColumns(b, computeMaxSize(b)).writeFooter(b) }
 
 // EncodeView returns the Parquet file of b with the additional schema.ProbabilitiesColumn.
@@ -57,7 +58,7 @@ type fileWriter struct {
 
 func writeColumns(b *batch.Batch, capacity int) *fileWriter {
 	writer := &fileWriter{
-		file:         append(make([]byte, 0, capacity), magic...),
+		file:         append(bufferpool.Get(capacity)[:0], magic...),
 		elements:     make([]format.SchemaElement, 1, len(b.Columns)+1),
 		chunks:       make([]format.ColumnChunk, 0, len(b.Columns)+1),
 		bitmap:       make([]byte, countGroups(b.RowCount)),

@@ -6,9 +6,9 @@ import (
 	"slices"
 	"time"
 
+	"cirrus.example/cirrus/internal/bufferpool"
 	"cirrus.example/cirrus/internal/digest"
 	"cirrus.example/cirrus/internal/protocol"
-	"cirrus.example/cirrus/internal/storage/bufferpool"
 	"cirrus.example/cirrus/internal/storage/erasure"
 	"cirrus.example/cirrus/internal/storage/filecache"
 )
@@ -40,6 +40,7 @@ func (n *Node) assembleFile(ctx context.Context, layout *protocol.Layout) (file 
 	if err == nil {
 		file.Digest = layout.FileDigest
 		file.Content, err = erasure.RestoreFile(layout, shards)
+		file.ReferenceCount = bufferpool.Share(file.Content)
 	}
 	for _, shard := range shards {
 		bufferpool.Put(shard)

@@ -79,6 +79,7 @@ func (n *Node) rewriteFile(ctx context.Context, plan writePlan, previous *protoc
 	if err != nil {
 		return nil, err
 	}
+	defer file.Release()
 	// The new shard digests are computed from these bytes, so nothing later could detect an error.
 	if actual := digest.Sum(file.Content); actual != previous.FileDigest {
 		return nil, fmt.Errorf("file %s was assembled with digest %s", previous.FileDigest, actual)

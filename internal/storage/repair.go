@@ -164,7 +164,9 @@ func (n *Node) rebuildShard(ctx context.Context, layout *protocol.Layout, shardI
 	if err != nil {
 		return err
 	}
-	shards, err := erasure.EncodeShards(layout, file.Content)
+	defer file.Release()
+	shards, releaseShards, err := erasure.EncodeShards(layout, file.Content)
+	defer releaseShards()
 	if err == nil {
 		err = erasure.VerifyShard(layout, shardIndex, shards[shardIndex])
 	}

@@ -11,9 +11,9 @@ import (
 	"strconv"
 	"time"
 
+	"cirrus.example/cirrus/internal/bufferpool"
 	"cirrus.example/cirrus/internal/protocol"
 	"cirrus.example/cirrus/internal/rpc"
-	"cirrus.example/cirrus/internal/storage/bufferpool"
 	"cirrus.example/cirrus/internal/storage/erasure"
 	"cirrus.example/cirrus/internal/storage/filecache"
 )
@@ -106,7 +106,7 @@ func (n *Node) receiveShard(writer http.ResponseWriter, request *http.Request, _
 	}
 	shard := bufferpool.Get(int(request.ContentLength))
 	defer bufferpool.Put(shard)
-	if err := filecache.ReadBody(writer, request, shard); err != nil {
+	if err := filecache.ReadBody(writer, request.Body, shard); err != nil {
 		return err
 	}
 	shardDigest := erasure.ComputeShardDigest(shard)

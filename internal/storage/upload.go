@@ -2,15 +2,19 @@ package storage
 
 import (
 	"context"
+	"crypto/sha256"
+	"io"
 	"net/http"
+	"sync"
 
 	"cirrus.example/cirrus/internal/batch"
 	"cirrus.example/cirrus/internal/batchfile"
+	"cirrus.example/cirrus/internal/bufferpool"
 	"cirrus.example/cirrus/internal/digest"
 	"cirrus.example/cirrus/internal/protocol"
 	"cirrus.example/cirrus/internal/rpc"
 	"cirrus.example/cirrus/internal/schema"
-	"cirrus.example/cirrus/internal/storage/bufferpool"
+	"cirrus.example/cirrus/internal/screen/check"
 	"cirrus.example/cirrus/internal/storage/filecache"
 )
 
@@ -38,10 +42,10 @@ func (n *Node) handleUpload(writer http.ResponseWriter, request *http.Request, c
 		return protocol.NewError(protocol.CodeUnavailable, "%s cannot reach the ledger: %v", n.name, err)
 	}
 	if err == nil && outcome.Release == nil {
-		content := bufferpool.Get(int(request.ContentLength))
-		defer bufferpool.Put(content)
-		if err = filecache.ReadBody(writer, request, content); err == nil {
-			outcome.Release, err = n.publishBatch(ctx, manifest, tableSchema, content)
+		var rows *batch.Batch
+		if rows, err = readBatch(writer, request, tableSchema, manifest.Statement.ContentDigest); err == nil {
+			defer bufferpool.Put(rows.Bytes())
+			outcome.Release, err = n.publishBatch(ctx, manifest, rows)
 		}
 	}
 	if err != nil {
@@ -92,27 +96,39 @@ func validateSize(tableSchema *schema.Schema, rowCount int, bodySize int64) erro
 	return nil
 }
 
-func (n *Node) publishBatch(ctx context.Context, manifest protocol.Signed[protocol.Manifest], tableSchema *schema.Schema, content []byte) (*protocol.Release, error) {
-	if actual := digest.Sum(content); actual != manifest.Statement.ContentDigest {
-		return nil, protocol.NewError(protocol.CodeInvalid, "the body has digest %s, but content_digest is %s", actual, manifest.Statement.ContentDigest)
+// readBatch hashes the body as it arrives, while it is in the processor's cache.
+func readBatch(writer http.ResponseWriter, request *http.Request, tableSchema *schema.Schema, expected digest.Digest) (*batch.Batch, error) {
+	content, hash := bufferpool.Get(int(request.ContentLength)), sha256.New()
+	if err := filecache.ReadBody(writer, io.TeeReader(request.Body, hash), content); err != nil {
+		return nil, err
+	}
+	if actual := digest.Digest(hash.Sum(nil)); actual != expected {
+		return nil, protocol.NewError(protocol.CodeInvalid, "the body has digest %s, but content_digest is %s", actual, expected)
 	}
 	rows, err := batch.Parse(tableSchema, content)
 	if err != nil {
 		return nil, protocol.NewError(protocol.CodeInvalid, "%v", err)
 	}
-	registration := protocol.ReleaseRegistration{
-		Manifest: manifest, Source: n.GetAddress(), ClassCounts: make([]int, tableSchema.ClassCount()),
-		Inspection: n.inspections.inspectBatch(&manifest.Statement, rows),
-	}
+	return rows, nil
+}
+
+// publishBatch inspects rows while it encodes and writes them. It does not retain rows.
+func (n *Node) publishBatch(ctx context.Context, manifest protocol.Signed[protocol.Manifest], rows *batch.Batch) (*protocol.Release, error) {
+	getInspection := sync.OnceValue(func() check.Statistics { return n.inspections.inspectBatch(&manifest.Statement, rows) })
+	go getInspection()
+	defer getInspection()
+
+	registration := protocol.ReleaseRegistration{Manifest: manifest, Source: n.GetAddress(), ClassCounts: make([]int, rows.Schema.ClassCount())}
 	for _, label := range rows.Labels() {
 		registration.ClassCounts[label]++
 	}
 	file := filecache.NewFile(batchfile.Encode(rows))
+	defer file.Release()
 	// Validators ask this node for the file as soon as the release is registered.
 	n.files.Add(file)
 	var release protocol.Release
 	return &release, n.StoreFile(ctx, file, func(ctx context.Context, layout protocol.Layout) (err error) {
-		registration.Layout = layout
+		registration.Layout, registration.Inspection = layout, getInspection()
 		release, err = rpc.CallLeader(ctx, n.client, protocol.RegisterRelease, registration)
 		return err
 	})

@@ -110,5 +110,6 @@ func (n *Node) loadBatch(ctx context.Context, tableSchema *schema.Schema, fileDi
 	if err != nil {
 		return nil, err
 	}
+	defer file.Release()
 	return batchfile.Decode(tableSchema, file.Content)
 }

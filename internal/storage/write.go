@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"cirrus.example/cirrus/internal/protocol"
@@ -77,7 +78,7 @@ func (n *Node) writeAttempt(ctx context.Context, plan writePlan, file filecache.
 		Nodes: slices.Concat(plan.nodes[firstIndex:], plan.nodes[:firstIndex]),
 	}
 	rand.Read(layout.AttemptID[:])
-	shards, err := erasure.EncodeShards(layout, file.Content)
+	shards, releaseShards, err := erasure.EncodeShards(layout, file.Content)
 	if err != nil {
 		return nil, err
 	}
@@ -92,17 +93,31 @@ func (n *Node) writeAttempt(ctx context.Context, plan writePlan, file filecache.
 	if len(pending) < quorum {
 		return nil, fmt.Errorf("%d of %d storage nodes are writable, and a write needs %d", len(pending), len(plan.nodes), quorum)
 	}
-	results := make(chan shardResult, len(pending))
-	for shardIndex, target := range pending {
+	file.Retain()
+	results := sendShards(context.WithoutCancel(ctx), layout, shards, pending, func() {
+		releaseShards()
+		file.Release()
+	})
+	return layout, n.waitForQuorum(ctx, quorum, pending, results)
+}
+
+// sendShards starts one write for each target, and calls recycle if all of them succeed. After a
+// failure, net/http may still be reading the shard.
+func sendShards(ctx context.Context, layout *protocol.Layout, shards [][]byte, targets map[int]*peer, recycle func()) <-chan shardResult {
+	results := make(chan shardResult, len(targets))
+	var successCount atomic.Int32
+	for shardIndex, target := range targets {
 		go func() {
-			err := target.putShard(context.WithoutCancel(ctx), layout, shardIndex, shards[shardIndex])
+			err := target.putShard(ctx, layout, shardIndex, shards[shardIndex])
 			if err != nil {
 				target.isUnwritable.Store(true)
+			} else if int(successCount.Add(1)) == cap(results) {
+				recycle()
 			}
 			results <- shardResult{shardIndex: shardIndex, err: err}
 		}()
 	}
-	return layout, n.waitForQuorum(ctx, quorum, pending, results)
+	return results
 }
 
 // waitForQuorum fails as soon as the nodes that are still writable cannot complete the quorum.

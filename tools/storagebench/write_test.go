@@ -20,6 +20,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"cirrus.example/cirrus/internal/batchfile"
+	"cirrus.example/cirrus/internal/bufferpool"
 	"cirrus.example/cirrus/internal/digest"
 	"cirrus.example/cirrus/internal/ledger/ledgertest"
 	"cirrus.example/cirrus/internal/pki"
@@ -80,11 +81,13 @@ func serveUnscreenedWrites(b *testing.B, e *exchange, nodeIndex int) (address st
 	router := rpc.NewRouter(func(context.Context, protocol.Peer) error { return nil })
 	router.HandleRoute(http.MethodPost, protocol.UploadRoute, func(writer http.ResponseWriter, request *http.Request, _ protocol.Peer) error {
 		var manifest protocol.Signed[protocol.Manifest]
-		content := make([]byte, request.ContentLength)
-		if err := errors.Join(rpc.DecodeHeader(request.Header, protocol.ManifestHeader, &manifest), filecache.ReadBody(writer, request, content)); err != nil {
+		content := bufferpool.Get(int(request.ContentLength))
+		if err := errors.Join(rpc.DecodeHeader(request.Header, protocol.ManifestHeader, &manifest), filecache.ReadBody(writer, request.Body, content)); err != nil {
 			return err
 		}
-		return e.nodes[nodeIndex].StoreFile(request.Context(), filecache.NewFile(content), func(ctx context.Context, layout protocol.Layout) error {
+		file := filecache.NewFile(content)
+		defer file.Release()
+		return e.nodes[nodeIndex].StoreFile(request.Context(), file, func(ctx context.Context, layout protocol.Layout) error {
 			registration := ledgertest.NewRegistration(directory, manifest)
 			registration.Layout = layout
 			release, err := rpc.CallLeader(ctx, client, protocol.RegisterRelease, registration)

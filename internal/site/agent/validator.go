@@ -12,6 +12,7 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"cirrus.example/cirrus/internal/batchfile"
+	"cirrus.example/cirrus/internal/bufferpool"
 	"cirrus.example/cirrus/internal/digest"
 	"cirrus.example/cirrus/internal/protocol"
 	"cirrus.example/cirrus/internal/rpc"
@@ -126,5 +127,6 @@ func (v *validator) measureAssignment(ctx context.Context, assignment protocol.A
 	if err != nil {
 		return nil, fmt.Errorf("decode file %s: %w", assignment.FileDigest, err)
 	}
+	defer bufferpool.Put(rows.Bytes())
 	return reference.model.Measure(rows), nil
 }

@@ -17,11 +17,11 @@ import (
 
 const (
 	// An upload costs one unit, and another for each bytesPerUnit of its body.
-	bytesPerUnit = 2 << 20
+	bytesPerUnit = 4 << 20
 	// sharedCapacity applies to a site that already has an upload in progress. It bounds latency.
-	sharedCapacity = 32
+	sharedCapacity = 40
 	// totalCapacity applies to a site's only upload. It bounds memory.
-	totalCapacity = 192
+	totalCapacity = 128
 
 	// An upload over its threshold waits briefly, so that a burst is delayed and not refused.
 	maxWait           = 250 * time.Millisecond

@@ -58,7 +58,7 @@ func TestStalledLargeUploadsLeaveCapacityForOtherSites(t *testing.T) {
 				admittedCount++
 			}
 		}
-		require.Equal(t, 4, admittedCount)
+		require.Equal(t, 5, admittedCount)
 		_, err := controller.Admit(t.Context(), "honest", 15_700_000)
 		require.NoError(t, err)
 	})

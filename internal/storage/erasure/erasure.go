@@ -9,6 +9,7 @@ import (
 	"github.com/cespare/xxhash/v2"
 	"github.com/klauspost/reedsolomon"
 
+	"cirrus.example/cirrus/internal/bufferpool"
 	"cirrus.example/cirrus/internal/protocol"
 )
 
@@ -59,10 +60,17 @@ func getEncoder(layout *protocol.Layout) (reedsolomon.Encoder, error) {
 	return encoder, err
 }
 
-// EncodeShards returns one shard for each node of layout. Shards may alias file, which is only read.
-func EncodeShards(layout *protocol.Layout, file []byte) ([][]byte, error) {
+// EncodeShards returns one shard for each node of layout. Shards may alias file, which is only
+// read. release recycles the other shards.
+func EncodeShards(layout *protocol.Layout, file []byte) (shards [][]byte, release func(), err error) {
 	shardSize := GetShardSize(layout)
-	shards := make([][]byte, len(layout.Nodes))
+	shards = make([][]byte, len(layout.Nodes))
+	var allocated [][]byte
+	release = func() {
+		for _, shard := range allocated {
+			bufferpool.Put(shard)
+		}
+	}
 	for index := range shards {
 		switch remainder := file[min(index*shardSize, len(file)):]; {
 		case layout.DataShardCount == 1:
@@ -70,26 +78,29 @@ func EncodeShards(layout *protocol.Layout, file []byte) ([][]byte, error) {
 		case len(remainder) >= shardSize:
 			shards[index] = remainder[:shardSize]
 		default:
-			shards[index] = make([]byte, shardSize)
-			copy(shards[index], remainder)
+			shards[index] = bufferpool.Get(shardSize)
+			allocated = append(allocated, shards[index])
+			if index < layout.DataShardCount {
+				clear(shards[index][copy(shards[index], remainder):])
+			}
 		}
 	}
 	encoder, err := getEncoder(layout)
 	if err != nil || layout.DataShardCount == 1 {
-		return shards, err
+		return shards, release, err
 	}
-	return shards, encoder.Encode(shards)
+	return shards, release, encoder.Encode(shards)
 }
 
 // RestoreFile assembles a file from verified shards, of which absent ones are nil. It verifies
-// each shard that it reconstructs.
+// each shard that it reconstructs. The result is a buffer from package bufferpool.
 func RestoreFile(layout *protocol.Layout, shards [][]byte) ([]byte, error) {
 	encoder, err := getEncoder(layout)
 	if err != nil {
 		return nil, err
 	}
 	shardSize := GetShardSize(layout)
-	file := make([]byte, layout.DataShardCount*shardSize)
+	file := bufferpool.Get(layout.DataShardCount * shardSize)
 	shards = slices.Clone(shards)
 	var absentIndexes []int
 	for index, shard := range shards[:layout.DataShardCount] {

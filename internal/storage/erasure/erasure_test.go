@@ -14,7 +14,7 @@ import (
 
 func encodeFile(t testing.TB, file []byte, dataShardCount, nodeCount int) (*protocol.Layout, [][]byte) {
 	layout := &protocol.Layout{FileSize: int64(len(file)), DataShardCount: dataShardCount, Nodes: make([]string, nodeCount)}
-	shards, err := EncodeShards(layout, file)
+	shards, _, err := EncodeShards(layout, file)
 	require.NoError(t, err)
 	for _, shard := range shards {
 		layout.ShardDigests = append(layout.ShardDigests, ComputeShardDigest(shard))

@@ -10,6 +10,7 @@ import (
 	"sync"
 	"time"
 
+	"cirrus.example/cirrus/internal/bufferpool"
 	"cirrus.example/cirrus/internal/digest"
 	"cirrus.example/cirrus/internal/protocol"
 	"cirrus.example/cirrus/internal/storage/coalesce"
@@ -24,10 +25,14 @@ const (
 type File struct {
 	Content []byte
 	Digest  digest.Digest
+	// ReferenceCount, if set, recycles Content. A cache takes over the reference of a loaded file.
+	*bufferpool.ReferenceCount
 }
 
-// NewFile returns content with its digest.
-func NewFile(content []byte) File { return File{content, digest.Sum(content)} }
+// NewFile takes ownership of content, and returns it with its digest and one reference.
+func NewFile(content []byte) File {
+	return File{content, digest.Sum(content), bufferpool.Share(content)}
+}
 
 // Request describes a file and how to load it.
 type Request struct {
@@ -84,13 +89,14 @@ func (c *Cache) Add(file File) {
 	defer c.mutex.Unlock()
 	if c.entries[file.Digest] == nil {
 		added := &entry{key: file.Digest, size: int64(cap(file.Content)), file: file, loaded: make(chan struct{})}
+		file.Retain()
 		close(added.loaded)
 		c.entries[added.key] = added
 		c.markIdle(added)
 	}
 }
 
-// Acquire returns the requested file, pinned until release is called. It returns
+// Acquire returns the requested file, which is valid until release is called. It returns
 // protocol.CodeOverloaded if too many bytes stay pinned.
 func (c *Cache) Acquire(ctx context.Context, request Request) (file File, release func(), err error) {
 	pinned := c.tryPin(ctx, request)
@@ -207,5 +213,6 @@ func (c *Cache) evictExcess() {
 		oldest := c.idleEntries.Front().Value.(*entry)
 		c.unmarkIdle(oldest)
 		delete(c.entries, oldest.key)
+		oldest.file.Release()
 	}
 }

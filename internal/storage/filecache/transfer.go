@@ -38,13 +38,13 @@ func (c *Cache) ServeFile(writer http.ResponseWriter, httpRequest *http.Request,
 	return nil
 }
 
-// ReadBody fills body from an HTTP request, under the same timeouts as ServeFile.
-func ReadBody(writer http.ResponseWriter, request *http.Request, body []byte) error {
+// ReadBody fills content from the body of a request, under the same timeouts as ServeFile.
+func ReadBody(writer http.ResponseWriter, body io.Reader, content []byte) error {
 	controller := http.NewResponseController(writer)
-	for chunk := range slices.Chunk(body, chunkSize) {
+	for chunk := range slices.Chunk(content, chunkSize) {
 		_ = controller.SetReadDeadline(time.Now().Add(chunkTimeout))
-		if _, err := io.ReadFull(request.Body, chunk); err != nil {
-			return protocol.NewError(protocol.CodeUnavailable, "read a request body of %d bytes: %v", len(body), err)
+		if _, err := io.ReadFull(body, chunk); err != nil {
+			return protocol.NewError(protocol.CodeUnavailable, "read a request body of %d bytes: %v", len(content), err)
 		}
 	}
 	return controller.SetWriteDeadline(time.Now().Add(2 * chunkTimeout))

@@ -1,0 +1,93 @@
+// Package bufferpool recycles large buffers, which saves clearing them, faulting their pages in
+// and collecting them. A buffer that is never returned is ordinary garbage.
+//
+// It is not a sync.Pool, which would strand a 16 MB buffer on each processor and drop all of them
+// after two collections.
+package bufferpool
+
+import (
+	"math/bits"
+	"slices"
+	"sync"
+	"sync/atomic"
+)
+
+const (
+	minPooledSize  = 4 << 10
+	maxPooledBytes = 192 << 20
+	maxPooledCount = 256
+)
+
+var (
+	mutex sync.Mutex
+	// freeBuffers is ordered by the time of return, oldest first.
+	freeBuffers [][]byte
+	freeBytes   int
+)
+
+// roundSize rounds up by at most a sixteenth, so that buffers of similar sizes are interchangeable.
+func roundSize(size int) int {
+	unit := 1 << max(0, bits.Len(uint(size))-5)
+	return (size + unit - 1) &^ (unit - 1)
+}
+
+// Get returns a buffer of size bytes with arbitrary content.
+func Get(size int) []byte {
+	if buffer := removeFree(size); buffer != nil {
+		return buffer[:size]
+	}
+	return make([]byte, size, roundSize(size))
+}
+
+func removeFree(size int) []byte {
+	mutex.Lock()
+	defer mutex.Unlock()
+	for index, buffer := range slices.Backward(freeBuffers) {
+		if size <= cap(buffer) && cap(buffer) <= size+size/4 {
+			freeBuffers, freeBytes = slices.Delete(freeBuffers, index, index+1), freeBytes-cap(buffer)
+			return buffer
+		}
+	}
+	return nil
+}
+
+// Put recycles the whole capacity of buffer, to which no other reference may remain.
+func Put(buffer []byte) {
+	if cap(buffer) < minPooledSize {
+		return
+	}
+	mutex.Lock()
+	defer mutex.Unlock()
+	freeBuffers, freeBytes = append(freeBuffers, buffer), freeBytes+cap(buffer)
+	for freeBytes > maxPooledBytes || len(freeBuffers) > maxPooledCount {
+		freeBytes -= cap(freeBuffers[0])
+		freeBuffers = slices.Delete(freeBuffers, 0, 1)
+	}
+}
+
+// ReferenceCount recycles a shared buffer after its last user. The methods of nil do nothing.
+type ReferenceCount struct {
+	buffer []byte
+	count  atomic.Int32
+}
+
+// Share returns a count of one reference to buffer.
+func Share(buffer []byte) *ReferenceCount {
+	references := &ReferenceCount{buffer: buffer}
+	references.Retain()
+	return references
+}
+
+// Retain adds a reference. The caller must already hold one.
+func (r *ReferenceCount) Retain() {
+	if r != nil {
+		r.count.Add(1)
+	}
+}
+
+// Release drops a reference.
+func (r *ReferenceCount) Release() {
+	if r != nil && r.count.Add(-1) == 0 {
+		Put(r.buffer)
+	}
+}

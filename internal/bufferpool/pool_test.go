@@ -1,0 +1,26 @@
+package bufferpool
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+func TestBufferIsReusedOnlyAfterItsLastRelease(t *testing.T) {
+	buffer := Get(100_000)
+	references := Share(buffer)
+	references.Retain()
+	references.Release()
+	require.NotSame(t, &buffer[0], &Get(100_000)[0])
+	references.Release()
+	require.NotSame(t, &buffer[0], &Get(10_000)[0])
+	require.Same(t, &buffer[0], &Get(99_000)[0])
+	require.NotSame(t, &buffer[0], &Get(99_000)[0])
+}
+
+func TestPoolIsBounded(t *testing.T) {
+	for range 2 * maxPooledCount {
+		Put(make([]byte, minPooledSize))
+	}
+	require.Equal(t, maxPooledCount*minPooledSize, freeBytes)
+}
