@@ -25,7 +25,7 @@ type ensemble struct {
 // predictProbabilities writes the consensus probabilities of each row of inputs.
 func (e *ensemble) predictProbabilities(probabilities, inputs linalg.Matrix) {
 	classCount := len(e.classes)
-	votes, activations := linalg.NewMatrix(inputs.RowCount, len(e.voters)*classCount), linalg.NewMatrix(inputs.RowCount, voterHiddenCount)
+	votes, activations := linalg.NewMatrix(inputs.RowCount, len(e.voters)*classCount), linalg.NewMatrix(inputs.RowCount, hiddenCount)
 	for index, v := range e.voters {
 		if len(v.heldClasses) == 0 {
 			continue

@@ -10,7 +10,9 @@ import (
 )
 
 var ( //tune
-	studentHiddenCount  = 64
+	hiddenCount         = 64
+	roundCount          = 1
+	averagesParameters  = 0
 	studentEpochCount   = 12
 	studentLearningRate = 0.01
 	maxQueryCount       = 60_000
@@ -28,21 +30,45 @@ func Fit(tableSchema *schema.Schema, publishers [][]*batch.Batch, colluderCount 
 	if len(e.classes) == 0 {
 		return newUniformModel(tableSchema)
 	}
-	parallel.RunTasks(len(publishers), func(index int) {
-		e.voters[index] = trainVoter(index, sampleExamples(publishers[index]), e.classes)
-	})
-	queries := drawQueries(publishers)
-	return quantizeNetwork(tableSchema, e.distillNetwork(queries), e.classes, queries)
+	random := rand.New(rand.NewPCG(0, 0))
+	shared := network{newLayer(featureCount, hiddenCount, random), newLayer(hiddenCount, len(e.classes), random)}
+	for range roundCount {
+		seed := random.Uint64()
+		parallel.RunTasks(len(publishers), func(index int) {
+			e.voters[index] = trainVoter(shared, index, sampleExamples(publishers[index]), e.classes, rand.New(rand.NewPCG(seed, uint64(index))))
+		})
+		if averagesParameters > 0 {
+			e.averageParameters(shared)
+		}
+		if averagesParameters != 1 {
+			shared = e.distillNetwork(shared, drawQueries(publishers, random.Uint64()), random)
+		}
+	}
+	return quantizeNetwork(tableSchema, shared, e.classes, drawQueries(publishers, 0))
+}
+
+// averageParameters sets each parameter of shared to the trimmed mean of the voters' values.
+func (e *ensemble) averageParameters(shared network) {
+	const unit = 1 << 20
+	values := make([]int32, len(e.voters))
+	for layerIndex, l := range []layer{shared.hidden, shared.output} {
+		for index := range l.Data {
+			for publisher, v := range e.voters {
+				values[publisher] = int32(unit * [2][]float32{v.hidden.Data, v.output.Data}[layerIndex][index])
+			}
+			l.Data[index] = computeTrimmedMean(values, e.colluderCount) / unit
+		}
+	}
 }
 
 // drawQueries returns the inputs on which the ensemble is distilled, equally many per publisher.
-func drawQueries(publishers [][]*batch.Batch) linalg.Matrix {
+func drawQueries(publishers [][]*batch.Batch, seed uint64) linalg.Matrix {
 	const maxRowsPerPublisher = 2000
 	rowsPerPublisher := min(1+maxQueryCount/len(publishers), maxRowsPerPublisher)
 	queries := linalg.NewMatrix(rowsPerPublisher*len(publishers), featureCount)
 	parallel.RunTasks(len(publishers), func(publisher int) {
 		examples, extractor := sampleExamples(publishers[publisher]), new(featureExtractor)
-		random := rand.New(rand.NewPCG(uint64(publisher), 2))
+		random := rand.New(rand.NewPCG(uint64(publisher), seed))
 		for index := range rowsPerPublisher {
 			query := queries.Row(publisher*rowsPerPublisher + index)
 			extractor.extractInput(query, examples[random.IntN(len(examples))].image)
@@ -54,22 +80,21 @@ func drawQueries(publishers [][]*batch.Batch) linalg.Matrix {
 
 // distillNetwork trains one network to imitate the ensemble, so that the cost of rendering does not
 // grow with the number of publishers. The network never sees a published label.
-func (e *ensemble) distillNetwork(queries linalg.Matrix) network {
+func (e *ensemble) distillNetwork(initial network, queries linalg.Matrix, random *rand.Rand) network {
 	const chunkSize = 48
 	targets := linalg.NewMatrix(queries.RowCount, len(e.classes))
 	parallel.RunTasks((queries.RowCount+chunkSize-1)/chunkSize, func(chunk int) {
 		start, end := chunk*chunkSize, min((chunk+1)*chunkSize, queries.RowCount)
 		e.predictProbabilities(targets.SliceRows(start, end), queries.SliceRows(start, end))
 	})
-	random := rand.New(rand.NewPCG(0, 3))
 	return trainingTask{
-		hiddenCount: studentHiddenCount, classCount: len(e.classes), learningRate: studentLearningRate,
-		stepCount: minStepCount + studentEpochCount*queries.RowCount/minibatchSize,
+		learningRate: studentLearningRate,
+		stepCount:    minStepCount + studentEpochCount*queries.RowCount/minibatchSize,
 		drawExample: func(input, target []float32) {
 			row := random.IntN(queries.RowCount)
 			copy(input, queries.Row(row))
 			addNoise(input, studentNoise, random)
 			copy(target, targets.Row(row))
 		},
-	}.trainNetwork(random)
+	}.trainNetwork(initial)
 }

@@ -61,27 +61,29 @@ func applySoftmax(logits []float32) {
 
 // trainingTask describes the minimization of cross-entropy by Adam.
 type trainingTask struct {
-	hiddenCount, classCount, stepCount int
-	learningRate                       float64
+	stepCount    int
+	learningRate float64
 	// logitOffsets, if not nil, is added to the logits during training only.
 	logitOffsets []float32
 	// drawExample writes an input and its target probabilities. target is initially zero.
 	drawExample func(input, target []float32)
 }
 
-func (t trainingTask) trainNetwork(random *rand.Rand) network {
-	n := network{newLayer(featureCount, t.hiddenCount, random), newLayer(t.hiddenCount, t.classCount, random)}
+// trainNetwork returns a trained copy of initial.
+func (t trainingTask) trainNetwork(initial network) network {
+	n, hiddenCount, classCount := initial, initial.hidden.ColumnCount, initial.output.ColumnCount
+	n.hidden.Data, n.output.Data = slices.Clone(n.hidden.Data), slices.Clone(n.output.Data)
 	hiddenOptimizer, outputOptimizer := newOptimizer(n.hidden), newOptimizer(n.output)
 	inputs := linalg.NewMatrix(minibatchSize, featureCount)
-	activations, hiddenErrors := linalg.NewMatrix(minibatchSize, t.hiddenCount), linalg.NewMatrix(minibatchSize, t.hiddenCount)
-	targets, outputErrors := linalg.NewMatrix(minibatchSize, t.classCount), linalg.NewMatrix(minibatchSize, t.classCount)
+	activations, hiddenErrors := linalg.NewMatrix(minibatchSize, hiddenCount), linalg.NewMatrix(minibatchSize, hiddenCount)
+	targets, outputErrors := linalg.NewMatrix(minibatchSize, classCount), linalg.NewMatrix(minibatchSize, classCount)
 	for step := range t.stepCount {
 		clear(targets.Data)
 		for row := range minibatchSize {
 			t.drawExample(inputs.Row(row), targets.Row(row))
 		}
 		n.computeLogits(outputErrors, activations, inputs)
-		for logits := range slices.Chunk(outputErrors.Data, t.classCount) {
+		for logits := range slices.Chunk(outputErrors.Data, classCount) {
 			linalg.AddScaled(logits[:len(t.logitOffsets)], t.logitOffsets, 1)
 			applySoftmax(logits)
 		}

@@ -4,13 +4,9 @@ import (
 	"math"
 	"math/rand/v2"
 	"slices"
-
-	"cirrus.example/cirrus/internal/linalg"
 )
 
 var ( //tune
-	voterHiddenCount  = 16
-	voterEpochCount   = 40
 	maxVoterStepCount = 800
 	voterLearningRate = 0.02
 	voterNoise        = 0.15
@@ -31,7 +27,7 @@ type voter struct {
 }
 
 // trainVoter returns a voter without a network if the publisher holds none of classes.
-func trainVoter(publisher int, examples []example, classes []class) (v voter) {
+func trainVoter(initial network, publisher int, examples []example, classes []class, random *rand.Rand) (v voter) {
 	classIndexes, logitOffsets := map[byte]int{}, slices.Repeat([]float32{excludedLogit}, len(classes))
 	for index, c := range classes {
 		if share := c.shares[publisher]; share > 0 {
@@ -43,25 +39,17 @@ func trainVoter(publisher int, examples []example, classes []class) (v voter) {
 	if len(v.heldClasses) == 0 {
 		return v
 	}
-	var targetClasses []int
-	inputs, extractor := linalg.NewMatrix(len(examples), featureCount), new(featureExtractor)
-	for _, e := range examples {
-		if classIndex, isHeld := classIndexes[e.label]; isHeld {
-			extractor.extractInput(inputs.Row(len(targetClasses)), e.image)
-			targetClasses = append(targetClasses, classIndex)
-		}
-	}
-	random := rand.New(rand.NewPCG(uint64(publisher), 1))
+	examples = slices.DeleteFunc(examples, func(e example) bool { _, isHeld := classIndexes[e.label]; return !isHeld })
+	extractor := new(featureExtractor)
 	v.network = trainingTask{
-		hiddenCount: voterHiddenCount, classCount: len(classes), learningRate: voterLearningRate, logitOffsets: logitOffsets,
-		stepCount: min(minStepCount+voterEpochCount*len(targetClasses)/minibatchSize, maxVoterStepCount),
+		learningRate: voterLearningRate, logitOffsets: logitOffsets, stepCount: maxVoterStepCount,
 		drawExample: func(input, target []float32) {
-			row := random.IntN(len(targetClasses))
-			copy(input, inputs.Row(row))
+			e := examples[random.IntN(len(examples))]
+			extractor.extractInput(input, e.image)
 			addNoise(input, voterNoise, random)
-			target[targetClasses[row]] = 1
+			target[classIndexes[e.label]] = 1
 		},
-	}.trainNetwork(random)
+	}.trainNetwork(initial)
 	for index, offset := range logitOffsets {
 		if offset == excludedLogit {
 			v.output.getBiases()[index] = excludedLogit
