@@ -1,4 +1,4 @@
-FAULT_WORKLOADS ?= budget_race peak_failover disk_faults
+FAULT_WORKLOADS ?= budget_race peak_failover disk_faults node_faults
 SEEDS ?= 1 2 3 4 5
 
 .PHONY: check-faults check-mutations

@@ -100,6 +100,7 @@ func formatRunReport(text *cli.Text, result *report.Report) {
 	for _, repair := range result.FullRedundancy {
 		text.AddLine("Full redundancy\t%.0f ms after %s on %s", repair.DurationMs, repair.Action, repair.Node)
 	}
+	text.AddLine("Runner delay\tp99 %.0f ms, max %.0f ms", result.RunnerDelayMs.P99, result.RunnerDelayMs.Max)
 	text.AddLine("Checked\t%d calls, %d version reads, %d verdicts, %d batches fetched with %d storage nodes stopped",
 		result.Checked.CallCount, result.Checked.ListingCount, result.Checked.VerdictCount,
 		result.Checked.FetchCount, len(result.Checked.StoppedStorageNodes))

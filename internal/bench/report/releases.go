@@ -21,8 +21,8 @@ type release struct {
 	// state is empty if the release was never registered.
 	state protocol.ReleaseState
 	// lastCode is the error code of the attempt with the original content that ended last.
-	lastCode                                  protocol.Code
-	acknowledgedTime, finalTime, readableTime time.Duration
+	lastCode                                             protocol.Code
+	startTime, acknowledgedTime, finalTime, readableTime time.Duration
 	// hasFaultySite is set if the site was under a fault between the scheduled start and the
 	// acknowledgement, after which the release no longer depends on it.
 	hasFaultySite bool
@@ -39,7 +39,7 @@ func buildReleases(h *history.History) []*release {
 	acknowledgements, entries := h.FindAcknowledgements(), h.GroupBatchEntries()
 	for _, scheduled := range h.Runs[0].Workload.BuildSchedule() {
 		key := history.ReleaseKey{Site: siteNames[scheduled.SiteIndex], ReleaseID: h.Runs[0].FormatReleaseID(scheduled.Index)}
-		r := &release{ScheduledPublish: scheduled, acknowledgedTime: infinity, finalTime: infinity, readableTime: infinity}
+		r := &release{ScheduledPublish: scheduled, startTime: infinity, acknowledgedTime: infinity, finalTime: infinity, readableTime: infinity}
 		if publish := acknowledgements[key]; publish != nil {
 			r.runner, r.acknowledgedTime = publish.Runner, publish.End
 		}
@@ -55,7 +55,7 @@ func buildReleases(h *history.History) []*release {
 	}
 	for _, publish := range h.Publishes {
 		if r := releasesByKey[publish.ReleaseKey]; r != nil && !publish.IsConflict {
-			r.lastCode = publish.Code
+			r.lastCode, r.startTime = publish.Code, min(r.startTime, publish.Start)
 		}
 	}
 	for status := range h.IterateReleaseAnswers() {
@@ -99,6 +99,17 @@ func (c *Counts) addRelease(r *release) {
 	default:
 		c.Unfinished++
 	}
+}
+
+// measureRunnerDelay summarizes how late publishes started, which shows an overloaded machine.
+func measureRunnerDelay(releases []*release) Latency {
+	var delays []time.Duration
+	for _, r := range releases {
+		if r.startTime != infinity {
+			delays = append(delays, r.startTime-r.Time)
+		}
+	}
+	return summarizeLatency(delays)
 }
 
 // findLongestStall returns the longest interval without a new version in which one of releases

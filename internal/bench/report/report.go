@@ -26,6 +26,7 @@ type Report struct {
 	LongestStallAtS         Number            `json:"longest_stall_at_s"`
 	LongestOutageMs         Number            `json:"longest_outage_ms"`
 	LongestOutageAtS        Number            `json:"longest_outage_at_s"`
+	RunnerDelayMs           Latency           `json:"runner_delay_ms"`
 	PeakRSSMiB              map[string]Number `json:"peak_rss_mib"`
 	StoredBytesPerBatchByte Number            `json:"stored_bytes_per_batch_byte"`
 	FullRedundancy          []Redundancy      `json:"full_redundancy"`
@@ -104,6 +105,7 @@ func Build(h *history.History, clockSkew time.Duration) *Report {
 		LongestStallAtS:  Number(stall.Start.Seconds()),
 		LongestOutageMs:  measureInterval(outage, outage.End != infinity),
 		LongestOutageAtS: Number(outage.Start.Seconds()),
+		RunnerDelayMs:    measureRunnerDelay(releases),
 		PeakRSSMiB:       map[string]Number{},
 		Attempts:         map[protocol.Code]int{},
 	}

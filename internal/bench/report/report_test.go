@@ -68,6 +68,7 @@ func TestMissingPublishesCountAsInfiniteLatency(t *testing.T) {
 	require.Equal(t, 1, result.OverBudgetCount)
 	require.InDelta(t, 9.7, float64(result.AcceptedPerMinute), 1e-6)
 	require.InDelta(t, 19.4, float64(result.Phases[0].AcceptedPerMinute), 1e-6)
+	require.Equal(t, Number(40), result.RunnerDelayMs.Max)
 	require.Zero(t, result.Phases[1].Honest)
 
 	encoded, err := json.Marshal(result)
