@@ -77,8 +77,6 @@ func (n *Node) writeAttempt(ctx context.Context, plan writePlan, file filecache.
 		FileSize: int64(len(file.Content)), Epoch: plan.epoch, DataShardCount: plan.dataShardCount,
 		Nodes: slices.Concat(plan.nodes[firstIndex:], plan.nodes[:firstIndex]),
 	}
-	layout.Nodes = slices.DeleteFunc(layout.Nodes, func(name string) bool { return n.peers.getPeer(name).isUnwritable.Load() })
-	layout.Nodes = layout.Nodes[:min(len(layout.Nodes), plan.faultCount+1)]
 	rand.Read(layout.AttemptID[:])
 	shards, releaseShards, err := erasure.EncodeShards(layout, file.Content)
 	if err != nil {

@@ -21,7 +21,7 @@ func GetFaultCount(nodeCount int) int { return (nodeCount - 1) / 2 }
 
 // GetNormalDataShardCount returns the largest data shard count at which a write can be
 // acknowledged without its slowest node.
-func GetNormalDataShardCount(nodeCount int) int { return 1 }
+func GetNormalDataShardCount(nodeCount int) int { return max(1, nodeCount-GetFaultCount(nodeCount)-1) }
 
 // IsDegraded reports whether layout takes more space than normal, because nodes were down.
 func IsDegraded(layout *protocol.Layout) bool {
