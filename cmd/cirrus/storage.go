@@ -5,6 +5,8 @@ import (
 	"errors"
 	"fmt"
 	"net"
+	"os"
+	"runtime/debug"
 
 	"github.com/spf13/cobra"
 
@@ -25,6 +27,7 @@ func init() {
 			if err != nil {
 				return err
 			}
+			tuneGarbageCollector()
 			node, err := storage.Open(directory, storage.Options{CacheSize: int64(memoryMiB) << 20})
 			if err != nil {
 				return errors.Join(err, listener.Close())
@@ -37,6 +40,14 @@ func init() {
 	command.Flags().Uint32Var(&memoryMiB, "memory-mib", storage.DefaultCacheSize>>20, "memory for cached files")
 	cli.RequireFlags(command, "dir")
 	rootCommand.AddCommand(command)
+}
+
+// tuneGarbageCollector keeps a large file cache from doubling the heap. Cached files hold no
+// pointers, so the additional collections are cheap.
+func tuneGarbageCollector() {
+	if os.Getenv("GOGC") == "" {
+		debug.SetGCPercent(30)
+	}
 }
 
 // openListener listens on listenAddress or, if that is empty, on the address in the profile.

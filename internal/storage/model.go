@@ -3,9 +3,12 @@ package storage
 import (
 	"context"
 	"errors"
+	"fmt"
 	"log/slog"
 	"slices"
 	"time"
+
+	"golang.org/x/time/rate"
 
 	"cirrus.example/cirrus/internal/batch"
 	"cirrus.example/cirrus/internal/consensus"
@@ -21,35 +24,66 @@ import (
 const (
 	modelCheckInterval = 500 * time.Millisecond
 	// refitPauseFactor keeps the fits of a table, unless urgent, below a tenth of the time.
-	refitPauseFactor = 9
+	refitPauseFactor       = 9
+	maxFitRetryPause       = 10 * time.Second
+	maxModelBurst          = 16
+	sustainedModelInterval = time.Minute
 	// maxSourceBytes bounds the memory of a fit. Above it, every batch is truncated equally.
 	maxSourceBytes = 512 << 20
 )
 
+// fitSchedule limits how often one table's model is fitted.
+type fitSchedule struct {
+	// models keeps a site that alternates between generators from filling the pool log with models.
+	models      *rate.Limiter
+	nextFitTime time.Time
+	hasFailed   bool
+}
+
+func (s *fitSchedule) allowsFit(plan modelPlan) bool {
+	isPaused := time.Now().Before(s.nextFitTime)
+	if plan.isUrgent {
+		return !isPaused || !s.hasFailed
+	}
+	return plan.isDue && !isPaused && s.models.Tokens() >= 1
+}
+
+func (s *fitSchedule) recordFit(duration time.Duration, err error) {
+	pause := refitPauseFactor * duration
+	if s.hasFailed = err != nil; s.hasFailed {
+		pause = min(pause, maxFitRetryPause)
+	} else {
+		s.models.Allow()
+	}
+	s.nextFitTime = time.Now().Add(pause)
+}
+
 // maintainModels refits the consensus models of the tables that this node is responsible for.
 func (n *Node) maintainModels(ctx context.Context) {
-	nextFitTimes := map[string]time.Time{}
-	hasFailed := map[string]bool{}
+	schedules := map[string]*fitSchedule{}
 	runPeriodically(ctx, "the consensus fit", modelCheckInterval, func(ctx context.Context) (failures error) {
-		directory := n.members.GetSnapshot().Directory
-		for _, table := range directory.Tables {
-			if !n.peers.isResponsible(digest.Sum([]byte(table.Name))) {
-				continue
+		for _, table := range n.members.GetSnapshot().Tables {
+			if schedules[table.Name] == nil {
+				schedules[table.Name] = &fitSchedule{models: rate.NewLimiter(rate.Every(sustainedModelInterval), maxModelBurst)}
 			}
-			plan, err := catalog.Read(n.catalog, func(store kv.Reader) (modelPlan, error) { return planModel(store, directory, table.Name) })
-			startTime := time.Now()
-			if err == nil && (plan.isUrgent && !hasFailed[table.Name] || plan.isDue && startTime.After(nextFitTimes[table.Name])) {
-				err = n.publishModel(ctx, table.Name, plan, directory.ColluderCount)
-				pause := refitPauseFactor * time.Since(startTime)
-				if protocol.GetCode(err) == protocol.CodeUnavailable {
-					pause = 0
-				}
-				nextFitTimes[table.Name], hasFailed[table.Name] = time.Now().Add(pause), err != nil
+			if n.peers.isResponsible(digest.Sum([]byte(table.Name))) {
+				failures = errors.Join(failures, n.refitIfDue(ctx, table.Name, schedules[table.Name]))
 			}
-			failures = errors.Join(failures, err)
 		}
 		return failures
 	})
+}
+
+func (n *Node) refitIfDue(ctx context.Context, table string, schedule *fitSchedule) error {
+	directory := n.members.GetSnapshot().Directory
+	plan, err := catalog.Read(n.catalog, func(store kv.Reader) (modelPlan, error) { return planModel(store, directory, table) })
+	if err != nil || !schedule.allowsFit(plan) {
+		return err
+	}
+	startTime := time.Now()
+	err = n.publishModel(ctx, table, plan, directory.ColluderCount)
+	schedule.recordFit(time.Since(startTime), err)
+	return err
 }
 
 func (n *Node) publishModel(ctx context.Context, table string, plan modelPlan, colluderCount int) error {
@@ -80,7 +114,7 @@ func (n *Node) publishModel(ctx context.Context, table string, plan modelPlan, c
 		return err
 	})
 	if err != nil {
-		return protocol.NewError(protocol.CodeUnavailable, "register a model of table %s: %v", table, err)
+		return fmt.Errorf("register a model of table %s: %w", table, err)
 	}
 	slog.Info("consensus model registered", "table", table, "publisher_count", len(publishers))
 	return n.catalog.Synchronize(ctx)
