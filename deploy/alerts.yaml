@@ -1,0 +1,50 @@
+# Example Prometheus rules. The cirrus_exchange_ metrics come from `cirrus dashboard`, and the
+# others from each server's --monitor-listen address.
+groups:
+  - name: cirrus
+    rules:
+      - alert: CirrusHasNoLeader
+        expr: cirrus_exchange_up == 0 or absent(cirrus_exchange_up)
+        for: 1m
+        labels: {severity: critical}
+        annotations: {summary: No coordinator answers as leader. Start every stopped coordinator.}
+      - alert: CirrusNodeOffline
+        expr: cirrus_exchange_node_online == 0
+        for: 5m
+        labels: {severity: warning}
+        annotations: {summary: "{{ $labels.node }} is offline. Restart or replace it."}
+      - alert: CirrusStorageNotWritable
+        expr: cirrus_exchange_storage_writable == 0
+        for: 5m
+        labels: {severity: critical}
+        annotations: {summary: "The disk of {{ $labels.node }} is full or failing."}
+      - alert: CirrusRepairBacklog
+        expr: cirrus_exchange_storage_fully_redundant == 0
+        for: 1h
+        labels: {severity: warning}
+        annotations: {summary: "{{ $labels.node }} has been repairing for an hour."}
+      - alert: CirrusCorruptShards
+        expr: increase(cirrus_exchange_storage_corrupt_shards_total[1h]) > 0
+        labels: {severity: warning}
+        annotations: {summary: "{{ $labels.node }} found corrupt shards. Check its disk."}
+      - alert: CirrusVerdictsDelayed
+        expr: cirrus_exchange_oldest_pending_age_seconds > 60
+        for: 5m
+        labels: {severity: warning}
+        annotations: {summary: Batches are waiting for scores. Check which sites are offline.}
+      - alert: CirrusSiteRejected
+        expr: increase(cirrus_exchange_site_rejected_total[1h]) >= 5
+        labels: {severity: warning}
+        annotations: {summary: "Batches of {{ $labels.site }} are being rejected."}
+      - alert: CirrusValidatorOpposesVerdicts
+        expr: increase(cirrus_exchange_site_dissents_total[6h]) > 20 + 0.25 * increase(cirrus_exchange_site_scores_total[6h])
+        labels: {severity: warning}
+        annotations: {summary: "{{ $labels.site }} often votes against its panels."}
+      - alert: CirrusBudgetNearlySpent
+        expr: cirrus_exchange_site_spent_epsilon >= 0.9 * cirrus_exchange_site_cap_epsilon
+        labels: {severity: info}
+        annotations: {summary: "{{ $labels.site }} has spent 90% of its epsilon."}
+      - alert: CirrusCertificateNotRenewed
+        expr: cirrus_certificate_expiry_timestamp_seconds - time() < 90 * 86400
+        labels: {severity: warning}
+        annotations: {summary: "The certificate of {{ $labels.instance }} is overdue for renewal. Check its log."}
