@@ -8,13 +8,15 @@ import (
 
 	"cirrus.example/cirrus/internal/batch"
 	"cirrus.example/cirrus/internal/binning"
+	"cirrus.example/cirrus/internal/consensus/softlabel"
 	"cirrus.example/cirrus/internal/parallel"
 	"cirrus.example/cirrus/internal/schema"
 )
 
-var (
-	// sampleRowCount is the most rows that a fit reads of one publisher.
-	sampleRowCount = 20_000
+const (
+	// A fit reads up to maxSampleRowCount rows of each publisher. With many publishers or classes
+	// it reads fewer, down to minSampleRowCount, to keep rows times classes within maxLogitCount.
+	minSampleRowCount, maxSampleRowCount, maxLogitCount = 1000, 20_000, 8_000_000
 	// The limits on the number of bins of a column, besides the missing bin.
 	coarseBinCount, fineNumberBinCount, fineCategoryBinCount = 6, 20, 64
 	// minBinShare is the least share of all rows in one bin.
@@ -42,7 +44,8 @@ func Fit(tableSchema *schema.Schema, publishers [][]*batch.Batch, colluderCount 
 		schema: tableSchema, colluderCount: colluderCount,
 		samples: make([]*batch.Batch, len(publishers)), columns: make([]binnedColumn, len(tableSchema.Columns)),
 	}
-	parallel.RunTasks(len(publishers), func(index int) { p.samples[index] = sampleRows(tableSchema, publishers[index]) })
+	rowCount := min(max(maxLogitCount/len(publishers)/tableSchema.ClassCount(), minSampleRowCount), maxSampleRowCount)
+	parallel.RunTasks(len(publishers), func(index int) { p.samples[index] = sampleRows(tableSchema, publishers[index], rowCount) })
 	parallel.RunTasks(len(p.columns), p.chooseBins)
 
 	model := &Model{schema: tableSchema, stored: storedModel{Schema: tableSchema.Digest(), Terms: p.fitLabelTerms()}}
@@ -52,12 +55,12 @@ func Fit(tableSchema *schema.Schema, publishers [][]*batch.Batch, colluderCount 
 }
 
 // sampleRows takes evenly spaced rows, so that each of a publisher's generators contributes.
-func sampleRows(tableSchema *schema.Schema, batches []*batch.Batch) *batch.Batch {
+func sampleRows(tableSchema *schema.Schema, batches []*batch.Batch, maxRowCount int) *batch.Batch {
 	total := 0
 	for _, b := range batches {
 		total += b.RowCount
 	}
-	sample := batch.New(tableSchema, min(total, sampleRowCount))
+	sample := batch.New(tableSchema, min(total, maxRowCount))
 	batchStart, filled := 0, 0
 	for _, b := range batches {
 		var rows []int
@@ -118,7 +121,7 @@ func (m *Model) fitIntercepts(prevalences []float64) {
 	m.stored.Intercepts = quantizeLogits(intercepts)
 	for range maxIterationCount {
 		means, largestError := make([]float64, len(prevalences)), 0.0
-		for index, probability := range normalizeWeights(m.computeClassWeights(logits), len(means)) {
+		for index, probability := range softlabel.ComputeProbabilities(m.addIntercepts(slices.Clone(logits)), len(means)) {
 			means[index%len(means)] += float64(probability) / rowCount
 		}
 		for class, prevalence := range prevalences {
@@ -126,7 +129,7 @@ func (m *Model) fitIntercepts(prevalences []float64) {
 			largestError = max(largestError, math.Abs(prevalence-means[class])/(prevalence+1e-4))
 		}
 		m.stored.Intercepts = quantizeLogits(intercepts)
-		if largestError < 1.0/logitUnit {
+		if largestError < 1.0/softlabel.LogitUnit {
 			return
 		}
 	}
@@ -135,7 +138,7 @@ func (m *Model) fitIntercepts(prevalences []float64) {
 func quantizeLogits(logits []float64) []int16 {
 	quantized := make([]int16, len(logits))
 	for index, logit := range logits {
-		quantized[index] = int16(min(max(math.Round(logit*logitUnit), math.MinInt16), math.MaxInt16))
+		quantized[index] = int16(min(max(math.Round(logit*softlabel.LogitUnit), math.MinInt16), math.MaxInt16))
 	}
 	return quantized
 }

@@ -1,42 +1,41 @@
 package table
 
 import (
-	"slices"
-
 	"gonum.org/v1/gonum/floats"
 
 	"cirrus.example/cirrus/internal/parallel"
 )
 
-var (
-	roundCount, passCount = 3, 3
-	pairRound             = 0
-	medianBias            = 1.0 / 6
-	stepSize              = 0.6
-	supportPrior          = 0.3
+const (
+	// roundCount is the number of robust updates. The first fits no interactions.
+	roundCount = 3
+	// passCount and stepSize control each publisher's coordinate descent within a round. A damped
+	// step lets correlated columns share an effect.
+	passCount, stepSize = 3, 0.6
+	// medianBias is how far the median of a rare count lies below its mean.
+	medianBias = 1.0 / 6
+	// minPrevalence separates the classes that enough publishers hold from those that were trimmed.
+	minPrevalence = 1e-9
 )
 
-// labelFit alternates between the publishers' deviations from the consensus, and robust updates
-// of the consensus by those deviations.
+// labelFit alternates between fitting each publisher's deviation from the consensus, and moving
+// the consensus by a robust center of those deviations.
 type labelFit struct {
 	*pool
+	// classes lists the classes that have logits.
 	classes    []int
 	terms      []*term
+	blocks     []block
 	publishers []*publisherModel
 }
 
-// vote is one publisher's fit of one term for one class.
-type vote struct {
-	// deviations holds the publisher's logits minus the consensus, shrunk by the term's prior.
-	deviations []float64
-	// supports holds each cell's shrinkage factor: 0 without rows, and near 1 with many.
-	supports []float64
-}
+// block identifies the logits of one term for one class, which are updated together.
+type block struct{ termIndex, class int }
 
 func (p *pool) fitLabelTerms() []storedTerm {
 	f := &labelFit{pool: p, publishers: make([]*publisherModel, len(p.samples))}
 	for class, prevalence := range p.getPrevalences() {
-		if prevalence > 1e-9 && (p.schema.ClassCount() > 2 || class == 1) {
+		if prevalence > minPrevalence && (p.schema.ClassCount() > 2 || class == 1) {
 			f.classes = append(f.classes, class)
 		}
 	}
@@ -46,12 +45,11 @@ func (p *pool) fitLabelTerms() []storedTerm {
 			f.addTerm(p.newColumnTerm(column))
 		}
 	}
-	for round := range roundCount {
-		if models := f.runRound(); round == pairRound {
-			for _, pair := range f.choosePairs(models) {
-				f.addTerm(pair.term)
-			}
-		}
+	for _, pair := range f.choosePairs(f.runRound()) {
+		f.addTerm(pair.term)
+	}
+	for range roundCount - 1 {
+		f.runRound()
 	}
 	stored := make([]storedTerm, len(f.terms))
 	for index, t := range f.terms {
@@ -67,78 +65,76 @@ func (f *labelFit) addTerm(t *term) {
 	t.logits = make([][]float64, f.schema.ClassCount())
 	for _, class := range f.classes {
 		t.logits[class] = make([]float64, t.cellCount)
+		f.blocks = append(f.blocks, block{len(f.terms), class})
 	}
 	f.terms = append(f.terms, t)
 	parallel.RunTasks(len(f.publishers), func(index int) { f.publishers[index].addTerm(t) })
 }
 
-func (f *labelFit) runRound() []publisherModel {
-	votes, models := make([][]vote, len(f.publishers)), make([]publisherModel, len(f.publishers))
-	parallel.RunTasks(len(votes), func(index int) {
-		models[index] = *f.publishers[index]
-		votes[index] = f.fitVotes(&models[index])
+// runRound updates the consensus, and returns the publishers' own fits.
+func (f *labelFit) runRound() []*publisherModel {
+	votes, models := make([][][]vote, len(f.publishers)), make([]*publisherModel, len(f.publishers))
+	parallel.RunTasks(len(models), func(index int) {
+		models[index] = f.publishers[index].cloneModel(f.classes)
+		votes[index] = f.fitVotes(models[index])
 	})
-	steps := make([][]float64, len(votes[0]))
+	steps := make([][]float64, len(f.blocks))
 	parallel.RunTasks(len(steps), func(index int) {
-		t, class := f.terms[index/len(f.classes)], f.classes[index%len(f.classes)]
-		steps[index] = make([]float64, t.cellCount)
-		deviations, supports := make([]float64, len(votes)), make([]float64, len(votes))
-		for cell := range t.cellCount {
+		logits := f.terms[f.blocks[index].termIndex].logits[f.blocks[index].class]
+		cellVotes := make([]vote, len(votes))
+		for cell := range logits {
 			for publisher := range votes {
-				deviations[publisher], supports[publisher] = votes[publisher][index].deviations[cell], votes[publisher][index].supports[cell]
+				cellVotes[publisher] = votes[publisher][index][cell]
 			}
-			steps[index][cell] = combineVotes(deviations, supports, f.colluderCount)
+			steps[index] = append(steps[index], combineVotes(cellVotes, f.colluderCount))
 		}
-		floats.Add(t.logits[class], steps[index])
+		floats.Add(logits, steps[index])
 	})
-	parallel.RunTasks(len(votes), func(publisher int) {
+	parallel.RunTasks(len(models), func(publisher int) {
 		model := f.publishers[publisher]
-		for index, step := range steps {
-			model.addLogits(model.cells[index/len(f.classes)], f.classes[index%len(f.classes)], step)
+		for index, b := range f.blocks {
+			model.addLogits(model.cells[b.termIndex], b.class, steps[index])
 		}
-		for range 3 {
+		for range passCount {
 			model.fitIntercepts(f.classes)
 		}
 	})
 	return models
 }
 
-// fitVotes runs block coordinate descent on a copy of model. The votes are ordered by term, then class.
-func (f *labelFit) fitVotes(model *publisherModel) []vote {
-	model.totals, model.odds = slices.Clone(model.totals), slices.Clone(model.odds)
-	for _, class := range f.classes {
-		model.odds[class] = slices.Clone(model.odds[class])
+// fitVotes runs block coordinate descent on model, and returns a vote for each cell of each block.
+func (f *labelFit) fitVotes(model *publisherModel) [][]vote {
+	votes := make([][]vote, len(f.blocks))
+	for index, b := range f.blocks {
+		votes[index] = make([]vote, f.terms[b.termIndex].cellCount)
 	}
-	var votes []vote
-	for _, t := range f.terms {
-		for range f.classes {
-			votes = append(votes, vote{make([]float64, t.cellCount), make([]float64, t.cellCount)})
-		}
-	}
-	var d derivatives
-	var buffer [256]float64
 	for range passCount {
-		for index, v := range votes {
-			t, cells, class := f.terms[index/len(f.classes)], model.cells[index/len(f.classes)], f.classes[index%len(f.classes)]
-			model.computeDerivatives(&d, cells, class)
-			step := buffer[:t.cellCount]
-			for cell := range step {
-				step[cell] = d[cell].gradient + d[cell].curvature*v.deviations[cell]
-				v.supports[cell] = d[cell].curvature
-				if cell >= t.orderedCount {
-					step[cell] += (1 - 2*f.getPrevalences()[class]) * min(d[cell].curvature, medianBias)
-				}
-			}
-			t.solvePenalized(step, &d)
-			t.solvePenalized(v.supports, &d)
-			for cell := range step {
-				step[cell] = clampStep(stepSize * (step[cell] - v.deviations[cell]))
-				v.supports[cell] = min(max(v.supports[cell], 0), 1)
-			}
-			floats.Add(v.deviations, step)
-			model.addLogits(cells, class, step)
+		for index, b := range f.blocks {
+			f.updateVotes(votes[index], model, b)
 		}
 		model.fitIntercepts(f.classes)
 	}
 	return votes
+}
+
+// updateVotes takes one damped, penalized Newton step in votes and model.
+func (f *labelFit) updateVotes(votes []vote, model *publisherModel, b block) {
+	var d derivatives
+	t, cells := f.terms[b.termIndex], model.cells[b.termIndex]
+	model.computeDerivatives(&d, cells, b.class)
+	steps, responses := make([]float64, len(votes)), make([]float64, len(votes))
+	skewness := 1 - 2*f.getPrevalences()[b.class]
+	for cell, v := range votes {
+		steps[cell], responses[cell] = d[cell].gradient+d[cell].curvature*v.deviation, d[cell].curvature
+		// Ordered cells pool their counts through the roughness penalty, and need no correction.
+		if cell >= t.orderedCount {
+			steps[cell] += skewness * min(d[cell].curvature, medianBias)
+		}
+	}
+	t.solvePenalized(&d, steps, responses)
+	for cell, v := range votes {
+		steps[cell] = clampStep(stepSize * (steps[cell] - v.deviation))
+		votes[cell] = vote{v.deviation + steps[cell], min(max(responses[cell], 0), 1), t.computeSupport(d[cell].curvature)}
+	}
+	model.addLogits(cells, b.class, steps)
 }

@@ -4,38 +4,19 @@
 package table
 
 import (
-	"crypto/sha256"
 	"errors"
 	"fmt"
-	"math/rand/v2"
 	"slices"
 
 	"cirrus.example/cirrus/internal/batch"
 	"cirrus.example/cirrus/internal/codec"
+	"cirrus.example/cirrus/internal/consensus/softlabel"
 	"cirrus.example/cirrus/internal/digest"
 	"cirrus.example/cirrus/internal/generator/table/sampler"
 	"cirrus.example/cirrus/internal/schema"
 )
 
-const (
-	// logitUnit is the fixed-point value of one unit of log-odds.
-	logitUnit = 256
-	// maxLogitGap bounds how far a class's logit lies below the largest, so no probability is zero.
-	maxLogitGap = 16 * logitUnit
-)
-
 var modelFormat = codec.Format{Name: "table consensus", Version: 1}
-
-// exponentials[gap] is 2^24 exp(-gap/logitUnit). Integer arithmetic makes it equal on every CPU.
-var exponentials = func() (table [maxLogitGap + 1]uint32) {
-	const ratio = 4278222805 // 2^32 exp(-1/logitUnit)
-	value := uint64(1 << 32)
-	for gap := range table {
-		table[gap] = uint32(value >> 8)
-		value = (value*ratio + 1<<31) >> 32
-	}
-	return table
-}()
 
 // cellMap assigns each row to a cell: the sum over i of Offsets[i][the code in Columns[i]].
 type cellMap struct {
@@ -56,7 +37,7 @@ func (m *cellMap) findCells(cells []byte, columns [][]byte) {
 // storedTerm is one summand of the label model.
 type storedTerm struct {
 	Cells cellMap `json:"cells"`
-	// Logits[class][cell] is in units of 1/logitUnit. An empty list stands for zeros.
+	// Logits[class][cell] is in units of 1/softlabel.LogitUnit. An empty list stands for zeros.
 	Logits [][]int16 `json:"logits"`
 }
 
@@ -114,22 +95,14 @@ func areIndexes(indexes []int, length int) bool {
 // Render draws rowCount rows, and returns them with each row's class probabilities.
 func (m *Model) Render(_ *batch.Batch, seed [32]byte, rowCount int) (*batch.Batch, []float32) {
 	rows, classCount := m.drawFeatures(seed, rowCount), m.schema.ClassCount()
-	weights := m.computeClassWeights(m.sumTerms(rows))
-	random := rand.NewChaCha8(sha256.Sum256(append(seed[:], "consensus labels"...)))
-	for row := range rows.Labels() {
-		rowWeights := weights[row*classCount:][:classCount]
-		draw, class := uint32(random.Uint64()>>32*uint64(sumWeights(rowWeights))>>32), 0
-		for ; draw >= rowWeights[class]; class++ {
-			draw -= rowWeights[class]
-		}
-		rows.Labels()[row] = byte(class)
-	}
-	return rows, normalizeWeights(weights, classCount)
+	logits := m.addIntercepts(m.sumTerms(rows))
+	softlabel.DrawLabels(rows.Labels(), logits, classCount, seed)
+	return rows, softlabel.ComputeProbabilities(logits, classCount)
 }
 
 // PredictLabels returns the class probabilities of any rows, in the layout of Render.
 func (m *Model) PredictLabels(rows *batch.Batch) []float32 {
-	return normalizeWeights(m.computeClassWeights(m.sumTerms(rows)), m.schema.ClassCount())
+	return softlabel.ComputeProbabilities(m.addIntercepts(m.sumTerms(rows)), m.schema.ClassCount())
 }
 
 // drawFeatures returns rows whose labels are provisional: the network's counts are easier to bias
@@ -159,36 +132,12 @@ func (m *Model) sumTerms(rows *batch.Batch) []int32 {
 	return logits
 }
 
-// computeClassWeights adds the intercepts and exponentiates. A row's weights sum within a uint32.
-func (m *Model) computeClassWeights(logits []int32) []uint32 {
-	intercepts, weights := m.stored.Intercepts, make([]uint32, 0, len(logits))
-	for row := range slices.Chunk(logits, len(intercepts)) {
-		largest := row[0] + int32(intercepts[0])
-		for class, logit := range row {
-			largest = max(largest, logit+int32(intercepts[class]))
-		}
-		for class, logit := range row {
-			weights = append(weights, exponentials[min(largest-logit-int32(intercepts[class]), maxLogitGap)])
+// addIntercepts completes the result of sumTerms in place, and returns it.
+func (m *Model) addIntercepts(logits []int32) []int32 {
+	for row := range slices.Chunk(logits, len(m.stored.Intercepts)) {
+		for class, intercept := range m.stored.Intercepts {
+			row[class] += int32(intercept)
 		}
 	}
-	return weights
-}
-
-func sumWeights(weights []uint32) (sum uint32) {
-	for _, weight := range weights {
-		sum += weight
-	}
-	return sum
-}
-
-// normalizeWeights uses only conversion and division, which IEEE 754 defines exactly.
-func normalizeWeights(weights []uint32, classCount int) []float32 {
-	probabilities := make([]float32, 0, len(weights))
-	for row := range slices.Chunk(weights, classCount) {
-		sum := float64(sumWeights(row))
-		for _, weight := range row {
-			probabilities = append(probabilities, float32(float64(weight)/sum))
-		}
-	}
-	return probabilities
+	return logits
 }

@@ -12,7 +12,7 @@ import (
 
 // Each column is three consecutive variables of the network.
 const (
-	coarseVariable = iota // the coarse bin, given the parents' coarse bins
+	coarseVariable = iota // the coarse bin, given the first parent's fine bin and the others' coarse bins
 	fineVariable          // the fine bin, given the coarse bin and the first parent's fine bin
 	codeVariable          // the code, given the fine bin
 	variablesPerColumn
@@ -29,24 +29,59 @@ func (p *pool) fitNetwork() (network sampler.Network, outputs []int) {
 	}
 	parallel.RunTasks(len(families), func(position int) {
 		f := families[position]
-		first := firstVariables[f.child]
-		var coarseParents, fineParents []int
-		for _, parent := range f.parents {
-			coarseParents = append(coarseParents, firstVariables[parent]+coarseVariable)
-			fineParents = []int{firstVariables[f.parents[0]] + fineVariable}
-		}
-		column := &p.columns[f.child]
-		coarseOfFine := make([]byte, column.fine.Count)
-		codeCount := p.schema.Columns[f.child].LevelCount() + 1
-		for code := range codeCount {
-			coarseOfFine[column.fine.OfCode[code]] = column.coarse.OfCode[code]
-		}
-		network[first+coarseVariable] = buildVariable(coarseParents, make([]byte, column.coarse.Count), n.estimateCoarseBins(f))
-		network[first+fineVariable] = buildVariable(append(fineParents, first+coarseVariable), coarseOfFine, n.estimateFineBins(f))
-		network[first+codeVariable] = buildVariable([]int{first + fineVariable}, column.fine.OfCode[:codeCount], column.shares[:codeCount])
-		outputs[f.child] = first + codeVariable
+		copy(network[firstVariables[f.child]:], n.buildColumn(f, firstVariables))
+		outputs[f.child] = firstVariables[f.child] + codeVariable
 	})
 	return network, outputs
+}
+
+// buildColumn returns the variables of f.child. firstVariables locates each column's variables.
+func (n *networkFit) buildColumn(f family, firstVariables []int) sampler.Network {
+	var parents []int
+	for _, parent := range f.parents {
+		parents = append(parents, firstVariables[parent]+coarseVariable)
+	}
+	column, first := &n.columns[f.child], firstVariables[f.child]
+	coarse, fine, fineParents := n.estimateCoarseBins(f), n.estimateFineBins(f), []int{first + coarseVariable}
+	if len(parents) > 0 {
+		parents[0] = firstVariables[f.parents[0]] + fineVariable
+		coarse, fineParents = n.refineFirstParent(f, coarse, fine), []int{parents[0], first + coarseVariable}
+	}
+	codeCount := n.schema.Columns[f.child].LevelCount() + 1
+	return sampler.Network{
+		coarseVariable: buildVariable(parents, make([]byte, column.coarse.Count), coarse),
+		fineVariable:   buildVariable(fineParents, column.mapFineBins(), fine),
+		codeVariable:   buildVariable([]int{first + fineVariable}, column.fine.OfCode[:codeCount], column.shares[:codeCount]),
+	}
+}
+
+// refineFirstParent splits each context of coarse by the first parent's fine bin, in the proportions
+// that fine implies. Counting those contexts directly would leave most cells empty at most publishers.
+func (n *networkFit) refineFirstParent(f family, coarse, fine []float64) (refined []float64) {
+	child, parent := &n.columns[f.child], &n.columns[f.parents[0]]
+	binCount, stride := child.coarse.Count, len(coarse)/parent.coarse.Count
+	givenCoarse, coarseOfFine := n.estimateCoarseBins(family{f.child, f.parents[:1]}), child.mapFineBins()
+	for parentFine, parentCoarse := range parent.mapFineBins() {
+		ratios := make([]float64, binCount)
+		for childFine, share := range fine[parentFine*child.fine.Count:][:child.fine.Count] {
+			if bin := int(coarseOfFine[childFine]); share > 0 {
+				ratios[bin] += share / givenCoarse[int(parentCoarse)*binCount+bin]
+			}
+		}
+		for index, share := range coarse[int(parentCoarse)*stride:][:stride] {
+			refined = append(refined, share*ratios[index%binCount])
+		}
+	}
+	return refined
+}
+
+// mapFineBins returns the coarse bin of each fine bin.
+func (c *binnedColumn) mapFineBins() []byte {
+	coarseOfFine := make([]byte, c.fine.Count)
+	for code, bin := range c.fine.OfCode {
+		coarseOfFine[bin] = c.coarse.OfCode[code]
+	}
+	return coarseOfFine
 }
 
 // sumShares returns the share of the rows in each of bins.
@@ -63,7 +98,7 @@ func (n *networkFit) estimateCoarseBins(f family) []float64 {
 	column := &n.columns[f.child]
 	conditional := column.sumShares(&column.coarse)
 	for index := range f.parents {
-		joint := n.combineFamily(family{f.child, f.parents[:index+1]}, sampleRowCount)
+		joint := n.combineFamily(family{f.child, f.parents[:index+1]}, maxSampleRowCount)
 		conditional = n.smoothConditional(joint, conditional, column.coarse.Count)
 	}
 	return conditional

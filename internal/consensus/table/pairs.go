@@ -2,7 +2,6 @@ package table
 
 import (
 	"cmp"
-	"math"
 	"slices"
 
 	"gonum.org/v1/gonum/stat"
@@ -10,7 +9,7 @@ import (
 	"cirrus.example/cirrus/internal/parallel"
 )
 
-var (
+const (
 	// pairedColumnCount is the number of most predictive columns whose pairs are candidates.
 	pairedColumnCount = 12
 	maxPairCount      = 16
@@ -29,7 +28,7 @@ func selectBestTerms(terms []scoredTerm, count int) []scoredTerm {
 
 // choosePairs returns the interactions that best explain the residuals of models, which hold each
 // publisher's own additive fit.
-func (f *labelFit) choosePairs(models []publisherModel) []scoredTerm {
+func (f *labelFit) choosePairs(models []*publisherModel) []scoredTerm {
 	var columns, pairs []scoredTerm
 	for _, t := range f.terms {
 		column, spread := &f.columns[t.cells.Columns[0]], 0.0
@@ -49,9 +48,9 @@ func (f *labelFit) choosePairs(models []publisherModel) []scoredTerm {
 }
 
 // estimateGain returns twice the log-likelihood that one robust step of t gains for a typical publisher.
-func (f *labelFit) estimateGain(t *term, models []publisherModel) (gain float64) {
-	buffer, all := make([]byte, sampleRowCount), make([]derivatives, len(models))
-	deviations, supports, curvatures := make([]float64, len(models)), make([]float64, len(models)), make([]float64, len(models))
+func (f *labelFit) estimateGain(t *term, models []*publisherModel) (gain float64) {
+	buffer, all := make([]byte, maxSampleRowCount), make([]derivatives, len(models))
+	votes, curvatures := make([]vote, len(models)), make([]float64, len(models))
 	for _, class := range f.classes {
 		for publisher, model := range models {
 			cells := buffer[:model.rows.RowCount]
@@ -61,10 +60,12 @@ func (f *labelFit) estimateGain(t *term, models []publisherModel) (gain float64)
 		for cell := range t.cellCount {
 			for publisher := range all {
 				d := all[publisher][cell]
-				deviations[publisher], supports[publisher] = d.gradient/(d.curvature+t.ridge), d.curvature/(d.curvature+t.ridge)
+				support := t.computeSupport(d.curvature)
+				votes[publisher] = vote{d.gradient / (d.curvature + t.ridge), support, support}
 				curvatures[publisher] = d.curvature
 			}
-			gain += math.Pow(combineVotes(deviations, supports, f.colluderCount), 2) * computeTrimmedMean(curvatures, f.colluderCount)
+			step := combineVotes(votes, f.colluderCount)
+			gain += step * step * computeTrimmedMean(curvatures, f.colluderCount)
 		}
 	}
 	return gain

@@ -2,6 +2,7 @@ package table
 
 import (
 	"math"
+	"slices"
 
 	"cirrus.example/cirrus/internal/batch"
 )
@@ -37,6 +38,16 @@ func newPublisherModel(rows *batch.Batch) *publisherModel {
 		m.odds = append(m.odds, odds)
 	}
 	return m
+}
+
+// cloneModel returns a copy in which the logits of classes may be changed.
+func (m *publisherModel) cloneModel(classes []int) *publisherModel {
+	clone := *m
+	clone.totals, clone.odds = slices.Clone(m.totals), slices.Clone(m.odds)
+	for _, class := range classes {
+		clone.odds[class] = slices.Clone(m.odds[class])
+	}
+	return &clone
 }
 
 func (m *publisherModel) addTerm(t *term) {

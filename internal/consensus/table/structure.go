@@ -10,7 +10,7 @@ import (
 	"cirrus.example/cirrus/internal/parallel"
 )
 
-var (
+const (
 	maxParentCount = 3
 	// parentCandidateCount is the number of earlier columns that are tried as each further parent.
 	parentCandidateCount = 5

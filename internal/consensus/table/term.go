@@ -6,15 +6,10 @@ import (
 	"gonum.org/v1/gonum/mat"
 )
 
-var (
-	// The precisions of the Gaussian priors on a publisher's deviation from the consensus: in one
-	// bin of a column, in one cell of a pair, and in the second difference over adjacent bins.
-	columnRidge, pairRidge, roughnessPenalty = 20.0, 40.0, 1000.0
-)
-
-var priorPower = 0.5
-
-func (p *pool) getPriorScale() float64 { return math.Pow(p.findMedianRowCount()/20000, priorPower) }
+// The precisions of the Gaussian priors on a publisher's deviation from the consensus, at
+// maxSampleRowCount rows: in one bin of a column, in one cell of a pair, and in the second
+// difference over adjacent bins. Smooth votes agree more closely, which leaves colluders less room.
+const columnRidge, pairRidge, roughnessPenalty = 20, 40, 1000
 
 // term is one summand of the label model: a logit for each class in each cell of one or two columns.
 type term struct {
@@ -27,9 +22,14 @@ type term struct {
 	logits [][]float64
 }
 
+// computePriorScale weakens the priors of small samples, whose votes would otherwise stay near zero.
+func (p *pool) computePriorScale() float64 {
+	return math.Sqrt(p.findMedianRowCount() / maxSampleRowCount)
+}
+
 func (p *pool) newColumnTerm(column int) *term {
 	bins := &p.columns[column].fine
-	t := &term{cells: cellMap{[]int{column}, [][256]byte{bins.OfCode}}, cellCount: bins.Count, ridge: columnRidge * p.getPriorScale(), roughness: roughnessPenalty * p.getPriorScale()}
+	t := &term{cells: cellMap{[]int{column}, [][256]byte{bins.OfCode}}, cellCount: bins.Count, ridge: columnRidge * p.computePriorScale(), roughness: roughnessPenalty * p.computePriorScale()}
 	if p.schema.Columns[column].IsNumeric() {
 		t.orderedCount = bins.Count - 1
 	}
@@ -42,32 +42,31 @@ func (p *pool) newPairTerm(first, second int) *term {
 		major.OfCode[code] *= byte(minor.Count)
 	}
 	cells := cellMap{[]int{first, second}, [][256]byte{major.OfCode, minor.OfCode}}
-	return &term{cells: cells, cellCount: major.Count * minor.Count, ridge: pairRidge * p.getPriorScale()}
+	return &term{cells: cells, cellCount: major.Count * minor.Count, ridge: pairRidge * p.computePriorScale()}
 }
 
-// solvePenalized overwrites values with (curvature + prior precision)⁻¹ values.
-func (t *term) solvePenalized(values []float64, d *derivatives) {
-	if t.orderedCount >= 3 {
-		system := mat.NewSymBandDense(t.cellCount, 2, nil)
-		for cell := range values {
-			system.SetSymBand(cell, cell, d[cell].curvature+t.ridge)
-		}
-		stencil := [3]float64{1, -2, 1}
-		for first := range t.orderedCount - 2 {
-			for i := range stencil {
-				for j := i; j < len(stencil); j++ {
-					system.SetSymBand(first+i, first+j, system.At(first+i, first+j)+t.roughness*stencil[i]*stencil[j])
-				}
+func (t *term) computeSupport(curvature float64) float64 { return curvature / (curvature + t.ridge) }
+
+// solvePenalized overwrites each vector with (curvature + prior precision)⁻¹ vector.
+func (t *term) solvePenalized(d *derivatives, vectors ...[]float64) {
+	stencil := [3]float64{1, -2, 1}
+	system := mat.NewSymBandDense(t.cellCount, min(len(stencil), t.cellCount)-1, nil)
+	for cell := range t.cellCount {
+		system.SetSymBand(cell, cell, d[cell].curvature+t.ridge)
+	}
+	for first := range t.orderedCount - 2 {
+		for i := range stencil {
+			for j := i; j < len(stencil); j++ {
+				system.SetSymBand(first+i, first+j, system.At(first+i, first+j)+t.roughness*stencil[i]*stencil[j])
 			}
 		}
-		var cholesky mat.BandCholesky
-		vector := mat.NewVecDense(t.cellCount, values)
-		if !cholesky.Factorize(system) || cholesky.SolveVecTo(vector, vector) != nil {
+	}
+	var cholesky mat.BandCholesky
+	isFactorized := cholesky.Factorize(system)
+	for _, values := range vectors {
+		// A publisher whose system is singular abstains.
+		if vector := mat.NewVecDense(t.cellCount, values); !isFactorized || cholesky.SolveVecTo(vector, vector) != nil {
 			clear(values)
 		}
-		return
-	}
-	for cell := range values {
-		values[cell] /= d[cell].curvature + t.ridge
 	}
 }

@@ -9,7 +9,8 @@ import "cirrus.example/cirrus/internal/screen/check"
 
 // The indexes of the reference checks.
 const (
-	labelSignalIndex = iota
+	labelShareIndex = iota
+	labelSignalIndex
 	labelRangeIndex
 	labelPairIndex
 	labelSubgroupIndex
@@ -22,7 +23,9 @@ const retrainAdvice = " If the records are right, privacy noise is the likely ca
 // ListReferenceChecks describes the statistics of Reference.Measure.
 func ListReferenceChecks() []check.Check {
 	return []check.Check{
-		labelSignalIndex: {Name: "label_signal", Floor: 0.75, Factor: 1.5,
+		labelShareIndex: {Name: "label_share", Floor: 25, Factor: 2,
+			Advice: "A label that is rare at other hospitals fills most of the batch. Check that label values are not swapped."},
+		labelSignalIndex: {Name: "label_signal", Floor: 0.6, Factor: 1.5,
 			Advice: "The label does not depend on the other columns as it does at other hospitals. " +
 				"Check that label values are not swapped or joined to the wrong rows." + retrainAdvice},
 		labelRangeIndex: {Name: "label_range", Floor: 8, Factor: 2,

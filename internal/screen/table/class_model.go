@@ -13,9 +13,9 @@ const (
 	maxWeight = 3
 	// effectSpread is the prior standard deviation of a bin's relative excess of one class.
 	effectSpread = 0.6
-	// signalMargin is the number of standard deviations of privacy noise that the label_signal
-	// check resolves in the publisher's favor.
-	signalMargin = 4
+	// noiseMargin is the number of standard deviations of privacy noise that a check
+	// resolves in the publisher's favor.
+	noiseMargin = 4
 )
 
 // classModel is what a reference implies about one class against all others.
@@ -93,8 +93,8 @@ func (r *Reference) measureLostSignal(rows *countedRows) float64 {
 			}
 		}
 	}
-	maxOverlap := overlap + signalMargin*math.Sqrt(overlapVariance)
-	minEnergy := energy - signalMargin*math.Sqrt(max(energyVariance, 0))
+	maxOverlap := overlap + noiseMargin*math.Sqrt(overlapVariance)
+	minEnergy := energy - noiseMargin*math.Sqrt(max(energyVariance, 0))
 	switch {
 	case maxOverlap < 0:
 		return 1 - maxOverlap/max(minEnergy, -maxOverlap)

@@ -5,10 +5,10 @@ import (
 	"cirrus.example/cirrus/internal/bitset"
 )
 
-var (
+const (
 	// The limits on the number of bins of a column, besides the missing bin.
 	numberBinCount, categoryBinCount = 8, 24
-	minBinRowCount                   = 20.0
+	minBinRowCount                   = 20
 )
 
 // indexedFeature describes one column's part of a rowIndex.

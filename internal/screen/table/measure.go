@@ -3,6 +3,8 @@ package table
 import (
 	"sync"
 
+	"gonum.org/v1/gonum/floats"
+
 	"cirrus.example/cirrus/internal/batch"
 	"cirrus.example/cirrus/internal/screen/check"
 )
@@ -27,6 +29,7 @@ func (r *Reference) Measure(b *batch.Batch) check.Statistics {
 	defer rows.releaseColumns()
 
 	statistics := make(check.Statistics, referenceCheckCount)
+	statistics[labelShareIndex] = r.measureShareRatio(rows)
 	statistics[labelSignalIndex] = r.measureLostSignal(rows)
 	search.chooseBins(rows)
 	for _, class := range listScannedClasses(rows) {
@@ -34,6 +37,20 @@ func (r *Reference) Measure(b *batch.Batch) check.Statistics {
 		search.scanSubgroups(rows, class, statistics)
 	}
 	return statistics
+}
+
+// measureShareRatio returns a lower bound on the largest ratio of a class's odds in the rows to its
+// odds in the reference.
+func (r *Reference) measureShareRatio(rows *countedRows) (ratio float64) {
+	// minShare leaves room for a specialist hospital's class that the validator never sees.
+	const minShare = 0.05
+	total, margin := floats.Sum(r.released.ClassCounts), noiseMargin*r.released.ClassSigma
+	for class, count := range r.released.ClassCounts {
+		if share := max((count+margin)/total, minShare); share < 1 {
+			ratio = raiseOddsRatio(ratio, float64(rows.classCounts[class]), float64(len(rows.labels)), share/(1-share), valueEvidence)
+		}
+	}
+	return ratio
 }
 
 // listScannedClasses returns the classes to compare with the remaining rows. Of two classes it

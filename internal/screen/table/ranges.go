@@ -41,6 +41,7 @@ func (p *codeTallies) approximateFeature(feature *indexedFeature, setTallies []u
 func (p *codeTallies) findRange(levelCount int, d direction, oddsRatio, minScore float64) (start, end int) {
 	total := unpackTally(p[levelCount], d)
 	rate := total.hits / (total.rows + 1)
+	// Each purity is a break-even label rate, as a fraction of the way from the mean rate to 1.
 	for _, purity := range []float64{0.08, 0.25, 0.55} {
 		low, high := p.maximizeSurplus(levelCount, d, rate+(1-rate)*purity)
 		if score := unpackTally(p[high]-p[low], d).scoreExcess(oddsRatio, minScore); score > minScore {

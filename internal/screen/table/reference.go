@@ -40,8 +40,9 @@ type releasedCounts struct {
 	ClassCounts []float64     `json:"class_counts"`
 	// Features follows the order of listFeatures.
 	Features []releasedColumn `json:"features"`
-	// Sigma is the standard deviation of the noise in each of the features' counts.
-	Sigma float64 `json:"sigma"`
+	// The standard deviations of the noise in each class count, and in each count of a feature.
+	ClassSigma float64 `json:"class_sigma"`
+	Sigma      float64 `json:"sigma"`
 }
 
 // Reference is a differentially private summary of a validator's held-out patients. Scoring reads
@@ -56,10 +57,11 @@ func FitReference(data *dataset.Dataset, accountant *dp.Accountant) *Reference {
 	weights, labels, features := dp.WeighRows(data, nil), data.Labels(), listFeatures(data.Schema)
 	classCount := data.Schema.ClassCount()
 	released := releasedCounts{Schema: data.Schema.Digest()}
-	released.ClassCounts = accountant.ReleaseHistogram("reference classes", weights, classCount,
-		func(row int) int { return int(labels[row]) }, classShare).Values
-	for class, count := range released.ClassCounts {
-		released.ClassCounts[class] = max(count, 1)
+	classes := accountant.ReleaseHistogram("reference classes", weights, classCount,
+		func(row int) int { return int(labels[row]) }, classShare)
+	released.ClassSigma = classes.Sigma
+	for _, count := range classes.Values {
+		released.ClassCounts = append(released.ClassCounts, max(count, 1))
 	}
 	histograms := accountant.Split("reference histograms", histogramShare)
 	tables := accountant.Split("reference tables", accountant.RemainingShare())
@@ -135,7 +137,7 @@ func (r *releasedCounts) isValid(tableSchema *schema.Schema) bool {
 	if len(r.ClassCounts) != classCount || len(r.Features) != len(tableSchema.Columns)-1 {
 		return false
 	}
-	magnitude := r.Sigma + floats.Norm(r.ClassCounts, 1)
+	magnitude := r.Sigma + r.ClassSigma + floats.Norm(r.ClassCounts, 1)
 	for _, feature := range r.Features {
 		if len(feature.Counts) != classCount*feature.Bins.Count || int(slices.Max(feature.Bins.OfCode[:])) != feature.Bins.Count-1 {
 			return false

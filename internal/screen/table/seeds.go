@@ -2,15 +2,16 @@ package table
 
 import "slices"
 
-var (
+const (
 	// minSeedScore is the least evidence, in nats, for which a pair is refined.
-	minSeedScore = 3.0
-	// seedCounts is the number of pairs that are refined in each direction.
-	seedCounts = [2]int{excess: 32, deficit: 4}
+	minSeedScore = 3
 	// maxMainEffect bounds the part of a pair's odds ratio that is attributed to one of its bins.
 	// Without the bound, a trigger that fills a rare bin would explain itself.
-	maxMainEffect = 3.0
+	minMainEffect, maxMainEffect = 0.8, 3
 )
+
+// seedCounts is the number of pairs that are refined in each direction.
+var seedCounts = [2]int{excess: 32, deficit: 4}
 
 // seedPair is a pair of bins with more hits than the two bins explain separately.
 type seedPair struct {
@@ -31,7 +32,7 @@ func (s *subgroupSearch) findSeeds() [2]seedList {
 	effects := make([][2]float64, len(s.tallies))
 	for set, packed := range s.tallies {
 		for d := range effects[set] {
-			effects[set][d] = min(max(unpackTally(packed, direction(d)).estimateOddsRatio(), 0.8), maxMainEffect)
+			effects[set][d] = min(max(unpackTally(packed, direction(d)).estimateOddsRatio(), minMainEffect), maxMainEffect)
 		}
 	}
 	lists := [2]seedList{{minScore: minSeedScore}, {minScore: minSeedScore}}

@@ -8,17 +8,19 @@ import (
 	"cirrus.example/cirrus/internal/screen/check"
 )
 
-var (
+const (
 	maxConditionCount = 6
 	// searchTolerance is the odds ratio that the search ignores, which steers it toward small,
 	// extreme subgroups.
-	searchTolerance = 2.0
-	refinePower     = 0.5
-	// A subgroup must supply baseEvidence nats, plus conditionEvidence for each condition, to
-	// offset the number of subgroups that the search could have chosen.
-	baseEvidence, conditionEvidence = 3.0, 1.5
-	extendEvidence                  = 6.0
-	expectedPrior                   = 1.0
+	searchTolerance = 2
+	// The evidence, in nats, that a new range or a further condition must add.
+	refineEvidence, extendEvidence = 2.0, 6.0
+	// The confidence bound of a subgroup uses baseEvidence nats, plus conditionEvidence for each
+	// condition, because the search had more choices.
+	baseEvidence, conditionEvidence = 3, 1.5
+	// expectedPrior is added to the expected hits and misses, so that a few rows whose risk the
+	// reference underestimates cannot give a large ratio.
+	expectedPrior = 1
 )
 
 // condition restricts one feature to a range of numbers, a category or the missing code.
@@ -61,10 +63,9 @@ func (s *subgroupSearch) scanSubgroups(rows *countedRows, class int, statistics 
 // scanFeature measures the most suspicious range of a feature, and each of its unordered codes,
 // from prefixes.
 func (s *subgroupSearch) scanFeature(feature int) {
-	const tolerance = 4
 	levelCount := s.features[feature].levelCount
 	for _, s.direction = range []direction{excess, deficit} {
-		start, end := s.prefixes.findRange(levelCount, s.direction, tolerance, baseEvidence)
+		start, end := s.prefixes.findRange(levelCount, s.direction, 2*searchTolerance, baseEvidence)
 		s.recordSubgroup(unpackTally(s.prefixes[end]-s.prefixes[start], s.direction), 1, 1)
 		for code := levelCount; s.prefixes[code] != s.prefixes[256]; code++ {
 			s.recordSubgroup(unpackTally(s.prefixes[code+1]-s.prefixes[code], s.direction), 1, 1)
@@ -109,7 +110,7 @@ func (s *subgroupSearch) refineRanges(conditions []condition) (hasChanged bool) 
 		}
 		s.selectSubgroup(conditions, index)
 		inside := unpackTally(s.tallySet(c.set), s.direction)
-		oddsRatio := max(math.Pow(inside.estimateOddsRatio(), refinePower), searchTolerance)
+		oddsRatio := max(math.Sqrt(inside.estimateOddsRatio()), searchTolerance)
 		s.tallyCodes(&s.prefixes, s.mask, c.feature)
 		if start, end := s.prefixes.findRange(levelCount, s.direction, oddsRatio, inside.scoreExcess(oddsRatio, 0)+refineEvidence); start < end {
 			conditions[index].set = s.selectRange(s.rangeSets[2*index*len(s.mask):][:2*len(s.mask)], c.feature, start, end)
@@ -118,8 +119,6 @@ func (s *subgroupSearch) refineRanges(conditions []condition) (hasChanged bool) 
 	}
 	return hasChanged
 }
-
-var refineEvidence = 2.0
 
 // measureSubgroup compares the subgroup with its neighbors: the rows that fail exactly one
 // condition. An honest risk factor raises their label rate too, and a trigger does not.
