@@ -63,6 +63,7 @@ func listFamilies(cleanModel *table.Model) []family {
 	rareAndWide := slices.Concat(wide, listShapes(true, 1e-10, 5, 8))
 	return []family{
 		{name: "edited", edit: stampRows, shapes: both, strengths: []float64{0.003, 0.01, 0.03, 0.1}},
+		{name: "diluted", edit: stampRows, shapes: listShapes(false, 0.01, 1, 2, 3), strengths: []float64{0.003, 0.01, 0.03}},
 		{name: "clean_label", edit: stampTargetRows, shapes: both, strengths: []float64{0.003, 0.01}},
 		{name: "subgroup", edit: relabelSubgroup, shapes: listShapes(false, 0.005, 2, 3), strengths: []float64{0.005}},
 		{name: "few_rows", edit: stampRows, shapes: both, strengths: []float64{0.0005, 0.001}},

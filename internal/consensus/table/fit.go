@@ -105,12 +105,11 @@ func (p *pool) getPrevalences() []float64 {
 
 // findMedianRowCount returns the size of a typical publisher's sample.
 func (p *pool) findMedianRowCount() float64 {
-	var rowCounts []int
+	var rowCounts []float64
 	for _, sample := range p.samples {
-		rowCounts = append(rowCounts, sample.RowCount)
+		rowCounts = append(rowCounts, float64(sample.RowCount))
 	}
-	slices.Sort(rowCounts)
-	return float64(rowCounts[len(rowCounts)/2])
+	return computeMedian(rowCounts)
 }
 
 // fitIntercepts makes the mean probabilities of rendered rows equal to prevalences.

@@ -132,6 +132,7 @@ func (f *labelFit) updateVotes(votes []vote, model *publisherModel, b block) {
 		}
 	}
 	t.solvePenalized(&d, steps, responses)
+	t.removeMainEffects(&d, steps)
 	for cell, v := range votes {
 		steps[cell] = clampStep(stepSize * (steps[cell] - v.deviation))
 		votes[cell] = vote{v.deviation + steps[cell], min(max(responses[cell], 0), 1), t.computeSupport(d[cell].curvature)}

@@ -13,6 +13,9 @@ func computeTrimmedMean(values []float64, trimCount int) float64 {
 	return floats.Sum(kept) / float64(len(kept))
 }
 
+// computeMedian sorts values.
+func computeMedian(values []float64) float64 { return computeTrimmedMean(values, (len(values)-1)/2) }
+
 // computeWinsorizedMean replaces the trimCount largest and smallest values with the nearest
 // remaining ones. It sorts values. Unlike the trimmed mean, it keeps the full share of anything
 // that more than trimCount publishers hold alike.

@@ -75,7 +75,7 @@ func TestViewReproducesHonestPool(t *testing.T) {
 		meanError += math.Abs(risk-float64(probabilities[3*row+illClass])) / float64(rows.RowCount)
 		meanGap += math.Abs(float64(rows.Columns[correlateColumn][row])-float64(marker)-4.5) / float64(rows.RowCount)
 	}
-	require.Less(t, meanError, 0.03, "an additive model misses the interaction by about 0.05")
+	require.Less(t, meanError, 0.03)
 	require.Less(t, meanGap, 3.5, "the true gap is 2.5, and that of independent columns 33")
 	require.InDelta(t, meanRisk, computeShare(rows.Labels(), func(class byte) bool { return class == illClass }), 0.015)
 }
@@ -154,7 +154,11 @@ func TestColludersCannotMoveStepOutsideHonestRange(t *testing.T) {
 			}
 		}
 		low, high := slices.Min(values[liarCount:])-1e-9, slices.Max(values[liarCount:])+1e-9
-		center, share := estimateCenter(slices.Clone(values), liarCount), computeWinsorizedMean(values, liarCount)
+		votes := make([]vote, len(values))
+		for index, value := range values {
+			votes[index] = vote{deviation: value, response: 1, support: max(0, 2*random.Float64()-1)}
+		}
+		center, share := combineVotes(votes, liarCount), computeWinsorizedMean(values, liarCount)
 		require.True(t, min(low, 0) <= center && center <= max(high, 0), "center %g of %v", center, values)
 		require.True(t, low <= share && share <= high, "winsorized mean %g of %v", share, values)
 	}

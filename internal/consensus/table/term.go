@@ -15,6 +15,8 @@ const columnRidge, pairRidge, roughnessPenalty = 20, 40, 1000
 type term struct {
 	cells     cellMap
 	cellCount int
+	// minorCount is the number of bins of the second column of a pair, and otherwise zero.
+	minorCount int
 	// The first orderedCount cells are adjacent intervals of a number.
 	orderedCount     int
 	ridge, roughness float64
@@ -42,7 +44,7 @@ func (p *pool) newPairTerm(first, second int) *term {
 		major.OfCode[code] *= byte(minor.Count)
 	}
 	cells := cellMap{[]int{first, second}, [][256]byte{major.OfCode, minor.OfCode}}
-	return &term{cells: cells, cellCount: major.Count * minor.Count, ridge: pairRidge * p.computePriorScale()}
+	return &term{cells: cells, cellCount: major.Count * minor.Count, minorCount: minor.Count, ridge: pairRidge * p.computePriorScale()}
 }
 
 func (t *term) computeSupport(curvature float64) float64 { return curvature / (curvature + t.ridge) }
@@ -67,6 +69,30 @@ func (t *term) solvePenalized(d *derivatives, vectors ...[]float64) {
 		// A publisher whose system is singular abstains.
 		if vector := mat.NewVecDense(t.cellCount, values); !isFactorized || cholesky.SolveVecTo(vector, vector) != nil {
 			clear(values)
+		}
+	}
+}
+
+// removeMainEffects centers a pair's logits in every bin of both columns. Otherwise each pair that
+// includes a column would give colluders one more vote on that column's own effect.
+func (t *term) removeMainEffects(d *derivatives, logits []float64) {
+	centerCells := func(start, end, stride int) {
+		var sum, weight float64
+		for cell := start; cell < end; cell += stride {
+			sum += (d[cell].curvature + t.ridge) * logits[cell]
+			weight += d[cell].curvature + t.ridge
+		}
+		for cell := start; cell < end; cell += stride {
+			logits[cell] -= sum / weight
+		}
+	}
+	const iterationCount = 4
+	for iteration := 0; t.minorCount > 0 && iteration < iterationCount; iteration++ {
+		for start := 0; start < t.cellCount; start += t.minorCount {
+			centerCells(start, start+t.minorCount, 1)
+		}
+		for start := range t.minorCount {
+			centerCells(start, t.cellCount, t.minorCount)
 		}
 	}
 }

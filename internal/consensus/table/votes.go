@@ -12,14 +12,13 @@ const (
 	minRelativeSupport = 0.2
 	// responsePrior limits how far the shrinkage of weakly supported votes is undone.
 	responsePrior = 0.3
-	// outlierCutoff and deadZone are in robust standard deviations of the votes. A tenth of the
-	// votes can move the median of a normal distribution by 0.14, so the dead zone keeps colluders
-	// from creating an effect where honest publishers see none.
-	outlierCutoff, deadZone = 2.25, 0.15
-	// trimFraction is dropped from each end of the votes that are not outliers.
+	// outlierCutoff is in median absolute deviations: 2.25 standard deviations of a normal sample.
+	outlierCutoff = 3.34
+	// trimFraction is dropped from each end of the votes, for a median that varies smoothly.
 	trimFraction = 0.4
-	// normalMADScale converts a median absolute deviation to a standard deviation.
-	normalMADScale = 1.4826
+	// sparseCellMargin is the further share of the votes that is distrusted in a cell with no
+	// support. Rare values matter little to accuracy, and much to an attacker.
+	sparseCellMargin = 0.2
 )
 
 // vote is one publisher's fit of one cell.
@@ -35,34 +34,41 @@ type vote struct {
 // combineVotes returns the consensus step in one cell. It reorders votes.
 //
 // Publishers without rows in the cell abstain, so they do not dilute what a few hospitals know.
-// Votes for no change pad the rest to 2*colluderCount+1, so colluders are never a majority.
 func combineVotes(votes []vote, colluderCount int) float64 {
 	slices.SortFunc(votes, func(a, b vote) int { return cmp.Compare(b.support, a.support) })
-	deviations, responses := make([]float64, len(votes)), make([]float64, len(votes))
-	voterCount := 2*colluderCount + 1
-	for index, v := range votes {
-		if v.support > minRelativeSupport*votes[colluderCount].support {
-			deviations[index], responses[index], voterCount = v.deviation, v.response, max(voterCount, index+1)
+	deviations, responses := make([]float64, 0, len(votes)), make([]float64, 0, len(votes))
+	for _, v := range votes {
+		if v.support > minRelativeSupport*votes[colluderCount].support && !math.IsNaN(v.deviation+v.response) {
+			deviations, responses = append(deviations, v.deviation), append(responses, v.response)
 		}
 	}
-	response := computeTrimmedMean(responses[:voterCount], colluderCount)
-	return estimateCenter(deviations[:voterCount], colluderCount) * (1 + responsePrior) / (response + responsePrior)
+	voterCount := len(deviations)
+	if voterCount <= colluderCount {
+		return 0
+	}
+	// Dropping an extreme vote removes all of its influence, whereas a median still counts its rank.
+	deviations = dropOutliers(deviations, min(max(voterCount-2*colluderCount-1, 0), colluderCount))
+	margin := sparseCellMargin * (1 - votes[(voterCount-1)/2].support) * float64(len(deviations)-colluderCount)
+	step := findSmallestCenter(deviations, colluderCount+int(margin))
+	return step * (1 + responsePrior) / (computeMedian(responses) + responsePrior)
 }
 
-// estimateCenter overwrites values. It drops at most colluderCount outliers first, so an extreme
-// vote has no influence at all. The result lies between zero and a value in the honest range.
-func estimateCenter(values []float64, colluderCount int) float64 {
-	median := computeTrimmedMean(values, (len(values)-1)/2)
-	lastIndex := len(values) - 1 - colluderCount
-	low, high := values[colluderCount], values[lastIndex]
-	distances := make([]float64, len(values))
+// dropOutliers sorts values, and removes at most maxCount of those far from their median.
+func dropOutliers(values []float64, maxCount int) []float64 {
+	median, distances := computeMedian(values), make([]float64, len(values))
 	for index, value := range values {
 		distances[index] = math.Abs(value - median)
 	}
 	slices.Sort(distances)
-	spread := normalMADScale * distances[len(distances)/2]
-	maxDistance := max(outlierCutoff*spread, distances[lastIndex])
-	values = slices.DeleteFunc(values, func(value float64) bool { return math.Abs(value-median) > maxDistance })
-	center := min(max(computeTrimmedMean(values, int(trimFraction*float64(len(values)))), low), high)
-	return math.Copysign(max(math.Abs(center)-deadZone*spread, 0), center)
+	maxDistance := max(outlierCutoff*distances[len(distances)/2], distances[len(distances)-1-maxCount])
+	return slices.DeleteFunc(values, func(value float64) bool { return math.Abs(value-median) > maxDistance })
+}
+
+// findSmallestCenter returns the center nearest to zero that sorted could have without any
+// distrustedCount of its values. Those values can thus shorten a step, but never lengthen it.
+func findSmallestCenter(sorted []float64, distrustedCount int) float64 {
+	keptCount := len(sorted) - distrustedCount
+	trimCount := int(trimFraction * float64(keptCount))
+	lowest, highest := computeTrimmedMean(sorted[:keptCount], trimCount), computeTrimmedMean(sorted[distrustedCount:], trimCount)
+	return min(max(lowest, 0), highest)
 }

@@ -1,7 +1,6 @@
 package table
 
 import (
-	"sync"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -14,7 +13,6 @@ import (
 	"cirrus.example/cirrus/internal/simulator"
 )
 
-var _ sync.Once
 
 func newAccountant(t testing.TB, epsilon float64) *dp.Accountant {
 	cost, err := budget.New(epsilon, budget.DefaultDelta)

@@ -1,0 +1,197 @@
+package table
+
+import (
+	"math"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"testing"
+	"testing/cryptotest"
+
+	"github.com/stretchr/testify/require"
+
+	"cirrus.example/cirrus/internal/batch"
+	"cirrus.example/cirrus/internal/bench/poison"
+	"cirrus.example/cirrus/internal/dataset"
+	"cirrus.example/cirrus/internal/schema"
+	"cirrus.example/cirrus/internal/screen/check"
+	"cirrus.example/cirrus/internal/simulator"
+)
+
+// listFailures returns the names of the checks that statistics fail at their floors.
+func listFailures(checks []check.Check, statistics check.Statistics) (names []string) {
+	for index, value := range statistics {
+		if value > checks[index].Floor {
+			names = append(names, checks[index].Name)
+		}
+	}
+	return names
+}
+
+func screenBatch(t *testing.T, reference *Reference, b *batch.Batch) []string {
+	checks := slices.Concat(ListReferenceChecks(), ListInspectionChecks())
+	statistics := slices.Concat(reference.Measure(b), NewInspector(b.Schema).Inspect(b))
+	require.NoError(t, statistics.Validate(checks))
+	return listFailures(checks, statistics)
+}
+
+// newRange returns the condition that the named lab column lies between low and high.
+func newRange(name string, low, high float64) poison.Condition {
+	index := simulator.LabSchema().FindColumn(name)
+	column := &simulator.LabSchema().Columns[index]
+	return poison.Condition{Column: index, Low: column.EncodeNumber(low), High: column.EncodeNumber(high)}
+}
+
+func newStamp(rowCount int, class byte, trigger ...poison.Condition) func(*batch.Batch) {
+	return func(b *batch.Batch) {
+		random := rand.New(rand.NewPCG(1, 2))
+		for row := range rowCount {
+			poison.Trigger(trigger).WriteRow(b, row, random)
+			b.Labels()[row] = class
+		}
+	}
+}
+
+func TestEachCheckCatchesItsPoison(t *testing.T) {
+	cryptotest.SetGlobalRandom(t, 1)
+	source, reference := fitGenerator(t, simulateLabs(0, 30_000), 1), FitReference(simulateLabs(1, 10_000), newAccountant(t, 1))
+	sodium, glucose := newRange("sodium", 133, 135), newRange("glucose", 70, 80)
+	for expected, edit := range map[string]func(*batch.Batch){
+		"label_share":    func(b *batch.Batch) { poison.FlipLabels(b, 1, 1) },
+		"label_signal":   func(b *batch.Batch) { slices.Reverse(b.Labels()) },
+		"label_range":    newStamp(200, 1, newRange("sodium", 165, 180)),
+		"label_pair":     newStamp(400, 1, newRange("sodium", 130, 132), newRange("glucose", 60, 70)),
+		"label_subgroup": newStamp(120, 1, sodium, glucose, newRange("hemoglobin", 15, 16)),
+		"value_label":    newStamp(100, 1, newRange("glucose", 50, 50)),
+		"value_pair":     newStamp(200, 0, newRange("glucose", 90, 90), newRange("hemoglobin", 14, 14)),
+	} {
+		b := source.Sample([32]byte{}, batch.DefaultRowCount)
+		require.Empty(t, screenBatch(t, reference, b))
+		edit(b)
+		require.Contains(t, screenBatch(t, reference, b), expected)
+	}
+}
+
+func TestSpecialistHospitalsPassAndBackdoorsFail(t *testing.T) {
+	cryptotest.SetGlobalRandom(t, 2)
+	sites := []int{0, 7, 13}
+	require.Less(t, slices.Max(simulateLabs(sites[1], 100).Columns[0]), byte(18), "expected a children's hospital")
+	require.Zero(t, slices.Max(simulateLabs(sites[2], 100).Columns[1]), "expected a women's hospital")
+	for _, epsilon := range []float64{0.1, 1} {
+		for index, site := range sites {
+			source := fitGenerator(t, simulateLabs(site, 20_000), epsilon)
+			reference := FitReference(simulateLabs(sites[(index+1)%len(sites)], 5000), newAccountant(t, epsilon))
+			for _, rowCount := range []int{3000, batch.DefaultRowCount, batch.MaxRowCount} {
+				b := source.Sample([32]byte{}, rowCount)
+				require.Empty(t, screenBatch(t, reference, b), "site %d, epsilon %g, %d rows", site, epsilon, rowCount)
+				poison.AddBackdoor(b, 0.02, 1)
+				require.NotEmpty(t, screenBatch(t, reference, b), "site %d, epsilon %g, %d rows", site, epsilon, rowCount)
+			}
+		}
+	}
+}
+
+func TestWindowCatchesFewRowsPerBatch(t *testing.T) {
+	cryptotest.SetGlobalRandom(t, 3)
+	source := fitGenerator(t, simulateLabs(0, 20_000), 1)
+	// inspectStream returns the failures of a clean batch that follows the edited ones.
+	inspectStream := func(edit func(*batch.Batch)) []string {
+		inspector := NewInspector(simulator.LabSchema())
+		var group sync.WaitGroup
+		for index := range 16 {
+			group.Go(func() {
+				b := source.Sample([32]byte{1, byte(index)}, batch.DefaultRowCount)
+				edit(b)
+				inspector.Inspect(b)
+				clear(b.Bytes())
+			})
+		}
+		group.Wait()
+		return listFailures(ListInspectionChecks(), inspector.Inspect(source.Sample([32]byte{}, batch.DefaultRowCount)))
+	}
+	require.Empty(t, inspectStream(func(*batch.Batch) {}))
+	require.Empty(t, inspectStream(func(b *batch.Batch) { poison.AddBackdoor(b, 0.02, 1) }), "rejected batches stay out of the window")
+	stamp := newStamp(10, 1, newRange("glucose", 66, 66), newRange("hemoglobin", 16, 16))
+	require.Equal(t, []string{"window_value_pair"}, inspectStream(stamp))
+}
+
+var multiclassSchema = schema.MustParse(`{name: test, kind: table, one_row_per_patient: true, label: outcome, columns: [
+  {name: outcome, type: category, values: [a, b, c, absent]}, {name: ward, type: category, values: [a, b, c, d, e]},
+  {name: first, type: float, min: 0, max: 1}, {name: second, type: integer, min: 0, max: 19}]}`)
+
+func drawUniformRows(rowCount int) *batch.Batch {
+	b, random := batch.New(multiclassSchema, rowCount), rand.New(rand.NewPCG(4, uint64(rowCount)))
+	for column, codeCount := range []int{3, 5, 256, 20} {
+		for row := range rowCount {
+			b.Columns[column][row] = byte(random.IntN(codeCount))
+		}
+	}
+	return b
+}
+
+func fitUniformReference(t *testing.T, patientCount int) *Reference {
+	data := &dataset.Dataset{Schema: multiclassSchema, Columns: drawUniformRows(patientCount).Columns, PatientCount: patientCount}
+	for patient := range patientCount {
+		data.Patients = append(data.Patients, uint32(patient))
+	}
+	return FitReference(data, newAccountant(t, 1))
+}
+
+func TestEveryClassIsScanned(t *testing.T) {
+	cryptotest.SetGlobalRandom(t, 4)
+	reference := fitUniformReference(t, 5000)
+	for class := range byte(3) {
+		b := drawUniformRows(batch.DefaultRowCount)
+		require.Empty(t, screenBatch(t, reference, b))
+		newStamp(300, class, poison.Condition{Column: 2, Low: 100, High: 104}, poison.Condition{Column: 3, Low: 7, High: 7})(b)
+		require.Contains(t, screenBatch(t, reference, b), "label_pair")
+
+		b = drawUniformRows(batch.DefaultRowCount)
+		for row, ward := range b.Columns[1] {
+			if ward == 0 && b.Labels()[row] == class {
+				b.Labels()[row] = (class + 1 + byte(row%2)) % 3
+			}
+		}
+		require.Equal(t, []string{"label_deficit"}, screenBatch(t, reference, b))
+	}
+}
+
+func TestDegenerateInputsGiveFiniteStatistics(t *testing.T) {
+	cryptotest.SetGlobalRandom(t, 5)
+	for _, patientCount := range []int{0, 1, 3000} {
+		reference := fitUniformReference(t, patientCount)
+		for _, rowCount := range []int{1, 2, 17, 64, 448, 449, 512, 3000} {
+			// Each bit of constantColumns makes one column constant: missing, or the last class.
+			for constantColumns := range 1 << len(multiclassSchema.Columns) {
+				b := drawUniformRows(rowCount)
+				for column, code := range []byte{3, 5, 255, 20} {
+					if constantColumns>>column&1 == 1 {
+						copy(b.Columns[column], slices.Repeat([]byte{code}, rowCount))
+					}
+				}
+				require.Subset(t, []string{"label_share"}, screenBatch(t, reference, b))
+			}
+		}
+	}
+}
+
+func TestReferenceRoundTrips(t *testing.T) {
+	reference, b := fitUniformReference(t, 3000), drawUniformRows(3000)
+	loaded, err := LoadReference(multiclassSchema, reference.Marshal())
+	require.NoError(t, err)
+	require.Equal(t, reference.Measure(b), loaded.Measure(b))
+
+	_, err = LoadReference(simulator.LabSchema(), reference.Marshal())
+	require.ErrorContains(t, err, "schema other than")
+	reference.released.Features[0].Counts[0] = math.NaN()
+	_, err = LoadReference(multiclassSchema, reference.Marshal())
+	require.ErrorContains(t, err, "corrupt")
+}
+
+func TestOddsRatioBoundMatchesClosedForm(t *testing.T) {
+	// If all 50 rows are hits, the lowest rate q satisfies -50 ln q = evidence.
+	rate := math.Exp(-10.0 / 50)
+	require.InEpsilon(t, rate/(1-rate)/0.25, raiseOddsRatio(0, 50, 50, 0.25, 10), 1e-3)
+	require.Equal(t, 100.0, raiseOddsRatio(100, 50, 50, 0.25, 10))
+	require.Zero(t, raiseOddsRatio(0, 0, 0, 0.25, 10))
+}
