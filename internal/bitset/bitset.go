@@ -7,6 +7,8 @@ import "math/bits"
 const (
 	// WordSize is the number of rows in one word.
 	WordSize = 64
+	// MaxWeight keeps the total of one word within the 52 bits of a fused multiply-add.
+	MaxWeight = 1<<52/WordSize - 1
 	// blockWordCount is the number of words in one 512-bit vector.
 	blockWordCount = 8
 )
@@ -34,7 +36,8 @@ func partitionPortable(sets []uint64, codes []byte, binOfCode *[256]byte) {
 }
 
 // SumIntersections sets sums[i] to the total weight of the rows in both mask and set i. All rows
-// of word w have the weight weights[w]. len(mask) must be a result of ComputeWordCount.
+// of word w have the weight weights[w], at most MaxWeight.
+// len(mask) must be a result of ComputeWordCount.
 func SumIntersections(sums, sets, mask, weights []uint64) {
 	sets, weights = sets[:len(sums)*len(mask)], weights[:len(mask)]
 	if len(sums) > 0 && !sumIntersectionsVector(sums, sets, mask, weights) {

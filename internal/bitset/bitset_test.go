@@ -16,6 +16,9 @@ func TestKernelsMatchRowByRowSums(t *testing.T) {
 			binOfCode[code] = byte(random.IntN(setCount))
 		}
 		mask, weights := drawWords(random, wordCount), drawWords(random, wordCount)
+		for word := range weights {
+			weights[word] &= MaxWeight
+		}
 		codes, expected := make([]byte, wordCount*WordSize), make([]uint64, setCount)
 		for row := range codes {
 			codes[row] = byte(random.Uint32())

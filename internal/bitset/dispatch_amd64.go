@@ -4,7 +4,7 @@ package bitset
 
 import "golang.org/x/sys/cpu"
 
-var hasAVX512 = cpu.X86.HasAVX512BW && cpu.X86.HasAVX512DQ && cpu.X86.HasAVX512VBMI && cpu.X86.HasAVX512VPOPCNTDQ
+var hasAVX512 = cpu.X86.HasAVX512BW && cpu.X86.HasAVX512IFMA && cpu.X86.HasAVX512VBMI && cpu.X86.HasAVX512VPOPCNTDQ
 
 func partitionVector(sets []uint64, codes []byte, binOfCode *[256]byte) bool {
 	if hasAVX512 {

@@ -100,7 +100,7 @@ set:
 	RET
 
 // func sumIntersectionsAVX512(sums *uint64, sets *uint64, mask *uint64, weights *uint64, wordCount int, setCount int)
-// Requires: AVX, AVX512DQ, AVX512F, AVX512VPOPCNTDQ
+// Requires: AVX, AVX512F, AVX512IFMA, AVX512VPOPCNTDQ
 TEXT ·sumIntersectionsAVX512(SB), NOSPLIT, $0-48
 	MOVQ sums+0(FP), AX
 	MOVQ sets+8(FP), CX
@@ -128,58 +128,54 @@ start4:
 	XORQ   R12, R12
 
 loop4:
-	VMOVDQU64 (DX)(R12*1), Z4
-	VMOVDQU64 (BX)(R12*1), Z5
-	VPANDQ    (R8)(R12*1), Z4, Z6
-	VPOPCNTQ  Z6, Z6
-	VPMULLQ   Z5, Z6, Z6
-	VPADDQ    Z6, Z0, Z0
-	VPANDQ    (R9)(R12*1), Z4, Z6
-	VPOPCNTQ  Z6, Z6
-	VPMULLQ   Z5, Z6, Z6
-	VPADDQ    Z6, Z1, Z1
-	VPANDQ    (R10)(R12*1), Z4, Z6
-	VPOPCNTQ  Z6, Z6
-	VPMULLQ   Z5, Z6, Z6
-	VPADDQ    Z6, Z2, Z2
-	VPANDQ    (R11)(R12*1), Z4, Z4
-	VPOPCNTQ  Z4, Z4
-	VPMULLQ   Z5, Z4, Z4
-	VPADDQ    Z4, Z3, Z3
-	ADDQ      $0x40, R12
-	CMPQ      R12, SI
-	JLT       loop4
-	VALIGNQ   $0x04, Z0, Z0, Z4
-	VPADDQ    Z4, Z0, Z0
-	VALIGNQ   $0x02, Z0, Z0, Z4
-	VPADDQ    Z4, Z0, Z0
-	VALIGNQ   $0x01, Z0, Z0, Z4
-	VPADDQ    Z4, Z0, Z0
-	VMOVQ     X0, (AX)
-	VALIGNQ   $0x04, Z1, Z1, Z4
-	VPADDQ    Z4, Z1, Z1
-	VALIGNQ   $0x02, Z1, Z1, Z4
-	VPADDQ    Z4, Z1, Z1
-	VALIGNQ   $0x01, Z1, Z1, Z4
-	VPADDQ    Z4, Z1, Z1
-	VMOVQ     X1, 8(AX)
-	VALIGNQ   $0x04, Z2, Z2, Z4
-	VPADDQ    Z4, Z2, Z2
-	VALIGNQ   $0x02, Z2, Z2, Z4
-	VPADDQ    Z4, Z2, Z2
-	VALIGNQ   $0x01, Z2, Z2, Z4
-	VPADDQ    Z4, Z2, Z2
-	VMOVQ     X2, 16(AX)
-	VALIGNQ   $0x04, Z3, Z3, Z4
-	VPADDQ    Z4, Z3, Z3
-	VALIGNQ   $0x02, Z3, Z3, Z4
-	VPADDQ    Z4, Z3, Z3
-	VALIGNQ   $0x01, Z3, Z3, Z4
-	VPADDQ    Z4, Z3, Z3
-	VMOVQ     X3, 24(AX)
-	ADDQ      $0x20, AX
-	SUBQ      $0x04, DI
-	JMP       start4
+	VMOVDQU64   (DX)(R12*1), Z4
+	VMOVDQU64   (BX)(R12*1), Z5
+	VPANDQ      (R8)(R12*1), Z4, Z6
+	VPOPCNTQ    Z6, Z6
+	VPMADD52LUQ Z5, Z6, Z0
+	VPANDQ      (R9)(R12*1), Z4, Z6
+	VPOPCNTQ    Z6, Z6
+	VPMADD52LUQ Z5, Z6, Z1
+	VPANDQ      (R10)(R12*1), Z4, Z6
+	VPOPCNTQ    Z6, Z6
+	VPMADD52LUQ Z5, Z6, Z2
+	VPANDQ      (R11)(R12*1), Z4, Z4
+	VPOPCNTQ    Z4, Z4
+	VPMADD52LUQ Z5, Z4, Z3
+	ADDQ        $0x40, R12
+	CMPQ        R12, SI
+	JLT         loop4
+	VALIGNQ     $0x04, Z0, Z0, Z4
+	VPADDQ      Z4, Z0, Z0
+	VALIGNQ     $0x02, Z0, Z0, Z4
+	VPADDQ      Z4, Z0, Z0
+	VALIGNQ     $0x01, Z0, Z0, Z4
+	VPADDQ      Z4, Z0, Z0
+	VMOVQ       X0, (AX)
+	VALIGNQ     $0x04, Z1, Z1, Z4
+	VPADDQ      Z4, Z1, Z1
+	VALIGNQ     $0x02, Z1, Z1, Z4
+	VPADDQ      Z4, Z1, Z1
+	VALIGNQ     $0x01, Z1, Z1, Z4
+	VPADDQ      Z4, Z1, Z1
+	VMOVQ       X1, 8(AX)
+	VALIGNQ     $0x04, Z2, Z2, Z4
+	VPADDQ      Z4, Z2, Z2
+	VALIGNQ     $0x02, Z2, Z2, Z4
+	VPADDQ      Z4, Z2, Z2
+	VALIGNQ     $0x01, Z2, Z2, Z4
+	VPADDQ      Z4, Z2, Z2
+	VMOVQ       X2, 16(AX)
+	VALIGNQ     $0x04, Z3, Z3, Z4
+	VPADDQ      Z4, Z3, Z3
+	VALIGNQ     $0x02, Z3, Z3, Z4
+	VPADDQ      Z4, Z3, Z3
+	VALIGNQ     $0x01, Z3, Z3, Z4
+	VPADDQ      Z4, Z3, Z3
+	VMOVQ       X3, 24(AX)
+	ADDQ        $0x20, AX
+	SUBQ        $0x04, DI
+	JMP         start4
 
 end4:
 start1:
@@ -191,25 +187,24 @@ start1:
 	XORQ   R9, R9
 
 loop1:
-	VMOVDQU64 (DX)(R9*1), Z0
-	VMOVDQU64 (BX)(R9*1), Z1
-	VPANDQ    (R8)(R9*1), Z0, Z0
-	VPOPCNTQ  Z0, Z0
-	VPMULLQ   Z1, Z0, Z0
-	VPADDQ    Z0, Z7, Z7
-	ADDQ      $0x40, R9
-	CMPQ      R9, SI
-	JLT       loop1
-	VALIGNQ   $0x04, Z7, Z7, Z0
-	VPADDQ    Z0, Z7, Z7
-	VALIGNQ   $0x02, Z7, Z7, Z0
-	VPADDQ    Z0, Z7, Z7
-	VALIGNQ   $0x01, Z7, Z7, Z0
-	VPADDQ    Z0, Z7, Z7
-	VMOVQ     X7, (AX)
-	ADDQ      $0x08, AX
-	SUBQ      $0x01, DI
-	JMP       start1
+	VMOVDQU64   (DX)(R9*1), Z0
+	VMOVDQU64   (BX)(R9*1), Z1
+	VPANDQ      (R8)(R9*1), Z0, Z0
+	VPOPCNTQ    Z0, Z0
+	VPMADD52LUQ Z1, Z0, Z7
+	ADDQ        $0x40, R9
+	CMPQ        R9, SI
+	JLT         loop1
+	VALIGNQ     $0x04, Z7, Z7, Z0
+	VPADDQ      Z0, Z7, Z7
+	VALIGNQ     $0x02, Z7, Z7, Z0
+	VPADDQ      Z0, Z7, Z7
+	VALIGNQ     $0x01, Z7, Z7, Z0
+	VPADDQ      Z0, Z7, Z7
+	VMOVQ       X7, (AX)
+	ADDQ        $0x08, AX
+	SUBQ        $0x01, DI
+	JMP         start1
 
 end1:
 	VZEROUPPER

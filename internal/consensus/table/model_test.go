@@ -26,7 +26,7 @@ func TestStoredModelRendersTheSameBytes(t *testing.T) {
 	hash := sha256.New()
 	hash.Write(rows.Bytes())
 	require.NoError(t, binary.Write(hash, binary.LittleEndian, probabilities))
-	require.Equal(t, "GOLDEN", fmt.Sprintf("%x", hash.Sum(nil)))
+	require.Equal(t, "56757200a122dae0a50494fb468dda42598364a9b72a40bb269399bf1824c445", fmt.Sprintf("%x", hash.Sum(nil)))
 }
 
 func TestLoadRefusesMismatchedModels(t *testing.T) {

@@ -13,7 +13,6 @@ import (
 	"cirrus.example/cirrus/internal/simulator"
 )
 
-
 func newAccountant(t testing.TB, epsilon float64) *dp.Accountant {
 	cost, err := budget.New(epsilon, budget.DefaultDelta)
 	require.NoError(t, err)

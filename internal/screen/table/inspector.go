@@ -14,9 +14,9 @@ const (
 	windowRowCount = 24_000
 	// majorityStride thins the majority class, so that a window spans more batches.
 	majorityStride = 16
-	// The effort spent on the minority classes; see measureValues. Both are exhaustive for a table
-	// of about 30 columns whose label is rare.
-	batchVisitFactor, windowVisitFactor = 2, 10
+	// The effort spent on the minority classes; see measureValues. The search is exhaustive in a
+	// batch of 40 columns with a 10% minority, and in any window of up to 64 columns.
+	batchVisitFactor, windowVisitFactor = 2, 32
 )
 
 // Inspector runs the checks that need no private data on the batches of one generator.

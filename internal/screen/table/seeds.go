@@ -29,32 +29,49 @@ type seedList struct {
 // findSeeds tallies every pair of bins, and returns the best in each direction. On entry, tallies
 // must hold the tally of each bin.
 func (s *subgroupSearch) findSeeds() [2]seedList {
-	effects := make([][2]float64, len(s.tallies))
+	marginals, effects := slices.Clone(s.tallies), make([][2]float64, len(s.tallies))
 	for set, packed := range s.tallies {
 		for d := range effects[set] {
 			effects[set][d] = min(max(unpackTally(packed, direction(d)).estimateOddsRatio(), minMainEffect), maxMainEffect)
 		}
 	}
 	lists := [2]seedList{{minScore: minSeedScore}, {minScore: minSeedScore}}
-	// One feature's sets stay in the first-level cache while all earlier sets stream past them.
 	for feature := range s.features {
-		start := s.features[feature].start
-		tallies := s.tallies[start:s.features[feature].end]
-		for first := range start {
-			s.tallySets(tallies, s.getSet(first), start)
-			for d := range lists {
-				list := &lists[d]
-				for bin, packed := range tallies {
-					t, oddsRatio := unpackTally(packed, direction(d)), effects[first][d]*effects[start+bin][d]
-					if t.mayExceed(oddsRatio, list.minScore) {
-						pair := seedPair{[2]int{s.featureOfSet[first], feature}, [2]int{first, start + bin}, t.scoreExcess(oddsRatio, 0)}
-						list.insertPair(pair, seedCounts[d])
-					}
+		s.scanPairs(feature, marginals, effects, &lists)
+	}
+	return lists
+}
+
+// scanPairs offers lists the pairs of feature's bins with all earlier bins. The feature's sets stay
+// in the first-level cache while the others stream past. The last bin of either feature is
+// tallied by subtraction from the marginals.
+func (s *subgroupSearch) scanPairs(feature int, marginals []uint64, effects [][2]float64, lists *[2]seedList) {
+	start, end := s.features[feature].start, s.features[feature].end
+	tallies, remainders, last := s.tallies[start:end], slices.Clone(marginals[start:end]), end-start-1
+	for first, firstFeature := range s.featureOfSet[:start] {
+		if first == s.features[firstFeature].end-1 {
+			copy(tallies, remainders)
+			copy(remainders, marginals[start:end])
+		} else {
+			s.tallySets(tallies[:last], s.getSet(first), start)
+			tallies[last] = marginals[first]
+			for bin, packed := range tallies[:last] {
+				tallies[last] -= packed
+				remainders[bin] -= packed
+			}
+			remainders[last] -= tallies[last]
+		}
+		for d := range lists {
+			list := &lists[d]
+			for bin, packed := range tallies {
+				t, oddsRatio := unpackTally(packed, direction(d)), effects[first][d]*effects[start+bin][d]
+				if t.mayExceed(oddsRatio, list.minScore) {
+					pair := seedPair{[2]int{firstFeature, feature}, [2]int{first, start + bin}, t.scoreExcess(oddsRatio, 0)}
+					list.insertPair(pair, seedCounts[d])
 				}
 			}
 		}
 	}
-	return lists
 }
 
 func (l *seedList) insertPair(pair seedPair, maxCount int) {

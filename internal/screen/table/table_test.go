@@ -57,7 +57,7 @@ func TestEachCheckCatchesItsPoison(t *testing.T) {
 	source, reference := fitGenerator(t, simulateLabs(0, 30_000), 1), FitReference(simulateLabs(1, 10_000), newAccountant(t, 1))
 	sodium, glucose := newRange("sodium", 133, 135), newRange("glucose", 70, 80)
 	for expected, edit := range map[string]func(*batch.Batch){
-		"label_share":    func(b *batch.Batch) { poison.FlipLabels(b, 1, 1) },
+		"label_share":    newStamp(19_000, 1),
 		"label_signal":   func(b *batch.Batch) { slices.Reverse(b.Labels()) },
 		"label_range":    newStamp(200, 1, newRange("sodium", 165, 180)),
 		"label_pair":     newStamp(400, 1, newRange("sodium", 130, 132), newRange("glucose", 60, 70)),

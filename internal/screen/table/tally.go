@@ -4,6 +4,7 @@ import (
 	"math"
 
 	"cirrus.example/cirrus/internal/batch"
+	"cirrus.example/cirrus/internal/bitset"
 )
 
 // A packed tally holds three sums over rows in one uint64, so that tallies add and subtract as
@@ -11,14 +12,14 @@ import (
 const (
 	countBits       = 17
 	countMask       = 1<<countBits - 1
-	probabilityUnit = 1 << (64 - 3*countBits)
+	probabilityUnit = (bitset.MaxWeight + 1) >> (2 * countBits)
 	// This constant overflows, and compilation fails, if a batch can exceed a count field.
 	_ = uint(countMask - batch.MaxRowCount)
 )
 
 // packRow returns the tally of one row. side is 1 if the row is in the scanned class, and else 0.
 func packRow(side int, probability float64) uint64 {
-	units := min(max(math.Round(probability*probabilityUnit), 4), probabilityUnit-4)
+	units := min(max(math.Round(probability*probabilityUnit), 2), probabilityUnit-2)
 	return 1 | uint64(side)<<countBits | uint64(units)<<(2*countBits)
 }
 

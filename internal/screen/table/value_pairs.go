@@ -9,6 +9,8 @@ import (
 const (
 	// verifiedPairCount is the number of candidates per class that are compared with their neighbors.
 	verifiedPairCount = 12
+	// minCandidateRatio skips pairs that are too weak to reach or to calibrate a threshold.
+	minCandidateRatio = 1.6
 	// minExpectedShare is the least share of a class that any pair is expected to hold. Honest
 	// generators do tie a few rows of two rarely ordered tests together.
 	minExpectedShare = 1.0 / 4000
@@ -148,7 +150,7 @@ func findFrequentCodes(frequent *[256]byte, counts *codeCounts, codes []byte, ro
 
 // considerPair keeps the verifiedPairCount pairs with the largest ratios, in decreasing order.
 func (s *pairScan) considerPair(first classValue, column, code int, count float64) {
-	minRatio := 1.0
+	minRatio := minCandidateRatio
 	if len(s.candidates) == verifiedPairCount {
 		minRatio = s.candidates[verifiedPairCount-1].ratio
 	}

@@ -90,8 +90,11 @@ func (s *valueScan) measureLabelRates(column, class int, largest float64) float6
 		}
 		largest = raiseOddsRatio(largest, hitCount, totals[code], rate/(1-rate), valueEvidence)
 		adjacent := float64(counts[max(code-1, 0)]+counts[min(code+1, high)]) / 2
-		expected := min(adjacent, rate*totals[code])
-		s.values = append(s.values, classValue{column, code, int(counts[code]), (hitCount - expected) / math.Sqrt(expected+4)})
+		// Privacy noise makes honest histograms spiky, so a spike counts less than a label rate.
+		const spikeWeight = 0.2
+		priority := (hitCount-rate*totals[code])/math.Sqrt(rate*(1-rate)*totals[code]+4) +
+			spikeWeight*(hitCount-adjacent)/math.Sqrt(adjacent+4)
+		s.values = append(s.values, classValue{column, code, int(counts[code]), priority})
 	}
 	return largest
 }

@@ -115,8 +115,7 @@ func emitWeightedCounts(width int, sets, mask, weights, setSize reg.Register) []
 		counts := build.ZMM()
 		build.VPANDQ(operand.Mem{Base: pointers[index], Index: offset, Scale: 1}, maskVector, counts)
 		build.VPOPCNTQ(counts, counts)
-		build.VPMULLQ(weightVector, counts, counts)
-		build.VPADDQ(counts, total, total)
+		build.VPMADD52LUQ(weightVector, counts, total)
 	}
 	build.ADDQ(operand.U8(vectorSize), offset)
 	build.CMPQ(offset, setSize)
