@@ -13,7 +13,7 @@ from pathlib import Path
 from typing import Any
 
 import numpy as np
-import pyarrow.parquet as parquet
+from pyarrow import parquet
 from sklearn.metrics import roc_auc_score
 
 from .table_alliance import Alliance, create_parser, open_alliance

@@ -32,7 +32,7 @@ def measure_batches(alliance: Alliance, **options: object) -> dict[str, float]:
     reasons = sum((Counter(outcome["reasons"]) for outcome in honest), Counter[str]())
     thresholds = {name: round(value, 1) for name, value in report["thresholds"].items()}
     print(f"{options['calibration']}: {thresholds}; honest rejections: {dict(reasons)}")
-    groups = defaultdict(list)
+    groups: dict[str, list[Outcome]] = defaultdict(list)
     for name, outcomes in report["poisoned"].items():
         family, _, strength = name.split("/")
         groups[f"{family} {strength}"] += outcomes
