@@ -42,8 +42,10 @@ func Fit(data *dataset.Dataset, accountant *dp.Accountant) *Generator {
 		candidates: newCandidateSet(m.domain, m.labelIndex, data.Columns, weights),
 	}
 	f.plan = newPlan(m.rowCount/f.computeSigma(1), len(m.domain))
+	marginalShare := (accountant.RemainingShare() - labelShare) / float64(f.plan.roundCount*f.plan.selectionsPerRound)
+	m.ridgeScale = m.rowCount / f.computeSigma((1-selectionFraction)*marginalShare)
 	f.measureLabelMarginals(labelShare)
-	f.runRounds()
+	f.runRounds(marginalShare)
 	m.fit(f.plan.finalIterationCount)
 	if classCounts != nil {
 		restoreClassCounts(m, classCounts)
@@ -116,12 +118,10 @@ func (f *fitter) measureLabelMarginals(share float64) {
 	f.measureMarginals(scopes, share)
 }
 
-// runRounds spends the remaining budget equally over the rounds.
-func (f *fitter) runRounds() {
-	share := f.accountant.RemainingShare() / float64(f.plan.roundCount*f.plan.selectionsPerRound)
+// runRounds spends share on selecting and measuring each marginal of the plan.
+func (f *fitter) runRounds(share float64) {
 	selectionShare, measurementShare := selectionFraction*share, (1-selectionFraction)*share
 	m, sigma := f.model, f.computeSigma(measurementShare)
-	m.ridgeScale = m.rowCount / sigma
 	for round := range f.plan.roundCount {
 		m.fit(f.plan.roundIterationCount)
 		sampledBins := m.sampleBins([32]byte{byte(round)}, f.plan.sampleCount)
