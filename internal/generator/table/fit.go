@@ -42,10 +42,8 @@ func Fit(data *dataset.Dataset, accountant *dp.Accountant) *Generator {
 		candidates: newCandidateSet(m.domain, m.labelIndex, data.Columns, weights),
 	}
 	f.plan = newPlan(m.rowCount/f.computeSigma(1), len(m.domain))
-	marginalShare := (accountant.RemainingShare() - labelShare) / float64(f.plan.roundCount*f.plan.selectionsPerRound)
-	m.ridgeScale = m.rowCount / f.computeSigma((1-selectionFraction)*marginalShare)
 	f.measureLabelMarginals(labelShare)
-	f.runRounds(marginalShare)
+	f.runRounds()
 	m.fit(f.plan.finalIterationCount)
 	if classCounts != nil {
 		restoreClassCounts(m, classCounts)
@@ -118,10 +116,12 @@ func (f *fitter) measureLabelMarginals(share float64) {
 	f.measureMarginals(scopes, share)
 }
 
-// runRounds spends share on selecting and measuring each marginal of the plan.
-func (f *fitter) runRounds(share float64) {
+// runRounds spends the remaining budget equally over the rounds.
+func (f *fitter) runRounds() {
+	share := f.accountant.RemainingShare() / float64(f.plan.roundCount*f.plan.selectionsPerRound)
 	selectionShare, measurementShare := selectionFraction*share, (1-selectionFraction)*share
 	m, sigma := f.model, f.computeSigma(measurementShare)
+	m.ridgeScale = m.rowCount / sigma
 	for round := range f.plan.roundCount {
 		m.fit(f.plan.roundIterationCount)
 		sampledBins := m.sampleBins([32]byte{byte(round)}, f.plan.sampleCount)

@@ -48,7 +48,6 @@ func (m *model) addMeasurement(s scope, counts dp.Noisy) *factor {
 		parameters: make([]float64, len(observed)), observed: observed, variance: variance,
 	}
 	f.penalty = m.newPenalty(s)
-	m.adaptPenalty(f)
 	m.factors = append(m.factors, f)
 	return f
 }
@@ -98,7 +97,7 @@ func (f *factor) differentiateLoss(penaltyWeight float64, gradient, precondition
 		marginal, observed, penaltyGradient := f.values[cell]*f.gradients[cell], f.observed[cell], penaltyWeight*gradient[cell]
 		loss += parameter * (penaltyGradient/2 - observed)
 		gradient[cell] = marginal - observed + penaltyGradient
-		preconditioner[cell] = 1 / (max(marginal, observed/2) + penaltyWeight*f.penalty.estimateCurvature())
+		preconditioner[cell] = 1 / (max(marginal, observed/2) + penaltyWeight*f.penalty.curvature)
 	}
 	return loss
 }

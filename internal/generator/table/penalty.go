@@ -1,9 +1,6 @@
 package table
 
 import (
-	"math"
-	"slices"
-
 	"gonum.org/v1/gonum/floats"
 )
 
@@ -11,13 +8,10 @@ import (
 const (
 	ridgeWeight     = 0.7
 	roughnessWeight = 0.1
-	// Classes differ more in one column than in the interaction of two.
-	pairDeviationWeight, tripleDeviationWeight = 1.2, 3
-	deviationRoughnessWeight                   = 0.5
+	// Noise in the differences between classes costs a classifier the most.
+	deviationWeight          = 3
+	deviationRoughnessWeight = 1
 )
-
-// The limits of adaptPenalty.
-const minPenaltyMultiplier, maxPenaltyMultiplier = 0.03, 2.5
 
 // penalty is the prior on one factor's parameters, as a quadratic form.
 //
@@ -26,6 +20,8 @@ const minPenaltyMultiplier, maxPenaltyMultiplier = 0.03, 2.5
 // dependencies of the common classes. A plain ridge would instead leave it with none, and a
 // classifier would learn that artifact.
 type penalty struct {
+	// curvature approximates the diagonal of the quadratic form.
+	curvature float64
 	// classMasses is nil unless the factor relates the label to another column.
 	classMasses []float64
 	classStride int
@@ -37,6 +33,7 @@ type penalty struct {
 
 func (m *model) newPenalty(s scope) *penalty {
 	p := &penalty{neighbors: m.domain.listNeighbors(s), meanWeight: ridgeWeight, roughnessWeight: roughnessWeight}
+	p.curvature = p.meanWeight + 2*p.roughnessWeight
 	label := axis{m.labelIndex, s.getStage(m.labelIndex)}
 	if label.stage == 0 || s == newScope(label) {
 		return p
@@ -45,34 +42,9 @@ func (m *model) newPenalty(s scope) *penalty {
 	p.classStride = int(m.domain.mapCells([]axis{label}, &s)[1])
 	p.deviations = make([]float64, int(m.domain.countCells(&s)))
 	p.meanWeight /= floats.Dot(p.classMasses, p.classMasses)
-	p.deviationWeight, p.roughnessWeight = pairDeviationWeight, deviationRoughnessWeight
-	if len(slices.Collect(s.iterateAxes())) > 2 {
-		p.deviationWeight = tripleDeviationWeight
-	}
+	p.deviationWeight, p.roughnessWeight = deviationWeight, deviationRoughnessWeight
+	p.curvature = p.meanWeight + p.deviationWeight + p.roughnessWeight
 	return p
-}
-
-// adaptPenalty weakens the prior of a label pair whose measurement is far from independence, and
-// strengthens that of one within the noise.
-func (m *model) adaptPenalty(f *factor) {
-	axes := slices.Collect(f.scope.iterateAxes())
-	if f.penalty.classMasses == nil || len(axes) != 2 {
-		return
-	}
-	firstMasses, secondMasses := m.domain.computeBinMasses(axes[0]), m.domain.computeBinMasses(axes[1])
-	sigma, dispersion := math.Sqrt(f.variance), 0.0
-	for cell, observed := range f.observed {
-		expected := firstMasses[cell/len(secondMasses)] * secondMasses[cell%len(secondMasses)]
-		dispersion += ((observed-expected)*(observed-expected) - f.variance) / (expected + 2*sigma) / float64(len(f.observed))
-	}
-	multiplier := max(1/(max(dispersion, 0)*m.ridgeScale+1/maxPenaltyMultiplier), minPenaltyMultiplier)
-	f.penalty.deviationWeight *= multiplier
-	f.penalty.roughnessWeight *= multiplier
-}
-
-// estimateCurvature approximates the diagonal of the quadratic form.
-func (p *penalty) estimateCurvature() float64 {
-	return p.meanWeight + p.deviationWeight + p.roughnessWeight
 }
 
 func (d domain) listNeighbors(s scope) (neighbors [][2]int32) {
