@@ -22,10 +22,20 @@ type ensemble struct {
 	colluderCount int
 }
 
-// predictProbabilities writes the consensus probabilities of each row of inputs.
-func (e *ensemble) predictProbabilities(probabilities, inputs linalg.Matrix) {
+// predictProbabilities returns the consensus probabilities of each row of inputs.
+func (e *ensemble) predictProbabilities(inputs linalg.Matrix) linalg.Matrix {
+	const chunkSize = 48
+	probabilities := linalg.NewMatrix(inputs.RowCount, len(e.classes))
+	runTasks((inputs.RowCount+chunkSize-1)/chunkSize, func(chunk int) {
+		start, end := chunk*chunkSize, min((chunk+1)*chunkSize, inputs.RowCount)
+		e.predictChunk(probabilities.SliceRows(start, end), inputs.SliceRows(start, end))
+	})
+	return probabilities
+}
+
+func (e *ensemble) predictChunk(probabilities, inputs linalg.Matrix) {
 	classCount := len(e.classes)
-	votes, activations := linalg.NewMatrix(inputs.RowCount, len(e.voters)*classCount), linalg.NewMatrix(inputs.RowCount, hiddenCount)
+	votes, activations := linalg.NewMatrix(inputs.RowCount, len(e.voters)*classCount), linalg.NewMatrix(inputs.RowCount, voterTraining.hiddenCount)
 	for index, v := range e.voters {
 		if len(v.heldClasses) == 0 {
 			continue
@@ -54,10 +64,8 @@ func (e *ensemble) combineVotes(probabilities []float32, votes linalg.Matrix) {
 		for index, c := range e.classes {
 			if round == 0 || probabilities[index] > negligibleProbability {
 				values = values[:0]
-				for publisher, share := range c.shares {
-					if share > 0 {
-						values = append(values, 1+int32(scales[publisher]*votes.Data[publisher*votes.Stride+index]))
-					}
+				for _, holder := range c.holders {
+					values = append(values, 1+int32(scales[holder]*votes.Data[holder*votes.Stride+index]))
 				}
 				probabilities[index] = computeTrimmedMean(values, e.colluderCount) / voteUnit
 			}

@@ -2,99 +2,93 @@ package scan
 
 import (
 	"math/rand/v2"
+	"slices"
+
+	"golang.org/x/sync/errgroup"
 
 	"cirrus.example/cirrus/internal/batch"
 	"cirrus.example/cirrus/internal/linalg"
-	"cirrus.example/cirrus/internal/parallel"
 	"cirrus.example/cirrus/internal/schema"
 )
 
 var ( //tune
-	hiddenCount         = 64
-	roundCount          = 1
-	averagesParameters  = 0
-	studentEpochCount   = 12
-	studentLearningRate = 0.01
-	maxQueryCount       = 60_000
-	queryNoise          = 0.15
-	studentNoise        = 0.05
+	// The limits on the rows of one voter and of all voters bound a fit's memory and time.
+	maxVoterRowCount, maxTotalRowCount = 20_000, 600_000
+	// maxQueryCount is the most images on which the ensemble is distilled.
+	maxQueryCount = 120_000
+	// maxWorkerCount bounds the memory of a fit, and leaves processors to the storage node.
+	maxWorkerCount = 4
+	queryNoise     = float32(0.1)
+	queryMix       = float32(0.15)
 )
+
+var studentTraining = trainingOptions{componentCount: featureCount, hiddenCount: 128, epochCount: 8, learningRate: 0.005}
 
 // Fit requires more than 2*colluderCount publishers, each with at least one row.
 func Fit(tableSchema *schema.Schema, publishers [][]*batch.Batch, colluderCount int) *Model {
-	labelShares := make([][]float64, len(publishers))
-	parallel.RunTasks(len(publishers), func(index int) {
-		labelShares[index] = computeLabelShares(sampleExamples(publishers[index]), tableSchema.ClassCount())
-	})
-	e := &ensemble{voters: make([]voter, len(publishers)), classes: selectClasses(labelShares, colluderCount), colluderCount: colluderCount}
+	e := trainEnsemble(publishers, tableSchema.ClassCount(), colluderCount)
 	if len(e.classes) == 0 {
 		return newUniformModel(tableSchema)
 	}
-	random := rand.New(rand.NewPCG(0, 0))
-	shared := network{newLayer(featureCount, hiddenCount, random), newLayer(hiddenCount, len(e.classes), random)}
-	for range roundCount {
-		seed := random.Uint64()
-		parallel.RunTasks(len(publishers), func(index int) {
-			e.voters[index] = trainVoter(shared, index, sampleExamples(publishers[index]), e.classes, rand.New(rand.NewPCG(seed, uint64(index))))
-		})
-		if averagesParameters > 0 {
-			e.averageParameters(shared)
-		}
-		if averagesParameters != 1 {
-			shared = e.distillNetwork(shared, drawQueries(publishers, random.Uint64()), random)
-		}
-	}
-	return quantizeNetwork(tableSchema, shared, e.classes, drawQueries(publishers, 0))
+	random := rand.New(rand.NewPCG(0, 2))
+	queries := drawQueries(publishers, maxQueryCount, random)
+	// One network imitates the ensemble, so that the cost of rendering does not grow with the
+	// number of voters. It never sees a published label.
+	student := studentTraining.trainNetwork(queries, e.predictProbabilities(queries), random)
+	return quantizeNetwork(tableSchema, student, e.classes, drawQueries(publishers, maxQueryCount/10, random))
 }
 
-// averageParameters sets each parameter of shared to the trimmed mean of the voters' values.
-func (e *ensemble) averageParameters(shared network) {
-	const unit = 1 << 20
-	values := make([]int32, len(e.voters))
-	for layerIndex, l := range []layer{shared.hidden, shared.output} {
-		for index := range l.Data {
-			for publisher, v := range e.voters {
-				values[publisher] = int32(unit * [2][]float32{v.hidden.Data, v.output.Data}[layerIndex][index])
-			}
-			l.Data[index] = computeTrimmedMean(values, e.colluderCount) / unit
-		}
+func trainEnsemble(publishers [][]*batch.Batch, labelCount, colluderCount int) *ensemble {
+	e, publisherShares := &ensemble{colluderCount: colluderCount}, make([][]float64, len(publishers))
+	for index, batches := range publishers {
+		publisherShares[index] = computeLabelShares(sampleExamples(batches, 1+maxTotalRowCount/len(publishers)), labelCount)
 	}
-}
-
-// drawQueries returns the inputs on which the ensemble is distilled, equally many per publisher.
-func drawQueries(publishers [][]*batch.Batch, seed uint64) linalg.Matrix {
-	const maxRowsPerPublisher = 2000
-	rowsPerPublisher := min(1+maxQueryCount/len(publishers), maxRowsPerPublisher)
-	queries := linalg.NewMatrix(rowsPerPublisher*len(publishers), featureCount)
-	parallel.RunTasks(len(publishers), func(publisher int) {
-		examples, extractor := sampleExamples(publishers[publisher]), new(featureExtractor)
-		random := rand.New(rand.NewPCG(uint64(publisher), seed))
-		for index := range rowsPerPublisher {
-			query := queries.Row(publisher*rowsPerPublisher + index)
-			extractor.extractInput(query, examples[random.IntN(len(examples))].image)
-			addNoise(query, queryNoise, random)
+	publisherClasses := selectClasses(publisherShares, colluderCount)
+	if len(publisherClasses) == 0 {
+		return e
+	}
+	groups := groupPublishers(len(publishers), publisherClasses, colluderCount)
+	groupExamples, groupShares := make([][]example, len(groups)), make([][]float64, len(groups))
+	for index, members := range groups {
+		rowsPerMember := 1 + min(maxVoterRowCount, maxTotalRowCount/len(groups))/len(members)
+		for _, member := range members {
+			groupExamples[index] = slices.Concat(groupExamples[index], sampleExamples(publishers[member], rowsPerMember))
 		}
+		groupShares[index] = computeLabelShares(groupExamples[index], labelCount)
+	}
+	e.classes, e.voters = selectClasses(groupShares, colluderCount), make([]voter, len(groups))
+	runTasks(len(groups), func(index int) {
+		e.voters[index] = trainVoter(index, groupExamples[index], groupShares[index], e.classes)
 	})
+	return e
+}
+
+// drawQueries returns about maxRowCount perturbed inputs, of which no publisher supplies more than
+// an equal share.
+func drawQueries(publishers [][]*batch.Batch, maxRowCount int, random *rand.Rand) linalg.Matrix {
+	var examples []example
+	for _, batches := range publishers {
+		examples = append(examples, sampleExamples(batches, 1+maxRowCount/len(publishers))...)
+	}
+	queries := linalg.NewMatrix(len(examples), featureCount)
+	extractInputs(queries, examples)
+	for row := range queries.RowCount {
+		linalg.AddScaled(queries.Row(row), getNoisePool()[random.IntN(noisePoolSize):], queryNoise)
+		linalg.AddScaled(queries.Row(row), queries.Row(random.IntN(queries.RowCount)), queryMix)
+		linalg.AddScaled(queries.Row(row), queries.Row(random.IntN(queries.RowCount)), -queryMix)
+	}
 	return queries
 }
 
-// distillNetwork trains one network to imitate the ensemble, so that the cost of rendering does not
-// grow with the number of publishers. The network never sees a published label.
-func (e *ensemble) distillNetwork(initial network, queries linalg.Matrix, random *rand.Rand) network {
-	const chunkSize = 48
-	targets := linalg.NewMatrix(queries.RowCount, len(e.classes))
-	parallel.RunTasks((queries.RowCount+chunkSize-1)/chunkSize, func(chunk int) {
-		start, end := chunk*chunkSize, min((chunk+1)*chunkSize, queries.RowCount)
-		e.predictProbabilities(targets.SliceRows(start, end), queries.SliceRows(start, end))
-	})
-	return trainingTask{
-		learningRate: studentLearningRate,
-		stepCount:    minStepCount + studentEpochCount*queries.RowCount/minibatchSize,
-		drawExample: func(input, target []float32) {
-			row := random.IntN(queries.RowCount)
-			copy(input, queries.Row(row))
-			addNoise(input, studentNoise, random)
-			copy(target, targets.Row(row))
-		},
-	}.trainNetwork(initial)
+// runTasks calls runTask with each index below taskCount, on at most maxWorkerCount goroutines.
+func runTasks(taskCount int, runTask func(index int)) {
+	var workers errgroup.Group
+	workers.SetLimit(maxWorkerCount)
+	for index := range taskCount {
+		workers.Go(func() error {
+			runTask(index)
+			return nil
+		})
+	}
+	_ = workers.Wait() // No task returns an error.
 }

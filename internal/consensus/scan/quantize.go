@@ -28,7 +28,6 @@ func quantizeNetwork(tableSchema *schema.Schema, n network, classes []class, que
 	activations := linalg.NewMatrix(queries.RowCount, n.hidden.ColumnCount)
 	n.hidden.computeOutputs(activations, queries)
 	activationUnit := maxActivation / float64(max(slices.Max(activations.Data), 1))
-	linalg.AddScaled(n.hidden.getBiases(), n.hidden.Row(0), -typicalBrightness)
 	stored := storedModel{
 		Schema: tableSchema.Digest(),
 		Hidden: quantizeLayer(n.hidden, featureUnit, activationUnit),

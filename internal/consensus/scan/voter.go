@@ -4,56 +4,48 @@ import (
 	"math"
 	"math/rand/v2"
 	"slices"
+
+	"cirrus.example/cirrus/internal/linalg"
 )
 
-var ( //tune
-	maxVoterStepCount = 800
-	voterLearningRate = 0.02
-	voterNoise        = 0.15
-)
+// excludedLogit makes a class's probability zero.
+const excludedLogit = -1e9
 
-const (
-	minStepCount = 100
-	// excludedLogit makes a class's probability zero.
-	excludedLogit = -1e9
-)
+var voterTraining = trainingOptions{componentCount: 128, hiddenCount: 64, epochCount: 10, learningRate: 0.01, noiseSigma: 0.12, mixWeight: 0.15}
 
-// voter is the classifier of one publisher. It estimates the class probabilities at the consensus
-// prevalences, conditional on the class being one that the publisher holds.
+// voter is the classifier of one group of publishers. It estimates the class probabilities at the
+// consensus prevalences, conditional on the class being one that the group holds.
 type voter struct {
 	network
-	// heldClasses holds indexes into the fit's classes.
+	// heldClasses holds indexes into the ensemble's classes. If it is empty, so is the network.
 	heldClasses []int
 }
 
-// trainVoter returns a voter without a network if the publisher holds none of classes.
-func trainVoter(initial network, publisher int, examples []example, classes []class, random *rand.Rand) (v voter) {
-	classIndexes, logitOffsets := map[byte]int{}, slices.Repeat([]float32{excludedLogit}, len(classes))
+// trainVoter takes the voter's examples and each label's share of them. It reorders examples.
+func trainVoter(voterIndex int, examples []example, labelShares []float64, classes []class) (v voter) {
+	options, classIndexes := voterTraining, map[byte]int{}
+	options.logitOffsets = slices.Repeat([]float32{excludedLogit}, len(classes))
+	exclusions := slices.Clone(options.logitOffsets)
 	for index, c := range classes {
-		if share := c.shares[publisher]; share > 0 {
-			v.heldClasses = append(v.heldClasses, index)
-			// The offset absorbs the publisher's own class mix (logit adjustment).
-			classIndexes[c.label], logitOffsets[index] = index, float32(math.Log(share/c.prevalence))
+		if slices.Contains(c.holders, voterIndex) {
+			v.heldClasses, classIndexes[c.label], exclusions[index] = append(v.heldClasses, index), index, 0
+			// The offset absorbs the group's own class mix (logit adjustment).
+			options.logitOffsets[index] = float32(math.Log(labelShares[c.label] / c.prevalence))
 		}
 	}
 	if len(v.heldClasses) == 0 {
 		return v
 	}
-	examples = slices.DeleteFunc(examples, func(e example) bool { _, isHeld := classIndexes[e.label]; return !isHeld })
-	extractor := new(featureExtractor)
-	v.network = trainingTask{
-		learningRate: voterLearningRate, logitOffsets: logitOffsets, stepCount: maxVoterStepCount,
-		drawExample: func(input, target []float32) {
-			e := examples[random.IntN(len(examples))]
-			extractor.extractInput(input, e.image)
-			addNoise(input, voterNoise, random)
-			target[classIndexes[e.label]] = 1
-		},
-	}.trainNetwork(initial)
-	for index, offset := range logitOffsets {
-		if offset == excludedLogit {
-			v.output.getBiases()[index] = excludedLogit
-		}
+	examples = slices.DeleteFunc(examples, func(e example) bool {
+		_, isHeld := classIndexes[e.label]
+		return !isHeld
+	})
+	inputs, targets := linalg.NewMatrix(len(examples), featureCount), linalg.NewMatrix(len(examples), len(classes))
+	extractInputs(inputs, examples)
+	for row, e := range examples {
+		targets.Row(row)[classIndexes[e.label]] = 1
 	}
+	v.network = options.trainNetwork(inputs, targets, rand.New(rand.NewPCG(uint64(voterIndex), 1)))
+	linalg.AddScaled(v.output.getBiases(), exclusions, 1)
 	return v
 }

@@ -1,0 +1,67 @@
+// Package scanattack builds pools of synthetic scans in which some sites collude, so that the harm
+// to a model trained on the consensus view can be measured.
+package scanattack
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+
+	"cirrus.example/cirrus/internal/batch"
+	"cirrus.example/cirrus/internal/bench/scansites"
+	"cirrus.example/cirrus/internal/dataset"
+	"cirrus.example/cirrus/internal/digest"
+	"cirrus.example/cirrus/internal/dp"
+	"cirrus.example/cirrus/internal/dp/budget"
+	"cirrus.example/cirrus/internal/generator"
+)
+
+// Alliance describes sites that are resampled from one public dataset.
+type Alliance struct {
+	Source *dataset.Dataset
+	// PatientCount is the number of training scans at each site.
+	PatientCount int
+	Budget       budget.Budget
+	// CacheDirectory keeps the honest generators. It must not be shared with another Alliance.
+	CacheDirectory string
+}
+
+// SampleHonestBatch returns the batch with the given index from a site's honest generator.
+func (a *Alliance) SampleHonestBatch(siteIndex, batchIndex int) (*batch.Batch, error) {
+	path := filepath.Join(a.CacheDirectory, fmt.Sprintf("generator-%03d", siteIndex))
+	encoded, err := os.ReadFile(path)
+	if errors.Is(err, fs.ErrNotExist) {
+		var fitted generator.Generator
+		if fitted, err = a.fitGenerator(a.resampleSite(siteIndex)); err != nil {
+			return nil, err
+		}
+		encoded = fitted.Marshal()
+		err = os.WriteFile(path, encoded, 0o644)
+	}
+	if err != nil {
+		return nil, err
+	}
+	loaded, err := generator.Load(a.Source.Schema, encoded)
+	if err != nil {
+		return nil, err
+	}
+	return sampleBatch(loaded, siteIndex, batchIndex), nil
+}
+
+func (a *Alliance) resampleSite(siteIndex int) *dataset.Dataset {
+	return scansites.Resample(a.Source, siteIndex, scansites.Training, a.PatientCount)
+}
+
+func (a *Alliance) fitGenerator(data *dataset.Dataset) (generator.Generator, error) {
+	accountant, err := dp.NewAccountant(a.Budget)
+	if err != nil {
+		return nil, err
+	}
+	return generator.Fit(data, accountant)
+}
+
+func sampleBatch(g generator.Generator, siteIndex, batchIndex int) *batch.Batch {
+	return g.Sample(digest.Sum(fmt.Appendln(nil, siteIndex, batchIndex)), batch.DefaultRowCount)
+}

@@ -1,0 +1,100 @@
+package scan
+
+import (
+	"math"
+	"math/rand/v2"
+	"slices"
+	"sync"
+
+	"cirrus.example/cirrus/internal/linalg"
+)
+
+const (
+	// minibatchSize is a multiple of the height of every matrix kernel.
+	minibatchSize = 192
+	minStepCount  = 100
+	noisePoolSize = 1 << 14
+)
+
+// getNoisePool returns standard normal values. A random window of them is one noise vector.
+var getNoisePool = sync.OnceValue(func() []float32 {
+	random, normals := rand.New(rand.NewPCG(0, 0)), make([]float32, noisePoolSize+featureCount)
+	for index := range normals {
+		normals[index] = float32(random.NormFloat64())
+	}
+	return normals
+})
+
+// trainingOptions describes the minimization of cross-entropy by Adam.
+type trainingOptions struct {
+	componentCount, hiddenCount, epochCount int
+	learningRate                            float64
+	// Each input gets Gaussian noise of standard deviation noiseSigma, and mixWeight times the
+	// deviation of another input from the mean.
+	noiseSigma, mixWeight float32
+	adversarialRadius     float32
+	// logitOffsets, if not nil, is added to the logits during training only.
+	logitOffsets []float32
+}
+
+// trainNetwork fits the probabilities in targets. It overwrites inputs.
+func (o trainingOptions) trainNetwork(inputs, targets linalg.Matrix, random *rand.Rand) network {
+	components := findPrincipalComponents(inputs, o.componentCount)
+	inputs = components.projectInPlace(inputs)
+	inputScales, activationScales := components.computeInputScales(), slices.Repeat([]float32{1}, o.hiddenCount)
+	n := network{newLayer(inputScales, o.hiddenCount, random), newLayer(activationScales, targets.ColumnCount, random)}
+	hiddenOptimizer, outputOptimizer := newOptimizer(n.hidden, inputScales), newOptimizer(n.output, activationScales)
+	m, stepCount := newMinibatch(n), minStepCount+o.epochCount*inputs.RowCount/minibatchSize
+	gradients := linalg.NewMatrix(minibatchSize, inputs.ColumnCount)
+	for step := range stepCount {
+		for row := range minibatchSize {
+			sourceRow, input := random.IntN(inputs.RowCount), m.inputs.Row(row)
+			copy(m.targets.Row(row), targets.Row(sourceRow))
+			copy(input, inputs.Row(sourceRow))
+			linalg.AddScaled(input, m.inputs.Row((row+1)%minibatchSize), o.mixWeight)
+			linalg.AddScaled(input, getNoisePool()[random.IntN(noisePoolSize):], o.noiseSigma)
+		}
+		m.computeErrors(n, o.logitOffsets)
+		if o.adversarialRadius > 0 {
+			linalg.Multiply(gradients, m.hiddenErrors, n.hidden.getWeights().Transpose())
+			for row := range minibatchSize / 4 {
+				gradient := gradients.Row(row)
+				linalg.AddScaled(m.inputs.Row(row), gradient, o.adversarialRadius/float32(math.Sqrt(float64(linalg.Dot(gradient, gradient))+1e-20)))
+			}
+			m.computeErrors(n, o.logitOffsets)
+		}
+		learningRate := o.learningRate * (1 - float64(step)/float64(stepCount))
+		outputOptimizer.updateLayer(m.activations, m.outputErrors, learningRate)
+		hiddenOptimizer.updateLayer(m.inputs, m.hiddenErrors, learningRate)
+	}
+	return network{components.foldIntoLayer(n.hidden), n.output}
+}
+
+// minibatch holds the examples and intermediate values of one step.
+type minibatch struct {
+	inputs, targets, activations linalg.Matrix
+	// The errors are the derivatives of the loss with respect to each layer's outputs.
+	hiddenErrors, outputErrors linalg.Matrix
+}
+
+func newMinibatch(n network) *minibatch {
+	newRows := func(columnCount int) linalg.Matrix { return linalg.NewMatrix(minibatchSize, columnCount) }
+	return &minibatch{
+		inputs: newRows(n.hidden.RowCount - 1), targets: newRows(n.output.ColumnCount), activations: newRows(n.hidden.ColumnCount),
+		hiddenErrors: newRows(n.hidden.ColumnCount), outputErrors: newRows(n.output.ColumnCount),
+	}
+}
+
+func (m *minibatch) computeErrors(n network, logitOffsets []float32) {
+	n.computeLogits(m.outputErrors, m.activations, m.inputs)
+	for logits := range slices.Chunk(m.outputErrors.Data, m.outputErrors.ColumnCount) {
+		linalg.AddScaled(logits[:len(logitOffsets)], logitOffsets, 1)
+		applySoftmax(logits)
+	}
+	linalg.AddScaled(m.outputErrors.Data, m.targets.Data, -1)
+	linalg.Multiply(m.hiddenErrors, m.outputErrors, n.output.getWeights().Transpose())
+	for index, activation := range m.activations.Data {
+		activeMask := uint32(-int32(math.Float32bits(activation)) >> 31)
+		m.hiddenErrors.Data[index] = math.Float32frombits(math.Float32bits(m.hiddenErrors.Data[index]) & activeMask)
+	}
+}
