@@ -18,11 +18,11 @@ var ( //tune
 	maxQueryCount = 120_000
 	// maxWorkerCount bounds the memory of a fit, and leaves processors to the storage node.
 	maxWorkerCount = 4
-	queryNoise     = float32(0.1)
-	queryMix       = float32(0.15)
+	queryNoise     = float32(0)
+	queryMix       = float32(0)
 )
 
-var studentTraining = trainingOptions{componentCount: featureCount, hiddenCount: 128, epochCount: 8, learningRate: 0.005}
+var studentTraining = trainingOptions{componentCount: 96, noiseSigma: 0.15, hiddenCount: 128, epochCount: 8, learningRate: 0.005}
 
 // Fit requires more than 2*colluderCount publishers, each with at least one row.
 func Fit(tableSchema *schema.Schema, publishers [][]*batch.Batch, colluderCount int) *Model {

@@ -56,4 +56,3 @@ func applySoftmax(logits []float32) {
 	}
 	linalg.Scale(logits, 1/sum)
 }
-

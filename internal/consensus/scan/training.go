@@ -31,8 +31,8 @@ type trainingOptions struct {
 	learningRate                            float64
 	// Each input gets Gaussian noise of standard deviation noiseSigma, and mixWeight times the
 	// deviation of another input from the mean.
-	noiseSigma, mixWeight float32
-	adversarialRadius     float32
+	noiseSigma, mixWeight                               float32
+	adversarialRadius, universalRadius, heavyNoiseSigma float32
 	// logitOffsets, if not nil, is added to the logits during training only.
 	logitOffsets []float32
 }
@@ -46,6 +46,7 @@ func (o trainingOptions) trainNetwork(inputs, targets linalg.Matrix, random *ran
 	hiddenOptimizer, outputOptimizer := newOptimizer(n.hidden, inputScales), newOptimizer(n.output, activationScales)
 	m, stepCount := newMinibatch(n), minStepCount+o.epochCount*inputs.RowCount/minibatchSize
 	gradients := linalg.NewMatrix(minibatchSize, inputs.ColumnCount)
+	probe, triggers := newMinibatch(n), linalg.NewMatrix(targets.ColumnCount, inputs.ColumnCount)
 	for step := range stepCount {
 		for row := range minibatchSize {
 			sourceRow, input := random.IntN(inputs.RowCount), m.inputs.Row(row)
@@ -53,6 +54,26 @@ func (o trainingOptions) trainNetwork(inputs, targets linalg.Matrix, random *ran
 			copy(input, inputs.Row(sourceRow))
 			linalg.AddScaled(input, m.inputs.Row((row+1)%minibatchSize), o.mixWeight)
 			linalg.AddScaled(input, getNoisePool()[random.IntN(noisePoolSize):], o.noiseSigma)
+			if row%4 == 0 {
+				linalg.AddScaled(input, getNoisePool()[random.IntN(noisePoolSize):], o.heavyNoiseSigma)
+			}
+		}
+		if o.universalRadius > 0 {
+			// Each class has one perturbation that is optimized to turn every image into that class.
+			clear(probe.targets.Data)
+			copy(probe.inputs.Data, m.inputs.Data)
+			for row := range minibatchSize {
+				linalg.AddScaled(probe.inputs.Row(row), triggers.Row(row%triggers.RowCount), 1)
+				probe.targets.Row(row)[row%triggers.RowCount] = 1
+			}
+			copy(m.inputs.SliceRows(0, minibatchSize/8).Data, probe.inputs.Data)
+			probe.computeErrors(n, nil)
+			linalg.Multiply(gradients, probe.hiddenErrors, n.hidden.getWeights().Transpose())
+			for row := range minibatchSize {
+				trigger := triggers.Row(row % triggers.RowCount)
+				linalg.AddScaled(trigger, gradients.Row(row), -0.02)
+				linalg.Scale(trigger, min(1, o.universalRadius/float32(math.Sqrt(float64(linalg.Dot(trigger, trigger))+1e-20))))
+			}
 		}
 		m.computeErrors(n, o.logitOffsets)
 		if o.adversarialRadius > 0 {
