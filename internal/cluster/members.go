@@ -27,7 +27,8 @@ const (
 
 	readinessTimeout    = 2 * time.Minute
 	probeTimeout        = 2 * time.Second
-	probeInterval       = 50 * time.Millisecond
+	maxProbeInterval    = time.Second
+	minProbeInterval    = 50 * time.Millisecond
 	concurrentJoinCount = 16
 )
 
@@ -164,10 +165,11 @@ func WaitForCalibration(ctx context.Context, operator *rpc.Client, table string,
 
 // WaitUntil polls condition until it is true, fails or times out. description follows "waiting for".
 func WaitUntil(ctx context.Context, timeout time.Duration, description string, condition func() (bool, error)) error {
-	for deadline := time.Now().Add(timeout); time.Now().Before(deadline); {
+	for start := time.Now(); time.Since(start) < timeout; {
 		isMet, err := condition()
 		if err == nil && !isMet {
-			err = rpc.Sleep(ctx, probeInterval)
+			// Backing off keeps many waiters from loading the leader, and adds at most 5% to the wait.
+			err = rpc.Sleep(ctx, min(max(minProbeInterval, time.Since(start)/20), maxProbeInterval))
 		}
 		if err != nil {
 			return fmt.Errorf("waiting for %s: %w", description, err)

@@ -60,7 +60,7 @@ func (r *runner) prepareSites(ctx context.Context) error {
 	slog.Info("training or loading models", "sites", len(r.sites), "cache", r.CacheDirectory)
 	cache := &models.Cache{Directory: r.CacheDirectory}
 	// A fit uses several cores itself, and one to scans holds all images in memory.
-	err = applyConcurrently(ctx, slices.Sorted(maps.Keys(r.sites)), runtime.GOMAXPROCS(0)/4+1, func(ctx context.Context, index int) error {
+	err = applyConcurrently(ctx, slices.Sorted(maps.Keys(r.sites)), runtime.GOMAXPROCS(0)/2+1, func(ctx context.Context, index int) error {
 		return r.installArtifacts(ctx, cache, index)
 	})
 	if err != nil {

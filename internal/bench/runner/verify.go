@@ -111,8 +111,9 @@ func (v *verifier) recordFinalReads(ctx context.Context, size history.StorageSiz
 		v.directory, err = v.auditor.GetDirectory(ctx, 0)
 	}
 	if err == nil {
-		err = errors.Join(v.readLedger(ctx), stopNodes())
-		event.StoppedNodes = v.fetchBatches(ctx)
+		ledgerError := errors.Join(v.readLedger(ctx), stopNodes())
+		event.StoppedNodes, err = v.fetchBatches(ctx)
+		err = errors.Join(ledgerError, err)
 	}
 	event.Outcome = history.NewOutcome(err)
 	v.RecordEvent(event)
@@ -234,7 +235,7 @@ func (v *verifier) visitEvents(ctx context.Context, remaining protocol.EventRang
 
 // fetchBatches downloads every acknowledged batch, rejected ones too, and stops at the first
 // failure. It returns the storage nodes that were down.
-func (v *verifier) fetchBatches(ctx context.Context) (stoppedNodes []string) {
+func (v *verifier) fetchBatches(ctx context.Context) (stoppedNodes []string, err error) {
 	statuses := listStorageStatuses(ctx, v.auditor, v.directory.StorageNodes)
 	var addresses []string
 	for _, node := range v.directory.StorageNodes {
@@ -243,6 +244,9 @@ func (v *verifier) fetchBatches(ctx context.Context) (stoppedNodes []string) {
 		} else {
 			stoppedNodes = append(stoppedNodes, node.Name)
 		}
+	}
+	if len(stoppedNodes) >= len(addresses) {
+		return stoppedNodes, fmt.Errorf("storage nodes %q do not answer, and are not a minority", stoppedNodes)
 	}
 	nodes := transfer.NewNodes(v.auditor)
 	defer nodes.Close()
@@ -254,5 +258,5 @@ func (v *verifier) fetchBatches(ctx context.Context) (stoppedNodes []string) {
 		v.RecordEvent(history.Fetch{ReleaseKey: publish.ReleaseKey, Digest: digest.Sum(file), Outcome: history.NewOutcome(err)})
 		return err
 	})
-	return stoppedNodes
+	return stoppedNodes, nil
 }
