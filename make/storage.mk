@@ -1,0 +1,9 @@
+.PHONY: benchmark-storage
+
+# Measures Parquet files, shard writes, and whole writes and reads beside NATS and a file server.
+benchmark-storage:
+	go test ./internal/batchfile -run '^$$' -bench File -cpu 1 -count 3
+	go test ./internal/storage/shardstore -run '^$$' -bench Put -count 3
+	cd tools/storagebench && for round in 1 2 3; do \
+		go test -mod=mod -bench Write -benchtime 800x && go test -mod=mod -bench Read -benchtime 8000x || exit 1; \
+	done
