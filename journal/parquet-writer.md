@@ -49,8 +49,8 @@ attractive. Built in `d2bf2df`, and measured on 20,000 generated images at ε = 
 | Difference from the pixel above, then zstd | 78% / 76% | 29–53 ms | 19–29 ms |
 
 One transfer of 15.7 MB costs about 37 ms at both ends together, digest included (scaled from 1.2 ms
-for 0.5 MB). Saving 23% of that is 8.5 ms, against 19–29 ms to decode. The guess had been a size
-near 50%. The predicted form is also not Parquet, so readers would need raw files anyway.
+for 0.5 MB). Saving 23% of that is 8.5 ms, against 19–29 ms to decode.
+The predicted form is also not Parquet, so readers would need raw files anyway.
 
 The balance differs on a slow link: at 100 Mbit/s, 23% is 0.29 s of a 1.26 s transfer. If hospital
 bandwidth becomes the limit, this belongs in a negotiated `Content-Encoding`, not in the stored file.

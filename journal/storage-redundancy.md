@@ -15,7 +15,7 @@ alternating runs, CPU milliseconds over all processes:
 | **Reed-Solomon, 2 of 5** | **2.5× / 2.1×** | 12.7, 12.0, 10.8 | 3.28, 2.68, 2.98 | Delays no write |
 | Three full copies | 3× / 8× | 11.6, 10.7, 11.6 | 2.76, 2.66, 2.34 | Delays 60% of writes until it is detected |
 
-The guess was that coding would also be cheaper, since it writes fewer bytes. It is not: five syncs
+Coding writes fewer bytes, yet costs no less CPU time: five syncs
 and four requests outweigh the saving, and replication reads are a tenth cheaper. The arithmetic
 itself is invisible in a profile. Coding was kept for the disk space, which grows forever, and for the
 tail latency. Three data shards of five (1.67×) would need all five nodes for every acknowledgement.

@@ -6,11 +6,13 @@ import (
 	"fmt"
 	"net"
 	"os"
+	"runtime"
 	"runtime/debug"
 
 	"github.com/spf13/cobra"
 
 	"cirrus.example/cirrus/internal/cli"
+	"cirrus.example/cirrus/internal/parallel"
 	"cirrus.example/cirrus/internal/pki"
 	"cirrus.example/cirrus/internal/storage"
 )
@@ -28,6 +30,8 @@ func init() {
 				return err
 			}
 			tuneGarbageCollector()
+			// Consensus fits must not delay uploads.
+			parallel.LimitWorkers(max(2, runtime.GOMAXPROCS(0)/4))
 			node, err := storage.Open(directory, storage.Options{CacheSize: int64(memoryMiB) << 20})
 			if err != nil {
 				return errors.Join(err, listener.Close())

@@ -2,16 +2,23 @@
 package parallel
 
 import (
+	"cmp"
 	"runtime"
 	"sync"
 	"sync/atomic"
 )
 
+var maxWorkerCount atomic.Int64
+
+// LimitWorkers bounds the goroutines of every later RunTasks call in the process. A server uses it
+// to leave cores for its requests.
+func LimitWorkers(count int) { maxWorkerCount.Store(int64(count)) }
+
 // RunTasks calls runTask with each index below taskCount, and returns when all calls have.
 func RunTasks(taskCount int, runTask func(index int)) {
 	var workers sync.WaitGroup
 	var startedCount atomic.Int64
-	for range min(taskCount, runtime.GOMAXPROCS(0)) {
+	for range min(taskCount, cmp.Or(int(maxWorkerCount.Load()), runtime.GOMAXPROCS(0))) {
 		workers.Go(func() {
 			for next := startedCount.Add(1); next <= int64(taskCount); next = startedCount.Add(1) {
 				runTask(int(next - 1))

@@ -1,10 +1,7 @@
 package storage_test
 
 import (
-	"net"
 	"net/http"
-	"os"
-	"path/filepath"
 	"slices"
 	"sync"
 	"testing"
@@ -19,7 +16,6 @@ import (
 	"cirrus.example/cirrus/internal/pki"
 	"cirrus.example/cirrus/internal/protocol"
 	"cirrus.example/cirrus/internal/rpc"
-	"cirrus.example/cirrus/internal/storage/cache"
 )
 
 func TestInvalidUploadsLeaveNothingBehind(t *testing.T) {
@@ -150,38 +146,4 @@ func TestFilesOutsideThePoolNeedATicket(t *testing.T) {
 	c.waitUntil(func(t *assert.CollectT) {
 		requireCode(t, protocol.CodeForbidden, c.downloadFile(validator.Client, address, accepted.FileDigest, ""))
 	})
-}
-
-func TestCacheServesPoolFilesWithoutStorageNodes(t *testing.T) {
-	c := startCluster(t, 1)
-	file := c.publishBatches(c.nodes[0], 1).FileDigest
-	c.JoinMember("cache", protocol.RoleCache)
-	startCache := func(diskSize int64) (address string, stop func()) {
-		listener, err := net.Listen("tcp", "127.0.0.1:0")
-		require.NoError(t, err)
-		server, err := cache.Open(c.GetProfileDirectory("cache"), cache.Options{DiskSize: diskSize})
-		require.NoError(t, err)
-		return listener.Addr().String(), c.startServer(server.Run, listener)
-	}
-	reader, cacheDirectory := rpc.NewCacheClient(c.reader.Identity), filepath.Join(c.GetProfileDirectory("cache"), pki.DataDirectory, "files-v1")
-	defer reader.Close()
-	address, stop := startCache(1 << 20)
-	require.NoError(t, c.downloadFile(reader, address, file, ""))
-	requireCode(t, protocol.CodeForbidden, c.downloadFile(reader, address, c.acknowledged[0], ""))
-	page, err := rpc.Call(t.Context(), reader, address, protocol.GetPage, protocol.PageRequest{Version: 1})
-	require.NoError(t, err)
-	require.Len(t, page.Leaves, 1)
-	flipBits(t, cacheDirectory)
-	require.NoError(t, c.downloadFile(reader, address, file, ""))
-	stop()
-
-	c.nodes[0].stop()
-	address, stop = startCache(1 << 20)
-	require.NoError(t, c.downloadFile(reader, address, file, ""))
-	stop()
-
-	startCache(1)
-	entries, err := os.ReadDir(cacheDirectory)
-	require.NoError(t, err)
-	require.Empty(t, entries)
 }

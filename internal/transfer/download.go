@@ -7,6 +7,8 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"net/http/httptrace"
+	"net/textproto"
 	"slices"
 
 	"cirrus.example/cirrus/internal/codec"
@@ -87,6 +89,10 @@ type download struct {
 }
 
 func (d *download) send(ctx context.Context, current *attempt) ([]byte, error) {
+	ctx = httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{Got1xxResponse: func(int, textproto.MIMEHeader) error {
+		current.reportProgress() // A cache is still downloading the file.
+		return nil
+	}})
 	response, err := current.client.Send(ctx, http.MethodGet, current.address, d.path, d.header, nil)
 	if err != nil {
 		return nil, classifyReadError(err)

@@ -137,7 +137,7 @@ func (s *Server) serveView(writer http.ResponseWriter, request *http.Request, _ 
 }
 
 func (s *Server) serveCached(writer http.ResponseWriter, request *http.Request, key digest.Digest, download func(context.Context) (filecache.File, error)) error {
-	return s.memory.ServeFile(writer, request, filecache.Request{Key: key, Size: reservedFileSize, Load: func(ctx context.Context) (filecache.File, error) {
+	load := func(ctx context.Context) (filecache.File, error) {
 		if file, isCached := s.disk.loadFile(key); isCached {
 			return file, nil
 		}
@@ -146,5 +146,9 @@ func (s *Server) serveCached(writer http.ResponseWriter, request *http.Request, 
 			s.disk.saveFile(key, file)
 		}
 		return file, err
-	}})
+	}
+	// Without interim responses, readers would take a download over a slow link for a stall, and
+	// bypass the cache. Unlike status 102, status 100 is skipped by every HTTP client.
+	reportProgress := func() { writer.WriteHeader(http.StatusContinue) }
+	return s.memory.ServeFile(writer, request, filecache.Request{Key: key, Size: reservedFileSize, Load: load, ReportProgress: reportProgress})
 }

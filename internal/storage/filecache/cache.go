@@ -17,8 +17,9 @@ import (
 )
 
 const (
-	maxPinWait  = time.Second
-	loadTimeout = time.Minute
+	maxPinWait       = time.Second
+	loadTimeout      = time.Minute
+	progressInterval = 250 * time.Millisecond
 )
 
 // File is an immutable file and the digest of its content.
@@ -42,6 +43,8 @@ type Request struct {
 	// HasPriority lets the request pin up to twice the capacity, so that other requests cannot block it.
 	HasPriority bool
 	Load        func(context.Context) (File, error)
+	// ReportProgress, if set, is called on the caller's goroutine at intervals during the load.
+	ReportProgress func()
 }
 
 type entry struct {
@@ -105,17 +108,28 @@ func (c *Cache) Acquire(ctx context.Context, request Request) (file File, releas
 			return file, nil, protocol.NewOverloadError(maxPinWait/2, "transfers in progress occupy this server's %d MiB of file memory", c.capacity>>20)
 		}
 	}
-	select {
-	case <-pinned.loaded:
-		file, err = pinned.file, pinned.err
-	case <-ctx.Done():
-		err = ctx.Err()
-	}
-	if err != nil {
+	if file, err = pinned.waitForLoad(ctx, request.ReportProgress); err != nil {
 		c.unpinEntry(pinned)
 		return file, nil, err
 	}
 	return file, func() { c.unpinEntry(pinned) }, nil
+}
+
+func (e *entry) waitForLoad(ctx context.Context, reportProgress func()) (File, error) {
+	var ticks <-chan time.Time
+	if reportProgress != nil {
+		ticks = time.Tick(progressInterval)
+	}
+	for {
+		select {
+		case <-e.loaded:
+			return e.file, e.err
+		case <-ctx.Done():
+			return File{}, ctx.Err()
+		case <-ticks:
+			reportProgress()
+		}
+	}
 }
 
 func (c *Cache) waitForPin(ctx context.Context, request Request) *entry {
