@@ -3,6 +3,7 @@ package transfer
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"slices"
@@ -17,8 +18,8 @@ import (
 const (
 	// demotionPeriod is how long a failed node is tried last.
 	demotionPeriod = 5 * time.Second
-	// initialStallTimeout ends an attempt that makes no progress. It doubles after each stall of
-	// one transfer, so that slow nodes cannot cause a loop of abandoned attempts.
+	// initialStallTimeout ends an attempt that makes no progress. It doubles each time that one
+	// transfer stalls at the same node, so that slow nodes cannot cause a loop of abandoned attempts.
 	initialStallTimeout = time.Second
 	maxStallTimeout     = 16 * time.Second
 )
@@ -109,7 +110,7 @@ func (a *attempt) reportProgress() { a.stallTimer.Reset(a.stallTimeout) }
 func runWithFailover[Result any](
 	ctx context.Context, nodes *Nodes, route routing, send func(context.Context, *attempt) (Result, error),
 ) (Result, error) {
-	stallTimeout := initialStallTimeout
+	stallTimeouts := map[string]time.Duration{}
 	var remaining []string
 	return rpc.RetryTransient(ctx, func(ctx context.Context) (result Result, err error) {
 		if len(remaining) == 0 {
@@ -119,6 +120,7 @@ func runWithFailover[Result any](
 		}
 		attemptContext, cancel := context.WithCancelCause(ctx)
 		defer cancel(nil)
+		stallTimeout := cmp.Or(stallTimeouts[remaining[0]], initialStallTimeout)
 		current := &attempt{nodes.client, remaining[0], stallTimeout, time.AfterFunc(stallTimeout, func() { cancel(errStalled) })}
 		defer current.stallTimer.Stop()
 		if remaining = remaining[1:]; current.address == nodes.client.Identity.Cache {
@@ -128,7 +130,7 @@ func runWithFailover[Result any](
 		if result, err = send(attemptContext, current); protocol.IsTransient(err) && ctx.Err() == nil {
 			nodes.demoteNode(current.address)
 			if errors.Is(context.Cause(attemptContext), errStalled) {
-				stallTimeout = min(2*stallTimeout, maxStallTimeout)
+				stallTimeouts[current.address] = min(2*stallTimeout, maxStallTimeout)
 			}
 		}
 		return result, err
