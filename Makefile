@@ -9,7 +9,7 @@ EVAL_PYTHON ?= $(PYTHON)
 # The public data sets that the evaluations read; see docs/development.md.
 DATA_DIRECTORY ?= data
 
-.PHONY: build demo test test-go lint
+.PHONY: build demo test test-go test-python lint
 
 build:
 	go build -trimpath -o bin/ ./cmd/...
@@ -17,16 +17,20 @@ build:
 demo: build
 	bin/cirrus demo
 
-test: lint test-go
+test: lint test-go test-python
 
 test-go:
-	go test ./...
+	go test -timeout 30m ./...
+
+test-python: build $(PYTHON)
+	$(PYTHON) -m pytest --quiet clients/python
 
 lint: $(GOLANGCI_LINT) $(PYTHON)
 	test -z "$$(gofmt -l client cmd internal tools | tee /dev/stderr)"
 	$(GOLANGCI_LINT) run ./...
 	$(PYTHON) -m ruff check .
 	$(PYTHON) -m ruff format --check .
+	$(PYTHON) -m mypy
 
 $(TOOLS)/golangci-lint:
 	GOBIN=$(TOOLS) go install github.com/golangci/golangci-lint/v2/cmd/golangci-lint@$(GOLANGCI_LINT_VERSION)

@@ -1,0 +1,18 @@
+"""Verified access to a Cirrus pool.
+
+>>> version = cirrus_pool.open_version("reader")
+>>> frame = version.open_view("labs").to_pandas()
+"""
+
+from .errors import CirrusError, RecallWarning, VerificationError
+from .version import Version, open_version
+from .view import View
+
+__all__ = [
+    "CirrusError",
+    "RecallWarning",
+    "VerificationError",
+    "Version",
+    "View",
+    "open_version",
+]

@@ -1,0 +1,58 @@
+"""Converts batches to the NumPy arrays that models take."""
+
+import numpy as np
+import pyarrow as pa
+import pyarrow.compute as pc
+
+from .transport import Message
+from .view import PROBABILITIES_COLUMN, View
+
+Arrays = dict[str, np.ndarray]
+
+
+def list_feature_columns(view: View) -> list[Message]:
+    """Return the selected columns other than the label, in the selected order."""
+    columns = {column["name"]: column for column in view.schema["columns"]}
+    names = columns if view.columns is None else view.columns
+    return [
+        columns[name]
+        for name in names
+        if name not in (view.schema["label"], PROBABILITIES_COLUMN)
+    ]
+
+
+def read_arrays(view: View, batch: Message) -> Arrays:
+    """Return the `features`, `label` and `label_probabilities` of one batch."""
+    table = view.open_file(batch).read(use_threads=False)
+    label_column = next(
+        column
+        for column in view.schema["columns"]
+        if column["name"] == view.schema["label"]
+    )
+    labels = _convert_column(table, label_column).astype(np.int64)
+    if view.model_digest:
+        probabilities = (
+            pc.list_flatten(table[PROBABILITIES_COLUMN])
+            .to_numpy()
+            .reshape(len(labels), -1)
+        )
+    else:
+        probabilities = np.eye(len(label_column["values"]), dtype=np.float32)[labels]
+    columns = [_convert_column(table, column) for column in list_feature_columns(view)]
+    if view.schema["kind"] == "scan":
+        features = columns[0]
+    else:
+        features = np.ascontiguousarray(np.stack(columns, dtype=np.float32).T)
+    return {"features": features, "label": labels, PROBABILITIES_COLUMN: probabilities}
+
+
+def _convert_column(table: pa.Table, column: Message) -> np.ndarray:
+    (cells,) = table[column["name"]].chunks
+    if column["type"] == "image":
+        shape = (len(cells), 1, column["height"], column["width"])
+        return np.ndarray(shape, np.uint8, cells.buffers()[1])
+    if column["type"] == "category":
+        cells = pc.index_in(cells.dictionary, pa.array(column["values"])).take(
+            cells.indices
+        )
+    return np.asarray(cells.to_numpy(zero_copy_only=False))

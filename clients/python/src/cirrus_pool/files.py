@@ -1,0 +1,71 @@
+"""Atomic file writes, and a bounded disk cache that processes can share."""
+
+import contextlib
+import hashlib
+import os
+import tempfile
+from collections.abc import Callable
+from pathlib import Path
+
+import pyarrow as pa
+
+DIGEST_LENGTH = 64
+# Eviction lists the directory, so it runs once per this fraction of the capacity.
+EVICTION_FRACTION = 0.05
+
+
+def replace_file(path: Path, *chunks: bytes, is_durable: bool = False) -> None:
+    """Write `chunks` to `path`, so that no reader sees a partial file."""
+    descriptor, temporary_path = tempfile.mkstemp(dir=path.parent, suffix=".tmp")
+    try:
+        with open(descriptor, "wb") as file:
+            file.writelines(chunks)
+            if is_durable:
+                file.flush()
+                os.fsync(descriptor)
+        os.replace(temporary_path, path)
+    finally:
+        Path(temporary_path).unlink(missing_ok=True)
+
+
+class FileCache:
+    """Stores each file after its SHA-256 digest, and evicts the least recently used."""
+
+    def __init__(self, directory: Path, capacity_bytes: int) -> None:
+        self._directory = directory
+        self._capacity_bytes = capacity_bytes
+        self._bytes_until_eviction = 0.0
+
+    def read_file(self, name: str, download: Callable[[], bytes]) -> pa.Buffer:
+        """Return the named file. A missing or corrupt one is downloaded."""
+        path = self._directory / f"{name}.cirrus-cache"
+        with contextlib.suppress(FileNotFoundError), pa.memory_map(str(path)) as file:
+            expected_digest, cached = file.read(DIGEST_LENGTH), file.read_buffer()
+            if hashlib.sha256(cached).hexdigest().encode() == expected_digest:
+                os.utime(path)
+                return cached
+        content = download()
+        if (size := len(content) + DIGEST_LENGTH) <= self._capacity_bytes:
+            self._directory.mkdir(mode=0o700, parents=True, exist_ok=True)
+            self._reserve_space(size)
+            replace_file(path, hashlib.sha256(content).hexdigest().encode(), content)
+        return pa.py_buffer(content)
+
+    def _reserve_space(self, size: int) -> None:
+        if size > self._bytes_until_eviction:
+            self._bytes_until_eviction = max(
+                size, EVICTION_FRACTION * self._capacity_bytes
+            )
+            self._evict_files(self._capacity_bytes - self._bytes_until_eviction)
+        self._bytes_until_eviction -= size
+
+    def _evict_files(self, retained_bytes: float) -> None:
+        files = []
+        for path in self._directory.glob("*.cirrus-cache"):
+            with contextlib.suppress(FileNotFoundError):
+                status = path.stat()
+                files.append((status.st_mtime_ns, status.st_size, path))
+        for _, size, path in sorted(files, reverse=True):
+            retained_bytes -= size
+            if retained_bytes < 0:
+                path.unlink(missing_ok=True)

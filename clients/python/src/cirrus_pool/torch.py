@@ -1,0 +1,131 @@
+"""A resumable PyTorch dataset of shuffled minibatches."""
+
+import copy
+import hashlib
+from collections.abc import Iterator
+from concurrent.futures import ThreadPoolExecutor
+from typing import Any
+
+import torch
+from torch import distributed
+from torch.utils.data import DataLoader, IterableDataset, get_worker_info
+
+from .arrays import list_feature_columns
+from .shuffle import ShuffledRows
+from .view import THREAD_COUNT, View
+
+Minibatch = dict[str, torch.Tensor]
+
+
+class PoolDataset(IterableDataset[Minibatch]):
+    """Yields each row of `view` once per epoch, across all ranks and workers.
+
+    A minibatch holds `features`, `label` and `label_probabilities`. Table features are
+    float32, with categories as indexes and NaN for missing cells. Scan features are
+    uint8, of shape (rows, 1, 28, 28).
+
+    Every rank takes the same number of steps, of which the last two may be short.
+    The order does not depend on the number of workers.
+    """
+
+    def __init__(
+        self,
+        view: View,
+        batch_size: int,
+        *,
+        seed: int = 0,
+        rank: int | None = None,
+        world_size: int | None = None,
+    ) -> None:
+        is_distributed = distributed.is_available() and distributed.is_initialized()
+        if rank is None:
+            rank = distributed.get_rank() if is_distributed else 0
+        if world_size is None:
+            world_size = distributed.get_world_size() if is_distributed else 1
+        if batch_size < 1 or not 0 <= rank < world_size:
+            raise ValueError(
+                f"expected batch_size >= 1 and 0 <= rank < world_size; got {batch_size}, {rank} and {world_size}"
+            )
+        self.view = view
+        self.feature_names = [column["name"] for column in list_feature_columns(view)]
+        self.epoch = 0
+        # The number of this epoch's minibatches that have been consumed.
+        self.step = 0
+        self._batch_size, self._seed, self._world_size = batch_size, seed, world_size
+        self._rows = range(
+            rank * view.row_count // world_size,
+            (rank + 1) * view.row_count // world_size,
+        )
+        self._step_count = -(-view.row_count // (batch_size * world_size))
+        if view.row_count // world_size < self._step_count:
+            raise ValueError(
+                f"{view.row_count} rows cannot fill equal steps at {world_size} ranks; raise batch_size"
+            )
+
+    def __len__(self) -> int:
+        return self._step_count
+
+    def __iter__(self) -> Iterator[Minibatch]:
+        steps = range(self.step, len(self))
+        if worker := get_worker_info():
+            steps = steps[worker.id :: worker.num_workers]
+        with ThreadPoolExecutor(THREAD_COUNT) as executor:
+            rows = ShuffledRows(self.view, self._seed, self.epoch, executor)
+            for step in steps:
+                arrays = rows.read_rows(
+                    self._find_position(step), self._find_position(step + 1)
+                )
+                yield {name: torch.from_numpy(array) for name, array in arrays.items()}
+
+    def iterate_epoch(self, **loader_options: Any) -> Iterator[Minibatch]:
+        """Yield the rest of the epoch, tracking the position, then start the next.
+
+        `loader_options`, such as `num_workers`, go to a `DataLoader`.
+        """
+        snapshot = copy.copy(self)
+        loader = (
+            DataLoader(snapshot, batch_size=None, **loader_options)
+            if loader_options
+            else snapshot
+        )
+        for minibatch in loader:
+            self.step += 1
+            yield minibatch
+        self.set_epoch(self.epoch + 1)
+
+    def set_epoch(self, epoch: int) -> None:
+        """Move to the start of `epoch`, which selects the order."""
+        self.epoch, self.step = epoch, 0
+
+    def state_dict(self) -> dict[str, Any]:
+        """Return the position after the last minibatch of `iterate_epoch`."""
+        return {"epoch": self.epoch, "step": self.step, **self._describe_order()}
+
+    def load_state_dict(self, state: dict[str, Any]) -> None:
+        """Resume from `state_dict`, which is the same at every rank."""
+        for name, value in self._describe_order().items():
+            if state[name] != value:
+                raise ValueError(
+                    f"the checkpoint has {name} {state[name]!r}, but this dataset has {value!r}"
+                )
+        self.epoch, self.step = state["epoch"], state["step"]
+
+    def _describe_order(self) -> dict[str, Any]:
+        files = [
+            self.view.model_digest,
+            *(batch["file_digest"] for batch in self.view.batches),
+        ]
+        return {
+            "version": self.view.version_number,
+            "selection": hashlib.sha256(str(files).encode()).hexdigest(),
+            "seed": self._seed,
+            "batch_size": self._batch_size,
+            "world_size": self._world_size,
+        }
+
+    def _find_position(self, step: int) -> int:
+        """Return the first row of `step`, leaving a row for each remaining step."""
+        return min(
+            self._rows.start + step * self._batch_size,
+            self._rows.stop - (len(self) - step),
+        )

@@ -1,0 +1,193 @@
+"""Pins a version of the pool and reads its verified log."""
+
+import json
+import os
+import warnings
+from base64 import b64encode
+from collections.abc import Collection, Iterator, Sequence
+from pathlib import Path
+from typing import Literal
+
+from .errors import CirrusError, RecallWarning
+from .files import FileCache
+from .merkle import PAGE_SIZE, Tree, verify_page
+from .profile import PoolState
+from .transport import RETRY_TIMEOUT_SECONDS, TRANSIENT_CODES, Message, Transport
+from .view import View
+
+DEFAULT_CACHE_DIRECTORY = "~/.cache/cirrus-pool"
+DEFAULT_CACHE_BYTES = 20 << 30
+OPTIONAL_CALL_SECONDS = 2.0
+RECALL_SELECTORS = ("site", "table", "generator_id", "release_id")
+
+
+class Version:
+    """An immutable state of the pool: the first `number` entries of its log."""
+
+    def __init__(self, state: PoolState, tree: Tree, cache: FileCache) -> None:
+        self.number = tree.size
+        self.citation = f"{state.pool_id}/{tree.size}/{b64encode(tree.root).decode()}"
+        self.schemas: dict[str, Message] = {
+            table["name"]: json.loads(table["schema"])
+            for table in state.directory["tables"]
+        }
+        self._state, self._tree, self._cache = state, tree, cache
+
+    def list_entries(self) -> Iterator[Message]:
+        """Yield the verified log entries, in order."""
+        for start in range(0, self.number, PAGE_SIZE):
+            yield from self._fetch_page(self._tree, start // PAGE_SIZE)
+
+    def open_view(
+        self,
+        table: str,
+        *,
+        view: Literal["consensus", "published"] = "consensus",
+        sites: Collection[str] | None = None,
+        columns: Sequence[str] | None = None,
+        max_batch_count: int | None = None,
+    ) -> View:
+        """Select rows of `table`. Nothing is downloaded until they are read.
+
+        The consensus view resists poison, and is the one to train on. The published
+        view is the accepted batches, byte for byte.
+        """
+        if table not in self.schemas:
+            raise ValueError(
+                f"table is {table!r}; expected one of {list(self.schemas)}"
+            )
+        if view not in ("consensus", "published"):
+            raise ValueError(f"view is {view!r}; expected 'consensus' or 'published'")
+        if (
+            sites is not None
+            and view == "consensus"
+            and self.schemas[table]["kind"] == "table"
+        ):
+            raise ValueError(
+                "a table's consensus rows belong to no site; sites requires view='published'"
+            )
+        entries = [
+            entry for entry in self.list_entries() if entry.get("table") == table
+        ]
+        batches = [entry for entry in entries if entry["kind"] == "batch"]
+        recalls = self._fetch_recalls(table)
+        for batch in batches:
+            batch["recall"] = next(
+                (recall for recall in recalls if _is_recalled(batch, recall)), None
+            )
+        model_digest = None
+        if view == "consensus":
+            batches = [
+                batch
+                for batch in batches
+                if not batch["recall"] or batch["recall"]["index"] >= self.number
+            ]
+            model_digest = self._find_model(table, entries, batches)
+        batches = _filter_sites(batches, sites)[:max_batch_count]
+        if reasons := [
+            batch["recall"]["reason"] for batch in batches if batch["recall"]
+        ]:
+            warnings.warn(
+                f"{len(reasons)} batches of this view are recalled: {sorted(set(reasons))}",
+                RecallWarning,
+                stacklevel=2,
+            )
+        return View(
+            self.number,
+            self.schemas[table],
+            batches,
+            model_digest,
+            columns,
+            self._state.transport,
+            self._cache,
+        )
+
+    def _fetch_page(self, tree: Tree, page_index: int) -> list[Message]:
+        request = {"version": tree.size, "start": page_index * PAGE_SIZE}
+        page = self._state.transport.call_storage("get-page", request)
+        verify_page(tree, page_index, page["leaves"], page["proof"] or [])
+        return [json.loads(leaf) for leaf in page["leaves"]]
+
+    def _fetch_recalls(self, table: str) -> list[Message]:
+        """Return every recall, including those after this version."""
+        request = {"table": table, "version": self.number}
+        indexes = self._state.transport.call_storage("get-log-index", request)[
+            "recall_indexes"
+        ]
+        return [
+            self._fetch_page(self._state.fetch_tree(index + 1), index // PAGE_SIZE)[-1]
+            for index in indexes
+        ]
+
+    def _find_model(
+        self, table: str, entries: list[Message], batches: list[Message]
+    ) -> str:
+        models = [entry for entry in entries if entry["kind"] == "model"]
+        if not models:
+            problem = "too few sites had published"
+        elif not {batch["index"] for batch in batches}.issuperset(
+            models[-1]["source_indexes"]
+        ):
+            problem = "its model was not yet refitted after a recall"
+        else:
+            return str(models[-1]["file_digest"])
+        raise CirrusError(
+            f"version {self.number} has no consensus view of table {table!r}, because "
+            f"{problem}; use a later version, or view='published'",
+            "not_ready",
+        )
+
+
+def _is_recalled(batch: Message, recall: Message) -> bool:
+    is_selected = all(
+        batch[name] == recall[name] for name in RECALL_SELECTORS if name in recall
+    )
+    return is_selected and batch["index"] < recall["index"]
+
+
+def _filter_sites(
+    batches: list[Message], sites: Collection[str] | None
+) -> list[Message]:
+    if sites is None:
+        return batches
+    publishers = {batch["site"] for batch in batches}
+    if not publishers.issuperset(sites):
+        raise ValueError(
+            f"sites is {sites!r}; expected a subset of {sorted(publishers)}"
+        )
+    return [batch for batch in batches if batch["site"] in sites]
+
+
+def open_version(
+    profile_directory: str | os.PathLike[str],
+    number: int | None = None,
+    *,
+    cache_directory: str | os.PathLike[str] = DEFAULT_CACHE_DIRECTORY,
+    cache_bytes: int = DEFAULT_CACHE_BYTES,
+) -> Version:
+    """Pin version `number`, or else the latest, as the member in `profile_directory`."""
+    state = PoolState(Transport(Path(profile_directory).expanduser().resolve()))
+    needs_coordinators = number is None or not state.transport.storage_addresses
+    timeout = RETRY_TIMEOUT_SECONDS if needs_coordinators else OPTIONAL_CALL_SECONDS
+    try:
+        state.refresh_directory(timeout)
+        state.verify_checkpoint(
+            state.transport.call_leader(
+                "get-latest", {"known_version": state.trusted.size}, timeout
+            )
+        )
+        if number is not None and number > state.trusted.size:
+            raise ValueError(
+                f"version {number} does not exist; the latest is {state.trusted.size}"
+            )
+        state.renew_certificate_if_due()
+    except CirrusError as error:
+        if needs_coordinators or error.code not in TRANSIENT_CODES:
+            raise
+    tree = state.fetch_tree(state.trusted.size if number is None else number)
+    state.save_state()
+    return Version(
+        state,
+        tree,
+        FileCache(Path(cache_directory).expanduser().resolve(), cache_bytes),
+    )

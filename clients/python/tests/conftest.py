@@ -1,0 +1,125 @@
+"""Runs one real cluster, with labs and scans, for all tests."""
+
+import contextlib
+import json
+import re
+import subprocess
+import time
+from pathlib import Path
+
+import cirrus_pool
+import pytest
+
+CIRRUS = Path(__file__).parents[3] / "bin" / "cirrus"
+SITE_COUNT = 7
+INPUT_SUFFIXES = {"labs": "parquet", "scans": "npz"}
+
+
+def run_cirrus(*arguments):
+    return subprocess.run(
+        [CIRRUS, *map(str, arguments)], check=True, stdout=subprocess.PIPE, text=True
+    ).stdout
+
+
+def wait_until(condition):
+    deadline = time.monotonic() + 300
+    while not condition():
+        assert time.monotonic() < deadline
+        time.sleep(0.2)
+
+
+class Alliance:
+    def __init__(self, directory):
+        self.directory = directory
+
+    def run_as(self, member, *arguments):
+        return run_cirrus(*arguments, "--profile", self.directory / member)
+
+    def run_cluster_command(self, *arguments):
+        return json.loads(
+            run_cirrus("cluster", *arguments, "--dir", self.directory, "--json")
+        )
+
+    def run_at_site(self, number, *arguments):
+        return run_cirrus(
+            "site", *arguments, "--dir", self.directory / f"site-{number}"
+        )
+
+    def open_version(self, number=None, **options):
+        options.setdefault("cache_directory", self.directory / "python-cache")
+        return cirrus_pool.open_version(self.directory / "reader", number, **options)
+
+    def wait_for_consensus(self):
+        def list_cards():
+            return json.loads(self.run_as("reader", "pool", "show", "--json"))
+
+        wait_until(lambda: all(card["has_consensus_view"] for card in list_cards()))
+
+    @contextlib.contextmanager
+    def start_server(self, member, *arguments):
+        """Yield the URL of a web server command."""
+        command = [
+            CIRRUS,
+            *arguments,
+            "--profile",
+            self.directory / member,
+            "--listen",
+            "127.0.0.1:0",
+        ]
+        with subprocess.Popen(command, stdout=subprocess.PIPE, text=True) as process:
+            try:
+                yield re.search(r"http://\S+", process.stdout.readline()).group()
+            finally:
+                process.terminate()
+
+    def train_sites(self, table):
+        input_path = self.directory / f"input.{INPUT_SUFFIXES[table]}"
+        for number in range(1, SITE_COUNT + 1):
+            run_cirrus(
+                "simulate",
+                "--table",
+                table,
+                "--site",
+                number,
+                "--patients",
+                30_000,
+                "--output",
+                input_path,
+            )
+            if number == 1:
+                self.run_cluster_command(
+                    "up",
+                    "--sites",
+                    SITE_COUNT,
+                    "--schema",
+                    self.directory / f"{table}.schema.yaml",
+                )
+            wait_until(
+                (self.directory / f"site-{number}/schemas/{table}.schema").exists
+            )
+            self.run_at_site(number, "train", "--table", table, "--input", input_path)
+
+
+@pytest.fixture(scope="session")
+def alliance(tmp_path_factory):
+    alliance = Alliance(tmp_path_factory.mktemp("alliance"))
+    try:
+        for table in INPUT_SUFFIXES:
+            alliance.train_sites(table)
+        wait_until(
+            lambda: alliance.run_at_site(1, "status").count("ready to publish") == 2
+        )
+        for table in INPUT_SUFFIXES:
+            for number in range(1, SITE_COUNT + 1):
+                alliance.run_at_site(
+                    number, "publish", "--table", table, "--rows", 20_000 - number**2
+                )
+        alliance.wait_for_consensus()
+        yield alliance
+    finally:
+        alliance.run_cluster_command("down")
+
+
+@pytest.fixture(scope="session")
+def version(alliance):
+    return alliance.open_version()

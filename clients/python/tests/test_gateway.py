@@ -1,0 +1,73 @@
+"""Reads through `cirrus pool serve` with the real third-party clients."""
+
+import delta_sharing
+import duckdb
+import duckdb_extensions
+import polars
+import pytest
+import urllib3
+
+
+@pytest.fixture(scope="module")
+def list_urls(alliance, version):
+    with alliance.start_server("reader", "pool", "serve") as url:
+        command = [
+            "pool",
+            "urls",
+            "--table",
+            "labs",
+            "--version",
+            version.number,
+            "--gateway",
+            url,
+        ]
+        yield lambda *flags: alliance.run_as("reader", *command, *flags).split()
+
+
+def test_duckdb_and_polars_read_signed_urls(version, list_urls):
+    expected = (
+        version.open_view("labs")
+        .to_arrow()
+        .select(["age", "troponin", "sepsis"])
+        .to_pydict()
+    )
+    duckdb_extensions.import_extension("httpfs")
+    assert (
+        duckdb.read_parquet(list_urls()).select(*expected).pl().to_dict(as_series=False)
+        == expected
+    )
+    assert (
+        polars.scan_parquet(list_urls())
+        .select(*expected)
+        .collect()
+        .to_dict(as_series=False)
+        == expected
+    )
+
+
+def test_altered_and_expired_urls_and_missing_tokens_are_refused(list_urls):
+    url = list_urls()[0]
+    assert urllib3.request("HEAD", url).status == 200
+    for refused in (
+        url.replace("/consensus/", "/published/"),
+        list_urls("--lifetime=-5s")[0],
+        url.partition("/files/")[0] + "/shares",
+    ):
+        assert urllib3.request("GET", refused).status == 403
+
+
+@pytest.mark.usefixtures("list_urls")
+@pytest.mark.parametrize(
+    ("table", "kind", "column"),
+    [("labs", "consensus", "sepsis"), ("scans", "published", "image")],
+)
+def test_delta_sharing_reads_a_pinned_version(alliance, version, table, kind, column):
+    profile = alliance.directory / "reader" / "gateway.share"
+    tables = delta_sharing.SharingClient(profile).list_all_tables()
+    assert delta_sharing.Table(table, "cirrus", kind) in tables
+    frame = delta_sharing.load_as_pandas(
+        f"{profile}#cirrus.{kind}.{table}", version=version.number
+    )
+    expected = version.open_view(table, view=kind).to_arrow()
+    assert list(frame) == expected.column_names
+    assert frame[column].tolist() == expected[column].to_pylist()

@@ -1,0 +1,136 @@
+import json
+import os
+import signal
+
+import pyarrow.parquet as pq
+import pytest
+from cirrus_pool import RecallWarning, VerificationError
+from cirrus_pool.transport import Transport
+
+
+@pytest.mark.parametrize("table", ["labs", "scans"])
+@pytest.mark.parametrize("kind", ["consensus", "published"])
+def test_rows_equal_those_of_the_go_client(alliance, version, tmp_path, table, kind):
+    flags = [
+        "--table",
+        table,
+        "--view",
+        kind,
+        "--version",
+        version.number,
+        "--max-batches",
+        2,
+    ]
+    report = json.loads(
+        alliance.run_as(
+            "reader", "pool", "pull", *flags, "--output", tmp_path, "--json"
+        )
+    )
+    expected = pq.read_table(tmp_path)
+    actual = version.open_view(table, view=kind, max_batch_count=2).to_arrow()
+    assert actual.cast(expected.schema).equals(expected)
+    assert version.citation == report["citation"]
+
+
+def test_filters_select_sites_and_columns(version):
+    assert "label_probabilities" in version.open_view("labs").to_pandas()
+    frame = version.open_view(
+        "labs", view="published", sites=["site-3"], columns=["sepsis", "age"]
+    ).to_pandas()
+    assert (list(frame), len(frame)) == (["sepsis", "age"], 19_991)
+
+
+@pytest.mark.parametrize(
+    ("options", "expected_message"),
+    [
+        ({"table": "vitals"}, "expected one of"),
+        ({"view": "raw"}, "expected 'consensus'"),
+        ({"columns": ["weight"]}, "expected a subset"),
+        ({"sites": ["site-1"]}, "belong to no site"),
+        ({"sites": "site-1", "view": "published"}, "expected a subset"),
+    ],
+)
+def test_invalid_selection_names_its_cause(version, options, expected_message):
+    with pytest.raises(ValueError, match=expected_message):
+        version.open_view(**{"table": "labs", **options})
+
+
+@pytest.mark.parametrize(
+    ("original", "forged"), [("site-1", "site-9"), ("cirrus-", "forged-")]
+)
+def test_forged_entries_and_checkpoints_are_refused(
+    alliance, monkeypatch, original, forged
+):
+    call_storage = Transport.call_storage
+
+    def forge_response(*arguments):
+        return json.loads(
+            json.dumps(call_storage(*arguments)).replace(original, forged)
+        )
+
+    monkeypatch.setattr(Transport, "call_storage", forge_response)
+    with pytest.raises(VerificationError):
+        alliance.open_version().open_view("labs")
+
+
+def test_every_version_is_consistent_with_the_latest(alliance, version):
+    entries = list(version.list_entries())
+    for number in range(version.number):
+        assert list(alliance.open_version(number).list_entries()) == entries[:number]
+    with pytest.raises(ValueError, match="does not exist"):
+        alliance.open_version(10**6)
+
+
+def test_cache_is_bounded_and_replaces_corrupt_files(alliance, version, tmp_path):
+    capacity = 2_000_000
+    view = alliance.open_version(
+        version.number, cache_directory=tmp_path, cache_bytes=capacity
+    ).open_view("labs")
+    expected = [view.read_batch(batch) for batch in view.batches][-1]
+    assert 0 < sum(path.stat().st_size for path in tmp_path.iterdir()) <= capacity
+    for path in list(tmp_path.iterdir()):
+        content = bytearray(path.read_bytes())
+        content[len(content) // 2] ^= 1
+        path.unlink()
+        path.write_bytes(content)
+    assert view.read_batch(view.batches[-1]).equals(expected)
+
+
+def test_pinned_read_needs_no_coordinator_and_fails_over(alliance, version):
+    expected = version.open_view("labs").to_arrow()
+    try:
+        for process in alliance.run_cluster_command("status")["processes"]:
+            if process["role"] == "coordinator" or process["name"] == "storage-2":
+                os.kill(process["pid"], signal.SIGKILL)
+        assert (
+            alliance.open_version(version.number, cache_bytes=0)
+            .open_view("labs")
+            .to_arrow()
+            .equals(expected)
+        )
+    finally:
+        alliance.run_cluster_command("up")
+
+
+def test_recall_warns_earlier_versions_and_leaves_later_views(alliance, version):
+    alliance.run_at_site(1, "publish", "--table", "labs", "--release-id", "suspect")
+    earlier = alliance.open_version()
+    alliance.run_as(
+        "operator",
+        "alliance",
+        "recall",
+        "--site",
+        "site-1",
+        "--release-id",
+        "suspect",
+        "--reason",
+        "mislabeled",
+    )
+    alliance.wait_for_consensus()
+    assert "suspect" not in [
+        batch["release_id"]
+        for batch in alliance.open_version().open_view("labs").batches
+    ]
+    with pytest.warns(RecallWarning, match="mislabeled"):
+        batches = earlier.open_view("labs").batches
+    assert batches[:-1] == version.open_view("labs").batches

@@ -1,0 +1,95 @@
+import itertools
+
+import numpy as np
+import pytest
+import torch
+from cirrus_pool.arrays import read_arrays
+from cirrus_pool.torch import PoolDataset
+
+
+def list_rows(minibatches):
+    return [
+        row.tobytes()
+        for minibatch in minibatches
+        for row in np.asarray(minibatch["features"])
+    ]
+
+
+def test_each_row_comes_once_across_ranks_and_workers(version):
+    view = version.open_view("labs", max_batch_count=6)
+    # This size divides the smaller ranks' shares exactly, and the larger ones' not.
+    world_size = 2
+    assert view.row_count % world_size == 1
+    datasets = [
+        PoolDataset(view, view.row_count // 4, rank=rank, world_size=world_size)
+        for rank in range(world_size)
+    ]
+    ranks = [list(dataset.iterate_epoch(num_workers=2)) for dataset in datasets]
+    assert [len(minibatches) for minibatches in ranks] == [3, 3]
+    expected = list_rows(read_arrays(view, batch) for batch in view.batches)
+    assert sorted(list_rows(itertools.chain(*ranks))) == sorted(expected)
+
+
+def test_resume_is_exact_with_another_worker_count(alliance, version):
+    dataset = PoolDataset(version.open_view("labs"), 5000, seed=3)
+    first_epoch = list_rows(dataset.iterate_epoch())
+    expected = list_rows(dataset)
+    assert expected != first_epoch
+    consumed = list_rows(itertools.islice(dataset.iterate_epoch(num_workers=1), 5))
+    state = dataset.state_dict()
+
+    alliance.run_at_site(2, "publish", "--table", "labs")
+    with pytest.raises(ValueError, match="the checkpoint has version"):
+        PoolDataset(
+            alliance.open_version().open_view("labs"), 5000, seed=3
+        ).load_state_dict(state)
+    resumed = PoolDataset(
+        alliance.open_version(state["version"]).open_view("labs"), 5000, seed=3
+    )
+    resumed.load_state_dict(state)
+    assert (
+        consumed
+        + list_rows(
+            resumed.iterate_epoch(num_workers=2, multiprocessing_context="spawn")
+        )
+        == expected
+    )
+
+
+def test_minibatches_span_shuffle_windows(version, monkeypatch):
+    monkeypatch.setattr("cirrus_pool.shuffle.WINDOW_BATCH_COUNT", 2)
+    view = version.open_view("labs", view="published", columns=["sex", "troponin"])
+    frame = view.to_pandas()
+    expected = np.column_stack(
+        [frame["sex"].map({"F": 0, "M": 1}), frame["troponin"]]
+    ).astype(np.float32)
+    assert sorted(list_rows(PoolDataset(view, 7001))) == sorted(
+        row.tobytes() for row in expected
+    )
+
+
+@pytest.mark.parametrize("table", ["labs", "scans"])
+def test_model_learns_from_the_consensus_view(version, table):
+    torch.manual_seed(0)
+    torch.set_num_threads(1)
+    minibatches = list(PoolDataset(version.open_view(table, max_batch_count=3), 256))
+    prior = torch.cat(
+        [minibatch["label_probabilities"] for minibatch in minibatches]
+    ).mean(0)
+    feature_count = minibatches[0]["features"][0].numel()
+    model = torch.nn.Sequential(
+        torch.nn.BatchNorm1d(feature_count), torch.nn.Linear(feature_count, len(prior))
+    )
+    optimizer = torch.optim.Adam(model.parameters(), lr=0.5 / feature_count)
+    losses = []
+    for minibatch in minibatches:
+        logits = model(minibatch["features"].flatten(1).float().nan_to_num())
+        losses.append(
+            torch.nn.functional.cross_entropy(logits, minibatch["label"]).item()
+        )
+        optimizer.zero_grad()
+        torch.nn.functional.cross_entropy(
+            logits, minibatch["label_probabilities"]
+        ).backward()
+        optimizer.step()
+    assert np.mean(losses[-50:]) < 0.95 * torch.special.entr(prior).sum()

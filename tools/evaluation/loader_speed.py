@@ -1,0 +1,110 @@
+"""Times the Python client against Hugging Face `datasets` on the same Parquet files."""
+
+import argparse
+import json
+import subprocess
+import tempfile
+import time
+from collections.abc import Callable, Iterable
+from pathlib import Path
+
+import cirrus_pool
+import datasets
+import numpy as np
+import pyarrow as pa
+import torch
+from cirrus_pool.torch import PoolDataset
+
+MINIBATCH_SIZE = 256
+RUN_COUNT = 3
+MAX_RUN_SECONDS = 15
+
+
+def measure_rate(row_counts: Iterable[int]) -> int:
+    """Return the rows per second of one epoch, or of its first MAX_RUN_SECONDS."""
+    start, total = time.perf_counter(), 0
+    for row_count in row_counts:
+        total += row_count
+        if time.perf_counter() - start > MAX_RUN_SECONDS:
+            break
+    return round(total / (time.perf_counter() - start))
+
+
+def convert_features(table: pa.Table) -> torch.Tensor:
+    """Return a minibatch's numeric columns or pixels as a tensor."""
+    if "image" in table.column_names:
+        return torch.frombuffer(
+            bytearray().join(table["image"].to_pylist()), dtype=torch.uint8
+        ).view(len(table), -1)
+    columns = [
+        column.to_numpy()
+        for column in table.columns
+        if pa.types.is_primitive(column.type)
+    ]
+    return torch.from_numpy(np.stack(columns, axis=1, dtype=np.float32))
+
+
+def list_loaders(
+    view: cirrus_pool.View, directory: Path
+) -> dict[str, Callable[[], Iterable[int]]]:
+    """Return each loader as a function that yields the row count of every minibatch."""
+    stream = datasets.load_dataset(
+        "parquet", data_dir=str(directory), split="train", streaming=True
+    )
+    shuffled, label = stream.shuffle(seed=0), view.schema["label"]
+    return {
+        "cirrus, shuffled tensors": lambda: (
+            len(rows["label"]) for rows in PoolDataset(view, MINIBATCH_SIZE)
+        ),
+        "datasets, shuffled tensors": lambda: (
+            len(rows[label])
+            for rows in shuffled.with_format("torch").iter(MINIBATCH_SIZE)
+        ),
+        "datasets, unshuffled Arrow to tensors": lambda: (
+            len(convert_features(rows))
+            for rows in stream.with_format("arrow").iter(MINIBATCH_SIZE)
+        ),
+        "cirrus, Arrow": lambda: (len(view.to_arrow()) for _ in range(1)),
+        "datasets, Arrow": lambda: map(
+            len, stream.with_format("arrow").iter(view.batches[0]["row_count"])
+        ),
+    }
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("--profile", required=True)
+    parser.add_argument("--table", required=True)
+    options = parser.parse_args()
+
+    with tempfile.TemporaryDirectory() as directory:
+        version = cirrus_pool.open_version(
+            options.profile, cache_directory=Path(directory, "cache")
+        )
+        view, files = version.open_view(options.table), Path(directory, "files")
+        view.to_arrow()
+        flags = {
+            **vars(options),
+            "version": version.number,
+            "view": "consensus",
+            "output": files,
+        }
+        subprocess.run(
+            [
+                "bin/cirrus",
+                "pool",
+                "pull",
+                *(f"--{name}={value}" for name, value in flags.items()),
+            ],
+            check=True,
+        )
+        loaders = list_loaders(view, files)
+        runs = [
+            {name: measure_rate(load()) for name, load in loaders.items()}
+            for _ in range(RUN_COUNT)
+        ]
+    print(json.dumps({name: [run[name] for run in runs] for name in loaders}))
+
+
+if __name__ == "__main__":
+    main()
