@@ -33,7 +33,7 @@ type model struct {
 
 // addMeasurement adds noisy counts over s. Repeated measurements merge by inverse variance.
 func (m *model) addMeasurement(s scope, counts dp.Noisy) *factor {
-	observed, variance := slices.Clone(counts.Values), math.Pow(counts.Sigma/m.rowCount, 2)
+	observed, variance := slices.Clone(counts.Values), counts.Sigma*counts.Sigma/(m.rowCount*m.rowCount)
 	floats.Scale(1/m.rowCount, observed)
 	floats.AddConst((1-floats.Sum(observed))/float64(len(observed)), observed)
 	if f := m.findFactor(s); f != nil {
