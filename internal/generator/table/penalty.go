@@ -6,11 +6,10 @@ import (
 
 // The weights of the penalty's terms, in units of a typical measurement's noise.
 const (
-	ridgeWeight     = 0.7
-	roughnessWeight = 0.1
-	// Noise in the differences between classes costs a classifier the most.
-	deviationWeight          = 3
-	deviationRoughnessWeight = 1
+	ridgeWeight = 0.7
+	// Differences between classes are penalized most, since their noise misleads a classifier.
+	deviationWeight = 1.8
+	roughnessWeight = 0.5
 )
 
 // penalty is the prior on one factor's parameters, as a quadratic form.
@@ -26,14 +25,14 @@ type penalty struct {
 	classMasses []float64
 	classStride int
 	// neighbors lists the pairs of cells that are adjacent along a numeric axis.
-	neighbors                                    [][2]int32
-	deviations                                   []float64
-	meanWeight, deviationWeight, roughnessWeight float64
+	neighbors [][2]int32
+	// deviations is scratch space.
+	deviations []float64
+	meanWeight float64
 }
 
 func (m *model) newPenalty(s scope) *penalty {
-	p := &penalty{neighbors: m.domain.listNeighbors(s), meanWeight: ridgeWeight, roughnessWeight: roughnessWeight}
-	p.curvature = p.meanWeight + 2*p.roughnessWeight
+	p := &penalty{curvature: ridgeWeight, meanWeight: ridgeWeight}
 	label := axis{m.labelIndex, s.getStage(m.labelIndex)}
 	if label.stage == 0 || s == newScope(label) {
 		return p
@@ -42,8 +41,8 @@ func (m *model) newPenalty(s scope) *penalty {
 	p.classStride = int(m.domain.mapCells([]axis{label}, &s)[1])
 	p.deviations = make([]float64, int(m.domain.countCells(&s)))
 	p.meanWeight /= floats.Dot(p.classMasses, p.classMasses)
-	p.deviationWeight, p.roughnessWeight = deviationWeight, deviationRoughnessWeight
-	p.curvature = p.meanWeight + p.deviationWeight + p.roughnessWeight
+	p.neighbors = m.domain.listNeighbors(s)
+	p.curvature = p.meanWeight + deviationWeight + roughnessWeight
 	return p
 }
 
@@ -70,7 +69,6 @@ func (d domain) listNeighbors(s scope) (neighbors [][2]int32) {
 func (p *penalty) computeGradient(gradient, parameters []float64) {
 	if p.classMasses == nil {
 		floats.ScaleTo(gradient, p.meanWeight, parameters)
-		p.addRoughnessGradient(gradient, parameters)
 		return
 	}
 	blockSize := p.classStride * len(p.classMasses)
@@ -85,7 +83,7 @@ func (p *penalty) computeGradient(gradient, parameters []float64) {
 			}
 		}
 	}
-	floats.ScaleTo(gradient, p.deviationWeight, p.deviations)
+	floats.ScaleTo(gradient, deviationWeight, p.deviations)
 	p.addRoughnessGradient(gradient, p.deviations)
 	for block := 0; block < len(parameters); block += blockSize {
 		for first := block; first < block+p.classStride; first++ {
@@ -102,7 +100,7 @@ func (p *penalty) computeGradient(gradient, parameters []float64) {
 
 func (p *penalty) addRoughnessGradient(gradient, values []float64) {
 	for _, cells := range p.neighbors {
-		difference := p.roughnessWeight * (values[cells[0]] - values[cells[1]])
+		difference := roughnessWeight * (values[cells[0]] - values[cells[1]])
 		gradient[cells[0]] += difference
 		gradient[cells[1]] -= difference
 	}
