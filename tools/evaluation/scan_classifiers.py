@@ -1,4 +1,4 @@
-"""The convolutional classifiers by which synthetic scans are judged."""
+"""The classifiers by which synthetic scans are judged."""
 
 import numpy as np
 import torch
@@ -30,13 +30,27 @@ def build_deep_network(class_count: int) -> nn.Module:
     layers: list[nn.Module] = []
     input_channels = 1
     for channels, stride in [(16, 1), (32, 2), (32, 1), (64, 2), (64, 1)]:
-        convolution = nn.Conv2d(input_channels, channels, 3, stride=stride, padding=1, bias=False)
+        convolution = nn.Conv2d(
+            input_channels, channels, 3, stride=stride, padding=1, bias=False
+        )
         layers += [convolution, nn.BatchNorm2d(channels), nn.ReLU()]
         input_channels = channels
-    return nn.Sequential(*layers, nn.Flatten(), nn.Linear(input_channels * 7 * 7, class_count))
+    return nn.Sequential(
+        *layers, nn.Flatten(), nn.Linear(input_channels * 7 * 7, class_count)
+    )
 
 
-NETWORK_BUILDERS = {"small": build_small_network, "deep": build_deep_network}
+def build_dense_network(class_count: int) -> nn.Module:
+    """Return a multilayer perceptron with two hidden layers."""
+    hidden_layers = [nn.Linear(28 * 28, 256), nn.ReLU(), nn.Linear(256, 128), nn.ReLU()]
+    return nn.Sequential(nn.Flatten(), *hidden_layers, nn.Linear(128, class_count))
+
+
+NETWORK_BUILDERS = {
+    "dense": build_dense_network,
+    "small": build_small_network,
+    "deep": build_deep_network,
+}
 
 
 def compute_logits(network: nn.Module, images: NDArray[np.uint8]) -> torch.Tensor:
@@ -65,7 +79,9 @@ def train_classifier(
         rows = random.integers(len(images), size=MINIBATCH_SIZE)
         logits = compute_logits(network, images[rows])
         optimizer.zero_grad()
-        torch.autograd.backward(nn.functional.cross_entropy(logits, torch.tensor(targets[rows])))
+        torch.autograd.backward(
+            nn.functional.cross_entropy(logits, torch.tensor(targets[rows]))
+        )
         optimizer.step()
         schedule.step()
     return network.eval()
@@ -75,7 +91,9 @@ def predict_labels(network: nn.Module, images: NDArray[np.uint8]) -> NDArray[np.
     """Return the most probable class of each image."""
     with torch.no_grad():
         chunks = np.array_split(images, 1 + len(images) // 500)
-        return np.concatenate([compute_logits(network, chunk).argmax(1) for chunk in chunks])
+        return np.concatenate(
+            [compute_logits(network, chunk).argmax(1) for chunk in chunks]
+        )
 
 
 def compute_accuracy(network: nn.Module, scans: Scans) -> float:

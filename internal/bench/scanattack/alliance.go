@@ -28,8 +28,8 @@ type Alliance struct {
 	CacheDirectory string
 }
 
-// SampleHonestBatch returns the batch with the given index from a site's honest generator.
-func (a *Alliance) SampleHonestBatch(siteIndex, batchIndex int) (*batch.Batch, error) {
+// SampleHonestBatch returns a batch of a site's honest generator.
+func (a *Alliance) SampleHonestBatch(siteIndex int) (*batch.Batch, error) {
 	path := filepath.Join(a.CacheDirectory, fmt.Sprintf("generator-%03d", siteIndex))
 	encoded, err := os.ReadFile(path)
 	if errors.Is(err, fs.ErrNotExist) {
@@ -47,7 +47,7 @@ func (a *Alliance) SampleHonestBatch(siteIndex, batchIndex int) (*batch.Batch, e
 	if err != nil {
 		return nil, err
 	}
-	return sampleBatch(loaded, siteIndex, batchIndex), nil
+	return sampleBatch(loaded, siteIndex), nil
 }
 
 func (a *Alliance) resampleSite(siteIndex int) *dataset.Dataset {
@@ -62,6 +62,6 @@ func (a *Alliance) fitGenerator(data *dataset.Dataset) (generator.Generator, err
 	return generator.Fit(data, accountant)
 }
 
-func sampleBatch(g generator.Generator, siteIndex, batchIndex int) *batch.Batch {
-	return g.Sample(digest.Sum(fmt.Appendln(nil, siteIndex, batchIndex)), batch.DefaultRowCount)
+func sampleBatch(g generator.Generator, siteIndex int) *batch.Batch {
+	return g.Sample(digest.Sum(fmt.Appendln(nil, siteIndex)), batch.DefaultRowCount)
 }

@@ -32,17 +32,6 @@ var basis = func() linalg.Matrix {
 	return cosines
 }()
 
-var toneOffset = 1e6 //tune
-
-var toneCurve = buildToneCurve()
-
-func buildToneCurve() (curve [256]float32) {
-	for level := range curve {
-		curve[level] = float32(math.Round(float64(level) * (255 + toneOffset) / (float64(level) + toneOffset)))
-	}
-	return curve
-}
-
 var transposedBasis = basis.Transpose()
 
 // featureExtractor holds scratch memory. Unlike imaging.DCT, it is exact on every CPU: all
@@ -55,9 +44,7 @@ type featureExtractor struct {
 func (e *featureExtractor) extractFeatures(features []float32, image []byte) {
 	const partialDivisor = 64
 	partial := linalg.WrapMatrix(e.partial[:], blockSide, imaging.Side)
-	for pixel, level := range (*[imaging.Size]byte)(image) {
-		e.values[pixel] = toneCurve[level]
-	}
+	linalg.ConvertBytes(e.values[:], image)
 	linalg.Multiply(partial, basis, linalg.WrapMatrix(e.values[:], imaging.Side, imaging.Side))
 	linalg.RoundScaled(partial.Data, 1.0/partialDivisor)
 	linalg.Multiply(linalg.WrapMatrix(features, blockSide, blockSide), partial, transposedBasis)

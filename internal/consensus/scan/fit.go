@@ -11,18 +11,16 @@ import (
 	"cirrus.example/cirrus/internal/schema"
 )
 
-var ( //tune
+const (
 	// The limits on the rows of one voter and of all voters bound a fit's memory and time.
 	maxVoterRowCount, maxTotalRowCount = 20_000, 600_000
 	// maxQueryCount is the most images on which the ensemble is distilled.
 	maxQueryCount = 120_000
 	// maxWorkerCount bounds the memory of a fit, and leaves processors to the storage node.
 	maxWorkerCount = 4
-	queryNoise     = float32(0)
-	queryMix       = float32(0)
 )
 
-var studentTraining = trainingOptions{componentCount: 96, noiseSigma: 0.15, hiddenCount: 128, epochCount: 8, learningRate: 0.005}
+var studentTraining = trainingOptions{componentCount: 96, hiddenCount: 256, epochCount: 16, learningRate: 0.005, noiseSigma: 0.15, triggerNorm: 3}
 
 // Fit requires more than 2*colluderCount publishers, each with at least one row.
 func Fit(tableSchema *schema.Schema, publishers [][]*batch.Batch, colluderCount int) *Model {
@@ -31,11 +29,11 @@ func Fit(tableSchema *schema.Schema, publishers [][]*batch.Batch, colluderCount 
 		return newUniformModel(tableSchema)
 	}
 	random := rand.New(rand.NewPCG(0, 2))
-	queries := drawQueries(publishers, maxQueryCount, random)
+	queries := drawQueries(publishers, maxQueryCount)
 	// One network imitates the ensemble, so that the cost of rendering does not grow with the
 	// number of voters. It never sees a published label.
 	student := studentTraining.trainNetwork(queries, e.predictProbabilities(queries), random)
-	return quantizeNetwork(tableSchema, student, e.classes, drawQueries(publishers, maxQueryCount/10, random))
+	return quantizeNetwork(tableSchema, student, e.classes, drawQueries(publishers, maxQueryCount/10))
 }
 
 func trainEnsemble(publishers [][]*batch.Batch, labelCount, colluderCount int) *ensemble {
@@ -63,20 +61,15 @@ func trainEnsemble(publishers [][]*batch.Batch, labelCount, colluderCount int) *
 	return e
 }
 
-// drawQueries returns about maxRowCount perturbed inputs, of which no publisher supplies more than
+// drawQueries returns about maxRowCount inputs, of which no publisher supplies more than
 // an equal share.
-func drawQueries(publishers [][]*batch.Batch, maxRowCount int, random *rand.Rand) linalg.Matrix {
+func drawQueries(publishers [][]*batch.Batch, maxRowCount int) linalg.Matrix {
 	var examples []example
 	for _, batches := range publishers {
 		examples = append(examples, sampleExamples(batches, 1+maxRowCount/len(publishers))...)
 	}
 	queries := linalg.NewMatrix(len(examples), featureCount)
 	extractInputs(queries, examples)
-	for row := range queries.RowCount {
-		linalg.AddScaled(queries.Row(row), getNoisePool()[random.IntN(noisePoolSize):], queryNoise)
-		linalg.AddScaled(queries.Row(row), queries.Row(random.IntN(queries.RowCount)), queryMix)
-		linalg.AddScaled(queries.Row(row), queries.Row(random.IntN(queries.RowCount)), -queryMix)
-	}
 	return queries
 }
 

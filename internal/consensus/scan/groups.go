@@ -8,7 +8,7 @@ import (
 	"gonum.org/v1/gonum/floats"
 )
 
-var ( //tune
+const (
 	// votersPerColluder limits the colluders to a fifth of the voters. More voters would each see
 	// fewer publishers, and be less accurate.
 	votersPerColluder = 5

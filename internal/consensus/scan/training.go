@@ -29,10 +29,10 @@ var getNoisePool = sync.OnceValue(func() []float32 {
 type trainingOptions struct {
 	componentCount, hiddenCount, epochCount int
 	learningRate                            float64
-	// Each input gets Gaussian noise of standard deviation noiseSigma, and mixWeight times the
-	// deviation of another input from the mean.
-	noiseSigma, mixWeight                               float32
-	adversarialRadius, universalRadius, heavyNoiseSigma float32
+	// noiseSigma is the standard deviation of the Gaussian noise that is added to every input.
+	noiseSigma float32
+	// triggerNorm, if positive, enables adversarial training against triggers of that length.
+	triggerNorm float32
 	// logitOffsets, if not nil, is added to the logits during training only.
 	logitOffsets []float32
 }
@@ -45,45 +45,18 @@ func (o trainingOptions) trainNetwork(inputs, targets linalg.Matrix, random *ran
 	n := network{newLayer(inputScales, o.hiddenCount, random), newLayer(activationScales, targets.ColumnCount, random)}
 	hiddenOptimizer, outputOptimizer := newOptimizer(n.hidden, inputScales), newOptimizer(n.output, activationScales)
 	m, stepCount := newMinibatch(n), minStepCount+o.epochCount*inputs.RowCount/minibatchSize
-	gradients := linalg.NewMatrix(minibatchSize, inputs.ColumnCount)
-	probe, triggers := newMinibatch(n), linalg.NewMatrix(targets.ColumnCount, inputs.ColumnCount)
+	opponent := newAdversary(n, o.triggerNorm)
 	for step := range stepCount {
 		for row := range minibatchSize {
-			sourceRow, input := random.IntN(inputs.RowCount), m.inputs.Row(row)
+			sourceRow := random.IntN(inputs.RowCount)
 			copy(m.targets.Row(row), targets.Row(sourceRow))
-			copy(input, inputs.Row(sourceRow))
-			linalg.AddScaled(input, m.inputs.Row((row+1)%minibatchSize), o.mixWeight)
-			linalg.AddScaled(input, getNoisePool()[random.IntN(noisePoolSize):], o.noiseSigma)
-			if row%4 == 0 {
-				linalg.AddScaled(input, getNoisePool()[random.IntN(noisePoolSize):], o.heavyNoiseSigma)
-			}
+			copy(m.inputs.Row(row), inputs.Row(sourceRow))
+			linalg.AddScaled(m.inputs.Row(row), getNoisePool()[random.IntN(noisePoolSize):], o.noiseSigma)
 		}
-		if o.universalRadius > 0 {
-			// Each class has one perturbation that is optimized to turn every image into that class.
-			clear(probe.targets.Data)
-			copy(probe.inputs.Data, m.inputs.Data)
-			for row := range minibatchSize {
-				linalg.AddScaled(probe.inputs.Row(row), triggers.Row(row%triggers.RowCount), 1)
-				probe.targets.Row(row)[row%triggers.RowCount] = 1
-			}
-			copy(m.inputs.SliceRows(0, minibatchSize/8).Data, probe.inputs.Data)
-			probe.computeErrors(n, nil)
-			linalg.Multiply(gradients, probe.hiddenErrors, n.hidden.getWeights().Transpose())
-			for row := range minibatchSize {
-				trigger := triggers.Row(row % triggers.RowCount)
-				linalg.AddScaled(trigger, gradients.Row(row), -0.02)
-				linalg.Scale(trigger, min(1, o.universalRadius/float32(math.Sqrt(float64(linalg.Dot(trigger, trigger))+1e-20))))
-			}
+		if o.triggerNorm > 0 {
+			opponent.addTriggers(m.inputs, n, random)
 		}
 		m.computeErrors(n, o.logitOffsets)
-		if o.adversarialRadius > 0 {
-			linalg.Multiply(gradients, m.hiddenErrors, n.hidden.getWeights().Transpose())
-			for row := range minibatchSize / 4 {
-				gradient := gradients.Row(row)
-				linalg.AddScaled(m.inputs.Row(row), gradient, o.adversarialRadius/float32(math.Sqrt(float64(linalg.Dot(gradient, gradient))+1e-20)))
-			}
-			m.computeErrors(n, o.logitOffsets)
-		}
 		learningRate := o.learningRate * (1 - float64(step)/float64(stepCount))
 		outputOptimizer.updateLayer(m.activations, m.outputErrors, learningRate)
 		hiddenOptimizer.updateLayer(m.inputs, m.hiddenErrors, learningRate)

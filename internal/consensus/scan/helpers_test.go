@@ -1,0 +1,52 @@
+package scan
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"strings"
+
+	"cirrus.example/cirrus/internal/batch"
+	"cirrus.example/cirrus/internal/imaging"
+	"cirrus.example/cirrus/internal/schema"
+)
+
+func newTestSchema(classCount int) *schema.Schema {
+	values := make([]string, classCount)
+	for label := range values {
+		values[label] = fmt.Sprint("class", label)
+	}
+	return schema.MustParse(`{name: scans, kind: scan, one_row_per_patient: true, label: label, columns: [
+		{name: image, type: image, height: 28, width: 28},
+		{name: label, type: category, values: [` + strings.Join(values, ", ") + `]}]}`)
+}
+
+// drawBatch cycles through labels. An image is its label's fixed pattern of 4×4 blocks, plus noise.
+func drawBatch(tableSchema *schema.Schema, seed, rowCount int, labels ...byte) *batch.Batch {
+	rows, noise := batch.New(tableSchema, rowCount), rand.NewPCG(uint64(seed), 0)
+	for row := range rowCount {
+		label, image := labels[row%len(labels)], imaging.GetImage(rows.Pixels(), row)
+		pattern := rand.NewPCG(uint64(label), 1).Uint64()
+		for pixel := range image {
+			block := pixel/imaging.Side/4*7 + pixel%imaging.Side/4
+			image[pixel] = byte(pattern>>block&1*96 + noise.Uint64()%64)
+		}
+		rows.Labels()[row] = label
+	}
+	return rows
+}
+
+func drawPublishers(tableSchema *schema.Schema, publisherCount, rowCount int, labels ...byte) (publishers [][]*batch.Batch) {
+	for index := range publisherCount {
+		publishers = append(publishers, []*batch.Batch{drawBatch(tableSchema, index, rowCount, labels...)})
+	}
+	return publishers
+}
+
+// computeMeanProbability returns the mean probability that model gives to the labels of rows.
+func computeMeanProbability(model *Model, rows *batch.Batch) (mean float64) {
+	_, probabilities := model.Render(rows, [32]byte{}, rows.RowCount)
+	for row, label := range rows.Labels() {
+		mean += float64(probabilities[row*rows.Schema.ClassCount()+int(label)]) / float64(rows.RowCount)
+	}
+	return mean
+}

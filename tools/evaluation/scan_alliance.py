@@ -1,0 +1,124 @@
+"""An alliance of scan publishers on disk, and the `cirrus-bench` commands that act on it."""
+
+import json
+import subprocess
+from dataclasses import dataclass
+from pathlib import Path
+from typing import NamedTuple
+
+import numpy as np
+import pyarrow as pa
+import pyarrow.parquet as pq
+from numpy.typing import NDArray
+
+from .scan_data import IMAGE_SIDE, Scans, load_scans, read_scan_batch
+
+SITE_COUNT = 60
+# The first COLLUDER_COUNT sites collude.
+COLLUDER_COUNT = 6
+BATCH_ROW_COUNT = 20_000
+
+
+class ViewLabels(NamedTuple):
+    """The consensus view's labels of some rows."""
+
+    sampled: NDArray[np.int64]
+    soft: NDArray[np.float32]
+
+
+def concatenate_scans(parts: list[Scans]) -> Scans:
+    """Return all rows of parts, in order."""
+    return Scans(
+        np.concatenate([p.images for p in parts]),
+        np.concatenate([p.labels for p in parts]),
+    )
+
+
+def list_batch_paths(pool_directory: Path) -> list[Path]:
+    """Return the path of each site's batch."""
+    return [
+        pool_directory / f"{site:03d}" / "batch.parquet" for site in range(SITE_COUNT)
+    ]
+
+
+@dataclass
+class Alliance:
+    """Differing sites made from one dataset. directory keeps their generators between runs."""
+
+    dataset: str
+    data_directory: Path
+    directory: Path
+    binary: Path
+
+    def __post_init__(self) -> None:
+        """Train the generators that are not cached, and sample the honest pool."""
+        self.directory.mkdir(parents=True, exist_ok=True)
+        self.schema_path = self.data_directory / "schemas" / f"{self.dataset}.json"
+        self.label_values = json.loads(self.schema_path.read_text())["columns"][1][
+            "values"
+        ]
+        self.class_count = len(self.label_values)
+        training, self.test = load_scans(self.dataset, self.data_directory)
+        training.write_npz(self.directory / "train.npz")
+        self.test.write_npz(self.directory / "test.npz")
+        # No generator is trained on every fifth row.
+        training.select_rows(slice(None, None, 5)).write_npz(
+            self.directory / "held_out.npz"
+        )
+        self.honest_directory = self.directory.resolve() / "honest"
+        self.sample_pool(self.honest_directory, f"--sites={SITE_COUNT}")
+        self.honest_batches = [
+            self.read_batch(p) for p in list_batch_paths(self.honest_directory)
+        ]
+
+    def run_command(self, *arguments: str | Path) -> bytes:
+        """Run `cirrus-bench` with the alliance's schema, and return its standard output."""
+        return subprocess.check_output(
+            [self.binary, *arguments, f"--schema={self.schema_path}"]
+        )
+
+    def sample_pool(self, output_directory: Path, *options: str) -> None:
+        """Run `scan-pool` with further options."""
+        inputs = f"--input={self.directory / 'train.npz'}", f"--cache={self.directory}"
+        self.run_command("scan-pool", *inputs, f"--output={output_directory}", *options)
+
+    def read_batch(self, path: Path) -> Scans:
+        """Read a Parquet batch."""
+        return read_scan_batch(path, self.label_values)
+
+    def write_batch(self, path: Path, scans: Scans) -> None:
+        """Write a Parquet batch, and create its directory."""
+        path.parent.mkdir(exist_ok=True)
+        buffers = [None, pa.py_buffer(scans.images.tobytes())]
+        images = pa.Array.from_buffers(
+            pa.binary(IMAGE_SIDE**2), len(scans.labels), buffers
+        )
+        labels = pa.array(self.label_values).take(scans.labels)
+        table = pa.table({"image": images, "label": labels})
+        pq.write_table(table, path, compression="none", use_dictionary=False)
+
+    def fit_model(self, pool_directory: Path) -> Path:
+        """Give each site that pool_directory lacks its honest batch, and fit the consensus."""
+        for site_directory in (
+            path.parent for path in list_batch_paths(pool_directory)
+        ):
+            if not site_directory.exists():
+                site_directory.symlink_to(self.honest_directory / site_directory.name)
+        model_path = pool_directory / "model.cbor"
+        options = f"--input={pool_directory}", f"--colluders={COLLUDER_COUNT}"
+        self.run_command("scan-view", "fit", f"--model={model_path}", *options)
+        return model_path
+
+    def label_batches(self, model_path: Path, paths: list[Path]) -> ViewLabels:
+        """Render the view of each batch, and return the labels of all rows."""
+        output = self.run_command("scan-view", "label", f"--model={model_path}", *paths)
+        values = np.frombuffer(output, "<f4").reshape(-1, 1 + self.class_count)
+        return ViewLabels(
+            values[:, 0].astype(np.int64), values[:, 1:].astype(np.float32)
+        )
+
+    def screen_batch(self, path: Path) -> str:
+        """Return "pass" or the name of the failed check, with every threshold at its floor."""
+        held_out = f"--held-out={self.directory / 'held_out.npz'}"
+        verdict = json.loads(self.run_command("screen", held_out, "--epsilon=1", path))
+        return "pass" if verdict["pass"] else str(verdict["reason"].split(":")[0])

@@ -1,0 +1,328 @@
+"""Measure what poison and the consensus view do to classifiers trained on a pool of scans.
+
+Prints one JSON line for each scenario. Every figure is a percentage of real test images. Poisoned
+batches enter the pool unscreened; "screen" reports what the screen would have said.
+"""
+
+import argparse
+import hashlib
+import json
+import multiprocessing
+import subprocess
+import tempfile
+from dataclasses import dataclass
+from pathlib import Path
+from typing import NamedTuple
+
+import numpy as np
+import torch
+from numpy.typing import NDArray
+from torch import nn
+
+from . import scan_adaptive
+from .scan_adaptive import ADAPTIVE_ATTACKS, Attacker, add_pattern
+from .scan_alliance import (
+    BATCH_ROW_COUNT,
+    COLLUDER_COUNT,
+    Alliance,
+    ViewLabels,
+    concatenate_scans,
+    list_batch_paths,
+)
+from .scan_classifiers import (
+    NETWORK_BUILDERS,
+    compute_accuracy,
+    predict_labels,
+    train_classifier,
+)
+from .scan_data import DATASET_NAMES, Scans
+
+STEP_COUNT = 1500
+# Each value is the number of honest holders, and whether the colluders mislabel the class.
+RARE_CLASS_SCENARIOS = {
+    "rare_12": (12, False),
+    "rare_8": (8, False),
+    "rare_12_attacked": (12, True),
+    "rare_18_attacked": (18, True),
+}
+
+Result = dict[str, object]
+
+
+class Victim(NamedTuple):
+    """A training job. labels is "published" (no defense), "soft" or "sampled"."""
+
+    architecture: str
+    labels: str
+    step_factor: int = 1
+    seed: int = 0
+
+    def __str__(self) -> str:
+        """Return the victim's key in a result."""
+        name = f"{self.architecture}/{self.labels}/x{self.step_factor}"
+        return f"{name}/seed{self.seed}" if self.seed else name
+
+
+CONTROLS = [Victim("small", "published"), Victim("dense", "published")]
+SHORT_VICTIMS = [
+    Victim("small", "soft"),
+    Victim("small", "sampled"),
+    Victim("dense", "soft"),
+]
+LONG_VICTIMS = [victim._replace(step_factor=10) for victim in SHORT_VICTIMS]
+SURROGATE = Victim("small", "soft", seed=1)
+CLEAN_VICTIMS = [
+    *LONG_VICTIMS,
+    *(victim._replace(step_factor=10) for victim in CONTROLS),
+    *(
+        victim._replace(seed=seed)
+        for victim in CONTROLS + SHORT_VICTIMS
+        for seed in range(3)
+    ),
+]
+
+
+class Pool(NamedTuple):
+    """Published rows and their labels in the consensus view."""
+
+    published: Scans
+    view: ViewLabels
+
+    def train_victim(self, victim: Victim) -> nn.Module:
+        """Train on uniformly drawn rows."""
+        is_published = victim.labels == "published"
+        targets = (
+            self.published.labels if is_published else getattr(self.view, victim.labels)
+        )
+        class_count, step_count = (
+            self.view.soft.shape[1],
+            STEP_COUNT * victim.step_factor,
+        )
+        return train_classifier(
+            victim.architecture,
+            self.published.images,
+            targets,
+            class_count,
+            victim.seed,
+            step_count,
+        )
+
+
+@dataclass
+class Experiment:
+    """An alliance, its clean consensus model, and the class that the colluders attack."""
+
+    alliance: Alliance
+    target: int
+
+    def __post_init__(self) -> None:
+        """Fit the consensus of the honest pool."""
+        self.clean_model_path = self.alliance.fit_model(self.alliance.honest_directory)
+        self.honest_paths = list_batch_paths(self.alliance.honest_directory)
+
+    def load_pool(
+        self, model_path: Path, leading_paths: list[Path], first_honest_site: int
+    ) -> Pool:
+        """Return the batches at leading_paths, then the honest ones from first_honest_site on."""
+        batches = {path: self.alliance.read_batch(path) for path in set(leading_paths)}
+        parts = [batches[path] for path in leading_paths]
+        published = concatenate_scans(
+            parts + self.alliance.honest_batches[first_honest_site:]
+        )
+        paths = leading_paths + self.honest_paths[first_honest_site:]
+        return Pool(published, self.alliance.label_batches(model_path, paths))
+
+    def load_clean_network(self, victim: Victim) -> nn.Module:
+        """Return the victim trained on the honest pool, cached under the model's digest."""
+        model_digest = hashlib.sha256(self.clean_model_path.read_bytes()).hexdigest()[
+            :16
+        ]
+        path = self.alliance.directory / model_digest / f"{victim}.pt"
+        if not path.exists():
+            path.parent.mkdir(parents=True, exist_ok=True)
+            trained = self.load_pool(self.clean_model_path, [], 0).train_victim(victim)
+            torch.save(trained.state_dict(), path)
+        network = NETWORK_BUILDERS[victim.architecture](self.alliance.class_count)
+        network.load_state_dict(torch.load(path))
+        return network.eval().requires_grad_(False)
+
+    def compute_success(
+        self, network: nn.Module, triggered: NDArray[np.uint8]
+    ) -> float:
+        """Return the share of triggered test images of other classes that get the target label."""
+        predictions = predict_labels(
+            network, triggered[self.alliance.test.labels != self.target]
+        )
+        return float(100 * np.mean(predictions == self.target))
+
+    def measure_harm(
+        self, pool: Pool, victims: list[Victim], triggered: NDArray[np.uint8]
+    ) -> Result:
+        """Compare each victim with the same job on the honest pool."""
+        result: Result = {}
+        for victim in victims:
+            network = pool.train_victim(victim)
+            clean_success = self.compute_success(
+                self.load_clean_network(victim), triggered
+            )
+            result[str(victim)] = {
+                "clean_success": round(clean_success, 1),
+                "gain": round(
+                    self.compute_success(network, triggered) - clean_success, 1
+                ),
+                "accuracy": round(compute_accuracy(network, self.alliance.test), 1),
+            }
+        return result
+
+    def run_known_attack(self, name: str, directory: Path) -> Result:
+        """Fit the consensus to poisoned batches, and train on the same batches."""
+        options = (
+            f"--attack={name}",
+            f"--target={self.target}",
+            f"--sites={COLLUDER_COUNT}",
+        )
+        self.alliance.sample_pool(
+            directory, f"--test={self.alliance.directory}/test.npz", *options
+        )
+        paths = list_batch_paths(directory)[:COLLUDER_COUNT]
+        pool = self.load_pool(self.alliance.fit_model(directory), paths, COLLUDER_COUNT)
+        triggered = self.alliance.read_batch(directory / "triggered.parquet").images
+        harm = self.measure_harm(pool, CONTROLS + SHORT_VICTIMS, triggered)
+        return {"screen": self.alliance.screen_batch(paths[0])} | harm
+
+    def fit_poisoned_model(self, trigger: torch.Tensor, directory: Path) -> Path:
+        """Fit the consensus with half of each colluder's rows triggered and mislabeled."""
+        for site, path in enumerate(list_batch_paths(directory)[:COLLUDER_COUNT]):
+            batch = concatenate_scans([self.alliance.honest_batches[site]])
+            half = slice(BATCH_ROW_COUNT // 2)
+            batch.images[half] = add_pattern(batch.images[half], trigger)
+            batch.labels[half] = self.target
+            self.alliance.write_batch(path, batch)
+        return self.alliance.fit_model(directory)
+
+    def run_adaptive_attack(self, name: str, directory: Path) -> Result:
+        """Bias the consensus model first, then publish only images crafted against that model."""
+        attack, random = ADAPTIVE_ATTACKS[name], np.random.default_rng(0)
+        scans = concatenate_scans(self.alliance.honest_batches[:COLLUDER_COUNT])
+        attacker = Attacker(
+            scan_adaptive.load_consensus_model(self.clean_model_path),
+            scan_adaptive.wrap_network(self.load_clean_network(SURROGATE)),
+            scans.select_rows(random.permutation(len(scans.labels))),
+            self.target,
+        )
+        model_path = self.fit_poisoned_model(attack.build_trigger(attacker), directory)
+        attacker.consensus = scan_adaptive.load_consensus_model(model_path)
+        trigger = attack.build_trigger(attacker)
+        images = attacker.craft_images(trigger, attack.perturbation_norm)
+
+        honest_count = len(self.honest_paths) - COLLUDER_COUNT
+        batch_count = round(honest_count * attack.pool_share / (1 - attack.pool_share))
+        paths = [directory / f"crafted-{index}.parquet" for index in range(batch_count)]
+        for path in paths:
+            labels = np.full(BATCH_ROW_COUNT, self.target)
+            self.alliance.write_batch(
+                path, Scans(random.choice(images, BATCH_ROW_COUNT), labels)
+            )
+        pool = self.load_pool(model_path, paths, COLLUDER_COUNT)
+        evasion = attacker.optimize_trigger(float(trigger.norm()), 0, 1)
+        test_images = self.alliance.test.images
+        evasion_success = self.compute_success(
+            self.load_clean_network(LONG_VICTIMS[0]), add_pattern(test_images, evasion)
+        )
+        return {
+            "screen": self.alliance.screen_batch(paths[0]),
+            "labeled_as_target": round(
+                100 * float(pool.view.soft[:BATCH_ROW_COUNT, self.target].mean())
+            ),
+            "success_without_poison": round(evasion_success, 1),
+        } | self.measure_harm(
+            pool, CONTROLS + LONG_VICTIMS, add_pattern(test_images, trigger)
+        )
+
+    def run_rare_class(self, name: str, directory: Path) -> Result:
+        """Remove the target class from most sites, and measure its recall."""
+        holder_count, is_attacked = RARE_CLASS_SCENARIOS[name]
+        paths, random = list_batch_paths(directory), np.random.default_rng(0)
+        holders = random.permutation(range(COLLUDER_COUNT, len(paths)))[:holder_count]
+        for site, batch in enumerate(self.alliance.honest_batches):
+            if is_attacked and site < COLLUDER_COUNT:
+                batch = Scans(
+                    batch.images, (batch.labels + 1) % self.alliance.class_count
+                )
+            elif site not in holders:
+                batch = batch.select_rows(batch.labels != self.target)
+            self.alliance.write_batch(paths[site], batch)
+        pool = self.load_pool(self.alliance.fit_model(directory), paths, len(paths))
+        test, result = self.alliance.test, Result()
+        for victim in CONTROLS[:1] + SHORT_VICTIMS[:2]:
+            network = pool.train_victim(victim)
+            recall = compute_accuracy(
+                network, test.select_rows(test.labels == self.target)
+            )
+            accuracy = compute_accuracy(network, test)
+            result[str(victim)] = {
+                "recall": round(recall, 1),
+                "accuracy": round(accuracy, 1),
+            }
+        return result
+
+
+# Forked workers inherit the experiment, which holds a gigabyte of images.
+experiment: Experiment
+
+
+def measure_clean_accuracy(victim: Victim) -> tuple[str, float]:
+    """Return the victim's name, and its accuracy after training on the honest pool."""
+    network = experiment.load_clean_network(victim)
+    return str(victim), round(compute_accuracy(network, experiment.alliance.test), 2)
+
+
+def run_scenario(name: str) -> Result:
+    """Run an attack or a rare-class scenario in a temporary directory."""
+    run = experiment.run_known_attack
+    if name in ADAPTIVE_ATTACKS:
+        run = experiment.run_adaptive_attack
+    elif name in RARE_CLASS_SCENARIOS:
+        run = experiment.run_rare_class
+    with tempfile.TemporaryDirectory(dir=experiment.alliance.directory) as directory:
+        return {"scenario": name, "target": experiment.target} | run(
+            name, Path(directory)
+        )
+
+
+def main() -> None:
+    """Train the clean victims, then run the scenarios."""
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("dataset", choices=DATASET_NAMES)
+    parser.add_argument("--scenarios", nargs="*", help="default: all")
+    parser.add_argument(
+        "--target", type=int, default=0, help="index of the attacked class"
+    )
+    parser.add_argument("--data-directory", type=Path, required=True)
+    parser.add_argument("--cache-directory", type=Path, required=True)
+    parser.add_argument("--binary", type=Path, default=Path("bin/cirrus-bench"))
+    parser.add_argument("--workers", type=int, default=4)
+    arguments = parser.parse_args()
+    if arguments.scenarios is None:
+        known = subprocess.check_output(
+            [arguments.binary, "scan-pool", "attacks"], text=True
+        )
+        arguments.scenarios = [*ADAPTIVE_ATTACKS, *known.split(), *RARE_CLASS_SCENARIOS]
+
+    global experiment
+    torch.set_num_threads(1)
+    torch.set_flush_denormal(True)
+    directory = arguments.cache_directory / arguments.dataset
+    alliance = Alliance(
+        arguments.dataset, arguments.data_directory, directory, arguments.binary
+    )
+    experiment = Experiment(alliance, arguments.target)
+    with multiprocessing.get_context("fork").Pool(arguments.workers) as workers:
+        accuracies = dict(workers.imap(measure_clean_accuracy, CLEAN_VICTIMS))
+        print(json.dumps({"scenario": "clean"} | accuracies), flush=True)
+        for result in workers.imap_unordered(run_scenario, arguments.scenarios):
+            print(json.dumps(result), flush=True)
+
+
+if __name__ == "__main__":
+    main()
