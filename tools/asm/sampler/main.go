@@ -10,7 +10,8 @@ import (
 //go:generate go run . -out ../../../internal/generator/table/sampler/kernel_amd64.s -stubs ../../../internal/generator/table/sampler/kernel_amd64.go -pkg sampler
 
 const (
-	laneCount = 8
+	laneCount     = 8
+	cacheLineSize = 64
 	// The layout of sampler.parentColumn.
 	parentSize, strideOffset = 8, 4
 )
@@ -34,6 +35,7 @@ func main() {
 	MOVL(U32(0x0c080400), lowByteIndexes)
 	lowByteShuffle := broadcastRegister(lowByteIndexes)
 
+	loadTable(table, rowCount)
 	Label("rows")
 	indexes, product, temporary := sumParents(values, parents, parentCount), drawRandom(state), YMM()
 	VPSRLD(Imm(8), product, product)
@@ -78,6 +80,21 @@ func broadcastRegister(source reg.Register) reg.VecVirtual {
 	VMOVD(source, scalar)
 	VPBROADCASTD(scalar, vector)
 	return vector
+}
+
+// loadTable reads the table into cache, up to one line for each row. The processor prefetches a
+// sequential read, whereas each gather would wait for its own cache misses.
+func loadTable(table, rowCount reg.Register) {
+	limit, size, offset := GP64(), Load(Param("table").Len(), GP64()), GP64()
+	IMUL3Q(Imm(cacheLineSize), rowCount, limit)
+	CMPQ(size, limit)
+	CMOVQLT(size, limit)
+	XORQ(offset, offset)
+	Label("lines")
+	CMPB(Mem{Base: table, Index: offset, Scale: 1}, Imm(0))
+	ADDQ(Imm(cacheLineSize), offset)
+	CMPQ(offset, limit)
+	JL(LabelRef("lines"))
 }
 
 // sumParents returns the index of each row's first table entry.

@@ -3,7 +3,7 @@
 #include "textflag.h"
 
 // func drawValuesAVX2(output []byte, values []byte, parents [][2]uint32, table []byte, width uint32, state *[4][8]uint32)
-// Requires: AVX, AVX2
+// Requires: AVX, AVX2, CMOV
 TEXT ·drawValuesAVX2(SB), NOSPLIT, $0-112
 	MOVQ         output_base+0(FP), AX
 	MOVQ         output_len+8(FP), CX
@@ -22,6 +22,17 @@ TEXT ·drawValuesAVX2(SB), NOSPLIT, $0-112
 	MOVL         $0x0c080400, R9
 	VMOVD        R9, X5
 	VPBROADCASTD X5, Y5
+	MOVQ         table_len+80(FP), R10
+	IMUL3Q       $0x40, CX, R9
+	CMPQ         R10, R9
+	CMOVQLT      R10, R9
+	XORQ         R10, R10
+
+lines:
+	CMPB (BX)(R10*1), $0x00
+	ADDQ $0x40, R10
+	CMPQ R10, R9
+	JL   lines
 
 rows:
 	VPXOR Y6, Y6, Y6
