@@ -1,0 +1,51 @@
+# The table generator
+
+## The problem
+
+The generator must beat AIM at epsilon 1, fit 2 million rows in a minute, and fit a small noisy dataset in a fraction of a second, because load tests train thousands.
+
+The prototype had settled the family: select, measure and fit over nested bins. Its figures for the two-way error on Adult and sepsis were 0.0275 and 0.064; with a direct Bayesian network, 0.042 and 0.082; with almost no ridge, 0.039 and 0.095; with one 32-bin stage, 0.029 and 0.083; in one round, 0.030 and 0.075.
+
+Those figures use stratified sampling. Batches must be independent draws, which adds error: resampling the real rows alone gives 0.013 on Adult and 0.021 on sepsis. On our first Adult split, the prototype's large profile scores 0.0275 and AUC 0.909 stratified, but 0.030 and 0.907 with independent rows (two fits each).
+
+## What was tried
+
+Tuning used the first split of Adult (A), sepsis (S) and diabetes (D). Single comparisons have 4 to 14 fits. Effects marked † are regression coefficients over 90 to 340 fits with random settings, which proved much cheaper than changing one setting at a time. One fit's standard deviation is about 0.0007 (A) for the error, and 0.0015 (A) and 0.01 (S) for the AUC.
+
+| Kept | Own effect |
+|---|---|
+| [Round values on the grid](schema-grid.md) | S 0.077 → 0.060 |
+| Cauchy prior on the curvature of each log density | S 0.085 → 0.077; A and D unchanged |
+| Bins placed more by position than by quantile | S −0.0013†, D −0.0005† |
+| 30% of the budget on histograms, not 20% (25% is used) | S −0.0030† |
+| Budget in proportion to cells^(2/3) within a round | A 0.0292 → 0.0287 |
+| Lower selection penalty for nearly empty cells | A 0.0287 → 0.0285, within noise |
+| Posterior medians for rare categories | A −0.0002† |
+| 300 final iterations, not 100 | A −0.0003† |
+| Cap of 400,000 cells, not 100,000 | D −0.0011†, for 1.6 s |
+| Label marginals at a resolution set by the minority count | S AUC 0.764 with 8 bins and 0.749 with 24 |
+| Priority for a rare class among a patient's rows | Hourly sepsis AUC 0.603 → 0.749 |
+| Prior that shares a dependency between classes | No measurable effect. Kept because a plain ridge gives a rare class no dependency at all. |
+
+| Dropped | Result | Commit |
+|---|---|---|
+| Ridge re-estimated from the fitted parameters | A +0.0019†, S +0.0048†, S AUC −0.017†. Probably conflicting noise inflates the parameters, which lowers the ridge further. | 64cf66d |
+| Ridge inversely proportional to a cell's mass | A 0.0304 → 0.0329 | 64cf66d |
+| Huber penalty | A 0.0304 → 0.0300, with a lower AUC | 64cf66d |
+| Second-difference smoothing of all factors | A 0.029 → 0.035: real tables have spikes | 64cf66d |
+| Singular-value shrinkage of each measurement | A 0.0292 → 0.0295 | 64cf66d |
+| Gaussian-process smoothing of class rates | A unchanged†; S AUC 0.742 at 24 bins. Smoothing cannot recover what a coarse measurement gives, since noise grows with the cell count. | f85e859 |
+| Selections reserved for label pairs | A AUC +0.0002† | f85e859 |
+| Label prior scaled by each pair's measured signal | AUC 0.906, 0.758, 0.656, against 0.907, 0.763, 0.658 for a constant | f609682 |
+
+The last one first appeared to win. Its scale was still zero when it ran, which made it a constant 2.5 times stronger prior. The shipped weight of 1.8 is a compromise: 3 gave diabetes AUC 0.653, but Adult error 0.0286.
+
+## Where it stops
+
+- **Adult's AUC is 0.909, short of the target of 0.912.** On the first split, real rows give 0.924, and 0.920 once snapped to the grid. Replacing only the two capital columns with real values, given the label, lifts a synthetic sample from 0.908 to 0.916. Their exact amounts have 50 to 400 rows each, against noise of about 110. Spending far more on exact values gained 0.002 in AUC and cost 0.002 in error.
+- **Adult's error and diabetes's AUC are at their targets, with no margin.** Three evaluations of nearly equal settings gave 0.0277, 0.0286 and 0.0278, and 0.652, 0.653 and 0.650.
+- **With little noise the model is the limit.** At epsilon 10 the errors are 0.018, 0.041 and 0.013 (one fit each). A cap of 3 million cells gave 0.018, 0.042 and 0.012, with generators nearly three times as large; 48 bins changed little. Many weak dependencies remain unmodeled. A dense model fitted to one private scatter matrix might capture them, and was not built.
+
+## Cost
+
+The prototype had two profiles. Here rounds, cells, iterations and samples scale continuously with the signal-to-noise ratio. Inference is written as pairwise products with two-level offsets, so a clique costs about two passes however many factors it has. In the first version, 65% of a small fit went to coarsening candidate tables, which allocated for each; summing in place took a sepsis fit from 2.0 s to 1.5 s on one core.
