@@ -25,7 +25,7 @@ type subspace struct {
 
 // fitSubspaces releases each group's covariance over the leading features. A group's covariance
 // is the class's pooled one, plus the part of their difference that stands out of the noise.
-func (f *classFit) fitSubspaces(dimension int) []subspace {
+func (f *classFit) releaseCovariances(dimension int) {
 	clipNorm := covarianceClipFactor * f.releaseRadius("covariance radius", dimension)
 	share := f.accountant.RemainingShare() - textureShare
 	scatters, sigma := f.getResiduals(dimension).ReleaseScatters(f.accountant, "covariances", share, clipNorm)
@@ -34,15 +34,20 @@ func (f *classFit) fitSubspaces(dimension int) []subspace {
 	for _, scatter := range scatters {
 		linalg.AddScaled(pooled.Data, scatter.Data, float32(1/f.rowCount))
 	}
-	pooled = shrinkEigenvalues(pooled, pooledSigma)
-	subspaces := make([]subspace, len(scatters))
+	f.pooledCovariance, f.differences = estimate{pooled.Data, pooledSigma}, scatters
+	differences := make([]estimate, len(scatters))
 	for group, scatter := range scatters {
-		covariance := pooled
-		if len(scatters) > 1 {
-			linalg.Combine(scatter.Data, float32(1/f.counts[group]), pooled.Data, -1)
-			covariance = shrinkEigenvalues(scatter, sigma/f.counts[group])
-			linalg.AddScaled(covariance.Data, pooled.Data, 1)
-		}
+		linalg.Combine(scatter.Data, float32(1/f.counts[group]), pooled.Data, -1)
+		differences[group] = estimate{scatter.Data, sigma / f.counts[group]}
+	}
+	denoiseCovariances(differences, dimension)
+}
+
+func (f *classFit) computeSubspaces() []subspace {
+	subspaces := make([]subspace, len(f.differences))
+	clipNorm, pooledSigma, dimension := f.radius, f.pooledCovariance.sigma, f.differences[0].RowCount
+	for group, covariance := range f.differences {
+		linalg.AddScaled(covariance.Data, f.pooledCovariance.values, 1)
 		variances, directions := linalg.DecomposeSymmetric(covariance)
 		rank, floor := 0, max(1e-4*variances[0], eigenvalueFloor*pooledSigma*math.Sqrt(float64(dimension)))
 		for ; rank < int(maxRank) && variances[rank] > floor; rank++ {
@@ -128,3 +133,46 @@ func (f *classFit) newTextureEncoder(mean []float32, directions linalg.Matrix) f
 		}
 	}
 }
+
+// fitSpectra releases, for each group and feature, the mean absolute residual outside the subspace.
+func (f *classFit) fitSpectrum(subspaces []subspace, clipNorm float64) []float32 {
+	projectors := make([]linalg.Matrix, len(subspaces))
+	for group, subspace := range subspaces {
+		projectors[group] = subspace.directions.Transpose()
+		linalg.Scale(projectors[group].Data, -1)
+	}
+	residuals := f.getResiduals(featureCount)
+	source := residuals
+	source.Encode = func(vectors linalg.Matrix, group int, rows []uint32) {
+		residuals.Encode(vectors, group, rows)
+		leading, latents := vectors.SliceColumns(0, projectors[group].RowCount), linalg.NewMatrix(len(rows), projectors[group].ColumnCount)
+		linalg.Multiply(latents, leading, projectors[group])
+		linalg.AddProduct(leading, latents, subspaces[group].directions)
+		for index, value := range vectors.Data {
+			vectors.Data[index] = float32(math.Abs(float64(value)))
+		}
+	}
+	sums, _ := source.ReleaseSums(f.accountant, "texture spectrum", textureShare/2, clipNorm)
+	for group := 1; group < sums.RowCount; group++ {
+		linalg.AddScaled(sums.Row(0), sums.Row(group), 1)
+	}
+	mean, spectrum := make([]float32, featureCount), make([]float32, featureCount)
+	addClippedMean(mean, sums.Row(0), f.rowCount, clipNorm)
+	for index := range poseSize {
+		spectrum[index] = max(mean[index], 0) / getPoseWeight(index)
+	}
+	for index, c := range coefficients {
+		spectrum[poseSize+c.row*imaging.Side+c.column] = float32(math.Pow(float64(max(mean[poseSize+index], 0)/c.weight), spectrumPower))
+	}
+	linalg.Scale(spectrum[poseSize:], float32(imaging.Side/math.Sqrt(1e-12+float64(linalg.Dot(spectrum[poseSize:], spectrum[poseSize:])))))
+	return spectrum
+}
+
+var ( //tune
+	spectrumPower = 1.0
+	useSpectrum   = 0.0
+	poseJitter    = 0.0
+	textureSkew   = 1.0
+	latentSkew    = 1.0
+	sharedScale   = 0.0
+)

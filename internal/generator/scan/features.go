@@ -137,6 +137,11 @@ func (p *posedImages) estimateContrasts(rows []uint32) {
 	}
 }
 
+// getAppearanceScale returns the factor from a row's gray levels to its appearance.
+func (p *posedImages) getAppearanceScale(row uint32) float32 {
+	return float32(math.Exp(-float64(p.poses.Row(int(row))[contrastIndex])) / 255)
+}
+
 // computeAppearances returns the appearances of one chunk of rows, and leaves their warps in scratch.
 func (p *posedImages) computeAppearances(scratch *workspace, rows []uint32) linalg.Matrix {
 	for index, row := range rows {
@@ -146,7 +151,7 @@ func (p *posedImages) computeAppearances(scratch *workspace, rows []uint32) lina
 	for index, row := range rows {
 		appearance := scratch.appearances.Row(index)
 		imaging.Resample(appearance, imaging.GetImage(p.pixels, int(row)), scratch.coordinates.Row(index))
-		linalg.Scale(appearance, float32(math.Exp(-float64(p.poses.Row(int(row))[contrastIndex]))/255))
+		linalg.Scale(appearance, p.getAppearanceScale(row))
 	}
 	return scratch.appearances.SliceRows(0, len(rows))
 }

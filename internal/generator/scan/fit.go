@@ -3,16 +3,14 @@ package scan
 import (
 	"fmt"
 	"math"
-	"runtime"
 	"slices"
-
-	"golang.org/x/sync/errgroup"
 
 	"cirrus.example/cirrus/internal/dataset"
 	"cirrus.example/cirrus/internal/dp"
 	"cirrus.example/cirrus/internal/dp/moments"
 	"cirrus.example/cirrus/internal/imaging"
 	"cirrus.example/cirrus/internal/linalg"
+	"cirrus.example/cirrus/internal/parallel"
 	"cirrus.example/cirrus/internal/schema"
 )
 
@@ -59,21 +57,46 @@ func Fit(data *dataset.Dataset, accountant *dp.Accountant) (*Generator, error) {
 	images := &posedImages{pixels: data.Pixels(), poses: linalg.NewMatrix(data.RowCount(), poseSize)}
 	moments.RunTasks(classRows, func(_ int, rows []uint32) { images.estimateContrasts(rows) })
 
-	classComponents := make([][]component, classCount)
-	var workers errgroup.Group
-	workers.SetLimit(min(runtime.GOMAXPROCS(0), maxConcurrentClasses))
 	// A patient's rows may span classes. Every release declares the sensitivity of all RowBound
 	// rows, which is the condition under which Partition still gives each class the whole budget.
-	for label, classAccountant := range accountant.Partition("classes", classCount, accountant.RemainingShare()) {
-		workers.Go(func() error {
-			fit := &classFit{images: images, rowBound: rowBound, groups: classRows[label : label+1]}
-			classComponents[label] = fit.fitComponents(byte(label), classAccountant)
-			return nil
-		})
+	accountants := accountant.Partition("classes", classCount, accountant.RemainingShare())
+	fits := make([]*classFit, classCount)
+	runClasses(classCount, func(label int) {
+		fits[label] = &classFit{images: images, rowBound: rowBound, groups: classRows[label : label+1]}
+		fits[label].fitMeans(accountants[label])
+	})
+	var means, covariances, spectra []estimate
+	signal := 0.0
+	for _, fit := range fits {
+		signal = max(signal, fit.signal)
+		for group, count := range fit.counts {
+			means = append(means, estimate{fit.means.Row(group), fit.meanSigma / count})
+		}
 	}
-	_ = workers.Wait() // No worker returns an error.
+	if jointMeans > 0 {
+		for _, band := range listFeatureBands(featureCount) {
+			denoiseJointly(means, band)
+		}
+	}
+	dimension := poseSize + int(clamp(dimensionFactor*math.Pow(signal, 0.25), 64, 320))
+	runClasses(classCount, func(label int) { fits[label].releaseCovariances(dimension) })
+	for _, fit := range fits {
+		covariances = append(covariances, fit.pooledCovariance)
+	}
+	if jointCovariance > 0 {
+		denoiseCovariances(covariances, dimension)
+	} else {
+		for i := range covariances {
+			denoiseCovariances(covariances[i:i+1], dimension)
+		}
+	}
+	_ = spectra
+	classComponents := make([][]component, classCount)
+	runClasses(classCount, func(label int) { classComponents[label] = fits[label].buildComponents(byte(label)) })
 	return newGenerator(data.Schema, slices.Concat(classComponents...))
 }
+
+func runClasses(classCount int, runClass func(label int)) { parallel.RunTasks(classCount, runClass) }
 
 // classFit is the state of one class's fit.
 type classFit struct {
@@ -85,18 +108,23 @@ type classFit struct {
 	accountant, radiusAccountant *dp.Accountant
 
 	// Released values. counts and means have one entry for each group.
-	rowCount float64
-	counts   []float64
-	means    linalg.Matrix
+	rowCount                              float64
+	counts                                []float64
+	means                                 linalg.Matrix
+	signal, radius, countSigma, meanSigma float64
+	pooledCovariance                      estimate
+	differences                           []linalg.Matrix
+	toneShares                            []float64
 }
 
-func (f *classFit) fitComponents(label byte, accountant *dp.Accountant) []component {
+func (f *classFit) fitMeans(accountant *dp.Accountant) {
 	classCount := f.getResiduals(0).ReleaseCounts(accountant, "class count", classCountShare)
 	f.counts, f.rowCount = classCount.Values, classCount.Values[0]
 	signal := f.rowCount * math.Sqrt(accountant.Rho()) / float64(f.rowBound)
 	f.radiusAccountant = accountant.Split("radii", radiusCount*clamp(1500/(signal*signal), 0.002, 0.04))
 	f.accountant = accountant.Split("moments", accountant.RemainingShare())
 
+	f.toneShares = f.releaseToneHistogram()
 	f.fitClassMean()
 	countSigma := classCount.Sigma
 	componentCount := int(clamp(math.Round(min(signal/signalPerComponent, f.rowCount/rowsPerComponent)), 1, maxComponentCount))
@@ -113,7 +141,13 @@ func (f *classFit) fitComponents(label byte, accountant *dp.Accountant) []compon
 	if int(alignMode)&2 != 0 {
 		f.images.align(f.groups, f.means)
 	}
-	subspaces := f.fitSubspaces(poseSize + int(clamp(dimensionFactor*math.Pow(signal, 0.25), 64, 320)))
+	f.signal, f.radius, f.countSigma = signal, radius, countSigma
+}
+
+func (f *classFit) buildComponents(label byte) []component {
+	radius, countSigma := f.radius, f.countSigma
+	subspaces := f.computeSubspaces()
+	spectrum := f.fitSpectrum(subspaces, 0.8*radius)
 	amplitudes := f.fitTextureAmplitudes(subspaces, 0.8*radius)
 
 	var components []component
@@ -124,8 +158,15 @@ func (f *classFit) fitComponents(label byte, accountant *dp.Accountant) []compon
 		}
 		components = append(components, component{
 			Label: label, Weight: count, Mean: sharpen(f.means.Row(group)),
-			Loadings: subspaces[group].computeLoadings(), Amplitudes: amplitudes[group],
+			Loadings: subspaces[group].computeLoadings(), Spectrum: spectrum, Amplitudes: amplitudes[group],
 		})
+	}
+	for index := range components {
+		maskLoadings(&components[index])
+	}
+	toneCurve := fitToneCurve(components, f.toneShares)
+	for index := range components {
+		components[index].ToneCurve = toneCurve
 	}
 	return components
 }
@@ -173,7 +214,10 @@ func (f *classFit) releaseRadius(name string, dimension int) float64 {
 func (f *classFit) correctMeans(name string, share, clipNorm float64) {
 	sums, sigma := f.getResiduals(featureCount).ReleaseSums(f.accountant, name, share, clipNorm)
 	for group, count := range f.counts {
-		shrinkBands(sums.Row(group), sigma)
+		f.meanSigma = sigma
+		if jointMeans == 0 || name != "component means" {
+			shrinkBands(sums.Row(group), sigma)
+		}
 		addClippedMean(f.means.Row(group), sums.Row(group), count, clipNorm)
 	}
 }

@@ -30,6 +30,8 @@ type component struct {
 	Weight     float64   `cbor:"weight"`
 	Mean       []float32 `cbor:"mean"`
 	Loadings   []float32 `cbor:"loadings"`
+	Spectrum   []float32
+	ToneCurve  []float32
 	Amplitudes []float32 `cbor:"amplitudes"`
 }
 

@@ -17,8 +17,10 @@ const (
 	// of the pool, at one of 2^28 pairs of offsets.
 	noisePoolSize = 1 << 14
 	// Texture fades out in pixels darker than 1/textureGateSlope.
-	textureGateSlope = 5
+
 )
+
+var textureGateSlope = 5.0 //tune
 
 var ( //tune
 	latentSpread       = 0.0
@@ -55,6 +57,7 @@ type renderer struct {
 	noisePool, latents   []float32
 	decoded, coordinates linalg.Matrix
 	values               [imaging.Size]float32
+	u                    [24]float64
 	unwarped             [imaging.Size]byte
 }
 
@@ -82,7 +85,13 @@ func (r *renderer) drawNormals(values []float32) {
 }
 
 // drawScale returns a uniform factor within 1±spread.
-func (r *renderer) drawScale(spread float64) float64 { return 1 + spread*(2*r.random.Float64()-1) }
+func (r *renderer) drawScale(spread, skew float64, row int) float64 {
+	u := r.random.Float64()
+	if sharedScale > 0 {
+		u = r.u[row]
+	}
+	return 1 + spread*((1+skew)*math.Pow(u, skew)-1)
+}
 
 // drawLatents draws vectors of uniform direction and bounded length. Gaussian lengths would
 // produce occasional outliers, among which poisoned rows could hide from the screen.
@@ -91,44 +100,66 @@ func (r *renderer) drawLatents(rowCount, rank int) linalg.Matrix {
 	latents := linalg.WrapMatrix(r.latents, rowCount, rank)
 	r.drawNormals(latents.Data)
 	for row := range rowCount {
+		r.u[row] = r.drawScale(latentSpread, latentSkew, row)
 		latent := latents.Row(row)
 		squaredNorm := float64(linalg.Dot(latent, latent))
 		// The extra terms keep a latent of low rank spread out instead of on a thin shell.
-		linalg.Scale(latent, float32(r.drawScale(latentSpread)*math.Sqrt(float64(rank+4)/(squaredNorm+4))))
+		linalg.Scale(latent, float32(r.u[row]*math.Sqrt(float64(rank+4)/(squaredNorm+4))))
 	}
 	return latents
 }
 
 func (r *renderer) renderChunk(c *component, pixels []byte, rows []int) {
-	rank, decoded := len(c.Loadings)/featureCount, r.decoded.SliceRows(0, len(rows))
-	for index := range rows {
-		copy(decoded.Row(index), c.Mean)
-	}
-	linalg.AddProduct(decoded, r.drawLatents(len(rows), rank), linalg.WrapMatrix(c.Loadings, rank, featureCount))
-	// A pose's warp maps an image to its appearance. Its negation is the inverse to first order.
-	warps := decoded.SliceColumns(0, imaging.WarpParameterCount)
-	for index := range rows {
-		linalg.Combine(warps.Row(index), float32(-warpScale), c.Mean, float32(warpScale-1))
-		if warpJitter > 0 {
-			for p := range imaging.WarpParameterCount {
-				warps.Row(index)[p] += float32(warpJitter * r.random.NormFloat64() / imaging.ComputeWarpFrequency(p))
-			}
-		}
-	}
-	imaging.ComputeCoordinates(r.coordinates.SliceRows(0, len(rows)), warps)
+	r.drawChunk(c, len(rows))
 	for index, row := range rows {
-		appearance := decoded.Row(index)[poseSize:]
-		r.addTexture(appearance, c.Amplitudes)
-		gain := 255 * math.Exp(clamp(float64(decoded.Row(index)[contrastIndex]), -4, 1))
-		imaging.Quantize(r.unwarped[:], appearance, float32(gain))
-		imaging.Resample(r.values[:], r.unwarped[:], r.coordinates.Row(index))
-		imaging.Quantize(imaging.GetImage(pixels, row), r.values[:], 1)
+		for pixel, level := range r.renderLevels(c, index) {
+			r.values[pixel] = c.ToneCurve[level]
+		}
+		gain := 255 * math.Exp(clamp(float64(r.decoded.Row(index)[contrastIndex]), -4, contrastMax))
+		imaging.Quantize(imaging.GetImage(pixels, row), r.values[:], float32(gain))
 	}
 }
 
-func (r *renderer) addTexture(appearance, amplitudes []float32) {
-	scale := float32(textureScale * r.drawScale(textureSpread) / math.Sqrt2)
+var contrastMax = 1.0   //tune
+var contrastScale = 1.0 //tune
+
+// drawChunk draws the poses and smooth appearances of rowCount images.
+func (r *renderer) drawChunk(c *component, rowCount int) {
+	rank, decoded := len(c.Loadings)/featureCount, r.decoded.SliceRows(0, rowCount)
+	for index := range rowCount {
+		copy(decoded.Row(index), c.Mean)
+	}
+	linalg.AddProduct(decoded, r.drawLatents(rowCount, rank), linalg.WrapMatrix(c.Loadings, rank, featureCount))
+	// A pose's warp maps an image to its appearance. Its negation is the inverse to first order.
+	warps := decoded.SliceColumns(0, imaging.WarpParameterCount)
+	for index := range rowCount {
+		linalg.Combine(warps.Row(index), float32(-warpScale), c.Mean, float32(warpScale-1))
+		for p := range imaging.WarpParameterCount {
+			warps.Row(index)[p] += c.Spectrum[p] * float32(r.random.NormFloat64()*r.u[index])
+		}
+	}
+	imaging.ComputeCoordinates(r.coordinates.SliceRows(0, rowCount), warps)
+}
+
+// renderLevels adds texture to one image of the chunk and warps it. The result is scratch memory.
+func (r *renderer) renderLevels(c *component, index int) *[imaging.Size]byte {
+	appearance := r.decoded.Row(index)[poseSize:]
+	r.addTexture(appearance, c.Amplitudes, c.Spectrum[poseSize:], index)
+	imaging.Quantize(r.unwarped[:], appearance, levelScale)
+	imaging.Resample(r.values[:], r.unwarped[:], r.coordinates.Row(index))
+	imaging.Quantize(r.unwarped[:], r.values[:], 1)
+	return &r.unwarped
+}
+
+func (r *renderer) addTexture(appearance, amplitudes, spectrum []float32, row int) {
+	scale := float32(textureScale * r.drawScale(textureSpread, textureSkew, row) / math.Sqrt2)
 	copy(r.values[:], r.noisePool[r.random.IntN(noisePoolSize):])
 	linalg.Combine(r.values[:], scale, r.noisePool[r.random.IntN(noisePoolSize):], scale)
-	imaging.AddTexture(appearance, amplitudes, r.values[:], textureGateSlope, float32(blackLevel))
+	if useSpectrum > 0 {
+		for i := range r.values {
+			r.values[i] *= spectrum[i]
+		}
+		new(imaging.DCT).Invert(r.values[:], r.values[:], 28)
+	}
+	imaging.AddTexture(appearance, amplitudes, r.values[:], float32(textureGateSlope), float32(blackLevel))
 }
