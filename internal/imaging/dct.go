@@ -40,7 +40,7 @@ func computePhase(frequency, position int) float64 {
 func GetImage(pixels []byte, index int) []byte { return pixels[index*Size:][:Size:Size] }
 
 // DCT computes orthonormal two-dimensional transforms. The zero value is ready to use. It holds
-// scratch memory, so each goroutine needs its own.
+// scratch memory, so each goroutine needs its own. Input and output may be the same slice.
 type DCT struct {
 	values, partial [Size]float32
 }

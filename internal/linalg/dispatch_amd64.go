@@ -80,6 +80,13 @@ func combinePrefix(y []float32, yScale float32, x []float32, xScale float32) (le
 	return length
 }
 
+func multiplyElementsPrefix(y, x []float32) (length int) {
+	if length = computePrefixLength(len(y)); length > 0 {
+		multiplyElementsAVX2(&y[0], &x[0], length)
+	}
+	return length
+}
+
 func roundScaledPrefix(x []float32, scale float32) (length int) {
 	if length = computePrefixLength(len(x)); length > 0 {
 		roundScaledAVX2(&x[0], length, scale)

@@ -65,6 +65,9 @@ func dotAVX2(x *float32, y *float32, count int) float32
 func combineAVX2(y *float32, x *float32, count int, yScale float32, xScale float32)
 
 //go:noescape
+func multiplyElementsAVX2(y *float32, x *float32, count int)
+
+//go:noescape
 func roundScaledAVX2(x *float32, count int, scale float32)
 
 //go:noescape

@@ -1553,6 +1553,27 @@ loop:
 	VZEROUPPER
 	RET
 
+// func multiplyElementsAVX2(y *float32, x *float32, count int)
+// Requires: AVX
+TEXT ·multiplyElementsAVX2(SB), NOSPLIT, $0-24
+	MOVQ y+0(FP), AX
+	MOVQ x+8(FP), CX
+	MOVQ count+16(FP), BX
+	XORQ DX, DX
+
+loop:
+	VMOVUPS (AX)(DX*4), Y0
+	VMULPS  (CX)(DX*4), Y0, Y0
+	VMOVUPS Y0, (AX)(DX*4)
+	VMOVUPS 32(AX)(DX*4), Y0
+	VMULPS  32(CX)(DX*4), Y0, Y0
+	VMOVUPS Y0, 32(AX)(DX*4)
+	ADDQ    $0x10, DX
+	CMPQ    DX, BX
+	JB      loop
+	VZEROUPPER
+	RET
+
 // func roundScaledAVX2(x *float32, count int, scale float32)
 // Requires: AVX
 TEXT ·roundScaledAVX2(SB), NOSPLIT, $0-20

@@ -77,10 +77,13 @@ func TestVectorKernelsMatchScalarArithmetic(t *testing.T) {
 				codes[index] = byte(random.Uint32())
 			}
 			Combine(combined, 2, x, -3)
+			products := slices.Clone(y)
+			MultiplyElements(products, x)
 			RoundScaled(rounded, 0.25)
 			ConvertBytes(converted, codes)
 			var expectedDot float32
 			for index := range length {
+				require.Equal(t, x[index]*y[index], products[index])
 				expectedDot += x[index] * y[index]
 				require.Equal(t, 2*y[index]-3*x[index], combined[index])
 				require.Equal(t, float32(math.RoundToEven(float64(x[index])/4)), rounded[index])

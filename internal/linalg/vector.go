@@ -28,6 +28,14 @@ func AddScaled(y, x []float32, scale float32) { Combine(y, 1, x, scale) }
 // Scale multiplies the finite values of x by scale.
 func Scale(x []float32, scale float32) { Combine(x, scale, x, 0) }
 
+// MultiplyElements multiplies each element of y by the same element of x.
+func MultiplyElements(y, x []float32) {
+	x = x[:len(y)]
+	for index := multiplyElementsPrefix(y, x); index < len(y); index++ {
+		y[index] *= x[index]
+	}
+}
+
 // RoundScaled multiplies x by scale and rounds to the nearest integers, ties to even.
 func RoundScaled(x []float32, scale float32) {
 	for index := roundScaledPrefix(x, scale); index < len(x); index++ {

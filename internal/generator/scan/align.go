@@ -11,7 +11,7 @@ import (
 var ( //tune
 	alignmentStepCount = 3.0
 	// warpStiffness is the penalty on a squared warp parameter of frequency 1.
-	warpStiffness = 0.5
+	warpStiffness = 2.2
 	// stepDamping keeps a step small where the template has too little structure to constrain it.
 	stepDamping = 1.0
 )

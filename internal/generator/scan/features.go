@@ -102,6 +102,31 @@ func decodeFeatures(features []float32) []float32 {
 	return decoded
 }
 
+// sharpening is the strength of the filter that offsets the blur of two bilinear resamplings.
+var sharpening = 0.4 //tune
+
+// decodeSharpened is decodeFeatures for the parameters from which images are sampled.
+func decodeSharpened(features []float32) []float32 {
+	computeLoss := func(frequency int) float64 { return 1 - math.Cos(math.Pi*float64(frequency)/imaging.Side) }
+	features = slices.Clone(features)
+	for index, coefficient := range coefficients[:len(features)-poseSize] {
+		features[poseSize+index] *= float32(1 + sharpening*(computeLoss(coefficient.row)+computeLoss(coefficient.column)))
+	}
+	return decodeFeatures(features)
+}
+
+// getParity returns 1 if a left-right mirror negates a feature, and 0 if it keeps it.
+func getParity(index int) int {
+	switch {
+	case index < imaging.WarpParameterCount:
+		return imaging.ComputeWarpParity(index)
+	case index == contrastIndex:
+		return 0
+	default:
+		return coefficients[index-poseSize].column % 2
+	}
+}
+
 // shrinkBands applies James-Stein shrinkage to the pose and to each frequency band of features,
 // whose elements have noise of standard deviation sigma.
 func shrinkBands(features []float32, sigma float64) {
@@ -137,11 +162,6 @@ func (p *posedImages) estimateContrasts(rows []uint32) {
 	}
 }
 
-// getAppearanceScale returns the factor from a row's gray levels to its appearance.
-func (p *posedImages) getAppearanceScale(row uint32) float32 {
-	return float32(math.Exp(-float64(p.poses.Row(int(row))[contrastIndex])) / 255)
-}
-
 // computeAppearances returns the appearances of one chunk of rows, and leaves their warps in scratch.
 func (p *posedImages) computeAppearances(scratch *workspace, rows []uint32) linalg.Matrix {
 	for index, row := range rows {
@@ -151,7 +171,7 @@ func (p *posedImages) computeAppearances(scratch *workspace, rows []uint32) lina
 	for index, row := range rows {
 		appearance := scratch.appearances.Row(index)
 		imaging.Resample(appearance, imaging.GetImage(p.pixels, int(row)), scratch.coordinates.Row(index))
-		linalg.Scale(appearance, p.getAppearanceScale(row))
+		linalg.Scale(appearance, float32(math.Exp(-float64(p.poses.Row(int(row))[contrastIndex]))/255))
 	}
 	return scratch.appearances.SliceRows(0, len(rows))
 }

@@ -3,14 +3,16 @@ package scan
 import (
 	"fmt"
 	"math"
+	"runtime"
 	"slices"
+
+	"golang.org/x/sync/errgroup"
 
 	"cirrus.example/cirrus/internal/dataset"
 	"cirrus.example/cirrus/internal/dp"
 	"cirrus.example/cirrus/internal/dp/moments"
 	"cirrus.example/cirrus/internal/imaging"
 	"cirrus.example/cirrus/internal/linalg"
-	"cirrus.example/cirrus/internal/parallel"
 	"cirrus.example/cirrus/internal/schema"
 )
 
@@ -31,19 +33,19 @@ var ( //tune
 	classMeanShare      = 0.03
 	clusterShare        = 0.17
 	componentCountShare = 0.01
-	componentMeanShare  = 0.27
-	textureShare        = 0.03
+	componentMeanShare  = 0.25
+	textureShare        = 0.04
 )
 
 var ( //tune
 	// signalPerComponent is the value of rows·√rho/RowBound that justifies one more component.
-	signalPerComponent = 400.0
+	signalPerComponent = 250.0
 	rowsPerComponent   = 150.0
 	// dimensionFactor scales the number of DCT coefficients that the covariances cover.
 	dimensionFactor = 36.0
-	// meanClipFactor is the clipping norm of a mean, in radii.
-	meanClipFactor = 1.05
-	alignMode      = 1.0
+	// The clipping norms of means and of texture statistics, in radii.
+	meanClipFactor    = 1.05
+	textureClipFactor = 0.8
 )
 
 // Fit trains a generator on data, and spends all of accountant's remaining budget. Whether it
@@ -57,46 +59,22 @@ func Fit(data *dataset.Dataset, accountant *dp.Accountant) (*Generator, error) {
 	images := &posedImages{pixels: data.Pixels(), poses: linalg.NewMatrix(data.RowCount(), poseSize)}
 	moments.RunTasks(classRows, func(_ int, rows []uint32) { images.estimateContrasts(rows) })
 
+	classComponents := make([][]component, classCount)
 	// A patient's rows may span classes. Every release declares the sensitivity of all RowBound
 	// rows, which is the condition under which Partition still gives each class the whole budget.
 	accountants := accountant.Partition("classes", classCount, accountant.RemainingShare())
-	fits := make([]*classFit, classCount)
-	runClasses(classCount, func(label int) {
-		fits[label] = &classFit{images: images, rowBound: rowBound, groups: classRows[label : label+1]}
-		fits[label].fitMeans(accountants[label])
-	})
-	var means, covariances, spectra []estimate
-	signal := 0.0
-	for _, fit := range fits {
-		signal = max(signal, fit.signal)
-		for group, count := range fit.counts {
-			means = append(means, estimate{fit.means.Row(group), fit.meanSigma / count})
-		}
+	var workers errgroup.Group
+	workers.SetLimit(min(runtime.GOMAXPROCS(0), maxConcurrentClasses))
+	for label := range classCount {
+		workers.Go(func() error {
+			fit := &classFit{images: images, rowBound: rowBound, groups: classRows[label : label+1]}
+			classComponents[label] = fit.fitComponents(byte(label), accountants[label])
+			return nil
+		})
 	}
-	if jointMeans > 0 {
-		for _, band := range listFeatureBands(featureCount) {
-			denoiseJointly(means, band)
-		}
-	}
-	dimension := poseSize + int(clamp(dimensionFactor*math.Pow(signal, 0.25), 64, 320))
-	runClasses(classCount, func(label int) { fits[label].releaseCovariances(dimension) })
-	for _, fit := range fits {
-		covariances = append(covariances, fit.pooledCovariance)
-	}
-	if jointCovariance > 0 {
-		denoiseCovariances(covariances, dimension)
-	} else {
-		for i := range covariances {
-			denoiseCovariances(covariances[i:i+1], dimension)
-		}
-	}
-	_ = spectra
-	classComponents := make([][]component, classCount)
-	runClasses(classCount, func(label int) { classComponents[label] = fits[label].buildComponents(byte(label)) })
+	_ = workers.Wait() // No worker returns an error.
 	return newGenerator(data.Schema, slices.Concat(classComponents...))
 }
-
-func runClasses(classCount int, runClass func(label int)) { parallel.RunTasks(classCount, runClass) }
 
 // classFit is the state of one class's fit.
 type classFit struct {
@@ -108,23 +86,18 @@ type classFit struct {
 	accountant, radiusAccountant *dp.Accountant
 
 	// Released values. counts and means have one entry for each group.
-	rowCount                              float64
-	counts                                []float64
-	means                                 linalg.Matrix
-	signal, radius, countSigma, meanSigma float64
-	pooledCovariance                      estimate
-	differences                           []linalg.Matrix
-	toneShares                            []float64
+	rowCount float64
+	counts   []float64
+	means    linalg.Matrix
 }
 
-func (f *classFit) fitMeans(accountant *dp.Accountant) {
+func (f *classFit) fitComponents(label byte, accountant *dp.Accountant) []component {
 	classCount := f.getResiduals(0).ReleaseCounts(accountant, "class count", classCountShare)
 	f.counts, f.rowCount = classCount.Values, classCount.Values[0]
 	signal := f.rowCount * math.Sqrt(accountant.Rho()) / float64(f.rowBound)
 	f.radiusAccountant = accountant.Split("radii", radiusCount*clamp(1500/(signal*signal), 0.002, 0.04))
 	f.accountant = accountant.Split("moments", accountant.RemainingShare())
 
-	f.toneShares = f.releaseToneHistogram()
 	f.fitClassMean()
 	countSigma := classCount.Sigma
 	componentCount := int(clamp(math.Round(min(signal/signalPerComponent, f.rowCount/rowsPerComponent)), 1, maxComponentCount))
@@ -132,23 +105,14 @@ func (f *classFit) fitMeans(accountant *dp.Accountant) {
 		f.splitIntoClusters(componentCount)
 		counts := f.getResiduals(0).ReleaseCounts(f.accountant, "component counts", componentCountShare)
 		f.counts, countSigma = counts.Values, counts.Sigma
-		if int(alignMode)&1 != 0 {
-			f.images.align(f.groups, f.means)
-		}
+		f.images.align(f.groups, f.means)
 	}
 	radius := f.releaseRadius("component radius", featureCount)
 	f.correctMeans("component means", componentMeanShare, meanClipFactor*radius)
-	if int(alignMode)&2 != 0 {
-		f.images.align(f.groups, f.means)
-	}
-	f.signal, f.radius, f.countSigma = signal, radius, countSigma
-}
-
-func (f *classFit) buildComponents(label byte) []component {
-	radius, countSigma := f.radius, f.countSigma
-	subspaces := f.computeSubspaces()
-	spectrum := f.fitSpectrum(subspaces, 0.8*radius)
-	amplitudes := f.fitTextureAmplitudes(subspaces, 0.8*radius)
+	subspaces := f.fitSubspaces(poseSize + int(clamp(dimensionFactor*math.Pow(signal, 0.25), 64, 320)))
+	textures := f.getTextures(subspaces)
+	spectrum := f.fitTextureSpectrum(textures, textureClipFactor*radius)
+	amplitudes := f.fitTextureAmplitudes(textures, textureClipFactor*radius)
 
 	var components []component
 	for group, count := range f.counts {
@@ -157,29 +121,12 @@ func (f *classFit) buildComponents(label byte) []component {
 			continue
 		}
 		components = append(components, component{
-			Label: label, Weight: count, Mean: sharpen(f.means.Row(group)),
-			Loadings: subspaces[group].computeLoadings(), Spectrum: spectrum, Amplitudes: amplitudes[group],
+			Label: label, Weight: count, Mean: decodeSharpened(f.means.Row(group)),
+			Loadings: subspaces[group].computeLoadings(), WarpJitter: subspaces[group].computeWarpJitter(),
+			Spectrum: spectrum, Amplitudes: amplitudes.Row(group),
 		})
 	}
-	for index := range components {
-		maskLoadings(&components[index])
-	}
-	toneCurve := fitToneCurve(components, f.toneShares)
-	for index := range components {
-		components[index].ToneCurve = toneCurve
-	}
 	return components
-}
-
-var sharpening = 0.0 //tune
-
-func sharpen(features []float32) []float32 {
-	features = slices.Clone(features)
-	for index := range features[poseSize:] {
-		c := coefficients[index]
-		features[poseSize+index] *= float32(1 + sharpening*(2-math.Cos(math.Pi*float64(c.row)/imaging.Side)-math.Cos(math.Pi*float64(c.column)/imaging.Side)))
-	}
-	return decodeFeatures(features)
 }
 
 // fitClassMean alternates between releasing the mean and aligning the images to it.
@@ -214,10 +161,7 @@ func (f *classFit) releaseRadius(name string, dimension int) float64 {
 func (f *classFit) correctMeans(name string, share, clipNorm float64) {
 	sums, sigma := f.getResiduals(featureCount).ReleaseSums(f.accountant, name, share, clipNorm)
 	for group, count := range f.counts {
-		f.meanSigma = sigma
-		if jointMeans == 0 || name != "component means" {
-			shrinkBands(sums.Row(group), sigma)
-		}
+		shrinkBands(sums.Row(group), sigma)
 		addClippedMean(f.means.Row(group), sums.Row(group), count, clipNorm)
 	}
 }

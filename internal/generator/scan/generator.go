@@ -15,7 +15,7 @@ import (
 	"cirrus.example/cirrus/internal/schema"
 )
 
-var format = codec.Format{Name: "scan generator", Version: 1}
+var format = codec.Format{Name: "scan generator", Version: 2}
 
 // Generator samples synthetic scans. It holds only released values, and is immutable.
 type Generator struct {
@@ -30,8 +30,8 @@ type component struct {
 	Weight     float64   `cbor:"weight"`
 	Mean       []float32 `cbor:"mean"`
 	Loadings   []float32 `cbor:"loadings"`
-	Spectrum   []float32
-	ToneCurve  []float32
+	WarpJitter []float32 `cbor:"warp_jitter"`
+	Spectrum   []float32 `cbor:"spectrum"`
 	Amplitudes []float32 `cbor:"amplitudes"`
 }
 
@@ -73,6 +73,8 @@ func listBlankComponents(classCount int) []component {
 		gray := slices.Repeat([]float32{typicalAppearance}, imaging.Size)
 		components[label] = component{
 			Label: byte(label), Weight: 1, Mean: append(make([]float32, poseSize), gray...),
+			WarpJitter: make([]float32, imaging.WarpParameterCount),
+			Spectrum:   slices.Repeat([]float32{1}, imaging.Size),
 			Amplitudes: slices.Repeat([]float32{0.02}, imaging.Size),
 		}
 	}
@@ -86,11 +88,14 @@ func (c *component) validate(classCount int) error {
 		return fmt.Errorf("label is %d, but the schema has %d classes", c.Label, classCount)
 	case !isWeightValid:
 		return fmt.Errorf("weight is %g; expected a positive finite number", c.Weight)
-	case len(c.Mean) != featureCount || len(c.Loadings)%featureCount != 0 || len(c.Amplitudes) != imaging.Size:
-		return fmt.Errorf("mean, loadings and amplitudes have %d, %d and %d values; expected %d, a multiple of it, and %d",
-			len(c.Mean), len(c.Loadings), len(c.Amplitudes), featureCount, imaging.Size)
+	case len(c.Mean) != featureCount || len(c.Loadings)%featureCount != 0:
+		return fmt.Errorf("mean and loadings have %d and %d values; expected %d and a multiple of it",
+			len(c.Mean), len(c.Loadings), featureCount)
+	case len(c.WarpJitter) != imaging.WarpParameterCount || len(c.Spectrum) != imaging.Size || len(c.Amplitudes) != imaging.Size:
+		return fmt.Errorf("warp jitter, spectrum and amplitudes have %d, %d and %d values; expected %d, %d and %[5]d",
+			len(c.WarpJitter), len(c.Spectrum), len(c.Amplitudes), imaging.WarpParameterCount, imaging.Size)
 	}
-	for _, values := range [][]float32{c.Mean, c.Loadings, c.Amplitudes} {
+	for _, values := range [][]float32{c.Mean, c.Loadings, c.WarpJitter, c.Spectrum, c.Amplitudes} {
 		if index := slices.IndexFunc(values, isUnbounded); index >= 0 {
 			return fmt.Errorf("a parameter is %g; expected a magnitude of at most 1e6", values[index])
 		}

@@ -17,19 +17,20 @@ const (
 	// of the pool, at one of 2^28 pairs of offsets.
 	noisePoolSize = 1 << 14
 	// Texture fades out in pixels darker than 1/textureGateSlope.
-
+	textureGateSlope = 5
+	// The log contrasts of a black image and of a white one.
+	minLogContrast, maxLogContrast = -3.92, 0.38
 )
 
-var textureGateSlope = 5.0 //tune
-
 var ( //tune
-	latentSpread       = 0.0
-	textureScale       = 1.3
-	textureSpread      = 0.9
-	textureCorrelation = 0.0
-	blackLevel         = 0.1
-	warpScale          = 1.0
-	warpJitter         = 0.0
+	// blackLevel is the appearance below which a pixel is background.
+	blackLevel = 0.1
+	// Real images are mostly plain and sometimes unusual, so each image draws its own scales. They
+	// are bounded, because poisoned rows could hide from the screen in a heavy tail.
+	minLatentScale  = 0.4
+	maxLatentScale  = 2.2
+	minTextureScale = 0.15
+	maxTextureScale = 2.8
 )
 
 // Sample returns rowCount synthetic rows. Equal seeds give equal batches on one kind of processor.
@@ -57,7 +58,7 @@ type renderer struct {
 	noisePool, latents   []float32
 	decoded, coordinates linalg.Matrix
 	values               [imaging.Size]float32
-	u                    [24]float64
+	dct                  imaging.DCT
 	unwarped             [imaging.Size]byte
 }
 
@@ -69,12 +70,6 @@ func newRenderer(random *rand.Rand) *renderer {
 		coordinates: linalg.NewMatrix(renderChunkSize, 2*imaging.Size),
 	}
 	r.drawNormals(r.noisePool)
-	for _, step := range []int{1, imaging.Side} {
-		for index := range r.noisePool {
-			r.noisePool[index] += float32(textureCorrelation) * r.noisePool[(index+step)%len(r.noisePool)]
-		}
-	}
-	linalg.Scale(r.noisePool, float32(1/(1+textureCorrelation*textureCorrelation)))
 	return r
 }
 
@@ -84,82 +79,57 @@ func (r *renderer) drawNormals(values []float32) {
 	}
 }
 
-// drawScale returns a uniform factor within 1±spread.
-func (r *renderer) drawScale(spread, skew float64, row int) float64 {
-	u := r.random.Float64()
-	if sharedScale > 0 {
-		u = r.u[row]
-	}
-	return 1 + spread*((1+skew)*math.Pow(u, skew)-1)
+// drawLatent draws a vector of uniform direction and bounded length, times scale.
+func (r *renderer) drawLatent(latent []float32, scale float64) {
+	r.drawNormals(latent)
+	// The extra degrees of freedom keep a latent of low rank spread out, instead of on a thin shell.
+	const extraDegrees = 4
+	squaredNorm := float64(linalg.Dot(latent, latent))
+	linalg.Scale(latent, float32(scale*math.Sqrt(float64(len(latent)+extraDegrees)/(squaredNorm+extraDegrees))))
 }
 
-// drawLatents draws vectors of uniform direction and bounded length. Gaussian lengths would
-// produce occasional outliers, among which poisoned rows could hide from the screen.
-func (r *renderer) drawLatents(rowCount, rank int) linalg.Matrix {
+// drawChunk returns the poses and smooth appearances of rowCount images.
+func (r *renderer) drawChunk(c *component, rowCount int) linalg.Matrix {
+	rank, decoded := len(c.Loadings)/featureCount, r.decoded.SliceRows(0, rowCount)
 	r.latents = slices.Grow(r.latents[:0], rowCount*rank)
-	latents := linalg.WrapMatrix(r.latents, rowCount, rank)
-	r.drawNormals(latents.Data)
-	for row := range rowCount {
-		r.u[row] = r.drawScale(latentSpread, latentSkew, row)
-		latent := latents.Row(row)
-		squaredNorm := float64(linalg.Dot(latent, latent))
-		// The extra terms keep a latent of low rank spread out instead of on a thin shell.
-		linalg.Scale(latent, float32(r.u[row]*math.Sqrt(float64(rank+4)/(squaredNorm+4))))
+	latents, jitter := linalg.WrapMatrix(r.latents, rowCount, rank), r.values[:imaging.WarpParameterCount]
+	for index := range rowCount {
+		uniform := r.random.Float64()
+		scale := minLatentScale + (maxLatentScale-minLatentScale)*uniform*uniform
+		r.drawLatent(latents.Row(index), scale)
+		r.drawLatent(jitter, scale)
+		linalg.MultiplyElements(jitter, c.WarpJitter)
+		copy(decoded.Row(index), c.Mean)
+		linalg.AddScaled(decoded.Row(index)[:len(jitter)], jitter, 1)
 	}
-	return latents
+	linalg.AddProduct(decoded, latents, linalg.WrapMatrix(c.Loadings, rank, featureCount))
+	return decoded
 }
 
 func (r *renderer) renderChunk(c *component, pixels []byte, rows []int) {
-	r.drawChunk(c, len(rows))
-	for index, row := range rows {
-		for pixel, level := range r.renderLevels(c, index) {
-			r.values[pixel] = c.ToneCurve[level]
-		}
-		gain := 255 * math.Exp(clamp(float64(r.decoded.Row(index)[contrastIndex]), -4, contrastMax))
-		imaging.Quantize(imaging.GetImage(pixels, row), r.values[:], float32(gain))
-	}
-}
-
-var contrastMax = 1.0   //tune
-var contrastScale = 1.0 //tune
-
-// drawChunk draws the poses and smooth appearances of rowCount images.
-func (r *renderer) drawChunk(c *component, rowCount int) {
-	rank, decoded := len(c.Loadings)/featureCount, r.decoded.SliceRows(0, rowCount)
-	for index := range rowCount {
-		copy(decoded.Row(index), c.Mean)
-	}
-	linalg.AddProduct(decoded, r.drawLatents(rowCount, rank), linalg.WrapMatrix(c.Loadings, rank, featureCount))
+	decoded := r.drawChunk(c, len(rows))
 	// A pose's warp maps an image to its appearance. Its negation is the inverse to first order.
 	warps := decoded.SliceColumns(0, imaging.WarpParameterCount)
-	for index := range rowCount {
-		linalg.Combine(warps.Row(index), float32(-warpScale), c.Mean, float32(warpScale-1))
-		for p := range imaging.WarpParameterCount {
-			warps.Row(index)[p] += c.Spectrum[p] * float32(r.random.NormFloat64()*r.u[index])
-		}
+	for index := range rows {
+		linalg.Scale(warps.Row(index), -1)
 	}
-	imaging.ComputeCoordinates(r.coordinates.SliceRows(0, rowCount), warps)
+	imaging.ComputeCoordinates(r.coordinates.SliceRows(0, len(rows)), warps)
+	for index, row := range rows {
+		appearance := decoded.Row(index)[poseSize:]
+		r.addTexture(appearance, c)
+		gain := 255 * math.Exp(clamp(float64(decoded.Row(index)[contrastIndex]), minLogContrast, maxLogContrast))
+		imaging.Quantize(r.unwarped[:], appearance, float32(gain))
+		imaging.Resample(r.values[:], r.unwarped[:], r.coordinates.Row(index))
+		imaging.Quantize(imaging.GetImage(pixels, row), r.values[:], 1)
+	}
 }
 
-// renderLevels adds texture to one image of the chunk and warps it. The result is scratch memory.
-func (r *renderer) renderLevels(c *component, index int) *[imaging.Size]byte {
-	appearance := r.decoded.Row(index)[poseSize:]
-	r.addTexture(appearance, c.Amplitudes, c.Spectrum[poseSize:], index)
-	imaging.Quantize(r.unwarped[:], appearance, levelScale)
-	imaging.Resample(r.values[:], r.unwarped[:], r.coordinates.Row(index))
-	imaging.Quantize(r.unwarped[:], r.values[:], 1)
-	return &r.unwarped
-}
-
-func (r *renderer) addTexture(appearance, amplitudes, spectrum []float32, row int) {
-	scale := float32(textureScale * r.drawScale(textureSpread, textureSkew, row) / math.Sqrt2)
-	copy(r.values[:], r.noisePool[r.random.IntN(noisePoolSize):])
-	linalg.Combine(r.values[:], scale, r.noisePool[r.random.IntN(noisePoolSize):], scale)
-	if useSpectrum > 0 {
-		for i := range r.values {
-			r.values[i] *= spectrum[i]
-		}
-		new(imaging.DCT).Invert(r.values[:], r.values[:], 28)
-	}
-	imaging.AddTexture(appearance, amplitudes, r.values[:], float32(textureGateSlope), float32(blackLevel))
+func (r *renderer) addTexture(appearance []float32, c *component) {
+	noise := r.values[:]
+	scale := float32((minTextureScale + (maxTextureScale-minTextureScale)*r.random.Float64()) / math.Sqrt2)
+	copy(noise, r.noisePool[r.random.IntN(noisePoolSize):])
+	linalg.Combine(noise, scale, r.noisePool[r.random.IntN(noisePoolSize):], scale)
+	linalg.MultiplyElements(noise, c.Spectrum)
+	r.dct.Invert(noise, noise, imaging.Side)
+	imaging.AddTexture(appearance, c.Amplitudes, noise, textureGateSlope, float32(blackLevel))
 }

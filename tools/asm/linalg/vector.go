@@ -12,6 +12,7 @@ import (
 func generateVectorKernels() {
 	generateDot()
 	generateCombine()
+	generateMultiplyElements()
 	generateRoundScaled()
 	generateConvertBytes()
 }
@@ -65,6 +66,20 @@ func generateCombine() {
 		values := YMM()
 		VMULPS(addressFloats(y, index, half), yScale, values)
 		VFMADD231PS(addressFloats(x, index, half), xScale, values)
+		VMOVUPS(values, addressFloats(y, index, half))
+	})
+	VZEROUPPER()
+	RET()
+}
+
+func generateMultiplyElements() {
+	TEXT("multiplyElementsAVX2", NOSPLIT, "func(y, x *float32, count int)")
+	Pragma("noescape")
+	y, x := Load(Param("y"), GP64()), Load(Param("x"), GP64())
+	emitLoop(func(index reg.Register, half int) {
+		values := YMM()
+		VMOVUPS(addressFloats(y, index, half), values)
+		VMULPS(addressFloats(x, index, half), values, values)
 		VMOVUPS(values, addressFloats(y, index, half))
 	})
 	VZEROUPPER()
