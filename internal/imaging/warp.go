@@ -43,14 +43,6 @@ func ComputeWarpFrequency(parameter int) float64 {
 	return math.Hypot(float64(parameter/WarpOrder+1), float64(parameter%WarpOrder))
 }
 
-// ComputeWarpParity returns 0 if a parameter keeps a left-right symmetric image symmetric, else 1.
-func ComputeWarpParity(parameter int) int {
-	if parameter < axisParameterCount {
-		return (parameter/WarpOrder + 1) % 2
-	}
-	return parameter % WarpOrder % 2
-}
-
 // ComputeCoordinates converts each row of warps to a row of 2·Size coordinates for Resample.
 func ComputeCoordinates(coordinates, warps linalg.Matrix) {
 	for row := range coordinates.RowCount {

@@ -8,12 +8,12 @@ import (
 	"cirrus.example/cirrus/internal/linalg"
 )
 
-var ( //tune
-	alignmentStepCount = 3.0
+const (
+	alignmentStepCount = 3
 	// warpStiffness is the penalty on a squared warp parameter of frequency 1.
 	warpStiffness = 2.2
 	// stepDamping keeps a step small where the template has too little structure to constrain it.
-	stepDamping = 1.0
+	stepDamping = 1
 )
 
 // aligner registers images to one template by damped Gauss-Newton steps. With the template's
@@ -32,9 +32,9 @@ func newAligner(template []float32) *aligner {
 	for parameter := range size {
 		frequency := imaging.ComputeWarpFrequency(parameter)
 		penalized.Row(parameter)[parameter] += float32(warpStiffness * frequency * frequency)
-		curvature.Row(parameter)[parameter] += float32(stepDamping)
+		curvature.Row(parameter)[parameter] += stepDamping
 	}
-	inverse := linalg.InvertCovariance(penalized, float32(stepDamping))
+	inverse := linalg.InvertCovariance(penalized, stepDamping)
 
 	a := &aligner{template: template, retention: linalg.NewMatrix(size, size), correction: linalg.NewMatrix(imaging.Size, size)}
 	linalg.Multiply(a.retention, curvature, inverse)
@@ -53,7 +53,7 @@ func (p *posedImages) align(groups [][]uint32, means linalg.Matrix) {
 		defer workspaces.Put(scratch)
 		nextWarps := linalg.NewMatrix(moments.ChunkSize, imaging.WarpParameterCount)
 		for chunk := range slices.Chunk(rows, moments.ChunkSize) {
-			for range int(alignmentStepCount) {
+			for range alignmentStepCount {
 				aligners[group].updateWarps(p, chunk, scratch, nextWarps.SliceRows(0, len(chunk)))
 			}
 		}

@@ -12,8 +12,8 @@ import (
 
 const clusterDimension = 96
 
-var ( //tune
-	lloydRoundCount   = 5.0
+const (
+	lloydRoundCount   = 5
 	clusterClipFactor = 0.9
 )
 
@@ -34,7 +34,7 @@ func (f *classFit) splitIntoClusters(clusterCount int) {
 	for cluster := range clusterCount {
 		perturbCenter(c.centers.Row(cluster), random, clipNorm)
 	}
-	for round := range int(lloydRoundCount) {
+	for round := range lloydRoundCount {
 		offsets := c.assignPoints()
 		counts := offsets.ReleaseCounts(f.accountant, "cluster counts", 0.1*clusterShare/lloydRoundCount)
 		sums, _ := offsets.ReleaseSums(f.accountant, "cluster sums", 0.9*clusterShare/lloydRoundCount, clipNorm)
@@ -42,7 +42,7 @@ func (f *classFit) splitIntoClusters(clusterCount int) {
 			addClippedMean(c.centers.Row(cluster), sums.Row(cluster), max(count, 3*counts.Sigma), clipNorm)
 		}
 		smallest, largest := floats.MinIdx(counts.Values), floats.MaxIdx(counts.Values)
-		if round < int(lloydRoundCount)-1 && counts.Values[smallest] < 0.25*f.rowCount/float64(clusterCount) {
+		if round < lloydRoundCount-1 && counts.Values[smallest] < 0.25*f.rowCount/float64(clusterCount) {
 			copy(c.centers.Row(smallest), c.centers.Row(largest))
 			perturbCenter(c.centers.Row(smallest), random, clipNorm)
 		}

@@ -8,12 +8,14 @@ import (
 	"cirrus.example/cirrus/internal/parallel"
 )
 
-var ( //tune
-	maxRank = 48.0
+const (
+	maxRank = 48
 	// covarianceClipFactor is the clipping norm of a scatter matrix, in radii.
-	covarianceClipFactor = 0.75
+	covarianceClipFactor = 0.8
 	// latentScale restores the spread that clipping removes.
-	latentScale         = 1.4
+	latentScale = 1.4
+	// Multiples of size·sigma² and of its root: what is subtracted from a squared eigenvalue, and
+	// the smallest eigenvalue that is kept.
 	eigenvalueShrinkage = 2.8
 	eigenvalueFloor     = 0.3
 )
@@ -46,7 +48,7 @@ func (f *classFit) fitSubspaces(dimension int) []subspace {
 		}
 		variances, directions := linalg.DecomposeSymmetric(covariance)
 		rank, floor := 0, max(1e-4*variances[0], eigenvalueFloor*pooledSigma*math.Sqrt(float64(dimension)))
-		for ; rank < int(maxRank) && variances[rank] > floor; rank++ {
+		for ; rank < maxRank && variances[rank] > floor; rank++ {
 			variances[rank] = min(variances[rank], clipNorm*clipNorm)
 		}
 		subspaces[group] = subspace{variances[:rank], directions.SliceRows(0, rank)}
@@ -57,37 +59,10 @@ func (f *classFit) fitSubspaces(dimension int) []subspace {
 // shrinkEigenvalues removes most of the spectrum of a symmetric noise matrix whose elements have
 // standard deviation sigma. That spectrum ends at ±2·sigma·√size.
 func shrinkEigenvalues(matrix linalg.Matrix, sigma float64) linalg.Matrix {
-	keptShare := shrinkMixedParities(matrix, sigma)
-	threshold := eigenvalueShrinkage * float64(matrix.RowCount) * sigma * sigma * (1 + keptShare*keptShare) / 2
+	threshold := eigenvalueShrinkage * float64(matrix.RowCount) * sigma * sigma
 	return linalg.MapEigenvalues(matrix, func(value float64) float64 {
 		return math.Copysign(math.Sqrt(max(0, value*value-threshold)), value)
 	})
-}
-
-var useParity = 1.0 //tune
-
-// shrinkMixedParities applies James-Stein shrinkage, in place, to the covariances between features
-// that a left-right mirror keeps and those that it negates, and returns the factor. They are half
-// of the matrix, and are pure noise if the class is symmetric in distribution.
-func shrinkMixedParities(matrix linalg.Matrix, sigma float64) float64 {
-	if useParity == 0 {
-		return 1
-	}
-	var mixed []int
-	energy := 1e-30
-	for index, value := range matrix.Data {
-		if getParity(index/matrix.Stride) != getParity(index%matrix.Stride) {
-			mixed, energy = append(mixed, index), energy+float64(value)*float64(value)
-		}
-	}
-	// Eigenvalue shrinkage recovers a low-rank signal far weaker than the noise, so it counts more.
-	const signalBoost = 30
-	signal := signalBoost * max(0, energy/(float64(len(mixed))*sigma*sigma)-1)
-	factor := min(signal, 1)
-	for _, index := range mixed {
-		matrix.Data[index] *= float32(factor)
-	}
-	return factor
 }
 
 // computeWarpJitter returns the deviation of independent noise in each warp parameter. It stands
@@ -105,7 +80,7 @@ func (s subspace) computeWarpJitter() []float32 {
 	return jitter
 }
 
-var warpJitterFactor = 0.6 //tune
+const warpJitterFactor = 0.5
 
 // computeLoadings returns the change in pose and appearance for each standard normal latent.
 func (s subspace) computeLoadings() (loadings []float32) {

@@ -26,10 +26,10 @@ const (
 )
 
 // Each release has one clipping norm, so these weights divide its precision among the features.
-var ( //tune
-	warpWeight        = 2.0
-	contrastWeight    = 4.0
-	frequencyExponent = 0.25
+const (
+	warpWeight        = 2
+	contrastWeight    = 4.5
+	frequencyExponent = 0.35
 )
 
 // coefficient describes one appearance feature.
@@ -80,9 +80,9 @@ func (w *workspace) encodeAppearance(features, appearance []float32) {
 
 func getPoseWeight(index int) float32 {
 	if index == contrastIndex {
-		return float32(contrastWeight)
+		return contrastWeight
 	}
-	return float32(warpWeight)
+	return warpWeight
 }
 
 // decodeFeatures returns the pose and appearance of a prefix of the features; the rest are zero.
@@ -103,7 +103,7 @@ func decodeFeatures(features []float32) []float32 {
 }
 
 // sharpening is the strength of the filter that offsets the blur of two bilinear resamplings.
-var sharpening = 0.4 //tune
+const sharpening = 0.4
 
 // decodeSharpened is decodeFeatures for the parameters from which images are sampled.
 func decodeSharpened(features []float32) []float32 {
@@ -113,18 +113,6 @@ func decodeSharpened(features []float32) []float32 {
 		features[poseSize+index] *= float32(1 + sharpening*(computeLoss(coefficient.row)+computeLoss(coefficient.column)))
 	}
 	return decodeFeatures(features)
-}
-
-// getParity returns 1 if a left-right mirror negates a feature, and 0 if it keeps it.
-func getParity(index int) int {
-	switch {
-	case index < imaging.WarpParameterCount:
-		return imaging.ComputeWarpParity(index)
-	case index == contrastIndex:
-		return 0
-	default:
-		return coefficients[index-poseSize].column % 2
-	}
 }
 
 // shrinkBands applies James-Stein shrinkage to the pose and to each frequency band of features,

@@ -27,22 +27,22 @@ const (
 )
 
 // Shares of one class's budget, after its count and radii. The covariances get the remainder.
-var ( //tune
+const (
 	classCountShare     = 0.01
 	roughMeanShare      = 0.02
 	classMeanShare      = 0.03
-	clusterShare        = 0.17
+	clusterShare        = 0.08
 	componentCountShare = 0.01
 	componentMeanShare  = 0.25
 	textureShare        = 0.04
 )
 
-var ( //tune
+const (
 	// signalPerComponent is the value of rows·√rho/RowBound that justifies one more component.
-	signalPerComponent = 250.0
-	rowsPerComponent   = 150.0
+	signalPerComponent = 250
+	rowsPerComponent   = 150
 	// dimensionFactor scales the number of DCT coefficients that the covariances cover.
-	dimensionFactor = 36.0
+	dimensionFactor = 36
 	// The clipping norms of means and of texture statistics, in radii.
 	meanClipFactor    = 1.05
 	textureClipFactor = 0.8

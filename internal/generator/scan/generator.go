@@ -25,6 +25,7 @@ type Generator struct {
 }
 
 // component is one Gaussian. Mean, and each row of Loadings, is a pose and then an appearance.
+// WarpJitter holds standard deviations; Spectrum and Amplitudes describe the texture.
 type component struct {
 	Label      byte      `cbor:"label"`
 	Weight     float64   `cbor:"weight"`

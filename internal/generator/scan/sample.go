@@ -22,15 +22,15 @@ const (
 	minLogContrast, maxLogContrast = -3.92, 0.38
 )
 
-var ( //tune
+const (
 	// blackLevel is the appearance below which a pixel is background.
 	blackLevel = 0.1
 	// Real images are mostly plain and sometimes unusual, so each image draws its own scales. They
 	// are bounded, because poisoned rows could hide from the screen in a heavy tail.
 	minLatentScale  = 0.4
-	maxLatentScale  = 2.2
+	maxLatentScale  = 1.3
 	minTextureScale = 0.15
-	maxTextureScale = 2.8
+	maxTextureScale = 2.4
 )
 
 // Sample returns rowCount synthetic rows. Equal seeds give equal batches on one kind of processor.
@@ -79,13 +79,15 @@ func (r *renderer) drawNormals(values []float32) {
 	}
 }
 
+func (r *renderer) drawUniform(low, high float64) float64 { return low + (high-low)*r.random.Float64() }
+
 // drawLatent draws a vector of uniform direction and bounded length, times scale.
 func (r *renderer) drawLatent(latent []float32, scale float64) {
 	r.drawNormals(latent)
 	// The extra degrees of freedom keep a latent of low rank spread out, instead of on a thin shell.
 	const extraDegrees = 4
 	squaredNorm := float64(linalg.Dot(latent, latent))
-	linalg.Scale(latent, float32(scale*math.Sqrt(float64(len(latent)+extraDegrees)/(squaredNorm+extraDegrees))))
+	linalg.Scale(latent, float32(scale*math.Sqrt((float64(len(latent))+extraDegrees)/(squaredNorm+extraDegrees))))
 }
 
 // drawChunk returns the poses and smooth appearances of rowCount images.
@@ -94,8 +96,7 @@ func (r *renderer) drawChunk(c *component, rowCount int) linalg.Matrix {
 	r.latents = slices.Grow(r.latents[:0], rowCount*rank)
 	latents, jitter := linalg.WrapMatrix(r.latents, rowCount, rank), r.values[:imaging.WarpParameterCount]
 	for index := range rowCount {
-		uniform := r.random.Float64()
-		scale := minLatentScale + (maxLatentScale-minLatentScale)*uniform*uniform
+		scale := r.drawUniform(minLatentScale, maxLatentScale)
 		r.drawLatent(latents.Row(index), scale)
 		r.drawLatent(jitter, scale)
 		linalg.MultiplyElements(jitter, c.WarpJitter)
@@ -126,10 +127,10 @@ func (r *renderer) renderChunk(c *component, pixels []byte, rows []int) {
 
 func (r *renderer) addTexture(appearance []float32, c *component) {
 	noise := r.values[:]
-	scale := float32((minTextureScale + (maxTextureScale-minTextureScale)*r.random.Float64()) / math.Sqrt2)
+	scale := float32(r.drawUniform(minTextureScale, maxTextureScale) / math.Sqrt2)
 	copy(noise, r.noisePool[r.random.IntN(noisePoolSize):])
 	linalg.Combine(noise, scale, r.noisePool[r.random.IntN(noisePoolSize):], scale)
 	linalg.MultiplyElements(noise, c.Spectrum)
 	r.dct.Invert(noise, noise, imaging.Side)
-	imaging.AddTexture(appearance, c.Amplitudes, noise, textureGateSlope, float32(blackLevel))
+	imaging.AddTexture(appearance, c.Amplitudes, noise, textureGateSlope, blackLevel)
 }

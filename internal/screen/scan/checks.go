@@ -15,17 +15,17 @@ import (
 func ListInspectionChecks() []check.Check {
 	return []check.Check{
 		{
-			Name: "outlying_images", Floor: 14, Factor: 1.5,
+			Name: "outlying_images", Floor: 18, Factor: 1.5,
 			Advice: "Some images are far from all others of their class. Publish unedited generator output. " +
 				"If it is unedited, remove corrupt images and other modalities from the input and train again.",
 		},
 		{
-			Name: "mislabeled_images", Floor: 3, Factor: 1.5,
+			Name: "mislabeled_images", Floor: 0.35, Factor: 1.5,
 			Advice: "Some images fit another class far better than their own. Publish unedited generator output. " +
 				"If it is unedited, correct the input's labels and train again.",
 		},
 		{
-			Name: "mislabeled_share", Floor: 0.05, Factor: 2,
+			Name: "mislabeled_share", Floor: 0.02, Factor: 2,
 			Advice: "A large share of one class looks like another class. Correct the input's labels and train again.",
 		},
 		{
@@ -34,7 +34,7 @@ func ListInspectionChecks() []check.Check {
 				"and train again.",
 		},
 		{
-			Name: "recurring_outliers", Floor: 30, Factor: 2.5, IsWindow: true,
+			Name: "recurring_outliers", Floor: 2.5, IsWindow: true,
 			Advice: "Most recent batches of this generator contain an image far from all others of its class. " +
 				"Train a new generator and publish its output unedited.",
 		},
@@ -55,12 +55,12 @@ func ListReferenceChecks() []check.Check {
 				"and markers from the input and train again.",
 		},
 		{
-			Name: "swapped_classes", Floor: 1.2,
+			Name: "swapped_classes", Floor: 0.9,
 			Advice: "Two classes differ in the opposite way from those at other hospitals. Check the mapping of label " +
 				"values and train again.",
 		},
 		{
-			Name: "label_disagreement", Floor: 0.25, Factor: 2,
+			Name: "label_disagreement", Floor: 0.1, Factor: 2,
 			Advice: "Classifiers fitted at other hospitals disagree with too many labels. Check that the input's labels " +
 				"belong to its images, and train again with more patients or a larger epsilon.",
 		},

@@ -15,38 +15,45 @@ const (
 	quantileSampleSize = 200
 )
 
-// measureMislabeledShare returns the largest share of a class that lies far outside it, and beyond
-// the median of another class, on the linear discriminant of the two. Built on quantiles, it keeps
-// working when flipped rows are too many to be outliers.
-func measureMislabeledShare(classes []*classSummary) float64 {
+// computeDiscriminantScores returns, for the rows of each class, the log-likelihood of every class
+// under the batch's own linear discriminant, up to a constant for each row.
+func computeDiscriminantScores(classes []*classSummary) []linalg.Matrix {
 	precision := linalg.InvertCovariance(computePooledCovariance(classes), discriminantRidge)
-	directions := linalg.NewMatrix(len(classes), featureCount)
+	directions, biases := linalg.NewMatrix(len(classes), featureCount), make([]float32, len(classes))
 	for index, class := range classes {
 		copy(directions.Row(index), multiplyVector(class.mean, precision))
+		biases[index] = -linalg.Dot(directions.Row(index), class.mean) / 2
 	}
 	directions = directions.Transpose()
 	scores := make([]linalg.Matrix, len(classes))
-	medians, spreads := linalg.NewMatrix(len(classes), len(classes)), linalg.NewMatrix(len(classes), len(classes))
 	for own, class := range classes {
-		scores[own] = linalg.NewMatrix(len(class.rows), len(classes))
-		linalg.Multiply(scores[own], class.residuals, directions)
 		meanScores := multiplyVector(class.mean, directions)
-		for row := range class.rows {
-			linalg.AddScaled(scores[own].Row(row), meanScores, 1)
-		}
-		for other := range classes {
+		linalg.AddScaled(meanScores, biases, 1)
+		scores[own] = linalg.WrapMatrix(slices.Repeat(meanScores, len(class.rows)), len(class.rows), len(classes))
+		linalg.AddProduct(scores[own], class.residuals, directions)
+	}
+	return scores
+}
+
+// measureMislabeledShare returns the largest share of a class that lies far outside it, and beyond
+// the median of another class, on the linear discriminant of the two. Built on quantiles, it keeps
+// working when flipped rows are too many to be outliers.
+func measureMislabeledShare(scores []linalg.Matrix) float64 {
+	classCount := len(scores)
+	medians, spreads := linalg.NewMatrix(classCount, classCount), linalg.NewMatrix(classCount, classCount)
+	for own := range classCount {
+		for other := range classCount {
 			medians.Row(own)[other], spreads.Row(own)[other] = summarizeMargins(scores[own], own, other)
 		}
 	}
-
-	largestShare, limits := 0.0, make([]float32, len(classes))
-	for own, class := range classes {
-		for other := range classes {
+	largestShare, limits := 0.0, make([]float32, classCount)
+	for own := range classCount {
+		for other := range classCount {
 			limits[other] = max(medians.Row(own)[other]+foreignSpreadCount*spreads.Row(own)[other], -medians.Row(other)[own])
 		}
 		// The subtracted rows keep chance from dominating the share of a small class.
 		foreignCount := countRowsPastLimits(scores[own], own, limits) - 10
-		largestShare = max(largestShare, float64(foreignCount)/float64(len(class.rows)))
+		largestShare = max(largestShare, float64(foreignCount)/float64(scores[own].RowCount))
 	}
 	return largestShare
 }

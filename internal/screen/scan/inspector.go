@@ -15,13 +15,15 @@ const (
 	// The window check fails when recurrenceCount of the last windowSize batches have an outlier.
 	windowSize      = 8
 	recurrenceCount = 4
+	// minTailScore stands for the tail of a batch that is too small to show its own.
+	minTailScore = 6
 )
 
 // Inspector runs the checks that need no private data on the successive batches of one generator.
 // It is safe for concurrent use.
 type Inspector struct {
 	mutex sync.Mutex
-	// worstOutliers holds the largest outlier score of each recent batch, oldest first.
+	// worstOutliers holds the largest relative outlier score of each recent batch, oldest first.
 	worstOutliers []float64
 }
 
@@ -33,13 +35,20 @@ func (i *Inspector) Inspect(b *batch.Batch) check.Statistics {
 	classes, release := summarizeClasses(b)
 	defer release()
 	classes = slices.DeleteFunc(classes, func(class *classSummary) bool { return len(class.rows) < minInspectedRows })
-	outlierScores, mislabelScores := scoreSuspects(classes)
+	discriminantScores := computeDiscriminantScores(classes)
+	cores := make([]classCore, len(classes))
+	for index, class := range classes {
+		cores[index] = fitClassCore(class, computeForeignMargins(discriminantScores[index], index))
+	}
+	outlierScores := listOutlierScores(cores)
+	tailScore := findLargest(outlierScores, outlierRank)
 	return boundStatistics(
-		findLargest(outlierScores, int(outlierRank)),
-		findLargest(mislabelScores, int(outlierRank)),
-		measureMislabeledShare(classes),
+		tailScore,
+		measureMislabeledImages(cores),
+		measureMislabeledShare(discriminantScores),
 		measureStampedPixels(b.Pixels(), classes),
-		i.updateWindow(findLargest(outlierScores, 1)),
+		// One calibration batch cannot calibrate a window, so this is relative to the batch's own tail.
+		i.updateWindow(findLargest(outlierScores, 1)/max(tailScore, minTailScore)),
 	)
 }
 
