@@ -20,7 +20,7 @@ func ListInspectionChecks() []check.Check {
 				"If it is unedited, remove corrupt images and other modalities from the input and train again.",
 		},
 		{
-			Name: "mislabeled_images", Floor: 0.35, Factor: 1.5,
+			Name: "mislabeled_images", Floor: 0.35, Factor: 1.4,
 			Advice: "Some images fit another class far better than their own. Publish unedited generator output. " +
 				"If it is unedited, correct the input's labels and train again.",
 		},
@@ -34,7 +34,7 @@ func ListInspectionChecks() []check.Check {
 				"and train again.",
 		},
 		{
-			Name: "recurring_outliers", Floor: 2.5, IsWindow: true,
+			Name: "recurring_outliers", Floor: 2, IsWindow: true,
 			Advice: "Most recent batches of this generator contain an image far from all others of its class. " +
 				"Train a new generator and publish its output unedited.",
 		},
@@ -55,7 +55,7 @@ func ListReferenceChecks() []check.Check {
 				"and markers from the input and train again.",
 		},
 		{
-			Name: "swapped_classes", Floor: 0.9,
+			Name: "swapped_classes", Floor: 1.05,
 			Advice: "Two classes differ in the opposite way from those at other hospitals. Check the mapping of label " +
 				"values and train again.",
 		},
