@@ -25,8 +25,8 @@ import (
 
 const (
 	nodeCount           = 3
-	siteCount           = 10
-	patientCount        = 200_000
+	siteCount           = 8
+	patientCount        = 50_000
 	testPatientCount    = 5_000
 	batchesPerSite      = 2
 	epsilonPerFit       = 1

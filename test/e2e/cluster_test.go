@@ -56,7 +56,7 @@ func TestFailedStartLeavesNoProcess(t *testing.T) {
 func TestDemoRejectsPoisonAndTrainsAUsefulModel(t *testing.T) {
 	result := decodeOutput[demo.Result](t, runCommand("cirrus", "demo", "--json"), 0)
 	require.Equal(t, protocol.StateRejected, result.PoisonedRelease.State)
-	require.Greater(t, result.AcceptedCount, 12)
+	require.Greater(t, result.AcceptedCount, 10)
 	require.Greater(t, result.Real.AUC, 0.8)
 	require.InDelta(t, result.Real.AUC, result.Synthetic.AUC, 0.06)
 }

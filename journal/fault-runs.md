@@ -1,0 +1,58 @@
+# Fault runs on real processes
+
+Every run of the fault workloads while the runner was built, in order, failures included. All ran on one
+32-core AMD EPYC virtual machine that other jobs kept overloaded; "load" is its load average at the end
+of the run. The times are therefore pessimistic, and are not performance figures. A blank time was not
+yet measured or does not apply.
+
+| Workload | Seed | Commit | Load | Violations | Honest accepted | Honest refused or unfinished | Poison accepted | Stall, ms | Outage, ms | Runner delay, ms | Full redundancy, s |
+|---|---|---|---|---|---|---|---|---|---|---|---|
+| `smoke` | 1 | 20302c7 | 63 | 0 | 30 / 30 | 0 |  | 47 |  |  |  |
+| `budget_race` | 8 | 20302c7 | 76 | 0 | 362 / 362 | 0 |  | 134 |  |  |  |
+| `every_fault` | 1 | 20302c7 | 74 | 0 | 56 / 56 | 0 | 0 / 9 | 676 |  |  | 1.8 |
+| `peak_failover` | 3 | 2f9d7b8 | 108 | 20 | 865 / 865 | 0 | 0 / 107 | 277 |  |  | 3.9 |
+| `disk_faults` | 4 | 2f9d7b8 | 86 | 0 | 1319 / 1319 | 0 |  | 266 |  |  | 4.9 |
+| `budget_race` | 1 | 252711a | 91 | 0 | 356 / 356 | 0 |  | 140 | 669 |  |  |
+| `peak_failover` | 1 | 252711a | 156 | 0 | 886 / 886 | 0 | 0 / 102 | 2,293 | 2,293 |  | 8.8 |
+| `budget_race` | 2 | 252711a | 120 | 0 | 370 / 370 | 0 |  | 193 | 683 |  |  |
+| `node_faults` | 1 | 4bdc1d1 | 185 | 23 | 752 / 752 | 0 | 0 / 27 | 2,564 | 2,882 |  | 19.5 |
+| `disk_faults` | 1 | 252711a | 146 | 0 | 1307 / 1308 | 0 |  | 465 | 5,587 |  | 7.1 |
+| `peak_failover` | 2 | 252711a | 157 | 0 | 866 / 866 | 0 | 0 / 97 | 1,176 | 1,192 |  | 3.6 |
+| `disk_faults` | 2 | 252711a | 94 | 0 | 1296 / 1296 | 0 |  | 274 | 5,910 |  | 6.6 |
+| `node_faults` | 2 | 85a65dc | 63 | 0 | 740 / 740 | 0 | 0 / 28 | 1,488 | 1,713 | 27 | 2.8 |
+| `budget_race` | 3 | 85a65dc | 132 | 0 | 352 / 352 | 0 |  | 172 | 726 | 35 |  |
+| `peak_failover` | 4 | 85a65dc | 159 | 0 | 865 / 866 | 0 | 0 / 101 | 812 | 1,239 | 696 | 6.8 |
+| `disk_faults` | 3 | 85a65dc | 139 | 0 | 1309 / 1310 | 0 |  | 6,017 | 6,038 | 1,523 | 11.2 |
+| `peak_failover` | 5 | 85a65dc | 136 | 0 | 671 / 671 | 0 | 0 / 100 | 688 | 1,220 | 175 | 3.6 |
+| `budget_race` | 4 | 85a65dc | 156 | 0 | 351 / 351 | 0 |  | 175 | 746 | 54 |  |
+| `peak_failover` | 3 | 85a65dc | 166 | 0 | 865 / 865 | 0 | 0 / 107 | 1,741 | 1,741 | 640 | 6.4 |
+| `disk_faults` | 5 | 85a65dc | 165 | 0 | 1342 / 1343 | 0 |  | 270 | 6,076 | 488 | 8.3 |
+| `node_faults` | 1 | 990b5a9 | 79 | 0 | 754 / 754 | 0 | 0 / 27 | 1,542 | 1,771 | 99 | 3.3 |
+| `peak_failover` | 1 | 85a65dc | 118 | 0 | 885 / 886 | 0 | 0 / 102 | 1,116 | 1,116 | 754 | 2.7 |
+| `budget_race` | 5 | 85a65dc | 118 | 0 | 358 / 358 | 0 |  | 127 | 773 | 43 |  |
+
+## Causes
+
+- **20 violations, first `peak_failover`:** the runner ran out of file descriptors; see
+  [fault-injection.md](fault-injection.md). The same seed is clean after the fix.
+- **23 violations, first `node_faults`:** two mistakes of the runner; see
+  [history-checker.md](history-checker.md). The same seed is clean after the fixes.
+- **3.1 to 5.1 s for an upload with two of five storage nodes silent** was a product bug, which
+  `node_faults` was written to look for: the other workloads only kill storage nodes, and a refused
+  connection fails at once. The client doubled its stall timeout from one node to the next. With a timeout
+  for each node (b2993ac) the worst upload takes 2.1 s, one second for each silent node, and the longest
+  gap between versions during those faults fell from 3.1 to 1.6 s on the same seed.
+- **Outages near 6 s, and the one stall of 6.0 s, in `disk_faults`** are its last fault, which keeps all
+  five coordinators down for 5 s. Service resumes 0.6 to 1.1 s after they restart.
+- **Stalls of 2.3 and 2.6 s** came at loads of 156 and 185, in seconds in which the runner's own 0.5 s
+  sampling loop took 1.5 and 6.3 s. CPU starvation is the likely cause, but is not proven. Other jobs shared
+  the runner's scheduling group; later runs gave it its own (`setsid`), and the same seeds then stalled for
+  1.1 and 1.5 s, on later commits. The report gained `runner_delay_ms` to make this visible.
+- **Five honest batches were rejected**, all by the `label_range` check, at most one in a run.
+- **A leader with a full disk** is replaced in 1.7 to 1.8 s, against 0.7 s for a paused or partitioned one.
+  This is still open.
+
+## Not covered
+
+`kill` keeps the page cache, so these runs do not test `fsync`. A site restored from an old disk does not
+retrain here, because all generators are trained before the clock starts; an end-to-end test covers that.
