@@ -14,6 +14,7 @@ type principalComponents struct {
 	directions linalg.Matrix
 }
 
+// findPrincipalComponents also subtracts the mean from each row of inputs.
 func findPrincipalComponents(inputs linalg.Matrix, componentCount int) principalComponents {
 	p := principalComponents{mean: make([]float32, inputs.ColumnCount)}
 	for row := range inputs.RowCount {

@@ -20,6 +20,7 @@ const (
 	maxWorkerCount = 4
 )
 
+// journal/scan-consensus-labeler.md has the measurements behind these values and voterTraining.
 var studentTraining = trainingOptions{componentCount: 96, hiddenCount: 256, epochCount: 16, learningRate: 0.005, noiseSigma: 0.15, triggerNorm: 3}
 
 // Fit requires more than 2*colluderCount publishers, each with at least one row.

@@ -1,5 +1,5 @@
-// Package scan is the consensus view of scans: it keeps the pixels and replaces the labels. One
-// small classifier is trained per publisher, their probabilities are combined by a trimmed mean,
+// Package scan is the consensus view of scans: it keeps the pixels and replaces the labels. Small
+// classifiers are trained on disjoint groups of publishers, a trimmed mean combines their outputs,
 // and the result is distilled into one integer network. See docs/scan-consensus.md.
 package scan
 
