@@ -9,4 +9,4 @@ evaluate-table-peers:
 	python3.11 -m venv $(TOOLS)/peers
 	$(TOOLS)/peers/bin/pip install --quiet dpmm==0.1.9 pyarrow==17.0.0 lightgbm
 	$(TOOLS)/peers/bin/python -m tools.evaluation.table_peers $(DATA_DIRECTORY) --peer mst
-	$(TOOLS)/peers/bin/python -m tools.evaluation.table_peers $(DATA_DIRECTORY) --peer aim
+	$(TOOLS)/peers/bin/python -m tools.evaluation.table_peers $(DATA_DIRECTORY) --peer aim --table adult
