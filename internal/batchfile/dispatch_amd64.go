@@ -7,20 +7,48 @@ import "golang.org/x/sys/cpu"
 // blockSize is the number of codes in one vector.
 const blockSize = 64
 
-// hasKernels also selects the BMI2 kernels, which are slow on some processors without AVX-512.
-var hasKernels = cpu.X86.HasAVX512BW && cpu.X86.HasAVX512VBMI2 && cpu.X86.HasBMI2
+// hasAVX512 also selects the BMI2 kernels, which are slow on some processors without AVX-512.
+var hasAVX512 = cpu.X86.HasAVX512BW && cpu.X86.HasAVX512VBMI2 && cpu.X86.HasBMI2
+
+var hasAVX2 = cpu.X86.HasAVX2 && cpu.X86.HasPOPCNT
+
+var compressShuffles, expandShuffles = buildShuffles()
+
+// buildShuffles returns, for each presence bitmap of one group, the PSHUFB controls that remove
+// and reinsert the missing codes. A control byte of 0x80 marks a missing code.
+func buildShuffles() (compress, expand *[256][groupSize]byte) {
+	compress, expand = new([256][groupSize]byte), new([256][groupSize]byte)
+	for bitmap := range 256 {
+		presentCount := byte(0)
+		for row := range byte(groupSize) {
+			if expand[bitmap][row] = 0x80; bitmap>>row&1 == 1 {
+				compress[bitmap][presentCount], expand[bitmap][row] = row, presentCount
+				presentCount++
+			}
+		}
+	}
+	return compress, expand
+}
 
 func removeMissing(presentCodes, bitmap, codes []byte, missingCode byte) (presentCount int) {
-	if blockCount := len(codes) / blockSize; hasKernels && blockCount > 0 {
-		presentCount = removeMissingAVX512(&presentCodes[0], &bitmap[0], &codes[0], blockCount, uint32(missingCode))
+	if blockCount := len(codes) / blockSize; hasAVX2 && blockCount > 0 {
+		if hasAVX512 {
+			presentCount = removeMissingAVX512(&presentCodes[0], &bitmap[0], &codes[0], blockCount, uint32(missingCode))
+		} else {
+			presentCount = removeMissingAVX2(&presentCodes[0], &bitmap[0], &codes[0], compressShuffles, blockCount, uint32(missingCode))
+		}
 		bitmap, codes = bitmap[blockCount*blockSize/groupSize:], codes[blockCount*blockSize:]
 	}
 	return presentCount + removeMissingPortable(presentCodes[presentCount:], bitmap, codes, missingCode)
 }
 
 func insertMissing(codes, bitmap, presentCodes []byte, missingCode byte) {
-	if blockCount := len(codes) / blockSize; hasKernels && blockCount > 0 {
-		presentCodes = presentCodes[insertMissingAVX512(&codes[0], &bitmap[0], &presentCodes[0], blockCount, uint32(missingCode)):]
+	if blockCount := len(codes) / blockSize; hasAVX2 && blockCount > 0 {
+		if hasAVX512 {
+			presentCodes = presentCodes[insertMissingAVX512(&codes[0], &bitmap[0], &presentCodes[0], blockCount, uint32(missingCode)):]
+		} else {
+			presentCodes = presentCodes[insertMissingAVX2(&codes[0], &bitmap[0], &presentCodes[0], expandShuffles, blockCount, uint32(missingCode)):]
+		}
 		bitmap, codes = bitmap[blockCount*blockSize/groupSize:], codes[blockCount*blockSize:]
 	}
 	insertMissingPortable(codes, bitmap, presentCodes, missingCode)
@@ -29,7 +57,7 @@ func insertMissing(codes, bitmap, presentCodes []byte, missingCode byte) {
 func makeCodeMask(bitWidth int) uint64 { return (1<<bitWidth - 1) * 0x0101010101010101 }
 
 func packGroups(packed, codes []byte, bitWidth int) {
-	if hasKernels {
+	if hasAVX512 {
 		packGroupsBMI2(&packed[0], &codes[0], len(codes)/groupSize, bitWidth, makeCodeMask(bitWidth))
 	} else {
 		packGroupsPortable(packed, codes, bitWidth)
@@ -37,7 +65,7 @@ func packGroups(packed, codes []byte, bitWidth int) {
 }
 
 func unpackGroups(codes, packed []byte, bitWidth int) {
-	if hasKernels {
+	if hasAVX512 {
 		unpackGroupsBMI2(&codes[0], &packed[0], len(codes)/groupSize, bitWidth, makeCodeMask(bitWidth))
 	} else {
 		unpackGroupsPortable(codes, packed, bitWidth)

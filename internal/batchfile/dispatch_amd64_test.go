@@ -9,19 +9,22 @@ import (
 )
 
 func TestKernelsMatchPortableCode(t *testing.T) {
-	if !hasKernels {
-		t.Skip("the processor lacks AVX-512 VBMI2")
+	if !hasAVX2 {
+		t.Skip("the processor lacks AVX2")
 	}
-	defer func() { hasKernels = true }()
+	supportsAVX512 := hasAVX512
+	defer func() { hasAVX2, hasAVX512 = true, supportsAVX512 }()
 	tableSchema := newWidthSchema()
 	for rowCount := 1; rowCount < 300; rowCount++ {
 		original, _ := newRandomBatch(tableSchema, rowCount, float64(rowCount%5)/4)
-		hasKernels = true
+		hasAVX2, hasAVX512 = false, false
 		file := Encode(original)
-		hasKernels = false
-		require.Equal(t, file, Encode(original))
-		decoded, err := Decode(tableSchema, file)
-		require.NoError(t, err)
-		require.Equal(t, original.Bytes(), decoded.Bytes())
+		for _, features := range [][2]bool{{false, false}, {true, false}, {true, supportsAVX512}} {
+			hasAVX2, hasAVX512 = features[0], features[1]
+			require.Equal(t, file, Encode(original))
+			decoded, err := Decode(tableSchema, file)
+			require.NoError(t, err)
+			require.Equal(t, original.Bytes(), decoded.Bytes())
+		}
 	}
 }

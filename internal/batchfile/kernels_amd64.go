@@ -11,6 +11,12 @@ func removeMissingAVX512(presentCodes *byte, bitmap *byte, codes *byte, blockCou
 func insertMissingAVX512(codes *byte, bitmap *byte, presentCodes *byte, blockCount int, missingCode uint32) int
 
 //go:noescape
+func removeMissingAVX2(presentCodes *byte, bitmap *byte, codes *byte, shuffles *[256][8]byte, blockCount int, missingCode uint32) int
+
+//go:noescape
+func insertMissingAVX2(codes *byte, bitmap *byte, presentCodes *byte, shuffles *[256][8]byte, blockCount int, missingCode uint32) int
+
+//go:noescape
 func packGroupsBMI2(packed *byte, codes *byte, groupCount int, bitWidth int, codeMask uint64)
 
 //go:noescape

@@ -60,6 +60,200 @@ loop:
 	VZEROUPPER
 	RET
 
+// func removeMissingAVX2(presentCodes *byte, bitmap *byte, codes *byte, shuffles *[256][8]byte, blockCount int, missingCode uint32) int
+// Requires: AVX, AVX2, POPCNT
+TEXT ·removeMissingAVX2(SB), NOSPLIT, $0-56
+	MOVQ         codes+16(FP), AX
+	MOVQ         bitmap+8(FP), CX
+	MOVQ         presentCodes+0(FP), DX
+	MOVQ         shuffles+24(FP), BX
+	MOVL         missingCode+40(FP), SI
+	VMOVD        SI, X0
+	VPBROADCASTB X0, X0
+	XORQ         SI, SI
+	MOVQ         blockCount+32(FP), DI
+
+loop:
+	VMOVQ     (AX), X1
+	VPCMPEQB  X0, X1, X2
+	VPMOVMSKB X2, R8
+	NOTL      R8
+	MOVBQZX   R8, R8
+	MOVB      R8, (CX)
+	VMOVQ     (BX)(R8*8), X2
+	VPSHUFB   X2, X1, X1
+	VMOVQ     X1, (DX)(SI*1)
+	POPCNTQ   R8, R8
+	ADDQ      R8, SI
+	VMOVQ     8(AX), X1
+	VPCMPEQB  X0, X1, X2
+	VPMOVMSKB X2, R8
+	NOTL      R8
+	MOVBQZX   R8, R8
+	MOVB      R8, 1(CX)
+	VMOVQ     (BX)(R8*8), X2
+	VPSHUFB   X2, X1, X1
+	VMOVQ     X1, (DX)(SI*1)
+	POPCNTQ   R8, R8
+	ADDQ      R8, SI
+	VMOVQ     16(AX), X1
+	VPCMPEQB  X0, X1, X2
+	VPMOVMSKB X2, R8
+	NOTL      R8
+	MOVBQZX   R8, R8
+	MOVB      R8, 2(CX)
+	VMOVQ     (BX)(R8*8), X2
+	VPSHUFB   X2, X1, X1
+	VMOVQ     X1, (DX)(SI*1)
+	POPCNTQ   R8, R8
+	ADDQ      R8, SI
+	VMOVQ     24(AX), X1
+	VPCMPEQB  X0, X1, X2
+	VPMOVMSKB X2, R8
+	NOTL      R8
+	MOVBQZX   R8, R8
+	MOVB      R8, 3(CX)
+	VMOVQ     (BX)(R8*8), X2
+	VPSHUFB   X2, X1, X1
+	VMOVQ     X1, (DX)(SI*1)
+	POPCNTQ   R8, R8
+	ADDQ      R8, SI
+	VMOVQ     32(AX), X1
+	VPCMPEQB  X0, X1, X2
+	VPMOVMSKB X2, R8
+	NOTL      R8
+	MOVBQZX   R8, R8
+	MOVB      R8, 4(CX)
+	VMOVQ     (BX)(R8*8), X2
+	VPSHUFB   X2, X1, X1
+	VMOVQ     X1, (DX)(SI*1)
+	POPCNTQ   R8, R8
+	ADDQ      R8, SI
+	VMOVQ     40(AX), X1
+	VPCMPEQB  X0, X1, X2
+	VPMOVMSKB X2, R8
+	NOTL      R8
+	MOVBQZX   R8, R8
+	MOVB      R8, 5(CX)
+	VMOVQ     (BX)(R8*8), X2
+	VPSHUFB   X2, X1, X1
+	VMOVQ     X1, (DX)(SI*1)
+	POPCNTQ   R8, R8
+	ADDQ      R8, SI
+	VMOVQ     48(AX), X1
+	VPCMPEQB  X0, X1, X2
+	VPMOVMSKB X2, R8
+	NOTL      R8
+	MOVBQZX   R8, R8
+	MOVB      R8, 6(CX)
+	VMOVQ     (BX)(R8*8), X2
+	VPSHUFB   X2, X1, X1
+	VMOVQ     X1, (DX)(SI*1)
+	POPCNTQ   R8, R8
+	ADDQ      R8, SI
+	VMOVQ     56(AX), X1
+	VPCMPEQB  X0, X1, X2
+	VPMOVMSKB X2, R8
+	NOTL      R8
+	MOVBQZX   R8, R8
+	MOVB      R8, 7(CX)
+	VMOVQ     (BX)(R8*8), X2
+	VPSHUFB   X2, X1, X1
+	VMOVQ     X1, (DX)(SI*1)
+	POPCNTQ   R8, R8
+	ADDQ      R8, SI
+	ADDQ      $0x40, AX
+	ADDQ      $0x08, CX
+	DECQ      DI
+	JNZ       loop
+	MOVQ      SI, ret+48(FP)
+	RET
+
+// func insertMissingAVX2(codes *byte, bitmap *byte, presentCodes *byte, shuffles *[256][8]byte, blockCount int, missingCode uint32) int
+// Requires: AVX, AVX2, POPCNT
+TEXT ·insertMissingAVX2(SB), NOSPLIT, $0-56
+	MOVQ         codes+0(FP), AX
+	MOVQ         bitmap+8(FP), CX
+	MOVQ         presentCodes+16(FP), DX
+	MOVQ         shuffles+24(FP), BX
+	MOVL         missingCode+40(FP), SI
+	VMOVD        SI, X0
+	VPBROADCASTB X0, X0
+	XORQ         SI, SI
+	MOVQ         blockCount+32(FP), DI
+
+loop:
+	MOVBQZX   (CX), R8
+	VMOVQ     (BX)(R8*8), X2
+	VMOVQ     (DX)(SI*1), X1
+	VPSHUFB   X2, X1, X1
+	VPBLENDVB X2, X0, X1, X1
+	VMOVQ     X1, (AX)
+	POPCNTQ   R8, R8
+	ADDQ      R8, SI
+	MOVBQZX   1(CX), R8
+	VMOVQ     (BX)(R8*8), X2
+	VMOVQ     (DX)(SI*1), X1
+	VPSHUFB   X2, X1, X1
+	VPBLENDVB X2, X0, X1, X1
+	VMOVQ     X1, 8(AX)
+	POPCNTQ   R8, R8
+	ADDQ      R8, SI
+	MOVBQZX   2(CX), R8
+	VMOVQ     (BX)(R8*8), X2
+	VMOVQ     (DX)(SI*1), X1
+	VPSHUFB   X2, X1, X1
+	VPBLENDVB X2, X0, X1, X1
+	VMOVQ     X1, 16(AX)
+	POPCNTQ   R8, R8
+	ADDQ      R8, SI
+	MOVBQZX   3(CX), R8
+	VMOVQ     (BX)(R8*8), X2
+	VMOVQ     (DX)(SI*1), X1
+	VPSHUFB   X2, X1, X1
+	VPBLENDVB X2, X0, X1, X1
+	VMOVQ     X1, 24(AX)
+	POPCNTQ   R8, R8
+	ADDQ      R8, SI
+	MOVBQZX   4(CX), R8
+	VMOVQ     (BX)(R8*8), X2
+	VMOVQ     (DX)(SI*1), X1
+	VPSHUFB   X2, X1, X1
+	VPBLENDVB X2, X0, X1, X1
+	VMOVQ     X1, 32(AX)
+	POPCNTQ   R8, R8
+	ADDQ      R8, SI
+	MOVBQZX   5(CX), R8
+	VMOVQ     (BX)(R8*8), X2
+	VMOVQ     (DX)(SI*1), X1
+	VPSHUFB   X2, X1, X1
+	VPBLENDVB X2, X0, X1, X1
+	VMOVQ     X1, 40(AX)
+	POPCNTQ   R8, R8
+	ADDQ      R8, SI
+	MOVBQZX   6(CX), R8
+	VMOVQ     (BX)(R8*8), X2
+	VMOVQ     (DX)(SI*1), X1
+	VPSHUFB   X2, X1, X1
+	VPBLENDVB X2, X0, X1, X1
+	VMOVQ     X1, 48(AX)
+	POPCNTQ   R8, R8
+	ADDQ      R8, SI
+	MOVBQZX   7(CX), R8
+	VMOVQ     (BX)(R8*8), X2
+	VMOVQ     (DX)(SI*1), X1
+	VPSHUFB   X2, X1, X1
+	VPBLENDVB X2, X0, X1, X1
+	VMOVQ     X1, 56(AX)
+	POPCNTQ   R8, R8
+	ADDQ      R8, SI
+	ADDQ      $0x40, AX
+	ADDQ      $0x08, CX
+	DECQ      DI
+	JNZ       loop
+	MOVQ      SI, ret+48(FP)
+	RET
+
 // func packGroupsBMI2(packed *byte, codes *byte, groupCount int, bitWidth int, codeMask uint64)
 // Requires: BMI2
 TEXT ·packGroupsBMI2(SB), NOSPLIT, $0-40

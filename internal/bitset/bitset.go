@@ -28,10 +28,18 @@ func Partition(sets []uint64, codes []byte, binOfCode *[256]byte) {
 }
 
 func partitionPortable(sets []uint64, codes []byte, binOfCode *[256]byte) {
-	clear(sets)
 	wordCount := len(codes) / WordSize
-	for row, code := range codes {
-		sets[int(binOfCode[code])*wordCount+row/WordSize] |= 1 << (row % WordSize)
+	// Each half of a word has its own accumulators, so that equal codes form two dependency chains.
+	var low, high [256]uint32
+	for word := range wordCount {
+		block := (*[WordSize]byte)(codes[word*WordSize:])
+		for row := range WordSize / 2 {
+			low[binOfCode[block[row]]] |= 1 << row
+			high[binOfCode[block[row+WordSize/2]]] |= 1 << row
+		}
+		for bin, index := byte(0), word; index < len(sets); bin, index = bin+1, index+wordCount {
+			sets[index], low[bin], high[bin] = uint64(high[bin])<<32|uint64(low[bin]), 0, 0
+		}
 	}
 }
 
@@ -46,12 +54,18 @@ func SumIntersections(sums, sets, mask, weights []uint64) {
 }
 
 func sumIntersectionsPortable(sums, sets, mask, weights []uint64) {
-	weights = weights[:len(mask)]
 	for index := range sums {
-		set, sum := sets[index*len(mask):][:len(mask)], uint64(0)
-		for word, maskBits := range mask {
-			sum += uint64(bits.OnesCount64(maskBits&set[word])) * weights[word]
-		}
-		sums[index] = sum
+		sums[index] = sumIntersection(sets[index*len(mask):], mask, weights)
 	}
+}
+
+func sumIntersection(set, mask, weights []uint64) (sum uint64) {
+	set, weights = set[:len(mask)], weights[:len(mask)]
+	for word := 0; word < len(mask)-3; word += 4 {
+		sum += uint64(bits.OnesCount64(mask[word]&set[word]))*weights[word] +
+			uint64(bits.OnesCount64(mask[word+1]&set[word+1]))*weights[word+1] +
+			uint64(bits.OnesCount64(mask[word+2]&set[word+2]))*weights[word+2] +
+			uint64(bits.OnesCount64(mask[word+3]&set[word+3]))*weights[word+3]
+	}
+	return sum
 }

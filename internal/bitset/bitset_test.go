@@ -12,8 +12,12 @@ func TestKernelsMatchRowByRowSums(t *testing.T) {
 	for range 200 {
 		wordCount, setCount := ComputeWordCount(random.IntN(3000)), 1+random.IntN(256)
 		var binOfCode [256]byte
+		meanRunLength, bin := 1<<random.IntN(8), byte(0)
 		for code := range binOfCode {
-			binOfCode[code] = byte(random.IntN(setCount))
+			if random.IntN(meanRunLength) == 0 {
+				bin = byte(random.IntN(setCount))
+			}
+			binOfCode[code] = bin
 		}
 		mask, weights := drawWords(random, wordCount), drawWords(random, wordCount)
 		for word := range weights {

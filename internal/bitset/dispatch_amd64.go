@@ -2,21 +2,48 @@
 
 package bitset
 
-import "golang.org/x/sys/cpu"
+import (
+	"encoding/binary"
 
-var hasAVX512 = cpu.X86.HasAVX512BW && cpu.X86.HasAVX512IFMA && cpu.X86.HasAVX512VBMI && cpu.X86.HasAVX512VPOPCNTDQ
+	"golang.org/x/sys/cpu"
+)
+
+var (
+	hasAVX512 = cpu.X86.HasAVX512BW && cpu.X86.HasAVX512IFMA && cpu.X86.HasAVX512VBMI && cpu.X86.HasAVX512VPOPCNTDQ
+	hasAVX2   = cpu.X86.HasAVX2
+)
 
 func partitionVector(sets []uint64, codes []byte, binOfCode *[256]byte) bool {
+	wordCount := len(codes) / WordSize
 	if hasAVX512 {
-		wordCount := len(codes) / WordSize
 		partitionAVX512(&sets[0], &codes[0], binOfCode, wordCount, len(sets)/wordCount)
+	} else if hasAVX2 {
+		steps := appendLookupSteps(make([][3]uint64, 0, 16), binOfCode)
+		partitionAVX2(&sets[0], &codes[0], &steps[0], len(steps), wordCount, len(sets)/wordCount)
 	}
-	return hasAVX512
+	return hasAVX512 || hasAVX2
+}
+
+// appendLookupSteps splits table into rows of 16 entries, the most that AVX2 can look up. A step
+// is a row's XOR with the previous row, and the row's index; a code's entry is the XOR of the steps
+// up to its row. Repeated rows need no step, so a range of codes takes at most five.
+func appendLookupSteps(steps [][3]uint64, table *[256]byte) [][3]uint64 {
+	var previousLow, previousHigh uint64
+	for row := range uint64(16) {
+		low, high := binary.LittleEndian.Uint64(table[16*row:]), binary.LittleEndian.Uint64(table[16*row+8:])
+		if row == 0 || low != previousLow || high != previousHigh {
+			steps = append(steps, [3]uint64{low ^ previousLow, high ^ previousHigh, row})
+		}
+		previousLow, previousHigh = low, high
+	}
+	return steps
 }
 
 func sumIntersectionsVector(sums, sets, mask, weights []uint64) bool {
 	if hasAVX512 {
 		sumIntersectionsAVX512(&sums[0], &sets[0], &mask[0], &weights[0], len(mask), len(sums))
+	} else if hasAVX2 {
+		sumIntersectionsAVX2(&sums[0], &sets[0], &mask[0], &weights[0], len(mask), len(sums))
 	}
-	return hasAVX512
+	return hasAVX512 || hasAVX2
 }

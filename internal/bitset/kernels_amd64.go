@@ -9,3 +9,9 @@ func partitionAVX512(sets *uint64, codes *byte, binOfCode *[256]byte, wordCount 
 
 //go:noescape
 func sumIntersectionsAVX512(sums *uint64, sets *uint64, mask *uint64, weights *uint64, wordCount int, setCount int)
+
+//go:noescape
+func partitionAVX2(sets *uint64, codes *byte, steps *[3]uint64, stepCount int, wordCount int, setCount int)
+
+//go:noescape
+func sumIntersectionsAVX2(sums *uint64, sets *uint64, mask *uint64, weights *uint64, wordCount int, setCount int)

@@ -113,18 +113,18 @@ TEXT ·sumIntersectionsAVX512(SB), NOSPLIT, $0-48
 start4:
 	CMPQ   DI, $0x04
 	JLT    end4
-	VPXORQ Z0, Z0, Z0
 	MOVQ   CX, R8
 	ADDQ   SI, CX
-	VPXORQ Z1, Z1, Z1
 	MOVQ   CX, R9
 	ADDQ   SI, CX
-	VPXORQ Z2, Z2, Z2
 	MOVQ   CX, R10
 	ADDQ   SI, CX
-	VPXORQ Z3, Z3, Z3
 	MOVQ   CX, R11
 	ADDQ   SI, CX
+	VPXORQ Z0, Z0, Z0
+	VPXORQ Z1, Z1, Z1
+	VPXORQ Z2, Z2, Z2
+	VPXORQ Z3, Z3, Z3
 	XORQ   R12, R12
 
 loop4:
@@ -181,9 +181,9 @@ end4:
 start1:
 	CMPQ   DI, $0x01
 	JLT    end1
-	VPXORQ Z7, Z7, Z7
 	MOVQ   CX, R8
 	ADDQ   SI, CX
+	VPXORQ Z7, Z7, Z7
 	XORQ   R9, R9
 
 loop1:
@@ -205,6 +205,420 @@ loop1:
 	ADDQ        $0x08, AX
 	SUBQ        $0x01, DI
 	JMP         start1
+
+end1:
+	VZEROUPPER
+	RET
+
+DATA nibbleMask<>+0(SB)/32, $"\x0f\x0f\x0f\x0f\x0f\x0f\x0f\x0f\x0f\x0f\x0f\x0f\x0f\x0f\x0f\x0f\x0f\x0f\x0f\x0f\x0f\x0f\x0f\x0f\x0f\x0f\x0f\x0f\x0f\x0f\x0f\x0f"
+GLOBL nibbleMask<>(SB), RODATA|NOPTR, $32
+
+// func partitionAVX2(sets *uint64, codes *byte, steps *[3]uint64, stepCount int, wordCount int, setCount int)
+// Requires: AVX, AVX2
+TEXT ·partitionAVX2(SB), NOSPLIT, $0-48
+	MOVQ sets+0(FP), AX
+	MOVQ codes+8(FP), CX
+	MOVQ wordCount+32(FP), DX
+	MOVQ wordCount+32(FP), BX
+
+block:
+	VMOVDQU (CX), Y0
+	VPSRLQ  $0x04, Y0, Y1
+	VPAND   nibbleMask<>+0(SB), Y0, Y0
+	VPAND   nibbleMask<>+0(SB), Y1, Y1
+	VPXOR   Y2, Y2, Y2
+	VMOVDQU 32(CX), Y3
+	VPSRLQ  $0x04, Y3, Y4
+	VPAND   nibbleMask<>+0(SB), Y3, Y3
+	VPAND   nibbleMask<>+0(SB), Y4, Y4
+	VPXOR   Y5, Y5, Y5
+	VMOVDQU 64(CX), Y6
+	VPSRLQ  $0x04, Y6, Y7
+	VPAND   nibbleMask<>+0(SB), Y6, Y6
+	VPAND   nibbleMask<>+0(SB), Y7, Y7
+	VPXOR   Y8, Y8, Y8
+	VMOVDQU 96(CX), Y9
+	VPSRLQ  $0x04, Y9, Y10
+	VPAND   nibbleMask<>+0(SB), Y9, Y9
+	VPAND   nibbleMask<>+0(SB), Y10, Y10
+	VPXOR   Y11, Y11, Y11
+	MOVQ    steps+16(FP), SI
+	MOVQ    stepCount+24(FP), DI
+
+step:
+	VBROADCASTI128 (SI), Y12
+	VPBROADCASTB   16(SI), Y13
+	VPCMPGTB       Y1, Y13, Y14
+	VPOR           Y0, Y14, Y14
+	VPSHUFB        Y14, Y12, Y14
+	VPXOR          Y14, Y2, Y2
+	VPCMPGTB       Y4, Y13, Y14
+	VPOR           Y3, Y14, Y14
+	VPSHUFB        Y14, Y12, Y14
+	VPXOR          Y14, Y5, Y5
+	VPCMPGTB       Y7, Y13, Y14
+	VPOR           Y6, Y14, Y14
+	VPSHUFB        Y14, Y12, Y14
+	VPXOR          Y14, Y8, Y8
+	VPCMPGTB       Y10, Y13, Y13
+	VPOR           Y9, Y13, Y13
+	VPSHUFB        Y13, Y12, Y13
+	VPXOR          Y13, Y11, Y11
+	ADDQ           $0x18, SI
+	DECQ           DI
+	JNZ            step
+	VPXOR          Y0, Y0, Y0
+	MOVQ           setCount+40(FP), DI
+	VPCMPEQB       Y0, Y0, Y1
+	MOVQ           AX, SI
+
+set:
+	VPCMPEQB  Y0, Y2, Y3
+	VPMOVMSKB Y3, R8
+	MOVL      R8, (SI)
+	VPCMPEQB  Y0, Y5, Y3
+	VPMOVMSKB Y3, R8
+	MOVL      R8, 4(SI)
+	VPCMPEQB  Y0, Y8, Y3
+	VPMOVMSKB Y3, R8
+	MOVL      R8, 8(SI)
+	VPCMPEQB  Y0, Y11, Y3
+	VPMOVMSKB Y3, R8
+	MOVL      R8, 12(SI)
+	LEAQ      (SI)(DX*8), SI
+	VPSUBB    Y1, Y0, Y0
+	DECQ      DI
+	JNZ       set
+	ADDQ      $0x00000080, CX
+	ADDQ      $0x00000010, AX
+	SUBQ      $0x00000002, BX
+	JGT       block
+	VZEROUPPER
+	RET
+
+DATA lowNibbleCounts<>+0(SB)/32, $"\x04\x05\x05\x06\x05\x06\x06\a\x05\x06\x06\a\x06\a\a\b\x04\x05\x05\x06\x05\x06\x06\a\x05\x06\x06\a\x06\a\a\b"
+GLOBL lowNibbleCounts<>(SB), RODATA|NOPTR, $32
+
+DATA highNibbleCounts<>+0(SB)/32, $"\x04\x03\x03\x02\x03\x02\x02\x01\x03\x02\x02\x01\x02\x01\x01\x00\x04\x03\x03\x02\x03\x02\x02\x01\x03\x02\x02\x01\x02\x01\x01\x00"
+GLOBL highNibbleCounts<>(SB), RODATA|NOPTR, $32
+
+// func sumIntersectionsAVX2(sums *uint64, sets *uint64, mask *uint64, weights *uint64, wordCount int, setCount int)
+// Requires: AVX, AVX2
+TEXT ·sumIntersectionsAVX2(SB), NOSPLIT, $0-48
+	MOVQ sums+0(FP), AX
+	MOVQ sets+8(FP), CX
+	MOVQ mask+16(FP), DX
+	MOVQ weights+24(FP), BX
+	MOVQ wordCount+32(FP), SI
+	MOVQ setCount+40(FP), DI
+	SHLQ $0x03, SI
+
+start4:
+	CMPQ    DI, $0x04
+	JLT     end4
+	MOVQ    CX, R8
+	ADDQ    SI, CX
+	MOVQ    CX, R9
+	ADDQ    SI, CX
+	MOVQ    CX, R10
+	ADDQ    SI, CX
+	MOVQ    CX, R11
+	ADDQ    SI, CX
+	VPXOR   Y0, Y0, Y0
+	VPXOR   Y1, Y1, Y1
+	VPXOR   Y2, Y2, Y2
+	VPXOR   Y3, Y3, Y3
+	VPXOR   Y4, Y4, Y4
+	VPXOR   Y5, Y5, Y5
+	VPXOR   Y6, Y6, Y6
+	VPXOR   Y7, Y7, Y7
+	VMOVDQU lowNibbleCounts<>+0(SB), Y8
+	VMOVDQU highNibbleCounts<>+0(SB), Y9
+	XORQ    R12, R12
+
+loop4:
+	VMOVDQU      (DX)(R12*1), Y10
+	VPSRLQ       $0x04, Y10, Y11
+	VPAND        nibbleMask<>+0(SB), Y10, Y10
+	VPAND        nibbleMask<>+0(SB), Y11, Y11
+	VMOVDQU      (BX)(R12*1), Y12
+	VPSRLQ       $0x20, Y12, Y13
+	VMOVDQU      (R8)(R12*1), Y14
+	VPSRLQ       $0x04, Y14, Y15
+	VPAND        Y10, Y14, Y14
+	VPAND        Y11, Y15, Y15
+	VPSHUFB      Y14, Y8, Y14
+	VPSHUFB      Y15, Y9, Y15
+	VPSADBW      Y14, Y15, Y14
+	VPMULUDQ     Y12, Y14, Y15
+	VPMULUDQ     Y13, Y14, Y14
+	VPADDQ       Y15, Y0, Y0
+	VPADDQ       Y14, Y1, Y1
+	VMOVDQU      (R9)(R12*1), Y14
+	VPSRLQ       $0x04, Y14, Y15
+	VPAND        Y10, Y14, Y14
+	VPAND        Y11, Y15, Y15
+	VPSHUFB      Y14, Y8, Y14
+	VPSHUFB      Y15, Y9, Y15
+	VPSADBW      Y14, Y15, Y14
+	VPMULUDQ     Y12, Y14, Y15
+	VPMULUDQ     Y13, Y14, Y14
+	VPADDQ       Y15, Y2, Y2
+	VPADDQ       Y14, Y3, Y3
+	VMOVDQU      (R10)(R12*1), Y14
+	VPSRLQ       $0x04, Y14, Y15
+	VPAND        Y10, Y14, Y14
+	VPAND        Y11, Y15, Y15
+	VPSHUFB      Y14, Y8, Y14
+	VPSHUFB      Y15, Y9, Y15
+	VPSADBW      Y14, Y15, Y14
+	VPMULUDQ     Y12, Y14, Y15
+	VPMULUDQ     Y13, Y14, Y14
+	VPADDQ       Y15, Y4, Y4
+	VPADDQ       Y14, Y5, Y5
+	VMOVDQU      (R11)(R12*1), Y14
+	VPSRLQ       $0x04, Y14, Y15
+	VPAND        Y10, Y14, Y14
+	VPAND        Y11, Y15, Y15
+	VPSHUFB      Y14, Y8, Y14
+	VPSHUFB      Y15, Y9, Y15
+	VPSADBW      Y14, Y15, Y14
+	VPMULUDQ     Y12, Y14, Y10
+	VPMULUDQ     Y13, Y14, Y14
+	VPADDQ       Y10, Y6, Y6
+	VPADDQ       Y14, Y7, Y7
+	ADDQ         $0x20, R12
+	CMPQ         R12, SI
+	JLT          loop4
+	VPSLLQ       $0x20, Y1, Y1
+	VPADDQ       Y1, Y0, Y0
+	VEXTRACTI128 $0x01, Y0, X1
+	VPADDQ       X1, X0, X0
+	VPSRLDQ      $0x08, X0, X1
+	VPADDQ       X1, X0, X0
+	VMOVQ        X0, (AX)
+	VPSLLQ       $0x20, Y3, Y3
+	VPADDQ       Y3, Y2, Y2
+	VEXTRACTI128 $0x01, Y2, X3
+	VPADDQ       X3, X2, X2
+	VPSRLDQ      $0x08, X2, X3
+	VPADDQ       X3, X2, X2
+	VMOVQ        X2, 8(AX)
+	VPSLLQ       $0x20, Y5, Y5
+	VPADDQ       Y5, Y4, Y4
+	VEXTRACTI128 $0x01, Y4, X5
+	VPADDQ       X5, X4, X4
+	VPSRLDQ      $0x08, X4, X5
+	VPADDQ       X5, X4, X4
+	VMOVQ        X4, 16(AX)
+	VPSLLQ       $0x20, Y7, Y7
+	VPADDQ       Y7, Y6, Y6
+	VEXTRACTI128 $0x01, Y6, X7
+	VPADDQ       X7, X6, X6
+	VPSRLDQ      $0x08, X6, X7
+	VPADDQ       X7, X6, X6
+	VMOVQ        X6, 24(AX)
+	ADDQ         $0x20, AX
+	SUBQ         $0x04, DI
+	JMP          start4
+
+end4:
+start3:
+	CMPQ    DI, $0x03
+	JLT     end3
+	MOVQ    CX, R8
+	ADDQ    SI, CX
+	MOVQ    CX, R9
+	ADDQ    SI, CX
+	MOVQ    CX, R10
+	ADDQ    SI, CX
+	VPXOR   Y0, Y0, Y0
+	VPXOR   Y1, Y1, Y1
+	VPXOR   Y2, Y2, Y2
+	VPXOR   Y3, Y3, Y3
+	VPXOR   Y4, Y4, Y4
+	VPXOR   Y5, Y5, Y5
+	VMOVDQU lowNibbleCounts<>+0(SB), Y6
+	VMOVDQU highNibbleCounts<>+0(SB), Y7
+	XORQ    R11, R11
+
+loop3:
+	VMOVDQU      (DX)(R11*1), Y8
+	VPSRLQ       $0x04, Y8, Y9
+	VPAND        nibbleMask<>+0(SB), Y8, Y8
+	VPAND        nibbleMask<>+0(SB), Y9, Y9
+	VMOVDQU      (BX)(R11*1), Y10
+	VPSRLQ       $0x20, Y10, Y11
+	VMOVDQU      (R8)(R11*1), Y12
+	VPSRLQ       $0x04, Y12, Y13
+	VPAND        Y8, Y12, Y12
+	VPAND        Y9, Y13, Y13
+	VPSHUFB      Y12, Y6, Y12
+	VPSHUFB      Y13, Y7, Y13
+	VPSADBW      Y12, Y13, Y12
+	VPMULUDQ     Y10, Y12, Y13
+	VPMULUDQ     Y11, Y12, Y12
+	VPADDQ       Y13, Y0, Y0
+	VPADDQ       Y12, Y1, Y1
+	VMOVDQU      (R9)(R11*1), Y12
+	VPSRLQ       $0x04, Y12, Y13
+	VPAND        Y8, Y12, Y12
+	VPAND        Y9, Y13, Y13
+	VPSHUFB      Y12, Y6, Y12
+	VPSHUFB      Y13, Y7, Y13
+	VPSADBW      Y12, Y13, Y12
+	VPMULUDQ     Y10, Y12, Y13
+	VPMULUDQ     Y11, Y12, Y12
+	VPADDQ       Y13, Y2, Y2
+	VPADDQ       Y12, Y3, Y3
+	VMOVDQU      (R10)(R11*1), Y12
+	VPSRLQ       $0x04, Y12, Y13
+	VPAND        Y8, Y12, Y12
+	VPAND        Y9, Y13, Y13
+	VPSHUFB      Y12, Y6, Y12
+	VPSHUFB      Y13, Y7, Y13
+	VPSADBW      Y12, Y13, Y12
+	VPMULUDQ     Y10, Y12, Y8
+	VPMULUDQ     Y11, Y12, Y12
+	VPADDQ       Y8, Y4, Y4
+	VPADDQ       Y12, Y5, Y5
+	ADDQ         $0x20, R11
+	CMPQ         R11, SI
+	JLT          loop3
+	VPSLLQ       $0x20, Y1, Y1
+	VPADDQ       Y1, Y0, Y0
+	VEXTRACTI128 $0x01, Y0, X1
+	VPADDQ       X1, X0, X0
+	VPSRLDQ      $0x08, X0, X1
+	VPADDQ       X1, X0, X0
+	VMOVQ        X0, (AX)
+	VPSLLQ       $0x20, Y3, Y3
+	VPADDQ       Y3, Y2, Y2
+	VEXTRACTI128 $0x01, Y2, X3
+	VPADDQ       X3, X2, X2
+	VPSRLDQ      $0x08, X2, X3
+	VPADDQ       X3, X2, X2
+	VMOVQ        X2, 8(AX)
+	VPSLLQ       $0x20, Y5, Y5
+	VPADDQ       Y5, Y4, Y4
+	VEXTRACTI128 $0x01, Y4, X5
+	VPADDQ       X5, X4, X4
+	VPSRLDQ      $0x08, X4, X5
+	VPADDQ       X5, X4, X4
+	VMOVQ        X4, 16(AX)
+	ADDQ         $0x18, AX
+	SUBQ         $0x03, DI
+	JMP          start3
+
+end3:
+start2:
+	CMPQ    DI, $0x02
+	JLT     end2
+	MOVQ    CX, R8
+	ADDQ    SI, CX
+	MOVQ    CX, R9
+	ADDQ    SI, CX
+	VPXOR   Y0, Y0, Y0
+	VPXOR   Y1, Y1, Y1
+	VPXOR   Y2, Y2, Y2
+	VPXOR   Y3, Y3, Y3
+	VMOVDQU lowNibbleCounts<>+0(SB), Y4
+	VMOVDQU highNibbleCounts<>+0(SB), Y5
+	XORQ    R10, R10
+
+loop2:
+	VMOVDQU      (DX)(R10*1), Y6
+	VPSRLQ       $0x04, Y6, Y7
+	VPAND        nibbleMask<>+0(SB), Y6, Y6
+	VPAND        nibbleMask<>+0(SB), Y7, Y7
+	VMOVDQU      (BX)(R10*1), Y8
+	VPSRLQ       $0x20, Y8, Y9
+	VMOVDQU      (R8)(R10*1), Y10
+	VPSRLQ       $0x04, Y10, Y11
+	VPAND        Y6, Y10, Y10
+	VPAND        Y7, Y11, Y11
+	VPSHUFB      Y10, Y4, Y10
+	VPSHUFB      Y11, Y5, Y11
+	VPSADBW      Y10, Y11, Y10
+	VPMULUDQ     Y8, Y10, Y11
+	VPMULUDQ     Y9, Y10, Y10
+	VPADDQ       Y11, Y0, Y0
+	VPADDQ       Y10, Y1, Y1
+	VMOVDQU      (R9)(R10*1), Y10
+	VPSRLQ       $0x04, Y10, Y11
+	VPAND        Y6, Y10, Y10
+	VPAND        Y7, Y11, Y11
+	VPSHUFB      Y10, Y4, Y10
+	VPSHUFB      Y11, Y5, Y11
+	VPSADBW      Y10, Y11, Y10
+	VPMULUDQ     Y8, Y10, Y6
+	VPMULUDQ     Y9, Y10, Y10
+	VPADDQ       Y6, Y2, Y2
+	VPADDQ       Y10, Y3, Y3
+	ADDQ         $0x20, R10
+	CMPQ         R10, SI
+	JLT          loop2
+	VPSLLQ       $0x20, Y1, Y1
+	VPADDQ       Y1, Y0, Y0
+	VEXTRACTI128 $0x01, Y0, X1
+	VPADDQ       X1, X0, X0
+	VPSRLDQ      $0x08, X0, X1
+	VPADDQ       X1, X0, X0
+	VMOVQ        X0, (AX)
+	VPSLLQ       $0x20, Y3, Y3
+	VPADDQ       Y3, Y2, Y2
+	VEXTRACTI128 $0x01, Y2, X3
+	VPADDQ       X3, X2, X2
+	VPSRLDQ      $0x08, X2, X3
+	VPADDQ       X3, X2, X2
+	VMOVQ        X2, 8(AX)
+	ADDQ         $0x10, AX
+	SUBQ         $0x02, DI
+	JMP          start2
+
+end2:
+start1:
+	CMPQ    DI, $0x01
+	JLT     end1
+	MOVQ    CX, R8
+	ADDQ    SI, CX
+	VPXOR   Y0, Y0, Y0
+	VPXOR   Y1, Y1, Y1
+	VMOVDQU lowNibbleCounts<>+0(SB), Y2
+	VMOVDQU highNibbleCounts<>+0(SB), Y3
+	XORQ    R9, R9
+
+loop1:
+	VMOVDQU      (DX)(R9*1), Y4
+	VPSRLQ       $0x04, Y4, Y5
+	VPAND        nibbleMask<>+0(SB), Y4, Y4
+	VPAND        nibbleMask<>+0(SB), Y5, Y5
+	VMOVDQU      (BX)(R9*1), Y6
+	VPSRLQ       $0x20, Y6, Y7
+	VMOVDQU      (R8)(R9*1), Y8
+	VPSRLQ       $0x04, Y8, Y9
+	VPAND        Y4, Y8, Y8
+	VPAND        Y5, Y9, Y9
+	VPSHUFB      Y8, Y2, Y8
+	VPSHUFB      Y9, Y3, Y9
+	VPSADBW      Y8, Y9, Y8
+	VPMULUDQ     Y6, Y8, Y4
+	VPMULUDQ     Y7, Y8, Y8
+	VPADDQ       Y4, Y0, Y0
+	VPADDQ       Y8, Y1, Y1
+	ADDQ         $0x20, R9
+	CMPQ         R9, SI
+	JLT          loop1
+	VPSLLQ       $0x20, Y1, Y1
+	VPADDQ       Y1, Y0, Y0
+	VEXTRACTI128 $0x01, Y0, X1
+	VPADDQ       X1, X0, X0
+	VPSRLDQ      $0x08, X0, X1
+	VPADDQ       X1, X0, X0
+	VMOVQ        X0, (AX)
+	ADDQ         $0x08, AX
+	SUBQ         $0x01, DI
+	JMP          start1
 
 end1:
 	VZEROUPPER

@@ -16,8 +16,10 @@ const (
 
 func main() {
 	ConstraintExpr("!purego")
-	generateRemoveMissing()
-	generateInsertMissing()
+	generateRemoveMissingAVX512()
+	generateInsertMissingAVX512()
+	generateRemoveMissingAVX2()
+	generateInsertMissingAVX2()
 	generatePackGroups()
 	generateUnpackGroups()
 	Generate()
@@ -57,7 +59,7 @@ func emitBlockLoop(body func(codes, bitmap, presentCodes Mem, missing reg.VecVir
 	RET()
 }
 
-func generateRemoveMissing() {
+func generateRemoveMissingAVX512() {
 	TEXT("removeMissingAVX512", NOSPLIT, "func(presentCodes, bitmap, codes *byte, blockCount int, missingCode uint32) int")
 	Pragma("noescape")
 	emitBlockLoop(func(codes, bitmap, presentCodes Mem, missing reg.VecVirtual, presenceBits reg.Register) {
@@ -73,7 +75,7 @@ func generateRemoveMissing() {
 	})
 }
 
-func generateInsertMissing() {
+func generateInsertMissingAVX512() {
 	TEXT("insertMissingAVX512", NOSPLIT, "func(codes, bitmap, presentCodes *byte, blockCount int, missingCode uint32) int")
 	Pragma("noescape")
 	emitBlockLoop(func(codes, bitmap, presentCodes Mem, missing reg.VecVirtual, presenceBits reg.Register) {

@@ -11,83 +11,38 @@ import (
 
 //go:generate go run . -out ../../../internal/bitset/kernels_amd64.s -stubs ../../../internal/bitset/kernels_amd64.go -pkg bitset
 
-const (
-	vectorSize     = 64
-	wordSize       = 8
-	blockWordCount = vectorSize / wordSize
-)
-
 func main() {
 	build.ConstraintExpr("!purego")
-	generatePartition()
-	generateSumIntersections()
+	generatePartitionAVX512()
+	generateSumIntersectionsAVX512()
+	nibbleMask := declareLaneTable("nibbleMask", func(uint8) int { return 0x0f })
+	generatePartitionAVX2(nibbleMask)
+	generateSumIntersectionsAVX2(nibbleMask)
 	build.Generate()
 }
 
 func loadParameter(name string) reg.Register { return build.Load(build.Param(name), build.GP64()) }
 
-// generatePartition translates 512 codes at a time, then writes one cache line of every set.
-func generatePartition() {
-	build.TEXT("partitionAVX512", build.NOSPLIT, "func(sets *uint64, codes *byte, binOfCode *[256]byte, wordCount, setCount int)")
-	build.Pragma("noescape")
-	sets, codes, table := loadParameter("sets"), loadParameter("codes"), loadParameter("binOfCode")
-	wordCount, setCount, remaining := loadParameter("wordCount"), loadParameter("setCount"), loadParameter("wordCount")
-	var quarters [4]reg.VecVirtual
-	for index := range quarters {
-		quarters[index] = build.ZMM()
-		build.VMOVDQU64(operand.Mem{Base: table, Disp: index * vectorSize}, quarters[index])
-	}
-
-	build.Label("block")
-	var bins [blockWordCount]reg.VecVirtual
-	for index := range bins {
-		upper, isUpper := build.ZMM(), build.K()
-		bins[index] = build.ZMM()
-		build.VMOVDQU64(operand.Mem{Base: codes, Disp: index * vectorSize}, upper)
-		build.VMOVDQA64(upper, bins[index])
-		build.VPMOVB2M(upper, isUpper)
-		build.VPERMI2B(quarters[1], quarters[0], bins[index])
-		build.VPERMI2B(quarters[3], quarters[2], upper)
-		build.VPBLENDMB(upper, bins[index], isUpper, bins[index])
-	}
-	bin, output, broadcast := build.GP64(), build.GP64(), build.ZMM()
-	build.XORQ(bin, bin)
-	build.MOVQ(sets, output)
-	build.Label("set")
-	build.VPBROADCASTB(bin.As32(), broadcast)
-	for index := range bins {
-		isEqual := build.K()
-		build.VPCMPEQB(broadcast, bins[index], isEqual)
-		build.KMOVQ(isEqual, operand.Mem{Base: output, Disp: index * wordSize})
-	}
-	build.LEAQ(operand.Mem{Base: output, Index: wordCount, Scale: wordSize}, output)
-	build.INCQ(bin)
-	build.CMPQ(bin, setCount)
-	build.JLT(operand.LabelRef("set"))
-
-	build.ADDQ(operand.U32(blockWordCount*vectorSize), codes)
-	build.ADDQ(operand.U32(vectorSize), sets)
-	build.SUBQ(operand.U32(blockWordCount), remaining)
-	build.JGT(operand.LabelRef("block"))
-	build.VZEROUPPER()
-	build.RET()
-}
-
-// generateSumIntersections handles four sets at a time, which share the loads of mask and weights.
-func generateSumIntersections() {
-	build.TEXT("sumIntersectionsAVX512", build.NOSPLIT, "func(sums, sets, mask, weights *uint64, wordCount, setCount int)")
+// emitSumFunction processes the sets in groups of the given widths, in decreasing order. sumGroup
+// writes to sums one total for each of pointers.
+func emitSumFunction(name string, widths []int, sumGroup func(sums reg.Register, pointers []reg.Register, mask, weights, setSize reg.Register)) {
+	build.TEXT(name, build.NOSPLIT, "func(sums, sets, mask, weights *uint64, wordCount, setCount int)")
 	build.Pragma("noescape")
 	sums, sets, mask, weights := loadParameter("sums"), loadParameter("sets"), loadParameter("mask"), loadParameter("weights")
 	setSize, remaining := loadParameter("wordCount"), loadParameter("setCount")
 	build.SHLQ(operand.U8(3), setSize)
-	for _, width := range []int{4, 1} {
+	for _, width := range widths {
 		start, end := fmt.Sprint("start", width), fmt.Sprint("end", width)
 		build.Label(start)
 		build.CMPQ(remaining, operand.U8(width))
 		build.JLT(operand.LabelRef(end))
-		for index, total := range emitWeightedCounts(width, sets, mask, weights, setSize) {
-			emitHorizontalSum(total, operand.Mem{Base: sums, Disp: index * wordSize})
+		pointers := make([]reg.Register, width)
+		for index := range pointers {
+			pointers[index] = build.GP64()
+			build.MOVQ(sets, pointers[index])
+			build.ADDQ(setSize, sets)
 		}
+		sumGroup(sums, pointers, mask, weights, setSize)
 		build.ADDQ(operand.U8(width*wordSize), sums)
 		build.SUBQ(operand.U8(width), remaining)
 		build.JMP(operand.LabelRef(start))
@@ -95,39 +50,4 @@ func generateSumIntersections() {
 	}
 	build.VZEROUPPER()
 	build.RET()
-}
-
-// emitWeightedCounts returns the lane totals of the next width sets, and advances sets past them.
-func emitWeightedCounts(width int, sets, mask, weights, setSize reg.Register) []reg.VecVirtual {
-	totals, pointers := make([]reg.VecVirtual, width), make([]reg.Register, width)
-	for index := range totals {
-		totals[index], pointers[index] = build.ZMM(), build.GP64()
-		build.VPXORQ(totals[index], totals[index], totals[index])
-		build.MOVQ(sets, pointers[index])
-		build.ADDQ(setSize, sets)
-	}
-	offset, maskVector, weightVector, loop := build.GP64(), build.ZMM(), build.ZMM(), fmt.Sprint("loop", width)
-	build.XORQ(offset, offset)
-	build.Label(loop)
-	build.VMOVDQU64(operand.Mem{Base: mask, Index: offset, Scale: 1}, maskVector)
-	build.VMOVDQU64(operand.Mem{Base: weights, Index: offset, Scale: 1}, weightVector)
-	for index, total := range totals {
-		counts := build.ZMM()
-		build.VPANDQ(operand.Mem{Base: pointers[index], Index: offset, Scale: 1}, maskVector, counts)
-		build.VPOPCNTQ(counts, counts)
-		build.VPMADD52LUQ(weightVector, counts, total)
-	}
-	build.ADDQ(operand.U8(vectorSize), offset)
-	build.CMPQ(offset, setSize)
-	build.JLT(operand.LabelRef(loop))
-	return totals
-}
-
-func emitHorizontalSum(total reg.VecVirtual, output operand.Mem) {
-	rotated := build.ZMM()
-	for _, laneCount := range []uint8{4, 2, 1} {
-		build.VALIGNQ(operand.U8(laneCount), total, total, rotated)
-		build.VPADDQ(rotated, total, total)
-	}
-	build.VMOVQ(total.AsX(), output)
 }

@@ -1,0 +1,160 @@
+package main
+
+import (
+	"fmt"
+	"math/bits"
+
+	"github.com/mmcloughlin/avo/build"
+	"github.com/mmcloughlin/avo/operand"
+	"github.com/mmcloughlin/avo/reg"
+)
+
+const (
+	laneSize       = 16
+	avx2VectorSize = 2 * laneSize
+	// partitionVectorCount vectors of codes need 12 of the 16 registers.
+	partitionVectorCount = 4
+)
+
+// declareLaneTable declares a vector whose two lanes hold getEntry(0) to getEntry(15).
+func declareLaneTable(name string, getEntry func(nibble uint8) int) operand.Mem {
+	entries := make([]byte, avx2VectorSize)
+	for index := range entries {
+		entries[index] = byte(getEntry(uint8(index % laneSize)))
+	}
+	return build.ConstData(name, operand.String(entries))
+}
+
+func newZeroVector() reg.VecVirtual {
+	vector := build.YMM()
+	build.VPXOR(vector, vector, vector)
+	return vector
+}
+
+func loadNibbles(source, nibbleMask operand.Mem) (low, high reg.VecVirtual) {
+	low, high = build.YMM(), build.YMM()
+	build.VMOVDQU(source, low)
+	build.VPSRLQ(operand.U8(4), low, high)
+	build.VPAND(nibbleMask, low, low)
+	build.VPAND(nibbleMask, high, high)
+	return low, high
+}
+
+// generatePartitionAVX2 translates 128 codes at a time, then writes two words of every set.
+func generatePartitionAVX2(nibbleMask operand.Mem) {
+	const codeCount = partitionVectorCount * avx2VectorSize
+	build.TEXT("partitionAVX2", build.NOSPLIT, "func(sets *uint64, codes *byte, steps *[3]uint64, stepCount, wordCount, setCount int)")
+	build.Pragma("noescape")
+	sets, codes := loadParameter("sets"), loadParameter("codes")
+	wordCount, remaining := loadParameter("wordCount"), loadParameter("wordCount")
+
+	build.Label("block")
+	bins := emitTranslation(codes, nibbleMask)
+	bin, minusOne, output, setCount := newZeroVector(), build.YMM(), build.GP64(), loadParameter("setCount")
+	build.VPCMPEQB(bin, bin, minusOne)
+	build.MOVQ(sets, output)
+	build.Label("set")
+	for index := range bins {
+		isEqual, rowBits := build.YMM(), build.GP32()
+		build.VPCMPEQB(bin, bins[index], isEqual)
+		build.VPMOVMSKB(isEqual, rowBits)
+		build.MOVL(rowBits, operand.Mem{Base: output, Disp: index * avx2VectorSize / 8})
+	}
+	build.LEAQ(operand.Mem{Base: output, Index: wordCount, Scale: wordSize}, output)
+	build.VPSUBB(minusOne, bin, bin)
+	build.DECQ(setCount)
+	build.JNZ(operand.LabelRef("set"))
+
+	build.ADDQ(operand.U32(codeCount), codes)
+	build.ADDQ(operand.U32(codeCount/8), sets)
+	build.SUBQ(operand.U32(codeCount/8/wordSize), remaining)
+	build.JGT(operand.LabelRef("block"))
+	build.VZEROUPPER()
+	build.RET()
+}
+
+// emitTranslation applies the steps that bitset.appendLookupSteps describes.
+func emitTranslation(codes reg.Register, nibbleMask operand.Mem) (bins [partitionVectorCount]reg.VecVirtual) {
+	var low, high [partitionVectorCount]reg.VecVirtual
+	for index := range bins {
+		low[index], high[index] = loadNibbles(operand.Mem{Base: codes, Disp: index * avx2VectorSize}, nibbleMask)
+		bins[index] = newZeroVector()
+	}
+	step, stepCount, differences, threshold := loadParameter("steps"), loadParameter("stepCount"), build.YMM(), build.YMM()
+	build.Label("step")
+	build.VBROADCASTI128(operand.Mem{Base: step}, differences)
+	build.VPBROADCASTB(operand.Mem{Base: step, Disp: laneSize}, threshold)
+	for index := range bins {
+		control := build.YMM()
+		build.VPCMPGTB(high[index], threshold, control)
+		build.VPOR(low[index], control, control)
+		build.VPSHUFB(control, differences, control)
+		build.VPXOR(control, bins[index], bins[index])
+	}
+	build.ADDQ(operand.U8(laneSize+wordSize), step)
+	build.DECQ(stepCount)
+	build.JNZ(operand.LabelRef("step"))
+	return bins
+}
+
+// generateSumIntersectionsAVX2 looks up 4 + count for each low nibble and 4 - count for each high
+// one, so that one sum of absolute differences yields each word's bit count.
+func generateSumIntersectionsAVX2(nibbleMask operand.Mem) {
+	lowTable := declareLaneTable("lowNibbleCounts", func(nibble uint8) int { return 4 + bits.OnesCount8(nibble) })
+	highTable := declareLaneTable("highNibbleCounts", func(nibble uint8) int { return 4 - bits.OnesCount8(nibble) })
+	emitSumFunction("sumIntersectionsAVX2", []int{4, 3, 2, 1}, func(sums reg.Register, pointers []reg.Register, mask, weights, setSize reg.Register) {
+		totals := make([]splitTotal, len(pointers))
+		for index := range totals {
+			totals[index] = splitTotal{newZeroVector(), newZeroVector()}
+		}
+		lowCounts, highCounts, offset, loop := build.YMM(), build.YMM(), build.GP64(), fmt.Sprint("loop", len(pointers))
+		build.VMOVDQU(lowTable, lowCounts)
+		build.VMOVDQU(highTable, highCounts)
+		build.XORQ(offset, offset)
+		build.Label(loop)
+		lowMask, highMask := loadNibbles(operand.Mem{Base: mask, Index: offset, Scale: 1}, nibbleMask)
+		lowWeights, highWeights := build.YMM(), build.YMM()
+		build.VMOVDQU(operand.Mem{Base: weights, Index: offset, Scale: 1}, lowWeights)
+		build.VPSRLQ(operand.U8(32), lowWeights, highWeights)
+		for index, total := range totals {
+			low, high := build.YMM(), build.YMM()
+			build.VMOVDQU(operand.Mem{Base: pointers[index], Index: offset, Scale: 1}, low)
+			build.VPSRLQ(operand.U8(4), low, high)
+			build.VPAND(lowMask, low, low)
+			build.VPAND(highMask, high, high)
+			build.VPSHUFB(low, lowCounts, low)
+			build.VPSHUFB(high, highCounts, high)
+			build.VPSADBW(low, high, low)
+			total.addProduct(low, lowWeights, highWeights)
+		}
+		build.ADDQ(operand.U8(avx2VectorSize), offset)
+		build.CMPQ(offset, setSize)
+		build.JLT(operand.LabelRef(loop))
+		for index, total := range totals {
+			total.storeSum(operand.Mem{Base: sums, Disp: index * wordSize})
+		}
+	})
+}
+
+// splitTotal accumulates the products with each half of the weights, because AVX2 multiplies only
+// 32-bit factors.
+type splitTotal struct{ low, high reg.VecVirtual }
+
+// addProduct overwrites counts.
+func (t splitTotal) addProduct(counts, lowWeights, highWeights reg.VecVirtual) {
+	product := build.YMM()
+	build.VPMULUDQ(lowWeights, counts, product)
+	build.VPMULUDQ(highWeights, counts, counts)
+	build.VPADDQ(product, t.low, t.low)
+	build.VPADDQ(counts, t.high, t.high)
+}
+
+func (t splitTotal) storeSum(output operand.Mem) {
+	build.VPSLLQ(operand.U8(32), t.high, t.high)
+	build.VPADDQ(t.high, t.low, t.low)
+	build.VEXTRACTI128(operand.U8(1), t.low, t.high.AsX())
+	build.VPADDQ(t.high.AsX(), t.low.AsX(), t.low.AsX())
+	build.VPSRLDQ(operand.U8(wordSize), t.low.AsX(), t.high.AsX())
+	build.VPADDQ(t.high.AsX(), t.low.AsX(), t.low.AsX())
+	build.VMOVQ(t.low.AsX(), output)
+}
