@@ -1,0 +1,39 @@
+# Failing over in under a second without spurious elections
+
+## Problem
+
+The stall after losing the leader must stay under 2 s, and should stay under 1 s. In the research,
+etcd took 1.0 to 1.6 s and NATS 4.2 to 5.8 s. A short timeout alone is no answer: on a shared disk one
+sync can outlast it.
+
+## Choices
+
+Followers suspect the leader after 440 ms. The library's randomized timer cannot be seeded, so the
+core has its own, and the simulation runs that one. Each row removes one change. The stalls are the
+median and the worst of 10 faults in `BenchmarkFailover`, one run each, on a machine with a load
+average of 60 to 120, so small differences are noise.
+
+| Change | Fault | Without | With |
+|---|---|---|---|
+| A closed stream from the leader starts a pre-vote at once | SIGKILL | 528 / 664 ms | 71 / 87 ms |
+| | SIGKILL, 80 ms round trip | 934 / 993 ms | 486 / 602 ms |
+| Followers campaign in a fixed order, 80 ms apart, instead of after a random 0 to 440 ms | SIGSTOP | 539 / 819 ms, one extra term | 483 / 490 ms |
+| | SIGSTOP, 80 ms round trip | 932 / 995 ms | 851 / 950 ms |
+| Another goroutine repeats heartbeats for up to 1 s while the Raft loop is blocked | Leader blocked for 800 ms, 10 times | 10 elections | 0 elections |
+| A stopping leader transfers its leadership | SIGTERM, against SIGKILL | 71 / 87 ms | 24 / 28 ms |
+
+The repeated heartbeats carry only a term, so they are as safe as delayed duplicates. Their cost is
+that a leader with a dead disk is replaced after about 1.5 s instead of 0.5 s.
+
+## Not built
+
+- **Asynchronous storage writes** would also keep heartbeats going. But recovery polls and copies would
+  then have to account for entries that are sent and not yet stored. The synchronous loop commits 473
+  commands a second for one client and 9,474 for 256 (worst of three runs), against a need of 3,000,
+  because everything queued during one sync shares the next.
+- **Lease reads** save a round trip and trust clocks, which the faults include.
+
+## Known limit
+
+A leader that can send but not receive steps down only at its quorum check, after 0.6 to 1.2 s. By
+arithmetic the stall is then up to 1.7 s. We have not measured it.
