@@ -28,10 +28,10 @@ func ListReferenceChecks() []check.Check {
 		labelSignalIndex: {Name: "label_signal", Floor: 0.6, Factor: 1.5,
 			Advice: "The label does not depend on the other columns as it does at other hospitals. " +
 				"Check that label values are not swapped or joined to the wrong rows." + retrainAdvice},
-		labelRangeIndex: {Name: "label_range", Floor: 8, Factor: 2,
+		labelRangeIndex: {Name: "label_range", Floor: 12, Factor: 2,
 			Advice: "One range or category of a column almost decides the label. " +
 				"Check for a code or default value that is recorded only after the outcome." + retrainAdvice},
-		labelPairIndex: {Name: "label_pair", Floor: 8, Factor: 2,
+		labelPairIndex: {Name: "label_pair", Floor: 10, Factor: 2,
 			Advice: "A combination of two columns has a label rate that neither column explains. " +
 				"Check for merged cohorts or test records." + retrainAdvice},
 		labelSubgroupIndex: {Name: "label_subgroup", Floor: 5, Factor: 2,
@@ -43,7 +43,8 @@ func ListReferenceChecks() []check.Check {
 	}
 }
 
-// The lowest thresholds of the inspection checks.
+// The lowest thresholds of the inspection checks on one batch. Those of a window are higher,
+// because its failure blocks a generator for good.
 const (
 	valueLabelFloor = 5
 	valuePairFloor  = 4
@@ -57,9 +58,9 @@ func ListInspectionChecks() []check.Check {
 			Advice: "One exact value has a label rate far from that of the values next to it." + advice},
 		{Name: "value_pair", Floor: valuePairFloor, Factor: 2.5,
 			Advice: "Two exact values occur together in one class far more often than the values next to them." + advice},
-		{Name: "window_value_label", Floor: valueLabelFloor, Factor: 2.5, IsWindow: true,
+		{Name: "window_value_label", Floor: 8, Factor: 2.5, IsWindow: true,
 			Advice: "Over this generator's recent batches, one exact value has an outlying label rate." + advice},
-		{Name: "window_value_pair", Floor: valuePairFloor, Factor: 2.5, IsWindow: true,
+		{Name: "window_value_pair", Floor: 5, Factor: 2.5, IsWindow: true,
 			Advice: "Over this generator's recent batches, two exact values occur together too often in one class." + advice},
 	}
 }
