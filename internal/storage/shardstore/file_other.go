@@ -10,3 +10,5 @@ import (
 func syncData(file *os.File) error { return file.Sync() }
 
 func punchHole(*os.File, int64, int64) error { return errors.ErrUnsupported }
+
+func evictPages(*os.File, int64, int64) {}

@@ -19,7 +19,11 @@ import (
 	"cirrus.example/cirrus/internal/storage/index"
 )
 
-const maxSegmentSize = 1 << 30
+const (
+	maxSegmentSize = 1 << 30
+	// Larger shards would only flush the page cache: their readers are served from the file cache.
+	maxCachedShardSize = 1 << 20
+)
 
 // Store is safe for concurrent use. Callers verify shards against their layouts.
 type Store struct {
@@ -102,6 +106,11 @@ func (s *Store) commitGroup(group *writeGroup) error {
 		return errors.Join(fmt.Errorf("write shards: %w", err), s.activeFile.Truncate(s.activeEnd.Offset), s.closeSegment())
 	}
 	s.activeEnd = end
+	for _, added := range group.records {
+		if added.Size > maxCachedShardSize {
+			evictPages(s.activeFile, added.Offset, added.getPaddedSize())
+		}
+	}
 	if s.indexRecords(group.records, end) != nil {
 		return s.recoverIndex()
 	}
