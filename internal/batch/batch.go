@@ -9,6 +9,7 @@ import (
 	"encoding/binary"
 	"fmt"
 
+	"cirrus.example/cirrus/internal/bufferpool"
 	"cirrus.example/cirrus/internal/digest"
 	"cirrus.example/cirrus/internal/schema"
 )
@@ -46,12 +47,16 @@ func ComputeSize(tableSchema *schema.Schema, rowCount int) int {
 
 // New returns a batch in which every code is zero.
 func New(tableSchema *schema.Schema, rowCount int) *Batch {
-	return NewInBuffer(tableSchema, rowCount, make([]byte, ComputeSize(tableSchema, rowCount)))
+	return newInBuffer(tableSchema, rowCount, make([]byte, ComputeSize(tableSchema, rowCount)))
 }
 
-// NewInBuffer returns a batch that aliases encoded, which must have ComputeSize bytes. The cells
-// keep the buffer's content, so the caller must overwrite every one.
-func NewInBuffer(tableSchema *schema.Schema, rowCount int, encoded []byte) *Batch {
+// NewPooled returns a batch with arbitrary cells, so the caller must overwrite every one. Its
+// Bytes may be passed to bufferpool.Put.
+func NewPooled(tableSchema *schema.Schema, rowCount int) *Batch {
+	return newInBuffer(tableSchema, rowCount, bufferpool.Get(ComputeSize(tableSchema, rowCount)))
+}
+
+func newInBuffer(tableSchema *schema.Schema, rowCount int, encoded []byte) *Batch {
 	schemaDigest := tableSchema.Digest()
 	copy(encoded, signature)
 	binary.LittleEndian.PutUint32(encoded[len(signature):], uint32(rowCount))

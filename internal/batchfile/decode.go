@@ -12,7 +12,6 @@ import (
 	"github.com/parquet-go/parquet-go/format"
 
 	"cirrus.example/cirrus/internal/batch"
-	"cirrus.example/cirrus/internal/bufferpool"
 	"cirrus.example/cirrus/internal/schema"
 )
 
@@ -27,7 +26,7 @@ func Decode(tableSchema *schema.Schema, file []byte) (*batch.Batch, error) {
 		return nil, fmt.Errorf("decode a batch file of table %q: %w", tableSchema.Name, err)
 	}
 	rowCount := int(rowGroup.NumRows)
-	decoded := batch.NewInBuffer(tableSchema, rowCount, bufferpool.Get(batch.ComputeSize(tableSchema, rowCount)))
+	decoded := batch.NewPooled(tableSchema, rowCount)
 	presentCodes := make([]byte, decoded.RowCount+codePadding)
 	for index, cells := range decoded.Columns {
 		column := &tableSchema.Columns[index]

@@ -10,19 +10,28 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"time"
 )
 
 const (
 	minPooledSize  = 4 << 10
 	maxPooledBytes = 192 << 20
 	maxPooledCount = 256
+	// A buffer is dropped after one to two idleTimeout without use.
+	idleTimeout = 30 * time.Second
 )
+
+type freeBuffer struct {
+	content    []byte
+	returnTime time.Time
+}
 
 var (
 	mutex sync.Mutex
 	// freeBuffers is ordered by the time of return, oldest first.
-	freeBuffers [][]byte
-	freeBytes   int
+	freeBuffers       []freeBuffer
+	freeBytes         int
+	isExpiryScheduled bool
 )
 
 // roundSize rounds up by at most a sixteenth, so that buffers of similar sizes are interchangeable.
@@ -42,8 +51,8 @@ func Get(size int) []byte {
 func removeFree(size int) []byte {
 	mutex.Lock()
 	defer mutex.Unlock()
-	for index, buffer := range slices.Backward(freeBuffers) {
-		if size <= cap(buffer) && cap(buffer) <= size+size/4 {
+	for index, free := range slices.Backward(freeBuffers) {
+		if buffer := free.content; size <= cap(buffer) && cap(buffer) <= size+size/4 {
 			freeBuffers, freeBytes = slices.Delete(freeBuffers, index, index+1), freeBytes-cap(buffer)
 			return buffer
 		}
@@ -58,10 +67,24 @@ func Put(buffer []byte) {
 	}
 	mutex.Lock()
 	defer mutex.Unlock()
-	freeBuffers, freeBytes = append(freeBuffers, buffer), freeBytes+cap(buffer)
-	for freeBytes > maxPooledBytes || len(freeBuffers) > maxPooledCount {
-		freeBytes -= cap(freeBuffers[0])
+	freeBuffers, freeBytes = append(freeBuffers, freeBuffer{buffer, time.Now()}), freeBytes+cap(buffer)
+	dropExcess()
+}
+
+// dropExcess requires mutex, and runs again later while any buffer remains.
+func dropExcess() {
+	for freeBytes > maxPooledBytes || len(freeBuffers) > maxPooledCount || freeBytes > 0 && time.Since(freeBuffers[0].returnTime) >= idleTimeout {
+		freeBytes -= cap(freeBuffers[0].content)
 		freeBuffers = slices.Delete(freeBuffers, 0, 1)
+	}
+	if freeBytes > 0 && !isExpiryScheduled {
+		isExpiryScheduled = true
+		time.AfterFunc(idleTimeout, func() {
+			mutex.Lock()
+			defer mutex.Unlock()
+			isExpiryScheduled = false
+			dropExcess()
+		})
 	}
 }
 

@@ -2,6 +2,7 @@ package bufferpool
 
 import (
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 )
@@ -23,4 +24,13 @@ func TestPoolIsBounded(t *testing.T) {
 		Put(make([]byte, minPooledSize))
 	}
 	require.Equal(t, maxPooledCount*minPooledSize, freeBytes)
+}
+
+func TestIdleBuffersAreDropped(t *testing.T) {
+	Put(make([]byte, 1<<20))
+	for index := range freeBuffers {
+		freeBuffers[index].returnTime = time.Now().Add(-idleTimeout)
+	}
+	Put(make([]byte, minPooledSize))
+	require.Equal(t, minPooledSize, freeBytes)
 }

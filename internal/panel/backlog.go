@@ -14,13 +14,13 @@ const (
 	// A publisher is refused while staleReleaseLimit of its releases are older than staleAge.
 	staleReleaseLimit = 4
 	staleAge          = 4 * time.Second
-	// maxSiteBacklog and maxBacklog bound bursts. Beyond maxBacklog, each site still gets
-	// reservedBacklog releases.
-	maxSiteBacklog  = 256
-	maxBacklog      = 4096
-	reservedBacklog = 4
+	// A publisher may have as many pending releases as the exchange has unused capacity, and always
+	// reservedBacklog. Busy sites thus converge on equal shares, and validators' queues stay short.
+	capacityPerValidator = 3
+	minCapacity          = 180
+	reservedBacklog      = 4
 
-	backlogRetryInterval = time.Second
+	backlogRetryInterval = 500 * time.Millisecond
 )
 
 func (s *Scheduler) addToBacklog(p *openPanel) {
@@ -37,7 +37,8 @@ func (s *Scheduler) removeFromBacklog(p *openPanel) {
 func (s *Scheduler) CheckAdmission(site string, now time.Time) error {
 	backlog := s.backlogs[site]
 	isStale := len(backlog) >= staleReleaseLimit && now.Sub(backlog[staleReleaseLimit-1].openTime) > staleAge
-	if isStale || len(backlog) >= maxSiteBacklog || (len(s.panels) >= maxBacklog && len(backlog) >= reservedBacklog) {
+	unusedCapacity := max(minCapacity, capacityPerValidator*len(s.validators)) - len(s.panels)
+	if isStale || len(backlog) >= max(reservedBacklog, unusedCapacity) {
 		return protocol.NewOverloadError(backlogRetryInterval, "%s has %d releases waiting for validators", site, len(backlog))
 	}
 	return nil

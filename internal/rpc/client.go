@@ -84,6 +84,10 @@ func (c *Client) Send(ctx context.Context, method, address, path string, header 
 	if header != nil {
 		request.Header = header
 	}
+	if section, isSection := body.(*io.SectionReader); isSection {
+		request.ContentLength = section.Size()
+		request.GetBody = func() (io.ReadCloser, error) { return io.NopCloser(io.NewSectionReader(section.Outer())), nil }
+	}
 	response, err := c.transport.RoundTrip(request)
 	if err != nil {
 		return nil, classifyTransportError(address, err)

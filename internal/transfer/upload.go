@@ -1,8 +1,8 @@
 package transfer
 
 import (
-	"bytes"
 	"context"
+	"io"
 	"net/http"
 	"net/http/httptrace"
 	"time"
@@ -18,17 +18,19 @@ const (
 	minUploadRate = 256 << 10
 )
 
-// UploadBatch sends content until a storage node acknowledges or refuses it.
+// UploadBatch sends content until a storage node acknowledges or refuses it. It does not retain content.
 func (n *Nodes) UploadBatch(ctx context.Context, manifest protocol.Signed[protocol.Manifest], content []byte) (protocol.Release, error) {
 	// With Expect, a refusal costs no bandwidth and a paused node is noticed before the transfer.
 	header := http.Header{protocol.ManifestHeader: {rpc.EncodeHeader(manifest)}, "Expect": {"100-continue"}}
 	transferTimeout := acknowledgementTimeout + time.Duration(len(content)/minUploadRate)*time.Second
+	body := &revocableContent{content: content}
+	defer body.revokeAccess()
 	route := routing{key: manifest.Statement.ContentDigest}
 	return runWithFailover(ctx, n, route, func(ctx context.Context, current *attempt) (release protocol.Release, err error) {
 		ctx = httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{
 			Got100Continue: func() { current.stallTimer.Reset(transferTimeout) },
 		})
-		response, err := current.client.Send(ctx, http.MethodPost, current.address, protocol.UploadRoute.Path, header, bytes.NewReader(content))
+		response, err := current.client.Send(ctx, http.MethodPost, current.address, protocol.UploadRoute.Path, header, io.NewSectionReader(body, 0, int64(len(content))))
 		if err == nil {
 			err = rpc.ReadResponse(response, &release)
 		}

@@ -35,7 +35,7 @@ const (
 
 // Sample returns rowCount synthetic rows. Equal seeds give equal batches on one kind of processor.
 func (g *Generator) Sample(seed [32]byte, rowCount int) *batch.Batch {
-	output, random := batch.New(g.schema, rowCount), rand.New(rand.NewChaCha8(seed))
+	output, random := batch.NewPooled(g.schema, rowCount), rand.New(rand.NewChaCha8(seed))
 	labels, pixels := output.Labels(), output.Pixels()
 	componentRows, totalWeight := make([][]int, len(g.components)), g.cumulativeWeights[len(g.components)-1]
 	for row := range rowCount {

@@ -41,7 +41,7 @@ func newGenerator(tableSchema *schema.Schema, m *model) *Generator {
 
 // Sample draws rowCount independent rows. Equal arguments give equal rows on every processor.
 func (g *Generator) Sample(seed [32]byte, rowCount int) *batch.Batch {
-	rows := batch.New(g.schema, rowCount)
+	rows := batch.NewPooled(g.schema, rowCount)
 	g.stored.Network.Sample(seed, g.stored.Outputs, rows.Columns)
 	return rows
 }

@@ -5,12 +5,10 @@ import (
 	"context"
 	"crypto/hmac"
 	"crypto/sha256"
-	"sync/atomic"
 	"time"
 
-	"golang.org/x/sync/semaphore"
-
 	"cirrus.example/cirrus/internal/batch"
+	"cirrus.example/cirrus/internal/bufferpool"
 	"cirrus.example/cirrus/internal/digest"
 	"cirrus.example/cirrus/internal/generator"
 	"cirrus.example/cirrus/internal/protocol"
@@ -21,8 +19,6 @@ import (
 const (
 	// publishTimeout bounds the time from a request to its acknowledgement.
 	publishTimeout = 2 * time.Minute
-	// maxPublishCount bounds the requests that are queued or in progress.
-	maxPublishCount = 256
 	// maxRetryAfter is the longest refusal that is retried here; a longer one goes to the caller.
 	maxRetryAfter = 2 * time.Second
 	// memoryLimit bounds the batches that are being published, and those being scored, in bytes.
@@ -44,10 +40,9 @@ type PublishRequest struct {
 // publisher stores no batch between attempts: the rows follow from the generator and the release
 // ID, and the exchange's ledger decides which attempt counts. See journal/publish-without-spool.md.
 type publisher struct {
-	exchange     *exchange.Client
-	generators   *modelCache[generator.Generator]
-	memory       *semaphore.Weighted
-	publishCount atomic.Int64
+	exchange   *exchange.Client
+	generators *modelCache[generator.Generator]
+	queue      *publishQueue
 }
 
 func sampleBatch(source *chargedModel[generator.Generator], releaseID string, rowCount int) *batch.Batch {
@@ -66,24 +61,22 @@ func (p *publisher) publishBatch(ctx context.Context, request PublishRequest, is
 	if err := protocol.ValidateIdentifier("release_id", request.ReleaseID); err != nil {
 		return release, err
 	}
-	defer p.publishCount.Add(-1)
-	if p.publishCount.Add(1) > maxPublishCount {
-		return release, protocol.NewOverloadError(time.Second, "this site already has %d publishes in progress", maxPublishCount)
-	}
 	source, err := p.generators.getModel(request.Table, request.GeneratorID)
 	if err != nil {
 		return release, err
 	}
 	ctx, cancel := context.WithTimeout(ctx, publishTimeout)
 	defer cancel()
-	weight := int64(max(minBatchWeight, batch.ComputeSize(source.schema, request.RowCount)))
-	if p.memory.Acquire(ctx, weight) != nil {
-		return release, protocol.NewOverloadError(time.Second, "release %q timed out in this site's queue", request.ReleaseID)
+	finishPublish, err := p.queue.admitPublish(ctx, batch.ComputeSize(source.schema, request.RowCount))
+	if err != nil {
+		return release, err
 	}
-	defer p.memory.Release(weight)
+	defer finishPublish()
 
 	manifest := protocol.Manifest{ReleaseID: request.ReleaseID, GeneratorID: source.ID, IsCalibration: isCalibration}
-	release, err = p.uploadBatch(ctx, manifest, sampleBatch(source, request.ReleaseID, request.RowCount))
+	rows := sampleBatch(source, request.ReleaseID, request.RowCount)
+	defer bufferpool.Put(rows.Bytes())
+	release, err = p.uploadBatch(ctx, manifest, rows)
 	if protocol.GetCode(err) == protocol.CodeConflict {
 		// A retry after retraining or an upgrade samples other rows, but is the same request.
 		first, lookupError := p.exchange.GetRelease(ctx, request.ReleaseID)
@@ -107,7 +100,11 @@ func (p *publisher) uploadBatch(ctx context.Context, manifest protocol.Manifest,
 			return release, err
 		}
 		retryAfter := time.Duration(protocol.ConvertError(err).RetryAfterMs) * time.Millisecond
-		if retryAfter > maxRetryAfter || rpc.Sleep(ctx, retryAfter) != nil {
+		if retryAfter > maxRetryAfter {
+			return release, err
+		}
+		p.queue.recordRefusal(time.Now())
+		if rpc.Sleep(ctx, retryAfter) != nil {
 			return release, err
 		}
 	}

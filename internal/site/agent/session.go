@@ -38,14 +38,13 @@ func startSession(ctx context.Context, site *state.Site, options Options) (*sess
 	s.publisher = &publisher{
 		exchange:   client,
 		generators: newModelCache(s.ctx, s.charges, state.KindGenerator, generator.Load),
-		memory:     semaphore.NewWeighted(memoryLimit),
+		queue:      newPublishQueue(),
 	}
 	s.validator = &validator{
 		exchange:        client,
 		references:      newModelCache(s.ctx, s.charges, state.KindReference, screen.LoadReference),
 		memory:          semaphore.NewWeighted(memoryLimit),
 		cores:           semaphore.NewWeighted(int64(max(1, options.ValidatorCoreCount))),
-		buffers:         sync.Pool{New: func() any { return new([]byte) }},
 		activeSequences: map[uint64]struct{}{},
 		referenceIDs:    map[string]digest.Digest{},
 	}

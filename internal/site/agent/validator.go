@@ -33,8 +33,6 @@ type validator struct {
 	references *modelCache[screen.Reference]
 	memory     *semaphore.Weighted
 	cores      *semaphore.Weighted
-	// buffers holds *[]byte download buffers.
-	buffers sync.Pool
 
 	mutex           sync.Mutex
 	activeSequences map[uint64]struct{}
@@ -113,17 +111,17 @@ func (v *validator) measureAssignment(ctx context.Context, assignment protocol.A
 		return nil, err
 	}
 	defer v.memory.Release(weight)
-	file := v.buffers.Get().(*[]byte)
-	defer v.buffers.Put(file)
-	if *file, err = v.exchange.DownloadAssignment(ctx, assignment, *file); err != nil {
+	file, err := v.exchange.DownloadAssignment(ctx, assignment, bufferpool.Get(int(min(assignment.FileSize, weight))))
+	if err != nil {
 		return nil, err
 	}
+	defer bufferpool.Put(file)
 
 	if err := v.cores.Acquire(ctx, 1); err != nil {
 		return nil, err
 	}
 	defer v.cores.Release(1)
-	rows, err := batchfile.Decode(reference.schema, *file)
+	rows, err := batchfile.Decode(reference.schema, file)
 	if err != nil {
 		return nil, fmt.Errorf("decode file %s: %w", assignment.FileDigest, err)
 	}

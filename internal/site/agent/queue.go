@@ -1,0 +1,55 @@
+package agent
+
+import (
+	"context"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/semaphore"
+
+	"cirrus.example/cirrus/internal/protocol"
+)
+
+const (
+	// maxPublishCount bounds the requests that are queued or in progress.
+	maxPublishCount = 256
+	// overloadMemoryLimit replaces memoryLimit in a sustained overload, and nothing queues for it.
+	overloadMemoryLimit = memoryLimit / 2
+	queueRetryAfter     = time.Second
+)
+
+// publishQueue admits publishes before they are sampled, so that a refusal costs nothing.
+type publishQueue struct {
+	overloadDetector
+	memory                     *semaphore.Weighted
+	publishCount, activeWeight atomic.Int64
+}
+
+func newPublishQueue() *publishQueue {
+	return &publishQueue{memory: semaphore.NewWeighted(memoryLimit)}
+}
+
+// admitPublish reserves memory for a batch of batchSize bytes until release is called.
+func (q *publishQueue) admitPublish(ctx context.Context, batchSize int) (release func(), err error) {
+	weight := int64(max(minBatchWeight, batchSize))
+	if q.publishCount.Add(1) > maxPublishCount {
+		err = protocol.NewOverloadError(queueRetryAfter, "this site already has %d publishes in progress", maxPublishCount)
+	} else if q.memory.Acquire(ctx, weight) != nil {
+		err = protocol.NewOverloadError(queueRetryAfter, "the publish timed out in this site's queue")
+	}
+	if err != nil {
+		q.publishCount.Add(-1)
+		return nil, err
+	}
+	release = func() {
+		q.publishCount.Add(-1)
+		q.activeWeight.Add(-weight)
+		q.memory.Release(weight)
+	}
+	// The memory of a refused request passes to the next, so the whole queue is refused at once.
+	if q.activeWeight.Add(weight) > overloadMemoryLimit && q.isSustained(time.Now()) {
+		release()
+		return nil, protocol.NewOverloadError(queueRetryAfter, "the exchange is overloaded, and this site publishes more than its share")
+	}
+	return release, nil
+}

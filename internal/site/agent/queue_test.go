@@ -1,0 +1,47 @@
+package agent
+
+import (
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"cirrus.example/cirrus/internal/protocol"
+)
+
+func TestQueueAbsorbsBurstsAndRefusesSustainedOverload(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const requestCount, slotCount = 100, memoryLimit / minBatchWeight
+		queue, admitted, refusals := newPublishQueue(), make(chan func(), requestCount), make(chan error, requestCount)
+		requestPublish := func() {
+			if release, err := queue.admitPublish(t.Context(), 1); err == nil {
+				admitted <- release
+			} else {
+				refusals <- err
+			}
+		}
+		finishPublish := func() {
+			(<-admitted)()
+			synctest.Wait()
+		}
+		for range requestCount {
+			go requestPublish()
+		}
+		time.Sleep(time.Minute)
+		queue.recordRefusal(time.Now())
+		finishPublish()
+		require.Len(t, admitted, slotCount)
+		require.Empty(t, refusals, "an outage followed by one refusal")
+
+		time.Sleep(burstDuration)
+		queue.recordRefusal(time.Now())
+		finishPublish()
+		require.Len(t, refusals, requestCount-slotCount-1)
+		require.Positive(t, protocol.ConvertError(<-refusals).RetryAfterMs)
+
+		time.Sleep(2 * overloadEndGap)
+		requestPublish()
+		require.Len(t, admitted, slotCount)
+	})
+}
