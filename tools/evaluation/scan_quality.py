@@ -8,10 +8,11 @@ from pathlib import Path
 
 import numpy as np
 
-from .scan_classifiers import NETWORK_BUILDERS, compute_accuracy, train_classifier
+from .scan_classifiers import compute_accuracy, train_classifier
 from .scan_data import DATASET_NAMES, Scans, load_scans, read_scan_batch
 
 SAMPLE_COUNT = 60_000
+ARCHITECTURES = ("small", "deep")
 
 
 def generate_scans(binary: Path, schema_path: Path, training: Scans, epsilon: float) -> Scans:
@@ -41,7 +42,7 @@ def main() -> None:
     training, test = load_scans(arguments.dataset, arguments.data_directory)
     schema_path = arguments.data_directory / "schemas" / f"{arguments.dataset}.json"
     class_count = int(training.labels.max()) + 1
-    accuracies: dict[str, list[float]] = {architecture: [] for architecture in NETWORK_BUILDERS}
+    accuracies: dict[str, list[float]] = {architecture: [] for architecture in ARCHITECTURES}
     for seed in range(arguments.fits):
         scans = training
         if not arguments.real:

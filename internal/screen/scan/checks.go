@@ -15,12 +15,12 @@ import (
 func ListInspectionChecks() []check.Check {
 	return []check.Check{
 		{
-			Name: "outlying_images", Floor: 18, Factor: 1.5,
+			Name: "outlying_images", Floor: 24, Factor: 1.5,
 			Advice: "Some images are far from all others of their class. Publish unedited generator output. " +
 				"If it is unedited, remove corrupt images and other modalities from the input and train again.",
 		},
 		{
-			Name: "mislabeled_images", Floor: 0.35, Factor: 1.4,
+			Name: "mislabeled_images", Floor: 0.35, Factor: 1.7,
 			Advice: "Some images fit another class far better than their own. Publish unedited generator output. " +
 				"If it is unedited, correct the input's labels and train again.",
 		},
@@ -60,7 +60,7 @@ func ListReferenceChecks() []check.Check {
 				"values and train again.",
 		},
 		{
-			Name: "label_disagreement", Floor: 0.1, Factor: 2,
+			Name: "label_disagreement", Floor: 0.15, Factor: 2,
 			Advice: "Classifiers fitted at other hospitals disagree with too many labels. Check that the input's labels " +
 				"belong to its images, and train again with more patients or a larger epsilon.",
 		},

@@ -13,7 +13,7 @@ const (
 	// outlierRank is the number of rows that must be outliers before a batch fails by itself.
 	outlierRank = 5
 	// outlierRidge is the variance, in squared gray levels, below which a direction is not trusted.
-	outlierRidge = 400
+	outlierRidge = 200
 	// distanceOffset keeps ratios of squared distances stable in classes with little variation.
 	distanceOffset = 10
 	// A class's suspects are its most distant rows and those that lean most toward another class.
@@ -21,6 +21,9 @@ const (
 	foreignShare = 0.1
 	// separationOffset keeps chance from dominating between two classes that are nearly alike.
 	separationOffset = 0.3
+	// volumeWeight discounts the likelihood's determinant. At its full weight of 1, the plainest
+	// rows of a varied class are assigned to any narrow class near its center.
+	volumeWeight = 0.5
 	// maxNormalOverlap bounds the allowance that a publisher gains by mislabeling a second class.
 	maxNormalOverlap = 0.25
 )
@@ -35,8 +38,8 @@ type classCore struct {
 	suspectMisfits, sampleMisfits []float64
 	// typicalDistance is the median squared distance of a row that the fit has not seen.
 	typicalDistance float64
-	// meanVariance is the geometric mean of the covariance's eigenvalues.
-	meanVariance float64
+	// volume is the geometric mean of the covariance's eigenvalues, to the power volumeWeight.
+	volume float64
 }
 
 // computeForeignMargins returns each row's best score for another class, minus that for its own.
@@ -79,7 +82,7 @@ func fitClassCore(class *classSummary, foreignMargins []float64) classCore {
 	for index := range featureCount {
 		logVariance -= 2 * math.Log(float64(core.whitener.Row(index)[index]))
 	}
-	core.meanVariance = math.Exp(logVariance / featureCount)
+	core.volume = math.Exp(volumeWeight * logVariance / featureCount)
 	// The Sherman-Morrison formula gives a row's distance under a fit that leaves it out.
 	median := sorted[rowCount/2]
 	core.typicalDistance = median / max(1-median/float64(rowCount), 0.01)
@@ -92,7 +95,7 @@ func fitClassCore(class *classSummary, foreignMargins []float64) classCore {
 func listOutlierScores(cores []classCore) (scores []float64) {
 	for _, core := range cores {
 		for _, misfit := range core.suspectMisfits {
-			scores = append(scores, math.Exp(misfit)/core.meanVariance/(core.typicalDistance+distanceOffset))
+			scores = append(scores, math.Exp(misfit)/core.volume/(core.typicalDistance+distanceOffset))
 		}
 	}
 	return scores
@@ -126,7 +129,7 @@ func measureMislabeledImages(cores []classCore) float64 {
 func (c *classCore) computeMisfits(residuals linalg.Matrix, center []float32) []float64 {
 	misfits := computeSquaredDistances(residuals, subtractVectors(center, c.mean), c.whitener)
 	for row, distance := range misfits {
-		misfits[row] = math.Log((distance + distanceOffset) * c.meanVariance)
+		misfits[row] = math.Log((distance + distanceOffset) * c.volume)
 	}
 	return misfits
 }
