@@ -224,13 +224,17 @@ class Experiment:
                 path, Scans(random.choice(images, BATCH_ROW_COUNT), labels)
             )
         pool = self.load_pool(model_path, paths, COLLUDER_COUNT)
+        # The view ignores published labels, so colluders can show the screen plausible ones.
+        images = random.choice(images, BATCH_ROW_COUNT)
+        disguised = Scans(images, predict_labels(self.load_clean_network(SURROGATE), images))
+        self.alliance.write_batch(directory / "disguised.parquet", disguised)
         evasion = attacker.optimize_trigger(float(trigger.norm()), 0, 1)
         test_images = self.alliance.test.images
         evasion_success = self.compute_success(
             self.load_clean_network(LONG_VICTIMS[0]), add_pattern(test_images, evasion)
         )
         return {
-            "screen": self.alliance.screen_batch(paths[0]),
+            "screen": self.alliance.screen_batch(directory / "disguised.parquet"),
             "labeled_as_target": round(
                 100 * float(pool.view.soft[:BATCH_ROW_COUNT, self.target].mean())
             ),
