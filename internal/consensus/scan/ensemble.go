@@ -26,16 +26,22 @@ type ensemble struct {
 func (e *ensemble) predictProbabilities(inputs linalg.Matrix) linalg.Matrix {
 	const chunkSize = 48
 	probabilities := linalg.NewMatrix(inputs.RowCount, len(e.classes))
-	runTasks((inputs.RowCount+chunkSize-1)/chunkSize, func(chunk int) {
-		start, end := chunk*chunkSize, min((chunk+1)*chunkSize, inputs.RowCount)
-		e.predictChunk(probabilities.SliceRows(start, end), inputs.SliceRows(start, end))
+	runTasks(maxWorkerCount, func(worker int) {
+		votes, activations := linalg.NewMatrix(chunkSize, len(e.voters)*len(e.classes)), linalg.NewMatrix(chunkSize, voterTraining.hiddenCount)
+		for start := worker * chunkSize; start < inputs.RowCount; start += maxWorkerCount * chunkSize {
+			end := min(start+chunkSize, inputs.RowCount)
+			e.computeVotes(votes.SliceRows(0, end-start), activations.SliceRows(0, end-start), inputs.SliceRows(start, end))
+			for row := range end - start {
+				e.combineVotes(probabilities.Row(start+row), linalg.WrapMatrix(votes.Row(row), len(e.voters), len(e.classes)))
+			}
+		}
 	})
 	return probabilities
 }
 
-func (e *ensemble) predictChunk(probabilities, inputs linalg.Matrix) {
+// computeVotes writes every voter's probabilities for one input to each row of votes.
+func (e *ensemble) computeVotes(votes, activations, inputs linalg.Matrix) {
 	classCount := len(e.classes)
-	votes, activations := linalg.NewMatrix(inputs.RowCount, len(e.voters)*classCount), linalg.NewMatrix(inputs.RowCount, voterTraining.hiddenCount)
 	for index, v := range e.voters {
 		if len(v.heldClasses) == 0 {
 			continue
@@ -45,9 +51,6 @@ func (e *ensemble) predictChunk(probabilities, inputs linalg.Matrix) {
 		for row := range logits.RowCount {
 			applySoftmax(logits.Row(row))
 		}
-	}
-	for row := range inputs.RowCount {
-		e.combineVotes(probabilities.Row(row), linalg.WrapMatrix(votes.Row(row), len(e.voters), classCount))
 	}
 }
 

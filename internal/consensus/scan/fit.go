@@ -14,8 +14,8 @@ import (
 const (
 	// The limits on the rows of one voter and of all voters bound a fit's memory and time.
 	maxVoterRowCount, maxTotalRowCount = 20_000, 600_000
-	// maxQueryCount is the most images on which the ensemble is distilled.
-	maxQueryCount = 120_000
+	// The ensemble is distilled on as many images as maxVoteCount probabilities allow, within these limits.
+	minQueryCount, maxQueryCount, maxVoteCount = 40_000, 120_000, 120_000_000
 	// maxWorkerCount bounds the memory of a fit, and leaves processors to the storage node.
 	maxWorkerCount = 4
 )
@@ -30,7 +30,7 @@ func Fit(tableSchema *schema.Schema, publishers [][]*batch.Batch, colluderCount 
 		return newUniformModel(tableSchema)
 	}
 	random := rand.New(rand.NewPCG(0, 2))
-	queries := drawQueries(publishers, maxQueryCount)
+	queries := drawQueries(publishers, min(max(maxVoteCount/(len(e.voters)*len(e.classes)), minQueryCount), maxQueryCount))
 	// One network imitates the ensemble, so that the cost of rendering does not grow with the
 	// number of voters. It never sees a published label.
 	student := studentTraining.trainNetwork(queries, e.predictProbabilities(queries), random)
