@@ -24,10 +24,10 @@ import (
 )
 
 // Nodes listen below the ephemeral port range, so that no outbound connection takes the port of
-// a node that is restarting.
+// a node that is restarting. Some virtual machine images start that range at 16,384.
 const (
 	minPort             = 10_000
-	maxPort             = 32_767
+	maxPort             = 16_383
 	maxPortAttemptCount = 10_000
 )
 
