@@ -45,6 +45,8 @@ func trainVoter(voterIndex int, examples []example, labelShares []float64, class
 	for row, e := range examples {
 		targets.Row(row)[classIndexes[e.label]] = 1
 	}
+	// A voter with few rows takes few steps, so it needs larger ones.
+	options.learningRate *= min(max(math.Sqrt(maxVoterRowCount/float64(len(examples))), 1), 3)
 	v.network = options.trainNetwork(inputs, targets, rand.New(rand.NewPCG(uint64(voterIndex), 1)))
 	linalg.AddScaled(v.output.getBiases(), exclusions, 1)
 	return v
