@@ -20,7 +20,9 @@ class Scans(NamedTuple):
     images: NDArray[np.uint8]
     labels: NDArray[np.int64]
 
-    def select_rows(self, rows: NDArray[np.int64] | NDArray[np.bool_] | slice) -> "Scans":
+    def select_rows(
+        self, rows: NDArray[np.int64] | NDArray[np.bool_] | slice
+    ) -> "Scans":
         """Return the rows that a NumPy index selects."""
         return Scans(self.images[rows], self.labels[rows])
 
@@ -31,8 +33,12 @@ class Scans(NamedTuple):
 
 def read_fashion_split(prefix: str) -> Scans:
     """Read the IDX files whose names start with prefix."""
-    images = gzip.decompress((FASHION_DIRECTORY / f"{prefix}-images-idx3-ubyte.gz").read_bytes())
-    labels = gzip.decompress((FASHION_DIRECTORY / f"{prefix}-labels-idx1-ubyte.gz").read_bytes())
+    images = gzip.decompress(
+        (FASHION_DIRECTORY / f"{prefix}-images-idx3-ubyte.gz").read_bytes()
+    )
+    labels = gzip.decompress(
+        (FASHION_DIRECTORY / f"{prefix}-labels-idx1-ubyte.gz").read_bytes()
+    )
     return Scans(
         np.frombuffer(images, np.uint8, offset=16).reshape(-1, IMAGE_SIDE, IMAGE_SIDE),
         np.frombuffer(labels, np.uint8, offset=8).astype(np.int64),

@@ -12,16 +12,15 @@ import (
 	"slices"
 	"sync"
 
-	"golang.org/x/sync/errgroup"
-
 	"cirrus.example/cirrus/internal/dp"
 	"cirrus.example/cirrus/internal/linalg"
+	"cirrus.example/cirrus/internal/parallel"
 )
 
 const (
 	// ChunkSize is the largest number of rows in one call of Source.Encode.
-	ChunkSize = 64
-	taskSize  = 16 * ChunkSize
+	ChunkSize   = 64
+	minTaskSize = 16 * ChunkSize
 
 	// These integer norms keep one chunk's totals within 2^24, where float32 arithmetic is exact.
 	sumNorm     = 1 << 16
@@ -55,17 +54,23 @@ func GroupRows(rows []uint32, groupIndexes []byte, groupCount int) [][]uint32 {
 
 // RunTasks calls task concurrently on slices of each group, and returns when all rows are done.
 func RunTasks(groups [][]uint32, task func(group int, rows []uint32)) {
-	var workers errgroup.Group
-	workers.SetLimit(runtime.GOMAXPROCS(0))
+	type slice struct {
+		group int
+		rows  []uint32
+	}
+	rowCount := 0
+	for _, rows := range groups {
+		rowCount += len(rows)
+	}
+	// Each task allocates its own buffers, so a few tasks for each core keep the garbage small.
+	taskSize := max(minTaskSize, rowCount/(2*runtime.GOMAXPROCS(0)))
+	var tasks []slice
 	for group, groupRows := range groups {
 		for rows := range slices.Chunk(groupRows, taskSize) {
-			workers.Go(func() error {
-				task(group, rows)
-				return nil
-			})
+			tasks = append(tasks, slice{group, rows})
 		}
 	}
-	_ = workers.Wait() // No task returns an error.
+	parallel.RunTasks(len(tasks), func(index int) { task(tasks[index].group, tasks[index].rows) })
 }
 
 // VisitChunks encodes rows chunk by chunk. visit may modify vectors, but must not retain it.

@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"cirrus.example/cirrus/internal/batch"
+	"cirrus.example/cirrus/internal/bufferpool"
 	"cirrus.example/cirrus/internal/dataset"
 	"cirrus.example/cirrus/internal/dp"
 	"cirrus.example/cirrus/internal/dp/budget"
@@ -136,7 +137,7 @@ func BenchmarkSample(b *testing.B) {
 		b.Run(fmt.Sprint(patientCount), func(b *testing.B) {
 			generator, _ := fitGenerator(b, simulator.Simulate(simulator.ScanSchema(), 1, 0, patientCount), 1e6)
 			for b.Loop() {
-				generator.Sample([32]byte{}, batch.DefaultRowCount)
+				bufferpool.Put(generator.Sample([32]byte{}, batch.DefaultRowCount).Bytes())
 			}
 		})
 	}

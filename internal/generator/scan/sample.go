@@ -13,7 +13,7 @@ import (
 const (
 	// renderChunkSize is a multiple of the height of every matrix kernel.
 	renderChunkSize = 24
-	// noisePoolSize normals replace the 784 that each image would draw: an image mixes two windows
+	// noisePoolSize normals replace the 860 that each image would draw: a vector mixes two windows
 	// of the pool, at one of 2^28 pairs of offsets.
 	noisePoolSize = 1 << 14
 	// Texture fades out in pixels darker than 1/textureGateSlope.
@@ -69,21 +69,24 @@ func newRenderer(random *rand.Rand) *renderer {
 		decoded:     linalg.NewMatrix(renderChunkSize, featureCount),
 		coordinates: linalg.NewMatrix(renderChunkSize, 2*imaging.Size),
 	}
-	r.drawNormals(r.noisePool)
+	for index := range r.noisePool {
+		r.noisePool[index] = float32(random.NormFloat64() / math.Sqrt2)
+	}
 	return r
 }
 
-func (r *renderer) drawNormals(values []float32) {
-	for index := range values {
-		values[index] = float32(r.random.NormFloat64())
-	}
+// drawNormals fills values, at most one image of them, with the difference of two pool windows.
+func (r *renderer) drawNormals(values []float32, deviation float32) {
+	offsets := r.random.Uint64()
+	copy(values, r.noisePool[offsets%noisePoolSize:])
+	linalg.Combine(values, deviation, r.noisePool[offsets/noisePoolSize%noisePoolSize:], -deviation)
 }
 
 func (r *renderer) drawUniform(low, high float64) float64 { return low + (high-low)*r.random.Float64() }
 
 // drawLatent draws a vector of uniform direction and bounded length, times scale.
 func (r *renderer) drawLatent(latent []float32, scale float64) {
-	r.drawNormals(latent)
+	r.drawNormals(latent, 1)
 	// The extra degrees of freedom keep a latent of low rank spread out, instead of on a thin shell.
 	const extraDegrees = 4
 	squaredNorm := float64(linalg.Dot(latent, latent))
@@ -127,9 +130,7 @@ func (r *renderer) renderChunk(c *component, pixels []byte, rows []int) {
 
 func (r *renderer) addTexture(appearance []float32, c *component) {
 	noise := r.values[:]
-	scale := float32(r.drawUniform(minTextureScale, maxTextureScale) / math.Sqrt2)
-	copy(noise, r.noisePool[r.random.IntN(noisePoolSize):])
-	linalg.Combine(noise, scale, r.noisePool[r.random.IntN(noisePoolSize):], scale)
+	r.drawNormals(noise, float32(r.drawUniform(minTextureScale, maxTextureScale)))
 	linalg.MultiplyElements(noise, c.Spectrum)
 	r.dct.Invert(noise, noise, imaging.Side)
 	imaging.AddTexture(appearance, c.Amplitudes, noise, textureGateSlope, blackLevel)

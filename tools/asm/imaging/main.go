@@ -173,6 +173,7 @@ func generateCountBins() {
 		remaining, offset, bins := Load(Param("rowCount"), GP64()), GP64(), YMM()
 		Label(label)
 		IMUL3Q(U32(imageSize), rows.Idx(remaining, 8).Offset(-8), offset)
+		PREFETCHT1(strip.Idx(offset, 1).Offset(64)) // The next strips of this image.
 		VPAND(strip.Idx(offset, 1), highNibbles, bins)
 		VPSUBB(firstBin, bins, bins)
 		for _, counter := range counters {
