@@ -20,13 +20,15 @@ type Card struct {
 	Table    string  `json:"table"`
 	Schema   *Schema `json:"schema"`
 	// The counts cover the published view, recalled batches included.
-	BatchCount         int           `json:"batch_count"`
-	RowCount           int64         `json:"row_count"`
-	ByteCount          int64         `json:"byte_count"`
-	Classes            []ClassCount  `json:"classes"`
-	Sites              []SiteSummary `json:"sites"`
-	HasConsensusView   bool          `json:"has_consensus_view"`
-	RecalledBatchCount int           `json:"recalled_batch_count"`
+	BatchCount       int           `json:"batch_count"`
+	RowCount         int64         `json:"row_count"`
+	ByteCount        int64         `json:"byte_count"`
+	Classes          []ClassCount  `json:"classes"`
+	Sites            []SiteSummary `json:"sites"`
+	HasConsensusView bool          `json:"has_consensus_view"`
+	// ConsensusSiteCount is the number of sites to whose batches the consensus model was fitted.
+	ConsensusSiteCount int `json:"consensus_site_count"`
+	RecalledBatchCount int `json:"recalled_batch_count"`
 	// Recalls lists the recalls of this version's batches, later ones included.
 	Recalls []*Entry `json:"recalls"`
 }
@@ -61,21 +63,25 @@ func (v *Version) BuildCard(ctx context.Context, table string) (*Card, error) {
 	if err != nil {
 		return nil, err
 	}
-	card, sites := view.createEmptyCard(), map[string]SiteSummary{}
+	consensus, err := v.OpenView(ctx, table, ViewConsensus)
+	if err != nil && protocol.GetCode(err) != protocol.CodeNotReady {
+		return nil, err
+	}
+	card, sites, consensusSites := view.createEmptyCard(), map[string]SiteSummary{}, map[string]bool{}
+	card.HasConsensusView = err == nil
 	for batch, err := range view.ListBatches(ctx) {
 		if err != nil {
 			return nil, err
 		}
 		card.addBatch(batch)
 		sites[batch.Site] = sites[batch.Site].addBatch(batch)
+		if card.HasConsensusView && slices.Contains(consensus.model.SourceIndexes, batch.Index) {
+			consensusSites[batch.Site] = true
+		}
 	}
+	card.ConsensusSiteCount = len(consensusSites)
 	card.Sites = slices.AppendSeq(card.Sites, maps.Values(sites))
 	slices.SortFunc(card.Sites, func(a, b SiteSummary) int { return cmp.Compare(a.Site, b.Site) })
-
-	if _, err = v.OpenView(ctx, table, ViewConsensus); err != nil && protocol.GetCode(err) != protocol.CodeNotReady {
-		return nil, err
-	}
-	card.HasConsensusView = err == nil
 	return card, nil
 }
 

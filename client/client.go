@@ -16,6 +16,7 @@ package client
 
 import (
 	"context"
+	"slices"
 	"sync"
 	"time"
 
@@ -46,6 +47,8 @@ const (
 	// optionalCallTimeout bounds a coordinator call without which a pinned read can proceed.
 	optionalCallTimeout = 2 * time.Second
 	cachedPageCount     = 256
+	modelTimeout        = 30 * time.Second
+	modelPollInterval   = 200 * time.Millisecond
 )
 
 // Client is a connection to the pool.
@@ -96,6 +99,25 @@ func (c *Client) GetPoolID() string { return c.rpc.Identity.PoolVerifier.Name() 
 
 // GetLatest pins the newest version. It includes every batch accepted before the call.
 func (c *Client) GetLatest(ctx context.Context) (*Version, error) { return c.WaitForVersion(ctx, 0) }
+
+// WaitForModel waits up to 30 s while the exchange refits the consensus model of table, as it does
+// after a site's first batch and after a recall. It reports whether the model is then up to date.
+// Call it before GetLatest.
+func (c *Client) WaitForModel(ctx context.Context, table string) (bool, error) {
+	if _, err := c.GetSchema(ctx, table); err != nil {
+		return false, err
+	}
+	for deadline := time.Now().Add(modelTimeout); time.Now().Before(deadline); {
+		pending, err := transfer.CallAny(ctx, c.nodes, protocol.ListPendingModels, protocol.Empty{})
+		if err != nil || !slices.Contains(pending.Tables, table) {
+			return err == nil, err
+		}
+		if err := rpc.Sleep(ctx, modelPollInterval); err != nil {
+			return false, err
+		}
+	}
+	return false, nil
+}
 
 // WaitForVersion pins the newest version, once its number is at least minNumber.
 func (c *Client) WaitForVersion(ctx context.Context, minNumber int64) (*Version, error) {

@@ -30,16 +30,12 @@ func addMonitoring(root *cobra.Command) {
 }
 
 func runMonitored(command *cobra.Command, address string, runServer func() error) error {
-	member, err := rpc.OpenClient(command.Flag("dir").Value.String())
-	if err != nil {
-		return err
-	}
-	defer member.Close()
+	directory := command.Flag("dir").Value.String()
 	listener, err := net.Listen("tcp", address)
 	if err != nil {
 		return err
 	}
-	handler := monitor.NewHandler(member.Identity.Directory, func(ctx context.Context) error { return checkReadiness(ctx, member) })
+	handler := monitor.NewHandler(directory, func(ctx context.Context) error { return checkReadiness(ctx, directory) })
 	ctx, stopMonitor := context.WithCancel(command.Context())
 	monitorError := make(chan error, 1)
 	go func() { monitorError <- rpc.Serve(ctx, listener, nil, handler) }()
@@ -49,7 +45,13 @@ func runMonitored(command *cobra.Command, address string, runServer func() error
 }
 
 // checkReadiness reports a cache as always ready, because it has nothing to catch up with.
-func checkReadiness(ctx context.Context, member *rpc.Client) (err error) {
+func checkReadiness(ctx context.Context, directory string) error {
+	// Each probe loads the profile, because the server renews the certificate in it.
+	member, err := rpc.OpenClient(directory)
+	if err != nil {
+		return err
+	}
+	defer member.Close()
 	switch identity := member.Identity; identity.Role {
 	case protocol.RoleSite:
 		_, err = agent.Control{Directory: identity.Directory}.ApplyMode(ctx)

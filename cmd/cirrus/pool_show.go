@@ -41,7 +41,9 @@ func init() {
 func formatCard(text *cli.Text, card *client.Card) {
 	text.AddLine("\nTable %s: %d rows in %d batches (%.1f MB) from %d sites",
 		card.Table, card.RowCount, card.BatchCount, float64(card.ByteCount)/1e6, len(card.Sites))
-	if !card.HasConsensusView {
+	if card.HasConsensusView {
+		text.AddLine("Its consensus model is fitted to %d sites.", card.ConsensusSiteCount)
+	} else {
 		text.AddLine("This version has no consensus view of the table.")
 	}
 	text.AddLine("\nCOLUMN\tTYPE\tVALUES")

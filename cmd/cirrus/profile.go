@@ -50,11 +50,26 @@ func runWithVersion(command *cobra.Command, run func(*cobra.Command, *client.Cli
 		if command.Flags().Changed("version") {
 			version, err = pool.OpenVersion(command.Context(), *number)
 		} else {
-			version, err = pool.GetLatest(command.Context())
+			version, err = openLatestVersion(command, pool)
 		}
 		if err != nil {
 			return err
 		}
 		return run(command, pool, version)
 	}
+}
+
+// openLatestVersion first waits for a pending model, if command reads a consensus view.
+func openLatestVersion(command *cobra.Command, pool *client.Client) (*client.Version, error) {
+	if view := command.Flag("view"); view != nil && client.ViewKind(view.Value.String()) == client.ViewConsensus {
+		progress := cli.StartProgress("waiting for the consensus model", -1)
+		isUpToDate, err := pool.WaitForModel(command.Context(), command.Flag("table").Value.String())
+		if progress.Finish(); err != nil {
+			return nil, err
+		}
+		if !isUpToDate {
+			command.PrintErrln("warning: the consensus model is still being refitted; a later version will have the new one")
+		}
+	}
+	return pool.GetLatest(command.Context())
 }

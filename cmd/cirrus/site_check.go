@@ -41,7 +41,7 @@ func init() {
 			if schemaPath != "" {
 				tableSchema, err = schema.Load(schemaPath)
 			} else {
-				site, tableSchema, err = flags.openTable()
+				site, tableSchema, err = flags.openTable(command.Context())
 			}
 			if err != nil {
 				return err

@@ -25,6 +25,8 @@ import (
 const (
 	publishWorkerCount   = 16
 	maxPublishBatchCount = 100_000
+	// calibrationTimeout covers the time from the last needed 'site train' until the table opens.
+	calibrationTimeout = 15 * time.Second
 )
 
 func init() {
@@ -76,6 +78,8 @@ func publishBatches(
 	progress := cli.StartProgress("publishing", batchCount)
 	defer progress.Finish()
 
+	control := waitForAgent(ctx, site)
+	isNotReady := func(err error) bool { return protocol.GetCode(err) == protocol.CodeNotReady }
 	releases := make([]protocol.Release, batchCount)
 	group, groupContext := errgroup.WithContext(ctx)
 	group.SetLimit(publishWorkerCount)
@@ -88,7 +92,9 @@ func publishBatches(
 			defer progress.AddStep()
 			batchContext, cancel := context.WithTimeout(ctx, timeout)
 			defer cancel()
-			releases[index], err = agent.Control{Directory: site.Directory()}.PublishBatch(batchContext, batchRequest)
+			releases[index], err = retryUntilTimeout(groupContext, calibrationTimeout, isNotReady, func() (protocol.Release, error) {
+				return control.PublishBatch(batchContext, batchRequest)
+			})
 			if err == nil {
 				releases[index], err = client.WaitForVerdict(batchContext, releases[index])
 			}

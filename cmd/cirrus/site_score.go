@@ -23,7 +23,7 @@ func init() {
 	cli.RequireFlags(command, "table")
 	cli.AddJSONFlag(command)
 	runWithSite(command, func(command *cobra.Command, site *state.Site) error {
-		results, err := agent.Control{Directory: site.Directory()}.PreviewBatch(command.Context(), request)
+		results, err := waitForAgent(command.Context(), site).PreviewBatch(command.Context(), request)
 		if err != nil {
 			return err
 		}

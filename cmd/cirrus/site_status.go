@@ -21,6 +21,7 @@ func init() {
 	command.Flags().StringVar(&request.ReleaseID, "release-id", "", "list only this release")
 	cli.AddJSONFlag(command)
 	runWithSite(command, func(command *cobra.Command, site *state.Site) error {
+		waitForAgent(command.Context(), site)
 		status := agent.GetStatus(command.Context(), site, request)
 		err := cli.PrintReport(command, status, func(text *cli.Text) {
 			for _, finding := range status.Findings {

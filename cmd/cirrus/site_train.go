@@ -1,8 +1,10 @@
 package main
 
 import (
+	"context"
 	"errors"
 	"fmt"
+	"io/fs"
 	"os"
 	"runtime/debug"
 
@@ -86,12 +88,13 @@ func (f *fitFlags) planFit(site *state.Site, tableSchema *schema.Schema) (option
 	return options, cli.NewUsageError("--fit is %q; expected auto, generator, reference or both", f.fit)
 }
 
-func (f *fitFlags) openTable() (*state.Site, *schema.Schema, error) {
+func (f *fitFlags) openTable(ctx context.Context) (*state.Site, *schema.Schema, error) {
 	site, err := state.Open(f.directory)
 	if err != nil {
 		return nil, nil, err
 	}
-	tableSchema, err := site.LoadSchema(f.table)
+	isMissing := func(err error) bool { return errors.Is(err, fs.ErrNotExist) }
+	tableSchema, err := retryUntilTimeout(ctx, agentTimeout, isMissing, func() (*schema.Schema, error) { return site.LoadSchema(f.table) })
 	return site, tableSchema, err
 }
 
@@ -107,7 +110,7 @@ func (f *fitFlags) readInput(tableSchema *schema.Schema) (_ *dataset.Dataset, _ 
 }
 
 func (f *fitFlags) trainSite(command *cobra.Command) error {
-	site, tableSchema, err := f.openTable()
+	site, tableSchema, err := f.openTable(command.Context())
 	if err != nil {
 		return err
 	}

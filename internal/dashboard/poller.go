@@ -3,10 +3,10 @@ package dashboard
 import (
 	"context"
 	"slices"
-	"sync"
 	"time"
 
 	"cirrus.example/cirrus/client"
+	"cirrus.example/cirrus/internal/monitor"
 	"cirrus.example/cirrus/internal/protocol"
 	"cirrus.example/cirrus/internal/rpc"
 )
@@ -68,24 +68,12 @@ func appendPoint(history []point, newest point) []point {
 
 // pollStorageNodes omits the nodes that do not answer.
 func (d *Dashboard) pollStorageNodes(ctx context.Context, nodes []protocol.NodeStatus) map[string]*protocol.StorageStatus {
-	ctx, cancel := context.WithTimeout(ctx, time.Second)
-	defer cancel()
 	statuses := map[string]*protocol.StorageStatus{}
-	var mutex sync.Mutex
-	var calls sync.WaitGroup
-	for _, node := range nodes {
-		if node.Role != protocol.RoleStorage {
-			continue
+	for _, node := range monitor.ProbeNodes(ctx, d.member, nodes) {
+		if node.Storage != nil {
+			statuses[node.Name] = node.Storage
 		}
-		calls.Go(func() {
-			if status, err := rpc.Call(ctx, d.member, node.Address, protocol.GetStorageStatus, protocol.Empty{}); err == nil {
-				mutex.Lock()
-				defer mutex.Unlock()
-				statuses[node.Name] = &status
-			}
-		})
 	}
-	calls.Wait()
 	return statuses
 }
 

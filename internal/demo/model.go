@@ -74,6 +74,9 @@ func (d *demo) readPool(ctx context.Context) (examples []learner.Examples, err e
 // waitForConsensusView waits because the exchange fits consensus models in the background.
 func (d *demo) waitForConsensusView(ctx context.Context, pool *client.Client) (view *client.View, err error) {
 	err = cluster.WaitUntil(ctx, stepTimeout, "the consensus model", func() (bool, error) {
+		if isUpToDate, err := pool.WaitForModel(ctx, d.schema.Name); !isUpToDate {
+			return false, err
+		}
 		version, err := pool.GetLatest(ctx)
 		if err == nil {
 			view, err = version.OpenView(ctx, d.schema.Name, client.ViewConsensus)

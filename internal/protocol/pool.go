@@ -19,6 +19,15 @@ var (
 	GetLogIndex = newEndpoint[LogIndexRequest, LogIndex]("get-log-index", MemberRoles...)
 )
 
+// ListPendingModels is served by storage nodes and caches.
+var ListPendingModels = newEndpoint[Empty, PendingModels]("list-pending-models", MemberRoles...)
+
+// PendingModels lists the tables that have enough publishers for a consensus model, but whose
+// newest one is missing, is unsafe or omits a publisher. The exchange is about to refit them.
+type PendingModels struct {
+	Tables []string `json:"tables"`
+}
+
 // PageSize is the number of entries in a full page. As a power of two, it makes each page a
 // subtree of the log's Merkle tree.
 const PageSize = 128

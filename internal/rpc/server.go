@@ -57,7 +57,11 @@ type RouteHandler func(writer http.ResponseWriter, request *http.Request, peer p
 
 // ServeHTTP calls h without checking the caller's role.
 func (h RouteHandler) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
-	if err := h(writer, request, pki.GetPeer(request.TLS)); err != nil {
+	if pki.HasOutlivedCertificate(request.TLS) {
+		// The caller retries on a new connection, which presents its renewed certificate.
+		writer.Header().Set("Connection", "close")
+		WriteError(writer, protocol.NewError(protocol.CodeUnavailable, "the certificate of this connection has expired"))
+	} else if err := h(writer, request, pki.GetPeer(request.TLS)); err != nil {
 		WriteError(writer, err)
 	}
 }

@@ -29,6 +29,8 @@ type modelPlan struct {
 	isUrgent bool
 	// isDue means that the model would change by more than sampling noise.
 	isDue bool
+	// addsPublisher means that the previous model has no batch of one of the publishers.
+	addsPublisher bool
 }
 
 func planModel(store kv.Reader, directory *protocol.Directory, table string) (plan modelPlan, err error) {
@@ -54,6 +56,9 @@ func planModel(store kv.Reader, directory *protocol.Directory, table string) (pl
 	previousSources, err := poollog.GetEntries(store, plan.previous.SourceIndexes)
 	isRecalled := func(source *protocol.Entry) bool { return slices.ContainsFunc(recalls, source.IsRecalledBy) }
 	plan.isUrgent = plan.previous.ColluderCount < directory.ColluderCount || slices.ContainsFunc(previousSources, isRecalled)
+	plan.addsPublisher = slices.ContainsFunc(plan.sources, func(batches []*protocol.Entry) bool {
+		return !slices.ContainsFunc(previousSources, func(source *protocol.Entry) bool { return source.Site == batches[0].Site })
+	})
 	plan.isDue = plan.isUrgent || plan.previous.ColluderCount != directory.ColluderCount ||
 		!maps.Equal(summarizeSources(previousSources), summarizeSources(slices.Concat(plan.sources...)))
 	return plan, err

@@ -122,6 +122,7 @@ func (n *Node) registerRoutes() {
 	n.router.HandleRoute(http.MethodGet, protocol.ShardRoute, n.serveShard)
 	n.router.HandleRoute(http.MethodPut, protocol.ShardRoute, n.receiveShard)
 	rpc.Handle(n.router, protocol.GetStorageHealth, n.getHealth)
+	rpc.Handle(n.router, protocol.ListPendingModels, n.listPendingModels)
 	rpc.Handle(n.router, protocol.GetStorageStatus, n.getStatus)
 	n.catalog.RegisterRoutes(n.router, n.exchangeKey)
 }

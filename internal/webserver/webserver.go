@@ -13,6 +13,7 @@ import (
 	"net"
 	"net/http"
 	"os"
+	"path/filepath"
 	"strings"
 
 	"cirrus.example/cirrus/internal/durable"
@@ -69,14 +70,28 @@ type Token string
 func LoadToken(path string) (Token, error) {
 	content, err := os.ReadFile(path)
 	if errors.Is(err, fs.ErrNotExist) {
-		content = []byte(rand.Text())
-		err = durable.WriteFile(path, content)
+		if err = createToken(path); err == nil {
+			content, err = os.ReadFile(path)
+		}
 	}
 	token := Token(strings.TrimSpace(string(content)))
 	if err == nil && len(token) < minTokenLength {
 		err = fmt.Errorf("the token in %s has fewer than %d characters; delete the file to get a new one", path, minTokenLength)
 	}
 	return token, err
+}
+
+// createToken never replaces a file, so that concurrent commands agree on the first one's token.
+func createToken(path string) error {
+	temporaryPath := path + "." + rand.Text()
+	if err := durable.WriteFile(temporaryPath, []byte(rand.Text())); err != nil {
+		return err
+	}
+	err := os.Link(temporaryPath, path)
+	if errors.Is(err, fs.ErrExist) {
+		err = nil
+	}
+	return errors.Join(err, os.Remove(temporaryPath), durable.SyncDirectory(filepath.Dir(path)))
 }
 
 // Equal compares the token with candidate in constant time.

@@ -2,6 +2,7 @@
 
 import argparse
 import json
+import os
 import subprocess
 import tempfile
 import time
@@ -17,7 +18,7 @@ from cirrus_pool.torch import PoolDataset
 
 MINIBATCH_SIZE = 256
 RUN_COUNT = 3
-MAX_RUN_SECONDS = 15
+MAX_RUN_SECONDS = 5
 
 
 def measure_rate(row_counts: Iterable[int]) -> int:
@@ -31,11 +32,18 @@ def measure_rate(row_counts: Iterable[int]) -> int:
 
 
 def convert_features(table: pa.Table) -> torch.Tensor:
-    """Return a minibatch's numeric columns or pixels as a tensor."""
+    """Return a minibatch's numeric columns or pixels as a tensor.
+
+    This favors `datasets`: it skips categories and labels, and copies no pixel.
+    """
     if "image" in table.column_names:
-        return torch.frombuffer(
-            bytearray().join(table["image"].to_pylist()), dtype=torch.uint8
-        ).view(len(table), -1)
+        chunks = table["image"].chunks
+        images = chunks[0] if len(chunks) == 1 else pa.concat_arrays(chunks)
+        pixels = np.frombuffer(images.buffers()[1], np.uint8)
+        width = images.type.byte_width
+        return torch.from_numpy(
+            pixels[images.offset * width :][: len(images) * width].reshape(-1, width)
+        )
     columns = [
         column.to_numpy()
         for column in table.columns
@@ -75,16 +83,26 @@ def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--profile", required=True)
     parser.add_argument("--table", required=True)
+    parser.add_argument("--max-batches", type=int, default=64)
+    parser.add_argument("--cores", type=int, default=4)
     options = parser.parse_args()
+    os.sched_setaffinity(0, sorted(os.sched_getaffinity(0))[-options.cores :])
+    pa.set_cpu_count(options.cores)
+    torch.set_num_threads(1)
 
     with tempfile.TemporaryDirectory() as directory:
         version = cirrus_pool.open_version(
             options.profile, cache_directory=Path(directory, "cache")
         )
-        view, files = version.open_view(options.table), Path(directory, "files")
+        view, files = (
+            version.open_view(options.table, max_batch_count=options.max_batches),
+            Path(directory, "files"),
+        )
         view.to_arrow()
         flags = {
-            **vars(options),
+            "profile": options.profile,
+            "table": options.table,
+            "max-batches": options.max_batches,
             "version": version.number,
             "view": "consensus",
             "output": files,

@@ -69,6 +69,7 @@ func (s *Server) Run(ctx context.Context, listener net.Listener) error {
 	forwardImmutable(s, router, protocol.GetPage)
 	// These two change: the signing key after a restore, and the list of recalls.
 	rpc.Handle(router, protocol.GetCheckpoint, newForwarder(s, protocol.GetCheckpoint))
+	rpc.Handle(router, protocol.ListPendingModels, newForwarder(s, protocol.ListPendingModels))
 	rpc.Handle(router, protocol.GetLogIndex, newForwarder(s, protocol.GetLogIndex))
 
 	refreshError := s.members.Refresh(ctx)

@@ -21,14 +21,33 @@ def list_feature_columns(view: View) -> list[Message]:
     ]
 
 
+def allocate_arrays(view: View, row_count: int) -> Arrays:
+    """Return uninitialized arrays with the layout of those of `read_arrays`."""
+    columns = list_feature_columns(view)
+    features: np.ndarray
+    if view.schema["kind"] == "scan":
+        features = np.empty(
+            (row_count, 1, columns[0]["height"], columns[0]["width"]), np.uint8
+        )
+    else:
+        features = np.empty((row_count, len(columns)), np.float32)
+    class_count = len(_get_label_column(view)["values"])
+    return {
+        "features": features,
+        "label": np.empty(row_count, np.int64),
+        PROBABILITIES_COLUMN: np.empty((row_count, class_count), np.float32),
+    }
+
+
+def _get_label_column(view: View) -> Message:
+    columns: list[Message] = view.schema["columns"]
+    return next(column for column in columns if column["name"] == view.schema["label"])
+
+
 def read_arrays(view: View, batch: Message) -> Arrays:
     """Return the `features`, `label` and `label_probabilities` of one batch."""
     table = view.open_file(batch).read(use_threads=False)
-    label_column = next(
-        column
-        for column in view.schema["columns"]
-        if column["name"] == view.schema["label"]
-    )
+    label_column = _get_label_column(view)
     labels = _convert_column(table, label_column).astype(np.int64)
     if view.model_digest:
         probabilities = (

@@ -2,15 +2,44 @@
 
 import bisect
 import itertools
-from concurrent.futures import Executor, Future
+from concurrent.futures import Executor
 
 import numpy as np
 
-from .arrays import Arrays, read_arrays
+from .arrays import Arrays, allocate_arrays, read_arrays
+from .transport import Message
 from .view import View
 
 # Rows are mixed among this many batches, which bounds memory.
 WINDOW_BATCH_COUNT = 8
+
+
+class Window:
+    """The permuted rows of several batches, which `executor` reads in the background."""
+
+    def __init__(
+        self, view: View, batches: list[Message], seed: list[int], executor: Executor
+    ) -> None:
+        offsets = np.cumsum([batch["row_count"] for batch in batches])
+        positions = np.random.RandomState(seed).permutation(offsets[-1])
+        self._arrays = allocate_arrays(view, len(positions))
+        self._reads = [
+            executor.submit(self._scatter_batch, view, batch, batch_positions)
+            for batch, batch_positions in zip(
+                batches, np.split(positions, offsets[:-1]), strict=True
+            )
+        ]
+
+    def get_rows(self, start: int, stop: int) -> Arrays:
+        """Return slices that share the window's memory, once every batch is read."""
+        while self._reads:
+            self._reads[-1].result()
+            self._reads.pop()
+        return {name: array[start:stop] for name, array in self._arrays.items()}
+
+    def _scatter_batch(self, view: View, batch: Message, positions: np.ndarray) -> None:
+        for name, array in read_arrays(view, batch).items():
+            self._arrays[name][positions] = array
 
 
 class ShuffledRows:
@@ -31,10 +60,8 @@ class ShuffledRows:
             sum(batch["row_count"] for batch in window) for window in self._windows
         )
         self._offsets = list(itertools.accumulate(sizes, initial=0))
+        self._open_windows: dict[int, Window] = {}
         self._window_index = -1
-        self._arrays: Arrays = {}
-        self._row_order = np.empty(0, dtype=int)
-        self._reads: dict[int, list[Future[Arrays]]] = {}
 
     def read_rows(self, start: int, stop: int) -> Arrays:
         """Return the rows from `start` to `stop`. Increasing ranges are fastest."""
@@ -42,32 +69,23 @@ class ShuffledRows:
         while start < stop:
             index = bisect.bisect_right(self._offsets, start) - 1
             if index != self._window_index:
-                self._load_window(index)
-            rows = self._row_order[
-                start - self._offsets[index] : stop - self._offsets[index]
-            ]
+                self._move_to_window(index)
+            offset = self._offsets[index]
             parts.append(
-                {name: array.take(rows, axis=0) for name, array in self._arrays.items()}
+                self._open_windows[index].get_rows(start - offset, stop - offset)
             )
-            start += len(rows)
+            start = self._offsets[index + 1]
         return parts[0] if len(parts) == 1 else _concatenate_arrays(parts)
 
-    def _load_window(self, index: int) -> None:
+    def _move_to_window(self, index: int) -> None:
         # The next window is read while the caller consumes this one.
-        self._reads = {
-            other: self._reads.get(other)
-            or [
-                self._executor.submit(read_arrays, self._view, batch)
-                for batch in self._windows[other]
-            ]
+        self._open_windows = {
+            other: self._open_windows.get(other)
+            or Window(
+                self._view, self._windows[other], [*self._seed, other], self._executor
+            )
             for other in range(index, min(index + 2, len(self._windows)))
         }
-        self._arrays = _concatenate_arrays(
-            [read.result() for read in self._reads.pop(index)]
-        )
-        self._row_order = np.random.RandomState([*self._seed, index]).permutation(
-            len(self._arrays["label"])
-        )
         self._window_index = index
 
 

@@ -2,6 +2,7 @@
 
 import json
 import os
+import time
 import warnings
 from base64 import b64encode
 from collections.abc import Collection, Iterator, Sequence
@@ -18,6 +19,8 @@ from .view import View
 DEFAULT_CACHE_DIRECTORY = "~/.cache/cirrus-pool"
 DEFAULT_CACHE_BYTES = 20 << 30
 OPTIONAL_CALL_SECONDS = 2.0
+MODEL_TIMEOUT_SECONDS = 30.0
+MODEL_POLL_SECONDS = 0.2
 RECALL_SELECTORS = ("site", "table", "generator_id", "release_id")
 
 
@@ -158,6 +161,19 @@ def _filter_sites(
     return [batch for batch in batches if batch["site"] in sites]
 
 
+def _wait_for_models(transport: Transport) -> None:
+    deadline = time.monotonic() + MODEL_TIMEOUT_SECONDS
+    while tables := transport.call_storage("list-pending-models", {})["tables"]:
+        if time.monotonic() > deadline:
+            warnings.warn(
+                f"the consensus models of {tables} are still being refitted; "
+                "a later version will have the new ones",
+                stacklevel=3,
+            )
+            return
+        time.sleep(MODEL_POLL_SECONDS)
+
+
 def open_version(
     profile_directory: str | os.PathLike[str],
     number: int | None = None,
@@ -165,12 +181,18 @@ def open_version(
     cache_directory: str | os.PathLike[str] = DEFAULT_CACHE_DIRECTORY,
     cache_bytes: int = DEFAULT_CACHE_BYTES,
 ) -> Version:
-    """Pin version `number`, or else the latest, as the member in `profile_directory`."""
+    """Pin version `number`, or else the latest, as the member in `profile_directory`.
+
+    Without `number`, it first waits up to 30 s while the exchange refits a consensus
+    model, as it does after a site's first batch and after a recall.
+    """
     state = PoolState(Transport(Path(profile_directory).expanduser().resolve()))
     needs_coordinators = number is None or not state.transport.storage_addresses
     timeout = RETRY_TIMEOUT_SECONDS if needs_coordinators else OPTIONAL_CALL_SECONDS
     try:
         state.refresh_directory(timeout)
+        if number is None:
+            _wait_for_models(state.transport)
         state.verify_checkpoint(
             state.transport.call_leader(
                 "get-latest", {"known_version": state.trusted.size}, timeout

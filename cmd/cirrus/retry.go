@@ -1,0 +1,39 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"cirrus.example/cirrus/internal/rpc"
+	"cirrus.example/cirrus/internal/site/agent"
+	"cirrus.example/cirrus/internal/site/exchange"
+	"cirrus.example/cirrus/internal/site/state"
+)
+
+const (
+	minRetryInterval = 20 * time.Millisecond
+	maxRetryInterval = 500 * time.Millisecond
+	// agentTimeout covers the time that 'site run' takes to start, or to fetch a new table's schema.
+	agentTimeout = 3 * time.Second
+)
+
+// retryUntilTimeout repeats attempt while its error is retryable, and returns its last outcome.
+func retryUntilTimeout[Result any](ctx context.Context, timeout time.Duration, isRetryable func(error) bool, attempt func() (Result, error)) (Result, error) {
+	deadline := time.Now().Add(timeout)
+	for interval := minRetryInterval; ; interval = min(2*interval, maxRetryInterval) {
+		result, err := attempt()
+		if err == nil || !isRetryable(err) || time.Now().After(deadline) || rpc.Sleep(ctx, interval) != nil {
+			return result, err
+		}
+	}
+}
+
+// waitForAgent lets a command directly follow 'site run &' or 'systemctl start'. It reports no
+// error, because the caller's own request to the agent does.
+func waitForAgent(ctx context.Context, site *state.Site) agent.Control {
+	control := agent.Control{Directory: site.Directory()}
+	isNotRunning := func(err error) bool { return errors.Is(err, agent.ErrNotRunning) }
+	_, _ = retryUntilTimeout(ctx, agentTimeout, isNotRunning, func() (exchange.Mode, error) { return control.ApplyMode(ctx) })
+	return control
+}

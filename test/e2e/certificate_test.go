@@ -1,0 +1,77 @@
+package e2e
+
+import (
+	"crypto/rand"
+	"crypto/tls"
+	"crypto/x509"
+	"encoding/pem"
+	"os"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"cirrus.example/cirrus/internal/cluster"
+	"cirrus.example/cirrus/internal/pki"
+	"cirrus.example/cirrus/internal/protocol"
+	"cirrus.example/cirrus/internal/rpc"
+	"cirrus.example/cirrus/internal/site/agent"
+)
+
+// backdateCertificate makes a member's certificate due for renewal, and valid for remainingTime.
+func (a alliance) backdateCertificate(t *testing.T, member string, remainingTime time.Duration) {
+	authority, err := tls.LoadX509KeyPair(a.getPath("operator/ca.pem"), a.getPath("operator/ca-key.pem"))
+	require.NoError(t, err)
+	path := a.getPath(member + "/certificate.pem")
+	current, err := tls.LoadX509KeyPair(path, a.getPath(member+"/key.pem"))
+	require.NoError(t, err)
+	current.Leaf.NotBefore, current.Leaf.NotAfter = time.Now().Add(-2*time.Hour), time.Now().Add(remainingTime)
+	encoded, err := x509.CreateCertificate(rand.Reader, current.Leaf, authority.Leaf, current.Leaf.PublicKey, authority.PrivateKey)
+	require.NoError(t, err)
+	require.NoError(t, os.WriteFile(path, pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: encoded}), 0o600))
+}
+
+func TestConnectionThatOutlivesItsCertificateIsReplaced(t *testing.T) {
+	a := alliance{startCluster(t, "--coordinators", "1", "--storage-nodes", "1", "--sites", "0")}
+	a.backdateCertificate(t, "reader", 6*time.Second)
+	reader, err := rpc.OpenClient(a.getPath("reader"))
+	require.NoError(t, err)
+	defer reader.Close()
+	oldExpiry := reader.Identity.GetExpiry()
+	require.NoError(t, reader.RenewCertificateIfDue(t.Context()))
+	require.Greater(t, reader.Identity.GetExpiry(), oldExpiry)
+
+	time.Sleep(time.Until(oldExpiry))
+	_, err = reader.GetDirectory(t.Context(), 0)
+	require.NoError(t, err)
+}
+
+func TestCertificatesRenewWhileAReleaseIsPending(t *testing.T) {
+	a := startTrainedAlliance(t)
+	validators := cluster.ListSiteNames(siteCount)[1:]
+	for _, site := range validators {
+		a.runAtSite(site, "pause").requireExitStatus(t, 0)
+	}
+	request := agent.PublishRequest{Table: "labs", ReleaseID: "pending"}
+	pending, err := agent.Control{Directory: a.getPath("site-1")}.PublishBatch(t.Context(), request)
+	require.NoError(t, err)
+	require.Equal(t, protocol.StatePending, pending.State)
+	budget := a.runAtSite("site-1", "budget").requireExitStatus(t, 0).stdout
+
+	// The restart only loads the backdated certificate. Each process then renews it while running.
+	for _, member := range []string{"site-1", "storage-1", "coordinator-1"} {
+		killProcess(t, a.directory, member)
+		a.backdateCertificate(t, member, time.Hour)
+		a.startStoppedProcesses(t)
+		require.Eventually(t, func() bool {
+			identity, err := pki.LoadIdentity(a.getPath(member))
+			return err == nil && !identity.IsRenewalDue()
+		}, waitTimeout, pollInterval, member)
+	}
+	for _, site := range validators {
+		a.runAtSite(site, "resume").requireExitStatus(t, 0)
+	}
+	require.Equal(t, pending.ContentDigest, a.publishBatch(t, "site-1", "pending").ContentDigest)
+	a.publishBatch(t, "site-1", "renewed")
+	require.Equal(t, budget, a.runAtSite("site-1", "budget").stdout)
+}
