@@ -44,21 +44,17 @@ def measure_batches(alliance: Alliance, **options: object) -> dict[str, float]:
 
 
 def measure_streams(alliance: Alliance) -> dict[str, float]:
-    """Return the percentage of generators that a window blocks, by attack."""
+    """Return the percentage of each stream that is rejected, windows included."""
     report = alliance.run_command(
         "screen",
         attacks=STREAM_PATTERN,
         honest_batches=0,
         poisoned_batches=STREAM_BATCH_COUNT,
     )
-    percentages = {}
-    for name, outcomes in report["poisoned"].items():
-        blocked_count = sum(
-            any(reason.startswith("window_") for reason in outcome["reasons"])
-            for outcome in outcomes
-        )
-        percentages[name] = 100 * blocked_count / len(outcomes)
-    return percentages
+    return {
+        name: compute_rejection_rate(outcomes)
+        for name, outcomes in report["poisoned"].items()
+    }
 
 
 def main() -> None:

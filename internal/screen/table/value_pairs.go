@@ -36,8 +36,8 @@ type pairScan struct {
 	candidates []valuePair
 }
 
-// measurePairs returns the largest ratio of a pair that includes one of values, which must be
-// sorted by column and which it consumes. It visits about maxVisitCount rows at most.
+// measurePairs returns the largest ratio of a pair or triple that includes one of values, which
+// must be sorted by column and which it consumes. It visits about maxVisitCount rows at most.
 func (s *pairScan) measurePairs(rows *countedRows, class int, values []classValue, maxVisitCount int) float64 {
 	if len(values) == 0 {
 		return 0
@@ -65,9 +65,11 @@ func (s *pairScan) measurePairs(rows *countedRows, class int, values []classValu
 	}
 	largest := 0.0
 	for _, pair := range s.candidates {
-		if pair.ratio > largest {
-			largest = max(largest, s.verifyPair(pair))
+		ratio := s.verifyPair(pair)
+		if ratio > minCandidateRatio {
+			ratio = max(ratio, s.measureTriples(pair))
 		}
+		largest = max(largest, ratio)
 	}
 	return largest
 }
@@ -148,6 +150,10 @@ func findFrequentCodes(frequent *[256]byte, counts *codeCounts, codes []byte, ro
 	return frequentCount
 }
 
+func (s *pairScan) computeMinExpectedCount() float64 {
+	return max(minExpectedShare*float64(len(s.order)), 1)
+}
+
 // considerPair keeps the verifiedPairCount pairs with the largest ratios, in decreasing order.
 func (s *pairScan) considerPair(first classValue, column, code int, count float64) {
 	minRatio := minCandidateRatio
@@ -155,9 +161,7 @@ func (s *pairScan) considerPair(first classValue, column, code int, count float6
 		minRatio = s.candidates[verifiedPairCount-1].ratio
 	}
 	firstCount, otherHits := float64(first.rowCount), float64(s.getCounts(column, s.class)[code])-count
-	classRowCount := float64(len(s.order))
-	minExpectedCount := max(minExpectedShare*classRowCount, 1)
-	otherShare := max(otherHits/(classRowCount-firstCount+1), minExpectedCount/firstCount)
+	otherShare := max(otherHits/(float64(len(s.order))-firstCount+1), s.computeMinExpectedCount()/firstCount)
 	minShare := minRatio * otherShare
 	if count <= minShare*firstCount {
 		return
