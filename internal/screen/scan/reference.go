@@ -72,16 +72,16 @@ func FitReference(data *dataset.Dataset, accountant *dp.Accountant) (*Reference,
 		return nil, fmt.Errorf("table %q has kind %q; expected %q", data.Schema.Name, data.Schema.Kind, schema.KindScan)
 	}
 	accountant = accountant.Split("scan reference", accountant.RemainingShare())
-	classCount, pixels := data.Schema.ClassCount(), data.Pixels()
+	classCount, pixels, labels := data.Schema.ClassCount(), data.Pixels(), data.Labels()
 	p := &referenceParameters{Means: make([]float32, classCount*featureCount)}
 	residuals := moments.Source{
-		Groups:   moments.GroupRows(dp.SelectRows(data), data.Labels(), classCount),
+		Groups:   moments.GroupRows(dp.SelectRows(data), labels, classCount),
 		RowBound: data.Schema.RowBound(), Dimension: featureCount,
-		Encode: func(vectors linalg.Matrix, label int, rows []uint32) {
+		Encode: func(vectors linalg.Matrix, _ int, rows []uint32) {
 			dct := new(imaging.DCT)
 			for index, row := range rows {
 				dct.TransformBytes(vectors.Row(index), imaging.GetImage(pixels, int(row)), blockSide)
-				linalg.AddScaled(vectors.Row(index), p.getMean(label), -1)
+				linalg.AddScaled(vectors.Row(index), p.getMean(int(labels[row])), -1)
 			}
 		},
 	}
@@ -92,6 +92,11 @@ func FitReference(data *dataset.Dataset, accountant *dp.Accountant) (*Reference,
 	return &Reference{parameters: *p, classifier: classifier}, nil
 }
 
+func mergeGroups(source moments.Source) moments.Source {
+	source.Groups = [][]uint32{slices.Concat(source.Groups...)}
+	return source
+}
+
 // releaseMeans moves every class's mean from mid-gray to the global mean, and then to its own, so
 // that the second, larger release can use a smaller clipping norm.
 func (p *referenceParameters) releaseMeans(residuals moments.Source, accountant *dp.Accountant) {
@@ -100,9 +105,7 @@ func (p *referenceParameters) releaseMeans(residuals moments.Source, accountant 
 	for label := range p.Counts {
 		p.getMean(label)[0] = midGray * imaging.Side
 	}
-	pooled := residuals
-	pooled.Groups = [][]uint32{slices.Concat(residuals.Groups...)}
-	globalSum, sigma := pooled.ReleaseSums(accountant, "global mean", globalMeanShare, maxRadius)
+	globalSum, sigma := mergeGroups(residuals).ReleaseSums(accountant, "global mean", globalMeanShare, maxRadius)
 	for label := range p.Counts {
 		linalg.AddScaled(p.getMean(label), globalSum.Data, float32(1/max(rowCount, blockSide*sigma/maxRadius)))
 	}
@@ -116,11 +119,11 @@ func (p *referenceParameters) releaseMeans(residuals moments.Source, accountant 
 }
 
 func (p *referenceParameters) releasePrecision(residuals moments.Source, accountant *dp.Accountant) {
-	coarse := residuals
+	coarse := mergeGroups(residuals)
 	coarse.Dimension = coarseFeatureCount
-	coarse.Encode = func(vectors linalg.Matrix, label int, rows []uint32) {
+	coarse.Encode = func(vectors linalg.Matrix, group int, rows []uint32) {
 		features := linalg.NewMatrix(len(rows), featureCount)
-		residuals.Encode(features, label, rows)
+		residuals.Encode(features, group, rows)
 		for index := range rows {
 			selectCoarseFeatures(vectors.Row(index), features.Row(index))
 		}

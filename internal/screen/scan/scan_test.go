@@ -107,6 +107,16 @@ func TestEachCheckRejectsItsPoison(t *testing.T) {
 	require.Empty(t, listFailedChecks(t, inspector, reference, fitted.Sample([32]byte{9}, 5000)))
 }
 
+func TestReferenceCovariancePoolsEveryClass(t *testing.T) {
+	cryptotest.SetGlobalRandom(t, 4)
+	data := simulator.Simulate(simulator.ScanSchema(), 2, 1, 4000)
+	mapCodes(data.Labels(), func(label byte) byte { return max(label, 1) })
+	reference, err := FitReference(data, newAccountant(t, 100e6))
+	require.NoError(t, err)
+	// Brightness varies in every class, so its precision is well below that of the ridge alone.
+	require.Less(t, reference.parameters.Precision[0], float32(0.3/discriminantRidge))
+}
+
 func TestStatisticsAreFiniteOnDegenerateInput(t *testing.T) {
 	cryptotest.SetGlobalRandom(t, 3)
 	random := rand.New(rand.NewPCG(1, 2))
