@@ -15,6 +15,7 @@ import (
 	"cirrus.example/cirrus/internal/rpc"
 	"cirrus.example/cirrus/internal/schema"
 	"cirrus.example/cirrus/internal/screen/check"
+	"cirrus.example/cirrus/internal/storage/admission"
 	"cirrus.example/cirrus/internal/storage/filecache"
 )
 
@@ -30,12 +31,12 @@ func (n *Node) handleUpload(writer http.ResponseWriter, request *http.Request, c
 	if err != nil {
 		return err
 	}
-	finishUpload, err := n.admission.Admit(ctx, caller.Name, request.ContentLength)
+	upload, err := n.admission.Admit(ctx, caller.Name, request.ContentLength)
 	if err != nil {
 		n.counters.refusedUploads.Add(1)
 		return err
 	}
-	defer finishUpload()
+	defer upload.Release()
 
 	outcome, err := rpc.CallLeader(ctx, n.client, protocol.CheckUpload, manifest.Statement)
 	if protocol.IsTransient(err) {
@@ -45,7 +46,7 @@ func (n *Node) handleUpload(writer http.ResponseWriter, request *http.Request, c
 		var rows *batch.Batch
 		if rows, err = readBatch(writer, request, tableSchema, manifest.Statement.ContentDigest); err == nil {
 			defer bufferpool.Put(rows.Bytes())
-			outcome.Release, err = n.publishBatch(ctx, manifest, rows)
+			outcome.Release, err = n.publishBatch(ctx, upload, manifest, rows)
 		}
 	}
 	if err != nil {
@@ -113,7 +114,8 @@ func readBatch(writer http.ResponseWriter, request *http.Request, tableSchema *s
 }
 
 // publishBatch inspects rows while it encodes and writes them. It does not retain rows.
-func (n *Node) publishBatch(ctx context.Context, manifest protocol.Signed[protocol.Manifest], rows *batch.Batch) (*protocol.Release, error) {
+func (n *Node) publishBatch(ctx context.Context, upload *admission.Upload, manifest protocol.Signed[protocol.Manifest], rows *batch.Batch) (*protocol.Release, error) {
+	upload.EnterStage(admission.StageProcessing)
 	getInspection := sync.OnceValue(func() check.Statistics { return n.inspections.inspectBatch(&manifest.Statement, rows) })
 	go getInspection()
 	defer getInspection()
@@ -129,6 +131,7 @@ func (n *Node) publishBatch(ctx context.Context, manifest protocol.Signed[protoc
 	var release protocol.Release
 	return &release, n.StoreFile(ctx, file, func(ctx context.Context, layout protocol.Layout) (err error) {
 		registration.Layout, registration.Inspection = layout, getInspection()
+		upload.EnterStage(admission.StageRegistering)
 		release, err = rpc.CallLeader(ctx, n.client, protocol.RegisterRelease, registration)
 		return err
 	})

@@ -7,7 +7,7 @@ import (
 
 const (
 	// burstDuration is how long the exchange's refusals are absorbed by queueing.
-	burstDuration = time.Second
+	burstDuration = 3 * time.Second
 	// overloadEndGap is the time without a refusal that ends an overload. It exceeds the retry
 	// times of the storage nodes and the coordinator.
 	overloadEndGap = 1500 * time.Millisecond

@@ -13,16 +13,16 @@ import (
 const (
 	// maxPublishCount bounds the requests that are queued or in progress.
 	maxPublishCount = 256
-	// overloadMemoryLimit replaces memoryLimit in a sustained overload, and nothing queues for it.
-	overloadMemoryLimit = memoryLimit / 2
-	queueRetryAfter     = time.Second
+	// maxOverloadCount bounds the publishes in progress in a sustained overload, when none is queued.
+	maxOverloadCount = 12
+	queueRetryAfter  = time.Second
 )
 
 // publishQueue admits publishes before they are sampled, so that a refusal costs nothing.
 type publishQueue struct {
 	overloadDetector
-	memory                     *semaphore.Weighted
-	publishCount, activeWeight atomic.Int64
+	memory                    *semaphore.Weighted
+	publishCount, activeCount atomic.Int64
 }
 
 func newPublishQueue() *publishQueue {
@@ -43,11 +43,11 @@ func (q *publishQueue) admitPublish(ctx context.Context, batchSize int) (release
 	}
 	release = func() {
 		q.publishCount.Add(-1)
-		q.activeWeight.Add(-weight)
+		q.activeCount.Add(-1)
 		q.memory.Release(weight)
 	}
 	// The memory of a refused request passes to the next, so the whole queue is refused at once.
-	if q.activeWeight.Add(weight) > overloadMemoryLimit && q.isSustained(time.Now()) {
+	if q.activeCount.Add(1) > maxOverloadCount && q.isSustained(time.Now()) {
 		release()
 		return nil, protocol.NewOverloadError(queueRetryAfter, "the exchange is overloaded, and this site publishes more than its share")
 	}

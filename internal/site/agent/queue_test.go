@@ -34,8 +34,10 @@ func TestQueueAbsorbsBurstsAndRefusesSustainedOverload(t *testing.T) {
 		require.Len(t, admitted, slotCount)
 		require.Empty(t, refusals, "an outage followed by one refusal")
 
-		time.Sleep(burstDuration)
-		queue.recordRefusal(time.Now())
+		for range 3 {
+			time.Sleep(burstDuration / 3)
+			queue.recordRefusal(time.Now())
+		}
 		finishPublish()
 		require.Len(t, refusals, requestCount-slotCount-1)
 		require.Positive(t, protocol.ConvertError(<-refusals).RetryAfterMs)

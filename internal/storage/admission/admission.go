@@ -3,6 +3,9 @@
 // It applies dynamic thresholds, as shared-buffer switches do: a site may take only a part of the
 // capacity that is still free. A lone site thus gets many concurrent uploads, busy sites converge
 // on equal shares, and capacity remains for a site that has nothing in progress.
+//
+// Those uploads may be waiting for a slow link. The batches that are being processed show instead
+// whether processors or disks are saturated, so a second, much lower limit applies to them.
 package admission
 
 import (
@@ -23,6 +26,9 @@ const (
 	// totalCapacity applies to a site's only upload. It bounds memory.
 	totalCapacity = 128
 
+	// arrivalTimeout is how long an admitted upload counts as load before its body has arrived.
+	arrivalTimeout = 200 * time.Millisecond
+
 	// An upload over its threshold waits briefly, so that a burst is delayed and not refused.
 	maxWait           = 250 * time.Millisecond
 	maxWaitersPerSite = 8
@@ -37,41 +43,52 @@ type Controller struct {
 	totalUsage   int
 	usages       map[string]int
 	waiterCounts map[string]int
+	uploads      map[*Upload]struct{}
+	shares       shareTracker
 }
 
 // NewController returns an idle controller.
 func NewController() *Controller {
-	return &Controller{usages: map[string]int{}, waiterCounts: map[string]int{}}
+	return &Controller{
+		usages: map[string]int{}, waiterCounts: map[string]int{}, uploads: map[*Upload]struct{}{},
+		shares: shareTracker{admissionCounts: map[string]int{}},
+	}
 }
 
-// Admit reserves capacity for an upload of bodySize bytes until release is called, or returns
+// Admit reserves capacity for an upload of bodySize bytes until its Release, or returns
 // protocol.CodeOverloaded with a retry time.
-func (c *Controller) Admit(ctx context.Context, site string, bodySize int64) (release func(), err error) {
-	cost := 1 + int(bodySize/bytesPerUnit)
-	if !c.tryReserve(site, cost) && !c.waitForCapacity(ctx, site, cost) {
+func (c *Controller) Admit(ctx context.Context, site string, bodySize int64) (*Upload, error) {
+	upload := &Upload{controller: c, site: site, cost: 1 + int(bodySize/bytesPerUnit)}
+	if !c.tryReserve(upload) && !c.waitForCapacity(ctx, upload) {
 		return nil, protocol.NewOverloadError(minRetryAfter+rand.N(3*minRetryAfter), "this storage node has no capacity for another upload of %s", site)
 	}
-	return func() {
-		c.mutex.Lock()
-		defer c.mutex.Unlock()
-		c.totalUsage -= cost
-		c.usages[site] -= cost
-		c.released.Broadcast()
-	}, nil
+	return upload, nil
 }
 
-func (c *Controller) tryReserve(site string, cost int) bool {
+// estimateLoad includes recent admissions, so that one free slot does not admit every waiter.
+func (c *Controller) estimateLoad() (uploadCount int) {
+	for upload := range c.uploads {
+		if upload.stage == StageProcessing || upload.stage == stageReceiving && time.Since(upload.admissionTime) < arrivalTimeout {
+			uploadCount++
+		}
+	}
+	return uploadCount
+}
+
+func (c *Controller) tryReserve(upload *Upload) bool {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	threshold := sharedCapacity - c.totalUsage
+	site, threshold := upload.site, sharedCapacity-c.totalUsage
 	if c.usages[site] == 0 {
 		threshold = (totalCapacity - c.totalUsage) / 2
 	}
-	if c.usages[site]+cost > threshold {
+	if c.usages[site]+upload.cost > threshold || c.estimateLoad() >= c.shares.getProcessingLimit(site) {
 		return false
 	}
-	c.totalUsage += cost
-	c.usages[site] += cost
+	c.shares.recordAdmission(site)
+	upload.admissionTime, c.uploads[upload] = time.Now(), struct{}{}
+	c.totalUsage += upload.cost
+	c.usages[site] += upload.cost
 	return true
 }
 
@@ -82,22 +99,22 @@ func (c *Controller) addWaiters(site string, delta int) (waiterCount int) {
 	return c.waiterCounts[site]
 }
 
-func (c *Controller) waitForCapacity(ctx context.Context, site string, cost int) (isReserved bool) {
-	defer c.addWaiters(site, -1)
-	if c.addWaiters(site, 1) > maxWaitersPerSite {
+func (c *Controller) waitForCapacity(ctx context.Context, upload *Upload) (isReserved bool) {
+	defer c.addWaiters(upload.site, -1)
+	if c.addWaiters(upload.site, 1) > maxWaitersPerSite {
 		return false
 	}
 	ctx, cancel := context.WithTimeout(ctx, maxWait)
 	defer cancel()
 	for {
 		released := c.released.Subscribe()
-		if c.tryReserve(site, cost) {
+		if c.tryReserve(upload) {
 			return true
 		}
 		select {
 		case <-released:
 		case <-ctx.Done():
-			return false
+			return c.tryReserve(upload)
 		}
 	}
 }

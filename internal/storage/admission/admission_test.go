@@ -26,15 +26,18 @@ func TestOverloadIsRefusedFairly(t *testing.T) {
 			for index := range rate * seconds {
 				group.Go(func() {
 					time.Sleep(time.Duration(index) * time.Second / time.Duration(rate))
-					release, err := controller.Admit(t.Context(), fmt.Sprint(site), 700_000)
+					upload, err := controller.Admit(t.Context(), fmt.Sprint(site), 700_000)
 					if err != nil {
 						assert.Positive(t, protocol.ConvertError(err).RetryAfterMs)
 						return
 					}
-					defer release()
+					defer upload.Release()
+					upload.EnterStage(StageProcessing)
+					startTime := time.Now()
 					processor <- struct{}{}
 					time.Sleep(10 * time.Millisecond)
 					<-processor
+					assert.LessOrEqual(t, time.Since(startTime), 200*time.Millisecond, "simulated queueing delay")
 					acceptedCounts[site].Add(1)
 				})
 			}
