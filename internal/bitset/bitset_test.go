@@ -20,8 +20,11 @@ func TestKernelsMatchRowByRowSums(t *testing.T) {
 			binOfCode[code] = bin
 		}
 		mask, weights := drawWords(random, wordCount), drawWords(random, wordCount)
+		narrowCount := random.IntN(2 * wordCount)
 		for word := range weights {
-			weights[word] &= MaxWeight
+			if weights[word] &= MaxWeight; word < narrowCount {
+				weights[word] &= 1<<32 - 1
+			}
 		}
 		codes, expected := make([]byte, wordCount*WordSize), make([]uint64, setCount)
 		for row := range codes {
@@ -38,6 +41,28 @@ func TestKernelsMatchRowByRowSums(t *testing.T) {
 			sumIntersections(sums, sets, mask, weights)
 			require.Equal(t, expected, sums)
 		}
+	}
+}
+
+func TestGatherColumnsMatchesIndexing(t *testing.T) {
+	random := rand.New(rand.NewPCG(3, 4))
+	for range 300 {
+		columns, rows, rowCount := make([][]byte, 1+random.IntN(30)), make([]uint32, 4+4*random.IntN(40)), 1+random.IntN(100)
+		for index := range rows {
+			rows[index] = uint32(random.IntN(rowCount))
+		}
+		var expected []byte
+		for index := range columns {
+			for range rowCount {
+				columns[index] = append(columns[index], byte(random.Uint32()))
+			}
+			for _, row := range rows {
+				expected = append(expected, columns[index][row])
+			}
+		}
+		output := make([]byte, len(expected))
+		GatherColumns(output, columns, rows)
+		require.Equal(t, expected, output)
 	}
 }
 

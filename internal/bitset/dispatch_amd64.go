@@ -47,3 +47,21 @@ func sumIntersectionsVector(sums, sets, mask, weights []uint64) bool {
 	}
 	return hasAVX512 || hasAVX2
 }
+
+func hasTileKernels() bool { return hasAVX2 }
+
+func gatherTiles(output, interleaved []byte, columns [][]byte, rows []uint32) {
+	var pointers [tileSize]*byte
+	interleaveRows := func(start, rowCount int) {
+		for index, codes := range columns {
+			pointers[index] = &codes[start : start+rowCount][0]
+		}
+		interleaveColumnsAVX2(&interleaved[start*tileSize], &pointers, rowCount)
+	}
+	interleaveRows(0, len(columns[0])/tileSize*tileSize)
+	interleaveRows(len(columns[0])-tileSize, tileSize)
+	for index := range pointers {
+		pointers[index] = &output[index*len(rows)]
+	}
+	gatherRowsAVX2(&pointers, &interleaved[0], &rows[0], len(rows))
+}

@@ -15,3 +15,9 @@ func partitionAVX2(sets *uint64, codes *byte, steps *[3]uint64, stepCount int, w
 
 //go:noescape
 func sumIntersectionsAVX2(sums *uint64, sets *uint64, mask *uint64, weights *uint64, wordCount int, setCount int)
+
+//go:noescape
+func interleaveColumnsAVX2(interleaved *byte, columns *[8]*byte, rowCount int)
+
+//go:noescape
+func gatherRowsAVX2(columns *[8]*byte, interleaved *byte, rows *uint32, rowCount int)

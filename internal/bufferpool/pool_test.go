@@ -34,3 +34,13 @@ func TestIdleBuffersAreDropped(t *testing.T) {
 	Put(make([]byte, minPooledSize))
 	require.Equal(t, minPooledSize, freeBytes)
 }
+
+func TestScratchReusesTheNewestValueUntilItIsDropped(t *testing.T) {
+	var scratch Scratch[int]
+	first, second := scratch.Get(), scratch.Get()
+	scratch.Put(first)
+	scratch.Put(second)
+	require.Same(t, second, scratch.Get())
+	scratch.dropValues()
+	require.NotSame(t, first, scratch.Get())
+}

@@ -2,9 +2,9 @@ package scan
 
 import (
 	"slices"
-	"sync"
 
 	"cirrus.example/cirrus/internal/batch"
+	"cirrus.example/cirrus/internal/bufferpool"
 	"cirrus.example/cirrus/internal/imaging"
 	"cirrus.example/cirrus/internal/linalg"
 )
@@ -25,11 +25,11 @@ type classSummary struct {
 	residuals, scatter linalg.Matrix
 }
 
-var featureBuffers = sync.Pool{New: func() any { return new([]float32) }}
+var featureBuffers bufferpool.Scratch[[]float32]
 
 // summarizeClasses returns the classes that occur in b. Their residuals are valid until release.
 func summarizeClasses(b *batch.Batch) (classes []*classSummary, release func()) {
-	buffer := featureBuffers.Get().(*[]float32)
+	buffer := featureBuffers.Get()
 	*buffer = slices.Grow((*buffer)[:0], b.RowCount*featureCount)
 	features := linalg.WrapMatrix(*buffer, b.RowCount, featureCount)
 

@@ -53,9 +53,13 @@ func (x *rowIndex) indexRows(rows *countedRows, class int, model *classModel) {
 	wordCount := len(x.weights)
 	x.sets = resizeBuffer(x.sets, len(x.featureOfSet)*wordCount)
 	x.sortedCodes = resizeBuffer(x.sortedCodes, len(x.features)*wordCount*bitset.WordSize)
+	columns := make([][]byte, len(rows.features))
 	for index, column := range rows.features {
+		columns[index] = rows.columns[column]
+	}
+	bitset.GatherColumns(x.sortedCodes, columns, x.rowOfBit)
+	for index := range x.features {
 		feature, sorted := &x.features[index], x.getSortedCodes(index)
-		gatherCodes(sorted, rows.columns[column], x.rowOfBit)
 		bitset.Partition(x.sets[feature.start*wordCount:feature.end*wordCount], sorted, &feature.bins.OfCode)
 	}
 	for word, occupied := range x.occupied {

@@ -4,6 +4,7 @@ import (
 	"sync"
 
 	"cirrus.example/cirrus/internal/batch"
+	"cirrus.example/cirrus/internal/bufferpool"
 	"cirrus.example/cirrus/internal/schema"
 	"cirrus.example/cirrus/internal/screen/check"
 )
@@ -33,11 +34,11 @@ type Inspector struct {
 // NewInspector returns an Inspector with an empty window.
 func NewInspector(tableSchema *schema.Schema) *Inspector { return &Inspector{schema: tableSchema} }
 
-var valueScanPool = sync.Pool{New: func() any { return new(valueScan) }}
+var valueScanPool bufferpool.Scratch[valueScan]
 
 // Inspect returns the statistics of ListInspectionChecks. It does not retain b.
 func (i *Inspector) Inspect(b *batch.Batch) check.Statistics {
-	scan := valueScanPool.Get().(*valueScan)
+	scan := valueScanPool.Get()
 	defer valueScanPool.Put(scan)
 	result := scan.measureValues(i.schema, b.Columns, batchVisitFactor)
 

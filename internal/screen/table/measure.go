@@ -1,11 +1,10 @@
 package table
 
 import (
-	"sync"
-
 	"gonum.org/v1/gonum/floats"
 
 	"cirrus.example/cirrus/internal/batch"
+	"cirrus.example/cirrus/internal/bufferpool"
 	"cirrus.example/cirrus/internal/screen/check"
 )
 
@@ -18,11 +17,11 @@ type measureBuffers struct {
 	search subgroupSearch
 }
 
-var measurePool = sync.Pool{New: func() any { return new(measureBuffers) }}
+var measurePool bufferpool.Scratch[measureBuffers]
 
 // Measure returns the statistics of ListReferenceChecks. It is safe for concurrent use.
 func (r *Reference) Measure(b *batch.Batch) check.Statistics {
-	buffers := measurePool.Get().(*measureBuffers)
+	buffers := measurePool.Get()
 	defer measurePool.Put(buffers)
 	rows, search := &buffers.rows, &buffers.search
 	rows.countColumns(b.Schema, b.Columns)

@@ -29,10 +29,10 @@ func (x *rowIndex) tallyCodes(prefixes *codeTallies, mask []uint64, feature int)
 func (p *codeTallies) approximateFeature(feature *indexedFeature, setTallies []uint64, hits *codeCounts, totals *binning.Histogram) {
 	var rowTallies [256]uint64
 	for bin, packed := range setTallies[feature.start:feature.end] {
-		rowTallies[bin] = 1 | packed>>(2*countBits)/max(packed&countMask, 1)<<(2*countBits)
+		rowTallies[bin] = 1 | packed%hitUnit>>countBits/max(packed&countMask, 1)<<countBits
 	}
 	for code, bin := range &feature.bins.OfCode {
-		p[code+1] = p[code] + uint64(totals[code])*rowTallies[bin] + uint64(hits[code])<<countBits
+		p[code+1] = p[code] + uint64(totals[code])*rowTallies[bin] + uint64(hits[code])*hitUnit
 	}
 }
 
@@ -61,7 +61,7 @@ func (p *codeTallies) maximizeSurplus(levelCount int, d direction, rate float64)
 	var lowest, best int64
 	lowestLevel := 0
 	for level, packed := range p[:levelCount+1] {
-		surplus := hitWeight*int64(packed>>countBits&countMask) + rowWeight*int64(packed&countMask)
+		surplus := hitWeight*int64(packed/hitUnit) + rowWeight*int64(packed&countMask)
 		if surplus <= lowest {
 			lowest, lowestLevel = surplus, level
 		} else if surplus-lowest > best {

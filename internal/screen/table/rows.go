@@ -39,16 +39,6 @@ func listFeatures(tableSchema *schema.Schema) []int {
 // resizeBuffer returns a slice of the given length with unspecified contents.
 func resizeBuffer[T any](buffer []T, length int) []T { return slices.Grow(buffer[:0], length)[:length] }
 
-// gatherCodes sets output[i] to codes[rows[i]].
-func gatherCodes(output, codes []byte, rows []uint32) {
-	for ; len(rows) >= 4 && len(output) >= 4; rows, output = rows[4:], output[4:] {
-		output[0], output[1], output[2], output[3] = codes[rows[0]], codes[rows[1]], codes[rows[2]], codes[rows[3]]
-	}
-	for index, row := range rows {
-		output[index] = codes[row]
-	}
-}
-
 // countColumns points r at columns and counts them, reusing r's memory.
 func (r *countedRows) countColumns(tableSchema *schema.Schema, columns [][]byte) {
 	classCount := tableSchema.ClassCount()

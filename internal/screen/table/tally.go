@@ -8,19 +8,24 @@ import (
 )
 
 // A packed tally holds three sums over rows in one uint64, so that tallies add and subtract as
-// integers: the row count, the count in the scanned class, and the fixed-point probability of it.
+// integers: the row count, the fixed-point probability of the scanned class, and the count in that
+// class. A row outside the class thus fits in 32 bits, which halves the multiplications of AVX2.
 const (
 	countBits       = 17
 	countMask       = 1<<countBits - 1
-	probabilityUnit = (bitset.MaxWeight + 1) >> (2 * countBits)
-	// This constant overflows, and compilation fails, if a batch can exceed a count field.
+	probabilityUnit = 1 << 12
+	// hitUnit is not a power of two, because none satisfies both bounds below.
+	hitUnit = 7 << 43
+	// These constants overflow, and compilation fails, if a batch can exceed a field.
 	_ = uint(countMask - batch.MaxRowCount)
+	_ = uint64(hitUnit - (batch.MaxRowCount*probabilityUnit+1)<<countBits)
+	_ = uint64(bitset.MaxWeight - hitUnit - probabilityUnit<<countBits)
 )
 
 // packRow returns the tally of one row. side is 1 if the row is in the scanned class, and else 0.
 func packRow(side int, probability float64) uint64 {
 	units := min(max(math.Round(probability*probabilityUnit), 2), probabilityUnit-2)
-	return 1 | uint64(side)<<countBits | uint64(units)<<(2*countBits)
+	return 1 + uint64(units)<<countBits + uint64(side)*hitUnit
 }
 
 // direction selects which rows count as hits.
@@ -37,8 +42,8 @@ type tally struct{ rows, hits, expected float64 }
 func unpackTally(packed uint64, d direction) tally {
 	t := tally{
 		rows:     float64(int64(packed & countMask)),
-		hits:     float64(int64(packed >> countBits & countMask)),
-		expected: float64(int64(packed>>(2*countBits))) / probabilityUnit,
+		hits:     float64(int64(packed / hitUnit)),
+		expected: float64(int64(packed%hitUnit>>countBits)) / probabilityUnit,
 	}
 	if d == deficit {
 		t.hits, t.expected = t.rows-t.hits, t.rows-t.expected

@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"math"
 	"slices"
+
+	"cirrus.example/cirrus/internal/bitset"
 )
 
 const (
@@ -105,7 +107,7 @@ func (s *pairScan) gatherClass() {
 	}
 	s.classCodes = resizeBuffer(s.classCodes, len(s.order)*len(s.columns))
 	for _, column := range s.features {
-		gatherCodes(s.getClassCodes(column), s.columns[column], s.order)
+		bitset.GatherCodes(s.getClassCodes(column), s.columns[column], s.order)
 	}
 }
 

@@ -1,6 +1,10 @@
 package table
 
-import "bytes"
+import (
+	"bytes"
+
+	"cirrus.example/cirrus/internal/bitset"
+)
 
 // minTripleShare is the share of a pair's rows that a third value must reach to be examined.
 const minTripleShare = 0.4
@@ -34,7 +38,7 @@ func (s *pairScan) measureTriples(pair valuePair) (largest float64) {
 			expectedShare := s.computeMinExpectedCount() / rowCount
 			for _, rows := range groups[:both] {
 				gathered := make([]byte, len(rows))
-				gatherCodes(gathered, codes, rows)
+				bitset.GatherCodes(gathered, codes, rows)
 				expectedShare = max(expectedShare, float64(bytes.Count(gathered, []byte{code}))/float64(len(rows)+1))
 			}
 			odds := raiseOddsRatio(0, float64(counts[code]), rowCount, 1, pairEvidence)

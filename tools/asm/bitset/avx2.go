@@ -107,47 +107,76 @@ func generateSumIntersectionsAVX2(nibbleMask operand.Mem) {
 		for index := range totals {
 			totals[index] = splitTotal{newZeroVector(), newZeroVector()}
 		}
-		lowCounts, highCounts, offset, loop := build.YMM(), build.YMM(), build.GP64(), fmt.Sprint("loop", len(pointers))
+		lowCounts, highCounts, offset := build.YMM(), build.YMM(), build.GP64()
 		build.VMOVDQU(lowTable, lowCounts)
 		build.VMOVDQU(highTable, highCounts)
-		build.XORQ(offset, offset)
-		build.Label(loop)
-		lowMask, highMask := loadNibbles(operand.Mem{Base: mask, Index: offset, Scale: 1}, nibbleMask)
-		lowWeights, highWeights := build.YMM(), build.YMM()
-		build.VMOVDQU(operand.Mem{Base: weights, Index: offset, Scale: 1}, lowWeights)
-		build.VPSRLQ(operand.U8(32), lowWeights, highWeights)
-		for index, total := range totals {
-			low, high := build.YMM(), build.YMM()
-			build.VMOVDQU(operand.Mem{Base: pointers[index], Index: offset, Scale: 1}, low)
-			build.VPSRLQ(operand.U8(4), low, high)
-			build.VPAND(lowMask, low, low)
-			build.VPAND(highMask, high, high)
-			build.VPSHUFB(low, lowCounts, low)
-			build.VPSHUFB(high, highCounts, high)
-			build.VPSADBW(low, high, low)
-			total.addProduct(low, lowWeights, highWeights)
-		}
-		build.ADDQ(operand.U8(avx2VectorSize), offset)
-		build.CMPQ(offset, setSize)
-		build.JLT(operand.LabelRef(loop))
+		weightVector := operand.Mem{Base: weights, Index: offset, Scale: 1}
+		emitWeightLoops(fmt.Sprint(len(pointers)), weightVector, setSize, func(isWide bool) {
+			lowMask, highMask := loadNibbles(operand.Mem{Base: mask, Index: offset, Scale: 1}, nibbleMask)
+			lowWeights, highWeights := build.YMM(), build.YMM()
+			build.VMOVDQU(weightVector, lowWeights)
+			if isWide {
+				build.VPSRLQ(operand.U8(32), lowWeights, highWeights)
+			}
+			for index, total := range totals {
+				counts := emitBitCounts(operand.Mem{Base: pointers[index], Index: offset, Scale: 1}, lowMask, highMask, lowCounts, highCounts)
+				if isWide {
+					emitMultiplyAdd(total.high, counts, highWeights, build.YMM())
+				}
+				emitMultiplyAdd(total.low, counts, lowWeights, counts)
+			}
+		})
 		for index, total := range totals {
 			total.storeSum(operand.Mem{Base: sums, Disp: index * wordSize})
 		}
 	})
 }
 
+// emitWeightLoops advances the index of weights from 0 to setSize. It runs the cheaper body until
+// it meets a weight of more than 32 bits.
+func emitWeightLoops(labelSuffix string, weights operand.Mem, setSize reg.Register, emitBody func(isWide bool)) {
+	narrow, wide, done := "narrow"+labelSuffix, "wide"+labelSuffix, "done"+labelSuffix
+	emitIteration := func(label string) {
+		emitBody(label == wide)
+		build.ADDQ(operand.U8(avx2VectorSize), weights.Index)
+		build.CMPQ(weights.Index, setSize)
+		build.JLT(operand.LabelRef(label))
+	}
+	build.XORQ(weights.Index, weights.Index)
+	build.Label(narrow)
+	highBits := build.GP32()
+	build.MOVL(weights.Offset(wordSize/2), highBits)
+	for offset := wordSize; offset < avx2VectorSize; offset += wordSize {
+		build.ORL(weights.Offset(offset+wordSize/2), highBits)
+	}
+	build.JNZ(operand.LabelRef(wide))
+	emitIteration(narrow)
+	build.JMP(operand.LabelRef(done))
+	build.Label(wide)
+	emitIteration(wide)
+	build.Label(done)
+}
+
+func emitBitCounts(set operand.Mem, lowMask, highMask, lowCounts, highCounts reg.VecVirtual) reg.VecVirtual {
+	low, high := build.YMM(), build.YMM()
+	build.VMOVDQU(set, low)
+	build.VPSRLQ(operand.U8(4), low, high)
+	build.VPAND(lowMask, low, low)
+	build.VPAND(highMask, high, high)
+	build.VPSHUFB(low, lowCounts, low)
+	build.VPSHUFB(high, highCounts, high)
+	build.VPSADBW(low, high, low)
+	return low
+}
+
+func emitMultiplyAdd(total, counts, weights, product reg.VecVirtual) {
+	build.VPMULUDQ(weights, counts, product)
+	build.VPADDQ(product, total, total)
+}
+
 // splitTotal accumulates the products with each half of the weights, because AVX2 multiplies only
 // 32-bit factors.
 type splitTotal struct{ low, high reg.VecVirtual }
-
-// addProduct overwrites counts.
-func (t splitTotal) addProduct(counts, lowWeights, highWeights reg.VecVirtual) {
-	product := build.YMM()
-	build.VPMULUDQ(lowWeights, counts, product)
-	build.VPMULUDQ(highWeights, counts, counts)
-	build.VPADDQ(product, t.low, t.low)
-	build.VPADDQ(counts, t.high, t.high)
-}
 
 func (t splitTotal) storeSum(output operand.Mem) {
 	build.VPSLLQ(operand.U8(32), t.high, t.high)

@@ -18,6 +18,8 @@ func main() {
 	nibbleMask := declareLaneTable("nibbleMask", func(uint8) int { return 0x0f })
 	generatePartitionAVX2(nibbleMask)
 	generateSumIntersectionsAVX2(nibbleMask)
+	generateInterleaveColumns()
+	generateGatherRows()
 	build.Generate()
 }
 

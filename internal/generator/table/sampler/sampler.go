@@ -7,7 +7,8 @@ package sampler
 import (
 	"fmt"
 	"math/rand/v2"
-	"sync"
+
+	"cirrus.example/cirrus/internal/bufferpool"
 )
 
 const (
@@ -57,11 +58,11 @@ func (n Network) Validate() error {
 	return nil
 }
 
-var scratchPool = sync.Pool{New: func() any { return new([]byte) }}
+var scratchPool bufferpool.Scratch[[]byte]
 
 // Sample fills outputs[i] with draws of variable variables[i]. All outputs have the same length.
 func (n Network) Sample(seed [32]byte, variables []int, outputs [][]byte) {
-	scratch := scratchPool.Get().(*[]byte)
+	scratch := scratchPool.Get()
 	defer scratchPool.Put(scratch)
 	if size := len(n) * blockRowCount; len(*scratch) < size {
 		*scratch = make([]byte, size)

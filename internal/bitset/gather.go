@@ -1,0 +1,38 @@
+package bitset
+
+import (
+	"slices"
+
+	"cirrus.example/cirrus/internal/bufferpool"
+)
+
+// tileSize is the side of the square of codes that the kernels transpose.
+const tileSize = 8
+
+// GatherCodes sets output[i] to codes[rows[i]].
+func GatherCodes(output, codes []byte, rows []uint32) {
+	for ; len(rows) >= 4 && len(output) >= 4; rows, output = rows[4:], output[4:] {
+		output[0], output[1], output[2], output[3] = codes[rows[0]], codes[rows[1]], codes[rows[2]], codes[rows[3]]
+	}
+	for index, row := range rows {
+		output[index] = codes[row]
+	}
+}
+
+// GatherColumns sets output[c*len(rows)+i] to columns[c][rows[i]]. The columns have equal lengths.
+// It interleaves eight columns first, so that one random access fetches eight codes.
+func GatherColumns(output []byte, columns [][]byte, rows []uint32) {
+	if !hasTileKernels() || len(columns) < tileSize || min(len(rows), len(columns[0])) < tileSize || len(rows)%tileSize != 0 {
+		for index, codes := range columns {
+			GatherCodes(output[index*len(rows):], codes, rows)
+		}
+		return
+	}
+	_ = columns[0][slices.Max(rows)] // The kernels check no bounds.
+	interleaved := bufferpool.Get(tileSize * len(columns[0]))
+	defer bufferpool.Put(interleaved)
+	for start := 0; start < len(columns); start += tileSize {
+		first := min(start, len(columns)-tileSize) // The last group overlaps its predecessor.
+		gatherTiles(output[first*len(rows):][:tileSize*len(rows)], interleaved, columns[first:first+tileSize], rows)
+	}
+}

@@ -1,0 +1,73 @@
+package main
+
+import (
+	"github.com/mmcloughlin/avo/build"
+	"github.com/mmcloughlin/avo/operand"
+	"github.com/mmcloughlin/avo/reg"
+)
+
+const tileSize = 8
+
+// emitTileLoop transposes one 8x8 tile of bytes for every eight rows. getInput and getOutput
+// return the address of one line of the tile that starts at row.
+func emitTileLoop(getInput, getOutput func(row reg.Register, line int) operand.Mem) {
+	row, rowCount := build.GP64(), loadParameter("rowCount")
+	build.XORQ(row, row)
+	build.Label("tile")
+	var pairs [tileSize / 2]reg.VecVirtual
+	for index := range pairs {
+		even, odd := build.XMM(), build.XMM()
+		build.VMOVQ(getInput(row, 2*index), even)
+		build.VMOVQ(getInput(row, 2*index+1), odd)
+		build.VPUNPCKLBW(odd, even, even)
+		pairs[index] = even
+	}
+	for half, unpackWords := range []func(...operand.Op){build.VPUNPCKLWD, build.VPUNPCKHWD} {
+		first, second := build.XMM(), build.XMM()
+		unpackWords(pairs[1], pairs[0], first)
+		unpackWords(pairs[3], pairs[2], second)
+		for quarter, unpackDoublewords := range []func(...operand.Op){build.VPUNPCKLDQ, build.VPUNPCKHDQ} {
+			lines := build.XMM()
+			unpackDoublewords(second, first, lines)
+			build.VMOVQ(lines, getOutput(row, 4*half+2*quarter))
+			build.VMOVHPS(lines, getOutput(row, 4*half+2*quarter+1))
+		}
+	}
+	build.ADDQ(operand.U8(tileSize), row)
+	build.CMPQ(row, rowCount)
+	build.JLT(operand.LabelRef("tile"))
+	build.RET()
+}
+
+// addressColumns addresses the lines of a tile through the parameter "columns".
+func addressColumns() func(reg.Register, int) operand.Mem {
+	array := loadParameter("columns")
+	var columns [tileSize]reg.Register
+	for line := range columns {
+		columns[line] = build.GP64()
+		build.MOVQ(operand.Mem{Base: array, Disp: line * wordSize}, columns[line])
+	}
+	return func(row reg.Register, line int) operand.Mem {
+		return operand.Mem{Base: columns[line], Index: row, Scale: 1}
+	}
+}
+
+func generateInterleaveColumns() {
+	build.TEXT("interleaveColumnsAVX2", build.NOSPLIT, "func(interleaved *byte, columns *[8]*byte, rowCount int)")
+	build.Pragma("noescape")
+	interleaved := loadParameter("interleaved")
+	emitTileLoop(addressColumns(), func(row reg.Register, line int) operand.Mem {
+		return operand.Mem{Base: interleaved, Index: row, Scale: tileSize, Disp: line * tileSize}
+	})
+}
+
+func generateGatherRows() {
+	build.TEXT("gatherRowsAVX2", build.NOSPLIT, "func(columns *[8]*byte, interleaved *byte, rows *uint32, rowCount int)")
+	build.Pragma("noescape")
+	interleaved, rows := loadParameter("interleaved"), loadParameter("rows")
+	emitTileLoop(func(row reg.Register, line int) operand.Mem {
+		sourceRow := build.GP64()
+		build.MOVLQZX(operand.Mem{Base: rows, Index: row, Scale: 4, Disp: 4 * line}, sourceRow)
+		return operand.Mem{Base: interleaved, Index: sourceRow, Scale: tileSize}
+	}, addressColumns())
+}
