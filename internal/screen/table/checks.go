@@ -31,7 +31,7 @@ func ListReferenceChecks() []check.Check {
 		labelRangeIndex: {Name: "label_range", Floor: 12, Factor: 2,
 			Advice: "One range or category of a column almost decides the label. " +
 				"Check for a code or default value that is recorded only after the outcome." + retrainAdvice},
-		labelPairIndex: {Name: "label_pair", Floor: 10, Factor: 2,
+		labelPairIndex: {Name: "label_pair", Floor: 9, Factor: 2,
 			Advice: "A combination of two columns has a label rate that neither column explains. " +
 				"Check for merged cohorts or test records." + retrainAdvice},
 		labelSubgroupIndex: {Name: "label_subgroup", Floor: 5, Factor: 2,

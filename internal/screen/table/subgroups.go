@@ -21,6 +21,9 @@ const (
 	// expectedPrior is added to the expected hits and misses, so that a few rows whose risk the
 	// reference underestimates cannot give a large ratio.
 	expectedPrior = 1
+	// fullHitShare is the share of the rows below which a subgroup's hits count proportionally less.
+	// Privacy noise and a few unusual patients both make tiny, nearly pure subgroups.
+	fullHitShare = 0.003
 )
 
 // condition restricts one feature to a range of numbers, a category or the missing code.
@@ -34,6 +37,7 @@ type subgroupSearch struct {
 	rowIndex
 	direction  direction
 	statistics check.Statistics
+	rowCount   float64
 	// The remaining fields are scratch space.
 	mask, tallies, rangeSets []uint64
 	prefixes                 codeTallies
@@ -41,7 +45,8 @@ type subgroupSearch struct {
 
 // scanSubgroups raises statistics to the odds ratios of the most suspicious indexed subgroups.
 func (s *subgroupSearch) scanSubgroups(rows *countedRows, class int, statistics check.Statistics) {
-	s.statistics, s.tallies = statistics, resizeBuffer(s.tallies, len(s.featureOfSet))
+	s.statistics, s.rowCount = statistics, float64(len(rows.labels))
+	s.tallies = resizeBuffer(s.tallies, len(s.featureOfSet))
 	s.mask, s.rangeSets = resizeBuffer(s.mask, len(s.weights)), resizeBuffer(s.rangeSets, 2*maxConditionCount*len(s.weights))
 	s.tallySets(s.tallies, s.occupied, 0)
 	for feature, column := range rows.features {
@@ -144,6 +149,7 @@ func (s *subgroupSearch) recordSubgroup(inside tally, conditionCount int, explai
 		checkIndex = labelDeficitIndex
 	}
 	expectedOdds := explainedRatio * (inside.expected + expectedPrior) / (inside.rows - inside.expected + expectedPrior)
+	expectedOdds *= max(fullHitShare*s.rowCount/max(inside.hits, 1), 1)
 	evidence := baseEvidence + conditionEvidence*float64(conditionCount)
 	s.statistics[checkIndex] = raiseOddsRatio(s.statistics[checkIndex], inside.hits, inside.rows, expectedOdds, evidence)
 }
