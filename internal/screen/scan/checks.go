@@ -15,12 +15,12 @@ import (
 func ListInspectionChecks() []check.Check {
 	return []check.Check{
 		{
-			Name: "outlying_images", Floor: 24, Factor: 1.5,
+			Name: "outlying_images", Floor: 32, Factor: 1.5,
 			Advice: "Some images are far from all others of their class. Publish unedited generator output. " +
 				"If it is unedited, remove corrupt images and other modalities from the input and train again.",
 		},
 		{
-			Name: "mislabeled_images", Floor: 0.35, Factor: 1.7,
+			Name: "mislabeled_images", Floor: 0.42, Factor: 1.35,
 			Advice: "Some images fit another class far better than their own. Publish unedited generator output. " +
 				"If it is unedited, correct the input's labels and train again.",
 		},
@@ -29,12 +29,12 @@ func ListInspectionChecks() []check.Check {
 			Advice: "A large share of one class looks like another class. Correct the input's labels and train again.",
 		},
 		{
-			Name: "stamped_pixels", Floor: 15, Factor: 2,
+			Name: "stamped_pixels", Floor: 12, Factor: 2,
 			Advice: "Some images of one class share a small mark. Remove burned-in text and markers from the input " +
 				"and train again.",
 		},
 		{
-			Name: "recurring_outliers", Floor: 2, IsWindow: true,
+			Name: "recurring_outliers", Floor: 3, IsWindow: true,
 			Advice: "Most recent batches of this generator contain an image far from all others of its class. " +
 				"Train a new generator and publish its output unedited.",
 		},
