@@ -16,7 +16,7 @@ func init() {
 		Use:   "cache",
 		Short: "Run a read-only cache, so that a hospital downloads each batch once",
 		Long: "Run a read-only cache, so that a hospital downloads each batch once.\n\n" +
-			"A reader uses it when \"cache\" in its profile.json holds the cache's address.",
+			"A reader uses it after 'cirrus join --cache HOST:PORT', which sets \"cache\" in its profile.json.",
 		Example: "  cirrus cache --dir cache --listen :7300",
 		RunE: func(command *cobra.Command, _ []string) error {
 			listener, err := openListener(directory, listenAddress)

@@ -3,6 +3,7 @@ package main
 
 import (
 	"os"
+	"sync"
 
 	"github.com/spf13/cobra"
 
@@ -47,8 +48,10 @@ var (
 	}
 )
 
-func main() {
+var assembleCommands = sync.OnceValue(func() *cobra.Command {
 	rootCommand.AddCommand(clusterCommand, allianceCommand, siteCommand, poolCommand, auditCommand)
 	addMonitoring(rootCommand)
-	os.Exit(cli.Execute(rootCommand))
-}
+	return rootCommand
+})
+
+func main() { os.Exit(cli.Execute(assembleCommands())) }

@@ -118,7 +118,7 @@ func (c *Cluster) FindProcess(name string) *Process {
 
 // CreateAlliance writes the profiles of an operator and of nodes on free loopback ports.
 func (c *Cluster) CreateAlliance(coordinatorCount, storageNodeCount int) error {
-	addresses, err := chooseAddresses(coordinatorCount + storageNodeCount)
+	addresses, err := ChooseAddresses(coordinatorCount + storageNodeCount)
 	if err != nil {
 		return err
 	}
@@ -128,9 +128,9 @@ func (c *Cluster) CreateAlliance(coordinatorCount, storageNodeCount int) error {
 	return c.loadProcesses()
 }
 
-// chooseAddresses draws ports at random, because clusters that scan in order all take the same
+// ChooseAddresses draws ports at random, because clusters that scan in order all take the same
 // ones, including those of each other's stopped nodes.
-func chooseAddresses(count int) (addresses []string, err error) {
+func ChooseAddresses(count int) (addresses []string, err error) {
 	for range maxPortAttemptCount {
 		address := fmt.Sprintf("127.0.0.1:%d", minPort+rand.IntN(maxPort-minPort+1))
 		var listener net.Listener

@@ -14,13 +14,10 @@ import (
 	"cirrus.example/cirrus/internal/learner"
 )
 
-// waitForConsensus returns the card of the first version seen that has a consensus view.
-func (a alliance) waitForConsensus(t *testing.T) (card client.Card) {
-	require.Eventually(t, func() bool {
-		card = decodeOutput[[]client.Card](t, a.runAs("reader", "pool", "show", "--json"), 0)[0]
-		return card.HasConsensusView
-	}, waitTimeout, pollInterval)
-	return card
+// waitForConsensus returns the latest card. A command that reads the consensus view waits for its model.
+func (a alliance) waitForConsensus(t *testing.T) client.Card {
+	a.runAs("reader", "pool", "urls", "--table", "labs", "--view", "consensus").requireExitStatus(t, 0)
+	return decodeOutput[[]client.Card](t, a.runAs("reader", "pool", "show", "--json"), 0)[0]
 }
 
 // pullVersion returns the digest of each file by name.
@@ -52,6 +49,7 @@ func TestPinnedVersionSurvivesGrowthRecallAndOutage(t *testing.T) {
 		a.publishBatch(t, site, "first")
 	}
 	pinned := a.waitForConsensus(t)
+	require.Equal(t, siteCount, pinned.ConsensusSiteCount)
 	require.Len(t, pinned.Sites, siteCount)
 	require.Equal(t, 1.0, pinned.Sites[0].Epsilon)
 	require.Equal(t, int64(siteCount*20_000), pinned.Classes[0].RowCount+pinned.Classes[1].RowCount)

@@ -13,6 +13,7 @@ import cirrus_pool
 import datasets
 import numpy as np
 import pyarrow as pa
+import pyarrow.parquet as pq
 import torch
 from cirrus_pool.torch import PoolDataset
 
@@ -39,10 +40,10 @@ def convert_features(table: pa.Table) -> torch.Tensor:
     if "image" in table.column_names:
         chunks = table["image"].chunks
         images = chunks[0] if len(chunks) == 1 else pa.concat_arrays(chunks)
-        pixels = np.frombuffer(images.buffers()[1], np.uint8)
-        width = images.type.byte_width
+        pixels = np.frombuffer(images.buffers()[2], np.uint8)
+        offsets = np.frombuffer(images.buffers()[1], np.int32)[images.offset :]
         return torch.from_numpy(
-            pixels[images.offset * width :][: len(images) * width].reshape(-1, width)
+            pixels[offsets[0] : offsets[len(images)]].reshape(len(images), -1)
         )
     columns = [
         column.to_numpy()
@@ -56,8 +57,17 @@ def list_loaders(
     view: cirrus_pool.View, directory: Path
 ) -> dict[str, Callable[[], Iterable[int]]]:
     """Return each loader as a function that yields the row count of every minibatch."""
+    # `datasets` has no fixed-size binary type.
+    schema = pa.schema(
+        field.with_type(pa.binary()) if field.name == "image" else field
+        for field in pq.read_schema(next(directory.iterdir()))
+    )
     stream = datasets.load_dataset(
-        "parquet", data_dir=str(directory), split="train", streaming=True
+        "parquet",
+        data_dir=str(directory),
+        split="train",
+        streaming=True,
+        features=datasets.Features.from_arrow_schema(schema),
     )
     shuffled, label = stream.shuffle(seed=0), view.schema["label"]
     return {

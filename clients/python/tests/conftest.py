@@ -2,7 +2,9 @@
 
 import contextlib
 import json
+import random
 import re
+import socket
 import subprocess
 import time
 from pathlib import Path
@@ -10,15 +12,25 @@ from pathlib import Path
 import cirrus_pool
 import pytest
 
-CIRRUS = Path(__file__).parents[3] / "bin" / "cirrus"
+REPOSITORY_ROOT = Path(__file__).parents[3]
+CIRRUS = REPOSITORY_ROOT / "bin" / "cirrus"
 SITE_COUNT = 7
 INPUT_SUFFIXES = {"labs": "parquet", "scans": "npz"}
+# These are below the ephemeral ports and those of `cluster up`.
+UNUSED_PORTS = iter(random.sample(range(2000, 10_000), 8000))
 
 
 def run_cirrus(*arguments):
     return subprocess.run(
         [CIRRUS, *map(str, arguments)], check=True, stdout=subprocess.PIPE, text=True
     ).stdout
+
+
+def choose_address():
+    for port in UNUSED_PORTS:
+        with contextlib.suppress(OSError), socket.create_server(("127.0.0.1", port)):
+            return f"127.0.0.1:{port}"
+    raise RuntimeError("no port is free")
 
 
 def wait_until(condition):
@@ -94,9 +106,6 @@ class Alliance:
                     "--schema",
                     self.directory / f"{table}.schema.yaml",
                 )
-            wait_until(
-                (self.directory / f"site-{number}/schemas/{table}.schema").exists
-            )
             self.run_at_site(number, "train", "--table", table, "--input", input_path)
 
 
@@ -106,9 +115,6 @@ def alliance(tmp_path_factory):
     try:
         for table in INPUT_SUFFIXES:
             alliance.train_sites(table)
-        wait_until(
-            lambda: alliance.run_at_site(1, "status").count("ready to publish") == 2
-        )
         for table in INPUT_SUFFIXES:
             for number in range(1, SITE_COUNT + 1):
                 alliance.run_at_site(

@@ -16,7 +16,6 @@ from .profile import PoolState
 from .transport import RETRY_TIMEOUT_SECONDS, TRANSIENT_CODES, Message, Transport
 from .view import View
 
-DEFAULT_CACHE_DIRECTORY = "~/.cache/cirrus-pool"
 DEFAULT_CACHE_BYTES = 20 << 30
 OPTIONAL_CALL_SECONDS = 2.0
 MODEL_TIMEOUT_SECONDS = 30.0
@@ -178,7 +177,7 @@ def open_version(
     profile_directory: str | os.PathLike[str],
     number: int | None = None,
     *,
-    cache_directory: str | os.PathLike[str] = DEFAULT_CACHE_DIRECTORY,
+    cache_directory: str | os.PathLike[str] | None = None,
     cache_bytes: int = DEFAULT_CACHE_BYTES,
 ) -> Version:
     """Pin version `number`, or else the latest, as the member in `profile_directory`.
@@ -208,6 +207,8 @@ def open_version(
             raise
     tree = state.fetch_tree(state.trusted.size if number is None else number)
     state.save_state()
+    if cache_directory is None:
+        cache_directory = Path(os.getenv("XDG_CACHE_HOME") or "~/.cache", "cirrus-pool")
     return Version(
         state,
         tree,

@@ -1,0 +1,154 @@
+"""Reads through a proxy, through a cache, and across a certificate's expiry."""
+
+import contextlib
+import http.server
+import select
+import socket
+import subprocess
+import threading
+import time
+from datetime import UTC, datetime, timedelta
+
+import cirrus_pool
+import pytest
+from conftest import CIRRUS, choose_address, run_cirrus, wait_until
+from cryptography import x509
+from cryptography.hazmat.primitives import hashes, serialization
+
+
+class TunnelHandler(http.server.BaseHTTPRequestHandler):
+    def do_CONNECT(self):
+        with (
+            socket.create_connection(self.path.split(":")) as upstream,
+            contextlib.suppress(ConnectionError),
+        ):
+            self.send_response(200)
+            self.end_headers()
+            peers = {upstream: self.connection, self.connection: upstream}
+            while data := (source := select.select(peers, [], [])[0][0]).recv(1 << 16):
+                self.server.chunk_sizes.append(len(data))
+                peers[source].sendall(data)
+
+
+@pytest.fixture
+def join_member(alliance, tmp_path):
+    def redeem_invitation(name, role, *flags):
+        invitation = tmp_path / f"{name}.invitation"
+        alliance.run_as(
+            "operator",
+            "alliance",
+            "invite",
+            f"--name={name}",
+            f"--role={role}",
+            f"--output={invitation}",
+        )
+        run_cirrus("join", "--invitation", invitation, "--dir", tmp_path / name, *flags)
+        return tmp_path / name
+
+    return redeem_invitation
+
+
+def open_uncached_view(profile, version):
+    return cirrus_pool.open_version(profile, version.number, cache_bytes=0).open_view(
+        "labs"
+    )
+
+
+def is_listening(address):
+    with (
+        contextlib.suppress(ConnectionError),
+        socket.create_connection(address.split(":")),
+    ):
+        return True
+    return False
+
+
+def backdate_certificate(alliance, profile, age, remaining_time):
+    path, now = profile / "certificate.pem", datetime.now(UTC)
+    current = x509.load_pem_x509_certificate(path.read_bytes())
+    builder = (
+        x509.CertificateBuilder()
+        .issuer_name(current.issuer)
+        .subject_name(current.subject)
+        .public_key(current.public_key())
+        .serial_number(x509.random_serial_number())
+        .not_valid_before(now - age)
+        .not_valid_after(now + remaining_time)
+    )
+    for extension in current.extensions:
+        builder = builder.add_extension(extension.value, extension.critical)
+    key = serialization.load_pem_private_key(
+        (alliance.directory / "operator/ca-key.pem").read_bytes(), None
+    )
+    path.write_bytes(
+        builder.sign(key, hashes.SHA256()).public_bytes(serialization.Encoding.PEM)
+    )
+
+
+def test_every_file_passes_through_the_proxy(version, join_member):
+    with http.server.ThreadingHTTPServer(("127.0.0.1", 0), TunnelHandler) as proxy:
+        proxy.chunk_sizes = []
+        threading.Thread(target=proxy.serve_forever).start()
+        try:
+            profile = join_member(
+                "proxied", "reader", f"--proxy=http://127.0.0.1:{proxy.server_port}"
+            )
+            view = open_uncached_view(profile, version)
+            assert view.to_arrow().equals(version.open_view("labs").to_arrow())
+        finally:
+            proxy.shutdown()
+    assert sum(proxy.chunk_sizes) > sum(batch["file_size"] for batch in view.batches)
+
+
+def test_both_clients_use_a_cache_and_survive_its_failure(
+    version, join_member, tmp_path
+):
+    address, expected = choose_address(), version.open_view("labs").to_arrow()
+    cache = join_member("cache", "cache")
+    profile = join_member("cached", "reader", "--cache", address)
+
+    def count_cached_files():
+        return sum(
+            path.is_file()
+            for path in (cache / "data").rglob("*")
+            if len(path.name) >= 64
+        )
+
+    def pull_published_view(output):
+        run_cirrus(
+            "pool",
+            "pull",
+            "--table=labs",
+            f"--profile={profile}",
+            f"--output={tmp_path / output}",
+        )
+
+    with subprocess.Popen(
+        [CIRRUS, "cache", "--dir", cache, "--listen", address]
+    ) as process:
+        try:
+            wait_until(lambda: is_listening(address))
+            view = open_uncached_view(profile, version)
+            assert view.to_arrow().equals(expected)
+            wait_until(lambda: count_cached_files() > 0)
+            pull_published_view("through-cache")
+            wait_until(lambda: count_cached_files() > len(view.batches))
+        finally:
+            process.kill()
+    assert view.to_arrow().equals(expected)
+    pull_published_view("direct")
+
+
+def test_pinned_read_continues_after_its_first_certificate_expires(
+    alliance, version, join_member
+):
+    profile, remaining_seconds = join_member("expiring", "reader"), 6
+    backdate_certificate(
+        alliance, profile, timedelta(hours=1), timedelta(seconds=remaining_seconds)
+    )
+    view = open_uncached_view(profile, version)
+    expected = view.to_arrow()
+    alliance.run_at_site(3, "publish", "--table", "scans")
+    time.sleep(remaining_seconds)
+    assert view.to_arrow().equals(expected)
+    assert cirrus_pool.open_version(profile).number > version.number

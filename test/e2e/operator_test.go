@@ -1,0 +1,164 @@
+package e2e
+
+import (
+	"bytes"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"os"
+	"path/filepath"
+	"syscall"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
+
+	"cirrus.example/cirrus/internal/cluster"
+	"cirrus.example/cirrus/internal/protocol"
+	"cirrus.example/cirrus/internal/rpc"
+)
+
+func (a alliance) runAsOperator(t *testing.T, arguments ...string) commandResult {
+	t.Helper()
+	return a.runAs("operator", append([]string{"alliance"}, arguments...)...).requireExitStatus(t, 0)
+}
+
+func (a alliance) waitUntilHealthy(t *testing.T) protocol.Status {
+	t.Helper()
+	return decodeOutput[protocol.Status](t, a.runAsOperator(t, "status", "--json", "--wait", waitTimeout.String()), 0)
+}
+
+func (a alliance) stopProcess(t *testing.T, name string) {
+	local, err := cluster.Open(a.directory)
+	require.NoError(t, err)
+	require.NoError(t, local.FindProcess(name).Stop())
+}
+
+// publishDuring requires that every release made while action runs is accepted exactly once.
+func (a alliance) publishDuring(t *testing.T, action func()) {
+	expectedCount := a.waitUntilHealthy(t).Tables[0].AcceptedCount
+	ctx, stop := context.WithCancel(t.Context())
+	var publisher errgroup.Group
+	publisher.Go(func() error {
+		for ; rpc.Sleep(ctx, pollInterval) == nil; expectedCount++ {
+			if result := a.runAtSite("site-1", "publish", "--table", "labs"); result.exitStatus != 0 {
+				return errors.New(result.stderr)
+			}
+		}
+		return nil
+	})
+	action()
+	stop()
+	require.NoError(t, publisher.Wait())
+	require.Equal(t, expectedCount, a.waitUntilHealthy(t).Tables[0].AcceptedCount)
+}
+
+func chooseAddress(t *testing.T) string {
+	addresses, err := cluster.ChooseAddresses(1)
+	require.NoError(t, err)
+	return addresses[0]
+}
+
+func TestMaintenanceLosesNoRelease(t *testing.T) {
+	a := startTrainedAlliance(t)
+	backupPath := a.getPath("ledger.backup")
+
+	t.Run("rolling restart", func(t *testing.T) {
+		a.publishDuring(t, func() {
+			for _, node := range a.waitUntilHealthy(t).Nodes {
+				a.stopProcess(t, node.Name)
+				require.Regexp(t, node.Name+` +\S+ +unavailable`, a.runAs("auditor", "alliance", "status").requireExitStatus(t, 1).stdout)
+				a.startStoppedProcesses(t)
+				a.waitUntilHealthy(t)
+			}
+		})
+	})
+
+	t.Run("node replacement", func(t *testing.T) {
+		a.publishDuring(t, func() {
+			for _, role := range []string{"coordinator", "storage"} {
+				removed, added := role+"-1", role+"-4"
+				a.runAsOperator(t, "add-node", "--role", role, "--name", added, "--address", chooseAddress(t), "--output", a.getPath(added))
+				a.runAs("operator", "alliance", "status").requireExitStatus(t, 1)
+				a.startStoppedProcesses(t)
+				a.waitUntilHealthy(t)
+				a.runAsOperator(t, "remove-node", "--name", removed)
+				a.stopProcess(t, removed)
+				require.NoError(t, os.RemoveAll(a.getPath(removed)))
+				require.Len(t, a.waitUntilHealthy(t).Nodes, 6)
+			}
+		})
+	})
+
+	t.Run("restore from a backup", func(t *testing.T) {
+		a.runAsOperator(t, "backup", "--output", backupPath)
+		release := a.publishBatch(t, "site-2", "after-backup")
+		a.waitUntilHealthy(t)
+		expectedFiles := a.pullVersion(t, release.Version, "published")
+		for _, name := range []string{"coordinator-2", "coordinator-3", "coordinator-4"} {
+			killProcess(t, a.directory, name)
+			require.NoError(t, os.RemoveAll(a.getPath(name+"/data")))
+		}
+		runCommand("cirrus", "alliance", "restore", "--dir", a.getPath("coordinator-4"), "--backup", backupPath).requireExitStatus(t, 0)
+		local, err := cluster.Open(a.directory)
+		require.NoError(t, err)
+		local.Executable, local.IsDetached = filepath.Join(binaryDirectory, "cirrus"), true
+		require.NoError(t, cluster.ApplyToProcesses(local.ListProcesses(protocol.RoleCoordinator), (*cluster.Process).Start))
+		a.runAsOperator(t, "resume")
+		a.waitUntilHealthy(t)
+		require.Equal(t, expectedFiles, a.pullVersion(t, release.Version, "published"))
+		require.Equal(t, release.Version, a.publishBatch(t, "site-2", "after-backup").Version)
+		a.publishBatch(t, "site-2", "after-restore")
+	})
+}
+
+// fetchPage returns status code 0 if the server does not answer.
+func fetchPage(url string) (statusCode int, body string) {
+	response, err := http.Get(url)
+	if err != nil {
+		return 0, ""
+	}
+	content, err := io.ReadAll(response.Body)
+	if errors.Join(err, response.Body.Close()) != nil {
+		return 0, ""
+	}
+	return response.StatusCode, string(content)
+}
+
+func TestServersReportHealthAndMetrics(t *testing.T) {
+	a := alliance{startCluster(t, "--storage-nodes", "1", "--sites", "1")}
+	runCommand("cirrus", "cluster", "down", "--dir", a.directory).requireExitStatus(t, 0)
+	waitForStatusCode := func(url string, expected int) {
+		require.Eventually(t, func() bool { actual, _ := fetchPage(url); return actual == expected }, waitTimeout, pollInterval, url)
+	}
+	startServer := func(member string, arguments ...string) string {
+		address, configPath := chooseAddress(t), a.getPath(member+".yaml")
+		config := fmt.Appendf(nil, "dir: %s\nmonitor-listen: %s\nlog-format: json\n", a.getPath(member), address)
+		require.NoError(t, os.WriteFile(configPath, config, 0o600))
+		process, logs := newCommand("cirrus", append(arguments, "--config", configPath)...), new(bytes.Buffer)
+		process.Stderr = logs
+		require.NoError(t, process.Start())
+		t.Cleanup(func() {
+			require.NoError(t, errors.Join(process.Process.Signal(syscall.SIGTERM), process.Wait()), logs)
+			for line := range bytes.Lines(logs.Bytes()) {
+				require.True(t, json.Valid(line), "%s", line)
+			}
+		})
+		waitForStatusCode("http://"+address+"/healthz", http.StatusOK)
+		return "http://" + address
+	}
+
+	firstURL := startServer("coordinator-1", "coordinator")
+	waitForStatusCode(firstURL+"/readyz", http.StatusServiceUnavailable)
+	for _, url := range []string{
+		firstURL, startServer("coordinator-2", "coordinator"), startServer("coordinator-3", "coordinator"),
+		startServer("storage-1", "storage"), startServer("site-1", "site", "run"),
+	} {
+		waitForStatusCode(url+"/readyz", http.StatusOK)
+		_, metrics := fetchPage(url + "/metrics")
+		require.Regexp(t, `(?m)^cirrus_certificate_expiry_timestamp_seconds [1-9]`, metrics)
+	}
+}
