@@ -5,7 +5,9 @@ import (
 	"crypto/rand"
 	"crypto/tls"
 	"crypto/x509"
+	"errors"
 	"fmt"
+	"io/fs"
 	"os"
 	"path/filepath"
 	"sync/atomic"
@@ -27,7 +29,8 @@ type Identity struct {
 	certificate  atomic.Pointer[tls.Certificate]
 }
 
-// LoadIdentity reads a profile directory.
+// LoadIdentity reads a profile directory. It replaces an expired certificate if the directory
+// holds the authority's key.
 func LoadIdentity(directory string) (*Identity, error) {
 	profile, err := LoadProfile(directory)
 	if err != nil {
@@ -41,7 +44,30 @@ func LoadIdentity(directory string) (*Identity, error) {
 	if err != nil {
 		return nil, fmt.Errorf("load the certificate in %s: %w", directory, err)
 	}
-	return newIdentity(directory, profile, authorityPEM, &certificate)
+	identity, err := newIdentity(directory, profile, authorityPEM, &certificate)
+	if err != nil {
+		return nil, err
+	}
+	return identity, identity.replaceExpiredCertificate()
+}
+
+// replaceExpiredCertificate lets a holder of the authority's key start from an old copy of its
+// profile. Renewal cannot, because it needs a valid certificate and a running coordinator.
+func (i *Identity) replaceExpiredCertificate() error {
+	if time.Now().Before(i.GetExpiry()) {
+		return nil
+	}
+	authority, err := LoadAuthority(i.Directory)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	issued, err := authority.IssueCertificate(i.Peer, i.Address, i.certificate.Load().Leaf.PublicKey)
+	if err != nil {
+		return err
+	}
+	return i.InstallCertificate(issued)
 }
 
 func newIdentity(directory string, profile Profile, authorityPEM []byte, certificate *tls.Certificate) (*Identity, error) {
