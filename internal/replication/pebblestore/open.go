@@ -6,6 +6,7 @@ import (
 	"log/slog"
 	"os"
 	"path/filepath"
+	"strings"
 	"syscall"
 	"time"
 
@@ -40,7 +41,7 @@ func Open(directory string, onFatal func(error)) (*Store, error) {
 		return nil, fmt.Errorf("lock %s; stop the coordinator that uses it: %w", directory, err)
 	}
 	store, err := openDatabase(path, onFatal)
-	if isCorruption(err) {
+	if isCorruption(err) && !isUnsupportedVersion(err) {
 		if err = quarantineDatabase(path, err); err == nil {
 			store, err = openDatabase(path, onFatal)
 		}
@@ -96,6 +97,11 @@ func makeOptions(monitor *monitor) *pebble.Options {
 func isCorruption(err error) bool {
 	errno, isSystemError := errors.AsType[syscall.Errno](err)
 	return err != nil && (!isSystemError || errno == syscall.ENOENT || pebble.IsCorruptionError(err))
+}
+
+// isUnsupportedVersion recognizes the intact database of another release. Pebble has no sentinel for it.
+func isUnsupportedVersion(err error) bool {
+	return strings.Contains(err.Error(), "format major version")
 }
 
 // quarantineDatabase renames the database at path. It is never deleted: it may be the last copy.

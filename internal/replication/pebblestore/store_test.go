@@ -104,3 +104,16 @@ func TestOpenRefusesADatabaseInUse(t *testing.T) {
 	require.NoError(t, store.Close())
 	require.Equal(t, updateCount, countUpdates(t, directory))
 }
+
+func TestDatabaseOfALaterReleaseIsRefusedAndKept(t *testing.T) {
+	directory := createDatabase(t)
+	markers, err := filepath.Glob(filepath.Join(directory, databaseDirectory, "marker.format-version.*"))
+	require.NoError(t, err)
+	laterMarker := markers[0] + "0"
+	require.NoError(t, os.Rename(markers[0], laterMarker))
+	_, err = Open(directory, nil)
+	require.ErrorContains(t, err, "format major version")
+
+	require.NoError(t, os.Rename(laterMarker, markers[0]))
+	require.Equal(t, updateCount, countUpdates(t, directory))
+}
