@@ -73,13 +73,10 @@ func RestoreLedger(ctx context.Context, directory string, backup io.Reader) erro
 	}
 	if err = s.refuseRunningCoordinators(ctx); err == nil {
 		err = s.replica.ForceQuorum(backup, s.exchangeKey.Name(), func(store kv.ReadWriter) []protocol.Node {
-			if ledger.CheckFormat(store) != nil {
-				return nil // The check below reports it.
-			}
 			return ledger.BeginRestore(store, time.Now().UnixMilli(), source)
 		})
 	}
-	return errors.Join(err, readLocal(s, ledger.CheckFormat), s.replica.Close())
+	return errors.Join(err, s.replica.Close())
 }
 
 // refuseRunningCoordinators prevents two ledgers under one pool ID. Coordinators that were stopped

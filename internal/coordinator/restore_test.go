@@ -9,6 +9,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/klauspost/compress/zstd"
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 	"golang.org/x/mod/sumdb/note"
@@ -188,4 +189,25 @@ func TestSurvivorForcesAQuorumAndTheGroupIsRebuilt(t *testing.T) {
 	}, time.Minute, 10*time.Millisecond)
 	e.confirmCharges(e.sites[0])
 	require.Equal(t, last.Version+1, e.publishRelease(e.sites[0], "after").Version)
+}
+
+func changeLedgerFormat(t *testing.T, backup io.Reader) io.Reader {
+	decompressor, err := zstd.NewReader(backup)
+	require.NoError(t, err)
+	defer decompressor.Close()
+	content, err := io.ReadAll(decompressor)
+	require.NoError(t, err)
+	content = bytes.Replace(content, []byte("FormatVersion\x01"), []byte("FormatVersion\x02"), 1)
+	return bytes.NewReader(zstd.EncodeTo(nil, content))
+}
+
+func TestRefusedBackupOfALaterFormatIsNotInstalled(t *testing.T) {
+	e := startExchange(t, 1, 7)
+	backup, laterBackup := e.downloadBackup(), changeLedgerFormat(t, e.downloadBackup())
+	directory := e.GetProfileDirectory(e.Coordinators[0].Name)
+	e.StopCoordinator(0)
+	require.NoError(t, os.RemoveAll(filepath.Join(directory, pki.DataDirectory)))
+
+	require.ErrorContains(t, coordinator.RestoreLedger(t.Context(), directory, laterBackup), "format version 2")
+	require.NoError(t, coordinator.RestoreLedger(t.Context(), directory, backup))
 }

@@ -96,9 +96,10 @@ func (s *Server) openReplica(directory string, onFatal func(error)) (err error) 
 		Directory: directory,
 		Client:    s.client,
 		Machine: replication.StateMachine{
-			Initialize: func(store kv.ReadWriter) { ledger.Initialize(store, s.client.Identity.Genesis) },
-			Apply:      func(store kv.ReadWriter, command []byte) any { return ledger.Apply(store, command) },
-			SetMembers: ledger.SetCoordinators,
+			Initialize:  func(store kv.ReadWriter) { ledger.Initialize(store, s.client.Identity.Genesis) },
+			Apply:       func(store kv.ReadWriter, command []byte) any { return ledger.Apply(store, command) },
+			SetMembers:  ledger.SetCoordinators,
+			CheckFormat: ledger.CheckFormat,
 		},
 		OnApplied:  s.handleResults,
 		OnSnapshot: s.invalidateDirectory,

@@ -53,12 +53,8 @@ func (n *Node) ForceQuorum(override Override) error {
 	case override.State != nil && stored.HasRecovered:
 		return errors.New("this coordinator holds a ledger, which may be newer than the backup; force a quorum with it, or move its data directory elsewhere")
 	case override.State != nil:
-		n.log.store.Update(false, func(transaction Transaction) { stagePairs(transaction, nil, true) })
-		for pairs, err := range override.State {
-			if err != nil {
-				return err
-			}
-			n.log.store.Update(false, func(transaction Transaction) { stagePairs(transaction, pairs, false) })
+		if err := n.stageBackup(override.State); err != nil {
+			return err
 		}
 	case stored.HasRecovered:
 		// The lost majority may have committed any entry of the log.
@@ -79,6 +75,21 @@ func (n *Node) ForceQuorum(override Override) error {
 		n.log.resetTo(transaction, Position{Term: 1, Index: 1})
 	})
 	return nil
+}
+
+func (n *Node) stageBackup(chunks iter.Seq2[[]Pair, error]) error {
+	store := n.log.store
+	store.Update(false, func(transaction Transaction) { stagePairs(transaction, nil, true) })
+	for pairs, err := range chunks {
+		if err != nil {
+			return err
+		}
+		store.Update(false, func(transaction Transaction) { stagePairs(transaction, pairs, false) })
+	}
+	if n.config.Machine.CheckFormat == nil {
+		return nil
+	}
+	return n.config.Machine.CheckFormat(stateReader{store, statePrefix + 1 - getGeneration(store)})
 }
 
 func (n *Node) makeSoleVoterMembership(members []protocol.Node) Membership {

@@ -28,6 +28,8 @@ type StateMachine struct {
 	Apply func(state kv.ReadWriter, command []byte) any
 	// SetMembers records the members, learners included, after each change.
 	SetMembers func(state kv.ReadWriter, members []protocol.Node)
+	// CheckFormat, if set, refuses the state of a backup that this release cannot read.
+	CheckFormat func(state kv.Reader) error
 }
 
 // Config holds the parameters and the environment of a Node. No callback may call the Node.
