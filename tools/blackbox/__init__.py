@@ -1,0 +1,1 @@
+"""A client and history checker for Cirrus, written from its documentation alone."""

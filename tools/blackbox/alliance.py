@@ -1,0 +1,241 @@
+"""Sets up the alliance under test with the documented commands."""
+
+import json
+import random
+import socket
+from concurrent.futures import ThreadPoolExecutor
+from dataclasses import dataclass
+from pathlib import Path
+
+from .api import Client, load_client_context, read_profile, retry_call
+from .history import Json, Recorder
+from .processes import Binary, Server
+from .proxy import Capture, Network
+
+NODE_COUNT = 5
+PATIENT_COUNTS = {"labs": 30_000, "scans": 20_000}
+# Planted in every patient ID, and in an input column that the schema does not name.
+CANARY = "Zq7CanaryXv"
+DEFAULT_CAP, LOW_CAP = 10.0, 4.5
+
+
+@dataclass
+class Site:
+    name: str
+    index: int
+    directory: Path
+    tables: tuple[str, ...] = ("labs",)
+    local_cap: float = DEFAULT_CAP
+    exchange_cap: float = DEFAULT_CAP
+    is_mislabeled: bool = False
+    is_proxied: bool = False
+    is_captured: bool = False
+
+    @property
+    def is_retraining(self) -> bool:
+        return LOW_CAP in (self.local_cap, self.exchange_cap)
+
+
+def plan_sites(directory: Path, site_count: int, is_local: bool) -> list[Site]:
+    """Return the sites in descending order of traffic."""
+    sites = [Site(f"site-{i}", i, directory / f"site-{i}") for i in range(site_count)]
+    for site in sites[:3] + sites[8 : 8 + max(5, site_count // 3)]:
+        site.tables = ("labs", "scans")
+    for site in sites[1:16]:
+        site.is_proxied = True
+    sites[3].exchange_cap = sites[4].exchange_cap = LOW_CAP
+    sites[5].local_cap = sites[6].local_cap = LOW_CAP
+    sites[7].is_mislabeled = True
+    sites[2].is_captured = sites[3].is_captured = is_local
+    return sites
+
+
+def allocate_addresses(count: int) -> list[str]:
+    """Return free loopback addresses with ports below the ephemeral range."""
+    addresses: set[str] = set()
+    while len(addresses) < count:
+        port = random.randrange(10_000, 32_768)
+        try:
+            socket.create_server(("127.0.0.1", port)).close()
+        except OSError:
+            continue
+        addresses.add(f"127.0.0.1:{port}")
+    return list(addresses)
+
+
+def set_proxy(profile: Path, url: str) -> None:
+    settings = read_profile(profile) | {"proxy": url}
+    (profile / "profile.json").write_text(json.dumps(settings))
+
+
+def rewrite_records(path: Path, is_mislabeled: bool) -> None:
+    """Plant CANARY in each CSV row, and invert the label (the last column) if requested."""
+    header, *rows = path.read_text().splitlines()
+    if is_mislabeled:
+        rows = [row[:-1] + str(1 - int(row[-1])) for row in rows]
+    lines = [f"{header},surname", *(f"{CANARY}{row},{CANARY}" for row in rows)]
+    path.write_text("\n".join(lines) + "\n")
+
+
+class Alliance:
+    """Owns the sites, and also the nodes unless operator names a running exchange."""
+
+    def __init__(
+        self,
+        binary: Binary,
+        recorder: Recorder,
+        seed: int,
+        site_count: int,
+        operator: Path | None,
+    ) -> None:
+        self.binary, self.recorder, self.seed = binary, recorder, seed
+        self.directory = recorder.path.parent / "state"
+        self.directory.mkdir()
+        self.is_local = operator is None
+        self.node_profiles = self.directory / "nodes"
+        self.operator = operator or self.node_profiles / "operator"
+        self.reader = self.directory / "blackbox-reader"
+        self.auditor = self.directory / "blackbox-auditor"
+        self.sites = plan_sites(self.directory, site_count, self.is_local)
+        self.servers: dict[str, Server] = {}
+        # Node addresses by name.
+        self.coordinators: dict[str, str] = {}
+        self.storage_nodes: dict[str, str] = {}
+        self._node_names: dict[str, str] = {}
+        self.network = Network(self._node_names)
+
+    def create_client(self, profile: Path, timeout_s: float = 10) -> Client:
+        return Client(profile, read_profile(self.operator)["coordinators"], timeout_s)
+
+    def start_members(self) -> None:
+        if self.is_local:
+            self._start_nodes()
+        client = self.create_client(self.operator)
+        listing = retry_call(lambda: client.call_leader("get-directory", {}))
+        for field, addresses in (
+            ("coordinators", self.coordinators),
+            ("storage_nodes", self.storage_nodes),
+        ):
+            for node in listing[field]:
+                addresses[node["name"]] = node["address"]
+                self._node_names[node["address"]] = node["name"]
+        self._record_setup()
+        self._add_tables()
+        self._join_member(self.reader, "reader")
+        self._join_member(self.auditor, "auditor")
+        with ThreadPoolExecutor(10) as executor:
+            list(executor.map(self._join_site, self.sites))
+            list(executor.map(self._start_site, self.sites))
+
+    def kill_servers(self) -> None:
+        for server in self.servers.values():
+            server.kill_process()
+
+    def train_site(self, site: Site, table: str, epsilon: float = 1) -> list[Json]:
+        """Return the new artifacts, or none if training was refused."""
+        result = self.binary.try_command(
+            "site train",
+            dir=site.directory,
+            table=table,
+            input=self.get_records_path(site, table),
+            epsilon=epsilon,
+            json=True,
+        )
+        artifacts = [] if result.returncode else json.loads(result.stdout)["artifacts"]
+        self.recorder.record_event(
+            "train",
+            site=site.name,
+            epsilon=epsilon,
+            artifacts=artifacts,
+            error=result.stderr[-400:] if result.returncode else "",
+        )
+        return artifacts
+
+    def get_records_path(self, site: Site, table: str) -> Path:
+        file_name = "labs.csv" if table == "labs" else "scans.npz"
+        return self.directory / "records" / site.name / file_name
+
+    def get_capture_directory(self, site: Site) -> Path:
+        return self.directory / "captures" / site.name
+
+    def _record_setup(self) -> None:
+        self.recorder.record_event(
+            "setup",
+            seed=self.seed,
+            is_local=self.is_local,
+            pool_key=read_profile(self.operator)["pool_key"],
+            caps={s.name: min(s.local_cap, s.exchange_cap) for s in self.sites},
+            mislabeled_sites=[s.name for s in self.sites if s.is_mislabeled],
+        )
+
+    def _start_nodes(self) -> None:
+        addresses = allocate_addresses(2 * NODE_COUNT)
+        self.binary.run_command(
+            "alliance init",
+            dir=self.node_profiles,
+            coordinator=",".join(addresses[:NODE_COUNT]),
+            storage=",".join(addresses[NODE_COUNT:]),
+        )
+        for role in ("coordinator", "storage"):
+            for profile in self.node_profiles.glob(f"{role}-*"):
+                name = profile.name
+                self._node_names[read_profile(profile)["address"]] = name
+                set_proxy(profile, self.network.start_proxy(name))
+                command = self.binary.build_command(role, dir=profile)
+                self.servers[name] = Server(name, command, profile / "data", self.recorder)
+        for server in self.servers.values():
+            server.start_process()
+
+    def _add_tables(self) -> None:
+        for table in PATIENT_COUNTS:
+            output = self.directory / f"{table}.parquet"
+            self.binary.run_command("simulate", table=table, patients=10, output=output)
+            schema = self.directory / f"{table}.schema.yaml"
+            self.binary.run_command("alliance add-table", profile=self.operator, schema=schema)
+
+    def _join_member(self, profile: Path, role: str, **limits: float) -> None:
+        invitation = profile.with_suffix(".invitation")
+        self.binary.run_command(
+            "alliance invite",
+            profile=self.operator,
+            name=profile.name,
+            role=role,
+            output=invitation,
+            **limits,
+        )
+        command = "site join" if role == "site" else "join"
+        self.binary.run_command(command, invitation=invitation, dir=profile)
+        load_client_context(profile)  # Cached now, since a rollback removes the files.
+
+    def _join_site(self, site: Site) -> None:
+        self._join_member(site.directory, "site", epsilon_cap=site.exchange_cap)
+        self.binary.run_command("site configure", dir=site.directory, epsilon_cap=site.local_cap)
+        capture = None
+        if site.is_captured:
+            output_directory = self.get_capture_directory(site)
+            output_directory.mkdir(parents=True)
+            capture = Capture(site.directory, self.node_profiles, output_directory)
+        if site.is_proxied:
+            set_proxy(site.directory, self.network.start_proxy(site.name, capture))
+
+    def _start_site(self, site: Site) -> None:
+        for table in site.tables:
+            path = self.get_records_path(site, table)
+            path.parent.mkdir(parents=True, exist_ok=True)
+            self.binary.run_command(
+                "simulate",
+                table=table,
+                site=site.index,
+                seed=self.seed,
+                patients=PATIENT_COUNTS[table],
+                output=path,
+            )
+            if table == "labs":
+                rewrite_records(path, site.is_mislabeled)
+            if not self.train_site(site, table):
+                raise RuntimeError(f"{site.name} failed to train {table}; see {self.recorder.path}")
+        command = self.binary.build_command("site run", dir=site.directory, validator_cores=2)
+        server = Server(site.name, command, site.directory, self.recorder)
+        self.servers[site.name] = server
+        server.back_up_state()
+        server.start_process()

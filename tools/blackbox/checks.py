@@ -1,0 +1,334 @@
+"""One function for each promise. Each yields a message for every violation in a history."""
+
+import base64
+import bisect
+import itertools
+from collections import Counter, defaultdict
+from collections.abc import Callable, Iterator
+
+from .history import History, Json, get_release_key
+from .merkle import PAGE_SIZE
+from .notes import parse_checkpoint, verify_note
+
+MIN_SCORE_COUNT = 5
+# Smaller than the smallest model file, which has about 11 KB.
+MAX_METADATA_SIZE = 4096
+CONTENT_FIELDS = ("table", "generator_id", "file_digest", "file_size", "row_count")
+
+
+def get_content(release: Json) -> tuple[object, ...]:
+    return tuple(release[field] for field in CONTENT_FIELDS)
+
+
+def decode_proof(event: Json) -> list[bytes]:
+    return [base64.b64decode(item) for item in event["proof"] or []]
+
+
+def check_egress(history: History) -> Iterator[str]:
+    for event in history.events["file"]:
+        if event["has_canary"]:
+            yield f"file {event['digest']} contains a patient identifier"
+    manifests = [item["manifest"] for item in history.list_trail_items("submission")]
+    registered = {(*get_release_key(m), m["row_count"]) for m in manifests}
+    content_digests = {manifest["content_digest"] for manifest in manifests}
+    for event in history.events["egress"]:
+        site, requests = event["site"], event["requests"]
+        for source in event["leaks"]:
+            yield f"{site} sent or logged bytes of {source}"
+        upload_calls = {r["call"] for r in requests if r["digest"] in content_digests}
+        unknown_digests = set()
+        for request in requests:
+            is_upload = request["call"] in upload_calls
+            size = request["size"] - (request["body_size"] if is_upload else 0)
+            if size > MAX_METADATA_SIZE:
+                yield f"{site} sent {size} bytes outside a batch in {request['call']}"
+            if is_upload and request["is_complete"]:
+                unknown_digests |= {request["digest"]} - content_digests
+        # Only a publish that failed explains an upload that the ledger never registered.
+        failed_count = sum(
+            (*get_release_key(publish), publish["rows"]) not in registered
+            or not publish["release"]
+            for publish in history.events["publish"]
+            if publish["site"] == site
+        )
+        if len(unknown_digests) > failed_count:
+            yield f"{site} uploaded {len(unknown_digests)} bodies that match no manifest"
+
+
+def check_durability(history: History) -> Iterator[str]:
+    for event in history.events["full_read"]:
+        for digest, error in event["failures"].items():
+            yield f"file {digest} is unreadable ({event['condition']}): {error}"
+    for event in history.events["file"]:
+        if event["actual_digest"] != event["digest"]:
+            yield f"{event['node']} served wrong bytes for file {event['digest']}"
+    downloaded = {event["actual_digest"] for event in history.events["file"]}
+    submitted = {item["file_digest"] for item in history.list_trail_items("submission")}
+    for key, events in history.acknowledgements.items():
+        digest = events[0]["release"]["file_digest"]
+        if digest not in downloaded:
+            yield f"acknowledged release {key} was never read back"
+        if digest not in submitted:
+            yield f"acknowledged release {key} is missing from the audit trail"
+    for event in history.events["lookup"]:
+        key = get_release_key(event)
+        earlier = history.acknowledgements.get(key)
+        if not event["release"] and earlier and earlier[0]["end"] < event["start"]:
+            yield f"acknowledged release {key} was later not_found"
+
+
+def check_budgets(history: History) -> Iterator[str]:
+    """Sum the epsilon that was passed to `site train`, not the exchange's figures."""
+    costs = {
+        (event["site"], artifact["id"]): round(event["epsilon"] * 1e6)
+        for event in history.events["train"]
+        for artifact in event["artifacts"]
+    }
+    charged = set()
+    for event in history.trail:
+        if charge := event.get("charge"):
+            key = (event["actor"], charge["artifact_id"])
+            if key in charged:
+                yield f"artifact {key} was charged twice"
+            if charge["cost"]["micro_epsilon"] != costs.get(key):
+                yield f"artifact {key} was charged {charge['cost']}, not {costs.get(key)}"
+            charged.add(key)
+        if submission := event.get("submission"):
+            manifest = submission["manifest"]
+            if (manifest["site"], manifest["generator_id"]) not in charged:
+                yield f"release {get_release_key(manifest)} has an uncharged generator"
+    for batch in history.batches:
+        key = (batch["site"], batch["generator_id"])
+        charged.add(key)
+        if batch["generator_cost"]["micro_epsilon"] != costs.get(key):
+            yield f"entry {batch['index']} misstates its generator's cost of {costs.get(key)}"
+    for site, cap in history.setup["caps"].items():
+        spent = sum(costs.get(key, 0) for key in charged if key[0] == site) / 1e6
+        if spent > cap:
+            yield f"{site} used epsilon {spent}, over its cap of {cap}"
+
+
+def check_release_ids(history: History) -> Iterator[str]:
+    for key, count in Counter(map(get_release_key, history.batches)).items():
+        if count > 1:
+            yield f"release {key} is in the pool {count} times"
+    for key, events in history.acknowledgements.items():
+        if len({get_content(event["release"]) for event in events}) > 1:
+            yield f"release {key} was acknowledged with different contents"
+        decided = [event for event in events if event["release"]["state"] != "pending"]
+        outcomes = {(e["release"]["state"], e["release"].get("version")) for e in decided}
+        if len(outcomes) > 1:
+            yield f"release {key} has several outcomes: {outcomes}"
+        for event in events:
+            is_pending = event["release"]["state"] == "pending"
+            if is_pending and decided and decided[0]["end"] < event["start"]:
+                yield f"release {key} was pending again after its verdict"
+    requested_rows = defaultdict(set)
+    for event in history.events["publish"]:
+        requested_rows[get_release_key(event)].add(event["rows"])
+    for event in history.events["publish"]:
+        key = get_release_key(event)
+        if event["release"] and event["release"]["row_count"] != event["rows"]:
+            yield f"a conflicting publish of {key} was acknowledged"
+        if event["code"] == "conflict" and len(requested_rows[key]) == 1:
+            yield f"an identical repeat of {key} was refused as a conflict"
+    for batch in history.batches:
+        if batch["row_count"] not in requested_rows[get_release_key(batch)]:
+            yield f"entry {batch['index']} was never published"
+
+
+def check_version_order(history: History) -> Iterator[str]:
+    """get-latest must return at least every version that any client saw before the call."""
+    checkpoints = history.events["checkpoint"]
+    observations = [(e["end"], parse_checkpoint(e["note"])[0]) for e in checkpoints]
+    for events in history.acknowledgements.values():
+        observations += [(e["end"], e["release"].get("version", 0)) for e in events]
+    observations.sort()
+    maxima = [0, *itertools.accumulate((version for _, version in observations), max)]
+    for event in checkpoints:
+        version = parse_checkpoint(event["note"])[0]
+        minimum = maxima[bisect.bisect_left(observations, (event["start"], 0))]
+        if event["call"] == "get-latest" and version < minimum:
+            yield f"{event['node']} returned stale version {version} after {minimum}"
+
+
+def check_checkpoints(history: History) -> Iterator[str]:
+    for event in history.events["checkpoint"] + history.events["audit"]:
+        version, root = parse_checkpoint(event["note"])
+        request = event.get("request", {})
+        sizes = sorted([version, request.get("known_version", 0)])
+        if not verify_note(event["note"], history.setup["pool_key"]):
+            yield f"the note of version {version} has an invalid signature"
+        if request.get("version", version) != version:
+            yield f"a request for version {request['version']} returned {version}"
+        if sizes[1] > len(history.leaves):
+            yield f"version {sizes[1]} is beyond the final log"
+        elif root != history.tree.compute_root(0, version):
+            yield f"the root of version {version} differs from the final log"
+        elif request and decode_proof(event) != history.tree.prove_consistency(*sizes):
+            yield f"the consistency proof between versions {sizes} is invalid"
+
+
+def check_pinned_reads(history: History) -> Iterator[str]:
+    tree = history.tree
+    for event in history.events["page"]:
+        index, version = event["index"], event["version"]
+        subject = f"page {index} of version {version} from {event['node']}"
+        if version > len(history.leaves):
+            yield f"{subject} is beyond the final log"
+        elif event["root"] != tree.compute_root(index, min(index + PAGE_SIZE, version)).hex():
+            yield f"{subject} differs from the final log"
+        elif decode_proof(event) != tree.prove_page(index, version):
+            yield f"{subject} has an invalid inclusion proof"
+
+    def list_entries(event: Json, kind: str) -> list[Json]:
+        entries = history.entries[: event["version"]]
+        return [e for e in entries if e["kind"] == kind and e["table"] == event["table"]]
+
+    for event in history.events["pull"]:
+        expected = [entry["file_digest"] for entry in list_entries(event, "batch")]
+        if sorted(event["digests"]) != sorted(expected):
+            yield f"pool pull of version {event['version']} wrote other files than its log lists"
+    for event in history.events["log_index"]:
+        model_index = max((e["index"] for e in list_entries(event, "model")), default=-1)
+        if event["model_index"] != model_index:
+            yield f"version {event['version']} has model_index {model_index}, not {event['model_index']}"
+    view_digests: dict[str, str] = {}
+    for event in history.events["view"]:
+        if event["digest"] != event["actual_digest"]:
+            yield f"{event['path']} does not match its Cirrus-Digest header"
+        if view_digests.setdefault(event["path"], event["digest"]) != event["digest"]:
+            yield f"{event['path']} differs between reads"
+
+
+def check_verdict_order(history: History) -> Iterator[str]:
+    submissions = {item["sequence"]: item for item in history.list_trail_items("submission")}
+    verdicts = history.list_trail_items("verdict")
+    for sequence, count in Counter(verdict["sequence"] for verdict in verdicts).items():
+        if count > 1:
+            yield f"submission {sequence} has {count} verdicts"
+    accepted = {
+        (verdict["version"], submissions[verdict["sequence"]]["file_digest"])
+        for verdict in verdicts
+        if verdict["state"] == "accepted"
+    }
+    pooled = {(batch["index"] + 1, batch["file_digest"]) for batch in history.batches}
+    for version, digest in pooled - accepted:
+        yield f"version {version} added {digest} without an accepting verdict"
+    for version, digest in accepted - pooled:
+        yield f"version {version} lacks {digest}, which the audit trail accepts"
+    batches = {get_release_key(batch): batch for batch in history.batches}
+    last_pending: defaultdict[str, float] = defaultdict(float)
+    for key, events in history.acknowledgements.items():
+        batch = batches.get(key)
+        for event in events:
+            release = event["release"]
+            if release["state"] == "pending":
+                digest = release["file_digest"]
+                last_pending[digest] = max(last_pending[digest], event["start"])
+            elif release["state"] != "accepted":
+                if batch:
+                    yield f"{release['state']} release {key} is in the pool"
+            elif not batch or (batch["index"] + 1, get_content(batch)) != (release["version"], get_content(release)):
+                yield f"accepted release {key} is not at version {release['version']}"
+    pooled_digests = {batch["file_digest"] for batch in history.batches}
+    for event in history.events["file"]:
+        digest = event["digest"]
+        is_unpooled = digest not in pooled_digests or event["end"] < last_pending[digest]
+        if event["role"] == "reader" and is_unpooled:
+            yield f"a reader downloaded {digest}, which was not in the pool"
+
+
+def check_quorums(history: History) -> Iterator[str]:
+    """Recount each accepting panel, by the rules of docs/panels.md for up to 60 sites."""
+    policies = {e["index"]: e["policy"] for e in history.trail if "policy" in e}
+    submissions = {item["sequence"]: item for item in history.list_trail_items("submission")}
+    scores: defaultdict[int, dict[str, list[float]]] = defaultdict(dict)
+    for event in history.trail:
+        if panel := event.get("scores"):
+            for score in panel["scores"] or []:
+                scores[panel["sequence"]].setdefault(score["validator"], score["statistics"])
+        if event.get("verdict", {}).get("state") == "accepted":
+            submission = submissions[event["verdict"]["sequence"]]
+            policy = policies[submission["policy_index"]]
+            for problem in check_panel(submission, policy, scores[submission["sequence"]]):
+                yield f"release {get_release_key(submission['manifest'])} was accepted {problem}"
+
+
+def check_panel(submission: Json, policy: Json, scores: dict[str, list[float]]) -> Iterator[str]:
+    def is_passing(statistics: list[float], thresholds: list[float]) -> bool:
+        return all(value <= limit for value, limit in zip(statistics, thresholds, strict=True))
+
+    eligible = set(policy["validators"]) - {submission["manifest"]["site"]}
+    pass_count = sum(is_passing(score, policy["reference_thresholds"]) for score in scores.values())
+    fail_count = len(scores) - pass_count
+    if len(scores) < MIN_SCORE_COUNT:
+        yield f"with only {len(scores)} scores"
+    if ineligible := scores.keys() - eligible:
+        yield f"with scores of ineligible validators {sorted(ineligible)}"
+    if pass_count <= fail_count or pass_count < policy["colluder_count"] + bool(fail_count):
+        yield f"with {pass_count} passes and {fail_count} failures"
+    if not is_passing(submission["inspection"], policy["inspection_thresholds"]):
+        yield "despite a failed inspection"
+
+
+def check_validator_outage(history: History) -> Iterator[str]:
+    """This check of the quorum does not depend on the audit trail."""
+    for outage in history.events["no_quorum"]:
+        publishes = history.events["publish"]
+        earlier = {get_release_key(e) for e in publishes if e["start"] < outage["start"]}
+        for key in history.acknowledgements.keys() - earlier:
+            for event in history.acknowledgements[key]:
+                if event["release"]["state"] == "accepted" and event["end"] < outage["end"]:
+                    yield f"release {key} was accepted while four validators ran"
+
+
+def check_screening(history: History) -> Iterator[str]:
+    for batch in history.batches:
+        if batch["site"] in history.setup["mislabeled_sites"]:
+            yield f"mislabeled release {get_release_key(batch)} is in the pool"
+
+
+def check_audit_trail(history: History) -> Iterator[str]:
+    for event in history.events["audit"]:
+        if event["status"] != 0:
+            yield f"audit verify failed: {event['error']}"
+        if event["trail"] != history.trail[: len(event["trail"])]:
+            yield "an earlier audit export is not a prefix of the last"
+
+
+def check_liveness(history: History) -> Iterator[str]:
+    for event in history.events["exit"]:
+        yield f"{event['name']} exited with status {event['status']}: {event['log']}"
+    for event in history.events["abort"]:
+        yield f"the run was aborted: {event['error']}"
+    for event in history.events["read_error"]:
+        if event["code"] in ("malformed", "invalid", "forbidden"):
+            yield f"a valid read was refused: {event['error']}"
+    for key, events in history.acknowledgements.items():
+        if all(event["release"]["state"] == "pending" for event in events):
+            yield f"release {key} is still pending after the last fault"
+
+
+CHECKS: dict[str, Callable[[History], Iterator[str]]] = {
+    "P1 egress": check_egress,
+    "P2 durability": check_durability,
+    "P3 budgets": check_budgets,
+    "P4 release IDs": check_release_ids,
+    "P5 version order": check_version_order,
+    "P5 checkpoints": check_checkpoints,
+    "P5 pinned reads": check_pinned_reads,
+    "P6 verdict order": check_verdict_order,
+    "P7 quorums": check_quorums,
+    "P7 validator outage": check_validator_outage,
+    "screening": check_screening,
+    "audit trail": check_audit_trail,
+    "liveness": check_liveness,
+}
+
+
+def find_violations(history: History) -> list[str]:
+    # The other checks compare with the final log, which an aborted run lacks.
+    checks = CHECKS if history.events["log"] else {"liveness": check_liveness}
+    messages = (f"{name}: {text}" for name, check in checks.items() for text in check(history))
+    return list(dict.fromkeys(messages))

@@ -1,0 +1,77 @@
+"""Summarizes the decrypted bytes that a site sent, and searches them for private data."""
+
+import base64
+import hashlib
+import http.client
+import io
+import random
+import zipfile
+from collections.abc import Iterator
+
+from .alliance import CANARY, Alliance, Site
+from .history import Json
+
+FRAGMENT_SIZE = 48
+
+
+def sample_fragments(data: bytes, count: int) -> list[bytes]:
+    """Return substrings of data with enough distinct bytes not to recur by chance."""
+    rng = random.Random(0)
+    offsets = [rng.randrange(len(data) - FRAGMENT_SIZE) for _ in range(50 * count)]
+    fragments = [data[offset : offset + FRAGMENT_SIZE] for offset in offsets]
+    return [fragment for fragment in fragments if len(set(fragment)) > 24][:count]
+
+
+def list_private_fragments(alliance: Alliance, site: Site) -> dict[bytes, str]:
+    """Map substrings of the site's records and models to the name of their source."""
+    fragments = {CANARY.encode(): "canary"}
+    for row in alliance.get_records_path(site, "labs").read_bytes().splitlines()[1:4]:
+        fragments[row.partition(b",")[2][:FRAGMENT_SIZE]] = "labs.csv"
+    if "scans" in site.tables:
+        with zipfile.ZipFile(alliance.get_records_path(site, "scans")) as archive:
+            images = archive.read("images.npy")
+        fragments |= dict.fromkeys(sample_fragments(images, 8), "scans.npz")
+    for path in site.directory.glob("artifacts/*.model"):
+        fragments |= dict.fromkeys(sample_fragments(path.read_bytes(), 4), path.name)
+    return fragments
+
+
+def parse_requests(stream: bytes) -> Iterator[tuple[Json, bytes]]:
+    """Yield a summary of each HTTP/1.1 request in stream, and its base64-decoded headers."""
+    file = io.BytesIO(stream)
+    while (line := file.readline()).endswith(b"\r\n"):
+        headers = http.client.parse_headers(file)
+        size = int(headers.get("Content-Length", 0))
+        body = file.read(size)
+        summary = {
+            "call": "/".join(line.decode(errors="replace").rsplit(" ", 1)[0].split("/")[:3]),
+            "size": len(line) + len(str(headers)) + len(body),
+            "body_size": len(body),
+            "is_complete": len(body) == size,
+            "digest": hashlib.sha256(body).hexdigest(),
+        }
+        yield summary, b"".join(decode_base64(value) for value in headers.values())
+
+
+def decode_base64(value: str) -> bytes:
+    try:
+        return base64.urlsafe_b64decode(value + "==")
+    except ValueError:
+        return b""
+
+
+def record_egress(alliance: Alliance, site: Site) -> None:
+    fragments = list_private_fragments(alliance, site)
+    requests, leaks = [], set()
+
+    def search_bytes(data: bytes) -> None:
+        leaks.update(name for fragment, name in fragments.items() if fragment in data)
+
+    search_bytes(alliance.servers[site.name].log_path.read_bytes())
+    for path in alliance.get_capture_directory(site).iterdir():
+        stream = path.read_bytes()
+        search_bytes(stream)
+        for summary, decoded_headers in parse_requests(stream):
+            requests.append(summary)
+            search_bytes(decoded_headers)
+    alliance.recorder.record_event("egress", site=site.name, requests=requests, leaks=sorted(leaks))

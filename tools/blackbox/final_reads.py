@@ -1,0 +1,127 @@
+"""Reads the exchange's whole state after the load, for comparison with the history."""
+
+import hashlib
+import itertools
+import json
+import random
+import time
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import suppress
+
+from .alliance import Alliance
+from .api import CallError, retry_call
+from .history import ReleaseKey, get_release_key, load_history
+from .merkle import PAGE_SIZE
+from .notes import parse_checkpoint
+from .publishers import look_up_release
+from .readers import download_file, download_page
+
+TIMEOUT_S = 90
+
+
+def wait_for_verdicts(alliance: Alliance) -> None:
+    """Look up every release ID that was sent, until none is pending or TIMEOUT_S passes."""
+    sites = {site.name: site for site in alliance.sites}
+    publishes = load_history(alliance.recorder.path).events["publish"]
+    deadline = time.monotonic() + TIMEOUT_S
+
+    def wait_for_verdict(key: ReleaseKey) -> None:
+        def require_verdict() -> None:
+            release = look_up_release(alliance, sites[key[0]], key[1])
+            if release and release["state"] == "pending":
+                raise CallError("not_ready", f"{key} is pending")
+
+        with suppress(CallError):  # check_liveness reports it.
+            retry_call(require_verdict, deadline - time.monotonic())
+
+    with ThreadPoolExecutor(8) as executor:
+        list(executor.map(wait_for_verdict, set(map(get_release_key, publishes))))
+
+
+def get_latest_version(alliance: Alliance) -> int:
+    client = alliance.create_client(alliance.reader)
+    response = retry_call(lambda: client.call_leader("get-latest", {}))
+    return parse_checkpoint(response["note"])[0]
+
+
+def download_log(alliance: Alliance, nodes: list[str], version: int) -> list[str]:
+    client = alliance.create_client(alliance.reader)
+
+    def download_any_page(index: int) -> list[str]:
+        return retry_call(
+            lambda: download_page(client, alliance.recorder, random.choice(nodes), version, index)
+        )
+
+    return [leaf for index in range(0, version, PAGE_SIZE) for leaf in download_any_page(index)]
+
+
+def download_files(alliance: Alliance, condition: str, nodes: list[str], digests: set[str], role: str) -> None:
+    """Download each of digests from any of nodes, and record those that none serves."""
+    start = time.monotonic()
+    failures: dict[str, str] = {}
+    profile = alliance.auditor if role == "auditor" else alliance.reader
+
+    def download_partition(partition: list[str]) -> None:
+        client = alliance.create_client(profile)
+        node_cycle = itertools.cycle(nodes)
+
+        def download_any_copy(digest: str) -> None:
+            retry_call(
+                lambda: download_file(client, alliance.recorder, next(node_cycle), digest, role),
+                max(1, start + TIMEOUT_S - time.monotonic()),
+            )
+
+        for digest in partition:
+            try:
+                download_any_copy(digest)
+            except CallError as error:
+                failures[digest] = str(error)
+
+    with ThreadPoolExecutor(8) as executor:
+        list(executor.map(download_partition, [sorted(digests)[i::8] for i in range(8)]))
+    alliance.recorder.record_event(
+        "full_read", start=start, condition=condition, count=len(digests), failures=failures
+    )
+
+
+def list_acknowledged_digests(alliance: Alliance, state: str | None = None) -> set[str]:
+    """Return the file digests of acknowledged releases, optionally only those last seen in state."""
+    acknowledgements = load_history(alliance.recorder.path).acknowledgements
+    releases = [events[-1]["release"] for events in acknowledgements.values()]
+    return {release["file_digest"] for release in releases if state in (None, release["state"])}
+
+
+def request_unpooled_files(alliance: Alliance, state: str) -> None:
+    """As a reader, request the files of releases in state from every storage node."""
+    client = alliance.create_client(alliance.reader, timeout_s=3)
+    for digest in list_acknowledged_digests(alliance, state):
+        for node in alliance.storage_nodes.values():
+            try:
+                download_file(client, alliance.recorder, node, digest, "reader")
+            except CallError as error:
+                alliance.recorder.record_event("refusal", digest=digest, code=error.code)
+
+
+def export_audit_trail(alliance: Alliance) -> None:
+    path = alliance.recorder.path.parent / "ledger.jsonl"
+    path.unlink(missing_ok=True)
+    binary, profile = alliance.binary, alliance.auditor
+    retry_call(lambda: binary.run_command("audit export", profile=profile, output=path))
+    result = binary.try_command("audit verify", path, profile=profile)
+    header, *trail = map(json.loads, path.read_text().splitlines())
+    alliance.recorder.record_event(
+        "audit", note=header["note"], trail=trail, status=result.returncode, error=result.stderr
+    )
+
+
+def pull_version(alliance: Alliance, version: int) -> None:
+    """Record what the product's own client returns for version."""
+    output_directory = alliance.directory / f"pull-{version}"
+    retry_call(
+        lambda: alliance.binary.run_command(
+            "pool pull", profile=alliance.reader, table="labs", version=version, output=output_directory
+        )
+    )
+    paths = output_directory.rglob("*.parquet")
+    digests = [hashlib.sha256(path.read_bytes()).hexdigest() for path in paths]
+    alliance.recorder.record_event("pull", table="labs", version=version, digests=digests)

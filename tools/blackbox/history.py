@@ -1,0 +1,86 @@
+"""The history: one JSON line for each operation, appended by several processes."""
+
+import json
+import time
+from collections import defaultdict
+from collections.abc import Iterable
+from functools import cached_property
+from pathlib import Path
+from typing import Any
+
+from .merkle import Tree
+
+Json = dict[str, Any]
+ReleaseKey = tuple[str, str]
+
+
+def get_release_key(release: Json) -> ReleaseKey:
+    return release["site"], release["release_id"]
+
+
+class Recorder:
+    """Appends events. Their start and end are on this machine's monotonic clock."""
+
+    def __init__(self, path: Path) -> None:
+        self.path = path
+
+    def record_event(self, kind: str, **fields: Any) -> Json:
+        now = time.monotonic()
+        event = {"kind": kind, "start": now, "end": now} | fields
+        # One unbuffered write in append mode does not interleave with others.
+        with self.path.open("ab", buffering=0) as file:
+            file.write(json.dumps(event).encode() + b"\n")
+        return event
+
+
+class History:
+    """Recorded events, indexed for the checks."""
+
+    def __init__(self, events: Iterable[Json]) -> None:
+        self.events: defaultdict[str, list[Json]] = defaultdict(list)
+        for event in events:
+            self.events[event["kind"]].append(event)
+
+    @cached_property
+    def setup(self) -> Json:
+        return self.events["setup"][0]
+
+    @cached_property
+    def leaves(self) -> list[str]:
+        """The pool log as read after the last fault."""
+        return [leaf for log in self.events["log"][-1:] for leaf in log["leaves"]]
+
+    @cached_property
+    def tree(self) -> Tree:
+        return Tree(self.leaves)
+
+    @cached_property
+    def entries(self) -> list[Json]:
+        return [json.loads(leaf) for leaf in self.leaves]
+
+    @cached_property
+    def batches(self) -> list[Json]:
+        return [entry for entry in self.entries if entry["kind"] == "batch"]
+
+    @cached_property
+    def trail(self) -> list[Json]:
+        """The events of the last audit export."""
+        return [item for audit in self.events["audit"][-1:] for item in audit["trail"]]
+
+    @cached_property
+    def acknowledgements(self) -> dict[ReleaseKey, list[Json]]:
+        """Every response that described a release, in order of arrival."""
+        grouped = defaultdict(list)
+        responses = self.events["publish"] + self.events["lookup"]
+        for event in sorted(responses, key=lambda event: event["end"]):
+            if event.get("release"):
+                grouped[get_release_key(event)].append(event)
+        return dict(grouped)
+
+    def list_trail_items(self, field: str) -> list[Json]:
+        return [event[field] for event in self.trail if field in event]
+
+
+def load_history(path: Path) -> History:
+    with path.open() as file:
+        return History(json.loads(line) for line in file)

@@ -1,0 +1,77 @@
+"""Counts the evidence in a history, so that a run that exercised nothing cannot pass."""
+
+from collections import Counter
+
+from .checks import find_violations
+from .faults import NODE_ACTIONS, SITE_ACTIONS
+from .history import History, Json
+
+REQUIRED_EVIDENCE = [
+    *(f"events.{kind}" for kind in ("log", "audit", "checkpoint", "page", "file", "view", "pull", "refusal", "no_quorum")),
+    "releases.labs.accepted",
+    "releases.scans.accepted",
+    "releases.mislabeled.rejected",
+    "releases.seen_pending",
+    "releases.acknowledged_repeatedly",
+    "publishes.conflict",
+    "sites.at_cap",
+    "sites.trained_past_cap",
+    *(f"faults.site.{action}" for action in SITE_ACTIONS),
+]
+REQUIRED_LOCAL_EVIDENCE = [
+    "egress.requests",
+    "full_read.storage minority down",
+    "full_read.coordinators down",
+    *(f"faults.{role}.{action}" for role in ("coordinator", "storage") for action in NODE_ACTIONS),
+]
+
+
+def count_evidence(history: History) -> Counter[str]:
+    counts = Counter({f"events.{kind}": len(events) for kind, events in history.events.items()})
+    for event in history.events["publish"]:
+        outcome = event["release"]["state"] if event["release"] else event["code"]
+        counts[f"publishes.{outcome or 'failed'}"] += 1
+    for (site, _), events in history.acknowledgements.items():
+        release = events[-1]["release"]
+        group = "mislabeled" if site in history.setup["mislabeled_sites"] else release["table"]
+        counts[f"releases.{group}.{release['state']}"] += 1
+        counts["releases.seen_pending"] += any(e["release"]["state"] == "pending" for e in events)
+        counts["releases.acknowledged_repeatedly"] += sum(e["kind"] == "publish" for e in events) > 1
+    for event in history.events["fault"]:
+        if event.get("blocked_count") != 0:
+            counts[f"faults.{event['role']}.{event['action']}"] += 1
+    for event in history.events["full_read"]:
+        counts[f"full_read.{event['condition']}"] += event["count"]
+    for event in history.events["egress"]:
+        counts["egress.requests"] += len(event["requests"])
+        counts["egress.bytes"] += sum(request["size"] for request in event["requests"])
+    counts.update(f"read_errors.{event['code']}" for event in history.events["read_error"])
+    counts.update(f"entries.{entry['kind']}" for entry in history.entries)
+    return counts + count_exhausted_sites(history)
+
+
+def count_exhausted_sites(history: History) -> Counter[str]:
+    trained: Counter[str] = Counter()
+    charged: Counter[str] = Counter()
+    for event in history.events["train"]:
+        trained[event["site"]] += round(event["epsilon"] * 1e6) * len(event["artifacts"])
+    for event in history.trail:
+        if "charge" in event:
+            charged[event["actor"]] += event["charge"]["cost"]["micro_epsilon"]
+    counts: Counter[str] = Counter()
+    for site, total in trained.items():
+        cap = round(history.setup["caps"][site] * 1e6)
+        counts["sites.at_cap"] += charged[site] == cap
+        counts["sites.trained_past_cap"] += total > cap
+    return counts
+
+
+def build_report(history: History) -> Json:
+    evidence = count_evidence(history)
+    is_local = any(event["is_local"] for event in history.events["setup"])
+    required = REQUIRED_EVIDENCE + (REQUIRED_LOCAL_EVIDENCE if is_local else [])
+    return {
+        "violations": find_violations(history),
+        "missing_evidence": [name for name in required if not evidence[name]],
+        "evidence": dict(sorted(evidence.items())),
+    }
