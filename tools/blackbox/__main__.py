@@ -20,12 +20,18 @@ logger = logging.getLogger(__name__)
 
 
 def parse_arguments() -> argparse.Namespace:
-    parser = argparse.ArgumentParser(prog="python3 -m tools.blackbox", description=__doc__)
+    parser = argparse.ArgumentParser(
+        prog="python3 -m tools.blackbox", description=__doc__
+    )
     add_flag = parser.add_argument
     add_flag("--output", type=Path, required=True, help="directory to create")
     add_flag("--binary", type=Path, default=Path("bin/cirrus"))
-    add_flag("--operator", type=Path, help="operator profile of a running, empty exchange")
-    add_flag("--seed", type=int, default=random.randrange(10**6), help="default: random")
+    add_flag(
+        "--operator", type=Path, help="operator profile of a running, empty exchange"
+    )
+    add_flag(
+        "--seed", type=int, default=random.randrange(10**6), help="default: random"
+    )
     add_flag("--sites", type=int, default=60, choices=range(16, 61), metavar="16..60")
     add_flag("--duration", type=float, default=100, help="seconds of load")
     add_flag("--batches-per-minute", type=float, default=500)
@@ -41,9 +47,16 @@ def record_history(arguments: argparse.Namespace, recorder: Recorder) -> None:
     signal.signal(signal.SIGTERM, signal.default_int_handler)
     (arguments.output / "logs").mkdir(parents=True)
     binary = Binary(arguments.binary.resolve())
-    alliance = Alliance(binary, recorder, arguments.seed, arguments.sites, arguments.operator)
+    alliance = Alliance(
+        binary, recorder, arguments.seed, arguments.sites, arguments.operator
+    )
     try:
-        run_scenario(alliance, arguments.duration, arguments.batches_per_minute, arguments.readers)
+        run_scenario(
+            alliance,
+            arguments.duration,
+            arguments.batches_per_minute,
+            arguments.readers,
+        )
     except Exception as error:
         logger.exception("the run was aborted")
         recorder.record_event("abort", error=repr(error))
@@ -57,6 +70,7 @@ def main() -> int:
     logging.basicConfig(level=logging.INFO, format="%(asctime)s %(message)s")
     arguments = parse_arguments()
     history_path = arguments.output / "history.jsonl"
+    logger.info("output directory: %s", arguments.output)
     if not arguments.check_only:
         if arguments.output.exists():
             sys.exit(f"--output {arguments.output} exists; name a new directory")

@@ -182,7 +182,9 @@ class Alliance:
                 self._node_names[read_profile(profile)["address"]] = name
                 set_proxy(profile, self.network.start_proxy(name))
                 command = self.binary.build_command(role, dir=profile)
-                self.servers[name] = Server(name, command, profile / "data", self.recorder)
+                self.servers[name] = Server(
+                    name, command, profile / "data", self.recorder
+                )
         for server in self.servers.values():
             server.start_process()
 
@@ -191,7 +193,9 @@ class Alliance:
             output = self.directory / f"{table}.parquet"
             self.binary.run_command("simulate", table=table, patients=10, output=output)
             schema = self.directory / f"{table}.schema.yaml"
-            self.binary.run_command("alliance add-table", profile=self.operator, schema=schema)
+            self.binary.run_command(
+                "alliance add-table", profile=self.operator, schema=schema
+            )
 
     def _join_member(self, profile: Path, role: str, **limits: float) -> None:
         invitation = profile.with_suffix(".invitation")
@@ -209,7 +213,9 @@ class Alliance:
 
     def _join_site(self, site: Site) -> None:
         self._join_member(site.directory, "site", epsilon_cap=site.exchange_cap)
-        self.binary.run_command("site configure", dir=site.directory, epsilon_cap=site.local_cap)
+        self.binary.run_command(
+            "site configure", dir=site.directory, epsilon_cap=site.local_cap
+        )
         capture = None
         if site.is_captured:
             output_directory = self.get_capture_directory(site)
@@ -233,8 +239,12 @@ class Alliance:
             if table == "labs":
                 rewrite_records(path, site.is_mislabeled)
             if not self.train_site(site, table):
-                raise RuntimeError(f"{site.name} failed to train {table}; see {self.recorder.path}")
-        command = self.binary.build_command("site run", dir=site.directory, validator_cores=2)
+                raise RuntimeError(
+                    f"{site.name} failed to train {table}; see {self.recorder.path}"
+                )
+        command = self.binary.build_command(
+            "site run", dir=site.directory, validator_cores=2
+        )
         server = Server(site.name, command, site.directory, self.recorder)
         self.servers[site.name] = server
         server.back_up_state()

@@ -116,7 +116,9 @@ def check_release_ids(history: History) -> Iterator[str]:
         if len({get_content(event["release"]) for event in events}) > 1:
             yield f"release {key} was acknowledged with different contents"
         decided = [event for event in events if event["release"]["state"] != "pending"]
-        outcomes = {(e["release"]["state"], e["release"].get("version")) for e in decided}
+        outcomes = {
+            (e["release"]["state"], e["release"].get("version")) for e in decided
+        }
         if len(outcomes) > 1:
             yield f"release {key} has several outcomes: {outcomes}"
         for event in events:
@@ -176,21 +178,28 @@ def check_pinned_reads(history: History) -> Iterator[str]:
         subject = f"page {index} of version {version} from {event['node']}"
         if version > len(history.leaves):
             yield f"{subject} is beyond the final log"
-        elif event["root"] != tree.compute_root(index, min(index + PAGE_SIZE, version)).hex():
+        elif (
+            event["root"]
+            != tree.compute_root(index, min(index + PAGE_SIZE, version)).hex()
+        ):
             yield f"{subject} differs from the final log"
         elif decode_proof(event) != tree.prove_page(index, version):
             yield f"{subject} has an invalid inclusion proof"
 
     def list_entries(event: Json, kind: str) -> list[Json]:
         entries = history.entries[: event["version"]]
-        return [e for e in entries if e["kind"] == kind and e["table"] == event["table"]]
+        return [
+            e for e in entries if e["kind"] == kind and e["table"] == event["table"]
+        ]
 
     for event in history.events["pull"]:
         expected = [entry["file_digest"] for entry in list_entries(event, "batch")]
         if sorted(event["digests"]) != sorted(expected):
             yield f"pool pull of version {event['version']} wrote other files than its log lists"
     for event in history.events["log_index"]:
-        model_index = max((e["index"] for e in list_entries(event, "model")), default=-1)
+        model_index = max(
+            (e["index"] for e in list_entries(event, "model")), default=-1
+        )
         if event["model_index"] != model_index:
             yield f"version {event['version']} has model_index {model_index}, not {event['model_index']}"
     view_digests: dict[str, str] = {}
@@ -202,7 +211,9 @@ def check_pinned_reads(history: History) -> Iterator[str]:
 
 
 def check_verdict_order(history: History) -> Iterator[str]:
-    submissions = {item["sequence"]: item for item in history.list_trail_items("submission")}
+    submissions = {
+        item["sequence"]: item for item in history.list_trail_items("submission")
+    }
     verdicts = history.list_trail_items("verdict")
     for sequence, count in Counter(verdict["sequence"] for verdict in verdicts).items():
         if count > 1:
@@ -229,12 +240,17 @@ def check_verdict_order(history: History) -> Iterator[str]:
             elif release["state"] != "accepted":
                 if batch:
                     yield f"{release['state']} release {key} is in the pool"
-            elif not batch or (batch["index"] + 1, get_content(batch)) != (release["version"], get_content(release)):
+            elif not batch or (batch["index"] + 1, get_content(batch)) != (
+                release["version"],
+                get_content(release),
+            ):
                 yield f"accepted release {key} is not at version {release['version']}"
     pooled_digests = {batch["file_digest"] for batch in history.batches}
     for event in history.events["file"]:
         digest = event["digest"]
-        is_unpooled = digest not in pooled_digests or event["end"] < last_pending[digest]
+        is_unpooled = (
+            digest not in pooled_digests or event["end"] < last_pending[digest]
+        )
         if event["role"] == "reader" and is_unpooled:
             yield f"a reader downloaded {digest}, which was not in the pool"
 
@@ -242,31 +258,45 @@ def check_verdict_order(history: History) -> Iterator[str]:
 def check_quorums(history: History) -> Iterator[str]:
     """Recount each accepting panel, by the rules of docs/panels.md for up to 60 sites."""
     policies = {e["index"]: e["policy"] for e in history.trail if "policy" in e}
-    submissions = {item["sequence"]: item for item in history.list_trail_items("submission")}
+    submissions = {
+        item["sequence"]: item for item in history.list_trail_items("submission")
+    }
     scores: defaultdict[int, dict[str, list[float]]] = defaultdict(dict)
     for event in history.trail:
         if panel := event.get("scores"):
             for score in panel["scores"] or []:
-                scores[panel["sequence"]].setdefault(score["validator"], score["statistics"])
+                scores[panel["sequence"]].setdefault(
+                    score["validator"], score["statistics"]
+                )
         if event.get("verdict", {}).get("state") == "accepted":
             submission = submissions[event["verdict"]["sequence"]]
             policy = policies[submission["policy_index"]]
-            for problem in check_panel(submission, policy, scores[submission["sequence"]]):
+            for problem in check_panel(
+                submission, policy, scores[submission["sequence"]]
+            ):
                 yield f"release {get_release_key(submission['manifest'])} was accepted {problem}"
 
 
-def check_panel(submission: Json, policy: Json, scores: dict[str, list[float]]) -> Iterator[str]:
+def check_panel(
+    submission: Json, policy: Json, scores: dict[str, list[float]]
+) -> Iterator[str]:
     def is_passing(statistics: list[float], thresholds: list[float]) -> bool:
-        return all(value <= limit for value, limit in zip(statistics, thresholds, strict=True))
+        return all(
+            value <= limit for value, limit in zip(statistics, thresholds, strict=True)
+        )
 
     eligible = set(policy["validators"]) - {submission["manifest"]["site"]}
-    pass_count = sum(is_passing(score, policy["reference_thresholds"]) for score in scores.values())
+    pass_count = sum(
+        is_passing(score, policy["reference_thresholds"]) for score in scores.values()
+    )
     fail_count = len(scores) - pass_count
     if len(scores) < MIN_SCORE_COUNT:
         yield f"with only {len(scores)} scores"
     if ineligible := scores.keys() - eligible:
         yield f"with scores of ineligible validators {sorted(ineligible)}"
-    if pass_count <= fail_count or pass_count < policy["colluder_count"] + bool(fail_count):
+    if pass_count <= fail_count or pass_count < policy["colluder_count"] + bool(
+        fail_count
+    ):
         yield f"with {pass_count} passes and {fail_count} failures"
     if not is_passing(submission["inspection"], policy["inspection_thresholds"]):
         yield "despite a failed inspection"
@@ -276,10 +306,15 @@ def check_validator_outage(history: History) -> Iterator[str]:
     """This check of the quorum does not depend on the audit trail."""
     for outage in history.events["no_quorum"]:
         publishes = history.events["publish"]
-        earlier = {get_release_key(e) for e in publishes if e["start"] < outage["start"]}
+        earlier = {
+            get_release_key(e) for e in publishes if e["start"] < outage["start"]
+        }
         for key in history.acknowledgements.keys() - earlier:
             for event in history.acknowledgements[key]:
-                if event["release"]["state"] == "accepted" and event["end"] < outage["end"]:
+                if (
+                    event["release"]["state"] == "accepted"
+                    and event["end"] < outage["end"]
+                ):
                     yield f"release {key} was accepted while four validators ran"
 
 
@@ -330,5 +365,7 @@ CHECKS: dict[str, Callable[[History], Iterator[str]]] = {
 def find_violations(history: History) -> list[str]:
     # The other checks compare with the final log, which an aborted run lacks.
     checks = CHECKS if history.events["log"] else {"liveness": check_liveness}
-    messages = (f"{name}: {text}" for name, check in checks.items() for text in check(history))
+    messages = (
+        f"{name}: {text}" for name, check in checks.items() for text in check(history)
+    )
     return list(dict.fromkeys(messages))

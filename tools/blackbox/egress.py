@@ -44,7 +44,9 @@ def parse_requests(stream: bytes) -> Iterator[tuple[Json, bytes]]:
         size = int(headers.get("Content-Length", 0))
         body = file.read(size)
         summary = {
-            "call": "/".join(line.decode(errors="replace").rsplit(" ", 1)[0].split("/")[:3]),
+            "call": "/".join(
+                line.decode(errors="replace").rsplit(" ", 1)[0].split("/")[:3]
+            ),
             "size": len(line) + len(str(headers)) + len(body),
             "body_size": len(body),
             "is_complete": len(body) == size,
@@ -62,7 +64,8 @@ def decode_base64(value: str) -> bytes:
 
 def record_egress(alliance: Alliance, site: Site) -> None:
     fragments = list_private_fragments(alliance, site)
-    requests, leaks = [], set()
+    requests = []
+    leaks: set[str] = set()
 
     def search_bytes(data: bytes) -> None:
         leaks.update(name for fragment, name in fragments.items() if fragment in data)
@@ -74,4 +77,6 @@ def record_egress(alliance: Alliance, site: Site) -> None:
         for summary, decoded_headers in parse_requests(stream):
             requests.append(summary)
             search_bytes(decoded_headers)
-    alliance.recorder.record_event("egress", site=site.name, requests=requests, leaks=sorted(leaks))
+    alliance.recorder.record_event(
+        "egress", site=site.name, requests=requests, leaks=sorted(leaks)
+    )

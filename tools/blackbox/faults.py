@@ -14,7 +14,8 @@ from .api import CallError, retry_call
 from .history import Json
 from .publishers import publish_batch
 
-NODE_ACTIONS = ("kill", "pause", "partition", "wipe", "rollback", "corrupt")
+DISK_ACTIONS = ("wipe", "rollback", "corrupt")
+NODE_ACTIONS = ("kill", "pause", "partition", *DISK_ACTIONS)
 SITE_ACTIONS = ("kill", "pause", "partition", "rollback")
 RECOVERY_TIMEOUT_S = 90
 
@@ -42,19 +43,27 @@ class FaultInjector:
     def fail_nodes(self, deadline: float) -> None:
         """Fail a minority at a time, and let it recover as the docs require."""
         is_storage = self._role == "storage"
-        names = sorted(self._alliance.storage_nodes if is_storage else self._alliance.coordinators)
+        names = sorted(
+            self._alliance.storage_nodes if is_storage else self._alliance.coordinators
+        )
         for action in self._cycle_actions((*NODE_ACTIONS, "kill_all"), deadline):
             self._rng.shuffle(names)
             if not is_storage and self._rng.random() < 0.8:
                 names.sort(key=self._find_leader().__ne__)
             # Undetected corruption adds to the next fault, so it affects only one node.
             counts = {"kill_all": len(names), "corrupt": 1}
-            with self._inject_fault(action, names[: counts.get(action, len(names) // 2)]):
+            with self._inject_fault(
+                action, names[: counts.get(action, len(names) // 2)]
+            ):
                 time.sleep(0.5 if action == "kill_all" else self._rng.uniform(2, 6))
-            self._wait_for_recovery(names)
+            # Storage gets no time to repair missed writes: an acknowledgement must suffice.
+            if not is_storage or action in DISK_ACTIONS:
+                self._wait_for_recovery(names)
 
     def fail_sites(self, deadline: float) -> None:
-        names = [s.name for s in self._alliance.sites if s.is_proxied and not s.is_retraining]
+        names = [
+            s.name for s in self._alliance.sites if s.is_proxied and not s.is_retraining
+        ]
         for action in self._cycle_actions(SITE_ACTIONS, deadline):
             count = max(1, len(self._alliance.sites) // 10)
             with self._inject_fault(action, self._rng.sample(names, count)):
@@ -70,7 +79,14 @@ class FaultInjector:
             start = time.monotonic()
             with ThreadPoolExecutor(8) as executor:
                 futures = [
-                    executor.submit(publish_batch, self._alliance, site, "labs", "no-quorum", timeout="6s")
+                    executor.submit(
+                        publish_batch,
+                        self._alliance,
+                        site,
+                        "labs",
+                        "no-quorum",
+                        timeout="6s",
+                    )
                     for site in sites[:2] + sites[-6:]
                 ]
             for future in futures:
@@ -78,7 +94,9 @@ class FaultInjector:
             yield
             self._alliance.recorder.record_event("no_quorum", start=start)
 
-    def _cycle_actions(self, actions: tuple[str, ...], deadline: float) -> Iterator[str]:
+    def _cycle_actions(
+        self, actions: tuple[str, ...], deadline: float
+    ) -> Iterator[str]:
         """Yield actions in a random order until deadline, and each at least once."""
         shuffled = self._rng.sample(actions, len(actions))
         for index, action in enumerate(itertools.cycle(shuffled)):
@@ -94,7 +112,9 @@ class FaultInjector:
         if action == "partition":
             self._alliance.network.start_partition(frozenset(names))
             yield
-            event["blocked_count"] = self._alliance.network.heal_partition(frozenset(names))
+            event["blocked_count"] = self._alliance.network.heal_partition(
+                frozenset(names)
+            )
         elif action == "pause":
             for server in servers:
                 server.send_signal(signal.SIGSTOP)
@@ -111,7 +131,9 @@ class FaultInjector:
                 elif action == "rollback":
                     server.restore_state()
                 elif action == "corrupt":
-                    corrupt_files(server.state_directory, random.Random(self._rng.random()))
+                    corrupt_files(
+                        server.state_directory, random.Random(self._rng.random())
+                    )
             yield
             for server in servers:
                 server.start_process()
@@ -138,7 +160,9 @@ class FaultInjector:
             retry_call(require_recovery, RECOVERY_TIMEOUT_S)
         except CallError as failure:
             error = str(failure)
-        self._alliance.recorder.record_event("recovery", start=start, role=self._role, error=error)
+        self._alliance.recorder.record_event(
+            "recovery", start=start, role=self._role, error=error
+        )
         if error:
             raise RuntimeError(f"no recovery within {RECOVERY_TIMEOUT_S} s: {error}")
 

@@ -49,13 +49,21 @@ def download_log(alliance: Alliance, nodes: list[str], version: int) -> list[str
 
     def download_any_page(index: int) -> list[str]:
         return retry_call(
-            lambda: download_page(client, alliance.recorder, random.choice(nodes), version, index)
+            lambda: download_page(
+                client, alliance.recorder, random.choice(nodes), version, index
+            )
         )
 
-    return [leaf for index in range(0, version, PAGE_SIZE) for leaf in download_any_page(index)]
+    return [
+        leaf
+        for index in range(0, version, PAGE_SIZE)
+        for leaf in download_any_page(index)
+    ]
 
 
-def download_files(alliance: Alliance, condition: str, nodes: list[str], digests: set[str], role: str) -> None:
+def download_files(
+    alliance: Alliance, condition: str, nodes: list[str], digests: set[str], role: str
+) -> None:
     """Download each of digests from any of nodes, and record those that none serves."""
     start = time.monotonic()
     failures: dict[str, str] = {}
@@ -67,7 +75,9 @@ def download_files(alliance: Alliance, condition: str, nodes: list[str], digests
 
         def download_any_copy(digest: str) -> None:
             retry_call(
-                lambda: download_file(client, alliance.recorder, next(node_cycle), digest, role),
+                lambda: download_file(
+                    client, alliance.recorder, next(node_cycle), digest, role
+                ),
                 max(1, start + TIMEOUT_S - time.monotonic()),
             )
 
@@ -78,9 +88,15 @@ def download_files(alliance: Alliance, condition: str, nodes: list[str], digests
                 failures[digest] = str(error)
 
     with ThreadPoolExecutor(8) as executor:
-        list(executor.map(download_partition, [sorted(digests)[i::8] for i in range(8)]))
+        list(
+            executor.map(download_partition, [sorted(digests)[i::8] for i in range(8)])
+        )
     alliance.recorder.record_event(
-        "full_read", start=start, condition=condition, count=len(digests), failures=failures
+        "full_read",
+        start=start,
+        condition=condition,
+        count=len(digests),
+        failures=failures,
     )
 
 
@@ -88,7 +104,11 @@ def list_acknowledged_digests(alliance: Alliance, state: str | None = None) -> s
     """Return the file digests of acknowledged releases, optionally only those last seen in state."""
     acknowledgements = load_history(alliance.recorder.path).acknowledgements
     releases = [events[-1]["release"] for events in acknowledgements.values()]
-    return {release["file_digest"] for release in releases if state in (None, release["state"])}
+    return {
+        release["file_digest"]
+        for release in releases
+        if state in (None, release["state"])
+    }
 
 
 def request_unpooled_files(alliance: Alliance, state: str) -> None:
@@ -99,7 +119,9 @@ def request_unpooled_files(alliance: Alliance, state: str) -> None:
             try:
                 download_file(client, alliance.recorder, node, digest, "reader")
             except CallError as error:
-                alliance.recorder.record_event("refusal", digest=digest, code=error.code)
+                alliance.recorder.record_event(
+                    "refusal", digest=digest, code=error.code
+                )
 
 
 def export_audit_trail(alliance: Alliance) -> None:
@@ -110,7 +132,11 @@ def export_audit_trail(alliance: Alliance) -> None:
     result = binary.try_command("audit verify", path, profile=profile)
     header, *trail = map(json.loads, path.read_text().splitlines())
     alliance.recorder.record_event(
-        "audit", note=header["note"], trail=trail, status=result.returncode, error=result.stderr
+        "audit",
+        note=header["note"],
+        trail=trail,
+        status=result.returncode,
+        error=result.stderr,
     )
 
 
@@ -119,9 +145,15 @@ def pull_version(alliance: Alliance, version: int) -> None:
     output_directory = alliance.directory / f"pull-{version}"
     retry_call(
         lambda: alliance.binary.run_command(
-            "pool pull", profile=alliance.reader, table="labs", version=version, output=output_directory
+            "pool pull",
+            profile=alliance.reader,
+            table="labs",
+            version=version,
+            output=output_directory,
         )
     )
     paths = output_directory.rglob("*.parquet")
     digests = [hashlib.sha256(path.read_bytes()).hexdigest() for path in paths]
-    alliance.recorder.record_event("pull", table="labs", version=version, digests=digests)
+    alliance.recorder.record_event(
+        "pull", table="labs", version=version, digests=digests
+    )

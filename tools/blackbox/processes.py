@@ -33,7 +33,9 @@ class Binary:
                 check=False,
             )
         except subprocess.TimeoutExpired:
-            return subprocess.CompletedProcess(arguments, -signal.SIGKILL, "", "(killed)")
+            return subprocess.CompletedProcess(
+                arguments, -signal.SIGKILL, "", "(killed)"
+            )
 
     def run_command(self, command: str, **flags: Any) -> Any:
         """Raise CallError on failure. With json=True, return the parsed output."""
@@ -91,6 +93,7 @@ class Server:
         shutil.rmtree(self.state_directory.rename(deleted))
 
     def restore_state(self) -> None:
+        restored = self.state_directory.with_suffix(".restored")
+        shutil.copytree(self._backup_directory, restored)
         self.delete_state()
-        # A concurrent site command may have created the directory again.
-        shutil.copytree(self._backup_directory, self.state_directory, dirs_exist_ok=True)
+        restored.rename(self.state_directory)

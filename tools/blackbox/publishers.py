@@ -39,7 +39,7 @@ def publish_batch(
         "site publish", dir=site.directory, timeout=timeout, json=True, **request
     )
     releases = json.loads(result.stdout or "null")
-    code = re.search(r"\((\w+)\)\s*$", result.stderr)
+    code = re.search(r"\((\w+)\)(;|$)", result.stderr)
     event = alliance.recorder.record_event(
         "publish",
         start=start,
@@ -81,7 +81,9 @@ def publish_until_decided(alliance: Alliance, table: str, release_id: str) -> No
     retry_call(publish_once, 180)
 
 
-def plan_publishes(alliance: Alliance, duration_s: float, per_minute: float) -> Schedule:
+def plan_publishes(
+    alliance: Alliance, duration_s: float, per_minute: float
+) -> Schedule:
     """Return Poisson arrivals at Zipf-distributed sites, with their repeats."""
     rng = random.Random(f"{alliance.seed}/publish")
     honest_sites = [site for site in alliance.sites if not site.is_mislabeled]
@@ -96,7 +98,9 @@ def plan_publishes(alliance: Alliance, duration_s: float, per_minute: float) -> 
             schedule.append((min(offset_s + delay_s, duration_s), attempt))
     for site in alliance.sites:
         for index in range(MISLABELED_BATCH_COUNT if site.is_mislabeled else 0):
-            publish = partial(publish_batch, alliance, site, "labs", f"mislabeled-{index}")
+            publish = partial(
+                publish_batch, alliance, site, "labs", f"mislabeled-{index}"
+            )
             schedule += [(rng.uniform(0, duration_s), publish) for _ in range(2)]
     return sorted(schedule, key=lambda item: item[0])
 
@@ -104,7 +108,7 @@ def plan_publishes(alliance: Alliance, duration_s: float, per_minute: float) -> 
 def plan_attempts(publish: Callable[..., Json], rng: random.Random) -> Schedule:
     """Return the attempts for one release ID: concurrent, or up to 30 s apart."""
     second_attempt_delay_s = rng.choice([0, rng.uniform(0, 1), rng.uniform(1, 30)])
-    first_attempts = [
+    first_attempts: list[Callable[[], object]] = [
         publish,
         partial(publish, rows=ROW_COUNT + 1),
         partial(publish, kill_after_s=rng.uniform(0.02, 0.3)),
@@ -147,7 +151,19 @@ def retrain_past_cap(alliance: Alliance, site: Site, duration_s: float) -> None:
         if is_rolled_back:
             server.start_process()
         for artifact in artifacts:
-            publish_batch(alliance, site, "labs", f"retrained-{index}", generator=artifact["id"])
+            publish_retrained(alliance, site, f"retrained-{index}", artifact["id"])
+
+
+def publish_retrained(alliance: Alliance, site: Site, release_id: str, generator: str) -> None:
+    """Repeat the publish, so that a fault does not hide whether the cap allows it."""
+
+    def publish_once() -> None:
+        event = publish_batch(alliance, site, "labs", release_id, generator=generator)
+        if event["status"] != 0 and event["code"] in ("unavailable", "outcome_unknown"):
+            raise CallError(event["code"], event["error"])
+
+    with contextlib.suppress(CallError):
+        retry_call(publish_once, 20)
 
 
 def recall_release(alliance: Alliance, release_id: str, delay_s: float) -> None:
@@ -160,4 +176,6 @@ def recall_release(alliance: Alliance, release_id: str, delay_s: float) -> None:
         release_id=release_id,
         reason="verification",
     )
-    alliance.recorder.record_event("recall", status=result.returncode, error=result.stderr)
+    alliance.recorder.record_event(
+        "recall", status=result.returncode, error=result.stderr
+    )

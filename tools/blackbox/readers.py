@@ -30,7 +30,9 @@ class ReaderGroup:
     deadline: float
 
 
-def download_file(client: Client, recorder: Recorder, node: str, digest: str, role: str) -> None:
+def download_file(
+    client: Client, recorder: Recorder, node: str, digest: str, role: str
+) -> None:
     start = time.monotonic()
     body, _ = client.send_request(node, f"/v1/files/{digest}")
     recorder.record_event(
@@ -70,7 +72,9 @@ class Reader:
         self._client = Client(group.profile, group.coordinators)
         self._version = 0
 
-    def repeat_operation(self, operation: Callable[[], None], interval_s: float) -> None:
+    def repeat_operation(
+        self, operation: Callable[[], None], interval_s: float
+    ) -> None:
         while True:
             delay_s = self._rng.uniform(0, 2 * interval_s)
             if time.monotonic() + delay_s > self._group.deadline:
@@ -80,7 +84,9 @@ class Reader:
                 operation()
             except CallError as error:
                 if error.code != "not_leader":
-                    self._recorder.record_event("read_error", code=error.code, error=str(error))
+                    self._recorder.record_event(
+                        "read_error", code=error.code, error=str(error)
+                    )
 
     def probe_coordinator(self, node: str) -> None:
         """Ask node for the latest version, to detect a deposed leader that answers."""
@@ -88,20 +94,26 @@ class Reader:
 
     def read_pool(self) -> None:
         """Pin a version, skewed toward the newest, and read from random nodes."""
-        latest = self._read_checkpoint("get-latest", None, {"known_version": self._version})
+        latest = self._read_checkpoint(
+            "get-latest", None, {"known_version": self._version}
+        )
         self._version = max(self._version, latest)
         if latest == 0:
             return
         version = latest + 1 - int((latest + 1) ** self._rng.random())
         request = {"version": version, "known_version": self._version}
         self._read_checkpoint("get-checkpoint", self._choose_node(), request)
-        entry = self._read_entry(version, version - int((version + 1) ** self._rng.random()))
+        entry = self._read_entry(
+            version, version - int((version + 1) ** self._rng.random())
+        )
         if entry["kind"] != "batch":
             return
         node = self._rng.choice(self._group.storage_nodes)
         draw = self._rng.random()
         if draw < 0.4:
-            download_file(self._client, self._recorder, node, entry["file_digest"], "reader")
+            download_file(
+                self._client, self._recorder, node, entry["file_digest"], "reader"
+            )
         elif draw < 0.43:
             self._read_views(version, entry)
 
@@ -160,7 +172,11 @@ def run_readers(group: ReaderGroup) -> None:
         loops.append(partial(reader.repeat_operation, reader.read_pool, 4))
     for node in group.coordinators:
         reader = Reader(group, node)
-        loops.append(partial(reader.repeat_operation, partial(reader.probe_coordinator, node), 0.15))
+        loops.append(
+            partial(
+                reader.repeat_operation, partial(reader.probe_coordinator, node), 0.15
+            )
+        )
     with ThreadPoolExecutor(len(loops)) as executor:
         for future in [executor.submit(loop) for loop in loops]:
             future.result()

@@ -7,7 +7,20 @@ from .faults import NODE_ACTIONS, SITE_ACTIONS
 from .history import History, Json
 
 REQUIRED_EVIDENCE = [
-    *(f"events.{kind}" for kind in ("log", "audit", "checkpoint", "page", "file", "view", "pull", "refusal", "no_quorum")),
+    *(
+        f"events.{kind}"
+        for kind in (
+            "log",
+            "audit",
+            "checkpoint",
+            "page",
+            "file",
+            "view",
+            "pull",
+            "refusal",
+            "no_quorum",
+        )
+    ),
     "releases.labs.accepted",
     "releases.scans.accepted",
     "releases.mislabeled.rejected",
@@ -22,22 +35,38 @@ REQUIRED_LOCAL_EVIDENCE = [
     "egress.requests",
     "full_read.storage minority down",
     "full_read.coordinators down",
-    *(f"faults.{role}.{action}" for role in ("coordinator", "storage") for action in NODE_ACTIONS),
+    *(
+        f"faults.{role}.{action}"
+        for role in ("coordinator", "storage")
+        for action in NODE_ACTIONS
+    ),
 ]
 
 
 def count_evidence(history: History) -> Counter[str]:
-    counts = Counter({f"events.{kind}": len(events) for kind, events in history.events.items()})
+    counts = Counter(
+        {f"events.{kind}": len(events) for kind, events in history.events.items()}
+    )
     for event in history.events["publish"]:
         outcome = event["release"]["state"] if event["release"] else event["code"]
         counts[f"publishes.{outcome or 'failed'}"] += 1
     for (site, _), events in history.acknowledgements.items():
         release = events[-1]["release"]
-        group = "mislabeled" if site in history.setup["mislabeled_sites"] else release["table"]
+        group = (
+            "mislabeled"
+            if site in history.setup["mislabeled_sites"]
+            else release["table"]
+        )
         counts[f"releases.{group}.{release['state']}"] += 1
-        counts["releases.seen_pending"] += any(e["release"]["state"] == "pending" for e in events)
-        counts["releases.acknowledged_repeatedly"] += sum(e["kind"] == "publish" for e in events) > 1
+        counts["releases.seen_pending"] += any(
+            e["release"]["state"] == "pending" for e in events
+        )
+        counts["releases.acknowledged_repeatedly"] += (
+            sum(e["kind"] == "publish" for e in events) > 1
+        )
     for event in history.events["fault"]:
+        if event["role"] != "site" and event["start"] > history.events["load"][0]["end"]:
+            counts["faults.after_load"] += 1
         if event.get("blocked_count") != 0:
             counts[f"faults.{event['role']}.{event['action']}"] += 1
     for event in history.events["full_read"]:
@@ -45,7 +74,9 @@ def count_evidence(history: History) -> Counter[str]:
     for event in history.events["egress"]:
         counts["egress.requests"] += len(event["requests"])
         counts["egress.bytes"] += sum(request["size"] for request in event["requests"])
-    counts.update(f"read_errors.{event['code']}" for event in history.events["read_error"])
+    counts.update(
+        f"read_errors.{event['code']}" for event in history.events["read_error"]
+    )
     counts.update(f"entries.{entry['kind']}" for entry in history.entries)
     return counts + count_exhausted_sites(history)
 
@@ -54,7 +85,9 @@ def count_exhausted_sites(history: History) -> Counter[str]:
     trained: Counter[str] = Counter()
     charged: Counter[str] = Counter()
     for event in history.events["train"]:
-        trained[event["site"]] += round(event["epsilon"] * 1e6) * len(event["artifacts"])
+        trained[event["site"]] += round(event["epsilon"] * 1e6) * len(
+            event["artifacts"]
+        )
     for event in history.trail:
         if "charge" in event:
             charged[event["actor"]] += event["charge"]["cost"]["micro_epsilon"]

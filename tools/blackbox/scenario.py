@@ -19,7 +19,9 @@ READER_PROCESS_COUNT = 4
 logger = logging.getLogger(__name__)
 
 
-def run_scenario(alliance: Alliance, duration_s: float, per_minute: float, reader_count: int) -> None:
+def run_scenario(
+    alliance: Alliance, duration_s: float, per_minute: float, reader_count: int
+) -> None:
     logger.info("training %d sites with seed %d", len(alliance.sites), alliance.seed)
     alliance.start_members()
     for table in PATIENT_COUNTS:
@@ -40,7 +42,10 @@ def run_scenario(alliance: Alliance, duration_s: float, per_minute: float, reade
 
 def back_up_nodes(alliance: Alliance) -> None:
     """Copy each node's data directory, for the rollback faults."""
-    nodes = [alliance.servers[name] for name in alliance.coordinators | alliance.storage_nodes]
+    nodes = [
+        alliance.servers[name]
+        for name in alliance.coordinators | alliance.storage_nodes
+    ]
     for node in nodes:
         node.kill_process()
         node.back_up_state()
@@ -49,7 +54,9 @@ def back_up_nodes(alliance: Alliance) -> None:
     publishers.publish_until_decided(alliance, "labs", "after-backup")
 
 
-def run_load(alliance: Alliance, duration_s: float, per_minute: float, reader_count: int) -> None:
+def run_load(
+    alliance: Alliance, duration_s: float, per_minute: float, reader_count: int
+) -> None:
     start = time.monotonic()
     deadline = start + duration_s
     alliance.recorder.record_event("load", start=start, end=deadline)
@@ -68,11 +75,16 @@ def run_load(alliance: Alliance, duration_s: float, per_minute: float, reader_co
     ]
     # Readers get their own processes, so that they do not delay the proxies.
     context = multiprocessing.get_context("spawn")
-    with ProcessPoolExecutor(len(groups), context) as processes, ThreadPoolExecutor(16) as threads:
+    with (
+        ProcessPoolExecutor(len(groups), context) as processes,
+        ThreadPoolExecutor(16) as threads,
+    ):
         futures = [processes.submit(run_readers, group) for group in groups]
         futures += [
             threads.submit(publishers.play_schedule, schedule),
-            threads.submit(publishers.recall_release, alliance, "first-labs", duration_s / 2),
+            threads.submit(
+                publishers.recall_release, alliance, "first-labs", duration_s / 2
+            ),
             threads.submit(FaultInjector(alliance, "site").fail_sites, deadline),
         ]
         futures += [
@@ -112,10 +124,14 @@ def run_validator_outage(alliance: Alliance) -> None:
         digests = final_reads.list_acknowledged_digests(alliance)
         if alliance.is_local:
             with stop_storage_minority(alliance, "validators") as nodes:
-                final_reads.download_files(alliance, "storage minority down", nodes, digests, "auditor")
+                final_reads.download_files(
+                    alliance, "storage minority down", nodes, digests, "auditor"
+                )
         else:
             nodes = list(alliance.storage_nodes.values())
-            final_reads.download_files(alliance, "after the load", nodes, digests, "auditor")
+            final_reads.download_files(
+                alliance, "after the load", nodes, digests, "auditor"
+            )
 
 
 def run_coordinator_outage(alliance: Alliance) -> None:
@@ -128,8 +144,12 @@ def run_coordinator_outage(alliance: Alliance) -> None:
         alliance.servers[name].kill_process()
     with stop_storage_minority(alliance, "coordinators") as nodes:
         entries = map(json.loads, final_reads.download_log(alliance, nodes, version))
-        digests = {entry["file_digest"] for entry in entries if entry["kind"] == "batch"}
-        final_reads.download_files(alliance, "coordinators down", nodes, digests, "reader")
+        digests = {
+            entry["file_digest"] for entry in entries if entry["kind"] == "batch"
+        }
+        final_reads.download_files(
+            alliance, "coordinators down", nodes, digests, "reader"
+        )
     for name in alliance.coordinators:
         alliance.servers[name].start_process()
 
@@ -141,9 +161,13 @@ def read_final_state(alliance: Alliance) -> None:
     digests = final_reads.list_acknowledged_digests(alliance)
     final_reads.download_files(alliance, "final", nodes, digests, "auditor")
     final_reads.request_unpooled_files(alliance, "rejected")
-    final_reads.pull_version(alliance, min(150, final_reads.get_latest_version(alliance)))
+    final_reads.pull_version(
+        alliance, min(150, final_reads.get_latest_version(alliance))
+    )
     final_reads.export_audit_trail(alliance)
-    leaves = final_reads.download_log(alliance, nodes, final_reads.get_latest_version(alliance))
+    leaves = final_reads.download_log(
+        alliance, nodes, final_reads.get_latest_version(alliance)
+    )
     alliance.recorder.record_event("log", leaves=leaves)
     alliance.kill_servers()
     for site in alliance.sites:

@@ -1,0 +1,110 @@
+"""A small history that keeps every promise. Tests change it to break one."""
+
+import base64
+import hashlib
+import json
+
+from .. import notes
+from ..merkle import Tree
+
+SECRET_SCALAR = 123456789
+VALIDATORS = [f"site-{index}" for index in range(8)]
+COST = {"micro_epsilon": 1_000_000}
+
+
+def encode_base64(data):
+    return base64.b64encode(data).decode()
+
+
+def derive_point(scalar):
+    return notes.encode_point(notes.multiply_point(scalar, notes.BASE_POINT))
+
+
+PUBLIC_KEY = derive_point(SECRET_SCALAR)
+POOL_KEY = "pool+00000000+" + encode_base64(b"\1" + PUBLIC_KEY)
+
+
+def sign_checkpoint(leaves):
+    root = Tree(leaves).compute_root(0, len(leaves))
+    text = f"pool\n{len(leaves)}\n{encode_base64(root)}\n"
+    nonce = int.from_bytes(hashlib.sha256(text.encode()).digest())
+    commitment = derive_point(nonce)
+    challenge = notes.hash_to_scalar(commitment + PUBLIC_KEY + text.encode())
+    scalar = (nonce + challenge * SECRET_SCALAR) % notes.ORDER
+    signature = bytes(4) + commitment + scalar.to_bytes(32, "little")
+    return f"{text}\n— pool {encode_base64(signature)}\n"
+
+
+def build_release(release_id, **fields):
+    return {"site": "site-0", "release_id": release_id, "table": "labs", "generator_id": "generator",
+        "content_digest": f"content-{release_id}", "file_digest": f"file-{release_id}", "file_size": 1, "row_count": 10} | fields
+
+
+def build_leaf(index, release_id, **fields):
+    entry = build_release(release_id, index=index, kind="batch", generator_cost=COST)
+    return json.dumps(entry | fields)
+
+
+def build_publish(start, release_id, **fields):
+    return {"kind": "publish", "start": start, "site": "site-0", "release_id": release_id, "rows": 10, "code": "",
+        "release": build_release(release_id, **fields)}
+
+
+def build_download(release_id, role):
+    digest = f"file-{release_id}"
+    return {"kind": "file", "role": role, "digest": digest, "actual_digest": digest, "has_canary": False}
+
+
+def build_trail():
+    policy = {"validators": VALIDATORS, "colluder_count": 1, "reference_thresholds": [1], "inspection_thresholds": [1]}
+    trail = [
+        {"index": 0, "policy": policy},
+        {"actor": "site-0", "charge": {"artifact_id": "generator", "cost": COST}},
+    ]
+    scores = [{"validator": name, "statistics": [0]} for name in VALIDATORS[1:6]]
+    outcomes = [("a", "accepted", 1), ("b", "accepted", 2), ("c", "rejected", 0)]
+    for sequence, (release_id, state, version) in enumerate(outcomes):
+        submission = {"sequence": sequence, "manifest": build_release(release_id), "file_digest": f"file-{release_id}", "inspection": [0], "policy_index": 0}
+        trail += [
+            {"submission": submission},
+            {"scores": {"sequence": sequence, "scores": scores}, "verdict": {"sequence": sequence, "state": state, "version": version}},
+        ]
+    return trail
+
+
+LEAVES = [build_leaf(0, "a"), build_leaf(1, "b")]
+NOTE = sign_checkpoint(LEAVES)
+
+
+def build_events():
+    """Return the events by name. Each lasts one second."""
+    upload = {"call": "upload", "size": 9100, "body_size": 9000, "is_complete": True, "digest": "content-a"}
+    events = {
+        "setup": {"pool_key": POOL_KEY, "caps": {"site-0": 1}, "mislabeled_sites": [], "is_local": True},
+        "train": {"site": "site-0", "epsilon": 1, "artifacts": [{"id": "generator"}]},
+        "accepted": build_publish(0, "a", state="accepted", version=1),
+        "rejected": build_publish(2, "c", state="rejected"),
+        "no_quorum": {"start": 4, "end": 9},
+        "repeat": build_publish(5, "a", state="accepted", version=1),
+        "pending": build_publish(6, "b", state="pending"),
+        "lookup": build_publish(10, "b", state="accepted", version=2) | {"kind": "lookup"},
+        "checkpoint": {"call": "get-latest", "request": {"known_version": 1}, "note": NOTE, "proof": [encode_base64(Tree(LEAVES).compute_root(1, 2))]},
+        "page": {"index": 0, "version": 2, "root": Tree(LEAVES).compute_root(0, 2).hex(), "proof": None},
+        "file_a": build_download("a", "reader"),
+        "file_b": build_download("b", "reader"),
+        "file_c": build_download("c", "auditor"),
+        "view": {"path": "view", "digest": "d", "actual_digest": "d"},
+        "second_view": {"kind": "view", "path": "view", "digest": "d", "actual_digest": "d"},
+        "log_index": {"table": "labs", "version": 2, "model_index": -1},
+        "pull": {"table": "labs", "version": 1, "digests": ["file-a"]},
+        "full_read": {"condition": "final", "count": 3, "failures": {}},
+        "egress": {"site": "site-0", "requests": [upload], "leaks": []},
+        "read_error": {"code": "unavailable", "error": ""},
+        "early_audit": {"kind": "audit", "note": NOTE, "trail": build_trail()[:6], "status": 0},
+        "audit": {"note": NOTE, "trail": build_trail(), "status": 0, "error": ""},
+        "log": {"leaves": LEAVES},
+    }
+    for name, event in events.items():
+        start = event.get("start", 20)
+        events[name] = {"kind": name, "node": "node", "start": start, "end": start + 1} | event
+    return json.loads(json.dumps(events))

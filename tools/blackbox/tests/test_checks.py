@@ -1,0 +1,125 @@
+import pytest
+
+from ..checks import CHECKS, find_violations
+from ..history import History
+from ..report import build_report
+from .example_history import LEAVES, NOTE, VALIDATORS, build_events, build_leaf, build_publish, build_trail, sign_checkpoint
+
+FAILING_SCORES = [{"validator": name, "statistics": [2]} for name in VALIDATORS[1:6]]
+TRAIL = build_trail()
+UPLOAD = build_events()["egress"]["requests"][0]
+
+# For each check: the path of a field, its new value, and part of the expected message.
+MUTATIONS = {
+    "P1 egress": [
+        ("file_a.has_canary", True, "patient identifier"),
+        ("egress.leaks", ["generator.model"], "bytes of generator.model"),
+        ("egress.requests.0.size", 20_000, "outside a batch"),
+        ("egress.requests", [UPLOAD, UPLOAD | {"digest": "other"}], "match no manifest"),
+    ],
+    "P2 durability": [
+        ("full_read.failures", {"file-a": "not_found"}, "unreadable"),
+        ("file_a.actual_digest", "other", "wrong bytes"),
+        ("file_c.kind", "ignored", "never read back"),
+        ("audit.trail", TRAIL[:6], "missing from the audit trail"),
+        ("lookup.release", None, "later not_found"),
+    ],
+    "P3 budgets": [
+        ("setup.caps.site-0", 0.999999, "over its cap"),
+        ("audit.trail", [*TRAIL, TRAIL[1]], "charged twice"),
+        ("audit.trail.1.charge.cost.micro_epsilon", 1, "not 1000000"),
+        ("audit.trail.1", {}, "uncharged generator"),
+        ("train.epsilon", 0.5, "misstates"),
+    ],
+    "P4 release IDs": [
+        ("log.leaves", [*LEAVES, build_leaf(2, "a")], "2 times"),
+        ("log.leaves", [*LEAVES, build_leaf(2, "z")], "never published"),
+        ("repeat.release.file_digest", "other", "different contents"),
+        ("repeat.release.state", "rejected", "several outcomes"),
+        ("repeat.release.state", "pending", "pending again"),
+        ("repeat.rows", 11, "conflicting publish"),
+        ("repeat.code", "conflict", "identical repeat"),
+    ],
+    "P5 version order": [
+        ("checkpoint.note", sign_checkpoint(LEAVES[:1]), "stale version 1 after 2"),
+    ],
+    "P5 checkpoints": [
+        ("checkpoint.note", NOTE.replace("pool", "other", 1), "invalid signature"),
+        ("checkpoint.note", sign_checkpoint(LEAVES[::-1]), "root of version 2 differs"),
+        ("checkpoint.request.version", 1, "returned 2"),
+        ("checkpoint.proof", None, "consistency proof"),
+        ("log.leaves", LEAVES[:1], "beyond the final log"),
+    ],
+    "P5 pinned reads": [
+        ("page.version", 3, "beyond the final log"),
+        ("page.version", 1, "differs from the final log"),
+        ("page.proof", ["AAAA"], "inclusion proof"),
+        ("pull.digests", ["file-a", "file-b"], "other files"),
+        ("log_index.model_index", 1, "model_index"),
+        ("view.actual_digest", "other", "Cirrus-Digest"),
+        ("second_view.digest", "other", "differs between reads"),
+    ],
+    "P6 verdict order": [
+        ("audit.trail", [*TRAIL, TRAIL[3]], "2 verdicts"),
+        ("audit.trail.5", {}, "without an accepting verdict"),
+        ("log.leaves", LEAVES[:1], "which the audit trail accepts"),
+        ("log.leaves", [*LEAVES, build_leaf(2, "c")], "rejected release"),
+        ("accepted.release.version", 2, "not at version 2"),
+        ("file_c.role", "reader", "a reader downloaded file-c"),
+        ("file_b.end", 5, "a reader downloaded file-b"),
+    ],
+    "P7 quorums": [
+        ("audit.trail.3.scores.scores.0.validator", "site-2", "only 4 scores"),
+        ("audit.trail.3.scores.scores.0.validator", "site-0", "ineligible"),
+        ("audit.trail.3.scores.scores", FAILING_SCORES, "0 passes"),
+        ("audit.trail.0.policy.colluder_count", 6, "5 passes"),
+        ("audit.trail.2.submission.inspection", [2], "failed inspection"),
+    ],
+    "P7 validator outage": [
+        ("pending", build_publish(6, "b", state="accepted", version=2) | {"end": 7}, "four validators"),
+    ],
+    "screening": [("setup.mislabeled_sites", ["site-0"], "mislabeled release")],
+    "audit trail": [
+        ("audit.status", 1, "audit verify failed"),
+        ("early_audit.trail.1", {}, "not a prefix"),
+    ],
+    "liveness": [
+        ("exit", {"kind": "exit", "name": "node", "status": 2, "log": ""}, "exited"),
+        ("log", {"kind": "abort", "error": ""}, "aborted"),
+        ("read_error.code", "forbidden", "valid read"),
+        ("lookup.release.state", "pending", "still pending"),
+    ],
+}
+
+
+def test_correct_history_has_no_violations():
+    assert find_violations(History(build_events().values())) == []
+
+
+def test_every_check_has_a_mutation():
+    assert MUTATIONS.keys() == CHECKS.keys()
+
+
+@pytest.mark.parametrize(
+    ("check", "path", "value", "expected"),
+    [pytest.param(check, *case, id=f"{check}: {case[2]}") for check, cases in MUTATIONS.items() for case in cases],
+)
+def test_mutation_is_detected(check, path, value, expected):
+    events = parent = build_events()
+    *keys, last_key = [int(key) if key.isdigit() else key for key in path.split(".")]
+    for key in keys:
+        parent = parent[key]
+    parent[last_key] = value
+    violations = find_violations(History(events.values()))
+    assert any(text.startswith(check) and expected in text for text in violations)
+
+
+def test_read_concurrent_with_a_verdict_may_be_older():
+    events = build_events()
+    events["checkpoint"] |= {"start": 10.5, "note": sign_checkpoint(LEAVES[:1]), "proof": None}
+    assert find_violations(History(events.values())) == []
+
+
+def test_history_without_faults_lacks_evidence():
+    report = build_report(History(build_events().values()))
+    assert "faults.storage.wipe" in report["missing_evidence"]
