@@ -154,7 +154,9 @@ def retrain_past_cap(alliance: Alliance, site: Site, duration_s: float) -> None:
             publish_retrained(alliance, site, f"retrained-{index}", artifact["id"])
 
 
-def publish_retrained(alliance: Alliance, site: Site, release_id: str, generator: str) -> None:
+def publish_retrained(
+    alliance: Alliance, site: Site, release_id: str, generator: str
+) -> None:
     """Repeat the publish, so that a fault does not hide whether the cap allows it."""
 
     def publish_once() -> None:

@@ -65,7 +65,10 @@ def count_evidence(history: History) -> Counter[str]:
             sum(e["kind"] == "publish" for e in events) > 1
         )
     for event in history.events["fault"]:
-        if event["role"] != "site" and event["start"] > history.events["load"][0]["end"]:
+        if (
+            event["role"] != "site"
+            and event["start"] > history.events["load"][0]["end"]
+        ):
             counts["faults.after_load"] += 1
         if event.get("blocked_count") != 0:
             counts[f"faults.{event['role']}.{event['action']}"] += 1

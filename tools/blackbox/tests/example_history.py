@@ -36,8 +36,16 @@ def sign_checkpoint(leaves):
 
 
 def build_release(release_id, **fields):
-    return {"site": "site-0", "release_id": release_id, "table": "labs", "generator_id": "generator",
-        "content_digest": f"content-{release_id}", "file_digest": f"file-{release_id}", "file_size": 1, "row_count": 10} | fields
+    return {
+        "site": "site-0",
+        "release_id": release_id,
+        "table": "labs",
+        "generator_id": "generator",
+        "content_digest": f"content-{release_id}",
+        "file_digest": f"file-{release_id}",
+        "file_size": 1,
+        "row_count": 10,
+    } | fields
 
 
 def build_leaf(index, release_id, **fields):
@@ -46,17 +54,35 @@ def build_leaf(index, release_id, **fields):
 
 
 def build_publish(start, release_id, **fields):
-    return {"kind": "publish", "start": start, "site": "site-0", "release_id": release_id, "rows": 10, "code": "",
-        "release": build_release(release_id, **fields)}
+    return {
+        "kind": "publish",
+        "start": start,
+        "site": "site-0",
+        "release_id": release_id,
+        "rows": 10,
+        "code": "",
+        "release": build_release(release_id, **fields),
+    }
 
 
 def build_download(release_id, role):
     digest = f"file-{release_id}"
-    return {"kind": "file", "role": role, "digest": digest, "actual_digest": digest, "has_canary": False}
+    return {
+        "kind": "file",
+        "role": role,
+        "digest": digest,
+        "actual_digest": digest,
+        "has_canary": False,
+    }
 
 
 def build_trail():
-    policy = {"validators": VALIDATORS, "colluder_count": 1, "reference_thresholds": [1], "inspection_thresholds": [1]}
+    policy = {
+        "validators": VALIDATORS,
+        "colluder_count": 1,
+        "reference_thresholds": [1],
+        "inspection_thresholds": [1],
+    }
     trail = [
         {"index": 0, "policy": policy},
         {"actor": "site-0", "charge": {"artifact_id": "generator", "cost": COST}},
@@ -64,10 +90,19 @@ def build_trail():
     scores = [{"validator": name, "statistics": [0]} for name in VALIDATORS[1:6]]
     outcomes = [("a", "accepted", 1), ("b", "accepted", 2), ("c", "rejected", 0)]
     for sequence, (release_id, state, version) in enumerate(outcomes):
-        submission = {"sequence": sequence, "manifest": build_release(release_id), "file_digest": f"file-{release_id}", "inspection": [0], "policy_index": 0}
+        submission = {
+            "sequence": sequence,
+            "manifest": build_release(release_id),
+            "file_digest": f"file-{release_id}",
+            "inspection": [0],
+            "policy_index": 0,
+        }
         trail += [
             {"submission": submission},
-            {"scores": {"sequence": sequence, "scores": scores}, "verdict": {"sequence": sequence, "state": state, "version": version}},
+            {
+                "scores": {"sequence": sequence, "scores": scores},
+                "verdict": {"sequence": sequence, "state": state, "version": version},
+            },
         ]
     return trail
 
@@ -78,33 +113,70 @@ NOTE = sign_checkpoint(LEAVES)
 
 def build_events():
     """Return the events by name. Each lasts one second."""
-    upload = {"call": "upload", "size": 9100, "body_size": 9000, "is_complete": True, "digest": "content-a"}
+    upload = {
+        "call": "upload",
+        "size": 9100,
+        "body_size": 9000,
+        "is_complete": True,
+        "digest": "content-a",
+    }
     events = {
-        "setup": {"pool_key": POOL_KEY, "caps": {"site-0": 1}, "mislabeled_sites": [], "is_local": True},
+        "setup": {
+            "pool_key": POOL_KEY,
+            "caps": {"site-0": 1},
+            "mislabeled_sites": [],
+            "is_local": True,
+        },
         "train": {"site": "site-0", "epsilon": 1, "artifacts": [{"id": "generator"}]},
         "accepted": build_publish(0, "a", state="accepted", version=1),
         "rejected": build_publish(2, "c", state="rejected"),
         "no_quorum": {"start": 4, "end": 9},
         "repeat": build_publish(5, "a", state="accepted", version=1),
         "pending": build_publish(6, "b", state="pending"),
-        "lookup": build_publish(10, "b", state="accepted", version=2) | {"kind": "lookup"},
-        "checkpoint": {"call": "get-latest", "request": {"known_version": 1}, "note": NOTE, "proof": [encode_base64(Tree(LEAVES).compute_root(1, 2))]},
-        "page": {"index": 0, "version": 2, "root": Tree(LEAVES).compute_root(0, 2).hex(), "proof": None},
+        "lookup": build_publish(10, "b", state="accepted", version=2)
+        | {"kind": "lookup"},
+        "checkpoint": {
+            "call": "get-latest",
+            "request": {"known_version": 1},
+            "note": NOTE,
+            "proof": [encode_base64(Tree(LEAVES).compute_root(1, 2))],
+        },
+        "page": {
+            "index": 0,
+            "version": 2,
+            "root": Tree(LEAVES).compute_root(0, 2).hex(),
+            "proof": None,
+        },
         "file_a": build_download("a", "reader"),
         "file_b": build_download("b", "reader"),
         "file_c": build_download("c", "auditor"),
         "view": {"path": "view", "digest": "d", "actual_digest": "d"},
-        "second_view": {"kind": "view", "path": "view", "digest": "d", "actual_digest": "d"},
+        "second_view": {
+            "kind": "view",
+            "path": "view",
+            "digest": "d",
+            "actual_digest": "d",
+        },
         "log_index": {"table": "labs", "version": 2, "model_index": -1},
         "pull": {"table": "labs", "version": 1, "digests": ["file-a"]},
         "full_read": {"condition": "final", "count": 3, "failures": {}},
         "egress": {"site": "site-0", "requests": [upload], "leaks": []},
         "read_error": {"code": "unavailable", "error": ""},
-        "early_audit": {"kind": "audit", "note": NOTE, "trail": build_trail()[:6], "status": 0},
+        "early_audit": {
+            "kind": "audit",
+            "note": NOTE,
+            "trail": build_trail()[:6],
+            "status": 0,
+        },
         "audit": {"note": NOTE, "trail": build_trail(), "status": 0, "error": ""},
         "log": {"leaves": LEAVES},
     }
     for name, event in events.items():
         start = event.get("start", 20)
-        events[name] = {"kind": name, "node": "node", "start": start, "end": start + 1} | event
+        events[name] = {
+            "kind": name,
+            "node": "node",
+            "start": start,
+            "end": start + 1,
+        } | event
     return json.loads(json.dumps(events))

@@ -3,7 +3,16 @@ import pytest
 from ..checks import CHECKS, find_violations
 from ..history import History
 from ..report import build_report
-from .example_history import LEAVES, NOTE, VALIDATORS, build_events, build_leaf, build_publish, build_trail, sign_checkpoint
+from .example_history import (
+    LEAVES,
+    NOTE,
+    VALIDATORS,
+    build_events,
+    build_leaf,
+    build_publish,
+    build_trail,
+    sign_checkpoint,
+)
 
 FAILING_SCORES = [{"validator": name, "statistics": [2]} for name in VALIDATORS[1:6]]
 TRAIL = build_trail()
@@ -15,7 +24,11 @@ MUTATIONS = {
         ("file_a.has_canary", True, "patient identifier"),
         ("egress.leaks", ["generator.model"], "bytes of generator.model"),
         ("egress.requests.0.size", 20_000, "outside a batch"),
-        ("egress.requests", [UPLOAD, UPLOAD | {"digest": "other"}], "match no manifest"),
+        (
+            "egress.requests",
+            [UPLOAD, UPLOAD | {"digest": "other"}],
+            "match no manifest",
+        ),
     ],
     "P2 durability": [
         ("full_read.failures", {"file-a": "not_found"}, "unreadable"),
@@ -76,7 +89,11 @@ MUTATIONS = {
         ("audit.trail.2.submission.inspection", [2], "failed inspection"),
     ],
     "P7 validator outage": [
-        ("pending", build_publish(6, "b", state="accepted", version=2) | {"end": 7}, "four validators"),
+        (
+            "pending",
+            build_publish(6, "b", state="accepted", version=2) | {"end": 7},
+            "four validators",
+        ),
     ],
     "screening": [("setup.mislabeled_sites", ["site-0"], "mislabeled release")],
     "audit trail": [
@@ -102,7 +119,11 @@ def test_every_check_has_a_mutation():
 
 @pytest.mark.parametrize(
     ("check", "path", "value", "expected"),
-    [pytest.param(check, *case, id=f"{check}: {case[2]}") for check, cases in MUTATIONS.items() for case in cases],
+    [
+        pytest.param(check, *case, id=f"{check}: {case[2]}")
+        for check, cases in MUTATIONS.items()
+        for case in cases
+    ],
 )
 def test_mutation_is_detected(check, path, value, expected):
     events = parent = build_events()
@@ -116,7 +137,11 @@ def test_mutation_is_detected(check, path, value, expected):
 
 def test_read_concurrent_with_a_verdict_may_be_older():
     events = build_events()
-    events["checkpoint"] |= {"start": 10.5, "note": sign_checkpoint(LEAVES[:1]), "proof": None}
+    events["checkpoint"] |= {
+        "start": 10.5,
+        "note": sign_checkpoint(LEAVES[:1]),
+        "proof": None,
+    }
     assert find_violations(History(events.values())) == []
 
 

@@ -7,7 +7,9 @@ from ..notes import verify_signature
 
 
 def test_signature_matches_rfc_8032_vector():
-    key = bytes.fromhex("d75a980182b10ab7d54bfed3c964073a0ee172f3daa62325af021a68f707511a")
+    key = bytes.fromhex(
+        "d75a980182b10ab7d54bfed3c964073a0ee172f3daa62325af021a68f707511a"
+    )
     signature = bytes.fromhex(
         "e5564300c360ac729086e2cc806e828a84877f1eb8e5d974d873e06522490155"
         "5fb8821590a33bacc61e39701cf9b46bd25bf5f0595bbe24655141438e7a100b"
@@ -18,7 +20,11 @@ def test_signature_matches_rfc_8032_vector():
 
 def test_consistency_proofs_match_rfc_6962_example():
     tree = Tree("0123456")
-    expected_ranges = {3: [(2, 3), (3, 4), (0, 2), (4, 7)], 4: [(4, 7)], 6: [(4, 6), (6, 7), (0, 4)]}
+    expected_ranges = {
+        3: [(2, 3), (3, 4), (0, 2), (4, 7)],
+        4: [(4, 7)],
+        6: [(4, 6), (6, 7), (0, 4)],
+    }
     for old_size, ranges in expected_ranges.items():
         expected = [tree.compute_root(start, end) for start, end in ranges]
         assert tree.prove_consistency(old_size, 7) == expected
@@ -26,7 +32,9 @@ def test_consistency_proofs_match_rfc_6962_example():
 
 def test_parse_requests_decodes_headers_and_detects_truncation():
     header = b"Manifest: " + base64.b64encode(b"secret")
-    request = b"POST /v1/uploads HTTP/1.1\r\n%s\r\nContent-Length: 4\r\n\r\nbody" % header
+    request = (
+        b"POST /v1/uploads HTTP/1.1\r\n%s\r\nContent-Length: 4\r\n\r\nbody" % header
+    )
     (first, decoded_headers), (second, _) = parse_requests(request + request[:-1])
     assert first["call"] == "POST /v1/uploads"
     assert first["digest"] == hashlib.sha256(b"body").hexdigest()
