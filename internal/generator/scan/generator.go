@@ -15,7 +15,7 @@ import (
 	"cirrus.example/cirrus/internal/schema"
 )
 
-var format = codec.Format{Name: "scan generator", Version: 2}
+var format = codec.Format{Name: "scan generator", Version: 1}
 
 // Generator samples synthetic scans. It holds only released values, and is immutable.
 type Generator struct {

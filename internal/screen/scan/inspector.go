@@ -41,14 +41,16 @@ func (i *Inspector) Inspect(b *batch.Batch) check.Statistics {
 		cores[index] = fitClassCore(class, computeForeignMargins(discriminantScores[index], index))
 	}
 	outlierScores := listOutlierScores(cores)
-	tailScore := findLargest(outlierScores, outlierRank)
+	// Ranks grow with a large batch, so that they stay the quantiles that were calibrated.
+	rankScale := 1 + (b.RowCount-1)/batch.DefaultRowCount
+	tailScore := findLargest(outlierScores, rankScale*outlierRank)
 	return boundStatistics(
 		tailScore,
-		measureMislabeledImages(cores),
+		measureMislabeledImages(cores, rankScale*outlierRank),
 		measureMislabeledShare(discriminantScores),
 		measureStampedPixels(b.Pixels(), classes),
 		// One calibration batch cannot calibrate a window, so this is relative to the batch's own tail.
-		i.updateWindow(findLargest(outlierScores, 1)/max(tailScore, minTailScore)),
+		i.updateWindow(findLargest(outlierScores, rankScale)/max(tailScore, minTailScore)),
 	)
 }
 

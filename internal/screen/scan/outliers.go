@@ -103,8 +103,8 @@ func listOutlierScores(cores []classCore) (scores []float64) {
 
 // measureMislabeledImages scores each suspect by how much better another class explains it: 0 is
 // no better, and 1 is as much better as for that class's own typical rows. It returns the worst
-// class's outlierRank-th score, less the overlap that the next worst class shows to be normal.
-func measureMislabeledImages(cores []classCore) float64 {
+// class's rank-th score, less the overlap that the next worst class shows to be normal.
+func measureMislabeledImages(cores []classCore, rank int) float64 {
 	classScores := make([]float64, len(cores))
 	for index, core := range cores {
 		scores := make([]float64, core.suspects.RowCount)
@@ -119,7 +119,7 @@ func measureMislabeledImages(cores []classCore) float64 {
 				scores[row] = max(scores[row], (core.suspectMisfits[row]-misfit)/separation)
 			}
 		}
-		classScores[index] = findLargest(scores, outlierRank)
+		classScores[index] = findLargest(scores, rank)
 	}
 	return findLargest(classScores, 1) - min(findLargest(classScores, 2), maxNormalOverlap)
 }
