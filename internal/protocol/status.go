@@ -46,6 +46,9 @@ type VotingRecord struct {
 	VetoCount int64 `json:"veto_count"`
 }
 
+// CountDissents returns the number of scores that opposed their panel's verdict.
+func (r VotingRecord) CountDissents() int64 { return r.VouchCount + r.VetoCount }
+
 // AddScore counts one score for a release that a panel accepted or rejected.
 func (r *VotingRecord) AddScore(isPassing bool, state ReleaseState) {
 	r.ScoreCount++

@@ -1,16 +1,15 @@
 package simulation
 
 import (
-	"encoding/json"
 	"flag"
-	"os"
 	"os/exec"
 	"path/filepath"
 	"regexp"
-	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"cirrus.example/cirrus/internal/overlaytest"
 )
 
 var plantsBugs = flag.Bool("planted-bugs", false, "compile package core with each planted bug, and expect the tests to fail")
@@ -40,15 +39,12 @@ var plantedBugs = []struct{ name, file, original, replacement string }{
 func TestPlantedBugsAreCaught(t *testing.T) {
 	for _, bug := range plantedBugs {
 		t.Run(bug.name, func(t *testing.T) {
-			path, err := filepath.Abs(filepath.Join("..", "core", bug.file))
-			require.NoError(t, err)
-			source, err := os.ReadFile(path)
-			require.NoError(t, err)
-			require.Equal(t, 1, strings.Count(string(source), bug.original), "the edit no longer matches %s", bug.file)
+			path := filepath.Join("..", "core", bug.file)
+			source := overlaytest.EditSource(t, path, bug.original, bug.replacement)
 			if !*plantsBugs {
 				t.Skip("run with -planted-bugs")
 			}
-			output := runTestsWithOverlay(t, path, strings.Replace(string(source), bug.original, bug.replacement, 1))
+			output := runTestsWithOverlay(overlaytest.WriteOverlay(t, map[string]string{path: source}))
 			failures := regexp.MustCompile(`--- FAIL: \w+|\d+ of \d+ schedules failed`).FindAllString(output, -1)
 			require.NotEmpty(t, failures, output)
 			t.Log(failures)
@@ -56,12 +52,7 @@ func TestPlantedBugsAreCaught(t *testing.T) {
 	}
 }
 
-func runTestsWithOverlay(t *testing.T, path, source string) (output string) {
-	sourcePath, overlayPath := filepath.Join(t.TempDir(), "source.go"), filepath.Join(t.TempDir(), "overlay.json")
-	overlay, err := json.Marshal(map[string]any{"Replace": map[string]string{path: sourcePath}})
-	require.NoError(t, err)
-	require.NoError(t, os.WriteFile(sourcePath, []byte(source), 0o600))
-	require.NoError(t, os.WriteFile(overlayPath, overlay, 0o600))
+func runTestsWithOverlay(overlayPath string) (output string) {
 	// The caller reads the outcome from the output, because a build error fails the command too.
 	combined, _ := exec.Command("go", "test", "-overlay", overlayPath, "-vet=off", "-skip", "Planted|SeedReproduces", ".",
 		"-registers", "-schedules", "1000").CombinedOutput()

@@ -1,0 +1,98 @@
+package runner
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"os"
+	"path/filepath"
+	"slices"
+
+	"cirrus.example/cirrus/internal/bench/fault"
+	"cirrus.example/cirrus/internal/bench/preload"
+	"cirrus.example/cirrus/internal/cluster"
+	"cirrus.example/cirrus/internal/pki"
+	"cirrus.example/cirrus/internal/protocol"
+	"cirrus.example/cirrus/internal/rpc"
+)
+
+func (r *runner) connectToNodes(ctx context.Context) (err error) {
+	w := r.Workload
+	for _, name := range cluster.ListSiteNames(w.Cluster.SiteCount) {
+		if r.isExternal() {
+			name = "bench-" + name
+		}
+		r.siteNames = append(r.siteNames, name)
+	}
+	r.injector = fault.NewInjector(w, r.cluster.Directory)
+	operatorProfile := r.OperatorProfile
+	if w.Cluster.PreloadedBatchCount > 0 && r.isExternal() {
+		return errors.New("cluster.preloaded_batches writes to the coordinators' disks, so it excludes --profile")
+	}
+	if !r.isExternal() {
+		operatorProfile = r.cluster.GetProfileDirectory(pki.OperatorName)
+		if err := r.startNodes(ctx, operatorProfile); err != nil {
+			return err
+		}
+	}
+	if r.operator, err = rpc.OpenClient(operatorProfile); err != nil {
+		return err
+	}
+	directory, err := r.operator.GetDirectory(ctx, 0)
+	if err == nil && r.isExternal() {
+		r.injector.AddExternalNodes(slices.Concat(directory.Coordinators, directory.StorageNodes))
+	}
+	return err
+}
+
+func (r *runner) startNodes(ctx context.Context, operatorProfile string) error {
+	size := r.Workload.Cluster
+	slog.Info("starting nodes", "coordinators", size.CoordinatorCount, "storage_nodes", size.StorageNodeCount)
+	if err := r.cluster.CreateAlliance(size.CoordinatorCount, size.StorageNodeCount); err != nil {
+		return err
+	}
+	for _, role := range protocol.NodeRoles {
+		for index, process := range r.cluster.ListProcesses(role) {
+			if err := r.injector.AddProcess(process, index); err != nil {
+				return err
+			}
+		}
+	}
+	if err := r.injector.AddClient(operatorProfile); err != nil {
+		return err
+	}
+	if size.PreloadedBatchCount > 0 {
+		if err := r.preloadLedger(ctx, size.PreloadedBatchCount); err != nil {
+			return fmt.Errorf("preload the ledger: %w", err)
+		}
+	}
+	return r.startProcesses(ctx, r.cluster.ListProcesses(protocol.NodeRoles...))
+}
+
+// preloadLedger starts the coordinators once, so that each holds the founding state to extend.
+func (r *runner) preloadLedger(ctx context.Context, releaseCount int) error {
+	slog.Info("preloading the ledger", "batches", releaseCount)
+	coordinators := r.cluster.ListProcesses(protocol.RoleCoordinator)
+	if err := errors.Join(r.cluster.StartProcesses(ctx, coordinators), r.cluster.Stop()); err != nil {
+		return err
+	}
+	var directories []string
+	for _, process := range coordinators {
+		directories = append(directories, process.Directory)
+	}
+	return preload.AddReleases(ctx, directories, preload.Options{ReleaseCount: releaseCount})
+}
+
+func (r *runner) startProcesses(ctx context.Context, processes []*cluster.Process) error {
+	if r.IsProfiling {
+		directory := filepath.Join(r.OutputDirectory, "profiles")
+		if err := os.MkdirAll(directory, 0o755); err != nil {
+			return err
+		}
+		for _, process := range processes {
+			process.CPUProfilePath = filepath.Join(directory, process.Name+".pprof")
+		}
+	}
+	return r.cluster.StartProcesses(ctx, processes)
+}
