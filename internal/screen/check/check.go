@@ -55,6 +55,9 @@ func (s Statistics) ComputeScore(thresholds []float64) (score float64, checkInde
 // CalibrateThresholds derives thresholds from one Statistics per site. With more than
 // 2*colluderCount sites, the order statistic that it uses lies within the honest sites' range.
 // With fewer, it returns the floors.
+//
+// An honest site with faulty records can extend that range without bound, and colluders can make
+// its value the order statistic. So no value counts as more than the median site's threshold.
 func CalibrateThresholds(checks []Check, sites []Statistics, colluderCount int) []float64 {
 	thresholds := make([]float64, len(checks))
 	values := make([]float64, len(sites))
@@ -67,7 +70,8 @@ func CalibrateThresholds(checks []Check, sites []Statistics, colluderCount int) 
 			values[siteIndex] = statistics[index]
 		}
 		slices.Sort(values)
-		thresholds[index] = max(check.Floor, check.Factor*values[len(values)-1-colluderCount])
+		limit := max(check.Floor, check.Factor*values[(len(values)-1)/2])
+		thresholds[index] = max(check.Floor, check.Factor*min(values[len(values)-1-colluderCount], limit))
 	}
 	return thresholds
 }
