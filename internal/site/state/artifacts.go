@@ -79,17 +79,28 @@ func (s *Site) CreateArtifacts(tableSchema *schema.Schema, fits ...Fit) ([]Artif
 	if err != nil {
 		return nil, err
 	}
-	artifacts := make([]ArtifactInfo, len(fits))
-	for index, fit := range fits {
-		model, err := fit.BuildModel()
-		if err == nil {
-			artifacts[index], err = s.saveArtifact(charges[index], tableSchema, model)
-		}
-		if err != nil {
-			return artifacts[:index], fmt.Errorf("build %s (its charge is not refunded): %w", fit.Kind, err)
+	// The agent announces an artifact as soon as it is stored. If each were stored after its own
+	// fit, the interval would show the exchange a duration that depends on the true row count.
+	models, buildError := buildModels(fits)
+	artifacts := make([]ArtifactInfo, len(models))
+	for index, model := range models {
+		if artifacts[index], err = s.saveArtifact(charges[index], tableSchema, model); err != nil {
+			return artifacts[:index], fmt.Errorf("store %s (its charge is not refunded): %w", fits[index].Kind, err)
 		}
 	}
-	return artifacts, nil
+	return artifacts, buildError
+}
+
+// buildModels returns the models that precede the first failure.
+func buildModels(fits []Fit) (models [][]byte, _ error) {
+	for _, fit := range fits {
+		model, err := fit.BuildModel()
+		if err != nil {
+			return models, fmt.Errorf("build %s (its charge is not refunded): %w", fit.Kind, err)
+		}
+		models = append(models, model)
+	}
+	return models, nil
 }
 
 // saveArtifact writes the header last, so that a listed artifact is complete and in the ledger.

@@ -197,3 +197,17 @@ func TestSchemasAndKeysPersist(t *testing.T) {
 	_, err = reopened.LoadSchema("../schemas/labs")
 	require.ErrorIs(t, err, fs.ErrNotExist)
 }
+
+func TestNoArtifactIsVisibleWhileAnotherFitRuns(t *testing.T) {
+	site, err := Create(t.TempDir(), GetDefaultCap())
+	require.NoError(t, err)
+	failingFit := Fit{Kind: KindReference, Cost: newFit(tenth).Cost, BuildModel: func() ([]byte, error) {
+		visible, err := site.ListArtifacts()
+		require.NoError(t, err)
+		require.Empty(t, visible)
+		return nil, os.ErrInvalid
+	}}
+	artifacts, err := site.CreateArtifacts(simulator.LabSchema(), newFit(tenth), failingFit)
+	require.ErrorIs(t, err, os.ErrInvalid)
+	require.Len(t, artifacts, 1)
+}
