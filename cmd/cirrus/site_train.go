@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -25,6 +26,8 @@ var errNoUsableRows = errors.New("the input has no usable row")
 // fitFlags holds the flags that `site train` and its dry run, `site check`, share.
 type fitFlags struct {
 	directory, table, inputPath, mappingPath, fit string
+	patientID                                     string
+	hasOneRowPerPatient                           bool
 	epsilon, delta                                float64
 }
 
@@ -58,6 +61,8 @@ func (f *fitFlags) addFlags(command *cobra.Command) {
 	flags.StringVar(&f.table, "table", "", "name of the alliance's table")
 	flags.StringVar(&f.inputPath, "input", "", "records: CSV, Parquet, .xlsx, FHIR .ndjson, .npz or a CSV manifest of images")
 	flags.StringVar(&f.mappingPath, "mapping", "", "YAML file that maps this site's names, codes and units to the schema")
+	flags.StringVar(&f.patientID, "patient-id", "", "input field that identifies a person (default: patient_id of the mapping, or else of the schema)")
+	flags.BoolVar(&f.hasOneRowPerPatient, "one-row-per-patient", false, "confirm that no person has two rows, if the input has no patient ID")
 	flags.StringVar(&f.fit, "fit", "auto", "generator, reference, both, or auto (a generator, and a reference if there is none)")
 	flags.Float64Var(&f.epsilon, "epsilon", 1, "epsilon of each artifact")
 	flags.Float64Var(&f.delta, "delta", budget.DefaultDelta, "delta of each artifact")
@@ -104,6 +109,12 @@ func (f *fitFlags) readInput(tableSchema *schema.Schema) (_ *dataset.Dataset, _ 
 		if options.Mapping, err = records.LoadMapping(f.mappingPath); err != nil {
 			return nil, nil, err
 		}
+	}
+	options.Mapping.PatientID = cmp.Or(f.patientID, options.Mapping.PatientID)
+	// A schema file that is given without --dir is the operator's own, and nothing is trained on it.
+	if err := options.Mapping.CheckPatientID(tableSchema, f.inputPath); err != nil && !f.hasOneRowPerPatient && f.directory != "" {
+		return nil, nil, cli.NewUsageError("%w; name the field that identifies a person with --patient-id, "+
+			"or pass --one-row-per-patient if no person has two rows", err)
 	}
 	defer cli.StartProgress("Reading "+f.inputPath, -1).Finish()
 	return records.Read(tableSchema, f.inputPath, options)

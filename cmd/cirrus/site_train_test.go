@@ -14,7 +14,7 @@ import (
 	"cirrus.example/cirrus/internal/site/state"
 )
 
-var trainingSchema = schema.MustParse(`{name: t, kind: table, patient_id: id, max_rows_per_patient: 2, label: y,
+var trainingSchema = schema.MustParse(`{name: t, kind: table, patient_id: mrn, max_rows_per_patient: 2, label: y,
 	columns: [{name: age, type: integer, min: 0, max: 110}, {name: y, type: category, values: [a, b]}]}`)
 
 func prepareFit(t *testing.T, rows string) (*state.Site, *fitFlags, *cobra.Command, *strings.Builder) {
@@ -22,7 +22,7 @@ func prepareFit(t *testing.T, rows string) (*state.Site, *fitFlags, *cobra.Comma
 	site, err := state.Create(flags.directory, state.GetDefaultCap())
 	require.NoError(t, err)
 	require.NoError(t, site.SaveSchema(trainingSchema))
-	require.NoError(t, os.WriteFile(flags.inputPath, []byte("id,age,y\n"+rows), 0o600))
+	require.NoError(t, os.WriteFile(flags.inputPath, []byte("mrn,age,y\n"+rows), 0o600))
 	command, output := new(cobra.Command), new(strings.Builder)
 	command.SetContext(t.Context())
 	command.SetOut(output)
@@ -65,4 +65,23 @@ func TestTrainOutputDoesNotDependOnPatients(t *testing.T) {
 	}
 	require.Contains(t, outputs[0], "Fitted generator")
 	require.Equal(t, outputs[0], outputs[1])
+}
+
+func TestSchemaAloneCannotChooseThePrivacyUnit(t *testing.T) {
+	for _, unit := range []string{`"one_row_per_patient":true`, `"patient_id":"visit","max_rows_per_patient":1`} {
+		site, flags, command, _ := prepareFit(t, "")
+		rowSchema := schema.MustParse(strings.Replace(trainingSchema.Document(), `"patient_id":"mrn","max_rows_per_patient":2`, unit, 1))
+		require.NoError(t, site.SaveSchema(rowSchema))
+		require.NoError(t, os.WriteFile(flags.inputPath, []byte("visit,person,age,y\n1,7,50,a\n2,7,50,a\n3,7,50,a\n"), 0o600))
+		require.ErrorContains(t, flags.trainSite(command), "--patient-id")
+		require.ErrorContains(t, flags.checkInput(command, site, rowSchema), "--patient-id")
+		requireSpentEpsilon(t, site, 0)
+
+		flags.patientID = "person"
+		data, _, err := flags.readInput(rowSchema)
+		require.NoError(t, err)
+		require.Equal(t, 1, data.PatientCount)
+		flags.patientID, flags.hasOneRowPerPatient = "", true
+		require.NoError(t, flags.trainSite(command))
+	}
 }

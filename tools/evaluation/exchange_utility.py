@@ -47,7 +47,8 @@ def publish_table(table: Table, sites: np.ndarray, cluster: Path) -> dict[str, i
         site_flags.append(
             ["--dir", cluster / input_path.stem, "--table", table.schema["name"]]
         )
-        run_cirrus("site", "train", *site_flags[-1], "--input", input_path)
+        input_flags = [f"--input={input_path}", "--one-row-per-patient"]
+        run_cirrus("site", "train", *site_flags[-1], *input_flags)
     counts = {"accepted": 0, "not_accepted": 0}
     for flags in 2 * site_flags:
         try:

@@ -106,7 +106,10 @@ class Alliance:
                     "--schema",
                     self.directory / f"{table}.schema.yaml",
                 )
-            self.run_at_site(number, "train", "--table", table, "--input", input_path)
+            flags = ["--table", table, "--input", input_path]
+            if table == "scans":
+                flags.append("--one-row-per-patient")
+            self.run_at_site(number, "train", *flags)
 
 
 @pytest.fixture(scope="session")
