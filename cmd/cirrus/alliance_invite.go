@@ -21,14 +21,18 @@ func init() {
 	epsilonCap := command.Flags().Float64("epsilon-cap", budget.DefaultEpsilonCap, "a site's total epsilon at the exchange")
 	deltaCap := command.Flags().Float64("delta-cap", budget.DefaultDeltaCap, "a site's total delta at the exchange")
 	outputPath := command.Flags().String("output", "", "invitation file to write")
+	isRenewal := command.Flags().Bool("renew", false, "invite an existing member whose certificate has expired; it keeps its budget and history")
+	command.MarkFlagsMutuallyExclusive("renew", "epsilon-cap")
+	command.MarkFlagsMutuallyExclusive("renew", "delta-cap")
 	cli.RequireFlags(command, "name", "output")
 	runWithProfile(command, func(command *cobra.Command, operator *rpc.Client) error {
 		budgetCap, err := budget.New(*epsilonCap, *deltaCap)
 		if err != nil {
 			return cli.NewUsageError("invalid cap: %w", err)
 		}
-		invitation, err := operator.InviteMember(command.Context(), protocol.Peer{Name: *name, Role: protocol.Role(*role)}, budgetCap)
-		if err != nil {
+		invitation := operator.Identity.NewInvitation(protocol.Peer{Name: *name, Role: protocol.Role(*role)}, operator.GetCoordinators())
+		invitation.IsRenewal = *isRenewal
+		if _, err := rpc.CallLeader(command.Context(), operator, protocol.Invite, invitation.NewRequest(budgetCap)); err != nil {
 			return err
 		}
 		if err := pki.SaveInvitation(*outputPath, invitation); err != nil {

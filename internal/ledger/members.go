@@ -61,7 +61,11 @@ func (c Invite) apply(tx *transaction) (protocol.Empty, error) {
 		return protocol.Empty{}, err
 	}
 	invitations.set(tx, c.Name, invitationRecord{InviteRequest: request, ExpiryMs: tx.timeMs + InvitationLifetime.Milliseconds()})
-	tx.recordAction(protocol.Event{}, "invited %s as %s", c.Name, c.Role)
+	if c.IsRenewal {
+		tx.recordAction(protocol.Event{}, "invited %s to renew its certificate", c.Name)
+	} else {
+		tx.recordAction(protocol.Event{}, "invited %s as %s", c.Name, c.Role)
+	}
 	return protocol.Empty{}, nil
 }
 
@@ -72,6 +76,9 @@ func (c Invite) validateRequest(store kv.Reader) error {
 	if !slices.Contains(invitableRoles, c.Role) {
 		return protocol.NewError(protocol.CodeInvalid, "role is %.80q; expected one of %v", c.Role, invitableRoles)
 	}
+	if c.IsRenewal {
+		return Authorize(store, c.Peer)
+	}
 	if err := c.Cap.Validate(); c.Role == protocol.RoleSite && err != nil {
 		return protocol.NewError(protocol.CodeInvalid, "cap: %v", err)
 	}
@@ -80,7 +87,7 @@ func (c Invite) validateRequest(store kv.Reader) error {
 
 func refuseExistingMember(store kv.Reader, name string) error {
 	if member, exists := members.get(store, name); exists {
-		return protocol.NewError(protocol.CodeConflict, "%s is already a member, with role %s; choose another name", name, member.Role)
+		return protocol.NewError(protocol.CodeConflict, "%s is already a member, with role %s; choose another name, or use --renew if its certificate has expired", name, member.Role)
 	}
 	return nil
 }
@@ -108,6 +115,10 @@ func (c Join) CheckInvitation(store kv.Reader, timeMs int64) error {
 		return Authorize(store, invitation.Peer)
 	case timeMs > invitation.ExpiryMs:
 		return protocol.NewError(protocol.CodeForbidden, "the invitation of %s has expired; ask the operator for a new one", c.Name)
+	case invitation.IsRenewal && !member.SigningKey.Equal(c.SigningKey):
+		return protocol.NewError(protocol.CodeForbidden, "%s joined with another signing key; redeem the invitation in its original directory, or in a backup of it", c.Name)
+	case invitation.IsRenewal:
+		return Authorize(store, invitation.Peer)
 	case invitation.Role == protocol.RoleSite && len(c.SigningKey) != ed25519.PublicKeySize:
 		return protocol.NewError(protocol.CodeInvalid, "signing_key has %d bytes; a site needs %d", len(c.SigningKey), ed25519.PublicKeySize)
 	case invitation.Role != protocol.RoleSite && len(c.SigningKey) != 0:
@@ -126,10 +137,14 @@ func (c Join) apply(tx *transaction) (protocol.Peer, error) {
 	}
 	invitation.KeyDigest = c.KeyDigest
 	invitations.set(tx, c.Name, invitation)
+	tx.actor = invitation.Peer
+	if invitation.IsRenewal {
+		tx.recordAction(protocol.Event{}, "renewed its certificate by invitation")
+		return invitation.Peer, nil
+	}
 	member := protocol.Member{Peer: invitation.Peer, SigningKey: c.SigningKey}
 	members.set(tx, c.Name, member)
 	tx.incrementRevision()
-	tx.actor = member.Peer
 	tx.recordAction(protocol.Event{Member: &member}, "joined as %s", member.Role)
 	if member.Role == protocol.RoleSite {
 		tx.actor = protocol.Peer{}

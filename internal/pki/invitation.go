@@ -1,6 +1,7 @@
 package pki
 
 import (
+	"cmp"
 	"crypto"
 	"crypto/rand"
 	"crypto/tls"
@@ -13,6 +14,8 @@ import (
 	"os"
 	"path/filepath"
 
+	"cirrus.example/cirrus/internal/digest"
+	"cirrus.example/cirrus/internal/dp/budget"
 	"cirrus.example/cirrus/internal/durable"
 	"cirrus.example/cirrus/internal/protocol"
 )
@@ -22,6 +25,8 @@ type Invitation struct {
 	Profile   Profile `json:"profile"`
 	Authority string  `json:"authority"`
 	Token     string  `json:"token"`
+	// IsRenewal marks an invitation with which an existing member replaces an expired certificate.
+	IsRenewal bool `json:"is_renewal,omitempty"`
 }
 
 // NewInvitation returns an invitation for peer, with a new token.
@@ -31,6 +36,11 @@ func (i *Identity) NewInvitation(peer protocol.Peer, coordinators []string) Invi
 		Authority: string(i.authorityPEM),
 		Token:     rand.Text(),
 	}
+}
+
+// NewRequest returns the request that records the invitation at the exchange.
+func (i Invitation) NewRequest(budgetCap budget.Budget) protocol.InviteRequest {
+	return protocol.InviteRequest{Peer: i.Profile.Peer, TokenDigest: digest.Sum([]byte(i.Token)), Cap: budgetCap, IsRenewal: i.IsRenewal}
 }
 
 // SaveInvitation writes invitation to path.
@@ -59,7 +69,10 @@ func LoadInvitation(path string) (Invitation, error) {
 // has no certificate yet. It reuses the key of an interrupted join, to which the exchange may
 // already have bound the invitation.
 func PrepareIdentity(directory string, invitation Invitation) (*Identity, error) {
-	if err := refuseExistingProfile(directory); err != nil {
+	if existing, err := LoadIdentity(directory); err == nil && invitation.renewsIdentity(existing) {
+		invitation.Profile.Proxy = cmp.Or(invitation.Profile.Proxy, existing.Proxy)
+		invitation.Profile.Cache = cmp.Or(invitation.Profile.Cache, existing.Cache)
+	} else if err := refuseExistingProfile(directory); err != nil {
 		return nil, err
 	}
 	key, err := loadKey(directory)
@@ -73,6 +86,10 @@ func PrepareIdentity(directory string, invitation Invitation) (*Identity, error)
 		return nil, err
 	}
 	return newIdentity(directory, invitation.Profile, []byte(invitation.Authority), &tls.Certificate{PrivateKey: key})
+}
+
+func (i Invitation) renewsIdentity(existing *Identity) bool {
+	return i.IsRenewal && existing.Peer == i.Profile.Peer && string(existing.authorityPEM) == i.Authority
 }
 
 func loadKey(directory string) (crypto.PrivateKey, error) {

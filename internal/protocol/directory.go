@@ -88,6 +88,8 @@ type Table struct {
 	Name string `json:"name"`
 	// Schema is the canonical JSON document.
 	Schema string `json:"schema"`
+	// MinRowCount is the size of the smallest batch that the table accepts.
+	MinRowCount int `json:"min_row_count,omitempty"`
 	// IsCalibrated reports whether the table takes releases other than calibration batches.
 	IsCalibrated         bool          `json:"is_calibrated"`
 	ReferenceChecks      []check.Check `json:"reference_checks"`
@@ -110,11 +112,16 @@ type InviteRequest struct {
 	TokenDigest digest.Digest `json:"token_digest"`
 	// Cap applies to sites only.
 	Cap budget.Budget `json:"cap"`
+	// IsRenewal gives an existing member a new certificate, and changes nothing else.
+	IsRenewal bool `json:"is_renewal,omitempty"`
 }
 
 // AddTableRequest holds a schema document.
 type AddTableRequest struct {
 	Schema string `json:"schema"`
+	// MinRowCount defaults to batch.DefaultMinRowCount. A lower value weakens screening, and is
+	// for load tests; see journal/privacy-review.md.
+	MinRowCount int `json:"min_row_count,omitempty"`
 }
 
 // JoinRequest redeems the invitation whose TokenDigest is the digest of Token.

@@ -1,0 +1,47 @@
+package coordinator_test
+
+import (
+	"crypto/ed25519"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"cirrus.example/cirrus/internal/coordinator/coordinatortest"
+	"cirrus.example/cirrus/internal/ledger/ledgertest"
+	"cirrus.example/cirrus/internal/pki"
+	"cirrus.example/cirrus/internal/protocol"
+	"cirrus.example/cirrus/internal/rpc"
+)
+
+func (e *exchange) expireCertificate(identity *pki.Identity) {
+	authority, err := pki.LoadAuthority(e.GetProfileDirectory(pki.OperatorName))
+	require.NoError(e.t, err)
+	authority.Lifetime = -time.Hour
+	encoded, err := identity.CreateCertificateRequest()
+	require.NoError(e.t, err)
+	request, err := pki.ParseCertificateRequest(encoded)
+	require.NoError(e.t, err)
+	certificate, err := authority.IssueCertificate(identity.Peer, "", request.PublicKey)
+	require.NoError(e.t, err)
+	require.NoError(e.t, identity.InstallCertificate(certificate))
+}
+
+func TestExpiredSiteRejoinsAndKeepsItsAccount(t *testing.T) {
+	e := startExchange(t, 1, 7)
+	site := e.sites[0]
+	expected := coordinatortest.Call(t, site.Client, protocol.GetAccount, protocol.Empty{})
+	e.expireCertificate(site.Client.Identity)
+
+	invitation := e.OperatorClient.Identity.NewInvitation(site.Client.Identity.Peer, e.OperatorClient.GetCoordinators())
+	invitation.IsRenewal = true
+	coordinatortest.Call(t, e.OperatorClient, protocol.Invite, invitation.NewRequest(ledgertest.SiteCap.Add(ledgertest.SiteCap)))
+	require.ErrorContains(t, rpc.JoinAlliance(t.Context(), t.TempDir(), invitation, ledgertest.GetPublicKey("other")), "another signing key")
+	signingKey := site.SigningKey.Public().(ed25519.PublicKey)
+	require.ErrorContains(t, rpc.JoinAlliance(t.Context(), e.GetProfileDirectory(e.sites[1].Name), invitation, signingKey), "already holds a profile")
+	require.NoError(t, rpc.JoinAlliance(t.Context(), e.GetProfileDirectory(site.Name), invitation, signingKey))
+	require.ErrorContains(t, rpc.JoinAlliance(t.Context(), t.TempDir(), invitation, signingKey), "already redeemed")
+
+	require.Equal(t, expected, coordinatortest.Call(t, e.OpenClient(site.Name), protocol.GetAccount, protocol.Empty{}))
+	e.verifyTrail()
+}
