@@ -19,6 +19,9 @@ const (
 	MaxRowCount = 100_000
 	// DefaultRowCount is the batch size for which screening is calibrated.
 	DefaultRowCount = 20_000
+	// DefaultMinRowCount is the smallest batch that a table accepts by default. Every check needs
+	// evidence within one batch, so poison that is divided among small batches passes.
+	DefaultMinRowCount = 10_000
 
 	signature    = "CRB\x01"
 	digestOffset = len(signature) + 4

@@ -40,6 +40,8 @@ type Config struct {
 	// SiteCap is the cap of a new site, both locally and at the exchange.
 	SiteCap budget.Budget
 	Schemas []*schema.Schema
+	// MinRowCount is the protocol.AddTableRequest.MinRowCount of every table.
+	MinRowCount int
 }
 
 // ListSiteNames returns "site-1" to "site-N".
@@ -80,7 +82,8 @@ func (c *Cluster) StartNodes(ctx context.Context, config Config) error {
 // AddMembers registers the tables of config, and joins its sites, a reader and an auditor.
 func (c *Cluster) AddMembers(ctx context.Context, operator *rpc.Client, config Config, readerName, auditorName string) error {
 	for _, tableSchema := range config.Schemas {
-		if _, err := rpc.CallLeader(ctx, operator, protocol.AddTable, protocol.AddTableRequest{Schema: tableSchema.Document()}); err != nil {
+		request := protocol.AddTableRequest{Schema: tableSchema.Document(), MinRowCount: config.MinRowCount}
+		if _, err := rpc.CallLeader(ctx, operator, protocol.AddTable, request); err != nil {
 			return fmt.Errorf("add table %s: %w", tableSchema.Name, err)
 		}
 	}

@@ -1,8 +1,10 @@
 package coordinator
 
 import (
+	"cmp"
 	"context"
 
+	"cirrus.example/cirrus/internal/batch"
 	"cirrus.example/cirrus/internal/ledger"
 	"cirrus.example/cirrus/internal/protocol"
 	"cirrus.example/cirrus/internal/rpc"
@@ -27,7 +29,7 @@ func (s *Server) addTable(ctx context.Context, peer protocol.Peer, request proto
 		return protocol.Empty{}, protocol.NewError(protocol.CodeInvalid, "%v", err)
 	}
 	return proposeCommand(ctx, s, peer, ledger.AddTable{
-		Name: parsed.Name, Schema: parsed.Document(),
+		Name: parsed.Name, Schema: parsed.Document(), MinRowCount: cmp.Or(request.MinRowCount, batch.DefaultMinRowCount),
 		ReferenceChecks: screen.ListReferenceChecks(parsed), InspectionChecks: screen.ListInspectionChecks(parsed),
 	})
 }

@@ -47,8 +47,9 @@ func admitManifest(store kv.Reader, manifest *protocol.Manifest, fileSize, timeM
 	if a.existing, err = findDuplicate(store, manifest); a.existing != nil || err != nil {
 		return a, err
 	}
-	if manifest.RowCount < 1 || manifest.RowCount > batch.MaxRowCount {
-		return a, protocol.NewError(protocol.CodeInvalid, "row_count is %d; expected 1 to %d", manifest.RowCount, batch.MaxRowCount)
+	a.table, _ = tables.get(store, manifest.Table)
+	if minRowCount := max(1, a.table.MinRowCount); manifest.RowCount < minRowCount || manifest.RowCount > batch.MaxRowCount {
+		return a, protocol.NewError(protocol.CodeInvalid, "row_count is %d; expected %d to %d, the sizes that can be screened", manifest.RowCount, minRowCount, batch.MaxRowCount)
 	}
 	state, err := getTableState(store, manifest.Table)
 	if err != nil {
@@ -58,7 +59,6 @@ func admitManifest(store kv.Reader, manifest *protocol.Manifest, fileSize, timeM
 	if a.generator.Kind != protocol.ArtifactGenerator || a.generator.Table != manifest.Table {
 		return a, protocol.NewError(protocol.CodeUncharged, "generator %s is not charged to %s for table %s", manifest.GeneratorID, manifest.Site, manifest.Table)
 	}
-	a.table, _ = tables.get(store, manifest.Table)
 	a.account, _ = accounts.get(store, manifest.Site)
 	a.policyEvent = getPolicyEvent(store, &a.table, state)
 	if err := a.checkReadiness(manifest); err != nil {

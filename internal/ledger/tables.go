@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"cirrus.example/cirrus/internal/batch"
 	"cirrus.example/cirrus/internal/kv"
 	"cirrus.example/cirrus/internal/panel"
 	"cirrus.example/cirrus/internal/protocol"
@@ -52,6 +53,7 @@ func getTableState(store kv.Reader, name string) (tableState, error) {
 type AddTable struct {
 	Name, Schema                      string
 	ReferenceChecks, InspectionChecks []check.Check
+	MinRowCount                       int `cbor:",omitempty"`
 }
 
 func (c AddTable) apply(tx *transaction) (protocol.Empty, error) {
@@ -63,7 +65,7 @@ func (c AddTable) apply(tx *transaction) (protocol.Empty, error) {
 	if err := c.validateTable(); err != nil {
 		return protocol.Empty{}, err
 	}
-	table := protocol.Table{Name: c.Name, Schema: c.Schema, ReferenceChecks: c.ReferenceChecks, InspectionChecks: c.InspectionChecks}
+	table := protocol.Table{Name: c.Name, Schema: c.Schema, MinRowCount: c.MinRowCount, ReferenceChecks: c.ReferenceChecks, InspectionChecks: c.InspectionChecks}
 	table.CalibrateThresholds(nil, nil, 0)
 	tables.set(tx, c.Name, table)
 	tableStates.set(tx, c.Name, tableState{})
@@ -75,6 +77,10 @@ func (c AddTable) apply(tx *transaction) (protocol.Empty, error) {
 func (c AddTable) validateTable() error {
 	if len(c.ReferenceChecks) == 0 {
 		return protocol.NewError(protocol.CodeInvalid, "table %.80q has no reference check, so validators could not reject a batch", c.Name)
+	}
+	// Calibration batches have the default size.
+	if c.MinRowCount < 0 || c.MinRowCount > batch.DefaultRowCount {
+		return protocol.NewError(protocol.CodeInvalid, "min_row_count is %d; expected 1 to %d", c.MinRowCount, batch.DefaultRowCount)
 	}
 	for _, declared := range slices.Concat(c.ReferenceChecks, c.InspectionChecks) {
 		if isValid := declared.Floor > 0 && declared.Factor >= 0 && max(declared.Floor, declared.Factor) <= check.MaxStatistic; !isValid {

@@ -37,6 +37,7 @@ func TestHospitalCommands(t *testing.T) {
 	t.Run("invalid requests name their cause", func(t *testing.T) {
 		requireRefusal(t, "site-2", "release_id", "--release-id", "../escape")
 		requireRefusal(t, "site-2", "row_count", "--rows", "100001")
+		requireRefusal(t, "site-2", "expected 10000 to", "--rows", "9999")
 		requireRefusal(t, "site-2", "no generator", "--table", "vitals")
 		requireRefusal(t, "site-2", "no generator", "--generator", strings.Repeat("ab", 32))
 	})

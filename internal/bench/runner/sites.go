@@ -12,6 +12,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"cirrus.example/cirrus/internal/batch"
 	"cirrus.example/cirrus/internal/bench/models"
 	"cirrus.example/cirrus/internal/bench/workload"
 	"cirrus.example/cirrus/internal/cluster"
@@ -79,7 +80,7 @@ func (r *runner) prepareSites(ctx context.Context) error {
 
 // joinSites returns the processes of the honest sites.
 func (r *runner) joinSites(ctx context.Context) (processes []*cluster.Process, err error) {
-	config := cluster.Config{SiteCap: r.Workload.GetCap()}
+	config := cluster.Config{SiteCap: r.Workload.GetCap(), MinRowCount: min(r.Workload.Publish.RowsPerBatch/2, batch.DefaultMinRowCount)}
 	for _, table := range r.Workload.ListTables() {
 		config.Schemas = append(config.Schemas, getSchema(table))
 	}

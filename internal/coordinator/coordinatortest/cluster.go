@@ -142,9 +142,9 @@ func (c *Cluster) JoinMember(name string, role protocol.Role) *rpc.Client {
 	return c.OpenClient(name)
 }
 
-// AddTable registers a schema.
+// AddTable registers a schema, for batches of any size.
 func (c *Cluster) AddTable(s *schema.Schema) {
-	Call(c.t, c.OperatorClient, protocol.AddTable, protocol.AddTableRequest{Schema: s.Document()})
+	Call(c.t, c.OperatorClient, protocol.AddTable, protocol.AddTableRequest{Schema: s.Document(), MinRowCount: 1})
 }
 
 // GetDirectory returns the current directory.
