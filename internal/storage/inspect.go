@@ -2,19 +2,24 @@ package storage
 
 import (
 	"sync"
+	"time"
 
 	lru "github.com/hashicorp/golang-lru/v2"
+	"golang.org/x/time/rate"
 
 	"cirrus.example/cirrus/internal/batch"
 	"cirrus.example/cirrus/internal/digest"
 	"cirrus.example/cirrus/internal/protocol"
+	"cirrus.example/cirrus/internal/schema"
 	"cirrus.example/cirrus/internal/screen"
 	"cirrus.example/cirrus/internal/screen/check"
 )
 
-// The limits are for each site, so that no site can evict another's windows.
+// The limits are for each site and table, so that no site can evict another's windows.
 const (
-	maxInspectorCount        = 8
+	maxInspectorCount = 4
+	// inspectorInterval is the time in which a site earns one empty window.
+	inspectorInterval        = 24 * time.Hour
 	maxInspectionResultCount = 256
 )
 
@@ -22,37 +27,51 @@ const (
 // remembers results so that a retried upload does not enter the window twice.
 type inspectionCache struct {
 	mutex sync.Mutex
-	sites map[string]*siteInspections
+	// sites is keyed by site and table.
+	sites map[[2]string]*siteInspections
 }
 
 type siteInspections struct {
-	inspectors *lru.Cache[digest.Digest, screen.Inspector]
+	inspectors      *lru.Cache[digest.Digest, screen.Inspector]
+	newestInspector screen.Inspector
+	newInspectors   *rate.Limiter
 	// results is keyed by generator ID and content digest.
 	results *lru.Cache[[2]digest.Digest, func() check.Statistics]
 }
 
 func newInspectionCache() *inspectionCache {
-	return &inspectionCache{sites: map[string]*siteInspections{}}
+	return &inspectionCache{sites: map[[2]string]*siteInspections{}}
 }
 
 // inspectBatch requires that the ledger has matched the manifest's generator to its table.
 func (c *inspectionCache) inspectBatch(manifest *protocol.Manifest, rows *batch.Batch) check.Statistics {
 	c.mutex.Lock()
-	site := c.sites[manifest.Site]
+	key := [2]string{manifest.Site, manifest.Table}
+	site := c.sites[key]
 	if site == nil {
 		site = &siteInspections{
-			newLRU[digest.Digest, screen.Inspector](maxInspectorCount),
-			newLRU[[2]digest.Digest, func() check.Statistics](maxInspectionResultCount),
+			inspectors:    newLRU[digest.Digest, screen.Inspector](maxInspectorCount),
+			newInspectors: rate.NewLimiter(rate.Every(inspectorInterval), maxInspectorCount),
+			results:       newLRU[[2]digest.Digest, func() check.Statistics](maxInspectionResultCount),
 		}
-		c.sites[manifest.Site] = site
+		c.sites[key] = site
 	}
-	inspector := getOrCreate(site.inspectors, manifest.GeneratorID, func() screen.Inspector { return screen.NewInspector(rows.Schema) })
+	inspector := getOrCreate(site.inspectors, manifest.GeneratorID, func() screen.Inspector { return site.assignInspector(rows.Schema) })
 	inspect := getOrCreate(site.results, [2]digest.Digest{manifest.GeneratorID, manifest.ContentDigest}, func() func() check.Statistics {
 		// OnceValue releases the closure, and so the batch, after its first call.
 		return sync.OnceValue(func() check.Statistics { return inspector.Inspect(rows) })
 	})
 	c.mutex.Unlock()
 	return inspect()
+}
+
+// assignInspector returns the inspector of a new generator. A site can declare a generator at a
+// negligible epsilon for every batch, so beyond a rate limit its generators share one window.
+func (s *siteInspections) assignInspector(tableSchema *schema.Schema) screen.Inspector {
+	if s.newInspectors.Allow() {
+		s.newestInspector = screen.NewInspector(tableSchema)
+	}
+	return s.newestInspector
 }
 
 func newLRU[Key comparable, Value any](capacity int) *lru.Cache[Key, Value] {
