@@ -211,3 +211,20 @@ func TestRefusedBackupOfALaterFormatIsNotInstalled(t *testing.T) {
 	require.ErrorContains(t, coordinator.RestoreLedger(t.Context(), directory, laterBackup), "format version 2")
 	require.NoError(t, coordinator.RestoreLedger(t.Context(), directory, backup))
 }
+
+func TestRestoreRecoversLaterSuspensions(t *testing.T) {
+	e := startExchange(t, 1, 7)
+	backup, site := e.downloadBackup(), e.sites[0]
+	coordinatortest.Call(t, e.OperatorClient, protocol.SetSuspension, protocol.Suspension{Name: site.Name, IsSuspended: true, Reason: "collusion"})
+	e.startStorageNode()
+	e.getStorageCheckpoint(0)
+
+	e.loseAndRestore(backup)
+	coordinatortest.Call(t, e.OperatorClient, protocol.Resume, protocol.ResumeRequest{})
+	require.Equal(t, protocol.CodeForbidden, getRefusal(t, site.Client, protocol.GetAccount, protocol.Empty{}))
+
+	coordinatortest.Call(t, e.OperatorClient, protocol.SetSuspension, protocol.Suspension{Name: site.Name, Reason: "cleared"})
+	coordinatortest.Call(t, e.OperatorClient, protocol.Resume, protocol.ResumeRequest{})
+	e.confirmCharges(site)
+	e.verifyTrail()
+}

@@ -1,6 +1,7 @@
 package coordinator
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"slices"
@@ -31,7 +32,12 @@ func (s *Server) catchUp(ctx context.Context, operator protocol.Peer, _ protocol
 		return status, err
 	}
 	start, nodes := readLocal(s, layoutlog.GetPosition), s.loadDirectory().GetTargetNodes()
-	changes, failures := s.fetchCatalogChanges(ctx, nodes, start)
+	suspensions, suspensionFailures := callStorageNodes(ctx, s, nodes, protocol.ListLostSuspensions, protocol.Empty{})
+	if names := slices.Concat(suspensions...); len(names) > 0 {
+		_, err = proposeCommand(ctx, s, operator, ledger.SetSuspension{Name: names[0], IsSuspended: true, Reason: "suspended before the restore"})
+		return protocol.CatchUpStatus{HasMore: true}, err
+	}
+	changes, failures := callStorageNodes(ctx, s, nodes, protocol.GetCatalogChanges, protocol.CatalogRequest{CatalogPosition: start})
 	for index, failure := range failures {
 		if failure == nil && len(changes[index].Layouts)+len(changes[index].Leaves) > 0 {
 			_, failure = proposeCommand(ctx, s, operator, ledger.RecoverCatalog{Start: start, Changes: changes[index]})
@@ -39,25 +45,27 @@ func (s *Server) catchUp(ctx context.Context, operator protocol.Peer, _ protocol
 				return protocol.CatchUpStatus{HasMore: true}, failure
 			}
 		}
-		if failure != nil {
+		if failure = cmp.Or(failure, suspensionFailures[index]); failure != nil {
 			status.Problems = append(status.Problems, fmt.Sprintf("storage node %s: %v", nodes[index].Name, failure))
 		}
 	}
 	return status, nil
 }
 
-func (s *Server) fetchCatalogChanges(ctx context.Context, nodes []protocol.Node, start protocol.CatalogPosition) ([]protocol.CatalogChanges, []error) {
+func callStorageNodes[Request, Response any](
+	ctx context.Context, s *Server, nodes []protocol.Node, endpoint protocol.Endpoint[Request, Response], request Request,
+) ([]Response, []error) {
 	ctx, cancel := context.WithTimeout(ctx, protocol.PollTimeout)
 	defer cancel()
-	changes, failures := make([]protocol.CatalogChanges, len(nodes)), make([]error, len(nodes))
+	responses, failures := make([]Response, len(nodes)), make([]error, len(nodes))
 	var group sync.WaitGroup
 	for index, node := range nodes {
 		group.Go(func() {
-			changes[index], failures[index] = rpc.Call(ctx, s.client, node.Address, protocol.GetCatalogChanges, protocol.CatalogRequest{CatalogPosition: start})
+			responses[index], failures[index] = rpc.Call(ctx, s.client, node.Address, endpoint, request)
 		})
 	}
 	group.Wait()
-	return changes, failures
+	return responses, failures
 }
 
 func (s *Server) resumeExchange(ctx context.Context, operator protocol.Peer, request protocol.ResumeRequest) (response protocol.ResumeResponse, err error) {

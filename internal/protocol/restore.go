@@ -13,6 +13,10 @@ var (
 	ConfirmCharges = newEndpoint[ChargeConfirmation, Empty]("confirm-charges", RoleSite)
 )
 
+// ListLostSuspensions is served by storage nodes. It names the members that the node knew as
+// suspended before a restore, and that the ledger now lists as active.
+var ListLostSuspensions = newEndpoint[Empty, []string]("list-lost-suspensions", RoleCoordinator)
+
 // CatchUpStatus compares a restored ledger with the storage nodes.
 type CatchUpStatus struct {
 	// HasMore reports that the call must be repeated.

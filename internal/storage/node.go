@@ -124,6 +124,7 @@ func (n *Node) registerRoutes() {
 	rpc.Handle(n.router, protocol.GetStorageHealth, n.getHealth)
 	rpc.Handle(n.router, protocol.ListPendingModels, n.listPendingModels)
 	rpc.Handle(n.router, protocol.GetStorageStatus, n.getStatus)
+	rpc.Handle(n.router, protocol.ListLostSuspensions, n.members.ListLostSuspensions)
 	n.catalog.RegisterRoutes(n.router, n.exchangeKey)
 }
 

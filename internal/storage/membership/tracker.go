@@ -26,15 +26,18 @@ const refreshTimeout = time.Second
 var savedFormat = codec.Format{Name: "cirrus saved directory", Version: 1}
 
 type savedDirectory struct {
-	Directory *protocol.Directory
-	Digest    digest.Digest
+	Directory       *protocol.Directory
+	Digest          digest.Digest
+	LostSuspensions []string `cbor:",omitempty"`
 }
 
 // Snapshot is one immutable revision of the directory, indexed for lookups.
 type Snapshot struct {
 	*protocol.Directory
-	members map[string]protocol.Member
-	schemas map[string]func() (*schema.Schema, error)
+	// lostSuspensions names the members that are active only because the ledger was restored.
+	lostSuspensions []string
+	members         map[string]protocol.Member
+	schemas         map[string]func() (*schema.Schema, error)
 }
 
 // Tracker holds the newest known directory. It saves each revision, so that a server which
@@ -56,19 +59,18 @@ type Tracker struct {
 // NewTracker returns a tracker that starts from the directory saved at path, if that is intact.
 func NewTracker(client *rpc.Client, path string) *Tracker {
 	tracker := &Tracker{client: client, path: path}
-	directory, err := loadDirectory(path)
+	saved, err := loadDirectory(path)
 	if err != nil {
-		directory = new(protocol.Directory)
+		saved = savedDirectory{Directory: new(protocol.Directory)}
 		if !errors.Is(err, fs.ErrNotExist) {
 			slog.Warn("the saved directory is unusable", "path", path, "error", err)
 		}
 	}
-	tracker.snapshot.Store(newSnapshot(directory))
+	tracker.snapshot.Store(newSnapshot(saved.Directory, saved.LostSuspensions))
 	return tracker
 }
 
-func loadDirectory(path string) (*protocol.Directory, error) {
-	var saved savedDirectory
+func loadDirectory(path string) (saved savedDirectory, _ error) {
 	encoded, err := os.ReadFile(path)
 	if err == nil {
 		err = savedFormat.Unmarshal(encoded, &saved)
@@ -76,11 +78,11 @@ func loadDirectory(path string) (*protocol.Directory, error) {
 	if err == nil && saved.Digest != digest.Sum(codec.Marshal(saved.Directory)) {
 		err = errors.New("the content does not match its digest")
 	}
-	return saved.Directory, err
+	return saved, err
 }
 
-func newSnapshot(directory *protocol.Directory) *Snapshot {
-	snapshot := &Snapshot{directory, map[string]protocol.Member{}, map[string]func() (*schema.Schema, error){}}
+func newSnapshot(directory *protocol.Directory, lostSuspensions []string) *Snapshot {
+	snapshot := &Snapshot{directory, lostSuspensions, map[string]protocol.Member{}, map[string]func() (*schema.Schema, error){}}
 	for _, member := range directory.Members {
 		snapshot.members[member.Name] = member
 	}
@@ -94,7 +96,8 @@ func newSnapshot(directory *protocol.Directory) *Snapshot {
 func (t *Tracker) Run(ctx context.Context) {
 	t.client.WatchDirectory(ctx, func(directory *protocol.Directory) {
 		t.installDirectory(directory)
-		saved := savedDirectory{directory, digest.Sum(codec.Marshal(directory))}
+		snapshot := t.GetSnapshot()
+		saved := savedDirectory{snapshot.Directory, digest.Sum(codec.Marshal(snapshot.Directory)), snapshot.lostSuspensions}
 		if err := durable.WriteFile(t.path, savedFormat.Marshal(saved)); err != nil {
 			// An outdated copy could admit a suspended member after a restart.
 			slog.Warn("the directory was not saved", "error", errors.Join(err, os.RemoveAll(t.path)))
@@ -107,7 +110,7 @@ func (t *Tracker) installDirectory(directory *protocol.Directory) {
 	defer t.installMutex.Unlock()
 	if directory.Revision > t.liveRevision {
 		t.liveRevision = directory.Revision
-		t.snapshot.Store(newSnapshot(directory))
+		t.snapshot.Store(newSnapshot(directory, t.GetSnapshot().findLostSuspensions(directory)))
 		t.Changed.Broadcast()
 	}
 }
