@@ -1,6 +1,9 @@
 package table
 
-import "slices"
+import (
+	"slices"
+	"sync"
+)
 
 // eligibility decides which candidates may be selected next in one round.
 //
@@ -15,11 +18,12 @@ type eligibility struct {
 	cellLimit float64
 	// graphs[i] is the model's graph after the round's first i selections.
 	graphs       []graph
-	scratch      graph
 	isColumnUsed []bool
 	// passedCounts holds the number of graphs that each candidate fits, or -1 once it failed.
 	passedCounts []int
 }
+
+var graphPool = sync.Pool{New: func() any { return new(graph) }}
 
 func newEligibility(m *model, scopes []scope, cellLimit float64) *eligibility {
 	g := make(graph, len(m.domain))
@@ -27,7 +31,7 @@ func newEligibility(m *model, scopes []scope, cellLimit float64) *eligibility {
 		g.connect(&f.scope)
 	}
 	return &eligibility{
-		model: m, scopes: scopes, graphs: []graph{g}, scratch: slices.Clone(g),
+		model: m, scopes: scopes, graphs: []graph{g},
 		cellLimit:    max(cellLimit, m.domain.eliminate(slices.Clone(g), 1e18, nil)),
 		isColumnUsed: make([]bool, len(g)), passedCounts: make([]int, len(scopes)),
 	}
@@ -44,10 +48,12 @@ func (e *eligibility) isEligible(candidate int) bool {
 			return false
 		}
 	}
+	scratch := graphPool.Get().(*graph)
+	defer graphPool.Put(scratch)
 	for _, g := range slices.Backward(e.graphs[passedCount:]) {
-		copy(e.scratch, g)
-		e.scratch.connect(s)
-		if e.model.domain.eliminate(e.scratch, e.cellLimit, nil) > e.cellLimit {
+		*scratch = append((*scratch)[:0], g...)
+		scratch.connect(s)
+		if e.model.domain.eliminate(*scratch, e.cellLimit, nil) > e.cellLimit {
 			return false
 		}
 	}

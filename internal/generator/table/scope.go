@@ -77,8 +77,12 @@ func (d domain) computeBinMasses(a axis) []float64 { return d[a.column].computeB
 // countCells returns the size of a table over s, as a float because it can exceed any integer.
 func (d domain) countCells(s *scope) float64 {
 	cellCount := 1.0
-	for a := range s.iterateAxes() {
-		cellCount *= float64(d.countBins(a))
+	for index, word := range s {
+		// This keeps each axis's highest bit, whose position gives both its column and its stage.
+		for word &^= word >> 1 & 0x7777_7777_7777_7777; word != 0; word &= word - 1 {
+			position := uint(bits.TrailingZeros64(word))
+			cellCount *= float64(d[uint(index)*columnsPerWord+position/maxStageCount].binCounts[position%maxStageCount+1])
+		}
 	}
 	return cellCount
 }
