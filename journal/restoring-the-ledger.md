@@ -41,5 +41,5 @@ afterwards, because they reconciled charges only every 30 s. They now do so when
 
 ## Not recovered
 
-Members, suspensions, caps and tables added after the backup must be repeated by the operator. Storage
+Suspensions are [recovered from the storage nodes](privacy-review.md). Members, caps and tables added after the backup must be repeated by the operator. Storage
 nodes hold a copy of the directory, so most of them could be recovered the same way.

@@ -13,7 +13,7 @@ import (
 
 const restoreInstructions = `%s now holds the only ledger, which is read-only. Next:
   1. Start this coordinator. Start the others with empty data directories, or remove them.
-  2. Repeat the suspensions, invitations, tables, caps and storage changes that the ledger lacks.
+  2. Repeat the invitations, tables, caps and storage changes that the ledger lacks.
   3. With every storage node running, run 'cirrus alliance resume'.`
 
 func init() {
