@@ -21,7 +21,7 @@ type scenario struct {
 	vetoingCount, pausedCount, slowCount int
 	// slowdown multiplies every score time once the faults start.
 	slowdown float64
-	// warmUp is simulated before the measured minute.
+	// warmUp is simulated before the measured minute. Refusals of quiet sites count during it too.
 	warmUp time.Duration
 }
 
@@ -58,7 +58,7 @@ func simulateLoad(load scenario, seed uint64) loadResult {
 	publishers := rand.NewZipf(s.random, 1.1, 1, uint64(load.siteCount-1))
 	for ; s.elapsed < load.warmUp+simulatedDuration; s.elapsed += time.Millisecond {
 		if s.elapsed == load.warmUp {
-			s.loadResult = loadResult{}
+			s.loadResult = loadResult{quietRefusalCount: s.quietRefusalCount}
 		}
 		if s.random.IntN(60_000) < load.releasesPerMinute {
 			s.publishRelease(int(publishers.Uint64()))
@@ -166,7 +166,7 @@ func TestPausedAndSlowSitesDoNotDelayVerdicts(t *testing.T) {
 
 func TestUniformSlownessIsNotAmplified(t *testing.T) {
 	result := simulateLoad(allSlow, 1)
-	require.Less(t, result.getScoresPerRelease(), 6*1.1, "spares may add a tenth to the six scores")
+	require.Less(t, result.getScoresPerRelease(), 6*1.05, "spares may add 5% to the six scores")
 	require.Zero(t, result.refusedCount)
 }
 
