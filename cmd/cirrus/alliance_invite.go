@@ -22,8 +22,9 @@ func init() {
 	deltaCap := command.Flags().Float64("delta-cap", budget.DefaultDeltaCap, "a site's total delta at the exchange")
 	outputPath := command.Flags().String("output", "", "invitation file to write")
 	isRenewal := command.Flags().Bool("renew", false, "invite an existing member whose certificate has expired; it keeps its budget and history")
-	command.MarkFlagsMutuallyExclusive("renew", "epsilon-cap")
-	command.MarkFlagsMutuallyExclusive("renew", "delta-cap")
+	allowsNewKey := command.Flags().Bool("new-key", false, "like --renew, for a site that has lost its directory and every backup")
+	command.MarkFlagsMutuallyExclusive("renew", "new-key", "epsilon-cap")
+	command.MarkFlagsMutuallyExclusive("renew", "new-key", "delta-cap")
 	cli.RequireFlags(command, "name", "output")
 	runWithProfile(command, func(command *cobra.Command, operator *rpc.Client) error {
 		budgetCap, err := budget.New(*epsilonCap, *deltaCap)
@@ -31,8 +32,10 @@ func init() {
 			return cli.NewUsageError("invalid cap: %w", err)
 		}
 		invitation := operator.Identity.NewInvitation(protocol.Peer{Name: *name, Role: protocol.Role(*role)}, operator.GetCoordinators())
-		invitation.IsRenewal = *isRenewal
-		if _, err := rpc.CallLeader(command.Context(), operator, protocol.Invite, invitation.NewRequest(budgetCap)); err != nil {
+		invitation.IsRenewal = *isRenewal || *allowsNewKey
+		request := invitation.NewRequest(budgetCap)
+		request.AllowsNewKey = *allowsNewKey
+		if _, err := rpc.CallLeader(command.Context(), operator, protocol.Invite, request); err != nil {
 			return err
 		}
 		if err := pki.SaveInvitation(*outputPath, invitation); err != nil {

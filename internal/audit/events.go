@@ -1,6 +1,7 @@
 package audit
 
 import (
+	"crypto/ed25519"
 	"fmt"
 	"runtime"
 
@@ -65,6 +66,8 @@ func (v *verifier) checkEvent(event *protocol.Event) error {
 		return v.addCharge(event)
 	case event.Member != nil && event.Member.Role == protocol.RoleSite:
 		return v.addSite(event.Member)
+	case event.NewKey != nil:
+		return v.addSigningKey(event.NewKey)
 	case event.Suspension != nil:
 		v.setSuspension(event.Suspension)
 	case event.Table != nil:
@@ -87,9 +90,17 @@ func (v *verifier) addSite(member *protocol.Member) error {
 	if v.sites[member.Name] != nil {
 		return fmt.Errorf("site %q joined twice", member.Name)
 	}
-	v.sites[member.Name] = &SiteReport{Name: member.Name, signingKey: member.SigningKey, artifacts: map[digest.Digest]*ArtifactReport{}}
+	v.sites[member.Name] = &SiteReport{Name: member.Name, signingKeys: []ed25519.PublicKey{member.SigningKey}, artifacts: map[digest.Digest]*ArtifactReport{}}
 	v.invalidatePolicies()
 	return nil
+}
+
+func (v *verifier) addSigningKey(member *protocol.Member) error {
+	site, err := v.findSite(member.Name)
+	if err == nil {
+		site.signingKeys = append(site.signingKeys, member.SigningKey)
+	}
+	return err
 }
 
 func (v *verifier) setLimits(limits *protocol.Limits) error {

@@ -16,11 +16,14 @@ func queueSignature[T protocol.Statement](v *verifier, event *protocol.Event, na
 	if err != nil {
 		return err
 	}
+	keys := site.signingKeys
 	v.signatures.Go(func() error {
-		if statement.VerifySignature(site.signingKey) != nil {
-			return fmt.Errorf("event %d: the signature of %q is invalid", event.Index, name)
+		for _, key := range keys {
+			if statement.VerifySignature(key) == nil {
+				return nil
+			}
 		}
-		return nil
+		return fmt.Errorf("event %d: the signature of %q is invalid", event.Index, name)
 	})
 	return nil
 }

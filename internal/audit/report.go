@@ -35,8 +35,8 @@ type SiteReport struct {
 	// Artifacts lists the site's charges, oldest first.
 	Artifacts []*ArtifactReport `json:"artifacts"`
 
-	signingKey ed25519.PublicKey
-	artifacts  map[digest.Digest]*ArtifactReport
+	signingKeys []ed25519.PublicKey
+	artifacts   map[digest.Digest]*ArtifactReport
 }
 
 // ArtifactReport is one charge and, for a generator, the batches sampled from it.

@@ -45,3 +45,27 @@ func TestExpiredSiteRejoinsAndKeepsItsAccount(t *testing.T) {
 	require.Equal(t, expected, coordinatortest.Call(t, e.OpenClient(site.Name), protocol.GetAccount, protocol.Empty{}))
 	e.verifyTrail()
 }
+
+func TestSiteThatLostItsKeysKeepsItsAccount(t *testing.T) {
+	e := startExchange(t, 1, 7)
+	e.StartValidators(e.sites[1:], nil)
+	site, directory := e.sites[0], t.TempDir()
+	e.publishRelease(site, "before")
+	expected := coordinatortest.Call(t, site.Client, protocol.GetAccount, protocol.Empty{})
+
+	invitation := e.OperatorClient.Identity.NewInvitation(site.Client.Identity.Peer, e.OperatorClient.GetCoordinators())
+	request := invitation.NewRequest(ledgertest.SiteCap)
+	request.IsRenewal, request.AllowsNewKey = true, true
+	coordinatortest.Call(t, e.OperatorClient, protocol.Invite, request)
+	require.NoError(t, rpc.JoinAlliance(t.Context(), directory, invitation, ledgertest.GetPublicKey("new")))
+	client, err := rpc.OpenClient(directory)
+	require.NoError(t, err)
+	defer client.Close()
+	require.Equal(t, expected, coordinatortest.Call(t, client, protocol.GetAccount, protocol.Empty{}))
+
+	manifest := protocol.Sign(ledgertest.GetSigningKey("new"), ledgertest.NewManifest(site.Name, site.Table, "after"))
+	coordinatortest.Call(t, e.registrar.Client, protocol.RegisterRelease, ledgertest.NewRegistration(e.GetDirectory(), manifest))
+	e.publishRelease(site, "admitted-under-the-old-key")
+	_, releases := e.verifyTrail()
+	require.Contains(t, releases, "before")
+}

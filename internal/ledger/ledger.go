@@ -132,5 +132,16 @@ func verifySignature[T protocol.Statement](tx *transaction, site string, stateme
 		return nil
 	}
 	member, _ := members.get(tx, site)
-	return statement.VerifySignature(member.SigningKey)
+	err := statement.VerifySignature(member.SigningKey)
+	if err == nil {
+		return nil
+	}
+	// Servers admit only the current key, but the leader may hold a score from before its replacement.
+	keys, _ := retiredKeys.get(tx, site)
+	for _, key := range keys {
+		if statement.VerifySignature(key) == nil {
+			return nil
+		}
+	}
+	return err
 }

@@ -16,6 +16,8 @@ const InvitationLifetime = 14 * 24 * time.Hour
 var (
 	members     = newCollection[protocol.Member]("member")
 	invitations = newCollection[invitationRecord]("invitation")
+	// retiredKeys holds each site's earlier signing keys.
+	retiredKeys = newCollection[[]ed25519.PublicKey]("retired-key")
 
 	// Nodes get their certificates from the operator, together with the exchange key.
 	invitableRoles = []protocol.Role{protocol.RoleSite, protocol.RoleReader, protocol.RoleCache, protocol.RoleAuditor, protocol.RoleOperator}
@@ -115,14 +117,15 @@ func (c Join) CheckInvitation(store kv.Reader, timeMs int64) error {
 		return Authorize(store, invitation.Peer)
 	case timeMs > invitation.ExpiryMs:
 		return protocol.NewError(protocol.CodeForbidden, "the invitation of %s has expired; ask the operator for a new one", c.Name)
-	case invitation.IsRenewal && !member.SigningKey.Equal(c.SigningKey):
-		return protocol.NewError(protocol.CodeForbidden, "%s joined with another signing key; redeem the invitation in its original directory, or in a backup of it", c.Name)
-	case invitation.IsRenewal:
-		return Authorize(store, invitation.Peer)
 	case invitation.Role == protocol.RoleSite && len(c.SigningKey) != ed25519.PublicKeySize:
 		return protocol.NewError(protocol.CodeInvalid, "signing_key has %d bytes; a site needs %d", len(c.SigningKey), ed25519.PublicKeySize)
 	case invitation.Role != protocol.RoleSite && len(c.SigningKey) != 0:
 		return protocol.NewError(protocol.CodeInvalid, "the invitation is for role %s, but only a site has a signing_key", invitation.Role)
+	case invitation.IsRenewal && !invitation.AllowsNewKey && !member.SigningKey.Equal(c.SigningKey):
+		return protocol.NewError(protocol.CodeForbidden, "%s joined with another signing key; redeem the invitation in its original directory, "+
+			"or, if that is lost, ask the operator for one with --new-key", c.Name)
+	case invitation.IsRenewal:
+		return Authorize(store, invitation.Peer)
 	}
 	return refuseExistingMember(store, c.Name)
 }
@@ -139,7 +142,7 @@ func (c Join) apply(tx *transaction) (protocol.Peer, error) {
 	invitations.set(tx, c.Name, invitation)
 	tx.actor = invitation.Peer
 	if invitation.IsRenewal {
-		tx.recordAction(protocol.Event{}, "renewed its certificate by invitation")
+		tx.renewMember(c.Name, c.SigningKey)
 		return invitation.Peer, nil
 	}
 	member := protocol.Member{Peer: invitation.Peer, SigningKey: c.SigningKey}
@@ -152,4 +155,17 @@ func (c Join) apply(tx *transaction) (protocol.Peer, error) {
 		tx.raiseColluderCount()
 	}
 	return member.Peer, nil
+}
+
+func (tx *transaction) renewMember(name string, signingKey ed25519.PublicKey) {
+	member, _ := members.get(tx, name)
+	if member.SigningKey.Equal(signingKey) {
+		tx.recordAction(protocol.Event{}, "renewed its certificate by invitation")
+		return
+	}
+	retiredKeys.update(tx, name, func(keys *[]ed25519.PublicKey) { *keys = append(*keys, member.SigningKey) })
+	member.SigningKey = signingKey
+	members.set(tx, name, member)
+	tx.incrementRevision()
+	tx.recordAction(protocol.Event{NewKey: &member}, "replaced its signing key by invitation")
 }

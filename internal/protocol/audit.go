@@ -38,7 +38,9 @@ type Event struct {
 	Action string `json:"action,omitempty" cbor:"4,keyasint,omitempty"`
 
 	// Member has joined.
-	Member     *Member     `json:"member,omitempty" cbor:"5,keyasint,omitempty"`
+	Member *Member `json:"member,omitempty" cbor:"5,keyasint,omitempty"`
+	// NewKey is a site with the signing key that replaces a lost one.
+	NewKey     *Member     `json:"new_key,omitempty" cbor:"16,keyasint,omitempty"`
 	Limits     *Limits     `json:"limits,omitempty" cbor:"6,keyasint,omitempty"`
 	Suspension *Suspension `json:"suspension,omitempty" cbor:"7,keyasint,omitempty"`
 	Tolerance  *Tolerance  `json:"tolerance,omitempty" cbor:"8,keyasint,omitempty"`

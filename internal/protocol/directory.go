@@ -112,8 +112,10 @@ type InviteRequest struct {
 	TokenDigest digest.Digest `json:"token_digest"`
 	// Cap applies to sites only.
 	Cap budget.Budget `json:"cap"`
-	// IsRenewal gives an existing member a new certificate, and changes nothing else.
+	// IsRenewal gives an existing member a new certificate, and keeps its account.
 	IsRenewal bool `json:"is_renewal,omitempty"`
+	// AllowsNewKey lets a renewal replace the signing key of a site that has lost its directory.
+	AllowsNewKey bool `json:"allows_new_key,omitempty"`
 }
 
 // AddTableRequest holds a schema document.
