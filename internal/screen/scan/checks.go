@@ -60,7 +60,7 @@ func ListReferenceChecks() []check.Check {
 				"values and train again.",
 		},
 		{
-			Name: "label_disagreement", Floor: 0.15, Factor: 2,
+			Name: "label_disagreement", Floor: 0.35, Factor: 1.5,
 			Advice: "Classifiers fitted at other hospitals disagree with too many labels. Check that the input's labels " +
 				"belong to its images, and train again with more patients or a larger epsilon.",
 		},
