@@ -51,8 +51,6 @@ type topic int
 const (
 	topicDirectory topic = iota
 	topicVersion
-	// topicCommand fires after any command.
-	topicCommand
 )
 
 var routeRegistrars []func(*Server)
@@ -158,7 +156,6 @@ func (s *Server) handleResults(results []any) {
 		}
 		hasNewVersion = hasNewVersion || result.HasNewVersion
 	}
-	s.changes.notify(topicCommand)
 	if hasNewVersion {
 		s.changes.notify(topicVersion)
 	}
