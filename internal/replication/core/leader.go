@@ -157,6 +157,15 @@ func (n *Node) startReadRound() {
 	n.raft.ReadIndex(binary.BigEndian.AppendUint64(nil, leader.lastSequence))
 }
 
+// requeueReads restarts the rounds after a membership change. The library confirms a round only on
+// a heartbeat response, which a leader that became the sole member never receives.
+func (l *leadership) requeueReads() {
+	for _, round := range l.readRounds {
+		l.queuedReads = append(l.queuedReads, round.reads...)
+	}
+	l.readRounds = nil
+}
+
 func (n *Node) finishReads(confirmed []raft.ReadState) {
 	leader := n.leadership
 	if leader == nil {

@@ -172,6 +172,9 @@ func (n *Node) applyMembership(transaction Transaction, state kv.ReadWriter, ent
 	if n.raft != nil {
 		n.raft.ApplyConfChange(change)
 	}
+	if n.leadership != nil {
+		n.leadership.requeueReads()
+	}
 	n.config.Logger.Info("coordinators changed", "voters", membership.listVoters(), "learners", membership.Learners)
 	return change.GetId()
 }

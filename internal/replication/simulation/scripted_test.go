@@ -304,3 +304,16 @@ func TestEmptyDisksOnAMajorityAreNotAFreshStart(t *testing.T) {
 		})
 	}
 }
+
+func TestReadsFinishAfterTheOnlyFollowerIsRemoved(t *testing.T) {
+	runScript(t, 2, func(s script) {
+		leader := s.hosts[0]
+		s.runOnHost(leader, func() { leader.node.RemoveMember(s.hosts[1].self.Name, func(error) {}) })
+		s.runOnHost(leader, func() { s.requestRead(leader) })
+		s.runTicks(10, 1, 2)
+		require.Len(t, s.history.members, 1)
+		s.runOnHost(leader, func() { s.requestRead(leader) })
+		s.runTicks(100, 1, 2)
+		require.Equal(t, 2, s.eventCounts["linearizable read"])
+	})
+}
