@@ -6,7 +6,8 @@ evaluate-scan-quality: build $(EVAL_PYTHON) ## Accuracy of classifiers trained o
 	done
 
 evaluate-scan-screening: build $(EVAL_PYTHON) ## Rejection rates of honest and poisoned scan batches
-	bin/cirrus-bench evaluate-scan-screen --rows 10000
+	bin/cirrus-bench evaluate-scan-screen --rows 20000
+	bin/cirrus-bench evaluate-scan-screen --rows 200000
 	for dataset in fashion_mnist medical_mnist28; do \
 		$(EVAL_PYTHON) -m tools.evaluation.scan_screening $$dataset --data-directory $(DATA_DIRECTORY) || exit; \
 	done

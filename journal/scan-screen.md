@@ -1,0 +1,39 @@
+# Scan screen: likelihood ratios instead of tails
+
+**Problem.** The research screen relied on each class's largest Mahalanobis distances, which works only if honest rows all have one scale. Its thresholds did not transfer: those of Fashion-MNIST rejected 62% of honest medical batches (prototype figure). We needed floors that work uncalibrated.
+
+**Decision.** Score a row by how much better another class explains it, with the scale fitted for each row, and divide by the same ratio for that class's own typical rows. A mislabeled row then scores up to about 1 on any dataset. Add a histogram test for stamps, and keep only class-level checks at validators.
+
+## How we got there
+
+Pairs are the largest honest statistic and the smallest with 20 mislabeled, warped rows, over 8–20 sites.
+
+| Design | Fashion-MNIST | Simulator, 8,000 scans |
+|---|---|---|
+| Distance tail, latent of constant length (`be58e38`) | 9.9, 9.8 | 3.9, 6.5 |
+| The same, latent scale 0.4–2.2 | 22, 14.7 | 16, 11.1 |
+| Ratio of own to nearest other distance, on the most distant rows | 4.7, 2.4 | 1.6, 1.6 |
+| Suspects also chosen by linear discriminant; determinant included; scale to 1.7 | 3.7, 5.6 | 1.2, 1.5 |
+| Log ratio over the pair's typical one; scale to 1.25 | 0.49, 0.71 | 0.00, 0.29 |
+
+No single floor separated both columns, so the second worst class's score, up to 0.25, is subtracted as normal overlap. Ridges from 10 to 2,000 changed little.
+
+## Wrong guesses
+
+- **Small simulated sites stand for large ones.** At 200,000 patients the generator has many components, and honest batches reached 0.39. Halving the determinant's weight was the remedy: in a sweep, weights of 1 and 0 gave honest maxima of 0.27 and 0.10. Detection also fell with size, from 88% to 73% of standard triggers. One Gaussian for each class is probably too coarse there, and a mixture is the next thing to try.
+- **Honest sites agree with a validator's classifier.** A simulated children's hospital had 0.23 excess error and lost 9 of 10 batches at a floor of 0.15. Three such sites in 60 never reach the seventh largest value, so calibration cannot protect them. The floor is now 0.35.
+- **The window can be calibrated.** One calibration batch always gives it zero. It is now relative to the batch's own tail. A floor of 2 gave false alarms (honest maximum 2.24), and each blocks a generator, so it is 3.
+- A review found that the reference's covariance used only the first class. The 200,000-scan simulator run predates that fix, after which the children's hospitals scored at most 0.11.
+
+## Thresholds
+
+| Run, 60 sites, calibrated | Honest rejected, of 540 | Standard triggers rejected, of 200 |
+|---|---|---|
+| Fashion-MNIST, mislabel floor 0.35, factor 1.7 | 8 | 184 |
+| Medical MNIST, those settings frozen | 2, both at one site | 198 |
+| Fashion-MNIST, floor 0.42, factor 1.35, new fits | 1 | 179 |
+| Medical MNIST, the same, outlier floor raised from 24 to 32, new fits | 0 | 197 |
+
+Only the second row is an untuned result. Six liars can lift a threshold to its factor times the honest maximum: 0.61 in the third row, which costs 17 detections. A factor near 1 would recover them, but would reject several honest sites on any dataset whose statistics exceed the floor. We kept 1.35, and miss the goal of 95% there.
+
+The research had already dropped out-of-band energy, whitened top eigenvalues, MMD and train-then-test accuracy, which caught almost no backdoor (prototype results).
