@@ -10,7 +10,7 @@ from pathlib import Path
 from .api import Client, load_client_context, read_profile, retry_call
 from .history import Json, Recorder
 from .processes import Binary, Server
-from .proxy import Capture, Network
+from .proxy import Capture, Network, Proxy
 
 NODE_COUNT = 5
 PATIENT_COUNTS = {"labs": 30_000, "scans": 20_000}
@@ -101,29 +101,27 @@ class Alliance:
         # Node addresses by name.
         self.coordinators: dict[str, str] = {}
         self.storage_nodes: dict[str, str] = {}
-        self._node_names: dict[str, str] = {}
-        self.network = Network(self._node_names)
+        self.network: Network
 
     def create_client(self, profile: Path, timeout_s: float = 10) -> Client:
         return Client(profile, read_profile(self.operator)["coordinators"], timeout_s)
 
     def start_members(self) -> None:
         if self.is_local:
-            self._start_nodes()
-        client = self.create_client(self.operator)
-        listing = retry_call(lambda: client.call_leader("get-directory", {}))
-        for field, addresses in (
-            ("coordinators", self.coordinators),
-            ("storage_nodes", self.storage_nodes),
-        ):
-            for node in listing[field]:
-                addresses[node["name"]] = node["address"]
-                self._node_names[node["address"]] = node["name"]
+            self._create_nodes()
+        else:
+            self._discover_nodes()
+        nodes = self.coordinators | self.storage_nodes
+        node_names = {address: name for name, address in nodes.items()}
+        self.network = Network(node_names, [site.name for site in self.sites])
+        if self.is_local:
+            for name in nodes:
+                self._start_node(name)
         self._record_setup()
         self._add_tables()
         self._join_member(self.reader, "reader")
         self._join_member(self.auditor, "auditor")
-        with ThreadPoolExecutor(10) as executor:
+        with ThreadPoolExecutor(16) as executor:
             list(executor.map(self._join_site, self.sites))
             list(executor.map(self._start_site, self.sites))
 
@@ -168,7 +166,13 @@ class Alliance:
             mislabeled_sites=[s.name for s in self.sites if s.is_mislabeled],
         )
 
-    def _start_nodes(self) -> None:
+    def _discover_nodes(self) -> None:
+        client = self.create_client(self.operator)
+        listing = retry_call(lambda: client.call_leader("get-directory", {}))
+        self.coordinators = {n["name"]: n["address"] for n in listing["coordinators"]}
+        self.storage_nodes = {n["name"]: n["address"] for n in listing["storage_nodes"]}
+
+    def _create_nodes(self) -> None:
         addresses = allocate_addresses(2 * NODE_COUNT)
         self.binary.run_command(
             "alliance init",
@@ -176,17 +180,19 @@ class Alliance:
             coordinator=",".join(addresses[:NODE_COUNT]),
             storage=",".join(addresses[NODE_COUNT:]),
         )
-        for role in ("coordinator", "storage"):
-            for profile in self.node_profiles.glob(f"{role}-*"):
-                name = profile.name
-                self._node_names[read_profile(profile)["address"]] = name
-                set_proxy(profile, self.network.start_proxy(name))
-                command = self.binary.build_command(role, dir=profile)
-                self.servers[name] = Server(
-                    name, command, profile / "data", self.recorder
-                )
-        for server in self.servers.values():
-            server.start_process()
+        self.coordinators = self._read_addresses("coordinator")
+        self.storage_nodes = self._read_addresses("storage")
+
+    def _read_addresses(self, role: str) -> dict[str, str]:
+        profiles = self.node_profiles.glob(f"{role}-*")
+        return {profile.name: read_profile(profile)["address"] for profile in profiles}
+
+    def _start_node(self, name: str) -> None:
+        profile = self.node_profiles / name
+        set_proxy(profile, Proxy(self.network, name).start_process())
+        command = self.binary.build_command(read_profile(profile)["role"], dir=profile)
+        self.servers[name] = Server(name, command, profile / "data", self.recorder)
+        self.servers[name].start_process()
 
     def _add_tables(self) -> None:
         for table in PATIENT_COUNTS:
@@ -222,7 +228,9 @@ class Alliance:
             output_directory.mkdir(parents=True)
             capture = Capture(site.directory, self.node_profiles, output_directory)
         if site.is_proxied:
-            set_proxy(site.directory, self.network.start_proxy(site.name, capture))
+            set_proxy(
+                site.directory, Proxy(self.network, site.name, capture).start_process()
+            )
 
     def _start_site(self, site: Site) -> None:
         for table in site.tables:

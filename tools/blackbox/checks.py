@@ -335,6 +335,9 @@ def check_audit_trail(history: History) -> Iterator[str]:
 def check_liveness(history: History) -> Iterator[str]:
     for event in history.events["exit"]:
         yield f"{event['name']} exited with status {event['status']}: {event['log']}"
+    for event in history.events["publish"]:
+        if event.get("is_hung"):
+            yield f"the publish of {get_release_key(event)} ignored its --timeout"
     for event in history.events["abort"]:
         yield f"the run was aborted: {event['error']}"
     for event in history.events["read_error"]:

@@ -85,9 +85,10 @@ class FaultInjector:
                         site,
                         "labs",
                         "no-quorum",
-                        timeout="6s",
+                        timeout_s=6,
                     )
-                    for site in sites[:2] + sites[-6:]
+                    # sites[-2] is paused, so its publish tests the command's timeout.
+                    for site in sites[:3] + sites[-2:]
                 ]
             for future in futures:
                 future.result()
@@ -110,11 +111,9 @@ class FaultInjector:
         servers = [self._alliance.servers[name] for name in names]
         event: Json = {"start": time.monotonic(), "action": action, "targets": names}
         if action == "partition":
-            self._alliance.network.start_partition(frozenset(names))
+            self._alliance.network.start_partition(names)
             yield
-            event["blocked_count"] = self._alliance.network.heal_partition(
-                frozenset(names)
-            )
+            event["blocked_count"] = self._alliance.network.heal_partition(names)
         elif action == "pause":
             for server in servers:
                 server.send_signal(signal.SIGSTOP)

@@ -1,18 +1,19 @@
 """Loopback HTTP CONNECT proxies that partition members and capture what sites send."""
 
+import asyncio
 import contextlib
-import select
+import itertools
+import multiprocessing
 import socket
 import ssl
-import threading
-import time
 import uuid
-from collections import Counter
 from dataclasses import dataclass
 from pathlib import Path
 from typing import BinaryIO
 
-from .api import NODE_NAME, load_client_context, open_socket
+from .api import NODE_NAME, load_client_context
+
+BUFFER_SIZE = 1 << 20
 
 
 @dataclass
@@ -25,110 +26,119 @@ class Capture:
 
 
 class Network:
-    """Gives each member its own proxy, which connects only to the exchange's nodes."""
+    """The partitions between members, in memory that the proxy processes share."""
 
-    def __init__(self, node_names_by_address: dict[str, str]) -> None:
-        self._node_names = node_names_by_address
-        self._partitions: list[frozenset[str]] = []
-        self._blocked_counts: Counter[frozenset[str]] = Counter()
+    _side_ids = itertools.count(1)
 
-    def start_proxy(self, member: str, capture: Capture | None = None) -> str:
-        """Return the URL for the proxy field of member's profile."""
-        listener = socket.create_server(("127.0.0.1", 0), backlog=512)
-
-        def accept_connections() -> None:
-            while True:
-                arguments = (listener.accept()[0], member, capture)
-                threading.Thread(
-                    target=self._serve_tunnel, args=arguments, daemon=True
-                ).start()
-
-        threading.Thread(target=accept_connections, daemon=True).start()
-        return f"http://127.0.0.1:{listener.getsockname()[1]}"
-
-    def start_partition(self, side: frozenset[str]) -> None:
-        """Delay all bytes between side and the other members until heal_partition."""
-        self._partitions.append(side)
-
-    def heal_partition(self, side: frozenset[str]) -> int:
-        """Deliver the delayed bytes. Return the number of connections that were blocked."""
-        self._partitions.remove(side)
-        return self._blocked_counts.pop(side, 0)
-
-    def _wait_for_link(self, source: str, destination: str) -> None:
-        for side in list(self._partitions):
-            if (source in side) != (destination in side):
-                self._blocked_counts[side] += 1
-                while side in self._partitions:
-                    time.sleep(0.05)
-
-    def _serve_tunnel(
-        self, client: socket.socket, member: str, capture: Capture | None
+    def __init__(
+        self, node_names_by_address: dict[str, str], site_names: list[str]
     ) -> None:
-        with contextlib.suppress(OSError), contextlib.ExitStack() as stack:
-            stack.enter_context(client)
-            client.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
-            address = read_connect_address(client)
-            if address not in self._node_names:
-                client.sendall(b"HTTP/1.1 403 Forbidden\r\n\r\n")
-                return
-            node = self._node_names[address]
-            self._wait_for_link(member, node)
-            server = stack.enter_context(open_socket(address, 10))
-            server.settimeout(None)
-            client.sendall(b"HTTP/1.1 200 OK\r\n\r\n")
-            output = None
-            if capture:
-                client = stack.enter_context(
-                    accept_tls(client, capture.node_profiles / node)
-                )
-                context = load_client_context(capture.site_profile)
-                server = stack.enter_context(
-                    context.wrap_socket(server, server_hostname=NODE_NAME)
-                )
-                path = capture.output_directory / uuid.uuid4().hex
-                output = stack.enter_context(path.open("wb", buffering=0))
-            self._relay_bytes(client, server, (member, node), output)
+        self.node_names = node_names_by_address
+        members = [*node_names_by_address.values(), *site_names]
+        self._indexes = {name: index for index, name in enumerate(members)}
+        self._sides = multiprocessing.RawArray("i", len(members))
+        self._blocked_counts = multiprocessing.RawArray("i", len(members))
 
-    def _relay_bytes(
+    def start_partition(self, side: list[str]) -> None:
+        """Delay all bytes between side and the other members until heal_partition."""
+        side_id = next(self._side_ids)
+        for name in side:
+            self._blocked_counts[self._indexes[name]] = 0
+            self._sides[self._indexes[name]] = side_id
+
+    def heal_partition(self, side: list[str]) -> int:
+        """Deliver the delayed bytes. Return the approximate number of blocked transfers."""
+        for name in side:
+            self._sides[self._indexes[name]] = 0
+        return sum(self._blocked_counts[self._indexes[name]] for name in side)
+
+    async def wait_for_link(self, source: str, destination: str) -> None:
+        first, second = self._indexes[source], self._indexes[destination]
+        if self._sides[first] != self._sides[second]:
+            self._blocked_counts[first] += 1
+            self._blocked_counts[second] += 1
+        while self._sides[first] != self._sides[second]:
+            await asyncio.sleep(0.05)
+
+
+@dataclass
+class Proxy:
+    """One member's proxy. It connects only to the exchange's nodes."""
+
+    network: Network
+    member: str
+    capture: Capture | None = None
+
+    def start_process(self) -> str:
+        """Return the URL for the proxy field of the member's profile."""
+        with socket.create_server(("127.0.0.1", 0)) as listener:
+            context = multiprocessing.get_context("spawn")
+            context.Process(
+                target=self._run_server, args=(listener,), daemon=True
+            ).start()
+            return f"http://127.0.0.1:{listener.getsockname()[1]}"
+
+    def _run_server(self, listener: socket.socket) -> None:
+        loop = asyncio.new_event_loop()
+        loop.run_until_complete(
+            asyncio.start_server(
+                self._serve_tunnel, sock=listener, limit=BUFFER_SIZE, backlog=1024
+            )
+        )
+        loop.run_forever()
+
+    async def _serve_tunnel(
+        self, from_client: asyncio.StreamReader, to_client: asyncio.StreamWriter
+    ) -> None:
+        with contextlib.suppress(OSError, EOFError), contextlib.ExitStack() as stack:
+            stack.callback(to_client.close)
+            address = (await from_client.readuntil(b"\r\n\r\n")).split()[1].decode()
+            node = self.network.node_names.get(address)
+            if node is None:
+                to_client.write(b"HTTP/1.1 403 Forbidden\r\n\r\n")
+                return
+            await self.network.wait_for_link(self.member, node)
+            host, _, port = address.rpartition(":")
+            from_node, to_node = await asyncio.open_connection(
+                host, port, limit=BUFFER_SIZE
+            )
+            stack.callback(to_node.close)
+            output = None
+            if self.capture:
+                context = load_client_context(self.capture.site_profile)
+                await to_node.start_tls(context, server_hostname=NODE_NAME)
+            to_client.write(b"HTTP/1.1 200 OK\r\n\r\n")
+            if self.capture:
+                await to_client.start_tls(
+                    load_server_context(self.capture.node_profiles / node)
+                )
+                path = self.capture.output_directory / uuid.uuid4().hex
+                output = stack.enter_context(path.open("wb", buffering=0))
+            await asyncio.gather(
+                self._relay_bytes(from_client, to_node, node, output),
+                self._relay_bytes(from_node, to_client, node, None),
+            )
+
+    async def _relay_bytes(
         self,
-        client: socket.socket,
-        server: socket.socket,
-        link: tuple[str, str],
+        source: asyncio.StreamReader,
+        destination: asyncio.StreamWriter,
+        node: str,
         output: BinaryIO | None,
     ) -> None:
-        routes = {client.fileno(): (client, server), server.fileno(): (server, client)}
-        poller = select.poll()
-        for descriptor in routes:
-            poller.register(descriptor, select.POLLIN)
-        while True:
-            for descriptor, _ in poller.poll():
-                source, destination = routes[descriptor]
-                source.setblocking(False)
-                try:
-                    data = source.recv(1 << 16)
-                except ssl.SSLWantReadError:  # A partial record or a session ticket.
-                    continue
-                self._wait_for_link(*link)
+        with contextlib.suppress(OSError), contextlib.closing(destination):
+            while True:
+                data = await source.read(BUFFER_SIZE)
+                await self.network.wait_for_link(self.member, node)
                 if not data:
                     return
-                if output and source is client:
+                if output:
                     output.write(data)
-                destination.setblocking(True)
-                destination.sendall(data)
+                destination.write(data)
+                await destination.drain()
 
 
-def read_connect_address(client: socket.socket) -> str:
-    header = b""
-    while not header.endswith(b"\r\n\r\n"):
-        data = client.recv(4096)
-        if not data:
-            raise ConnectionError("connection closed within the CONNECT header")
-        header += data
-    return header.split()[1].decode()
-
-
-def accept_tls(client: socket.socket, node_profile: Path) -> ssl.SSLSocket:
+def load_server_context(node_profile: Path) -> ssl.SSLContext:
     context = ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER)
     context.load_cert_chain(node_profile / "certificate.pem", node_profile / "key.pem")
-    return context.wrap_socket(client, server_side=True)
+    return context

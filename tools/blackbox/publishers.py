@@ -19,6 +19,8 @@ SITE_ZIPF = 1.1
 # Of the publishes of a site that has scans; about 7% of all publishes.
 SCAN_FRACTION = 0.1
 MISLABELED_BATCH_COUNT = 10
+# A publish that runs this long after its --timeout is killed, and is a violation.
+TIMEOUT_GRACE_S = 20
 RETRAINING_EPSILONS = (1, 1.5, 1, 1)
 
 Schedule = list[tuple[float, Callable[[], object]]]
@@ -30,13 +32,18 @@ def publish_batch(
     table: str,
     release_id: str,
     rows: int = ROW_COUNT,
-    timeout: str = "20s",
+    timeout_s: float = 20,
     **flags: Any,
 ) -> Json:
     start = time.monotonic()
     request: Json = {"table": table, "release_id": release_id, "rows": rows} | flags
+    request.setdefault("kill_after_s", timeout_s + TIMEOUT_GRACE_S)
     result = alliance.binary.try_command(
-        "site publish", dir=site.directory, timeout=timeout, json=True, **request
+        "site publish",
+        dir=site.directory,
+        timeout=f"{timeout_s}s",
+        json=True,
+        **request,
     )
     releases = json.loads(result.stdout or "null")
     code = re.search(r"\((\w+)\)(;|$)", result.stderr)
@@ -45,6 +52,7 @@ def publish_batch(
         start=start,
         site=site.name,
         release=releases[0] if releases else None,
+        is_hung=result.returncode < 0 and request["kill_after_s"] > timeout_s,
         status=result.returncode,
         code=code[1] if code else "",
         error=result.stderr[-400:],
@@ -112,7 +120,7 @@ def plan_attempts(publish: Callable[..., Json], rng: random.Random) -> Schedule:
         publish,
         partial(publish, rows=ROW_COUNT + 1),
         partial(publish, kill_after_s=rng.uniform(0.02, 0.3)),
-        partial(publish, timeout=f"{rng.randrange(30, 400)}ms"),
+        partial(publish, timeout_s=rng.randrange(30, 400) / 1000),
     ]
     if rng.random() < 0.2:
         return [(0, rng.choice(first_attempts)), (second_attempt_delay_s, publish)]

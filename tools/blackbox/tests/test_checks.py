@@ -103,6 +103,7 @@ MUTATIONS = {
     "liveness": [
         ("exit", {"kind": "exit", "name": "node", "status": 2, "log": ""}, "exited"),
         ("log", {"kind": "abort", "error": ""}, "aborted"),
+        ("pending.is_hung", True, "ignored its --timeout"),
         ("read_error.code", "forbidden", "valid read"),
         ("lookup.release.state", "pending", "still pending"),
     ],
