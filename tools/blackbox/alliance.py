@@ -136,6 +136,7 @@ class Alliance:
             dir=site.directory,
             table=table,
             input=self.get_records_path(site, table),
+            one_row_per_patient=table == "scans",
             epsilon=epsilon,
             json=True,
         )
