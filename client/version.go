@@ -6,11 +6,14 @@ import (
 	"slices"
 
 	"golang.org/x/mod/sumdb/tlog"
+	"golang.org/x/sync/errgroup"
 
 	"cirrus.example/cirrus/internal/poollog"
 	"cirrus.example/cirrus/internal/protocol"
 	"cirrus.example/cirrus/internal/transfer"
 )
+
+const maxPrefetchedPageCount = 16
 
 // Version is an immutable state of the pool: the first Number entries of its log.
 type Version struct {
@@ -73,10 +76,31 @@ func (v *Version) extendPage(ctx context.Context, pageIndex int64, prefix *page)
 // ListEntries yields the entries from index start on. It ends after the first error.
 func (v *Version) ListEntries(ctx context.Context, start int64) iter.Seq2[*Entry, error] {
 	return func(yield func(*Entry, error) bool) {
+		prefetchedEnd := start
 		for index := start; index < v.Number; index++ {
+			if index >= prefetchedEnd && index > start && index%protocol.PageSize == 0 {
+				// The read-ahead grows, so that a caller who stops early wastes little.
+				prefetchedEnd = min(v.Number, index+min(index-start, maxPrefetchedPageCount*protocol.PageSize))
+				if err := v.prefetchPages(ctx, index, prefetchedEnd); err != nil {
+					yield(nil, err)
+					return
+				}
+			}
 			if entry, err := v.GetEntry(ctx, index); !yield(entry, err) || err != nil {
 				return
 			}
 		}
 	}
+}
+
+// prefetchPages concurrently caches the pages with the entries from start to end.
+func (v *Version) prefetchPages(ctx context.Context, start, end int64) error {
+	var fetches errgroup.Group
+	for index := start; index < end; index += protocol.PageSize {
+		fetches.Go(func() error {
+			_, err := v.GetEntry(ctx, index)
+			return err
+		})
+	}
+	return fetches.Wait()
 }

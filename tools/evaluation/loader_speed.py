@@ -15,6 +15,7 @@ import numpy as np
 import pyarrow as pa
 import pyarrow.parquet as pq
 import torch
+from cirrus_pool.shuffle import WINDOW_BATCH_COUNT
 from cirrus_pool.torch import PoolDataset
 
 MINIBATCH_SIZE = 256
@@ -53,6 +54,14 @@ def convert_features(table: pa.Table) -> torch.Tensor:
     return torch.from_numpy(np.stack(columns, axis=1, dtype=np.float32))
 
 
+def shuffle_windows(windows: Iterable[pa.Table]) -> Iterable[torch.Tensor]:
+    """Shuffle by hand, which is the fastest way found to get shuffled tensors from `datasets`."""
+    for window in windows:
+        features = convert_features(window)
+        for rows in torch.randperm(len(features)).split(MINIBATCH_SIZE):
+            yield features.index_select(0, rows)
+
+
 def list_loaders(
     view: cirrus_pool.View, directory: Path
 ) -> dict[str, Callable[[], Iterable[int]]]:
@@ -77,6 +86,14 @@ def list_loaders(
         "datasets, shuffled tensors": lambda: (
             len(rows[label])
             for rows in shuffled.with_format("torch").iter(MINIBATCH_SIZE)
+        ),
+        "datasets, Arrow to tensors, shuffled by hand": lambda: map(
+            len,
+            shuffle_windows(
+                stream.with_format("arrow").iter(
+                    WINDOW_BATCH_COUNT * view.batches[0]["row_count"]
+                )
+            ),
         ),
         "datasets, unshuffled Arrow to tensors": lambda: (
             len(convert_features(rows))

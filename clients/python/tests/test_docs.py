@@ -5,6 +5,7 @@
 
 import contextlib
 import functools
+import json
 import os
 import re
 import signal
@@ -12,7 +13,7 @@ import subprocess
 
 import duckdb_extensions
 import pytest
-from conftest import CIRRUS, REPOSITORY_ROOT, choose_address, run_cirrus
+from conftest import CIRRUS, REPOSITORY_ROOT, Alliance, choose_address, run_cirrus
 
 BLOCK_PATTERN = re.compile(r"^```(sh|python)\n(.*?)^```", re.MULTILINE | re.DOTALL)
 BLOCK_TIMEOUT_SECONDS = 600
@@ -83,3 +84,17 @@ def readme_directory(tmp_path_factory):
 def test_documented_commands_succeed(readme_directory, page, expected_output):
     run_page(f"docs/{page}.md", readme_directory)
     assert list(readme_directory.glob(expected_output))
+
+
+def test_both_clients_list_a_log_of_several_pages(readme_directory):
+    # This cluster is used because the other tests read every batch of theirs.
+    alliance = Alliance(readme_directory / "alliance")
+    alliance.run_cluster_command("up")
+    alliance.run_at_site(1, "publish", "--table=labs", "--batches=390")
+    version = alliance.open_version()
+    flags = ["--json", "--count=1000", f"--version={version.number}"]
+    entries = json.loads(alliance.run_as("reader", "pool", "versions", *flags))[
+        "entries"
+    ]
+    assert [entry["index"] for entry in entries] == list(range(version.number))
+    assert list(version.list_entries()) == entries

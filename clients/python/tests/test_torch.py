@@ -11,7 +11,7 @@ def list_rows(minibatches):
     return [
         row.tobytes()
         for minibatch in minibatches
-        for row in np.asarray(minibatch["features"])
+        for row in np.nan_to_num(np.asarray(minibatch["features"]), nan=-1)
     ]
 
 
@@ -64,7 +64,7 @@ def test_minibatches_span_shuffle_windows(version, monkeypatch):
         [frame["sex"].map({"F": 0, "M": 1}), frame["troponin"]]
     ).astype(np.float32)
     assert sorted(list_rows(PoolDataset(view, 7001))) == sorted(
-        row.tobytes() for row in expected
+        list_rows([{"features": expected}])
     )
 
 

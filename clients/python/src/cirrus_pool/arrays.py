@@ -48,7 +48,7 @@ def read_arrays(view: View, batch: Message) -> Arrays:
     """Return the `features`, `label` and `label_probabilities` of one batch."""
     table = view.open_file(batch).read(use_threads=False)
     label_column = _get_label_column(view)
-    labels = _convert_column(table, label_column).astype(np.int64)
+    labels = _get_numbers(table, label_column).to_numpy().astype(np.int64)
     if view.model_digest:
         probabilities = (
             pc.list_flatten(table[PROBABILITIES_COLUMN])
@@ -57,21 +57,48 @@ def read_arrays(view: View, batch: Message) -> Arrays:
         )
     else:
         probabilities = np.eye(len(label_column["values"]), dtype=np.float32)[labels]
-    columns = [_convert_column(table, column) for column in list_feature_columns(view)]
+    columns = list_feature_columns(view)
     if view.schema["kind"] == "scan":
-        features = columns[0]
+        features = _get_pixels(table, columns[0])
     else:
-        features = np.ascontiguousarray(np.stack(columns, dtype=np.float32).T)
+        features = _stack_columns(
+            [_get_numbers(table, column) for column in columns], len(labels)
+        )
     return {"features": features, "label": labels, PROBABILITIES_COLUMN: probabilities}
 
 
-def _convert_column(table: pa.Table, column: Message) -> np.ndarray:
+def _get_pixels(table: pa.Table, column: Message) -> np.ndarray:
     (cells,) = table[column["name"]].chunks
-    if column["type"] == "image":
-        shape = (len(cells), 1, column["height"], column["width"])
-        return np.ndarray(shape, np.uint8, cells.buffers()[1])
-    if column["type"] == "category":
-        cells = pc.index_in(cells.dictionary, pa.array(column["values"])).take(
-            cells.indices
+    shape = (len(cells), 1, column["height"], column["width"])
+    return np.ndarray(shape, np.uint8, cells.buffers()[1])
+
+
+def _get_numbers(table: pa.Table, column: Message) -> pa.Array:
+    (cells,) = table[column["name"]].chunks
+    if column["type"] != "category":
+        return cells
+    return pc.index_in(cells.dictionary, pa.array(column["values"])).take(cells.indices)
+
+
+def _stack_columns(columns: list[pa.Array], row_count: int) -> np.ndarray:
+    """Return unsliced arrays as a float32 matrix, with NaN for each null.
+
+    Arrow's own conversions branch on each cell, which random nulls make slow.
+    """
+    matrix = np.empty((len(columns), row_count), np.float32)
+    validity = np.full((len(columns), -(-row_count // 8)), 0xFF, np.uint8)
+    for index, cells in enumerate(columns):
+        bitmap, values = cells.buffers()
+        matrix[index] = np.frombuffer(values, cells.type.to_pandas_dtype(), row_count)
+        if cells.null_count:
+            validity[index] = np.frombuffer(bitmap, np.uint8, validity.shape[1])
+    # The mask is -1 at each null, and a float with every bit set is a NaN.
+    null_mask = (
+        np.unpackbits(validity, axis=1, count=row_count, bitorder="little").view(
+            np.int8
         )
-    return np.asarray(cells.to_numpy(zero_copy_only=False))
+        - 1
+    )
+    bits = matrix.view(np.int32)
+    bits |= null_mask
+    return matrix.T

@@ -1,15 +1,15 @@
 """Atomic file writes, and a bounded disk cache that processes can share."""
 
 import contextlib
-import hashlib
 import os
 import tempfile
 from collections.abc import Callable
 from pathlib import Path
 
 import pyarrow as pa
+import xxhash
 
-DIGEST_LENGTH = 64
+CHECKSUM_LENGTH = 16
 # Eviction lists the directory, so it runs once per this fraction of the capacity.
 EVICTION_FRACTION = 0.05
 
@@ -28,8 +28,17 @@ def replace_file(path: Path, *chunks: bytes, is_durable: bool = False) -> None:
         Path(temporary_path).unlink(missing_ok=True)
 
 
+def _compute_checksum(content: bytes | pa.Buffer) -> bytes:
+    checksum = xxhash.xxh3_128()
+    checksum.update(content)
+    return checksum.digest()
+
+
 class FileCache:
-    """Stores each file after its SHA-256 digest, and evicts the least recently used."""
+    """Stores each file after its checksum, and evicts the least recently used.
+
+    A file's SHA-256 digest is verified on download. The checksum detects later corruption.
+    """
 
     def __init__(self, directory: Path, capacity_bytes: int) -> None:
         self._directory = directory
@@ -40,15 +49,15 @@ class FileCache:
         """Return the named file. A missing or corrupt one is downloaded."""
         path = self._directory / f"{name}.cirrus-cache"
         with contextlib.suppress(FileNotFoundError), pa.memory_map(str(path)) as file:
-            expected_digest, cached = file.read(DIGEST_LENGTH), file.read_buffer()
-            if hashlib.sha256(cached).hexdigest().encode() == expected_digest:
+            expected_checksum, cached = file.read(CHECKSUM_LENGTH), file.read_buffer()
+            if _compute_checksum(cached) == expected_checksum:
                 os.utime(path)
                 return cached
         content = download()
-        if (size := len(content) + DIGEST_LENGTH) <= self._capacity_bytes:
+        if (size := len(content) + CHECKSUM_LENGTH) <= self._capacity_bytes:
             self._directory.mkdir(mode=0o700, parents=True, exist_ok=True)
             self._reserve_space(size)
-            replace_file(path, hashlib.sha256(content).hexdigest().encode(), content)
+            replace_file(path, _compute_checksum(content), content)
         return pa.py_buffer(content)
 
     def _reserve_space(self, size: int) -> None:

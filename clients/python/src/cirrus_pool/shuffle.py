@@ -39,7 +39,7 @@ class Window:
 
     def _scatter_batch(self, view: View, batch: Message, positions: np.ndarray) -> None:
         for name, array in read_arrays(view, batch).items():
-            self._arrays[name][positions] = array
+            _view_as_records(self._arrays[name])[positions] = _view_as_records(array)
 
 
 class ShuffledRows:
@@ -91,3 +91,9 @@ class ShuffledRows:
 
 def _concatenate_arrays(parts: list[Arrays]) -> Arrays:
     return {name: np.concatenate([part[name] for part in parts]) for name in parts[0]}
+
+
+def _view_as_records(array: np.ndarray) -> np.ndarray:
+    """Return each row as one opaque element, which NumPy copies with one `memcpy`."""
+    matrix = np.ascontiguousarray(array).reshape(len(array), -1)
+    return matrix.view(f"V{matrix[0].nbytes}")[:, 0]

@@ -12,9 +12,12 @@ from torch.utils.data import DataLoader, IterableDataset, get_worker_info
 
 from .arrays import list_feature_columns
 from .shuffle import ShuffledRows
-from .view import THREAD_COUNT, View
+from .view import View
 
 Minibatch = dict[str, torch.Tensor]
+
+# More threads contend for the interpreter lock, and are slower.
+THREAD_COUNT = 4
 
 
 class PoolDataset(IterableDataset[Minibatch]):
@@ -48,6 +51,10 @@ class PoolDataset(IterableDataset[Minibatch]):
             )
         self.view = view
         self.feature_names = [column["name"] for column in list_feature_columns(view)]
+        if not self.feature_names:
+            raise ValueError(
+                f"columns is {view.columns!r}; expected at least one feature"
+            )
         self.epoch = 0
         # The number of this epoch's minibatches that have been consumed.
         self.step = 0

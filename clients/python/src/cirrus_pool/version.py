@@ -1,11 +1,14 @@
 """Pins a version of the pool and reads its verified log."""
 
+import functools
+import itertools
 import json
 import os
 import time
 import warnings
 from base64 import b64encode
-from collections.abc import Collection, Iterator, Sequence
+from collections.abc import Collection, Iterable, Iterator, Sequence
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from typing import Literal
 
@@ -14,7 +17,7 @@ from .files import FileCache
 from .merkle import PAGE_SIZE, Tree, verify_page
 from .profile import PoolState
 from .transport import RETRY_TIMEOUT_SECONDS, TRANSIENT_CODES, Message, Transport
-from .view import View
+from .view import THREAD_COUNT, View
 
 DEFAULT_CACHE_BYTES = 20 << 30
 OPTIONAL_CALL_SECONDS = 2.0
@@ -37,8 +40,15 @@ class Version:
 
     def list_entries(self) -> Iterator[Message]:
         """Yield the verified log entries, in order."""
-        for start in range(0, self.number, PAGE_SIZE):
-            yield from self._fetch_page(self._tree, start // PAGE_SIZE)
+        pages = range(-(-self.number // PAGE_SIZE))
+        fetch_page = functools.partial(self._fetch_page, self._tree)
+        with ThreadPoolExecutor(THREAD_COUNT) as executor:
+            while pages:
+                # The read-ahead grows, so that a caller who stops early wastes little.
+                page_count = min(pages.start + 1, THREAD_COUNT)
+                for entries in executor.map(fetch_page, pages[:page_count]):
+                    yield from entries
+                pages = pages[page_count:]
 
     def open_view(
         self,
@@ -68,24 +78,32 @@ class Version:
             raise ValueError(
                 "a table's consensus rows belong to no site; sites requires view='published'"
             )
-        entries = [
-            entry for entry in self.list_entries() if entry.get("table") == table
+        log_index = self._state.transport.call_storage(
+            "get-log-index", {"table": table, "version": self.number}
+        )
+        # These include the recalls after this version.
+        recalls = [
+            self._fetch_page(self._state.fetch_tree(index + 1), index // PAGE_SIZE)[-1]
+            for index in log_index["recall_indexes"]
         ]
-        batches = [entry for entry in entries if entry["kind"] == "batch"]
-        recalls = self._fetch_recalls(table)
-        for batch in batches:
-            batch["recall"] = next(
-                (recall for recall in recalls if _is_recalled(batch, recall)), None
-            )
-        model_digest = None
+        effective_recalls, model_digest = [], None
         if view == "consensus":
-            batches = [
-                batch
-                for batch in batches
-                if not batch["recall"] or batch["recall"]["index"] >= self.number
+            effective_recalls = [
+                recall for recall in recalls if recall["index"] < self.number
             ]
-            model_digest = self._find_model(table, entries, batches)
-        batches = _filter_sites(batches, sites)[:max_batch_count]
+            model_digest = self._find_model(
+                table, log_index["model_index"], effective_recalls
+            )
+        candidates: Iterable[Message] = (
+            {**entry, "recall": _find_recall(entry, recalls)}
+            for entry in self.list_entries()
+            if entry["kind"] == "batch"
+            and entry["table"] == table
+            and not _find_recall(entry, effective_recalls)
+        )
+        if sites is not None:
+            candidates = _filter_sites(list(candidates), sites)
+        batches = list(itertools.islice(candidates, max_batch_count))
         if reasons := [
             batch["recall"]["reason"] for batch in batches if batch["recall"]
         ]:
@@ -110,34 +128,35 @@ class Version:
         verify_page(tree, page_index, page["leaves"], page["proof"] or [])
         return [json.loads(leaf) for leaf in page["leaves"]]
 
-    def _fetch_recalls(self, table: str) -> list[Message]:
-        """Return every recall, including those after this version."""
-        request = {"table": table, "version": self.number}
-        indexes = self._state.transport.call_storage("get-log-index", request)[
-            "recall_indexes"
-        ]
-        return [
-            self._fetch_page(self._state.fetch_tree(index + 1), index // PAGE_SIZE)[-1]
-            for index in indexes
-        ]
-
-    def _find_model(
-        self, table: str, entries: list[Message], batches: list[Message]
-    ) -> str:
-        models = [entry for entry in entries if entry["kind"] == "model"]
-        if not models:
-            problem = "too few sites had published"
-        elif not {batch["index"] for batch in batches}.issuperset(
-            models[-1]["source_indexes"]
+    def _fetch_entries(self, indexes: list[int]) -> Iterator[Message]:
+        for page_index, group in itertools.groupby(
+            indexes, lambda index: index // PAGE_SIZE
         ):
+            page = self._fetch_page(self._tree, page_index)
+            yield from (page[index % PAGE_SIZE] for index in group)
+
+    def _find_model(self, table: str, model_index: int, recalls: list[Message]) -> str:
+        problem = "too few sites had published"
+        if model_index >= 0:
+            (model,) = self._fetch_entries([model_index])
+            later_recalls = [
+                recall for recall in recalls if recall["index"] > model_index
+            ]
+            sources = self._fetch_entries(model["source_indexes"])
+            if not later_recalls or not any(
+                _find_recall(source, later_recalls) for source in sources
+            ):
+                return str(model["file_digest"])
             problem = "its model was not yet refitted after a recall"
-        else:
-            return str(models[-1]["file_digest"])
         raise CirrusError(
             f"version {self.number} has no consensus view of table {table!r}, because "
             f"{problem}; use a later version, or view='published'",
             "not_ready",
         )
+
+
+def _find_recall(batch: Message, recalls: list[Message]) -> Message | None:
+    return next((recall for recall in recalls if _is_recalled(batch, recall)), None)
 
 
 def _is_recalled(batch: Message, recall: Message) -> bool:
@@ -147,11 +166,7 @@ def _is_recalled(batch: Message, recall: Message) -> bool:
     return is_selected and batch["index"] < recall["index"]
 
 
-def _filter_sites(
-    batches: list[Message], sites: Collection[str] | None
-) -> list[Message]:
-    if sites is None:
-        return batches
+def _filter_sites(batches: list[Message], sites: Collection[str]) -> list[Message]:
     publishers = {batch["site"] for batch in batches}
     if not publishers.issuperset(sites):
         raise ValueError(
