@@ -15,6 +15,7 @@ import (
 	"cirrus.example/cirrus/internal/cli"
 	"cirrus.example/cirrus/internal/dataset"
 	"cirrus.example/cirrus/internal/dp/budget"
+	"cirrus.example/cirrus/internal/protocol"
 	"cirrus.example/cirrus/internal/records"
 	"cirrus.example/cirrus/internal/schema"
 	"cirrus.example/cirrus/internal/site/state"
@@ -165,7 +166,7 @@ func fitArtifacts(site *state.Site, data *dataset.Dataset, input *records.Report
 	if result.Artifacts, err = training.Train(site, data, options); err != nil {
 		return result, err
 	}
-	if first := result.Artifacts[0]; first.Kind == state.KindGenerator {
+	if first := result.Artifacts[0]; first.Kind == protocol.ArtifactGenerator {
 		if result.QualityReport, err = training.SaveQualityReport(site, first.ID, data, input); err != nil {
 			return result, fmt.Errorf("the artifacts are saved, but the quality report is not: %w", err)
 		}

@@ -6,12 +6,11 @@ package simulator
 import (
 	"fmt"
 	"math/rand/v2"
-	"runtime"
 	"slices"
 	"strconv"
-	"sync"
 
 	"cirrus.example/cirrus/internal/dataset"
+	"cirrus.example/cirrus/internal/parallel"
 	"cirrus.example/cirrus/internal/schema"
 )
 
@@ -47,19 +46,12 @@ func Simulate(tableSchema *schema.Schema, seed uint64, siteIndex, patientCount i
 		data.Columns = append(data.Columns, make([]byte, data.RowCount()*tableSchema.Columns[index].CellSize()))
 	}
 
-	var workers sync.WaitGroup
-	workerCount := runtime.GOMAXPROCS(0)
-	for worker := range workerCount {
-		workers.Go(func() {
-			for block := worker; block*blockSize < patientCount; block += workerCount {
-				random := newRandom(seed, siteIndex, block+1)
-				for patient := block * blockSize; patient < min((block+1)*blockSize, patientCount); patient++ {
-					writePatient(random, data, firstRows[patient], firstRows[patient+1])
-				}
-			}
-		})
-	}
-	workers.Wait()
+	parallel.RunTasks((patientCount+blockSize-1)/blockSize, func(block int) {
+		random := newRandom(seed, siteIndex, block+1)
+		for patient := block * blockSize; patient < min((block+1)*blockSize, patientCount); patient++ {
+			writePatient(random, data, firstRows[patient], firstRows[patient+1])
+		}
+	})
 	return data
 }
 

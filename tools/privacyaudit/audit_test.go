@@ -11,6 +11,8 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"cirrus.example/cirrus/internal/overlaytest"
 )
 
 var trialCount = flag.Int("trials", 0, "fits for each dataset in the membership audit; 0 runs a short audit of tables only")
@@ -28,22 +30,18 @@ type probeResult struct {
 }
 
 func buildProbe(t *testing.T) string {
-	directory := t.TempDir()
-	packageDirectory, err := filepath.Abs("../../internal/dp")
+	const packageDirectory = "../../internal/dp/"
+	sourcePaths, err := filepath.Glob(packageDirectory + "*.go")
 	require.NoError(t, err)
-	sourcePaths, err := filepath.Glob(filepath.Join(packageDirectory, "*.go"))
+	hooks, err := os.ReadFile("testdata/hooks.go")
 	require.NoError(t, err)
-	replacements := map[string]string{filepath.Join(packageDirectory, "hooks.go"): "testdata/hooks.go"}
+	sources := map[string]string{packageDirectory + "hooks.go": string(hooks)}
 	for _, path := range sourcePaths {
 		source, err := os.ReadFile(path)
 		require.NoError(t, err)
-		replacements[path] = filepath.Join(directory, filepath.Base(path))
-		require.NoError(t, os.WriteFile(replacements[path], wrappedFunction.ReplaceAll(source, []byte("${1}original${2}(")), 0o600))
+		sources[path] = wrappedFunction.ReplaceAllString(string(source), "${1}original${2}(")
 	}
-	overlay, err := json.Marshal(map[string]any{"Replace": replacements})
-	require.NoError(t, err)
-	overlayPath, probePath := filepath.Join(directory, "overlay.json"), filepath.Join(directory, "probe")
-	require.NoError(t, os.WriteFile(overlayPath, overlay, 0o600))
+	overlayPath, probePath := overlaytest.WriteOverlay(t, sources), filepath.Join(t.TempDir(), "probe")
 	output, err := exec.Command("go", "build", "-buildvcs=false", "-tags=privacyaudit", "-overlay", overlayPath, "-o", probePath, "./probe").CombinedOutput()
 	require.NoError(t, err, "%s", output)
 	return probePath

@@ -18,10 +18,10 @@ import (
 	"cirrus.example/cirrus/internal/dp/budget"
 	"cirrus.example/cirrus/internal/durable"
 	"cirrus.example/cirrus/internal/generator"
+	"cirrus.example/cirrus/internal/protocol"
 	"cirrus.example/cirrus/internal/schema"
 	"cirrus.example/cirrus/internal/screen"
 	"cirrus.example/cirrus/internal/simulator"
-	"cirrus.example/cirrus/internal/site/state"
 )
 
 const (
@@ -38,7 +38,7 @@ const (
 // Key identifies a model.
 type Key struct {
 	Schema    *schema.Schema
-	Kind      state.Kind
+	Kind      protocol.ArtifactKind
 	SiteIndex int
 	Cost      budget.Budget
 	// FitIndex distinguishes independent fits to the same patients.
@@ -56,7 +56,7 @@ type Cache struct {
 // LoadModel returns the encoded model for key, and trains it if it is not cached.
 func (c *Cache) LoadModel(key Key) ([]byte, error) {
 	packageName, seed, patientCount := "generator", uint64(trainingSeed), trainingPatientCount
-	if key.Kind == state.KindReference {
+	if key.Kind == protocol.ArtifactReference {
 		packageName, seed, patientCount = "screen", heldOutSeed, heldOutPatientCount
 	}
 	directory, err := c.prepareSubdirectory(packageName + "/" + string(key.Schema.Kind))
@@ -82,7 +82,7 @@ func fitModel(key Key, seed uint64, patientCount int) ([]byte, error) {
 	}
 	data := simulator.Simulate(key.Schema, seed, key.SiteIndex, patientCount)
 	var model interface{ Marshal() []byte }
-	if key.Kind == state.KindReference {
+	if key.Kind == protocol.ArtifactReference {
 		model, err = screen.FitReference(data, accountant)
 	} else {
 		model, err = generator.Fit(data, accountant)

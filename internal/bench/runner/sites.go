@@ -143,13 +143,13 @@ func (r *runner) installArtifacts(ctx context.Context, cache *models.Cache, site
 }
 
 func (s *site) installTable(cache *models.Cache, key models.Key, generatorCount int) error {
-	key.Kind = state.KindReference
+	key.Kind = protocol.ArtifactReference
 	references, err := s.ensureArtifacts(cache, key, 1)
 	if err != nil {
 		return err
 	}
 	s.references = append(s.references, references[0])
-	key.Kind = state.KindGenerator
+	key.Kind = protocol.ArtifactGenerator
 	generators, err := s.ensureArtifacts(cache, key, generatorCount)
 	s.generators[key.Schema.Name] = generators
 	s.samplers[key.Schema.Name] = sync.OnceValues(func() (generator.Generator, error) {
@@ -181,7 +181,7 @@ func (s *site) ensureArtifacts(cache *models.Cache, key models.Key, count int) (
 	}
 	created, err := s.state.CreateArtifacts(key.Schema, fits...)
 	for _, artifact := range slices.Backward(append(artifacts, created...)) {
-		charges = append(charges, protocol.Charge{ArtifactID: artifact.ID, Kind: protocol.ArtifactKind(key.Kind), Table: artifact.Table, Cost: artifact.Cost})
+		charges = append(charges, protocol.Charge{ArtifactID: artifact.ID, Kind: key.Kind, Table: artifact.Table, Cost: artifact.Cost})
 	}
 	return charges, err
 }

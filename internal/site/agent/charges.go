@@ -44,7 +44,7 @@ func (r *chargeRegistry) reconcileLedgers(ctx context.Context, artifacts ...stat
 		return err
 	}
 	for _, artifact := range artifacts {
-		charge := protocol.Charge{ArtifactID: artifact.ID, Kind: protocol.ArtifactKind(artifact.Kind), Table: artifact.Table, Cost: artifact.Cost}
+		charge := protocol.Charge{ArtifactID: artifact.ID, Kind: artifact.Kind, Table: artifact.Table, Cost: artifact.Cost}
 		if slices.Contains(receipts, charge) {
 			continue
 		}
@@ -75,7 +75,7 @@ func (r *chargeRegistry) synchronizeCharges(ctx context.Context) ([]protocol.Cha
 	receiptCount := len(receipts)
 	localCharges := make([]state.Charge, len(account.Charges))
 	for index, charge := range account.Charges {
-		localCharges[index] = state.Charge{ArtifactID: charge.ArtifactID, Kind: state.Kind(charge.Kind), Table: charge.Table, Cost: charge.Cost}
+		localCharges[index] = state.Charge{ArtifactID: charge.ArtifactID, Kind: charge.Kind, Table: charge.Table, Cost: charge.Cost}
 		if !slices.Contains(receipts, charge) {
 			receipts = append(receipts, charge)
 		}

@@ -55,7 +55,7 @@ func (s *session) maintainArtifacts(ctx context.Context) {
 			interval = reconcileInterval
 		}
 		// References come first, because other sites' calibration batches wait for them.
-		for _, kind := range []state.Kind{state.KindReference, state.KindGenerator} {
+		for _, kind := range []protocol.ArtifactKind{protocol.ArtifactReference, protocol.ArtifactGenerator} {
 			isTableServed := map[string]bool{}
 			for _, artifact := range slices.Backward(artifacts) {
 				if artifact.Kind != kind || isTableServed[artifact.Table] {
@@ -79,7 +79,7 @@ func (s *session) advanceActivation(ctx context.Context, artifact state.Artifact
 		return
 	}
 	var err error
-	if artifact.Kind == state.KindReference {
+	if artifact.Kind == protocol.ArtifactReference {
 		err = s.validator.activateReference(artifact.Table, artifact.ID)
 	} else {
 		err = s.calibrateGenerator(ctx, artifact)

@@ -30,14 +30,14 @@ type modelCache[Model any] struct {
 	// ctx is the session's, because concurrent callers share one load.
 	ctx     context.Context
 	charges *chargeRegistry
-	kind    state.Kind
+	kind    protocol.ArtifactKind
 	decode  func(*schema.Schema, []byte) (Model, error)
 	models  *expirable.LRU[digest.Digest, *chargedModel[Model]]
 	loads   singleflight.Group
 }
 
 func newModelCache[Model any](
-	ctx context.Context, charges *chargeRegistry, kind state.Kind, decode func(*schema.Schema, []byte) (Model, error),
+	ctx context.Context, charges *chargeRegistry, kind protocol.ArtifactKind, decode func(*schema.Schema, []byte) (Model, error),
 ) *modelCache[Model] {
 	models := expirable.NewLRU[digest.Digest, *chargedModel[Model]](cachedModelCount, nil, 0)
 	return &modelCache[Model]{ctx: ctx, charges: charges, kind: kind, decode: decode, models: models}
@@ -85,7 +85,7 @@ func (c *modelCache[Model]) loadModel(table string, id digest.Digest) (*chargedM
 }
 
 // listNewestArtifacts returns each table's newest artifact of the given kind.
-func listNewestArtifacts(site *state.Site, kind state.Kind) (map[string]state.ArtifactInfo, error) {
+func listNewestArtifacts(site *state.Site, kind protocol.ArtifactKind) (map[string]state.ArtifactInfo, error) {
 	artifacts, err := site.ListArtifacts()
 	newest := map[string]state.ArtifactInfo{}
 	for _, artifact := range slices.DeleteFunc(artifacts, func(a state.ArtifactInfo) bool { return a.Kind != kind }) {

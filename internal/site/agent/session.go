@@ -37,12 +37,12 @@ func startSession(ctx context.Context, site *state.Site, options Options) (*sess
 	s.ctx, s.cancel = context.WithCancel(ctx)
 	s.publisher = &publisher{
 		exchange:   client,
-		generators: newModelCache(s.ctx, s.charges, state.KindGenerator, generator.Load),
+		generators: newModelCache(s.ctx, s.charges, protocol.ArtifactGenerator, generator.Load),
 		queue:      newPublishQueue(),
 	}
 	s.validator = &validator{
 		exchange:        client,
-		references:      newModelCache(s.ctx, s.charges, state.KindReference, screen.LoadReference),
+		references:      newModelCache(s.ctx, s.charges, protocol.ArtifactReference, screen.LoadReference),
 		memory:          semaphore.NewWeighted(memoryLimit),
 		cores:           semaphore.NewWeighted(int64(max(1, options.ValidatorCoreCount))),
 		activeSequences: map[uint64]struct{}{},

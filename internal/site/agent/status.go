@@ -155,7 +155,7 @@ func (s *Status) checkStorageNodes(ctx context.Context, client *rpc.Client, node
 }
 
 func (s *Status) checkTables(site *state.Site, directory *protocol.Directory) {
-	generators, err := listNewestArtifacts(site, state.KindGenerator)
+	generators, err := listNewestArtifacts(site, protocol.ArtifactGenerator)
 	if err != nil {
 		s.addFinding(LevelFailure, "artifacts", "%v", err)
 		return

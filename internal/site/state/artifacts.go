@@ -10,16 +10,8 @@ import (
 	"cirrus.example/cirrus/internal/digest"
 	"cirrus.example/cirrus/internal/dp/budget"
 	"cirrus.example/cirrus/internal/durable"
+	"cirrus.example/cirrus/internal/protocol"
 	"cirrus.example/cirrus/internal/schema"
-)
-
-// Kind is the role of an artifact.
-type Kind string
-
-// The kinds of artifact.
-const (
-	KindGenerator Kind = "generator"
-	KindReference Kind = "reference"
 )
 
 const (
@@ -32,11 +24,11 @@ var headerFormat = codec.Format{Name: "site artifact", Version: 1}
 // ArtifactInfo describes an artifact. It holds nothing that depends on patients.
 type ArtifactInfo struct {
 	// ID is a salted hash of the model and all other fields. It is safe to publish.
-	ID           digest.Digest `json:"id"`
-	Kind         Kind          `json:"kind"`
-	Table        string        `json:"table"`
-	SchemaDigest digest.Digest `json:"schema_digest"`
-	Cost         budget.Budget `json:"cost"`
+	ID           digest.Digest         `json:"id"`
+	Kind         protocol.ArtifactKind `json:"kind"`
+	Table        string                `json:"table"`
+	SchemaDigest digest.Digest         `json:"schema_digest"`
+	Cost         budget.Budget         `json:"cost"`
 	// Sequence is the one-based position of the artifact's charge in the site's ledger.
 	Sequence int `json:"sequence"`
 }
@@ -65,7 +57,7 @@ func (h *header) describeArtifact() ArtifactInfo {
 
 // Fit is a request to build one artifact.
 type Fit struct {
-	Kind Kind
+	Kind protocol.ArtifactKind
 	Cost budget.Budget
 	// BuildModel returns the encoded model. It is called at most once, after Cost is durably charged.
 	BuildModel func() ([]byte, error)

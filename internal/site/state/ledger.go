@@ -11,6 +11,7 @@ import (
 	"cirrus.example/cirrus/internal/codec"
 	"cirrus.example/cirrus/internal/digest"
 	"cirrus.example/cirrus/internal/dp/budget"
+	"cirrus.example/cirrus/internal/protocol"
 )
 
 var (
@@ -27,12 +28,12 @@ type Charge struct {
 	// ID is random. It is zero for a charge that is known only from the exchange.
 	ID digest.Digest `json:"id"`
 	// ArtifactID is zero while the fit runs, and stays zero if it fails.
-	ArtifactID digest.Digest `json:"artifact_id"`
-	Kind       Kind          `json:"kind"`
-	Table      string        `json:"table"`
-	Cost       budget.Budget `json:"cost"`
-	Sequence   int           `json:"sequence"`
-	UnixTime   int64         `json:"unix_time"`
+	ArtifactID digest.Digest         `json:"artifact_id"`
+	Kind       protocol.ArtifactKind `json:"kind"`
+	Table      string                `json:"table"`
+	Cost       budget.Budget         `json:"cost"`
+	Sequence   int                   `json:"sequence"`
+	UnixTime   int64                 `json:"unix_time"`
 }
 
 type ledger struct {
@@ -101,7 +102,7 @@ func (s *Site) MergeCharges(charges []Charge) error {
 	})
 }
 
-func newCharge(kind Kind, table string, cost budget.Budget) Charge {
+func newCharge(kind protocol.ArtifactKind, table string, cost budget.Budget) Charge {
 	return Charge{ID: generateSecret(), Kind: kind, Table: table, Cost: cost, UnixTime: time.Now().Unix()}
 }
 

@@ -12,6 +12,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"cirrus.example/cirrus/internal/dp/budget"
+	"cirrus.example/cirrus/internal/protocol"
 	"cirrus.example/cirrus/internal/simulator"
 )
 
@@ -29,7 +30,7 @@ func createSite(t *testing.T) *Site {
 }
 
 func newFit(microEpsilon int64) Fit {
-	return Fit{KindGenerator, newCost(microEpsilon), func() ([]byte, error) { return []byte("model"), nil }}
+	return Fit{protocol.ArtifactGenerator, newCost(microEpsilon), func() ([]byte, error) { return []byte("model"), nil }}
 }
 
 func createArtifact(t *testing.T, site *Site) ArtifactInfo {
@@ -78,7 +79,7 @@ func TestCapIsExactAndSharedByTables(t *testing.T) {
 
 func TestChargePrecedesFitAndIsNeverRefunded(t *testing.T) {
 	site := createSite(t)
-	require.ErrorContains(t, tryFits(site, Fit{KindGenerator, newCost(3 * tenth), func() ([]byte, error) {
+	require.ErrorContains(t, tryFits(site, Fit{protocol.ArtifactGenerator, newCost(3 * tenth), func() ([]byte, error) {
 		requireSpent(t, site, 3*tenth)
 		return nil, errors.New("interrupted")
 	}}), "not refunded")
@@ -201,7 +202,7 @@ func TestSchemasAndKeysPersist(t *testing.T) {
 func TestNoArtifactIsVisibleWhileAnotherFitRuns(t *testing.T) {
 	site, err := Create(t.TempDir(), GetDefaultCap())
 	require.NoError(t, err)
-	failingFit := Fit{Kind: KindReference, Cost: newFit(tenth).Cost, BuildModel: func() ([]byte, error) {
+	failingFit := Fit{Kind: protocol.ArtifactReference, Cost: newFit(tenth).Cost, BuildModel: func() ([]byte, error) {
 		visible, err := site.ListArtifacts()
 		require.NoError(t, err)
 		require.Empty(t, visible)

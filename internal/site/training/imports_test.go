@@ -70,9 +70,9 @@ func TestImportBoundaries(t *testing.T) {
 	}
 	// The site agent and every exchange package are outside this list.
 	t.Run("only training opens records", func(t *testing.T) {
-		requireOnlyImporters(t, "internal/records", "internal/site/training", "internal/site/quality", "internal/demo", "internal/bench", "cmd", "eval")
+		requireOnlyImporters(t, "internal/records", "internal/site/training", "internal/site/quality", "internal/demo", "internal/bench", "cmd")
 	})
 	t.Run("no attack code ships to hospitals", func(t *testing.T) {
-		requireOnlyImporters(t, "internal/bench", "cmd/cirrus-bench", "eval")
+		requireOnlyImporters(t, "internal/bench", "cmd/cirrus-bench")
 	})
 }

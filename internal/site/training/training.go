@@ -10,6 +10,7 @@ import (
 	"cirrus.example/cirrus/internal/dp"
 	"cirrus.example/cirrus/internal/dp/budget"
 	"cirrus.example/cirrus/internal/generator"
+	"cirrus.example/cirrus/internal/protocol"
 	"cirrus.example/cirrus/internal/schema"
 	"cirrus.example/cirrus/internal/screen"
 	"cirrus.example/cirrus/internal/site/state"
@@ -28,7 +29,7 @@ func (o Options) ComputeTotalCost() budget.Budget { return o.GeneratorCost.Add(o
 func HasReference(site *state.Site, tableSchema *schema.Schema) (bool, error) {
 	artifacts, err := site.ListArtifacts()
 	return slices.ContainsFunc(artifacts, func(artifact state.ArtifactInfo) bool {
-		return artifact.Kind == state.KindReference && artifact.SchemaDigest == tableSchema.Digest()
+		return artifact.Kind == protocol.ArtifactReference && artifact.SchemaDigest == tableSchema.Digest()
 	}), err
 }
 
@@ -43,8 +44,8 @@ func Train(site *state.Site, data *dataset.Dataset, options Options) ([]state.Ar
 	var fits []state.Fit
 	var accountants []*dp.Accountant
 	for _, fit := range []state.Fit{
-		{Kind: state.KindGenerator, Cost: options.GeneratorCost},
-		{Kind: state.KindReference, Cost: options.ReferenceCost},
+		{Kind: protocol.ArtifactGenerator, Cost: options.GeneratorCost},
+		{Kind: protocol.ArtifactReference, Cost: options.ReferenceCost},
 	} {
 		if fit.Cost == (budget.Budget{}) {
 			continue
@@ -63,9 +64,9 @@ func Train(site *state.Site, data *dataset.Dataset, options Options) ([]state.Ar
 	return artifacts, err
 }
 
-func fitModel(kind state.Kind, data *dataset.Dataset, isHeldOut []bool, accountant *dp.Accountant) (_ []byte, err error) {
+func fitModel(kind protocol.ArtifactKind, data *dataset.Dataset, isHeldOut []bool, accountant *dp.Accountant) (_ []byte, err error) {
 	var model interface{ Marshal() []byte }
-	if kind == state.KindReference {
+	if kind == protocol.ArtifactReference {
 		model, err = screen.FitReference(data.CopyRows(isHeldOut), accountant)
 	} else {
 		isTraining := make([]bool, len(isHeldOut))
