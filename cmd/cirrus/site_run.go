@@ -30,6 +30,7 @@ func init() {
 			}
 			options.Schedules = append(options.Schedules, schedule)
 		}
+		tuneGarbageCollector()
 		return agent.Run(command.Context(), *directory, options)
 	}
 	siteCommand.AddCommand(command)

@@ -11,6 +11,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"cirrus.example/cirrus/internal/bufferpool"
 	"cirrus.example/cirrus/internal/cli"
 	"cirrus.example/cirrus/internal/parallel"
 	"cirrus.example/cirrus/internal/pki"
@@ -30,6 +31,8 @@ func init() {
 				return err
 			}
 			tuneGarbageCollector()
+			// A scan upload uses about 90 MB of buffers, and several overlap.
+			bufferpool.SetCapacity(int(memoryMiB) << 20 * 3 / 4)
 			// Consensus fits must not delay uploads.
 			parallel.LimitWorkers(max(2, runtime.GOMAXPROCS(0)/4))
 			node, err := storage.Open(directory, storage.Options{CacheSize: int64(memoryMiB) << 20})
@@ -46,7 +49,7 @@ func init() {
 	rootCommand.AddCommand(command)
 }
 
-// tuneGarbageCollector keeps a large file cache from doubling the heap. Cached files hold no
+// tuneGarbageCollector keeps cached files and pooled buffers from doubling the heap. They hold no
 // pointers, so the additional collections are cheap.
 func tuneGarbageCollector() {
 	if os.Getenv("GOGC") == "" {

@@ -15,7 +15,6 @@ import (
 
 const (
 	minPooledSize  = 4 << 10
-	maxPooledBytes = 192 << 20
 	maxPooledCount = 256
 	// A buffer is dropped after one to two idleTimeout without use.
 	idleTimeout = 30 * time.Second
@@ -27,12 +26,20 @@ type freeBuffer struct {
 }
 
 var (
-	mutex sync.Mutex
+	mutex          sync.Mutex
+	maxPooledBytes = 128 << 20
 	// freeBuffers is ordered by the time of return, oldest first.
 	freeBuffers       []freeBuffer
 	freeBytes         int
 	isExpiryScheduled bool
 )
+
+// SetCapacity replaces the limit on the total size of unused buffers.
+func SetCapacity(byteCount int) {
+	mutex.Lock()
+	defer mutex.Unlock()
+	maxPooledBytes = byteCount
+}
 
 // roundSize rounds up by at most a sixteenth, so that buffers of similar sizes are interchangeable.
 func roundSize(size int) int {

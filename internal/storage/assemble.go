@@ -16,7 +16,7 @@ import (
 // A shard that takes longer than minHedgeDelay plus hedgeDelayPerByte is also requested elsewhere.
 const (
 	minHedgeDelay     = 100 * time.Millisecond
-	hedgeDelayPerByte = 20 * time.Nanosecond
+	hedgeDelayPerByte = 50 * time.Nanosecond
 )
 
 // loadFile assembles a committed file, bypassing the cache.

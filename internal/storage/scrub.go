@@ -14,6 +14,8 @@ import (
 
 const (
 	scrubBytesPerSecond = 128 << 20
+	// busyScrubFactor divides the rate while the node takes uploads.
+	busyScrubFactor = 8
 	// The pause between passes keeps the scrub below a tenth of the time.
 	minScrubPause    = 20 * time.Second
 	scrubPauseFactor = 9
@@ -60,7 +62,11 @@ func (n *Node) scrubRange(ctx context.Context, limiter *rate.Limiter, afterRevis
 			if shardIndex < 0 || !n.verifyLocalShard(ctx, layout, shardIndex) && ctx.Err() == nil {
 				continue
 			}
-			if err := limiter.WaitN(ctx, erasure.GetShardSize(layout)); err != nil {
+			tokenCount := erasure.GetShardSize(layout)
+			if n.admission.IsBusy() {
+				tokenCount = min(busyScrubFactor*tokenCount, maxShardSize)
+			}
+			if err := limiter.WaitN(ctx, tokenCount); err != nil {
 				return err
 			}
 		}

@@ -21,6 +21,8 @@ import (
 const (
 	// An upload costs one unit, and another for each bytesPerUnit of its body.
 	bytesPerUnit = 4 << 20
+	// largeUploadCost is that of a default scan batch, which counts twice toward the processing limit.
+	largeUploadCost = 4
 	// sharedCapacity applies to a site that already has an upload in progress. It bounds latency.
 	sharedCapacity = 40
 	// totalCapacity applies to a site's only upload. It bounds memory.
@@ -60,19 +62,29 @@ func NewController() *Controller {
 func (c *Controller) Admit(ctx context.Context, site string, bodySize int64) (*Upload, error) {
 	upload := &Upload{controller: c, site: site, cost: 1 + int(bodySize/bytesPerUnit)}
 	if !c.tryReserve(upload) && !c.waitForCapacity(ctx, upload) {
+		c.mutex.Lock()
+		defer c.mutex.Unlock()
+		c.shares.recordRefusal()
 		return nil, protocol.NewOverloadError(minRetryAfter+rand.N(3*minRetryAfter), "this storage node has no capacity for another upload of %s", site)
 	}
 	return upload, nil
 }
 
+// IsBusy reports whether background work should yield to uploads.
+func (c *Controller) IsBusy() bool {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return c.totalUsage >= largeUploadCost
+}
+
 // estimateLoad includes recent admissions, so that one free slot does not admit every waiter.
-func (c *Controller) estimateLoad() (uploadCount int) {
+func (c *Controller) estimateLoad() (load int) {
 	for upload := range c.uploads {
 		if upload.stage == StageProcessing || upload.stage == stageReceiving && time.Since(upload.admissionTime) < arrivalTimeout {
-			uploadCount++
+			load += 1 + upload.cost/largeUploadCost
 		}
 	}
-	return uploadCount
+	return load
 }
 
 func (c *Controller) tryReserve(upload *Upload) bool {

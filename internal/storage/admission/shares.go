@@ -4,6 +4,11 @@ const (
 	// The busiest site is admitted while fewer than minProcessingLimit batches are being processed,
 	// and an idle site up to maxProcessingLimit.
 	minProcessingLimit, maxProcessingLimit = 8, 24
+	// overloadProcessingLimit replaces minProcessingLimit while refusalRate exceeds overloadRefusalRate:
+	// a queue absorbs bursts, but in a sustained overload it only delays the quiet sites.
+	overloadProcessingLimit = 3
+	overloadRefusalRate     = 0.3
+	refusalRateSmoothing    = 1.0 / 64
 	// halvingInterval is the number of admissions after which all counts are halved.
 	halvingInterval = 512
 )
@@ -14,9 +19,12 @@ type shareTracker struct {
 	admissionCounts map[string]int
 	largestCount    int
 	totalCount      int
+	// refusalRate is a moving average over recent requests.
+	refusalRate float64
 }
 
 func (s *shareTracker) recordAdmission(site string) {
+	s.refusalRate -= refusalRateSmoothing * s.refusalRate
 	s.admissionCounts[site]++
 	s.largestCount = max(s.largestCount, s.admissionCounts[site])
 	if s.totalCount++; s.totalCount%halvingInterval == 0 {
@@ -27,6 +35,14 @@ func (s *shareTracker) recordAdmission(site string) {
 	}
 }
 
+func (s *shareTracker) recordRefusal() { s.refusalRate += refusalRateSmoothing * (1 - s.refusalRate) }
+
 func (s *shareTracker) getProcessingLimit(site string) int {
-	return maxProcessingLimit - (maxProcessingLimit-minProcessingLimit)*s.admissionCounts[site]/max(1, s.largestCount)
+	lowest := minProcessingLimit
+	if s.refusalRate > overloadRefusalRate {
+		lowest = overloadProcessingLimit
+	}
+	// The square keeps random differences between busy sites from raising their limits.
+	idleness := 1 - float64(s.admissionCounts[site])/float64(max(1, s.largestCount))
+	return lowest + int(float64(maxProcessingLimit-lowest)*idleness*idleness)
 }

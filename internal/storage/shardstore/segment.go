@@ -133,7 +133,14 @@ func (s *Store) readShard(found location) ([]byte, error) {
 	}
 	shard := bufferpool.Get(int(found.Size))
 	_, err = file.ReadAt(shard, found.Offset+headerSize)
+	evictLargeShard(file, found)
 	return shard, errors.Join(err, file.Close())
+}
+
+func evictLargeShard(segment *os.File, shard location) {
+	if shard.Size > maxCachedShardSize {
+		evictPages(segment, shard.Offset, shard.getPaddedSize())
+	}
 }
 
 // eraseRecord frees the blocks of a record, and so also hides it from scanRecords.

@@ -107,9 +107,7 @@ func (s *Store) commitGroup(group *writeGroup) error {
 	}
 	s.activeEnd = end
 	for _, added := range group.records {
-		if added.Size > maxCachedShardSize {
-			evictPages(s.activeFile, added.Offset, added.getPaddedSize())
-		}
+		evictLargeShard(s.activeFile, added.location)
 	}
 	if s.indexRecords(group.records, end) != nil {
 		return s.recoverIndex()
