@@ -63,9 +63,19 @@ func newClient(identity *pki.Identity, serverName string) *Client {
 	}}
 	if identity.Proxy != "" && serverName == pki.NodeServerName {
 		client.transport.Proxy = func(*http.Request) (*url.URL, error) { return url.Parse(identity.Proxy) }
+		client.transport.OnProxyConnectResponse = checkProxyResponse
 	}
 	client.leaders = newLeaderTracker(client)
 	return client
+}
+
+// checkProxyResponse marks a refused tunnel as a failure to connect. net/http would report only
+// the status text.
+func checkProxyResponse(_ context.Context, _ *url.URL, _ *http.Request, response *http.Response) error {
+	if response.StatusCode == http.StatusOK {
+		return nil
+	}
+	return &net.OpError{Op: "proxyconnect", Err: fmt.Errorf("the proxy answered %s", response.Status)}
 }
 
 // Close releases idle connections and stops background work.

@@ -3,6 +3,8 @@ package rpc_test
 import (
 	"context"
 	"errors"
+	"net/http"
+	"net/http/httptest"
 	"os"
 	"path/filepath"
 	"strings"
@@ -80,4 +82,16 @@ func TestServerRefusesWrongRolesOversizedRequestsAndForeignCertificates(t *testi
 	trustingOperator, err := rpc.OpenClient(foreignOperator.Identity.Directory)
 	require.NoError(t, err)
 	require.Error(t, addTable(trustingOperator, ""))
+}
+
+func TestCallThatAProxyRefusesHasAKnownOutcome(t *testing.T) {
+	alliance := rpctest.StartAlliance(t, 1)
+	proxy := httptest.NewServer(http.NotFoundHandler())
+	defer proxy.Close()
+	alliance.Operator.Identity.Proxy = proxy.URL
+	client := rpc.NewClient(alliance.Operator.Identity)
+	defer client.Close()
+	_, err := rpc.Call(t.Context(), client, alliance.Coordinators[0].Address, protocol.AddTable, protocol.AddTableRequest{})
+	require.Equal(t, protocol.CodeUnavailable, protocol.GetCode(err))
+	require.ErrorContains(t, err, "the proxy answered 404")
 }

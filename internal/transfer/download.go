@@ -62,7 +62,7 @@ func (n *Nodes) GetViewSize(ctx context.Context, modelDigest, fileDigest digest.
 	return runWithFailover(ctx, n, n.routeRead(fileDigest), func(ctx context.Context, current *attempt) (int64, error) {
 		response, err := current.client.Send(ctx, http.MethodHead, current.address, path, nil, nil)
 		if err != nil {
-			return 0, err
+			return 0, classifyReadError(err)
 		}
 		return response.ContentLength, response.Body.Close()
 	})

@@ -43,3 +43,14 @@ func TestDownloadFailsOverPastStalledCorruptAndOutdatedNodes(t *testing.T) {
 	require.Equal(t, content, file)
 	require.Contains(t, nodes.demotedUntil, order[1])
 }
+
+func TestViewSizeIsRetriedAfterAnOverload(t *testing.T) {
+	nodes := startScriptedNode(t, http.MethodGet, protocol.ViewRoute, newFailingHandler(protocol.CodeOverloaded),
+		func(writer http.ResponseWriter, _ *http.Request, _ protocol.Peer) error {
+			writer.Header().Set("Content-Length", "7")
+			return nil
+		})
+	size, err := nodes.GetViewSize(t.Context(), digest.Digest{}, digest.Digest{})
+	require.NoError(t, err)
+	require.EqualValues(t, 7, size)
+}

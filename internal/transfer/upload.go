@@ -26,7 +26,8 @@ func (n *Nodes) UploadBatch(ctx context.Context, manifest protocol.Signed[protoc
 	body := &revocableContent{content: content}
 	defer body.revokeAccess()
 	route := routing{key: manifest.Statement.ContentDigest}
-	return runWithFailover(ctx, n, route, func(ctx context.Context, current *attempt) (release protocol.Release, err error) {
+	mayBeRegistered := false
+	release, err := runWithFailover(ctx, n, route, func(ctx context.Context, current *attempt) (release protocol.Release, err error) {
 		ctx = httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{
 			Got100Continue: func() { current.stallTimer.Reset(transferTimeout) },
 		})
@@ -34,6 +35,12 @@ func (n *Nodes) UploadBatch(ctx context.Context, manifest protocol.Signed[protoc
 		if err == nil {
 			err = rpc.ReadResponse(response, &release)
 		}
+		mayBeRegistered = mayBeRegistered || protocol.GetCode(err) == protocol.CodeOutcomeUnknown
 		return release, err
 	})
+	// A suspension or a restore refuses an upload before it looks for the earlier attempt.
+	if code := protocol.GetCode(err); mayBeRegistered && (code == protocol.CodeForbidden || code == protocol.CodeNotReady) {
+		err = protocol.NewError(protocol.CodeOutcomeUnknown, "an earlier attempt may have been registered, and its retry was refused: %v", err)
+	}
+	return release, err
 }
