@@ -72,6 +72,7 @@ func Put(buffer []byte) {
 	if cap(buffer) < minPooledSize {
 		return
 	}
+	overwriteReturned(buffer[:cap(buffer)])
 	mutex.Lock()
 	defer mutex.Unlock()
 	freeBuffers, freeBytes = append(freeBuffers, freeBuffer{buffer, time.Now()}), freeBytes+cap(buffer)
