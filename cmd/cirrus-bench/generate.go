@@ -69,7 +69,7 @@ func (o *generateOptions) generateFiles(command *cobra.Command) error {
 	if err != nil {
 		return err
 	}
-	maxRowCount := maxGeneratedSize / (batch.ComputeSize(tableSchema, 1) - batch.ComputeSize(tableSchema, 0))
+	maxRowCount := maxGeneratedSize / batch.ComputeRowSize(tableSchema)
 	if o.rowCount < 1 || o.rowCount > maxRowCount {
 		return cli.NewUsageError("--rows is %d; expected 1 to %d (use --batches for more)", o.rowCount, maxRowCount)
 	}

@@ -41,9 +41,13 @@ type Batch struct {
 
 // ComputeSize returns the encoded size of a batch of rowCount rows, in bytes.
 func ComputeSize(tableSchema *schema.Schema, rowCount int) int {
-	size := headerSize
+	return headerSize + rowCount*ComputeRowSize(tableSchema)
+}
+
+// ComputeRowSize returns the size of one row's cells, in bytes.
+func ComputeRowSize(tableSchema *schema.Schema) (size int) {
 	for index := range tableSchema.Columns {
-		size += rowCount * tableSchema.Columns[index].CellSize()
+		size += tableSchema.Columns[index].CellSize()
 	}
 	return size
 }

@@ -121,7 +121,7 @@ func (n *Node) publishModel(ctx context.Context, table string, plan modelPlan, c
 }
 
 func (n *Node) loadSources(ctx context.Context, tableSchema *schema.Schema, sources [][]*protocol.Entry) ([][]*batch.Batch, error) {
-	rowSize := batch.ComputeSize(tableSchema, 1) - batch.ComputeSize(tableSchema, 0)
+	rowSize := batch.ComputeRowSize(tableSchema)
 	publishers := make([][]*batch.Batch, len(sources))
 	for index, entries := range sources {
 		for _, entry := range entries {

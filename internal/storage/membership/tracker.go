@@ -43,9 +43,6 @@ type Snapshot struct {
 // Tracker holds the newest known directory. It saves each revision, so that a server which
 // restarts while every coordinator is down can still authorize readers.
 type Tracker struct {
-	// Changed is broadcast after each new revision.
-	Changed coalesce.Signal
-
 	client   *rpc.Client
 	path     string
 	snapshot atomic.Pointer[Snapshot]
@@ -111,7 +108,6 @@ func (t *Tracker) installDirectory(directory *protocol.Directory) {
 	if directory.Revision > t.liveRevision {
 		t.liveRevision = directory.Revision
 		t.snapshot.Store(newSnapshot(directory, t.GetSnapshot().findLostSuspensions(directory)))
-		t.Changed.Broadcast()
 	}
 }
 
