@@ -44,13 +44,10 @@ func TestDownloadFailsOverPastStalledCorruptAndOutdatedNodes(t *testing.T) {
 	require.Contains(t, nodes.demotedUntil, order[1])
 }
 
-func TestViewSizeIsRetriedAfterAnOverload(t *testing.T) {
-	nodes := startScriptedNode(t, http.MethodGet, protocol.ViewRoute, newFailingHandler(protocol.CodeOverloaded),
-		func(writer http.ResponseWriter, _ *http.Request, _ protocol.Peer) error {
-			writer.Header().Set("Content-Length", "7")
-			return nil
-		})
-	size, err := nodes.GetViewSize(t.Context(), digest.Digest{}, digest.Digest{})
-	require.NoError(t, err)
-	require.EqualValues(t, 7, size)
+func TestRefusedViewSizeIsNotRetried(t *testing.T) {
+	succeed := func(http.ResponseWriter, *http.Request, protocol.Peer) error { return nil }
+	nodes := startScriptedNode(t, http.MethodGet, protocol.ViewRoute,
+		newFailingHandler(protocol.CodeOverloaded), newFailingHandler(protocol.CodeForbidden), succeed)
+	_, err := nodes.GetViewSize(t.Context(), digest.Digest{}, digest.Digest{})
+	require.Equal(t, protocol.CodeForbidden, protocol.GetCode(err))
 }
