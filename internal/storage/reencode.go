@@ -56,7 +56,7 @@ func (n *Node) replaceLayouts(ctx context.Context, plan writePlan, layouts []*pr
 	}
 	var mutex sync.Mutex
 	var replacements []protocol.LayoutReplacement
-	writeError := processLayouts(ctx, layouts, func(ctx context.Context, previous *protocol.Layout) error {
+	writeError := n.processLayouts(ctx, layouts, func(ctx context.Context, previous *protocol.Layout) error {
 		layout, err := n.rewriteFile(ctx, plan, previous)
 		if err == nil {
 			mutex.Lock()

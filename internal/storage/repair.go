@@ -27,6 +27,8 @@ const (
 	// Background work holds at most maxBackgroundBytes of files, and maxBackgroundFileCount files.
 	maxBackgroundBytes     = 64 << 20
 	maxBackgroundFileCount = 16
+	// busyBackgroundFileCount replaces maxBackgroundFileCount while uploads are waiting.
+	busyBackgroundFileCount = 2
 )
 
 type repairTask struct {
@@ -118,16 +120,20 @@ func (n *Node) checkNextPage() (hasMore bool, err error) {
 
 func (n *Node) repairShards(ctx context.Context) {
 	runPeriodically(ctx, "shard repair", repairInterval, func(ctx context.Context) error {
-		return errors.Join(n.checkPresence(ctx), processLayouts(ctx, n.repairs.startDueTasks(), n.repairShard))
+		return errors.Join(n.checkPresence(ctx), n.processLayouts(ctx, n.repairs.startDueTasks(), n.repairShard))
 	})
 }
 
 // processLayouts calls process concurrently for each layout, and returns the first error.
-func processLayouts(ctx context.Context, layouts []*protocol.Layout, process func(context.Context, *protocol.Layout) error) error {
+func (n *Node) processLayouts(ctx context.Context, layouts []*protocol.Layout, process func(context.Context, *protocol.Layout) error) error {
 	var group errgroup.Group
 	memory := semaphore.NewWeighted(maxBackgroundBytes)
 	for _, layout := range layouts {
-		weight := min(maxBackgroundBytes, max(layout.FileSize, maxBackgroundBytes/maxBackgroundFileCount))
+		fileCount := int64(maxBackgroundFileCount)
+		if n.admission.IsBusy() {
+			fileCount = busyBackgroundFileCount
+		}
+		weight := min(maxBackgroundBytes, max(layout.FileSize, maxBackgroundBytes/fileCount))
 		if memory.Acquire(ctx, weight) != nil {
 			break
 		}
