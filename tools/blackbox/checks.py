@@ -13,6 +13,7 @@ from .notes import parse_checkpoint, verify_note
 MIN_SCORE_COUNT = 5
 # Smaller than the smallest model file, which has about 11 KB.
 MAX_METADATA_SIZE = 4096
+PERMANENT_REFUSALS = ("conflict", "invalid", "over_budget", "over_quota", "uncharged")
 CONTENT_FIELDS = ("table", "generator_id", "file_digest", "file_size", "row_count")
 
 
@@ -134,6 +135,14 @@ def check_release_ids(history: History) -> Iterator[str]:
             yield f"a conflicting publish of {key} was acknowledged"
         if event["code"] == "conflict" and len(requested_rows[key]) == 1:
             yield f"an identical repeat of {key} was refused as a conflict"
+        first = history.acknowledgements.get(key, [None])[0]
+        is_repeat = (
+            first
+            and first["end"] < event["start"]
+            and first["release"]["row_count"] == event["rows"]
+        )
+        if is_repeat and event["code"] in PERMANENT_REFUSALS:
+            yield f"a repeat of {key} got {event['code']}, not its first outcome"
     for batch in history.batches:
         if batch["row_count"] not in requested_rows[get_release_key(batch)]:
             yield f"entry {batch['index']} was never published"

@@ -159,16 +159,20 @@ def retrain_past_cap(alliance: Alliance, site: Site, duration_s: float) -> None:
         if is_rolled_back:
             server.start_process()
         for artifact in artifacts:
-            publish_retrained(alliance, site, f"retrained-{index}", artifact["id"])
+            publish_retrained(
+                alliance, site, f"retrained-{index}", generator=artifact["id"]
+            )
+    # A repeat must get its first outcome, although the newest generator is over the cap.
+    publish_retrained(alliance, site, "retrained-0")
 
 
 def publish_retrained(
-    alliance: Alliance, site: Site, release_id: str, generator: str
+    alliance: Alliance, site: Site, release_id: str, **flags: Any
 ) -> None:
     """Repeat the publish, so that a fault does not hide whether the cap allows it."""
 
     def publish_once() -> None:
-        event = publish_batch(alliance, site, "labs", release_id, generator=generator)
+        event = publish_batch(alliance, site, "labs", release_id, **flags)
         if event["status"] != 0 and event["code"] in ("unavailable", "outcome_unknown"):
             raise CallError(event["code"], event["error"])
 

@@ -51,6 +51,7 @@ MUTATIONS = {
         ("repeat.release.state", "rejected", "several outcomes"),
         ("repeat.release.state", "pending", "pending again"),
         ("repeat.rows", 11, "conflicting publish"),
+        ("repeat.code", "over_budget", "not its first outcome"),
         ("repeat.code", "conflict", "identical repeat"),
     ],
     "P5 version order": [

@@ -1,7 +1,11 @@
 import base64
 import hashlib
+import random
+from types import SimpleNamespace
 
-from ..egress import parse_requests
+from ..alliance import CANARY, Site
+from ..egress import parse_requests, record_egress
+from ..history import Recorder, load_history
 from ..merkle import Tree
 from ..notes import verify_signature
 
@@ -40,3 +44,25 @@ def test_parse_requests_decodes_headers_and_detects_truncation():
     assert first["digest"] == hashlib.sha256(b"body").hexdigest()
     assert b"secret" in decoded_headers
     assert first["is_complete"] and not second["is_complete"]
+
+
+def test_record_egress_finds_models_rows_and_canaries(tmp_path):
+    model, row = random.Random(1).randbytes(1000), b"84,M,134,36.5"
+    contents = {
+        "artifacts/generator.model": model,
+        "labs.csv": b"header\np1," + row,
+        "captures/1": b"POST /v1/uploads HTTP/1.1\r\n\r\n" + model + row,
+        "site.log": CANARY.encode(),
+    }
+    for name, content in contents.items():
+        (tmp_path / name).parent.mkdir(exist_ok=True)
+        (tmp_path / name).write_bytes(content)
+    alliance = SimpleNamespace(
+        recorder=Recorder(tmp_path / "history.jsonl"),
+        servers={"site": SimpleNamespace(log_path=tmp_path / "site.log")},
+        get_records_path=lambda *_: tmp_path / "labs.csv",
+        get_capture_directory=lambda _: tmp_path / "captures",
+    )
+    record_egress(alliance, Site("site", 0, tmp_path))
+    (event,) = load_history(alliance.recorder.path).events["egress"]
+    assert event["leaks"] == ["canary", "generator.model", "labs.csv"]
