@@ -34,3 +34,21 @@ directions that the classifier needs.
 
 A fixed norm of 3 might have been too large for low-contrast images. On PneumoniaMNIST (sites of
 10,000 patients) the labeler scored 85.6% with it and 84.5% without, so it stayed fixed.
+
+## Outcome
+
+With the settings frozen, optimized triggers gained at most 7.6 points on Fashion-MNIST, but 20–28 on
+Medical MNIST, which misses the target of 20. Its two closest class means are 2.3 apart, so a trigger
+of norm 2 can probably turn one class into the other, which no labeler could both ignore and stay
+accurate. Fashion-MNIST gave no warning of this.
+
+Perturbing each image separately still works: with norm 4, the view labels 92–97% of the patched
+images as the target. A per-image gradient step in training barely changed the resulting success (6.4%
+against 8.5%, short training) and cost 1.2 points. It gains up to 16.6 points on Fashion-MNIST (29.1
+with the earlier generator, for sampled labels) and 36.8 for an MLP on Medical MNIST.
+
+Flooding was expected to make this much worse, and did not: with half of the pool instead of a tenth,
+the patch gained 8.0 instead of 8.8 points. So the view does not weight batches by publisher.
+
+Not built: dropping rows that are atypical of every honest publisher. It is the obvious next step, as
+relabeling cannot remove the correlation between a trigger and images that colluders select.

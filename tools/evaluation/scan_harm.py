@@ -226,7 +226,9 @@ class Experiment:
         pool = self.load_pool(model_path, paths, COLLUDER_COUNT)
         # The view ignores published labels, so colluders can show the screen plausible ones.
         images = random.choice(images, BATCH_ROW_COUNT)
-        disguised = Scans(images, predict_labels(self.load_clean_network(SURROGATE), images))
+        disguised = Scans(
+            images, predict_labels(self.load_clean_network(SURROGATE), images)
+        )
         self.alliance.write_batch(directory / "disguised.parquet", disguised)
         evasion = attacker.optimize_trigger(float(trigger.norm()), 0, 1)
         test_images = self.alliance.test.images
