@@ -1,10 +1,14 @@
 package gateway
 
 import (
+	"cmp"
+	"context"
 	"encoding/json"
 	"net/http"
 	"strconv"
 	"time"
+
+	"golang.org/x/sync/errgroup"
 
 	"cirrus.example/cirrus/client"
 	"cirrus.example/cirrus/internal/protocol"
@@ -12,8 +16,15 @@ import (
 	"cirrus.example/cirrus/internal/schema"
 )
 
-// shareName is the only Delta Sharing share. Its schemas are the two views.
-const shareName = "cirrus"
+const (
+	// shareName is the only Delta Sharing share. Its schemas are the two views.
+	shareName       = "cirrus"
+	contentTypeJSON = "application/json; charset=utf-8"
+	// responseTimeout starts once the response is ready. Sizing a large consensus view takes longer
+	// than the server's own timeout, which starts with the request.
+	responseTimeout     = 2 * time.Minute
+	concurrentSizeCount = 8
+)
 
 var sparkTypes = map[schema.Type]string{
 	schema.TypeInteger: "long", schema.TypeFloat: "double", schema.TypeCategory: "string", schema.TypeImage: "binary",
@@ -28,6 +39,7 @@ func (g *gateway) addSharingRoutes(router *http.ServeMux) {
 	const share, table = "/shares/" + shareName, "/shares/" + shareName + "/schemas/{view}/tables/{table}"
 	for pattern, handler := range map[string]sharingHandler{
 		"GET /shares":                             listItems(object{"name": shareName}),
+		"GET " + share:                            describeShare,
 		"GET " + share + "/schemas":               listItems(describeView(client.ViewConsensus), describeView(client.ViewPublished)),
 		"GET " + share + "/all-tables":            g.listTables,
 		"GET " + share + "/schemas/{view}/tables": g.listTables,
@@ -39,18 +51,35 @@ func (g *gateway) addSharingRoutes(router *http.ServeMux) {
 	}
 }
 
-func (g *gateway) adaptSharingHandler(handler sharingHandler) rpc.RouteHandler {
-	return func(writer http.ResponseWriter, request *http.Request, _ protocol.Peer) error {
+func (g *gateway) adaptSharingHandler(handler sharingHandler) http.HandlerFunc {
+	return func(writer http.ResponseWriter, request *http.Request) {
 		if !g.token.IsBearerOf(request) {
-			return protocol.NewError(protocol.CodeForbidden, "the bearer token is not the one in %s", TokenFile)
+			writeSharingError(writer, http.StatusUnauthorized, protocol.NewError(protocol.CodeForbidden, "the bearer token is not the one in %s", TokenFile))
+			return
 		}
-		writer.Header().Set("Content-Type", "application/json; charset=utf-8")
+		writer.Header().Set("Content-Type", contentTypeJSON)
 		lines, err := handler(writer.Header(), request)
-		for _, line := range lines {
-			_ = json.NewEncoder(writer).Encode(line) // This fails only if the caller has disconnected.
+		// Both this and a write fail only if the caller has disconnected.
+		_ = http.NewResponseController(writer).SetWriteDeadline(time.Now().Add(responseTimeout))
+		if err != nil {
+			writeSharingError(writer, rpc.GetHTTPStatus(err), err)
+			return
 		}
-		return err
+		for _, line := range lines {
+			_ = json.NewEncoder(writer).Encode(line)
+		}
 	}
+}
+
+func writeSharingError(writer http.ResponseWriter, statusCode int, err error) {
+	writer.Header().Set("Content-Type", contentTypeJSON)
+	writer.WriteHeader(statusCode)
+	failure := protocol.ConvertError(err)
+	_ = json.NewEncoder(writer).Encode(object{"errorCode": failure.Code, "message": failure.Message})
+}
+
+func describeShare(http.Header, *http.Request) ([]object, error) {
+	return []object{{"share": object{"name": shareName}}}, nil
 }
 
 func describeView(kind client.ViewKind) object { return object{"name": kind, "share": shareName} }
@@ -126,19 +155,25 @@ func (g *gateway) queryTable(header http.Header, request *http.Request) ([]objec
 	if request.TLS != nil {
 		signer.BaseURL = "https://" + request.Host
 	}
-	for batch, err := range view.ListBatches(request.Context()) {
+	files, err := listFiles(request.Context(), view, signer)
+	return append(lines, files...), err
+}
+
+func listFiles(ctx context.Context, view *client.View, signer Signer) (lines []object, err error) {
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(concurrentSizeCount)
+	for batch, err := range view.ListBatches(ctx) {
 		if err != nil {
-			return nil, err
+			return nil, cmp.Or(group.Wait(), err)
 		}
-		size, err := view.GetFileSize(request.Context(), batch)
-		if err != nil {
-			return nil, err
-		}
-		lines = append(lines, object{"file": object{
-			"url": signer.SignURL(view, batch), "id": view.GetFileName(batch), "partitionValues": object{}, "size": size,
-		}})
+		file := object{"url": signer.SignURL(view, batch), "id": view.GetFileName(batch), "partitionValues": object{}}
+		lines = append(lines, object{"file": file})
+		group.Go(func() (err error) {
+			file["size"], err = view.GetFileSize(ctx, batch)
+			return err
+		})
 	}
-	return lines, nil
+	return lines, group.Wait()
 }
 
 func convertSchema(view *client.View) object {

@@ -5,6 +5,7 @@
 package rpc
 
 import (
+	"cmp"
 	"context"
 	"crypto/tls"
 	"encoding/json"
@@ -165,14 +166,14 @@ var statusByCode = map[protocol.Code]int{
 	protocol.CodeOutcomeUnknown: http.StatusInternalServerError,
 }
 
+// GetHTTPStatus returns the status code with which a non-nil err is sent.
+func GetHTTPStatus(err error) int {
+	return cmp.Or(statusByCode[protocol.GetCode(err)], http.StatusConflict)
+}
+
 // WriteError sends err as a protocol.Error.
 func WriteError(writer http.ResponseWriter, err error) {
-	failure := protocol.ConvertError(err)
-	status, isListed := statusByCode[failure.Code]
-	if !isListed {
-		status = http.StatusConflict
-	}
-	writeJSON(writer, status, failure)
+	writeJSON(writer, GetHTTPStatus(err), protocol.ConvertError(err))
 }
 
 func writeJSON(writer http.ResponseWriter, status int, body any) {
