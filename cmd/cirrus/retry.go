@@ -11,22 +11,16 @@ import (
 	"cirrus.example/cirrus/internal/site/state"
 )
 
-const (
-	minRetryInterval = 20 * time.Millisecond
-	maxRetryInterval = 500 * time.Millisecond
-	// agentTimeout covers the time that 'site run' takes to start, or to fetch a new table's schema.
-	agentTimeout = 3 * time.Second
-)
+// agentTimeout covers the time that 'site run' takes to start, or to fetch a new table's schema.
+const agentTimeout = 3 * time.Second
 
 // retryUntilTimeout repeats attempt while its error is retryable, and returns its last outcome.
-func retryUntilTimeout[Result any](ctx context.Context, timeout time.Duration, isRetryable func(error) bool, attempt func() (Result, error)) (Result, error) {
-	deadline := time.Now().Add(timeout)
-	for interval := minRetryInterval; ; interval = min(2*interval, maxRetryInterval) {
-		result, err := attempt()
-		if err == nil || !isRetryable(err) || time.Now().After(deadline) || rpc.Sleep(ctx, interval) != nil {
-			return result, err
-		}
-	}
+func retryUntilTimeout[Result any](ctx context.Context, timeout time.Duration, isRetryable func(error) bool, attempt func() (Result, error)) (result Result, err error) {
+	_, _ = rpc.PollUntil(ctx, timeout, func() bool {
+		result, err = attempt()
+		return err == nil || !isRetryable(err)
+	})
+	return result, err
 }
 
 // waitForAgent lets a command directly follow 'site run &' or 'systemctl start'. It reports no

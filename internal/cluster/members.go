@@ -5,13 +5,11 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
-	"slices"
 	"time"
 
 	"golang.org/x/sync/errgroup"
 
 	"cirrus.example/cirrus/internal/dp/budget"
-	"cirrus.example/cirrus/internal/monitor"
 	"cirrus.example/cirrus/internal/pki"
 	"cirrus.example/cirrus/internal/protocol"
 	"cirrus.example/cirrus/internal/rpc"
@@ -26,9 +24,6 @@ const (
 	AuditorName = "auditor"
 
 	readinessTimeout    = 2 * time.Minute
-	probeTimeout        = 2 * time.Second
-	maxProbeInterval    = time.Second
-	minProbeInterval    = 50 * time.Millisecond
 	concurrentJoinCount = 16
 )
 
@@ -135,50 +130,4 @@ func (c *Cluster) StartProcesses(ctx context.Context, processes []*Process) erro
 		})
 	}
 	return group.Wait()
-}
-
-// IsServing reports whether the process answers calls. A coordinator must also know a leader.
-func (p *Process) IsServing(ctx context.Context) bool {
-	if p.GetPID() == 0 {
-		return false
-	}
-	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
-	defer cancel()
-	if p.Role == protocol.RoleSite {
-		_, err := agent.Control{Directory: p.Directory}.ApplyMode(ctx)
-		return err == nil
-	}
-	operator, err := p.cluster.OpenOperator()
-	if err != nil {
-		return false
-	}
-	defer operator.Close()
-	return monitor.CheckNodeReadiness(ctx, operator, p.Role, p.Address) == nil
-}
-
-// WaitForCalibration waits until siteCount sites have calibrated table.
-func WaitForCalibration(ctx context.Context, operator *rpc.Client, table string, siteCount int, timeout time.Duration) error {
-	return WaitUntil(ctx, timeout, fmt.Sprintf("%d sites to calibrate table %s", siteCount, table), func() (bool, error) {
-		status, err := rpc.CallLeader(ctx, operator, protocol.GetStatus, protocol.Empty{})
-		return slices.ContainsFunc(status.Tables, func(current protocol.TableStatus) bool {
-			return current.Name == table && current.IsCalibrated && current.CalibratedSiteCount >= siteCount
-		}), err
-	})
-}
-
-// WaitUntil polls condition until it is true, fails or times out. description follows "waiting for".
-func WaitUntil(ctx context.Context, timeout time.Duration, description string, condition func() (bool, error)) error {
-	for start := time.Now(); time.Since(start) < timeout; {
-		isMet, err := condition()
-		if err == nil && !isMet {
-			// Backing off keeps many waiters from loading the leader, and adds at most 5% to the wait.
-			err = rpc.Sleep(ctx, min(max(minProbeInterval, time.Since(start)/20), maxProbeInterval))
-		}
-		if err != nil {
-			return fmt.Errorf("waiting for %s: %w", description, err)
-		} else if isMet {
-			return nil
-		}
-	}
-	return fmt.Errorf("timed out after %v waiting for %s", timeout, description)
 }

@@ -1,10 +1,7 @@
 package e2e
 
 import (
-	"encoding/json"
-	"errors"
 	"flag"
-	"os"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -14,6 +11,7 @@ import (
 
 	"cirrus.example/cirrus/internal/bench/checker"
 	"cirrus.example/cirrus/internal/bench/report"
+	"cirrus.example/cirrus/internal/overlaytest"
 )
 
 var shouldTestMutations = flag.Bool("mutations", false, "build cirrus with each planted bug and require the checker to report it")
@@ -50,22 +48,14 @@ var mutations = []mutation{
 		"return value <= threshold", "return value >= 0"},
 }
 
-// buildMutant compiles through an overlay, so that the source tree never holds the bug.
 func buildMutant(t *testing.T, bug mutation) string {
-	path, err := filepath.Abs(filepath.Join(repositoryRoot, "internal", bug.path))
-	require.NoError(t, err)
-	source, err := os.ReadFile(path)
-	require.NoError(t, err)
-	require.Equal(t, 1, strings.Count(string(source), bug.original), "occurrences of %q in %s", bug.original, bug.path)
-	mutated := strings.Replace(string(source), bug.original, bug.replacement, 1)
+	path := filepath.Join(repositoryRoot, "internal", bug.path)
+	mutated := overlaytest.EditSource(t, path, bug.original, bug.replacement)
 	if strings.Contains(bug.replacement, "time.") && !strings.Contains(mutated, `"time"`) {
 		mutated = strings.Replace(mutated, "import (", `import ("time";`, 1)
 	}
 
-	directory := t.TempDir()
-	mutatedPath, overlayPath, executable := filepath.Join(directory, "mutated.go"), filepath.Join(directory, "overlay.json"), filepath.Join(directory, "cirrus")
-	overlay, err := json.Marshal(map[string]map[string]string{"Replace": {path: mutatedPath}})
-	require.NoError(t, errors.Join(err, os.WriteFile(mutatedPath, []byte(mutated), 0o600), os.WriteFile(overlayPath, overlay, 0o600)))
+	overlayPath, executable := overlaytest.WriteOverlay(t, map[string]string{path: mutated}), filepath.Join(t.TempDir(), "cirrus")
 	require.NoError(t, runGoBuild("-overlay", overlayPath, "-o", executable, "./cmd/cirrus"))
 	return executable
 }
