@@ -51,9 +51,9 @@ def test_altered_and_expired_urls_and_missing_tokens_are_refused(list_urls):
     for refused in (
         url.replace("/consensus/", "/published/"),
         list_urls("--lifetime=-5s")[0],
-        url.partition("/files/")[0] + "/shares",
     ):
         assert urllib3.request("GET", refused).status == 403
+    assert urllib3.request("GET", url.partition("/files/")[0] + "/shares").status == 401
 
 
 @pytest.mark.usefixtures("list_urls")
