@@ -1,8 +1,10 @@
 package main
 
 import (
+	"net"
 	"path/filepath"
 	"slices"
+	"strconv"
 
 	"github.com/spf13/cobra"
 
@@ -24,6 +26,9 @@ func init() {
 	cli.RequireFlags(command, "dir", "coordinator", "storage")
 	cli.AddJSONFlag(command)
 	command.RunE = func(command *cobra.Command, _ []string) error {
+		if err := validateAddresses(slices.Concat(*coordinators, *storageNodes)...); err != nil {
+			return err
+		}
 		genesis, err := pki.CreateAlliance(*directory, *coordinators, *storageNodes)
 		if err != nil {
 			return err
@@ -38,4 +43,15 @@ func init() {
 		})
 	}
 	allianceCommand.AddCommand(command)
+}
+
+// validateAddresses runs before any profile is written, so that a corrected command can be repeated.
+func validateAddresses(addresses ...string) error {
+	for _, address := range addresses {
+		host, portText, _ := net.SplitHostPort(address)
+		if port, err := strconv.ParseUint(portText, 10, 16); err != nil || port == 0 || host == "" {
+			return cli.NewUsageError("address is %q; expected HOST:PORT, with a port from 1 to 65535", address)
+		}
+	}
+	return nil
 }

@@ -34,6 +34,9 @@ func newAddNodeCommand() *cobra.Command {
 		if !slices.Contains(protocol.NodeRoles, profile.Role) {
 			return cli.NewUsageError("--role is %q; expected one of %v", profile.Role, protocol.NodeRoles)
 		}
+		if err := validateAddresses(profile.Address); err != nil {
+			return err
+		}
 		if err := addNode(command.Context(), operator, profile, *outputDirectory); err != nil {
 			return err
 		}

@@ -31,7 +31,7 @@ func newJoinCommand(example string) *cobra.Command {
 		}
 		invitation.Profile.Proxy, invitation.Profile.Cache = *proxy, *cache
 		if err := redeemInvitation(command.Context(), *directory, invitation); err != nil {
-			return err
+			return explainUnavailable(err)
 		}
 		return cli.PrintLine(command, "Joined as %s %s. The profile is in %s.", invitation.Profile.Role, invitation.Profile.Name, *directory)
 	}

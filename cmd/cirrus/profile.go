@@ -1,12 +1,14 @@
 package main
 
 import (
+	"fmt"
 	"os"
 
 	"github.com/spf13/cobra"
 
 	"cirrus.example/cirrus/client"
 	"cirrus.example/cirrus/internal/cli"
+	"cirrus.example/cirrus/internal/protocol"
 	"cirrus.example/cirrus/internal/rpc"
 )
 
@@ -32,7 +34,7 @@ func runWithProfile(command *cobra.Command, run func(*cobra.Command, *rpc.Client
 		if err := member.RenewCertificateIfDue(command.Context()); err != nil {
 			command.PrintErrf("warning: the certificate expires on %s and was not renewed: %v\n", member.Identity.GetExpiry(), err)
 		}
-		return run(command, member)
+		return explainUnavailable(run(command, member))
 	}
 }
 
@@ -52,10 +54,10 @@ func runWithVersion(command *cobra.Command, run func(*cobra.Command, *client.Cli
 		} else {
 			version, err = openLatestVersion(command, pool)
 		}
-		if err != nil {
-			return err
+		if err == nil {
+			err = run(command, pool, version)
 		}
-		return run(command, pool, version)
+		return explainUnavailable(err)
 	}
 }
 
@@ -72,4 +74,12 @@ func openLatestVersion(command *cobra.Command, pool *client.Client) (*client.Ver
 		}
 	}
 	return pool.GetLatest(command.Context())
+}
+
+// explainUnavailable adds the next step to the error of an exchange that does not answer.
+func explainUnavailable(err error) error {
+	if protocol.GetCode(err) != protocol.CodeUnavailable {
+		return err
+	}
+	return fmt.Errorf("%w; check that the exchange is running ('cirrus cluster up' starts a local one) and that this machine can reach it", err)
 }

@@ -26,6 +26,8 @@ func retryUntilTimeout[Result any](ctx context.Context, timeout time.Duration, i
 // waitForAgent lets a command directly follow 'site run &' or 'systemctl start'. It reports no
 // error, because the caller's own request to the agent does.
 func waitForAgent(ctx context.Context, site *state.Site) agent.Control {
+	ctx, cancel := context.WithTimeout(ctx, agentTimeout)
+	defer cancel()
 	control := agent.Control{Directory: site.Directory()}
 	isNotRunning := func(err error) bool { return errors.Is(err, agent.ErrNotRunning) }
 	_, _ = retryUntilTimeout(ctx, agentTimeout, isNotRunning, func() (exchange.Mode, error) { return control.ApplyMode(ctx) })

@@ -25,6 +25,7 @@ import (
 const (
 	publishWorkerCount   = 16
 	maxPublishBatchCount = 100_000
+	lookupTimeout        = 2 * time.Second
 	// calibrationTimeout covers the time from the last needed 'site train' until the table opens.
 	calibrationTimeout = 15 * time.Second
 )
@@ -97,6 +98,8 @@ func publishBatches(
 			})
 			if err == nil {
 				releases[index], err = client.WaitForVerdict(batchContext, releases[index])
+			} else if protocol.GetCode(err) == protocol.CodeOutcomeUnknown || batchContext.Err() != nil {
+				releases[index] = findRelease(ctx, client, batchRequest.ReleaseID)
 			}
 			if releases[index].State == protocol.StateRejected {
 				return errReleaseRejected
@@ -108,6 +111,14 @@ func publishBatches(
 		err = fmt.Errorf("%w; repeating the command with --release-id %s is safe", err, request.ReleaseID)
 	}
 	return slices.DeleteFunc(releases, func(release protocol.Release) bool { return release.State == "" }), err
+}
+
+// findRelease returns the zero value if the exchange lacks the release or does not answer.
+func findRelease(ctx context.Context, client *exchange.Client, releaseID string) protocol.Release {
+	ctx, cancel := context.WithTimeout(ctx, lookupTimeout)
+	defer cancel()
+	release, _ := client.GetRelease(ctx, releaseID)
+	return release
 }
 
 var errReleaseRejected = errors.New("a release was rejected; its reason says what to do")

@@ -55,7 +55,8 @@ func TestCertificatesRenewWhileAReleaseIsPending(t *testing.T) {
 	request := agent.PublishRequest{Table: "labs", ReleaseID: "pending"}
 	pending, err := agent.Control{Directory: a.getPath("site-1")}.PublishBatch(t.Context(), request)
 	require.NoError(t, err)
-	require.Equal(t, protocol.StatePending, pending.State)
+	timedOut := a.runAtSite("site-1", "publish", "--table", "labs", "--release-id", "pending", "--timeout", "1s", "--json")
+	require.Equal(t, protocol.StatePending, decodeOutput[[]protocol.Release](t, timedOut, 1)[0].State)
 	budget := a.runAtSite("site-1", "budget").requireExitStatus(t, 0).stdout
 
 	// The restart only loads the backdated certificate. Each process then renews it while running.

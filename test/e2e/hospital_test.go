@@ -3,10 +3,13 @@ package e2e
 import (
 	"os"
 	"strings"
+	"syscall"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
+	"cirrus.example/cirrus/internal/cluster"
+	"cirrus.example/cirrus/internal/protocol"
 	"cirrus.example/cirrus/internal/site/agent"
 	"cirrus.example/cirrus/internal/site/state"
 )
@@ -40,6 +43,17 @@ func TestHospitalCommands(t *testing.T) {
 		requireRefusal(t, "site-2", "expected 10000 to", "--rows", "9999")
 		requireRefusal(t, "site-2", "no generator", "--table", "vitals")
 		requireRefusal(t, "site-2", "no generator", "--generator", strings.Repeat("ab", 32))
+	})
+
+	t.Run("a timeout ends the wait for a stopped process", func(t *testing.T) {
+		local, err := cluster.Open(a.directory)
+		require.NoError(t, err)
+		pid := local.FindProcess("site-1").GetPID()
+		require.Positive(t, pid)
+		require.NoError(t, syscall.Kill(pid, syscall.SIGSTOP))
+		defer func() { require.NoError(t, syscall.Kill(pid, syscall.SIGCONT)) }()
+		result := a.runAtSite("site-1", "publish", "--table", "labs", "--release-id", "nightly", "--timeout", "1s", "--json")
+		require.Equal(t, protocol.StateAccepted, decodeOutput[[]protocol.Release](t, result, 1)[0].State)
 	})
 
 	t.Run("a site scores its own batch", func(t *testing.T) {

@@ -162,3 +162,11 @@ func TestServersReportHealthAndMetrics(t *testing.T) {
 		require.Regexp(t, `(?m)^cirrus_certificate_expiry_timestamp_seconds [1-9]`, metrics)
 	}
 }
+
+func TestInitCanBeRepeatedAfterAMistypedAddress(t *testing.T) {
+	arguments := []string{"alliance", "init", "--dir", t.TempDir(), "--coordinator", "a.example:7400", "--storage"}
+	for _, address := range []string{"a.example", "a.example:74010", ":7401"} {
+		runCommand("cirrus", append(arguments, address)...).requireExitStatus(t, 2)
+	}
+	runCommand("cirrus", append(arguments, "a.example:7401")...).requireExitStatus(t, 0)
+}

@@ -20,17 +20,17 @@ from cirrus_pool.torch import PoolDataset
 
 MINIBATCH_SIZE = 256
 RUN_COUNT = 3
-MAX_RUN_SECONDS = 5
+RUN_SECONDS = 3
 
 
-def measure_rate(row_counts: Iterable[int]) -> int:
-    """Return the rows per second of one epoch, or of its first MAX_RUN_SECONDS."""
+def measure_rate(load: Callable[[], Iterable[int]]) -> int:
+    """Return the rows per second over RUN_SECONDS of successive epochs."""
     start, total = time.perf_counter(), 0
-    for row_count in row_counts:
-        total += row_count
-        if time.perf_counter() - start > MAX_RUN_SECONDS:
-            break
-    return round(total / (time.perf_counter() - start))
+    while True:
+        for row_count in load():
+            total += row_count
+            if (elapsed := time.perf_counter() - start) > RUN_SECONDS:
+                return round(total / elapsed)
 
 
 def convert_features(table: pa.Table) -> torch.Tensor:
@@ -145,7 +145,7 @@ def main() -> None:
         )
         loaders = list_loaders(view, files)
         runs = [
-            {name: measure_rate(load()) for name, load in loaders.items()}
+            {name: measure_rate(load) for name, load in loaders.items()}
             for _ in range(RUN_COUNT)
         ]
     print(json.dumps({name: [run[name] for run in runs] for name in loaders}))

@@ -2,8 +2,10 @@
 
 import contextlib
 import json
+import os
 import random
 import re
+import signal
 import socket
 import subprocess
 import time
@@ -66,6 +68,17 @@ class Alliance:
             return json.loads(self.run_as("reader", "pool", "show", "--json"))
 
         wait_until(lambda: all(card["has_consensus_view"] for card in list_cards()))
+
+    @contextlib.contextmanager
+    def kill_processes(self, *name_prefixes):
+        """Kill the matching processes, and restart them on exit."""
+        try:
+            for process in self.run_cluster_command("status")["processes"]:
+                if process["name"].startswith(name_prefixes):
+                    os.kill(process["pid"], signal.SIGKILL)
+            yield
+        finally:
+            self.run_cluster_command("up")
 
     @contextlib.contextmanager
     def start_server(self, member, *arguments):

@@ -1,6 +1,4 @@
 import json
-import os
-import signal
 
 import pyarrow.parquet as pq
 import pytest
@@ -98,18 +96,13 @@ def test_cache_is_bounded_and_replaces_corrupt_files(alliance, version, tmp_path
 
 def test_pinned_read_needs_no_coordinator_and_fails_over(alliance, version):
     expected = version.open_view("labs").to_arrow()
-    try:
-        for process in alliance.run_cluster_command("status")["processes"]:
-            if process["role"] == "coordinator" or process["name"] == "storage-2":
-                os.kill(process["pid"], signal.SIGKILL)
+    with alliance.kill_processes("coordinator", "storage-2"):
         assert (
             alliance.open_version(version.number, cache_bytes=0)
             .open_view("labs")
             .to_arrow()
             .equals(expected)
         )
-    finally:
-        alliance.run_cluster_command("up")
 
 
 def test_recall_warns_earlier_versions_and_leaves_later_views(alliance, version):

@@ -24,7 +24,7 @@ def test_each_row_comes_once_across_ranks_and_workers(version):
         PoolDataset(view, view.row_count // 4, rank=rank, world_size=world_size)
         for rank in range(world_size)
     ]
-    ranks = [list(dataset.iterate_epoch(num_workers=2)) for dataset in datasets]
+    ranks = [list(dataset.iterate_epoch(num_workers=4)) for dataset in datasets]
     assert [len(minibatches) for minibatches in ranks] == [3, 3]
     expected = list_rows(read_arrays(view, batch) for batch in view.batches)
     assert sorted(list_rows(itertools.chain(*ranks))) == sorted(expected)
