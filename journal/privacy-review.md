@@ -27,6 +27,7 @@ The split moves no other patient, with or without IDs. The samplers match Canonn
 | **Colluders and one faulty site disabled a check.** With c maximal calibrations, the (c+1)-th largest is the worst honest site, such as one with swapped labels. | No value counts as more than the median site's threshold. In the test, the threshold falls from 2,000 to 2 floors. |
 | **An expired member could not rejoin.** The ledger refused its name, and the client its directory. A new name meant a new cap and a second vote. | `invite --renew`, and `--new-key` for a lost directory. Both keep the account. |
 | **A restore reinstated members suspended after the backup.** | Storage nodes remember them, and `resume` suspends them again. |
+| **Suspended sites still voted in consensus models**, while the colluder count may fall to a tenth of the active sites. | A fit reads active sites only. |
 
 ### Batch size
 

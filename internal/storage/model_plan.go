@@ -19,7 +19,8 @@ const (
 	maxExaminedCount = 1024
 )
 
-// modelPlan is what a table's next model would be fitted to. It is a function of the pool log.
+// modelPlan is what a table's next model would be fitted to. It is a function of the pool log
+// and the directory.
 type modelPlan struct {
 	previous *protocol.Entry
 	// sources holds the batches of each publisher, in the order of the publishers' names.
@@ -39,7 +40,8 @@ func planModel(store kv.Reader, directory *protocol.Directory, table string) (pl
 		return plan, err
 	}
 	for _, member := range directory.Members {
-		if member.Role != protocol.RoleSite {
+		// The colluder count covers only active sites.
+		if member.Role != protocol.RoleSite || member.IsSuspended {
 			continue
 		}
 		batches, err := selectSources(store, table, member.Name, recalls)

@@ -64,3 +64,11 @@ func TestModelsFollowPublishersAndRecalls(t *testing.T) {
 	_, err = audit.Verify(&export, c.auditor.Identity.PoolVerifier, nil)
 	require.NoError(t, err)
 }
+
+func TestSuspendedSiteHasNoWeightInLaterModels(t *testing.T) {
+	c := startCluster(t, 3)
+	c.publishBatches(c.nodes[0], 4)
+	first := c.waitForModel(4)
+	coordinatortest.Call(t, c.OperatorClient, protocol.SetSuspension, protocol.Suspension{Name: c.sites[0].Name, IsSuspended: true, Reason: "test"})
+	require.Greater(t, c.waitForModel(3).Index, first.Index)
+}
