@@ -1,0 +1,49 @@
+# The independent check
+
+## Problem
+
+`cirrus-bench run` shares the product's client, Merkle code and assumptions, so both can be wrong in
+the same way. `tools/blackbox` was written from the promises, the docs and `--help`, without reading
+the implementation or this journal. [Verification](../docs/verification.md) lists what it checks.
+
+## Decisions
+
+| Question | Choice | Why |
+|---|---|---|
+| Verify while reading, or afterwards? | Record raw responses, and compare them with the final log. | Mutated histories then test the whole checker. Proofs are unique, so comparison replaces a second algorithm. |
+| `cirrus cluster up`, or own processes? | `alliance init` and child processes | A node needs its proxy before it starts, and only a parent sees an unrequested exit. `cluster up --sites 0` served to test the mode for separate machines. |
+| Trust the audit trail for P3 and P7? | No | The exchange writes it. Budgets are summed from the `--epsilon` flags, and a phase with four running validators must accept nothing. |
+| Read files from running nodes? | Restart them first | Their memory caches would hide lost shards. |
+| Wait for repair between storage faults? | Only after disk faults | With a wait after every fault, seven faults took 87 s; without, 60 s at a higher load. It is also stricter: a wipe can follow writes that two nodes missed. |
+
+## Findings
+
+1. **A repeat of an accepted release was refused as `over_budget`.** After a site trained a generator
+   that a cap did not cover, `site publish` chose it by default and failed before it looked up the
+   release ID. New publishes failed too, although the earlier generator was free: 87 refusals in one
+   run. The first checks missed this, since they allowed any refusal under faults. The tally of error
+   messages showed it, and a repeat must now get its first outcome.
+2. **`site publish` ignored `--timeout` while `site run` was stalled.** Five of five commands with a
+   6 s timeout were killed after 240 s. The docs also did not say that publishing needs `site run`.
+3. **Gaps in the docs.** Two pages disagreed on whether every generator is calibrated. None said that
+   release IDs are per site, or which bytes the signatures of scores and manifests cover, so this
+   checker cannot verify those signatures.
+
+## Failures of the checker itself
+
+- **One threaded proxy for all members** (162879c) passed with 16 sites. With 60, at a load average
+  of 95, the pool reached only version 226 in 100 s and storage did not recover within 90 s. That
+  looked like a product fault, but proxied members timed out while direct readers got answers. With
+  one asyncio process for each member, the same seed and binary accepted 755 batches.
+- **Releases stayed pending for three minutes** in one run. All 56 paused sites had died of SIGHUP:
+  the launching shell exited during the validator outage, which orphaned the process group.
+
+## Runs
+
+On a 32-core AMD EPYC virtual machine shared with other work. A full run takes 3.5 to 4.2 minutes.
+
+| Product | Seed | Sites | Publishes | Accepted | Faults | Violations |
+|---|---|---|---|---|---|---|
+| Before 162879c | 1 | 16 | 209 | 132 | 21 | 0; neither finding had a check yet |
+| 3df02fa | 2 | 60 | 1,030 | 771 | 45 | 1 of finding 2; finding 1 had no check yet |
+| 09884fa | 5 | 60 | 1,043 | 761 | 44 | 7 of finding 1, and 1 of finding 2 |
