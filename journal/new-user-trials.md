@@ -38,7 +38,7 @@ stopped (SIGSTOP) agent made `site publish` ignore `--timeout`.
 | **Ask a storage node which refits are pending** | One call; the rule stays in `planModel`. |
 
 Readers wait only for a missing publisher or an unsafe model, not for a retrained generator. The wait
-ends with a warning after 30 s. Scan refits exceeded that in both loaded test runs, because a node
+ends with a warning after 30 s. Scan refits exceeded that in all three loaded test runs, because a node
 pauses for nine times its last fit. Python pins a version before it knows the table, so it waits for
 all tables.
 
@@ -60,7 +60,8 @@ fast on labs.
 | Windows from Arrow's memory pool, to avoid page faults | Scans 0.68 to 1.06 s; dropped |
 
 The final figures are in `docs/reading.md`. The closest case is labs against custom shuffling: 1.8, 2.2
-and 2.0 times. About half of the remaining time is Arrow's Parquet decoder. A decoder for Cirrus's own
+and 2.0 times, and 2.4, 2.2 and 3.0 in a repeat.
+About half of the remaining time is Arrow's Parquet decoder. A decoder for Cirrus's own
 layout was not built, because it would tie the client to the writer.
 
 ## Command latency
