@@ -14,6 +14,7 @@ import (
 )
 
 // A shard that takes longer than minHedgeDelay plus hedgeDelayPerByte is also requested elsewhere.
+// The bytes are the whole file's, because its shards share this node's link.
 const (
 	minHedgeDelay     = 100 * time.Millisecond
 	hedgeDelayPerByte = 50 * time.Nanosecond
@@ -83,7 +84,7 @@ func (n *Node) fetchShards(ctx context.Context, layout *protocol.Layout) ([][]by
 	for range layout.DataShardCount {
 		requestNext()
 	}
-	hedge := time.NewTicker(minHedgeDelay + hedgeDelayPerByte*time.Duration(erasure.GetShardSize(layout)))
+	hedge := time.NewTicker(minHedgeDelay + hedgeDelayPerByte*time.Duration(layout.FileSize))
 	defer hedge.Stop()
 
 	shards := make([][]byte, len(order))

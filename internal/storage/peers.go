@@ -1,12 +1,10 @@
 package storage
 
 import (
-	"context"
 	"encoding/binary"
 	"slices"
 	"sync"
 	"sync/atomic"
-	"time"
 
 	"golang.org/x/sync/semaphore"
 
@@ -18,10 +16,13 @@ import (
 )
 
 const (
-	heartbeatInterval = 200 * time.Millisecond
-	heartbeatTimeout  = time.Second
 	// maxPendingBytes bounds the shards that are held in memory for one slow node.
 	maxPendingBytes = 512 << 20
+	// sendWindowBytes bounds the shards in transit to one node. More concurrent transfers would
+	// only overflow the network's queues.
+	sendWindowBytes = 16 << 20
+	// minSendWeight makes sendWindowBytes bound the number of small transfers too.
+	minSendWeight = 1 << 20
 )
 
 // peer is one storage node, possibly this one, as this node sees it. It is presumed healthy
@@ -35,7 +36,10 @@ type peer struct {
 
 	isUnreachable, isUnwritable atomic.Bool
 	hasPendingHeartbeat         atomic.Bool
-	pendingBytes                *semaphore.Weighted
+	// peakLatency is the decaying maximum of the heartbeats' durations, in nanoseconds.
+	peakLatency              atomic.Int64
+	acknowledgedShardCount   atomic.Int64
+	pendingBytes, sendWindow *semaphore.Weighted
 }
 
 func (p *peer) getAddress() (string, error) {
@@ -67,7 +71,10 @@ func (s *peerSet) getPeer(name string) *peer {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if s.peers[name] == nil {
-		s.peers[name] = &peer{name: name, client: s.client, members: s.members, pendingBytes: semaphore.NewWeighted(maxPendingBytes)}
+		s.peers[name] = &peer{
+			name: name, client: s.client, members: s.members,
+			pendingBytes: semaphore.NewWeighted(maxPendingBytes), sendWindow: semaphore.NewWeighted(sendWindowBytes),
+		}
 		if name == s.client.Identity.Name {
 			s.peers[name].disk = s.disk
 		}
@@ -85,33 +92,4 @@ func (s *peerSet) listWritable(nodes []protocol.Node) []string {
 func (s *peerSet) isResponsible(key digest.Digest) bool {
 	names := s.listWritable(s.members.GetSnapshot().GetTargetNodes())
 	return len(names) > 0 && names[binary.BigEndian.Uint64(key[:])%uint64(len(names))] == s.client.Identity.Name
-}
-
-func (s *peerSet) monitorPeers(ctx context.Context) {
-	var heartbeats sync.WaitGroup
-	defer heartbeats.Wait()
-	for rpc.Sleep(ctx, heartbeatInterval) == nil {
-		directory := s.members.GetSnapshot()
-		for _, node := range protocol.MergeNodes(directory.StorageNodes, directory.NextStorageNodes) {
-			if target := s.getPeer(node.Name); !target.hasPendingHeartbeat.Swap(true) {
-				heartbeats.Go(func() { s.sendHeartbeat(ctx, target, node.Address) })
-			}
-		}
-	}
-}
-
-func (s *peerSet) sendHeartbeat(ctx context.Context, target *peer, address string) {
-	defer target.hasPendingHeartbeat.Store(false)
-	health := protocol.StorageHealth{Name: target.name, IsWritable: s.disk.checkWritable() == nil}
-	if target.disk == nil {
-		ctx, cancel := context.WithTimeout(ctx, heartbeatTimeout)
-		defer cancel()
-		// A failed call leaves the name empty.
-		health, _ = rpc.Call(ctx, s.client, address, protocol.GetStorageHealth, protocol.Empty{})
-	}
-	target.isUnreachable.Store(health.Name != target.name)
-	target.isUnwritable.Store(health.Name != target.name || !health.IsWritable)
-	if target.isUnwritable.Load() {
-		s.heartbeatFailed.Broadcast()
-	}
 }

@@ -15,6 +15,7 @@ import (
 
 const (
 	reencodeInterval = 500 * time.Millisecond
+	overloadBackoff  = 5 * time.Second
 	// reencodePageSize keeps the time from a write to its commit far below the collection delay.
 	reencodePageSize = 64
 )
@@ -22,10 +23,16 @@ const (
 // reencodeFiles gives degraded files, and those of an earlier epoch, a normal layout. The new
 // shards are durable before the ledger commits them, and the old ones become garbage only then.
 func (n *Node) reencodeFiles(ctx context.Context) {
+	var refusalCount int64
+	var resumeTime time.Time
 	runPeriodically(ctx, "re-encoding", reencodeInterval, func(ctx context.Context) (failures error) {
 		for afterRevision := uint64(0); ctx.Err() == nil; {
+			// Outside a migration, re-encoding only saves space, so it yields to uploads.
+			if count := n.counters.refusedUploads.Load(); count != refusalCount && len(n.members.GetSnapshot().NextStorageNodes) == 0 {
+				refusalCount, resumeTime = count, time.Now().Add(overloadBackoff)
+			}
 			plan := n.planWrite()
-			if plan.writableCount < len(plan.nodes)-1 {
+			if plan.writableCount < len(plan.nodes)-1 || time.Now().Before(resumeTime) {
 				break
 			}
 			layouts, err := n.catalog.ListOutdatedLayouts(afterRevision, plan.epoch, reencodePageSize)

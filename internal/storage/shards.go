@@ -51,12 +51,18 @@ func (p *peer) putShard(ctx context.Context, layout *protocol.Layout, shardIndex
 	}
 	ctx, cancel := context.WithTimeout(ctx, shardTimeout)
 	defer cancel()
+	weight := int64(min(max(len(shard), minSendWeight), sendWindowBytes))
+	if err := p.sendWindow.Acquire(ctx, weight); err != nil {
+		return err
+	}
+	defer p.sendWindow.Release(weight)
 	// The empty Idempotency-Key lets net/http retry on a connection that a restart has closed.
 	header := http.Header{protocol.ShardHeader: {formatShardHeader(p.name, layout.ShardDigests[shardIndex])}, "Idempotency-Key": nil}
 	response, err := p.sendShardRequest(ctx, http.MethodPut, layout.Attempt, header, bytes.NewReader(shard))
 	if err != nil {
 		return err
 	}
+	p.acknowledgedShardCount.Add(1)
 	return response.Body.Close()
 }
 

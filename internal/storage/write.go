@@ -94,11 +94,16 @@ func (n *Node) writeAttempt(ctx context.Context, plan writePlan, file filecache.
 		return nil, fmt.Errorf("%d of %d storage nodes are writable, and a write needs %d", len(pending), len(plan.nodes), quorum)
 	}
 	file.Retain()
-	results := sendShards(context.WithoutCancel(ctx), layout, shards, pending, func() {
+	sendContext, cancelSends := context.WithCancel(context.WithoutCancel(ctx))
+	results := sendShards(sendContext, layout, shards, pending, func() {
+		cancelSends()
 		releaseShards()
 		file.Release()
 	})
-	return layout, n.waitForQuorum(ctx, quorum, pending, results)
+	if err = n.waitForQuorum(ctx, quorum, pending, results); err != nil {
+		cancelSends()
+	}
+	return layout, err
 }
 
 // sendShards starts one write for each target, and calls recycle if all of them succeed. After a
@@ -109,9 +114,9 @@ func sendShards(ctx context.Context, layout *protocol.Layout, shards [][]byte, t
 	for shardIndex, target := range targets {
 		go func() {
 			err := target.putShard(ctx, layout, shardIndex, shards[shardIndex])
-			if err != nil {
+			if err != nil && ctx.Err() == nil {
 				target.isUnwritable.Store(true)
-			} else if int(successCount.Add(1)) == cap(results) {
+			} else if err == nil && int(successCount.Add(1)) == cap(results) {
 				recycle()
 			}
 			results <- shardResult{shardIndex: shardIndex, err: err}

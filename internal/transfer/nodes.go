@@ -21,7 +21,10 @@ const (
 	// initialStallTimeout ends an attempt that makes no progress. It doubles each time that one
 	// transfer stalls at the same node, so that slow nodes cannot cause a loop of abandoned attempts.
 	initialStallTimeout = time.Second
-	maxStallTimeout     = 16 * time.Second
+	// minTransferStallTimeout applies once a node has answered. It outlasts TCP retransmissions,
+	// because another node would have to assemble the file and send it from the start.
+	minTransferStallTimeout = 4 * time.Second
+	maxStallTimeout         = 16 * time.Second
 )
 
 var errStalled = errors.New("the storage node made no progress")
@@ -104,7 +107,7 @@ type attempt struct {
 	stallTimer   *time.Timer
 }
 
-func (a *attempt) reportProgress() { a.stallTimer.Reset(a.stallTimeout) }
+func (a *attempt) reportProgress() { a.stallTimer.Reset(max(a.stallTimeout, minTransferStallTimeout)) }
 
 // runWithFailover tries the servers in order, and repeats that until one gives a final answer.
 func runWithFailover[Result any](

@@ -1,0 +1,87 @@
+package storage
+
+import (
+	"context"
+	"slices"
+	"sync"
+	"time"
+
+	"cirrus.example/cirrus/internal/protocol"
+	"cirrus.example/cirrus/internal/rpc"
+)
+
+const (
+	heartbeatInterval = 200 * time.Millisecond
+	minSuspicionDelay = time.Second
+	// heartbeatTimeout ends the call itself, which outlasts a suspicion to measure the latency.
+	heartbeatTimeout = 8 * time.Second
+	// suspicionFactor multiplies the median node's peak latency.
+	suspicionFactor = 8
+	// latencyDecayDivisor gives a peak latency a half-life of about 20 heartbeats.
+	latencyDecayDivisor = 32
+)
+
+func (s *peerSet) monitorPeers(ctx context.Context) {
+	var heartbeats sync.WaitGroup
+	defer heartbeats.Wait()
+	for rpc.Sleep(ctx, heartbeatInterval) == nil {
+		directory := s.members.GetSnapshot()
+		nodes := protocol.MergeNodes(directory.StorageNodes, directory.NextStorageNodes)
+		latencies := make([]time.Duration, len(nodes))
+		for index, node := range nodes {
+			latencies[index] = time.Duration(s.getPeer(node.Name).peakLatency.Load())
+		}
+		for _, node := range nodes {
+			if target := s.getPeer(node.Name); !target.hasPendingHeartbeat.Swap(true) {
+				heartbeats.Go(func() { s.sendHeartbeat(ctx, target, node.Address, computeSuspicionDelay(latencies)) })
+			}
+		}
+	}
+}
+
+// computeSuspicionDelay grows when most nodes are slow, which means congestion and not failure.
+// Suspecting them would shrink the data shard count, and so send more bytes. A minority of
+// paused nodes cannot raise it. See journal/storage-congestion.md.
+func computeSuspicionDelay(peakLatencies []time.Duration) time.Duration {
+	median := slices.Sorted(slices.Values(peakLatencies))[len(peakLatencies)/2]
+	return max(minSuspicionDelay, suspicionFactor*median)
+}
+
+func (s *peerSet) sendHeartbeat(ctx context.Context, target *peer, address string, suspicionDelay time.Duration) {
+	defer target.hasPendingHeartbeat.Store(false)
+	if target.disk != nil {
+		s.recordHealth(target, protocol.StorageHealth{Name: target.name, IsWritable: s.disk.checkWritable() == nil})
+		return
+	}
+	start, response := time.Now(), make(chan protocol.StorageHealth)
+	go func() {
+		ctx, cancel := context.WithTimeout(ctx, min(2*suspicionDelay, heartbeatTimeout))
+		defer cancel()
+		// A failed call leaves the name empty.
+		health, _ := rpc.Call(ctx, s.client, address, protocol.GetStorageHealth, protocol.Empty{})
+		response <- health
+	}()
+	for {
+		shardCount := target.acknowledgedShardCount.Load()
+		select {
+		case health := <-response:
+			peak := target.peakLatency.Load()
+			target.peakLatency.Store(max(int64(time.Since(start)), peak-peak/latencyDecayDivisor))
+			s.recordHealth(target, health)
+			return
+		case <-time.After(suspicionDelay):
+			// A node that acknowledges shards is alive, whatever delays this heartbeat.
+			if target.acknowledgedShardCount.Load() == shardCount {
+				s.recordHealth(target, protocol.StorageHealth{})
+			}
+		}
+	}
+}
+
+func (s *peerSet) recordHealth(target *peer, health protocol.StorageHealth) {
+	target.isUnreachable.Store(health.Name != target.name)
+	target.isUnwritable.Store(health.Name != target.name || !health.IsWritable)
+	if target.isUnwritable.Load() {
+		s.heartbeatFailed.Broadcast()
+	}
+}
