@@ -94,6 +94,7 @@ func TestHospitalCommands(t *testing.T) {
 		a.runAs("operator", "alliance", "set-cap", "--site", "site-5", "--epsilon-cap", "2").requireExitStatus(t, 0)
 		retrainSite(t, "site-5")
 		requireRefusal(t, "site-5", "over_budget")
+		require.Equal(t, first, a.publishBatch(t, "site-5", "within-cap"))
 		a.publishBatch(t, "site-5", "charged-generator", "--generator", first.GeneratorID.String())
 	})
 

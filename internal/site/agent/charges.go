@@ -52,7 +52,9 @@ func (r *chargeRegistry) reconcileLedgers(ctx context.Context, artifacts ...stat
 		if err := r.checkLocalCap(receipts); err != nil {
 			return err
 		}
-		if _, err := r.exchange.ChargeArtifact(ctx, charge); err != nil {
+		if _, err := r.exchange.ChargeArtifact(ctx, charge); protocol.GetCode(err) == protocol.CodeOverBudget {
+			return protocol.NewError(protocol.CodeOverBudget, "%s; publishing from an earlier generator with --generator is free", protocol.ConvertError(err).Message)
+		} else if err != nil {
 			return err
 		}
 		if err := r.saveReceipts(receipts); err != nil {

@@ -61,6 +61,19 @@ func (p *publisher) publishBatch(ctx context.Context, request PublishRequest, is
 	if err := protocol.ValidateIdentifier("release_id", request.ReleaseID); err != nil {
 		return release, err
 	}
+	release, err = p.submitBatch(ctx, request, isCalibration)
+	if code := protocol.GetCode(err); code == protocol.CodeConflict || code == protocol.CodeOverBudget || code == protocol.CodeNotFound {
+		// A retry after retraining or an upgrade has other rows, or a generator that it cannot
+		// use, but is the same request.
+		first, lookupError := p.exchange.GetRelease(ctx, request.ReleaseID)
+		if protocol.IsTransient(lookupError) || lookupError == nil && first.IsCalibration == isCalibration && request.matchesRelease(first) {
+			return first, lookupError
+		}
+	}
+	return release, err
+}
+
+func (p *publisher) submitBatch(ctx context.Context, request PublishRequest, isCalibration bool) (release protocol.Release, err error) {
 	source, err := p.generators.getModel(request.Table, request.GeneratorID)
 	if err != nil {
 		return release, err
@@ -76,15 +89,7 @@ func (p *publisher) publishBatch(ctx context.Context, request PublishRequest, is
 	manifest := protocol.Manifest{ReleaseID: request.ReleaseID, GeneratorID: source.ID, IsCalibration: isCalibration}
 	rows := sampleBatch(source, request.ReleaseID, request.RowCount)
 	defer bufferpool.Put(rows.Bytes())
-	release, err = p.uploadBatch(ctx, manifest, rows)
-	if protocol.GetCode(err) == protocol.CodeConflict {
-		// A retry after retraining or an upgrade samples other rows, but is the same request.
-		first, lookupError := p.exchange.GetRelease(ctx, request.ReleaseID)
-		if protocol.IsTransient(lookupError) || lookupError == nil && first.IsCalibration == isCalibration && request.matchesRelease(first) {
-			return first, lookupError
-		}
-	}
-	return release, err
+	return p.uploadBatch(ctx, manifest, rows)
 }
 
 func (r PublishRequest) matchesRelease(release protocol.Release) bool {
