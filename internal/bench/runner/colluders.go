@@ -89,6 +89,10 @@ func (r *runner) uploadDirectly(ctx context.Context, publisher *site, attempt hi
 	if attempt.IsConflict {
 		// A site takes any release with the requested generator and row count for its own retry.
 		rowCount--
+		// Once the ID is registered that cannot happen, so only the digest has to differ.
+		if first, err := publisher.exchange.GetRelease(ctx, attempt.ReleaseID); err == nil {
+			rowCount = first.RowCount
+		}
 	}
 	rows := sampler.Sample(seed, rowCount)
 	switch colluders, poisonSeed := r.Workload.Colluders, binary.LittleEndian.Uint64(seed[:]); {
