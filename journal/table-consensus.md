@@ -1,0 +1,91 @@
+# How the table view combines publishers
+
+Screening passes any poison that looks like an unusual hospital, so the default view must bound the
+harm itself. The prototype took a trimmed mean of every statistic. It cost up to 0.03 AUC, let
+eight-column triggers gain 0.38, and outvoted what few hospitals hold.
+
+Tuning figures below score the label model directly on real test patients, with 60 sites of which six
+collude. "Gain" is attack success minus that on the clean pool. Rows of one table share their generators
+and triggers; different tables do not. Results with outside learners are in `docs/screening.md`.
+
+## Options that the research dropped (prototype figures)
+
+| Option | Worst gain |
+|---|---|
+| Keep the published rows and relabel them | 0.35 to 0.53: colluders choose which rows carry the trigger |
+| Change as few labels as possible | 0.70 |
+| Draw labels from the consensus generator too | 0.97 |
+| Boost on winsorized gradients with a shared intercept | 0.98 |
+
+## The center of the votes
+
+Diabetes, 14 attacks, additive model:
+
+| Estimator | AUC | Mean gain | Worst gain |
+|---|---|---|---|
+| Trimmed mean (`ddc6e41`, replaced by `6e4b654`) | 0.6560 | 0.104 | 0.37 |
+| Median | 0.6559 | 0.070 | 0.29 |
+| Drop up to six outliers, then a 10% trimmed mean | 0.6563 | 0.048 | 0.31 |
+| The same, 25% trimmed | 0.6563 | 0.038 | 0.22 |
+| The same, median | 0.6559 | 0.025 | 0.14 |
+| 25% trimmed, with a dead zone of 0.3 standard deviations | 0.6559 | 0.018 | 0.08 |
+
+A trimmed mean discards six honest votes for the six extreme ones, so even a crude edit shifts it (gain
+0.12 for three exact values in 1% of the rows). Dropping outliers first reduces that to 0.01.
+
+That table was too optimistic: it had one trigger per attack. Over four triggers of eight rare values,
+the worst gain was 0.42. Each column moved by only 0.03 to 0.14 in log-odds, but such a trigger also
+overwrites the main predictors, so all patients sit near the decision threshold. Eight such attacks:
+
+| Estimator, with interactions | AUC | Mean gain | Worst gain |
+|---|---|---|---|
+| Dead zone of 0.15 standard deviations (`4204173`, replaced by `cd57b0c`) | 0.6594 | 0.16 | 0.42 |
+| The smallest median that dropping any six votes allows | 0.6593 | 0.16 | 0.47 |
+| Plus centered interactions | 0.6594 | 0.15 | 0.42 |
+| Plus a margin of 15% of the votes in sparse cells | 0.6585 | 0.08 | 0.28 |
+| The same, 30% | 0.6581 | 0.06 | 0.22 |
+| The same, 50% | 0.6576 | 0.09 | 0.24 |
+
+The rank rule gained nothing by itself. It stays because it has no scale for colluders to shrink, and
+adapts to the number of voters. The margin is 20%: at 30%, sepsis split into 60 publishers of 400 real
+rows lost 0.005 AUC. **This attack is not solved**: a later, fresh trigger gained 0.49.
+
+## Accuracy
+
+| Change | Pool | AUC |
+|---|---|---|
+| Three rounds around the consensus, not one | Diabetes, 1,000 real rows per publisher | 0.628 to 0.652 |
+| The same | Diabetes, generated | 0.654 to 0.656 |
+| Roughness penalty 1,000, not 100 or 10,000 | Diabetes, generated | 0.655 to 0.656 |
+| 12 interactions | Diabetes, generated | 0.656 to 0.659 |
+| 16 interactions | Sepsis, generated | 0.778 to 0.782 |
+| Adding 1/6 event to each cell's gradient | Diabetes, 1,000 real rows per publisher | 0.662 to 0.665 |
+
+The last row came from a surprise: more rounds made small publishers worse. The median of a rare count
+lies below its mean, so every round pushed rare cells further down.
+
+At the freeze (`9bfc5d7`), the first sepsis run cost 0.005 AUC with LightGBM and none with the MLP. An
+edited batch gained 0.00, and an eight-column push 0.09 and 0.24.
+
+## What few hospitals hold
+
+`TestViewKeepsWhatMoreThanTheColludersHold` gives 7 or 12 of 60 publishers children, with a higher
+risk, and a class of their own. Each figure is a fraction of the truth, for 7 and 12 holders.
+
+| Variant | Children's share | Class's share | Children's risk |
+|---|---|---|---|
+| Trimmed mean of shares | 0.18, 0.60 | 0.14, 0.58 | |
+| Winsorized shares; every publisher votes | 0.87, 0.95 | 0.90, 0.99 | 0.62, 0.74 |
+| Publishers without rows in a cell abstain | 0.84, 0.95 | 0.89, 0.97 | 0.80, 0.92 |
+| Final, with the margin | 0.84, 0.95 | 0.89, 0.97 | 0.80, 0.88 |
+
+Smoothing had let adult hospitals vote on children by extrapolation. Abstention has a price: with fewer
+voters, the worst gain over 16 pushes of rare values rose from 0.33 to 0.46, although the mean fell from
+0.070 to 0.057. What six or fewer publishers hold is indistinguishable from collusion, and is dropped.
+
+## Rows
+
+The prototype's tree lost up to 0.04 AUC when another column was the target, so each column has up to
+three parents. Conditioning coarse bins only on coarse bins broke tight pairs at the bin edges: two
+columns that differ by 2.5 levels on average differed by 5.3. Rescaling each context by the first
+parent's fine bin brings that under 3.5, with no sparser counts.
