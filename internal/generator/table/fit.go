@@ -81,11 +81,12 @@ func (f *fitter) measureMarginal(s scope, share float64) {
 	f.model.addMeasurement(s, counts.Divide(dp.RowWeight))
 }
 
-// measureMarginals divides share among scopes. Larger tables get more, since noise adds error in every cell.
-func (f *fitter) measureMarginals(scopes []scope, share float64) {
+// measureMarginals divides share among scopes, by the sizes of the matching sizingScopes. Larger
+// tables get more, since noise adds error in every cell.
+func (f *fitter) measureMarginals(scopes, sizingScopes []scope, share float64) {
 	shares := make([]float64, len(scopes))
 	for index := range scopes {
-		shares[index] = math.Pow(f.model.domain.countCells(&scopes[index]), 2.0/3)
+		shares[index] = math.Pow(f.model.domain.countCells(&sizingScopes[index]), 2.0/3)
 	}
 	floats.Scale(share/floats.Sum(shares), shares)
 	for index, s := range scopes {
@@ -101,19 +102,21 @@ func (f *fitter) measureLabelMarginals(share float64) {
 	minorityCount := f.model.rowCount * (1 - floats.Max(classMasses)) / float64(len(classMasses)-1)
 	// A bin is informative only if its rows of a minority class outnumber the noise.
 	binLimit := minorityCount / (1.3 * f.computeSigma(share/float64(len(d)-1)))
-	var scopes []scope
+	var scopes, finestScopes []scope
 	for column := range d {
 		if column == label {
 			continue
 		}
 		feature := d.getFinestAxis(column)
+		finestScopes = append(finestScopes, newScope(feature, d.getFinestAxis(label)))
 		presentFraction := 1 - d[column].base[len(d[column].base)-1]
 		for d[column].isNumeric && float64(d.countBins(feature)-1) > max(binLimit*presentFraction, 3) {
 			feature.stage--
 		}
 		scopes = append(scopes, newScope(feature, d.getFinestAxis(label)))
 	}
-	f.measureMarginals(scopes, share)
+	// A rarely ordered test is coarsened because its signal is weak, and must not also get more noise.
+	f.measureMarginals(scopes, finestScopes, share)
 }
 
 // runRounds spends the remaining budget equally over the rounds.
@@ -128,7 +131,7 @@ func (f *fitter) runRounds() {
 		ranking := dp.NewRanking(f.candidates.computeScores(sampledBins, m.rowCount, sigma))
 		cellLimit := f.plan.cellLimit * float64(round+1) / float64(f.plan.roundCount)
 		selected := f.selectMarginals(ranking, cellLimit, selectionShare)
-		f.measureMarginals(selected, measurementShare*float64(f.plan.selectionsPerRound))
+		f.measureMarginals(selected, selected, measurementShare*float64(f.plan.selectionsPerRound))
 	}
 }
 
