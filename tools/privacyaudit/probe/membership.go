@@ -71,22 +71,25 @@ func extractFeatures(fitted artifact, planted *dataset.Dataset) features {
 	}
 	var decoded any
 	must(0, codec.Unmarshal(fitted.Marshal(), &decoded))
-	result.addNumbers("", decoded)
+	result.addNumbers("", decoded, planted)
 	return result
 }
 
-func (f features) addNumbers(path string, node any) {
+func (f features) addNumbers(path string, node any, planted *dataset.Dataset) {
 	switch node := node.(type) {
 	case float64:
 		f[path] = node
 	case []any:
 		f[path] = float64(len(node))
 		for index, child := range node[:min(len(node), maxArrayLength)] {
-			f.addNumbers(fmt.Sprint(path, "/", index), child)
+			f.addNumbers(fmt.Sprint(path, "/", index), child, planted)
 		}
 	case map[any]any:
+		if _, isComponent := node["loadings"]; isComponent {
+			f.addComponent(node, planted.Pixels())
+		}
 		for key, child := range node {
-			f.addNumbers(fmt.Sprint(path, "/", key), child)
+			f.addNumbers(fmt.Sprint(path, "/", key), child, planted)
 		}
 	}
 }
