@@ -99,7 +99,7 @@ func publishBatches(
 			if err == nil {
 				releases[index], err = client.WaitForVerdict(batchContext, releases[index])
 			} else if protocol.GetCode(err) == protocol.CodeOutcomeUnknown || batchContext.Err() != nil {
-				releases[index] = findRelease(ctx, client, batchRequest.ReleaseID)
+				releases[index] = findRelease(ctx, client, batchRequest)
 			}
 			if releases[index].State == protocol.StateRejected {
 				return errReleaseRejected
@@ -113,11 +113,14 @@ func publishBatches(
 	return slices.DeleteFunc(releases, func(release protocol.Release) bool { return release.State == "" }), err
 }
 
-// findRelease returns the zero value if the exchange lacks the release or does not answer.
-func findRelease(ctx context.Context, client *exchange.Client, releaseID string) protocol.Release {
+// findRelease returns the zero value if the exchange lacks request's release or does not answer.
+func findRelease(ctx context.Context, client *exchange.Client, request agent.PublishRequest) protocol.Release {
 	ctx, cancel := context.WithTimeout(ctx, lookupTimeout)
 	defer cancel()
-	release, _ := client.GetRelease(ctx, releaseID)
+	release, err := client.GetRelease(ctx, request.ReleaseID)
+	if err != nil || !request.MatchesRelease(release) {
+		return protocol.Release{}
+	}
 	return release
 }
 

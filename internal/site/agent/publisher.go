@@ -66,7 +66,7 @@ func (p *publisher) publishBatch(ctx context.Context, request PublishRequest, is
 		// A retry after retraining or an upgrade has other rows, or a generator that it cannot
 		// use, but is the same request.
 		first, lookupError := p.exchange.GetRelease(ctx, request.ReleaseID)
-		if protocol.IsTransient(lookupError) || lookupError == nil && first.IsCalibration == isCalibration && request.matchesRelease(first) {
+		if protocol.IsTransient(lookupError) || lookupError == nil && first.IsCalibration == isCalibration && request.MatchesRelease(first) {
 			return first, lookupError
 		}
 	}
@@ -92,7 +92,8 @@ func (p *publisher) submitBatch(ctx context.Context, request PublishRequest, isC
 	return p.uploadBatch(ctx, manifest, rows)
 }
 
-func (r PublishRequest) matchesRelease(release protocol.Release) bool {
+// MatchesRelease reports whether release is the outcome of r, and not of another request with its ID.
+func (r PublishRequest) MatchesRelease(release protocol.Release) bool {
 	return r.Table == release.Table && r.RowCount == release.RowCount && cmp.Or(r.GeneratorID, release.GeneratorID) == release.GeneratorID
 }
 
