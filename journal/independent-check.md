@@ -22,12 +22,18 @@ the implementation or this journal. [Verification](../docs/verification.md) list
    that a cap did not cover, `site publish` chose it by default and failed before it looked up the
    release ID. New publishes failed too, although the earlier generator was free: 87 refusals in one
    run. The first checks missed this, since they allowed any refusal under faults. The tally of error
-   messages showed it, and a repeat must now get its first outcome.
+   messages showed it, and a repeat must now get its first outcome. Fixed in 1cc08cb. New default
+   publishes are still refused, on purpose, and the error now names `--generator`.
 2. **`site publish` ignored `--timeout` while `site run` was stalled.** Five of five commands with a
    6 s timeout were killed after 240 s. The docs also did not say that publishing needs `site run`.
-3. **Gaps in the docs.** Two pages disagreed on whether every generator is calibrated. None said that
+   Fixed in 602c9f9.
+3. **A conflicting publish printed the other request's release as accepted**, with exit status 1.
+   After an unknown outcome, the command looked up the release ID without comparing the request. It
+   took a site crash during a concurrent conflict, once in five runs. Every run now provokes it with
+   a 1 ms timeout.
+4. **Gaps in the docs.** Two pages disagreed on whether every generator is calibrated. None said that
    release IDs are per site, or which bytes the signatures of scores and manifests cover, so this
-   checker cannot verify those signatures.
+   checker does not verify those signatures. The pages now say all three.
 
 ## Failures of the checker itself
 
@@ -47,3 +53,21 @@ On a 32-core AMD EPYC virtual machine shared with other work. A full run takes 3
 | Before 162879c | 1 | 16 | 209 | 132 | 21 | 0; neither finding had a check yet |
 | 3df02fa | 2 | 60 | 1,030 | 771 | 45 | 1 of finding 2; finding 1 had no check yet |
 | 09884fa | 5 | 60 | 1,043 | 761 | 44 | 7 of finding 1, and 1 of finding 2 |
+| 5e63325 | 606 | 20, for 180 s | 1,852 | 1,353 | 65 | 3 of finding 1 |
+| 1cc08cb | 7007 | 60 | 1,033 | 756 | 45 | 1 of finding 3 |
+| 8b87ea6 with the fix of finding 3 | 7007 | 60 | 1,033 | 758 | 43 | 0 |
+
+In these six runs no honest batch was rejected, and all 60 mislabeled ones were.
+
+## Review of a changed fault test
+
+After the checker was written, its author read the code of the change that made the runner's
+conflicting batch [one row shorter](history-checker.md). The old test was wrong, but its replacement
+was weaker: no conflict differed in its digest alone. A ledger mutated to ignore `ContentDigest`
+shows it, in two runs each of `TestEveryFaultActionKeepsThePromises`:
+
+| Conflicting batch | Mutated ledger | Correct ledger |
+|---|---|---|
+| Same row count (old) | Fails | Not run; known false reports |
+| Always one row shorter | **Passes**; only a unit test fails | Not run |
+| Shorter only until the ID is registered (adopted) | Fails | Passes |

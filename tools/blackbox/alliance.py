@@ -12,7 +12,7 @@ from .history import Json, Recorder
 from .processes import Binary, Server
 from .proxy import Capture, Network, Proxy
 
-NODE_COUNT = 5
+REPLICA_COUNT = 5
 PATIENT_COUNTS = {"labs": 30_000, "scans": 20_000}
 # Planted in every patient ID, and in an input column that the schema does not name.
 CANARY = "Zq7CanaryXv"
@@ -174,12 +174,12 @@ class Alliance:
         self.storage_nodes = {n["name"]: n["address"] for n in listing["storage_nodes"]}
 
     def _create_nodes(self) -> None:
-        addresses = allocate_addresses(2 * NODE_COUNT)
+        addresses = allocate_addresses(2 * REPLICA_COUNT)
         self.binary.run_command(
             "alliance init",
             dir=self.node_profiles,
-            coordinator=",".join(addresses[:NODE_COUNT]),
-            storage=",".join(addresses[NODE_COUNT:]),
+            coordinator=",".join(addresses[:REPLICA_COUNT]),
+            storage=",".join(addresses[REPLICA_COUNT:]),
         )
         self.coordinators = self._read_addresses("coordinator")
         self.storage_nodes = self._read_addresses("storage")

@@ -32,6 +32,15 @@ def run_scenario(
     run_load(alliance, duration_s, per_minute, reader_count)
     logger.info("load ended")
     publishers.publish_until_decided(alliance, "labs", "after-load")
+    # A conflicting publish that times out must not report the first one's release.
+    publishers.publish_batch(
+        alliance,
+        alliance.sites[0],
+        "labs",
+        "after-load",
+        publishers.ROW_COUNT + 1,
+        timeout_s=0.001,
+    )
     final_reads.export_audit_trail(alliance)
     run_validator_outage(alliance)
     if alliance.is_local:
