@@ -4,18 +4,17 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
-	"runtime"
 	"slices"
 	"strings"
 
 	"github.com/spf13/cobra"
-	"golang.org/x/sync/errgroup"
 
 	"cirrus.example/cirrus/internal/batch"
 	"cirrus.example/cirrus/internal/batchfile"
 	"cirrus.example/cirrus/internal/cli"
 	"cirrus.example/cirrus/internal/consensus"
 	"cirrus.example/cirrus/internal/digest"
+	"cirrus.example/cirrus/internal/parallel"
 	"cirrus.example/cirrus/internal/schema"
 )
 
@@ -82,19 +81,15 @@ func readPublishers(tableSchema *schema.Schema, inputDirectory string) ([][]*bat
 		return nil, err
 	}
 	publishers := make([][]*batch.Batch, len(entries))
-	var group errgroup.Group
-	group.SetLimit(runtime.GOMAXPROCS(0))
-	for index, entry := range entries {
-		group.Go(func() error {
-			path := filepath.Join(inputDirectory, entry.Name())
-			info, err := os.Stat(path)
-			if err == nil && info.IsDir() {
-				publishers[index], err = readPublisher(tableSchema, path)
-			}
-			return err
-		})
-	}
-	if err := group.Wait(); err != nil {
+	err = parallel.RunFallibleTasks(len(entries), func(index int) error {
+		path := filepath.Join(inputDirectory, entries[index].Name())
+		info, err := os.Stat(path)
+		if err == nil && info.IsDir() {
+			publishers[index], err = readPublisher(tableSchema, path)
+		}
+		return err
+	})
+	if err != nil {
 		return nil, err
 	}
 	publishers = slices.DeleteFunc(publishers, func(batches []*batch.Batch) bool { return len(batches) == 0 })

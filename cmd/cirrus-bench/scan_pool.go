@@ -1,7 +1,6 @@
 package main
 
 import (
-	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -91,15 +90,13 @@ func (o *scanPoolOptions) writePool() error {
 			return alliance.SamplePoisonedBatch(site, attacks[index], o.targetLabel)
 		}
 	}
-	failures := make([]error, o.siteCount)
-	parallel.RunTasks(o.siteCount, func(site int) {
+	return parallel.RunFallibleTasks(o.siteCount, func(site int) error {
 		rows, err := sampleBatch(site)
 		if err == nil {
 			err = writeBatchFile(filepath.Join(o.outputDirectory, fmt.Sprintf("%03d", site), "batch.parquet"), rows)
 		}
-		failures[site] = err
+		return err
 	})
-	return errors.Join(failures...)
 }
 
 func (o *scanPoolOptions) openAlliance() (*scanattack.Alliance, error) {

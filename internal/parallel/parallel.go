@@ -27,3 +27,10 @@ func RunTasks(taskCount int, runTask func(index int)) {
 	}
 	workers.Wait()
 }
+
+// RunFallibleTasks is RunTasks for tasks that can fail. It returns the error of the lowest index.
+func RunFallibleTasks(taskCount int, runTask func(index int) error) error {
+	failures := make([]error, taskCount)
+	RunTasks(taskCount, func(index int) { failures[index] = runTask(index) })
+	return cmp.Or(failures...)
+}
