@@ -56,8 +56,9 @@ On a 32-core AMD EPYC virtual machine shared with other work. A full run takes 3
 | 5e63325 | 606 | 20, for 180 s | 1,852 | 1,353 | 65 | 3 of finding 1 |
 | 1cc08cb | 7007 | 60 | 1,033 | 756 | 45 | 1 of finding 3 |
 | 8b87ea6 with the fix of finding 3 | 7007 | 60 | 1,033 | 758 | 43 | 0 |
+| d0218d5 | 90210 | 60 | 1,055 | 760 | 44 | 0 |
 
-In these six runs no honest batch was rejected, and all 60 mislabeled ones were.
+In these seven runs no honest batch was rejected, and all 69 registered mislabeled ones were.
 
 ## Review of a changed fault test
 
