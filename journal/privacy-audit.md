@@ -24,3 +24,7 @@ A build tag or package variable would have left a way to weaken the noise in the
 - **Parallel composition with many-row patients.** A patient's rows can fall into several classes, so classes are not disjoint sets of patients. But loss is quadratic in the fraction of the contribution, and Σf² ≤ 1. The replay's third planted patient has rows in every class, and confirms it.
 - **Overspending panics.** An error could be ignored, and would invite fits that fail on some data. Shares depend only on released values, so an overspend is a bug.
 - **Lazy eligibility.** The exponential mechanism asks about candidates in score order, which is private. A cache of answers is safe only if the predicate can only change from true to false; the table generator defines it that way, and a test compares cached with fresh answers.
+
+## An attack that was too weak
+
+Against the scan generator with noise divided by 100, two later runs bounded epsilon at only 1.04 and 0.32, so the positive control failed. The attack compared raw parameters, but the signs of loadings are arbitrary. With each class's weight, and its mean and variance along the planted image, five runs gave 2.36 to 2.57. The shipped code still gives 0.00.

@@ -1,6 +1,6 @@
 # Review of privacy and of unsafe defaults
 
-Every sensitivity was derived again from the code, every path from a record was traced, and each caveat was read as a possible default to fix. No sensitivity was wrong. The faults were in what surrounds the mechanisms. Each fix below has a regression test.
+Every sensitivity was derived again from the code, every path from a record was traced, and each caveat was read as a possible default to fix. No sensitivity was wrong. The faults were in what surrounds the mechanisms.
 
 ## Sensitivities
 
@@ -28,6 +28,7 @@ The split moves no other patient, with or without IDs. The samplers match Canonn
 | **An expired member could not rejoin.** The ledger refused its name, and the client its directory. A new name meant a new cap and a second vote. | `invite --renew`, and `--new-key` for a lost directory. Both keep the account. |
 | **A restore reinstated members suspended after the backup.** | Storage nodes remember them, and `resume` suspends them again. |
 | **Suspended sites still voted in consensus models**, while the colluder count may fall to a tenth of the active sites. | A fit reads active sites only. |
+| **The scan reference used the covariance of class 0 alone.** This was private, but wrong. | All classes are pooled. |
 
 ### Batch size
 
@@ -42,6 +43,8 @@ Rejections out of 20 batches from four simulated sites, by one reference and a f
 | 100,000 | 0 / 1 | 20 / 20 | 20 / 20 | 20 / 20 |
 
 The minimum is twice the smallest size that detected everything. It also gives the consensus fit at least 10,000 rows of each publisher. A workload with smaller batches lowers it for its own tables.
+
+The honest rejection came from a statistic of fixed rank, which rose from at most 0.45 of its floor at 20,000 scans to 1.01 at 100,000. The rank now grows with the batch.
 
 ## Not faults
 

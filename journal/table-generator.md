@@ -43,9 +43,25 @@ The last one first appeared to win. Its scale was still zero when it ran, which 
 ## Where it stops
 
 - **Adult's AUC is 0.909, short of the target of 0.912.** On the first split, real rows give 0.924, and 0.920 once snapped to the grid. Replacing only the two capital columns with real values, given the label, lifts a synthetic sample from 0.908 to 0.916. Their exact amounts have 50 to 400 rows each, against noise of about 110. Spending far more on exact values gained 0.002 in AUC and cost 0.002 in error.
-- **Adult's error and diabetes's AUC are at their targets, with no margin.** Three evaluations of nearly equal settings gave 0.0277, 0.0286 and 0.0278, and 0.652, 0.653 and 0.650.
+- **Adult's error and diabetes's AUC are at their targets, with no margin.** Four evaluations of nearly equal settings gave 0.0277, 0.0286, 0.0278 and 0.0282, and 0.652, 0.653, 0.650 and 0.652.
 - **With little noise the model is the limit.** At epsilon 10 the errors are 0.018, 0.041 and 0.013 (one fit each). A cap of 3 million cells gave 0.018, 0.042 and 0.012, with generators nearly three times as large; 48 bins changed little. Many weak dependencies remain unmodeled. A dense model fitted to one private scatter matrix might capture them, and was not built.
+
+## A second attempt at the label
+
+These use four other splits and 8 to 16 fits each. Adult's baseline there is AUC 0.9107 to 0.9117 and error 0.0280, so the target needs about +0.003. The guess was that the prior over-shrinks the capital columns. It was wrong.
+
+| Change | Adult AUC | Error |
+|---|---|---|
+| Deviation weight of label pairs 0.3, or 3 | 0.9099, 0.9112 | 0.0279, 0.0280 |
+| Deviation weight of label triples 0.8 | 0.9117 | 0.0278 |
+| 40 bins, of a third of the least mass | 0.9111 | 0.0281 |
+| 28% of the budget on the label | 0.9113 | 0.0280 |
+| 36%, with both weights 1 | 0.9114 | 0.0283 |
+
+One change was kept. A label marginal that was coarsened for its weak signal also got less budget: noise of 286 rows for simulated troponin, against 155 for a common test. Shares now follow the finest resolution. Troponin's correlation with sepsis (0.22 in 200,000 patients) rose from 0.12 to 0.17 over 12 fits, and sepsis AUC from 0.753 to 0.757 over 48. Equal shares left the correlation at 0.11, and class priorities at a row bound of 2 changed nothing. Noise also invents a few hundred rows in the empty upper tail, which have no dependency.
 
 ## Cost
 
 The prototype had two profiles. Here rounds, cells, iterations and samples scale continuously with the signal-to-noise ratio. Inference is written as pairwise products with two-level offsets, so a clique costs about two passes however many factors it has. In the first version, 65% of a small fit went to coarsening candidate tables, which allocated for each; summing in place took a sepsis fit from 2.0 s to 1.5 s on one core.
+
+With 200,000 rows of 128 columns, 77% of a fit went to testing whether candidates fit the junction tree, on one core. Testing them in parallel cut the serial time from 237 s to 43 s. A tighter loop over a scope's bits cut its own time from 139 s to 62 s, and all CPU time from 285 s to 222 s (one profile each, on an overloaded machine, where wall time fell only from 262 s to 176 s).
