@@ -1,0 +1,209 @@
+// Package compatibility checks that this release reads what each release has stored.
+// See docs/formats.md.
+package compatibility
+
+import (
+	"bytes"
+	"context"
+	"crypto/ed25519"
+	"errors"
+	"io"
+	"net"
+	"net/http"
+	"net/http/httptest"
+	"os"
+	"path/filepath"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+	"golang.org/x/mod/sumdb/note"
+
+	"cirrus.example/cirrus/internal/cluster"
+	"cirrus.example/cirrus/internal/coordinator"
+	"cirrus.example/cirrus/internal/pki"
+	"cirrus.example/cirrus/internal/protocol"
+	"cirrus.example/cirrus/internal/rpc"
+	"cirrus.example/cirrus/internal/site/agent"
+	"cirrus.example/cirrus/internal/site/exchange"
+	"cirrus.example/cirrus/internal/site/state"
+	"cirrus.example/cirrus/internal/storage"
+)
+
+const (
+	waitTimeout  = 3 * time.Minute
+	pollInterval = 50 * time.Millisecond
+
+	coordinatorName = "coordinator-1"
+	backupFile      = "ledger.backup"
+	auditFile       = "audit.jsonl"
+)
+
+var (
+	// Only the first site has models and runs an agent. The others pass every batch unread.
+	siteNames    = cluster.ListSiteNames(6)
+	storageNames = []string{"storage-1", "storage-2", "storage-3", "storage-4", "storage-5"}
+	rowCounts    = map[string]int{"labs": 200, "scans": 24}
+)
+
+// alliance runs the members in a directory inside the test. The ledger records the nodes'
+// addresses, so those are unresolvable names, which a proxy maps to the test's listeners.
+type alliance struct {
+	t         *testing.T
+	directory string
+	proxyURL  string
+	// listenAddresses maps a node's recorded address to the one that it listens on.
+	listenAddresses sync.Map
+
+	ctx   context.Context
+	stop  func()
+	tasks sync.WaitGroup
+}
+
+func openAlliance(t *testing.T, directory string) *alliance {
+	ctx, cancel := context.WithTimeout(t.Context(), waitTimeout)
+	a := &alliance{t: t, directory: directory, ctx: ctx}
+	proxy := httptest.NewServer(http.HandlerFunc(a.serveTunnel))
+	a.proxyURL, a.stop = proxy.URL, func() {
+		cancel()
+		a.tasks.Wait()
+		proxy.Close()
+	}
+	t.Cleanup(a.stop)
+	a.issueCredentials()
+	return a
+}
+
+func (a *alliance) getPath(name string) string { return filepath.Join(a.directory, name) }
+
+// issueCredentials gives every profile the proxy, a certificate of a new authority, and the
+// exchange key of a fixed seed. An archive therefore needs no certificate, and never expires.
+func (a *alliance) issueCredentials() {
+	t, founderDirectory := a.t, a.t.TempDir()
+	_, err := pki.CreateAlliance(founderDirectory, []string{"unused.invalid:1"}, []string{"unused.invalid:2"})
+	require.NoError(t, err)
+	exchangeKey, poolKey, err := note.GenerateKey(bytes.NewReader(make([]byte, ed25519.SeedSize)), "cirrus-compatibility")
+	require.NoError(t, err)
+	operatorDirectory := filepath.Join(founderDirectory, pki.OperatorName)
+	require.NoError(t, os.WriteFile(filepath.Join(operatorDirectory, "exchange.key"), []byte(exchangeKey), 0o600))
+	issuer, err := pki.LoadIssuer(operatorDirectory)
+	require.NoError(t, err)
+
+	for _, path := range a.listPaths("*/profile.json") {
+		profile, err := pki.LoadProfile(filepath.Dir(path))
+		require.NoError(t, errors.Join(err, os.Remove(path)))
+		profile.PoolKey, profile.Proxy = poolKey, a.proxyURL
+		require.NoError(t, issuer.CreateProfile(filepath.Dir(path), profile))
+	}
+}
+
+func (a *alliance) listPaths(pattern string) []string {
+	paths, err := filepath.Glob(a.getPath(pattern))
+	require.NoError(a.t, err)
+	return paths
+}
+
+func (a *alliance) serveTunnel(writer http.ResponseWriter, request *http.Request) {
+	address, isRunning := a.listenAddresses.Load(request.Host)
+	if !isRunning {
+		writer.WriteHeader(http.StatusBadGateway)
+		return
+	}
+	server, err := net.Dial("tcp", address.(string))
+	if err != nil {
+		writer.WriteHeader(http.StatusBadGateway)
+		return
+	}
+	defer func() { _ = server.Close() }()
+	caller, _, err := http.NewResponseController(writer).Hijack()
+	if err != nil {
+		return
+	}
+	// Each end observes an error of the tunnel as a closed connection.
+	_, _ = io.WriteString(caller, "HTTP/1.1 200 OK\r\n\r\n")
+	go func() {
+		_, _ = io.Copy(caller, server)
+		_ = caller.Close()
+	}()
+	_, _ = io.Copy(server, caller)
+}
+
+func (a *alliance) startServer(address string, run func(context.Context, net.Listener) error) {
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	require.NoError(a.t, err)
+	a.listenAddresses.Store(address, listener.Addr().String())
+	a.tasks.Go(func() { assert.NoError(a.t, run(a.ctx, listener)) })
+}
+
+// startNodes starts the coordinator and the named storage nodes.
+func (a *alliance) startNodes(storageNames []string) {
+	server, err := coordinator.Open(a.getPath(coordinatorName), nil)
+	require.NoError(a.t, err)
+	a.startServer(server.GetAddress(), server.Run)
+	for _, name := range storageNames {
+		node, err := storage.Open(a.getPath(name), storage.Options{})
+		require.NoError(a.t, err)
+		a.startServer(node.GetAddress(), node.Run)
+	}
+}
+
+func (a *alliance) openClient(name string) *rpc.Client {
+	member, err := rpc.OpenClient(a.getPath(name))
+	require.NoError(a.t, err)
+	a.t.Cleanup(member.Close)
+	return member
+}
+
+func (a *alliance) openSite(name string) (*state.Site, *exchange.Client) {
+	site, err := state.Open(a.getPath(name))
+	require.NoError(a.t, err)
+	siteClient, err := exchange.Open(site)
+	require.NoError(a.t, err)
+	a.t.Cleanup(siteClient.Close)
+	return site, siteClient
+}
+
+func (a *alliance) startAgent() agent.Control {
+	control := agent.Control{Directory: a.getPath(siteNames[0])}
+	a.tasks.Go(func() { assert.NoError(a.t, agent.Run(a.ctx, control.Directory, agent.Options{})) })
+	a.waitUntil(func(t *assert.CollectT) {
+		_, err := control.ApplyMode(a.ctx)
+		require.NoError(t, err)
+	})
+	return control
+}
+
+func (a *alliance) startValidators(names []string) {
+	directory, err := a.openClient(pki.OperatorName).GetDirectory(a.ctx, 0)
+	require.NoError(a.t, err)
+	for _, name := range names {
+		_, validator := a.openSite(name)
+		a.tasks.Go(func() { a.passAssignments(validator, directory) })
+	}
+}
+
+// passAssignments ignores errors, because the leader repeats an assignment until it has the score.
+func (a *alliance) passAssignments(validator *exchange.Client, directory *protocol.Directory) {
+	for a.ctx.Err() == nil {
+		assignments, _ := validator.PollAssignments(a.ctx, protocol.PollRequest{MaxCount: 1})
+		for _, assignment := range assignments {
+			table, _ := directory.FindTable(assignment.Table)
+			_ = validator.SubmitScore(a.ctx, assignment, make([]float64, len(table.ReferenceChecks)))
+		}
+	}
+}
+
+func (a *alliance) waitUntil(condition func(*assert.CollectT)) {
+	a.t.Helper()
+	require.EventuallyWithT(a.t, condition, waitTimeout, pollInterval)
+}
+
+func (a *alliance) requireVerdict(release protocol.Release, expected protocol.ReleaseState) {
+	a.t.Helper()
+	_, publisher := a.openSite(release.Site)
+	release, err := publisher.WaitForVerdict(a.ctx, release)
+	require.NoError(a.t, err)
+	require.Equal(a.t, expected, release.State, release.Reason)
+}

@@ -1,0 +1,96 @@
+package compatibility
+
+import (
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+
+	"github.com/stretchr/testify/require"
+
+	"cirrus.example/cirrus/client"
+	"cirrus.example/cirrus/internal/audit"
+	"cirrus.example/cirrus/internal/cluster"
+	"cirrus.example/cirrus/internal/digest"
+	"cirrus.example/cirrus/internal/generator"
+	"cirrus.example/cirrus/internal/protocol"
+	"cirrus.example/cirrus/internal/screen"
+	"cirrus.example/cirrus/internal/site/state"
+)
+
+// storedContent is what the release that wrote an archive read from it.
+type storedContent struct {
+	Pool       poolContent          `json:"pool"`
+	AuditHead  audit.Head           `json:"audit_head"`
+	Account    protocol.Account     `json:"account"`
+	SiteBudget state.BudgetStatus   `json:"site_budget"`
+	Artifacts  []state.ArtifactInfo `json:"artifacts"`
+	// Releases holds the first site's accepted releases.
+	Releases []protocol.Release `json:"releases"`
+}
+
+type poolContent struct {
+	Version  int64  `json:"version"`
+	RootHash string `json:"root_hash"`
+	// FileDigests is keyed by table, view and log index.
+	FileDigests map[string]digest.Digest `json:"file_digests"`
+}
+
+func (a *alliance) readPool(number int64) poolContent {
+	pool, err := client.Open(a.getPath(cluster.ReaderName))
+	require.NoError(a.t, err)
+	defer pool.Close()
+	version, err := pool.OpenVersion(a.ctx, number)
+	require.NoError(a.t, err)
+	content := poolContent{version.Number, version.RootHash, map[string]digest.Digest{}}
+	for table := range rowCounts {
+		for _, kind := range []client.ViewKind{client.ViewPublished, client.ViewConsensus} {
+			view, err := version.OpenView(a.ctx, table, kind)
+			require.NoError(a.t, err)
+			for listed, err := range view.ListBatches(a.ctx) {
+				require.NoError(a.t, err)
+				file, err := view.ReadBatch(a.ctx, listed, nil)
+				require.NoError(a.t, err)
+				content.FileDigests[fmt.Sprintf("%s/%s/%d", table, kind, listed.Index)] = digest.Sum(file)
+			}
+		}
+	}
+	return content
+}
+
+// readSite fills the fields of content that describe the first site.
+func (a *alliance) readSite(content *storedContent) {
+	site, siteClient := a.openSite(siteNames[0])
+	var accountError, budgetError, artifactError error
+	content.Account, accountError = siteClient.GetAccount(a.ctx)
+	content.SiteBudget, budgetError = site.GetBudget()
+	content.Artifacts, artifactError = site.ListArtifacts()
+	require.NoError(a.t, errors.Join(accountError, budgetError, artifactError))
+	content.Releases = nil
+	for _, table := range slices.Sorted(maps.Keys(rowCounts)) {
+		release, err := siteClient.GetRelease(a.ctx, table)
+		require.NoError(a.t, err)
+		content.Releases = append(content.Releases, release)
+	}
+}
+
+// loadModels decodes the first site's models of table.
+func (a *alliance) loadModels(table string) (generatorID digest.Digest, source generator.Generator, reference screen.Reference) {
+	site, _ := a.openSite(siteNames[0])
+	tableSchema, err := site.LoadSchema(table)
+	require.NoError(a.t, err)
+	artifacts, err := site.ListArtifacts()
+	require.NoError(a.t, err)
+	for _, info := range slices.DeleteFunc(artifacts, func(info state.ArtifactInfo) bool { return info.Table != table }) {
+		artifact, err := site.LoadArtifact(info.ID)
+		require.NoError(a.t, err)
+		if info.Kind == protocol.ArtifactGenerator {
+			generatorID = info.ID
+			source, err = generator.Load(tableSchema, artifact.Model)
+		} else {
+			reference, err = screen.LoadReference(tableSchema, artifact.Model)
+		}
+		require.NoError(a.t, err)
+	}
+	return generatorID, source, reference
+}

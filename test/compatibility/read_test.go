@@ -1,0 +1,113 @@
+package compatibility
+
+import (
+	"archive/zip"
+	"bytes"
+	"encoding/json"
+	"errors"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"cirrus.example/cirrus/internal/audit"
+	"cirrus.example/cirrus/internal/cluster"
+	"cirrus.example/cirrus/internal/coordinator"
+	"cirrus.example/cirrus/internal/coordinator/coordinatortest"
+	"cirrus.example/cirrus/internal/pki"
+	"cirrus.example/cirrus/internal/protocol"
+	"cirrus.example/cirrus/internal/screen"
+	"cirrus.example/cirrus/internal/screen/check"
+	"cirrus.example/cirrus/internal/site/agent"
+)
+
+// runOnEachRelease passes run a stopped copy of the alliance that each release stored.
+func runOnEachRelease(t *testing.T, run func(t *testing.T, a *alliance, expected storedContent)) {
+	t.Parallel()
+	archivePaths, err := filepath.Glob("testdata/*.zip")
+	require.NoError(t, err)
+	require.NotEmpty(t, archivePaths)
+	for _, archivePath := range archivePaths {
+		t.Run(filepath.Base(archivePath), func(t *testing.T) {
+			archive, err := zip.OpenReader(archivePath)
+			require.NoError(t, err)
+			directory := t.TempDir()
+			require.NoError(t, errors.Join(os.CopyFS(directory, archive), archive.Close()))
+			document, err := os.ReadFile(strings.TrimSuffix(archivePath, ".zip") + ".json")
+			require.NoError(t, err)
+			var expected storedContent
+			require.NoError(t, json.Unmarshal(document, &expected))
+			run(t, openAlliance(t, directory), expected)
+		})
+	}
+}
+
+func TestStoredAllianceServesItsPoolAndAcceptsReleases(t *testing.T) {
+	runOnEachRelease(t, func(t *testing.T, a *alliance, expected storedContent) {
+		a.startNodes(storageNames[:3]) // Without the other two, files are decoded from parity shards.
+		actual := storedContent{Pool: a.readPool(expected.Pool.Version), AuditHead: expected.AuditHead}
+		a.readSite(&actual)
+		require.Equal(t, expected, actual)
+
+		a.startValidators(siteNames[1:])
+		control := a.startAgent()
+		for _, stored := range expected.Releases {
+			request := agent.PublishRequest{Table: stored.Table, ReleaseID: stored.ReleaseID, RowCount: stored.RowCount}
+			repeated, err := control.PublishBatch(a.ctx, request)
+			require.NoError(t, err)
+			require.Equal(t, stored, repeated)
+			request.ReleaseID += "-new"
+			release, err := control.PublishBatch(a.ctx, request)
+			require.NoError(t, err)
+			a.requireVerdict(release, protocol.StateAccepted)
+		}
+
+		var export bytes.Buffer
+		auditor := a.openClient(cluster.AuditorName)
+		_, err := audit.Export(a.ctx, auditor, &export)
+		require.NoError(t, err)
+		_, err = audit.Verify(&export, auditor.Identity.PoolVerifier, nil)
+		require.NoError(t, err)
+	})
+}
+
+func TestStoredBackupRestoresThePool(t *testing.T) {
+	runOnEachRelease(t, func(t *testing.T, a *alliance, expected storedContent) {
+		backup, err := os.ReadFile(a.getPath(backupFile))
+		require.NoError(t, err)
+		require.NoError(t, os.RemoveAll(filepath.Join(a.getPath(coordinatorName), pki.DataDirectory)))
+		require.NoError(t, coordinator.RestoreLedger(a.ctx, a.getPath(coordinatorName), bytes.NewReader(backup)))
+		// The storage nodes must rebuild these from the restored ledger and from their segments.
+		for _, path := range append(a.listPaths("*/data/catalog"), a.listPaths("*/data/shards/index")...) {
+			require.NoError(t, os.RemoveAll(path))
+		}
+		a.startNodes(storageNames)
+		require.Equal(t, expected.Pool, a.readPool(expected.Pool.Version))
+		resumed := coordinatortest.Call(t, a.openClient(pki.OperatorName), protocol.Resume, protocol.ResumeRequest{})
+		require.Equal(t, expected.Pool.Version, resumed.Version)
+	})
+}
+
+func TestStoredAuditExportVerifies(t *testing.T) {
+	runOnEachRelease(t, func(t *testing.T, a *alliance, expected storedContent) {
+		export, err := os.ReadFile(a.getPath(auditFile))
+		require.NoError(t, err)
+		report, err := audit.Verify(bytes.NewReader(export), a.openClient(cluster.AuditorName).Identity.PoolVerifier, nil)
+		require.NoError(t, err)
+		require.Equal(t, expected.AuditHead, report.Head)
+	})
+}
+
+func TestStoredReferencesPassTheStoredGenerators(t *testing.T) {
+	runOnEachRelease(t, func(t *testing.T, a *alliance, _ storedContent) {
+		for table := range rowCounts {
+			_, source, reference := a.loadModels(table)
+			rows := source.Sample([32]byte{}, 1000)
+			checks := screen.ListReferenceChecks(rows.Schema)
+			score, checkIndex := reference.Measure(rows).ComputeScore(check.CalibrateThresholds(checks, nil, 0))
+			require.LessOrEqual(t, score, 1.0, "%s: %s", table, checks[checkIndex].Name)
+		}
+	})
+}

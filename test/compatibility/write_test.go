@@ -1,0 +1,144 @@
+package compatibility
+
+import (
+	"archive/zip"
+	"bytes"
+	"encoding/json"
+	"errors"
+	"flag"
+	"io"
+	"os"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"cirrus.example/cirrus/internal/audit"
+	"cirrus.example/cirrus/internal/cluster"
+	"cirrus.example/cirrus/internal/coordinator"
+	"cirrus.example/cirrus/internal/coordinator/coordinatortest"
+	"cirrus.example/cirrus/internal/dataset"
+	"cirrus.example/cirrus/internal/digest"
+	"cirrus.example/cirrus/internal/dp/budget"
+	"cirrus.example/cirrus/internal/durable"
+	"cirrus.example/cirrus/internal/pki"
+	"cirrus.example/cirrus/internal/protocol"
+	"cirrus.example/cirrus/internal/rpc"
+	"cirrus.example/cirrus/internal/schema"
+	"cirrus.example/cirrus/internal/site/agent"
+	"cirrus.example/cirrus/internal/site/state"
+	"cirrus.example/cirrus/internal/site/training"
+)
+
+var releaseName = flag.String("write-release", "", "store a new alliance in testdata under this release number")
+
+func TestWriteRelease(t *testing.T) {
+	if *releaseName == "" {
+		t.Skip("run with -write-release")
+	}
+	a := foundAlliance(t)
+	a.publishTable(simulateLabs())
+	a.publishTable(simulateScans())
+	operator := a.openClient(pki.OperatorName)
+	coordinatortest.Call(t, operator, protocol.Recall, protocol.RecallRequest{RequestID: "recall", Site: siteNames[3], ReleaseID: "labs", Reason: "example"})
+	a.startAgent() // It writes the charge receipts.
+	a.waitForStorageNodes(operator)
+
+	var content storedContent
+	require.NoError(t, durable.WriteStream(a.getPath(auditFile), func(output io.Writer) (err error) {
+		content.AuditHead, err = audit.Export(a.ctx, a.openClient(cluster.AuditorName), output)
+		return err
+	}))
+	require.NoError(t, durable.WriteStream(a.getPath(backupFile), func(output io.Writer) error {
+		return coordinator.DownloadBackup(a.ctx, operator, output)
+	}))
+	content.Pool = a.readPool(content.AuditHead.Version)
+	a.readSite(&content)
+	a.stop()
+	a.writeArchive("testdata/release-"+*releaseName, content)
+}
+
+func foundAlliance(t *testing.T) *alliance {
+	var addresses []string
+	for _, name := range append([]string{coordinatorName}, storageNames...) {
+		addresses = append(addresses, name+".invalid:7400")
+	}
+	directory := t.TempDir()
+	_, err := pki.CreateAlliance(directory, addresses[:1], addresses[1:])
+	require.NoError(t, err)
+	a := openAlliance(t, directory)
+	a.startNodes(storageNames)
+	operator := a.openClient(pki.OperatorName)
+	for _, tableSchema := range []*schema.Schema{labSchema, scanSchema} {
+		coordinatortest.Call(t, operator, protocol.AddTable, protocol.AddTableRequest{Schema: tableSchema.Document(), MinRowCount: 1})
+	}
+	inviteMember := func(name string, role protocol.Role) pki.Invitation {
+		invitation, err := operator.InviteMember(a.ctx, protocol.Peer{Name: name, Role: role}, state.GetDefaultCap())
+		require.NoError(t, err)
+		invitation.Profile.Proxy = a.proxyURL
+		return invitation
+	}
+	for name, role := range map[string]protocol.Role{cluster.ReaderName: protocol.RoleReader, cluster.AuditorName: protocol.RoleAuditor} {
+		require.NoError(t, rpc.JoinAlliance(a.ctx, a.getPath(name), inviteMember(name, role), nil))
+	}
+	for _, name := range siteNames {
+		require.NoError(t, agent.JoinAlliance(a.ctx, a.getPath(name), inviteMember(name, protocol.RoleSite)))
+	}
+	a.startValidators(siteNames)
+	return a
+}
+
+// publishTable trains the first site. Four sites then publish samples of its generator, with the
+// name of the table as their release ID.
+func (a *alliance) publishTable(data *dataset.Dataset) {
+	table, cost := data.Schema.Name, budget.Budget{MicroEpsilon: 2_000_000, PicoDelta: 1000}
+	site, _ := a.openSite(siteNames[0])
+	artifacts, err := training.Train(site, data, training.Options{GeneratorCost: cost, ReferenceCost: cost})
+	require.NoError(a.t, err)
+	for _, name := range siteNames {
+		for _, artifact := range artifacts {
+			charge := protocol.Charge{ArtifactID: artifact.ID, Kind: artifact.Kind, Table: table, Cost: cost}
+			coordinatortest.Call(a.t, a.openClient(name), protocol.ChargeArtifact, charge)
+		}
+	}
+	generatorID, source, _ := a.loadModels(table)
+	publishBatches := func(names []string, manifest protocol.Manifest, expected protocol.ReleaseState) {
+		for _, name := range names {
+			_, publisher := a.openSite(name)
+			release, err := publisher.UploadBatch(a.ctx, manifest, source.Sample(digest.Sum([]byte(name+manifest.ReleaseID)), rowCounts[table]))
+			require.NoError(a.t, err)
+			a.requireVerdict(release, expected)
+		}
+	}
+	calibration := protocol.Manifest{ReleaseID: agent.GetCalibrationReleaseID(generatorID), GeneratorID: generatorID, IsCalibration: true}
+	publishBatches(siteNames[:4], calibration, protocol.StateCalibrated)
+	publishBatches(siteNames[:4], protocol.Manifest{ReleaseID: table, GeneratorID: generatorID}, protocol.StateAccepted)
+}
+
+// waitForStorageNodes returns once the models are up to date and every shard is stored.
+func (a *alliance) waitForStorageNodes(operator *rpc.Client) {
+	directory, err := operator.GetDirectory(a.ctx, 0)
+	require.NoError(a.t, err)
+	for _, node := range directory.StorageNodes {
+		a.waitUntil(func(t *assert.CollectT) {
+			pending, pendingError := rpc.Call(a.ctx, operator, node.Address, protocol.ListPendingModels, protocol.Empty{})
+			status, statusError := rpc.Call(a.ctx, operator, node.Address, protocol.GetStorageStatus, protocol.Empty{})
+			require.NoError(t, errors.Join(pendingError, statusError))
+			require.Empty(t, pending.Tables)
+			require.True(t, status.IsFullyRedundant)
+		})
+	}
+}
+
+func (a *alliance) writeArchive(pathPrefix string, content storedContent) {
+	for _, path := range append(a.listPaths("*/*.pem"), a.listPaths("*/exchange.key")...) {
+		require.NoError(a.t, os.Remove(path))
+	}
+	var archive bytes.Buffer
+	writer := zip.NewWriter(&archive)
+	require.NoError(a.t, errors.Join(writer.AddFS(os.DirFS(a.directory)), writer.Close()))
+	document, err := json.MarshalIndent(content, "", "  ")
+	require.NoError(a.t, err)
+	require.NoError(a.t, os.WriteFile(pathPrefix+".zip", archive.Bytes(), 0o644))
+	require.NoError(a.t, os.WriteFile(pathPrefix+".json", append(document, '\n'), 0o644))
+}
