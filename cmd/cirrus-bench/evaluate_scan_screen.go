@@ -17,6 +17,7 @@ type scanScreenOptions struct {
 	schemaPath, inputPath                                   string
 	epsilon                                                 float64
 	siteCount, rowCount, honestBatchCount, attackBatchCount int
+	seed                                                    uint16
 }
 
 func init() {
@@ -33,8 +34,9 @@ func init() {
 	flags.Float64Var(&options.epsilon, "epsilon", 1, "epsilon of each generator and reference")
 	flags.IntVar(&options.siteCount, "sites", 60, "number of sites, of which a tenth collude")
 	flags.IntVar(&options.rowCount, "rows", 50_000, "scans at each site, of which a fifth are held out")
-	flags.IntVar(&options.honestBatchCount, "honest-batches", 10, "batches of each honest site")
+	flags.IntVar(&options.honestBatchCount, "honest-batches", 60, "batches of each honest site")
 	flags.IntVar(&options.attackBatchCount, "attack-batches", 20, "batches of each attack")
+	flags.Uint16Var(&options.seed, "seed", 0, "first seed of the resampled sites or simulated patients")
 	command.MarkFlagsRequiredTogether("schema", "input")
 	cli.AddJSONFlag(command)
 	rootCommand.AddCommand(command)
@@ -58,7 +60,11 @@ func (o *scanScreenOptions) evaluateScreen(command *cobra.Command) error {
 	if err != nil {
 		return err
 	}
-	report := scaneval.Evaluate(sites, scaneval.ListAttacks(), o.honestBatchCount, o.attackBatchCount)
+	trainingAttacks, err := scaneval.FitTrainingAttacks(o.siteCount, fitBudget, loadRows)
+	if err != nil {
+		return err
+	}
+	report := scaneval.Evaluate(sites, append(scaneval.ListAttacks(), trainingAttacks...), o.honestBatchCount, o.attackBatchCount)
 	progress.Finish()
 	return cli.PrintReport(command, report, func(text *cli.Text) {
 		text.AddLine("BATCHES\tCOUNT\tREJECTED\tREJECTED WITH FLOORS ALONE")
@@ -69,11 +75,11 @@ func (o *scanScreenOptions) evaluateScreen(command *cobra.Command) error {
 	})
 }
 
-func (o *scanScreenOptions) openSource() (func(int, scansites.Split) *dataset.Dataset, error) {
+func (o *scanScreenOptions) openSource() (scaneval.RowLoader, error) {
 	rowCounts := map[scansites.Split]int{scansites.Training: o.rowCount - o.rowCount/5, scansites.HeldOut: o.rowCount / 5}
 	if o.inputPath == "" {
 		return func(siteIndex int, split scansites.Split) *dataset.Dataset {
-			return simulator.Simulate(simulator.ScanSchema(), 1+uint64(split), siteIndex, rowCounts[split])
+			return simulator.Simulate(simulator.ScanSchema(), 1+uint64(o.seed)+uint64(split), siteIndex, rowCounts[split])
 		}, nil
 	}
 	tableSchema, err := schema.Load(o.schemaPath)
@@ -88,6 +94,6 @@ func (o *scanScreenOptions) openSource() (func(int, scansites.Split) *dataset.Da
 		return nil, cli.NewUsageError("--input has %d rows of kind %q; expected at least 5 scans", source.RowCount(), tableSchema.Kind)
 	}
 	return func(siteIndex int, split scansites.Split) *dataset.Dataset {
-		return scansites.Resample(source, siteIndex, split, rowCounts[split])
+		return scansites.Resample(source, int(o.seed)+siteIndex, split, rowCounts[split])
 	}, nil
 }

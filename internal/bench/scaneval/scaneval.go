@@ -29,8 +29,11 @@ type Site struct {
 	Reference *screen.Reference
 }
 
+// RowLoader returns a new copy of one split of a site's records.
+type RowLoader func(siteIndex int, split scansites.Split) *dataset.Dataset
+
 // FitSites trains each site's generator and reference, each with the whole of fitBudget.
-func FitSites(siteCount int, fitBudget budget.Budget, loadRows func(siteIndex int, split scansites.Split) *dataset.Dataset) ([]Site, error) {
+func FitSites(siteCount int, fitBudget budget.Budget, loadRows RowLoader) ([]Site, error) {
 	sites, failures := make([]Site, siteCount), make([]error, siteCount)
 	parallel.RunTasks(siteCount, func(index int) {
 		accountant, err := dp.NewAccountant(fitBudget)
@@ -66,9 +69,13 @@ type trial struct {
 // startTrial samples and inspects the attack's batches, and draws a panel for the last one.
 func (a *alliance) startTrial(publisher int, inspector *screen.Inspector, attack Attack, seed uint64) *trial {
 	t, random := new(trial), rand.New(rand.NewChaCha8(digest.Sum(fmt.Appendln(nil, attack.Name, publisher, seed))))
+	source := a.sites[publisher].Generator
+	if attack.Generators != nil {
+		source = attack.Generators[publisher]
+	}
 	var rows *batch.Batch
 	for range attack.BatchCount {
-		rows = a.sites[publisher].Generator.Sample(digest.Sum(fmt.Append(nil, random.Uint64())), batch.DefaultRowCount)
+		rows = source.Sample(digest.Sum(fmt.Append(nil, random.Uint64())), batch.DefaultRowCount)
 		if attack.Edit != nil {
 			attack.Edit(rows, byte(seed%uint64(rows.Schema.ClassCount())), random.Uint64())
 		}
