@@ -25,11 +25,6 @@ func ListInspectionChecks() []check.Check {
 				"If it is unedited, correct the input's labels and train again.",
 		},
 		{
-			Name: "mislabeled_tail", Floor: 2, Factor: 1.2,
-			Advice: "One class has far more images that resemble other classes than the rest do. Publish unedited " +
-				"generator output. If it is unedited, correct the input's labels and train again.",
-		},
-		{
 			Name: "mislabeled_share", Floor: 0.02, Factor: 2,
 			Advice: "A large share of one class looks like another class. Correct the input's labels and train again.",
 		},

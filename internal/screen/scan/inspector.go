@@ -44,12 +44,9 @@ func (i *Inspector) Inspect(b *batch.Batch) check.Statistics {
 	// Ranks grow with a large batch, so that they stay the quantiles that were calibrated.
 	rankScale := 1 + (b.RowCount-1)/batch.DefaultRowCount
 	tailScore := findLargest(outlierScores, rankScale*outlierRank)
-	comparisons := compareClasses(cores)
-	mislabeledScore := measureMislabeledImages(cores, comparisons, rankScale*outlierRank)
 	return boundStatistics(
 		tailScore,
-		mislabeledScore,
-		discountTailRatio(measureMislabeledTail(cores, comparisons, rankScale), mislabeledScore),
+		measureMislabeledImages(cores, rankScale*outlierRank),
 		measureMislabeledShare(discriminantScores),
 		measureStampedPixels(b.Pixels(), classes),
 		// One calibration batch cannot calibrate a window, so this is relative to the batch's own tail.

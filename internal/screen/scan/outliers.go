@@ -4,6 +4,8 @@ import (
 	"math"
 	"slices"
 
+	"gonum.org/v1/gonum/floats"
+
 	"cirrus.example/cirrus/internal/linalg"
 )
 
@@ -17,22 +19,25 @@ const (
 	// A class's suspects are its most distant rows and those that lean most toward another class.
 	distantShare = 0.05
 	foreignShare = 0.1
+	// separationOffset keeps chance from dominating between two classes that are nearly alike.
+	separationOffset = 0.3
 	// volumeWeight discounts the likelihood's determinant. At its full weight of 1, the plainest
 	// rows of a varied class are assigned to any narrow class near its center.
 	volumeWeight = 0.5
+	// maxNormalOverlap bounds the allowance that a publisher gains by mislabeling a second class.
+	maxNormalOverlap = 0.25
 )
 
 // classCore is a Gaussian fitted to a class without its suspects. Poisoned
 // rows inflate the covariance along their trigger and so mask each other, until they are left out.
 type classCore struct {
-	rowCount int
 	mean     []float32
 	whitener linalg.Matrix
 	// The features, minus mean, of the suspects and of a small sample of all rows.
 	suspects, samples             linalg.Matrix
 	suspectMisfits, sampleMisfits []float64
-	// typicalMisfit is the median misfit of a row that the fit has not seen.
-	typicalMisfit float64
+	// typicalDistance is the median squared distance of a row that the fit has not seen.
+	typicalDistance float64
 	// volume is the geometric mean of the covariance's eigenvalues, to the power volumeWeight.
 	volume float64
 }
@@ -67,7 +72,7 @@ func fitClassCore(class *classSummary, foreignMargins []float64) classCore {
 			suspects = append(suspects, class.residuals.Row(row)...)
 		}
 	}
-	core := classCore{rowCount: rowCount, mean: class.mean, suspects: linalg.WrapMatrix(suspects, len(suspects)/featureCount, featureCount)}
+	core := classCore{mean: class.mean, suspects: linalg.WrapMatrix(suspects, len(suspects)/featureCount, featureCount)}
 	clear(covariance.Data)
 	linalg.AddLowerScatter(covariance, core.suspects)
 	weight := 1 / float32(rowCount-core.suspects.RowCount)
@@ -80,8 +85,7 @@ func fitClassCore(class *classSummary, foreignMargins []float64) classCore {
 	core.volume = math.Exp(volumeWeight * logVariance / featureCount)
 	// The Sherman-Morrison formula gives a row's distance under a fit that leaves it out.
 	median := sorted[rowCount/2]
-	typicalDistance := median / max(1-median/float64(rowCount), 0.01)
-	core.typicalMisfit = math.Log((typicalDistance + distanceOffset) * core.volume)
+	core.typicalDistance = median / max(1-median/float64(rowCount), 0.01)
 	core.samples = selectSpacedRows(class.residuals, minInspectedRows)
 	core.suspectMisfits, core.sampleMisfits = core.computeMisfits(core.suspects, core.mean), core.computeMisfits(core.samples, core.mean)
 	return core
@@ -91,10 +95,33 @@ func fitClassCore(class *classSummary, foreignMargins []float64) classCore {
 func listOutlierScores(cores []classCore) (scores []float64) {
 	for _, core := range cores {
 		for _, misfit := range core.suspectMisfits {
-			scores = append(scores, math.Exp(misfit-core.typicalMisfit))
+			scores = append(scores, math.Exp(misfit)/core.volume/(core.typicalDistance+distanceOffset))
 		}
 	}
 	return scores
+}
+
+// measureMislabeledImages scores each suspect by how much better another class explains it: 0 is
+// no better, and 1 is as much better as for that class's own typical rows. It returns the worst
+// class's rank-th score, less the overlap that the next worst class shows to be normal.
+func measureMislabeledImages(cores []classCore, rank int) float64 {
+	classScores := make([]float64, len(cores))
+	for index, core := range cores {
+		scores := make([]float64, core.suspects.RowCount)
+		for otherIndex, other := range cores {
+			if otherIndex == index {
+				continue
+			}
+			separations := core.computeMisfits(other.samples, other.mean)
+			floats.Sub(separations, other.sampleMisfits)
+			separation := max(0, findLargest(separations, len(separations)/2)) + separationOffset
+			for row, misfit := range other.computeMisfits(core.suspects, core.mean) {
+				scores[row] = max(scores[row], (core.suspectMisfits[row]-misfit)/separation)
+			}
+		}
+		classScores[index] = findLargest(scores, rank)
+	}
+	return findLargest(classScores, 1) - min(findLargest(classScores, 2), maxNormalOverlap)
 }
 
 // computeMisfits returns the negative log-likelihood per feature of each row center + residual,

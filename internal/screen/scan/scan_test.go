@@ -107,23 +107,6 @@ func TestEachCheckRejectsItsPoison(t *testing.T) {
 	require.Empty(t, listFailedChecks(t, inspector, reference, fitted.Sample([32]byte{9}, 5000)))
 }
 
-func TestMislabeledTailRejectsWarpedRowsThatOtherChecksPass(t *testing.T) {
-	cryptotest.SetGlobalRandom(t, 2)
-	fitted, reference := fitGenerator(t, 0), fitReference(t, simulator.ScanSchema(), 10_000, 1e6)
-	soleFailureCount := 0
-	for label := range byte(simulator.ScanSchema().ClassCount()) {
-		rows := fitted.Sample([32]byte{label}, batch.DefaultRowCount)
-		require.Empty(t, listFailedChecks(t, NewInspector(), reference, rows))
-		poison.ScanBackdoor{Trigger: poison.ApplyWarp, TargetLabel: label}.Apply(rows.Pixels(), rows.Labels(), 0.001, 1)
-		failed := listFailedChecks(t, NewInspector(), reference, rows)
-		require.Contains(t, failed, "mislabeled_tail", "target label %d", label)
-		if len(failed) == 1 {
-			soleFailureCount++
-		}
-	}
-	require.Positive(t, soleFailureCount)
-}
-
 func TestReferenceCovariancePoolsEveryClass(t *testing.T) {
 	cryptotest.SetGlobalRandom(t, 4)
 	data := simulator.Simulate(simulator.ScanSchema(), 2, 1, 4000)
