@@ -37,3 +37,28 @@ No single floor separated both columns, so the second worst class's score, up to
 Only the second row is an untuned result. Six liars can lift a threshold to its factor times the honest maximum: 0.61 in the third row, which costs 17 detections. A factor near 1 would recover them, but would reject several honest sites on any dataset whose statistics exceed the floor. We kept 1.35, and miss the goal of 95% there.
 
 The research had already dropped out-of-band energy, whitened top eigenvalues, MMD and train-then-test accuracy, which caught almost no backdoor (prototype results).
+
+## A ratio of class tails: built and removed
+
+`mislabeled_images` separates poison well within a dataset, but its scale differs: honest maxima were 0.43 on Fashion-MNIST and 0.21 on the small simulator. We searched about 2,500 variants offline for one that shares a threshold, on Fashion-MNIST and both simulator sizes.
+
+| Best variant, at one threshold above the honest values | Fashion-MNIST | Simulator, 20,000 | 200,000 |
+|---|---|---|---|
+| Existing statistic | 97% | 78% | 62% |
+| Offsets, weights and ranks retuned | 98% | 91% | 72% |
+| Also measured from the class's own upper quantile | 100% | 100% | 90% |
+| Also with a nearest-neighbor term (smaller search) | 99% | 98% | 83% |
+
+On imbalanced batches the quantile tripled the honest maximum, from 0.08 to 0.27, so it became a fixed rank. The result, `mislabeled_tail` (`23ea7df`), is the longest class tail over the second longest. Its CPU cost was within the noise. We froze its floor at 2 and its factor at 1.2, then ran 60 sites with new seeds:
+
+| Run | Triggers rejected of 200, without and with it | Honest rejected, without and with it | Worst site with it |
+|---|---|---|---|
+| Fashion-MNIST | 197, 197 | 5, 5 of 3,240 | 1 of 60 |
+| Medical MNIST | 198, 200 | 0, 50 of 3,240 | 49 of 60 |
+| Simulator, 200,000 | 142, 162 | 0, 10 of 5,400 | 10 of 100 |
+| Medical MNIST, other sites, discounted | 196, 200 | 0, 38 of 3,240 | 38 of 60 |
+| Simulator, 20,000, discounted | 177, 195 | 0, 1 of 3,240 | 1 of 60 |
+
+After the second row we discounted the ratio where `mislabeled_images` is under 0.15. That removed all 50 recorded rejections, and failed again on new sites. A long tail belongs to a generator, not to a batch: about one site in 54 has one, and calibration by the seventh largest value cannot protect it. Our wrong guess was that 1,440 batches of 12 sites (maximum 1.81) bound the honest range. Many generators matter more than many batches.
+
+We removed the check and kept every setting. A floor above the honest maximum of 3.24 would gain little, as most of the large simulator's gain is at ratios near 2. A mixture for each class remains untried.
