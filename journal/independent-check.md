@@ -72,3 +72,10 @@ shows it, in two runs each of `TestEveryFaultActionKeepsThePromises`:
 | Same row count (old) | Fails | Not run; known false reports |
 | Always one row shorter | **Passes**; only a unit test fails | Not run |
 | Shorter only until the ID is registered (adopted) | Fails | Passes |
+
+## On separate machines
+
+Commit c7a98f8, seed 911, 60 sites for 180 s, against five hosts with a coordinator and a storage node
+each. Faults from outside: a clock 7 minutes ahead, power loss on one host, a one-way partition of two, a
+paused host, a host rolled back by a minute, a wiped host, and power loss on all five. With 26 site faults,
+1,864 publishes, 23,885 checkpoints and 5,753 file reads, there was no violation and no missing evidence.

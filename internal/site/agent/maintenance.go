@@ -85,7 +85,7 @@ func (s *session) advanceActivation(ctx context.Context, artifact state.Artifact
 		err = s.calibrateGenerator(ctx, artifact)
 	}
 	if code := protocol.GetCode(err); err != nil && code != progress.code && ctx.Err() == nil {
-		slog.Warn("artifact is not in use yet", "kind", artifact.Kind, "table", artifact.Table, "id", artifact.ID, "error", err)
+		slog.Warn("registering or calibrating an artifact failed and will be retried", "kind", artifact.Kind, "table", artifact.Table, "id", artifact.ID, "error", err)
 	}
 	progress.isDone, progress.code = err == nil, protocol.GetCode(err)
 	progress.nextAttempt = time.Now().Add(min(time.Since(progress.firstAttempt)/activationBackoffDivisor, maxActivationBackoff))
