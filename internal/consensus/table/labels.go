@@ -27,8 +27,6 @@ type labelFit struct {
 	terms      []*term
 	blocks     []block
 	publishers []*publisherModel
-	// spreads[block][cell] is the spread of the latest round's votes.
-	spreads [][]float64
 }
 
 // block identifies the logits of one term for one class, which are updated together.
@@ -53,7 +51,6 @@ func (p *pool) fitLabelTerms() []storedTerm {
 	for range roundCount - 1 {
 		f.runRound()
 	}
-	f.shrinkLogits()
 	stored := make([]storedTerm, len(f.terms))
 	for index, t := range f.terms {
 		stored[index].Cells = t.cells
@@ -82,7 +79,6 @@ func (f *labelFit) runRound() []*publisherModel {
 		votes[index] = f.fitVotes(models[index])
 	})
 	steps := make([][]float64, len(f.blocks))
-	f.spreads = make([][]float64, len(f.blocks))
 	parallel.RunTasks(len(steps), func(index int) {
 		logits := f.terms[f.blocks[index].termIndex].logits[f.blocks[index].class]
 		cellVotes := make([]vote, len(votes))
@@ -91,7 +87,6 @@ func (f *labelFit) runRound() []*publisherModel {
 				cellVotes[publisher] = votes[publisher][index][cell]
 			}
 			steps[index] = append(steps[index], combineVotes(cellVotes, f.colluderCount))
-			f.spreads[index] = append(f.spreads[index], computeVoteSpread(cellVotes, f.colluderCount))
 		}
 		floats.Add(logits, steps[index])
 	})

@@ -31,22 +31,17 @@ type vote struct {
 	support float64
 }
 
-// selectSupportedVotes sorts votes by descending support, and omits the publishers without rows in
-// the cell, so that they do not dilute what a few hospitals know.
-func selectSupportedVotes(votes []vote, colluderCount int) (deviations, responses []float64) {
+// combineVotes returns the consensus step in one cell. It reorders votes.
+//
+// Publishers without rows in the cell abstain, so they do not dilute what a few hospitals know.
+func combineVotes(votes []vote, colluderCount int) float64 {
 	slices.SortFunc(votes, func(a, b vote) int { return cmp.Compare(b.support, a.support) })
-	deviations, responses = make([]float64, 0, len(votes)), make([]float64, 0, len(votes))
+	deviations, responses := make([]float64, 0, len(votes)), make([]float64, 0, len(votes))
 	for _, v := range votes {
 		if v.support > minRelativeSupport*votes[colluderCount].support && !math.IsNaN(v.deviation+v.response) {
 			deviations, responses = append(deviations, v.deviation), append(responses, v.response)
 		}
 	}
-	return deviations, responses
-}
-
-// combineVotes returns the consensus step in one cell. It reorders votes.
-func combineVotes(votes []vote, colluderCount int) float64 {
-	deviations, responses := selectSupportedVotes(votes, colluderCount)
 	voterCount := len(deviations)
 	if voterCount <= colluderCount {
 		return 0
