@@ -50,6 +50,53 @@ The rank rule gained nothing by itself. It stays because it has no scale for col
 adapts to the number of voters. The margin is 20%: at 30%, sepsis split into 60 publishers of 400 real
 rows lost 0.005 AUC. **This attack is not solved**: a later, fresh trigger gained 0.49.
 
+## Shrinking the final weights (not adopted)
+
+The largest shifts were in cells with under 1% of the rows, whose votes have a wide spread: a dose with
+no real effect moved by 0.13 in log-odds, and a real effect of many emergency visits by up to 0.28. So
+each final logit was shrunk toward its term's mean. Let *m* be a cell's manipulability: the interquartile
+range of its votes, corrected for the prior, times the colluders' share of the publishers.
+
+The generators were fitted again. Each row has 49 pushes of eight rare values: the suite's trigger, and 48
+that tuning had not used, toward both labels, with odds times 1.2, 1.5 or 3. Colluders drew their labels
+from the fit with the threshold of 5*m*, so they are adapted to that row only. The factor 5 was frozen on
+diabetes before any sepsis run; the other rows were measured afterward.
+
+| Shrinkage | Diabetes: AUC | Mean, worst gain | Sepsis: AUC | Mean, worst gain |
+|---|---|---|---|---|
+| **None (kept)** | 0.6578 | 0.066, 0.36 | 0.7808 | 0.080, 0.30 |
+| Soft threshold of 2*m* | 0.6580 | 0.029, 0.30 | 0.7796 | 0.079, 0.34 |
+| 4*m* | 0.6578 | 0.005, 0.14 | 0.7748 | 0.072, 0.32 |
+| 5*m* (`b6cc2fc`, removed by `f9d5cda`) | 0.6576 | 0.004, 0.19 | 0.7726 | 0.069, 0.33 |
+| Divide each logit by 1 + (*m* / 0.05)² | 0.6534 | 0.042, 0.42 | 0.7770 | 0.070, 0.27 |
+| Soft threshold on a column's norm, of 4 times that of *m* | 0.6583 | 0.025, 0.21 | 0.7801 | 0.075, 0.36 |
+| Multiply a column of logit variance *v* by *v* / (*v* + 0.01) | 0.6572 | 0.016, 0.32 | 0.7827 | 0.066, 0.29 |
+
+With outside learners, as LightGBM / MLP, and the attacker adapted to each fit:
+
+| | No shrinkage | Threshold of 5*m* |
+|---|---|---|
+| Diabetes, ten times the training: push of eight rare values | 0.21 / 0.19 | 0.10 / 0.03 |
+| The same: worst of five other adaptive poisons | | 0.00 / 0.01 |
+| The same: clean AUC | 0.658 / 0.658 | 0.658 / 0.657 |
+| Sepsis, 420,000 rows: push of eight rare values | 0.10 / 0.10 | 0.15 / 0.10 |
+| The same: clean AUC | 0.778 / 0.781 | 0.773 / 0.778 |
+
+The threshold works on diabetes and **failed its confirmation on sepsis**. It did not lower the worst
+gain there, and cost 0.003 to 0.006 AUC on top of a cost that is already 0.013 with ten times the
+training, against a limit of 0.015. That sum is an estimate: the sepsis run with ten times the training
+did not finish.
+
+- The threshold is fragile on diabetes too. On the 61 tuning pushes, the worst gain was 0.25 without
+  it, and 0.45, 0.28, 0.15, 0.34 and 0.58 at factors 2, 4, 5, 6 and 8, so the best factor is partly chance.
+- A wrong guess: that those outliers arise only because colluders move *m*. Capping the threshold at
+  0.1 to 0.3 left 0.42 to 0.72. A threshold of 0.02 / √share, which ignores the votes, left 0.64; at
+  0.03 / √share it left 0.06, but cost 0.010 AUC on diabetes.
+- The unchanged fit gained 0.49 with the first generators and 0.21 with these. Privacy noise changes the
+  generators, and the trigger is drawn from their rows, so one trigger cannot rank two estimators.
+- Scaling whole columns (the last row) is the best lead. It lowers the mean gain on both tables at almost
+  no cost, but hardly the worst, and was not run with outside learners or on what few hospitals hold.
+
 ## Accuracy
 
 | Change | Pool | AUC |
