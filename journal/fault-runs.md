@@ -56,3 +56,26 @@ yet measured or does not apply.
 
 `kill` keeps the page cache, so these runs do not test `fsync`. A site restored from an old disk does not
 retrain here, because all generators are trained before the clock starts; an end-to-end test covers that.
+
+## On 8-core machines
+
+Seeds 101 to 105, each on its own 8-core virtual machine with 32 GB. No run had a violation, an accepted
+poison, or a rejected, refused or unfinished honest publish.
+
+| Workload | Outage at 990b5a9, s | Outage at 1caf200, s |
+|---|---|---|
+| `budget_race` | 0.6, 0.6, 0.7, 0.8, 0.6 | 0.7, 0.5, 0.6, 0.8, 0.6 |
+| `peak_failover` | 2.9, 4.8, 0.9, 12.2, 2.5 | 2.3, 1.7, 1.1, 2.1, 1.3 |
+| `disk_faults` | 7.3, 6.5, 7.3, 6.4, 6.4 | 6.6, 6.8, 6.7, 7.3, 7.7 |
+
+At 990b5a9, `peak_failover` kept about 7 of the 8 cores busy. Two of its outages began 3 to 5 s after the
+killed storage nodes returned, and full redundancy took up to 79 s. By 1caf200, repair and re-encoding
+yield to uploads and sites recycle their buffers; redundancy then took at most 23 s. Two seeds still
+exceed the 2 s target there, when the paused leader stops or resumes.
+
+The first attempt at seed 104 did not start: that machine's ephemeral ports begin at 16,384, and a
+node's port was already in use. Local clusters now choose ports below that.
+
+In `external_faults` at 990b5a9, each power loss on all five hosts, 5 s long, cost 7 to 9 s. The report's
+maximum lab latency of 114 s is probably an artifact: no honest publish or status call took over 23 s, and
+the last entries were first read in the final check.
