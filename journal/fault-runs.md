@@ -79,3 +79,12 @@ node's port was already in use. Local clusters now choose ports below that.
 In `external_faults` at 990b5a9, each power loss on all five hosts, 5 s long, cost 7 to 9 s. The report's
 maximum lab latency of 114 s is probably an artifact: no honest publish or status call took over 23 s, and
 the last entries were first read in the final check.
+
+## On an idle 32-core machine
+
+`peak_failover` at 4966fff, on Zen 3 processors:
+
+| Seed | Violations | Honest accepted | Poison accepted | Stall, ms | Outage, ms | Lab p99, ms | Scan p99, ms |
+|---|---|---|---|---|---|---|---|
+| 101 | 0 | 888 / 888 | 0 / 102 | 389 | 622 | 313 | 698 |
+| 102 | 0 | 879 / 879 | 0 / 107 | 601 | 873 | 264 | 1,223 |

@@ -48,3 +48,28 @@ The changes within a row were not measured apart. In the collapse at 1,000, the 
 failed, which shrinks k and multiplies the bytes, but it was not confirmed on this machine. The scrub
 and the page cache were the wrong main suspects: two of three runs still collapsed without them.
 The send window of `34775f8` came after these runs.
+
+## Scans with the send window
+
+Commit `4966fff` was alternated with a variant that reverts two suspects from `5431f81`: the stricter
+storage processing limit, and the sites' `GOGC` setting. Each run offered 560 batches at 750 a minute on
+32 Zen 3 processors, and had no violation.
+
+| Run | Variant | Accepted a minute | Refused | p50, s | p99, s | Sites, ms a batch | Storage, ms a batch | Largest site, MiB |
+|---|---|---|---|---|---|---|---|---|
+| 1 | `4966fff` | 621 | 38 | 0.61 | ∞ | 647 | 475 | 402 |
+| 2 | Reverted | 704 | 0 | 0.41 | 3.5 | 625 | 461 | 549 |
+| 3 | `4966fff` | 681 | 0 | 0.44 | 4.8 | 661 | 469 | 358 |
+| 4 | Reverted | 747 | 0 | 0.50 | 1.8 | 670 | 464 | 454 |
+| 5 | `4966fff` | 751 | 0 | 0.41 | 1.0 | 598 | 420 | 353 |
+| 6 | Reverted | 751 | 0 | 0.45 | 2.5 | 648 | 444 | 477 |
+
+Storage no longer reached the 765–847 ms a batch of the earlier collapses, but the target is still not
+met reliably. In runs 1 to 3, the longest stall came in the last 2 s of the 45; the cause is unknown.
+
+The variant was better in two of three pairs, and met the p99 target in all three. It was not adopted,
+because the comparison is inconclusive: the ranges overlap, both variants' rates rose from pair to pair,
+and the variant always ran second. Run 1 also trained the models, so its runner peaked at 7.1 GiB, not
+1.2. The processors waited for the host for 28, 205 and 43 s in the three pairs. The variant's largest site
+used 96–147 MiB more, and its effect on quiet sites in an overload was not measured. A repeat needs a
+warm-up run and the opposite order.
