@@ -88,3 +88,6 @@ the last entries were first read in the final check.
 |---|---|---|---|---|---|---|---|
 | 101 | 0 | 888 / 888 | 0 / 102 | 389 | 622 | 313 | 698 |
 | 102 | 0 | 879 / 879 | 0 / 107 | 601 | 873 | 264 | 1,223 |
+
+Seed 104 on an idle 32-core machine (f2123b9): no violation, 845 of 845 honest batches accepted, a stall of
+0.25 s and an outage of 0.62 s.

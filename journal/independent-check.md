@@ -79,3 +79,6 @@ Commit c7a98f8, seed 911, 60 sites for 180 s, against five hosts with a coordina
 each. Faults from outside: a clock 7 minutes ahead, power loss on one host, a one-way partition of two, a
 paused host, a host rolled back by a minute, a wiped host, and power loss on all five. With 26 site faults,
 1,864 publishes, 23,885 checkpoints and 5,753 file reads, there was no violation and no missing evidence.
+
+After the last code change, seed 4242 on one machine (f2123b9) had no violation in 1,026 publishes and
+47 faults.

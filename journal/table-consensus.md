@@ -136,3 +136,6 @@ The prototype's tree lost up to 0.04 AUC when another column was the target, so 
 three parents. Conditioning coarse bins only on coarse bins broke tight pairs at the bin edges: two
 columns that differ by 2.5 levels on average differed by 5.3. Rescaling each context by the first
 parent's fine bin brings that under 3.5, with no sparser counts.
+
+On sepsis, the attacks aimed at another column target one that is predicted at AUC 1.000, so their zero
+gain shows little.
