@@ -6,7 +6,7 @@ eight-column triggers gain 0.38, and outvoted what few hospitals hold.
 
 Tuning figures below score the label model directly on real test patients, with 60 sites of which six
 collude. "Gain" is attack success minus that on the clean pool. Rows of one table share their generators
-and triggers; different tables do not. Results with outside learners are in `docs/screening.md`.
+and triggers; different tables do not. Results with outside learners are in `docs/table-consensus.md`.
 
 ## Options that the research dropped (prototype figures)
 

@@ -1,6 +1,6 @@
 // Package table is the consensus view of a table: a Bayesian network draws new rows, and a
 // logistic model labels them. Both are built only from statistics that are computed per publisher
-// and then combined robustly, so no published row reaches the reader. See docs/screening.md.
+// and then combined robustly, so no published row reaches the reader. See docs/table-consensus.md.
 package table
 
 import (
