@@ -10,6 +10,7 @@ import (
 	"cirrus.example/cirrus/internal/batchfile"
 	"cirrus.example/cirrus/internal/cli"
 	"cirrus.example/cirrus/internal/learner"
+	"cirrus.example/cirrus/internal/records"
 )
 
 // maxEvaluationBatchCount supplies about as many rows as learner.Train draws.
@@ -32,12 +33,14 @@ func init() {
 		Example: "  cirrus pool evaluate --profile reader --table labs --input test.csv",
 	}
 	selection := addSelectionFlags(command, client.ViewConsensus)
-	var input fitFlags
-	command.Flags().StringVar(&input.inputPath, "input", "", "test records, in any format that 'site train' reads")
-	command.Flags().StringVar(&input.mappingPath, "mapping", "", "YAML file that maps their names, codes and units to the schema")
-	cli.RequireFlags(command, "input")
+	var input inputFlags
+	input.addInputFlags(command)
 	cli.AddJSONFlag(command)
 	runWithVersion(command, func(command *cobra.Command, _ *client.Client, version *client.Version) error {
+		mapping, err := input.loadMapping()
+		if err != nil {
+			return err
+		}
 		view, batches, err := selection.selectBatches(command, version)
 		if err != nil {
 			return err
@@ -47,9 +50,12 @@ func init() {
 			return err
 		}
 		// The records are opened after the last request, so no request can depend on them.
-		testRows, _, err := input.readInput(view.Schema)
+		testRows, inputReport, err := readRecords(view.Schema, records.ExpandPatterns(input.inputPatterns), mapping)
 		if err != nil {
 			return err
+		}
+		if len(inputReport.Issues) > 0 {
+			command.PrintErrln("warning: some test records were not used as written; 'cirrus site check' lists them.", summarizeInput(inputReport))
 		}
 		model, err := learner.Train(view.Schema, examples, uint64(version.Number))
 		if err != nil {

@@ -81,11 +81,6 @@ func (f *fitFlags) checkInput(command *cobra.Command, site *state.Site, tableSch
 	return errors.Join(cli.PrintReport(command, result, result.formatText), refusal)
 }
 
-func summarizeInput(input *records.Report) string {
-	return fmt.Sprintf("Read %d rows of %d patients; dropped %d. Cells: %d unreadable, %d unknown, %d out of range.",
-		input.RowCount, input.PatientCount, input.DroppedRowCount, input.UnreadableCellCount, input.UnknownCellCount, input.ClampedCellCount)
-}
-
 func (r checkResult) formatText(text *cli.Text) {
 	text.AddLine("PRIVATE: exact patient data follows. Keep it inside the hospital.\n")
 	text.AddLine("COLUMN\tMISSING\tVALUES")
@@ -100,7 +95,7 @@ func (r checkResult) formatText(text *cli.Text) {
 		if issue.Examples != nil {
 			examples = fmt.Sprintf("%q", issue.Examples)
 		}
-		text.AddLine("  %s\tcount %d\tfirst at line %d\t%s", cmp.Or(issue.Column, "(record)"), issue.Count, issue.FirstLine, examples)
+		text.AddLine("  %s\tcount %d\tfirst at %s\t%s", cmp.Or(issue.Column, "(record)"), issue.Count, issue.FormatLocation(), examples)
 	}
 	text.AddLine("\n%s", summarizeInput(r.Report))
 	text.AddLine("Training would cost %v (generator %g, reference %g). This check cost nothing.",

@@ -1,11 +1,8 @@
 package main
 
 import (
-	"cmp"
-	"context"
 	"errors"
 	"fmt"
-	"io/fs"
 	"os"
 	"runtime/debug"
 
@@ -17,20 +14,11 @@ import (
 	"cirrus.example/cirrus/internal/dp/budget"
 	"cirrus.example/cirrus/internal/protocol"
 	"cirrus.example/cirrus/internal/records"
-	"cirrus.example/cirrus/internal/schema"
 	"cirrus.example/cirrus/internal/site/state"
 	"cirrus.example/cirrus/internal/site/training"
 )
 
 var errNoUsableRows = errors.New("the input has no usable row")
-
-// fitFlags holds the flags that `site train` and its dry run, `site check`, share.
-type fitFlags struct {
-	directory, table, inputPath, mappingPath, fit string
-	patientID                                     string
-	hasOneRowPerPatient                           bool
-	epsilon, delta                                float64
-}
 
 // trainResult is safe to log: nothing in it depends on a patient.
 type trainResult struct {
@@ -54,71 +42,6 @@ func init() {
 	flags.addFlags(command)
 	cli.RequireFlags(command, "dir", "table")
 	siteCommand.AddCommand(command)
-}
-
-func (f *fitFlags) addFlags(command *cobra.Command) {
-	flags := command.Flags()
-	flags.StringVar(&f.directory, "dir", "", "site directory")
-	flags.StringVar(&f.table, "table", "", "name of the alliance's table")
-	flags.StringVar(&f.inputPath, "input", "", "records: CSV, Parquet, .xlsx, FHIR .ndjson, .npz or a CSV manifest of images")
-	flags.StringVar(&f.mappingPath, "mapping", "", "YAML file that maps this site's names, codes and units to the schema")
-	flags.StringVar(&f.patientID, "patient-id", "", "input field that identifies a person (default: patient_id of the mapping, or else of the schema)")
-	flags.BoolVar(&f.hasOneRowPerPatient, "one-row-per-patient", false, "confirm that no person has two rows, if the input has no patient ID")
-	flags.StringVar(&f.fit, "fit", "auto", "generator, reference, both, or auto (a generator, and a reference if there is none)")
-	flags.Float64Var(&f.epsilon, "epsilon", 1, "epsilon of each artifact")
-	flags.Float64Var(&f.delta, "delta", budget.DefaultDelta, "delta of each artifact")
-	cli.RequireFlags(command, "input")
-	cli.AddJSONFlag(command)
-}
-
-// planFit returns the costs. The site is nil if there is no --dir.
-func (f *fitFlags) planFit(site *state.Site, tableSchema *schema.Schema) (options training.Options, err error) {
-	cost, err := budget.New(f.epsilon, f.delta)
-	if err != nil {
-		return options, cli.NewUsageError("%w", err)
-	}
-	hasReference := false
-	if site != nil {
-		if hasReference, err = training.HasReference(site, tableSchema); err != nil {
-			return options, err
-		}
-	}
-	switch {
-	case f.fit == "generator" || f.fit == "auto" && hasReference:
-		return training.Options{GeneratorCost: cost}, nil
-	case f.fit == "both" || f.fit == "auto":
-		return training.Options{GeneratorCost: cost, ReferenceCost: cost}, nil
-	case f.fit == "reference":
-		return training.Options{ReferenceCost: cost}, nil
-	}
-	return options, cli.NewUsageError("--fit is %q; expected auto, generator, reference or both", f.fit)
-}
-
-func (f *fitFlags) openTable(ctx context.Context) (*state.Site, *schema.Schema, error) {
-	site, err := state.Open(f.directory)
-	if err != nil {
-		return nil, nil, err
-	}
-	isMissing := func(err error) bool { return errors.Is(err, fs.ErrNotExist) }
-	tableSchema, err := retryUntilTimeout(ctx, agentTimeout, isMissing, func() (*schema.Schema, error) { return site.LoadSchema(f.table) })
-	return site, tableSchema, err
-}
-
-func (f *fitFlags) readInput(tableSchema *schema.Schema) (_ *dataset.Dataset, _ *records.Report, err error) {
-	var options records.Options
-	if f.mappingPath != "" {
-		if options.Mapping, err = records.LoadMapping(f.mappingPath); err != nil {
-			return nil, nil, err
-		}
-	}
-	options.Mapping.PatientID = cmp.Or(f.patientID, options.Mapping.PatientID)
-	// A schema file that is given without --dir is the operator's own, and nothing is trained on it.
-	if err := options.Mapping.CheckPatientID(tableSchema, f.inputPath); err != nil && !f.hasOneRowPerPatient && f.directory != "" {
-		return nil, nil, cli.NewUsageError("%w; name the field that identifies a person with --patient-id, "+
-			"or pass --one-row-per-patient if no person has two rows", err)
-	}
-	defer cli.StartProgress("Reading "+f.inputPath, -1).Finish()
-	return records.Read(tableSchema, f.inputPath, options)
 }
 
 func (f *fitFlags) trainSite(command *cobra.Command) error {

@@ -18,11 +18,12 @@ var trainingSchema = schema.MustParse(`{name: t, kind: table, patient_id: mrn, m
 	columns: [{name: age, type: integer, min: 0, max: 110}, {name: y, type: category, values: [a, b]}]}`)
 
 func prepareFit(t *testing.T, rows string) (*state.Site, *fitFlags, *cobra.Command, *strings.Builder) {
-	flags := &fitFlags{directory: t.TempDir(), table: "t", inputPath: filepath.Join(t.TempDir(), "input.csv"), fit: "auto", epsilon: 3, delta: 1e-9}
+	flags := &fitFlags{directory: t.TempDir(), table: "t", fit: "auto", epsilon: 3, delta: 1e-9}
+	flags.inputPatterns = []string{filepath.Join(t.TempDir(), "input.csv")}
 	site, err := state.Create(flags.directory, state.GetDefaultCap())
 	require.NoError(t, err)
 	require.NoError(t, site.SaveSchema(trainingSchema))
-	require.NoError(t, os.WriteFile(flags.inputPath, []byte("mrn,age,y\n"+rows), 0o600))
+	require.NoError(t, os.WriteFile(flags.inputPatterns[0], []byte("mrn,age,y\n"+rows), 0o600))
 	command, output := new(cobra.Command), new(strings.Builder)
 	command.SetContext(t.Context())
 	command.SetOut(output)
@@ -72,7 +73,7 @@ func TestSchemaAloneCannotChooseThePrivacyUnit(t *testing.T) {
 		site, flags, command, _ := prepareFit(t, "")
 		rowSchema := schema.MustParse(strings.Replace(trainingSchema.Document(), `"patient_id":"mrn","max_rows_per_patient":2`, unit, 1))
 		require.NoError(t, site.SaveSchema(rowSchema))
-		require.NoError(t, os.WriteFile(flags.inputPath, []byte("visit,person,age,y\n1,7,50,a\n2,7,50,a\n3,7,50,a\n"), 0o600))
+		require.NoError(t, os.WriteFile(flags.inputPatterns[0], []byte("visit,person,age,y\n1,7,50,a\n2,7,50,a\n3,7,50,a\n"), 0o600))
 		require.ErrorContains(t, flags.trainSite(command), "--patient-id")
 		require.ErrorContains(t, flags.checkInput(command, site, rowSchema), "--patient-id")
 		requireSpentEpsilon(t, site, 0)
@@ -84,4 +85,15 @@ func TestSchemaAloneCannotChooseThePrivacyUnit(t *testing.T) {
 		flags.patientID, flags.hasOneRowPerPatient = "", true
 		require.NoError(t, flags.trainSite(command))
 	}
+}
+
+func TestRepeatedInputFlagReadsEveryFile(t *testing.T) {
+	_, first, _, _ := prepareFit(t, "1,50,a\n")
+	_, second, command, _ := prepareFit(t, "1,51,a\n2,60,b\n")
+	var flags fitFlags
+	flags.addFlags(command)
+	require.NoError(t, command.ParseFlags([]string{"--input", first.inputPatterns[0], "--input", second.inputPatterns[0]}))
+	data, _, err := flags.readInput(trainingSchema)
+	require.NoError(t, err)
+	require.Equal(t, []uint32{0, 0, 1}, data.Patients)
 }

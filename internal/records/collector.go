@@ -1,9 +1,12 @@
 package records
 
 import (
+	"slices"
+	"sort"
 	"strings"
 
 	"cirrus.example/cirrus/internal/dataset"
+	"cirrus.example/cirrus/internal/schema"
 )
 
 type groupKey struct {
@@ -22,19 +25,46 @@ type collector struct {
 	// lines holds the line of each row's first record.
 	lines []int
 	// minutes holds the time of each cell, row by row, if the mapping has order_by.
-	minutes []int32
+	minutes    []int32
+	fileStarts []fileStart
 }
 
-func newCollector(encoder *blockEncoder, rowCapacity int, issues issueLog) *collector {
-	data := &dataset.Dataset{Schema: encoder.schema}
-	for _, column := range encoder.schema.Columns {
-		data.Columns = append(data.Columns, make([]byte, 0, rowCapacity*column.CellSize()))
+// fileStart is the first row of one of several input files.
+type fileStart struct {
+	path string
+	row  int
+}
+
+func newCollector(tableSchema *schema.Schema) *collector {
+	return &collector{
+		data:   &dataset.Dataset{Schema: tableSchema, Columns: make([][]byte, len(tableSchema.Columns))},
+		issues: issueLog{}, patientsByID: map[string]uint32{}, rowsByGroup: map[groupKey]int{},
 	}
-	return &collector{data: data, encoders: encoder.cellEncoders, issues: issues, patientsByID: map[string]uint32{}, rowsByGroup: map[groupKey]int{}}
+}
+
+func (c *collector) startFile(path string) {
+	c.fileStarts = append(c.fileStarts, fileStart{path, c.data.RowCount()})
+}
+
+// findFile returns the file in which row starts, or "" if there is only one.
+func (c *collector) findFile(row int) string {
+	if count := sort.Search(len(c.fileStarts), func(index int) bool { return c.fileStarts[index].row > row }); count > 0 {
+		return c.fileStarts[count-1].path
+	}
+	return ""
+}
+
+// prepareColumns reserves memory for rowCount further rows.
+func (c *collector) prepareColumns(encoders []*cellEncoder, rowCount int) {
+	c.encoders = encoders
+	for index, encoder := range encoders {
+		c.data.Columns[index] = slices.Grow(c.data.Columns[index], rowCount*encoder.column.CellSize())
+	}
 }
 
 func (c *collector) addBlock(block *encodedBlock) {
 	for _, issue := range block.issues {
+		issue.FirstFile = c.findFile(c.data.RowCount())
 		c.issues.mergeIssue(issue)
 	}
 	for start := 0; start < len(block.lines); start++ {
@@ -104,7 +134,15 @@ func (c *collector) mergeRecord(block *encodedBlock, record int) {
 }
 
 // finishDataset applies default values and removes unusable rows.
-func (c *collector) finishDataset() *dataset.Dataset {
+func (c *collector) finishDataset() (*dataset.Dataset, *Report) {
+	c.applyDefaultCodes()
+	c.removeUnusableRows()
+	report := c.issues.buildReport()
+	report.RowCount, report.PatientCount = c.data.RowCount(), c.data.PatientCount
+	return c.data, report
+}
+
+func (c *collector) applyDefaultCodes() {
 	for index, encoder := range c.encoders {
 		for row := 0; encoder.defaultCode != encoder.missingCode && row < c.data.RowCount(); row++ {
 			if c.data.Columns[index][row] == encoder.missingCode {
@@ -112,18 +150,24 @@ func (c *collector) finishDataset() *dataset.Dataset {
 			}
 		}
 	}
+}
+
+func (c *collector) removeUnusableRows() {
 	tableSchema := c.data.Schema
 	isKept, hasRow := make([]bool, c.data.RowCount()), make([]bool, c.data.PatientCount)
 	for row, label := range c.data.Labels() {
 		switch patient := c.data.Patients[row]; {
 		case int(label) == tableSchema.ClassCount():
-			c.issues.addIssue(IssueNoLabel, tableSchema.Label, c.lines[row], "")
+			c.addRowIssue(IssueNoLabel, tableSchema.Label, row)
 		case tableSchema.OneRowPerPatient && hasRow[patient]:
-			c.issues.addIssue(IssueRepeatedPatient, "", c.lines[row], "")
+			c.addRowIssue(IssueRepeatedPatient, "", row)
 		default:
 			isKept[row], hasRow[patient] = true, true
 		}
 	}
 	c.data.KeepRows(isKept)
-	return c.data
+}
+
+func (c *collector) addRowIssue(kind IssueKind, column string, row int) {
+	c.issues.mergeIssue(&Issue{Kind: kind, Column: column, Count: 1, FirstLine: c.lines[row], FirstFile: c.findFile(row)})
 }

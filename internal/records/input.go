@@ -3,9 +3,7 @@ package records
 import (
 	"cmp"
 	"fmt"
-	"path/filepath"
 	"slices"
-	"strings"
 
 	"cirrus.example/cirrus/internal/records/source"
 	"cirrus.example/cirrus/internal/schema"
@@ -99,62 +97,6 @@ func (in *input) close() {
 	}
 }
 
-// loadJoins reads the needed fields of every joined file into memory.
-func (in *input) loadJoins(issues issueLog) error {
-	for index, join := range in.mapping.Joins {
-		file := in.files[index+1]
-		file.rowsByKey = map[string][]source.Cell{}
-		keyField := file.Header.Find(cmp.Or(join.FileKey, join.Key))[0]
-		err := file.ReadBlocks(append([]int{keyField}, file.fields...), func(decode func() *source.Block) error {
-			file.indexBlock(decode(), issues)
-			return checkRowCount(len(file.rowsByKey), maxRowCount)
-		})
-		if err != nil {
-			return fmt.Errorf("%s: %w", file.path, err)
-		}
-	}
-	return nil
-}
-
-// indexBlock adds the rows of a block whose first column is the key.
-func (f *inputFile) indexBlock(block *source.Block, issues issueLog) {
-	for _, line := range block.MalformedLines {
-		issues.addIssue(IssueMalformedRecord, filepath.Base(f.path), line, "")
-	}
-	for row, line := range block.Lines {
-		cells := make([]source.Cell, len(f.fields))
-		for index := range cells {
-			cells[index] = block.Columns[index+1][row]
-			cells[index].Text = strings.Clone(cells[index].Text) // Releases the rest of the line.
-		}
-		key := normalizeKey(block.Columns[0][row])
-		if known, exists := f.rowsByKey[key]; exists && !slices.Equal(known, cells) {
-			issues.addIssue(IssueConflictingKey, filepath.Base(f.path), line, "")
-		} else if key != "" {
-			f.rowsByKey[strings.Clone(key)] = cells
-		}
-	}
-}
-
-// joinBlock appends the fields of the joined files to a block of the main file.
-func (in *input) joinBlock(block *source.Block, issues issueLog) {
-	for index, join := range in.mapping.Joins {
-		file, firstColumn := in.files[index+1], len(block.Columns)
-		for range file.fields {
-			block.Columns = append(block.Columns, make([]source.Cell, len(block.Lines)))
-		}
-		for row, key := range in.getCells(block, join.Key) {
-			cells, exists := file.rowsByKey[normalizeKey(key)]
-			if !exists {
-				issues.addIssue(IssueUnmatchedKey, filepath.Base(file.path), block.Lines[row], "")
-			}
-			for offset, cell := range cells {
-				block.Columns[firstColumn+offset][row] = cell
-			}
-		}
-	}
-}
-
 // getCells returns the cells of the named field, or nil if name is not a field.
 func (in *input) getCells(block *source.Block, name string) []source.Cell {
 	if located, exists := in.fieldsByName[name]; exists {
@@ -176,36 +118,4 @@ func (in *input) readBlocks(submit source.SubmitFunc) error {
 		filler.fillBlock(block)
 		return submit(func() *source.Block { return block })
 	})
-}
-
-// cellFiller implements fill_down. It carries no cell to another patient, or past a malformed
-// record, which may have started one.
-type cellFiller struct {
-	*input
-	carried   []source.Cell
-	patientID string
-}
-
-func (f *cellFiller) fillBlock(block *source.Block) {
-	malformedLines := block.MalformedLines
-	patientField := f.fieldsByName[f.mapping.PatientID]
-	for row, line := range block.Lines {
-		for ; len(malformedLines) > 0 && malformedLines[0] < line; malformedLines = malformedLines[1:] {
-			clear(f.carried)
-		}
-		if cell := block.Columns[patientField.index][row]; !cell.IsBlank() && normalizeKey(cell) != f.patientID {
-			f.patientID = normalizeKey(cell)
-			clear(f.carried)
-		}
-		for index, name := range f.mapping.FillDown {
-			cell := &f.getCells(block, name)[row]
-			if cell.IsBlank() {
-				*cell = f.carried[index]
-			}
-			f.carried[index] = *cell
-		}
-	}
-	if len(malformedLines) > 0 {
-		clear(f.carried)
-	}
 }

@@ -7,6 +7,7 @@
 package records
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"runtime"
@@ -32,34 +33,65 @@ type Options struct {
 // Read reads the CSV, Parquet, Excel, NumPy or FHIR file at path. An error means that the mapping,
 // the header or the file as a whole is unusable; it quotes no record.
 func Read(tableSchema *schema.Schema, path string, options Options) (*dataset.Dataset, *Report, error) {
-	in := &input{mapping: options.Mapping.applyDefaults(tableSchema, path), fieldsByName: map[string]field{}}
+	return ReadFiles(tableSchema, []string{path}, options)
+}
+
+// ReadFiles is Read for an export that is split into several files. Each has its own header, and a
+// patient may appear in any of them.
+func ReadFiles(tableSchema *schema.Schema, paths []string, options Options) (*dataset.Dataset, *Report, error) {
+	if err := validatePaths(paths); err != nil {
+		return nil, nil, err
+	}
+	reader := &exportReader{mapping: options.Mapping, joins: joinCache{}, rows: newCollector(tableSchema)}
+	for _, path := range paths {
+		if len(paths) > 1 {
+			reader.rows.startFile(path)
+		}
+		if err := reader.readFile(path); err != nil {
+			return nil, nil, err
+		}
+	}
+	data, report := reader.rows.finishDataset()
+	report.Format = reader.format
+	return data, report, nil
+}
+
+// exportReader holds what the files of one export share.
+type exportReader struct {
+	mapping Mapping
+	joins   joinCache
+	rows    *collector
+	// format is that of the first file.
+	format source.Format
+}
+
+func (r *exportReader) readFile(path string) error {
+	tableSchema := r.rows.data.Schema
+	in := &input{mapping: r.mapping.applyDefaults(tableSchema, path), fieldsByName: map[string]field{}}
 	if err := in.mapping.validate(tableSchema); err != nil {
-		return nil, nil, fmt.Errorf("invalid mapping: %w", err)
+		return fmt.Errorf("invalid mapping: %w", err)
 	}
 	defer in.close()
 	if err := in.open(tableSchema, path); err != nil {
-		return nil, nil, err
+		return err
 	}
 	encoder, err := newBlockEncoder(tableSchema, in)
 	if err != nil {
-		return nil, nil, fmt.Errorf("map %s to table %q: %w", path, tableSchema.Name, err)
+		return fmt.Errorf("map %s to table %q: %w", path, tableSchema.Name, err)
 	}
-	issues := issueLog{}
-	if err := in.loadJoins(issues); err != nil {
-		return nil, nil, err
+	if err := in.loadJoins(r.joins, r.rows.issues); err != nil {
+		return err
 	}
-	data, err := collectRows(encoder, issues)
-	if err != nil {
-		return nil, nil, fmt.Errorf("%s: %w", path, err)
+	if err := collectRows(encoder, r.rows); err != nil {
+		return fmt.Errorf("%s: %w", path, err)
 	}
-	report := issues.buildReport()
-	report.Format, report.RowCount, report.PatientCount = in.files[0].Format, data.RowCount(), data.PatientCount
-	return data, report, nil
+	r.format = cmp.Or(r.format, in.files[0].Format)
+	return nil
 }
 
 // collectRows encodes blocks on all cores and collects them in file order. The capacity of the
 // queue bounds the blocks in memory.
-func collectRows(encoder *blockEncoder, issues issueLog) (*dataset.Dataset, error) {
+func collectRows(encoder *blockEncoder, rows *collector) error {
 	rowLimit, declaredRowCount := maxRowCount, encoder.files[0].RowCount
 	if encoder.schema.Kind == schema.KindScan {
 		rowLimit = maxScanCount
@@ -67,10 +99,10 @@ func collectRows(encoder *blockEncoder, issues issueLog) (*dataset.Dataset, erro
 	if encoder.mapping.isGrouped() {
 		declaredRowCount = 0
 	}
-	if err := checkRowCount(declaredRowCount, rowLimit); err != nil {
-		return nil, err
+	if err := checkRowCount(rows.data.RowCount()+min(declaredRowCount, rowLimit+1), rowLimit); err != nil {
+		return err
 	}
-	rows := newCollector(encoder, declaredRowCount, issues)
+	rows.prepareColumns(encoder.cellEncoders, declaredRowCount)
 	queue := make(chan chan *encodedBlock, runtime.GOMAXPROCS(0))
 	group, ctx := errgroup.WithContext(context.Background())
 	group.Go(func() error {
@@ -94,10 +126,7 @@ func collectRows(encoder *blockEncoder, issues issueLog) (*dataset.Dataset, erro
 		}
 		return nil
 	})
-	if err := group.Wait(); err != nil {
-		return nil, err
-	}
-	return rows.finishDataset(), nil
+	return group.Wait()
 }
 
 func checkRowCount(rowCount, limit int) error {

@@ -65,10 +65,20 @@ type Issue struct {
 	Column    string `json:"column,omitempty"`
 	Count     int    `json:"count"`
 	FirstLine int    `json:"first_line"`
+	// FirstFile is the file of FirstLine, if the input has several.
+	FirstFile string `json:"first_file,omitempty"`
 	// Examples holds the first distinct cells, which may be patient data.
 	Examples []string `json:"examples,omitempty"`
 	// Advice states the consequence and the fix.
 	Advice string `json:"advice"`
+}
+
+// FormatLocation describes where the issue first occurs.
+func (i Issue) FormatLocation() string {
+	if i.FirstFile == "" {
+		return fmt.Sprintf("line %d", i.FirstLine)
+	}
+	return fmt.Sprintf("line %d of %s", i.FirstLine, i.FirstFile)
 }
 
 // Report describes a read. It is exact, not differentially private, and must not leave the site.
@@ -100,7 +110,7 @@ func (l issueLog) mergeIssue(added *Issue) {
 	key := issueKey{added.Kind, added.Column}
 	issue := l[key]
 	if issue == nil {
-		issue = &Issue{Kind: key.kind, Column: key.column, FirstLine: added.FirstLine, Advice: adviceByKind[key.kind]}
+		issue = &Issue{Kind: key.kind, Column: key.column, FirstLine: added.FirstLine, FirstFile: added.FirstFile, Advice: adviceByKind[key.kind]}
 		l[key] = issue
 	}
 	issue.Count += added.Count

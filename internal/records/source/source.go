@@ -166,7 +166,7 @@ func (t *Table) openFormat(file *os.File, options Options) (err error) {
 	}
 	switch extension := getExtension(file.Name()); {
 	case info.IsDir():
-		return errors.New("is a directory; expected one file, or for scans a CSV manifest that lists the image files")
+		return errors.New("is a directory; expected a file, a quoted pattern such as 'DIRECTORY/*.parquet', or for scans a CSV manifest that lists the image files")
 	case IsFHIR(file.Name()):
 		return t.openFHIR(file, options)
 	case hasSignature(file, "PAR1") || extension == ".parquet":

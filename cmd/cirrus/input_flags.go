@@ -1,0 +1,42 @@
+package main
+
+import (
+	"fmt"
+
+	"github.com/spf13/cobra"
+
+	"cirrus.example/cirrus/internal/cli"
+	"cirrus.example/cirrus/internal/dataset"
+	"cirrus.example/cirrus/internal/records"
+	"cirrus.example/cirrus/internal/schema"
+)
+
+// inputFlags holds the flags of the commands that read patient records.
+type inputFlags struct {
+	inputPatterns []string
+	mappingPath   string
+}
+
+func (f *inputFlags) addInputFlags(command *cobra.Command) {
+	command.Flags().StringArrayVar(&f.inputPatterns, "input", nil,
+		"`FILE` of records: CSV, Parquet, .xlsx, FHIR .ndjson, .npz or a CSV manifest of images; for several, repeat it or quote a pattern")
+	command.Flags().StringVar(&f.mappingPath, "mapping", "", "YAML file that maps the input's names, codes and units to the schema")
+	cli.RequireFlags(command, "input")
+}
+
+func (f *inputFlags) loadMapping() (records.Mapping, error) {
+	if f.mappingPath == "" {
+		return records.Mapping{}, nil
+	}
+	return records.LoadMapping(f.mappingPath)
+}
+
+func readRecords(tableSchema *schema.Schema, paths []string, mapping records.Mapping) (*dataset.Dataset, *records.Report, error) {
+	defer cli.StartProgress("Reading the records", -1).Finish()
+	return records.ReadFiles(tableSchema, paths, records.Options{Mapping: mapping})
+}
+
+func summarizeInput(input *records.Report) string {
+	return fmt.Sprintf("Read %d rows of %d patients; dropped %d. Cells: %d unreadable, %d unknown, %d out of range.",
+		input.RowCount, input.PatientCount, input.DroppedRowCount, input.UnreadableCellCount, input.UnknownCellCount, input.ClampedCellCount)
+}

@@ -1,0 +1,88 @@
+package main
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"io/fs"
+
+	"github.com/spf13/cobra"
+
+	"cirrus.example/cirrus/internal/cli"
+	"cirrus.example/cirrus/internal/dataset"
+	"cirrus.example/cirrus/internal/dp/budget"
+	"cirrus.example/cirrus/internal/records"
+	"cirrus.example/cirrus/internal/schema"
+	"cirrus.example/cirrus/internal/site/state"
+	"cirrus.example/cirrus/internal/site/training"
+)
+
+// fitFlags holds the flags that `site train` and its dry run, `site check`, share.
+type fitFlags struct {
+	inputFlags
+	directory, table, fit, patientID string
+	hasOneRowPerPatient              bool
+	epsilon, delta                   float64
+}
+
+func (f *fitFlags) addFlags(command *cobra.Command) {
+	flags := command.Flags()
+	flags.StringVar(&f.directory, "dir", "", "site directory")
+	flags.StringVar(&f.table, "table", "", "name of the alliance's table")
+	flags.StringVar(&f.patientID, "patient-id", "", "input field that identifies a person (default: patient_id of the mapping, or else of the schema)")
+	flags.BoolVar(&f.hasOneRowPerPatient, "one-row-per-patient", false, "confirm that no person has two rows, if the input has no patient ID")
+	flags.StringVar(&f.fit, "fit", "auto", "generator, reference, both, or auto (a generator, and a reference if there is none)")
+	flags.Float64Var(&f.epsilon, "epsilon", 1, "epsilon of each artifact")
+	flags.Float64Var(&f.delta, "delta", budget.DefaultDelta, "delta of each artifact")
+	f.addInputFlags(command)
+	cli.AddJSONFlag(command)
+}
+
+// planFit returns the costs. The site is nil if there is no --dir.
+func (f *fitFlags) planFit(site *state.Site, tableSchema *schema.Schema) (options training.Options, err error) {
+	cost, err := budget.New(f.epsilon, f.delta)
+	if err != nil {
+		return options, cli.NewUsageError("%w", err)
+	}
+	hasReference := false
+	if site != nil {
+		if hasReference, err = training.HasReference(site, tableSchema); err != nil {
+			return options, err
+		}
+	}
+	switch {
+	case f.fit == "generator" || f.fit == "auto" && hasReference:
+		return training.Options{GeneratorCost: cost}, nil
+	case f.fit == "both" || f.fit == "auto":
+		return training.Options{GeneratorCost: cost, ReferenceCost: cost}, nil
+	case f.fit == "reference":
+		return training.Options{ReferenceCost: cost}, nil
+	}
+	return options, cli.NewUsageError("--fit is %q; expected auto, generator, reference or both", f.fit)
+}
+
+func (f *fitFlags) openTable(ctx context.Context) (*state.Site, *schema.Schema, error) {
+	site, err := state.Open(f.directory)
+	if err != nil {
+		return nil, nil, err
+	}
+	isMissing := func(err error) bool { return errors.Is(err, fs.ErrNotExist) }
+	tableSchema, err := retryUntilTimeout(ctx, agentTimeout, isMissing, func() (*schema.Schema, error) { return site.LoadSchema(f.table) })
+	return site, tableSchema, err
+}
+
+// readInput reads the records once the hospital has said which rows belong to one patient.
+func (f *fitFlags) readInput(tableSchema *schema.Schema) (*dataset.Dataset, *records.Report, error) {
+	mapping, err := f.loadMapping()
+	if err != nil {
+		return nil, nil, err
+	}
+	mapping.PatientID = cmp.Or(f.patientID, mapping.PatientID)
+	paths := records.ExpandPatterns(f.inputPatterns)
+	// A schema file that is given without --dir is the operator's own, and nothing is trained on it.
+	if err := mapping.CheckPatientID(tableSchema, paths[0]); err != nil && !f.hasOneRowPerPatient && f.directory != "" {
+		return nil, nil, cli.NewUsageError("%w; name the field that identifies a person with --patient-id, "+
+			"or pass --one-row-per-patient if no person has two rows", err)
+	}
+	return readRecords(tableSchema, paths, mapping)
+}

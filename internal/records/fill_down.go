@@ -1,0 +1,35 @@
+package records
+
+import "cirrus.example/cirrus/internal/records/source"
+
+// cellFiller implements fill_down. It carries no cell to another patient, or past a malformed
+// record, which may have started one.
+type cellFiller struct {
+	*input
+	carried   []source.Cell
+	patientID string
+}
+
+func (f *cellFiller) fillBlock(block *source.Block) {
+	malformedLines := block.MalformedLines
+	patientField := f.fieldsByName[f.mapping.PatientID]
+	for row, line := range block.Lines {
+		for ; len(malformedLines) > 0 && malformedLines[0] < line; malformedLines = malformedLines[1:] {
+			clear(f.carried)
+		}
+		if cell := block.Columns[patientField.index][row]; !cell.IsBlank() && normalizeKey(cell) != f.patientID {
+			f.patientID = normalizeKey(cell)
+			clear(f.carried)
+		}
+		for index, name := range f.mapping.FillDown {
+			cell := &f.getCells(block, name)[row]
+			if cell.IsBlank() {
+				*cell = f.carried[index]
+			}
+			f.carried[index] = *cell
+		}
+	}
+	if len(malformedLines) > 0 {
+		clear(f.carried)
+	}
+}
