@@ -74,8 +74,10 @@ func (f *fitFlags) checkInput(command *cobra.Command, site *state.Site, tableSch
 	if err != nil {
 		return err
 	}
-	if data.RowCount() == 0 {
-		refusal = fmt.Errorf("%w; fix the issues listed", errNoUsableRows)
+	if err := training.CheckInput(input, f.acceptsIssues); errors.Is(err, training.ErrMisreadInput) {
+		refusal = fmt.Errorf("%w; fix the issues listed, or pass --accept-issues to train on the records as shown", err)
+	} else if err != nil {
+		refusal = fmt.Errorf("%w; fix the issues listed", err)
 	}
 	result.Report, result.Columns = input, quality.SummarizeColumns(data)
 	return errors.Join(cli.PrintReport(command, result, result.formatText), refusal)

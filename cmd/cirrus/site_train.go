@@ -18,8 +18,6 @@ import (
 	"cirrus.example/cirrus/internal/site/training"
 )
 
-var errNoUsableRows = errors.New("the input has no usable row")
-
 // trainResult is safe to log: nothing in it depends on a patient.
 type trainResult struct {
 	Artifacts     []state.ArtifactInfo `json:"artifacts"`
@@ -65,8 +63,8 @@ func (f *fitFlags) trainSite(command *cobra.Command) error {
 	if err != nil {
 		return err
 	}
-	if data.RowCount() == 0 {
-		return fmt.Errorf("%w, so nothing was charged; run 'cirrus site check' with the same flags to see why", errNoUsableRows)
+	if err := training.CheckInput(input, f.acceptsIssues); err != nil {
+		return fmt.Errorf("%w; nothing was charged, and 'cirrus site check' with the same flags shows the cause and the fix", err)
 	}
 	// Counts go only to a person at a terminal, because logs are often shipped off site.
 	if term.IsTerminal(int(os.Stderr.Fd())) {

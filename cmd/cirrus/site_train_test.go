@@ -1,17 +1,20 @@
 package main
 
 import (
+	"fmt"
 	"os"
 	"path/filepath"
 	"regexp"
 	"strings"
 	"testing"
+	"testing/cryptotest"
 
 	"github.com/spf13/cobra"
 	"github.com/stretchr/testify/require"
 
 	"cirrus.example/cirrus/internal/schema"
 	"cirrus.example/cirrus/internal/site/state"
+	"cirrus.example/cirrus/internal/site/training"
 )
 
 var trainingSchema = schema.MustParse(`{name: t, kind: table, patient_id: mrn, max_rows_per_patient: 2, label: y,
@@ -52,7 +55,7 @@ func TestCheckIsFreeAndTrainFitsOneReference(t *testing.T) {
 
 func TestTrainSpendsNothingOnUnusableInput(t *testing.T) {
 	site, flags, command, _ := prepareFit(t, "1,50,positive\n")
-	require.ErrorIs(t, flags.trainSite(command), errNoUsableRows)
+	require.ErrorIs(t, flags.trainSite(command), training.ErrNoUsableRows)
 	requireSpentEpsilon(t, site, 0)
 }
 
@@ -96,4 +99,59 @@ func TestRepeatedInputFlagReadsEveryFile(t *testing.T) {
 	data, _, err := flags.readInput(trainingSchema)
 	require.NoError(t, err)
 	require.Equal(t, []uint32{0, 0, 1}, data.Patients)
+}
+
+// formatPatients returns one CSV row with the given cells for each of count patients.
+func formatPatients(count int, cells string) string {
+	var rows strings.Builder
+	for index := range count {
+		fmt.Fprintf(&rows, "%x-%d,%s\n", cells, index, cells)
+	}
+	return rows.String()
+}
+
+func TestTrainSpendsNothingOnMisreadInput(t *testing.T) {
+	cryptotest.SetGlobalRandom(t, 1)
+	for name, rows := range map[string]string{
+		"wrong unit":            formatPatients(2000, "600,a"),
+		"unknown class":         formatPatients(1600, "50,a") + formatPatients(400, "50,positive"),
+		"one patient fits":      formatPatients(1, "50,a") + formatPatients(2000, "50,"),
+		"unquoted decimal mark": formatPatients(100, "50,a") + formatPatients(2000, "50,5,a"),
+	} {
+		site, flags, command, _ := prepareFit(t, rows)
+		require.ErrorIs(t, flags.trainSite(command), training.ErrMisreadInput, name)
+		require.ErrorContains(t, flags.checkInput(command, site, trainingSchema), "--accept-issues", name)
+		requireSpentEpsilon(t, site, 0)
+		flags.acceptsIssues = true
+		require.NoError(t, flags.trainSite(command), name)
+	}
+}
+
+func TestOnePatientDoesNotDecideWhetherTrainingIsRefused(t *testing.T) {
+	cryptotest.SetGlobalRandom(t, 1)
+	trainOnRows := func(rows string) error {
+		_, flags, command, _ := prepareFit(t, rows)
+		return flags.trainSite(command)
+	}
+	unlabeled := formatPatients(2000, "50,")
+	require.EqualError(t, trainOnRows(unlabeled+"target,50,a\n"), trainOnRows(unlabeled).Error())
+	require.NoError(t, trainOnRows(formatPatients(2000, "50,a")+strings.Repeat("target,old,unknown\n", 9000)))
+}
+
+func TestIssuesThatTheMappingHandlesDoNotRefuseTraining(t *testing.T) {
+	cryptotest.SetGlobalRandom(t, 1)
+	for _, test := range []struct {
+		cells, rule string
+		expected    error
+	}{
+		{">89,a", "", nil},
+		{"600,a", "age: {out_of_range: clamp}", nil},
+		{"old,a", "age: {default: 80}", nil},
+		{"50,positive", "y: {default: a}", training.ErrMisreadInput},
+	} {
+		_, flags, command, _ := prepareFit(t, formatPatients(2000, test.cells))
+		flags.mappingPath = filepath.Join(t.TempDir(), "mapping.yaml")
+		require.NoError(t, os.WriteFile(flags.mappingPath, []byte("columns: {"+test.rule+"}"), 0o600))
+		require.ErrorIs(t, flags.trainSite(command), test.expected, test.rule)
+	}
 }

@@ -3,14 +3,11 @@ package records
 import (
 	"fmt"
 	"math"
-	"path/filepath"
 	"runtime"
 	"slices"
 	"strings"
-	"sync"
 	"time"
 
-	"cirrus.example/cirrus/internal/records/imaging"
 	"cirrus.example/cirrus/internal/records/quantity"
 	"cirrus.example/cirrus/internal/records/source"
 	"cirrus.example/cirrus/internal/schema"
@@ -24,6 +21,8 @@ type encodedBlock struct {
 	lines     []int
 	columns   [][]byte
 	isSkipped []bool
+	// misreadColumns holds, for each record, the columns whose cell was lost or altered.
+	misreadColumns []columnSet
 	// patientIDs, groupKeys and minutes are nil unless the mapping uses them.
 	patientIDs, groupKeys []string
 	minutes               []int32
@@ -67,6 +66,7 @@ func newBlockEncoder(tableSchema *schema.Schema, in *input) (_ *blockEncoder, er
 func (e *blockEncoder) encodeBlock(block *source.Block) *encodedBlock {
 	rowCount := len(block.Lines)
 	encoded := &encodedBlock{lines: block.Lines, isSkipped: make([]bool, rowCount), issues: issueLog{}}
+	encoded.misreadColumns = make([]columnSet, rowCount)
 	for _, line := range block.MalformedLines {
 		encoded.issues.addIssue(IssueMalformedRecord, "", line, "")
 	}
@@ -78,7 +78,7 @@ func (e *blockEncoder) encodeBlock(block *source.Block) *encodedBlock {
 		case encoder.column.Type == schema.TypeImage:
 			e.encodeImages(cells, index, encoded)
 		case encoder.rule.getStartDate() != "":
-			e.encodeCells(e.computeDurations(block, encoder, encoded.issues), index, encoded)
+			e.encodeCells(e.computeDurations(block, index, encoded), index, encoded)
 		default:
 			e.encodeCells(cells, index, encoded)
 		}
@@ -122,12 +122,20 @@ func (b *encodedBlock) skipRow(row int, kind IssueKind, column, example string) 
 	}
 }
 
+func (e *blockEncoder) addCellIssue(encoded *encodedBlock, kind IssueKind, row, columnIndex int, example string) {
+	encoder := e.cellEncoders[columnIndex]
+	encoded.issues.addIssue(kind, encoder.column.Name, encoded.lines[row], example)
+	if !encoder.rule.expectsIssue(kind, columnIndex == e.schema.LabelIndex()) {
+		encoded.misreadColumns[row].addColumn(columnIndex)
+	}
+}
+
 func (e *blockEncoder) encodeCells(cells []source.Cell, columnIndex int, encoded *encodedBlock) {
 	encoder, codes := e.cellEncoders[columnIndex], encoded.columns[columnIndex]
 	for row := range cells {
 		var issue IssueKind
 		if codes[row], issue = encoder.encodeCell(&cells[row], "", quantity.Measured); issue != "" {
-			encoded.issues.addIssue(issue, encoder.column.Name, encoded.lines[row], cells[row].String())
+			e.addCellIssue(encoded, issue, row, columnIndex, cells[row].String())
 		}
 	}
 }
@@ -157,20 +165,20 @@ func (e *blockEncoder) encodeResults(block *source.Block, encoded *encodedBlock)
 		for _, index := range columnIndexes {
 			var issue IssueKind
 			if encoded.columns[index][row], issue = e.cellEncoders[index].encodeCell(&value, unit, censoring); issue != "" {
-				encoded.issues.addIssue(issue, e.schema.Columns[index].Name, block.Lines[row], strings.TrimSpace(value.String()+" "+unit))
+				e.addCellIssue(encoded, issue, row, index, strings.TrimSpace(value.String()+" "+unit))
 			}
 		}
 	}
 }
 
 // computeDurations returns the years or days from each start date to the column's source date.
-func (e *blockEncoder) computeDurations(block *source.Block, encoder *cellEncoder, issues issueLog) []source.Cell {
-	rule := encoder.rule
+func (e *blockEncoder) computeDurations(block *source.Block, columnIndex int, encoded *encodedBlock) []source.Cell {
+	rule := e.cellEncoders[columnIndex].rule
 	parseField := func(name string, row int) time.Time {
 		cell := e.getCells(block, name)[row]
 		date, issue := e.dates.parseDate(cell, e.fieldsByName[name].file)
 		if issue != "" {
-			issues.addIssue(issue, encoder.column.Name, block.Lines[row], cell.String())
+			e.addCellIssue(encoded, issue, row, columnIndex, cell.String())
 		}
 		return date
 	}
@@ -187,50 +195,10 @@ func (e *blockEncoder) computeDurations(block *source.Block, encoder *cellEncode
 		switch end := parseField(rule.Source, row); {
 		case start.IsZero() || end.IsZero():
 		case !isConstant && countDays(start, end) < 0:
-			issues.addIssue(IssueDateOrder, encoder.column.Name, block.Lines[row], "")
+			e.addCellIssue(encoded, IssueDateOrder, row, columnIndex, "")
 		default:
 			durations[row] = source.Cell{Number: float64(countUnits(start, end)), IsNumber: true}
 		}
 	}
 	return durations
-}
-
-func (e *blockEncoder) encodeImages(cells []source.Cell, columnIndex int, encoded *encodedBlock) {
-	encoder := e.cellEncoders[columnIndex]
-	file := e.fieldsByName[encoder.rule.Source].file
-	failures := make([]error, len(cells))
-	var loads sync.WaitGroup
-	for row, cell := range cells {
-		pixels := encoded.columns[columnIndex][row*schema.ImageSize:][:schema.ImageSize]
-		if file.isManifest() || len(cell.Text) != schema.ImageSize {
-			e.decoderSlots <- struct{}{}
-			loads.Go(func() {
-				failures[row] = file.loadImage(cell, pixels)
-				<-e.decoderSlots
-			})
-		} else {
-			copy(pixels, cell.Text)
-		}
-	}
-	loads.Wait()
-	for row, err := range failures {
-		if err != nil {
-			encoded.skipRow(row, IssueUnreadableImage, encoder.column.Name, err.Error())
-		}
-	}
-}
-
-// isManifest reports whether the file's image cells are paths.
-func (f *inputFile) isManifest() bool {
-	return f.Format == source.FormatCSV || f.Format == source.FormatExcel
-}
-
-func (f *inputFile) loadImage(cell source.Cell, pixels []byte) error {
-	if !f.isManifest() {
-		return fmt.Errorf("cell has %d bytes; expected %d", len(cell.Text), schema.ImageSize)
-	}
-	path := strings.ReplaceAll(strings.TrimSpace(cell.String()), `\`, "/")
-	loaded, err := imaging.Load(resolvePath(filepath.Dir(f.path), path))
-	copy(pixels, loaded)
-	return err
 }

@@ -27,6 +27,7 @@ type collector struct {
 	// minutes holds the time of each cell, row by row, if the mapping has order_by.
 	minutes    []int32
 	fileStarts []fileStart
+	losses     lossCounter
 }
 
 // fileStart is the first row of one of several input files.
@@ -39,6 +40,7 @@ func newCollector(tableSchema *schema.Schema) *collector {
 	return &collector{
 		data:   &dataset.Dataset{Schema: tableSchema, Columns: make([][]byte, len(tableSchema.Columns))},
 		issues: issueLog{}, patientsByID: map[string]uint32{}, rowsByGroup: map[groupKey]int{},
+		losses: lossCounter{misreadColumnsByRow: map[int]columnSet{}},
 	}
 }
 
@@ -85,6 +87,7 @@ func (c *collector) addBlock(block *encodedBlock) {
 
 func (c *collector) appendRecords(block *encodedBlock, start, end int) {
 	for record := start; record < end; record++ {
+		c.losses.addRecord(c.data.RowCount(), block.misreadColumns[record])
 		c.data.Patients = append(c.data.Patients, c.findPatient(block, record))
 	}
 	c.lines = append(c.lines, block.lines[start:end]...)
@@ -119,6 +122,7 @@ func (c *collector) mergeRecord(block *encodedBlock, record int) {
 		}
 		return
 	}
+	c.losses.addRecord(row, block.misreadColumns[record])
 	for index, encoder := range c.encoders {
 		code, cellIndex := block.columns[index][record], row*len(c.encoders)+index
 		if code == encoder.missingCode {
@@ -136,9 +140,11 @@ func (c *collector) mergeRecord(block *encodedBlock, record int) {
 // finishDataset applies default values and removes unusable rows.
 func (c *collector) finishDataset() (*dataset.Dataset, *Report) {
 	c.applyDefaultCodes()
+	losses := c.losses.countLosses(c.data, c.issues)
 	c.removeUnusableRows()
+	losses.UnlabeledPatientCount = losses.PatientCount - c.data.PatientCount
 	report := c.issues.buildReport()
-	report.RowCount, report.PatientCount = c.data.RowCount(), c.data.PatientCount
+	report.RowCount, report.PatientCount, report.Losses = c.data.RowCount(), c.data.PatientCount, losses
 	return c.data, report
 }
 

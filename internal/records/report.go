@@ -92,6 +92,7 @@ type Report struct {
 	UnknownCellCount    int     `json:"unknown_cell_count"`
 	ClampedCellCount    int     `json:"clamped_cell_count"`
 	Issues              []Issue `json:"issues"`
+	Losses              Losses  `json:"-"`
 }
 
 type issueKey struct {
