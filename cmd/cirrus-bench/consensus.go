@@ -34,6 +34,7 @@ func init() {
 		Long: "Reads one subdirectory of Parquet batches for each publisher, and writes rows of the view that\n" +
 			"tolerates the given number of colluders. The output has the schema's columns and label_probabilities.",
 		Example: "  cirrus-bench consensus --schema labs.yaml --input pool --colluders 6 --rows 400000 --output view.parquet",
+		PreRun:  cli.RestoreSignals,
 		RunE:    func(*cobra.Command, []string) error { return options.runConsensus() },
 	}
 	flags := command.Flags()

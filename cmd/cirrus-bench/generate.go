@@ -41,6 +41,7 @@ func init() {
 		Use:     "generate",
 		Short:   "Train one private generator and write its samples as Parquet",
 		Example: "  cirrus-bench generate --schema labs.yaml --input labs.csv --epsilon 1 --rows 20000 --output synthetic.parquet",
+		PreRun:  cli.RestoreSignals,
 		RunE:    func(command *cobra.Command, _ []string) error { return options.generateFiles(command) },
 	}
 	flags := command.Flags()

@@ -42,7 +42,7 @@ func runWithVerifiedExport(command *cobra.Command, run func(*cobra.Command, *aud
 	profileDirectory := command.Flags().String("profile", os.Getenv(profileVariable), "profile directory of any member, read only for its pool key")
 	poolKey := command.Flags().String("pool-key", "", "the pool's public key, in place of --profile")
 	cli.AddJSONFlag(command)
-	command.Args = cobra.ExactArgs(1)
+	command.Args, command.PreRun = cobra.ExactArgs(1), cli.RestoreSignals
 	command.RunE = func(command *cobra.Command, arguments []string) error {
 		verifier, err := loadPoolVerifier(*profileDirectory, *poolKey)
 		if err != nil {

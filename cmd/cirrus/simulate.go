@@ -24,6 +24,7 @@ func init() {
 		Long: "Write the records of a fictional hospital, and beside them the table's schema as TABLE.schema.yaml.\n" +
 			"Each --site has its own population. Another --seed gives other patients of the same population.",
 		Example: "  cirrus simulate --output labs.csv\n  cirrus simulate --table scans --site 3 --patients 20000 --output scans.npz",
+		PreRun:  cli.RestoreSignals,
 		RunE: func(command *cobra.Command, _ []string) error {
 			extract.Schema = map[string]*schema.Schema{"labs": simulator.LabSchema(), "scans": simulator.ScanSchema()}[table]
 			if extract.Schema == nil {

@@ -35,6 +35,7 @@ func init() {
 			"The output is exact patient data: keep it inside the hospital. The exit status is 1 if training would be refused.",
 		Example: "  cirrus site check --dir site --table labs --input labs.csv --mapping mapping.yaml\n" +
 			"  cirrus site check --schema labs.schema.yaml --input labs.csv",
+		PreRun: cli.RestoreSignals,
 		RunE: func(command *cobra.Command, _ []string) (err error) {
 			var site *state.Site
 			var tableSchema *schema.Schema

@@ -1,7 +1,6 @@
 package main
 
 import (
-	"errors"
 	"fmt"
 	"os"
 	"runtime/debug"
@@ -35,6 +34,7 @@ func init() {
 			"a reference for screening on the other 20%. Each costs --epsilon, which is never refunded,\n" +
 			"so run 'cirrus site check' with the same flags first. Publishing from a generator is free.",
 		Example: "  cirrus site train --dir site --table labs --input labs.csv",
+		PreRun:  cli.RestoreSignals,
 		RunE:    func(command *cobra.Command, _ []string) error { return flags.trainSite(command) },
 	}
 	flags.addFlags(command)
@@ -69,9 +69,6 @@ func (f *fitFlags) trainSite(command *cobra.Command) error {
 	// Counts go only to a person at a terminal, because logs are often shipped off site.
 	if term.IsTerminal(int(os.Stderr.Fd())) {
 		command.PrintErrln(summarizeInput(input))
-	}
-	if command.Context().Err() != nil {
-		return errors.New("interrupted; nothing was charged")
 	}
 	result, err := fitArtifacts(site, data, input, options)
 	if err != nil {

@@ -71,6 +71,10 @@ func prepareCommands(command *cobra.Command, hasStarted *bool) {
 	}
 }
 
+// RestoreSignals makes SIGINT and SIGTERM terminate the process at once. It is the PreRun of a
+// command that computes without observing its context.
+func RestoreSignals(*cobra.Command, []string) { signal.Reset(os.Interrupt, syscall.SIGTERM) }
+
 // RequireFlags marks the named flags of command as required.
 func RequireFlags(command *cobra.Command, names ...string) {
 	for _, name := range names {

@@ -5,11 +5,13 @@ import (
 	"strings"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"cirrus.example/cirrus/internal/cluster"
 	"cirrus.example/cirrus/internal/protocol"
+	"cirrus.example/cirrus/internal/simulator"
 	"cirrus.example/cirrus/internal/site/agent"
 	"cirrus.example/cirrus/internal/site/state"
 )
@@ -104,4 +106,21 @@ func TestHospitalCommands(t *testing.T) {
 		refusal := runCommand("cirrus", "site", "join", "--dir", t.TempDir(), "--invitation", invitationPath)
 		require.Contains(t, refusal.requireExitStatus(t, 1).stderr, "invitation")
 	})
+}
+
+func TestFirstSignalEndsTraining(t *testing.T) {
+	a := alliance{t.TempDir()}
+	site, err := state.Create(a.getPath("site"), state.GetDefaultCap())
+	require.NoError(t, err)
+	require.NoError(t, site.SaveSchema(simulator.LabSchema()))
+	require.NoError(t, syscall.Mkfifo(a.getPath("input.csv"), 0o600))
+	process := newCommand("cirrus", "site", "train", "--dir", site.Directory(), "--table", "labs", "--input", a.getPath("input.csv"))
+	require.NoError(t, process.Start())
+	// This returns once the command has opened its input.
+	input, err := os.OpenFile(a.getPath("input.csv"), os.O_WRONLY, 0)
+	require.NoError(t, err)
+	defer func() { _ = input.Close() }()
+	defer time.AfterFunc(waitTimeout, func() { _ = process.Process.Kill() }).Stop()
+	require.NoError(t, process.Process.Signal(syscall.SIGTERM))
+	require.EqualError(t, process.Wait(), "signal: terminated")
 }
