@@ -1,6 +1,7 @@
 package main
 
 import (
+	"bytes"
 	"errors"
 	"os"
 	"path/filepath"
@@ -33,8 +34,11 @@ func init() {
 			if extract.PatientCount < 1 || extract.PatientCount > maxSimulatedPatientCount || extract.SiteIndex < 0 {
 				return cli.NewUsageError("--patients must be 1 to %d, and --site must not be negative", maxSimulatedPatientCount)
 			}
-			schemaPath := filepath.Join(filepath.Dir(outputPath), table+".schema.yaml")
-			if err := writeExtract(extract, outputPath, schemaPath); err != nil {
+			if err := writeExtract(extract, outputPath); err != nil {
+				return err
+			}
+			schemaPath, err := writeSimulatedSchema(extract.Schema, filepath.Dir(outputPath))
+			if err != nil {
 				return err
 			}
 			return cli.PrintReport(command, map[string]string{"records": outputPath, "schema": schemaPath}, func(text *cli.Text) {
@@ -53,16 +57,12 @@ func init() {
 	rootCommand.AddCommand(command)
 }
 
-func writeExtract(extract simulator.Extract, outputPath, schemaPath string) error {
+func writeExtract(extract simulator.Extract, outputPath string) error {
 	write, err := extract.SelectWriter(strings.ToLower(filepath.Ext(outputPath)))
 	if err != nil {
 		return cli.NewUsageError("--output: %w", err)
 	}
 	defer cli.StartProgress("Simulating patients", -1).Finish()
-	document, err := simulator.FormatSchema(extract.Schema)
-	if err != nil {
-		return err
-	}
 	if err := os.MkdirAll(filepath.Dir(outputPath), 0o755); err != nil {
 		return err
 	}
@@ -70,5 +70,18 @@ func writeExtract(extract simulator.Extract, outputPath, schemaPath string) erro
 	if err != nil {
 		return err
 	}
-	return errors.Join(write(file), file.Close(), os.WriteFile(schemaPath, document, 0o644))
+	return errors.Join(write(file), file.Close())
+}
+
+// writeSimulatedSchema returns the path that it wrote. It keeps a user's own schema of that name.
+func writeSimulatedSchema(tableSchema *schema.Schema, outputDirectory string) (string, error) {
+	document, err := simulator.FormatSchema(tableSchema)
+	if err != nil {
+		return "", err
+	}
+	path := filepath.Join(outputDirectory, tableSchema.Name+".schema.yaml")
+	if existing, err := os.ReadFile(path); err == nil && len(existing) > 0 && !bytes.Equal(existing, document) {
+		path = filepath.Join(outputDirectory, tableSchema.Name+".simulated.schema.yaml")
+	}
+	return path, os.WriteFile(path, document, 0o644)
 }
