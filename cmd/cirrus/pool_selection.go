@@ -1,6 +1,7 @@
 package main
 
 import (
+	"context"
 	"fmt"
 	"slices"
 
@@ -8,6 +9,7 @@ import (
 
 	"cirrus.example/cirrus/client"
 	"cirrus.example/cirrus/internal/cli"
+	"cirrus.example/cirrus/internal/schema"
 )
 
 // batchSelection holds the flags that choose batches of a version.
@@ -39,27 +41,40 @@ func (s *batchSelection) selectBatches(command *cobra.Command, version *client.V
 	if err != nil {
 		return nil, nil, err
 	}
-	var batches []client.Batch
-	recalledCount := 0
-	for batch, err := range view.ListBatches(command.Context()) {
+	if len(s.sites) > 0 && kind == client.ViewConsensus && view.Schema.Kind == schema.KindTable {
+		return nil, nil, cli.NewUsageError("a table's consensus rows belong to no site; --site requires --view published")
+	}
+	batches, err := s.listBatches(command.Context(), view)
+	if err != nil {
+		return nil, nil, err
+	}
+	if recalled := slices.DeleteFunc(slices.Clone(batches), func(batch client.Batch) bool { return batch.Recall == nil }); len(recalled) > 0 {
+		command.PrintErrf("warning: %d of these batches are recalled; 'cirrus pool show' gives the reasons\n", len(recalled))
+	}
+	return view, batches, nil
+}
+
+// listBatches refuses a site without a batch, because its name is probably mistyped.
+func (s *batchSelection) listBatches(ctx context.Context, view *client.View) (batches []client.Batch, _ error) {
+	unseenSites := slices.Clone(s.sites)
+	isFull := func() bool { return s.maxCount > 0 && uint(len(batches)) == s.maxCount }
+	for batch, err := range view.ListBatches(ctx) {
 		if err != nil {
-			return nil, nil, err
+			return nil, err
 		}
-		if len(s.sites) > 0 && !slices.Contains(s.sites, batch.Site) {
-			continue
+		if !isFull() && (len(s.sites) == 0 || slices.Contains(s.sites, batch.Site)) {
+			batches = append(batches, batch)
 		}
-		if batch.Recall != nil {
-			recalledCount++
-		}
-		if batches = append(batches, batch); uint(len(batches)) == s.maxCount {
+		unseenSites = slices.DeleteFunc(unseenSites, func(site string) bool { return site == batch.Site })
+		if isFull() && len(unseenSites) == 0 {
 			break
 		}
 	}
+	if len(unseenSites) > 0 {
+		return nil, fmt.Errorf("version %d has no batch of table %q from sites %q; 'cirrus pool show' lists the sites", view.Version.Number, s.table, unseenSites)
+	}
 	if len(batches) == 0 {
-		return nil, nil, fmt.Errorf("version %d has no selected batch of table %q; 'cirrus pool show' lists its content", version.Number, s.table)
+		return nil, fmt.Errorf("version %d has no batch of table %q; 'cirrus pool show' lists its content", view.Version.Number, s.table)
 	}
-	if recalledCount > 0 {
-		command.PrintErrf("warning: %d of these batches are recalled; 'cirrus pool show' gives the reasons\n", recalledCount)
-	}
-	return view, batches, nil
+	return batches, nil
 }

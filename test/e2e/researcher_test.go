@@ -57,6 +57,8 @@ func TestPinnedVersionSurvivesGrowthRecallAndOutage(t *testing.T) {
 	require.Len(t, published, siteCount)
 	pullLatest().requireExitStatus(t, 0)
 	require.Contains(t, pullLatest("--view", "consensus").requireExitStatus(t, 1).stderr, "not part of this pull")
+	require.Contains(t, pullLatest("--view", "consensus", "--site", "site-1").requireExitStatus(t, 2).stderr, "belong to no site")
+	require.Contains(t, pullLatest("--site", "site-1,site2").requireExitStatus(t, 1).stderr, `from sites ["site2"]`)
 
 	evaluation := a.runAs("reader", "pool", "evaluate", "--table", "labs", "--json", "--input", a.simulateRecords(t, "test-9"))
 	require.Greater(t, decodeOutput[learner.Metrics](t, evaluation, 0).AUC, 0.75)
