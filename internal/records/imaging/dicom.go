@@ -41,19 +41,16 @@ func (a attributes) renderUncompressed() ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
-	low, high := math.Inf(1), math.Inf(-1)
+	var low, high float64
 	if windowWidth := a.getDecimal(tagWindowWidth, 0); windowWidth > 1 {
 		low = a.getDecimal(tagWindowCenter, 0) - windowWidth/2
 		high = low + windowWidth - 1
 	} else if a.getShort(tagBitsStored) == 8 && a.getShort(tagPixelRepresentation) == 0 && a[tagRescaleSlope] == nil {
 		low, high = 0, math.MaxUint8
 	} else {
-		for index := range width * height {
-			low, high = min(low, getValue(index)), max(high, getValue(index))
-		}
+		low, high = findRange(width*height, getValue)
 	}
-	gain := math.MaxUint8 / max(high-low, 1e-9)
-	return resizeImage(width, height, func(index int) float64 { return gain * (min(max(getValue(index), low), high) - low) }), nil
+	return renderWindow(width, height, low, high, getValue), nil
 }
 
 // newSampleReader returns a function that decodes and rescales one stored sample.

@@ -4,12 +4,14 @@ package imaging
 
 import (
 	"bytes"
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"image"
 	"image/draw"
 	_ "image/jpeg" // Registers the format.
 	_ "image/png"  // Registers the format.
+	"math"
 	"os"
 
 	"cirrus.example/cirrus/internal/schema"
@@ -20,6 +22,10 @@ const (
 	maxFileSize   = 128 << 20
 	maxPixelCount = 32 << 20
 )
+
+// maxDetectorValue identifies a 16-bit PNG file that holds unscaled samples of 10 to 14 bits, which
+// would be nearly black on the format's own scale.
+const maxDetectorValue = 1<<14 - 1
 
 // Load returns the schema.ImageSize pixels of the image file at path.
 func Load(path string) ([]byte, error) {
@@ -66,9 +72,29 @@ func decodeRaster(content []byte) ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
+	if wide, isWide := decoded.(*image.Gray16); isWide {
+		getValue := func(index int) float64 { return float64(binary.BigEndian.Uint16(wide.Pix[2*index:])) }
+		if low, high := findRange(header.Width*header.Height, getValue); low < high && high <= maxDetectorValue {
+			return renderWindow(header.Width, header.Height, low, high, getValue), nil
+		}
+	}
 	gray := image.NewGray(image.Rect(0, 0, header.Width, header.Height))
 	draw.Draw(gray, gray.Rect, decoded, decoded.Bounds().Min, draw.Src)
 	return resizeImage(header.Width, header.Height, func(index int) float64 { return float64(gray.Pix[index]) }), nil
+}
+
+func findRange(pixelCount int, getValue func(index int) float64) (low, high float64) {
+	low, high = math.Inf(1), math.Inf(-1)
+	for index := range pixelCount {
+		low, high = min(low, getValue(index)), max(high, getValue(index))
+	}
+	return low, high
+}
+
+// renderWindow maps the values from low to high onto the gray levels, and resizes the image.
+func renderWindow(width, height int, low, high float64, getValue func(index int) float64) []byte {
+	gain := math.MaxUint8 / max(high-low, 1e-9)
+	return resizeImage(width, height, func(index int) float64 { return gain * (min(max(getValue(index), low), high) - low) })
 }
 
 // resizeImage averages the source area under each output pixel, which does not alias.

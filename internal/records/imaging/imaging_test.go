@@ -119,3 +119,16 @@ func FuzzDecodeDICOM(f *testing.F) {
 		}
 	})
 }
+
+func TestSixteenBitPNGUsesAllGrayLevels(t *testing.T) {
+	for samples, expected := range map[string][]byte{
+		"\x00\x00\x04\x00\x08\x00\x0f\xff": {0, 64, 128, 255}, // 12 bits, unscaled
+		"\x0a\x0a\x40\x40\x80\x80\xc8\xc8": {10, 64, 128, 200},
+	} {
+		var encoded bytes.Buffer
+		require.NoError(t, png.Encode(&encoded, &image.Gray16{Pix: []byte(samples), Stride: 8, Rect: image.Rect(0, 0, 4, 1)}))
+		pixels, err := Decode(encoded.Bytes())
+		require.NoError(t, err)
+		require.Equal(t, expected, []byte{pixels[0], pixels[7], pixels[14], pixels[21]})
+	}
+}
