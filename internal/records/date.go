@@ -21,23 +21,30 @@ var (
 		"", " 15:04:05", "T15:04:05Z07:00", "T15:04:05", " 15:04", "T15:04", " 3:04:05 PM", " 3:04 PM",
 		"T15:04:05Z0700", " 15:04:05Z07:00", " 15:04:05Z0700", " 15:04:05Z07", " 15:04:05 Z07:00", " 15:04:05 UTC",
 	}
-	isoLayouts = listDateLayouts(time.DateOnly)
+	// unambiguousLayouts apply without a date_format. No text has two readings among them.
+	unambiguousLayouts = []string{"2006-1-2", "2006/1/2", "2006.1.2", "2 Jan 2006", "2-Jan-2006", "2Jan2006", "Jan 2, 2006", "2 January 2006", "January 2, 2006"}
+	isoLayouts         = listDateLayouts(time.DateOnly)
 )
 
-// dateParser holds the layouts of one declared date format, with and without a time of day.
+// dateParser holds the accepted date layouts, with and without a time of day.
 type dateParser []string
 
 func newDateParser(format string) (dateParser, error) {
-	format = strings.ToUpper(cmp.Or(format, "YYYY-MM-DD"))
+	if format == "" {
+		return listDateLayouts(unambiguousLayouts...), nil
+	}
+	format = strings.ToUpper(format)
 	if !dateFormatPattern.MatchString(format) {
 		return nil, fmt.Errorf("date_format is %q; expected YYYY, MM (or MMM) and DD with no time, as in DD/MM/YYYY", format)
 	}
 	return listDateLayouts(dateReplacer.Replace(format)), nil
 }
 
-func listDateLayouts(dateLayout string) (layouts dateParser) {
-	for _, timeLayout := range timeLayouts {
-		layouts = append(layouts, dateLayout+timeLayout)
+func listDateLayouts(dateLayouts ...string) (layouts dateParser) {
+	for _, dateLayout := range dateLayouts {
+		for _, timeLayout := range timeLayouts {
+			layouts = append(layouts, dateLayout+timeLayout)
+		}
 	}
 	return layouts
 }

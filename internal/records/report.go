@@ -42,7 +42,7 @@ var adviceByKind = map[IssueKind]string{
 	IssueLocaleDamage: "Several periods in one number; read as missing. A spreadsheet with another locale probably removed the decimal marks, " +
 		`so OTHER VALUES IN THIS FILE MAY BE WRONG TOO: export it again. If periods do group thousands here, set decimal: ",".`,
 	IssueUnexpectedUnit:  "The unit has no known conversion to the schema's; read as missing. Add it to the column's factors.",
-	IssueUnreadableDate:  "Not a date in the mapping's date_format (default YYYY-MM-DD); read as missing.",
+	IssueUnreadableDate:  "Not a date, or its day and month could be swapped; read as missing. Set the mapping's date_format, as in DD/MM/YYYY.",
 	IssueDateOrder:       "The date is before its start date; read as missing.",
 	IssueUnknownCategory: "Not one of the schema's values; read as missing. Translate it with the column's values setting.",
 	IssueOutOfRange:      "Outside the schema's range; clamped, or missing with out_of_range: missing. Check the unit, and list placeholders under missing.",
