@@ -7,6 +7,8 @@ import (
 
 	"github.com/spf13/cobra"
 	"go.yaml.in/yaml/v3"
+
+	"cirrus.example/cirrus/internal/yamlfile"
 )
 
 func addGlobalFlags(root *cobra.Command) {
@@ -29,8 +31,8 @@ func applyConfigFile(command *cobra.Command, path string) error {
 	if err != nil {
 		return err
 	}
-	var settings map[string]yaml.Node
-	if err := yaml.Unmarshal(document, &settings); err != nil {
+	settings, err := yamlfile.Decode[map[string]yaml.Node](document)
+	if err != nil {
 		return err
 	}
 	for name, setting := range settings {

@@ -4,9 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
-	"io"
 	"maps"
-	"os"
 	"path/filepath"
 	"slices"
 
@@ -14,6 +12,7 @@ import (
 
 	"cirrus.example/cirrus/internal/records/source"
 	"cirrus.example/cirrus/internal/schema"
+	"cirrus.example/cirrus/internal/yamlfile"
 )
 
 const maxMappingSize = 4 << 20
@@ -99,17 +98,11 @@ func (l *stringList) UnmarshalYAML(node *yaml.Node) error {
 
 // LoadMapping parses the YAML file at path. Joined files are relative to its directory.
 func LoadMapping(path string) (mapping Mapping, err error) {
-	file, err := os.Open(path)
+	content, err := yamlfile.Read(path, maxMappingSize)
 	if err != nil {
 		return mapping, fmt.Errorf("read mapping: %w", err)
 	}
-	defer func() { err = errors.Join(err, file.Close()) }()
-	limited := &io.LimitedReader{R: file, N: maxMappingSize + 1}
-	decoder := yaml.NewDecoder(limited)
-	decoder.KnownFields(true)
-	if err = decoder.Decode(&mapping); limited.N == 0 {
-		return mapping, fmt.Errorf("mapping %s is larger than the limit of %d bytes", path, maxMappingSize)
-	} else if err != nil && !errors.Is(err, io.EOF) {
+	if mapping, err = yamlfile.Decode[Mapping](content); err != nil {
 		return mapping, fmt.Errorf("invalid mapping %s: %w", path, err)
 	}
 	for index := range mapping.Joins {

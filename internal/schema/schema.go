@@ -3,18 +3,15 @@
 package schema
 
 import (
-	"bytes"
 	"encoding/json"
 	"errors"
 	"fmt"
-	"os"
 	"regexp"
 	"slices"
 
-	"go.yaml.in/yaml/v3"
-
 	"cirrus.example/cirrus/internal/codec"
 	"cirrus.example/cirrus/internal/digest"
+	"cirrus.example/cirrus/internal/yamlfile"
 )
 
 // Kind selects the generator, screen and consensus model of a table.
@@ -55,7 +52,7 @@ type Schema struct {
 
 // Load parses the schema file at path.
 func Load(path string) (*Schema, error) {
-	document, err := os.ReadFile(path)
+	document, err := yamlfile.Read(path, maxDocumentSize)
 	if err != nil {
 		return nil, fmt.Errorf("read schema: %w", err)
 	}
@@ -71,11 +68,10 @@ func Parse(document []byte) (*Schema, error) {
 	if len(document) > maxDocumentSize {
 		return nil, fmt.Errorf("schema has %d bytes; the limit is %d", len(document), maxDocumentSize)
 	}
-	decoder := yaml.NewDecoder(bytes.NewReader(document))
-	decoder.KnownFields(true)
-	s := new(Schema)
-	err := decoder.Decode(s)
-	if err == nil {
+	s, err := yamlfile.Decode[*Schema](document)
+	if err == nil && s == nil {
+		err = errors.New("the file is empty")
+	} else if err == nil {
 		err = errors.Join(s.validateHeader(), s.initializeColumns())
 	}
 	if err != nil {

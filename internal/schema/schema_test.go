@@ -44,6 +44,8 @@ func TestParseNamesTheCauseOfAnInvalidSchema(t *testing.T) {
 		{"max: 110", "max: .nan", "must be below max"},
 		{"max: 110", "max: 1.5", "must be integers"},
 		{"min: 0.1", "min: 0", "requires a positive min"},
+		{"label: sepsis", "label: sepsis\n---", "several documents"},
+		{`"0", "1"`, `"0", Null, Null`, `"Null" is empty or repeated`},
 		{"type: float", "type: date", `type is "date"`},
 		{`"0", "1"`, `"0", "0"`, "empty or repeated"},
 	} {
