@@ -1,17 +1,15 @@
 package dashboard
 
 import (
-	"bytes"
 	"context"
-	"encoding/base64"
 	"html/template"
 	"image"
-	"image/png"
 	"log/slog"
 
 	"cirrus.example/cirrus/client"
 	"cirrus.example/cirrus/internal/batch"
 	"cirrus.example/cirrus/internal/batchfile"
+	"cirrus.example/cirrus/internal/pngurl"
 	"cirrus.example/cirrus/internal/rpc"
 	"cirrus.example/cirrus/internal/schema"
 )
@@ -72,7 +70,7 @@ func readSample(ctx context.Context, pool *client.Client, table string, number i
 	if err != nil {
 		return nil, err
 	}
-	return encodeSample(entry, rows)
+	return encodeSample(entry, rows), nil
 }
 
 func findNewestBatch(ctx context.Context, pool *client.Client, table string, number int64) (*client.Entry, error) {
@@ -86,19 +84,15 @@ func findNewestBatch(ctx context.Context, pool *client.Client, table string, num
 	return nil, err
 }
 
-func encodeSample(entry *client.Entry, rows *batch.Batch) (*scanSample, error) {
+func encodeSample(entry *client.Entry, rows *batch.Batch) *scanSample {
 	sample := &scanSample{Entry: entry}
 	for row := range min(sampleScanCount, rows.RowCount) {
-		var encoded bytes.Buffer
 		scan := image.NewGray(image.Rect(0, 0, schema.ImageSide, schema.ImageSide))
 		copy(scan.Pix, rows.Pixels()[row*schema.ImageSize:])
-		if err := png.Encode(&encoded, scan); err != nil {
-			return nil, err
-		}
 		sample.Scans = append(sample.Scans, labeledScan{
 			Label: rows.Schema.Columns[rows.Schema.LabelIndex()].Values[rows.Labels()[row]],
-			URL:   template.URL("data:image/png;base64," + base64.StdEncoding.EncodeToString(encoded.Bytes())),
+			URL:   pngurl.Encode(scan),
 		})
 	}
-	return sample, nil
+	return sample
 }

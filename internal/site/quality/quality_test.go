@@ -3,7 +3,7 @@ package quality
 import (
 	"bytes"
 	"regexp"
-	"strings"
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -25,11 +25,11 @@ var smallData = &dataset.Dataset{
 }
 
 func renderPage(t *testing.T, data *dataset.Dataset) string {
-	input := &records.Report{Issues: []records.Issue{{Examples: []string{"<script>"}}}}
+	input := &records.Report{Issues: []records.Issue{{Column: "<script>", Examples: []string{"Jane Doe"}}}}
 	page, err := RenderReport(data, input, state.ArtifactInfo{}, batch.New(data.Schema, 10))
 	require.NoError(t, err)
 	require.Contains(t, string(page), "PRIVATE")
-	for _, forbidden := range []string{"<script", "://", "NaN", "Inf", "ZgotmplZ"} {
+	for _, forbidden := range []string{"<script", "://", "NaN", "Inf", "ZgotmplZ", "Jane Doe"} {
 		require.NotContains(t, imagePattern.ReplaceAllString(string(page), ""), forbidden)
 	}
 	return string(page)
@@ -39,7 +39,19 @@ var imagePattern = regexp.MustCompile(`base64,[^"]*`)
 
 func TestReportIsSelfContainedEscapedAndFinite(t *testing.T) {
 	require.Contains(t, renderPage(t, smallData), "privacy noise may hide")
-	require.Equal(t, 8, strings.Count(renderPage(t, simulator.Simulate(simulator.ScanSchema(), 1, 0, 50)), `src="data:image/png`))
+	require.Contains(t, renderPage(t, simulator.Simulate(simulator.ScanSchema(), 1, 0, 500)), `alt="Mean real scan`)
+}
+
+func TestReportHoldsNoSingleRealScan(t *testing.T) {
+	data := simulator.Simulate(simulator.ScanSchema(), 1, 0, 200)
+	clear(data.Labels())
+	data.Labels()[0] = 1
+	expected := renderPage(t, data)
+	// Neither the only scan of class 1 nor the order of the others has an effect.
+	clear(data.Pixels()[:schema.ImageSize])
+	others := data.Pixels()[schema.ImageSize:]
+	copy(others, slices.Concat(others[schema.ImageSize:], others[:schema.ImageSize]))
+	require.Equal(t, expected, renderPage(t, data))
 }
 
 func TestOnlyCategoriesOfFewRowsAreRare(t *testing.T) {

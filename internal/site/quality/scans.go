@@ -1,15 +1,13 @@
 package quality
 
 import (
-	"bytes"
-	"encoding/base64"
 	"html/template"
 	"image"
 	"image/draw"
-	"image/png"
 
 	"cirrus.example/cirrus/internal/batch"
 	"cirrus.example/cirrus/internal/dataset"
+	"cirrus.example/cirrus/internal/pngurl"
 	"cirrus.example/cirrus/internal/schema"
 )
 
@@ -19,21 +17,46 @@ const (
 	gridPitch       = schema.ImageSide + 1
 )
 
-// classView holds a grid of real and a grid of synthetic scans of one class.
+// classView holds the mean real and the mean synthetic scan of one class, and a grid of synthetic ones.
 type classView struct {
-	Name            string
-	Real, Synthetic template.URL
+	Name string
+	// RealMean and SyntheticMean are empty for a class of few scans.
+	RealMean, SyntheticMean, Synthetic template.URL
 }
 
+// compareScans shows no real scan, because the report is stored where the networked process and
+// its backups can read it.
 func compareScans(data *dataset.Dataset, sample *batch.Batch) (views []classView) {
 	for class, name := range data.Schema.Columns[data.Schema.LabelIndex()].Values {
 		views = append(views, classView{
-			Name:      name,
-			Real:      renderGrid(data.Pixels(), data.Labels(), byte(class)),
-			Synthetic: renderGrid(sample.Pixels(), sample.Labels(), byte(class)),
+			Name:          name,
+			RealMean:      renderMean(data.Pixels(), data.Labels(), byte(class)),
+			SyntheticMean: renderMean(sample.Pixels(), sample.Labels(), byte(class)),
+			Synthetic:     renderGrid(sample.Pixels(), sample.Labels(), byte(class)),
 		})
 	}
 	return views
+}
+
+// renderMean returns the mean scan of class as a PNG data URL, or "" if it has too few scans.
+func renderMean(pixels, labels []byte, class byte) template.URL {
+	sums, scanCount := make([]int, schema.ImageSize), 0
+	for row, label := range labels {
+		if label == class {
+			scanCount++
+			for index, pixel := range pixels[row*schema.ImageSize:][:schema.ImageSize] {
+				sums[index] += int(pixel)
+			}
+		}
+	}
+	if scanCount < rareRowCount {
+		return ""
+	}
+	mean := image.NewGray(image.Rect(0, 0, schema.ImageSide, schema.ImageSide))
+	for index, sum := range sums {
+		mean.Pix[index] = byte(sum / scanCount)
+	}
+	return pngurl.Encode(mean)
 }
 
 // renderGrid returns the first scans of class as a PNG data URL.
@@ -48,7 +71,5 @@ func renderGrid(pixels, labels []byte, class byte) template.URL {
 			scanCount++
 		}
 	}
-	var encoded bytes.Buffer
-	_ = png.Encode(&encoded, grid) // The image is valid, and a buffer accepts every write.
-	return template.URL("data:image/png;base64," + base64.StdEncoding.EncodeToString(encoded.Bytes()))
+	return pngurl.Encode(grid)
 }
