@@ -58,6 +58,8 @@ class PoolDataset(IterableDataset[Minibatch]):
         self.epoch = 0
         # The number of this epoch's minibatches that have been consumed.
         self.step = 0
+        # The position of a plain `for` loop, which does not advance `step`.
+        self._loop_step = 0
         self._batch_size, self._seed, self._world_size = batch_size, seed, world_size
         self._rows = range(
             rank * view.row_count // world_size,
@@ -82,13 +84,18 @@ class PoolDataset(IterableDataset[Minibatch]):
                 arrays = rows.read_rows(
                     self._find_position(step), self._find_position(step + 1)
                 )
+                if not worker:
+                    self._loop_step = step + 1
                 yield {name: torch.from_numpy(array) for name, array in arrays.items()}
+        # Only the first pass after a resume skips the consumed minibatches.
+        self.set_epoch(self.epoch)
 
     def iterate_epoch(self, **loader_options: Any) -> Iterator[Minibatch]:
         """Yield the rest of the epoch, tracking the position, then start the next.
 
         `loader_options`, such as `num_workers`, go to a `DataLoader`.
         """
+        self._loop_step = 0
         snapshot = copy.copy(self)
         loader = (
             DataLoader(snapshot, batch_size=None, **loader_options)
@@ -102,11 +109,16 @@ class PoolDataset(IterableDataset[Minibatch]):
 
     def set_epoch(self, epoch: int) -> None:
         """Move to the start of `epoch`, which selects the order."""
-        self.epoch, self.step = epoch, 0
+        self.epoch, self.step, self._loop_step = epoch, 0, 0
 
     def state_dict(self) -> dict[str, Any]:
-        """Return the position after the last minibatch of `iterate_epoch`."""
-        return {"epoch": self.epoch, "step": self.step, **self._describe_order()}
+        """Return the position after the last minibatch that was consumed.
+
+        It cannot follow the workers of a caller's own `DataLoader`; pass `num_workers`
+        to `iterate_epoch` instead.
+        """
+        step = max(self.step, self._loop_step)
+        return {"epoch": self.epoch, "step": step, **self._describe_order()}
 
     def load_state_dict(self, state: dict[str, Any]) -> None:
         """Resume from `state_dict`, which is the same at every rank."""
@@ -115,7 +127,8 @@ class PoolDataset(IterableDataset[Minibatch]):
                 raise ValueError(
                     f"the checkpoint has {name} {state[name]!r}, but this dataset has {value!r}"
                 )
-        self.epoch, self.step = state["epoch"], state["step"]
+        self.set_epoch(state["epoch"])
+        self.step = state["step"]
 
     def _describe_order(self) -> dict[str, Any]:
         files = [
