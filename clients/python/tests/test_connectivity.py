@@ -7,6 +7,7 @@ import socket
 import subprocess
 import threading
 import time
+from base64 import b64encode
 from datetime import UTC, datetime, timedelta
 
 import cirrus_pool
@@ -18,6 +19,10 @@ from cryptography.hazmat.primitives import hashes, serialization
 
 class TunnelHandler(http.server.BaseHTTPRequestHandler):
     def do_CONNECT(self):
+        credentials = b64encode(b"ada:p@ss").decode()
+        if self.headers["Proxy-Authorization"] != f"Basic {credentials}":
+            self.send_error(407)
+            return
         with (
             socket.create_connection(self.path.split(":")) as upstream,
             contextlib.suppress(ConnectionError),
@@ -91,7 +96,9 @@ def test_every_file_passes_through_the_proxy(version, join_member):
         threading.Thread(target=proxy.serve_forever).start()
         try:
             profile = join_member(
-                "proxied", "reader", f"--proxy=http://127.0.0.1:{proxy.server_port}"
+                "proxied",
+                "reader",
+                f"--proxy=http://ada:p%40ss@127.0.0.1:{proxy.server_port}",
             )
             view = open_uncached_view(profile, version)
             assert view.to_arrow().equals(version.open_view("labs").to_arrow())

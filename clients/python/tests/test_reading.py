@@ -105,6 +105,18 @@ def test_pinned_read_needs_no_coordinator_and_fails_over(alliance, version):
         )
 
 
+def test_unwritable_cache_directory_does_not_stop_a_read(alliance, version, tmp_path):
+    (tmp_path / "file").touch()
+    uncached = alliance.open_version(
+        version.number, cache_directory=tmp_path / "file" / "cache"
+    )
+    assert (
+        uncached.open_view("labs")
+        .to_arrow()
+        .equals(version.open_view("labs").to_arrow())
+    )
+
+
 def test_recall_warns_earlier_versions_and_leaves_later_views(alliance, version):
     alliance.run_at_site(1, "publish", "--table", "labs", "--release-id", "suspect")
     earlier = alliance.open_version()

@@ -46,18 +46,23 @@ class FileCache:
         self._bytes_until_eviction = 0.0
 
     def read_file(self, name: str, download: Callable[[], bytes]) -> pa.Buffer:
-        """Return the named file. A missing or corrupt one is downloaded."""
+        """Return the named file. A missing or corrupt one is downloaded.
+
+        A full or read-only cache directory only makes reads slower.
+        """
         path = self._directory / f"{name}.cirrus-cache"
-        with contextlib.suppress(FileNotFoundError), pa.memory_map(str(path)) as file:
+        with contextlib.suppress(OSError), pa.memory_map(str(path)) as file:
             expected_checksum, cached = file.read(CHECKSUM_LENGTH), file.read_buffer()
             if _compute_checksum(cached) == expected_checksum:
-                os.utime(path)
+                with contextlib.suppress(OSError):
+                    os.utime(path)
                 return cached
         content = download()
         if (size := len(content) + CHECKSUM_LENGTH) <= self._capacity_bytes:
-            self._directory.mkdir(mode=0o700, parents=True, exist_ok=True)
-            self._reserve_space(size)
-            replace_file(path, _compute_checksum(content), content)
+            with contextlib.suppress(OSError):
+                self._directory.mkdir(mode=0o700, parents=True, exist_ok=True)
+                self._reserve_space(size)
+                replace_file(path, _compute_checksum(content), content)
         return pa.py_buffer(content)
 
     def _reserve_space(self, size: int) -> None:

@@ -8,6 +8,7 @@ import time
 from collections.abc import Callable
 from pathlib import Path
 from typing import Any, TypeVar
+from urllib.parse import unquote
 
 import urllib3
 
@@ -55,11 +56,13 @@ def _get_connections(
         "key_file": str(directory / "key.pem"),
         "server_hostname": server_name,
     }
-    return (
-        urllib3.ProxyManager(proxy, **options)
-        if proxy
-        else urllib3.PoolManager(**options)
-    )
+    if not proxy:
+        return urllib3.PoolManager(**options)
+    if credentials := urllib3.util.parse_url(proxy).auth:
+        options["proxy_headers"] = urllib3.make_headers(
+            proxy_basic_auth=unquote(credentials)
+        )
+    return urllib3.ProxyManager(proxy, **options)
 
 
 class Transport:
