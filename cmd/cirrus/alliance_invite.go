@@ -22,7 +22,7 @@ func init() {
 	deltaCap := command.Flags().Float64("delta-cap", budget.DefaultDeltaCap, "a site's total delta at the exchange")
 	outputPath := command.Flags().String("output", "", "invitation file to write")
 	isRenewal := command.Flags().Bool("renew", false, "invite an existing member whose certificate has expired; it keeps its budget and history")
-	allowsNewKey := command.Flags().Bool("new-key", false, "like --renew, for a site that has lost its directory and every backup")
+	replacesKey := command.Flags().Bool("new-key", false, "like --renew, for a member whose directory is lost or stolen; its old key is revoked at once")
 	command.MarkFlagsMutuallyExclusive("renew", "new-key", "epsilon-cap")
 	command.MarkFlagsMutuallyExclusive("renew", "new-key", "delta-cap")
 	cli.RequireFlags(command, "name", "output")
@@ -32,10 +32,12 @@ func init() {
 			return cli.NewUsageError("invalid cap: %w", err)
 		}
 		invitation := operator.Identity.NewInvitation(protocol.Peer{Name: *name, Role: protocol.Role(*role)}, operator.GetCoordinators())
-		invitation.IsRenewal = *isRenewal || *allowsNewKey
-		request := invitation.NewRequest(budgetCap)
-		request.AllowsNewKey = *allowsNewKey
-		if _, err := rpc.CallLeader(command.Context(), operator, protocol.Invite, request); err != nil {
+		invitation.IsRenewal, invitation.ReplacesKey = *isRenewal || *replacesKey, *replacesKey
+		endpoint := protocol.Invite
+		if *replacesKey {
+			endpoint = protocol.ReplaceKey
+		}
+		if _, err := rpc.CallLeader(command.Context(), operator, endpoint, invitation.NewRequest(budgetCap)); err != nil {
 			return err
 		}
 		if err := pki.SaveInvitation(*outputPath, invitation); err != nil {

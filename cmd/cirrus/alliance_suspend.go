@@ -13,9 +13,10 @@ func init() {
 		Use:   "suspend",
 		Short: "Lock a member out, or reinstate it",
 		Long: "Lock a member out at once. A suspended site's pending releases are rejected, and it joins no new panel.\n" +
-			"Its accepted batches stay in the pool until 'cirrus alliance recall' withdraws them.",
+			"Its accepted batches stay in the pool until 'cirrus alliance recall' withdraws them.\n" +
+			"If its key may be stolen, revoke that with 'cirrus alliance invite --new-key' before --lift.",
 		Example: "  cirrus alliance suspend --profile operator --name st-marys --reason 'vouched for 40 rejected batches'\n" +
-			"  cirrus alliance suspend --profile operator --name st-marys --lift --reason 'host rebuilt'",
+			"  cirrus alliance suspend --profile operator --name st-marys --lift --reason 'false alarm'",
 	}
 	name := command.Flags().String("name", "", "name of the member")
 	reason := command.Flags().String("reason", "", "explanation for the audit trail")

@@ -69,6 +69,10 @@ func (v *verifier) addAction(event *protocol.Event) {
 	switch {
 	case event.Member != nil:
 		action.Subject = event.Member.Name
+	case event.NewKey != nil:
+		action.Subject = event.NewKey.Name
+	case event.Revocation != nil:
+		action.Subject = event.Revocation.Name
 	case event.Limits != nil:
 		action.Subject = event.Limits.Site
 	case event.Suspension != nil:

@@ -48,9 +48,13 @@ func readLinearizable[Value any](ctx context.Context, s *Server, read func(kv.Re
 	return value, err
 }
 
-// authorizePeer admits active members. Clients do not retry a refusal, so it must come from a
+func (s *Server) authorizeCaller(ctx context.Context, caller protocol.Caller) error {
+	return s.checkMember(ctx, caller.Peer, func(member protocol.Member) error { return member.CheckCaller(caller) })
+}
+
+// checkMember applies check to peer. Clients do not retry a refusal, so it must come from a
 // linearizable read: a follower that does not know the peer sends it to the leader.
-func (s *Server) authorizePeer(ctx context.Context, peer protocol.Peer) error {
+func (s *Server) checkMember(ctx context.Context, peer protocol.Peer, check func(protocol.Member) error) error {
 	switch peer.Role {
 	case protocol.RoleCoordinator:
 		// Replication must work before this replica has any state.
@@ -62,11 +66,11 @@ func (s *Server) authorizePeer(ctx context.Context, peer protocol.Peer) error {
 	if status, _ := s.replica.GetStatus(); !status.IsRecovered {
 		return s.newNotLeaderError()
 	}
-	if member := s.loadDirectory().members[peer.Name]; member.Peer == peer && !member.IsSuspended {
+	if check(s.loadDirectory().members[peer.Name]) == nil {
 		return nil
 	}
 	_, err := readLinearizable(ctx, s, func(store kv.Reader) (protocol.Empty, error) {
-		return protocol.Empty{}, ledger.Authorize(store, peer)
+		return protocol.Empty{}, check(ledger.GetMember(store, peer.Name))
 	})
 	return err
 }

@@ -90,7 +90,7 @@ func (s *Server) finishPoll(ctx context.Context, peer protocol.Peer, waitError e
 	if waitError != nil {
 		return waitError
 	}
-	return s.authorizePeer(ctx, peer)
+	return s.checkMember(ctx, peer, func(member protocol.Member) error { return member.CheckPeer(peer) })
 }
 
 func (s *Server) watchLeader(ctx context.Context, _ protocol.Peer, known protocol.Leader) (protocol.Leader, error) {

@@ -15,6 +15,7 @@ import (
 func init() {
 	addRoutes(func(s *Server) {
 		handleCommand(s, protocol.Invite, func(request protocol.InviteRequest) ledger.Invite { return ledger.Invite(request) })
+		handleCommand(s, protocol.ReplaceKey, func(request protocol.InviteRequest) ledger.ReplaceKey { return ledger.ReplaceKey(request) })
 		handleCommand(s, protocol.SetLimits, func(request protocol.Limits) ledger.SetLimits { return ledger.SetLimits(request) })
 		handleCommand(s, protocol.SetSuspension, func(request protocol.Suspension) ledger.SetSuspension { return ledger.SetSuspension(request) })
 		handleCommand(s, protocol.SetColluderCount, func(request protocol.Tolerance) ledger.SetColluderCount { return ledger.SetColluderCount(request) })

@@ -81,7 +81,7 @@ func Open(directory string, onFatal func(error)) (*Server, error) {
 	if err := s.openReplica(filepath.Join(directory, pki.DataDirectory), onFatal); err != nil {
 		return nil, err
 	}
-	s.router = rpc.NewRouter(s.authorizePeer)
+	s.router = rpc.NewRouter(s.authorizeCaller)
 	s.replica.RegisterRoutes(s.router)
 	for _, register := range routeRegistrars {
 		register(s)

@@ -19,6 +19,8 @@ var (
 	// retiredKeys holds each site's earlier signing keys.
 	retiredKeys = newCollection[[]ed25519.PublicKey]("retired-key")
 
+	// unassignedKeyDigest matches no key.
+	unassignedKeyDigest = digest.Digest{1}
 	// Nodes get their certificates from the operator, together with the exchange key.
 	invitableRoles = []protocol.Role{protocol.RoleSite, protocol.RoleReader, protocol.RoleCache, protocol.RoleAuditor, protocol.RoleOperator}
 )
@@ -32,6 +34,7 @@ type invitationRecord struct {
 
 func init() {
 	declareCommand[Invite]("invite", protocol.RoleOperator)
+	declareCommand[ReplaceKey]("replace-key", protocol.RoleOperator)
 	declareCommand[Join]("join", protocol.RoleAnonymous)
 }
 
@@ -41,14 +44,13 @@ func Authorize(store kv.Reader, peer protocol.Peer) error {
 	if peer.Role == protocol.RoleCoordinator || peer.Role == protocol.RoleAnonymous {
 		return nil
 	}
-	member, isFound := members.get(store, peer.Name)
-	if !isFound || member.Role != peer.Role {
-		return protocol.NewError(protocol.CodeForbidden, "%s %.80q is not a member of this alliance", peer.Role, peer.Name)
-	}
-	if member.IsSuspended {
-		return protocol.NewError(protocol.CodeForbidden, "%s is suspended; contact the alliance operator", peer.Name)
-	}
-	return nil
+	return GetMember(store, peer.Name).CheckPeer(peer)
+}
+
+// GetMember returns the named member, or the zero value.
+func GetMember(store kv.Reader, name string) protocol.Member {
+	member, _ := members.get(store, name)
+	return member
 }
 
 // Invite records a one-time invitation. It replaces an unredeemed one for the same name.
@@ -62,7 +64,7 @@ func (c Invite) apply(tx *transaction) (protocol.Empty, error) {
 	if err := c.validateRequest(tx); err != nil {
 		return protocol.Empty{}, err
 	}
-	invitations.set(tx, c.Name, invitationRecord{InviteRequest: request, ExpiryMs: tx.timeMs + InvitationLifetime.Milliseconds()})
+	tx.saveInvitation(request)
 	if c.IsRenewal {
 		tx.recordAction(protocol.Event{}, "invited %s to renew its certificate", c.Name)
 	} else {
@@ -85,6 +87,38 @@ func (c Invite) validateRequest(store kv.Reader) error {
 		return protocol.NewError(protocol.CodeInvalid, "cap: %v", err)
 	}
 	return refuseExistingMember(store, c.Name)
+}
+
+func (tx *transaction) saveInvitation(request protocol.InviteRequest) {
+	invitations.set(tx, request.Name, invitationRecord{InviteRequest: request, ExpiryMs: tx.timeMs + InvitationLifetime.Milliseconds()})
+}
+
+// ReplaceKey revokes every certificate of a member, and invites it to join with new keys. It also
+// applies to a suspended member, so that lifting the suspension readmits no stolen key.
+type ReplaceKey protocol.InviteRequest
+
+func (c ReplaceKey) apply(tx *transaction) (empty protocol.Empty, _ error) {
+	request := protocol.InviteRequest{Peer: c.Peer, TokenDigest: c.TokenDigest, IsRenewal: true, AllowsNewKey: true}
+	existing, _ := invitations.get(tx, c.Name)
+	member := GetMember(tx, c.Name)
+	switch {
+	case existing.InviteRequest == request:
+		return empty, nil
+	case member.Peer != c.Peer || !slices.Contains(invitableRoles, c.Role):
+		return empty, protocol.NewError(protocol.CodeNotFound, "no member %.80q has joined with role %.80q; check --name and --role", c.Name, c.Role)
+	case member.Peer == tx.actor:
+		return empty, protocol.NewError(protocol.CodeInvalid, "an operator cannot revoke its own key")
+	}
+	member.KeyDigest = unassignedKeyDigest
+	tx.updateMember(member)
+	tx.saveInvitation(request)
+	tx.recordAction(protocol.Event{Revocation: &member.Peer}, "revoked the certificates of %s, and invited it to join with new keys", c.Name)
+	return empty, nil
+}
+
+func (tx *transaction) updateMember(member protocol.Member) {
+	members.set(tx, member.Name, member)
+	tx.incrementRevision()
 }
 
 func refuseExistingMember(store kv.Reader, name string) error {
@@ -142,12 +176,11 @@ func (c Join) apply(tx *transaction) (protocol.Peer, error) {
 	invitations.set(tx, c.Name, invitation)
 	tx.actor = invitation.Peer
 	if invitation.IsRenewal {
-		tx.renewMember(c.Name, c.SigningKey)
+		tx.renewMember(c)
 		return invitation.Peer, nil
 	}
 	member := protocol.Member{Peer: invitation.Peer, SigningKey: c.SigningKey}
-	members.set(tx, c.Name, member)
-	tx.incrementRevision()
+	tx.updateMember(member)
 	tx.recordAction(protocol.Event{Member: &member}, "joined as %s", member.Role)
 	if member.Role == protocol.RoleSite {
 		tx.actor = protocol.Peer{}
@@ -157,15 +190,18 @@ func (c Join) apply(tx *transaction) (protocol.Peer, error) {
 	return member.Peer, nil
 }
 
-func (tx *transaction) renewMember(name string, signingKey ed25519.PublicKey) {
-	member, _ := members.get(tx, name)
-	if member.SigningKey.Equal(signingKey) {
+func (tx *transaction) renewMember(join Join) {
+	member := GetMember(tx, join.Name)
+	if !member.KeyDigest.IsZero() {
+		member.KeyDigest = join.KeyDigest
+		tx.updateMember(member)
+	}
+	if member.SigningKey.Equal(join.SigningKey) {
 		tx.recordAction(protocol.Event{}, "renewed its certificate by invitation")
 		return
 	}
-	retiredKeys.update(tx, name, func(keys *[]ed25519.PublicKey) { *keys = append(*keys, member.SigningKey) })
-	member.SigningKey = signingKey
-	members.set(tx, name, member)
-	tx.incrementRevision()
+	retiredKeys.update(tx, join.Name, func(keys *[]ed25519.PublicKey) { *keys = append(*keys, member.SigningKey) })
+	member.SigningKey = join.SigningKey
+	tx.updateMember(member)
 	tx.recordAction(protocol.Event{NewKey: &member}, "replaced its signing key by invitation")
 }

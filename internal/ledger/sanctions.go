@@ -49,8 +49,7 @@ func (c SetSuspension) apply(tx *transaction) (empty protocol.Empty, err error) 
 		return empty, err
 	}
 	member.IsSuspended = c.IsSuspended
-	members.set(tx, c.Name, member)
-	tx.incrementRevision()
+	tx.updateMember(member)
 	for _, table := range tableStates.listKeys(tx) {
 		tx.invalidatePolicy(table)
 	}

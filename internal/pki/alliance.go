@@ -82,7 +82,7 @@ func (i *Issuer) CreateProfile(directory string, profile Profile) error {
 	if err := refuseExistingProfile(directory); err != nil {
 		return err
 	}
-	key, err := createKey(directory)
+	key, err := createKey(directory, keyFile)
 	if err != nil {
 		return err
 	}

@@ -27,6 +27,8 @@ type Identity struct {
 	authorityPEM []byte
 	roots        *x509.CertPool
 	certificate  atomic.Pointer[tls.Certificate]
+	// pendingKeyPath holds a replacement key until its first certificate is installed.
+	pendingKeyPath string
 }
 
 // LoadIdentity reads a profile directory. It replaces an expired certificate if the directory
@@ -135,9 +137,16 @@ func (i *Identity) InstallCertificate(issued protocol.Certificate) error {
 	if err != nil {
 		return fmt.Errorf("the certificate issued to %s is unusable: %w", i.Name, err)
 	}
-	if err := writeFiles(i.Directory, map[string][]byte{certificateFile: []byte(issued.PEM)}); err != nil {
+	files := map[string][]byte{certificateFile: []byte(issued.PEM)}
+	if i.pendingKeyPath != "" {
+		files[keyFile] = keyPEM
+	}
+	if err := writeFiles(i.Directory, files); err != nil {
 		return err
 	}
 	i.certificate.Store(&certificate)
+	if i.pendingKeyPath != "" {
+		return os.Remove(i.pendingKeyPath)
+	}
 	return nil
 }

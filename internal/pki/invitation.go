@@ -27,6 +27,8 @@ type Invitation struct {
 	Token     string  `json:"token"`
 	// IsRenewal marks an invitation with which an existing member replaces an expired certificate.
 	IsRenewal bool `json:"is_renewal,omitempty"`
+	// ReplacesKey marks a renewal whose member must not keep its revoked key.
+	ReplacesKey bool `json:"replaces_key,omitempty"`
 }
 
 // NewInvitation returns an invitation for peer, with a new token.
@@ -69,15 +71,20 @@ func LoadInvitation(path string) (Invitation, error) {
 // has no certificate yet. It reuses the key of an interrupted join, to which the exchange may
 // already have bound the invitation.
 func PrepareIdentity(directory string, invitation Invitation) (*Identity, error) {
-	if existing, err := LoadIdentity(directory); err == nil && invitation.renewsIdentity(existing) {
+	if existing, err := LoadProfile(directory); err == nil && invitation.renewsProfile(directory, existing) {
 		invitation.Profile.Proxy = cmp.Or(invitation.Profile.Proxy, existing.Proxy)
 		invitation.Profile.Cache = cmp.Or(invitation.Profile.Cache, existing.Cache)
 	} else if err := refuseExistingProfile(directory); err != nil {
 		return nil, err
 	}
-	key, err := loadKey(directory)
+	keyName := keyFile
+	if invitation.ReplacesKey {
+		// The key in use stays until the exchange has accepted this one.
+		keyName = fmt.Sprintf("key-%.16s.pem", digest.Sum([]byte(invitation.Token)))
+	}
+	key, err := loadKey(filepath.Join(directory, keyName))
 	if errors.Is(err, fs.ErrNotExist) {
-		key, err = createKey(directory)
+		key, err = createKey(directory, keyName)
 	}
 	if err != nil {
 		return nil, err
@@ -85,15 +92,19 @@ func PrepareIdentity(directory string, invitation Invitation) (*Identity, error)
 	if err := writeFiles(directory, map[string][]byte{authorityFile: []byte(invitation.Authority)}); err != nil {
 		return nil, err
 	}
-	return newIdentity(directory, invitation.Profile, []byte(invitation.Authority), &tls.Certificate{PrivateKey: key})
+	identity, err := newIdentity(directory, invitation.Profile, []byte(invitation.Authority), &tls.Certificate{PrivateKey: key})
+	if err == nil && invitation.ReplacesKey {
+		identity.pendingKeyPath = filepath.Join(directory, keyName)
+	}
+	return identity, err
 }
 
-func (i Invitation) renewsIdentity(existing *Identity) bool {
-	return i.IsRenewal && existing.Peer == i.Profile.Peer && string(existing.authorityPEM) == i.Authority
+func (i Invitation) renewsProfile(directory string, existing Profile) bool {
+	authorityPEM, err := os.ReadFile(filepath.Join(directory, authorityFile))
+	return err == nil && i.IsRenewal && existing.Peer == i.Profile.Peer && string(authorityPEM) == i.Authority
 }
 
-func loadKey(directory string) (crypto.PrivateKey, error) {
-	path := filepath.Join(directory, keyFile)
+func loadKey(path string) (crypto.PrivateKey, error) {
 	keyPEM, err := os.ReadFile(path)
 	if err != nil {
 		return nil, err
@@ -105,7 +116,7 @@ func loadKey(directory string) (crypto.PrivateKey, error) {
 	return x509.ParsePKCS8PrivateKey(block.Bytes)
 }
 
-func createKey(directory string) (crypto.Signer, error) {
+func createKey(directory, name string) (crypto.Signer, error) {
 	key, err := generateKey()
 	if err != nil {
 		return nil, err
@@ -114,5 +125,5 @@ func createKey(directory string) (crypto.Signer, error) {
 	if err != nil {
 		return nil, err
 	}
-	return key, writeFiles(directory, map[string][]byte{keyFile: keyPEM})
+	return key, writeFiles(directory, map[string][]byte{name: keyPEM})
 }

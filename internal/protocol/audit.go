@@ -40,7 +40,9 @@ type Event struct {
 	// Member has joined.
 	Member *Member `json:"member,omitempty" cbor:"5,keyasint,omitempty"`
 	// NewKey is a site with the signing key that replaces a lost one.
-	NewKey     *Member     `json:"new_key,omitempty" cbor:"16,keyasint,omitempty"`
+	NewKey *Member `json:"new_key,omitempty" cbor:"16,keyasint,omitempty"`
+	// Revocation is the member whose certificates were revoked.
+	Revocation *Peer       `json:"revocation,omitempty"`
 	Limits     *Limits     `json:"limits,omitempty" cbor:"6,keyasint,omitempty"`
 	Suspension *Suspension `json:"suspension,omitempty" cbor:"7,keyasint,omitempty"`
 	Tolerance  *Tolerance  `json:"tolerance,omitempty" cbor:"8,keyasint,omitempty"`

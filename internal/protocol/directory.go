@@ -18,6 +18,8 @@ var (
 	GetDirectory = newEndpoint[DirectoryRequest, Directory]("get-directory", MemberRoles...)
 	// Invite records a one-time invitation.
 	Invite = newEndpoint[InviteRequest, Empty]("invite", RoleOperator)
+	// ReplaceKey revokes a member's certificates, and records an invitation for its new key.
+	ReplaceKey = newEndpoint[InviteRequest, Empty]("replace-key", RoleOperator)
 	// AddTable registers a public schema.
 	AddTable = newEndpoint[AddTableRequest, Empty]("add-table", RoleOperator)
 	// Join redeems an invitation. A repeat succeeds only with the same keys.
@@ -81,6 +83,33 @@ type Member struct {
 	IsSuspended bool `json:"is_suspended,omitempty"`
 	// SigningKey verifies a site's manifests and scores. It outlives certificates.
 	SigningKey ed25519.PublicKey `json:"signing_key,omitempty"`
+	// KeyDigest identifies the only valid certificate key. It is zero until a key is replaced.
+	KeyDigest digest.Digest `json:"key_digest,omitzero"`
+}
+
+// Caller is a peer together with the DER-encoded public key of its certificate.
+type Caller struct {
+	Peer
+	PublicKey []byte
+}
+
+// CheckPeer refuses a peer that is suspended or is not this member.
+func (m Member) CheckPeer(peer Peer) error {
+	if m.Peer != peer {
+		return NewError(CodeForbidden, "%s %.80q is not a member of this alliance", peer.Role, peer.Name)
+	}
+	if m.IsSuspended {
+		return NewError(CodeForbidden, "%s is suspended; contact the alliance operator", peer.Name)
+	}
+	return nil
+}
+
+// CheckCaller is CheckPeer, and also refuses a revoked key.
+func (m Member) CheckCaller(caller Caller) error {
+	if !m.KeyDigest.IsZero() && m.KeyDigest != digest.Sum(caller.PublicKey) {
+		return NewError(CodeForbidden, "this key of %s is revoked; redeem the operator's new invitation, and restart", caller.Name)
+	}
+	return m.CheckPeer(caller.Peer)
 }
 
 // Table is a registered schema and its screening thresholds.

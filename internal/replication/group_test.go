@@ -124,7 +124,7 @@ func (g *testGroup) startMember(member *testMember) {
 	config := g.makeConfig(member)
 	replica, err := Open(config)
 	require.NoError(g.t, err)
-	router := rpc.NewRouter(func(context.Context, protocol.Peer) error { return nil })
+	router := rpc.NewRouter(func(context.Context, protocol.Caller) error { return nil })
 	replica.RegisterRoutes(router)
 	file, err := member.socket.File()
 	require.NoError(g.t, err)

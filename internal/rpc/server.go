@@ -44,12 +44,12 @@ const (
 // Router dispatches requests after checking the caller's role and membership.
 type Router struct {
 	http.ServeMux
-	authorize func(context.Context, protocol.Peer) error
+	authorize func(context.Context, protocol.Caller) error
 }
 
 // NewRouter returns a router that calls authorize for every caller with a certificate, so that
 // a suspended or removed member is refused.
-func NewRouter(authorize func(context.Context, protocol.Peer) error) *Router {
+func NewRouter(authorize func(context.Context, protocol.Caller) error) *Router {
 	return &Router{authorize: authorize}
 }
 
@@ -71,7 +71,7 @@ func (h RouteHandler) ServeHTTP(writer http.ResponseWriter, request *http.Reques
 func (r *Router) HandleRoute(method string, route protocol.Route, handler RouteHandler) {
 	r.Handle(method+" "+route.Path, RouteHandler(func(writer http.ResponseWriter, request *http.Request, peer protocol.Peer) error {
 		start := time.Now()
-		err := r.checkAccess(request.Context(), route, peer)
+		err := r.checkAccess(request, route, peer)
 		if err == nil {
 			err = handler(writer, request, peer)
 		}
@@ -80,14 +80,14 @@ func (r *Router) HandleRoute(method string, route protocol.Route, handler RouteH
 	}))
 }
 
-func (r *Router) checkAccess(ctx context.Context, route protocol.Route, peer protocol.Peer) error {
+func (r *Router) checkAccess(request *http.Request, route protocol.Route, peer protocol.Peer) error {
 	if !slices.Contains(route.Roles, peer.Role) {
 		return protocol.NewError(protocol.CodeForbidden, "%s requires one of the roles %v, not %s", route.Path, route.Roles, peer.Role)
 	}
 	if peer.Role == protocol.RoleAnonymous {
 		return nil
 	}
-	return r.authorize(ctx, peer)
+	return r.authorize(request.Context(), protocol.Caller{Peer: peer, PublicKey: request.TLS.PeerCertificates[0].RawSubjectPublicKeyInfo})
 }
 
 // Handle registers the handler of a control endpoint.

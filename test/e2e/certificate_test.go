@@ -76,3 +76,37 @@ func TestCertificatesRenewWhileAReleaseIsPending(t *testing.T) {
 	a.publishBatch(t, "site-1", "renewed")
 	require.Equal(t, budget, a.runAtSite("site-1", "budget").stdout)
 }
+
+func TestNewKeyRevokesAStolenCopy(t *testing.T) {
+	a := alliance{startCluster(t, "--coordinators", "1", "--storage-nodes", "1", "--sites", "1")}
+	require.NoError(t, os.CopyFS(a.getPath("copy"), os.DirFS(a.getPath("site-1"))))
+	storageNode, err := pki.LoadProfile(a.getPath("storage-1"))
+	require.NoError(t, err)
+	waitForCode := func(member string, expected protocol.Code) {
+		t.Helper()
+		caller, err := rpc.OpenClient(a.getPath(member))
+		require.NoError(t, err)
+		defer caller.Close()
+		_, err = rpc.CallLeader(t.Context(), caller, protocol.GetAccount, protocol.Empty{})
+		require.Equal(t, expected, protocol.GetCode(err))
+		require.Eventually(t, func() bool {
+			_, err := rpc.Call(t.Context(), caller, storageNode.Address, protocol.GetCheckpoint, protocol.CheckpointRequest{})
+			return protocol.GetCode(err) == expected
+		}, waitTimeout, pollInterval)
+	}
+	waitForCode("copy", "")
+
+	a.runAsOperator(t, "suspend", "--name", "site-1", "--reason", "host compromised")
+	a.runAsOperator(t, "invite", "--name", "site-1", "--new-key", "--output", a.getPath("invitation"))
+	a.runAsOperator(t, "suspend", "--name", "site-1", "--reason", "host rebuilt", "--lift")
+	waitForCode("copy", protocol.CodeForbidden)
+	a.runAtSite("site-1", "join", "--invitation", a.getPath("invitation")).requireExitStatus(t, 0)
+	// A repeat is refused, and must leave the accepted key in place.
+	a.runAtSite("site-1", "join", "--invitation", a.getPath("invitation")).requireExitStatus(t, 1)
+	waitForCode("site-1", "")
+	waitForCode("copy", protocol.CodeForbidden)
+
+	a.runAs("auditor", "audit", "export", "--output", a.getPath("trail")).requireExitStatus(t, 0)
+	report := a.runAs("auditor", "audit", "report", "--site", "site-1", a.getPath("trail")).requireExitStatus(t, 0)
+	require.Contains(t, report.stdout, "revoked the certificates of site-1")
+}

@@ -78,7 +78,7 @@ func measureUnscreenedWrites(b *testing.B, clientCount int) {
 
 func serveUnscreenedWrites(b *testing.B, e *exchange, nodeIndex int) (address string) {
 	client, directory := e.OpenClient(e.StorageNodes[nodeIndex].Name), e.GetDirectory()
-	router := rpc.NewRouter(func(context.Context, protocol.Peer) error { return nil })
+	router := rpc.NewRouter(func(context.Context, protocol.Caller) error { return nil })
 	router.HandleRoute(http.MethodPost, protocol.UploadRoute, func(writer http.ResponseWriter, request *http.Request, _ protocol.Peer) error {
 		var manifest protocol.Signed[protocol.Manifest]
 		content := bufferpool.Get(int(request.ContentLength))

@@ -43,7 +43,7 @@ func StartAlliance(t *testing.T, nodeCount int) Alliance {
 	for index, node := range slices.Concat(genesis.Coordinators, genesis.StorageNodes) {
 		identity, err := pki.LoadIdentity(filepath.Join(directory, node.Name))
 		require.NoError(t, err)
-		router := rpc.NewRouter(func(context.Context, protocol.Peer) error { return nil })
+		router := rpc.NewRouter(func(context.Context, protocol.Caller) error { return nil })
 		serveError := make(chan error, 1)
 		go func() { serveError <- rpc.Serve(t.Context(), listeners[index], identity.NewServerTLSConfig(), router) }()
 		t.Cleanup(func() { require.NoError(t, <-serveError) })

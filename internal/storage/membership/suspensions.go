@@ -7,11 +7,13 @@ import (
 	"cirrus.example/cirrus/internal/protocol"
 )
 
-// findLostSuspensions returns the members that were suspended before a restore, and that no
-// directory up to next has shown as suspended since.
+// findLostSuspensions returns the members that were suspended before a restore, or whose revoked key
+// it made valid again, and that no directory up to next has shown as suspended since.
 func (s *Snapshot) findLostSuspensions(next *protocol.Directory) (names []string) {
 	for _, member := range next.Members {
-		wasSuspended := next.RestoreID != s.RestoreID && s.members[member.Name].IsSuspended
+		previous := s.members[member.Name]
+		hasLostRevocation := !previous.KeyDigest.IsZero() && previous.KeyDigest != member.KeyDigest
+		wasSuspended := next.RestoreID != s.RestoreID && (previous.IsSuspended || hasLostRevocation)
 		if !member.IsSuspended && (wasSuspended || slices.Contains(s.lostSuspensions, member.Name)) {
 			names = append(names, member.Name)
 		}

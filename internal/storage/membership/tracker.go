@@ -131,29 +131,28 @@ func (t *Tracker) Refresh(ctx context.Context) error {
 	return nil
 }
 
-// FindMember returns the active member that peer names. It refuses a peer only on the evidence
-// of a refreshed directory, or of a suspension.
+// FindMember returns the active member that peer names.
 func (t *Tracker) FindMember(ctx context.Context, peer protocol.Peer) (protocol.Member, error) {
-	member := t.GetSnapshot().members[peer.Name]
-	if member.Peer != peer || member.IsSuspended {
-		if err := t.Refresh(ctx); err != nil && !member.IsSuspended {
-			return member, err
-		}
-		member = t.GetSnapshot().members[peer.Name]
-	}
-	switch {
-	case member.Peer != peer:
-		return member, protocol.NewError(protocol.CodeForbidden, "%s %.80q is not a member of this alliance", peer.Role, peer.Name)
-	case member.IsSuspended:
-		return member, protocol.NewError(protocol.CodeForbidden, "%s is suspended; contact the alliance operator", peer.Name)
-	}
-	return member, nil
+	return t.checkMember(ctx, peer.Name, func(member protocol.Member) error { return member.CheckPeer(peer) })
 }
 
 // Authorize is the authorization function of an rpc.Router.
-func (t *Tracker) Authorize(ctx context.Context, peer protocol.Peer) error {
-	_, err := t.FindMember(ctx, peer)
+func (t *Tracker) Authorize(ctx context.Context, caller protocol.Caller) error {
+	_, err := t.checkMember(ctx, caller.Name, func(member protocol.Member) error { return member.CheckCaller(caller) })
 	return err
+}
+
+// checkMember refuses only on the evidence of a refreshed directory, or of a suspension.
+func (t *Tracker) checkMember(ctx context.Context, name string, check func(protocol.Member) error) (protocol.Member, error) {
+	member := t.GetSnapshot().members[name]
+	if check(member) == nil {
+		return member, nil
+	}
+	if err := t.Refresh(ctx); err != nil && !member.IsSuspended {
+		return member, err
+	}
+	member = t.GetSnapshot().members[name]
+	return member, check(member)
 }
 
 // FindSchema returns the schema of a table, and refreshes the directory for an unknown name.

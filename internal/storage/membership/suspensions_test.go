@@ -1,0 +1,19 @@
+package membership
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"cirrus.example/cirrus/internal/protocol"
+)
+
+func TestRestoreThatLosesARevocationSuspendsTheMember(t *testing.T) {
+	member := protocol.Member{Peer: protocol.Peer{Name: "ada"}}
+	restored := &protocol.Directory{RestoreID: 1, Members: []protocol.Member{member}}
+	member.KeyDigest[0] = 7
+	snapshot := newSnapshot(&protocol.Directory{Members: []protocol.Member{member}}, nil)
+	require.Equal(t, []string{"ada"}, snapshot.findLostSuspensions(restored))
+	restored.Members[0] = member
+	require.Empty(t, snapshot.findLostSuspensions(restored))
+}
