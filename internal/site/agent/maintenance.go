@@ -15,6 +15,8 @@ import (
 const (
 	reconcileInterval    = 30 * time.Second
 	artifactScanInterval = 500 * time.Millisecond
+	// replacementInterval exceeds the duration of most fits.
+	replacementInterval  = time.Minute
 	maxActivationBackoff = 5 * time.Minute
 	// activationBackoffDivisor makes the backoff a fraction of the time already spent failing.
 	activationBackoffDivisor = 20
@@ -38,9 +40,22 @@ func (s *session) maintainCharges(ctx context.Context) {
 
 // activation is the progress of putting one artifact to use.
 type activation struct {
+	artifact                  state.ArtifactInfo
 	isDone                    bool
 	code                      protocol.Code
 	firstAttempt, nextAttempt time.Time
+}
+
+// newActivation delays the replacement of an active artifact until the next full minute. The
+// exchange may know when a scheduled fit started, and its duration depends on the true row count.
+func newActivation(artifact state.ArtifactInfo, earlier map[digest.Digest]*activation, now time.Time) *activation {
+	start := now
+	for _, other := range earlier {
+		if other.isDone && other.artifact.Table == artifact.Table && other.artifact.Kind == artifact.Kind {
+			start = now.Truncate(replacementInterval).Add(replacementInterval)
+		}
+	}
+	return &activation{artifact: artifact, firstAttempt: start, nextAttempt: start}
 }
 
 // maintainArtifacts activates the artifacts that 'cirrus site train' writes: for each table and
@@ -62,7 +77,7 @@ func (s *session) maintainArtifacts(ctx context.Context) {
 					continue
 				}
 				if activations[artifact.ID] == nil {
-					activations[artifact.ID] = &activation{firstAttempt: time.Now()}
+					activations[artifact.ID] = newActivation(artifact, activations, time.Now())
 				}
 				s.advanceActivation(ctx, artifact, activations[artifact.ID])
 				isTableServed[artifact.Table] = activations[artifact.ID].code != protocol.CodeOverBudget
