@@ -10,6 +10,7 @@ import (
 	"cirrus.example/cirrus/internal/protocol"
 	"cirrus.example/cirrus/internal/rpc"
 	"cirrus.example/cirrus/internal/site/agent"
+	"cirrus.example/cirrus/internal/site/exchange"
 )
 
 func init() {
@@ -40,6 +41,9 @@ func newJoinCommand(example string) *cobra.Command {
 
 func redeemInvitation(ctx context.Context, directory string, invitation pki.Invitation) error {
 	if invitation.Profile.Role == protocol.RoleSite {
+		if mode, _ := exchange.LoadMode(directory); mode == exchange.ModeEgressStopped {
+			return exchange.ErrEgressStopped
+		}
 		return agent.JoinAlliance(ctx, directory, invitation)
 	}
 	return rpc.JoinAlliance(ctx, directory, invitation, nil)

@@ -100,6 +100,10 @@ func TestNewKeyRevokesAStolenCopy(t *testing.T) {
 	a.runAsOperator(t, "invite", "--name", "site-1", "--new-key", "--output", a.getPath("invitation"))
 	a.runAsOperator(t, "suspend", "--name", "site-1", "--reason", "host rebuilt", "--lift")
 	waitForCode("copy", protocol.CodeForbidden)
+	// With egress stopped, the invitation is not redeemed.
+	a.runAtSite("site-1", "stop-egress").requireExitStatus(t, 0)
+	a.runAtSite("site-1", "join", "--invitation", a.getPath("invitation")).requireExitStatus(t, 1)
+	a.runAtSite("site-1", "resume").requireExitStatus(t, 0)
 	a.runAtSite("site-1", "join", "--invitation", a.getPath("invitation")).requireExitStatus(t, 0)
 	// A repeat is refused, and must leave the accepted key in place.
 	a.runAtSite("site-1", "join", "--invitation", a.getPath("invitation")).requireExitStatus(t, 1)
