@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"encoding/json"
+	"log/slog"
 	"net/http"
 	"strconv"
 	"time"
@@ -121,6 +122,13 @@ func (g *gateway) resolveVersion(request *http.Request) (int64, error) {
 	if query.Version != nil {
 		return *query.Version, nil
 	}
+	if table := request.PathValue("table"); request.PathValue("view") == string(client.ViewConsensus) {
+		if isUpToDate, err := g.pool.WaitForModel(request.Context(), table); err != nil {
+			return 0, err
+		} else if !isUpToDate {
+			slog.Warn("the consensus model is still being refitted", "table", table)
+		}
+	}
 	latest, err := g.pool.GetLatest(request.Context())
 	if err != nil {
 		return 0, err
@@ -162,9 +170,13 @@ func (g *gateway) queryTable(header http.Header, request *http.Request) ([]objec
 func listFiles(ctx context.Context, view *client.View, signer Signer) (lines []object, err error) {
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(concurrentSizeCount)
+	recalledCount := 0
 	for batch, err := range view.ListBatches(ctx) {
 		if err != nil {
 			return nil, cmp.Or(group.Wait(), err)
+		}
+		if batch.Recall != nil {
+			recalledCount++
 		}
 		file := object{"url": signer.SignURL(view, batch), "id": view.GetFileName(batch), "partitionValues": object{}}
 		lines = append(lines, object{"file": file})
@@ -172,6 +184,11 @@ func listFiles(ctx context.Context, view *client.View, signer Signer) (lines []o
 			file["size"], err = view.GetFileSize(ctx, batch)
 			return err
 		})
+	}
+	if recalledCount > 0 {
+		// Delta Sharing has no field for a warning.
+		slog.Warn("a query returned recalled batches; 'cirrus pool show' gives the reasons",
+			"table", view.Table, "version", view.Version.Number, "count", recalledCount)
 	}
 	return lines, group.Wait()
 }

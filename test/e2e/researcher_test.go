@@ -1,9 +1,12 @@
 package e2e
 
 import (
+	"net/http"
+	"net/http/httptest"
 	"os"
 	"path/filepath"
 	"strconv"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -11,6 +14,7 @@ import (
 	"cirrus.example/cirrus/client"
 	"cirrus.example/cirrus/internal/cluster"
 	"cirrus.example/cirrus/internal/digest"
+	"cirrus.example/cirrus/internal/gateway"
 	"cirrus.example/cirrus/internal/learner"
 )
 
@@ -34,6 +38,19 @@ func (a alliance) pullVersion(t *testing.T, version int64, view string) map[stri
 		digests[file.Name()] = digest.Sum(content)
 	}
 	return digests
+}
+
+// queryLatestConsensus returns a gateway's answer to a Delta Sharing query without a version.
+func (a alliance) queryLatestConsensus(t *testing.T) string {
+	pool, err := client.Open(a.getPath("reader"))
+	require.NoError(t, err)
+	defer pool.Close()
+	request := httptest.NewRequest(http.MethodPost, "/shares/cirrus/schemas/consensus/tables/labs/query", strings.NewReader("{}"))
+	request.Header.Set("Authorization", "Bearer token")
+	response := httptest.NewRecorder()
+	gateway.NewHandler(pool, "token").ServeHTTP(response, request)
+	require.Equal(t, http.StatusOK, response.Code, response.Body)
+	return response.Body.String()
 }
 
 func TestPinnedVersionSurvivesGrowthRecallAndOutage(t *testing.T) {
@@ -64,6 +81,7 @@ func TestPinnedVersionSurvivesGrowthRecallAndOutage(t *testing.T) {
 	require.Greater(t, decodeOutput[learner.Metrics](t, evaluation, 0).AUC, 0.75)
 
 	a.runAs("operator", "alliance", "recall", "--site", "site-2", "--all", "--reason", "mislabeled").requireExitStatus(t, 0)
+	require.Equal(t, siteCount-1, strings.Count(a.queryLatestConsensus(t), `"url"`))
 	recalled := a.waitForConsensus(t)
 	require.Equal(t, 1, recalled.RecalledBatchCount)
 	require.Len(t, a.pullVersion(t, recalled.Version, "consensus"), siteCount-1)
