@@ -3,6 +3,8 @@ package main
 import (
 	"encoding/json"
 	"fmt"
+	"os"
+	"path/filepath"
 
 	"cirrus.example/cirrus/internal/batch"
 	"cirrus.example/cirrus/internal/records"
@@ -32,4 +34,12 @@ func readPublishedRows(tableSchema *schema.Schema, path string) (*batch.Batch, *
 		copy(rows.Columns[column], cells)
 	}
 	return rows, report, nil
+}
+
+// writeOutputFile also creates the missing directories of path.
+func writeOutputFile(path string, content []byte) error {
+	if err := os.MkdirAll(filepath.Dir(path), 0o755); err != nil {
+		return err
+	}
+	return os.WriteFile(path, content, 0o644)
 }

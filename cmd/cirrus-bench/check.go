@@ -2,10 +2,8 @@ package main
 
 import (
 	"encoding/json"
-	"errors"
 	"fmt"
 	"maps"
-	"os"
 	"path/filepath"
 	"slices"
 	"time"
@@ -66,7 +64,7 @@ func checkHistories(command *cobra.Command, paths []string, outputDirectory stri
 	if err != nil {
 		return err
 	}
-	if err := errors.Join(os.MkdirAll(outputDirectory, 0o755), os.WriteFile(reportPath, append(document, '\n'), 0o644)); err != nil {
+	if err := writeOutputFile(reportPath, append(document, '\n')); err != nil {
 		return err
 	}
 	err = cli.PrintReport(command, result, func(text *cli.Text) { formatRunReport(text, result) })

@@ -72,7 +72,7 @@ func (o *consensusOptions) runConsensus() error {
 		source = interleavePublishers(tableSchema, publishers, o.rowCount)
 	}
 	view := batchfile.EncodeView(model.Render(source, digest.Sum(model.Marshal()), o.rowCount))
-	return os.WriteFile(o.outputPath, view, 0o644)
+	return writeOutputFile(o.outputPath, view)
 }
 
 // readPublishers returns the batches of each subdirectory that has any rows.

@@ -67,12 +67,23 @@ func TestScreenPrintsOneVerdictPerFile(t *testing.T) {
 
 func TestConsensusWritesTheRequestedRows(t *testing.T) {
 	tableSchema := writeLabFiles(t).Schema
-	const line = "consensus --schema schema.json --input pool --rows 1234 --output view.parquet --colluders "
+	const line = "consensus --schema schema.json --input pool --rows 1234 --output new/view.parquet --colluders "
 	_, err := executeCommandLine(line + "2")
 	require.ErrorIs(t, err, consensus.ErrTooFewPublishers)
 	_, err = executeCommandLine(line + "1")
 	require.NoError(t, err)
-	view, err := readUploadableBatch(tableSchema, "view.parquet")
+	view, err := readUploadableBatch(tableSchema, "new/view.parquet")
 	require.NoError(t, err)
 	require.Equal(t, 1234, view.RowCount)
+}
+
+func TestGenerateLeavesTheBatchesOfOneGenerator(t *testing.T) {
+	writeLabFiles(t)
+	for _, batchCount := range []string{"3", "1"} {
+		_, err := executeCommandLine("generate --schema schema.json --input pool/0/batch.parquet --epsilon 1 --rows 10 --output out --batches " + batchCount)
+		require.NoError(t, err)
+	}
+	files, err := os.ReadDir("out")
+	require.NoError(t, err)
+	require.Len(t, files, 1)
 }

@@ -3,7 +3,9 @@ package main
 import (
 	"crypto/rand"
 	"encoding/json"
+	"errors"
 	"fmt"
+	"io/fs"
 	"os"
 	"path/filepath"
 	"time"
@@ -74,10 +76,6 @@ func (o *generateOptions) generateFiles(command *cobra.Command) error {
 	if o.rowCount < 1 || o.rowCount > maxRowCount {
 		return cli.NewUsageError("--rows is %d; expected 1 to %d (use --batches for more)", o.rowCount, maxRowCount)
 	}
-	outputDirectory := filepath.Dir(o.getFilePath(0))
-	if err := os.MkdirAll(outputDirectory, 0o755); err != nil {
-		return fmt.Errorf("create output directory: %w", err)
-	}
 	fitted, fitDuration, err := o.fitGenerator(tableSchema, cost)
 	if err != nil {
 		return err
@@ -86,9 +84,12 @@ func (o *generateOptions) generateFiles(command *cobra.Command) error {
 	for index := range report.FileCount {
 		var seed [32]byte
 		_, _ = rand.Read(seed[:]) // It never returns an error.
-		if err := os.WriteFile(o.getFilePath(index), batchfile.Encode(fitted.Sample(seed, o.rowCount)), 0o644); err != nil {
+		if err := writeOutputFile(o.getFilePath(index), batchfile.Encode(fitted.Sample(seed, o.rowCount))); err != nil {
 			return fmt.Errorf("write samples: %w", err)
 		}
+	}
+	if err := o.removeEarlierBatches(); err != nil {
+		return err
 	}
 	return cli.PrintReport(command, report, func(text *cli.Text) {
 		text.AddLine("Trained a generator for table %s in %.1f s (%s).", tableSchema.Name, report.FitSeconds, cost)
@@ -101,6 +102,17 @@ func (o *generateOptions) getFilePath(index int) string {
 		return o.outputPath
 	}
 	return filepath.Join(o.outputPath, fmt.Sprintf("batch-%06d.parquet", index))
+}
+
+// removeEarlierBatches deletes the files that a run with more --batches sampled from another generator.
+func (o *generateOptions) removeEarlierBatches() (err error) {
+	for index := o.batchCount; o.batchCount > 0 && err == nil; index++ {
+		err = os.Remove(o.getFilePath(index))
+	}
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil
+	}
+	return err
 }
 
 func (o *generateOptions) fitGenerator(tableSchema *schema.Schema, cost budget.Budget) (generator.Generator, time.Duration, error) {
@@ -124,5 +136,5 @@ func (o *generateOptions) fitGenerator(tableSchema *schema.Schema, cost budget.B
 	if err != nil {
 		return nil, 0, err
 	}
-	return fitted, fitDuration, os.WriteFile(o.noiseLogPath, noiseLog, 0o644)
+	return fitted, fitDuration, writeOutputFile(o.noiseLogPath, noiseLog)
 }
