@@ -41,6 +41,9 @@ func init() {
 		}
 		return cli.PrintReport(command, entry, func(text *cli.Text) {
 			text.AddLine("Recalled %s, from version %d on.", entry.DescribeSelection(), entry.Index+1)
+			if request.ReleaseID == "" && request.GeneratorID.IsZero() {
+				text.AddLine("%s can still publish from the same generators. To stop that, recall each with --generator, or suspend the site.", request.Site)
+			}
 		})
 	})
 	allianceCommand.AddCommand(command)

@@ -54,7 +54,7 @@ type BudgetStatus struct {
 func (b BudgetStatus) CheckCost(cost budget.Budget) error {
 	if b.Spent.Add(cost).Exceeds(b.Cap) {
 		return fmt.Errorf("%w: cost (%v) plus spent (%v) is above the local cap (%v); "+
-			"lower --epsilon, or keep publishing from an existing generator, which costs nothing",
+			"lower --epsilon or --delta, or keep publishing from an existing generator, which costs nothing",
 			ErrOverBudget, cost, b.Spent, b.Cap)
 	}
 	return nil
