@@ -30,8 +30,6 @@ const (
 // Examples is a set of rows: the Columns of a batch.Batch or of a dataset.Dataset.
 type Examples struct {
 	Columns [][]byte
-	// Probabilities holds row-major soft labels. If it is nil, the label column is the target.
-	Probabilities []float32
 }
 
 // Model is a perceptron with one hidden layer. It is safe for concurrent use.
@@ -98,10 +96,6 @@ func Train(tableSchema *schema.Schema, sets []Examples, seed uint64) (*Model, er
 }
 
 func (e Examples) writeTarget(target []float32, labelIndex, row int) {
-	if e.Probabilities != nil {
-		copy(target, e.Probabilities[row*len(target):])
-		return
-	}
 	clear(target)
 	target[e.Columns[labelIndex][row]] = 1
 }
@@ -136,8 +130,8 @@ func (m *Model) runBackwardPass(values, gradients activations, rate float32) {
 	m.hidden.updateWeights(values.features, gradients.hidden, rate)
 }
 
-// PredictProbabilities returns the row-major class probabilities of the rows in columns.
-func (m *Model) PredictProbabilities(columns [][]byte) (probabilities []float32) {
+// predictProbabilities returns the row-major class probabilities of the rows in columns.
+func (m *Model) predictProbabilities(columns [][]byte) (probabilities []float32) {
 	rowCount, values := len(columns[m.schema.LabelIndex()]), m.newActivations()
 	for firstRow := 0; firstRow < rowCount; firstRow += minibatchSize {
 		count := min(minibatchSize, rowCount-firstRow)

@@ -25,15 +25,6 @@ func TestModelLearnsTablesAndScans(t *testing.T) {
 	}
 }
 
-func TestSoftLabelsReplaceTheLabelColumn(t *testing.T) {
-	data := simulator.Simulate(simulator.LabSchema(), 1, 0, 10_000)
-	inverted := Examples{Columns: data.Columns}
-	for _, label := range data.Labels() {
-		inverted.Probabilities = append(inverted.Probabilities, float32(label), float32(1-label))
-	}
-	require.Less(t, evaluateOnNewPatients(t, data.Schema, inverted).AUC, 0.2)
-}
-
 func TestDegenerateInputIsRefused(t *testing.T) {
 	data := simulator.Simulate(simulator.LabSchema(), 1, 0, 100)
 	_, err := Train(data.Schema, nil, 1)

@@ -23,7 +23,7 @@ func (m *Model) Evaluate(columns [][]byte) (Metrics, error) {
 		return Metrics{}, fmt.Errorf("the test rows have %d distinct labels; AUC needs at least 2", len(classes))
 	}
 	var metrics Metrics
-	probabilities := m.PredictProbabilities(columns)
+	probabilities := m.predictProbabilities(columns)
 	for row, label := range labels {
 		if predicted := probabilities[row*classCount:][:classCount]; slices.Index(predicted, slices.Max(predicted)) == int(label) {
 			metrics.Accuracy++
