@@ -1,20 +1,14 @@
 package main
 
 import (
-	"cmp"
 	"errors"
-	"fmt"
-	"net"
-	"os"
 	"runtime"
-	"runtime/debug"
 
 	"github.com/spf13/cobra"
 
 	"cirrus.example/cirrus/internal/bufferpool"
 	"cirrus.example/cirrus/internal/cli"
 	"cirrus.example/cirrus/internal/parallel"
-	"cirrus.example/cirrus/internal/pki"
 	"cirrus.example/cirrus/internal/storage"
 )
 
@@ -47,25 +41,4 @@ func init() {
 	command.Flags().Uint32Var(&memoryMiB, "memory-mib", storage.DefaultCacheSize>>20, "memory for cached files")
 	cli.RequireFlags(command, "dir")
 	rootCommand.AddCommand(command)
-}
-
-// tuneGarbageCollector keeps cached files and pooled buffers from doubling the heap. They hold no
-// pointers, so the additional collections are cheap.
-func tuneGarbageCollector() {
-	if os.Getenv("GOGC") == "" {
-		debug.SetGCPercent(30)
-	}
-}
-
-// openListener listens on listenAddress or, if that is empty, on the address in the profile.
-func openListener(profileDirectory, listenAddress string) (net.Listener, error) {
-	profile, err := pki.LoadProfile(profileDirectory)
-	if err != nil {
-		return nil, err
-	}
-	listener, err := net.Listen("tcp", cmp.Or(listenAddress, profile.Address))
-	if err != nil {
-		return nil, fmt.Errorf("%w; stop the process that uses this address, or set --listen", err)
-	}
-	return listener, nil
 }

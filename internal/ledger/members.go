@@ -1,42 +1,11 @@
 package ledger
 
 import (
-	"crypto/ed25519"
-	"slices"
-	"time"
-
-	"cirrus.example/cirrus/internal/digest"
 	"cirrus.example/cirrus/internal/kv"
 	"cirrus.example/cirrus/internal/protocol"
 )
 
-// InvitationLifetime is the time within which an invitation must be redeemed.
-const InvitationLifetime = 14 * 24 * time.Hour
-
-var (
-	members     = newCollection[protocol.Member]("member")
-	invitations = newCollection[invitationRecord]("invitation")
-	// retiredKeys holds each site's earlier signing keys.
-	retiredKeys = newCollection[[]ed25519.PublicKey]("retired-key")
-
-	// unassignedKeyDigest matches no key.
-	unassignedKeyDigest = digest.Digest{1}
-	// Nodes get their certificates from the operator, together with the exchange key.
-	invitableRoles = []protocol.Role{protocol.RoleSite, protocol.RoleReader, protocol.RoleCache, protocol.RoleAuditor, protocol.RoleOperator}
-)
-
-type invitationRecord struct {
-	protocol.InviteRequest
-	ExpiryMs int64
-	// KeyDigest identifies the key that redeemed the invitation, or is zero.
-	KeyDigest digest.Digest
-}
-
-func init() {
-	declareCommand[Invite]("invite", protocol.RoleOperator)
-	declareCommand[ReplaceKey]("replace-key", protocol.RoleOperator)
-	declareCommand[Join]("join", protocol.RoleAnonymous)
-}
+var members = newCollection[protocol.Member]("member")
 
 // Authorize refuses a peer that is suspended or not a member. Coordinators hold the keys of the
 // alliance, and anonymous callers can only join, so neither is looked up.
@@ -53,155 +22,7 @@ func GetMember(store kv.Reader, name string) protocol.Member {
 	return member
 }
 
-// Invite records a one-time invitation. It replaces an unredeemed one for the same name.
-type Invite protocol.InviteRequest
-
-func (c Invite) apply(tx *transaction) (protocol.Empty, error) {
-	request := protocol.InviteRequest(c)
-	if existing, isFound := invitations.get(tx, c.Name); isFound && existing.InviteRequest == request {
-		return protocol.Empty{}, nil
-	}
-	if err := c.validateRequest(tx); err != nil {
-		return protocol.Empty{}, err
-	}
-	tx.saveInvitation(request)
-	if c.IsRenewal {
-		tx.recordAction(protocol.Event{}, "invited %s to renew its certificate", c.Name)
-	} else {
-		tx.recordAction(protocol.Event{}, "invited %s as %s", c.Name, c.Role)
-	}
-	return protocol.Empty{}, nil
-}
-
-func (c Invite) validateRequest(store kv.Reader) error {
-	if err := protocol.ValidateIdentifier("name", c.Name); err != nil {
-		return err
-	}
-	if !slices.Contains(invitableRoles, c.Role) {
-		return protocol.NewError(protocol.CodeInvalid, "role is %.80q; expected one of %v", c.Role, invitableRoles)
-	}
-	if c.IsRenewal {
-		return Authorize(store, c.Peer)
-	}
-	if err := c.Cap.Validate(); c.Role == protocol.RoleSite && err != nil {
-		return protocol.NewError(protocol.CodeInvalid, "cap: %v", err)
-	}
-	return refuseExistingMember(store, c.Name)
-}
-
-func (tx *transaction) saveInvitation(request protocol.InviteRequest) {
-	invitations.set(tx, request.Name, invitationRecord{InviteRequest: request, ExpiryMs: tx.timeMs + InvitationLifetime.Milliseconds()})
-}
-
-// ReplaceKey revokes every certificate of a member, and invites it to join with new keys. It also
-// applies to a suspended member, so that lifting the suspension readmits no stolen key.
-type ReplaceKey protocol.InviteRequest
-
-func (c ReplaceKey) apply(tx *transaction) (empty protocol.Empty, _ error) {
-	request := protocol.InviteRequest{Peer: c.Peer, TokenDigest: c.TokenDigest, IsRenewal: true, AllowsNewKey: true}
-	existing, _ := invitations.get(tx, c.Name)
-	member := GetMember(tx, c.Name)
-	switch {
-	case existing.InviteRequest == request:
-		return empty, nil
-	case member.Peer != c.Peer || !slices.Contains(invitableRoles, c.Role):
-		return empty, protocol.NewError(protocol.CodeNotFound, "no member %.80q has joined with role %.80q; check --name and --role", c.Name, c.Role)
-	case member.Peer == tx.actor:
-		return empty, protocol.NewError(protocol.CodeInvalid, "an operator cannot revoke its own key")
-	}
-	member.KeyDigest = unassignedKeyDigest
-	tx.updateMember(member)
-	tx.saveInvitation(request)
-	tx.recordAction(protocol.Event{Revocation: &member.Peer}, "revoked the certificates of %s, and invited it to join with new keys", c.Name)
-	return empty, nil
-}
-
 func (tx *transaction) updateMember(member protocol.Member) {
 	members.set(tx, member.Name, member)
 	tx.incrementRevision()
-}
-
-func refuseExistingMember(store kv.Reader, name string) error {
-	if member, exists := members.get(store, name); exists {
-		return protocol.NewError(protocol.CodeConflict, "%s is already a member, with role %s; choose another name, or use --renew if its certificate has expired", name, member.Role)
-	}
-	return nil
-}
-
-// Join redeems an invitation and returns the new member. A repeat succeeds only with the same keys.
-type Join struct {
-	Name        string
-	TokenDigest digest.Digest
-	// KeyDigest identifies the public key of the requested certificate.
-	KeyDigest  digest.Digest
-	SigningKey ed25519.PublicKey
-}
-
-// CheckInvitation returns the error with which the command would be refused. The leader calls it
-// first, so that anonymous callers cannot write to the log.
-func (c Join) CheckInvitation(store kv.Reader, timeMs int64) error {
-	invitation, isFound := invitations.get(store, c.Name)
-	member, _ := members.get(store, c.Name)
-	switch isRedeemed := !invitation.KeyDigest.IsZero(); {
-	case !isFound || invitation.TokenDigest != c.TokenDigest || c.KeyDigest.IsZero():
-		return protocol.NewError(protocol.CodeForbidden, "%.80q has no invitation with this token; ask the operator for a new one", c.Name)
-	case isRedeemed && (invitation.KeyDigest != c.KeyDigest || !member.SigningKey.Equal(c.SigningKey)):
-		return protocol.NewError(protocol.CodeForbidden, "the invitation of %s was already redeemed with other keys", c.Name)
-	case isRedeemed:
-		return Authorize(store, invitation.Peer)
-	case timeMs > invitation.ExpiryMs:
-		return protocol.NewError(protocol.CodeForbidden, "the invitation of %s has expired; ask the operator for a new one", c.Name)
-	case invitation.Role == protocol.RoleSite && len(c.SigningKey) != ed25519.PublicKeySize:
-		return protocol.NewError(protocol.CodeInvalid, "signing_key has %d bytes; a site needs %d", len(c.SigningKey), ed25519.PublicKeySize)
-	case invitation.Role != protocol.RoleSite && len(c.SigningKey) != 0:
-		return protocol.NewError(protocol.CodeInvalid, "the invitation is for role %s, but only a site has a signing_key", invitation.Role)
-	case invitation.IsRenewal && !invitation.AllowsNewKey && !member.SigningKey.Equal(c.SigningKey):
-		return protocol.NewError(protocol.CodeForbidden, "%s joined with another signing key; redeem the invitation in its original directory, "+
-			"or, if that is lost, ask the operator for one with --new-key", c.Name)
-	case invitation.IsRenewal:
-		return Authorize(store, invitation.Peer)
-	}
-	return refuseExistingMember(store, c.Name)
-}
-
-func (c Join) apply(tx *transaction) (protocol.Peer, error) {
-	if err := c.CheckInvitation(tx, tx.timeMs); err != nil {
-		return protocol.Peer{}, err
-	}
-	invitation, _ := invitations.get(tx, c.Name)
-	if !invitation.KeyDigest.IsZero() {
-		return invitation.Peer, nil
-	}
-	invitation.KeyDigest = c.KeyDigest
-	invitations.set(tx, c.Name, invitation)
-	tx.actor = invitation.Peer
-	if invitation.IsRenewal {
-		tx.renewMember(c)
-		return invitation.Peer, nil
-	}
-	member := protocol.Member{Peer: invitation.Peer, SigningKey: c.SigningKey}
-	tx.updateMember(member)
-	tx.recordAction(protocol.Event{Member: &member}, "joined as %s", member.Role)
-	if member.Role == protocol.RoleSite {
-		tx.actor = protocol.Peer{}
-		tx.setLimits(protocol.Limits{Site: c.Name, Cap: invitation.Cap, QuotaBytes: DefaultQuotaBytes})
-		tx.raiseColluderCount()
-	}
-	return member.Peer, nil
-}
-
-func (tx *transaction) renewMember(join Join) {
-	member := GetMember(tx, join.Name)
-	if !member.KeyDigest.IsZero() {
-		member.KeyDigest = join.KeyDigest
-		tx.updateMember(member)
-	}
-	if member.SigningKey.Equal(join.SigningKey) {
-		tx.recordAction(protocol.Event{}, "renewed its certificate by invitation")
-		return
-	}
-	retiredKeys.update(tx, join.Name, func(keys *[]ed25519.PublicKey) { *keys = append(*keys, member.SigningKey) })
-	member.SigningKey = join.SigningKey
-	tx.updateMember(member)
-	tx.recordAction(protocol.Event{NewKey: &member}, "replaced its signing key by invitation")
 }

@@ -7,7 +7,6 @@ import (
 	"slices"
 	"time"
 
-	"cirrus.example/cirrus/internal/digest"
 	"cirrus.example/cirrus/internal/dp/budget"
 	"cirrus.example/cirrus/internal/pki"
 	"cirrus.example/cirrus/internal/protocol"
@@ -18,8 +17,7 @@ const renewalCheckInterval = time.Minute
 // InviteMember records a one-time invitation for peer. The cap applies to sites only.
 func (c *Client) InviteMember(ctx context.Context, peer protocol.Peer, budgetCap budget.Budget) (pki.Invitation, error) {
 	invitation := c.Identity.NewInvitation(peer, c.GetCoordinators())
-	request := protocol.InviteRequest{Peer: peer, TokenDigest: digest.Sum([]byte(invitation.Token)), Cap: budgetCap}
-	_, err := CallLeader(ctx, c, protocol.Invite, request)
+	_, err := CallLeader(ctx, c, protocol.Invite, invitation.NewRequest(budgetCap))
 	return invitation, err
 }
 

@@ -3,7 +3,6 @@
 package state
 
 import (
-	"bytes"
 	"crypto/ed25519"
 	"crypto/rand"
 	"errors"
@@ -15,7 +14,6 @@ import (
 	"github.com/gofrs/flock"
 
 	"cirrus.example/cirrus/internal/codec"
-	"cirrus.example/cirrus/internal/digest"
 	"cirrus.example/cirrus/internal/dp/budget"
 	"cirrus.example/cirrus/internal/durable"
 )
@@ -31,10 +29,7 @@ const (
 	reportDirectory   = "private-reports"
 )
 
-var (
-	secretFormat = codec.Format{Name: "site secret", Version: 1}
-	errChecksum  = errors.New("checksum mismatch")
-)
+var secretFormat = codec.Format{Name: "site secret", Version: 1}
 
 type secret struct{ SplitKey, SigningSeed [32]byte }
 
@@ -128,28 +123,6 @@ func (s *Site) runLocked(action func() error) error {
 func generateSecret() (value [32]byte) {
 	_, _ = rand.Read(value[:]) // crypto/rand.Read never returns an error.
 	return value
-}
-
-// writeRecord stores value with a checksum, so that corruption cannot lower a recorded cost.
-func writeRecord(path string, format codec.Format, value any) error {
-	body := format.Marshal(value)
-	checksum := digest.Sum(body)
-	return durable.WriteFile(path, append(body, checksum[:]...))
-}
-
-func readRecord(path string, format codec.Format, target any) error {
-	content, err := os.ReadFile(path)
-	if err != nil {
-		return err
-	}
-	body := content[:max(len(content)-len(digest.Digest{}), 0)]
-	if checksum := digest.Sum(body); !bytes.Equal(checksum[:], content[len(body):]) {
-		return fmt.Errorf("%s is corrupt (%w); restore it from a backup", path, errChecksum)
-	}
-	if err := format.Unmarshal(body, target); err != nil {
-		return fmt.Errorf("%s: %w", path, err)
-	}
-	return nil
 }
 
 // SaveReport writes a file that only the site's operator reads, and returns its path.
