@@ -109,7 +109,7 @@ func (a *Accountant) Partition(name string, partCount int, share float64) []*Acc
 	for index := range children {
 		children[index] = &Accountant{rho: a.computeCost(share)}
 	}
-	a.charge(share, Record{Name: name, Mechanism: MechanismPartition, children: children})
+	a.chargeShare(share, Record{Name: name, Mechanism: MechanismPartition, children: children})
 	return append([]*Accountant(nil), children...)
 }
 
@@ -132,7 +132,7 @@ func (a *Accountant) computeCost(share float64) float64 {
 	return a.rho * math.Floor(share*totalUnits) / totalUnits * roundingMargin
 }
 
-func (a *Accountant) charge(share float64, record Record) {
+func (a *Accountant) chargeShare(share float64, record Record) {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
 	units, remainingUnits := math.Floor(share*totalUnits), float64(totalUnits-a.spentUnits)

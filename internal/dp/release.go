@@ -37,10 +37,10 @@ func (a *Accountant) chargeScale(name string, mechanism Mechanism, sensitivity i
 	}
 	scale := a.ComputeSigma(sensitivity, share)
 	if scale > maxScale {
-		a.charge(share, Record{Name: name, Mechanism: mechanism, Scale: maxScale})
+		a.chargeShare(share, Record{Name: name, Mechanism: mechanism, Scale: maxScale})
 		return 0
 	}
-	a.charge(share, Record{Name: name, Mechanism: mechanism, Sensitivity: sensitivity, Scale: int64(scale)})
+	a.chargeShare(share, Record{Name: name, Mechanism: mechanism, Sensitivity: sensitivity, Scale: int64(scale)})
 	return uint64(scale)
 }
 

@@ -33,8 +33,8 @@ type input struct {
 	fieldsByName map[string]field
 }
 
-// open finds each of the mapping's fields in the first file that has it.
-func (in *input) open(tableSchema *schema.Schema, path string) error {
+// openFiles finds each of the mapping's fields in the first file that has it.
+func (in *input) openFiles(tableSchema *schema.Schema, path string) error {
 	mapping := in.mapping
 	unresolved := mapping.listFields(tableSchema)
 	options := source.Options{Required: unresolved, Encoding: mapping.Encoding, Sheet: mapping.Sheet}
@@ -91,7 +91,7 @@ func (in *input) addFile(path string, options source.Options, names []string) (u
 	return unresolved, nil
 }
 
-func (in *input) close() {
+func (in *input) closeFiles() {
 	for _, file := range in.files {
 		file.Close()
 	}

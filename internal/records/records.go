@@ -71,8 +71,8 @@ func (r *exportReader) readFile(path string) error {
 	if err := in.mapping.validate(tableSchema); err != nil {
 		return fmt.Errorf("invalid mapping: %w", err)
 	}
-	defer in.close()
-	if err := in.open(tableSchema, path); err != nil {
+	defer in.closeFiles()
+	if err := in.openFiles(tableSchema, path); err != nil {
 		return err
 	}
 	encoder, err := newBlockEncoder(tableSchema, in)

@@ -83,8 +83,8 @@ func (s Source) VisitChunks(group int, rows []uint32, visit func(vectors linalg.
 	}
 }
 
-// accumulate returns width integer totals for each group. newAdder is called once for each task.
-func (s Source) accumulate(width int, newAdder func() func(totals []int64, vectors linalg.Matrix)) []int64 {
+// accumulateTotals returns width integer totals for each group. newAdder is called once for each task.
+func (s Source) accumulateTotals(width int, newAdder func() func(totals []int64, vectors linalg.Matrix)) []int64 {
 	var mutex sync.Mutex
 	totals := make([]int64, len(s.Groups)*width)
 	RunTasks(s.Groups, func(group int, rows []uint32) {
@@ -116,7 +116,7 @@ func (s Source) ReleaseCounts(accountant *dp.Accountant, name string, share floa
 // rowCount is the released number of rows in all groups.
 func (s Source) ReleaseRadius(accountant *dp.Accountant, name string, share, rowCount, low, high float64) float64 {
 	center, halfRange := math.Log(low*high)/2, math.Log(high/low)/2
-	totals := s.accumulate(1, func() func([]int64, linalg.Matrix) {
+	totals := s.accumulateTotals(1, func() func([]int64, linalg.Matrix) {
 		return func(totals []int64, vectors linalg.Matrix) {
 			for row := range vectors.RowCount {
 				logNorm := math.Log(float64(linalg.Dot(vectors.Row(row), vectors.Row(row)))+1e-30) / 2
@@ -136,7 +136,7 @@ func (s Source) ReleaseRadius(accountant *dp.Accountant, name string, share, row
 // ReleaseSums releases each group's sum of vectors, each clipped to clipNorm, as one row of sums.
 // sigma is the standard deviation of the noise in each element.
 func (s Source) ReleaseSums(accountant *dp.Accountant, name string, share, clipNorm float64) (sums linalg.Matrix, sigma float64) {
-	totals := s.accumulate(s.Dimension, func() func([]int64, linalg.Matrix) {
+	totals := s.accumulateTotals(s.Dimension, func() func([]int64, linalg.Matrix) {
 		chunkSum := make([]float32, s.Dimension)
 		return func(totals []int64, vectors linalg.Matrix) {
 			clear(chunkSum)
@@ -160,7 +160,7 @@ func (s Source) ReleaseSums(accountant *dp.Accountant, name string, share, clipN
 // ReleaseScatters releases each group's symmetric sum of outer products of vectors, each clipped
 // to clipNorm. sigma is the standard deviation of the noise in each off-diagonal element.
 func (s Source) ReleaseScatters(accountant *dp.Accountant, name string, share, clipNorm float64) (scatters []linalg.Matrix, sigma float64) {
-	totals := s.accumulate(s.Dimension*(s.Dimension+1)/2, func() func([]int64, linalg.Matrix) {
+	totals := s.accumulateTotals(s.Dimension*(s.Dimension+1)/2, func() func([]int64, linalg.Matrix) {
 		chunkScatter := linalg.NewMatrix(s.Dimension, s.Dimension)
 		return func(totals []int64, vectors linalg.Matrix) {
 			for row := range vectors.RowCount {

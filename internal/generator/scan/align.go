@@ -42,8 +42,8 @@ func newAligner(template []float32) *aligner {
 	return a
 }
 
-// align improves the warp of every row in groups[i] toward the appearance in row i of means.
-func (p *posedImages) align(groups [][]uint32, means linalg.Matrix) {
+// alignToMeans improves the warp of every row in groups[i] toward the appearance in row i of means.
+func (p *posedImages) alignToMeans(groups [][]uint32, means linalg.Matrix) {
 	aligners := make([]*aligner, len(groups))
 	for group := range aligners {
 		aligners[group] = newAligner(decodeFeatures(means.Row(group))[poseSize:])

@@ -105,7 +105,7 @@ func (f *classFit) fitComponents(label byte, accountant *dp.Accountant) []compon
 		f.splitIntoClusters(componentCount)
 		counts := f.getResiduals(0).ReleaseCounts(f.accountant, "component counts", componentCountShare)
 		f.counts, countSigma = counts.Values, counts.Sigma
-		f.images.align(f.groups, f.means)
+		f.images.alignToMeans(f.groups, f.means)
 	}
 	radius := f.releaseRadius("component radius", featureCount)
 	f.correctMeans("component means", componentMeanShare, meanClipFactor*radius)
@@ -136,9 +136,9 @@ func (f *classFit) fitClassMean() {
 	f.means = linalg.NewMatrix(1, featureCount)
 	f.means.Data[poseSize] = typicalAppearance * imaging.Side * coefficients[0].weight
 	f.correctMeans("rough mean", roughMeanShare, roughRadius)
-	f.images.align(f.groups, f.means)
+	f.images.alignToMeans(f.groups, f.means)
 	f.correctMeans("class mean", classMeanShare, meanClipFactor*f.releaseRadius("class radius", featureCount))
-	f.images.align(f.groups, f.means)
+	f.images.alignToMeans(f.groups, f.means)
 }
 
 // getResiduals returns the source of each row's leading features, minus its group's mean.

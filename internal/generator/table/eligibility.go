@@ -28,11 +28,11 @@ var graphPool = sync.Pool{New: func() any { return new(graph) }}
 func newEligibility(m *model, scopes []scope, cellLimit float64) *eligibility {
 	g := make(graph, len(m.domain))
 	for _, f := range m.factors {
-		g.connect(&f.scope)
+		g.connectAxes(&f.scope)
 	}
 	return &eligibility{
 		model: m, scopes: scopes, graphs: []graph{g},
-		cellLimit:    max(cellLimit, m.domain.eliminate(slices.Clone(g), 1e18, nil)),
+		cellLimit:    max(cellLimit, m.domain.eliminateAxes(slices.Clone(g), 1e18, nil)),
 		isColumnUsed: make([]bool, len(g)), passedCounts: make([]int, len(scopes)),
 	}
 }
@@ -52,8 +52,8 @@ func (e *eligibility) isEligible(candidate int) bool {
 	defer graphPool.Put(scratch)
 	for _, g := range slices.Backward(e.graphs[passedCount:]) {
 		*scratch = append((*scratch)[:0], g...)
-		scratch.connect(s)
-		if e.model.domain.eliminate(*scratch, e.cellLimit, nil) > e.cellLimit {
+		scratch.connectAxes(s)
+		if e.model.domain.eliminateAxes(*scratch, e.cellLimit, nil) > e.cellLimit {
 			return false
 		}
 	}
@@ -63,7 +63,7 @@ func (e *eligibility) isEligible(candidate int) bool {
 
 func (e *eligibility) addSelection(candidate int) {
 	g := slices.Clone(e.graphs[len(e.graphs)-1])
-	g.connect(&e.scopes[candidate])
+	g.connectAxes(&e.scopes[candidate])
 	e.graphs = append(e.graphs, g)
 	for a := range e.scopes[candidate].iterateAxes() {
 		e.isColumnUsed[a.column] = a.column != e.model.labelIndex

@@ -12,16 +12,16 @@ type bucket struct {
 // graph holds, for each column and stage, the union of the scopes that contain exactly that axis.
 type graph [][maxStageCount + 1]scope
 
-func (g graph) connect(s *scope) {
+func (g graph) connectAxes(s *scope) {
 	for a := range s.iterateAxes() {
-		g[a.column][a.stage].unite(s)
+		g[a.column][a.stage].addAxes(s)
 	}
 }
 
-// eliminate orders the buckets greedily, smallest clique first, and passes each to visit if that
+// eliminateAxes orders the buckets greedily, smallest clique first, and passes each to visit if that
 // is not nil. It returns the total number of clique cells, and stops once that exceeds cellLimit.
 // It overwrites g.
-func (d domain) eliminate(g graph, cellLimit float64, visit func(bucket)) (cellCount float64) {
+func (d domain) eliminateAxes(g graph, cellLimit float64, visit func(bucket)) (cellCount float64) {
 	var remaining scope
 	for column := range d {
 		remaining.setStage(column, d[column].finestStage)
@@ -29,7 +29,7 @@ func (d domain) eliminate(g graph, cellLimit float64, visit func(bucket)) (cellC
 	findClique := func(a axis) *scope {
 		clique := &g[a.column][a.stage]
 		clique.setStage(a.column, a.stage)
-		clique.intersect(&remaining)
+		clique.retainAxes(&remaining)
 		return clique
 	}
 	var cliqueSizes [schema.MaxColumnCount]float64 // Zero marks a size as stale.
@@ -49,7 +49,7 @@ func (d domain) eliminate(g graph, cellLimit float64, visit func(bucket)) (cellC
 		separator.setStage(best.column, best.stage-1)
 		remaining.setStage(best.column, best.stage-1)
 		for a := range separator.iterateAxes() {
-			g[a.column][a.stage].unite(&separator)
+			g[a.column][a.stage].addAxes(&separator)
 			if a.stage == remaining.getStage(a.column) {
 				cliqueSizes[a.column] = 0
 			}

@@ -44,7 +44,7 @@ func Fit(data *dataset.Dataset, accountant *dp.Accountant) *Generator {
 	f.plan = newPlan(m.rowCount/f.computeSigma(1), len(m.domain))
 	f.measureLabelMarginals(labelShare)
 	f.runRounds()
-	m.fit(f.plan.finalIterationCount)
+	m.fitParameters(f.plan.finalIterationCount)
 	if classCounts != nil {
 		restoreClassCounts(m, classCounts)
 	}
@@ -126,7 +126,7 @@ func (f *fitter) runRounds() {
 	m, sigma := f.model, f.computeSigma(measurementShare)
 	m.ridgeScale = m.rowCount / sigma
 	for round := range f.plan.roundCount {
-		m.fit(f.plan.roundIterationCount)
+		m.fitParameters(f.plan.roundIterationCount)
 		sampledBins := m.sampleBins([32]byte{byte(round)}, f.plan.sampleCount)
 		ranking := dp.NewRanking(f.candidates.computeScores(sampledBins, m.rowCount, sigma))
 		cellLimit := f.plan.cellLimit * float64(round+1) / float64(f.plan.roundCount)

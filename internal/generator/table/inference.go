@@ -44,10 +44,10 @@ type junctionTree struct {
 func (d domain) newJunctionTree(factors []*tensor) *junctionTree {
 	g := make(graph, len(d))
 	for _, factor := range factors {
-		g.connect(&factor.scope)
+		g.connectAxes(&factor.scope)
 	}
 	tree, pending := new(junctionTree), slices.Clone(factors)
-	d.eliminate(g, math.Inf(1), func(b bucket) {
+	d.eliminateAxes(g, math.Inf(1), func(b bucket) {
 		var operands []*tensor
 		pending = slices.DeleteFunc(pending, func(t *tensor) bool {
 			isOperand := t.scope.getStage(b.eliminated.column) == b.eliminated.stage
@@ -78,7 +78,7 @@ func (d domain) findSmallestUnion(tensors []*tensor) (first, second int, smalles
 	for right := range tensors {
 		for left := range right {
 			union := tensors[left].scope
-			union.unite(&tensors[right].scope)
+			union.addAxes(&tensors[right].scope)
 			if size := d.countCells(&union); size < smallestSize {
 				first, second, smallest, smallestSize = left, right, union, size
 			}
@@ -107,22 +107,22 @@ func (d domain) newProduct(left, right *tensor, union, output scope) *product {
 	}
 }
 
-// propagate returns the log partition function and sets the gradients of every factor. A factor's
+// propagateMessages returns the log partition function and sets the gradients of every factor. A factor's
 // marginal is its values times its gradients.
-func (t *junctionTree) propagate() (logPartition float64) {
+func (t *junctionTree) propagateMessages() (logPartition float64) {
 	for _, p := range t.products {
-		p.multiply()
+		p.multiplyFactors()
 		logPartition -= math.Log(p.scale)
 		// This is the gradient of a root. Any other output's consumer overwrites it.
 		p.output.gradients[0] = 1
 	}
 	for _, p := range slices.Backward(t.products) {
-		p.differentiate()
+		p.computeGradients()
 	}
 	return logPartition
 }
 
-func (p *product) multiply() {
+func (p *product) multiplyFactors() {
 	clear(p.output.values)
 	for _, outer := range p.outer {
 		left, right, output := p.left.values[outer.left:], p.right.values[outer.right:], p.output.values[outer.output:]
@@ -134,7 +134,7 @@ func (p *product) multiply() {
 	floats.Scale(p.scale, p.output.values)
 }
 
-func (p *product) differentiate() {
+func (p *product) computeGradients() {
 	clear(p.left.gradients)
 	clear(p.right.gradients)
 	scale := p.scale

@@ -54,7 +54,7 @@ func TestInferenceAndSamplingMatchEnumeration(t *testing.T) {
 	}
 	partition := floats.Sum(joint)
 	m.tree = m.domain.newJunctionTree(tensors)
-	require.InDelta(t, math.Log(partition), m.tree.propagate(), 1e-9)
+	require.InDelta(t, math.Log(partition), m.tree.propagateMessages(), 1e-9)
 
 	const sampleCount = 400_000
 	bins, frequencies := m.sampleBins([32]byte{}, sampleCount), make([]float64, len(joint))
@@ -139,7 +139,7 @@ func TestLossGradientMatchesFiniteDifferences(t *testing.T) {
 		m.addMeasurement(f.scope, dp.Noisy{Values: f.values, Sigma: 1})
 		point = append(point, f.values...)
 	}
-	m.fit(0)
+	m.fitParameters(0)
 	gradient, unusedGradient, preconditioner := make([]float64, len(point)), make([]float64, len(point)), make([]float64, len(point))
 	m.evaluateLoss(point, gradient, preconditioner)
 	evaluate := func(point []float64) float64 { return m.evaluateLoss(point, unusedGradient, preconditioner) }

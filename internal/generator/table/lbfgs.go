@@ -21,10 +21,10 @@ type correction struct {
 	curvature            float64
 }
 
-// minimize improves point in place by L-BFGS, and leaves evaluate's last call at the result.
+// minimizeObjective improves point in place by L-BFGS, and leaves evaluate's last call at the result.
 // Unlike gonum's, it takes a preconditioner: cell probabilities, and hence curvatures, span six
 // orders of magnitude.
-func minimize(evaluate objective, point []float64, iterationCount int) {
+func minimizeObjective(evaluate objective, point []float64, iterationCount int) {
 	newVector := func() []float64 { return make([]float64, len(point)) }
 	gradient, preconditioner, direction := newVector(), newVector(), newVector()
 	trial, trialGradient := newVector(), newVector()

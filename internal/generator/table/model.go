@@ -59,17 +59,17 @@ func (m *model) findFactor(s scope) *factor {
 	return nil
 }
 
-// fit minimizes log Z - Σ parameters·observed + penalty, starting from the current parameters.
+// fitParameters minimizes log Z - Σ parameters·observed + penalty, starting from the current parameters.
 // This convex problem is the dual of matching the marginals in weighted least squares while
 // staying close, in relative entropy, to independent columns.
-func (m *model) fit(iterationCount int) {
+func (m *model) fitParameters(iterationCount int) {
 	var point []float64
 	tensors := make([]*tensor, len(m.factors))
 	for index, f := range m.factors {
 		tensors[index], point = f.tensor, append(point, f.parameters...)
 	}
 	m.tree = m.domain.newJunctionTree(tensors)
-	minimize(m.evaluateLoss, point, iterationCount)
+	minimizeObjective(m.evaluateLoss, point, iterationCount)
 }
 
 func (m *model) evaluateLoss(point, gradient, preconditioner []float64) (loss float64) {
@@ -81,7 +81,7 @@ func (m *model) evaluateLoss(point, gradient, preconditioner []float64) (loss fl
 		}
 		loss += largest
 	}
-	loss += m.tree.propagate()
+	loss += m.tree.propagateMessages()
 	for _, f := range m.factors {
 		cellCount := len(f.parameters)
 		loss += f.differentiateLoss(m.ridgeScale*f.variance, gradient[:cellCount], preconditioner[:cellCount])
@@ -109,5 +109,5 @@ func (m *model) setMarginal(s scope, masses []float64) {
 	for cell, mass := range masses {
 		f.values[cell] = mass / max(f.gradients[cell], 1e-100)
 	}
-	m.tree.propagate()
+	m.tree.propagateMessages()
 }

@@ -37,13 +37,13 @@ func (s *scope) getStage(column int) int {
 	return bits.Len64(s[uint(column)/columnsPerWord] >> (uint(column) % columnsPerWord * maxStageCount) & (1<<maxStageCount - 1))
 }
 
-func (s *scope) unite(other *scope) {
+func (s *scope) addAxes(other *scope) {
 	for index := range s {
 		s[index] |= other[index]
 	}
 }
 
-func (s *scope) intersect(other *scope) {
+func (s *scope) retainAxes(other *scope) {
 	for index := range s {
 		s[index] &= other[index]
 	}
