@@ -13,7 +13,7 @@ var (
 // tileKernel computes height rows of one column panel. Strides are in bytes.
 type tileKernel struct {
 	height   int
-	multiply func(c, a, b *float32, mask *int32, cStride, aRowStride, aDepthStride, bStride, depth int, accumulate bool)
+	multiply func(c, a, b *float32, mask *int32, lastOffset, cStride, aRowStride, aDepthStride, bStride, depth int, accumulate bool)
 }
 
 // The kernels for a panel of i+1 vectors are at index i, tallest first.
@@ -51,7 +51,7 @@ func multiplyBlock(p *product) {
 		mask, row := &laneMasks[16-(width-lastVector<<laneShift)], 0
 		for _, kernel := range &kernels[lastVector] {
 			for ; row+kernel.height <= p.rowCount; row += kernel.height {
-				kernel.multiply(&p.c[row*p.cStride+column], &p.a[row*p.aRowStride], &p.b[column], mask,
+				kernel.multiply(&p.c[row*p.cStride+column], &p.a[row*p.aRowStride], &p.b[column], mask, 4*(width-1<<laneShift),
 					4*p.cStride, 4*p.aRowStride, 4*p.aDepthStride, 4*p.bStride, p.depth, p.accumulate)
 			}
 		}

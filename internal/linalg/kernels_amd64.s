@@ -4,9 +4,9 @@
 
 #include "textflag.h"
 
-// func multiply12x1AVX512(c *float32, a *float32, b *float32, mask *int32, cStride int, aRowStride int, aDepthStride int, bStride int, depth int, accumulate bool)
+// func multiply12x1AVX512(c *float32, a *float32, b *float32, mask *int32, lastOffset int, cStride int, aRowStride int, aDepthStride int, bStride int, depth int, accumulate bool)
 // Requires: AVX, AVX512DQ, AVX512F
-TEXT ·multiply12x1AVX512(SB), NOSPLIT, $0-73
+TEXT ·multiply12x1AVX512(SB), NOSPLIT, $0-81
 	MOVQ      mask+24(FP), AX
 	VMOVUPS   (AX), Z0
 	VPTESTMD  Z0, Z0, K1
@@ -22,11 +22,11 @@ TEXT ·multiply12x1AVX512(SB), NOSPLIT, $0-73
 	VXORPS    Z9, Z9, Z9
 	VXORPS    Z10, Z10, Z10
 	VXORPS    Z11, Z11, Z11
-	MOVB      accumulate+72(FP), AL
+	MOVB      accumulate+80(FP), AL
 	TESTB     AL, AL
 	JZ        start
 	MOVQ      c+0(FP), AX
-	MOVQ      cStride+32(FP), CX
+	MOVQ      cStride+40(FP), CX
 	VMOVUPS.Z (AX), K1, Z0
 	ADDQ      CX, AX
 	VMOVUPS.Z (AX), K1, Z1
@@ -53,7 +53,7 @@ TEXT ·multiply12x1AVX512(SB), NOSPLIT, $0-73
 	ADDQ      CX, AX
 
 start:
-	MOVQ aRowStride+40(FP), AX
+	MOVQ aRowStride+48(FP), AX
 	MOVQ a+8(FP), CX
 	LEAQ (CX)(AX*2), DX
 	ADDQ AX, DX
@@ -62,9 +62,9 @@ start:
 	LEAQ (BX)(AX*2), SI
 	ADDQ AX, SI
 	MOVQ b+16(FP), DI
-	MOVQ bStride+56(FP), R8
-	MOVQ depth+64(FP), R9
-	MOVQ aDepthStride+48(FP), R10
+	MOVQ bStride+64(FP), R8
+	MOVQ depth+72(FP), R9
+	MOVQ aDepthStride+56(FP), R10
 
 loop:
 	VMOVUPS.Z    (DI), K1, Z12
@@ -100,7 +100,7 @@ loop:
 	DECQ         R9
 	JNZ          loop
 	MOVQ         c+0(FP), AX
-	MOVQ         cStride+32(FP), CX
+	MOVQ         cStride+40(FP), CX
 	VMOVUPS      Z0, K1, (AX)
 	ADDQ         CX, AX
 	VMOVUPS      Z1, K1, (AX)
@@ -128,9 +128,9 @@ loop:
 	VZEROUPPER
 	RET
 
-// func multiply4x1AVX512(c *float32, a *float32, b *float32, mask *int32, cStride int, aRowStride int, aDepthStride int, bStride int, depth int, accumulate bool)
+// func multiply4x1AVX512(c *float32, a *float32, b *float32, mask *int32, lastOffset int, cStride int, aRowStride int, aDepthStride int, bStride int, depth int, accumulate bool)
 // Requires: AVX, AVX512DQ, AVX512F
-TEXT ·multiply4x1AVX512(SB), NOSPLIT, $0-73
+TEXT ·multiply4x1AVX512(SB), NOSPLIT, $0-81
 	MOVQ      mask+24(FP), AX
 	VMOVUPS   (AX), Z0
 	VPTESTMD  Z0, Z0, K1
@@ -138,11 +138,11 @@ TEXT ·multiply4x1AVX512(SB), NOSPLIT, $0-73
 	VXORPS    Z1, Z1, Z1
 	VXORPS    Z2, Z2, Z2
 	VXORPS    Z3, Z3, Z3
-	MOVB      accumulate+72(FP), AL
+	MOVB      accumulate+80(FP), AL
 	TESTB     AL, AL
 	JZ        start
 	MOVQ      c+0(FP), AX
-	MOVQ      cStride+32(FP), CX
+	MOVQ      cStride+40(FP), CX
 	VMOVUPS.Z (AX), K1, Z0
 	ADDQ      CX, AX
 	VMOVUPS.Z (AX), K1, Z1
@@ -153,14 +153,14 @@ TEXT ·multiply4x1AVX512(SB), NOSPLIT, $0-73
 	ADDQ      CX, AX
 
 start:
-	MOVQ aRowStride+40(FP), AX
+	MOVQ aRowStride+48(FP), AX
 	MOVQ a+8(FP), CX
 	LEAQ (CX)(AX*2), DX
 	ADDQ AX, DX
 	MOVQ b+16(FP), BX
-	MOVQ bStride+56(FP), SI
-	MOVQ depth+64(FP), DI
-	MOVQ aDepthStride+48(FP), R8
+	MOVQ bStride+64(FP), SI
+	MOVQ depth+72(FP), DI
+	MOVQ aDepthStride+56(FP), R8
 
 loop:
 	VMOVUPS.Z    (BX), K1, Z4
@@ -178,7 +178,7 @@ loop:
 	DECQ         DI
 	JNZ          loop
 	MOVQ         c+0(FP), AX
-	MOVQ         cStride+32(FP), CX
+	MOVQ         cStride+40(FP), CX
 	VMOVUPS      Z0, K1, (AX)
 	ADDQ         CX, AX
 	VMOVUPS      Z1, K1, (AX)
@@ -190,28 +190,28 @@ loop:
 	VZEROUPPER
 	RET
 
-// func multiply1x1AVX512(c *float32, a *float32, b *float32, mask *int32, cStride int, aRowStride int, aDepthStride int, bStride int, depth int, accumulate bool)
+// func multiply1x1AVX512(c *float32, a *float32, b *float32, mask *int32, lastOffset int, cStride int, aRowStride int, aDepthStride int, bStride int, depth int, accumulate bool)
 // Requires: AVX, AVX512DQ, AVX512F
-TEXT ·multiply1x1AVX512(SB), NOSPLIT, $0-73
+TEXT ·multiply1x1AVX512(SB), NOSPLIT, $0-81
 	MOVQ      mask+24(FP), AX
 	VMOVUPS   (AX), Z0
 	VPTESTMD  Z0, Z0, K1
 	VXORPS    Z0, Z0, Z0
-	MOVB      accumulate+72(FP), AL
+	MOVB      accumulate+80(FP), AL
 	TESTB     AL, AL
 	JZ        start
 	MOVQ      c+0(FP), AX
-	MOVQ      cStride+32(FP), CX
+	MOVQ      cStride+40(FP), CX
 	VMOVUPS.Z (AX), K1, Z0
 	ADDQ      CX, AX
 
 start:
-	MOVQ aRowStride+40(FP), AX
+	MOVQ aRowStride+48(FP), AX
 	MOVQ a+8(FP), AX
 	MOVQ b+16(FP), CX
-	MOVQ bStride+56(FP), DX
-	MOVQ depth+64(FP), BX
-	MOVQ aDepthStride+48(FP), SI
+	MOVQ bStride+64(FP), DX
+	MOVQ depth+72(FP), BX
+	MOVQ aDepthStride+56(FP), SI
 
 loop:
 	VMOVUPS.Z    (CX), K1, Z1
@@ -222,15 +222,15 @@ loop:
 	DECQ         BX
 	JNZ          loop
 	MOVQ         c+0(FP), AX
-	MOVQ         cStride+32(FP), CX
+	MOVQ         cStride+40(FP), CX
 	VMOVUPS      Z0, K1, (AX)
 	ADDQ         CX, AX
 	VZEROUPPER
 	RET
 
-// func multiply12x2AVX512(c *float32, a *float32, b *float32, mask *int32, cStride int, aRowStride int, aDepthStride int, bStride int, depth int, accumulate bool)
+// func multiply12x2AVX512(c *float32, a *float32, b *float32, mask *int32, lastOffset int, cStride int, aRowStride int, aDepthStride int, bStride int, depth int, accumulate bool)
 // Requires: AVX, AVX512DQ, AVX512F
-TEXT ·multiply12x2AVX512(SB), NOSPLIT, $0-73
+TEXT ·multiply12x2AVX512(SB), NOSPLIT, $0-81
 	MOVQ      mask+24(FP), AX
 	VMOVUPS   (AX), Z0
 	VPTESTMD  Z0, Z0, K1
@@ -258,11 +258,11 @@ TEXT ·multiply12x2AVX512(SB), NOSPLIT, $0-73
 	VXORPS    Z21, Z21, Z21
 	VXORPS    Z22, Z22, Z22
 	VXORPS    Z23, Z23, Z23
-	MOVB      accumulate+72(FP), AL
+	MOVB      accumulate+80(FP), AL
 	TESTB     AL, AL
 	JZ        start
 	MOVQ      c+0(FP), AX
-	MOVQ      cStride+32(FP), CX
+	MOVQ      cStride+40(FP), CX
 	VMOVUPS   (AX), Z0
 	VMOVUPS.Z 64(AX), K1, Z1
 	ADDQ      CX, AX
@@ -301,7 +301,7 @@ TEXT ·multiply12x2AVX512(SB), NOSPLIT, $0-73
 	ADDQ      CX, AX
 
 start:
-	MOVQ aRowStride+40(FP), AX
+	MOVQ aRowStride+48(FP), AX
 	MOVQ a+8(FP), CX
 	LEAQ (CX)(AX*2), DX
 	ADDQ AX, DX
@@ -310,9 +310,9 @@ start:
 	LEAQ (BX)(AX*2), SI
 	ADDQ AX, SI
 	MOVQ b+16(FP), DI
-	MOVQ bStride+56(FP), R8
-	MOVQ depth+64(FP), R9
-	MOVQ aDepthStride+48(FP), R10
+	MOVQ bStride+64(FP), R8
+	MOVQ depth+72(FP), R9
+	MOVQ aDepthStride+56(FP), R10
 
 loop:
 	VMOVUPS      (DI), Z24
@@ -361,7 +361,7 @@ loop:
 	DECQ         R9
 	JNZ          loop
 	MOVQ         c+0(FP), AX
-	MOVQ         cStride+32(FP), CX
+	MOVQ         cStride+40(FP), CX
 	VMOVUPS      Z0, (AX)
 	VMOVUPS      Z1, K1, 64(AX)
 	ADDQ         CX, AX
@@ -401,9 +401,9 @@ loop:
 	VZEROUPPER
 	RET
 
-// func multiply4x2AVX512(c *float32, a *float32, b *float32, mask *int32, cStride int, aRowStride int, aDepthStride int, bStride int, depth int, accumulate bool)
+// func multiply4x2AVX512(c *float32, a *float32, b *float32, mask *int32, lastOffset int, cStride int, aRowStride int, aDepthStride int, bStride int, depth int, accumulate bool)
 // Requires: AVX, AVX512DQ, AVX512F
-TEXT ·multiply4x2AVX512(SB), NOSPLIT, $0-73
+TEXT ·multiply4x2AVX512(SB), NOSPLIT, $0-81
 	MOVQ      mask+24(FP), AX
 	VMOVUPS   (AX), Z0
 	VPTESTMD  Z0, Z0, K1
@@ -415,11 +415,11 @@ TEXT ·multiply4x2AVX512(SB), NOSPLIT, $0-73
 	VXORPS    Z5, Z5, Z5
 	VXORPS    Z6, Z6, Z6
 	VXORPS    Z7, Z7, Z7
-	MOVB      accumulate+72(FP), AL
+	MOVB      accumulate+80(FP), AL
 	TESTB     AL, AL
 	JZ        start
 	MOVQ      c+0(FP), AX
-	MOVQ      cStride+32(FP), CX
+	MOVQ      cStride+40(FP), CX
 	VMOVUPS   (AX), Z0
 	VMOVUPS.Z 64(AX), K1, Z1
 	ADDQ      CX, AX
@@ -434,14 +434,14 @@ TEXT ·multiply4x2AVX512(SB), NOSPLIT, $0-73
 	ADDQ      CX, AX
 
 start:
-	MOVQ aRowStride+40(FP), AX
+	MOVQ aRowStride+48(FP), AX
 	MOVQ a+8(FP), CX
 	LEAQ (CX)(AX*2), DX
 	ADDQ AX, DX
 	MOVQ b+16(FP), BX
-	MOVQ bStride+56(FP), SI
-	MOVQ depth+64(FP), DI
-	MOVQ aDepthStride+48(FP), R8
+	MOVQ bStride+64(FP), SI
+	MOVQ depth+72(FP), DI
+	MOVQ aDepthStride+56(FP), R8
 
 loop:
 	VMOVUPS      (BX), Z8
@@ -464,7 +464,7 @@ loop:
 	DECQ         DI
 	JNZ          loop
 	MOVQ         c+0(FP), AX
-	MOVQ         cStride+32(FP), CX
+	MOVQ         cStride+40(FP), CX
 	VMOVUPS      Z0, (AX)
 	VMOVUPS      Z1, K1, 64(AX)
 	ADDQ         CX, AX
@@ -480,30 +480,30 @@ loop:
 	VZEROUPPER
 	RET
 
-// func multiply1x2AVX512(c *float32, a *float32, b *float32, mask *int32, cStride int, aRowStride int, aDepthStride int, bStride int, depth int, accumulate bool)
+// func multiply1x2AVX512(c *float32, a *float32, b *float32, mask *int32, lastOffset int, cStride int, aRowStride int, aDepthStride int, bStride int, depth int, accumulate bool)
 // Requires: AVX, AVX512DQ, AVX512F
-TEXT ·multiply1x2AVX512(SB), NOSPLIT, $0-73
+TEXT ·multiply1x2AVX512(SB), NOSPLIT, $0-81
 	MOVQ      mask+24(FP), AX
 	VMOVUPS   (AX), Z0
 	VPTESTMD  Z0, Z0, K1
 	VXORPS    Z0, Z0, Z0
 	VXORPS    Z1, Z1, Z1
-	MOVB      accumulate+72(FP), AL
+	MOVB      accumulate+80(FP), AL
 	TESTB     AL, AL
 	JZ        start
 	MOVQ      c+0(FP), AX
-	MOVQ      cStride+32(FP), CX
+	MOVQ      cStride+40(FP), CX
 	VMOVUPS   (AX), Z0
 	VMOVUPS.Z 64(AX), K1, Z1
 	ADDQ      CX, AX
 
 start:
-	MOVQ aRowStride+40(FP), AX
+	MOVQ aRowStride+48(FP), AX
 	MOVQ a+8(FP), AX
 	MOVQ b+16(FP), CX
-	MOVQ bStride+56(FP), DX
-	MOVQ depth+64(FP), BX
-	MOVQ aDepthStride+48(FP), SI
+	MOVQ bStride+64(FP), DX
+	MOVQ depth+72(FP), BX
+	MOVQ aDepthStride+56(FP), SI
 
 loop:
 	VMOVUPS      (CX), Z2
@@ -516,16 +516,16 @@ loop:
 	DECQ         BX
 	JNZ          loop
 	MOVQ         c+0(FP), AX
-	MOVQ         cStride+32(FP), CX
+	MOVQ         cStride+40(FP), CX
 	VMOVUPS      Z0, (AX)
 	VMOVUPS      Z1, K1, 64(AX)
 	ADDQ         CX, AX
 	VZEROUPPER
 	RET
 
-// func multiply6x3AVX512(c *float32, a *float32, b *float32, mask *int32, cStride int, aRowStride int, aDepthStride int, bStride int, depth int, accumulate bool)
+// func multiply6x3AVX512(c *float32, a *float32, b *float32, mask *int32, lastOffset int, cStride int, aRowStride int, aDepthStride int, bStride int, depth int, accumulate bool)
 // Requires: AVX, AVX512DQ, AVX512F
-TEXT ·multiply6x3AVX512(SB), NOSPLIT, $0-73
+TEXT ·multiply6x3AVX512(SB), NOSPLIT, $0-81
 	MOVQ      mask+24(FP), AX
 	VMOVUPS   (AX), Z0
 	VPTESTMD  Z0, Z0, K1
@@ -547,11 +547,11 @@ TEXT ·multiply6x3AVX512(SB), NOSPLIT, $0-73
 	VXORPS    Z15, Z15, Z15
 	VXORPS    Z16, Z16, Z16
 	VXORPS    Z17, Z17, Z17
-	MOVB      accumulate+72(FP), AL
+	MOVB      accumulate+80(FP), AL
 	TESTB     AL, AL
 	JZ        start
 	MOVQ      c+0(FP), AX
-	MOVQ      cStride+32(FP), CX
+	MOVQ      cStride+40(FP), CX
 	VMOVUPS   (AX), Z0
 	VMOVUPS   64(AX), Z1
 	VMOVUPS.Z 128(AX), K1, Z2
@@ -578,14 +578,14 @@ TEXT ·multiply6x3AVX512(SB), NOSPLIT, $0-73
 	ADDQ      CX, AX
 
 start:
-	MOVQ aRowStride+40(FP), AX
+	MOVQ aRowStride+48(FP), AX
 	MOVQ a+8(FP), CX
 	LEAQ (CX)(AX*2), DX
 	ADDQ AX, DX
 	MOVQ b+16(FP), BX
-	MOVQ bStride+56(FP), SI
-	MOVQ depth+64(FP), DI
-	MOVQ aDepthStride+48(FP), R8
+	MOVQ bStride+64(FP), SI
+	MOVQ depth+72(FP), DI
+	MOVQ aDepthStride+56(FP), R8
 
 loop:
 	VMOVUPS      (BX), Z18
@@ -621,7 +621,7 @@ loop:
 	DECQ         DI
 	JNZ          loop
 	MOVQ         c+0(FP), AX
-	MOVQ         cStride+32(FP), CX
+	MOVQ         cStride+40(FP), CX
 	VMOVUPS      Z0, (AX)
 	VMOVUPS      Z1, 64(AX)
 	VMOVUPS      Z2, K1, 128(AX)
@@ -649,9 +649,9 @@ loop:
 	VZEROUPPER
 	RET
 
-// func multiply4x3AVX512(c *float32, a *float32, b *float32, mask *int32, cStride int, aRowStride int, aDepthStride int, bStride int, depth int, accumulate bool)
+// func multiply4x3AVX512(c *float32, a *float32, b *float32, mask *int32, lastOffset int, cStride int, aRowStride int, aDepthStride int, bStride int, depth int, accumulate bool)
 // Requires: AVX, AVX512DQ, AVX512F
-TEXT ·multiply4x3AVX512(SB), NOSPLIT, $0-73
+TEXT ·multiply4x3AVX512(SB), NOSPLIT, $0-81
 	MOVQ      mask+24(FP), AX
 	VMOVUPS   (AX), Z0
 	VPTESTMD  Z0, Z0, K1
@@ -667,11 +667,11 @@ TEXT ·multiply4x3AVX512(SB), NOSPLIT, $0-73
 	VXORPS    Z9, Z9, Z9
 	VXORPS    Z10, Z10, Z10
 	VXORPS    Z11, Z11, Z11
-	MOVB      accumulate+72(FP), AL
+	MOVB      accumulate+80(FP), AL
 	TESTB     AL, AL
 	JZ        start
 	MOVQ      c+0(FP), AX
-	MOVQ      cStride+32(FP), CX
+	MOVQ      cStride+40(FP), CX
 	VMOVUPS   (AX), Z0
 	VMOVUPS   64(AX), Z1
 	VMOVUPS.Z 128(AX), K1, Z2
@@ -690,14 +690,14 @@ TEXT ·multiply4x3AVX512(SB), NOSPLIT, $0-73
 	ADDQ      CX, AX
 
 start:
-	MOVQ aRowStride+40(FP), AX
+	MOVQ aRowStride+48(FP), AX
 	MOVQ a+8(FP), CX
 	LEAQ (CX)(AX*2), DX
 	ADDQ AX, DX
 	MOVQ b+16(FP), BX
-	MOVQ bStride+56(FP), SI
-	MOVQ depth+64(FP), DI
-	MOVQ aDepthStride+48(FP), R8
+	MOVQ bStride+64(FP), SI
+	MOVQ depth+72(FP), DI
+	MOVQ aDepthStride+56(FP), R8
 
 loop:
 	VMOVUPS      (BX), Z12
@@ -725,7 +725,7 @@ loop:
 	DECQ         DI
 	JNZ          loop
 	MOVQ         c+0(FP), AX
-	MOVQ         cStride+32(FP), CX
+	MOVQ         cStride+40(FP), CX
 	VMOVUPS      Z0, (AX)
 	VMOVUPS      Z1, 64(AX)
 	VMOVUPS      Z2, K1, 128(AX)
@@ -745,32 +745,32 @@ loop:
 	VZEROUPPER
 	RET
 
-// func multiply1x3AVX512(c *float32, a *float32, b *float32, mask *int32, cStride int, aRowStride int, aDepthStride int, bStride int, depth int, accumulate bool)
+// func multiply1x3AVX512(c *float32, a *float32, b *float32, mask *int32, lastOffset int, cStride int, aRowStride int, aDepthStride int, bStride int, depth int, accumulate bool)
 // Requires: AVX, AVX512DQ, AVX512F
-TEXT ·multiply1x3AVX512(SB), NOSPLIT, $0-73
+TEXT ·multiply1x3AVX512(SB), NOSPLIT, $0-81
 	MOVQ      mask+24(FP), AX
 	VMOVUPS   (AX), Z0
 	VPTESTMD  Z0, Z0, K1
 	VXORPS    Z0, Z0, Z0
 	VXORPS    Z1, Z1, Z1
 	VXORPS    Z2, Z2, Z2
-	MOVB      accumulate+72(FP), AL
+	MOVB      accumulate+80(FP), AL
 	TESTB     AL, AL
 	JZ        start
 	MOVQ      c+0(FP), AX
-	MOVQ      cStride+32(FP), CX
+	MOVQ      cStride+40(FP), CX
 	VMOVUPS   (AX), Z0
 	VMOVUPS   64(AX), Z1
 	VMOVUPS.Z 128(AX), K1, Z2
 	ADDQ      CX, AX
 
 start:
-	MOVQ aRowStride+40(FP), AX
+	MOVQ aRowStride+48(FP), AX
 	MOVQ a+8(FP), AX
 	MOVQ b+16(FP), CX
-	MOVQ bStride+56(FP), DX
-	MOVQ depth+64(FP), BX
-	MOVQ aDepthStride+48(FP), SI
+	MOVQ bStride+64(FP), DX
+	MOVQ depth+72(FP), BX
+	MOVQ aDepthStride+56(FP), SI
 
 loop:
 	VMOVUPS      (CX), Z3
@@ -785,7 +785,7 @@ loop:
 	DECQ         BX
 	JNZ          loop
 	MOVQ         c+0(FP), AX
-	MOVQ         cStride+32(FP), CX
+	MOVQ         cStride+40(FP), CX
 	VMOVUPS      Z0, (AX)
 	VMOVUPS      Z1, 64(AX)
 	VMOVUPS      Z2, K1, 128(AX)
@@ -793,9 +793,9 @@ loop:
 	VZEROUPPER
 	RET
 
-// func multiply6x4AVX512(c *float32, a *float32, b *float32, mask *int32, cStride int, aRowStride int, aDepthStride int, bStride int, depth int, accumulate bool)
+// func multiply6x4AVX512(c *float32, a *float32, b *float32, mask *int32, lastOffset int, cStride int, aRowStride int, aDepthStride int, bStride int, depth int, accumulate bool)
 // Requires: AVX, AVX512DQ, AVX512F
-TEXT ·multiply6x4AVX512(SB), NOSPLIT, $0-73
+TEXT ·multiply6x4AVX512(SB), NOSPLIT, $0-81
 	MOVQ      mask+24(FP), AX
 	VMOVUPS   (AX), Z0
 	VPTESTMD  Z0, Z0, K1
@@ -823,11 +823,11 @@ TEXT ·multiply6x4AVX512(SB), NOSPLIT, $0-73
 	VXORPS    Z21, Z21, Z21
 	VXORPS    Z22, Z22, Z22
 	VXORPS    Z23, Z23, Z23
-	MOVB      accumulate+72(FP), AL
+	MOVB      accumulate+80(FP), AL
 	TESTB     AL, AL
 	JZ        start
 	MOVQ      c+0(FP), AX
-	MOVQ      cStride+32(FP), CX
+	MOVQ      cStride+40(FP), CX
 	VMOVUPS   (AX), Z0
 	VMOVUPS   64(AX), Z1
 	VMOVUPS   128(AX), Z2
@@ -860,14 +860,14 @@ TEXT ·multiply6x4AVX512(SB), NOSPLIT, $0-73
 	ADDQ      CX, AX
 
 start:
-	MOVQ aRowStride+40(FP), AX
+	MOVQ aRowStride+48(FP), AX
 	MOVQ a+8(FP), CX
 	LEAQ (CX)(AX*2), DX
 	ADDQ AX, DX
 	MOVQ b+16(FP), BX
-	MOVQ bStride+56(FP), SI
-	MOVQ depth+64(FP), DI
-	MOVQ aDepthStride+48(FP), R8
+	MOVQ bStride+64(FP), SI
+	MOVQ depth+72(FP), DI
+	MOVQ aDepthStride+56(FP), R8
 
 loop:
 	VMOVUPS      (BX), Z24
@@ -910,7 +910,7 @@ loop:
 	DECQ         DI
 	JNZ          loop
 	MOVQ         c+0(FP), AX
-	MOVQ         cStride+32(FP), CX
+	MOVQ         cStride+40(FP), CX
 	VMOVUPS      Z0, (AX)
 	VMOVUPS      Z1, 64(AX)
 	VMOVUPS      Z2, 128(AX)
@@ -944,9 +944,9 @@ loop:
 	VZEROUPPER
 	RET
 
-// func multiply4x4AVX512(c *float32, a *float32, b *float32, mask *int32, cStride int, aRowStride int, aDepthStride int, bStride int, depth int, accumulate bool)
+// func multiply4x4AVX512(c *float32, a *float32, b *float32, mask *int32, lastOffset int, cStride int, aRowStride int, aDepthStride int, bStride int, depth int, accumulate bool)
 // Requires: AVX, AVX512DQ, AVX512F
-TEXT ·multiply4x4AVX512(SB), NOSPLIT, $0-73
+TEXT ·multiply4x4AVX512(SB), NOSPLIT, $0-81
 	MOVQ      mask+24(FP), AX
 	VMOVUPS   (AX), Z0
 	VPTESTMD  Z0, Z0, K1
@@ -966,11 +966,11 @@ TEXT ·multiply4x4AVX512(SB), NOSPLIT, $0-73
 	VXORPS    Z13, Z13, Z13
 	VXORPS    Z14, Z14, Z14
 	VXORPS    Z15, Z15, Z15
-	MOVB      accumulate+72(FP), AL
+	MOVB      accumulate+80(FP), AL
 	TESTB     AL, AL
 	JZ        start
 	MOVQ      c+0(FP), AX
-	MOVQ      cStride+32(FP), CX
+	MOVQ      cStride+40(FP), CX
 	VMOVUPS   (AX), Z0
 	VMOVUPS   64(AX), Z1
 	VMOVUPS   128(AX), Z2
@@ -993,14 +993,14 @@ TEXT ·multiply4x4AVX512(SB), NOSPLIT, $0-73
 	ADDQ      CX, AX
 
 start:
-	MOVQ aRowStride+40(FP), AX
+	MOVQ aRowStride+48(FP), AX
 	MOVQ a+8(FP), CX
 	LEAQ (CX)(AX*2), DX
 	ADDQ AX, DX
 	MOVQ b+16(FP), BX
-	MOVQ bStride+56(FP), SI
-	MOVQ depth+64(FP), DI
-	MOVQ aDepthStride+48(FP), R8
+	MOVQ bStride+64(FP), SI
+	MOVQ depth+72(FP), DI
+	MOVQ aDepthStride+56(FP), R8
 
 loop:
 	VMOVUPS      (BX), Z16
@@ -1033,7 +1033,7 @@ loop:
 	DECQ         DI
 	JNZ          loop
 	MOVQ         c+0(FP), AX
-	MOVQ         cStride+32(FP), CX
+	MOVQ         cStride+40(FP), CX
 	VMOVUPS      Z0, (AX)
 	VMOVUPS      Z1, 64(AX)
 	VMOVUPS      Z2, 128(AX)
@@ -1057,9 +1057,9 @@ loop:
 	VZEROUPPER
 	RET
 
-// func multiply1x4AVX512(c *float32, a *float32, b *float32, mask *int32, cStride int, aRowStride int, aDepthStride int, bStride int, depth int, accumulate bool)
+// func multiply1x4AVX512(c *float32, a *float32, b *float32, mask *int32, lastOffset int, cStride int, aRowStride int, aDepthStride int, bStride int, depth int, accumulate bool)
 // Requires: AVX, AVX512DQ, AVX512F
-TEXT ·multiply1x4AVX512(SB), NOSPLIT, $0-73
+TEXT ·multiply1x4AVX512(SB), NOSPLIT, $0-81
 	MOVQ      mask+24(FP), AX
 	VMOVUPS   (AX), Z0
 	VPTESTMD  Z0, Z0, K1
@@ -1067,11 +1067,11 @@ TEXT ·multiply1x4AVX512(SB), NOSPLIT, $0-73
 	VXORPS    Z1, Z1, Z1
 	VXORPS    Z2, Z2, Z2
 	VXORPS    Z3, Z3, Z3
-	MOVB      accumulate+72(FP), AL
+	MOVB      accumulate+80(FP), AL
 	TESTB     AL, AL
 	JZ        start
 	MOVQ      c+0(FP), AX
-	MOVQ      cStride+32(FP), CX
+	MOVQ      cStride+40(FP), CX
 	VMOVUPS   (AX), Z0
 	VMOVUPS   64(AX), Z1
 	VMOVUPS   128(AX), Z2
@@ -1079,12 +1079,12 @@ TEXT ·multiply1x4AVX512(SB), NOSPLIT, $0-73
 	ADDQ      CX, AX
 
 start:
-	MOVQ aRowStride+40(FP), AX
+	MOVQ aRowStride+48(FP), AX
 	MOVQ a+8(FP), AX
 	MOVQ b+16(FP), CX
-	MOVQ bStride+56(FP), DX
-	MOVQ depth+64(FP), BX
-	MOVQ aDepthStride+48(FP), SI
+	MOVQ bStride+64(FP), DX
+	MOVQ depth+72(FP), BX
+	MOVQ aDepthStride+56(FP), SI
 
 loop:
 	VMOVUPS      (CX), Z4
@@ -1101,7 +1101,7 @@ loop:
 	DECQ         BX
 	JNZ          loop
 	MOVQ         c+0(FP), AX
-	MOVQ         cStride+32(FP), CX
+	MOVQ         cStride+40(FP), CX
 	VMOVUPS      Z0, (AX)
 	VMOVUPS      Z1, 64(AX)
 	VMOVUPS      Z2, 128(AX)
@@ -1110,9 +1110,9 @@ loop:
 	VZEROUPPER
 	RET
 
-// func multiply6x1AVX2(c *float32, a *float32, b *float32, mask *int32, cStride int, aRowStride int, aDepthStride int, bStride int, depth int, accumulate bool)
+// func multiply6x1AVX2(c *float32, a *float32, b *float32, mask *int32, lastOffset int, cStride int, aRowStride int, aDepthStride int, bStride int, depth int, accumulate bool)
 // Requires: AVX, FMA3
-TEXT ·multiply6x1AVX2(SB), NOSPLIT, $0-73
+TEXT ·multiply6x1AVX2(SB), NOSPLIT, $0-81
 	MOVQ       mask+24(FP), AX
 	VMOVUPS    (AX), Y0
 	VXORPS     Y1, Y1, Y1
@@ -1121,11 +1121,11 @@ TEXT ·multiply6x1AVX2(SB), NOSPLIT, $0-73
 	VXORPS     Y4, Y4, Y4
 	VXORPS     Y5, Y5, Y5
 	VXORPS     Y6, Y6, Y6
-	MOVB       accumulate+72(FP), AL
+	MOVB       accumulate+80(FP), AL
 	TESTB      AL, AL
 	JZ         start
 	MOVQ       c+0(FP), AX
-	MOVQ       cStride+32(FP), CX
+	MOVQ       cStride+40(FP), CX
 	VMASKMOVPS (AX), Y0, Y1
 	ADDQ       CX, AX
 	VMASKMOVPS (AX), Y0, Y2
@@ -1140,14 +1140,14 @@ TEXT ·multiply6x1AVX2(SB), NOSPLIT, $0-73
 	ADDQ       CX, AX
 
 start:
-	MOVQ aRowStride+40(FP), AX
+	MOVQ aRowStride+48(FP), AX
 	MOVQ a+8(FP), CX
 	LEAQ (CX)(AX*2), DX
 	ADDQ AX, DX
 	MOVQ b+16(FP), BX
-	MOVQ bStride+56(FP), SI
-	MOVQ depth+64(FP), DI
-	MOVQ aDepthStride+48(FP), R8
+	MOVQ bStride+64(FP), SI
+	MOVQ depth+72(FP), DI
+	MOVQ aDepthStride+56(FP), R8
 
 loop:
 	VMASKMOVPS   (BX), Y0, Y7
@@ -1169,7 +1169,7 @@ loop:
 	DECQ         DI
 	JNZ          loop
 	MOVQ         c+0(FP), AX
-	MOVQ         cStride+32(FP), CX
+	MOVQ         cStride+40(FP), CX
 	VMASKMOVPS   Y1, Y0, (AX)
 	ADDQ         CX, AX
 	VMASKMOVPS   Y2, Y0, (AX)
@@ -1185,20 +1185,20 @@ loop:
 	VZEROUPPER
 	RET
 
-// func multiply4x1AVX2(c *float32, a *float32, b *float32, mask *int32, cStride int, aRowStride int, aDepthStride int, bStride int, depth int, accumulate bool)
+// func multiply4x1AVX2(c *float32, a *float32, b *float32, mask *int32, lastOffset int, cStride int, aRowStride int, aDepthStride int, bStride int, depth int, accumulate bool)
 // Requires: AVX, FMA3
-TEXT ·multiply4x1AVX2(SB), NOSPLIT, $0-73
+TEXT ·multiply4x1AVX2(SB), NOSPLIT, $0-81
 	MOVQ       mask+24(FP), AX
 	VMOVUPS    (AX), Y0
 	VXORPS     Y1, Y1, Y1
 	VXORPS     Y2, Y2, Y2
 	VXORPS     Y3, Y3, Y3
 	VXORPS     Y4, Y4, Y4
-	MOVB       accumulate+72(FP), AL
+	MOVB       accumulate+80(FP), AL
 	TESTB      AL, AL
 	JZ         start
 	MOVQ       c+0(FP), AX
-	MOVQ       cStride+32(FP), CX
+	MOVQ       cStride+40(FP), CX
 	VMASKMOVPS (AX), Y0, Y1
 	ADDQ       CX, AX
 	VMASKMOVPS (AX), Y0, Y2
@@ -1209,14 +1209,14 @@ TEXT ·multiply4x1AVX2(SB), NOSPLIT, $0-73
 	ADDQ       CX, AX
 
 start:
-	MOVQ aRowStride+40(FP), AX
+	MOVQ aRowStride+48(FP), AX
 	MOVQ a+8(FP), CX
 	LEAQ (CX)(AX*2), DX
 	ADDQ AX, DX
 	MOVQ b+16(FP), BX
-	MOVQ bStride+56(FP), SI
-	MOVQ depth+64(FP), DI
-	MOVQ aDepthStride+48(FP), R8
+	MOVQ bStride+64(FP), SI
+	MOVQ depth+72(FP), DI
+	MOVQ aDepthStride+56(FP), R8
 
 loop:
 	VMASKMOVPS   (BX), Y0, Y5
@@ -1234,7 +1234,7 @@ loop:
 	DECQ         DI
 	JNZ          loop
 	MOVQ         c+0(FP), AX
-	MOVQ         cStride+32(FP), CX
+	MOVQ         cStride+40(FP), CX
 	VMASKMOVPS   Y1, Y0, (AX)
 	ADDQ         CX, AX
 	VMASKMOVPS   Y2, Y0, (AX)
@@ -1246,27 +1246,27 @@ loop:
 	VZEROUPPER
 	RET
 
-// func multiply1x1AVX2(c *float32, a *float32, b *float32, mask *int32, cStride int, aRowStride int, aDepthStride int, bStride int, depth int, accumulate bool)
+// func multiply1x1AVX2(c *float32, a *float32, b *float32, mask *int32, lastOffset int, cStride int, aRowStride int, aDepthStride int, bStride int, depth int, accumulate bool)
 // Requires: AVX, FMA3
-TEXT ·multiply1x1AVX2(SB), NOSPLIT, $0-73
+TEXT ·multiply1x1AVX2(SB), NOSPLIT, $0-81
 	MOVQ       mask+24(FP), AX
 	VMOVUPS    (AX), Y0
 	VXORPS     Y1, Y1, Y1
-	MOVB       accumulate+72(FP), AL
+	MOVB       accumulate+80(FP), AL
 	TESTB      AL, AL
 	JZ         start
 	MOVQ       c+0(FP), AX
-	MOVQ       cStride+32(FP), CX
+	MOVQ       cStride+40(FP), CX
 	VMASKMOVPS (AX), Y0, Y1
 	ADDQ       CX, AX
 
 start:
-	MOVQ aRowStride+40(FP), AX
+	MOVQ aRowStride+48(FP), AX
 	MOVQ a+8(FP), AX
 	MOVQ b+16(FP), CX
-	MOVQ bStride+56(FP), DX
-	MOVQ depth+64(FP), BX
-	MOVQ aDepthStride+48(FP), SI
+	MOVQ bStride+64(FP), DX
+	MOVQ depth+72(FP), BX
+	MOVQ aDepthStride+56(FP), SI
 
 loop:
 	VMASKMOVPS   (CX), Y0, Y2
@@ -1277,229 +1277,226 @@ loop:
 	DECQ         BX
 	JNZ          loop
 	MOVQ         c+0(FP), AX
-	MOVQ         cStride+32(FP), CX
+	MOVQ         cStride+40(FP), CX
 	VMASKMOVPS   Y1, Y0, (AX)
 	ADDQ         CX, AX
 	VZEROUPPER
 	RET
 
-// func multiply6x2AVX2(c *float32, a *float32, b *float32, mask *int32, cStride int, aRowStride int, aDepthStride int, bStride int, depth int, accumulate bool)
+// func multiply6x2AVX2(c *float32, a *float32, b *float32, mask *int32, lastOffset int, cStride int, aRowStride int, aDepthStride int, bStride int, depth int, accumulate bool)
 // Requires: AVX, FMA3
-TEXT ·multiply6x2AVX2(SB), NOSPLIT, $0-73
-	MOVQ       mask+24(FP), AX
-	VMOVUPS    (AX), Y0
-	VXORPS     Y1, Y1, Y1
-	VXORPS     Y2, Y2, Y2
-	VXORPS     Y3, Y3, Y3
-	VXORPS     Y4, Y4, Y4
-	VXORPS     Y5, Y5, Y5
-	VXORPS     Y6, Y6, Y6
-	VXORPS     Y7, Y7, Y7
-	VXORPS     Y8, Y8, Y8
-	VXORPS     Y9, Y9, Y9
-	VXORPS     Y10, Y10, Y10
-	VXORPS     Y11, Y11, Y11
-	VXORPS     Y12, Y12, Y12
-	MOVB       accumulate+72(FP), AL
-	TESTB      AL, AL
-	JZ         start
-	MOVQ       c+0(FP), AX
-	MOVQ       cStride+32(FP), CX
-	VMOVUPS    (AX), Y1
-	VMASKMOVPS 32(AX), Y0, Y2
-	ADDQ       CX, AX
-	VMOVUPS    (AX), Y3
-	VMASKMOVPS 32(AX), Y0, Y4
-	ADDQ       CX, AX
-	VMOVUPS    (AX), Y5
-	VMASKMOVPS 32(AX), Y0, Y6
-	ADDQ       CX, AX
-	VMOVUPS    (AX), Y7
-	VMASKMOVPS 32(AX), Y0, Y8
-	ADDQ       CX, AX
-	VMOVUPS    (AX), Y9
-	VMASKMOVPS 32(AX), Y0, Y10
-	ADDQ       CX, AX
-	VMOVUPS    (AX), Y11
-	VMASKMOVPS 32(AX), Y0, Y12
-	ADDQ       CX, AX
+TEXT ·multiply6x2AVX2(SB), NOSPLIT, $0-81
+	MOVQ    lastOffset+32(FP), AX
+	VXORPS  Y0, Y0, Y0
+	VXORPS  Y1, Y1, Y1
+	VXORPS  Y2, Y2, Y2
+	VXORPS  Y3, Y3, Y3
+	VXORPS  Y4, Y4, Y4
+	VXORPS  Y5, Y5, Y5
+	VXORPS  Y6, Y6, Y6
+	VXORPS  Y7, Y7, Y7
+	VXORPS  Y8, Y8, Y8
+	VXORPS  Y9, Y9, Y9
+	VXORPS  Y10, Y10, Y10
+	VXORPS  Y11, Y11, Y11
+	MOVB    accumulate+80(FP), CL
+	TESTB   CL, CL
+	JZ      start
+	MOVQ    c+0(FP), CX
+	MOVQ    cStride+40(FP), DX
+	VMOVUPS (CX), Y0
+	VMOVUPS (CX)(AX*1), Y1
+	ADDQ    DX, CX
+	VMOVUPS (CX), Y2
+	VMOVUPS (CX)(AX*1), Y3
+	ADDQ    DX, CX
+	VMOVUPS (CX), Y4
+	VMOVUPS (CX)(AX*1), Y5
+	ADDQ    DX, CX
+	VMOVUPS (CX), Y6
+	VMOVUPS (CX)(AX*1), Y7
+	ADDQ    DX, CX
+	VMOVUPS (CX), Y8
+	VMOVUPS (CX)(AX*1), Y9
+	ADDQ    DX, CX
+	VMOVUPS (CX), Y10
+	VMOVUPS (CX)(AX*1), Y11
+	ADDQ    DX, CX
 
 start:
-	MOVQ aRowStride+40(FP), AX
-	MOVQ a+8(FP), CX
-	LEAQ (CX)(AX*2), DX
-	ADDQ AX, DX
-	MOVQ b+16(FP), BX
-	MOVQ bStride+56(FP), SI
-	MOVQ depth+64(FP), DI
-	MOVQ aDepthStride+48(FP), R8
+	MOVQ aRowStride+48(FP), CX
+	MOVQ a+8(FP), DX
+	LEAQ (DX)(CX*2), BX
+	ADDQ CX, BX
+	MOVQ b+16(FP), SI
+	MOVQ bStride+64(FP), DI
+	MOVQ depth+72(FP), R8
+	MOVQ aDepthStride+56(FP), R9
 
 loop:
-	VMOVUPS      (BX), Y13
-	VMASKMOVPS   32(BX), Y0, Y14
-	VBROADCASTSS (CX), Y15
-	VFMADD231PS  Y13, Y15, Y1
-	VFMADD231PS  Y14, Y15, Y2
-	VBROADCASTSS (CX)(AX*1), Y15
-	VFMADD231PS  Y13, Y15, Y3
-	VFMADD231PS  Y14, Y15, Y4
-	VBROADCASTSS (CX)(AX*2), Y15
-	VFMADD231PS  Y13, Y15, Y5
-	VFMADD231PS  Y14, Y15, Y6
-	VBROADCASTSS (DX), Y15
-	VFMADD231PS  Y13, Y15, Y7
-	VFMADD231PS  Y14, Y15, Y8
-	VBROADCASTSS (DX)(AX*1), Y15
-	VFMADD231PS  Y13, Y15, Y9
-	VFMADD231PS  Y14, Y15, Y10
-	VBROADCASTSS (DX)(AX*2), Y15
-	VFMADD231PS  Y13, Y15, Y11
-	VFMADD231PS  Y14, Y15, Y12
-	ADDQ         R8, CX
-	ADDQ         R8, DX
-	ADDQ         SI, BX
-	DECQ         DI
+	VMOVUPS      (SI), Y12
+	VMOVUPS      (SI)(AX*1), Y13
+	VBROADCASTSS (DX), Y14
+	VFMADD231PS  Y12, Y14, Y0
+	VFMADD231PS  Y13, Y14, Y1
+	VBROADCASTSS (DX)(CX*1), Y14
+	VFMADD231PS  Y12, Y14, Y2
+	VFMADD231PS  Y13, Y14, Y3
+	VBROADCASTSS (DX)(CX*2), Y14
+	VFMADD231PS  Y12, Y14, Y4
+	VFMADD231PS  Y13, Y14, Y5
+	VBROADCASTSS (BX), Y14
+	VFMADD231PS  Y12, Y14, Y6
+	VFMADD231PS  Y13, Y14, Y7
+	VBROADCASTSS (BX)(CX*1), Y14
+	VFMADD231PS  Y12, Y14, Y8
+	VFMADD231PS  Y13, Y14, Y9
+	VBROADCASTSS (BX)(CX*2), Y14
+	VFMADD231PS  Y12, Y14, Y10
+	VFMADD231PS  Y13, Y14, Y11
+	ADDQ         R9, DX
+	ADDQ         R9, BX
+	ADDQ         DI, SI
+	DECQ         R8
 	JNZ          loop
-	MOVQ         c+0(FP), AX
-	MOVQ         cStride+32(FP), CX
-	VMOVUPS      Y1, (AX)
-	VMASKMOVPS   Y2, Y0, 32(AX)
-	ADDQ         CX, AX
-	VMOVUPS      Y3, (AX)
-	VMASKMOVPS   Y4, Y0, 32(AX)
-	ADDQ         CX, AX
-	VMOVUPS      Y5, (AX)
-	VMASKMOVPS   Y6, Y0, 32(AX)
-	ADDQ         CX, AX
-	VMOVUPS      Y7, (AX)
-	VMASKMOVPS   Y8, Y0, 32(AX)
-	ADDQ         CX, AX
-	VMOVUPS      Y9, (AX)
-	VMASKMOVPS   Y10, Y0, 32(AX)
-	ADDQ         CX, AX
-	VMOVUPS      Y11, (AX)
-	VMASKMOVPS   Y12, Y0, 32(AX)
-	ADDQ         CX, AX
-	VZEROUPPER
-	RET
-
-// func multiply4x2AVX2(c *float32, a *float32, b *float32, mask *int32, cStride int, aRowStride int, aDepthStride int, bStride int, depth int, accumulate bool)
-// Requires: AVX, FMA3
-TEXT ·multiply4x2AVX2(SB), NOSPLIT, $0-73
-	MOVQ       mask+24(FP), AX
-	VMOVUPS    (AX), Y0
-	VXORPS     Y1, Y1, Y1
-	VXORPS     Y2, Y2, Y2
-	VXORPS     Y3, Y3, Y3
-	VXORPS     Y4, Y4, Y4
-	VXORPS     Y5, Y5, Y5
-	VXORPS     Y6, Y6, Y6
-	VXORPS     Y7, Y7, Y7
-	VXORPS     Y8, Y8, Y8
-	MOVB       accumulate+72(FP), AL
-	TESTB      AL, AL
-	JZ         start
-	MOVQ       c+0(FP), AX
-	MOVQ       cStride+32(FP), CX
-	VMOVUPS    (AX), Y1
-	VMASKMOVPS 32(AX), Y0, Y2
-	ADDQ       CX, AX
-	VMOVUPS    (AX), Y3
-	VMASKMOVPS 32(AX), Y0, Y4
-	ADDQ       CX, AX
-	VMOVUPS    (AX), Y5
-	VMASKMOVPS 32(AX), Y0, Y6
-	ADDQ       CX, AX
-	VMOVUPS    (AX), Y7
-	VMASKMOVPS 32(AX), Y0, Y8
-	ADDQ       CX, AX
-
-start:
-	MOVQ aRowStride+40(FP), AX
-	MOVQ a+8(FP), CX
-	LEAQ (CX)(AX*2), DX
-	ADDQ AX, DX
-	MOVQ b+16(FP), BX
-	MOVQ bStride+56(FP), SI
-	MOVQ depth+64(FP), DI
-	MOVQ aDepthStride+48(FP), R8
-
-loop:
-	VMOVUPS      (BX), Y9
-	VMASKMOVPS   32(BX), Y0, Y10
-	VBROADCASTSS (CX), Y11
-	VFMADD231PS  Y9, Y11, Y1
-	VFMADD231PS  Y10, Y11, Y2
-	VBROADCASTSS (CX)(AX*1), Y11
-	VFMADD231PS  Y9, Y11, Y3
-	VFMADD231PS  Y10, Y11, Y4
-	VBROADCASTSS (CX)(AX*2), Y11
-	VFMADD231PS  Y9, Y11, Y5
-	VFMADD231PS  Y10, Y11, Y6
-	VBROADCASTSS (DX), Y11
-	VFMADD231PS  Y9, Y11, Y7
-	VFMADD231PS  Y10, Y11, Y8
-	ADDQ         R8, CX
-	ADDQ         R8, DX
-	ADDQ         SI, BX
-	DECQ         DI
-	JNZ          loop
-	MOVQ         c+0(FP), AX
-	MOVQ         cStride+32(FP), CX
-	VMOVUPS      Y1, (AX)
-	VMASKMOVPS   Y2, Y0, 32(AX)
-	ADDQ         CX, AX
-	VMOVUPS      Y3, (AX)
-	VMASKMOVPS   Y4, Y0, 32(AX)
-	ADDQ         CX, AX
-	VMOVUPS      Y5, (AX)
-	VMASKMOVPS   Y6, Y0, 32(AX)
-	ADDQ         CX, AX
-	VMOVUPS      Y7, (AX)
-	VMASKMOVPS   Y8, Y0, 32(AX)
-	ADDQ         CX, AX
-	VZEROUPPER
-	RET
-
-// func multiply1x2AVX2(c *float32, a *float32, b *float32, mask *int32, cStride int, aRowStride int, aDepthStride int, bStride int, depth int, accumulate bool)
-// Requires: AVX, FMA3
-TEXT ·multiply1x2AVX2(SB), NOSPLIT, $0-73
-	MOVQ       mask+24(FP), AX
-	VMOVUPS    (AX), Y0
-	VXORPS     Y1, Y1, Y1
-	VXORPS     Y2, Y2, Y2
-	MOVB       accumulate+72(FP), AL
-	TESTB      AL, AL
-	JZ         start
-	MOVQ       c+0(FP), AX
-	MOVQ       cStride+32(FP), CX
-	VMOVUPS    (AX), Y1
-	VMASKMOVPS 32(AX), Y0, Y2
-	ADDQ       CX, AX
-
-start:
-	MOVQ aRowStride+40(FP), AX
-	MOVQ a+8(FP), AX
-	MOVQ b+16(FP), CX
-	MOVQ bStride+56(FP), DX
-	MOVQ depth+64(FP), BX
-	MOVQ aDepthStride+48(FP), SI
-
-loop:
-	VMOVUPS      (CX), Y3
-	VMASKMOVPS   32(CX), Y0, Y4
-	VBROADCASTSS (AX), Y5
-	VFMADD231PS  Y3, Y5, Y1
-	VFMADD231PS  Y4, Y5, Y2
-	ADDQ         SI, AX
+	MOVQ         c+0(FP), CX
+	MOVQ         cStride+40(FP), DX
+	VMOVUPS      Y0, (CX)
+	VMOVUPS      Y1, (CX)(AX*1)
 	ADDQ         DX, CX
-	DECQ         BX
+	VMOVUPS      Y2, (CX)
+	VMOVUPS      Y3, (CX)(AX*1)
+	ADDQ         DX, CX
+	VMOVUPS      Y4, (CX)
+	VMOVUPS      Y5, (CX)(AX*1)
+	ADDQ         DX, CX
+	VMOVUPS      Y6, (CX)
+	VMOVUPS      Y7, (CX)(AX*1)
+	ADDQ         DX, CX
+	VMOVUPS      Y8, (CX)
+	VMOVUPS      Y9, (CX)(AX*1)
+	ADDQ         DX, CX
+	VMOVUPS      Y10, (CX)
+	VMOVUPS      Y11, (CX)(AX*1)
+	ADDQ         DX, CX
+	VZEROUPPER
+	RET
+
+// func multiply4x2AVX2(c *float32, a *float32, b *float32, mask *int32, lastOffset int, cStride int, aRowStride int, aDepthStride int, bStride int, depth int, accumulate bool)
+// Requires: AVX, FMA3
+TEXT ·multiply4x2AVX2(SB), NOSPLIT, $0-81
+	MOVQ    lastOffset+32(FP), AX
+	VXORPS  Y0, Y0, Y0
+	VXORPS  Y1, Y1, Y1
+	VXORPS  Y2, Y2, Y2
+	VXORPS  Y3, Y3, Y3
+	VXORPS  Y4, Y4, Y4
+	VXORPS  Y5, Y5, Y5
+	VXORPS  Y6, Y6, Y6
+	VXORPS  Y7, Y7, Y7
+	MOVB    accumulate+80(FP), CL
+	TESTB   CL, CL
+	JZ      start
+	MOVQ    c+0(FP), CX
+	MOVQ    cStride+40(FP), DX
+	VMOVUPS (CX), Y0
+	VMOVUPS (CX)(AX*1), Y1
+	ADDQ    DX, CX
+	VMOVUPS (CX), Y2
+	VMOVUPS (CX)(AX*1), Y3
+	ADDQ    DX, CX
+	VMOVUPS (CX), Y4
+	VMOVUPS (CX)(AX*1), Y5
+	ADDQ    DX, CX
+	VMOVUPS (CX), Y6
+	VMOVUPS (CX)(AX*1), Y7
+	ADDQ    DX, CX
+
+start:
+	MOVQ aRowStride+48(FP), CX
+	MOVQ a+8(FP), DX
+	LEAQ (DX)(CX*2), BX
+	ADDQ CX, BX
+	MOVQ b+16(FP), SI
+	MOVQ bStride+64(FP), DI
+	MOVQ depth+72(FP), R8
+	MOVQ aDepthStride+56(FP), R9
+
+loop:
+	VMOVUPS      (SI), Y8
+	VMOVUPS      (SI)(AX*1), Y9
+	VBROADCASTSS (DX), Y10
+	VFMADD231PS  Y8, Y10, Y0
+	VFMADD231PS  Y9, Y10, Y1
+	VBROADCASTSS (DX)(CX*1), Y10
+	VFMADD231PS  Y8, Y10, Y2
+	VFMADD231PS  Y9, Y10, Y3
+	VBROADCASTSS (DX)(CX*2), Y10
+	VFMADD231PS  Y8, Y10, Y4
+	VFMADD231PS  Y9, Y10, Y5
+	VBROADCASTSS (BX), Y10
+	VFMADD231PS  Y8, Y10, Y6
+	VFMADD231PS  Y9, Y10, Y7
+	ADDQ         R9, DX
+	ADDQ         R9, BX
+	ADDQ         DI, SI
+	DECQ         R8
 	JNZ          loop
-	MOVQ         c+0(FP), AX
-	MOVQ         cStride+32(FP), CX
-	VMOVUPS      Y1, (AX)
-	VMASKMOVPS   Y2, Y0, 32(AX)
-	ADDQ         CX, AX
+	MOVQ         c+0(FP), CX
+	MOVQ         cStride+40(FP), DX
+	VMOVUPS      Y0, (CX)
+	VMOVUPS      Y1, (CX)(AX*1)
+	ADDQ         DX, CX
+	VMOVUPS      Y2, (CX)
+	VMOVUPS      Y3, (CX)(AX*1)
+	ADDQ         DX, CX
+	VMOVUPS      Y4, (CX)
+	VMOVUPS      Y5, (CX)(AX*1)
+	ADDQ         DX, CX
+	VMOVUPS      Y6, (CX)
+	VMOVUPS      Y7, (CX)(AX*1)
+	ADDQ         DX, CX
+	VZEROUPPER
+	RET
+
+// func multiply1x2AVX2(c *float32, a *float32, b *float32, mask *int32, lastOffset int, cStride int, aRowStride int, aDepthStride int, bStride int, depth int, accumulate bool)
+// Requires: AVX, FMA3
+TEXT ·multiply1x2AVX2(SB), NOSPLIT, $0-81
+	MOVQ    lastOffset+32(FP), AX
+	VXORPS  Y0, Y0, Y0
+	VXORPS  Y1, Y1, Y1
+	MOVB    accumulate+80(FP), CL
+	TESTB   CL, CL
+	JZ      start
+	MOVQ    c+0(FP), CX
+	MOVQ    cStride+40(FP), DX
+	VMOVUPS (CX), Y0
+	VMOVUPS (CX)(AX*1), Y1
+	ADDQ    DX, CX
+
+start:
+	MOVQ aRowStride+48(FP), CX
+	MOVQ a+8(FP), CX
+	MOVQ b+16(FP), DX
+	MOVQ bStride+64(FP), BX
+	MOVQ depth+72(FP), SI
+	MOVQ aDepthStride+56(FP), DI
+
+loop:
+	VMOVUPS      (DX), Y2
+	VMOVUPS      (DX)(AX*1), Y3
+	VBROADCASTSS (CX), Y4
+	VFMADD231PS  Y2, Y4, Y0
+	VFMADD231PS  Y3, Y4, Y1
+	ADDQ         DI, CX
+	ADDQ         BX, DX
+	DECQ         SI
+	JNZ          loop
+	MOVQ         c+0(FP), CX
+	MOVQ         cStride+40(FP), DX
+	VMOVUPS      Y0, (CX)
+	VMOVUPS      Y1, (CX)(AX*1)
+	ADDQ         DX, CX
 	VZEROUPPER
 	RET
 

@@ -59,25 +59,19 @@ func generateProductKernels() {
 }
 
 // generateProductKernel emits C = A·B, or C += A·B, for one tile of C that stays in registers.
-// Strides are in bytes. The mask selects the valid lanes of each row's last vector.
+// Strides are in bytes. The mask selects the valid lanes of each row's last vector. AVX2's masked
+// moves are slow, so its last vector starts at lastOffset instead if it has a predecessor to overlap.
 func generateProductKernel(set instructionSet, height, vectorCount int) {
 	TEXT(fmt.Sprintf("multiply%dx%d%s", height, vectorCount, set.name), NOSPLIT,
-		"func(c, a, b *float32, mask *int32, cStride, aRowStride, aDepthStride, bStride, depth int, accumulate bool)")
+		"func(c, a, b *float32, mask *int32, lastOffset, cStride, aRowStride, aDepthStride, bStride, depth int, accumulate bool)")
 	Pragma("noescape")
-	mask := set.loadMask(Mem{Base: Load(Param("mask"), GP64())})
-	loadVector := func(row reg.Register, index int, vector reg.Register) {
-		if address := (Mem{Base: row, Disp: index * set.vectorSize}); index == vectorCount-1 {
-			set.loadMasked(address, mask, vector)
-		} else {
-			VMOVUPS(address, vector)
-		}
-	}
+	loadVector, storeVector := prepareVectorMoves(set, vectorCount)
 	sums := make([]reg.VecVirtual, height*vectorCount)
 	for index := range sums {
 		sums[index] = set.newVector()
 		VXORPS(sums[index], sums[index], sums[index])
 	}
-	visitTile := func(visit func(row reg.Register, index int, sum reg.Register)) {
+	visitTile := func(visit vectorMove) {
 		row, stride := Load(Param("c"), GP64()), Load(Param("cStride"), GP64())
 		for rowIndex := range height {
 			for index := range vectorCount {
@@ -127,13 +121,40 @@ func generateProductKernel(set instructionSet, height, vectorCount int) {
 	DECQ(depth)
 	JNZ(LabelRef("loop"))
 
-	visitTile(func(row reg.Register, index int, sum reg.Register) {
-		if address := (Mem{Base: row, Disp: index * set.vectorSize}); index == vectorCount-1 {
-			set.storeMasked(sum, mask, address)
-		} else {
-			VMOVUPS(sum, address)
-		}
-	})
+	visitTile(storeVector)
 	VZEROUPPER()
 	RET()
+}
+
+// vectorMove emits a move between vector and the index-th vector of the row that starts at row.
+type vectorMove func(row reg.Register, index int, vector reg.Register)
+
+func prepareVectorMoves(set instructionSet, vectorCount int) (loadVector, storeVector vectorMove) {
+	var mask, lastOffset reg.Register
+	if set.name == avx2.name && vectorCount > 1 {
+		lastOffset = Load(Param("lastOffset"), GP64())
+	} else {
+		mask = set.loadMask(Mem{Base: Load(Param("mask"), GP64())})
+	}
+	getAddress := func(row reg.Register, index int) (address Mem, isMasked bool) {
+		if index == vectorCount-1 && lastOffset != nil {
+			return Mem{Base: row, Index: lastOffset, Scale: 1}, false
+		}
+		return Mem{Base: row, Disp: index * set.vectorSize}, index == vectorCount-1
+	}
+	loadVector = func(row reg.Register, index int, vector reg.Register) {
+		if address, isMasked := getAddress(row, index); isMasked {
+			set.loadMasked(address, mask, vector)
+		} else {
+			VMOVUPS(address, vector)
+		}
+	}
+	storeVector = func(row reg.Register, index int, vector reg.Register) {
+		if address, isMasked := getAddress(row, index); isMasked {
+			set.storeMasked(vector, mask, address)
+		} else {
+			VMOVUPS(vector, address)
+		}
+	}
+	return loadVector, storeVector
 }
