@@ -49,3 +49,19 @@ func addTexture(values, amplitudes, noise *[Size]float32, gateSlope, blackLevel 
 		addTexturePortable(values, amplitudes, noise, gateSlope, blackLevel)
 	}
 }
+
+func addImage(sums *[Size]uint32, image *[Size]byte) {
+	if linalg.HasAVX2 {
+		addImageAVX2(&sums[0], &image[0])
+	} else {
+		addImagePortable(sums, image)
+	}
+}
+
+func applyFilters(responses *[filterGroupSize]int32, filters *filterGroup, image *[Size]byte) {
+	if linalg.HasAVX2 {
+		applyFiltersAVX2(&responses[0], &filters[0][0], &image[0])
+	} else {
+		applyFiltersPortable(responses, filters, image)
+	}
+}

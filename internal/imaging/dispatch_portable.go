@@ -3,8 +3,12 @@
 package imaging
 
 var (
-	countBins  = countBinsPortable
-	resample   = resamplePortable
-	quantize   = quantizePortable
-	addTexture = addTexturePortable
+	countBins    = countBinsPortable
+	resample     = resamplePortable
+	quantize     = quantizePortable
+	addTexture   = addTexturePortable
+	addImage     = addImagePortable
+	applyFilters = applyFiltersPortable
 )
+
+func prefetch([]byte) {}

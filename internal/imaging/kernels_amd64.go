@@ -14,6 +14,15 @@ func resampleAVX512(output *float32, image *byte, x *float32, y *float32)
 func countBinsAVX2(counts *byte, strip *byte, rows *int, rowCount int)
 
 //go:noescape
+func addImageAVX2(sums *uint32, image *byte)
+
+//go:noescape
+func applyFiltersAVX2(responses *int32, filters *int16, image *byte)
+
+//go:noescape
+func prefetch(image []byte)
+
+//go:noescape
 func quantizeAVX2(image *byte, values *float32, gain float32)
 
 //go:noescape

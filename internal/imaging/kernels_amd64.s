@@ -6,7 +6,7 @@
 
 // func resampleAVX2(output *float32, image *byte, x *float32, y *float32)
 // Requires: AVX, AVX2, FMA3
-TEXT ·resampleAVX2(SB), NOSPLIT, $0-32
+TEXT ·resampleAVX2(SB), $1512-32
 	MOVQ         output+0(FP), AX
 	MOVQ         image+8(FP), CX
 	MOVQ         x+16(FP), DX
@@ -23,16 +23,257 @@ TEXT ·resampleAVX2(SB), NOSPLIT, $0-32
 	MOVL         $0x000000ff, SI
 	VMOVD        SI, X3
 	VPBROADCASTD X3, Y3
-	XORQ         SI, SI
+	LEAQ         (SP), SI
+	VPMOVZXBW    (CX), Y4
+	VPMOVZXBW    28(CX), Y5
+	VPSLLW       $0x08, Y5, Y5
+	VPOR         Y4, Y5, Y5
+	VMOVDQU      Y5, (SI)
+	VPMOVZXBW    16(CX), Y4
+	VPMOVZXBW    44(CX), Y5
+	VPSLLW       $0x08, Y5, Y5
+	VPOR         Y4, Y5, Y5
+	VMOVDQU      Y5, 32(SI)
+	VPMOVZXBW    32(CX), Y4
+	VPMOVZXBW    60(CX), Y5
+	VPSLLW       $0x08, Y5, Y5
+	VPOR         Y4, Y5, Y5
+	VMOVDQU      Y5, 64(SI)
+	VPMOVZXBW    48(CX), Y4
+	VPMOVZXBW    76(CX), Y5
+	VPSLLW       $0x08, Y5, Y5
+	VPOR         Y4, Y5, Y5
+	VMOVDQU      Y5, 96(SI)
+	VPMOVZXBW    64(CX), Y4
+	VPMOVZXBW    92(CX), Y5
+	VPSLLW       $0x08, Y5, Y5
+	VPOR         Y4, Y5, Y5
+	VMOVDQU      Y5, 128(SI)
+	VPMOVZXBW    80(CX), Y4
+	VPMOVZXBW    108(CX), Y5
+	VPSLLW       $0x08, Y5, Y5
+	VPOR         Y4, Y5, Y5
+	VMOVDQU      Y5, 160(SI)
+	VPMOVZXBW    96(CX), Y4
+	VPMOVZXBW    124(CX), Y5
+	VPSLLW       $0x08, Y5, Y5
+	VPOR         Y4, Y5, Y5
+	VMOVDQU      Y5, 192(SI)
+	VPMOVZXBW    112(CX), Y4
+	VPMOVZXBW    140(CX), Y5
+	VPSLLW       $0x08, Y5, Y5
+	VPOR         Y4, Y5, Y5
+	VMOVDQU      Y5, 224(SI)
+	VPMOVZXBW    128(CX), Y4
+	VPMOVZXBW    156(CX), Y5
+	VPSLLW       $0x08, Y5, Y5
+	VPOR         Y4, Y5, Y5
+	VMOVDQU      Y5, 256(SI)
+	VPMOVZXBW    144(CX), Y4
+	VPMOVZXBW    172(CX), Y5
+	VPSLLW       $0x08, Y5, Y5
+	VPOR         Y4, Y5, Y5
+	VMOVDQU      Y5, 288(SI)
+	VPMOVZXBW    160(CX), Y4
+	VPMOVZXBW    188(CX), Y5
+	VPSLLW       $0x08, Y5, Y5
+	VPOR         Y4, Y5, Y5
+	VMOVDQU      Y5, 320(SI)
+	VPMOVZXBW    176(CX), Y4
+	VPMOVZXBW    204(CX), Y5
+	VPSLLW       $0x08, Y5, Y5
+	VPOR         Y4, Y5, Y5
+	VMOVDQU      Y5, 352(SI)
+	VPMOVZXBW    192(CX), Y4
+	VPMOVZXBW    220(CX), Y5
+	VPSLLW       $0x08, Y5, Y5
+	VPOR         Y4, Y5, Y5
+	VMOVDQU      Y5, 384(SI)
+	VPMOVZXBW    208(CX), Y4
+	VPMOVZXBW    236(CX), Y5
+	VPSLLW       $0x08, Y5, Y5
+	VPOR         Y4, Y5, Y5
+	VMOVDQU      Y5, 416(SI)
+	VPMOVZXBW    224(CX), Y4
+	VPMOVZXBW    252(CX), Y5
+	VPSLLW       $0x08, Y5, Y5
+	VPOR         Y4, Y5, Y5
+	VMOVDQU      Y5, 448(SI)
+	VPMOVZXBW    240(CX), Y4
+	VPMOVZXBW    268(CX), Y5
+	VPSLLW       $0x08, Y5, Y5
+	VPOR         Y4, Y5, Y5
+	VMOVDQU      Y5, 480(SI)
+	VPMOVZXBW    256(CX), Y4
+	VPMOVZXBW    284(CX), Y5
+	VPSLLW       $0x08, Y5, Y5
+	VPOR         Y4, Y5, Y5
+	VMOVDQU      Y5, 512(SI)
+	VPMOVZXBW    272(CX), Y4
+	VPMOVZXBW    300(CX), Y5
+	VPSLLW       $0x08, Y5, Y5
+	VPOR         Y4, Y5, Y5
+	VMOVDQU      Y5, 544(SI)
+	VPMOVZXBW    288(CX), Y4
+	VPMOVZXBW    316(CX), Y5
+	VPSLLW       $0x08, Y5, Y5
+	VPOR         Y4, Y5, Y5
+	VMOVDQU      Y5, 576(SI)
+	VPMOVZXBW    304(CX), Y4
+	VPMOVZXBW    332(CX), Y5
+	VPSLLW       $0x08, Y5, Y5
+	VPOR         Y4, Y5, Y5
+	VMOVDQU      Y5, 608(SI)
+	VPMOVZXBW    320(CX), Y4
+	VPMOVZXBW    348(CX), Y5
+	VPSLLW       $0x08, Y5, Y5
+	VPOR         Y4, Y5, Y5
+	VMOVDQU      Y5, 640(SI)
+	VPMOVZXBW    336(CX), Y4
+	VPMOVZXBW    364(CX), Y5
+	VPSLLW       $0x08, Y5, Y5
+	VPOR         Y4, Y5, Y5
+	VMOVDQU      Y5, 672(SI)
+	VPMOVZXBW    352(CX), Y4
+	VPMOVZXBW    380(CX), Y5
+	VPSLLW       $0x08, Y5, Y5
+	VPOR         Y4, Y5, Y5
+	VMOVDQU      Y5, 704(SI)
+	VPMOVZXBW    368(CX), Y4
+	VPMOVZXBW    396(CX), Y5
+	VPSLLW       $0x08, Y5, Y5
+	VPOR         Y4, Y5, Y5
+	VMOVDQU      Y5, 736(SI)
+	VPMOVZXBW    384(CX), Y4
+	VPMOVZXBW    412(CX), Y5
+	VPSLLW       $0x08, Y5, Y5
+	VPOR         Y4, Y5, Y5
+	VMOVDQU      Y5, 768(SI)
+	VPMOVZXBW    400(CX), Y4
+	VPMOVZXBW    428(CX), Y5
+	VPSLLW       $0x08, Y5, Y5
+	VPOR         Y4, Y5, Y5
+	VMOVDQU      Y5, 800(SI)
+	VPMOVZXBW    416(CX), Y4
+	VPMOVZXBW    444(CX), Y5
+	VPSLLW       $0x08, Y5, Y5
+	VPOR         Y4, Y5, Y5
+	VMOVDQU      Y5, 832(SI)
+	VPMOVZXBW    432(CX), Y4
+	VPMOVZXBW    460(CX), Y5
+	VPSLLW       $0x08, Y5, Y5
+	VPOR         Y4, Y5, Y5
+	VMOVDQU      Y5, 864(SI)
+	VPMOVZXBW    448(CX), Y4
+	VPMOVZXBW    476(CX), Y5
+	VPSLLW       $0x08, Y5, Y5
+	VPOR         Y4, Y5, Y5
+	VMOVDQU      Y5, 896(SI)
+	VPMOVZXBW    464(CX), Y4
+	VPMOVZXBW    492(CX), Y5
+	VPSLLW       $0x08, Y5, Y5
+	VPOR         Y4, Y5, Y5
+	VMOVDQU      Y5, 928(SI)
+	VPMOVZXBW    480(CX), Y4
+	VPMOVZXBW    508(CX), Y5
+	VPSLLW       $0x08, Y5, Y5
+	VPOR         Y4, Y5, Y5
+	VMOVDQU      Y5, 960(SI)
+	VPMOVZXBW    496(CX), Y4
+	VPMOVZXBW    524(CX), Y5
+	VPSLLW       $0x08, Y5, Y5
+	VPOR         Y4, Y5, Y5
+	VMOVDQU      Y5, 992(SI)
+	VPMOVZXBW    512(CX), Y4
+	VPMOVZXBW    540(CX), Y5
+	VPSLLW       $0x08, Y5, Y5
+	VPOR         Y4, Y5, Y5
+	VMOVDQU      Y5, 1024(SI)
+	VPMOVZXBW    528(CX), Y4
+	VPMOVZXBW    556(CX), Y5
+	VPSLLW       $0x08, Y5, Y5
+	VPOR         Y4, Y5, Y5
+	VMOVDQU      Y5, 1056(SI)
+	VPMOVZXBW    544(CX), Y4
+	VPMOVZXBW    572(CX), Y5
+	VPSLLW       $0x08, Y5, Y5
+	VPOR         Y4, Y5, Y5
+	VMOVDQU      Y5, 1088(SI)
+	VPMOVZXBW    560(CX), Y4
+	VPMOVZXBW    588(CX), Y5
+	VPSLLW       $0x08, Y5, Y5
+	VPOR         Y4, Y5, Y5
+	VMOVDQU      Y5, 1120(SI)
+	VPMOVZXBW    576(CX), Y4
+	VPMOVZXBW    604(CX), Y5
+	VPSLLW       $0x08, Y5, Y5
+	VPOR         Y4, Y5, Y5
+	VMOVDQU      Y5, 1152(SI)
+	VPMOVZXBW    592(CX), Y4
+	VPMOVZXBW    620(CX), Y5
+	VPSLLW       $0x08, Y5, Y5
+	VPOR         Y4, Y5, Y5
+	VMOVDQU      Y5, 1184(SI)
+	VPMOVZXBW    608(CX), Y4
+	VPMOVZXBW    636(CX), Y5
+	VPSLLW       $0x08, Y5, Y5
+	VPOR         Y4, Y5, Y5
+	VMOVDQU      Y5, 1216(SI)
+	VPMOVZXBW    624(CX), Y4
+	VPMOVZXBW    652(CX), Y5
+	VPSLLW       $0x08, Y5, Y5
+	VPOR         Y4, Y5, Y5
+	VMOVDQU      Y5, 1248(SI)
+	VPMOVZXBW    640(CX), Y4
+	VPMOVZXBW    668(CX), Y5
+	VPSLLW       $0x08, Y5, Y5
+	VPOR         Y4, Y5, Y5
+	VMOVDQU      Y5, 1280(SI)
+	VPMOVZXBW    656(CX), Y4
+	VPMOVZXBW    684(CX), Y5
+	VPSLLW       $0x08, Y5, Y5
+	VPOR         Y4, Y5, Y5
+	VMOVDQU      Y5, 1312(SI)
+	VPMOVZXBW    672(CX), Y4
+	VPMOVZXBW    700(CX), Y5
+	VPSLLW       $0x08, Y5, Y5
+	VPOR         Y4, Y5, Y5
+	VMOVDQU      Y5, 1344(SI)
+	VPMOVZXBW    688(CX), Y4
+	VPMOVZXBW    716(CX), Y5
+	VPSLLW       $0x08, Y5, Y5
+	VPOR         Y4, Y5, Y5
+	VMOVDQU      Y5, 1376(SI)
+	VPMOVZXBW    704(CX), Y4
+	VPMOVZXBW    732(CX), Y5
+	VPSLLW       $0x08, Y5, Y5
+	VPOR         Y4, Y5, Y5
+	VMOVDQU      Y5, 1408(SI)
+	VPMOVZXBW    720(CX), Y4
+	VPMOVZXBW    748(CX), Y5
+	VPSLLW       $0x08, Y5, Y5
+	VPOR         Y4, Y5, Y5
+	VMOVDQU      Y5, 1440(SI)
+	VPMOVZXBW    736(CX), Y4
+	VPMOVZXBW    764(CX), Y5
+	VPSLLW       $0x08, Y5, Y5
+	VPOR         Y4, Y5, Y5
+	VMOVDQU      Y5, 1472(SI)
+	VPMOVZXBW    740(CX), Y4
+	VPMOVZXBW    768(CX), Y5
+	VPSLLW       $0x08, Y5, Y5
+	VPOR         Y4, Y5, Y5
+	VMOVDQU      Y5, 1480(SI)
+	XORQ         CX, CX
 
 loop:
-	VMOVUPS     (DX)(SI*4), Y5
+	VMOVUPS     (DX)(CX*4), Y5
 	VMAXPS      Y0, Y5, Y5
 	VMINPS      Y1, Y5, Y5
 	VCVTTPS2DQ  Y5, Y4
 	VCVTDQ2PS   Y4, Y6
 	VSUBPS      Y6, Y5, Y5
-	VMOVUPS     (BX)(SI*4), Y7
+	VMOVUPS     (BX)(CX*4), Y7
 	VMAXPS      Y0, Y7, Y7
 	VMINPS      Y1, Y7, Y7
 	VCVTTPS2DQ  Y7, Y6
@@ -42,38 +283,33 @@ loop:
 	VPADDD      Y4, Y6, Y6
 	VXORPS      Y0, Y0, Y4
 	VPCMPEQD    Y0, Y0, Y8
-	VPGATHERDD  Y8, (CX)(Y6*1), Y4
-	VXORPS      Y0, Y0, Y8
-	VPCMPEQD    Y0, Y0, Y9
-	VPGATHERDD  Y9, 26(CX)(Y6*1), Y8
-	VPSRLD      $0x00, Y4, Y6
-	VANDPS      Y3, Y6, Y6
+	VPGATHERDD  Y8, (SI)(Y6*2), Y4
+	VANDPS      Y3, Y4, Y6
 	VCVTDQ2PS   Y6, Y6
-	VPSRLD      $0x08, Y4, Y4
-	VANDPS      Y3, Y4, Y4
-	VCVTDQ2PS   Y4, Y4
-	VSUBPS      Y6, Y4, Y4
-	VFMADD231PS Y5, Y4, Y6
-	VPSRLD      $0x10, Y8, Y4
-	VANDPS      Y3, Y4, Y4
-	VCVTDQ2PS   Y4, Y4
-	VPSRLD      $0x18, Y8, Y8
+	VPSRLD      $0x10, Y4, Y8
 	VANDPS      Y3, Y8, Y8
 	VCVTDQ2PS   Y8, Y8
-	VSUBPS      Y4, Y8, Y8
-	VFMADD231PS Y5, Y8, Y4
-	VSUBPS      Y6, Y4, Y4
-	VFMADD231PS Y7, Y4, Y6
-	VMOVUPS     Y6, (AX)(SI*4)
-	ADDQ        $0x08, SI
-	CMPQ        SI, $0x00000310
+	VSUBPS      Y6, Y8, Y8
+	VFMADD231PS Y5, Y8, Y6
+	VPSRLD      $0x08, Y4, Y8
+	VANDPS      Y3, Y8, Y8
+	VCVTDQ2PS   Y8, Y8
+	VPSRLD      $0x18, Y4, Y4
+	VCVTDQ2PS   Y4, Y4
+	VSUBPS      Y8, Y4, Y4
+	VFMADD231PS Y5, Y4, Y8
+	VSUBPS      Y6, Y8, Y8
+	VFMADD231PS Y7, Y8, Y6
+	VMOVUPS     Y6, (AX)(CX*4)
+	ADDQ        $0x08, CX
+	CMPQ        CX, $0x00000310
 	JB          loop
 	VZEROUPPER
 	RET
 
 // func resampleAVX512(output *float32, image *byte, x *float32, y *float32)
 // Requires: AVX, AVX512BW, AVX512DQ, AVX512F, AVX512VBMI, CMOV
-TEXT ·resampleAVX512(SB), NOSPLIT, $0-32
+TEXT ·resampleAVX512(SB), $0-32
 	MOVQ         output+0(FP), AX
 	MOVQ         image+8(FP), CX
 	MOVQ         x+16(FP), DX
@@ -148,8 +384,7 @@ gather:
 	VPGATHERDD 26(CX)(Z9*1), K1, Z11
 
 interpolate:
-	VPSRLD      $0x00, Z7, Z9
-	VANDPS      Z3, Z9, Z9
+	VANDPS      Z3, Z7, Z9
 	VCVTDQ2PS   Z9, Z9
 	VPSRLD      $0x08, Z7, Z7
 	VANDPS      Z3, Z7, Z7
@@ -160,7 +395,6 @@ interpolate:
 	VANDPS      Z3, Z7, Z7
 	VCVTDQ2PS   Z7, Z7
 	VPSRLD      $0x18, Z11, Z11
-	VANDPS      Z3, Z11, Z11
 	VCVTDQ2PS   Z11, Z11
 	VSUBPS      Z7, Z11, Z11
 	VFMADD231PS Z8, Z11, Z7
@@ -293,6 +527,96 @@ brightBins:
 	VMOVDQU    Y10, 10976(AX)
 	VMOVDQU    Y11, 11760(AX)
 	VZEROUPPER
+	RET
+
+// func addImageAVX2(sums *uint32, image *byte)
+// Requires: AVX, AVX2, MMX+
+TEXT ·addImageAVX2(SB), NOSPLIT, $0-16
+	MOVQ sums+0(FP), AX
+	MOVQ image+8(FP), CX
+	XORQ DX, DX
+
+loop:
+	PREFETCHT0 3136(CX)(DX*1)
+	VPMOVZXBD  (CX)(DX*1), Y0
+	VPADDD     (AX)(DX*4), Y0, Y0
+	VMOVDQU    Y0, (AX)(DX*4)
+	VPMOVZXBD  8(CX)(DX*1), Y0
+	VPADDD     32(AX)(DX*4), Y0, Y0
+	VMOVDQU    Y0, 32(AX)(DX*4)
+	VPMOVZXBD  16(CX)(DX*1), Y0
+	VPADDD     64(AX)(DX*4), Y0, Y0
+	VMOVDQU    Y0, 64(AX)(DX*4)
+	VPMOVZXBD  24(CX)(DX*1), Y0
+	VPADDD     96(AX)(DX*4), Y0, Y0
+	VMOVDQU    Y0, 96(AX)(DX*4)
+	VPMOVZXBD  32(CX)(DX*1), Y0
+	VPADDD     128(AX)(DX*4), Y0, Y0
+	VMOVDQU    Y0, 128(AX)(DX*4)
+	VPMOVZXBD  40(CX)(DX*1), Y0
+	VPADDD     160(AX)(DX*4), Y0, Y0
+	VMOVDQU    Y0, 160(AX)(DX*4)
+	VPMOVZXBD  48(CX)(DX*1), Y0
+	VPADDD     192(AX)(DX*4), Y0, Y0
+	VMOVDQU    Y0, 192(AX)(DX*4)
+	ADDQ       $0x38, DX
+	CMPQ       DX, $0x00000310
+	JB         loop
+	VZEROUPPER
+	RET
+
+// func applyFiltersAVX2(responses *int32, filters *int16, image *byte)
+// Requires: AVX, AVX2
+TEXT ·applyFiltersAVX2(SB), NOSPLIT, $0-24
+	MOVQ  filters+8(FP), AX
+	MOVQ  image+16(FP), CX
+	VPXOR Y0, Y0, Y0
+	VPXOR Y1, Y1, Y1
+	VPXOR Y2, Y2, Y2
+	VPXOR Y3, Y3, Y3
+	XORQ  DX, DX
+
+loop:
+	VPMOVZXBW    (CX)(DX*1), Y4
+	VPMADDWD     (AX)(DX*2), Y4, Y5
+	VPADDD       Y5, Y0, Y0
+	VPMADDWD     1568(AX)(DX*2), Y4, Y5
+	VPADDD       Y5, Y1, Y1
+	VPMADDWD     3136(AX)(DX*2), Y4, Y5
+	VPADDD       Y5, Y2, Y2
+	VPMADDWD     4704(AX)(DX*2), Y4, Y4
+	VPADDD       Y4, Y3, Y3
+	ADDQ         $0x10, DX
+	CMPQ         DX, $0x00000310
+	JB           loop
+	VPHADDD      Y1, Y0, Y0
+	VPHADDD      Y3, Y2, Y2
+	VPHADDD      Y2, Y0, Y0
+	VEXTRACTI128 $0x01, Y0, X1
+	VPADDD       X0, X1, X1
+	MOVQ         responses+0(FP), AX
+	VMOVDQU      X1, (AX)
+	VZEROUPPER
+	RET
+
+// func prefetch(image []byte)
+// Requires: MMX+
+TEXT ·prefetch(SB), NOSPLIT, $0-24
+	MOVQ       image_base+0(FP), AX
+	PREFETCHT0 (AX)
+	PREFETCHT0 64(AX)
+	PREFETCHT0 128(AX)
+	PREFETCHT0 192(AX)
+	PREFETCHT0 256(AX)
+	PREFETCHT0 320(AX)
+	PREFETCHT0 384(AX)
+	PREFETCHT0 448(AX)
+	PREFETCHT0 512(AX)
+	PREFETCHT0 576(AX)
+	PREFETCHT0 640(AX)
+	PREFETCHT0 704(AX)
+	PREFETCHT0 768(AX)
+	PREFETCHT0 783(AX)
 	RET
 
 // func quantizeAVX2(image *byte, values *float32, gain float32)

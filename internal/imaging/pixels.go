@@ -9,6 +9,9 @@ func Resample(output []float32, image []byte, coordinates []float32) {
 	resample((*[Size]float32)(output), (*[Size]byte)(image), (*[Size]float32)(coordinates), (*[Size]float32)(coordinates[Size:]))
 }
 
+// PrefetchImage starts to load image into the processor's cache.
+func PrefetchImage(image []byte) { prefetch(image) }
+
 // Quantize writes gain·values to image, rounded and clamped to [0, 255].
 func Quantize(image []byte, values []float32, gain float32) {
 	quantize((*[Size]byte)(image), (*[Size]float32)(values), gain)

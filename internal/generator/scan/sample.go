@@ -119,12 +119,15 @@ func (r *renderer) renderChunk(c *component, pixels []byte, rows []int) {
 	}
 	imaging.ComputeCoordinates(r.coordinates.SliceRows(0, len(rows)), warps)
 	for index, row := range rows {
+		// A component's rows are scattered over the batch, so their memory is not cached.
+		image := imaging.GetImage(pixels, row)
+		imaging.PrefetchImage(image)
 		appearance := decoded.Row(index)[poseSize:]
 		r.addTexture(appearance, c)
 		gain := 255 * math.Exp(clamp(float64(decoded.Row(index)[contrastIndex]), minLogContrast, maxLogContrast))
 		imaging.Quantize(r.unwarped[:], appearance, float32(gain))
 		imaging.Resample(r.values[:], r.unwarped[:], r.coordinates.Row(index))
-		imaging.Quantize(imaging.GetImage(pixels, row), r.values[:], 1)
+		imaging.Quantize(image, r.values[:], 1)
 	}
 }
 

@@ -23,13 +23,17 @@ func main() {
 	generateResample("resampleAVX2", 8, YMM)
 	generateResample("resampleAVX512", 16, ZMM)
 	generateCountBins()
+	generateAddImage()
+	generateApplyFilters()
+	generatePrefetch()
 	generateQuantize()
 	generateAddTexture()
 	Generate()
 }
 
-// emitPixelLoop emits a loop over one image that runs body for each laneCount pixels.
-func emitPixelLoop(laneCount uint64, body func(index reg.Register)) {
+// emitPixelLoop emits a loop over one image that runs body for each laneCount pixels, then any
+// epilogues, and the return.
+func emitPixelLoop(laneCount uint64, body func(index reg.Register), epilogues ...func()) {
 	index := GP64()
 	XORQ(index, index)
 	Label("loop")
@@ -37,6 +41,9 @@ func emitPixelLoop(laneCount uint64, body func(index reg.Register)) {
 	ADDQ(Imm(laneCount), index)
 	CMPQ(index, U32(imageSize))
 	JB(LabelRef("loop"))
+	for _, emitEpilogue := range epilogues {
+		emitEpilogue()
+	}
 	VZEROUPPER()
 	RET()
 }
@@ -55,10 +62,11 @@ func broadcastFloat(value float32, vector reg.VecVirtual) reg.VecVirtual {
 	return broadcastBits(math.Float32bits(value), vector)
 }
 
-// generateResample emits bilinear interpolation. One 32-bit gather fetches two adjacent pixels.
-// The lower pair is taken from the high half of its word, so that no load passes the image's end.
+// generateResample emits bilinear interpolation. With AVX2, one 32-bit gather from a table of
+// vertical pixel pairs fetches all four corners. With AVX-512, one fetches two adjacent pixels, and
+// the lower pair is taken from the high half of its word, so that no load passes the image's end.
 func generateResample(name string, laneCount uint64, newVector func() reg.VecVirtual) {
-	TEXT(name, NOSPLIT, "func(output *float32, image *byte, x, y *float32)")
+	TEXT(name, 0, "func(output *float32, image *byte, x, y *float32)")
 	Pragma("noescape")
 	output, image, x, y := loadPointer("output"), loadPointer("image"), loadPointer("x"), loadPointer("y")
 	zero, limit := broadcastFloat(0, newVector()), broadcastFloat(imageSide-1-1.0/4096, newVector())
@@ -88,8 +96,13 @@ func generateResample(name string, laneCount uint64, newVector func() reg.VecVir
 	}
 	extractPixel := func(words reg.VecVirtual, byteIndex uint64) reg.VecVirtual {
 		pixel := newVector()
-		VPSRLD(Imm(8*byteIndex), words, pixel)
-		VANDPS(lowByte, pixel, pixel)
+		if byteIndex > 0 {
+			VPSRLD(Imm(8*byteIndex), words, pixel)
+			words = pixel
+		}
+		if byteIndex < 3 {
+			VANDPS(lowByte, words, pixel)
+		}
 		VCVTDQ2PS(pixel, pixel)
 		return pixel
 	}
@@ -99,8 +112,12 @@ func generateResample(name string, laneCount uint64, newVector func() reg.VecVir
 		return start
 	}
 	var permuteCorners func(index, offsets, corners reg.Register)
+	var pairs Mem
+	upperRightByte, lowerLeftByte := uint64(1), uint64(2)
 	if laneCount == 16 {
 		permuteCorners = prepareCornerPermutation(image)
+	} else {
+		pairs, upperRightByte, lowerLeftByte = emitVerticalPairs(image), 2, 1
 	}
 	emitPixelLoop(laneCount, func(index reg.Register) {
 		column, xFraction := splitCoordinate(x.Idx(index, 4))
@@ -112,15 +129,34 @@ func generateResample(name string, laneCount uint64, newVector func() reg.VecVir
 			permuteCorners(index, offset, upperWords)
 			VMOVAPS(upperWords, lowerWords)
 			JMP(LabelRef("interpolate"))
+			Label("gather")
+			gatherWords(image.Idx(offset, 1), upperWords)
+			gatherWords(image.Idx(offset, 1).Offset(imageSide-2), lowerWords)
+			Label("interpolate")
+		} else {
+			gatherWords(pairs.Idx(offset, 2), upperWords)
+			lowerWords = upperWords
 		}
-		Label("gather")
-		gatherWords(image.Idx(offset, 1), upperWords)
-		gatherWords(image.Idx(offset, 1).Offset(imageSide-2), lowerWords)
-		Label("interpolate")
-		upper := interpolate(extractPixel(upperWords, 0), extractPixel(upperWords, 1), xFraction)
-		lower := interpolate(extractPixel(lowerWords, 2), extractPixel(lowerWords, 3), xFraction)
+		upper := interpolate(extractPixel(upperWords, 0), extractPixel(upperWords, upperRightByte), xFraction)
+		lower := interpolate(extractPixel(lowerWords, lowerLeftByte), extractPixel(lowerWords, 3), xFraction)
 		VMOVUPS(interpolate(upper, lower, yFraction), output.Idx(index, 4))
 	})
+}
+
+// emitVerticalPairs fills a table on the stack with each pixel, followed by the pixel below it.
+func emitVerticalPairs(image Mem) Mem {
+	const pairCount = imageSize - imageSide
+	pairs := Mem{Base: GP64()}
+	LEAQ(AllocLocal(2*pairCount), pairs.Base)
+	for start := 0; start < pairCount; start += 16 {
+		start, upper, lower := min(start, pairCount-16), YMM(), YMM()
+		VPMOVZXBW(image.Offset(start), upper)
+		VPMOVZXBW(image.Offset(start+imageSide), lower)
+		VPSLLW(Imm(8), lower, lower)
+		VPOR(upper, lower, lower)
+		VMOVDQU(lower, pairs.Offset(2*start))
+	}
+	return pairs
 }
 
 // prepareCornerPermutation loads constants, and returns an emitter that fetches each point's four
@@ -189,6 +225,17 @@ func generateCountBins() {
 		}
 	}
 	VZEROUPPER()
+	RET()
+}
+
+func generatePrefetch() {
+	const cacheLineSize = 64
+	TEXT("prefetch", NOSPLIT, "func(image []byte)")
+	Pragma("noescape")
+	image := Mem{Base: Load(Param("image").Base(), GP64())}
+	for offset := 0; offset < imageSize+cacheLineSize; offset += cacheLineSize {
+		PREFETCHT0(image.Offset(min(offset, imageSize-1)))
+	}
 	RET()
 }
 
