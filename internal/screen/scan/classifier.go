@@ -3,6 +3,7 @@ package scan
 import (
 	"math"
 
+	"cirrus.example/cirrus/internal/imaging"
 	"cirrus.example/cirrus/internal/linalg"
 )
 
@@ -23,6 +24,8 @@ type classifier struct {
 	// weights has one column for each label.
 	weights linalg.Matrix
 	biases  []float32
+	// filters holds the weights as images.
+	filters imaging.FilterBank
 }
 
 func newClassifier(p *referenceParameters) *classifier {
@@ -41,22 +44,38 @@ func newClassifier(p *referenceParameters) *classifier {
 		}
 		c.biases[label] = -linalg.Dot(direction, mean) / 2
 	}
+	filters, labelWeights, dct := linalg.NewMatrix(len(p.Counts), imaging.Size), c.weights.Transpose(), new(imaging.DCT)
+	for label := range p.Counts {
+		dct.Invert(filters.Row(label), labelWeights.Row(label), blockSide)
+	}
+	c.filters = imaging.NewFilterBank(filters)
 	return c
 }
 
 // predictLabels classifies the features center + residual, for each row of residuals.
 func (c *classifier) predictLabels(residuals linalg.Matrix, center []float32) []int {
-	scores, offsets := linalg.NewMatrix(residuals.RowCount, len(c.biases)), multiplyVector(center, c.weights)
-	linalg.Multiply(scores, residuals, c.weights)
-	linalg.AddScaled(offsets, c.biases, 1)
+	responses, offsets := linalg.NewMatrix(residuals.RowCount, len(c.biases)), c.computeScores(center)
+	linalg.Multiply(responses, residuals, c.weights)
 	labels := make([]int, residuals.RowCount)
 	for row := range labels {
-		bestScore := float32(math.Inf(-1))
-		for label, score := range scores.Row(row) {
-			if score += offsets[label]; score > bestScore {
-				bestScore, labels[row] = score, label
-			}
-		}
+		labels[row] = findBestLabel(offsets, responses.Row(row), 1)
 	}
 	return labels
+}
+
+func (c *classifier) computeScores(features []float32) []float32 {
+	scores := multiplyVector(features, c.weights)
+	linalg.AddScaled(scores, c.biases, 1)
+	return scores
+}
+
+// findBestLabel returns the index of the largest element of offsets + scale·responses.
+func findBestLabel(offsets, responses []float32, scale float32) (bestLabel int) {
+	bestScore := float32(math.Inf(-1))
+	for label, response := range responses {
+		if score := offsets[label] + scale*response; score > bestScore {
+			bestScore, bestLabel = score, label
+		}
+	}
+	return bestLabel
 }

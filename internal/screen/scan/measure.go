@@ -32,9 +32,17 @@ type comparedClass struct {
 
 // Measure returns the statistics of ListReferenceChecks. It is safe for concurrent use.
 func (r *Reference) Measure(b *batch.Batch) check.Statistics {
-	summaries, release := summarizeClasses(b)
-	defer release()
 	p := &r.parameters
+	responses, release := borrowMatrix(&responseBuffers, b.RowCount, len(p.Counts))
+	defer release()
+	// Means and the classifier are linear in the pixels, so they need no transform of each row.
+	pixelSums, pixels := make([][imaging.Size]uint32, len(p.Counts)), b.Pixels()
+	for row, label := range b.Labels() {
+		image := imaging.GetImage(pixels, row)
+		imaging.AddImage(&pixelSums[label], image)
+		r.classifier.filters.ComputeResponses(responses.Row(row), image)
+	}
+	summaries := sampleClasses(b, pixelSums, r.secret)
 	var classes []*comparedClass
 	for _, summary := range summaries {
 		if p.isKnown(summary.label) {
@@ -55,7 +63,7 @@ func (r *Reference) Measure(b *batch.Batch) check.Statistics {
 		measureAppearance(classes, p.Radius),
 		measurePattern(classes, summaries),
 		measureSwaps(classes, summaries),
-		r.measureDisagreement(classes, contrast),
+		r.measureDisagreement(classes, responses, contrast),
 	)
 }
 
@@ -99,14 +107,13 @@ func measurePattern(classes []*comparedClass, summaries []*classSummary) (larges
 type pixelMoments struct{ means, squares [imaging.Size]float32 }
 
 func estimatePixelMoments(class *classSummary, dct *imaging.DCT) *pixelMoments {
-	sampleSize := min(len(class.rows), 64)
+	sampleSize := min(len(class.rows), minClassSampleRowCount)
 	moments, image := new(pixelMoments), make([]float32, imaging.Size)
 	dct.Invert(moments.means[:], class.mean, blockSide)
 	for index := range sampleSize {
-		dct.Invert(image, class.residuals.Row(index*len(class.rows)/sampleSize), blockSide)
-		for pixel, value := range image {
-			moments.squares[pixel] += value * value
-		}
+		dct.Invert(image, class.residuals.Row(index), blockSide)
+		linalg.MultiplyElements(image, image)
+		linalg.AddScaled(moments.squares[:], image, 1)
 	}
 	for pixel, mean := range moments.means {
 		moments.squares[pixel] = moments.squares[pixel]/float32(sampleSize) + mean*mean
@@ -137,16 +144,17 @@ func measureSwaps(classes []*comparedClass, summaries []*classSummary) (largest 
 }
 
 // measureDisagreement returns how much lower the classifier's accuracy is on the batch than on
-// held-out rows with the batch's class mix. It rescales the classes' residuals.
-func (r *Reference) measureDisagreement(classes []*comparedClass, contrast float32) float64 {
+// held-out rows with the batch's class mix. responses holds the output of its filters for each row.
+func (r *Reference) measureDisagreement(classes []*comparedClass, responses linalg.Matrix, contrast float32) float64 {
 	p := &r.parameters
 	var rowCount, excessErrors, variance float64
 	for _, class := range classes {
+		// Without scanner differences, a row's features are center + features/contrast.
 		center := slices.Clone(class.referenceMean)
-		linalg.AddScaled(center, class.shift, 1/contrast)
-		linalg.Scale(class.residuals.Data, 1/contrast)
-		for _, predicted := range r.classifier.predictLabels(class.residuals, center) {
-			if predicted != class.label {
+		linalg.AddScaled(center, subtractVectors(class.shift, class.mean), 1/contrast)
+		offsets := r.classifier.computeScores(center)
+		for _, row := range class.rows {
+			if findBestLabel(offsets, responses.Row(row), 1/contrast) != class.label {
 				excessErrors++
 			}
 		}

@@ -8,6 +8,7 @@ import (
 
 	"cirrus.example/cirrus/internal/codec"
 	"cirrus.example/cirrus/internal/dataset"
+	"cirrus.example/cirrus/internal/digest"
 	"cirrus.example/cirrus/internal/dp"
 	"cirrus.example/cirrus/internal/dp/moments"
 	"cirrus.example/cirrus/internal/imaging"
@@ -37,6 +38,12 @@ const (
 type Reference struct {
 	parameters referenceParameters
 	classifier *classifier
+	// secret is the digest of the noisy parameters, which never leave the validator.
+	secret digest.Digest
+}
+
+func newReference(p *referenceParameters) *Reference {
+	return &Reference{parameters: *p, classifier: newClassifier(p), secret: digest.Sum(append(format.Marshal(p), "row sample"...))}
 }
 
 type referenceParameters struct {
@@ -87,9 +94,8 @@ func FitReference(data *dataset.Dataset, accountant *dp.Accountant) (*Reference,
 	}
 	p.releaseMeans(residuals, accountant)
 	p.releasePrecision(residuals, accountant)
-	classifier := newClassifier(p)
-	p.releaseErrorCounts(residuals, classifier, accountant)
-	return &Reference{parameters: *p, classifier: classifier}, nil
+	p.releaseErrorCounts(residuals, newClassifier(p), accountant)
+	return newReference(p), nil
 }
 
 func mergeGroups(source moments.Source) moments.Source {
@@ -166,5 +172,5 @@ func LoadReference(tableSchema *schema.Schema, encoded []byte) (*Reference, erro
 		return nil, fmt.Errorf("scan reference of %d classes does not fit table %q, of kind %q with %d classes",
 			len(p.Counts), tableSchema.Name, tableSchema.Kind, classCount)
 	}
-	return &Reference{parameters: p, classifier: newClassifier(&p)}, nil
+	return newReference(&p), nil
 }

@@ -25,48 +25,67 @@ type classSummary struct {
 	residuals, scatter linalg.Matrix
 }
 
-var featureBuffers bufferpool.Scratch[[]float32]
+var featureBuffers, responseBuffers bufferpool.Scratch[[]float32]
 
-// summarizeClasses returns the classes that occur in b. Their residuals are valid until release.
-func summarizeClasses(b *batch.Batch) (classes []*classSummary, release func()) {
-	buffer := featureBuffers.Get()
-	*buffer = slices.Grow((*buffer)[:0], b.RowCount*featureCount)
-	features := linalg.WrapMatrix(*buffer, b.RowCount, featureCount)
-
+// groupClasses returns the classes that occur in b, with their rows and a zero mean and scatter.
+func groupClasses(b *batch.Batch) (classes []*classSummary) {
 	var rowCounts [256]int
 	for _, label := range b.Labels() {
 		rowCounts[label]++
 	}
 	var classesByLabel [256]*classSummary
-	start := 0
 	for label, rowCount := range rowCounts {
 		if rowCount > 0 {
 			classesByLabel[label] = &classSummary{
-				label: label, rows: make([]int, 0, rowCount), mean: make([]float32, featureCount),
-				residuals: features.SliceRows(start, start+rowCount), scatter: linalg.NewMatrix(featureCount, featureCount),
+				label: label, rows: make([]int, 0, rowCount),
+				mean: make([]float32, featureCount), scatter: linalg.NewMatrix(featureCount, featureCount),
 			}
-			classes, start = append(classes, classesByLabel[label]), start+rowCount
+			classes = append(classes, classesByLabel[label])
 		}
 	}
+	for row, label := range b.Labels() {
+		classesByLabel[label].rows = append(classesByLabel[label].rows, row)
+	}
+	return classes
+}
 
+// borrowMatrix returns a matrix of arbitrary content, which is valid until release.
+func borrowMatrix(buffers *bufferpool.Scratch[[]float32], rowCount, columnCount int) (matrix linalg.Matrix, release func()) {
+	buffer := buffers.Get()
+	*buffer = slices.Grow((*buffer)[:0], rowCount*columnCount)
+	return linalg.WrapMatrix(*buffer, rowCount, columnCount), func() { buffers.Put(buffer) }
+}
+
+// summarizeClasses returns the classes that occur in b. Their residuals are valid until release.
+func summarizeClasses(b *batch.Batch) (classes []*classSummary, release func()) {
+	features, release := borrowMatrix(&featureBuffers, b.RowCount, featureCount)
+	classes = groupClasses(b)
+	var classesByLabel [256]*classSummary
+	var nextRows [256]int
+	start := 0
+	for _, class := range classes {
+		classesByLabel[class.label], nextRows[class.label] = class, start
+		class.residuals = features.SliceRows(start, start+len(class.rows))
+		start += len(class.rows)
+	}
+	// Reading the images in their stored order lets the processor prefetch them.
 	dct, pixels := new(imaging.DCT), b.Pixels()
 	for row, label := range b.Labels() {
-		class := classesByLabel[label]
-		rowFeatures := class.residuals.Row(len(class.rows))
+		class, rowFeatures := classesByLabel[label], features.Row(nextRows[label])
 		dct.TransformBytes(rowFeatures, imaging.GetImage(pixels, row), blockSide)
-		linalg.AddScaled(class.mean, rowFeatures, 1/float32(class.residuals.RowCount))
-		class.rows = append(class.rows, row)
+		linalg.AddScaled(class.mean, rowFeatures, 1/float32(len(class.rows)))
+		nextRows[label]++
 	}
 	for _, class := range classes {
 		class.centerAndScatter()
 	}
-	return classes, func() { featureBuffers.Put(buffer) }
+	return classes, release
 }
 
 func (c *classSummary) centerAndScatter() {
 	const chunkSize = 64 // A chunk stays in the first-level cache between the two steps.
-	for start := 0; start < len(c.rows); start += chunkSize {
-		chunk := c.residuals.SliceRows(start, min(start+chunkSize, len(c.rows)))
+	for start := 0; start < c.residuals.RowCount; start += chunkSize {
+		chunk := c.residuals.SliceRows(start, min(start+chunkSize, c.residuals.RowCount))
 		for row := range chunk.RowCount {
 			linalg.AddScaled(chunk.Row(row), c.mean, -1)
 		}

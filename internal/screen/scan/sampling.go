@@ -1,0 +1,46 @@
+package scan
+
+import (
+	"encoding/binary"
+	"math/rand/v2"
+
+	"cirrus.example/cirrus/internal/batch"
+	"cirrus.example/cirrus/internal/digest"
+	"cirrus.example/cirrus/internal/imaging"
+	"cirrus.example/cirrus/internal/linalg"
+)
+
+// A validator takes means and classifier errors from every row. Variances only scale its
+// statistics, so it estimates them from about sampleRowCount rows.
+const (
+	sampleRowCount         = 1024
+	minClassSampleRowCount = 64
+)
+
+// sampleClasses is summarizeClasses with the residuals of only a random sample of each class, and
+// the scatter extrapolated from them. pixelSums holds the sum of each label's images.
+func sampleClasses(b *batch.Batch, pixelSums [][imaging.Size]uint32, secret digest.Digest) []*classSummary {
+	classes, dct, meanImage := groupClasses(b), new(imaging.DCT), make([]float32, imaging.Size)
+	// The secret keeps a publisher from predicting the sample; a repeated batch gets the same score.
+	seed := secret[:]
+	for _, class := range classes {
+		for pixel, sum := range &pixelSums[class.label] {
+			meanImage[pixel] = float32(sum) / float32(len(class.rows))
+			seed = binary.LittleEndian.AppendUint32(seed, sum)
+		}
+		dct.Transform(class.mean, meanImage, blockSide)
+	}
+	random := rand.New(rand.NewChaCha8(digest.Sum(seed)))
+	for _, class := range classes {
+		rows := class.rows
+		class.residuals = linalg.NewMatrix(min(len(rows), max(minClassSampleRowCount, sampleRowCount*len(rows)/b.RowCount)), featureCount)
+		for index := range class.residuals.RowCount {
+			drawn := index + random.IntN(len(rows)-index)
+			rows[index], rows[drawn] = rows[drawn], rows[index]
+			dct.TransformBytes(class.residuals.Row(index), imaging.GetImage(b.Pixels(), rows[index]), blockSide)
+		}
+		class.centerAndScatter()
+		linalg.Scale(class.scatter.Data, float32(len(rows))/float32(class.residuals.RowCount))
+	}
+	return classes
+}
