@@ -188,5 +188,5 @@ func (c *Client) ReadFile(ctx context.Context, entry *Entry, buffer []byte) ([]b
 	if entry.FileDigest.IsZero() {
 		return nil, protocol.NewError(protocol.CodeInvalid, "entry %d is a %s, which has no file", entry.Index, entry.Kind)
 	}
-	return c.nodes.DownloadFile(ctx, entry.FileDigest, buffer)
+	return c.nodes.DownloadEntry(ctx, entry, buffer)
 }

@@ -40,6 +40,8 @@ type Error struct {
 	Message      string `json:"message"`
 	RetryAfterMs int64  `json:"retry_after_ms,omitempty"`
 	Leader       string `json:"leader,omitempty"`
+	// IsDeclined accompanies CodeUnavailable if the node is healthy, but others are less busy.
+	IsDeclined bool `json:"is_declined,omitempty"`
 }
 
 // NewError returns an Error with a formatted message.

@@ -139,6 +139,8 @@ type StorageHealth struct {
 	Name string `json:"name"`
 	// IsWritable is false while the disk is full, failing or stalled.
 	IsWritable bool `json:"is_writable"`
+	// ScreeningLoad measures the uploads and validators' downloads in progress, in downloads.
+	ScreeningLoad int `json:"screening_load,omitempty"`
 }
 
 // StorageStatus describes one storage node.

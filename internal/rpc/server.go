@@ -188,6 +188,7 @@ func Serve(ctx context.Context, listener net.Listener, tlsConfig *tls.Config, ha
 	server := &http.Server{
 		Handler:           handler,
 		BaseContext:       func(net.Listener) context.Context { return ctx },
+		ConnContext:       attachSocket,
 		MaxHeaderBytes:    maxHeaderSize,
 		ReadHeaderTimeout: headerTimeout,
 		ReadTimeout:       transferTimeout,

@@ -125,7 +125,12 @@ func (n *Node) loadSources(ctx context.Context, tableSchema *schema.Schema, sour
 	publishers := make([][]*batch.Batch, len(sources))
 	for index, entries := range sources {
 		for _, entry := range entries {
+			transfer, err := n.traffic.StartBackground(ctx)
+			if err != nil {
+				return nil, err
+			}
 			rows, err := n.loadBatch(ctx, tableSchema, entry.FileDigest)
+			transfer.Finish()
 			if err != nil {
 				return nil, err
 			}

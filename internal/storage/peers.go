@@ -38,6 +38,7 @@ type peer struct {
 	hasPendingHeartbeat         atomic.Bool
 	// peakLatency is the decaying maximum of the heartbeats' durations, in nanoseconds.
 	peakLatency              atomic.Int64
+	screeningLoad            atomic.Int64
 	acknowledgedShardCount   atomic.Int64
 	pendingBytes, sendWindow *semaphore.Weighted
 }

@@ -12,6 +12,7 @@ import (
 	"cirrus.example/cirrus/internal/protocol"
 	"cirrus.example/cirrus/internal/rpc"
 	"cirrus.example/cirrus/internal/storage/filecache"
+	"cirrus.example/cirrus/internal/storage/traffic"
 )
 
 const (
@@ -56,7 +57,21 @@ func (n *Node) serveFile(writer http.ResponseWriter, request *http.Request, call
 			defer slots.Release(1)
 		}
 	}
-	return n.files.ServeFile(writer, request, n.describeFile(fileDigest, size, hasPriority))
+	return n.sendFile(writer, request, caller, n.describeFile(fileDigest, size, hasPriority))
+}
+
+// sendFile serves file as soon as its priority allows.
+func (n *Node) sendFile(writer http.ResponseWriter, request *http.Request, caller protocol.Peer, file filecache.Request) error {
+	class := traffic.ClassReader
+	if file.HasPriority {
+		class = traffic.ClassScreening
+	}
+	response, err := n.traffic.StartResponse(request.Context(), writer, rpc.GetSocket(request.Context()), class, caller.Name)
+	if err != nil {
+		return err
+	}
+	defer response.Finish()
+	return n.files.ServeFile(response, request, file)
 }
 
 // findFileSize refuses a file outside the pool log, unless includesUnpooled is set.

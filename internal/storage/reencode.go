@@ -32,7 +32,7 @@ func (n *Node) reencodeFiles(ctx context.Context) {
 				refusalCount, resumeTime = count, time.Now().Add(overloadBackoff)
 			}
 			plan := n.planWrite()
-			if plan.writableCount < len(plan.nodes)-1 || time.Now().Before(resumeTime) {
+			if !plan.allowsReencoding() || time.Now().Before(resumeTime) {
 				break
 			}
 			layouts, err := n.catalog.ListOutdatedLayouts(afterRevision, plan.epoch, reencodePageSize)
@@ -52,6 +52,8 @@ func (n *Node) reencodeFiles(ctx context.Context) {
 		return failures
 	})
 }
+
+func (p writePlan) allowsReencoding() bool { return p.writableCount >= len(p.nodes)-1 }
 
 func (n *Node) replaceLayouts(ctx context.Context, plan writePlan, layouts []*protocol.Layout) error {
 	if len(layouts) == 0 {
@@ -80,6 +82,11 @@ func (n *Node) replaceLayouts(ctx context.Context, plan writePlan, layouts []*pr
 }
 
 func (n *Node) rewriteFile(ctx context.Context, plan writePlan, previous *protocol.Layout) (*protocol.Layout, error) {
+	transfer, err := n.traffic.StartBackground(ctx)
+	if err != nil {
+		return nil, err
+	}
+	defer transfer.Finish()
 	ctx, cancel := context.WithTimeout(ctx, storeTimeout)
 	defer cancel()
 	file, err := n.assembleFile(ctx, previous)

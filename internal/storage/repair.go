@@ -20,6 +20,8 @@ const (
 	repairInterval = 200 * time.Millisecond
 	// repairDelay lets a shard that is still in transit arrive, and spaces out failed repairs.
 	repairDelay = time.Second
+	// maxRepairDeferral is how long a repair waits for re-encoding to make it unnecessary.
+	maxRepairDeferral = time.Minute
 	// maxQueuedRepairCount bounds memory. The presence check resumes as the queue drains.
 	maxQueuedRepairCount = 50_000
 	layoutPageSize       = 1024
@@ -32,8 +34,8 @@ const (
 )
 
 type repairTask struct {
-	layout  *protocol.Layout
-	dueTime time.Time
+	layout                *protocol.Layout
+	creationTime, dueTime time.Time
 }
 
 // repairQueue holds the shards that belong on this node and are absent or corrupt. It is rebuilt
@@ -55,7 +57,7 @@ func (q *repairQueue) addTask(layout *protocol.Layout) (isNew bool) {
 	if _, exists := q.tasks[layout.Attempt]; exists {
 		return false
 	}
-	q.tasks[layout.Attempt] = repairTask{layout, time.Now().Add(repairDelay)}
+	q.tasks[layout.Attempt] = repairTask{layout, time.Now(), time.Now().Add(repairDelay)}
 	return true
 }
 
@@ -63,6 +65,12 @@ func (q *repairQueue) removeTask(attempt protocol.Attempt) {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
 	delete(q.tasks, attempt)
+}
+
+func (q *repairQueue) getTaskAge(attempt protocol.Attempt) time.Duration {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	return time.Since(q.tasks[attempt].creationTime)
 }
 
 func (q *repairQueue) countTasks() int {
@@ -78,7 +86,7 @@ func (q *repairQueue) startDueTasks() (layouts []*protocol.Layout) {
 	now := time.Now()
 	for attempt, task := range q.tasks {
 		if task.dueTime.Before(now) {
-			q.tasks[attempt] = repairTask{task.layout, now.Add(repairDelay)}
+			q.tasks[attempt] = repairTask{task.layout, task.creationTime, now.Add(repairDelay)}
 			layouts = append(layouts, task.layout)
 		}
 	}
@@ -152,6 +160,9 @@ func (n *Node) repairShard(ctx context.Context, layout *protocol.Layout) error {
 	}
 	shardIndex := slices.Index(layout.Nodes, n.name)
 	isReplaced := current != nil && current.Revision > layout.Revision
+	if !isReplaced && n.awaitsReencoding(layout) {
+		return nil
+	}
 	if !isReplaced && !n.verifyLocalShard(ctx, layout, shardIndex) {
 		if err := n.rebuildShard(ctx, layout, shardIndex); err != nil {
 			return err
@@ -162,11 +173,26 @@ func (n *Node) repairShard(ctx context.Context, layout *protocol.Layout) error {
 	return nil
 }
 
+// awaitsReencoding reports whether a repair of layout would probably be discarded. A degraded file
+// was written to survive any minority without the nodes that were down.
+func (n *Node) awaitsReencoding(layout *protocol.Layout) bool {
+	if !erasure.IsDegraded(layout) || n.repairs.getTaskAge(layout.Attempt) > maxRepairDeferral {
+		return false
+	}
+	plan := n.planWrite()
+	return plan.allowsReencoding() && layout.DataShardCount < plan.dataShardCount
+}
+
 func (n *Node) rebuildShard(ctx context.Context, layout *protocol.Layout, shardIndex int) error {
 	if err := n.disk.checkWritable(); err != nil {
 		return err
 	}
+	transfer, err := n.traffic.StartBackground(ctx)
+	if err != nil {
+		return err
+	}
 	file, err := n.assembleFile(ctx, layout)
+	transfer.Finish()
 	if err != nil {
 		return err
 	}

@@ -36,7 +36,7 @@ func computeViewSeed(modelDigest, fileDigest digest.Digest) digest.Digest {
 	return digest.Sum(slices.Concat(modelDigest[:], fileDigest[:]))
 }
 
-func (n *Node) serveView(writer http.ResponseWriter, request *http.Request, _ protocol.Peer) error {
+func (n *Node) serveView(writer http.ResponseWriter, request *http.Request, caller protocol.Peer) error {
 	model, err := n.findPathEntry(request, "model")
 	if err != nil {
 		return err
@@ -49,7 +49,7 @@ func (n *Node) serveView(writer http.ResponseWriter, request *http.Request, _ pr
 		return protocol.NewError(protocol.CodeInvalid, "a view needs a model and a batch of one table, not a %s of %s and a %s of %s",
 			model.Kind, model.Table, source.Kind, source.Table)
 	}
-	return n.files.ServeFile(writer, request, n.describeView(model, source))
+	return n.sendFile(writer, request, caller, n.describeView(model, source))
 }
 
 func (n *Node) findPathEntry(request *http.Request, name string) (*protocol.Entry, error) {

@@ -46,8 +46,21 @@ func classifyReadError(err error) error {
 
 // DownloadFile returns a verified file of the pool. It reuses buffer if that is large enough.
 func (n *Nodes) DownloadFile(ctx context.Context, fileDigest digest.Digest, buffer []byte) ([]byte, error) {
+	return n.downloadFile(ctx, fileDigest, fileDigest, buffer)
+}
+
+// DownloadEntry is DownloadFile, but first asks the node that probably took the batch's upload
+// and still has it in memory.
+func (n *Nodes) DownloadEntry(ctx context.Context, entry *protocol.Entry, buffer []byte) ([]byte, error) {
+	if entry.Kind != protocol.EntryBatch {
+		return n.DownloadFile(ctx, entry.FileDigest, buffer)
+	}
+	return n.downloadFile(ctx, computeReleaseKey(entry.Site, entry.ReleaseID), entry.FileDigest, buffer)
+}
+
+func (n *Nodes) downloadFile(ctx context.Context, routingKey, fileDigest digest.Digest, buffer []byte) ([]byte, error) {
 	request := download{path: rpc.ExpandPath(protocol.FileRoute, fileDigest), digest: fileDigest, buffer: buffer}
-	return runWithFailover(ctx, n, n.routeRead(fileDigest), request.send)
+	return runWithFailover(ctx, n, n.routeRead(routingKey), request.send)
 }
 
 // DownloadView returns the consensus view of one batch. It reuses buffer if that is large enough.
@@ -60,7 +73,7 @@ func (n *Nodes) DownloadView(ctx context.Context, modelDigest, fileDigest digest
 func (n *Nodes) GetViewSize(ctx context.Context, modelDigest, fileDigest digest.Digest) (int64, error) {
 	path := rpc.ExpandPath(protocol.ViewRoute, modelDigest, fileDigest)
 	return runWithFailover(ctx, n, n.routeRead(fileDigest), func(ctx context.Context, current *attempt) (int64, error) {
-		response, err := current.client.Send(ctx, http.MethodHead, current.address, path, nil, nil)
+		response, err := current.client.Send(current.traceProgress(ctx), http.MethodHead, current.address, path, nil, nil)
 		if err != nil {
 			return 0, classifyReadError(err)
 		}
@@ -88,12 +101,16 @@ type download struct {
 	buffer []byte
 }
 
-func (d *download) send(ctx context.Context, current *attempt) ([]byte, error) {
-	ctx = httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{Got1xxResponse: func(int, textproto.MIMEHeader) error {
-		current.reportProgress() // A cache is still downloading the file.
+// traceProgress keeps the attempt alive while the server reports that the file is queued or loading.
+func (a *attempt) traceProgress(ctx context.Context) context.Context {
+	return httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{Got1xxResponse: func(int, textproto.MIMEHeader) error {
+		a.reportProgress()
 		return nil
 	}})
-	response, err := current.client.Send(ctx, http.MethodGet, current.address, d.path, d.header, nil)
+}
+
+func (d *download) send(ctx context.Context, current *attempt) ([]byte, error) {
+	response, err := current.client.Send(current.traceProgress(ctx), http.MethodGet, current.address, d.path, d.header, nil)
 	if err != nil {
 		return nil, classifyReadError(err)
 	}

@@ -71,6 +71,11 @@ type routing struct {
 	preferredAddress string
 }
 
+// computeReleaseKey returns the routing key that a batch's upload and its reads share.
+func computeReleaseKey(site, releaseID string) digest.Digest {
+	return digest.Sum([]byte(site + "/" + releaseID))
+}
+
 // routeRead prefers the hospital's cache.
 func (n *Nodes) routeRead(key digest.Digest) routing { return routing{key, n.client.Identity.Cache} }
 
@@ -131,7 +136,9 @@ func runWithFailover[Result any](
 		}
 
 		if result, err = send(attemptContext, current); protocol.IsTransient(err) && ctx.Err() == nil {
-			nodes.demoteNode(current.address)
+			if !protocol.ConvertError(err).IsDeclined {
+				nodes.demoteNode(current.address)
+			}
 			if errors.Is(context.Cause(attemptContext), errStalled) {
 				stallTimeouts[current.address] = min(2*stallTimeout, maxStallTimeout)
 			}

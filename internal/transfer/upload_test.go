@@ -46,3 +46,20 @@ func TestRefusalAfterALostAcknowledgementLeavesTheOutcomeUnknown(t *testing.T) {
 		require.Equal(t, codes.expected, protocol.GetCode(err), "%+v: %v", codes, err)
 	}
 }
+
+func TestAnUploadIsDeclinedOnlyAFewTimes(t *testing.T) {
+	route := protocol.Route{Path: protocol.UploadRoute.Path, Roles: []protocol.Role{protocol.RoleOperator}}
+	var declineCount atomic.Int64
+	nodes := startScriptedNode(t, http.MethodPost, route, func(writer http.ResponseWriter, request *http.Request, _ protocol.Peer) error {
+		if request.Header.Get(protocol.AlternativeHeader) != "" {
+			declineCount.Add(1)
+			return &protocol.Error{Code: protocol.CodeUnavailable, IsDeclined: true}
+		}
+		rpc.WriteResponse(writer, request, protocol.Release{})
+		return nil
+	})
+	_, err := nodes.UploadBatch(t.Context(), protocol.Signed[protocol.Manifest]{}, []byte("content"))
+	require.NoError(t, err)
+	require.EqualValues(t, maxDeclineCount, declineCount.Load())
+	require.Empty(t, nodes.demotedUntil)
+}

@@ -148,8 +148,5 @@ func (s *Server) serveCached(writer http.ResponseWriter, request *http.Request, 
 		}
 		return file, err
 	}
-	// Without interim responses, readers would take a download over a slow link for a stall, and
-	// bypass the cache. Unlike status 102, status 100 is skipped by every HTTP client.
-	reportProgress := func() { writer.WriteHeader(http.StatusContinue) }
-	return s.memory.ServeFile(writer, request, filecache.Request{Key: key, Size: reservedFileSize, Load: load, ReportProgress: reportProgress})
+	return s.memory.ServeFile(writer, request, filecache.Request{Key: key, Size: reservedFileSize, Load: load})
 }

@@ -19,6 +19,9 @@ const (
 // ServeFile answers an HTTP request with the requested file. It returns an error only before
 // it writes the response.
 func (c *Cache) ServeFile(writer http.ResponseWriter, httpRequest *http.Request, request Request) error {
+	// Without interim responses, a client would take a slow load for a stall, and cause the same
+	// load on another server. Unlike status 102, status 100 is skipped by every HTTP client.
+	request.ReportProgress = func() { writer.WriteHeader(http.StatusContinue) }
 	file, release, err := c.Acquire(httpRequest.Context(), request)
 	if err != nil {
 		return err

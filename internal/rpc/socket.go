@@ -1,0 +1,38 @@
+package rpc
+
+import (
+	"context"
+	"crypto/tls"
+	"net"
+	"syscall"
+	"time"
+)
+
+// Socket is the connection of a request. It is comparable, and outlives the request.
+type Socket struct{ connection syscall.Conn }
+
+// SocketState is zero for a closed socket, and on systems other than Linux.
+type SocketState struct {
+	// HasUnacknowledgedBytes ignores the last segment, whose acknowledgement the receiver may delay.
+	HasUnacknowledgedBytes bool
+	MinRoundTrip           time.Duration
+}
+
+type socketKey struct{}
+
+// GetSocket returns the socket of the request whose context is ctx.
+func GetSocket(ctx context.Context) Socket {
+	socket, _ := ctx.Value(socketKey{}).(Socket)
+	return socket
+}
+
+func attachSocket(ctx context.Context, connection net.Conn) context.Context {
+	if encrypted, isEncrypted := connection.(*tls.Conn); isEncrypted {
+		connection = encrypted.NetConn()
+	}
+	if coalescing, isCoalescing := connection.(*coalescingConnection); isCoalescing {
+		connection = coalescing.Conn
+	}
+	raw, _ := connection.(syscall.Conn)
+	return context.WithValue(ctx, socketKey{}, Socket{raw})
+}

@@ -1,0 +1,34 @@
+package traffic
+
+import (
+	"context"
+	"net/http"
+	"time"
+)
+
+// A download over a longer round trip than shortRoundTrip weighs proportionally less, because it
+// spends most of its time beyond this node's link.
+const shortRoundTrip = 10 * time.Millisecond
+
+// Response is a download that has its share of the window. The caller must call Finish.
+type Response struct {
+	http.ResponseWriter
+	*Transfer
+}
+
+// StartResponse waits until a download of class may start. Meanwhile it sends interim responses,
+// without which the client would take the wait for a stall and ask another node.
+func (s *Scheduler) StartResponse(ctx context.Context, writer http.ResponseWriter, socket Socket, class Class, member string) (Response, error) {
+	weight := max(1, int(unitWeight*shortRoundTrip/max(shortRoundTrip, socket.GetState().MinRoundTrip)))
+	transfer := s.addTransfer(&Transfer{class: class, member: member, weight: weight, socket: socket})
+	return Response{writer, transfer}, transfer.waitForStart(ctx, func() { writer.WriteHeader(http.StatusContinue) })
+}
+
+// Write counts as progress, so a caller should pass at most 1 MiB at a time.
+func (r Response) Write(chunk []byte) (int, error) {
+	r.recordProgress()
+	return r.ResponseWriter.Write(chunk)
+}
+
+// Unwrap supports http.ResponseController.
+func (r Response) Unwrap() http.ResponseWriter { return r.ResponseWriter }
