@@ -36,30 +36,33 @@ func newRunCommand() *cobra.Command {
 		Example: "  cirrus-bench run --workload workloads/smoke.json --output out/smoke",
 		RunE:    func(command *cobra.Command, _ []string) error { return runWorkload(command, options) },
 	}
+	options.addCommonFlags(command)
 	flags := command.Flags()
-	flags.StringVar(&options.workloadPath, "workload", "", "workload file")
-	flags.StringVar(&options.OutputDirectory, "output", "", "output directory")
-	flags.Uint64Var(&options.seed, "seed", 0, "seed to use instead of the workload's")
-	flags.StringVar(&options.Executable, "cirrus", "", "cirrus binary (default: beside this program, or on PATH)")
+	flags.IntVar(&options.CacheCount, "reader-caches", 0, "number of hospital caches through which this runner's readers read")
 	flags.StringVar(&options.CacheDirectory, "cache", "", "directory of trained models (default: cirrus-bench in the user's cache directory)")
 	flags.DurationVar(&options.DrainTimeout, "drain-timeout", 30*time.Second, "time after the load in which publishes may still finish")
-	flags.BoolVar(&options.IsProfiling, "cpu-profile", false, "write a CPU profile of each process to OUTPUT/profiles")
 	flags.BoolVar(&options.shouldKeepCluster, "keep-cluster", false, "keep the cluster's data even if the run has no violation")
 	flags.StringVar(&options.OperatorProfile, "profile", "", "operator profile of a running test cluster, to which the run adds its sites")
-	flags.IntVar(&options.RunnerCount, "runner-count", 1, "with --profile: number of runners that share the sites and readers")
 	flags.IntVar(&options.RunnerIndex, "runner-index", 0, "with --profile: index of this runner, from 0")
 	flags.Int64Var(&options.startUnixTime, "start-at", 0, "earliest start of the load, in Unix seconds")
-	cli.RequireFlags(command, "workload", "output")
 	cli.AddJSONFlag(command)
 	return command
+}
+
+func (f *runFlags) addCommonFlags(command *cobra.Command) {
+	flags := command.Flags()
+	flags.StringVar(&f.workloadPath, "workload", "", "workload file")
+	flags.StringVar(&f.OutputDirectory, "output", "", "output directory")
+	flags.Uint64Var(&f.seed, "seed", 0, "seed to use instead of the workload's")
+	flags.StringVar(&f.Executable, "cirrus", "", "cirrus binary (default: beside this program, or on PATH)")
+	flags.BoolVar(&f.IsProfiling, "cpu-profile", false, "write a CPU profile of each process to OUTPUT/profiles")
+	flags.IntVar(&f.RunnerCount, "runner-count", 1, "on separate machines: number of runners that share the sites and readers")
+	cli.RequireFlags(command, "workload", "output")
 }
 
 func (f *runFlags) resolveOptions(command *cobra.Command) (err error) {
 	if f.RunnerIndex < 0 || f.RunnerIndex >= f.RunnerCount {
 		return cli.NewUsageError("--runner-index is %d; expected a value from 0 and below --runner-count %d", f.RunnerIndex, f.RunnerCount)
-	}
-	if f.RunnerCount > 1 && f.OperatorProfile == "" {
-		return cli.NewUsageError("--runner-count requires --profile")
 	}
 	if f.Workload, err = workload.Load(f.workloadPath); err != nil {
 		return err
@@ -90,6 +93,9 @@ func findCirrusBinary() (string, error) {
 }
 
 func runWorkload(command *cobra.Command, options runFlags) error {
+	if options.RunnerCount > 1 && options.OperatorProfile == "" {
+		return cli.NewUsageError("--runner-count requires --profile")
+	}
 	if err := options.resolveOptions(command); err != nil {
 		return err
 	}

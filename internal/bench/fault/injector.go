@@ -82,6 +82,11 @@ func (i *Injector) prepareFault(ctx context.Context, clock history.Clock, operat
 	if fault.Target != workload.TargetLeader {
 		return candidates, nil
 	}
+	if len(candidates) < i.workload.Cluster.CoordinatorCount {
+		// Only the local node is asked: a retry could find the successor of another machine's victim.
+		leader, err := rpc.Call(ctx, operator, candidates[0].Address, protocol.WatchLeader, protocol.Leader{})
+		return slices.DeleteFunc(slices.Clone(candidates), func(candidate *victim) bool { return candidate.Address != leader.Address }), err
+	}
 	status, err := rpc.CallLeader(ctx, operator, protocol.GetStatus, protocol.Empty{})
 	index := slices.IndexFunc(candidates, func(candidate *victim) bool { return candidate.Name == status.Leader })
 	if index < 0 {

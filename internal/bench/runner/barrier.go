@@ -22,7 +22,7 @@ const (
 // agreeOnStartTime is a barrier across all runners. They share nothing but the exchange, so each
 // joins a member whose name holds its proposed time, and all take the latest proposal.
 func (r *runner) agreeOnStartTime(ctx context.Context) (time.Time, error) {
-	if r.RunnerCount == 1 {
+	if !r.isExternal() {
 		return time.UnixMilli(max(time.Now().Add(localStartDelay).UnixMilli(), r.EarliestStart.UnixMilli())), nil
 	}
 	previousRunCount := len(listProposals(r.run.Directory)[r.RunnerIndex])
@@ -32,7 +32,13 @@ func (r *runner) agreeOnStartTime(ctx context.Context) (time.Time, error) {
 		return time.Time{}, err
 	}
 	slog.Info("waiting for the other runners", "runner_count", r.RunnerCount)
+	return r.waitForProposals(ctx, previousRunCount)
+}
+
+// waitForProposals returns the start time of the run that follows previousRunCount others.
+func (r *runner) waitForProposals(ctx context.Context, previousRunCount int) (time.Time, error) {
 	var revision uint64
+	var startMs int64
 	err := cluster.WaitUntil(ctx, setupTimeout, "the other runners", func() (bool, error) {
 		directory, err := r.operator.GetDirectory(ctx, revision)
 		if err != nil {

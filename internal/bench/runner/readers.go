@@ -71,7 +71,7 @@ func (r *runner) runReader(ctx, loadContext context.Context, group workload.Read
 	if r.SleepUntil(loadContext, group.StartS.Duration()) != nil {
 		return nil
 	}
-	pool, err := client.Open(r.cluster.GetProfileDirectory(r.readerName))
+	pool, err := client.Open(r.cluster.GetProfileDirectory(r.getReaderName(index)))
 	if err != nil {
 		return err
 	}

@@ -31,6 +31,8 @@ type Options struct {
 	OperatorProfile string
 	// The runner takes the sites and readers whose index modulo RunnerCount is RunnerIndex.
 	RunnerIndex, RunnerCount int
+	// CacheCount is the number of hospital caches among which the runner divides its readers.
+	CacheCount int
 	// EarliestStart delays the load. It may be zero.
 	EarliestStart time.Time
 	// DrainTimeout is the time after the load and the faults in which publishes may still finish.
@@ -50,6 +52,7 @@ type runner struct {
 
 	// stopVoting ends the colluders, which vote from the calibration on.
 	stopVoting context.CancelFunc
+	caches     errgroup.Group
 
 	run *history.Run
 	*recorder
@@ -68,7 +71,9 @@ func RunWorkload(ctx context.Context, options Options) (err error) {
 	}
 	r.cluster.Executable, r.cluster.LogDirectory = r.Executable, filepath.Join(r.OutputDirectory, "logs")
 	defer func() { err = errors.Join(err, r.releaseResources()) }()
-	for _, step := range []func(context.Context) error{r.connectToNodes, r.prepareSites, r.startRecording, r.applyLoad, r.verifyRun} {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	for _, step := range []func(context.Context) error{r.connectToNodes, r.prepareSites, r.startCaches, r.startRecording, r.applyLoad, r.verifyRun} {
 		if err := step(ctx); err != nil {
 			return err
 		}
@@ -150,7 +155,7 @@ func (r *runner) releaseResources() (err error) {
 	if r.recorder != nil {
 		err = r.Close()
 	}
-	err = errors.Join(err, r.cluster.Stop())
+	err = errors.Join(err, r.caches.Wait(), r.cluster.Stop())
 	r.injector.Close()
 	return err
 }

@@ -1,0 +1,65 @@
+package runner
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net"
+
+	"cirrus.example/cirrus/internal/dp/budget"
+	"cirrus.example/cirrus/internal/pki"
+	"cirrus.example/cirrus/internal/protocol"
+	"cirrus.example/cirrus/internal/storage/cache"
+)
+
+// A runner's caches share the default memory and disk space of one 'cirrus cache'.
+const cacheMemorySize, cacheDiskSize = 1 << 30, 20 << 30
+
+// startCaches runs CacheCount hospital caches inside the runner, each with a reader profile.
+func (r *runner) startCaches(ctx context.Context) error {
+	for index := range r.CacheCount {
+		server := protocol.Peer{Name: fmt.Sprintf("bench-cache-%d-%d", r.RunnerIndex, index), Role: protocol.RoleCache}
+		client := protocol.Peer{Name: r.getReaderName(index * r.RunnerCount), Role: protocol.RoleReader}
+		for _, peer := range []protocol.Peer{server, client} {
+			if err := r.cluster.JoinMember(ctx, r.operator, peer, budget.Budget{}); err != nil {
+				return err
+			}
+			if err := r.injector.AddClient(r.cluster.GetProfileDirectory(peer.Name)); err != nil {
+				return err
+			}
+		}
+		if err := r.startCache(ctx, r.cluster.GetProfileDirectory(server.Name), r.cluster.GetProfileDirectory(client.Name)); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (r *runner) startCache(ctx context.Context, cacheDirectory, readerDirectory string) error {
+	profile, err := pki.LoadProfile(readerDirectory)
+	if err != nil {
+		return err
+	}
+	server, err := cache.Open(cacheDirectory, cache.Options{MemorySize: cacheMemorySize / int64(r.CacheCount), DiskSize: cacheDiskSize / int64(r.CacheCount)})
+	if err != nil {
+		return err
+	}
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	if err != nil {
+		return err
+	}
+	profile.Cache = listener.Addr().String()
+	if err := pki.SaveProfile(readerDirectory, profile); err != nil {
+		return errors.Join(err, listener.Close())
+	}
+	r.caches.Go(func() error { return server.Run(ctx, listener) })
+	return nil
+}
+
+// getReaderName returns the profile of the reader at readerIndex. The observer's index is negative.
+func (r *runner) getReaderName(readerIndex int) string {
+	if r.CacheCount <= 0 || readerIndex < 0 {
+		return r.readerName
+	}
+	return fmt.Sprintf("%s-%d", r.readerName, readerIndex/r.RunnerCount%r.CacheCount)
+}
