@@ -61,9 +61,18 @@ func (c *Client) loadState() error {
 // saveState tolerates failure, because jobs often mount their profile read-only.
 func (c *Client) saveState() {
 	c.mutex.Lock()
-	document, err := json.Marshal(c.saved)
+	state, trusted := c.saved, c.trusted
 	c.mutex.Unlock()
-	if stored, _ := os.ReadFile(c.getStatePath()); err == nil && !bytes.Equal(stored, document) {
+	// Another process with this profile may have saved a newer checkpoint.
+	stored, _ := os.ReadFile(c.getStatePath())
+	var storedState savedState
+	if json.Unmarshal(stored, &storedState) == nil {
+		if tree, err := poollog.OpenCheckpoint(storedState.Checkpoint, c.rpc.Identity.PoolVerifier); err == nil && tree.N > trusted.N {
+			state.Checkpoint = storedState.Checkpoint
+		}
+	}
+	document, err := json.Marshal(state)
+	if err == nil && !bytes.Equal(stored, document) {
 		err = durable.WriteFile(c.getStatePath(), document)
 	}
 	if err != nil {
