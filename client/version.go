@@ -4,6 +4,7 @@ import (
 	"context"
 	"iter"
 	"slices"
+	"sync"
 
 	"golang.org/x/mod/sumdb/tlog"
 	"golang.org/x/sync/errgroup"
@@ -30,7 +31,8 @@ type Version struct {
 // page is a verified prefix of one page of the log. Versions are prefixes of each other, so all
 // of them share it. It is immutable.
 type page struct {
-	entries    []*Entry
+	// entries decodes each leaf on first use, because a sampling job reads few of a page's entries.
+	entries    []func() (*Entry, error)
 	leafHashes []tlog.Hash
 }
 
@@ -51,7 +53,7 @@ func (v *Version) GetEntry(ctx context.Context, index int64) (*Entry, error) {
 		}
 		v.client.pages.Add(pageIndex, cached)
 	}
-	return cached.entries[offset], nil
+	return cached.entries[offset]()
 }
 
 // extendPage downloads only the entries that follow prefix.
@@ -63,11 +65,8 @@ func (v *Version) extendPage(ctx context.Context, pageIndex int64, prefix *page)
 	}
 	extended := &page{slices.Clip(prefix.entries), slices.Clip(prefix.leafHashes)}
 	for offset, leaf := range response.Leaves {
-		entry, err := poollog.ParseLeaf(leaf, request.Start+int64(offset))
-		if err != nil {
-			return nil, err
-		}
-		extended.entries = append(extended.entries, entry)
+		parseEntry := func() (*Entry, error) { return poollog.ParseLeaf(leaf, request.Start+int64(offset)) }
+		extended.entries = append(extended.entries, sync.OnceValues(parseEntry))
 		extended.leafHashes = append(extended.leafHashes, tlog.RecordHash([]byte(leaf)))
 	}
 	return extended, poollog.VerifyPage(v.tree, pageIndex, extended.leafHashes, response.Proof)
