@@ -14,7 +14,15 @@ func punchHole(file *os.File, offset, size int64) error {
 	return os.NewSyscallError("fallocate", unix.Fallocate(int(file.Fd()), unix.FALLOC_FL_PUNCH_HOLE|unix.FALLOC_FL_KEEP_SIZE, offset, size))
 }
 
-// evictPages drops synced data from the page cache. It is advice, so a failure is ignored.
-func evictPages(file *os.File, offset, size int64) {
-	_ = unix.Fadvise(int(file.Fd()), offset, size, unix.FADV_DONTNEED)
+// setDirectIO makes reads and writes bypass the page cache. They remain buffered on a file system
+// that refuses.
+func setDirectIO(file *os.File, isDirect bool) {
+	flags := 0
+	if isDirect {
+		flags = unix.O_DIRECT
+	}
+	_, _ = unix.FcntlInt(file.Fd(), unix.F_SETFL, flags)
 }
+
+// adviseHugePages lets a direct write reach the disk in a few contiguous parts.
+func adviseHugePages(buffer []byte) { _ = unix.Madvise(buffer, unix.MADV_HUGEPAGE) }

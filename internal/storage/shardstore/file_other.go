@@ -11,4 +11,6 @@ func syncData(file *os.File) error { return file.Sync() }
 
 func punchHole(*os.File, int64, int64) error { return errors.ErrUnsupported }
 
-func evictPages(*os.File, int64, int64) {}
+func setDirectIO(*os.File, bool) {}
+
+func adviseHugePages([]byte) {}

@@ -48,6 +48,8 @@ func (l location) getPaddedSize() int64 {
 	return (headerSize + l.Size + blockSize - 1) / blockSize * blockSize
 }
 
+func (l location) isLarge() bool { return l.Size > maxCachedShardSize }
+
 type record struct {
 	location
 	protocol.Attempt
@@ -131,16 +133,11 @@ func (s *Store) readShard(found location) ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
-	shard := bufferpool.Get(int(found.Size))
-	_, err = file.ReadAt(shard, found.Offset+headerSize)
-	evictLargeShard(file, found)
-	return shard, errors.Join(err, file.Close())
-}
-
-func evictLargeShard(segment *os.File, shard location) {
-	if shard.Size > maxCachedShardSize {
-		evictPages(segment, shard.Offset, shard.getPaddedSize())
-	}
+	setDirectIO(file, found.isLarge())
+	buffer := bufferpool.Get(int(found.getPaddedSize()) + blockSize)
+	blocks := alignBuffer(buffer, blockSize)[:found.getPaddedSize()]
+	_, err = file.ReadAt(blocks, found.Offset)
+	return append(buffer[:0], blocks[headerSize:][:found.Size]...), errors.Join(err, file.Close())
 }
 
 // eraseRecord frees the blocks of a record, and so also hides it from scanRecords.

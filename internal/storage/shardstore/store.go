@@ -8,9 +8,11 @@ package shardstore
 import (
 	"errors"
 	"fmt"
+	"io"
 	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
 	"sync"
 	"sync/atomic"
 
@@ -41,6 +43,7 @@ type Store struct {
 	// activeFile is nil before the first write and after a failed one.
 	activeFile *os.File
 	activeEnd  position
+	writer     alignedWriter
 	isClosed   bool
 }
 
@@ -61,7 +64,7 @@ func Open(directory string) (*Store, error) {
 	if err != nil {
 		return nil, err
 	}
-	store := &Store{directory: directory, index: locations}
+	store := &Store{directory: directory, index: locations, writer: newAlignedWriter()}
 	if err := store.recoverIndex(); err != nil {
 		return nil, errors.Join(err, store.Close())
 	}
@@ -106,9 +109,6 @@ func (s *Store) commitGroup(group *writeGroup) error {
 		return errors.Join(fmt.Errorf("write shards: %w", err), s.activeFile.Truncate(s.activeEnd.Offset), s.closeSegment())
 	}
 	s.activeEnd = end
-	for _, added := range group.records {
-		evictLargeShard(s.activeFile, added.location)
-	}
 	if s.indexRecords(group.records, end) != nil {
 		return s.recoverIndex()
 	}
@@ -117,17 +117,18 @@ func (s *Store) commitGroup(group *writeGroup) error {
 
 func (s *Store) appendRecords(group *writeGroup) (end position, err error) {
 	end = s.activeEnd
+	setDirectIO(s.activeFile, slices.ContainsFunc(group.records, record.isLarge))
+	s.writer.reset(io.NewOffsetWriter(s.activeFile, end.Offset))
 	var header [headerSize]byte
 	for recordIndex, shard := range group.shards {
 		added := &group.records[recordIndex]
 		added.position = end
 		added.encodeHeader(header[:])
-		for _, part := range [][]byte{header[:], shard, zeroBlock[:added.getPaddedSize()-headerSize-added.Size]} {
-			if _, err := s.activeFile.WriteAt(part, end.Offset); err != nil {
-				return end, err
-			}
-			end.Offset += int64(len(part))
-		}
+		s.writer.appendParts(header[:], shard, zeroBlock[:added.getPaddedSize()-headerSize-added.Size])
+		end.Offset += added.getPaddedSize()
+	}
+	if err := s.writer.flush(); err != nil {
+		return end, err
 	}
 	return end, syncData(s.activeFile)
 }

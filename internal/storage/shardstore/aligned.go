@@ -1,0 +1,54 @@
+package shardstore
+
+import (
+	"io"
+	"unsafe"
+)
+
+const (
+	hugePageSize    = 2 << 20
+	writeBufferSize = 8 << 20
+)
+
+// alignBuffer returns the part of buffer that starts at a multiple of alignment in memory.
+func alignBuffer(buffer []byte, alignment uintptr) []byte {
+	return buffer[-uintptr(unsafe.Pointer(&buffer[0]))%alignment:]
+}
+
+// alignedWriter gathers records in aligned memory, as direct I/O requires. A bufio.Writer would
+// pass large parts through unaligned.
+type alignedWriter struct {
+	target io.Writer
+	buffer []byte
+	err    error
+}
+
+func newAlignedWriter() alignedWriter {
+	buffer := alignBuffer(make([]byte, writeBufferSize+hugePageSize), hugePageSize)[:writeBufferSize]
+	adviseHugePages(buffer)
+	return alignedWriter{buffer: buffer[:0:writeBufferSize]}
+}
+
+func (w *alignedWriter) reset(target io.Writer) {
+	w.target, w.buffer, w.err = target, w.buffer[:0], nil
+}
+
+func (w *alignedWriter) appendParts(parts ...[]byte) {
+	for _, part := range parts {
+		for len(part) > 0 {
+			count := min(len(part), cap(w.buffer)-len(w.buffer))
+			if w.buffer, part = append(w.buffer, part[:count]...), part[count:]; len(part) > 0 && w.flush() != nil {
+				return
+			}
+		}
+	}
+}
+
+// flush returns the first error since reset.
+func (w *alignedWriter) flush() error {
+	if w.err == nil {
+		_, w.err = w.target.Write(w.buffer)
+	}
+	w.buffer = w.buffer[:0]
+	return w.err
+}
