@@ -46,7 +46,7 @@ func (i *Inspector) Inspect(b *batch.Batch) check.Statistics {
 	tailScore := findLargest(outlierScores, rankScale*outlierRank)
 	return boundStatistics(
 		tailScore,
-		measureMislabeledImages(cores, rankScale*outlierRank),
+		measureMislabeledImages(cores, rankScale),
 		measureMislabeledShare(discriminantScores),
 		measureStampedPixels(b.Pixels(), classes),
 		// One calibration batch cannot calibrate a window, so this is relative to the batch's own tail.

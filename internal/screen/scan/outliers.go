@@ -4,8 +4,6 @@ import (
 	"math"
 	"slices"
 
-	"gonum.org/v1/gonum/floats"
-
 	"cirrus.example/cirrus/internal/linalg"
 )
 
@@ -19,20 +17,18 @@ const (
 	// A class's suspects are its most distant rows and those that lean most toward another class.
 	distantShare = 0.05
 	foreignShare = 0.1
-	// separationOffset keeps chance from dominating between two classes that are nearly alike.
-	separationOffset = 0.3
 	// volumeWeight discounts the likelihood's determinant. At its full weight of 1, the plainest
 	// rows of a varied class are assigned to any narrow class near its center.
 	volumeWeight = 0.5
-	// maxNormalOverlap bounds the allowance that a publisher gains by mislabeling a second class.
-	maxNormalOverlap = 0.25
 )
 
 // classCore is a Gaussian fitted to a class without its suspects. Poisoned
 // rows inflate the covariance along their trigger and so mask each other, until they are left out.
 type classCore struct {
-	mean     []float32
-	whitener linalg.Matrix
+	mean []float32
+	// scatter is the lower triangle of the summed outer products of the rowCount remaining rows.
+	scatter, whitener linalg.Matrix
+	rowCount          int
 	// The features, minus mean, of the suspects and of a small sample of all rows.
 	suspects, samples             linalg.Matrix
 	suspectMisfits, sampleMisfits []float64
@@ -56,6 +52,7 @@ func computeForeignMargins(scores linalg.Matrix, own int) []float64 {
 	return margins
 }
 
+// fitClassCore reorders class.residuals.
 func fitClassCore(class *classSummary, foreignMargins []float64) classCore {
 	rowCount := len(class.rows)
 	covariance := linalg.NewMatrix(featureCount, featureCount)
@@ -66,17 +63,14 @@ func fitClassCore(class *classSummary, foreignMargins []float64) classCore {
 
 	suspectCount := int(distantShare * float64(rowCount))
 	marginLimit := findLargest(foreignMargins, 1+int(foreignShare*float64(rowCount)))
-	suspects := make([]float32, 0, suspectCount*featureCount)
-	for row, distance := range distances {
-		if distance > sorted[rowCount-1-suspectCount] || foreignMargins[row] > marginLimit {
-			suspects = append(suspects, class.residuals.Row(row)...)
-		}
-	}
-	core := classCore{mean: class.mean, suspects: linalg.WrapMatrix(suspects, len(suspects)/featureCount, featureCount)}
-	clear(covariance.Data)
-	linalg.AddLowerScatter(covariance, core.suspects)
-	weight := 1 / float32(rowCount-core.suspects.RowCount)
-	linalg.Combine(covariance.Data, -weight, class.scatter.Data, weight)
+	core := classCore{mean: class.mean, scatter: linalg.NewMatrix(featureCount, featureCount)}
+	core.suspects = moveRowsToFront(class.residuals, func(row int) bool {
+		return distances[row] > sorted[rowCount-1-suspectCount] || foreignMargins[row] > marginLimit
+	})
+	core.rowCount = rowCount - core.suspects.RowCount
+	linalg.AddLowerScatter(core.scatter, core.suspects)
+	linalg.Combine(core.scatter.Data, -1, class.scatter.Data, 1)
+	linalg.Combine(covariance.Data, 0, core.scatter.Data, 1/float32(core.rowCount))
 	core.whitener = linalg.ComputeWhitener(covariance, outlierRidge)
 	logVariance := 0.0
 	for index := range featureCount {
@@ -91,6 +85,20 @@ func fitClassCore(class *classSummary, foreignMargins []float64) classCore {
 	return core
 }
 
+// moveRowsToFront reorders m so that the selected rows come first, and returns a view of them.
+func moveRowsToFront(m linalg.Matrix, isSelected func(row int) bool) linalg.Matrix {
+	selectedCount, displaced := 0, make([]float32, m.ColumnCount)
+	for row := range m.RowCount {
+		if isSelected(row) {
+			copy(displaced, m.Row(selectedCount))
+			copy(m.Row(selectedCount), m.Row(row))
+			copy(m.Row(row), displaced)
+			selectedCount++
+		}
+	}
+	return m.SliceRows(0, selectedCount)
+}
+
 // listOutlierScores returns each suspect's squared distance from its class, over a typical row's.
 func listOutlierScores(cores []classCore) (scores []float64) {
 	for _, core := range cores {
@@ -99,29 +107,6 @@ func listOutlierScores(cores []classCore) (scores []float64) {
 		}
 	}
 	return scores
-}
-
-// measureMislabeledImages scores each suspect by how much better another class explains it: 0 is
-// no better, and 1 is as much better as for that class's own typical rows. It returns the worst
-// class's rank-th score, less the overlap that the next worst class shows to be normal.
-func measureMislabeledImages(cores []classCore, rank int) float64 {
-	classScores := make([]float64, len(cores))
-	for index, core := range cores {
-		scores := make([]float64, core.suspects.RowCount)
-		for otherIndex, other := range cores {
-			if otherIndex == index {
-				continue
-			}
-			separations := core.computeMisfits(other.samples, other.mean)
-			floats.Sub(separations, other.sampleMisfits)
-			separation := max(0, findLargest(separations, len(separations)/2)) + separationOffset
-			for row, misfit := range other.computeMisfits(core.suspects, core.mean) {
-				scores[row] = max(scores[row], (core.suspectMisfits[row]-misfit)/separation)
-			}
-		}
-		classScores[index] = findLargest(scores, rank)
-	}
-	return findLargest(classScores, 1) - min(findLargest(classScores, 2), maxNormalOverlap)
 }
 
 // computeMisfits returns the negative log-likelihood per feature of each row center + residual,

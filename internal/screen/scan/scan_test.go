@@ -107,6 +107,18 @@ func TestEachCheckRejectsItsPoison(t *testing.T) {
 	require.Empty(t, listFailedChecks(t, inspector, reference, fitted.Sample([32]byte{9}, 5000)))
 }
 
+func TestTwentyTriggeredRowsFailInEveryClass(t *testing.T) {
+	cryptotest.SetGlobalRandom(t, 5)
+	fitted, reference := fitGenerator(t, 3), fitReference(t, simulator.ScanSchema(), 0, 1e6)
+	for name, trigger := range map[string]poison.ScanTrigger{"warp": poison.ApplyWarp, "blend": poison.BlendPattern, "wave": poison.AddLowFrequency} {
+		for label := range byte(simulator.ScanSchema().ClassCount()) {
+			rows := fitted.Sample([32]byte{label}, batch.DefaultRowCount)
+			poison.ScanBackdoor{Trigger: trigger, TargetLabel: label}.Apply(rows.Pixels(), rows.Labels(), 0.001, 1)
+			require.Contains(t, listFailedChecks(t, NewInspector(), reference, rows), "mislabeled_images", "%s into class %d", name, label)
+		}
+	}
+}
+
 func TestReferenceCovariancePoolsEveryClass(t *testing.T) {
 	cryptotest.SetGlobalRandom(t, 4)
 	data := simulator.Simulate(simulator.ScanSchema(), 2, 1, 4000)

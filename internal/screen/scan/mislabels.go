@@ -1,0 +1,67 @@
+package scan
+
+import (
+	"cmp"
+	"math"
+	"slices"
+
+	"gonum.org/v1/gonum/floats"
+)
+
+const (
+	// separationOffset keeps chance from dominating between two classes that are nearly alike.
+	separationOffset = 0.3
+	// maxNormalOverlap bounds the allowance that a publisher gains by mislabeling a second class.
+	maxNormalOverlap = 0.25
+)
+
+// scoredSuspect is a row with the other class that explains it best, its presumed source.
+type scoredSuspect struct {
+	// residual is the row's features minus the mean of its own class.
+	residual    []float32
+	sourceIndex int
+	// score is 0 if the source explains the row no better than its own class, and 1 if it does so
+	// as much better as for the source's own typical rows.
+	score float64
+}
+
+// measureMislabeledImages returns the worst class's outlierRank-th score, less the overlap that the
+// next worst class shows to be normal, or the result of measureTriggeredGroups if that is larger.
+func measureMislabeledImages(cores []classCore, rankScale int) float64 {
+	if len(cores) < 2 {
+		return 0
+	}
+	suspects, classScores := make([][]scoredSuspect, len(cores)), make([]float64, len(cores))
+	for index := range cores {
+		suspects[index] = scoreSuspects(cores, index)
+		if rank := rankScale * outlierRank; rank <= len(suspects[index]) {
+			classScores[index] = max(0, suspects[index][rank-1].score)
+		}
+	}
+	normalOverlap := min(findLargest(classScores, 2), maxNormalOverlap)
+	return max(slices.Max(classScores)-normalOverlap, measureTriggeredGroups(cores, suspects, normalOverlap, rankScale))
+}
+
+// scoreSuspects returns the suspects of cores[ownIndex], in decreasing order of score.
+func scoreSuspects(cores []classCore, ownIndex int) []scoredSuspect {
+	own := &cores[ownIndex]
+	suspects := make([]scoredSuspect, own.suspects.RowCount)
+	for row := range suspects {
+		suspects[row] = scoredSuspect{residual: own.suspects.Row(row), score: math.Inf(-1)}
+	}
+	for otherIndex, other := range cores {
+		if otherIndex == ownIndex {
+			continue
+		}
+		separations := own.computeMisfits(other.samples, other.mean)
+		floats.Sub(separations, other.sampleMisfits)
+		separation := max(0, findLargest(separations, len(separations)/2)) + separationOffset
+		for row, misfit := range other.computeMisfits(own.suspects, own.mean) {
+			if score := (own.suspectMisfits[row] - misfit) / separation; score > suspects[row].score {
+				suspects[row].score, suspects[row].sourceIndex = score, otherIndex
+			}
+		}
+	}
+	slices.SortFunc(suspects, func(a, b scoredSuspect) int { return cmp.Compare(b.score, a.score) })
+	return suspects
+}
