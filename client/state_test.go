@@ -1,0 +1,38 @@
+package client
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"cirrus.example/cirrus/internal/coordinator/coordinatortest"
+	"cirrus.example/cirrus/internal/kv"
+	"cirrus.example/cirrus/internal/pki"
+	"cirrus.example/cirrus/internal/poollog"
+	"cirrus.example/cirrus/internal/protocol"
+)
+
+func TestCloseKeepsANewerCheckpointOfAnotherClient(t *testing.T) {
+	cluster := coordinatortest.Start(t, 1, 1)
+	key, err := pki.LoadExchangeKey(cluster.GetProfileDirectory(cluster.StorageNodes[0].Name))
+	require.NoError(t, err)
+	openClient := func() *Client {
+		pool, err := Open(cluster.GetProfileDirectory(pki.OperatorName))
+		require.NoError(t, err)
+		return pool
+	}
+	store, older, newer := kv.NewMemory(), openClient(), openClient()
+	for _, pool := range []*Client{older, newer} {
+		poollog.AppendEntry(store, &Entry{Kind: EntryBatch})
+		response, err := poollog.GetCheckpoint(store, key, protocol.CheckpointRequest{Version: poollog.GetVersion(store)})
+		require.NoError(t, err)
+		_, err = pool.verifyCheckpoint(response, pool.getTrustedTree())
+		require.NoError(t, err)
+	}
+	newer.Close()
+	older.Close()
+
+	reopened := openClient()
+	defer reopened.Close()
+	require.EqualValues(t, 2, reopened.getTrustedTree().N)
+}
