@@ -35,6 +35,8 @@ type PublishRequest struct {
 	RowCount int `json:"row_count,omitempty"`
 	// GeneratorID defaults to the table's newest generator.
 	GeneratorID digest.Digest `json:"generator_id,omitzero"`
+	// SendTimeMs is the Unix time at which Control sent the request.
+	SendTimeMs int64 `json:"send_time_ms,omitempty"`
 }
 
 // publisher stores no batch between attempts: the rows follow from the generator and the release
@@ -80,6 +82,13 @@ func (p *publisher) submitBatch(ctx context.Context, request PublishRequest, isC
 	}
 	ctx, cancel := context.WithTimeout(ctx, publishTimeout)
 	defer cancel()
+	if request.SendTimeMs != 0 && time.Since(time.UnixMilli(request.SendTimeMs)) > backlogAge {
+		leaveBacklog, err := p.queue.admitBacklog(ctx)
+		if err != nil {
+			return release, err
+		}
+		defer leaveBacklog()
+	}
 	finishPublish, err := p.queue.admitPublish(ctx, batch.ComputeSize(source.schema, request.RowCount))
 	if err != nil {
 		return release, err

@@ -16,17 +16,31 @@ const (
 	// maxOverloadCount bounds the publishes in progress in a sustained overload, when none is queued.
 	maxOverloadCount = 12
 	queueRetryAfter  = time.Second
+
+	// A request that took longer than backlogAge to arrive was sent while the agent was paused.
+	// Only maxActiveBacklogCount of those enter the queue at once, so that new requests find room.
+	backlogAge            = time.Second
+	maxActiveBacklogCount = 4
 )
 
 // publishQueue admits publishes before they are sampled, so that a refusal costs nothing.
 type publishQueue struct {
 	overloadDetector
-	memory                    *semaphore.Weighted
-	publishCount, activeCount atomic.Int64
+	memory, backlogSlots                    *semaphore.Weighted
+	publishCount, activeCount, backlogCount atomic.Int64
 }
 
 func newPublishQueue() *publishQueue {
-	return &publishQueue{memory: semaphore.NewWeighted(memoryLimit)}
+	return &publishQueue{memory: semaphore.NewWeighted(memoryLimit), backlogSlots: semaphore.NewWeighted(maxActiveBacklogCount)}
+}
+
+// admitBacklog precedes admitPublish for a request that is older than backlogAge.
+func (q *publishQueue) admitBacklog(ctx context.Context) (release func(), err error) {
+	defer q.backlogCount.Add(-1)
+	if q.backlogCount.Add(1) > maxPublishCount || q.backlogSlots.Acquire(ctx, 1) != nil {
+		return nil, protocol.NewOverloadError(queueRetryAfter, "too many publishes were requested while this site was paused")
+	}
+	return func() { q.backlogSlots.Release(1) }, nil
 }
 
 // admitPublish reserves memory for a batch of batchSize bytes until release is called.

@@ -47,3 +47,25 @@ func TestQueueAbsorbsBurstsAndRefusesSustainedOverload(t *testing.T) {
 		require.Len(t, admitted, slotCount)
 	})
 }
+
+func TestTheBacklogOfAPauseLeavesRoomForNewRequests(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const requestCount = 1000
+		queue, refusals := newPublishQueue(), make(chan error, requestCount)
+		for range requestCount {
+			go func() {
+				_, err := queue.admitBacklog(t.Context())
+				if err == nil {
+					_, err = queue.admitPublish(t.Context(), 1)
+				}
+				if err != nil {
+					refusals <- err
+				}
+			}()
+			synctest.Wait()
+		}
+		require.Len(t, refusals, requestCount-maxPublishCount-maxActiveBacklogCount)
+		_, err := queue.admitPublish(t.Context(), 1)
+		require.NoError(t, err)
+	})
+}
