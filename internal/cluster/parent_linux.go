@@ -2,5 +2,5 @@ package cluster
 
 import "syscall"
 
-// bindToParent makes the kernel kill the child if its parent dies without stopping it.
-func bindToParent(attributes *syscall.SysProcAttr) { attributes.Pdeathsig = syscall.SIGKILL }
+// BindToParent makes the kernel kill the child if its parent dies without stopping it.
+func BindToParent(attributes *syscall.SysProcAttr) { attributes.Pdeathsig = syscall.SIGKILL }

@@ -121,7 +121,7 @@ func (p *Process) buildCommand(logFile, pidFile *os.File) *exec.Cmd {
 	command.SysProcAttr = &syscall.SysProcAttr{Setsid: true}
 	var output io.Writer = logFile
 	if !p.cluster.IsDetached {
-		bindToParent(command.SysProcAttr)
+		BindToParent(command.SysProcAttr)
 		// Hiding the file makes exec use a pipe, so a process whose file writes fail can still log.
 		output = struct{ io.Writer }{logFile}
 	}

@@ -2,10 +2,14 @@ package history
 
 import (
 	"context"
+	"slices"
 	"time"
 
 	"cirrus.example/cirrus/internal/rpc"
 )
+
+// originSampleCount makes the clocks of one runner's processes agree.
+const originSampleCount = 8
 
 // Clock measures one runner's offsets from the start of the run.
 type Clock struct {
@@ -15,8 +19,13 @@ type Clock struct {
 
 // NewClock returns a monotonic clock for run, which later changes of the system time do not affect.
 func NewClock(run *Run) Clock {
-	now := time.Now()
-	return Clock{run.Runner, now.Add(run.StartTime.Sub(now))}
+	// time.Now reads the wall clock first, so a preemption within it makes an origin too late.
+	origins := make([]time.Time, originSampleCount)
+	for index := range origins {
+		now := time.Now()
+		origins[index] = now.Add(run.StartTime.Sub(now))
+	}
+	return Clock{run.Runner, slices.MinFunc(origins, time.Time.Compare)}
 }
 
 // GetTime returns the current offset.

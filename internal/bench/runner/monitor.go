@@ -54,6 +54,9 @@ func (r *runner) recordCrashes() {
 // sampleUsage returns each role's use since the CPU times by PID in cpuTimes, which it updates.
 func (r *runner) sampleUsage(cpuTimes map[int]time.Duration) map[string]history.Usage {
 	roles := map[int]string{os.Getpid(): history.RoleRunner}
+	for pid := range r.readerPIDs.Range {
+		roles[pid.(int)] = history.RoleRunner
+	}
 	for _, process := range r.cluster.ListProcesses(cluster.ProcessRoles...) {
 		roles[process.GetPID()] = string(process.Role)
 	}

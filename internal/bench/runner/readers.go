@@ -7,8 +7,6 @@ import (
 	"math/rand/v2"
 	"time"
 
-	"golang.org/x/sync/errgroup"
-
 	"cirrus.example/cirrus/client"
 	"cirrus.example/cirrus/internal/bench/history"
 	"cirrus.example/cirrus/internal/bench/workload"
@@ -45,40 +43,19 @@ type reader struct {
 	current  history.Read
 }
 
-func (r *runner) runReaders(ctx context.Context) error {
-	loadContext, endLoad := context.WithCancel(ctx)
-	defer endLoad()
-	defer time.AfterFunc(r.Workload.DurationS.Duration()-r.GetTime(), endLoad).Stop()
-	var readers errgroup.Group
-	var firstIndex int
-	for _, group := range r.Workload.Readers {
-		for index := firstIndex; index < firstIndex+group.Count; index++ {
-			if r.isLocalIndex(index) {
-				readers.Go(func() error { return r.runReader(ctx, loadContext, group, index) })
-			}
-		}
-		firstIndex += group.Count
-	}
-	return readers.Wait()
-}
-
-// observeLog follows the log without downloading batches, and so times when each becomes readable.
-func (r *runner) observeLog(ctx context.Context) error {
-	return r.runReader(ctx, ctx, workload.ReaderGroup{Mode: workload.ModeFollow}, -1)
-}
-
-func (r *runner) runReader(ctx, loadContext context.Context, group workload.ReaderGroup, index int) error {
+func (r *recorder) runReader(ctx, loadContext context.Context, run *history.Run, assigned readerJob) error {
+	group, index := assigned.Group, assigned.Index
 	if r.SleepUntil(loadContext, group.StartS.Duration()) != nil {
 		return nil
 	}
-	pool, err := client.Open(r.cluster.GetProfileDirectory(r.getReaderName(index)))
+	pool, err := client.Open(assigned.ProfileDirectory)
 	if err != nil {
 		return err
 	}
 	defer pool.Close()
 	job := &reader{
-		recorder: r.recorder, ReaderGroup: group, pool: pool, loadContext: loadContext,
-		random: r.Workload.NewRandom(workload.StreamReader, index), firstIndex: r.run.FirstVersion, nextIndex: -1,
+		recorder: r, ReaderGroup: group, pool: pool, loadContext: loadContext,
+		random: run.Workload.NewRandom(workload.StreamReader, index), firstIndex: run.FirstVersion, nextIndex: -1,
 	}
 	if group.StartS == 0 {
 		job.nextIndex = job.firstIndex

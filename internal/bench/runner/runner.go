@@ -6,6 +6,7 @@ import (
 	"errors"
 	"log/slog"
 	"path/filepath"
+	"sync"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -52,6 +53,8 @@ type runner struct {
 
 	// stopVoting ends the colluders, which vote from the calibration on.
 	stopVoting context.CancelFunc
+	// readerPIDs is the set of running reader processes.
+	readerPIDs sync.Map
 	caches     errgroup.Group
 
 	run *history.Run

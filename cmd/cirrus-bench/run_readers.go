@@ -1,0 +1,23 @@
+package main
+
+import (
+	"encoding/json"
+
+	"github.com/spf13/cobra"
+
+	"cirrus.example/cirrus/internal/bench/runner"
+)
+
+func init() {
+	rootCommand.AddCommand(&cobra.Command{
+		Use:    runner.ReaderCommand,
+		Hidden: true,
+		RunE: func(command *cobra.Command, _ []string) error {
+			var task runner.ReaderTask
+			if err := json.NewDecoder(command.InOrStdin()).Decode(&task); err != nil {
+				return err
+			}
+			return runner.RunReaders(command.Context(), task)
+		},
+	})
+}
