@@ -107,7 +107,7 @@ func (d *driver) handleResult(result *ledger.Result) {
 			scheduler.UpdatePanel(state, now)
 		}
 		for _, release := range result.Decided {
-			scheduler.ClosePanel(release.Sequence)
+			scheduler.ClosePanel(release.Sequence, now)
 			if !release.IsCalibration {
 				d.getLatencies(release.Table).AddSample(max(0, now.Sub(time.UnixMilli(release.TimeMs))))
 			}

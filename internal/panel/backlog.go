@@ -16,9 +16,7 @@ const (
 	staleAge          = 4 * time.Second
 	// A publisher may have as many pending releases as the exchange has unused capacity, and always
 	// reservedBacklog. Busy sites thus converge on equal shares, and validators' queues stay short.
-	capacityPerValidator = 3
-	minCapacity          = 180
-	reservedBacklog      = 4
+	reservedBacklog = 4
 
 	backlogRetryInterval = 500 * time.Millisecond
 )
@@ -29,7 +27,10 @@ func (s *Scheduler) addToBacklog(p *openPanel) {
 	s.backlogs[p.Manifest.Site] = append(backlog, p)
 }
 
-func (s *Scheduler) removeFromBacklog(p *openPanel) {
+func (s *Scheduler) removeFromBacklog(p *openPanel, now time.Time) {
+	if p.priority.Equal(p.openTime) && !p.Manifest.IsCalibration {
+		s.capacity.recordLatency(p.workload, now.Sub(p.openTime), now)
+	}
 	s.backlogs[p.Manifest.Site] = slices.DeleteFunc(s.backlogs[p.Manifest.Site], func(other *openPanel) bool { return other == p })
 }
 
@@ -37,8 +38,9 @@ func (s *Scheduler) removeFromBacklog(p *openPanel) {
 func (s *Scheduler) CheckAdmission(site string, now time.Time) error {
 	backlog := s.backlogs[site]
 	isStale := len(backlog) >= staleReleaseLimit && now.Sub(backlog[staleReleaseLimit-1].openTime) > staleAge
-	unusedCapacity := max(minCapacity, capacityPerValidator*len(s.validators)) - len(s.panels)
+	unusedCapacity := s.capacity.getCapacity(len(s.validators)) - len(s.panels)
 	if isStale || len(backlog) >= max(reservedBacklog, unusedCapacity) {
+		s.capacity.lastRefusalTime = now
 		return protocol.NewOverloadError(backlogRetryInterval, "%s has %d releases waiting for validators", site, len(backlog))
 	}
 	return nil

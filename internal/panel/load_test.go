@@ -21,6 +21,8 @@ type scenario struct {
 	vetoingCount, pausedCount, slowCount int
 	// slowdown multiplies every score time once the faults start.
 	slowdown float64
+	// sharedCoreCount, if set, is the number of processors that all sites share.
+	sharedCoreCount int
 	// warmUp is simulated before the measured minute. Refusals of quiet sites count during it too.
 	warmUp time.Duration
 }
@@ -103,7 +105,7 @@ func (s *loadSimulation) runMillisecond() {
 			if open.Manifest.Site >= s.policy.Validators[s.siteCount/2] {
 				s.quietLatencies = append(s.quietLatencies, s.getTime().Sub(open.openTime))
 			}
-			s.scheduler.ClosePanel(scores.Sequence)
+			s.scheduler.ClosePanel(scores.Sequence, s.getTime())
 		}
 	}
 	s.commitCount += len(s.scheduler.commits)
@@ -115,7 +117,7 @@ func (s *loadSimulation) startScores(site int) {
 		return
 	}
 	name, isVetoing := s.policy.Validators[site], site >= s.siteCount-s.vetoingCount
-	for _, state := range s.scheduler.ListAssignments(name, protocol.PollRequest{ActiveSequences: s.active[site], MaxCount: scoreSlotCount - len(s.active[site])}) {
+	for _, state := range s.scheduler.ListAssignments(name, protocol.PollRequest{ActiveSequences: s.active[site], MaxCount: max(scoreSlotCount, s.sharedCoreCount) - len(s.active[site])}) {
 		s.active[site] = append(s.active[site], state.Sequence)
 		endTime := s.elapsed + time.Millisecond
 		if !isVetoing {
@@ -132,6 +134,9 @@ func (s *loadSimulation) startScores(site int) {
 
 func (s *loadSimulation) drawScoreTime(site int) time.Duration {
 	duration := float64(s.scoreTime) * math.Exp(0.3*s.random.NormFloat64())
+	if s.sharedCoreCount > 0 {
+		duration *= max(1, float64(len(slices.Concat(s.active...)))/float64(s.sharedCoreCount))
+	}
 	if s.elapsed < faultStart {
 		return time.Duration(duration)
 	}
@@ -156,6 +161,7 @@ var (
 	peakScans    = scenario{name: "peak_scans", siteCount: 60, releasesPerMinute: 50, scoreTime: 200 * time.Millisecond, vetoingCount: 6, pausedCount: 3, slowCount: 3}
 	allSlow      = scenario{name: "all_slow", siteCount: 60, releasesPerMinute: 2_000, scoreTime: 20 * time.Millisecond, slowdown: 20}
 	overload     = scenario{name: "overload", siteCount: 60, releasesPerMinute: 4_600, scoreTime: 500 * time.Millisecond, warmUp: 30 * time.Second}
+	sharedCores  = scenario{name: "shared_cores", siteCount: 60, releasesPerMinute: 16_000, scoreTime: 40 * time.Millisecond, sharedCoreCount: 32}
 	largeCluster = scenario{name: "600_sites", siteCount: 600, releasesPerMinute: 10_000, scoreTime: 20 * time.Millisecond, vetoingCount: 60, pausedCount: 30}
 )
 
@@ -179,9 +185,15 @@ func TestOverloadRefusesOnlyBusySites(t *testing.T) {
 	require.Less(t, getQuantile(result.quietLatencies, 0.5), 3*overload.scoreTime)
 }
 
+func TestOverloadOfSharedProcessorsKeepsQueuesShort(t *testing.T) {
+	result := simulateLoad(sharedCores, 1)
+	require.Greater(t, len(result.latencies), sharedCores.releasesPerMinute/2*9/10)
+	require.Less(t, getQuantile(result.quietLatencies, 0.5), time.Second, "the full capacity takes 1.35 s")
+}
+
 // BenchmarkSimulatedLoad reports simulated latency and work. Each iteration is one seed.
 func BenchmarkSimulatedLoad(b *testing.B) {
-	for _, load := range []scenario{healthyLabs, peakLabs, peakScans, allSlow, overload, largeCluster} {
+	for _, load := range []scenario{healthyLabs, peakLabs, peakScans, allSlow, overload, sharedCores, largeCluster} {
 		b.Run(load.name, func(b *testing.B) {
 			var total loadResult
 			for seed := range b.N {

@@ -21,6 +21,7 @@ type Scheduler struct {
 	// backlogs holds each publisher's panels, oldest first.
 	backlogs map[string][]*openPanel
 	spares   sparePolicy
+	capacity capacityController
 }
 
 // Hooks are the outputs of a Scheduler. They must not block or call it.
@@ -60,7 +61,7 @@ type invitation struct {
 // NewScheduler returns a scheduler with no panels, which presumes every validator online.
 func NewScheduler(hooks Hooks, now time.Time) *Scheduler {
 	return &Scheduler{
-		hooks: hooks, spares: newSparePolicy(now),
+		hooks: hooks, spares: newSparePolicy(now), capacity: newCapacityController(),
 		panels: map[uint64]*openPanel{}, validators: map[string]*validator{}, backlogs: map[string][]*openPanel{},
 	}
 }
@@ -96,12 +97,12 @@ func (s *Scheduler) UpdatePanel(committed State, now time.Time) {
 }
 
 // ClosePanel forgets a release whose verdict is committed.
-func (s *Scheduler) ClosePanel(sequence uint64) {
+func (s *Scheduler) ClosePanel(sequence uint64, now time.Time) {
 	if p := s.panels[sequence]; p != nil {
 		for _, invited := range p.invitations {
 			delete(invited.validator.assignments, sequence)
 		}
-		s.removeFromBacklog(p)
+		s.removeFromBacklog(p, now)
 		delete(s.panels, sequence)
 	}
 }
