@@ -43,19 +43,56 @@ func partitionPortable(sets []uint64, codes []byte, binOfCode *[256]byte) {
 	}
 }
 
-// SumIntersections sets sums[i] to the total weight of the rows in both mask and set i. All rows
-// of word w have the weight weights[w], at most MaxWeight.
-// len(mask) must be a result of ComputeWordCount.
-func SumIntersections(sums, sets, mask, weights []uint64) {
-	sets, weights = sets[:len(sums)*len(mask)], weights[:len(mask)]
-	if len(sums) > 0 && !sumIntersectionsVector(sums, sets, mask, weights) {
-		sumIntersectionsPortable(sums, sets, mask, weights)
+// SelectRange overwrites set with the rows whose code is in [low, high], which must not be empty.
+func SelectRange(set []uint64, codes []byte, low, high byte) {
+	codes = codes[:len(set)*WordSize]
+	if selectRangeVector(set, codes, low, high) {
+		return
+	}
+	clear(set)
+	for row, code := range codes {
+		if code-low <= high-low {
+			set[row/WordSize] |= 1 << (row % WordSize)
+		}
 	}
 }
 
-func sumIntersectionsPortable(sums, sets, mask, weights []uint64) {
+// Intersect sets output to the rows in both sets. len(output) must be a result of ComputeWordCount.
+func Intersect(output, first, second []uint64) {
+	first, second = first[:len(output)], second[:len(output)]
+	if !intersectVector(output, first, second) {
+		for word := range output {
+			output[word] = first[word] & second[word]
+		}
+	}
+}
+
+// Unite sets output to the rows in either set. len(output) must be a result of ComputeWordCount.
+func Unite(output, first, second []uint64) {
+	first, second = first[:len(output)], second[:len(output)]
+	if !uniteVector(output, first, second) {
+		for word := range output {
+			output[word] = first[word] | second[word]
+		}
+	}
+}
+
+// SumIntersections sets sums[i] to the total weight of the rows in both mask and the set that starts
+// at sets[i*stride]. All rows of word w have the weight weights[w], at most MaxWeight.
+// len(mask) must be a result of ComputeWordCount.
+func SumIntersections(sums, sets []uint64, stride int, mask, weights []uint64) {
+	if len(sums) == 0 {
+		return
+	}
+	sets, weights = sets[:(len(sums)-1)*stride+len(mask)], weights[:len(mask)]
+	if !sumIntersectionsVector(sums, sets, stride, mask, weights) {
+		sumIntersectionsPortable(sums, sets, stride, mask, weights)
+	}
+}
+
+func sumIntersectionsPortable(sums, sets []uint64, stride int, mask, weights []uint64) {
 	for index := range sums {
-		sums[index] = sumIntersection(sets[index*len(mask):], mask, weights)
+		sums[index] = sumIntersection(sets[index*stride:], mask, weights)
 	}
 }
 

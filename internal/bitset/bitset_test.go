@@ -1,6 +1,8 @@
 package bitset
 
 import (
+	"math"
+	"math/bits"
 	"math/rand/v2"
 	"testing"
 
@@ -36,9 +38,9 @@ func TestKernelsMatchRowByRowSums(t *testing.T) {
 		Partition(sets, codes, &binOfCode)
 		partitionPortable(portableSets, codes, &binOfCode)
 		require.Equal(t, portableSets, sets)
-		for _, sumIntersections := range []func(_, _, _, _ []uint64){SumIntersections, sumIntersectionsPortable} {
+		for _, sumIntersections := range []func(_, _ []uint64, _ int, _, _ []uint64){SumIntersections, sumIntersectionsPortable} {
 			sums := drawWords(random, setCount)
-			sumIntersections(sums, sets, mask, weights)
+			sumIntersections(sums, sets, wordCount, mask, weights)
 			require.Equal(t, expected, sums)
 		}
 	}
@@ -63,6 +65,91 @@ func TestGatherColumnsMatchesIndexing(t *testing.T) {
 		output := make([]byte, len(expected))
 		GatherColumns(output, columns, rows)
 		require.Equal(t, expected, output)
+	}
+}
+
+func TestPairCountsMatchWordByWordCounts(t *testing.T) {
+	random := rand.New(rand.NewPCG(5, 6))
+	var counter PairCounter
+	for range 100 {
+		wordCount, setCount := 1+random.IntN(20), 1+random.IntN(300)
+		sets, startWord := drawWords(random, setCount*wordCount), random.IntN(wordCount)
+		// Full sets reach the limit of every partial count.
+		for index := range random.IntN(len(sets)) {
+			sets[index] = 1<<WordSize - 1
+		}
+		endWord := startWord + random.IntN(wordCount-startWord+1)
+		counter.CountPairs(sets, wordCount, startWord, endWord)
+		for set := range setCount {
+			expected := make([]uint16, set)
+			for other := range expected {
+				for word := startWord; word < endWord; word++ {
+					expected[other] += uint16(bits.OnesCount64(sets[set*wordCount+word] & sets[other*wordCount+word]))
+				}
+			}
+			require.Equal(t, expected, counter.GetCounts(set))
+		}
+	}
+}
+
+func TestAddLookupsMatchesIndexing(t *testing.T) {
+	random := rand.New(rand.NewPCG(7, 8))
+	for codeCount := range 400 {
+		var table [256]byte
+		for code := range table {
+			table[code] = byte(random.Uint32())
+		}
+		codes, sums, expected := make([]byte, codeCount), make([]uint16, codeCount), make([]uint16, codeCount)
+		for index := range codes {
+			codes[index], sums[index] = byte(random.Uint32()), uint16(random.Uint32())
+			expected[index] = sums[index] + uint16(table[codes[index]])
+		}
+		AddLookups(sums, codes, &table)
+		require.Equal(t, expected, sums)
+	}
+}
+
+func TestSetOperationsMatchRowByRowSums(t *testing.T) {
+	random := rand.New(rand.NewPCG(9, 10))
+	for range 100 {
+		wordCount, low := ComputeWordCount(random.IntN(3000)), random.IntN(256)
+		high, codes := low+random.IntN(256-low), make([]byte, wordCount*WordSize)
+		set, required, added, weights := drawWords(random, wordCount), drawWords(random, wordCount), drawWords(random, wordCount), drawWords(random, wordCount)
+		clear(added[:wordCount/2])
+		var expected, sums [256]uint64
+		for row := range codes {
+			code, word, bit := random.IntN(256), row/WordSize, uint64(1)<<(row%WordSize)
+			if codes[row] = byte(code); low <= code && code <= high && required[word]&bit != 0 || added[word]&bit != 0 {
+				expected[code] += weights[word]
+			}
+		}
+		SelectRange(set, codes, byte(low), byte(high))
+		Intersect(set, set, required)
+		Unite(set, set, added)
+		SumByCode(&sums, codes, set, weights)
+		require.Equal(t, expected, sums)
+	}
+}
+
+func TestFindExcessFindsEveryOutlyingSum(t *testing.T) {
+	const scale, limit = 0.5, 3
+	random := rand.New(rand.NewPCG(11, 12))
+	for count := range 100 {
+		hits, addedHits, misses, odds := make([]uint16, count), make([]uint16, count), make([]uint16, count), make([]float32, count)
+		var expected, found []int
+		for index := range count {
+			hits[index], addedHits[index], misses[index] = uint16(random.IntN(20)), uint16(random.IntN(20)), uint16(random.IntN(40))
+			odds[index] = []float32{1, 2, 8, float32(math.NaN())}[random.IntN(4)]
+			hitCount, missCount, expectedOdds := float64(hits[index]+addedHits[index]), float64(misses[index]), scale*float64(odds[index])
+			if hitCount-expectedOdds*missCount > math.Sqrt(limit*expectedOdds*(hitCount+missCount)) {
+				expected = append(expected, index)
+			}
+		}
+		AddCounts(hits, hits, addedHits)
+		for index := FindExcess(hits, misses, odds, scale, limit, 0); index < count; index = FindExcess(hits, misses, odds, scale, limit, index+1) {
+			found = append(found, index)
+		}
+		require.Equal(t, expected, found)
 	}
 }
 

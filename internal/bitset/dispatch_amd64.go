@@ -11,6 +11,7 @@ import (
 var (
 	hasAVX512 = cpu.X86.HasAVX512BW && cpu.X86.HasAVX512IFMA && cpu.X86.HasAVX512VBMI && cpu.X86.HasAVX512VPOPCNTDQ
 	hasAVX2   = cpu.X86.HasAVX2
+	hasBMI1   = cpu.X86.HasBMI1
 )
 
 func partitionVector(sets []uint64, codes []byte, binOfCode *[256]byte) bool {
@@ -22,6 +23,17 @@ func partitionVector(sets []uint64, codes []byte, binOfCode *[256]byte) bool {
 		partitionAVX2(&sets[0], &codes[0], &steps[0], len(steps), wordCount, len(sets)/wordCount)
 	}
 	return hasAVX512 || hasAVX2
+}
+
+// addLookupsVector returns the number of leading codes that it added.
+func addLookupsVector(sums []uint16, codes []byte, table *[256]byte) int {
+	const blockSize = 128
+	if !hasAVX2 || len(codes) < blockSize {
+		return 0
+	}
+	steps, codeCount := appendLookupSteps(make([][3]uint64, 0, 16), table), len(codes)/blockSize*blockSize
+	addLookupsAVX2(&sums[0], &codes[0], &steps[0], len(steps), codeCount)
+	return codeCount
 }
 
 // appendLookupSteps splits table into rows of 16 entries, the most that AVX2 can look up. A step
@@ -39,13 +51,61 @@ func appendLookupSteps(steps [][3]uint64, table *[256]byte) [][3]uint64 {
 	return steps
 }
 
-func sumIntersectionsVector(sums, sets, mask, weights []uint64) bool {
+func sumIntersectionsVector(sums, sets []uint64, stride int, mask, weights []uint64) bool {
 	if hasAVX512 {
-		sumIntersectionsAVX512(&sums[0], &sets[0], &mask[0], &weights[0], len(mask), len(sums))
+		sumIntersectionsAVX512(&sums[0], &sets[0], &mask[0], &weights[0], len(mask), stride, len(sums))
 	} else if hasAVX2 {
-		sumIntersectionsAVX2(&sums[0], &sets[0], &mask[0], &weights[0], len(mask), len(sums))
+		sumIntersectionsAVX2(&sums[0], &sets[0], &mask[0], &weights[0], len(mask), stride, len(sums))
 	}
 	return hasAVX512 || hasAVX2
+}
+
+// addCountsVector returns the number of leading counts that it added.
+func addCountsVector(sums, first, second []uint16) int {
+	const laneCount = 16
+	if !hasAVX2 || len(sums) < laneCount {
+		return 0
+	}
+	count := len(sums) / laneCount * laneCount
+	addCountsAVX2(&sums[0], &first[0], &second[0], 2*count)
+	return count
+}
+
+// skipToExcessVector returns a number of leading counts that have no excess.
+func skipToExcessVector(hits, misses []uint16, odds []float32, scale, limit float32) int {
+	const laneCount = 8
+	if !hasAVX2 || len(hits) < laneCount {
+		return 0
+	}
+	return findExcessAVX2(&hits[0], &misses[0], &odds[0], scale, limit, len(hits)/laneCount*laneCount)
+}
+
+func selectRangeVector(set []uint64, codes []byte, low, high byte) bool {
+	if hasAVX2 {
+		selectRangeAVX2(&set[0], &codes[0], &[2]byte{low, high - low}, len(set))
+	}
+	return hasAVX2
+}
+
+func sumByCodeKernel(sums *[256]uint64, codes []byte, mask, weights []uint64) bool {
+	if hasBMI1 {
+		sumByCodeBMI1(sums, &codes[0], &mask[0], &weights[0], len(mask))
+	}
+	return hasBMI1
+}
+
+func intersectVector(output, first, second []uint64) bool {
+	if hasAVX2 {
+		intersectAVX2(&output[0], &first[0], &second[0], 8*len(output))
+	}
+	return hasAVX2
+}
+
+func uniteVector(output, first, second []uint64) bool {
+	if hasAVX2 {
+		uniteAVX2(&output[0], &first[0], &second[0], 8*len(output))
+	}
+	return hasAVX2
 }
 
 func hasTileKernels() bool { return hasAVX2 }

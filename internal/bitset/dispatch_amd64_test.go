@@ -8,4 +8,13 @@ func TestAVX2KernelsMatchRowByRowSums(t *testing.T) {
 	defer func(original bool) { hasAVX512 = original }(hasAVX512)
 	hasAVX512 = false
 	TestKernelsMatchRowByRowSums(t)
+	TestPairCountsMatchWordByWordCounts(t)
+}
+
+func TestFallbacksMatchDefinitions(t *testing.T) {
+	defer func(avx512, avx2, bmi1 bool) { hasAVX512, hasAVX2, hasBMI1 = avx512, avx2, bmi1 }(hasAVX512, hasAVX2, hasBMI1)
+	hasAVX512, hasAVX2, hasBMI1 = false, false, false
+	TestPairCountsMatchWordByWordCounts(t)
+	TestSetOperationsMatchRowByRowSums(t)
+	TestFindExcessFindsEveryOutlyingSum(t)
 }

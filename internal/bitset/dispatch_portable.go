@@ -2,7 +2,15 @@
 
 package bitset
 
-func partitionVector([]uint64, []byte, *[256]byte) bool { return false }
-func sumIntersectionsVector(_, _, _, _ []uint64) bool   { return false }
-func hasTileKernels() bool                              { return false }
-func gatherTiles(_, _ []byte, _ [][]byte, _ []uint32)   {}
+func partitionVector([]uint64, []byte, *[256]byte) bool               { return false }
+func sumIntersectionsVector(_, _ []uint64, _ int, _, _ []uint64) bool { return false }
+func addLookupsVector([]uint16, []byte, *[256]byte) int               { return 0 }
+func (*PairCounter) countPairsVector(_ []uint64, _, _, _ int) bool    { return false }
+func addCountsVector(_, _, _ []uint16) int                            { return 0 }
+func skipToExcessVector(_, _ []uint16, _ []float32, _, _ float32) int { return 0 }
+func selectRangeVector(_ []uint64, _ []byte, _, _ byte) bool          { return false }
+func sumByCodeKernel(_ *[256]uint64, _ []byte, _, _ []uint64) bool    { return false }
+func intersectVector(_, _, _ []uint64) bool                           { return false }
+func uniteVector(_, _, _ []uint64) bool                               { return false }
+func hasTileKernels() bool                                            { return false }
+func gatherTiles(_, _ []byte, _ [][]byte, _ []uint32)                 {}

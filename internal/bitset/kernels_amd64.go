@@ -8,13 +8,37 @@ package bitset
 func partitionAVX512(sets *uint64, codes *byte, binOfCode *[256]byte, wordCount int, setCount int)
 
 //go:noescape
-func sumIntersectionsAVX512(sums *uint64, sets *uint64, mask *uint64, weights *uint64, wordCount int, setCount int)
+func sumIntersectionsAVX512(sums *uint64, sets *uint64, mask *uint64, weights *uint64, wordCount int, stride int, setCount int)
 
 //go:noescape
 func partitionAVX2(sets *uint64, codes *byte, steps *[3]uint64, stepCount int, wordCount int, setCount int)
 
 //go:noescape
-func sumIntersectionsAVX2(sums *uint64, sets *uint64, mask *uint64, weights *uint64, wordCount int, setCount int)
+func sumIntersectionsAVX2(sums *uint64, sets *uint64, mask *uint64, weights *uint64, wordCount int, stride int, setCount int)
+
+//go:noescape
+func addLookupsAVX2(sums *uint16, codes *byte, steps *[3]uint64, stepCount int, codeCount int)
+
+//go:noescape
+func selectRangeAVX2(set *uint64, codes *byte, bounds *[2]byte, wordCount int)
+
+//go:noescape
+func sumByCodeBMI1(sums *[256]uint64, codes *byte, mask *uint64, weights *uint64, wordCount int)
+
+//go:noescape
+func countPanelAVX2(firstCounts *uint16, secondCounts *uint16, panels *uint64, selectors *uint64, tables *[256][16]byte, panelCount int)
+
+//go:noescape
+func addCountsAVX2(output *uint16, first *uint16, second *uint16, size int)
+
+//go:noescape
+func intersectAVX2(output *uint64, first *uint64, second *uint64, size int)
+
+//go:noescape
+func uniteAVX2(output *uint64, first *uint64, second *uint64, size int)
+
+//go:noescape
+func findExcessAVX2(hits *uint16, misses *uint16, odds *float32, scale float32, limit float32, count int) int
 
 //go:noescape
 func interleaveColumnsAVX2(interleaved *byte, columns *[8]*byte, rowCount int)

@@ -99,51 +99,52 @@ set:
 	VZEROUPPER
 	RET
 
-// func sumIntersectionsAVX512(sums *uint64, sets *uint64, mask *uint64, weights *uint64, wordCount int, setCount int)
+// func sumIntersectionsAVX512(sums *uint64, sets *uint64, mask *uint64, weights *uint64, wordCount int, stride int, setCount int)
 // Requires: AVX, AVX512F, AVX512IFMA, AVX512VPOPCNTDQ
-TEXT ·sumIntersectionsAVX512(SB), NOSPLIT, $0-48
+TEXT ·sumIntersectionsAVX512(SB), NOSPLIT, $0-56
 	MOVQ sums+0(FP), AX
 	MOVQ sets+8(FP), CX
 	MOVQ mask+16(FP), DX
 	MOVQ weights+24(FP), BX
 	MOVQ wordCount+32(FP), SI
-	MOVQ setCount+40(FP), DI
+	MOVQ stride+40(FP), DI
+	MOVQ setCount+48(FP), R8
 	SHLQ $0x03, SI
 
 start4:
-	CMPQ   DI, $0x04
+	CMPQ   R8, $0x04
 	JLT    end4
-	MOVQ   CX, R8
-	ADDQ   SI, CX
 	MOVQ   CX, R9
-	ADDQ   SI, CX
+	LEAQ   (CX)(DI*8), CX
 	MOVQ   CX, R10
-	ADDQ   SI, CX
+	LEAQ   (CX)(DI*8), CX
 	MOVQ   CX, R11
-	ADDQ   SI, CX
+	LEAQ   (CX)(DI*8), CX
+	MOVQ   CX, R12
+	LEAQ   (CX)(DI*8), CX
 	VPXORQ Z0, Z0, Z0
 	VPXORQ Z1, Z1, Z1
 	VPXORQ Z2, Z2, Z2
 	VPXORQ Z3, Z3, Z3
-	XORQ   R12, R12
+	XORQ   R13, R13
 
 loop4:
-	VMOVDQU64   (DX)(R12*1), Z4
-	VMOVDQU64   (BX)(R12*1), Z5
-	VPANDQ      (R8)(R12*1), Z4, Z6
+	VMOVDQU64   (DX)(R13*1), Z4
+	VMOVDQU64   (BX)(R13*1), Z5
+	VPANDQ      (R9)(R13*1), Z4, Z6
 	VPOPCNTQ    Z6, Z6
 	VPMADD52LUQ Z5, Z6, Z0
-	VPANDQ      (R9)(R12*1), Z4, Z6
+	VPANDQ      (R10)(R13*1), Z4, Z6
 	VPOPCNTQ    Z6, Z6
 	VPMADD52LUQ Z5, Z6, Z1
-	VPANDQ      (R10)(R12*1), Z4, Z6
+	VPANDQ      (R11)(R13*1), Z4, Z6
 	VPOPCNTQ    Z6, Z6
 	VPMADD52LUQ Z5, Z6, Z2
-	VPANDQ      (R11)(R12*1), Z4, Z4
+	VPANDQ      (R12)(R13*1), Z4, Z4
 	VPOPCNTQ    Z4, Z4
 	VPMADD52LUQ Z5, Z4, Z3
-	ADDQ        $0x40, R12
-	CMPQ        R12, SI
+	ADDQ        $0x40, R13
+	CMPQ        R13, SI
 	JLT         loop4
 	VALIGNQ     $0x04, Z0, Z0, Z4
 	VPADDQ      Z4, Z0, Z0
@@ -174,26 +175,26 @@ loop4:
 	VPADDQ      Z4, Z3, Z3
 	VMOVQ       X3, 24(AX)
 	ADDQ        $0x20, AX
-	SUBQ        $0x04, DI
+	SUBQ        $0x04, R8
 	JMP         start4
 
 end4:
 start1:
-	CMPQ   DI, $0x01
+	CMPQ   R8, $0x01
 	JLT    end1
-	MOVQ   CX, R8
-	ADDQ   SI, CX
+	MOVQ   CX, R9
+	LEAQ   (CX)(DI*8), CX
 	VPXORQ Z7, Z7, Z7
-	XORQ   R9, R9
+	XORQ   R10, R10
 
 loop1:
-	VMOVDQU64   (DX)(R9*1), Z0
-	VMOVDQU64   (BX)(R9*1), Z1
-	VPANDQ      (R8)(R9*1), Z0, Z0
+	VMOVDQU64   (DX)(R10*1), Z0
+	VMOVDQU64   (BX)(R10*1), Z1
+	VPANDQ      (R9)(R10*1), Z0, Z0
 	VPOPCNTQ    Z0, Z0
 	VPMADD52LUQ Z1, Z0, Z7
-	ADDQ        $0x40, R9
-	CMPQ        R9, SI
+	ADDQ        $0x40, R10
+	CMPQ        R10, SI
 	JLT         loop1
 	VALIGNQ     $0x04, Z7, Z7, Z0
 	VPADDQ      Z0, Z7, Z7
@@ -203,7 +204,7 @@ loop1:
 	VPADDQ      Z0, Z7, Z7
 	VMOVQ       X7, (AX)
 	ADDQ        $0x08, AX
-	SUBQ        $0x01, DI
+	SUBQ        $0x01, R8
 	JMP         start1
 
 end1:
@@ -302,28 +303,29 @@ GLOBL lowNibbleCounts<>(SB), RODATA|NOPTR, $32
 DATA highNibbleCounts<>+0(SB)/32, $"\x04\x03\x03\x02\x03\x02\x02\x01\x03\x02\x02\x01\x02\x01\x01\x00\x04\x03\x03\x02\x03\x02\x02\x01\x03\x02\x02\x01\x02\x01\x01\x00"
 GLOBL highNibbleCounts<>(SB), RODATA|NOPTR, $32
 
-// func sumIntersectionsAVX2(sums *uint64, sets *uint64, mask *uint64, weights *uint64, wordCount int, setCount int)
+// func sumIntersectionsAVX2(sums *uint64, sets *uint64, mask *uint64, weights *uint64, wordCount int, stride int, setCount int)
 // Requires: AVX, AVX2
-TEXT ·sumIntersectionsAVX2(SB), NOSPLIT, $0-48
+TEXT ·sumIntersectionsAVX2(SB), NOSPLIT, $0-56
 	MOVQ sums+0(FP), AX
 	MOVQ sets+8(FP), CX
 	MOVQ mask+16(FP), DX
 	MOVQ weights+24(FP), BX
 	MOVQ wordCount+32(FP), SI
-	MOVQ setCount+40(FP), DI
+	MOVQ stride+40(FP), DI
+	MOVQ setCount+48(FP), R8
 	SHLQ $0x03, SI
 
 start4:
-	CMPQ    DI, $0x04
+	CMPQ    R8, $0x04
 	JLT     end4
-	MOVQ    CX, R8
-	ADDQ    SI, CX
 	MOVQ    CX, R9
-	ADDQ    SI, CX
+	LEAQ    (CX)(DI*8), CX
 	MOVQ    CX, R10
-	ADDQ    SI, CX
+	LEAQ    (CX)(DI*8), CX
 	MOVQ    CX, R11
-	ADDQ    SI, CX
+	LEAQ    (CX)(DI*8), CX
+	MOVQ    CX, R12
+	LEAQ    (CX)(DI*8), CX
 	VPXOR   Y0, Y0, Y0
 	VPXOR   Y1, Y1, Y1
 	VPXOR   Y2, Y2, Y2
@@ -334,20 +336,20 @@ start4:
 	VPXOR   Y7, Y7, Y7
 	VMOVDQU lowNibbleCounts<>+0(SB), Y8
 	VMOVDQU highNibbleCounts<>+0(SB), Y9
-	XORQ    R12, R12
+	XORQ    R13, R13
 
 narrow4:
-	MOVL     4(BX)(R12*1), R13
-	ORL      12(BX)(R12*1), R13
-	ORL      20(BX)(R12*1), R13
-	ORL      28(BX)(R12*1), R13
+	MOVL     4(BX)(R13*1), R14
+	ORL      12(BX)(R13*1), R14
+	ORL      20(BX)(R13*1), R14
+	ORL      28(BX)(R13*1), R14
 	JNZ      wide4
-	VMOVDQU  (DX)(R12*1), Y10
+	VMOVDQU  (DX)(R13*1), Y10
 	VPSRLQ   $0x04, Y10, Y11
 	VPAND    nibbleMask<>+0(SB), Y10, Y10
 	VPAND    nibbleMask<>+0(SB), Y11, Y11
-	VMOVDQU  (BX)(R12*1), Y12
-	VMOVDQU  (R8)(R12*1), Y13
+	VMOVDQU  (BX)(R13*1), Y12
+	VMOVDQU  (R9)(R13*1), Y13
 	VPSRLQ   $0x04, Y13, Y14
 	VPAND    Y10, Y13, Y13
 	VPAND    Y11, Y14, Y14
@@ -356,7 +358,7 @@ narrow4:
 	VPSADBW  Y13, Y14, Y13
 	VPMULUDQ Y12, Y13, Y13
 	VPADDQ   Y13, Y0, Y0
-	VMOVDQU  (R9)(R12*1), Y13
+	VMOVDQU  (R10)(R13*1), Y13
 	VPSRLQ   $0x04, Y13, Y14
 	VPAND    Y10, Y13, Y13
 	VPAND    Y11, Y14, Y14
@@ -365,7 +367,7 @@ narrow4:
 	VPSADBW  Y13, Y14, Y13
 	VPMULUDQ Y12, Y13, Y13
 	VPADDQ   Y13, Y2, Y2
-	VMOVDQU  (R10)(R12*1), Y13
+	VMOVDQU  (R11)(R13*1), Y13
 	VPSRLQ   $0x04, Y13, Y14
 	VPAND    Y10, Y13, Y13
 	VPAND    Y11, Y14, Y14
@@ -374,7 +376,7 @@ narrow4:
 	VPSADBW  Y13, Y14, Y13
 	VPMULUDQ Y12, Y13, Y13
 	VPADDQ   Y13, Y4, Y4
-	VMOVDQU  (R11)(R12*1), Y13
+	VMOVDQU  (R12)(R13*1), Y13
 	VPSRLQ   $0x04, Y13, Y14
 	VPAND    Y10, Y13, Y13
 	VPAND    Y11, Y14, Y14
@@ -383,19 +385,19 @@ narrow4:
 	VPSADBW  Y13, Y14, Y13
 	VPMULUDQ Y12, Y13, Y13
 	VPADDQ   Y13, Y6, Y6
-	ADDQ     $0x20, R12
-	CMPQ     R12, SI
+	ADDQ     $0x20, R13
+	CMPQ     R13, SI
 	JLT      narrow4
 	JMP      done4
 
 wide4:
-	VMOVDQU  (DX)(R12*1), Y10
+	VMOVDQU  (DX)(R13*1), Y10
 	VPSRLQ   $0x04, Y10, Y11
 	VPAND    nibbleMask<>+0(SB), Y10, Y10
 	VPAND    nibbleMask<>+0(SB), Y11, Y11
-	VMOVDQU  (BX)(R12*1), Y12
+	VMOVDQU  (BX)(R13*1), Y12
 	VPSRLQ   $0x20, Y12, Y13
-	VMOVDQU  (R8)(R12*1), Y14
+	VMOVDQU  (R9)(R13*1), Y14
 	VPSRLQ   $0x04, Y14, Y15
 	VPAND    Y10, Y14, Y14
 	VPAND    Y11, Y15, Y15
@@ -406,7 +408,7 @@ wide4:
 	VPADDQ   Y15, Y1, Y1
 	VPMULUDQ Y12, Y14, Y14
 	VPADDQ   Y14, Y0, Y0
-	VMOVDQU  (R9)(R12*1), Y14
+	VMOVDQU  (R10)(R13*1), Y14
 	VPSRLQ   $0x04, Y14, Y15
 	VPAND    Y10, Y14, Y14
 	VPAND    Y11, Y15, Y15
@@ -417,7 +419,7 @@ wide4:
 	VPADDQ   Y15, Y3, Y3
 	VPMULUDQ Y12, Y14, Y14
 	VPADDQ   Y14, Y2, Y2
-	VMOVDQU  (R10)(R12*1), Y14
+	VMOVDQU  (R11)(R13*1), Y14
 	VPSRLQ   $0x04, Y14, Y15
 	VPAND    Y10, Y14, Y14
 	VPAND    Y11, Y15, Y15
@@ -428,7 +430,7 @@ wide4:
 	VPADDQ   Y15, Y5, Y5
 	VPMULUDQ Y12, Y14, Y14
 	VPADDQ   Y14, Y4, Y4
-	VMOVDQU  (R11)(R12*1), Y14
+	VMOVDQU  (R12)(R13*1), Y14
 	VPSRLQ   $0x04, Y14, Y15
 	VPAND    Y10, Y14, Y14
 	VPAND    Y11, Y15, Y15
@@ -439,8 +441,8 @@ wide4:
 	VPADDQ   Y10, Y7, Y7
 	VPMULUDQ Y12, Y14, Y14
 	VPADDQ   Y14, Y6, Y6
-	ADDQ     $0x20, R12
-	CMPQ     R12, SI
+	ADDQ     $0x20, R13
+	CMPQ     R13, SI
 	JLT      wide4
 
 done4:
@@ -473,19 +475,19 @@ done4:
 	VPADDQ       X7, X6, X6
 	VMOVQ        X6, 24(AX)
 	ADDQ         $0x20, AX
-	SUBQ         $0x04, DI
+	SUBQ         $0x04, R8
 	JMP          start4
 
 end4:
 start3:
-	CMPQ    DI, $0x03
+	CMPQ    R8, $0x03
 	JLT     end3
-	MOVQ    CX, R8
-	ADDQ    SI, CX
 	MOVQ    CX, R9
-	ADDQ    SI, CX
+	LEAQ    (CX)(DI*8), CX
 	MOVQ    CX, R10
-	ADDQ    SI, CX
+	LEAQ    (CX)(DI*8), CX
+	MOVQ    CX, R11
+	LEAQ    (CX)(DI*8), CX
 	VPXOR   Y0, Y0, Y0
 	VPXOR   Y1, Y1, Y1
 	VPXOR   Y2, Y2, Y2
@@ -494,20 +496,20 @@ start3:
 	VPXOR   Y5, Y5, Y5
 	VMOVDQU lowNibbleCounts<>+0(SB), Y6
 	VMOVDQU highNibbleCounts<>+0(SB), Y7
-	XORQ    R11, R11
+	XORQ    R12, R12
 
 narrow3:
-	MOVL     4(BX)(R11*1), R12
-	ORL      12(BX)(R11*1), R12
-	ORL      20(BX)(R11*1), R12
-	ORL      28(BX)(R11*1), R12
+	MOVL     4(BX)(R12*1), R13
+	ORL      12(BX)(R12*1), R13
+	ORL      20(BX)(R12*1), R13
+	ORL      28(BX)(R12*1), R13
 	JNZ      wide3
-	VMOVDQU  (DX)(R11*1), Y8
+	VMOVDQU  (DX)(R12*1), Y8
 	VPSRLQ   $0x04, Y8, Y9
 	VPAND    nibbleMask<>+0(SB), Y8, Y8
 	VPAND    nibbleMask<>+0(SB), Y9, Y9
-	VMOVDQU  (BX)(R11*1), Y10
-	VMOVDQU  (R8)(R11*1), Y11
+	VMOVDQU  (BX)(R12*1), Y10
+	VMOVDQU  (R9)(R12*1), Y11
 	VPSRLQ   $0x04, Y11, Y12
 	VPAND    Y8, Y11, Y11
 	VPAND    Y9, Y12, Y12
@@ -516,7 +518,7 @@ narrow3:
 	VPSADBW  Y11, Y12, Y11
 	VPMULUDQ Y10, Y11, Y11
 	VPADDQ   Y11, Y0, Y0
-	VMOVDQU  (R9)(R11*1), Y11
+	VMOVDQU  (R10)(R12*1), Y11
 	VPSRLQ   $0x04, Y11, Y12
 	VPAND    Y8, Y11, Y11
 	VPAND    Y9, Y12, Y12
@@ -525,7 +527,7 @@ narrow3:
 	VPSADBW  Y11, Y12, Y11
 	VPMULUDQ Y10, Y11, Y11
 	VPADDQ   Y11, Y2, Y2
-	VMOVDQU  (R10)(R11*1), Y11
+	VMOVDQU  (R11)(R12*1), Y11
 	VPSRLQ   $0x04, Y11, Y12
 	VPAND    Y8, Y11, Y11
 	VPAND    Y9, Y12, Y12
@@ -534,19 +536,19 @@ narrow3:
 	VPSADBW  Y11, Y12, Y11
 	VPMULUDQ Y10, Y11, Y11
 	VPADDQ   Y11, Y4, Y4
-	ADDQ     $0x20, R11
-	CMPQ     R11, SI
+	ADDQ     $0x20, R12
+	CMPQ     R12, SI
 	JLT      narrow3
 	JMP      done3
 
 wide3:
-	VMOVDQU  (DX)(R11*1), Y8
+	VMOVDQU  (DX)(R12*1), Y8
 	VPSRLQ   $0x04, Y8, Y9
 	VPAND    nibbleMask<>+0(SB), Y8, Y8
 	VPAND    nibbleMask<>+0(SB), Y9, Y9
-	VMOVDQU  (BX)(R11*1), Y10
+	VMOVDQU  (BX)(R12*1), Y10
 	VPSRLQ   $0x20, Y10, Y11
-	VMOVDQU  (R8)(R11*1), Y12
+	VMOVDQU  (R9)(R12*1), Y12
 	VPSRLQ   $0x04, Y12, Y13
 	VPAND    Y8, Y12, Y12
 	VPAND    Y9, Y13, Y13
@@ -557,7 +559,7 @@ wide3:
 	VPADDQ   Y13, Y1, Y1
 	VPMULUDQ Y10, Y12, Y12
 	VPADDQ   Y12, Y0, Y0
-	VMOVDQU  (R9)(R11*1), Y12
+	VMOVDQU  (R10)(R12*1), Y12
 	VPSRLQ   $0x04, Y12, Y13
 	VPAND    Y8, Y12, Y12
 	VPAND    Y9, Y13, Y13
@@ -568,7 +570,7 @@ wide3:
 	VPADDQ   Y13, Y3, Y3
 	VPMULUDQ Y10, Y12, Y12
 	VPADDQ   Y12, Y2, Y2
-	VMOVDQU  (R10)(R11*1), Y12
+	VMOVDQU  (R11)(R12*1), Y12
 	VPSRLQ   $0x04, Y12, Y13
 	VPAND    Y8, Y12, Y12
 	VPAND    Y9, Y13, Y13
@@ -579,8 +581,8 @@ wide3:
 	VPADDQ   Y8, Y5, Y5
 	VPMULUDQ Y10, Y12, Y12
 	VPADDQ   Y12, Y4, Y4
-	ADDQ     $0x20, R11
-	CMPQ     R11, SI
+	ADDQ     $0x20, R12
+	CMPQ     R12, SI
 	JLT      wide3
 
 done3:
@@ -606,37 +608,37 @@ done3:
 	VPADDQ       X5, X4, X4
 	VMOVQ        X4, 16(AX)
 	ADDQ         $0x18, AX
-	SUBQ         $0x03, DI
+	SUBQ         $0x03, R8
 	JMP          start3
 
 end3:
 start2:
-	CMPQ    DI, $0x02
+	CMPQ    R8, $0x02
 	JLT     end2
-	MOVQ    CX, R8
-	ADDQ    SI, CX
 	MOVQ    CX, R9
-	ADDQ    SI, CX
+	LEAQ    (CX)(DI*8), CX
+	MOVQ    CX, R10
+	LEAQ    (CX)(DI*8), CX
 	VPXOR   Y0, Y0, Y0
 	VPXOR   Y1, Y1, Y1
 	VPXOR   Y2, Y2, Y2
 	VPXOR   Y3, Y3, Y3
 	VMOVDQU lowNibbleCounts<>+0(SB), Y4
 	VMOVDQU highNibbleCounts<>+0(SB), Y5
-	XORQ    R10, R10
+	XORQ    R11, R11
 
 narrow2:
-	MOVL     4(BX)(R10*1), R11
-	ORL      12(BX)(R10*1), R11
-	ORL      20(BX)(R10*1), R11
-	ORL      28(BX)(R10*1), R11
+	MOVL     4(BX)(R11*1), R12
+	ORL      12(BX)(R11*1), R12
+	ORL      20(BX)(R11*1), R12
+	ORL      28(BX)(R11*1), R12
 	JNZ      wide2
-	VMOVDQU  (DX)(R10*1), Y6
+	VMOVDQU  (DX)(R11*1), Y6
 	VPSRLQ   $0x04, Y6, Y7
 	VPAND    nibbleMask<>+0(SB), Y6, Y6
 	VPAND    nibbleMask<>+0(SB), Y7, Y7
-	VMOVDQU  (BX)(R10*1), Y8
-	VMOVDQU  (R8)(R10*1), Y9
+	VMOVDQU  (BX)(R11*1), Y8
+	VMOVDQU  (R9)(R11*1), Y9
 	VPSRLQ   $0x04, Y9, Y10
 	VPAND    Y6, Y9, Y9
 	VPAND    Y7, Y10, Y10
@@ -645,7 +647,7 @@ narrow2:
 	VPSADBW  Y9, Y10, Y9
 	VPMULUDQ Y8, Y9, Y9
 	VPADDQ   Y9, Y0, Y0
-	VMOVDQU  (R9)(R10*1), Y9
+	VMOVDQU  (R10)(R11*1), Y9
 	VPSRLQ   $0x04, Y9, Y10
 	VPAND    Y6, Y9, Y9
 	VPAND    Y7, Y10, Y10
@@ -654,19 +656,19 @@ narrow2:
 	VPSADBW  Y9, Y10, Y9
 	VPMULUDQ Y8, Y9, Y9
 	VPADDQ   Y9, Y2, Y2
-	ADDQ     $0x20, R10
-	CMPQ     R10, SI
+	ADDQ     $0x20, R11
+	CMPQ     R11, SI
 	JLT      narrow2
 	JMP      done2
 
 wide2:
-	VMOVDQU  (DX)(R10*1), Y6
+	VMOVDQU  (DX)(R11*1), Y6
 	VPSRLQ   $0x04, Y6, Y7
 	VPAND    nibbleMask<>+0(SB), Y6, Y6
 	VPAND    nibbleMask<>+0(SB), Y7, Y7
-	VMOVDQU  (BX)(R10*1), Y8
+	VMOVDQU  (BX)(R11*1), Y8
 	VPSRLQ   $0x20, Y8, Y9
-	VMOVDQU  (R8)(R10*1), Y10
+	VMOVDQU  (R9)(R11*1), Y10
 	VPSRLQ   $0x04, Y10, Y11
 	VPAND    Y6, Y10, Y10
 	VPAND    Y7, Y11, Y11
@@ -677,7 +679,7 @@ wide2:
 	VPADDQ   Y11, Y1, Y1
 	VPMULUDQ Y8, Y10, Y10
 	VPADDQ   Y10, Y0, Y0
-	VMOVDQU  (R9)(R10*1), Y10
+	VMOVDQU  (R10)(R11*1), Y10
 	VPSRLQ   $0x04, Y10, Y11
 	VPAND    Y6, Y10, Y10
 	VPAND    Y7, Y11, Y11
@@ -688,8 +690,8 @@ wide2:
 	VPADDQ   Y6, Y3, Y3
 	VPMULUDQ Y8, Y10, Y10
 	VPADDQ   Y10, Y2, Y2
-	ADDQ     $0x20, R10
-	CMPQ     R10, SI
+	ADDQ     $0x20, R11
+	CMPQ     R11, SI
 	JLT      wide2
 
 done2:
@@ -708,33 +710,33 @@ done2:
 	VPADDQ       X3, X2, X2
 	VMOVQ        X2, 8(AX)
 	ADDQ         $0x10, AX
-	SUBQ         $0x02, DI
+	SUBQ         $0x02, R8
 	JMP          start2
 
 end2:
 start1:
-	CMPQ    DI, $0x01
+	CMPQ    R8, $0x01
 	JLT     end1
-	MOVQ    CX, R8
-	ADDQ    SI, CX
+	MOVQ    CX, R9
+	LEAQ    (CX)(DI*8), CX
 	VPXOR   Y0, Y0, Y0
 	VPXOR   Y1, Y1, Y1
 	VMOVDQU lowNibbleCounts<>+0(SB), Y2
 	VMOVDQU highNibbleCounts<>+0(SB), Y3
-	XORQ    R9, R9
+	XORQ    R10, R10
 
 narrow1:
-	MOVL     4(BX)(R9*1), R10
-	ORL      12(BX)(R9*1), R10
-	ORL      20(BX)(R9*1), R10
-	ORL      28(BX)(R9*1), R10
+	MOVL     4(BX)(R10*1), R11
+	ORL      12(BX)(R10*1), R11
+	ORL      20(BX)(R10*1), R11
+	ORL      28(BX)(R10*1), R11
 	JNZ      wide1
-	VMOVDQU  (DX)(R9*1), Y4
+	VMOVDQU  (DX)(R10*1), Y4
 	VPSRLQ   $0x04, Y4, Y5
 	VPAND    nibbleMask<>+0(SB), Y4, Y4
 	VPAND    nibbleMask<>+0(SB), Y5, Y5
-	VMOVDQU  (BX)(R9*1), Y6
-	VMOVDQU  (R8)(R9*1), Y7
+	VMOVDQU  (BX)(R10*1), Y6
+	VMOVDQU  (R9)(R10*1), Y7
 	VPSRLQ   $0x04, Y7, Y8
 	VPAND    Y4, Y7, Y7
 	VPAND    Y5, Y8, Y8
@@ -743,19 +745,19 @@ narrow1:
 	VPSADBW  Y7, Y8, Y7
 	VPMULUDQ Y6, Y7, Y7
 	VPADDQ   Y7, Y0, Y0
-	ADDQ     $0x20, R9
-	CMPQ     R9, SI
+	ADDQ     $0x20, R10
+	CMPQ     R10, SI
 	JLT      narrow1
 	JMP      done1
 
 wide1:
-	VMOVDQU  (DX)(R9*1), Y4
+	VMOVDQU  (DX)(R10*1), Y4
 	VPSRLQ   $0x04, Y4, Y5
 	VPAND    nibbleMask<>+0(SB), Y4, Y4
 	VPAND    nibbleMask<>+0(SB), Y5, Y5
-	VMOVDQU  (BX)(R9*1), Y6
+	VMOVDQU  (BX)(R10*1), Y6
 	VPSRLQ   $0x20, Y6, Y7
-	VMOVDQU  (R8)(R9*1), Y8
+	VMOVDQU  (R9)(R10*1), Y8
 	VPSRLQ   $0x04, Y8, Y9
 	VPAND    Y4, Y8, Y8
 	VPAND    Y5, Y9, Y9
@@ -766,8 +768,8 @@ wide1:
 	VPADDQ   Y4, Y1, Y1
 	VPMULUDQ Y6, Y8, Y8
 	VPADDQ   Y8, Y0, Y0
-	ADDQ     $0x20, R9
-	CMPQ     R9, SI
+	ADDQ     $0x20, R10
+	CMPQ     R10, SI
 	JLT      wide1
 
 done1:
@@ -779,10 +781,702 @@ done1:
 	VPADDQ       X1, X0, X0
 	VMOVQ        X0, (AX)
 	ADDQ         $0x08, AX
-	SUBQ         $0x01, DI
+	SUBQ         $0x01, R8
 	JMP          start1
 
 end1:
+	VZEROUPPER
+	RET
+
+// func addLookupsAVX2(sums *uint16, codes *byte, steps *[3]uint64, stepCount int, codeCount int)
+// Requires: AVX, AVX2
+TEXT ·addLookupsAVX2(SB), NOSPLIT, $0-40
+	MOVQ sums+0(FP), AX
+	MOVQ codes+8(FP), CX
+	MOVQ codeCount+32(FP), DX
+
+block:
+	VMOVDQU (CX), Y0
+	VPSRLQ  $0x04, Y0, Y1
+	VPAND   nibbleMask<>+0(SB), Y0, Y0
+	VPAND   nibbleMask<>+0(SB), Y1, Y1
+	VPXOR   Y2, Y2, Y2
+	VMOVDQU 32(CX), Y3
+	VPSRLQ  $0x04, Y3, Y4
+	VPAND   nibbleMask<>+0(SB), Y3, Y3
+	VPAND   nibbleMask<>+0(SB), Y4, Y4
+	VPXOR   Y5, Y5, Y5
+	VMOVDQU 64(CX), Y6
+	VPSRLQ  $0x04, Y6, Y7
+	VPAND   nibbleMask<>+0(SB), Y6, Y6
+	VPAND   nibbleMask<>+0(SB), Y7, Y7
+	VPXOR   Y8, Y8, Y8
+	VMOVDQU 96(CX), Y9
+	VPSRLQ  $0x04, Y9, Y10
+	VPAND   nibbleMask<>+0(SB), Y9, Y9
+	VPAND   nibbleMask<>+0(SB), Y10, Y10
+	VPXOR   Y11, Y11, Y11
+	MOVQ    steps+16(FP), BX
+	MOVQ    stepCount+24(FP), SI
+
+step:
+	VBROADCASTI128 (BX), Y12
+	VPBROADCASTB   16(BX), Y13
+	VPCMPGTB       Y1, Y13, Y14
+	VPOR           Y0, Y14, Y14
+	VPSHUFB        Y14, Y12, Y14
+	VPXOR          Y14, Y2, Y2
+	VPCMPGTB       Y4, Y13, Y14
+	VPOR           Y3, Y14, Y14
+	VPSHUFB        Y14, Y12, Y14
+	VPXOR          Y14, Y5, Y5
+	VPCMPGTB       Y7, Y13, Y14
+	VPOR           Y6, Y14, Y14
+	VPSHUFB        Y14, Y12, Y14
+	VPXOR          Y14, Y8, Y8
+	VPCMPGTB       Y10, Y13, Y13
+	VPOR           Y9, Y13, Y13
+	VPSHUFB        Y13, Y12, Y13
+	VPXOR          Y13, Y11, Y11
+	ADDQ           $0x18, BX
+	DECQ           SI
+	JNZ            step
+	VEXTRACTI128   $0x01, Y2, X0
+	VPMOVZXBW      X2, Y1
+	VPADDW         (AX), Y1, Y1
+	VMOVDQU        Y1, (AX)
+	VPMOVZXBW      X0, Y0
+	VPADDW         32(AX), Y0, Y0
+	VMOVDQU        Y0, 32(AX)
+	ADDQ           $0x40, AX
+	VEXTRACTI128   $0x01, Y5, X0
+	VPMOVZXBW      X5, Y1
+	VPADDW         (AX), Y1, Y1
+	VMOVDQU        Y1, (AX)
+	VPMOVZXBW      X0, Y0
+	VPADDW         32(AX), Y0, Y0
+	VMOVDQU        Y0, 32(AX)
+	ADDQ           $0x40, AX
+	VEXTRACTI128   $0x01, Y8, X0
+	VPMOVZXBW      X8, Y1
+	VPADDW         (AX), Y1, Y1
+	VMOVDQU        Y1, (AX)
+	VPMOVZXBW      X0, Y0
+	VPADDW         32(AX), Y0, Y0
+	VMOVDQU        Y0, 32(AX)
+	ADDQ           $0x40, AX
+	VEXTRACTI128   $0x01, Y11, X0
+	VPMOVZXBW      X11, Y1
+	VPADDW         (AX), Y1, Y1
+	VMOVDQU        Y1, (AX)
+	VPMOVZXBW      X0, Y0
+	VPADDW         32(AX), Y0, Y0
+	VMOVDQU        Y0, 32(AX)
+	ADDQ           $0x40, AX
+	ADDQ           $0x00000080, CX
+	SUBQ           $0x00000080, DX
+	JGT            block
+	VZEROUPPER
+	RET
+
+// func selectRangeAVX2(set *uint64, codes *byte, bounds *[2]byte, wordCount int)
+// Requires: AVX, AVX2
+TEXT ·selectRangeAVX2(SB), NOSPLIT, $0-32
+	MOVQ         set+0(FP), AX
+	MOVQ         codes+8(FP), CX
+	MOVQ         bounds+16(FP), DX
+	MOVQ         wordCount+24(FP), BX
+	VPBROADCASTB (DX), Y0
+	VPBROADCASTB 1(DX), Y1
+
+word:
+	VMOVDQU   (CX), Y2
+	VPSUBB    Y0, Y2, Y2
+	VPMINUB   Y1, Y2, Y3
+	VPCMPEQB  Y2, Y3, Y3
+	VPMOVMSKB Y3, DX
+	MOVL      DX, (AX)
+	VMOVDQU   32(CX), Y2
+	VPSUBB    Y0, Y2, Y2
+	VPMINUB   Y1, Y2, Y3
+	VPCMPEQB  Y2, Y3, Y3
+	VPMOVMSKB Y3, DX
+	MOVL      DX, 4(AX)
+	ADDQ      $0x40, CX
+	ADDQ      $0x08, AX
+	DECQ      BX
+	JNZ       word
+	VZEROUPPER
+	RET
+
+// func sumByCodeBMI1(sums *[256]uint64, codes *byte, mask *uint64, weights *uint64, wordCount int)
+// Requires: BMI
+TEXT ·sumByCodeBMI1(SB), NOSPLIT, $0-40
+	MOVQ sums+0(FP), AX
+	MOVQ codes+8(FP), CX
+	MOVQ mask+16(FP), DX
+	MOVQ weights+24(FP), BX
+	MOVQ wordCount+32(FP), SI
+	XORQ DI, DI
+
+word:
+	MOVQ  (DX)(DI*8), R8
+	TESTQ R8, R8
+	JZ    next
+	MOVQ  (BX)(DI*8), R9
+
+row:
+	TZCNTQ  R8, R10
+	MOVBQZX (CX)(R10*1), R10
+	ADDQ    R9, (AX)(R10*8)
+	BLSRQ   R8, R8
+	JNZ     row
+
+next:
+	ADDQ $0x40, CX
+	INCQ DI
+	CMPQ DI, SI
+	JLT  word
+	RET
+
+DATA highNibbleMask<>+0(SB)/32, $"\xf0\xf0\xf0\xf0\xf0\xf0\xf0\xf0\xf0\xf0\xf0\xf0\xf0\xf0\xf0\xf0\xf0\xf0\xf0\xf0\xf0\xf0\xf0\xf0\xf0\xf0\xf0\xf0\xf0\xf0\xf0\xf0"
+GLOBL highNibbleMask<>(SB), RODATA|NOPTR, $32
+
+DATA evenHighNibbleMask<>+0(SB)/32, $"\xf0\x00\xf0\x00\xf0\x00\xf0\x00\xf0\x00\xf0\x00\xf0\x00\xf0\x00\xf0\x00\xf0\x00\xf0\x00\xf0\x00\xf0\x00\xf0\x00\xf0\x00\xf0\x00"
+GLOBL evenHighNibbleMask<>(SB), RODATA|NOPTR, $32
+
+// func countPanelAVX2(firstCounts *uint16, secondCounts *uint16, panels *uint64, selectors *uint64, tables *[256][16]byte, panelCount int)
+// Requires: AVX, AVX2
+TEXT ·countPanelAVX2(SB), NOSPLIT, $0-48
+	MOVQ firstCounts+0(FP), AX
+	MOVQ secondCounts+8(FP), CX
+	MOVQ panels+16(FP), DX
+	MOVQ selectors+24(FP), BX
+	MOVQ tables+32(FP), SI
+	MOVQ panelCount+40(FP), DI
+
+start4:
+	CMPQ  DI, $0x04
+	JLT   end4
+	VPXOR Y0, Y0, Y0
+	VPXOR Y1, Y1, Y1
+	VPXOR Y2, Y2, Y2
+	VPXOR Y3, Y3, Y3
+	VPXOR Y4, Y4, Y4
+	VPXOR Y5, Y5, Y5
+	VPXOR Y6, Y6, Y6
+	VPXOR Y7, Y7, Y7
+	XORQ  R8, R8
+	MOVQ  DX, R9
+
+step4:
+	MOVBQZX        (BX)(R8*1), R10
+	ADDQ           R10, R10
+	VBROADCASTI128 (SI)(R10*8), Y8
+	MOVBQZX        1(BX)(R8*1), R10
+	ADDQ           R10, R10
+	VBROADCASTI128 (SI)(R10*8), Y9
+	MOVBQZX        2(BX)(R8*1), R10
+	ADDQ           R10, R10
+	VBROADCASTI128 (SI)(R10*8), Y10
+	VPSHUFB        (R9), Y8, Y11
+	VPSHUFB        32(R9), Y9, Y12
+	VPADDB         Y12, Y11, Y11
+	VPSHUFB        64(R9), Y10, Y12
+	VPADDB         Y12, Y11, Y11
+	VPADDB         Y11, Y0, Y0
+	VPSRLW         $0x04, Y11, Y11
+	VPADDB         Y11, Y1, Y1
+	VPSHUFB        1536(R9), Y8, Y11
+	VPSHUFB        1568(R9), Y9, Y12
+	VPADDB         Y12, Y11, Y11
+	VPSHUFB        1600(R9), Y10, Y12
+	VPADDB         Y12, Y11, Y11
+	VPADDB         Y11, Y2, Y2
+	VPSRLW         $0x04, Y11, Y11
+	VPADDB         Y11, Y3, Y3
+	VPSHUFB        3072(R9), Y8, Y11
+	VPSHUFB        3104(R9), Y9, Y12
+	VPADDB         Y12, Y11, Y11
+	VPSHUFB        3136(R9), Y10, Y12
+	VPADDB         Y12, Y11, Y11
+	VPADDB         Y11, Y4, Y4
+	VPSRLW         $0x04, Y11, Y11
+	VPADDB         Y11, Y5, Y5
+	VPSHUFB        4608(R9), Y8, Y8
+	VPSHUFB        4640(R9), Y9, Y9
+	VPADDB         Y9, Y8, Y8
+	VPSHUFB        4672(R9), Y10, Y9
+	VPADDB         Y9, Y8, Y8
+	VPADDB         Y8, Y6, Y6
+	VPSRLW         $0x04, Y8, Y8
+	VPADDB         Y8, Y7, Y7
+	ADDQ           $0x60, R9
+	ADDQ           $0x03, R8
+	CMPQ           R8, $0x30
+	JLT            step4
+	VPSRLW         $0x04, Y0, Y8
+	VPAND          evenHighNibbleMask<>+0(SB), Y8, Y8
+	VPSUBB         Y8, Y1, Y1
+	VPSLLW         $0x04, Y1, Y8
+	VPAND          highNibbleMask<>+0(SB), Y8, Y8
+	VPSUBB         Y8, Y0, Y0
+	VEXTRACTI128   $0x01, Y0, X8
+	VPMOVZXBW      X0, Y0
+	VPADDW         (AX), Y0, Y0
+	VMOVDQU        Y0, (AX)
+	VPMOVZXBW      X8, Y0
+	VPADDW         32(AX), Y0, Y0
+	VMOVDQU        Y0, 32(AX)
+	ADDQ           $0x40, AX
+	VEXTRACTI128   $0x01, Y1, X0
+	VPMOVZXBW      X1, Y1
+	VPADDW         (CX), Y1, Y1
+	VMOVDQU        Y1, (CX)
+	VPMOVZXBW      X0, Y0
+	VPADDW         32(CX), Y0, Y0
+	VMOVDQU        Y0, 32(CX)
+	ADDQ           $0x40, CX
+	VPSRLW         $0x04, Y2, Y0
+	VPAND          evenHighNibbleMask<>+0(SB), Y0, Y0
+	VPSUBB         Y0, Y3, Y3
+	VPSLLW         $0x04, Y3, Y0
+	VPAND          highNibbleMask<>+0(SB), Y0, Y0
+	VPSUBB         Y0, Y2, Y2
+	VEXTRACTI128   $0x01, Y2, X0
+	VPMOVZXBW      X2, Y1
+	VPADDW         (AX), Y1, Y1
+	VMOVDQU        Y1, (AX)
+	VPMOVZXBW      X0, Y0
+	VPADDW         32(AX), Y0, Y0
+	VMOVDQU        Y0, 32(AX)
+	ADDQ           $0x40, AX
+	VEXTRACTI128   $0x01, Y3, X0
+	VPMOVZXBW      X3, Y1
+	VPADDW         (CX), Y1, Y1
+	VMOVDQU        Y1, (CX)
+	VPMOVZXBW      X0, Y0
+	VPADDW         32(CX), Y0, Y0
+	VMOVDQU        Y0, 32(CX)
+	ADDQ           $0x40, CX
+	VPSRLW         $0x04, Y4, Y0
+	VPAND          evenHighNibbleMask<>+0(SB), Y0, Y0
+	VPSUBB         Y0, Y5, Y5
+	VPSLLW         $0x04, Y5, Y0
+	VPAND          highNibbleMask<>+0(SB), Y0, Y0
+	VPSUBB         Y0, Y4, Y4
+	VEXTRACTI128   $0x01, Y4, X0
+	VPMOVZXBW      X4, Y1
+	VPADDW         (AX), Y1, Y1
+	VMOVDQU        Y1, (AX)
+	VPMOVZXBW      X0, Y0
+	VPADDW         32(AX), Y0, Y0
+	VMOVDQU        Y0, 32(AX)
+	ADDQ           $0x40, AX
+	VEXTRACTI128   $0x01, Y5, X0
+	VPMOVZXBW      X5, Y1
+	VPADDW         (CX), Y1, Y1
+	VMOVDQU        Y1, (CX)
+	VPMOVZXBW      X0, Y0
+	VPADDW         32(CX), Y0, Y0
+	VMOVDQU        Y0, 32(CX)
+	ADDQ           $0x40, CX
+	VPSRLW         $0x04, Y6, Y0
+	VPAND          evenHighNibbleMask<>+0(SB), Y0, Y0
+	VPSUBB         Y0, Y7, Y7
+	VPSLLW         $0x04, Y7, Y0
+	VPAND          highNibbleMask<>+0(SB), Y0, Y0
+	VPSUBB         Y0, Y6, Y6
+	VEXTRACTI128   $0x01, Y6, X0
+	VPMOVZXBW      X6, Y1
+	VPADDW         (AX), Y1, Y1
+	VMOVDQU        Y1, (AX)
+	VPMOVZXBW      X0, Y0
+	VPADDW         32(AX), Y0, Y0
+	VMOVDQU        Y0, 32(AX)
+	ADDQ           $0x40, AX
+	VEXTRACTI128   $0x01, Y7, X0
+	VPMOVZXBW      X7, Y1
+	VPADDW         (CX), Y1, Y1
+	VMOVDQU        Y1, (CX)
+	VPMOVZXBW      X0, Y0
+	VPADDW         32(CX), Y0, Y0
+	VMOVDQU        Y0, 32(CX)
+	ADDQ           $0x40, CX
+	ADDQ           $0x00001800, DX
+	SUBQ           $0x04, DI
+	JMP            start4
+
+end4:
+start3:
+	CMPQ  DI, $0x03
+	JLT   end3
+	VPXOR Y0, Y0, Y0
+	VPXOR Y1, Y1, Y1
+	VPXOR Y2, Y2, Y2
+	VPXOR Y3, Y3, Y3
+	VPXOR Y4, Y4, Y4
+	VPXOR Y5, Y5, Y5
+	XORQ  R8, R8
+	MOVQ  DX, R9
+
+step3:
+	MOVBQZX        (BX)(R8*1), R10
+	ADDQ           R10, R10
+	VBROADCASTI128 (SI)(R10*8), Y6
+	MOVBQZX        1(BX)(R8*1), R10
+	ADDQ           R10, R10
+	VBROADCASTI128 (SI)(R10*8), Y7
+	MOVBQZX        2(BX)(R8*1), R10
+	ADDQ           R10, R10
+	VBROADCASTI128 (SI)(R10*8), Y8
+	VPSHUFB        (R9), Y6, Y9
+	VPSHUFB        32(R9), Y7, Y10
+	VPADDB         Y10, Y9, Y9
+	VPSHUFB        64(R9), Y8, Y10
+	VPADDB         Y10, Y9, Y9
+	VPADDB         Y9, Y0, Y0
+	VPSRLW         $0x04, Y9, Y9
+	VPADDB         Y9, Y1, Y1
+	VPSHUFB        1536(R9), Y6, Y9
+	VPSHUFB        1568(R9), Y7, Y10
+	VPADDB         Y10, Y9, Y9
+	VPSHUFB        1600(R9), Y8, Y10
+	VPADDB         Y10, Y9, Y9
+	VPADDB         Y9, Y2, Y2
+	VPSRLW         $0x04, Y9, Y9
+	VPADDB         Y9, Y3, Y3
+	VPSHUFB        3072(R9), Y6, Y6
+	VPSHUFB        3104(R9), Y7, Y7
+	VPADDB         Y7, Y6, Y6
+	VPSHUFB        3136(R9), Y8, Y7
+	VPADDB         Y7, Y6, Y6
+	VPADDB         Y6, Y4, Y4
+	VPSRLW         $0x04, Y6, Y6
+	VPADDB         Y6, Y5, Y5
+	ADDQ           $0x60, R9
+	ADDQ           $0x03, R8
+	CMPQ           R8, $0x30
+	JLT            step3
+	VPSRLW         $0x04, Y0, Y6
+	VPAND          evenHighNibbleMask<>+0(SB), Y6, Y6
+	VPSUBB         Y6, Y1, Y1
+	VPSLLW         $0x04, Y1, Y6
+	VPAND          highNibbleMask<>+0(SB), Y6, Y6
+	VPSUBB         Y6, Y0, Y0
+	VEXTRACTI128   $0x01, Y0, X6
+	VPMOVZXBW      X0, Y0
+	VPADDW         (AX), Y0, Y0
+	VMOVDQU        Y0, (AX)
+	VPMOVZXBW      X6, Y0
+	VPADDW         32(AX), Y0, Y0
+	VMOVDQU        Y0, 32(AX)
+	ADDQ           $0x40, AX
+	VEXTRACTI128   $0x01, Y1, X0
+	VPMOVZXBW      X1, Y1
+	VPADDW         (CX), Y1, Y1
+	VMOVDQU        Y1, (CX)
+	VPMOVZXBW      X0, Y0
+	VPADDW         32(CX), Y0, Y0
+	VMOVDQU        Y0, 32(CX)
+	ADDQ           $0x40, CX
+	VPSRLW         $0x04, Y2, Y0
+	VPAND          evenHighNibbleMask<>+0(SB), Y0, Y0
+	VPSUBB         Y0, Y3, Y3
+	VPSLLW         $0x04, Y3, Y0
+	VPAND          highNibbleMask<>+0(SB), Y0, Y0
+	VPSUBB         Y0, Y2, Y2
+	VEXTRACTI128   $0x01, Y2, X0
+	VPMOVZXBW      X2, Y1
+	VPADDW         (AX), Y1, Y1
+	VMOVDQU        Y1, (AX)
+	VPMOVZXBW      X0, Y0
+	VPADDW         32(AX), Y0, Y0
+	VMOVDQU        Y0, 32(AX)
+	ADDQ           $0x40, AX
+	VEXTRACTI128   $0x01, Y3, X0
+	VPMOVZXBW      X3, Y1
+	VPADDW         (CX), Y1, Y1
+	VMOVDQU        Y1, (CX)
+	VPMOVZXBW      X0, Y0
+	VPADDW         32(CX), Y0, Y0
+	VMOVDQU        Y0, 32(CX)
+	ADDQ           $0x40, CX
+	VPSRLW         $0x04, Y4, Y0
+	VPAND          evenHighNibbleMask<>+0(SB), Y0, Y0
+	VPSUBB         Y0, Y5, Y5
+	VPSLLW         $0x04, Y5, Y0
+	VPAND          highNibbleMask<>+0(SB), Y0, Y0
+	VPSUBB         Y0, Y4, Y4
+	VEXTRACTI128   $0x01, Y4, X0
+	VPMOVZXBW      X4, Y1
+	VPADDW         (AX), Y1, Y1
+	VMOVDQU        Y1, (AX)
+	VPMOVZXBW      X0, Y0
+	VPADDW         32(AX), Y0, Y0
+	VMOVDQU        Y0, 32(AX)
+	ADDQ           $0x40, AX
+	VEXTRACTI128   $0x01, Y5, X0
+	VPMOVZXBW      X5, Y1
+	VPADDW         (CX), Y1, Y1
+	VMOVDQU        Y1, (CX)
+	VPMOVZXBW      X0, Y0
+	VPADDW         32(CX), Y0, Y0
+	VMOVDQU        Y0, 32(CX)
+	ADDQ           $0x40, CX
+	ADDQ           $0x00001200, DX
+	SUBQ           $0x03, DI
+	JMP            start3
+
+end3:
+start2:
+	CMPQ  DI, $0x02
+	JLT   end2
+	VPXOR Y0, Y0, Y0
+	VPXOR Y1, Y1, Y1
+	VPXOR Y2, Y2, Y2
+	VPXOR Y3, Y3, Y3
+	XORQ  R8, R8
+	MOVQ  DX, R9
+
+step2:
+	MOVBQZX        (BX)(R8*1), R10
+	ADDQ           R10, R10
+	VBROADCASTI128 (SI)(R10*8), Y4
+	MOVBQZX        1(BX)(R8*1), R10
+	ADDQ           R10, R10
+	VBROADCASTI128 (SI)(R10*8), Y5
+	MOVBQZX        2(BX)(R8*1), R10
+	ADDQ           R10, R10
+	VBROADCASTI128 (SI)(R10*8), Y6
+	VPSHUFB        (R9), Y4, Y7
+	VPSHUFB        32(R9), Y5, Y8
+	VPADDB         Y8, Y7, Y7
+	VPSHUFB        64(R9), Y6, Y8
+	VPADDB         Y8, Y7, Y7
+	VPADDB         Y7, Y0, Y0
+	VPSRLW         $0x04, Y7, Y7
+	VPADDB         Y7, Y1, Y1
+	VPSHUFB        1536(R9), Y4, Y4
+	VPSHUFB        1568(R9), Y5, Y5
+	VPADDB         Y5, Y4, Y4
+	VPSHUFB        1600(R9), Y6, Y5
+	VPADDB         Y5, Y4, Y4
+	VPADDB         Y4, Y2, Y2
+	VPSRLW         $0x04, Y4, Y4
+	VPADDB         Y4, Y3, Y3
+	ADDQ           $0x60, R9
+	ADDQ           $0x03, R8
+	CMPQ           R8, $0x30
+	JLT            step2
+	VPSRLW         $0x04, Y0, Y4
+	VPAND          evenHighNibbleMask<>+0(SB), Y4, Y4
+	VPSUBB         Y4, Y1, Y1
+	VPSLLW         $0x04, Y1, Y4
+	VPAND          highNibbleMask<>+0(SB), Y4, Y4
+	VPSUBB         Y4, Y0, Y0
+	VEXTRACTI128   $0x01, Y0, X4
+	VPMOVZXBW      X0, Y0
+	VPADDW         (AX), Y0, Y0
+	VMOVDQU        Y0, (AX)
+	VPMOVZXBW      X4, Y0
+	VPADDW         32(AX), Y0, Y0
+	VMOVDQU        Y0, 32(AX)
+	ADDQ           $0x40, AX
+	VEXTRACTI128   $0x01, Y1, X0
+	VPMOVZXBW      X1, Y1
+	VPADDW         (CX), Y1, Y1
+	VMOVDQU        Y1, (CX)
+	VPMOVZXBW      X0, Y0
+	VPADDW         32(CX), Y0, Y0
+	VMOVDQU        Y0, 32(CX)
+	ADDQ           $0x40, CX
+	VPSRLW         $0x04, Y2, Y0
+	VPAND          evenHighNibbleMask<>+0(SB), Y0, Y0
+	VPSUBB         Y0, Y3, Y3
+	VPSLLW         $0x04, Y3, Y0
+	VPAND          highNibbleMask<>+0(SB), Y0, Y0
+	VPSUBB         Y0, Y2, Y2
+	VEXTRACTI128   $0x01, Y2, X0
+	VPMOVZXBW      X2, Y1
+	VPADDW         (AX), Y1, Y1
+	VMOVDQU        Y1, (AX)
+	VPMOVZXBW      X0, Y0
+	VPADDW         32(AX), Y0, Y0
+	VMOVDQU        Y0, 32(AX)
+	ADDQ           $0x40, AX
+	VEXTRACTI128   $0x01, Y3, X0
+	VPMOVZXBW      X3, Y1
+	VPADDW         (CX), Y1, Y1
+	VMOVDQU        Y1, (CX)
+	VPMOVZXBW      X0, Y0
+	VPADDW         32(CX), Y0, Y0
+	VMOVDQU        Y0, 32(CX)
+	ADDQ           $0x40, CX
+	ADDQ           $0x00000c00, DX
+	SUBQ           $0x02, DI
+	JMP            start2
+
+end2:
+start1:
+	CMPQ  DI, $0x01
+	JLT   end1
+	VPXOR Y0, Y0, Y0
+	VPXOR Y1, Y1, Y1
+	XORQ  R8, R8
+	MOVQ  DX, R9
+
+step1:
+	MOVBQZX        (BX)(R8*1), R10
+	ADDQ           R10, R10
+	VBROADCASTI128 (SI)(R10*8), Y2
+	MOVBQZX        1(BX)(R8*1), R10
+	ADDQ           R10, R10
+	VBROADCASTI128 (SI)(R10*8), Y3
+	MOVBQZX        2(BX)(R8*1), R10
+	ADDQ           R10, R10
+	VBROADCASTI128 (SI)(R10*8), Y4
+	VPSHUFB        (R9), Y2, Y2
+	VPSHUFB        32(R9), Y3, Y3
+	VPADDB         Y3, Y2, Y2
+	VPSHUFB        64(R9), Y4, Y3
+	VPADDB         Y3, Y2, Y2
+	VPADDB         Y2, Y0, Y0
+	VPSRLW         $0x04, Y2, Y2
+	VPADDB         Y2, Y1, Y1
+	ADDQ           $0x60, R9
+	ADDQ           $0x03, R8
+	CMPQ           R8, $0x30
+	JLT            step1
+	VPSRLW         $0x04, Y0, Y2
+	VPAND          evenHighNibbleMask<>+0(SB), Y2, Y2
+	VPSUBB         Y2, Y1, Y1
+	VPSLLW         $0x04, Y1, Y2
+	VPAND          highNibbleMask<>+0(SB), Y2, Y2
+	VPSUBB         Y2, Y0, Y0
+	VEXTRACTI128   $0x01, Y0, X2
+	VPMOVZXBW      X0, Y0
+	VPADDW         (AX), Y0, Y0
+	VMOVDQU        Y0, (AX)
+	VPMOVZXBW      X2, Y0
+	VPADDW         32(AX), Y0, Y0
+	VMOVDQU        Y0, 32(AX)
+	ADDQ           $0x40, AX
+	VEXTRACTI128   $0x01, Y1, X0
+	VPMOVZXBW      X1, Y1
+	VPADDW         (CX), Y1, Y1
+	VMOVDQU        Y1, (CX)
+	VPMOVZXBW      X0, Y0
+	VPADDW         32(CX), Y0, Y0
+	VMOVDQU        Y0, 32(CX)
+	ADDQ           $0x40, CX
+	ADDQ           $0x00000600, DX
+	SUBQ           $0x01, DI
+	JMP            start1
+
+end1:
+	VZEROUPPER
+	RET
+
+// func addCountsAVX2(output *uint16, first *uint16, second *uint16, size int)
+// Requires: AVX, AVX2
+TEXT ·addCountsAVX2(SB), NOSPLIT, $0-32
+	MOVQ output+0(FP), AX
+	MOVQ first+8(FP), CX
+	MOVQ second+16(FP), DX
+	MOVQ size+24(FP), BX
+	XORQ SI, SI
+
+vector:
+	VMOVDQU (CX)(SI*1), Y0
+	VPADDW  (DX)(SI*1), Y0, Y0
+	VMOVDQU Y0, (AX)(SI*1)
+	ADDQ    $0x20, SI
+	CMPQ    SI, BX
+	JLT     vector
+	VZEROUPPER
+	RET
+
+// func intersectAVX2(output *uint64, first *uint64, second *uint64, size int)
+// Requires: AVX, AVX2
+TEXT ·intersectAVX2(SB), NOSPLIT, $0-32
+	MOVQ output+0(FP), AX
+	MOVQ first+8(FP), CX
+	MOVQ second+16(FP), DX
+	MOVQ size+24(FP), BX
+	XORQ SI, SI
+
+vector:
+	VMOVDQU (CX)(SI*1), Y0
+	VPAND   (DX)(SI*1), Y0, Y0
+	VMOVDQU Y0, (AX)(SI*1)
+	ADDQ    $0x20, SI
+	CMPQ    SI, BX
+	JLT     vector
+	VZEROUPPER
+	RET
+
+// func uniteAVX2(output *uint64, first *uint64, second *uint64, size int)
+// Requires: AVX, AVX2
+TEXT ·uniteAVX2(SB), NOSPLIT, $0-32
+	MOVQ output+0(FP), AX
+	MOVQ first+8(FP), CX
+	MOVQ second+16(FP), DX
+	MOVQ size+24(FP), BX
+	XORQ SI, SI
+
+vector:
+	VMOVDQU (CX)(SI*1), Y0
+	VPOR    (DX)(SI*1), Y0, Y0
+	VMOVDQU Y0, (AX)(SI*1)
+	ADDQ    $0x20, SI
+	CMPQ    SI, BX
+	JLT     vector
+	VZEROUPPER
+	RET
+
+// func findExcessAVX2(hits *uint16, misses *uint16, odds *float32, scale float32, limit float32, count int) int
+// Requires: AVX, AVX2, SSE
+TEXT ·findExcessAVX2(SB), NOSPLIT, $0-48
+	MOVQ         hits+0(FP), AX
+	MOVQ         misses+8(FP), CX
+	MOVQ         odds+16(FP), DX
+	MOVQ         count+32(FP), BX
+	MOVSS        scale+24(FP), X0
+	VBROADCASTSS X0, Y0
+	MOVSS        limit+28(FP), X1
+	VBROADCASTSS X1, Y1
+	VPXOR        Y2, Y2, Y2
+	XORQ         SI, SI
+
+vector:
+	VPMOVZXWD (AX)(SI*2), Y3
+	VCVTDQ2PS Y3, Y3
+	VPMOVZXWD (CX)(SI*2), Y4
+	VCVTDQ2PS Y4, Y4
+	VMULPS    (DX)(SI*4), Y0, Y5
+	VADDPS    Y3, Y4, Y6
+	VMULPS    Y5, Y6, Y6
+	VMULPS    Y1, Y6, Y6
+	VMULPS    Y5, Y4, Y4
+	VSUBPS    Y4, Y3, Y4
+	VMAXPS    Y2, Y4, Y4
+	VMULPS    Y4, Y4, Y4
+	VCMPPS    $0x1e, Y6, Y4, Y4
+	VMOVMSKPS Y4, DI
+	TESTQ     DI, DI
+	JNZ       found
+	ADDQ      $0x08, SI
+	CMPQ      SI, BX
+	JLT       vector
+	JMP       done
+
+found:
+	BSFQ DI, DI
+	ADDQ DI, SI
+
+done:
+	MOVQ SI, ret+40(FP)
 	VZEROUPPER
 	RET
 

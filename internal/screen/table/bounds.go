@@ -38,3 +38,15 @@ func raiseOddsRatio(ratio, hitCount, rowCount, expectedOdds, evidence float64) f
 	}
 	return min(low/(1-low)/expectedOdds, check.MaxStatistic)
 }
+
+// estimateClusterRatio returns the odds of a hit over expectedOdds, discounted unless the hits
+// beyond expectation are numerous and outnumber the misses. A confidence bound would halve the
+// ratio of a trigger's few dozen rows, yet sampling noise does not produce such a cluster.
+// The hits are numerous at fullExcessShare of batchRowCount.
+func estimateClusterRatio(hitCount, rowCount, expectedOdds, missPrior, batchRowCount float64) float64 {
+	const fullExcessShare, minFullExcessCount, fullExcessOdds = 0.00225, 45, 2
+	excessCount, missCount := max(hitCount-rowCount*expectedOdds/(1+expectedOdds), 0), rowCount-hitCount+missPrior
+	size := min(excessCount/max(fullExcessShare*batchRowCount, minFullExcessCount), 1)
+	purity := min(excessCount/missCount/fullExcessOdds, 1)
+	return min(hitCount/missCount/expectedOdds*size*size*purity, check.MaxStatistic)
+}

@@ -8,8 +8,8 @@ import (
 
 const (
 	// scoreUnit is the fixed-point value of one unit of log-odds.
-	scoreUnit = 64
-	// maxWeight bounds one column's log-odds, so that 127 columns sum within an int16.
+	scoreUnit = 42
+	// maxWeight bounds one column's log-odds, so that a weight fits in a byte.
 	maxWeight = 3
 	// effectSpread is the prior standard deviation of a bin's relative excess of one class.
 	effectSpread = 0.6
@@ -20,9 +20,8 @@ const (
 
 // classModel is what a reference implies about one class against all others.
 type classModel struct {
-	// weights[feature][code] is a naive Bayes log-odds term, in units of 1/scoreUnit. Zeros pad
-	// the features to whole groups.
-	weights [][256]int16
+	// weights[feature][code] is a naive Bayes log-odds term plus maxWeight, in units of 1/scoreUnit.
+	weights [][256]byte
 	// contrasts[feature][bin] is the bin's share of the class minus its share of the other rows.
 	contrasts [][]float64
 	// contrastSigma is the standard deviation of the noise in each contrast.
@@ -34,12 +33,12 @@ func newClassModel(released *releasedCounts, class int) classModel {
 	insideTotal := released.ClassCounts[class]
 	outsideTotal, prevalence := total-insideTotal, insideTotal/total
 	model := classModel{
-		weights:       make([][256]int16, len(released.Features)+groupSize-1),
+		weights:       make([][256]byte, len(released.Features)),
 		contrastSigma: released.Sigma * math.Hypot(1/insideTotal, math.Sqrt(float64(classCount-1))/outsideTotal),
 	}
 	for index, feature := range released.Features {
 		binCount := feature.Bins.Count
-		contrasts, weights := make([]float64, binCount), make([]int16, binCount)
+		contrasts, weights := make([]float64, binCount), make([]byte, binCount)
 		for bin := range binCount {
 			inside, binTotal := feature.Counts[class*binCount+bin], 0.0
 			for other := range classCount {
@@ -56,12 +55,12 @@ func newClassModel(released *releasedCounts, class int) classModel {
 	return model
 }
 
-// estimateWeight returns a bin's log odds ratio, shrunk toward zero as far as noise dominates it.
-func estimateWeight(contrast, sigma, binShare, prevalence float64) int16 {
+// estimateWeight returns the weight of a bin's log odds ratio, shrunk toward zero as far as noise dominates it.
+func estimateWeight(contrast, sigma, binShare, prevalence float64) byte {
 	priorVariance := effectSpread * effectSpread * binShare * binShare
 	effect := contrast / binShare * priorVariance / (priorVariance + sigma*sigma)
 	ratio := max(1+effect*(1-prevalence), 0.1) / max(1-effect*prevalence, 0.1)
-	return int16(math.Round(scoreUnit * min(max(math.Log(ratio), -maxWeight), maxWeight)))
+	return byte(math.Round(scoreUnit * min(max(math.Log(ratio)+maxWeight, 0), 2*maxWeight)))
 }
 
 // measureLostSignal returns a lower bound on the fraction of the reference's class contrasts that

@@ -1,6 +1,8 @@
 package table
 
 import (
+	"slices"
+
 	"cirrus.example/cirrus/internal/binning"
 	"cirrus.example/cirrus/internal/bitset"
 )
@@ -18,6 +20,17 @@ type indexedFeature struct {
 	levelCount int
 	// The feature's bins are the sets [start, end).
 	start, end int
+}
+
+// findLevel returns the first level of a numeric feature whose bin is set or a later one.
+func (f *indexedFeature) findLevel(set int) int {
+	level, _ := slices.BinarySearch(f.bins.OfCode[:f.levelCount], byte(set-f.start))
+	return level
+}
+
+// findBins returns the bins that overlap the levels [start, end).
+func (f *indexedFeature) findBins(start, end int) binRange {
+	return binRange{f.start + int(f.bins.OfCode[start]), f.start + int(f.bins.OfCode[end-1]) + 1}
 }
 
 // rowIndex holds the set of rows in each bin. The bins follow the batch's own distribution, so a
@@ -50,7 +63,8 @@ func (x *rowIndex) chooseBins(rows *countedRows) {
 // indexRows fills the sets, with the rows in the order of their risk of class.
 func (x *rowIndex) indexRows(rows *countedRows, class int, model *classModel) {
 	x.sortRows(rows, class, model)
-	wordCount := len(x.weights)
+	x.appendSample(float64(rows.classCounts[class])/float64(len(rows.labels)), len(x.featureOfSet))
+	wordCount := len(x.occupied)
 	x.sets = resizeBuffer(x.sets, len(x.featureOfSet)*wordCount)
 	x.sortedCodes = resizeBuffer(x.sortedCodes, len(x.features)*wordCount*bitset.WordSize)
 	columns := make([][]byte, len(rows.features))
@@ -70,20 +84,43 @@ func (x *rowIndex) indexRows(rows *countedRows, class int, model *classModel) {
 }
 
 func (x *rowIndex) getSortedCodes(feature int) []byte {
-	length := len(x.weights) * bitset.WordSize
+	length := len(x.occupied) * bitset.WordSize
 	return x.sortedCodes[feature*length:][:length]
 }
 
-func (x *rowIndex) getSet(index int) []uint64 { return x.sets[index*len(x.weights):][:len(x.weights)] }
-
-// tallySets sets tallies[i] to the packed tally of the rows of mask in set start+i.
-func (x *rowIndex) tallySets(tallies, mask []uint64, start int) {
-	bitset.SumIntersections(tallies, x.sets[start*len(mask):], mask, x.weights)
+func (x *rowIndex) getSet(index int) []uint64 {
+	return x.sets[index*len(x.occupied):][:len(x.occupied)]
 }
 
-func intersectSets(output, first, second []uint64) {
-	first, second = first[:len(output)], second[:len(output)]
-	for word := range output {
-		output[word] = first[word] & second[word]
+// tallyBins sets tallies[i] to the packed tally of the rows of mask in set start+i, within words.
+func (x *rowIndex) tallyBins(tallies []uint64, start int, mask []uint64, words wordRange) {
+	bitset.SumIntersections(tallies, x.sets[start*len(mask)+words.start:], len(mask), mask[words.start:words.end], x.weights[words.start:])
+}
+
+// tallyIntersection returns the packed tally of the rows in both sets.
+func (x *rowIndex) tallyIntersection(first, second []uint64) uint64 {
+	var packed [1]uint64
+	bitset.SumIntersections(packed[:], first, 0, second[:x.allRows.end], x.weights)
+	return packed[0]
+}
+
+// binRange is the union of the sets [start, end), which are adjacent bins of one feature.
+type binRange struct{ start, end int }
+
+func (r binRange) getWidth() int { return r.end - r.start }
+
+// isOrdered reports whether the range is one bin, or consecutive intervals of a numeric feature.
+func (x *rowIndex) isOrdered(bins binRange) bool {
+	feature := &x.features[x.featureOfSet[bins.start]]
+	return bins.getWidth() == 1 || feature.levelCount > 0 && bins.end < feature.end
+}
+
+// selectBins returns the set of the rows in bins, for which it may use buffer.
+func (x *rowIndex) selectBins(buffer []uint64, bins binRange) []uint64 {
+	selected := x.getSet(bins.start)
+	for set := bins.start + 1; set < bins.end; set++ {
+		bitset.Unite(buffer, selected, x.getSet(set))
+		selected = buffer
 	}
+	return selected
 }

@@ -41,6 +41,8 @@ func (i *Inspector) Inspect(b *batch.Batch) check.Statistics {
 	scan := valueScanPool.Get()
 	defer valueScanPool.Put(scan)
 	result := scan.measureValues(i.schema, b.Columns, batchVisitFactor)
+	// Only a batch has meaningful clusters, because a window lacks most rows of the majority class.
+	result.label = max(result.label, result.cluster)
 
 	i.mutex.Lock()
 	defer i.mutex.Unlock()

@@ -1,7 +1,7 @@
 package table
 
 import (
-	"math/bits"
+	"math"
 
 	"cirrus.example/cirrus/internal/binning"
 	"cirrus.example/cirrus/internal/bitset"
@@ -13,14 +13,11 @@ type codeTallies [257]uint64
 // tallyCodes tallies the rows of mask by their code of one feature.
 func (x *rowIndex) tallyCodes(prefixes *codeTallies, mask []uint64, feature int) {
 	*prefixes = codeTallies{}
-	codes := x.getSortedCodes(feature)
-	for word, remaining := range mask {
-		for ; remaining != 0; remaining &= remaining - 1 {
-			prefixes[int(codes[word*bitset.WordSize+bits.TrailingZeros64(remaining)])+1] += x.weights[word]
-		}
-	}
-	for code := range 256 {
-		prefixes[code+1] += prefixes[code]
+	bitset.SumByCode((*[256]uint64)(prefixes[1:]), x.getSortedCodes(feature), mask[:x.allRows.end], x.weights)
+	var sum uint64
+	for code, packed := range prefixes {
+		sum += packed
+		prefixes[code] = sum
 	}
 }
 
@@ -37,14 +34,16 @@ func (p *codeTallies) approximateFeature(feature *indexedFeature, setTallies []u
 }
 
 // findRange returns the levels [start, end) with the most evidence of an odds ratio above
-// oddsRatio, or an empty range if none has more than minScore.
-func (p *codeTallies) findRange(levelCount int, d direction, oddsRatio, minScore float64) (start, end int) {
-	total := unpackTally(p[levelCount], d)
-	rate := total.hits / (total.rows + 1)
-	// Each purity is a break-even label rate, as a fraction of the way from the mean rate to 1.
-	for _, purity := range []float64{0.08, 0.25, 0.55} {
-		low, high := p.maximizeSurplus(levelCount, d, rate+(1-rate)*purity)
-		if score := unpackTally(p[high]-p[low], d).scoreExcess(oddsRatio, minScore); score > minScore {
+// oddsRatio, or an empty range if none has more than minScore. It tries one range for each of the
+// increasing purities: a break-even label rate, as a fraction of the way from the mean rate to 1.
+func findRange(prefixes []uint64, d direction, purities []float64, oddsRatio, minScore float64) (start, end int) {
+	rate := unpackTally(prefixes[len(prefixes)-1]-prefixes[0], d).estimateRate()
+	for _, purity := range purities {
+		low, high := maximizeSurplus(prefixes, d, rate+(1-rate)*purity)
+		if low >= high {
+			break
+		}
+		if score := unpackTally(prefixes[high]-prefixes[low], d).scoreExcess(oddsRatio, minScore); score > minScore {
 			start, end, minScore = low, high, score
 		}
 	}
@@ -52,34 +51,19 @@ func (p *codeTallies) findRange(levelCount int, d direction, oddsRatio, minScore
 }
 
 // maximizeSurplus returns the levels [start, end) whose hits most exceed rate times their rows.
-func (p *codeTallies) maximizeSurplus(levelCount int, d direction, rate float64) (start, end int) {
+func maximizeSurplus(prefixes []uint64, d direction, rate float64) (start, end int) {
 	const unit = 1 << 16
 	hitWeight, rowWeight := int64(unit), -int64(rate*unit)
 	if d == deficit {
 		hitWeight, rowWeight = -hitWeight, rowWeight+unit
 	}
-	var lowest, best int64
-	lowestLevel := 0
-	for level, packed := range p[:levelCount+1] {
-		surplus := hitWeight*int64(packed/hitUnit) + rowWeight*int64(packed&countMask)
-		if surplus <= lowest {
-			lowest, lowestLevel = surplus, level
-		} else if surplus-lowest > best {
-			best, start, end = surplus-lowest, lowestLevel, level
-		}
+	// The low bits of a surplus hold its level, which avoids unpredictable branches.
+	const levelBits, levelMask = 9, 1<<9 - 1
+	var lowest, best int64 = math.MaxInt64, 0
+	for level, packed := range prefixes {
+		surplus := (hitWeight*int64(packed/hitUnit) + rowWeight*int64(packed&countMask)) << (2 * levelBits)
+		lowest = min(lowest, surplus-int64(level))
+		best = max(best, surplus+int64(levelMask-level)<<levelBits-lowest)
 	}
-	return start, end
-}
-
-// selectRange writes the set of rows with a code in [start, end) to the first half of buffer,
-// which must have room for two sets, and returns it.
-func (x *rowIndex) selectRange(buffer []uint64, feature, start, end int) []uint64 {
-	var isOutside [256]byte
-	for code := range isOutside {
-		if code < start || code >= end {
-			isOutside[code] = 1
-		}
-	}
-	bitset.Partition(buffer, x.getSortedCodes(feature), &isOutside)
-	return buffer[:len(buffer)/2]
+	return int(best & levelMask), levelMask - int(best>>levelBits&levelMask)
 }

@@ -12,7 +12,8 @@ const bucketCount = 64
 
 // riskOrder sorts rows by membership of one class, then by the reference's risk score. The 64
 // rows of a bitset word then share their label and nearly share their probability, so a single
-// multiplication of a population count tallies all of them.
+// multiplication of a population count tallies all of them. The last words of a set repeat a
+// sample of the rows; see appendSample.
 type riskOrder struct {
 	// rowOfBit is the row that each bit of a set stands for, and zero for padding.
 	rowOfBit []uint32
@@ -20,8 +21,16 @@ type riskOrder struct {
 	weights []uint64
 	// occupied is the set of bits that hold a row.
 	occupied []uint64
-	scores   []int16
+	// allRows and sample are the two parts of a set, and sampleSides are those of sample.
+	allRows, sample wordRange
+	sampleSides     [2]wordRange
+	// sampleOdds is the expected odds of the class in any part of the sample.
+	sampleOdds float64
+	scores     []uint16
 }
+
+// wordRange is the words [start, end) of a set.
+type wordRange struct{ start, end int }
 
 // bucketCounts holds the number of rows in each risk bucket: outside the class, then inside it.
 type bucketCounts [2][bucketCount]uint32
@@ -29,37 +38,27 @@ type bucketCounts [2][bucketCount]uint32
 func (o *riskOrder) sortRows(rows *countedRows, class int, model *classModel) {
 	o.scores = resizeBuffer(o.scores, len(rows.labels))
 	clear(o.scores)
-	for first := 0; first < len(rows.features); first += groupSize {
-		addWeights(o.scores, rows, first, (*[groupSize][256]int16)(model.weights[first:]))
+	scores, labels := o.scores, rows.labels[:len(o.scores)]
+	for feature, column := range rows.features {
+		bitset.AddLookups(scores, rows.columns[column], &model.weights[feature])
 	}
-	lowest := int(slices.Min(o.scores))
-	scale := (bucketCount<<16 - 1) / (int(slices.Max(o.scores)) - lowest + 1)
+	lowest := int(slices.Min(scores))
+	scale := (bucketCount<<16 - 1) / (int(slices.Max(scores)) - lowest + 1)
 	var counts bucketCounts
 	var sideOfLabel [256]byte
 	sideOfLabel[class] = 1
-	for row, score := range o.scores {
+	for row, score := range scores {
 		bucket := (int(score) - lowest) * scale >> 16
-		o.scores[row] = int16(bucket)
-		counts[sideOfLabel[rows.labels[row]]][bucket]++
+		scores[row] = uint16(bucket)
+		counts[sideOfLabel[labels[row]]][bucket]++
 	}
-	next := o.assignWords(&counts, len(rows.labels))
-	o.rowOfBit = resizeBuffer(o.rowOfBit, len(o.weights)*bitset.WordSize)
+	next := o.assignWords(&counts, len(labels))
+	o.rowOfBit = resizeBuffer(o.rowOfBit, len(o.occupied)*bitset.WordSize)
 	clear(o.rowOfBit)
-	for row, bucket := range o.scores {
-		position := &next[sideOfLabel[rows.labels[row]]][bucket]
+	for row, bucket := range scores {
+		position := &next[sideOfLabel[labels[row]]][bucket]
 		o.rowOfBit[*position] = uint32(row)
 		*position++
-	}
-}
-
-// addWeights adds the weights of one group of features, from first on.
-func addWeights(scores []int16, rows *countedRows, first int, weights *[groupSize][256]int16) {
-	getCodes := func(index int) []byte {
-		return rows.columns[rows.features[min(first+index, len(rows.features)-1)]][:len(scores)]
-	}
-	codes0, codes1, codes2, codes3 := getCodes(0), getCodes(1), getCodes(2), getCodes(3)
-	for row := range scores {
-		scores[row] += weights[0][codes0[row]] + weights[1][codes1[row]] + weights[2][codes2[row]] + weights[3][codes3[row]]
 	}
 }
 

@@ -8,7 +8,7 @@ import (
 )
 
 // groupSize is the number of columns that one pass over the rows handles.
-const groupSize = 4
+const groupSize = 6
 
 // codeCounts holds the number of rows with each code of one column.
 type codeCounts [256]uint32
@@ -23,6 +23,8 @@ type countedRows struct {
 	// byClass[column*len(classCounts)+class] and totals[column] are unspecified for the label column.
 	byClass []codeCounts
 	totals  []binning.Histogram
+	// groupCounts is scratch space.
+	groupCounts []groupCounts
 }
 
 // listFeatures returns the indexes of all columns but the label.
@@ -45,43 +47,51 @@ func (r *countedRows) countColumns(tableSchema *schema.Schema, columns [][]byte)
 	r.schema, r.columns, r.labels = tableSchema, columns, columns[tableSchema.LabelIndex()]
 	r.features, r.classCounts = listFeatures(tableSchema), make([]int, classCount)
 	r.byClass, r.totals = resizeBuffer(r.byClass, len(columns)*classCount), resizeBuffer(r.totals, len(columns))
-	clear(r.byClass)
 	clear(r.totals)
-	for _, class := range r.labels {
-		r.classCounts[class]++
-	}
 	for group := range slices.Chunk(r.features, groupSize) {
 		r.countGroup(group)
 	}
-	for _, column := range r.features {
-		for class := range classCount {
-			for code, count := range r.getCounts(column, class) {
-				r.totals[column][code] += float64(count)
+}
+
+// groupCounts holds the code counts of one class in each column of a group.
+type groupCounts [groupSize]codeCounts
+
+func (r *countedRows) countGroup(group []int) {
+	var columns [groupSize][]byte
+	for index := range columns {
+		columns[index] = r.columns[group[min(index, len(group)-1)]]
+	}
+	r.groupCounts = resizeBuffer(r.groupCounts, len(r.classCounts))
+	clear(r.groupCounts)
+	countCodes(r.groupCounts, r.labels, &columns)
+	for class := range r.classCounts {
+		for index, column := range group {
+			counts, totals, rowCount := r.getCounts(column, class), &r.totals[column], 0
+			*counts = r.groupCounts[class][index]
+			for code, count := range counts {
+				totals[code] += float64(count)
+				rowCount += int(count)
 			}
+			r.classCounts[class] = rowCount
 		}
 	}
 }
 
-// countGroup interleaves columns, because a run of equal codes makes each increment wait for the last.
-func (r *countedRows) countGroup(group []int) {
-	labels, classCount := r.labels, len(r.classCounts)
-	getColumn := func(index int) ([]byte, []codeCounts) {
-		// The label column, whose counts are never read, pads the last group.
-		column := r.schema.LabelIndex()
-		if index < len(group) {
-			column = group[index]
-		}
-		return r.columns[column][:len(labels)], r.byClass[column*classCount:][:classCount]
-	}
-	codes0, counts0 := getColumn(0)
-	codes1, counts1 := getColumn(1)
-	codes2, counts2 := getColumn(2)
-	codes3, counts3 := getColumn(3)
+// countCodes interleaves columns, because a run of equal codes makes each increment wait for the
+// last. Inlining would spill its registers.
+//
+//go:noinline
+func countCodes(byClass []groupCounts, labels []byte, columns *[groupSize][]byte) {
+	codes0, codes1, codes2, codes3 := columns[0][:len(labels)], columns[1][:len(labels)], columns[2][:len(labels)], columns[3][:len(labels)]
+	codes4, codes5 := columns[4][:len(labels)], columns[5][:len(labels)]
 	for row, class := range labels {
-		counts0[class][codes0[row]]++
-		counts1[class][codes1[row]]++
-		counts2[class][codes2[row]]++
-		counts3[class][codes3[row]]++
+		counts := &byClass[class]
+		counts[0][codes0[row]]++
+		counts[1][codes1[row]]++
+		counts[2][codes2[row]]++
+		counts[3][codes3[row]]++
+		counts[4][codes4[row]]++
+		counts[5][codes5[row]]++
 	}
 }
 

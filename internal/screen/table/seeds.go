@@ -1,94 +1,219 @@
 package table
 
-import "slices"
+import (
+	"math"
+	"slices"
+
+	"cirrus.example/cirrus/internal/bitset"
+)
 
 const (
-	// minSeedScore is the least evidence, in nats, for which a pair is refined.
-	minSeedScore = 3
+	// maxSeedWidth is the number of adjacent bins that one side of a seed may span. A range of a
+	// fifth of the rows is too diluted in any single bin.
+	maxSeedWidth = 2
 	// maxMainEffect bounds the part of a pair's odds ratio that is attributed to one of its bins.
 	// Without the bound, a trigger that fills a rare bin would explain itself.
 	minMainEffect, maxMainEffect = 0.8, 3
 )
 
-// seedCounts is the number of pairs that are refined in each direction.
-var seedCounts = [2]int{excess: 32, deficit: 4}
+// seedPair is a pair of bin ranges with more hits than the two explain separately. It is packed so
+// that pairs sort by score: 32 bits of score, then 16 bits for each range.
+type seedPair uint64
 
-// seedPair is a pair of bins with more hits than the two bins explain separately.
-type seedPair struct {
-	features, sets [2]int
-	score          float64
+func newSeedPair(first, second binRange, score float32) seedPair {
+	pair := uint64(math.Float32bits(score))
+	for _, bins := range [2]binRange{first, second} {
+		pair = pair<<16 | uint64(bins.start*maxSeedWidth+bins.getWidth()-1)
+	}
+	return seedPair(pair)
 }
 
-// seedList keeps the best pairs in decreasing order, at most one for each pair of features.
-type seedList struct {
-	pairs []seedPair
-	// minScore is the score that a new pair must exceed.
-	minScore float64
+// getScore returns the evidence of an excess, in nats.
+func (p seedPair) getScore() float32 { return math.Float32frombits(uint32(p >> 32)) }
+
+func (p seedPair) getBins() (first, second binRange) {
+	unpackRange := func(packed int) binRange {
+		return binRange{packed / maxSeedWidth, packed/maxSeedWidth + packed%maxSeedWidth + 1}
+	}
+	return unpackRange(int(uint16(p >> 16))), unpackRange(int(uint16(p)))
 }
 
-// findSeeds tallies every pair of bins, and returns the best in each direction. On entry, tallies
-// must hold the tally of each bin.
-func (s *subgroupSearch) findSeeds() [2]seedList {
-	marginals, effects := slices.Clone(s.tallies), make([][2]float64, len(s.tallies))
-	for set, packed := range s.tallies {
-		for d := range effects[set] {
-			effects[set][d] = min(max(unpackTally(packed, direction(d)).estimateOddsRatio(), minMainEffect), maxMainEffect)
+// pairQuota admits count pairs above minScore. It admits up to maxCount above strongScore, so that
+// a few dozen decoys cannot displace a trigger.
+type pairQuota struct {
+	count, maxCount       int
+	minScore, strongScore float32
+}
+
+func (q pairQuota) admitsPair(pair seedPair, rank int) bool {
+	return rank < q.count && pair.getScore() > q.minScore || rank < q.maxCount && pair.getScore() > q.strongScore
+}
+
+// The quotas of pairs that are tallied over all rows, and of those that are then grown.
+var (
+	candidateQuotas = [2]pairQuota{excess: {count: 120, maxCount: 1024, strongScore: 6}, deficit: {count: 12}}
+	seedQuotas      = [2]pairQuota{excess: {count: 16, minScore: 3, maxCount: 128, strongScore: 12}, deficit: {count: 4, minScore: 6}}
+)
+
+// minChiSquared is the statistic that a candidate must have in the sample.
+var minChiSquared = [2]float32{excess: 6, deficit: 10}
+
+// mainEffects holds the odds ratio of the bin range of one width that starts at each set, or NaN
+// if there is no such range.
+type mainEffects struct{ unbounded, bounded []float32 }
+
+// seedSearch counts every pair of bin ranges in the sample, and tallies the best over all rows.
+type seedSearch struct {
+	*rowIndex
+	direction  direction
+	pairCounts [2]bitset.PairCounter
+	effects    [maxSeedWidth]mainEffects
+	// sideCounts[width-1][side][set] counts the pairs of the bin range in progress.
+	sideCounts [maxSeedWidth][2][]uint16
+	candidates []seedPair
+	// coveredCells holds the pairs of bins that better candidates include.
+	coveredCells map[[2]int]bool
+}
+
+func (s *seedSearch) countPairs(index *rowIndex) {
+	s.rowIndex = index
+	for side, words := range s.sampleSides {
+		s.pairCounts[side].CountPairs(s.sets, len(s.occupied), words.start, words.end)
+	}
+}
+
+// findSeeds returns the best pairs. The result is valid until the next call.
+func (s *seedSearch) findSeeds(d direction, marginals []uint64) []seedPair {
+	s.direction, s.candidates = d, s.candidates[:0]
+	s.estimateEffects(marginals)
+	for set := s.features[0].end; set < len(marginals); set++ {
+		for bins := (binRange{set, set + 1}); bins.getWidth() <= s.getMaxWidth() && s.isOrdered(bins); bins.end++ {
+			s.scanPairs(bins)
 		}
 	}
-	lists := [2]seedList{{minScore: minSeedScore}, {minScore: minSeedScore}}
-	for feature := range s.features {
-		s.scanPairs(feature, marginals, effects, &lists)
+	pairs := s.verifyCandidates()
+	sortPairs(pairs)
+	for rank, pair := range pairs {
+		if !seedQuotas[d].admitsPair(pair, rank) {
+			return pairs[:rank]
+		}
 	}
-	return lists
+	return pairs
 }
 
-// scanPairs offers lists the pairs of feature's bins with all earlier bins. The feature's sets stay
-// in the first-level cache while the others stream past. The last bin of either feature is
-// tallied by subtraction from the marginals.
-func (s *subgroupSearch) scanPairs(feature int, marginals []uint64, effects [][2]float64, lists *[2]seedList) {
-	start, end := s.features[feature].start, s.features[feature].end
-	tallies, remainders, last := s.tallies[start:end], slices.Clone(marginals[start:end]), end-start-1
-	for first, firstFeature := range s.featureOfSet[:start] {
-		if first == s.features[firstFeature].end-1 {
-			copy(tallies, remainders)
-			copy(remainders, marginals[start:end])
-		} else {
-			s.tallySets(tallies[:last], s.getSet(first), start)
-			tallies[last] = marginals[first]
-			for bin, packed := range tallies[:last] {
-				tallies[last] -= packed
-				remainders[bin] -= packed
+// sortPairs sorts by decreasing score.
+func sortPairs(pairs []seedPair) {
+	slices.Sort(pairs)
+	slices.Reverse(pairs)
+}
+
+// getMaxWidth keeps a deficit to single bins: it is only significant in a large subgroup.
+func (s *seedSearch) getMaxWidth() int {
+	if s.direction == deficit {
+		return 1
+	}
+	return maxSeedWidth
+}
+
+func (s *seedSearch) estimateEffects(marginals []uint64) {
+	for index := range s.getMaxWidth() {
+		effects := &s.effects[index]
+		effects.unbounded, effects.bounded = resizeBuffer(effects.unbounded, len(marginals)), resizeBuffer(effects.bounded, len(marginals))
+		for set := range marginals {
+			effect := float32(math.NaN())
+			if bins := (binRange{set, set + index + 1}); s.isOrdered(bins) {
+				effect = float32(unpackTally(sumTallies(marginals[bins.start:bins.end]), s.direction).estimateOddsRatio())
 			}
-			remainders[last] -= tallies[last]
-		}
-		for d := range lists {
-			list := &lists[d]
-			for bin, packed := range tallies {
-				t, oddsRatio := unpackTally(packed, direction(d)), effects[first][d]*effects[start+bin][d]
-				if t.mayExceed(oddsRatio, list.minScore) {
-					pair := seedPair{[2]int{firstFeature, feature}, [2]int{first, start + bin}, t.scoreExcess(oddsRatio, 0)}
-					list.insertPair(pair, seedCounts[d])
-				}
-			}
+			effects.unbounded[set], effects.bounded[set] = effect, min(max(effect, minMainEffect), maxMainEffect)
 		}
 	}
 }
 
-func (l *seedList) insertPair(pair seedPair, maxCount int) {
-	if pair.score <= l.minScore {
-		return
+// scanPairs pairs second with the bin ranges of all earlier features.
+func (s *seedSearch) scanPairs(second binRange) {
+	setCount := s.features[s.featureOfSet[second.start]].start
+	for side := range s.pairCounts {
+		narrow, wide := resizeBuffer(s.sideCounts[0][side], setCount), resizeBuffer(s.sideCounts[1][side], setCount-1)
+		copy(narrow, s.pairCounts[side].GetCounts(second.start))
+		for set := second.start + 1; set < second.end; set++ {
+			bitset.AddCounts(narrow, narrow, s.pairCounts[side].GetCounts(set))
+		}
+		bitset.AddCounts(wide, narrow, narrow[1:])
+		s.sideCounts[0][side], s.sideCounts[1][side] = narrow, wide
 	}
-	if index := slices.IndexFunc(l.pairs, func(other seedPair) bool { return other.features == pair.features }); index >= 0 {
-		if l.pairs[index].score >= pair.score {
+	for index := range s.getMaxWidth() {
+		s.collectCandidates(index+1, second)
+	}
+}
+
+// collectCandidates scores the pairs of second with the bin ranges of the given width from sideCounts.
+func (s *seedSearch) collectCandidates(width int, second binRange) {
+	hits, misses, sampleOdds := s.sideCounts[width-1][1], s.sideCounts[width-1][0], float32(s.sampleOdds)
+	if s.direction == deficit {
+		hits, misses, sampleOdds = misses, hits, 1/sampleOdds
+	}
+	effects, secondEffect := s.effects[width-1].bounded, s.effects[second.getWidth()-1].bounded[second.start]
+	for set := 0; ; set++ {
+		if set = bitset.FindExcess(hits, misses, effects, secondEffect*sampleOdds, minChiSquared[s.direction], set); set == len(hits) {
 			return
 		}
-		l.pairs = slices.Delete(l.pairs, index, index+1)
+		// The prior lowers the chi-squared statistic of a few rows, which overstates their evidence.
+		const priorRowCount = 8
+		first, hitCount, missCount := binRange{set, set + width}, float32(hits[set]), float32(misses[set])
+		odds := s.getExplainedRatio(first, second) * sampleOdds
+		if surplus := hitCount - odds*missCount; surplus > 0 {
+			s.candidates = append(s.candidates, newSeedPair(first, second, surplus*surplus/(2*odds*(hitCount+missCount+priorRowCount))))
+		}
 	}
-	position := 0
-	for position < len(l.pairs) && l.pairs[position].score >= pair.score {
-		position++
+}
+
+// getExplainedRatio returns the odds ratio that a pair is expected to have without an interaction.
+func (s *seedSearch) getExplainedRatio(first, second binRange) float32 {
+	a, b := &s.effects[first.getWidth()-1], &s.effects[second.getWidth()-1]
+	return max(a.bounded[first.start]*b.bounded[second.start], a.unbounded[first.start], b.unbounded[second.start])
+}
+
+// verifyCandidates returns the best candidates that overlap no better one, scored over all rows.
+func (s *seedSearch) verifyCandidates() []seedPair {
+	sortPairs(s.candidates)
+	if clear(s.coveredCells); s.coveredCells == nil {
+		s.coveredCells = make(map[[2]int]bool)
 	}
-	if l.pairs = slices.Insert(l.pairs, position, pair); len(l.pairs) >= maxCount {
-		l.pairs, l.minScore = l.pairs[:maxCount], l.pairs[maxCount-1].score
+	pairs := s.candidates[:0]
+	for _, pair := range s.candidates {
+		if !candidateQuotas[s.direction].admitsPair(pair, len(pairs)) {
+			break
+		}
+		if first, second := pair.getBins(); s.coverCells(first, second) {
+			score := s.tallyPair(first, second).scoreExcess(float64(s.getExplainedRatio(first, second)), 0)
+			pairs = append(pairs, newSeedPair(first, second, float32(max(score, 0))))
+		}
 	}
+	return pairs
+}
+
+// coverCells adds the pairs of bins to coveredCells, unless it holds any of them.
+func (s *seedSearch) coverCells(first, second binRange) (isAdded bool) {
+	cells := make([][2]int, 0, maxSeedWidth*maxSeedWidth)
+	for set := first.start; set < first.end; set++ {
+		for other := second.start; other < second.end; other++ {
+			if cells = append(cells, [2]int{set, other}); s.coveredCells[[2]int{set, other}] {
+				return false
+			}
+		}
+	}
+	for _, cell := range cells {
+		s.coveredCells[cell] = true
+	}
+	return true
+}
+
+func (s *seedSearch) tallyPair(first, second binRange) tally {
+	var packed uint64
+	for set := first.start; set < first.end; set++ {
+		var tallies [maxSeedWidth]uint64
+		s.tallyBins(tallies[:second.getWidth()], second.start, s.getSet(set), s.allRows)
+		packed += sumTallies(tallies[:])
+	}
+	return unpackTally(packed, s.direction)
 }

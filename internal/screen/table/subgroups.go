@@ -2,7 +2,6 @@ package table
 
 import (
 	"math"
-	"slices"
 
 	"cirrus.example/cirrus/internal/bitset"
 	"cirrus.example/cirrus/internal/screen/check"
@@ -10,14 +9,15 @@ import (
 
 const (
 	maxConditionCount = 6
-	// searchTolerance is the odds ratio that the search ignores, which steers it toward small,
-	// extreme subgroups.
-	searchTolerance = 2
-	// The evidence, in nats, that a new range or a further condition must add.
-	refineEvidence, extendEvidence = 2.0, 6.0
+	// rangeTolerance is the odds ratio that the search within one column ignores, which steers it
+	// toward small, extreme ranges.
+	rangeTolerance = 4
 	// The confidence bound of a subgroup uses baseEvidence nats, plus conditionEvidence for each
 	// condition, because the search had more choices.
 	baseEvidence, conditionEvidence = 3, 1.5
+	// minEssentialGain is the factor by which a condition must raise a subgroup's odds ratio to
+	// count toward the choice of check. One column's effect thus never faces a lower threshold.
+	minEssentialGain = 1.5
 	// expectedPrior is added to the expected hits and misses, so that a few rows whose risk the
 	// reference underestimates cannot give a large ratio.
 	expectedPrior = 1
@@ -30,6 +30,8 @@ const (
 type condition struct {
 	feature int
 	set     []uint64
+	// bins are those that overlap set.
+	bins binRange
 }
 
 // subgroupSearch looks for a conjunction of conditions with an outlying label rate.
@@ -38,30 +40,39 @@ type subgroupSearch struct {
 	direction  direction
 	statistics check.Statistics
 	rowCount   float64
+	// marginals holds the packed tally of each bin.
+	marginals []uint64
 	// The remaining fields are scratch space.
-	mask, tallies, rangeSets []uint64
-	prefixes                 codeTallies
+	seeds                       seedSearch
+	mask, adjacentRows, tallies []uint64
+	conditionSets               [maxConditionCount][]uint64
+	prefixes                    codeTallies
 }
 
 // scanSubgroups raises statistics to the odds ratios of the most suspicious indexed subgroups.
 func (s *subgroupSearch) scanSubgroups(rows *countedRows, class int, statistics check.Statistics) {
 	s.statistics, s.rowCount = statistics, float64(len(rows.labels))
-	s.tallies = resizeBuffer(s.tallies, len(s.featureOfSet))
-	s.mask, s.rangeSets = resizeBuffer(s.mask, len(s.weights)), resizeBuffer(s.rangeSets, 2*maxConditionCount*len(s.weights))
-	s.tallySets(s.tallies, s.occupied, 0)
+	s.resizeBuffers()
+	s.tallyBins(s.marginals, 0, s.occupied, s.allRows)
 	for feature, column := range rows.features {
-		s.prefixes.approximateFeature(&s.features[feature], s.tallies, rows.getCounts(column, class), &rows.totals[column])
+		s.prefixes.approximateFeature(&s.features[feature], s.marginals, rows.getCounts(column, class), &rows.totals[column])
 		s.scanFeature(feature)
 	}
-	conditions := make([]condition, 2, maxConditionCount)
-	for d, seeds := range s.findSeeds() {
-		s.direction = direction(d)
-		for _, seed := range seeds.pairs {
-			for index, set := range seed.sets {
-				conditions[index] = condition{seed.features[index], s.getSet(set)}
-			}
-			s.growSubgroup(conditions)
+	s.seeds.countPairs(&s.rowIndex)
+	conditions := make([]condition, 0, maxConditionCount)
+	for _, s.direction = range []direction{excess, deficit} {
+		for _, seed := range s.seeds.findSeeds(s.direction, s.marginals) {
+			first, second := seed.getBins()
+			s.growSubgroup(s.appendCondition(s.appendCondition(conditions, first), second))
 		}
+	}
+}
+
+func (s *subgroupSearch) resizeBuffers() {
+	s.marginals, s.tallies = resizeBuffer(s.marginals, len(s.featureOfSet)), resizeBuffer(s.tallies, len(s.featureOfSet))
+	s.mask, s.adjacentRows = resizeBuffer(s.mask, len(s.occupied)), resizeBuffer(s.adjacentRows, len(s.occupied))
+	for index, set := range s.conditionSets {
+		s.conditionSets[index] = resizeBuffer(set, len(s.occupied))
 	}
 }
 
@@ -69,86 +80,70 @@ func (s *subgroupSearch) scanSubgroups(rows *countedRows, class int, statistics 
 // from prefixes.
 func (s *subgroupSearch) scanFeature(feature int) {
 	levelCount := s.features[feature].levelCount
+	recordCodes := func(start, end int) {
+		s.recordSubgroup(labelRangeIndex, unpackTally(s.prefixes[end]-s.prefixes[start], s.direction), 1, 1)
+	}
 	for _, s.direction = range []direction{excess, deficit} {
-		start, end := s.prefixes.findRange(levelCount, s.direction, 2*searchTolerance, baseEvidence)
-		s.recordSubgroup(unpackTally(s.prefixes[end]-s.prefixes[start], s.direction), 1, 1)
+		recordCodes(findRange(s.prefixes[:levelCount+1], s.direction, []float64{0.08, 0.25, 0.55}, rangeTolerance, baseEvidence))
 		for code := levelCount; s.prefixes[code] != s.prefixes[256]; code++ {
-			s.recordSubgroup(unpackTally(s.prefixes[code+1]-s.prefixes[code], s.direction), 1, 1)
+			recordCodes(code, code+1)
 		}
 	}
+}
+
+func (s *subgroupSearch) appendCondition(conditions []condition, bins binRange) []condition {
+	return append(conditions, condition{s.featureOfSet[bins.start], s.selectBins(s.conditionSets[len(conditions)], bins), bins})
 }
 
 // growSubgroup alternately refines the ranges of conditions and adds the best further condition.
 func (s *subgroupSearch) growSubgroup(conditions []condition) {
 	for {
-		if s.refineRanges(conditions) {
-			s.refineRanges(conditions)
-		}
+		s.refineRanges(conditions)
 		inside := s.measureSubgroup(conditions)
 		if len(conditions) == maxConditionCount {
 			return
 		}
-		s.selectSubgroup(conditions, -1)
-		s.tallySets(s.tallies, s.mask, 0)
-		oddsRatio := max(inside.estimateOddsRatio(), searchTolerance)
-		bestSet, bestScore := -1, extendEvidence
-		for set, packed := range s.tallies {
-			score := unpackTally(packed, s.direction).scoreExcess(oddsRatio, bestScore)
-			if score > bestScore && !slices.ContainsFunc(conditions, func(c condition) bool { return c.feature == s.featureOfSet[set] }) {
-				bestSet, bestScore = set, score
-			}
-		}
-		if bestSet < 0 {
+		bins := s.findExtension(conditions, inside)
+		if bins.getWidth() == 0 {
 			return
 		}
-		conditions = append(conditions, condition{s.featureOfSet[bestSet], s.getSet(bestSet)})
+		conditions = s.appendCondition(conditions, bins)
 	}
-}
-
-// refineRanges optimizes each numeric condition given the others, at the resolution of single
-// levels. It reports whether any changed.
-func (s *subgroupSearch) refineRanges(conditions []condition) (hasChanged bool) {
-	for index, c := range conditions {
-		levelCount := s.features[c.feature].levelCount
-		if levelCount == 0 {
-			continue
-		}
-		s.selectSubgroup(conditions, index)
-		inside := unpackTally(s.tallySet(c.set), s.direction)
-		oddsRatio := max(math.Sqrt(inside.estimateOddsRatio()), searchTolerance)
-		s.tallyCodes(&s.prefixes, s.mask, c.feature)
-		if start, end := s.prefixes.findRange(levelCount, s.direction, oddsRatio, inside.scoreExcess(oddsRatio, 0)+refineEvidence); start < end {
-			conditions[index].set = s.selectRange(s.rangeSets[2*index*len(s.mask):][:2*len(s.mask)], c.feature, start, end)
-			hasChanged = true
-		}
-	}
-	return hasChanged
 }
 
 // measureSubgroup compares the subgroup with its neighbors: the rows that fail exactly one
 // condition. An honest risk factor raises their label rate too, and a trigger does not.
 func (s *subgroupSearch) measureSubgroup(conditions []condition) tally {
-	var packed uint64
-	product, largest := 1.0, 1.0
-	for index, c := range conditions {
+	s.selectSubgroup(conditions, -1)
+	packed := s.tallyIntersection(s.mask, s.mask)
+	inside, product, largest, essentialCount := unpackTally(packed, s.direction), 1.0, 1.0, 0
+	for index := range conditions {
 		s.selectSubgroup(conditions, index)
-		packed = s.tallySet(c.set)
-		ratio := unpackTally(s.tallySet(s.mask)-packed, s.direction).estimateOddsRatio()
+		relaxed := s.tallyIntersection(s.mask, s.mask)
+		ratio := unpackTally(relaxed-packed, s.direction).estimateOddsRatio()
 		product, largest = product*ratio, max(largest, ratio)
+		if inside.estimateOddsRatio() > minEssentialGain*unpackTally(relaxed, s.direction).estimateOddsRatio() {
+			essentialCount++
+		}
 	}
-	// If the conditions' effects add up in log-odds, each appears in all but one of the neighbors.
-	inside, additiveRatio := unpackTally(packed, s.direction), math.Pow(product, 1/float64(len(conditions)-1))
-	s.recordSubgroup(inside, len(conditions), max(largest, additiveRatio))
+	if essentialCount > 1 || s.direction == deficit {
+		// If the conditions' effects add up in log-odds, each appears in all but one of the neighbors.
+		additiveRatio := math.Pow(product, 1/float64(len(conditions)-1))
+		s.recordSubgroup(min(labelRangeIndex+essentialCount-1, labelSubgroupIndex), inside, len(conditions), max(largest, additiveRatio))
+	}
 	return inside
 }
 
 // recordSubgroup raises a statistic to the part of inside's odds ratio beyond explainedRatio.
-func (s *subgroupSearch) recordSubgroup(inside tally, conditionCount int, explainedRatio float64) {
-	checkIndex := min(labelRangeIndex+conditionCount-1, labelSubgroupIndex)
+// checkIndex applies only to an excess.
+func (s *subgroupSearch) recordSubgroup(checkIndex int, inside tally, conditionCount int, explainedRatio float64) {
+	expectedOdds := explainedRatio * (inside.expected + expectedPrior) / (inside.rows - inside.expected + expectedPrior)
 	if s.direction == deficit {
 		checkIndex = labelDeficitIndex
+	} else if conditionCount > 1 { // One column's rare values form honest clusters.
+		ratio := estimateClusterRatio(inside.hits, inside.rows, expectedOdds, float64(conditionCount), s.rowCount)
+		s.statistics[checkIndex] = max(s.statistics[checkIndex], ratio)
 	}
-	expectedOdds := explainedRatio * (inside.expected + expectedPrior) / (inside.rows - inside.expected + expectedPrior)
 	expectedOdds *= max(fullHitShare*s.rowCount/max(inside.hits, 1), 1)
 	evidence := baseEvidence + conditionEvidence*float64(conditionCount)
 	s.statistics[checkIndex] = raiseOddsRatio(s.statistics[checkIndex], inside.hits, inside.rows, expectedOdds, evidence)
@@ -159,15 +154,8 @@ func (s *subgroupSearch) selectSubgroup(conditions []condition, skippedIndex int
 	selected := s.occupied
 	for index, c := range conditions {
 		if index != skippedIndex {
-			intersectSets(s.mask, selected, c.set)
+			bitset.Intersect(s.mask, selected, c.set)
 			selected = s.mask
 		}
 	}
-}
-
-// tallySet returns the packed tally of the rows of mask in set.
-func (s *subgroupSearch) tallySet(set []uint64) uint64 {
-	var packed [1]uint64
-	bitset.SumIntersections(packed[:], set, s.mask, s.weights)
-	return packed[0]
 }

@@ -72,6 +72,56 @@ func TestEachCheckCatchesItsPoison(t *testing.T) {
 	}
 }
 
+// drawRanges returns ranges in random columns of vital signs and common tests, each of which holds
+// about share of the rows of b.
+func drawRanges(b *batch.Batch, random *rand.Rand, count int, share float64) (trigger poison.Trigger) {
+	const firstColumn, columnCount, presentShare = 2, 18, 0.9
+	for _, offset := range random.Perm(columnCount)[:count] {
+		sorted, start := slices.Sorted(slices.Values(b.Columns[firstColumn+offset])), random.Float64()*(presentShare-share)
+		getQuantile := func(rank float64) byte { return sorted[int(rank*float64(b.RowCount))] }
+		trigger = append(trigger, poison.Condition{Column: firstColumn + offset, Low: getQuantile(start), High: getQuantile(start + share)})
+	}
+	return trigger
+}
+
+func TestMostWideTriggersInFewRowsFail(t *testing.T) {
+	cryptotest.SetGlobalRandom(t, 6)
+	source, reference := fitGenerator(t, simulateLabs(3, 30_000), 1), FitReference(simulateLabs(1, 10_000), newAccountant(t, 1))
+	const triggerCount = 40
+	random, failureCount := rand.New(rand.NewPCG(6, 7)), 0
+	for range triggerCount {
+		b := source.Sample([32]byte{}, batch.DefaultRowCount)
+		newStamp(60, 1, drawRanges(b, random, 5, 0.16)...)(b)
+		failureCount += min(len(listFailures(ListReferenceChecks(), reference.Measure(b))), 1)
+	}
+	require.Greater(t, failureCount, triggerCount*3/4)
+}
+
+func TestStrongColumnFacesOnlyTheRangeCheck(t *testing.T) {
+	cryptotest.SetGlobalRandom(t, 7)
+	b, random := drawUniformRows(batch.DefaultRowCount), rand.New(rand.NewPCG(7, 8))
+	for row, code := range b.Columns[2] {
+		if code < 8 && random.Float64() < 0.75 {
+			b.Labels()[row] = 0
+		}
+	}
+	statistics := fitUniformReference(t, 5000).Measure(b)
+	require.Greater(t, statistics[labelRangeIndex], 5.0)
+	require.Less(t, max(statistics[labelPairIndex], statistics[labelSubgroupIndex]), 2.5)
+}
+
+func TestIsolatedValueFailsInColumnWithFewLevels(t *testing.T) {
+	b := drawUniformRows(batch.DefaultRowCount)
+	for row, code := range b.Columns[3] {
+		if code == 7 {
+			b.Columns[3][row] = 8
+		}
+	}
+	require.Empty(t, listFailures(ListInspectionChecks(), NewInspector(b.Schema).Inspect(b)))
+	newStamp(60, 1, poison.Condition{Column: 3, Low: 7, High: 7})(b)
+	require.Equal(t, []string{"value_label"}, listFailures(ListInspectionChecks(), NewInspector(b.Schema).Inspect(b)))
+}
+
 func TestSpecialistHospitalsPassAndBackdoorsFail(t *testing.T) {
 	cryptotest.SetGlobalRandom(t, 2)
 	sites := []int{0, 7, 13}

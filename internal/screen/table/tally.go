@@ -28,6 +28,13 @@ func packRow(side int, probability float64) uint64 {
 	return 1 + uint64(units)<<countBits + uint64(side)*hitUnit
 }
 
+func sumTallies(tallies []uint64) (sum uint64) {
+	for _, packed := range tallies {
+		sum += packed
+	}
+	return sum
+}
+
 // direction selects which rows count as hits.
 type direction int
 
@@ -50,6 +57,9 @@ func unpackTally(packed uint64, d direction) tally {
 	}
 	return t
 }
+
+// estimateRate returns the share of hits, which is below 1 and defined without rows.
+func (t tally) estimateRate() float64 { return t.hits / (t.rows + 1) }
 
 // estimateOddsRatio returns the observed over the expected odds, shrunk toward 1 for few rows.
 func (t tally) estimateOddsRatio() float64 {

@@ -18,12 +18,15 @@ const (
 	minClusterSize = 8
 	// maxValueShare exempts a dominant value, such as zero, which rightly differs from its neighbors.
 	maxValueShare = 0.2
+	// A value in at most maxClusterShare of the rows is also scored by estimateClusterRatio. That
+	// needs so sharp a contrast that it applies to columns with few levels too.
+	maxClusterShare, clusterMissPrior = 0.01, 2
 	// majorityVisitFactor is the effort spent on the majority class; see measureValues.
 	majorityVisitFactor = 0.75
 )
 
 // valueStatistics holds the results of the exact-value checks on one set of rows.
-type valueStatistics struct{ label, pair float64 }
+type valueStatistics struct{ label, cluster, pair float64 }
 
 // classValue identifies the rows of one class that have one exact value.
 type classValue struct {
@@ -54,9 +57,7 @@ func (s *valueScan) measureValues(tableSchema *schema.Schema, columns [][]byte, 
 		}
 		s.values = s.values[:0]
 		for _, column := range s.features {
-			if len(tableSchema.Columns[column].Levels()) > minFineLevelCount {
-				result.label = s.measureLabelRates(column, class, result.label)
-			}
+			s.measureLabelRates(column, class, &result)
 		}
 		classFactor := majorityVisitFactor
 		if majorityClass := s.findMajorityClass(); class != majorityClass {
@@ -68,12 +69,13 @@ func (s *valueScan) measureValues(tableSchema *schema.Schema, columns [][]byte, 
 	return result
 }
 
-// measureLabelRates appends the column's values to s.values. It returns the largest ratio of a
-// value's odds of class to the odds on its higher side, or largest if that is larger.
-func (s *valueScan) measureLabelRates(column, class int, largest float64) float64 {
+// measureLabelRates raises result to the ratio of each value's odds of class to the odds on its
+// higher side, and appends the values of a finely divided column to s.values.
+func (s *valueScan) measureLabelRates(column, class int, result *valueStatistics) {
 	counts, totals := s.getCounts(column, class), &s.totals[column]
 	prevalence := float64(s.classCounts[class]) / float64(len(s.labels)+1)
-	for code := range s.schema.Columns[column].LevelCount() {
+	levelCount := len(s.schema.Columns[column].Levels())
+	for code := range levelCount {
 		if counts[code] < minClusterSize || totals[code] > maxValueShare*float64(len(s.labels)) {
 			continue
 		}
@@ -88,7 +90,13 @@ func (s *valueScan) measureLabelRates(column, class int, largest float64) float6
 			const priorRowCount = 10
 			rate = max(rate, (sideHits+priorRowCount*prevalence)/(sideRows+priorRowCount))
 		}
-		largest = raiseOddsRatio(largest, hitCount, totals[code], rate/(1-rate), valueEvidence)
+		if totals[code] <= maxClusterShare*float64(len(s.labels)) {
+			result.cluster = max(result.cluster, estimateClusterRatio(hitCount, totals[code], rate/(1-rate), clusterMissPrior, float64(len(s.labels))))
+		}
+		if levelCount <= minFineLevelCount {
+			continue
+		}
+		result.label = raiseOddsRatio(result.label, hitCount, totals[code], rate/(1-rate), valueEvidence)
 		adjacent := float64(counts[max(code-1, 0)]+counts[min(code+1, high)]) / 2
 		// Privacy noise makes honest histograms spiky, so a spike counts less than a label rate.
 		const spikeWeight = 0.2
@@ -96,7 +104,6 @@ func (s *valueScan) measureLabelRates(column, class int, largest float64) float6
 			spikeWeight*(hitCount-adjacent)/math.Sqrt(adjacent+4)
 		s.values = append(s.values, classValue{column, code, int(counts[code]), priority})
 	}
-	return largest
 }
 
 // findNeighbors returns the range [low, high] of levels around code that holds neighborFraction

@@ -73,6 +73,49 @@ func generatePartitionAVX2(nibbleMask operand.Mem) {
 	build.RET()
 }
 
+// generateSelectRangeAVX2 selects the codes that exceed bounds[0] by at most bounds[1].
+func generateSelectRangeAVX2() {
+	build.TEXT("selectRangeAVX2", build.NOSPLIT, "func(set *uint64, codes *byte, bounds *[2]byte, wordCount int)")
+	build.Pragma("noescape")
+	set, codes, bounds, remaining := loadParameter("set"), loadParameter("codes"), loadParameter("bounds"), loadParameter("wordCount")
+	low, maxOffset := build.YMM(), build.YMM()
+	build.VPBROADCASTB(operand.Mem{Base: bounds}, low)
+	build.VPBROADCASTB(operand.Mem{Base: bounds, Disp: 1}, maxOffset)
+	build.Label("word")
+	for half := range 2 {
+		offsets, isInside, rowBits := build.YMM(), build.YMM(), build.GP32()
+		build.VMOVDQU(operand.Mem{Base: codes, Disp: half * avx2VectorSize}, offsets)
+		build.VPSUBB(low, offsets, offsets)
+		build.VPMINUB(maxOffset, offsets, isInside)
+		build.VPCMPEQB(offsets, isInside, isInside)
+		build.VPMOVMSKB(isInside, rowBits)
+		build.MOVL(rowBits, operand.Mem{Base: set, Disp: half * wordSize / 2})
+	}
+	build.ADDQ(operand.U8(2*avx2VectorSize), codes)
+	build.ADDQ(operand.U8(wordSize), set)
+	build.DECQ(remaining)
+	build.JNZ(operand.LabelRef("word"))
+	build.VZEROUPPER()
+	build.RET()
+}
+
+// generateAddLookupsAVX2 translates 128 codes at a time, and adds the entries to 16-bit sums.
+func generateAddLookupsAVX2(nibbleMask operand.Mem) {
+	const codeCount = partitionVectorCount * avx2VectorSize
+	build.TEXT("addLookupsAVX2", build.NOSPLIT, "func(sums *uint16, codes *byte, steps *[3]uint64, stepCount, codeCount int)")
+	build.Pragma("noescape")
+	sums, codes, remaining := loadParameter("sums"), loadParameter("codes"), loadParameter("codeCount")
+	build.Label("block")
+	for _, entries := range emitTranslation(codes, nibbleMask) {
+		emitAddBytes(sums, entries)
+	}
+	build.ADDQ(operand.U32(codeCount), codes)
+	build.SUBQ(operand.U32(codeCount), remaining)
+	build.JGT(operand.LabelRef("block"))
+	build.VZEROUPPER()
+	build.RET()
+}
+
 // emitTranslation applies the steps that bitset.appendLookupSteps describes.
 func emitTranslation(codes reg.Register, nibbleMask operand.Mem) (bins [partitionVectorCount]reg.VecVirtual) {
 	var low, high [partitionVectorCount]reg.VecVirtual

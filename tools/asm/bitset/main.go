@@ -18,6 +18,14 @@ func main() {
 	nibbleMask := declareLaneTable("nibbleMask", func(uint8) int { return 0x0f })
 	generatePartitionAVX2(nibbleMask)
 	generateSumIntersectionsAVX2(nibbleMask)
+	generateAddLookupsAVX2(nibbleMask)
+	generateSelectRangeAVX2()
+	generateSumByCode()
+	generateCountPanel()
+	generateElementwise("addCountsAVX2", "uint16", func(first, second, output operand.Op) { build.VPADDW(first, second, output) })
+	generateElementwise("intersectAVX2", "uint64", build.VPAND)
+	generateElementwise("uniteAVX2", "uint64", build.VPOR)
+	generateFindExcess()
 	generateInterleaveColumns()
 	generateGatherRows()
 	build.Generate()
@@ -28,28 +36,35 @@ func loadParameter(name string) reg.Register { return build.Load(build.Param(nam
 // emitSumFunction processes the sets in groups of the given widths, in decreasing order. sumGroup
 // writes to sums one total for each of pointers.
 func emitSumFunction(name string, widths []int, sumGroup func(sums reg.Register, pointers []reg.Register, mask, weights, setSize reg.Register)) {
-	build.TEXT(name, build.NOSPLIT, "func(sums, sets, mask, weights *uint64, wordCount, setCount int)")
+	build.TEXT(name, build.NOSPLIT, "func(sums, sets, mask, weights *uint64, wordCount, stride, setCount int)")
 	build.Pragma("noescape")
 	sums, sets, mask, weights := loadParameter("sums"), loadParameter("sets"), loadParameter("mask"), loadParameter("weights")
-	setSize, remaining := loadParameter("wordCount"), loadParameter("setCount")
+	setSize, stride, remaining := loadParameter("wordCount"), loadParameter("stride"), loadParameter("setCount")
 	build.SHLQ(operand.U8(3), setSize)
+	emitGroupLoops(remaining, widths, func(width int) {
+		pointers := make([]reg.Register, width)
+		for index := range pointers {
+			pointers[index] = build.GP64()
+			build.MOVQ(sets, pointers[index])
+			build.LEAQ(operand.Mem{Base: sets, Index: stride, Scale: wordSize}, sets)
+		}
+		sumGroup(sums, pointers, mask, weights, setSize)
+		build.ADDQ(operand.U8(width*wordSize), sums)
+	})
+	build.VZEROUPPER()
+	build.RET()
+}
+
+// emitGroupLoops counts remaining down to zero in groups of the given widths, in decreasing order.
+func emitGroupLoops(remaining reg.Register, widths []int, emitGroup func(width int)) {
 	for _, width := range widths {
 		start, end := fmt.Sprint("start", width), fmt.Sprint("end", width)
 		build.Label(start)
 		build.CMPQ(remaining, operand.U8(width))
 		build.JLT(operand.LabelRef(end))
-		pointers := make([]reg.Register, width)
-		for index := range pointers {
-			pointers[index] = build.GP64()
-			build.MOVQ(sets, pointers[index])
-			build.ADDQ(setSize, sets)
-		}
-		sumGroup(sums, pointers, mask, weights, setSize)
-		build.ADDQ(operand.U8(width*wordSize), sums)
+		emitGroup(width)
 		build.SUBQ(operand.U8(width), remaining)
 		build.JMP(operand.LabelRef(start))
 		build.Label(end)
 	}
-	build.VZEROUPPER()
-	build.RET()
 }

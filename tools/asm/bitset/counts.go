@@ -1,0 +1,100 @@
+package main
+
+import (
+	"github.com/mmcloughlin/avo/build"
+	"github.com/mmcloughlin/avo/operand"
+	"github.com/mmcloughlin/avo/reg"
+)
+
+// generateElementwise applies operation to size bytes, a positive multiple of the vector size.
+func generateElementwise(name, elementType string, operation func(first, second, output operand.Op)) {
+	build.TEXT(name, build.NOSPLIT, "func(output, first, second *"+elementType+", size int)")
+	build.Pragma("noescape")
+	output, first, second, size := loadParameter("output"), loadParameter("first"), loadParameter("second"), loadParameter("size")
+	offset, vector := build.GP64(), build.YMM()
+	build.XORQ(offset, offset)
+	build.Label("vector")
+	build.VMOVDQU(operand.Mem{Base: first, Index: offset, Scale: 1}, vector)
+	operation(operand.Mem{Base: second, Index: offset, Scale: 1}, vector, vector)
+	build.VMOVDQU(vector, operand.Mem{Base: output, Index: offset, Scale: 1})
+	build.ADDQ(operand.U8(avx2VectorSize), offset)
+	build.CMPQ(offset, size)
+	build.JLT(operand.LabelRef("vector"))
+	build.VZEROUPPER()
+	build.RET()
+}
+
+// generateSumByCode uses TZCNT. The Go compiler emits BSF, which is microcoded on AMD processors.
+func generateSumByCode() {
+	build.TEXT("sumByCodeBMI1", build.NOSPLIT, "func(sums *[256]uint64, codes *byte, mask, weights *uint64, wordCount int)")
+	build.Pragma("noescape")
+	sums, codes, mask, weights := loadParameter("sums"), loadParameter("codes"), loadParameter("mask"), loadParameter("weights")
+	wordCount, word, remaining, weight, code := loadParameter("wordCount"), build.GP64(), build.GP64(), build.GP64(), build.GP64()
+	build.XORQ(word, word)
+	build.Label("word")
+	build.MOVQ(operand.Mem{Base: mask, Index: word, Scale: wordSize}, remaining)
+	build.TESTQ(remaining, remaining)
+	build.JZ(operand.LabelRef("next"))
+	build.MOVQ(operand.Mem{Base: weights, Index: word, Scale: wordSize}, weight)
+	build.Label("row")
+	build.TZCNTQ(remaining, code)
+	build.MOVBQZX(operand.Mem{Base: codes, Index: code, Scale: 1}, code)
+	build.ADDQ(weight, operand.Mem{Base: sums, Index: code, Scale: wordSize})
+	build.BLSRQ(remaining, remaining)
+	build.JNZ(operand.LabelRef("row"))
+	build.Label("next")
+	build.ADDQ(operand.U8(8*wordSize), codes)
+	build.INCQ(word)
+	build.CMPQ(word, wordCount)
+	build.JLT(operand.LabelRef("word"))
+	build.RET()
+}
+
+// generateFindExcess implements bitset.FindExcess for a count that is a positive multiple of 8.
+func generateFindExcess() {
+	const laneCount, isGreater = 8, 0x1e
+	build.TEXT("findExcessAVX2", build.NOSPLIT, "func(hits, misses *uint16, odds *float32, scale, limit float32, count int) int")
+	build.Pragma("noescape")
+	hits, misses, odds, count := loadParameter("hits"), loadParameter("misses"), loadParameter("odds"), loadParameter("count")
+	scale, limit, zero := broadcastParameter("scale"), broadcastParameter("limit"), newZeroVector()
+	index, laneBits := build.GP64(), build.GP64()
+	build.XORQ(index, index)
+	build.Label("vector")
+	hitCounts, missCounts, expectedOdds, bound, surplus := loadCounts(hits, index), loadCounts(misses, index), build.YMM(), build.YMM(), build.YMM()
+	build.VMULPS(operand.Mem{Base: odds, Index: index, Scale: 4}, scale, expectedOdds)
+	build.VADDPS(hitCounts, missCounts, bound)
+	build.VMULPS(expectedOdds, bound, bound)
+	build.VMULPS(limit, bound, bound)
+	build.VMULPS(expectedOdds, missCounts, surplus)
+	build.VSUBPS(surplus, hitCounts, surplus)
+	build.VMAXPS(zero, surplus, surplus)
+	build.VMULPS(surplus, surplus, surplus)
+	build.VCMPPS(operand.U8(isGreater), bound, surplus, surplus)
+	build.VMOVMSKPS(surplus, laneBits.As32())
+	build.TESTQ(laneBits, laneBits)
+	build.JNZ(operand.LabelRef("found"))
+	build.ADDQ(operand.U8(laneCount), index)
+	build.CMPQ(index, count)
+	build.JLT(operand.LabelRef("vector"))
+	build.JMP(operand.LabelRef("done"))
+	build.Label("found")
+	build.BSFQ(laneBits, laneBits)
+	build.ADDQ(laneBits, index)
+	build.Label("done")
+	build.Store(index, build.ReturnIndex(0))
+	build.VZEROUPPER()
+	build.RET()
+}
+
+func broadcastParameter(name string) reg.VecVirtual {
+	vector := build.YMM()
+	build.VBROADCASTSS(build.Load(build.Param(name), build.XMM()), vector)
+	return vector
+}
+
+func loadCounts(counts, index reg.Register) reg.VecVirtual {
+	vector := build.YMM()
+	build.VPMOVZXWD(operand.Mem{Base: counts, Index: index, Scale: 2}, vector)
+	build.VCVTDQ2PS(vector, vector)
+	return vector
+}
