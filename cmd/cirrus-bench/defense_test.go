@@ -61,7 +61,7 @@ func TestScreenPrintsOneVerdictPerFile(t *testing.T) {
 		require.NoError(t, decoder.Decode(&results[index]))
 		require.Equal(t, index == 2, results[index].Pass, results[index])
 	}
-	require.Contains(t, results[0].Reason, "value_pair: Two exact values")
+	require.Contains(t, results[0].Reason, "label_pair: A combination of two columns")
 	require.Contains(t, results[1].Reason, "malformed")
 }
 
