@@ -102,6 +102,8 @@ func TestUnusableFileOrMappingNamesTheCause(t *testing.T) {
 		`unit "nmol/L" has no known`:   {content: strings.Replace(labHeader, "crp", "crp (nmol/L)", 1)},
 		"truncated or corrupt":         {content: truncated[:len(truncated)-9]},
 		"not a complete Parquet file":  {content: "PAR1" + row},
+		".xz files are not supported":  {name: "input.csv.xz"},
+		"read as FHIR Observations":    {name: "input.jsonl"},
 		"legacy .xls":                  {content: "\xd0\xcf\x11\xe0"},
 		"field colums not found":       {mapping: "colums: {}"},
 		"not a column of table":        {mapping: "columns: {pulse: {source: x}}"},

@@ -12,6 +12,7 @@ import (
 	"math"
 	"os"
 	"path/filepath"
+	"slices"
 	"strconv"
 	"strings"
 )
@@ -33,6 +34,9 @@ const (
 	blockRowCount = 2048
 	blockSize     = 1 << 20
 )
+
+// unsupportedExtensions would otherwise be reported as CSV files with a wrong header or encoding.
+var unsupportedExtensions = strings.Fields(".zip .7z .bz2 .xz .zst .ods .json .xml .feather .arrow .sas7bdat .xpt .sav .dta .rds .npy .dcm")
 
 // Cell is a typed number, or else text or bytes. The zero value is blank.
 type Cell struct {
@@ -142,6 +146,10 @@ func Open(path string, options Options) (*Table, error) {
 	if err = table.openFormat(file, options); err == nil {
 		err = table.Header.requireNames(options.Required)
 	}
+	if err != nil && table.Format == FormatFHIR {
+		err = fmt.Errorf("is read as FHIR Observations, which have no fields %q; in a --mapping file, give each column its codes or a joined file",
+			table.Header.listMissing(options.Required))
+	}
 	if err != nil {
 		table.Close()
 		return nil, fmt.Errorf("%s: %w", path, err)
@@ -173,8 +181,8 @@ func (t *Table) openFormat(file *os.File, options Options) (err error) {
 		return t.openParquet(file, info.Size())
 	case extension == ".npz":
 		return t.openNumPy(file, info.Size(), options)
-	case extension == ".zip" || extension == ".ods" || extension == ".json" || extension == ".xml":
-		return fmt.Errorf("%s files are not supported; expected CSV, Parquet, .xlsx, .npz or FHIR .ndjson", extension)
+	case slices.Contains(unsupportedExtensions, extension):
+		return fmt.Errorf("%s files are not supported; expected CSV, .csv.gz, Parquet, .xlsx, .npz or FHIR .ndjson", extension)
 	case hasSignature(file, "PK\x03\x04"):
 		return t.openExcel(file, options)
 	case hasSignature(file, "\xd0\xcf\x11\xe0"):
