@@ -53,6 +53,9 @@ func init() {
 				*batchCount, request.RowCount, maxPublishBatchCount)
 		}
 		request.ReleaseID = cmp.Or(request.ReleaseID, strings.ToLower(rand.Text()[:16]))
+		if err := protocol.ValidateIdentifier("release_id", formatReleaseID(request.ReleaseID, *batchCount-1)); err != nil {
+			return err
+		}
 		releases, err := publishBatches(command.Context(), site, request, *batchCount, *timeout)
 		if len(releases) == 0 {
 			return err
@@ -65,6 +68,13 @@ func init() {
 func addGeneratorFlag(command *cobra.Command, generatorID *digest.Digest) {
 	command.Flags().Func("generator", "generator `ID`, from 'cirrus site budget' (default: the table's newest)",
 		func(text string) error { return generatorID.UnmarshalText([]byte(text)) })
+}
+
+func formatReleaseID(firstID string, batchIndex int) string {
+	if batchIndex == 0 {
+		return firstID
+	}
+	return fmt.Sprintf("%s.%d", firstID, batchIndex+1)
 }
 
 // publishBatches returns the acknowledged releases. It starts no batch after a refusal or rejection.
@@ -86,9 +96,7 @@ func publishBatches(
 	group.SetLimit(publishWorkerCount)
 	for index := 0; index < batchCount && groupContext.Err() == nil; index++ {
 		batchRequest := request
-		if index > 0 {
-			batchRequest.ReleaseID = fmt.Sprintf("%s.%d", request.ReleaseID, index+1)
-		}
+		batchRequest.ReleaseID = formatReleaseID(request.ReleaseID, index)
 		group.Go(func() (err error) {
 			defer progress.AddStep()
 			batchContext, cancel := context.WithTimeout(ctx, timeout)

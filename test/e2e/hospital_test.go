@@ -41,6 +41,9 @@ func TestHospitalCommands(t *testing.T) {
 
 	t.Run("invalid requests name their cause", func(t *testing.T) {
 		requireRefusal(t, "site-2", "release_id", "--release-id", "../escape")
+		// Only the second ID is too long, and nothing is published.
+		result := a.runAtSite("site-2", "publish", "--table", "labs", "--release-id", strings.Repeat("a", 64), "--batches", "2")
+		require.Empty(t, result.requireExitStatus(t, 1).stdout)
 		requireRefusal(t, "site-2", "row_count", "--rows", "100001")
 		requireRefusal(t, "site-2", "expected 10000 to", "--rows", "9999")
 		requireRefusal(t, "site-2", "no generator", "--table", "vitals")
