@@ -27,7 +27,7 @@ var (
 // format or label spelling. It also keeps a schema that only one patient fits from revealing that
 // patient through the site's charge. See journal/input-gate.md.
 func CheckInput(input *records.Report, acceptsIssues bool) error {
-	exceedsShare := func(count, total, percent int) bool { return dp.ExceedsLimit(count, baseLimit+total*percent/100) }
+	exceedsShare := func(count, total, percent int) bool { return dp.ExceedsLimit(100*count, 100*baseLimit+total*percent) }
 	losses := input.Losses
 	isMisread := exceedsShare(losses.MisreadPatientCount, losses.PatientCount, maxMisreadPercent) ||
 		exceedsShare(losses.UnlabeledPatientCount, losses.PatientCount, maxDroppedPercent) ||
