@@ -1,0 +1,71 @@
+# Refusing to train on misread input
+
+## Problem
+
+`site train` refused only a file with no usable row. That had two faults.
+
+- **It spent epsilon on wrong data.** With hemoglobin in g/L and a schema in g/dL, all 20,000 values were
+  clamped. The command charged epsilon 2 and exited with status 0. It printed the counts only to a
+  terminal, so a scheduled job showed nothing. A day-first date left the age missing in every row.
+- **The boundary was at one patient.** A schema comes from the exchange. If its label fits at most one
+  known person, the site's charge says exactly whether that person is a patient.
+
+## Options
+
+None but the last was built.
+
+| Option | Outcome |
+|---|---|
+| Always train | Exactly private, but an unmapped label costs epsilon 2. |
+| A noisy count of usable patients, charged to the fit | Refusing every empty file at delta 1e-10 and epsilon 0.02 needs a threshold of about 1,150 patients. That refuses small honest files, and detects no wrong unit. |
+| A charged test whose refusals cost epsilon | A mistyped mapping would cost budget, and `site check` could not predict the result. |
+| An exact share of the cells | [Rejected earlier](record-isolation.md): a hospital can sit on the boundary. One patient with enough rows also crosses it alone. |
+| **A share of the patients, compared with noise** | Chosen |
+
+## The rule
+
+A count is compared with a limit L = 100 + share × total. The log odds of a refusal are 30 (count/L − 1):
+1e-13 for a clean file, 1% at 0.85 L, and 99% at 1.15 L. The draw uses the exact Bernoulli sampler.
+
+| Count | Share | One patient changes the log odds by, at 200,000 patients |
+|---|---|---|
+| Patients whose first row is misread in the worst column | 5% | 0.0030 |
+| Patients without a labeled row | 50% | 0.0003 |
+| Discarded records, which often have no known patient | 50% | 0.0003 for each record |
+
+The total is always the whole file. With a column's own nonblank cells as the total, a schema could name a
+rare column and bring the boundary back to one patient.
+
+The shares were chosen before any measurement. The public tables are far from them:
+
+| Table | Patients | Worst column | Limit |
+|---|---|---|---|
+| Adult; BRFSS | 48,842; 319,795 | 0 | 2,542; 16,090 |
+| Diabetes-130 | 101,766 | 39 | 5,188 |
+| Sepsis, per patient and hourly | 40,336 | 566 | 2,117 |
+
+Counting costs nothing measurable. `site check` on 374,798 rows took 2.28, 2.28 and 2.36 CPU-seconds
+before, and 2.44, 2.31 and 2.30 after, in alternating runs.
+
+## What remains
+
+- The loss above is not in the ledger, and each repeated attempt adds it again.
+- A file without a usable row is still refused exactly. That decides the outcome only below a few hundred
+  patients, or with `--accept-issues`.
+- A person who reads `site check` and then decides is outside any mechanism.
+- A test or a class that under 5% of the patients' first rows have can be wholly misread without a refusal.
+
+## The time of training
+
+The exchange sees when a charge arrives. That gives a duration only if it knows the start, as for a
+scheduled refresh.
+
+| Option | Outcome |
+|---|---|
+| Pad the fit to a fixed time | The bound must cover 2 million scans, so every small fit would wait for minutes. |
+| A random delay | Slows every fit, and still shows the size of the file. |
+| Announce at the next full hour | A site that refits a faulty reference would keep voting with it for up to an hour. |
+| **Announce a replacement at the next full minute** | The documented fits take 14 to 40 s, so a job that starts on the minute shows nothing of them. |
+
+A table's first artifacts are announced at once, because other sites wait for them. So is a generator
+that `site publish` asks for.

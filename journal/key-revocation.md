@@ -1,0 +1,31 @@
+# Revoking a stolen key
+
+## Problem
+
+Servers authorized a certificate by its name. The help text showed `suspend --lift --reason 'host rebuilt'`,
+which also readmitted any copy of the old profile, and `invite --new-key` replaced only the signing key.
+The copy could renew itself forever, read the pool, and register charges, which need no signature and are
+never refunded. The only safe course was a new name, with a new cap.
+
+## Options
+
+| Option | Outcome |
+|---|---|
+| A list of revoked serial numbers | The ledger does not record renewals, so it cannot list the thief's certificate. |
+| Refuse certificates issued before a time | Depends on clocks, and certificates are backdated by a day. |
+| Bind every member to its key | Changes the effect of stored `join` commands, which replicas replay. |
+| **Bind a member once its key is replaced** | Existing ledgers and audit trails keep their bytes. |
+
+## Details
+
+- `replace-key` is a new command and endpoint. An earlier release would ignore a new field of `invite`, and
+  diverge silently; it stops on an unknown command.
+- It applies to a suspended member, so there is no moment at which the stolen key works again.
+- A site usually rejoins in its restored directory, where `join` reused the key on disk, the stolen one. It now
+  writes a second key, and replaces the first only after the exchange has issued a certificate. Replacing it
+  first would let a repeated `join` destroy the accepted key.
+- A ledger backup may predate the revocation. Storage nodes notice the changed key, and `resume` suspends
+  the member, as it does for a lost suspension.
+
+The authority's own key still cannot be rotated. Its holders also hold the pool's signing key, so after its
+theft every member needs both new keys over a trusted channel.
