@@ -1,9 +1,12 @@
 package table
 
 import (
+	"crypto/rand"
+	"slices"
 	"sync"
 
 	"cirrus.example/cirrus/internal/batch"
+	"cirrus.example/cirrus/internal/bitset"
 	"cirrus.example/cirrus/internal/bufferpool"
 	"cirrus.example/cirrus/internal/schema"
 	"cirrus.example/cirrus/internal/screen/check"
@@ -39,46 +42,79 @@ var valueScanPool bufferpool.Scratch[valueScan]
 // Inspect returns the statistics of ListInspectionChecks. It does not retain b.
 func (i *Inspector) Inspect(b *batch.Batch) check.Statistics {
 	scan := valueScanPool.Get()
-	defer valueScanPool.Put(scan)
 	result := scan.measureValues(i.schema, b.Columns, batchVisitFactor)
-	// Only a batch has meaningful clusters, because a window lacks most rows of the majority class.
-	result.label = max(result.label, result.cluster)
+	valueScanPool.Put(scan)
 
 	i.mutex.Lock()
-	defer i.mutex.Unlock()
-	// The window looks for what single batches hide. A batch that is conspicuous by itself stays
-	// out of it, so that it does not also fail its successors.
-	if result.label <= valueLabelFloor && result.pair <= valuePairFloor {
-		i.extendWindow(b, scan.findMajorityClass())
-		if len(i.window[0]) == windowRowCount {
-			i.windowResult = scan.measureValues(i.schema, i.window, windowVisitFactor)
-			for column := range i.window {
-				i.window[column] = i.window[column][:0]
-			}
-		}
-	}
-	return check.Statistics{result.label, result.pair, i.windowResult.label, i.windowResult.pair}
+	window := i.windowResult
+	i.mutex.Unlock()
+	// Only a batch has meaningful clusters, because a window lacks most rows of the majority class.
+	statistics := check.Statistics{max(result.label, result.cluster), result.pair, window.label, window.pair}
+	i.Commit(b, statistics)
+	return statistics
 }
 
-// extendWindow appends the rows of b until the window is full.
-func (i *Inspector) extendWindow(b *batch.Batch, majorityClass int) {
+// Commit adds b, for which Inspect returned statistics, to the window. It does not retain b.
+func (i *Inspector) Commit(b *batch.Batch, statistics check.Statistics) {
+	// The window looks for what single batches hide. A batch that is conspicuous by itself stays
+	// out of it, so that it does not also fail its successors.
+	if statistics[0] > valueLabelFloor || statistics[1] > valuePairFloor {
+		return
+	}
+	rows := selectWindowRows(b.Labels())
+	i.mutex.Lock()
+	defer i.mutex.Unlock()
+	var worst valueStatistics // A large batch can fill several windows.
+	for len(rows) > 0 {
+		if rows = i.extendWindow(b, rows); len(i.window[0]) == windowRowCount {
+			result := i.flushWindow()
+			worst.label, worst.pair = max(worst.label, result.label), max(worst.pair, result.pair)
+			i.windowResult = worst
+		}
+	}
+}
+
+// selectWindowRows thins the majority class from an offset that the publisher cannot predict.
+func selectWindowRows(labels []byte) []uint32 {
+	var classCounts codeCounts
+	for _, class := range labels {
+		classCounts[class]++
+	}
+	var offset [1]byte
+	_, _ = rand.Read(offset[:]) // It never fails.
+	majorityCount := slices.Max(classCounts[:])
+	majorityClass := byte(slices.Index(classCounts[:], majorityCount))
+	rows := make([]uint32, 0, len(labels)-int(majorityCount)+len(labels)/majorityStride+1)
+	for row, class := range labels {
+		if class != majorityClass || (row+int(offset[0]))%majorityStride == 0 {
+			rows = append(rows, uint32(row))
+		}
+	}
+	return rows
+}
+
+// extendWindow appends rows of b until the window is full, and returns the remaining rows.
+func (i *Inspector) extendWindow(b *batch.Batch, rows []uint32) []uint32 {
 	if i.window == nil {
 		for range b.Columns {
 			i.window = append(i.window, make([]byte, 0, windowRowCount))
 		}
 	}
-	var selected []int32
-	for row, class := range b.Labels() {
-		if int(class) != majorityClass || row%majorityStride == 0 {
-			selected = append(selected, int32(row))
-		}
-	}
-	selected = selected[:min(len(selected), windowRowCount-len(i.window[0]))]
+	start := len(i.window[0])
+	end := min(start+len(rows), windowRowCount)
 	for column, codes := range b.Columns {
-		window := i.window[column]
-		for _, row := range selected {
-			window = append(window, codes[row])
-		}
-		i.window[column] = window
+		i.window[column] = i.window[column][:end]
+		bitset.GatherCodes(i.window[column][start:], codes, rows[:end-start])
 	}
+	return rows[end-start:]
+}
+
+func (i *Inspector) flushWindow() valueStatistics {
+	scan := valueScanPool.Get()
+	defer valueScanPool.Put(scan)
+	result := scan.measureValues(i.schema, i.window, windowVisitFactor)
+	for column := range i.window {
+		i.window[column] = i.window[column][:0]
+	}
+	return result
 }
