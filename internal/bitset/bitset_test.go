@@ -153,6 +153,25 @@ func TestFindExcessFindsEveryOutlyingSum(t *testing.T) {
 	}
 }
 
+func TestFindLargeShareFindsEveryOutlyingCount(t *testing.T) {
+	random := rand.New(rand.NewPCG(13, 14))
+	for length := range 200 {
+		counts, totals, share, margin := make([]uint16, length), make([]uint16, length), uint16(random.Uint32()), uint16(random.Uint32())
+		var expected, found []int
+		for index := range length {
+			totals[index] = uint16(random.Uint32())
+			limit := float64(totals[index])*float64(share)/ShareUnit + float64(margin)
+			if counts[index] = uint16(int(limit) + 1 - random.IntN(8)); float64(counts[index]) > limit {
+				expected = append(expected, index)
+			}
+		}
+		for index := FindLargeShare(counts, totals, share, margin, 0); index < length; index = FindLargeShare(counts, totals, share, margin, index+1) {
+			found = append(found, index)
+		}
+		require.Equal(t, expected, found)
+	}
+}
+
 func drawWords(random *rand.Rand, count int) []uint64 {
 	words := make([]uint64, count)
 	for index := range words {

@@ -20,3 +20,18 @@ func FindExcess(hits, misses []uint16, odds []float32, scale, limit float32, sta
 	}
 	return len(hits)
 }
+
+// ShareUnit is the fixed-point value of a share of 1.
+const ShareUnit = 1 << 16
+
+// FindLargeShare returns the first index from start on at which the count exceeds share of the
+// total by more than margin, or else len(counts).
+func FindLargeShare(counts, totals []uint16, share, margin uint16, start int) int {
+	totals = totals[:len(counts)]
+	for index := start + skipToLargeShareVector(counts[start:], totals[start:], share, margin); index < len(counts); index++ {
+		if uint32(counts[index]) > uint32(totals[index])*uint32(share)/ShareUnit+uint32(margin) {
+			return index
+		}
+	}
+	return len(counts)
+}

@@ -80,6 +80,15 @@ func skipToExcessVector(hits, misses []uint16, odds []float32, scale, limit floa
 	return findExcessAVX2(&hits[0], &misses[0], &odds[0], scale, limit, len(hits)/laneCount*laneCount)
 }
 
+// skipToLargeShareVector returns a number of leading counts that are within their limits.
+func skipToLargeShareVector(counts, totals []uint16, share, margin uint16) int {
+	const laneCount = 16
+	if !hasAVX2 || len(counts) < laneCount {
+		return 0
+	}
+	return findLargeShareAVX2(&counts[0], &totals[0], &[2]uint16{share, margin}, len(counts)/laneCount*laneCount)
+}
+
 func selectRangeVector(set []uint64, codes []byte, low, high byte) bool {
 	if hasAVX2 {
 		selectRangeAVX2(&set[0], &codes[0], &[2]byte{low, high - low}, len(set))
@@ -110,16 +119,22 @@ func uniteVector(output, first, second []uint64) bool {
 
 func hasTileKernels() bool { return hasAVX2 }
 
-func gatherTiles(output, interleaved []byte, columns [][]byte, rows []uint32) {
-	var pointers [tileSize]*byte
-	interleaveRows := func(start, rowCount int) {
-		for index, codes := range columns {
-			pointers[index] = &codes[start : start+rowCount][0]
-		}
-		interleaveColumnsAVX2(&interleaved[start*tileSize], &pointers, rowCount)
+// interleaveTiles returns the number of leading rows that it interleaved.
+func interleaveTiles(interleaved []byte, columns *[TileSize][]byte) int {
+	rowCount := len(columns[0]) / TileSize * TileSize
+	if !hasAVX2 || rowCount == 0 {
+		return 0
 	}
-	interleaveRows(0, len(columns[0])/tileSize*tileSize)
-	interleaveRows(len(columns[0])-tileSize, tileSize)
+	var pointers [TileSize]*byte
+	for index, codes := range columns {
+		pointers[index] = &codes[:rowCount][0]
+	}
+	interleaveColumnsAVX2(&interleaved[0], &pointers, rowCount)
+	return rowCount
+}
+
+func gatherTiles(output, interleaved []byte, rows []uint32) {
+	var pointers [TileSize]*byte
 	for index := range pointers {
 		pointers[index] = &output[index*len(rows)]
 	}

@@ -13,4 +13,6 @@ func sumByCodeKernel(_ *[256]uint64, _ []byte, _, _ []uint64) bool    { return f
 func intersectVector(_, _, _ []uint64) bool                           { return false }
 func uniteVector(_, _, _ []uint64) bool                               { return false }
 func hasTileKernels() bool                                            { return false }
-func gatherTiles(_, _ []byte, _ [][]byte, _ []uint32)                 {}
+func gatherTiles(_, _ []byte, _ []uint32)                             {}
+func interleaveTiles([]byte, *[TileSize][]byte) int                   { return 0 }
+func skipToLargeShareVector(_, _ []uint16, _, _ uint16) int           { return 0 }

@@ -6,8 +6,8 @@ import (
 	"cirrus.example/cirrus/internal/bufferpool"
 )
 
-// tileSize is the side of the square of codes that the kernels transpose.
-const tileSize = 8
+// TileSize is the side of the square of codes that the kernels transpose.
+const TileSize = 8
 
 // GatherCodes sets output[i] to codes[rows[i]].
 func GatherCodes(output, codes []byte, rows []uint32) {
@@ -19,20 +19,32 @@ func GatherCodes(output, codes []byte, rows []uint32) {
 	}
 }
 
+// InterleaveColumns sets interleaved[row*TileSize+c] to columns[c][row]. The columns have equal lengths.
+func InterleaveColumns(interleaved []byte, columns *[TileSize][]byte) {
+	interleaved = interleaved[:TileSize*len(columns[0])]
+	firstRow := interleaveTiles(interleaved, columns)
+	for index, codes := range columns {
+		for row := firstRow; row < len(codes); row++ {
+			interleaved[row*TileSize+index] = codes[row]
+		}
+	}
+}
+
 // GatherColumns sets output[c*len(rows)+i] to columns[c][rows[i]]. The columns have equal lengths.
 // It interleaves eight columns first, so that one random access fetches eight codes.
 func GatherColumns(output []byte, columns [][]byte, rows []uint32) {
-	if !hasTileKernels() || len(columns) < tileSize || min(len(rows), len(columns[0])) < tileSize || len(rows)%tileSize != 0 {
+	if !hasTileKernels() || len(columns) < TileSize || min(len(rows), len(columns[0])) < TileSize || len(rows)%TileSize != 0 {
 		for index, codes := range columns {
 			GatherCodes(output[index*len(rows):], codes, rows)
 		}
 		return
 	}
 	_ = columns[0][slices.Max(rows)] // The kernels check no bounds.
-	interleaved := bufferpool.Get(tileSize * len(columns[0]))
+	interleaved := bufferpool.Get(TileSize * len(columns[0]))
 	defer bufferpool.Put(interleaved)
-	for start := 0; start < len(columns); start += tileSize {
-		first := min(start, len(columns)-tileSize) // The last group overlaps its predecessor.
-		gatherTiles(output[first*len(rows):][:tileSize*len(rows)], interleaved, columns[first:first+tileSize], rows)
+	for start := 0; start < len(columns); start += TileSize {
+		first := min(start, len(columns)-TileSize) // The last group overlaps its predecessor.
+		InterleaveColumns(interleaved, (*[TileSize][]byte)(columns[first:]))
+		gatherTiles(output[first*len(rows):][:TileSize*len(rows)], interleaved, rows)
 	}
 }

@@ -1473,10 +1473,46 @@ vector:
 
 found:
 	BSFQ DI, DI
+	SHRQ $0x00, DI
 	ADDQ DI, SI
 
 done:
 	MOVQ SI, ret+40(FP)
+	VZEROUPPER
+	RET
+
+// func findLargeShareAVX2(counts *uint16, totals *uint16, shareAndMargin *[2]uint16, count int) int
+// Requires: AVX, AVX2
+TEXT ·findLargeShareAVX2(SB), NOSPLIT, $0-40
+	MOVQ         counts+0(FP), AX
+	MOVQ         totals+8(FP), CX
+	MOVQ         shareAndMargin+16(FP), DX
+	VPBROADCASTW (DX), Y0
+	VPBROADCASTW 2(DX), Y1
+	MOVQ         count+24(FP), DX
+	XORQ         BX, BX
+
+vector:
+	VPMULHUW  (CX)(BX*2), Y0, Y2
+	VPADDUSW  Y1, Y2, Y2
+	VPMAXUW   (AX)(BX*2), Y2, Y3
+	VPCMPEQW  Y2, Y3, Y3
+	VPMOVMSKB Y3, SI
+	NOTL      SI
+	TESTQ     SI, SI
+	JNZ       found
+	ADDQ      $0x10, BX
+	CMPQ      BX, DX
+	JLT       vector
+	JMP       done
+
+found:
+	BSFQ SI, SI
+	SHRQ $0x01, SI
+	ADDQ SI, BX
+
+done:
+	MOVQ BX, ret+32(FP)
 	VZEROUPPER
 	RET
 

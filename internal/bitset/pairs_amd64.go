@@ -33,18 +33,18 @@ func (c *PairCounter) countPairsVector(sets []uint64, wordCount, startWord, endW
 		return false
 	}
 	setCount, selectorWordCount := len(sets)/wordCount, c.paddedSetCount*panelWordCount
-	c.scratch = resetBuffer(c.scratch, selectorWordCount+c.paddedSetCount*panelStepCount/tileSize)
+	c.scratch = resetBuffer(c.scratch, selectorWordCount+c.paddedSetCount*panelStepCount/TileSize)
 	panel, selectors := c.scratch[selectorWordCount:], c.scratch[:selectorWordCount]
 	for ; startWord < endWord; startWord += panelWordCount {
-		for firstSet := 0; firstSet < setCount; firstSet += tileSize {
+		for firstSet := 0; firstSet < setCount; firstSet += TileSize {
 			for word := range panelWordCount {
-				var tile [tileSize]uint64
-				for index := 0; index < min(tileSize, setCount-firstSet) && startWord+word < endWord; index++ {
+				var tile [TileSize]uint64
+				for index := 0; index < min(TileSize, setCount-firstSet) && startWord+word < endWord; index++ {
 					tile[index] = sets[(firstSet+index)*wordCount+startWord+word]
 				}
 				writeSelectors(selectors[firstSet*panelWordCount+2*word:], &tile)
 				firstStep := firstSet/panelSetCount*panelStepCount + word*wordStepCount
-				writeSteps(panel[firstStep*vectorWordCount+firstSet%panelSetCount/tileSize:], &tile)
+				writeSteps(panel[firstStep*vectorWordCount+firstSet%panelSetCount/TileSize:], &tile)
 			}
 		}
 		for set := 0; set < setCount; set += 2 {
@@ -57,8 +57,8 @@ func (c *PairCounter) countPairsVector(sets []uint64, wordCount, startWord, endW
 
 // writeSelectors writes one word's indexes into nibbleCounts for each two sets of tile. The steps of
 // a word are its eight low nibbles, then its eight high nibbles.
-func writeSelectors(selectors []uint64, tile *[tileSize]uint64) {
-	for index := 0; index < tileSize-1; index += 2 {
+func writeSelectors(selectors []uint64, tile *[TileSize]uint64) {
+	for index := 0; index < TileSize-1; index += 2 {
 		first, second := tile[index], tile[index+1]
 		selectors[index*panelWordCount] = first&lowNibbles | second&lowNibbles<<4
 		selectors[index*panelWordCount+1] = first>>4&lowNibbles | second&^lowNibbles
@@ -66,7 +66,7 @@ func writeSelectors(selectors []uint64, tile *[tileSize]uint64) {
 }
 
 // writeSteps transposes the bytes of tile, and writes its nibbles to one word of 16 vectors.
-func writeSteps(steps []uint64, tile *[tileSize]uint64) {
+func writeSteps(steps []uint64, tile *[TileSize]uint64) {
 	for index := range 4 {
 		swapFields(&tile[index], &tile[index+4], 32, 0x00000000ffffffff)
 	}
@@ -74,11 +74,11 @@ func writeSteps(steps []uint64, tile *[tileSize]uint64) {
 		swapFields(&tile[index], &tile[index+2], 16, 0x0000ffff0000ffff)
 		swapFields(&tile[index+4], &tile[index+6], 16, 0x0000ffff0000ffff)
 	}
-	for index := 0; index < tileSize-1; index += 2 {
+	for index := 0; index < TileSize-1; index += 2 {
 		swapFields(&tile[index], &tile[index+1], 8, 0x00ff00ff00ff00ff)
 	}
 	for index, word := range tile {
-		steps[index*vectorWordCount], steps[(index+tileSize)*vectorWordCount] = word&lowNibbles, word>>4&lowNibbles
+		steps[index*vectorWordCount], steps[(index+TileSize)*vectorWordCount] = word&lowNibbles, word>>4&lowNibbles
 	}
 }
 

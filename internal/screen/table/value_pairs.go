@@ -1,6 +1,7 @@
 package table
 
 import (
+	"bytes"
 	"cmp"
 	"math"
 	"slices"
@@ -30,39 +31,31 @@ type valuePair struct {
 // pairScan finds two exact values that occur together too often within one class.
 type pairScan struct {
 	*countedRows
-	class int
-	// classCodes holds the cells of the class's rows, column by column.
-	classCodes []byte
-	// order lists the class's rows, sorted by their code of the column in progress.
-	order      []uint32
-	candidates []valuePair
+	class    int
+	partners partnerIndex
+	// classRows lists the class's rows, and groupedRows lists some of them by their code of one column.
+	classRows, groupedRows []uint32
+	candidates             []valuePair
 }
 
 // measurePairs returns the largest ratio of a pair or triple that includes one of values, which
-// must be sorted by column and which it consumes. It visits about maxVisitCount rows at most.
+// must be grouped by column and which it consumes. It visits about maxVisitCount rows at most.
 func (s *pairScan) measurePairs(rows *countedRows, class int, values []classValue, maxVisitCount int) float64 {
 	if len(values) == 0 {
 		return 0
 	}
 	s.countedRows, s.class, s.candidates = rows, class, s.candidates[:0]
-	s.gatherClass()
+	s.listClassRows()
+	s.partners.loadClassCounts(rows, class)
 	// An exhaustive search costs half as much per row, because it counts each pair only once.
 	isExhaustive := countVisits(values, math.Inf(-1)) <= 2*maxVisitCount
 	if !isExhaustive {
 		values = selectValues(values, maxVisitCount)
 	}
-	partners := slices.Clone(s.features)
-	var ends codeCounts
-	for index, value := range values {
-		if index == 0 || value.column != values[index-1].column {
-			ends = s.sortClass(value.column)
-			partners = slices.DeleteFunc(partners, func(column int) bool { return isExhaustive && column == value.column })
-		}
-		end := int(ends[value.code])
-		for _, column := range partners {
-			if column != value.column {
-				s.collectCandidates(value, s.order[end-value.rowCount:end], column)
-			}
+	for start, end := 0, 1; start < len(values); end++ {
+		if end == len(values) || values[end].column != values[start].column {
+			s.scanColumn(values[start:end], isExhaustive)
+			start = end
 		}
 	}
 	largest := 0.0
@@ -98,62 +91,91 @@ func selectValues(values []classValue, maxVisitCount int) []classValue {
 	return slices.DeleteFunc(values, func(value classValue) bool { return value.priority < low })
 }
 
-func (s *pairScan) gatherClass() {
-	s.order = s.order[:0]
+func (s *pairScan) listClassRows() {
+	var isInClass [256]int
+	isInClass[s.class] = 1
+	rows, rowCount := resizeBuffer(s.classRows, len(s.labels)), 0
 	for row, class := range s.labels {
-		if int(class) == s.class {
-			s.order = append(s.order, uint32(row))
+		rows[rowCount] = uint32(row)
+		rowCount += isInClass[class]
+	}
+	s.classRows = rows[:rowCount]
+}
+
+// scanColumn pairs the values of one column with all other columns or, if isExhaustive, with those
+// of a higher rank.
+func (s *pairScan) scanColumn(values []classValue, isExhaustive bool) {
+	ends, firstRank := s.groupRows(values), s.partners.firstRank
+	if isExhaustive {
+		firstRank += slices.Index(s.partners.columns[firstRank:], values[0].column) + 1
+	}
+	for tileIndex := firstRank / bitset.TileSize; tileIndex < len(s.partners.tiles); tileIndex++ {
+		for _, value := range values {
+			end := int(ends[value.code])
+			s.collectCandidates(value, s.groupedRows[end-value.rowCount:end], tileIndex, firstRank)
 		}
 	}
-	s.classCodes = resizeBuffer(s.classCodes, len(s.order)*len(s.columns))
-	for _, column := range s.features {
-		bitset.GatherCodes(s.getClassCodes(column), s.columns[column], s.order)
-	}
 }
 
-func (s *pairScan) getClassCodes(column int) []byte {
-	return s.classCodes[column*len(s.order):][:len(s.order)]
-}
-
-// sortClass is a counting sort into order. It returns the end of each code's run.
-func (s *pairScan) sortClass(column int) (next codeCounts) {
-	start, order := uint32(0), s.order
-	for code, count := range s.getCounts(column, s.class) {
+// groupRows is a counting sort of the class into groupedRows, which may skip the rows without one
+// of values. It returns the end of each value's run.
+func (s *pairScan) groupRows(values []classValue) (next codeCounts) {
+	// maxSearchedValueCount is the number of vectorized searches that cost as much as one sort.
+	const maxSearchedValueCount = 6
+	s.groupedRows = resizeBuffer(s.groupedRows, len(s.classRows))
+	start, codes, grouped := uint32(0), s.columns[values[0].column], s.groupedRows
+	for code, count := range s.getCounts(values[0].column, s.class) {
 		next[code], start = start, start+count
 	}
-	for row, code := range s.getClassCodes(column) {
-		order[next[code]] = uint32(row)
+	if len(values) <= maxSearchedValueCount {
+		for _, value := range values {
+			s.findRows(grouped[next[value.code]:][:value.rowCount], value)
+			next[value.code] += uint32(value.rowCount)
+		}
+		return next
+	}
+	for _, row := range s.classRows {
+		code := codes[row]
+		grouped[next[code]] = row
 		next[code]++
 	}
 	return next
 }
 
-// collectCandidates counts the codes of column in rows, which are the rows of first.
-func (s *pairScan) collectCandidates(first classValue, rows []uint32, column int) {
-	var counts codeCounts
-	var frequent [256]byte
-	for _, code := range frequent[:findFrequentCodes(&frequent, &counts, s.getClassCodes(column), rows)] {
-		s.considerPair(first, column, int(code), float64(counts[code]))
+// findRows fills rows with the first rows of value.
+func (s *pairScan) findRows(rows []uint32, value classValue) {
+	for row, codes := -1, s.columns[value.column]; len(rows) > 0; {
+		row += 1 + bytes.IndexByte(codes[row+1:], byte(value.code))
+		if int(s.labels[row]) == s.class {
+			rows[0], rows = uint32(row), rows[1:]
+		}
 	}
 }
 
-// findFrequentCodes adds the codes of rows to counts, lists those that reach minClusterSize, and
-// returns their number. Inlining would spill its registers.
-//
-//go:noinline
-func findFrequentCodes(frequent *[256]byte, counts *codeCounts, codes []byte, rows []uint32) (frequentCount int) {
-	for _, row := range rows {
-		code := codes[row]
-		if counts[code]++; counts[code] == minClusterSize {
-			frequent[byte(frequentCount)] = code
-			frequentCount++
+// collectCandidates counts one tile's codes in rows, which are the rows of first, and considers
+// those from firstRank on.
+func (s *pairScan) collectCandidates(first classValue, rows []uint32, tileIndex, firstRank int) {
+	// minSurplus rows beyond the expected count are necessary for pairEvidence.
+	const minSurplus = 6
+	tile, counts := &s.partners.tiles[tileIndex], &s.partners.counts
+	tile.countRows(counts, rows)
+	// At minCandidateRatio, this share of a code's rows have the first value.
+	share := minCandidateRatio / (minCandidateRatio + float64(len(s.classRows)-len(rows)+1)/float64(len(rows)))
+	for index := 0; ; index++ {
+		index = bitset.FindLargeShare(counts[:], tile.classCounts[:], uint16(share*bitset.ShareUnit), uint16(minSurplus*(1-share)), index)
+		if index == len(counts) {
+			break
+		}
+		rank := tileIndex*bitset.TileSize + index/256
+		if column := s.partners.columns[rank]; rank >= firstRank && column != first.column && counts[index] >= minClusterSize {
+			s.considerPair(first, column, index%256, float64(counts[index]))
 		}
 	}
-	return frequentCount
+	clear(counts[:])
 }
 
 func (s *pairScan) computeMinExpectedCount() float64 {
-	return max(minExpectedShare*float64(len(s.order)), 1)
+	return max(minExpectedShare*float64(len(s.classRows)), 1)
 }
 
 // considerPair keeps the verifiedPairCount pairs with the largest ratios, in decreasing order.
@@ -163,7 +185,7 @@ func (s *pairScan) considerPair(first classValue, column, code int, count float6
 		minRatio = s.candidates[verifiedPairCount-1].ratio
 	}
 	firstCount, otherHits := float64(first.rowCount), float64(s.getCounts(column, s.class)[code])-count
-	otherShare := max(otherHits/(float64(len(s.order))-firstCount+1), s.computeMinExpectedCount()/firstCount)
+	otherShare := max(otherHits/(float64(len(s.classRows))-firstCount+1), s.computeMinExpectedCount()/firstCount)
 	minShare := minRatio * otherShare
 	if count <= minShare*firstCount {
 		return

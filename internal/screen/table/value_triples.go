@@ -15,33 +15,35 @@ const minTripleShare = 0.4
 func (s *pairScan) measureTriples(pair valuePair) (largest float64) {
 	const onlyFirst, onlySecond, both = 0, 1, 2
 	var groups [3][]uint32
-	secondCodes := s.getClassCodes(pair.column)
-	for row, code := range s.getClassCodes(pair.first.column) {
-		switch hasFirst, hasSecond := int(code) == pair.first.code, int(secondCodes[row]) == pair.code; {
+	firstCodes, secondCodes := s.columns[pair.first.column], s.columns[pair.column]
+	for _, row := range s.classRows {
+		switch hasFirst, hasSecond := int(firstCodes[row]) == pair.first.code, int(secondCodes[row]) == pair.code; {
 		case hasFirst && hasSecond:
-			groups[both] = append(groups[both], uint32(row))
+			groups[both] = append(groups[both], row)
 		case hasFirst:
-			groups[onlyFirst] = append(groups[onlyFirst], uint32(row))
+			groups[onlyFirst] = append(groups[onlyFirst], row)
 		case hasSecond:
-			groups[onlySecond] = append(groups[onlySecond], uint32(row))
+			groups[onlySecond] = append(groups[onlySecond], row)
 		}
 	}
 	rowCount := float64(len(groups[both]))
 	for _, column := range s.features {
 		var counts codeCounts
-		var frequent [256]byte
-		codes := s.getClassCodes(column)
-		for _, code := range frequent[:findFrequentCodes(&frequent, &counts, codes, groups[both])] {
-			if column == pair.column || column == pair.first.column || float64(counts[code]) < minTripleShare*rowCount {
+		codes := s.columns[column]
+		for _, row := range groups[both] {
+			counts[codes[row]]++
+		}
+		for code, count := range &counts {
+			if count < minClusterSize || float64(count) < minTripleShare*rowCount || column == pair.column || column == pair.first.column {
 				continue
 			}
 			expectedShare := s.computeMinExpectedCount() / rowCount
 			for _, rows := range groups[:both] {
 				gathered := make([]byte, len(rows))
 				bitset.GatherCodes(gathered, codes, rows)
-				expectedShare = max(expectedShare, float64(bytes.Count(gathered, []byte{code}))/float64(len(rows)+1))
+				expectedShare = max(expectedShare, float64(bytes.Count(gathered, []byte{byte(code)}))/float64(len(rows)+1))
 			}
-			odds := raiseOddsRatio(0, float64(counts[code]), rowCount, 1, pairEvidence)
+			odds := raiseOddsRatio(0, float64(count), rowCount, 1, pairEvidence)
 			largest = max(largest, odds/(1+odds)/expectedShare)
 		}
 	}

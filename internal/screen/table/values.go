@@ -50,13 +50,15 @@ type valueScan struct {
 func (s *valueScan) measureValues(tableSchema *schema.Schema, columns [][]byte, visitFactor float64) valueStatistics {
 	s.countColumns(tableSchema, columns)
 	defer s.releaseColumns()
+	rankedColumns := s.pairs.partners.rankColumns(&s.countedRows)
+	s.pairs.partners.interleaveColumns(&s.countedRows)
 	var result valueStatistics
 	for class, rowCount := range s.classCounts {
 		if rowCount < minClusterSize {
 			continue
 		}
 		s.values = s.values[:0]
-		for _, column := range s.features {
+		for _, column := range rankedColumns {
 			s.measureLabelRates(column, class, &result)
 		}
 		classFactor := majorityVisitFactor

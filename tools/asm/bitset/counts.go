@@ -57,20 +57,48 @@ func generateFindExcess() {
 	build.Pragma("noescape")
 	hits, misses, odds, count := loadParameter("hits"), loadParameter("misses"), loadParameter("odds"), loadParameter("count")
 	scale, limit, zero := broadcastParameter("scale"), broadcastParameter("limit"), newZeroVector()
+	emitSearch(count, laneCount, 0, func(index, laneBits reg.GPVirtual) {
+		hitCounts, missCounts, expectedOdds, bound, surplus := loadCounts(hits, index), loadCounts(misses, index), build.YMM(), build.YMM(), build.YMM()
+		build.VMULPS(operand.Mem{Base: odds, Index: index, Scale: 4}, scale, expectedOdds)
+		build.VADDPS(hitCounts, missCounts, bound)
+		build.VMULPS(expectedOdds, bound, bound)
+		build.VMULPS(limit, bound, bound)
+		build.VMULPS(expectedOdds, missCounts, surplus)
+		build.VSUBPS(surplus, hitCounts, surplus)
+		build.VMAXPS(zero, surplus, surplus)
+		build.VMULPS(surplus, surplus, surplus)
+		build.VCMPPS(operand.U8(isGreater), bound, surplus, surplus)
+		build.VMOVMSKPS(surplus, laneBits.As32())
+	})
+}
+
+// generateFindLargeShare implements bitset.FindLargeShare for a count that is a positive multiple of 16.
+func generateFindLargeShare() {
+	const laneCount = 16
+	build.TEXT("findLargeShareAVX2", build.NOSPLIT, "func(counts, totals *uint16, shareAndMargin *[2]uint16, count int) int")
+	build.Pragma("noescape")
+	counts, totals, parameters := loadParameter("counts"), loadParameter("totals"), loadParameter("shareAndMargin")
+	share, margin := build.YMM(), build.YMM()
+	build.VPBROADCASTW(operand.Mem{Base: parameters}, share)
+	build.VPBROADCASTW(operand.Mem{Base: parameters, Disp: 2}, margin)
+	emitSearch(loadParameter("count"), laneCount, 1, func(index, laneBits reg.GPVirtual) {
+		limits, isWithin := build.YMM(), build.YMM()
+		build.VPMULHUW(operand.Mem{Base: totals, Index: index, Scale: 2}, share, limits)
+		build.VPADDUSW(margin, limits, limits)
+		build.VPMAXUW(operand.Mem{Base: counts, Index: index, Scale: 2}, limits, isWithin)
+		build.VPCMPEQW(limits, isWithin, isWithin)
+		build.VPMOVMSKB(isWithin, laneBits.As32())
+		build.NOTL(laneBits.As32())
+	})
+}
+
+// emitSearch returns the first index below count for which emitTest sets its 1<<laneShift bits of
+// laneBits, or else count.
+func emitSearch(count reg.Register, laneCount, laneShift uint8, emitTest func(index, laneBits reg.GPVirtual)) {
 	index, laneBits := build.GP64(), build.GP64()
 	build.XORQ(index, index)
 	build.Label("vector")
-	hitCounts, missCounts, expectedOdds, bound, surplus := loadCounts(hits, index), loadCounts(misses, index), build.YMM(), build.YMM(), build.YMM()
-	build.VMULPS(operand.Mem{Base: odds, Index: index, Scale: 4}, scale, expectedOdds)
-	build.VADDPS(hitCounts, missCounts, bound)
-	build.VMULPS(expectedOdds, bound, bound)
-	build.VMULPS(limit, bound, bound)
-	build.VMULPS(expectedOdds, missCounts, surplus)
-	build.VSUBPS(surplus, hitCounts, surplus)
-	build.VMAXPS(zero, surplus, surplus)
-	build.VMULPS(surplus, surplus, surplus)
-	build.VCMPPS(operand.U8(isGreater), bound, surplus, surplus)
-	build.VMOVMSKPS(surplus, laneBits.As32())
+	emitTest(index, laneBits)
 	build.TESTQ(laneBits, laneBits)
 	build.JNZ(operand.LabelRef("found"))
 	build.ADDQ(operand.U8(laneCount), index)
@@ -79,6 +107,7 @@ func generateFindExcess() {
 	build.JMP(operand.LabelRef("done"))
 	build.Label("found")
 	build.BSFQ(laneBits, laneBits)
+	build.SHRQ(operand.U8(laneShift), laneBits)
 	build.ADDQ(laneBits, index)
 	build.Label("done")
 	build.Store(index, build.ReturnIndex(0))

@@ -26,6 +26,7 @@ func main() {
 	generateElementwise("intersectAVX2", "uint64", build.VPAND)
 	generateElementwise("uniteAVX2", "uint64", build.VPOR)
 	generateFindExcess()
+	generateFindLargeShare()
 	generateInterleaveColumns()
 	generateGatherRows()
 	build.Generate()
