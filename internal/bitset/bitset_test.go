@@ -172,6 +172,36 @@ func TestFindLargeShareFindsEveryOutlyingCount(t *testing.T) {
 	}
 }
 
+func TestHistogramsMatchCellByCellCounts(t *testing.T) {
+	random := rand.New(rand.NewPCG(15, 16))
+	for rowCount := 1; rowCount < 100; rowCount++ {
+		var columns [TileSize][]byte
+		var expected, byClass [2][TileSize][256]uint32
+		var expectedCounts, counts [TileSize * 256]uint16
+		labels, interleaved, classRows := make([]byte, rowCount), make([]byte, TileSize*rowCount), []uint32(nil)
+		for row := range labels {
+			if labels[row] = byte(random.IntN(2)); labels[row] == 1 {
+				classRows = append(classRows, uint32(row))
+			}
+			for index := range columns {
+				code := random.IntN(256)
+				columns[index] = append(columns[index], byte(code))
+				expected[labels[row]][index][code]++
+				expectedCounts[256*index+code] += uint16(labels[row])
+			}
+		}
+		CountByClass(byClass[:], labels, &columns)
+		InterleaveColumns(interleaved, &columns)
+		CountInterleaved(&counts, interleaved, classRows)
+		require.Equal(t, expected, byClass)
+		require.Equal(t, expectedCounts, counts)
+
+		labels[rowCount-1] = 2
+		require.Panics(t, func() { CountByClass(byClass[:], labels, &columns) })
+		require.Panics(t, func() { CountInterleaved(&counts, interleaved, []uint32{uint32(rowCount)}) })
+	}
+}
+
 func drawWords(random *rand.Rand, count int) []uint64 {
 	words := make([]uint64, count)
 	for index := range words {

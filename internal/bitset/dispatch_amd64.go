@@ -117,6 +117,32 @@ func uniteVector(output, first, second []uint64) bool {
 	return hasAVX2
 }
 
+// countByClassKernel returns the number of leading rows that it counted.
+func countByClassKernel(byClass [][TileSize][256]uint32, labels []byte, columns *[TileSize][]byte) int {
+	if len(labels) == 0 {
+		return 0
+	}
+	pointers := getColumnPointers(columns, len(labels))
+	return countByClassAMD64(&byClass[0], &labels[0], &pointers, len(labels), len(byClass))
+}
+
+// countInterleavedKernel returns the number of leading rows that it counted.
+func countInterleavedKernel(counts *[TileSize * 256]uint16, interleaved []byte, rows []uint32) int {
+	if len(rows) == 0 {
+		return 0
+	}
+	return countInterleavedAMD64(counts, &interleaved[0], &rows[0], len(rows), len(interleaved)/TileSize)
+}
+
+// getColumnPointers panics if a column has fewer than rowCount rows.
+func getColumnPointers(columns *[TileSize][]byte, rowCount int) (pointers [TileSize]*byte) {
+	for index, codes := range columns {
+		_ = codes[rowCount-1]
+		pointers[index] = &codes[0]
+	}
+	return pointers
+}
+
 func hasTileKernels() bool { return hasAVX2 }
 
 // interleaveTiles returns the number of leading rows that it interleaved.
@@ -125,10 +151,7 @@ func interleaveTiles(interleaved []byte, columns *[TileSize][]byte) int {
 	if !hasAVX2 || rowCount == 0 {
 		return 0
 	}
-	var pointers [TileSize]*byte
-	for index, codes := range columns {
-		pointers[index] = &codes[:rowCount][0]
-	}
+	pointers := getColumnPointers(columns, rowCount)
 	interleaveColumnsAVX2(&interleaved[0], &pointers, rowCount)
 	return rowCount
 }

@@ -16,3 +16,6 @@ func hasTileKernels() bool                                            { return f
 func gatherTiles(_, _ []byte, _ []uint32)                             {}
 func interleaveTiles([]byte, *[TileSize][]byte) int                   { return 0 }
 func skipToLargeShareVector(_, _ []uint16, _, _ uint16) int           { return 0 }
+
+func countByClassKernel([][TileSize][256]uint32, []byte, *[TileSize][]byte) int { return 0 }
+func countInterleavedKernel(*[TileSize * 256]uint16, []byte, []uint32) int      { return 0 }

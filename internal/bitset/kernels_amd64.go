@@ -26,6 +26,12 @@ func selectRangeAVX2(set *uint64, codes *byte, bounds *[2]byte, wordCount int)
 func sumByCodeBMI1(sums *[256]uint64, codes *byte, mask *uint64, weights *uint64, wordCount int)
 
 //go:noescape
+func countByClassAMD64(byClass *[8][256]uint32, labels *byte, columns *[8]*byte, count int, keyCount int) int
+
+//go:noescape
+func countInterleavedAMD64(counts *[2048]uint16, interleaved *byte, rows *uint32, count int, keyCount int) int
+
+//go:noescape
 func countPanelAVX2(firstCounts *uint16, secondCounts *uint16, panels *uint64, selectors *uint64, tables *[256][16]byte, panelCount int)
 
 //go:noescape

@@ -939,6 +939,92 @@ next:
 	JLT  word
 	RET
 
+// func countByClassAMD64(byClass *[8][256]uint32, labels *byte, columns *[8]*byte, count int, keyCount int) int
+TEXT ·countByClassAMD64(SB), NOSPLIT, $8-48
+	MOVQ columns+16(FP), AX
+	MOVQ (AX), CX
+	MOVQ 8(AX), DX
+	MOVQ 16(AX), BX
+	MOVQ 24(AX), SI
+	MOVQ 32(AX), DI
+	MOVQ 40(AX), R8
+	MOVQ 48(AX), R9
+	MOVQ 56(AX), AX
+	MOVQ byClass+0(FP), R10
+	MOVQ labels+8(FP), R11
+	MOVQ count+24(FP), R14
+	MOVQ keyCount+32(FP), R13
+	MOVQ R13, (SP)
+	XORQ R12, R12
+
+row:
+	MOVBQZX (R11)(R12*1), R13
+	CMPQ    R13, (SP)
+	JGE     done
+	SHLQ    $0x0d, R13
+	ADDQ    R10, R13
+	MOVBQZX (CX)(R12*1), R15
+	INCL    (R13)(R15*4)
+	MOVBQZX (DX)(R12*1), R15
+	INCL    1024(R13)(R15*4)
+	MOVBQZX (BX)(R12*1), R15
+	INCL    2048(R13)(R15*4)
+	MOVBQZX (SI)(R12*1), R15
+	INCL    3072(R13)(R15*4)
+	MOVBQZX (DI)(R12*1), R15
+	INCL    4096(R13)(R15*4)
+	MOVBQZX (R8)(R12*1), R15
+	INCL    5120(R13)(R15*4)
+	MOVBQZX (R9)(R12*1), R15
+	INCL    6144(R13)(R15*4)
+	MOVBQZX (AX)(R12*1), R15
+	INCL    7168(R13)(R15*4)
+	INCQ    R12
+	CMPQ    R12, R14
+	JLT     row
+
+done:
+	MOVQ R12, ret+40(FP)
+	RET
+
+// func countInterleavedAMD64(counts *[2048]uint16, interleaved *byte, rows *uint32, count int, keyCount int) int
+TEXT ·countInterleavedAMD64(SB), NOSPLIT, $8-48
+	MOVQ counts+0(FP), AX
+	MOVQ interleaved+8(FP), CX
+	MOVQ rows+16(FP), DX
+	MOVQ count+24(FP), DI
+	MOVQ keyCount+32(FP), SI
+	MOVQ SI, (SP)
+	XORQ BX, BX
+
+row:
+	MOVLQZX (DX)(BX*4), SI
+	CMPQ    SI, (SP)
+	JGE     done
+	MOVBQZX (CX)(SI*8), R8
+	INCW    (AX)(R8*2)
+	MOVBQZX 1(CX)(SI*8), R8
+	INCW    512(AX)(R8*2)
+	MOVBQZX 2(CX)(SI*8), R8
+	INCW    1024(AX)(R8*2)
+	MOVBQZX 3(CX)(SI*8), R8
+	INCW    1536(AX)(R8*2)
+	MOVBQZX 4(CX)(SI*8), R8
+	INCW    2048(AX)(R8*2)
+	MOVBQZX 5(CX)(SI*8), R8
+	INCW    2560(AX)(R8*2)
+	MOVBQZX 6(CX)(SI*8), R8
+	INCW    3072(AX)(R8*2)
+	MOVBQZX 7(CX)(SI*8), SI
+	INCW    3584(AX)(SI*2)
+	INCQ    BX
+	CMPQ    BX, DI
+	JLT     row
+
+done:
+	MOVQ BX, ret+40(FP)
+	RET
+
 DATA highNibbleMask<>+0(SB)/32, $"\xf0\xf0\xf0\xf0\xf0\xf0\xf0\xf0\xf0\xf0\xf0\xf0\xf0\xf0\xf0\xf0\xf0\xf0\xf0\xf0\xf0\xf0\xf0\xf0\xf0\xf0\xf0\xf0\xf0\xf0\xf0\xf0"
 GLOBL highNibbleMask<>(SB), RODATA|NOPTR, $32
 

@@ -4,11 +4,9 @@ import (
 	"slices"
 
 	"cirrus.example/cirrus/internal/binning"
+	"cirrus.example/cirrus/internal/bitset"
 	"cirrus.example/cirrus/internal/schema"
 )
-
-// groupSize is the number of columns that one pass over the rows handles.
-const groupSize = 6
 
 // codeCounts holds the number of rows with each code of one column.
 type codeCounts [256]uint32
@@ -24,7 +22,7 @@ type countedRows struct {
 	byClass []codeCounts
 	totals  []binning.Histogram
 	// groupCounts is scratch space.
-	groupCounts []groupCounts
+	groupCounts [][bitset.TileSize][256]uint32
 }
 
 // listFeatures returns the indexes of all columns but the label.
@@ -48,22 +46,19 @@ func (r *countedRows) countColumns(tableSchema *schema.Schema, columns [][]byte)
 	r.features, r.classCounts = listFeatures(tableSchema), make([]int, classCount)
 	r.byClass, r.totals = resizeBuffer(r.byClass, len(columns)*classCount), resizeBuffer(r.totals, len(columns))
 	clear(r.totals)
-	for group := range slices.Chunk(r.features, groupSize) {
+	for group := range slices.Chunk(r.features, bitset.TileSize) {
 		r.countGroup(group)
 	}
 }
 
-// groupCounts holds the code counts of one class in each column of a group.
-type groupCounts [groupSize]codeCounts
-
 func (r *countedRows) countGroup(group []int) {
-	var columns [groupSize][]byte
+	var columns [bitset.TileSize][]byte
 	for index := range columns {
 		columns[index] = r.columns[group[min(index, len(group)-1)]]
 	}
 	r.groupCounts = resizeBuffer(r.groupCounts, len(r.classCounts))
 	clear(r.groupCounts)
-	countCodes(r.groupCounts, r.labels, &columns)
+	bitset.CountByClass(r.groupCounts, r.labels, &columns)
 	for class := range r.classCounts {
 		for index, column := range group {
 			counts, totals, rowCount := r.getCounts(column, class), &r.totals[column], 0
@@ -74,24 +69,6 @@ func (r *countedRows) countGroup(group []int) {
 			}
 			r.classCounts[class] = rowCount
 		}
-	}
-}
-
-// countCodes interleaves columns, because a run of equal codes makes each increment wait for the
-// last. Inlining would spill its registers.
-//
-//go:noinline
-func countCodes(byClass []groupCounts, labels []byte, columns *[groupSize][]byte) {
-	codes0, codes1, codes2, codes3 := columns[0][:len(labels)], columns[1][:len(labels)], columns[2][:len(labels)], columns[3][:len(labels)]
-	codes4, codes5 := columns[4][:len(labels)], columns[5][:len(labels)]
-	for row, class := range labels {
-		counts := &byClass[class]
-		counts[0][codes0[row]]++
-		counts[1][codes1[row]]++
-		counts[2][codes2[row]]++
-		counts[3][codes3[row]]++
-		counts[4][codes4[row]]++
-		counts[5][codes5[row]]++
 	}
 }
 

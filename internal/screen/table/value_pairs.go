@@ -158,7 +158,7 @@ func (s *pairScan) collectCandidates(first classValue, rows []uint32, tileIndex,
 	// minSurplus rows beyond the expected count are necessary for pairEvidence.
 	const minSurplus = 6
 	tile, counts := &s.partners.tiles[tileIndex], &s.partners.counts
-	tile.countRows(counts, rows)
+	bitset.CountInterleaved(counts, tile.codes, rows)
 	// At minCandidateRatio, this share of a code's rows have the first value.
 	share := minCandidateRatio / (minCandidateRatio + float64(len(s.classRows)-len(rows)+1)/float64(len(rows)))
 	for index := 0; ; index++ {

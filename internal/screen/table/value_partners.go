@@ -9,7 +9,7 @@ import (
 )
 
 // tileCounts holds a number for each code of the columns of one tile, column after column.
-type tileCounts [bitset.TileSize * 256]uint16
+type tileCounts = [bitset.TileSize * 256]uint16
 
 // partnerTile interleaves eight columns, so that one access fetches a row's codes in all of them.
 type partnerTile struct {
@@ -62,24 +62,5 @@ func (x *partnerIndex) loadClassCounts(rows *countedRows, class int) {
 		for code, count := range rows.getCounts(column, class) {
 			classCounts[code] = uint16(min(count, math.MaxUint16))
 		}
-	}
-}
-
-// countRows adds the codes of rows to counts. Inlining would spill its registers.
-//
-//go:noinline
-func (t *partnerTile) countRows(counts *tileCounts, rows []uint32) {
-	interleaved := t.codes
-	for _, row := range rows {
-		start := int(row) * bitset.TileSize
-		codes := (*[bitset.TileSize]byte)(interleaved[start : start+bitset.TileSize : start+bitset.TileSize])
-		counts[int(codes[0])]++
-		counts[1*256+int(codes[1])]++
-		counts[2*256+int(codes[2])]++
-		counts[3*256+int(codes[3])]++
-		counts[4*256+int(codes[4])]++
-		counts[5*256+int(codes[5])]++
-		counts[6*256+int(codes[6])]++
-		counts[7*256+int(codes[7])]++
 	}
 }

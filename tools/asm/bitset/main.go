@@ -21,6 +21,8 @@ func main() {
 	generateAddLookupsAVX2(nibbleMask)
 	generateSelectRangeAVX2()
 	generateSumByCode()
+	generateCountByClass()
+	generateCountInterleaved()
 	generateCountPanel()
 	generateElementwise("addCountsAVX2", "uint16", func(first, second, output operand.Op) { build.VPADDW(first, second, output) })
 	generateElementwise("intersectAVX2", "uint64", build.VPAND)
