@@ -32,6 +32,9 @@ func countByClassAMD64(byClass *[8][256]uint32, labels *byte, columns *[8]*byte,
 func countInterleavedAMD64(counts *[2048]uint16, interleaved *byte, rows *uint32, count int, keyCount int) int
 
 //go:noescape
+func packTileAVX2(steps *uint64, selectors *uint64, words *uint64, stride int)
+
+//go:noescape
 func countPanelAVX2(firstCounts *uint16, secondCounts *uint16, panels *uint64, selectors *uint64, tables *[256][16]byte, panelCount int)
 
 //go:noescape

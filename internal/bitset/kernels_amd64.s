@@ -1025,6 +1025,110 @@ done:
 	MOVQ BX, ret+40(FP)
 	RET
 
+// func packTileAVX2(steps *uint64, selectors *uint64, words *uint64, stride int)
+// Requires: AVX
+TEXT ·packTileAVX2(SB), NOSPLIT, $0-32
+	MOVQ        steps+0(FP), AX
+	MOVQ        selectors+8(FP), CX
+	MOVQ        stride+24(FP), DX
+	MOVQ        words+16(FP), BX
+	LEAQ        (BX)(DX*8), SI
+	LEAQ        (SI)(DX*8), DI
+	LEAQ        (DI)(DX*8), R8
+	LEAQ        (R8)(DX*8), R9
+	LEAQ        (R9)(DX*8), R10
+	LEAQ        (R10)(DX*8), R11
+	LEAQ        (R11)(DX*8), DX
+	VMOVQ       (BX), X0
+	VMOVHPS     (SI), X0, X0
+	VPSRLQ      $0x04, X0, X2
+	VPAND       nibbleMask<>+0(SB), X0, X0
+	VPAND       nibbleMask<>+0(SB), X2, X2
+	VPUNPCKHQDQ X2, X0, X1
+	VPUNPCKLQDQ X2, X0, X0
+	VPSLLQ      $0x04, X1, X1
+	VPOR        X1, X0, X0
+	VMOVDQU     X0, (CX)
+	VMOVQ       (DI), X0
+	VMOVHPS     (R8), X0, X0
+	VPSRLQ      $0x04, X0, X2
+	VPAND       nibbleMask<>+0(SB), X0, X0
+	VPAND       nibbleMask<>+0(SB), X2, X2
+	VPUNPCKHQDQ X2, X0, X1
+	VPUNPCKLQDQ X2, X0, X0
+	VPSLLQ      $0x04, X1, X1
+	VPOR        X1, X0, X0
+	VMOVDQU     X0, 48(CX)
+	VMOVQ       (R9), X0
+	VMOVHPS     (R10), X0, X0
+	VPSRLQ      $0x04, X0, X2
+	VPAND       nibbleMask<>+0(SB), X0, X0
+	VPAND       nibbleMask<>+0(SB), X2, X2
+	VPUNPCKHQDQ X2, X0, X1
+	VPUNPCKLQDQ X2, X0, X0
+	VPSLLQ      $0x04, X1, X1
+	VPOR        X1, X0, X0
+	VMOVDQU     X0, 96(CX)
+	VMOVQ       (R11), X0
+	VMOVHPS     (DX), X0, X0
+	VPSRLQ      $0x04, X0, X2
+	VPAND       nibbleMask<>+0(SB), X0, X0
+	VPAND       nibbleMask<>+0(SB), X2, X2
+	VPUNPCKHQDQ X2, X0, X1
+	VPUNPCKLQDQ X2, X0, X0
+	VPSLLQ      $0x04, X1, X1
+	VPOR        X1, X0, X0
+	VMOVDQU     X0, 144(CX)
+	VMOVQ       (BX), X0
+	VMOVQ       (SI), X1
+	VPUNPCKLBW  X1, X0, X0
+	VMOVQ       (DI), X1
+	VMOVQ       (R8), X2
+	VPUNPCKLBW  X2, X1, X1
+	VMOVQ       (R9), X2
+	VMOVQ       (R10), X3
+	VPUNPCKLBW  X3, X2, X2
+	VMOVQ       (R11), X3
+	VMOVQ       (DX), X4
+	VPUNPCKLBW  X4, X3, X3
+	VPUNPCKLWD  X1, X0, X4
+	VPUNPCKLWD  X3, X2, X5
+	VPUNPCKLDQ  X5, X4, X6
+	VPSRLQ      $0x04, X6, X7
+	VPAND       nibbleMask<>+0(SB), X6, X6
+	VPAND       nibbleMask<>+0(SB), X7, X7
+	VMOVQ       X6, (AX)
+	VMOVHPS     X6, 32(AX)
+	VMOVQ       X7, 256(AX)
+	VMOVHPS     X7, 288(AX)
+	VPUNPCKHDQ  X5, X4, X4
+	VPSRLQ      $0x04, X4, X5
+	VPAND       nibbleMask<>+0(SB), X4, X4
+	VPAND       nibbleMask<>+0(SB), X5, X5
+	VMOVQ       X4, 64(AX)
+	VMOVHPS     X4, 96(AX)
+	VMOVQ       X5, 320(AX)
+	VMOVHPS     X5, 352(AX)
+	VPUNPCKHWD  X1, X0, X0
+	VPUNPCKHWD  X3, X2, X1
+	VPUNPCKLDQ  X1, X0, X2
+	VPSRLQ      $0x04, X2, X3
+	VPAND       nibbleMask<>+0(SB), X2, X2
+	VPAND       nibbleMask<>+0(SB), X3, X3
+	VMOVQ       X2, 128(AX)
+	VMOVHPS     X2, 160(AX)
+	VMOVQ       X3, 384(AX)
+	VMOVHPS     X3, 416(AX)
+	VPUNPCKHDQ  X1, X0, X0
+	VPSRLQ      $0x04, X0, X1
+	VPAND       nibbleMask<>+0(SB), X0, X0
+	VPAND       nibbleMask<>+0(SB), X1, X1
+	VMOVQ       X0, 192(AX)
+	VMOVHPS     X0, 224(AX)
+	VMOVQ       X1, 448(AX)
+	VMOVHPS     X1, 480(AX)
+	RET
+
 DATA highNibbleMask<>+0(SB)/32, $"\xf0\xf0\xf0\xf0\xf0\xf0\xf0\xf0\xf0\xf0\xf0\xf0\xf0\xf0\xf0\xf0\xf0\xf0\xf0\xf0\xf0\xf0\xf0\xf0\xf0\xf0\xf0\xf0\xf0\xf0\xf0\xf0"
 GLOBL highNibbleMask<>(SB), RODATA|NOPTR, $32
 

@@ -14,7 +14,6 @@ const (
 	panelStepCount = panelWordCount * wordStepCount
 	// vectorWordCount is the number of words in one 256-bit vector.
 	vectorWordCount = 4
-	lowNibbles      = 0x0f0f0f0f0f0f0f0f
 )
 
 // nibbleCounts[first|second<<4][nibble] holds the bit counts of first&nibble and of second&nibble,
@@ -36,16 +35,12 @@ func (c *PairCounter) countPairsVector(sets []uint64, wordCount, startWord, endW
 	c.scratch = resetBuffer(c.scratch, selectorWordCount+c.paddedSetCount*panelStepCount/TileSize)
 	panel, selectors := c.scratch[selectorWordCount:], c.scratch[:selectorWordCount]
 	for ; startWord < endWord; startWord += panelWordCount {
-		for firstSet := 0; firstSet < setCount; firstSet += TileSize {
-			for word := range panelWordCount {
-				var tile [TileSize]uint64
-				for index := 0; index < min(TileSize, setCount-firstSet) && startWord+word < endWord; index++ {
-					tile[index] = sets[(firstSet+index)*wordCount+startWord+word]
-				}
-				writeSelectors(selectors[firstSet*panelWordCount+2*word:], &tile)
-				firstStep := firstSet/panelSetCount*panelStepCount + word*wordStepCount
-				writeSteps(panel[firstStep*vectorWordCount+firstSet%panelSetCount/TileSize:], &tile)
+		for word := range panelWordCount {
+			var words []uint64
+			if startWord+word < endWord {
+				words = sets[startWord+word:]
 			}
+			packWord(panel[word*wordStepCount*vectorWordCount:], selectors[2*word:], words, wordCount, setCount)
 		}
 		for set := 0; set < setCount; set += 2 {
 			countPanelAVX2(&c.counts[set*c.paddedSetCount], &c.counts[(set+1)*c.paddedSetCount],
@@ -55,35 +50,20 @@ func (c *PairCounter) countPairsVector(sets []uint64, wordCount, startWord, endW
 	return true
 }
 
-// writeSelectors writes one word's indexes into nibbleCounts for each two sets of tile. The steps of
-// a word are its eight low nibbles, then its eight high nibbles.
-func writeSelectors(selectors []uint64, tile *[TileSize]uint64) {
-	for index := 0; index < TileSize-1; index += 2 {
-		first, second := tile[index], tile[index+1]
-		selectors[index*panelWordCount] = first&lowNibbles | second&lowNibbles<<4
-		selectors[index*panelWordCount+1] = first>>4&lowNibbles | second&^lowNibbles
+// packWord writes one word's steps of every set, and its indexes into nibbleCounts for each two
+// sets. The steps are the word's eight low nibbles, then its eight high ones. The word of set i
+// is words[i*stride], or zero beyond the end of words.
+func packWord(steps, selectors, words []uint64, stride, setCount int) {
+	for set := 0; set < setCount; set += TileSize {
+		output := &steps[set/panelSetCount*panelStepCount*vectorWordCount+set%panelSetCount/TileSize]
+		if (set+TileSize-1)*stride < len(words) {
+			packTileAVX2(output, &selectors[set*panelWordCount], &words[set*stride], stride)
+			continue
+		}
+		var padded [TileSize]uint64
+		for index := 0; (set+index)*stride < len(words); index++ {
+			padded[index] = words[(set+index)*stride]
+		}
+		packTileAVX2(output, &selectors[set*panelWordCount], &padded[0], 1)
 	}
-}
-
-// writeSteps transposes the bytes of tile, and writes its nibbles to one word of 16 vectors.
-func writeSteps(steps []uint64, tile *[TileSize]uint64) {
-	for index := range 4 {
-		swapFields(&tile[index], &tile[index+4], 32, 0x00000000ffffffff)
-	}
-	for index := range 2 {
-		swapFields(&tile[index], &tile[index+2], 16, 0x0000ffff0000ffff)
-		swapFields(&tile[index+4], &tile[index+6], 16, 0x0000ffff0000ffff)
-	}
-	for index := 0; index < TileSize-1; index += 2 {
-		swapFields(&tile[index], &tile[index+1], 8, 0x00ff00ff00ff00ff)
-	}
-	for index, word := range tile {
-		steps[index*vectorWordCount], steps[(index+TileSize)*vectorWordCount] = word&lowNibbles, word>>4&lowNibbles
-	}
-}
-
-// swapFields exchanges the bits mask<<shift of first with the bits mask of second.
-func swapFields(first, second *uint64, shift uint, mask uint64) {
-	difference := (*first>>shift ^ *second) & mask
-	*first, *second = *first^difference<<shift, *second^difference
 }

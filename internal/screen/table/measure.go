@@ -11,7 +11,7 @@ import (
 // minClassRowCount is the number of rows below which a class cannot supply significant evidence.
 const minClassRowCount = 8
 
-// measureBuffers is the memory of one call to Measure, about 2 MB for a default batch.
+// measureBuffers is the memory of one call to Measure, about 3 MB for a default batch.
 type measureBuffers struct {
 	rows   countedRows
 	search subgroupSearch

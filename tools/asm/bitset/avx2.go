@@ -32,8 +32,13 @@ func newZeroVector() reg.VecVirtual {
 }
 
 func loadNibbles(source, nibbleMask operand.Mem) (low, high reg.VecVirtual) {
-	low, high = build.YMM(), build.YMM()
+	low = build.YMM()
 	build.VMOVDQU(source, low)
+	return splitNibbles(low, build.YMM(), nibbleMask)
+}
+
+// splitNibbles moves the high nibbles of low to high, and returns both.
+func splitNibbles(low, high reg.VecVirtual, nibbleMask operand.Mem) (_, _ reg.VecVirtual) {
 	build.VPSRLQ(operand.U8(4), low, high)
 	build.VPAND(nibbleMask, low, low)
 	build.VPAND(nibbleMask, high, high)

@@ -23,6 +23,7 @@ func main() {
 	generateSumByCode()
 	generateCountByClass()
 	generateCountInterleaved()
+	generatePackTile(nibbleMask)
 	generateCountPanel()
 	generateElementwise("addCountsAVX2", "uint16", func(first, second, output operand.Op) { build.VPADDW(first, second, output) })
 	generateElementwise("intersectAVX2", "uint64", build.VPAND)

@@ -19,6 +19,39 @@ const (
 // and shifted is that of their 16-bit words shifted right by 4.
 type nibbleTotals struct{ plain, shifted reg.VecVirtual }
 
+// generatePackTile converts one word of eight sets, stride words apart, to one word of 16 vectors
+// of a panel, and to 16 selectors for each two sets.
+func generatePackTile(nibbleMask operand.Mem) {
+	build.TEXT("packTileAVX2", build.NOSPLIT, "func(steps, selectors, words *uint64, stride int)")
+	build.Pragma("noescape")
+	steps, selectors, stride := loadParameter("steps"), loadParameter("selectors"), loadParameter("stride")
+	inputs := [tileSize]operand.Mem{{Base: loadParameter("words")}}
+	for set := 1; set < tileSize; set++ {
+		inputs[set].Base = build.GP64()
+		build.LEAQ(inputs[set-1].Idx(stride, wordSize), inputs[set].Base)
+	}
+	for set := 0; set < tileSize; set += 2 {
+		words, second := build.XMM(), build.XMM()
+		build.VMOVQ(inputs[set], words)
+		build.VMOVHPS(inputs[set+1], words, words)
+		low, high := splitNibbles(words, build.XMM(), nibbleMask)
+		build.VPUNPCKHQDQ(high, low, second)
+		build.VPUNPCKLQDQ(high, low, words)
+		build.VPSLLQ(operand.U8(4), second, second)
+		build.VPOR(second, words, words)
+		build.VMOVDQU(words, operand.Mem{Base: selectors, Disp: set / 2 * panelStepCount})
+	}
+	emitTransposition(func(set int) operand.Mem { return inputs[set] }, func(step int, lines reg.VecVirtual) {
+		low, high := splitNibbles(lines, build.XMM(), nibbleMask)
+		for half, nibbles := range []reg.VecVirtual{low, high} {
+			output := operand.Mem{Base: steps, Disp: (half*tileSize + step) * avx2VectorSize}
+			build.VMOVQ(nibbles, output)
+			build.VMOVHPS(nibbles, output.Offset(avx2VectorSize))
+		}
+	})
+	build.RET()
+}
+
 // generateCountPanel adds two sets' intersections with 32*panelCount sets to their counts. The
 // layout is described in internal/bitset/pairs_amd64.go.
 func generateCountPanel() {

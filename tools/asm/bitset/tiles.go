@@ -14,11 +14,23 @@ func emitTileLoop(getInput, getOutput func(row reg.Register, line int) operand.M
 	row, rowCount := build.GP64(), loadParameter("rowCount")
 	build.XORQ(row, row)
 	build.Label("tile")
+	emitTransposition(func(line int) operand.Mem { return getInput(row, line) }, func(line int, lines reg.VecVirtual) {
+		build.VMOVQ(lines, getOutput(row, line))
+		build.VMOVHPS(lines, getOutput(row, line+1))
+	})
+	build.ADDQ(operand.U8(tileSize), row)
+	build.CMPQ(row, rowCount)
+	build.JLT(operand.LabelRef("tile"))
+	build.RET()
+}
+
+// emitTransposition passes each even line of a transposed tile, and the next line, to storeLines.
+func emitTransposition(getInput func(line int) operand.Mem, storeLines func(line int, lines reg.VecVirtual)) {
 	var pairs [tileSize / 2]reg.VecVirtual
 	for index := range pairs {
 		even, odd := build.XMM(), build.XMM()
-		build.VMOVQ(getInput(row, 2*index), even)
-		build.VMOVQ(getInput(row, 2*index+1), odd)
+		build.VMOVQ(getInput(2*index), even)
+		build.VMOVQ(getInput(2*index+1), odd)
 		build.VPUNPCKLBW(odd, even, even)
 		pairs[index] = even
 	}
@@ -29,14 +41,9 @@ func emitTileLoop(getInput, getOutput func(row reg.Register, line int) operand.M
 		for quarter, unpackDoublewords := range []func(...operand.Op){build.VPUNPCKLDQ, build.VPUNPCKHDQ} {
 			lines := build.XMM()
 			unpackDoublewords(second, first, lines)
-			build.VMOVQ(lines, getOutput(row, 4*half+2*quarter))
-			build.VMOVHPS(lines, getOutput(row, 4*half+2*quarter+1))
+			storeLines(4*half+2*quarter, lines)
 		}
 	}
-	build.ADDQ(operand.U8(tileSize), row)
-	build.CMPQ(row, rowCount)
-	build.JLT(operand.LabelRef("tile"))
-	build.RET()
 }
 
 // addressColumns addresses the lines of a tile through the parameter "columns".
