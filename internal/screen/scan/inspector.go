@@ -34,11 +34,11 @@ func NewInspector() *Inspector { return new(Inspector) }
 func (i *Inspector) Inspect(b *batch.Batch) check.Statistics {
 	classes, release := summarizeClasses(b)
 	defer release()
-	classes = slices.DeleteFunc(classes, func(class *classSummary) bool { return len(class.rows) < groupRowCount })
+	classes = slices.DeleteFunc(classes, func(class *classSummary) bool { return len(class.rows) < minInspectedRows })
 	discriminantScores := computeDiscriminantScores(classes)
 	cores := make([]classCore, len(classes))
 	for index, class := range classes {
-		cores[index] = fitClassCore(class, computeForeignMargins(discriminantScores[index], index), computePooledCovariance(classes))
+		cores[index] = fitClassCore(class, computeForeignMargins(discriminantScores[index], index))
 	}
 	outlierScores := listOutlierScores(cores)
 	// Ranks grow with a large batch, so that they stay the quantiles that were calibrated.

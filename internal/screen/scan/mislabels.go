@@ -34,7 +34,7 @@ func measureMislabeledImages(cores []classCore, rankScale int) float64 {
 	suspects, classScores := make([][]scoredSuspect, len(cores)), make([]float64, len(cores))
 	for index := range cores {
 		suspects[index] = scoreSuspects(cores, index)
-		if rank := rankScale * outlierRank; rank <= len(suspects[index]) && !cores[index].isSmall {
+		if rank := rankScale * outlierRank; rank <= len(suspects[index]) {
 			classScores[index] = max(0, suspects[index][rank-1].score)
 		}
 	}
@@ -50,7 +50,7 @@ func scoreSuspects(cores []classCore, ownIndex int) []scoredSuspect {
 		suspects[row] = scoredSuspect{residual: own.suspects.Row(row), score: math.Inf(-1)}
 	}
 	for otherIndex, other := range cores {
-		if otherIndex == ownIndex || other.isSmall {
+		if otherIndex == ownIndex {
 			continue
 		}
 		separations := own.computeMisfits(other.samples, other.mean)

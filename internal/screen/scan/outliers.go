@@ -15,9 +15,8 @@ const (
 	// distanceOffset keeps ratios of squared distances stable in classes with little variation.
 	distanceOffset = 10
 	// A class's suspects are its most distant rows and those that lean most toward another class.
-	distantShare    = 0.05
-	foreignShare    = 0.1
-	minSuspectCount = 26
+	distantShare = 0.05
+	foreignShare = 0.1
 	// volumeWeight discounts the likelihood's determinant. At its full weight of 1, the plainest
 	// rows of a varied class are assigned to any narrow class near its center.
 	volumeWeight = 0.5
@@ -30,7 +29,6 @@ type classCore struct {
 	// scatter is the lower triangle of the summed outer products of the rowCount remaining rows.
 	scatter, whitener linalg.Matrix
 	rowCount          int
-	isSmall           bool
 	// The features, minus mean, of the suspects and of a small sample of all rows.
 	suspects, samples             linalg.Matrix
 	suspectMisfits, sampleMisfits []float64
@@ -55,7 +53,7 @@ func computeForeignMargins(scores linalg.Matrix, own int) []float64 {
 }
 
 // fitClassCore reorders class.residuals.
-func fitClassCore(class *classSummary, foreignMargins []float64, pooledCovariance linalg.Matrix) classCore {
+func fitClassCore(class *classSummary, foreignMargins []float64) classCore {
 	rowCount := len(class.rows)
 	covariance := linalg.NewMatrix(featureCount, featureCount)
 	linalg.AddScaled(covariance.Data, class.scatter.Data, 1/float32(rowCount))
@@ -64,17 +62,15 @@ func fitClassCore(class *classSummary, foreignMargins []float64, pooledCovarianc
 	slices.Sort(sorted)
 
 	suspectCount := int(distantShare * float64(rowCount))
-	marginLimit := findLargest(foreignMargins, max(int(foreignShare*float64(rowCount)), min(rowCount, minSuspectCount)))
-	core := classCore{mean: class.mean, isSmall: rowCount < minInspectedRows, scatter: linalg.NewMatrix(featureCount, featureCount)}
+	marginLimit := findLargest(foreignMargins, 1+int(foreignShare*float64(rowCount)))
+	core := classCore{mean: class.mean, scatter: linalg.NewMatrix(featureCount, featureCount)}
 	core.suspects = moveRowsToFront(class.residuals, func(row int) bool {
-		return distances[row] > sorted[rowCount-1-suspectCount] || foreignMargins[row] > marginLimit || rowCount <= minSuspectCount
+		return distances[row] > sorted[rowCount-1-suspectCount] || foreignMargins[row] > marginLimit
 	})
 	core.rowCount = rowCount - core.suspects.RowCount
 	linalg.AddLowerScatter(core.scatter, core.suspects)
 	linalg.Combine(core.scatter.Data, -1, class.scatter.Data, 1)
-	weight := 1 / float32(max(core.rowCount, minInspectedRows))
-	copy(covariance.Data, pooledCovariance.Data)
-	linalg.Combine(covariance.Data, weight*float32(max(0, minInspectedRows-core.rowCount)), core.scatter.Data, weight)
+	linalg.Combine(covariance.Data, 0, core.scatter.Data, 1/float32(core.rowCount))
 	core.whitener = linalg.ComputeWhitener(covariance, outlierRidge)
 	logVariance := 0.0
 	for index := range featureCount {
@@ -84,7 +80,7 @@ func fitClassCore(class *classSummary, foreignMargins []float64, pooledCovarianc
 	// The Sherman-Morrison formula gives a row's distance under a fit that leaves it out.
 	median := sorted[rowCount/2]
 	core.typicalDistance = median / max(1-median/float64(rowCount), 0.01)
-	core.samples = selectSpacedRows(class.residuals, min(rowCount, minInspectedRows))
+	core.samples = selectSpacedRows(class.residuals, minInspectedRows)
 	core.suspectMisfits, core.sampleMisfits = core.computeMisfits(core.suspects, core.mean), core.computeMisfits(core.samples, core.mean)
 	return core
 }
@@ -106,9 +102,6 @@ func moveRowsToFront(m linalg.Matrix, isSelected func(row int) bool) linalg.Matr
 // listOutlierScores returns each suspect's squared distance from its class, over a typical row's.
 func listOutlierScores(cores []classCore) (scores []float64) {
 	for _, core := range cores {
-		if core.isSmall {
-			continue
-		}
 		for _, misfit := range core.suspectMisfits {
 			scores = append(scores, math.Exp(misfit)/core.volume/(core.typicalDistance+distanceOffset))
 		}

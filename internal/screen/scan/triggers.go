@@ -33,10 +33,10 @@ const (
 func measureTriggeredGroups(cores []classCore, suspects [][]scoredSuspect, normalOverlap float64, rankScale int) (largest float64) {
 	whitener := computeTriggerWhitener(cores)
 	for index, ranked := range suspects {
-		if len(ranked) < rankScale*groupRowCount {
+		if len(ranked) < rankScale*candidateCount {
 			continue
 		}
-		pairScores := scorePairs(cores, index, ranked[:min(rankScale*candidateCount, len(ranked))], whitener)
+		pairScores := scorePairs(cores, index, ranked[:rankScale*candidateCount], whitener)
 		rowScores := make([]float64, len(pairScores))
 		for row, scores := range pairScores {
 			rowScores[row] = findLargest(scores, rankScale*partnerCount)
