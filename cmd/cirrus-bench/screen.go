@@ -85,7 +85,9 @@ func (o *screenOptions) runScreen(command *cobra.Command, paths []string) error 
 		} else {
 			content, start := digest.Sum(rows.Bytes()), time.Now()
 			if statisticsByContent[content] == nil {
-				statisticsByContent[content] = slices.Concat(reference.Measure(rows), inspector.Inspect(rows))
+				inspection := inspector.Inspect(rows)
+				inspector.Commit(rows, inspection)
+				statisticsByContent[content] = slices.Concat(reference.Measure(rows), inspection)
 			}
 			result.ElapsedMS = float64(time.Since(start).Microseconds()) / 1000
 			result.setVerdict(checks, statisticsByContent[content])

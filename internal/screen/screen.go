@@ -22,11 +22,15 @@ type Reference interface {
 	Marshal() []byte
 }
 
-// Inspector examines the successive batches of one generator, in bounded memory.
+// Inspector examines the successive batches of one generator, in bounded memory. It is safe for
+// concurrent use and retains no batch.
 type Inspector interface {
-	// Inspect returns the statistics of ListInspectionChecks. It is safe for concurrent use and
-	// does not retain b. The caller must not pass the same batch twice.
+	// Inspect returns the statistics of ListInspectionChecks. It never makes the window forget a
+	// batch, and a repeated batch counts once.
 	Inspect(b *batch.Batch) check.Statistics
+	// Commit advances the window by b, for which Inspect returned statistics. The caller commits
+	// each registered batch once, and no other, so that abandoned uploads cannot dilute the window.
+	Commit(b *batch.Batch, statistics check.Statistics)
 }
 
 // FitReference spends the accountant's whole budget on a reference for data.

@@ -19,12 +19,13 @@ import (
 const (
 	maxInspectorCount = 4
 	// inspectorInterval is the time in which a site earns one empty window.
-	inspectorInterval        = 24 * time.Hour
-	maxInspectionResultCount = 256
+	inspectorInterval       = 24 * time.Hour
+	maxCommittedDigestCount = 256
 )
 
 // inspectionCache runs the reference-free checks. It holds each generator's window, and
-// remembers results so that a retried upload does not enter the window twice.
+// remembers committed batches so that a retried upload does not advance the window twice. It
+// caches no result, which a site could obtain early and register after the window has failed.
 type inspectionCache struct {
 	mutex sync.Mutex
 	// sites is keyed by site and table.
@@ -32,37 +33,42 @@ type inspectionCache struct {
 }
 
 type siteInspections struct {
-	inspectors      *lru.Cache[digest.Digest, screen.Inspector]
-	newestInspector screen.Inspector
-	newInspectors   *rate.Limiter
-	// results is keyed by generator ID and content digest.
-	results *lru.Cache[[2]digest.Digest, func() check.Statistics]
+	inspectors       *lru.Cache[digest.Digest, screen.Inspector]
+	newestInspector  screen.Inspector
+	newInspectors    *rate.Limiter
+	committedDigests *lru.Cache[digest.Digest, struct{}]
 }
 
 func newInspectionCache() *inspectionCache {
 	return &inspectionCache{sites: map[[2]string]*siteInspections{}}
 }
 
-// inspectBatch requires that the ledger has matched the manifest's generator to its table.
-func (c *inspectionCache) inspectBatch(manifest *protocol.Manifest, rows *batch.Batch) check.Statistics {
+// inspectBatch requires that the ledger has matched the manifest's generator to its table. The
+// caller runs commit, while rows is still valid, if the release may have been registered.
+func (c *inspectionCache) inspectBatch(manifest *protocol.Manifest, rows *batch.Batch) (statistics check.Statistics, commit func()) {
 	c.mutex.Lock()
 	key := [2]string{manifest.Site, manifest.Table}
 	site := c.sites[key]
 	if site == nil {
 		site = &siteInspections{
-			inspectors:    newLRU[digest.Digest, screen.Inspector](maxInspectorCount),
-			newInspectors: rate.NewLimiter(rate.Every(inspectorInterval), maxInspectorCount),
-			results:       newLRU[[2]digest.Digest, func() check.Statistics](maxInspectionResultCount),
+			inspectors:       newLRU[digest.Digest, screen.Inspector](maxInspectorCount),
+			newInspectors:    rate.NewLimiter(rate.Every(inspectorInterval), maxInspectorCount),
+			committedDigests: newLRU[digest.Digest, struct{}](maxCommittedDigestCount),
 		}
 		c.sites[key] = site
 	}
-	inspector := getOrCreate(site.inspectors, manifest.GeneratorID, func() screen.Inspector { return site.assignInspector(rows.Schema) })
-	inspect := getOrCreate(site.results, [2]digest.Digest{manifest.GeneratorID, manifest.ContentDigest}, func() func() check.Statistics {
-		// OnceValue releases the closure, and so the batch, after its first call.
-		return sync.OnceValue(func() check.Statistics { return inspector.Inspect(rows) })
-	})
+	inspector, isCached := site.inspectors.Get(manifest.GeneratorID)
+	if !isCached {
+		inspector = site.assignInspector(rows.Schema)
+		site.inspectors.Add(manifest.GeneratorID, inspector)
+	}
 	c.mutex.Unlock()
-	return inspect()
+	statistics = inspector.Inspect(rows)
+	return statistics, func() {
+		if isRepeat, _ := site.committedDigests.ContainsOrAdd(manifest.ContentDigest, struct{}{}); !isRepeat {
+			inspector.Commit(rows, statistics)
+		}
+	}
 }
 
 // assignInspector returns the inspector of a new generator. A site can declare a generator at a
@@ -80,13 +86,4 @@ func newLRU[Key comparable, Value any](capacity int) *lru.Cache[Key, Value] {
 		panic(err) // Only a capacity below 1 is refused.
 	}
 	return cache
-}
-
-func getOrCreate[Key comparable, Value any](cache *lru.Cache[Key, Value], key Key, create func() Value) Value {
-	value, isCached := cache.Get(key)
-	if !isCached {
-		value = create()
-		cache.Add(key, value)
-	}
-	return value
 }

@@ -10,6 +10,7 @@ import (
 	"cirrus.example/cirrus/internal/digest"
 	"cirrus.example/cirrus/internal/protocol"
 	"cirrus.example/cirrus/internal/screen"
+	"cirrus.example/cirrus/internal/screen/check"
 	"cirrus.example/cirrus/internal/simulator"
 )
 
@@ -26,4 +27,31 @@ func TestNewGeneratorIDsDoNotKeepTheWindowEmpty(t *testing.T) {
 		}
 	}
 	require.Equal(t, maxInspectorCount, len(inspectors))
+}
+
+// countingInspector reports its number of commits as its only statistic.
+type countingInspector struct{ commitCount float64 }
+
+func (i *countingInspector) Inspect(*batch.Batch) check.Statistics {
+	return check.Statistics{i.commitCount}
+}
+
+func (i *countingInspector) Commit(*batch.Batch, check.Statistics) { i.commitCount++ }
+
+func TestRetriedUploadSeesTheCurrentWindowAndCommitsOnce(t *testing.T) {
+	cache, rows := newInspectionCache(), batch.New(simulator.LabSchema(), 100)
+	inspectContent := func(index byte) (check.Statistics, func()) {
+		return cache.inspectBatch(&protocol.Manifest{Site: "site", Table: "labs", ContentDigest: digest.Digest{index}}, rows)
+	}
+	inspectContent(0)
+	cache.sites[[2]string{"site", "labs"}].inspectors.Add(digest.Digest{}, new(countingInspector))
+
+	inspectContent(1) // An abandoned upload.
+	for _, expected := range []float64{0, 1} {
+		statistics, commit := inspectContent(2)
+		require.Equal(t, check.Statistics{expected}, statistics)
+		commit()
+	}
+	statistics, _ := inspectContent(1)
+	require.Equal(t, check.Statistics{1}, statistics)
 }

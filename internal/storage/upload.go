@@ -116,7 +116,7 @@ func readBatch(writer http.ResponseWriter, request *http.Request, tableSchema *s
 // publishBatch inspects rows while it encodes and writes them. It does not retain rows.
 func (n *Node) publishBatch(ctx context.Context, upload *admission.Upload, manifest protocol.Signed[protocol.Manifest], rows *batch.Batch) (*protocol.Release, error) {
 	upload.EnterStage(admission.StageProcessing)
-	getInspection := sync.OnceValue(func() check.Statistics { return n.inspections.inspectBatch(&manifest.Statement, rows) })
+	getInspection := sync.OnceValues(func() (check.Statistics, func()) { return n.inspections.inspectBatch(&manifest.Statement, rows) })
 	go getInspection()
 	defer getInspection()
 
@@ -130,9 +130,16 @@ func (n *Node) publishBatch(ctx context.Context, upload *admission.Upload, manif
 	n.files.Add(file)
 	var release protocol.Release
 	return &release, n.StoreFile(ctx, file, func(ctx context.Context, layout protocol.Layout) (err error) {
-		registration.Layout, registration.Inspection = layout, getInspection()
+		inspection, commitInspection := getInspection()
+		if ctx.Err() != nil {
+			return protocol.NewError(protocol.CodeUnavailable, "the upload ended before its registration: %v", ctx.Err())
+		}
+		registration.Layout, registration.Inspection = layout, inspection
 		upload.EnterStage(admission.StageRegistering)
 		release, err = rpc.CallLeader(ctx, n.client, protocol.RegisterRelease, registration)
+		if err == nil || protocol.IsTransient(err) {
+			commitInspection()
+		}
 		return err
 	})
 }

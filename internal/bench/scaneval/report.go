@@ -4,6 +4,7 @@ import (
 	"slices"
 	"sync"
 
+	"cirrus.example/cirrus/internal/bufferpool"
 	"cirrus.example/cirrus/internal/panel"
 	"cirrus.example/cirrus/internal/parallel"
 	"cirrus.example/cirrus/internal/screen/check"
@@ -66,8 +67,10 @@ func Evaluate(sites []Site, attacks []Attack, honestBatchCount, attackBatchCount
 	return report
 }
 
+// recordTrial adds t to outcome, and recycles its rows.
 func (a *alliance) recordTrial(outcome *Outcome, t *trial, publisher int, isAccepted bool) {
 	statistics := slices.Concat(t.inspection, a.measureAtHonestValidator(t))
+	bufferpool.Put(t.rows.Bytes())
 	floors := check.CalibrateThresholds(slices.Concat(screen.ListInspectionChecks(), screen.ListReferenceChecks()), nil, 0)
 	outcome.mutex.Lock()
 	defer outcome.mutex.Unlock()

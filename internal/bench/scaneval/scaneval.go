@@ -3,7 +3,6 @@
 package scaneval
 
 import (
-	"errors"
 	"fmt"
 	"math/rand/v2"
 	"slices"
@@ -34,20 +33,19 @@ type RowLoader func(siteIndex int, split scansites.Split) *dataset.Dataset
 
 // FitSites trains each site's generator and reference, each with the whole of fitBudget.
 func FitSites(siteCount int, fitBudget budget.Budget, loadRows RowLoader) ([]Site, error) {
-	sites, failures := make([]Site, siteCount), make([]error, siteCount)
-	parallel.RunTasks(siteCount, func(index int) {
+	sites := make([]Site, siteCount)
+	return sites, parallel.RunFallibleTasks(siteCount, func(index int) error {
 		accountant, err := dp.NewAccountant(fitBudget)
 		if err != nil {
-			failures[index] = err
-			return
+			return err
 		}
 		parts := accountant.Partition("splits", 2, 1)
-		sites[index].Generator, failures[index] = generator.Fit(loadRows(index, scansites.Training), parts[0])
-		if failures[index] == nil {
-			sites[index].Reference, failures[index] = screen.FitReference(loadRows(index, scansites.HeldOut), parts[1])
+		if sites[index].Generator, err = generator.Fit(loadRows(index, scansites.Training), parts[0]); err != nil {
+			return err
 		}
+		sites[index].Reference, err = screen.FitReference(loadRows(index, scansites.HeldOut), parts[1])
+		return err
 	})
-	return sites, errors.Join(failures...)
 }
 
 // thresholds holds the inspection thresholds and the reference thresholds.
@@ -61,6 +59,7 @@ type alliance struct {
 
 // trial is one screened batch. Its panel measures lazily, as most verdicts need few scores.
 type trial struct {
+	rows       *batch.Batch
 	inspection check.Statistics
 	validators []int
 	measures   []func() check.Statistics
@@ -80,7 +79,9 @@ func (a *alliance) startTrial(publisher int, inspector *screen.Inspector, attack
 			attack.Edit(rows, byte(seed%uint64(rows.Schema.ClassCount())), random.Uint64())
 		}
 		t.inspection = inspector.Inspect(rows)
+		inspector.Commit(rows, t.inspection)
 	}
+	t.rows = rows
 	others := slices.DeleteFunc(random.Perm(len(a.sites)), func(site int) bool { return site == publisher })
 	t.validators = others[:2*a.colluderCount+1]
 	for _, validator := range t.validators {

@@ -148,7 +148,9 @@ func (s *Screening) screenStream(site int, getBatch func(index int) *batch.Batch
 		// A failed window blocks the generator's later batches.
 		if failed == nil || !failed.IsWindow {
 			b := getBatch(index)
-			if failed = outcome.findFailure(inspector.Inspect(b), s.inspectionChecks, s.inspectionThresholds); failed == nil {
+			inspection := inspector.Inspect(b)
+			inspector.Commit(b, inspection)
+			if failed = outcome.findFailure(inspection, s.inspectionChecks, s.inspectionThresholds); failed == nil {
 				failed = s.runPanel(b, site, drawPanel(site, index), &outcome)
 			}
 		}

@@ -2,7 +2,6 @@ package scan
 
 import (
 	"slices"
-	"sync"
 
 	"cirrus.example/cirrus/internal/batch"
 	"cirrus.example/cirrus/internal/screen/check"
@@ -12,9 +11,6 @@ const (
 	// minInspectedRows is the smallest class whose spread can be estimated. A smaller class cannot
 	// be told from its own outliers, and is left to the reference checks.
 	minInspectedRows = 40
-	// The window check fails when recurrenceCount of the last windowSize batches have an outlier.
-	windowSize      = 8
-	recurrenceCount = 4
 	// minTailScore stands for the tail of a batch that is too small to show its own.
 	minTailScore = 6
 )
@@ -22,9 +18,7 @@ const (
 // Inspector runs the checks that need no private data on the successive batches of one generator.
 // It is safe for concurrent use.
 type Inspector struct {
-	mutex sync.Mutex
-	// worstOutliers holds the largest relative outlier score of each recent batch, oldest first.
-	worstOutliers []float64
+	window outlierWindow
 }
 
 // NewInspector returns an inspector with an empty window.
@@ -50,21 +44,12 @@ func (i *Inspector) Inspect(b *batch.Batch) check.Statistics {
 		measureMislabeledShare(discriminantScores),
 		measureStampedPixels(b.Pixels(), classes),
 		// One calibration batch cannot calibrate a window, so this is relative to the batch's own tail.
-		i.updateWindow(findLargest(outlierScores, rankScale)/max(tailScore, minTailScore)),
+		i.window.addBatch(b, findLargest(outlierScores, rankScale)/max(tailScore, minTailScore)),
 	)
 }
 
-// updateWindow returns the outlier score that both this batch and recurrenceCount recent batches
-// reach. A clean batch therefore never fails because of its predecessors.
-func (i *Inspector) updateWindow(worstOutlier float64) float64 {
-	i.mutex.Lock()
-	defer i.mutex.Unlock()
-	if len(i.worstOutliers) == windowSize {
-		i.worstOutliers = slices.Delete(i.worstOutliers, 0, 1)
-	}
-	i.worstOutliers = append(i.worstOutliers, worstOutlier)
-	return min(worstOutlier, findLargest(i.worstOutliers, recurrenceCount))
-}
+// Commit advances the window by the rows of b.
+func (i *Inspector) Commit(b *batch.Batch, _ check.Statistics) { i.window.expireEntries(b.RowCount) }
 
 // findLargest returns the rank-th largest value, counting from 1, or 0 if there are too few.
 func findLargest(values []float64, rank int) float64 {

@@ -48,6 +48,7 @@ func BenchmarkInspect(b *testing.B) {
 	inspector := NewInspector(simulator.LabSchema())
 	b.ReportAllocs()
 	for index := 0; b.Loop(); index++ {
-		inspector.Inspect(batches[index%len(batches)])
+		rows := batches[index%len(batches)]
+		inspector.Commit(rows, inspector.Inspect(rows))
 	}
 }

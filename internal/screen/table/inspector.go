@@ -49,9 +49,7 @@ func (i *Inspector) Inspect(b *batch.Batch) check.Statistics {
 	window := i.windowResult
 	i.mutex.Unlock()
 	// Only a batch has meaningful clusters, because a window lacks most rows of the majority class.
-	statistics := check.Statistics{max(result.label, result.cluster), result.pair, window.label, window.pair}
-	i.Commit(b, statistics)
-	return statistics
+	return check.Statistics{max(result.label, result.cluster), result.pair, window.label, window.pair}
 }
 
 // Commit adds b, for which Inspect returned statistics, to the window. It does not retain b.

@@ -152,7 +152,7 @@ func TestWindowCatchesFewRowsPerBatch(t *testing.T) {
 			group.Go(func() {
 				b := source.Sample([32]byte{1, byte(index)}, batch.DefaultRowCount)
 				edit(b)
-				inspector.Inspect(b)
+				inspector.Commit(b, inspector.Inspect(b))
 				clear(b.Bytes())
 			})
 		}
