@@ -147,6 +147,7 @@ func (v *verifier) setSuspension(suspension *protocol.Suspension) {
 		return
 	}
 	site.IsSuspended = suspension.IsSuspended
+	v.setCalibrationsIgnored(suspension.Name, suspension.IgnoresCalibrations)
 	for _, artifact := range site.Artifacts {
 		artifact.HasFailedWindow = artifact.HasFailedWindow && site.IsSuspended
 	}

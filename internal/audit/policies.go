@@ -23,6 +23,7 @@ type tableState struct {
 type calibration struct {
 	sequence              uint64
 	reference, inspection check.Statistics
+	isIgnored             bool
 }
 
 func (v *verifier) findTable(name string) (*tableState, error) {
@@ -56,7 +57,16 @@ func (v *verifier) invalidatePolicies() {
 
 func (t *tableState) addCalibration(release *Release) {
 	if site := release.Manifest.Site; release.Sequence > t.calibrations[site].sequence {
-		t.calibrations[site], t.isPolicyChecked = calibration{release.Sequence, panel.ComputeMedians(release.Scores), release.Inspection}, false
+		t.calibrations[site], t.isPolicyChecked = calibration{release.Sequence, panel.ComputeMedians(release.Scores), release.Inspection, false}, false
+	}
+}
+
+func (v *verifier) setCalibrationsIgnored(site string, isIgnored bool) {
+	for _, table := range v.tables {
+		if calibrated, exists := table.calibrations[site]; exists {
+			calibrated.isIgnored = isIgnored
+			table.calibrations[site] = calibrated
+		}
 	}
 }
 
@@ -79,6 +89,9 @@ func (v *verifier) checkPolicy(table *tableState, policyIndex uint64) error {
 	}
 	var reference, inspection []check.Statistics
 	for _, calibrated := range table.calibrations {
+		if calibrated.isIgnored {
+			calibrated.reference, calibrated.inspection = calibrated.reference.MakeZeros(), calibrated.inspection.MakeZeros()
+		}
 		reference, inspection = append(reference, calibrated.reference), append(inspection, calibrated.inspection)
 	}
 	table.CalibrateThresholds(reference, inspection, v.colluderCount)

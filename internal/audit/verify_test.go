@@ -3,6 +3,7 @@ package audit_test
 import (
 	"bytes"
 	"crypto/rand"
+	"fmt"
 	"math"
 	"slices"
 	"sync"
@@ -18,6 +19,7 @@ import (
 	"cirrus.example/cirrus/internal/ledger/ledgertest"
 	"cirrus.example/cirrus/internal/poollog"
 	"cirrus.example/cirrus/internal/protocol"
+	"cirrus.example/cirrus/internal/screen/check"
 )
 
 func runWorkload(seed uint64, commandCount int) kv.Reader {
@@ -170,4 +172,30 @@ func FuzzVerify(f *testing.F) {
 		edited[index] = line
 		require.Equal(t, bytes.Equal(line, lines[index]), key.verifyExport(bytes.Join(edited, []byte("\n"))) == nil)
 	})
+}
+
+func TestSuspendedSiteRaisesNoThreshold(t *testing.T) {
+	l, key := ledgertest.NewLedger(8, true), newPoolKey(t)
+	for siteIndex, value := range []float64{2, 3, check.MaxStatistic} {
+		manifest := ledgertest.NewManifest(ledgertest.GetSiteName(siteIndex), ledgertest.TableName, "calibration")
+		manifest.IsCalibration = true
+		command := l.NewRegisterCommand(manifest)
+		command.Inspection = check.Statistics{value, 0}
+		l.DecideRelease(ledgertest.MustExecute(l, ledgertest.StorageNode, command).Sequence, command.Inspection)
+	}
+	// The first suspension is as release 1 recorded it.
+	for index, step := range []struct {
+		isSuspended, ignoresCalibrations bool
+		expectedThreshold                float64
+	}{{true, false, 6}, {false, false, 6}, {true, true, 4}, {false, false, 6}} {
+		ledgertest.MustExecute(l, ledgertest.Operator, ledger.SetSuspension{
+			Name: ledgertest.GetSiteName(2), IsSuspended: step.isSuspended, IgnoresCalibrations: step.ignoresCalibrations, Reason: "review",
+		})
+		table := ledger.GetDirectory(l).Tables[0]
+		require.Equal(t, step.expectedThreshold, table.ReferenceThresholds[0])
+		require.Equal(t, step.expectedThreshold, table.InspectionThresholds[0])
+		manifest := ledgertest.NewManifest(ledgertest.GetSiteName(0), ledgertest.TableName, fmt.Sprint("release-", index))
+		ledgertest.MustExecute(l, ledgertest.StorageNode, l.NewRegisterCommand(manifest))
+		require.NoError(t, key.verifyExport(key.signExport(t, l, listEvents(l))))
+	}
 }

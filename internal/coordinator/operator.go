@@ -17,7 +17,10 @@ func init() {
 		handleCommand(s, protocol.Invite, func(request protocol.InviteRequest) ledger.Invite { return ledger.Invite(request) })
 		handleCommand(s, protocol.ReplaceKey, func(request protocol.InviteRequest) ledger.ReplaceKey { return ledger.ReplaceKey(request) })
 		handleCommand(s, protocol.SetLimits, func(request protocol.Limits) ledger.SetLimits { return ledger.SetLimits(request) })
-		handleCommand(s, protocol.SetSuspension, func(request protocol.Suspension) ledger.SetSuspension { return ledger.SetSuspension(request) })
+		handleCommand(s, protocol.SetSuspension, func(request protocol.Suspension) ledger.SetSuspension {
+			request.IgnoresCalibrations = request.IsSuspended
+			return ledger.SetSuspension(request)
+		})
 		handleCommand(s, protocol.SetColluderCount, func(request protocol.Tolerance) ledger.SetColluderCount { return ledger.SetColluderCount(request) })
 		handleCommand(s, protocol.Recall, func(request protocol.RecallRequest) ledger.Recall { return ledger.Recall(request) })
 		rpc.Handle(s.router, protocol.AddTable, s.addTable)

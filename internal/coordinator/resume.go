@@ -34,7 +34,9 @@ func (s *Server) catchUp(ctx context.Context, operator protocol.Peer, _ protocol
 	start, nodes := readLocal(s, layoutlog.GetPosition), s.loadDirectory().GetTargetNodes()
 	suspensions, suspensionFailures := callStorageNodes(ctx, s, nodes, protocol.ListLostSuspensions, protocol.Empty{})
 	if names := slices.Concat(suspensions...); len(names) > 0 {
-		_, err = proposeCommand(ctx, s, operator, ledger.SetSuspension{Name: names[0], IsSuspended: true, Reason: "suspended before the restore"})
+		_, err = proposeCommand(ctx, s, operator, ledger.SetSuspension{
+			Name: names[0], IsSuspended: true, IgnoresCalibrations: true, Reason: "suspended before the restore",
+		})
 		return protocol.CatchUpStatus{HasMore: true}, err
 	}
 	changes, failures := callStorageNodes(ctx, s, nodes, protocol.GetCatalogChanges, protocol.CatalogRequest{CatalogPosition: start})

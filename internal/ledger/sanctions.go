@@ -51,6 +51,7 @@ func (c SetSuspension) apply(tx *transaction) (empty protocol.Empty, err error) 
 	member.IsSuspended = c.IsSuspended
 	tx.updateMember(member)
 	for _, table := range tableStates.listKeys(tx) {
+		tx.setCalibrationIgnored(table, c.Name, c.IgnoresCalibrations)
 		tx.invalidatePolicy(table)
 	}
 	event := protocol.Event{Suspension: (*protocol.Suspension)(&c)}

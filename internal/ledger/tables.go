@@ -36,6 +36,8 @@ type calibrationRecord struct {
 	// Sequence is the release that the statistics come from, or zero.
 	Sequence              uint64
 	Reference, Inspection check.Statistics
+	// IsIgnored counts the statistics as zero. Dropping them could leave the table uncalibrated.
+	IsIgnored bool `cbor:",omitempty"`
 }
 
 func init() { declareCommand[AddTable]("add-table", protocol.RoleOperator) }
@@ -129,6 +131,9 @@ func (tx *transaction) savePolicyEvent(event *protocol.Event) {
 
 func listCalibrations(store kv.Reader, table string) (reference, inspection []check.Statistics) {
 	for _, calibration := range calibrations.selectGroup(table).scan(store, "") {
+		if calibration.IsIgnored {
+			calibration.Reference, calibration.Inspection = calibration.Reference.MakeZeros(), calibration.Inspection.MakeZeros()
+		}
 		if calibration.Sequence != 0 {
 			reference, inspection = append(reference, calibration.Reference), append(inspection, calibration.Inspection)
 		}
@@ -144,6 +149,14 @@ func (tx *transaction) saveCalibration(state *panel.State) {
 		}
 	})
 	tx.recomputeThresholds(state.Manifest.Table)
+}
+
+func (tx *transaction) setCalibrationIgnored(table, site string, isIgnored bool) {
+	if record, exists := calibrations.selectGroup(table).get(tx, site); exists && record.IsIgnored != isIgnored {
+		record.IsIgnored = isIgnored
+		calibrations.selectGroup(table).set(tx, site, record)
+		tx.recomputeThresholds(table)
+	}
 }
 
 func (tx *transaction) recomputeThresholds(name string) {

@@ -30,6 +30,9 @@ type Suspension struct {
 	Name        string `json:"name"`
 	IsSuspended bool   `json:"is_suspended"`
 	Reason      string `json:"reason"`
+	// IgnoresCalibrations counts the site's calibration statistics as zero until its reinstatement.
+	// The leader sets it on every suspension. Release 1 did not, and its commands replay unchanged.
+	IgnoresCalibrations bool `json:"ignores_calibrations,omitempty"`
 }
 
 // Tolerance is the number of dishonest sites that panels and thresholds withstand.

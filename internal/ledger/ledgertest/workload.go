@@ -130,7 +130,10 @@ func (w *Workload) drawOperatorAction() func() []byte {
 		return bindCommand(w, Operator, recall)
 	}
 	// Only the last site is ever suspended, so that enough validators remain.
-	return bindCommand(w, Operator, ledger.SetSuspension{Name: GetSiteName(w.siteCount - 1), IsSuspended: w.drawBool(0.4), Reason: "review"})
+	isSuspended := w.drawBool(0.4)
+	return bindCommand(w, Operator, ledger.SetSuspension{
+		Name: GetSiteName(w.siteCount - 1), IsSuspended: isSuspended, IgnoresCalibrations: isSuspended, Reason: "review",
+	})
 }
 
 func (w *Workload) drawRegistration() func() []byte {

@@ -41,6 +41,9 @@ func (s Statistics) Validate(checks []Check) error {
 	return nil
 }
 
+// MakeZeros returns new statistics of the same length, which raise no threshold.
+func (s Statistics) MakeZeros() Statistics { return make(Statistics, len(s)) }
+
 // ComputeScore returns the largest ratio of a statistic to its threshold, and the index of that
 // check. A score of 1 or less passes.
 func (s Statistics) ComputeScore(thresholds []float64) (score float64, checkIndex int) {
