@@ -10,10 +10,10 @@ var (
 	HasAVX512 = HasAVX2 && cpu.X86.HasAVX512DQ && cpu.X86.HasAVX512BW && cpu.X86.HasAVX512VL
 )
 
-// tileKernel computes tileCount times height rows of one column panel. Strides are in bytes.
+// tileKernel computes height rows of one column panel. Strides are in bytes.
 type tileKernel struct {
 	height   int
-	multiply func(c, a, b *float32, mask *int32, lastOffset, cStride, aRowStride, aDepthStride, bStride, depth, tileCount int, accumulate bool)
+	multiply func(c, a, b *float32, mask *int32, lastOffset, cStride, aRowStride, aDepthStride, bStride, depth int, accumulate bool)
 }
 
 // The kernels for a panel of i+1 vectors are at index i, tallest first.
@@ -50,11 +50,9 @@ func multiplyBlock(p *product) {
 		lastVector := (width - 1) >> laneShift
 		mask, row := &laneMasks[16-(width-lastVector<<laneShift)], 0
 		for _, kernel := range &kernels[lastVector] {
-			if row+kernel.height <= p.rowCount {
-				tileCount := (p.rowCount - row) / kernel.height
+			for ; row+kernel.height <= p.rowCount; row += kernel.height {
 				kernel.multiply(&p.c[row*p.cStride+column], &p.a[row*p.aRowStride], &p.b[column], mask, 4*(width-1<<laneShift),
-					4*p.cStride, 4*p.aRowStride, 4*p.aDepthStride, 4*p.bStride, p.depth, tileCount, p.accumulate)
-				row += tileCount * kernel.height
+					4*p.cStride, 4*p.aRowStride, 4*p.aDepthStride, 4*p.bStride, p.depth, p.accumulate)
 			}
 		}
 	}

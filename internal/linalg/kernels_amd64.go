@@ -5,58 +5,58 @@
 package linalg
 
 //go:noescape
-func multiply12x1AVX512(c *float32, a *float32, b *float32, mask *int32, lastOffset int, cStride int, aRowStride int, aDepthStride int, bStride int, depth int, tileCount int, accumulate bool)
+func multiply12x1AVX512(c *float32, a *float32, b *float32, mask *int32, lastOffset int, cStride int, aRowStride int, aDepthStride int, bStride int, depth int, accumulate bool)
 
 //go:noescape
-func multiply4x1AVX512(c *float32, a *float32, b *float32, mask *int32, lastOffset int, cStride int, aRowStride int, aDepthStride int, bStride int, depth int, tileCount int, accumulate bool)
+func multiply4x1AVX512(c *float32, a *float32, b *float32, mask *int32, lastOffset int, cStride int, aRowStride int, aDepthStride int, bStride int, depth int, accumulate bool)
 
 //go:noescape
-func multiply1x1AVX512(c *float32, a *float32, b *float32, mask *int32, lastOffset int, cStride int, aRowStride int, aDepthStride int, bStride int, depth int, tileCount int, accumulate bool)
+func multiply1x1AVX512(c *float32, a *float32, b *float32, mask *int32, lastOffset int, cStride int, aRowStride int, aDepthStride int, bStride int, depth int, accumulate bool)
 
 //go:noescape
-func multiply12x2AVX512(c *float32, a *float32, b *float32, mask *int32, lastOffset int, cStride int, aRowStride int, aDepthStride int, bStride int, depth int, tileCount int, accumulate bool)
+func multiply12x2AVX512(c *float32, a *float32, b *float32, mask *int32, lastOffset int, cStride int, aRowStride int, aDepthStride int, bStride int, depth int, accumulate bool)
 
 //go:noescape
-func multiply4x2AVX512(c *float32, a *float32, b *float32, mask *int32, lastOffset int, cStride int, aRowStride int, aDepthStride int, bStride int, depth int, tileCount int, accumulate bool)
+func multiply4x2AVX512(c *float32, a *float32, b *float32, mask *int32, lastOffset int, cStride int, aRowStride int, aDepthStride int, bStride int, depth int, accumulate bool)
 
 //go:noescape
-func multiply1x2AVX512(c *float32, a *float32, b *float32, mask *int32, lastOffset int, cStride int, aRowStride int, aDepthStride int, bStride int, depth int, tileCount int, accumulate bool)
+func multiply1x2AVX512(c *float32, a *float32, b *float32, mask *int32, lastOffset int, cStride int, aRowStride int, aDepthStride int, bStride int, depth int, accumulate bool)
 
 //go:noescape
-func multiply6x3AVX512(c *float32, a *float32, b *float32, mask *int32, lastOffset int, cStride int, aRowStride int, aDepthStride int, bStride int, depth int, tileCount int, accumulate bool)
+func multiply6x3AVX512(c *float32, a *float32, b *float32, mask *int32, lastOffset int, cStride int, aRowStride int, aDepthStride int, bStride int, depth int, accumulate bool)
 
 //go:noescape
-func multiply4x3AVX512(c *float32, a *float32, b *float32, mask *int32, lastOffset int, cStride int, aRowStride int, aDepthStride int, bStride int, depth int, tileCount int, accumulate bool)
+func multiply4x3AVX512(c *float32, a *float32, b *float32, mask *int32, lastOffset int, cStride int, aRowStride int, aDepthStride int, bStride int, depth int, accumulate bool)
 
 //go:noescape
-func multiply1x3AVX512(c *float32, a *float32, b *float32, mask *int32, lastOffset int, cStride int, aRowStride int, aDepthStride int, bStride int, depth int, tileCount int, accumulate bool)
+func multiply1x3AVX512(c *float32, a *float32, b *float32, mask *int32, lastOffset int, cStride int, aRowStride int, aDepthStride int, bStride int, depth int, accumulate bool)
 
 //go:noescape
-func multiply6x4AVX512(c *float32, a *float32, b *float32, mask *int32, lastOffset int, cStride int, aRowStride int, aDepthStride int, bStride int, depth int, tileCount int, accumulate bool)
+func multiply6x4AVX512(c *float32, a *float32, b *float32, mask *int32, lastOffset int, cStride int, aRowStride int, aDepthStride int, bStride int, depth int, accumulate bool)
 
 //go:noescape
-func multiply4x4AVX512(c *float32, a *float32, b *float32, mask *int32, lastOffset int, cStride int, aRowStride int, aDepthStride int, bStride int, depth int, tileCount int, accumulate bool)
+func multiply4x4AVX512(c *float32, a *float32, b *float32, mask *int32, lastOffset int, cStride int, aRowStride int, aDepthStride int, bStride int, depth int, accumulate bool)
 
 //go:noescape
-func multiply1x4AVX512(c *float32, a *float32, b *float32, mask *int32, lastOffset int, cStride int, aRowStride int, aDepthStride int, bStride int, depth int, tileCount int, accumulate bool)
+func multiply1x4AVX512(c *float32, a *float32, b *float32, mask *int32, lastOffset int, cStride int, aRowStride int, aDepthStride int, bStride int, depth int, accumulate bool)
 
 //go:noescape
-func multiply6x1AVX2(c *float32, a *float32, b *float32, mask *int32, lastOffset int, cStride int, aRowStride int, aDepthStride int, bStride int, depth int, tileCount int, accumulate bool)
+func multiply6x1AVX2(c *float32, a *float32, b *float32, mask *int32, lastOffset int, cStride int, aRowStride int, aDepthStride int, bStride int, depth int, accumulate bool)
 
 //go:noescape
-func multiply4x1AVX2(c *float32, a *float32, b *float32, mask *int32, lastOffset int, cStride int, aRowStride int, aDepthStride int, bStride int, depth int, tileCount int, accumulate bool)
+func multiply4x1AVX2(c *float32, a *float32, b *float32, mask *int32, lastOffset int, cStride int, aRowStride int, aDepthStride int, bStride int, depth int, accumulate bool)
 
 //go:noescape
-func multiply1x1AVX2(c *float32, a *float32, b *float32, mask *int32, lastOffset int, cStride int, aRowStride int, aDepthStride int, bStride int, depth int, tileCount int, accumulate bool)
+func multiply1x1AVX2(c *float32, a *float32, b *float32, mask *int32, lastOffset int, cStride int, aRowStride int, aDepthStride int, bStride int, depth int, accumulate bool)
 
 //go:noescape
-func multiply6x2AVX2(c *float32, a *float32, b *float32, mask *int32, lastOffset int, cStride int, aRowStride int, aDepthStride int, bStride int, depth int, tileCount int, accumulate bool)
+func multiply6x2AVX2(c *float32, a *float32, b *float32, mask *int32, lastOffset int, cStride int, aRowStride int, aDepthStride int, bStride int, depth int, accumulate bool)
 
 //go:noescape
-func multiply4x2AVX2(c *float32, a *float32, b *float32, mask *int32, lastOffset int, cStride int, aRowStride int, aDepthStride int, bStride int, depth int, tileCount int, accumulate bool)
+func multiply4x2AVX2(c *float32, a *float32, b *float32, mask *int32, lastOffset int, cStride int, aRowStride int, aDepthStride int, bStride int, depth int, accumulate bool)
 
 //go:noescape
-func multiply1x2AVX2(c *float32, a *float32, b *float32, mask *int32, lastOffset int, cStride int, aRowStride int, aDepthStride int, bStride int, depth int, tileCount int, accumulate bool)
+func multiply1x2AVX2(c *float32, a *float32, b *float32, mask *int32, lastOffset int, cStride int, aRowStride int, aDepthStride int, bStride int, depth int, accumulate bool)
 
 //go:noescape
 func dotAVX2(x *float32, y *float32, count int) float32

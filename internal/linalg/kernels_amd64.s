@@ -4,18 +4,12 @@
 
 #include "textflag.h"
 
-// func multiply12x1AVX512(c *float32, a *float32, b *float32, mask *int32, lastOffset int, cStride int, aRowStride int, aDepthStride int, bStride int, depth int, tileCount int, accumulate bool)
+// func multiply12x1AVX512(c *float32, a *float32, b *float32, mask *int32, lastOffset int, cStride int, aRowStride int, aDepthStride int, bStride int, depth int, accumulate bool)
 // Requires: AVX, AVX512DQ, AVX512F
-TEXT ·multiply12x1AVX512(SB), NOSPLIT, $8-89
-	MOVQ     mask+24(FP), AX
-	VMOVUPS  (AX), Z0
-	VPTESTMD Z0, Z0, K1
-	MOVQ     c+0(FP), AX
-	MOVQ     a+8(FP), CX
-	MOVQ     tileCount+80(FP), DX
-	MOVQ     DX, (SP)
-
-tile:
+TEXT ·multiply12x1AVX512(SB), NOSPLIT, $0-81
+	MOVQ      mask+24(FP), AX
+	VMOVUPS   (AX), Z0
+	VPTESTMD  Z0, Z0, K1
 	VXORPS    Z0, Z0, Z0
 	VXORPS    Z1, Z1, Z1
 	VXORPS    Z2, Z2, Z2
@@ -28,260 +22,218 @@ tile:
 	VXORPS    Z9, Z9, Z9
 	VXORPS    Z10, Z10, Z10
 	VXORPS    Z11, Z11, Z11
-	MOVB      accumulate+88(FP), DL
-	TESTB     DL, DL
+	MOVB      accumulate+80(FP), AL
+	TESTB     AL, AL
 	JZ        start
-	MOVQ      cStride+40(FP), BX
-	MOVQ      AX, DX
-	VMOVUPS.Z (DX), K1, Z0
-	ADDQ      BX, DX
-	VMOVUPS.Z (DX), K1, Z1
-	ADDQ      BX, DX
-	VMOVUPS.Z (DX), K1, Z2
-	ADDQ      BX, DX
-	VMOVUPS.Z (DX), K1, Z3
-	ADDQ      BX, DX
-	VMOVUPS.Z (DX), K1, Z4
-	ADDQ      BX, DX
-	VMOVUPS.Z (DX), K1, Z5
-	ADDQ      BX, DX
-	VMOVUPS.Z (DX), K1, Z6
-	ADDQ      BX, DX
-	VMOVUPS.Z (DX), K1, Z7
-	ADDQ      BX, DX
-	VMOVUPS.Z (DX), K1, Z8
-	ADDQ      BX, DX
-	VMOVUPS.Z (DX), K1, Z9
-	ADDQ      BX, DX
-	VMOVUPS.Z (DX), K1, Z10
-	ADDQ      BX, DX
-	VMOVUPS.Z (DX), K1, Z11
-	ADDQ      BX, DX
+	MOVQ      c+0(FP), AX
+	MOVQ      cStride+40(FP), CX
+	VMOVUPS.Z (AX), K1, Z0
+	ADDQ      CX, AX
+	VMOVUPS.Z (AX), K1, Z1
+	ADDQ      CX, AX
+	VMOVUPS.Z (AX), K1, Z2
+	ADDQ      CX, AX
+	VMOVUPS.Z (AX), K1, Z3
+	ADDQ      CX, AX
+	VMOVUPS.Z (AX), K1, Z4
+	ADDQ      CX, AX
+	VMOVUPS.Z (AX), K1, Z5
+	ADDQ      CX, AX
+	VMOVUPS.Z (AX), K1, Z6
+	ADDQ      CX, AX
+	VMOVUPS.Z (AX), K1, Z7
+	ADDQ      CX, AX
+	VMOVUPS.Z (AX), K1, Z8
+	ADDQ      CX, AX
+	VMOVUPS.Z (AX), K1, Z9
+	ADDQ      CX, AX
+	VMOVUPS.Z (AX), K1, Z10
+	ADDQ      CX, AX
+	VMOVUPS.Z (AX), K1, Z11
+	ADDQ      CX, AX
 
 start:
-	MOVQ aRowStride+48(FP), DX
-	MOVQ CX, BX
-	LEAQ (BX)(DX*2), SI
-	ADDQ DX, SI
-	LEAQ (SI)(DX*2), DI
-	ADDQ DX, DI
-	LEAQ (DI)(DX*2), R8
-	ADDQ DX, R8
-	MOVQ b+16(FP), R9
-	MOVQ bStride+64(FP), R10
-	MOVQ depth+72(FP), R11
-	MOVQ aDepthStride+56(FP), R12
+	MOVQ aRowStride+48(FP), AX
+	MOVQ a+8(FP), CX
+	LEAQ (CX)(AX*2), DX
+	ADDQ AX, DX
+	LEAQ (DX)(AX*2), BX
+	ADDQ AX, BX
+	LEAQ (BX)(AX*2), SI
+	ADDQ AX, SI
+	MOVQ b+16(FP), DI
+	MOVQ bStride+64(FP), R8
+	MOVQ depth+72(FP), R9
+	MOVQ aDepthStride+56(FP), R10
 
 loop:
-	VMOVUPS.Z    (R9), K1, Z12
-	VBROADCASTSS (BX), Z13
+	VMOVUPS.Z    (DI), K1, Z12
+	VBROADCASTSS (CX), Z13
 	VFMADD231PS  Z12, Z13, Z0
-	VBROADCASTSS (BX)(DX*1), Z13
+	VBROADCASTSS (CX)(AX*1), Z13
 	VFMADD231PS  Z12, Z13, Z1
-	VBROADCASTSS (BX)(DX*2), Z13
+	VBROADCASTSS (CX)(AX*2), Z13
 	VFMADD231PS  Z12, Z13, Z2
-	VBROADCASTSS (SI), Z13
+	VBROADCASTSS (DX), Z13
 	VFMADD231PS  Z12, Z13, Z3
-	VBROADCASTSS (SI)(DX*1), Z13
+	VBROADCASTSS (DX)(AX*1), Z13
 	VFMADD231PS  Z12, Z13, Z4
-	VBROADCASTSS (SI)(DX*2), Z13
+	VBROADCASTSS (DX)(AX*2), Z13
 	VFMADD231PS  Z12, Z13, Z5
-	VBROADCASTSS (DI), Z13
+	VBROADCASTSS (BX), Z13
 	VFMADD231PS  Z12, Z13, Z6
-	VBROADCASTSS (DI)(DX*1), Z13
+	VBROADCASTSS (BX)(AX*1), Z13
 	VFMADD231PS  Z12, Z13, Z7
-	VBROADCASTSS (DI)(DX*2), Z13
+	VBROADCASTSS (BX)(AX*2), Z13
 	VFMADD231PS  Z12, Z13, Z8
-	VBROADCASTSS (R8), Z13
+	VBROADCASTSS (SI), Z13
 	VFMADD231PS  Z12, Z13, Z9
-	VBROADCASTSS (R8)(DX*1), Z13
+	VBROADCASTSS (SI)(AX*1), Z13
 	VFMADD231PS  Z12, Z13, Z10
-	VBROADCASTSS (R8)(DX*2), Z13
+	VBROADCASTSS (SI)(AX*2), Z13
 	VFMADD231PS  Z12, Z13, Z11
-	ADDQ         R12, BX
-	ADDQ         R12, SI
-	ADDQ         R12, DI
-	ADDQ         R12, R8
-	ADDQ         R10, R9
-	DECQ         R11
+	ADDQ         R10, CX
+	ADDQ         R10, DX
+	ADDQ         R10, BX
+	ADDQ         R10, SI
+	ADDQ         R8, DI
+	DECQ         R9
 	JNZ          loop
-	MOVQ         cStride+40(FP), BX
-	MOVQ         AX, DX
-	VMOVUPS      Z0, K1, (DX)
-	ADDQ         BX, DX
-	VMOVUPS      Z1, K1, (DX)
-	ADDQ         BX, DX
-	VMOVUPS      Z2, K1, (DX)
-	ADDQ         BX, DX
-	VMOVUPS      Z3, K1, (DX)
-	ADDQ         BX, DX
-	VMOVUPS      Z4, K1, (DX)
-	ADDQ         BX, DX
-	VMOVUPS      Z5, K1, (DX)
-	ADDQ         BX, DX
-	VMOVUPS      Z6, K1, (DX)
-	ADDQ         BX, DX
-	VMOVUPS      Z7, K1, (DX)
-	ADDQ         BX, DX
-	VMOVUPS      Z8, K1, (DX)
-	ADDQ         BX, DX
-	VMOVUPS      Z9, K1, (DX)
-	ADDQ         BX, DX
-	VMOVUPS      Z10, K1, (DX)
-	ADDQ         BX, DX
-	VMOVUPS      Z11, K1, (DX)
-	ADDQ         BX, DX
-	MOVQ         cStride+40(FP), DX
-	IMUL3Q       $0x0c, DX, DX
-	ADDQ         DX, AX
-	MOVQ         aRowStride+48(FP), DX
-	IMUL3Q       $0x0c, DX, DX
-	ADDQ         DX, CX
-	DECQ         (SP)
-	JNZ          tile
+	MOVQ         c+0(FP), AX
+	MOVQ         cStride+40(FP), CX
+	VMOVUPS      Z0, K1, (AX)
+	ADDQ         CX, AX
+	VMOVUPS      Z1, K1, (AX)
+	ADDQ         CX, AX
+	VMOVUPS      Z2, K1, (AX)
+	ADDQ         CX, AX
+	VMOVUPS      Z3, K1, (AX)
+	ADDQ         CX, AX
+	VMOVUPS      Z4, K1, (AX)
+	ADDQ         CX, AX
+	VMOVUPS      Z5, K1, (AX)
+	ADDQ         CX, AX
+	VMOVUPS      Z6, K1, (AX)
+	ADDQ         CX, AX
+	VMOVUPS      Z7, K1, (AX)
+	ADDQ         CX, AX
+	VMOVUPS      Z8, K1, (AX)
+	ADDQ         CX, AX
+	VMOVUPS      Z9, K1, (AX)
+	ADDQ         CX, AX
+	VMOVUPS      Z10, K1, (AX)
+	ADDQ         CX, AX
+	VMOVUPS      Z11, K1, (AX)
+	ADDQ         CX, AX
 	VZEROUPPER
 	RET
 
-// func multiply4x1AVX512(c *float32, a *float32, b *float32, mask *int32, lastOffset int, cStride int, aRowStride int, aDepthStride int, bStride int, depth int, tileCount int, accumulate bool)
+// func multiply4x1AVX512(c *float32, a *float32, b *float32, mask *int32, lastOffset int, cStride int, aRowStride int, aDepthStride int, bStride int, depth int, accumulate bool)
 // Requires: AVX, AVX512DQ, AVX512F
-TEXT ·multiply4x1AVX512(SB), NOSPLIT, $8-89
-	MOVQ     mask+24(FP), AX
-	VMOVUPS  (AX), Z0
-	VPTESTMD Z0, Z0, K1
-	MOVQ     c+0(FP), AX
-	MOVQ     a+8(FP), CX
-	MOVQ     tileCount+80(FP), DX
-	MOVQ     DX, (SP)
-
-tile:
+TEXT ·multiply4x1AVX512(SB), NOSPLIT, $0-81
+	MOVQ      mask+24(FP), AX
+	VMOVUPS   (AX), Z0
+	VPTESTMD  Z0, Z0, K1
 	VXORPS    Z0, Z0, Z0
 	VXORPS    Z1, Z1, Z1
 	VXORPS    Z2, Z2, Z2
 	VXORPS    Z3, Z3, Z3
-	MOVB      accumulate+88(FP), DL
-	TESTB     DL, DL
+	MOVB      accumulate+80(FP), AL
+	TESTB     AL, AL
 	JZ        start
-	MOVQ      cStride+40(FP), BX
-	MOVQ      AX, DX
-	VMOVUPS.Z (DX), K1, Z0
-	ADDQ      BX, DX
-	VMOVUPS.Z (DX), K1, Z1
-	ADDQ      BX, DX
-	VMOVUPS.Z (DX), K1, Z2
-	ADDQ      BX, DX
-	VMOVUPS.Z (DX), K1, Z3
-	ADDQ      BX, DX
+	MOVQ      c+0(FP), AX
+	MOVQ      cStride+40(FP), CX
+	VMOVUPS.Z (AX), K1, Z0
+	ADDQ      CX, AX
+	VMOVUPS.Z (AX), K1, Z1
+	ADDQ      CX, AX
+	VMOVUPS.Z (AX), K1, Z2
+	ADDQ      CX, AX
+	VMOVUPS.Z (AX), K1, Z3
+	ADDQ      CX, AX
 
 start:
-	MOVQ aRowStride+48(FP), DX
-	MOVQ CX, BX
-	LEAQ (BX)(DX*2), SI
-	ADDQ DX, SI
-	MOVQ b+16(FP), DI
-	MOVQ bStride+64(FP), R8
-	MOVQ depth+72(FP), R9
-	MOVQ aDepthStride+56(FP), R10
+	MOVQ aRowStride+48(FP), AX
+	MOVQ a+8(FP), CX
+	LEAQ (CX)(AX*2), DX
+	ADDQ AX, DX
+	MOVQ b+16(FP), BX
+	MOVQ bStride+64(FP), SI
+	MOVQ depth+72(FP), DI
+	MOVQ aDepthStride+56(FP), R8
 
 loop:
-	VMOVUPS.Z    (DI), K1, Z4
-	VBROADCASTSS (BX), Z5
+	VMOVUPS.Z    (BX), K1, Z4
+	VBROADCASTSS (CX), Z5
 	VFMADD231PS  Z4, Z5, Z0
-	VBROADCASTSS (BX)(DX*1), Z5
+	VBROADCASTSS (CX)(AX*1), Z5
 	VFMADD231PS  Z4, Z5, Z1
-	VBROADCASTSS (BX)(DX*2), Z5
+	VBROADCASTSS (CX)(AX*2), Z5
 	VFMADD231PS  Z4, Z5, Z2
-	VBROADCASTSS (SI), Z5
+	VBROADCASTSS (DX), Z5
 	VFMADD231PS  Z4, Z5, Z3
-	ADDQ         R10, BX
-	ADDQ         R10, SI
-	ADDQ         R8, DI
-	DECQ         R9
+	ADDQ         R8, CX
+	ADDQ         R8, DX
+	ADDQ         SI, BX
+	DECQ         DI
 	JNZ          loop
-	MOVQ         cStride+40(FP), BX
-	MOVQ         AX, DX
-	VMOVUPS      Z0, K1, (DX)
-	ADDQ         BX, DX
-	VMOVUPS      Z1, K1, (DX)
-	ADDQ         BX, DX
-	VMOVUPS      Z2, K1, (DX)
-	ADDQ         BX, DX
-	VMOVUPS      Z3, K1, (DX)
-	ADDQ         BX, DX
-	MOVQ         cStride+40(FP), DX
-	IMUL3Q       $0x04, DX, DX
-	ADDQ         DX, AX
-	MOVQ         aRowStride+48(FP), DX
-	IMUL3Q       $0x04, DX, DX
-	ADDQ         DX, CX
-	DECQ         (SP)
-	JNZ          tile
+	MOVQ         c+0(FP), AX
+	MOVQ         cStride+40(FP), CX
+	VMOVUPS      Z0, K1, (AX)
+	ADDQ         CX, AX
+	VMOVUPS      Z1, K1, (AX)
+	ADDQ         CX, AX
+	VMOVUPS      Z2, K1, (AX)
+	ADDQ         CX, AX
+	VMOVUPS      Z3, K1, (AX)
+	ADDQ         CX, AX
 	VZEROUPPER
 	RET
 
-// func multiply1x1AVX512(c *float32, a *float32, b *float32, mask *int32, lastOffset int, cStride int, aRowStride int, aDepthStride int, bStride int, depth int, tileCount int, accumulate bool)
+// func multiply1x1AVX512(c *float32, a *float32, b *float32, mask *int32, lastOffset int, cStride int, aRowStride int, aDepthStride int, bStride int, depth int, accumulate bool)
 // Requires: AVX, AVX512DQ, AVX512F
-TEXT ·multiply1x1AVX512(SB), NOSPLIT, $8-89
-	MOVQ     mask+24(FP), AX
-	VMOVUPS  (AX), Z0
-	VPTESTMD Z0, Z0, K1
-	MOVQ     c+0(FP), AX
-	MOVQ     a+8(FP), CX
-	MOVQ     tileCount+80(FP), DX
-	MOVQ     DX, (SP)
-
-tile:
+TEXT ·multiply1x1AVX512(SB), NOSPLIT, $0-81
+	MOVQ      mask+24(FP), AX
+	VMOVUPS   (AX), Z0
+	VPTESTMD  Z0, Z0, K1
 	VXORPS    Z0, Z0, Z0
-	MOVB      accumulate+88(FP), DL
-	TESTB     DL, DL
+	MOVB      accumulate+80(FP), AL
+	TESTB     AL, AL
 	JZ        start
-	MOVQ      cStride+40(FP), BX
-	MOVQ      AX, DX
-	VMOVUPS.Z (DX), K1, Z0
-	ADDQ      BX, DX
+	MOVQ      c+0(FP), AX
+	MOVQ      cStride+40(FP), CX
+	VMOVUPS.Z (AX), K1, Z0
+	ADDQ      CX, AX
 
 start:
-	MOVQ aRowStride+48(FP), DX
-	MOVQ CX, DX
-	MOVQ b+16(FP), BX
-	MOVQ bStride+64(FP), SI
-	MOVQ depth+72(FP), DI
-	MOVQ aDepthStride+56(FP), R8
+	MOVQ aRowStride+48(FP), AX
+	MOVQ a+8(FP), AX
+	MOVQ b+16(FP), CX
+	MOVQ bStride+64(FP), DX
+	MOVQ depth+72(FP), BX
+	MOVQ aDepthStride+56(FP), SI
 
 loop:
-	VMOVUPS.Z    (BX), K1, Z1
-	VBROADCASTSS (DX), Z2
+	VMOVUPS.Z    (CX), K1, Z1
+	VBROADCASTSS (AX), Z2
 	VFMADD231PS  Z1, Z2, Z0
-	ADDQ         R8, DX
-	ADDQ         SI, BX
-	DECQ         DI
-	JNZ          loop
-	MOVQ         cStride+40(FP), BX
-	MOVQ         AX, DX
-	VMOVUPS      Z0, K1, (DX)
-	ADDQ         BX, DX
-	MOVQ         cStride+40(FP), DX
-	IMUL3Q       $0x01, DX, DX
-	ADDQ         DX, AX
-	MOVQ         aRowStride+48(FP), DX
-	IMUL3Q       $0x01, DX, DX
+	ADDQ         SI, AX
 	ADDQ         DX, CX
-	DECQ         (SP)
-	JNZ          tile
+	DECQ         BX
+	JNZ          loop
+	MOVQ         c+0(FP), AX
+	MOVQ         cStride+40(FP), CX
+	VMOVUPS      Z0, K1, (AX)
+	ADDQ         CX, AX
 	VZEROUPPER
 	RET
 
-// func multiply12x2AVX512(c *float32, a *float32, b *float32, mask *int32, lastOffset int, cStride int, aRowStride int, aDepthStride int, bStride int, depth int, tileCount int, accumulate bool)
+// func multiply12x2AVX512(c *float32, a *float32, b *float32, mask *int32, lastOffset int, cStride int, aRowStride int, aDepthStride int, bStride int, depth int, accumulate bool)
 // Requires: AVX, AVX512DQ, AVX512F
-TEXT ·multiply12x2AVX512(SB), NOSPLIT, $8-89
-	MOVQ     mask+24(FP), AX
-	VMOVUPS  (AX), Z0
-	VPTESTMD Z0, Z0, K1
-	MOVQ     c+0(FP), AX
-	MOVQ     a+8(FP), CX
-	MOVQ     tileCount+80(FP), DX
-	MOVQ     DX, (SP)
-
-tile:
+TEXT ·multiply12x2AVX512(SB), NOSPLIT, $0-81
+	MOVQ      mask+24(FP), AX
+	VMOVUPS   (AX), Z0
+	VPTESTMD  Z0, Z0, K1
 	VXORPS    Z0, Z0, Z0
 	VXORPS    Z1, Z1, Z1
 	VXORPS    Z2, Z2, Z2
@@ -306,696 +258,57 @@ tile:
 	VXORPS    Z21, Z21, Z21
 	VXORPS    Z22, Z22, Z22
 	VXORPS    Z23, Z23, Z23
-	MOVB      accumulate+88(FP), DL
-	TESTB     DL, DL
+	MOVB      accumulate+80(FP), AL
+	TESTB     AL, AL
 	JZ        start
-	MOVQ      cStride+40(FP), BX
-	MOVQ      AX, DX
-	VMOVUPS   (DX), Z0
-	VMOVUPS.Z 64(DX), K1, Z1
-	ADDQ      BX, DX
-	VMOVUPS   (DX), Z2
-	VMOVUPS.Z 64(DX), K1, Z3
-	ADDQ      BX, DX
-	VMOVUPS   (DX), Z4
-	VMOVUPS.Z 64(DX), K1, Z5
-	ADDQ      BX, DX
-	VMOVUPS   (DX), Z6
-	VMOVUPS.Z 64(DX), K1, Z7
-	ADDQ      BX, DX
-	VMOVUPS   (DX), Z8
-	VMOVUPS.Z 64(DX), K1, Z9
-	ADDQ      BX, DX
-	VMOVUPS   (DX), Z10
-	VMOVUPS.Z 64(DX), K1, Z11
-	ADDQ      BX, DX
-	VMOVUPS   (DX), Z12
-	VMOVUPS.Z 64(DX), K1, Z13
-	ADDQ      BX, DX
-	VMOVUPS   (DX), Z14
-	VMOVUPS.Z 64(DX), K1, Z15
-	ADDQ      BX, DX
-	VMOVUPS   (DX), Z16
-	VMOVUPS.Z 64(DX), K1, Z17
-	ADDQ      BX, DX
-	VMOVUPS   (DX), Z18
-	VMOVUPS.Z 64(DX), K1, Z19
-	ADDQ      BX, DX
-	VMOVUPS   (DX), Z20
-	VMOVUPS.Z 64(DX), K1, Z21
-	ADDQ      BX, DX
-	VMOVUPS   (DX), Z22
-	VMOVUPS.Z 64(DX), K1, Z23
-	ADDQ      BX, DX
+	MOVQ      c+0(FP), AX
+	MOVQ      cStride+40(FP), CX
+	VMOVUPS   (AX), Z0
+	VMOVUPS.Z 64(AX), K1, Z1
+	ADDQ      CX, AX
+	VMOVUPS   (AX), Z2
+	VMOVUPS.Z 64(AX), K1, Z3
+	ADDQ      CX, AX
+	VMOVUPS   (AX), Z4
+	VMOVUPS.Z 64(AX), K1, Z5
+	ADDQ      CX, AX
+	VMOVUPS   (AX), Z6
+	VMOVUPS.Z 64(AX), K1, Z7
+	ADDQ      CX, AX
+	VMOVUPS   (AX), Z8
+	VMOVUPS.Z 64(AX), K1, Z9
+	ADDQ      CX, AX
+	VMOVUPS   (AX), Z10
+	VMOVUPS.Z 64(AX), K1, Z11
+	ADDQ      CX, AX
+	VMOVUPS   (AX), Z12
+	VMOVUPS.Z 64(AX), K1, Z13
+	ADDQ      CX, AX
+	VMOVUPS   (AX), Z14
+	VMOVUPS.Z 64(AX), K1, Z15
+	ADDQ      CX, AX
+	VMOVUPS   (AX), Z16
+	VMOVUPS.Z 64(AX), K1, Z17
+	ADDQ      CX, AX
+	VMOVUPS   (AX), Z18
+	VMOVUPS.Z 64(AX), K1, Z19
+	ADDQ      CX, AX
+	VMOVUPS   (AX), Z20
+	VMOVUPS.Z 64(AX), K1, Z21
+	ADDQ      CX, AX
+	VMOVUPS   (AX), Z22
+	VMOVUPS.Z 64(AX), K1, Z23
+	ADDQ      CX, AX
 
 start:
-	MOVQ aRowStride+48(FP), DX
-	MOVQ CX, BX
-	LEAQ (BX)(DX*2), SI
-	ADDQ DX, SI
-	LEAQ (SI)(DX*2), DI
-	ADDQ DX, DI
-	LEAQ (DI)(DX*2), R8
-	ADDQ DX, R8
-	MOVQ b+16(FP), R9
-	MOVQ bStride+64(FP), R10
-	MOVQ depth+72(FP), R11
-	MOVQ aDepthStride+56(FP), R12
-
-loop:
-	VMOVUPS      (R9), Z24
-	VMOVUPS.Z    64(R9), K1, Z25
-	VBROADCASTSS (BX), Z26
-	VFMADD231PS  Z24, Z26, Z0
-	VFMADD231PS  Z25, Z26, Z1
-	VBROADCASTSS (BX)(DX*1), Z26
-	VFMADD231PS  Z24, Z26, Z2
-	VFMADD231PS  Z25, Z26, Z3
-	VBROADCASTSS (BX)(DX*2), Z26
-	VFMADD231PS  Z24, Z26, Z4
-	VFMADD231PS  Z25, Z26, Z5
-	VBROADCASTSS (SI), Z26
-	VFMADD231PS  Z24, Z26, Z6
-	VFMADD231PS  Z25, Z26, Z7
-	VBROADCASTSS (SI)(DX*1), Z26
-	VFMADD231PS  Z24, Z26, Z8
-	VFMADD231PS  Z25, Z26, Z9
-	VBROADCASTSS (SI)(DX*2), Z26
-	VFMADD231PS  Z24, Z26, Z10
-	VFMADD231PS  Z25, Z26, Z11
-	VBROADCASTSS (DI), Z26
-	VFMADD231PS  Z24, Z26, Z12
-	VFMADD231PS  Z25, Z26, Z13
-	VBROADCASTSS (DI)(DX*1), Z26
-	VFMADD231PS  Z24, Z26, Z14
-	VFMADD231PS  Z25, Z26, Z15
-	VBROADCASTSS (DI)(DX*2), Z26
-	VFMADD231PS  Z24, Z26, Z16
-	VFMADD231PS  Z25, Z26, Z17
-	VBROADCASTSS (R8), Z26
-	VFMADD231PS  Z24, Z26, Z18
-	VFMADD231PS  Z25, Z26, Z19
-	VBROADCASTSS (R8)(DX*1), Z26
-	VFMADD231PS  Z24, Z26, Z20
-	VFMADD231PS  Z25, Z26, Z21
-	VBROADCASTSS (R8)(DX*2), Z26
-	VFMADD231PS  Z24, Z26, Z22
-	VFMADD231PS  Z25, Z26, Z23
-	ADDQ         R12, BX
-	ADDQ         R12, SI
-	ADDQ         R12, DI
-	ADDQ         R12, R8
-	ADDQ         R10, R9
-	DECQ         R11
-	JNZ          loop
-	MOVQ         cStride+40(FP), BX
-	MOVQ         AX, DX
-	VMOVUPS      Z0, (DX)
-	VMOVUPS      Z1, K1, 64(DX)
-	ADDQ         BX, DX
-	VMOVUPS      Z2, (DX)
-	VMOVUPS      Z3, K1, 64(DX)
-	ADDQ         BX, DX
-	VMOVUPS      Z4, (DX)
-	VMOVUPS      Z5, K1, 64(DX)
-	ADDQ         BX, DX
-	VMOVUPS      Z6, (DX)
-	VMOVUPS      Z7, K1, 64(DX)
-	ADDQ         BX, DX
-	VMOVUPS      Z8, (DX)
-	VMOVUPS      Z9, K1, 64(DX)
-	ADDQ         BX, DX
-	VMOVUPS      Z10, (DX)
-	VMOVUPS      Z11, K1, 64(DX)
-	ADDQ         BX, DX
-	VMOVUPS      Z12, (DX)
-	VMOVUPS      Z13, K1, 64(DX)
-	ADDQ         BX, DX
-	VMOVUPS      Z14, (DX)
-	VMOVUPS      Z15, K1, 64(DX)
-	ADDQ         BX, DX
-	VMOVUPS      Z16, (DX)
-	VMOVUPS      Z17, K1, 64(DX)
-	ADDQ         BX, DX
-	VMOVUPS      Z18, (DX)
-	VMOVUPS      Z19, K1, 64(DX)
-	ADDQ         BX, DX
-	VMOVUPS      Z20, (DX)
-	VMOVUPS      Z21, K1, 64(DX)
-	ADDQ         BX, DX
-	VMOVUPS      Z22, (DX)
-	VMOVUPS      Z23, K1, 64(DX)
-	ADDQ         BX, DX
-	MOVQ         cStride+40(FP), DX
-	IMUL3Q       $0x0c, DX, DX
-	ADDQ         DX, AX
-	MOVQ         aRowStride+48(FP), DX
-	IMUL3Q       $0x0c, DX, DX
-	ADDQ         DX, CX
-	DECQ         (SP)
-	JNZ          tile
-	VZEROUPPER
-	RET
-
-// func multiply4x2AVX512(c *float32, a *float32, b *float32, mask *int32, lastOffset int, cStride int, aRowStride int, aDepthStride int, bStride int, depth int, tileCount int, accumulate bool)
-// Requires: AVX, AVX512DQ, AVX512F
-TEXT ·multiply4x2AVX512(SB), NOSPLIT, $8-89
-	MOVQ     mask+24(FP), AX
-	VMOVUPS  (AX), Z0
-	VPTESTMD Z0, Z0, K1
-	MOVQ     c+0(FP), AX
-	MOVQ     a+8(FP), CX
-	MOVQ     tileCount+80(FP), DX
-	MOVQ     DX, (SP)
-
-tile:
-	VXORPS    Z0, Z0, Z0
-	VXORPS    Z1, Z1, Z1
-	VXORPS    Z2, Z2, Z2
-	VXORPS    Z3, Z3, Z3
-	VXORPS    Z4, Z4, Z4
-	VXORPS    Z5, Z5, Z5
-	VXORPS    Z6, Z6, Z6
-	VXORPS    Z7, Z7, Z7
-	MOVB      accumulate+88(FP), DL
-	TESTB     DL, DL
-	JZ        start
-	MOVQ      cStride+40(FP), BX
-	MOVQ      AX, DX
-	VMOVUPS   (DX), Z0
-	VMOVUPS.Z 64(DX), K1, Z1
-	ADDQ      BX, DX
-	VMOVUPS   (DX), Z2
-	VMOVUPS.Z 64(DX), K1, Z3
-	ADDQ      BX, DX
-	VMOVUPS   (DX), Z4
-	VMOVUPS.Z 64(DX), K1, Z5
-	ADDQ      BX, DX
-	VMOVUPS   (DX), Z6
-	VMOVUPS.Z 64(DX), K1, Z7
-	ADDQ      BX, DX
-
-start:
-	MOVQ aRowStride+48(FP), DX
-	MOVQ CX, BX
-	LEAQ (BX)(DX*2), SI
-	ADDQ DX, SI
-	MOVQ b+16(FP), DI
-	MOVQ bStride+64(FP), R8
-	MOVQ depth+72(FP), R9
-	MOVQ aDepthStride+56(FP), R10
-
-loop:
-	VMOVUPS      (DI), Z8
-	VMOVUPS.Z    64(DI), K1, Z9
-	VBROADCASTSS (BX), Z10
-	VFMADD231PS  Z8, Z10, Z0
-	VFMADD231PS  Z9, Z10, Z1
-	VBROADCASTSS (BX)(DX*1), Z10
-	VFMADD231PS  Z8, Z10, Z2
-	VFMADD231PS  Z9, Z10, Z3
-	VBROADCASTSS (BX)(DX*2), Z10
-	VFMADD231PS  Z8, Z10, Z4
-	VFMADD231PS  Z9, Z10, Z5
-	VBROADCASTSS (SI), Z10
-	VFMADD231PS  Z8, Z10, Z6
-	VFMADD231PS  Z9, Z10, Z7
-	ADDQ         R10, BX
-	ADDQ         R10, SI
-	ADDQ         R8, DI
-	DECQ         R9
-	JNZ          loop
-	MOVQ         cStride+40(FP), BX
-	MOVQ         AX, DX
-	VMOVUPS      Z0, (DX)
-	VMOVUPS      Z1, K1, 64(DX)
-	ADDQ         BX, DX
-	VMOVUPS      Z2, (DX)
-	VMOVUPS      Z3, K1, 64(DX)
-	ADDQ         BX, DX
-	VMOVUPS      Z4, (DX)
-	VMOVUPS      Z5, K1, 64(DX)
-	ADDQ         BX, DX
-	VMOVUPS      Z6, (DX)
-	VMOVUPS      Z7, K1, 64(DX)
-	ADDQ         BX, DX
-	MOVQ         cStride+40(FP), DX
-	IMUL3Q       $0x04, DX, DX
-	ADDQ         DX, AX
-	MOVQ         aRowStride+48(FP), DX
-	IMUL3Q       $0x04, DX, DX
-	ADDQ         DX, CX
-	DECQ         (SP)
-	JNZ          tile
-	VZEROUPPER
-	RET
-
-// func multiply1x2AVX512(c *float32, a *float32, b *float32, mask *int32, lastOffset int, cStride int, aRowStride int, aDepthStride int, bStride int, depth int, tileCount int, accumulate bool)
-// Requires: AVX, AVX512DQ, AVX512F
-TEXT ·multiply1x2AVX512(SB), NOSPLIT, $8-89
-	MOVQ     mask+24(FP), AX
-	VMOVUPS  (AX), Z0
-	VPTESTMD Z0, Z0, K1
-	MOVQ     c+0(FP), AX
-	MOVQ     a+8(FP), CX
-	MOVQ     tileCount+80(FP), DX
-	MOVQ     DX, (SP)
-
-tile:
-	VXORPS    Z0, Z0, Z0
-	VXORPS    Z1, Z1, Z1
-	MOVB      accumulate+88(FP), DL
-	TESTB     DL, DL
-	JZ        start
-	MOVQ      cStride+40(FP), BX
-	MOVQ      AX, DX
-	VMOVUPS   (DX), Z0
-	VMOVUPS.Z 64(DX), K1, Z1
-	ADDQ      BX, DX
-
-start:
-	MOVQ aRowStride+48(FP), DX
-	MOVQ CX, DX
-	MOVQ b+16(FP), BX
-	MOVQ bStride+64(FP), SI
-	MOVQ depth+72(FP), DI
-	MOVQ aDepthStride+56(FP), R8
-
-loop:
-	VMOVUPS      (BX), Z2
-	VMOVUPS.Z    64(BX), K1, Z3
-	VBROADCASTSS (DX), Z4
-	VFMADD231PS  Z2, Z4, Z0
-	VFMADD231PS  Z3, Z4, Z1
-	ADDQ         R8, DX
-	ADDQ         SI, BX
-	DECQ         DI
-	JNZ          loop
-	MOVQ         cStride+40(FP), BX
-	MOVQ         AX, DX
-	VMOVUPS      Z0, (DX)
-	VMOVUPS      Z1, K1, 64(DX)
-	ADDQ         BX, DX
-	MOVQ         cStride+40(FP), DX
-	IMUL3Q       $0x01, DX, DX
-	ADDQ         DX, AX
-	MOVQ         aRowStride+48(FP), DX
-	IMUL3Q       $0x01, DX, DX
-	ADDQ         DX, CX
-	DECQ         (SP)
-	JNZ          tile
-	VZEROUPPER
-	RET
-
-// func multiply6x3AVX512(c *float32, a *float32, b *float32, mask *int32, lastOffset int, cStride int, aRowStride int, aDepthStride int, bStride int, depth int, tileCount int, accumulate bool)
-// Requires: AVX, AVX512DQ, AVX512F
-TEXT ·multiply6x3AVX512(SB), NOSPLIT, $8-89
-	MOVQ     mask+24(FP), AX
-	VMOVUPS  (AX), Z0
-	VPTESTMD Z0, Z0, K1
-	MOVQ     c+0(FP), AX
-	MOVQ     a+8(FP), CX
-	MOVQ     tileCount+80(FP), DX
-	MOVQ     DX, (SP)
-
-tile:
-	VXORPS    Z0, Z0, Z0
-	VXORPS    Z1, Z1, Z1
-	VXORPS    Z2, Z2, Z2
-	VXORPS    Z3, Z3, Z3
-	VXORPS    Z4, Z4, Z4
-	VXORPS    Z5, Z5, Z5
-	VXORPS    Z6, Z6, Z6
-	VXORPS    Z7, Z7, Z7
-	VXORPS    Z8, Z8, Z8
-	VXORPS    Z9, Z9, Z9
-	VXORPS    Z10, Z10, Z10
-	VXORPS    Z11, Z11, Z11
-	VXORPS    Z12, Z12, Z12
-	VXORPS    Z13, Z13, Z13
-	VXORPS    Z14, Z14, Z14
-	VXORPS    Z15, Z15, Z15
-	VXORPS    Z16, Z16, Z16
-	VXORPS    Z17, Z17, Z17
-	MOVB      accumulate+88(FP), DL
-	TESTB     DL, DL
-	JZ        start
-	MOVQ      cStride+40(FP), BX
-	MOVQ      AX, DX
-	VMOVUPS   (DX), Z0
-	VMOVUPS   64(DX), Z1
-	VMOVUPS.Z 128(DX), K1, Z2
-	ADDQ      BX, DX
-	VMOVUPS   (DX), Z3
-	VMOVUPS   64(DX), Z4
-	VMOVUPS.Z 128(DX), K1, Z5
-	ADDQ      BX, DX
-	VMOVUPS   (DX), Z6
-	VMOVUPS   64(DX), Z7
-	VMOVUPS.Z 128(DX), K1, Z8
-	ADDQ      BX, DX
-	VMOVUPS   (DX), Z9
-	VMOVUPS   64(DX), Z10
-	VMOVUPS.Z 128(DX), K1, Z11
-	ADDQ      BX, DX
-	VMOVUPS   (DX), Z12
-	VMOVUPS   64(DX), Z13
-	VMOVUPS.Z 128(DX), K1, Z14
-	ADDQ      BX, DX
-	VMOVUPS   (DX), Z15
-	VMOVUPS   64(DX), Z16
-	VMOVUPS.Z 128(DX), K1, Z17
-	ADDQ      BX, DX
-
-start:
-	MOVQ aRowStride+48(FP), DX
-	MOVQ CX, BX
-	LEAQ (BX)(DX*2), SI
-	ADDQ DX, SI
-	MOVQ b+16(FP), DI
-	MOVQ bStride+64(FP), R8
-	MOVQ depth+72(FP), R9
-	MOVQ aDepthStride+56(FP), R10
-
-loop:
-	VMOVUPS      (DI), Z18
-	VMOVUPS      64(DI), Z19
-	VMOVUPS.Z    128(DI), K1, Z20
-	VBROADCASTSS (BX), Z21
-	VFMADD231PS  Z18, Z21, Z0
-	VFMADD231PS  Z19, Z21, Z1
-	VFMADD231PS  Z20, Z21, Z2
-	VBROADCASTSS (BX)(DX*1), Z21
-	VFMADD231PS  Z18, Z21, Z3
-	VFMADD231PS  Z19, Z21, Z4
-	VFMADD231PS  Z20, Z21, Z5
-	VBROADCASTSS (BX)(DX*2), Z21
-	VFMADD231PS  Z18, Z21, Z6
-	VFMADD231PS  Z19, Z21, Z7
-	VFMADD231PS  Z20, Z21, Z8
-	VBROADCASTSS (SI), Z21
-	VFMADD231PS  Z18, Z21, Z9
-	VFMADD231PS  Z19, Z21, Z10
-	VFMADD231PS  Z20, Z21, Z11
-	VBROADCASTSS (SI)(DX*1), Z21
-	VFMADD231PS  Z18, Z21, Z12
-	VFMADD231PS  Z19, Z21, Z13
-	VFMADD231PS  Z20, Z21, Z14
-	VBROADCASTSS (SI)(DX*2), Z21
-	VFMADD231PS  Z18, Z21, Z15
-	VFMADD231PS  Z19, Z21, Z16
-	VFMADD231PS  Z20, Z21, Z17
-	ADDQ         R10, BX
-	ADDQ         R10, SI
-	ADDQ         R8, DI
-	DECQ         R9
-	JNZ          loop
-	MOVQ         cStride+40(FP), BX
-	MOVQ         AX, DX
-	VMOVUPS      Z0, (DX)
-	VMOVUPS      Z1, 64(DX)
-	VMOVUPS      Z2, K1, 128(DX)
-	ADDQ         BX, DX
-	VMOVUPS      Z3, (DX)
-	VMOVUPS      Z4, 64(DX)
-	VMOVUPS      Z5, K1, 128(DX)
-	ADDQ         BX, DX
-	VMOVUPS      Z6, (DX)
-	VMOVUPS      Z7, 64(DX)
-	VMOVUPS      Z8, K1, 128(DX)
-	ADDQ         BX, DX
-	VMOVUPS      Z9, (DX)
-	VMOVUPS      Z10, 64(DX)
-	VMOVUPS      Z11, K1, 128(DX)
-	ADDQ         BX, DX
-	VMOVUPS      Z12, (DX)
-	VMOVUPS      Z13, 64(DX)
-	VMOVUPS      Z14, K1, 128(DX)
-	ADDQ         BX, DX
-	VMOVUPS      Z15, (DX)
-	VMOVUPS      Z16, 64(DX)
-	VMOVUPS      Z17, K1, 128(DX)
-	ADDQ         BX, DX
-	MOVQ         cStride+40(FP), DX
-	IMUL3Q       $0x06, DX, DX
-	ADDQ         DX, AX
-	MOVQ         aRowStride+48(FP), DX
-	IMUL3Q       $0x06, DX, DX
-	ADDQ         DX, CX
-	DECQ         (SP)
-	JNZ          tile
-	VZEROUPPER
-	RET
-
-// func multiply4x3AVX512(c *float32, a *float32, b *float32, mask *int32, lastOffset int, cStride int, aRowStride int, aDepthStride int, bStride int, depth int, tileCount int, accumulate bool)
-// Requires: AVX, AVX512DQ, AVX512F
-TEXT ·multiply4x3AVX512(SB), NOSPLIT, $8-89
-	MOVQ     mask+24(FP), AX
-	VMOVUPS  (AX), Z0
-	VPTESTMD Z0, Z0, K1
-	MOVQ     c+0(FP), AX
-	MOVQ     a+8(FP), CX
-	MOVQ     tileCount+80(FP), DX
-	MOVQ     DX, (SP)
-
-tile:
-	VXORPS    Z0, Z0, Z0
-	VXORPS    Z1, Z1, Z1
-	VXORPS    Z2, Z2, Z2
-	VXORPS    Z3, Z3, Z3
-	VXORPS    Z4, Z4, Z4
-	VXORPS    Z5, Z5, Z5
-	VXORPS    Z6, Z6, Z6
-	VXORPS    Z7, Z7, Z7
-	VXORPS    Z8, Z8, Z8
-	VXORPS    Z9, Z9, Z9
-	VXORPS    Z10, Z10, Z10
-	VXORPS    Z11, Z11, Z11
-	MOVB      accumulate+88(FP), DL
-	TESTB     DL, DL
-	JZ        start
-	MOVQ      cStride+40(FP), BX
-	MOVQ      AX, DX
-	VMOVUPS   (DX), Z0
-	VMOVUPS   64(DX), Z1
-	VMOVUPS.Z 128(DX), K1, Z2
-	ADDQ      BX, DX
-	VMOVUPS   (DX), Z3
-	VMOVUPS   64(DX), Z4
-	VMOVUPS.Z 128(DX), K1, Z5
-	ADDQ      BX, DX
-	VMOVUPS   (DX), Z6
-	VMOVUPS   64(DX), Z7
-	VMOVUPS.Z 128(DX), K1, Z8
-	ADDQ      BX, DX
-	VMOVUPS   (DX), Z9
-	VMOVUPS   64(DX), Z10
-	VMOVUPS.Z 128(DX), K1, Z11
-	ADDQ      BX, DX
-
-start:
-	MOVQ aRowStride+48(FP), DX
-	MOVQ CX, BX
-	LEAQ (BX)(DX*2), SI
-	ADDQ DX, SI
-	MOVQ b+16(FP), DI
-	MOVQ bStride+64(FP), R8
-	MOVQ depth+72(FP), R9
-	MOVQ aDepthStride+56(FP), R10
-
-loop:
-	VMOVUPS      (DI), Z12
-	VMOVUPS      64(DI), Z13
-	VMOVUPS.Z    128(DI), K1, Z14
-	VBROADCASTSS (BX), Z15
-	VFMADD231PS  Z12, Z15, Z0
-	VFMADD231PS  Z13, Z15, Z1
-	VFMADD231PS  Z14, Z15, Z2
-	VBROADCASTSS (BX)(DX*1), Z15
-	VFMADD231PS  Z12, Z15, Z3
-	VFMADD231PS  Z13, Z15, Z4
-	VFMADD231PS  Z14, Z15, Z5
-	VBROADCASTSS (BX)(DX*2), Z15
-	VFMADD231PS  Z12, Z15, Z6
-	VFMADD231PS  Z13, Z15, Z7
-	VFMADD231PS  Z14, Z15, Z8
-	VBROADCASTSS (SI), Z15
-	VFMADD231PS  Z12, Z15, Z9
-	VFMADD231PS  Z13, Z15, Z10
-	VFMADD231PS  Z14, Z15, Z11
-	ADDQ         R10, BX
-	ADDQ         R10, SI
-	ADDQ         R8, DI
-	DECQ         R9
-	JNZ          loop
-	MOVQ         cStride+40(FP), BX
-	MOVQ         AX, DX
-	VMOVUPS      Z0, (DX)
-	VMOVUPS      Z1, 64(DX)
-	VMOVUPS      Z2, K1, 128(DX)
-	ADDQ         BX, DX
-	VMOVUPS      Z3, (DX)
-	VMOVUPS      Z4, 64(DX)
-	VMOVUPS      Z5, K1, 128(DX)
-	ADDQ         BX, DX
-	VMOVUPS      Z6, (DX)
-	VMOVUPS      Z7, 64(DX)
-	VMOVUPS      Z8, K1, 128(DX)
-	ADDQ         BX, DX
-	VMOVUPS      Z9, (DX)
-	VMOVUPS      Z10, 64(DX)
-	VMOVUPS      Z11, K1, 128(DX)
-	ADDQ         BX, DX
-	MOVQ         cStride+40(FP), DX
-	IMUL3Q       $0x04, DX, DX
-	ADDQ         DX, AX
-	MOVQ         aRowStride+48(FP), DX
-	IMUL3Q       $0x04, DX, DX
-	ADDQ         DX, CX
-	DECQ         (SP)
-	JNZ          tile
-	VZEROUPPER
-	RET
-
-// func multiply1x3AVX512(c *float32, a *float32, b *float32, mask *int32, lastOffset int, cStride int, aRowStride int, aDepthStride int, bStride int, depth int, tileCount int, accumulate bool)
-// Requires: AVX, AVX512DQ, AVX512F
-TEXT ·multiply1x3AVX512(SB), NOSPLIT, $8-89
-	MOVQ     mask+24(FP), AX
-	VMOVUPS  (AX), Z0
-	VPTESTMD Z0, Z0, K1
-	MOVQ     c+0(FP), AX
-	MOVQ     a+8(FP), CX
-	MOVQ     tileCount+80(FP), DX
-	MOVQ     DX, (SP)
-
-tile:
-	VXORPS    Z0, Z0, Z0
-	VXORPS    Z1, Z1, Z1
-	VXORPS    Z2, Z2, Z2
-	MOVB      accumulate+88(FP), DL
-	TESTB     DL, DL
-	JZ        start
-	MOVQ      cStride+40(FP), BX
-	MOVQ      AX, DX
-	VMOVUPS   (DX), Z0
-	VMOVUPS   64(DX), Z1
-	VMOVUPS.Z 128(DX), K1, Z2
-	ADDQ      BX, DX
-
-start:
-	MOVQ aRowStride+48(FP), DX
-	MOVQ CX, DX
-	MOVQ b+16(FP), BX
-	MOVQ bStride+64(FP), SI
-	MOVQ depth+72(FP), DI
-	MOVQ aDepthStride+56(FP), R8
-
-loop:
-	VMOVUPS      (BX), Z3
-	VMOVUPS      64(BX), Z4
-	VMOVUPS.Z    128(BX), K1, Z5
-	VBROADCASTSS (DX), Z6
-	VFMADD231PS  Z3, Z6, Z0
-	VFMADD231PS  Z4, Z6, Z1
-	VFMADD231PS  Z5, Z6, Z2
-	ADDQ         R8, DX
-	ADDQ         SI, BX
-	DECQ         DI
-	JNZ          loop
-	MOVQ         cStride+40(FP), BX
-	MOVQ         AX, DX
-	VMOVUPS      Z0, (DX)
-	VMOVUPS      Z1, 64(DX)
-	VMOVUPS      Z2, K1, 128(DX)
-	ADDQ         BX, DX
-	MOVQ         cStride+40(FP), DX
-	IMUL3Q       $0x01, DX, DX
-	ADDQ         DX, AX
-	MOVQ         aRowStride+48(FP), DX
-	IMUL3Q       $0x01, DX, DX
-	ADDQ         DX, CX
-	DECQ         (SP)
-	JNZ          tile
-	VZEROUPPER
-	RET
-
-// func multiply6x4AVX512(c *float32, a *float32, b *float32, mask *int32, lastOffset int, cStride int, aRowStride int, aDepthStride int, bStride int, depth int, tileCount int, accumulate bool)
-// Requires: AVX, AVX512DQ, AVX512F
-TEXT ·multiply6x4AVX512(SB), NOSPLIT, $8-89
-	MOVQ     mask+24(FP), AX
-	VMOVUPS  (AX), Z0
-	VPTESTMD Z0, Z0, K1
-	MOVQ     c+0(FP), AX
-	MOVQ     a+8(FP), CX
-	MOVQ     tileCount+80(FP), DX
-	MOVQ     DX, (SP)
-
-tile:
-	VXORPS    Z0, Z0, Z0
-	VXORPS    Z1, Z1, Z1
-	VXORPS    Z2, Z2, Z2
-	VXORPS    Z3, Z3, Z3
-	VXORPS    Z4, Z4, Z4
-	VXORPS    Z5, Z5, Z5
-	VXORPS    Z6, Z6, Z6
-	VXORPS    Z7, Z7, Z7
-	VXORPS    Z8, Z8, Z8
-	VXORPS    Z9, Z9, Z9
-	VXORPS    Z10, Z10, Z10
-	VXORPS    Z11, Z11, Z11
-	VXORPS    Z12, Z12, Z12
-	VXORPS    Z13, Z13, Z13
-	VXORPS    Z14, Z14, Z14
-	VXORPS    Z15, Z15, Z15
-	VXORPS    Z16, Z16, Z16
-	VXORPS    Z17, Z17, Z17
-	VXORPS    Z18, Z18, Z18
-	VXORPS    Z19, Z19, Z19
-	VXORPS    Z20, Z20, Z20
-	VXORPS    Z21, Z21, Z21
-	VXORPS    Z22, Z22, Z22
-	VXORPS    Z23, Z23, Z23
-	MOVB      accumulate+88(FP), DL
-	TESTB     DL, DL
-	JZ        start
-	MOVQ      cStride+40(FP), BX
-	MOVQ      AX, DX
-	VMOVUPS   (DX), Z0
-	VMOVUPS   64(DX), Z1
-	VMOVUPS   128(DX), Z2
-	VMOVUPS.Z 192(DX), K1, Z3
-	ADDQ      BX, DX
-	VMOVUPS   (DX), Z4
-	VMOVUPS   64(DX), Z5
-	VMOVUPS   128(DX), Z6
-	VMOVUPS.Z 192(DX), K1, Z7
-	ADDQ      BX, DX
-	VMOVUPS   (DX), Z8
-	VMOVUPS   64(DX), Z9
-	VMOVUPS   128(DX), Z10
-	VMOVUPS.Z 192(DX), K1, Z11
-	ADDQ      BX, DX
-	VMOVUPS   (DX), Z12
-	VMOVUPS   64(DX), Z13
-	VMOVUPS   128(DX), Z14
-	VMOVUPS.Z 192(DX), K1, Z15
-	ADDQ      BX, DX
-	VMOVUPS   (DX), Z16
-	VMOVUPS   64(DX), Z17
-	VMOVUPS   128(DX), Z18
-	VMOVUPS.Z 192(DX), K1, Z19
-	ADDQ      BX, DX
-	VMOVUPS   (DX), Z20
-	VMOVUPS   64(DX), Z21
-	VMOVUPS   128(DX), Z22
-	VMOVUPS.Z 192(DX), K1, Z23
-	ADDQ      BX, DX
-
-start:
-	MOVQ aRowStride+48(FP), DX
-	MOVQ CX, BX
-	LEAQ (BX)(DX*2), SI
-	ADDQ DX, SI
+	MOVQ aRowStride+48(FP), AX
+	MOVQ a+8(FP), CX
+	LEAQ (CX)(AX*2), DX
+	ADDQ AX, DX
+	LEAQ (DX)(AX*2), BX
+	ADDQ AX, BX
+	LEAQ (BX)(AX*2), SI
+	ADDQ AX, SI
 	MOVQ b+16(FP), DI
 	MOVQ bStride+64(FP), R8
 	MOVQ depth+72(FP), R9
@@ -1003,99 +316,219 @@ start:
 
 loop:
 	VMOVUPS      (DI), Z24
-	VMOVUPS      64(DI), Z25
-	VMOVUPS      128(DI), Z26
-	VMOVUPS.Z    192(DI), K1, Z27
-	VBROADCASTSS (BX), Z28
-	VFMADD231PS  Z24, Z28, Z0
-	VFMADD231PS  Z25, Z28, Z1
-	VFMADD231PS  Z26, Z28, Z2
-	VFMADD231PS  Z27, Z28, Z3
-	VBROADCASTSS (BX)(DX*1), Z28
-	VFMADD231PS  Z24, Z28, Z4
-	VFMADD231PS  Z25, Z28, Z5
-	VFMADD231PS  Z26, Z28, Z6
-	VFMADD231PS  Z27, Z28, Z7
-	VBROADCASTSS (BX)(DX*2), Z28
-	VFMADD231PS  Z24, Z28, Z8
-	VFMADD231PS  Z25, Z28, Z9
-	VFMADD231PS  Z26, Z28, Z10
-	VFMADD231PS  Z27, Z28, Z11
-	VBROADCASTSS (SI), Z28
-	VFMADD231PS  Z24, Z28, Z12
-	VFMADD231PS  Z25, Z28, Z13
-	VFMADD231PS  Z26, Z28, Z14
-	VFMADD231PS  Z27, Z28, Z15
-	VBROADCASTSS (SI)(DX*1), Z28
-	VFMADD231PS  Z24, Z28, Z16
-	VFMADD231PS  Z25, Z28, Z17
-	VFMADD231PS  Z26, Z28, Z18
-	VFMADD231PS  Z27, Z28, Z19
-	VBROADCASTSS (SI)(DX*2), Z28
-	VFMADD231PS  Z24, Z28, Z20
-	VFMADD231PS  Z25, Z28, Z21
-	VFMADD231PS  Z26, Z28, Z22
-	VFMADD231PS  Z27, Z28, Z23
+	VMOVUPS.Z    64(DI), K1, Z25
+	VBROADCASTSS (CX), Z26
+	VFMADD231PS  Z24, Z26, Z0
+	VFMADD231PS  Z25, Z26, Z1
+	VBROADCASTSS (CX)(AX*1), Z26
+	VFMADD231PS  Z24, Z26, Z2
+	VFMADD231PS  Z25, Z26, Z3
+	VBROADCASTSS (CX)(AX*2), Z26
+	VFMADD231PS  Z24, Z26, Z4
+	VFMADD231PS  Z25, Z26, Z5
+	VBROADCASTSS (DX), Z26
+	VFMADD231PS  Z24, Z26, Z6
+	VFMADD231PS  Z25, Z26, Z7
+	VBROADCASTSS (DX)(AX*1), Z26
+	VFMADD231PS  Z24, Z26, Z8
+	VFMADD231PS  Z25, Z26, Z9
+	VBROADCASTSS (DX)(AX*2), Z26
+	VFMADD231PS  Z24, Z26, Z10
+	VFMADD231PS  Z25, Z26, Z11
+	VBROADCASTSS (BX), Z26
+	VFMADD231PS  Z24, Z26, Z12
+	VFMADD231PS  Z25, Z26, Z13
+	VBROADCASTSS (BX)(AX*1), Z26
+	VFMADD231PS  Z24, Z26, Z14
+	VFMADD231PS  Z25, Z26, Z15
+	VBROADCASTSS (BX)(AX*2), Z26
+	VFMADD231PS  Z24, Z26, Z16
+	VFMADD231PS  Z25, Z26, Z17
+	VBROADCASTSS (SI), Z26
+	VFMADD231PS  Z24, Z26, Z18
+	VFMADD231PS  Z25, Z26, Z19
+	VBROADCASTSS (SI)(AX*1), Z26
+	VFMADD231PS  Z24, Z26, Z20
+	VFMADD231PS  Z25, Z26, Z21
+	VBROADCASTSS (SI)(AX*2), Z26
+	VFMADD231PS  Z24, Z26, Z22
+	VFMADD231PS  Z25, Z26, Z23
+	ADDQ         R10, CX
+	ADDQ         R10, DX
 	ADDQ         R10, BX
 	ADDQ         R10, SI
 	ADDQ         R8, DI
 	DECQ         R9
 	JNZ          loop
-	MOVQ         cStride+40(FP), BX
-	MOVQ         AX, DX
-	VMOVUPS      Z0, (DX)
-	VMOVUPS      Z1, 64(DX)
-	VMOVUPS      Z2, 128(DX)
-	VMOVUPS      Z3, K1, 192(DX)
-	ADDQ         BX, DX
-	VMOVUPS      Z4, (DX)
-	VMOVUPS      Z5, 64(DX)
-	VMOVUPS      Z6, 128(DX)
-	VMOVUPS      Z7, K1, 192(DX)
-	ADDQ         BX, DX
-	VMOVUPS      Z8, (DX)
-	VMOVUPS      Z9, 64(DX)
-	VMOVUPS      Z10, 128(DX)
-	VMOVUPS      Z11, K1, 192(DX)
-	ADDQ         BX, DX
-	VMOVUPS      Z12, (DX)
-	VMOVUPS      Z13, 64(DX)
-	VMOVUPS      Z14, 128(DX)
-	VMOVUPS      Z15, K1, 192(DX)
-	ADDQ         BX, DX
-	VMOVUPS      Z16, (DX)
-	VMOVUPS      Z17, 64(DX)
-	VMOVUPS      Z18, 128(DX)
-	VMOVUPS      Z19, K1, 192(DX)
-	ADDQ         BX, DX
-	VMOVUPS      Z20, (DX)
-	VMOVUPS      Z21, 64(DX)
-	VMOVUPS      Z22, 128(DX)
-	VMOVUPS      Z23, K1, 192(DX)
-	ADDQ         BX, DX
-	MOVQ         cStride+40(FP), DX
-	IMUL3Q       $0x06, DX, DX
-	ADDQ         DX, AX
-	MOVQ         aRowStride+48(FP), DX
-	IMUL3Q       $0x06, DX, DX
-	ADDQ         DX, CX
-	DECQ         (SP)
-	JNZ          tile
+	MOVQ         c+0(FP), AX
+	MOVQ         cStride+40(FP), CX
+	VMOVUPS      Z0, (AX)
+	VMOVUPS      Z1, K1, 64(AX)
+	ADDQ         CX, AX
+	VMOVUPS      Z2, (AX)
+	VMOVUPS      Z3, K1, 64(AX)
+	ADDQ         CX, AX
+	VMOVUPS      Z4, (AX)
+	VMOVUPS      Z5, K1, 64(AX)
+	ADDQ         CX, AX
+	VMOVUPS      Z6, (AX)
+	VMOVUPS      Z7, K1, 64(AX)
+	ADDQ         CX, AX
+	VMOVUPS      Z8, (AX)
+	VMOVUPS      Z9, K1, 64(AX)
+	ADDQ         CX, AX
+	VMOVUPS      Z10, (AX)
+	VMOVUPS      Z11, K1, 64(AX)
+	ADDQ         CX, AX
+	VMOVUPS      Z12, (AX)
+	VMOVUPS      Z13, K1, 64(AX)
+	ADDQ         CX, AX
+	VMOVUPS      Z14, (AX)
+	VMOVUPS      Z15, K1, 64(AX)
+	ADDQ         CX, AX
+	VMOVUPS      Z16, (AX)
+	VMOVUPS      Z17, K1, 64(AX)
+	ADDQ         CX, AX
+	VMOVUPS      Z18, (AX)
+	VMOVUPS      Z19, K1, 64(AX)
+	ADDQ         CX, AX
+	VMOVUPS      Z20, (AX)
+	VMOVUPS      Z21, K1, 64(AX)
+	ADDQ         CX, AX
+	VMOVUPS      Z22, (AX)
+	VMOVUPS      Z23, K1, 64(AX)
+	ADDQ         CX, AX
 	VZEROUPPER
 	RET
 
-// func multiply4x4AVX512(c *float32, a *float32, b *float32, mask *int32, lastOffset int, cStride int, aRowStride int, aDepthStride int, bStride int, depth int, tileCount int, accumulate bool)
+// func multiply4x2AVX512(c *float32, a *float32, b *float32, mask *int32, lastOffset int, cStride int, aRowStride int, aDepthStride int, bStride int, depth int, accumulate bool)
 // Requires: AVX, AVX512DQ, AVX512F
-TEXT ·multiply4x4AVX512(SB), NOSPLIT, $8-89
-	MOVQ     mask+24(FP), AX
-	VMOVUPS  (AX), Z0
-	VPTESTMD Z0, Z0, K1
-	MOVQ     c+0(FP), AX
-	MOVQ     a+8(FP), CX
-	MOVQ     tileCount+80(FP), DX
-	MOVQ     DX, (SP)
+TEXT ·multiply4x2AVX512(SB), NOSPLIT, $0-81
+	MOVQ      mask+24(FP), AX
+	VMOVUPS   (AX), Z0
+	VPTESTMD  Z0, Z0, K1
+	VXORPS    Z0, Z0, Z0
+	VXORPS    Z1, Z1, Z1
+	VXORPS    Z2, Z2, Z2
+	VXORPS    Z3, Z3, Z3
+	VXORPS    Z4, Z4, Z4
+	VXORPS    Z5, Z5, Z5
+	VXORPS    Z6, Z6, Z6
+	VXORPS    Z7, Z7, Z7
+	MOVB      accumulate+80(FP), AL
+	TESTB     AL, AL
+	JZ        start
+	MOVQ      c+0(FP), AX
+	MOVQ      cStride+40(FP), CX
+	VMOVUPS   (AX), Z0
+	VMOVUPS.Z 64(AX), K1, Z1
+	ADDQ      CX, AX
+	VMOVUPS   (AX), Z2
+	VMOVUPS.Z 64(AX), K1, Z3
+	ADDQ      CX, AX
+	VMOVUPS   (AX), Z4
+	VMOVUPS.Z 64(AX), K1, Z5
+	ADDQ      CX, AX
+	VMOVUPS   (AX), Z6
+	VMOVUPS.Z 64(AX), K1, Z7
+	ADDQ      CX, AX
 
-tile:
+start:
+	MOVQ aRowStride+48(FP), AX
+	MOVQ a+8(FP), CX
+	LEAQ (CX)(AX*2), DX
+	ADDQ AX, DX
+	MOVQ b+16(FP), BX
+	MOVQ bStride+64(FP), SI
+	MOVQ depth+72(FP), DI
+	MOVQ aDepthStride+56(FP), R8
+
+loop:
+	VMOVUPS      (BX), Z8
+	VMOVUPS.Z    64(BX), K1, Z9
+	VBROADCASTSS (CX), Z10
+	VFMADD231PS  Z8, Z10, Z0
+	VFMADD231PS  Z9, Z10, Z1
+	VBROADCASTSS (CX)(AX*1), Z10
+	VFMADD231PS  Z8, Z10, Z2
+	VFMADD231PS  Z9, Z10, Z3
+	VBROADCASTSS (CX)(AX*2), Z10
+	VFMADD231PS  Z8, Z10, Z4
+	VFMADD231PS  Z9, Z10, Z5
+	VBROADCASTSS (DX), Z10
+	VFMADD231PS  Z8, Z10, Z6
+	VFMADD231PS  Z9, Z10, Z7
+	ADDQ         R8, CX
+	ADDQ         R8, DX
+	ADDQ         SI, BX
+	DECQ         DI
+	JNZ          loop
+	MOVQ         c+0(FP), AX
+	MOVQ         cStride+40(FP), CX
+	VMOVUPS      Z0, (AX)
+	VMOVUPS      Z1, K1, 64(AX)
+	ADDQ         CX, AX
+	VMOVUPS      Z2, (AX)
+	VMOVUPS      Z3, K1, 64(AX)
+	ADDQ         CX, AX
+	VMOVUPS      Z4, (AX)
+	VMOVUPS      Z5, K1, 64(AX)
+	ADDQ         CX, AX
+	VMOVUPS      Z6, (AX)
+	VMOVUPS      Z7, K1, 64(AX)
+	ADDQ         CX, AX
+	VZEROUPPER
+	RET
+
+// func multiply1x2AVX512(c *float32, a *float32, b *float32, mask *int32, lastOffset int, cStride int, aRowStride int, aDepthStride int, bStride int, depth int, accumulate bool)
+// Requires: AVX, AVX512DQ, AVX512F
+TEXT ·multiply1x2AVX512(SB), NOSPLIT, $0-81
+	MOVQ      mask+24(FP), AX
+	VMOVUPS   (AX), Z0
+	VPTESTMD  Z0, Z0, K1
+	VXORPS    Z0, Z0, Z0
+	VXORPS    Z1, Z1, Z1
+	MOVB      accumulate+80(FP), AL
+	TESTB     AL, AL
+	JZ        start
+	MOVQ      c+0(FP), AX
+	MOVQ      cStride+40(FP), CX
+	VMOVUPS   (AX), Z0
+	VMOVUPS.Z 64(AX), K1, Z1
+	ADDQ      CX, AX
+
+start:
+	MOVQ aRowStride+48(FP), AX
+	MOVQ a+8(FP), AX
+	MOVQ b+16(FP), CX
+	MOVQ bStride+64(FP), DX
+	MOVQ depth+72(FP), BX
+	MOVQ aDepthStride+56(FP), SI
+
+loop:
+	VMOVUPS      (CX), Z2
+	VMOVUPS.Z    64(CX), K1, Z3
+	VBROADCASTSS (AX), Z4
+	VFMADD231PS  Z2, Z4, Z0
+	VFMADD231PS  Z3, Z4, Z1
+	ADDQ         SI, AX
+	ADDQ         DX, CX
+	DECQ         BX
+	JNZ          loop
+	MOVQ         c+0(FP), AX
+	MOVQ         cStride+40(FP), CX
+	VMOVUPS      Z0, (AX)
+	VMOVUPS      Z1, K1, 64(AX)
+	ADDQ         CX, AX
+	VZEROUPPER
+	RET
+
+// func multiply6x3AVX512(c *float32, a *float32, b *float32, mask *int32, lastOffset int, cStride int, aRowStride int, aDepthStride int, bStride int, depth int, accumulate bool)
+// Requires: AVX, AVX512DQ, AVX512F
+TEXT ·multiply6x3AVX512(SB), NOSPLIT, $0-81
+	MOVQ      mask+24(FP), AX
+	VMOVUPS   (AX), Z0
+	VPTESTMD  Z0, Z0, K1
 	VXORPS    Z0, Z0, Z0
 	VXORPS    Z1, Z1, Z1
 	VXORPS    Z2, Z2, Z2
@@ -1112,397 +545,748 @@ tile:
 	VXORPS    Z13, Z13, Z13
 	VXORPS    Z14, Z14, Z14
 	VXORPS    Z15, Z15, Z15
-	MOVB      accumulate+88(FP), DL
-	TESTB     DL, DL
+	VXORPS    Z16, Z16, Z16
+	VXORPS    Z17, Z17, Z17
+	MOVB      accumulate+80(FP), AL
+	TESTB     AL, AL
 	JZ        start
-	MOVQ      cStride+40(FP), BX
-	MOVQ      AX, DX
-	VMOVUPS   (DX), Z0
-	VMOVUPS   64(DX), Z1
-	VMOVUPS   128(DX), Z2
-	VMOVUPS.Z 192(DX), K1, Z3
-	ADDQ      BX, DX
-	VMOVUPS   (DX), Z4
-	VMOVUPS   64(DX), Z5
-	VMOVUPS   128(DX), Z6
-	VMOVUPS.Z 192(DX), K1, Z7
-	ADDQ      BX, DX
-	VMOVUPS   (DX), Z8
-	VMOVUPS   64(DX), Z9
-	VMOVUPS   128(DX), Z10
-	VMOVUPS.Z 192(DX), K1, Z11
-	ADDQ      BX, DX
-	VMOVUPS   (DX), Z12
-	VMOVUPS   64(DX), Z13
-	VMOVUPS   128(DX), Z14
-	VMOVUPS.Z 192(DX), K1, Z15
-	ADDQ      BX, DX
+	MOVQ      c+0(FP), AX
+	MOVQ      cStride+40(FP), CX
+	VMOVUPS   (AX), Z0
+	VMOVUPS   64(AX), Z1
+	VMOVUPS.Z 128(AX), K1, Z2
+	ADDQ      CX, AX
+	VMOVUPS   (AX), Z3
+	VMOVUPS   64(AX), Z4
+	VMOVUPS.Z 128(AX), K1, Z5
+	ADDQ      CX, AX
+	VMOVUPS   (AX), Z6
+	VMOVUPS   64(AX), Z7
+	VMOVUPS.Z 128(AX), K1, Z8
+	ADDQ      CX, AX
+	VMOVUPS   (AX), Z9
+	VMOVUPS   64(AX), Z10
+	VMOVUPS.Z 128(AX), K1, Z11
+	ADDQ      CX, AX
+	VMOVUPS   (AX), Z12
+	VMOVUPS   64(AX), Z13
+	VMOVUPS.Z 128(AX), K1, Z14
+	ADDQ      CX, AX
+	VMOVUPS   (AX), Z15
+	VMOVUPS   64(AX), Z16
+	VMOVUPS.Z 128(AX), K1, Z17
+	ADDQ      CX, AX
 
 start:
-	MOVQ aRowStride+48(FP), DX
-	MOVQ CX, BX
-	LEAQ (BX)(DX*2), SI
-	ADDQ DX, SI
-	MOVQ b+16(FP), DI
-	MOVQ bStride+64(FP), R8
-	MOVQ depth+72(FP), R9
-	MOVQ aDepthStride+56(FP), R10
-
-loop:
-	VMOVUPS      (DI), Z16
-	VMOVUPS      64(DI), Z17
-	VMOVUPS      128(DI), Z18
-	VMOVUPS.Z    192(DI), K1, Z19
-	VBROADCASTSS (BX), Z20
-	VFMADD231PS  Z16, Z20, Z0
-	VFMADD231PS  Z17, Z20, Z1
-	VFMADD231PS  Z18, Z20, Z2
-	VFMADD231PS  Z19, Z20, Z3
-	VBROADCASTSS (BX)(DX*1), Z20
-	VFMADD231PS  Z16, Z20, Z4
-	VFMADD231PS  Z17, Z20, Z5
-	VFMADD231PS  Z18, Z20, Z6
-	VFMADD231PS  Z19, Z20, Z7
-	VBROADCASTSS (BX)(DX*2), Z20
-	VFMADD231PS  Z16, Z20, Z8
-	VFMADD231PS  Z17, Z20, Z9
-	VFMADD231PS  Z18, Z20, Z10
-	VFMADD231PS  Z19, Z20, Z11
-	VBROADCASTSS (SI), Z20
-	VFMADD231PS  Z16, Z20, Z12
-	VFMADD231PS  Z17, Z20, Z13
-	VFMADD231PS  Z18, Z20, Z14
-	VFMADD231PS  Z19, Z20, Z15
-	ADDQ         R10, BX
-	ADDQ         R10, SI
-	ADDQ         R8, DI
-	DECQ         R9
-	JNZ          loop
-	MOVQ         cStride+40(FP), BX
-	MOVQ         AX, DX
-	VMOVUPS      Z0, (DX)
-	VMOVUPS      Z1, 64(DX)
-	VMOVUPS      Z2, 128(DX)
-	VMOVUPS      Z3, K1, 192(DX)
-	ADDQ         BX, DX
-	VMOVUPS      Z4, (DX)
-	VMOVUPS      Z5, 64(DX)
-	VMOVUPS      Z6, 128(DX)
-	VMOVUPS      Z7, K1, 192(DX)
-	ADDQ         BX, DX
-	VMOVUPS      Z8, (DX)
-	VMOVUPS      Z9, 64(DX)
-	VMOVUPS      Z10, 128(DX)
-	VMOVUPS      Z11, K1, 192(DX)
-	ADDQ         BX, DX
-	VMOVUPS      Z12, (DX)
-	VMOVUPS      Z13, 64(DX)
-	VMOVUPS      Z14, 128(DX)
-	VMOVUPS      Z15, K1, 192(DX)
-	ADDQ         BX, DX
-	MOVQ         cStride+40(FP), DX
-	IMUL3Q       $0x04, DX, DX
-	ADDQ         DX, AX
-	MOVQ         aRowStride+48(FP), DX
-	IMUL3Q       $0x04, DX, DX
-	ADDQ         DX, CX
-	DECQ         (SP)
-	JNZ          tile
-	VZEROUPPER
-	RET
-
-// func multiply1x4AVX512(c *float32, a *float32, b *float32, mask *int32, lastOffset int, cStride int, aRowStride int, aDepthStride int, bStride int, depth int, tileCount int, accumulate bool)
-// Requires: AVX, AVX512DQ, AVX512F
-TEXT ·multiply1x4AVX512(SB), NOSPLIT, $8-89
-	MOVQ     mask+24(FP), AX
-	VMOVUPS  (AX), Z0
-	VPTESTMD Z0, Z0, K1
-	MOVQ     c+0(FP), AX
-	MOVQ     a+8(FP), CX
-	MOVQ     tileCount+80(FP), DX
-	MOVQ     DX, (SP)
-
-tile:
-	VXORPS    Z0, Z0, Z0
-	VXORPS    Z1, Z1, Z1
-	VXORPS    Z2, Z2, Z2
-	VXORPS    Z3, Z3, Z3
-	MOVB      accumulate+88(FP), DL
-	TESTB     DL, DL
-	JZ        start
-	MOVQ      cStride+40(FP), BX
-	MOVQ      AX, DX
-	VMOVUPS   (DX), Z0
-	VMOVUPS   64(DX), Z1
-	VMOVUPS   128(DX), Z2
-	VMOVUPS.Z 192(DX), K1, Z3
-	ADDQ      BX, DX
-
-start:
-	MOVQ aRowStride+48(FP), DX
-	MOVQ CX, DX
+	MOVQ aRowStride+48(FP), AX
+	MOVQ a+8(FP), CX
+	LEAQ (CX)(AX*2), DX
+	ADDQ AX, DX
 	MOVQ b+16(FP), BX
 	MOVQ bStride+64(FP), SI
 	MOVQ depth+72(FP), DI
 	MOVQ aDepthStride+56(FP), R8
 
 loop:
-	VMOVUPS      (BX), Z4
-	VMOVUPS      64(BX), Z5
-	VMOVUPS      128(BX), Z6
-	VMOVUPS.Z    192(BX), K1, Z7
-	VBROADCASTSS (DX), Z8
-	VFMADD231PS  Z4, Z8, Z0
-	VFMADD231PS  Z5, Z8, Z1
-	VFMADD231PS  Z6, Z8, Z2
-	VFMADD231PS  Z7, Z8, Z3
+	VMOVUPS      (BX), Z18
+	VMOVUPS      64(BX), Z19
+	VMOVUPS.Z    128(BX), K1, Z20
+	VBROADCASTSS (CX), Z21
+	VFMADD231PS  Z18, Z21, Z0
+	VFMADD231PS  Z19, Z21, Z1
+	VFMADD231PS  Z20, Z21, Z2
+	VBROADCASTSS (CX)(AX*1), Z21
+	VFMADD231PS  Z18, Z21, Z3
+	VFMADD231PS  Z19, Z21, Z4
+	VFMADD231PS  Z20, Z21, Z5
+	VBROADCASTSS (CX)(AX*2), Z21
+	VFMADD231PS  Z18, Z21, Z6
+	VFMADD231PS  Z19, Z21, Z7
+	VFMADD231PS  Z20, Z21, Z8
+	VBROADCASTSS (DX), Z21
+	VFMADD231PS  Z18, Z21, Z9
+	VFMADD231PS  Z19, Z21, Z10
+	VFMADD231PS  Z20, Z21, Z11
+	VBROADCASTSS (DX)(AX*1), Z21
+	VFMADD231PS  Z18, Z21, Z12
+	VFMADD231PS  Z19, Z21, Z13
+	VFMADD231PS  Z20, Z21, Z14
+	VBROADCASTSS (DX)(AX*2), Z21
+	VFMADD231PS  Z18, Z21, Z15
+	VFMADD231PS  Z19, Z21, Z16
+	VFMADD231PS  Z20, Z21, Z17
+	ADDQ         R8, CX
 	ADDQ         R8, DX
 	ADDQ         SI, BX
 	DECQ         DI
 	JNZ          loop
-	MOVQ         cStride+40(FP), BX
-	MOVQ         AX, DX
-	VMOVUPS      Z0, (DX)
-	VMOVUPS      Z1, 64(DX)
-	VMOVUPS      Z2, 128(DX)
-	VMOVUPS      Z3, K1, 192(DX)
-	ADDQ         BX, DX
-	MOVQ         cStride+40(FP), DX
-	IMUL3Q       $0x01, DX, DX
-	ADDQ         DX, AX
-	MOVQ         aRowStride+48(FP), DX
-	IMUL3Q       $0x01, DX, DX
-	ADDQ         DX, CX
-	DECQ         (SP)
-	JNZ          tile
+	MOVQ         c+0(FP), AX
+	MOVQ         cStride+40(FP), CX
+	VMOVUPS      Z0, (AX)
+	VMOVUPS      Z1, 64(AX)
+	VMOVUPS      Z2, K1, 128(AX)
+	ADDQ         CX, AX
+	VMOVUPS      Z3, (AX)
+	VMOVUPS      Z4, 64(AX)
+	VMOVUPS      Z5, K1, 128(AX)
+	ADDQ         CX, AX
+	VMOVUPS      Z6, (AX)
+	VMOVUPS      Z7, 64(AX)
+	VMOVUPS      Z8, K1, 128(AX)
+	ADDQ         CX, AX
+	VMOVUPS      Z9, (AX)
+	VMOVUPS      Z10, 64(AX)
+	VMOVUPS      Z11, K1, 128(AX)
+	ADDQ         CX, AX
+	VMOVUPS      Z12, (AX)
+	VMOVUPS      Z13, 64(AX)
+	VMOVUPS      Z14, K1, 128(AX)
+	ADDQ         CX, AX
+	VMOVUPS      Z15, (AX)
+	VMOVUPS      Z16, 64(AX)
+	VMOVUPS      Z17, K1, 128(AX)
+	ADDQ         CX, AX
 	VZEROUPPER
 	RET
 
-// func multiply6x1AVX2(c *float32, a *float32, b *float32, mask *int32, lastOffset int, cStride int, aRowStride int, aDepthStride int, bStride int, depth int, tileCount int, accumulate bool)
-// Requires: AVX, FMA3
-TEXT ·multiply6x1AVX2(SB), NOSPLIT, $8-89
-	MOVQ    mask+24(FP), AX
-	VMOVUPS (AX), Y0
-	MOVQ    c+0(FP), AX
-	MOVQ    a+8(FP), CX
-	MOVQ    tileCount+80(FP), DX
-	MOVQ    DX, (SP)
+// func multiply4x3AVX512(c *float32, a *float32, b *float32, mask *int32, lastOffset int, cStride int, aRowStride int, aDepthStride int, bStride int, depth int, accumulate bool)
+// Requires: AVX, AVX512DQ, AVX512F
+TEXT ·multiply4x3AVX512(SB), NOSPLIT, $0-81
+	MOVQ      mask+24(FP), AX
+	VMOVUPS   (AX), Z0
+	VPTESTMD  Z0, Z0, K1
+	VXORPS    Z0, Z0, Z0
+	VXORPS    Z1, Z1, Z1
+	VXORPS    Z2, Z2, Z2
+	VXORPS    Z3, Z3, Z3
+	VXORPS    Z4, Z4, Z4
+	VXORPS    Z5, Z5, Z5
+	VXORPS    Z6, Z6, Z6
+	VXORPS    Z7, Z7, Z7
+	VXORPS    Z8, Z8, Z8
+	VXORPS    Z9, Z9, Z9
+	VXORPS    Z10, Z10, Z10
+	VXORPS    Z11, Z11, Z11
+	MOVB      accumulate+80(FP), AL
+	TESTB     AL, AL
+	JZ        start
+	MOVQ      c+0(FP), AX
+	MOVQ      cStride+40(FP), CX
+	VMOVUPS   (AX), Z0
+	VMOVUPS   64(AX), Z1
+	VMOVUPS.Z 128(AX), K1, Z2
+	ADDQ      CX, AX
+	VMOVUPS   (AX), Z3
+	VMOVUPS   64(AX), Z4
+	VMOVUPS.Z 128(AX), K1, Z5
+	ADDQ      CX, AX
+	VMOVUPS   (AX), Z6
+	VMOVUPS   64(AX), Z7
+	VMOVUPS.Z 128(AX), K1, Z8
+	ADDQ      CX, AX
+	VMOVUPS   (AX), Z9
+	VMOVUPS   64(AX), Z10
+	VMOVUPS.Z 128(AX), K1, Z11
+	ADDQ      CX, AX
 
-tile:
+start:
+	MOVQ aRowStride+48(FP), AX
+	MOVQ a+8(FP), CX
+	LEAQ (CX)(AX*2), DX
+	ADDQ AX, DX
+	MOVQ b+16(FP), BX
+	MOVQ bStride+64(FP), SI
+	MOVQ depth+72(FP), DI
+	MOVQ aDepthStride+56(FP), R8
+
+loop:
+	VMOVUPS      (BX), Z12
+	VMOVUPS      64(BX), Z13
+	VMOVUPS.Z    128(BX), K1, Z14
+	VBROADCASTSS (CX), Z15
+	VFMADD231PS  Z12, Z15, Z0
+	VFMADD231PS  Z13, Z15, Z1
+	VFMADD231PS  Z14, Z15, Z2
+	VBROADCASTSS (CX)(AX*1), Z15
+	VFMADD231PS  Z12, Z15, Z3
+	VFMADD231PS  Z13, Z15, Z4
+	VFMADD231PS  Z14, Z15, Z5
+	VBROADCASTSS (CX)(AX*2), Z15
+	VFMADD231PS  Z12, Z15, Z6
+	VFMADD231PS  Z13, Z15, Z7
+	VFMADD231PS  Z14, Z15, Z8
+	VBROADCASTSS (DX), Z15
+	VFMADD231PS  Z12, Z15, Z9
+	VFMADD231PS  Z13, Z15, Z10
+	VFMADD231PS  Z14, Z15, Z11
+	ADDQ         R8, CX
+	ADDQ         R8, DX
+	ADDQ         SI, BX
+	DECQ         DI
+	JNZ          loop
+	MOVQ         c+0(FP), AX
+	MOVQ         cStride+40(FP), CX
+	VMOVUPS      Z0, (AX)
+	VMOVUPS      Z1, 64(AX)
+	VMOVUPS      Z2, K1, 128(AX)
+	ADDQ         CX, AX
+	VMOVUPS      Z3, (AX)
+	VMOVUPS      Z4, 64(AX)
+	VMOVUPS      Z5, K1, 128(AX)
+	ADDQ         CX, AX
+	VMOVUPS      Z6, (AX)
+	VMOVUPS      Z7, 64(AX)
+	VMOVUPS      Z8, K1, 128(AX)
+	ADDQ         CX, AX
+	VMOVUPS      Z9, (AX)
+	VMOVUPS      Z10, 64(AX)
+	VMOVUPS      Z11, K1, 128(AX)
+	ADDQ         CX, AX
+	VZEROUPPER
+	RET
+
+// func multiply1x3AVX512(c *float32, a *float32, b *float32, mask *int32, lastOffset int, cStride int, aRowStride int, aDepthStride int, bStride int, depth int, accumulate bool)
+// Requires: AVX, AVX512DQ, AVX512F
+TEXT ·multiply1x3AVX512(SB), NOSPLIT, $0-81
+	MOVQ      mask+24(FP), AX
+	VMOVUPS   (AX), Z0
+	VPTESTMD  Z0, Z0, K1
+	VXORPS    Z0, Z0, Z0
+	VXORPS    Z1, Z1, Z1
+	VXORPS    Z2, Z2, Z2
+	MOVB      accumulate+80(FP), AL
+	TESTB     AL, AL
+	JZ        start
+	MOVQ      c+0(FP), AX
+	MOVQ      cStride+40(FP), CX
+	VMOVUPS   (AX), Z0
+	VMOVUPS   64(AX), Z1
+	VMOVUPS.Z 128(AX), K1, Z2
+	ADDQ      CX, AX
+
+start:
+	MOVQ aRowStride+48(FP), AX
+	MOVQ a+8(FP), AX
+	MOVQ b+16(FP), CX
+	MOVQ bStride+64(FP), DX
+	MOVQ depth+72(FP), BX
+	MOVQ aDepthStride+56(FP), SI
+
+loop:
+	VMOVUPS      (CX), Z3
+	VMOVUPS      64(CX), Z4
+	VMOVUPS.Z    128(CX), K1, Z5
+	VBROADCASTSS (AX), Z6
+	VFMADD231PS  Z3, Z6, Z0
+	VFMADD231PS  Z4, Z6, Z1
+	VFMADD231PS  Z5, Z6, Z2
+	ADDQ         SI, AX
+	ADDQ         DX, CX
+	DECQ         BX
+	JNZ          loop
+	MOVQ         c+0(FP), AX
+	MOVQ         cStride+40(FP), CX
+	VMOVUPS      Z0, (AX)
+	VMOVUPS      Z1, 64(AX)
+	VMOVUPS      Z2, K1, 128(AX)
+	ADDQ         CX, AX
+	VZEROUPPER
+	RET
+
+// func multiply6x4AVX512(c *float32, a *float32, b *float32, mask *int32, lastOffset int, cStride int, aRowStride int, aDepthStride int, bStride int, depth int, accumulate bool)
+// Requires: AVX, AVX512DQ, AVX512F
+TEXT ·multiply6x4AVX512(SB), NOSPLIT, $0-81
+	MOVQ      mask+24(FP), AX
+	VMOVUPS   (AX), Z0
+	VPTESTMD  Z0, Z0, K1
+	VXORPS    Z0, Z0, Z0
+	VXORPS    Z1, Z1, Z1
+	VXORPS    Z2, Z2, Z2
+	VXORPS    Z3, Z3, Z3
+	VXORPS    Z4, Z4, Z4
+	VXORPS    Z5, Z5, Z5
+	VXORPS    Z6, Z6, Z6
+	VXORPS    Z7, Z7, Z7
+	VXORPS    Z8, Z8, Z8
+	VXORPS    Z9, Z9, Z9
+	VXORPS    Z10, Z10, Z10
+	VXORPS    Z11, Z11, Z11
+	VXORPS    Z12, Z12, Z12
+	VXORPS    Z13, Z13, Z13
+	VXORPS    Z14, Z14, Z14
+	VXORPS    Z15, Z15, Z15
+	VXORPS    Z16, Z16, Z16
+	VXORPS    Z17, Z17, Z17
+	VXORPS    Z18, Z18, Z18
+	VXORPS    Z19, Z19, Z19
+	VXORPS    Z20, Z20, Z20
+	VXORPS    Z21, Z21, Z21
+	VXORPS    Z22, Z22, Z22
+	VXORPS    Z23, Z23, Z23
+	MOVB      accumulate+80(FP), AL
+	TESTB     AL, AL
+	JZ        start
+	MOVQ      c+0(FP), AX
+	MOVQ      cStride+40(FP), CX
+	VMOVUPS   (AX), Z0
+	VMOVUPS   64(AX), Z1
+	VMOVUPS   128(AX), Z2
+	VMOVUPS.Z 192(AX), K1, Z3
+	ADDQ      CX, AX
+	VMOVUPS   (AX), Z4
+	VMOVUPS   64(AX), Z5
+	VMOVUPS   128(AX), Z6
+	VMOVUPS.Z 192(AX), K1, Z7
+	ADDQ      CX, AX
+	VMOVUPS   (AX), Z8
+	VMOVUPS   64(AX), Z9
+	VMOVUPS   128(AX), Z10
+	VMOVUPS.Z 192(AX), K1, Z11
+	ADDQ      CX, AX
+	VMOVUPS   (AX), Z12
+	VMOVUPS   64(AX), Z13
+	VMOVUPS   128(AX), Z14
+	VMOVUPS.Z 192(AX), K1, Z15
+	ADDQ      CX, AX
+	VMOVUPS   (AX), Z16
+	VMOVUPS   64(AX), Z17
+	VMOVUPS   128(AX), Z18
+	VMOVUPS.Z 192(AX), K1, Z19
+	ADDQ      CX, AX
+	VMOVUPS   (AX), Z20
+	VMOVUPS   64(AX), Z21
+	VMOVUPS   128(AX), Z22
+	VMOVUPS.Z 192(AX), K1, Z23
+	ADDQ      CX, AX
+
+start:
+	MOVQ aRowStride+48(FP), AX
+	MOVQ a+8(FP), CX
+	LEAQ (CX)(AX*2), DX
+	ADDQ AX, DX
+	MOVQ b+16(FP), BX
+	MOVQ bStride+64(FP), SI
+	MOVQ depth+72(FP), DI
+	MOVQ aDepthStride+56(FP), R8
+
+loop:
+	VMOVUPS      (BX), Z24
+	VMOVUPS      64(BX), Z25
+	VMOVUPS      128(BX), Z26
+	VMOVUPS.Z    192(BX), K1, Z27
+	VBROADCASTSS (CX), Z28
+	VFMADD231PS  Z24, Z28, Z0
+	VFMADD231PS  Z25, Z28, Z1
+	VFMADD231PS  Z26, Z28, Z2
+	VFMADD231PS  Z27, Z28, Z3
+	VBROADCASTSS (CX)(AX*1), Z28
+	VFMADD231PS  Z24, Z28, Z4
+	VFMADD231PS  Z25, Z28, Z5
+	VFMADD231PS  Z26, Z28, Z6
+	VFMADD231PS  Z27, Z28, Z7
+	VBROADCASTSS (CX)(AX*2), Z28
+	VFMADD231PS  Z24, Z28, Z8
+	VFMADD231PS  Z25, Z28, Z9
+	VFMADD231PS  Z26, Z28, Z10
+	VFMADD231PS  Z27, Z28, Z11
+	VBROADCASTSS (DX), Z28
+	VFMADD231PS  Z24, Z28, Z12
+	VFMADD231PS  Z25, Z28, Z13
+	VFMADD231PS  Z26, Z28, Z14
+	VFMADD231PS  Z27, Z28, Z15
+	VBROADCASTSS (DX)(AX*1), Z28
+	VFMADD231PS  Z24, Z28, Z16
+	VFMADD231PS  Z25, Z28, Z17
+	VFMADD231PS  Z26, Z28, Z18
+	VFMADD231PS  Z27, Z28, Z19
+	VBROADCASTSS (DX)(AX*2), Z28
+	VFMADD231PS  Z24, Z28, Z20
+	VFMADD231PS  Z25, Z28, Z21
+	VFMADD231PS  Z26, Z28, Z22
+	VFMADD231PS  Z27, Z28, Z23
+	ADDQ         R8, CX
+	ADDQ         R8, DX
+	ADDQ         SI, BX
+	DECQ         DI
+	JNZ          loop
+	MOVQ         c+0(FP), AX
+	MOVQ         cStride+40(FP), CX
+	VMOVUPS      Z0, (AX)
+	VMOVUPS      Z1, 64(AX)
+	VMOVUPS      Z2, 128(AX)
+	VMOVUPS      Z3, K1, 192(AX)
+	ADDQ         CX, AX
+	VMOVUPS      Z4, (AX)
+	VMOVUPS      Z5, 64(AX)
+	VMOVUPS      Z6, 128(AX)
+	VMOVUPS      Z7, K1, 192(AX)
+	ADDQ         CX, AX
+	VMOVUPS      Z8, (AX)
+	VMOVUPS      Z9, 64(AX)
+	VMOVUPS      Z10, 128(AX)
+	VMOVUPS      Z11, K1, 192(AX)
+	ADDQ         CX, AX
+	VMOVUPS      Z12, (AX)
+	VMOVUPS      Z13, 64(AX)
+	VMOVUPS      Z14, 128(AX)
+	VMOVUPS      Z15, K1, 192(AX)
+	ADDQ         CX, AX
+	VMOVUPS      Z16, (AX)
+	VMOVUPS      Z17, 64(AX)
+	VMOVUPS      Z18, 128(AX)
+	VMOVUPS      Z19, K1, 192(AX)
+	ADDQ         CX, AX
+	VMOVUPS      Z20, (AX)
+	VMOVUPS      Z21, 64(AX)
+	VMOVUPS      Z22, 128(AX)
+	VMOVUPS      Z23, K1, 192(AX)
+	ADDQ         CX, AX
+	VZEROUPPER
+	RET
+
+// func multiply4x4AVX512(c *float32, a *float32, b *float32, mask *int32, lastOffset int, cStride int, aRowStride int, aDepthStride int, bStride int, depth int, accumulate bool)
+// Requires: AVX, AVX512DQ, AVX512F
+TEXT ·multiply4x4AVX512(SB), NOSPLIT, $0-81
+	MOVQ      mask+24(FP), AX
+	VMOVUPS   (AX), Z0
+	VPTESTMD  Z0, Z0, K1
+	VXORPS    Z0, Z0, Z0
+	VXORPS    Z1, Z1, Z1
+	VXORPS    Z2, Z2, Z2
+	VXORPS    Z3, Z3, Z3
+	VXORPS    Z4, Z4, Z4
+	VXORPS    Z5, Z5, Z5
+	VXORPS    Z6, Z6, Z6
+	VXORPS    Z7, Z7, Z7
+	VXORPS    Z8, Z8, Z8
+	VXORPS    Z9, Z9, Z9
+	VXORPS    Z10, Z10, Z10
+	VXORPS    Z11, Z11, Z11
+	VXORPS    Z12, Z12, Z12
+	VXORPS    Z13, Z13, Z13
+	VXORPS    Z14, Z14, Z14
+	VXORPS    Z15, Z15, Z15
+	MOVB      accumulate+80(FP), AL
+	TESTB     AL, AL
+	JZ        start
+	MOVQ      c+0(FP), AX
+	MOVQ      cStride+40(FP), CX
+	VMOVUPS   (AX), Z0
+	VMOVUPS   64(AX), Z1
+	VMOVUPS   128(AX), Z2
+	VMOVUPS.Z 192(AX), K1, Z3
+	ADDQ      CX, AX
+	VMOVUPS   (AX), Z4
+	VMOVUPS   64(AX), Z5
+	VMOVUPS   128(AX), Z6
+	VMOVUPS.Z 192(AX), K1, Z7
+	ADDQ      CX, AX
+	VMOVUPS   (AX), Z8
+	VMOVUPS   64(AX), Z9
+	VMOVUPS   128(AX), Z10
+	VMOVUPS.Z 192(AX), K1, Z11
+	ADDQ      CX, AX
+	VMOVUPS   (AX), Z12
+	VMOVUPS   64(AX), Z13
+	VMOVUPS   128(AX), Z14
+	VMOVUPS.Z 192(AX), K1, Z15
+	ADDQ      CX, AX
+
+start:
+	MOVQ aRowStride+48(FP), AX
+	MOVQ a+8(FP), CX
+	LEAQ (CX)(AX*2), DX
+	ADDQ AX, DX
+	MOVQ b+16(FP), BX
+	MOVQ bStride+64(FP), SI
+	MOVQ depth+72(FP), DI
+	MOVQ aDepthStride+56(FP), R8
+
+loop:
+	VMOVUPS      (BX), Z16
+	VMOVUPS      64(BX), Z17
+	VMOVUPS      128(BX), Z18
+	VMOVUPS.Z    192(BX), K1, Z19
+	VBROADCASTSS (CX), Z20
+	VFMADD231PS  Z16, Z20, Z0
+	VFMADD231PS  Z17, Z20, Z1
+	VFMADD231PS  Z18, Z20, Z2
+	VFMADD231PS  Z19, Z20, Z3
+	VBROADCASTSS (CX)(AX*1), Z20
+	VFMADD231PS  Z16, Z20, Z4
+	VFMADD231PS  Z17, Z20, Z5
+	VFMADD231PS  Z18, Z20, Z6
+	VFMADD231PS  Z19, Z20, Z7
+	VBROADCASTSS (CX)(AX*2), Z20
+	VFMADD231PS  Z16, Z20, Z8
+	VFMADD231PS  Z17, Z20, Z9
+	VFMADD231PS  Z18, Z20, Z10
+	VFMADD231PS  Z19, Z20, Z11
+	VBROADCASTSS (DX), Z20
+	VFMADD231PS  Z16, Z20, Z12
+	VFMADD231PS  Z17, Z20, Z13
+	VFMADD231PS  Z18, Z20, Z14
+	VFMADD231PS  Z19, Z20, Z15
+	ADDQ         R8, CX
+	ADDQ         R8, DX
+	ADDQ         SI, BX
+	DECQ         DI
+	JNZ          loop
+	MOVQ         c+0(FP), AX
+	MOVQ         cStride+40(FP), CX
+	VMOVUPS      Z0, (AX)
+	VMOVUPS      Z1, 64(AX)
+	VMOVUPS      Z2, 128(AX)
+	VMOVUPS      Z3, K1, 192(AX)
+	ADDQ         CX, AX
+	VMOVUPS      Z4, (AX)
+	VMOVUPS      Z5, 64(AX)
+	VMOVUPS      Z6, 128(AX)
+	VMOVUPS      Z7, K1, 192(AX)
+	ADDQ         CX, AX
+	VMOVUPS      Z8, (AX)
+	VMOVUPS      Z9, 64(AX)
+	VMOVUPS      Z10, 128(AX)
+	VMOVUPS      Z11, K1, 192(AX)
+	ADDQ         CX, AX
+	VMOVUPS      Z12, (AX)
+	VMOVUPS      Z13, 64(AX)
+	VMOVUPS      Z14, 128(AX)
+	VMOVUPS      Z15, K1, 192(AX)
+	ADDQ         CX, AX
+	VZEROUPPER
+	RET
+
+// func multiply1x4AVX512(c *float32, a *float32, b *float32, mask *int32, lastOffset int, cStride int, aRowStride int, aDepthStride int, bStride int, depth int, accumulate bool)
+// Requires: AVX, AVX512DQ, AVX512F
+TEXT ·multiply1x4AVX512(SB), NOSPLIT, $0-81
+	MOVQ      mask+24(FP), AX
+	VMOVUPS   (AX), Z0
+	VPTESTMD  Z0, Z0, K1
+	VXORPS    Z0, Z0, Z0
+	VXORPS    Z1, Z1, Z1
+	VXORPS    Z2, Z2, Z2
+	VXORPS    Z3, Z3, Z3
+	MOVB      accumulate+80(FP), AL
+	TESTB     AL, AL
+	JZ        start
+	MOVQ      c+0(FP), AX
+	MOVQ      cStride+40(FP), CX
+	VMOVUPS   (AX), Z0
+	VMOVUPS   64(AX), Z1
+	VMOVUPS   128(AX), Z2
+	VMOVUPS.Z 192(AX), K1, Z3
+	ADDQ      CX, AX
+
+start:
+	MOVQ aRowStride+48(FP), AX
+	MOVQ a+8(FP), AX
+	MOVQ b+16(FP), CX
+	MOVQ bStride+64(FP), DX
+	MOVQ depth+72(FP), BX
+	MOVQ aDepthStride+56(FP), SI
+
+loop:
+	VMOVUPS      (CX), Z4
+	VMOVUPS      64(CX), Z5
+	VMOVUPS      128(CX), Z6
+	VMOVUPS.Z    192(CX), K1, Z7
+	VBROADCASTSS (AX), Z8
+	VFMADD231PS  Z4, Z8, Z0
+	VFMADD231PS  Z5, Z8, Z1
+	VFMADD231PS  Z6, Z8, Z2
+	VFMADD231PS  Z7, Z8, Z3
+	ADDQ         SI, AX
+	ADDQ         DX, CX
+	DECQ         BX
+	JNZ          loop
+	MOVQ         c+0(FP), AX
+	MOVQ         cStride+40(FP), CX
+	VMOVUPS      Z0, (AX)
+	VMOVUPS      Z1, 64(AX)
+	VMOVUPS      Z2, 128(AX)
+	VMOVUPS      Z3, K1, 192(AX)
+	ADDQ         CX, AX
+	VZEROUPPER
+	RET
+
+// func multiply6x1AVX2(c *float32, a *float32, b *float32, mask *int32, lastOffset int, cStride int, aRowStride int, aDepthStride int, bStride int, depth int, accumulate bool)
+// Requires: AVX, FMA3
+TEXT ·multiply6x1AVX2(SB), NOSPLIT, $0-81
+	MOVQ       mask+24(FP), AX
+	VMOVUPS    (AX), Y0
 	VXORPS     Y1, Y1, Y1
 	VXORPS     Y2, Y2, Y2
 	VXORPS     Y3, Y3, Y3
 	VXORPS     Y4, Y4, Y4
 	VXORPS     Y5, Y5, Y5
 	VXORPS     Y6, Y6, Y6
-	MOVB       accumulate+88(FP), DL
-	TESTB      DL, DL
+	MOVB       accumulate+80(FP), AL
+	TESTB      AL, AL
 	JZ         start
-	MOVQ       cStride+40(FP), BX
-	MOVQ       AX, DX
-	VMASKMOVPS (DX), Y0, Y1
-	ADDQ       BX, DX
-	VMASKMOVPS (DX), Y0, Y2
-	ADDQ       BX, DX
-	VMASKMOVPS (DX), Y0, Y3
-	ADDQ       BX, DX
-	VMASKMOVPS (DX), Y0, Y4
-	ADDQ       BX, DX
-	VMASKMOVPS (DX), Y0, Y5
-	ADDQ       BX, DX
-	VMASKMOVPS (DX), Y0, Y6
-	ADDQ       BX, DX
+	MOVQ       c+0(FP), AX
+	MOVQ       cStride+40(FP), CX
+	VMASKMOVPS (AX), Y0, Y1
+	ADDQ       CX, AX
+	VMASKMOVPS (AX), Y0, Y2
+	ADDQ       CX, AX
+	VMASKMOVPS (AX), Y0, Y3
+	ADDQ       CX, AX
+	VMASKMOVPS (AX), Y0, Y4
+	ADDQ       CX, AX
+	VMASKMOVPS (AX), Y0, Y5
+	ADDQ       CX, AX
+	VMASKMOVPS (AX), Y0, Y6
+	ADDQ       CX, AX
 
 start:
-	MOVQ aRowStride+48(FP), DX
-	MOVQ CX, BX
-	LEAQ (BX)(DX*2), SI
-	ADDQ DX, SI
-	MOVQ b+16(FP), DI
-	MOVQ bStride+64(FP), R8
-	MOVQ depth+72(FP), R9
-	MOVQ aDepthStride+56(FP), R10
-
-loop:
-	VMASKMOVPS   (DI), Y0, Y7
-	VBROADCASTSS (BX), Y8
-	VFMADD231PS  Y7, Y8, Y1
-	VBROADCASTSS (BX)(DX*1), Y8
-	VFMADD231PS  Y7, Y8, Y2
-	VBROADCASTSS (BX)(DX*2), Y8
-	VFMADD231PS  Y7, Y8, Y3
-	VBROADCASTSS (SI), Y8
-	VFMADD231PS  Y7, Y8, Y4
-	VBROADCASTSS (SI)(DX*1), Y8
-	VFMADD231PS  Y7, Y8, Y5
-	VBROADCASTSS (SI)(DX*2), Y8
-	VFMADD231PS  Y7, Y8, Y6
-	ADDQ         R10, BX
-	ADDQ         R10, SI
-	ADDQ         R8, DI
-	DECQ         R9
-	JNZ          loop
-	MOVQ         cStride+40(FP), BX
-	MOVQ         AX, DX
-	VMASKMOVPS   Y1, Y0, (DX)
-	ADDQ         BX, DX
-	VMASKMOVPS   Y2, Y0, (DX)
-	ADDQ         BX, DX
-	VMASKMOVPS   Y3, Y0, (DX)
-	ADDQ         BX, DX
-	VMASKMOVPS   Y4, Y0, (DX)
-	ADDQ         BX, DX
-	VMASKMOVPS   Y5, Y0, (DX)
-	ADDQ         BX, DX
-	VMASKMOVPS   Y6, Y0, (DX)
-	ADDQ         BX, DX
-	MOVQ         cStride+40(FP), DX
-	IMUL3Q       $0x06, DX, DX
-	ADDQ         DX, AX
-	MOVQ         aRowStride+48(FP), DX
-	IMUL3Q       $0x06, DX, DX
-	ADDQ         DX, CX
-	DECQ         (SP)
-	JNZ          tile
-	VZEROUPPER
-	RET
-
-// func multiply4x1AVX2(c *float32, a *float32, b *float32, mask *int32, lastOffset int, cStride int, aRowStride int, aDepthStride int, bStride int, depth int, tileCount int, accumulate bool)
-// Requires: AVX, FMA3
-TEXT ·multiply4x1AVX2(SB), NOSPLIT, $8-89
-	MOVQ    mask+24(FP), AX
-	VMOVUPS (AX), Y0
-	MOVQ    c+0(FP), AX
-	MOVQ    a+8(FP), CX
-	MOVQ    tileCount+80(FP), DX
-	MOVQ    DX, (SP)
-
-tile:
-	VXORPS     Y1, Y1, Y1
-	VXORPS     Y2, Y2, Y2
-	VXORPS     Y3, Y3, Y3
-	VXORPS     Y4, Y4, Y4
-	MOVB       accumulate+88(FP), DL
-	TESTB      DL, DL
-	JZ         start
-	MOVQ       cStride+40(FP), BX
-	MOVQ       AX, DX
-	VMASKMOVPS (DX), Y0, Y1
-	ADDQ       BX, DX
-	VMASKMOVPS (DX), Y0, Y2
-	ADDQ       BX, DX
-	VMASKMOVPS (DX), Y0, Y3
-	ADDQ       BX, DX
-	VMASKMOVPS (DX), Y0, Y4
-	ADDQ       BX, DX
-
-start:
-	MOVQ aRowStride+48(FP), DX
-	MOVQ CX, BX
-	LEAQ (BX)(DX*2), SI
-	ADDQ DX, SI
-	MOVQ b+16(FP), DI
-	MOVQ bStride+64(FP), R8
-	MOVQ depth+72(FP), R9
-	MOVQ aDepthStride+56(FP), R10
-
-loop:
-	VMASKMOVPS   (DI), Y0, Y5
-	VBROADCASTSS (BX), Y6
-	VFMADD231PS  Y5, Y6, Y1
-	VBROADCASTSS (BX)(DX*1), Y6
-	VFMADD231PS  Y5, Y6, Y2
-	VBROADCASTSS (BX)(DX*2), Y6
-	VFMADD231PS  Y5, Y6, Y3
-	VBROADCASTSS (SI), Y6
-	VFMADD231PS  Y5, Y6, Y4
-	ADDQ         R10, BX
-	ADDQ         R10, SI
-	ADDQ         R8, DI
-	DECQ         R9
-	JNZ          loop
-	MOVQ         cStride+40(FP), BX
-	MOVQ         AX, DX
-	VMASKMOVPS   Y1, Y0, (DX)
-	ADDQ         BX, DX
-	VMASKMOVPS   Y2, Y0, (DX)
-	ADDQ         BX, DX
-	VMASKMOVPS   Y3, Y0, (DX)
-	ADDQ         BX, DX
-	VMASKMOVPS   Y4, Y0, (DX)
-	ADDQ         BX, DX
-	MOVQ         cStride+40(FP), DX
-	IMUL3Q       $0x04, DX, DX
-	ADDQ         DX, AX
-	MOVQ         aRowStride+48(FP), DX
-	IMUL3Q       $0x04, DX, DX
-	ADDQ         DX, CX
-	DECQ         (SP)
-	JNZ          tile
-	VZEROUPPER
-	RET
-
-// func multiply1x1AVX2(c *float32, a *float32, b *float32, mask *int32, lastOffset int, cStride int, aRowStride int, aDepthStride int, bStride int, depth int, tileCount int, accumulate bool)
-// Requires: AVX, FMA3
-TEXT ·multiply1x1AVX2(SB), NOSPLIT, $8-89
-	MOVQ    mask+24(FP), AX
-	VMOVUPS (AX), Y0
-	MOVQ    c+0(FP), AX
-	MOVQ    a+8(FP), CX
-	MOVQ    tileCount+80(FP), DX
-	MOVQ    DX, (SP)
-
-tile:
-	VXORPS     Y1, Y1, Y1
-	MOVB       accumulate+88(FP), DL
-	TESTB      DL, DL
-	JZ         start
-	MOVQ       cStride+40(FP), BX
-	MOVQ       AX, DX
-	VMASKMOVPS (DX), Y0, Y1
-	ADDQ       BX, DX
-
-start:
-	MOVQ aRowStride+48(FP), DX
-	MOVQ CX, DX
+	MOVQ aRowStride+48(FP), AX
+	MOVQ a+8(FP), CX
+	LEAQ (CX)(AX*2), DX
+	ADDQ AX, DX
 	MOVQ b+16(FP), BX
 	MOVQ bStride+64(FP), SI
 	MOVQ depth+72(FP), DI
 	MOVQ aDepthStride+56(FP), R8
 
 loop:
-	VMASKMOVPS   (BX), Y0, Y2
-	VBROADCASTSS (DX), Y3
-	VFMADD231PS  Y2, Y3, Y1
+	VMASKMOVPS   (BX), Y0, Y7
+	VBROADCASTSS (CX), Y8
+	VFMADD231PS  Y7, Y8, Y1
+	VBROADCASTSS (CX)(AX*1), Y8
+	VFMADD231PS  Y7, Y8, Y2
+	VBROADCASTSS (CX)(AX*2), Y8
+	VFMADD231PS  Y7, Y8, Y3
+	VBROADCASTSS (DX), Y8
+	VFMADD231PS  Y7, Y8, Y4
+	VBROADCASTSS (DX)(AX*1), Y8
+	VFMADD231PS  Y7, Y8, Y5
+	VBROADCASTSS (DX)(AX*2), Y8
+	VFMADD231PS  Y7, Y8, Y6
+	ADDQ         R8, CX
 	ADDQ         R8, DX
 	ADDQ         SI, BX
 	DECQ         DI
 	JNZ          loop
-	MOVQ         cStride+40(FP), BX
-	MOVQ         AX, DX
-	VMASKMOVPS   Y1, Y0, (DX)
-	ADDQ         BX, DX
-	MOVQ         cStride+40(FP), DX
-	IMUL3Q       $0x01, DX, DX
-	ADDQ         DX, AX
-	MOVQ         aRowStride+48(FP), DX
-	IMUL3Q       $0x01, DX, DX
-	ADDQ         DX, CX
-	DECQ         (SP)
-	JNZ          tile
+	MOVQ         c+0(FP), AX
+	MOVQ         cStride+40(FP), CX
+	VMASKMOVPS   Y1, Y0, (AX)
+	ADDQ         CX, AX
+	VMASKMOVPS   Y2, Y0, (AX)
+	ADDQ         CX, AX
+	VMASKMOVPS   Y3, Y0, (AX)
+	ADDQ         CX, AX
+	VMASKMOVPS   Y4, Y0, (AX)
+	ADDQ         CX, AX
+	VMASKMOVPS   Y5, Y0, (AX)
+	ADDQ         CX, AX
+	VMASKMOVPS   Y6, Y0, (AX)
+	ADDQ         CX, AX
 	VZEROUPPER
 	RET
 
-// func multiply6x2AVX2(c *float32, a *float32, b *float32, mask *int32, lastOffset int, cStride int, aRowStride int, aDepthStride int, bStride int, depth int, tileCount int, accumulate bool)
+// func multiply4x1AVX2(c *float32, a *float32, b *float32, mask *int32, lastOffset int, cStride int, aRowStride int, aDepthStride int, bStride int, depth int, accumulate bool)
 // Requires: AVX, FMA3
-TEXT ·multiply6x2AVX2(SB), NOSPLIT, $8-89
-	MOVQ lastOffset+32(FP), AX
-	MOVQ c+0(FP), CX
-	MOVQ a+8(FP), DX
-	MOVQ tileCount+80(FP), BX
-	MOVQ BX, (SP)
+TEXT ·multiply4x1AVX2(SB), NOSPLIT, $0-81
+	MOVQ       mask+24(FP), AX
+	VMOVUPS    (AX), Y0
+	VXORPS     Y1, Y1, Y1
+	VXORPS     Y2, Y2, Y2
+	VXORPS     Y3, Y3, Y3
+	VXORPS     Y4, Y4, Y4
+	MOVB       accumulate+80(FP), AL
+	TESTB      AL, AL
+	JZ         start
+	MOVQ       c+0(FP), AX
+	MOVQ       cStride+40(FP), CX
+	VMASKMOVPS (AX), Y0, Y1
+	ADDQ       CX, AX
+	VMASKMOVPS (AX), Y0, Y2
+	ADDQ       CX, AX
+	VMASKMOVPS (AX), Y0, Y3
+	ADDQ       CX, AX
+	VMASKMOVPS (AX), Y0, Y4
+	ADDQ       CX, AX
 
-tile:
+start:
+	MOVQ aRowStride+48(FP), AX
+	MOVQ a+8(FP), CX
+	LEAQ (CX)(AX*2), DX
+	ADDQ AX, DX
+	MOVQ b+16(FP), BX
+	MOVQ bStride+64(FP), SI
+	MOVQ depth+72(FP), DI
+	MOVQ aDepthStride+56(FP), R8
+
+loop:
+	VMASKMOVPS   (BX), Y0, Y5
+	VBROADCASTSS (CX), Y6
+	VFMADD231PS  Y5, Y6, Y1
+	VBROADCASTSS (CX)(AX*1), Y6
+	VFMADD231PS  Y5, Y6, Y2
+	VBROADCASTSS (CX)(AX*2), Y6
+	VFMADD231PS  Y5, Y6, Y3
+	VBROADCASTSS (DX), Y6
+	VFMADD231PS  Y5, Y6, Y4
+	ADDQ         R8, CX
+	ADDQ         R8, DX
+	ADDQ         SI, BX
+	DECQ         DI
+	JNZ          loop
+	MOVQ         c+0(FP), AX
+	MOVQ         cStride+40(FP), CX
+	VMASKMOVPS   Y1, Y0, (AX)
+	ADDQ         CX, AX
+	VMASKMOVPS   Y2, Y0, (AX)
+	ADDQ         CX, AX
+	VMASKMOVPS   Y3, Y0, (AX)
+	ADDQ         CX, AX
+	VMASKMOVPS   Y4, Y0, (AX)
+	ADDQ         CX, AX
+	VZEROUPPER
+	RET
+
+// func multiply1x1AVX2(c *float32, a *float32, b *float32, mask *int32, lastOffset int, cStride int, aRowStride int, aDepthStride int, bStride int, depth int, accumulate bool)
+// Requires: AVX, FMA3
+TEXT ·multiply1x1AVX2(SB), NOSPLIT, $0-81
+	MOVQ       mask+24(FP), AX
+	VMOVUPS    (AX), Y0
+	VXORPS     Y1, Y1, Y1
+	MOVB       accumulate+80(FP), AL
+	TESTB      AL, AL
+	JZ         start
+	MOVQ       c+0(FP), AX
+	MOVQ       cStride+40(FP), CX
+	VMASKMOVPS (AX), Y0, Y1
+	ADDQ       CX, AX
+
+start:
+	MOVQ aRowStride+48(FP), AX
+	MOVQ a+8(FP), AX
+	MOVQ b+16(FP), CX
+	MOVQ bStride+64(FP), DX
+	MOVQ depth+72(FP), BX
+	MOVQ aDepthStride+56(FP), SI
+
+loop:
+	VMASKMOVPS   (CX), Y0, Y2
+	VBROADCASTSS (AX), Y3
+	VFMADD231PS  Y2, Y3, Y1
+	ADDQ         SI, AX
+	ADDQ         DX, CX
+	DECQ         BX
+	JNZ          loop
+	MOVQ         c+0(FP), AX
+	MOVQ         cStride+40(FP), CX
+	VMASKMOVPS   Y1, Y0, (AX)
+	ADDQ         CX, AX
+	VZEROUPPER
+	RET
+
+// func multiply6x2AVX2(c *float32, a *float32, b *float32, mask *int32, lastOffset int, cStride int, aRowStride int, aDepthStride int, bStride int, depth int, accumulate bool)
+// Requires: AVX, FMA3
+TEXT ·multiply6x2AVX2(SB), NOSPLIT, $0-81
+	MOVQ    lastOffset+32(FP), AX
 	VXORPS  Y0, Y0, Y0
 	VXORPS  Y1, Y1, Y1
 	VXORPS  Y2, Y2, Y2
@@ -1515,107 +1299,93 @@ tile:
 	VXORPS  Y9, Y9, Y9
 	VXORPS  Y10, Y10, Y10
 	VXORPS  Y11, Y11, Y11
-	MOVB    accumulate+88(FP), BL
-	TESTB   BL, BL
+	MOVB    accumulate+80(FP), CL
+	TESTB   CL, CL
 	JZ      start
-	MOVQ    cStride+40(FP), SI
-	MOVQ    CX, BX
-	VMOVUPS (BX), Y0
-	VMOVUPS (BX)(AX*1), Y1
-	ADDQ    SI, BX
-	VMOVUPS (BX), Y2
-	VMOVUPS (BX)(AX*1), Y3
-	ADDQ    SI, BX
-	VMOVUPS (BX), Y4
-	VMOVUPS (BX)(AX*1), Y5
-	ADDQ    SI, BX
-	VMOVUPS (BX), Y6
-	VMOVUPS (BX)(AX*1), Y7
-	ADDQ    SI, BX
-	VMOVUPS (BX), Y8
-	VMOVUPS (BX)(AX*1), Y9
-	ADDQ    SI, BX
-	VMOVUPS (BX), Y10
-	VMOVUPS (BX)(AX*1), Y11
-	ADDQ    SI, BX
+	MOVQ    c+0(FP), CX
+	MOVQ    cStride+40(FP), DX
+	VMOVUPS (CX), Y0
+	VMOVUPS (CX)(AX*1), Y1
+	ADDQ    DX, CX
+	VMOVUPS (CX), Y2
+	VMOVUPS (CX)(AX*1), Y3
+	ADDQ    DX, CX
+	VMOVUPS (CX), Y4
+	VMOVUPS (CX)(AX*1), Y5
+	ADDQ    DX, CX
+	VMOVUPS (CX), Y6
+	VMOVUPS (CX)(AX*1), Y7
+	ADDQ    DX, CX
+	VMOVUPS (CX), Y8
+	VMOVUPS (CX)(AX*1), Y9
+	ADDQ    DX, CX
+	VMOVUPS (CX), Y10
+	VMOVUPS (CX)(AX*1), Y11
+	ADDQ    DX, CX
 
 start:
-	MOVQ aRowStride+48(FP), BX
-	MOVQ DX, SI
-	LEAQ (SI)(BX*2), DI
-	ADDQ BX, DI
-	MOVQ b+16(FP), R8
-	MOVQ bStride+64(FP), R9
-	MOVQ depth+72(FP), R10
-	MOVQ aDepthStride+56(FP), R11
+	MOVQ aRowStride+48(FP), CX
+	MOVQ a+8(FP), DX
+	LEAQ (DX)(CX*2), BX
+	ADDQ CX, BX
+	MOVQ b+16(FP), SI
+	MOVQ bStride+64(FP), DI
+	MOVQ depth+72(FP), R8
+	MOVQ aDepthStride+56(FP), R9
 
 loop:
-	VMOVUPS      (R8), Y12
-	VMOVUPS      (R8)(AX*1), Y13
-	VBROADCASTSS (SI), Y14
+	VMOVUPS      (SI), Y12
+	VMOVUPS      (SI)(AX*1), Y13
+	VBROADCASTSS (DX), Y14
 	VFMADD231PS  Y12, Y14, Y0
 	VFMADD231PS  Y13, Y14, Y1
-	VBROADCASTSS (SI)(BX*1), Y14
+	VBROADCASTSS (DX)(CX*1), Y14
 	VFMADD231PS  Y12, Y14, Y2
 	VFMADD231PS  Y13, Y14, Y3
-	VBROADCASTSS (SI)(BX*2), Y14
+	VBROADCASTSS (DX)(CX*2), Y14
 	VFMADD231PS  Y12, Y14, Y4
 	VFMADD231PS  Y13, Y14, Y5
-	VBROADCASTSS (DI), Y14
+	VBROADCASTSS (BX), Y14
 	VFMADD231PS  Y12, Y14, Y6
 	VFMADD231PS  Y13, Y14, Y7
-	VBROADCASTSS (DI)(BX*1), Y14
+	VBROADCASTSS (BX)(CX*1), Y14
 	VFMADD231PS  Y12, Y14, Y8
 	VFMADD231PS  Y13, Y14, Y9
-	VBROADCASTSS (DI)(BX*2), Y14
+	VBROADCASTSS (BX)(CX*2), Y14
 	VFMADD231PS  Y12, Y14, Y10
 	VFMADD231PS  Y13, Y14, Y11
-	ADDQ         R11, SI
-	ADDQ         R11, DI
-	ADDQ         R9, R8
-	DECQ         R10
+	ADDQ         R9, DX
+	ADDQ         R9, BX
+	ADDQ         DI, SI
+	DECQ         R8
 	JNZ          loop
-	MOVQ         cStride+40(FP), SI
-	MOVQ         CX, BX
-	VMOVUPS      Y0, (BX)
-	VMOVUPS      Y1, (BX)(AX*1)
-	ADDQ         SI, BX
-	VMOVUPS      Y2, (BX)
-	VMOVUPS      Y3, (BX)(AX*1)
-	ADDQ         SI, BX
-	VMOVUPS      Y4, (BX)
-	VMOVUPS      Y5, (BX)(AX*1)
-	ADDQ         SI, BX
-	VMOVUPS      Y6, (BX)
-	VMOVUPS      Y7, (BX)(AX*1)
-	ADDQ         SI, BX
-	VMOVUPS      Y8, (BX)
-	VMOVUPS      Y9, (BX)(AX*1)
-	ADDQ         SI, BX
-	VMOVUPS      Y10, (BX)
-	VMOVUPS      Y11, (BX)(AX*1)
-	ADDQ         SI, BX
-	MOVQ         cStride+40(FP), BX
-	IMUL3Q       $0x06, BX, BX
-	ADDQ         BX, CX
-	MOVQ         aRowStride+48(FP), BX
-	IMUL3Q       $0x06, BX, BX
-	ADDQ         BX, DX
-	DECQ         (SP)
-	JNZ          tile
+	MOVQ         c+0(FP), CX
+	MOVQ         cStride+40(FP), DX
+	VMOVUPS      Y0, (CX)
+	VMOVUPS      Y1, (CX)(AX*1)
+	ADDQ         DX, CX
+	VMOVUPS      Y2, (CX)
+	VMOVUPS      Y3, (CX)(AX*1)
+	ADDQ         DX, CX
+	VMOVUPS      Y4, (CX)
+	VMOVUPS      Y5, (CX)(AX*1)
+	ADDQ         DX, CX
+	VMOVUPS      Y6, (CX)
+	VMOVUPS      Y7, (CX)(AX*1)
+	ADDQ         DX, CX
+	VMOVUPS      Y8, (CX)
+	VMOVUPS      Y9, (CX)(AX*1)
+	ADDQ         DX, CX
+	VMOVUPS      Y10, (CX)
+	VMOVUPS      Y11, (CX)(AX*1)
+	ADDQ         DX, CX
 	VZEROUPPER
 	RET
 
-// func multiply4x2AVX2(c *float32, a *float32, b *float32, mask *int32, lastOffset int, cStride int, aRowStride int, aDepthStride int, bStride int, depth int, tileCount int, accumulate bool)
+// func multiply4x2AVX2(c *float32, a *float32, b *float32, mask *int32, lastOffset int, cStride int, aRowStride int, aDepthStride int, bStride int, depth int, accumulate bool)
 // Requires: AVX, FMA3
-TEXT ·multiply4x2AVX2(SB), NOSPLIT, $8-89
-	MOVQ lastOffset+32(FP), AX
-	MOVQ c+0(FP), CX
-	MOVQ a+8(FP), DX
-	MOVQ tileCount+80(FP), BX
-	MOVQ BX, (SP)
-
-tile:
+TEXT ·multiply4x2AVX2(SB), NOSPLIT, $0-81
+	MOVQ    lastOffset+32(FP), AX
 	VXORPS  Y0, Y0, Y0
 	VXORPS  Y1, Y1, Y1
 	VXORPS  Y2, Y2, Y2
@@ -1624,131 +1394,109 @@ tile:
 	VXORPS  Y5, Y5, Y5
 	VXORPS  Y6, Y6, Y6
 	VXORPS  Y7, Y7, Y7
-	MOVB    accumulate+88(FP), BL
-	TESTB   BL, BL
+	MOVB    accumulate+80(FP), CL
+	TESTB   CL, CL
 	JZ      start
-	MOVQ    cStride+40(FP), SI
-	MOVQ    CX, BX
-	VMOVUPS (BX), Y0
-	VMOVUPS (BX)(AX*1), Y1
-	ADDQ    SI, BX
-	VMOVUPS (BX), Y2
-	VMOVUPS (BX)(AX*1), Y3
-	ADDQ    SI, BX
-	VMOVUPS (BX), Y4
-	VMOVUPS (BX)(AX*1), Y5
-	ADDQ    SI, BX
-	VMOVUPS (BX), Y6
-	VMOVUPS (BX)(AX*1), Y7
-	ADDQ    SI, BX
+	MOVQ    c+0(FP), CX
+	MOVQ    cStride+40(FP), DX
+	VMOVUPS (CX), Y0
+	VMOVUPS (CX)(AX*1), Y1
+	ADDQ    DX, CX
+	VMOVUPS (CX), Y2
+	VMOVUPS (CX)(AX*1), Y3
+	ADDQ    DX, CX
+	VMOVUPS (CX), Y4
+	VMOVUPS (CX)(AX*1), Y5
+	ADDQ    DX, CX
+	VMOVUPS (CX), Y6
+	VMOVUPS (CX)(AX*1), Y7
+	ADDQ    DX, CX
 
 start:
-	MOVQ aRowStride+48(FP), BX
-	MOVQ DX, SI
-	LEAQ (SI)(BX*2), DI
-	ADDQ BX, DI
-	MOVQ b+16(FP), R8
-	MOVQ bStride+64(FP), R9
-	MOVQ depth+72(FP), R10
-	MOVQ aDepthStride+56(FP), R11
-
-loop:
-	VMOVUPS      (R8), Y8
-	VMOVUPS      (R8)(AX*1), Y9
-	VBROADCASTSS (SI), Y10
-	VFMADD231PS  Y8, Y10, Y0
-	VFMADD231PS  Y9, Y10, Y1
-	VBROADCASTSS (SI)(BX*1), Y10
-	VFMADD231PS  Y8, Y10, Y2
-	VFMADD231PS  Y9, Y10, Y3
-	VBROADCASTSS (SI)(BX*2), Y10
-	VFMADD231PS  Y8, Y10, Y4
-	VFMADD231PS  Y9, Y10, Y5
-	VBROADCASTSS (DI), Y10
-	VFMADD231PS  Y8, Y10, Y6
-	VFMADD231PS  Y9, Y10, Y7
-	ADDQ         R11, SI
-	ADDQ         R11, DI
-	ADDQ         R9, R8
-	DECQ         R10
-	JNZ          loop
-	MOVQ         cStride+40(FP), SI
-	MOVQ         CX, BX
-	VMOVUPS      Y0, (BX)
-	VMOVUPS      Y1, (BX)(AX*1)
-	ADDQ         SI, BX
-	VMOVUPS      Y2, (BX)
-	VMOVUPS      Y3, (BX)(AX*1)
-	ADDQ         SI, BX
-	VMOVUPS      Y4, (BX)
-	VMOVUPS      Y5, (BX)(AX*1)
-	ADDQ         SI, BX
-	VMOVUPS      Y6, (BX)
-	VMOVUPS      Y7, (BX)(AX*1)
-	ADDQ         SI, BX
-	MOVQ         cStride+40(FP), BX
-	IMUL3Q       $0x04, BX, BX
-	ADDQ         BX, CX
-	MOVQ         aRowStride+48(FP), BX
-	IMUL3Q       $0x04, BX, BX
-	ADDQ         BX, DX
-	DECQ         (SP)
-	JNZ          tile
-	VZEROUPPER
-	RET
-
-// func multiply1x2AVX2(c *float32, a *float32, b *float32, mask *int32, lastOffset int, cStride int, aRowStride int, aDepthStride int, bStride int, depth int, tileCount int, accumulate bool)
-// Requires: AVX, FMA3
-TEXT ·multiply1x2AVX2(SB), NOSPLIT, $8-89
-	MOVQ lastOffset+32(FP), AX
-	MOVQ c+0(FP), CX
+	MOVQ aRowStride+48(FP), CX
 	MOVQ a+8(FP), DX
-	MOVQ tileCount+80(FP), BX
-	MOVQ BX, (SP)
-
-tile:
-	VXORPS  Y0, Y0, Y0
-	VXORPS  Y1, Y1, Y1
-	MOVB    accumulate+88(FP), BL
-	TESTB   BL, BL
-	JZ      start
-	MOVQ    cStride+40(FP), SI
-	MOVQ    CX, BX
-	VMOVUPS (BX), Y0
-	VMOVUPS (BX)(AX*1), Y1
-	ADDQ    SI, BX
-
-start:
-	MOVQ aRowStride+48(FP), BX
-	MOVQ DX, BX
+	LEAQ (DX)(CX*2), BX
+	ADDQ CX, BX
 	MOVQ b+16(FP), SI
 	MOVQ bStride+64(FP), DI
 	MOVQ depth+72(FP), R8
 	MOVQ aDepthStride+56(FP), R9
 
 loop:
-	VMOVUPS      (SI), Y2
-	VMOVUPS      (SI)(AX*1), Y3
-	VBROADCASTSS (BX), Y4
-	VFMADD231PS  Y2, Y4, Y0
-	VFMADD231PS  Y3, Y4, Y1
+	VMOVUPS      (SI), Y8
+	VMOVUPS      (SI)(AX*1), Y9
+	VBROADCASTSS (DX), Y10
+	VFMADD231PS  Y8, Y10, Y0
+	VFMADD231PS  Y9, Y10, Y1
+	VBROADCASTSS (DX)(CX*1), Y10
+	VFMADD231PS  Y8, Y10, Y2
+	VFMADD231PS  Y9, Y10, Y3
+	VBROADCASTSS (DX)(CX*2), Y10
+	VFMADD231PS  Y8, Y10, Y4
+	VFMADD231PS  Y9, Y10, Y5
+	VBROADCASTSS (BX), Y10
+	VFMADD231PS  Y8, Y10, Y6
+	VFMADD231PS  Y9, Y10, Y7
+	ADDQ         R9, DX
 	ADDQ         R9, BX
 	ADDQ         DI, SI
 	DECQ         R8
 	JNZ          loop
-	MOVQ         cStride+40(FP), SI
-	MOVQ         CX, BX
-	VMOVUPS      Y0, (BX)
-	VMOVUPS      Y1, (BX)(AX*1)
-	ADDQ         SI, BX
-	MOVQ         cStride+40(FP), BX
-	IMUL3Q       $0x01, BX, BX
-	ADDQ         BX, CX
-	MOVQ         aRowStride+48(FP), BX
-	IMUL3Q       $0x01, BX, BX
+	MOVQ         c+0(FP), CX
+	MOVQ         cStride+40(FP), DX
+	VMOVUPS      Y0, (CX)
+	VMOVUPS      Y1, (CX)(AX*1)
+	ADDQ         DX, CX
+	VMOVUPS      Y2, (CX)
+	VMOVUPS      Y3, (CX)(AX*1)
+	ADDQ         DX, CX
+	VMOVUPS      Y4, (CX)
+	VMOVUPS      Y5, (CX)(AX*1)
+	ADDQ         DX, CX
+	VMOVUPS      Y6, (CX)
+	VMOVUPS      Y7, (CX)(AX*1)
+	ADDQ         DX, CX
+	VZEROUPPER
+	RET
+
+// func multiply1x2AVX2(c *float32, a *float32, b *float32, mask *int32, lastOffset int, cStride int, aRowStride int, aDepthStride int, bStride int, depth int, accumulate bool)
+// Requires: AVX, FMA3
+TEXT ·multiply1x2AVX2(SB), NOSPLIT, $0-81
+	MOVQ    lastOffset+32(FP), AX
+	VXORPS  Y0, Y0, Y0
+	VXORPS  Y1, Y1, Y1
+	MOVB    accumulate+80(FP), CL
+	TESTB   CL, CL
+	JZ      start
+	MOVQ    c+0(FP), CX
+	MOVQ    cStride+40(FP), DX
+	VMOVUPS (CX), Y0
+	VMOVUPS (CX)(AX*1), Y1
+	ADDQ    DX, CX
+
+start:
+	MOVQ aRowStride+48(FP), CX
+	MOVQ a+8(FP), CX
+	MOVQ b+16(FP), DX
+	MOVQ bStride+64(FP), BX
+	MOVQ depth+72(FP), SI
+	MOVQ aDepthStride+56(FP), DI
+
+loop:
+	VMOVUPS      (DX), Y2
+	VMOVUPS      (DX)(AX*1), Y3
+	VBROADCASTSS (CX), Y4
+	VFMADD231PS  Y2, Y4, Y0
+	VFMADD231PS  Y3, Y4, Y1
+	ADDQ         DI, CX
 	ADDQ         BX, DX
-	DECQ         (SP)
-	JNZ          tile
+	DECQ         SI
+	JNZ          loop
+	MOVQ         c+0(FP), CX
+	MOVQ         cStride+40(FP), DX
+	VMOVUPS      Y0, (CX)
+	VMOVUPS      Y1, (CX)(AX*1)
+	ADDQ         DX, CX
 	VZEROUPPER
 	RET
 

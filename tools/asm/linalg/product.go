@@ -58,26 +58,21 @@ func generateProductKernels() {
 	}
 }
 
-// generateProductKernel emits C = A·B, or C += A·B, for a column of tiles that each stay in registers.
+// generateProductKernel emits C = A·B, or C += A·B, for one tile of C that stays in registers.
 // Strides are in bytes. The mask selects the valid lanes of each row's last vector. AVX2's masked
 // moves are slow, so its last vector starts at lastOffset instead if it has a predecessor to overlap.
 func generateProductKernel(set instructionSet, height, vectorCount int) {
 	TEXT(fmt.Sprintf("multiply%dx%d%s", height, vectorCount, set.name), NOSPLIT,
-		"func(c, a, b *float32, mask *int32, lastOffset, cStride, aRowStride, aDepthStride, bStride, depth, tileCount int, accumulate bool)")
+		"func(c, a, b *float32, mask *int32, lastOffset, cStride, aRowStride, aDepthStride, bStride, depth int, accumulate bool)")
 	Pragma("noescape")
 	loadVector, storeVector := prepareVectorMoves(set, vectorCount)
-	cTile, aTile, tileCount := Load(Param("c"), GP64()), Load(Param("a"), GP64()), AllocLocal(8)
-	MOVQ(Load(Param("tileCount"), GP64()), tileCount)
-
-	Label("tile")
 	sums := make([]reg.VecVirtual, height*vectorCount)
 	for index := range sums {
 		sums[index] = set.newVector()
 		VXORPS(sums[index], sums[index], sums[index])
 	}
 	visitTile := func(visit vectorMove) {
-		row, stride := GP64(), Load(Param("cStride"), GP64())
-		MOVQ(cTile, row)
+		row, stride := Load(Param("c"), GP64()), Load(Param("cStride"), GP64())
 		for rowIndex := range height {
 			for index := range vectorCount {
 				visit(row, index, sums[rowIndex*vectorCount+index])
@@ -93,8 +88,7 @@ func generateProductKernel(set instructionSet, height, vectorCount int) {
 	Label("start")
 	// Each base register addresses three rows of A, at 0, 1 and 2 times the row stride.
 	rowStride := Load(Param("aRowStride"), GP64())
-	bases := []reg.Register{GP64()}
-	MOVQ(aTile, bases[0])
+	bases := []reg.Register{Load(Param("a"), GP64())}
 	for len(bases)*3 < height {
 		base := GP64()
 		LEAQ(Mem{Base: bases[len(bases)-1], Index: rowStride, Scale: 2}, base)
@@ -128,15 +122,6 @@ func generateProductKernel(set instructionSet, height, vectorCount int) {
 	JNZ(LabelRef("loop"))
 
 	visitTile(storeVector)
-	advanceTile := func(pointer reg.Register, strideName string) {
-		step := GP64()
-		IMUL3Q(U8(height), Load(Param(strideName), step), step)
-		ADDQ(step, pointer)
-	}
-	advanceTile(cTile, "cStride")
-	advanceTile(aTile, "aRowStride")
-	DECQ(tileCount)
-	JNZ(LabelRef("tile"))
 	VZEROUPPER()
 	RET()
 }
