@@ -77,6 +77,7 @@ type Status struct {
 type peer struct {
 	protocol.Node
 	lastMessageTick uint64
+	nextProbeTick   uint64
 	// candidateIncarnation sent the peer's latest vote request.
 	candidateIncarnation uint64
 }

@@ -11,6 +11,7 @@ import (
 
 const (
 	maxInflightMessages = 512
+	probeIntervalTicks  = 5
 	maxInflightSize     = 16 << 20
 	// maxRetentionFactor limits the log kept for a slow peer, as a multiple of RetainedEntryCount.
 	maxRetentionFactor = 50
@@ -71,6 +72,10 @@ func (n *Node) receiveRaft(sender *peer, envelope *Message) {
 		if n.isRemoved(n.config.Self.Name) {
 			n.sendMessage(sender.Address, &Message{Committed: new(n.log.metadata.Applied)})
 		}
+	case raftpb.MsgHeartbeatResp:
+		if !n.admitHeartbeatResponse(sender, message.GetFrom()) {
+			return
+		}
 	case raftpb.MsgSnap:
 		n.Flush()
 		if start := message.GetSnapshot().GetMetadata(); start.GetIndex() > n.log.metadata.Commit {
@@ -86,6 +91,23 @@ func (n *Node) receiveRaft(sender *peer, envelope *Message) {
 	if message.GetFrom() == n.election.leaderID && message.GetTerm() == n.election.term && isLeaderMessage(message) {
 		n.election.elapsedTicks = 0
 	}
+}
+
+// admitHeartbeatResponse drops most responses of a follower whose log position is being probed. The
+// library answers each with a whole chunk of the log, and reads cause hundreds of heartbeats a second.
+func (n *Node) admitHeartbeatResponse(sender *peer, senderID uint64) bool {
+	isProbed := false
+	n.raft.WithProgress(func(id uint64, _ raft.ProgressType, progress tracker.Progress) {
+		isProbed = isProbed || id == senderID && progress.State == tracker.StateProbe
+	})
+	if !isProbed {
+		return true
+	}
+	if n.tickCount < sender.nextProbeTick {
+		return false
+	}
+	sender.nextProbeTick = n.tickCount + probeIntervalTicks
+	return true
 }
 
 func isLeaderMessage(message *raftpb.Message) bool {

@@ -317,3 +317,22 @@ func TestReadsFinishAfterTheOnlyFollowerIsRemoved(t *testing.T) {
 		require.Equal(t, 2, s.eventCounts["linearizable read"])
 	})
 }
+
+func TestReadsDoNotMultiplyTheProbesOfALaggingFollower(t *testing.T) {
+	runScript(t, 3, func(s script) {
+		s.proposeAt(1)
+		s.deliverAmong(1, 2)
+		s.dropPackets()
+		s.proposeAt(1)
+		s.deliverRoundTrip(1, 3)
+		s.dropPackets()
+		for range 100 {
+			s.runOnHost(s.hosts[0], func() { s.requestRead(s.hosts[0]) })
+			s.deliverAmong(1, 2)
+		}
+		s.deliverRoundTrip(1, 3)
+		require.Len(t, s.takePackets([]int{1}, []int{3}), 1)
+		s.runTicks(20, 1, 2, 3)
+		require.True(t, s.hasEveryCommand(3))
+	})
+}
