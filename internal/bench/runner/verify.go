@@ -8,6 +8,7 @@ import (
 	"maps"
 	"path/filepath"
 	"slices"
+	"sync"
 	"time"
 
 	"cirrus.example/cirrus/internal/bench/history"
@@ -21,6 +22,7 @@ import (
 
 const (
 	concurrentReadCount = 16
+	concurrentSiteCount = 4
 	// nodeTimeout is the time that a lagging or restarting node gets to answer one read.
 	nodeTimeout = 5 * time.Second
 )
@@ -128,7 +130,7 @@ func (v *verifier) readLedger(ctx context.Context) error {
 		releaseIDs[publish.Site][publish.ReleaseID] = true
 	}
 	readSites := func(ctx context.Context) error {
-		return applyConcurrently(ctx, v.recorded.Sites, concurrentReadCount, func(ctx context.Context, recorded history.Site) error {
+		return applyConcurrently(ctx, v.recorded.Sites, concurrentSiteCount, func(ctx context.Context, recorded history.Site) error {
 			return v.readSite(ctx, recorded.Name, releaseIDs[recorded.Name])
 		})
 	}
@@ -143,14 +145,21 @@ func (v *verifier) readLedger(ctx context.Context) error {
 // readSite removes from releaseIDs those whose state is final.
 func (v *verifier) readSite(ctx context.Context, name string, releaseIDs map[string]bool) error {
 	siteClient := v.siteClients[name]
-	for releaseID := range releaseIDs {
+	var mutex sync.Mutex
+	err := applyConcurrently(ctx, slices.Collect(maps.Keys(releaseIDs)), concurrentReadCount, func(ctx context.Context, releaseID string) error {
 		release, err := v.readStatus(ctx, siteClient, protocol.ReleaseRequest{ReleaseID: releaseID})
 		if err != nil {
 			return fmt.Errorf("read release %s of %s: %w", releaseID, name, err)
 		}
 		if release != nil && release.State != protocol.StatePending {
+			mutex.Lock()
+			defer mutex.Unlock()
 			delete(releaseIDs, releaseID)
 		}
+		return nil
+	})
+	if err != nil {
+		return err
 	}
 	return v.readAccount(ctx, siteClient)
 }
