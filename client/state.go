@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"io/fs"
 	"log/slog"
+	"math/rand/v2"
 	"os"
 	"path/filepath"
 	"time"
@@ -82,7 +83,8 @@ func (c *Client) saveState() {
 
 func (c *Client) maintainDirectory(ctx context.Context) {
 	for {
-		interval := directoryRefreshInterval
+		// The jitter keeps jobs that started together from asking together.
+		interval := directoryRefreshInterval/2 + rand.N(directoryRefreshInterval)
 		if _, err := c.refreshDirectory(ctx); err != nil {
 			interval = time.Second
 		}

@@ -20,7 +20,7 @@ var (
 const (
 	// ManifestHeader holds a Signed[Manifest], encoded by rpc.EncodeHeader.
 	ManifestHeader = "Cirrus-Manifest"
-	// AlternativeHeader, with any value, lets a busy node decline an upload; see Error.IsDeclined.
+	// AlternativeHeader, with any value, lets a busy node decline a request; see Error.IsDeclined.
 	AlternativeHeader = "Cirrus-Has-Alternative"
 	// TicketHeader holds Assignment.Ticket.
 	TicketHeader = "Cirrus-Ticket"

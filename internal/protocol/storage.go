@@ -138,9 +138,16 @@ type StorageChange struct {
 type StorageHealth struct {
 	Name string `json:"name"`
 	// IsWritable is false while the disk is full, failing or stalled.
-	IsWritable bool `json:"is_writable"`
-	// ScreeningLoad measures the uploads and validators' downloads in progress, in downloads.
-	ScreeningLoad int `json:"screening_load,omitempty"`
+	IsWritable bool        `json:"is_writable"`
+	Load       StorageLoad `json:"load,omitzero"`
+}
+
+// StorageLoad lets a storage node compare itself with the others.
+type StorageLoad struct {
+	// ScreeningCount measures the uploads and validators' downloads in progress, in downloads.
+	ScreeningCount int `json:"screening_count"`
+	// WaitingCount is the number of reads that have not started.
+	WaitingCount int `json:"waiting_count"`
 }
 
 // StorageStatus describes one storage node.

@@ -16,6 +16,8 @@ const (
 	minUploadLoad, maxUploadLoad = 2, 12
 	// loadTolerance keeps the random differences between lightly loaded nodes from moving uploads.
 	loadTolerance = 6
+	// queueTolerance is higher, because the next node may have to assemble a file that this one has cached.
+	queueTolerance = 64
 	// maxCalibrationLoad paces the calibration batches of a new table, which all sites send at once.
 	maxCalibrationLoad = 48
 )
@@ -24,11 +26,10 @@ const (
 // than most. The node that takes an upload sends the file to its whole panel, so placement by
 // hash alone overloads a slow node, and any node that gets several scan batches at once.
 func (n *Node) balanceUpload(writer http.ResponseWriter, request *http.Request, caller protocol.Peer) error {
-	load := n.traffic.GetScreeningLoad()
-	if request.Header.Get(protocol.AlternativeHeader) != "" && isImbalanced(load, n.peers.listLoads()) {
-		return &protocol.Error{Code: protocol.CodeUnavailable, Message: n.name + " is busier than other storage nodes", IsDeclined: true}
+	if err := n.declineIfBusier(request, loadTolerance, func(load protocol.StorageLoad) int { return load.ScreeningCount }); err != nil {
+		return err
 	}
-	if load > maxCalibrationLoad && isCalibration(request) {
+	if n.traffic.GetLoad().ScreeningCount > maxCalibrationLoad && isCalibration(request) {
 		return protocol.NewOverloadError(time.Second+rand.N(time.Second), "%s is busy, and defers calibration batches", n.name)
 	}
 	defer n.traffic.StartUpload(int(min(minUploadLoad+request.ContentLength>>20, maxUploadLoad))).Finish()
@@ -40,16 +41,29 @@ func isCalibration(request *http.Request) bool {
 	return rpc.DecodeHeader(request.Header, protocol.ManifestHeader, &manifest) == nil && manifest.Statement.IsCalibration
 }
 
-func isImbalanced(load int, otherLoads []int) bool {
-	return len(otherLoads) > 0 && load > slices.Sorted(slices.Values(otherLoads))[(len(otherLoads)-1)/2]*5/4+loadTolerance
+// balanceRead passes a read on if far more reads wait here than elsewhere. Every reader visits every
+// node, so all of them would otherwise end up waiting at the slowest.
+func (n *Node) balanceRead(request *http.Request) error {
+	return n.declineIfBusier(request, queueTolerance, func(load protocol.StorageLoad) int { return load.WaitingCount })
 }
 
-// listLoads returns the last reported screening load of each other node that takes uploads.
-func (s *peerSet) listLoads() (loads []int) {
-	for _, name := range s.listWritable(s.members.GetSnapshot().StorageNodes) {
-		if name != s.client.Identity.Name {
-			loads = append(loads, int(s.getPeer(name).screeningLoad.Load()))
+func (n *Node) declineIfBusier(request *http.Request, tolerance int, selectLoad func(protocol.StorageLoad) int) error {
+	ownLoad := selectLoad(n.traffic.GetLoad())
+	if request.Header.Get(protocol.AlternativeHeader) == "" || ownLoad <= tolerance {
+		return nil
+	}
+	var otherLoads []int
+	for _, name := range n.peers.listWritable(n.members.GetSnapshot().StorageNodes) {
+		if load := n.peers.getPeer(name).load.Load(); load != nil && name != n.name {
+			otherLoads = append(otherLoads, selectLoad(*load))
 		}
 	}
-	return loads
+	if !isImbalanced(ownLoad-tolerance, otherLoads) {
+		return nil
+	}
+	return &protocol.Error{Code: protocol.CodeUnavailable, Message: n.name + " is busier than other storage nodes", IsDeclined: true}
+}
+
+func isImbalanced(load int, otherLoads []int) bool {
+	return len(otherLoads) > 0 && load > slices.Sorted(slices.Values(otherLoads))[(len(otherLoads)-1)/2]*5/4
 }

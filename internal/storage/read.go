@@ -65,6 +65,8 @@ func (n *Node) sendFile(writer http.ResponseWriter, request *http.Request, calle
 	class := traffic.ClassReader
 	if file.HasPriority {
 		class = traffic.ClassScreening
+	} else if err := n.balanceRead(request); err != nil {
+		return err
 	}
 	response, err := n.traffic.StartResponse(request.Context(), writer, rpc.GetSocket(request.Context()), class, caller.Name)
 	if err != nil {

@@ -10,6 +10,7 @@ import (
 	"net/http/httptrace"
 	"net/textproto"
 	"slices"
+	"time"
 
 	"cirrus.example/cirrus/internal/codec"
 	"cirrus.example/cirrus/internal/digest"
@@ -22,6 +23,9 @@ const (
 	maxFileSize = 512 << 20
 	// chunkSize lets each chunk be hashed while it is still in the processor's cache.
 	chunkSize = 64 << 10
+	// minQueueTime exceeds the time in which a node gives up an assembly.
+	minQueueTime  = 12 * time.Second
+	maxRoundCount = 3
 )
 
 // CallAny makes a pinned read at whichever server answers.
@@ -60,13 +64,13 @@ func (n *Nodes) DownloadEntry(ctx context.Context, entry *protocol.Entry, buffer
 
 func (n *Nodes) downloadFile(ctx context.Context, routingKey, fileDigest digest.Digest, buffer []byte) ([]byte, error) {
 	request := download{path: rpc.ExpandPath(protocol.FileRoute, fileDigest), digest: fileDigest, buffer: buffer}
-	return runWithFailover(ctx, n, n.routeRead(routingKey), request.send)
+	return request.fetchFile(ctx, n, n.routeRead(routingKey))
 }
 
 // DownloadView returns the consensus view of one batch. It reuses buffer if that is large enough.
 func (n *Nodes) DownloadView(ctx context.Context, modelDigest, fileDigest digest.Digest, buffer []byte) ([]byte, error) {
 	request := download{path: rpc.ExpandPath(protocol.ViewRoute, modelDigest, fileDigest), buffer: buffer}
-	return runWithFailover(ctx, n, n.routeRead(fileDigest), request.send)
+	return request.fetchFile(ctx, n, n.routeRead(fileDigest))
 }
 
 // GetViewSize returns the size of the file that DownloadView returns.
@@ -90,7 +94,7 @@ func (n *Nodes) DownloadAssignment(ctx context.Context, assignment protocol.Assi
 		digest: assignment.FileDigest,
 		buffer: buffer,
 	}
-	return runWithFailover(ctx, n, routing{assignment.FileDigest, assignment.Source}, request.send)
+	return request.fetchFile(ctx, n, routing{assignment.FileDigest, assignment.Source})
 }
 
 type download struct {
@@ -109,8 +113,23 @@ func (a *attempt) traceProgress(ctx context.Context) context.Context {
 	}})
 }
 
+// fetchFile starts again if the retry timeout was spent in a node's queue, and not on failures.
+func (d *download) fetchFile(ctx context.Context, nodes *Nodes, route routing) ([]byte, error) {
+	for roundCount := 1; ; roundCount++ {
+		hasQueued := false
+		file, err := runWithFailover(ctx, nodes, route, func(ctx context.Context, current *attempt) ([]byte, error) {
+			start := time.Now()
+			defer func() { hasQueued = hasQueued || time.Since(start) > max(minQueueTime, 2*current.stallTimeout) }()
+			return d.send(ctx, current)
+		})
+		if !protocol.IsTransient(err) || !hasQueued || ctx.Err() != nil || roundCount == maxRoundCount {
+			return file, err
+		}
+	}
+}
+
 func (d *download) send(ctx context.Context, current *attempt) ([]byte, error) {
-	response, err := current.client.Send(current.traceProgress(ctx), http.MethodGet, current.address, d.path, d.header, nil)
+	response, err := current.client.Send(current.traceProgress(ctx), http.MethodGet, current.address, d.path, current.extendHeader(d.header), nil)
 	if err != nil {
 		return nil, classifyReadError(err)
 	}

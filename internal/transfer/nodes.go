@@ -6,6 +6,8 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"maps"
+	"net/http"
 	"slices"
 	"sync"
 	"time"
@@ -18,6 +20,8 @@ import (
 const (
 	// demotionPeriod is how long a failed node is tried last.
 	demotionPeriod = 5 * time.Second
+	// maxDeclineCount is the number of nodes that may decline a transfer because they are busy.
+	maxDeclineCount = 4
 	// initialStallTimeout ends an attempt that makes no progress. It doubles each time that one
 	// transfer stalls at the same node, so that slow nodes cannot cause a loop of abandoned attempts.
 	initialStallTimeout = time.Second
@@ -106,10 +110,21 @@ func (n *Nodes) rankAddresses(route routing) []string {
 
 // attempt is one request to one server.
 type attempt struct {
-	client       *rpc.Client
-	address      string
-	stallTimeout time.Duration
-	stallTimer   *time.Timer
+	client         *rpc.Client
+	address        string
+	stallTimeout   time.Duration
+	stallTimer     *time.Timer
+	hasAlternative bool
+}
+
+// extendHeader returns a copy of header that tells the node whether it may decline.
+func (a *attempt) extendHeader(header http.Header) http.Header {
+	extended := http.Header{}
+	maps.Copy(extended, header)
+	if a.hasAlternative {
+		extended.Set(protocol.AlternativeHeader, "1")
+	}
+	return extended
 }
 
 func (a *attempt) reportProgress() { a.stallTimer.Reset(max(a.stallTimeout, minTransferStallTimeout)) }
@@ -120,6 +135,7 @@ func runWithFailover[Result any](
 ) (Result, error) {
 	stallTimeouts := map[string]time.Duration{}
 	var remaining []string
+	attemptCount := 0
 	return rpc.RetryTransient(ctx, func(ctx context.Context) (result Result, err error) {
 		if len(remaining) == 0 {
 			if remaining = nodes.rankAddresses(route); len(remaining) == 0 {
@@ -129,7 +145,9 @@ func runWithFailover[Result any](
 		attemptContext, cancel := context.WithCancelCause(ctx)
 		defer cancel(nil)
 		stallTimeout := cmp.Or(stallTimeouts[remaining[0]], initialStallTimeout)
-		current := &attempt{nodes.client, remaining[0], stallTimeout, time.AfterFunc(stallTimeout, func() { cancel(errStalled) })}
+		attemptCount++
+		stallTimer := time.AfterFunc(stallTimeout, func() { cancel(errStalled) })
+		current := &attempt{nodes.client, remaining[0], stallTimeout, stallTimer, attemptCount <= maxDeclineCount}
 		defer current.stallTimer.Stop()
 		if remaining = remaining[1:]; current.address == nodes.client.Identity.Cache {
 			current.client = nodes.cacheClient

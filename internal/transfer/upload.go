@@ -14,8 +14,6 @@ import (
 const (
 	// acknowledgementTimeout covers storing and registering an upload, across an election.
 	acknowledgementTimeout = 10 * time.Second
-	// maxDeclineCount is the number of nodes that may decline an upload because they are busy.
-	maxDeclineCount = 4
 	// minUploadRate is the slowest supported link, in bytes per second for each upload.
 	minUploadRate = 256 << 10
 )
@@ -28,16 +26,12 @@ func (n *Nodes) UploadBatch(ctx context.Context, manifest protocol.Signed[protoc
 	body := &revocableContent{content: content}
 	defer body.revokeAccess()
 	route := routing{key: computeReleaseKey(manifest.Statement.Site, manifest.Statement.ReleaseID)}
-	mayBeRegistered, attemptCount := false, 0
+	mayBeRegistered := false
 	release, err := runWithFailover(ctx, n, route, func(ctx context.Context, current *attempt) (release protocol.Release, err error) {
 		ctx = httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{
 			Got100Continue: func() { current.stallTimer.Reset(transferTimeout) },
 		})
-		header := header.Clone()
-		if attemptCount++; attemptCount <= maxDeclineCount {
-			header.Set(protocol.AlternativeHeader, "1")
-		}
-		response, err := current.client.Send(ctx, http.MethodPost, current.address, protocol.UploadRoute.Path, header, io.NewSectionReader(body, 0, int64(len(content))))
+		response, err := current.client.Send(ctx, http.MethodPost, current.address, protocol.UploadRoute.Path, current.extendHeader(header), io.NewSectionReader(body, 0, int64(len(content))))
 		if err == nil {
 			err = rpc.ReadResponse(response, &release)
 		}

@@ -11,6 +11,8 @@ import (
 	"slices"
 	"sync"
 	"time"
+
+	"cirrus.example/cirrus/internal/protocol"
 )
 
 // Class is the priority of a transfer.
@@ -32,7 +34,8 @@ const (
 	windowSize = 16 * unitWeight
 	// reservedWeight is available to each class even if the window is full.
 	reservedWeight = unitWeight
-	// screeningTimeout is the time after the last screening transfer at which the window is lifted.
+	// idleWindowSize replaces windowSize from screeningTimeout after the last screening transfer.
+	idleWindowSize   = 8 * windowSize
 	screeningTimeout = 2 * time.Second
 	// stallTimeout stops counting a response that has made no progress, so that stalled clients
 	// cannot occupy the window.
@@ -62,12 +65,12 @@ func NewScheduler(isSaturated func() bool) *Scheduler {
 	return &Scheduler{isSaturated: isSaturated, memberWeights: map[string]int{}}
 }
 
-// GetScreeningLoad returns the screening transfers in progress, in units of one nearby download.
-func (s *Scheduler) GetScreeningLoad() int {
+// GetLoad returns the current load.
+func (s *Scheduler) GetLoad() protocol.StorageLoad {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.updateTransfers()
-	return s.classWeights[ClassScreening] / unitWeight
+	return protocol.StorageLoad{ScreeningCount: s.classWeights[ClassScreening] / unitWeight, WaitingCount: len(s.waiting)}
 }
 
 // StartUpload counts an upload as downloadCount downloads, until its Finish.
@@ -154,7 +157,8 @@ func (s *Scheduler) removeCompleted() {
 // the member with the least in progress, and then the oldest request.
 func (s *Scheduler) chooseNext() int {
 	weights := &s.classWeights
-	isFull := weights[ClassScreening]+weights[ClassReader]+weights[ClassBackground] >= windowSize && s.isScreening()
+	totalWeight := weights[ClassScreening] + weights[ClassReader] + weights[ClassBackground]
+	isFull := totalWeight >= idleWindowSize || totalWeight >= windowSize && s.isScreening()
 	var best *Transfer
 	bestIndex := -1
 	for index, transfer := range s.waiting {

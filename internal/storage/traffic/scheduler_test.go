@@ -70,9 +70,9 @@ func testScheduler(t *testing.T, isSaturated bool, test func(*testing.T, *Schedu
 	synctest.Test(t, func(t *testing.T) { test(t, NewScheduler(func() bool { return isSaturated })) })
 }
 
-func TestReadersAreUnlimitedWithoutScreening(t *testing.T) {
+func TestTheWindowIsLargerWithoutScreening(t *testing.T) {
 	testScheduler(t, true, func(t *testing.T, s *Scheduler) {
-		require.Equal(t, 100, countStarted(requestDownloads(t.Context(), s, ClassReader, "reader", 100, 0)))
+		require.Equal(t, idleWindowSize/unitWeight, countStarted(requestDownloads(t.Context(), s, ClassReader, "reader", 200, 0)))
 	})
 }
 
@@ -85,7 +85,7 @@ func TestEachClassGetsWhatTheHigherOnesLeave(t *testing.T) {
 
 		acknowledgeAll(validators[4:])
 		require.Equal(t, []int{windowCount - 5, 1}, []int{countStarted(readers), countStarted(background)})
-		require.Equal(t, 4, s.GetScreeningLoad())
+		require.Equal(t, 4, s.GetLoad().ScreeningCount)
 	})
 }
 
