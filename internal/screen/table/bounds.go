@@ -3,6 +3,7 @@ package table
 import (
 	"math"
 
+	"cirrus.example/cirrus/internal/batch"
 	"cirrus.example/cirrus/internal/screen/check"
 )
 
@@ -39,14 +40,16 @@ func raiseOddsRatio(ratio, hitCount, rowCount, expectedOdds, evidence float64) f
 	return min(low/(1-low)/expectedOdds, check.MaxStatistic)
 }
 
-// estimateClusterRatio returns the odds of a hit over expectedOdds, discounted unless the hits
-// beyond expectation are numerous and outnumber the misses. A confidence bound would halve the
-// ratio of a trigger's few dozen rows, yet sampling noise does not produce such a cluster.
-// The hits are numerous at fullExcessShare of batchRowCount.
+// estimateClusterRatio returns the odds of a hit over expectedOdds, discounted unless a few dozen
+// hits beyond expectation far outnumber the misses. A confidence bound would halve the ratio of such
+// a cluster, yet sampling noise does not produce one. Larger subgroups are left to the bound.
 func estimateClusterRatio(hitCount, rowCount, expectedOdds, missPrior, batchRowCount float64) float64 {
-	const fullExcessShare, minFullExcessCount, fullExcessOdds = 0.00225, 45, 2
+	// No discount applies between the two shares of the batch, at fullExcessOdds excess hits for each miss.
+	const lowShare, highShare, fullExcessOdds = 0.00225, 0.004, 2.2
 	excessCount, missCount := max(hitCount-rowCount*expectedOdds/(1+expectedOdds), 0), rowCount-hitCount+missPrior
-	size := min(excessCount/max(fullExcessShare*batchRowCount, minFullExcessCount), 1)
-	purity := min(excessCount/missCount/fullExcessOdds, 1)
-	return min(hitCount/missCount/expectedOdds*size*size*purity, check.MaxStatistic)
+	// A small batch needs as many rows as a default one to rule out noise.
+	share := excessCount / max(batchRowCount, batch.DefaultRowCount)
+	sizeFactor := min(share*share/(lowShare*lowShare), highShare/max(share, highShare))
+	purityFactor := min(excessCount/missCount/fullExcessOdds, 1)
+	return min(hitCount/missCount/expectedOdds*sizeFactor*purityFactor, check.MaxStatistic)
 }
