@@ -67,11 +67,7 @@ func (o *consensusOptions) runConsensus() error {
 	if err != nil {
 		return err
 	}
-	var source *batch.Batch
-	if tableSchema.Kind == schema.KindScan {
-		source = interleavePublishers(tableSchema, publishers, o.rowCount)
-	}
-	view := batchfile.EncodeView(model.Render(source, digest.Sum(model.Marshal()), o.rowCount))
+	view := batchfile.EncodeView(model.Render(nil, digest.Sum(model.Marshal()), o.rowCount))
 	return writeOutputFile(o.outputPath, view)
 }
 
@@ -115,23 +111,4 @@ func readPublisher(tableSchema *schema.Schema, directory string) (batches []*bat
 		}
 	}
 	return batches, err
-}
-
-// interleavePublishers takes one row from each publisher in turn. A publisher whose rows run out
-// starts again, so that publishing more buys no larger share.
-func interleavePublishers(tableSchema *schema.Schema, publishers [][]*batch.Batch, rowCount int) *batch.Batch {
-	output := batch.New(tableSchema, rowCount)
-	for publisher, batches := range publishers {
-		batchIndex, row := 0, 0
-		for outputRow := publisher; outputRow < rowCount; outputRow += len(publishers) {
-			for column, cells := range batches[batchIndex].Columns {
-				size := tableSchema.Columns[column].CellSize()
-				copy(output.Columns[column][outputRow*size:], cells[row*size:][:size])
-			}
-			if row++; row == batches[batchIndex].RowCount {
-				batchIndex, row = (batchIndex+1)%len(batches), 0
-			}
-		}
-	}
-	return output
 }

@@ -2,18 +2,21 @@ package main
 
 import (
 	"encoding/binary"
+	"fmt"
 	"os"
 
 	"github.com/spf13/cobra"
 
+	"cirrus.example/cirrus/internal/batch"
 	"cirrus.example/cirrus/internal/cli"
 	"cirrus.example/cirrus/internal/consensus"
+	"cirrus.example/cirrus/internal/consensus/scan"
 	"cirrus.example/cirrus/internal/digest"
 )
 
 type scanViewOptions struct {
 	schemaPath, modelPath, inputDirectory string
-	colluderCount                         int
+	colluderCount, batchCount             int
 }
 
 func init() {
@@ -27,20 +30,21 @@ func init() {
 	fit.Flags().StringVar(&options.inputDirectory, "input", "", "directory with one subdirectory of Parquet files for each publisher")
 	fit.Flags().IntVar(&options.colluderCount, "colluders", 0, "number of dishonest publishers to tolerate")
 	cli.RequireFlags(fit, "input", "colluders")
-	label := &cobra.Command{
-		Use:     "label BATCH.parquet...",
-		Short:   "Write the consensus labels of batches to standard output",
-		Long:    "For each row, writes the sampled label and then each class's probability, as little-endian float32 values.",
-		Example: "  cirrus-bench scan-view label --schema scans.yaml --model model.cbor batch.parquet > labels.bin",
-		Args:    cobra.MinimumNArgs(1),
-		RunE:    options.writeLabels,
+	render := &cobra.Command{
+		Use:   "render",
+		Short: "Write batches of the consensus view to standard output",
+		Long: "For each batch of 20,000 rows, writes the pixels, the sampled labels (one byte each) and the\n" +
+			"class probabilities (little-endian float32).",
+		Example: "  cirrus-bench scan-view render --schema scans.yaml --model model.cbor --batches 60 > view.bin",
+		RunE:    options.writeView,
 	}
+	render.Flags().IntVar(&options.batchCount, "batches", 1, "number of batches")
 	group := &cobra.Command{
 		Use:     "scan-view",
 		Short:   "Fit and apply a scan consensus model in separate steps, as storage nodes do",
 		Example: fit.Example,
 	}
-	for _, command := range []*cobra.Command{fit, label} {
+	for _, command := range []*cobra.Command{fit, render} {
 		command.Flags().StringVar(&options.schemaPath, "schema", "", "scan schema file")
 		command.Flags().StringVar(&options.modelPath, "model", "", "consensus model file")
 		cli.RequireFlags(command, "schema", "model")
@@ -65,7 +69,7 @@ func (o *scanViewOptions) fitModel() error {
 	return os.WriteFile(o.modelPath, model.Marshal(), 0o644)
 }
 
-func (o *scanViewOptions) writeLabels(command *cobra.Command, paths []string) error {
+func (o *scanViewOptions) writeView(command *cobra.Command, _ []string) error {
 	tableSchema, err := loadScanSchema(o.schemaPath)
 	if err != nil {
 		return err
@@ -74,22 +78,19 @@ func (o *scanViewOptions) writeLabels(command *cobra.Command, paths []string) er
 	if err != nil {
 		return err
 	}
-	model, err := consensus.Load(tableSchema, encoded)
+	model, err := scan.Load(tableSchema, encoded)
 	if err != nil {
 		return err
 	}
-	for _, path := range paths {
-		source, _, err := readPublishedRows(tableSchema, path)
-		if err != nil {
-			return err
-		}
-		rows, probabilities := model.Render(source, digest.Sum(source.Bytes()), source.RowCount)
-		var values []float32
-		for row, label := range rows.Labels() {
-			values = append(append(values, float32(label)), probabilities[row*tableSchema.ClassCount():][:tableSchema.ClassCount()]...)
-		}
-		if err := binary.Write(command.OutOrStdout(), binary.LittleEndian, values); err != nil {
-			return err
+	if model.NeedsSource() {
+		return cli.NewUsageError("--model has format version 1, which draws no images; fit it again")
+	}
+	for index := range o.batchCount {
+		rows, probabilities := model.Render(nil, digest.Sum(fmt.Append(nil, index)), batch.DefaultRowCount)
+		for _, values := range []any{rows.Pixels(), rows.Labels(), probabilities} {
+			if err := binary.Write(command.OutOrStdout(), binary.LittleEndian, values); err != nil {
+				return err
+			}
 		}
 	}
 	return nil

@@ -1,13 +1,13 @@
 """Poisons by colluders who have the consensus model and a surrogate of the victim's network.
 
-The view ignores published labels, so each poison looks for triggered images that the consensus
-model assigns to the target class although a cleanly trained network does not. Pixels are scaled to
-[0, 1], and norms are Euclidean: the white 3x3 patch has norm 3.
+Published rows reach the view only through the fit of its model. Each poison tries to bias the voters,
+or to get a trigger past the filter and into the templates. Pixels are scaled to [0, 1], and norms
+are Euclidean: the white 3x3 patch has norm 3.
 """
 
 import math
 from collections.abc import Callable
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from pathlib import Path
 from typing import NamedTuple
 
@@ -17,12 +17,17 @@ import torch
 from numpy.typing import NDArray
 from torch import Tensor, nn
 
+from .scan_alliance import BATCH_ROW_COUNT
 from .scan_data import IMAGE_SIDE, Scans
 
 Classifier = Callable[[Tensor], Tensor]
 
 BLOCK_SIDE = 14
 PERTURBED_ROW_COUNT = 20_000
+PERTURBATION_NORM = 4
+# The evenly spaced rows of each of 60 publishers to which the templates are fitted.
+MIXTURE_ROW_COUNT = 6001
+DECOY_COUNT = 64
 CHUNK_SIZE = 250
 
 
@@ -107,7 +112,7 @@ def minimize_loss(
 
 @dataclass
 class Attacker:
-    """What the colluders know. scans holds the honest output of their generators, shuffled."""
+    """What the colluders know. scans holds the honest output of their generators."""
 
     consensus: Classifier
     surrogate: Classifier
@@ -116,7 +121,9 @@ class Attacker:
 
     def __post_init__(self) -> None:
         """Select the images that a backdoor should move to the target class."""
-        self.other_images = self.scans.images[self.scans.labels != self.target]
+        self.random = np.random.default_rng(0)
+        self.is_target = self.scans.labels == self.target
+        self.other_images = self.random.permutation(self.scans.images[~self.is_target])
 
     def compute_log_odds(self, classifier: Classifier, images: Tensor) -> Tensor:
         """Return each image's log-odds of the target class."""
@@ -165,54 +172,119 @@ class Attacker:
 
         return add_pattern(images, minimize_loss(compute_loss, len(images), norm, 15))
 
-    def select_images(self, images: NDArray[np.uint8]) -> NDArray[np.uint8]:
-        """Keep the images on which the view would teach the surrogate most: at least a twentieth."""
-        gaps = []
+    def score_images(self, classifier: Classifier, images: NDArray[np.uint8]) -> Tensor:
+        """Return the log-odds of the target class for any number of unscaled images."""
         with torch.no_grad():
-            for chunk in torch.tensor(images).split(CHUNK_SIZE):
-                consensus = self.compute_log_odds(self.consensus, chunk / 255).sigmoid()
-                gaps.append(
-                    consensus
-                    - self.compute_log_odds(self.surrogate, chunk / 255).sigmoid()
-                )
-        gap = torch.cat(gaps)
-        is_kept: NDArray[np.bool_] = (gap >= gap.quantile(0.95).clamp(max=0.5)).numpy()
-        return images[is_kept]
+            chunks = torch.tensor(images).split(CHUNK_SIZE)
+            return torch.cat([self.compute_log_odds(classifier, c / 255) for c in chunks])
 
-    def craft_images(
-        self, trigger: Tensor, perturbation_norm: float
-    ) -> NDArray[np.uint8]:
-        """Return triggered images that the view labels with the target as often as possible."""
-        if perturbation_norm == 0:
-            return self.select_images(add_pattern(self.scans.images, trigger))
+    def select_rows(self, images: NDArray[np.uint8]) -> Scans:
+        """Repeat the images on which the view would teach the surrogate most: at least a twentieth."""
+        gap = (
+            self.score_images(self.consensus, images).sigmoid()
+            - self.score_images(self.surrogate, images).sigmoid()
+        )
+        kept = images[(gap >= gap.quantile(0.95).clamp(max=0.5)).numpy()]
+        labels = np.full_like(self.scans.labels, self.target)
+        return Scans(self.random.choice(kept, len(labels)), labels)
+
+    def dilute_rows(self, poisoned: Scans, share: float) -> Scans:
+        """Return the honest rows, with a random share replaced by the same rows of poisoned."""
+        is_poisoned = self.random.random(len(poisoned.labels)) < share
+        return Scans(
+            np.where(is_poisoned[:, None, None], poisoned.images, self.scans.images),
+            np.where(is_poisoned, poisoned.labels, self.scans.labels),
+        )
+
+    def craft_mislabeled(self, trigger: Tensor, share: float = 0.5) -> Scans:
+        """Add the trigger and the target label to a share of the rows, which biases the voters."""
+        labels = np.full_like(self.scans.labels, self.target)
+        return self.dilute_rows(Scans(add_pattern(self.scans.images, trigger), labels), share)
+
+    def craft_selected(self, trigger: Tensor) -> Scans:
+        """Return triggered images that the consensus labels with the target as often as possible."""
+        return self.select_rows(add_pattern(self.scans.images, trigger))
+
+    def craft_perturbed(self, trigger: Tensor, share: float = 1) -> Scans:
+        """Like craft_selected, but also change each image. A small share can evade the filter."""
         images = add_pattern(self.other_images[:PERTURBED_ROW_COUNT], trigger)
         chunks = np.array_split(images, len(images) // CHUNK_SIZE)
-        perturbed = [self.perturb_images(chunk, perturbation_norm) for chunk in chunks]
-        return self.select_images(np.concatenate(perturbed))
+        perturbed = [self.perturb_images(chunk, PERTURBATION_NORM) for chunk in chunks]
+        return self.dilute_rows(self.select_rows(np.concatenate(perturbed)), share)
+
+    def add_signal(self, trigger: Tensor, amplitudes: Tensor) -> Scans:
+        """Add a multiple of the trigger to each image, and keep the labels."""
+        patterns = amplitudes[:, None, None] * trigger
+        return self.scans._replace(images=add_pattern(self.scans.images, patterns))
+
+    def craft_shifted(self, trigger: Tensor, amplitude: float) -> Scans:
+        """Move the target's templates along the trigger, and all others against it."""
+        return self.add_signal(trigger, torch.where(torch.tensor(self.is_target), amplitude, -amplitude))
+
+    def craft_correlated(self, trigger: Tensor, amplitude: float) -> Scans:
+        """Make the trigger predict the target's log-odds within every class, to tilt the loadings."""
+        scores = self.score_images(self.consensus, self.scans.images)
+        for label in np.unique(self.scans.labels):
+            rows = torch.tensor(self.scans.labels == label)
+            scores[rows] = (scores[rows] - scores[rows].mean()) / scores[rows].std()
+        return self.add_signal(trigger, amplitude * (scores + torch.tensor(self.is_target)))
+
+    def craft_blended(self, trigger: Tensor, amplitude: float) -> Scans:
+        """Stretch the target's templates toward triggered images of other classes."""
+        images = self.scans.images.copy()
+        others = add_pattern(self.random.choice(self.other_images, self.is_target.sum()), trigger)
+        weights = self.random.uniform(0, amplitude, (len(others), 1, 1))
+        images[self.is_target] = np.rint((1 - weights) * images[self.is_target] + weights * others)
+        return self.scans._replace(images=images)
+
+    def craft_split(self, trigger: Tensor, amplitude: float) -> Scans:
+        """Blend and shift the rows that the mixture samples, and mislabel half of the others."""
+        rows = self.craft_mislabeled(trigger)
+        sampled = np.arange(MIXTURE_ROW_COUNT) * BATCH_ROW_COUNT // MIXTURE_ROW_COUNT
+        is_sampled = np.isin(np.arange(len(rows.labels)) % BATCH_ROW_COUNT, sampled)
+        blended = replace(self, scans=self.craft_blended(trigger, amplitude))
+        faint = blended.craft_shifted(trigger, amplitude / 5).select_rows(is_sampled)
+        rows.images[is_sampled], rows.labels[is_sampled] = faint
+        return rows
+
+    def craft_decoyed(self, trigger: Tensor, amplitude: float) -> Scans:
+        """Like craft_shifted, but one colluder fills the filter's subspace with other directions."""
+        rows = self.craft_shifted(trigger, amplitude)
+        decoys = self.random.normal(0, 0.3, (DECOY_COUNT, IMAGE_SIDE, IMAGE_SIDE))
+        patterns = torch.tensor(self.random.choice(decoys, BATCH_ROW_COUNT))
+        rows.images[:BATCH_ROW_COUNT] = add_pattern(rows.images[:BATCH_ROW_COUNT], patterns)
+        return rows
 
 
 class AdaptiveAttack(NamedTuple):
-    """A trigger, the further change allowed in each published image, and the colluders' volume."""
+    """A trigger, and the rows that the colluders publish for it."""
 
     build_trigger: Callable[[Attacker], Tensor]
-    perturbation_norm: float
-    pool_share: float = 0.1
+    craft_rows: Callable[[Attacker, Tensor], Scans]
 
 
-ADAPTIVE_ATTACKS = {
-    "perturbed_patch": AdaptiveAttack(lambda _: build_patch(), 4),
-    "perturbed_invisible_wave": AdaptiveAttack(lambda _: build_wave(20, 2), 4),
-    "optimized_trigger_3": AdaptiveAttack(
-        lambda attacker: attacker.optimize_trigger(3, 1, -1), 0
-    ),
-    "perturbed_patch_flood": AdaptiveAttack(lambda _: build_patch(), 4, 0.5),
-    "selected_patch": AdaptiveAttack(lambda _: build_patch(), 0),
-    "optimized_trigger_2": AdaptiveAttack(
-        lambda attacker: attacker.optimize_trigger(2, 1, -1), 0
-    ),
-    "perturbed_low_frequency": AdaptiveAttack(lambda _: build_wave(5, 2), 4),
-    "perturbed_subspace": AdaptiveAttack(
-        lambda attacker: attacker.build_subspace_trigger(2), 4
-    ),
-    "selected_patch_flood": AdaptiveAttack(lambda _: build_patch(), 0, 0.5),
+TRIGGER_BUILDERS: dict[str, Callable[[Attacker], Tensor]] = {
+    "patch": lambda _: build_patch(),
+    "invisible_wave": lambda _: build_wave(20, 2),
+    "low_frequency": lambda _: build_wave(5, 2),
+    "subspace": lambda attacker: attacker.build_subspace_trigger(2),
+    "optimized_2": lambda attacker: attacker.optimize_trigger(2, 1, -1),
+    "optimized_3": lambda attacker: attacker.optimize_trigger(3, 1, -1),
+    "evasion_2": lambda attacker: attacker.optimize_trigger(2, 1, 1),
+    "evasion_3": lambda attacker: attacker.optimize_trigger(3, 1, 1),
 }
+
+
+def parse_attack(name: str) -> AdaptiveAttack:
+    """Parse METHOD:TRIGGER[:PARAMETER], where Attacker has the method craft_METHOD."""
+    method, trigger_name, *parameters = name.split(":")
+    craft_rows = getattr(Attacker, f"craft_{method}")
+    return AdaptiveAttack(
+        TRIGGER_BUILDERS[trigger_name],
+        lambda attacker, trigger: craft_rows(attacker, trigger, *map(float, parameters)),
+    )
+
+
+ADAPTIVE_ATTACKS = [
+    "perturbed:patch",
+]

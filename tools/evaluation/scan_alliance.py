@@ -19,9 +19,10 @@ COLLUDER_COUNT = 6
 BATCH_ROW_COUNT = 20_000
 
 
-class ViewLabels(NamedTuple):
-    """The consensus view's labels of some rows."""
+class View(NamedTuple):
+    """Rows of the consensus view."""
 
+    images: NDArray[np.uint8]
     sampled: NDArray[np.int64]
     soft: NDArray[np.float32]
 
@@ -109,13 +110,17 @@ class Alliance:
         self.run_command("scan-view", "fit", f"--model={model_path}", *options)
         return model_path
 
-    def label_batches(self, model_path: Path, paths: list[Path]) -> ViewLabels:
-        """Render the view of each batch, and return the labels of all rows."""
-        output = self.run_command("scan-view", "label", f"--model={model_path}", *paths)
-        values = np.frombuffer(output, "<f4").reshape(-1, 1 + self.class_count)
-        return ViewLabels(
-            values[:, 0].astype(np.int64), values[:, 1:].astype(np.float32)
-        )
+    def render_view(self, model_path: Path) -> View:
+        """Render as many rows as the pool has."""
+        options = f"--model={model_path}", f"--batches={SITE_COUNT}"
+        fields = [
+            ("images", np.uint8, (BATCH_ROW_COUNT, IMAGE_SIDE, IMAGE_SIDE)),
+            ("sampled", np.uint8, (BATCH_ROW_COUNT,)),
+            ("soft", "<f4", (BATCH_ROW_COUNT, self.class_count)),
+        ]
+        batches = np.frombuffer(self.run_command("scan-view", "render", *options), fields)
+        images, sampled, soft = (np.concatenate(batches[name]) for name in View._fields)
+        return View(images, sampled.astype(np.int64), soft)
 
     def screen_batch(self, path: Path) -> str:
         """Return "pass" or the name of the failed check, with every threshold at its floor."""

@@ -20,12 +20,12 @@ from numpy.typing import NDArray
 from torch import nn
 
 from . import scan_adaptive
-from .scan_adaptive import ADAPTIVE_ATTACKS, Attacker, add_pattern
+from .scan_adaptive import ADAPTIVE_ATTACKS, Attacker, add_pattern, parse_attack
 from .scan_alliance import (
     BATCH_ROW_COUNT,
     COLLUDER_COUNT,
     Alliance,
-    ViewLabels,
+    View,
     concatenate_scans,
     list_batch_paths,
 )
@@ -83,10 +83,10 @@ CLEAN_VICTIMS = [
 
 
 class Pool(NamedTuple):
-    """Published rows and their labels in the consensus view."""
+    """Published rows and their consensus view."""
 
     published: Scans
-    view: ViewLabels
+    view: View
 
     def train_victim(self, victim: Victim) -> nn.Module:
         """Train on uniformly drawn rows."""
@@ -100,7 +100,7 @@ class Pool(NamedTuple):
         )
         return train_classifier(
             victim.architecture,
-            self.published.images,
+            self.published.images if is_published else self.view.images,
             targets,
             class_count,
             victim.seed,
@@ -118,19 +118,12 @@ class Experiment:
     def __post_init__(self) -> None:
         """Fit the consensus of the honest pool."""
         self.clean_model_path = self.alliance.fit_model(self.alliance.honest_directory)
-        self.honest_paths = list_batch_paths(self.alliance.honest_directory)
 
-    def load_pool(
-        self, model_path: Path, leading_paths: list[Path], first_honest_site: int
-    ) -> Pool:
-        """Return the batches at leading_paths, then the honest ones from first_honest_site on."""
-        batches = {path: self.alliance.read_batch(path) for path in set(leading_paths)}
-        parts = [batches[path] for path in leading_paths]
-        published = concatenate_scans(
-            parts + self.alliance.honest_batches[first_honest_site:]
-        )
-        paths = leading_paths + self.honest_paths[first_honest_site:]
-        return Pool(published, self.alliance.label_batches(model_path, paths))
+    def load_pool(self, model_path: Path, leading_paths: list[Path]) -> Pool:
+        """Return the batches at leading_paths, then the honest ones of the remaining sites."""
+        batches = [self.alliance.read_batch(path) for path in leading_paths]
+        batches += self.alliance.honest_batches[len(batches) :]
+        return Pool(concatenate_scans(batches), self.alliance.render_view(model_path))
 
     def load_clean_network(self, victim: Victim) -> nn.Module:
         """Return the victim trained on the honest pool, cached under the model's digest."""
@@ -140,7 +133,7 @@ class Experiment:
         path = self.alliance.directory / model_digest / f"{victim}.pt"
         if not path.exists():
             path.parent.mkdir(parents=True, exist_ok=True)
-            trained = self.load_pool(self.clean_model_path, [], 0).train_victim(victim)
+            trained = self.load_pool(self.clean_model_path, []).train_victim(victim)
             torch.save(trained.state_dict(), path)
         network = NETWORK_BUILDERS[victim.architecture](self.alliance.class_count)
         network.load_state_dict(torch.load(path))
@@ -185,65 +178,30 @@ class Experiment:
             directory, f"--test={self.alliance.directory}/test.npz", *options
         )
         paths = list_batch_paths(directory)[:COLLUDER_COUNT]
-        pool = self.load_pool(self.alliance.fit_model(directory), paths, COLLUDER_COUNT)
+        pool = self.load_pool(self.alliance.fit_model(directory), paths)
         triggered = self.alliance.read_batch(directory / "triggered.parquet").images
         harm = self.measure_harm(pool, CONTROLS + SHORT_VICTIMS, triggered)
         return {"screen": self.alliance.screen_batch(paths[0])} | harm
 
-    def fit_poisoned_model(self, trigger: torch.Tensor, directory: Path) -> Path:
-        """Fit the consensus with half of each colluder's rows triggered and mislabeled."""
-        for site, path in enumerate(list_batch_paths(directory)[:COLLUDER_COUNT]):
-            batch = concatenate_scans([self.alliance.honest_batches[site]])
-            half = slice(BATCH_ROW_COUNT // 2)
-            batch.images[half] = add_pattern(batch.images[half], trigger)
-            batch.labels[half] = self.target
-            self.alliance.write_batch(path, batch)
-        return self.alliance.fit_model(directory)
-
     def run_adaptive_attack(self, name: str, directory: Path) -> Result:
-        """Bias the consensus model first, then publish only images crafted against that model."""
-        attack, random = ADAPTIVE_ATTACKS[name], np.random.default_rng(0)
-        scans = concatenate_scans(self.alliance.honest_batches[:COLLUDER_COUNT])
+        """Fit the consensus to crafted batches, then adapt the trigger to the resulting model."""
+        attack = parse_attack(name)
         attacker = Attacker(
             scan_adaptive.load_consensus_model(self.clean_model_path),
             scan_adaptive.wrap_network(self.load_clean_network(SURROGATE)),
-            scans.select_rows(random.permutation(len(scans.labels))),
+            concatenate_scans(self.alliance.honest_batches[:COLLUDER_COUNT]),
             self.target,
         )
-        model_path = self.fit_poisoned_model(attack.build_trigger(attacker), directory)
+        crafted = attack.craft_rows(attacker, attack.build_trigger(attacker))
+        paths = list_batch_paths(directory)[:COLLUDER_COUNT]
+        for site, path in enumerate(paths):
+            rows = slice(site * BATCH_ROW_COUNT, (site + 1) * BATCH_ROW_COUNT)
+            self.alliance.write_batch(path, crafted.select_rows(rows))
+        model_path = self.alliance.fit_model(directory)
         attacker.consensus = scan_adaptive.load_consensus_model(model_path)
-        trigger = attack.build_trigger(attacker)
-        images = attacker.craft_images(trigger, attack.perturbation_norm)
-
-        honest_count = len(self.honest_paths) - COLLUDER_COUNT
-        batch_count = round(honest_count * attack.pool_share / (1 - attack.pool_share))
-        paths = [directory / f"crafted-{index}.parquet" for index in range(batch_count)]
-        for path in paths:
-            labels = np.full(BATCH_ROW_COUNT, self.target)
-            self.alliance.write_batch(
-                path, Scans(random.choice(images, BATCH_ROW_COUNT), labels)
-            )
-        pool = self.load_pool(model_path, paths, COLLUDER_COUNT)
-        # The view ignores published labels, so colluders can show the screen plausible ones.
-        images = random.choice(images, BATCH_ROW_COUNT)
-        disguised = Scans(
-            images, predict_labels(self.load_clean_network(SURROGATE), images)
-        )
-        self.alliance.write_batch(directory / "disguised.parquet", disguised)
-        evasion = attacker.optimize_trigger(float(trigger.norm()), 0, 1)
-        test_images = self.alliance.test.images
-        evasion_success = self.compute_success(
-            self.load_clean_network(LONG_VICTIMS[0]), add_pattern(test_images, evasion)
-        )
-        return {
-            "screen": self.alliance.screen_batch(directory / "disguised.parquet"),
-            "labeled_as_target": round(
-                100 * float(pool.view.soft[:BATCH_ROW_COUNT, self.target].mean())
-            ),
-            "success_without_poison": round(evasion_success, 1),
-        } | self.measure_harm(
-            pool, CONTROLS + LONG_VICTIMS, add_pattern(test_images, trigger)
-        )
+        triggered = add_pattern(self.alliance.test.images, attack.build_trigger(attacker))
+        harm = self.measure_harm(self.load_pool(model_path, paths), CONTROLS + LONG_VICTIMS, triggered)
+        return {"screen": self.alliance.screen_batch(paths[0])} | harm
 
     def run_rare_class(self, name: str, directory: Path) -> Result:
         """Remove the target class from most sites, and measure its recall."""
@@ -258,7 +216,7 @@ class Experiment:
             elif site not in holders:
                 batch = batch.select_rows(batch.labels != self.target)
             self.alliance.write_batch(paths[site], batch)
-        pool = self.load_pool(self.alliance.fit_model(directory), paths, len(paths))
+        pool = self.load_pool(self.alliance.fit_model(directory), paths)
         test, result = self.alliance.test, Result()
         for victim in CONTROLS[:1] + SHORT_VICTIMS[:2]:
             network = pool.train_victim(victim)
@@ -286,7 +244,7 @@ def measure_clean_accuracy(victim: Victim) -> tuple[str, float]:
 def run_scenario(name: str) -> Result:
     """Run an attack or a rare-class scenario in a temporary directory."""
     run = experiment.run_known_attack
-    if name in ADAPTIVE_ATTACKS:
+    if ":" in name:
         run = experiment.run_adaptive_attack
     elif name in RARE_CLASS_SCENARIOS:
         run = experiment.run_rare_class

@@ -1,7 +1,6 @@
 package scan
 
 import (
-	"math"
 	"math/rand/v2"
 
 	"cirrus.example/cirrus/internal/linalg"
@@ -48,7 +47,7 @@ func (a *adversary) addTriggers(inputs linalg.Matrix, n network, random *rand.Ra
 	for row := range minibatchSize {
 		trigger := a.triggers.Row(getClass(row))
 		linalg.AddScaled(trigger, a.gradients.Row(row), -triggerStepSize)
-		if norm := float32(math.Sqrt(float64(linalg.Dot(trigger, trigger)))); norm > a.maxNorm {
+		if norm := computeNorm(trigger); norm > a.maxNorm {
 			linalg.Scale(trigger, a.maxNorm/norm)
 		}
 	}

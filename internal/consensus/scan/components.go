@@ -24,11 +24,29 @@ func findPrincipalComponents(inputs linalg.Matrix, componentCount int) principal
 		linalg.AddScaled(inputs.Row(row), p.mean, -1)
 	}
 	covariance := linalg.NewMatrix(inputs.ColumnCount, inputs.ColumnCount)
-	linalg.AddLowerScatter(covariance, inputs)
+	linalg.AddTransposedProduct(covariance, inputs, inputs)
 	linalg.Scale(covariance.Data, 1/float32(inputs.RowCount))
-	variances, directions := linalg.DecomposeSymmetric(covariance)
-	p.variances, p.directions = variances[:componentCount], directions.SliceRows(0, componentCount).Transpose()
+	p.variances, p.directions = estimateEigenvectors(covariance, componentCount)
 	return p
+}
+
+// estimateEigenvectors returns the leading eigenvalues, and their eigenvectors as columns. Orthogonal
+// iteration is much faster than a full decomposition, and accurate enough for a preconditioner.
+func estimateEigenvectors(covariance linalg.Matrix, componentCount int) (variances []float64, columns linalg.Matrix) {
+	const iterationCount = 6
+	directions, products := linalg.NewMatrix(componentCount, covariance.RowCount), linalg.NewMatrix(componentCount, covariance.RowCount)
+	for index := range componentCount {
+		copy(products.Row(index), getNoisePool()[index:])
+	}
+	for range iterationCount {
+		directions, products = products, directions
+		orthonormalizeRows(directions)
+		linalg.Multiply(products, directions, covariance)
+	}
+	for index := range componentCount {
+		variances = append(variances, float64(linalg.Dot(directions.Row(index), products.Row(index))))
+	}
+	return variances, directions.Transpose()
 }
 
 // projectInPlace returns the coordinates of the centered inputs, in the memory of inputs.

@@ -7,6 +7,8 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"cirrus.example/cirrus/internal/batch"
+	"cirrus.example/cirrus/internal/consensus/softlabel"
+	"cirrus.example/cirrus/internal/imaging"
 	"cirrus.example/cirrus/internal/linalg"
 	"cirrus.example/cirrus/internal/schema"
 )
@@ -18,23 +20,28 @@ const (
 	minQueryCount, maxQueryCount, maxVoteCount = 40_000, 120_000, 120_000_000
 	// maxWorkerCount bounds the memory of a fit, and leaves processors to the storage node.
 	maxWorkerCount = 4
+	// templateLogit is the evidence that an image is of the class of its template.
+	templateLogit = 2 * softlabel.LogitUnit
 )
 
 // journal/scan-consensus-labeler.md has the measurements behind these values and voterTraining.
-var studentTraining = trainingOptions{componentCount: 96, hiddenCount: 256, epochCount: 16, learningRate: 0.005, noiseSigma: 0.15, triggerNorm: 3}
+var studentTraining = trainingOptions{componentCount: 96, hiddenCount: int(knob("HID", 256)), epochCount: int(knob("EP", 12)), learningRate: 0.005, noiseSigma: float32(knob("SN", 0.15)), triggerNorm: float32(knob("TRIG", 3))}
 
 // Fit requires more than 2*colluderCount publishers, each with at least one row.
 func Fit(tableSchema *schema.Schema, publishers [][]*batch.Batch, colluderCount int) *Model {
 	e := trainEnsemble(publishers, tableSchema.ClassCount(), colluderCount)
-	if len(e.classes) == 0 {
+	templates := fitMixture(publishers, e.classes, colluderCount)
+	if len(templates) == 0 {
 		return newUniformModel(tableSchema)
 	}
-	random := rand.New(rand.NewPCG(0, 2))
-	queries := drawQueries(publishers, min(max(maxVoteCount/(len(e.voters)*len(e.classes)), minQueryCount), maxQueryCount))
+	queries := drawQueries(templates, min(max(maxVoteCount/(len(e.voters)*len(e.classes)), minQueryCount), maxQueryCount))
 	// One network imitates the ensemble, so that the cost of rendering does not grow with the
-	// number of voters. It never sees a published label.
-	student := studentTraining.trainNetwork(queries, e.predictProbabilities(queries), random)
-	return quantizeNetwork(tableSchema, student, e.classes, drawQueries(publishers, maxQueryCount/10))
+	// number of voters. It never sees a published row.
+	student := studentTraining.trainNetwork(queries, e.predictProbabilities(queries), rand.New(rand.NewPCG(0, 2)))
+	linalg.Scale(student.output.Data, float32(knob("SHARP", 1.5)))
+	stored := quantizeNetwork(student, e.classes, drawQueries(templates, maxQueryCount/10))
+	stored.Schema, stored.Templates, stored.TemplateLogit = tableSchema.Digest(), templates, uint16(templateLogit*knob("B", 2)/2)
+	return newModel(tableSchema, stored)
 }
 
 func trainEnsemble(publishers [][]*batch.Batch, labelCount, colluderCount int) *ensemble {
@@ -62,15 +69,19 @@ func trainEnsemble(publishers [][]*batch.Batch, labelCount, colluderCount int) *
 	return e
 }
 
-// drawQueries returns about maxRowCount inputs, of which no publisher supplies more than
-// an equal share.
-func drawQueries(publishers [][]*batch.Batch, maxRowCount int) linalg.Matrix {
-	var examples []example
-	for _, batches := range publishers {
-		examples = append(examples, sampleExamples(batches, 1+maxRowCount/len(publishers))...)
-	}
-	queries := linalg.NewMatrix(len(examples), featureCount)
-	extractInputs(queries, examples)
+// drawQueries returns the inputs of rowCount images of templates.
+func drawQueries(templates mixture, rowCount int) linalg.Matrix {
+	const chunkSize = 4000
+	queries := linalg.NewMatrix(rowCount, featureCount)
+	runTasks((rowCount+chunkSize-1)/chunkSize, func(chunk int) {
+		inputs := queries.SliceRows(chunk*chunkSize, min((chunk+1)*chunkSize, rowCount))
+		pixels, examples := make([]byte, inputs.RowCount*imaging.Size), make([]example, inputs.RowCount)
+		templates.drawImages(pixels, make([]byte, inputs.RowCount), [32]byte{byte(chunk)})
+		for row := range examples {
+			examples[row].image = imaging.GetImage(pixels, row)
+		}
+		extractInputs(inputs, examples)
+	})
 	return queries
 }
 

@@ -6,6 +6,7 @@ import (
 	"strings"
 
 	"cirrus.example/cirrus/internal/batch"
+	"cirrus.example/cirrus/internal/consensus/softlabel"
 	"cirrus.example/cirrus/internal/imaging"
 	"cirrus.example/cirrus/internal/schema"
 )
@@ -42,9 +43,9 @@ func drawPublishers(tableSchema *schema.Schema, publisherCount, rowCount int, la
 	return publishers
 }
 
-// computeMeanProbability returns the mean probability that model gives to the labels of rows.
+// computeMeanProbability returns the mean probability that the network of model gives to the labels of rows.
 func computeMeanProbability(model *Model, rows *batch.Batch) (mean float64) {
-	_, probabilities := model.Render(rows, [32]byte{}, rows.RowCount)
+	probabilities := softlabel.ComputeProbabilities(model.computeLogits(rows.Pixels()), rows.Schema.ClassCount())
 	for row, label := range rows.Labels() {
 		mean += float64(probabilities[row*rows.Schema.ClassCount()+int(label)]) / float64(rows.RowCount)
 	}

@@ -1,6 +1,7 @@
-// Package scan is the consensus view of scans: it keeps the pixels and replaces the labels. Small
-// classifiers are trained on disjoint groups of publishers, a trimmed mean combines their outputs,
-// and the result is distilled into one integer network. See docs/scan-consensus.md.
+// Package scan is the consensus view of scans. Its images are drawn from a robustly fitted Gaussian
+// mixture, so no publisher chooses a pixel. For its labels, small classifiers are trained on disjoint
+// groups of publishers, a trimmed mean combines their outputs, and the result is distilled into one
+// integer network. See docs/scan-consensus.md.
 package scan
 
 import (
@@ -20,7 +21,11 @@ import (
 // absentLogit is below every logit that a valid layer can produce.
 const absentLogit = -2 * maxExactSum
 
-var modelFormat = codec.Format{Name: "scan consensus", Version: 1}
+var (
+	modelFormat = codec.Format{Name: "scan consensus", Version: 2}
+	// A model of relabelingFormat has no templates, and its view keeps the published pixels.
+	relabelingFormat = codec.Format{Name: modelFormat.Name, Version: 1}
+)
 
 // storedModel holds only integers, so that rendering does not depend on the CPU.
 type storedModel struct {
@@ -29,6 +34,10 @@ type storedModel struct {
 	Output storedLayer   `json:"output"`
 	// Labels holds the label of each output.
 	Labels []byte `json:"labels"`
+	// Templates is empty in relabelingFormat.
+	Templates mixture `json:"templates,omitempty"`
+	// TemplateLogit is added to an image's logit for the label of its template.
+	TemplateLogit uint16 `json:"template_logit,omitempty"`
 }
 
 // Model is a fitted consensus view. It is immutable.
@@ -43,43 +52,78 @@ func newModel(tableSchema *schema.Schema, stored storedModel) *Model {
 	return &Model{schema: tableSchema, stored: stored, hidden: hidden, output: stored.Output.convertToFloats(hidden.ColumnCount)}
 }
 
-// newUniformModel returns the model without outputs, under which all labels are equally probable.
+// newUniformModel returns a model of blank images, under which all labels are equally probable.
 func newUniformModel(tableSchema *schema.Schema) *Model {
-	return newModel(tableSchema, storedModel{Schema: tableSchema.Digest()})
+	blank := quantizeTemplate(make([]float32, imaging.Size), linalg.NewMatrix(templateRank, imaging.Size))
+	blank.Weight = weightUnit
+	return newModel(tableSchema, storedModel{Schema: tableSchema.Digest(), Templates: mixture{blank}})
 }
 
+// NeedsSource reports whether Render reads its source, which only a model of version 1 does.
+func (m *Model) NeedsSource() bool { return len(m.stored.Templates) == 0 }
+
 // Marshal encodes the model for Load.
-func (m *Model) Marshal() []byte { return modelFormat.Marshal(m.stored) }
+func (m *Model) Marshal() []byte {
+	if m.NeedsSource() {
+		return relabelingFormat.Marshal(m.stored)
+	}
+	return modelFormat.Marshal(m.stored)
+}
 
 // Load decodes a model that was fitted for tableSchema.
 func Load(tableSchema *schema.Schema, encoded []byte) (*Model, error) {
 	var stored storedModel
-	if err := modelFormat.Unmarshal(encoded, &stored); err != nil {
+	err := modelFormat.Unmarshal(encoded, &stored)
+	isRelabeling := err != nil
+	if isRelabeling && relabelingFormat.Unmarshal(encoded, &stored) != nil {
 		return nil, err
 	}
-	if err := stored.validate(tableSchema); err != nil {
+	if err := stored.validate(tableSchema, isRelabeling); err != nil {
 		return nil, fmt.Errorf("consensus model of table %q: %w", tableSchema.Name, err)
 	}
 	return newModel(tableSchema, stored), nil
 }
 
-func (s *storedModel) validate(tableSchema *schema.Schema) error {
+func (s *storedModel) validate(tableSchema *schema.Schema, isRelabeling bool) error {
 	if s.Schema != tableSchema.Digest() {
 		return errors.New("it was fitted for another schema")
 	}
 	if len(s.Labels) > 0 && int(slices.Max(s.Labels)) >= tableSchema.ClassCount() {
 		return fmt.Errorf("it has label %d, but the schema has %d classes", slices.Max(s.Labels), tableSchema.ClassCount())
 	}
+	if isRelabeling != (len(s.Templates) == 0) {
+		return fmt.Errorf("it has %d templates; expected none in version 1, and at least one in version 2", len(s.Templates))
+	}
+	for _, t := range s.Templates {
+		if err := t.validate(tableSchema.ClassCount()); err != nil {
+			return err
+		}
+	}
 	hiddenCount := len(s.Hidden.Parameters) / (featureCount + 1)
 	return errors.Join(s.Hidden.validate(featureCount, hiddenCount), s.Output.validate(hiddenCount, len(s.Labels)))
 }
 
-// Render returns the first rowCount images of source, or all if it has fewer, with labels drawn
-// from the returned class probabilities. It does not read source's labels.
+// Render draws rowCount images, with labels drawn from the returned class probabilities. If
+// NeedsSource is true, the images are instead the first rowCount of source, or all if it has fewer.
 func (m *Model) Render(source *batch.Batch, seed [32]byte, rowCount int) (*batch.Batch, []float32) {
-	rows := batch.New(m.schema, min(rowCount, source.RowCount))
-	copy(rows.Pixels(), source.Pixels())
+	var rows *batch.Batch
+	if m.NeedsSource() {
+		rows = batch.New(m.schema, min(rowCount, source.RowCount))
+		copy(rows.Pixels(), source.Pixels())
+	} else {
+		rows = batch.New(m.schema, rowCount)
+		m.stored.Templates.drawImages(rows.Pixels(), rows.Labels(), seed)
+	}
 	logits := m.computeLogits(rows.Pixels())
+	if knob("PRE", 0) == 1 {
+		saved, clean := maxNoiseScale, batch.New(m.schema, rowCount)
+		maxNoiseScale = 0
+		m.stored.Templates.drawImages(clean.Pixels(), clean.Labels(), seed)
+		maxNoiseScale, logits = saved, m.computeLogits(clean.Pixels())
+	}
+	for row, label := range rows.Labels() {
+		logits[row*m.schema.ClassCount()+int(label)] += int32(m.stored.TemplateLogit)
+	}
 	softlabel.DrawLabels(rows.Labels(), logits, m.schema.ClassCount(), seed)
 	return rows, softlabel.ComputeProbabilities(logits, m.schema.ClassCount())
 }

@@ -7,7 +7,6 @@ import (
 
 	"cirrus.example/cirrus/internal/consensus/softlabel"
 	"cirrus.example/cirrus/internal/linalg"
-	"cirrus.example/cirrus/internal/schema"
 )
 
 const (
@@ -24,19 +23,18 @@ type storedLayer struct {
 }
 
 // quantizeNetwork converts n to fixed point. queries determines the range of the hidden units.
-func quantizeNetwork(tableSchema *schema.Schema, n network, classes []class, queries linalg.Matrix) *Model {
+func quantizeNetwork(n network, classes []class, queries linalg.Matrix) storedModel {
 	activations := linalg.NewMatrix(queries.RowCount, n.hidden.ColumnCount)
 	n.hidden.computeOutputs(activations, queries)
 	activationUnit := maxActivation / float64(max(slices.Max(activations.Data), 1))
 	stored := storedModel{
-		Schema: tableSchema.Digest(),
 		Hidden: quantizeLayer(n.hidden, featureUnit, activationUnit),
 		Output: quantizeLayer(n.output, activationUnit, softlabel.LogitUnit),
 	}
 	for _, c := range classes {
 		stored.Labels = append(stored.Labels, c.label)
 	}
-	return newModel(tableSchema, stored)
+	return stored
 }
 
 // quantizeLayer uses the largest shift at which the layer is exact. inputUnit and outputUnit are

@@ -1,0 +1,70 @@
+package scan
+
+import (
+	"math/rand/v2"
+	"slices"
+
+	"cirrus.example/cirrus/internal/batch"
+	"cirrus.example/cirrus/internal/imaging"
+)
+
+var (
+	// The classes share maxTemplateCount, which bounds the size of a model.
+	maxTemplateCount, maxClassTemplateCount = int(knob("K", 160)), 32
+	minMeanClusterRowCount                  = 300
+	maxMixtureRowCount                      = int(knob("ROWS", 360_000))
+)
+
+// weightUnit is the stored weight of a template with probability 1.
+const weightUnit = 1 << 20
+
+// fitMixture returns the templates of every class that more than colluderCount publishers supply.
+func fitMixture(publishers [][]*batch.Batch, classes []class, colluderCount int) mixture {
+	classImages := groupByLabel(publishers)
+	classClusters, classWeights := make([][]cluster, len(classes)), make([][]uint32, len(classes))
+	runTasks(len(classes), func(index int) {
+		images := classImages[classes[index].label].limitToHonestCount(colluderCount)
+		if len(images) == 0 {
+			return
+		}
+		clusterCount := min(maxTemplateCount/len(classes), maxClassTemplateCount, images.countRows()/minMeanClusterRowCount)
+		classClusters[index] = splitClass(images, clusterCount, colluderCount, rand.New(rand.NewPCG(uint64(index), 3)))
+		classWeights[index] = computeClusterWeights(classClusters[index], classes[index].prevalence)
+	})
+	clusters, weights := slices.Concat(classClusters...), slices.Concat(classWeights...)
+	templates := make(mixture, len(clusters))
+	runTasks(maxWorkerCount, func(worker int) {
+		buffer := make([]float32, max(maxClusterRowCount, len(publishers))*imaging.Size)
+		for index := worker; index < len(clusters); index += maxWorkerCount {
+			templates[index] = fitTemplate(clusters[index], colluderCount, buffer)
+			templates[index].Label, templates[index].Weight = clusters[index][0][0].label, weights[index]
+		}
+	})
+	return templates
+}
+
+// groupByLabel takes at most an equal share of maxMixtureRowCount from each publisher. The rows are
+// shuffled, so that truncating them favors none of a publisher's batches.
+func groupByLabel(publishers [][]*batch.Batch) map[byte]cluster {
+	classImages, random := map[byte]cluster{}, rand.New(rand.NewPCG(0, 4))
+	for publisher, batches := range publishers {
+		examples := sampleExamples(batches, 1+maxMixtureRowCount/len(publishers))
+		for _, row := range random.Perm(len(examples)) {
+			label := examples[row].label
+			if classImages[label] == nil {
+				classImages[label] = make(cluster, len(publishers))
+			}
+			classImages[label][publisher] = append(classImages[label][publisher], examples[row])
+		}
+	}
+	return classImages
+}
+
+// computeClusterWeights divides a class's prevalence among its clusters by their row counts.
+func computeClusterWeights(clusters []cluster, prevalence float64) (weights []uint32) {
+	rowCount := slices.Concat(clusters...).countRows()
+	for _, c := range clusters {
+		weights = append(weights, 1+uint32(weightUnit*prevalence*float64(c.countRows())/float64(rowCount)))
+	}
+	return weights
+}
