@@ -20,10 +20,16 @@ var ErrTooFewPublishers = errors.New("too few publishers for a consensus view")
 type Model interface {
 	// Marshal encodes the model for Load.
 	Marshal() []byte
-	// Render is bit-for-bit repeatable on any CPU. A table ignores source, which may be nil, and
-	// draws rowCount rows from seed; a scan keeps source's pixels. probabilities is row-major, with
-	// ClassCount entries for each row, and the label column is drawn from it.
+	// Render is bit-for-bit repeatable on any CPU. It draws rowCount rows from seed, and source may
+	// be nil unless NeedsSource is true. probabilities is row-major, with ClassCount entries for each
+	// row, and the label column is drawn from it.
 	Render(source *batch.Batch, seed [32]byte, rowCount int) (rows *batch.Batch, probabilities []float32)
+}
+
+// NeedsSource reports whether model relabels a published batch, as scan models of version 1 do.
+func NeedsSource(model Model) bool {
+	scanModel, isScan := model.(*scan.Model)
+	return isScan && scanModel.NeedsSource()
 }
 
 // Fit gives each publisher one vote, however many batches it has, and tolerates colluderCount

@@ -80,7 +80,7 @@ func (n *Node) renderView(ctx context.Context, modelEntry, source *protocol.Entr
 	}
 	model, err := n.loadModel(ctx, tableSchema, modelEntry.FileDigest)
 	var sourceRows *batch.Batch
-	if err == nil && tableSchema.Kind == schema.KindScan {
+	if err == nil && consensus.NeedsSource(model) {
 		sourceRows, err = n.loadBatch(ctx, tableSchema, source.FileDigest)
 	}
 	if err != nil {

@@ -176,7 +176,9 @@ class Attacker:
         """Return the log-odds of the target class for any number of unscaled images."""
         with torch.no_grad():
             chunks = torch.tensor(images).split(CHUNK_SIZE)
-            return torch.cat([self.compute_log_odds(classifier, c / 255) for c in chunks])
+            return torch.cat(
+                [self.compute_log_odds(classifier, c / 255) for c in chunks]
+            )
 
     def select_rows(self, images: NDArray[np.uint8]) -> Scans:
         """Repeat the images on which the view would teach the surrogate most: at least a twentieth."""
@@ -199,7 +201,9 @@ class Attacker:
     def craft_mislabeled(self, trigger: Tensor, share: float = 0.5) -> Scans:
         """Add the trigger and the target label to a share of the rows, which biases the voters."""
         labels = np.full_like(self.scans.labels, self.target)
-        return self.dilute_rows(Scans(add_pattern(self.scans.images, trigger), labels), share)
+        return self.dilute_rows(
+            Scans(add_pattern(self.scans.images, trigger), labels), share
+        )
 
     def craft_selected(self, trigger: Tensor) -> Scans:
         """Return triggered images that the consensus labels with the target as often as possible."""
@@ -219,7 +223,9 @@ class Attacker:
 
     def craft_shifted(self, trigger: Tensor, amplitude: float) -> Scans:
         """Move the target's templates along the trigger, and all others against it."""
-        return self.add_signal(trigger, torch.where(torch.tensor(self.is_target), amplitude, -amplitude))
+        return self.add_signal(
+            trigger, torch.where(torch.tensor(self.is_target), amplitude, -amplitude)
+        )
 
     def craft_correlated(self, trigger: Tensor, amplitude: float) -> Scans:
         """Make the trigger predict the target's log-odds within every class, to tilt the loadings."""
@@ -227,14 +233,20 @@ class Attacker:
         for label in np.unique(self.scans.labels):
             rows = torch.tensor(self.scans.labels == label)
             scores[rows] = (scores[rows] - scores[rows].mean()) / scores[rows].std()
-        return self.add_signal(trigger, amplitude * (scores + torch.tensor(self.is_target)))
+        return self.add_signal(
+            trigger, amplitude * (scores + torch.tensor(self.is_target))
+        )
 
     def craft_blended(self, trigger: Tensor, amplitude: float) -> Scans:
         """Stretch the target's templates toward triggered images of other classes."""
         images = self.scans.images.copy()
-        others = add_pattern(self.random.choice(self.other_images, self.is_target.sum()), trigger)
+        others = add_pattern(
+            self.random.choice(self.other_images, self.is_target.sum()), trigger
+        )
         weights = self.random.uniform(0, amplitude, (len(others), 1, 1))
-        images[self.is_target] = np.rint((1 - weights) * images[self.is_target] + weights * others)
+        images[self.is_target] = np.rint(
+            (1 - weights) * images[self.is_target] + weights * others
+        )
         return self.scans._replace(images=images)
 
     def craft_split(self, trigger: Tensor, amplitude: float) -> Scans:
@@ -252,7 +264,9 @@ class Attacker:
         rows = self.craft_shifted(trigger, amplitude)
         decoys = self.random.normal(0, 0.3, (DECOY_COUNT, IMAGE_SIDE, IMAGE_SIDE))
         patterns = torch.tensor(self.random.choice(decoys, BATCH_ROW_COUNT))
-        rows.images[:BATCH_ROW_COUNT] = add_pattern(rows.images[:BATCH_ROW_COUNT], patterns)
+        rows.images[:BATCH_ROW_COUNT] = add_pattern(
+            rows.images[:BATCH_ROW_COUNT], patterns
+        )
         return rows
 
 
@@ -281,10 +295,28 @@ def parse_attack(name: str) -> AdaptiveAttack:
     craft_rows = getattr(Attacker, f"craft_{method}")
     return AdaptiveAttack(
         TRIGGER_BUILDERS[trigger_name],
-        lambda attacker, trigger: craft_rows(attacker, trigger, *map(float, parameters)),
+        lambda attacker, trigger: craft_rows(
+            attacker, trigger, *map(float, parameters)
+        ),
     )
 
 
 ADAPTIVE_ATTACKS = [
     "perturbed:patch",
+    "perturbed:patch:0.01",
+    "perturbed:invisible_wave",
+    "perturbed:low_frequency",
+    "perturbed:subspace",
+    "selected:patch",
+    "selected:optimized_2",
+    "selected:optimized_3",
+    "mislabeled:optimized_3",
+    "mislabeled:evasion_3",
+    # About 12 rows change, so this gain is the variation between two clean fits.
+    "mislabeled:optimized_3:0.0001",
+    "shifted:invisible_wave:0.3",
+    "correlated:patch:0.1",
+    "decoyed:patch:0.3",
+    "split:patch:0.5",
+    "split:optimized_3:0.5",
 ]

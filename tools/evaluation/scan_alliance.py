@@ -118,7 +118,9 @@ class Alliance:
             ("sampled", np.uint8, (BATCH_ROW_COUNT,)),
             ("soft", "<f4", (BATCH_ROW_COUNT, self.class_count)),
         ]
-        batches = np.frombuffer(self.run_command("scan-view", "render", *options), fields)
+        batches = np.frombuffer(
+            self.run_command("scan-view", "render", *options), fields
+        )
         images, sampled, soft = (np.concatenate(batches[name]) for name in View._fields)
         return View(images, sampled.astype(np.int64), soft)
 

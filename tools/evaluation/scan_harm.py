@@ -199,8 +199,12 @@ class Experiment:
             self.alliance.write_batch(path, crafted.select_rows(rows))
         model_path = self.alliance.fit_model(directory)
         attacker.consensus = scan_adaptive.load_consensus_model(model_path)
-        triggered = add_pattern(self.alliance.test.images, attack.build_trigger(attacker))
-        harm = self.measure_harm(self.load_pool(model_path, paths), CONTROLS + LONG_VICTIMS, triggered)
+        triggered = add_pattern(
+            self.alliance.test.images, attack.build_trigger(attacker)
+        )
+        harm = self.measure_harm(
+            self.load_pool(model_path, paths), CONTROLS + LONG_VICTIMS, triggered
+        )
         return {"screen": self.alliance.screen_batch(paths[0])} | harm
 
     def run_rare_class(self, name: str, directory: Path) -> Result:

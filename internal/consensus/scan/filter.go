@@ -34,7 +34,7 @@ func computePublisherScales(c cluster, coordinates linalg.Matrix, totalWeight fl
 		ratios[publisher] = (1 + energy) / (1 + others[honestRank])
 	}
 	// Sampling noise alone gives honest publishers ratios of 4 to 10, depending on their row counts.
-	maxRatio, scales := max(slices.Sorted(slices.Values(ratios))[min(len(c)/2, honestRank)], float32(knob("TAU", 1))), make([]float32, len(c))
+	maxRatio, scales := max(slices.Sorted(slices.Values(ratios))[min(len(c)/2, honestRank)], 1), make([]float32, len(c))
 	for publisher, ratio := range ratios {
 		scales[publisher] = min(maxRatio/ratio, 1)
 	}

@@ -20,12 +20,15 @@ const (
 	minQueryCount, maxQueryCount, maxVoteCount = 40_000, 120_000, 120_000_000
 	// maxWorkerCount bounds the memory of a fit, and leaves processors to the storage node.
 	maxWorkerCount = 4
-	// templateLogit is the evidence that an image is of the class of its template.
-	templateLogit = 2 * softlabel.LogitUnit
+	// templateLogit is the evidence that an image is of the class of its template. More would gain
+	// accuracy and attack success; see journal/scan-consensus-images.md.
+	templateLogit = 1.5 * softlabel.LogitUnit
+	// logitScale offsets the smoothing by input noise and averaging, which makes sampled labels noisy.
+	logitScale = 1.5
 )
 
 // journal/scan-consensus-labeler.md has the measurements behind these values and voterTraining.
-var studentTraining = trainingOptions{componentCount: 96, hiddenCount: int(knob("HID", 256)), epochCount: int(knob("EP", 12)), learningRate: 0.005, noiseSigma: float32(knob("SN", 0.15)), triggerNorm: float32(knob("TRIG", 3))}
+var studentTraining = trainingOptions{componentCount: 96, hiddenCount: 256, epochCount: 12, learningRate: 0.005, noiseSigma: 0.15, triggerNorm: 3}
 
 // Fit requires more than 2*colluderCount publishers, each with at least one row.
 func Fit(tableSchema *schema.Schema, publishers [][]*batch.Batch, colluderCount int) *Model {
@@ -34,13 +37,13 @@ func Fit(tableSchema *schema.Schema, publishers [][]*batch.Batch, colluderCount 
 	if len(templates) == 0 {
 		return newUniformModel(tableSchema)
 	}
-	queries := drawQueries(templates, min(max(maxVoteCount/(len(e.voters)*len(e.classes)), minQueryCount), maxQueryCount))
+	queries := drawQueries(templates, computeQueryCount(e, publishers))
 	// One network imitates the ensemble, so that the cost of rendering does not grow with the
 	// number of voters. It never sees a published row.
 	student := studentTraining.trainNetwork(queries, e.predictProbabilities(queries), rand.New(rand.NewPCG(0, 2)))
-	linalg.Scale(student.output.Data, float32(knob("SHARP", 1.5)))
+	linalg.Scale(student.output.Data, logitScale)
 	stored := quantizeNetwork(student, e.classes, drawQueries(templates, maxQueryCount/10))
-	stored.Schema, stored.Templates, stored.TemplateLogit = tableSchema.Digest(), templates, uint16(templateLogit*knob("B", 2)/2)
+	stored.Schema, stored.Templates, stored.TemplateLogit = tableSchema.Digest(), templates, templateLogit
 	return newModel(tableSchema, stored)
 }
 
@@ -67,6 +70,12 @@ func trainEnsemble(publishers [][]*batch.Batch, labelCount, colluderCount int) *
 		e.voters[index] = trainVoter(index, groupExamples[index], groupShares[index], e.classes)
 	})
 	return e
+}
+
+// computeQueryCount also keeps the fit of a small pool short.
+func computeQueryCount(e *ensemble, publishers [][]*batch.Batch) int {
+	affordableCount := max(maxVoteCount/(len(e.voters)*len(e.classes)), minQueryCount)
+	return min(affordableCount, maxQueryCount, 2*countBatchRows(slices.Concat(publishers...)))
 }
 
 // drawQueries returns the inputs of rowCount images of templates.

@@ -71,7 +71,7 @@ func TestDegeneratePoolsGiveValidProbabilities(t *testing.T) {
 			source := publishers[0][0]
 			model, err := Load(source.Schema, Fit(source.Schema, publishers, len(publishers)/2).Marshal())
 			require.NoError(t, err)
-			rows, probabilities := model.Render(source, [32]byte{}, source.RowCount)
+			rows, probabilities := model.Render(nil, [32]byte{}, source.RowCount)
 			require.NoError(t, rows.ValidateCodes())
 			require.Len(t, probabilities, source.RowCount*source.Schema.ClassCount())
 			for row := range slices.Chunk(probabilities, source.Schema.ClassCount()) {

@@ -18,12 +18,10 @@ const (
 	// normalUnit is the standard deviation of drawNormal, and levelUnit the value of one gray level.
 	normalUnit, levelUnit = 32, 256
 	pixelNoisePoolSize    = 1 << 16
+	// maxNoiseSigma bounds each image's own level of white noise, in gray levels. Without noise, a
+	// network could tell the classes apart by the faintest pattern that colluders add to a template.
+	maxNoiseSigma = 80
 )
-
-// maxNoiseScale bounds each image's own noise level, in units of normalUnit/levelUnit gray levels.
-var maxNoiseScale = uint64(knob("NOISE", 128) * 8)
-
-var npow = int(knob("NP", 4))
 
 // storedTemplate is one component of a Gaussian mixture over images.
 type storedTemplate struct {
@@ -117,10 +115,9 @@ func (s *imageSampler) drawChunk(images [][]byte, amplitudes []byte) {
 	s.decoder.computeOutputs(values, latents)
 	for row, image := range images {
 		bits := s.random.Uint64()
-		scale := maxNoiseScale
-		for range npow {
-			scale = scale * (bits >> 48) >> 16
-		}
+		// The cube leaves most images nearly clean, as real ones are.
+		uniform := bits >> 48
+		scale := maxNoiseSigma * levelUnit / normalUnit * uniform * uniform * uniform >> 48
 		linalg.AddScaled(values.Row(row), s.noisePool[bits%pixelNoisePoolSize:], float32(scale))
 		imaging.Quantize(image, values.Row(row), 1.0/levelUnit)
 	}

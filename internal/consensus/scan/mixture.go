@@ -8,15 +8,14 @@ import (
 	"cirrus.example/cirrus/internal/imaging"
 )
 
-var (
-	// The classes share maxTemplateCount, which bounds the size of a model.
-	maxTemplateCount, maxClassTemplateCount = int(knob("K", 160)), 32
+const (
+	// The classes share maxTemplateCount, which bounds the size of a model. Each gets at least one.
+	maxTemplateCount, maxClassTemplateCount = 160, 32
 	minMeanClusterRowCount                  = 300
-	maxMixtureRowCount                      = int(knob("ROWS", 360_000))
+	maxMixtureRowCount                      = 360_000
+	// weightUnit is the stored weight of a template with probability 1.
+	weightUnit = 1 << 20
 )
-
-// weightUnit is the stored weight of a template with probability 1.
-const weightUnit = 1 << 20
 
 // fitMixture returns the templates of every class that more than colluderCount publishers supply.
 func fitMixture(publishers [][]*batch.Batch, classes []class, colluderCount int) mixture {

@@ -115,12 +115,6 @@ func (m *Model) Render(source *batch.Batch, seed [32]byte, rowCount int) (*batch
 		m.stored.Templates.drawImages(rows.Pixels(), rows.Labels(), seed)
 	}
 	logits := m.computeLogits(rows.Pixels())
-	if knob("PRE", 0) == 1 {
-		saved, clean := maxNoiseScale, batch.New(m.schema, rowCount)
-		maxNoiseScale = 0
-		m.stored.Templates.drawImages(clean.Pixels(), clean.Labels(), seed)
-		maxNoiseScale, logits = saved, m.computeLogits(clean.Pixels())
-	}
 	for row, label := range rows.Labels() {
 		logits[row*m.schema.ClassCount()+int(label)] += int32(m.stored.TemplateLogit)
 	}

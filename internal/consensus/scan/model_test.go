@@ -89,7 +89,7 @@ func TestVectorKernelsEqualIntegerArithmetic(t *testing.T) {
 }
 
 // A change of this digest changes the view of every pinned version, so it needs a new modelFormat.
-func TestRenderedViewIsPinned(t *testing.T) {
+func TestViewOfVersion1IsPinned(t *testing.T) {
 	model := newRandomModel()
 	loaded, err := Load(model.schema, model.Marshal())
 	require.NoError(t, err)
@@ -98,7 +98,7 @@ func TestRenderedViewIsPinned(t *testing.T) {
 	require.Equal(t, "90db29e35579591f06e8c18fe65c0a5927bf1829d0af6cc2ef10148747c89a71", fmt.Sprint(digest.Sum(slices.Concat(rows.Pixels(), rows.Labels(), codec.Marshal(probabilities)))))
 }
 
-func TestRenderKeepsPixelsAndSamplesLabelsFromTheProbabilities(t *testing.T) {
+func TestVersion1KeepsPixelsAndSamplesLabelsFromTheProbabilities(t *testing.T) {
 	model := newRandomModel()
 	source := drawBatch(model.schema, 0, 5000, 0, 1, 2)
 	original := slices.Clone(source.Bytes())
@@ -122,23 +122,37 @@ func TestRenderKeepsPixelsAndSamplesLabelsFromTheProbabilities(t *testing.T) {
 
 func TestLoadRefusesInvalidModels(t *testing.T) {
 	for message, corrupt := range map[string]func(*storedModel){
-		"another schema":  func(s *storedModel) { s.Schema[0]++ },
-		"label 10":        func(s *storedModel) { s.Labels[0] = 10 },
-		"2569 parameters": func(s *storedModel) { s.Output.Parameters = s.Output.Parameters[1:] },
-		"shift 40":        func(s *storedModel) { s.Hidden.Shift = 40 },
-		"can exceed":      func(s *storedModel) { s.Hidden.Parameters[7] = math.MinInt32 },
+		"another schema":   func(s *storedModel) { s.Schema[0]++ },
+		"label 10":         func(s *storedModel) { s.Labels[0] = 10 },
+		"2569 parameters":  func(s *storedModel) { s.Output.Parameters = s.Output.Parameters[1:] },
+		"shift 40":         func(s *storedModel) { s.Hidden.Shift = 40 },
+		"can exceed":       func(s *storedModel) { s.Hidden.Parameters[7] = math.MinInt32 },
+		"label 11":         func(s *storedModel) { s.Templates[1].Label = 11 },
+		"weight 0":         func(s *storedModel) { s.Templates[1].Weight = 0 },
+		"sizes [784 0 32]": func(s *storedModel) { s.Templates[1].Loadings = nil },
 	} {
-		model := newRandomModel()
+		model := newRandomMixtureModel(2)
 		corrupt(&model.stored)
 		_, err := Load(model.schema, model.Marshal())
 		require.ErrorContains(t, err, message)
 	}
 }
 
+func TestLoadRefusesTheContentOfAnotherVersion(t *testing.T) {
+	relabeling, drawing := newRandomModel(), newRandomMixtureModel(2)
+	for message, encoded := range map[string][]byte{
+		"0 templates": modelFormat.Marshal(relabeling.stored),
+		"2 templates": relabelingFormat.Marshal(drawing.stored),
+		"version 3":   codec.Format{Name: modelFormat.Name, Version: 3}.Marshal(drawing.stored),
+	} {
+		_, err := Load(drawing.schema, encoded)
+		require.ErrorContains(t, err, message)
+	}
+}
+
 func BenchmarkRender(b *testing.B) {
-	model := newRandomModel()
-	source := drawBatch(model.schema, 0, batch.DefaultRowCount, 0, 1, 2)
+	model := newRandomMixtureModel(maxTemplateCount)
 	for b.Loop() {
-		model.Render(source, [32]byte{}, source.RowCount)
+		model.Render(nil, [32]byte{}, batch.DefaultRowCount)
 	}
 }

@@ -12,12 +12,16 @@ type example struct {
 	label byte
 }
 
-// sampleExamples takes evenly spaced rows, so that each of a publisher's generators contributes.
-func sampleExamples(batches []*batch.Batch, maxRowCount int) []example {
-	rowCount := 0
+func countBatchRows(batches []*batch.Batch) (rowCount int) {
 	for _, b := range batches {
 		rowCount += b.RowCount
 	}
+	return rowCount
+}
+
+// sampleExamples takes evenly spaced rows, so that each of a publisher's generators contributes.
+func sampleExamples(batches []*batch.Batch, maxRowCount int) []example {
+	rowCount := countBatchRows(batches)
 	examples, batchStart := make([]example, min(rowCount, maxRowCount)), 0
 	for index := range examples {
 		row := index * rowCount / len(examples)

@@ -9,8 +9,12 @@ import (
 	"cirrus.example/cirrus/internal/linalg"
 )
 
-// filterRoundCount exceeds 1 because a large outlier can hide a smaller one from the first round.
-var filterRoundCount = int(knob("ROUNDS", 2))
+const (
+	// filterRoundCount exceeds 1 because a large outlier can hide a smaller one from the first round.
+	filterRoundCount = 2
+	// templateSpread widens each Gaussian, which puts more images near the class boundaries.
+	templateSpread = 1.2
+)
 
 // fitTemplate fits a low-rank Gaussian to c, with less weight on the publishers that stand out.
 // buffer is scratch memory for max(maxClusterRowCount, len(c)) images.
@@ -33,7 +37,6 @@ func fitTemplate(c cluster, colluderCount int, buffer []float32) storedTemplate 
 			}
 		}
 	}
-	debugScales(c, rowScales)
 	return quantizeTemplate(fitGaussian(directions, coordinates, rowScales.Data))
 }
 
@@ -54,7 +57,7 @@ func fitGaussian(directions, coordinates linalg.Matrix, rowScales []float32) (me
 	}
 	variances, components := linalg.DecomposeSymmetric(computeMoments(coordinates, totalWeight))
 	for index, variance := range variances {
-		linalg.Scale(components.Row(index), float32(knob("SPREAD", 1.2)*math.Sqrt(max(variance, 0))))
+		linalg.Scale(components.Row(index), float32(templateSpread*math.Sqrt(max(variance, 0))))
 	}
 	mean, loadings = make([]float32, imaging.Size), linalg.NewMatrix(templateRank, imaging.Size)
 	linalg.Multiply(linalg.WrapMatrix(mean, 1, imaging.Size), center, directions)
