@@ -9,7 +9,6 @@ import (
 
 	"cirrus.example/cirrus/client"
 	"cirrus.example/cirrus/internal/cli"
-	"cirrus.example/cirrus/internal/schema"
 )
 
 // batchSelection holds the flags that choose batches of a version.
@@ -41,8 +40,8 @@ func (s *batchSelection) selectBatches(command *cobra.Command, version *client.V
 	if err != nil {
 		return nil, nil, err
 	}
-	if len(s.sites) > 0 && kind == client.ViewConsensus && view.Schema.Kind == schema.KindTable {
-		return nil, nil, cli.NewUsageError("a table's consensus rows belong to no site; --site requires --view published")
+	if len(s.sites) > 0 && kind == client.ViewConsensus {
+		return nil, nil, cli.NewUsageError("consensus rows belong to no site; --site requires --view published")
 	}
 	batches, err := s.listBatches(command.Context(), view)
 	if err != nil {

@@ -70,13 +70,9 @@ class Version:
             )
         if view not in ("consensus", "published"):
             raise ValueError(f"view is {view!r}; expected 'consensus' or 'published'")
-        if (
-            sites is not None
-            and view == "consensus"
-            and self.schemas[table]["kind"] == "table"
-        ):
+        if sites is not None and view == "consensus":
             raise ValueError(
-                "a table's consensus rows belong to no site; sites requires view='published'"
+                "consensus rows belong to no site; sites requires view='published'"
             )
         log_index = self._state.transport.call_storage(
             "get-log-index", {"table": table, "version": self.number}
