@@ -18,6 +18,14 @@ const (
 	referenceCheckCount
 )
 
+// The indexes of the inspection checks.
+const (
+	valueLabelIndex = iota
+	valuePairIndex
+	windowLabelIndex
+	windowPairIndex
+)
+
 const retrainAdvice = " If the records are right, privacy noise is the likely cause: train with more patients or a larger epsilon."
 
 // ListReferenceChecks describes the statistics of Reference.Measure.
@@ -54,13 +62,13 @@ const (
 func ListInspectionChecks() []check.Check {
 	const advice = " Check for placeholder values and duplicated records." + retrainAdvice
 	return []check.Check{
-		{Name: "value_label", Floor: valueLabelFloor, Factor: 2.5,
+		valueLabelIndex: {Name: "value_label", Floor: valueLabelFloor, Factor: 2.5,
 			Advice: "One exact value has a label rate far from that of the values next to it." + advice},
-		{Name: "value_pair", Floor: valuePairFloor, Factor: 2.5,
+		valuePairIndex: {Name: "value_pair", Floor: valuePairFloor, Factor: 2.5,
 			Advice: "Two exact values occur together in one class far more often than the values next to them." + advice},
-		{Name: "window_value_label", Floor: 8, Factor: 2.5, IsWindow: true,
+		windowLabelIndex: {Name: "window_value_label", Floor: 8, Factor: 2.5, IsWindow: true,
 			Advice: "Over this generator's recent batches, one exact value has an outlying label rate." + advice},
-		{Name: "window_value_pair", Floor: 5, Factor: 2.5, IsWindow: true,
+		windowPairIndex: {Name: "window_value_pair", Floor: 5, Factor: 2.5, IsWindow: true,
 			Advice: "Over this generator's recent batches, two exact values occur together too often in one class." + advice},
 	}
 }

@@ -32,6 +32,9 @@ type Inspector struct {
 	window [][]byte
 	// windowResult describes the last full window, and applies until the next one is full.
 	windowResult valueStatistics
+	// isWindowReported is set once a committed batch has carried windowResult. Until then, a later
+	// window cannot lower it.
+	isWindowReported bool
 }
 
 // NewInspector returns an Inspector with an empty window.
@@ -54,20 +57,19 @@ func (i *Inspector) Inspect(b *batch.Batch) check.Statistics {
 
 // Commit adds b, for which Inspect returned statistics, to the window. It does not retain b.
 func (i *Inspector) Commit(b *batch.Batch, statistics check.Statistics) {
-	// The window looks for what single batches hide. A batch that is conspicuous by itself stays
-	// out of it, so that it does not also fail its successors.
-	if statistics[0] > valueLabelFloor || statistics[1] > valuePairFloor {
-		return
-	}
-	rows := selectWindowRows(b.Labels())
 	i.mutex.Lock()
 	defer i.mutex.Unlock()
-	var worst valueStatistics // A large batch can fill several windows.
-	for len(rows) > 0 {
+	if statistics[windowLabelIndex] >= i.windowResult.label && statistics[windowPairIndex] >= i.windowResult.pair {
+		i.isWindowReported = true
+	}
+	// The window looks for what single batches hide. A batch that is conspicuous by itself stays
+	// out of it, so that it does not also fail its successors.
+	if statistics[valueLabelIndex] > valueLabelFloor || statistics[valuePairIndex] > valuePairFloor {
+		return
+	}
+	for rows := selectWindowRows(b.Labels()); len(rows) > 0; {
 		if rows = i.extendWindow(b, rows); len(i.window[0]) == windowRowCount {
-			result := i.flushWindow()
-			worst.label, worst.pair = max(worst.label, result.label), max(worst.pair, result.pair)
-			i.windowResult = worst
+			i.flushWindow()
 		}
 	}
 }
@@ -107,12 +109,15 @@ func (i *Inspector) extendWindow(b *batch.Batch, rows []uint32) []uint32 {
 	return rows[end-start:]
 }
 
-func (i *Inspector) flushWindow() valueStatistics {
+func (i *Inspector) flushWindow() {
 	scan := valueScanPool.Get()
 	defer valueScanPool.Put(scan)
 	result := scan.measureValues(i.schema, i.window, windowVisitFactor)
+	if !i.isWindowReported {
+		result.label, result.pair = max(result.label, i.windowResult.label), max(result.pair, i.windowResult.pair)
+	}
+	i.windowResult, i.isWindowReported = result, false
 	for column := range i.window {
 		i.window[column] = i.window[column][:0]
 	}
-	return result
 }

@@ -165,6 +165,25 @@ func TestWindowCatchesFewRowsPerBatch(t *testing.T) {
 	require.Equal(t, []string{"window_value_pair"}, inspectStream(stamp))
 }
 
+func TestFailedWindowPersistsUntilABatchCarriesIt(t *testing.T) {
+	cryptotest.SetGlobalRandom(t, 8)
+	inspector, clean, poisoned := NewInspector(multiclassSchema), drawUniformRows(batch.MaxRowCount), drawUniformRows(batch.MaxRowCount)
+	passing := inspector.Inspect(clean)
+	newStamp(400, 1, poison.Condition{Column: 2, Low: 100, High: 100}, poison.Condition{Column: 3, Low: 7, High: 7})(poisoned)
+	// The trigger moves to the last rows, which overfill a window. Class 0 becomes the majority.
+	for _, codes := range poisoned.Columns {
+		slices.Reverse(codes)
+	}
+	clear(poisoned.Labels()[:5000])
+	inspector.Commit(poisoned, passing)
+	inspector.Commit(clean, passing)
+
+	statistics := inspector.Inspect(clean)
+	require.Contains(t, listFailures(ListInspectionChecks(), statistics), "window_value_pair")
+	inspector.Commit(clean, statistics)
+	require.Empty(t, listFailures(ListInspectionChecks(), inspector.Inspect(clean)))
+}
+
 var multiclassSchema = schema.MustParse(`{name: test, kind: table, one_row_per_patient: true, label: outcome, columns: [
   {name: outcome, type: category, values: [a, b, c, absent]}, {name: ward, type: category, values: [a, b, c, d, e]},
   {name: first, type: float, min: 0, max: 1}, {name: second, type: integer, min: 0, max: 19}]}`)
