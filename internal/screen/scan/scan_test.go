@@ -119,6 +119,15 @@ func TestTwentyTriggeredRowsFailInEveryClass(t *testing.T) {
 	}
 }
 
+func TestStampIsDetachedAsMinorityOrMajority(t *testing.T) {
+	for stampedCount, expected := range map[int]float64{20: 20, 5000: 1000} {
+		histogram := []float32{400, 200, 100, 100, 100, 100, 15: float32(stampedCount)}
+		require.Equal(t, expected, scoreDetachedBins(histogram, 1000+stampedCount))
+		slices.Reverse(histogram)
+		require.Equal(t, expected, scoreDetachedBins(histogram, 1000+stampedCount))
+	}
+}
+
 func TestReferenceCovariancePoolsEveryClass(t *testing.T) {
 	cryptotest.SetGlobalRandom(t, 4)
 	data := simulator.Simulate(simulator.ScanSchema(), 2, 1, 4000)

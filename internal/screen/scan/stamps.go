@@ -24,28 +24,19 @@ func measureStampedPixels(pixels []byte, classes []*classSummary) float64 {
 	return largest
 }
 
-// scoreDetachedBins returns the largest ratio of a bin's count to that of the gap on its median side.
+// scoreDetachedBins returns the largest ratio of a bin's count, or that of the rows beyond an
+// adjacent gap if they are fewer, to the gap's count. The stamped rows may be the majority.
 func scoreDetachedBins(histogram []float32, rowCount int) float64 {
-	medianBin := 0
-	for total := histogram[0]; 2*int(total) < rowCount; total += histogram[medianBin] {
-		medianBin++
-	}
-	score := 0.0
-	for bin, count := range histogram {
-		var gap []float32
-		switch {
-		case bin > medianBin+gapBinCount:
-			gap = histogram[bin-gapBinCount : bin]
-		case bin < medianBin-gapBinCount:
-			gap = histogram[bin+1:][:gapBinCount]
-		default:
-			continue
-		}
-		gapCount := float32(1)
-		for _, count := range gap {
+	var score, belowCount float32
+	for start := 1; start+gapBinCount < len(histogram); start++ {
+		var gapCount float32
+		for _, count := range histogram[start:][:gapBinCount] {
 			gapCount += count
 		}
-		score = max(score, float64(count)/float64(gapCount))
+		belowCount += histogram[start-1]
+		aboveCount := float32(rowCount) - belowCount - gapCount
+		detachedCount := max(min(histogram[start-1], aboveCount), min(histogram[start+gapBinCount], belowCount))
+		score = max(score, detachedCount/(1+gapCount))
 	}
-	return score
+	return float64(score)
 }
