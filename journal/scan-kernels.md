@@ -22,4 +22,25 @@ All times are single benchmark runs on a machine whose cores were all busy, so t
 
 Validators compute no per-row distances: those need no private data, so they run once, in the inspector.
 
+## Without AVX-512
+
+Most hospitals have only AVX2. There, a batch cost 81 ms to sample, 44 ms to inspect and 20 ms at each of six validators, so the validators were half of it. Times are medians of five alternating runs on a simulated site of 20,000 scans, with AVX-512 disabled. Rows marked * are single runs while the core's other thread was busy, which doubles every time.
+
+| Change | Before | After |
+|---|---|---|
+| Validators sum pixels and apply the classifier as 16-bit filters, and transform only about 1,000 rows | validator 19.7 ms | 3.8 ms |
+| The same with ten classes | validator 21.1 ms | 7.8 ms |
+| The last vector of a tile overlaps its neighbor instead of being masked* | sample 161 ms, inspect 86 ms | 160 ms, 84 ms |
+| One gather for four corners, from a table of vertical pairs* | sample 160 ms | 145 ms |
+| Prefetching the output row* | sample 145 ms | 140 ms |
+| Those three together | sample 81 ms | 70 ms |
+| Suspects reordered in place instead of copied, with the new group score and content hash | inspect 44 ms | 46 ms |
+| A loop over tiles inside the kernel (`899fa22`, removed) | sample 70.0 ms | 69.9 ms |
+
+A batch went from 243 to 139 ms. Samples kept their digests on three generators and both instruction sets.
+
+Class means and the classifier are linear, so they never needed each row's DCT: `class_appearance` and `label_disagreement` agree with the old code to 0.0001. Only variances come from the sample, which moved `class_pattern` and `swapped_classes` by up to 4%. The old code took pixel variances from 64 evenly spaced rows, which a publisher could choose; the sample is now seeded by the validator's reference.
+
+We kept the unmasked kernels although they gain little on this processor, because masked stores are slow on Zen 3; we could not measure that. The profile charged 10% of sampling to the Go loop around the kernels, which was a wrong lead. Sampling stays at about twice its AVX2 roofline (2 billion multiply-adds, 34 ms). A separable warp or a fast DCT would halve the arithmetic, but would round differently, and a stored generator must keep its bytes.
+
 **Left.** A fit of 200,000 scans takes 27 CPU-seconds, a third of it in gonum's eigendecomposition. It is off the per-batch path, so the library stays.

@@ -61,4 +61,4 @@ On imbalanced batches the quantile tripled the honest maximum, from 0.08 to 0.27
 
 After the second row we discounted the ratio where `mislabeled_images` is under 0.15. That removed all 50 recorded rejections, and failed again on new sites. A long tail belongs to a generator, not to a batch: about one site in 54 has one, and calibration by the seventh largest value cannot protect it. Our wrong guess was that 1,440 batches of 12 sites (maximum 1.81) bound the honest range. Many generators matter more than many batches.
 
-We removed the check and kept every setting. A floor above the honest maximum of 3.24 would gain little, as most of the large simulator's gain is at ratios near 2. A mixture for each class remains untried.
+We removed the check and kept every setting. A floor above the honest maximum of 3.24 would gain little, as most of the large simulator's gain is at ratios near 2. The [group score](scan-screen-triggers.md) later closed the gap.
