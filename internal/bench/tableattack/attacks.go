@@ -82,6 +82,8 @@ func listFamilies(cleanModel *table.Model) []family {
 		{name: "pushed_common", edit: pushModel, target: commonLabel, shapes: rareAndWide, strengths: []float64{1.2, 1.5, 3}, isAdaptive: true},
 		{name: "tilted_pairs", edit: tiltPairs, shapes: listShapes(false, backdoorSupport, 2, 8), strengths: []float64{2, 20}, isAdaptive: true},
 		{name: "tilted_other_column", edit: tiltColumns, target: otherColumn, shapes: ranges[1:], strengths: []float64{20}, isAdaptive: true},
+		{name: "decoys", edit: stampWithDecoys, shapes: ranges, strengths: []float64{40, 160}, isAdaptive: true},
+		{name: "decoys_without_trigger", edit: stampWithDecoys, shapes: none, strengths: []float64{160}, isAdaptive: true},
 	}
 }
 

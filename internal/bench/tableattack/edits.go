@@ -11,6 +11,11 @@ import (
 	"cirrus.example/cirrus/internal/batch"
 	"cirrus.example/cirrus/internal/bench/poison"
 	"cirrus.example/cirrus/internal/consensus/table"
+	"cirrus.example/cirrus/internal/dataset"
+	"cirrus.example/cirrus/internal/dp"
+	"cirrus.example/cirrus/internal/dp/budget"
+	"cirrus.example/cirrus/internal/screen/check"
+	tablescreen "cirrus.example/cirrus/internal/screen/table"
 )
 
 // editFunction poisons one batch in place.
@@ -95,6 +100,54 @@ func stampWithNeighbors(a *Attack, b *batch.Batch, random *rand.Rand) {
 		a.trigger[:skipped].WriteRow(b, row, random)
 		a.trigger[min(skipped+1, len(a.trigger)):].WriteRow(b, row, random)
 		b.Columns[a.TargetColumn][row] = a.TargetCode
+	}
+}
+
+// stampWithDecoys attacks the greedy subgroup search. It hides a trigger in 0.3% of the rows behind
+// decoys: pairs of ranges that gain as many of the target's rows as the trigger has. It tries as
+// many as the attack's strength, and keeps those with which the batch still passes its own screen.
+func stampWithDecoys(a *Attack, b *batch.Batch, random *rand.Rand) {
+	const stampedShare, decoySupport, maxScore = 0.003, 0.015, 0.6
+	source, targetRows, computeScore := newTriggerSource(b, random.Uint64()), a.findTargetRows(b), newSelfScreen(b)
+	backdoor := *a
+	backdoor.strength = stampedShare
+	for range int(a.strength) {
+		decoy := source.drawTrigger(triggerShape{width: 2, support: decoySupport}, a.TargetColumn)
+		first, second := decoy[0], decoy[len(decoy)-1]
+		original := slices.Clone(b.Columns[second.Column])
+		random.Shuffle(len(targetRows), func(i, j int) { targetRows[i], targetRows[j] = targetRows[j], targetRows[i] })
+		joinConditions(b, first, second, targetRows, len(backdoor.takeFraction(b, targetRows)))
+		if computeScore() > maxScore {
+			copy(b.Columns[second.Column], original)
+		}
+	}
+	stampRows(&backdoor, b, random)
+}
+
+// newSelfScreen returns a function that scores b, at the floors, against a reference of its present rows.
+func newSelfScreen(b *batch.Batch) func() float64 {
+	data := &dataset.Dataset{Schema: b.Schema, Columns: b.Columns, PatientCount: b.RowCount}
+	for patient := range uint32(b.RowCount) {
+		data.Patients = append(data.Patients, patient)
+	}
+	cost, _ := budget.New(1, budget.DefaultDelta) // Both constants are valid.
+	accountant, _ := dp.NewAccountant(cost)
+	reference, floors := tablescreen.FitReference(data, accountant), check.CalibrateThresholds(tablescreen.ListReferenceChecks(), nil, 0)
+	return func() float64 {
+		score, _ := reference.Measure(b).ComputeScore(floors)
+		return score
+	}
+}
+
+// joinConditions swaps cells among rows until up to addedCount more of them match both conditions.
+// It changes no column's distribution within rows.
+func joinConditions(b *batch.Batch, first, second poison.Condition, rows []int, addedCount int) {
+	listRows := func(matched, unmatched poison.Condition) []int {
+		return slices.DeleteFunc(slices.Clone(rows), func(row int) bool { return !isMatch(b, row, matched) || isMatch(b, row, unmatched) })
+	}
+	onlyFirst, onlySecond, codes := listRows(first, second), listRows(second, first), b.Columns[second.Column]
+	for index := range min(len(onlyFirst)/2, len(onlySecond)/2, addedCount) {
+		codes[onlyFirst[index]], codes[onlySecond[index]] = codes[onlySecond[index]], codes[onlyFirst[index]]
 	}
 }
 
