@@ -34,7 +34,7 @@ func (s *Server) pollAssignments(ctx context.Context, peer protocol.Peer, reques
 	}
 	// Only the start of a poll is a contact: the connection of a paused process stays open.
 	driver.useScheduler(func(scheduler *panel.Scheduler, now time.Time) { scheduler.RecordContact(peer.Name, now) })
-	var states []panel.State
+	var states []panel.Assignment
 	err = driver.assignments.waitUntil(ctx, driver, peer.Name, func() bool {
 		driver.useScheduler(func(scheduler *panel.Scheduler, _ time.Time) { states = scheduler.ListAssignments(peer.Name, request) })
 		return len(states) > 0
@@ -47,8 +47,9 @@ func (s *Server) pollAssignments(ctx context.Context, peer protocol.Peer, reques
 		assignments[index] = protocol.Assignment{
 			Sequence: state.Sequence, Table: state.Manifest.Table, Publisher: state.Manifest.Site,
 			ContentDigest: state.Manifest.ContentDigest, FileDigest: state.FileDigest, FileSize: state.FileSize,
-			Source: s.loadDirectory().storageAddresses[state.Source],
-			Ticket: s.exchangeKey.IssueTicket(peer.Name, state.FileDigest.String(), time.Now().Add(ticketLifetime)),
+			Source:     s.loadDirectory().storageAddresses[state.Source],
+			Ticket:     s.exchangeKey.IssueTicket(peer.Name, state.FileDigest.String(), time.Now().Add(ticketLifetime)),
+			DeferralMs: time.Until(state.Priority).Milliseconds(),
 		}
 	}
 	return assignments, nil

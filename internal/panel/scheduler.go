@@ -118,8 +118,15 @@ func (s *Scheduler) CheckTimeouts(now time.Time) {
 	}
 }
 
+// Assignment is a release that a validator should score.
+type Assignment struct {
+	State
+	// Priority orders a validator's assignments, earliest first.
+	Priority time.Time
+}
+
 // ListAssignments returns the releases that the named validator should score next.
-func (s *Scheduler) ListAssignments(name string, request protocol.PollRequest) []State {
+func (s *Scheduler) ListAssignments(name string, request protocol.PollRequest) []Assignment {
 	var open []*openPanel
 	for sequence, p := range s.getValidator(name).assignments {
 		if !p.isDecided && !slices.Contains(request.ActiveSequences, sequence) {
@@ -129,11 +136,11 @@ func (s *Scheduler) ListAssignments(name string, request protocol.PollRequest) [
 	slices.SortFunc(open, func(a, b *openPanel) int {
 		return cmp.Or(a.priority.Compare(b.priority), cmp.Compare(a.Sequence, b.Sequence))
 	})
-	states := make([]State, min(len(open), max(0, request.MaxCount)))
-	for index := range states {
-		states[index] = open[index].State
+	assignments := make([]Assignment, min(len(open), max(0, request.MaxCount)))
+	for index := range assignments {
+		assignments[index] = Assignment{open[index].State, open[index].priority}
 	}
-	return states
+	return assignments
 }
 
 // RecordContact notes that the named validator is online.

@@ -132,6 +132,8 @@ type Assignment struct {
 	Source string `json:"source"`
 	// Ticket lets the validator read the pending file. See pki.ExchangeKey.IssueTicket.
 	Ticket string `json:"ticket"`
+	// DeferralMs orders a validator's work: the assignment counts as received that much later.
+	DeferralMs int64 `json:"deferral_ms,omitempty"`
 }
 
 // Score is a validator's measurement of a release. The ledger compares it with the thresholds

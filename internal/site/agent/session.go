@@ -44,7 +44,7 @@ func startSession(ctx context.Context, site *state.Site, options Options) (*sess
 		exchange:        client,
 		references:      newModelCache(s.ctx, s.charges, protocol.ArtifactReference, screen.LoadReference),
 		memory:          semaphore.NewWeighted(memoryLimit),
-		cores:           semaphore.NewWeighted(int64(max(1, options.ValidatorCoreCount))),
+		cores:           &coreQueue{freeCount: max(1, options.ValidatorCoreCount)},
 		activeSequences: map[uint64]struct{}{},
 		referenceIDs:    map[string]digest.Digest{},
 	}

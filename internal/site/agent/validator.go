@@ -32,7 +32,7 @@ type validator struct {
 	exchange   *exchange.Client
 	references *modelCache[screen.Reference]
 	memory     *semaphore.Weighted
-	cores      *semaphore.Weighted
+	cores      *coreQueue
 
 	mutex           sync.Mutex
 	activeSequences map[uint64]struct{}
@@ -102,6 +102,7 @@ func (v *validator) completeAssignment(ctx context.Context, assignment protocol.
 }
 
 func (v *validator) measureAssignment(ctx context.Context, assignment protocol.Assignment) (check.Statistics, error) {
+	priority := time.Now().Add(time.Duration(assignment.DeferralMs) * time.Millisecond)
 	reference, err := v.getReference(assignment.Table)
 	if err != nil {
 		return nil, err
@@ -117,10 +118,8 @@ func (v *validator) measureAssignment(ctx context.Context, assignment protocol.A
 	}
 	defer bufferpool.Put(file)
 
-	if err := v.cores.Acquire(ctx, 1); err != nil {
-		return nil, err
-	}
-	defer v.cores.Release(1)
+	v.cores.acquireCore(priority)
+	defer v.cores.releaseCore()
 	rows, err := batchfile.Decode(reference.schema, file)
 	if err != nil {
 		return nil, fmt.Errorf("decode file %s: %w", assignment.FileDigest, err)
