@@ -58,6 +58,8 @@ type Client struct {
 	pages      *lru.Cache[int64, *page]
 	stop       context.CancelFunc
 	background sync.WaitGroup
+	// opened ends once the first directory has arrived, or after openTimeout.
+	opened context.Context
 
 	mutex sync.Mutex
 	saved savedState
@@ -81,7 +83,9 @@ func Open(profileDirectory string) (*Client, error) {
 	var ctx context.Context
 	ctx, client.stop = context.WithCancel(context.Background())
 	client.background.Go(func() { rpcClient.MaintainCertificate(ctx) })
-	client.background.Go(func() { client.maintainDirectory(ctx) })
+	opened, finishOpening := context.WithTimeout(ctx, openTimeout)
+	client.opened = opened
+	client.background.Go(func() { client.maintainDirectory(ctx, finishOpening) })
 	return client, nil
 }
 
@@ -121,6 +125,7 @@ func (c *Client) WaitForModel(ctx context.Context, table string) (bool, error) {
 
 // WaitForVersion pins the newest version, once its number is at least minNumber.
 func (c *Client) WaitForVersion(ctx context.Context, minNumber int64) (*Version, error) {
+	c.waitUntilOpened(ctx)
 	for {
 		trusted := c.getTrustedTree()
 		request := protocol.LatestRequest{KnownVersion: trusted.N, MinVersion: minNumber}

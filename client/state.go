@@ -23,6 +23,7 @@ import (
 const (
 	stateFormatVersion       = 1
 	directoryRefreshInterval = time.Minute
+	openTimeout              = 500 * time.Millisecond
 )
 
 // savedState is what a client keeps between runs: enough to read without coordinators, and to
@@ -81,13 +82,23 @@ func (c *Client) saveState() {
 	}
 }
 
-func (c *Client) maintainDirectory(ctx context.Context) {
+// waitUntilOpened lets a call reuse the connection on which the first one found the leader.
+// Concurrent calls would each pay for two TLS handshakes, and hundreds of jobs may start at once.
+func (c *Client) waitUntilOpened(ctx context.Context) {
+	select {
+	case <-c.opened.Done():
+	case <-ctx.Done():
+	}
+}
+
+func (c *Client) maintainDirectory(ctx context.Context, finishOpening func()) {
 	for {
 		// The jitter keeps jobs that started together from asking together.
 		interval := directoryRefreshInterval/2 + rand.N(directoryRefreshInterval)
 		if _, err := c.refreshDirectory(ctx); err != nil {
 			interval = time.Second
 		}
+		finishOpening()
 		if rpc.Sleep(ctx, interval) != nil {
 			return
 		}
@@ -118,6 +129,7 @@ func (c *Client) ListTables(ctx context.Context) ([]string, error) {
 
 // GetSchema returns the schema of table that the alliance registered. A schema never changes.
 func (c *Client) GetSchema(ctx context.Context, table string) (*Schema, error) {
+	c.waitUntilOpened(ctx)
 	c.mutex.Lock()
 	directory := c.saved.Directory
 	c.mutex.Unlock()

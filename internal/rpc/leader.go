@@ -72,6 +72,8 @@ type leaderTracker struct {
 	current    string
 	callCount  int
 	isWatching bool
+	// nextWitness is the coordinator that last named the leader, and so has an open connection.
+	nextWitness string
 }
 
 func newLeaderTracker(client *Client) *leaderTracker {
@@ -89,6 +91,14 @@ func (t *leaderTracker) chooseOtherAddress() string {
 		}
 	}
 	return t.current
+}
+
+func (t *leaderTracker) chooseWitness() string {
+	witness := t.nextWitness
+	if t.nextWitness = ""; witness == "" || witness == t.current {
+		return t.chooseOtherAddress()
+	}
+	return witness
 }
 
 func (t *leaderTracker) startCall() *leaderTarget {
@@ -122,6 +132,7 @@ func (t *leaderTracker) reportFailure(target *leaderTarget, leaderHint string) {
 	case t.current != target.address:
 	case leaderHint != "":
 		t.adoptLeader(leaderHint)
+		t.nextWitness = target.address
 	default:
 		t.current = t.chooseOtherAddress()
 	}
@@ -141,7 +152,7 @@ func (t *leaderTracker) watchElections() {
 	for Sleep(t.ctx, watchInterval) == nil {
 		t.mutex.Lock()
 		t.isWatching = t.callCount > 0
-		isWatching, presumed, witness := t.isWatching, t.current, t.chooseOtherAddress()
+		isWatching, presumed, witness := t.isWatching, t.current, t.chooseWitness()
 		if len(t.targets) > 1 {
 			// Calls may be waiting on several coordinators, so any known leader is news.
 			presumed = ""
