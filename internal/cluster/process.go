@@ -20,6 +20,9 @@ import (
 const (
 	stopTimeout  = 10 * time.Second
 	pollInterval = 10 * time.Millisecond
+	// siteProcessorLimit gives a site one scoring core. Sites that each took the whole machine for
+	// their own would queue hundreds of threads in the kernel, ahead of the nodes.
+	siteProcessorLimit = "GOMAXPROCS=3"
 )
 
 // Process is the operating system process of one coordinator, storage node or site.
@@ -111,12 +114,12 @@ func (p *Process) Start() error {
 }
 
 func (p *Process) buildCommand(logFile, pidFile *os.File) *exec.Cmd {
-	arguments := []string{string(p.Role)}
+	arguments, environment := []string{string(p.Role)}, os.Environ()
 	if p.Role == protocol.RoleSite {
-		arguments = append(arguments, "run")
+		arguments, environment = append(arguments, "run"), append(environment, siteProcessorLimit)
 	}
 	command := exec.Command(p.cluster.Executable, append(arguments, "--dir", p.Directory)...)
-	command.Env = append(os.Environ(), "CIRRUS_CPU_PROFILE="+p.CPUProfilePath)
+	command.Env = append(environment, "CIRRUS_CPU_PROFILE="+p.CPUProfilePath)
 	command.ExtraFiles = []*os.File{pidFile}
 	command.SysProcAttr = &syscall.SysProcAttr{Setsid: true}
 	var output io.Writer = logFile
