@@ -18,8 +18,9 @@ const (
 	queueRetryAfter  = time.Second
 
 	// A request that took longer than backlogAge to arrive was sent while the agent was paused.
-	// Only maxActiveBacklogCount of those enter the queue at once, so that new requests find room.
-	backlogAge            = time.Second
+	// A new request can take up to 3 s, if the listen queue was full and TCP had to retransmit.
+	// Only maxActiveBacklogCount old requests enter the queue at once, so that new ones find room.
+	backlogAge            = 4 * time.Second
 	maxActiveBacklogCount = 4
 )
 
