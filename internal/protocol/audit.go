@@ -42,7 +42,7 @@ type Event struct {
 	// NewKey is a site with the signing key that replaces a lost one.
 	NewKey *Member `json:"new_key,omitempty" cbor:"16,keyasint,omitempty"`
 	// Revocation is the member whose certificates were revoked.
-	Revocation *Peer       `json:"revocation,omitempty"`
+	Revocation *Peer       `json:"revocation,omitempty" cbor:"17,keyasint,omitempty"`
 	Limits     *Limits     `json:"limits,omitempty" cbor:"6,keyasint,omitempty"`
 	Suspension *Suspension `json:"suspension,omitempty" cbor:"7,keyasint,omitempty"`
 	Tolerance  *Tolerance  `json:"tolerance,omitempty" cbor:"8,keyasint,omitempty"`
