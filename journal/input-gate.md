@@ -22,7 +22,7 @@ None but the last was built.
 | An exact share of the cells | [Rejected earlier](record-isolation.md): a hospital can sit on the boundary. One patient with enough rows also crosses it alone. |
 | **A share of the patients, compared with noise** | Chosen |
 
-## The rule
+## The first rule
 
 A count is compared with a limit L = 100 + share × total. The log odds of a refusal are 30 (count/L − 1):
 1e-13 for a clean file, 1% at 0.85 L, and 99% at 1.15 L. The draw uses the exact Bernoulli sampler.
@@ -47,9 +47,54 @@ The shares were chosen before any measurement. The public tables are far from th
 Counting costs nothing measurable. `site check` on 374,798 rows took 2.28, 2.28 and 2.36 CPU-seconds
 before, and 2.44, 2.31 and 2.30 after, in alternating runs.
 
+## Paying for the outcome
+
+The first rule's loss was in no ledger, and its 0.004 held only for large files. Derived again, one patient
+with r discarded records moved the log odds by 30/(100 + 0.05 n) + 30 (1 + r)/(100 + 0.5 n):
+
+| Patients n | r = 0 | r = 900 |
+|---|---|---|
+| 200,000 | 0.003 | 0.27 |
+| 20,000 | 0.03 | 2.7 |
+| 1,000 | 0.25 | 45 |
+
+These are upper bounds. They did not fall with `--epsilon`, and a schema chooses the image column, and so r.
+A site at its cap had thus exceeded it, against promise P3.
+
+| Option | Outcome |
+|---|---|
+| A ledger entry for each attempt | A nightly job with a wrong mapping would use up the cap. |
+| Subtract the log odds from the fit's epsilon | Pays for the pass, but not for the refusals before it. |
+| The sparse vector technique | Its threshold noise must survive between attempts, and a restore. |
+| **Bound the Rényi moment of a whole run of attempts** | No state. It costs 1.2% of the first fit's rho. |
+
+There is now one draw, on the largest of three scores, each in patients. Its log odds are score/S. Let p and q
+be the chances of a pass on neighboring files, and α the Rényi order at which the fit converts to (epsilon,
+delta). Summed over the number of refusals, the moment of the run is
+
+    M = p^α q^(1−α) / (1 − (1−p)^α (1−q)^(1−α)).
+
+By induction, the largest M over p also bounds runs in which the file or schema changes between attempts. With
+S = 2α, a numerical search finds it at p → 0, below 2/√e = 1.213. Moments multiply, and delta is proportional
+to the moment, so the first fit runs at delta/1.25. `TestGatedFitPaysForEveryAttempt` recomputes the total.
+
+| Epsilon | S | M | Rho kept | Misread patients tolerated beyond 5% |
+|---|---|---|---|---|
+| 0.1 | 592 | 1.211 | 98.5% | 8,880 |
+| 1 | 71 | 1.202 | 98.8% | 1,065 |
+| 10 | 11 | 1.138 | 99.1% | 165 |
+
+The last column is 15 S, so that a clean file is refused at most 3 times in 10 million. That is the price: a
+wrong unit in a file of 1,000 patients is no longer refused, and the test of an unknown class needed 6,000
+patients instead of 2,000. Unreadable images now count by patient.
+
 ## What remains
 
-- The loss above is not in the ledger, and each repeated attempt adds it again.
+- Below 4,000/epsilon patients, the test of dropped patients is steeper than the fit pays for: up to 0.3 an
+  attempt. A flatter one would leave those files to the exact refusal below, whose loss is unbounded.
+- Refusals at a higher epsilon than the fit that follows are not wholly paid for. Those that no fit has
+  followed yet are not in the ledger, but the cap is checked first, so they are within it.
+- A record without a readable ID cannot be attributed, so each counts as a patient. No schema moves that count.
 - A file without a usable row is still refused exactly. That decides the outcome only below a few hundred
   patients, or with `--accept-issues`.
 - A person who reads `site check` and then decides is outside any mechanism.

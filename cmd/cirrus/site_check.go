@@ -75,7 +75,7 @@ func (f *fitFlags) checkInput(command *cobra.Command, site *state.Site, tableSch
 	if err != nil {
 		return err
 	}
-	if err := training.CheckInput(input, f.acceptsIssues); errors.Is(err, training.ErrMisreadInput) {
+	if err := training.CheckInput(input, result.Options, f.acceptsIssues); errors.Is(err, training.ErrMisreadInput) {
 		refusal = fmt.Errorf("%w; fix the issues listed, or pass --accept-issues to train on the records as shown", err)
 	} else if err != nil {
 		refusal = fmt.Errorf("%w; fix the issues listed", err)

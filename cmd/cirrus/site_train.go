@@ -63,7 +63,7 @@ func (f *fitFlags) trainSite(command *cobra.Command) error {
 	if err != nil {
 		return err
 	}
-	if err := training.CheckInput(input, f.acceptsIssues); err != nil {
+	if err := training.CheckInput(input, options, f.acceptsIssues); err != nil {
 		return fmt.Errorf("%w; nothing was charged, and 'cirrus site check' with the same flags shows the cause and the fix", err)
 	}
 	// Counts go only to a person at a terminal, because logs are often shipped off site.

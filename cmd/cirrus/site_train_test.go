@@ -114,7 +114,7 @@ func TestTrainSpendsNothingOnMisreadInput(t *testing.T) {
 	cryptotest.SetGlobalRandom(t, 1)
 	for name, rows := range map[string]string{
 		"wrong unit":            formatPatients(2000, "600,a"),
-		"unknown class":         formatPatients(1600, "50,a") + formatPatients(400, "50,positive"),
+		"unknown class":         formatPatients(4800, "50,a") + formatPatients(1200, "50,positive"),
 		"one patient fits":      formatPatients(1, "50,a") + formatPatients(2000, "50,"),
 		"unquoted decimal mark": formatPatients(100, "50,a") + formatPatients(2000, "50,5,a"),
 	} {

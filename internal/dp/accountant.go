@@ -64,22 +64,26 @@ type Accountant struct {
 }
 
 // NewAccountant returns an accountant whose releases together satisfy (epsilon, delta)-DP.
-func NewAccountant(b budget.Budget) (*Accountant, error) {
+func NewAccountant(b budget.Budget) (*Accountant, error) { return newAccountant(b, 1) }
+
+func newAccountant(b budget.Budget, deltaDivisor float64) (*Accountant, error) {
 	if err := b.Validate(); err != nil {
 		return nil, fmt.Errorf("invalid privacy budget: %w", err)
 	}
-	return &Accountant{rho: computeRho(b.Epsilon(), b.Delta())}, nil
+	rho, _ := computeRho(b.Epsilon(), b.Delta()/deltaDivisor)
+	return &Accountant{rho: rho}, nil
 }
 
 // computeRho inverts the conversion from zCDP of Canonne, Kamath and Steinke (2020). Every Rényi
 // order gives a valid rho, so the grid affects only tightness.
-func computeRho(epsilon, delta float64) float64 {
-	rho := 0.0
+func computeRho(epsilon, delta float64) (rho, bestOrder float64) {
 	for excess := 1e-4; excess < 1e10; excess *= 1.01 {
 		order := 1 + excess
-		rho = max(rho, (epsilon-math.Log1p(-1/order)+math.Log(delta*order)/excess)/order)
+		if candidate := (epsilon - math.Log1p(-1/order) + math.Log(delta*order)/excess) / order; candidate > rho {
+			rho, bestOrder = candidate, order
+		}
 	}
-	return rho * roundingMargin
+	return rho * roundingMargin, bestOrder
 }
 
 // Rho returns the accountant's whole zCDP budget.

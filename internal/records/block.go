@@ -21,6 +21,8 @@ type encodedBlock struct {
 	lines     []int
 	columns   [][]byte
 	isSkipped []bool
+	// imagelessRecords lists the records that were skipped for an unreadable image.
+	imagelessRecords []int
 	// misreadColumns holds, for each record, the columns whose cell was lost or altered.
 	misreadColumns []columnSet
 	// patientIDs, groupKeys and minutes are nil unless the mapping uses them.
@@ -119,6 +121,9 @@ func (b *encodedBlock) skipRow(row int, kind IssueKind, column, example string) 
 	if !b.isSkipped[row] {
 		b.isSkipped[row] = true
 		b.issues.addIssue(kind, column, b.lines[row], example)
+		if kind == IssueUnreadableImage {
+			b.imagelessRecords = append(b.imagelessRecords, row)
+		}
 	}
 }
 

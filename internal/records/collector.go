@@ -40,7 +40,7 @@ func newCollector(tableSchema *schema.Schema) *collector {
 	return &collector{
 		data:   &dataset.Dataset{Schema: tableSchema, Columns: make([][]byte, len(tableSchema.Columns))},
 		issues: issueLog{}, patientsByID: map[string]uint32{}, rowsByGroup: map[groupKey]int{},
-		losses: lossCounter{misreadColumnsByRow: map[int]columnSet{}},
+		losses: lossCounter{misreadColumnsByRow: map[int]columnSet{}, imagelessPatientIDs: map[string]struct{}{}},
 	}
 }
 
@@ -69,6 +69,7 @@ func (c *collector) addBlock(block *encodedBlock) {
 		issue.FirstFile = c.findFile(c.data.RowCount())
 		c.issues.mergeIssue(issue)
 	}
+	c.losses.addBlock(block)
 	for start := 0; start < len(block.lines); start++ {
 		if block.groupKeys != nil {
 			if !block.isSkipped[start] {
@@ -142,7 +143,7 @@ func (c *collector) finishDataset() (*dataset.Dataset, *Report) {
 	c.applyDefaultCodes()
 	losses := c.losses.countLosses(c.data, c.issues)
 	c.removeUnusableRows()
-	losses.UnlabeledPatientCount = losses.PatientCount - c.data.PatientCount
+	losses.UnusablePatientCount = losses.PatientCount - c.data.PatientCount
 	report := c.issues.buildReport()
 	report.RowCount, report.PatientCount, report.Losses = c.data.RowCount(), c.data.PatientCount, losses
 	return c.data, report

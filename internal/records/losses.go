@@ -2,6 +2,7 @@ package records
 
 import (
 	"slices"
+	"strings"
 
 	"cirrus.example/cirrus/internal/dataset"
 	"cirrus.example/cirrus/internal/schema"
@@ -9,14 +10,14 @@ import (
 
 // Losses measures how much of an export the schema and the mapping failed to read.
 type Losses struct {
-	// PatientCount includes the UnlabeledPatientCount patients who have no usable row.
-	PatientCount, UnlabeledPatientCount int
+	// PatientCount includes the UnusablePatientCount patients who have no usable row.
+	PatientCount, UnusablePatientCount int
 	// MisreadPatientCount is, for the worst column, the number of patients whose first row has a
 	// lost or altered cell in it. Later rows are ignored, so that one patient adds at most 1.
 	MisreadPatientCount int
-	// RecordCount includes the DiscardedRecordCount records that were malformed, or lacked a patient
-	// ID or an image.
-	RecordCount, DiscardedRecordCount int
+	// RecordCount includes the UnidentifiedRecordCount records that were malformed or lacked a patient
+	// ID. Neither count depends on the schema's columns.
+	RecordCount, UnidentifiedRecordCount int
 }
 
 // columnSet is a set of column indexes.
@@ -40,13 +41,27 @@ func (r ColumnMapping) expectsIssue(kind IssueKind, isLabel bool) bool {
 
 // lossCounter accumulates Losses.
 type lossCounter struct {
-	usedRecordCount int
+	wellFormedRecordCount int
+	// A record with an unreadable image is counted by its patient's ID, if the input has IDs.
+	imagelessPatientIDs     map[string]struct{}
+	anonymousImagelessCount int
 	// misreadColumnsByRow omits the rows that have none.
 	misreadColumnsByRow map[int]columnSet
 }
 
+func (c *lossCounter) addBlock(block *encodedBlock) {
+	c.wellFormedRecordCount += len(block.lines)
+	for _, record := range block.imagelessRecords {
+		if block.patientIDs == nil {
+			c.anonymousImagelessCount++
+		} else {
+			c.imagelessPatientIDs[strings.Clone(block.patientIDs[record])] = struct{}{}
+		}
+	}
+}
+
 func (c *lossCounter) addRecord(row int, misreadColumns columnSet) {
-	if c.usedRecordCount++; misreadColumns == (columnSet{}) {
+	if misreadColumns == (columnSet{}) {
 		return
 	}
 	for index, word := range c.misreadColumnsByRow[row] {
@@ -57,14 +72,23 @@ func (c *lossCounter) addRecord(row int, misreadColumns columnSet) {
 
 // countLosses reads data before its unusable rows are removed.
 func (c *lossCounter) countLosses(data *dataset.Dataset, issues issueLog) Losses {
-	losses := Losses{PatientCount: data.PatientCount, MisreadPatientCount: c.countMisreadPatients(data)}
+	for _, id := range data.PatientIDs {
+		delete(c.imagelessPatientIDs, id)
+	}
+	losses := Losses{
+		PatientCount:        data.PatientCount + len(c.imagelessPatientIDs) + c.anonymousImagelessCount,
+		MisreadPatientCount: c.countMisreadPatients(data),
+		RecordCount:         c.wellFormedRecordCount,
+	}
 	for key, issue := range issues {
 		// A malformed record that names a column is one of a joined file.
-		if key == (issueKey{kind: IssueMalformedRecord}) || key.kind == IssueNoPatientID || key.kind == IssueUnreadableImage {
-			losses.DiscardedRecordCount += issue.Count
+		if key == (issueKey{kind: IssueMalformedRecord}) {
+			losses.RecordCount += issue.Count
+			losses.UnidentifiedRecordCount += issue.Count
+		} else if key.kind == IssueNoPatientID {
+			losses.UnidentifiedRecordCount += issue.Count
 		}
 	}
-	losses.RecordCount = c.usedRecordCount + losses.DiscardedRecordCount
 	return losses
 }
 

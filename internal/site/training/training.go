@@ -50,7 +50,11 @@ func Train(site *state.Site, data *dataset.Dataset, options Options) ([]state.Ar
 		if fit.Cost == (budget.Budget{}) {
 			continue
 		}
-		accountant, err := dp.NewAccountant(fit.Cost)
+		newAccountant := dp.NewAccountant
+		if len(fits) == 0 {
+			newAccountant = dp.NewGatedAccountant // The first fit pays for CheckInput.
+		}
+		accountant, err := newAccountant(fit.Cost)
 		if err != nil {
 			return nil, fmt.Errorf("invalid %s cost: %w", fit.Kind, err)
 		}

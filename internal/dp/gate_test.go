@@ -1,0 +1,57 @@
+package dp
+
+import (
+	"math"
+	"testing"
+	"testing/cryptotest"
+
+	"github.com/stretchr/testify/require"
+
+	"cirrus.example/cirrus/internal/dp/budget"
+)
+
+func TestGateHasLogisticProbabilities(t *testing.T) {
+	cryptotest.SetGlobalRandom(t, 1)
+	const drawCount = 20_000
+	gate := Gate{Scale: 10}
+	for _, score := range []int{-300, -20, -1, 0, 10, 300} {
+		refusalCount := 0.0
+		for range drawCount {
+			if gate.DrawRefusal(score) {
+				refusalCount++
+			}
+		}
+		expected := 1 / (1 + math.Exp(-float64(score)/10))
+		require.InDelta(t, expected, refusalCount/drawCount, 5*math.Sqrt(expected*(1-expected)/drawCount), "score %d", score)
+	}
+}
+
+// computeRunMoment returns Σ P^order Q^(1−order) over the number of refusals before a pass, where
+// logOdds and neighborLogOdds are those of a refusal under P and Q.
+func computeRunMoment(order, logOdds, neighborLogOdds float64) float64 {
+	computeLogTerm := func(sign float64) float64 {
+		return (order-1)*math.Log1p(math.Exp(sign*neighborLogOdds)) - order*math.Log1p(math.Exp(sign*logOdds))
+	}
+	return math.Exp(computeLogTerm(1)) / max(0, -math.Expm1(computeLogTerm(-1)))
+}
+
+func TestGatedFitPaysForEveryAttempt(t *testing.T) {
+	for _, epsilon := range []float64{0.001, 0.1, 1, 10, 100} {
+		for _, delta := range []float64{1e-12, 1e-9, 1e-5} {
+			cost, err := budget.New(epsilon, delta)
+			require.NoError(t, err)
+			accountant, err := NewGatedAccountant(cost)
+			require.NoError(t, err)
+			_, order := computeRho(epsilon, delta/gateMoment)
+			moment, scale := 0.0, float64(NewGate(cost).Scale)
+			for logOdds := -30.0; logOdds <= 30; logOdds += 0.05 {
+				for _, shift := range []float64{-1, -0.5, 0.5, 1} {
+					moment = max(moment, computeRunMoment(order, logOdds, logOdds+shift/scale))
+				}
+			}
+			totalDelta := moment * math.Exp((order-1)*(order*accountant.Rho()-epsilon)) * math.Pow(1-1/order, order) / (order - 1)
+			require.LessOrEqual(t, totalDelta, delta, cost)
+			require.Greater(t, totalDelta, delta/gateMoment, cost)
+		}
+	}
+}

@@ -1,0 +1,29 @@
+package records
+
+import (
+	"bytes"
+	"image"
+	"image/png"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"cirrus.example/cirrus/internal/schema"
+)
+
+func TestUnreadableImagesCountOncePerPatient(t *testing.T) {
+	scans := schema.MustParse(`{name: t, kind: scan, patient_id: mrn, max_rows_per_patient: 4, label: y,
+		columns: [{name: image, type: image}, {name: y, type: category, values: [a, b]}]}`)
+	directory, encoded := t.TempDir(), new(bytes.Buffer)
+	require.NoError(t, png.Encode(encoded, image.NewGray(image.Rect(0, 0, 28, 28))))
+	require.NoError(t, os.WriteFile(filepath.Join(directory, "scan.png"), encoded.Bytes(), 0o600))
+	manifest := "mrn,image,y\n1,scan.png,a\n,scan.png,a\n3,scan.png,a,a\n" + strings.Repeat("1,absent.png,a\n2,absent.png,a\n", 500)
+	require.NoError(t, os.WriteFile(filepath.Join(directory, "scans.csv"), []byte(manifest), 0o600))
+
+	_, report, err := Read(scans, filepath.Join(directory, "scans.csv"), Options{})
+	require.NoError(t, err)
+	require.Equal(t, Losses{PatientCount: 2, UnusablePatientCount: 1, RecordCount: 1003, UnidentifiedRecordCount: 2}, report.Losses)
+}
