@@ -16,7 +16,7 @@ import (
 
 func TestUnreadableImagesCountOncePerPatient(t *testing.T) {
 	scans := schema.MustParse(`{name: t, kind: scan, patient_id: mrn, max_rows_per_patient: 4, label: y,
-		columns: [{name: image, type: image}, {name: y, type: category, values: [a, b]}]}`)
+		columns: [{name: image, type: image, height: 28, width: 28}, {name: y, type: category, values: [a, b]}]}`)
 	directory, encoded := t.TempDir(), new(bytes.Buffer)
 	require.NoError(t, png.Encode(encoded, image.NewGray(image.Rect(0, 0, 28, 28))))
 	require.NoError(t, os.WriteFile(filepath.Join(directory, "scan.png"), encoded.Bytes(), 0o600))
