@@ -15,9 +15,9 @@ const (
 	// The confidence bound of a subgroup uses baseEvidence nats, plus conditionEvidence for each
 	// condition, because the search had more choices.
 	baseEvidence, conditionEvidence = 3, 1.5
-	// minEssentialGain is the factor by which a condition must raise a subgroup's odds ratio to
-	// count toward the choice of check. One column's effect thus never faces a lower threshold.
-	minEssentialGain = 1.5
+	// A condition counts toward the choice of check only if it raises the odds ratio by minEssentialGain
+	// and excludes minEssentialMissCount misses. One column's effect thus faces no lower threshold.
+	minEssentialGain, minEssentialMissCount = 1.5, 12
 	// expectedPrior is added to the expected hits and misses, so that a few rows whose risk the
 	// reference underestimates cannot give a large ratio.
 	expectedPrior = 1
@@ -120,9 +120,10 @@ func (s *subgroupSearch) measureSubgroup(conditions []condition) tally {
 	for index := range conditions {
 		s.selectSubgroup(conditions, index)
 		relaxed := s.tallyIntersection(s.mask, s.mask)
-		ratio := unpackTally(relaxed-packed, s.direction).estimateOddsRatio()
+		neighbors := unpackTally(relaxed-packed, s.direction)
+		ratio, gain := neighbors.estimateOddsRatio(), inside.estimateOddsRatio()/unpackTally(relaxed, s.direction).estimateOddsRatio()
 		product, largest = product*ratio, max(largest, ratio)
-		if inside.estimateOddsRatio() > minEssentialGain*unpackTally(relaxed, s.direction).estimateOddsRatio() {
+		if gain > minEssentialGain && neighbors.rows-neighbors.hits >= minEssentialMissCount {
 			essentialCount++
 		}
 	}

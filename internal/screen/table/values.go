@@ -18,8 +18,8 @@ const (
 	minClusterSize = 8
 	// maxValueShare exempts a dominant value, such as zero, which rightly differs from its neighbors.
 	maxValueShare = 0.2
-	// A value in at most maxClusterShare of the rows is also scored by estimateClusterRatio. That
-	// needs so sharp a contrast that it applies to columns with few levels too.
+	// In a column with fewer levels, only a value in at most maxClusterShare of the rows is scored,
+	// and by estimateClusterRatio, which needs a far sharper contrast.
 	maxClusterShare, clusterMissPrior = 0.01, 2
 	// majorityVisitFactor is the effort spent on the majority class; see measureValues.
 	majorityVisitFactor = 0.75
@@ -92,10 +92,10 @@ func (s *valueScan) measureLabelRates(column, class int, result *valueStatistics
 			const priorRowCount = 10
 			rate = max(rate, (sideHits+priorRowCount*prevalence)/(sideRows+priorRowCount))
 		}
-		if totals[code] <= maxClusterShare*float64(len(s.labels)) {
-			result.cluster = max(result.cluster, estimateClusterRatio(hitCount, totals[code], rate/(1-rate), clusterMissPrior, float64(len(s.labels))))
-		}
 		if levelCount <= minFineLevelCount {
+			if totals[code] <= maxClusterShare*float64(len(s.labels)) {
+				result.cluster = max(result.cluster, estimateClusterRatio(hitCount, totals[code], rate/(1-rate), clusterMissPrior, float64(len(s.labels))))
+			}
 			continue
 		}
 		result.label = raiseOddsRatio(result.label, hitCount, totals[code], rate/(1-rate), valueEvidence)
