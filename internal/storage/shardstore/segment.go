@@ -136,7 +136,7 @@ func (s *Store) readShard(found location) ([]byte, error) {
 	setDirectIO(file, found.isLarge())
 	buffer := bufferpool.Get(int(found.getPaddedSize()) + blockSize)
 	blocks := alignBuffer(buffer, blockSize)[:found.getPaddedSize()]
-	_, err = file.ReadAt(blocks, found.Offset)
+	_, err = directFile{file}.ReadAt(blocks, found.Offset)
 	return append(buffer[:0], blocks[headerSize:][:found.Size]...), errors.Join(err, file.Close())
 }
 

@@ -118,7 +118,7 @@ func (s *Store) commitGroup(group *writeGroup) error {
 func (s *Store) appendRecords(group *writeGroup) (end position, err error) {
 	end = s.activeEnd
 	setDirectIO(s.activeFile, slices.ContainsFunc(group.records, record.isLarge))
-	s.writer.reset(io.NewOffsetWriter(s.activeFile, end.Offset))
+	s.writer.reset(io.NewOffsetWriter(directFile{s.activeFile}, end.Offset))
 	var header [headerSize]byte
 	for recordIndex, shard := range group.shards {
 		added := &group.records[recordIndex]
