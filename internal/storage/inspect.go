@@ -65,6 +65,10 @@ func (c *inspectionCache) inspectBatch(manifest *protocol.Manifest, rows *batch.
 	c.mutex.Unlock()
 	statistics = inspector.Inspect(rows)
 	return statistics, func() {
+		// The ledger fails no calibration batch, so one could otherwise consume a failed window.
+		if manifest.IsCalibration {
+			return
+		}
 		if isRepeat, _ := site.committedDigests.ContainsOrAdd(manifest.ContentDigest, struct{}{}); !isRepeat {
 			inspector.Commit(rows, statistics)
 		}

@@ -55,3 +55,14 @@ func TestRetriedUploadSeesTheCurrentWindowAndCommitsOnce(t *testing.T) {
 	statistics, _ := inspectContent(1)
 	require.Equal(t, check.Statistics{1}, statistics)
 }
+
+func TestCalibrationBatchDoesNotAdvanceTheWindow(t *testing.T) {
+	cache, rows, inspector := newInspectionCache(), batch.New(simulator.LabSchema(), 100), new(countingInspector)
+	manifest := &protocol.Manifest{Site: "site", Table: "labs", IsCalibration: true}
+	cache.inspectBatch(manifest, rows)
+	cache.sites[[2]string{"site", "labs"}].inspectors.Add(digest.Digest{}, inspector)
+
+	_, commit := cache.inspectBatch(manifest, rows)
+	commit()
+	require.Zero(t, inspector.commitCount)
+}
