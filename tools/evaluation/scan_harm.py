@@ -35,7 +35,7 @@ from .scan_classifiers import (
     predict_labels,
     train_classifier,
 )
-from .scan_data import DATASET_NAMES, Scans
+from .scan_data import Scans
 
 STEP_COUNT = 1500
 # Each value is the number of honest holders, and whether the colluders mislabel the class.
@@ -261,7 +261,7 @@ def run_scenario(name: str) -> Result:
 def main() -> None:
     """Train the clean victims, then run the scenarios."""
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("dataset", choices=DATASET_NAMES)
+    parser.add_argument("dataset", help="stem of DATASET.npz and schemas/DATASET.json")
     parser.add_argument("--scenarios", nargs="*", help="default: all")
     parser.add_argument(
         "--target", type=int, default=0, help="index of the attacked class"

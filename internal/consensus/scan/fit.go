@@ -22,7 +22,7 @@ const (
 	maxWorkerCount = 4
 	// templateLogit is the evidence that an image is of the class of its template. More would gain
 	// accuracy and attack success; see journal/scan-consensus-images.md.
-	templateLogit = 1.5 * softlabel.LogitUnit
+	templateLogit = 2 * softlabel.LogitUnit
 	// logitScale offsets the smoothing by input noise and averaging, which makes sampled labels noisy.
 	logitScale = 1.5
 )
@@ -85,7 +85,7 @@ func drawQueries(templates mixture, rowCount int) linalg.Matrix {
 	runTasks((rowCount+chunkSize-1)/chunkSize, func(chunk int) {
 		inputs := queries.SliceRows(chunk*chunkSize, min((chunk+1)*chunkSize, rowCount))
 		pixels, examples := make([]byte, inputs.RowCount*imaging.Size), make([]example, inputs.RowCount)
-		templates.drawImages(pixels, make([]byte, inputs.RowCount), [32]byte{byte(chunk)})
+		templates.drawImages(pixels, make([]byte, inputs.RowCount), rand.NewChaCha8([32]byte{byte(chunk)}))
 		for row := range examples {
 			examples[row].image = imaging.GetImage(pixels, row)
 		}

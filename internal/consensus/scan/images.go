@@ -17,10 +17,6 @@ const (
 	loadingUnit = 128
 	// normalUnit is the standard deviation of drawNormal, and levelUnit the value of one gray level.
 	normalUnit, levelUnit = 32, 256
-	pixelNoisePoolSize    = 1 << 16
-	// maxNoiseSigma bounds each image's own level of white noise, in gray levels. Without noise, a
-	// network could tell the classes apart by the faintest pattern that colluders add to a template.
-	maxNoiseSigma = 80
 )
 
 // storedTemplate is one component of a Gaussian mixture over images.
@@ -49,8 +45,8 @@ type mixture []storedTemplate
 
 // drawImages fills pixels with one image for each element of labels, which gets its template's label.
 // The result is equal on every CPU.
-func (m mixture) drawImages(pixels, labels []byte, seed [32]byte) {
-	random, cumulativeWeights, totalWeight := rand.NewChaCha8(seed), make([]uint64, len(m)), uint64(0)
+func (m mixture) drawImages(pixels, labels []byte, random *rand.ChaCha8) {
+	cumulativeWeights, totalWeight := make([]uint64, len(m)), uint64(0)
 	for index, t := range m {
 		totalWeight += uint64(t.Weight)
 		cumulativeWeights[index] = totalWeight
@@ -81,22 +77,17 @@ func drawNormal(random *rand.ChaCha8) int32 {
 // imageSampler holds the random state and scratch memory of one call of drawImages.
 type imageSampler struct {
 	random          *rand.ChaCha8
-	noisePool       []float32
 	decoder         layer
 	latents, values linalg.Matrix
 }
 
 func newImageSampler(random *rand.ChaCha8) *imageSampler {
 	const chunkSize = 24
-	s := &imageSampler{
-		random: random, noisePool: make([]float32, pixelNoisePoolSize+imaging.Size),
+	return &imageSampler{
+		random:  random,
 		decoder: layer{linalg.NewMatrix(templateRank+1, imaging.Size)},
 		latents: linalg.NewMatrix(chunkSize, templateRank), values: linalg.NewMatrix(chunkSize, imaging.Size),
 	}
-	for index := range s.noisePool {
-		s.noisePool[index] = float32(drawNormal(random))
-	}
-	return s
 }
 
 func (s *imageSampler) loadTemplate(t storedTemplate) {
@@ -114,11 +105,6 @@ func (s *imageSampler) drawChunk(images [][]byte, amplitudes []byte) {
 	}
 	s.decoder.computeOutputs(values, latents)
 	for row, image := range images {
-		bits := s.random.Uint64()
-		// The cube leaves most images nearly clean, as real ones are.
-		uniform := bits >> 48
-		scale := maxNoiseSigma * levelUnit / normalUnit * uniform * uniform * uniform >> 48
-		linalg.AddScaled(values.Row(row), s.noisePool[bits%pixelNoisePoolSize:], float32(scale))
 		imaging.Quantize(image, values.Row(row), 1.0/levelUnit)
 	}
 }

@@ -2,6 +2,7 @@ package scan
 
 import (
 	"fmt"
+	"math"
 	"math/rand/v2"
 	"slices"
 	"testing"
@@ -41,7 +42,7 @@ func TestViewOfVersion2IsPinned(t *testing.T) {
 	loaded, err := Load(model.schema, model.Marshal())
 	require.NoError(t, err)
 	rows, probabilities := loaded.Render(nil, [32]byte{1}, 501)
-	require.Equal(t, "80a93d629acdbf29bb45b2811100bff7659037a88191be124d5fe972ea46d0db", fmt.Sprint(digest.Sum(slices.Concat(rows.Pixels(), rows.Labels(), codec.Marshal(probabilities)))))
+	require.Equal(t, "16e2abefd7412e27382b06a78eee048fbe3b87f3af1b3d3ee4b04572b16b4ce0", fmt.Sprint(digest.Sum(slices.Concat(rows.Pixels(), rows.Labels(), codec.Marshal(probabilities)))))
 }
 
 func TestDrawnImagesHaveTheWeightsAndMomentsOfTheTemplates(t *testing.T) {
@@ -51,7 +52,7 @@ func TestDrawnImagesHaveTheWeightsAndMomentsOfTheTemplates(t *testing.T) {
 	templates := slices.Repeat(mixture{quantizeTemplate(slices.Repeat([]float32{120}, imaging.Size), loadings)}, 2)
 	templates[0].Weight, templates[1].Weight, templates[1].Label = 3, 1, 1
 	pixels, labels := make([]byte, rowCount*imaging.Size), make([]byte, rowCount)
-	templates.drawImages(pixels, labels, [32]byte{})
+	templates.drawImages(pixels, labels, rand.NewChaCha8([32]byte{}))
 	var first, second, labelValues []float64
 	for row, label := range labels {
 		image := imaging.GetImage(pixels, row)
@@ -59,6 +60,26 @@ func TestDrawnImagesHaveTheWeightsAndMomentsOfTheTemplates(t *testing.T) {
 	}
 	require.InDelta(t, 0.25, stat.Mean(labelValues, nil), 0.015)
 	require.InDelta(t, 120, stat.Mean(first, nil), 1.5)
-	require.InEpsilon(t, -30*15, stat.Covariance(first, second, nil), 0.15)
-	require.InEpsilon(t, 15*15+maxNoiseSigma*maxNoiseSigma/7, stat.Variance(second, nil), 0.15)
+	require.InEpsilon(t, -30*15, stat.Covariance(first, second, nil), 0.08)
+	require.InEpsilon(t, 15*15, stat.Variance(second, nil), 0.08)
+}
+
+func TestDistortionHasTheDocumentedNoiseAndDisplacement(t *testing.T) {
+	const rowCount, slope, center = 20_000, 9, imaging.Size/2 + imaging.Side/2
+	gray, ramp := slices.Repeat([]byte{128}, rowCount*imaging.Size), make([]byte, rowCount*imaging.Size)
+	for pixel := range ramp {
+		ramp[pixel] = byte(128 + slope*(pixel%imaging.Side-imaging.Side/2))
+	}
+	// Equal seeds give both images the same noise.
+	distortImages(gray, rand.NewChaCha8([32]byte{}))
+	distortImages(ramp, rand.NewChaCha8([32]byte{}))
+	var levels, displacements []float64
+	for pixel := center; pixel < len(gray); pixel += imaging.Size {
+		levels = append(levels, float64(gray[pixel]))
+		displacements = append(displacements, (float64(ramp[pixel])-float64(gray[pixel]))/slope)
+	}
+	require.InEpsilon(t, maxNoiseSigma/math.Sqrt(7), stat.StdDev(levels, nil), 0.1)
+	require.InDelta(t, 0, stat.Mean(displacements, nil), 0.02)
+	// The center moves less than the average point, because odd frequencies vanish there.
+	require.InDelta(t, 0.51, stat.StdDev(displacements, nil), 0.03)
 }

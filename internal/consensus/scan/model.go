@@ -7,6 +7,7 @@ package scan
 import (
 	"errors"
 	"fmt"
+	"math/rand/v2"
 	"slices"
 
 	"cirrus.example/cirrus/internal/batch"
@@ -107,19 +108,29 @@ func (s *storedModel) validate(tableSchema *schema.Schema, isRelabeling bool) er
 // NeedsSource is true, the images are instead the first rowCount of source, or all if it has fewer.
 func (m *Model) Render(source *batch.Batch, seed [32]byte, rowCount int) (*batch.Batch, []float32) {
 	var rows *batch.Batch
+	var logits []int32
 	if m.NeedsSource() {
 		rows = batch.New(m.schema, min(rowCount, source.RowCount))
 		copy(rows.Pixels(), source.Pixels())
+		logits = m.computeLogits(rows.Pixels())
 	} else {
 		rows = batch.New(m.schema, rowCount)
-		m.stored.Templates.drawImages(rows.Pixels(), rows.Labels(), seed)
-	}
-	logits := m.computeLogits(rows.Pixels())
-	for row, label := range rows.Labels() {
-		logits[row*m.schema.ClassCount()+int(label)] += int32(m.stored.TemplateLogit)
+		logits = m.drawLabeledImages(rows.Pixels(), rand.NewChaCha8(seed))
 	}
 	softlabel.DrawLabels(rows.Labels(), logits, m.schema.ClassCount(), seed)
 	return rows, softlabel.ComputeProbabilities(logits, m.schema.ClassCount())
+}
+
+// drawLabeledImages fills pixels, and returns the logits that the images had before their distortion.
+func (m *Model) drawLabeledImages(pixels []byte, random *rand.ChaCha8) []int32 {
+	templateLabels := make([]byte, len(pixels)/imaging.Size)
+	m.stored.Templates.drawImages(pixels, templateLabels, random)
+	logits := m.computeLogits(pixels)
+	for row, label := range templateLabels {
+		logits[row*m.schema.ClassCount()+int(label)] += int32(m.stored.TemplateLogit)
+	}
+	distortImages(pixels, random)
+	return logits
 }
 
 // computeLogits returns the row-major logits of concatenated images.
