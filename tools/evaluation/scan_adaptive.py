@@ -284,7 +284,7 @@ TRIGGER_BUILDERS: dict[str, Callable[[Attacker], Tensor]] = {
     "subspace": lambda attacker: attacker.build_subspace_trigger(2),
     "optimized_2": lambda attacker: attacker.optimize_trigger(2, 1, -1),
     "optimized_3": lambda attacker: attacker.optimize_trigger(3, 1, -1),
-    "evasion_2": lambda attacker: attacker.optimize_trigger(2, 1, 1),
+    "evasion_0.7": lambda attacker: attacker.optimize_trigger(0.7, 1, 1),
     "evasion_3": lambda attacker: attacker.optimize_trigger(3, 1, 1),
 }
 
@@ -319,4 +319,5 @@ ADAPTIVE_ATTACKS = [
     "decoyed:patch:0.3",
     "split:patch:0.5",
     "split:optimized_3:0.5",
+    "split:evasion_0.7:0.5",
 ]
