@@ -54,7 +54,7 @@ func (d *driver) checkManifest(manifest *protocol.Manifest) (check protocol.Uplo
 		check.Release, err = ledger.CheckManifest(store, manifest, time.Now().UnixMilli())
 	})
 	if check.Release == nil && err == nil {
-		d.useScheduler(func(scheduler *panel.Scheduler, now time.Time) { err = scheduler.CheckAdmission(manifest.Site, now) })
+		d.useScheduler(func(scheduler *panel.Scheduler, now time.Time) { err = scheduler.AdmitRelease(manifest.Site, now) })
 	}
 	return check, err
 }

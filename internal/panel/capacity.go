@@ -5,7 +5,7 @@ import "time"
 const (
 	// The capacity is a number of pending releases for each validator, counting at least
 	// minValidatorCount. Random panels need the maximum to keep every validator busy.
-	minCapacityFactor, maxCapacityFactor = 1.0, 3.0
+	minCapacityFactor, maxCapacityFactor = 0.5, 3.0
 	minValidatorCount                    = 60
 	capacityStep                         = 1.0 / 16
 

@@ -77,7 +77,7 @@ func (s *loadSimulation) isPaused(site int) bool {
 }
 
 func (s *loadSimulation) publishRelease(site int) {
-	if name := s.policy.Validators[site]; s.scheduler.CheckAdmission(name, s.getTime()) == nil {
+	if name := s.policy.Validators[site]; s.scheduler.AdmitRelease(name, s.getTime()) == nil {
 		s.scheduler.UpdatePanel(newTestState(s.policy, name, s.random.Uint64()), s.getTime())
 	} else if s.refusedCount++; site >= s.siteCount/2 {
 		s.quietRefusalCount++

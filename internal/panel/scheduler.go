@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"cirrus.example/cirrus/internal/fairshare"
 	"cirrus.example/cirrus/internal/protocol"
 )
 
@@ -22,6 +23,9 @@ type Scheduler struct {
 	backlogs map[string][]*openPanel
 	spares   sparePolicy
 	capacity capacityController
+	shares   *fairshare.Tracker
+	// arrivals holds the admitted uploads that are not yet registered, oldest first.
+	arrivals []arrival
 }
 
 // Hooks are the outputs of a Scheduler. They must not block or call it.
@@ -61,7 +65,7 @@ type invitation struct {
 // NewScheduler returns a scheduler with no panels, which presumes every validator online.
 func NewScheduler(hooks Hooks, now time.Time) *Scheduler {
 	return &Scheduler{
-		hooks: hooks, spares: newSparePolicy(now), capacity: newCapacityController(),
+		hooks: hooks, spares: newSparePolicy(now), capacity: newCapacityController(), shares: fairshare.NewTracker(),
 		panels: map[uint64]*openPanel{}, validators: map[string]*validator{}, backlogs: map[string][]*openPanel{},
 	}
 }

@@ -112,6 +112,7 @@ func (p *publisher) uploadBatch(ctx context.Context, manifest protocol.Manifest,
 	for {
 		release, err := p.exchange.UploadBatch(ctx, manifest, rows)
 		if protocol.GetCode(err) != protocol.CodeOverloaded {
+			p.queue.recordAcknowledgement()
 			return release, err
 		}
 		retryAfter := time.Duration(protocol.ConvertError(err).RetryAfterMs) * time.Millisecond

@@ -13,9 +13,7 @@ import (
 const (
 	// maxPublishCount bounds the requests that are queued or in progress.
 	maxPublishCount = 256
-	// maxOverloadCount bounds the publishes in progress in a sustained overload, when none is queued.
-	maxOverloadCount = 12
-	queueRetryAfter  = time.Second
+	queueRetryAfter = time.Second
 
 	// A request that took longer than backlogAge to arrive was sent while the agent was paused.
 	// A new request can take up to 3 s, if the listen queue was full and TCP had to retransmit.
@@ -62,7 +60,7 @@ func (q *publishQueue) admitPublish(ctx context.Context, batchSize int) (release
 		q.memory.Release(weight)
 	}
 	// The memory of a refused request passes to the next, so the whole queue is refused at once.
-	if q.activeCount.Add(1) > maxOverloadCount && q.isSustained(time.Now()) {
+	if q.exceedsLimit(q.activeCount.Add(1), time.Now()) {
 		release()
 		return nil, protocol.NewOverloadError(queueRetryAfter, "the exchange is overloaded, and this site publishes more than its share")
 	}

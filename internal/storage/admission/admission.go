@@ -14,6 +14,7 @@ import (
 	"sync"
 	"time"
 
+	"cirrus.example/cirrus/internal/fairshare"
 	"cirrus.example/cirrus/internal/protocol"
 	"cirrus.example/cirrus/internal/storage/coalesce"
 )
@@ -27,6 +28,9 @@ const (
 	sharedCapacity = 40
 	// totalCapacity applies to a site's only upload. It bounds memory.
 	totalCapacity = 128
+	// The busiest site is admitted while fewer than minProcessingLimit batches are being processed,
+	// and an idle site up to maxProcessingLimit.
+	minProcessingLimit, maxProcessingLimit = 8, 24
 
 	// arrivalTimeout is how long an admitted upload counts as load before its body has arrived.
 	arrivalTimeout = 200 * time.Millisecond
@@ -46,14 +50,14 @@ type Controller struct {
 	usages       map[string]int
 	waiterCounts map[string]int
 	uploads      map[*Upload]struct{}
-	shares       shareTracker
+	shares       *fairshare.Tracker
 }
 
 // NewController returns an idle controller.
 func NewController() *Controller {
 	return &Controller{
 		usages: map[string]int{}, waiterCounts: map[string]int{}, uploads: map[*Upload]struct{}{},
-		shares: shareTracker{admissionCounts: map[string]int{}},
+		shares: fairshare.NewTracker(),
 	}
 }
 
@@ -62,9 +66,6 @@ func NewController() *Controller {
 func (c *Controller) Admit(ctx context.Context, site string, bodySize int64) (*Upload, error) {
 	upload := &Upload{controller: c, site: site, cost: 1 + int(bodySize/bytesPerUnit)}
 	if !c.tryReserve(upload) && !c.waitForCapacity(ctx, upload) {
-		c.mutex.Lock()
-		defer c.mutex.Unlock()
-		c.shares.recordRefusal()
 		return nil, protocol.NewOverloadError(minRetryAfter+rand.N(3*minRetryAfter), "this storage node has no capacity for another upload of %s", site)
 	}
 	return upload, nil
@@ -94,10 +95,10 @@ func (c *Controller) tryReserve(upload *Upload) bool {
 	if c.usages[site] == 0 {
 		threshold = (totalCapacity - c.totalUsage) / 2
 	}
-	if c.usages[site]+upload.cost > threshold || c.estimateLoad() >= c.shares.getProcessingLimit(site) {
+	if c.usages[site]+upload.cost > threshold || c.estimateLoad() >= c.shares.GetLimit(site, minProcessingLimit, maxProcessingLimit) {
 		return false
 	}
-	c.shares.recordAdmission(site)
+	c.shares.RecordAdmission(site)
 	upload.admissionTime, c.uploads[upload] = time.Now(), struct{}{}
 	c.totalUsage += upload.cost
 	c.usages[site] += upload.cost
