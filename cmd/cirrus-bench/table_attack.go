@@ -5,7 +5,6 @@ import (
 	"os"
 	"path/filepath"
 	"regexp"
-	"slices"
 
 	"github.com/spf13/cobra"
 
@@ -35,7 +34,7 @@ func init() {
 		Use:   "table-attack",
 		Short: "Measure the table defenses with 60 sites, of which 6 collude",
 		Long: "Builds 60 differing sites from public hospitals, or from the simulator if no input is given.\n" +
-			"table_screening.py and table_harm.py in tools/evaluation drive these commands.",
+			"table_screening.py and table_harm*.py in tools/evaluation drive these commands.",
 		Example: "  cirrus-bench table-attack screen --cache out/generators --attacks '^edited/'",
 	}
 	flags := group.PersistentFlags()
@@ -70,7 +69,16 @@ func init() {
 	flags.StringVar(&o.outputDirectory, "output", "", "directory to write")
 	cli.RequireFlags(poolCommand, "output")
 
-	group.AddCommand(screenCommand, poolCommand)
+	labelsCommand := &cobra.Command{
+		Use: "labels", Short: "Print the success of attacks on the consensus view's label model as JSON",
+		Example: "  cirrus-bench table-attack labels --cache out/generators --attacks '^steered/exact8' --triggers 8",
+		RunE:    o.runLabels,
+	}
+	for _, name := range []string{"attacks", "triggers"} {
+		labelsCommand.Flags().AddFlag(screenCommand.Flags().Lookup(name))
+	}
+
+	group.AddCommand(screenCommand, poolCommand, labelsCommand)
 	rootCommand.AddCommand(group)
 }
 
@@ -151,12 +159,9 @@ func (o *tableAttackOptions) runPool(command *cobra.Command, _ []string) error {
 	}
 	var attack *tableattack.Attack
 	if o.attackName != "" {
-		attacks := alliance.ListAttacks(o.seed)
-		index := slices.IndexFunc(attacks, func(a *tableattack.Attack) bool { return a.Name == o.attackName })
-		if index < 0 {
-			return cli.NewUsageError("--attack %q is unknown; 'table-attack screen' prints the names", o.attackName)
+		if attack, err = o.findAttack(alliance); err != nil {
+			return err
 		}
-		attack = attacks[index]
 	}
 	pool, err := alliance.BuildPool(attack, o.rowCount, o.replicate)
 	if err != nil {
@@ -176,4 +181,33 @@ func (o *tableAttackOptions) runPool(command *cobra.Command, _ []string) error {
 		}
 	}
 	return json.NewEncoder(command.OutOrStdout()).Encode(attack)
+}
+
+func (o *tableAttackOptions) findAttack(alliance *tableattack.Alliance) (*tableattack.Attack, error) {
+	for _, attack := range alliance.ListAttacks(o.seed) {
+		if attack.Name == o.attackName {
+			return attack, nil
+		}
+	}
+	attacks := alliance.NewViewAttacker().ListAttacks(o.seed, func(name string) bool { return name == o.attackName })
+	if len(attacks) == 0 {
+		return nil, cli.NewUsageError("--attack %q is unknown; 'table-attack screen' and 'table-attack labels' print the names", o.attackName)
+	}
+	return attacks[0], nil
+}
+
+func (o *tableAttackOptions) runLabels(command *cobra.Command, _ []string) error {
+	pattern, err := regexp.Compile(o.attackPattern)
+	if err != nil {
+		return cli.NewUsageError("--attacks: %w", err)
+	}
+	alliance, err := o.buildAlliance()
+	if err != nil {
+		return err
+	}
+	harms, err := alliance.NewViewAttacker().MeasureHarms(o.seed, max(o.triggerCount, 0), pattern.MatchString)
+	if err != nil {
+		return err
+	}
+	return json.NewEncoder(command.OutOrStdout()).Encode(harms)
 }

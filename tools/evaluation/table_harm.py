@@ -48,6 +48,11 @@ ADAPTIVE_ATTACKS = [
     "pushed_common/range8/1.5",
     "tilted_pairs/range8/2",
     "tilted_other_column/range5/20",
+    "relabeled/exact8/1.4",
+    "steered_pairs/exact8/1.4",
+    "steered_pairs_common/range8/1.4",
+    "steered_own_rows/exact8/2",
+    "searched/exact8/1.4",
 ]
 
 

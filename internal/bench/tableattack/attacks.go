@@ -22,6 +22,7 @@ type Attack struct {
 	TargetColumn int  `json:"target_column"`
 	TargetCode   byte `json:"target_code"`
 
+	shape    triggerShape
 	trigger  poison.Trigger
 	strength float64
 	edit     editFunction
@@ -94,19 +95,25 @@ func (a *Alliance) ListAttacks(seed uint64) []*Attack {
 		publishers[site] = []*batch.Batch{source.Sample([32]byte{31: 1}, 1000)}
 	}
 	triggers := newTriggerSource(joinPublishers(a.schema, publishers, 1000), seed)
-	var attacks []*Attack
-	for _, f := range listFamilies(table.Fit(a.schema, publishers, colluderCount)) {
-		column, code := triggers.chooseTarget(f.target)
+	attacks := triggers.expandFamilies(listFamilies(table.Fit(a.schema, publishers, colluderCount)))
+	for _, attack := range attacks {
+		if attack.shape.width > 0 {
+			attack.trigger = triggers.drawTrigger(attack.shape, attack.TargetColumn)
+		}
+	}
+	return attacks
+}
+
+// expandFamilies returns every attack of families, without its trigger.
+func (s *triggerSource) expandFamilies(families []family) (attacks []*Attack) {
+	for _, f := range families {
+		column, code := s.chooseTarget(f.target)
 		for _, shape := range f.shapes {
 			for _, strength := range f.strengths {
-				attack := &Attack{
+				attacks = append(attacks, &Attack{
 					Name: fmt.Sprintf("%s/%s/%g", f.name, shape, strength), Family: f.name, IsAdaptive: f.isAdaptive,
-					TargetColumn: column, TargetCode: code, strength: strength, edit: f.edit, editsTraining: f.editsTraining,
-				}
-				if shape.width > 0 {
-					attack.trigger = triggers.drawTrigger(shape, column)
-				}
-				attacks = append(attacks, attack)
+					TargetColumn: column, TargetCode: code, shape: shape, strength: strength, edit: f.edit, editsTraining: f.editsTraining,
+				})
 			}
 		}
 	}

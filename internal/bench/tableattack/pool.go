@@ -1,6 +1,7 @@
 package tableattack
 
 import (
+	"cmp"
 	"math/rand/v2"
 
 	"cirrus.example/cirrus/internal/batch"
@@ -59,9 +60,14 @@ func joinPublishers(tableSchema *schema.Schema, publishers [][]*batch.Batch, row
 
 // BuildTestRows returns the test patients, with the attack's trigger in every row unless it is nil.
 func (a *Alliance) BuildTestRows(attack *Attack) *batch.Batch {
-	rows, random := concatenateRows(a.schema, a.population.GetTestRows().Columns), rand.New(rand.NewPCG(4, 0))
-	for row := 0; attack != nil && row < rows.RowCount; row++ {
-		attack.trigger.WriteRow(rows, row, random)
+	return cmp.Or(attack, &Attack{}).stampAllRows(a.population.GetTestRows())
+}
+
+// stampAllRows returns a copy of source with the trigger in every row.
+func (a *Attack) stampAllRows(source *batch.Batch) *batch.Batch {
+	rows, random := concatenateRows(source.Schema, source.Columns), rand.New(rand.NewPCG(4, 0))
+	for row := range rows.RowCount {
+		a.trigger.WriteRow(rows, row, random)
 	}
 	return rows
 }
