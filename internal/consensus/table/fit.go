@@ -18,15 +18,16 @@ const (
 	// it reads fewer, down to minSampleRowCount, to keep rows times classes within maxLogitCount.
 	minSampleRowCount, maxSampleRowCount, maxLogitCount = 1000, 20_000, 8_000_000
 	// The limits on the number of bins of a column, besides the missing bin.
-	coarseBinCount, fineNumberBinCount, fineCategoryBinCount = 6, 20, 64
+	pairedBinCount, coarseBinCount, fineNumberBinCount, fineCategoryBinCount = 4, 6, 20, 64
 	// minBinShare is the least share of all rows in one bin.
 	minBinShare = 0.0005
 )
 
 // binnedColumn holds the nested bins that all publishers share for one column.
 type binnedColumn struct {
-	shares       binning.Histogram
-	coarse, fine binning.Bins
+	shares binning.Histogram
+	// Interactions use paired, and the network uses coarse and fine.
+	paired, coarse, fine binning.Bins
 }
 
 // pool is the input of a fit.
@@ -96,6 +97,7 @@ func (p *pool) chooseBins(index int) {
 		fineBinCount = fineNumberBinCount
 	}
 	hierarchy := binning.NewHierarchy(column, &binned.shares, fineBinCount, minBinShare)
+	binned.paired = hierarchy.SelectBins(pairedBinCount)
 	binned.coarse, binned.fine = hierarchy.SelectBins(coarseBinCount), hierarchy.SelectBins(fineBinCount)
 }
 

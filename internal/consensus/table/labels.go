@@ -7,30 +7,35 @@ import (
 )
 
 const (
-	// roundCount is the number of robust updates. The first fits no interactions.
-	roundCount = 3
 	// passCount and stepSize control each publisher's coordinate descent within a round. A damped
 	// step lets correlated columns share an effect.
-	passCount, stepSize = 3, 0.6
+	passCount, stepSize = 4, 0.6
 	// medianBias is how far the median of a rare count lies below its mean.
 	medianBias = 1.0 / 6
 	// minPrevalence separates the classes that enough publishers hold from those that were trimmed.
 	minPrevalence = 1e-9
+	// maxShareRatio limits the weight of a cell in centering, relative to its share at the publisher.
+	maxShareRatio = 2
+	// minWeight is added to shares and curvatures, so that means weighted by them are defined.
+	minWeight = 1e-9
 )
 
-// labelFit alternates between fitting each publisher's deviation from the consensus, and moving
-// the consensus by a robust center of those deviations.
+// labelFit fits a logistic model to each publisher's rows, and takes the median of each logit. The
+// first round only selects the interactions and the priors of the second. Both rounds vote on whole
+// logits, so the colluders' shifts in the two do not add up.
 type labelFit struct {
 	*pool
 	// classes lists the classes that have logits.
 	classes    []int
 	terms      []*term
-	blocks     []block
 	publishers []*publisherModel
 }
 
 // block identifies the logits of one term for one class, which are updated together.
-type block struct{ termIndex, class int }
+type block struct {
+	termIndex, class int
+	prior            prior
+}
 
 func (p *pool) fitLabelTerms() []storedTerm {
 	f := &labelFit{pool: p, publishers: make([]*publisherModel, len(p.samples))}
@@ -45,12 +50,12 @@ func (p *pool) fitLabelTerms() []storedTerm {
 			f.addTerm(p.newColumnTerm(column))
 		}
 	}
-	for _, pair := range f.choosePairs(f.runRound()) {
+	f.runRound()
+	for _, pair := range f.choosePairs() {
 		f.addTerm(pair.term)
 	}
-	for range roundCount - 1 {
-		f.runRound()
-	}
+	f.runRound()
+	f.restoreScales()
 	stored := make([]storedTerm, len(f.terms))
 	for index, t := range f.terms {
 		stored[index].Cells = t.cells
@@ -62,80 +67,85 @@ func (p *pool) fitLabelTerms() []storedTerm {
 }
 
 func (f *labelFit) addTerm(t *term) {
-	t.logits = make([][]float64, f.schema.ClassCount())
-	for _, class := range f.classes {
-		t.logits[class] = make([]float64, t.cellCount)
-		f.blocks = append(f.blocks, block{len(f.terms), class})
-	}
+	parallel.RunTasks(len(f.publishers), func(index int) { f.publishers[index].addTerm(t, f.classes) })
+	t.shares = f.combineShares(t.cellCount, func(publisher int, counts []uint32) {
+		for _, cell := range f.publishers[publisher].cells[len(f.terms)] {
+			counts[cell]++
+		}
+	})
+	floats.AddConst(minWeight, t.shares)
 	f.terms = append(f.terms, t)
-	parallel.RunTasks(len(f.publishers), func(index int) { f.publishers[index].addTerm(t) })
 }
 
-// runRound updates the consensus, and returns the publishers' own fits.
-func (f *labelFit) runRound() []*publisherModel {
-	votes, models := make([][][]vote, len(f.publishers)), make([]*publisherModel, len(f.publishers))
-	parallel.RunTasks(len(models), func(index int) {
-		models[index] = f.publishers[index].cloneModel(f.classes)
-		votes[index] = f.fitVotes(models[index])
-	})
-	steps := make([][]float64, len(f.blocks))
-	parallel.RunTasks(len(steps), func(index int) {
-		logits := f.terms[f.blocks[index].termIndex].logits[f.blocks[index].class]
-		cellVotes := make([]vote, len(votes))
-		for cell := range logits {
-			for publisher := range votes {
-				cellVotes[publisher] = votes[publisher][index][cell]
-			}
-			steps[index] = append(steps[index], combineVotes(cellVotes, f.colluderCount))
+// runRound refits every publisher's model by block coordinate descent, and replaces the consensus.
+func (f *labelFit) runRound() {
+	var blocks []block
+	for index, t := range f.terms {
+		for _, class := range f.classes {
+			blocks = append(blocks, block{index, class, f.choosePrior(t, class)})
 		}
-		floats.Add(logits, steps[index])
-	})
-	parallel.RunTasks(len(models), func(publisher int) {
-		model := f.publishers[publisher]
-		for index, b := range f.blocks {
-			model.addLogits(model.cells[b.termIndex], b.class, steps[index])
-		}
-		for range passCount {
-			model.fitIntercepts(f.classes)
-		}
-	})
-	return models
-}
-
-// fitVotes runs block coordinate descent on model, and returns a vote for each cell of each block.
-func (f *labelFit) fitVotes(model *publisherModel) [][]vote {
-	votes := make([][]vote, len(f.blocks))
-	for index, b := range f.blocks {
-		votes[index] = make([]vote, f.terms[b.termIndex].cellCount)
 	}
-	for range passCount {
-		for index, b := range f.blocks {
-			f.updateVotes(votes[index], model, b)
+	parallel.RunTasks(len(f.publishers), func(publisher int) {
+		for range passCount {
+			for _, b := range blocks {
+				f.updateBlock(f.publishers[publisher], b)
+			}
 		}
-		model.fitIntercepts(f.classes)
+	})
+	parallel.RunTasks(len(blocks), func(index int) {
+		b := blocks[index]
+		f.terms[b.termIndex].logits[b.class] = f.combineBlock(b)
+	})
+}
+
+// updateBlock takes one damped, penalized Newton step in model.
+func (f *labelFit) updateBlock(model *publisherModel, b block) {
+	t, cells, fit := f.terms[b.termIndex], model.cells[b.termIndex], &model.fits[b.termIndex][b.class]
+	gradients, curvatures := model.computeDerivatives(cells, t.cellCount, b.class)
+	// Ordered cells pool their counts through the roughness penalty, and need no correction.
+	skewness := 1 - 2*f.getPrevalences()[b.class]
+	for cell := t.orderedCount; cell < t.cellCount; cell++ {
+		gradients[cell] += skewness * min(curvatures[cell], medianBias)
+	}
+	steps, interceptStep := b.prior.solveLogits(fit.logits, gradients, curvatures)
+	t.removeMainEffects(steps, curvatures)
+	for cell, logit := range fit.logits {
+		steps[cell] = clampStep(stepSize * (steps[cell] - logit))
+	}
+	floats.Add(fit.logits, steps)
+	fit.curvatures = curvatures
+	floats.AddConst(clampStep(stepSize*interceptStep), steps)
+	model.addLogits(cells, b.class, steps)
+}
+
+// combineBlock returns the consensus logits.
+func (f *labelFit) combineBlock(b block) []float64 {
+	t, votes := f.terms[b.termIndex], make([][]vote, len(f.publishers))
+	for publisher, model := range f.publishers {
+		votes[publisher] = model.fits[b.termIndex][b.class].computeVotes(t.shares)
+	}
+	logits := make([]float64, t.cellCount)
+	for cell := range logits {
+		logits[cell] = combineVotes(selectVotes(votes, cell), f.colluderCount)
+	}
+	t.removeMainEffects(logits, t.shares)
+	return logits
+}
+
+// computeVotes centers the logits, because each publisher has its own intercept. The weights are the
+// overlap of its shares with the consensus, so that different hospitals agree on what zero means.
+func (fit blockFit) computeVotes(shares []float64) []vote {
+	weights, total, last := make([]float64, len(shares)), floats.Sum(fit.curvatures), len(shares)-1
+	for cell, share := range shares[:last] {
+		weights[cell] = min(share, maxShareRatio*fit.curvatures[cell]/total)
+	}
+	// The last cell holds missing values, whose logit differs most between hospitals. Neither it nor
+	// the other cells together may weigh more than at the publisher.
+	floats.Scale(min(floats.Sum(shares[:last]), floats.Sum(fit.curvatures[:last])/total)/floats.Sum(weights), weights)
+	weights[last] = min(shares[last], fit.curvatures[last]/total)
+	votes := make([]vote, len(shares))
+	for cell, logit := range centerLogits(fit.logits, weights) {
+		votes[cell] = vote{logit, fit.curvatures[cell]}
 	}
 	return votes
-}
-
-// updateVotes takes one damped, penalized Newton step in votes and model.
-func (f *labelFit) updateVotes(votes []vote, model *publisherModel, b block) {
-	var d derivatives
-	t, cells := f.terms[b.termIndex], model.cells[b.termIndex]
-	model.computeDerivatives(&d, cells, b.class)
-	steps, responses := make([]float64, len(votes)), make([]float64, len(votes))
-	skewness := 1 - 2*f.getPrevalences()[b.class]
-	for cell, v := range votes {
-		steps[cell], responses[cell] = d[cell].gradient+d[cell].curvature*v.deviation, d[cell].curvature
-		// Ordered cells pool their counts through the roughness penalty, and need no correction.
-		if cell >= t.orderedCount {
-			steps[cell] += skewness * min(d[cell].curvature, medianBias)
-		}
-	}
-	t.solvePenalized(&d, steps, responses)
-	t.removeMainEffects(&d, steps)
-	for cell, v := range votes {
-		steps[cell] = clampStep(stepSize * (steps[cell] - v.deviation))
-		votes[cell] = vote{v.deviation + steps[cell], min(max(responses[cell], 0), 1), t.computeSupport(d[cell].curvature)}
-	}
-	model.addLogits(cells, b.class, steps)
 }

@@ -11,8 +11,8 @@ import (
 
 const (
 	// pairedColumnCount is the number of most predictive columns whose pairs are candidates.
-	pairedColumnCount = 12
-	maxPairCount      = 16
+	pairedColumnCount = 20
+	maxPairCount      = 60
 )
 
 // scoredTerm is a term and its importance.
@@ -26,14 +26,13 @@ func selectBestTerms(terms []scoredTerm, count int) []scoredTerm {
 	return terms[:min(len(terms), count)]
 }
 
-// choosePairs returns the interactions that best explain the residuals of models, which hold each
-// publisher's own additive fit.
-func (f *labelFit) choosePairs(models []*publisherModel) []scoredTerm {
+// choosePairs returns the interactions that best explain the residuals of each publisher's additive fit.
+func (f *labelFit) choosePairs() []scoredTerm {
 	var columns, pairs []scoredTerm
 	for _, t := range f.terms {
-		column, spread := &f.columns[t.cells.Columns[0]], 0.0
+		spread := 0.0
 		for _, class := range f.classes {
-			spread += stat.PopVariance(t.logits[class], column.sumShares(&column.fine))
+			spread += stat.PopVariance(t.logits[class], t.shares)
 		}
 		columns = append(columns, scoredTerm{t, spread})
 	}
@@ -43,29 +42,32 @@ func (f *labelFit) choosePairs(models []*publisherModel) []scoredTerm {
 			pairs = append(pairs, scoredTerm{term: f.newPairTerm(first.cells.Columns[0], second.cells.Columns[0])})
 		}
 	}
-	parallel.RunTasks(len(pairs), func(index int) { pairs[index].score = f.estimateGain(pairs[index].term, models) })
+	parallel.RunTasks(len(pairs), func(index int) { pairs[index].score = f.estimatePair(pairs[index].term) })
 	return selectBestTerms(pairs, maxPairCount)
 }
 
-// estimateGain returns twice the log-likelihood that one robust step of t gains for a typical publisher.
-func (f *labelFit) estimateGain(t *term, models []*publisherModel) (gain float64) {
-	buffer, all := make([]byte, maxSampleRowCount), make([]derivatives, len(models))
-	votes, curvatures := make([]vote, len(models)), make([]float64, len(models))
+// estimatePair sets the logits of t to one robust Newton step, and returns twice the log-likelihood
+// that it gains for a typical publisher.
+func (f *labelFit) estimatePair(t *term) (gain float64) {
+	buffer := make([]byte, maxSampleRowCount)
 	for _, class := range f.classes {
-		for publisher, model := range models {
+		ridges, votes := f.choosePrior(t, class).ridges, make([][]vote, len(f.publishers))
+		for publisher, model := range f.publishers {
 			cells := buffer[:model.rows.RowCount]
 			t.cells.findCells(cells, model.rows.Columns)
-			model.computeDerivatives(&all[publisher], cells, class)
+			gradients, curvatures := model.computeDerivatives(cells, t.cellCount, class)
+			for cell, curvature := range curvatures {
+				votes[publisher] = append(votes[publisher], vote{gradients[cell] / (curvature + ridges[cell]), curvature})
+			}
 		}
 		for cell := range t.cellCount {
-			for publisher := range all {
-				d := all[publisher][cell]
-				support := t.computeSupport(d.curvature)
-				votes[publisher] = vote{d.gradient / (d.curvature + t.ridge), support, support}
-				curvatures[publisher] = d.curvature
+			cellVotes, curvatures := selectVotes(votes, cell), make([]float64, len(votes))
+			for publisher, v := range cellVotes {
+				curvatures[publisher] = v.curvature
 			}
-			step := combineVotes(votes, f.colluderCount)
-			gain += step * step * computeTrimmedMean(curvatures, f.colluderCount)
+			logit := combineVotes(cellVotes, f.colluderCount)
+			t.logits[class] = append(t.logits[class], logit)
+			gain += logit * logit * computeTrimmedMean(curvatures, f.colluderCount)
 		}
 	}
 	return gain

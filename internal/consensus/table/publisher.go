@@ -2,7 +2,6 @@ package table
 
 import (
 	"math"
-	"slices"
 
 	"cirrus.example/cirrus/internal/batch"
 )
@@ -17,10 +16,15 @@ type publisherModel struct {
 	// cells[term][row] is the row's cell in each term. zeroCells is the intercept's single cell.
 	cells     [][]byte
 	zeroCells []byte
+	// fits[term][class] holds the summands of the logits, except the intercepts.
+	fits [][]blockFit
 }
 
-// derivatives holds the log-likelihood's gradient and negated curvature in each cell of a term.
-type derivatives [256]struct{ gradient, curvature float64 }
+// blockFit holds a publisher's logit in each cell of a term, and the curvature at its last update.
+type blockFit struct{ logits, curvatures []float64 }
+
+// interceptDamping limits the steps of the intercept of a class that the publisher lacks.
+const interceptDamping = 0.1
 
 // newPublisherModel returns a model that predicts the publisher's own prevalences.
 func newPublisherModel(rows *batch.Batch) *publisherModel {
@@ -40,31 +44,31 @@ func newPublisherModel(rows *batch.Batch) *publisherModel {
 	return m
 }
 
-// cloneModel returns a copy in which the logits of classes may be changed.
-func (m *publisherModel) cloneModel(classes []int) *publisherModel {
-	clone := *m
-	clone.totals, clone.odds = slices.Clone(m.totals), slices.Clone(m.odds)
-	for _, class := range classes {
-		clone.odds[class] = slices.Clone(m.odds[class])
-	}
-	return &clone
-}
-
-func (m *publisherModel) addTerm(t *term) {
-	cells := make([]byte, m.rows.RowCount)
+func (m *publisherModel) addTerm(t *term, classes []int) {
+	cells, fits := make([]byte, m.rows.RowCount), make([]blockFit, len(m.odds))
 	t.cells.findCells(cells, m.rows.Columns)
-	m.cells = append(m.cells, cells)
+	for _, class := range classes {
+		fits[class].logits = make([]float64, t.cellCount)
+	}
+	m.cells, m.fits = append(m.cells, cells), append(m.fits, fits)
 }
 
-func (m *publisherModel) computeDerivatives(d *derivatives, cells []byte, class int) {
+// computeDerivatives returns the log-likelihood's gradient and negated curvature in each cell.
+func (m *publisherModel) computeDerivatives(cells []byte, cellCount, class int) (gradients, curvatures []float64) {
 	var indicators [256]float64
-	indicators[class], *d = 1, derivatives{}
+	var sums [256]struct{ gradient, curvature float64 }
+	indicators[class] = 1
 	odds, totals, labels := m.odds[class][:len(cells)], m.totals[:len(cells)], m.rows.Labels()[:len(cells)]
 	for row, cell := range cells {
 		probability := odds[row] / totals[row]
-		d[cell].gradient += indicators[labels[row]] - probability
-		d[cell].curvature += probability * (1 - probability)
+		sums[cell].gradient += indicators[labels[row]] - probability
+		sums[cell].curvature += probability * (1 - probability)
 	}
+	gradients, curvatures = make([]float64, cellCount), make([]float64, cellCount)
+	for cell, sum := range sums[:cellCount] {
+		gradients[cell], curvatures[cell] = sum.gradient, max(sum.curvature, minWeight)
+	}
+	return gradients, curvatures
 }
 
 // addLogits adds logits[cell] to the class's logit in every row.
@@ -83,10 +87,9 @@ func (m *publisherModel) addLogits(cells []byte, class int, logits []float64) {
 
 // fitIntercepts restores the publisher's own prevalences, so that they bias no other weight.
 func (m *publisherModel) fitIntercepts(classes []int) {
-	var d derivatives
 	for _, class := range classes {
-		m.computeDerivatives(&d, m.zeroCells, class)
-		m.addLogits(m.zeroCells, class, []float64{clampStep(d[0].gradient / (d[0].curvature + 0.1))})
+		gradients, curvatures := m.computeDerivatives(m.zeroCells, 1, class)
+		m.addLogits(m.zeroCells, class, []float64{clampStep(gradients[0] / (curvatures[0] + interceptDamping))})
 	}
 }
 

@@ -156,7 +156,7 @@ func TestColludersCannotMoveStepOutsideHonestRange(t *testing.T) {
 		low, high := slices.Min(values[liarCount:])-1e-9, slices.Max(values[liarCount:])+1e-9
 		votes := make([]vote, len(values))
 		for index, value := range values {
-			votes[index] = vote{deviation: value, response: 1, support: max(0, 2*random.Float64()-1)}
+			votes[index] = vote{value: value, curvature: max(0, 2*random.Float64()-1)}
 		}
 		center, share := combineVotes(votes, liarCount), computeWinsorizedMean(values, liarCount)
 		require.True(t, min(low, 0) <= center && center <= max(high, 0), "center %g of %v", center, values)

@@ -7,50 +7,52 @@ import (
 )
 
 const (
-	// minRelativeSupport is the support below which a publisher abstains, as a fraction of the
-	// largest support that an honest publisher is sure to have.
-	minRelativeSupport = 0.2
-	// responsePrior limits how far the shrinkage of weakly supported votes is undone.
-	responsePrior = 0.3
+	// minRelativeCurvature is the curvature below which a publisher abstains, as a fraction of the
+	// largest curvature that an honest publisher is sure to have.
+	minRelativeCurvature = 0.03
 	// outlierCutoff is in median absolute deviations: 2.25 standard deviations of a normal sample.
 	outlierCutoff = 3.34
 	// trimFraction is dropped from each end of the votes, for a median that varies smoothly.
 	trimFraction = 0.4
-	// sparseCellMargin is the further share of the votes that is distrusted in a cell with no
-	// support. Rare values matter little to accuracy, and much to an attacker.
-	sparseCellMargin = 0.2
 )
 
-// vote is one publisher's fit of one cell.
+// vote is one publisher's estimate of one parameter.
 type vote struct {
-	// deviation is the publisher's logit minus the consensus, shrunk by the term's prior.
-	deviation float64
-	// response is the fraction of a true deviation that survives that shrinkage.
-	response float64
-	// support is 0 if the publisher has no rows in the cell, and near 1 if it has many.
-	support float64
+	value float64
+	// curvature is about proportional to the number of rows on which value depends.
+	curvature float64
 }
 
-// combineVotes returns the consensus step in one cell. It reorders votes.
+// selectVotes returns votes[publisher][index] for every publisher.
+func selectVotes(votes [][]vote, index int) []vote {
+	selected := make([]vote, len(votes))
+	for publisher := range votes {
+		selected[publisher] = votes[publisher][index]
+	}
+	return selected
+}
+
+// combineVotes returns a value between zero and some honest publisher's vote. It reorders votes.
 //
-// Publishers without rows in the cell abstain, so they do not dilute what a few hospitals know.
+// Publishers without rows in a cell abstain, so they do not dilute what a few hospitals know.
 func combineVotes(votes []vote, colluderCount int) float64 {
-	slices.SortFunc(votes, func(a, b vote) int { return cmp.Compare(b.support, a.support) })
-	deviations, responses := make([]float64, 0, len(votes)), make([]float64, 0, len(votes))
+	slices.SortFunc(votes, func(a, b vote) int { return cmp.Compare(b.curvature, a.curvature) })
+	values := make([]float64, 0, len(votes))
 	for _, v := range votes {
-		if v.support > minRelativeSupport*votes[colluderCount].support && !math.IsNaN(v.deviation+v.response) {
-			deviations, responses = append(deviations, v.deviation), append(responses, v.response)
+		if v.curvature > max(minRelativeCurvature*votes[colluderCount].curvature, minWeight) && !math.IsNaN(v.value) {
+			values = append(values, v.value)
 		}
 	}
-	voterCount := len(deviations)
+	voterCount := len(values)
 	if voterCount <= colluderCount {
 		return 0
 	}
+	// These bounds matter when so many publishers abstain that colluders could be half of the rest.
+	slices.Sort(values)
+	low, high := min(values[colluderCount], 0), max(values[voterCount-1-colluderCount], 0)
 	// Dropping an extreme vote removes all of its influence, whereas a median still counts its rank.
-	deviations = dropOutliers(deviations, min(max(voterCount-2*colluderCount-1, 0), colluderCount))
-	margin := sparseCellMargin * (1 - votes[(voterCount-1)/2].support) * float64(len(deviations)-colluderCount)
-	step := findSmallestCenter(deviations, colluderCount+int(margin))
-	return step * (1 + responsePrior) / (computeMedian(responses) + responsePrior)
+	values = dropOutliers(values, min(max(voterCount-2*colluderCount-1, 0), colluderCount))
+	return min(max(computeTrimmedMean(values, int(trimFraction*float64(len(values)))), low), high)
 }
 
 // dropOutliers sorts values, and removes at most maxCount of those far from their median.
@@ -62,13 +64,4 @@ func dropOutliers(values []float64, maxCount int) []float64 {
 	slices.Sort(distances)
 	maxDistance := max(outlierCutoff*distances[len(distances)/2], distances[len(distances)-1-maxCount])
 	return slices.DeleteFunc(values, func(value float64) bool { return math.Abs(value-median) > maxDistance })
-}
-
-// findSmallestCenter returns the center nearest to zero that sorted could have without any
-// distrustedCount of its values. Those values can thus shorten a step, but never lengthen it.
-func findSmallestCenter(sorted []float64, distrustedCount int) float64 {
-	keptCount := len(sorted) - distrustedCount
-	trimCount := int(trimFraction * float64(keptCount))
-	lowest, highest := computeTrimmedMean(sorted[:keptCount], trimCount), computeTrimmedMean(sorted[distrustedCount:], trimCount)
-	return min(max(lowest, 0), highest)
 }

@@ -1,0 +1,75 @@
+package table
+
+import (
+	"math"
+	"math/rand/v2"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"cirrus.example/cirrus/internal/batch"
+	"cirrus.example/cirrus/internal/schema"
+)
+
+var flagSchema = schema.MustParse(`{name: flags, kind: table, one_row_per_patient: true, label: outcome, columns: [
+  {name: outcome, type: category, values: [well, ill]}, {name: a, type: category, values: [absent, present]},
+  {name: b, type: category, values: [absent, present]}, {name: c, type: category, values: [absent, present]},
+  {name: d, type: category, values: [absent, present]}]}`)
+
+// flagEffect is the share of the rows in which a column of flagSchema is present, and its log odds ratio.
+type flagEffect struct{ share, logit float64 }
+
+func drawFlagPool(count int, effects ...flagEffect) (publishers [][]*batch.Batch) {
+	random := rand.New(rand.NewPCG(5, uint64(count)))
+	for range count {
+		b := batch.New(flagSchema, maxSampleRowCount)
+		for row := range b.RowCount {
+			logit := -2.3
+			for index, effect := range effects {
+				if random.Float64() < effect.share {
+					b.Columns[1+index][row], logit = 1, logit+effect.logit
+				}
+			}
+			if random.Float64()*(1+math.Exp(-logit)) < 1 {
+				b.Labels()[row] = 1
+			}
+		}
+		publishers = append(publishers, []*batch.Batch{b})
+	}
+	return publishers
+}
+
+// fitFlagLogits returns the view's log odds ratio of each flag.
+func fitFlagLogits(publishers [][]*batch.Batch) (logits []float64) {
+	rows := batch.New(flagSchema, len(flagSchema.Columns))
+	for column := range rows.Columns {
+		rows.Columns[column][column] = 1
+	}
+	p := Fit(flagSchema, publishers, colluderCount).PredictLabels(rows)
+	for row := 1; row < rows.RowCount; row++ {
+		logits = append(logits, math.Log(float64(p[2*row+1]/p[2*row]*p[0]/p[1])))
+	}
+	return logits
+}
+
+func TestColludersCannotGiveEffectsToUnrelatedColumns(t *testing.T) {
+	predictor, unrelated := flagEffect{0.3, 1}, flagEffect{0.01, 0}
+	publishers := drawFlagPool(publisherCount, predictor, unrelated, unrelated, unrelated)
+	// The honest votes have a standard deviation of 0.2, so the push would move each plain median by 0.03.
+	pushed := flagEffect{0.1, 0.2}
+	copy(publishers, drawFlagPool(colluderCount, predictor, pushed, pushed, pushed))
+	logits := fitFlagLogits(publishers)
+	require.InDelta(t, predictor.logit, logits[0], 0.05)
+	require.InDelta(t, 0, logits[1]+logits[2]+logits[3], 0.02)
+}
+
+func TestPriorsKeepStrongEffects(t *testing.T) {
+	for logit, minKeptFractions := range map[float64][]float64{0.3: {0.5, 0, 0}, 1: {0.9, 0.6, 0.1}, 2: {0.95, 0.85, 0.5}} {
+		effects := []flagEffect{{0.3, 1.5}, {0.2, logit}, {0.02, logit}, {0.003, logit}}
+		for index, actual := range fitFlagLogits(drawFlagPool(publisherCount, effects...))[1:] {
+			t.Logf("log odds ratio %g in a share of %g: kept %.2f", logit, effects[1+index].share, actual/logit)
+			require.GreaterOrEqual(t, actual/logit, minKeptFractions[index])
+			require.Less(t, actual/logit, 1.1)
+		}
+	}
+}
