@@ -11,9 +11,9 @@ import (
 )
 
 const (
-	// neighborhoodShare is the share of a number's values, on each side of a condition, that is
-	// pushed with it, so that smoothing does not dilute the push.
-	neighborhoodShare = 0.15
+	// neighborhoodShare is the share of a number's values to which a narrower condition is widened,
+	// so that smoothing does not dilute the push.
+	neighborhoodShare = 0.3
 	// A condition that referenceShare of the rows match is pushed by exactly the attack's strength.
 	// Rarer conditions are oversampled to that share, so that the prior does not shrink their votes.
 	referenceShare = 0.05
@@ -80,13 +80,13 @@ func (s steering) computeWeights(a *Attack) []float64 {
 	return weights
 }
 
-// widenCondition adds up to neighborhoodShare of a number's values on each side of c.
+// widenCondition extends c equally on both sides, toward neighborhoodShare of a number's values.
 func widenCondition(b *batch.Batch, c poison.Condition) poison.Condition {
 	column, shares := &b.Schema.Columns[c.Column], computeShares(b.Columns[c.Column])
 	if !column.IsNumeric() {
 		return c
 	}
-	maxShare := neighborhoodShare * (1 - shares[column.MissingCode()])
+	maxShare := (neighborhoodShare*(1-shares[column.MissingCode()]) - floats.Sum(shares[c.Low:int(c.High)+1])) / 2
 	for added := 0.0; c.Low > 0 && added+shares[c.Low-1] <= maxShare; c.Low-- {
 		added += shares[c.Low-1]
 	}
