@@ -1,6 +1,7 @@
 package client
 
 import (
+	"bytes"
 	"context"
 	"fmt"
 	"iter"
@@ -20,6 +21,9 @@ const (
 	// ViewPublished is the accepted batches, byte for byte.
 	ViewPublished ViewKind = "published"
 )
+
+// relabelingModelPrefix starts a scan consensus model of format version 1, whose view keeps the published images.
+const relabelingModelPrefix = "\x83\x6escan consensus\x01"
 
 // View is one table of one version.
 type View struct {
@@ -141,6 +145,16 @@ func (v *View) ReadBatch(ctx context.Context, batch Batch, buffer []byte) ([]byt
 		return v.Version.client.nodes.DownloadView(ctx, v.model.FileDigest, batch.FileDigest, buffer)
 	}
 	return v.Version.client.ReadFile(ctx, batch.Entry, buffer)
+}
+
+// HasSiteRows reports whether each file holds rows of its batch's site. That is true of the published
+// view, and of a consensus view of scans that release 0.1.0 fitted. It downloads the view's model.
+func (v *View) HasSiteRows(ctx context.Context) (bool, error) {
+	if v.Kind == ViewPublished {
+		return true, nil
+	}
+	model, err := v.Version.client.ReadFile(ctx, v.model, nil)
+	return bytes.HasPrefix(model, []byte(relabelingModelPrefix)), err
 }
 
 // GetFileSize returns the size of the file that ReadBatch returns. For the consensus view, it

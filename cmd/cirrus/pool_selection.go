@@ -40,8 +40,12 @@ func (s *batchSelection) selectBatches(command *cobra.Command, version *client.V
 	if err != nil {
 		return nil, nil, err
 	}
-	if len(s.sites) > 0 && kind == client.ViewConsensus {
-		return nil, nil, cli.NewUsageError("consensus rows belong to no site; --site requires --view published")
+	if len(s.sites) > 0 {
+		if hasSiteRows, err := view.HasSiteRows(command.Context()); err != nil {
+			return nil, nil, err
+		} else if !hasSiteRows {
+			return nil, nil, cli.NewUsageError("consensus rows belong to no site; --site requires --view published")
+		}
 	}
 	batches, err := s.listBatches(command.Context(), view)
 	if err != nil {

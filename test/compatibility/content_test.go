@@ -47,6 +47,9 @@ func (a *alliance) readPool(number int64) poolContent {
 		for _, kind := range []client.ViewKind{client.ViewPublished, client.ViewConsensus} {
 			view, err := version.OpenView(a.ctx, table, kind)
 			require.NoError(a.t, err)
+			hasSiteRows, err := view.HasSiteRows(a.ctx)
+			require.NoError(a.t, err)
+			require.Equal(a.t, kind == client.ViewPublished || table == scanSchema.Name, hasSiteRows)
 			for listed, err := range view.ListBatches(a.ctx) {
 				require.NoError(a.t, err)
 				file, err := view.ReadBatch(a.ctx, listed, nil)

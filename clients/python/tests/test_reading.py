@@ -38,6 +38,12 @@ def test_filters_select_sites_and_columns(version):
     assert (list(frame), len(frame)) == (["sepsis", "age"], 19_991)
 
 
+def test_scan_model_of_release_1_still_selects_sites(version, monkeypatch):
+    model = b"\x83\x6escan consensus\x01\xa0"
+    monkeypatch.setattr(Transport, "download_file", lambda *_: model)
+    assert version.open_view("scans", sites=["site-3"]).row_count == 19_991
+
+
 @pytest.mark.parametrize(
     ("options", "expected_message"),
     [
@@ -45,6 +51,7 @@ def test_filters_select_sites_and_columns(version):
         ({"view": "raw"}, "expected 'consensus'"),
         ({"columns": ["weight"]}, "expected a subset"),
         ({"sites": ["site-1"]}, "belong to no site"),
+        ({"sites": ["site-1"], "table": "scans"}, "belong to no site"),
         ({"sites": "site-1", "view": "published"}, "expected a subset"),
     ],
 )

@@ -24,6 +24,8 @@ OPTIONAL_CALL_SECONDS = 2.0
 MODEL_TIMEOUT_SECONDS = 30.0
 MODEL_POLL_SECONDS = 0.2
 RECALL_SELECTORS = ("site", "table", "generator_id", "release_id")
+# Starts a scan consensus model of format version 1, whose view keeps the published images.
+RELABELING_MODEL_PREFIX = b"\x83\x6escan consensus\x01"
 
 
 class Version:
@@ -70,10 +72,6 @@ class Version:
             )
         if view not in ("consensus", "published"):
             raise ValueError(f"view is {view!r}; expected 'consensus' or 'published'")
-        if sites is not None and view == "consensus":
-            raise ValueError(
-                "consensus rows belong to no site; sites requires view='published'"
-            )
         log_index = self._state.transport.call_storage(
             "get-log-index", {"table": table, "version": self.number}
         )
@@ -90,6 +88,8 @@ class Version:
             model_digest = self._find_model(
                 table, log_index["model_index"], effective_recalls
             )
+            if sites is not None:
+                self._require_site_rows(model_digest)
         candidates: Iterable[Message] = (
             {**entry, "recall": _find_recall(entry, recalls)}
             for entry in self.list_entries()
@@ -117,6 +117,13 @@ class Version:
             self._state.transport,
             self._cache,
         )
+
+    def _require_site_rows(self, model_digest: str) -> None:
+        model = self._state.transport.download_file(model_digest, None)
+        if not model.startswith(RELABELING_MODEL_PREFIX):
+            raise ValueError(
+                "consensus rows belong to no site; sites requires view='published'"
+            )
 
     def _fetch_page(self, tree: Tree, page_index: int) -> list[Message]:
         request = {"version": tree.size, "start": page_index * PAGE_SIZE}
