@@ -63,6 +63,7 @@ func (r *Replica) driveNode(ctx context.Context, isDone func() bool) error {
 	// reads its queued heartbeats before it suspects the leader.
 	ticker := time.NewTicker(core.TickInterval)
 	defer ticker.Stop()
+	unfinished := make(chan struct{}, 1)
 	for !isDone() {
 		var proposals []core.Proposal
 		select {
@@ -70,6 +71,7 @@ func (r *Replica) driveNode(ctx context.Context, isDone func() bool) error {
 			return nil
 		case <-ticker.C:
 			r.node.Tick()
+		case <-unfinished:
 		case event := <-r.events:
 			event()
 		case proposal := <-r.proposals:
@@ -85,7 +87,9 @@ func (r *Replica) driveNode(ctx context.Context, isDone func() bool) error {
 			proposals = append(proposals, <-r.proposals)
 		}
 		r.node.Propose(proposals...)
-		r.node.Flush()
+		if r.node.FlushPart() && len(unfinished) == 0 {
+			unfinished <- struct{}{}
+		}
 		r.iterationCount.Add(1)
 		r.publishStatus()
 	}

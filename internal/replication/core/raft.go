@@ -13,6 +13,8 @@ const (
 	maxInflightMessages = 512
 	probeIntervalTicks  = 5
 	maxInflightSize     = 16 << 20
+	// maxApplySize is about 20 releases of a large alliance.
+	maxApplySize = 64 << 10
 	// maxRetentionFactor limits the log kept for a slow peer, as a multiple of RetainedEntryCount.
 	maxRetentionFactor = 50
 )
@@ -34,6 +36,7 @@ func (n *Node) startRaft(term uint64) {
 		Storage:                   &n.log,
 		Applied:                   n.log.metadata.Applied.Index,
 		MaxSizePerMsg:             uint64(n.config.ChunkSize),
+		MaxCommittedSizePerReady:  uint64(min(maxApplySize, n.config.ChunkSize)),
 		MaxInflightMsgs:           maxInflightMessages,
 		MaxInflightBytes:          maxInflightSize,
 		CheckQuorum:               true,
@@ -118,13 +121,25 @@ func isLeaderMessage(message *raftpb.Message) bool {
 // Flush persists, sends and applies the effects of the preceding calls. All the entries that
 // they appended share one sync.
 func (n *Node) Flush() {
+	for n.FlushPart() {
+	}
+}
+
+// FlushPart is Flush, but returns true instead of applying more than about maxApplySize bytes of
+// commands. The caller can then answer peers before it calls again, so a backlog causes no election.
+func (n *Node) FlushPart() (hasMore bool) {
+	firstIndex := n.log.metadata.Applied.Index
 	for n.raft != nil {
 		n.startReadRound()
 		if !n.raft.HasReady() {
-			return
+			return false
+		}
+		if n.log.metadata.Applied.Index != firstIndex {
+			return true
 		}
 		n.processReady(n.raft.Ready())
 	}
+	return false
 }
 
 func (n *Node) processReady(ready raft.Ready) {

@@ -40,7 +40,9 @@ type cluster struct {
 	workload           workload
 	retainedEntryCount uint64
 	chunkSize          int
-	logger             *slog.Logger
+	// interruptsFlushes leaves committed entries unapplied between events, as a busy replica does.
+	interruptsFlushes bool
+	logger            *slog.Logger
 
 	hosts   []*host
 	byName  map[string]*host
@@ -128,7 +130,8 @@ func (c *cluster) runOnHost(h *host, action func()) {
 		}
 	}()
 	action()
-	h.node.Flush()
+	for h.node.FlushPart() && (!c.interruptsFlushes || c.random.IntN(2) == 0) {
+	}
 	if h.node.GetStatus().IsRecovered {
 		h.isStale, h.hasRunBefore = false, true
 	}

@@ -47,6 +47,7 @@ func newSchedule(seed uint64, newWorkload func(seed uint64) workload) *schedule 
 		commandRate: chooseFrom(random, 0.1, 0.4, 0.6), returnRate: chooseFrom(random, 0.05, 0.5),
 		inFlight: map[int][]packet{}, blockedLinks: map[[2]string]bool{}, pausedUntil: map[*host]int{},
 	}
+	s.interruptsFlushes = random.IntN(2) == 0
 	s.retainedEntryCount, s.chunkSize = chooseFrom[uint64](random, 1, 8, 1000), chooseFrom(random, 2<<10, 8<<10, 1<<20)
 	return s
 }
