@@ -5,6 +5,7 @@ import (
 	"context"
 	"time"
 
+	"cirrus.example/cirrus/internal/ledger"
 	"cirrus.example/cirrus/internal/panel"
 	"cirrus.example/cirrus/internal/protocol"
 	"cirrus.example/cirrus/internal/rpc"
@@ -73,7 +74,7 @@ func (s *Server) submitScore(ctx context.Context, peer protocol.Peer, signed pro
 		return empty, err
 	}
 	score, key := protocol.NewScoreRecord(signed), s.loadDirectory().members[peer.Name].SigningKey
-	if err := cmp.Or(state.ValidateScore(score), state.RestoreScore(score).VerifySignature(key)); err != nil {
+	if err := cmp.Or(state.ValidateScore(score), ledger.VerifyScore(state.RestoreScore(score), key)); err != nil {
 		return empty, err
 	}
 	var committed chan struct{}

@@ -1,12 +1,10 @@
 package ledger
 
 import (
-	"crypto/ed25519"
 	"fmt"
 	"slices"
 
 	"cirrus.example/cirrus/internal/panel"
-	"cirrus.example/cirrus/internal/parallel"
 	"cirrus.example/cirrus/internal/protocol"
 	"cirrus.example/cirrus/internal/screen/check"
 )
@@ -57,30 +55,6 @@ func (c RecordScores) apply(tx *transaction) (protocol.ReleaseState, error) {
 	}
 	tx.appendEvent(event)
 	return outcome, nil
-}
-
-// verifyScores uses several cores, because commands are applied one at a time and a panel of a
-// large alliance has about 16 signatures.
-func (tx *transaction) verifyScores(scores []protocol.Signed[protocol.Score]) error {
-	if tx.skipsSignatures {
-		return nil
-	}
-	keys, isValid := make([]ed25519.PublicKey, len(scores)), make([]bool, len(scores))
-	for index, score := range scores {
-		member, _ := members.get(tx, score.Statement.Validator)
-		keys[index] = member.SigningKey
-	}
-	parallel.RunTasks(len(scores), func(index int) { isValid[index] = scores[index].VerifySignature(keys[index]) == nil })
-	for index, score := range scores {
-		if isValid[index] {
-			continue
-		}
-		// It may have been signed with a retired key.
-		if err := verifySignature(tx, score.Statement.Validator, score); err != nil {
-			return err
-		}
-	}
-	return nil
 }
 
 // findMostFailedCheck returns the index of the check that the most validators failed.

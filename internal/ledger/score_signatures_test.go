@@ -1,0 +1,27 @@
+package ledger
+
+import (
+	"crypto/ed25519"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"cirrus.example/cirrus/internal/kv"
+	"cirrus.example/cirrus/internal/protocol"
+)
+
+func TestAVerifiedScoreVouchesForNoOtherStatementOrKey(t *testing.T) {
+	privateKey := ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize))
+	publicKey := privateKey.Public().(ed25519.PublicKey)
+	score := protocol.Sign(privateKey, protocol.Score{Sequence: 1, Validator: "site-1", Statistics: []float64{1}})
+	require.NoError(t, VerifyScore(score, publicKey))
+
+	tx := &transaction{ReadWriter: kv.NewMemory()}
+	members.set(tx, "site-1", protocol.Member{SigningKey: make([]byte, ed25519.PublicKeySize)})
+	require.Error(t, tx.verifyScores([]protocol.Signed[protocol.Score]{score}))
+	members.set(tx, "site-1", protocol.Member{SigningKey: publicKey})
+	require.NoError(t, tx.verifyScores([]protocol.Signed[protocol.Score]{score}))
+	altered := score
+	altered.Statement.Statistics = []float64{0}
+	require.Error(t, tx.verifyScores([]protocol.Signed[protocol.Score]{score, altered}))
+}
