@@ -11,9 +11,6 @@ import (
 )
 
 const (
-	// An upload counts as minUploadLoad downloads and one more for each MiB, up to maxUploadLoad.
-	// That covers its shards, and anticipates its validators.
-	minUploadLoad, maxUploadLoad = 2, 12
 	// loadTolerance keeps the random differences between lightly loaded nodes from moving uploads.
 	loadTolerance = 6
 	// queueTolerance is higher, because the next node may have to assemble a file that this one has cached.
@@ -32,7 +29,11 @@ func (n *Node) balanceUpload(writer http.ResponseWriter, request *http.Request, 
 	if n.traffic.GetLoad().ScreeningCount > maxCalibrationLoad && isCalibration(request) {
 		return protocol.NewOverloadError(time.Second+rand.N(time.Second), "%s is busy, and defers calibration batches", n.name)
 	}
-	defer n.traffic.StartUpload(int(min(minUploadLoad+request.ContentLength>>20, maxUploadLoad))).Finish()
+	body := n.traffic.TrackUpload(request.Body, request.ContentLength)
+	defer body.Finish()
+	// net/http inspects the body of the original request.
+	request = request.WithContext(request.Context())
+	request.Body = body
 	return n.handleUpload(writer, request, caller)
 }
 

@@ -160,7 +160,7 @@ func (n *Node) repairShard(ctx context.Context, layout *protocol.Layout) error {
 	}
 	shardIndex := slices.Index(layout.Nodes, n.name)
 	isReplaced := current != nil && current.Revision > layout.Revision
-	if !isReplaced && n.awaitsReencoding(layout) {
+	if n.awaitsReencoding(layout) && !isReplaced {
 		return nil
 	}
 	if !isReplaced && !n.verifyLocalShard(ctx, layout, shardIndex) {

@@ -7,6 +7,7 @@
 package traffic
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"sync"
@@ -51,10 +52,13 @@ const (
 type Scheduler struct {
 	isSaturated func() bool
 
-	mutex             sync.Mutex
-	active, waiting   []*Transfer
-	classWeights      [classCount]int
-	memberWeights     map[string]int
+	mutex           sync.Mutex
+	active, waiting []*Transfer
+	classWeights    [classCount]int
+	memberWeights   map[string]int
+	// startIndexes holds the startCount at each member's latest transfer.
+	startIndexes      map[string]uint64
+	startCount        uint64
 	lastScreeningTime time.Time
 	lastPollTime      time.Time
 	isPollScheduled   bool
@@ -62,7 +66,7 @@ type Scheduler struct {
 
 // NewScheduler returns an idle scheduler. isSaturated reports whether threads are waiting for processors.
 func NewScheduler(isSaturated func() bool) *Scheduler {
-	return &Scheduler{isSaturated: isSaturated, memberWeights: map[string]int{}}
+	return &Scheduler{isSaturated: isSaturated, memberWeights: map[string]int{}, startIndexes: map[string]uint64{}}
 }
 
 // GetLoad returns the current load.
@@ -73,8 +77,7 @@ func (s *Scheduler) GetLoad() protocol.StorageLoad {
 	return protocol.StorageLoad{ScreeningCount: s.classWeights[ClassScreening] / unitWeight, WaitingCount: len(s.waiting)}
 }
 
-// StartUpload counts an upload as downloadCount downloads, until its Finish.
-func (s *Scheduler) StartUpload(downloadCount int) *Transfer {
+func (s *Scheduler) startScreening(downloadCount int) *Transfer {
 	return s.addTransfer(&Transfer{class: ClassScreening, weight: downloadCount * unitWeight})
 }
 
@@ -106,6 +109,8 @@ func (s *Scheduler) addTransfer(transfer *Transfer) *Transfer {
 func (s *Scheduler) startTransfer(transfer *Transfer) {
 	s.active, transfer.progressTime = append(s.active, transfer), time.Now()
 	s.addWeight(transfer, transfer.weight)
+	s.startCount++
+	s.startIndexes[transfer.member] = s.startCount
 	close(transfer.started)
 }
 
@@ -153,8 +158,7 @@ func (s *Scheduler) removeCompleted() {
 	})
 }
 
-// chooseNext returns the index of the waiting transfer to start, or -1. Within a class, it prefers
-// the member with the least in progress, and then the oldest request.
+// chooseNext returns the index of the waiting transfer to start, or -1.
 func (s *Scheduler) chooseNext() int {
 	weights := &s.classWeights
 	totalWeight := weights[ClassScreening] + weights[ClassReader] + weights[ClassBackground]
@@ -165,10 +169,18 @@ func (s *Scheduler) chooseNext() int {
 		if isFull && weights[transfer.class] >= reservedWeight {
 			continue
 		}
-		if best == nil || transfer.class < best.class ||
-			transfer.class == best.class && transfer.member != best.member && s.memberWeights[transfer.member] < s.memberWeights[best.member] {
+		if best == nil || s.compareTransfers(transfer, best) < 0 {
 			best, bestIndex = transfer, index
 		}
 	}
 	return bestIndex
+}
+
+// compareTransfers prefers, within a class, the member with the least in progress, and then the one
+// that was served least recently.
+func (s *Scheduler) compareTransfers(a, b *Transfer) int {
+	if a.class != b.class || a.member == b.member {
+		return cmp.Compare(a.class, b.class)
+	}
+	return cmp.Or(s.memberWeights[a.member]-s.memberWeights[b.member], cmp.Compare(s.startIndexes[a.member], s.startIndexes[b.member]))
 }

@@ -2,7 +2,9 @@ package traffic
 
 import (
 	"context"
+	"io"
 	"net/http"
+	"strings"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
@@ -91,7 +93,7 @@ func TestEachClassGetsWhatTheHigherOnesLeave(t *testing.T) {
 
 func TestWaitingReadersGetInterimResponsesAndStalledOnesExpire(t *testing.T) {
 	testScheduler(t, false, func(t *testing.T, s *Scheduler) {
-		s.StartUpload(windowCount)
+		s.startScreening(windowCount)
 		readers := requestDownloads(t.Context(), s, ClassReader, "reader", 3, 0)
 		time.Sleep(stallTimeout)
 		require.Equal(t, 2, countStarted(readers))
@@ -101,7 +103,7 @@ func TestWaitingReadersGetInterimResponsesAndStalledOnesExpire(t *testing.T) {
 
 func TestAMemberWithManyRequestsDoesNotDelayAnother(t *testing.T) {
 	testScheduler(t, false, func(t *testing.T, s *Scheduler) {
-		s.StartUpload(1)
+		s.startScreening(1)
 		busy := requestDownloads(t.Context(), s, ClassReader, "busy", 100, 0)
 		quiet := requestDownloads(t.Context(), s, ClassReader, "quiet", 1, 0)
 		require.Zero(t, countStarted(quiet))
@@ -112,14 +114,14 @@ func TestAMemberWithManyRequestsDoesNotDelayAnother(t *testing.T) {
 
 func TestDistantReadersWeighLess(t *testing.T) {
 	testScheduler(t, false, func(t *testing.T, s *Scheduler) {
-		s.StartUpload(windowCount - 2)
+		s.startScreening(windowCount - 2)
 		require.Equal(t, 8, countStarted(requestDownloads(t.Context(), s, ClassReader, "reader", 100, 4*shortRoundTrip)))
 	})
 }
 
 func TestCanceledRequestsLeaveTheQueue(t *testing.T) {
 	testScheduler(t, false, func(t *testing.T, s *Scheduler) {
-		s.StartUpload(windowCount)
+		s.startScreening(windowCount)
 		ctx, cancel := context.WithCancel(t.Context())
 		canceled := requestDownloads(ctx, s, ClassReader, "reader", 10, 0)
 		cancel()
@@ -131,7 +133,7 @@ func TestCanceledRequestsLeaveTheQueue(t *testing.T) {
 
 func TestSaturatedProcessorsLimitTheRateOfReads(t *testing.T) {
 	testScheduler(t, true, func(t *testing.T, s *Scheduler) {
-		s.StartUpload(windowCount - 2)
+		s.startScreening(windowCount - 2)
 		readers := requestDownloads(t.Context(), s, ClassReader, "reader", 10, 0)
 		acknowledgeAll(readers)
 		require.Equal(t, 2, countStarted(readers))
@@ -143,4 +145,28 @@ func TestSaturatedProcessorsLimitTheRateOfReads(t *testing.T) {
 func TestParseRunnableCount(t *testing.T) {
 	require.Equal(t, 37, parseRunnableCount("1.50 0.75 0.20 37/812 4242\n"))
 	require.Zero(t, parseRunnableCount(""))
+}
+
+func TestMembersTakeTurnsInAFullWindow(t *testing.T) {
+	testScheduler(t, false, func(t *testing.T, s *Scheduler) {
+		s.startScreening(windowCount)
+		requestDownloads(t.Context(), s, ClassReader, "stalled", 100, 0)
+		quiet := requestDownloads(t.Context(), s, ClassReader, "quiet", 1, 0)
+		time.Sleep(stallTimeout)
+		require.Equal(t, 1, countStarted(quiet))
+	})
+}
+
+func TestAnUploadCountsOnlyOnceItsBodyHasArrived(t *testing.T) {
+	testScheduler(t, false, func(t *testing.T, s *Scheduler) {
+		upload := s.TrackUpload(io.NopCloser(strings.NewReader("ab")), 2)
+		for _, expected := range []int{0, minUploadLoad} {
+			_, err := upload.Read(make([]byte, 1))
+			require.NoError(t, err)
+			require.Equal(t, expected, s.GetLoad().ScreeningCount)
+		}
+		upload.Finish()
+		time.Sleep(pollInterval)
+		require.Zero(t, s.GetLoad().ScreeningCount)
+	})
 }
