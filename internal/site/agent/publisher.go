@@ -82,8 +82,8 @@ func (p *publisher) submitBatch(ctx context.Context, request PublishRequest, isC
 	}
 	ctx, cancel := context.WithTimeout(ctx, publishTimeout)
 	defer cancel()
-	if request.SendTimeMs != 0 && time.Since(time.UnixMilli(request.SendTimeMs)) > backlogAge {
-		leaveBacklog, err := p.queue.admitBacklog(ctx)
+	if age := time.Since(time.UnixMilli(request.SendTimeMs)); request.SendTimeMs != 0 && age > backlogAge {
+		leaveBacklog, err := p.queue.admitBacklog(ctx, age)
 		if err != nil {
 			return release, err
 		}

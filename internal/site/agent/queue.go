@@ -16,10 +16,11 @@ const (
 	queueRetryAfter = time.Second
 
 	// A request that took longer than backlogAge to arrive was sent while the agent was paused.
-	// A new request can take up to 3 s, if the listen queue was full and TCP had to retransmit.
 	// Only maxActiveBacklogCount old requests enter the queue at once, so that new ones find room.
-	backlogAge            = 4 * time.Second
+	backlogAge            = time.Second
 	maxActiveBacklogCount = 4
+	// The backlog fills the listen queue, so TCP can delay a new request by maxConnectDelay.
+	maxConnectDelay = 4 * time.Second
 )
 
 // publishQueue admits publishes before they are sampled, so that a refusal costs nothing.
@@ -34,9 +35,13 @@ func newPublishQueue() *publishQueue {
 }
 
 // admitBacklog precedes admitPublish for a request that is older than backlogAge.
-func (q *publishQueue) admitBacklog(ctx context.Context) (release func(), err error) {
+func (q *publishQueue) admitBacklog(ctx context.Context, age time.Duration) (release func(), err error) {
+	maxCount := int64(maxPublishCount)
+	if age < maxConnectDelay {
+		maxCount *= 2
+	}
 	defer q.backlogCount.Add(-1)
-	if q.backlogCount.Add(1) > maxPublishCount || q.backlogSlots.Acquire(ctx, 1) != nil {
+	if q.backlogCount.Add(1) > maxCount || q.backlogSlots.Acquire(ctx, 1) != nil {
 		return nil, protocol.NewOverloadError(queueRetryAfter, "too many publishes were requested while this site was paused")
 	}
 	return func() { q.backlogSlots.Release(1) }, nil

@@ -52,9 +52,9 @@ func TestTheBacklogOfAPauseLeavesRoomForNewRequests(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const requestCount = 1000
 		queue, refusals := newPublishQueue(), make(chan error, requestCount)
-		for range requestCount {
+		for index := range requestCount {
 			go func() {
-				_, err := queue.admitBacklog(t.Context())
+				_, err := queue.admitBacklog(t.Context(), time.Duration(requestCount-index)*time.Second)
 				if err == nil {
 					_, err = queue.admitPublish(t.Context(), 1)
 				}
@@ -64,7 +64,8 @@ func TestTheBacklogOfAPauseLeavesRoomForNewRequests(t *testing.T) {
 			}()
 			synctest.Wait()
 		}
-		require.Len(t, refusals, requestCount-maxPublishCount-maxActiveBacklogCount)
+		const recentCount = int(maxConnectDelay/time.Second) - 1
+		require.Len(t, refusals, requestCount-maxPublishCount-maxActiveBacklogCount-recentCount)
 		_, err := queue.admitPublish(t.Context(), 1)
 		require.NoError(t, err)
 	})
