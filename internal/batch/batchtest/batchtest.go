@@ -1,0 +1,81 @@
+// Package batchtest draws valid schemas and batches with extreme structure, as a dishonest site
+// could upload them.
+package batchtest
+
+import (
+	"fmt"
+	"math"
+	"math/rand/v2"
+	"strings"
+
+	"cirrus.example/cirrus/internal/batch"
+	"cirrus.example/cirrus/internal/schema"
+)
+
+// ChooseValue returns one of values.
+func ChooseValue[Value any](random *rand.Rand, values ...Value) Value {
+	return values[random.IntN(len(values))]
+}
+
+// DrawSchema returns a schema of the given kind.
+func DrawSchema(random *rand.Rand, kind schema.Kind, maxClassCount int) *schema.Schema {
+	columns := []string{formatCategory("label", min(ChooseValue(random, 2, 2, 2, 3, 10, schema.MaxLevelCount), maxClassCount))}
+	if kind == schema.KindScan {
+		columns = append(columns, "{name: image, type: image, height: 28, width: 28}")
+	} else {
+		for index := range ChooseValue(random, 1, 2, 7, 8, 9, 33, schema.MaxColumnCount-1) {
+			columns = append(columns, drawColumn(random, fmt.Sprint("x", index)))
+		}
+	}
+	random.Shuffle(len(columns), func(i, j int) { columns[i], columns[j] = columns[j], columns[i] })
+	return schema.MustParse(fmt.Sprintf("{name: t, kind: %s, one_row_per_patient: true, label: label, columns: [%s]}", kind, strings.Join(columns, ", ")))
+}
+
+func drawColumn(random *rand.Rand, name string) string {
+	return ChooseValue(random,
+		formatCategory(name, ChooseValue(random, 1, 2, 5, 30, schema.MaxLevelCount)),
+		fmt.Sprintf("{name: %s, type: integer, min: 0, max: %d}", name, ChooseValue(random, 1, 8, 32, 254, 10_000)),
+	)
+}
+
+func formatCategory(name string, valueCount int) string {
+	values := make([]string, valueCount)
+	for index := range values {
+		values[index] = fmt.Sprint("v", index)
+	}
+	return fmt.Sprintf("{name: %s, type: category, values: [%s]}", name, strings.Join(values, ", "))
+}
+
+// DrawBatch returns rows whose columns are constant, skewed, periodic, or functions of other columns.
+func DrawBatch(random *rand.Rand, tableSchema *schema.Schema, rowCount int) *batch.Batch {
+	rows := batch.New(tableSchema, rowCount)
+	fillCodes(random, rows.Labels(), tableSchema.ClassCount(), rows.Labels())
+	for index, codes := range rows.Columns {
+		if column := &tableSchema.Columns[index]; column.Type == schema.TypeImage {
+			fillCodes(random, codes, math.MaxUint8+1, rows.Labels())
+		} else if index != tableSchema.LabelIndex() {
+			fillCodes(random, codes, column.LevelCount()+1, ChooseValue(random, rows.Labels(), rows.Columns[random.IntN(index+1)]))
+		}
+	}
+	return rows
+}
+
+func fillCodes(random *rand.Rand, codes []byte, codeCount int, parent []byte) {
+	offset, period := ChooseValue(random, 0, codeCount-1, random.IntN(codeCount)), 1+random.IntN(300)
+	patterns := []func(cell int) int{
+		func(int) int { return 0 },
+		func(int) int { return random.IntN(codeCount) },
+		func(int) int { return int(float64(codeCount) * math.Pow(random.Float64(), 8)) },
+		func(cell int) int { return cell % period },
+		func(cell int) int { return cell * codeCount / len(codes) },
+		func(cell int) int { return int(parent[cell/(len(codes)/len(parent))]) * period },
+	}
+	common, rare, rareShare := ChooseValue(random, patterns...), ChooseValue(random, patterns...), ChooseValue(random, 0, 0.0005, 0.003, 0.02, 0.5)
+	for cell := range codes {
+		getCode := common
+		if random.Float64() < rareShare {
+			getCode = rare
+		}
+		codes[cell] = byte((offset + getCode(cell)) % codeCount)
+	}
+}

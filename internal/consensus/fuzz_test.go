@@ -1,0 +1,36 @@
+package consensus
+
+import (
+	"math/rand/v2"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"cirrus.example/cirrus/internal/batch"
+	"cirrus.example/cirrus/internal/batch/batchtest"
+	"cirrus.example/cirrus/internal/schema"
+)
+
+// A fit is repeated by the next storage node, so a panic would stop each of them in turn.
+func FuzzEveryPoolGivesAValidView(f *testing.F) {
+	for seed := range uint64(4) {
+		f.Add(seed)
+	}
+	f.Fuzz(func(t *testing.T, seed uint64) {
+		random, kind := rand.New(rand.NewPCG(seed, 0)), schema.KindTable
+		if seed%4 == 0 {
+			kind = schema.KindScan
+		}
+		tableSchema, publishers := batchtest.DrawSchema(random, kind, 20), make([][]*batch.Batch, 1+random.IntN(7))
+		shared := batchtest.DrawBatch(random, tableSchema, 1+random.IntN(1500))
+		for index := range publishers {
+			publishers[index] = []*batch.Batch{batchtest.ChooseValue(random, shared, batchtest.DrawBatch(random, tableSchema, 1+random.IntN(1500)))}
+		}
+		fitted, err := Fit(tableSchema, publishers, random.IntN((len(publishers)+1)/2))
+		require.NoError(t, err)
+		model, err := Load(tableSchema, fitted.Marshal())
+		require.NoError(t, err)
+		rows, _ := model.Render(nil, [32]byte{}, 100)
+		require.NoError(t, rows.ValidateCodes())
+	})
+}
