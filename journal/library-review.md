@@ -54,3 +54,22 @@ found what those tools cannot: three overlay harnesses (now `overlaytest`), two 
 notifications without a waiter. The coordinator's keyed notifier and the storage nodes' `Signal` stay
 apart: one must forget its keys, and the other has none. The audit and the history checker restate the
 ledger's rules on purpose.
+
+## Second review, of the changes after release 1
+
+| Assumption | Fact and consequence | Fix | Test |
+|---|---|---|---|
+| A file system that accepts `O_DIRECT` accepts 4 KiB alignment. | The flag is checked when it is set, and the alignment at each transfer, which fails with `EINVAL`. With a larger alignment, no shard over 1 MiB could be stored, and **those of release 1 could not be read**. No test of the store wrote one that large. | The transfer is repeated through the page cache. | `TestRefusedDirectTransferIsRepeatedBuffered`, `TestDirectAndBufferedShardsShareASegment` |
+
+No such file system was at hand, so the test provokes the same error with an unaligned transfer.
+
+Checked without a finding, by reading our side:
+
+- **Direct and buffered writes in one segment.** Records never share a block, and each group ends with
+  `fdatasync`, which direct I/O still needs for the file's size and the disk's cache.
+- **Parallel signature checks.** They accept the same commands as before, write nothing first, and report
+  the lowest failing index, so replicas agree and a log of release 1 replays.
+- **Dropped heartbeat responses.** A probed follower's are admitted every 5 ticks, and the quorum check
+  needs one in 30. A read that needs that follower waits up to 100 ms longer.
+- **Declined uploads.** A node declines before it reads a body, and the client sends to the next, so no node
+  forwards bytes and the outcome is never unknown.

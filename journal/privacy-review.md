@@ -64,3 +64,19 @@ The honest rejection came from a statistic of fixed rank, which rose from at mos
 ## The panel load tests
 
 Two assertions had been relaxed: spares from 5% to 10%, and a 30 s warm-up before the overload measurement. Over ten seeds, spares add 3.7% to 5.5%, and the test's seed gives 4.5%, so 5% is restored. The warm-up is right for throughput, since a cold minute ends with work in flight (2,027 to 2,088 verdicts, against 2,124 to 2,163 warm and a limit of 2,070). It also hid refusals of quiet sites, which now count from the start.
+
+## Second review, of the changes after release 1
+
+Neither reference changed a release, so the sensitivities above stand. The scan reference's sampling secret is a digest of its noisy parameters, and so costs nothing.
+
+| Fault | Fix | Test |
+|---|---|---|
+| **The new input check was not charged.** Its loss reached 0.25 an attempt at 1,000 patients, and had no bound for a patient with many unreadable images. | [One draw, which the next fit pays for](input-gate.md#paying-for-the-outcome) | `TestGatedFitPaysForEveryAttempt`, `TestOnePatientChangesTheGateScoreByAtMostOne` |
+| **A calibration batch could consume a failed window.** It counted as having reported the result, but the ledger fails no calibration batch. | It does not enter the window. | `TestCalibrationBatchDoesNotAdvanceTheWindow` |
+
+Two of the remaining limits above are narrower now: a charge shows a single patient only in a file of under 4,000/epsilon patients, and new scan views keep no published pixel.
+
+Checked without a finding:
+
+- **Revocation.** Every route checks the key. A stolen signing key is useless alone, because a manifest or a score must come from its own site's connection. A long poll that is open at the revocation still returns once, with tickets that the key cannot use.
+- **Suspended sites count as zero in calibration.** That does not move the order statistic. It lowers the median's cap, which leaves the honest range only once suspended and colluding sites are half of all calibrated ones.
