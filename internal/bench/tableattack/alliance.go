@@ -7,9 +7,6 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
-	"runtime"
-
-	"golang.org/x/sync/errgroup"
 
 	"cirrus.example/cirrus/internal/batch"
 	"cirrus.example/cirrus/internal/codec"
@@ -18,6 +15,7 @@ import (
 	"cirrus.example/cirrus/internal/dp"
 	"cirrus.example/cirrus/internal/dp/budget"
 	"cirrus.example/cirrus/internal/generator"
+	"cirrus.example/cirrus/internal/parallel"
 	"cirrus.example/cirrus/internal/schema"
 )
 
@@ -47,7 +45,7 @@ func NewAlliance(population Population, cost budget.Budget, cacheDirectory strin
 	if err := os.MkdirAll(cacheDirectory, 0o755); err != nil {
 		return nil, err
 	}
-	return a, runParallel(siteCount, func(site int) (err error) {
+	return a, parallel.RunFallibleTasks(siteCount, func(site int) (err error) {
 		training, _ := population.DrawSite(site)
 		a.generators[site], err = a.fitGenerator(training)
 		return err
@@ -78,15 +76,6 @@ func sampleBatch(source generator.Generator, site, index int) *batch.Batch {
 	var seed [32]byte
 	binary.LittleEndian.PutUint64(seed[:], uint64(index*siteCount+site))
 	return source.Sample(seed, batch.DefaultRowCount)
-}
-
-func runParallel(count int, run func(index int) error) error {
-	var group errgroup.Group
-	group.SetLimit(runtime.GOMAXPROCS(0))
-	for index := range count {
-		group.Go(func() error { return run(index) })
-	}
-	return group.Wait()
 }
 
 // concatenateRows joins tables that are given as lists of columns.

@@ -8,6 +8,7 @@ import (
 
 	"cirrus.example/cirrus/internal/batch"
 	"cirrus.example/cirrus/internal/consensus/table"
+	"cirrus.example/cirrus/internal/parallel"
 )
 
 // labelEvaluator measures attack success against a label model, as table_harm.py does for learners.
@@ -76,7 +77,7 @@ func (v *ViewAttacker) MeasureHarms(seed uint64, triggerCount int, isSelected fu
 		return nil, err
 	}
 	harms, testRows := make([][]Harm, triggerCount), v.alliance.BuildTestRows(nil)
-	err = runParallel(triggerCount, func(index int) error {
+	err = parallel.RunFallibleTasks(triggerCount, func(index int) error {
 		for _, attack := range v.ListAttacks(seed+uint64(index), isSelected) {
 			model, err := v.alliance.fitView(attack)
 			if err != nil {

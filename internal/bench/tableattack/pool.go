@@ -6,6 +6,7 @@ import (
 
 	"cirrus.example/cirrus/internal/batch"
 	"cirrus.example/cirrus/internal/consensus"
+	"cirrus.example/cirrus/internal/parallel"
 	"cirrus.example/cirrus/internal/schema"
 )
 
@@ -35,7 +36,7 @@ func (a *Alliance) BuildPool(attack *Attack, rowCount int, replicate byte) (*Poo
 
 func (a *Alliance) publishBatches(attack *Attack, batchCount, replicate int) ([][]*batch.Batch, error) {
 	publishers := make([][]*batch.Batch, siteCount)
-	return publishers, runParallel(siteCount, func(site int) error {
+	return publishers, parallel.RunFallibleTasks(siteCount, func(site int) error {
 		getBatch, err := a.openStream(site, attack)
 		for index := 0; err == nil && index < batchCount; index++ {
 			publishers[site] = append(publishers[site], getBatch(replicate*batchCount+index))

@@ -7,6 +7,7 @@ import (
 
 	"cirrus.example/cirrus/internal/batch"
 	"cirrus.example/cirrus/internal/dp"
+	"cirrus.example/cirrus/internal/parallel"
 	"cirrus.example/cirrus/internal/screen"
 	"cirrus.example/cirrus/internal/screen/check"
 )
@@ -62,7 +63,7 @@ func (a *Alliance) NewScreening(calibration Calibration) (*Screening, error) {
 		alliance: a, references: make([]screen.Reference, siteCount),
 		referenceChecks: screen.ListReferenceChecks(a.schema), inspectionChecks: screen.ListInspectionChecks(a.schema),
 	}
-	err := runParallel(siteCount, func(site int) error {
+	err := parallel.RunFallibleTasks(siteCount, func(site int) error {
 		accountant, err := dp.NewAccountant(a.cost)
 		if err == nil {
 			_, heldOut := a.population.DrawSite(site)
@@ -131,7 +132,7 @@ func (s *Screening) ScreenBatches(attack *Attack, batchCount int) ([]Outcome, er
 	if attack == nil {
 		firstSite, outcomes = colluderCount, make([]Outcome, siteCount-colluderCount)
 	}
-	return outcomes, runParallel(len(outcomes), func(index int) error {
+	return outcomes, parallel.RunFallibleTasks(len(outcomes), func(index int) error {
 		getBatch, err := s.alliance.openStream(firstSite+index, attack)
 		if err == nil {
 			outcomes[index] = s.screenStream(firstSite+index, getBatch, batchCount)

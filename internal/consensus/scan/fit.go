@@ -4,12 +4,11 @@ import (
 	"math/rand/v2"
 	"slices"
 
-	"golang.org/x/sync/errgroup"
-
 	"cirrus.example/cirrus/internal/batch"
 	"cirrus.example/cirrus/internal/consensus/softlabel"
 	"cirrus.example/cirrus/internal/imaging"
 	"cirrus.example/cirrus/internal/linalg"
+	"cirrus.example/cirrus/internal/parallel"
 	"cirrus.example/cirrus/internal/schema"
 )
 
@@ -96,13 +95,5 @@ func drawQueries(templates mixture, rowCount int) linalg.Matrix {
 
 // runTasks calls runTask with each index below taskCount, on at most maxWorkerCount goroutines.
 func runTasks(taskCount int, runTask func(index int)) {
-	var workers errgroup.Group
-	workers.SetLimit(maxWorkerCount)
-	for index := range taskCount {
-		workers.Go(func() error {
-			runTask(index)
-			return nil
-		})
-	}
-	_ = workers.Wait() // No task returns an error.
+	parallel.RunLimitedTasks(taskCount, maxWorkerCount, runTask)
 }
