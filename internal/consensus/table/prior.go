@@ -14,7 +14,7 @@ import (
 // that spread. See journal/table-consensus-priors.md for what each constant gains and costs.
 const (
 	// The precision of each logit in the first round.
-	initialColumnRidge, initialPairRidge = 5, 20
+	initialColumnRidge, initialPairRidge = 5.0, 20.0
 	// In the second round, a logit's precision is one of these over its squared size in the first.
 	// Weak effects are thus held near zero, and strong ones are almost free.
 	curvePenalty, missingPenalty, categoryPenalty, pairPenalty = 0.3, 2.0, 4.0, 0.03
@@ -30,6 +30,8 @@ const (
 	// referenceCurvature is the rows times p(1-p), for a class of prevalence p, at which a column's precisions
 	// have these values.
 	referenceCurvature = 1600
+	// referencePublisherCount is the number of publishers below which pairPenalty grows.
+	referencePublisherCount = 60
 )
 
 // prior is a Gaussian prior with mean zero on the logits of one term for one class.
@@ -41,17 +43,21 @@ type prior struct {
 
 // choosePrior returns a weak prior if t has no logits yet, and otherwise one that follows their size.
 func (p *pool) choosePrior(t *term, class int) prior {
-	ridges := slices.Repeat([]float64{initialColumnRidge}, t.cellCount)
+	// Columns are shrunk equally at any sample size.
+	prevalence := p.getPrevalences()[class]
+	initialRidge, scale := initialColumnRidge, max(p.findMedianRowCount()*prevalence*(1-prevalence), 1)/referenceCurvature
+	if t.isPair() {
+		// The median of few votes is noisy, and a pair's weak penalty would take that noise for an effect.
+		initialRidge, scale = initialPairRidge, 1
+		if t.logits[class] != nil {
+			scale = max(referencePublisherCount/float64(len(p.samples)), 1)
+		}
+	}
+	ridges := slices.Repeat([]float64{initialRidge}, t.cellCount)
 	if t.logits[class] != nil {
 		ridges = t.adaptRidges(t.logits[class])
-	} else if t.isPair() {
-		ridges = slices.Repeat([]float64{initialPairRidge}, t.cellCount)
 	}
-	// Columns are shrunk equally at any sample size. Pairs are not, or small samples would overfit them.
-	if !t.isPair() {
-		prevalence := p.getPrevalences()[class]
-		floats.Scale(max(p.findMedianRowCount()*prevalence*(1-prevalence), 1)/referenceCurvature, ridges)
-	}
+	floats.Scale(scale, ridges)
 	return prior{ridges, t.orderedCount}
 }
 
