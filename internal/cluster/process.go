@@ -102,9 +102,6 @@ func (p *Process) Start() error {
 	if err := command.Start(); err != nil {
 		return errors.Join(fmt.Errorf("start %s: %w", p.Name, err), logFile.Close())
 	}
-	if p.Role == protocol.RoleSite {
-		_ = syscall.Setpriority(syscall.PRIO_PGRP, command.Process.Pid, 5)
-	}
 	p.childPID.Store(int64(command.Process.Pid))
 	go func() {
 		_, _ = command.Wait(), logFile.Close()
@@ -124,7 +121,7 @@ func (p *Process) buildCommand(logFile, pidFile *os.File) *exec.Cmd {
 	command := exec.Command(p.cluster.Executable, append(arguments, "--dir", p.Directory)...)
 	command.Env = append(environment, "CIRRUS_CPU_PROFILE="+p.CPUProfilePath)
 	command.ExtraFiles = []*os.File{pidFile}
-	command.SysProcAttr = &syscall.SysProcAttr{Setsid: p.cluster.IsDetached, Setpgid: !p.cluster.IsDetached}
+	command.SysProcAttr = &syscall.SysProcAttr{Setsid: true}
 	var output io.Writer = logFile
 	if !p.cluster.IsDetached {
 		BindToParent(command.SysProcAttr)

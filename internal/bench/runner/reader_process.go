@@ -112,7 +112,7 @@ func startReaderProcess(ctx context.Context, task ReaderTask) (*exec.Cmd, error)
 	command := exec.CommandContext(ctx, executable, ReaderCommand)
 	command.Stdin, command.Stderr = bytes.NewReader(input), os.Stderr
 	command.Env = append(os.Environ(), "CIRRUS_CPU_PROFILE=")
-	command.SysProcAttr = &syscall.SysProcAttr{Setpgid: true}
+	command.SysProcAttr = &syscall.SysProcAttr{Setsid: true}
 	cluster.BindToParent(command.SysProcAttr)
 	return command, command.Start()
 }
