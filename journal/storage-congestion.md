@@ -39,7 +39,7 @@ writes timed out, and stall the writes to healthy peers.
 |---|---|
 | c68a4a0 | The collapse above. Stopped before the load. |
 | With these changes | 6,986 a minute; 1,925 of 29,699 honest publishes refused. At 180 s the leader stopped answering and two elections followed; its machine recorded 430 s of stolen CPU time, which is the likely but unproven cause. The nodes were stopped by mistake before one runner had read everything back, so the checker reported 20 `unverified` findings, its limit, for that runner. |
-| e2b2fc6 | See [performance](../docs/performance.md#separate-machines). |
+| e2b2fc6 | 6,754 a minute; 1,849 refused and 5,900 failed reads. [Transfer priorities](transfer-priority.md) continues from here. |
 
 ## Wrong guess
 
