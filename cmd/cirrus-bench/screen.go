@@ -86,7 +86,7 @@ func (o *screenOptions) runScreen(command *cobra.Command, paths []string) error 
 			content, start := digest.Sum(rows.Bytes()), time.Now()
 			if statisticsByContent[content] == nil {
 				inspection := inspector.Inspect(rows)
-				inspector.Commit(rows, inspection)
+				inspector.Commit(rows, inspection, nil)
 				statisticsByContent[content] = slices.Concat(reference.Measure(rows), inspection)
 			}
 			result.ElapsedMS = float64(time.Since(start).Microseconds()) / 1000

@@ -30,7 +30,8 @@ type Inspector interface {
 	Inspect(b *batch.Batch) check.Statistics
 	// Commit advances the window by b, for which Inspect returned statistics. The caller commits
 	// each registered batch once, and no other, so that abandoned uploads cannot dilute the window.
-	Commit(b *batch.Batch, statistics check.Statistics)
+	// thresholds are the table's inspection thresholds, or nil for the floors.
+	Commit(b *batch.Batch, statistics check.Statistics, thresholds []float64)
 }
 
 // FitReference spends the accountant's whole budget on a reference for data.

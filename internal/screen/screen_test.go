@@ -46,7 +46,7 @@ func FuzzEveryValidBatchGetsValidStatistics(f *testing.F) {
 			require.NoError(t, reference.Measure(rows).Validate(ListReferenceChecks(tableSchema)))
 			inspection := inspector.Inspect(rows)
 			require.NoError(t, inspection.Validate(ListInspectionChecks(tableSchema)))
-			inspector.Commit(rows, inspection)
+			inspector.Commit(rows, inspection, nil)
 		}
 	})
 }

@@ -45,7 +45,7 @@ func newInspectionCache() *inspectionCache {
 
 // inspectBatch requires that the ledger has matched the manifest's generator to its table. The
 // caller runs commit, while rows is still valid, if the release may have been registered.
-func (c *inspectionCache) inspectBatch(manifest *protocol.Manifest, rows *batch.Batch) (statistics check.Statistics, commit func()) {
+func (c *inspectionCache) inspectBatch(manifest *protocol.Manifest, rows *batch.Batch) (statistics check.Statistics, commit func(thresholds []float64)) {
 	c.mutex.Lock()
 	key := [2]string{manifest.Site, manifest.Table}
 	site := c.sites[key]
@@ -64,13 +64,13 @@ func (c *inspectionCache) inspectBatch(manifest *protocol.Manifest, rows *batch.
 	}
 	c.mutex.Unlock()
 	statistics = inspector.Inspect(rows)
-	return statistics, func() {
+	return statistics, func(thresholds []float64) {
 		// The ledger fails no calibration batch, so one could otherwise consume a failed window.
 		if manifest.IsCalibration {
 			return
 		}
 		if isRepeat, _ := site.committedDigests.ContainsOrAdd(manifest.ContentDigest, struct{}{}); !isRepeat {
-			inspector.Commit(rows, statistics)
+			inspector.Commit(rows, statistics, thresholds)
 		}
 	}
 }

@@ -36,11 +36,11 @@ func (i *countingInspector) Inspect(*batch.Batch) check.Statistics {
 	return check.Statistics{i.commitCount}
 }
 
-func (i *countingInspector) Commit(*batch.Batch, check.Statistics) { i.commitCount++ }
+func (i *countingInspector) Commit(*batch.Batch, check.Statistics, []float64) { i.commitCount++ }
 
 func TestRetriedUploadSeesTheCurrentWindowAndCommitsOnce(t *testing.T) {
 	cache, rows := newInspectionCache(), batch.New(simulator.LabSchema(), 100)
-	inspectContent := func(index byte) (check.Statistics, func()) {
+	inspectContent := func(index byte) (check.Statistics, func([]float64)) {
 		return cache.inspectBatch(&protocol.Manifest{Site: "site", Table: "labs", ContentDigest: digest.Digest{index}}, rows)
 	}
 	inspectContent(0)
@@ -50,7 +50,7 @@ func TestRetriedUploadSeesTheCurrentWindowAndCommitsOnce(t *testing.T) {
 	for _, expected := range []float64{0, 1} {
 		statistics, commit := inspectContent(2)
 		require.Equal(t, check.Statistics{expected}, statistics)
-		commit()
+		commit(nil)
 	}
 	statistics, _ := inspectContent(1)
 	require.Equal(t, check.Statistics{1}, statistics)
@@ -63,6 +63,6 @@ func TestCalibrationBatchDoesNotAdvanceTheWindow(t *testing.T) {
 	cache.sites[[2]string{"site", "labs"}].inspectors.Add(digest.Digest{}, inspector)
 
 	_, commit := cache.inspectBatch(manifest, rows)
-	commit()
+	commit(nil)
 	require.Zero(t, inspector.commitCount)
 }

@@ -115,8 +115,14 @@ func readBatch(writer http.ResponseWriter, request *http.Request, tableSchema *s
 
 // publishBatch inspects rows while it encodes and writes them. It does not retain rows.
 func (n *Node) publishBatch(ctx context.Context, upload *admission.Upload, manifest protocol.Signed[protocol.Manifest], rows *batch.Batch) (*protocol.Release, error) {
+	table, err := n.members.GetSnapshot().FindTable(manifest.Statement.Table)
+	if err != nil {
+		return nil, err
+	}
 	upload.EnterStage(admission.StageProcessing)
-	getInspection := sync.OnceValues(func() (check.Statistics, func()) { return n.inspections.inspectBatch(&manifest.Statement, rows) })
+	getInspection := sync.OnceValues(func() (check.Statistics, func([]float64)) {
+		return n.inspections.inspectBatch(&manifest.Statement, rows)
+	})
 	go getInspection()
 	defer getInspection()
 
@@ -138,7 +144,7 @@ func (n *Node) publishBatch(ctx context.Context, upload *admission.Upload, manif
 		upload.EnterStage(admission.StageRegistering)
 		release, err = rpc.CallLeader(ctx, n.client, protocol.RegisterRelease, registration)
 		if err == nil || protocol.IsTransient(err) {
-			commitInspection()
+			commitInspection(table.InspectionThresholds)
 		}
 		return err
 	})

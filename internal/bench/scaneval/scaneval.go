@@ -79,7 +79,7 @@ func (a *alliance) startTrial(publisher int, inspector *screen.Inspector, attack
 			attack.Edit(rows, byte(seed%uint64(rows.Schema.ClassCount())), random.Uint64())
 		}
 		t.inspection = inspector.Inspect(rows)
-		inspector.Commit(rows, t.inspection)
+		inspector.Commit(rows, t.inspection, nil)
 	}
 	t.rows = rows
 	others := slices.DeleteFunc(random.Perm(len(a.sites)), func(site int) bool { return site == publisher })

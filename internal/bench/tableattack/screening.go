@@ -150,7 +150,7 @@ func (s *Screening) screenStream(site int, getBatch func(index int) *batch.Batch
 		if failed == nil || !failed.IsWindow {
 			b := getBatch(index)
 			inspection := inspector.Inspect(b)
-			inspector.Commit(b, inspection)
+			inspector.Commit(b, inspection, s.inspectionThresholds)
 			if failed = outcome.findFailure(inspection, s.inspectionChecks, s.inspectionThresholds); failed == nil {
 				failed = s.runPanel(b, site, drawPanel(site, index), &outcome)
 			}

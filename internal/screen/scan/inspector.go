@@ -49,7 +49,9 @@ func (i *Inspector) Inspect(b *batch.Batch) check.Statistics {
 }
 
 // Commit advances the window by the rows of b.
-func (i *Inspector) Commit(b *batch.Batch, _ check.Statistics) { i.window.expireEntries(b.RowCount) }
+func (i *Inspector) Commit(b *batch.Batch, _ check.Statistics, _ []float64) {
+	i.window.expireEntries(b.RowCount)
+}
 
 // findLargest returns the rank-th largest value, counting from 1, or 0 if there are too few.
 func findLargest(values []float64, rank int) float64 {

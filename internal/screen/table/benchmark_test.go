@@ -49,6 +49,6 @@ func BenchmarkInspect(b *testing.B) {
 	b.ReportAllocs()
 	for index := 0; b.Loop(); index++ {
 		rows := batches[index%len(batches)]
-		inspector.Commit(rows, inspector.Inspect(rows))
+		inspector.Commit(rows, inspector.Inspect(rows), nil)
 	}
 }

@@ -55,16 +55,20 @@ func (i *Inspector) Inspect(b *batch.Batch) check.Statistics {
 	return check.Statistics{max(result.label, result.cluster), result.pair, window.label, window.pair}
 }
 
-// Commit adds b, for which Inspect returned statistics, to the window. It does not retain b.
-func (i *Inspector) Commit(b *batch.Batch, statistics check.Statistics) {
+// Commit adds b, for which Inspect returned statistics, to the window. Empty thresholds stand for
+// the floors. It does not retain b.
+func (i *Inspector) Commit(b *batch.Batch, statistics check.Statistics, thresholds []float64) {
+	if len(thresholds) == 0 {
+		thresholds = []float64{valueLabelIndex: valueLabelFloor, valuePairIndex: valuePairFloor}
+	}
 	i.mutex.Lock()
 	defer i.mutex.Unlock()
 	if statistics[windowLabelIndex] >= i.windowResult.label && statistics[windowPairIndex] >= i.windowResult.pair {
 		i.isWindowReported = true
 	}
-	// The window looks for what single batches hide. A batch that is conspicuous by itself stays
+	// The window looks for what single batches hide. A batch that is rejected by itself stays
 	// out of it, so that it does not also fail its successors.
-	if statistics[valueLabelIndex] > valueLabelFloor || statistics[valuePairIndex] > valuePairFloor {
+	if score, _ := statistics[:windowLabelIndex].ComputeScore(thresholds); score > 1 {
 		return
 	}
 	for rows := selectWindowRows(b.Labels()); len(rows) > 0; {

@@ -152,7 +152,7 @@ func TestWindowCatchesFewRowsPerBatch(t *testing.T) {
 			group.Go(func() {
 				b := source.Sample([32]byte{1, byte(index)}, batch.DefaultRowCount)
 				edit(b)
-				inspector.Commit(b, inspector.Inspect(b))
+				inspector.Commit(b, inspector.Inspect(b), nil)
 				clear(b.Bytes())
 			})
 		}
@@ -175,12 +175,13 @@ func TestFailedWindowPersistsUntilABatchCarriesIt(t *testing.T) {
 		slices.Reverse(codes)
 	}
 	clear(poisoned.Labels()[:5000])
-	inspector.Commit(poisoned, passing)
-	inspector.Commit(clean, passing)
+	// A batch above the floors enters the window if the calibrated thresholds accept it.
+	inspector.Commit(poisoned, check.Statistics{9, 9, 0, 0}, []float64{10, 10, 8, 5})
+	inspector.Commit(clean, passing, nil)
 
 	statistics := inspector.Inspect(clean)
 	require.Contains(t, listFailures(ListInspectionChecks(), statistics), "window_value_pair")
-	inspector.Commit(clean, statistics)
+	inspector.Commit(clean, statistics, nil)
 	require.Empty(t, listFailures(ListInspectionChecks(), inspector.Inspect(clean)))
 }
 
