@@ -7,7 +7,7 @@ import (
 	"cirrus.example/cirrus/internal/rpc"
 )
 
-// CheckNodeReadiness returns nil once the node at address has caught up and serves requests.
+// CheckNodeReadiness returns nil once the node at address serves requests. A coordinator must have caught up.
 func CheckNodeReadiness(ctx context.Context, caller *rpc.Client, role protocol.Role, address string) error {
 	if role == protocol.RoleStorage {
 		_, err := rpc.Call(ctx, caller, address, protocol.GetStorageStatus, protocol.Empty{})

@@ -8,6 +8,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"time"
 
 	"cirrus.example/cirrus/internal/bench/fault"
 	"cirrus.example/cirrus/internal/bench/preload"
@@ -16,6 +17,9 @@ import (
 	"cirrus.example/cirrus/internal/protocol"
 	"cirrus.example/cirrus/internal/rpc"
 )
+
+// catalogTimeout bounds the copy of a preloaded pool log.
+const catalogTimeout = time.Hour
 
 func (r *runner) connectToNodes(ctx context.Context) (err error) {
 	w := r.Workload
@@ -43,7 +47,14 @@ func (r *runner) connectToNodes(ctx context.Context) (err error) {
 	if err == nil && r.isExternal() {
 		r.injector.AddExternalNodes(slices.Concat(directory.Coordinators, directory.StorageNodes))
 	}
-	return err
+	if err != nil || w.Cluster.PreloadedBatchCount == 0 {
+		return err
+	}
+	slog.Info("waiting for the storage nodes to copy the pool log")
+	return cluster.WaitUntil(ctx, catalogTimeout, "the storage nodes' catalogs", func() (bool, error) {
+		statuses := listStorageStatuses(ctx, r.operator, directory.StorageNodes)
+		return !slices.ContainsFunc(directory.StorageNodes, func(node protocol.Node) bool { return !statuses[node.Name].IsFullyRedundant }), nil
+	})
 }
 
 func (r *runner) startNodes(ctx context.Context, operatorProfile string) error {
