@@ -73,3 +73,56 @@ and the variant always ran second. Run 1 also trained the models, so its runner 
 1.2. The processors waited for the host for 28, 205 and 43 s in the three pairs. The variant's largest site
 used 96–147 MiB more, and its effect on quiet sites in an overload was not measured. A repeat needs a
 warm-up run and the opposite order.
+
+## The scan stalls are the disk's
+
+A timeline of each run, with the disk's counters beside the latency of each stage, ended the guessing.
+Until a stall, scans at 1,000 a minute take 0.45 s and the disk is 40% busy. During one, the disk is 95–99%
+busy and takes 305–440 MB/s, half of what it took a second earlier, and the processors are idle.
+
+Without Cirrus, 40 files of 1 GiB written with `dd oflag=direct,dsync` show the same:
+
+| Files | Rate |
+|---|---|
+| 1 to 12 | 1.2–2.3 GB/s |
+| 13 to 27 | 358–652 MB/s |
+| 28 to 40 | 0.8–2.6 GB/s |
+
+The roofline had used the 2 GB/s of a short test. A scan batch stores 39 MB, so 750 a minute need
+490 MB/s, which is inside the slow range. The two constants suspected above were innocent.
+
+| Way to write fewer bytes | Bytes | Why it was not built |
+|---|---|---|
+| Three data shards of five | 67% | Every write would wait for the slowest node, and a batch would have no shard to spare. |
+| Predict and compress pixels before coding | 77% | A new layout format, and repair could no longer derive a shard from the file. |
+| Zstandard pages in the Parquet file | 88–92% | Too little, for 12 ms at each validator and reader. |
+
+Five nodes on one disk exist only in a benchmark. With a disk each, a node writes 98 MB/s at that rate.
+
+## Labs after the faster screen
+
+| Change | Sites, ms a batch | 10,000 offered: p50, p99 | Reads, Gbit/s |
+|---|---|---|---|
+| Before | 94–99 | 0.31–0.58 s, 2.3 s or refusals | |
+| Pages decoded lazily; reads go to the node that took the upload, and yield to screening | 89 | 0.19 s, 0.72 s | 4.3 |
+| The faster table screen (`table-screen-speed.md`), and the steps of `overload-admission.md` | 59 | 0.11 s, 0.38 s | 6.4 |
+
+Each of the last two rows is one run. In the profile before them, parsing all 128 entries of a page took
+1.7% of the machine, although a sampling reader uses about two.
+
+## 300 readers at once
+
+The publish p99 of `reader_burst` is the third slowest of 250, and the slow ones all fell in the first half
+second. The reads themselves, 29 Gbit/s, add only 7 ms to the median. In a profile of that half second, TLS
+handshakes took 38% of the CPU time, nearly all with coordinators. A new client asked for the directory and the
+latest version concurrently; each call dialed a random coordinator and then the leader, and the election
+watcher dialed a third.
+
+| Client | First batch, p99 | Publish p99, before and during the burst |
+|---|---|---|
+| Five handshakes | 579, 943, 515 ms | 62 to 143, 71 to 220, 66 to 125 ms |
+| **Two: later calls wait for the first** | 668, 423 ms | 61 to 93, 49 to 66 ms |
+| The same, with one scoring core for each site | 401, 428 ms | 50 to 63, 47 to 54 ms |
+
+Pacing handshakes at the servers was considered. A server cannot tell a reader from a site until the
+handshake ends, so sites' new connections would have waited too.

@@ -24,6 +24,11 @@ throughput is the same.
 were expected to win. They save CPU time, but lost a quarter of the throughput on scans, and would
 send the first read of every new shard to the disk. New batches are the ones that get read.
 
+**Direct I/O returned for shards above 1 MiB.** Those had since been evicted after each use, so the second
+argument no longer applied to them. In two alternating pairs of the whole scan workload at 1,000 a minute,
+storage nodes used 434 and 434 CPU ms a batch buffered, and 432 and 401 direct; system time fell from about
+3.2 to 2.6 processors. It did not cure the stalls, which was the hope: see `one-machine-throughput.md`.
+
 ## Design
 
 - **The segments are the truth.** A write is acknowledged after one `fdatasync` of the segment. The
