@@ -52,3 +52,5 @@ the patch gained 8.0 instead of 8.8 points. So the view does not weight batches 
 
 Not built: dropping rows that are atypical of every honest publisher. It is the obvious next step, as
 relabeling cannot remove the correlation between a trigger and images that colluders select.
+
+Version 2 of the model took the choice of pixels away instead; see `scan-consensus-images.md`.
