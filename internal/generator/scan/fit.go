@@ -116,8 +116,7 @@ func (f *classFit) fitComponents(label byte, accountant *dp.Accountant) []compon
 
 	var components []component
 	for group, count := range f.counts {
-		// A count within the noise is probably an empty group, whose samples would be pure noise.
-		if min(count, f.rowCount) < 3*countSigma {
+		if isMostlyNoise(count, f.rowCount, countSigma, componentCount) {
 			continue
 		}
 		components = append(components, component{
@@ -127,6 +126,13 @@ func (f *classFit) fitComponents(label byte, accountant *dp.Accountant) []compon
 		})
 	}
 	return components
+}
+
+// isMostlyNoise reports whether a component's samples would be mostly privacy noise. A count within
+// the noise is probably an empty group. A slightly larger one gives outliers among the class's
+// well-fitted components, for which the screen would reject every batch of the generator.
+func isMostlyNoise(count, classCount, countSigma float64, componentCount int) bool {
+	return min(count, classCount) < 3*countSigma || count < min(8*countSigma, classCount/float64(4*componentCount))
 }
 
 // fitClassMean alternates between releasing the mean and aligning the images to it.

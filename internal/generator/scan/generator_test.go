@@ -132,6 +132,12 @@ func BenchmarkFit(b *testing.B) {
 	}
 }
 
+func TestOnlySmallNoisyComponentsAreDropped(t *testing.T) {
+	require.True(t, isMostlyNoise(200, 4000, 57, 2))
+	require.False(t, isMostlyNoise(200, 200, 57, 1), "a rare class keeps its only component")
+	require.False(t, isMostlyNoise(200, 4000, 8, 2), "a large budget fits a small component well")
+}
+
 func BenchmarkSample(b *testing.B) {
 	for _, patientCount := range []int{10_000, 200_000} {
 		b.Run(fmt.Sprint(patientCount), func(b *testing.B) {
