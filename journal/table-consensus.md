@@ -1,12 +1,15 @@
 # How the table view combines publishers
 
+This is the first release's fit. [Adaptive priors](table-consensus-priors.md) later replaced its rounds and margins.
+
 Screening passes any poison that looks like an unusual hospital, so the default view must bound the
 harm itself. The prototype took a trimmed mean of every statistic. It cost up to 0.03 AUC, let
 eight-column triggers gain 0.38, and outvoted what few hospitals hold.
 
 Tuning figures below score the label model directly on real test patients, with 60 sites of which six
 collude. "Gain" is attack success minus that on the clean pool. Rows of one table share their generators
-and triggers; different tables do not. Results with outside learners are in `docs/table-consensus.md`.
+and triggers; different tables do not. With outside learners, the worst adaptive gain was 0.39 on diabetes
+and 0.12 on sepsis, and 0.49 on diabetes with ten times the training.
 
 ## Options that the research dropped (prototype figures)
 
