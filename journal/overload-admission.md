@@ -60,7 +60,7 @@ faster between rows 3 and 4, so compare only rows that share a letter; those ran
   already causes refusals. With shared processors it takes the simulated quiet p50 from 1,327 to 714 ms at
   equal throughput, and with separate ones it changes nothing.
 - **A refused upload costs a TLS handshake,** because net/http closes a connection whose body it did not
-  read. Twelve waiting publishes made about 20 refusals a second at each busy site; now there is one for
-  five acknowledgements. That also replaced the storage nodes' limit of 3, which had shown no gain.
+  read. By arithmetic, twelve waiting publishes made 20 refusals a second at each busy site; now there is one
+  for five acknowledgements. That also replaced the storage nodes' limit of 3, which had shown no gain.
 - **Scheduler priorities were dropped.** They help a little, but they tune the test machine and not the
   product: no deployment puts hospitals and the leader on the same processors.
