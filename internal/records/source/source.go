@@ -184,7 +184,7 @@ func (t *Table) openFormat(file *os.File, options Options) (err error) {
 	case slices.Contains(unsupportedExtensions, extension):
 		return fmt.Errorf("%s files are not supported; expected CSV, .csv.gz, Parquet, .xlsx, .npz or FHIR .ndjson", extension)
 	case hasSignature(file, "PK\x03\x04"):
-		return t.openExcel(file, options)
+		return t.openExcel(file, info.Size(), options)
 	case hasSignature(file, "\xd0\xcf\x11\xe0"):
 		return errors.New("is a legacy .xls or password-protected workbook; save it as an unprotected .xlsx or CSV file")
 	}
