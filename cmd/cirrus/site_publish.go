@@ -99,10 +99,13 @@ func publishBatches(
 		batchRequest.ReleaseID = formatReleaseID(request.ReleaseID, index)
 		group.Go(func() (err error) {
 			defer progress.AddStep()
-			batchContext, cancel := context.WithTimeout(ctx, timeout)
+			deadline := time.Now().Add(timeout)
+			batchContext, cancel := context.WithDeadline(ctx, deadline)
 			defer cancel()
 			releases[index], err = retryUntilTimeout(groupContext, calibrationTimeout, isNotReady, func() (protocol.Release, error) {
-				return control.PublishBatch(batchContext, batchRequest)
+				return retryOverloaded(groupContext, deadline, func() (protocol.Release, error) {
+					return control.PublishBatch(batchContext, batchRequest)
+				})
 			})
 			if err == nil {
 				releases[index], err = client.WaitForVerdict(batchContext, releases[index])
@@ -115,7 +118,8 @@ func publishBatches(
 			return err
 		})
 	}
-	if err = cmp.Or(group.Wait(), ctx.Err()); protocol.IsTransient(err) && !errors.Is(err, errReleaseRejected) {
+	err = cmp.Or(group.Wait(), ctx.Err())
+	if isRetryable := protocol.IsTransient(err) || protocol.GetCode(err) == protocol.CodeOverloaded; isRetryable && !errors.Is(err, errReleaseRejected) {
 		err = fmt.Errorf("%w; repeating the command with --release-id %s is safe", err, request.ReleaseID)
 	}
 	return slices.DeleteFunc(releases, func(release protocol.Release) bool { return release.State == "" }), err
