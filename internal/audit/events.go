@@ -3,9 +3,6 @@ package audit
 import (
 	"crypto/ed25519"
 	"fmt"
-	"runtime"
-
-	"golang.org/x/sync/errgroup"
 
 	"cirrus.example/cirrus/internal/digest"
 	"cirrus.example/cirrus/internal/protocol"
@@ -26,22 +23,19 @@ type verifier struct {
 	lastSequence uint64
 	pending      map[uint64]*Release
 	// usedKeys holds truncated digests of all release IDs and contents.
-	usedKeys map[[16]byte]struct{}
-	visit    func(*Release)
-	// signatures verifies in parallel, because that takes most of the time.
-	signatures errgroup.Group
+	usedKeys   map[[16]byte]struct{}
+	visit      func(*Release)
+	signatures *signatureQueue
 }
 
 func newVerifier(visit func(*Release)) *verifier {
 	if visit == nil {
 		visit = func(*Release) {}
 	}
-	v := &verifier{
+	return &verifier{
 		sites: map[string]*SiteReport{}, tables: map[string]*tableState{}, lastRecall: new(protocol.Entry),
-		pending: map[uint64]*Release{}, usedKeys: map[[16]byte]struct{}{}, visit: visit,
+		pending: map[uint64]*Release{}, usedKeys: map[[16]byte]struct{}{}, visit: visit, signatures: newSignatureQueue(),
 	}
-	v.signatures.SetLimit(runtime.GOMAXPROCS(0))
-	return v
 }
 
 func (v *verifier) checkEvent(event *protocol.Event) error {

@@ -5,16 +5,23 @@
 package audit
 
 import (
-	"bufio"
+	"bytes"
 	"context"
 	"encoding/json"
 	"io"
 
+	"cirrus.example/cirrus/internal/parallel"
 	"cirrus.example/cirrus/internal/protocol"
 	"cirrus.example/cirrus/internal/rpc"
 )
 
-const exportFormat = "cirrus audit export v1"
+const (
+	exportFormat = "cirrus audit export v1"
+	// exportPageSize is the most events that a coordinator returns at once.
+	exportPageSize = 1000
+	// concurrentPageCount bounds the load that an export puts on the leader.
+	concurrentPageCount = 4
+)
 
 // header is the first line of an export. Each further line is one protocol.Event.
 type header struct {
@@ -38,23 +45,43 @@ func Export(ctx context.Context, client *rpc.Client, output io.Writer) (Head, er
 }
 
 // WriteExport writes head and the first eventCount events, which listEvents supplies in pages.
+// It calls listEvents concurrently.
 func WriteExport(output io.Writer, head protocol.SignedTrailHead, eventCount uint64, listEvents func(protocol.EventRange) ([]protocol.Event, error)) error {
-	writer := bufio.NewWriter(output)
-	encoder := json.NewEncoder(writer)
-	if err := encoder.Encode(header{exportFormat, head}); err != nil {
+	if err := json.NewEncoder(output).Encode(header{exportFormat, head}); err != nil {
 		return err
 	}
-	for start := uint64(0); start < eventCount; {
-		events, err := listEvents(protocol.EventRange{Start: start, End: eventCount})
+	pages := func(yield func(protocol.EventRange) bool) {
+		for start := uint64(0); start < eventCount; start += exportPageSize {
+			if !yield(protocol.EventRange{Start: start, End: min(start+exportPageSize, eventCount)}) {
+				return
+			}
+		}
+	}
+	encodePage := func(page protocol.EventRange) ([]byte, error) { return encodeEvents(page, listEvents) }
+	for lines, err := range parallel.MapInOrder(pages, concurrentPageCount, encodePage) {
+		if err == nil {
+			_, err = output.Write(lines)
+		}
 		if err != nil {
 			return err
 		}
+	}
+	return nil
+}
+
+func encodeEvents(selection protocol.EventRange, listEvents func(protocol.EventRange) ([]protocol.Event, error)) ([]byte, error) {
+	var lines bytes.Buffer
+	for encoder := json.NewEncoder(&lines); selection.Start < selection.End; {
+		events, err := listEvents(selection)
+		if err != nil {
+			return nil, err
+		}
 		for index := range events {
 			if err := encoder.Encode(&events[index]); err != nil {
-				return err
+				return nil, err
 			}
 		}
-		start += uint64(len(events))
+		selection.Start += uint64(len(events))
 	}
-	return writer.Flush()
+	return lines.Bytes(), nil
 }

@@ -17,7 +17,7 @@ func queueSignature[T protocol.Statement](v *verifier, event *protocol.Event, na
 		return err
 	}
 	keys := site.signingKeys
-	v.signatures.Go(func() error {
+	v.signatures.addCheck(func() error {
 		for _, key := range keys {
 			if statement.VerifySignature(key) == nil {
 				return nil

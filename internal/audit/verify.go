@@ -2,17 +2,17 @@ package audit
 
 import (
 	"bufio"
-	"bytes"
 	"cmp"
 	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
+	"runtime"
 
 	"golang.org/x/mod/sumdb/note"
 
-	"cirrus.example/cirrus/internal/codec"
 	"cirrus.example/cirrus/internal/panel"
+	"cirrus.example/cirrus/internal/parallel"
 	"cirrus.example/cirrus/internal/protocol"
 )
 
@@ -42,41 +42,27 @@ func Verify(export io.Reader, poolVerifier note.Verifier, visit func(*Release)) 
 	}
 	v := newVerifier(visit)
 	computed, err := v.checkLines(lines)
-	if err = cmp.Or(v.signatures.Wait(), err, compareHeads(computed, signed)); err != nil {
+	if err = cmp.Or(v.signatures.finishChecks(), err, compareHeads(computed, signed)); err != nil {
 		return nil, err
 	}
 	return v.finishReport(poolVerifier.Name(), signed), nil
 }
 
 func (v *verifier) checkLines(lines *bufio.Scanner) (head Head, err error) {
-	for ; lines.Scan(); head.EventCount++ {
-		event, err := parseEvent(lines.Bytes(), head.EventCount)
-		if err == nil {
-			err = v.checkEvent(event)
+	for events, parseError := range parallel.MapInOrder(readChunks(lines), runtime.GOMAXPROCS(0), parseChunk) {
+		for _, event := range events {
+			if err := v.checkEvent(event.Event); err != nil {
+				return head, fmt.Errorf("event %d: %w", head.EventCount, err)
+			}
+			head.TrailHash = protocol.ExtendTrailHash(head.TrailHash, event.encoding)
+			head.EventCount++
 		}
-		if err != nil {
-			return head, fmt.Errorf("event %d: %w", head.EventCount, err)
+		if parseError != nil {
+			return head, fmt.Errorf("event %d: %w", head.EventCount, parseError)
 		}
-		head.TrailHash = protocol.ExtendTrailHash(head.TrailHash, codec.Marshal(event))
 	}
 	head.Version, head.RootHash = v.pool.version, v.pool.computeRoot()
 	return head, lines.Err()
-}
-
-// parseEvent admits only the exported spelling. An unknown or repeated key would escape the
-// trail's hash, yet mislead a person or a script that reads the file.
-func parseEvent(line []byte, index uint64) (*protocol.Event, error) {
-	event := new(protocol.Event)
-	if err := json.Unmarshal(line, event); err != nil {
-		return nil, fmt.Errorf("the line is truncated or damaged: %w", err)
-	}
-	if canonical, err := json.Marshal(event); err != nil || !bytes.Equal(canonical, line) {
-		return nil, errors.New("the line was edited or reformatted")
-	}
-	if event.Index != index {
-		return nil, fmt.Errorf("the line has index %d; events were removed, added or reordered", event.Index)
-	}
-	return event, nil
 }
 
 func compareHeads(computed, signed Head) error {
