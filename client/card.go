@@ -59,36 +59,83 @@ func (v *Version) GetCitation() string {
 
 // BuildCard summarizes table from the version's log. It downloads no batch.
 func (v *Version) BuildCard(ctx context.Context, table string) (*Card, error) {
-	view, err := v.OpenView(ctx, table, ViewPublished)
+	cards, err := v.BuildCards(ctx, []string{table})
 	if err != nil {
 		return nil, err
 	}
-	consensus, err := v.OpenView(ctx, table, ViewConsensus)
-	if err != nil && protocol.GetCode(err) != protocol.CodeNotReady {
-		return nil, err
+	return cards[0], nil
+}
+
+// BuildCards is BuildCard for several tables, in one pass over the log.
+func (v *Version) BuildCards(ctx context.Context, tables []string) (cards []*Card, err error) {
+	builders := map[string]*cardBuilder{}
+	for _, table := range tables {
+		if builders[table], err = v.newCardBuilder(ctx, table); err != nil {
+			return nil, err
+		}
 	}
-	card, sites, consensusSites := view.createEmptyCard(), map[string]SiteSummary{}, map[string]bool{}
-	card.HasConsensusView = err == nil
-	for batch, err := range view.ListBatches(ctx) {
+	for entry, err := range v.ListEntries(ctx, 0) {
 		if err != nil {
 			return nil, err
 		}
-		card.addBatch(batch)
-		sites[batch.Site] = sites[batch.Site].addBatch(batch)
-		if card.HasConsensusView && slices.Contains(consensus.model.SourceIndexes, batch.Index) {
-			consensusSites[batch.Site] = true
+		if builder := builders[entry.Table]; builder != nil && entry.Kind == EntryBatch {
+			builder.addEntry(entry)
 		}
 	}
-	card.ConsensusSiteCount = len(consensusSites)
-	card.Sites = slices.AppendSeq(card.Sites, maps.Values(sites))
-	slices.SortFunc(card.Sites, func(a, b SiteSummary) int { return cmp.Compare(a.Site, b.Site) })
-	return card, nil
+	cards = make([]*Card, len(tables))
+	for index, table := range tables {
+		cards[index] = builders[table].finishCard()
+	}
+	return cards, nil
+}
+
+type cardBuilder struct {
+	card *Card
+	view *View
+	// sourceIndexes holds the batches to which the consensus model was fitted.
+	sourceIndexes  map[int64]bool
+	sites          map[string]SiteSummary
+	consensusSites map[string]bool
+}
+
+func (v *Version) newCardBuilder(ctx context.Context, table string) (*cardBuilder, error) {
+	view, err := v.OpenView(ctx, table, ViewConsensus)
+	if protocol.GetCode(err) == protocol.CodeNotReady {
+		view, err = v.OpenView(ctx, table, ViewPublished)
+	}
+	if err != nil {
+		return nil, err
+	}
+	builder := &cardBuilder{view.createEmptyCard(), view, map[int64]bool{}, map[string]SiteSummary{}, map[string]bool{}}
+	if view.Kind == ViewConsensus {
+		builder.card.HasConsensusView = true
+		for _, index := range view.model.SourceIndexes {
+			builder.sourceIndexes[index] = true
+		}
+	}
+	return builder, nil
+}
+
+func (b *cardBuilder) addEntry(entry *Entry) {
+	batch := Batch{entry, b.view.findRecall(entry)}
+	b.card.addBatch(batch)
+	b.sites[batch.Site] = b.sites[batch.Site].addBatch(batch)
+	if b.sourceIndexes[batch.Index] {
+		b.consensusSites[batch.Site] = true
+	}
+}
+
+func (b *cardBuilder) finishCard() *Card {
+	b.card.ConsensusSiteCount = len(b.consensusSites)
+	b.card.Sites = slices.AppendSeq([]SiteSummary{}, maps.Values(b.sites))
+	slices.SortFunc(b.card.Sites, func(a, b SiteSummary) int { return cmp.Compare(a.Site, b.Site) })
+	return b.card
 }
 
 func (v *View) createEmptyCard() *Card {
 	card := &Card{
 		Citation: v.Version.GetCitation(), Version: v.Version.Number, Table: v.Table, Schema: v.Schema,
-		Sites: []SiteSummary{}, Recalls: []*Entry{},
+		Recalls: []*Entry{},
 	}
 	for _, value := range v.Schema.Columns[v.Schema.LabelIndex()].Values {
 		card.Classes = append(card.Classes, ClassCount{Value: value})

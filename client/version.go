@@ -92,12 +92,14 @@ func (v *Version) ListEntries(ctx context.Context, start int64) iter.Seq2[*Entry
 	}
 }
 
-// prefetchPages concurrently caches the pages with the entries from start to end.
+// prefetchPages concurrently downloads and decodes the entries from start to end.
 func (v *Version) prefetchPages(ctx context.Context, start, end int64) error {
 	var fetches errgroup.Group
 	for index := start; index < end; index += protocol.PageSize {
-		fetches.Go(func() error {
-			_, err := v.GetEntry(ctx, index)
+		fetches.Go(func() (err error) {
+			for next := index; next < min(index+protocol.PageSize, end) && err == nil; next++ {
+				_, err = v.GetEntry(ctx, next)
+			}
 			return err
 		})
 	}

@@ -22,11 +22,9 @@ func init() {
 				return err
 			}
 		}
-		cards := make([]*client.Card, len(*tables))
-		for index, table := range *tables {
-			if cards[index], err = version.BuildCard(command.Context(), table); err != nil {
-				return err
-			}
+		cards, err := version.BuildCards(command.Context(), *tables)
+		if err != nil {
+			return err
 		}
 		return cli.PrintReport(command, cards, func(text *cli.Text) {
 			text.AddLine("Version %d, cited as %s", version.Number, version.GetCitation())
