@@ -34,7 +34,7 @@ var sparkTypes = map[schema.Type]string{
 type object = map[string]any
 
 // sharingHandler returns the lines of a newline-delimited JSON response.
-type sharingHandler func(header http.Header, request *http.Request) ([]object, error)
+type sharingHandler func(header http.Header, request *http.Request) ([]any, error)
 
 func (g *gateway) addSharingRoutes(router *http.ServeMux) {
 	const share, table = "/shares/" + shareName, "/shares/" + shareName + "/schemas/{view}/tables/{table}"
@@ -79,17 +79,17 @@ func writeSharingError(writer http.ResponseWriter, statusCode int, err error) {
 	_ = json.NewEncoder(writer).Encode(object{"errorCode": failure.Code, "message": failure.Message})
 }
 
-func describeShare(http.Header, *http.Request) ([]object, error) {
-	return []object{{"share": object{"name": shareName}}}, nil
+func describeShare(http.Header, *http.Request) ([]any, error) {
+	return []any{object{"share": object{"name": shareName}}}, nil
 }
 
 func describeView(kind client.ViewKind) object { return object{"name": kind, "share": shareName} }
 
 func listItems(items ...object) sharingHandler {
-	return func(http.Header, *http.Request) ([]object, error) { return []object{{"items": items}}, nil }
+	return func(http.Header, *http.Request) ([]any, error) { return []any{object{"items": items}}, nil }
 }
 
-func (g *gateway) listTables(_ http.Header, request *http.Request) ([]object, error) {
+func (g *gateway) listTables(_ http.Header, request *http.Request) ([]any, error) {
 	tables, err := g.pool.ListTables(request.Context())
 	if err != nil {
 		return nil, err
@@ -102,23 +102,36 @@ func (g *gateway) listTables(_ http.Header, request *http.Request) ([]object, er
 			}
 		}
 	}
-	return []object{{"items": items}}, nil
+	return []any{object{"items": items}}, nil
 }
 
-// resolveVersion refuses the selectors that would otherwise silently read the latest version.
-func (g *gateway) resolveVersion(request *http.Request) (int64, error) {
-	var query struct {
-		Version                    *int64
-		Timestamp, StartingVersion any
-	}
+type tableQuery struct {
+	Version *int64
+	// LimitHint is the number of rows that the caller will read, or nil for all.
+	LimitHint                  *int64
+	Timestamp, StartingVersion any
+	PredicateHints             []any
+	JSONPredicateHints         any
+}
+
+// parseQuery refuses the selectors that would otherwise silently read the latest version.
+func parseQuery(request *http.Request) (query tableQuery, _ error) {
 	if request.Method == http.MethodPost {
 		if err := json.NewDecoder(request.Body).Decode(&query); err != nil {
-			return 0, protocol.NewError(protocol.CodeInvalid, "decode query: %v", err)
+			return query, protocol.NewError(protocol.CodeInvalid, "decode query: %v", err)
 		}
 	}
 	if query.Timestamp != nil || query.StartingVersion != nil || request.URL.Query().Has("startingTimestamp") {
-		return 0, protocol.NewError(protocol.CodeInvalid, "timestamps and change feeds are not supported; select a version")
+		return query, protocol.NewError(protocol.CodeInvalid, "timestamps and change feeds are not supported; select a version")
 	}
+	// The caller applies its limit after its predicates, so the matching rows may be in any file.
+	if len(query.PredicateHints) > 0 || query.JSONPredicateHints != nil {
+		query.LimitHint = nil
+	}
+	return query, nil
+}
+
+func (g *gateway) resolveVersion(request *http.Request, query tableQuery) (int64, error) {
 	if query.Version != nil {
 		return *query.Version, nil
 	}
@@ -137,8 +150,12 @@ func (g *gateway) resolveVersion(request *http.Request) (int64, error) {
 }
 
 // queryTable answers with the metadata, and for a POST also with the files.
-func (g *gateway) queryTable(header http.Header, request *http.Request) ([]object, error) {
-	number, err := g.resolveVersion(request)
+func (g *gateway) queryTable(header http.Header, request *http.Request) ([]any, error) {
+	query, err := parseQuery(request)
+	if err != nil {
+		return nil, err
+	}
+	number, err := g.resolveVersion(request, query)
 	if err != nil {
 		return nil, err
 	}
@@ -152,7 +169,7 @@ func (g *gateway) queryTable(header http.Header, request *http.Request) ([]objec
 	}
 	header.Set("Content-Type", "application/x-ndjson; charset=utf-8")
 	header.Set("Delta-Table-Version", strconv.FormatInt(number, 10))
-	lines := []object{{"protocol": object{"minReaderVersion": 1}}, {"metaData": object{
+	lines := []any{object{"protocol": object{"minReaderVersion": 1}}, object{"metaData": object{
 		"id":     g.pool.GetPoolID() + "/" + string(view.Kind) + "/" + view.Table,
 		"format": object{"provider": "parquet"}, "schemaString": string(schemaDocument), "partitionColumns": []string{},
 	}}}
@@ -163,14 +180,24 @@ func (g *gateway) queryTable(header http.Header, request *http.Request) ([]objec
 	if request.TLS != nil {
 		signer.BaseURL = "https://" + request.Host
 	}
-	files, err := listFiles(request.Context(), view, signer)
+	files, err := listFiles(request.Context(), view, signer, query.LimitHint)
 	return append(lines, files...), err
 }
 
-func listFiles(ctx context.Context, view *client.View, signer Signer) (lines []object, err error) {
+type fileLine struct {
+	File struct {
+		ID              string   `json:"id"`
+		PartitionValues struct{} `json:"partitionValues"`
+		Size            int64    `json:"size"`
+		URL             string   `json:"url"`
+	} `json:"file"`
+}
+
+// listFiles stops after rowLimit rows, if set, because sizing a consensus file renders it.
+func listFiles(ctx context.Context, view *client.View, signer Signer, rowLimit *int64) (lines []any, err error) {
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(concurrentSizeCount)
-	recalledCount := 0
+	recalledCount, rowCount := 0, int64(0)
 	for batch, err := range view.ListBatches(ctx) {
 		if err != nil {
 			return nil, cmp.Or(group.Wait(), err)
@@ -178,12 +205,16 @@ func listFiles(ctx context.Context, view *client.View, signer Signer) (lines []o
 		if batch.Recall != nil {
 			recalledCount++
 		}
-		file := object{"url": signer.SignURL(view, batch), "id": view.GetFileName(batch), "partitionValues": object{}}
-		lines = append(lines, object{"file": file})
+		line := new(fileLine)
+		line.File.ID, line.File.URL = view.GetFileName(batch), signer.SignURL(view, batch)
+		lines = append(lines, line)
 		group.Go(func() (err error) {
-			file["size"], err = view.GetFileSize(ctx, batch)
+			line.File.Size, err = view.GetFileSize(ctx, batch)
 			return err
 		})
+		if rowCount += int64(batch.RowCount); rowLimit != nil && rowCount >= *rowLimit {
+			break
+		}
 	}
 	if recalledCount > 0 {
 		// Delta Sharing has no field for a warning.

@@ -37,9 +37,9 @@ func TestSharesAndErrorsFollowTheDeltaSharingProtocol(t *testing.T) {
 func TestSlowQueryOutlastsTheWriteTimeout(t *testing.T) {
 	const writeTimeout = 100 * time.Millisecond
 	g := &gateway{token: testToken}
-	server := httptest.NewUnstartedServer(g.adaptSharingHandler(func(http.Header, *http.Request) ([]object, error) {
+	server := httptest.NewUnstartedServer(g.adaptSharingHandler(func(http.Header, *http.Request) ([]any, error) {
 		time.Sleep(2 * writeTimeout)
-		return []object{{}}, nil
+		return []any{object{}}, nil
 	}))
 	server.Config.WriteTimeout = writeTimeout
 	server.Start()

@@ -1,5 +1,7 @@
 """Reads through `cirrus pool serve` with the real third-party clients."""
 
+import json
+
 import delta_sharing
 import duckdb
 import duckdb_extensions
@@ -71,3 +73,23 @@ def test_delta_sharing_reads_a_pinned_version(alliance, version, table, kind, co
     expected = version.open_view(table, view=kind).to_arrow()
     assert list(frame) == expected.column_names
     assert frame[column].tolist() == expected[column].to_pylist()
+
+
+@pytest.mark.usefixtures("list_urls")
+def test_delta_sharing_lists_only_the_files_of_a_limit(alliance, version):
+    profile = json.loads((alliance.directory / "reader" / "gateway.share").read_text())
+
+    def count_files(**query):
+        response = urllib3.request(
+            "POST",
+            f"{profile['endpoint']}/shares/cirrus/schemas/consensus/tables/labs/query",
+            headers={"Authorization": f"Bearer {profile['bearerToken']}"},
+            json={"version": version.number, **query},
+        )
+        return sum("file" in json.loads(line) for line in response.data.splitlines())
+
+    batches = version.open_view("labs").batches
+    assert count_files(limitHint=batches[0]["row_count"], predicateHints=[]) == 1
+    assert count_files(limitHint=batches[0]["row_count"] + 1) == 2
+    assert count_files(limitHint=1, predicateHints=["age > 90"]) == len(batches)
+    assert count_files(limitHint=1, jsonPredicateHints="{}") == len(batches)
