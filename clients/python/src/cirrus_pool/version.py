@@ -129,7 +129,9 @@ class Version:
         request = {"version": tree.size, "start": page_index * PAGE_SIZE}
         page = self._state.transport.call_storage("get-page", request)
         verify_page(tree, page_index, page["leaves"], page["proof"] or [])
-        return [json.loads(leaf) for leaf in page["leaves"]]
+        # The entries of one document share their keys, which are half of their memory.
+        entries: list[Message] = json.loads(f"[{','.join(page['leaves'])}]")
+        return entries
 
     def _fetch_entries(self, indexes: list[int]) -> Iterator[Message]:
         for page_index, group in itertools.groupby(
@@ -159,7 +161,11 @@ class Version:
 
 
 def _find_recall(batch: Message, recalls: list[Message]) -> Message | None:
-    return next((recall for recall in recalls if _is_recalled(batch, recall)), None)
+    for recall in recalls:
+        # Every recall names a site, and this comparison rejects most of them quickly.
+        if recall["site"] == batch["site"] and _is_recalled(batch, recall):
+            return recall
+    return None
 
 
 def _is_recalled(batch: Message, recall: Message) -> bool:
