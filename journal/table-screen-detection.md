@@ -79,10 +79,28 @@ numeric value that differs from both neighbors does not, so `value_label` got th
 | **Frozen at `6de9d57`, Adult rejected 16.1% of honest batches**; release 0.1.0 rejects 11.6%. Exact capital gains really decide its label. | `value_label` uses the estimate only in columns of at most 32 levels: 11.1% to 12.1%. Misses of one-value triggers rose from 1 to 5 of 120 on sepsis, and from 6 to 22 on the simulator. Adult's detection fell from 81% to 74%. |
 | In that run diabetes reached only 95.8%: the rare range now doubled the pair threshold | A condition must also exclude 12 misses to count |
 
-Frozen again at `ddd6b26`, with new triggers: 97.3%, 98.2% and 99.3%. Adult, at 65% before, still misses
-both targets. About half of its honest rejections are three youth sites without high incomes, which fail
-`label_share`. Exempting the majority class would also pass a batch with its rare label erased, so that
-was not done.
+Frozen again at `ddd6b26`, with new triggers: 97.3%, 98.2% and 99.3%. Adult rose from 65% to only 74%.
+
+## Honest sites that Adult lost
+
+Nearly all of Adult's honest rejections had two causes, and either could strike a medical table. With one new
+set of generators, 2,700 honest batches and colluders that lie low:
+
+| Step, cumulative | Rejected | Worst site | Main reasons |
+|---|---|---|---|
+| Before | 19.4% | 100% | `window_value_pair` 360, `label_share` 149 |
+| A window's statistics are divided by the batch threshold over its floor. `label_share` ignores a common class that the patient mix predicts. | 2.6% | 68% | `label_signal` 50 |
+| `label_signal` ignores that case too; both only above 96% of the rows | 0.74% | 6% | `label_pair` 9, `value_pair` 6 |
+
+- **Window thresholds were never calibrated.** One calibration batch fills no window, so its statistic is zero
+  and the threshold stayed at the floor: 5, below the 6.4 of a single batch. Scaling the statistic needs no
+  change to the ledger's rules.
+- **Youth sites have almost no high incomes,** as a children's hospital has almost no adult disease. Exempting
+  the common class outright would pass a general hospital whose outcomes were erased. Predicting the share from
+  the reference's bins was considered, but validators without children would still expect a few percent. So the
+  exemption asks only that one column favors the class by 1.1 in log-odds, on average.
+- **Wrong guess:** that `label_share` was their only failure. It hid the next one: their few positive labels are
+  privacy noise, which has no signal.
 
 ## Decoys
 

@@ -16,6 +16,8 @@ const (
 	// noiseMargin is the number of standard deviations of privacy noise that a check
 	// resolves in the publisher's favor.
 	noiseMargin = 4
+	// specialMixWeight is the mean log-odds, of one column alone, that marks a special mix of patients.
+	specialMixWeight = 1.1
 )
 
 // classModel is what a reference implies about one class against all others.
@@ -61,6 +63,21 @@ func estimateWeight(contrast, sigma, binShare, prevalence float64) byte {
 	effect := contrast / binShare * priorVariance / (priorVariance + sigma*sigma)
 	ratio := max(1+effect*(1-prevalence), 0.1) / max(1-effect*prevalence, 0.1)
 	return byte(math.Round(scoreUnit * min(max(math.Log(ratio)+maxWeight, 0), 2*maxWeight)))
+}
+
+// isFavoredByMix reports whether one column predicts the class for the rows as a whole, as age
+// predicts the absence of an adult disease at a children's hospital.
+func (m *classModel) isFavoredByMix(rows *countedRows) bool {
+	for feature, column := range rows.features {
+		weightSum := 0.0
+		for code, weight := range &m.weights[feature] {
+			weightSum += rows.totals[column][code] * float64(weight)
+		}
+		if weightSum > (maxWeight+specialMixWeight)*scoreUnit*float64(len(rows.labels)) {
+			return true
+		}
+	}
+	return false
 }
 
 // measureLostSignal returns a lower bound on the fraction of the reference's class contrasts that

@@ -73,7 +73,7 @@ func (i *Inspector) Commit(b *batch.Batch, statistics check.Statistics, threshol
 	}
 	for rows := selectWindowRows(b.Labels()); len(rows) > 0; {
 		if rows = i.extendWindow(b, rows); len(i.window[0]) == windowRowCount {
-			i.flushWindow()
+			i.flushWindow(thresholds)
 		}
 	}
 }
@@ -113,10 +113,13 @@ func (i *Inspector) extendWindow(b *batch.Batch, rows []uint32) []uint32 {
 	return rows[end-start:]
 }
 
-func (i *Inspector) flushWindow() {
+func (i *Inspector) flushWindow(thresholds []float64) {
 	scan := valueScanPool.Get()
 	defer valueScanPool.Put(scan)
 	result := scan.measureValues(i.schema, i.window, windowVisitFactor)
+	// One calibration batch fills no window, so a window gets the allowance that calibration gave to batches.
+	result.label /= max(1, thresholds[valueLabelIndex]/valueLabelFloor)
+	result.pair /= max(1, thresholds[valuePairIndex]/valuePairFloor)
 	if !i.isWindowReported {
 		result.label, result.pair = max(result.label, i.windowResult.label), max(result.pair, i.windowResult.pair)
 	}

@@ -28,14 +28,25 @@ func (r *Reference) Measure(b *batch.Batch) check.Statistics {
 	defer rows.releaseColumns()
 
 	statistics := make(check.Statistics, referenceCheckCount)
-	statistics[labelShareIndex] = r.measureShareRatio(rows)
-	statistics[labelSignalIndex] = r.measureLostSignal(rows)
+	if !r.explainsSingleClass(rows) {
+		statistics[labelShareIndex] = r.measureShareRatio(rows)
+		statistics[labelSignalIndex] = r.measureLostSignal(rows)
+	}
 	search.chooseBins(rows)
 	for _, class := range listScannedClasses(rows) {
 		search.indexRows(rows, class, &r.classes[class])
 		search.scanSubgroups(rows, class, statistics)
 	}
 	return statistics
+}
+
+// explainsSingleClass reports whether nearly all rows have the reference's common class, and their
+// mix of patients predicts it. The few other labels are then mostly privacy noise, without signal.
+func (r *Reference) explainsSingleClass(rows *countedRows) bool {
+	const minShare = 0.96
+	class := rows.findMajorityClass()
+	return float64(rows.classCounts[class]) > minShare*float64(len(rows.labels)) &&
+		2*r.released.ClassCounts[class] > floats.Sum(r.released.ClassCounts) && r.classes[class].isFavoredByMix(rows)
 }
 
 // measureShareRatio returns a lower bound on the largest ratio of a class's odds in the rows to its

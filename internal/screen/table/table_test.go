@@ -185,6 +185,18 @@ func TestFailedWindowPersistsUntilABatchCarriesIt(t *testing.T) {
 	require.Empty(t, listFailures(ListInspectionChecks(), inspector.Inspect(clean)))
 }
 
+func TestWindowGetsTheCalibratedAllowance(t *testing.T) {
+	b := drawUniformRows(batch.MaxRowCount)
+	newStamp(400, 1, poison.Condition{Column: 2, Low: 100, High: 100}, poison.Condition{Column: 3, Low: 7, High: 7})(b)
+	measureWindow := func(thresholds []float64) float64 {
+		cryptotest.SetGlobalRandom(t, 9)
+		inspector := NewInspector(multiclassSchema)
+		inspector.Commit(b, make(check.Statistics, len(ListInspectionChecks())), thresholds)
+		return inspector.Inspect(b)[windowPairIndex]
+	}
+	require.InEpsilon(t, measureWindow(nil)/2, measureWindow([]float64{valueLabelFloor, 2 * valuePairFloor}), 1e-9)
+}
+
 var multiclassSchema = schema.MustParse(`{name: test, kind: table, one_row_per_patient: true, label: outcome, columns: [
   {name: outcome, type: category, values: [a, b, c, absent]}, {name: ward, type: category, values: [a, b, c, d, e]},
   {name: first, type: float, min: 0, max: 1}, {name: second, type: integer, min: 0, max: 19}]}`)
@@ -205,6 +217,26 @@ func fitUniformReference(t *testing.T, patientCount int) *Reference {
 		data.Patients = append(data.Patients, uint32(patient))
 	}
 	return FitReference(data, newAccountant(t, 1))
+}
+
+func TestASingleClassPassesOnlyIfThePatientMixPredictsIt(t *testing.T) {
+	cryptotest.SetGlobalRandom(t, 6)
+	const patientCount, childrensWard = 20_000, 0
+	patients := drawUniformRows(patientCount)
+	data := &dataset.Dataset{Schema: multiclassSchema, Columns: patients.Columns, PatientCount: patientCount}
+	for patient, ward := range patients.Columns[1] {
+		data.Patients = append(data.Patients, uint32(patient))
+		if patients.Labels()[patient] %= 2; ward == childrensWard {
+			patients.Labels()[patient] = 0
+		}
+	}
+	reference, b := FitReference(data, newAccountant(t, 1)), drawUniformRows(batch.DefaultRowCount)
+	clear(b.Labels()[10:])
+	require.Contains(t, screenBatch(t, reference, b), "label_share", "a general hospital whose outcomes were erased")
+	clear(b.Columns[1])
+	require.Empty(t, screenBatch(t, reference, b), "a children's hospital")
+	newStamp(batch.DefaultRowCount, 1)(b)
+	require.Contains(t, screenBatch(t, reference, b), "label_share", "children who all have the adult disease")
 }
 
 func TestEveryClassIsScanned(t *testing.T) {
