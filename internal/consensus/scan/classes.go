@@ -1,10 +1,6 @@
 package scan
 
-import (
-	"slices"
-
-	"gonum.org/v1/gonum/floats"
-)
+import "cirrus.example/cirrus/internal/consensus/robust"
 
 // minRelativeShare is the least share of a class that makes a source one of its holders, as a
 // fraction of the class's prevalence. Fewer rows than that teach a voter little about the class.
@@ -30,15 +26,12 @@ func computeLabelShares(examples []example, labelCount int) []float64 {
 
 // selectClasses takes labelShares[source][label].
 func selectClasses(labelShares [][]float64, colluderCount int) (classes []class) {
-	sorted := make([]float64, len(labelShares))
+	sourceShares := make([]float64, len(labelShares))
 	for label := range labelShares[0] {
 		for source, shares := range labelShares {
-			sorted[source] = shares[label]
+			sourceShares[source] = shares[label]
 		}
-		slices.Sort(sorted)
-		kept := sorted[colluderCount : len(sorted)-colluderCount]
-		c := class{label: byte(label)}
-		c.prevalence = (floats.Sum(kept) + float64(colluderCount)*(kept[0]+kept[len(kept)-1])) / float64(len(sorted))
+		c := class{label: byte(label), prevalence: robust.ComputeWinsorizedMean(sourceShares, colluderCount)}
 		if c.prevalence == 0 {
 			continue
 		}

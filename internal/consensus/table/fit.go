@@ -8,6 +8,7 @@ import (
 
 	"cirrus.example/cirrus/internal/batch"
 	"cirrus.example/cirrus/internal/binning"
+	"cirrus.example/cirrus/internal/consensus/robust"
 	"cirrus.example/cirrus/internal/consensus/softlabel"
 	"cirrus.example/cirrus/internal/parallel"
 	"cirrus.example/cirrus/internal/schema"
@@ -111,7 +112,7 @@ func (p *pool) findMedianRowCount() float64 {
 	for _, sample := range p.samples {
 		rowCounts = append(rowCounts, float64(sample.RowCount))
 	}
-	return computeMedian(rowCounts)
+	return robust.ComputeMedian(rowCounts)
 }
 
 // fitIntercepts makes the mean probabilities of rendered rows equal to prevalences.

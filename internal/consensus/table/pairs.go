@@ -6,6 +6,7 @@ import (
 
 	"gonum.org/v1/gonum/stat"
 
+	"cirrus.example/cirrus/internal/consensus/robust"
 	"cirrus.example/cirrus/internal/parallel"
 )
 
@@ -67,7 +68,7 @@ func (f *labelFit) estimatePair(t *term) (gain float64) {
 			}
 			logit := combineVotes(cellVotes, f.colluderCount)
 			t.logits[class] = append(t.logits[class], logit)
-			gain += logit * logit * computeTrimmedMean(curvatures, f.colluderCount)
+			gain += logit * logit * robust.ComputeTrimmedMean(curvatures, f.colluderCount)
 		}
 	}
 	return gain

@@ -11,6 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"cirrus.example/cirrus/internal/batch"
+	"cirrus.example/cirrus/internal/consensus/robust"
 	"cirrus.example/cirrus/internal/schema"
 	"cirrus.example/cirrus/internal/simulator"
 )
@@ -158,7 +159,7 @@ func TestColludersCannotMoveStepOutsideHonestRange(t *testing.T) {
 		for index, value := range values {
 			votes[index] = vote{value: value, curvature: max(0, 2*random.Float64()-1)}
 		}
-		center, share := combineVotes(votes, liarCount), computeWinsorizedMean(values, liarCount)
+		center, share := combineVotes(votes, liarCount), robust.ComputeWinsorizedMean(values, liarCount)
 		require.True(t, min(low, 0) <= center && center <= max(high, 0), "center %g of %v", center, values)
 		require.True(t, low <= share && share <= high, "winsorized mean %g of %v", share, values)
 	}

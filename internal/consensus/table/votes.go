@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"math"
 	"slices"
+
+	"cirrus.example/cirrus/internal/consensus/robust"
 )
 
 const (
@@ -52,12 +54,12 @@ func combineVotes(votes []vote, colluderCount int) float64 {
 	low, high := min(values[colluderCount], 0), max(values[voterCount-1-colluderCount], 0)
 	// Dropping an extreme vote removes all of its influence, whereas a median still counts its rank.
 	values = dropOutliers(values, min(max(voterCount-2*colluderCount-1, 0), colluderCount))
-	return min(max(computeTrimmedMean(values, int(trimFraction*float64(len(values)))), low), high)
+	return min(max(robust.ComputeTrimmedMean(values, int(trimFraction*float64(len(values)))), low), high)
 }
 
 // dropOutliers sorts values, and removes at most maxCount of those far from their median.
 func dropOutliers(values []float64, maxCount int) []float64 {
-	median, distances := computeMedian(values), make([]float64, len(values))
+	median, distances := robust.ComputeMedian(values), make([]float64, len(values))
 	for index, value := range values {
 		distances[index] = math.Abs(value - median)
 	}
