@@ -38,6 +38,16 @@ def test_filters_select_sites_and_columns(version):
     assert (list(frame), len(frame)) == (["sepsis", "age"], 19_991)
 
 
+def test_site_filter_stops_reading_the_log_once_it_is_full(version, monkeypatch):
+    batches = version.open_view("labs", view="published").batches
+    sites = list(dict.fromkeys(batch["site"] for batch in batches))[:2]
+    unread = iter(batches)
+    monkeypatch.setattr(version, "list_entries", lambda: unread)
+    view = version.open_view("labs", view="published", sites=sites, max_batch_count=1)
+    assert view.batches == batches[:1]
+    assert list(unread)
+
+
 def test_scan_model_of_release_1_still_selects_sites(version, monkeypatch):
     model = b"\x83\x6escan consensus\x01\xa0"
     monkeypatch.setattr(Transport, "download_file", lambda *_: model)

@@ -75,11 +75,7 @@ class Version:
         log_index = self._state.transport.call_storage(
             "get-log-index", {"table": table, "version": self.number}
         )
-        # These include the recalls after this version.
-        recalls = [
-            self._fetch_page(self._state.fetch_tree(index + 1), index // PAGE_SIZE)[-1]
-            for index in log_index["recall_indexes"]
-        ]
+        recalls = self._fetch_recalls(log_index["recall_indexes"])
         effective_recalls, model_digest = [], None
         if view == "consensus":
             effective_recalls = [
@@ -98,7 +94,7 @@ class Version:
             and not _find_recall(entry, effective_recalls)
         )
         if sites is not None:
-            candidates = _filter_sites(list(candidates), sites)
+            candidates = _filter_sites(candidates, sites, max_batch_count)
         batches = list(itertools.islice(candidates, max_batch_count))
         if reasons := [
             batch["recall"]["reason"] for batch in batches if batch["recall"]
@@ -133,21 +129,28 @@ class Version:
         entries: list[Message] = json.loads(f"[{','.join(page['leaves'])}]")
         return entries
 
-    def _fetch_entries(self, indexes: list[int]) -> Iterator[Message]:
+    def _fetch_recalls(self, indexes: list[int]) -> list[Message]:
+        """Return the recalls at `indexes`, which may lie after this version."""
+        if not indexes:
+            return []
+        tree = self._state.fetch_tree(max(indexes) + 1)
+        return list(self._fetch_entries(tree, indexes))
+
+    def _fetch_entries(self, tree: Tree, indexes: list[int]) -> Iterator[Message]:
         for page_index, group in itertools.groupby(
             indexes, lambda index: index // PAGE_SIZE
         ):
-            page = self._fetch_page(self._tree, page_index)
+            page = self._fetch_page(tree, page_index)
             yield from (page[index % PAGE_SIZE] for index in group)
 
     def _find_model(self, table: str, model_index: int, recalls: list[Message]) -> str:
         problem = "too few sites had published"
         if model_index >= 0:
-            (model,) = self._fetch_entries([model_index])
+            (model,) = self._fetch_entries(self._tree, [model_index])
             later_recalls = [
                 recall for recall in recalls if recall["index"] > model_index
             ]
-            sources = self._fetch_entries(model["source_indexes"])
+            sources = self._fetch_entries(self._tree, model["source_indexes"])
             if not later_recalls or not any(
                 _find_recall(source, later_recalls) for source in sources
             ):
@@ -175,13 +178,23 @@ def _is_recalled(batch: Message, recall: Message) -> bool:
     return is_selected and batch["index"] < recall["index"]
 
 
-def _filter_sites(batches: list[Message], sites: Collection[str]) -> list[Message]:
-    publishers = {batch["site"] for batch in batches}
+def _filter_sites(
+    batches: Iterable[Message], sites: Collection[str], max_count: int | None
+) -> list[Message]:
+    """Return the first `max_count` batches of `sites`, each of which must have published."""
+    selected: list[Message] = []
+    publishers: set[str] = set()
+    for batch in batches:
+        publishers.add(batch["site"])
+        if batch["site"] in sites and len(selected) != max_count:
+            selected.append(batch)
+        if len(selected) == max_count and publishers.issuperset(sites):
+            break
     if not publishers.issuperset(sites):
         raise ValueError(
             f"sites is {sites!r}; expected a subset of {sorted(publishers)}"
         )
-    return [batch for batch in batches if batch["site"] in sites]
+    return selected
 
 
 def _wait_for_models(transport: Transport) -> None:
