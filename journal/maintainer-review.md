@@ -43,3 +43,25 @@ pixel keeps its high byte. Two more were places where the Go and Python clients 
   brackets and dashes have other meanings.
 - Noise gives a column that a site does not record a few values: 0.2% to 0.3% of the rows, from 20,000 patients.
 - DICOM files with lossless JPEG or JPEG 2000 compression must be converted first.
+
+## Second reading
+
+This covered the changes after release 1, and the packages that the first reading left out: replication,
+panels, the coordinator, transfers, the shard store, the screens, the consensus fits, and the benchmark except
+its attack generators. The [privacy](privacy-review.md) and [library](library-review.md) entries have the other findings.
+
+| Fault | Fix | Test |
+|---|---|---|
+| The site filter was refused for every scan consensus view. A job of release 1 that pinned a version and selected sites could not reproduce its rows. | Both clients allow it if the model has format version 1. | `TestStoredAllianceServesItsPoolAndAcceptsReleases`, `test_scan_model_of_release_1_still_selects_sites` |
+| Two more bounded parallel loops, and a second winsorized mean | `parallel.RunLimitedTasks`, package `robust` | Unchanged |
+
+`deadcode` found no function that neither a command nor a test reaches, and the exact duplicates were import
+blocks and generated assembly.
+
+Wrong guess: that the rewritten screens or fits would panic on a valid but extreme batch, which would stop a
+storage node or a whole panel. About 600 random schemas with 1,800 batches, and 600 pools, gave no panic and no
+invalid result, under AVX-512 or AVX2. Both are now fuzz targets. The scan view of version 2 has the same digest
+with `purego` and on arm64 under QEMU.
+
+Left as it is: the table screen's time grows with classes times columns squared. The slowest of 300 extreme lab
+batches took 29 ms to score, but a reference and three batches at 128 columns and 255 classes took 35 s.
