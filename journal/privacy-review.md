@@ -74,8 +74,8 @@ Neither reference changed a release, so the sensitivities above stand. The scan 
 | **The new input check was not charged.** Its loss reached 0.25 an attempt at 1,000 patients, and had no bound for a patient with many unreadable images. | [One draw, which the next fit pays for](input-gate.md#paying-for-the-outcome) | `TestGatedFitPaysForEveryAttempt`, `TestOnePatientChangesTheGateScoreByAtMostOne` |
 | **A calibration batch could consume a failed window.** It counted as having reported the result, but the ledger fails no calibration batch. | It does not enter the window. | `TestCalibrationBatchDoesNotAdvanceTheWindow` |
 | **A batch between the floor and the calibrated threshold was accepted, but entered no window.** One harmless cluster in every batch disabled the window. | Only a rejected batch stays out. | `TestFailedWindowPersistsUntilABatchCarriesIt` |
-| **One site could slow every reader and block calibration.** An upload counted as traffic before its first byte, and without a timeout. | It counts from its last byte. | In `storage/traffic` |
-| **Queued, unread requests of one member starved the others**, for a second each. | Members take turns. | In `storage/traffic` |
+| **One site could slow every reader and block calibration.** An upload counted as traffic before its first byte, and without a timeout. | It counts from its last byte. | `TestAnUploadCountsOnlyOnceItsBodyHasArrived` |
+| **Queued, unread requests of one member starved the others**, for a second each. | Members take turns. | `TestMembersTakeTurnsInAFullWindow` |
 
 Two of the remaining limits above are narrower now: a charge shows a single patient only in a file of under 4,000/epsilon patients, and new scan views keep no published pixel.
 
