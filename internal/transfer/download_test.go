@@ -9,6 +9,7 @@ import (
 
 	"cirrus.example/cirrus/internal/digest"
 	"cirrus.example/cirrus/internal/protocol"
+	"cirrus.example/cirrus/internal/rpc"
 	"cirrus.example/cirrus/internal/rpc/rpctest"
 )
 
@@ -50,4 +51,31 @@ func TestRefusedViewSizeIsNotRetried(t *testing.T) {
 		newFailingHandler(protocol.CodeOverloaded), newFailingHandler(protocol.CodeForbidden), succeed)
 	_, err := nodes.GetViewSize(t.Context(), digest.Digest{}, digest.Digest{})
 	require.Equal(t, protocol.CodeForbidden, protocol.GetCode(err))
+}
+
+func TestABatchIsReadFromTheNodeThatTookItsUpload(t *testing.T) {
+	alliance := rpctest.StartAlliance(t, 5)
+	uploadRoute := protocol.Route{Path: protocol.UploadRoute.Path, Roles: []protocol.Role{protocol.RoleOperator}}
+	var addresses []string
+	for _, server := range alliance.StorageNodes {
+		addresses = append(addresses, server.Address)
+		server.Router.HandleRoute(http.MethodPost, uploadRoute, func(writer http.ResponseWriter, request *http.Request, _ protocol.Peer) error {
+			rpc.WriteResponse(writer, request, protocol.Release{FileDigest: digest.Sum([]byte(server.Address))})
+			return nil
+		})
+		server.Router.HandleRoute(http.MethodGet, protocol.FileRoute, func(writer http.ResponseWriter, _ *http.Request, _ protocol.Peer) error {
+			_, err := writer.Write([]byte(server.Address))
+			return err
+		})
+	}
+	nodes := NewNodes(alliance.Operator)
+	nodes.SetAddresses(addresses)
+	for _, releaseID := range []string{"a", "b", "c", "d"} {
+		manifest := protocol.Signed[protocol.Manifest]{Statement: protocol.Manifest{Site: "site-1", ReleaseID: releaseID}}
+		release, err := nodes.UploadBatch(t.Context(), manifest, []byte("content"))
+		require.NoError(t, err)
+		_, err = nodes.DownloadEntry(t.Context(), &protocol.Entry{Kind: protocol.EntryBatch, Site: "site-1", ReleaseID: releaseID, FileDigest: release.FileDigest}, nil)
+		require.NoError(t, err)
+	}
+	require.Empty(t, nodes.demotedUntil, "any other node serves the wrong content")
 }
