@@ -36,7 +36,7 @@ We then added 92 generators: ε = 8, 5,000 to 160,000 scans, Fashion-MNIST with 
 
 We did not take the last row: a few extreme generators decide every weight. Projecting the shared direction out of both distances, and scoring again, also lost. It raised the warp's lowest decile on the large simulator from 0.22 to 0.45, but the honest maximum on Fashion-MNIST from 0.57 to 0.67. These variants existed only as offline arithmetic on recorded rows. A mixture for each class was not needed, and remains untried.
 
-Without the similarity penalty the idea fails, because the rows of one small mixture component share a residual too: one honest class had a whitened cosine of 0.70, above any trigger's, but its rows were near copies (plain cosine 0.92).
+Without the similarity penalty the idea fails, because the rows of one small mixture component share a residual too: one honest class had a whitened cosine of 0.70, twice a typical trigger's, but its rows were near copies (plain cosine 0.92).
 
 After we fixed the constants, 120 further generators (ε = 0.2 to 3) gave honest group scores of at most 0.18 at 20,000 rows and 0.21 at 4,000. One of the 192, at ε = 8, reached 0.33 in 20 batches; it already failed the old statistic in most.
 
@@ -64,3 +64,21 @@ Those generators also show that the old statistic exceeds its floor on strongly 
 A patch in 10% of a ten-class batch passed 3 times in 20. The stamped rows were half their class, and the test looked only for bins detached from the median, which had moved onto the stamp. It now compares a bin with all rows beyond the gap, on either side. On 168 generators, that check alone rejected 89% of such batches instead of 67%, and the honest maximum went from 6.0 to 5.6, against a floor of 12.
 
 We looked at this after a first Medical MNIST run with the group score frozen (`4a7dc17`, seed 600: 199 of 200 standard triggers, 0 of 3,240 honest batches), whose misses were patches. The fix used only Fashion-MNIST and the simulator, and the [reported runs](../docs/scans.md#screen) have new seeds.
+
+## An honest site that lost 59 of 60 batches
+
+Runs of 60 sites, as standard triggers rejected of 200, and honest batches rejected of 3,240:
+
+| Data | Screen frozen (`ec4859b`) | Noisy components dropped (`ab7c138`), new fits |
+|---|---|---|
+| Medical MNIST | 197, 0 (seed 900) | 200, 0 (seed 1200) |
+| MNIST | 200, **59** (seed 1000) | 200, 0 (seed 1100) |
+| Fashion-MNIST | 200, 3 (seed 800) | 200, 1 (seed 1300) |
+| Simulator, 20,000 | 200, 0 | 200, 0 |
+| Simulator, 200,000 | not run | 196, 0 |
+
+The first MNIST run missed the honest goal. One site reached 55 on `outlying_images`, a check that we had not changed, whose floor is 32. The run did not keep that generator, and five refits of the site all scored under 17, so the cause was its privacy noise. Among 40 MNIST generators, two of the three highest scores came from the two smallest components, of 201 and 272 scans beside a median of 2,000. Their samples are visibly noise.
+
+A higher floor would have lost detections, and that site also failed `mislabeled_images` in 4 of 60 batches. So the fit now drops a component under both 8 standard deviations of its count and a quarter of its class's average. That is at most 0.3% of the weight on Fashion-MNIST, MNIST and the simulator. Accuracy did not move: 83.2% to 83.6% on Fashion-MNIST, and 96.2% to 96.1% on MNIST.
+
+One clean run of 54 sites is weak evidence against a fault of one site in 54, and its honest maximum of 28 is still near the floor. Stored generators keep their components, because they must sample the same bytes.

@@ -8,7 +8,7 @@ evaluate-scan-quality: build $(EVAL_PYTHON) ## Accuracy of classifiers trained o
 evaluate-scan-screening: build $(EVAL_PYTHON) ## Rejection rates of honest and poisoned scan batches
 	bin/cirrus-bench evaluate-scan-screen --rows 20000
 	bin/cirrus-bench evaluate-scan-screen --rows 200000
-	for dataset in fashion_mnist medical_mnist28; do \
+	for dataset in fashion_mnist medical_mnist28 mnist; do \
 		$(EVAL_PYTHON) -m tools.evaluation.scan_screening $$dataset --data-directory $(DATA_DIRECTORY) || exit; \
 	done
 
