@@ -12,7 +12,6 @@ from pathlib import Path
 
 from .alliance import Alliance
 from .history import Recorder, load_history
-from .processes import Binary
 from .report import build_report
 from .scenario import run_scenario
 
@@ -26,9 +25,11 @@ def parse_arguments() -> argparse.Namespace:
     add_flag = parser.add_argument
     add_flag("--output", type=Path, required=True, help="directory to create")
     add_flag("--binary", type=Path, default=Path("bin/cirrus"))
-    add_flag(
+    add_mode = parser.add_mutually_exclusive_group().add_argument
+    add_mode(
         "--operator", type=Path, help="operator profile of a running, empty exchange"
     )
+    add_mode("--upgrade-from", type=Path, help="an earlier binary to start with")
     add_flag(
         "--seed", type=int, default=random.randrange(10**6), help="default: random"
     )
@@ -46,9 +47,13 @@ def record_history(arguments: argparse.Namespace, recorder: Recorder) -> None:
     resource.setrlimit(resource.RLIMIT_NOFILE, (descriptor_limit, descriptor_limit))
     signal.signal(signal.SIGTERM, signal.default_int_handler)
     (arguments.output / "logs").mkdir(parents=True)
-    binary = Binary(arguments.binary.resolve())
     alliance = Alliance(
-        binary, recorder, arguments.seed, arguments.sites, arguments.operator
+        arguments.binary.resolve(),
+        arguments.upgrade_from and arguments.upgrade_from.resolve(),
+        recorder,
+        arguments.seed,
+        arguments.sites,
+        arguments.operator,
     )
     try:
         run_scenario(

@@ -5,8 +5,10 @@ import random
 import socket
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass
+from functools import partial
 from pathlib import Path
 
+from .accounting import read_rho
 from .api import Client, load_client_context, read_profile, retry_call
 from .history import Json, Recorder
 from .processes import Binary, Server
@@ -82,13 +84,17 @@ class Alliance:
 
     def __init__(
         self,
-        binary: Binary,
+        binary_path: Path,
+        previous_binary_path: Path | None,
         recorder: Recorder,
         seed: int,
         site_count: int,
         operator: Path | None,
     ) -> None:
-        self.binary, self.recorder, self.seed = binary, recorder, seed
+        self.current_binary_path = binary_path
+        self.previous_binary_path = previous_binary_path
+        self.binary = Binary(previous_binary_path or binary_path)
+        self.recorder, self.seed = recorder, seed
         self.directory = recorder.path.parent / "state"
         self.directory.mkdir()
         self.is_local = operator is None
@@ -96,6 +102,7 @@ class Alliance:
         self.operator = operator or self.node_profiles / "operator"
         self.reader = self.directory / "blackbox-reader"
         self.auditor = self.directory / "blackbox-auditor"
+        self.revoked = self.directory / "revoked-key"
         self.sites = plan_sites(self.directory, site_count, self.is_local)
         self.servers: dict[str, Server] = {}
         # Node addresses by name.
@@ -125,6 +132,9 @@ class Alliance:
             list(executor.map(self._join_site, self.sites))
             list(executor.map(self._start_site, self.sites))
 
+    def wait_until_healthy(self) -> None:
+        self.binary.run_command("alliance status", profile=self.operator, wait="90s")
+
     def kill_servers(self) -> None:
         for server in self.servers.values():
             server.kill_process()
@@ -146,6 +156,8 @@ class Alliance:
             site=site.name,
             epsilon=epsilon,
             artifacts=artifacts,
+            rhos=[read_rho(site.directory, artifact["id"]) for artifact in artifacts],
+            has_input_check=self.binary.path == self.current_binary_path,
             error=result.stderr[-400:] if result.returncode else "",
         )
         return artifacts
@@ -162,6 +174,7 @@ class Alliance:
             "setup",
             seed=self.seed,
             is_local=self.is_local,
+            is_upgrade=self.previous_binary_path is not None,
             pool_key=read_profile(self.operator)["pool_key"],
             caps={s.name: min(s.local_cap, s.exchange_cap) for s in self.sites},
             mislabeled_sites=[s.name for s in self.sites if s.is_mislabeled],
@@ -191,7 +204,9 @@ class Alliance:
     def _start_node(self, name: str) -> None:
         profile = self.node_profiles / name
         set_proxy(profile, Proxy(self.network, name).start_process())
-        command = self.binary.build_command(read_profile(profile)["role"], dir=profile)
+        command = partial(
+            self.binary.build_command, read_profile(profile)["role"], dir=profile
+        )
         self.servers[name] = Server(name, command, profile / "data", self.recorder)
         self.servers[name].start_process()
 
@@ -227,7 +242,9 @@ class Alliance:
         if site.is_captured:
             output_directory = self.get_capture_directory(site)
             output_directory.mkdir(parents=True)
-            capture = Capture(site.directory, self.node_profiles, output_directory)
+            capture = Capture(
+                site.directory, self.node_profiles, output_directory, self.recorder
+            )
         if site.is_proxied:
             set_proxy(
                 site.directory, Proxy(self.network, site.name, capture).start_process()
@@ -251,8 +268,8 @@ class Alliance:
                 raise RuntimeError(
                     f"{site.name} failed to train {table}; see {self.recorder.path}"
                 )
-        command = self.binary.build_command(
-            "site run", dir=site.directory, validator_cores=2
+        command = partial(
+            self.binary.build_command, "site run", dir=site.directory, validator_cores=2
         )
         server = Server(site.name, command, site.directory, self.recorder)
         self.servers[site.name] = server

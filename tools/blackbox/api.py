@@ -1,6 +1,5 @@
 """An HTTPS client of the read protocol in docs/protocol.md."""
 
-import functools
 import http.client
 import json
 import random
@@ -15,14 +14,17 @@ from .history import Json
 
 NODE_NAME = "node.cirrus.internal"
 Result = TypeVar("Result")
+_client_contexts: dict[Path, ssl.SSLContext] = {}
 
 
 class CallError(Exception):
     """A refusal by the product, or a transport failure (code "transport")."""
 
-    def __init__(self, code: str, message: str, leader: str = "") -> None:
+    def __init__(
+        self, code: str, message: str, leader: str = "", retry_after_ms: int = 0
+    ) -> None:
         super().__init__(f"{code}: {message}")
-        self.code, self.leader = code, leader
+        self.code, self.leader, self.retry_after_ms = code, leader, retry_after_ms
 
 
 def retry_call(call: Callable[[], Result], timeout_s: float = 90) -> Result:
@@ -41,12 +43,17 @@ def read_profile(directory: Path) -> Json:
     return json.loads((directory / "profile.json").read_text())
 
 
-@functools.cache
+def get_client_context(profile: Path) -> ssl.SSLContext:
+    return _client_contexts.get(profile) or load_client_context(profile)
+
+
 def load_client_context(profile: Path) -> ssl.SSLContext:
+    """Read the profile's keys, and cache them for get_client_context."""
     context = ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)
     context.minimum_version = ssl.TLSVersion.TLSv1_3
     context.load_verify_locations(profile / "ca.pem")
     context.load_cert_chain(profile / "certificate.pem", profile / "key.pem")
+    _client_contexts[profile] = context
     return context
 
 
@@ -63,7 +70,7 @@ class Client:
     def __init__(
         self, profile: Path, coordinators: list[str], timeout_s: float = 10
     ) -> None:
-        self._context = load_client_context(profile)
+        self._context = get_client_context(profile)
         self._coordinators = coordinators
         self._timeout_s = timeout_s
         self._connections: dict[str, http.client.HTTPConnection] = {}
@@ -116,6 +123,11 @@ class Client:
 def parse_failure(body: bytes) -> CallError:
     try:
         failure = json.loads(body)
-        return CallError(failure["code"], failure["message"], failure.get("leader", ""))
+        return CallError(
+            failure["code"],
+            failure["message"],
+            failure.get("leader", ""),
+            failure.get("retry_after_ms", 0),
+        )
     except (ValueError, KeyError):
         return CallError("malformed", repr(body[:200]))

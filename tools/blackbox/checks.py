@@ -6,11 +6,15 @@ import itertools
 from collections import Counter, defaultdict
 from collections.abc import Callable, Iterator
 
+from .accounting import convert_rho
 from .history import History, Json, get_release_key
 from .merkle import PAGE_SIZE
 from .notes import parse_checkpoint, verify_note
 
 MIN_SCORE_COUNT = 5
+DEFAULT_DELTA = 1e-9
+# The first fit of `site train` pays for the input check with this much more noise.
+INPUT_CHECK_NOISE_FACTOR = 1.006
 # Smaller than the smallest model file, which has about 11 KB.
 MAX_METADATA_SIZE = 4096
 PERMANENT_REFUSALS = ("conflict", "invalid", "over_budget", "over_quota", "uncharged")
@@ -107,6 +111,22 @@ def check_budgets(history: History) -> Iterator[str]:
         spent = sum(costs.get(key, 0) for key in charged if key[0] == site) / 1e6
         if spent > cap:
             yield f"{site} used epsilon {spent}, over its cap of {cap}"
+
+
+def check_training(history: History) -> Iterator[str]:
+    for event in history.events["train"]:
+        for index, rho in enumerate(event["rhos"]):
+            is_paying = event["has_input_check"] and index == 0
+            factor = INPUT_CHECK_NOISE_FACTOR**2 if is_paying else 1
+            epsilon = convert_rho(rho * factor, DEFAULT_DELTA)
+            # The tolerance covers the grid of orders in convert_rho.
+            if epsilon > event["epsilon"] * 1.00001:
+                yield f"a fit at {event['site']} lost epsilon {epsilon}, not {event['epsilon']}"
+    for event in history.events["misread_input"]:
+        if event["status"] != 1 or "site check" not in event["error"]:
+            yield f"misread input was not refused: {event['error']}"
+        if event["spent_after"] != event["spent_before"]:
+            yield f"misread input raised the spent budget to {event['spent_after']}"
 
 
 def check_release_ids(history: History) -> Iterator[str]:
@@ -333,6 +353,46 @@ def check_screening(history: History) -> Iterator[str]:
             yield f"mislabeled release {get_release_key(batch)} is in the pool"
 
 
+def check_scan_views(history: History) -> Iterator[str]:
+    """A model that was fitted before the end of an upgrade may keep the published images."""
+    first_index = max((e["version"] for e in history.events["upgrade"]), default=0)
+    for event in history.events["scan_view"]:
+        if event["copied_count"] and event["model_index"] >= first_index:
+            yield f"the view of model {event['model_index']} contains published pixels"
+
+
+def check_revocation(history: History) -> Iterator[str]:
+    """The leader refuses a revoked key at once, and other nodes when the change reaches them."""
+    for revocation in history.events["revocation"]:
+        for event in history.events["old_key"]:
+            must_know = event["call"] == "get-latest" or event["phase"] == "propagated"
+            is_revoked = event["start"] > revocation["end"]
+            if must_know and is_revoked and event["code"] == "answered":
+                yield f"{event['node']} answered {event['call']} for a revoked key"
+
+
+def check_overload(history: History) -> Iterator[str]:
+    for event in history.events["read_error"] + history.events["site_refusal"]:
+        if event["code"] == "overloaded":
+            if event.get("retry_after_ms", 0) <= 0:
+                yield f"an overloaded {event['kind']} has no retry time"
+        elif event.get("is_fault_free"):
+            yield f"a read failed without a fault: {event['error']}"
+
+
+def check_upgrade(history: History) -> Iterator[str]:
+    for upgrade in history.events["upgrade"]:
+        for event in history.events["publish"]:
+            if (
+                upgrade["start"] < event["end"] < upgrade["nodes_end"]
+                and event["has_full_timeout"]
+                and not event["release"]
+                and event["code"] != "conflict"
+                and event["site"] not in history.setup["mislabeled_sites"]
+            ):
+                yield f"the publish of {get_release_key(event)} failed while nodes were upgraded"
+
+
 def check_audit_trail(history: History) -> Iterator[str]:
     for event in history.events["audit"]:
         if event["status"] != 0:
@@ -361,6 +421,7 @@ CHECKS: dict[str, Callable[[History], Iterator[str]]] = {
     "P1 egress": check_egress,
     "P2 durability": check_durability,
     "P3 budgets": check_budgets,
+    "P3 training": check_training,
     "P4 release IDs": check_release_ids,
     "P5 version order": check_version_order,
     "P5 checkpoints": check_checkpoints,
@@ -369,6 +430,10 @@ CHECKS: dict[str, Callable[[History], Iterator[str]]] = {
     "P7 quorums": check_quorums,
     "P7 validator outage": check_validator_outage,
     "screening": check_screening,
+    "scan views": check_scan_views,
+    "revocation": check_revocation,
+    "overload": check_overload,
+    "upgrade": check_upgrade,
     "audit trail": check_audit_trail,
     "liveness": check_liveness,
 }

@@ -84,14 +84,18 @@ class FaultInjector:
                         self._alliance,
                         site,
                         "labs",
-                        "no-quorum",
+                        f"no-quorum-{index}",
                         timeout_s=6,
                     )
                     # sites[-2] is paused, so its publish tests the command's timeout.
-                    for site in sites[:3] + sites[-2:]
+                    for index, site in enumerate(
+                        sites[:2] + 4 * [sites[2]] + sites[-2:]
+                    )
                 ]
             for future in futures:
                 future.result()
+            # sites[2] has four old pending releases, so it is refused as overloaded.
+            publish_batch(self._alliance, sites[2], "labs", "backlog", timeout_s=3)
             yield
             self._alliance.recorder.record_event("no_quorum", start=start)
 

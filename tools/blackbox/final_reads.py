@@ -4,17 +4,21 @@ import hashlib
 import itertools
 import json
 import random
+import shutil
 import time
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
+from functools import partial
 
 from .alliance import Alliance
 from .api import CallError, retry_call
-from .history import ReleaseKey, get_release_key, load_history
+from .egress import sample_fragments
+from .history import Json, ReleaseKey, get_release_key, load_history
 from .merkle import PAGE_SIZE
 from .notes import parse_checkpoint
+from .processes import Binary
 from .publishers import look_up_release
-from .readers import download_file, download_page
+from .readers import download_file, download_page, download_view
 
 TIMEOUT_S = 90
 
@@ -59,6 +63,51 @@ def download_log(alliance: Alliance, nodes: list[str], version: int) -> list[str
         for index in range(0, version, PAGE_SIZE)
         for leaf in download_any_page(index)
     ]
+
+
+def download_entries(alliance: Alliance) -> list[Json]:
+    nodes = list(alliance.storage_nodes.values())
+    leaves = download_log(alliance, nodes, get_latest_version(alliance))
+    return [json.loads(leaf) for leaf in leaves]
+
+
+def download_latest_views(alliance: Alliance) -> None:
+    """Read a source batch's view under each table's newest model, from every node."""
+    client = alliance.create_client(alliance.reader)
+    entries = download_entries(alliance)
+    models = {entry["table"]: entry for entry in entries if entry["kind"] == "model"}
+    for table, model in models.items():
+        batch = entries[model["source_indexes"][0]]
+        for node in alliance.storage_nodes.values():
+            view = retry_call(
+                partial(download_view, client, alliance.recorder, node, model, batch)
+            )
+        if table == "scans":
+            path = f"/v1/files/{batch['file_digest']}"
+            published, _ = retry_call(partial(client.send_request, node, path))
+            # The ends of the file hold labels and Parquet metadata.
+            images = published[len(published) // 10 : -len(published) // 10]
+            fragments = sample_fragments(images, 50)
+            alliance.recorder.record_event(
+                "scan_view",
+                model_index=model["index"],
+                fragment_count=len(fragments),
+                copied_count=sum(fragment in view for fragment in fragments),
+            )
+
+
+def download_earlier_views(alliance: Alliance) -> None:
+    """Read again every view that a reader has read, from nodes that have since restarted."""
+    client = alliance.create_client(alliance.reader)
+    entries = download_entries(alliance)
+    views = load_history(alliance.recorder.path).events["view"]
+    node_cycle = itertools.cycle(alliance.storage_nodes.values())
+    for indexes in sorted({(v["model_index"], v["batch_index"]) for v in views}):
+        model, batch = (entries[index] for index in indexes)
+        node = next(node_cycle)
+        retry_call(
+            partial(download_view, client, alliance.recorder, node, model, batch)
+        )
 
 
 def download_files(
@@ -140,11 +189,11 @@ def export_audit_trail(alliance: Alliance) -> None:
     )
 
 
-def pull_version(alliance: Alliance, version: int) -> None:
+def pull_version(alliance: Alliance, binary: Binary, version: int) -> None:
     """Record what the product's own client returns for version."""
     output_directory = alliance.directory / f"pull-{version}"
     retry_call(
-        lambda: alliance.binary.run_command(
+        lambda: binary.run_command(
             "pool pull",
             profile=alliance.reader,
             table="labs",
@@ -154,6 +203,7 @@ def pull_version(alliance: Alliance, version: int) -> None:
     )
     paths = output_directory.rglob("*.parquet")
     digests = [hashlib.sha256(path.read_bytes()).hexdigest() for path in paths]
+    shutil.rmtree(output_directory)
     alliance.recorder.record_event(
         "pull", table="labs", version=version, digests=digests
     )

@@ -4,6 +4,7 @@ import json
 import shutil
 import signal
 import subprocess
+from collections.abc import Callable
 from dataclasses import dataclass
 from pathlib import Path
 from typing import Any
@@ -49,13 +50,17 @@ class Server:
     """A coordinator, storage node or site agent, as a child process."""
 
     def __init__(
-        self, name: str, arguments: list[str], state_directory: Path, recorder: Recorder
+        self,
+        name: str,
+        build_command: Callable[[], list[str]],
+        state_directory: Path,
+        recorder: Recorder,
     ) -> None:
         self.name = name
         self.state_directory = state_directory
         self.log_path = recorder.path.parent / "logs" / f"{name}.log"
         self._backup_directory = state_directory.with_suffix(".backup")
-        self._arguments = arguments
+        self._build_command = build_command
         self._recorder = recorder
         self._process: subprocess.Popen[bytes] | None = None
         self._log_offset = 0
@@ -63,7 +68,9 @@ class Server:
     def start_process(self) -> None:
         with self.log_path.open("ab") as log:
             self._log_offset = log.tell()
-            self._process = subprocess.Popen(self._arguments, stdout=log, stderr=log)
+            self._process = subprocess.Popen(
+                self._build_command(), stdout=log, stderr=log
+            )
 
     def kill_process(self) -> None:
         if self._process is None:
@@ -75,6 +82,15 @@ class Server:
         self._process.kill()
         self._process.wait()
         self._process = None
+
+    def restart_process(self) -> None:
+        """Restart as systemd does: with SIGTERM, and then the installed binary."""
+        if self._process and self._process.poll() is None:
+            self._process.terminate()
+            self._process.wait(timeout=90)
+            self._process = None
+        self.kill_process()
+        self.start_process()
 
     def send_signal(self, number: signal.Signals) -> None:
         if self._process:

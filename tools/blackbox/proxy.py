@@ -3,17 +3,21 @@
 import asyncio
 import contextlib
 import itertools
+import json
 import multiprocessing
+import re
 import socket
 import ssl
 import uuid
+from collections.abc import Callable
 from dataclasses import dataclass
 from pathlib import Path
-from typing import BinaryIO
 
-from .api import NODE_NAME, load_client_context
+from .api import NODE_NAME, get_client_context
+from .history import Recorder
 
 BUFFER_SIZE = 1 << 20
+FAILURE_BODY = re.compile(rb'\r\n\r\n(\{"code":.*\})\s*$')
 
 
 @dataclass
@@ -23,6 +27,11 @@ class Capture:
     site_profile: Path
     node_profiles: Path
     output_directory: Path
+    recorder: Recorder
+
+    def record_refusal(self, response: bytes) -> None:
+        if match := FAILURE_BODY.search(response):
+            self.recorder.record_event("site_refusal", **json.loads(match[1]))
 
 
 class Network:
@@ -103,9 +112,9 @@ class Proxy:
                 host, port, limit=BUFFER_SIZE
             )
             stack.callback(to_node.close)
-            output = None
+            observe_request = observe_response = None
             if self.capture:
-                context = load_client_context(self.capture.site_profile)
+                context = get_client_context(self.capture.site_profile)
                 await to_node.start_tls(context, server_hostname=NODE_NAME)
             to_client.write(b"HTTP/1.1 200 OK\r\n\r\n")
             if self.capture:
@@ -114,9 +123,11 @@ class Proxy:
                 )
                 path = self.capture.output_directory / uuid.uuid4().hex
                 output = stack.enter_context(path.open("wb", buffering=0))
+                observe_request = output.write
+                observe_response = self.capture.record_refusal
             await asyncio.gather(
-                self._relay_bytes(from_client, to_node, node, output),
-                self._relay_bytes(from_node, to_client, node, None),
+                self._relay_bytes(from_client, to_node, node, observe_request),
+                self._relay_bytes(from_node, to_client, node, observe_response),
             )
 
     async def _relay_bytes(
@@ -124,7 +135,7 @@ class Proxy:
         source: asyncio.StreamReader,
         destination: asyncio.StreamWriter,
         node: str,
-        output: BinaryIO | None,
+        observe_bytes: Callable[[bytes], object] | None,
     ) -> None:
         with contextlib.suppress(OSError), contextlib.closing(destination):
             while True:
@@ -132,8 +143,8 @@ class Proxy:
                 await self.network.wait_for_link(self.member, node)
                 if not data:
                     return
-                if output:
-                    output.write(data)
+                if observe_bytes:
+                    observe_bytes(data)
                 destination.write(data)
                 await destination.drain()
 

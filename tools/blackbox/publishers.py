@@ -19,6 +19,7 @@ SITE_ZIPF = 1.1
 # Of the publishes of a site that has scans; about 7% of all publishes.
 SCAN_FRACTION = 0.1
 MISLABELED_BATCH_COUNT = 10
+TIMEOUT_S = 20
 # A publish that runs this long after its --timeout is killed, and is a violation.
 TIMEOUT_GRACE_S = 20
 RETRAINING_EPSILONS = (1, 1.5, 1, 1)
@@ -32,7 +33,7 @@ def publish_batch(
     table: str,
     release_id: str,
     rows: int = ROW_COUNT,
-    timeout_s: float = 20,
+    timeout_s: float = TIMEOUT_S,
     **flags: Any,
 ) -> Json:
     start = time.monotonic()
@@ -53,6 +54,7 @@ def publish_batch(
         site=site.name,
         release=releases[0] if releases else None,
         is_hung=result.returncode < 0 and request["kill_after_s"] > timeout_s,
+        has_full_timeout=min(timeout_s, request["kill_after_s"]) >= TIMEOUT_S,
         status=result.returncode,
         code=code[1] if code else "",
         error=result.stderr[-400:],
@@ -80,9 +82,11 @@ def look_up_release(alliance: Alliance, site: Site, release_id: str) -> Json | N
     return release
 
 
-def publish_until_decided(alliance: Alliance, table: str, release_id: str) -> None:
+def publish_until_decided(
+    alliance: Alliance, table: str, release_id: str, site_index: int = 0
+) -> None:
     def publish_once() -> None:
-        event = publish_batch(alliance, alliance.sites[0], table, release_id)
+        event = publish_batch(alliance, alliance.sites[site_index], table, release_id)
         if not event["release"] or event["release"]["state"] == "pending":
             raise CallError(event["code"], event["error"])
 
@@ -90,24 +94,24 @@ def publish_until_decided(alliance: Alliance, table: str, release_id: str) -> No
 
 
 def plan_publishes(
-    alliance: Alliance, duration_s: float, per_minute: float
+    alliance: Alliance, phase: str, duration_s: float, per_minute: float
 ) -> Schedule:
     """Return Poisson arrivals at Zipf-distributed sites, with their repeats."""
-    rng = random.Random(f"{alliance.seed}/publish")
+    rng = random.Random(f"{alliance.seed}/publish/{phase}")
     honest_sites = [site for site in alliance.sites if not site.is_mislabeled]
     weights = [(rank + 1) ** -SITE_ZIPF for rank in range(len(honest_sites))]
     schedule: Schedule = []
     for index in range(round(duration_s * per_minute / 60)):
         site = rng.choices(honest_sites, weights)[0]
         table = site.tables[-1] if rng.random() < SCAN_FRACTION else "labs"
-        publish = partial(publish_batch, alliance, site, table, f"release-{index}")
+        publish = partial(publish_batch, alliance, site, table, f"{phase}-{index}")
         offset_s = rng.uniform(0, duration_s)
         for delay_s, attempt in plan_attempts(publish, rng):
             schedule.append((min(offset_s + delay_s, duration_s), attempt))
     for site in alliance.sites:
         for index in range(MISLABELED_BATCH_COUNT if site.is_mislabeled else 0):
             publish = partial(
-                publish_batch, alliance, site, "labs", f"mislabeled-{index}"
+                publish_batch, alliance, site, "labs", f"{phase}-mislabeled-{index}"
             )
             schedule += [(rng.uniform(0, duration_s), publish) for _ in range(2)]
     return sorted(schedule, key=lambda item: item[0])
@@ -178,6 +182,28 @@ def publish_retrained(
 
     with contextlib.suppress(CallError):
         retry_call(publish_once, 20)
+
+
+def train_on_misread_input(alliance: Alliance, site: Site) -> None:
+    """Try to train on a file in which no patient's age is readable."""
+    path = alliance.get_records_path(site, "labs")
+    header, *rows = path.read_text().splitlines(keepends=True)
+    misread_path = path.with_name("misread.csv")
+    misread_path.write_text(header + "".join(row.replace(",", ",x", 1) for row in rows))
+    read_budget = partial(
+        alliance.binary.run_command, "site budget", dir=site.directory, json=True
+    )
+    spent_before = read_budget()["spent"]
+    result = alliance.binary.try_command(
+        "site train", dir=site.directory, table="labs", input=misread_path
+    )
+    alliance.recorder.record_event(
+        "misread_input",
+        status=result.returncode,
+        error=result.stderr,
+        spent_before=spent_before,
+        spent_after=read_budget()["spent"],
+    )
 
 
 def recall_release(alliance: Alliance, release_id: str, delay_s: float) -> None:

@@ -46,6 +46,36 @@ def download_file(
     )
 
 
+def download_view(
+    client: Client, recorder: Recorder, node: str, model: Json, batch: Json
+) -> bytes:
+    path = f"/v1/views/{model['file_digest']}/{batch['file_digest']}"
+    body, headers = client.send_request(node, path)
+    recorder.record_event(
+        "view",
+        node=node,
+        path=path,
+        table=batch["table"],
+        model_index=model["index"],
+        batch_index=batch["index"],
+        digest=headers["Cirrus-Digest"],
+        actual_digest=hashlib.sha256(body).hexdigest(),
+    )
+    return body
+
+
+def record_read_error(
+    recorder: Recorder, error: CallError, is_fault_free: bool = False
+) -> None:
+    recorder.record_event(
+        "read_error",
+        code=error.code,
+        error=str(error),
+        retry_after_ms=error.retry_after_ms,
+        is_fault_free=is_fault_free,
+    )
+
+
 def download_page(
     client: Client, recorder: Recorder, node: str, version: int, index: int
 ) -> list[str]:
@@ -84,9 +114,7 @@ class Reader:
                 operation()
             except CallError as error:
                 if error.code != "not_leader":
-                    self._recorder.record_event(
-                        "read_error", code=error.code, error=str(error)
-                    )
+                    record_read_error(self._recorder, error)
 
     def probe_coordinator(self, node: str) -> None:
         """Ask node for the latest version, to detect a deposed leader that answers."""
@@ -153,16 +181,8 @@ class Reader:
         if response["model_index"] < 0:
             return
         model = self._read_entry(version, response["model_index"])
-        path = f"/v1/views/{model['file_digest']}/{batch['file_digest']}"
         for node in self._rng.sample(self._group.storage_nodes, 2):
-            body, headers = self._client.send_request(node, path)
-            self._recorder.record_event(
-                "view",
-                node=node,
-                path=path,
-                digest=headers["Cirrus-Digest"],
-                actual_digest=hashlib.sha256(body).hexdigest(),
-            )
+            download_view(self._client, self._recorder, node, model, batch)
 
 
 def run_readers(group: ReaderGroup) -> None:

@@ -19,6 +19,8 @@ REQUIRED_EVIDENCE = [
             "pull",
             "refusal",
             "no_quorum",
+            "misread_input",
+            "overload",
         )
     ),
     "releases.labs.accepted",
@@ -27,12 +29,18 @@ REQUIRED_EVIDENCE = [
     "releases.seen_pending",
     "releases.acknowledged_repeatedly",
     "publishes.conflict",
+    "views.labs",
+    "views.scans",
+    "scan_views.drawn",
+    "old_key.before.answered",
+    "old_key.propagated.forbidden",
     "sites.at_cap",
     "sites.trained_past_cap",
     *(f"faults.site.{action}" for action in SITE_ACTIONS),
 ]
 REQUIRED_LOCAL_EVIDENCE = [
     "egress.requests",
+    "site_refusals.overloaded_by_backlog",
     "full_read.storage minority down",
     "full_read.coordinators down",
     *(
@@ -40,6 +48,11 @@ REQUIRED_LOCAL_EVIDENCE = [
         for role in ("coordinator", "storage")
         for action in NODE_ACTIONS
     ),
+]
+REQUIRED_UPGRADE_EVIDENCE = [
+    "upgrade.under_load",
+    "upgrade.earlier_views.labs",
+    "upgrade.earlier_views.scans",
 ]
 
 
@@ -67,7 +80,7 @@ def count_evidence(history: History) -> Counter[str]:
     for event in history.events["fault"]:
         if (
             event["role"] != "site"
-            and event["start"] > history.events["load"][0]["end"]
+            and event["start"] > history.events["load"][-1]["end"]
         ):
             counts["faults.after_load"] += 1
         if event.get("blocked_count") != 0:
@@ -81,7 +94,33 @@ def count_evidence(history: History) -> Counter[str]:
         f"read_errors.{event['code']}" for event in history.events["read_error"]
     )
     counts.update(f"entries.{entry['kind']}" for entry in history.entries)
-    return counts + count_exhausted_sites(history)
+    counts.update(f"views.{event['table']}" for event in history.events["view"])
+    for event in history.events["scan_view"]:
+        origin = "copied" if event["copied_count"] else "drawn"
+        counts[f"scan_views.{origin}"] += event["fragment_count"] > 0
+    for event in history.events["old_key"]:
+        counts[f"old_key.{event['phase']}.{event['code']}"] += 1
+    for event in history.events["site_refusal"]:
+        code = "declined" if event.get("is_declined") else event["code"]
+        counts[f"site_refusals.{code}"] += 1
+        # The hourly limit on calibration batches has the same code.
+        counts["site_refusals.overloaded_by_backlog"] += (
+            code == "overloaded" and "calibrate" not in event["message"]
+        )
+    return counts + count_exhausted_sites(history) + count_upgrade_evidence(history)
+
+
+def count_upgrade_evidence(history: History) -> Counter[str]:
+    counts: Counter[str] = Counter()
+    for upgrade in history.events["upgrade"]:
+        counts["upgrade.under_load"] += (
+            upgrade["end"] < history.events["load"][0]["end"]
+        )
+        for view in history.events["view"]:
+            counts[f"upgrade.earlier_views.{view['table']}"] += (
+                view["end"] < upgrade["start"]
+            )
+    return counts
 
 
 def count_exhausted_sites(history: History) -> Counter[str]:
@@ -106,6 +145,8 @@ def build_report(history: History) -> Json:
     evidence = count_evidence(history)
     is_local = any(event["is_local"] for event in history.events["setup"])
     required = REQUIRED_EVIDENCE + (REQUIRED_LOCAL_EVIDENCE if is_local else [])
+    if any(event["is_upgrade"] for event in history.events["setup"]):
+        required += REQUIRED_UPGRADE_EVIDENCE
     return {
         "violations": find_violations(history),
         "missing_evidence": [name for name in required if not evidence[name]],

@@ -2,18 +2,25 @@
 
 import json
 import logging
+import math
 import multiprocessing
 import random
 import time
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from concurrent.futures import ProcessPoolExecutor, ThreadPoolExecutor
 from contextlib import contextmanager
+from functools import partial
 
 from . import final_reads, publishers
 from .alliance import PATIENT_COUNTS, Alliance
+from .api import CallError, retry_call
 from .egress import record_egress
 from .faults import FaultInjector
+from .overload import run_overload
+from .processes import Binary
 from .readers import ReaderGroup, run_readers
+from .revocation import call_with_old_key, replace_key
+from .upgrade import upgrade_members
 
 READER_PROCESS_COUNT = 4
 logger = logging.getLogger(__name__)
@@ -24,12 +31,18 @@ def run_scenario(
 ) -> None:
     logger.info("training %d sites with seed %d", len(alliance.sites), alliance.seed)
     alliance.start_members()
-    for table in PATIENT_COUNTS:
-        publishers.publish_until_decided(alliance, table, f"first-{table}")
+    publish_first_batches(alliance)
     if alliance.is_local:
         back_up_nodes(alliance)
+    run_phase = partial(run_load, alliance, duration_s, per_minute, reader_count)
+    if alliance.previous_binary_path:
+        logger.info("upgrading under load, for %g s", duration_s)
+        run_phase("upgrade", [partial(upgrade_members, alliance, duration_s)])
+    publishers.train_on_misread_input(alliance, alliance.sites[0])
+    # A new generator causes a refit, by the current binary.
+    alliance.train_site(alliance.sites[0], "scans")
     logger.info("load started, for %g s", duration_s)
-    run_load(alliance, duration_s, per_minute, reader_count)
+    run_phase("faults", plan_faults(alliance, duration_s))
     logger.info("load ended")
     publishers.publish_until_decided(alliance, "labs", "after-load")
     # A conflicting publish that times out must not report the first one's release.
@@ -41,12 +54,34 @@ def run_scenario(
         publishers.ROW_COUNT + 1,
         timeout_s=0.001,
     )
+    logger.info("overloading")
+    run_overload(alliance)
+    call_with_old_key(alliance, "propagated")
     final_reads.export_audit_trail(alliance)
     run_validator_outage(alliance)
     if alliance.is_local:
         run_coordinator_outage(alliance)
     logger.info("reading the final state")
     read_final_state(alliance)
+
+
+def publish_first_batches(alliance: Alliance) -> None:
+    """Publish from enough sites that each table has a consensus view during the load."""
+    publisher_count = max(5, 2 * math.ceil(len(alliance.sites) / 10) + 1)
+    for table in PATIENT_COUNTS:
+        sites = [s for s in alliance.sites if table in s.tables and not s.is_mislabeled]
+        for site in sites[:publisher_count]:
+            publishers.publish_until_decided(
+                alliance, table, f"first-{table}", site.index
+            )
+
+    def require_models() -> None:
+        entries = final_reads.download_entries(alliance)
+        tables = {entry["table"] for entry in entries if entry["kind"] == "model"}
+        if missing_tables := PATIENT_COUNTS.keys() - tables:
+            raise CallError("not_ready", f"no consensus model of {missing_tables}")
+
+    retry_call(require_models, 180)
 
 
 def back_up_nodes(alliance: Alliance) -> None:
@@ -63,13 +98,40 @@ def back_up_nodes(alliance: Alliance) -> None:
     publishers.publish_until_decided(alliance, "labs", "after-backup")
 
 
+def plan_faults(alliance: Alliance, duration_s: float) -> list[Callable[[], None]]:
+    """Return the faults and administrative changes of the next duration_s."""
+    deadline = time.monotonic() + duration_s
+    operations: list[Callable[[], None]] = [
+        partial(replace_key, alliance, duration_s / 4, deadline),
+        partial(publishers.recall_release, alliance, "first-labs", duration_s / 2),
+        partial(FaultInjector(alliance, "site").fail_sites, deadline),
+    ]
+    operations += [
+        partial(publishers.retrain_past_cap, alliance, site, duration_s)
+        for site in alliance.sites
+        if site.is_retraining
+    ]
+    if alliance.is_local:
+        operations += [
+            partial(FaultInjector(alliance, role).fail_nodes, deadline)
+            for role in ("coordinator", "storage")
+        ]
+    return operations
+
+
 def run_load(
-    alliance: Alliance, duration_s: float, per_minute: float, reader_count: int
+    alliance: Alliance,
+    duration_s: float,
+    per_minute: float,
+    reader_count: int,
+    phase: str,
+    operations: list[Callable[[], None]],
 ) -> None:
+    """Publish and read for duration_s, while operations run concurrently."""
     start = time.monotonic()
     deadline = start + duration_s
     alliance.recorder.record_event("load", start=start, end=deadline)
-    schedule = publishers.plan_publishes(alliance, duration_s, per_minute)
+    schedule = publishers.plan_publishes(alliance, phase, duration_s, per_minute)
     groups = [
         ReaderGroup(
             alliance.recorder,
@@ -89,23 +151,8 @@ def run_load(
         ThreadPoolExecutor(16) as threads,
     ):
         futures = [processes.submit(run_readers, group) for group in groups]
-        futures += [
-            threads.submit(publishers.play_schedule, schedule),
-            threads.submit(
-                publishers.recall_release, alliance, "first-labs", duration_s / 2
-            ),
-            threads.submit(FaultInjector(alliance, "site").fail_sites, deadline),
-        ]
-        futures += [
-            threads.submit(publishers.retrain_past_cap, alliance, site, duration_s)
-            for site in alliance.sites
-            if site.is_retraining
-        ]
-        if alliance.is_local:
-            futures += [
-                threads.submit(FaultInjector(alliance, role).fail_nodes, deadline)
-                for role in ("coordinator", "storage")
-            ]
+        futures.append(threads.submit(publishers.play_schedule, schedule))
+        futures += map(threads.submit, operations)
         for future in futures:
             future.result()
 
@@ -159,6 +206,7 @@ def run_coordinator_outage(alliance: Alliance) -> None:
         final_reads.download_files(
             alliance, "coordinators down", nodes, digests, "reader"
         )
+        call_with_old_key(alliance, "propagated")
     for name in alliance.coordinators:
         alliance.servers[name].start_process()
 
@@ -170,9 +218,14 @@ def read_final_state(alliance: Alliance) -> None:
     digests = final_reads.list_acknowledged_digests(alliance)
     final_reads.download_files(alliance, "final", nodes, digests, "auditor")
     final_reads.request_unpooled_files(alliance, "rejected")
-    final_reads.pull_version(
-        alliance, min(150, final_reads.get_latest_version(alliance))
-    )
+    version = min(150, final_reads.get_latest_version(alliance))
+    final_reads.pull_version(alliance, alliance.binary, version)
+    if alliance.previous_binary_path:
+        final_reads.pull_version(
+            alliance, Binary(alliance.previous_binary_path), version
+        )
+    final_reads.download_earlier_views(alliance)
+    final_reads.download_latest_views(alliance)
     final_reads.export_audit_trail(alliance)
     leaves = final_reads.download_log(
         alliance, nodes, final_reads.get_latest_version(alliance)

@@ -61,6 +61,7 @@ def build_publish(start, release_id, **fields):
         "release_id": release_id,
         "rows": 10,
         "code": "",
+        "has_full_timeout": True,
         "release": build_release(release_id, **fields),
     }
 
@@ -120,14 +121,46 @@ def build_events():
         "is_complete": True,
         "digest": "content-a",
     }
+    view = {"path": "view", "table": "labs", "digest": "d", "actual_digest": "d"}
     events = {
         "setup": {
             "pool_key": POOL_KEY,
             "caps": {"site-0": 1},
             "mislabeled_sites": [],
             "is_local": True,
+            "is_upgrade": True,
         },
-        "train": {"site": "site-0", "epsilon": 1, "artifacts": [{"id": "generator"}]},
+        "train": {
+            "site": "site-0",
+            "epsilon": 1,
+            "artifacts": [{"id": "generator"}],
+            "rhos": [0.01478, 0.01497],
+            "has_input_check": True,
+        },
+        "misread_input": {
+            "status": 1,
+            "error": "run site check",
+            "spent_before": COST,
+            "spent_after": COST,
+        },
+        "load": {"start": 0, "end": 30},
+        "upgrade": {"start": 0, "nodes_end": 9, "end": 10, "version": 2},
+        "old_scan_view": {
+            "kind": "scan_view",
+            "model_index": 1,
+            "fragment_count": 50,
+            "copied_count": 50,
+        },
+        "scan_view": {"model_index": 2, "fragment_count": 50, "copied_count": 0},
+        "revocation": {"start": 10},
+        "old_key": {"call": "get-latest", "phase": "propagating", "code": "forbidden"},
+        "old_key_at_storage": {
+            "kind": "old_key",
+            "call": "get-checkpoint",
+            "phase": "propagating",
+            "code": "answered",
+        },
+        "site_refusal": {"code": "overloaded", "message": "", "retry_after_ms": 500},
         "accepted": build_publish(0, "a", state="accepted", version=1),
         "rejected": build_publish(2, "c", state="rejected"),
         "no_quorum": {"start": 4, "end": 9},
@@ -150,13 +183,8 @@ def build_events():
         "file_a": build_download("a", "reader"),
         "file_b": build_download("b", "reader"),
         "file_c": build_download("c", "auditor"),
-        "view": {"path": "view", "digest": "d", "actual_digest": "d"},
-        "second_view": {
-            "kind": "view",
-            "path": "view",
-            "digest": "d",
-            "actual_digest": "d",
-        },
+        "view": view,
+        "second_view": view | {"kind": "view"},
         "log_index": {"table": "labs", "version": 2, "model_index": -1},
         "pull": {"table": "labs", "version": 1, "digests": ["file-a"]},
         "full_read": {"condition": "final", "count": 3, "failures": {}},

@@ -44,6 +44,13 @@ MUTATIONS = {
         ("audit.trail.1", {}, "uncharged generator"),
         ("train.epsilon", 0.5, "misstates"),
     ],
+    "P3 training": [
+        ("train.rhos.0", 0.01497, "lost epsilon 1.006"),
+        ("train.rhos.1", 0.015, "lost epsilon 1.000"),
+        ("misread_input.status", 0, "not refused"),
+        ("misread_input.error", "no such file", "not refused"),
+        ("misread_input.spent_after.micro_epsilon", 2, "raised the spent budget"),
+    ],
     "P4 release IDs": [
         ("log.leaves", [*LEAVES, build_leaf(2, "a")], "2 times"),
         ("log.leaves", [*LEAVES, build_leaf(2, "z")], "never published"),
@@ -97,6 +104,20 @@ MUTATIONS = {
         ),
     ],
     "screening": [("setup.mislabeled_sites", ["site-0"], "mislabeled release")],
+    "scan views": [
+        ("scan_view.copied_count", 1, "model 2 contains published pixels"),
+        ("upgrade.kind", "ignored", "model 1 contains published pixels"),
+    ],
+    "revocation": [
+        ("old_key.code", "answered", "answered get-latest"),
+        ("old_key_at_storage.phase", "propagated", "answered get-checkpoint"),
+    ],
+    "overload": [
+        ("site_refusal.retry_after_ms", 0, "site_refusal has no retry time"),
+        ("read_error.code", "overloaded", "read_error has no retry time"),
+        ("read_error.is_fault_free", True, "failed without a fault"),
+    ],
+    "upgrade": [("repeat.release", None, "failed while nodes were upgraded")],
     "audit trail": [
         ("audit.status", 1, "audit verify failed"),
         ("early_audit.trail.1", {}, "not a prefix"),

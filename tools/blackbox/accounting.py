@@ -1,0 +1,31 @@
+"""Recomputes a fit's privacy loss from the noise parameters in private-reports/."""
+
+import json
+import math
+from pathlib import Path
+
+from .history import Json
+
+
+def sum_rho(records: list[Json]) -> float:
+    """Return the zCDP parameter of records. The parts of a partition are disjoint."""
+    return sum(
+        max(map(sum_rho, record["parts"]), default=0)
+        if record["mechanism"] == "partition"
+        else (record["sensitivity"] / record["scale"]) ** 2 / 2
+        for record in records or []
+    )
+
+
+def read_rho(site_directory: Path, artifact_id: str) -> float:
+    (path,) = site_directory.glob(f"private-reports/*-{artifact_id[:8]}.noise.json")
+    return sum_rho(json.loads(path.read_text())["records"])
+
+
+def convert_rho(rho: float, delta: float) -> float:
+    """Return an epsilon that rho implies at delta, minimized over Renyi orders."""
+    orders = (1 + 1.005**exponent for exponent in range(2000))
+    return min(
+        order * rho + math.log1p(-1 / order) - math.log(delta * order) / (order - 1)
+        for order in orders
+    )

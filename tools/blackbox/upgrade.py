@@ -1,0 +1,30 @@
+"""The rolling upgrade of docs/operations.md."""
+
+import time
+
+from .alliance import Alliance
+from .final_reads import download_latest_views, get_latest_version
+
+
+def upgrade_members(alliance: Alliance, duration_s: float) -> None:
+    """Restart each node and all but a tenth of the sites, within about duration_s."""
+    time.sleep(duration_s / 4)
+    download_latest_views(alliance)
+    start = time.monotonic()
+    alliance.binary.path = alliance.current_binary_path
+    hosts = zip(sorted(alliance.storage_nodes), sorted(alliance.coordinators))
+    nodes = [name for host in hosts for name in host]
+    for name in nodes:
+        alliance.servers[name].restart_process()
+        alliance.wait_until_healthy()
+        time.sleep(duration_s / 4 / len(nodes))
+    nodes_end = time.monotonic()
+    for site in alliance.sites[: -(len(alliance.sites) // 10)]:
+        alliance.servers[site.name].restart_process()
+        time.sleep(duration_s / 8 / len(alliance.sites))
+    alliance.recorder.record_event(
+        "upgrade",
+        start=start,
+        nodes_end=nodes_end,
+        version=get_latest_version(alliance),
+    )
