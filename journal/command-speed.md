@@ -1,0 +1,70 @@
+# Command speed
+
+## Problem
+
+The workloads time the exchange, but nothing timed what a person types. `make benchmark-commands` runs
+the commands and client calls on a small and a large input ([method](../docs/command-speed.md)).
+
+A pool of 3,000 batches showed nothing: each listing took about 0.2 s of CPU. The gaps appeared only
+with 100,000 preloaded releases, so the tool has that third size.
+
+Below, old and new alternated three times on 32 cores at a load average of 60 to 170, mostly at the lowest
+priority. Wall times are therefore noisy; CPU time is the better guide. The pool had 3,000 lab batches and
+100,000 preloaded ones, in three tables.
+
+| Change | Input | Wall s, old | Wall s, new | CPU s, old | CPU s, new | MiB |
+|---|---|---|---|---|---|---|
+| Stream worksheets | `site check`, 1,048,575 rows | 239, 153, 164 | 17, 33, 17 | 80, 76, 73 | 11, 12, 13 | 2,156 to 251 |
+| The same: excelize is not linked | `cirrus -v`, mean of 40 | .047, .043, .050 | .024, .026, .024 | .039, .037, .039 | .018, .019, .019 | |
+| Honor `limitHint` | Delta query for 10 consensus rows | 8.3, 5.6, 3.1 | .06, .10, .08 | 2.7, 2.2, 2.5 | .03, .06, .03 | 104 to 46 |
+| A struct for each file, not three maps | Delta query, 100,000 files | 5.7, 4.7, 5.4 | 3.1, 3.0, 3.2 | 4.5, 3.7, 4.3 | 2.7, 2.7, 3.0 | 272 to 147 |
+| Decode log pages in parallel | `pool show --table` | 4.5, 5.6, 2.2 | 3.9, 1.4, 1.3 | 2.1, 2.0, 2.0 | 2.2, 2.3, 1.9 | 97 to 109 |
+| That, and one pass for all tables | `pool show` | 5.6, 5.3, 5.4 | 1.2, 1.3, 1.5 | 6.1, 5.9, 6.0 | 2.2, 2.4, 2.3 | 99 to 96 |
+| Four pages in flight | `audit export`, 256 MB | 7.5, 6.6, 6.2 | 3.3, 3.2, 3.2 | 4.7, 4.5, 4.1 | 4.4, 3.6, 4.3 | 56 to 80 |
+| Parse in parallel, group signatures (not timed apart) | `audit verify` | 113, 47, 38 | 39, 19, 20 | 72, 71, 70 | 60, 63, 62 | 68 to 120 |
+| One JSON document for each page | `open_view` | 21, 5.3, 5.0 | 12, 4.7, 4.0 | 4.0, 3.7, 3.3 | 3.0, 2.9, 2.7 | 313 to 228 |
+| Stop when the selection is full | `open_view(sites=, max_batch_count=2)` | 32, 5.4, 6.2 | .05, .10, .09 | 3.8, 3.3, 3.6 | .03, .03, .03 | 89 to 79 |
+| One checkpoint for all recalls | `open_view`, 100 consecutive recalls | 3.4, 4.6, .47 | .30, .11, .47 | .33, .38, .19 | .03, .03, .03 | |
+
+The old and new `audit export` and `pool show --json` wrote identical bytes.
+
+## Excel: the worst gap, and a wrong answer
+
+A full worksheet cost ten times the CPU of a CSV file with more rows. excelize inflates the whole
+worksheet (893 MB) into memory, since its only other mode writes patient records to a temporary file, and
+decodes each cell with `encoding/xml`.
+
+Its row iterator also ends without an error at damaged XML. A worksheet of 20,000 rows, cut in half,
+passed `site check` with 10,188 rows and status 0. Training would have spent epsilon on half the records.
+
+| Option | Outcome |
+|---|---|
+| Keep excelize | Neither the memory nor the swallowed error can be reached through its API. |
+| Split the XML at `</row>` and parse the parts in parallel | Not built. It keeps the CPU cost, and a split can fall inside CDATA or a comment. |
+| A tag scanner over the ZIP stream, with `encoding/xml` for escaped text and the small parts | Chosen. It checks the element depth and the ZIP checksum at the end. |
+
+The price is about 400 lines of our own. excelize stays as the tests' oracle. The two agreed on every row of the
+Tongji COVID-19 workbook (6,121 rows) and of five workbooks from excelize's test suite. The scanner uses one core;
+a worksheet has at most 2²⁰ rows, so that bounds the cost.
+
+## `site publish` gave up under overload
+
+The benchmark's first run failed in its own setup. Eight sites each published 371 batches, and three exited
+with status 1, one after about 120 batches. The agent refuses its queue in a sustained overload, with a retry
+time of 1 s, and the command took that as final. It now waits out retry times of up to 2 s until `--timeout`. A longer one is a
+rate limit, and is still shown at once. Eight sites then published 621 batches each, at once, under more load.
+
+## Wrong guesses, and what is left
+
+- Fixed sleeps were the first suspect. None shows: a command on a small input takes little more than the
+  process's start, of which half was excelize's package initialization.
+- `audit verify` already verified signatures in parallel, but parsed and re-encoded each line on the
+  goroutine that fed them. Seven Ed25519 checks for each release remain. Batch verification was not tried,
+  because it accepts a slightly different set of signatures than the ledger does.
+- Delta Sharing requires each file's size, and a consensus file has none until it is rendered. A query without
+  a limit therefore renders the whole view. With a predicate the limit is ignored, since any file may hold the rows.
+- A repeated consensus `pool pull` downloads everything again: the log has no digest to check a kept file against.
+- `pool evaluate` takes 3 s at any size. Its profile is 39% feature encoding and 27% backward pass. It is
+  bounded, so it was left.
+- A listing reads the entries of all tables. Avoiding that needs an authenticated index for each table, which is a
+  new stored format.
