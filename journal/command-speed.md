@@ -14,8 +14,8 @@ priority. Wall times are therefore noisy; CPU time is the better guide. The pool
 
 | Change | Input | Wall s, old | Wall s, new | CPU s, old | CPU s, new | MiB |
 |---|---|---|---|---|---|---|
-| Stream worksheets | `site check`, 1,048,575 rows | 239, 153, 164 | 17, 33, 17 | 80, 76, 73 | 11, 12, 13 | 2,156 to 251 |
-| The same: excelize is not linked | `cirrus -v`, mean of 40 | .047, .043, .050 | .024, .026, .024 | .039, .037, .039 | .018, .019, .019 | |
+| Stream worksheets (removed; see below) | `site check`, 1,048,575 rows | 239, 153, 164 | 17, 33, 17 | 80, 76, 73 | 11, 12, 13 | 2,156 to 251 |
+| The same: excelize is not linked (removed) | `cirrus -v`, mean of 40 | .047, .043, .050 | .024, .026, .024 | .039, .037, .039 | .018, .019, .019 | |
 | Honor `limitHint` | Delta query for 10 consensus rows | 8.3, 5.6, 3.1 | .06, .10, .08 | 2.7, 2.2, 2.5 | .03, .06, .03 | 104 to 46 |
 | A struct for each file, not three maps | Delta query, 100,000 files | 5.7, 4.7, 5.4 | 3.1, 3.0, 3.2 | 4.5, 3.7, 4.3 | 2.7, 2.7, 3.0 | 272 to 147 |
 | Decode log pages in parallel | `pool show --table` | 4.5, 5.6, 2.2 | 3.9, 1.4, 1.3 | 2.1, 2.0, 2.0 | 2.2, 2.3, 1.9 | 97 to 109 |
@@ -39,13 +39,13 @@ passed `site check` with 10,188 rows and status 0. Training would have spent eps
 
 | Option | Outcome |
 |---|---|
-| Keep excelize | Neither the memory nor the swallowed error can be reached through its API. |
+| Keep excelize, and check each part concurrently with `archive/zip` and `encoding/xml` | Chosen. It fixes the wrong answer in 30 lines, but not the time or the memory. |
 | Split the XML at `</row>` and parse the parts in parallel | Not built. It keeps the CPU cost, and a split can fall inside CDATA or a comment. |
-| A tag scanner over the ZIP stream, with `encoding/xml` for escaped text and the small parts | Chosen. It checks the element depth and the ZIP checksum at the end. |
+| A tag scanner over the ZIP stream, with `encoding/xml` for escaped text and the small parts | Built in `7441a3f`, and removed. It took a sixth of the CPU and an eighth of the memory. |
 
-The price is about 400 lines of our own. excelize stays as the tests' oracle. The two agreed on every row of the
-Tongji COVID-19 workbook (6,121 rows) and of five workbooks from excelize's test suite. The scanner uses one core;
-a worksheet has at most 2²⁰ rows, so that bounds the cost.
+The scanner agreed with excelize on every workbook tried. But it was 450 lines of our own XML, encoding and
+package parsing, on the path of patient records, to save a minute in a job that a site runs about ten times in
+all. An export of that size is better saved as CSV.
 
 ## `site publish` gave up under overload
 

@@ -22,7 +22,7 @@ func init() {
 	deltaCap := command.Flags().Float64("delta-cap", budget.DefaultDeltaCap, "a site's total delta at the exchange")
 	outputPath := command.Flags().String("output", "", "invitation file to write")
 	isRenewal := command.Flags().Bool("renew", false, "invite an existing member whose certificate has expired; it keeps its budget and history")
-	replacesKey := command.Flags().Bool("new-key", false, "like --renew, for a member whose directory is lost or stolen; its old key is revoked at once")
+	replacesKey := command.Flags().Bool("new-key", false, "like --renew, for a member whose directory is lost or stolen; its old key is revoked")
 	command.MarkFlagsMutuallyExclusive("renew", "new-key", "epsilon-cap")
 	command.MarkFlagsMutuallyExclusive("renew", "new-key", "delta-cap")
 	cli.RequireFlags(command, "name", "output")

@@ -1,45 +1,64 @@
 package source
 
 import (
+	"archive/zip"
+	"cmp"
+	"encoding/xml"
+	"errors"
 	"fmt"
 	"io"
-	"math"
 	"slices"
 	"strconv"
+	"strings"
 	"time"
+
+	"github.com/xuri/excelize/v2"
+	"golang.org/x/sync/errgroup"
 )
 
-// openExcel streams the worksheet from the archive, so that no patient record reaches a temporary file.
+// maxWorkbookSize bounds the decompressed size of a workbook.
+const maxWorkbookSize = 4 << 30
+
+// Raw values are independent of a cell's display format, which may round or group digits.
+var excelOptions = excelize.Options{RawCellValue: true, UnzipSizeLimit: maxWorkbookSize, UnzipXMLSizeLimit: maxWorkbookSize}
+
+// openExcel holds the worksheets in memory, so that no patient record reaches a temporary file.
 func (t *Table) openExcel(file io.ReaderAt, size int64, options Options) error {
-	workbook, err := openWorkbook(file, size)
+	workbook, err := excelize.OpenReader(io.NewSectionReader(file, 0, size), excelOptions)
 	if err != nil {
 		return fmt.Errorf("open workbook: %w; save it as CSV", err)
 	}
-	t.Format, t.hasEpoch1904 = FormatExcel, workbook.Properties.HasEpoch1904
-	if names := workbook.listSheetNames(); options.Sheet != "" && !slices.Contains(names, options.Sheet) {
-		return fmt.Errorf("sheet is %q; expected one of %q", options.Sheet, names)
+	t.Format, t.closers = FormatExcel, append(t.closers, workbook)
+	if properties, err := workbook.GetWorkbookProps(); err == nil && properties.Date1904 != nil {
+		t.hasEpoch1904 = *properties.Date1904
+	}
+	sheets := workbook.GetSheetList()
+	if options.Sheet != "" {
+		if !slices.Contains(sheets, options.Sheet) {
+			return fmt.Errorf("sheet is %q; expected one of %q", options.Sheet, sheets)
+		}
+		sheets = []string{options.Sheet}
 	}
 	search, selectedSheet := headerSearch{required: options.Required}, ""
-	for index, sheet := range workbook.Sheets {
-		// A macro module is listed as a sheet without a part.
-		if sheet.RelationshipID == "" || options.Sheet != "" && sheet.Name != options.Sheet {
-			continue
-		}
-		rows, err := workbook.openSheet(index)
-		var header Header
-		if err == nil {
-			header, err = rows.findHeader(&search)
-		}
+	for _, sheet := range sheets {
+		rows, err := workbook.Rows(sheet)
 		if err != nil {
-			return fmt.Errorf("sheet %q: %w", sheet.Name, explainCorruption(err))
+			continue // A chart sheet has no rows.
 		}
+		t.closers = append(t.closers, rows)
+		header, headerLine := findSheetHeader(rows, &search)
 		if header == nil {
 			continue
 		}
 		if selectedSheet != "" {
-			return fmt.Errorf("sheets %q and %q both have the columns; set the mapping's sheet, or combine them", selectedSheet, sheet.Name)
+			return fmt.Errorf("sheets %q and %q both have the columns; set the mapping's sheet, or combine them", selectedSheet, sheet)
 		}
-		selectedSheet, t.Header, t.ReadBlocks = sheet.Name, header, rows.readBlocks
+		selectedSheet, t.Header = sheet, header
+		t.ReadBlocks = func(fields []int, submit SubmitFunc) error {
+			var validation errgroup.Group
+			validation.Go(func() error { return validateWorkbook(workbook, file, size) })
+			return cmp.Or(readSheet(rows, headerLine+1, fields, submit), validation.Wait())
+		}
 	}
 	if selectedSheet == "" {
 		return search.explainFailure()
@@ -47,48 +66,69 @@ func (t *Table) openExcel(file io.ReaderAt, size int64, options Options) error {
 	return nil
 }
 
-// findHeader returns nil if no row up to maxHeaderLine has the required names.
-func (r *sheetReader) findHeader(search *headerSearch) (Header, error) {
-	for r.readRow() {
-		if r.lineNumber > maxHeaderLine {
-			return nil, nil
-		}
-		if header := slices.Clone(r.values); !r.isMalformed && search.tryCandidate(header) {
-			return header, nil
+// validateWorkbook finds wrong checksums and malformed XML, which excelize takes for the end of a sheet.
+func validateWorkbook(workbook *excelize.File, file io.ReaderAt, size int64) error {
+	archive, err := zip.NewReader(file, size)
+	if err != nil {
+		return err
+	}
+	for _, part := range archive.File {
+		if strings.HasSuffix(part.Name, ".xml") && strings.HasPrefix(part.Name, "xl") && validatePart(workbook, part) != nil {
+			return fmt.Errorf("part %q is truncated or corrupt; export the workbook again", part.Name)
 		}
 	}
-	return nil, r.checkEnd()
+	return nil
 }
 
-func (r *sheetReader) readBlocks(fields []int, submit SubmitFunc) error {
-	for isLast := false; !isLast; {
+func validatePart(workbook *excelize.File, part *zip.File) error {
+	content, err := part.Open()
+	if err != nil {
+		return err
+	}
+	decoder := xml.NewDecoder(content)
+	decoder.CharsetReader = workbook.CharsetReader
+	decodeError := decoder.Decode(new(struct{}))
+	// The checksum is verified at the end of the part.
+	_, err = io.Copy(io.Discard, content)
+	return errors.Join(decodeError, err, content.Close())
+}
+
+func findSheetHeader(rows *excelize.Rows, search *headerSearch) (Header, int) {
+	for lineNumber := 1; lineNumber <= maxHeaderLine && rows.Next(); lineNumber++ {
+		if values, err := rows.Columns(excelOptions); err == nil && search.tryCandidate(values) {
+			return values, lineNumber
+		}
+	}
+	return nil, 0
+}
+
+func readSheet(rows *excelize.Rows, lineNumber int, fields []int, submit SubmitFunc) error {
+	for {
 		block := newBlock(len(fields), blockRowCount)
-		for len(block.Lines) < blockRowCount && r.readRow() {
-			if r.isMalformed {
-				block.MalformedLines = append(block.MalformedLines, r.lineNumber)
-			} else if !isBlankRow(r.values) {
-				block.appendRow(r.lineNumber, r.values, fields)
+		for ; len(block.Lines) < blockRowCount && rows.Next(); lineNumber++ {
+			if values, err := rows.Columns(excelOptions); err != nil {
+				block.MalformedLines = append(block.MalformedLines, lineNumber)
+			} else if !isBlankRow(values) {
+				block.appendRow(lineNumber, values, fields)
 			}
 		}
-		isLast = len(block.Lines) < blockRowCount
+		isLast := len(block.Lines) < blockRowCount
 		if err := submit(func() *Block { return block }); err != nil {
 			return err
 		}
+		if isLast {
+			return rows.Error()
+		}
 	}
-	return explainCorruption(r.checkEnd())
 }
 
-// ParseSerialDate converts the number as which a workbook stores a date, to the nearest second.
+// ParseSerialDate converts the number as which a workbook stores a date.
 func (t *Table) ParseSerialDate(text string) (time.Time, bool) {
 	const maxSerial = 2958465 // 9999-12-31
-	const secondsPerDay = 24 * 60 * 60
 	serial, err := strconv.ParseFloat(text, 64)
 	if isInRange := 1 <= serial && serial <= maxSerial; t.Format != FormatExcel || err != nil || !isInRange {
 		return time.Time{}, false
 	}
-	epoch := time.Date(1899, time.December, 30, 0, 0, 0, 0, time.UTC)
-	if t.hasEpoch1904 {
-		epoch = time.Date(1904, time.January, 1, 0, 0, 0, 0, time.UTC)
-	}
-	return time.Unix(epoch.Unix()+int64(math.Round(serial*secondsPerDay)), 0).UTC(), true
+	date, err := excelize.ExcelDateToTime(serial, t.hasEpoch1904)
+	return date, err == nil
 }

@@ -100,17 +100,10 @@ func (r *lineReader) peekLine(offset int) (line, bool) {
 func (r *lineReader) skipLines(lineCount int) { r.lookahead = r.lookahead[lineCount:] }
 
 func (r *lineReader) getError() error {
-	if errors.Is(r.err, io.EOF) {
+	if r.err == nil || errors.Is(r.err, io.EOF) {
 		return nil
 	}
-	return explainCorruption(r.err)
-}
-
-func explainCorruption(err error) error {
-	if err == nil {
-		return nil
-	}
-	return fmt.Errorf("the file is truncated or corrupt (%w); export it again", err)
+	return fmt.Errorf("the file is truncated or corrupt (%w); export it again", r.err)
 }
 
 // submitRecords groups the results of readRecord, and submits a decoder for each group.
