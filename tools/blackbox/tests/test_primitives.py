@@ -3,6 +3,7 @@ import hashlib
 import random
 from types import SimpleNamespace
 
+from ..accounting import sum_rho
 from ..alliance import CANARY, Site
 from ..egress import parse_requests, record_egress
 from ..history import Recorder, load_history
@@ -66,3 +67,9 @@ def test_record_egress_finds_models_rows_and_canaries(tmp_path):
     record_egress(alliance, Site("site", 0, tmp_path))
     (event,) = load_history(alliance.recorder.path).events["egress"]
     assert event["leaks"] == ["canary", "generator.model", "labs.csv"]
+
+
+def test_rho_adds_releases_and_takes_the_largest_part():
+    release = {"mechanism": "discrete_gaussian", "sensitivity": 1, "scale": 2}
+    partition = {"mechanism": "partition", "parts": [[release], [release, release]]}
+    assert sum_rho([release, partition]) == 3 / 8
