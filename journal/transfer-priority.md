@@ -62,7 +62,8 @@ The ranges are over 10 s intervals, and these latencies end when any runner saw 
 - **Calibration** of 540 sites took 224 s, and now takes 67–73 s. It moves about 270 GB, so 6 GB/s allow 45 s.
   Busy nodes defer calibration batches; that was not measured apart from the second row's changes.
 - **With 600 hospital caches**, readers got 11.2 Gbit/s against 12.2 without, and the lab p99 was 2.7 s
-  against 1.9. The caches ran on the site machines. They pay when a hospital's jobs read the same files.
+  against 1.9. The caches ran on the site machines, and that run also had the 4 s backlog rule of `8e5440f`.
+  They pay when a hospital's jobs read the same files.
 - **Repair** is not starved. In `disk_faults` on one machine at a load average of 60, full redundancy
   returned 3.5 s after the wipe.
 
@@ -78,4 +79,4 @@ The ranges are over 10 s intervals, and these latencies end when any runner saw 
 ## Cost
 
 A sequential reader pays the queue's delay for each file. The ten followers of `scale_600` read one file
-at a time, and got under a tenth of what was published. A job that follows a busy pool must read concurrently.
+at a time, and got at most an eighth of what was published. A job that follows a busy pool must read concurrently.
