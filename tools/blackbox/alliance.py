@@ -19,6 +19,8 @@ PATIENT_COUNTS = {"labs": 30_000, "scans": 20_000}
 # Planted in every patient ID, and in an input column that the schema does not name.
 CANARY = "Zq7CanaryXv"
 DEFAULT_CAP, LOW_CAP = 10.0, 4.5
+# Four scan files fill this node's memory, so that a burst of reads overloads it.
+SMALL_NODE, SMALL_NODE_MEMORY_MIB = "storage-1", 64
 
 
 @dataclass
@@ -207,6 +209,8 @@ class Alliance:
         command = partial(
             self.binary.build_command, read_profile(profile)["role"], dir=profile
         )
+        if name == SMALL_NODE:
+            command = partial(command, memory_mib=SMALL_NODE_MEMORY_MIB)
         self.servers[name] = Server(name, command, profile / "data", self.recorder)
         self.servers[name].start_process()
 

@@ -18,7 +18,8 @@ BUSY_PUBLISH_COUNT = 60
 def run_overload(alliance: Alliance) -> None:
     """Three sites publish many batches at once, while readers download without a pause."""
     alliance.wait_until_healthy()
-    nodes = list(alliance.storage_nodes.values())
+    # Most readers use the first node, which has the least memory.
+    nodes = [address for _, address in sorted(alliance.storage_nodes.items())]
     entries = download_entries(alliance)
     digests = [entry["file_digest"] for entry in entries if entry["kind"] == "batch"]
     deadline = time.monotonic() + DURATION_S
@@ -26,7 +27,6 @@ def run_overload(alliance: Alliance) -> None:
     def download_until_deadline(index: int) -> None:
         rng = random.Random(f"{alliance.seed}/overload/{index}")
         client = alliance.create_client(alliance.reader)
-        # The first node gets most readers, so that its window is full.
         node = nodes[0] if index % 4 else rng.choice(nodes)
         while time.monotonic() < deadline:
             try:
