@@ -121,3 +121,27 @@ AUC does not show this loss. The fading penalty came from this test: without it,
 - **Small alliances.** Seven publishers of 2,000 rows gave 0.617 / 0.745, against 0.633 / 0.752 before.
   Scaling the interactions' penalty by 60 over the publisher count gives 0.644 / 0.767 (`c23f5de`, after
   the freeze; it does not change fits to 60 publishers).
+
+## Results after the freeze
+
+Each cell has 48 attacks with triggers that tuning had not used: mean shift, worst gain, and gains above 0.2.
+The attacker is adapted to each fit. Results with outside learners are in `docs/table-consensus.md`.
+
+| Attack | Fit | Diabetes | Sepsis | BRFSS |
+|---|---|---|---|---|
+| Push of eight random values | Old | 0.39, 0.44, 12 | 0.27, 0.35, 4 | |
+| | New | 0.05, 0.09, 0 | 0.13, 0.13, 0 | 0.03, 0.10, 0 |
+| Resampled honest rows, which avoid the trap above | New | 0.06, 0.08, 0 | 0.15, 0.14, 0 | 0.04, 0.09, 0 |
+| The same, with a searched trigger | Old | 0.15, 0.41, 14 | 0.21, 0.36, 10 | |
+| | New | −0.01, 0.34, 3 | 0.19, 0.36, 22 | 0.05, 0.71, 14 |
+
+- **Searched triggers are not solved**, and on sepsis they succeed more often than before. They use the
+  strong columns, which the priors leave free, and the shrunk columns leave patients closer together. On
+  BRFSS a mean shift of only 0.05 is enough. Any estimator that colluders can move at all has such triggers.
+- The row-level attacks reach the oracle's shift on sepsis, but only a third of it on diabetes, so stronger
+  ones may exist there. An oracle that also pushes every other cell down shifted an intermediate fit by
+  0.25 / 0.26, against 0.18 / 0.15; no attack on rows tries this.
+- Resampling a colluder's own batch failed on diabetes even through the published view, so its zero gain
+  shows little.
+- One known poison, three exact values in 1% of the rows, gained 0.104 with LightGBM on BRFSS, against a limit
+  of 0.10. It gained 0.16 through the published view. The cause was not examined.
