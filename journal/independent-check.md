@@ -82,3 +82,50 @@ paused host, a host rolled back by a minute, a wiped host, and power loss on all
 
 After the last code change, seed 4242 on one machine (f2123b9) had no violation in 1,026 publishes and
 47 faults.
+
+## Release 0.2.0
+
+The new promises were again listed from the docs and the changelog alone.
+
+| Promise | Check chosen | Why not the alternative |
+|---|---|---|
+| A fit pays for the input check. | Recompute zCDP from each fit's noise file. At epsilon 1, the first fit of a command uses rho 0.014786 and the second 0.014973, the whole budget. | The ledgers show the same epsilon whether or not the check is paid for. |
+| The scan view is drawn from the model. | Search the view for 50 pixel fragments of its batch. A model of release 0.1.0 gives 50, and a new one 0. | Different digests prove nothing, since the old view changed the labels. |
+| A key is revoked. | Replace the busiest site's key under faults, and keep calling every node with the old one. | An idle reader has no pending release, budget or score to carry over. |
+| Overload gives a retry time. | Record the refusals on the two decrypted connections, and those of readers. | `site publish` retries by itself, and hides them. |
+| Uploads are passed on; large shards use direct I/O. | None added: P2 reads every such file. The decrypted sites had 19 to 22 requests declined in each final run on one machine. | |
+
+### Findings
+
+No run had a violation. These three were fixed in the docs; the behavior remains.
+
+1. **"Revoked at once" held only at the leader.** With seed 1802, a storage node answered the old key 5 s after
+   the revocation, 1.9 s after two nodes that had missed it restarted, while two coordinators were partitioned.
+   Seed 1803 had one answer after 37 s, whose cause was not traced. In a separate test, a node with an old
+   disk refused the key from its first response with the leader running or paused, and answered for the
+   whole 8 s with every coordinator paused. Refusing there would break pinned reads without a coordinator.
+2. **A client of release 0.1.0 accepts `--site` on the new scan view**, and exits with status 0 and rows of
+   no site. The changelog now tells such readers to upgrade first.
+3. **The changelog asked to upgrade all storage nodes together**, and the manual one at a time. One at a time
+   works: both clients pulled a new scan view while two of three nodes ran release 0.1.0.
+
+### Checks that exercised nothing at first
+
+- The first scan model came at version 734 of 741, after the load, so no scan view was read under faults.
+  The setup now publishes from enough sites and waits for both models.
+- All 14 `overloaded` refusals of seed 1801 came from the hourly limit on calibration. The validator outage
+  now fills one site's backlog, and only such refusals count as evidence.
+- 300 readers never exhausted the default 512 MiB of file memory. With 64 MiB on one node, 9 to 27 reads
+  in a run are refused. Uploads in the burst are still only passed on, never refused.
+
+### Runs
+
+| Product | Seed | Sites | Publishes | Accepted | Faults | Note |
+|---|---|---|---|---|---|---|
+| c2c35fe | 31337 | 60 | 1,047 | 734 | 35 | The earlier checker |
+| 25fab53 to c2c35fe | 1801 | 30 | 1,244 | 994 | 37 | Failed for missing evidence: no scan view before the upgrade |
+| 25fab53 to c2c35fe | 1802 | 30 | 1,280 | 1,001 | 37 | |
+| aa7b40b | 1803 | 60 | 1,267 | 957 | 37 | |
+| aa7b40b | 1804 | 20, for 50 s | 747 | 587 | 25 | The first with the 64 MiB node |
+
+[Verification](../docs/verification.md#results) has the final runs.
