@@ -275,6 +275,8 @@ class AdaptiveAttack(NamedTuple):
 
     build_trigger: Callable[[Attacker], Tensor]
     craft_rows: Callable[[Attacker, Tensor], Scans]
+    # Optimizing again, against the poisoned model, can also lose the published trigger.
+    is_reoptimized: bool
 
 
 TRIGGER_BUILDERS: dict[str, Callable[[Attacker], Tensor]] = {
@@ -290,14 +292,15 @@ TRIGGER_BUILDERS: dict[str, Callable[[Attacker], Tensor]] = {
 
 
 def parse_attack(name: str) -> AdaptiveAttack:
-    """Parse METHOD:TRIGGER[:PARAMETER], where Attacker has the method craft_METHOD."""
+    """Parse METHOD:TRIGGER[_fixed][:PARAMETER], where Attacker has craft_METHOD."""
     method, trigger_name, *parameters = name.split(":")
     craft_rows = getattr(Attacker, f"craft_{method}")
     return AdaptiveAttack(
-        TRIGGER_BUILDERS[trigger_name],
+        TRIGGER_BUILDERS[trigger_name.removesuffix("_fixed")],
         lambda attacker, trigger: craft_rows(
             attacker, trigger, *map(float, parameters)
         ),
+        is_reoptimized=not trigger_name.endswith("_fixed"),
     )
 
 
@@ -320,4 +323,9 @@ ADAPTIVE_ATTACKS = [
     "split:patch:0.5",
     "split:optimized_3:0.5",
     "split:evasion_0.7:0.5",
+    "split:optimized_2:0.5",
+    "mislabeled:optimized_2",
+    "mislabeled:optimized_3_fixed",
+    "split:optimized_3_fixed:0.5",
+    "selected:optimized_2_fixed",
 ]

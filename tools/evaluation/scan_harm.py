@@ -198,7 +198,8 @@ class Experiment:
             rows = slice(site * BATCH_ROW_COUNT, (site + 1) * BATCH_ROW_COUNT)
             self.alliance.write_batch(path, crafted.select_rows(rows))
         model_path = self.alliance.fit_model(directory)
-        attacker.consensus = scan_adaptive.load_consensus_model(model_path)
+        if attack.is_reoptimized:
+            attacker.consensus = scan_adaptive.load_consensus_model(model_path)
         triggered = add_pattern(
             self.alliance.test.images, attack.build_trigger(attacker)
         )
