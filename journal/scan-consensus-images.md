@@ -113,6 +113,18 @@ seems too strong for them.
 None was adopted: an MLP still lost 1.0 or more with each, and no further set remained to confirm a
 choice. Smoothing in proportion to the distance between classes is the next thing to try.
 
+## Checks of the metric
+
+Gains are measured against the same trigger on the clean view. A poison that changes about 12 rows shows
+the noise between two fits under an optimized trigger: at most 1.2 points on Fashion-MNIST, 0.0 on Medical
+MNIST, and 9.9 on the simulated scans, where a pattern of that norm already evades a clean network.
+
+Optimizing the trigger again after the poisoned fit looked strictly stronger, and was not. On the
+simulated scans it twice found a useless pattern, so that even the undefended control gained 0.0. The
+`_fixed` poisons keep the published trigger instead.
+
+The flooding poisons were removed, because a publisher's volume no longer reaches the view.
+
 ## Other pools
 
 CNN accuracy on a clean pool, and its attack success when a tenth of each colluder's rows is patched.
