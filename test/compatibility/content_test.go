@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"strings"
 
 	"github.com/stretchr/testify/require"
 
@@ -49,7 +50,8 @@ func (a *alliance) readPool(number int64) poolContent {
 			require.NoError(a.t, err)
 			hasSiteRows, err := view.HasSiteRows(a.ctx)
 			require.NoError(a.t, err)
-			require.Equal(a.t, kind == client.ViewPublished || table == scanSchema.Name, hasSiteRows)
+			keepsImages := table == scanSchema.Name && strings.HasSuffix(a.t.Name(), "/release-1.zip")
+			require.Equal(a.t, kind == client.ViewPublished || keepsImages, hasSiteRows)
 			for listed, err := range view.ListBatches(a.ctx) {
 				require.NoError(a.t, err)
 				file, err := view.ReadBatch(a.ctx, listed, nil)
