@@ -48,3 +48,13 @@ times the target, so no cache of decoded records was added.
 With 600 sites and 3,000 readers, the rate held at a load average of 42 and collapsed at 170, where
 TLS handshakes took 32% of the leader's CPU. The likely loop: each concurrent HTTP/1.1 call needs its
 own connection, and a call that times out closes it and dials again. This is not fixed.
+
+## A long history through the whole system
+
+`workloads/long_history.json` adds storage nodes, real batches and the client to the measurement above. Its
+first run, with 11 million releases, was stopped after 28 minutes, before the preload had ended. A run with
+3 million completed; its figures are in `docs/performance.md`.
+
+The stopped run showed that a storage node with an empty catalog holds a pinned read for its whole 1 s sync
+timeout. With one such node, a client loses that second and fails over. With all five, reads failed until
+the client gave up. The runner therefore waits for the catalogs, which copied 23,000 entries a second.

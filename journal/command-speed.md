@@ -39,7 +39,7 @@ passed `site check` with 10,188 rows and status 0. Training would have spent eps
 
 | Option | Outcome |
 |---|---|
-| Keep excelize, and check each part concurrently with `archive/zip` and `encoding/xml` | Chosen. It fixes the wrong answer in 30 lines, but not the time or the memory. |
+| Keep excelize, and check each part concurrently with `archive/zip` and `encoding/xml` | Chosen. It fixes the wrong answer in 30 lines, but not the time or the memory: 79 s, 141 CPU s and 2.1 GiB on an idle machine. |
 | Split the XML at `</row>` and parse the parts in parallel | Not built. It keeps the CPU cost, and a split can fall inside CDATA or a comment. |
 | A tag scanner over the ZIP stream, with `encoding/xml` for escaped text and the small parts | Built in `7441a3f`, and removed. It took a sixth of the CPU and an eighth of the memory. |
 

@@ -91,3 +91,20 @@ the last entries were first read in the final check.
 
 Seed 104 on an idle 32-core machine (f2123b9): no violation, 845 of 845 honest batches accepted, a stall of
 0.25 s and an outage of 0.62 s.
+
+## After the priorities, direct I/O and the new admission rules
+
+On one 32-core machine, beside other work at load averages of 4 to 160. No run had a violation, an accepted
+poison, or a refused or unfinished honest publish.
+
+| Workload | Seed | Commit | Honest accepted | Stall, ms | Outage, ms | Redundancy after a wipe, s |
+|---|---|---|---|---|---|---|
+| `peak_failover` | 201 | e58606e | 886 / 887 | 341 | 713 | |
+| `disk_faults` | 201 | e58606e | 1,335 / 1,335 | 206 | 5,860 | 3.7 |
+| `node_faults` | 201 | e58606e | 745 / 745 | 324 | 2,731 | 3.6 |
+| `budget_race` | 201 | e58606e | 358 / 358 | 148 | 792 | |
+| `storage_faults` | 201 | e58606e | 833 / 833 | 319 | 1,107 | 2.3 |
+| `peak_failover` | 202 | 908a973 | 788 / 788 | 280 | 705 | |
+| `disk_faults` | 202 | 908a973 | 1,326 / 1,326 | 200 | 5,533 | 3.0 |
+| `node_faults` | 202 | 908a973 | 732 / 732 | 228 | 1,998 | 2.1 |
+| `budget_race` | 202 | 908a973 | 344 / 344 | 126 | 484 | |
