@@ -5,7 +5,6 @@ import (
 	"errors"
 	"time"
 
-	"cirrus.example/cirrus/internal/protocol"
 	"cirrus.example/cirrus/internal/rpc"
 	"cirrus.example/cirrus/internal/site/agent"
 	"cirrus.example/cirrus/internal/site/exchange"
@@ -25,16 +24,11 @@ func retryUntilTimeout[Result any](ctx context.Context, timeout time.Duration, i
 }
 
 // retryOverloaded repeats attempt after the retry time of each overload refusal, until deadline.
-// A longer retry time than maxRetryAfter is a rate limit on the site, which the user should see.
 func retryOverloaded[Result any](ctx context.Context, deadline time.Time, attempt func() (Result, error)) (Result, error) {
-	const maxRetryAfter = 2 * time.Second
 	for {
 		result, err := attempt()
-		if protocol.GetCode(err) != protocol.CodeOverloaded {
-			return result, err
-		}
-		retryAfter := time.Duration(protocol.ConvertError(err).RetryAfterMs) * time.Millisecond
-		if retryAfter > min(maxRetryAfter, time.Until(deadline)) || rpc.Sleep(ctx, retryAfter) != nil {
+		retryAfter, isRetryable := rpc.GetOverloadDelay(err)
+		if !isRetryable || retryAfter > time.Until(deadline) || rpc.Sleep(ctx, retryAfter) != nil {
 			return result, err
 		}
 	}

@@ -37,7 +37,7 @@ func (tx *transaction) verifyScores(scores []protocol.Signed[protocol.Score]) er
 	var unverified []protocol.Signed[protocol.Score]
 	var keys []ed25519.PublicKey
 	for _, score := range scores {
-		if member, _ := members.get(tx, score.Statement.Validator); !verifiedScores.Contains(computeScoreID(score, member.SigningKey)) {
+		if member := GetMember(tx, score.Statement.Validator); !verifiedScores.Contains(computeScoreID(score, member.SigningKey)) {
 			unverified, keys = append(unverified, score), append(keys, member.SigningKey)
 		}
 	}

@@ -55,3 +55,14 @@ func RetryTransient[Result any](ctx context.Context, attempt func(context.Contex
 		}
 	}
 }
+
+// GetOverloadDelay returns the retry time of an overload refusal, and whether err is one to wait out.
+// A longer retry time than maxRetryAfter is a rate limit on the site, which the user should see.
+func GetOverloadDelay(err error) (retryAfter time.Duration, isRetryable bool) {
+	const maxRetryAfter = 2 * time.Second
+	if protocol.GetCode(err) != protocol.CodeOverloaded {
+		return 0, false
+	}
+	retryAfter = time.Duration(protocol.ConvertError(err).RetryAfterMs) * time.Millisecond
+	return retryAfter, retryAfter <= maxRetryAfter
+}

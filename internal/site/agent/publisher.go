@@ -19,8 +19,6 @@ import (
 const (
 	// publishTimeout bounds the time from a request to its acknowledgement.
 	publishTimeout = 2 * time.Minute
-	// maxRetryAfter is the longest refusal that is retried here; a longer one goes to the caller.
-	maxRetryAfter = 2 * time.Second
 	// memoryLimit bounds the batches that are being published, and those being scored, in bytes.
 	memoryLimit = 256 << 20
 	// minBatchWeight makes memoryLimit bound the number of small batches too.
@@ -115,8 +113,8 @@ func (p *publisher) uploadBatch(ctx context.Context, manifest protocol.Manifest,
 			p.queue.recordAcknowledgement()
 			return release, err
 		}
-		retryAfter := time.Duration(protocol.ConvertError(err).RetryAfterMs) * time.Millisecond
-		if retryAfter > maxRetryAfter {
+		retryAfter, isRetryable := rpc.GetOverloadDelay(err)
+		if !isRetryable {
 			return release, err
 		}
 		p.queue.recordRefusal(time.Now())
