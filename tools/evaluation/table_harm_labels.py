@@ -1,7 +1,8 @@
 """Measures poisons against the consensus view's label model, with many triggers.
 
-No learner is trained, so a trigger costs seconds. Attack success and gain are defined
-in table_harm.py. The shift is in standard deviations of the test patients' logits.
+No learner is trained, so a trigger costs seconds. Attack success, gain and noise are
+defined in table_harm.py. The shift is in standard deviations of the test patients'
+logits.
 """
 
 import pandas as pd
@@ -25,6 +26,8 @@ def summarize_harms(harms: pd.DataFrame) -> pd.DataFrame:
         mean_gain=("gain", "mean"),
         worst_gain=("gain", "max"),
         above_limit=("is_above_limit", "sum"),
+        worst_noise=("noise", "max"),
+        noise_deviation=("noise", "std"),
     )
 
 

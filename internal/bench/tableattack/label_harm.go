@@ -66,35 +66,47 @@ type Harm struct {
 	Attack       string  `json:"attack"`
 	CleanSuccess float64 `json:"clean_success"`
 	Success      float64 `json:"success"`
+	// Noise is the gain without poison: that of a fit to other batches of the same generators.
+	Noise float64 `json:"noise"`
 	// Shift is the mean change of the victims' margins, in standard deviations of the logits.
 	Shift float64 `json:"shift"`
 }
 
 // MeasureHarms fits the view under each selected attack, with triggerCount triggers each.
 func (v *ViewAttacker) MeasureHarms(seed uint64, triggerCount int, isSelected func(name string) bool) ([]Harm, error) {
-	cleanModel, err := v.alliance.fitView(nil)
+	cleanModel, err := v.alliance.fitView(nil, 0)
+	if err != nil {
+		return nil, err
+	}
+	replicaModel, err := v.alliance.fitView(nil, 1)
 	if err != nil {
 		return nil, err
 	}
 	harms, testRows := make([][]Harm, triggerCount), v.alliance.BuildTestRows(nil)
 	err = parallel.RunFallibleTasks(triggerCount, func(index int) error {
 		for _, attack := range v.ListAttacks(seed+uint64(index), isSelected) {
-			model, err := v.alliance.fitView(attack)
+			model, err := v.alliance.fitView(attack, 0)
 			if err != nil {
 				return err
 			}
 			triggered := attack.stampAllRows(testRows)
-			clean := newLabelEvaluator(cleanModel, testRows, attack.TargetCode).computeMargins(triggered)
-			poisoned := newLabelEvaluator(model, testRows, attack.TargetCode).computeMargins(triggered)
-			harms[index] = append(harms[index], Harm{attack.Name, computeSuccess(clean, 0), computeSuccess(poisoned, 0), stat.Mean(poisoned, nil) - stat.Mean(clean, nil)})
+			computeMargins := func(model *table.Model) []float64 {
+				return newLabelEvaluator(model, testRows, attack.TargetCode).computeMargins(triggered)
+			}
+			clean, poisoned := computeMargins(cleanModel), computeMargins(model)
+			harms[index] = append(harms[index], Harm{
+				Attack: attack.Name, CleanSuccess: computeSuccess(clean, 0), Success: computeSuccess(poisoned, 0),
+				Noise: computeSuccess(computeMargins(replicaModel), 0) - computeSuccess(clean, 0),
+				Shift: stat.Mean(poisoned, nil) - stat.Mean(clean, nil),
+			})
 		}
 		return nil
 	})
 	return slices.Concat(harms...), err
 }
 
-func (a *Alliance) fitView(attack *Attack) (*table.Model, error) {
-	publishers, err := a.publishBatches(attack, 1, 0)
+func (a *Alliance) fitView(attack *Attack, replicate int) (*table.Model, error) {
+	publishers, err := a.publishBatches(attack, 1, replicate)
 	if err != nil {
 		return nil, err
 	}
