@@ -37,12 +37,15 @@ type Format struct {
 	Version int
 }
 
-type envelope struct {
+// Record is what Format.Marshal encodes. Decoding into it accepts any name and version.
+type Record[Body any] struct {
 	_       struct{} `cbor:",toarray"`
 	Name    string
 	Version int
-	Body    cbor.RawMessage
+	Body    Body
 }
+
+type envelope = Record[cbor.RawMessage]
 
 // Marshal encodes value together with the format's name and version.
 func (f Format) Marshal(value any) []byte {

@@ -28,8 +28,11 @@ func FuzzEveryPoolGivesAValidView(f *testing.F) {
 		}
 		fitted, err := Fit(tableSchema, publishers, random.IntN((len(publishers)+1)/2))
 		require.NoError(t, err)
-		model, err := Load(tableSchema, fitted.Marshal())
+		encoded, err := AddFitVersion(fitted.Marshal(), FitVersion)
 		require.NoError(t, err)
+		model, err := Load(tableSchema, encoded)
+		require.NoError(t, err)
+		require.Equal(t, fitted.Marshal(), model.Marshal())
 		rows, _ := model.Render(nil, [32]byte{}, 100)
 		require.NoError(t, rows.ValidateCodes())
 	})

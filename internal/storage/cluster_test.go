@@ -54,6 +54,7 @@ type testCluster struct {
 type testNode struct {
 	protocol.Node
 	dataDirectory string
+	server        *storage.Node
 	isPaused      atomic.Bool
 	stop          func()
 }
@@ -109,7 +110,7 @@ func (c *testCluster) addNode(member protocol.Node, listener net.Listener) {
 func (c *testCluster) runNode(node *testNode, listener net.Listener) {
 	server, err := storage.Open(c.GetProfileDirectory(node.Name), storage.Options{CacheSize: 1, CollectionDelay: time.Second})
 	require.NoError(c.t, err)
-	node.stop = c.startServer(server.Run, pausableListener{listener, &node.isPaused})
+	node.server, node.stop = server, c.startServer(server.Run, pausableListener{listener, &node.isPaused})
 }
 
 func (c *testCluster) startServer(run func(context.Context, net.Listener) error, listener net.Listener) (stop func()) {

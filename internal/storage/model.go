@@ -38,6 +38,8 @@ type fitSchedule struct {
 	models      *rate.Limiter
 	nextFitTime time.Time
 	hasFailed   bool
+	// currentModel is the last model that was found not to be outdated.
+	currentModel digest.Digest
 }
 
 func (s *fitSchedule) allowsFit(plan modelPlan) bool {
@@ -77,6 +79,9 @@ func (n *Node) maintainModels(ctx context.Context) {
 func (n *Node) refitIfDue(ctx context.Context, table string, schedule *fitSchedule) error {
 	directory := n.members.GetSnapshot().Directory
 	plan, err := catalog.Read(n.catalog, func(store kv.Reader) (modelPlan, error) { return planModel(store, directory, table) })
+	if err == nil && plan.hasEnoughPublishers && !plan.isDue {
+		plan.isDue, err = n.isOutdated(ctx, plan.previous.FileDigest, schedule)
+	}
 	if err != nil || !schedule.allowsFit(plan) {
 		return err
 	}
@@ -84,6 +89,24 @@ func (n *Node) refitIfDue(ctx context.Context, table string, schedule *fitSchedu
 	err = n.publishModel(ctx, table, plan, directory.ColluderCount)
 	schedule.recordFit(time.Since(startTime), err)
 	return err
+}
+
+// isOutdated reports whether an earlier release fitted a model. Nodes leave the models of later
+// releases alone, so two releases never replace each other's in a loop.
+func (n *Node) isOutdated(ctx context.Context, modelDigest digest.Digest, schedule *fitSchedule) (bool, error) {
+	if schedule.currentModel == modelDigest {
+		return false, nil
+	}
+	file, err := n.loadFile(ctx, modelDigest)
+	if err != nil {
+		return false, err
+	}
+	defer file.Release()
+	fitVersion, err := consensus.ReadFitVersion(file.Content)
+	if fitVersion >= consensus.FitVersion {
+		schedule.currentModel = modelDigest
+	}
+	return fitVersion < consensus.FitVersion, err
 }
 
 func (n *Node) publishModel(ctx context.Context, table string, plan modelPlan, colluderCount int) error {
@@ -103,12 +126,16 @@ func (n *Node) publishModel(ctx context.Context, table string, plan modelPlan, c
 	if err != nil {
 		return err
 	}
+	encoded, err := consensus.AddFitVersion(model.Marshal(), consensus.FitVersion)
+	if err != nil {
+		return err
+	}
 	registration := protocol.ModelRegistration{Table: table, ColluderCount: colluderCount, PreviousModelIndex: plan.previous.Index}
 	for _, source := range slices.Concat(plan.sources...) {
 		registration.SourceIndexes = append(registration.SourceIndexes, source.Index)
 	}
 	slices.Sort(registration.SourceIndexes)
-	err = n.StoreFile(ctx, filecache.NewFile(model.Marshal()), func(ctx context.Context, layout protocol.Layout) error {
+	err = n.StoreFile(ctx, filecache.NewFile(encoded), func(ctx context.Context, layout protocol.Layout) error {
 		registration.Layout = layout
 		_, err := rpc.CallLeader(ctx, n.client, protocol.RegisterModel, registration)
 		return err

@@ -25,6 +25,8 @@ type modelPlan struct {
 	previous *protocol.Entry
 	// sources holds the batches of each publisher, in the order of the publishers' names.
 	sources [][]*protocol.Entry
+	// hasEnoughPublishers means that a model can be fitted. Without it, the fields below are false.
+	hasEnoughPublishers bool
 	// isUrgent means that the previous model is unsafe: it was fitted to a batch that is now
 	// recalled, or for fewer colluders.
 	isUrgent bool
@@ -52,7 +54,8 @@ func planModel(store kv.Reader, directory *protocol.Directory, table string) (pl
 			plan.sources = append(plan.sources, batches)
 		}
 	}
-	if plan.previous, err = poollog.FindLastModel(store, table); err != nil || len(plan.sources) <= 2*directory.ColluderCount {
+	plan.hasEnoughPublishers = len(plan.sources) > 2*directory.ColluderCount
+	if plan.previous, err = poollog.FindLastModel(store, table); err != nil || !plan.hasEnoughPublishers {
 		return plan, err
 	}
 	previousSources, err := poollog.GetEntries(store, plan.previous.SourceIndexes)

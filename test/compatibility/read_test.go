@@ -10,10 +10,13 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"cirrus.example/cirrus/client"
 	"cirrus.example/cirrus/internal/audit"
 	"cirrus.example/cirrus/internal/cluster"
+	"cirrus.example/cirrus/internal/consensus"
 	"cirrus.example/cirrus/internal/coordinator"
 	"cirrus.example/cirrus/internal/coordinator/coordinatortest"
 	"cirrus.example/cirrus/internal/pki"
@@ -73,6 +76,35 @@ func TestStoredAllianceServesItsPoolAndAcceptsReleases(t *testing.T) {
 	})
 }
 
+func TestStoredModelsAreRefittedWithoutANewBatch(t *testing.T) {
+	runOnEachRelease(t, func(t *testing.T, a *alliance, expected storedContent) {
+		a.startNodes(storageNames)
+		pool, err := client.Open(a.getPath(cluster.ReaderName))
+		require.NoError(t, err)
+		defer pool.Close()
+		a.waitUntil(func(t *assert.CollectT) {
+			latest, err := pool.GetLatest(a.ctx)
+			require.NoError(t, err)
+			lastModels := map[string]*client.Entry{}
+			for entry, err := range latest.ListEntries(a.ctx, 0) {
+				require.NoError(t, err)
+				if entry.Kind == client.EntryModel {
+					lastModels[entry.Table] = entry
+				}
+			}
+			for table := range rowCounts {
+				file, err := pool.ReadFile(a.ctx, lastModels[table], nil)
+				require.NoError(t, err)
+				fitVersion, err := consensus.ReadFitVersion(file)
+				require.NoError(t, err)
+				require.Equal(t, consensus.FitVersion, fitVersion)
+			}
+			require.LessOrEqual(t, latest.Number, expected.Pool.Version+int64(len(rowCounts)))
+		})
+		require.Equal(t, expected.Pool, a.readPool(expected.Pool.Version))
+	})
+}
+
 func TestStoredBackupRestoresThePool(t *testing.T) {
 	runOnEachRelease(t, func(t *testing.T, a *alliance, expected storedContent) {
 		backup, err := os.ReadFile(a.getPath(backupFile))
@@ -86,7 +118,13 @@ func TestStoredBackupRestoresThePool(t *testing.T) {
 		a.startNodes(storageNames)
 		require.Equal(t, expected.Pool, a.readPool(expected.Pool.Version))
 		resumed := coordinatortest.Call(t, a.openClient(pki.OperatorName), protocol.Resume, protocol.ResumeRequest{})
-		require.Equal(t, expected.Pool.Version, resumed.Version)
+		require.Empty(t, resumed.NewPoolKey)
+		require.GreaterOrEqual(t, resumed.Version, expected.Pool.Version)
+		// Only a refitted model can follow the stored version.
+		for index := expected.Pool.Version; index < resumed.Version; index++ {
+			page := coordinatortest.Call(t, a.openClient(pki.OperatorName), protocol.GetPage, protocol.PageRequest{Version: index + 1, Start: index})
+			require.Contains(t, page.Leaves[0], `"kind":"model"`)
+		}
 	})
 }
 
