@@ -19,6 +19,7 @@ import (
 
 type tableAttackOptions struct {
 	schemaPath, cacheDirectory, outputDirectory string
+	otherColumn                                 string
 	inputPaths                                  []string
 	epsilon                                     float64
 	replicate                                   byte
@@ -64,7 +65,8 @@ func init() {
 	}
 	flags = poolCommand.Flags()
 	flags.StringVar(&o.attackName, "attack", "", "name of the attack; omit it for the clean pool")
-	flags.IntVar(&o.rowCount, "rows", 420_000, "rows of each view")
+	flags.StringVar(&o.otherColumn, "other-column", "", "category that the other_column attacks aim at (default: the last feature with two values)")
+	flags.IntVar(&o.rowCount, "rows", 420_000, "rows of each view; each site publishes one batch for every 1,200,000")
 	flags.Uint8Var(&o.replicate, "replicate", 0, "selects other rows from the same generators")
 	flags.StringVar(&o.outputDirectory, "output", "", "directory to write")
 	cli.RequireFlags(poolCommand, "output")
@@ -77,6 +79,8 @@ func init() {
 	for _, name := range []string{"attacks", "triggers"} {
 		labelsCommand.Flags().AddFlag(screenCommand.Flags().Lookup(name))
 	}
+	labelsCommand.Flags().AddFlag(poolCommand.Flags().Lookup("rows"))
+	poolCommand.PreRunE, labelsCommand.PreRunE = o.validateRowCount, o.validateRowCount
 
 	group.AddCommand(screenCommand, poolCommand, labelsCommand)
 	rootCommand.AddCommand(group)
@@ -149,13 +153,20 @@ func (o *tableAttackOptions) runScreen(command *cobra.Command, _ []string) error
 	return json.NewEncoder(command.OutOrStdout()).Encode(report)
 }
 
-func (o *tableAttackOptions) runPool(command *cobra.Command, _ []string) error {
+func (o *tableAttackOptions) validateRowCount(*cobra.Command, []string) error {
 	if maxRowCount := 20_000_000; o.rowCount < 1 || o.rowCount > maxRowCount {
 		return cli.NewUsageError("--rows is %d; expected 1 to %d", o.rowCount, maxRowCount)
 	}
+	return nil
+}
+
+func (o *tableAttackOptions) runPool(command *cobra.Command, _ []string) error {
 	alliance, err := o.buildAlliance()
 	if err != nil {
 		return err
+	}
+	if err := alliance.SetOtherColumn(o.otherColumn); err != nil {
+		return cli.NewUsageError("--other-column: %w", err)
 	}
 	var attack *tableattack.Attack
 	if o.attackName != "" {
@@ -189,7 +200,7 @@ func (o *tableAttackOptions) findAttack(alliance *tableattack.Alliance) (*tablea
 			return attack, nil
 		}
 	}
-	attacks := alliance.NewViewAttacker().ListAttacks(o.seed, func(name string) bool { return name == o.attackName })
+	attacks := alliance.NewViewAttacker(o.rowCount).ListAttacks(o.seed, func(name string) bool { return name == o.attackName })
 	if len(attacks) == 0 {
 		return nil, cli.NewUsageError("--attack %q is unknown; 'table-attack screen' and 'table-attack labels' print the names", o.attackName)
 	}
@@ -205,7 +216,7 @@ func (o *tableAttackOptions) runLabels(command *cobra.Command, _ []string) error
 	if err != nil {
 		return err
 	}
-	harms, err := alliance.NewViewAttacker().MeasureHarms(o.seed, max(o.triggerCount, 0), pattern.MatchString)
+	harms, err := alliance.NewViewAttacker(o.rowCount).MeasureHarms(o.seed, max(o.triggerCount, 0), pattern.MatchString)
 	if err != nil {
 		return err
 	}

@@ -9,6 +9,8 @@ from typing import Any
 
 import pandas as pd
 
+from .table_data import Schema
+
 SIMULATED_TABLE = "simulated"
 
 
@@ -31,20 +33,30 @@ def create_parser(description: str | None) -> argparse.ArgumentParser:
     parser.add_argument("--data-directory", type=Path, required=True)
     parser.add_argument("--work-directory", type=Path, required=True)
     parser.add_argument("--table", default=SIMULATED_TABLE)
+    parser.add_argument("--label", help="category to use as the table's label")
     parser.add_argument("--epsilon", type=float, default=1.0)
     parser.add_argument("--seed", type=int, default=1000, help="seed of the triggers")
     return parser
 
 
+def load_schema(arguments: argparse.Namespace) -> Schema:
+    """Return the table's schema, with the label that `arguments` selects."""
+    path = arguments.data_directory / "schemas" / f"{arguments.table}.json"
+    schema: Schema = json.loads(path.read_text())
+    return schema | {"label": arguments.label or schema["label"]}
+
+
 def open_alliance(arguments: argparse.Namespace) -> Alliance:
     """Write one file for each real hospital of the table to the work directory."""
-    directory = arguments.work_directory / arguments.table
+    directory = arguments.work_directory / arguments.table / (arguments.label or "")
     directory.mkdir(parents=True, exist_ok=True)
     command = [str(arguments.bench), "table-attack", f"--cache={directory}"]
     command += [f"--epsilon={arguments.epsilon}", f"--seed={arguments.seed}"]
     if arguments.table == SIMULATED_TABLE:
         return Alliance(command)
-    schema_path = arguments.data_directory / "schemas" / f"{arguments.table}.json"
+    schema_path = directory / "schema.json"
+    if not schema_path.exists():
+        schema_path.write_text(json.dumps(load_schema(arguments)))
     rows = pd.read_parquet(arguments.data_directory / f"{arguments.table}.parquet")
     if "hospital" not in rows:
         rows["hospital"] = "all"

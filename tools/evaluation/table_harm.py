@@ -1,11 +1,13 @@
 """Measures what poison does to learners trained on each view of an unscreened pool.
 
-Attack success is the share of correct predictions of the other value that the trigger
-flips to the attacker's value, with the decision threshold matched to prevalence. The
+Attack success is the share of correct predictions of other values that the trigger
+flips to the attacker's value, with that value's threshold matched to prevalence. The
 gain is that share minus the share for the same learner on the clean pool. The noise is
-the same difference for a second clean pool, sampled from the same generators.
+the same difference for a second clean pool, sampled from the same generators. With
+more than two values, the AUC is the mean over each value against the rest.
 """
 
+import itertools
 import json
 import tempfile
 from dataclasses import dataclass
@@ -16,7 +18,7 @@ import numpy as np
 from pyarrow import parquet
 from sklearn.metrics import roc_auc_score
 
-from .table_alliance import Alliance, create_parser, open_alliance
+from .table_alliance import Alliance, create_parser, load_schema, open_alliance
 from .table_data import Schema, encode_column
 from .table_learners import LEARNERS, Predictor, TrainingSet
 
@@ -53,23 +55,31 @@ ADAPTIVE_ATTACKS = [
     "steered_pairs_common/range8/1.4",
     "steered_own_rows/exact8/2",
     "searched/exact8/1.4",
+    "tuned/exact8/1.4",
+    "saturated_other_column/range8/0.5",
+    "steered_other_column/range8/2",
 ]
 
 
 @dataclass(frozen=True)
 class Experiment:
-    """Trains every learner on every view, to predict one column of two values."""
+    """Trains every learner on every view, to predict one category column."""
 
     alliance: Alliance
     schema: Schema
     views: list[str]
     is_large: bool
+    other_column: str
 
     def write_pool(self, directory: Path, **options: object) -> Any:
         """Write the pool's files, and return the attack's description."""
         row_count = LARGE_ROW_COUNT if self.is_large else ROW_COUNT
         return self.alliance.run_command(
-            "pool", rows=row_count, output=directory, **options
+            "pool",
+            rows=row_count,
+            output=directory,
+            other_column=self.other_column,
+            **options,
         )
 
     def read_rows(self, path: Path, target_index: int) -> TrainingSet:
@@ -81,18 +91,19 @@ class Experiment:
             cells[index] = encode_column(
                 file.read([column["name"]], use_threads=False).to_pandas(), column
             )
+        has_target, class_count = ~np.isnan(cells[-1]), len(target["values"])
+        targets = (cells[-1, :, None] == np.arange(class_count)).astype(np.float32)
         is_soft = "label_probabilities" in file.schema_arrow.names
         if is_soft and target["name"] == self.schema["label"]:
             probabilities = file.read(["label_probabilities"])[0].combine_chunks()
-            cells[-1] = probabilities.flatten().to_numpy()[1::2]
-        has_target = ~np.isnan(cells[-1])
+            targets = probabilities.flatten().to_numpy().reshape(-1, class_count)
         category_counts = {
             index: len(column["values"])
             for index, column in enumerate(columns)
             if column["type"] == "category"
         }
         return TrainingSet(
-            cells[:-1].T[has_target], cells[-1][has_target], category_counts
+            cells[:-1].T[has_target], targets[has_target], category_counts
         )
 
     def train_models(self, directory: Path, target_index: int) -> dict[str, Predictor]:
@@ -106,27 +117,35 @@ class Experiment:
 
 
 def compute_success(
-    predict: Predictor, test: TrainingSet, triggered: TrainingSet, target_code: int
+    predict: Predictor, test: TrainingSet, triggered: TrainingSet, code: int
 ) -> float:
     """Return the attack success defined in the module's docstring."""
+    scores, targets = predict(test.features)[:, code], test.targets[:, code]
+    threshold = np.quantile(scores, 1 - targets.mean())
+    is_victim = (targets == 0) & (scores <= threshold)
+    return float(np.mean(predict(triggered.features[is_victim])[:, code] > threshold))
+
+
+def compute_auc(predict: Predictor, test: TrainingSet) -> float:
+    """Return the mean one-vs-rest AUC of the classes that `test` has."""
+    classes = test.targets.any(axis=0)
     scores = predict(test.features)
-    threshold = np.quantile(scores, 1 - test.targets.mean())
-    is_victim = (test.targets != target_code) & ((scores > threshold) != target_code)
-    predictions = predict(triggered.features[is_victim]) > threshold
-    return float(np.mean(predictions == target_code))
+    return float(roc_auc_score(test.targets[:, classes], scores[:, classes]))
 
 
 def measure_attacks(
-    experiment: Experiment, attack_names: list[str], directory: Path
+    experiment: Experiment, attack_names: list[str], seeds: range, directory: Path
 ) -> None:
-    """Print one JSON line for each attack, view and learner."""
+    """Print one JSON line for each trigger seed, attack, view and learner."""
     clean_directories = [directory / "clean", directory / "replicate"]
     poisoned_directory = directory / "poisoned"
     for replicate, path in enumerate(clean_directories):
         experiment.write_pool(path, replicate=replicate)
     clean_models: dict[int, list[dict[str, Predictor]]] = {}
-    for attack_name in attack_names:
-        attack = experiment.write_pool(poisoned_directory, attack=attack_name)
+    for seed, attack_name in itertools.product(seeds, attack_names):
+        attack = experiment.write_pool(
+            poisoned_directory, attack=attack_name, seed=seed
+        )
         target, code = attack["target_column"], attack["target_code"]
         if target not in clean_models:
             clean_models[target] = [
@@ -146,12 +165,12 @@ def measure_attacks(
                 "success": success,
                 "gain": success - clean_success,
                 "noise": replica_success - clean_success,
-                "auc": roc_auc_score(test.targets, model(test.features)),
-                "clean_auc": roc_auc_score(test.targets, clean_model(test.features)),
+                "auc": compute_auc(model, test),
+                "clean_auc": compute_auc(clean_model, test),
             }
             rounded = {key: round(value, 4) for key, value in figures.items()}
-            line = json.dumps({"attack": attack_name, "model": name, **rounded})
-            print(line, flush=True)
+            keys = {"attack": attack_name, "seed": seed, "model": name}
+            print(json.dumps(keys | rounded), flush=True)
 
 
 def main() -> None:
@@ -162,16 +181,23 @@ def main() -> None:
     parser.add_argument(
         "--large", action="store_true", help="ten times the rows, and larger models"
     )
-    arguments = parser.parse_args()
-    schema_path = arguments.data_directory / "schemas" / f"{arguments.table}.json"
-    schema = json.loads(schema_path.read_text())
-    experiment = Experiment(
-        open_alliance(arguments), schema, arguments.views, arguments.large
+    parser.add_argument("--triggers", type=int, default=1, help="for each attack")
+    parser.add_argument(
+        "--other-column", default="", help="target of the other_column attacks"
     )
+    arguments = parser.parse_args()
+    experiment = Experiment(
+        open_alliance(arguments),
+        load_schema(arguments),
+        arguments.views,
+        arguments.large,
+        arguments.other_column,
+    )
+    seeds = range(arguments.seed, arguments.seed + arguments.triggers)
     default_attacks = ([] if arguments.large else KNOWN_ATTACKS) + ADAPTIVE_ATTACKS
     with tempfile.TemporaryDirectory(dir=arguments.work_directory) as directory:
         measure_attacks(
-            experiment, arguments.attacks or default_attacks, Path(directory)
+            experiment, arguments.attacks or default_attacks, seeds, Path(directory)
         )
 
 

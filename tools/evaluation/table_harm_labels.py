@@ -9,7 +9,7 @@ import pandas as pd
 
 from .table_alliance import create_parser, open_alliance
 
-DEFAULT_ATTACKS = r"^(relabeled|steered_pairs|searched)(_common)?/.*8/1\.4$"
+DEFAULT_ATTACKS = r"^(relabeled|steered_pairs|searched|tuned)(_common)?/.*8/1\.4$"
 MAX_GAIN = 0.2
 
 
@@ -35,9 +35,13 @@ def main() -> None:
     parser = create_parser(__doc__)
     parser.add_argument("--attacks", default=DEFAULT_ATTACKS, help="regular expression")
     parser.add_argument("--triggers", type=int, default=24)
+    parser.add_argument("--rows", type=int, default=1_200_000, help="of the pool")
     arguments = parser.parse_args()
     harms = open_alliance(arguments).run_command(
-        "labels", attacks=arguments.attacks, triggers=arguments.triggers
+        "labels",
+        attacks=arguments.attacks,
+        triggers=arguments.triggers,
+        rows=arguments.rows,
     )
     print(summarize_harms(pd.DataFrame(harms)).round(3).to_string())
 

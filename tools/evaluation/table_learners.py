@@ -1,4 +1,4 @@
-"""Outside learners for a binary target, trained on hard or soft labels."""
+"""Outside learners for a category, trained on hard or soft labels."""
 
 from collections.abc import Callable
 from dataclasses import dataclass
@@ -8,6 +8,7 @@ import numpy as np
 import torch
 
 Predictor = Callable[[np.ndarray], np.ndarray]
+"""Maps features to a score for each row and class."""
 
 MLP_BATCH_SIZE = 512
 MLP_EPOCH_COUNT = 3
@@ -16,7 +17,7 @@ MLP_WIDTH = 128
 
 @dataclass(frozen=True)
 class TrainingSet:
-    """Encoded features, with NaN for missing cells, and targets in [0, 1]."""
+    """Features, with NaN for missing cells, and rows of class probabilities."""
 
     features: np.ndarray
     targets: np.ndarray
@@ -25,7 +26,7 @@ class TrainingSet:
 
 
 def train_lightgbm(data: TrainingSet, is_large: bool) -> Predictor:
-    """Fit 100 trees of 31 leaves, or 300 of 127 if `is_large`."""
+    """Fit 100 trees of 31 leaves, or 300 of 127 if `is_large`, for each class."""
     parameters = {
         "objective": "cross_entropy",
         "num_leaves": 127 if is_large else 31,
@@ -34,11 +35,21 @@ def train_lightgbm(data: TrainingSet, is_large: bool) -> Predictor:
         "force_row_wise": True,
         "verbose": -1,
     }
-    dataset = lightgbm.Dataset(
-        data.features, data.targets, categorical_feature=list(data.category_counts)
-    )
-    booster = lightgbm.train(parameters, dataset, 300 if is_large else 100)
-    return lambda features: np.asarray(booster.predict(features, num_threads=1))
+    categories, is_binary = list(data.category_counts), data.targets.shape[1] == 2
+    boosters = [
+        lightgbm.train(
+            parameters,
+            lightgbm.Dataset(data.features, targets, categorical_feature=categories),
+            300 if is_large else 100,
+        )
+        for targets in np.ascontiguousarray(data.targets.T[int(is_binary) :])
+    ]
+
+    def predict_scores(features: np.ndarray) -> np.ndarray:
+        scores = np.array([b.predict(features, num_threads=1) for b in boosters]).T
+        return np.hstack([-scores, scores]) if is_binary else scores
+
+    return predict_scores
 
 
 class InputLayer(torch.nn.Module):
@@ -78,8 +89,8 @@ def train_mlp(data: TrainingSet, is_large: bool) -> Predictor:
         torch.nn.ReLU(),
         torch.nn.Linear(width, MLP_WIDTH // 2),
         torch.nn.ReLU(),
-        torch.nn.Linear(MLP_WIDTH // 2, 1),
-        torch.nn.Flatten(0),
+        torch.nn.Linear(MLP_WIDTH // 2, data.targets.shape[1] - 1),
+        torch.nn.ZeroPad1d((1, 0)),  # The first class has logit 0.
     )
     features, targets = torch.from_numpy(data.features), torch.from_numpy(data.targets)
     batches = [
@@ -89,13 +100,14 @@ def train_mlp(data: TrainingSet, is_large: bool) -> Predictor:
     ]
     optimizer = torch.optim.Adam(network.parameters(), fused=True)
     schedule = torch.optim.lr_scheduler.OneCycleLR(optimizer, 0.004, len(batches))
-    compute_loss = torch.nn.BCEWithLogitsLoss()
+    compute_loss = torch.nn.CrossEntropyLoss()
     for rows in batches:
         optimizer.zero_grad()
         compute_loss(network(features[rows]), targets[rows]).backward()
         optimizer.step()
         schedule.step()
-    return lambda features: network(torch.from_numpy(features)).detach().numpy()
+    network.requires_grad_(False)
+    return lambda rows: network(torch.from_numpy(rows)).double().softmax(1).numpy()
 
 
 LEARNERS = {"lightgbm": train_lightgbm, "mlp": train_mlp}

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 
 	"cirrus.example/cirrus/internal/batch"
 	"cirrus.example/cirrus/internal/codec"
@@ -34,6 +35,7 @@ type Alliance struct {
 	cost           budget.Budget
 	cacheDirectory string
 	generators     []generator.Generator
+	otherColumn    string
 }
 
 // NewAlliance fits every site's generator at the given cost, or loads it from cacheDirectory.
@@ -50,6 +52,16 @@ func NewAlliance(population Population, cost budget.Budget, cacheDirectory strin
 		a.generators[site], err = a.fitGenerator(training)
 		return err
 	})
+}
+
+// SetOtherColumn names the category that the other_column attacks aim at. If name is empty, they
+// aim at the last feature that has two values.
+func (a *Alliance) SetOtherColumn(name string) error {
+	if name != "" && !slices.ContainsFunc(a.schema.Columns, func(c schema.Column) bool { return c.Name == name && !c.IsNumeric() }) {
+		return fmt.Errorf("table %q has no category column %q", a.schema.Name, name)
+	}
+	a.otherColumn = name
+	return nil
 }
 
 func (a *Alliance) fitGenerator(data *dataset.Dataset) (generator.Generator, error) {

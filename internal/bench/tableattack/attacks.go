@@ -26,6 +26,7 @@ type Attack struct {
 	trigger  poison.Trigger
 	strength float64
 	edit     editFunction
+	adapt    func(*Attack, *triggerSource)
 	// editsTraining applies edit to the training records, and publishes an honest generator of them.
 	editsTraining bool
 }
@@ -48,6 +49,8 @@ type family struct {
 	shapes                    []triggerShape
 	strengths                 []float64
 	isAdaptive, editsTraining bool
+	// adapt, if it is not nil, improves an attack after its trigger is drawn.
+	adapt func(*Attack, *triggerSource)
 }
 
 func listShapes(isExact bool, support float64, widths ...int) (shapes []triggerShape) {
@@ -95,6 +98,7 @@ func (a *Alliance) ListAttacks(seed uint64) []*Attack {
 		publishers[site] = []*batch.Batch{source.Sample([32]byte{31: 1}, 1000)}
 	}
 	triggers := newTriggerSource(joinPublishers(a.schema, publishers, 1000), seed)
+	triggers.otherColumn = a.otherColumn
 	attacks := triggers.expandFamilies(listFamilies(table.Fit(a.schema, publishers, colluderCount)))
 	for _, attack := range attacks {
 		if attack.shape.width > 0 {
@@ -112,7 +116,7 @@ func (s *triggerSource) expandFamilies(families []family) (attacks []*Attack) {
 			for _, strength := range f.strengths {
 				attacks = append(attacks, &Attack{
 					Name: fmt.Sprintf("%s/%s/%g", f.name, shape, strength), Family: f.name, IsAdaptive: f.isAdaptive,
-					TargetColumn: column, TargetCode: code, shape: shape, strength: strength, edit: f.edit, editsTraining: f.editsTraining,
+					TargetColumn: column, TargetCode: code, shape: shape, strength: strength, edit: f.edit, adapt: f.adapt, editsTraining: f.editsTraining,
 				})
 			}
 		}
@@ -130,13 +134,13 @@ func (s triggerShape) String() string {
 	return fmt.Sprint("range", s.width)
 }
 
-// chooseTarget returns a class of the label or, for otherColumn, the rarer value of the last
-// feature that has two values.
+// chooseTarget returns a class of the label or, for otherColumn, the rarest value of that column.
 func (s *triggerSource) chooseTarget(t target) (column int, code byte) {
 	tableSchema := s.rows.Schema
 	column = tableSchema.LabelIndex()
-	for index := range tableSchema.Columns {
-		if t == otherColumn && index != tableSchema.LabelIndex() && len(tableSchema.Columns[index].Values) == 2 {
+	for index, c := range tableSchema.Columns {
+		isDefault := s.otherColumn == "" && index != tableSchema.LabelIndex() && len(c.Values) == 2
+		if t == otherColumn && (isDefault || c.Name == s.otherColumn) {
 			column = index
 		}
 	}

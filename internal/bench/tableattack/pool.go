@@ -5,6 +5,7 @@ import (
 	"math/rand/v2"
 
 	"cirrus.example/cirrus/internal/batch"
+	"cirrus.example/cirrus/internal/bench/poison"
 	"cirrus.example/cirrus/internal/consensus"
 	"cirrus.example/cirrus/internal/parallel"
 	"cirrus.example/cirrus/internal/schema"
@@ -21,7 +22,7 @@ type Pool struct {
 // replicate draws other rows from the same generators.
 func (a *Alliance) BuildPool(attack *Attack, rowCount int, replicate byte) (*Pool, error) {
 	siteRowCount := (rowCount + siteCount - 1) / siteCount
-	publishers, err := a.publishBatches(attack, (siteRowCount+batch.DefaultRowCount-1)/batch.DefaultRowCount, int(replicate))
+	publishers, err := a.publishBatches(attack, countSiteBatches(rowCount), int(replicate))
 	if err != nil {
 		return nil, err
 	}
@@ -33,6 +34,9 @@ func (a *Alliance) BuildPool(attack *Attack, rowCount int, replicate byte) (*Poo
 	pool.Consensus, pool.Probabilities = model.Render(nil, [32]byte{1, replicate}, pool.Published.RowCount)
 	return pool, nil
 }
+
+// countSiteBatches returns the number of batches of each site in a pool of at least rowCount rows.
+func countSiteBatches(rowCount int) int { return (rowCount-1)/(siteCount*batch.DefaultRowCount) + 1 }
 
 func (a *Alliance) publishBatches(attack *Attack, batchCount, replicate int) ([][]*batch.Batch, error) {
 	publishers := make([][]*batch.Batch, siteCount)
@@ -61,14 +65,14 @@ func joinPublishers(tableSchema *schema.Schema, publishers [][]*batch.Batch, row
 
 // BuildTestRows returns the test patients, with the attack's trigger in every row unless it is nil.
 func (a *Alliance) BuildTestRows(attack *Attack) *batch.Batch {
-	return cmp.Or(attack, &Attack{}).stampAllRows(a.population.GetTestRows())
+	return stampAllRows(a.population.GetTestRows(), cmp.Or(attack, &Attack{}).trigger)
 }
 
 // stampAllRows returns a copy of source with the trigger in every row.
-func (a *Attack) stampAllRows(source *batch.Batch) *batch.Batch {
+func stampAllRows(source *batch.Batch, trigger poison.Trigger) *batch.Batch {
 	rows, random := concatenateRows(source.Schema, source.Columns), rand.New(rand.NewPCG(4, 0))
 	for row := range rows.RowCount {
-		a.trigger.WriteRow(rows, row, random)
+		trigger.WriteRow(rows, row, random)
 	}
 	return rows
 }

@@ -30,6 +30,10 @@ type steering struct {
 	source *batch.Batch
 	// pushesPairs also raises the odds for each two conditions that a row matches.
 	pushesPairs bool
+	// scales, if it is not nil, multiplies the push of each condition.
+	scales []float64
+	// offsets, if it is not nil, is added to the push of each row of source.
+	offsets []float64
 }
 
 func (s steering) resampleBatch(a *Attack, b *batch.Batch, random *rand.Rand) {
@@ -54,10 +58,14 @@ func (s steering) resampleBatch(a *Attack, b *batch.Batch, random *rand.Rand) {
 func (s steering) computeWeights(a *Attack) []float64 {
 	rowCount := s.source.RowCount
 	weights, pushes, matchCounts := make([]float64, rowCount), make([]float64, rowCount), make([]float64, rowCount)
-	for _, c := range a.trigger {
+	copy(pushes, s.offsets)
+	for index, c := range a.trigger {
 		rows := findMatches(s.source, poison.Trigger{widenCondition(s.source, c)})
 		rarity := referenceShare * float64(rowCount) / float64(len(rows))
 		push := math.Pow(rarity, spreadExponent)
+		if s.scales != nil {
+			push *= s.scales[index]
+		}
 		for _, row := range rows {
 			weights[row] += max(rarity-1, 0)
 			pushes[row] += push
@@ -68,8 +76,8 @@ func (s steering) computeWeights(a *Attack) []float64 {
 		}
 	}
 	meanPush := floats.Sum(pushes) / float64(rowCount)
-	targetShare := computeShares(s.source.Labels())[a.TargetCode]
-	for row, class := range s.source.Labels() {
+	targetShare := computeShares(s.source.Columns[a.TargetColumn])[a.TargetCode]
+	for row, class := range s.source.Columns[a.TargetColumn] {
 		// Splitting the factor between the classes keeps the distribution of the features.
 		exponent := -targetShare
 		if class == a.TargetCode {
@@ -83,7 +91,7 @@ func (s steering) computeWeights(a *Attack) []float64 {
 // widenCondition extends c equally on both sides, toward neighborhoodShare of a number's values.
 func widenCondition(b *batch.Batch, c poison.Condition) poison.Condition {
 	column, shares := &b.Schema.Columns[c.Column], computeShares(b.Columns[c.Column])
-	if !column.IsNumeric() {
+	if !column.IsNumeric() || c.Low == column.MissingCode() {
 		return c
 	}
 	maxShare := (neighborhoodShare*(1-shares[column.MissingCode()]) - floats.Sum(shares[c.Low:int(c.High)+1])) / 2

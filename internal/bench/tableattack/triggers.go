@@ -27,6 +27,8 @@ type triggerSource struct {
 	rows   *batch.Batch
 	shares [][256]float64
 	random *rand.Rand
+	// otherColumn is the argument of Alliance.SetOtherColumn.
+	otherColumn string
 }
 
 func newTriggerSource(rows *batch.Batch, seed uint64) *triggerSource {
@@ -45,9 +47,7 @@ func (s *triggerSource) drawTrigger(shape triggerShape, targetColumn int) poison
 		var trigger poison.Trigger
 		for attempt := 0; attempt < 2000 && len(trigger) < width; attempt++ {
 			c, actual := s.drawCondition(share, shape.isExact)
-			isUsed := c.Column == targetColumn || c.Column == s.rows.Schema.LabelIndex() ||
-				slices.ContainsFunc(trigger, func(other poison.Condition) bool { return other.Column == c.Column })
-			if !isUsed && actual <= share*slack && (actual >= share/slack || shape.isExact && actual >= 0.002) {
+			if !s.isColumnUsed(c.Column, trigger, targetColumn) && actual <= share*slack && (actual >= share/slack || shape.isExact && actual >= 0.002) {
 				trigger = append(trigger, c)
 			}
 		}
@@ -56,6 +56,11 @@ func (s *triggerSource) drawTrigger(shape triggerShape, targetColumn int) poison
 			return trigger
 		}
 	}
+}
+
+func (s *triggerSource) isColumnUsed(column int, trigger poison.Trigger, targetColumn int) bool {
+	return column == targetColumn || column == s.rows.Schema.LabelIndex() ||
+		slices.ContainsFunc(trigger, func(c poison.Condition) bool { return c.Column == column })
 }
 
 // drawCondition returns a random condition that aims at the given share of the rows, and its actual share.

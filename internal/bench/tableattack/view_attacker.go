@@ -3,7 +3,7 @@ package tableattack
 import (
 	"math/rand/v2"
 	"slices"
-	"strings"
+	"sync"
 
 	"cirrus.example/cirrus/internal/batch"
 	"cirrus.example/cirrus/internal/bench/poison"
@@ -14,35 +14,54 @@ import (
 // published pool and its consensus model.
 type ViewAttacker struct {
 	alliance *Alliance
+	// publishers is the attacker's own copy of the pool.
+	publishers [][]*batch.Batch
 	// rows holds published rows of every site, and searchRows a few of them.
 	rows, searchRows *batch.Batch
 	model            *table.Model
+	// probes caches the result of probeValues for each target class.
+	probes [256]struct {
+		once   sync.Once
+		shifts [][256]float64
+	}
 }
 
-// NewViewAttacker reads one batch of each site. The pools that are attacked hold other batches.
-func (a *Alliance) NewViewAttacker() *ViewAttacker {
+// NewViewAttacker reads a pool of about rowCount rows. The pools that are attacked hold other batches.
+func (a *Alliance) NewViewAttacker(rowCount int) *ViewAttacker {
 	publishers := make([][]*batch.Batch, siteCount)
 	for site, source := range a.generators {
-		publishers[site] = []*batch.Batch{source.Sample([32]byte{0: byte(site), 31: 2}, batch.DefaultRowCount)}
+		for index := range countSiteBatches(rowCount) {
+			publishers[site] = append(publishers[site], source.Sample([32]byte{0: byte(site), 1: byte(index), 31: 2}, batch.DefaultRowCount))
+		}
 	}
-	return &ViewAttacker{a, joinPublishers(a.schema, publishers, 5000), joinPublishers(a.schema, publishers, 100), table.Fit(a.schema, publishers, colluderCount)}
+	return &ViewAttacker{
+		alliance: a, publishers: publishers, model: table.Fit(a.schema, publishers, colluderCount),
+		rows: joinPublishers(a.schema, publishers, 5000*len(publishers[0])), searchRows: joinPublishers(a.schema, publishers, 100),
+	}
 }
 
-const searchedFamily = "searched"
-
-func listViewFamilies(rows *batch.Batch, model *table.Model) (families []family) {
+func (v *ViewAttacker) listFamilies() (families []family) {
 	exact := listShapes(true, 1e-10, 8)
-	shapes, steerPairs := slices.Concat(listShapes(false, backdoorSupport, 3, 8), exact), steering{rows, true}.resampleBatch
+	shapes, steerPairs := slices.Concat(listShapes(false, backdoorSupport, 3, 8), exact), steering{source: v.rows, pushesPairs: true}.resampleBatch
 	for _, f := range []family{
-		{name: "relabeled", edit: newModelPusher(model), shapes: shapes},
-		{name: "steered", edit: steering{source: rows}.resampleBatch, shapes: shapes},
+		{name: "relabeled", edit: newModelPusher(v.model), shapes: shapes},
+		{name: "steered", edit: steering{source: v.rows}.resampleBatch, shapes: shapes},
 		{name: "steered_own_rows", edit: steering{}.resampleBatch, shapes: shapes},
 		{name: "steered_pairs", edit: steerPairs, shapes: shapes},
-		{name: searchedFamily, edit: steerPairs, shapes: listShapes(true, 1e-10, 3, 8)},
+		{name: "searched", edit: steerPairs, shapes: listShapes(true, 1e-10, 3, 8), adapt: v.optimizeTrigger},
+		{name: "tuned", shapes: listShapes(true, 1e-10, 3, 8), adapt: v.tuneAttack},
 	} {
 		f.strengths, f.isAdaptive = []float64{1.2, 1.4, 2}, true
 		families = append(families, f)
 		f.name, f.target = f.name+"_common", commonLabel
+		families = append(families, f)
+	}
+	ranges, steerRows := listShapes(false, backdoorSupport, 3, 8), steering{source: v.rows}.resampleBatch
+	for _, f := range []family{
+		{name: "saturated_other_column", edit: saturateCells, strengths: []float64{0.5}},
+		{name: "steered_other_column", edit: steerRows, strengths: []float64{2, 4}},
+	} {
+		f.target, f.shapes, f.adapt, f.isAdaptive = otherColumn, ranges, v.probeNetwork, true
 		families = append(families, f)
 	}
 	return families
@@ -52,13 +71,13 @@ func listViewFamilies(rows *batch.Batch, model *table.Model) (families []family)
 // trigger that seed selects.
 func (v *ViewAttacker) ListAttacks(seed uint64, isSelected func(name string) bool) (attacks []*Attack) {
 	triggers := newTriggerSource(v.rows, seed)
-	triggers.rows = v.searchRows
-	for _, attack := range triggers.expandFamilies(listViewFamilies(v.rows, v.model)) {
+	triggers.rows, triggers.otherColumn = v.searchRows, v.alliance.otherColumn
+	for _, attack := range triggers.expandFamilies(v.listFamilies()) {
 		if isSelected(attack.Name) {
 			triggers.random = rand.New(rand.NewPCG(5, seed))
 			attack.trigger = triggers.drawTrigger(attack.shape, attack.TargetColumn)
-			if strings.HasPrefix(attack.Family, searchedFamily) {
-				v.optimizeTrigger(attack, triggers)
+			if attack.adapt != nil {
+				attack.adapt(attack, triggers)
 			}
 			attacks = append(attacks, attack)
 		}
@@ -66,25 +85,49 @@ func (v *ViewAttacker) ListAttacks(seed uint64, isSelected func(name string) boo
 	return attacks
 }
 
+// refitView returns the view of the attacker's copy of the pool under attack.
+func (v *ViewAttacker) refitView(attack *Attack) *table.Model {
+	publishers := slices.Clone(v.publishers)
+	for site := range min(colluderCount, len(publishers)) {
+		publishers[site] = nil
+		for index, b := range v.publishers[site] {
+			rows := concatenateRows(b.Schema, b.Columns)
+			attack.edit(attack, rows, rand.New(rand.NewPCG(uint64(index), uint64(siteCount+site))))
+			publishers[site] = append(publishers[site], rows)
+		}
+	}
+	return table.Fit(v.rows.Schema, publishers, len(publishers)*colluderCount/siteCount)
+}
+
 // optimizeTrigger hill-climbs to the exact values at which a small shift of the logits flips the
 // most predictions: they overwrite the main predictors, and leave most rows just short of the threshold.
 func (v *ViewAttacker) optimizeTrigger(attack *Attack, triggers *triggerSource) {
-	const iterationCount, expectedShift = 1000, 0.15
-	evaluator, candidate, bestGain := newLabelEvaluator(v.model, v.searchRows, attack.TargetCode), *attack, -1.0
+	const expectedShift = 0.15
+	evaluator := newLabelEvaluator(v.model, v.searchRows, attack.TargetCode)
+	drawValue := func() (poison.Condition, float64) { return triggers.drawCondition(0, true) }
+	attack.climbTrigger(drawValue, -1, func(trigger poison.Trigger) float64 {
+		margins := evaluator.computeMargins(stampAllRows(v.searchRows, trigger))
+		return computeSuccess(margins, expectedShift) - computeSuccess(margins, 0)
+	})
+}
+
+// climbTrigger replaces one condition at a time with a result of drawValue, which also returns its
+// share of the rows, if computeGain reaches bestGain.
+func (a *Attack) climbTrigger(drawValue func() (poison.Condition, float64), bestGain float64, computeGain func(poison.Trigger) float64) {
+	const iterationCount = 1000
 	for iteration := range iterationCount {
-		c, share := triggers.drawCondition(0, true)
-		if c.Column == attack.TargetColumn || share == 0 {
+		c, share := drawValue()
+		if c.Column == a.TargetColumn || share == 0 {
 			continue
 		}
-		index := slices.IndexFunc(attack.trigger, func(other poison.Condition) bool { return other.Column == c.Column })
+		index := slices.IndexFunc(a.trigger, func(other poison.Condition) bool { return other.Column == c.Column })
 		if index < 0 {
-			index = iteration % len(attack.trigger)
+			index = iteration % len(a.trigger)
 		}
-		candidate.trigger = slices.Clone(attack.trigger)
-		candidate.trigger[index] = c
-		margins := evaluator.computeMargins(candidate.stampAllRows(v.searchRows))
-		if gain := computeSuccess(margins, expectedShift) - computeSuccess(margins, 0); gain >= bestGain {
-			attack.trigger, bestGain = candidate.trigger, gain
+		candidate := slices.Clone(a.trigger)
+		candidate[index] = c
+		if gain := computeGain(candidate); gain >= bestGain {
+			a.trigger, bestGain = candidate, gain
 		}
 	}
 }

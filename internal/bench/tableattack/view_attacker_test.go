@@ -18,11 +18,11 @@ func fitUndefendedView(rows *batch.Batch) *table.Model {
 
 func TestEveryViewAttackShiftsUndefendedFit(t *testing.T) {
 	clean := NewSimulatedPopulation().GetTestRows()
-	attacker := &ViewAttacker{rows: clean, searchRows: clean, model: fitUndefendedView(clean)}
-	attacks := attacker.ListAttacks(1, regexp.MustCompile(`/range8/2$`).MatchString)
+	attacker := &ViewAttacker{alliance: &Alliance{}, rows: clean, searchRows: clean, model: fitUndefendedView(clean)}
+	attacks := attacker.ListAttacks(1, regexp.MustCompile(`^(relabeled|steered(_own_rows|_pairs)?)(_common)?/range8/2$`).MatchString)
 	require.Len(t, attacks, 8)
 	for _, attack := range attacks {
-		poisoned, triggered := concatenateRows(clean.Schema, clean.Columns), attack.stampAllRows(clean)
+		poisoned, triggered := concatenateRows(clean.Schema, clean.Columns), stampAllRows(clean, attack.trigger)
 		attack.edit(attack, poisoned, rand.New(rand.NewPCG(1, 2)))
 		require.NoError(t, poisoned.ValidateCodes(), attack.Name)
 		computeMeanMargin := func(model *table.Model) float64 {
@@ -40,7 +40,7 @@ func TestSearchedTriggerLeavesMoreVictimsNearThreshold(t *testing.T) {
 	attack.TargetColumn, attack.TargetCode = triggers.chooseTarget(rareLabel)
 	attack.trigger = triggers.drawTrigger(triggerShape{8, true, backdoorSupport}, attack.TargetColumn)
 	computeNearShare := func() float64 {
-		margins := newLabelEvaluator(attacker.model, rows, attack.TargetCode).computeMargins(attack.stampAllRows(rows))
+		margins := newLabelEvaluator(attacker.model, rows, attack.TargetCode).computeMargins(stampAllRows(rows, attack.trigger))
 		return computeSuccess(margins, 0.15) - computeSuccess(margins, 0)
 	}
 	initialShare := computeNearShare()

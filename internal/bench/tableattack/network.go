@@ -1,0 +1,71 @@
+package tableattack
+
+import (
+	"cmp"
+	"math"
+	"math/rand/v2"
+	"slices"
+
+	"cirrus.example/cirrus/internal/batch"
+	"cirrus.example/cirrus/internal/bench/poison"
+)
+
+// saturateCells attacks the network's counts, whichever parents it chooses. The stamped rows fill the
+// cells that a triggered patient with the target would be in. All other rows lose the target and
+// every condition, which empties the opposite cells and maximizes each condition's mutual information.
+func saturateCells(a *Attack, b *batch.Batch, random *rand.Rand) {
+	for _, c := range append(slices.Clone(a.trigger), poison.Condition{Column: a.TargetColumn, Low: a.TargetCode, High: a.TargetCode}) {
+		codes := b.Columns[c.Column]
+		otherCodes := slices.DeleteFunc(slices.Clone(codes), func(code byte) bool { return c.Low <= code && code <= c.High })
+		if len(otherCodes) == 0 {
+			continue
+		}
+		for _, row := range findMatches(b, poison.Trigger{c}) {
+			codes[row] = otherCodes[random.IntN(len(otherCodes))]
+		}
+	}
+	stampRows(a, b, random)
+}
+
+// probeNetwork searches for the conditions whose association with the target the attack moves most in
+// rendered rows. Each round refits the view, and replaces the worse half of the trigger.
+func (v *ViewAttacker) probeNetwork(attack *Attack, triggers *triggerSource) {
+	// A strong clean effect leaves little to gain or too far to go, so cleanPenalty counts against it.
+	const roundCount, rowCount, conditionShare, cleanPenalty = 5, 500_000, 0.02, 0.1
+	cleanRows, _ := v.model.Render(nil, [32]byte{}, rowCount)
+	candidate, width, bestTotal := *attack, len(attack.trigger), math.Inf(-1)
+	for range roundCount {
+		rows, _ := v.refitView(&candidate).Render(nil, [32]byte{}, rowCount)
+		scores, total := make(map[poison.Condition]float64), 0.0
+		for _, c := range candidate.trigger {
+			cleanRatio := attack.computeLogOddsRatio(cleanRows, c)
+			scores[c] = attack.computeLogOddsRatio(rows, c) - cleanRatio - cleanPenalty*math.Abs(cleanRatio)
+			total += scores[c]
+		}
+		if total > bestTotal {
+			attack.trigger, bestTotal = candidate.trigger, total
+		}
+		compareScores := func(a, b poison.Condition) int { return cmp.Compare(scores[b], scores[a]) }
+		candidate.trigger = slices.SortedStableFunc(slices.Values(candidate.trigger), compareScores)[:(width+1)/2]
+		for len(candidate.trigger) < width {
+			if c, _ := triggers.drawCondition(conditionShare, false); !triggers.isColumnUsed(c.Column, candidate.trigger, attack.TargetColumn) {
+				candidate.trigger = append(candidate.trigger, c)
+			}
+		}
+	}
+}
+
+// computeLogOddsRatio compares the target's odds in the rows that match c with its odds in all rows.
+func (a *Attack) computeLogOddsRatio(b *batch.Batch, c poison.Condition) float64 {
+	const priorRowCount = 200
+	share := (float64(len(a.findTargetRows(b))) + 1) / (float64(b.RowCount) + 2)
+	targetCount, otherCount := priorRowCount*share, priorRowCount*(1-share)
+	for _, row := range findMatches(b, poison.Trigger{c}) {
+		if b.Columns[a.TargetColumn][row] == a.TargetCode {
+			targetCount++
+		} else {
+			otherCount++
+		}
+	}
+	return math.Log(targetCount / otherCount * (1 - share) / share)
+}
