@@ -1,7 +1,6 @@
 package client
 
 import (
-	"bytes"
 	"context"
 	"fmt"
 	"iter"
@@ -21,9 +20,6 @@ const (
 	// ViewPublished is the accepted batches, byte for byte.
 	ViewPublished ViewKind = "published"
 )
-
-// relabelingModelPrefix starts a scan consensus model of format version 1, whose view keeps the published images.
-const relabelingModelPrefix = "\x83\x6escan consensus\x01"
 
 // View is one table of one version.
 type View struct {
@@ -148,13 +144,13 @@ func (v *View) ReadBatch(ctx context.Context, batch Batch, buffer []byte) ([]byt
 }
 
 // HasSiteRows reports whether each file holds rows of its batch's site. That is true of the published
-// view, and of a consensus view of scans that release 0.1.0 fitted. It downloads the view's model.
+// view, and of a consensus view of scans that release 0.1.0 fitted.
 func (v *View) HasSiteRows(ctx context.Context) (bool, error) {
 	if v.Kind == ViewPublished {
 		return true, nil
 	}
-	model, err := v.Version.client.ReadFile(ctx, v.model, nil)
-	return bytes.HasPrefix(model, []byte(relabelingModelPrefix)), err
+	model, err := transfer.CallAny(ctx, v.Version.client.nodes, protocol.DescribeModel, protocol.ModelRequest{FileDigest: v.model.FileDigest})
+	return model.HasSiteRows, err
 }
 
 // GetFileSize returns the size of the file that ReadBatch returns. For the consensus view, it

@@ -126,6 +126,7 @@ func (n *Node) registerRoutes() {
 	n.router.HandleRoute(http.MethodPut, protocol.ShardRoute, n.receiveShard)
 	rpc.Handle(n.router, protocol.GetStorageHealth, n.getHealth)
 	rpc.Handle(n.router, protocol.ListPendingModels, n.listPendingModels)
+	rpc.Handle(n.router, protocol.DescribeModel, n.describeModel)
 	rpc.Handle(n.router, protocol.GetStorageStatus, n.getStatus)
 	rpc.Handle(n.router, protocol.ListLostSuspensions, n.members.ListLostSuspensions)
 	n.catalog.RegisterRoutes(n.router, n.exchangeKey)

@@ -90,6 +90,22 @@ func (n *Node) renderView(ctx context.Context, modelEntry, source *protocol.Entr
 	return filecache.NewFile(batchfile.EncodeView(model.Render(sourceRows, seed, source.RowCount))), nil
 }
 
+func (n *Node) describeModel(ctx context.Context, _ protocol.Peer, request protocol.ModelRequest) (description protocol.ModelDescription, _ error) {
+	entry, err := n.catalog.FindEntry(ctx, request.FileDigest)
+	if err != nil {
+		return description, err
+	}
+	if entry.Kind != protocol.EntryModel {
+		return description, protocol.NewError(protocol.CodeInvalid, "file_digest names a %s; expected a model", entry.Kind)
+	}
+	tableSchema, err := n.members.FindSchema(ctx, entry.Table)
+	if err != nil {
+		return description, err
+	}
+	model, err := n.loadModel(ctx, tableSchema, entry.FileDigest)
+	return protocol.ModelDescription{HasSiteRows: err == nil && consensus.NeedsSource(model)}, err
+}
+
 func (n *Node) loadModel(ctx context.Context, tableSchema *schema.Schema, fileDigest digest.Digest) (consensus.Model, error) {
 	if model, isCached := n.views.models.Get(fileDigest); isCached {
 		return model, nil

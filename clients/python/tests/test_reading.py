@@ -6,6 +6,19 @@ from cirrus_pool import RecallWarning, VerificationError
 from cirrus_pool.transport import Transport
 
 
+def replace_endpoint(monkeypatch, name, answer_request):
+    call_storage = Transport.call_storage
+    monkeypatch.setattr(
+        Transport,
+        "call_storage",
+        lambda self, endpoint, request: (
+            answer_request(request)
+            if endpoint == name
+            else call_storage(self, endpoint, request)
+        ),
+    )
+
+
 @pytest.mark.parametrize("table", ["labs", "scans"])
 @pytest.mark.parametrize("kind", ["consensus", "published"])
 def test_rows_equal_those_of_the_go_client(alliance, version, tmp_path, table, kind):
@@ -49,8 +62,7 @@ def test_site_filter_stops_reading_the_log_once_it_is_full(version, monkeypatch)
 
 
 def test_scan_model_of_release_1_still_selects_sites(version, monkeypatch):
-    model = b"\x83\x6escan consensus\x01\xa0"
-    monkeypatch.setattr(Transport, "download_file", lambda *_: model)
+    replace_endpoint(monkeypatch, "describe-model", lambda _: {"has_site_rows": True})
     assert version.open_view("scans", sites=["site-3"]).row_count == 19_991
 
 

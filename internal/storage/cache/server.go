@@ -67,7 +67,8 @@ func (s *Server) Run(ctx context.Context, listener net.Listener) error {
 	router.HandleRoute(http.MethodGet, protocol.FileRoute, s.serveFile)
 	router.HandleRoute(http.MethodGet, protocol.ViewRoute, s.serveView)
 	forwardImmutable(s, router, protocol.GetPage)
-	// These two change: the signing key after a restore, and the list of recalls.
+	forwardImmutable(s, router, protocol.DescribeModel)
+	// These change: the signing key after a restore, the pending models, and the list of recalls.
 	rpc.Handle(router, protocol.GetCheckpoint, newForwarder(s, protocol.GetCheckpoint))
 	rpc.Handle(router, protocol.ListPendingModels, newForwarder(s, protocol.ListPendingModels))
 	rpc.Handle(router, protocol.GetLogIndex, newForwarder(s, protocol.GetLogIndex))

@@ -24,8 +24,6 @@ OPTIONAL_CALL_SECONDS = 2.0
 MODEL_TIMEOUT_SECONDS = 30.0
 MODEL_POLL_SECONDS = 0.2
 RECALL_SELECTORS = ("site", "table", "generator_id", "release_id")
-# Starts a scan consensus model of format version 1, whose view keeps the published images.
-RELABELING_MODEL_PREFIX = b"\x83\x6escan consensus\x01"
 
 
 class Version:
@@ -115,8 +113,10 @@ class Version:
         )
 
     def _require_site_rows(self, model_digest: str) -> None:
-        model = self._state.transport.download_file(model_digest, None)
-        if not model.startswith(RELABELING_MODEL_PREFIX):
+        model = self._state.transport.call_storage(
+            "describe-model", {"file_digest": model_digest}
+        )
+        if not model["has_site_rows"]:
             raise ValueError(
                 "consensus rows belong to no site; sites requires view='published'"
             )
