@@ -3,7 +3,7 @@
 // Pin a version once, open a view of a table, and read its batches:
 //
 //	pool, err := client.Open("reader")
-//	version, err := pool.GetLatest(ctx)
+//	version, err := pool.GetLatestWithModel(ctx, "labs")
 //	view, err := version.OpenView(ctx, "labs", client.ViewConsensus)
 //	for batch, err := range view.ListBatches(ctx) {
 //		file, err := view.ReadBatch(ctx, batch, nil) // A Parquet file.
@@ -16,6 +16,7 @@ package client
 
 import (
 	"context"
+	"log/slog"
 	"slices"
 	"sync"
 	"time"
@@ -47,8 +48,9 @@ const (
 	// optionalCallTimeout bounds a coordinator call without which a pinned read can proceed.
 	optionalCallTimeout = 2 * time.Second
 	cachedPageCount     = 256
-	modelTimeout        = 30 * time.Second
-	modelPollInterval   = 200 * time.Millisecond
+	// modelTimeout outlasts a scan fit in progress and the next one, on a slow node.
+	modelTimeout      = 5 * time.Minute
+	modelPollInterval = 200 * time.Millisecond
 )
 
 // Client is a connection to the pool.
@@ -104,18 +106,30 @@ func (c *Client) GetPoolID() string { return c.rpc.Identity.PoolVerifier.Name() 
 // GetLatest pins the newest version. It includes every batch accepted before the call.
 func (c *Client) GetLatest(ctx context.Context) (*Version, error) { return c.WaitForVersion(ctx, 0) }
 
-// WaitForModel waits up to 30 s while the exchange refits the consensus model of table, as it does
-// after a site's first batch and after a recall. It reports whether the model is then up to date.
-// Call it before GetLatest.
+// GetLatestWithModel is GetLatest after WaitForModel, for a reader of the consensus view of table.
+// It logs a warning if the wait times out.
+func (c *Client) GetLatestWithModel(ctx context.Context, table string) (*Version, error) {
+	if isUpToDate, err := c.WaitForModel(ctx, table); err != nil {
+		return nil, err
+	} else if !isUpToDate {
+		slog.Warn("the consensus model is still being refitted; a later version will have the new one", "table", table)
+	}
+	return c.GetLatest(ctx)
+}
+
+// WaitForModel waits up to 5 minutes while the exchange refits the consensus model of table, as it does
+// after a site's first batch, a suspension or a recall. It reports whether the model is then up to date.
 func (c *Client) WaitForModel(ctx context.Context, table string) (bool, error) {
 	if _, err := c.GetSchema(ctx, table); err != nil {
 		return false, err
 	}
+	request := protocol.PendingModelsRequest{Table: table}
 	for deadline := time.Now().Add(modelTimeout); time.Now().Before(deadline); {
-		pending, err := transfer.CallAny(ctx, c.nodes, protocol.ListPendingModels, protocol.Empty{})
+		pending, err := transfer.CallAny(ctx, c.nodes, protocol.ListPendingModels, request)
 		if err != nil || !slices.Contains(pending.Tables, table) {
 			return err == nil, err
 		}
+		request.Version = pending.Version
 		if err := rpc.Sleep(ctx, modelPollInterval); err != nil {
 			return false, err
 		}

@@ -81,8 +81,8 @@ func (c *Client) getEntries(ctx context.Context, indexes []int64) ([]*Entry, err
 
 func (v *View) loadModel(ctx context.Context, modelIndex int64) (err error) {
 	if modelIndex < 0 {
-		return protocol.NewError(protocol.CodeNotReady, "version %d has no consensus model of table %q, because too few "+
-			"sites had published; use a later version, or the published view", v.Version.Number, v.Table)
+		return protocol.NewError(protocol.CodeNotReady, "version %d has no consensus model of table %q, because too few sites "+
+			"had published or the first fit had not finished; use a later version, or the published view", v.Version.Number, v.Table)
 	}
 	if v.model, err = v.Version.GetEntry(ctx, modelIndex); err != nil {
 		return err
@@ -97,7 +97,7 @@ func (v *View) loadModel(ctx context.Context, modelIndex int64) (err error) {
 		}
 		if v.isInEffect(v.findRecall(source)) {
 			return protocol.NewError(protocol.CodeNotReady, "version %d recalls a source of its consensus model of table %q; "+
-				"use a later version, which has the refitted model", v.Version.Number, v.Table)
+				"use a later version, which has a new model once enough sites have unrecalled batches", v.Version.Number, v.Table)
 		}
 	}
 	return nil

@@ -64,14 +64,8 @@ func runWithVersion(command *cobra.Command, run func(*cobra.Command, *client.Cli
 // openLatestVersion first waits for a pending model, if command reads a consensus view.
 func openLatestVersion(command *cobra.Command, pool *client.Client) (*client.Version, error) {
 	if view := command.Flag("view"); view != nil && client.ViewKind(view.Value.String()) == client.ViewConsensus {
-		progress := cli.StartProgress("waiting for the consensus model", -1)
-		isUpToDate, err := pool.WaitForModel(command.Context(), command.Flag("table").Value.String())
-		if progress.Finish(); err != nil {
-			return nil, err
-		}
-		if !isUpToDate {
-			command.PrintErrln("warning: the consensus model is still being refitted; a later version will have the new one")
-		}
+		defer cli.StartProgress("waiting for the consensus model", -1).Finish()
+		return pool.GetLatestWithModel(command.Context(), command.Flag("table").Value.String())
 	}
 	return pool.GetLatest(command.Context())
 }

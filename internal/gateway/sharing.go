@@ -135,14 +135,13 @@ func (g *gateway) resolveVersion(request *http.Request, query tableQuery) (int64
 	if query.Version != nil {
 		return *query.Version, nil
 	}
-	if table := request.PathValue("table"); request.PathValue("view") == string(client.ViewConsensus) {
-		if isUpToDate, err := g.pool.WaitForModel(request.Context(), table); err != nil {
-			return 0, err
-		} else if !isUpToDate {
-			slog.Warn("the consensus model is still being refitted", "table", table)
-		}
+	var latest *client.Version
+	var err error
+	if request.PathValue("view") == string(client.ViewConsensus) {
+		latest, err = g.pool.GetLatestWithModel(request.Context(), request.PathValue("table"))
+	} else {
+		latest, err = g.pool.GetLatest(request.Context())
 	}
-	latest, err := g.pool.GetLatest(request.Context())
 	if err != nil {
 		return 0, err
 	}

@@ -21,7 +21,7 @@ var (
 
 // Consensus model endpoints, served by storage nodes and caches.
 var (
-	ListPendingModels = newEndpoint[Empty, PendingModels]("list-pending-models", MemberRoles...)
+	ListPendingModels = newEndpoint[PendingModelsRequest, PendingModels]("list-pending-models", MemberRoles...)
 	DescribeModel     = newEndpoint[ModelRequest, ModelDescription]("describe-model", MemberRoles...)
 )
 
@@ -36,10 +36,20 @@ type ModelDescription struct {
 	HasSiteRows bool `json:"has_site_rows"`
 }
 
+// PendingModelsRequest selects one table, or all if Table is empty.
+type PendingModelsRequest struct {
+	// Table also says that the caller waits for this model, which exempts its fit from rate limits.
+	Table string `json:"table,omitempty"`
+	// Version, if set, ignores the sites that first published after it, so that a wait ends while sites join.
+	Version int64 `json:"version,omitempty"`
+}
+
 // PendingModels lists the tables that have enough publishers for a consensus model, but whose
-// newest one is missing, is unsafe or omits a publisher. The exchange is about to refit them.
+// newest one is missing, is unsafe or has other publishers. The exchange is about to refit them.
 type PendingModels struct {
 	Tables []string `json:"tables"`
+	// Version is that of the request, or else the latest.
+	Version int64 `json:"version"`
 }
 
 // PageSize is the number of entries in a full page. As a power of two, it makes each page a

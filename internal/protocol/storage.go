@@ -140,6 +140,8 @@ type StorageHealth struct {
 	// IsWritable is false while the disk is full, failing or stalled.
 	IsWritable bool        `json:"is_writable"`
 	Load       StorageLoad `json:"load,omitzero"`
+	// AwaitedModels maps a table to the index of the last model for whose successor a reader waited.
+	AwaitedModels map[string]int64 `json:"-" cbor:"awaited_models,omitempty"`
 }
 
 // StorageLoad lets a storage node compare itself with the others.

@@ -55,8 +55,8 @@ func (n *Node) declineIfBusier(request *http.Request, tolerance int, selectLoad 
 	}
 	var otherLoads []int
 	for _, name := range n.peers.listWritable(n.members.GetSnapshot().StorageNodes) {
-		if load := n.peers.getPeer(name).load.Load(); load != nil && name != n.name {
-			otherLoads = append(otherLoads, selectLoad(*load))
+		if health := n.peers.getPeer(name).health.Load(); health != nil && name != n.name {
+			otherLoads = append(otherLoads, selectLoad(health.Load))
 		}
 	}
 	if !isImbalanced(ownLoad-tolerance, otherLoads) {

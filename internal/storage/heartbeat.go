@@ -79,7 +79,7 @@ func (s *peerSet) sendHeartbeat(ctx context.Context, target *peer, address strin
 }
 
 func (s *peerSet) recordHealth(target *peer, health protocol.StorageHealth) {
-	target.load.Store(&health.Load)
+	target.health.Store(&health)
 	target.isUnreachable.Store(health.Name != target.name)
 	target.isUnwritable.Store(health.Name != target.name || !health.IsWritable)
 	if target.isUnwritable.Load() {

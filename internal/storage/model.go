@@ -2,10 +2,10 @@ package storage
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"log/slog"
 	"slices"
+	"sync"
 	"time"
 
 	"golang.org/x/time/rate"
@@ -29,7 +29,8 @@ const (
 	maxModelBurst          = 16
 	sustainedModelInterval = time.Minute
 	// maxSourceBytes bounds the memory of a fit. Above it, every batch is truncated equally.
-	maxSourceBytes = 512 << 20
+	maxSourceBytes        = 512 << 20
+	maxConcurrentFitCount = 2
 )
 
 // fitSchedule limits how often one table's model is fitted.
@@ -42,9 +43,10 @@ type fitSchedule struct {
 	currentModel digest.Digest
 }
 
-func (s *fitSchedule) allowsFit(plan modelPlan) bool {
+// allowsFit lifts the limits for a reader that waits. No site can cause repeated waits by itself.
+func (s *fitSchedule) allowsFit(plan modelPlan, isAwaited bool) bool {
 	isPaused := time.Now().Before(s.nextFitTime)
-	if plan.isUrgent {
+	if plan.isUrgent || len(plan.changedPublishers) > 0 && isAwaited {
 		return !isPaused || !s.hasFailed
 	}
 	return plan.isDue && !isPaused && s.models.Tokens() >= 1
@@ -60,19 +62,34 @@ func (s *fitSchedule) recordFit(duration time.Duration, err error) {
 	s.nextFitTime = time.Now().Add(pause)
 }
 
-// maintainModels refits the consensus models of the tables that this node is responsible for.
+// maintainModels gives each table its own goroutine, so that a slow fit delays no other table.
 func (n *Node) maintainModels(ctx context.Context) {
-	schedules := map[string]*fitSchedule{}
-	runPeriodically(ctx, "the consensus fit", modelCheckInterval, func(ctx context.Context) (failures error) {
+	var tasks sync.WaitGroup
+	defer tasks.Wait()
+	isMaintained := map[string]bool{}
+	for ctx.Err() == nil {
 		for _, table := range n.members.GetSnapshot().Tables {
-			if schedules[table.Name] == nil {
-				schedules[table.Name] = &fitSchedule{models: rate.NewLimiter(rate.Every(sustainedModelInterval), maxModelBurst)}
-			}
-			if n.peers.isResponsible(digest.Sum([]byte(table.Name))) {
-				failures = errors.Join(failures, n.refitIfDue(ctx, table.Name, schedules[table.Name]))
+			if !isMaintained[table.Name] {
+				isMaintained[table.Name] = true
+				tasks.Go(func() { n.maintainModel(ctx, table.Name) })
 			}
 		}
-		return failures
+		_ = rpc.Sleep(ctx, modelCheckInterval)
+	}
+}
+
+// maintainModel refits the model of table whenever this node is responsible for it.
+func (n *Node) maintainModel(ctx context.Context, table string) {
+	schedule := &fitSchedule{models: rate.NewLimiter(rate.Every(sustainedModelInterval), maxModelBurst)}
+	runPeriodically(ctx, "the consensus fit of table "+table, modelCheckInterval, func(ctx context.Context) error {
+		if !n.peers.isResponsible(digest.Sum([]byte(table))) {
+			return nil
+		}
+		if err := n.fitSlots.Acquire(ctx, 1); err != nil {
+			return err
+		}
+		defer n.fitSlots.Release(1)
+		return n.refitIfDue(ctx, table, schedule)
 	})
 }
 
@@ -82,7 +99,7 @@ func (n *Node) refitIfDue(ctx context.Context, table string, schedule *fitSchedu
 	if err == nil && plan.hasEnoughPublishers && !plan.isDue {
 		plan.isDue, err = n.isOutdated(ctx, plan.previous.FileDigest, schedule)
 	}
-	if err != nil || !schedule.allowsFit(plan) {
+	if err != nil || !schedule.allowsFit(plan, n.isModelAwaited(table, plan)) {
 		return err
 	}
 	startTime := time.Now()

@@ -2,6 +2,7 @@ package storage
 
 import (
 	"maps"
+	"math"
 	"slices"
 
 	"cirrus.example/cirrus/internal/batch"
@@ -27,13 +28,13 @@ type modelPlan struct {
 	sources [][]*protocol.Entry
 	// hasEnoughPublishers means that a model can be fitted. Without it, the fields below are false.
 	hasEnoughPublishers bool
-	// isUrgent means that the previous model is unsafe: it was fitted to a batch that is now
-	// recalled, or for fewer colluders.
+	// isUrgent means that the previous model is missing or unsafe: it was fitted to a batch that is
+	// now recalled, or for fewer colluders.
 	isUrgent bool
 	// isDue means that the model would change by more than sampling noise.
 	isDue bool
-	// addsPublisher means that the previous model has no batch of one of the publishers.
-	addsPublisher bool
+	// changedPublishers lists the sites that have published their first batch, or were suspended or reinstated.
+	changedPublishers []string
 }
 
 func planModel(store kv.Reader, directory *protocol.Directory, table string) (plan modelPlan, err error) {
@@ -61,9 +62,7 @@ func planModel(store kv.Reader, directory *protocol.Directory, table string) (pl
 	previousSources, err := poollog.GetEntries(store, plan.previous.SourceIndexes)
 	isRecalled := func(source *protocol.Entry) bool { return slices.ContainsFunc(recalls, source.IsRecalledBy) }
 	plan.isUrgent = plan.previous.ColluderCount < directory.ColluderCount || slices.ContainsFunc(previousSources, isRecalled)
-	plan.addsPublisher = slices.ContainsFunc(plan.sources, func(batches []*protocol.Entry) bool {
-		return !slices.ContainsFunc(previousSources, func(source *protocol.Entry) bool { return source.Site == batches[0].Site })
-	})
+	plan.changedPublishers = listChangedPublishers(previousSources, plan.sources)
 	plan.isDue = plan.isUrgent || plan.previous.ColluderCount != directory.ColluderCount ||
 		!maps.Equal(summarizeSources(previousSources), summarizeSources(slices.Concat(plan.sources...)))
 	return plan, err
@@ -71,7 +70,7 @@ func planModel(store kv.Reader, directory *protocol.Directory, table string) (pl
 
 func selectSources(store kv.Reader, table, site string, recalls []*protocol.Entry) (sources []*protocol.Entry, err error) {
 	rowCount, examinedCount := 0, 0
-	for entryIndex := range catalog.ScanPublisher(store, table, site) {
+	for entryIndex := range catalog.ScanPublisher(store, table, site, math.MaxInt64) {
 		entry, err := poollog.GetEntry(store, entryIndex)
 		if err != nil {
 			return nil, err
@@ -85,6 +84,20 @@ func selectSources(store kv.Reader, table, site string, recalls []*protocol.Entr
 		}
 	}
 	return sources, nil
+}
+
+func listChangedPublishers(previousSources []*protocol.Entry, sources [][]*protocol.Entry) (sites []string) {
+	wasPublisher := map[string]bool{}
+	for _, source := range previousSources {
+		wasPublisher[source.Site] = true
+	}
+	for _, batches := range sources {
+		if !wasPublisher[batches[0].Site] {
+			sites = append(sites, batches[0].Site)
+		}
+		delete(wasPublisher, batches[0].Site)
+	}
+	return slices.AppendSeq(sites, maps.Keys(wasPublisher))
 }
 
 // summarizeSources returns the usable row count of each site's generators. More samples of the

@@ -18,6 +18,7 @@ import (
 	"time"
 
 	"github.com/gofrs/flock"
+	"golang.org/x/sync/semaphore"
 	"golang.org/x/time/rate"
 
 	"cirrus.example/cirrus/internal/durable"
@@ -64,6 +65,9 @@ type Node struct {
 	repairs     *repairQueue
 	garbage     *garbageQueue
 	counters    counters
+
+	fitSlots      *semaphore.Weighted
+	awaitedModels awaitedModels
 }
 
 // Open loads the storage node whose profile is in directory. The caller must then call Run.
@@ -87,6 +91,7 @@ func Open(directory string, options Options) (*Node, error) {
 		inspections: newInspectionCache(),
 		reads:       newReadLimits(),
 		views:       newViewRenderer(),
+		fitSlots:    semaphore.NewWeighted(maxConcurrentFitCount),
 		repairs:     newRepairQueue(),
 		garbage:     &garbageQueue{delay: cmp.Or(options.CollectionDelay, defaultCollectionDelay)},
 	}

@@ -38,7 +38,7 @@ type peer struct {
 	hasPendingHeartbeat         atomic.Bool
 	// peakLatency is the decaying maximum of the heartbeats' durations, in nanoseconds.
 	peakLatency              atomic.Int64
-	load                     atomic.Pointer[protocol.StorageLoad]
+	health                   atomic.Pointer[protocol.StorageHealth]
 	acknowledgedShardCount   atomic.Int64
 	pendingBytes, sendWindow *semaphore.Weighted
 }

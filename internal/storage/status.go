@@ -17,7 +17,9 @@ type counters struct {
 }
 
 func (n *Node) getHealth(context.Context, protocol.Peer, protocol.Empty) (protocol.StorageHealth, error) {
-	return protocol.StorageHealth{Name: n.name, IsWritable: n.disk.checkWritable() == nil, Load: n.traffic.GetLoad()}, nil
+	return protocol.StorageHealth{
+		Name: n.name, IsWritable: n.disk.checkWritable() == nil, Load: n.traffic.GetLoad(), AwaitedModels: n.awaitedModels.getIndexes(),
+	}, nil
 }
 
 func (n *Node) getStatus(ctx context.Context, caller protocol.Peer, request protocol.Empty) (protocol.StorageStatus, error) {

@@ -121,7 +121,7 @@ func (a *alliance) waitForStorageNodes(operator *rpc.Client) {
 	require.NoError(a.t, err)
 	for _, node := range directory.StorageNodes {
 		a.waitUntil(func(t *assert.CollectT) {
-			pending, pendingError := rpc.Call(a.ctx, operator, node.Address, protocol.ListPendingModels, protocol.Empty{})
+			pending, pendingError := rpc.Call(a.ctx, operator, node.Address, protocol.ListPendingModels, protocol.PendingModelsRequest{})
 			status, statusError := rpc.Call(a.ctx, operator, node.Address, protocol.GetStorageStatus, protocol.Empty{})
 			require.NoError(t, errors.Join(pendingError, statusError))
 			require.Empty(t, pending.Tables)

@@ -139,10 +139,10 @@ func makePublisherKey(table, site string, entryIndex int64) []byte {
 	return binary.BigEndian.AppendUint64([]byte(publisherPrefix+table+"/"+site+"/"), uint64(math.MaxInt64-entryIndex))
 }
 
-// ScanPublisher yields the pool log indexes of the batches of one site in one table, newest first.
-func ScanPublisher(store kv.Reader, table, site string) iter.Seq[int64] {
+// ScanPublisher yields the pool log indexes of the batches of one site in one table of version, newest first.
+func ScanPublisher(store kv.Reader, table, site string, version int64) iter.Seq[int64] {
 	return func(yield func(int64) bool) {
-		for _, value := range store.Scan(makePublisherKey(table, site, math.MaxInt64), makePublisherKey(table, site, -1)) {
+		for _, value := range store.Scan(makePublisherKey(table, site, version-1), makePublisherKey(table, site, -1)) {
 			if !yield(int64(binary.BigEndian.Uint64(value))) {
 				return
 			}

@@ -12,7 +12,13 @@ from cryptography.hazmat.primitives.asymmetric.ec import EllipticCurvePrivateKey
 from .errors import CirrusError
 from .files import replace_file
 from .merkle import Tree, open_checkpoint, verify_consistency
-from .transport import FORMAT_VERSION, Message, Transport, read_document
+from .transport import (
+    FORMAT_VERSION,
+    RETRY_TIMEOUT_SECONDS,
+    Message,
+    Transport,
+    read_document,
+)
 
 
 class PoolState:
@@ -53,6 +59,13 @@ class PoolState:
         if tree.size > self.trusted.size:
             self.trusted, self._checkpoint = tree, response["note"]
         return tree
+
+    def fetch_latest_tree(self, timeout: float = RETRY_TIMEOUT_SECONDS) -> Tree:
+        """Return the verified tree of the newest version."""
+        request = {"known_version": self.trusted.size}
+        return self.verify_checkpoint(
+            self.transport.call_leader("get-latest", request, timeout)
+        )
 
     def fetch_tree(self, size: int) -> Tree:
         """Return the verified tree of a version."""

@@ -4,7 +4,6 @@ import functools
 import itertools
 import json
 import os
-import time
 import warnings
 from base64 import b64encode
 from collections.abc import Collection, Iterable, Iterator, Sequence
@@ -15,33 +14,48 @@ from typing import Literal
 from .errors import CirrusError, RecallWarning
 from .files import FileCache
 from .merkle import PAGE_SIZE, Tree, verify_page
+from .pin import VersionPin, list_pending_tables
 from .profile import PoolState
 from .transport import RETRY_TIMEOUT_SECONDS, TRANSIENT_CODES, Message, Transport
 from .view import THREAD_COUNT, View
 
 DEFAULT_CACHE_BYTES = 20 << 30
 OPTIONAL_CALL_SECONDS = 2.0
-MODEL_TIMEOUT_SECONDS = 30.0
-MODEL_POLL_SECONDS = 0.2
 RECALL_SELECTORS = ("site", "table", "generator_id", "release_id")
 
 
 class Version:
     """An immutable state of the pool: the first `number` entries of its log."""
 
-    def __init__(self, state: PoolState, tree: Tree, cache: FileCache) -> None:
-        self.number = tree.size
-        self.citation = f"{state.pool_id}/{tree.size}/{b64encode(tree.root).decode()}"
+    def __init__(
+        self,
+        state: PoolState,
+        tree: Tree,
+        cache: FileCache,
+        pending_tables: Collection[str] = (),
+    ) -> None:
         self.schemas: dict[str, Message] = {
             table["name"]: json.loads(table["schema"])
             for table in state.directory["tables"]
         }
-        self._state, self._tree, self._cache = state, tree, cache
+        self._state, self._cache = state, cache
+        self._pin = VersionPin(state, tree, pending_tables)
+
+    @property
+    def number(self) -> int:
+        """The number of log entries."""
+        return self._pin.get_tree().size
+
+    @property
+    def citation(self) -> str:
+        """The pool ID, number and root hash, which identify the content."""
+        root_hash = b64encode(self._pin.get_tree().root).decode()
+        return f"{self._state.pool_id}/{self.number}/{root_hash}"
 
     def list_entries(self) -> Iterator[Message]:
         """Yield the verified log entries, in order."""
         pages = range(-(-self.number // PAGE_SIZE))
-        fetch_page = functools.partial(self._fetch_page, self._tree)
+        fetch_page = functools.partial(self._fetch_page, self._pin.get_tree())
         with ThreadPoolExecutor(THREAD_COUNT) as executor:
             while pages:
                 # The read-ahead grows, so that a caller who stops early wastes little.
@@ -64,12 +78,20 @@ class Version:
         The consensus view resists poison, and is the one to train on. The published
         view is the accepted batches, byte for byte.
         """
-        if table not in self.schemas:
-            raise ValueError(
-                f"table is {table!r}; expected one of {list(self.schemas)}"
-            )
+        self._require_table(table)
         if view not in ("consensus", "published"):
             raise ValueError(f"view is {view!r}; expected 'consensus' or 'published'")
+        tree = self._pin.get_tree([table] if view == "consensus" else [])
+        if view == "consensus" and (later := self._pin.get_model_tree(table)) != tree:
+            warnings.warn(
+                f"this view is of version {later.size}, because the consensus model of "
+                f"{table!r} was being refitted in version {tree.size}; to read several "
+                "tables from one version, pass tables= to open_version",
+                stacklevel=2,
+            )
+            return Version(self._state, later, self._cache).open_view(
+                table, sites=sites, columns=columns, max_batch_count=max_batch_count
+            )
         log_index = self._state.transport.call_storage(
             "get-log-index", {"table": table, "version": self.number}
         )
@@ -112,6 +134,12 @@ class Version:
             self._cache,
         )
 
+    def _require_table(self, table: str) -> None:
+        if table not in self.schemas:
+            raise ValueError(
+                f"table is {table!r}; expected one of {list(self.schemas)}"
+            )
+
     def _require_site_rows(self, model_digest: str) -> None:
         model = self._state.transport.call_storage(
             "describe-model", {"file_digest": model_digest}
@@ -144,13 +172,14 @@ class Version:
             yield from (page[index % PAGE_SIZE] for index in group)
 
     def _find_model(self, table: str, model_index: int, recalls: list[Message]) -> str:
-        problem = "too few sites had published"
+        problem = "too few sites had published or the first fit had not finished"
         if model_index >= 0:
-            (model,) = self._fetch_entries(self._tree, [model_index])
+            tree = self._pin.get_tree()
+            (model,) = self._fetch_entries(tree, [model_index])
             later_recalls = [
                 recall for recall in recalls if recall["index"] > model_index
             ]
-            sources = self._fetch_entries(self._tree, model["source_indexes"])
+            sources = self._fetch_entries(tree, model["source_indexes"])
             if not later_recalls or not any(
                 _find_recall(source, later_recalls) for source in sources
             ):
@@ -197,43 +226,29 @@ def _filter_sites(
     return selected
 
 
-def _wait_for_models(transport: Transport) -> None:
-    deadline = time.monotonic() + MODEL_TIMEOUT_SECONDS
-    while tables := transport.call_storage("list-pending-models", {})["tables"]:
-        if time.monotonic() > deadline:
-            warnings.warn(
-                f"the consensus models of {tables} are still being refitted; "
-                "a later version will have the new ones",
-                stacklevel=3,
-            )
-            return
-        time.sleep(MODEL_POLL_SECONDS)
-
-
 def open_version(
     profile_directory: str | os.PathLike[str],
     number: int | None = None,
     *,
+    tables: Collection[str] | None = None,
     cache_directory: str | os.PathLike[str] | None = None,
     cache_bytes: int = DEFAULT_CACHE_BYTES,
 ) -> Version:
     """Pin version `number`, or else the latest, as the member in `profile_directory`.
 
-    Without `number`, it first waits up to 30 s while the exchange refits a consensus
-    model, as it does after a site's first batch and after a recall.
+    The exchange refits a consensus model after a site's first batch, a suspension or
+    a recall. The latest version then waits for the models of `tables`. By default it
+    waits at its first use: for that view's model, or for all if the use is no view.
     """
     state = PoolState(Transport(Path(profile_directory).expanduser().resolve()))
     needs_coordinators = number is None or not state.transport.storage_addresses
     timeout = RETRY_TIMEOUT_SECONDS if needs_coordinators else OPTIONAL_CALL_SECONDS
+    pending_tables = []
     try:
         state.refresh_directory(timeout)
         if number is None:
-            _wait_for_models(state.transport)
-        state.verify_checkpoint(
-            state.transport.call_leader(
-                "get-latest", {"known_version": state.trusted.size}, timeout
-            )
-        )
+            pending_tables = list_pending_tables(state, {})
+        state.fetch_latest_tree(timeout)
         if number is not None and number > state.trusted.size:
             raise ValueError(
                 f"version {number} does not exist; the latest is {state.trusted.size}"
@@ -246,8 +261,10 @@ def open_version(
     state.save_state()
     if cache_directory is None:
         cache_directory = Path(os.getenv("XDG_CACHE_HOME") or "~/.cache", "cirrus-pool")
-    return Version(
-        state,
-        tree,
-        FileCache(Path(cache_directory).expanduser().resolve(), cache_bytes),
-    )
+    cache = FileCache(Path(cache_directory).expanduser().resolve(), cache_bytes)
+    version = Version(state, tree, cache, pending_tables)
+    if tables is not None:
+        for table in tables:
+            version._require_table(table)
+        version._pin.get_tree(tables)
+    return version
