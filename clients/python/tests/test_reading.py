@@ -3,6 +3,7 @@ import json
 import pyarrow.parquet as pq
 import pytest
 from cirrus_pool import RecallWarning, VerificationError
+from cirrus_pool.log import Log
 from cirrus_pool.transport import Transport
 
 
@@ -55,7 +56,7 @@ def test_site_filter_stops_reading_the_log_once_it_is_full(version, monkeypatch)
     batches = version.open_view("labs", view="published").batches
     sites = list(dict.fromkeys(batch["site"] for batch in batches))[:2]
     unread = iter(batches)
-    monkeypatch.setattr(version, "list_entries", lambda: unread)
+    monkeypatch.setattr(Log, "list_entries", lambda _: unread)
     view = version.open_view("labs", view="published", sites=sites, max_batch_count=1)
     assert view.batches == batches[:1]
     assert list(unread)

@@ -1,3 +1,4 @@
+import hashlib
 import itertools
 
 import numpy as np
@@ -64,6 +65,17 @@ def test_plain_loop_resumes_once_and_then_reads_whole_epochs(version):
     resumed.load_state_dict(dataset.state_dict())
     assert consumed + list_rows(resumed) == expected
     assert list_rows(resumed) == expected
+
+
+def test_paged_view_keeps_the_order_and_the_checkpoint(version, monkeypatch):
+    view = version.open_view("labs", max_batch_count=3)
+    monkeypatch.setattr("cirrus_pool.batches.MAX_LISTED_BATCH_COUNT", 1)
+    paged = PoolDataset(version.open_view("labs", max_batch_count=3), 5000)
+    files = [view.model_digest, *(batch["file_digest"] for batch in view.batches)]
+    expected_digest = hashlib.sha256(str(files).encode()).hexdigest()
+    assert paged.state_dict()["selection"] == expected_digest
+    minibatches = paged.iterate_epoch(num_workers=1, multiprocessing_context="spawn")
+    assert list_rows(minibatches) == list_rows(PoolDataset(view, 5000))
 
 
 def test_minibatches_span_shuffle_windows(version, monkeypatch):

@@ -1,5 +1,6 @@
 """The deterministic order of a view's rows in one epoch."""
 
+import array
 import bisect
 import itertools
 from concurrent.futures import Executor
@@ -35,11 +36,11 @@ class Window:
         while self._reads:
             self._reads[-1].result()
             self._reads.pop()
-        return {name: array[start:stop] for name, array in self._arrays.items()}
+        return {name: values[start:stop] for name, values in self._arrays.items()}
 
     def _scatter_batch(self, view: View, batch: Message, positions: np.ndarray) -> None:
-        for name, array in read_arrays(view, batch).items():
-            _view_as_records(self._arrays[name])[positions] = _view_as_records(array)
+        for name, values in read_arrays(view, batch).items():
+            _view_as_records(self._arrays[name])[positions] = _view_as_records(values)
 
 
 class ShuffledRows:
@@ -48,18 +49,16 @@ class ShuffledRows:
     It uses `RandomState`, whose stream NumPy keeps constant across releases.
     """
 
-    def __init__(self, view: View, seed: int, epoch: int, executor: Executor) -> None:
-        self._seed = [seed, epoch]
-        self._view, self._executor = view, executor
-        order = np.random.RandomState(self._seed).permutation(len(view.batches))
-        self._windows = [
-            [view.batches[index] for index in order[start : start + WINDOW_BATCH_COUNT]]
-            for start in range(0, len(order), WINDOW_BATCH_COUNT)
-        ]
-        sizes = (
-            sum(batch["row_count"] for batch in window) for window in self._windows
+    def __init__(
+        self, view: View, row_counts: np.ndarray, seed: list[int], executor: Executor
+    ) -> None:
+        self._view, self._seed, self._executor = view, seed, executor
+        self._order = np.random.RandomState(seed).permutation(len(row_counts))
+        window_starts = np.arange(0, len(row_counts), WINDOW_BATCH_COUNT)
+        sizes = np.add.reduceat(row_counts[self._order], window_starts, dtype=np.int32)
+        self._offsets = array.array(
+            "q", itertools.accumulate(map(int, sizes), initial=0)
         )
-        self._offsets = list(itertools.accumulate(sizes, initial=0))
         self._open_windows: dict[int, Window] = {}
         self._window_index = -1
 
@@ -80,13 +79,15 @@ class ShuffledRows:
     def _move_to_window(self, index: int) -> None:
         # The next window is read while the caller consumes this one.
         self._open_windows = {
-            other: self._open_windows.get(other)
-            or Window(
-                self._view, self._windows[other], [*self._seed, other], self._executor
-            )
-            for other in range(index, min(index + 2, len(self._windows)))
+            other: self._open_windows.get(other) or self._open_window(other)
+            for other in range(index, min(index + 2, len(self._offsets) - 1))
         }
         self._window_index = index
+
+    def _open_window(self, index: int) -> Window:
+        positions = self._order[index * WINDOW_BATCH_COUNT :][:WINDOW_BATCH_COUNT]
+        batches = [self._view.batches[position] for position in positions]
+        return Window(self._view, batches, [*self._seed, index], self._executor)
 
 
 def _concatenate_arrays(parts: list[Arrays]) -> Arrays:

@@ -6,6 +6,7 @@ from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
 from typing import Any
 
+import numpy as np
 import torch
 from torch import distributed
 from torch.utils.data import DataLoader, IterableDataset, get_worker_info
@@ -55,6 +56,7 @@ class PoolDataset(IterableDataset[Minibatch]):
             raise ValueError(
                 f"columns is {view.columns!r}; expected at least one feature"
             )
+        self._row_counts, self._selection_digest = _summarize_batches(view)
         self.epoch = 0
         # The number of this epoch's minibatches that have been consumed.
         self.step = 0
@@ -79,7 +81,9 @@ class PoolDataset(IterableDataset[Minibatch]):
         if worker := get_worker_info():
             steps = steps[worker.id :: worker.num_workers]
         with ThreadPoolExecutor(THREAD_COUNT) as executor:
-            rows = ShuffledRows(self.view, self._seed, self.epoch, executor)
+            rows = ShuffledRows(
+                self.view, self._row_counts, [self._seed, self.epoch], executor
+            )
             for step in steps:
                 arrays = rows.read_rows(
                     self._find_position(step), self._find_position(step + 1)
@@ -131,13 +135,9 @@ class PoolDataset(IterableDataset[Minibatch]):
         self.step = state["step"]
 
     def _describe_order(self) -> dict[str, Any]:
-        files = [
-            self.view.model_digest,
-            *(batch["file_digest"] for batch in self.view.batches),
-        ]
         return {
             "version": self.view.version_number,
-            "selection": hashlib.sha256(str(files).encode()).hexdigest(),
+            "selection": self._selection_digest,
             "seed": self._seed,
             "batch_size": self._batch_size,
             "world_size": self._world_size,
@@ -149,3 +149,15 @@ class PoolDataset(IterableDataset[Minibatch]):
             self._rows.start + step * self._batch_size,
             self._rows.stop - (len(self) - step),
         )
+
+
+def _summarize_batches(view: View) -> tuple[np.ndarray, str]:
+    """Return each batch's row count, and the digest of the view's files, in one pass."""
+    row_counts = np.empty(len(view.batches), np.int32)
+    # Saved checkpoints hold the hash of the printed list of digests.
+    digest = hashlib.sha256(f"[{view.model_digest!r}".encode())
+    for position, batch in enumerate(view.batches):
+        row_counts[position] = batch["row_count"]
+        digest.update(f", {batch['file_digest']!r}".encode())
+    digest.update(b"]")
+    return row_counts, digest.hexdigest()

@@ -1,27 +1,25 @@
 """Pins a version of the pool and reads its verified log."""
 
-import functools
-import itertools
 import json
 import os
 import warnings
 from base64 import b64encode
-from collections.abc import Collection, Iterable, Iterator, Sequence
-from concurrent.futures import ThreadPoolExecutor
+from collections.abc import Collection, Iterator, Sequence
 from pathlib import Path
 from typing import Literal
 
+from .batches import Selection, collect_batches, find_recall
 from .errors import CirrusError, RecallWarning
 from .files import FileCache
-from .merkle import PAGE_SIZE, Tree, verify_page
+from .log import Log
+from .merkle import Tree
 from .pin import VersionPin, list_pending_tables
 from .profile import PoolState
 from .transport import RETRY_TIMEOUT_SECONDS, TRANSIENT_CODES, Message, Transport
-from .view import THREAD_COUNT, View
+from .view import View
 
 DEFAULT_CACHE_BYTES = 20 << 30
 OPTIONAL_CALL_SECONDS = 2.0
-RECALL_SELECTORS = ("site", "table", "generator_id", "release_id")
 
 
 class Version:
@@ -54,15 +52,7 @@ class Version:
 
     def list_entries(self) -> Iterator[Message]:
         """Yield the verified log entries, in order."""
-        pages = range(-(-self.number // PAGE_SIZE))
-        fetch_page = functools.partial(self._fetch_page, self._pin.get_tree())
-        with ThreadPoolExecutor(THREAD_COUNT) as executor:
-            while pages:
-                # The read-ahead grows, so that a caller who stops early wastes little.
-                page_count = min(pages.start + 1, THREAD_COUNT)
-                for entries in executor.map(fetch_page, pages[:page_count]):
-                    yield from entries
-                pages = pages[page_count:]
+        return Log(self._state.transport, self._pin.get_tree()).list_entries()
 
     def open_view(
         self,
@@ -81,51 +71,38 @@ class Version:
         self._require_table(table)
         if view not in ("consensus", "published"):
             raise ValueError(f"view is {view!r}; expected 'consensus' or 'published'")
-        tree = self._pin.get_tree([table] if view == "consensus" else [])
-        if view == "consensus" and (later := self._pin.get_model_tree(table)) != tree:
-            warnings.warn(
-                f"this view is of version {later.size}, because the consensus model of "
-                f"{table!r} was being refitted in version {tree.size}; to read several "
-                "tables from one version, pass tables= to open_version",
-                stacklevel=2,
+        if max_batch_count is not None and max_batch_count < 1:
+            raise ValueError(
+                f"max_batch_count is {max_batch_count}; expected 1 or more"
             )
-            return Version(self._state, later, self._cache).open_view(
-                table, sites=sites, columns=columns, max_batch_count=max_batch_count
-            )
+        log = Log(self._state.transport, self._select_tree(table, view))
         log_index = self._state.transport.call_storage(
-            "get-log-index", {"table": table, "version": self.number}
+            "get-log-index", {"table": table, "version": log.tree.size}
         )
         recalls = self._fetch_recalls(log_index["recall_indexes"])
         effective_recalls, model_digest = [], None
         if view == "consensus":
             effective_recalls = [
-                recall for recall in recalls if recall["index"] < self.number
+                recall for recall in recalls if recall["index"] < log.tree.size
             ]
-            model_digest = self._find_model(
-                table, log_index["model_index"], effective_recalls
+            model_digest = _find_model(
+                log, table, log_index["model_index"], effective_recalls
             )
             if sites is not None:
                 self._require_site_rows(model_digest)
-        candidates: Iterable[Message] = (
-            {**entry, "recall": _find_recall(entry, recalls)}
-            for entry in self.list_entries()
-            if entry["kind"] == "batch"
-            and entry["table"] == table
-            and not _find_recall(entry, effective_recalls)
+        site_names = None if sites is None else set(sites)
+        batches, recall_counts = collect_batches(
+            Selection(log, table, site_names, recalls, effective_recalls),
+            max_batch_count,
         )
-        if sites is not None:
-            candidates = _filter_sites(candidates, sites, max_batch_count)
-        batches = list(itertools.islice(candidates, max_batch_count))
-        if reasons := [
-            batch["recall"]["reason"] for batch in batches if batch["recall"]
-        ]:
+        if recall_counts:
             warnings.warn(
-                f"{len(reasons)} batches of this view are recalled: {sorted(set(reasons))}",
+                f"{recall_counts.total()} batches of this view are recalled: {sorted(recall_counts)}",
                 RecallWarning,
                 stacklevel=2,
             )
         return View(
-            self.number,
+            log.tree.size,
             self.schemas[table],
             batches,
             model_digest,
@@ -133,6 +110,19 @@ class Version:
             self._state.transport,
             self._cache,
         )
+
+    def _select_tree(self, table: str, view: str) -> Tree:
+        if view == "published":
+            return self._pin.get_tree([])
+        tree, model_tree = self._pin.get_tree([table]), self._pin.get_model_tree(table)
+        if model_tree != tree:
+            warnings.warn(
+                f"this view is of version {model_tree.size}, because the consensus model "
+                f"of {table!r} was being refitted in version {tree.size}; to read several "
+                "tables from one version, pass tables= to open_version",
+                stacklevel=3,
+            )
+        return model_tree
 
     def _require_table(self, table: str) -> None:
         if table not in self.schemas:
@@ -149,81 +139,30 @@ class Version:
                 "consensus rows belong to no site; sites requires view='published'"
             )
 
-    def _fetch_page(self, tree: Tree, page_index: int) -> list[Message]:
-        request = {"version": tree.size, "start": page_index * PAGE_SIZE}
-        page = self._state.transport.call_storage("get-page", request)
-        verify_page(tree, page_index, page["leaves"], page["proof"] or [])
-        # The entries of one document share their keys, which are half of their memory.
-        entries: list[Message] = json.loads(f"[{','.join(page['leaves'])}]")
-        return entries
-
     def _fetch_recalls(self, indexes: list[int]) -> list[Message]:
         """Return the recalls at `indexes`, which may lie after this version."""
         if not indexes:
             return []
         tree = self._state.fetch_tree(max(indexes) + 1)
-        return list(self._fetch_entries(tree, indexes))
+        return list(Log(self._state.transport, tree).fetch_entries(indexes))
 
-    def _fetch_entries(self, tree: Tree, indexes: list[int]) -> Iterator[Message]:
-        for page_index, group in itertools.groupby(
-            indexes, lambda index: index // PAGE_SIZE
+
+def _find_model(log: Log, table: str, model_index: int, recalls: list[Message]) -> str:
+    problem = "too few sites had published or the first fit had not finished"
+    if model_index >= 0:
+        (model,) = log.fetch_entries([model_index])
+        later_recalls = [recall for recall in recalls if recall["index"] > model_index]
+        sources = log.fetch_entries(model["source_indexes"])
+        if not later_recalls or not any(
+            find_recall(source, later_recalls) for source in sources
         ):
-            page = self._fetch_page(tree, page_index)
-            yield from (page[index % PAGE_SIZE] for index in group)
-
-    def _find_model(self, table: str, model_index: int, recalls: list[Message]) -> str:
-        problem = "too few sites had published or the first fit had not finished"
-        if model_index >= 0:
-            tree = self._pin.get_tree()
-            (model,) = self._fetch_entries(tree, [model_index])
-            later_recalls = [
-                recall for recall in recalls if recall["index"] > model_index
-            ]
-            sources = self._fetch_entries(tree, model["source_indexes"])
-            if not later_recalls or not any(
-                _find_recall(source, later_recalls) for source in sources
-            ):
-                return str(model["file_digest"])
-            problem = "its model was not yet refitted after a recall"
-        raise CirrusError(
-            f"version {self.number} has no consensus view of table {table!r}, because "
-            f"{problem}; use a later version, or view='published'",
-            "not_ready",
-        )
-
-
-def _find_recall(batch: Message, recalls: list[Message]) -> Message | None:
-    for recall in recalls:
-        # Every recall names a site, and this comparison rejects most of them quickly.
-        if recall["site"] == batch["site"] and _is_recalled(batch, recall):
-            return recall
-    return None
-
-
-def _is_recalled(batch: Message, recall: Message) -> bool:
-    is_selected = all(
-        batch[name] == recall[name] for name in RECALL_SELECTORS if name in recall
+            return str(model["file_digest"])
+        problem = "its model was not yet refitted after a recall"
+    raise CirrusError(
+        f"version {log.tree.size} has no consensus view of table {table!r}, because "
+        f"{problem}; use a later version, or view='published'",
+        "not_ready",
     )
-    return is_selected and batch["index"] < recall["index"]
-
-
-def _filter_sites(
-    batches: Iterable[Message], sites: Collection[str], max_count: int | None
-) -> list[Message]:
-    """Return the first `max_count` batches of `sites`, each of which must have published."""
-    selected: list[Message] = []
-    publishers: set[str] = set()
-    for batch in batches:
-        publishers.add(batch["site"])
-        if batch["site"] in sites and len(selected) != max_count:
-            selected.append(batch)
-        if len(selected) == max_count and publishers.issuperset(sites):
-            break
-    if not publishers.issuperset(sites):
-        raise ValueError(
-            f"sites is {sites!r}; expected a subset of {sorted(publishers)}"
-        )
-    return selected
 
 
 def open_version(

@@ -9,14 +9,15 @@ import pyarrow as pa
 import pyarrow.parquet as pq
 from tqdm.auto import tqdm
 
+from .batches import PagedBatches
 from .files import FileCache
+from .log import THREAD_COUNT
 from .transport import Message, Transport
 
 if TYPE_CHECKING:
     import pandas as pd
 
 PROBABILITIES_COLUMN = "label_probabilities"
-THREAD_COUNT = 8
 
 
 @dataclass(repr=False)
@@ -26,7 +27,7 @@ class View:
     version_number: int
     schema: Message
     # Each is a log entry: site, generator_id, row_count, recall and more.
-    batches: list[Message]
+    batches: Sequence[Message]
     # None for the published view.
     model_digest: str | None
     # None selects all columns.
@@ -50,6 +51,8 @@ class View:
     @property
     def row_count(self) -> int:
         """The number of rows in all batches."""
+        if isinstance(self.batches, PagedBatches):
+            return self.batches.row_count
         return sum(batch["row_count"] for batch in self.batches)
 
     def read_batch(self, batch: Message) -> pa.Table:
