@@ -7,6 +7,7 @@ import (
 	"encoding/binary"
 	"iter"
 	"math"
+	"sync/atomic"
 	"time"
 
 	"cirrus.example/cirrus/internal/digest"
@@ -40,6 +41,8 @@ type Catalog struct {
 
 	changed       coalesce.Signal
 	leaderBarrier coalesce.Barrier
+	// isLagging is set while the leader does not answer, or has more changes than one response holds.
+	isLagging atomic.Bool
 }
 
 // Open opens or creates the catalog in directory. It calls onReplaced for each layout that a
@@ -118,7 +121,7 @@ func (c *Catalog) FindEntry(ctx context.Context, fileDigest digest.Digest) (*pro
 
 // readCurrent repeats a query that fails until the catalog is known to be current.
 func readCurrent[Result any](ctx context.Context, c *Catalog, query func(kv.Reader) (Result, error)) (result Result, err error) {
-	for deadline := time.Now().Add(arrivalWait); time.Now().Before(deadline); {
+	for deadline := time.Now().Add(arrivalWait); time.Now().Before(deadline) && !c.isLagging.Load(); {
 		changed := c.changed.Subscribe()
 		if result, err = Read(c, query); err == nil || protocol.GetCode(err) == protocol.CodeInvalid {
 			return result, err
@@ -129,7 +132,7 @@ func readCurrent[Result any](ctx context.Context, c *Catalog, query func(kv.Read
 		}
 	}
 	syncError := c.Synchronize(ctx)
-	if result, err = Read(c, query); err != nil && syncError != nil {
+	if result, err = Read(c, query); err != nil && syncError != nil && protocol.GetCode(err) != protocol.CodeInvalid {
 		return result, syncError
 	}
 	return result, err

@@ -33,6 +33,7 @@ func (c *Catalog) Run(ctx context.Context) {
 			if !isFailing {
 				slog.Warn("the catalog cannot follow the ledger", "error", err)
 			}
+			c.isLagging.Store(true)
 			c.copyFromPeers(ctx)
 			delay = retryInterval
 		}
@@ -41,8 +42,11 @@ func (c *Catalog) Run(ctx context.Context) {
 }
 
 // Synchronize returns nil once the catalog holds everything that the ledger had committed at
-// the time of the call.
+// the time of the call. A lagging catalog fails at once, so that the caller's client fails over.
 func (c *Catalog) Synchronize(ctx context.Context) error {
+	if c.isLagging.Load() {
+		return protocol.NewError(protocol.CodeUnavailable, "%s has not caught up with the ledger: it is far behind, or reaches no leader", c.client.Identity.Name)
+	}
 	err := c.leaderBarrier.Run(ctx, func() error {
 		ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), syncTimeout)
 		defer cancel()
@@ -56,8 +60,12 @@ func (c *Catalog) Synchronize(ctx context.Context) error {
 
 func (c *Catalog) copyFromLeader(ctx context.Context, callTimeout time.Duration, waitForChange bool) error {
 	return c.copyChanges(ctx, callTimeout, func(ctx context.Context, request protocol.CatalogRequest) (protocol.CatalogChanges, error) {
-		request.WaitForChange = waitForChange
-		return rpc.CallLeader(ctx, c.client, protocol.GetCatalogChanges, request)
+		request.WaitForChange = waitForChange && !c.isLagging.Load()
+		changes, err := rpc.CallLeader(ctx, c.client, protocol.GetCatalogChanges, request)
+		if err == nil {
+			c.isLagging.Store(changes.HasMore)
+		}
+		return changes, err
 	})
 }
 
