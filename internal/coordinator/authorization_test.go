@@ -42,7 +42,7 @@ func TestEachRoleReachesOnlyItsRoutes(t *testing.T) {
 	memberRoutes := []string{"watch-leader", "get-directory", "renew-certificate", "get-latest", "get-checkpoint", "get-page", "get-log-index"}
 	roleRoutes := map[protocol.Role][]string{
 		protocol.RoleReader:  nil,
-		protocol.RoleCache:   nil,
+		protocol.RoleCache:   {"copy-directory"},
 		protocol.RoleSite:    {"charge-artifact", "get-account", "get-release", "list-releases", "poll-assignments", "submit-score", "confirm-charges"},
 		protocol.RoleAuditor: {"get-status", "get-trail-head", "list-events"},
 	}

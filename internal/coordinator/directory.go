@@ -35,6 +35,7 @@ func init() {
 	addRoutes(func(s *Server) {
 		rpc.Handle(s.router, protocol.WatchLeader, s.watchLeader)
 		rpc.Handle(s.router, protocol.GetDirectory, s.getDirectory)
+		rpc.Handle(s.router, protocol.CopyDirectory, s.copyDirectory)
 	})
 }
 
@@ -83,6 +84,10 @@ func (s *Server) getDirectory(ctx context.Context, peer protocol.Peer, request p
 		return directory.Revision != request.KnownRevision
 	})
 	return directory, s.finishPoll(ctx, peer, err)
+}
+
+func (s *Server) copyDirectory(_ context.Context, _ protocol.Peer, request protocol.DirectoryRequest) (protocol.Directory, error) {
+	return s.loadDirectory().CopyIfNewer(request), nil
 }
 
 // finishPoll returns waitError, or else refuses a peer that was suspended during its long poll.

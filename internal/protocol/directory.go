@@ -16,6 +16,9 @@ var (
 	// GetDirectory is a long poll for a revision other than KnownRevision. After PollTimeout it
 	// returns a Directory that holds only the unchanged Revision.
 	GetDirectory = newEndpoint[DirectoryRequest, Directory]("get-directory", MemberRoles...)
+	// CopyDirectory is answered at once by any coordinator or storage node, from its own copy. The
+	// Directory is empty unless its revision is above KnownRevision.
+	CopyDirectory = newEndpoint[DirectoryRequest, Directory]("copy-directory", RoleStorage, RoleCache)
 	// Invite records a one-time invitation.
 	Invite = newEndpoint[InviteRequest, Empty]("invite", RoleOperator)
 	// ReplaceKey revokes a member's certificates, and records an invitation for its new key.
@@ -64,6 +67,14 @@ type Directory struct {
 	Tables           []Table  `json:"tables"`
 	// RestoreID identifies the last restore of the ledger, or is zero.
 	RestoreID int64 `json:"restore_id,omitempty"`
+}
+
+// CopyIfNewer answers CopyDirectory.
+func (d *Directory) CopyIfNewer(request DirectoryRequest) Directory {
+	if d.Revision > request.KnownRevision {
+		return *d
+	}
+	return Directory{}
 }
 
 // FindTable returns the named table.

@@ -127,13 +127,16 @@ func (c *testCluster) startServer(run func(context.Context, net.Listener) error,
 
 func (c *testCluster) restartNode(node *testNode) {
 	node.stop()
-	var listener net.Listener
+	c.runNode(node, c.openListener(node.Address))
+}
+
+func (c *testCluster) openListener(address string) (listener net.Listener) {
 	c.waitUntil(func(t *assert.CollectT) {
 		var err error
-		listener, err = net.Listen("tcp", node.Address)
+		listener, err = net.Listen("tcp", address)
 		require.NoError(t, err)
 	})
-	c.runNode(node, listener)
+	return listener
 }
 
 func (c *testCluster) waitUntil(condition func(*assert.CollectT)) {

@@ -134,6 +134,7 @@ func (n *Node) registerRoutes() {
 	rpc.Handle(n.router, protocol.DescribeModel, n.describeModel)
 	rpc.Handle(n.router, protocol.GetStorageStatus, n.getStatus)
 	rpc.Handle(n.router, protocol.ListLostSuspensions, n.members.ListLostSuspensions)
+	rpc.Handle(n.router, protocol.CopyDirectory, n.members.CopyDirectory)
 	n.catalog.RegisterRoutes(n.router, n.exchangeKey)
 }
 
@@ -142,8 +143,7 @@ func (n *Node) GetAddress() string { return n.client.Identity.Address }
 
 // Run serves on listener until ctx ends, and closes the node.
 func (n *Node) Run(ctx context.Context, listener net.Listener) error {
-	// The saved directory may predate a suspension, so it is used only if no coordinator answers.
-	refreshError := n.members.Refresh(ctx)
+	refreshError := n.members.CatchUp(ctx)
 	slog.Info("storage node started", "name", n.name, "address", listener.Addr().String(), "has_current_directory", refreshError == nil)
 
 	ctx, cancel := context.WithCancel(ctx)

@@ -73,7 +73,7 @@ func (s *Server) Run(ctx context.Context, listener net.Listener) error {
 	rpc.Handle(router, protocol.ListPendingModels, newForwarder(s, protocol.ListPendingModels))
 	rpc.Handle(router, protocol.GetLogIndex, newForwarder(s, protocol.GetLogIndex))
 
-	refreshError := s.members.Refresh(ctx)
+	refreshError := s.members.CatchUp(ctx)
 	slog.Info("cache started", "address", listener.Addr().String(), "has_current_directory", refreshError == nil)
 	ctx, cancel := context.WithCancel(ctx)
 	var background sync.WaitGroup

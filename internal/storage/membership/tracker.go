@@ -49,7 +49,7 @@ type Tracker struct {
 	barrier  coalesce.Barrier
 
 	installMutex sync.Mutex
-	// liveRevision is the last revision received from a coordinator.
+	// liveRevision is the last revision received from another node.
 	liveRevision uint64
 }
 
@@ -89,25 +89,20 @@ func newSnapshot(directory *protocol.Directory, lostSuspensions []string) *Snaps
 	return snapshot
 }
 
-// Run follows the directory until ctx ends.
-func (t *Tracker) Run(ctx context.Context) {
-	t.client.WatchDirectory(ctx, func(directory *protocol.Directory) {
-		t.installDirectory(directory)
-		snapshot := t.GetSnapshot()
-		saved := savedDirectory{snapshot.Directory, digest.Sum(codec.Marshal(snapshot.Directory)), snapshot.lostSuspensions}
-		if err := durable.WriteFile(t.path, savedFormat.Marshal(saved)); err != nil {
-			// An outdated copy could admit a suspended member after a restart.
-			slog.Warn("the directory was not saved", "error", errors.Join(err, os.RemoveAll(t.path)))
-		}
-	})
-}
-
 func (t *Tracker) installDirectory(directory *protocol.Directory) {
 	t.installMutex.Lock()
 	defer t.installMutex.Unlock()
 	if directory.Revision > t.liveRevision {
 		t.liveRevision = directory.Revision
 		t.snapshot.Store(newSnapshot(directory, t.GetSnapshot().findLostSuspensions(directory)))
+	}
+}
+
+func (t *Tracker) saveSnapshot(snapshot *Snapshot) {
+	saved := savedDirectory{snapshot.Directory, digest.Sum(codec.Marshal(snapshot.Directory)), snapshot.lostSuspensions}
+	if err := durable.WriteFile(t.path, savedFormat.Marshal(saved)); err != nil {
+		// An outdated copy could admit a suspended member after a restart.
+		slog.Warn("the directory was not saved", "error", errors.Join(err, os.RemoveAll(t.path)))
 	}
 }
 

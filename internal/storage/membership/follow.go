@@ -1,0 +1,82 @@
+package membership
+
+import (
+	"context"
+	"log/slog"
+	"slices"
+	"sync"
+	"time"
+
+	"cirrus.example/cirrus/internal/protocol"
+	"cirrus.example/cirrus/internal/rpc"
+)
+
+const retryInterval = 200 * time.Millisecond
+
+// CatchUp is Refresh for a server that starts. The saved directory may predate a revocation, so
+// without a leader it takes the newest directory of the other nodes.
+func (t *Tracker) CatchUp(ctx context.Context) error {
+	err := t.Refresh(ctx)
+	if err != nil {
+		t.copyFromNodes(ctx)
+	}
+	return err
+}
+
+// Run follows the directory until ctx ends. While no leader answers, it copies from the other nodes.
+func (t *Tracker) Run(ctx context.Context) {
+	var saved *Snapshot
+	saveChanges := func() {
+		if snapshot := t.GetSnapshot(); snapshot != saved {
+			saved = snapshot
+			t.saveSnapshot(snapshot)
+		}
+	}
+	defer saveChanges()
+	for knownRevision, isFailing := uint64(0), false; ctx.Err() == nil; saveChanges() {
+		var err error
+		if knownRevision, err = t.pollLeader(ctx, knownRevision); err != nil && rpc.Sleep(ctx, retryInterval) == nil {
+			if !isFailing {
+				slog.Warn("the leader does not serve the directory; copying it from other nodes", "error", err)
+			}
+			t.copyFromNodes(ctx)
+		}
+		isFailing = err != nil
+	}
+}
+
+func (t *Tracker) pollLeader(ctx context.Context, knownRevision uint64) (revision uint64, _ error) {
+	ctx, cancel := context.WithTimeout(ctx, protocol.PollTimeout+refreshTimeout)
+	defer cancel()
+	directory, err := t.client.GetDirectory(ctx, knownRevision)
+	if err != nil || directory.Revision == knownRevision {
+		return knownRevision, err
+	}
+	t.installDirectory(directory)
+	return directory.Revision, nil
+}
+
+// copyFromNodes needs no quorum, because every node holds a committed revision.
+func (t *Tracker) copyFromNodes(ctx context.Context) {
+	ctx, cancel := context.WithTimeout(ctx, refreshTimeout)
+	defer cancel()
+	var calls sync.WaitGroup
+	defer calls.Wait()
+	known := t.GetSnapshot()
+	for _, node := range slices.Concat(known.Coordinators, protocol.MergeNodes(known.StorageNodes, known.NextStorageNodes)) {
+		if node.Name == t.client.Identity.Name {
+			continue
+		}
+		calls.Go(func() {
+			request := protocol.DirectoryRequest{KnownRevision: known.Revision}
+			if directory, err := rpc.Call(ctx, t.client, node.Address, protocol.CopyDirectory, request); err == nil {
+				t.installDirectory(&directory)
+			}
+		})
+	}
+}
+
+// CopyDirectory answers protocol.CopyDirectory.
+func (t *Tracker) CopyDirectory(_ context.Context, _ protocol.Peer, request protocol.DirectoryRequest) (protocol.Directory, error) {
+	return t.GetSnapshot().CopyIfNewer(request), nil
+}

@@ -1,0 +1,83 @@
+package storage_test
+
+import (
+	"context"
+	"net"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"cirrus.example/cirrus/internal/coordinator/coordinatortest"
+	"cirrus.example/cirrus/internal/digest"
+	"cirrus.example/cirrus/internal/protocol"
+	"cirrus.example/cirrus/internal/rpc"
+)
+
+func TestRevocationSpreadsWithoutALeader(t *testing.T) {
+	c := startCluster(t, 3)
+	file := c.publishBatches(c.nodes[0], 1).FileDigest
+	c.waitForFullRedundancy(c.nodes...)
+	c.JoinMember("cache", protocol.RoleCache)
+	cacheReader := rpc.NewCacheClient(c.reader.Identity)
+	defer cacheReader.Close()
+	cacheAddress, stopCache := c.startCache(1 << 20)
+	require.NoError(t, c.downloadFile(cacheReader, cacheAddress, file, ""))
+	informed, isolated, restarted := c.nodes[0], c.nodes[1], c.nodes[2]
+	stopCache()
+	isolated.stop()
+	restarted.stop()
+
+	coordinatortest.Call(t, c.OperatorClient, protocol.ReplaceKey, protocol.InviteRequest{Peer: c.reader.Identity.Peer, TokenDigest: digest.Sum(nil)})
+	c.waitUntil(func(t *assert.CollectT) {
+		requireCode(t, protocol.CodeForbidden, c.downloadFile(c.reader, informed.Address, file, ""))
+	})
+	informed.stop()
+	c.StopCoordinator(0)
+	c.restartNode(isolated)
+	cacheAddress, _ = c.startCache(1 << 20)
+	require.NoError(t, c.downloadFile(c.reader, isolated.Address, file, ""), "no running process knows of the revocation")
+	require.NoError(t, c.downloadFile(cacheReader, cacheAddress, file, ""))
+
+	c.restartNode(informed)
+	c.waitUntil(func(t *assert.CollectT) {
+		require.Error(t, c.downloadFile(c.reader, isolated.Address, file, ""))
+		require.Error(t, c.downloadFile(cacheReader, cacheAddress, file, ""))
+	})
+	informed.stop()
+	c.restartNode(isolated)
+	c.requireAllFiles(isolated)
+	c.restartNode(restarted)
+	require.Error(t, c.downloadFile(c.reader, restarted.Address, file, ""), "the first request after a restart")
+	c.requireAllFiles(restarted)
+}
+
+// serveEndlessCatalog replaces the coordinator with one that no node can catch up with.
+func (c *testCluster) serveEndlessCatalog() {
+	router := rpc.NewRouter(func(context.Context, protocol.Caller) error { return nil })
+	rpc.Handle(router, protocol.GetCatalogChanges, func(ctx context.Context, _ protocol.Peer, _ protocol.CatalogRequest) (protocol.CatalogChanges, error) {
+		return protocol.CatalogChanges{HasMore: true}, rpc.Sleep(ctx, waitInterval)
+	})
+	identity := c.OpenClient(c.Coordinators[0].Name).Identity
+	c.startServer(func(ctx context.Context, listener net.Listener) error {
+		return rpc.Serve(ctx, listener, identity.NewServerTLSConfig(), router)
+	}, c.openListener(identity.Address))
+}
+
+func TestLaggingNodeDoesNotHoldAReadForItsSyncTimeout(t *testing.T) {
+	for name, hasLeader := range map[string]bool{"far behind": true, "cut off": false} {
+		t.Run(name, func(t *testing.T) {
+			c := startCluster(t, 1)
+			if c.StopCoordinator(0); hasLeader {
+				c.serveEndlessCatalog()
+			}
+			c.waitUntil(func(collect *assert.CollectT) {
+				ctx, cancel := context.WithTimeout(t.Context(), time.Second/2)
+				defer cancel()
+				_, err := rpc.Call(ctx, c.reader, c.nodes[0].Address, protocol.GetPage, protocol.PageRequest{Version: 1000})
+				require.ErrorContains(collect, err, "has not caught up")
+			})
+		})
+	}
+}
