@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 
 	"github.com/spf13/cobra"
@@ -41,11 +42,16 @@ func init() {
 		if err != nil {
 			return err
 		}
-		view, batches, err := selection.selectBatches(command, version)
+		view, err := selection.openView(command, version)
 		if err != nil {
 			return err
 		}
-		examples, err := downloadExamples(command.Context(), view, batches)
+		totals, err := selection.visitBatches(command.Context(), view, func(client.Batch) error { return nil })
+		if err != nil {
+			return err
+		}
+		totals.warnAboutRecalls(command)
+		examples, err := downloadExamples(command.Context(), selection, view, totals.batchCount)
 		if err != nil {
 			return err
 		}
@@ -73,26 +79,37 @@ func init() {
 	poolCommand.AddCommand(command)
 }
 
-// downloadExamples reads evenly spaced batches.
-func downloadExamples(ctx context.Context, view *client.View, batches []client.Batch) ([]learner.Examples, error) {
-	examples := make([]learner.Examples, min(len(batches), maxEvaluationBatchCount))
+// downloadExamples reads evenly spaced batches of the batchCount selected ones.
+func downloadExamples(ctx context.Context, selection *batchSelection, view *client.View, batchCount int) ([]learner.Examples, error) {
+	examples := make([]learner.Examples, min(batchCount, maxEvaluationBatchCount))
 	progress := cli.StartProgress("downloading", len(examples))
 	defer progress.Finish()
-	group, groupContext := errgroup.WithContext(ctx)
+	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(pullWorkerCount)
-	for index := range examples {
-		group.Go(func() error {
-			defer progress.AddStep()
-			file, err := view.ReadBatch(groupContext, batches[index*len(batches)/len(examples)], nil)
-			if err != nil {
+	batchIndex, exampleIndex := -1, 0
+	_, err := selection.visitBatches(ctx, view, func(batch client.Batch) error {
+		if batchIndex++; batchIndex == exampleIndex*batchCount/len(examples) {
+			target := &examples[exampleIndex]
+			exampleIndex++
+			group.Go(func() (err error) {
+				defer progress.AddStep()
+				target.Columns, err = downloadColumns(ctx, view, batch)
 				return err
-			}
-			rows, err := batchfile.Decode(view.Schema, file)
-			if err == nil {
-				examples[index].Columns = rows.Columns
-			}
-			return err
-		})
+			})
+		}
+		return ctx.Err()
+	})
+	return examples, cmp.Or(group.Wait(), err)
+}
+
+func downloadColumns(ctx context.Context, view *client.View, batch client.Batch) ([][]byte, error) {
+	file, err := view.ReadBatch(ctx, batch, nil)
+	if err != nil {
+		return nil, err
 	}
-	return examples, group.Wait()
+	rows, err := batchfile.Decode(view.Schema, file)
+	if err != nil {
+		return nil, err
+	}
+	return rows.Columns, nil
 }

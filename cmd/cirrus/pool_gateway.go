@@ -1,7 +1,10 @@
 package main
 
 import (
+	"bufio"
+	"cmp"
 	"encoding/json"
+	"fmt"
 	"path/filepath"
 	"strings"
 	"time"
@@ -72,7 +75,7 @@ func newURLsCommand() *cobra.Command {
 	lifetime := command.Flags().Duration("lifetime", gateway.DefaultURLLifetime, "time until the URLs expire")
 	cli.AddJSONFlag(command)
 	runWithVersion(command, func(command *cobra.Command, _ *client.Client, version *client.Version) error {
-		view, batches, err := selection.selectBatches(command, version)
+		view, err := selection.openView(command, version)
 		if err != nil {
 			return err
 		}
@@ -81,12 +84,38 @@ func newURLsCommand() *cobra.Command {
 			return err
 		}
 		signer := gateway.Signer{BaseURL: strings.TrimSuffix(*baseURL, "/"), Token: token, Expiry: time.Now().Add(*lifetime)}
-		urls := make([]string, len(batches))
-		for index, batch := range batches {
-			urls[index] = signer.SignURL(view, batch)
-		}
-		report := map[string]any{"version": version.Number, "citation": version.GetCitation(), "expiry": signer.Expiry, "urls": urls}
-		return cli.PrintReport(command, report, func(text *cli.Text) { text.AddLine("%s", strings.Join(urls, "\n")) })
+		return printURLs(command, selection, view, signer)
 	})
 	return command
+}
+
+// printURLs prints each URL as it is listed. After an error, the JSON document stays unterminated.
+func printURLs(command *cobra.Command, selection *batchSelection, view *client.View, signer gateway.Signer) error {
+	isJSON, _ := command.Flags().GetBool("json")
+	prefix, separator, suffix := "", "\n", "\n"
+	if isJSON {
+		prefix = fmt.Sprintf("{\n  \"citation\": %s,\n  \"expiry\": %s,\n  \"version\": %d,\n  \"urls\": [\n    ",
+			quoteJSON(view.Version.GetCitation()), quoteJSON(signer.Expiry.Format(time.RFC3339Nano)), view.Version.Number)
+		separator, suffix = ",\n    ", "\n  ]\n}\n"
+	}
+	output := bufio.NewWriter(command.OutOrStdout())
+	totals, err := selection.visitBatches(command.Context(), view, func(batch client.Batch) error {
+		url := signer.SignURL(view, batch)
+		if isJSON {
+			url = quoteJSON(url)
+		}
+		_, err := output.WriteString(prefix + url)
+		prefix = separator
+		return err
+	})
+	if err == nil {
+		totals.warnAboutRecalls(command)
+		_, err = output.WriteString(suffix)
+	}
+	return cmp.Or(err, output.Flush())
+}
+
+func quoteJSON(text string) string {
+	encoded, _ := json.Marshal(text) // Every string has an encoding.
+	return string(encoded)
 }

@@ -1,10 +1,14 @@
 package main
 
 import (
+	"cmp"
 	"context"
+	"errors"
 	"fmt"
+	"io"
 	"os"
 	"path/filepath"
+	"slices"
 
 	"github.com/spf13/cobra"
 	"golang.org/x/sync/errgroup"
@@ -37,17 +41,19 @@ func init() {
 	cli.RequireFlags(command, "output")
 	cli.AddJSONFlag(command)
 	runWithVersion(command, func(command *cobra.Command, _ *client.Client, version *client.Version) error {
-		view, batches, err := selection.selectBatches(command, version)
+		view, err := selection.openView(command, version)
 		if err != nil {
 			return err
 		}
-		if err := pullBatches(command.Context(), view, batches, *outputDirectory); err != nil {
+		totals, err := prepareOutputDirectory(command.Context(), selection, view, *outputDirectory)
+		if err != nil {
 			return err
 		}
-		report := pullReport{Version: version.Number, Citation: version.GetCitation(), View: view.Kind, FileCount: len(batches)}
-		for _, batch := range batches {
-			report.RowCount += int64(batch.RowCount)
+		totals.warnAboutRecalls(command)
+		if err := pullBatches(command.Context(), selection, view, totals.batchCount, *outputDirectory); err != nil {
+			return err
 		}
+		report := pullReport{version.Number, version.GetCitation(), view.Kind, totals.batchCount, totals.rowCount}
 		return cli.PrintReport(command, report, func(text *cli.Text) {
 			text.AddLine("%s holds the %s view of version %d: %d rows in %d files.",
 				*outputDirectory, view.Kind, version.Number, report.RowCount, report.FileCount)
@@ -60,39 +66,65 @@ func init() {
 	poolCommand.AddCommand(command)
 }
 
-// pullBatches refuses a directory with other Parquet files, which a job would read as part of
-// the version.
-func pullBatches(ctx context.Context, view *client.View, batches []client.Batch, outputDirectory string) error {
+// prepareOutputDirectory refuses a directory with other Parquet files, which a job would read as
+// part of the version.
+func prepareOutputDirectory(ctx context.Context, selection *batchSelection, view *client.View, outputDirectory string) (batchTotals, error) {
 	if err := durable.MakeDirectory(outputDirectory); err != nil {
-		return err
+		return batchTotals{}, err
 	}
-	existingFiles, err := os.ReadDir(outputDirectory)
+	otherCount, err := countParquetFiles(outputDirectory)
 	if err != nil {
-		return err
+		return batchTotals{}, err
 	}
-	isExpected := make(map[string]bool, len(batches))
-	for _, batch := range batches {
-		isExpected[view.GetFileName(batch)] = true
-	}
-	for _, file := range existingFiles {
-		if filepath.Ext(file.Name()) == ".parquet" && !isExpected[file.Name()] {
-			return fmt.Errorf("%s holds %s, which is not part of this pull; choose an empty --output", outputDirectory, file.Name())
+	totals, err := selection.visitBatches(ctx, view, func(batch client.Batch) error {
+		if _, err := os.Lstat(filepath.Join(outputDirectory, view.GetFileName(batch))); err == nil {
+			otherCount--
 		}
+		return nil
+	})
+	if err == nil && otherCount > 0 {
+		err = fmt.Errorf("%s holds %d Parquet files that are not part of this pull; choose an empty --output", outputDirectory, otherCount)
 	}
-	progress := cli.StartProgress("downloading", len(batches))
+	return totals, err
+}
+
+func countParquetFiles(path string) (count int, err error) {
+	const chunkSize = 1024
+	directory, err := os.Open(path)
+	if err != nil {
+		return 0, err
+	}
+	for err == nil {
+		var names []string
+		names, err = directory.Readdirnames(chunkSize)
+		count += len(slices.DeleteFunc(names, func(name string) bool { return filepath.Ext(name) != ".parquet" }))
+	}
+	if errors.Is(err, io.EOF) {
+		err = nil
+	}
+	return count, errors.Join(err, directory.Close())
+}
+
+func pullBatches(ctx context.Context, selection *batchSelection, view *client.View, batchCount int, outputDirectory string) error {
+	progress := cli.StartProgress("downloading", batchCount)
 	defer progress.Finish()
-	group, groupContext := errgroup.WithContext(ctx)
-	for worker := range pullWorkerCount {
-		group.Go(func() (err error) {
-			var buffer []byte
-			for index := worker; index < len(batches) && err == nil; index += pullWorkerCount {
-				buffer, err = pullBatch(groupContext, view, batches[index], outputDirectory, buffer)
-				progress.AddStep()
-			}
+	group, ctx := errgroup.WithContext(ctx)
+	// Each download takes a buffer, so their number limits the concurrency.
+	buffers := make(chan []byte, pullWorkerCount)
+	for range pullWorkerCount {
+		buffers <- nil
+	}
+	_, err := selection.visitBatches(ctx, view, func(batch client.Batch) error {
+		buffer := <-buffers
+		group.Go(func() error {
+			defer progress.AddStep()
+			buffer, err := pullBatch(ctx, view, batch, outputDirectory, buffer)
+			buffers <- buffer
 			return err
 		})
-	}
-	return group.Wait()
+		return ctx.Err()
+	})
+	return cmp.Or(group.Wait(), err)
 }
 
 // pullBatch keeps an existing file only if it has the digest that the log lists.

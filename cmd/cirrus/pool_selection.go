@@ -30,54 +30,70 @@ func addSelectionFlags(command *cobra.Command, defaultView client.ViewKind) *bat
 	return selection
 }
 
-// selectBatches lists the selected batches, and warns about recalled ones.
-func (s *batchSelection) selectBatches(command *cobra.Command, version *client.Version) (*client.View, []client.Batch, error) {
+// openView checks the selection, before a command prints or downloads anything.
+func (s *batchSelection) openView(command *cobra.Command, version *client.Version) (*client.View, error) {
 	kind := client.ViewKind(s.view)
 	if kind != client.ViewConsensus && kind != client.ViewPublished {
-		return nil, nil, cli.NewUsageError("--view is %q; expected %s or %s", kind, client.ViewConsensus, client.ViewPublished)
+		return nil, cli.NewUsageError("--view is %q; expected %s or %s", kind, client.ViewConsensus, client.ViewPublished)
 	}
 	view, err := version.OpenView(command.Context(), s.table, kind)
 	if err != nil {
-		return nil, nil, err
+		return nil, err
 	}
 	if len(s.sites) > 0 {
 		if hasSiteRows, err := view.HasSiteRows(command.Context()); err != nil {
-			return nil, nil, err
+			return nil, err
 		} else if !hasSiteRows {
-			return nil, nil, cli.NewUsageError("consensus rows belong to no site; --site requires --view published")
+			return nil, cli.NewUsageError("consensus rows belong to no site; --site requires --view published")
 		}
 	}
-	batches, err := s.listBatches(command.Context(), view)
-	if err != nil {
-		return nil, nil, err
-	}
-	if recalled := slices.DeleteFunc(slices.Clone(batches), func(batch client.Batch) bool { return batch.Recall == nil }); len(recalled) > 0 {
-		command.PrintErrf("warning: %d of these batches are recalled; 'cirrus pool show' gives the reasons\n", len(recalled))
-	}
-	return view, batches, nil
+	return view, s.requireBatches(command.Context(), view)
 }
 
-// listBatches refuses a site without a batch, because its name is probably mistyped.
-func (s *batchSelection) listBatches(ctx context.Context, view *client.View) (batches []client.Batch, _ error) {
+// requireBatches refuses a site without a batch, because its name is probably mistyped.
+func (s *batchSelection) requireBatches(ctx context.Context, view *client.View) error {
 	unseenSites := slices.Clone(s.sites)
-	isFull := func() bool { return s.maxCount > 0 && uint(len(batches)) == s.maxCount }
 	for batch, err := range view.ListBatches(ctx) {
 		if err != nil {
-			return nil, err
+			return err
 		}
-		if !isFull() && (len(s.sites) == 0 || slices.Contains(s.sites, batch.Site)) {
-			batches = append(batches, batch)
-		}
-		unseenSites = slices.DeleteFunc(unseenSites, func(site string) bool { return site == batch.Site })
-		if isFull() && len(unseenSites) == 0 {
-			break
+		if unseenSites = slices.DeleteFunc(unseenSites, func(site string) bool { return site == batch.Site }); len(unseenSites) == 0 {
+			return nil
 		}
 	}
 	if len(unseenSites) > 0 {
-		return nil, fmt.Errorf("version %d has no batch of table %q from sites %q; 'cirrus pool show' lists the sites", view.Version.Number, s.table, unseenSites)
+		return fmt.Errorf("version %d has no batch of table %q from sites %q; 'cirrus pool show' lists the sites", view.Version.Number, s.table, unseenSites)
 	}
-	if len(batches) == 0 {
-		return nil, fmt.Errorf("version %d has no batch of table %q; 'cirrus pool show' lists its content", view.Version.Number, s.table)
+	return fmt.Errorf("version %d has no batch of table %q; 'cirrus pool show' lists its content", view.Version.Number, s.table)
+}
+
+type batchTotals struct {
+	batchCount, recalledCount int
+	rowCount                  int64
+}
+
+// visitBatches streams the selected batches, so that memory does not grow with the history.
+func (s *batchSelection) visitBatches(ctx context.Context, view *client.View, visit func(client.Batch) error) (totals batchTotals, _ error) {
+	for batch, err := range view.ListBatches(ctx) {
+		if err != nil {
+			return totals, err
+		}
+		if len(s.sites) > 0 && !slices.Contains(s.sites, batch.Site) {
+			continue
+		}
+		totals.rowCount += int64(batch.RowCount)
+		if totals.batchCount++; batch.Recall != nil {
+			totals.recalledCount++
+		}
+		if err := visit(batch); err != nil || uint(totals.batchCount) == s.maxCount {
+			return totals, err
+		}
 	}
-	return batches, nil
+	return totals, nil
+}
+
+func (t batchTotals) warnAboutRecalls(command *cobra.Command) {
+	if t.recalledCount > 0 {
+		command.PrintErrf("warning: %d of these batches are recalled; 'cirrus pool show' gives the reasons\n", t.recalledCount)
+	}
 }

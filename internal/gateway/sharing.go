@@ -1,15 +1,11 @@
 package gateway
 
 import (
-	"cmp"
-	"context"
 	"encoding/json"
 	"log/slog"
 	"net/http"
 	"strconv"
 	"time"
-
-	"golang.org/x/sync/errgroup"
 
 	"cirrus.example/cirrus/client"
 	"cirrus.example/cirrus/internal/protocol"
@@ -21,10 +17,9 @@ const (
 	// shareName is the only Delta Sharing share. Its schemas are the two views.
 	shareName       = "cirrus"
 	contentTypeJSON = "application/json; charset=utf-8"
-	// responseTimeout starts once the response is ready. Sizing a large consensus view takes longer
+	// responseTimeout starts at each write. Sizing a large consensus view takes longer
 	// than the server's own timeout, which starts with the request.
-	responseTimeout     = 2 * time.Minute
-	concurrentSizeCount = 8
+	responseTimeout = 2 * time.Minute
 )
 
 var sparkTypes = map[schema.Type]string{
@@ -33,8 +28,25 @@ var sparkTypes = map[schema.Type]string{
 
 type object = map[string]any
 
-// sharingHandler returns the lines of a newline-delimited JSON response.
-type sharingHandler func(header http.Header, request *http.Request) ([]any, error)
+type sharingHandler func(*sharingResponse, *http.Request) error
+
+// sharingResponse is a newline-delimited JSON response.
+type sharingResponse struct {
+	http.ResponseWriter
+	hasStarted bool
+}
+
+func (r *sharingResponse) writeLines(lines ...any) error {
+	r.hasStarted = true
+	// This fails only if the caller has disconnected, which the next write reports.
+	_ = http.NewResponseController(r.ResponseWriter).SetWriteDeadline(time.Now().Add(responseTimeout))
+	for _, line := range lines {
+		if err := json.NewEncoder(r).Encode(line); err != nil {
+			return err
+		}
+	}
+	return nil
+}
 
 func (g *gateway) addSharingRoutes(router *http.ServeMux) {
 	const share, table = "/shares/" + shareName, "/shares/" + shareName + "/schemas/{view}/tables/{table}"
@@ -59,15 +71,13 @@ func (g *gateway) adaptSharingHandler(handler sharingHandler) http.HandlerFunc {
 			return
 		}
 		writer.Header().Set("Content-Type", contentTypeJSON)
-		lines, err := handler(writer.Header(), request)
-		// Both this and a write fail only if the caller has disconnected.
-		_ = http.NewResponseController(writer).SetWriteDeadline(time.Now().Add(responseTimeout))
-		if err != nil {
+		response := &sharingResponse{ResponseWriter: writer}
+		if err := handler(response, request); err != nil && response.hasStarted {
+			// The caller must not mistake the lines so far for the whole table.
+			slog.Warn("a Delta Sharing response was aborted", "error", err)
+			panic(http.ErrAbortHandler)
+		} else if err != nil {
 			writeSharingError(writer, rpc.GetHTTPStatus(err), err)
-			return
-		}
-		for _, line := range lines {
-			_ = json.NewEncoder(writer).Encode(line)
 		}
 	}
 }
@@ -79,20 +89,22 @@ func writeSharingError(writer http.ResponseWriter, statusCode int, err error) {
 	_ = json.NewEncoder(writer).Encode(object{"errorCode": failure.Code, "message": failure.Message})
 }
 
-func describeShare(http.Header, *http.Request) ([]any, error) {
-	return []any{object{"share": object{"name": shareName}}}, nil
+func describeShare(response *sharingResponse, _ *http.Request) error {
+	return response.writeLines(object{"share": object{"name": shareName}})
 }
 
 func describeView(kind client.ViewKind) object { return object{"name": kind, "share": shareName} }
 
 func listItems(items ...object) sharingHandler {
-	return func(http.Header, *http.Request) ([]any, error) { return []any{object{"items": items}}, nil }
+	return func(response *sharingResponse, _ *http.Request) error {
+		return response.writeLines(object{"items": items})
+	}
 }
 
-func (g *gateway) listTables(_ http.Header, request *http.Request) ([]any, error) {
+func (g *gateway) listTables(response *sharingResponse, request *http.Request) error {
 	tables, err := g.pool.ListTables(request.Context())
 	if err != nil {
-		return nil, err
+		return err
 	}
 	items := []object{}
 	for _, kind := range []client.ViewKind{client.ViewConsensus, client.ViewPublished} {
@@ -102,7 +114,7 @@ func (g *gateway) listTables(_ http.Header, request *http.Request) ([]any, error
 			}
 		}
 	}
-	return []any{object{"items": items}}, nil
+	return response.writeLines(object{"items": items})
 }
 
 type tableQuery struct {
@@ -149,78 +161,44 @@ func (g *gateway) resolveVersion(request *http.Request, query tableQuery) (int64
 }
 
 // queryTable answers with the metadata, and for a POST also with the files.
-func (g *gateway) queryTable(header http.Header, request *http.Request) ([]any, error) {
+func (g *gateway) queryTable(response *sharingResponse, request *http.Request) error {
 	query, err := parseQuery(request)
 	if err != nil {
-		return nil, err
+		return err
 	}
 	number, err := g.resolveVersion(request, query)
 	if err != nil {
-		return nil, err
+		return err
 	}
 	view, err := g.openView(request.Context(), request, number)
 	if err != nil {
-		return nil, err
+		return err
 	}
 	schemaDocument, err := json.Marshal(convertSchema(view))
 	if err != nil {
-		return nil, err
+		return err
 	}
-	header.Set("Content-Type", "application/x-ndjson; charset=utf-8")
-	header.Set("Delta-Table-Version", strconv.FormatInt(number, 10))
+	response.Header().Set("Content-Type", "application/x-ndjson; charset=utf-8")
+	response.Header().Set("Delta-Table-Version", strconv.FormatInt(number, 10))
 	lines := []any{object{"protocol": object{"minReaderVersion": 1}}, object{"metaData": object{
 		"id":     g.pool.GetPoolID() + "/" + string(view.Kind) + "/" + view.Table,
 		"format": object{"provider": "parquet"}, "schemaString": string(schemaDocument), "partitionColumns": []string{},
 	}}}
 	if request.Method != http.MethodPost {
-		return lines, nil
+		return response.writeLines(lines...)
 	}
 	signer := Signer{"http://" + request.Host, g.token, time.Now().Add(DefaultURLLifetime)}
 	if request.TLS != nil {
 		signer.BaseURL = "https://" + request.Host
 	}
-	files, err := listFiles(request.Context(), view, signer, query.LimitHint)
-	return append(lines, files...), err
-}
-
-type fileLine struct {
-	File struct {
-		ID              string   `json:"id"`
-		PartitionValues struct{} `json:"partitionValues"`
-		Size            int64    `json:"size"`
-		URL             string   `json:"url"`
-	} `json:"file"`
-}
-
-// listFiles stops after rowLimit rows, if set, because sizing a consensus file renders it.
-func listFiles(ctx context.Context, view *client.View, signer Signer, rowLimit *int64) (lines []any, err error) {
-	group, ctx := errgroup.WithContext(ctx)
-	group.SetLimit(concurrentSizeCount)
-	recalledCount, rowCount := 0, int64(0)
-	for batch, err := range view.ListBatches(ctx) {
-		if err != nil {
-			return nil, cmp.Or(group.Wait(), err)
+	// The first lines wait for the first files, so that an early error still has a status.
+	return listFiles(request.Context(), view, query.LimitHint, func(batches []client.Batch) error {
+		files, err := describeFiles(request.Context(), view, signer, batches)
+		if err == nil {
+			lines, err = nil, response.writeLines(append(lines, files...)...)
 		}
-		if batch.Recall != nil {
-			recalledCount++
-		}
-		line := new(fileLine)
-		line.File.ID, line.File.URL = view.GetFileName(batch), signer.SignURL(view, batch)
-		lines = append(lines, line)
-		group.Go(func() (err error) {
-			line.File.Size, err = view.GetFileSize(ctx, batch)
-			return err
-		})
-		if rowCount += int64(batch.RowCount); rowLimit != nil && rowCount >= *rowLimit {
-			break
-		}
-	}
-	if recalledCount > 0 {
-		// Delta Sharing has no field for a warning.
-		slog.Warn("a query returned recalled batches; 'cirrus pool show' gives the reasons",
-			"table", view.Table, "version", view.Version.Number, "count", recalledCount)
-	}
-	return lines, group.Wait()
+		return err
+	})
 }
 
 func convertSchema(view *client.View) object {

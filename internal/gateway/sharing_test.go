@@ -3,8 +3,10 @@ package gateway
 import (
 	"encoding/json"
 	"errors"
+	"io"
 	"net/http"
 	"net/http/httptest"
+	"strings"
 	"testing"
 	"time"
 
@@ -13,12 +15,17 @@ import (
 
 const testToken = "token"
 
-func sendSharingRequest(t *testing.T, url, token string) (statusCode int, body object) {
+func openSharingResponse(t *testing.T, url, token string) *http.Response {
 	request, err := http.NewRequestWithContext(t.Context(), http.MethodGet, url, nil)
 	require.NoError(t, err)
 	request.Header.Set("Authorization", "Bearer "+token)
 	response, err := http.DefaultClient.Do(request)
 	require.NoError(t, err)
+	return response
+}
+
+func sendSharingRequest(t *testing.T, url, token string) (statusCode int, body object) {
+	response := openSharingResponse(t, url, token)
 	require.NoError(t, errors.Join(json.NewDecoder(response.Body).Decode(&body), response.Body.Close()))
 	return response.StatusCode, body
 }
@@ -37,13 +44,24 @@ func TestSharesAndErrorsFollowTheDeltaSharingProtocol(t *testing.T) {
 func TestSlowQueryOutlastsTheWriteTimeout(t *testing.T) {
 	const writeTimeout = 100 * time.Millisecond
 	g := &gateway{token: testToken}
-	server := httptest.NewUnstartedServer(g.adaptSharingHandler(func(http.Header, *http.Request) ([]any, error) {
+	server := httptest.NewUnstartedServer(g.adaptSharingHandler(func(response *sharingResponse, _ *http.Request) error {
 		time.Sleep(2 * writeTimeout)
-		return []any{object{}}, nil
+		return response.writeLines(object{})
 	}))
 	server.Config.WriteTimeout = writeTimeout
 	server.Start()
 	defer server.Close()
 	statusCode, _ := sendSharingRequest(t, server.URL, testToken)
 	require.Equal(t, http.StatusOK, statusCode)
+}
+
+func TestErrorAfterTheFirstLinesIsNotAShorterTable(t *testing.T) {
+	g := &gateway{token: testToken}
+	server := httptest.NewServer(g.adaptSharingHandler(func(response *sharingResponse, _ *http.Request) error {
+		return errors.Join(response.writeLines(strings.Repeat("x", 1<<16)), errors.New("no storage node answers"))
+	}))
+	defer server.Close()
+	response := openSharingResponse(t, server.URL, testToken)
+	_, err := io.ReadAll(response.Body)
+	require.ErrorIs(t, errors.Join(err, response.Body.Close()), io.ErrUnexpectedEOF)
 }
