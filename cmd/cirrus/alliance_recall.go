@@ -23,16 +23,21 @@ func init() {
 	flags.StringVar(&request.Site, "site", "", "publisher of the batches")
 	flags.StringVar(&request.Reason, "reason", "", "explanation that every reader sees")
 	flags.StringVar(&request.ReleaseID, "release-id", "", "recall one release")
-	flags.Func("generator", "recall the batches of the generator with this `ID`", func(text string) error {
-		return request.GeneratorID.UnmarshalText([]byte(text))
-	})
+	generator := addGeneratorFlag(command, "recall the batches of the generator whose `ID` starts with these digits, from 'cirrus pool versions'")
 	flags.StringVar(&request.Table, "table", "", "recall the site's batches in one table")
 	selectsAll := flags.Bool("all", false, "recall all batches of the site")
 	cli.RequireFlags(command, "site", "reason")
 	cli.AddJSONFlag(command)
-	runWithProfile(command, func(command *cobra.Command, operator *rpc.Client) error {
-		if hasSelector := request.ReleaseID != "" || request.Table != "" || !request.GeneratorID.IsZero(); hasSelector == *selectsAll {
+	runWithProfile(command, func(command *cobra.Command, operator *rpc.Client) (err error) {
+		if hasSelector := request.ReleaseID != "" || request.Table != "" || generator.prefix != ""; hasSelector == *selectsAll {
 			return cli.NewUsageError("select batches with --release-id, --generator or --table, or else with --all")
+		}
+		request.GeneratorID, err = generator.resolveID(func() ([]protocol.Charge, error) {
+			account, err := rpc.CallLeader(command.Context(), operator, protocol.GetSiteAccount, request.Site)
+			return account.Charges, err
+		})
+		if err != nil {
+			return err
 		}
 		request.RequestID = rand.Text()
 		entry, err := rpc.CallLeader(command.Context(), operator, protocol.Recall, request)

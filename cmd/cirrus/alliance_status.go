@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -12,6 +13,8 @@ import (
 	"cirrus.example/cirrus/internal/protocol"
 	"cirrus.example/cirrus/internal/rpc"
 )
+
+const listedRejectionCount = 5
 
 var errNodeUnhealthy = errors.New("a node is not healthy; check its log, and stop no other node until it is")
 
@@ -25,7 +28,8 @@ func init() {
 		Use:   "status",
 		Short: "Show the health of the nodes, and each table and site",
 		Long: "Show the health of the nodes, and each table and site. The exit status is 0 only if every node\n" +
-			"has caught up and every file is fully redundant, which is when a node can be restarted safely.",
+			"has caught up and every file is fully redundant, which is when a node can be restarted safely.\n" +
+			"Of a site's SCORES, VOUCHES passed a rejected batch and VETOES failed an accepted one.",
 		Example: "  cirrus alliance status --profile operator --wait 10m",
 	}
 	timeout := command.Flags().Duration("wait", 0, "longest wait for every node to become healthy")
@@ -67,7 +71,17 @@ func (r *allianceReport) formatText(text *cli.Text) {
 	for _, table := range r.Tables {
 		text.AddLine("%s\t%t\t%d\t%d\t%d", table.Name, table.IsCalibrated, table.ValidatorCount, table.AcceptedCount, table.RejectedCount)
 	}
-	text.AddLine("\nSITE\tSTATE\tEPSILON\tACCEPTED\tREJECTED")
+	r.formatSites(text)
+	if len(r.RecentRejections) > 0 {
+		text.AddLine("\nLAST REJECTIONS\tSITE\tGENERATOR\tREASON")
+	}
+	for _, release := range r.RecentRejections[:min(len(r.RecentRejections), listedRejectionCount)] {
+		text.AddLine("%s\t%s\t%.12s\t%s", release.ReleaseID, release.Site, release.GeneratorID, release.Reason)
+	}
+}
+
+func (r *allianceReport) formatSites(text *cli.Text) {
+	text.AddLine("\nSITE\tSTATE\tEPSILON\tACCEPTED\tREJECTED\tSCORES\tVOUCHES\tVETOES")
 	for _, site := range r.Sites {
 		state := "offline"
 		if site.IsSuspended {
@@ -75,6 +89,10 @@ func (r *allianceReport) formatText(text *cli.Text) {
 		} else if site.IsOnline {
 			state = "online"
 		}
-		text.AddLine("%s\t%s\t%g of %g\t%d\t%d", site.Name, state, site.Spent.Epsilon(), site.Cap.Epsilon(), site.AcceptedCount, site.RejectedCount)
+		if interval := time.Duration(site.MinReleaseIntervalMs) * time.Millisecond; interval > 0 {
+			state += ", one batch per " + interval.String()
+		}
+		text.AddLine("%s\t%s\t%g of %g\t%d\t%d\t%d\t%d\t%d", site.Name, state, site.Spent.Epsilon(), site.Cap.Epsilon(),
+			site.AcceptedCount, site.RejectedCount, site.ScoreCount, site.VouchCount, site.VetoCount)
 	}
 }

@@ -30,10 +30,14 @@ func init() {
 			report.Entries = append(report.Entries, entry)
 		}
 		return cli.PrintReport(command, report, func(text *cli.Text) {
-			text.AddLine("VERSION\tTIME (UTC)\tENTRY\tTABLE\tSITE\tRELEASE")
+			text.AddLine("VERSION\tTIME (UTC)\tENTRY\tTABLE\tSITE\tRELEASE\tGENERATOR")
 			for _, entry := range report.Entries {
-				text.AddLine("%d\t%s\t%s\t%s\t%s\t%s", entry.Index+1, time.UnixMilli(entry.TimeMs).UTC().Format(time.DateTime),
-					entry.Kind, cmp.Or(entry.Table, "-"), cmp.Or(entry.Site, "-"), cmp.Or(entry.ReleaseID, "-"))
+				generator := "-"
+				if !entry.GeneratorID.IsZero() {
+					generator = entry.GeneratorID.String()
+				}
+				text.AddLine("%d\t%s\t%s\t%s\t%s\t%s\t%.12s", entry.Index+1, time.UnixMilli(entry.TimeMs).UTC().Format(time.DateTime),
+					entry.Kind, cmp.Or(entry.Table, "-"), cmp.Or(entry.Site, "-"), cmp.Or(entry.ReleaseID, "-"), generator)
 			}
 			text.AddLine("Cite version %d as %s", version.Number, version.GetCitation())
 		})

@@ -15,7 +15,6 @@ import (
 
 	"cirrus.example/cirrus/internal/batch"
 	"cirrus.example/cirrus/internal/cli"
-	"cirrus.example/cirrus/internal/digest"
 	"cirrus.example/cirrus/internal/protocol"
 	"cirrus.example/cirrus/internal/site/agent"
 	"cirrus.example/cirrus/internal/site/exchange"
@@ -42,18 +41,21 @@ func init() {
 	command.Flags().StringVar(&request.Table, "table", "", "table to publish")
 	command.Flags().StringVar(&request.ReleaseID, "release-id", "", "ID of the first batch; later ones append .2, .3, ... (default: random)")
 	command.Flags().IntVar(&request.RowCount, "rows", batch.DefaultRowCount, "rows in each batch")
-	addGeneratorFlag(command, &request.GeneratorID)
+	generator := addSiteGeneratorFlag(command)
 	batchCount := command.Flags().Int("batches", 1, "number of batches")
 	timeout := command.Flags().Duration("timeout", 5*time.Minute, "longest wait for each batch's verdict")
 	cli.RequireFlags(command, "table")
 	cli.AddJSONFlag(command)
-	runWithSite(command, func(command *cobra.Command, site *state.Site) error {
+	runWithSite(command, func(command *cobra.Command, site *state.Site) (err error) {
 		if *batchCount < 1 || *batchCount > maxPublishBatchCount || request.RowCount < 1 {
 			return cli.NewUsageError("--batches is %d and --rows is %d; expected 1 to %d batches of at least 1 row",
 				*batchCount, request.RowCount, maxPublishBatchCount)
 		}
 		request.ReleaseID = cmp.Or(request.ReleaseID, strings.ToLower(rand.Text()[:16]))
 		if err := protocol.ValidateIdentifier("release_id", formatReleaseID(request.ReleaseID, *batchCount-1)); err != nil {
+			return err
+		}
+		if request.GeneratorID, err = generator.resolveSiteID(site); err != nil {
 			return err
 		}
 		releases, err := publishBatches(command.Context(), site, request, *batchCount, *timeout)
@@ -63,11 +65,6 @@ func init() {
 		return errors.Join(err, cli.PrintReport(command, releases, func(text *cli.Text) { formatReleases(text, releases) }))
 	})
 	siteCommand.AddCommand(command)
-}
-
-func addGeneratorFlag(command *cobra.Command, generatorID *digest.Digest) {
-	command.Flags().Func("generator", "generator `ID`, from 'cirrus site budget' (default: the table's newest)",
-		func(text string) error { return generatorID.UnmarshalText([]byte(text)) })
 }
 
 func formatReleaseID(firstID string, batchIndex int) string {
@@ -118,7 +115,9 @@ func publishBatches(
 			return err
 		})
 	}
-	err = cmp.Or(group.Wait(), ctx.Err())
+	if err = cmp.Or(group.Wait(), ctx.Err()); errors.Is(err, errReleaseRejected) {
+		err = explainRejection(ctx, client, releases)
+	}
 	if isRetryable := protocol.IsTransient(err) || protocol.GetCode(err) == protocol.CodeOverloaded; isRetryable && !errors.Is(err, errReleaseRejected) {
 		err = fmt.Errorf("%w; repeating the command with --release-id %s is safe", err, request.ReleaseID)
 	}
@@ -136,14 +135,27 @@ func findRelease(ctx context.Context, client *exchange.Client, request agent.Pub
 	return release
 }
 
-var errReleaseRejected = errors.New("a release was rejected; its reason says what to do")
+var errReleaseRejected = errors.New("a release was rejected")
+
+func explainRejection(ctx context.Context, client *exchange.Client, releases []protocol.Release) error {
+	ctx, cancel := context.WithTimeout(ctx, lookupTimeout)
+	defer cancel()
+	// Without the account, the release's own reason is still printed.
+	account, _ := client.GetAccount(ctx)
+	for _, release := range releases {
+		if reason := account.BlockedGenerators[release.GeneratorID.String()]; reason != "" {
+			return fmt.Errorf("%w, as will every batch of its generator: %s", errReleaseRejected, reason)
+		}
+	}
+	return fmt.Errorf("%w; its reason says what to do", errReleaseRejected)
+}
 
 func formatReleases(text *cli.Text, releases []protocol.Release) {
 	text.AddLine("RELEASE\tTABLE\tROWS\tSTATE\tDETAIL")
 	for _, release := range releases {
 		detail := release.Reason
 		if release.State == protocol.StateAccepted {
-			detail = fmt.Sprintf("in version %d", release.Version)
+			detail = strings.TrimSuffix(fmt.Sprintf("in version %d; %s", release.Version, release.Reason), "; ")
 		}
 		text.AddLine("%s\t%s\t%d\t%s\t%s", release.ReleaseID, release.Table, release.RowCount, release.State, detail)
 	}

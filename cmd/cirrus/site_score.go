@@ -2,6 +2,7 @@ package main
 
 import (
 	"errors"
+	"fmt"
 	"slices"
 
 	"github.com/spf13/cobra"
@@ -13,16 +14,21 @@ import (
 
 func init() {
 	command := &cobra.Command{
-		Use:     "score",
-		Short:   "Screen a sample against this site's own reference, without publishing it",
+		Use:   "score",
+		Short: "Screen a sample against this site's own reference, without publishing it",
+		Long: "Screen a sample against this site's own reference, without publishing it.\n" +
+			"POOL is the same statistic for other sites' accepted batches. If that fails, this site's records differ from theirs.",
 		Example: "  cirrus site score --dir site --table labs",
 	}
 	var request agent.PreviewRequest
 	command.Flags().StringVar(&request.Table, "table", "", "table to sample")
-	addGeneratorFlag(command, &request.GeneratorID)
+	generator := addSiteGeneratorFlag(command)
 	cli.RequireFlags(command, "table")
 	cli.AddJSONFlag(command)
-	runWithSite(command, func(command *cobra.Command, site *state.Site) error {
+	runWithSite(command, func(command *cobra.Command, site *state.Site) (err error) {
+		if request.GeneratorID, err = generator.resolveSiteID(site); err != nil {
+			return err
+		}
 		results, err := waitForAgent(command.Context(), site).PreviewBatch(command.Context(), request)
 		if err != nil {
 			return err
@@ -30,16 +36,28 @@ func init() {
 		if slices.ContainsFunc(results, func(result agent.CheckResult) bool { return !result.IsPassed }) {
 			err = errors.New("a check failed, so batches of this generator are likely to be rejected")
 		}
-		return errors.Join(err, cli.PrintReport(command, results, func(text *cli.Text) {
-			text.AddLine("CHECK\tSTATISTIC\tTHRESHOLD\tRESULT")
-			for _, result := range results {
-				outcome := "pass"
-				if !result.IsPassed {
-					outcome = "fail: " + result.Advice
-				}
-				text.AddLine("%s\t%.3g\t%.3g\t%s", result.Name, result.Statistic, result.Threshold, outcome)
+		err = errors.Join(err, cli.PrintReport(command, results, func(text *cli.Text) { formatCheckResults(text, results) }))
+		for _, result := range results {
+			if result.PoolStatistic != nil && *result.PoolStatistic > result.Threshold {
+				command.PrintErrf("warning: other sites' accepted batches fail %s against this site's reference, so their validators may reject "+
+					"this site's batches: %s\n", result.Name, result.Advice)
 			}
-		}))
+		}
+		return err
 	})
 	siteCommand.AddCommand(command)
+}
+
+func formatCheckResults(text *cli.Text, results []agent.CheckResult) {
+	text.AddLine("CHECK\tSTATISTIC\tTHRESHOLD\tPOOL\tRESULT")
+	for _, result := range results {
+		outcome, poolStatistic := "pass", "-"
+		if !result.IsPassed {
+			outcome = "fail: " + result.Advice
+		}
+		if result.PoolStatistic != nil {
+			poolStatistic = fmt.Sprintf("%.3g", *result.PoolStatistic)
+		}
+		text.AddLine("%s\t%.3g\t%.3g\t%s\t%s", result.Name, result.Statistic, result.Threshold, poolStatistic, outcome)
+	}
 }

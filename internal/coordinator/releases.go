@@ -22,6 +22,7 @@ func init() {
 		handleCommand(s, protocol.RegisterRelease, drawSeed)
 		rpc.Handle(s.router, protocol.CheckUpload, s.checkUpload)
 		rpc.Handle(s.router, protocol.GetAccount, s.getAccount)
+		rpc.Handle(s.router, protocol.GetSiteAccount, s.getSiteAccount)
 		rpc.Handle(s.router, protocol.GetRelease, s.getRelease)
 		rpc.Handle(s.router, protocol.ListReleases, s.listReleases)
 	})
@@ -60,7 +61,11 @@ func (d *driver) checkManifest(manifest *protocol.Manifest) (check protocol.Uplo
 }
 
 func (s *Server) getAccount(ctx context.Context, peer protocol.Peer, _ protocol.Empty) (protocol.Account, error) {
-	return readLinearizable(ctx, s, func(store kv.Reader) (protocol.Account, error) { return ledger.GetAccount(store, peer.Name) })
+	return s.getSiteAccount(ctx, peer, peer.Name)
+}
+
+func (s *Server) getSiteAccount(ctx context.Context, _ protocol.Peer, site string) (protocol.Account, error) {
+	return readLinearizable(ctx, s, func(store kv.Reader) (protocol.Account, error) { return ledger.GetAccount(store, site) })
 }
 
 func (s *Server) getRelease(ctx context.Context, peer protocol.Peer, request protocol.ReleaseRequest) (release protocol.Release, err error) {

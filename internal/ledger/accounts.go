@@ -2,6 +2,7 @@ package ledger
 
 import (
 	"cmp"
+	"strings"
 
 	"cirrus.example/cirrus/internal/digest"
 	"cirrus.example/cirrus/internal/dp/budget"
@@ -56,14 +57,33 @@ func (tx *transaction) setArtifact(site string, artifact artifactRecord) {
 	artifacts.selectGroup(site).set(tx, string(artifact.ArtifactID[:]), artifact)
 }
 
-// GetAccount returns the balance of site and its charges, ordered by artifact ID.
+// GetAccount returns the balance of site, its sanctions, and its charges ordered by artifact ID.
 func GetAccount(store kv.Reader, site string) (protocol.Account, error) {
 	record, err := getAccountRecord(store, site)
-	account := protocol.Account{Balance: record.Balance, RestoreID: record.RestoreID}
+	account := protocol.Account{
+		Balance: record.Balance, RestoreID: record.RestoreID,
+		MinReleaseIntervalMs: record.Penalty.getMinInterval().Milliseconds(), BlockedGenerators: map[string]string{},
+	}
 	for _, artifact := range artifacts.selectGroup(site).scan(store, "") {
-		account.Charges = append(account.Charges, artifact.Charge)
+		if account.Charges = append(account.Charges, artifact.Charge); artifact.BlockReason != "" {
+			account.BlockedGenerators[artifact.ArtifactID.String()] = artifact.describeBlock()
+		}
+	}
+	for _, recall := range recalls.scan(store, "") {
+		if recall.Entry.Site == site {
+			account.Recalls = append(account.Recalls, &recall.Entry)
+		}
 	}
 	return account, err
+}
+
+// describeBlock adds the advice at each read, because BlockReason is replicated state.
+func (a *artifactRecord) describeBlock() string {
+	description := strings.TrimSuffix(a.BlockReason, ".") + ". Replace the generator with 'cirrus site train'"
+	if !a.IsRecalled {
+		description += ", or ask the operator to unblock it with 'cirrus alliance suspend --lift'"
+	}
+	return description
 }
 
 // ChargeArtifact charges an artifact to the actor once, and returns the balance.

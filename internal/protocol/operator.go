@@ -17,6 +17,9 @@ var (
 	Recall = newEndpoint[RecallRequest, Entry]("recall", RoleOperator)
 )
 
+// GetSiteAccount is GetAccount for the site with the given name.
+var GetSiteAccount = newEndpoint[string, Account]("get-site-account", RoleOperator)
+
 // Limits bound what one site may spend and store. In a request, a zero number is left unchanged.
 type Limits struct {
 	Site       string        `json:"site"`

@@ -11,7 +11,7 @@ import (
 var (
 	// ChargeArtifact charges an artifact to the caller once, however often it is repeated.
 	ChargeArtifact = newEndpoint[Charge, Balance]("charge-artifact", RoleSite)
-	// GetAccount returns the caller's budget.
+	// GetAccount returns the caller's budget and sanctions.
 	GetAccount = newEndpoint[Empty, Account]("get-account", RoleSite)
 	// GetRelease returns one of the caller's releases, or CodeNotFound.
 	GetRelease = newEndpoint[ReleaseRequest, Release]("get-release", RoleSite)
@@ -54,6 +54,12 @@ type Account struct {
 	// RestoreID is not zero while the site must re-send its charges and call ConfirmCharges.
 	RestoreID int64    `json:"restore_id,omitempty"`
 	Charges   []Charge `json:"charges"`
+	// MinReleaseIntervalMs is the rate limit that repeated rejections caused, or zero.
+	MinReleaseIntervalMs int64 `json:"min_release_interval_ms,omitempty"`
+	// BlockedGenerators maps a generator's ID to why its releases are rejected, and what to do.
+	BlockedGenerators map[string]string `json:"blocked_generators,omitempty"`
+	// Recalls holds the recalls that name the site.
+	Recalls []*Entry `json:"recalls,omitempty"`
 }
 
 // Manifest describes an uploaded batch.

@@ -3,11 +3,20 @@ package agent
 import (
 	"context"
 	"crypto/rand"
+	"log/slog"
 	"slices"
+	"time"
 
 	"cirrus.example/cirrus/internal/batch"
+	"cirrus.example/cirrus/internal/batchfile"
 	"cirrus.example/cirrus/internal/digest"
+	"cirrus.example/cirrus/internal/protocol"
 	"cirrus.example/cirrus/internal/screen"
+)
+
+const (
+	comparedSiteCount = 3
+	comparisonTimeout = 20 * time.Second
 )
 
 // PreviewRequest asks for the score of a sample that is not published.
@@ -25,6 +34,9 @@ type CheckResult struct {
 	Threshold float64 `json:"threshold"`
 	IsPassed  bool    `json:"is_passed"`
 	Advice    string  `json:"advice"`
+	// PoolStatistic is the median of other sites' accepted batches against this site's reference. A
+	// fault that the generator and the reference share, such as swapped labels, shows only here.
+	PoolStatistic *float64 `json:"pool_statistic,omitempty"`
 }
 
 func (s *session) previewBatch(ctx context.Context, request PreviewRequest) ([]CheckResult, error) {
@@ -44,6 +56,9 @@ func (s *session) previewBatch(ctx context.Context, request PreviewRequest) ([]C
 	if err != nil {
 		return nil, err
 	}
+	if err := s.refuseBlockedGenerator(ctx, source.ID); err != nil {
+		return nil, err
+	}
 	rows := sampleBatch(source, rand.Text(), batch.DefaultRowCount)
 	statistics := slices.Concat(screen.NewInspector(source.schema).Inspect(rows), reference.model.Measure(rows))
 	checks := slices.Concat(table.InspectionChecks, table.ReferenceChecks)
@@ -52,7 +67,47 @@ func (s *session) previewBatch(ctx context.Context, request PreviewRequest) ([]C
 	}
 	results := make([]CheckResult, len(checks))
 	for index, threshold := range slices.Concat(table.InspectionThresholds, table.ReferenceThresholds) {
-		results[index] = CheckResult{checks[index].Name, statistics[index], threshold, statistics[index] <= threshold, checks[index].Advice}
+		results[index] = CheckResult{checks[index].Name, statistics[index], threshold, statistics[index] <= threshold, checks[index].Advice, nil}
+	}
+	medians, err := s.measurePool(ctx, reference, len(table.ReferenceChecks))
+	if err != nil {
+		slog.Warn("the preview omits other sites' batches", "error", err)
+	}
+	for index := range medians {
+		results[len(table.InspectionChecks)+index].PoolStatistic = &medians[index]
 	}
 	return results, nil
+}
+
+func (s *session) refuseBlockedGenerator(ctx context.Context, id digest.Digest) error {
+	account, err := s.exchange.GetAccount(ctx)
+	if reason := account.BlockedGenerators[id.String()]; reason != "" {
+		return protocol.NewError(protocol.CodeForbidden, "%s", reason)
+	}
+	return err
+}
+
+// measurePool returns each reference check's median over a few other sites, or nil without such batches.
+func (s *session) measurePool(ctx context.Context, reference *chargedModel[screen.Reference], checkCount int) (medians []float64, _ error) {
+	ctx, cancel := context.WithTimeout(ctx, comparisonTimeout)
+	defer cancel()
+	files, err := s.exchange.DownloadOtherBatches(ctx, reference.Table, comparedSiteCount)
+	if len(files) == 0 {
+		return nil, err
+	}
+	valuesByCheck := make([][]float64, checkCount)
+	for _, file := range files {
+		rows, err := batchfile.Decode(reference.schema, file)
+		if err != nil {
+			return nil, err
+		}
+		for index, value := range reference.model.Measure(rows) {
+			valuesByCheck[index] = append(valuesByCheck[index], value)
+		}
+	}
+	for _, values := range valuesByCheck {
+		slices.Sort(values)
+		medians = append(medians, values[len(values)/2])
+	}
+	return medians, nil
 }

@@ -64,9 +64,9 @@ func GetStatus(ctx context.Context, site *state.Site, request StatusRequest) *St
 	}
 	defer client.Close()
 	status.checkCertificate(client.RPC.Identity.GetExpiry())
-	if directory := status.checkCoordinators(ctx, client, request); directory != nil {
+	if directory, account := status.checkCoordinators(ctx, client, request); directory != nil {
 		status.checkStorageNodes(ctx, client.RPC, directory.StorageNodes)
-		status.checkTables(site, directory)
+		status.checkTables(site, directory, account)
 	}
 	return status
 }
@@ -97,7 +97,7 @@ func (s *Status) checkCertificate(expiry time.Time) {
 	}
 }
 
-func (s *Status) checkCoordinators(ctx context.Context, client *exchange.Client, request StatusRequest) *protocol.Directory {
+func (s *Status) checkCoordinators(ctx context.Context, client *exchange.Client, request StatusRequest) (*protocol.Directory, protocol.Account) {
 	ctx, cancel := context.WithTimeout(ctx, statusCallTimeout)
 	defer cancel()
 	directory, err := client.GetDirectory(ctx)
@@ -108,13 +108,29 @@ func (s *Status) checkCoordinators(ctx context.Context, client *exchange.Client,
 	if err == nil {
 		s.addFinding(LevelOK, "exchange budget", "spent epsilon %g of %g", account.Spent.Epsilon(), account.Cap.Epsilon())
 		err = s.loadReleases(ctx, client, request)
+		s.checkSanctions(account)
 	}
 	if protocol.IsTransient(err) {
 		s.addFinding(LevelFailure, "coordinators", "%v; allow outbound TCP to %v, or set proxy in profile.json", err, client.RPC.GetCoordinators())
 	} else if err != nil {
 		s.addFinding(LevelFailure, "exchange", "%v", err)
 	}
-	return directory
+	return directory, account
+}
+
+func (s *Status) checkSanctions(account protocol.Account) {
+	if interval := time.Duration(account.MinReleaseIntervalMs) * time.Millisecond; interval > 0 {
+		s.addFinding(LevelWarning, "rate limit", "one batch every %s, after repeated rejections; every 5 accepted batches halve it, and the operator can lift it", interval)
+	}
+	for index, release := range s.Releases {
+		entry := protocol.Entry{
+			Index: release.Version - 1, Kind: protocol.EntryBatch,
+			Table: release.Table, Site: release.Site, GeneratorID: release.GeneratorID, ReleaseID: release.ReleaseID,
+		}
+		if position := slices.IndexFunc(account.Recalls, entry.IsRecalledBy); position >= 0 && release.State == protocol.StateAccepted {
+			s.Releases[index].Reason = "recalled: " + account.Recalls[position].Reason
+		}
+	}
 }
 
 func (s *Status) loadReleases(ctx context.Context, client *exchange.Client, request StatusRequest) error {
@@ -154,16 +170,19 @@ func (s *Status) checkStorageNodes(ctx context.Context, client *rpc.Client, node
 	}
 }
 
-func (s *Status) checkTables(site *state.Site, directory *protocol.Directory) {
+func (s *Status) checkTables(site *state.Site, directory *protocol.Directory, account protocol.Account) {
 	generators, err := listNewestArtifacts(site, protocol.ArtifactGenerator)
 	if err != nil {
 		s.addFinding(LevelFailure, "artifacts", "%v", err)
 		return
 	}
 	for _, table := range directory.Tables {
+		blockReason := account.BlockedGenerators[generators[table.Name].ID.String()]
 		switch subject := "table " + table.Name; {
 		case generators[table.Name].ID.IsZero():
 			s.addFinding(LevelWarning, subject, "no generator; run 'cirrus site check', then 'cirrus site train'")
+		case blockReason != "":
+			s.addFinding(LevelFailure, subject, "%s", blockReason)
 		case !table.IsCalibrated:
 			s.addFinding(LevelWarning, subject, "trained; the table opens once enough sites have trained and are running")
 		default:

@@ -1,0 +1,72 @@
+package exchange
+
+import (
+	"context"
+	"fmt"
+	"slices"
+
+	"cirrus.example/cirrus/internal/poollog"
+	"cirrus.example/cirrus/internal/protocol"
+	"cirrus.example/cirrus/internal/rpc"
+)
+
+// DownloadOtherBatches returns one accepted file of table from each of up to maxCount other sites.
+// They are sources of the newest consensus model, so there is none before the first model.
+func (c *Client) DownloadOtherBatches(ctx context.Context, table string, maxCount int) (files [][]byte, _ error) {
+	if _, err := c.GetDirectory(ctx); err != nil {
+		return nil, err
+	}
+	sourceIndexes, err := c.listModelSources(ctx, table)
+	if err != nil {
+		return nil, err
+	}
+	seenSites := []string{c.RPC.Identity.Name}
+	for _, index := range slices.Backward(sourceIndexes) {
+		entry, err := c.getEntry(ctx, index)
+		if err != nil {
+			return nil, err
+		}
+		if slices.Contains(seenSites, entry.Site) {
+			continue
+		}
+		file, err := c.nodes.DownloadEntry(ctx, entry, nil)
+		if err != nil {
+			return nil, err
+		}
+		if seenSites, files = append(seenSites, entry.Site), append(files, file); len(files) == maxCount {
+			break
+		}
+	}
+	return files, nil
+}
+
+func (c *Client) listModelSources(ctx context.Context, table string) ([]int64, error) {
+	latest, err := rpc.CallLeader(ctx, c.RPC, protocol.GetLatest, protocol.LatestRequest{})
+	if err != nil {
+		return nil, err
+	}
+	tree, err := poollog.OpenCheckpoint(latest.Note, c.RPC.Identity.PoolVerifier)
+	if err != nil {
+		return nil, err
+	}
+	logIndex, err := rpc.CallLeader(ctx, c.RPC, protocol.GetLogIndex, protocol.LogIndexRequest{Table: table, Version: tree.N})
+	if err != nil || logIndex.ModelIndex < 0 {
+		return nil, err
+	}
+	model, err := c.getEntry(ctx, logIndex.ModelIndex)
+	if err != nil {
+		return nil, err
+	}
+	return model.SourceIndexes, nil
+}
+
+func (c *Client) getEntry(ctx context.Context, index int64) (*protocol.Entry, error) {
+	page, err := rpc.CallLeader(ctx, c.RPC, protocol.GetPage, protocol.PageRequest{Version: index + 1, Start: index})
+	if err != nil {
+		return nil, err
+	}
+	if len(page.Leaves) != 1 {
+		return nil, fmt.Errorf("received %d leaves for entry %d; expected 1", len(page.Leaves), index)
+	}
+	return poollog.ParseLeaf(page.Leaves[0], index)
+}
