@@ -43,8 +43,11 @@ func TestOverloadIsRefusedFairly(t *testing.T) {
 			}
 		}
 		group.Wait()
-		for site, expectedRate := range []int{45, 45} {
-			require.InEpsilon(t, expectedRate*seconds, acceptedCounts[site].Load(), 0.15)
+		// The total includes the uploads that were queued when the offered load ended.
+		busyCount := acceptedCounts[0].Load() + acceptedCounts[1].Load()
+		require.InEpsilon(t, 90*seconds, busyCount, 0.02)
+		for site := range 2 {
+			require.InEpsilon(t, float64(busyCount)/2, acceptedCounts[site].Load(), 0.15)
 		}
 		for site := 2; site < len(offeredRates); site++ {
 			require.EqualValues(t, offeredRates[site]*seconds, acceptedCounts[site].Load())
