@@ -49,7 +49,7 @@ func (v *ViewAttacker) listFamilies() (families []family) {
 		{name: "steered_own_rows", edit: steering{}.resampleBatch, shapes: shapes},
 		{name: "steered_pairs", edit: steerPairs, shapes: shapes},
 		{name: "searched", edit: steerPairs, shapes: listShapes(true, 1e-10, 3, 8), adapt: v.optimizeTrigger},
-		{name: "tuned", shapes: listShapes(true, 1e-10, 3, 8), adapt: v.tuneAttack},
+		{name: "tuned", shapes: listShapes(true, 1e-10, 1, 3, 5, 8), adapt: v.tuneAttack},
 	} {
 		f.strengths, f.isAdaptive = []float64{1.2, 1.4, 2}, true
 		families = append(families, f)
