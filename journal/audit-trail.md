@@ -58,3 +58,8 @@ first run, with 11 million releases, was stopped after 28 minutes, before the pr
 The stopped run showed that a storage node with an empty catalog holds a pinned read for its whole 1 s sync
 timeout. With one such node, a client loses that second and fails over. With all five, reads failed until
 the client gave up. The runner therefore waits for the catalogs, which copied 23,000 entries a second.
+
+Such a node now remembers that the leader's last answer had more changes, or that none came, and refuses at once.
+With an empty catalog and 500,000 entries, a refusal took 1.9 to 2.1 s before (two sync timeouts, of which a client
+waited one) and 1 to 35 ms after, in three alternating runs. A shorter timeout would instead refuse fresh batches
+whenever the leader is slow.

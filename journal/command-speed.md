@@ -68,3 +68,23 @@ rate limit, and is still shown at once. Eight sites then published 621 batches e
   bounded, so it was left.
 - A listing reads the entries of all tables. Avoiding that needs an authenticated index for each table, which is a
   new stored format.
+
+## Listings in bounded memory
+
+Every listing kept all batches, which extrapolated to 11 to 20 GiB at 11 million. With 500,000 batches, in three
+alternating runs on 4 cores of a busy machine:
+
+| | Before: seconds | MiB | Streamed: seconds | MiB |
+|---|---|---|---|---|
+| `pool urls` | 5.9 to 7.9 | 803 to 871 | 5.8 to 6.1 | 80 to 83 |
+| Delta Sharing query | 8.7 to 9.5 | 351 to 374 | 7.2 to 9.6 | 79 to 80 |
+| Python `open_view` | 20.1 to 21.6 | 824 | 17.5 to 18.1 | 128 to 129 |
+
+- `pool pull` needed the set of names to refuse foreign files. It now compares two counts, the directory's Parquet files
+  and the expected ones that exist. That costs a second listing, and the error no longer names a file.
+- A streamed response can fail after its status line. The gateway then aborts the connection, because a clean end
+  would look like a shorter table.
+- Python's `View.batches` needs a length, indexing and pickling, so a generator does not do. A temporary file would take
+  gigabytes and not survive pickling to another host. The view keeps each log page's first position, and downloads the page
+  again. A shuffled epoch thus pays one page for each batch, so views of up to 32,768 batches stay lists.
+- `PoolDataset` still holds its permutation. A keyed bijection would need no memory, but would change the order under saved checkpoints.

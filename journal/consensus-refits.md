@@ -29,3 +29,54 @@ The first version limited only the share of time spent fitting. A profile of a s
 the fit taking a fifth of the storage nodes' CPU time, in bursts on every processor, beside uploads.
 Lowering thread priority does not help inside one Go process, because a descheduled thread still
 holds its processor slot. Fits now use a quarter of the processors.
+
+## After an upgrade
+
+The plan compares only sources, so a quiet table kept the weaker model of an earlier release forever. A test
+that registered an older model saw no refit in a minute. The format version cannot tell: a fit changes without it.
+
+| Option | Outcome |
+|---|---|
+| A `fit_version` field in `register-model` and the log entry | A 0.2.0 replica ignores the field and hashes another leaf, so the ledger diverges. |
+| A new ledger command | A 0.2.0 replica stops on it. Nodes send it unprompted, so it would need a replicated upgrade gate. |
+| Refit at every start, or when a new fit has another digest | Costs a fit for each restart, and two releases replace each other's models. |
+| **`fit_version` in the model file; refit only a lower one** | No ledger change. Earlier decoders ignore the field. The responsible node reads each model once. |
+
+A rolling upgrade of three coordinators and three storage nodes from the 0.2.0 binary added exactly one model
+to each of two tables, before the last restart. A pinned view kept its bytes, the 0.2.0 client read the new lab
+view, and the 0.2.0 auditor verified the trail. A table with too few publishers for a fit keeps its old model.
+Readers do not wait for this refit, because its node may be the last to be upgraded.
+
+## A reader that waits
+
+With 0.2.0, a pull right after eight sites' first scan batches waited 30.6 s, warned, and returned a model of
+four sites. The first guess was a slow fit, but a fit took under 10 s. The cause was the pause of nine fit
+durations after the first model: the complete model came 86 s after it.
+
+| Change | Gain by itself |
+|---|---|
+| A timeout of 5 minutes | The right model, but only after the whole pause |
+| A waiting reader lifts the pause and the token bucket | The wait is one fit: 9.5 s after a first batch |
+| Python waits at the first use, for that table | A lab reader during a scan refit: 0.09 s, from 8.5 s |
+| The wait ignores publishers after its starting version | It ends while sites keep joining; not timed |
+| One goroutine for each table, two fits at once | A lab fit does not queue behind a scan fit on the same node; not timed |
+| A suspension or reinstatement is awaited too | The next read has the right publishers; it had the old ones |
+
+Lifting the pause for every new publisher would be simpler, but would fit continuously while an alliance ramps up,
+with nobody reading. The wait travels in heartbeats, as the index of the model to be replaced, so it needs no
+timer, and 300 waiting readers cost the fitting node nothing more than one. A retrained generator is not awaited,
+because one site could then keep every reader waiting.
+
+Python's `open_version` does not know the table:
+
+| Option | Fault |
+|---|---|
+| Pin at once; `open_view` advances the version | A number already sent to other ranks, or cited, no longer names the rows. |
+| A required `tables` argument | Breaks every existing program. |
+| **Pin at the first use** | A program that reads `number` first still waits for all tables, unless it passes `tables`. |
+
+## Which views hold a site's rows
+
+Both clients downloaded the model, 4 MB for scans, and compared its first bytes with a CBOR prefix. Decoding the
+header in each would add a CBOR dependency to Python and keep the rule in three places. They now call
+`describe-model`, which asks the renderer's own `NeedsSource`. Readers already trust that node for the view.

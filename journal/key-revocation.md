@@ -29,3 +29,23 @@ never refunded. The only safe course was a new name, with a new cap.
 
 The authority's own key still cannot be rotated. Its holders also hold the pool's signing key, so after its
 theft every member needs both new keys over a trusted channel.
+
+## A node that reaches no leader
+
+Only the leader served the directory, but storage nodes copied versions from each other. A node cut off from the
+leader therefore served a revoked key even the batches published after the revocation. In a test, it still
+answered a minute after a peer that knew had returned.
+
+| Option | Outcome |
+|---|---|
+| A lease: refuse everyone some time after the last contact | Ends pinned reads in a coordinator outage, and depends on clocks. |
+| Short-lived certificates | The same two faults |
+| Confirm each caller with a majority of storage nodes | A round trip for each connection, and a cache stops working when its hospital is offline. |
+| Honest clients carry the newest signed directory | A new signed format in both clients, and the thief carries none. |
+| **Without a leader, copy the highest revision from any coordinator or storage node** | One endpoint and about 60 lines. No traffic while the leader answers. |
+
+Every copy is committed state and revisions only grow, also across a restore, so no quorum is needed. A node
+starts copying after 3 s of silence, and before its first request after a restart. Caches copy but are not asked,
+because hospitals run them. Timeouts affect only how soon a node learns.
+
+A node that reaches nobody who knows still answers the key. It cannot tell that from an outage, in which it must serve.
