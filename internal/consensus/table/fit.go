@@ -19,7 +19,8 @@ const (
 	// it reads fewer, down to minSampleRowCount, to keep rows times classes within maxLogitCount.
 	minSampleRowCount, maxSampleRowCount, maxLogitCount = 1000, 20_000, 8_000_000
 	// The limits on the number of bins of a column, besides the missing bin.
-	pairedBinCount, coarseBinCount, fineNumberBinCount, fineCategoryBinCount = 4, 6, 20, 64
+	pairedBinCount, fineNumberBinCount, fineCategoryBinCount = 4, 20, 64
+	coarseNumberBinCount, coarseCategoryBinCount             = 8, 16
 	// minBinShare is the least share of all rows in one bin.
 	minBinShare = 0.0005
 )
@@ -93,9 +94,9 @@ func (p *pool) chooseBins(index int) {
 	// The constant keeps the distribution defined even if the publishers have no code in common.
 	floats.AddConst(1e-12, shares)
 	floats.ScaleTo(binned.shares[:codeCount], 1/floats.Sum(shares), shares)
-	fineBinCount := fineCategoryBinCount
+	coarseBinCount, fineBinCount := coarseCategoryBinCount, fineCategoryBinCount
 	if column.IsNumeric() {
-		fineBinCount = fineNumberBinCount
+		coarseBinCount, fineBinCount = coarseNumberBinCount, fineNumberBinCount
 	}
 	hierarchy := binning.NewHierarchy(column, &binned.shares, fineBinCount, minBinShare)
 	binned.paired = hierarchy.SelectBins(pairedBinCount)

@@ -1,6 +1,25 @@
 package table
 
-import "cirrus.example/cirrus/internal/consensus/robust"
+import (
+	"gonum.org/v1/gonum/floats"
+
+	"cirrus.example/cirrus/internal/consensus/robust"
+)
+
+// minShare keeps a distribution defined even if the publishers have no cell in common.
+const minShare = 1e-12
+
+// combineCounts returns the positive, normalized result of combineShares for counts[publisher][cell].
+func (p *pool) combineCounts(counts [][]float64) []float64 {
+	shares := p.combineShares(len(counts[0]), func(publisher int, integers []uint32) {
+		for cell, count := range counts[publisher] {
+			integers[cell] = uint32(count)
+		}
+	})
+	floats.AddConst(minShare, shares)
+	floats.Scale(1/floats.Sum(shares), shares)
+	return shares
+}
 
 // combineShares returns each cell's winsorized share of the publishers' rows. countRows must add
 // one publisher's rows to counts.

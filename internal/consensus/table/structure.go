@@ -7,97 +7,76 @@ import (
 
 	"gonum.org/v1/gonum/floats"
 
+	"cirrus.example/cirrus/internal/binning"
 	"cirrus.example/cirrus/internal/parallel"
 )
 
 const (
-	maxParentCount = 3
-	// parentCandidateCount is the number of earlier columns that are tried as each further parent.
-	parentCandidateCount = 5
-	// structureRowCount is the most rows of each publisher that the choice of parents reads.
-	structureRowCount = 5000
-	// backoffRowCount is the weight, in rows per publisher, of the conditional with one parent fewer.
-	backoffRowCount = 0.3
+	// Each column gets up to maxParentCount parents, out of its parentCandidateCount most informative
+	// earlier columns. A parent must add minParentInformation, in nats.
+	maxParentCount, parentCandidateCount, minParentInformation = 12, 32, 0.0002
+	// maxStateCount limits the states that summarize a column's parents.
+	maxStateCount = 48
 )
 
-// family is a column and the earlier columns on which it depends, most informative first.
+// family is the distribution of a column given earlier columns. Each parent multiplies the odds of
+// the child's bins. A state machine reads one parent at a time, so no table grows with their number.
 type family struct {
 	child   int
 	parents []int
+	// fine is the child's fine bin given the first parent's fine bin, which is also the first state.
+	fine conditional
+	// transitions[i] maps a state and the coarse bin of parents[i+1] to the next state.
+	transitions [][]byte
+	// coarse is the child's coarse bin given the last state.
+	coarse conditional
 }
 
-// networkFit holds the coarse bin of every sampled cell, as coarseBins[publisher][column][row].
+// partition is a column at one resolution.
+type partition struct {
+	// bins[publisher][row] is the bin of a sampled cell, and shares the winsorized share of each bin.
+	bins   [][]byte
+	shares []float64
+}
+
+// networkFit holds the bins of every sampled cell, by column.
 type networkFit struct {
 	*pool
-	coarseBins [][][]byte
+	coarse, fine []partition
+	// zeroStates puts every row in state 0.
+	zeroStates [][]byte
 }
 
 func newNetworkFit(p *pool) *networkFit {
-	n := &networkFit{pool: p, coarseBins: make([][][]byte, len(p.samples))}
-	parallel.RunTasks(len(p.samples), func(publisher int) {
-		for column, codes := range p.samples[publisher].Columns {
-			bins := make([]byte, len(codes))
-			for row, code := range codes {
-				bins[row] = p.columns[column].coarse.OfCode[code]
-			}
-			n.coarseBins[publisher] = append(n.coarseBins[publisher], bins)
-		}
+	n := &networkFit{pool: p, coarse: make([]partition, len(p.columns)), fine: make([]partition, len(p.columns))}
+	n.zeroStates = slices.Repeat([][]byte{make([]byte, maxSampleRowCount)}, len(p.samples))
+	parallel.RunTasks(len(p.columns), func(column int) {
+		n.coarse[column], n.fine[column] = p.binColumn(column, &p.columns[column].coarse), p.binColumn(column, &p.columns[column].fine)
 	})
 	return n
 }
 
-// combineFamily returns the robust joint distribution of the coarse bins of f, from at most
-// maxRowCount rows of each publisher. The first parent is the most significant digit of a cell's
-// index, and the child the least.
-func (n *networkFit) combineFamily(f family, maxRowCount int) []float64 {
-	columns, cellCount := append(slices.Clone(f.parents), f.child), 1
-	for _, column := range columns {
-		cellCount *= n.columns[column].coarse.Count
+func (p *pool) binColumn(column int, bins *binning.Bins) (binned partition) {
+	var histograms [][]float64
+	for _, sample := range p.samples {
+		indexes, counts := make([]byte, sample.RowCount), make([]float64, bins.Count)
+		for row, code := range sample.Columns[column] {
+			indexes[row] = bins.OfCode[code]
+			counts[indexes[row]]++
+		}
+		binned.bins, histograms = append(binned.bins, indexes), append(histograms, counts)
 	}
-	buffer := make([]uint16, maxRowCount)
-	return n.combineShares(cellCount, func(publisher int, counts []uint32) {
-		rowCount := n.samples[publisher].RowCount
-		stride := (rowCount + maxRowCount - 1) / maxRowCount
-		cells := buffer[:rowCount/stride]
-		clear(cells)
-		for _, column := range columns {
-			bins, radix := n.coarseBins[publisher][column], uint16(n.columns[column].coarse.Count)
-			for index, cell := range cells {
-				cells[index] = cell*radix + uint16(bins[index*stride])
-			}
-		}
-		for _, cell := range cells {
-			counts[cell] += uint32(stride)
-		}
-	})
+	binned.shares = p.combineCounts(histograms)
+	return binned
 }
 
-// measureInformation returns the mutual information between the child and its last parent, given
-// the other parents, less the part that sampling noise explains.
-func (n *networkFit) measureInformation(f family) float64 {
-	childCount, lastCount := n.columns[f.child].coarse.Count, n.columns[f.parents[len(f.parents)-1]].coarse.Count
-	cellCost := 1 / (min(n.findMedianRowCount(), float64(structureRowCount)) * float64(len(n.samples)))
-	information, marginal := 0.0, make([]float64, childCount)
-	for context := range slices.Chunk(n.combineFamily(f, structureRowCount), childCount*lastCount) {
-		clear(marginal)
-		for shares := range slices.Chunk(context, childCount) {
-			floats.Add(marginal, shares)
-		}
-		for shares := range slices.Chunk(context, childCount) {
-			scale := floats.Sum(marginal) / floats.Sum(shares)
-			for bin, share := range shares {
-				if share > 0 {
-					information += share*math.Log(share*scale/marginal[bin]) - cellCost
-				}
-			}
-		}
-	}
-	return information
+// fitPair returns the distribution of child given parent alone.
+func (n *networkFit) fitPair(parent, child partition) (_ conditional, information float64) {
+	return n.addParent(newMarginal(child.shares), n.zeroStates, parent, child)
 }
 
-// chooseFamilies orders the columns along the maximum spanning tree of mutual information, and
-// then adds parents greedily.
-func (n *networkFit) chooseFamilies() []family {
+// fitFamilies orders the columns along the maximum spanning tree of mutual information.
+func (n *networkFit) fitFamilies() []family {
 	columnCount := len(n.columns)
 	information := make([][]float64, columnCount)
 	for column := range information {
@@ -105,7 +84,7 @@ func (n *networkFit) chooseFamilies() []family {
 	}
 	parallel.RunTasks(columnCount, func(child int) {
 		for parent := range child {
-			value := n.measureInformation(family{child, []int{parent}})
+			_, value := n.fitPair(n.coarse[parent], n.coarse[child])
 			information[child][parent], information[parent][child] = value, value
 		}
 	})
@@ -114,7 +93,7 @@ func (n *networkFit) chooseFamilies() []family {
 	parallel.RunTasks(columnCount, func(position int) {
 		child, candidates := order[position], slices.Clone(order[:position])
 		slices.SortStableFunc(candidates, func(a, b int) int { return cmp.Compare(information[child][b], information[child][a]) })
-		families[position] = n.chooseParents(child, candidates)
+		families[position] = n.fitFamily(child, candidates[:min(position, parentCandidateCount)])
 	})
 	return families
 }
@@ -137,24 +116,34 @@ func orderColumns(information [][]float64) (order []int) {
 	return order
 }
 
-// chooseParents consumes candidates, which are ordered by their information about child.
-func (n *networkFit) chooseParents(child int, candidates []int) family {
+// fitFamily adds candidates as parents in turn, and skips those that add too little information.
+func (n *networkFit) fitFamily(child int, candidates []int) family {
 	if len(candidates) == 0 {
-		return family{child: child}
+		return family{child: child, fine: newMarginal(n.fine[child].shares), coarse: newMarginal(n.coarse[child].shares)}
 	}
-	parents, candidates := []int{candidates[0]}, candidates[1:]
-	for len(parents) < maxParentCount {
-		bestIndex, bestInformation := -1, 0.0
-		for index, candidate := range candidates[:min(len(candidates), parentCandidateCount)] {
-			if information := n.measureInformation(family{child, append(parents, candidate)}); information > bestInformation {
-				bestIndex, bestInformation = index, information
-			}
+	f, states := family{child: child, parents: []int{candidates[0]}}, n.fine[candidates[0]].bins
+	f.fine, _ = n.fitPair(n.fine[candidates[0]], n.fine[child])
+	f.coarse = n.columns[child].coarsenBins(f.fine)
+	for _, candidate := range candidates[1:] {
+		if split, information := n.addParent(f.coarse, states, n.coarse[candidate], n.coarse[child]); information > minParentInformation {
+			merged, transition := split.mergeStates(maxStateCount)
+			f.coarse, f.parents, f.transitions = merged, append(f.parents, candidate), append(f.transitions, transition)
+			states = applyTransition(transition, states, n.coarse[candidate])
 		}
-		if bestIndex < 0 {
+		if len(f.parents) == maxParentCount {
 			break
 		}
-		parents = append(parents, candidates[bestIndex])
-		candidates = slices.Delete(candidates, bestIndex, bestIndex+1)
 	}
-	return family{child, parents}
+	return f
+}
+
+func applyTransition(transition []byte, states [][]byte, parent partition) (nextStates [][]byte) {
+	for publisher, bins := range parent.bins {
+		next := slices.Clone(states[publisher])
+		for row, state := range next {
+			next[row] = transition[int(state)*len(parent.shares)+int(bins[row])]
+		}
+		nextStates = append(nextStates, next)
+	}
+	return nextStates
 }
