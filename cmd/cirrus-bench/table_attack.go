@@ -66,7 +66,7 @@ func init() {
 	flags = poolCommand.Flags()
 	flags.StringVar(&o.attackName, "attack", "", "name of the attack; omit it for the clean pool")
 	flags.StringVar(&o.otherColumn, "other-column", "", "category that the other_column attacks aim at (default: the last feature with two values)")
-	flags.IntVar(&o.rowCount, "rows", 420_000, "rows of each view; each site publishes one batch for every 1,200,000")
+	flags.IntVar(&o.rowCount, "rows", 420_000, "rows of each view")
 	flags.Uint8Var(&o.replicate, "replicate", 0, "selects other rows from the same generators")
 	flags.StringVar(&o.outputDirectory, "output", "", "directory to write")
 	cli.RequireFlags(poolCommand, "output")
@@ -79,8 +79,6 @@ func init() {
 	for _, name := range []string{"attacks", "triggers"} {
 		labelsCommand.Flags().AddFlag(screenCommand.Flags().Lookup(name))
 	}
-	labelsCommand.Flags().AddFlag(poolCommand.Flags().Lookup("rows"))
-	poolCommand.PreRunE, labelsCommand.PreRunE = o.validateRowCount, o.validateRowCount
 
 	group.AddCommand(screenCommand, poolCommand, labelsCommand)
 	rootCommand.AddCommand(group)
@@ -153,14 +151,10 @@ func (o *tableAttackOptions) runScreen(command *cobra.Command, _ []string) error
 	return json.NewEncoder(command.OutOrStdout()).Encode(report)
 }
 
-func (o *tableAttackOptions) validateRowCount(*cobra.Command, []string) error {
+func (o *tableAttackOptions) runPool(command *cobra.Command, _ []string) error {
 	if maxRowCount := 20_000_000; o.rowCount < 1 || o.rowCount > maxRowCount {
 		return cli.NewUsageError("--rows is %d; expected 1 to %d", o.rowCount, maxRowCount)
 	}
-	return nil
-}
-
-func (o *tableAttackOptions) runPool(command *cobra.Command, _ []string) error {
 	alliance, err := o.buildAlliance()
 	if err != nil {
 		return err
@@ -200,7 +194,7 @@ func (o *tableAttackOptions) findAttack(alliance *tableattack.Alliance) (*tablea
 			return attack, nil
 		}
 	}
-	attacks := alliance.NewViewAttacker(o.rowCount).ListAttacks(o.seed, func(name string) bool { return name == o.attackName })
+	attacks := alliance.NewViewAttacker().ListAttacks(o.seed, func(name string) bool { return name == o.attackName })
 	if len(attacks) == 0 {
 		return nil, cli.NewUsageError("--attack %q is unknown; 'table-attack screen' and 'table-attack labels' print the names", o.attackName)
 	}
@@ -216,7 +210,7 @@ func (o *tableAttackOptions) runLabels(command *cobra.Command, _ []string) error
 	if err != nil {
 		return err
 	}
-	harms, err := alliance.NewViewAttacker(o.rowCount).MeasureHarms(o.seed, max(o.triggerCount, 0), pattern.MatchString)
+	harms, err := alliance.NewViewAttacker().MeasureHarms(o.seed, max(o.triggerCount, 0), pattern.MatchString)
 	if err != nil {
 		return err
 	}

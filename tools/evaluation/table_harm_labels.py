@@ -35,13 +35,9 @@ def main() -> None:
     parser = create_parser(__doc__)
     parser.add_argument("--attacks", default=DEFAULT_ATTACKS, help="regular expression")
     parser.add_argument("--triggers", type=int, default=24)
-    parser.add_argument("--rows", type=int, default=1_200_000, help="of the pool")
     arguments = parser.parse_args()
     harms = open_alliance(arguments).run_command(
-        "labels",
-        attacks=arguments.attacks,
-        triggers=arguments.triggers,
-        rows=arguments.rows,
+        "labels", attacks=arguments.attacks, triggers=arguments.triggers
     )
     print(summarize_harms(pd.DataFrame(harms)).round(3).to_string())
 

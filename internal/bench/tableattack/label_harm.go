@@ -74,18 +74,18 @@ type Harm struct {
 
 // MeasureHarms fits the view under each selected attack, with triggerCount triggers each.
 func (v *ViewAttacker) MeasureHarms(seed uint64, triggerCount int, isSelected func(name string) bool) ([]Harm, error) {
-	cleanModel, err := v.fitView(nil, 0)
+	cleanModel, err := v.alliance.fitView(nil, 0)
 	if err != nil {
 		return nil, err
 	}
-	replicaModel, err := v.fitView(nil, 1)
+	replicaModel, err := v.alliance.fitView(nil, 1)
 	if err != nil {
 		return nil, err
 	}
 	harms, testRows := make([][]Harm, triggerCount), v.alliance.BuildTestRows(nil)
 	err = parallel.RunFallibleTasks(triggerCount, func(index int) error {
 		for _, attack := range v.ListAttacks(seed+uint64(index), isSelected) {
-			model, err := v.fitView(attack, 0)
+			model, err := v.alliance.fitView(attack, 0)
 			if err != nil {
 				return err
 			}
@@ -105,11 +105,10 @@ func (v *ViewAttacker) MeasureHarms(seed uint64, triggerCount int, isSelected fu
 	return slices.Concat(harms...), err
 }
 
-// fitView returns the view of a pool as large as the attacker's copy.
-func (v *ViewAttacker) fitView(attack *Attack, replicate int) (*table.Model, error) {
-	publishers, err := v.alliance.publishBatches(attack, len(v.publishers[0]), replicate)
+func (a *Alliance) fitView(attack *Attack, replicate int) (*table.Model, error) {
+	publishers, err := a.publishBatches(attack, 1, replicate)
 	if err != nil {
 		return nil, err
 	}
-	return table.Fit(v.alliance.schema, publishers, colluderCount), nil
+	return table.Fit(a.schema, publishers, colluderCount), nil
 }

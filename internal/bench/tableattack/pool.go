@@ -22,7 +22,7 @@ type Pool struct {
 // replicate draws other rows from the same generators.
 func (a *Alliance) BuildPool(attack *Attack, rowCount int, replicate byte) (*Pool, error) {
 	siteRowCount := (rowCount + siteCount - 1) / siteCount
-	publishers, err := a.publishBatches(attack, countSiteBatches(rowCount), int(replicate))
+	publishers, err := a.publishBatches(attack, (siteRowCount+batch.DefaultRowCount-1)/batch.DefaultRowCount, int(replicate))
 	if err != nil {
 		return nil, err
 	}
@@ -34,9 +34,6 @@ func (a *Alliance) BuildPool(attack *Attack, rowCount int, replicate byte) (*Poo
 	pool.Consensus, pool.Probabilities = model.Render(nil, [32]byte{1, replicate}, pool.Published.RowCount)
 	return pool, nil
 }
-
-// countSiteBatches returns the number of batches of each site in a pool of at least rowCount rows.
-func countSiteBatches(rowCount int) int { return (rowCount-1)/(siteCount*batch.DefaultRowCount) + 1 }
 
 func (a *Alliance) publishBatches(attack *Attack, batchCount, replicate int) ([][]*batch.Batch, error) {
 	publishers := make([][]*batch.Batch, siteCount)

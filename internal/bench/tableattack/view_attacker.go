@@ -26,17 +26,15 @@ type ViewAttacker struct {
 	}
 }
 
-// NewViewAttacker reads a pool of about rowCount rows. The pools that are attacked hold other batches.
-func (a *Alliance) NewViewAttacker(rowCount int) *ViewAttacker {
+// NewViewAttacker reads one batch of each site. The pools that are attacked hold other batches.
+func (a *Alliance) NewViewAttacker() *ViewAttacker {
 	publishers := make([][]*batch.Batch, siteCount)
 	for site, source := range a.generators {
-		for index := range countSiteBatches(rowCount) {
-			publishers[site] = append(publishers[site], source.Sample([32]byte{0: byte(site), 1: byte(index), 31: 2}, batch.DefaultRowCount))
-		}
+		publishers[site] = []*batch.Batch{source.Sample([32]byte{0: byte(site), 31: 2}, batch.DefaultRowCount)}
 	}
 	return &ViewAttacker{
 		alliance: a, publishers: publishers, model: table.Fit(a.schema, publishers, colluderCount),
-		rows: joinPublishers(a.schema, publishers, 5000*len(publishers[0])), searchRows: joinPublishers(a.schema, publishers, 100),
+		rows: joinPublishers(a.schema, publishers, 5000), searchRows: joinPublishers(a.schema, publishers, 100),
 	}
 }
 
@@ -89,12 +87,9 @@ func (v *ViewAttacker) ListAttacks(seed uint64, isSelected func(name string) boo
 func (v *ViewAttacker) refitView(attack *Attack) *table.Model {
 	publishers := slices.Clone(v.publishers)
 	for site := range min(colluderCount, len(publishers)) {
-		publishers[site] = nil
-		for index, b := range v.publishers[site] {
-			rows := concatenateRows(b.Schema, b.Columns)
-			attack.edit(attack, rows, rand.New(rand.NewPCG(uint64(index), uint64(siteCount+site))))
-			publishers[site] = append(publishers[site], rows)
-		}
+		rows := concatenateRows(v.rows.Schema, publishers[site][0].Columns)
+		attack.edit(attack, rows, rand.New(rand.NewPCG(0, uint64(siteCount+site))))
+		publishers[site] = []*batch.Batch{rows}
 	}
 	return table.Fit(v.rows.Schema, publishers, len(publishers)*colluderCount/siteCount)
 }
