@@ -52,3 +52,10 @@ func BenchmarkInspect(b *testing.B) {
 		inspector.Commit(rows, inspector.Inspect(rows), nil)
 	}
 }
+
+func BenchmarkMeasureWidestSchema(b *testing.B) {
+	reference, rows := fitReferenceToRows(b, drawWidestRows(5000, 0)), drawWidestRows(batch.MaxRowCount, 1)
+	for b.Loop() {
+		reference.Measure(rows)
+	}
+}

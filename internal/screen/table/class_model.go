@@ -20,8 +20,10 @@ const (
 	specialMixWeight = 1.1
 )
 
-// classModel is what a reference implies about one class against all others.
+// classModel is what a reference implies about one class, or one group of classes, against all others.
 type classModel struct {
+	// share is that of the reference's rows, and shareSigma the standard deviation of its noise.
+	share, shareSigma float64
 	// weights[feature][code] is a naive Bayes log-odds term plus maxWeight, in units of 1/scoreUnit.
 	weights [][256]byte
 	// contrasts[feature][bin] is the bin's share of the class minus its share of the other rows.
@@ -30,19 +32,27 @@ type classModel struct {
 	contrastSigma float64
 }
 
-func newClassModel(released *releasedCounts, class int) classModel {
+func newClassModel(released *releasedCounts, classes []int) classModel {
 	classCount, total := len(released.ClassCounts), floats.Sum(released.ClassCounts)
-	insideTotal := released.ClassCounts[class]
+	insideTotal, insideNoise, outsideNoise := 0.0, math.Sqrt(float64(len(classes))), math.Sqrt(float64(classCount-len(classes)))
+	for _, class := range classes {
+		insideTotal += released.ClassCounts[class]
+	}
 	outsideTotal, prevalence := total-insideTotal, insideTotal/total
 	model := classModel{
+		share:         prevalence,
+		shareSigma:    released.ClassSigma * insideNoise / total,
 		weights:       make([][256]byte, len(released.Features)),
-		contrastSigma: released.Sigma * math.Hypot(1/insideTotal, math.Sqrt(float64(classCount-1))/outsideTotal),
+		contrastSigma: released.Sigma * math.Hypot(insideNoise/insideTotal, outsideNoise/outsideTotal),
 	}
 	for index, feature := range released.Features {
 		binCount := feature.Bins.Count
 		contrasts, weights := make([]float64, binCount), make([]byte, binCount)
 		for bin := range binCount {
-			inside, binTotal := feature.Counts[class*binCount+bin], 0.0
+			inside, binTotal := 0.0, 0.0
+			for _, class := range classes {
+				inside += feature.Counts[class*binCount+bin]
+			}
 			for other := range classCount {
 				binTotal += feature.Counts[other*binCount+bin]
 			}
@@ -87,7 +97,7 @@ func (r *Reference) measureLostSignal(rows *countedRows) float64 {
 	var energy, energyVariance, overlap, overlapVariance float64
 	rowCount := float64(len(rows.labels))
 	for _, class := range listScannedClasses(rows) {
-		model := &r.classes[class]
+		model := &r.groups[class]
 		insideTotal, noise := float64(rows.classCounts[class]), model.contrastSigma*model.contrastSigma
 		outsideTotal := rowCount - insideTotal
 		for index, column := range rows.features {

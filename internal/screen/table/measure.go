@@ -1,8 +1,6 @@
 package table
 
 import (
-	"gonum.org/v1/gonum/floats"
-
 	"cirrus.example/cirrus/internal/batch"
 	"cirrus.example/cirrus/internal/bufferpool"
 	"cirrus.example/cirrus/internal/screen/check"
@@ -13,6 +11,8 @@ const minClassRowCount = 8
 
 // measureBuffers is the memory of one call to Measure, about 3 MB for a default batch.
 type measureBuffers struct {
+	// labels holds the group of each row's class.
+	labels []byte
 	rows   countedRows
 	search subgroupSearch
 }
@@ -24,7 +24,8 @@ func (r *Reference) Measure(b *batch.Batch) check.Statistics {
 	buffers := measurePool.Get()
 	defer measurePool.Put(buffers)
 	rows, search := &buffers.rows, &buffers.search
-	rows.countColumns(b.Schema, b.Columns)
+	buffers.labels = resizeBuffer(buffers.labels, b.RowCount)
+	rows.countColumns(b.Schema, r.replaceLabels(b, buffers.labels), len(r.groups))
 	defer rows.releaseColumns()
 
 	statistics := make(check.Statistics, referenceCheckCount)
@@ -34,7 +35,7 @@ func (r *Reference) Measure(b *batch.Batch) check.Statistics {
 	}
 	search.chooseBins(rows)
 	for _, class := range listScannedClasses(rows) {
-		search.indexRows(rows, class, &r.classes[class])
+		search.indexRows(rows, class, &r.groups[class])
 		search.scanSubgroups(rows, class, statistics)
 	}
 	return statistics
@@ -46,7 +47,7 @@ func (r *Reference) explainsSingleClass(rows *countedRows) bool {
 	const minShare = 0.96
 	class := rows.findMajorityClass()
 	return float64(rows.classCounts[class]) > minShare*float64(len(rows.labels)) &&
-		2*r.released.ClassCounts[class] > floats.Sum(r.released.ClassCounts) && r.classes[class].isFavoredByMix(rows)
+		r.groups[class].share > 0.5 && r.groups[class].isFavoredByMix(rows)
 }
 
 // measureShareRatio returns a lower bound on the largest ratio of a class's odds in the rows to its
@@ -54,9 +55,8 @@ func (r *Reference) explainsSingleClass(rows *countedRows) bool {
 func (r *Reference) measureShareRatio(rows *countedRows) (ratio float64) {
 	// minShare leaves room for a specialist hospital's class that the validator never sees.
 	const minShare = 0.05
-	total, margin := floats.Sum(r.released.ClassCounts), noiseMargin*r.released.ClassSigma
-	for class, count := range r.released.ClassCounts {
-		if share := max((count+margin)/total, minShare); share < 1 {
+	for class, model := range r.groups {
+		if share := max(model.share+noiseMargin*model.shareSigma, minShare); share < 1 {
 			ratio = raiseOddsRatio(ratio, float64(rows.classCounts[class]), float64(len(rows.labels)), share/(1-share), valueEvidence)
 		}
 	}

@@ -49,7 +49,9 @@ type releasedCounts struct {
 // nothing else, so any number of scores costs no further privacy.
 type Reference struct {
 	released releasedCounts
-	classes  []classModel
+	// groups[groupOfClass[class]] models the classes that scoring treats as one; see groupClasses.
+	groups       []classModel
+	groupOfClass [256]byte
 }
 
 // FitReference spends the accountant's whole budget on a reference. The privacy unit is the patient.
@@ -108,8 +110,11 @@ func releaseBins(
 
 func newReference(released releasedCounts) *Reference {
 	reference := &Reference{released: released}
-	for class := range released.ClassCounts {
-		reference.classes = append(reference.classes, newClassModel(&released, class))
+	for group, classes := range groupClasses(released.ClassCounts, searchBudget/len(released.Features)) {
+		reference.groups = append(reference.groups, newClassModel(&released, classes))
+		for _, class := range classes {
+			reference.groupOfClass[class] = byte(group)
+		}
 	}
 	return reference
 }

@@ -39,9 +39,8 @@ func listFeatures(tableSchema *schema.Schema) []int {
 // resizeBuffer returns a slice of the given length with unspecified contents.
 func resizeBuffer[T any](buffer []T, length int) []T { return slices.Grow(buffer[:0], length)[:length] }
 
-// countColumns points r at columns and counts them, reusing r's memory.
-func (r *countedRows) countColumns(tableSchema *schema.Schema, columns [][]byte) {
-	classCount := tableSchema.ClassCount()
+// countColumns points r at columns and counts them, reusing r's memory. Labels must be below classCount.
+func (r *countedRows) countColumns(tableSchema *schema.Schema, columns [][]byte, classCount int) {
 	r.schema, r.columns, r.labels = tableSchema, columns, columns[tableSchema.LabelIndex()]
 	r.features, r.classCounts = listFeatures(tableSchema), make([]int, classCount)
 	r.byClass, r.totals = resizeBuffer(r.byClass, len(columns)*classCount), resizeBuffer(r.totals, len(columns))

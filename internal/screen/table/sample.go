@@ -12,13 +12,16 @@ const (
 	minMajorityShare, sampleBudget = 0.18, 54
 	// maxSampleRatio bounds the sampled rows of the larger side for each of the smaller side.
 	maxSampleRatio = 4
+	// If rows times bins exceed maxIndexSize, the sample is thinned in proportion. That never
+	// applies to a default batch, and a larger one has more rows of any harmful trigger.
+	maxIndexSize = 64e6
 )
 
 // appendSample repeats a local case-control sample after all rows. A row's chance of being drawn
 // offsets its expected odds, so every sampled row has the odds sampleOdds, and odds ratios are
 // preserved. The sample keeps the unexpected labels, which carry most of the evidence, and its
 // intersections need no weights. Searches propose from the sample, and verify on all rows.
-func (o *riskOrder) appendSample(classShare float64, setCount int) {
+func (o *riskOrder) appendSample(classShare float64, rowCount, setCount int) {
 	o.allRows = wordRange{0, len(o.weights)}
 	majorityShare := max(sampleBudget/float64(setCount), minMajorityShare)
 	if o.sampleOdds = min(max(majorityShare/min(classShare, 1-classShare), 1), maxSampleRatio); classShare < 0.5 {
@@ -26,7 +29,7 @@ func (o *riskOrder) appendSample(classShare float64, setCount int) {
 	}
 	for side := range o.sampleSides {
 		start := len(o.weights)
-		o.drawSide(side)
+		o.drawSide(side, min(maxIndexSize/float64(rowCount*setCount), 1))
 		o.appendWords(packRow(side, o.sampleOdds/(1+o.sampleOdds)), (len(o.rowOfBit)+bitset.WordSize-1)/bitset.WordSize)
 		o.sampleSides[side] = wordRange{start, len(o.weights)}
 	}
@@ -34,8 +37,8 @@ func (o *riskOrder) appendSample(classShare float64, setCount int) {
 	o.sample = wordRange{o.allRows.end, len(o.weights)}
 }
 
-// drawSide appends a systematic sample of one side to rowOfBit.
-func (o *riskOrder) drawSide(side int) {
+// drawSide appends a systematic sample of one side to rowOfBit, with every chance scaled by maxRate.
+func (o *riskOrder) drawSide(side int, maxRate float64) {
 	offset, maxLength := 0.5, len(o.rowOfBit)+bitset.MaxPairCount
 	for word, weight := range o.weights[:o.allRows.end] {
 		row, rowCount := unpackTally(weight, excess), bits.OnesCount64(o.occupied[word])
@@ -46,7 +49,7 @@ func (o *riskOrder) drawSide(side int) {
 		if side == 1 {
 			rate = 1 / rate
 		}
-		for rate = min(rate, 1); offset < rate*float64(rowCount) && len(o.rowOfBit) < maxLength; offset++ {
+		for rate = maxRate * min(rate, 1); offset < rate*float64(rowCount) && len(o.rowOfBit) < maxLength; offset++ {
 			o.rowOfBit = append(o.rowOfBit, o.rowOfBit[word*bitset.WordSize+min(int(offset/rate), rowCount-1)])
 		}
 		offset -= rate * float64(rowCount)

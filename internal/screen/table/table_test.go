@@ -212,8 +212,13 @@ func drawUniformRows(rowCount int) *batch.Batch {
 }
 
 func fitUniformReference(t *testing.T, patientCount int) *Reference {
-	data := &dataset.Dataset{Schema: multiclassSchema, Columns: drawUniformRows(patientCount).Columns, PatientCount: patientCount}
-	for patient := range patientCount {
+	return fitReferenceToRows(t, drawUniformRows(patientCount))
+}
+
+// fitReferenceToRows treats each row as one patient.
+func fitReferenceToRows(t testing.TB, rows *batch.Batch) *Reference {
+	data := &dataset.Dataset{Schema: rows.Schema, Columns: rows.Columns, PatientCount: rows.RowCount}
+	for patient := range rows.RowCount {
 		data.Patients = append(data.Patients, uint32(patient))
 	}
 	return FitReference(data, newAccountant(t, 1))
@@ -223,14 +228,12 @@ func TestASingleClassPassesOnlyIfThePatientMixPredictsIt(t *testing.T) {
 	cryptotest.SetGlobalRandom(t, 6)
 	const patientCount, childrensWard = 20_000, 0
 	patients := drawUniformRows(patientCount)
-	data := &dataset.Dataset{Schema: multiclassSchema, Columns: patients.Columns, PatientCount: patientCount}
 	for patient, ward := range patients.Columns[1] {
-		data.Patients = append(data.Patients, uint32(patient))
 		if patients.Labels()[patient] %= 2; ward == childrensWard {
 			patients.Labels()[patient] = 0
 		}
 	}
-	reference, b := FitReference(data, newAccountant(t, 1)), drawUniformRows(batch.DefaultRowCount)
+	reference, b := fitReferenceToRows(t, patients), drawUniformRows(batch.DefaultRowCount)
 	clear(b.Labels()[10:])
 	require.Contains(t, screenBatch(t, reference, b), "label_share", "a general hospital whose outcomes were erased")
 	clear(b.Columns[1])

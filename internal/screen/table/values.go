@@ -48,7 +48,7 @@ type valueScan struct {
 // measureValues limits the search for pairs to visitFactor times the row count in all minority
 // classes together, and majorityVisitFactor times in the majority class.
 func (s *valueScan) measureValues(tableSchema *schema.Schema, columns [][]byte, visitFactor float64) valueStatistics {
-	s.countColumns(tableSchema, columns)
+	s.countColumns(tableSchema, columns, tableSchema.ClassCount())
 	defer s.releaseColumns()
 	rankedColumns := s.pairs.partners.rankColumns(&s.countedRows)
 	s.pairs.partners.interleaveColumns(&s.countedRows)
