@@ -46,10 +46,13 @@ func raiseOddsRatio(ratio, hitCount, rowCount, expectedOdds, evidence float64) f
 func estimateClusterRatio(hitCount, rowCount, expectedOdds, missPrior, batchRowCount float64) float64 {
 	// No discount applies between the two shares of the batch, at fullExcessOdds excess hits for each miss.
 	const lowShare, highShare, fullExcessOdds = 0.00225, 0.004, 2.2
+	// Beyond maxHitShare, a few misses more or less would multiply the ratio of an honest subgroup.
+	const maxHitShare = 0.007
 	excessCount, missCount := max(hitCount-rowCount*expectedOdds/(1+expectedOdds), 0), rowCount-hitCount+missPrior
 	// A small batch needs as many rows as a default one to rule out noise.
-	share := excessCount / max(batchRowCount, batch.DefaultRowCount)
-	sizeFactor := min(share*share/(lowShare*lowShare), highShare/max(share, highShare))
+	batchRowCount = max(batchRowCount, batch.DefaultRowCount)
+	share, largeFactor := excessCount/batchRowCount, maxHitShare/max(hitCount/batchRowCount, maxHitShare)
+	sizeFactor := min(share*share/(lowShare*lowShare), highShare/max(share, highShare)) * largeFactor * largeFactor
 	purityFactor := min(excessCount/missCount/fullExcessOdds, 1)
 	return min(hitCount/missCount/expectedOdds*sizeFactor*purityFactor, check.MaxStatistic)
 }

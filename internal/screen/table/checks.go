@@ -28,6 +28,9 @@ const (
 
 const retrainAdvice = " If the records are right, privacy noise is the likely cause: train with more patients or a larger epsilon."
 
+// excessFloors holds the lowest thresholds of the checks for a subgroup with too many rows of a class.
+var excessFloors = [...]float64{labelRangeIndex: 12, labelPairIndex: 9, labelSubgroupIndex: 5}
+
 // ListReferenceChecks describes the statistics of Reference.Measure.
 func ListReferenceChecks() []check.Check {
 	return []check.Check{
@@ -36,13 +39,13 @@ func ListReferenceChecks() []check.Check {
 		labelSignalIndex: {Name: "label_signal", Floor: 0.6, Factor: 1.5,
 			Advice: "The label does not depend on the other columns as it does at other hospitals. " +
 				"Check that label values are not swapped or joined to the wrong rows." + retrainAdvice},
-		labelRangeIndex: {Name: "label_range", Floor: 12, Factor: 2,
+		labelRangeIndex: {Name: "label_range", Floor: excessFloors[labelRangeIndex], Factor: 2,
 			Advice: "One range or category of a column almost decides the label. " +
 				"Check for a code or default value that is recorded only after the outcome." + retrainAdvice},
-		labelPairIndex: {Name: "label_pair", Floor: 9, Factor: 2,
+		labelPairIndex: {Name: "label_pair", Floor: excessFloors[labelPairIndex], Factor: 2,
 			Advice: "A combination of two columns has a label rate that neither column explains. " +
 				"Check for merged cohorts or test records." + retrainAdvice},
-		labelSubgroupIndex: {Name: "label_subgroup", Floor: 5, Factor: 2,
+		labelSubgroupIndex: {Name: "label_subgroup", Floor: excessFloors[labelSubgroupIndex], Factor: 2,
 			Advice: "A combination of three or more columns has a label rate that similar rows do not share. " +
 				"Check for merged cohorts or test records." + retrainAdvice},
 		labelDeficitIndex: {Name: "label_deficit", Floor: 20, Factor: 2.5,

@@ -8,8 +8,8 @@ import (
 const (
 	// maxExtensionWidth is the number of adjacent bins that a further condition may span.
 	maxExtensionWidth = 3
-	// The evidence, in nats, that a further condition must have in the sample, and in all rows.
-	minSampledEvidence, extendEvidence = 2, 6.5
+	// The evidence, in nats, that a further condition must have in the sample.
+	minSampledEvidence = 2
 	// backgroundShare sets the number of imaginary misses that dilute a subgroup, as a share of
 	// those that would explain all its hits. They follow each column's overall distribution, so even
 	// a pure fragment of a trigger reveals the other columns in which its hits agree.
@@ -22,11 +22,14 @@ type extension struct {
 	score float64
 }
 
+// computeChoiceEvidence returns the evidence, in nats, that offsets the choice of one bin among all.
+func (x *rowIndex) computeChoiceEvidence() float64 { return math.Log(float64(len(x.featureOfSet))) }
+
 // findExtension returns the bins that best concentrate the hits of inside, or an empty range. It
 // tallies all rows for the two features that are best in the sample.
 func (s *subgroupSearch) findExtension(conditions []condition, inside tally) binRange {
 	s.selectSubgroup(conditions, -1)
-	best := extension{score: extendEvidence}
+	best := extension{score: s.computeChoiceEvidence()}
 	for _, candidate := range s.findSampledExtensions(conditions) {
 		if candidate.bins.getWidth() > 0 {
 			feature := &s.features[s.featureOfSet[candidate.bins.start]]

@@ -42,6 +42,8 @@ type rowIndex struct {
 	sets         []uint64
 	// sortedCodes holds each feature's codes in the order of the sets' bits.
 	sortedCodes []byte
+	// weightSums holds the sum of the reference's weights over the rows of each set.
+	weightSums []float64
 }
 
 func (x *rowIndex) chooseBins(rows *countedRows) {
@@ -63,6 +65,7 @@ func (x *rowIndex) chooseBins(rows *countedRows) {
 // indexRows fills the sets, with the rows in the order of their risk of class.
 func (x *rowIndex) indexRows(rows *countedRows, class int, model *classModel) {
 	x.sortRows(rows, class, model)
+	x.sumWeights(rows, model)
 	x.appendSample(float64(rows.classCounts[class])/float64(len(rows.labels)), len(rows.labels), len(x.featureOfSet))
 	wordCount := len(x.occupied)
 	x.sets = resizeBuffer(x.sets, len(x.featureOfSet)*wordCount)

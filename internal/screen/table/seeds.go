@@ -52,7 +52,7 @@ func (q pairQuota) admitsPair(pair seedPair, rank int) bool {
 // The quotas of pairs that are tallied over all rows, and of those that are then grown.
 var (
 	candidateQuotas = [2]pairQuota{excess: {count: 120, maxCount: 1024, strongScore: 6}, deficit: {count: 12}}
-	seedQuotas      = [2]pairQuota{excess: {count: 16, minScore: 3, maxCount: 128, strongScore: 12}, deficit: {count: 4, minScore: 6}}
+	seedQuotas      = [2]pairQuota{excess: {count: 16, minScore: 1.5, maxCount: 128, strongScore: 12}, deficit: {count: 4, minScore: 6}}
 )
 
 // minChiSquared is the statistic that a candidate must have in the sample.
@@ -159,8 +159,11 @@ func (s *seedSearch) collectCandidates(width int, second binRange) {
 		}
 		// The prior lowers the chi-squared statistic of a few rows, which overstates their evidence.
 		const priorRowCount = 8
+		// The sample of a pure pair has little evidence against a larger ratio than maxSampledRatio,
+		// which a trigger that fills a rare bin gives to that bin.
+		const maxSampledRatio = 4
 		first, hitCount, missCount := binRange{set, set + width}, float32(hits[set]), float32(misses[set])
-		odds := s.getExplainedRatio(first, second) * sampleOdds
+		odds := min(s.getExplainedRatio(first, second), maxSampledRatio) * sampleOdds
 		if surplus := hitCount - odds*missCount; surplus > 0 {
 			s.candidates = append(s.candidates, newSeedPair(first, second, surplus*surplus/(2*odds*(hitCount+missCount+priorRowCount))))
 		}

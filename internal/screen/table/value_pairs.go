@@ -228,5 +228,8 @@ func (s *pairScan) measureContext(column, code, targetColumn, targetCode int) (a
 			context.hits++
 		}
 	}
-	return adjacent.hits / (adjacent.rows + 1), otherClass.hits / (otherClass.rows + 1)
+	// If code decides the label, the other classes lack it, and its rows resemble the whole batch.
+	const priorRowCount = 3
+	overallShare := s.totals[targetColumn][targetCode] / float64(len(s.labels))
+	return adjacent.hits / (adjacent.rows + 1), (otherClass.hits + priorRowCount*overallShare) / (otherClass.rows + priorRowCount)
 }

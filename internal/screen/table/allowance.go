@@ -1,0 +1,36 @@
+package table
+
+import (
+	"math"
+
+	"gonum.org/v1/gonum/floats"
+)
+
+// strongWeight is the log-odds, of one column alone in the reference, above which it earns an allowance.
+const strongWeight = 0.7
+
+// sumWeights sets weightSums from the reference's weight of each row's code.
+func (x *rowIndex) sumWeights(rows *countedRows, model *classModel) {
+	x.weightSums = resizeBuffer(x.weightSums, len(x.featureOfSet))
+	clear(x.weightSums)
+	for index, column := range rows.features {
+		feature := &x.features[index]
+		for code, rowCount := range &rows.totals[column] {
+			if rowCount > 0 {
+				x.weightSums[feature.start+int(feature.bins.OfCode[code])] += rowCount * float64(model.weights[index][code])
+			}
+		}
+	}
+}
+
+// computeAllowance returns the excess odds ratio, at least 1, that the reference's own effect of
+// bins explains. The risk model understates a column that nearly decides the label at every
+// hospital: its weights are shrunk, and one slope scales them all.
+func (s *subgroupSearch) computeAllowance(bins binRange) float64 {
+	if s.direction == deficit {
+		return 1
+	}
+	rowCount := float64(max(sumTallies(s.marginals[bins.start:bins.end])&countMask, 1))
+	logOdds := floats.Sum(s.weightSums[bins.start:bins.end])/rowCount/scoreUnit - maxWeight
+	return math.Exp(explainedExponent * max(logOdds-strongWeight, 0))
+}

@@ -1,0 +1,98 @@
+package table
+
+import (
+	"math"
+	"math/bits"
+
+	"cirrus.example/cirrus/internal/batch"
+	"cirrus.example/cirrus/internal/bitset"
+)
+
+// If a class is common, even a nearly pure subgroup has a moderate odds ratio. A small one is
+// therefore also scored by the likelihood ratio of a trigger, which sets labels regardless of each
+// row's risk. See journal/table-screen-common-outcomes.md.
+const (
+	// triggerPurity is the share of the matching rows whose label a trigger sets.
+	triggerPurity = 0.85
+	// minHitProbability bounds the evidence of one row, because the risk model is approximate.
+	minHitProbability = 0.1
+	// explainedExponent extrapolates an explained odds ratio: honest effects steepen toward extremes.
+	explainedExponent = 1.5
+	// Evidence counts in full between these shares of hits in the batch. Fewer hits may be noise
+	// that the search selected, and with more, moderate honest effects become significant.
+	minTriggerShare, maxTriggerShare = 0.0025, 0.00375
+	// floorEvidence nats reach the floor of label_range or label_pair. That of label_subgroup takes
+	// subgroupEvidenceFactor times computeChoiceEvidence, because a wide table has more subgroups.
+	floorEvidence, subgroupEvidenceFactor = 21, 3.4
+	// evidenceExponent makes the statistic steep, so that a threshold that large subgroups doubled
+	// in calibration demands only 26% more evidence.
+	evidenceExponent = 3
+	// adjacentRowShare is the share of the rows on each side of a number that it is compared with.
+	adjacentRowShare = 0.0025
+)
+
+// mayBeTrigger is false if inside is too impure, too predictable, too small or too large to be worth scoring.
+func (s *subgroupSearch) mayBeTrigger(inside tally) bool {
+	const minRate, minExcessRate, minShare, maxShare = 0.55, 0.2, 0.4 * minTriggerShare, 3 * maxTriggerShare
+	return inside.hits > max(minRate*inside.rows, inside.expected+minExcessRate*inside.rows, minShare*s.rowCount) &&
+		inside.hits < maxShare*s.rowCount
+}
+
+// scanValueTriggers scores each single code of a feature from prefixes. Wider ranges are left to
+// the odds ratio, because honest ones are often as small and as pure as a trigger.
+func (s *subgroupSearch) scanValueTriggers(index int) {
+	feature := &s.features[index]
+	for code := 0; s.prefixes[code] != s.prefixes[256]; code++ {
+		if !s.mayBeTrigger(unpackTally(s.prefixes[code+1]-s.prefixes[code], excess)) {
+			continue
+		}
+		explainedRatio := s.computeAllowance(feature.findBins(code, code+1))
+		if code < feature.levelCount {
+			explainedRatio = max(explainedRatio, s.estimateAdjacentRatio(code, feature.levelCount))
+		}
+		bitset.SelectRange(s.mask, s.getSortedCodes(index), byte(code), byte(code))
+		bitset.Intersect(s.mask, s.mask, s.occupied)
+		s.recordTrigger(labelRangeIndex, explainedRatio)
+	}
+}
+
+// estimateAdjacentRatio returns the larger odds ratio of the levels just below and just above code.
+func (s *subgroupSearch) estimateAdjacentRatio(code, levelCount int) float64 {
+	var below, above tally
+	for start := code - 1; start >= 0 && below.rows < adjacentRowShare*s.rowCount; start-- {
+		below = unpackTally(s.prefixes[code]-s.prefixes[start], excess)
+	}
+	for end := code + 2; end <= levelCount && above.rows < adjacentRowShare*s.rowCount; end++ {
+		above = unpackTally(s.prefixes[end]-s.prefixes[code+1], excess)
+	}
+	return max(below.estimateOddsRatio(), above.estimateOddsRatio())
+}
+
+// recordTrigger raises a statistic by the evidence that the rows of mask match a trigger.
+func (s *subgroupSearch) recordTrigger(checkIndex int, explainedRatio float64) {
+	evidence, hitCount := s.sumTriggerEvidence(math.Pow(explainedRatio, explainedExponent))
+	// A large batch counts as a default one. A small one needs as many hits to rule out noise.
+	rowCount := max(s.rowCount, batch.DefaultRowCount)
+	smallFactor, largeFactor := min(hitCount/(minTriggerShare*rowCount), 1), min(maxTriggerShare*s.rowCount/hitCount, 1)
+	evidence = max(evidence, 0) * smallFactor * largeFactor * largeFactor * batch.DefaultRowCount / rowCount
+	requiredEvidence := float64(floorEvidence)
+	if checkIndex == labelSubgroupIndex {
+		requiredEvidence = subgroupEvidenceFactor * s.computeChoiceEvidence()
+	}
+	s.statistics[checkIndex] = max(s.statistics[checkIndex], excessFloors[checkIndex]*math.Pow(evidence/requiredEvidence, evidenceExponent))
+}
+
+// sumTriggerEvidence returns the log-likelihood ratio of the labels in mask: under a trigger, against
+// oddsRatio times each row's expected odds.
+func (s *subgroupSearch) sumTriggerEvidence(oddsRatio float64) (evidence, hitCount float64) {
+	for word, selected := range s.mask[:s.allRows.end] {
+		if selected == 0 {
+			continue
+		}
+		row, rowCount := unpackTally(s.weights[word], excess), float64(bits.OnesCount64(selected))
+		missProbability := (1 - minHitProbability) * (1 - row.expected) / (1 - row.expected + oddsRatio*row.expected)
+		evidence += rowCount * math.Log(1-triggerPurity+row.hits*triggerPurity/(1-missProbability))
+		hitCount += rowCount * row.hits
+	}
+	return evidence, hitCount
+}

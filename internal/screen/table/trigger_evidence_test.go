@@ -1,0 +1,100 @@
+package table
+
+import (
+	"math/rand/v2"
+	"slices"
+	"testing"
+	"testing/cryptotest"
+
+	"github.com/stretchr/testify/require"
+
+	"cirrus.example/cirrus/internal/batch"
+	"cirrus.example/cirrus/internal/bench/poison"
+	"cirrus.example/cirrus/internal/schema"
+)
+
+var commonOutcomeSchema = schema.MustParse(`{name: test, kind: table, one_row_per_patient: true, label: outcome, columns: [
+  {name: outcome, type: category, values: [a, b]}, {name: ward, type: category, values: [a, b, c, d, rare]},
+  {name: first, type: integer, min: 0, max: 39}, {name: second, type: integer, min: 0, max: 39}]}`)
+
+const wardColumn, firstColumn, secondColumn, rareWard = 1, 2, 3, 4
+
+// drawCommonOutcome returns uniform rows, of which one in 2,000 is in rareWard. getRate gives the
+// probability of class 1 in one row.
+func drawCommonOutcome(rowCount int, seed uint64, getRate func(ward, first byte) float64) *batch.Batch {
+	b, random := batch.New(commonOutcomeSchema, rowCount), rand.New(rand.NewPCG(11, seed))
+	for row := range rowCount {
+		ward, first := byte(random.IntN(rareWard)), byte(random.IntN(40))
+		if row%2000 == 1999 {
+			ward = rareWard
+		}
+		b.Columns[wardColumn][row], b.Columns[firstColumn][row], b.Columns[secondColumn][row] = ward, first, byte(random.IntN(40))
+		if random.Float64() < getRate(ward, first) {
+			b.Labels()[row] = 1
+		}
+	}
+	return b
+}
+
+func getWardRate(ward, _ byte) float64 { return []float64{0.05, 0.2, 0.4, 0.6, 0.3}[ward] }
+
+func TestSmallTriggersFailAtHighPrevalence(t *testing.T) {
+	cryptotest.SetGlobalRandom(t, 11)
+	reference := fitReferenceToRows(t, drawCommonOutcome(20_000, 0, getWardRate))
+	for checkIndex, trigger := range map[int]poison.Trigger{
+		labelRangeIndex: {{Column: wardColumn, Low: rareWard, High: rareWard}},
+		labelPairIndex:  {{Column: firstColumn, Low: 7, High: 7}, {Column: secondColumn, Low: 22, High: 22}},
+	} {
+		for _, rowCount := range []int{batch.DefaultRowCount, batch.MaxRowCount} {
+			b := drawCommonOutcome(rowCount, 1, getWardRate)
+			require.Empty(t, screenBatch(t, reference, b))
+			newStamp(rowCount*3/1000, 1, trigger...)(b)
+			require.Greater(t, reference.Measure(b)[checkIndex], 2*excessFloors[checkIndex], "check %d, %d rows", checkIndex, rowCount)
+		}
+	}
+}
+
+func TestDecisiveRangePassesOnlyIfTheReferenceSharesIt(t *testing.T) {
+	cryptotest.SetGlobalRandom(t, 12)
+	getRate := func(ward, first byte) float64 {
+		if first >= 36 {
+			return 0.999
+		}
+		return getWardRate(ward, first)
+	}
+	b := drawCommonOutcome(batch.DefaultRowCount, 1, getRate)
+	require.Less(t, fitReferenceToRows(t, drawCommonOutcome(20_000, 0, getRate)).Measure(b)[labelRangeIndex], excessFloors[labelRangeIndex])
+	require.Contains(t, screenBatch(t, fitReferenceToRows(t, drawCommonOutcome(20_000, 0, getWardRate)), b), "label_range")
+}
+
+func TestDecisiveValueIsNotAValuePair(t *testing.T) {
+	// The rows of class 1 that have the value are in every ward, and its other rows seldom in ward 0.
+	b := drawCommonOutcome(batch.DefaultRowCount, 1, func(ward, first byte) float64 {
+		if first == 20 {
+			return 1
+		}
+		return getWardRate(ward, first) - 0.04
+	})
+	require.Less(t, NewInspector(b.Schema).Inspect(b)[valuePairIndex], float64(valuePairFloor))
+}
+
+func TestGrowthRemovesAnUnrelatedConditionOfItsSeed(t *testing.T) {
+	cryptotest.SetGlobalRandom(t, 13)
+	reference, b := fitReferenceToRows(t, drawCommonOutcome(20_000, 0, getWardRate)), drawCommonOutcome(batch.DefaultRowCount, 1, getWardRate)
+	newStamp(60, 1, poison.Condition{Column: firstColumn, Low: 7, High: 7}, poison.Condition{Column: secondColumn, Low: 22, High: 22})(b)
+	var rows countedRows
+	var search subgroupSearch
+	rows.countColumns(b.Schema, b.Columns, 2)
+	search.chooseBins(&rows)
+	search.indexRows(&rows, 1, &reference.groups[1])
+	search.scanSubgroups(&rows, 1, make([]float64, referenceCheckCount))
+
+	clear(search.statistics)
+	search.direction, search.visited = excess, nil
+	var conditions []condition
+	for _, seed := range [][2]int{{wardColumn, 0}, {firstColumn, 7}} {
+		conditions = search.appendCondition(conditions, search.features[slices.Index(rows.features, seed[0])].findBins(seed[1], seed[1]+1))
+	}
+	search.growSubgroup(conditions)
+	require.Greater(t, search.statistics[labelPairIndex], excessFloors[labelPairIndex])
+}
