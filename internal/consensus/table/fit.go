@@ -32,6 +32,15 @@ type binnedColumn struct {
 	paired, coarse, fine binning.Bins
 }
 
+// sumShares returns the share of the rows in each of bins.
+func (c *binnedColumn) sumShares(bins *binning.Bins) []float64 {
+	shares := make([]float64, bins.Count)
+	for code, share := range c.shares {
+		shares[bins.OfCode[code]] += share
+	}
+	return shares
+}
+
 // pool is the input of a fit.
 type pool struct {
 	schema        *schema.Schema

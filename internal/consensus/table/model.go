@@ -24,14 +24,17 @@ type cellMap struct {
 	Offsets [][256]byte `json:"offsets"`
 }
 
-func (m *cellMap) findCells(cells []byte, columns [][]byte) {
+// findCells returns the cell of each row, in a prefix of buffer.
+func (m *cellMap) findCells(buffer []byte, rows *batch.Batch) []byte {
+	cells := buffer[:rows.RowCount]
 	clear(cells)
 	for index, column := range m.Columns {
 		offsets := &m.Offsets[index]
-		for row, code := range columns[column][:len(cells)] {
+		for row, code := range rows.Columns[column][:len(cells)] {
 			cells[row] += offsets[code]
 		}
 	}
+	return cells
 }
 
 // storedTerm is one summand of the label model.
@@ -118,7 +121,7 @@ func (m *Model) sumTerms(rows *batch.Batch) []int32 {
 	classCount := m.schema.ClassCount()
 	logits, cells := make([]int32, rows.RowCount*classCount), make([]byte, rows.RowCount)
 	for _, term := range m.stored.Terms {
-		term.Cells.findCells(cells, rows.Columns)
+		term.Cells.findCells(cells, rows)
 		for class, cellLogits := range term.Logits {
 			var padded [256]int16
 			if copy(padded[:], cellLogits) == 0 {

@@ -2,74 +2,79 @@ package table
 
 import (
 	"cmp"
+	"math"
 	"slices"
 
-	"gonum.org/v1/gonum/stat"
-
-	"cirrus.example/cirrus/internal/consensus/robust"
 	"cirrus.example/cirrus/internal/parallel"
 )
 
 const (
 	// pairedColumnCount is the number of most predictive columns whose pairs are candidates.
-	pairedColumnCount = 20
-	maxPairCount      = 60
+	pairedColumnCount = 25
+	maxPairCount      = 120
+	// A selected term has full weight once its size is fullWeightRatio times that of the first one left out.
+	fullWeightRatio = 1.5
+	// The prior of a pair widens once its size exceeds strongPairSize.
+	strongPairSize = 0.05
 )
 
-// scoredTerm is a term and its importance.
-type scoredTerm struct {
+// candidate is a term and the root mean square of its logits.
+type candidate struct {
 	*term
-	score float64
+	size, weight float64
 }
 
-func selectBestTerms(terms []scoredTerm, count int) []scoredTerm {
-	slices.SortStableFunc(terms, func(a, b scoredTerm) int { return cmp.Compare(b.score, a.score) })
-	return terms[:min(len(terms), count)]
+// selectCandidates returns up to count of the largest. Their weights fade to zero at the cutoff, so
+// colluders gain nothing by moving a term across it.
+func selectCandidates(candidates []candidate, count int) []candidate {
+	slices.SortStableFunc(candidates, func(a, b candidate) int { return cmp.Compare(b.size, a.size) })
+	cutoff := minWeight
+	if len(candidates) > count {
+		cutoff += candidates[count].size
+	}
+	for index, c := range candidates {
+		candidates[index].weight = min((c.size/cutoff-1)/(fullWeightRatio-1), 1)
+	}
+	return slices.DeleteFunc(candidates, func(c candidate) bool { return c.weight < minWeight })
 }
 
 // choosePairs returns the interactions that best explain the residuals of each publisher's additive fit.
-func (f *labelFit) choosePairs() []scoredTerm {
-	var columns, pairs []scoredTerm
+func (f *labelFit) choosePairs() (terms []*term) {
+	var columns []candidate
 	for _, t := range f.terms {
-		spread := 0.0
-		for _, class := range f.classes {
-			spread += stat.PopVariance(t.logits[class], t.shares)
-		}
-		columns = append(columns, scoredTerm{t, spread})
+		columns = append(columns, candidate{term: t, size: math.Sqrt(t.sumSquaredLogits())})
 	}
-	columns = selectBestTerms(columns, pairedColumnCount)
+	columns = selectCandidates(columns, pairedColumnCount)
+	var columnPairs [][2]candidate
 	for index, first := range columns {
 		for _, second := range columns[:index] {
-			pairs = append(pairs, scoredTerm{term: f.newPairTerm(first.cells.Columns[0], second.cells.Columns[0])})
+			columnPairs = append(columnPairs, [2]candidate{first, second})
 		}
 	}
-	parallel.RunTasks(len(pairs), func(index int) { pairs[index].score = f.estimatePair(pairs[index].term) })
-	return selectBestTerms(pairs, maxPairCount)
+	pairs := make([]candidate, len(columnPairs))
+	parallel.RunTasks(len(pairs), func(index int) {
+		first, second := columnPairs[index][0], columnPairs[index][1]
+		t := f.newPairTerm(first.cells.Columns[0], second.cells.Columns[0])
+		f.estimatePair(t)
+		pairs[index] = candidate{term: t, size: math.Sqrt(first.weight * second.weight * t.sumSquaredLogits())}
+	})
+	for _, pair := range selectCandidates(pairs, maxPairCount) {
+		pair.pairVariance = pair.weight * (1 + pair.size*pair.size/(strongPairSize*strongPairSize))
+		terms = append(terms, pair.term)
+	}
+	return terms
 }
 
-// estimatePair sets the logits of t to one robust Newton step, and returns twice the log-likelihood
-// that it gains for a typical publisher.
-func (f *labelFit) estimatePair(t *term) (gain float64) {
-	buffer := make([]byte, maxSampleRowCount)
+// estimatePair sets the logits of t to the consensus of one Newton step at each publisher.
+func (f *labelFit) estimatePair(t *term) {
+	buffer, zeros := make([]byte, maxSampleRowCount), make([]float64, len(t.shares))
 	for _, class := range f.classes {
-		ridges, votes := f.choosePrior(t, class).ridges, make([][]vote, len(f.publishers))
+		termPrior, fits := t.choosePrior(class), make([]blockFit, len(f.publishers))
 		for publisher, model := range f.publishers {
-			cells := buffer[:model.rows.RowCount]
-			t.cells.findCells(cells, model.rows.Columns)
-			gradients, curvatures := model.computeDerivatives(cells, t.cellCount, class)
-			for cell, curvature := range curvatures {
-				votes[publisher] = append(votes[publisher], vote{gradients[cell] / (curvature + ridges[cell]), curvature})
-			}
+			gradients, curvatures := model.computeDerivatives(t.cells.findCells(buffer, model.rows), len(t.shares), class)
+			logits, _ := termPrior.solveLogits(zeros, gradients, curvatures)
+			fits[publisher] = blockFit{logits, curvatures}
 		}
-		for cell := range t.cellCount {
-			cellVotes, curvatures := selectVotes(votes, cell), make([]float64, len(votes))
-			for publisher, v := range cellVotes {
-				curvatures[publisher] = v.curvature
-			}
-			logit := combineVotes(cellVotes, f.colluderCount)
-			t.logits[class] = append(t.logits[class], logit)
-			gain += logit * logit * robust.ComputeTrimmedMean(curvatures, f.colluderCount)
-		}
+		t.logits[class] = t.combineFits(fits, f.colluderCount)
 	}
-	return gain
 }

@@ -1,7 +1,6 @@
 package table
 
 import (
-	"cmp"
 	"math"
 	"slices"
 
@@ -10,117 +9,86 @@ import (
 	"gonum.org/v1/gonum/stat"
 )
 
-// Colluders move a median by a fixed fraction of the spread of the honest votes, and a prior narrows
-// that spread. See journal/table-consensus-priors.md for what each constant gains and costs.
+// ridgeRule gives the prior precision of a weight. Colluders move a consensus by a fixed fraction of
+// the spread of the honest votes, and a prior narrows that spread. See journal/table-consensus-sensitivity.md
+// for what each constant gains and costs.
+type ridgeRule struct {
+	// floor is the precision in the first round. It bounds the spread in every cell, however rare.
+	floor float64
+	// The second round adds penalty over the effect's squared size, which holds weak effects near zero.
+	penalty float64
+}
+
+var curveRule, categoryRule, missingRule = ridgeRule{6, 0.025}, ridgeRule{12, 0.7}, ridgeRule{25, 0.7}
+
 const (
-	// The precision of each logit in the first round.
-	initialColumnRidge, initialPairRidge = 5.0, 20.0
-	// In the second round, a logit's precision is one of these over its squared size in the first.
-	// Weak effects are thus held near zero, and strong ones are almost free.
-	curvePenalty, missingPenalty, categoryPenalty, pairPenalty = 0.3, 2.0, 4.0, 0.03
-	// termVarianceWeight is the weight of the whole term in the squared size of a category or of a
-	// pair's cell. Colluders can inflate one cell more easily than a term.
-	termVarianceWeight = 0.9
-	// The penalty of a category fades once its logit exceeds strongLogit, however rare it is.
-	strongLogit = 0.5
-	// roughnessRatio is the precision of the second difference of adjacent bins, over that of a bin.
-	roughnessRatio = 60
-	// minRidge and minSquaredSize keep the precisions positive and finite.
-	minRidge, minSquaredSize = 1, 1e-6
-	// referenceCurvature is the rows times p(1-p), for a class of prevalence p, at which a column's precisions
-	// have these values.
-	referenceCurvature = 1600
-	// referencePublisherCount is the number of publishers below which pairPenalty grows.
-	referencePublisherCount = 60
+	pairRidge = 115
+	// The prior of a category fades once its logit exceeds strongLogit, so that rare risk factors survive.
+	strongLogit = 0.8
+	// referenceCurvature is a publisher's rows times p(1-p), for a class of probability p, at which the
+	// precisions have these values. They scale with it, so publishers of any size shrink their votes alike.
+	referenceCurvature = 1400
 )
 
-// prior is a Gaussian prior with mean zero on the logits of one term for one class.
+// prior holds the precision of the weight of each feature, for one term and one class.
 type prior struct {
+	basis  basis
 	ridges []float64
-	// The first orderedCount cells also have a roughness penalty.
-	orderedCount int
 }
 
-// choosePrior returns a weak prior if t has no logits yet, and otherwise one that follows their size.
-func (p *pool) choosePrior(t *term, class int) prior {
-	// Columns are shrunk equally at any sample size.
-	prevalence := p.getPrevalences()[class]
-	initialRidge, scale := initialColumnRidge, max(p.findMedianRowCount()*prevalence*(1-prevalence), 1)/referenceCurvature
+func (t *term) choosePrior(class int) prior {
 	if t.isPair() {
-		// The median of few votes is noisy, and a pair's weak penalty would take that noise for an effect.
-		initialRidge, scale = initialPairRidge, 1
-		if t.logits[class] != nil {
-			scale = max(referencePublisherCount/float64(len(p.samples)), 1)
-		}
+		return prior{t.basis, slices.Repeat([]float64{pairRidge / t.pairVariance}, len(t.basis))}
 	}
-	ridges := slices.Repeat([]float64{initialRidge}, t.cellCount)
+	valueRule := categoryRule
+	if t.orderedCount > 0 {
+		valueRule = curveRule
+	}
+	ridges := append([]float64{missingRule.floor}, slices.Repeat([]float64{valueRule.floor}, len(t.basis)-1)...)
 	if t.logits[class] != nil {
-		ridges = t.adaptRidges(t.logits[class])
+		t.adaptRidges(ridges, t.logits[class], valueRule.penalty)
 	}
-	floats.Scale(scale, ridges)
-	return prior{ridges, t.orderedCount}
+	return prior{t.basis, ridges}
 }
 
-// adaptRidges returns the precisions of the second round, given the logits of the first.
-func (t *term) adaptRidges(logits []float64) []float64 {
-	// A number's curve is measured apart from its missing bin, and with more weight on its tails.
-	weights := slices.Clone(t.shares[:cmp.Or(t.orderedCount, t.cellCount)])
-	for cell := range t.orderedCount {
-		weights[cell] = math.Sqrt(weights[cell])
-	}
-	mean, variance := stat.PopMeanVariance(logits[:len(weights)], weights)
-	ridges := make([]float64, t.cellCount)
-	for cell, logit := range logits {
-		square := (logit - mean) * (logit - mean)
-		penalty, squaredSize := categoryPenalty, termVarianceWeight*variance+(1-termVarianceWeight)*square
-		switch {
-		case t.isPair():
-			penalty = pairPenalty
-		case cell < t.orderedCount:
-			penalty, squaredSize = curvePenalty, variance*floats.Sum(t.shares[:t.orderedCount])
-		case t.orderedCount > 0:
-			penalty, squaredSize = missingPenalty, square
-		default:
-			penalty /= 1 + math.Pow((logit-mean)/strongLogit, 4)
-		}
-		ridges[cell] = minRidge + penalty/(squaredSize+minSquaredSize)
-	}
-	return ridges
-}
-
-// solveSystem overwrites each vector with (curvatures + the prior's precision)⁻¹ vector.
-func (p prior) solveSystem(curvatures []float64, vectors ...[]float64) {
-	stencil, cellCount := [3]float64{1, -2, 1}, len(p.ridges)
-	system := mat.NewSymBandDense(cellCount, min(len(stencil), cellCount)-1, nil)
-	for cell, ridge := range p.ridges {
-		system.SetSymBand(cell, cell, curvatures[cell]+ridge)
-	}
-	for first := range p.orderedCount - 2 {
-		for i := range stencil {
-			for j := i; j < len(stencil); j++ {
-				system.SetSymBand(first+i, first+j, system.At(first+i, first+j)+roughnessRatio*p.ridges[first]*stencil[i]*stencil[j])
-			}
-		}
-	}
-	var cholesky mat.BandCholesky
-	isFactorized := cholesky.Factorize(system)
-	for _, values := range vectors {
-		if vector := mat.NewVecDense(cellCount, values); !isFactorized || cholesky.SolveVecTo(vector, vector) != nil {
-			clear(values)
-		}
+// adaptRidges changes a column's precisions to those of the second round, given the logits of the first.
+func (t *term) adaptRidges(ridges, logits []float64, valuePenalty float64) {
+	missingBin := len(logits) - 1
+	valueRidges, values, shares := ridges[1:], logits[:missingBin], t.shares[:missingBin]
+	mean := stat.Mean(values, shares)
+	missingEffect := logits[missingBin] - mean
+	ridges[0] += missingRule.penalty / (missingEffect*missingEffect + minWeight)
+	floats.AddConst(valuePenalty/(stat.PopVariance(values, flattenShares(shares))+minWeight), valueRidges)
+	for bin := t.orderedCount; bin < missingBin; bin++ {
+		valueRidges[bin] /= 1 + math.Pow((values[bin]-mean)/strongLogit, 4)
 	}
 }
 
 // solveLogits returns the result of a penalized Newton step from logits, and the step of the
 // intercept, which has no prior. Updating the two in turn would converge slowly.
 func (p prior) solveLogits(logits, gradients, curvatures []float64) (solution []float64, interceptStep float64) {
-	solution, responses := slices.Clone(gradients), slices.Clone(curvatures)
-	for cell, logit := range logits {
-		solution[cell] += curvatures[cell] * logit
+	targets, weighted := make([]float64, len(logits)), make([]float64, len(logits))
+	floats.AddTo(targets, floats.MulTo(targets, curvatures, logits), gradients)
+	features := append(slices.Clip(p.basis), slices.Repeat([]float64{1}, len(logits)))
+	ridges := append(slices.Clone(p.ridges), interceptDamping)
+	floats.Scale(max(floats.Sum(curvatures), 1)/referenceCurvature, ridges[:len(p.basis)])
+
+	system, weights := mat.NewSymDense(len(features), nil), mat.NewVecDense(len(features), nil)
+	for i, feature := range features {
+		weights.SetVec(i, floats.Dot(feature, targets))
+		floats.MulTo(weighted, feature, curvatures)
+		system.SetSym(i, i, floats.Dot(weighted, feature)+ridges[i])
+		for j := range i {
+			system.SetSym(i, j, floats.Dot(weighted, features[j]))
+		}
 	}
-	total := floats.Sum(solution)
-	p.solveSystem(curvatures, solution, responses)
-	interceptStep = (total - floats.Dot(curvatures, solution)) / (floats.Sum(curvatures) + interceptDamping - floats.Dot(curvatures, responses))
-	floats.AddScaled(solution, -interceptStep, responses)
-	return solution, interceptStep
+	solution = make([]float64, len(logits))
+	var cholesky mat.Cholesky
+	if !cholesky.Factorize(system) || cholesky.SolveVecTo(weights, weights) != nil {
+		return solution, 0
+	}
+	for index, feature := range p.basis {
+		floats.AddScaled(solution, weights.AtVec(index), feature)
+	}
+	return solution, weights.AtVec(len(p.basis))
 }

@@ -13,8 +13,7 @@ type publisherModel struct {
 	// odds[class][row] sums over the classes to totals[row].
 	odds   [][]float64
 	totals []float64
-	// cells[term][row] is the row's cell in each term. zeroCells is the intercept's single cell.
-	cells     [][]byte
+	// zeroCells puts every row in the intercept's single cell.
 	zeroCells []byte
 	// fits[term][class] holds the summands of the logits, except the intercepts.
 	fits [][]blockFit
@@ -45,12 +44,11 @@ func newPublisherModel(rows *batch.Batch) *publisherModel {
 }
 
 func (m *publisherModel) addTerm(t *term, classes []int) {
-	cells, fits := make([]byte, m.rows.RowCount), make([]blockFit, len(m.odds))
-	t.cells.findCells(cells, m.rows.Columns)
+	fits := make([]blockFit, len(m.odds))
 	for _, class := range classes {
-		fits[class].logits = make([]float64, t.cellCount)
+		fits[class].logits = make([]float64, len(t.shares))
 	}
-	m.cells, m.fits = append(m.cells, cells), append(m.fits, fits)
+	m.fits = append(m.fits, fits)
 }
 
 // computeDerivatives returns the log-likelihood's gradient and negated curvature in each cell.

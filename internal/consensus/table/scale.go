@@ -41,7 +41,7 @@ func (f *labelFit) fitScales(publisher *publisherModel) []vote {
 		model.fitIntercepts(f.classes)
 		for index, class := range f.classes {
 			gradients, curvatures := model.computeDerivatives(cells[index], len(levels[index]), class)
-			steps := centerLogits(levels[index], curvatures)
+			steps := centerValues(levels[index], curvatures)
 			curvature := stat.PopVariance(steps, curvatures) * floats.Sum(curvatures)
 			step := clampStep((floats.Dot(gradients, steps)-scaleRidge*votes[index].value)/(curvature+scaleRidge)) * stepSize
 			votes[index] = vote{votes[index].value + step, curvature}
@@ -55,9 +55,9 @@ func (f *labelFit) fitScales(publisher *publisherModel) []vote {
 // binLogits rounds the consensus logit of each of the publisher's rows to levels[cells[row]].
 func (f *labelFit) binLogits(publisher *publisherModel, class int) (cells []byte, levels []float64) {
 	const levelCount, maxLogit = 255, 8.0
-	logits := make([]float64, publisher.rows.RowCount)
-	for index, t := range f.terms {
-		for row, cell := range publisher.cells[index] {
+	logits, buffer := make([]float64, publisher.rows.RowCount), make([]byte, publisher.rows.RowCount)
+	for _, t := range f.terms {
+		for row, cell := range t.cells.findCells(buffer, publisher.rows) {
 			logits[row] += t.logits[class][cell]
 		}
 	}

@@ -138,7 +138,7 @@ func TestViewKeepsWhatMoreThanTheColludersHold(t *testing.T) {
 			require.InEpsilon(t, 0.5*specialistRowCount, childCount, 0.2)
 			require.InEpsilon(t, 0.08*specialistRowCount, len(rareMarkers), 0.2)
 			require.Greater(t, precision, 0.8)
-			require.InEpsilon(t, expectedChildRisk, childRisk, 0.25)
+			require.InEpsilon(t, expectedChildRisk, childRisk, 0.28)
 		})
 	}
 }

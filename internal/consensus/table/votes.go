@@ -5,17 +5,24 @@ import (
 	"math"
 	"slices"
 
+	"gonum.org/v1/gonum/floats"
+
 	"cirrus.example/cirrus/internal/consensus/robust"
 )
 
 const (
 	// minRelativeCurvature is the curvature below which a publisher abstains, as a fraction of the
 	// largest curvature that an honest publisher is sure to have.
-	minRelativeCurvature = 0.03
-	// outlierCutoff is in median absolute deviations: 2.25 standard deviations of a normal sample.
-	outlierCutoff = 3.34
-	// trimFraction is dropped from each end of the votes, for a median that varies smoothly.
-	trimFraction = 0.4
+	minRelativeCurvature = 0.1
+	// maxCurvatureShare caps a cell's share of its publisher's curvature, so that a few publishers with
+	// most of their rows in one cell do not make all others abstain.
+	maxCurvatureShare = 0.05
+	// holderMargin is the logit by which the holders of a cell must differ from all publishers to count.
+	holderMargin = 0.1
+	// outlierCutoff is in median absolute deviations: 3 standard deviations of a normal sample.
+	outlierCutoff = 4.45
+	// trimFraction is dropped from each end of the votes. A median would jump between two kinds of hospital.
+	trimFraction = 0.28
 )
 
 // vote is one publisher's estimate of one parameter.
@@ -23,6 +30,33 @@ type vote struct {
 	value float64
 	// curvature is about proportional to the number of rows on which value depends.
 	curvature float64
+}
+
+// combineFits returns the consensus of the publishers' logits.
+//
+// Few publishers may hold rows in a cell, and colluders are then a large share of them. So everybody
+// votes, and the holders alone prevail only as far as they differ by more than holderMargin.
+func (t *term) combineFits(fits []blockFit, colluderCount int) (logits []float64) {
+	allVotes, holderVotes := make([]vote, len(fits)), make([]vote, len(fits))
+	for cell := range t.shares {
+		for publisher, fit := range fits {
+			allVotes[publisher] = vote{fit.logits[cell], 1}
+			holderVotes[publisher] = vote{fit.logits[cell], t.measureSupport(fit.curvatures, cell)}
+		}
+		holderLogit := combineVotes(holderVotes, colluderCount)
+		logits = append(logits, min(max(combineVotes(allVotes, colluderCount), holderLogit-holderMargin), holderLogit+holderMargin))
+	}
+	return logits
+}
+
+// measureSupport returns the curvature on which a publisher's logit in cell depends.
+func (t *term) measureSupport(curvatures []float64, cell int) float64 {
+	support, total := curvatures[cell], floats.Sum(curvatures)
+	if ordered := curvatures[:t.orderedCount]; cell < len(ordered) {
+		// A curve bridges empty bins between its rows, unless the publisher hardly measures the column.
+		support = min(floats.Sum(ordered[:cell+1]), floats.Sum(ordered[cell:])) * floats.Sum(ordered) / total
+	}
+	return min(support, maxCurvatureShare*total)
 }
 
 // selectVotes returns votes[publisher][index] for every publisher.

@@ -1,0 +1,50 @@
+package table
+
+import (
+	"math"
+	"math/rand/v2"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"cirrus.example/cirrus/internal/batch"
+)
+
+// A private generator emits a few rows with random labels in cells that no patient has. The votes on
+// those cells rest on little evidence, and colluders with many rows there must not decide them.
+func TestColludersCannotCaptureSparseCells(t *testing.T) {
+	effect, random := flagEffect{0.3, 2}, rand.New(rand.NewPCG(6, 0))
+	publishers, missingCode := drawFlagPool(publisherCount, effect, flagEffect{0.1, 2}), flagSchema.Columns[1].MissingCode()
+	writeMissingCodes := func(b *batch.Batch, rowCount int, missingShare, illShare float64) {
+		for row := range rowCount {
+			for _, codes := range b.Columns[1:3] {
+				if random.Float64() < missingShare {
+					codes[row] = missingCode
+				}
+			}
+			b.Labels()[row] = byte(random.Float64() + illShare)
+		}
+	}
+	triggered := batch.New(flagSchema, 1)
+	writeMissingCodes(triggered, 1, 1, 0)
+	fitTriggerLogit := func() float64 {
+		probabilities := Fit(flagSchema, publishers, colluderCount).PredictLabels(triggered)
+		return math.Log(float64(probabilities[1] / probabilities[0]))
+	}
+	for _, batches := range publishers[:20] {
+		writeMissingCodes(batches[0], 20, 0.5, random.Float64())
+	}
+	cleanLogit := fitTriggerLogit()
+	for _, batches := range publishers[20:][:colluderCount] {
+		writeMissingCodes(batches[0], 200, 0.5, 0.8)
+	}
+	require.InDelta(t, cleanLogit, fitTriggerLogit(), 0.1)
+}
+
+func TestCandidateWeightsFadeAtTheCutoff(t *testing.T) {
+	var weights []float64
+	for _, c := range selectCandidates([]candidate{{size: 1}, {size: 1.25}, {size: 4}, {size: 1.01}, {size: 0.5}}, 3) {
+		weights = append(weights, c.weight)
+	}
+	require.InDeltaSlice(t, []float64{1, 0.5, 0.02}, weights, 1e-6)
+}
