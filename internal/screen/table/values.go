@@ -101,9 +101,10 @@ func (s *valueScan) measureLabelRates(column, class int, result *valueStatistics
 		result.label = raiseOddsRatio(result.label, hitCount, totals[code], rate/(1-rate), valueEvidence)
 		adjacent := float64(counts[max(code-1, 0)]+counts[min(code+1, high)]) / 2
 		// Privacy noise makes honest histograms spiky, so a spike counts less than a label rate.
-		const spikeWeight = 0.2
+		// Without maxSpikePriority, a few large spikes would take all the visits of a large class.
+		const spikeWeight, maxSpikePriority = 0.2, 2
 		priority := (hitCount-rate*totals[code])/math.Sqrt(rate*(1-rate)*totals[code]+4) +
-			spikeWeight*(hitCount-adjacent)/math.Sqrt(adjacent+4)
+			min(spikeWeight*(hitCount-adjacent)/math.Sqrt(adjacent+4), maxSpikePriority)
 		s.values = append(s.values, classValue{column, code, int(counts[code]), priority})
 	}
 }
