@@ -38,52 +38,32 @@ func (s *subgroupSearch) mayBeTrigger(inside tally) bool {
 		inside.hits < maxShare*s.rowCount
 }
 
-// scanValueTriggers scores each unordered code and each segment of levels of a feature from prefixes.
+// scanValueTriggers scores each single code of a feature from prefixes. Wider ranges are left to
+// the odds ratio, because honest ones are often as small and as pure as a trigger.
 func (s *subgroupSearch) scanValueTriggers(index int) {
 	feature := &s.features[index]
 	for code := 0; s.prefixes[code] != s.prefixes[256]; code++ {
-		start, end := code, code+1
-		if code < feature.levelCount {
-			end, code = s.findSegment(start, feature.levelCount)
-		}
-		if !s.mayBeTrigger(unpackTally(s.prefixes[end]-s.prefixes[start], excess)) {
+		if !s.mayBeTrigger(unpackTally(s.prefixes[code+1]-s.prefixes[code], excess)) {
 			continue
 		}
-		explainedRatio := s.computeAllowance(feature.findBins(start, end))
+		explainedRatio := s.computeAllowance(feature.findBins(code, code+1))
 		if code < feature.levelCount {
-			explainedRatio = max(explainedRatio, s.estimateAdjacentRatio(start, end, feature.levelCount))
+			explainedRatio = max(explainedRatio, s.estimateAdjacentRatio(code, feature.levelCount))
 		}
-		bitset.SelectRange(s.mask, s.getSortedCodes(index), byte(start), byte(end-1))
+		bitset.SelectRange(s.mask, s.getSortedCodes(index), byte(code), byte(code))
 		bitset.Intersect(s.mask, s.mask, s.occupied)
 		s.recordTrigger(labelRangeIndex, explainedRatio)
 	}
 }
 
-// findSegment returns the end of the levels from start whose hits most exceed a rate halfway from
-// the mean to 1, and the last level that it read.
-func (s *subgroupSearch) findSegment(start, levelCount int) (end, last int) {
-	const maxDrop = 8
-	rate, peak := (1+unpackTally(s.prefixes[256], excess).estimateRate())/2, 0.0
-	for end, last = start, start; ; last++ {
-		t := unpackTally(s.prefixes[last+1]-s.prefixes[start], excess)
-		surplus := t.hits - rate*t.rows
-		if surplus > peak {
-			peak, end = surplus, last+1
-		}
-		if surplus <= max(peak-maxDrop, 0) || last == levelCount-1 {
-			return end, last
-		}
-	}
-}
-
-// estimateAdjacentRatio returns the larger odds ratio of the levels just below and just above [start, end).
-func (s *subgroupSearch) estimateAdjacentRatio(start, end, levelCount int) float64 {
+// estimateAdjacentRatio returns the larger odds ratio of the levels just below and just above code.
+func (s *subgroupSearch) estimateAdjacentRatio(code, levelCount int) float64 {
 	var below, above tally
-	for low := start - 1; low >= 0 && below.rows < adjacentRowShare*s.rowCount; low-- {
-		below = unpackTally(s.prefixes[start]-s.prefixes[low], excess)
+	for start := code - 1; start >= 0 && below.rows < adjacentRowShare*s.rowCount; start-- {
+		below = unpackTally(s.prefixes[code]-s.prefixes[start], excess)
 	}
-	for high := end + 1; high <= levelCount && above.rows < adjacentRowShare*s.rowCount; high++ {
-		above = unpackTally(s.prefixes[high]-s.prefixes[end], excess)
+	for end := code + 2; end <= levelCount && above.rows < adjacentRowShare*s.rowCount; end++ {
+		above = unpackTally(s.prefixes[end]-s.prefixes[code+1], excess)
 	}
 	return max(below.estimateOddsRatio(), above.estimateOddsRatio())
 }
