@@ -57,7 +57,7 @@ durations after the first model: the complete model came 86 s after it.
 |---|---|
 | A timeout of 5 minutes | The right model, but only after the whole pause |
 | A waiting reader lifts the pause and the token bucket | The wait is one fit: 9.5 s after a first batch |
-| Python waits at the first use, for that table | A lab reader during a scan refit: 0.09 s, from 8.5 s |
+| Python waits only for the named tables | A lab reader during a scan refit: 0.09 s, from 8.5 s |
 | The wait ignores publishers after its starting version | It ends while sites keep joining; not timed |
 | One goroutine for each table, two fits at once | A lab fit does not queue behind a scan fit on the same node; not timed |
 | A suspension or reinstatement is awaited too | The next read has the right publishers; it had the old ones |
@@ -73,7 +73,8 @@ Python's `open_version` does not know the table:
 |---|---|
 | Pin at once; `open_view` advances the version | A number already sent to other ranks, or cited, no longer names the rows. |
 | A required `tables` argument | Breaks every existing program. |
-| **Pin at the first use** | A program that reads `number` first still waits for all tables, unless it passes `tables`. |
+| Pin at the first use (`2c064ea`, since removed) | A second table then came from a later version, which the citation did not identify. |
+| **An optional `tables` argument** | A program without it waits for all tables, as before. |
 
 ## Which views hold a site's rows
 

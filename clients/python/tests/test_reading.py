@@ -171,41 +171,24 @@ def test_recall_warns_earlier_versions_and_leaves_later_views(alliance, version)
     assert batches[:-1] == version.open_view("labs").batches
 
 
-def test_reader_does_not_wait_for_the_model_of_another_table(alliance, monkeypatch):
-    responses = [{"tables": ["scans"]}]
-    replace_endpoint(monkeypatch, "list-pending-models", lambda _: responses.pop())
-    latest = alliance.open_version()
-    assert latest.open_view("labs").version_number == latest.number
-
-
 def test_named_tables_limit_the_wait_for_a_number(alliance, monkeypatch):
     responses = [{"tables": ["scans"]}]
     replace_endpoint(monkeypatch, "list-pending-models", lambda _: responses.pop())
     assert alliance.open_version(tables=["labs"]).number > 0
 
 
-@pytest.fixture
-def pending_version(alliance, monkeypatch):
-    """A version whose scan model is pending until the pool has grown."""
+def test_unknown_table_is_refused_before_the_wait(alliance):
+    with pytest.raises(ValueError, match="expected a subset"):
+        alliance.open_version(tables=["lab"])
 
+
+def test_latest_version_follows_the_pending_model(alliance, monkeypatch):
     def list_pending_models(request):
         if "table" not in request:
             return {"tables": ["scans"]}
         alliance.run_at_site(2, "publish", "--table", "scans")
         return {"tables": []}
 
+    earlier_number = alliance.open_version().number
     replace_endpoint(monkeypatch, "list-pending-models", list_pending_models)
-    return alliance.open_version()
-
-
-def test_number_that_is_read_first_has_every_model(pending_version):
-    number = pending_version.number
-    assert pending_version.open_view("scans").version_number == number
-
-
-def test_pinned_number_never_changes(pending_version):
-    number = pending_version.open_view("labs").version_number
-    with pytest.warns(UserWarning, match="tables="):
-        first, second = (pending_version.open_view("scans") for _ in range(2))
-    assert first.version_number == second.version_number > number
-    assert pending_version.number == number
+    assert alliance.open_version().number > earlier_number

@@ -13,7 +13,7 @@ from .errors import CirrusError, RecallWarning
 from .files import FileCache
 from .log import Log
 from .merkle import Tree
-from .pin import VersionPin, list_pending_tables
+from .models import wait_for_models
 from .profile import PoolState
 from .transport import RETRY_TIMEOUT_SECONDS, TRANSIENT_CODES, Message, Transport
 from .view import View
@@ -25,34 +25,18 @@ OPTIONAL_CALL_SECONDS = 2.0
 class Version:
     """An immutable state of the pool: the first `number` entries of its log."""
 
-    def __init__(
-        self,
-        state: PoolState,
-        tree: Tree,
-        cache: FileCache,
-        pending_tables: Collection[str] = (),
-    ) -> None:
+    def __init__(self, state: PoolState, tree: Tree, cache: FileCache) -> None:
+        self.number = tree.size
+        self.citation = f"{state.pool_id}/{tree.size}/{b64encode(tree.root).decode()}"
         self.schemas: dict[str, Message] = {
             table["name"]: json.loads(table["schema"])
             for table in state.directory["tables"]
         }
-        self._state, self._cache = state, cache
-        self._pin = VersionPin(state, tree, pending_tables)
-
-    @property
-    def number(self) -> int:
-        """The number of log entries."""
-        return self._pin.get_tree().size
-
-    @property
-    def citation(self) -> str:
-        """The pool ID, number and root hash, which identify the content."""
-        root_hash = b64encode(self._pin.get_tree().root).decode()
-        return f"{self._state.pool_id}/{self.number}/{root_hash}"
+        self._state, self._log, self._cache = state, Log(state.transport, tree), cache
 
     def list_entries(self) -> Iterator[Message]:
         """Yield the verified log entries, in order."""
-        return Log(self._state.transport, self._pin.get_tree()).list_entries()
+        return self._log.list_entries()
 
     def open_view(
         self,
@@ -68,31 +52,33 @@ class Version:
         The consensus view resists poison, and is the one to train on. The published
         view is the accepted batches, byte for byte.
         """
-        self._require_table(table)
+        if table not in self.schemas:
+            raise ValueError(
+                f"table is {table!r}; expected one of {list(self.schemas)}"
+            )
         if view not in ("consensus", "published"):
             raise ValueError(f"view is {view!r}; expected 'consensus' or 'published'")
         if max_batch_count is not None and max_batch_count < 1:
             raise ValueError(
                 f"max_batch_count is {max_batch_count}; expected 1 or more"
             )
-        log = Log(self._state.transport, self._select_tree(table, view))
         log_index = self._state.transport.call_storage(
-            "get-log-index", {"table": table, "version": log.tree.size}
+            "get-log-index", {"table": table, "version": self.number}
         )
         recalls = self._fetch_recalls(log_index["recall_indexes"])
         effective_recalls, model_digest = [], None
         if view == "consensus":
             effective_recalls = [
-                recall for recall in recalls if recall["index"] < log.tree.size
+                recall for recall in recalls if recall["index"] < self.number
             ]
             model_digest = _find_model(
-                log, table, log_index["model_index"], effective_recalls
+                self._log, table, log_index["model_index"], effective_recalls
             )
             if sites is not None:
                 self._require_site_rows(model_digest)
         site_names = None if sites is None else set(sites)
         batches, recall_counts = collect_batches(
-            Selection(log, table, site_names, recalls, effective_recalls),
+            Selection(self._log, table, site_names, recalls, effective_recalls),
             max_batch_count,
         )
         if recall_counts:
@@ -102,7 +88,7 @@ class Version:
                 stacklevel=2,
             )
         return View(
-            log.tree.size,
+            self.number,
             self.schemas[table],
             batches,
             model_digest,
@@ -110,25 +96,6 @@ class Version:
             self._state.transport,
             self._cache,
         )
-
-    def _select_tree(self, table: str, view: str) -> Tree:
-        if view == "published":
-            return self._pin.get_tree([])
-        tree, model_tree = self._pin.get_tree([table]), self._pin.get_model_tree(table)
-        if model_tree != tree:
-            warnings.warn(
-                f"this view is of version {model_tree.size}, because the consensus model "
-                f"of {table!r} was being refitted in version {tree.size}; to read several "
-                "tables from one version, pass tables= to open_version",
-                stacklevel=3,
-            )
-        return model_tree
-
-    def _require_table(self, table: str) -> None:
-        if table not in self.schemas:
-            raise ValueError(
-                f"table is {table!r}; expected one of {list(self.schemas)}"
-            )
 
     def _require_site_rows(self, model_digest: str) -> None:
         model = self._state.transport.call_storage(
@@ -176,17 +143,18 @@ def open_version(
     """Pin version `number`, or else the latest, as the member in `profile_directory`.
 
     The exchange refits a consensus model after a site's first batch, a suspension or
-    a recall. The latest version then waits for the models of `tables`. By default it
-    waits at its first use: for that view's model, or for all if the use is no view.
+    a recall. The latest version then waits for the models of `tables`, or of all.
     """
     state = PoolState(Transport(Path(profile_directory).expanduser().resolve()))
     needs_coordinators = number is None or not state.transport.storage_addresses
     timeout = RETRY_TIMEOUT_SECONDS if needs_coordinators else OPTIONAL_CALL_SECONDS
-    pending_tables = []
     try:
         state.refresh_directory(timeout)
+        names = [table["name"] for table in state.directory["tables"]]
+        if not set(tables or ()).issubset(names):
+            raise ValueError(f"tables is {tables!r}; expected a subset of {names}")
         if number is None:
-            pending_tables = list_pending_tables(state, {})
+            wait_for_models(state.transport, tables)
         state.fetch_latest_tree(timeout)
         if number is not None and number > state.trusted.size:
             raise ValueError(
@@ -201,9 +169,4 @@ def open_version(
     if cache_directory is None:
         cache_directory = Path(os.getenv("XDG_CACHE_HOME") or "~/.cache", "cirrus-pool")
     cache = FileCache(Path(cache_directory).expanduser().resolve(), cache_bytes)
-    version = Version(state, tree, cache, pending_tables)
-    if tables is not None:
-        for table in tables:
-            version._require_table(table)
-        version._pin.get_tree(tables)
-    return version
+    return Version(state, tree, cache)
