@@ -23,14 +23,14 @@ func (x *rowIndex) sumWeights(rows *countedRows, model *classModel) {
 	}
 }
 
-// computeAllowance returns the excess odds ratio, at least 1, that the reference's own effect of
+// computeAllowance returns the odds ratio, at least 1, that the reference's own effect of
 // bins explains. The risk model understates a column that nearly decides the label at every
 // hospital: its weights are shrunk, and one slope scales them all.
 func (s *subgroupSearch) computeAllowance(bins binRange) float64 {
-	if s.direction == deficit {
-		return 1
-	}
 	rowCount := float64(max(sumTallies(s.marginals[bins.start:bins.end])&countMask, 1))
 	logOdds := floats.Sum(s.weightSums[bins.start:bins.end])/rowCount/scoreUnit - maxWeight
+	if s.direction == deficit {
+		logOdds = -logOdds
+	}
 	return math.Exp(explainedExponent * max(logOdds-strongWeight, 0))
 }

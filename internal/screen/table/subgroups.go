@@ -195,8 +195,7 @@ func (s *subgroupSearch) measureSubgroup(conditions []condition, inside tally, r
 	checkIndex := min(labelRangeIndex+essentialCount-1, labelSubgroupIndex)
 	s.recordSubgroup(checkIndex, inside, len(conditions), max(explainedRatio, allowance))
 	if s.direction == excess && s.mayBeTrigger(inside) {
-		s.selectSubgroup(conditions, -1)
-		s.recordTrigger(checkIndex, explainedRatio)
+		s.measureSubgroupTrigger(conditions, checkIndex, explainedRatio)
 	}
 }
 

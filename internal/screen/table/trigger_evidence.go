@@ -21,9 +21,12 @@ const (
 	// Evidence counts in full between these shares of hits in the batch. Fewer hits may be noise
 	// that the search selected, and with more, moderate honest effects become significant.
 	minTriggerShare, maxTriggerShare = 0.0025, 0.00375
-	// floorEvidence nats reach the floor of label_range or label_pair. That of label_subgroup takes
-	// subgroupEvidenceFactor times computeChoiceEvidence, because a wide table has more subgroups.
-	floorEvidence, subgroupEvidenceFactor = 21, 3.4
+	// The evidence, in nats, at which one number or a pair of columns reaches its floor. A category
+	// needs more: it has no neighbors, and one such as discharge to a hospice does decide the label.
+	defaultFloorEvidence, categoryFloorEvidence = 21.0, 32.0
+	// The floor of label_subgroup takes subgroupEvidenceFactor times computeChoiceEvidence, because
+	// a wide table has more subgroups.
+	subgroupEvidenceFactor = 3.4
 	// evidenceExponent makes the statistic steep, so that a threshold that large subgroups doubled
 	// in calibration demands only 26% more evidence.
 	evidenceExponent = 3
@@ -46,13 +49,13 @@ func (s *subgroupSearch) scanValueTriggers(index int) {
 		if !s.mayBeTrigger(unpackTally(s.prefixes[code+1]-s.prefixes[code], excess)) {
 			continue
 		}
-		explainedRatio := s.computeAllowance(feature.findBins(code, code+1))
+		explainedRatio, floorEvidence := s.computeAllowance(feature.findBins(code, code+1)), categoryFloorEvidence
 		if code < feature.levelCount {
-			explainedRatio = max(explainedRatio, s.estimateAdjacentRatio(code, feature.levelCount))
+			explainedRatio, floorEvidence = max(explainedRatio, s.estimateAdjacentRatio(code, feature.levelCount)), defaultFloorEvidence
 		}
 		bitset.SelectRange(s.mask, s.getSortedCodes(index), byte(code), byte(code))
 		bitset.Intersect(s.mask, s.mask, s.occupied)
-		s.recordTrigger(labelRangeIndex, explainedRatio)
+		s.recordTrigger(labelRangeIndex, explainedRatio, floorEvidence)
 	}
 }
 
@@ -68,18 +71,25 @@ func (s *subgroupSearch) estimateAdjacentRatio(code, levelCount int) float64 {
 	return max(below.estimateOddsRatio(), above.estimateOddsRatio())
 }
 
+// measureSubgroupTrigger scores a subgroup that faces label_pair or label_subgroup.
+func (s *subgroupSearch) measureSubgroupTrigger(conditions []condition, checkIndex int, explainedRatio float64) {
+	floorEvidence := defaultFloorEvidence
+	if checkIndex == labelSubgroupIndex {
+		floorEvidence = subgroupEvidenceFactor * s.computeChoiceEvidence()
+	}
+	s.selectSubgroup(conditions, -1)
+	s.recordTrigger(checkIndex, explainedRatio, floorEvidence)
+}
+
 // recordTrigger raises a statistic by the evidence that the rows of mask match a trigger.
-func (s *subgroupSearch) recordTrigger(checkIndex int, explainedRatio float64) {
+// floorEvidence nats correspond to the check's floor.
+func (s *subgroupSearch) recordTrigger(checkIndex int, explainedRatio, floorEvidence float64) {
 	evidence, hitCount := s.sumTriggerEvidence(math.Pow(explainedRatio, explainedExponent))
 	// A large batch counts as a default one. A small one needs as many hits to rule out noise.
 	rowCount := max(s.rowCount, batch.DefaultRowCount)
 	smallFactor, largeFactor := min(hitCount/(minTriggerShare*rowCount), 1), min(maxTriggerShare*s.rowCount/hitCount, 1)
 	evidence = max(evidence, 0) * smallFactor * largeFactor * largeFactor * batch.DefaultRowCount / rowCount
-	requiredEvidence := float64(floorEvidence)
-	if checkIndex == labelSubgroupIndex {
-		requiredEvidence = subgroupEvidenceFactor * s.computeChoiceEvidence()
-	}
-	s.statistics[checkIndex] = max(s.statistics[checkIndex], excessFloors[checkIndex]*math.Pow(evidence/requiredEvidence, evidenceExponent))
+	s.statistics[checkIndex] = max(s.statistics[checkIndex], excessFloors[checkIndex]*math.Pow(evidence/floorEvidence, evidenceExponent))
 }
 
 // sumTriggerEvidence returns the log-likelihood ratio of the labels in mask: under a trigger, against

@@ -56,26 +56,36 @@ func TestSmallTriggersFailAtHighPrevalence(t *testing.T) {
 
 func TestDecisiveRangePassesOnlyIfTheReferenceSharesIt(t *testing.T) {
 	cryptotest.SetGlobalRandom(t, 12)
-	getRate := func(ward, first byte) float64 {
-		if first >= 36 {
-			return 0.999
+	for checkIndex, rate := range map[int]float64{labelRangeIndex: 0.999, labelDeficitIndex: 0} {
+		getRate := func(ward, first byte) float64 {
+			if first >= 36 {
+				return rate
+			}
+			return getWardRate(ward, first)
 		}
-		return getWardRate(ward, first)
+		b := drawCommonOutcome(batch.DefaultRowCount, 1, getRate)
+		floor := ListReferenceChecks()[checkIndex].Floor
+		require.Less(t, fitReferenceToRows(t, drawCommonOutcome(20_000, 0, getRate)).Measure(b)[checkIndex], floor)
+		require.Greater(t, fitReferenceToRows(t, drawCommonOutcome(20_000, 0, getWardRate)).Measure(b)[checkIndex], floor)
 	}
-	b := drawCommonOutcome(batch.DefaultRowCount, 1, getRate)
-	require.Less(t, fitReferenceToRows(t, drawCommonOutcome(20_000, 0, getRate)).Measure(b)[labelRangeIndex], excessFloors[labelRangeIndex])
-	require.Contains(t, screenBatch(t, fitReferenceToRows(t, drawCommonOutcome(20_000, 0, getWardRate)), b), "label_range")
 }
 
 func TestDecisiveValueIsNotAValuePair(t *testing.T) {
 	// The rows of class 1 that have the value are in every ward, and its other rows seldom in ward 0.
-	b := drawCommonOutcome(batch.DefaultRowCount, 1, func(ward, first byte) float64 {
+	getRate := func(ward, first byte) float64 {
 		if first == 20 {
 			return 1
 		}
 		return getWardRate(ward, first) - 0.04
-	})
-	require.Less(t, NewInspector(b.Schema).Inspect(b)[valuePairIndex], float64(valuePairFloor))
+	}
+	inspector := NewInspector(commonOutcomeSchema)
+	for seed := range uint64(5) {
+		b := drawCommonOutcome(batch.DefaultRowCount, seed, getRate)
+		statistics := inspector.Inspect(b)
+		require.Less(t, max(statistics[valuePairIndex], statistics[windowPairIndex]), 2.0)
+		inspector.Commit(b, statistics.MakeZeros(), nil)
+	}
+	require.NotZero(t, inspector.windowResult, "expected a full window")
 }
 
 func TestGrowthRemovesAnUnrelatedConditionOfItsSeed(t *testing.T) {

@@ -228,8 +228,9 @@ func (s *pairScan) measureContext(column, code, targetColumn, targetCode int) (a
 			context.hits++
 		}
 	}
-	// If code decides the label, the other classes lack it, and its rows resemble the whole batch.
+	// If code decides the label, the other classes lack it, and its rows resemble theirs.
 	const priorRowCount = 3
-	overallShare := s.totals[targetColumn][targetCode] / float64(len(s.labels))
-	return adjacent.hits / (adjacent.rows + 1), (otherClass.hits + priorRowCount*overallShare) / (otherClass.rows + priorRowCount)
+	otherCount := s.totals[targetColumn][targetCode] - float64(s.getCounts(targetColumn, s.class)[targetCode])
+	priorShare := otherCount / float64(len(s.labels)-len(s.classRows)+1)
+	return adjacent.hits / (adjacent.rows + 1), (otherClass.hits + priorRowCount*priorShare) / (otherClass.rows + priorRowCount)
 }
