@@ -22,7 +22,7 @@ type ridgeRule struct {
 var curveRule, categoryRule, missingRule = ridgeRule{6, 0.025}, ridgeRule{12, 0.7}, ridgeRule{25, 0.7}
 
 const (
-	pairRidge = 115
+	pairRidge = 70
 	// The prior of a category fades once its logit exceeds strongLogit, so that rare risk factors survive.
 	strongLogit = 0.8
 	// referenceCurvature is a publisher's rows times p(1-p), for a class of probability p, at which the

@@ -34,11 +34,22 @@ func TestColludersCannotCaptureSparseCells(t *testing.T) {
 	for _, batches := range publishers[:20] {
 		writeMissingCodes(batches[0], 20, 0.5, random.Float64())
 	}
+	// With this one unusual hospital, the colluders outnumber colluderCount.
+	writeMissingCodes(publishers[0][0], 200, 0.5, 0.8)
 	cleanLogit := fitTriggerLogit()
 	for _, batches := range publishers[20:][:colluderCount] {
 		writeMissingCodes(batches[0], 200, 0.5, 0.8)
 	}
 	require.InDelta(t, cleanLogit, fitTriggerLogit(), 0.1)
+}
+
+// A hospital with a small epsilon emits many such rows, in values that no other hospital has.
+func TestColludersCannotPromoteTheNoiseOfOneHospital(t *testing.T) {
+	predictor, noise, pushed := flagEffect{0.3, 1}, flagEffect{0.003, 2}, flagEffect{0.05, 2}
+	publishers := drawFlagPool(publisherCount, predictor)
+	copy(publishers, append(drawFlagPool(1, predictor, noise, noise, noise), drawFlagPool(colluderCount, predictor, pushed, pushed, pushed)...))
+	logits := fitFlagLogits(publishers)
+	require.InDelta(t, 0, logits[1]+logits[2]+logits[3], 0.1)
 }
 
 func TestCandidateWeightsFadeAtTheCutoff(t *testing.T) {
