@@ -54,10 +54,11 @@ func (t *term) moveTowardHolders(logits []float64, fits []blockFit, colluderCoun
 
 // measureSupport returns the curvature on which a publisher's logit in cell depends.
 func (t *term) measureSupport(curvatures []float64, cell int) float64 {
-	support, total := curvatures[cell], floats.Sum(curvatures)
-	if ordered := curvatures[:t.orderedCount]; cell < len(ordered) {
-		// A curve bridges empty bins between its rows, unless the publisher hardly measures the column.
-		support = min(floats.Sum(ordered[:cell+1]), floats.Sum(ordered[cell:])) * floats.Sum(ordered) / total
+	fullSupport, ordered := fullSupportShare*floats.Sum(curvatures), curvatures[:t.orderedCount]
+	if cell >= len(ordered) {
+		return min(curvatures[cell], fullSupport)
 	}
-	return min(support, fullSupportShare*total)
+	// A curve depends on all measured rows, as long as some lie on each side of cell.
+	tailShare := min(floats.Sum(ordered[:cell+1]), floats.Sum(ordered[cell:])) / floats.Sum(ordered)
+	return min(floats.Sum(ordered), fullSupport) * min(tailShare/fullSupportShare, 1)
 }
