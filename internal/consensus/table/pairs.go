@@ -10,8 +10,8 @@ import (
 
 const (
 	// pairedColumnCount is the number of most predictive columns whose pairs are candidates.
-	pairedColumnCount = 25
-	maxPairCount      = 120
+	pairedColumnCount = 32
+	maxPairCount      = 180
 	// A selected term has full weight once its size is fullWeightRatio times that of the first one left out.
 	fullWeightRatio = 1.5
 	// The prior of a pair widens once its size exceeds strongPairSize.
