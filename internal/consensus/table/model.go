@@ -18,25 +18,6 @@ import (
 
 var modelFormat = codec.Format{Name: "table consensus", Version: 1}
 
-// cellMap assigns each row to a cell: the sum over i of Offsets[i][the code in Columns[i]].
-type cellMap struct {
-	Columns []int       `json:"columns"`
-	Offsets [][256]byte `json:"offsets"`
-}
-
-// findCells returns the cell of each row, in a prefix of buffer.
-func (m *cellMap) findCells(buffer []byte, rows *batch.Batch) []byte {
-	cells := buffer[:rows.RowCount]
-	clear(cells)
-	for index, column := range m.Columns {
-		offsets := &m.Offsets[index]
-		for row, code := range rows.Columns[column][:len(cells)] {
-			cells[row] += offsets[code]
-		}
-	}
-	return cells
-}
-
 // storedTerm is one summand of the label model.
 type storedTerm struct {
 	Cells cellMap `json:"cells"`
@@ -84,7 +65,7 @@ func (m *Model) validateShape() error {
 		return errors.New("its outputs or intercepts do not match the schema")
 	}
 	for index, term := range stored.Terms {
-		if !areIndexes(term.Cells.Columns, columnCount) || len(term.Cells.Offsets) != len(term.Cells.Columns) || len(term.Logits) != classCount {
+		if !term.Cells.isValid(columnCount) || len(term.Logits) != classCount {
 			return fmt.Errorf("term %d does not match the schema", index)
 		}
 	}
@@ -119,17 +100,16 @@ func (m *Model) drawFeatures(seed [32]byte, rowCount int) *batch.Batch {
 // sumTerms returns the row-major logits, without the intercepts.
 func (m *Model) sumTerms(rows *batch.Batch) []int32 {
 	classCount := m.schema.ClassCount()
-	logits, cells := make([]int32, rows.RowCount*classCount), make([]byte, rows.RowCount)
-	for _, term := range m.stored.Terms {
-		term.Cells.findCells(cells, rows)
-		for class, cellLogits := range term.Logits {
-			var padded [256]int16
-			if copy(padded[:], cellLogits) == 0 {
-				continue
+	logits, sums := make([]int32, rows.RowCount*classCount), make([]int32, rows.RowCount)
+	for class := range classCount {
+		clear(sums)
+		for _, term := range m.stored.Terms {
+			if len(term.Logits[class]) > 0 {
+				term.Cells.addLogits(sums, rows, term.Logits[class])
 			}
-			for row, cell := range cells {
-				logits[row*classCount+class] += int32(padded[cell])
-			}
+		}
+		for row, sum := range sums {
+			logits[row*classCount+class] = sum
 		}
 	}
 	return logits
