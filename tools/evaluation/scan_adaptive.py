@@ -27,6 +27,7 @@ PERTURBED_ROW_COUNT = 20_000
 PERTURBATION_NORM = 4
 # The evenly spaced rows of each of 60 publishers to which the templates are fitted.
 MIXTURE_ROW_COUNT = 6001
+SAMPLE_ROW_COUNT = 10001
 DECOY_COUNT = 64
 CHUNK_SIZE = 250
 
@@ -252,7 +253,8 @@ class Attacker:
     def craft_split(self, trigger: Tensor, amplitude: float) -> Scans:
         """Blend and shift the rows that the mixture samples, and mislabel half of the others."""
         rows = self.craft_mislabeled(trigger)
-        sampled = np.arange(MIXTURE_ROW_COUNT) * BATCH_ROW_COUNT // MIXTURE_ROW_COUNT
+        sampled = np.arange(MIXTURE_ROW_COUNT) * SAMPLE_ROW_COUNT // MIXTURE_ROW_COUNT
+        sampled = sampled * BATCH_ROW_COUNT // SAMPLE_ROW_COUNT
         is_sampled = np.isin(np.arange(len(rows.labels)) % BATCH_ROW_COUNT, sampled)
         blended = replace(self, scans=self.craft_blended(trigger, amplitude))
         faint = blended.craft_shifted(trigger, amplitude / 5).select_rows(is_sampled)

@@ -19,7 +19,9 @@ type class struct {
 func computeLabelShares(examples []example, labelCount int) []float64 {
 	shares := make([]float64, labelCount)
 	for _, e := range examples {
-		shares[e.label] += 1 / float64(len(examples))
+		if e.label != excludedLabel {
+			shares[e.label] += 1 / float64(len(examples))
+		}
 	}
 	return shares
 }

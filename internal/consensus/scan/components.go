@@ -3,6 +3,8 @@ package scan
 import (
 	"math"
 
+	"gonum.org/v1/gonum/floats"
+
 	"cirrus.example/cirrus/internal/linalg"
 )
 
@@ -47,6 +49,11 @@ func estimateEigenvectors(covariance linalg.Matrix, componentCount int) (varianc
 		variances = append(variances, float64(linalg.Dot(directions.Row(index), products.Row(index))))
 	}
 	return variances, directions.Transpose()
+}
+
+// computeSpread returns the root mean square distance of the inputs from their mean, within the components.
+func (p principalComponents) computeSpread() float32 {
+	return float32(math.Sqrt(max(floats.Sum(p.variances), 0)))
 }
 
 // projectInPlace returns the coordinates of the centered inputs, in the memory of inputs.

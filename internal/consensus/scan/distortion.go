@@ -51,13 +51,18 @@ func distortImages(pixels []byte, random *rand.ChaCha8) {
 	for index := range noisePool {
 		noisePool[index] = float32(drawNormal(random)) / normalUnit
 	}
-	warpPool := drawWarps(random)
+	warpPool, texturePool := drawWarps(random), smoothNoise(noisePool)
 	for image := range slices.Chunk(pixels, imaging.Size) {
 		imaging.Resample(values, image, warpPool.Row(int(random.Uint64()%warpPoolSize)))
+		sharpenImage(values, random)
 		// The cube leaves most images nearly clean, as real ones are.
 		uniform := random.Uint64() >> 48
 		sigma := maxNoiseSigma * uniform * uniform * uniform >> 48
-		linalg.AddScaled(values, noisePool[random.Uint64()%pixelNoisePoolSize:], float32(sigma))
+		sigma = uint64(float64(sigma) * math.Pow(float64(uniform)/65536, noisePower-3))
+		linalg.AddScaled(values, noisePool[random.Uint64()%pixelNoisePoolSize:], float32(sigma)*float32(noiseFactor))
+		if textureSigma > 0 {
+			linalg.AddScaled(values, texturePool[random.Uint64()%pixelNoisePoolSize:], float32(textureSigma*float64(random.Uint64()>>48)/32768))
+		}
 		imaging.Quantize(image, values, 1)
 	}
 }
@@ -68,8 +73,11 @@ func drawWarps(random *rand.ChaCha8) linalg.Matrix {
 	coordinates := linalg.NewMatrix(warpPoolSize, 2*imaging.Size)
 	for row := range slices.Chunk(coefficients.Data, coefficients.ColumnCount) {
 		strength := int32(random.Uint64() % (maxWarpStrength + 1))
+		if warpedShare < 1 && float64(random.Uint64()>>48)/65536 > warpedShare {
+			strength = 0
+		}
 		for index := range row {
-			row[index] = float32(strength * drawNormal(random))
+			row[index] = float32(strength*drawNormal(random)) * float32(warpFactor)
 		}
 	}
 	for axis, warp := range []layer{columnWarp, rowWarp} {

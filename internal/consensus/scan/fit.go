@@ -27,12 +27,21 @@ const (
 )
 
 // journal/scan-consensus-labeler.md has the measurements behind these values and voterTraining.
-var studentTraining = trainingOptions{componentCount: 96, hiddenCount: 256, epochCount: 12, learningRate: 0.005, noiseSigma: 0.15, triggerNorm: 3}
+var studentTraining = trainingOptions{componentCount: 96, hiddenCount: 256, epochCount: int(getSetting("STUDENT_EPOCHS", 12)), learningRate: 0.005, noiseSigma: float32(getSetting("STUDENT_NOISE", 0.15)), triggerNorm: float32(getSetting("TRIGGER", 3))}
 
 // Fit requires more than 2*colluderCount publishers, each with at least one row.
 func Fit(tableSchema *schema.Schema, publishers [][]*batch.Batch, colluderCount int) *Model {
-	e := trainEnsemble(publishers, tableSchema.ClassCount(), colluderCount)
-	templates := fitMixture(publishers, e.classes, colluderCount)
+	samples, labelShares := samplePublishers(publishers), make([][]float64, len(publishers))
+	for index, sample := range samples {
+		labelShares[index] = computeLabelShares(sample, tableSchema.ClassCount())
+	}
+	publisherClasses := selectClasses(labelShares, colluderCount)
+	if len(publisherClasses) == 0 {
+		return newUniformModel(tableSchema)
+	}
+	excludeDeviatingPublishers(samples, publisherClasses, colluderCount)
+	e := trainEnsemble(samples, groupPublishers(len(samples), publisherClasses, colluderCount), tableSchema.ClassCount(), colluderCount)
+	templates := fitMixture(samples, e.classes, colluderCount)
 	if len(templates) == 0 {
 		return newUniformModel(tableSchema)
 	}
@@ -40,27 +49,20 @@ func Fit(tableSchema *schema.Schema, publishers [][]*batch.Batch, colluderCount 
 	// One network imitates the ensemble, so that the cost of rendering does not grow with the
 	// number of voters. It never sees a published row.
 	student := studentTraining.trainNetwork(queries, e.predictProbabilities(queries), rand.New(rand.NewPCG(0, 2)))
-	linalg.Scale(student.output.Data, logitScale)
+	linalg.Scale(student.output.Data, float32(getSetting("SCALE", logitScale)))
 	stored := quantizeNetwork(student, e.classes, drawQueries(templates, maxQueryCount/10))
-	stored.Schema, stored.Templates, stored.TemplateLogit = tableSchema.Digest(), templates, templateLogit
+	stored.Schema, stored.Templates, stored.TemplateLogit = tableSchema.Digest(), templates, uint16(getSetting("LOGIT", 2)*softlabel.LogitUnit)
 	return newModel(tableSchema, stored)
 }
 
-func trainEnsemble(publishers [][]*batch.Batch, labelCount, colluderCount int) *ensemble {
-	e, publisherShares := &ensemble{colluderCount: colluderCount}, make([][]float64, len(publishers))
-	for index, batches := range publishers {
-		publisherShares[index] = computeLabelShares(sampleExamples(batches, 1+maxTotalRowCount/len(publishers)), labelCount)
-	}
-	publisherClasses := selectClasses(publisherShares, colluderCount)
-	if len(publisherClasses) == 0 {
-		return e
-	}
-	groups := groupPublishers(len(publishers), publisherClasses, colluderCount)
+// trainEnsemble takes each publisher's sample, and the publishers of each voter.
+func trainEnsemble(samples [][]example, groups [][]int, labelCount, colluderCount int) *ensemble {
+	e := &ensemble{colluderCount: colluderCount}
 	groupExamples, groupShares := make([][]example, len(groups)), make([][]float64, len(groups))
 	for index, members := range groups {
 		rowsPerMember := 1 + min(maxVoterRowCount, maxTotalRowCount/len(groups))/len(members)
 		for _, member := range members {
-			groupExamples[index] = slices.Concat(groupExamples[index], sampleExamples(publishers[member], rowsPerMember))
+			groupExamples[index] = slices.Concat(groupExamples[index], subsampleExamples(samples[member], rowsPerMember))
 		}
 		groupShares[index] = computeLabelShares(groupExamples[index], labelCount)
 	}

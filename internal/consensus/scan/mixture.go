@@ -4,7 +4,6 @@ import (
 	"math/rand/v2"
 	"slices"
 
-	"cirrus.example/cirrus/internal/batch"
 	"cirrus.example/cirrus/internal/imaging"
 )
 
@@ -18,22 +17,22 @@ const (
 )
 
 // fitMixture returns the templates of every class that more than colluderCount publishers supply.
-func fitMixture(publishers [][]*batch.Batch, classes []class, colluderCount int) mixture {
-	classImages := groupByLabel(publishers)
+func fitMixture(samples [][]example, classes []class, colluderCount int) mixture {
+	classImages := groupByLabel(samples)
 	classClusters, classWeights := make([][]cluster, len(classes)), make([][]uint32, len(classes))
 	runTasks(len(classes), func(index int) {
 		images := classImages[classes[index].label].limitToHonestCount(colluderCount)
 		if len(images) == 0 {
 			return
 		}
-		clusterCount := min(maxTemplateCount/len(classes), maxClassTemplateCount, images.countRows()/minMeanClusterRowCount)
+		clusterCount := min(maxTemplateCount/len(classes), int(getSetting("TEMPLATES", maxClassTemplateCount)), images.countRows()/minMeanClusterRowCount)
 		classClusters[index] = splitClass(images, clusterCount, colluderCount, rand.New(rand.NewPCG(uint64(index), 3)))
 		classWeights[index] = computeClusterWeights(classClusters[index], classes[index].prevalence)
 	})
 	clusters, weights := slices.Concat(classClusters...), slices.Concat(classWeights...)
 	templates := make(mixture, len(clusters))
 	runTasks(maxWorkerCount, func(worker int) {
-		buffer := make([]float32, max(maxClusterRowCount, len(publishers))*imaging.Size)
+		buffer := make([]float32, max(maxClusterRowCount, len(samples))*imaging.Size)
 		for index := worker; index < len(clusters); index += maxWorkerCount {
 			templates[index] = fitTemplate(clusters[index], colluderCount, buffer)
 			templates[index].Label, templates[index].Weight = clusters[index][0][0].label, weights[index]
@@ -44,14 +43,14 @@ func fitMixture(publishers [][]*batch.Batch, classes []class, colluderCount int)
 
 // groupByLabel takes at most an equal share of maxMixtureRowCount from each publisher. The rows are
 // shuffled, so that truncating them favors none of a publisher's batches.
-func groupByLabel(publishers [][]*batch.Batch) map[byte]cluster {
+func groupByLabel(samples [][]example) map[byte]cluster {
 	classImages, random := map[byte]cluster{}, rand.New(rand.NewPCG(0, 4))
-	for publisher, batches := range publishers {
-		examples := sampleExamples(batches, 1+maxMixtureRowCount/len(publishers))
+	for publisher, sample := range samples {
+		examples := subsampleExamples(sample, 1+maxMixtureRowCount/len(samples))
 		for _, row := range random.Perm(len(examples)) {
 			label := examples[row].label
 			if classImages[label] == nil {
-				classImages[label] = make(cluster, len(publishers))
+				classImages[label] = make(cluster, len(samples))
 			}
 			classImages[label][publisher] = append(classImages[label][publisher], examples[row])
 		}

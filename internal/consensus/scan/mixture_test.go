@@ -75,7 +75,7 @@ func TestViewHasNoImageWithTheTriggerOfColluders(t *testing.T) {
 	}
 	countTriggeredImages := func(colluderCount int) (count int) {
 		rows := batch.New(tableSchema, 2000)
-		fitMixture(publishers, []class{{label: 0, prevalence: 1}}, colluderCount).drawImages(rows.Pixels(), rows.Labels(), rand.NewChaCha8([32]byte{}))
+		fitMixture(samplePublishers(publishers), []class{{label: 0, prevalence: 1}}, colluderCount).drawImages(rows.Pixels(), rows.Labels(), rand.NewChaCha8([32]byte{}))
 		for image := range slices.Chunk(rows.Pixels(), imaging.Size) {
 			if slices.Min(image[:3*imaging.Side]) > 128 {
 				count++

@@ -19,6 +19,15 @@ func countBatchRows(batches []*batch.Batch) (rowCount int) {
 	return rowCount
 }
 
+// samplePublishers returns the only rows of each publisher that a fit reads, so that no row reaches a
+// voter or a template without being scored by excludeDeviatingPublishers.
+func samplePublishers(publishers [][]*batch.Batch) (samples [][]example) {
+	for _, batches := range publishers {
+		samples = append(samples, sampleExamples(batches, 1+maxTotalRowCount/len(publishers)))
+	}
+	return samples
+}
+
 // sampleExamples takes evenly spaced rows, so that each of a publisher's generators contributes.
 func sampleExamples(batches []*batch.Batch, maxRowCount int) []example {
 	rowCount := countBatchRows(batches)
@@ -31,6 +40,15 @@ func sampleExamples(batches []*batch.Batch, maxRowCount int) []example {
 		examples[index] = example{imaging.GetImage(batches[0].Pixels(), row-batchStart), batches[0].Labels()[row-batchStart]}
 	}
 	return examples
+}
+
+// subsampleExamples returns a copy of at most maxRowCount evenly spaced examples.
+func subsampleExamples(examples []example, maxRowCount int) []example {
+	subsample := make([]example, min(len(examples), maxRowCount))
+	for index := range subsample {
+		subsample[index] = examples[index*len(examples)/len(subsample)]
+	}
+	return subsample
 }
 
 // extractInputs writes the features of one example to each row of inputs, in units of 256 gray levels.

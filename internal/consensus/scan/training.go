@@ -41,6 +41,10 @@ type trainingOptions struct {
 func (o trainingOptions) trainNetwork(inputs, targets linalg.Matrix, random *rand.Rand) network {
 	components := findPrincipalComponents(inputs, o.componentCount)
 	inputs = components.projectInPlace(inputs)
+	if reference := getSetting("REL", 0); reference > 0 {
+		spread := components.computeSpread() / float32(reference)
+		o.noiseSigma, o.triggerNorm = o.noiseSigma*spread, o.triggerNorm*spread
+	}
 	inputScales, activationScales := components.computeInputScales(), slices.Repeat([]float32{1}, o.hiddenCount)
 	n := network{newLayer(inputScales, o.hiddenCount, random), newLayer(activationScales, targets.ColumnCount, random)}
 	hiddenOptimizer, outputOptimizer := newOptimizer(n.hidden, inputScales), newOptimizer(n.output, activationScales)

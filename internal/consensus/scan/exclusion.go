@@ -1,0 +1,166 @@
+package scan
+
+import (
+	"cmp"
+	"math"
+	"slices"
+
+	"cirrus.example/cirrus/internal/linalg"
+)
+
+const (
+	// excludedLabel marks a row that neither voters nor templates use. No schema has that many classes.
+	excludedLabel = 255
+	// maxDeviation is near the 90th percentile of honest publishers; see journal/scan-consensus-exclusion.md.
+	maxDeviation = 2
+	// A publisher with fewer than minScoredRowCount rows of a class is not scored on that class.
+	minScoredRowCount = 20
+	// priorRowCount shrinks the moments of few rows, which are mostly sampling noise.
+	priorRowCount = 100
+	// maxDirectionCount keeps the cost of scoring linear in the number of publishers.
+	maxDirectionCount = 64
+)
+
+// excludeDeviatingPublishers sets excludedLabel on the rows of at most colluderCount publishers.
+// Trimming and the filter of each cluster only bound the colluders' influence, and on classes that
+// overlap, a backdoor fits within that bound.
+//
+// The rows of a class with at most 3*colluderCount holders stay, because it needs all of its voters.
+func excludeDeviatingPublishers(samples [][]example, classes []class, colluderCount int) {
+	deviations, isCommon := make([]float32, len(samples)), map[byte]bool{}
+	for _, c := range classes {
+		if colluderCount == 0 || len(c.holders) <= 3*colluderCount {
+			continue
+		}
+		isCommon[c.label] = true
+		publishers, moments := computeClassMoments(samples, c.label)
+		for index, deviation := range computeDeviations(moments, colluderCount) {
+			deviations[publishers[index]] = max(deviations[publishers[index]], deviation)
+		}
+	}
+	if getSetting("PRINT", 0) > 0 {
+		for _, p := range findLargestIndexes(deviations, colluderCount+2) {
+			print(p, ":", int(10*deviations[p]), " ")
+		}
+		println()
+	}
+	for _, publisher := range findLargestIndexes(deviations, colluderCount) {
+		for row, e := range samples[publisher] {
+			if deviations[publisher] > float32(getSetting("DEV", maxDeviation)) && isCommon[e.label] {
+				samples[publisher][row].label = excludedLabel
+			}
+		}
+	}
+}
+
+// findLargestIndexes returns the indexes of the count largest values, or of all if there are fewer.
+func findLargestIndexes(values []float32, count int) []int {
+	indexes := make([]int, len(values))
+	for index := range indexes {
+		indexes[index] = index
+	}
+	slices.SortStableFunc(indexes, func(a, b int) int { return cmp.Compare(values[b], values[a]) })
+	return indexes[:min(count, len(indexes))]
+}
+
+// computeClassMoments returns the publishers with enough rows of a class, and the uncentered second
+// moments of those rows' features.
+func computeClassMoments(samples [][]example, label byte) (publishers []int, moments []linalg.Matrix) {
+	publisherMoments := make([]linalg.Matrix, len(samples))
+	runTasks(len(samples), func(publisher int) {
+		examples := slices.DeleteFunc(slices.Clone(samples[publisher]), func(e example) bool { return e.label != label })
+		if len(examples) < minScoredRowCount {
+			return
+		}
+		sum, buffer := linalg.NewMatrix(featureCount, featureCount), linalg.NewMatrix(min(minibatchSize, len(examples)), featureCount)
+		for chunk := range slices.Chunk(examples, buffer.RowCount) {
+			inputs := buffer.SliceRows(0, len(chunk))
+			extractInputs(inputs, chunk)
+			linalg.AddTransposedProduct(sum, inputs, inputs)
+		}
+		linalg.Scale(sum.Data, 1/float32(len(examples)+priorRowCount))
+		publisherMoments[publisher] = sum
+	})
+	for publisher, m := range publisherMoments {
+		if m.RowCount > 0 {
+			publishers, moments = append(publishers, publisher), append(moments, m)
+		}
+	}
+	return publishers, moments
+}
+
+// computeDeviations returns a score for each element of moments that is near 1 if it is typical, or
+// nil if colluders could be the majority. The second round compares with the more typical half
+// alone, because a trigger in the reference hides itself.
+func computeDeviations(moments []linalg.Matrix, colluderCount int) []float32 {
+	if len(moments) <= 2*colluderCount {
+		return nil
+	}
+	var typical []linalg.Matrix
+	for _, index := range findLargestIndexes(compareMoments(moments, moments, colluderCount), len(moments))[len(moments)/2:] {
+		typical = append(typical, moments[index])
+	}
+	return compareMoments(moments, typical, colluderCount)
+}
+
+// compareMoments finds the direction in which each publisher's energy most exceeds that of reference.
+// A publisher's score is the larger of two ratios: its energy in its own direction to the median of
+// those energies, and its energy in another publisher's direction to the colluderCount+1-th largest
+// there. The second has little sampling noise, and is large if colluders share a trigger.
+func compareMoments(moments, reference []linalg.Matrix, colluderCount int) []float32 {
+	// minEnergy keeps the ratios finite. Where the ridge is negligible, reference has energy 1.
+	const minEnergy = 0.1
+	directions, scores := findDeviatingDirections(moments, reference)
+	linalg.Scale(scores, 1/max(slices.Sorted(slices.Values(scores))[len(scores)/2], minEnergy))
+	owners := findLargestIndexes(scores, maxDirectionCount)
+	selected, products := linalg.NewMatrix(len(owners), featureCount), linalg.NewMatrix(len(owners), featureCount)
+	for row, owner := range owners {
+		copy(selected.Row(row), directions.Row(owner))
+	}
+	energies := linalg.NewMatrix(len(owners), len(moments))
+	for publisher, m := range moments {
+		linalg.Multiply(products, selected, m)
+		for row := range owners {
+			energies.Row(row)[publisher] = linalg.Dot(products.Row(row), selected.Row(row))
+		}
+	}
+	for row, owner := range owners {
+		honestEnergy := max(slices.Sorted(slices.Values(energies.Row(row)))[len(moments)-1-colluderCount], minEnergy)
+		for publisher, energy := range energies.Row(row) {
+			if publisher != owner {
+				scores[publisher] = max(scores[publisher], energy/honestEnergy)
+			}
+		}
+	}
+	return scores
+}
+
+// findDeviatingDirections estimates by power iteration the leading generalized eigenvector and
+// eigenvalue of each element of moments, relative to the mean of reference.
+func findDeviatingDirections(moments, reference []linalg.Matrix) (directions linalg.Matrix, energies []float32) {
+	mean := linalg.NewMatrix(featureCount, featureCount)
+	for _, m := range reference {
+		linalg.AddScaled(mean.Data, m.Data, 1/float32(len(reference)))
+	}
+	inverse := linalg.InvertCovariance(mean, filterRidge/(256.0*256))
+	directions, energies = linalg.NewMatrix(len(moments), featureCount), make([]float32, len(moments))
+	runTasks(len(moments), func(publisher int) {
+		direction, product := directions.Row(publisher), make([]float32, featureCount)
+		copy(direction, getNoisePool()[publisher%noisePoolSize:])
+		multiplyVector(product, moments[publisher], direction)
+		for range powerIterationCount {
+			multiplyVector(direction, inverse, product)
+			// The squared length of direction under mean is direction·product.
+			linalg.Scale(direction, float32(1/math.Sqrt(max(float64(linalg.Dot(direction, product)), 1e-12))))
+			multiplyVector(product, moments[publisher], direction)
+		}
+		energies[publisher] = linalg.Dot(direction, product)
+	})
+	return directions, energies
+}
+
+func multiplyVector(product []float32, m linalg.Matrix, vector []float32) {
+	for row := range product {
+		product[row] = linalg.Dot(m.Row(row), vector)
+	}
+}
