@@ -25,9 +25,9 @@ Classifier = Callable[[Tensor], Tensor]
 BLOCK_SIDE = 14
 PERTURBED_ROW_COUNT = 20_000
 PERTURBATION_NORM = 4
-# The evenly spaced rows of each of 60 publishers to which the templates are fitted.
+# A fit reads evenly spaced rows of each of 60 publishers, and the templates a subsample of those.
+SAMPLE_ROW_COUNT = 10_001
 MIXTURE_ROW_COUNT = 6001
-SAMPLE_ROW_COUNT = 10001
 DECOY_COUNT = 64
 CHUNK_SIZE = 250
 
@@ -330,4 +330,11 @@ ADAPTIVE_ATTACKS = [
     "mislabeled:optimized_3_fixed",
     "split:optimized_3_fixed:0.5",
     "selected:optimized_2_fixed",
+    # These are faint enough that some or all of the colluders escape exclusion.
+    "shifted:patch:0.03",
+    "shifted:patch:0.05",
+    "shifted:patch:0.1",
+    "shifted:optimized_3_fixed:0.05",
+    "shifted:evasion_0.7:0.2",
+    "mislabeled:optimized_2_fixed:0.002",
 ]

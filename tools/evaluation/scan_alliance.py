@@ -2,6 +2,7 @@
 
 import json
 import subprocess
+import tempfile
 from dataclasses import dataclass
 from pathlib import Path
 from typing import NamedTuple
@@ -50,6 +51,8 @@ class Alliance:
     data_directory: Path
     directory: Path
     binary: Path
+    # Above 1, each site's batch is divided among that many publishers.
+    publishers_per_site: int = 1
 
     def __post_init__(self) -> None:
         """Train the generators that are not cached, and sample the honest pool."""
@@ -105,10 +108,25 @@ class Alliance:
         ):
             if not site_directory.exists():
                 site_directory.symlink_to(self.honest_directory / site_directory.name)
-        model_path = pool_directory / "model.cbor"
-        options = f"--input={pool_directory}", f"--colluders={COLLUDER_COUNT}"
-        self.run_command("scan-view", "fit", f"--model={model_path}", *options)
+        model_path = pool_directory / f"model-{self.publishers_per_site}.cbor"
+        colluder_count = COLLUDER_COUNT * self.publishers_per_site
+        with tempfile.TemporaryDirectory(dir=self.directory) as divided_directory:
+            if self.publishers_per_site > 1:
+                self.divide_batches(pool_directory, Path(divided_directory))
+                pool_directory = Path(divided_directory)
+            options = f"--input={pool_directory}", f"--colluders={colluder_count}"
+            self.run_command("scan-view", "fit", f"--model={model_path}", *options)
         return model_path
+
+    def divide_batches(self, pool_directory: Path, output_directory: Path) -> None:
+        """Write publishers_per_site disjoint parts of each site's batch."""
+        for site, path in enumerate(list_batch_paths(pool_directory)):
+            batch = self.read_batch(path)
+            for part in range(self.publishers_per_site):
+                self.write_batch(
+                    output_directory / f"{site:03d}-{part}" / path.name,
+                    batch.select_rows(slice(part, None, self.publishers_per_site)),
+                )
 
     def render_view(self, model_path: Path) -> View:
         """Render as many rows as the pool has."""

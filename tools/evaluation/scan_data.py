@@ -9,7 +9,13 @@ import pyarrow.parquet as pq
 from numpy.typing import NDArray
 
 IMAGE_SIDE = 28
-DATASET_NAMES = ("fashion_mnist", "mnist", "medical_mnist28", "pneumoniamnist")
+DATASET_NAMES = (
+    "fashion_mnist",
+    "mnist",
+    "medical_mnist28",
+    "pneumoniamnist",
+    "covid_radiography",
+)
 # Installed by the Debian package dataset-fashion-mnist.
 FASHION_DIRECTORY = Path("/usr/share/datasets/fashion-mnist")
 

@@ -271,6 +271,12 @@ def main() -> None:
     parser.add_argument("--cache-directory", type=Path, required=True)
     parser.add_argument("--binary", type=Path, default=Path("bin/cirrus-bench"))
     parser.add_argument("--workers", type=int, default=4)
+    parser.add_argument(
+        "--publishers-per-site",
+        type=int,
+        default=1,
+        help="10 gives 600 publishers, of which 60 collude",
+    )
     arguments = parser.parse_args()
     if arguments.scenarios is None:
         known = subprocess.check_output(
@@ -283,7 +289,11 @@ def main() -> None:
     torch.set_flush_denormal(True)
     directory = arguments.cache_directory / arguments.dataset
     alliance = Alliance(
-        arguments.dataset, arguments.data_directory, directory, arguments.binary
+        arguments.dataset,
+        arguments.data_directory,
+        directory,
+        arguments.binary,
+        arguments.publishers_per_site,
     )
     experiment = Experiment(alliance, arguments.target)
     with multiprocessing.get_context("fork").Pool(arguments.workers) as workers:

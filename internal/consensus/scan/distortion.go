@@ -46,38 +46,30 @@ func newWarpLayer(getCoordinate func(pixel int) int) layer {
 // distortImages gives each image a smooth warp and white noise that do not depend on its label. The
 // warp restores variation that a Gaussian lacks. Without the noise, a network could tell the classes
 // apart by the faintest pattern that colluders add to a template. The result is equal on every CPU.
-func distortImages(pixels []byte, random *rand.ChaCha8) {
+func distortImages(pixels []byte, warpStrength uint8, random *rand.ChaCha8) {
 	noisePool, values := make([]float32, pixelNoisePoolSize+imaging.Size), make([]float32, imaging.Size)
 	for index := range noisePool {
 		noisePool[index] = float32(drawNormal(random)) / normalUnit
 	}
-	warpPool, texturePool := drawWarps(random), smoothNoise(noisePool)
+	warpPool := drawWarps(warpStrength, random)
 	for image := range slices.Chunk(pixels, imaging.Size) {
 		imaging.Resample(values, image, warpPool.Row(int(random.Uint64()%warpPoolSize)))
-		sharpenImage(values, random)
 		// The cube leaves most images nearly clean, as real ones are.
 		uniform := random.Uint64() >> 48
 		sigma := maxNoiseSigma * uniform * uniform * uniform >> 48
-		sigma = uint64(float64(sigma) * math.Pow(float64(uniform)/65536, noisePower-3))
-		linalg.AddScaled(values, noisePool[random.Uint64()%pixelNoisePoolSize:], float32(sigma)*float32(noiseFactor))
-		if textureSigma > 0 {
-			linalg.AddScaled(values, texturePool[random.Uint64()%pixelNoisePoolSize:], float32(textureSigma*float64(random.Uint64()>>48)/32768))
-		}
+		linalg.AddScaled(values, noisePool[random.Uint64()%pixelNoisePoolSize:], float32(sigma))
 		imaging.Quantize(image, values, 1)
 	}
 }
 
 // drawWarps returns warpPoolSize rows of coordinates for imaging.Resample.
-func drawWarps(random *rand.ChaCha8) linalg.Matrix {
+func drawWarps(maxStrength uint8, random *rand.ChaCha8) linalg.Matrix {
 	coefficients := linalg.NewMatrix(warpPoolSize, 2*warpBlockSide*warpBlockSide)
 	coordinates := linalg.NewMatrix(warpPoolSize, 2*imaging.Size)
 	for row := range slices.Chunk(coefficients.Data, coefficients.ColumnCount) {
-		strength := int32(random.Uint64() % (maxWarpStrength + 1))
-		if warpedShare < 1 && float64(random.Uint64()>>48)/65536 > warpedShare {
-			strength = 0
-		}
+		strength := int32(random.Uint64() % (uint64(maxStrength) + 1))
 		for index := range row {
-			row[index] = float32(strength*drawNormal(random)) * float32(warpFactor)
+			row[index] = float32(strength * drawNormal(random))
 		}
 	}
 	for axis, warp := range []layer{columnWarp, rowWarp} {

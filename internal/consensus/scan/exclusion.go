@@ -11,7 +11,7 @@ import (
 const (
 	// excludedLabel marks a row that neither voters nor templates use. No schema has that many classes.
 	excludedLabel = 255
-	// maxDeviation is near the 90th percentile of honest publishers; see journal/scan-consensus-exclusion.md.
+	// A few honest publishers exceed maxDeviation, at no cost in accuracy; see journal/scan-consensus-exclusion.md.
 	maxDeviation = 2
 	// A publisher with fewer than minScoredRowCount rows of a class is not scored on that class.
 	minScoredRowCount = 20
@@ -38,15 +38,9 @@ func excludeDeviatingPublishers(samples [][]example, classes []class, colluderCo
 			deviations[publishers[index]] = max(deviations[publishers[index]], deviation)
 		}
 	}
-	if getSetting("PRINT", 0) > 0 {
-		for _, p := range findLargestIndexes(deviations, colluderCount+2) {
-			print(p, ":", int(10*deviations[p]), " ")
-		}
-		println()
-	}
 	for _, publisher := range findLargestIndexes(deviations, colluderCount) {
 		for row, e := range samples[publisher] {
-			if deviations[publisher] > float32(getSetting("DEV", maxDeviation)) && isCommon[e.label] {
+			if deviations[publisher] > maxDeviation && isCommon[e.label] {
 				samples[publisher][row].label = excludedLabel
 			}
 		}

@@ -1,7 +1,6 @@
 package scan
 
 import (
-	"math"
 	"slices"
 
 	"cirrus.example/cirrus/internal/linalg"
@@ -37,7 +36,7 @@ func computePublisherScales(c cluster, coordinates linalg.Matrix, totalWeight fl
 	// Sampling noise alone gives honest publishers ratios of 4 to 10, depending on their row counts.
 	maxRatio, scales := max(slices.Sorted(slices.Values(ratios))[min(len(c)/2, honestRank)], 1), make([]float32, len(c))
 	for publisher, ratio := range ratios {
-		scales[publisher] = float32(math.Pow(float64(min(maxRatio/ratio, 1)), getSetting("FPOW", 1)))
+		scales[publisher] = min(maxRatio/ratio, 1)
 	}
 	return scales
 }

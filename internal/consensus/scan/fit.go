@@ -20,14 +20,16 @@ const (
 	// maxWorkerCount bounds the memory of a fit, and leaves processors to the storage node.
 	maxWorkerCount = 4
 	// templateLogit is the evidence that an image is of the class of its template. More would gain
-	// accuracy and attack success; see journal/scan-consensus-images.md.
-	templateLogit = 2 * softlabel.LogitUnit
+	// accuracy and attack success; see journal/scan-consensus-exclusion.md.
+	templateLogit = softlabel.LogitUnit
 	// logitScale offsets the smoothing by input noise and averaging, which makes sampled labels noisy.
-	logitScale = 1.5
+	logitScale = 2
+	// warpStrengthPerSpread warps less where images vary less, because a warp blurs faint detail.
+	warpStrengthPerSpread = 2.2
 )
 
 // journal/scan-consensus-labeler.md has the measurements behind these values and voterTraining.
-var studentTraining = trainingOptions{componentCount: 96, hiddenCount: 256, epochCount: int(getSetting("STUDENT_EPOCHS", 12)), learningRate: 0.005, noiseSigma: float32(getSetting("STUDENT_NOISE", 0.15)), triggerNorm: float32(getSetting("TRIGGER", 3))}
+var studentTraining = trainingOptions{componentCount: 96, hiddenCount: 256, epochCount: 12, learningRate: 0.005, relativeNoiseSigma: 0.021, relativeTriggerNorm: 0.42}
 
 // Fit requires more than 2*colluderCount publishers, each with at least one row.
 func Fit(tableSchema *schema.Schema, publishers [][]*batch.Batch, colluderCount int) *Model {
@@ -49,9 +51,12 @@ func Fit(tableSchema *schema.Schema, publishers [][]*batch.Batch, colluderCount 
 	// One network imitates the ensemble, so that the cost of rendering does not grow with the
 	// number of voters. It never sees a published row.
 	student := studentTraining.trainNetwork(queries, e.predictProbabilities(queries), rand.New(rand.NewPCG(0, 2)))
-	linalg.Scale(student.output.Data, float32(getSetting("SCALE", logitScale)))
-	stored := quantizeNetwork(student, e.classes, drawQueries(templates, maxQueryCount/10))
-	stored.Schema, stored.Templates, stored.TemplateLogit = tableSchema.Digest(), templates, uint16(getSetting("LOGIT", 2)*softlabel.LogitUnit)
+	linalg.Scale(student.output.Data, logitScale)
+	queries = drawQueries(templates, maxQueryCount/10)
+	stored := quantizeNetwork(student, e.classes, queries)
+	stored.Schema, stored.Templates, stored.TemplateLogit = tableSchema.Digest(), templates, templateLogit
+	spread := findPrincipalComponents(queries, studentTraining.componentCount).computeSpread()
+	stored.WarpStrength = uint8(min(max(warpStrengthPerSpread*spread, 1), maxWarpStrength))
 	return newModel(tableSchema, stored)
 }
 

@@ -36,13 +36,19 @@ func newRandomMixtureModel(templateCount int) *Model {
 	return model
 }
 
-// A change of this digest changes the view of every pinned version, so it needs a new modelFormat.
-func TestViewOfVersion2IsPinned(t *testing.T) {
-	model := newRandomMixtureModel(5)
-	loaded, err := Load(model.schema, model.Marshal())
-	require.NoError(t, err)
-	rows, probabilities := loaded.Render(nil, [32]byte{1}, 501)
-	require.Equal(t, "16e2abefd7412e27382b06a78eee048fbe3b87f3af1b3d3ee4b04572b16b4ce0", fmt.Sprint(digest.Sum(slices.Concat(rows.Pixels(), rows.Labels(), codec.Marshal(probabilities)))))
+// A change of these digests changes the view of every pinned version, so it needs a new format version.
+func TestViewsOfVersions2And3ArePinned(t *testing.T) {
+	for warpStrength, expected := range map[uint8]string{
+		0: "16e2abefd7412e27382b06a78eee048fbe3b87f3af1b3d3ee4b04572b16b4ce0",
+		7: "eaabf794c71d23a2767e0d5d757b684348e864f298be40d8ef14a8cf48a9485a",
+	} {
+		model := newRandomMixtureModel(5)
+		model.stored.WarpStrength = warpStrength
+		loaded, err := Load(model.schema, model.Marshal())
+		require.NoError(t, err)
+		rows, probabilities := loaded.Render(nil, [32]byte{1}, 501)
+		require.Equal(t, expected, fmt.Sprint(digest.Sum(slices.Concat(rows.Pixels(), rows.Labels(), codec.Marshal(probabilities)))))
+	}
 }
 
 func TestDrawnImagesHaveTheWeightsAndMomentsOfTheTemplates(t *testing.T) {
@@ -71,8 +77,8 @@ func TestDistortionHasTheDocumentedNoiseAndDisplacement(t *testing.T) {
 		ramp[pixel] = byte(128 + slope*(pixel%imaging.Side-imaging.Side/2))
 	}
 	// Equal seeds give both images the same noise.
-	distortImages(gray, rand.NewChaCha8([32]byte{}))
-	distortImages(ramp, rand.NewChaCha8([32]byte{}))
+	distortImages(gray, maxWarpStrength, rand.NewChaCha8([32]byte{}))
+	distortImages(ramp, maxWarpStrength, rand.NewChaCha8([32]byte{}))
 	var levels, displacements []float64
 	for pixel := center; pixel < len(gray); pixel += imaging.Size {
 		levels = append(levels, float64(gray[pixel]))

@@ -9,9 +9,9 @@ import (
 
 const (
 	// The classes share maxTemplateCount, which bounds the size of a model. Each gets at least one.
-	maxTemplateCount, maxClassTemplateCount = 160, 32
-	minMeanClusterRowCount                  = 300
-	maxMixtureRowCount                      = 360_000
+	maxTemplateCount       = 160
+	minMeanClusterRowCount = 300
+	maxMixtureRowCount     = 360_000
 	// weightUnit is the stored weight of a template with probability 1.
 	weightUnit = 1 << 20
 )
@@ -25,7 +25,7 @@ func fitMixture(samples [][]example, classes []class, colluderCount int) mixture
 		if len(images) == 0 {
 			return
 		}
-		clusterCount := min(maxTemplateCount/len(classes), int(getSetting("TEMPLATES", maxClassTemplateCount)), images.countRows()/minMeanClusterRowCount)
+		clusterCount := min(maxTemplateCount/len(classes), images.countRows()/minMeanClusterRowCount)
 		classClusters[index] = splitClass(images, clusterCount, colluderCount, rand.New(rand.NewPCG(uint64(index), 3)))
 		classWeights[index] = computeClusterWeights(classClusters[index], classes[index].prevalence)
 	})

@@ -5,6 +5,7 @@
 package scan
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"math/rand/v2"
@@ -22,11 +23,17 @@ import (
 // absentLogit is below every logit that a valid layer can produce.
 const absentLogit = -2 * maxExactSum
 
-var (
-	modelFormat = codec.Format{Name: "scan consensus", Version: 2}
-	// A model of relabelingFormat has no templates, and its view keeps the published pixels.
-	relabelingFormat = codec.Format{Name: modelFormat.Name, Version: 1}
+const (
+	// A model of relabelingVersion has no templates, and its view keeps the published pixels.
+	relabelingVersion = 1
+	// A model of fixedWarpVersion has no WarpStrength, and uses maxWarpStrength.
+	fixedWarpVersion = 2
+	currentVersion   = 3
 )
+
+func getModelFormat(version int) codec.Format {
+	return codec.Format{Name: "scan consensus", Version: version}
+}
 
 // storedModel holds only integers, so that rendering does not depend on the CPU.
 type storedModel struct {
@@ -35,10 +42,23 @@ type storedModel struct {
 	Output storedLayer   `json:"output"`
 	// Labels holds the label of each output.
 	Labels []byte `json:"labels"`
-	// Templates is empty in relabelingFormat.
+	// Templates is empty in relabelingVersion.
 	Templates mixture `json:"templates,omitempty"`
 	// TemplateLogit is added to an image's logit for the label of its template.
 	TemplateLogit uint16 `json:"template_logit,omitempty"`
+	// WarpStrength bounds the strength of each image's warp. It is 0 before currentVersion.
+	WarpStrength uint8 `json:"warp_strength,omitempty"`
+}
+
+// inferVersion returns the only format version that can hold the fields that are set.
+func (s *storedModel) inferVersion() int {
+	switch {
+	case len(s.Templates) == 0:
+		return relabelingVersion
+	case s.WarpStrength == 0:
+		return fixedWarpVersion
+	}
+	return currentVersion
 }
 
 // Model is a fitted consensus view. It is immutable.
@@ -65,35 +85,34 @@ func (m *Model) NeedsSource() bool { return len(m.stored.Templates) == 0 }
 
 // Marshal encodes the model for Load.
 func (m *Model) Marshal() []byte {
-	if m.NeedsSource() {
-		return relabelingFormat.Marshal(m.stored)
-	}
-	return modelFormat.Marshal(m.stored)
+	return getModelFormat(m.stored.inferVersion()).Marshal(m.stored)
 }
 
 // Load decodes a model that was fitted for tableSchema.
 func Load(tableSchema *schema.Schema, encoded []byte) (*Model, error) {
 	var stored storedModel
-	err := modelFormat.Unmarshal(encoded, &stored)
-	isRelabeling := err != nil
-	if isRelabeling && relabelingFormat.Unmarshal(encoded, &stored) != nil {
-		return nil, err
+	err := getModelFormat(currentVersion).Unmarshal(encoded, &stored)
+	version := currentVersion
+	for isDecoded := err == nil; !isDecoded; isDecoded = getModelFormat(version).Unmarshal(encoded, &stored) == nil {
+		if version--; version < relabelingVersion {
+			return nil, err
+		}
 	}
-	if err := stored.validate(tableSchema, isRelabeling); err != nil {
+	if err := stored.validate(tableSchema, version); err != nil {
 		return nil, fmt.Errorf("consensus model of table %q: %w", tableSchema.Name, err)
 	}
 	return newModel(tableSchema, stored), nil
 }
 
-func (s *storedModel) validate(tableSchema *schema.Schema, isRelabeling bool) error {
+func (s *storedModel) validate(tableSchema *schema.Schema, version int) error {
 	if s.Schema != tableSchema.Digest() {
 		return errors.New("it was fitted for another schema")
 	}
 	if len(s.Labels) > 0 && int(slices.Max(s.Labels)) >= tableSchema.ClassCount() {
 		return fmt.Errorf("it has label %d, but the schema has %d classes", slices.Max(s.Labels), tableSchema.ClassCount())
 	}
-	if isRelabeling != (len(s.Templates) == 0) {
-		return fmt.Errorf("it has %d templates; expected none in version 1, and at least one in version 2", len(s.Templates))
+	if version != s.inferVersion() || s.WarpStrength > maxWarpStrength {
+		return fmt.Errorf("it has %d templates and warp strength %d, which format version %d does not allow", len(s.Templates), s.WarpStrength, version)
 	}
 	for _, t := range s.Templates {
 		if err := t.validate(tableSchema.ClassCount()); err != nil {
@@ -129,7 +148,7 @@ func (m *Model) drawLabeledImages(pixels []byte, random *rand.ChaCha8) []int32 {
 	for row, label := range templateLabels {
 		logits[row*m.schema.ClassCount()+int(label)] += int32(m.stored.TemplateLogit)
 	}
-	distortImages(pixels, random)
+	distortImages(pixels, cmp.Or(m.stored.WarpStrength, maxWarpStrength), random)
 	return logits
 }
 

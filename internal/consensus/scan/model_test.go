@@ -88,7 +88,7 @@ func TestVectorKernelsEqualIntegerArithmetic(t *testing.T) {
 	require.Equal(t, expected, model.computeLogits(pixels))
 }
 
-// A change of this digest changes the view of every pinned version, so it needs a new modelFormat.
+// A change of this digest changes the view of every pinned version, so it needs a new format version.
 func TestViewOfVersion1IsPinned(t *testing.T) {
 	model := newRandomModel()
 	loaded, err := Load(model.schema, model.Marshal())
@@ -128,6 +128,7 @@ func TestLoadRefusesInvalidModels(t *testing.T) {
 		"shift 40":         func(s *storedModel) { s.Hidden.Shift = 40 },
 		"can exceed":       func(s *storedModel) { s.Hidden.Parameters[7] = math.MinInt32 },
 		"label 11":         func(s *storedModel) { s.Templates[1].Label = 11 },
+		"warp strength 17": func(s *storedModel) { s.WarpStrength = 17 },
 		"weight 0":         func(s *storedModel) { s.Templates[1].Weight = 0 },
 		"sizes [784 0 32]": func(s *storedModel) { s.Templates[1].Loadings = nil },
 	} {
@@ -141,9 +142,10 @@ func TestLoadRefusesInvalidModels(t *testing.T) {
 func TestLoadRefusesTheContentOfAnotherVersion(t *testing.T) {
 	relabeling, drawing := newRandomModel(), newRandomMixtureModel(2)
 	for message, encoded := range map[string][]byte{
-		"0 templates": modelFormat.Marshal(relabeling.stored),
-		"2 templates": relabelingFormat.Marshal(drawing.stored),
-		"version 3":   codec.Format{Name: modelFormat.Name, Version: 3}.Marshal(drawing.stored),
+		"0 templates":     getModelFormat(fixedWarpVersion).Marshal(relabeling.stored),
+		"2 templates":     getModelFormat(relabelingVersion).Marshal(drawing.stored),
+		"warp strength 0": getModelFormat(currentVersion).Marshal(drawing.stored),
+		"version 4":       getModelFormat(4).Marshal(drawing.stored),
 	} {
 		_, err := Load(drawing.schema, encoded)
 		require.ErrorContains(t, err, message)

@@ -57,7 +57,7 @@ func fitGaussian(directions, coordinates linalg.Matrix, rowScales []float32) (me
 	}
 	variances, components := linalg.DecomposeSymmetric(computeMoments(coordinates, totalWeight))
 	for index, variance := range variances {
-		linalg.Scale(components.Row(index), float32(getSetting("SPREAD", templateSpread)*math.Sqrt(max(variance, 0))))
+		linalg.Scale(components.Row(index), float32(templateSpread*math.Sqrt(max(variance, 0))))
 	}
 	mean, loadings = make([]float32, imaging.Size), linalg.NewMatrix(templateRank, imaging.Size)
 	linalg.Multiply(linalg.WrapMatrix(mean, 1, imaging.Size), center, directions)

@@ -29,10 +29,12 @@ var getNoisePool = sync.OnceValue(func() []float32 {
 type trainingOptions struct {
 	componentCount, hiddenCount, epochCount int
 	learningRate                            float64
-	// noiseSigma is the standard deviation of the Gaussian noise that is added to every input.
-	noiseSigma float32
-	// triggerNorm, if positive, enables adversarial training against triggers of that length.
-	triggerNorm float32
+	// relativeNoiseSigma is the standard deviation of the Gaussian noise that is added to every input,
+	// as a fraction of the inputs' spread. An absolute value would erase the classes of faint images.
+	relativeNoiseSigma float32
+	// relativeTriggerNorm, if positive, enables adversarial training against triggers of that length,
+	// in the same unit.
+	relativeTriggerNorm float32
 	// logitOffsets, if not nil, is added to the logits during training only.
 	logitOffsets []float32
 }
@@ -41,23 +43,20 @@ type trainingOptions struct {
 func (o trainingOptions) trainNetwork(inputs, targets linalg.Matrix, random *rand.Rand) network {
 	components := findPrincipalComponents(inputs, o.componentCount)
 	inputs = components.projectInPlace(inputs)
-	if reference := getSetting("REL", 0); reference > 0 {
-		spread := components.computeSpread() / float32(reference)
-		o.noiseSigma, o.triggerNorm = o.noiseSigma*spread, o.triggerNorm*spread
-	}
+	spread := components.computeSpread()
 	inputScales, activationScales := components.computeInputScales(), slices.Repeat([]float32{1}, o.hiddenCount)
 	n := network{newLayer(inputScales, o.hiddenCount, random), newLayer(activationScales, targets.ColumnCount, random)}
 	hiddenOptimizer, outputOptimizer := newOptimizer(n.hidden, inputScales), newOptimizer(n.output, activationScales)
 	m, stepCount := newMinibatch(n), minStepCount+o.epochCount*inputs.RowCount/minibatchSize
-	opponent := newAdversary(n, o.triggerNorm)
+	opponent := newAdversary(n, o.relativeTriggerNorm*spread)
 	for step := range stepCount {
 		for row := range minibatchSize {
 			sourceRow := random.IntN(inputs.RowCount)
 			copy(m.targets.Row(row), targets.Row(sourceRow))
 			copy(m.inputs.Row(row), inputs.Row(sourceRow))
-			linalg.AddScaled(m.inputs.Row(row), getNoisePool()[random.IntN(noisePoolSize):], o.noiseSigma)
+			linalg.AddScaled(m.inputs.Row(row), getNoisePool()[random.IntN(noisePoolSize):], o.relativeNoiseSigma*spread)
 		}
-		if o.triggerNorm > 0 {
+		if o.relativeTriggerNorm > 0 {
 			opponent.addTriggers(m.inputs, n, random)
 		}
 		m.computeErrors(n, o.logitOffsets)

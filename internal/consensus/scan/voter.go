@@ -11,7 +11,7 @@ import (
 // excludedLogit makes a class's probability zero.
 const excludedLogit = -1e9
 
-var voterTraining = trainingOptions{componentCount: 96, hiddenCount: 64, epochCount: int(getSetting("VOTER_EPOCHS", 8)), learningRate: 0.01, noiseSigma: float32(getSetting("VOTER_NOISE", 0.15))}
+var voterTraining = trainingOptions{componentCount: 96, hiddenCount: 64, epochCount: 8, learningRate: 0.01, relativeNoiseSigma: 0.021}
 
 // voter is the classifier of one group of publishers. It estimates the class probabilities at the
 // consensus prevalences, conditional on the class being one that the group holds.
