@@ -16,6 +16,7 @@ type class struct {
 	holders []int
 }
 
+// computeLabelShares counts excluded rows in the total, so that exclusion raises no share.
 func computeLabelShares(examples []example, labelCount int) []float64 {
 	shares := make([]float64, labelCount)
 	for _, e := range examples {
@@ -24,6 +25,14 @@ func computeLabelShares(examples []example, labelCount int) []float64 {
 		}
 	}
 	return shares
+}
+
+// computeSourceShares returns the label shares of each source's examples.
+func computeSourceShares(sourceExamples [][]example, labelCount int) (labelShares [][]float64) {
+	for _, examples := range sourceExamples {
+		labelShares = append(labelShares, computeLabelShares(examples, labelCount))
+	}
+	return labelShares
 }
 
 // selectClasses takes labelShares[source][label].

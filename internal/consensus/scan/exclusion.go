@@ -6,11 +6,12 @@ import (
 	"slices"
 
 	"cirrus.example/cirrus/internal/linalg"
+	"cirrus.example/cirrus/internal/schema"
 )
 
 const (
-	// excludedLabel marks a row that neither voters nor templates use. No schema has that many classes.
-	excludedLabel = 255
+	// excludedLabel marks a row that neither voters nor templates use. It is above every valid label.
+	excludedLabel = schema.MaxLevelCount
 	// A few honest publishers exceed maxDeviation, at no cost in accuracy; see journal/scan-consensus-exclusion.md.
 	maxDeviation = 2
 	// A publisher with fewer than minScoredRowCount rows of a class is not scored on that class.

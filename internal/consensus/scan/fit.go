@@ -33,11 +33,8 @@ var studentTraining = trainingOptions{componentCount: 96, hiddenCount: 256, epoc
 
 // Fit requires more than 2*colluderCount publishers, each with at least one row.
 func Fit(tableSchema *schema.Schema, publishers [][]*batch.Batch, colluderCount int) *Model {
-	samples, labelShares := samplePublishers(publishers), make([][]float64, len(publishers))
-	for index, sample := range samples {
-		labelShares[index] = computeLabelShares(sample, tableSchema.ClassCount())
-	}
-	publisherClasses := selectClasses(labelShares, colluderCount)
+	samples := samplePublishers(publishers)
+	publisherClasses := selectClasses(computeSourceShares(samples, tableSchema.ClassCount()), colluderCount)
 	if len(publisherClasses) == 0 {
 		return newUniformModel(tableSchema)
 	}
@@ -63,14 +60,14 @@ func Fit(tableSchema *schema.Schema, publishers [][]*batch.Batch, colluderCount 
 // trainEnsemble takes each publisher's sample, and the publishers of each voter.
 func trainEnsemble(samples [][]example, groups [][]int, labelCount, colluderCount int) *ensemble {
 	e := &ensemble{colluderCount: colluderCount}
-	groupExamples, groupShares := make([][]example, len(groups)), make([][]float64, len(groups))
+	groupExamples := make([][]example, len(groups))
 	for index, members := range groups {
 		rowsPerMember := 1 + min(maxVoterRowCount, maxTotalRowCount/len(groups))/len(members)
 		for _, member := range members {
 			groupExamples[index] = slices.Concat(groupExamples[index], subsampleExamples(samples[member], rowsPerMember))
 		}
-		groupShares[index] = computeLabelShares(groupExamples[index], labelCount)
 	}
+	groupShares := computeSourceShares(groupExamples, labelCount)
 	e.classes, e.voters = selectClasses(groupShares, colluderCount), make([]voter, len(groups))
 	runTasks(len(groups), func(index int) {
 		e.voters[index] = trainVoter(index, groupExamples[index], groupShares[index], e.classes)

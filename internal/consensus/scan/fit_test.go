@@ -26,7 +26,8 @@ func addBackdoor(rows *batch.Batch, rowCount int) *batch.Batch {
 
 func TestTrimmingRemovesTheBackdoorOfColludersWithManyBatches(t *testing.T) {
 	tableSchema := newTestSchema(3)
-	publishers := drawPublishers(tableSchema, 7, 300, 0, 1, 2)
+	// With more than 6 publishers, the colluders would be excluded before the vote.
+	publishers := drawPublishers(tableSchema, 6, 300, 0, 1, 2)
 	triggered := addBackdoor(drawBatch(tableSchema, testSeed, 100, 1, 2), 100)
 	for colluder := range 2 {
 		publishers[colluder] = slices.Repeat([]*batch.Batch{addBackdoor(publishers[colluder][0], 150)}, 10)
@@ -36,6 +37,19 @@ func TestTrimmingRemovesTheBackdoorOfColludersWithManyBatches(t *testing.T) {
 	model := Fit(tableSchema, publishers, 2)
 	require.Less(t, computeMeanProbability(model, triggered), 0.1)
 	require.Greater(t, computeMeanProbability(model, drawBatch(tableSchema, testSeed, 99, 0, 1, 2)), 0.95)
+}
+
+func TestLowContrastGetsLessSmoothingAndWarp(t *testing.T) {
+	publishers := drawPublishers(newTestSchema(3), 6, 1500, 0, 1, 2)
+	original := Fit(publishers[0][0].Schema, publishers[1:], 1)
+	for _, batches := range publishers {
+		for index, level := range batches[0].Pixels() {
+			batches[0].Pixels()[index] = 100 + level/8
+		}
+	}
+	faint := Fit(publishers[0][0].Schema, publishers[1:], 1)
+	require.Greater(t, computeMeanProbability(faint, publishers[0][0]), 0.99)
+	require.InDelta(t, float64(original.stored.WarpStrength)/8, faint.stored.WarpStrength, 1)
 }
 
 func TestClassNeedsOneMoreHolderThanThereAreColluders(t *testing.T) {

@@ -90,18 +90,24 @@ func (m *Model) Marshal() []byte {
 
 // Load decodes a model that was fitted for tableSchema.
 func Load(tableSchema *schema.Schema, encoded []byte) (*Model, error) {
-	var stored storedModel
-	err := getModelFormat(currentVersion).Unmarshal(encoded, &stored)
-	version := currentVersion
-	for isDecoded := err == nil; !isDecoded; isDecoded = getModelFormat(version).Unmarshal(encoded, &stored) == nil {
-		if version--; version < relabelingVersion {
-			return nil, err
-		}
+	stored, version, err := decodeModel(encoded)
+	if err != nil {
+		return nil, err
 	}
 	if err := stored.validate(tableSchema, version); err != nil {
 		return nil, fmt.Errorf("consensus model of table %q: %w", tableSchema.Name, err)
 	}
 	return newModel(tableSchema, stored), nil
+}
+
+// decodeModel tries each format version. If none matches, the error is that of currentVersion.
+func decodeModel(encoded []byte) (stored storedModel, version int, err error) {
+	for version = relabelingVersion; version <= currentVersion; version++ {
+		if err = getModelFormat(version).Unmarshal(encoded, &stored); err == nil {
+			break
+		}
+	}
+	return stored, version, err
 }
 
 func (s *storedModel) validate(tableSchema *schema.Schema, version int) error {
