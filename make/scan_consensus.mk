@@ -4,7 +4,7 @@
 SCAN_CACHE_DIRECTORY ?= $(TOOLS)/scan-harm
 
 evaluate-scan-harm: build $(EVAL_PYTHON) ## Backdoor success and accuracy through the scan consensus view
-	for dataset in fashion_mnist medical_mnist28 mnist; do \
+	for dataset in fashion_mnist medical_mnist28 mnist pneumoniamnist $(OPTIONAL_SCAN_DATASETS); do \
 		$(EVAL_PYTHON) -m tools.evaluation.scan_harm $$dataset --data-directory $(DATA_DIRECTORY) \
 			--cache-directory $(SCAN_CACHE_DIRECTORY) || exit; \
 	done
