@@ -1,5 +1,7 @@
 # Priors that limit the push of eight values
 
+This is the 0.2.0 fit. Its sparse cells proved unsafe, and [another](table-consensus-sensitivity.md) replaced it.
+
 The first release's [label fit](table-consensus.md) missed its target: a push of eight values gained 0.21
 to 0.49 attack success, against a limit of 0.20. Soft thresholds on the final weights had failed on sepsis.
 Accuracy had no slack either: with new sepsis generators, the MLP with ten times the training reached AUC
