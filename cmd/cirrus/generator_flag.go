@@ -34,7 +34,8 @@ func addSiteGeneratorFlag(command *cobra.Command) *generatorFlag {
 
 // resolveID returns zero if the flag is not set. It calls listCharges only for a partial ID.
 func (f *generatorFlag) resolveID(listCharges func() ([]protocol.Charge, error)) (digest.Digest, error) {
-	if id, err := digest.Parse(f.prefix); err == nil || f.prefix == "" {
+	// A request reads the zero ID as "not set", so 64 zeros are looked up like a partial ID, and fail.
+	if id, err := digest.Parse(f.prefix); err == nil && !id.IsZero() || f.prefix == "" {
 		return id, nil
 	}
 	charges, err := listCharges()
@@ -47,7 +48,8 @@ func (f *generatorFlag) resolveID(listCharges func() ([]protocol.Charge, error))
 		if charge.Kind != protocol.ArtifactGenerator {
 			continue
 		}
-		descriptions = append(descriptions, fmt.Sprintf("%.12s (%s)", charge.ArtifactID, charge.Table))
+		// A site chooses its IDs, so their first digits may not tell them apart.
+		descriptions = append(descriptions, fmt.Sprintf("%s (%s)", charge.ArtifactID, charge.Table))
 		if strings.HasPrefix(charge.ArtifactID.String(), f.prefix) {
 			matches = append(matches, charge.ArtifactID)
 		}

@@ -49,6 +49,8 @@ func TestOperatorAndPublisherSeeEachSanction(t *testing.T) {
 			return runAsOperator("recall", "--site", "site-2", "--generator", id, "--reason", "backdoor")
 		}
 		require.Contains(t, recallGenerator("0123456789ab").requireExitStatus(t, 1).stderr, shortID)
+		// In a request, the zero ID selects every generator.
+		recallGenerator(strings.Repeat("0", 64)).requireExitStatus(t, 1)
 		recallGenerator(shortID[:4]).requireExitStatus(t, 2)
 		recallGenerator(shortID).requireExitStatus(t, 0)
 		require.Regexp(t, `failure +table labs .*backdoor.*cirrus site train`, getSiteStatus("site-2"))
