@@ -66,27 +66,27 @@ func (g *gateway) addSharingRoutes(router *http.ServeMux) {
 
 func (g *gateway) adaptSharingHandler(handler sharingHandler) http.HandlerFunc {
 	return func(writer http.ResponseWriter, request *http.Request) {
+		response := &sharingResponse{ResponseWriter: writer}
 		if !g.token.IsBearerOf(request) {
-			writeSharingError(writer, http.StatusUnauthorized, protocol.NewError(protocol.CodeForbidden, "the bearer token is not the one in %s", TokenFile))
+			response.writeError(http.StatusUnauthorized, protocol.NewError(protocol.CodeForbidden, "the bearer token is not the one in %s", TokenFile))
 			return
 		}
 		writer.Header().Set("Content-Type", contentTypeJSON)
-		response := &sharingResponse{ResponseWriter: writer}
 		if err := handler(response, request); err != nil && response.hasStarted {
 			// The caller must not mistake the lines so far for the whole table.
 			slog.Warn("a Delta Sharing response was aborted", "error", err)
 			panic(http.ErrAbortHandler)
 		} else if err != nil {
-			writeSharingError(writer, rpc.GetHTTPStatus(err), err)
+			response.writeError(rpc.GetHTTPStatus(err), err)
 		}
 	}
 }
 
-func writeSharingError(writer http.ResponseWriter, statusCode int, err error) {
-	writer.Header().Set("Content-Type", contentTypeJSON)
-	writer.WriteHeader(statusCode)
+func (r *sharingResponse) writeError(statusCode int, err error) {
+	r.Header().Set("Content-Type", contentTypeJSON)
+	r.WriteHeader(statusCode)
 	failure := protocol.ConvertError(err)
-	_ = json.NewEncoder(writer).Encode(object{"errorCode": failure.Code, "message": failure.Message})
+	_ = r.writeLines(object{"errorCode": failure.Code, "message": failure.Message})
 }
 
 func describeShare(response *sharingResponse, _ *http.Request) error {

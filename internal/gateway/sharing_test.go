@@ -44,8 +44,11 @@ func TestSharesAndErrorsFollowTheDeltaSharingProtocol(t *testing.T) {
 func TestSlowQueryOutlastsTheWriteTimeout(t *testing.T) {
 	const writeTimeout = 100 * time.Millisecond
 	g := &gateway{token: testToken}
-	server := httptest.NewUnstartedServer(g.adaptSharingHandler(func(response *sharingResponse, _ *http.Request) error {
+	server := httptest.NewUnstartedServer(g.adaptSharingHandler(func(response *sharingResponse, request *http.Request) error {
 		time.Sleep(2 * writeTimeout)
+		if request.URL.Path == "/no-model" {
+			return errors.New("no consensus model")
+		}
 		return response.writeLines(object{})
 	}))
 	server.Config.WriteTimeout = writeTimeout
@@ -53,6 +56,8 @@ func TestSlowQueryOutlastsTheWriteTimeout(t *testing.T) {
 	defer server.Close()
 	statusCode, _ := sendSharingRequest(t, server.URL, testToken)
 	require.Equal(t, http.StatusOK, statusCode)
+	_, body := sendSharingRequest(t, server.URL+"/no-model", testToken)
+	require.Contains(t, body["message"], "no consensus model")
 }
 
 func TestErrorAfterTheFirstLinesIsNotAShorterTable(t *testing.T) {
