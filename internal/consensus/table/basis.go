@@ -63,8 +63,8 @@ func flattenShares(shares []float64) (flattened []float64) {
 	return flattened
 }
 
-// multiplyBases returns the products of the features of two columns. They hold no effect of one
-// column alone, which would give colluders a second vote on it.
+// multiplyBases returns the products of the features of two columns. If the columns are independent,
+// they hold no effect of one column alone, which would give colluders a second vote on it.
 func multiplyBases(major, minor basis) (features basis) {
 	for _, majorFeature := range major {
 		for _, minorFeature := range minor {

@@ -34,11 +34,11 @@ func selectVotes(votes [][]vote, index int) []vote {
 	return selected
 }
 
-// dropAbstentions removes the votes that depend on almost no rows, and orders the others by falling curvature.
+// dropAbstentions removes the votes that are NaN or depend on almost no rows, and orders the others by falling curvature.
 func dropAbstentions(votes []vote, colluderCount int) []vote {
 	slices.SortFunc(votes, func(a, b vote) int { return cmp.Compare(b.curvature, a.curvature) })
 	minCurvature := max(minRelativeCurvature*votes[colluderCount].curvature, minWeight)
-	return slices.DeleteFunc(slices.Clone(votes), func(v vote) bool { return v.curvature <= minCurvature || math.IsNaN(v.value) })
+	return slices.DeleteFunc(slices.Clone(votes), func(v vote) bool { return v.curvature <= minCurvature || math.IsNaN(v.value+v.curvature) })
 }
 
 // combineVotes returns a value between zero and some honest publisher's vote. It reorders votes.
