@@ -4,8 +4,10 @@ import (
 	"math"
 	"slices"
 
+	"gonum.org/v1/gonum/blas"
+	"gonum.org/v1/gonum/blas/blas64"
 	"gonum.org/v1/gonum/floats"
-	"gonum.org/v1/gonum/mat"
+	"gonum.org/v1/gonum/lapack/lapack64"
 	"gonum.org/v1/gonum/stat"
 )
 
@@ -73,22 +75,26 @@ func (p prior) solveLogits(logits, gradients, curvatures []float64) (solution []
 	ridges := append(slices.Clone(p.ridges), interceptDamping)
 	floats.Scale(max(floats.Sum(curvatures), 1)/referenceCurvature, ridges[:len(p.basis)])
 
-	system, weights := mat.NewSymDense(len(features), nil), mat.NewVecDense(len(features), nil)
+	size := len(features)
+	system, weights := blas64.Symmetric{N: size, Stride: size, Uplo: blas.Lower, Data: make([]float64, size*size)}, make([]float64, size)
 	for i, feature := range features {
-		weights.SetVec(i, floats.Dot(feature, targets))
+		weights[i] = floats.Dot(feature, targets)
 		floats.MulTo(weighted, feature, curvatures)
-		system.SetSym(i, i, floats.Dot(weighted, feature)+ridges[i])
-		for j := range i {
-			system.SetSym(i, j, floats.Dot(weighted, features[j]))
+		for j := range i + 1 {
+			system.Data[i*size+j] = floats.Dot(weighted, features[j])
 		}
+		system.Data[i*size+i] += ridges[i]
 	}
+	// mat.Cholesky would double the time, with its estimate of the condition number.
 	solution = make([]float64, len(logits))
-	var cholesky mat.Cholesky
-	if !cholesky.Factorize(system) || cholesky.SolveVecTo(weights, weights) != nil {
+	factor, isPositiveDefinite := lapack64.Potrf(system)
+	if !isPositiveDefinite {
 		return solution, 0
 	}
+	blas64.Trsv(blas.NoTrans, factor, blas64.Vector{N: size, Inc: 1, Data: weights})
+	blas64.Trsv(blas.Trans, factor, blas64.Vector{N: size, Inc: 1, Data: weights})
 	for index, feature := range p.basis {
-		floats.AddScaled(solution, weights.AtVec(index), feature)
+		floats.AddScaled(solution, weights[index], feature)
 	}
-	return solution, weights.AtVec(len(p.basis))
+	return solution, weights[len(p.basis)]
 }
