@@ -30,6 +30,8 @@ type Inspector struct {
 
 	mutex  sync.Mutex
 	window [][]byte
+	// thinnedClass is the majority class of every batch in the window, or else noClass.
+	thinnedClass int
 	// windowResult describes the last full window, and applies until the next one is full.
 	windowResult valueStatistics
 	// isWindowReported is set once a committed batch has carried windowResult. Until then, a later
@@ -45,7 +47,7 @@ var valueScanPool bufferpool.Scratch[valueScan]
 // Inspect returns the statistics of ListInspectionChecks. It does not retain b.
 func (i *Inspector) Inspect(b *batch.Batch) check.Statistics {
 	scan := valueScanPool.Get()
-	result := scan.measureValues(i.schema, b.Columns, batchVisitFactor)
+	result := scan.measureValues(i.schema, b.Columns, batchVisitFactor, noClass)
 	valueScanPool.Put(scan)
 
 	i.mutex.Lock()
@@ -71,7 +73,12 @@ func (i *Inspector) Commit(b *batch.Batch, statistics check.Statistics, threshol
 	if score, _ := statistics[:windowLabelIndex].ComputeScore(thresholds); score > 1 {
 		return
 	}
-	for rows := selectWindowRows(b.Labels()); len(rows) > 0; {
+	for rows, majorityClass := selectWindowRows(b.Labels()); len(rows) > 0; {
+		if i.window == nil || len(i.window[0]) == 0 {
+			i.thinnedClass = majorityClass
+		} else if i.thinnedClass != majorityClass {
+			i.thinnedClass = noClass
+		}
 		if rows = i.extendWindow(b, rows); len(i.window[0]) == windowRowCount {
 			i.flushWindow(thresholds)
 		}
@@ -79,7 +86,7 @@ func (i *Inspector) Commit(b *batch.Batch, statistics check.Statistics, threshol
 }
 
 // selectWindowRows thins the majority class from an offset that the publisher cannot predict.
-func selectWindowRows(labels []byte) []uint32 {
+func selectWindowRows(labels []byte) (rows []uint32, majorityClass int) {
 	var classCounts codeCounts
 	for _, class := range labels {
 		classCounts[class]++
@@ -87,14 +94,14 @@ func selectWindowRows(labels []byte) []uint32 {
 	var offset [1]byte
 	_, _ = rand.Read(offset[:]) // It never fails.
 	majorityCount := slices.Max(classCounts[:])
-	majorityClass := byte(slices.Index(classCounts[:], majorityCount))
-	rows := make([]uint32, 0, len(labels)-int(majorityCount)+len(labels)/majorityStride+1)
+	majorityClass = slices.Index(classCounts[:], majorityCount)
+	rows = make([]uint32, 0, len(labels)-int(majorityCount)+len(labels)/majorityStride+1)
 	for row, class := range labels {
-		if class != majorityClass || (row+int(offset[0]))%majorityStride == 0 {
+		if int(class) != majorityClass || (row+int(offset[0]))%majorityStride == 0 {
 			rows = append(rows, uint32(row))
 		}
 	}
-	return rows
+	return rows, majorityClass
 }
 
 // extendWindow appends rows of b until the window is full, and returns the remaining rows.
@@ -116,7 +123,7 @@ func (i *Inspector) extendWindow(b *batch.Batch, rows []uint32) []uint32 {
 func (i *Inspector) flushWindow(thresholds []float64) {
 	scan := valueScanPool.Get()
 	defer valueScanPool.Put(scan)
-	result := scan.measureValues(i.schema, i.window, windowVisitFactor)
+	result := scan.measureValues(i.schema, i.window, windowVisitFactor, i.thinnedClass)
 	// One calibration batch fills no window, so a window gets the allowance that calibration gave to batches.
 	result.label /= max(1, thresholds[valueLabelIndex]/valueLabelFloor)
 	result.pair /= max(1, thresholds[valuePairIndex]/valuePairFloor)

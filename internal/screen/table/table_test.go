@@ -197,6 +197,27 @@ func TestWindowGetsTheCalibratedAllowance(t *testing.T) {
 	require.InEpsilon(t, measureWindow(nil)/2, measureWindow([]float64{valueLabelFloor, 2 * valuePairFloor}), 1e-9)
 }
 
+func TestWindowIgnoresLabelRatesOnlyOfAClassThatEveryBatchThinned(t *testing.T) {
+	cryptotest.SetGlobalRandom(t, 14)
+	// Class 0 is the majority. One value always has it, and the adjacent values seldom do.
+	b := drawCommonOutcome(batch.DefaultRowCount, 0, func(_, first byte) float64 {
+		if first < 10 && first != 5 {
+			return 0.9
+		}
+		return 0
+	})
+	measureWindow := func(firstBatch *batch.Batch) float64 {
+		inspector := NewInspector(commonOutcomeSchema)
+		for _, rows := range []*batch.Batch{firstBatch, b, b, b, b, b} {
+			inspector.Commit(rows, make(check.Statistics, len(ListInspectionChecks())), nil)
+		}
+		return inspector.Inspect(b)[windowLabelIndex]
+	}
+	floor := ListInspectionChecks()[windowLabelIndex].Floor
+	require.Less(t, measureWindow(b), floor)
+	require.Greater(t, measureWindow(drawCommonOutcome(100, 1, func(_, _ byte) float64 { return 1 })), floor)
+}
+
 var multiclassSchema = schema.MustParse(`{name: test, kind: table, one_row_per_patient: true, label: outcome, columns: [
   {name: outcome, type: category, values: [a, b, c, absent]}, {name: ward, type: category, values: [a, b, c, d, e]},
   {name: first, type: float, min: 0, max: 1}, {name: second, type: integer, min: 0, max: 19}]}`)

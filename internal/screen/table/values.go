@@ -23,6 +23,8 @@ const (
 	maxClusterShare, clusterMissPrior = 0.01, 2
 	// majorityVisitFactor is the effort spent on the majority class; see measureValues.
 	majorityVisitFactor = 0.75
+	// noClass differs from every class.
+	noClass = -1
 )
 
 // valueStatistics holds the results of the exact-value checks on one set of rows.
@@ -46,8 +48,9 @@ type valueScan struct {
 }
 
 // measureValues limits the search for pairs to visitFactor times the row count in all minority
-// classes together, and majorityVisitFactor times in the majority class.
-func (s *valueScan) measureValues(tableSchema *schema.Schema, columns [][]byte, visitFactor float64) valueStatistics {
+// classes together, and majorityVisitFactor times in the majority class. It ignores the label
+// rates of thinnedClass, of which a window has too few rows to estimate the adjacent values' rate.
+func (s *valueScan) measureValues(tableSchema *schema.Schema, columns [][]byte, visitFactor float64, thinnedClass int) valueStatistics {
 	s.countColumns(tableSchema, columns, tableSchema.ClassCount())
 	defer s.releaseColumns()
 	rankedColumns := s.pairs.partners.rankColumns(&s.countedRows)
@@ -58,8 +61,12 @@ func (s *valueScan) measureValues(tableSchema *schema.Schema, columns [][]byte, 
 			continue
 		}
 		s.values = s.values[:0]
+		classResult := result
 		for _, column := range rankedColumns {
-			s.measureLabelRates(column, class, &result)
+			s.measureLabelRates(column, class, &classResult)
+		}
+		if class != thinnedClass {
+			result = classResult
 		}
 		classFactor := majorityVisitFactor
 		if majorityClass := s.findMajorityClass(); class != majorityClass {
