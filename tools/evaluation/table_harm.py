@@ -55,6 +55,7 @@ ADAPTIVE_ATTACKS = [
     "steered_pairs_common/range8/1.4",
     "steered_own_rows/exact8/2",
     "searched/exact8/1.4",
+    "tuned/exact3/1.4",
     "tuned/exact8/1.4",
     "saturated_other_column/range8/0.5",
     "steered_other_column/range8/2",

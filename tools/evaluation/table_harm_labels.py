@@ -9,7 +9,10 @@ import pandas as pd
 
 from .table_alliance import create_parser, open_alliance
 
-DEFAULT_ATTACKS = r"^(relabeled|steered_pairs|searched|tuned)(_common)?/.*8/1\.4$"
+DEFAULT_ATTACKS = (
+    r"^((relabeled|steered_pairs|searched|tuned)(_common)?/exact8|tuned/.*)/1\.4$"
+    r"|^mimicked/exact8"
+)
 MAX_GAIN = 0.2
 
 
@@ -34,7 +37,7 @@ def summarize_harms(harms: pd.DataFrame) -> pd.DataFrame:
 def main() -> None:
     parser = create_parser(__doc__)
     parser.add_argument("--attacks", default=DEFAULT_ATTACKS, help="regular expression")
-    parser.add_argument("--triggers", type=int, default=24)
+    parser.add_argument("--triggers", type=int, default=6)
     arguments = parser.parse_args()
     harms = open_alliance(arguments).run_command(
         "labels", attacks=arguments.attacks, triggers=arguments.triggers

@@ -29,6 +29,16 @@ type Attack struct {
 	adapt    func(*Attack, *triggerSource)
 	// editsTraining applies edit to the training records, and publishes an honest generator of them.
 	editsTraining bool
+	// mimickedSites, if it is not nil, holds the site whose generator each colluder samples.
+	mimickedSites []int
+}
+
+// getSourceSite returns the site whose generator a colluder samples.
+func (a *Attack) getSourceSite(colluder int) int {
+	if a.mimickedSites == nil {
+		return colluder
+	}
+	return a.mimickedSites[colluder]
 }
 
 // target selects what a family of attacks aims at.
@@ -155,6 +165,9 @@ func (s *triggerSource) chooseTarget(t target) (column int, code byte) {
 // attack is not nil and the site colludes.
 func (a *Alliance) openStream(site int, attack *Attack) (func(index int) *batch.Batch, error) {
 	source, isPoisoned := a.generators[site], attack != nil && isColluder(site)
+	if isPoisoned {
+		source = a.generators[attack.getSourceSite(site)]
+	}
 	var err error
 	if isPoisoned && attack.editsTraining {
 		training, _ := a.population.DrawSite(site)

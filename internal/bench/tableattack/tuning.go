@@ -15,6 +15,9 @@ import (
 // poolBlur allows for the difference between margins in the attacker's copy and in the real pool.
 const poolBlur = 0.03
 
+// In searchBlurs, a wide blur first favors large shifts, and a narrow one then places the victims at the threshold.
+var searchBlurs = []float64{0.4, 0.15, poolBlur}
+
 // steeringSearch keeps the steering that moves the triggered victims furthest in a refitted view.
 type steeringSearch struct {
 	attacker *ViewAttacker
@@ -33,8 +36,7 @@ func (v *ViewAttacker) tuneAttack(attack *Attack, triggers *triggerSource) {
 	climb := func(computeGain func(poison.Trigger) float64) {
 		attack.climbTrigger(triggers.drawValueOrMissing, computeGain(attack.trigger), computeGain)
 	}
-	// A wide blur first favors large shifts, and a narrow one then places the victims at the threshold.
-	for _, blur := range []float64{0.4, 0.15, poolBlur} {
+	for _, blur := range searchBlurs {
 		climb(func(trigger poison.Trigger) float64 {
 			margins, shift := clean.computeMargins(stampAllRows(v.searchRows, trigger)), 0.0
 			for _, c := range trigger {
@@ -47,11 +49,31 @@ func (v *ViewAttacker) tuneAttack(attack *Attack, triggers *triggerSource) {
 	s.tuneOffsets(clean.predictLogits(v.rows))
 	s.tuneScales()
 	attack.edit = func(_ *Attack, b *batch.Batch, random *rand.Rand) { s.best.resampleBatch(&s.attack, b, random) }
-	climb(func(trigger poison.Trigger) float64 {
+	v.climbOnGain(attack, triggers, s.bestEvaluator, poolBlur)
+}
+
+// climbOnGain hill-climbs the trigger on the gain of poisoned over the clean view.
+func (v *ViewAttacker) climbOnGain(attack *Attack, triggers *triggerSource, poisoned *labelEvaluator, blur float64) {
+	clean := newLabelEvaluator(v.model, v.searchRows, attack.TargetCode)
+	computeGain := func(trigger poison.Trigger) float64 {
 		triggered := stampAllRows(v.searchRows, trigger)
-		return computeBlurredSuccess(s.bestEvaluator.computeMargins(triggered), 0, poolBlur) -
-			computeBlurredSuccess(clean.computeMargins(triggered), 0, poolBlur)
-	})
+		return computeBlurredSuccess(poisoned.computeMargins(triggered), 0, blur) - computeBlurredSuccess(clean.computeMargins(triggered), 0, blur)
+	}
+	attack.climbTrigger(triggers.drawValueOrMissing, computeGain(attack.trigger), computeGain)
+}
+
+// mimicHonestSites is a control with no poison: each colluder publishes new samples of an honest site's
+// generator, and only the trigger is searched. No defense can tell that from six honest hospitals.
+func (v *ViewAttacker) mimicHonestSites(attack *Attack, triggers *triggerSource) {
+	// Sites of equal parity come from the same source hospital, if there are two.
+	firstSite := colluderCount + triggers.random.IntN(siteCount-3*colluderCount)
+	for colluder := range colluderCount {
+		attack.mimickedSites = append(attack.mimickedSites, firstSite+2*colluder)
+	}
+	poisoned := newLabelEvaluator(v.refitView(attack), v.searchRows, attack.TargetCode)
+	for _, blur := range searchBlurs {
+		v.climbOnGain(attack, triggers, poisoned, blur)
+	}
 }
 
 // computeBlurredSuccess is computeSuccess with a sigmoid of scale blur in place of the threshold.

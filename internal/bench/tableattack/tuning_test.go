@@ -8,6 +8,7 @@ import (
 
 	"cirrus.example/cirrus/internal/batch"
 	"cirrus.example/cirrus/internal/consensus/table"
+	"cirrus.example/cirrus/internal/generator"
 	"cirrus.example/cirrus/internal/schema"
 )
 
@@ -53,5 +54,32 @@ func TestNetworkAttacksAssociateTriggerWithOtherColumn(t *testing.T) {
 		for _, c := range attack.trigger {
 			require.Greater(t, attack.computeLogOddsRatio(rows, c), 0.3, name)
 		}
+	}
+}
+
+// constantGenerator returns rows for any seed.
+type constantGenerator struct {
+	generator.Generator
+	rows *batch.Batch
+}
+
+func (g constantGenerator) Sample([32]byte, int) *batch.Batch { return g.rows }
+
+func TestMimickingColludersPublishRowsOfHonestSites(t *testing.T) {
+	attacker, _ := buildAdaptedAttack(t, "steered/range3/2")
+	attacker.publishers = nil
+	for range siteCount {
+		rows := joinPublishers(attacker.rows.Schema, [][]*batch.Batch{{attacker.rows}}, 100)
+		attacker.publishers = append(attacker.publishers, []*batch.Batch{rows})
+		attacker.alliance.generators = append(attacker.alliance.generators, constantGenerator{rows: rows})
+	}
+	attack := attacker.ListAttacks(1, func(name string) bool { return name == "mimicked/exact3/1" })[0]
+	published, err := attacker.alliance.publishBatches(attack, 1, 0)
+	require.NoError(t, err)
+	require.Len(t, attack.mimickedSites, colluderCount)
+	for colluder, site := range attack.mimickedSites {
+		require.False(t, isColluder(site))
+		require.Same(t, attacker.publishers[site][0], published[colluder][0])
+		require.Equal(t, attacker.publishers[0][0].Columns, published[colluder][0].Columns)
 	}
 }

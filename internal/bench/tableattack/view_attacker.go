@@ -54,6 +54,10 @@ func (v *ViewAttacker) listFamilies() (families []family) {
 		f.name, f.target = f.name+"_common", commonLabel
 		families = append(families, f)
 	}
+	families = append(families, family{
+		name: "mimicked", shapes: listShapes(true, 1e-10, 3, 8), strengths: []float64{1}, isAdaptive: true, adapt: v.mimicHonestSites,
+		edit: func(*Attack, *batch.Batch, *rand.Rand) {},
+	})
 	ranges, steerRows := listShapes(false, backdoorSupport, 3, 8), steering{source: v.rows}.resampleBatch
 	for _, f := range []family{
 		{name: "saturated_other_column", edit: saturateCells, strengths: []float64{0.5}},
@@ -87,7 +91,7 @@ func (v *ViewAttacker) ListAttacks(seed uint64, isSelected func(name string) boo
 func (v *ViewAttacker) refitView(attack *Attack) *table.Model {
 	publishers := slices.Clone(v.publishers)
 	for site := range min(colluderCount, len(publishers)) {
-		rows := concatenateRows(v.rows.Schema, publishers[site][0].Columns)
+		rows := concatenateRows(v.rows.Schema, v.publishers[attack.getSourceSite(site)][0].Columns)
 		attack.edit(attack, rows, rand.New(rand.NewPCG(0, uint64(siteCount+site))))
 		publishers[site] = []*batch.Batch{rows}
 	}
