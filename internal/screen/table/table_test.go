@@ -197,7 +197,7 @@ func TestWindowGetsTheCalibratedAllowance(t *testing.T) {
 	require.InEpsilon(t, measureWindow(nil)/2, measureWindow([]float64{valueLabelFloor, 2 * valuePairFloor}), 1e-9)
 }
 
-func TestWindowIgnoresLabelRatesOnlyOfAClassThatEveryBatchThinned(t *testing.T) {
+func TestWindowSkipsOnlyAClassThatEveryBatchThinned(t *testing.T) {
 	cryptotest.SetGlobalRandom(t, 14)
 	// Class 0 is the majority. One value always has it, and the adjacent values seldom do.
 	b := drawCommonOutcome(batch.DefaultRowCount, 0, func(_, first byte) float64 {

@@ -229,7 +229,7 @@ func (s *pairScan) measureContext(column, code, targetColumn, targetCode int) (a
 		}
 	}
 	// If code decides the label, the other classes lack it, and its rows resemble theirs.
-	const priorRowCount = 3
+	const priorRowCount = 10
 	otherCount := s.totals[targetColumn][targetCode] - float64(s.getCounts(targetColumn, s.class)[targetCode])
 	priorShare := otherCount / float64(len(s.labels)-len(s.classRows)+1)
 	return adjacent.hits / (adjacent.rows + 1), (otherClass.hits + priorRowCount*priorShare) / (otherClass.rows + priorRowCount)

@@ -48,8 +48,8 @@ type valueScan struct {
 }
 
 // measureValues limits the search for pairs to visitFactor times the row count in all minority
-// classes together, and majorityVisitFactor times in the majority class. It ignores the label
-// rates of thinnedClass, of which a window has too few rows to estimate the adjacent values' rate.
+// classes together, and majorityVisitFactor times in the majority class. It skips thinnedClass,
+// of which a window holds hardly more rows than one batch, and often far fewer.
 func (s *valueScan) measureValues(tableSchema *schema.Schema, columns [][]byte, visitFactor float64, thinnedClass int) valueStatistics {
 	s.countColumns(tableSchema, columns, tableSchema.ClassCount())
 	defer s.releaseColumns()
@@ -57,16 +57,12 @@ func (s *valueScan) measureValues(tableSchema *schema.Schema, columns [][]byte, 
 	s.pairs.partners.interleaveColumns(&s.countedRows)
 	var result valueStatistics
 	for class, rowCount := range s.classCounts {
-		if rowCount < minClusterSize {
+		if rowCount < minClusterSize || class == thinnedClass {
 			continue
 		}
 		s.values = s.values[:0]
-		classResult := result
 		for _, column := range rankedColumns {
-			s.measureLabelRates(column, class, &classResult)
-		}
-		if class != thinnedClass {
-			result = classResult
+			s.measureLabelRates(column, class, &result)
 		}
 		classFactor := majorityVisitFactor
 		if majorityClass := s.findMajorityClass(); class != majorityClass {
