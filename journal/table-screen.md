@@ -2,7 +2,8 @@
 
 Unless a line says otherwise, figures come from `cirrus-bench table-attack` with 60 sites, the real
 generator at epsilon 1, and batches of 20,000 rows. Current results are in `docs/screening.md`.
-Later changes are in `table-screen-detection.md` and `table-screen-speed.md`.
+Later changes are in `table-screen-detection.md`, `table-screen-speed.md`,
+`table-screen-common-outcomes.md` and `table-screen-many-classes.md`.
 
 ## The problem
 
