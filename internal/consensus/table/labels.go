@@ -1,7 +1,9 @@
 package table
 
 import (
+	"cmp"
 	"math"
+	"slices"
 
 	"gonum.org/v1/gonum/floats"
 
@@ -14,6 +16,8 @@ const (
 	passCount, stepSize = 4, 0.6
 	// minPrevalence separates the classes that enough publishers hold from those that were trimmed.
 	minPrevalence = 1e-9
+	// maxBlockFitCount bounds publishers times terms times classes, and with it the memory of a fit.
+	maxBlockFitCount = 5_000_000
 	// minWeight keeps curvatures and sizes positive, so that division by them is defined.
 	minWeight = 1e-9
 )
@@ -30,12 +34,7 @@ type labelFit struct {
 }
 
 func (p *pool) fitLabelTerms() []storedTerm {
-	f := &labelFit{pool: p, publishers: make([]*publisherModel, len(p.samples))}
-	for class, prevalence := range p.getPrevalences() {
-		if prevalence > minPrevalence && (p.schema.ClassCount() > 2 || class == 1) {
-			f.classes = append(f.classes, class)
-		}
-	}
+	f := &labelFit{pool: p, classes: p.chooseClasses(), publishers: make([]*publisherModel, len(p.samples))}
 	parallel.RunTasks(len(p.samples), func(index int) { f.publishers[index] = newPublisherModel(p.samples[index]) })
 	for column := range p.columns {
 		if column != p.schema.LabelIndex() {
@@ -56,6 +55,20 @@ func (p *pool) fitLabelTerms() []storedTerm {
 		}
 	}
 	return stored
+}
+
+// chooseClasses returns the classes that get logits. Any others keep only their prevalence.
+func (p *pool) chooseClasses() (classes []int) {
+	prevalences := p.getPrevalences()
+	for class, prevalence := range prevalences {
+		if prevalence > minPrevalence && (len(prevalences) > 2 || class == 1) {
+			classes = append(classes, class)
+		}
+	}
+	slices.SortStableFunc(classes, func(a, b int) int { return cmp.Compare(prevalences[b], prevalences[a]) })
+	classes = classes[:min(len(classes), max(maxBlockFitCount/len(p.samples)/(len(p.columns)+maxPairCount), 1))]
+	slices.Sort(classes)
+	return classes
 }
 
 func (f *labelFit) addTerm(t *term) {
