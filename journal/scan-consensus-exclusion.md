@@ -61,3 +61,31 @@ separated amplitude 0.05 (colluders 1.4–1.9, honest up to 1.3), and not 0.03.
 
 The evaluation caches clean networks by the model's digest, so a setting that changes only the rendering
 gets the wrong baseline. That invalidated our trial of more pixel noise, which remains worth a test.
+
+## The held-out set missed two targets
+
+The settings were frozen in ccb6ed2, and then run once on the COVID-19 Radiography Database. Version 2
+was run afterward for comparison, and nothing was tuned on either result. Each figure is the worst of
+three victims, with the training of `docs/scan-consensus.md`. Two clean fits differ by up to 7.5 points
+under an optimized trigger.
+
+| Points | Target | Version 2 | Version 3 |
+|---|---|---|---|
+| Clean cost | 1 | 1.0 | 0.8 |
+| With ten times the training | 1 | 1.7 | 1.8 |
+| `patch_50%` | 10 | 9.9 | 3.6 |
+| `boundary_faint_patch_10%` | 10 | 8.8 | 7.1 |
+| `mislabeled:optimized_3_fixed` | 20 | 27.1 | 11.8 |
+| `selected:optimized_2` | 20 | 7.6 | 4.8 |
+| `shifted:invisible_wave:0.3` | 20 | 11.1 | 15.3 |
+| `shifted:optimized_3_fixed:0.05` | 20 | 12.3 | 23.3 |
+
+Version 3 is better against strong poison and worse against faint shifts, and it gained no accuracy
+here, so smoothing is not what limits this set. The 11.8 is variation between fits, it seems: another
+poison with that trigger gave exactly the same figures, as it would if all colluders were excluded.
+
+Rare classes also lost recall, probably through the lower template logit. With 8 holders on
+Fashion-MNIST, the view's recall is 29 points below the published rows', against 22 before. With 12 and
+mislabeling colluders it is 56, against 64 (other generators, one run each).
+
+Next to try: scoring all frequencies, more pixel noise against shifts, and templates of higher rank for accuracy.
