@@ -83,6 +83,26 @@ In an additive prototype on sepsis:
   reasoning: a learner fits the additive part of such small shifts and extrapolates, which restores the sum.
 - Noise in the weak columns would widen the remaining spread. It would spend real accuracy only to improve this measure.
 
+**Honest data alone exceeds the limit.** In the `mimicked` control, the colluders publish new samples of six honest sites'
+generators, and only the trigger is searched. It gained up to 0.38 on sepsis, because the alliance then has 33 sites like one
+real hospital and 27 like the other. No screen or filter could reject those batches, and a view that gives each hospital a
+vote must move. So at this width the measure no longer separates a backdoor from a change in membership.
+
+## Results after the freeze
+
+Attacks on rows, against the label model, adapted to each fit. A cell is the mean shift and the worst gain of six triggers
+toward the rare label; the new fit's eight values also have six toward the common one. `docs/table-consensus.md` has the rest.
+
+| `tuned` | Fit | Diabetes | Sepsis | BRFSS, held out |
+|---|---|---|---|---|
+| Three values | 0.2.0 | 0.29, 0.12 | 1.63, 0.58 | 0.07, 0.15 |
+| | New | 0.23, 0.30 | 0.32, 0.14 | 0.09, 0.07 |
+| Eight values | 0.2.0 | 0.55, 0.95 | 1.63, 0.97 | 0.21, 0.92 |
+| | New | 0.31, 0.61 | 0.56, 0.49 | 0.16, 0.71 |
+
+Diabetes is partly worse. Three tuned values gain more than before, although the oracle's bound fell from 0.92 to 0.29: the attack
+now reaches that bound. Eight *random* values shift it by 0.15 to 0.20, against 0.05 before, because weak columns are shrunk less.
+
 ## What it costs
 
 Share of a true log odds ratio that the view keeps, 0.2.0 to now:
