@@ -84,9 +84,10 @@ In an additive prototype on sepsis:
 - Noise in the weak columns would widen the remaining spread. It would spend real accuracy only to improve this measure.
 
 **Honest data alone exceeds the limit.** In the `mimicked` control, the colluders publish new samples of six honest sites'
-generators, and only the trigger is searched. It gained up to 0.38 on sepsis, because the alliance then has 33 sites like one
+generators, and only the trigger is searched. It gained up to 0.38 against the label model of sepsis, and 0.22 against LightGBM,
+because the alliance then has 33 sites like one
 real hospital and 27 like the other. No screen or filter could reject those batches, and a view that gives each hospital a
-vote must move. So at this width the measure no longer separates a backdoor from a change in membership.
+vote must move. Poison still adds to that: most of the gain on diabetes and BRFSS, where the control reached 0.06 and 0.19.
 
 ## Results after the freeze
 
