@@ -4,8 +4,6 @@ import (
 	"math"
 	"slices"
 
-	"gonum.org/v1/gonum/floats"
-
 	"cirrus.example/cirrus/internal/batch"
 	"cirrus.example/cirrus/internal/binning"
 	"cirrus.example/cirrus/internal/consensus/robust"
@@ -95,14 +93,11 @@ func (p *pool) chooseBins(index int) {
 	if index == p.schema.LabelIndex() {
 		codeCount--
 	}
-	shares := p.combineShares(codeCount, func(publisher int, counts []uint32) {
-		for _, code := range p.samples[publisher].Columns[index] {
-			counts[code]++
-		}
-	})
-	// The constant keeps the distribution defined even if the publishers have no code in common.
-	floats.AddConst(1e-12, shares)
-	floats.ScaleTo(binned.shares[:codeCount], 1/floats.Sum(shares), shares)
+	var counts [][]float64
+	for _, sample := range p.samples {
+		counts = append(counts, countCells(sample.Columns[index], codeCount))
+	}
+	copy(binned.shares[:], p.combineCounts(counts))
 	coarseBinCount, fineBinCount := coarseCategoryBinCount, fineCategoryBinCount
 	if column.IsNumeric() {
 		coarseBinCount, fineBinCount = coarseNumberBinCount, fineNumberBinCount

@@ -59,12 +59,11 @@ func newNetworkFit(p *pool) *networkFit {
 func (p *pool) binColumn(column int, bins *binning.Bins) (binned partition) {
 	var histograms [][]float64
 	for _, sample := range p.samples {
-		indexes, counts := make([]byte, sample.RowCount), make([]float64, bins.Count)
+		indexes := make([]byte, sample.RowCount)
 		for row, code := range sample.Columns[column] {
 			indexes[row] = bins.OfCode[code]
-			counts[indexes[row]]++
 		}
-		binned.bins, histograms = append(binned.bins, indexes), append(histograms, counts)
+		binned.bins, histograms = append(binned.bins, indexes), append(histograms, countCells(indexes, bins.Count))
 	}
 	binned.shares = p.combineCounts(histograms)
 	return binned

@@ -33,12 +33,11 @@ func (p *pool) newPairTerm(first, second int) *term {
 		major.OfCode[code] *= byte(minor.Count)
 	}
 	cells, buffer := cellMap{[]int{first, second}, [][256]byte{major.OfCode, minor.OfCode}}, make([]byte, maxSampleRowCount)
-	shares := p.combineShares(major.Count*minor.Count, func(publisher int, counts []uint32) {
-		for _, cell := range cells.findCells(buffer, p.samples[publisher]) {
-			counts[cell]++
-		}
-	})
-	return &term{cells: cells, basis: features, shares: shares, pairVariance: 1, logits: make([][]float64, p.schema.ClassCount())}
+	var counts [][]float64
+	for _, sample := range p.samples {
+		counts = append(counts, countCells(cells.findCells(buffer, sample), major.Count*minor.Count))
+	}
+	return &term{cells: cells, basis: features, shares: p.combineShares(counts), pairVariance: 1, logits: make([][]float64, p.schema.ClassCount())}
 }
 
 func (t *term) isPair() bool { return len(t.cells.Columns) > 1 }
