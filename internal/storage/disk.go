@@ -18,6 +18,8 @@ const (
 	// reservedSpace stays free of shards, for the indexes.
 	reservedSpace     = 256 << 20
 	diskCheckInterval = 500 * time.Millisecond
+	// segmentCheckInterval keeps the check of 10,000 segments below 1% of a core.
+	segmentCheckInterval = 5 * time.Second
 	// diskStallTimeout is the age of a write at which the node stops taking more.
 	diskStallTimeout = 5 * time.Second
 )
@@ -84,6 +86,12 @@ func (d *disk) monitorDisk(ctx context.Context) {
 		defer d.mutex.Unlock()
 		d.failure = err
 		return err
+	})
+}
+
+func (d *disk) monitorSegments(ctx context.Context) {
+	runPeriodically(ctx, "the segment check", segmentCheckInterval, func(context.Context) error {
+		return d.VerifySegments()
 	})
 }
 

@@ -203,3 +203,28 @@ func TestEveryNodeIsReplacedWhileServing(t *testing.T) {
 	}
 	c.requireAllFiles(c.nodes[5:]...)
 }
+
+func TestSegmentsThatDisappearUnderARunningNodeAreRepaired(t *testing.T) {
+	c := startCluster(t, 5)
+	c.publishBatches(c.nodes[0], 3)
+	c.waitForFullRedundancy(c.nodes...)
+	damageSegments := func(node *testNode, damage func(path string) error) {
+		paths, err := filepath.Glob(filepath.Join(node.dataDirectory, "shards", "*.segment"))
+		require.NoError(t, err)
+		require.NotEmpty(t, paths)
+		for _, path := range paths {
+			require.NoError(t, damage(path))
+		}
+	}
+	damageSegments(c.nodes[3], os.Remove)
+	damageSegments(c.nodes[4], func(path string) error { return os.Truncate(path, 0) })
+	c.publishBatches(c.nodes[0], 3)
+	c.waitForFullRedundancy(c.nodes...)
+
+	for _, node := range c.nodes {
+		node.stop()
+	}
+	c.restartNode(c.nodes[3])
+	c.restartNode(c.nodes[4])
+	c.requireAllFiles(c.nodes[3], c.nodes[4])
+}

@@ -150,6 +150,7 @@ func (n *Node) Run(ctx context.Context, listener net.Listener) error {
 	var background sync.WaitGroup
 	for _, task := range []func(context.Context){
 		n.client.MaintainCertificate, n.members.Run, n.catalog.Run, n.peers.monitorPeers, n.disk.monitorDisk,
+		n.disk.monitorSegments,
 		n.repairShards, n.scrubShards, n.reencodeFiles, n.collectGarbage, n.maintainModels,
 	} {
 		background.Go(func() { task(ctx) })

@@ -44,6 +44,8 @@ type repairQueue struct {
 	// checkMutex guards checkedRevision, the last layout whose shard was looked for.
 	checkMutex      sync.Mutex
 	checkedRevision uint64
+	// lossCount is that of the disk when checkedRevision last started from zero.
+	lossCount int64
 
 	mutex sync.Mutex
 	tasks map[protocol.Attempt]repairTask
@@ -116,6 +118,10 @@ func (n *Node) checkPresence(ctx context.Context) error {
 func (n *Node) checkNextPage() (hasMore bool, err error) {
 	n.repairs.checkMutex.Lock()
 	defer n.repairs.checkMutex.Unlock()
+	if lossCount := n.disk.GetLossCount(); lossCount != n.repairs.lossCount {
+		n.repairs.lossCount = lossCount
+		n.repairs.checkedRevision = 0
+	}
 	layouts, err := n.catalog.ListLayouts(n.repairs.checkedRevision, layoutPageSize)
 	for _, layout := range layouts {
 		if slices.Contains(layout.Nodes, n.name) && !n.disk.Contains(layout.Attempt) {

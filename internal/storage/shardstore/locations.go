@@ -89,7 +89,9 @@ func (s *Store) indexRemainder() error {
 	if err := errors.Join(indexError, err); err != nil {
 		return err
 	}
-	s.indexedEnd.Store(&stored.End)
+	if previous := s.indexedEnd.Swap(&stored.End); previous != nil && *previous != stored.End {
+		s.lossCount.Add(1) // The rebuilt index lacks the records whose headers are corrupt.
+	}
 	s.storedBytes.Store(stored.StoredBytes)
 	for _, segment := range segments {
 		start := position{Segment: segment}
@@ -131,6 +133,7 @@ func (s *Store) indexRecords(records []record, end position) error {
 			updated.StoredBytes += added.getPaddedSize()
 		}
 		updated.End = end
+		store.Set(makeSegmentKey(end.Segment), encodeFixed(&end))
 		s.setSummary(store, updated)
 		return nil
 	})
@@ -153,11 +156,15 @@ func (s *Store) isIntact(found location, shardDigest uint64) bool {
 
 // Delete removes the shard of attempt, if there is one. A crash may undo it.
 func (s *Store) Delete(attempt protocol.Attempt) error {
+	return s.deleteIf(attempt, func(location) bool { return true })
+}
+
+func (s *Store) deleteIf(attempt protocol.Attempt, isSelected func(location) bool) error {
 	s.writeMutex.Lock()
 	defer s.writeMutex.Unlock()
 	return s.index.Update(func(store kv.ReadWriter) error {
 		found, isFound := decodeFixed[location](store.Get(makeKey(attempt)))
-		if !isFound {
+		if !isFound || !isSelected(found) {
 			return nil
 		}
 		updated := getSummary(store)

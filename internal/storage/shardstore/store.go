@@ -34,6 +34,8 @@ type Store struct {
 	// indexedEnd is where the index must end, unless corruption has emptied it.
 	indexedEnd  atomic.Pointer[position]
 	storedBytes atomic.Int64
+	lossCount   atomic.Int64
+	verifyMutex sync.Mutex
 
 	queueMutex sync.Mutex
 	nextGroup  *writeGroup
@@ -41,10 +43,11 @@ type Store struct {
 	// writeMutex guards the fields below, and every change of the segments or the index.
 	writeMutex sync.Mutex
 	// activeFile is nil before the first write and after a failed one.
-	activeFile *os.File
-	activeEnd  position
-	writer     alignedWriter
-	isClosed   bool
+	activeFile     *os.File
+	activeFileInfo os.FileInfo
+	activeEnd      position
+	writer         alignedWriter
+	isClosed       bool
 }
 
 // writeGroup holds the writes that share a sync.
@@ -60,12 +63,16 @@ func Open(directory string) (*Store, error) {
 	if err := durable.MakeDirectory(directory); err != nil {
 		return nil, err
 	}
-	locations, err := index.Open(filepath.Join(directory, "index"), "cirrus shard index 1")
+	locations, err := index.Open(filepath.Join(directory, "index"), "cirrus shard index 2")
 	if err != nil {
 		return nil, err
 	}
 	store := &Store{directory: directory, index: locations, writer: newAlignedWriter()}
-	if err := store.recoverIndex(); err != nil {
+	err = store.recoverIndex()
+	if err == nil {
+		err = store.VerifySegments()
+	}
+	if err != nil {
 		return nil, errors.Join(err, store.Close())
 	}
 	return store, nil
@@ -130,7 +137,10 @@ func (s *Store) appendRecords(group *writeGroup) (end position, err error) {
 	if err := s.writer.flush(); err != nil {
 		return end, err
 	}
-	return end, syncData(s.activeFile)
+	if err := syncData(s.activeFile); err != nil {
+		return end, err
+	}
+	return end, s.checkActiveSegment(end.Offset)
 }
 
 // prepareSegment never reopens a segment, because its end may be torn.
@@ -138,7 +148,7 @@ func (s *Store) prepareSegment() (err error) {
 	if s.isClosed {
 		return fs.ErrClosed
 	}
-	if s.activeFile != nil && s.activeEnd.Offset < maxSegmentSize {
+	if s.activeFile != nil && s.activeEnd.Offset < maxSegmentSize && s.checkActiveSegment(s.activeEnd.Offset) == nil {
 		return nil
 	}
 	if err := s.closeSegment(); err != nil {
@@ -148,7 +158,11 @@ func (s *Store) prepareSegment() (err error) {
 	if s.activeFile, err = os.OpenFile(s.getPath(s.activeEnd.Segment), os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600); err != nil {
 		return err
 	}
-	if err := durable.SyncDirectory(s.directory); err != nil {
+	s.activeFileInfo, err = s.activeFile.Stat()
+	if err == nil {
+		err = durable.SyncDirectory(s.directory)
+	}
+	if err != nil {
 		return errors.Join(err, s.closeSegment())
 	}
 	return nil

@@ -160,3 +160,29 @@ func FuzzScanRecords(f *testing.F) {
 		}
 	})
 }
+
+func TestDamagedSegmentsLeaveTheIndex(t *testing.T) {
+	firstRecordSize := location{Size: int64(len(makeShard(0)))}.getPaddedSize()
+	for name, scenario := range map[string]struct {
+		damage          func(path string) error
+		expectedNumbers []int
+	}{
+		"deleted":   {os.Remove, []int{2}},
+		"truncated": {func(path string) error { return os.Truncate(path, firstRecordSize+1) }, []int{0, 2}},
+		"replaced by a copy": {func(path string) error {
+			content, err := os.ReadFile(path)
+			return errors.Join(err, os.Remove(path), os.WriteFile(path, content, 0o600))
+		}, []int{0, 1, 2}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			store := openStore(t, t.TempDir())
+			require.NoError(t, errors.Join(putShard(store, 0), putShard(store, 1)))
+			require.NoError(t, scenario.damage(store.activeFile.Name()))
+			require.NoError(t, putShard(store, 2))
+			require.NoError(t, store.VerifySegments())
+			requireShards(t, store, scenario.expectedNumbers...)
+			require.Equal(t, len(scenario.expectedNumbers) < 3, store.GetLossCount() > 0)
+			requireShards(t, reopenWithoutIndex(t, store), scenario.expectedNumbers...)
+		})
+	}
+}
