@@ -14,8 +14,11 @@ import (
 const maxArrayLength = 1 << 24
 
 var (
-	encoder = must(cbor.CoreDetEncOptions().EncMode())
-	decoder = must(cbor.DecOptions{MaxArrayElements: maxArrayLength}.DecMode())
+	encoder       = must(cbor.CoreDetEncOptions().EncMode())
+	decoder       = must(cbor.DecOptions{MaxArrayElements: maxArrayLength}.DecMode())
+	strictDecoder = must(cbor.DecOptions{
+		MaxArrayElements: maxArrayLength, ExtraReturnErrors: cbor.ExtraDecErrorUnknownField,
+	}.DecMode())
 )
 
 func must[T any](value T, err error) T {
@@ -30,6 +33,9 @@ func Marshal(value any) []byte { return must(encoder.Marshal(value)) }
 
 // Unmarshal decodes data into the value that target points to.
 func Unmarshal(data []byte, target any) error { return decoder.Unmarshal(data, target) }
+
+// UnmarshalStrict is Unmarshal, but refuses a field that the type of target does not have.
+func UnmarshalStrict(data []byte, target any) error { return strictDecoder.Unmarshal(data, target) }
 
 // Format identifies a stored format and its current version.
 type Format struct {

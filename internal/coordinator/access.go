@@ -12,7 +12,22 @@ import (
 
 // proposeCommand replicates a command on behalf of actor and returns its outcome.
 func proposeCommand[Value any](ctx context.Context, s *Server, actor protocol.Peer, command ledger.Command[Value]) (value Value, err error) {
-	untyped, err := s.replica.Propose(ctx, ledger.EncodeCommand(actor, time.Now().UnixMilli(), command))
+	var encoded []byte
+	prepare := func(store kv.Reader) {
+		encoded, err = ledger.PrepareCommand(store, actor, time.Now().UnixMilli(), command)
+	}
+	s.replica.View(prepare)
+	if err != nil {
+		// Clients do not retry a refusal, so it must come from a linearizable read.
+		if err := s.replica.WaitForReadIndex(ctx); err != nil {
+			return value, err
+		}
+		s.replica.View(prepare)
+	}
+	if err != nil {
+		return value, err
+	}
+	untyped, err := s.replica.Propose(ctx, encoded)
 	if err != nil {
 		return value, err
 	}

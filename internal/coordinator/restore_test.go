@@ -197,7 +197,7 @@ func changeLedgerFormat(t *testing.T, backup io.Reader) io.Reader {
 	defer decompressor.Close()
 	content, err := io.ReadAll(decompressor)
 	require.NoError(t, err)
-	content = bytes.Replace(content, []byte("FormatVersion\x01"), []byte("FormatVersion\x02"), 1)
+	content = bytes.Replace(content, []byte("FormatVersion\x02"), []byte("FormatVersion\x03"), 1)
 	return bytes.NewReader(zstd.EncodeTo(nil, content))
 }
 
@@ -208,7 +208,7 @@ func TestRefusedBackupOfALaterFormatIsNotInstalled(t *testing.T) {
 	e.StopCoordinator(0)
 	require.NoError(t, os.RemoveAll(filepath.Join(directory, pki.DataDirectory)))
 
-	require.ErrorContains(t, coordinator.RestoreLedger(t.Context(), directory, laterBackup), "format version 2")
+	require.ErrorContains(t, coordinator.RestoreLedger(t.Context(), directory, laterBackup), "cluster version 3")
 	require.NoError(t, coordinator.RestoreLedger(t.Context(), directory, backup))
 }
 

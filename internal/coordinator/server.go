@@ -33,6 +33,8 @@ type Server struct {
 	exchangeKey *pki.ExchangeKey
 	replica     *replication.Replica
 	router      *rpc.Router
+	// background holds the goroutines that must end before the replica closes.
+	background sync.WaitGroup
 
 	// driver is set while this coordinator leads.
 	driver atomic.Pointer[driver]
@@ -128,11 +130,10 @@ func (s *Server) Run(ctx context.Context, listener net.Listener) error {
 	group.Go(func() error {
 		return rpc.Serve(serveContext, listener, s.client.Identity.NewServerTLSConfig(), s.router)
 	})
-	var background sync.WaitGroup
-	background.Go(func() { s.followLeadership(serveContext) })
-	background.Go(func() { s.client.MaintainCertificate(serveContext) })
+	s.background.Go(func() { s.followLeadership(serveContext) })
+	s.background.Go(func() { s.client.MaintainCertificate(serveContext) })
 	err := group.Wait()
-	background.Wait()
+	s.background.Wait()
 	s.client.Close()
 	return errors.Join(err, s.replica.Close())
 }

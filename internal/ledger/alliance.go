@@ -1,20 +1,16 @@
 package ledger
 
 import (
-	"fmt"
-
 	"cirrus.example/cirrus/internal/kv"
 	"cirrus.example/cirrus/internal/panel"
 	"cirrus.example/cirrus/internal/protocol"
 )
 
-// formatVersion identifies the layout of all keys and records.
-const formatVersion = 1
-
 var alliance = newSingleton[allianceRecord]("alliance")
 
 type allianceRecord struct {
-	FormatVersion    int
+	// FormatVersion is the cluster version. A release refuses to open a ledger with a higher one.
+	FormatVersion    protocol.ClusterVersion
 	Revision         uint64
 	Coordinators     []protocol.Node
 	StorageNodes     []protocol.Node
@@ -30,22 +26,12 @@ func init() { declareCommand[SetColluderCount]("set-colluder-count", protocol.Ro
 func Initialize(store kv.ReadWriter, genesis *protocol.Genesis) {
 	operator := protocol.Peer{Name: genesis.Operator, Role: protocol.RoleOperator}
 	tx := &transaction{ReadWriter: store, actor: operator, result: new(Result)}
-	tx.updateAlliance(func(record *allianceRecord) {
-		record.FormatVersion, record.StorageEpoch = formatVersion, 1
-		record.Coordinators, record.StorageNodes = genesis.Coordinators, genesis.StorageNodes
-	})
+	alliance.set(tx, allianceRecord{Coordinators: genesis.Coordinators, StorageNodes: genesis.StorageNodes, StorageEpoch: 1})
+	tx.setClusterVersion(max(genesis.ClusterVersion, protocol.ClusterVersion1))
 	members.set(tx, operator.Name, protocol.Member{Peer: operator})
 	tx.replaceNodeMembers(protocol.RoleCoordinator, nil, genesis.Coordinators)
 	tx.replaceNodeMembers(protocol.RoleStorage, nil, genesis.StorageNodes)
 	tx.recordAction(protocol.Event{}, "founded the alliance with coordinators %v and storage nodes %v", genesis.Coordinators, genesis.StorageNodes)
-}
-
-// CheckFormat refuses a store that a release with another layout wrote. An empty store passes.
-func CheckFormat(store kv.Reader) error {
-	if version := alliance.get(store).FormatVersion; version != 0 && version != formatVersion {
-		return fmt.Errorf("the ledger has format version %d, but this release reads version %d", version, formatVersion)
-	}
-	return nil
 }
 
 // SetCoordinators records a change of the replication group.
@@ -88,6 +74,7 @@ func GetDirectory(store kv.Reader) *protocol.Directory {
 	directory := &protocol.Directory{
 		Revision: record.Revision, Coordinators: record.Coordinators, ColluderCount: record.ColluderCount, RestoreID: record.RestoreID,
 		StorageNodes: record.StorageNodes, NextStorageNodes: record.NextStorageNodes, StorageEpoch: record.StorageEpoch,
+		ClusterVersion: record.FormatVersion,
 	}
 	for _, member := range members.scan(store, "") {
 		directory.Members = append(directory.Members, member)

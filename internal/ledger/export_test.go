@@ -1,7 +1,10 @@
 package ledger
 
+import "cirrus.example/cirrus/internal/protocol"
+
 // HasKnownEnvelope reports whether Apply would decode encoded, instead of stopping the replica.
 func HasKnownEnvelope(encoded []byte) bool {
-	var command envelope
-	return commandFormat.Unmarshal(encoded, &command) == nil && commandTypes[command.Name].apply != nil
+	_, decoded, err := decodeCommand(encoded)
+	raise, isRaise := decoded.value.(RaiseClusterVersion)
+	return err == nil && (!isRaise || raise.Version <= protocol.LatestClusterVersion)
 }

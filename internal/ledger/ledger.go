@@ -5,7 +5,8 @@
 // and it keeps nothing in memory between commands. Times and random seeds arrive inside
 // commands. Every command is idempotent, and a refused command writes nothing.
 //
-// To add a command, declare a type with an apply method and pass it to declareCommand.
+// To add a command, declare a type with an apply method and pass it to declareCommandSince.
+// cluster_version.go has the rules for every change.
 package ledger
 
 import (
@@ -21,7 +22,9 @@ import (
 	"cirrus.example/cirrus/internal/protocol"
 )
 
-var commandFormat = codec.Format{Name: "cirrus command", Version: 1}
+// commandFormatName names the record of a command. Its version is the cluster version at which the
+// command was proposed, so an older release stops at it.
+const commandFormatName = "cirrus command"
 
 // Command is a state change whose outcome is a Value.
 type Command[Value any] interface {
@@ -60,8 +63,14 @@ type envelope struct {
 }
 
 type commandType struct {
-	roles []protocol.Role
-	apply func(tx *transaction, body []byte) (any, error)
+	since  protocol.ClusterVersion
+	roles  []protocol.Role
+	decode func(body []byte) (decodedCommand, error)
+}
+
+type decodedCommand struct {
+	value any
+	apply func(tx *transaction) (any, error)
 }
 
 var (
@@ -69,32 +78,72 @@ var (
 	commandNames = map[reflect.Type]string{}
 )
 
-// declareCommand registers the stored name of a command and the roles that may cause it.
+// declareCommand registers a command of cluster version 1.
 func declareCommand[C Command[Value], Value any](name string, roles ...protocol.Role) {
+	declareCommandSince[C](protocol.ClusterVersion1, name, roles...)
+}
+
+// declareCommandSince registers the stored name of a command, the cluster version that introduces
+// it, and the roles that may cause it.
+func declareCommandSince[C Command[Value], Value any](since protocol.ClusterVersion, name string, roles ...protocol.Role) {
 	if _, exists := commandTypes[name]; exists {
 		panic("command " + name + " is declared twice")
 	}
 	commandNames[reflect.TypeFor[C]()] = name
-	commandTypes[name] = commandType{roles, func(tx *transaction, body []byte) (any, error) {
+	commandTypes[name] = commandType{since, roles, func(body []byte) (decodedCommand, error) {
 		var command C
-		if err := codec.Unmarshal(body, &command); err != nil {
-			return nil, protocol.NewError(protocol.CodeInvalid, "decode command %s: %v", name, err)
-		}
-		return command.apply(tx)
+		err := codec.UnmarshalStrict(body, &command)
+		return decodedCommand{command, func(tx *transaction) (any, error) { return command.apply(tx) }}, err
 	}}
 }
 
-// EncodeCommand returns the log entry for a command that actor requested at timeMs.
-func EncodeCommand[Value any](actor protocol.Peer, timeMs int64, command Command[Value]) []byte {
+func getCommandName(command any) string {
 	name, isDeclared := commandNames[reflect.TypeOf(command)]
 	if !isDeclared {
 		panic(fmt.Sprintf("command type %T is not declared", command))
 	}
-	return commandFormat.Marshal(envelope{Name: name, Actor: actor, TimeMs: timeMs, Body: codec.Marshal(command)})
+	return name
 }
 
-// Apply executes the output of EncodeCommand. It panics on a command from a newer release,
-// because a replica that skipped one would diverge.
+// findRequiredVersion returns the lowest cluster version that has command and its fields.
+func findRequiredVersion(command any) protocol.ClusterVersion {
+	return max(commandTypes[getCommandName(command)].since, findFieldVersion(reflect.ValueOf(command)))
+}
+
+// checkRequiredVersion refuses a command that a replica of cluster version version may not know.
+func checkRequiredVersion(version protocol.ClusterVersion, command any) error {
+	if version == protocol.LatestClusterVersion {
+		return nil
+	}
+	if required := findRequiredVersion(command); required > version {
+		return protocol.NewUpgradeError("this "+getCommandName(command)+" request", required)
+	}
+	return nil
+}
+
+func encodeCommand(version protocol.ClusterVersion, actor protocol.Peer, timeMs int64, command any) []byte {
+	format := codec.Format{Name: commandFormatName, Version: int(version)}
+	return format.Marshal(envelope{Name: getCommandName(command), Actor: actor, TimeMs: timeMs, Body: codec.Marshal(command)})
+}
+
+// PrepareCommand returns the log entry that the leader proposes for a command that actor requested
+// at timeMs. It refuses a command that the cluster version of store does not have.
+func PrepareCommand[Value any](store kv.Reader, actor protocol.Peer, timeMs int64, command Command[Value]) ([]byte, error) {
+	version := GetClusterVersion(store)
+	if err := checkRequiredVersion(version, command); err != nil {
+		return nil, err
+	}
+	return encodeCommand(version, actor, timeMs, command), nil
+}
+
+// EncodeCommand is PrepareCommand without a store, for simulations and generated histories. The
+// entry has the lowest cluster version that can hold it.
+func EncodeCommand[Value any](actor protocol.Peer, timeMs int64, command Command[Value]) []byte {
+	return encodeCommand(findRequiredVersion(command), actor, timeMs, command)
+}
+
+// Apply executes a log entry. It panics on a cluster version, command or field that this release does
+// not know, because a replica that refused or ignored one would diverge.
 func Apply(store kv.ReadWriter, command []byte) *Result {
 	return applyCommand(&transaction{ReadWriter: store}, command)
 }
@@ -105,13 +154,28 @@ func ApplyUnsigned(store kv.ReadWriter, command []byte) *Result {
 	return applyCommand(&transaction{ReadWriter: store, skipsSignatures: true}, command)
 }
 
-func applyCommand(tx *transaction, encoded []byte) *Result {
-	var command envelope
-	err := commandFormat.Unmarshal(encoded, &command)
-	declared, isDeclared := commandTypes[command.Name]
-	if err != nil || !isDeclared {
-		panic(fmt.Sprintf("the log holds the unknown command %q (decode error: %v); upgrade this coordinator", command.Name, err))
+func decodeCommand(encoded []byte) (envelope, decodedCommand, error) {
+	var record codec.Record[envelope]
+	if err := codec.UnmarshalStrict(encoded, &record); err != nil {
+		return record.Body, decodedCommand{}, err
 	}
+	declared, isDeclared := commandTypes[record.Body.Name]
+	if record.Name != commandFormatName || record.Version > int(protocol.LatestClusterVersion) || !isDeclared {
+		return record.Body, decodedCommand{}, fmt.Errorf("this release has no such %q of version %d", record.Name, record.Version)
+	}
+	decoded, err := declared.decode(record.Body.Body)
+	return record.Body, decoded, err
+}
+
+func applyCommand(tx *transaction, encoded []byte) *Result {
+	command, decoded, err := decodeCommand(encoded)
+	if err != nil {
+		panic(fmt.Sprintf("the log holds the unknown command %q (%v); upgrade this coordinator", command.Name, err))
+	}
+	if err := checkRequiredVersion(GetClusterVersion(tx), decoded.value); err != nil {
+		return &Result{Err: err}
+	}
+	declared := commandTypes[command.Name]
 	tx.actor, tx.timeMs, tx.result = command.Actor, command.TimeMs, new(Result)
 	if !slices.Contains(declared.roles, tx.actor.Role) {
 		return &Result{Err: protocol.NewError(protocol.CodeForbidden, "command %s requires one of the roles %v", command.Name, declared.roles)}
@@ -119,11 +183,16 @@ func applyCommand(tx *transaction, encoded []byte) *Result {
 	if err := Authorize(tx, tx.actor); err != nil {
 		return &Result{Err: err}
 	}
-	if IsRestoring(tx) && !slices.Contains(commandsDuringRestore, command.Name) {
+	if IsRestoring(tx) && !isAllowedDuringRestore(command.Name) {
 		return &Result{Err: ErrRestoring}
 	}
-	tx.result.Value, tx.result.Err = declared.apply(tx, command.Body)
+	tx.result.Value, tx.result.Err = decoded.apply(tx)
 	return tx.result
+}
+
+func isAllowedDuringRestore(name string) bool {
+	// A restored backup may have an earlier cluster version than the commands that complete it.
+	return name == getCommandName(RaiseClusterVersion{}) || slices.Contains(commandsDuringRestore, name)
 }
 
 // verifySignature checks a statement against the registered key of site.

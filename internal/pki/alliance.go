@@ -54,7 +54,7 @@ func CreateAlliance(directory string, coordinatorAddresses, storageAddresses []s
 	if err != nil {
 		return nil, err
 	}
-	genesis := &protocol.Genesis{Operator: OperatorName}
+	genesis := &protocol.Genesis{Operator: OperatorName, ClusterVersion: protocol.LatestClusterVersion}
 	profiles := []Profile{{Peer: protocol.Peer{Name: OperatorName, Role: protocol.RoleOperator}}}
 	addNodes := func(role protocol.Role, addresses []string, nodeGenesis *protocol.Genesis) (nodes []protocol.Node) {
 		for index, address := range addresses {

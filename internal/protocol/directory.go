@@ -47,6 +47,8 @@ type Genesis struct {
 	Operator     string `json:"operator"`
 	Coordinators []Node `json:"coordinators"`
 	StorageNodes []Node `json:"storage_nodes"`
+	// ClusterVersion is the initial cluster version. It is zero if a release of version 1 founded the alliance.
+	ClusterVersion ClusterVersion `json:"cluster_version,omitempty"`
 }
 
 // DirectoryRequest names the revision that the caller holds, or zero.
@@ -67,6 +69,8 @@ type Directory struct {
 	Tables           []Table  `json:"tables"`
 	// RestoreID identifies the last restore of the ledger, or is zero.
 	RestoreID int64 `json:"restore_id,omitempty"`
+	// ClusterVersion is zero if the sender's release predates cluster versions; see HasClusterVersion.
+	ClusterVersion ClusterVersion `json:"cluster_version,omitempty"`
 }
 
 // CopyIfNewer answers CopyDirectory.

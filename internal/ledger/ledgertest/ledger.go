@@ -33,11 +33,17 @@ type Ledger struct {
 // NewLedger returns an alliance in memory, with siteCount sites and one uncalibrated table.
 // The table's second inspection check is a window check.
 func NewLedger(siteCount int, isSigned bool) *Ledger {
+	return NewLedgerAtVersion(protocol.LatestClusterVersion, siteCount, isSigned)
+}
+
+// NewLedgerAtVersion is NewLedger for an alliance of the given cluster version.
+func NewLedgerAtVersion(version protocol.ClusterVersion, siteCount int, isSigned bool) *Ledger {
 	l := &Ledger{ReadWriter: kv.NewMemory(), TimeMs: 1_800_000_000_000, IsSigned: isSigned}
 	ledger.Initialize(l, &protocol.Genesis{
-		Operator:     Operator.Name,
-		Coordinators: []protocol.Node{{Name: Coordinator.Name, Address: "coordinator.invalid:7100"}},
-		StorageNodes: []protocol.Node{{Name: StorageNode.Name, Address: "storage.invalid:7200"}},
+		Operator:       Operator.Name,
+		ClusterVersion: version,
+		Coordinators:   []protocol.Node{{Name: Coordinator.Name, Address: "coordinator.invalid:7100"}},
+		StorageNodes:   []protocol.Node{{Name: StorageNode.Name, Address: "storage.invalid:7200"}},
 	})
 	MustExecute(l, Operator, ledger.AddTable{
 		Name: TableName, Schema: "{}",

@@ -1,0 +1,37 @@
+package protocol
+
+// ClusterVersion selects the behavior of the replicated commands. It is replicated state, which the
+// leader raises once every coordinator runs a release that supports the new version.
+type ClusterVersion int
+
+// The cluster versions.
+const (
+	// ClusterVersion1 is the behavior of releases 0.1.0 to 0.3.0.
+	ClusterVersion1 ClusterVersion = 1
+	// ClusterVersion2 is the behavior of release 0.4.0.
+	ClusterVersion2 ClusterVersion = 2
+
+	// LatestClusterVersion is the highest version that this release supports.
+	LatestClusterVersion = ClusterVersion2
+)
+
+// GetReplicaReport is answered by any coordinator, from its own state. Releases of ClusterVersion1
+// do not serve it.
+var GetReplicaReport = newEndpoint[Empty, ReplicaReport]("get-replica-report", RoleCoordinator)
+
+// ReplicaReport is what one coordinator tells the leader about itself.
+type ReplicaReport struct {
+	Name          string         `json:"name"`
+	LatestVersion ClusterVersion `json:"latest_version"`
+}
+
+// HasClusterVersion reports whether the cluster version is at least version.
+func (d *Directory) HasClusterVersion(version ClusterVersion) bool {
+	return max(d.ClusterVersion, ClusterVersion1) >= version
+}
+
+// NewUpgradeError returns the refusal of an operation that needs a higher cluster version.
+func NewUpgradeError(operation string, required ClusterVersion) *Error {
+	return NewError(CodeNotReady, "%s needs cluster version %d, which starts once every coordinator runs the new release; "+
+		"upgrade or remove the coordinators that 'cirrus alliance status' names", operation, required)
+}
