@@ -99,7 +99,14 @@ type Entry struct {
 	// SourceIndexes lists the batches that a model was fitted to. None was recalled before Index.
 	SourceIndexes []int64 `json:"source_indexes,omitempty"`
 	ColluderCount int     `json:"colluder_count,omitempty"`
+
+	// Format is EntryFormat, or zero in the entries of releases 0.1.0 to 0.3.0. The last entry of a
+	// version selects the rules by which that version is read, so a new rule changes no old version.
+	Format int `json:"format,omitempty"`
 }
+
+// EntryFormat marks the versions whose recalls also withdraw batches from the published view.
+const EntryFormat = 2
 
 // IsRecalledBy reports whether e is a batch that recall covers.
 func (e *Entry) IsRecalledBy(recall *Entry) bool {
