@@ -138,8 +138,12 @@ type StorageChange struct {
 type StorageHealth struct {
 	Name string `json:"name"`
 	// IsWritable is false while the disk is full, failing or stalled.
-	IsWritable bool        `json:"is_writable"`
-	Load       StorageLoad `json:"load,omitzero"`
+	IsWritable bool `json:"is_writable"`
+	// IsLagging means that the node reaches no leader, or is far behind it.
+	IsLagging bool `json:"is_lagging,omitempty"`
+	// UnwritableNodes lists the storage nodes that do not take this node's shards.
+	UnwritableNodes []string    `json:"unwritable_nodes,omitempty"`
+	Load            StorageLoad `json:"load,omitzero"`
 	// AwaitedModels maps a table to the index of the last model for whose successor a reader waited.
 	AwaitedModels map[string]int64 `json:"-" cbor:"awaited_models,omitempty"`
 }

@@ -82,7 +82,7 @@ func (n *Node) maintainModels(ctx context.Context) {
 func (n *Node) maintainModel(ctx context.Context, table string) {
 	schedule := &fitSchedule{models: rate.NewLimiter(rate.Every(sustainedModelInterval), maxModelBurst)}
 	runPeriodically(ctx, "the consensus fit of table "+table, modelCheckInterval, func(ctx context.Context) error {
-		if !n.peers.isResponsible(digest.Sum([]byte(table))) {
+		if !n.isResponsible(digest.Sum([]byte(table)), n.planWrite().faultCount+1) {
 			return nil
 		}
 		if err := n.fitSlots.Acquire(ctx, 1); err != nil {

@@ -1,14 +1,12 @@
 package storage
 
 import (
-	"encoding/binary"
 	"slices"
 	"sync"
 	"sync/atomic"
 
 	"golang.org/x/sync/semaphore"
 
-	"cirrus.example/cirrus/internal/digest"
 	"cirrus.example/cirrus/internal/protocol"
 	"cirrus.example/cirrus/internal/rpc"
 	"cirrus.example/cirrus/internal/storage/coalesce"
@@ -88,9 +86,7 @@ func (s *peerSet) listWritable(nodes []protocol.Node) []string {
 	return slices.DeleteFunc(protocol.ListNames(nodes), func(name string) bool { return s.getPeer(name).isUnwritable.Load() })
 }
 
-// isResponsible reports whether the background work for key falls to this node. Nodes may
-// briefly disagree, in which case the ledger commits only one result.
-func (s *peerSet) isResponsible(key digest.Digest) bool {
-	names := s.listWritable(s.members.GetSnapshot().GetTargetNodes())
-	return len(names) > 0 && names[binary.BigEndian.Uint64(key[:])%uint64(len(names))] == s.client.Identity.Name
+// listUnwritable is the complement of listWritable.
+func (s *peerSet) listUnwritable(nodes []protocol.Node) []string {
+	return slices.DeleteFunc(protocol.ListNames(nodes), func(name string) bool { return !s.getPeer(name).isUnwritable.Load() })
 }

@@ -42,7 +42,7 @@ func (n *Node) reencodeFiles(ctx context.Context) {
 			afterRevision = layouts[len(layouts)-1].Revision
 			layouts = slices.DeleteFunc(layouts, func(layout *protocol.Layout) bool {
 				isImprovement := layout.Epoch < plan.epoch || layout.Epoch == plan.epoch && layout.DataShardCount < plan.dataShardCount
-				return !isImprovement || !n.peers.isResponsible(layout.FileDigest)
+				return !isImprovement || !n.isResponsible(layout.FileDigest, plan.getMinReencodingCount())
 			})
 			// An unreadable file must not block the files after it.
 			if err := n.replaceLayouts(ctx, plan, layouts); err != nil {
@@ -53,7 +53,10 @@ func (n *Node) reencodeFiles(ctx context.Context) {
 	})
 }
 
-func (p writePlan) allowsReencoding() bool { return p.writableCount >= len(p.nodes)-1 }
+// getMinReencodingCount returns the fewest writable nodes that take a normal layout.
+func (p writePlan) getMinReencodingCount() int { return max(len(p.nodes)-1, p.faultCount+1) }
+
+func (p writePlan) allowsReencoding() bool { return p.writableCount >= p.getMinReencodingCount() }
 
 func (n *Node) replaceLayouts(ctx context.Context, plan writePlan, layouts []*protocol.Layout) error {
 	if len(layouts) == 0 {

@@ -17,9 +17,15 @@ type counters struct {
 }
 
 func (n *Node) getHealth(context.Context, protocol.Peer, protocol.Empty) (protocol.StorageHealth, error) {
+	return n.describeHealth(), nil
+}
+
+func (n *Node) describeHealth() protocol.StorageHealth {
 	return protocol.StorageHealth{
-		Name: n.name, IsWritable: n.disk.checkWritable() == nil, Load: n.traffic.GetLoad(), AwaitedModels: n.awaitedModels.getIndexes(),
-	}, nil
+		Name: n.name, IsWritable: n.disk.checkWritable() == nil, IsLagging: n.catalog.IsLagging(),
+		UnwritableNodes: n.peers.listUnwritable(n.members.GetSnapshot().GetTargetNodes()),
+		Load:            n.traffic.GetLoad(), AwaitedModels: n.awaitedModels.getIndexes(),
+	}
 }
 
 func (n *Node) getStatus(ctx context.Context, caller protocol.Peer, request protocol.Empty) (protocol.StorageStatus, error) {

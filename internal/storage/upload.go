@@ -5,7 +5,6 @@ import (
 	"crypto/sha256"
 	"io"
 	"net/http"
-	"sync"
 
 	"cirrus.example/cirrus/internal/batch"
 	"cirrus.example/cirrus/internal/batchfile"
@@ -120,11 +119,12 @@ func (n *Node) publishBatch(ctx context.Context, upload *admission.Upload, manif
 		return nil, err
 	}
 	upload.EnterStage(admission.StageProcessing)
-	getInspection := sync.OnceValues(func() (check.Statistics, func([]float64)) {
-		return n.inspections.inspectBatch(&manifest.Statement, rows)
+	var inspection check.Statistics
+	var commitInspection func(thresholds []float64)
+	waitForInspection := startInspection(&manifest.Statement, func() {
+		inspection, commitInspection = n.inspections.inspectBatch(&manifest.Statement, rows)
 	})
-	go getInspection()
-	defer getInspection()
+	defer func() { _ = waitForInspection() }() // The caller recycles rows.
 
 	registration := protocol.ReleaseRegistration{Manifest: manifest, Source: n.GetAddress(), ClassCounts: make([]int, rows.Schema.ClassCount())}
 	for _, label := range rows.Labels() {
@@ -136,7 +136,9 @@ func (n *Node) publishBatch(ctx context.Context, upload *admission.Upload, manif
 	n.files.Add(file)
 	var release protocol.Release
 	return &release, n.StoreFile(ctx, file, func(ctx context.Context, layout protocol.Layout) (err error) {
-		inspection, commitInspection := getInspection()
+		if err := waitForInspection(); err != nil {
+			return err
+		}
 		if ctx.Err() != nil {
 			return protocol.NewError(protocol.CodeUnavailable, "the upload ended before its registration: %v", ctx.Err())
 		}

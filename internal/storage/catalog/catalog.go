@@ -60,6 +60,9 @@ func Read[Result any](c *Catalog, query func(kv.Reader) (Result, error)) (Result
 	return index.Read(c.index, query)
 }
 
+// IsLagging reports that no leader answers, or that the catalog is far behind it.
+func (c *Catalog) IsLagging() bool { return c.isLagging.Load() }
+
 // GetTotals summarizes the layouts.
 func (c *Catalog) GetTotals() (layoutlog.Totals, error) {
 	return Read(c, func(store kv.Reader) (layoutlog.Totals, error) { return layoutlog.GetTotals(store), nil })
