@@ -3,25 +3,15 @@ package agent
 import (
 	"context"
 	"errors"
-	"fmt"
-	"io/fs"
-	"os"
-	"path/filepath"
+	"log/slog"
 	"slices"
 
 	"golang.org/x/sync/semaphore"
 
-	"cirrus.example/cirrus/internal/codec"
-	"cirrus.example/cirrus/internal/durable"
 	"cirrus.example/cirrus/internal/protocol"
 	"cirrus.example/cirrus/internal/site/exchange"
 	"cirrus.example/cirrus/internal/site/state"
 )
-
-// receiptsFile lists the charges that the exchange has confirmed.
-const receiptsFile = "budget.receipts"
-
-var receiptsFormat = codec.Format{Name: "site charge receipts", Version: 1}
 
 // chargeRegistry keeps the site's ledger and the exchange's ledger in agreement, whichever of
 // them was rolled back.
@@ -57,7 +47,7 @@ func (r *chargeRegistry) reconcileLedgers(ctx context.Context, artifacts ...stat
 		} else if err != nil {
 			return err
 		}
-		if err := r.saveReceipts(receipts); err != nil {
+		if err := r.site.SaveReceipts(receipts); err != nil {
 			return err
 		}
 	}
@@ -70,7 +60,7 @@ func (r *chargeRegistry) synchronizeCharges(ctx context.Context) ([]protocol.Cha
 	if err != nil {
 		return nil, err
 	}
-	receipts, err := r.loadReceipts()
+	receipts, err := r.loadReceipts(account)
 	if err != nil {
 		return nil, err
 	}
@@ -83,7 +73,7 @@ func (r *chargeRegistry) synchronizeCharges(ctx context.Context) ([]protocol.Cha
 		}
 	}
 	if err = r.site.MergeCharges(localCharges); err == nil && len(receipts) > receiptCount {
-		err = r.saveReceipts(receipts)
+		err = r.site.SaveReceipts(receipts)
 	}
 	for _, charge := range receipts {
 		if err == nil && !slices.Contains(account.Charges, charge) {
@@ -113,18 +103,25 @@ func (r *chargeRegistry) checkLocalCap(charges []protocol.Charge) error {
 	return nil
 }
 
-func (r *chargeRegistry) loadReceipts() (receipts []protocol.Charge, err error) {
-	path := filepath.Join(r.site.Directory(), receiptsFile)
-	content, err := os.ReadFile(path)
-	if err == nil {
-		err = receiptsFormat.Unmarshal(content, &receipts)
+// loadReceipts replaces corrupt receipts. The exchange's account then holds every used artifact,
+// unless it was restored too, in which case any artifact may have been used.
+func (r *chargeRegistry) loadReceipts(account protocol.Account) ([]protocol.Charge, error) {
+	receipts, err := r.site.LoadReceipts()
+	if !errors.Is(err, state.ErrReceiptsCorrupt) {
+		return receipts, err
 	}
-	if err != nil && !errors.Is(err, fs.ErrNotExist) {
-		return nil, fmt.Errorf("load %s: %w", path, err)
+	slog.Warn("the charge receipts are corrupt and will be rebuilt", "error", err)
+	if account.RestoreID != 0 {
+		local, err := r.site.GetBudget()
+		if err != nil {
+			return nil, err
+		}
+		for _, charge := range local.Charges {
+			if !charge.ArtifactID.IsZero() {
+				receipts = append(receipts, charge.GetReceipt())
+			}
+		}
+		return receipts, r.site.SaveReceipts(receipts)
 	}
-	return receipts, nil
-}
-
-func (r *chargeRegistry) saveReceipts(receipts []protocol.Charge) error {
-	return durable.WriteFile(filepath.Join(r.site.Directory(), receiptsFile), receiptsFormat.Marshal(receipts))
+	return account.Charges, r.site.SaveReceipts(account.Charges)
 }

@@ -41,7 +41,7 @@ func (s *session) maintainCharges(ctx context.Context) {
 // activation is the progress of putting one artifact to use.
 type activation struct {
 	artifact                  state.ArtifactInfo
-	isDone                    bool
+	isCharged, isDone         bool
 	code                      protocol.Code
 	firstAttempt, nextAttempt time.Time
 }
@@ -51,7 +51,7 @@ type activation struct {
 func newActivation(artifact state.ArtifactInfo, earlier map[digest.Digest]*activation, now time.Time) *activation {
 	start := now
 	for _, other := range earlier {
-		if other.isDone && other.artifact.Table == artifact.Table && other.artifact.Kind == artifact.Kind {
+		if other.isCharged && other.artifact.Table == artifact.Table && other.artifact.Kind == artifact.Kind {
 			start = now.Truncate(replacementInterval).Add(replacementInterval)
 		}
 	}
@@ -95,8 +95,12 @@ func (s *session) advanceActivation(ctx context.Context, artifact state.Artifact
 	}
 	var err error
 	if artifact.Kind == protocol.ArtifactReference {
-		err = s.validator.activateReference(artifact.Table, artifact.ID)
+		err = s.validator.references.activateModel(artifact.Table, artifact.ID)
 	} else {
+		err = s.publisher.generators.activateModel(artifact.Table, artifact.ID)
+	}
+	progress.isCharged = progress.isCharged || err == nil
+	if err == nil && artifact.Kind == protocol.ArtifactGenerator {
 		err = s.calibrateGenerator(ctx, artifact)
 	}
 	if code := protocol.GetCode(err); err != nil && code != progress.code && ctx.Err() == nil {

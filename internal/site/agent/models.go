@@ -5,6 +5,7 @@ import (
 	"errors"
 	"io/fs"
 	"slices"
+	"sync"
 
 	"github.com/hashicorp/golang-lru/v2/expirable"
 	"golang.org/x/sync/singleflight"
@@ -34,6 +35,9 @@ type modelCache[Model any] struct {
 	decode  func(*schema.Schema, []byte) (Model, error)
 	models  *expirable.LRU[digest.Digest, *chargedModel[Model]]
 	loads   singleflight.Group
+
+	// activeIDs maps a table to the artifact that maintainArtifacts last activated.
+	activeIDs sync.Map
 }
 
 func newModelCache[Model any](
@@ -41,6 +45,22 @@ func newModelCache[Model any](
 ) *modelCache[Model] {
 	models := expirable.NewLRU[digest.Digest, *chargedModel[Model]](cachedModelCount, nil, 0)
 	return &modelCache[Model]{ctx: ctx, charges: charges, kind: kind, decode: decode, models: models}
+}
+
+// activateModel charges an artifact, and makes it the one that its table uses without a request.
+func (c *modelCache[Model]) activateModel(table string, id digest.Digest) error {
+	if _, err := c.getModel(table, id); err != nil {
+		return err
+	}
+	c.activeIDs.Store(table, id)
+	return nil
+}
+
+// getActiveID returns the zero digest until an artifact of table is activated.
+func (c *modelCache[Model]) getActiveID(table string) digest.Digest {
+	stored, _ := c.activeIDs.Load(table)
+	id, _ := stored.(digest.Digest)
+	return id
 }
 
 // getModel returns the artifact of table with the given ID, or the newest one if id is zero.

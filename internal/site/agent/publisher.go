@@ -35,6 +35,9 @@ type PublishRequest struct {
 	GeneratorID digest.Digest `json:"generator_id,omitzero"`
 	// SendTimeMs is the Unix time at which Control sent the request.
 	SendTimeMs int64 `json:"send_time_ms,omitempty"`
+
+	// isScheduled makes GeneratorID default to the table's activated generator.
+	isScheduled bool
 }
 
 // publisher stores no batch between attempts: the rows follow from the generator and the release
@@ -74,6 +77,9 @@ func (p *publisher) publishBatch(ctx context.Context, request PublishRequest, is
 }
 
 func (p *publisher) submitBatch(ctx context.Context, request PublishRequest, isCalibration bool) (release protocol.Release, err error) {
+	if request.isScheduled {
+		request.GeneratorID = p.generators.getActiveID(request.Table)
+	}
 	source, err := p.generators.getModel(request.Table, request.GeneratorID)
 	if err != nil {
 		return release, err

@@ -7,6 +7,8 @@ import (
 	"strings"
 	"time"
 
+	"golang.org/x/time/rate"
+
 	"cirrus.example/cirrus/internal/digest"
 	"cirrus.example/cirrus/internal/rpc"
 )
@@ -35,11 +37,24 @@ func (s Schedule) getReleaseID(periodStart time.Time) string {
 	return fmt.Sprintf("%.32s-%.6s-%s", s.Table, digest.Sum([]byte(s.Table)), periodStart.UTC().Format("20060102T150405Z"))
 }
 
-// runSchedule skips the periods that pass while the site is down.
+// runSchedule skips the periods that pass while the site is down. It publishes from the activated
+// generator, because the newest one may be over the cap, and its first use would show the exchange
+// when its fit ended.
 func (p *publisher) runSchedule(ctx context.Context, schedule Schedule) {
+	warning := rate.Sometimes{Interval: scheduleRetryInterval}
+	for p.generators.getActiveID(schedule.Table).IsZero() {
+		if rpc.Sleep(ctx, artifactScanInterval) != nil {
+			return
+		}
+		if p.generators.getActiveID(schedule.Table).IsZero() {
+			warning.Do(func() {
+				slog.Warn("scheduled releases wait for a charged generator; see 'cirrus site status'", "table", schedule.Table)
+			})
+		}
+	}
 	for {
 		periodStart := time.Now().Truncate(schedule.Interval)
-		request := PublishRequest{Table: schedule.Table, ReleaseID: schedule.getReleaseID(periodStart)}
+		request := PublishRequest{Table: schedule.Table, ReleaseID: schedule.getReleaseID(periodStart), isScheduled: true}
 		release, err := p.publishBatch(ctx, request, false)
 		delay := time.Until(periodStart.Add(schedule.Interval))
 		if err == nil {

@@ -7,7 +7,6 @@ import (
 
 	"golang.org/x/sync/semaphore"
 
-	"cirrus.example/cirrus/internal/digest"
 	"cirrus.example/cirrus/internal/generator"
 	"cirrus.example/cirrus/internal/protocol"
 	"cirrus.example/cirrus/internal/screen"
@@ -46,7 +45,6 @@ func startSession(ctx context.Context, site *state.Site, options Options) (*sess
 		memory:          semaphore.NewWeighted(memoryLimit),
 		cores:           &coreQueue{freeCount: max(1, options.ValidatorCoreCount)},
 		activeSequences: map[uint64]struct{}{},
-		referenceIDs:    map[string]digest.Digest{},
 	}
 	for _, task := range []func(context.Context){
 		client.RPC.MaintainCertificate, s.followDirectory, s.maintainCharges, s.maintainArtifacts, s.validator.serveAssignments,

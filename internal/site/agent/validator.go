@@ -13,7 +13,6 @@ import (
 
 	"cirrus.example/cirrus/internal/batchfile"
 	"cirrus.example/cirrus/internal/bufferpool"
-	"cirrus.example/cirrus/internal/digest"
 	"cirrus.example/cirrus/internal/protocol"
 	"cirrus.example/cirrus/internal/rpc"
 	"cirrus.example/cirrus/internal/screen"
@@ -36,25 +35,10 @@ type validator struct {
 
 	mutex           sync.Mutex
 	activeSequences map[uint64]struct{}
-	// referenceIDs holds each table's newest reference that the exchange has charged.
-	referenceIDs map[string]digest.Digest
-}
-
-func (v *validator) activateReference(table string, id digest.Digest) error {
-	if _, err := v.references.getModel(table, id); err != nil {
-		return err
-	}
-	v.mutex.Lock()
-	defer v.mutex.Unlock()
-	v.referenceIDs[table] = id
-	return nil
 }
 
 func (v *validator) getReference(table string) (*chargedModel[screen.Reference], error) {
-	v.mutex.Lock()
-	id := v.referenceIDs[table]
-	v.mutex.Unlock()
-	return v.references.getModel(table, id)
+	return v.references.getModel(table, v.references.getActiveID(table))
 }
 
 func (v *validator) serveAssignments(ctx context.Context) {
