@@ -19,7 +19,7 @@ type Card struct {
 	Version  int64   `json:"version"`
 	Table    string  `json:"table"`
 	Schema   *Schema `json:"schema"`
-	// The counts cover the published view, recalled batches included.
+	// The counts cover the published view, so they leave out the batches that a recall withdraws.
 	BatchCount       int           `json:"batch_count"`
 	RowCount         int64         `json:"row_count"`
 	ByteCount        int64         `json:"byte_count"`
@@ -28,6 +28,7 @@ type Card struct {
 	HasConsensusView bool          `json:"has_consensus_view"`
 	// ConsensusSiteCount is the number of sites to whose batches the consensus model was fitted.
 	ConsensusSiteCount int `json:"consensus_site_count"`
+	// RecalledBatchCount covers the withdrawn batches, and those that a later version recalls.
 	RecalledBatchCount int `json:"recalled_batch_count"`
 	// Recalls lists the recalls of this version's batches, later ones included.
 	Recalls []*Entry `json:"recalls"`
@@ -99,17 +100,18 @@ type cardBuilder struct {
 }
 
 func (v *Version) newCardBuilder(ctx context.Context, table string) (*cardBuilder, error) {
-	view, err := v.OpenView(ctx, table, ViewConsensus)
-	if protocol.GetCode(err) == protocol.CodeNotReady {
-		view, err = v.OpenView(ctx, table, ViewPublished)
-	}
+	view, err := v.OpenView(ctx, table, ViewPublished)
 	if err != nil {
 		return nil, err
 	}
+	consensus, err := v.OpenView(ctx, table, ViewConsensus)
+	if err != nil && protocol.GetCode(err) != protocol.CodeNotReady {
+		return nil, err
+	}
 	builder := &cardBuilder{view.createEmptyCard(), view, map[int64]bool{}, map[string]SiteSummary{}, map[string]bool{}}
-	if view.Kind == ViewConsensus {
+	if consensus != nil {
 		builder.card.HasConsensusView = true
-		for _, index := range view.model.SourceIndexes {
+		for _, index := range consensus.model.SourceIndexes {
 			builder.sourceIndexes[index] = true
 		}
 	}
@@ -118,6 +120,10 @@ func (v *Version) newCardBuilder(ctx context.Context, table string) (*cardBuilde
 
 func (b *cardBuilder) addEntry(entry *Entry) {
 	batch := Batch{entry, b.view.findRecall(entry)}
+	b.card.addRecall(batch.Recall)
+	if b.view.isWithdrawn(batch) {
+		return
+	}
 	b.card.addBatch(batch)
 	b.sites[batch.Site] = b.sites[batch.Site].addBatch(batch)
 	if b.sourceIndexes[batch.Index] {
@@ -150,10 +156,13 @@ func (c *Card) addBatch(batch Batch) {
 	for class, rowCount := range batch.ClassCounts[:min(len(batch.ClassCounts), len(c.Classes))] {
 		c.Classes[class].RowCount += int64(rowCount)
 	}
-	if batch.Recall != nil {
+}
+
+func (c *Card) addRecall(recall *Entry) {
+	if recall != nil {
 		c.RecalledBatchCount++
-		if !slices.Contains(c.Recalls, batch.Recall) {
-			c.Recalls = append(c.Recalls, batch.Recall)
+		if !slices.Contains(c.Recalls, recall) {
+			c.Recalls = append(c.Recalls, recall)
 		}
 	}
 }

@@ -201,7 +201,8 @@ func (c *Client) verifyCheckpoint(response protocol.CheckpointResponse, trusted 
 	return &Version{Number: tree.N, RootHash: tree.Hash.String(), Checkpoint: response.Note, client: c, tree: tree}, nil
 }
 
-// ReadFile returns the file of a batch or model entry, byte for byte as it was stored.
+// ReadFile returns the file of a batch or model entry, byte for byte as it was stored. To query
+// a batch, use View.ReadBatch: the files of releases 0.1.0 to 0.3.0 declare that they have no nulls.
 // It reuses buffer, which may be nil, if that is large enough.
 func (c *Client) ReadFile(ctx context.Context, entry *Entry, buffer []byte) ([]byte, error) {
 	if entry.FileDigest.IsZero() {

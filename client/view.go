@@ -1,11 +1,13 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"iter"
 	"slices"
 
+	"cirrus.example/cirrus/internal/batchfile"
 	"cirrus.example/cirrus/internal/protocol"
 	"cirrus.example/cirrus/internal/transfer"
 )
@@ -17,21 +19,31 @@ const (
 	// ViewConsensus is the poison-resistant view, and the one to train on. Its files have the
 	// schema's columns and label_probabilities.
 	ViewConsensus ViewKind = "consensus"
-	// ViewPublished is the accepted batches, byte for byte.
+	// ViewPublished is the accepted batches, with the rows that their sites published.
 	ViewPublished ViewKind = "published"
 )
 
+// Selection chooses the rows of a view.
+type Selection struct {
+	Table string `json:"table"`
+	// Kind defaults to ViewConsensus.
+	Kind ViewKind `json:"view"`
+	// IncludesRecalled keeps the batches that the version's recalls withdraw from the published view.
+	IncludesRecalled bool `json:"include_recalled"`
+}
+
 // View is one table of one version.
 type View struct {
+	Selection
 	Version *Version
-	Table   string
 	Schema  *Schema
-	Kind    ViewKind
 	// Recalls holds every known recall. Those whose Index is Version.Number or more came after
 	// the version, and do not change it.
 	Recalls []*Entry
 
 	model *Entry
+	// omitsRecalled means that the recalls in the version withdraw their batches.
+	omitsRecalled bool
 }
 
 // Batch is an accepted batch of a view.
@@ -41,8 +53,18 @@ type Batch struct {
 	Recall *Entry `json:"recall,omitempty"`
 }
 
-// OpenView returns a view of table.
+// OpenView returns a view of all of table.
 func (v *Version) OpenView(ctx context.Context, table string, kind ViewKind) (*View, error) {
+	return v.OpenSelection(ctx, Selection{Table: table, Kind: kind})
+}
+
+// OpenSelection returns a view of the selected rows.
+func (v *Version) OpenSelection(ctx context.Context, selection Selection) (*View, error) {
+	selection.Kind = cmp.Or(selection.Kind, ViewConsensus)
+	table, kind := selection.Table, selection.Kind
+	if selection.IncludesRecalled && kind != ViewPublished {
+		return nil, protocol.NewError(protocol.CodeInvalid, "only the published view can include recalled batches")
+	}
 	if kind != ViewConsensus && kind != ViewPublished {
 		return nil, protocol.NewError(protocol.CodeInvalid, "view is %q; expected %q or %q", kind, ViewConsensus, ViewPublished)
 	}
@@ -54,7 +76,7 @@ func (v *Version) OpenView(ctx context.Context, table string, kind ViewKind) (*V
 	if err != nil {
 		return nil, err
 	}
-	view := &View{Version: v, Table: table, Schema: tableSchema, Kind: kind}
+	view := &View{Selection: selection, Version: v, Schema: tableSchema, omitsRecalled: kind == ViewConsensus}
 	if view.Recalls, err = v.client.getEntries(ctx, logIndex.RecallIndexes); err != nil {
 		return nil, err
 	}
@@ -62,6 +84,12 @@ func (v *Version) OpenView(ctx context.Context, table string, kind ViewKind) (*V
 		if err := view.loadModel(ctx, logIndex.ModelIndex); err != nil {
 			return nil, err
 		}
+	} else if !selection.IncludesRecalled && slices.ContainsFunc(view.Recalls, view.isInEffect) {
+		last, err := v.GetEntry(ctx, v.Number-1)
+		if err != nil {
+			return nil, err
+		}
+		view.omitsRecalled = last.Format >= protocol.EntryFormat
 	}
 	return view, nil
 }
@@ -103,6 +131,27 @@ func (v *View) loadModel(ctx context.Context, modelIndex int64) (err error) {
 	return nil
 }
 
+// ListModelRecalls returns the recalls, all later than the version, of batches to which its consensus
+// model was fitted. Such a recall concerns every row of the view, whichever files are read.
+func (v *View) ListModelRecalls(ctx context.Context) ([]*Entry, error) {
+	if v.model == nil || len(v.Recalls) == 0 || v.isInEffect(v.Recalls[len(v.Recalls)-1]) {
+		return nil, nil
+	}
+	var recalls []*Entry
+	for _, sourceIndex := range v.model.SourceIndexes {
+		source, err := v.Version.GetEntry(ctx, sourceIndex)
+		if err != nil {
+			return nil, err
+		}
+		if recall := v.findRecall(source); recall != nil && !slices.Contains(recalls, recall) {
+			recalls = append(recalls, recall)
+		}
+	}
+	return recalls, nil
+}
+
+func (v *View) isWithdrawn(batch Batch) bool { return v.omitsRecalled && v.isInEffect(batch.Recall) }
+
 func (v *View) findRecall(entry *Entry) *Entry {
 	if position := slices.IndexFunc(v.Recalls, entry.IsRecalledBy); position >= 0 {
 		return v.Recalls[position]
@@ -114,8 +163,7 @@ func (v *View) isInEffect(recall *Entry) bool {
 	return recall != nil && recall.Index < v.Version.Number
 }
 
-// ListBatches yields the view's batches in log order, and ends after the first error. The
-// consensus view omits the batches that its version recalls; the published view omits none.
+// ListBatches yields the view's batches in log order, and ends after the first error.
 func (v *View) ListBatches(ctx context.Context) iter.Seq2[Batch, error] {
 	return func(yield func(Batch, error) bool) {
 		for entry, err := range v.Version.ListEntries(ctx, 0) {
@@ -127,7 +175,7 @@ func (v *View) ListBatches(ctx context.Context) iter.Seq2[Batch, error] {
 				continue
 			}
 			batch := Batch{entry, v.findRecall(entry)}
-			if isOmitted := v.Kind == ViewConsensus && v.isInEffect(batch.Recall); !isOmitted && !yield(batch, nil) {
+			if !v.isWithdrawn(batch) && !yield(batch, nil) {
 				return
 			}
 		}
@@ -140,7 +188,11 @@ func (v *View) ReadBatch(ctx context.Context, batch Batch, buffer []byte) ([]byt
 	if v.Kind == ViewConsensus {
 		return v.Version.client.nodes.DownloadView(ctx, v.model.FileDigest, batch.FileDigest, buffer)
 	}
-	return v.Version.client.ReadFile(ctx, batch.Entry, buffer)
+	stored, err := v.Version.client.ReadFile(ctx, batch.Entry, buffer)
+	if err != nil {
+		return nil, err
+	}
+	return batchfile.Export(v.Schema, stored)
 }
 
 // HasSiteRows reports whether each file holds rows of its batch's site. That is true of the published
@@ -159,7 +211,7 @@ func (v *View) GetFileSize(ctx context.Context, batch Batch) (int64, error) {
 	if v.Kind == ViewConsensus {
 		return v.Version.client.nodes.GetViewSize(ctx, v.model.FileDigest, batch.FileDigest)
 	}
-	return batch.FileSize, nil
+	return int64(batchfile.ComputeExportSize(v.Schema, batch.RowCount, int(batch.FileSize))), nil
 }
 
 // GetFileName returns a name that sorts in log order and differs whenever the content does.

@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"cirrus.example/cirrus/internal/batch"
+	"cirrus.example/cirrus/internal/batchfile/batchfiletest"
 	"cirrus.example/cirrus/internal/digest"
 	"cirrus.example/cirrus/internal/schema"
 	"cirrus.example/cirrus/internal/simulator"
@@ -64,6 +65,7 @@ func TestFilesHoldTheBatch(t *testing.T) {
 					require.Equal(t, original.Bytes(), decoded.Bytes())
 				}
 				compareWithLibraryReader(t, original, probabilities, view)
+				batchfiletest.RequireTrueNullCounts(t, view)
 			}
 		}
 	}
@@ -108,7 +110,30 @@ func getCellValue(b *batch.Batch, columnIndex, row int) any {
 // The view of a pinned version is rendered on demand, so a library upgrade must not change it.
 func TestEncodingIsStable(t *testing.T) {
 	file := EncodeView(newRandomBatch(newWidthSchema(), 100, 0.3))
-	require.Equal(t, "56ec818e6d615c44a499ac8e149172cc7202ced6a50f67fd021cc0a98a81dd01", digest.Sum(file).String())
+	require.Equal(t, "c1370cb2a9326bf8b5f358aff2ca0e1f2cb720db2a37295ea465d86ae7877833", digest.Sum(file).String())
+	require.Equal(t, "56ec818e6d615c44a499ac8e149172cc7202ced6a50f67fd021cc0a98a81dd01",
+		digest.Sum(batchfiletest.DeclareNoNulls(t, file)).String(), "only the null counts differ from release 0.3.0")
+}
+
+func TestExportCorrectsStoredNullCountsAndKeepsRowsAndSize(t *testing.T) {
+	for _, rowCount := range []int{1, 65, batch.MaxRowCount} {
+		for _, missingFraction := range []float64{0, 0.3, 1} {
+			original, _ := newRandomBatch(newWidthSchema(), rowCount, missingFraction)
+			current := Encode(original)
+			for _, stored := range [][]byte{current, batchfiletest.DeclareNoNulls(t, current)} {
+				exported, err := Export(original.Schema, stored)
+				require.NoError(t, err)
+				batchfiletest.RequireTrueNullCounts(t, exported)
+				require.Len(t, exported, ComputeExportSize(original.Schema, rowCount, len(stored)))
+				decoded, err := Decode(original.Schema, exported)
+				require.NoError(t, err)
+				require.Equal(t, original.Bytes(), decoded.Bytes())
+				if missingFraction == 0 || bytes.Equal(stored, current) {
+					require.Equal(t, stored, exported, "a file with true metadata keeps its digest")
+				}
+			}
+		}
+	}
 }
 
 func TestDecodeRefusesForeignAndTruncatedFiles(t *testing.T) {

@@ -3,6 +3,9 @@
 // A file has one uncompressed row group. Each column's dictionary is the schema's grid, so a
 // batch's codes are its dictionary indexes and no value is ever converted. The bytes depend only
 // on the batch, which keeps the digest of a rendered view constant.
+//
+// Query engines skip a file on the evidence of its statistics, so every statistic must be true.
+// The only one is each column chunk's null count.
 package batchfile
 
 import (
@@ -80,7 +83,7 @@ func writeColumns(b *batch.Batch, capacity int) *fileWriter {
 func (w *fileWriter) writeCodes(element format.SchemaElement, column *schema.Column, codes []byte) {
 	chunkOffset := len(w.file)
 	w.dictionary = appendDictionary(w.dictionary[:0], column)
-	w.writePageHeader(len(w.dictionary), format.PageHeader{
+	w.writePageHeader(len(w.dictionary), pageHeader{
 		Type:                 format.DictionaryPage,
 		DictionaryPageHeader: thrift.New(format.DictionaryPageHeader{NumValues: int32(column.LevelCount())}),
 	})
@@ -105,6 +108,7 @@ func (w *fileWriter) writeCodes(element format.SchemaElement, column *schema.Col
 		NumValues:            int64(len(codes)),
 		DataPageOffset:       int64(dataOffset),
 		DictionaryPageOffset: int64(chunkOffset),
+		Statistics:           format.Statistics{NullCount: int64(len(codes) - presentCount)},
 	})
 }
 
@@ -136,9 +140,9 @@ func (w *fileWriter) writeProbabilities(probabilities []float32, classCount int)
 
 func (w *fileWriter) writeDataHeader(pageSize, valueCount int, encoding format.Encoding) (offset int) {
 	offset = len(w.file)
-	w.writePageHeader(pageSize, format.PageHeader{
+	w.writePageHeader(pageSize, pageHeader{
 		Type: format.DataPage,
-		DataPageHeader: thrift.New(format.DataPageHeader{
+		DataPageHeader: thrift.New(dataPageHeader{
 			NumValues: int32(valueCount), Encoding: encoding,
 			DefinitionLevelEncoding: format.RLE, RepetitionLevelEncoding: format.RLE,
 		}),
@@ -146,7 +150,7 @@ func (w *fileWriter) writeDataHeader(pageSize, valueCount int, encoding format.E
 	return offset
 }
 
-func (w *fileWriter) writePageHeader(pageSize int, header format.PageHeader) {
+func (w *fileWriter) writePageHeader(pageSize int, header pageHeader) {
 	header.UncompressedPageSize, header.CompressedPageSize = int32(pageSize), int32(pageSize)
 	w.file = append(w.file, marshalThrift(&header)...)
 }

@@ -2,8 +2,11 @@ package compatibility
 
 import (
 	"errors"
+	"flag"
 	"fmt"
 	"maps"
+	"os"
+	"path/filepath"
 	"slices"
 	"strings"
 
@@ -11,6 +14,7 @@ import (
 
 	"cirrus.example/cirrus/client"
 	"cirrus.example/cirrus/internal/audit"
+	"cirrus.example/cirrus/internal/batchfile/batchfiletest"
 	"cirrus.example/cirrus/internal/cluster"
 	"cirrus.example/cirrus/internal/digest"
 	"cirrus.example/cirrus/internal/generator"
@@ -18,6 +22,8 @@ import (
 	"cirrus.example/cirrus/internal/screen"
 	"cirrus.example/cirrus/internal/site/state"
 )
+
+var exportDirectory = flag.String("export-directory", "", "save each file that is read, for tests in other languages")
 
 // storedContent is what the release that wrote an archive read from it.
 type storedContent struct {
@@ -56,7 +62,14 @@ func (a *alliance) readPool(number int64) poolContent {
 				require.NoError(a.t, err)
 				file, err := view.ReadBatch(a.ctx, listed, nil)
 				require.NoError(a.t, err)
-				content.FileDigests[fmt.Sprintf("%s/%s/%d", table, kind, listed.Index)] = digest.Sum(file)
+				batchfiletest.RequireTrueNullCounts(a.t, file)
+				// The recorded digests are those of the layout of releases 0.1.0 to 0.3.0.
+				original := batchfiletest.DeclareNoNulls(a.t, file)
+				content.FileDigests[fmt.Sprintf("%s/%s/%d", table, kind, listed.Index)] = digest.Sum(original)
+				if *exportDirectory != "" {
+					name := fmt.Sprintf("%s-%s-%s", table, kind, view.GetFileName(listed))
+					require.NoError(a.t, os.WriteFile(filepath.Join(*exportDirectory, name), file, 0o600))
+				}
 			}
 		}
 	}
