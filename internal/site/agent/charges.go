@@ -8,6 +8,7 @@ import (
 
 	"golang.org/x/sync/semaphore"
 
+	"cirrus.example/cirrus/internal/dp/budget"
 	"cirrus.example/cirrus/internal/protocol"
 	"cirrus.example/cirrus/internal/site/exchange"
 	"cirrus.example/cirrus/internal/site/state"
@@ -39,10 +40,15 @@ func (r *chargeRegistry) reconcileLedgers(ctx context.Context, artifacts ...stat
 			continue
 		}
 		receipts = append(receipts, charge)
-		if err := r.checkLocalCap(receipts); err != nil {
+		localCap, err := r.site.GetCap()
+		if err != nil {
 			return err
 		}
-		if _, err := r.exchange.ChargeArtifact(ctx, charge); protocol.GetCode(err) == protocol.CodeOverBudget {
+		if err := checkLocalCap(receipts, localCap); err != nil {
+			return err
+		}
+		err = r.exchange.ChargeArtifactWithinCap(ctx, protocol.CappedCharge{Charge: charge, LocalCap: localCap})
+		if protocol.GetCode(err) == protocol.CodeOverBudget {
 			return protocol.NewError(protocol.CodeOverBudget, "%s; publishing from an earlier generator with --generator is free", protocol.ConvertError(err).Message)
 		} else if err != nil {
 			return err
@@ -87,18 +93,14 @@ func (r *chargeRegistry) synchronizeCharges(ctx context.Context) ([]protocol.Cha
 }
 
 // checkLocalCap refuses an artifact that was trained while an old disk hid earlier charges.
-func (r *chargeRegistry) checkLocalCap(charges []protocol.Charge) error {
-	local, err := r.site.GetBudget()
-	if err != nil {
-		return err
-	}
+func checkLocalCap(charges []protocol.Charge, localCap budget.Budget) error {
 	total := charges[0].Cost
 	for _, charge := range charges[1:] {
 		total = total.Add(charge.Cost)
 	}
-	if total.Exceeds(local.Cap) {
+	if total.Exceeds(localCap) {
 		return protocol.NewError(protocol.CodeOverBudget, "using this artifact would bring the site's total to (%v), "+
-			"above its local cap (%v); publish from an earlier generator with --generator", total, local.Cap)
+			"above its local cap (%v); publish from an earlier generator with --generator", total, localCap)
 	}
 	return nil
 }

@@ -1,0 +1,21 @@
+package ledger
+
+import "cirrus.example/cirrus/internal/protocol"
+
+func init() {
+	declareCommandSince[ChargeArtifactWithinCap](protocol.ClusterVersion2, "charge-artifact-within-cap", protocol.RoleSite)
+}
+
+// ChargeArtifactWithinCap is ChargeArtifact under the site's own cap as well. Two running copies
+// of one site can each see room under that cap, and only the ledger orders their charges.
+type ChargeArtifactWithinCap protocol.CappedCharge
+
+func (c ChargeArtifactWithinCap) apply(tx *transaction) (protocol.Balance, error) {
+	account, _ := accounts.get(tx, tx.actor.Name)
+	_, isCharged := getArtifact(tx, tx.actor.Name, c.Charge.ArtifactID)
+	if !isCharged && c.Charge.Cost.Validate() == nil && account.Spent.Add(c.Charge.Cost).Exceeds(c.LocalCap) {
+		return protocol.Balance{}, protocol.NewError(protocol.CodeOverBudget,
+			"the cost (%s) and the amount spent (%s) exceed the site's local cap (%s)", c.Charge.Cost, account.Spent, c.LocalCap)
+	}
+	return ChargeArtifact(c.Charge).apply(tx)
+}
