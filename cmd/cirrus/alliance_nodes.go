@@ -3,7 +3,9 @@ package main
 import (
 	"context"
 	"fmt"
+	"math/rand/v2"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -14,7 +16,10 @@ import (
 	"cirrus.example/cirrus/internal/rpc"
 )
 
-const drainPollInterval = 200 * time.Millisecond
+const (
+	drainPollInterval  = 200 * time.Millisecond
+	drainStatusTimeout = 2 * time.Second
+)
 
 func init() { allianceCommand.AddCommand(newAddNodeCommand(), newRemoveNodeCommand()) }
 
@@ -108,7 +113,26 @@ func removeNode(ctx context.Context, operator *rpc.Client, name string) error {
 		if err = rpc.Sleep(ctx, drainPollInterval); err == nil {
 			directory, err = operator.GetDirectory(ctx, 0)
 		}
+		if err == nil {
+			err = checkLostBatches(ctx, operator, directory)
+		}
 		progress.AddStep()
 	}
 	return err
+}
+
+// checkLostBatches fails if a migration waits for the operator. It asks one node in each call.
+func checkLostBatches(ctx context.Context, operator *rpc.Client, directory *protocol.Directory) error {
+	if len(directory.NextStorageNodes) == 0 {
+		return nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, drainStatusTimeout)
+	defer cancel()
+	node := directory.NextStorageNodes[rand.IntN(len(directory.NextStorageNodes))]
+	// A node that does not answer is asked again later.
+	status, _ := rpc.Call(ctx, operator, node.Address, protocol.GetStorageStatus, protocol.Empty{})
+	if len(status.LostBatches) == 0 {
+		return nil
+	}
+	return fmt.Errorf("the migration cannot finish: %s; then repeat this command", strings.Join(status.LostBatches, "; "))
 }

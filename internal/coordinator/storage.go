@@ -14,6 +14,7 @@ func init() {
 	addRoutes(func(s *Server) {
 		handleCommand(s, protocol.RegisterModel, func(model protocol.ModelRegistration) ledger.RegisterModel { return ledger.RegisterModel(model) })
 		handleCommand(s, protocol.ReplaceLayouts, func(replacements []protocol.LayoutReplacement) ledger.ReplaceLayouts { return replacements })
+		handleCommand(s, protocol.SkipLostFiles, func(attempts []protocol.Attempt) ledger.SkipLostFiles { return attempts })
 		handleCommand(s, protocol.AbortAttempts, func(attempts []protocol.Attempt) ledger.AbortAttempts { return attempts })
 		handleCommand(s, protocol.ChangeStorageNodes, func(change protocol.StorageChange) ledger.ChangeStorageNodes {
 			return ledger.ChangeStorageNodes(change)

@@ -42,6 +42,8 @@ type Error struct {
 	Leader       string `json:"leader,omitempty"`
 	// IsDeclined accompanies CodeUnavailable if the node is healthy, but others are less busy.
 	IsDeclined bool `json:"is_declined,omitempty"`
+	// IsShardMissing accompanies CodeUnavailable if the node's present disk lacks the shard.
+	IsShardMissing bool `json:"is_shard_missing,omitempty"`
 }
 
 // NewError returns an Error with a formatted message.

@@ -21,6 +21,8 @@ var (
 	RegisterModel = newEndpoint[ModelRegistration, Empty]("register-model", RoleStorage)
 	// ReplaceLayouts commits the new layouts of re-encoded files. It skips outdated replacements.
 	ReplaceLayouts = newEndpoint[[]LayoutReplacement, Empty]("replace-layouts", RoleStorage)
+	// SkipLostFiles lets a migration finish without the files of these attempts.
+	SkipLostFiles = newEndpoint[[]Attempt, Empty]("skip-lost-files", RoleStorage)
 	// AbortAttempts permanently aborts each attempt that is not its file's committed layout.
 	AbortAttempts = newEndpoint[[]Attempt, AbortResponse]("abort-attempts", RoleStorage)
 	// GetCatalogChanges returns what follows a storage node's copy of the layouts and the pool log.
@@ -170,6 +172,8 @@ type StorageStatus struct {
 	// OutdatedLayoutCount counts the files of the exchange that await re-encoding, because they
 	// were written with nodes down or under an earlier membership.
 	OutdatedLayoutCount int64 `json:"outdated_layout_count"`
+	// LostBatches describes unrecalled batches of the pool that have too few intact shards.
+	LostBatches []string `json:"lost_batches,omitempty"`
 	// IsFullyRedundant reports that the node has caught up with the ledger and has no repair
 	// backlog. The exchange has full redundancy when every node reports it.
 	IsFullyRedundant bool `json:"is_fully_redundant"`

@@ -63,6 +63,7 @@ type Node struct {
 	reads       readLimits
 	views       *viewRenderer
 	repairs     *repairQueue
+	lostFiles   *lostFileSet
 	garbage     *garbageQueue
 	counters    counters
 
@@ -93,6 +94,7 @@ func Open(directory string, options Options) (*Node, error) {
 		views:       newViewRenderer(),
 		fitSlots:    semaphore.NewWeighted(maxConcurrentFitCount),
 		repairs:     newRepairQueue(),
+		lostFiles:   &lostFileSet{files: map[protocol.Attempt]lostFile{}},
 		garbage:     &garbageQueue{delay: cmp.Or(options.CollectionDelay, defaultCollectionDelay)},
 	}
 	if n.exchangeKey, err = pki.LoadExchangeKey(directory); err != nil {
@@ -150,7 +152,7 @@ func (n *Node) Run(ctx context.Context, listener net.Listener) error {
 	var background sync.WaitGroup
 	for _, task := range []func(context.Context){
 		n.client.MaintainCertificate, n.members.Run, n.catalog.Run, n.peers.monitorPeers, n.disk.monitorDisk,
-		n.disk.monitorSegments,
+		n.disk.monitorSegments, n.monitorLostFiles,
 		n.repairShards, n.scrubShards, n.reencodeFiles, n.collectGarbage, n.maintainModels,
 	} {
 		background.Go(func() { task(ctx) })

@@ -94,6 +94,7 @@ func (n *Node) rewriteFile(ctx context.Context, plan writePlan, previous *protoc
 	defer cancel()
 	file, err := n.assembleFile(ctx, previous)
 	if err != nil {
+		n.lostFiles.addCandidate(previous)
 		return nil, err
 	}
 	defer file.Release()

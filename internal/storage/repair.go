@@ -81,6 +81,18 @@ func (q *repairQueue) countTasks() int {
 	return len(q.tasks)
 }
 
+// countTasksExcept counts the tasks whose attempt is not excluded.
+func (q *repairQueue) countTasksExcept(isExcluded func(protocol.Attempt) bool) (count int64) {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	for attempt := range q.tasks {
+		if !isExcluded(attempt) {
+			count++
+		}
+	}
+	return count
+}
+
 // startDueTasks returns the layouts to repair now, and schedules their retries.
 func (q *repairQueue) startDueTasks() (layouts []*protocol.Layout) {
 	q.mutex.Lock()
@@ -165,7 +177,7 @@ func (n *Node) repairShard(ctx context.Context, layout *protocol.Layout) error {
 		return err
 	}
 	shardIndex := slices.Index(layout.Nodes, n.name)
-	isReplaced := current != nil && current.Revision > layout.Revision
+	isReplaced := current != nil && current.Revision > layout.Revision && current.Attempt != layout.Attempt
 	if n.awaitsReencoding(layout) && !isReplaced {
 		return nil
 	}
@@ -200,6 +212,7 @@ func (n *Node) rebuildShard(ctx context.Context, layout *protocol.Layout, shardI
 	file, err := n.assembleFile(ctx, layout)
 	transfer.Finish()
 	if err != nil {
+		n.lostFiles.addCandidate(layout)
 		return err
 	}
 	defer file.Release()

@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"io/fs"
 	"net/http"
 	"strconv"
 	"time"
@@ -129,7 +130,9 @@ func (n *Node) serveShard(writer http.ResponseWriter, request *http.Request, _ p
 	}
 	shard, err := n.disk.Get(attempt)
 	if err != nil {
-		return protocol.NewError(protocol.CodeUnavailable, "read shard: %v", err)
+		refusal := protocol.NewError(protocol.CodeUnavailable, "read shard: %v", err)
+		refusal.IsShardMissing = errors.Is(err, fs.ErrNotExist)
+		return refusal
 	}
 	defer bufferpool.Put(shard)
 	writer.Header().Set("Content-Type", "application/octet-stream")

@@ -40,7 +40,8 @@ func (n *Node) getStatus(ctx context.Context, caller protocol.Peer, request prot
 	status := protocol.StorageStatus{
 		StorageHealth: health, CatalogPosition: position,
 		FileCount: totals.FileCount, FileBytes: totals.FileBytes, StoredBytes: n.disk.GetStoredBytes(),
-		MissingShardCount:   int64(n.repairs.countTasks()),
+		MissingShardCount:   n.repairs.countTasksExcept(n.lostFiles.isDispensable),
+		LostBatches:         n.lostFiles.describeLostBatches(),
 		OutdatedLayoutCount: totals.CountOutdated(n.members.GetSnapshot().StorageEpoch),
 		ScrubPassCount:      scrubPassCount,
 		CorruptShardCount:   n.counters.corruptShards.Load(),

@@ -2,6 +2,7 @@
 package erasure
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 	"sync"
@@ -15,6 +16,9 @@ import (
 
 // MaxNodeCount is the largest supported membership.
 const MaxNodeCount = 64
+
+// ErrCorruptShard means that a shard differs from its layout.
+var ErrCorruptShard = errors.New("does not match its digest")
 
 // GetFaultCount returns the size of the largest minority of nodeCount nodes.
 func GetFaultCount(nodeCount int) int { return (nodeCount - 1) / 2 }
@@ -39,7 +43,7 @@ func ComputeShardDigest(shard []byte) uint64 { return xxhash.Sum64(shard) }
 // VerifyShard checks that shard is the one at shardIndex of layout.
 func VerifyShard(layout *protocol.Layout, shardIndex int, shard []byte) error {
 	if len(shard) != GetShardSize(layout) || ComputeShardDigest(shard) != layout.ShardDigests[shardIndex] {
-		return fmt.Errorf("shard %d of file %s does not match its digest", shardIndex, layout.FileDigest)
+		return fmt.Errorf("shard %d of file %s %w", shardIndex, layout.FileDigest, ErrCorruptShard)
 	}
 	return nil
 }

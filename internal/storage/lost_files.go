@@ -1,0 +1,189 @@
+package storage
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"maps"
+	"slices"
+	"sync"
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"cirrus.example/cirrus/internal/bufferpool"
+	"cirrus.example/cirrus/internal/kv"
+	"cirrus.example/cirrus/internal/poollog"
+	"cirrus.example/cirrus/internal/protocol"
+	"cirrus.example/cirrus/internal/rpc"
+	"cirrus.example/cirrus/internal/storage/catalog"
+	"cirrus.example/cirrus/internal/storage/erasure"
+)
+
+const (
+	lostFileCheckInterval = time.Second
+	// lostFileCheckRate bounds the shard reads after a large loss, in files a second.
+	lostFileCheckRate = 200
+	// maxReportedLostFileCount bounds a status response.
+	maxReportedLostFileCount = 10
+)
+
+// lostFile is a file that repair or re-encoding could not assemble.
+type lostFile struct {
+	layout *protocol.Layout
+	// isConfirmed is set once the nodes have answered that too few shards are left.
+	isConfirmed bool
+	// batch is the file's entry if it is a batch of the pool that no recall covers.
+	batch *protocol.Entry
+}
+
+// isDispensable reports whether the file is lost, and no default read needs it.
+func (f lostFile) isDispensable() bool { return f.isConfirmed && f.batch == nil }
+
+// lostFileSet follows more failures than the storage tolerates. A lost batch of the pool blocks
+// migrations and full redundancy until the operator recalls it. No shard is deleted meanwhile.
+type lostFileSet struct {
+	mutex sync.Mutex
+	files map[protocol.Attempt]lostFile
+}
+
+func (s *lostFileSet) addCandidate(layout *protocol.Layout) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if _, isKnown := s.files[layout.Attempt]; !isKnown && len(s.files) < maxQueuedRepairCount {
+		s.files[layout.Attempt] = lostFile{layout: layout}
+	}
+}
+
+func (s *lostFileSet) setFile(file lostFile) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.files[file.layout.Attempt] = file
+}
+
+func (s *lostFileSet) removeFile(attempt protocol.Attempt) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	delete(s.files, attempt)
+}
+
+func (s *lostFileSet) listFiles() []lostFile {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return slices.Collect(maps.Values(s.files))
+}
+
+func (s *lostFileSet) isDispensable(attempt protocol.Attempt) bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.files[attempt].isDispensable()
+}
+
+// describeLostBatches names the batches that the operator has to recall, and how.
+func (s *lostFileSet) describeLostBatches() (descriptions []string) {
+	for _, file := range s.listFiles() {
+		if file.batch != nil {
+			descriptions = append(descriptions, fmt.Sprintf("release %[1]s of %[2]s has too few intact shards; bring back a lost disk, "+
+				"or run 'cirrus alliance recall --site %[2]s --release-id %[1]s'", file.batch.ReleaseID, file.batch.Site))
+		}
+	}
+	slices.Sort(descriptions)
+	return descriptions[:min(len(descriptions), maxReportedLostFileCount)]
+}
+
+func (n *Node) monitorLostFiles(ctx context.Context) {
+	limiter := rate.NewLimiter(lostFileCheckRate, lostFileCheckRate)
+	runPeriodically(ctx, "the check of lost files", lostFileCheckInterval, func(ctx context.Context) error {
+		files := n.lostFiles.listFiles()
+		if len(files) == 0 {
+			return nil
+		}
+		if err := n.catalog.Synchronize(ctx); err != nil {
+			return err
+		}
+		var blocking []protocol.Attempt
+		for _, file := range files {
+			if err := limiter.Wait(ctx); err != nil {
+				return err
+			}
+			checked, err := n.checkLostFile(ctx, file.layout.Attempt)
+			if err != nil {
+				return err
+			}
+			if !checked.isConfirmed {
+				n.lostFiles.removeFile(file.layout.Attempt)
+				continue
+			}
+			n.lostFiles.setFile(checked)
+			if checked.isDispensable() && checked.layout.Epoch < n.members.GetSnapshot().StorageEpoch {
+				blocking = append(blocking, checked.layout.Attempt)
+			}
+		}
+		if len(blocking) == 0 {
+			return nil
+		}
+		// The next check sends the rest.
+		_, err := rpc.CallLeader(ctx, n.client, protocol.SkipLostFiles, blocking[:min(len(blocking), layoutPageSize)])
+		return err
+	})
+}
+
+func (n *Node) checkLostFile(ctx context.Context, attempt protocol.Attempt) (file lostFile, err error) {
+	file.layout, err = n.catalog.GetLocalLayout(attempt.FileDigest)
+	if err != nil || file.layout == nil || file.layout.Attempt != attempt {
+		return file, err
+	}
+	file.isConfirmed = n.isUnrecoverable(ctx, file.layout)
+	if file.isConfirmed {
+		file.batch, err = n.findUnrecalledBatch(ctx, file.layout)
+	}
+	return file, err
+}
+
+// isUnrecoverable requires an answer from a majority of the layout's nodes, and from each one that
+// is not being removed.
+func (n *Node) isUnrecoverable(ctx context.Context, layout *protocol.Layout) bool {
+	ctx, cancel := context.WithTimeout(ctx, shardTimeout)
+	defer cancel()
+	remainingNodes := protocol.ListNames(n.members.GetSnapshot().GetTargetNodes())
+	var intactCount, answerCount int
+	for shardIndex, name := range layout.Nodes {
+		isRemaining := slices.Contains(remainingNodes, name)
+		if !isRemaining && n.peers.getPeer(name).isUnreachable.Load() {
+			continue
+		}
+		shard, err := n.peers.getPeer(name).getShard(ctx, layout, shardIndex)
+		bufferpool.Put(shard)
+		if err == nil {
+			intactCount++
+		}
+		if err == nil || isShardLost(err) {
+			answerCount++
+		} else if isRemaining {
+			return false
+		}
+	}
+	return intactCount < layout.DataShardCount && answerCount > len(layout.Nodes)/2
+}
+
+func isShardLost(err error) bool {
+	return errors.Is(err, fs.ErrNotExist) || errors.Is(err, erasure.ErrCorruptShard) || protocol.ConvertError(err).IsShardMissing
+}
+
+func (n *Node) findUnrecalledBatch(ctx context.Context, layout *protocol.Layout) (*protocol.Entry, error) {
+	entry, err := n.catalog.FindEntry(ctx, layout.FileDigest)
+	if protocol.GetCode(err) == protocol.CodeForbidden {
+		return nil, nil
+	}
+	if err != nil || entry.Kind != protocol.EntryBatch {
+		return nil, err
+	}
+	recalls, err := catalog.Read(n.catalog, func(store kv.Reader) ([]*protocol.Entry, error) {
+		return poollog.GetEntries(store, poollog.ListRecallIndexes(store))
+	})
+	if err != nil || slices.ContainsFunc(recalls, entry.IsRecalledBy) {
+		return nil, err
+	}
+	return entry, nil
+}
