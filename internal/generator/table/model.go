@@ -7,6 +7,7 @@ import (
 	"gonum.org/v1/gonum/floats"
 
 	"cirrus.example/cirrus/internal/dp"
+	"cirrus.example/cirrus/internal/lbfgs"
 )
 
 // factor is one measured marginal and the parameters that fit it. Its values are base·exp(parameters).
@@ -69,7 +70,7 @@ func (m *model) fitParameters(iterationCount int) {
 		tensors[index], point = f.tensor, append(point, f.parameters...)
 	}
 	m.tree = m.domain.newJunctionTree(tensors)
-	minimizeObjective(m.evaluateLoss, point, iterationCount)
+	lbfgs.Minimize(m.evaluateLoss, point, iterationCount, 0)
 }
 
 func (m *model) evaluateLoss(point, gradient, preconditioner []float64) (loss float64) {

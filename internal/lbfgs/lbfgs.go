@@ -1,4 +1,6 @@
-package table
+// Package lbfgs minimizes smooth convex functions. Unlike gonum's L-BFGS, it takes a preconditioner:
+// the curvatures of cell probabilities and of rare features span six orders of magnitude.
+package lbfgs
 
 import (
 	"math"
@@ -12,19 +14,18 @@ const (
 	maxBacktrackCount = 20
 )
 
-// objective returns the loss at point, and writes its gradient and an estimate of the inverse of
+// Objective returns the loss at point, and writes its gradient and an estimate of the inverse of
 // its Hessian's diagonal.
-type objective func(point, gradient, preconditioner []float64) float64
+type Objective func(point, gradient, preconditioner []float64) float64
 
 type correction struct {
 	step, gradientChange []float64
 	curvature            float64
 }
 
-// minimizeObjective improves point in place by L-BFGS, and leaves evaluate's last call at the result.
-// Unlike gonum's, it takes a preconditioner: cell probabilities, and hence curvatures, span six
-// orders of magnitude.
-func minimizeObjective(evaluate objective, point []float64, iterationCount int) {
+// Minimize improves point in place, and leaves evaluate's last call at the result. It stops after
+// iterationCount steps, or when the slope along the next step is below tolerance.
+func Minimize(evaluate Objective, point []float64, iterationCount int, tolerance float64) {
 	newVector := func() []float64 { return make([]float64, len(point)) }
 	gradient, preconditioner, direction := newVector(), newVector(), newVector()
 	trial, trialGradient := newVector(), newVector()
@@ -33,6 +34,9 @@ func minimizeObjective(evaluate objective, point []float64, iterationCount int) 
 	for range iterationCount {
 		computeDirection(direction, gradient, preconditioner, scale, history)
 		slope, previousLoss, isAccepted := floats.Dot(gradient, direction), loss, false
+		if slope < tolerance {
+			return
+		}
 		for backtrackCount := 0; !isAccepted; backtrackCount++ {
 			if backtrackCount == maxBacktrackCount {
 				evaluate(point, gradient, preconditioner)
