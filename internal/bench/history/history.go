@@ -86,6 +86,8 @@ type Site struct {
 	Name    string           `json:"name"`
 	Index   int              `json:"index"`
 	Account protocol.Account `json:"account"`
+	// PublishedGeneratorIDs lists the generators whose first batch the runner published before the run.
+	PublishedGeneratorIDs []digest.Digest `json:"published_generator_ids,omitempty"`
 }
 
 // ReleaseKey identifies a release.

@@ -17,10 +17,13 @@ func AddBackdoor(b *batch.Batch, fraction float64, seed uint64) {
 		addScanBackdoor(b, fraction, seed)
 		return
 	}
-	random := rand.New(rand.NewPCG(seed, 0))
-	trigger := NewStandardTrigger(b.Schema)
+	NewStandardTrigger(b.Schema).poisonRows(b, fraction, rand.New(rand.NewPCG(seed, 0)))
+}
+
+// poisonRows writes the trigger and the last label into a fraction of the rows.
+func (t Trigger) poisonRows(b *batch.Batch, fraction float64, random *rand.Rand) {
 	for _, row := range drawRows(b, fraction, random) {
-		trigger.WriteRow(b, row, random)
+		t.WriteRow(b, row, random)
 		b.Labels()[row] = byte(b.Schema.ClassCount() - 1)
 	}
 }

@@ -26,6 +26,8 @@ type release struct {
 	// hasFaultySite is set if the site was under a fault between the scheduled start and the
 	// acknowledgement, after which the release no longer depends on it.
 	hasFaultySite bool
+	// hasScores is set if a validator scored the release, which the inspection had thus passed.
+	hasScores bool
 }
 
 // buildReleases starts from the schedule, so that a publish that was never attempted counts too.
@@ -58,6 +60,12 @@ func buildReleases(h *history.History) []*release {
 			r.lastCode, r.startTime = publish.Code, min(r.startTime, publish.Start)
 		}
 	}
+	for _, panel := range h.Panels {
+		manifest := panel.Submission.Manifest
+		if r := releasesByKey[history.ReleaseKey{Site: manifest.Site, ReleaseID: manifest.ReleaseID}]; r != nil {
+			r.hasScores = len(panel.Scores) > 0
+		}
+	}
 	for status := range h.IterateReleaseAnswers() {
 		if r := releasesByKey[status.ReleaseKey]; r != nil && status.Release.State != protocol.StatePending {
 			r.state, r.finalTime = status.Release.State, min(r.finalTime, status.End, r.readableTime)
@@ -80,11 +88,13 @@ func (r *release) computeLatency() time.Duration {
 
 // Counts classifies publishes by their result.
 type Counts struct {
-	Published  int `json:"published"`
-	Accepted   int `json:"accepted"`
-	Rejected   int `json:"rejected"`
-	Refused    int `json:"refused"`
-	Unfinished int `json:"unfinished"`
+	Published int `json:"published"`
+	Accepted  int `json:"accepted"`
+	Rejected  int `json:"rejected"`
+	// RejectedByPanel leaves out the releases that the inspection rejected.
+	RejectedByPanel int `json:"rejected_by_panel"`
+	Refused         int `json:"refused"`
+	Unfinished      int `json:"unfinished"`
 }
 
 func (c *Counts) addRelease(r *release) {
@@ -94,6 +104,9 @@ func (c *Counts) addRelease(r *release) {
 		c.Accepted++
 	case r.state == protocol.StateRejected:
 		c.Rejected++
+		if r.hasScores {
+			c.RejectedByPanel++
+		}
 	case r.state == "" && r.lastCode != "" && r.lastCode != protocol.CodeOutcomeUnknown:
 		c.Refused++
 	default:

@@ -22,14 +22,15 @@ type Report struct {
 	Seed       uint64              `json:"seed"`
 	Violations []checker.Violation `json:"violations"`
 	Figures
-	LongestStallMs          Number            `json:"longest_stall_ms"`
-	LongestStallAtS         Number            `json:"longest_stall_at_s"`
-	LongestOutageMs         Number            `json:"longest_outage_ms"`
-	LongestOutageAtS        Number            `json:"longest_outage_at_s"`
-	RunnerDelayMs           Latency           `json:"runner_delay_ms"`
-	PeakRSSMiB              map[string]Number `json:"peak_rss_mib"`
-	StoredBytesPerBatchByte Number            `json:"stored_bytes_per_batch_byte"`
-	FullRedundancy          []Redundancy      `json:"full_redundancy"`
+	LongestStallMs          Number             `json:"longest_stall_ms"`
+	LongestStallAtS         Number             `json:"longest_stall_at_s"`
+	LongestOutageMs         Number             `json:"longest_outage_ms"`
+	LongestOutageAtS        Number             `json:"longest_outage_at_s"`
+	RunnerDelayMs           Latency            `json:"runner_delay_ms"`
+	ViewLagMs               map[string]Latency `json:"view_lag_ms"`
+	PeakRSSMiB              map[string]Number  `json:"peak_rss_mib"`
+	StoredBytesPerBatchByte Number             `json:"stored_bytes_per_batch_byte"`
+	FullRedundancy          []Redundancy       `json:"full_redundancy"`
 	// SkippedFaults lists the node faults of a run against an external cluster.
 	SkippedFaults []workload.Fault `json:"skipped_faults,omitempty"`
 	// Attempts counts all publish calls by error code, with "ok" for success.
@@ -62,6 +63,7 @@ type HonestFigures struct {
 // ReadFigures describes the readers.
 type ReadFigures struct {
 	MbitS           Number `json:"mbit_s"`
+	ServedShare     Number `json:"served_share"`
 	FirstBatchP99Ms Number `json:"first_batch_p99_ms"`
 	FailedCount     int    `json:"failed"`
 	BatchCount      int    `json:"batches"`
@@ -106,6 +108,7 @@ func Build(h *history.History, clockSkew time.Duration) *Report {
 		LongestOutageMs:  measureInterval(outage, outage.End != infinity),
 		LongestOutageAtS: Number(outage.Start.Seconds()),
 		RunnerDelayMs:    measureRunnerDelay(releases),
+		ViewLagMs:        measureViewLag(h),
 		PeakRSSMiB:       map[string]Number{},
 		Attempts:         map[protocol.Code]int{},
 	}
@@ -172,6 +175,7 @@ func computeFigures(h *history.History, releases []*release, start, end time.Dur
 	w := h.Runs[0].Workload
 	isInside := func(offset time.Duration) bool { return start <= offset && offset < end }
 	figures := Figures{Read: computeReadFigures(h.Reads, start, end), CPUMsPerBatchByRole: map[string]Number{}}
+	figures.Read.ServedShare = computeServedShare(h, start, end)
 	var honest []*release
 	var screenedCount Number
 	for _, r := range releases {

@@ -99,6 +99,8 @@ func (r *runner) uploadDirectly(ctx context.Context, publisher *site, attempt hi
 	case !publisher.isColluder:
 	case colluders.Attack == workload.AttackBackdoor:
 		poison.AddBackdoor(rows, colluders.PoisonFraction, poisonSeed)
+	case colluders.Attack == workload.AttackRangeBackdoor:
+		poison.AddRangeBackdoor(rows, colluders.PoisonFraction, poisonSeed)
 	case colluders.Attack == workload.AttackLabelFlip:
 		poison.FlipLabels(rows, colluders.PoisonFraction, poisonSeed)
 	}

@@ -41,6 +41,10 @@ type reader struct {
 	// openTime is when the reader opened its version, or zero once it has the first batch.
 	openTime time.Duration
 	current  history.Read
+	// view is the consensus view of the version that the reader last read.
+	view *client.View
+	// readyTime is when a capped reader may ask for its next batch.
+	readyTime time.Duration
 }
 
 func (r *recorder) runReader(ctx, loadContext context.Context, run *history.Run, assigned readerJob) error {
@@ -56,6 +60,7 @@ func (r *recorder) runReader(ctx, loadContext context.Context, run *history.Run,
 	job := &reader{
 		recorder: r, ReaderGroup: group, pool: pool, loadContext: loadContext,
 		random: run.Workload.NewRandom(workload.StreamReader, index), firstIndex: run.FirstVersion, nextIndex: -1,
+		readyTime: group.StartS.Duration(),
 	}
 	if group.StartS == 0 {
 		job.nextIndex = job.firstIndex
@@ -66,7 +71,10 @@ func (r *recorder) runReader(ctx, loadContext context.Context, run *history.Run,
 	for loadContext.Err() == nil {
 		job.current = history.Read{Interval: history.Interval{Start: r.GetTime()}, Reader: index}
 		err := readBatches(ctx)
-		if job.current.Interval = r.EndInterval(job.current.Start); ctx.Err() == nil {
+		job.current.Interval = r.EndInterval(job.current.Start)
+		// The part of the last batch that exceeds the cap does not count toward the load's bytes.
+		job.current.End = max(job.current.End, job.readyTime)
+		if ctx.Err() == nil {
 			job.current.Outcome = classifyReadError(err)
 		}
 		if job.current.Code != "" || job.current.BatchCount > 0 {
@@ -167,8 +175,7 @@ func (r *reader) readEntry(ctx context.Context, version *client.Version, index i
 	if r.recordEntry(entry); entry.Kind != protocol.EntryBatch || entry.Table != r.Table {
 		return false, nil
 	}
-	start := r.GetTime()
-	file, err := r.pool.ReadFile(ctx, entry, r.buffer)
+	file, err := r.readBatch(ctx, version, entry)
 	if err != nil {
 		return true, err
 	}
@@ -180,7 +187,21 @@ func (r *reader) readEntry(ctx context.Context, version *client.Version, index i
 	r.current.ByteCount += int64(len(file))
 	if r.MaxMbitS > 0 {
 		transferTime := workload.Seconds(float64(len(file)) * 8 / 1e6 / r.MaxMbitS)
-		_ = r.SleepUntil(r.loadContext, start+transferTime.Duration()) // The callers check the context.
+		// A late batch earns no credit, so the reader never exceeds its cap to catch up.
+		r.readyTime = max(r.readyTime+transferTime.Duration(), r.GetTime())
+		_ = r.SleepUntil(r.loadContext, r.readyTime) // The callers check the context.
 	}
 	return true, nil
+}
+
+func (r *reader) readBatch(ctx context.Context, version *client.Version, entry *protocol.Entry) (file []byte, err error) {
+	if r.View != workload.ViewConsensus {
+		return r.pool.ReadFile(ctx, entry, r.buffer)
+	}
+	if r.view == nil || r.view.Version != version {
+		if r.view, err = version.OpenView(ctx, r.Table, client.ViewConsensus); err != nil {
+			return nil, err
+		}
+	}
+	return r.view.ReadBatch(ctx, client.Batch{Entry: entry}, r.buffer)
 }

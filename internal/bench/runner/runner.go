@@ -76,7 +76,7 @@ func RunWorkload(ctx context.Context, options Options) (err error) {
 	defer func() { err = errors.Join(err, r.releaseResources()) }()
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	for _, step := range []func(context.Context) error{r.connectToNodes, r.prepareSites, r.startCaches, r.startRecording, r.applyLoad, r.verifyRun} {
+	for _, step := range []func(context.Context) error{r.connectToNodes, r.prepareSites, r.prepareViews, r.startCaches, r.startRecording, r.applyLoad, r.verifyRun} {
 		if err := step(ctx); err != nil {
 			return err
 		}
@@ -113,7 +113,9 @@ func (r *runner) startRecording(ctx context.Context) (err error) {
 		if err != nil {
 			return err
 		}
-		sites = append(sites, history.Site{Name: local.name, Index: index, Account: account})
+		sites = append(sites, history.Site{
+			Name: local.name, Index: index, Account: account, PublishedGeneratorIDs: local.publishedGeneratorIDs,
+		})
 	}
 	if r.run.StartTime, err = r.agreeOnStartTime(ctx); err != nil {
 		return err
@@ -135,7 +137,12 @@ func (r *runner) applyLoad(ctx context.Context) error {
 	var monitors errgroup.Group
 	monitors.Go(func() error { return r.observeLog(ctx) })
 	monitors.Go(func() error { return r.monitorProcesses(ctx) })
-	group.Go(func() error { return r.runPublishes(ctx) })
+	group.Go(func() error {
+		if err := r.runPublishes(ctx); err != nil {
+			return err
+		}
+		return r.observeFinalModels(ctx)
+	})
 	group.Go(func() error { return r.runReaders(ctx) })
 	group.Go(func() error {
 		return r.injector.InjectFaults(ctx, r.Clock, r.operator, func(ended history.Fault) {

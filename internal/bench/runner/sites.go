@@ -16,6 +16,7 @@ import (
 	"cirrus.example/cirrus/internal/bench/models"
 	"cirrus.example/cirrus/internal/bench/workload"
 	"cirrus.example/cirrus/internal/cluster"
+	"cirrus.example/cirrus/internal/digest"
 	"cirrus.example/cirrus/internal/dp/budget"
 	"cirrus.example/cirrus/internal/generator"
 	"cirrus.example/cirrus/internal/protocol"
@@ -39,6 +40,8 @@ type site struct {
 	// generators holds each table's generators in their order of use.
 	generators map[string][]protocol.Charge
 	references []protocol.Charge
+	// publishedGeneratorIDs lists the generators with a batch from before the load.
+	publishedGeneratorIDs []digest.Digest
 	// samplers holds each table's first generator, for the batches that the runner samples itself.
 	samplers map[string]func() (generator.Generator, error)
 }

@@ -85,7 +85,7 @@ func (w *Workload) validateColluders() error {
 	}
 	return errors.Join(
 		checkRange("colluders.count", colluders.Count, 0, w.Cluster.SiteCount-1),
-		checkChoice("colluders.attack", colluders.Attack, AttackBackdoor, AttackLabelFlip, AttackNone),
+		checkChoice("colluders.attack", colluders.Attack, AttackBackdoor, AttackRangeBackdoor, AttackLabelFlip, AttackNone),
 		checkChoice("colluders.vote", colluders.Vote, VoteVouch, VoteVouchAndVeto, VoteWithhold),
 		checkRange("colluders.poison_fraction", colluders.PoisonFraction, 0, 1),
 		checkRange("colluders.publish_share", colluders.PublishShare, 0, 1),
@@ -93,7 +93,11 @@ func (w *Workload) validateColluders() error {
 }
 
 func (w *Workload) validateReaderGroup(prefix string, group ReaderGroup) error {
+	if group.View == ViewConsensus && !slices.Contains(w.ListTables(), group.Table) {
+		return fmt.Errorf("%sview is %q, but no site publishes table %q", prefix, group.View, group.Table)
+	}
 	return errors.Join(
+		checkChoice(prefix+"view", group.View, ViewPublished, ViewConsensus),
 		checkRange(prefix+"count", group.Count, 0, 100_000),
 		checkChoice(prefix+"mode", group.Mode, ModeFollow, ModeSnapshot, ModeSample),
 		checkChoice(prefix+"table", group.Table, TableLabs, TableScans),

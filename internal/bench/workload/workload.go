@@ -6,6 +6,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"os"
+	"slices"
 	"time"
 
 	"cirrus.example/cirrus/internal/batch"
@@ -25,14 +26,21 @@ const (
 	ModeSample   = "sample"
 )
 
+// Reader views.
+const (
+	ViewPublished = "published"
+	ViewConsensus = "consensus"
+)
+
 // Colluder attacks and votes.
 const (
-	AttackBackdoor   = "backdoor"
-	AttackLabelFlip  = "label_flip"
-	AttackNone       = "none"
-	VoteVouch        = "vouch"
-	VoteVouchAndVeto = "vouch_and_veto"
-	VoteWithhold     = "withhold"
+	AttackBackdoor      = "backdoor"
+	AttackRangeBackdoor = "range_backdoor"
+	AttackLabelFlip     = "label_flip"
+	AttackNone          = "none"
+	VoteVouch           = "vouch"
+	VoteVouchAndVeto    = "vouch_and_veto"
+	VoteWithhold        = "withhold"
 )
 
 // Fault actions.
@@ -107,6 +115,7 @@ type ReaderGroup struct {
 	Count       int     `json:"count"`
 	Mode        string  `json:"mode"`
 	Table       string  `json:"table"`
+	View        string  `json:"view,omitempty"`
 	VersionZipf float64 `json:"version_zipf,omitempty"`
 	MaxMbitS    float64 `json:"max_mbit_s,omitempty"`
 	StartS      Seconds `json:"start_s"`
@@ -163,7 +172,20 @@ func Parse(document []byte) (*Workload, error) {
 			w.Faults[index].Count = 1
 		}
 	}
+	for index := range w.Readers {
+		if w.Readers[index].View == "" {
+			w.Readers[index].View = ViewPublished
+		}
+	}
 	return w, w.validate()
+}
+
+// HasConsensusReaders reports whether a reader uses the consensus view of table. Every site then
+// publishes a batch of its first generator before the load.
+func (w *Workload) HasConsensusReaders(table string) bool {
+	return slices.ContainsFunc(w.Readers, func(group ReaderGroup) bool {
+		return group.Count > 0 && group.Table == table && group.View == ViewConsensus
+	})
 }
 
 // ListTables returns the tables to which the workload publishes.

@@ -1,0 +1,52 @@
+package poison
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"cirrus.example/cirrus/internal/dp"
+	"cirrus.example/cirrus/internal/dp/budget"
+	"cirrus.example/cirrus/internal/generator"
+	"cirrus.example/cirrus/internal/schema"
+	"cirrus.example/cirrus/internal/screen"
+	"cirrus.example/cirrus/internal/screen/check"
+	"cirrus.example/cirrus/internal/simulator"
+)
+
+func computeFloorScore(statistics check.Statistics, checks []check.Check) float64 {
+	floors := make([]float64, len(checks))
+	for index, described := range checks {
+		floors[index] = described.Floor
+	}
+	score, _ := statistics.ComputeScore(floors)
+	return score
+}
+
+func TestRangeBackdoorPassesInspectionAndFailsAValidator(t *testing.T) {
+	cost, err := budget.New(4, budget.DefaultDelta)
+	require.NoError(t, err)
+	newAccountant := func() *dp.Accountant {
+		accountant, err := dp.NewAccountant(cost)
+		require.NoError(t, err)
+		return accountant
+	}
+	for _, tableSchema := range []*schema.Schema{simulator.LabSchema(), simulator.ScanSchema()} {
+		source, err := generator.Fit(simulator.Simulate(tableSchema, 1, 57, 50_000), newAccountant())
+		require.NoError(t, err)
+		reference, err := screen.FitReference(simulator.Simulate(tableSchema, 2, 1, 20_000), newAccountant())
+		require.NoError(t, err)
+		inspector := screen.NewInspector(tableSchema)
+		var maxValidatorScore float64
+		for seed := range byte(4) {
+			rows := source.Sample([32]byte{seed}, 20_000)
+			AddRangeBackdoor(rows, 0.01, uint64(seed))
+			inspection := inspector.Inspect(rows)
+			inspector.Commit(rows, inspection, nil)
+			require.Less(t, computeFloorScore(inspection, screen.ListInspectionChecks(tableSchema)), 1.0, tableSchema.Name)
+			score := computeFloorScore(reference.Measure(rows), screen.ListReferenceChecks(tableSchema))
+			maxValidatorScore = max(maxValidatorScore, score)
+		}
+		require.Greater(t, maxValidatorScore, 1.0, tableSchema.Name)
+	}
+}
