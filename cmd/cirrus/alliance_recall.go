@@ -34,6 +34,9 @@ func init() {
 		}
 		request.GeneratorID, err = generator.resolveID(func() ([]protocol.Charge, error) {
 			account, err := rpc.CallLeader(command.Context(), operator, protocol.GetSiteAccount, request.Site)
+			if err == nil {
+				err = operator.CompleteAccount(command.Context(), request.Site, &account)
+			}
 			return account.Charges, err
 		})
 		if err != nil {

@@ -66,6 +66,8 @@ func (v *verifier) checkEvent(event *protocol.Event) error {
 		v.setSuspension(event.Suspension)
 	case event.Table != nil:
 		return v.addTable(event.Table)
+	case event.NewChecks != nil:
+		return v.updateChecks(event.NewChecks)
 	case event.Tolerance != nil:
 		v.colluderCount = event.Tolerance.ColluderCount
 		v.invalidatePolicies()

@@ -41,6 +41,20 @@ func (v *verifier) addTable(table *protocol.Table) error {
 	return nil
 }
 
+func (v *verifier) updateChecks(updated *protocol.Table) error {
+	table, err := v.findTable(updated.Name)
+	if err != nil {
+		return err
+	}
+	if len(updated.ReferenceChecks) < len(table.ReferenceChecks) || len(updated.InspectionChecks) < len(table.InspectionChecks) {
+		return fmt.Errorf("table %q loses a screening check", table.Name)
+	}
+	table.ReferenceChecks = updated.ReferenceChecks
+	table.InspectionChecks = updated.InspectionChecks
+	table.isPolicyChecked = false
+	return nil
+}
+
 func (v *verifier) addPolicy(event *protocol.Event) error {
 	table, err := v.findTable(event.Policy.Table)
 	if err == nil {

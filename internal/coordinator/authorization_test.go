@@ -43,7 +43,7 @@ func TestEachRoleReachesOnlyItsRoutes(t *testing.T) {
 	roleRoutes := map[protocol.Role][]string{
 		protocol.RoleReader:  nil,
 		protocol.RoleCache:   {"copy-directory"},
-		protocol.RoleSite:    {"charge-artifact", "charge-artifact-within-cap", "get-account", "get-release", "list-releases", "poll-assignments", "submit-score", "confirm-charges"},
+		protocol.RoleSite:    {"charge-artifact", "charge-artifact-within-cap", "get-account", "get-account-page", "get-release", "list-releases", "poll-assignments", "submit-score", "confirm-charges"},
 		protocol.RoleAuditor: {"get-status", "get-trail-head", "list-events"},
 	}
 	for role, routes := range roleRoutes {
@@ -55,7 +55,8 @@ func TestEachRoleReachesOnlyItsRoutes(t *testing.T) {
 	for name, ownRoute := range map[string]string{cluster.Operator: "invite", cluster.StorageNodes[0].Name: "register-release", cluster.Coordinators[0].Name: "replication-stream"} {
 		open := listOpenRoutes(t, cluster.OpenClient(name))
 		for _, route := range append(roleRoutes[protocol.RoleSite], "list-events", "invite", "register-release", "replication-stream") {
-			require.Equal(t, route == ownRoute, slices.Contains(open, route), "%s calls %s", name, route)
+			isOwnRoute := route == ownRoute || (route == "get-account-page" && name == cluster.Operator)
+			require.Equal(t, isOwnRoute, slices.Contains(open, route), "%s calls %s", name, route)
 		}
 	}
 	identity, err := pki.PrepareIdentity(t.TempDir(), cluster.InviteMember("invited", protocol.RoleSite))

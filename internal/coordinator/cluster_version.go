@@ -40,20 +40,30 @@ func (s *Server) collectReplicaReports(ctx context.Context, nodes []protocol.Nod
 	return reports
 }
 
-// raiseClusterVersion runs on the leader until the ledger has this release's latest version.
-func (s *Server) raiseClusterVersion(ctx context.Context) {
-	for readLocal(s, ledger.GetClusterVersion) < protocol.LatestClusterVersion {
-		command := ledger.RaiseClusterVersion{Version: protocol.LatestClusterVersion}
-		for _, report := range s.collectReplicaReports(ctx, s.loadDirectory().Coordinators) {
-			command.Version = min(command.Version, report.LatestVersion)
-			command.Coordinators = append(command.Coordinators, report.Name)
-		}
-		if command.Version > readLocal(s, ledger.GetClusterVersion) {
-			_, err := proposeCommand(ctx, s, s.client.Identity.Peer, command)
-			slog.Info("proposed a cluster version", "version", command.Version, "error", err)
-		}
+// upgradeLedger runs on the leader until the ledger has this release's cluster version and checks.
+func (s *Server) upgradeLedger(ctx context.Context) {
+	for !s.raiseClusterVersion(ctx) || !s.updateChecks(ctx) {
 		if rpc.Sleep(ctx, versionPollInterval) != nil {
 			return
 		}
 	}
+}
+
+// raiseClusterVersion makes one attempt, and reports whether the ledger has the latest version.
+func (s *Server) raiseClusterVersion(ctx context.Context) (isLatest bool) {
+	current := readLocal(s, ledger.GetClusterVersion)
+	if current == protocol.LatestClusterVersion {
+		return true
+	}
+	command := ledger.RaiseClusterVersion{Version: protocol.LatestClusterVersion}
+	for _, report := range s.collectReplicaReports(ctx, s.loadDirectory().Coordinators) {
+		command.Version = min(command.Version, report.LatestVersion)
+		command.Coordinators = append(command.Coordinators, report.Name)
+	}
+	if command.Version <= current {
+		return false
+	}
+	_, err := proposeCommand(ctx, s, s.client.Identity.Peer, command)
+	slog.Info("proposed a cluster version", "version", command.Version, "error", err)
+	return err == nil && command.Version == protocol.LatestClusterVersion
 }

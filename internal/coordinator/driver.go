@@ -71,7 +71,7 @@ func (s *Server) startDriver(ctx context.Context, term uint64) {
 		}
 		slog.Info("leading", "name", s.client.Identity.Name, "term", term, "pending_count", len(states))
 	})
-	s.background.Go(func() { s.raiseClusterVersion(d.ctx) })
+	s.background.Go(func() { s.upgradeLedger(d.ctx) })
 	go func() {
 		for rpc.Sleep(d.ctx, panel.TickInterval) == nil {
 			d.useScheduler((*panel.Scheduler).CheckTimeouts)

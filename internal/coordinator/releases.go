@@ -22,6 +22,7 @@ func init() {
 		handleCommand(s, protocol.RegisterRelease, drawSeed)
 		rpc.Handle(s.router, protocol.CheckUpload, s.checkUpload)
 		rpc.Handle(s.router, protocol.GetAccount, s.getAccount)
+		rpc.Handle(s.router, protocol.GetAccountPage, s.getAccountPage)
 		rpc.Handle(s.router, protocol.GetSiteAccount, s.getSiteAccount)
 		rpc.Handle(s.router, protocol.GetRelease, s.getRelease)
 		rpc.Handle(s.router, protocol.ListReleases, s.listReleases)
@@ -64,8 +65,15 @@ func (s *Server) getAccount(ctx context.Context, peer protocol.Peer, _ protocol.
 	return s.getSiteAccount(ctx, peer, peer.Name)
 }
 
-func (s *Server) getSiteAccount(ctx context.Context, _ protocol.Peer, site string) (protocol.Account, error) {
-	return readLinearizable(ctx, s, func(store kv.Reader) (protocol.Account, error) { return ledger.GetAccount(store, site) })
+func (s *Server) getSiteAccount(ctx context.Context, peer protocol.Peer, site string) (protocol.Account, error) {
+	return s.getAccountPage(ctx, peer, protocol.AccountPageRequest{Site: site})
+}
+
+func (s *Server) getAccountPage(ctx context.Context, peer protocol.Peer, request protocol.AccountPageRequest) (protocol.Account, error) {
+	if peer.Role == protocol.RoleSite && request.Site != peer.Name {
+		return protocol.Account{}, protocol.NewError(protocol.CodeForbidden, "%s can read only its own account", peer.Name)
+	}
+	return readLinearizable(ctx, s, func(store kv.Reader) (protocol.Account, error) { return ledger.GetAccountPage(store, request) })
 }
 
 func (s *Server) getRelease(ctx context.Context, peer protocol.Peer, request protocol.ReleaseRequest) (release protocol.Release, err error) {

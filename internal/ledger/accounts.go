@@ -10,8 +10,15 @@ import (
 	"cirrus.example/cirrus/internal/protocol"
 )
 
-// DefaultQuotaBytes holds about a million scan batches.
-const DefaultQuotaBytes = 16 << 40
+const (
+	// DefaultQuotaBytes holds about a million scan batches.
+	DefaultQuotaBytes = 16 << 40
+	// MaxArtifactCount bounds the state that one site can create by charges of a negligible cost. It
+	// allows a generator and a reference every day for over five years.
+	MaxArtifactCount = 4096
+	// accountPageSize bounds the charges in one answer.
+	accountPageSize = 512
+)
 
 var (
 	accounts = newCollection[accountRecord]("account")
@@ -27,6 +34,8 @@ type accountRecord struct {
 	Penalty     penalty
 	// RestoreID is not zero from a restore until ConfirmCharges.
 	RestoreID int64 `cbor:",omitempty"`
+	// ArtifactCount counts the charges since cluster version 2.
+	ArtifactCount int `cbor:",omitempty"`
 }
 
 type artifactRecord struct {
@@ -57,15 +66,27 @@ func (tx *transaction) setArtifact(site string, artifact artifactRecord) {
 	artifacts.selectGroup(site).set(tx, string(artifact.ArtifactID[:]), artifact)
 }
 
-// GetAccount returns the balance of site, its sanctions, and its charges ordered by artifact ID.
+// GetAccount returns the first page of the account of site.
 func GetAccount(store kv.Reader, site string) (protocol.Account, error) {
+	return GetAccountPage(store, protocol.AccountPageRequest{Site: site})
+}
+
+// GetAccountPage returns the balance of a site, its sanctions, and a page of its charges ordered by
+// artifact ID.
+func GetAccountPage(store kv.Reader, request protocol.AccountPageRequest) (protocol.Account, error) {
+	site := request.Site
 	record, err := getAccountRecord(store, site)
 	account := protocol.Account{
 		Balance: record.Balance, RestoreID: record.RestoreID,
 		MinReleaseIntervalMs: record.Penalty.getMinInterval().Milliseconds(), BlockedGenerators: map[string]string{},
 	}
-	for _, artifact := range artifacts.selectGroup(site).scan(store, "") {
-		if account.Charges = append(account.Charges, artifact.Charge); artifact.BlockReason != "" {
+	for _, artifact := range artifacts.selectGroup(site).scan(store, string(request.StartArtifactID[:])) {
+		if len(account.Charges) == accountPageSize {
+			account.NextArtifactID = artifact.ArtifactID
+			break
+		}
+		account.Charges = append(account.Charges, artifact.Charge)
+		if artifact.BlockReason != "" {
 			account.BlockedGenerators[artifact.ArtifactID.String()] = artifact.describeBlock()
 		}
 	}
@@ -100,6 +121,13 @@ func (c ChargeArtifact) apply(tx *transaction) (protocol.Balance, error) {
 	}
 	if err := c.validateCharge(tx, account.Balance); err != nil {
 		return protocol.Balance{}, err
+	}
+	if HasClusterVersion(tx, protocol.ClusterVersion2) {
+		if account.ArtifactCount >= MaxArtifactCount {
+			return protocol.Balance{}, protocol.NewError(protocol.CodeOverQuota,
+				"%s has charged %d artifacts, which is the limit; keep publishing from the existing generators", site, MaxArtifactCount)
+		}
+		account.ArtifactCount++
 	}
 	account.Spent = account.Spent.Add(c.Cost)
 	accounts.set(tx, site, account)

@@ -145,13 +145,33 @@ func EncodeCommand[Value any](actor protocol.Peer, timeMs int64, command Command
 // Apply executes a log entry. It panics on a cluster version, command or field that this release does
 // not know, because a replica that refused or ignored one would diverge.
 func Apply(store kv.ReadWriter, command []byte) *Result {
-	return applyCommand(&transaction{ReadWriter: store}, command)
+	result, changes := runCommand(store, command, false)
+	commitChanges(store, changes)
+	return result
 }
 
 // ApplyUnsigned is Apply without signature checks, which take most of its time. It serves
 // simulations and generated histories.
 func ApplyUnsigned(store kv.ReadWriter, command []byte) *Result {
-	return applyCommand(&transaction{ReadWriter: store, skipsSignatures: true}, command)
+	result, changes := runCommand(store, command, true)
+	commitChanges(store, changes)
+	return result
+}
+
+// TryCommand returns what Apply would, and whether Apply would change store. The leader proposes
+// only commands that do, so a refusal or a repeat takes no space in the log.
+func TryCommand(store kv.Reader, command []byte) (result *Result, hasChanges bool) {
+	if _, _, err := decodeCommand(command); err != nil {
+		return &Result{Err: protocol.NewError(protocol.CodeInvalid, "the request cannot be replicated: %v", err)}, false
+	}
+	result, changes := runCommand(store, command, false)
+	return result, len(changes) > 0
+}
+
+func runCommand(store kv.Reader, command []byte, skipsSignatures bool) (*Result, []kv.Change) {
+	overlay := kv.NewOverlay(store)
+	result := applyCommand(&transaction{ReadWriter: overlay, skipsSignatures: skipsSignatures}, command)
+	return result, overlay.ListChanges()
 }
 
 func decodeCommand(encoded []byte) (envelope, decodedCommand, error) {

@@ -136,6 +136,10 @@ func (c RegisterRelease) apply(tx *transaction) (protocol.Release, error) {
 	if err := refuseRecoveredFile(tx, c.Layout.FileDigest); err != nil {
 		return protocol.Release{}, err
 	}
+	// The node may run a release whose list of checks is longer than the table's.
+	if HasClusterVersion(tx, protocol.ClusterVersion2) {
+		c.Inspection = c.Inspection[:min(len(c.Inspection), len(admitted.table.InspectionChecks))]
+	}
 	if err := c.Inspection.Validate(admitted.table.InspectionChecks); err != nil {
 		return protocol.Release{}, protocol.NewError(protocol.CodeInvalid, "inspection: %v", err)
 	}

@@ -84,10 +84,8 @@ func (c AddTable) validateTable() error {
 	if c.MinRowCount < 0 || c.MinRowCount > batch.DefaultRowCount {
 		return protocol.NewError(protocol.CodeInvalid, "min_row_count is %d; expected 1 to %d", c.MinRowCount, batch.DefaultRowCount)
 	}
-	for _, declared := range slices.Concat(c.ReferenceChecks, c.InspectionChecks) {
-		if isValid := declared.Floor > 0 && declared.Factor >= 0 && max(declared.Floor, declared.Factor) <= check.MaxStatistic; !isValid {
-			return protocol.NewError(protocol.CodeInvalid, "check %.80q has the invalid floor %g or factor %g", declared.Name, declared.Floor, declared.Factor)
-		}
+	if err := validateChecks(slices.Concat(c.ReferenceChecks, c.InspectionChecks)); err != nil {
+		return err
 	}
 	return protocol.ValidateIdentifier("name", c.Name)
 }

@@ -47,6 +47,8 @@ type Event struct {
 	Suspension *Suspension `json:"suspension,omitempty" cbor:"7,keyasint,omitempty"`
 	Tolerance  *Tolerance  `json:"tolerance,omitempty" cbor:"8,keyasint,omitempty"`
 	Table      *Table      `json:"table,omitempty" cbor:"9,keyasint,omitempty"`
+	// NewChecks is an existing table with its updated screening checks.
+	NewChecks *Table `json:"new_checks,omitempty" cbor:"30,keyasint,omitempty"`
 	// Charge is added to the account of Actor.
 	Charge     *Charge     `json:"charge,omitempty" cbor:"10,keyasint,omitempty"`
 	Policy     *Policy     `json:"policy,omitempty" cbor:"11,keyasint,omitempty"`

@@ -140,14 +140,35 @@ type Table struct {
 	ReferenceThresholds  []float64     `json:"reference_thresholds"`
 	InspectionChecks     []check.Check `json:"inspection_checks"`
 	InspectionThresholds []float64     `json:"inspection_thresholds"`
+	// CalibrationRound rises when a check that needs calibration is added. Every site then calibrates again.
+	CalibrationRound int `json:"calibration_round,omitempty"`
 }
 
 // CalibrateThresholds sets the thresholds and IsCalibrated from the statistics of each site's
 // calibration batch.
 func (t *Table) CalibrateThresholds(reference, inspection []check.Statistics, colluderCount int) {
 	t.IsCalibrated = len(reference) > 2*colluderCount
-	t.ReferenceThresholds = check.CalibrateThresholds(t.ReferenceChecks, reference, colluderCount)
-	t.InspectionThresholds = check.CalibrateThresholds(t.InspectionChecks, inspection, colluderCount)
+	t.ReferenceThresholds = calibrateChecks(t.ReferenceChecks, reference, colluderCount)
+	t.InspectionThresholds = calibrateChecks(t.InspectionChecks, inspection, colluderCount)
+}
+
+// calibrateChecks takes each threshold from the sites whose calibration included the check. A check
+// that was added to a calibrated table passes everything until enough of them have.
+func calibrateChecks(checks []check.Check, sites []check.Statistics, colluderCount int) []float64 {
+	thresholds := make([]float64, len(checks))
+	for index, declared := range checks {
+		var measured []check.Statistics
+		for _, statistics := range sites {
+			if index < len(statistics) {
+				measured = append(measured, statistics[index:index+1])
+			}
+		}
+		thresholds[index] = check.CalibrateThresholds(checks[index:index+1], measured, colluderCount)[0]
+		if declared.Factor > 0 && len(sites) > 2*colluderCount && len(measured) <= 2*colluderCount {
+			thresholds[index] = check.MaxStatistic
+		}
+	}
+	return thresholds
 }
 
 // InviteRequest authorizes the holder of a token to join as Peer.

@@ -11,8 +11,10 @@ import (
 var (
 	// ChargeArtifact charges an artifact to the caller once, however often it is repeated.
 	ChargeArtifact = newEndpoint[Charge, Balance]("charge-artifact", RoleSite)
-	// GetAccount returns the caller's budget and sanctions.
+	// GetAccount returns the caller's budget and sanctions, with the first page of its charges.
 	GetAccount = newEndpoint[Empty, Account]("get-account", RoleSite)
+	// GetAccountPage returns a further page. A site can name only itself.
+	GetAccountPage = newEndpoint[AccountPageRequest, Account]("get-account-page", RoleSite, RoleOperator)
 	// GetRelease returns one of the caller's releases, or CodeNotFound.
 	GetRelease = newEndpoint[ReleaseRequest, Release]("get-release", RoleSite)
 	// ListReleases returns the caller's releases, newest first.
@@ -54,12 +56,20 @@ type Account struct {
 	// RestoreID is not zero while the site must re-send its charges and call ConfirmCharges.
 	RestoreID int64    `json:"restore_id,omitempty"`
 	Charges   []Charge `json:"charges"`
+	// NextArtifactID starts the next page of Charges and BlockedGenerators. It is zero on the last.
+	NextArtifactID digest.Digest `json:"next_artifact_id,omitzero"`
 	// MinReleaseIntervalMs is the rate limit that repeated rejections caused, or zero.
 	MinReleaseIntervalMs int64 `json:"min_release_interval_ms,omitempty"`
 	// BlockedGenerators maps a generator's ID to why its releases are rejected, and what to do.
 	BlockedGenerators map[string]string `json:"blocked_generators,omitempty"`
 	// Recalls holds the recalls that name the site.
 	Recalls []*Entry `json:"recalls,omitempty"`
+}
+
+// AccountPageRequest selects the charges of Site from StartArtifactID on.
+type AccountPageRequest struct {
+	Site            string        `json:"site"`
+	StartArtifactID digest.Digest `json:"start_artifact_id"`
 }
 
 // Manifest describes an uploaded batch.

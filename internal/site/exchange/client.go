@@ -91,7 +91,11 @@ func (c *Client) ChargeArtifactWithinCap(ctx context.Context, request protocol.C
 
 // GetAccount returns the site's budget at the exchange.
 func (c *Client) GetAccount(ctx context.Context) (protocol.Account, error) {
-	return rpc.CallLeader(ctx, c.RPC, protocol.GetAccount, protocol.Empty{})
+	account, err := rpc.CallLeader(ctx, c.RPC, protocol.GetAccount, protocol.Empty{})
+	if err == nil {
+		err = c.RPC.CompleteAccount(ctx, c.RPC.Identity.Name, &account)
+	}
+	return account, err
 }
 
 // ConfirmCharges tells a restored exchange that the site has re-sent all its charges.

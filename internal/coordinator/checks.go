@@ -1,0 +1,39 @@
+package coordinator
+
+import (
+	"context"
+	"log/slog"
+	"slices"
+
+	"cirrus.example/cirrus/internal/ledger"
+	"cirrus.example/cirrus/internal/protocol"
+	"cirrus.example/cirrus/internal/schema"
+	"cirrus.example/cirrus/internal/screen"
+)
+
+// updateChecks gives each table the screening checks of this release, and reports whether it need
+// not be repeated.
+func (s *Server) updateChecks(ctx context.Context) (isDone bool) {
+	isDone = true
+	for _, table := range readLocal(s, ledger.GetDirectory).Tables {
+		parsed, err := schema.Parse([]byte(table.Schema))
+		if err != nil {
+			slog.Error("the schema of a table cannot be parsed, so it keeps its checks", "table", table.Name, "error", err)
+			continue
+		}
+		command := ledger.UpdateChecks{
+			Table:           table.Name,
+			ReferenceChecks: screen.ListReferenceChecks(parsed), InspectionChecks: screen.ListInspectionChecks(parsed),
+		}
+		if slices.Equal(table.ReferenceChecks, command.ReferenceChecks) && slices.Equal(table.InspectionChecks, command.InspectionChecks) {
+			continue
+		}
+		_, err = proposeCommand(ctx, s, s.client.Identity.Peer, command)
+		if protocol.GetCode(err) == protocol.CodeConflict {
+			slog.Warn("a table keeps the checks of a newer release", "table", table.Name, "error", err)
+		} else if err != nil {
+			isDone = false
+		}
+	}
+	return isDone
+}

@@ -1,0 +1,181 @@
+package ledger_test
+
+import (
+	"flag"
+	"fmt"
+	"os"
+	"path/filepath"
+	"testing"
+
+	"github.com/klauspost/compress/zstd"
+	"github.com/stretchr/testify/require"
+
+	"cirrus.example/cirrus/internal/codec"
+	"cirrus.example/cirrus/internal/digest"
+	"cirrus.example/cirrus/internal/kv"
+	"cirrus.example/cirrus/internal/ledger"
+	"cirrus.example/cirrus/internal/ledger/ledgertest"
+	"cirrus.example/cirrus/internal/poollog"
+	"cirrus.example/cirrus/internal/protocol"
+	"cirrus.example/cirrus/internal/storage/layoutlog"
+)
+
+var releaseName = flag.String("write-release", "", "store a command log in testdata under this release number")
+
+// commandLog is what one release made of a sequence of commands.
+type commandLog struct {
+	InitialPairs [][2][]byte
+	Steps        []commandStep
+}
+
+type commandStep struct {
+	_       struct{} `cbor:",toarray"`
+	Command []byte
+	Code    protocol.Code
+	// StateDigest covers every pair after every stateDigestInterval commands, and after the last.
+	StateDigest []byte
+}
+
+const stateDigestInterval = 20
+
+func listPairs(store kv.Reader) (pairs [][2][]byte) {
+	for key, value := range store.Scan(nil, []byte{0xff}) {
+		pairs = append(pairs, [2][]byte{key, value})
+	}
+	return pairs
+}
+
+func computeStateDigest(store kv.Reader) []byte {
+	sum := digest.Sum(codec.Marshal(listPairs(store)))
+	return sum[:]
+}
+
+// A failure means that replicas of the two releases would diverge. Gate the change on a cluster
+// version, and never rewrite the log of a release that has shipped.
+func TestCommandLogOfEachReleaseReplaysToTheSameState(t *testing.T) {
+	paths, err := filepath.Glob("testdata/release-*.commands")
+	require.NoError(t, err)
+	require.NotEmpty(t, paths)
+	for _, path := range paths {
+		compressed, err := os.ReadFile(path)
+		require.NoError(t, err)
+		encoded, err := zstd.DecodeTo(nil, compressed)
+		require.NoError(t, err)
+		var log commandLog
+		require.NoError(t, codec.Unmarshal(encoded, &log))
+		store := kv.NewMemory()
+		for _, pair := range log.InitialPairs {
+			store.Set(pair[0], pair[1])
+		}
+		for index, step := range log.Steps {
+			result := ledger.ApplyUnsigned(store, step.Command)
+			require.Equal(t, step.Code, protocol.GetCode(result.Err), "%s, command %d: %v", path, index, result.Err)
+			if step.StateDigest != nil {
+				require.Equal(t, step.StateDigest, computeStateDigest(store), "%s, by command %d", path, index)
+			}
+		}
+	}
+}
+
+type logRecorder struct {
+	*kv.Memory
+	commandLog
+}
+
+func (r *logRecorder) applyEncoded(command []byte) {
+	step := commandStep{Command: command, Code: protocol.GetCode(ledger.ApplyUnsigned(r, command).Err)}
+	if len(r.Steps)%stateDigestInterval == 0 {
+		step.StateDigest = computeStateDigest(r)
+	}
+	r.Steps = append(r.Steps, step)
+}
+
+func recordCommand[Value any](r *logRecorder, actor protocol.Peer, command ledger.Command[Value]) {
+	r.applyEncoded(ledger.EncodeCommand(actor, int64(1_900_000_000_000+len(r.Steps)), command))
+}
+
+func (r *logRecorder) makeLayout(name string) protocol.Layout {
+	manifest := protocol.Signed[protocol.Manifest]{Statement: ledgertest.NewManifest("", "", name)}
+	directory := ledger.GetDirectory(r)
+	directory.StorageNodes = directory.GetTargetNodes()
+	return ledgertest.NewRegistration(directory, manifest).Layout
+}
+
+func (r *logRecorder) recordModel() {
+	last, _ := poollog.FindLastModel(r, ledgertest.TableName)
+	recalls, _ := poollog.GetEntries(r, poollog.ListRecallIndexes(r))
+	sources := map[string]int64{}
+	for index := range poollog.GetVersion(r) {
+		entry, _ := poollog.GetEntry(r, index)
+		isUsable := entry.Kind == protocol.EntryBatch
+		for _, recall := range recalls {
+			isUsable = isUsable && !entry.IsRecalledBy(recall)
+		}
+		if isUsable {
+			sources[entry.Site] = index
+		}
+	}
+	model := ledger.RegisterModel{
+		Table: ledgertest.TableName, PreviousModelIndex: last.Index, ColluderCount: ledger.GetDirectory(r).ColluderCount,
+		Layout: r.makeLayout(fmt.Sprint("model", len(r.Steps))),
+	}
+	for _, member := range ledger.GetDirectory(r).Members {
+		if index, hasBatch := sources[member.Name]; hasBatch {
+			model.SourceIndexes = append(model.SourceIndexes, index)
+		}
+	}
+	recordCommand(r, ledgertest.StorageNode, model)
+}
+
+// recordAdministration covers the commands that the workload does not draw.
+func (r *logRecorder) recordAdministration() {
+	operator := ledgertest.Operator
+	for index := 7; index < 12; index++ {
+		site := ledgertest.GetSitePeer(ledgertest.GetSiteName(index))
+		token := ledgertest.MakeDigest(index)
+		recordCommand(r, operator, ledger.Invite{Peer: site, TokenDigest: token, Cap: ledgertest.SiteCap})
+		recordCommand(r, ledgertest.Anonymous, ledger.Join{Name: site.Name, TokenDigest: token, KeyDigest: token, SigningKey: token[:]})
+		recordCommand(r, site, ledger.ChargeArtifact(ledgertest.NewCharge(site.Name, ledgertest.TableName, protocol.ArtifactReference)))
+		recordCommand(r, site, ledger.ConfirmCharges{})
+	}
+	site := ledgertest.GetSitePeer(ledgertest.GetSiteName(7))
+	token := ledgertest.MakeDigest("new key")
+	recordCommand(r, operator, ledger.Invite{Peer: site, TokenDigest: ledgertest.MakeDigest("renewal"), IsRenewal: true})
+	recordCommand(r, operator, ledger.ReplaceKey{Peer: site, TokenDigest: token})
+	recordCommand(r, ledgertest.Anonymous, ledger.Join{Name: site.Name, TokenDigest: token, KeyDigest: token, SigningKey: token[:]})
+	recordCommand(r, operator, ledger.SetColluderCount{ColluderCount: 3})
+	table := ledger.GetDirectory(r).Tables[0]
+	recordCommand(r, operator, ledger.AddTable{Name: "other", Schema: "{}", ReferenceChecks: table.ReferenceChecks})
+	recordCommand(r, operator, ledger.AddTable{Name: table.Name, Schema: "{ }", ReferenceChecks: table.ReferenceChecks})
+	recordCommand(r, operator, ledger.Resume{})
+	recordCommand(r, ledgertest.StorageNode, ledger.AbortAttempts{r.makeLayout("aborted").Attempt})
+
+	recordCommand(r, operator, ledger.ChangeStorageNodes{Add: []protocol.Node{{Name: "storage-2", Address: "storage.invalid:7201"}}})
+	var replacements ledger.ReplaceLayouts
+	for old := range layoutlog.ScanLayouts(r, 0) {
+		layout := r.makeLayout(old.FileDigest.String())
+		layout.FileDigest = old.FileDigest
+		replacements = append(replacements, protocol.LayoutReplacement{PreviousAttemptID: old.AttemptID, Layout: layout})
+	}
+	recordCommand(r, ledgertest.StorageNode, replacements)
+}
+
+func TestWriteCommandLog(t *testing.T) {
+	if *releaseName == "" {
+		t.Skip("run with -write-release")
+	}
+	workload := ledgertest.NewWorkload(1)
+	recorder := &logRecorder{Memory: kv.NewMemory()}
+	workload.Initialize(recorder)
+	recorder.InitialPairs = listPairs(recorder)
+	for step := 1; step <= 1000; step++ {
+		recorder.applyEncoded(workload.NextCommand(recorder))
+		if step%50 == 0 {
+			recorder.recordModel()
+		}
+	}
+	recorder.recordAdministration()
+	recorder.Steps[len(recorder.Steps)-1].StateDigest = computeStateDigest(recorder)
+	compressed := zstd.EncodeTo(nil, codec.Marshal(recorder.commandLog))
+	require.NoError(t, os.WriteFile("testdata/release-"+*releaseName+".commands", compressed, 0o644))
+}

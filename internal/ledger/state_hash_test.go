@@ -1,0 +1,35 @@
+package ledger_test
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"cirrus.example/cirrus/internal/kv"
+	"cirrus.example/cirrus/internal/ledger"
+	"cirrus.example/cirrus/internal/ledger/ledgertest"
+	"cirrus.example/cirrus/internal/protocol"
+)
+
+func TestStateHashShowsADifferenceOutsideTheTrail(t *testing.T) {
+	first := ledgertest.NewLedger(7, false)
+	second := &ledgertest.Ledger{ReadWriter: first.ReadWriter.(*kv.Memory).Clone()}
+	require.Equal(t, ledger.GetStateHash(first), ledger.GetStateHash(second))
+	ledgertest.MustExecute(first, ledgertest.StorageNode, ledger.AbortAttempts{{AttemptID: protocol.AttemptID{1}}})
+	ledgertest.MustExecute(second, ledgertest.StorageNode, ledger.AbortAttempts{{AttemptID: protocol.AttemptID{2}}})
+	require.Equal(t, ledger.GetTrailHead(first), ledger.GetTrailHead(second))
+	require.NotEqual(t, ledger.GetStateHash(first), ledger.GetStateHash(second))
+}
+
+func TestStateHashShowsADifferenceFromBeforeItsVersion(t *testing.T) {
+	computeHash := func(quotaBytes int64) uint64 {
+		l := ledgertest.NewLedgerAtVersion(protocol.ClusterVersion1, 7, false)
+		ledgertest.MustExecute(l, ledgertest.Operator, ledger.SetLimits{Site: ledgertest.GetSiteName(0), QuotaBytes: quotaBytes})
+		require.Zero(t, ledger.GetStateHash(l))
+		ledgertest.MustExecute(l, ledgertest.Coordinator, ledger.RaiseClusterVersion{
+			Version: protocol.ClusterVersion2, Coordinators: []string{ledgertest.Coordinator.Name},
+		})
+		return ledger.GetStateHash(l)
+	}
+	require.NotEqual(t, computeHash(1), computeHash(2))
+}
