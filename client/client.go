@@ -16,6 +16,7 @@ package client
 
 import (
 	"context"
+	"fmt"
 	"log/slog"
 	"slices"
 	"sync"
@@ -155,6 +156,14 @@ func (c *Client) WaitForVersion(ctx context.Context, minNumber int64) (*Version,
 
 // OpenVersion pins the version with the given number.
 func (c *Client) OpenVersion(ctx context.Context, number int64) (*Version, error) {
+	version, err := c.openVersion(ctx, number)
+	if err != nil {
+		return nil, fmt.Errorf("open version %d: %w", number, err)
+	}
+	return version, nil
+}
+
+func (c *Client) openVersion(ctx context.Context, number int64) (*Version, error) {
 	if number > c.getTrustedTree().N {
 		// Only a coordinator can tell a version that does not exist from a lagging storage node.
 		latestContext, cancel := context.WithTimeout(ctx, optionalCallTimeout)

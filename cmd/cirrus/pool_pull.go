@@ -1,6 +1,7 @@
 package main
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"errors"
@@ -9,14 +10,17 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"sync/atomic"
 
 	"github.com/spf13/cobra"
 	"golang.org/x/sync/errgroup"
 
 	"cirrus.example/cirrus/client"
+	"cirrus.example/cirrus/internal/batchfile"
 	"cirrus.example/cirrus/internal/cli"
 	"cirrus.example/cirrus/internal/digest"
 	"cirrus.example/cirrus/internal/durable"
+	"cirrus.example/cirrus/internal/protocol"
 )
 
 const pullWorkerCount = 16
@@ -31,12 +35,13 @@ type pullReport struct {
 
 func init() {
 	command := &cobra.Command{
-		Use:     "pull",
-		Short:   "Download one table of a version as Parquet files",
-		Long:    "Download one table of a version as Parquet files, one for each batch. Published files that are already there are kept.",
-		Example: "  cirrus pool pull --profile reader --table labs --view consensus --output labs",
+		Use:   "pull",
+		Short: "Download one table of a version as Parquet files",
+		Long: "Download one table of a version as Parquet files, one for each batch. The default is the consensus view,\n" +
+			"which is the one to train on. Published files that are already there are kept.",
+		Example: "  cirrus pool pull --profile reader --table labs --output labs",
 	}
-	selection := addSelectionFlags(command, client.ViewPublished)
+	selection := addSelectionFlags(command, client.ViewConsensus)
 	outputDirectory := command.Flags().String("output", "", "output directory")
 	cli.RequireFlags(command, "output")
 	cli.AddJSONFlag(command)
@@ -114,24 +119,40 @@ func pullBatches(ctx context.Context, selection *batchSelection, view *client.Vi
 	for range pullWorkerCount {
 		buffers <- nil
 	}
+	var recalledError atomic.Pointer[error]
 	_, err := selection.visitBatches(ctx, view, func(batch client.Batch) error {
 		buffer := <-buffers
 		group.Go(func() error {
 			defer progress.AddStep()
 			buffer, err := pullBatch(ctx, view, batch, outputDirectory, buffer)
 			buffers <- buffer
+			if batch.Recall != nil && protocol.IsTransient(err) {
+				// An operator recalls a batch whose file is lost. It must not keep the other files from the reader.
+				err = fmt.Errorf("recalled batch %s is unreadable, and the unrecalled batches are written; "+
+					"the latest version leaves it out: %w", view.GetFileName(batch), err)
+				recalledError.Store(&err)
+				return nil
+			}
 			return err
 		})
 		return ctx.Err()
 	})
-	return cmp.Or(group.Wait(), err)
+	err = cmp.Or(group.Wait(), err)
+	if failure := recalledError.Load(); err == nil && failure != nil {
+		return *failure
+	}
+	return err
 }
 
-// pullBatch keeps an existing file only if it has the digest that the log lists.
+// pullBatch keeps an existing file only if it has the digest that the log lists, and true metadata.
 func pullBatch(ctx context.Context, view *client.View, batch client.Batch, outputDirectory string, buffer []byte) ([]byte, error) {
 	path := filepath.Join(outputDirectory, view.GetFileName(batch))
 	if existing, err := os.ReadFile(path); err == nil && digest.Sum(existing) == batch.FileDigest {
-		return buffer, nil
+		exported, err := batchfile.Export(view.Schema, existing)
+		if err != nil || bytes.Equal(exported, existing) {
+			return buffer, err
+		}
+		return buffer, durable.WriteFile(path, exported)
 	}
 	file, err := view.ReadBatch(ctx, batch, buffer)
 	if err != nil {

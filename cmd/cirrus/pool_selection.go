@@ -17,13 +17,19 @@ type batchSelection struct {
 	view     string
 	sites    []string
 	maxCount uint
+
+	includesRecalled bool
+	// modelRecalls is set by openView.
+	modelRecalls []*client.Entry
 }
 
 func addSelectionFlags(command *cobra.Command, defaultView client.ViewKind) *batchSelection {
 	selection := new(batchSelection)
 	command.Flags().StringVar(&selection.table, "table", "", "table to read")
 	command.Flags().StringVar(&selection.view, "view", string(defaultView),
-		"consensus (poison-resistant, for training) or published (the accepted batches, byte for byte)")
+		"consensus (poison-resistant, for training) or published (the accepted batches, which can hold poison)")
+	command.Flags().BoolVar(&selection.includesRecalled, "include-recalled", false,
+		"also read the batches that a recall withdrew from the published view")
 	command.Flags().StringSliceVar(&selection.sites, "site", nil, "read only the batches of these sites")
 	command.Flags().UintVar(&selection.maxCount, "max-batches", 0, "read only the first batches (default: all)")
 	cli.RequireFlags(command, "table")
@@ -36,8 +42,15 @@ func (s *batchSelection) openView(command *cobra.Command, version *client.Versio
 	if kind != client.ViewConsensus && kind != client.ViewPublished {
 		return nil, cli.NewUsageError("--view is %q; expected %s or %s", kind, client.ViewConsensus, client.ViewPublished)
 	}
-	view, err := version.OpenView(command.Context(), s.table, kind)
+	if s.includesRecalled && kind != client.ViewPublished {
+		return nil, cli.NewUsageError("--include-recalled requires --view published")
+	}
+	selection := client.Selection{Table: s.table, Kind: kind, IncludesRecalled: s.includesRecalled}
+	view, err := version.OpenSelection(command.Context(), selection)
 	if err != nil {
+		return nil, err
+	}
+	if s.modelRecalls, err = view.ListModelRecalls(command.Context()); err != nil {
 		return nil, err
 	}
 	if len(s.sites) > 0 {
@@ -70,10 +83,12 @@ func (s *batchSelection) requireBatches(ctx context.Context, view *client.View) 
 type batchTotals struct {
 	batchCount, recalledCount int
 	rowCount                  int64
+	modelRecalls              []*client.Entry
 }
 
 // visitBatches streams the selected batches, so that memory does not grow with the history.
 func (s *batchSelection) visitBatches(ctx context.Context, view *client.View, visit func(client.Batch) error) (totals batchTotals, _ error) {
+	totals.modelRecalls = s.modelRecalls
 	for batch, err := range view.ListBatches(ctx) {
 		if err != nil {
 			return totals, err
@@ -93,6 +108,10 @@ func (s *batchSelection) visitBatches(ctx context.Context, view *client.View, vi
 }
 
 func (t batchTotals) warnAboutRecalls(command *cobra.Command) {
+	for _, recall := range t.modelRecalls {
+		command.PrintErrf("warning: this consensus model was fitted to batches of %s that are now recalled (%q); "+
+			"read the latest version\n", recall.Site, recall.Reason)
+	}
 	if t.recalledCount > 0 {
 		command.PrintErrf("warning: %d of these batches are recalled; 'cirrus pool show' gives the reasons\n", t.recalledCount)
 	}

@@ -1,8 +1,10 @@
 package main
 
 import (
+	"context"
 	"fmt"
 	"os"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -12,7 +14,10 @@ import (
 	"cirrus.example/cirrus/internal/rpc"
 )
 
-const profileVariable = "CIRRUS_PROFILE"
+const (
+	profileVariable  = "CIRRUS_PROFILE"
+	directoryTimeout = time.Second
+)
 
 func addProfileFlag(command *cobra.Command) *string {
 	directory := command.Flags().String("profile", os.Getenv(profileVariable), "profile directory; "+profileVariable+" sets the default")
@@ -34,8 +39,20 @@ func runWithProfile(command *cobra.Command, run func(*cobra.Command, *rpc.Client
 		if err := member.RenewCertificateIfDue(command.Context()); err != nil {
 			command.PrintErrf("warning: the certificate expires on %s and was not renewed: %v\n", member.Identity.GetExpiry(), err)
 		}
-		return explainUnavailable(run(command, member))
+		err = run(command, member)
+		if protocol.GetCode(err) != protocol.CodeUnavailable {
+			saveCoordinators(command.Context(), member)
+		}
+		return explainUnavailable(err)
 	}
+}
+
+// saveCoordinators lets a profile that only runs short commands outlive the coordinators it started with.
+func saveCoordinators(ctx context.Context, member *rpc.Client) {
+	ctx, cancel := context.WithTimeout(ctx, directoryTimeout)
+	defer cancel()
+	// The next command tries again after a failure.
+	_, _ = member.GetDirectory(ctx, 0)
 }
 
 // runWithVersion adds --profile and --version to command, and makes it call run on that version.

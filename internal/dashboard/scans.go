@@ -5,6 +5,7 @@ import (
 	"html/template"
 	"image"
 	"log/slog"
+	"slices"
 
 	"cirrus.example/cirrus/client"
 	"cirrus.example/cirrus/internal/batch"
@@ -44,6 +45,8 @@ func (d *Dashboard) pollSamples(ctx context.Context) {
 				slog.Warn("reading sample scans failed", "table", table.Name, "error", err)
 			} else if sample != nil {
 				d.samples.Store(table.Name, sample)
+			} else {
+				d.samples.Delete(table.Name)
 			}
 		}
 		if rpc.Sleep(ctx, pollInterval) != nil {
@@ -52,7 +55,7 @@ func (d *Dashboard) pollSamples(ctx context.Context) {
 	}
 }
 
-// readSample returns nil for a table that holds no scans or has no recent batch.
+// readSample returns nil for a table that holds no scans or has no recent unrecalled batch.
 func readSample(ctx context.Context, pool *client.Client, table string, number int64) (*scanSample, error) {
 	tableSchema, err := pool.GetSchema(ctx, table)
 	if err != nil || tableSchema.Kind != schema.KindScan {
@@ -75,9 +78,15 @@ func readSample(ctx context.Context, pool *client.Client, table string, number i
 
 func findNewestBatch(ctx context.Context, pool *client.Client, table string, number int64) (*client.Entry, error) {
 	version, err := pool.OpenVersion(ctx, number)
+	if err != nil {
+		return nil, err
+	}
+	view, err := version.OpenView(ctx, table, client.ViewPublished)
 	for index := number - 1; err == nil && index >= max(0, number-maxSearchLength); index-- {
 		var entry *client.Entry
-		if entry, err = version.GetEntry(ctx, index); err == nil && entry.Kind == client.EntryBatch && entry.Table == table {
+		entry, err = version.GetEntry(ctx, index)
+		isBatch := err == nil && entry.Kind == client.EntryBatch && entry.Table == table
+		if isBatch && !slices.ContainsFunc(view.Recalls, entry.IsRecalledBy) {
 			return entry, nil
 		}
 	}

@@ -57,9 +57,8 @@ type gateway struct {
 }
 
 type viewKey struct {
-	version int64
-	table   string
-	kind    client.ViewKind
+	version     int64
+	table, view string
 }
 
 // NewHandler returns the gateway's routes.
@@ -116,7 +115,7 @@ func (g *gateway) downloadFile(ctx context.Context, request *http.Request) ([]by
 
 // openView returns the view that the request's path names.
 func (g *gateway) openView(ctx context.Context, request *http.Request, number int64) (*client.View, error) {
-	key := viewKey{number, request.PathValue("table"), client.ViewKind(request.PathValue("view"))}
+	key := viewKey{number, request.PathValue("table"), request.PathValue("view")}
 	if cached, isCached := g.views.Get(key); isCached {
 		return cached, nil
 	}
@@ -124,7 +123,12 @@ func (g *gateway) openView(ctx context.Context, request *http.Request, number in
 	if err != nil {
 		return nil, err
 	}
-	view, err := version.OpenView(ctx, key.table, key.kind)
+	selection := client.Selection{Table: key.table, Kind: client.ViewKind(key.view)}
+	if key.view == recalledSchemaName {
+		selection.Kind = client.ViewPublished
+		selection.IncludesRecalled = true
+	}
+	view, err := version.OpenSelection(ctx, selection)
 	if err == nil {
 		g.views.Add(key, view)
 	}

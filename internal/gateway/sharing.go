@@ -14,13 +14,18 @@ import (
 )
 
 const (
-	// shareName is the only Delta Sharing share. Its schemas are the two views.
-	shareName       = "cirrus"
+	// shareName is the only Delta Sharing share. Its schemas are the two views, and recalledSchemaName.
+	shareName = "cirrus"
+	// recalledSchemaName is the published view with the batches that recalls withdraw.
+	recalledSchemaName = "published_with_recalled"
+
 	contentTypeJSON = "application/json; charset=utf-8"
 	// responseTimeout starts at each write. Sizing a large consensus view takes longer
 	// than the server's own timeout, which starts with the request.
 	responseTimeout = 2 * time.Minute
 )
+
+var schemaNames = []string{string(client.ViewConsensus), string(client.ViewPublished), recalledSchemaName}
 
 var sparkTypes = map[schema.Type]string{
 	schema.TypeInteger: "long", schema.TypeFloat: "double", schema.TypeCategory: "string", schema.TypeImage: "binary",
@@ -53,7 +58,7 @@ func (g *gateway) addSharingRoutes(router *http.ServeMux) {
 	for pattern, handler := range map[string]sharingHandler{
 		"GET /shares":                             listItems(object{"name": shareName}),
 		"GET " + share:                            describeShare,
-		"GET " + share + "/schemas":               listItems(describeView(client.ViewConsensus), describeView(client.ViewPublished)),
+		"GET " + share + "/schemas":               listItems(describeSchemas()...),
 		"GET " + share + "/all-tables":            g.listTables,
 		"GET " + share + "/schemas/{view}/tables": g.listTables,
 		"GET " + table + "/version":               g.queryTable,
@@ -93,7 +98,12 @@ func describeShare(response *sharingResponse, _ *http.Request) error {
 	return response.writeLines(object{"share": object{"name": shareName}})
 }
 
-func describeView(kind client.ViewKind) object { return object{"name": kind, "share": shareName} }
+func describeSchemas() (schemas []object) {
+	for _, name := range schemaNames {
+		schemas = append(schemas, object{"name": name, "share": shareName})
+	}
+	return schemas
+}
 
 func listItems(items ...object) sharingHandler {
 	return func(response *sharingResponse, _ *http.Request) error {
@@ -107,10 +117,10 @@ func (g *gateway) listTables(response *sharingResponse, request *http.Request) e
 		return err
 	}
 	items := []object{}
-	for _, kind := range []client.ViewKind{client.ViewConsensus, client.ViewPublished} {
+	for _, name := range schemaNames {
 		for _, table := range tables {
-			if requested := request.PathValue("view"); requested == "" || requested == string(kind) {
-				items = append(items, object{"name": table, "schema": kind, "share": shareName})
+			if requested := request.PathValue("view"); requested == "" || requested == name {
+				items = append(items, object{"name": table, "schema": name, "share": shareName})
 			}
 		}
 	}
@@ -181,7 +191,7 @@ func (g *gateway) queryTable(response *sharingResponse, request *http.Request) e
 	response.Header().Set("Content-Type", "application/x-ndjson; charset=utf-8")
 	response.Header().Set("Delta-Table-Version", strconv.FormatInt(number, 10))
 	lines := []any{object{"protocol": object{"minReaderVersion": 1}}, object{"metaData": object{
-		"id":     g.pool.GetPoolID() + "/" + string(view.Kind) + "/" + view.Table,
+		"id":     g.pool.GetPoolID() + "/" + request.PathValue("view") + "/" + view.Table,
 		"format": object{"provider": "parquet"}, "schemaString": string(schemaDocument), "partitionColumns": []string{},
 	}}}
 	if request.Method != http.MethodPost {

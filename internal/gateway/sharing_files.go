@@ -26,6 +26,14 @@ type fileLine struct {
 // listFiles passes the view's batches to visit in chunks. It stops after rowLimit rows, if set,
 // because sizing a consensus file renders it.
 func listFiles(ctx context.Context, view *client.View, rowLimit *int64, visit func([]client.Batch) error) error {
+	modelRecalls, err := view.ListModelRecalls(ctx)
+	if err != nil {
+		return err
+	}
+	if len(modelRecalls) > 0 {
+		slog.Warn("a query read a consensus model that was fitted to recalled batches; 'cirrus pool show' gives the reasons",
+			"table", view.Table, "version", view.Version.Number)
+	}
 	var chunk []client.Batch
 	recalledCount, rowCount := 0, int64(0)
 	for batch, err := range view.ListBatches(ctx) {

@@ -17,6 +17,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"cirrus.example/cirrus/internal/cluster"
+	"cirrus.example/cirrus/internal/pki"
 	"cirrus.example/cirrus/internal/protocol"
 	"cirrus.example/cirrus/internal/rpc"
 )
@@ -91,6 +92,12 @@ func TestMaintenanceLosesNoRelease(t *testing.T) {
 				require.Len(t, a.waitUntilHealthy(t).Nodes, 6)
 			}
 		})
+		a.runAs("auditor", "audit", "export", "--output", a.getPath("ledger.jsonl")).requireExitStatus(t, 0)
+		auditor, err := pki.LoadProfile(a.getPath("auditor"))
+		require.NoError(t, err)
+		added, err := pki.LoadProfile(a.getPath("coordinator-4"))
+		require.NoError(t, err)
+		require.Contains(t, auditor.Coordinators, added.Address)
 	})
 
 	t.Run("restore from a backup", func(t *testing.T) {

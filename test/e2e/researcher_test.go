@@ -25,10 +25,12 @@ func (a alliance) waitForConsensus(t *testing.T) client.Card {
 }
 
 // pullVersion returns the digest of each file by name.
-func (a alliance) pullVersion(t *testing.T, version int64, view string) map[string]digest.Digest {
+func (a alliance) pullVersion(t *testing.T, version int64, view string, flags ...string) map[string]digest.Digest {
 	outputDirectory := t.TempDir()
-	a.runAs("reader", "pool", "pull", "--table", "labs", "--version", strconv.FormatInt(version, 10),
-		"--view", view, "--output", outputDirectory).requireExitStatus(t, 0)
+	arguments := []string{
+		"pool", "pull", "--table", "labs", "--version", strconv.FormatInt(version, 10), "--view", view, "--output", outputDirectory,
+	}
+	a.runAs("reader", append(arguments, flags...)...).requireExitStatus(t, 0)
 	files, err := os.ReadDir(outputDirectory)
 	require.NoError(t, err)
 	digests := map[string]digest.Digest{}
@@ -40,17 +42,17 @@ func (a alliance) pullVersion(t *testing.T, version int64, view string) map[stri
 	return digests
 }
 
-// queryLatestConsensus returns a gateway's answer to a Delta Sharing query without a version.
-func (a alliance) queryLatestConsensus(t *testing.T) string {
+// countSharedFiles returns the number of files in a gateway's answer to a Delta Sharing query without a version.
+func (a alliance) countSharedFiles(t *testing.T, schemaName string) int {
 	pool, err := client.Open(a.getPath("reader"))
 	require.NoError(t, err)
 	defer pool.Close()
-	request := httptest.NewRequest(http.MethodPost, "/shares/cirrus/schemas/consensus/tables/labs/query", strings.NewReader("{}"))
+	request := httptest.NewRequest(http.MethodPost, "/shares/cirrus/schemas/"+schemaName+"/tables/labs/query", strings.NewReader("{}"))
 	request.Header.Set("Authorization", "Bearer token")
 	response := httptest.NewRecorder()
 	gateway.NewHandler(pool, "token").ServeHTTP(response, request)
 	require.Equal(t, http.StatusOK, response.Code, response.Body)
-	return response.Body.String()
+	return strings.Count(response.Body.String(), `"url"`)
 }
 
 func TestPinnedVersionSurvivesGrowthRecallAndOutage(t *testing.T) {
@@ -60,7 +62,7 @@ func TestPinnedVersionSurvivesGrowthRecallAndOutage(t *testing.T) {
 		return a.runAs("reader", append([]string{"pool", "pull", "--table", "labs", "--output", outputDirectory}, arguments...)...)
 	}
 	a.publishBatch(t, "site-1", "first")
-	require.Contains(t, pullLatest("--view", "consensus").requireExitStatus(t, 1).stderr, "too few sites")
+	require.Contains(t, pullLatest().requireExitStatus(t, 1).stderr, "too few sites")
 	require.Contains(t, pullLatest("--version", "99").requireExitStatus(t, 1).stderr, "does not exist")
 	for _, site := range cluster.ListSiteNames(siteCount) {
 		a.publishBatch(t, site, "first")
@@ -72,19 +74,29 @@ func TestPinnedVersionSurvivesGrowthRecallAndOutage(t *testing.T) {
 	require.Equal(t, int64(siteCount*20_000), pinned.Classes[0].RowCount+pinned.Classes[1].RowCount)
 	published, consensus := a.pullVersion(t, pinned.Version, "published"), a.pullVersion(t, pinned.Version, "consensus")
 	require.Len(t, published, siteCount)
-	pullLatest().requireExitStatus(t, 0)
-	require.Contains(t, pullLatest("--view", "consensus").requireExitStatus(t, 1).stderr, "not part of this pull")
-	require.Contains(t, pullLatest("--view", "consensus", "--site", "site-1").requireExitStatus(t, 2).stderr, "belong to no site")
-	require.Contains(t, pullLatest("--site", "site-1,site2").requireExitStatus(t, 1).stderr, `from sites ["site2"]`)
+	require.Contains(t, pullLatest().requireExitStatus(t, 0).stdout, "the consensus view")
+	require.Contains(t, pullLatest("--view", "published").requireExitStatus(t, 1).stderr, "not part of this pull")
+	require.Contains(t, pullLatest("--include-recalled").requireExitStatus(t, 2).stderr, "requires --view published")
+	require.Contains(t, pullLatest("--site", "site-1").requireExitStatus(t, 2).stderr, "belong to no site")
+	require.Contains(t, pullLatest("--view", "published", "--site", "site-1,site2").requireExitStatus(t, 1).stderr, `from sites ["site2"]`)
 
 	evaluation := a.runAs("reader", "pool", "evaluate", "--table", "labs", "--json", "--input", a.simulateRecords(t, "test-9"))
 	require.Greater(t, decodeOutput[learner.Metrics](t, evaluation, 0).AUC, 0.75)
 
 	a.runAs("operator", "alliance", "recall", "--site", "site-2", "--all", "--reason", "mislabeled").requireExitStatus(t, 0)
-	require.Equal(t, siteCount-1, strings.Count(a.queryLatestConsensus(t), `"url"`))
+	require.Equal(t, siteCount-1, a.countSharedFiles(t, "consensus"))
+	require.Equal(t, siteCount-1, a.countSharedFiles(t, "published"))
+	require.Equal(t, siteCount, a.countSharedFiles(t, "published_with_recalled"))
 	recalled := a.waitForConsensus(t)
 	require.Equal(t, 1, recalled.RecalledBatchCount)
+	require.Equal(t, siteCount-1, recalled.BatchCount)
+	require.Len(t, recalled.Sites, siteCount-1)
 	require.Len(t, a.pullVersion(t, recalled.Version, "consensus"), siteCount-1)
+	require.Len(t, a.pullVersion(t, recalled.Version, "published"), siteCount-1)
+	require.Equal(t, published, a.pullVersion(t, recalled.Version, "published", "--include-recalled"))
+	// The first batch is not recalled, but its consensus rows come from a model that the recalled one shaped.
+	firstURL := a.runAs("reader", "pool", "urls", "--table", "labs", "--version", strconv.FormatInt(pinned.Version, 10), "--max-batches", "1")
+	require.Contains(t, firstURL.requireExitStatus(t, 0).stderr, "fitted to batches of site-2 that are now recalled")
 	require.Contains(t, pullLatest("--version", strconv.FormatInt(pinned.Version, 10)).requireExitStatus(t, 0).stderr, "1 of these batches are recalled")
 
 	for _, name := range []string{"coordinator-1", "coordinator-2", "coordinator-3", "storage-1"} {

@@ -222,7 +222,16 @@ def check_pinned_reads(history: History) -> Iterator[str]:
         ]
 
     for event in history.events["pull"]:
-        expected = [entry["file_digest"] for entry in list_entries(event, "batch")]
+        entries = history.entries[: event["version"]]
+        # The scenario recalls single releases.
+        recalled = [
+            (e["site"], e["release_id"]) for e in entries if e["kind"] == "recall"
+        ]
+        expected = [
+            entry["file_digest"]
+            for entry in list_entries(event, "batch")
+            if (entry["site"], entry["release_id"]) not in recalled
+        ]
         if sorted(event["digests"]) != sorted(expected):
             yield f"pool pull of version {event['version']} wrote other files than its log lists"
     for event in history.events["log_index"]:

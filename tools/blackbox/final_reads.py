@@ -197,6 +197,7 @@ def pull_version(alliance: Alliance, binary: Binary, version: int) -> None:
             "pool pull",
             profile=alliance.reader,
             table="labs",
+            view="published",
             version=version,
             output=output_directory,
         )

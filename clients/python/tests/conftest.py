@@ -69,13 +69,16 @@ class Alliance:
 
         wait_until(lambda: all(card["has_consensus_view"] for card in list_cards()))
 
+    def kill_process(self, name_prefix):
+        for process in self.run_cluster_command("status")["processes"]:
+            if process["name"].startswith(name_prefix):
+                os.kill(process["pid"], signal.SIGKILL)
+
     @contextlib.contextmanager
     def kill_processes(self, *name_prefixes):
         """Kill the matching processes, and restart them on exit."""
         try:
-            for process in self.run_cluster_command("status")["processes"]:
-                if process["name"].startswith(name_prefixes):
-                    os.kill(process["pid"], signal.SIGKILL)
+            self.kill_process(name_prefixes)
             yield
         finally:
             self.run_cluster_command("up")
@@ -97,7 +100,7 @@ class Alliance:
             finally:
                 process.terminate()
 
-    def train_sites(self, table):
+    def train_sites(self, table, *cluster_flags):
         input_path = self.directory / f"input.{INPUT_SUFFIXES[table]}"
         for number in range(1, SITE_COUNT + 1):
             run_cirrus(
@@ -118,6 +121,7 @@ class Alliance:
                     SITE_COUNT,
                     "--schema",
                     self.directory / f"{table}.schema.yaml",
+                    *cluster_flags,
                 )
             flags = ["--table", table, "--input", input_path]
             if table == "scans":

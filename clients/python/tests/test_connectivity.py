@@ -12,7 +12,7 @@ from datetime import UTC, datetime, timedelta
 
 import cirrus_pool
 import pytest
-from conftest import CIRRUS, choose_address, run_cirrus, wait_until
+from conftest import CIRRUS, Alliance, choose_address, run_cirrus, wait_until
 from cryptography import x509
 from cryptography.hazmat.primitives import hashes, serialization
 
@@ -126,6 +126,7 @@ def test_both_clients_use_a_cache_and_survive_its_failure(
             "pool",
             "pull",
             "--table=labs",
+            "--view=published",
             f"--profile={profile}",
             f"--output={tmp_path / output}",
         )
@@ -159,3 +160,25 @@ def test_pinned_read_survives_certificate_expiry_growth_and_a_dead_node(
     time.sleep(remaining_seconds)
     with alliance.kill_processes("storage-1"):
         assert view.to_arrow().equals(expected)
+
+
+def test_open_view_survives_the_replacement_of_every_storage_node(tmp_path):
+    small = Alliance(tmp_path)
+    try:
+        small.train_sites("labs", "--coordinators=1", "--storage-nodes=1")
+        small.run_at_site(1, "publish", "--table=labs")
+        view = small.open_version(cache_bytes=0).open_view("labs", view="published")
+        expected = view.to_arrow()
+        small.run_as(
+            "operator",
+            *("alliance", "add-node", "--role=storage", "--name=storage-2"),
+            f"--address={choose_address()}",
+            f"--output={tmp_path / 'storage-2'}",
+        )
+        small.run_cluster_command("up")
+        small.run_as("operator", "alliance", "status", "--wait=3m")
+        small.run_as("operator", "alliance", "remove-node", "--name=storage-1")
+        small.kill_process("storage-1")
+        assert view.to_arrow().equals(expected)
+    finally:
+        small.run_cluster_command("down")

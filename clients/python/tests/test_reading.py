@@ -50,6 +50,7 @@ def test_filters_select_sites_and_columns(version):
         "labs", view="published", sites=["site-3"], columns=["sepsis", "age"]
     ).to_pandas()
     assert (list(frame), len(frame)) == (["sepsis", "age"], 19_991)
+    assert frame["age"].dtype == "Int64"
 
 
 def test_site_filter_stops_reading_the_log_once_it_is_full(version, monkeypatch):
@@ -162,13 +163,33 @@ def test_recall_warns_earlier_versions_and_leaves_later_views(alliance, version)
         "mislabeled",
     )
     alliance.wait_for_consensus()
-    assert "suspect" not in [
-        batch["release_id"]
-        for batch in alliance.open_version().open_view("labs").batches
-    ]
-    with pytest.warns(RecallWarning, match="mislabeled"):
-        batches = earlier.open_view("labs").batches
-    assert batches[:-1] == version.open_view("labs").batches
+    later = alliance.open_version()
+
+    def list_release_ids(source, **options):
+        batches = source.open_view("labs", **options).batches
+        return [batch["release_id"] for batch in batches]
+
+    remaining = list_release_ids(later)
+    assert "suspect" not in remaining
+    assert list_release_ids(later, view="published") == remaining
+    for source, options in [
+        (earlier, {}),
+        (earlier, {"view": "published"}),
+        (later, {"view": "published", "include_recalled": True}),
+    ]:
+        with pytest.warns(RecallWarning, match="mislabeled"):
+            assert list_release_ids(source, **options) == [*remaining, "suspect"]
+
+
+def test_recalled_model_source_warns_a_reader_of_other_batches(alliance, version):
+    alliance.run_at_site(7, "publish", "--table", "scans")
+    earlier = alliance.open_version()
+    flags = ["--site=site-7", "--table=scans", "--reason=blurred"]
+    alliance.run_as("operator", "alliance", "recall", *flags)
+    with pytest.warns(RecallWarning, match="model was fitted to .*blurred"):
+        view = earlier.open_view("scans", max_batch_count=1)
+    assert view.batches[0]["recall"] is None
+    alliance.wait_for_consensus()
 
 
 def test_named_tables_limit_the_wait_for_a_number(alliance, monkeypatch):

@@ -28,6 +28,8 @@ const (
 	maxResponseCount = 1024
 	// reservedFileSize is reserved for a download, whose size is unknown. It fits a scan batch.
 	reservedFileSize = 16 << 20
+	// viewKeyPrefix skips the views that release 0.3.0 saved, which declare that they have no nulls.
+	viewKeyPrefix = "view 2"
 )
 
 // Options hold the capacities of a cache, in bytes.
@@ -132,7 +134,7 @@ func (s *Server) serveView(writer http.ResponseWriter, request *http.Request, _ 
 	if err := errors.Join(modelError, fileError); err != nil {
 		return err
 	}
-	return s.serveCached(writer, request, digest.Sum(slices.Concat(modelDigest[:], fileDigest[:])), func(ctx context.Context) (filecache.File, error) {
+	return s.serveCached(writer, request, digest.Sum(slices.Concat([]byte(viewKeyPrefix), modelDigest[:], fileDigest[:])), func(ctx context.Context) (filecache.File, error) {
 		content, err := s.getNodes().DownloadView(ctx, modelDigest, fileDigest, nil)
 		return filecache.NewFile(content), err
 	})

@@ -30,6 +30,7 @@ class PoolState:
 
     def __init__(self, transport: Transport) -> None:
         self.transport = transport
+        transport.refresh_addresses = self.refresh_directory
         self.pool_id = transport.profile["pool_key"].partition("+")[0]
         self.trusted = Tree()
         self.directory: Message = {}

@@ -1,5 +1,6 @@
 """Calls the exchange over mutual TLS, and fails over between its nodes."""
 
+import contextlib
 import functools
 import hashlib
 import json
@@ -23,6 +24,8 @@ INITIAL_STALL_SECONDS = 1.0
 DEMOTION_SECONDS = 30.0
 BACKOFF_SECONDS = 0.1
 CONNECTIONS_PER_NODE = 16
+REFRESH_INTERVAL_SECONDS = 60.0
+REFRESH_TIMEOUT_SECONDS = 2.0
 TRANSIENT_CODES = {
     "not_leader",
     "unavailable",
@@ -72,6 +75,9 @@ class Transport:
         self.directory = directory
         self.profile = read_document(directory / "profile.json")
         self.storage_addresses: list[str] = []
+        # Takes a timeout, and updates `storage_addresses` and the profile's coordinators.
+        self.refresh_addresses: Callable[[float], None] | None = None
+        self._refresh_time = time.time()
         self._leader = ""
         self._demoted_until: dict[str, float] = {}
 
@@ -80,13 +86,15 @@ class Transport:
     ) -> Message:
         """Make a control call at the leading coordinator."""
         call = functools.partial(self._call_node, endpoint, request)
-        return self._run_with_failover(self.profile["coordinators"], b"", call, timeout)
+        return self._run_with_failover(
+            lambda _: self.profile["coordinators"], b"", call, timeout
+        )
 
     def call_storage(self, endpoint: str, request: Message) -> Message:
         """Make a pinned read at the cache or any storage node."""
         call = functools.partial(self._call_node, endpoint, request)
         return self._run_with_failover(
-            self._list_data_servers(), str(request).encode(), call
+            self._list_data_servers, str(request).encode(), call
         )
 
     def download_file(self, file_digest: str, model_digest: str | None) -> bytes:
@@ -107,10 +115,16 @@ class Transport:
             return response.data
 
         return self._run_with_failover(
-            self._list_data_servers(), bytes.fromhex(file_digest), request_file
+            self._list_data_servers, bytes.fromhex(file_digest), request_file
         )
 
-    def _list_data_servers(self) -> list[str]:
+    def _list_data_servers(self, have_all_failed: bool) -> list[str]:
+        is_due = time.time() > self._refresh_time + REFRESH_INTERVAL_SECONDS
+        if self.refresh_addresses and (have_all_failed or is_due):
+            self._refresh_time = time.time()
+            # A pinned read needs no coordinator.
+            with contextlib.suppress(CirrusError):
+                self.refresh_addresses(REFRESH_TIMEOUT_SECONDS)
         cache = self.profile.get("cache")
         return [*self.storage_addresses, cache] if cache else self.storage_addresses
 
@@ -159,13 +173,13 @@ class Transport:
 
     def _run_with_failover(
         self,
-        addresses: list[str],
+        list_addresses: Callable[[bool], list[str]],
         key: bytes,
         attempt: Callable[[str, float], Result],
         timeout: float = RETRY_TIMEOUT_SECONDS,
     ) -> Result:
         deadline, stall_seconds = time.monotonic() + timeout, INITIAL_STALL_SECONDS
-        remaining = set(addresses)
+        remaining = set(list_addresses(False))
         while True:
             address = min(remaining, key=functools.partial(self._rank_address, key))
             remaining.remove(address)
@@ -181,7 +195,7 @@ class Transport:
                 self._demoted_until[address] = time.monotonic() + DEMOTION_SECONDS
             if not remaining:
                 remaining, stall_seconds = (
-                    set(addresses),
+                    set(list_addresses(True)),
                     min(2 * stall_seconds, timeout / 2),
                 )
                 time.sleep(BACKOFF_SECONDS)

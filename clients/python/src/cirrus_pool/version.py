@@ -46,11 +46,12 @@ class Version:
         sites: Collection[str] | None = None,
         columns: Sequence[str] | None = None,
         max_batch_count: int | None = None,
+        include_recalled: bool = False,
     ) -> View:
         """Select rows of `table`. Nothing is downloaded until they are read.
 
         The consensus view resists poison, and is the one to train on. The published
-        view is the accepted batches, byte for byte.
+        view is the accepted batches, without the recalled ones unless `include_recalled`.
         """
         if table not in self.schemas:
             raise ValueError(
@@ -62,17 +63,22 @@ class Version:
             raise ValueError(
                 f"max_batch_count is {max_batch_count}; expected 1 or more"
             )
+        if include_recalled and view != "published":
+            raise ValueError("include_recalled requires view='published'")
         log_index = self._state.transport.call_storage(
             "get-log-index", {"table": table, "version": self.number}
         )
         recalls = self._fetch_recalls(log_index["recall_indexes"])
-        effective_recalls, model_digest = [], None
-        if view == "consensus":
-            effective_recalls = [
-                recall for recall in recalls if recall["index"] < self.number
-            ]
+        effective_recalls = [
+            recall for recall in recalls if recall["index"] < self.number
+        ]
+        model_digest = None
+        if view == "published":
+            if include_recalled or not self._withdraws_published_batches():
+                effective_recalls = []
+        else:
             model_digest = _find_model(
-                self._log, table, log_index["model_index"], effective_recalls
+                self._log, table, log_index["model_index"], recalls
             )
             if sites is not None:
                 self._require_site_rows(model_digest)
@@ -97,6 +103,10 @@ class Version:
             self._cache,
         )
 
+    def _withdraws_published_batches(self) -> bool:
+        last_entries = self._log.fetch_entries(list(range(self.number)[-1:]))
+        return any(entry.get("format", 0) >= 2 for entry in last_entries)
+
     def _require_site_rows(self, model_digest: str) -> None:
         model = self._state.transport.call_storage(
             "describe-model", {"file_digest": model_digest}
@@ -119,10 +129,15 @@ def _find_model(log: Log, table: str, model_index: int, recalls: list[Message]) 
     if model_index >= 0:
         (model,) = log.fetch_entries([model_index])
         later_recalls = [recall for recall in recalls if recall["index"] > model_index]
-        sources = log.fetch_entries(model["source_indexes"])
-        if not later_recalls or not any(
-            find_recall(source, later_recalls) for source in sources
-        ):
+        sources = log.fetch_entries(model["source_indexes"] if later_recalls else [])
+        found = list(filter(None, (find_recall(s, later_recalls) for s in sources)))
+        if all(recall["index"] >= log.tree.size for recall in found):
+            if reasons := sorted({recall["reason"] for recall in found}):
+                warnings.warn(
+                    f"this consensus model was fitted to batches that are now recalled: {reasons}",
+                    RecallWarning,
+                    stacklevel=3,
+                )
             return str(model["file_digest"])
         problem = "its model was not yet refitted after a recall"
     raise CirrusError(

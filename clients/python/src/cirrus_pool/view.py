@@ -89,5 +89,7 @@ class View:
             )
 
     def to_pandas(self) -> "pd.DataFrame":
-        """Return all rows, in log order."""
-        return self.to_arrow().to_pandas()
+        """Return all rows, in log order. Integer columns have the nullable type Int64."""
+        import pandas as pd  # Training jobs do not need this slow import.
+
+        return self.to_arrow().to_pandas(types_mapper={pa.int64(): pd.Int64Dtype()}.get)
