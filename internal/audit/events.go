@@ -14,6 +14,7 @@ type verifier struct {
 	tables         map[string]*tableState
 	colluderCount  int
 	pool           merkleRange
+	entryFormat    int
 	lastRecall     *protocol.Entry
 	actions        []Action
 	timeMs         int64
@@ -41,6 +42,9 @@ func newVerifier(visit func(*Release)) *verifier {
 func (v *verifier) checkEvent(event *protocol.Event) error {
 	v.timeMs = event.TimeMs
 	v.addAction(event)
+	if event.ClusterVersion >= protocol.ClusterVersion2 {
+		v.entryFormat = protocol.EntryFormat
+	}
 	switch {
 	case event.Restore != "":
 		return v.checkRestore(event)

@@ -136,7 +136,9 @@ func (v *verifier) checkVerdict(event *protocol.Event, release *Release, expecte
 	case protocol.StateCalibrated:
 		v.tables[manifest.Table].addCalibration(release)
 	case protocol.StateAccepted:
-		if err := v.pool.appendEntry(*release.NewEntry(generator.Cost, event.TimeMs)); err != nil || release.Verdict.Version != v.pool.version {
+		entry := release.NewEntry(generator.Cost, event.TimeMs)
+		entry.Format = v.entryFormat
+		if err := v.pool.appendEntry(*entry); err != nil || release.Verdict.Version != v.pool.version {
 			return cmp.Or(err, fmt.Errorf("release %d has version %d; expected %d", release.Sequence, release.Verdict.Version, v.pool.version))
 		}
 	}

@@ -31,7 +31,8 @@ func Initialize(store kv.ReadWriter, genesis *protocol.Genesis) {
 	members.set(tx, operator.Name, protocol.Member{Peer: operator})
 	tx.replaceNodeMembers(protocol.RoleCoordinator, nil, genesis.Coordinators)
 	tx.replaceNodeMembers(protocol.RoleStorage, nil, genesis.StorageNodes)
-	tx.recordAction(protocol.Event{}, "founded the alliance with coordinators %v and storage nodes %v", genesis.Coordinators, genesis.StorageNodes)
+	tx.recordAction(protocol.Event{ClusterVersion: genesis.ClusterVersion},
+		"founded the alliance with coordinators %v and storage nodes %v", genesis.Coordinators, genesis.StorageNodes)
 }
 
 // SetCoordinators records a change of the replication group.

@@ -66,7 +66,7 @@ func (c RaiseClusterVersion) apply(tx *transaction) (empty protocol.Empty, _ err
 		panic(fmt.Sprintf("the log raises the cluster version to %d; upgrade this coordinator", c.Version))
 	}
 	tx.setClusterVersion(c.Version)
-	tx.recordAction(protocol.Event{}, "raised the cluster version to %d", c.Version)
+	tx.recordAction(protocol.Event{ClusterVersion: c.Version}, "raised the cluster version to %d", c.Version)
 	return empty, nil
 }
 

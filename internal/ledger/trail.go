@@ -63,5 +63,8 @@ func (tx *transaction) recordAction(event protocol.Event, format string, argumen
 // a model in the Entry field of an event, so that an audit can recompute the log.
 func (tx *transaction) appendEntry(entry *protocol.Entry) int64 {
 	tx.result.HasNewVersion = true
+	if HasClusterVersion(tx, protocol.ClusterVersion2) {
+		entry.Format = protocol.EntryFormat
+	}
 	return poollog.AppendEntry(tx, entry)
 }

@@ -59,6 +59,9 @@ type Event struct {
 	// Entry is a recall or a model. A batch's entry follows from its registration and verdict.
 	Entry *Entry `json:"entry,omitempty" cbor:"15,keyasint,omitempty"`
 
+	// ClusterVersion applies from this event on.
+	ClusterVersion ClusterVersion `json:"cluster_version,omitempty" cbor:"40,keyasint,omitempty"`
+
 	Restore RestoreStep `json:"restore,omitempty" cbor:"23,keyasint,omitempty"`
 }
 
