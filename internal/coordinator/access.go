@@ -91,8 +91,11 @@ func (s *Server) checkMember(ctx context.Context, peer protocol.Peer, check func
 }
 
 func (s *Server) newNotLeaderError() error {
-	refusal := protocol.NewError(protocol.CodeNotLeader, "%s is not the leader; a majority of the coordinators must be running", s.client.Identity.Name)
 	status, _ := s.replica.GetStatus()
+	if refusal := s.describeBlockedRecovery(status); refusal != nil {
+		return refusal
+	}
+	refusal := protocol.NewError(protocol.CodeNotLeader, "%s is not the leader; a majority of the coordinators must be running", s.client.Identity.Name)
 	refusal.Leader = status.Leader.Address
 	return refusal
 }

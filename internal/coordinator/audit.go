@@ -22,6 +22,9 @@ func init() {
 
 func (s *Server) getTrailHead(ctx context.Context, _ protocol.Peer, _ protocol.Empty) (protocol.SignedTrailHead, error) {
 	return readLinearizable(ctx, s, func(store kv.Reader) (protocol.SignedTrailHead, error) {
+		if err := s.checkFounding(); err != nil {
+			return protocol.SignedTrailHead{}, err
+		}
 		tree, err := poollog.GetTree(store, poollog.GetVersion(store))
 		if err != nil {
 			return protocol.SignedTrailHead{}, err

@@ -18,27 +18,15 @@ import (
 	"cirrus.example/cirrus/internal/rpc"
 )
 
-// backupWriteTimeout applies to each write, because a whole backup can take hours.
-const backupWriteTimeout = time.Minute
-
 func init() {
 	addRoutes(func(s *Server) { s.router.HandleRoute(http.MethodGet, protocol.BackupRoute, s.serveBackup) })
-}
-
-type deadlineWriter struct{ http.ResponseWriter }
-
-func (w deadlineWriter) Write(data []byte) (int, error) {
-	if err := http.NewResponseController(w.ResponseWriter).SetWriteDeadline(time.Now().Add(backupWriteTimeout)); err != nil {
-		return 0, err
-	}
-	return w.ResponseWriter.Write(data)
 }
 
 func (s *Server) serveBackup(writer http.ResponseWriter, request *http.Request, _ protocol.Peer) error {
 	if err := s.replica.WaitForReadIndex(request.Context()); err != nil {
 		return err
 	}
-	if err := s.replica.WriteBackup(deadlineWriter{writer}, s.exchangeKey.Name()); err != nil {
+	if err := s.replica.WriteBackup(rpc.NewStreamWriter(writer), s.exchangeKey.Name()); err != nil {
 		slog.Warn("a backup was interrupted", "error", err)
 	}
 	return nil
@@ -60,7 +48,8 @@ func DownloadBackup(ctx context.Context, operator *rpc.Client, output io.Writer)
 }
 
 // RestoreLedger makes the stopped coordinator in directory the only voter of a read-only exchange.
-// The ledger is that of backup, or the coordinator's own if backup is nil.
+// The ledger is that of backup, or the coordinator's own if backup is nil, or else a storage node's
+// archive. Once the coordinator runs, it replays what the archives hold beyond that.
 func RestoreLedger(ctx context.Context, directory string, backup io.Reader) error {
 	s, err := Open(directory, nil)
 	if err != nil {
@@ -72,11 +61,23 @@ func RestoreLedger(ctx context.Context, directory string, backup io.Reader) erro
 		source = "the disk of " + s.client.Identity.Name
 	}
 	if err = s.refuseRunningCoordinators(ctx); err == nil {
-		err = s.replica.ForceQuorum(backup, s.exchangeKey.Name(), func(store kv.ReadWriter) []protocol.Node {
-			return ledger.BeginRestore(store, time.Now().UnixMilli(), source)
-		})
+		err = s.replica.ForceQuorum(backup, s.exchangeKey.Name(), prepareRestore(source))
+	}
+	if errors.Is(err, replication.ErrNoState) {
+		// The state of a founding coordinator that has not run lists the founding storage nodes.
+		isRestored, failures := s.loadNewestArchive(ctx, protocol.ArchivePosition{}, s.replica.ForceQuorumFromArchive)
+		err = fmt.Errorf("%w, and no storage node supplied one %q; use a surviving coordinator or a backup", err, failures.describe())
+		if isRestored {
+			err = nil
+		}
 	}
 	return errors.Join(err, s.replica.Close())
+}
+
+func prepareRestore(source string) func(kv.ReadWriter) []protocol.Node {
+	return func(store kv.ReadWriter) []protocol.Node {
+		return ledger.BeginRestore(store, time.Now().UnixMilli(), source)
+	}
 }
 
 // refuseRunningCoordinators prevents two ledgers under one pool ID. Coordinators that were stopped

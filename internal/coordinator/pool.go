@@ -36,6 +36,9 @@ func (s *Server) getLatest(ctx context.Context, peer protocol.Peer, request prot
 	if readLocal(s, ledger.IsRestoring) {
 		return protocol.CheckpointResponse{}, ledger.ErrRestoring
 	}
+	if err := s.checkFounding(); err != nil {
+		return protocol.CheckpointResponse{}, err
+	}
 	var version int64
 	err = s.changes.waitUntil(ctx, driver, topicVersion, func() bool {
 		version = readLocal(s, poollog.GetVersion)
@@ -54,6 +57,10 @@ type checkpointKey struct {
 
 // getCheckpoint caches its answers, because readers that follow the log all ask the same.
 func (s *Server) getCheckpoint(_ context.Context, _ protocol.Peer, request protocol.CheckpointRequest) (response protocol.CheckpointResponse, err error) {
+	// Every history contains version 0.
+	if err := s.checkFounding(); err != nil && request.Version != 0 {
+		return response, err
+	}
 	s.replica.View(func(store kv.Reader) {
 		key := checkpointKey{request, poollog.GetNewPoolID(store)}
 		if cached, isCached := s.checkpoints.Get(key); isCached {

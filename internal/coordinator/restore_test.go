@@ -10,7 +10,6 @@ import (
 	"time"
 
 	"github.com/klauspost/compress/zstd"
-	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 	"golang.org/x/mod/sumdb/note"
 
@@ -21,16 +20,7 @@ import (
 	"cirrus.example/cirrus/internal/poollog"
 	"cirrus.example/cirrus/internal/protocol"
 	"cirrus.example/cirrus/internal/rpc"
-	"cirrus.example/cirrus/internal/storage"
 )
-
-func (e *exchange) startStorageNode() {
-	node, err := storage.Open(e.GetProfileDirectory(e.StorageNodes[0].Name), storage.Options{})
-	require.NoError(e.t, err)
-	runError := make(chan error, 1)
-	go func() { runError <- node.Run(e.t.Context(), e.StorageListeners[0]) }()
-	e.t.Cleanup(func() { assert.NoError(e.t, <-runError) })
-}
 
 // getStorageCheckpoint waits until the storage node has copied version.
 func (e *exchange) getStorageCheckpoint(version int64) string {
@@ -86,9 +76,9 @@ func (e *exchange) publishPastTheCap(site *coordinatortest.Site) protocol.Charge
 	return charge
 }
 
-func TestOldBackupCatchesUpFromStorageAndKeepsThePool(t *testing.T) {
+func TestOldBackupCatchesUpFromTheCatalogsWithoutArchives(t *testing.T) {
 	e := startExchange(t, 1, 7)
-	e.startStorageNode()
+	stopStorageNode := e.runStorageNode()
 	site := e.sites[0]
 	e.registerRelease(site, "pending-accepted")
 	e.registerRelease(e.sites[1], "pending-rejected")
@@ -102,8 +92,11 @@ func TestOldBackupCatchesUpFromStorageAndKeepsThePool(t *testing.T) {
 	last := e.publishRelease(site, "accepted")
 	checkpoint := e.getStorageCheckpoint(last.Version)
 	stopValidators()
+	stopStorageNode()
+	e.deleteArchive()
 
 	e.loseAndRestore(backup)
+	e.runStorageNode()
 	e.StartValidators(e.sites, nil)
 	attempts := []protocol.Attempt{ledgertest.NewRegistration(e.GetDirectory(), protocol.Signed[protocol.Manifest]{Statement: last.Manifest}).Layout.Attempt}
 	require.Equal(t, protocol.CodeNotReady, getRefusal(t, e.registrar.Client, protocol.AbortAttempts, attempts))
@@ -137,15 +130,15 @@ func TestLostVersionsRequireANewPoolID(t *testing.T) {
 	backup := e.downloadBackup()
 	e.publishRelease(e.sites[0], "lost")
 	request := protocol.ResumeRequest{Checkpoints: []string{e.getLatestCheckpoint()}}
-	e.loseAndRestore(backup)
 	getPinnedCheckpoint := func() string {
 		return coordinatortest.Call(t, e.auditor, protocol.GetCheckpoint, protocol.CheckpointRequest{Version: kept.Version}).Note
 	}
 	expected, err := poollog.OpenCheckpoint(getPinnedCheckpoint(), e.auditor.Identity.PoolVerifier)
 	require.NoError(t, err)
+	e.loseAndRestore(backup)
 
 	require.Equal(t, protocol.CodeConflict, getRefusal(t, e.OperatorClient, protocol.Resume, protocol.ResumeRequest{}), "the storage node is down")
-	e.startStorageNode()
+	e.runStorageNode()
 	e.getStorageCheckpoint(kept.Version)
 	require.Equal(t, protocol.CodeConflict, getRefusal(t, e.OperatorClient, protocol.Resume, request), "a reader is ahead")
 	forged := protocol.ResumeRequest{Checkpoints: []string{"x" + request.Checkpoints[0]}, AllowsNewPoolID: true}
@@ -166,7 +159,7 @@ func TestLostVersionsRequireANewPoolID(t *testing.T) {
 
 func TestSurvivorForcesAQuorumAndTheGroupIsRebuilt(t *testing.T) {
 	e := startExchange(t, 3, 7)
-	e.startStorageNode()
+	e.runStorageNode()
 	e.StartValidators(e.sites, nil)
 	last := e.publishRelease(e.sites[0], "before")
 	checkpoint := e.getStorageCheckpoint(last.Version)
@@ -212,14 +205,17 @@ func TestRefusedBackupOfALaterFormatIsNotInstalled(t *testing.T) {
 	require.NoError(t, coordinator.RestoreLedger(t.Context(), directory, backup))
 }
 
-func TestRestoreRecoversLaterSuspensions(t *testing.T) {
+func TestRestoreWithoutArchivesRecoversLaterSuspensions(t *testing.T) {
 	e := startExchange(t, 1, 7)
 	backup, site := e.downloadBackup(), e.sites[0]
 	coordinatortest.Call(t, e.OperatorClient, protocol.SetSuspension, protocol.Suspension{Name: site.Name, IsSuspended: true, Reason: "collusion"})
-	e.startStorageNode()
+	stopStorageNode := e.runStorageNode()
 	e.getStorageCheckpoint(0)
+	stopStorageNode()
+	e.deleteArchive()
 
 	e.loseAndRestore(backup)
+	e.runStorageNode()
 	coordinatortest.Call(t, e.OperatorClient, protocol.Resume, protocol.ResumeRequest{})
 	require.Equal(t, protocol.CodeForbidden, getRefusal(t, site.Client, protocol.GetAccount, protocol.Empty{}))
 

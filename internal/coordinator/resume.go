@@ -26,22 +26,33 @@ func init() {
 	})
 }
 
-// catchUp asks every storage node for what follows the restored ledger, and commits one answer.
+// catchUp waits for the replay of the archives. A catalog can be a moment ahead of them, or stem
+// from a release without archives, so it then asks every storage node for what follows the
+// ledger, and commits one answer.
 func (s *Server) catchUp(ctx context.Context, operator protocol.Peer, _ protocol.Empty) (status protocol.CatchUpStatus, err error) {
+	archiveFailures, err := s.waitForRollForward(ctx)
+	if err != nil {
+		return status, err
+	}
 	if err := s.replica.WaitForReadIndex(ctx); err != nil || !readLocal(s, ledger.IsRestoring) {
 		return status, err
 	}
 	start, nodes := readLocal(s, layoutlog.GetPosition), s.loadDirectory().GetTargetNodes()
-	suspensions, suspensionFailures := callStorageNodes(ctx, s, nodes, protocol.ListLostSuspensions, protocol.Empty{})
+	nodes = slices.DeleteFunc(slices.Clone(nodes), func(node protocol.Node) bool { return archiveFailures[node.Name] != nil })
+	status.Problems = archiveFailures.describe()
+	suspensions, suspensionFailures := callNodes(ctx, s.client, nodes, protocol.ListLostSuspensions, protocol.Empty{})
 	if names := slices.Concat(suspensions...); len(names) > 0 {
 		_, err = proposeCommand(ctx, s, operator, ledger.SetSuspension{
 			Name: names[0], IsSuspended: true, IgnoresCalibrations: true, Reason: "suspended before the restore",
 		})
 		return protocol.CatchUpStatus{HasMore: true}, err
 	}
-	changes, failures := callStorageNodes(ctx, s, nodes, protocol.GetCatalogChanges, protocol.CatalogRequest{CatalogPosition: start})
+	changes, failures := callNodes(ctx, s.client, nodes, protocol.GetCatalogChanges, protocol.CatalogRequest{CatalogPosition: start})
 	for index, failure := range failures {
 		if failure == nil && len(changes[index].Layouts)+len(changes[index].Leaves) > 0 {
+			if err := s.checkPublishers(start.Version, changes[index].Leaves); err != nil {
+				return status, err
+			}
 			_, failure = proposeCommand(ctx, s, operator, ledger.RecoverCatalog{Start: start, Changes: changes[index]})
 			if protocol.GetCode(failure) != protocol.CodeConflict {
 				return protocol.CatchUpStatus{HasMore: true}, failure
@@ -54,8 +65,30 @@ func (s *Server) catchUp(ctx context.Context, operator protocol.Peer, _ protocol
 	return status, nil
 }
 
-func callStorageNodes[Request, Response any](
-	ctx context.Context, s *Server, nodes []protocol.Node, endpoint protocol.Endpoint[Request, Response], request Request,
+// checkPublishers refuses entries whose site or table the ledger lacks, which happens only if no
+// storage node had an archive. Their charges and recalls would otherwise be dropped.
+func (s *Server) checkPublishers(startIndex int64, leaves []string) error {
+	directory := s.loadDirectory()
+	for offset, leaf := range leaves {
+		entry, err := poollog.ParseLeaf(leaf, startIndex+int64(offset))
+		if err != nil {
+			return err
+		}
+		if _, isMember := directory.members[entry.Site]; entry.Site != "" && !isMember {
+			return protocol.NewError(protocol.CodeNotReady, "site %s is in the pool log, but joined after the backup; "+
+				"invite it again, and resume once it has joined", entry.Site)
+		}
+		if _, err := directory.FindTable(entry.Table); entry.Table != "" && err != nil {
+			return protocol.NewError(protocol.CodeNotReady, "table %s is in the pool log, but was added after the backup; "+
+				"repeat 'cirrus alliance add-table' with its unchanged schema", entry.Table)
+		}
+	}
+	return nil
+}
+
+func callNodes[Request, Response any](
+	ctx context.Context, client *rpc.Client, nodes []protocol.Node,
+	endpoint protocol.Endpoint[Request, Response], request Request,
 ) ([]Response, []error) {
 	ctx, cancel := context.WithTimeout(ctx, protocol.PollTimeout)
 	defer cancel()
@@ -63,7 +96,7 @@ func callStorageNodes[Request, Response any](
 	var group sync.WaitGroup
 	for index, node := range nodes {
 		group.Go(func() {
-			responses[index], failures[index] = rpc.Call(ctx, s.client, node.Address, endpoint, request)
+			responses[index], failures[index] = rpc.Call(ctx, client, node.Address, endpoint, request)
 		})
 	}
 	group.Wait()
@@ -90,6 +123,9 @@ func (s *Server) resumeExchange(ctx context.Context, operator protocol.Peer, req
 			"start every storage node and try again, or use --allow-new-pool-id", response.Problems)
 	case len(response.Problems) > 0:
 		command.NewPoolID = pki.GeneratePoolID()
+		if err := s.replica.FinishRollForward(); err != nil {
+			return response, err
+		}
 	}
 	if _, err := proposeCommand(ctx, s, operator, command); err != nil {
 		return response, err

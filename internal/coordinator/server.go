@@ -9,6 +9,7 @@ import (
 	"fmt"
 	"log/slog"
 	"net"
+	"net/http"
 	"path/filepath"
 	"sync"
 	"sync/atomic"
@@ -46,6 +47,11 @@ type Server struct {
 	checkpoints *lru.Cache[checkpointKey, protocol.CheckpointResponse]
 	// storageContacts maps the name of a storage node to the time of its last call.
 	storageContacts sync.Map
+
+	history historyGuard
+	// rollForwardRequests starts an attempt at once, and receives its problems.
+	rollForwardRequests chan chan<- nodeFailures
+	rollForwardDone     chan struct{}
 }
 
 type topic int
@@ -70,7 +76,7 @@ func Open(directory string, onFatal func(error)) (*Server, error) {
 	if role := client.Identity.Role; role != protocol.RoleCoordinator {
 		return nil, fmt.Errorf("%s holds the profile of a %s, not of a coordinator", directory, role)
 	}
-	s := &Server{client: client}
+	s := &Server{client: client, rollForwardRequests: make(chan chan<- nodeFailures), rollForwardDone: make(chan struct{})}
 	if s.authority, err = pki.LoadAuthority(directory); err != nil {
 		return nil, err
 	}
@@ -128,9 +134,10 @@ func (s *Server) Run(ctx context.Context, listener net.Listener) error {
 		return s.replica.Run(ctx)
 	})
 	group.Go(func() error {
-		return rpc.Serve(serveContext, listener, s.client.Identity.NewServerTLSConfig(), s.router)
+		return rpc.Serve(serveContext, listener, s.client.Identity.NewServerTLSConfig(), http.HandlerFunc(s.serveGuarded))
 	})
 	s.background.Go(func() { s.followLeadership(serveContext) })
+	s.background.Go(func() { s.rollForward(ctx) })
 	s.background.Go(func() { s.client.MaintainCertificate(serveContext) })
 	err := group.Wait()
 	s.background.Wait()

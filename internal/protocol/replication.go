@@ -14,6 +14,10 @@ var (
 	GetCoordinators = newEndpoint[Empty, Coordinators]("get-coordinators", RoleOperator, RoleCoordinator)
 )
 
+// DeclareLost is served by any coordinator that waits for the named voters in its recovery. They
+// count as destroyed, and are removed once the others have elected a leader.
+var DeclareLost = newEndpoint[[]string, Empty]("declare-lost", RoleOperator)
+
 // Coordinators is the membership of the replication group.
 type Coordinators struct {
 	Leader  Node   `json:"leader"`

@@ -24,6 +24,8 @@ type backupChunk struct {
 	AllianceID string
 	Pairs      []core.Pair
 	IsLast     bool
+	// Position is that of the state. Releases before 0.4.0 wrote none, so any archive is newer.
+	Position protocol.ArchivePosition `cbor:",omitzero"`
 }
 
 // WriteBackup writes a consistent snapshot of the applied state to output.
@@ -32,13 +34,16 @@ func (r *Replica) WriteBackup(output io.Writer, allianceID string) error {
 	if err != nil {
 		return err
 	}
-	r.View(func(state kv.Reader) {
-		for chunk := (backupChunk{AllianceID: allianceID}); err == nil && !chunk.IsLast; {
-			chunk.Pairs, chunk.IsLast = core.ReadPairs(state, core.GetKeyAfter(chunk.Pairs), chunkSize)
-			encoded := backupFormat.Marshal(chunk)
-			_, err = compressor.Write(append(binary.BigEndian.AppendUint32(nil, uint32(len(encoded))), encoded...))
+	snapshot := r.store.NewSnapshot()
+	defer snapshot.Close()
+	for part := range core.ReadArchiveSnapshot(snapshot, chunkSize) {
+		chunk := backupChunk{AllianceID: allianceID, Pairs: part.Pairs, IsLast: part.Membership != nil, Position: part.End}
+		encoded := backupFormat.Marshal(chunk)
+		_, err = compressor.Write(append(binary.BigEndian.AppendUint32(nil, uint32(len(encoded))), encoded...))
+		if err != nil {
+			break
 		}
-	})
+	}
 	return errors.Join(err, compressor.Close())
 }
 
@@ -53,8 +58,8 @@ func VerifyBackup(input io.Reader) error {
 }
 
 // readBackup yields the chunks of a backup. They are valid only if it ends without an error.
-func readBackup(input io.Reader, allianceID string) iter.Seq2[[]core.Pair, error] {
-	return func(yield func([]core.Pair, error) bool) {
+func readBackup(input io.Reader, allianceID string) iter.Seq2[*core.ArchiveChunk, error] {
+	return func(yield func(*core.ArchiveChunk, error) bool) {
 		decompressor, err := zstd.NewReader(input, zstd.WithDecoderConcurrency(1))
 		if err != nil {
 			yield(nil, err)
@@ -68,7 +73,7 @@ func readBackup(input io.Reader, allianceID string) iter.Seq2[[]core.Pair, error
 			} else if allianceID != "" && chunk.AllianceID != allianceID {
 				err = fmt.Errorf("the backup belongs to %.80q, not to %s", chunk.AllianceID, allianceID)
 			}
-			if !yield(chunk.Pairs, err) || err != nil || chunk.IsLast {
+			if !yield(&core.ArchiveChunk{Pairs: chunk.Pairs, End: chunk.Position}, err) || err != nil || chunk.IsLast {
 				return
 			}
 		}
@@ -92,13 +97,16 @@ func readBackupChunk(input io.Reader) (chunk backupChunk, err error) {
 
 // ForceQuorum makes this replica, on which Run was not called, the only voter of a new epoch.
 // Its state is that of backup, or its own if backup is nil; prepare updates that state and returns
-// the members that it lists. Commands that only other replicas hold are lost. After an error, the
-// replica's membership is unchanged.
+// the members that it lists. The replica then ignores the others until FinishRollForward. After
+// an error, its membership is unchanged.
 func (r *Replica) ForceQuorum(backup io.Reader, allianceID string, prepare func(kv.ReadWriter) []protocol.Node) error {
-	// A backup may predate an earlier override, so only the clock orders the epochs.
-	override := core.Override{MinEpoch: uint64(time.Now().UnixMilli()), Prepare: prepare}
-	if backup != nil {
-		override.State = readBackup(backup, allianceID)
+	if backup == nil {
+		return r.node.ForceQuorum(newOverride(nil, prepare))
 	}
-	return r.node.ForceQuorum(override)
+	return r.node.ForceQuorum(newOverride(readBackup(backup, allianceID), prepare))
+}
+
+func newOverride(state iter.Seq2[*core.ArchiveChunk, error], prepare func(kv.ReadWriter) []protocol.Node) core.Override {
+	// A backup may predate an earlier override, so only the clock orders the epochs.
+	return core.Override{MinEpoch: uint64(time.Now().UnixMilli()), State: state, Prepare: prepare}
 }

@@ -35,6 +35,7 @@ func TestForcedQuorumStopsOldMembersAndAdmitsEmptyOnes(t *testing.T) {
 	require.ErrorContains(t, group.forceQuorum(empty, nil), "holds no ledger")
 	require.NoError(t, group.forceQuorum(survivor, nil))
 	group.startMember(survivor)
+	require.NoError(t, survivor.FinishRollForward())
 	group.commitCommands(5, 10)
 
 	group.startMember(old)

@@ -22,7 +22,7 @@ import (
 var stateMiB = flag.Int("state-mib", 4096, "the size of the state in BenchmarkLargeState")
 
 // generateState yields incompressible pairs of 256 bytes.
-func generateState(yield func([]core.Pair, error) bool) {
+func generateState(yield func(*core.ArchiveChunk, error) bool) {
 	const keySize, valueSize, pairsPerMiB = 16, 240, 4096
 	random := rand.NewChaCha8([32]byte{})
 	for chunkIndex := range *stateMiB {
@@ -31,7 +31,7 @@ func generateState(yield func([]core.Pair, error) bool) {
 			pairs[index] = core.Pair{Key: fmt.Appendf(nil, "%0*d", keySize, chunkIndex*pairsPerMiB+index), Value: make([]byte, valueSize)}
 			_, _ = random.Read(pairs[index].Value)
 		}
-		if !yield(pairs, nil) {
+		if !yield(&core.ArchiveChunk{Pairs: pairs}, nil) {
 			return
 		}
 	}
@@ -46,6 +46,7 @@ func BenchmarkLargeState(b *testing.B) {
 	replica, err := Open(group.makeConfig(founder))
 	require.NoError(b, err)
 	require.NoError(b, replica.node.ForceQuorum(core.Override{State: generateState, Prepare: func(kv.ReadWriter) []protocol.Node { return nil }}))
+	replica.node.FinishRollForward()
 	require.NoError(b, replica.Close())
 	group.startMember(founder)
 	group.commitCommands(0, 1)

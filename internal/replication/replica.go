@@ -18,6 +18,7 @@ import (
 	"cirrus.example/cirrus/internal/replication/core"
 	"cirrus.example/cirrus/internal/replication/pebblestore"
 	"cirrus.example/cirrus/internal/rpc"
+	"cirrus.example/cirrus/internal/storage/coalesce"
 )
 
 const (
@@ -76,6 +77,7 @@ type Replica struct {
 	// iterationCount lets the watchdog see that Run is blocked.
 	iterationCount atomic.Uint64
 	published      atomic.Pointer[publication]
+	applied        coalesce.Signal
 }
 
 // Open opens the replica's database. The replica takes part in the group while Run executes.
@@ -107,8 +109,11 @@ func Open(config Config) (*Replica, error) {
 		Random:             rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())),
 		Logger:             slog.With("replica", identity.Name),
 		Send:               replica.transport.sendMessage,
-		OnApplied:          config.OnApplied,
-		OnSnapshot:         config.OnSnapshot,
+		OnApplied: func(results []any) {
+			config.OnApplied(results)
+			replica.applied.Broadcast()
+		},
+		OnSnapshot: config.OnSnapshot,
 	}
 	if identity.Genesis != nil {
 		nodeConfig.Genesis = identity.Genesis.Coordinators
@@ -184,6 +189,33 @@ func (r *Replica) AddMember(ctx context.Context, member protocol.Node) error {
 // itself transfers its leadership and answers protocol.CodeNotLeader.
 func (r *Replica) RemoveMember(ctx context.Context, name string) error {
 	return r.callNode(ctx, protocol.CodeOutcomeUnknown, func(finish func(error)) { r.node.RemoveMember(name, finish) })
+}
+
+// DeclareLost lets a recovering replica finish without the named voters, which must not answer.
+// The declaration spreads to the others, and their leader removes the voters.
+func (r *Replica) DeclareLost(names []string) error {
+	return r.runOnNode(func() error { return r.node.DeclareLost(names) })
+}
+
+// runOnNode calls action on the goroutine of Run, leader or not, and publishes the resulting status.
+func (r *Replica) runOnNode(action func() error) error {
+	done := make(chan error, 1)
+	events := r.events
+	event := func() {
+		err := action()
+		r.publishStatus()
+		done <- err
+	}
+	for {
+		select {
+		case events <- event:
+			events = nil
+		case err := <-done:
+			return err
+		case <-r.stopped:
+			return protocol.NewError(protocol.CodeUnavailable, "%s has stopped", r.self.Name)
+		}
+	}
 }
 
 func (r *Replica) callNode(ctx context.Context, timeoutCode protocol.Code, call func(finish func(error))) error {

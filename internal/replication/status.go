@@ -35,7 +35,9 @@ func (r *Replica) publishStatus() {
 	previous, status := r.published.Load().status, r.node.GetStatus()
 	if status.IsRecovered == previous.IsRecovered && status.IsLeader == previous.IsLeader &&
 		status.Term == previous.Term && status.Leader == previous.Leader &&
-		slices.Equal(status.Members, previous.Members) && slices.Equal(status.Learners, previous.Learners) {
+		slices.Equal(status.Members, previous.Members) && slices.Equal(status.Learners, previous.Learners) &&
+		slices.Equal(status.MissingVoters, previous.MissingVoters) && status.IsMajorityLost == previous.IsMajorityLost &&
+		status.Origin == previous.Origin {
 		return
 	}
 	close(r.published.Swap(&publication{status, r.node.MakeKeepalives(), make(chan struct{})}).changed)

@@ -22,7 +22,8 @@ func CallLeader[Request, Response any](
 	ctx context.Context, client *Client, endpoint protocol.Endpoint[Request, Response], request Request,
 ) (Response, error) {
 	tracker := client.leaders
-	return RetryTransient(ctx, func(ctx context.Context) (Response, error) {
+	var blockedRecovery *protocol.Error
+	response, err := RetryTransient(ctx, func(ctx context.Context) (Response, error) {
 		target := tracker.startCall()
 		defer tracker.finishCall()
 		attemptContext, cancel := context.WithTimeout(ctx, attemptTimeout)
@@ -31,10 +32,21 @@ func CallLeader[Request, Response any](
 
 		response, err := Call(attemptContext, client, target.address, endpoint, request)
 		if protocol.IsTransient(err) && ctx.Err() == nil {
-			tracker.reportFailure(target, protocol.ConvertError(err).Leader)
+			failure := protocol.ConvertError(err)
+			tracker.reportFailure(target, failure.Leader)
+			if failure.IsRecoveryBlocked {
+				blockedRecovery = failure
+			} else if failure.Leader != "" {
+				blockedRecovery = nil
+			}
 		}
 		return response, err
 	})
+	if blockedRecovery != nil && protocol.IsTransient(err) {
+		// The last attempt may have gone to the missing coordinator, whose error names no cause.
+		return response, protocol.NewError(protocol.GetCode(err), "%s", blockedRecovery.Message)
+	}
+	return response, err
 }
 
 // GetCoordinators returns the known coordinator addresses.

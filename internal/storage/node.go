@@ -24,6 +24,7 @@ import (
 	"cirrus.example/cirrus/internal/durable"
 	"cirrus.example/cirrus/internal/pki"
 	"cirrus.example/cirrus/internal/protocol"
+	"cirrus.example/cirrus/internal/replication/archive"
 	"cirrus.example/cirrus/internal/rpc"
 	"cirrus.example/cirrus/internal/storage/admission"
 	"cirrus.example/cirrus/internal/storage/catalog"
@@ -53,6 +54,7 @@ type Node struct {
 
 	members *membership.Tracker
 	catalog *catalog.Catalog
+	archive *archive.Archive
 	disk    *disk
 	peers   *peerSet
 	files   *filecache.Cache
@@ -103,6 +105,7 @@ func Open(directory string, options Options) (*Node, error) {
 	if err := n.openData(dataDirectory); err != nil {
 		return nil, errors.Join(err, n.lock.Close())
 	}
+	n.archive = archive.New(filepath.Join(dataDirectory, "archive"), client, n.catalog.GetPosition)
 	n.peers = newPeerSet(client, n.members, n.disk)
 	n.registerRoutes()
 	return n, nil
@@ -137,6 +140,7 @@ func (n *Node) registerRoutes() {
 	rpc.Handle(n.router, protocol.GetStorageStatus, n.getStatus)
 	rpc.Handle(n.router, protocol.ListLostSuspensions, n.members.ListLostSuspensions)
 	rpc.Handle(n.router, protocol.CopyDirectory, n.members.CopyDirectory)
+	n.archive.RegisterRoutes(n.router)
 	n.catalog.RegisterRoutes(n.router, n.exchangeKey)
 }
 
@@ -151,7 +155,7 @@ func (n *Node) Run(ctx context.Context, listener net.Listener) error {
 	ctx, cancel := context.WithCancel(ctx)
 	var background sync.WaitGroup
 	for _, task := range []func(context.Context){
-		n.client.MaintainCertificate, n.members.Run, n.catalog.Run, n.peers.monitorPeers, n.disk.monitorDisk,
+		n.client.MaintainCertificate, n.members.Run, n.catalog.Run, n.archive.Run, n.peers.monitorPeers, n.disk.monitorDisk,
 		n.disk.monitorSegments, n.monitorLostFiles,
 		n.repairShards, n.scrubShards, n.reencodeFiles, n.collectGarbage, n.maintainModels,
 	} {

@@ -99,6 +99,14 @@ func (c *Cluster) runCoordinator(index int, listener net.Listener) {
 	})
 }
 
+// TakeStorageListener returns a new listener at the address of the storage node at index, which
+// must not be running.
+func (c *Cluster) TakeStorageListener(index int) net.Listener {
+	_ = c.StorageListeners[index].Close() // An earlier run has closed it.
+	c.StorageListeners[index] = c.openListener(c.StorageNodes[index].Address)
+	return c.StorageListeners[index]
+}
+
 // StopCoordinator stops the coordinator at index, if it is running.
 func (c *Cluster) StopCoordinator(index int) { c.stopFunctions[index]() }
 

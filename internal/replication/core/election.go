@@ -35,6 +35,7 @@ func (n *Node) tickRaft() {
 	if n.leadership != nil {
 		n.raft.Tick()
 		n.observeRole()
+		n.removeLostMember()
 		n.promoteLearner()
 		return
 	}

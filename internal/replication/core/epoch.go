@@ -5,6 +5,7 @@ import (
 	"iter"
 	"slices"
 
+	"cirrus.example/cirrus/internal/codec"
 	"cirrus.example/cirrus/internal/kv"
 	"cirrus.example/cirrus/internal/protocol"
 )
@@ -35,34 +36,48 @@ func (n *Node) checkEpoch(message *Message) bool {
 // IsSuperseded reports that a quorum was forced without this node. The driver must stop it.
 func (n *Node) IsSuperseded() bool { return n.isSuperseded }
 
+// ErrNoState is the error of ForceQuorum on an empty Store, without an Override.State.
+var ErrNoState = errors.New("this coordinator holds no ledger")
+
 // Override is an operator's decision to continue without a majority.
 type Override struct {
 	// MinEpoch must exceed every epoch that this Store has not seen.
 	MinEpoch uint64
-	// State yields the chunks of a backup. If it is nil, the node's own state and log are used.
-	State iter.Seq2[[]Pair, error]
+	// State yields the chunks of a backup or an archive. If it is nil, the node's own state and
+	// log are used.
+	State iter.Seq2[*ArchiveChunk, error]
 	// Prepare updates the chosen state, and returns the members that it lists.
 	Prepare func(state kv.ReadWriter) []protocol.Node
 }
 
 // ForceQuorum makes a node that has not run yet the only voter of a new epoch, atomically. The
-// other members become learners. Entries that were committed without this node are lost.
+// other members become learners, and are ignored until FinishRollForward. Entries that were
+// committed without this node are lost, unless RollForward replays them.
 func (n *Node) ForceQuorum(override Override) error {
 	stored := &n.log.metadata
 	switch {
 	case override.State != nil && stored.HasRecovered:
-		return errors.New("this coordinator holds a ledger, which may be newer than the backup; force a quorum with it, or move its data directory elsewhere")
+		return errors.New("this coordinator holds a ledger, which may be newer than the backup; " +
+			"force a quorum with it, or move its data directory elsewhere")
 	case override.State != nil:
-		if err := n.stageBackup(override.State); err != nil {
+		end, err := n.stageArchive(override.State)
+		if err != nil {
 			return err
 		}
+		n.startEpoch(override, end)
 	case stored.HasRecovered:
 		// The lost majority may have committed any entry of the log.
 		stored.Commit = stored.Last.Index
 		n.applyCommittedEntries()
+		n.startEpoch(override, ReadAppliedPosition(n.log.store))
 	default:
-		return errors.New("this coordinator holds no ledger; use a surviving coordinator or a backup")
+		return ErrNoState
 	}
+	return nil
+}
+
+// startEpoch installs the staged state if override has one. The chosen state is that of origin.
+func (n *Node) startEpoch(override Override, origin protocol.ArchivePosition) {
 	n.log.update(true, func(transaction Transaction) {
 		if override.State != nil {
 			activateStagedState(transaction)
@@ -71,25 +86,13 @@ func (n *Node) ForceQuorum(override Override) error {
 		membership := n.makeSoleVoterMembership(override.Prepare(state))
 		n.config.Machine.SetMembers(state, slices.Clone(membership.Members))
 		n.log.setMembership(transaction, membership)
-		*stored = metadata{Epoch: max(stored.Epoch+1, override.MinEpoch), HasRecovered: true, Term: 1}
+		epoch := max(n.log.metadata.Epoch+1, origin.Epoch+1, override.MinEpoch)
+		n.log.metadata = metadata{Epoch: epoch, HasRecovered: true, Term: 1}
 		n.log.resetTo(transaction, Position{Term: 1, Index: 1})
+		transaction.Set(originKey, codec.Marshal(origin))
 	})
-	return nil
-}
-
-func (n *Node) stageBackup(chunks iter.Seq2[[]Pair, error]) error {
-	store := n.log.store
-	store.Update(false, func(transaction Transaction) { stagePairs(transaction, nil, true) })
-	for pairs, err := range chunks {
-		if err != nil {
-			return err
-		}
-		store.Update(false, func(transaction Transaction) { stagePairs(transaction, pairs, false) })
-	}
-	if n.config.Machine.CheckFormat == nil {
-		return nil
-	}
-	return n.config.Machine.CheckFormat(stateReader{store, statePrefix + 1 - getGeneration(store)})
+	n.origin = &origin
+	n.recordMembers()
 }
 
 func (n *Node) makeSoleVoterMembership(members []protocol.Node) Membership {

@@ -31,6 +31,8 @@ type Poll struct {
 	Round uint64
 	// Removed names the former members that the sender does not poll.
 	Removed []string
+	// Lost names the voters that an operator declared lost.
+	Lost []string `cbor:",omitempty"`
 }
 
 // PollReply describes the sender's disk.
@@ -46,6 +48,8 @@ type PollReply struct {
 	IsBlank, HasRunBefore bool
 	// Memberships holds the applied membership, and then those of the unapplied entries.
 	Memberships []Membership
+	// Lost names the voters whose messages the sender ignores.
+	Lost []string `cbor:",omitempty"`
 }
 
 // CopyRequest asks for the next chunk of a peer's log, or of its state if NextIndex is compacted.

@@ -71,6 +71,12 @@ type Status struct {
 	// Members includes the Learners, which do not vote until they have caught up.
 	Members  []protocol.Node
 	Learners []string
+	// MissingVoters names the voters whose silence has kept recovery from finishing.
+	MissingVoters []string
+	// IsMajorityLost reports that recovery cannot finish, because too many disks are empty.
+	IsMajorityLost bool
+	// Origin is set from ForceQuorum until FinishRollForward, to the position of the chosen state.
+	Origin *protocol.ArchivePosition
 }
 
 // peer is what a Node remembers about another.
@@ -92,10 +98,16 @@ type Node struct {
 	peers       map[uint64]*peer
 	// removed names the former members, which get no vote. It includes removals that only a peer
 	// has applied; until this node applies one, it may still need the former member's vote.
-	removed      []string
-	exports      map[string]*export
-	isRecovered  bool
-	isSuperseded bool
+	removed []string
+	// lost names the voters that an operator declared lost. All their messages are ignored.
+	lost []string
+	// missingVoters and isMajorityLost outlast the rounds of a poll, and end with it.
+	missingVoters  []string
+	isMajorityLost bool
+	origin         *protocol.ArchivePosition
+	exports        map[string]*export
+	isRecovered    bool
+	isSuperseded   bool
 
 	poll   *poll
 	copier *copier
@@ -118,6 +130,7 @@ func NewNode(config Config) (*Node, error) {
 		log:         raftLog{config.Store, stored, membership},
 		peers:       map[uint64]*peer{},
 		exports:     map[string]*export{},
+		origin:      readOrigin(config.Store),
 	}
 	if stored == (metadata{}) && config.Genesis != nil {
 		node.writeGenesis()
@@ -177,7 +190,11 @@ func (n *Node) admitMessage(message *Message) bool {
 	if message.From.Name == n.config.Self.Name || message.ReplyTo != 0 && message.ReplyTo != n.incarnation {
 		return false
 	}
-	return n.checkEpoch(message) && !slices.Contains(n.log.membership.Removed, message.From.Name)
+	// A copy of a state that RollForward may replace would stop its holder as superseded.
+	if !n.checkEpoch(message) || n.origin != nil {
+		return false
+	}
+	return !slices.Contains(n.log.membership.Removed, message.From.Name) && !n.isLost(message.From.Name)
 }
 
 func (n *Node) recordPeer(node protocol.Node) *peer {
@@ -199,14 +216,20 @@ func (n *Node) sendMessage(address string, message *Message) {
 
 // GetStatus returns the status as of the last Flush. The caller must not modify its slices.
 func (n *Node) GetStatus() Status {
-	return Status{
+	status := Status{
 		IsRecovered: n.isRecovered,
 		IsLeader:    n.isServing(),
 		Term:        n.log.metadata.Term,
 		Leader:      n.getLeader(),
 		Members:     n.log.membership.Members,
 		Learners:    n.log.membership.Learners,
+		Origin:      n.origin,
 	}
+	if n.poll != nil {
+		status.MissingVoters = n.missingVoters
+		status.IsMajorityLost = n.isMajorityLost
+	}
+	return status
 }
 
 func (n *Node) getLeader() protocol.Node {

@@ -47,6 +47,7 @@ func (n *Node) startRaft(term uint64) {
 	})
 	assertNoError(err)
 	n.poll, n.copier, n.raft, n.isRecovered = nil, nil, rawNode, true
+	n.missingVoters = nil
 	n.election = election{term: n.log.metadata.Term, timeoutTicks: n.computeStaggerTicks()}
 	n.config.Logger.Info("replica joined the group", "term", n.log.metadata.Term, "last_index", n.log.metadata.Last.Index)
 }

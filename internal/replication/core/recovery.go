@@ -5,17 +5,59 @@ import (
 	"slices"
 )
 
-// Any start may follow a rollback of the disk, so a node neither votes nor acknowledges entries
-// until it holds everything that it may have promised. It polls its peers, and leaves recovery by
-// whichever exit opens first:
+// Recovery
 //
-//   - Barrier: the leader commits a new entry without this node, which then copies the leader's log.
-//   - All peers: every voter replies, and the node copies the most up-to-date log.
+// Raft is safe only if no node forgets a vote or an acknowledged entry. Any start may follow a
+// rollback of the disk, so a node neither votes nor acknowledges until it has recovered.
+//
+// Assumption: at any time, fewer than half of the voters are stale. A voter is stale from a
+// rollback of its disk until it has recovered; one that is declared lost is stale until removed.
+//
+// Claim: when node N starts Raft, (1) its log holds every entry that was, or can still be,
+// committed with an acknowledgement that N has forgotten, and (2) N cannot vote in a term in
+// which a forgotten vote of N can still elect a leader. Raft's own proof then applies, because N
+// behaves like a node that forgot nothing relevant.
+//
+// N polls its peers under a fresh incarnation, and takes whichever exit opens first.
+//
+// Barrier exit. The leader of term T commits an entry that it proposed after hearing from this
+// incarnation, and N, which acknowledges nothing yet, is not part of that quorum.
+//
+//  1. A majority was still in term T after N started, so no later term had a leader by then, and
+//     no earlier one can commit any more. Every forgotten acknowledgement thus concerns an entry
+//     that precedes the barrier in the leader's log, or that can never be committed. N copies
+//     that log at least through the barrier (copier.minLast).
+//  2. N starts at term T with a vote for itself. N may also have voted for a candidate of a term
+//     above T. But that candidate asked before the barrier existed, and if it is not in the
+//     barrier's quorum, each voter that is refuses it as less up to date; a majority without N
+//     holds the barrier, so the candidate finds none.
+//
+// All-peers exit. Every voter answers two successive rounds with the same incarnation, so all the
+// answering processes were running at one instant between the rounds.
+//
+//  1. An entry that is committed at that instant is on a majority, of which one voter is not stale
+//     and reports it in the second round. An entry that is committed later is in the log of its
+//     leader, which was running at that instant and reports it too. N copies the most up-to-date
+//     log. One round is not enough; see evaluatePoll.
+//  2. A candidate that can still win with a forgotten vote is running, and reports its term. A vote
+//     names the incarnation that asked (Message.ReplyTo), so one for a candidate that restarted
+//     is void. N starts at the highest reported term with a vote for itself.
+//
+// Voters that are not polled. A removed or lost voter could be that leader or candidate. Each Poll
+// therefore names them, and its receiver stops voting for a removed voter, and ignores a lost one
+// altogether, before it answers. A lost voter is then indistinguishable from one that restarted
+// with an empty disk, even if the operator was wrong and it still runs.
+//
+// If empty and lost disks are a majority, the assumption is visibly broken and no exit opens. A
+// majority of old disks is invisible here; the storage nodes' archives reveal it.
+// Package simulation has a script for each step, and plants a bug in each safeguard.
 
 const (
 	pollRetryTicks = 5
 	// pollTimeoutTicks discards old replies, whose senders may have stopped.
 	pollTimeoutTicks = 250
+	// missingVoterTicks is the silence after which a voter is reported as missing.
+	missingVoterTicks = 50
 )
 
 // poll is the state of the polling phase of recovery.
@@ -58,7 +100,7 @@ func (n *Node) sendPolls() {
 	slices.Sort(addresses)
 	for _, address := range slices.Compact(addresses) {
 		if address != n.config.Self.Address {
-			n.sendMessage(address, &Message{Poll: &Poll{Round: n.poll.round, Removed: n.removed}})
+			n.sendMessage(address, &Message{Poll: &Poll{Round: n.poll.round, Removed: n.removed, Lost: n.lost}})
 		}
 	}
 }
@@ -67,14 +109,19 @@ func (n *Node) tickPoll() {
 	n.poll.elapsedTicks++
 	switch {
 	case n.poll.elapsedTicks >= pollTimeoutTicks:
-		if summary := n.poll.summarizeReplies(n.removed); summary.isMajorityLost {
+		if n.isMajorityLost {
 			n.config.Logger.Error("a majority of the coordinators lost their data; see `cirrus alliance restore --help`")
 		} else {
-			n.config.Logger.Warn("recovery needs a leader, or a reply from every coordinator", "missing", summary.missing)
+			n.config.Logger.Warn("recovery needs a leader, or a reply from every coordinator", "missing", n.missingVoters)
 		}
 		n.startPoll()
 	case n.poll.elapsedTicks%pollRetryTicks == 0:
 		n.sendPolls()
+		if n.poll.elapsedTicks >= missingVoterTicks {
+			summary := n.poll.summarizeReplies(n.removed, n.lost)
+			n.missingVoters = summary.missing
+			n.isMajorityLost = summary.isMajorityLost
+		}
 	case n.poll.elapsedTicks == 1:
 		n.evaluatePoll() // A sole voter receives no reply.
 	}
@@ -85,7 +132,7 @@ func (n *Node) makePollReply(round uint64) *PollReply {
 	return &PollReply{
 		Round: round, Term: stored.Term, Last: stored.Last,
 		IsBlank: !stored.HasRecovered, HasRunBefore: n.config.HasRunBefore,
-		Memberships: n.listMemberships(),
+		Memberships: n.listMemberships(), Lost: n.lost,
 	}
 }
 
@@ -93,6 +140,9 @@ func (n *Node) answerPoll(request *Message) {
 	// The sender cannot learn the terms of former members, which may hold its forgotten vote.
 	// From now on they get no vote from this node.
 	n.recordRemoved(request.Poll.Removed)
+	if n.recordLost(request.Poll.Lost) && n.poll != nil {
+		n.startPollRound(nil)
+	}
 	sendReply := func(hasBarrier bool) {
 		reply := n.makePollReply(request.Poll.Round)
 		reply.HasBarrier = hasBarrier
@@ -121,6 +171,7 @@ func (n *Node) answerPoll(request *Message) {
 
 func (n *Node) receivePollReply(message *Message) {
 	reply := message.PollReply
+	hasNewLoss := n.recordLost(reply.Lost)
 	if reply.HasBarrier {
 		n.startCopy(message.From, reply.Last, reply.Term)
 		return
@@ -130,9 +181,12 @@ func (n *Node) receivePollReply(message *Message) {
 			n.recordPeer(member)
 		}
 	}
-	if n.recordRemoved(reply.Memberships[0].Removed); len(n.removed) > n.poll.removedCount {
+	n.recordRemoved(reply.Memberships[0].Removed)
+	// A release that does not know of declarations would go on hearing the lost voter.
+	hearsLostVoter := slices.ContainsFunc(n.lost, func(name string) bool { return !slices.Contains(reply.Lost, name) })
+	if hasNewLoss || len(n.removed) > n.poll.removedCount {
 		n.startPollRound(nil)
-	} else if reply.Round == n.poll.round {
+	} else if reply.Round == n.poll.round && !hearsLostVoter {
 		n.poll.replies[message.From.Name] = message
 		n.evaluatePoll()
 	}
@@ -143,7 +197,7 @@ func (n *Node) receivePollReply(message *Message) {
 // committed with this node's forgotten acknowledgement, and vanish from a leader that has yet to
 // reply. Two rounds with the same incarnations exclude that.
 func (n *Node) evaluatePoll() {
-	summary := n.poll.summarizeReplies(n.removed)
+	summary := n.poll.summarizeReplies(n.removed, n.lost)
 	best := summary.best.PollReply
 	// A former member recovers too: those that have not applied its removal may need its vote.
 	name := n.config.Self.Name
@@ -172,7 +226,7 @@ type pollSummary struct {
 	isMajorityLost bool
 }
 
-func (p *poll) summarizeReplies(removed []string) pollSummary {
+func (p *poll) summarizeReplies(removed, lost []string) pollSummary {
 	summary := pollSummary{isStable: true}
 	var appliedRevision uint64
 	for _, name := range slices.Sorted(maps.Keys(p.replies)) {
@@ -183,7 +237,11 @@ func (p *poll) summarizeReplies(removed []string) pollSummary {
 			summary.best = p.replies[name]
 		}
 	}
+	isPresent := func(name string) bool { return !slices.Contains(lost, name) }
 	hasLostData := func(name string) bool {
+		if !isPresent(name) {
+			return true
+		}
 		message := p.replies[name]
 		hasHistory := summary.best.PollReply.Last.Index > 1
 		return message != nil && message.PollReply.IsBlank && (message.PollReply.HasRunBefore || hasHistory)
@@ -195,7 +253,13 @@ func (p *poll) summarizeReplies(removed []string) pollSummary {
 			continue
 		}
 		summary.isMajorityLost = summary.isMajorityLost || membership.hasQuorum(hasLostData)
+		if len(lost) > 0 && len(membership.Members) > 0 && !membership.hasQuorum(isPresent) {
+			summary.isMajorityLost = true
+		}
 		for _, name := range membership.listVoters() {
+			if !isPresent(name) {
+				continue
+			}
 			if current, previous := p.replies[name], p.previous[name]; current == nil {
 				summary.missing = append(summary.missing, name)
 			} else if previous == nil || previous.Incarnation != current.Incarnation {

@@ -23,6 +23,8 @@ var plantedBugs = []struct{ name, file, original, replacement string }{
 	{"polled log not copied", "recovery.go", "case n.log.metadata.Last.isBefore(best.Last):", "case n.log.metadata.Last.Index == 0:"},
 	{"barrier not awaited", "recovery.go", "sendReply(current.isCommitted)", "sendReply(true)"},
 	{"lost majority ignored", "recovery.go", " || summary.isMajorityLost:", ":"},
+	{"lost voter still heard", "node.go", " && !n.isLost(message.From.Name)", ""},
+	{"lost voter not counted as an empty disk", "recovery.go", "if !isPresent(name) {\n\t\t\treturn true", "if !isPresent(name) {\n\t\t\treturn false"},
 	{"no vote for self", "raft.go", "term), n.id", "term), raft.None"},
 	{"vote counts for any incarnation", "raft.go", "envelope.ReplyTo = receiver.candidateIncarnation", ""},
 	{"former member's commit ignored", "node.go", "n.commitThrough(*message.Committed)", ""},

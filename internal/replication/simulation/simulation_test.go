@@ -19,7 +19,8 @@ var (
 	usesRegisters = flag.Bool("registers", false, "replicate a few registers instead of the ledger, which is faster")
 )
 
-func TestSchedules(t *testing.T) {
+// runSchedules calls run with the schedule of each seed, and returns the sums of their event counts.
+func runSchedules(t *testing.T, run func(*schedule)) map[string]int {
 	defer debug.SetGCPercent(debug.SetGCPercent(1000)) // The live heap is tiny.
 	newWorkload := newLedgerWorkload
 	if *usesRegisters {
@@ -33,7 +34,7 @@ func TestSchedules(t *testing.T) {
 	for seed := *firstSeed; seed < *firstSeed+*scheduleCount; seed++ {
 		group.Go(func() error {
 			s := newSchedule(seed, newWorkload)
-			err := catchViolation(s.runToConvergence)
+			err := catchViolation(func() { run(s) })
 			mutex.Lock()
 			defer mutex.Unlock()
 			for event, count := range s.eventCounts {
@@ -51,6 +52,11 @@ func TestSchedules(t *testing.T) {
 		t.Logf("%10d %s", eventCounts[event], event)
 	}
 	require.NoError(t, err, "%d of %d schedules failed", failureCount, *scheduleCount)
+	return eventCounts
+}
+
+func TestSchedules(t *testing.T) {
+	eventCounts := runSchedules(t, (*schedule).runToConvergence)
 	if *scheduleCount >= 100 {
 		require.Subset(t, slices.Collect(maps.Keys(eventCounts)), []string{
 			"failed write landed", "unsynced writes lost", "old or empty disk", "power loss on every host", "linearizable read",

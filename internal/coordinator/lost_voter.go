@@ -1,0 +1,88 @@
+package coordinator
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"strings"
+
+	"cirrus.example/cirrus/internal/protocol"
+	"cirrus.example/cirrus/internal/replication"
+	"cirrus.example/cirrus/internal/rpc"
+)
+
+func init() {
+	addRoutes(func(s *Server) {
+		// No linearizable read is possible while recovery is blocked, so the local ledger decides.
+		routes := rpc.NewRouter(func(_ context.Context, caller protocol.Caller) error {
+			return s.loadDirectory().members[caller.Name].CheckCaller(caller)
+		})
+		rpc.Handle(routes, protocol.DeclareLost, s.declareLost)
+		s.router.Handle(protocol.DeclareLost.Path, routes)
+	})
+}
+
+func (s *Server) declareLost(_ context.Context, _ protocol.Peer, names []string) (protocol.Empty, error) {
+	return protocol.Empty{}, s.replica.DeclareLost(names)
+}
+
+// describeBlockedRecovery returns nil unless recovery waits for an operator.
+func (s *Server) describeBlockedRecovery(status replication.Status) *protocol.Error {
+	var refusal *protocol.Error
+	switch {
+	case status.IsMajorityLost:
+		refusal = protocol.NewError(protocol.CodeNotLeader,
+			"a majority of the coordinators lost their data; stop every coordinator and run 'cirrus alliance restore'")
+	case len(status.MissingVoters) > 0:
+		names := strings.Join(status.MissingVoters, ",")
+		refusal = protocol.NewError(protocol.CodeNotLeader, "there is no leader: %s has started, and then needs an answer "+
+			"from every coordinator, but has none from %s; start each, with an empty data directory if need be, "+
+			"or, if a minority is gone for good, run 'cirrus alliance declare-lost --name %s'",
+			s.client.Identity.Name, names, names)
+	default:
+		return nil
+	}
+	refusal.IsRecoveryBlocked = true
+	return refusal
+}
+
+// DeclareLost lets the coordinators recover without the named ones, and waits for their removal.
+// It is idempotent.
+func DeclareLost(ctx context.Context, operator *rpc.Client, names []string) error {
+	ctx, cancel := context.WithTimeout(ctx, rpc.RetryTimeout)
+	defer cancel()
+	if err := sendDeclaration(ctx, operator, names); err != nil {
+		return err
+	}
+	_, err := rpc.RetryTransient(ctx, func(ctx context.Context) (protocol.Empty, error) {
+		group, err := rpc.CallLeader(ctx, operator, protocol.GetCoordinators, protocol.Empty{})
+		if slices.ContainsFunc(group.Members, func(node protocol.Node) bool { return slices.Contains(names, node.Name) }) {
+			err = protocol.NewError(protocol.CodeUnavailable, "the coordinators run again, but have not yet removed %v", names)
+		}
+		return protocol.Empty{}, err
+	})
+	return err
+}
+
+// sendDeclaration returns nil once a coordinator has accepted it, or if the removal is complete.
+func sendDeclaration(ctx context.Context, operator *rpc.Client, names []string) error {
+	_, err := rpc.RetryTransient(ctx, func(ctx context.Context) (protocol.Empty, error) {
+		var nodes []protocol.Node
+		for _, address := range operator.GetCoordinators() {
+			nodes = append(nodes, protocol.Node{Address: address})
+		}
+		_, failures := callNodes(ctx, operator, nodes, protocol.DeclareLost, names)
+		if slices.Contains(failures, nil) {
+			return protocol.Empty{}, nil
+		}
+		// A coordinator that waits knows more than one that does not, or that is unreachable.
+		for _, code := range []protocol.Code{protocol.CodeConflict, protocol.CodeNotLeader, protocol.CodeNotReady} {
+			index := slices.IndexFunc(failures, func(failure error) bool { return protocol.GetCode(failure) == code })
+			if index >= 0 {
+				return protocol.Empty{}, failures[index]
+			}
+		}
+		return protocol.Empty{}, errors.Join(failures...)
+	})
+	return err
+}

@@ -1,0 +1,85 @@
+package replication
+
+import (
+	"bufio"
+	"io"
+	"iter"
+
+	"cirrus.example/cirrus/internal/codec"
+	"cirrus.example/cirrus/internal/kv"
+	"cirrus.example/cirrus/internal/protocol"
+	"cirrus.example/cirrus/internal/replication/archive"
+	"cirrus.example/cirrus/internal/replication/core"
+)
+
+// Errors of ReadArchiveFrame and ForceQuorum.
+var (
+	ErrNeedsSnapshot = core.ErrNeedsSnapshot
+	ErrArchiveAhead  = core.ErrArchiveAhead
+	ErrNoState       = core.ErrNoState
+)
+
+func encodeArchiveChunk(chunk *core.ArchiveChunk) []byte {
+	frame := archive.Frame{End: chunk.End, Payload: codec.Marshal(chunk)}
+	return frame.Encode()
+}
+
+// WriteArchiveSnapshot writes the frames that begin an archive of the applied state.
+func (r *Replica) WriteArchiveSnapshot(output io.Writer) error {
+	snapshot := r.store.NewSnapshot()
+	defer snapshot.Close()
+	for chunk := range core.ReadArchiveSnapshot(snapshot, chunkSize) {
+		if _, err := output.Write(encodeArchiveChunk(chunk)); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// ReadArchiveFrame returns the frame that follows an archive's end. If there is none yet, it
+// returns nil, and applied is closed when there may be one.
+func (r *Replica) ReadArchiveFrame(end protocol.ArchivePosition) (frame []byte, applied <-chan struct{}, err error) {
+	applied = r.applied.Subscribe()
+	snapshot := r.store.NewSnapshot()
+	defer snapshot.Close()
+	chunk, err := core.ReadArchiveEntries(snapshot, end, chunkSize)
+	if chunk == nil {
+		return nil, applied, err
+	}
+	return encodeArchiveChunk(chunk), applied, nil
+}
+
+func readArchive(input io.Reader) iter.Seq2[*core.ArchiveChunk, error] {
+	return func(yield func(*core.ArchiveChunk, error) bool) {
+		for frame, err := range archive.ReadFrames(bufio.NewReader(input)) {
+			chunk := new(core.ArchiveChunk)
+			if err == nil {
+				err = codec.Unmarshal(frame.Payload, chunk)
+			}
+			if !yield(chunk, err) || err != nil {
+				return
+			}
+		}
+	}
+}
+
+// ForceQuorumFromArchive is ForceQuorum with the state of an archive.
+func (r *Replica) ForceQuorumFromArchive(input io.Reader, prepare func(kv.ReadWriter) []protocol.Node) error {
+	return r.node.ForceQuorum(newOverride(readArchive(input), prepare))
+}
+
+// RollForward replaces the state of a running replica whose Status has an Origin by that of a
+// newer archive. For prepare, see ForceQuorum. The replica serves nothing else meanwhile.
+func (r *Replica) RollForward(input io.Reader, prepare func(kv.ReadWriter) []protocol.Node) error {
+	return r.runOnNode(func() error {
+		return r.node.RollForward(newOverride(readArchive(input), prepare))
+	})
+}
+
+// FinishRollForward makes the restored state final, and lets the other members copy it.
+func (r *Replica) FinishRollForward() error {
+	return r.runOnNode(func() error {
+		r.node.FinishRollForward()
+		return nil
+	})
+}

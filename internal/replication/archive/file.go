@@ -1,0 +1,146 @@
+package archive
+
+import (
+	"bufio"
+	"bytes"
+	"errors"
+	"io"
+	"io/fs"
+	"log/slog"
+	"os"
+	"path/filepath"
+	"time"
+
+	"cirrus.example/cirrus/internal/durable"
+	"cirrus.example/cirrus/internal/protocol"
+)
+
+// syncInterval bounds what a power loss on every storage node can take from the archives.
+const syncInterval = time.Second
+
+// extent describes the valid prefix of an archive file.
+type extent struct {
+	end                protocol.ArchivePosition
+	size, snapshotSize int64
+}
+
+func (e *extent) addFrame(frame *Frame) {
+	e.size += frame.encodedSize
+	if e.end.IsZero() {
+		e.snapshotSize = e.size
+	}
+	e.end = frame.End
+}
+
+// scanFrames returns the extent of the intact frames of input, and the error that ended them.
+func scanFrames(input io.Reader) (scanned extent, _ error) {
+	for frame, err := range ReadFrames(bufio.NewReader(input)) {
+		if err != nil {
+			return scanned, err
+		}
+		scanned.addFrame(frame)
+	}
+	return scanned, nil
+}
+
+// file is an archive on disk. It holds no descriptor, so that it cannot write to a deleted file.
+type file struct {
+	extent
+	path         string
+	isDirty      bool
+	lastSyncTime time.Time
+}
+
+// load verifies the file, and truncates it at the first damaged frame.
+func (f *file) load() error {
+	f.extent = extent{}
+	if err := f.prepareDirectory(); err != nil {
+		return err
+	}
+	input, err := os.Open(f.path)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil
+	}
+	if err != nil {
+		return err
+	}
+	defer func() { _ = input.Close() }()
+	scanned, err := scanFrames(input)
+	if errors.Is(err, errDamaged) {
+		slog.Warn("truncating the ledger archive at a damaged frame", "path", f.path, "offset", scanned.size)
+		err = os.Truncate(f.path, scanned.size)
+	}
+	if err == nil {
+		f.extent = scanned
+	}
+	return err
+}
+
+// prepareDirectory also deletes the partial snapshot that a crash may have left.
+func (f *file) prepareDirectory() error {
+	directory := filepath.Dir(f.path)
+	if err := durable.MakeDirectory(directory); err != nil {
+		return err
+	}
+	entries, err := os.ReadDir(directory)
+	for _, entry := range entries {
+		if entry.Name() != filepath.Base(f.path) {
+			err = errors.Join(err, os.Remove(filepath.Join(directory, entry.Name())))
+		}
+	}
+	return err
+}
+
+// isChanged reports that the file was deleted or resized, or that an append failed midway.
+func (f *file) isChanged() bool {
+	info, err := os.Stat(f.path)
+	if err != nil {
+		return true
+	}
+	return info.Size() != f.size
+}
+
+// replace makes the frames of snapshot the whole file, if they are complete.
+func (f *file) replace(snapshot io.Reader) error {
+	var scanned extent
+	err := durable.WriteStream(f.path, func(output io.Writer) (err error) {
+		scanned, err = scanFrames(io.TeeReader(snapshot, output))
+		if err == nil && scanned.end.IsZero() {
+			return errDamaged
+		}
+		return err
+	})
+	if err == nil {
+		f.extent = scanned
+	}
+	return err
+}
+
+// appendFrame appends encoded, which may be empty, and syncs the file if that is due.
+func (f *file) appendFrame(encoded []byte) (err error) {
+	if len(encoded) == 0 && !f.isDirty {
+		return nil
+	}
+	output, err := os.OpenFile(f.path, os.O_WRONLY|os.O_APPEND, 0)
+	if err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, output.Close()) }()
+	if len(encoded) > 0 {
+		frame, err := readFrame(bytes.NewReader(encoded))
+		if err != nil {
+			return err
+		}
+		if _, err := output.Write(encoded); err != nil {
+			return errors.Join(err, output.Truncate(f.size))
+		}
+		f.addFrame(frame)
+		f.isDirty = true
+	}
+	if time.Since(f.lastSyncTime) < syncInterval {
+		return nil
+	}
+	f.isDirty = false
+	f.lastSyncTime = time.Now()
+	return output.Sync()
+}

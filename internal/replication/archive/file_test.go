@@ -1,0 +1,61 @@
+package archive
+
+import (
+	"bytes"
+	"os"
+	"path/filepath"
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"cirrus.example/cirrus/internal/protocol"
+)
+
+func encodeFrame(index uint64) []byte {
+	frame := Frame{End: protocol.ArchivePosition{Index: index}, Payload: []byte("payload")}
+	return frame.Encode()
+}
+
+func writeArchive(t *testing.T) *file {
+	f := &file{path: filepath.Join(t.TempDir(), "ledger")}
+	require.NoError(t, f.replace(bytes.NewReader(slices.Concat(encodeFrame(0), encodeFrame(1)))))
+	require.NoError(t, f.appendFrame(encodeFrame(2)))
+	require.NoError(t, f.appendFrame(encodeFrame(3)))
+	return f
+}
+
+func TestDamageKeepsExactlyTheFramesBeforeIt(t *testing.T) {
+	f := writeArchive(t)
+	intact, err := os.ReadFile(f.path)
+	require.NoError(t, err)
+	frameSize := len(intact) / 4
+	for offset := range intact {
+		flipped := bytes.Clone(intact)
+		flipped[offset] ^= 1
+		for _, content := range [][]byte{flipped, intact[:offset]} {
+			require.NoError(t, os.WriteFile(f.path, content, 0o600))
+			require.NoError(t, f.load())
+			require.EqualValues(t, max(0, offset/frameSize-1), f.end.Index)
+			require.EqualValues(t, offset/frameSize*frameSize, f.size)
+			require.False(t, f.isChanged())
+		}
+	}
+}
+
+func TestIncompleteSnapshotKeepsTheOldArchive(t *testing.T) {
+	f := writeArchive(t)
+	expected := f.extent
+	require.Error(t, f.replace(bytes.NewReader(encodeFrame(0))))
+	require.NoError(t, f.load())
+	require.Equal(t, expected, f.extent)
+}
+
+func TestDeletedArchiveIsNoticed(t *testing.T) {
+	f := writeArchive(t)
+	require.NoError(t, os.RemoveAll(filepath.Dir(f.path)))
+	require.True(t, f.isChanged())
+	require.Error(t, f.appendFrame(encodeFrame(4)))
+	require.NoError(t, f.load())
+	require.True(t, f.end.IsZero())
+}
