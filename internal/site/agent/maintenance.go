@@ -22,11 +22,6 @@ const (
 	activationBackoffDivisor = 20
 )
 
-// GetCalibrationReleaseID returns the release ID of a generator's calibration batch.
-func GetCalibrationReleaseID(generatorID digest.Digest) string {
-	return "calibration-" + generatorID.String()[:16]
-}
-
 func (s *session) maintainCharges(ctx context.Context) {
 	for {
 		if err := s.charges.reconcileLedgers(ctx); err != nil && ctx.Err() == nil {
@@ -41,7 +36,8 @@ func (s *session) maintainCharges(ctx context.Context) {
 // activation is the progress of putting one artifact to use.
 type activation struct {
 	artifact                  state.ArtifactInfo
-	isCharged, isDone         bool
+	isCharged                 bool
+	calibration               *calibration
 	code                      protocol.Code
 	firstAttempt, nextAttempt time.Time
 }
@@ -90,7 +86,7 @@ func (s *session) maintainArtifacts(ctx context.Context) {
 }
 
 func (s *session) advanceActivation(ctx context.Context, artifact state.ArtifactInfo, progress *activation) {
-	if progress.isDone || time.Now().Before(progress.nextAttempt) {
+	if time.Now().Before(progress.nextAttempt) {
 		return
 	}
 	var err error
@@ -100,24 +96,25 @@ func (s *session) advanceActivation(ctx context.Context, artifact state.Artifact
 		err = s.publisher.generators.activateModel(artifact.Table, artifact.ID)
 	}
 	progress.isCharged = progress.isCharged || err == nil
+	isSettled := err == nil
 	if err == nil && artifact.Kind == protocol.ArtifactGenerator {
-		err = s.calibrateGenerator(ctx, artifact)
+		if progress.calibration == nil {
+			progress.calibration = s.newCalibration(artifact.Table, artifact.ID)
+		}
+		isSettled, err = progress.calibration.advance(ctx)
 	}
 	if code := protocol.GetCode(err); err != nil && code != progress.code && ctx.Err() == nil {
 		slog.Warn("registering or calibrating an artifact failed and will be retried", "kind", artifact.Kind, "table", artifact.Table, "id", artifact.ID, "error", err)
 	}
-	progress.isDone, progress.code = err == nil, protocol.GetCode(err)
+	progress.code = protocol.GetCode(err)
+	if isSettled {
+		// A restore can lose the calibration, and the operator can unblock the generator.
+		progress.nextAttempt = time.Now().Add(reconcileInterval)
+		progress.firstAttempt = progress.nextAttempt
+		return
+	}
 	progress.nextAttempt = time.Now().Add(min(time.Since(progress.firstAttempt)/activationBackoffDivisor, maxActivationBackoff))
 	if progress.code == protocol.CodeOverBudget {
 		progress.nextAttempt = progress.nextAttempt.Add(reconcileInterval)
 	}
-}
-
-func (s *session) calibrateGenerator(ctx context.Context, artifact state.ArtifactInfo) error {
-	request := PublishRequest{Table: artifact.Table, ReleaseID: GetCalibrationReleaseID(artifact.ID), GeneratorID: artifact.ID}
-	_, err := s.exchange.GetRelease(ctx, request.ReleaseID)
-	if protocol.GetCode(err) == protocol.CodeNotFound {
-		_, err = s.publisher.publishBatch(ctx, request, true)
-	}
-	return err
 }
