@@ -88,17 +88,48 @@ The last column is 15 S, so that a clean file is refused at most 3 times in 10 m
 wrong unit in a file of 1,000 patients is no longer refused, and the test of an unknown class needed 6,000
 patients instead of 2,000. Unreadable images now count by patient.
 
+## Faults that the shares missed
+
+Four inputs passed the three scores and spent epsilon: a pilot extract of 2 scans, a file whose features were all blank,
+a test that under 5% of the patients have in a wrong unit, and a label file whose keys matched no visit, so that the
+default made all 20,000 labels 0.
+
+A maximum or minimum of scores that one patient moves by 1 is again such a score, so each fault became one more term of
+the same draw, at no further cost. S is 71 patients at epsilon 1.
+
+| Fault | Score | Chance of a refusal at epsilon 1, from the score |
+|---|---|---|
+| Few patients with a label and a value | 7 S − those + 5% of the others | 2 patients: 99.9%. 500: 49%. 1,000: 0.08%. |
+| Patients dropped | dropped − usable | It replaces the steep term, which the fit did not pay for below 4,000/epsilon patients. |
+| A rare column misread | misread − read − 7 S, by each patient's first cell that is not blank | 800 misread: 98.6%. A column without any value: 0.09%. |
+| A column rounded to 0 | min(erased − read − 7 S, 7 S − read + 5% of erased) | 2,000 erased: 99.98% |
+| A join that matches nothing | min(unmatched keys − matched patients − 4 S, 7 S − matched patients) | 2,000 keys: 99.9%. 500 keys: 95%. 500 that all match: 0.002%. |
+
+7 S is about 500/epsilon patients. That is where the scan generator starts to keep both of two classes (170 scans each,
+of the 80% that it trains on). At 15 S, the margin of the older scores, a cohort of 1,000 would fail more often than not.
+
+| Option that lost | Why |
+|---|---|
+| Refuse exactly when a join matches no row | The neighbor with one match trains, so the charge reveals the only positive patient. `site check` does fail exactly, because its result stays at the site. |
+| Require 7 S patients in the rarer class | It refuses 5,000 patients with 9% sepsis two times in three. No count of matches tells 0 from 200 at S = 71; the unmatched keys of the other file do. |
+| Count a value rounded to 0 as misread | Most troponin results are near 0 on a linear grid, so the 5% limit would refuse honest files. |
+| Refuse a column without any value | A hospital may lack an assay, and under noise "none" includes every rare test. It is reported instead. |
+| Name the failing limit in `site train` | That is a second release. The refusal has one text, also for a file without a usable row. |
+
+`site check` used to draw too, and could disagree with itself. It now prints each exceeded limit with its probability.
+
 ## What remains
 
-- Below 4,000/epsilon patients, the test of dropped patients is steeper than the fit pays for: up to 0.3 an
-  attempt. A flatter one would leave those files to the exact refusal below, whose loss is unbounded.
 - Refusals at a higher epsilon than the fit that follows are not wholly paid for. Those that no fit has
   followed yet are not in the ledger, but the cap is checked first, so they are within it.
-- A record without a readable ID cannot be attributed, so each counts as a patient. No schema moves that count.
-- A file without a usable row is still refused exactly. That decides the outcome only below a few hundred
-  patients, or with `--accept-issues`.
+- A record without a readable ID, and a joined key that matches no record, cannot be attributed, so each counts as a
+  patient. No schema moves those counts.
+- A file without a usable row is still refused exactly. That decides the outcome once in 1,000 attempts, or with
+  `--accept-issues`.
 - A person who reads `site check` and then decides is outside any mechanism.
-- A test or a class that under 5% of the patients' first rows have can be wholly misread without a refusal.
+- A test that under about 500/epsilon patients have, or a label file with under 280/epsilon keys, can be wholly misread
+  without a refusal. `site check` warns of the first and fails on the second.
+- A unit that is 10 times off and stays inside the schema's range is not detected.
 
 ## The time of training
 

@@ -41,3 +41,23 @@ Counts of bad cells are useful and private, and standard output often ends in a 
 ## Speed
 
 All formats produce blocks of 2,048 records, which are encoded in parallel and collected in order. On 2 million rows × 40 columns, CSV and Parquet each take about 16 CPU-seconds, or 2 to 4 s on 16 busy cores. The largest item, 27%, is the binary search onto the grid. Typed paths for each format could remove much of the rest, but a site reads its records a few times a year, so there is one path.
+
+## Exports as other tools write them
+
+Thirty-four small files from spreadsheets, Spark, pandas, R, SAS, FHIR servers and image archives were misread or refused.
+Each fix had to keep a row independent of other patients' records.
+
+| Input | Chosen | Rejected, and why |
+|---|---|---|
+| Backslash escapes | A record that is well formed only with them is read with them | A dialect for the file: one record would choose it |
+| R's row names | An error with both field counts, and `row_names` | Accepting one extra field: an unquoted decimal comma looks the same |
+| Windows-1252 cells | An issue that names `encoding` | A fallback decoder: it guesses |
+| Delta, Iceberg, Hudi | Refused | Replaying the log: checkpoints and deletion vectors make a partial reader silently wrong |
+| Revised FHIR Observations | A first pass indexes revisions by patient and `id` | One pass, which must hold every record, since the last file may retract the first |
+| A text cell `1.200` in a workbook | excelize's stored type, asked only for such cells | The text alone: the number 1.234 is stored as the same characters |
+| Parquet time zones | The zone in the Arrow schema, read with the FlatBuffers runtime | pandas' own metadata, which Polars and R do not write |
+| A year of birth | January 1 | July 1, which puts half of the newborns' results before their birth |
+| Lossless DICOM | Still refused, with the command that converts it | Decoders of our own for four codecs. Two pure-Go codec modules were considered; neither could be obtained and evaluated. |
+
+A wrong guess: IDs, test codes and categories shared one idea of "the same number". For IDs, merging is the safe
+error. For codes it turned ICD-9 389 (hearing loss) into 0389 (septicemia), so they now keep every digit.

@@ -2,6 +2,7 @@ package main
 
 import (
 	"fmt"
+	"os"
 
 	"github.com/spf13/cobra"
 
@@ -19,9 +20,19 @@ type inputFlags struct {
 
 func (f *inputFlags) addInputFlags(command *cobra.Command) {
 	command.Flags().StringArrayVar(&f.inputPatterns, "input", nil,
-		"`FILE` of records: CSV, Parquet, .xlsx, FHIR .ndjson, .npz or a CSV manifest of images; for several, repeat it or quote a pattern")
+		"`FILE` of records: CSV, Parquet, .xlsx, FHIR .ndjson, .npz or a CSV manifest of images; for several, repeat it, or give a pattern or a Parquet directory")
 	command.Flags().StringVar(&f.mappingPath, "mapping", "", "YAML file that maps the input's names, codes and units to the schema")
 	cli.RequireFlags(command, "input")
+	// A shell expands an unquoted pattern into one value of --input and further arguments.
+	command.Args = func(command *cobra.Command, arguments []string) error {
+		for _, argument := range arguments {
+			if _, err := os.Stat(argument); err != nil || f.inputPatterns == nil {
+				return fmt.Errorf("unexpected argument %q; expected only flags, and further files after --input", argument)
+			}
+		}
+		f.inputPatterns = append(f.inputPatterns, arguments...)
+		return nil
+	}
 }
 
 func (f *inputFlags) loadMapping() (records.Mapping, error) {

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"strings"
 
 	"github.com/spf13/cobra"
 
@@ -18,7 +19,8 @@ import (
 
 type checkResult struct {
 	*records.Report
-	Columns []quality.ColumnSummary `json:"columns"`
+	Columns  []quality.ColumnSummary `json:"columns"`
+	Findings []training.Finding      `json:"findings,omitempty"`
 	training.Options
 	// Spent and Cap are nil without a site directory.
 	Spent *budget.Budget `json:"spent,omitempty"`
@@ -32,7 +34,7 @@ func init() {
 		Use:   "check",
 		Short: "Show what 'site train' would read and cost, without spending anything",
 		Long: "Read the records as 'site train' would, and show what could not be read, each column's values and the cost.\n" +
-			"The output is exact patient data: keep it inside the hospital. The exit status is 1 if training would be refused.",
+			"The output is exact patient data: keep it inside the hospital. The exit status is 1 if training would likely be refused.",
 		Example: "  cirrus site check --dir site --table labs --input labs.csv --mapping mapping.yaml\n" +
 			"  cirrus site check --schema labs.schema.yaml --input labs.csv",
 		PreRun: cli.RestoreSignals,
@@ -75,13 +77,31 @@ func (f *fitFlags) checkInput(command *cobra.Command, site *state.Site, tableSch
 	if err != nil {
 		return err
 	}
-	if err := training.CheckInput(input, result.Options, f.acceptsIssues); errors.Is(err, training.ErrMisreadInput) {
-		refusal = fmt.Errorf("%w; fix the issues listed, or pass --accept-issues to train on the records as shown", err)
-	} else if err != nil {
-		refusal = fmt.Errorf("%w; fix the issues listed", err)
-	}
 	result.Report, result.Columns = input, quality.SummarizeColumns(data)
+	result.Findings = training.ListFindings(input, result.Options)
+	refusal = cmp.Or(f.explainRefusal(result), refusal)
 	return errors.Join(cli.PrintReport(command, result, result.formatText), refusal)
+}
+
+// explainRefusal returns the findings that fail the check. A check against a schema file is often one of
+// a sample, whose size is only a warning.
+func (f *fitFlags) explainRefusal(result checkResult) error {
+	var causes []string
+	for _, finding := range result.Findings {
+		if finding.IsFailure && (f.directory != "" || !finding.IsAboutSize) {
+			causes = append(causes, finding.Message)
+		}
+	}
+	switch {
+	case result.RowCount == 0 && len(result.Issues) == 0:
+		return errors.New("the input has no usable row: it has no record below its header")
+	case result.RowCount == 0:
+		return errors.New("the input has no usable row; fix the issues listed")
+	case causes == nil || f.acceptsIssues:
+		return nil
+	}
+	return fmt.Errorf("training would waste its budget: %s. Fix that, or pass --accept-issues to train on the records as shown",
+		strings.Join(causes, "; "))
 }
 
 func (r checkResult) formatText(text *cli.Text) {
@@ -94,13 +114,20 @@ func (r checkResult) formatText(text *cli.Text) {
 		if index == 0 || issue.Kind != r.Issues[index-1].Kind {
 			text.AddLine("\n%s: %s", issue.Kind, issue.Advice)
 		}
+		location := "first at " + issue.FormatLocation()
+		if issue.FirstLine == 0 {
+			location = issue.FormatLocation()
+		}
 		examples := ""
 		if issue.Examples != nil {
 			examples = fmt.Sprintf("%q", issue.Examples)
 		}
-		text.AddLine("  %s\tcount %d\tfirst at %s\t%s", cmp.Or(issue.Column, "(record)"), issue.Count, issue.FormatLocation(), examples)
+		text.AddLine("  %s\tcount %d\t%s\t%s", cmp.Or(issue.Column, "(record)"), issue.Count, location, examples)
 	}
 	text.AddLine("\n%s", summarizeInput(r.Report))
+	for _, finding := range r.Findings {
+		text.AddLine("WARNING: %s. Chance that training is refused for this: %.1f%%.", finding.Message, 100*finding.RefusalProbability)
+	}
 	text.AddLine("Training would cost %v (generator %g, reference %g). This check cost nothing.",
 		r.ComputeTotalCost(), r.GeneratorCost.Epsilon(), r.ReferenceCost.Epsilon())
 	if r.Cap != nil {

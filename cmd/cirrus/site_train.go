@@ -69,6 +69,9 @@ func (f *fitFlags) trainSite(command *cobra.Command) error {
 	// Counts go only to a person at a terminal, because logs are often shipped off site.
 	if term.IsTerminal(int(os.Stderr.Fd())) {
 		command.PrintErrln(summarizeInput(input))
+		for _, finding := range training.ListFindings(input, options) {
+			command.PrintErrf("WARNING: %s.\n", finding.Message)
+		}
 	}
 	result, err := fitArtifacts(site, data, input, options)
 	if err != nil {

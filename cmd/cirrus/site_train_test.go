@@ -40,7 +40,7 @@ func requireSpentEpsilon(t *testing.T, site *state.Site, expected float64) {
 }
 
 func TestCheckIsFreeAndTrainFitsOneReference(t *testing.T) {
-	site, flags, command, output := prepareFit(t, "1,50,a\n2,old,b\n")
+	site, flags, command, output := prepareFit(t, "1,50,a\n2,old,b\n"+formatPatients(1000, "50,a"))
 	require.NoError(t, flags.checkInput(command, site, trainingSchema))
 	require.Contains(t, output.String(), "would cost epsilon 6")
 	require.Contains(t, output.String(), `first at line 3  ["old"]`)
@@ -55,14 +55,14 @@ func TestCheckIsFreeAndTrainFitsOneReference(t *testing.T) {
 
 func TestTrainSpendsNothingOnUnusableInput(t *testing.T) {
 	site, flags, command, _ := prepareFit(t, "1,50,positive\n")
-	require.ErrorIs(t, flags.trainSite(command), training.ErrNoUsableRows)
+	require.ErrorIs(t, flags.trainSite(command), training.ErrInputRefused)
 	requireSpentEpsilon(t, site, 0)
 }
 
 func TestTrainOutputDoesNotDependOnPatients(t *testing.T) {
 	var outputs []string
 	for _, rows := range []string{"1,50,a\n", "1,50,a\nplanted,117,a\nplanted,1e308,unique diagnosis\n\"unclosed\n"} {
-		_, flags, command, output := prepareFit(t, rows)
+		_, flags, command, output := prepareFit(t, formatPatients(1000, "50,a")+rows)
 		require.NoError(t, flags.trainSite(command))
 		randomText := regexp.MustCompile(regexp.QuoteMeta(flags.directory) + `|[0-9a-f]{8,}`)
 		outputs = append(outputs, randomText.ReplaceAllString(output.String(), ""))
@@ -86,6 +86,7 @@ func TestSchemaAloneCannotChooseThePrivacyUnit(t *testing.T) {
 		require.NoError(t, err)
 		require.Equal(t, 1, data.PatientCount)
 		flags.patientID, flags.hasOneRowPerPatient = "", true
+		flags.acceptsIssues = true // Three patients are too few.
 		require.NoError(t, flags.trainSite(command))
 	}
 }
@@ -113,13 +114,17 @@ func formatPatients(count int, cells string) string {
 func TestTrainSpendsNothingOnMisreadInput(t *testing.T) {
 	cryptotest.SetGlobalRandom(t, 1)
 	for name, rows := range map[string]string{
-		"wrong unit":            formatPatients(2000, "600,a"),
-		"unknown class":         formatPatients(4800, "50,a") + formatPatients(1200, "50,positive"),
-		"one patient fits":      formatPatients(1, "50,a") + formatPatients(2000, "50,"),
-		"unquoted decimal mark": formatPatients(100, "50,a") + formatPatients(2000, "50,5,a"),
+		"wrong unit":                  formatPatients(2000, "600,a"),
+		"unknown class":               formatPatients(4800, "50,a") + formatPatients(1200, "50,positive"),
+		"one patient fits":            formatPatients(1, "50,a") + formatPatients(2000, "50,"),
+		"pilot extract":               formatPatients(20, "50,a"),
+		"no feature":                  formatPatients(2000, ",a"),
+		"rare column in a wrong unit": formatPatients(400, "600,a") + formatPatients(20_000, ",a"),
+		"rounded to zero":             formatPatients(2000, "0.05,a"),
+		"unquoted decimal mark":       formatPatients(100, "50,a") + formatPatients(2000, "50,5,a"),
 	} {
 		site, flags, command, _ := prepareFit(t, rows)
-		require.ErrorIs(t, flags.trainSite(command), training.ErrMisreadInput, name)
+		require.ErrorIs(t, flags.trainSite(command), training.ErrInputRefused, name)
 		require.ErrorContains(t, flags.checkInput(command, site, trainingSchema), "--accept-issues", name)
 		requireSpentEpsilon(t, site, 0)
 		flags.acceptsIssues = true
@@ -147,11 +152,53 @@ func TestIssuesThatTheMappingHandlesDoNotRefuseTraining(t *testing.T) {
 		{">89,a", "", nil},
 		{"600,a", "age: {out_of_range: clamp}", nil},
 		{"old,a", "age: {default: 80}", nil},
-		{"50,positive", "y: {default: a}", training.ErrMisreadInput},
+		{"50,positive", "y: {default: a}", training.ErrInputRefused},
 	} {
-		_, flags, command, _ := prepareFit(t, formatPatients(2000, test.cells))
+		_, flags, command, _ := prepareFit(t, formatPatients(2000, test.cells)+formatPatients(1000, "51,b"))
 		flags.mappingPath = filepath.Join(t.TempDir(), "mapping.yaml")
 		require.NoError(t, os.WriteFile(flags.mappingPath, []byte("columns: {"+test.rule+"}"), 0o600))
 		require.ErrorIs(t, flags.trainSite(command), test.expected, test.rule)
 	}
+}
+
+func TestJoinMustMatchSomeRecords(t *testing.T) {
+	cryptotest.SetGlobalRandom(t, 1)
+	for prefix, expected := range map[string]error{"": nil, "P": training.ErrInputRefused} {
+		site, flags, command, _ := prepareFit(t, "")
+		t.Chdir(t.TempDir())
+		visits, cases := "mrn,age\n", "mrn,y\n"
+		for index := range 5000 {
+			visits += fmt.Sprintf("%d,50\n", index)
+			if index%10 == 0 {
+				cases += fmt.Sprintf("%s%d,b\n", prefix, index)
+			}
+		}
+		flags.mappingPath = "mapping.yaml"
+		for path, content := range map[string]string{
+			flags.inputPatterns[0]: visits, "cases.csv": cases, "mapping.yaml": "{joins: [{file: cases.csv, key: mrn}], columns: {y: {default: a}}}",
+		} {
+			require.NoError(t, os.WriteFile(path, []byte(content), 0o600))
+		}
+		if expected != nil {
+			require.ErrorContains(t, flags.checkInput(command, site, trainingSchema), "cases.csv matches 0 patients")
+		}
+		require.ErrorIs(t, flags.trainSite(command), expected)
+	}
+}
+
+func TestSampleAgainstASchemaFileOnlyWarnsOfItsSize(t *testing.T) {
+	_, flags, command, output := prepareFit(t, formatPatients(20, "50,a"))
+	flags.directory = ""
+	require.NoError(t, flags.checkInput(command, nil, trainingSchema))
+	require.Regexp(t, `too few patients: 20, .*\nTraining would cost`, output.String())
+}
+
+func TestFilesAfterTheInputFlagAreInputs(t *testing.T) {
+	_, other, command, _ := prepareFit(t, "")
+	var flags fitFlags
+	flags.addFlags(command)
+	require.NoError(t, command.ParseFlags([]string{"--input", "first.csv"}))
+	require.ErrorContains(t, command.ValidateArgs([]string{"labs"}), `unexpected argument "labs"`)
+	require.NoError(t, command.ValidateArgs(other.inputPatterns))
+	require.Equal(t, []string{"first.csv", other.inputPatterns[0]}, flags.inputPatterns)
 }

@@ -1,20 +1,18 @@
 package records
 
 import (
+	"cmp"
 	"fmt"
-	"math"
 	"runtime"
 	"slices"
 	"strings"
 	"time"
+	"unicode/utf8"
 
 	"cirrus.example/cirrus/internal/records/quantity"
 	"cirrus.example/cirrus/internal/records/source"
 	"cirrus.example/cirrus/internal/schema"
 )
-
-// unknownTime orders a record without a time after all others.
-const unknownTime = math.MaxInt32
 
 // encodedBlock holds the codes of a run of records.
 type encodedBlock struct {
@@ -23,18 +21,16 @@ type encodedBlock struct {
 	isSkipped []bool
 	// imagelessRecords lists the records that were skipped for an unreadable image.
 	imagelessRecords []int
-	// misreadColumns holds, for each record, the columns whose cell was lost or altered.
-	misreadColumns []columnSet
-	// patientIDs, groupKeys and minutes are nil unless the mapping uses them.
+	flags            []recordFlags
+	// patientIDs, groupKeys and ranks are nil unless the mapping uses them. The lowest rank is first.
 	patientIDs, groupKeys []string
-	minutes               []int32
+	ranks                 []int32
 	issues                issueLog
 }
 
 // blockEncoder encodes each record independently of all others. It is immutable.
 type blockEncoder struct {
 	*input
-	schema        *schema.Schema
 	cellEncoders  []*cellEncoder
 	dates         dateParser
 	columnsByCode map[string][]int
@@ -43,9 +39,9 @@ type blockEncoder struct {
 }
 
 func newBlockEncoder(tableSchema *schema.Schema, in *input) (_ *blockEncoder, err error) {
-	e := &blockEncoder{input: in, schema: tableSchema, columnsByCode: map[string][]int{}}
+	e := &blockEncoder{input: in, columnsByCode: map[string][]int{}}
 	e.decoderSlots = make(chan struct{}, runtime.GOMAXPROCS(0))
-	if e.dates, err = newDateParser(in.mapping.DateFormat); err != nil {
+	if e.dates, err = newDateParser(in.mapping.DateFormat, in.mapping.TimeZone); err != nil {
 		return nil, err
 	}
 	for index := range tableSchema.Columns {
@@ -68,11 +64,14 @@ func newBlockEncoder(tableSchema *schema.Schema, in *input) (_ *blockEncoder, er
 func (e *blockEncoder) encodeBlock(block *source.Block) *encodedBlock {
 	rowCount := len(block.Lines)
 	encoded := &encodedBlock{lines: block.Lines, isSkipped: make([]bool, rowCount), issues: issueLog{}}
-	encoded.misreadColumns = make([]columnSet, rowCount)
-	for _, line := range block.MalformedLines {
-		encoded.issues.addIssue(IssueMalformedRecord, "", line, "")
+	encoded.flags = make([]recordFlags, rowCount)
+	for _, record := range block.Malformed {
+		encoded.issues.addIssue(IssueMalformedRecord, "", record.Line, record.Cause)
 	}
-	e.joinBlock(block, encoded.issues)
+	for _, record := range block.Ignored {
+		encoded.issues.addIssue(IssueIgnoredResource, "", record.Line, record.Cause)
+	}
+	e.joinBlock(block, encoded)
 	e.encodeKeys(block, encoded)
 	for index, encoder := range e.cellEncoders {
 		encoded.columns = append(encoded.columns, slices.Repeat([]byte{encoder.missingCode}, rowCount*encoder.column.CellSize()))
@@ -80,41 +79,15 @@ func (e *blockEncoder) encodeBlock(block *source.Block) *encodedBlock {
 		case encoder.column.Type == schema.TypeImage:
 			e.encodeImages(cells, index, encoded)
 		case encoder.rule.getStartDate() != "":
-			e.encodeCells(e.computeDurations(block, index, encoded), index, encoded)
+			e.encodeCells(e.computeDurations(block, index, encoded), qualifiers{}, index, encoded)
 		default:
-			e.encodeCells(cells, index, encoded)
+			e.encodeCells(cells, e.getQualifiers(block, encoder.rule.Source, encoder.rule.UnitSource, ""), index, encoded)
 		}
 	}
 	if e.mapping.Long != nil {
 		e.encodeResults(block, encoded)
 	}
 	return encoded
-}
-
-func (e *blockEncoder) encodeKeys(block *source.Block, encoded *encodedBlock) {
-	for row, cell := range e.getCells(block, e.mapping.PatientID) {
-		encoded.patientIDs = append(encoded.patientIDs, normalizeKey(cell))
-		if encoded.patientIDs[row] == "" {
-			encoded.skipRow(row, IssueNoPatientID, e.mapping.PatientID, "")
-		}
-	}
-	if e.mapping.isGrouped() {
-		encoded.groupKeys = make([]string, len(block.Lines))
-	}
-	for _, name := range e.mapping.GroupBy {
-		for row, cell := range e.getCells(block, name) {
-			encoded.groupKeys[row] += normalizeKey(cell) + "\x00"
-		}
-	}
-	for row, cell := range e.getCells(block, e.mapping.OrderBy) {
-		minute := int32(unknownTime)
-		if date, issue := e.dates.parseDate(cell, e.fieldsByName[e.mapping.OrderBy].file); issue != "" {
-			encoded.issues.addIssue(issue, e.mapping.OrderBy, block.Lines[row], cell.String())
-		} else if !date.IsZero() {
-			minute = int32(max(min(date.Unix()/60, unknownTime), math.MinInt32))
-		}
-		encoded.minutes = append(encoded.minutes, minute)
-	}
 }
 
 func (b *encodedBlock) skipRow(row int, kind IssueKind, column, example string) {
@@ -129,49 +102,58 @@ func (b *encodedBlock) skipRow(row int, kind IssueKind, column, example string) 
 
 func (e *blockEncoder) addCellIssue(encoded *encodedBlock, kind IssueKind, row, columnIndex int, example string) {
 	encoder := e.cellEncoders[columnIndex]
+	if !utf8.ValidString(example) {
+		kind = IssueInvalidEncoding
+	}
 	encoded.issues.addIssue(kind, encoder.column.Name, encoded.lines[row], example)
-	if !encoder.rule.expectsIssue(kind, columnIndex == e.schema.LabelIndex()) {
-		encoded.misreadColumns[row].addColumn(columnIndex)
+	switch {
+	case encoder.rule.expectsIssue(kind, columnIndex == e.schema.LabelIndex()):
+	case kind == IssueRoundedToZero:
+		encoded.flags[row].erasedColumns.addColumn(columnIndex)
+	default:
+		encoded.flags[row].misreadColumns.addColumn(columnIndex)
 	}
 }
 
-func (e *blockEncoder) encodeCells(cells []source.Cell, columnIndex int, encoded *encodedBlock) {
-	encoder, codes := e.cellEncoders[columnIndex], encoded.columns[columnIndex]
+func (e *blockEncoder) encodeCells(cells []source.Cell, qualifiers qualifiers, columnIndex int, encoded *encodedBlock) {
 	for row := range cells {
-		var issue IssueKind
-		if codes[row], issue = encoder.encodeCell(&cells[row], "", quantity.Measured); issue != "" {
-			e.addCellIssue(encoded, issue, row, columnIndex, cells[row].String())
-		}
+		e.encodeCell(&cells[row], &qualifiers, row, columnIndex, encoded)
+	}
+}
+
+func (e *blockEncoder) encodeCell(cell *source.Cell, qualifiers *qualifiers, row, columnIndex int, encoded *encodedBlock) {
+	unit, censoring := "", quantity.Measured
+	if qualifiers.units != nil && !isMissingCell(qualifiers.units[row]) {
+		unit = cleanText(qualifiers.units[row].String())
+	}
+	if qualifiers.comparators != nil {
+		censoring = quantity.ParseComparator(normalizeCode(qualifiers.comparators[row].String()))
+	}
+	code, issue := e.cellEncoders[columnIndex].encodeCell(cell, unit, censoring)
+	encoded.columns[columnIndex][row] = code
+	if issue != "" {
+		e.addCellIssue(encoded, issue, row, columnIndex, strings.TrimSpace(cell.String()+" "+unit))
 	}
 }
 
 // encodeResults writes the result of each long record to the columns that list its code.
 func (e *blockEncoder) encodeResults(block *source.Block, encoded *encodedBlock) {
 	layout := e.mapping.Long
-	units, comparators := e.getCells(block, layout.Unit), e.getCells(block, layout.Comparator)
+	qualifiers := e.getQualifiers(block, layout.Value[0], layout.Unit, layout.Comparator)
 	for row, code := range e.getCells(block, layout.Code) {
 		columnIndexes := e.columnsByCode[normalizeCode(code.String())]
 		if columnIndexes == nil {
 			encoded.skipRow(row, IssueUnmappedCode, layout.Code, code.String())
 			continue
 		}
-		value, unit, censoring := source.Cell{}, "", quantity.Measured
+		var value source.Cell
 		for _, name := range layout.Value {
 			if isMissingCell(value) {
 				value = e.getCells(block, name)[row]
 			}
 		}
-		if units != nil && !isMissingCell(units[row]) {
-			unit = units[row].String()
-		}
-		if comparators != nil {
-			censoring = quantity.ParseComparator(normalizeKey(comparators[row]))
-		}
 		for _, index := range columnIndexes {
-			var issue IssueKind
-			if encoded.columns[index][row], issue = e.cellEncoders[index].encodeCell(&value, unit, censoring); issue != "" {
-				e.addCellIssue(encoded, issue, row, index, strings.TrimSpace(value.String()+" "+unit))
-			}
+			e.encodeCell(&value, &qualifiers, row, index, encoded)
 		}
 	}
 }
@@ -181,7 +163,13 @@ func (e *blockEncoder) computeDurations(block *source.Block, columnIndex int, en
 	rule := e.cellEncoders[columnIndex].rule
 	parseField := func(name string, row int) time.Time {
 		cell := e.getCells(block, name)[row]
+		if date, isPartial := parsePartialDate(cell); isPartial && rule.YearsSince != "" {
+			return date
+		}
 		date, issue := e.dates.parseDate(cell, e.fieldsByName[name].file)
+		if cell.IsZoneUnknown && e.dates.zone == nil {
+			issue = cmp.Or(issue, IssueUnknownTimeZone)
+		}
 		if issue != "" {
 			e.addCellIssue(encoded, issue, row, columnIndex, cell.String())
 		}

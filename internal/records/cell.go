@@ -6,7 +6,6 @@ import (
 	"maps"
 	"math"
 	"slices"
-	"strings"
 
 	"cirrus.example/cirrus/internal/records/quantity"
 	"cirrus.example/cirrus/internal/records/source"
@@ -22,12 +21,11 @@ var synonyms = [][]string{{"true", "yes", "1"}, {"false", "no", "0"}, {"female",
 // cellEncoder converts cells to the codes of one column. A code depends on the cell, the schema
 // and the mapping alone. It is immutable.
 type cellEncoder struct {
-	column          *schema.Column
-	rule            ColumnMapping
-	notation        quantity.Notation
-	hasDecimalComma bool
-	missingCode     byte
-	defaultCode     byte
+	column      *schema.Column
+	rule        ColumnMapping
+	notation    quantity.Notation
+	missingCode byte
+	defaultCode byte
 	// exactCodes and normalizedCodes hold categories, replaced values and declared missing values.
 	exactCodes, normalizedCodes map[string]byte
 	// numberCodes holds the entries of normalizedCodes that are numbers.
@@ -39,7 +37,7 @@ type cellEncoder struct {
 func newCellEncoder(column *schema.Column, mapping Mapping, origin field) (*cellEncoder, error) {
 	e := &cellEncoder{
 		column: column, rule: mapping.Columns[column.Name], notation: selectNotation(mapping, origin.file),
-		missingCode: column.MissingCode(), defaultConversion: quantity.Identity, hasDecimalComma: mapping.Decimal == ",",
+		missingCode: column.MissingCode(), defaultConversion: quantity.Identity,
 		exactCodes: map[string]byte{}, normalizedCodes: map[string]byte{}, numberCodes: map[float64]byte{}, factors: map[string]float64{},
 	}
 	e.addCategories()
@@ -62,31 +60,42 @@ func selectNotation(mapping Mapping, file *inputFile) quantity.Notation {
 	switch {
 	case mapping.Decimal == ".":
 		return quantity.NotationPoint
-	case file == nil || file.Format == source.FormatExcel || file.Format == source.FormatFHIR:
-		return quantity.NotationLikelyPoint // These store numbers with a point in every locale.
 	case mapping.Decimal == ",":
 		return quantity.NotationComma
-	case file.Separator == ';':
+	case file != nil && file.Separator == ';':
 		return quantity.NotationUnknown
 	}
 	return quantity.NotationLikelyPoint
 }
 
 func (e *cellEncoder) addSpelling(text string, code byte) {
-	e.exactCodes[text], e.normalizedCodes[normalizeText(text)] = code, code
-	if number, isNumber := quantity.ParsePlain(text, quantity.NotationLikelyPoint); isNumber {
-		e.numberCodes[number] = code
-		if number != math.Trunc(number) {
-			e.numberCodes[float64(float32(number))] = code
-		}
+	e.exactCodes[text] = code
+	e.normalizedCodes[e.normalizeText(text)] = code
+	number, isNumber := quantity.ParsePlain(text, quantity.NotationLikelyPoint)
+	// The number 389 may be the code 0389 without its zero, or the other code 389.
+	hasLeadingZero := len(text) > 1 && text[0] == '0' && isDigits(text[1:2])
+	if !isNumber || (hasLeadingZero && !e.column.IsNumeric()) {
+		return
 	}
+	e.numberCodes[number] = code
+	if number != math.Trunc(number) {
+		e.numberCodes[float64(float32(number))] = code
+	}
+}
+
+// normalizeText keeps every digit of a category, because 0389 and 389, or 250.1 and 250.10, are different codes.
+func (e *cellEncoder) normalizeText(text string) string {
+	if e.column.IsNumeric() {
+		return normalizeNumber(text)
+	}
+	return foldText(text)
 }
 
 // addCategories accepts the other spellings of each value, unless they could mean another value.
 func (e *cellEncoder) addCategories() {
 	codesBySpelling := map[string][]byte{}
 	for code, value := range e.column.Values {
-		spellings := []string{normalizeText(value)}
+		spellings := []string{foldText(value)}
 		for _, group := range synonyms {
 			if slices.Contains(group, spellings[0]) && len(e.column.Values) <= 3 {
 				spellings = append(spellings, group...)
@@ -101,8 +110,20 @@ func (e *cellEncoder) addCategories() {
 			e.addSpelling(spelling, codes[0])
 		}
 	}
+	e.removeAmbiguousNumbers()
 	for code, value := range e.column.Values {
 		e.exactCodes[value] = byte(code)
+	}
+}
+
+// removeAmbiguousNumbers removes the typed numbers that two categories spell, as 250.1 and 250.10 do.
+func (e *cellEncoder) removeAmbiguousNumbers() {
+	for code, value := range e.column.Values {
+		number, isNumber := quantity.ParsePlain(value, quantity.NotationLikelyPoint)
+		if isNumber && e.numberCodes[number] != byte(code) {
+			delete(e.numberCodes, number)
+			delete(e.numberCodes, float64(float32(number)))
+		}
 	}
 }
 
@@ -160,7 +181,7 @@ func (e *cellEncoder) findConversion(unit string) (quantity.Conversion, bool) {
 }
 
 // encodeCell returns the code of cell, and any issue. unit and censoring come from the other
-// fields of a long record.
+// fields of the record.
 func (e *cellEncoder) encodeCell(cell *source.Cell, unit string, censoring quantity.Censoring) (byte, IssueKind) {
 	number, isNumber := cell.Number, cell.IsNumber
 	if !isNumber && cell.Text == "" {
@@ -191,8 +212,12 @@ func (e *cellEncoder) encodeText(text, unit string, censoring quantity.Censoring
 	if code, exists := e.exactCodes[text]; exists {
 		return code, ""
 	}
-	normalized := normalizeText(text)
-	switch code, exists := e.normalizedCodes[normalized]; {
+	normalized := e.normalizeText(text)
+	code, exists := e.normalizedCodes[normalized]
+	if !exists {
+		code, exists = e.normalizedCodes[removeZeroFraction(normalized)]
+	}
+	switch {
 	case exists:
 		return code, ""
 	case isMissingToken(normalized):
@@ -200,11 +225,7 @@ func (e *cellEncoder) encodeText(text, unit string, censoring quantity.Censoring
 	case !e.column.IsNumeric():
 		return e.missingCode, IssueUnknownCategory
 	}
-	notation := e.notation
-	if e.hasDecimalComma && strings.Contains(text, ",") {
-		notation = quantity.NotationComma // Also in the text cells of a format that has typed numbers.
-	}
-	result := quantity.Parse(cleanText(text), notation)
+	result := quantity.Parse(cleanText(text), e.notation)
 	conversion, isKnown := e.findConversion(cmp.Or(result.Unit, unit))
 	switch {
 	case result.HasPeriodGroups:
@@ -239,6 +260,8 @@ func (e *cellEncoder) encodeNumber(value float64, censoring quantity.Censoring) 
 			return code, IssueLimitOffGrid
 		}
 		return byte(adjacent), IssueCensored
+	case e.isInRange(value) && value != 0 && e.column.Levels()[code] == 0:
+		return code, IssueRoundedToZero
 	case e.isInRange(value):
 		return code, ""
 	case e.rule.OutOfRange == "missing":

@@ -52,8 +52,8 @@ func TestAmbiguousMarkNeedsTheRangeOrTheMapping(t *testing.T) {
 	const wide = "type: integer, min: 0, max: 2540"
 	newColumnFixture(crpColumn, "", "1.200", "1,200").requireResult(t, listRows("1.2 1.2"))
 	newColumnFixture(wide, "", "1.200", "1,200", "1.200,0").requireResult(t, listRows("_ _ 1200"), "ambiguous_number x 2")
-	newColumnFixture(wide, `decimal: ","`, "1.200", "1,200").requireResult(t, listRows("1200 0"))
-	newColumnFixture(wide, `decimal: "."`, "1.200", "1,200").requireResult(t, listRows("0 1200"))
+	newColumnFixture(wide, `decimal: ","`, "1.200", "1,200").requireResult(t, listRows("1200 0"), "rounded_to_zero x 1")
+	newColumnFixture(wide, `decimal: "."`, "1.200", "1,200").requireResult(t, listRows("0 1200"), "rounded_to_zero x 1")
 }
 
 func TestUnitsAndReplacements(t *testing.T) {
@@ -85,4 +85,46 @@ func TestOneRowPerPatientIsEnforcedWhenIDsAreMapped(t *testing.T) {
 	input := newColumnFixture(crpColumn, "patient_id: mrn")
 	input.content = "mrn,x,y\n7,1,\n007,2,a\n7.0,3,a\nAb,4,b\nab,5,b\n"
 	input.requireResult(t, []string{"7 2 a", "ab 4 b"}, "no_label y 1", "repeated_patient 2")
+}
+
+func TestCodesThatAreEqualAsNumbersStayApart(t *testing.T) {
+	const column = `type: category, values: ["042", "486", "401.1", "272.0"]`
+	newColumnFixture(column, "", "042", `="042"`, "42", "0486", "486.0", "401.10", "272").
+		requireResult(t, listRows("042 042 _ _ 486 _ _"), "unknown_category x 4")
+	type row struct {
+		X float32
+		Y string
+	}
+	input := newColumnFixture(column, "")
+	input.content = encodeParquet(t, row{42, "a"}, row{401.1, "a"}, row{272, "a"})
+	input.requireResult(t, listRows("_ 401.1 272.0"), "unknown_category x 1")
+	input = newColumnFixture(crpColumn, `{patient_id: id, long: {code: test, value: result}, columns: {x: {codes: "071"}}}`)
+	input.content = "id,test,result,y\n1,71,1,a\n1,071,2,a\n"
+	input.requireResult(t, []string{"1 2 a"}, "unmapped_code test 1")
+}
+
+func TestUnitAndComparatorFields(t *testing.T) {
+	for header, mapping := range map[string]string{
+		"X Units,x,x_operator": "", "x_comparator,x,Unit.1": "", "measure,x,operator_x": "columns: {x: {unit_source: measure}}",
+	} {
+		input := newColumnFixture(crpColumn, mapping)
+		input.content = header + ",y\nmg/dL,0.5,,a\n,3,<,a\nmmol/L,1,,a\n"
+		if strings.HasSuffix(header, "Unit.1") {
+			input.content = header + ",y\n,0.5,mg/dL,a\n<,3,,a\n,1,mmol/L,a\n"
+		}
+		input.requireResult(t, listRows("5 2.9 _"), "censored x 1", "unexpected_unit x 1")
+	}
+	careUnit := newColumnFixture(crpColumn, "columns: {x: {unit: mg/L}}")
+	careUnit.content = "x,unit,y\n1,ICU,a\n"
+	careUnit.requireResult(t, listRows("1"))
+	long := newColumnFixture(crpColumn, "{patient_id: id, long: {code: test, value: result}, columns: {x: {codes: c}}}")
+	long.content = "id,uom,test,result,y\n1,mg/dL,c,1,a\n"
+	long.requireResult(t, []string{"1 10 a"})
+}
+
+func TestColumnsThatLoseAllValuesAreReported(t *testing.T) {
+	newColumnFixture(crpColumn, "", "0.003", "0", "0.07").requireResult(t, listRows("0 0 0.1"), "rounded_to_zero x 1")
+	newColumnFixture(crpColumn, "", "", "NA").requireResult(t, listRows("_ _"), "empty_column x 2")
+	newColumnFixture(crpColumn, "columns: {x: {default: 1}}", "").requireResult(t, listRows("1"), "empty_column x 1")
+	newColumnFixture(crpColumn, "", "1 \xb5g/mL").requireResult(t, listRows("_"), "invalid_encoding x 1")
 }

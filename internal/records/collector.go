@@ -24,8 +24,8 @@ type collector struct {
 	rowsByGroup  map[groupKey]int
 	// lines holds the line of each row's first record.
 	lines []int
-	// minutes holds the time of each cell, row by row, if the mapping has order_by.
-	minutes    []int32
+	// ranks holds the rank of each cell's record, row by row, if records have ranks.
+	ranks      []int32
 	fileStarts []fileStart
 	losses     lossCounter
 }
@@ -40,7 +40,7 @@ func newCollector(tableSchema *schema.Schema) *collector {
 	return &collector{
 		data:   &dataset.Dataset{Schema: tableSchema, Columns: make([][]byte, len(tableSchema.Columns))},
 		issues: issueLog{}, patientsByID: map[string]uint32{}, rowsByGroup: map[groupKey]int{},
-		losses: lossCounter{misreadColumnsByRow: map[int]columnSet{}, imagelessPatientIDs: map[string]struct{}{}},
+		losses: lossCounter{flagsByRow: map[int]recordFlags{}, imagelessPatientIDs: map[string]struct{}{}},
 	}
 }
 
@@ -88,8 +88,9 @@ func (c *collector) addBlock(block *encodedBlock) {
 
 func (c *collector) appendRecords(block *encodedBlock, start, end int) {
 	for record := start; record < end; record++ {
-		c.losses.addRecord(c.data.RowCount(), block.misreadColumns[record])
-		c.data.Patients = append(c.data.Patients, c.findPatient(block, record))
+		patient := c.findPatient(block, record)
+		c.losses.addRecord(c.data.RowCount(), patient, block.flags[record])
+		c.data.Patients = append(c.data.Patients, patient)
 	}
 	c.lines = append(c.lines, block.lines[start:end]...)
 	for index, codes := range block.columns {
@@ -115,33 +116,38 @@ func (c *collector) findPatient(block *encodedBlock, record int) uint32 {
 func (c *collector) mergeRecord(block *encodedBlock, record int) {
 	key := groupKey{c.findPatient(block, record), block.groupKeys[record]}
 	row, exists := c.rowsByGroup[key]
-	if !exists {
+	if !exists || key.fields == ungroupedKey {
 		c.rowsByGroup[key] = c.data.RowCount()
 		c.appendRecords(block, record, record+1)
-		for index := 0; block.minutes != nil && index < len(block.columns); index++ {
-			c.minutes = append(c.minutes, block.minutes[record])
+		for index := 0; block.ranks != nil && index < len(block.columns); index++ {
+			c.ranks = append(c.ranks, block.ranks[record])
 		}
 		return
 	}
-	c.losses.addRecord(row, block.misreadColumns[record])
+	c.losses.addRecord(row, key.patient, block.flags[record])
 	for index, encoder := range c.encoders {
 		code, cellIndex := block.columns[index][record], row*len(c.encoders)+index
 		if code == encoder.missingCode {
 			continue
 		}
-		if c.data.Columns[index][row] == encoder.missingCode || block.minutes != nil && block.minutes[record] < c.minutes[cellIndex] {
+		if c.data.Columns[index][row] == encoder.missingCode || (block.ranks != nil && block.ranks[record] < c.ranks[cellIndex]) {
 			c.data.Columns[index][row] = code
-			if block.minutes != nil {
-				c.minutes[cellIndex] = block.minutes[record]
+			if block.ranks != nil {
+				c.ranks[cellIndex] = block.ranks[record]
 			}
 		}
 	}
 }
 
 // finishDataset applies default values and removes unusable rows.
-func (c *collector) finishDataset() (*dataset.Dataset, *Report) {
+func (c *collector) finishDataset(joins joinCache) (*dataset.Dataset, *Report) {
+	losses := c.losses.countLosses(c.data, c.encoders, joins, c.issues)
+	for _, column := range losses.Columns {
+		if c.data.RowCount() > 0 && column == (ColumnLosses{Name: column.Name}) {
+			c.issues.mergeIssue(&Issue{Kind: IssueEmptyColumn, Column: column.Name, Count: c.data.RowCount()})
+		}
+	}
 	c.applyDefaultCodes()
-	losses := c.losses.countLosses(c.data, c.issues)
 	c.removeUnusableRows()
 	losses.UnusablePatientCount = losses.PatientCount - c.data.PatientCount
 	report := c.issues.buildReport()

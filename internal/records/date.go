@@ -2,6 +2,7 @@ package records
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"regexp"
 	"strings"
@@ -17,36 +18,60 @@ var (
 	dateReplacer = strings.NewReplacer("YYYYMMDD", "20060102", "DDMMYYYY", "02012006", "MMDDYYYY", "01022006",
 		"YYYY", "2006", "MMM", "Jan", "MM", "1", "DD", "2")
 	dateFormatPattern = regexp.MustCompile(`^(YYYY[-./ ]?MMM?[-./ ]?DD|(DD[-./ ]?MMM?|MMM?[-./ ]?DD,?)[-./ ]?YYYY)$`)
-	timeLayouts       = []string{
-		"", " 15:04:05", "T15:04:05Z07:00", "T15:04:05", " 15:04", "T15:04", " 3:04:05 PM", " 3:04 PM",
-		"T15:04:05Z0700", " 15:04:05Z07:00", " 15:04:05Z0700", " 15:04:05Z07", " 15:04:05 Z07:00", " 15:04:05 UTC",
-	}
+	// timeLayouts holds what may follow a date. SAS puts a colon between them, and HL7 v2 nothing.
+	timeLayouts = listTimeLayouts()
 	// unambiguousLayouts apply without a date_format. No text has two readings among them.
-	unambiguousLayouts = []string{"2006-1-2", "2006/1/2", "2006.1.2", "2 Jan 2006", "2-Jan-2006", "2Jan2006", "Jan 2, 2006", "2 January 2006", "January 2, 2006"}
-	isoLayouts         = listDateLayouts(time.DateOnly)
+	unambiguousLayouts = []string{
+		"2006-1-2", "2006/1/2", "2006.1.2", "20060102", "2 Jan 2006", "2-Jan-2006", "2Jan2006", "2/Jan/2006", "2006-Jan-2",
+		"Jan 2, 2006", "Jan 2 2006", "2 January 2006", "2-January-2006", "January 2, 2006", "January 2 2006",
+		"Monday, January 2, 2006", "Monday, 2 January 2006", "Mon, 2 Jan 2006", "2006年1月2日",
+	}
+	// partialDatePattern matches a year of birth, with its month or as a float.
+	partialDatePattern = regexp.MustCompile(`^((?:18|19|20)\d\d)(?:-(0[1-9]|1[0-2])|[.,]0+)?$`)
+	// textReplacer follows strings.ToUpper. Go reads a month's name in any case, but not AM and PM.
+	textReplacer = strings.NewReplacer(" UTC", "Z", " GMT", "Z", "  ", " ", "\u202f", " ", "\u00a0", " ")
 )
 
-// dateParser holds the accepted date layouts, with and without a time of day.
-type dateParser []string
+func listTimeLayouts() (layouts []string) {
+	clocks := []string{
+		" 15:04:05", "T15:04:05", ":15:04:05", "150405", " 15:04", "T15:04", ":15:04", "1504", "15", "T150405", " 150405",
+		" 3:04:05 PM", " 3:04 PM", " 3:04:05PM", " 3:04PM", " 3.04.05 PM", ":3:04:05 PM", " 15.04.05", ", 15:04:05", ", 15:04",
+		", 3:04:05 PM", ", 3:04 PM",
+	}
+	for _, clock := range clocks {
+		layouts = append(layouts, clock, clock+"Z07:00")
+	}
+	for _, zone := range []string{"Z0700", "Z07", " Z07:00", " Z0700"} {
+		for _, clock := range clocks {
+			layouts = append(layouts, clock+zone)
+		}
+	}
+	return append(layouts, "Z07:00")
+}
 
-func newDateParser(format string) (dateParser, error) {
+// dateParser reads dates, with or without a time of day.
+type dateParser struct {
+	layouts []string
+	// zone is the site's time zone, or nil to keep each time's own offset.
+	zone *time.Location
+}
+
+func newDateParser(format, zoneName string) (parser dateParser, err error) {
+	if zoneName != "" {
+		if parser.zone, err = source.ParseTimeZone(zoneName); err != nil {
+			return parser, fmt.Errorf("time_zone: %w", err)
+		}
+	}
+	parser.layouts = unambiguousLayouts
 	if format == "" {
-		return listDateLayouts(unambiguousLayouts...), nil
+		return parser, nil
 	}
 	format = strings.ToUpper(format)
 	if !dateFormatPattern.MatchString(format) {
-		return nil, fmt.Errorf("date_format is %q; expected YYYY, MM (or MMM) and DD with no time, as in DD/MM/YYYY", format)
+		return parser, fmt.Errorf("date_format is %q; expected YYYY, MM (or MMM) and DD with no time, as in DD/MM/YYYY", format)
 	}
-	return listDateLayouts(dateReplacer.Replace(format)), nil
-}
-
-func listDateLayouts(dateLayouts ...string) (layouts dateParser) {
-	for _, dateLayout := range dateLayouts {
-		for _, timeLayout := range timeLayouts {
-			layouts = append(layouts, dateLayout+timeLayout)
-		}
-	}
-	return layouts
+	parser.layouts = []string{dateReplacer.Replace(format)}
+	return parser, nil
 }
 
 func parseConstantDate(text string) (time.Time, bool) {
@@ -54,17 +79,26 @@ func parseConstantDate(text string) (time.Time, bool) {
 	return date, err == nil
 }
 
+// parsePartialDate returns the first day of a year or month, as OMOP's tools do for an age.
+func parsePartialDate(cell source.Cell) (time.Time, bool) {
+	parts := partialDatePattern.FindStringSubmatch(cleanText(cell.String()))
+	if parts == nil {
+		return time.Time{}, false
+	}
+	return parseConstantDate(parts[1] + "-" + cmp.Or(parts[2], "01") + "-01")
+}
+
 // parseDate returns the zero time for a missing or unreadable cell.
 func (p dateParser) parseDate(cell source.Cell, file *inputFile) (time.Time, IssueKind) {
-	text := strings.TrimSpace(cell.String())
-	if cell.IsTime || file.Format == source.FormatFHIR {
-		p = isoLayouts
-	}
-	if isMissingToken(strings.ToLower(text)) {
+	if isMissingCell(cell) {
 		return time.Time{}, ""
 	}
-	for _, layout := range p {
-		if date, err := time.Parse(layout, text); err == nil {
+	if cell.IsTime || file.Format == source.FormatFHIR {
+		p.layouts = []string{time.DateOnly}
+	}
+	text := textReplacer.Replace(strings.ToUpper(removeZeroFraction(cleanText(cell.String()))))
+	for _, layout := range p.layouts {
+		if date, isRead := p.parseLayout(layout, text); isRead {
 			return date, ""
 		}
 	}
@@ -72,6 +106,25 @@ func (p dateParser) parseDate(cell source.Cell, file *inputFile) (time.Time, Iss
 		return date, ""
 	}
 	return time.Time{}, IssueUnreadableDate
+}
+
+func (p dateParser) parseLayout(dateLayout, text string) (time.Time, bool) {
+	date, err := time.Parse(dateLayout, text)
+	// An error that names no element of the layout is about the text after the date.
+	if parseError, isParseError := errors.AsType[*time.ParseError](err); !isParseError || parseError.LayoutElem != "" {
+		return date, err == nil
+	}
+	for _, timeLayout := range timeLayouts {
+		date, err := time.Parse(dateLayout+timeLayout, text)
+		if err != nil {
+			continue
+		}
+		if p.zone != nil && strings.Contains(timeLayout, "Z") {
+			date = date.In(p.zone)
+		}
+		return date, true
+	}
+	return time.Time{}, false
 }
 
 // countDays returns the number of calendar days from start to end, each in its own time zone.

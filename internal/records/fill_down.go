@@ -11,10 +11,10 @@ type cellFiller struct {
 }
 
 func (f *cellFiller) fillBlock(block *source.Block) {
-	malformedLines := block.MalformedLines
+	malformed := block.Malformed
 	patientField := f.fieldsByName[f.mapping.PatientID]
 	for row, line := range block.Lines {
-		for ; len(malformedLines) > 0 && malformedLines[0] < line; malformedLines = malformedLines[1:] {
+		for ; len(malformed) > 0 && malformed[0].Line < line; malformed = malformed[1:] {
 			clear(f.carried)
 		}
 		if cell := block.Columns[patientField.index][row]; !cell.IsBlank() && normalizeKey(cell) != f.patientID {
@@ -29,7 +29,7 @@ func (f *cellFiller) fillBlock(block *source.Block) {
 			f.carried[index] = *cell
 		}
 	}
-	if len(malformedLines) > 0 {
+	if len(malformed) > 0 {
 		clear(f.carried)
 	}
 }

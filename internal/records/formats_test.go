@@ -174,3 +174,29 @@ func BenchmarkRead(b *testing.B) {
 		})
 	}
 }
+
+func encodeWorkbook(t *testing.T, rows ...[]any) string {
+	workbook := excelize.NewFile()
+	for index, row := range rows {
+		require.NoError(t, workbook.SetSheetRow("Sheet1", fmt.Sprint("A", index+1), &row))
+	}
+	content, err := workbook.WriteToBuffer()
+	require.NoError(t, err)
+	return content.String()
+}
+
+func TestDecimalCommaAppliesToTextCellsOnly(t *testing.T) {
+	input := newColumnFixture("type: integer, min: 0, max: 2540", `decimal: ","`)
+	input.name = "input.xlsx"
+	input.content = encodeWorkbook(t, []any{"y", "x"}, []any{"a", "1.230"}, []any{"a", 120.004}, []any{"a", "<2.000"}, []any{"a", 29.9})
+	input.requireResult(t, listRows("1230 120 1990 30"), "censored x 1")
+}
+
+func TestSourceNamesNumPyArrays(t *testing.T) {
+	input := newNumPyFixture(t, imagesArray, labelsArray, idsArray)
+	input.content = strings.NewReplacer("images.npy", "x_test.npy", "labels.npy", "y_test.npy").Replace(input.content)
+	_, _, err := input.readInput(t)
+	require.ErrorContains(t, err, "the mapping's source")
+	input.mapping = "columns: {image: {source: x_test}, label: {source: y_test}}"
+	input.requireResult(t, []string{"a 65 pneumonia", "a 65 normal"}, "unknown_category label 1", "no_label label 1")
+}

@@ -1,52 +1,75 @@
 package records
 
 import (
+	"cmp"
 	"fmt"
 	"path/filepath"
 	"strings"
 	"sync"
+	"unicode"
+	"unicode/utf8"
 
 	"cirrus.example/cirrus/internal/records/imaging"
 	"cirrus.example/cirrus/internal/records/source"
 	"cirrus.example/cirrus/internal/schema"
 )
 
+// loadedImage is the result of one image cell.
+type loadedImage struct {
+	imaging.Scan
+	// name is the file that the cell names, if any.
+	name string
+	err  error
+}
+
 func (e *blockEncoder) encodeImages(cells []source.Cell, columnIndex int, encoded *encodedBlock) {
 	encoder := e.cellEncoders[columnIndex]
 	file := e.fieldsByName[encoder.rule.Source].file
-	failures := make([]error, len(cells))
+	images := make([]loadedImage, len(cells))
 	var loads sync.WaitGroup
 	for row, cell := range cells {
 		pixels := encoded.columns[columnIndex][row*schema.ImageSize:][:schema.ImageSize]
-		if file.isManifest() || len(cell.Text) != schema.ImageSize {
-			e.decoderSlots <- struct{}{}
-			loads.Go(func() {
-				failures[row] = file.loadImage(cell, pixels)
-				<-e.decoderSlots
-			})
-		} else {
+		if !file.isManifest() && len(cell.Text) == schema.ImageSize && !imaging.HasSignature(cell.Text) {
 			copy(pixels, cell.Text)
+			continue
 		}
+		e.decoderSlots <- struct{}{}
+		loads.Go(func() {
+			images[row] = file.loadImage(cell)
+			copy(pixels, images[row].Pixels)
+			<-e.decoderSlots
+		})
 	}
 	loads.Wait()
-	for row, err := range failures {
-		if err != nil {
-			encoded.skipRow(row, IssueUnreadableImage, encoder.column.Name, err.Error())
+	for row, image := range images {
+		formatExample := func(detail string) string {
+			return cmp.Or(image.name, fmt.Sprint("row ", encoded.lines[row])) + ": " + detail
+		}
+		if image.err != nil {
+			encoded.skipRow(row, IssueUnreadableImage, encoder.column.Name, formatExample(image.err.Error()))
+		} else if image.Conversions != nil {
+			example := formatExample(strings.Join(image.Conversions, ", "))
+			encoded.issues.addIssue(IssueConvertedImage, encoder.column.Name, encoded.lines[row], example)
 		}
 	}
 }
 
-// isManifest reports whether the file's image cells are paths.
+// isManifest reports whether the file's image cells can only be paths.
 func (f *inputFile) isManifest() bool {
 	return f.Format == source.FormatCSV || f.Format == source.FormatExcel
 }
 
-func (f *inputFile) loadImage(cell source.Cell, pixels []byte) error {
-	if !f.isManifest() {
-		return fmt.Errorf("cell has %d bytes; expected %d", len(cell.Text), schema.ImageSize)
+// loadImage decodes a cell that holds an image file or its path.
+func (f *inputFile) loadImage(cell source.Cell) (image loadedImage) {
+	isText := cell.Text != "" && utf8.ValidString(cell.Text) && !strings.ContainsFunc(cell.Text, unicode.IsControl)
+	switch {
+	case !f.isManifest() && imaging.HasSignature(cell.Text):
+		image.Scan, image.err = imaging.Decode([]byte(cell.Text))
+	case f.isManifest() || isText:
+		image.name = strings.TrimSpace(cell.String())
+		image.Scan, image.err = imaging.Load(resolvePath(filepath.Dir(f.path), strings.ReplaceAll(image.name, `\`, "/")))
+	default:
+		image.err = fmt.Errorf("cell has %d bytes; expected %d pixels, or a PNG, JPEG or DICOM file", len(cell.Text), schema.ImageSize)
 	}
-	path := strings.ReplaceAll(strings.TrimSpace(cell.String()), `\`, "/")
-	loaded, err := imaging.Load(resolvePath(filepath.Dir(f.path), path))
-	copy(pixels, loaded)
-	return err
+	return image
 }

@@ -1,7 +1,7 @@
 package records
 
 import (
-	"cmp"
+	"errors"
 	"fmt"
 	"slices"
 
@@ -9,14 +9,23 @@ import (
 	"cirrus.example/cirrus/internal/schema"
 )
 
-// inputFile is the main file or a joined one.
+// inputFile is the main file, or the first file of a join.
 type inputFile struct {
 	*source.Table
 	path string
-	// fields holds the header indexes that are read.
-	fields []int
-	// rowsByKey holds the fields of a joined file.
-	rowsByKey map[string][]source.Cell
+	// names holds the mapping's names that the file supplies. fields also has their qualifiers.
+	names  []string
+	fields []locatedField
+	// parts holds every file of a join, and joined their rows.
+	parts  []Join
+	joined *joinedTable
+}
+
+// locatedField is a named field in a file's header.
+type locatedField struct {
+	name        string
+	headerIndex int
+	headerUnit  string
 }
 
 // field locates a named field in a joined block.
@@ -28,16 +37,20 @@ type field struct {
 
 // input is a main file and its joins. A joined block has the fields of each file in order.
 type input struct {
+	schema       *schema.Schema
 	mapping      Mapping
 	files        []*inputFile
 	fieldsByName map[string]field
 }
 
 // openFiles finds each of the mapping's fields in the first file that has it.
-func (in *input) openFiles(tableSchema *schema.Schema, path string) error {
-	mapping := in.mapping
+func (in *input) openFiles(path string, revisions source.Revisions) error {
+	mapping, tableSchema := in.mapping, in.schema
 	unresolved := mapping.listFields(tableSchema)
-	options := source.Options{Required: unresolved, Encoding: mapping.Encoding, Sheet: mapping.Sheet}
+	options := source.Options{
+		Required: unresolved, Encoding: mapping.Encoding, Sheet: mapping.Sheet, Header: mapping.Header, Separator: mapping.Separator,
+		HasRowNames: mapping.HasRowNames, HasDecimalComma: mapping.Decimal == ",", Revisions: revisions,
+	}
 	if len(mapping.Joins) > 0 {
 		options.Required = []string{mapping.Joins[0].Key}
 		if mapping.FillDown != nil {
@@ -50,6 +63,9 @@ func (in *input) openFiles(tableSchema *schema.Schema, path string) error {
 		options.ClassNames = tableSchema.Columns[tableSchema.LabelIndex()].Values
 	}
 	unresolved, err := in.addFile(path, options, unresolved)
+	if missing, isMissing := errors.AsType[*source.MissingColumnsError](err); isMissing && slices.Contains(missing.Names, mapping.PatientID) {
+		return fmt.Errorf("%w; %q is the patient ID, which --patient-id or the mapping's patient_id renames", err, mapping.PatientID)
+	}
 	if err != nil {
 		return err
 	}
@@ -57,13 +73,12 @@ func (in *input) openFiles(tableSchema *schema.Schema, path string) error {
 		if slices.Contains(unresolved, join.Key) {
 			return fmt.Errorf("join key %q is not a column of %s or of an earlier join", join.Key, path)
 		}
-		options = source.Options{Required: []string{cmp.Or(join.FileKey, join.Key)}, Encoding: mapping.Encoding, Sheet: join.Sheet, IsLookup: true}
-		if unresolved, err = in.addFile(join.File, options, unresolved); err != nil {
+		if unresolved, err = in.openJoin(join, unresolved); err != nil {
 			return err
 		}
 	}
 	if len(unresolved) > 0 {
-		return fmt.Errorf("%s and its joins: %w", path, source.NewMissingColumnsError(unresolved))
+		return fmt.Errorf("%s and its joins: %w", path, &source.MissingColumnsError{Names: unresolved})
 	}
 	return nil
 }
@@ -76,19 +91,40 @@ func (in *input) addFile(path string, options source.Options, names []string) (u
 	}
 	file := &inputFile{Table: table, path: path}
 	in.files = append(in.files, file)
-	for _, name := range names {
-		switch matches := table.Header.Find(name); len(matches) {
-		case 0:
-			unresolved = append(unresolved, name)
-		case 1:
-			in.fieldsByName[name] = field{len(in.fieldsByName), table.Header.GetUnit(matches[0]), file}
-			file.fields = append(file.fields, matches[0])
-		default:
-			return nil, fmt.Errorf("%s: columns %d and %d both match %q; rename one, or set source to its exact name",
-				path, matches[0]+1, matches[1]+1, name)
+	if file.fields, unresolved, err = in.locateFields(table.Header, names); err != nil {
+		return nil, fmt.Errorf("%s: %w", path, err)
+	}
+	for _, located := range file.fields {
+		in.fieldsByName[located.name] = field{len(in.fieldsByName), located.headerUnit, file}
+		if slices.Contains(names, located.name) {
+			file.names = append(file.names, located.name)
 		}
 	}
 	return unresolved, nil
+}
+
+// locateFields returns the fields of header that have one of names, each followed by its qualifiers.
+func (in *input) locateFields(header source.Header, names []string) (fields []locatedField, unresolved []string, _ error) {
+	for _, name := range names {
+		switch matches := header.Find(name); len(matches) {
+		case 0:
+			unresolved = append(unresolved, name)
+		case 1:
+			located := locatedField{name, matches[0], header.GetUnit(matches[0])}
+			fields = slices.Concat(fields, []locatedField{located}, in.locateQualifiers(header, located))
+		default:
+			return nil, nil, fmt.Errorf("columns %d and %d both match %q; rename one, or set source to its exact name",
+				matches[0]+1, matches[1]+1, name)
+		}
+	}
+	return fields, unresolved, nil
+}
+
+func listHeaderIndexes(fields []locatedField) (indexes []int) {
+	for _, located := range fields {
+		indexes = append(indexes, located.headerIndex)
+	}
+	return indexes
 }
 
 func (in *input) closeFiles() {
@@ -110,10 +146,10 @@ func (in *input) getCells(block *source.Block, name string) []source.Cell {
 func (in *input) readBlocks(submit source.SubmitFunc) error {
 	file := in.files[0]
 	if in.mapping.FillDown == nil {
-		return file.ReadBlocks(file.fields, submit)
+		return file.ReadBlocks(listHeaderIndexes(file.fields), submit)
 	}
 	filler := cellFiller{input: in, carried: make([]source.Cell, len(in.mapping.FillDown))}
-	return file.ReadBlocks(file.fields, func(decode func() *source.Block) error {
+	return file.ReadBlocks(listHeaderIndexes(file.fields), func(decode func() *source.Block) error {
 		block := decode()
 		filler.fillBlock(block)
 		return submit(func() *source.Block { return block })

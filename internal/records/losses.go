@@ -1,6 +1,8 @@
 package records
 
 import (
+	"cmp"
+	"maps"
 	"slices"
 	"strings"
 
@@ -8,16 +10,37 @@ import (
 	"cirrus.example/cirrus/internal/schema"
 )
 
-// Losses measures how much of an export the schema and the mapping failed to read.
+// Losses measures how much of an export the schema and the mapping failed to read. One patient adds
+// at most 1 to each count of patients.
 type Losses struct {
 	// PatientCount includes the UnusablePatientCount patients who have no usable row.
 	PatientCount, UnusablePatientCount int
-	// MisreadPatientCount is, for the worst column, the number of patients whose first row has a
-	// lost or altered cell in it. Later rows are ignored, so that one patient adds at most 1.
-	MisreadPatientCount int
+	// InformativePatientCount is the number of patients who have a row with a label and another value.
+	InformativePatientCount int
 	// RecordCount includes the UnidentifiedRecordCount records that were malformed or lacked a patient
 	// ID. Neither count depends on the schema's columns.
 	RecordCount, UnidentifiedRecordCount int
+	// Columns omits the image, and the columns that the mapping declares absent.
+	Columns []ColumnLosses
+	Joins   []JoinLosses
+}
+
+// ColumnLosses counts patients by their cells in one column.
+type ColumnLosses struct {
+	Name string
+	// FirstRowMisreadCount counts the patients whose first row has a lost or altered cell.
+	FirstRowMisreadCount int
+	// A patient who has a cell that is not blank is in one of these, by the first such cell. An erased
+	// cell is a number that the grid rounds to 0.
+	ReadCount, MisreadCount, ErasedCount int
+}
+
+// JoinLosses describes how well the keys of a joined file match the records.
+type JoinLosses struct {
+	Name                string
+	MatchedPatientCount int
+	// UnmatchedKeyCount counts the keys of the joined file that no record has.
+	UnmatchedKeyCount int
 }
 
 // columnSet is a set of column indexes.
@@ -27,13 +50,19 @@ func (s *columnSet) addColumn(index int) { s[index/64] |= 1 << (index % 64) }
 
 func (s *columnSet) hasColumn(index int) bool { return s[index/64]>>(index%64)&1 == 1 }
 
+// recordFlags describes a record, or all records of a row.
+type recordFlags struct {
+	misreadColumns, erasedColumns columnSet
+	matchedJoins                  joinSet
+}
+
 // expectsIssue reports whether a cell with this issue was read as the mapping intends. A label's
 // default is meant for blank cells: on an unknown spelling, it would assign the wrong class.
 func (r ColumnMapping) expectsIssue(kind IssueKind, isLabel bool) bool {
 	switch kind {
-	case IssueCensored, IssueLimitOffGrid:
+	case IssueCensored, IssueLimitOffGrid, IssueUnknownTimeZone:
 		return true
-	case IssueOutOfRange:
+	case IssueOutOfRange, IssueRoundedToZero:
 		return r.OutOfRange != ""
 	}
 	return r.Default != "" && !isLabel
@@ -45,8 +74,9 @@ type lossCounter struct {
 	// A record with an unreadable image is counted by its patient's ID, if the input has IDs.
 	imagelessPatientIDs     map[string]struct{}
 	anonymousImagelessCount int
-	// misreadColumnsByRow omits the rows that have none.
-	misreadColumnsByRow map[int]columnSet
+	// flagsByRow omits the rows that have no misread or erased cell.
+	flagsByRow     map[int]recordFlags
+	joinsByPatient []joinSet
 }
 
 func (c *lossCounter) addBlock(block *encodedBlock) {
@@ -60,25 +90,33 @@ func (c *lossCounter) addBlock(block *encodedBlock) {
 	}
 }
 
-func (c *lossCounter) addRecord(row int, misreadColumns columnSet) {
-	if misreadColumns == (columnSet{}) {
+func (c *lossCounter) addRecord(row int, patient uint32, flags recordFlags) {
+	if int(patient) == len(c.joinsByPatient) {
+		c.joinsByPatient = append(c.joinsByPatient, 0)
+	}
+	c.joinsByPatient[patient] |= flags.matchedJoins
+	if flags.misreadColumns == (columnSet{}) && flags.erasedColumns == (columnSet{}) {
 		return
 	}
-	for index, word := range c.misreadColumnsByRow[row] {
-		misreadColumns[index] |= word
+	earlier := c.flagsByRow[row]
+	for index := range flags.misreadColumns {
+		flags.misreadColumns[index] |= earlier.misreadColumns[index]
+		flags.erasedColumns[index] |= earlier.erasedColumns[index]
 	}
-	c.misreadColumnsByRow[row] = misreadColumns
+	c.flagsByRow[row] = flags
 }
 
-// countLosses reads data before its unusable rows are removed.
-func (c *lossCounter) countLosses(data *dataset.Dataset, issues issueLog) Losses {
+// countLosses reads data before default values are applied and unusable rows are removed.
+func (c *lossCounter) countLosses(data *dataset.Dataset, encoders []*cellEncoder, joins joinCache, issues issueLog) Losses {
 	for _, id := range data.PatientIDs {
 		delete(c.imagelessPatientIDs, id)
 	}
 	losses := Losses{
-		PatientCount:        data.PatientCount + len(c.imagelessPatientIDs) + c.anonymousImagelessCount,
-		MisreadPatientCount: c.countMisreadPatients(data),
-		RecordCount:         c.wellFormedRecordCount,
+		PatientCount:            data.PatientCount + len(c.imagelessPatientIDs) + c.anonymousImagelessCount,
+		InformativePatientCount: countInformativePatients(data, encoders),
+		RecordCount:             c.wellFormedRecordCount,
+		Columns:                 c.countColumnLosses(data, encoders),
+		Joins:                   c.countJoinLosses(joins),
 	}
 	for key, issue := range issues {
 		// A malformed record that names a column is one of a joined file.
@@ -92,20 +130,72 @@ func (c *lossCounter) countLosses(data *dataset.Dataset, issues issueLog) Losses
 	return losses
 }
 
-func (c *lossCounter) countMisreadPatients(data *dataset.Dataset) int {
-	counts, nextPatient := make([]int, len(data.Columns)), uint32(0)
-	// Patients are numbered in the order of their first rows.
+func countInformativePatients(data *dataset.Dataset, encoders []*cellEncoder) (count int) {
+	labelIndex := data.Schema.LabelIndex()
+	label := encoders[labelIndex]
+	isInformative := make([]bool, data.PatientCount)
 	for row, patient := range data.Patients {
-		if patient != nextPatient {
+		if data.Labels()[row] == label.missingCode && label.defaultCode == label.missingCode {
 			continue
 		}
-		nextPatient++
-		columns, isMisread := c.misreadColumnsByRow[row]
-		for index := 0; isMisread && index < len(counts); index++ {
-			if columns.hasColumn(index) {
-				counts[index]++
+		for index := 0; index < len(encoders) && !isInformative[patient]; index++ {
+			isImage := encoders[index].column.Type == schema.TypeImage
+			if isImage || (index != labelIndex && data.Columns[index][row] != encoders[index].missingCode) {
+				isInformative[patient] = true
+				count++
 			}
 		}
 	}
-	return slices.Max(counts)
+	return count
+}
+
+func (c *lossCounter) countColumnLosses(data *dataset.Dataset, encoders []*cellEncoder) (columns []ColumnLosses) {
+	var indexes []int
+	for index, encoder := range encoders {
+		if encoder.column.Type != schema.TypeImage && !encoder.rule.Absent {
+			indexes = append(indexes, index)
+			columns = append(columns, ColumnLosses{Name: encoder.column.Name})
+		}
+	}
+	countedColumns := make([]columnSet, data.PatientCount)
+	nextPatient := uint32(0)
+	for row, patient := range data.Patients {
+		isFirstRow := patient == nextPatient // Patients are numbered in the order of their first rows.
+		if isFirstRow {
+			nextPatient++
+		}
+		flags := c.flagsByRow[row]
+		for position, index := range indexes {
+			column := &columns[position]
+			switch {
+			case countedColumns[patient].hasColumn(index):
+				continue
+			case flags.misreadColumns.hasColumn(index):
+				column.MisreadCount++
+				if isFirstRow {
+					column.FirstRowMisreadCount++
+				}
+			case flags.erasedColumns.hasColumn(index):
+				column.ErasedCount++
+			case data.Columns[index][row] != encoders[index].missingCode:
+				column.ReadCount++
+			default:
+				continue
+			}
+			countedColumns[patient].addColumn(index)
+		}
+	}
+	return columns
+}
+
+func (c *lossCounter) countJoinLosses(joins joinCache) (losses []JoinLosses) {
+	compareTables := func(a, b *joinedTable) int { return cmp.Compare(a.joinIndex, b.joinIndex) }
+	for _, table := range slices.SortedFunc(maps.Values(joins), compareTables) {
+		join := JoinLosses{Name: table.name, UnmatchedKeyCount: table.countUnmatchedKeys()}
+		for _, matchedJoins := range c.joinsByPatient {
+			join.MatchedPatientCount += int(matchedJoins >> table.joinIndex & 1)
+		}
+		losses = append(losses, join)
+	}
+	return losses
 }

@@ -25,5 +25,24 @@ func TestUnreadableImagesCountOncePerPatient(t *testing.T) {
 
 	_, report, err := Read(scans, filepath.Join(directory, "scans.csv"), Options{})
 	require.NoError(t, err)
-	require.Equal(t, Losses{PatientCount: 2, UnusablePatientCount: 1, RecordCount: 1003, UnidentifiedRecordCount: 2}, report.Losses)
+	require.Equal(t, Losses{
+		PatientCount: 2, UnusablePatientCount: 1, InformativePatientCount: 1, RecordCount: 1003, UnidentifiedRecordCount: 2,
+		Columns: []ColumnLosses{{Name: "y", ReadCount: 1}},
+	}, report.Losses)
+}
+
+func TestLossesCountEachPatientOnce(t *testing.T) {
+	_, report, err := fixture{
+		content:    "id,visit,heart_rate,crp\n" + strings.Repeat("1,a,,0.001\n1,b,999,5\n2,c,999,\n2,d,80,2\n3,e,,\n", 100),
+		otherFiles: map[string]string{"cases.csv": "visit,sepsis\na,1\nb,1\nz,1\n"},
+		mapping:    "{joins: [{file: cases.csv, key: visit}], columns: {sex: {absent: true}, sepsis: {default: 0}}}",
+	}.readInput(t)
+	require.NoError(t, err)
+	require.Equal(t, Losses{
+		PatientCount: 3, InformativePatientCount: 2, RecordCount: 500,
+		Columns: []ColumnLosses{
+			{Name: "heart_rate", FirstRowMisreadCount: 1, MisreadCount: 2}, {Name: "crp", ReadCount: 1, ErasedCount: 1}, {Name: "sepsis", ReadCount: 1},
+		},
+		Joins: []JoinLosses{{Name: "cases.csv", MatchedPatientCount: 1, UnmatchedKeyCount: 1}},
+	}, report.Losses)
 }

@@ -24,6 +24,13 @@ type Mapping struct {
 	Sheet      string `yaml:"sheet"`
 	Decimal    string `yaml:"decimal"`
 	DateFormat string `yaml:"date_format"`
+	// TimeZone is the zone in which a time that has an offset falls on a calendar day.
+	TimeZone string `yaml:"time_zone"`
+	// Header names the fields of a file that has no header line, and Separator is its field separator.
+	Header    stringList `yaml:"header"`
+	Separator string     `yaml:"separator"`
+	// HasRowNames marks records that start with a field that the header omits.
+	HasRowNames bool `yaml:"row_names"`
 	// Missing holds further spellings of a missing cell.
 	Missing   stringList `yaml:"missing"`
 	PatientID string     `yaml:"patient_id"`
@@ -45,10 +52,13 @@ type LongLayout struct {
 	Value      stringList `yaml:"value"`
 	Unit       string     `yaml:"unit"`
 	Comparator string     `yaml:"comparator"`
+	// Status is the field that marks a result as preliminary, corrected or cancelled.
+	Status string `yaml:"status"`
 }
 
 // Join adds the fields of another file to each record.
 type Join struct {
+	// File is a path, or a pattern that matches the parts of one table.
 	File string `yaml:"file"`
 	// Key is a field of the input or of an earlier join.
 	Key string `yaml:"key"`
@@ -64,6 +74,8 @@ type ColumnMapping struct {
 	Absent bool       `yaml:"absent"`
 	// Unit applies to cells that name none.
 	Unit string `yaml:"unit"`
+	// UnitSource is the field that holds each cell's unit.
+	UnitSource string `yaml:"unit_source"`
 	// Factors maps a unit to the multiplier that converts it to the schema's unit.
 	Factors map[string]float64 `yaml:"factors"`
 	// Values replaces whole cells before they are parsed.
@@ -122,7 +134,10 @@ func resolvePath(directory, path string) string {
 func (m Mapping) applyDefaults(tableSchema *schema.Schema, path string) Mapping {
 	if source.IsFHIR(path) {
 		m.PatientID, m.OrderBy = cmp.Or(m.PatientID, source.FHIRPatient), cmp.Or(m.OrderBy, source.FHIREffective)
-		m.Long = cmp.Or(m.Long, &LongLayout{source.FHIRCode, stringList{source.FHIRValue}, source.FHIRUnit, source.FHIRComparator})
+		m.Long = cmp.Or(m.Long, &LongLayout{source.FHIRCode, stringList{source.FHIRValue}, source.FHIRUnit, source.FHIRComparator, ""})
+		layout := *m.Long
+		layout.Status = cmp.Or(layout.Status, source.FHIRStatus)
+		m.Long = &layout
 		if m.GroupBy == nil && !tableSchema.OneRowPerPatient {
 			m.GroupBy = stringList{source.FHIREncounter}
 		}
@@ -147,6 +162,10 @@ func (m Mapping) validate(tableSchema *schema.Schema) error {
 	switch {
 	case m.Decimal != "" && m.Decimal != "." && m.Decimal != ",":
 		return fmt.Errorf(`decimal is %q; expected "." or ","`, m.Decimal)
+	case m.Separator != "" && (len(m.Separator) > 1 || m.Header == nil):
+		return fmt.Errorf("separator is %q; expected one character, and only together with header", m.Separator)
+	case len(m.Joins) > maxJoinCount:
+		return fmt.Errorf("joins has %d entries; the limit is %d, and one entry may be a pattern", len(m.Joins), maxJoinCount)
 	case (m.isGrouped() || m.FillDown != nil) && m.PatientID == "":
 		return errors.New("long, group_by and fill_down require patient_id")
 	case m.isGrouped() && tableSchema.Kind == schema.KindScan:
@@ -187,8 +206,8 @@ func (r ColumnMapping) validate(column *schema.Column, isRequired, isLong bool) 
 		return errors.New("set only one of years_since, days_since, codes and absent")
 	case r.OutOfRange != "" && r.OutOfRange != "clamp" && r.OutOfRange != "missing":
 		return fmt.Errorf("out_of_range is %q; expected clamp or missing", r.OutOfRange)
-	case !column.IsNumeric() && (r.Unit != "" || r.Factors != nil || r.OutOfRange != "" || r.getStartDate() != ""):
-		return errors.New("unit, factors, out_of_range, years_since and days_since require a numeric column")
+	case !column.IsNumeric() && (r.Unit != "" || r.UnitSource != "" || r.Factors != nil || r.OutOfRange != "" || r.getStartDate() != ""):
+		return errors.New("unit, unit_source, factors, out_of_range, years_since and days_since require a numeric column")
 	case column.Type == schema.TypeImage && (r.Values != nil || r.Default != ""):
 		return errors.New("values and default do not apply to an image")
 	}
@@ -204,14 +223,14 @@ func (r ColumnMapping) validate(column *schema.Column, isRequired, isLong bool) 
 func (m Mapping) listFields(tableSchema *schema.Schema) []string {
 	names := slices.Concat([]string{m.PatientID, m.OrderBy}, m.GroupBy, m.FillDown)
 	if m.Long != nil {
-		names = append(append(names, m.Long.Code, m.Long.Unit, m.Long.Comparator), m.Long.Value...)
+		names = append(append(names, m.Long.Code, m.Long.Unit, m.Long.Comparator, m.Long.Status), m.Long.Value...)
 	}
 	for _, join := range m.Joins {
 		names = append(names, join.Key)
 	}
 	for _, column := range tableSchema.Columns {
 		rule := m.Columns[column.Name]
-		names = append(names, rule.Source)
+		names = append(names, rule.Source, rule.UnitSource)
 		if _, isConstant := parseConstantDate(rule.getStartDate()); !isConstant {
 			names = append(names, rule.getStartDate())
 		}

@@ -7,21 +7,52 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 
 	"cirrus.example/cirrus/internal/records/source"
 )
 
-// ExpandPatterns returns the files that patterns name. A pattern is the path of an existing file,
-// or else has the syntax of filepath.Match.
+// ExpandPatterns returns the files that patterns name. A pattern is the path of an existing file, a
+// directory of Parquet files, or else has the syntax of filepath.Match.
 func ExpandPatterns(patterns []string) (paths []string) {
 	for _, pattern := range patterns {
 		matches, _ := filepath.Glob(pattern) // An invalid pattern is reported as a missing file.
-		if _, err := os.Stat(pattern); err == nil || matches == nil {
+		matches = slices.DeleteFunc(matches, func(match string) bool { return isAuxiliary(match) && !isAuxiliary(pattern) })
+		if _, err := os.Stat(pattern); err == nil || len(matches) == 0 {
 			matches = []string{pattern}
 		}
-		paths = append(paths, matches...)
+		for _, match := range matches {
+			paths = append(paths, listParquetFiles(match)...)
+		}
 	}
 	return paths
+}
+
+// isAuxiliary matches the markers, checksums, temporary directories and lock files that Spark and Excel
+// write beside data.
+func isAuxiliary(path string) bool {
+	name := filepath.Base(path)
+	return strings.HasPrefix(name, "_") || strings.HasPrefix(name, ".") || strings.HasPrefix(name, "~$")
+}
+
+// listParquetFiles returns the Parquet files below path. If it cannot list them all or there are none,
+// it returns path, which fails to open if it is a directory.
+func listParquetFiles(path string) (files []string) {
+	err := fs.WalkDir(os.DirFS(path), ".", func(name string, entry fs.DirEntry, err error) error {
+		switch {
+		case err != nil || name == ".":
+			return err
+		case isAuxiliary(name) && entry.IsDir():
+			return fs.SkipDir
+		case !isAuxiliary(name) && !entry.IsDir() && strings.EqualFold(filepath.Ext(name), ".parquet"):
+			files = append(files, filepath.Join(path, name))
+		}
+		return nil
+	})
+	if err != nil || files == nil {
+		return []string{path}
+	}
+	return files
 }
 
 // validatePaths refuses the lists in which one patient could count as two.

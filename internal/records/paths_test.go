@@ -3,6 +3,7 @@ package records
 import (
 	"fmt"
 	"os"
+	"path/filepath"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -11,6 +12,7 @@ import (
 func writeFiles(t *testing.T, contents map[string]string) {
 	t.Chdir(t.TempDir())
 	for name, content := range contents {
+		require.NoError(t, os.MkdirAll(filepath.Dir(name), 0o700))
 		require.NoError(t, os.WriteFile(name, []byte(content), 0o600))
 	}
 }

@@ -43,6 +43,12 @@ func ReadFiles(tableSchema *schema.Schema, paths []string, options Options) (*da
 		return nil, nil, err
 	}
 	reader := &exportReader{mapping: options.Mapping, joins: joinCache{}, rows: newCollector(tableSchema)}
+	if source.IsFHIR(paths[0]) {
+		var err error
+		if reader.revisions, err = source.IndexRevisions(paths); err != nil {
+			return nil, nil, err
+		}
+	}
 	for _, path := range paths {
 		if len(paths) > 1 {
 			reader.rows.startFile(path)
@@ -51,28 +57,29 @@ func ReadFiles(tableSchema *schema.Schema, paths []string, options Options) (*da
 			return nil, nil, err
 		}
 	}
-	data, report := reader.rows.finishDataset()
+	data, report := reader.rows.finishDataset(reader.joins)
 	report.Format = reader.format
 	return data, report, nil
 }
 
 // exportReader holds what the files of one export share.
 type exportReader struct {
-	mapping Mapping
-	joins   joinCache
-	rows    *collector
+	mapping   Mapping
+	joins     joinCache
+	revisions source.Revisions
+	rows      *collector
 	// format is that of the first file.
 	format source.Format
 }
 
 func (r *exportReader) readFile(path string) error {
 	tableSchema := r.rows.data.Schema
-	in := &input{mapping: r.mapping.applyDefaults(tableSchema, path), fieldsByName: map[string]field{}}
+	in := &input{schema: tableSchema, mapping: r.mapping.applyDefaults(tableSchema, path), fieldsByName: map[string]field{}}
 	if err := in.mapping.validate(tableSchema); err != nil {
 		return fmt.Errorf("invalid mapping: %w", err)
 	}
 	defer in.closeFiles()
-	if err := in.openFiles(tableSchema, path); err != nil {
+	if err := in.openFiles(path, r.revisions); err != nil {
 		return err
 	}
 	encoder, err := newBlockEncoder(tableSchema, in)

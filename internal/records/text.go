@@ -14,8 +14,13 @@ import (
 	"cirrus.example/cirrus/internal/records/source"
 )
 
+const quoteMarks = "\"'`‘’“”"
+
 // roundedKeyPattern matches a long identifier that a spreadsheet saved in scientific notation.
 var roundedKeyPattern = regexp.MustCompile(`^\d([.,]\d+)?e\+\d+$`)
+
+// groupedKeyPattern matches an identifier that was formatted as a number with thousands separators.
+var groupedKeyPattern = regexp.MustCompile(`^[1-9]\d{0,2}((,\d{3})+(\.0+)?|([ '’\x{a0}\x{202f}]\d{3})+|(\.\d{3}){2,})$`)
 
 // isMissingToken reports whether lowercase text is a common spelling of a missing value.
 func isMissingToken(text string) bool {
@@ -30,43 +35,97 @@ func isMissingCell(cell source.Cell) bool {
 	return !cell.IsNumber && isMissingToken(strings.ToLower(cleanText(cell.Text)))
 }
 
-// normalizeText returns a form in which differences of case, spacing and number format vanish.
-func normalizeText(text string) string {
-	text = strings.Join(strings.Fields(strings.ToLower(cleanText(text))), " ")
+// foldText returns a form in which differences of case and spacing vanish.
+func foldText(text string) string {
+	return strings.Join(strings.Fields(strings.ToLower(cleanText(text))), " ")
+}
+
+// normalizeNumber is foldText for a numeric column, where differences of number format vanish too.
+func normalizeNumber(text string) string {
+	text = foldText(text)
 	if number, isNumber := quantity.ParsePlain(text, quantity.NotationLikelyPoint); isNumber && len(text) <= 15 {
 		return strconv.FormatFloat(number, 'f', -1, 64)
 	}
 	return text
 }
 
-// normalizeKey returns the canonical form of an identifier, or "" if it is unusable.
+// normalizeKey returns the canonical form of an identifier, or "" if it is unusable. Exports disagree on
+// "007", 7 and "7.0", and a patient who counted as two would lose protection.
 func normalizeKey(cell source.Cell) string {
-	key := normalizeCode(cell.String())
-	if isMissingToken(key) || strings.Contains(key, "e+") && roundedKeyPattern.MatchString(key) {
-		return ""
+	key := cell.String()
+	if !utf8.ValidString(key) {
+		return key // A binary identifier, such as a UUID.
+	}
+	key = strings.ToLower(cleanText(key))
+	if !isDigits(key) {
+		if isMissingToken(key) || (strings.Contains(key, "e+") && roundedKeyPattern.MatchString(key)) {
+			return ""
+		}
+		key = removeKeyFormat(key)
+	}
+	for len(key) > 1 && key[0] == '0' && isDigits(key) {
+		key = key[1:]
 	}
 	return key
 }
 
-// normalizeCode is normalizeKey for test codes, where "Na" is sodium. Exports disagree on "007",
-// 7 and "7.0", and a patient who counted as two would lose protection.
-func normalizeCode(code string) string {
-	if !utf8.ValidString(code) {
-		return code // A binary identifier, such as a UUID.
+// removeKeyFormat removes the type of a FHIR reference, the braces of a GUID, and a number's format.
+func removeKeyFormat(key string) string {
+	for _, prefix := range []string{"patient/", "encounter/", "urn:uuid:"} {
+		key = strings.TrimPrefix(key, prefix)
 	}
-	code = strings.ToLower(cleanText(code))
-	whole, fraction, _ := strings.Cut(code, ".")
-	if whole == "" || strings.Trim(whole, "0123456789") != "" || strings.Trim(fraction, "0") != "" {
-		return code
+	key = removeEnclosure(key, "{", "}")
+	if !strings.ContainsAny(key, ",. '’\u00a0\u202f") {
+		return key
 	}
-	for len(whole) > 1 && whole[0] == '0' {
-		whole = whole[1:]
+	if !groupedKeyPattern.MatchString(key) {
+		return removeZeroFraction(key)
 	}
-	return whole
+	if strings.Contains(key, ",") {
+		key, _, _ = strings.Cut(key, ".")
+	}
+	return strings.Join(strings.FieldsFunc(key, func(character rune) bool { return !unicode.IsDigit(character) }), "")
 }
 
-// cleanText converts full-width characters, and removes spaces and invisible padding at both ends.
+// normalizeCode returns the canonical form of a test code. Unlike in a key, "Na" is sodium and
+// leading zeros count.
+func normalizeCode(code string) string { return removeZeroFraction(strings.ToLower(cleanText(code))) }
+
+// removeZeroFraction returns "7" for "7.0" and "7,00", as which exports write an integer column that has nulls.
+func removeZeroFraction(text string) string {
+	markIndex := strings.IndexAny(text, ".,")
+	if markIndex > 0 && isDigits(strings.TrimPrefix(text[:markIndex], "-")) && strings.Trim(text[markIndex+1:], "0") == "" {
+		return text[:markIndex]
+	}
+	return text
+}
+
+func isDigits(text string) bool {
+	return text != "" && !strings.ContainsFunc(text, func(character rune) bool { return character < '0' || character > '9' })
+}
+
+func removeEnclosure(text, prefix, suffix string) string {
+	if len(text) >= len(prefix)+len(suffix) && strings.HasPrefix(text, prefix) && strings.HasSuffix(text, suffix) {
+		return text[len(prefix) : len(text)-len(suffix)]
+	}
+	return text
+}
+
+// cleanText removes padding, and the guards with which exports keep a spreadsheet from dropping leading
+// zeros: ="007", '007 and quotes.
 func cleanText(text string) string {
+	text = trimPadding(text)
+	first, _ := utf8.DecodeRuneInString(text)
+	if first != '=' && !strings.ContainsRune(quoteMarks, first) {
+		return text
+	}
+	text = removeEnclosure(text, `="`, `"`)
+	text = removeEnclosure(text, `=T("`, `")`)
+	return trimPadding(strings.Trim(text, quoteMarks))
+}
+
+// trimPadding converts full-width characters, and removes spaces and invisible padding at both ends.
+func trimPadding(text string) string {
 	if !strings.ContainsFunc(text, func(character rune) bool { return character <= ' ' || character > '~' }) {
 		return text
 	}

@@ -1,7 +1,6 @@
 package schema
 
 import (
-	"errors"
 	"fmt"
 	"math"
 	"slices"
@@ -52,8 +51,11 @@ type Column struct {
 }
 
 func (c *Column) initialize() error {
+	if !slices.Contains([]Type{TypeInteger, TypeFloat, TypeCategory, TypeImage}, c.Type) {
+		return fmt.Errorf("type is %q; expected integer, float, category or image", c.Type)
+	}
 	if c.Type != TypeCategory && len(c.Values) > 0 {
-		return errors.New("values requires type category")
+		return fmt.Errorf("values requires type category, but type is %q", c.Type)
 	}
 	switch c.Type {
 	case TypeCategory:
@@ -74,8 +76,6 @@ func (c *Column) initialize() error {
 			return err
 		}
 		c.levels = c.buildLevels()
-	default:
-		return fmt.Errorf("type is %q; expected integer, float, category or image", c.Type)
 	}
 	return nil
 }
@@ -83,6 +83,8 @@ func (c *Column) initialize() error {
 func (c *Column) validateRange() error {
 	isOrdered := -maxMagnitude <= c.Min && c.Min < c.Max && c.Max <= maxMagnitude
 	switch {
+	case c.Min == 0 && c.Max == 0:
+		return fmt.Errorf("type %s requires min and max", c.Type)
 	case !isOrdered:
 		return fmt.Errorf("min %g must be below max %g, and both within ±%g", c.Min, c.Max, maxMagnitude)
 	case c.Type == TypeInteger && (c.Min != math.Trunc(c.Min) || c.Max != math.Trunc(c.Max)):

@@ -127,8 +127,12 @@ func (s *Schema) initializeColumns() error {
 	}
 	s.labelIndex = s.FindColumn(s.Label)
 	switch hasImage := s.ImageIndex() >= 0; {
-	case s.labelIndex < 0 || len(s.Columns[s.labelIndex].Values) < 2:
-		return fmt.Errorf("label %q must name a category column with at least 2 values", s.Label)
+	case s.labelIndex < 0:
+		return fmt.Errorf("label %q must name a category column, but no column has that name", s.Label)
+	case len(s.Columns[s.labelIndex].Values) < 2:
+		label := &s.Columns[s.labelIndex]
+		return fmt.Errorf("label %q must name a category column with at least 2 values, but it has type %s and %d values",
+			s.Label, label.Type, len(label.Values))
 	case s.Kind == KindScan && (!hasImage || len(s.Columns) != 2):
 		return errors.New("kind scan requires exactly one image column and the label")
 	case s.Kind == KindTable && hasImage:

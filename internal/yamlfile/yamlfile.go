@@ -3,10 +3,14 @@ package yamlfile
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
 	"os"
+	"regexp"
+	"strconv"
+	"strings"
 
 	"go.yaml.in/yaml/v3"
 )
@@ -33,7 +37,7 @@ func Decode[Value any](content []byte) (value Value, _ error) {
 	if err := decoder.Decode(new(Value)); errors.Is(err, io.EOF) {
 		return value, nil
 	} else if err != nil {
-		return value, err
+		return value, describeError(err)
 	}
 	if hasFurtherDocument(decoder) {
 		return value, errors.New(`the file has several documents, separated by "---"; put each in its own file`)
@@ -45,6 +49,46 @@ func Decode[Value any](content []byte) (value Value, _ error) {
 		err = root.Decode(&value)
 	}
 	return value, err
+}
+
+var (
+	unknownFieldPattern = regexp.MustCompile(`field (.*) not found in type \S+$`)
+	wrongTypePattern    = regexp.MustCompile("cannot unmarshal !!(\\w+)(?: `(.*)`)? into (\\S+)$")
+	nounsByTag          = map[string]string{"seq": "a list", "map": "a mapping"}
+)
+
+// describeError replaces the names of Go types in a decoding error.
+func describeError(err error) error {
+	typeError, isTypeError := errors.AsType[*yaml.TypeError](err)
+	if !isTypeError {
+		return err
+	}
+	var messages []string
+	for _, message := range typeError.Errors {
+		message = unknownFieldPattern.ReplaceAllString(message, "field $1 not found among the settings; check its spelling and indentation")
+		if parts := wrongTypePattern.FindStringSubmatch(message); parts != nil {
+			found := cmp.Or(nounsByTag[parts[1]], strconv.Quote(parts[2]))
+			message = strings.TrimSuffix(message, parts[0]) + "found " + found + "; expected " + describeType(parts[3])
+		}
+		messages = append(messages, message)
+	}
+	return errors.New(strings.Join(messages, "\n"))
+}
+
+func describeType(name string) string {
+	switch {
+	case strings.HasPrefix(name, "[]"):
+		return "a list, as in [a, b]"
+	case strings.HasPrefix(name, "int") || strings.HasPrefix(name, "uint"):
+		return "an integer"
+	case strings.HasPrefix(name, "float"):
+		return "a number, as in 1500.5"
+	case name == "bool":
+		return "true or false"
+	case name == "string" || name == "schema.Type" || name == "schema.Kind":
+		return "one value"
+	}
+	return "a mapping, as in {name: value}"
 }
 
 func hasFurtherDocument(decoder *yaml.Decoder) bool {

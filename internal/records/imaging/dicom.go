@@ -1,77 +1,161 @@
 package imaging
 
 import (
+	"encoding/binary"
+	"errors"
 	"fmt"
 	"math"
 )
 
+// sampleReader returns the value of the pixel at a row-major index.
+type sampleReader func(index int) float64
+
 // decodeDICOM renders a single-frame grayscale image as a viewer would (DICOM PS3.3, C.11).
-func decodeDICOM(content []byte) (pixels []byte, err error) {
+func decodeDICOM(content []byte) (Scan, error) {
 	parsed, err := parseAttributes(content)
 	if err != nil {
-		return nil, err
+		return Scan{}, err
 	}
 	photometric, frameCount := parsed.getText(tagPhotometric), parsed.getDecimal(tagFrameCount, 1)
-	isInverted := photometric == "MONOCHROME1"
 	switch {
-	case !isInverted && photometric != "MONOCHROME2" || parsed.getShort(tagSamplesPerPixel) > 1:
-		return nil, fmt.Errorf("DICOM photometric interpretation is %q; expected MONOCHROME1 or MONOCHROME2", photometric)
+	case (photometric != "MONOCHROME1" && photometric != "MONOCHROME2") || parsed.getShort(tagSamplesPerPixel) > 1:
+		return Scan{}, fmt.Errorf("DICOM photometric interpretation is %q; expected MONOCHROME1 or MONOCHROME2", photometric)
 	case frameCount != 1:
-		return nil, fmt.Errorf("DICOM file has %g frames; expected 1", frameCount)
-	case parsed.getText(tagTransferSyntax) == syntaxBaselineJPEG:
-		pixels, err = decodeRaster(parsed[tagPixelData])
-	default:
-		pixels, err = parsed.renderUncompressed()
+		return Scan{}, fmt.Errorf("DICOM file has %g frames; expected 1", frameCount)
 	}
-	if isInverted {
-		for index := range pixels {
-			pixels[index] = math.MaxUint8 - pixels[index]
+	width, height, getStored, err := parsed.openSamples()
+	if err != nil {
+		return Scan{}, err
+	}
+	getIntensity, err := parsed.newRenderer(width*height, getStored)
+	if err != nil {
+		return Scan{}, err
+	}
+	scan := newScan(width, height, getIntensity)
+	// With MONOCHROME1, the shape INVERSE states the same inversion (C.8.11.3.1.2).
+	if photometric == "MONOCHROME1" || parsed.getText(tagPresentationShape) == "INVERSE" {
+		for index := range scan.Pixels {
+			scan.Pixels[index] = math.MaxUint8 - scan.Pixels[index]
 		}
 	}
-	return pixels, err
+	return scan, nil
 }
 
-// renderUncompressed applies the file's window, or else one that spans the image's own range.
-func (a attributes) renderUncompressed() ([]byte, error) {
-	width, height := a.getShort(tagColumns), a.getShort(tagRows)
+// openSamples returns the stored values.
+func (a attributes) openSamples() (width, height int, _ sampleReader, _ error) {
+	samples := a[tagPixelData]
+	if a.getText(tagTransferSyntax) == syntaxBaselineJPEG {
+		decoded, _, err := decodeImage(samples)
+		if err != nil {
+			return 0, 0, nil, err
+		}
+		return decoded.Bounds().Dx(), decoded.Bounds().Dy(), newGrayReader(decoded), nil
+	}
+	width, height = a.getShort(tagColumns), a.getShort(tagRows)
 	if err := checkDimensions(width, height); err != nil {
-		return nil, err
+		return 0, 0, nil, err
 	}
-	getValue, err := a.newSampleReader(width * height)
-	if err != nil {
-		return nil, err
+	bitsAllocated, bitsStored := a.getShort(tagBitsAllocated), a.getShort(tagBitsStored)
+	if (bitsAllocated != 8 && bitsAllocated != 16) || bitsStored < 1 || bitsStored > bitsAllocated {
+		return 0, 0, nil, fmt.Errorf("DICOM samples use %d of %d bits; expected samples of 8 or 16 bits", bitsStored, bitsAllocated)
 	}
-	var low, high float64
-	if windowWidth := a.getDecimal(tagWindowWidth, 0); windowWidth > 1 {
-		low = a.getDecimal(tagWindowCenter, 0) - windowWidth/2
-		high = low + windowWidth - 1
-	} else if a.getShort(tagBitsStored) == 8 && a.getShort(tagPixelRepresentation) == 0 && a[tagRescaleSlope] == nil {
-		low, high = 0, math.MaxUint8
-	} else {
-		low, high = findRange(width*height, getValue)
+	if len(samples) < width*height*bitsAllocated/8 {
+		return 0, 0, nil, errTruncated
 	}
-	return renderWindow(width, height, low, high, getValue), nil
-}
-
-// newSampleReader returns a function that decodes and rescales one stored sample.
-func (a attributes) newSampleReader(pixelCount int) (func(index int) float64, error) {
-	samples, bitsAllocated, bitsStored := a[tagPixelData], a.getShort(tagBitsAllocated), a.getShort(tagBitsStored)
-	if bitsAllocated != 8 && bitsAllocated != 16 || bitsStored < 1 || bitsStored > bitsAllocated {
-		return nil, fmt.Errorf("DICOM samples use %d of %d bits; expected samples of 8 or 16 bits", bitsStored, bitsAllocated)
-	}
-	if len(samples) < pixelCount*bitsAllocated/8 {
-		return nil, errTruncated
-	}
-	isSigned := a.getShort(tagPixelRepresentation) == 1
-	slope, intercept := a.getDecimal(tagRescaleSlope, 1), a.getDecimal(tagRescaleIntercept, 0)
-	return func(index int) float64 {
+	isSigned := a.isSigned()
+	return width, height, func(index int) float64 {
 		sample := int(samples[index])
 		if bitsAllocated == 16 {
-			sample = int(samples[2*index]) | int(samples[2*index+1])<<8
+			sample = int(binary.LittleEndian.Uint16(samples[2*index:]))
 		}
-		if sample &= 1<<bitsStored - 1; isSigned && sample >= 1<<(bitsStored-1) {
+		sample &= 1<<bitsStored - 1
+		if isSigned && sample >= 1<<(bitsStored-1) {
 			sample -= 1 << bitsStored
 		}
-		return float64(sample)*slope + intercept
+		return float64(sample)
 	}, nil
+}
+
+func (a attributes) isSigned() bool { return a.getShort(tagPixelRepresentation) == 1 }
+
+// newRenderer applies the modality transform, and then the file's VOI table or window, or else a
+// window that spans the image's own range. The result is from 0 to 255.
+func (a attributes) newRenderer(pixelCount int, getStored sampleReader) (sampleReader, error) {
+	modality, modalityError := a.readLookupTable(tagModalityTable, a.isSigned())
+	slope, intercept := a.getDecimal(tagRescaleSlope, 1), a.getDecimal(tagRescaleIntercept, 0)
+	voi, voiError := a.readLookupTable(tagVOITable, modality == nil && (a.isSigned() || intercept < 0))
+	if err := errors.Join(modalityError, voiError); err != nil {
+		return nil, err
+	}
+	getValue := func(index int) float64 { return getStored(index)*slope + intercept }
+	if modality != nil {
+		getValue = func(index int) float64 { return modality.lookUp(getStored(index)) }
+	}
+	center, width := a.getDecimal(tagWindowCenter, 0), a.getDecimal(tagWindowWidth, 0)
+	isEightBit := a.getText(tagTransferSyntax) == syntaxBaselineJPEG || (a.getShort(tagBitsStored) == 8 && !a.isSigned())
+	switch function := a.getText(tagWindowFunction); {
+	case voi != nil:
+		return applyWindow(0, voi.maxEntry, func(index int) float64 { return voi.lookUp(getValue(index)) }), nil
+	case width > 0 && function == "SIGMOID":
+		return func(index int) float64 { return math.MaxUint8 / (1 + math.Exp(-4*(getValue(index)-center)/width)) }, nil
+	case width > 0 && function == "LINEAR_EXACT":
+		return applyWindow(center-width/2, center+width/2, getValue), nil
+	case width > 1:
+		return applyWindow(center-width/2, center+width/2-1, getValue), nil
+	case isEightBit && modality == nil && slope == 1 && intercept == 0:
+		return getValue, nil
+	}
+	low, high := findRange(pixelCount, getValue, a.newPaddingTest(getStored))
+	return applyWindow(low, high, getValue), nil
+}
+
+// newPaddingTest returns a test for the pixels outside the scanned field, which the range excludes.
+func (a attributes) newPaddingTest(getStored sampleReader) func(index int) bool {
+	if len(a[tagPaddingValue]) < 2 {
+		return nil
+	}
+	padding := float64(a.getShort(tagPaddingValue))
+	if a.isSigned() {
+		padding = float64(int16(a.getShort(tagPaddingValue)))
+	}
+	return func(index int) bool { return getStored(index) == padding }
+}
+
+// lookupTable is the first item of a Modality or VOI LUT Sequence (C.11.1.1 and C.11.2.1.1).
+type lookupTable struct {
+	firstInput, maxEntry float64
+	entries              []float64
+}
+
+// readLookupTable returns nil if the file has no such table.
+func (a attributes) readLookupTable(sequenceTag uint32, hasSignedInput bool) (*lookupTable, error) {
+	item, err := a.readFirstItem(sequenceTag)
+	if err != nil || len(item) == 0 {
+		return nil, err
+	}
+	descriptor, data, order := item[tagTableDescriptor], item[tagTableData], binary.LittleEndian
+	if len(descriptor) != 6 {
+		return nil, errInvalidTable
+	}
+	entryCount, bitCount := int(order.Uint16(descriptor)-1)+1, order.Uint16(descriptor[4:]) // A count of 0 means 65,536.
+	isPacked := bitCount == 8 && len(data) < 2*entryCount
+	if bitCount < 8 || bitCount > 16 || len(data) < entryCount || (!isPacked && len(data) < 2*entryCount) {
+		return nil, errInvalidTable
+	}
+	table := &lookupTable{firstInput: float64(order.Uint16(descriptor[2:])), maxEntry: float64(int(1)<<bitCount - 1)}
+	if hasSignedInput {
+		table.firstInput = float64(int16(order.Uint16(descriptor[2:])))
+	}
+	for index := range entryCount {
+		if isPacked {
+			table.entries = append(table.entries, float64(data[index]))
+		} else {
+			table.entries = append(table.entries, float64(order.Uint16(data[2*index:])))
+		}
+	}
+	return table, nil
+}
+
+func (t *lookupTable) lookUp(value float64) float64 {
+	return t.entries[int(min(max(value-t.firstInput, 0), float64(len(t.entries)-1)))]
 }

@@ -1,6 +1,7 @@
 package imaging
 
 import (
+	"bytes"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -20,10 +21,17 @@ const (
 	tagBitsAllocated       = 0x00280100
 	tagBitsStored          = 0x00280101
 	tagPixelRepresentation = 0x00280103
+	tagPaddingValue        = 0x00280120
 	tagWindowCenter        = 0x00281050
 	tagWindowWidth         = 0x00281051
 	tagRescaleIntercept    = 0x00281052
 	tagRescaleSlope        = 0x00281053
+	tagWindowFunction      = 0x00281056
+	tagModalityTable       = 0x00283000
+	tagTableDescriptor     = 0x00283002
+	tagTableData           = 0x00283006
+	tagVOITable            = 0x00283010
+	tagPresentationShape   = 0x20500020
 	tagPixelData           = 0x7fe00010
 	tagItemEnd             = 0xfffee00d
 	tagSequenceEnd         = 0xfffee0dd
@@ -43,7 +51,8 @@ const (
 )
 
 var (
-	errTruncated = errors.New("DICOM file is truncated or corrupt")
+	errTruncated    = errors.New("DICOM file is truncated or corrupt")
+	errInvalidTable = errors.New("DICOM lookup table does not match its descriptor")
 	// These value representations have a four-byte length.
 	longRepresentations = strings.Fields("OB OD OF OL OV OW SQ SV UC UN UR UT UV")
 )
@@ -52,7 +61,8 @@ var (
 type attributes map[uint32][]byte
 
 func isDICOM(content []byte) bool {
-	return len(content) >= preambleSize && string(content[preambleSize-4:preambleSize]) == "DICM"
+	// The metadata group follows the signature.
+	return bytes.HasPrefix(content[min(len(content), preambleSize-4):], []byte("DICM\x02\x00"))
 }
 
 // elementReader slices values from the file and never allocates by a declared length, so that one
@@ -72,7 +82,7 @@ func parseAttributes(content []byte) (attributes, error) {
 		if err != nil {
 			return nil, err
 		}
-		if isMetadata || tag>>16 == imageGroup || tag == tagPixelData {
+		if isMetadata || tag>>16 == imageGroup || tag == tagPresentationShape || tag == tagPixelData {
 			parsed[tag] = value
 		}
 		if tag == tagPixelData {
@@ -80,6 +90,28 @@ func parseAttributes(content []byte) (attributes, error) {
 		}
 	}
 	return nil, errors.New("DICOM file has no pixel data")
+}
+
+// readFirstItem returns the attributes of the first item of a sequence, if it has one.
+func (a attributes) readFirstItem(sequenceTag uint32) (item attributes, err error) {
+	if len(a[sequenceTag]) == 0 {
+		return nil, nil
+	}
+	isExplicit, reader := a.getText(tagTransferSyntax) != syntaxImplicit, elementReader{a[sequenceTag]}
+	if _, reader.remaining, err = reader.readElement(isExplicit, 0); err != nil {
+		return nil, err
+	}
+	item = attributes{}
+	for len(reader.remaining) > 0 {
+		tag, value, err := reader.readElement(isExplicit, 0)
+		if err != nil {
+			return nil, err
+		}
+		if tag == tagTableDescriptor || tag == tagTableData {
+			item[tag] = value
+		}
+	}
+	return item, nil
 }
 
 func (r *elementReader) readElement(isExplicit bool, depth int) (tag uint32, value []byte, err error) {
@@ -112,15 +144,18 @@ func (r *elementReader) readElement(isExplicit bool, depth int) (tag uint32, val
 	return tag, value, nil
 }
 
-// readChildren reads up to a delimiter. For pixel data, it returns the concatenated fragments.
-func (r *elementReader) readChildren(isExplicit bool, depth int, isPixelData bool) (fragments []byte, err error) {
+// readChildren returns the elements up to a delimiter. For pixel data, it returns the concatenated fragments.
+func (r *elementReader) readChildren(isExplicit bool, depth int, isPixelData bool) (content []byte, err error) {
+	start := r.remaining
 	for isOffsetTable := true; ; isOffsetTable = false {
 		tag, value, err := r.readElement(isExplicit, depth)
-		if err != nil || tag == tagItemEnd || tag == tagSequenceEnd {
-			return fragments, err
-		}
-		if isPixelData && !isOffsetTable {
-			fragments = append(fragments, value...)
+		switch {
+		case err != nil || tag == tagItemEnd || tag == tagSequenceEnd:
+			return content, err
+		case !isPixelData:
+			content = start[:len(start)-len(r.remaining)]
+		case !isOffsetTable:
+			content = append(content, value...)
 		}
 	}
 }

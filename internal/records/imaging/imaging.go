@@ -13,6 +13,7 @@ import (
 	_ "image/png"  // Registers the format.
 	"math"
 	"os"
+	"strings"
 
 	"cirrus.example/cirrus/internal/schema"
 )
@@ -27,28 +28,52 @@ const (
 // would be nearly black on the format's own scale.
 const maxDetectorValue = 1<<14 - 1
 
-// Load returns the schema.ImageSize pixels of the image file at path.
-func Load(path string) ([]byte, error) {
+// maxAspectRatio is the ratio of the sides above which resizing to a square is reported.
+const maxAspectRatio = 1.5
+
+// Scan is a decoded image.
+type Scan struct {
+	// Pixels holds schema.ImageSize gray levels.
+	Pixels []byte
+	// Conversions describes each change, besides the size, that the operator may not expect.
+	Conversions []string
+}
+
+// Load decodes the image file at path.
+func Load(path string) (Scan, error) {
 	info, err := os.Stat(path)
 	if err != nil {
-		return nil, err
+		return Scan{}, err
 	}
 	if !info.Mode().IsRegular() || info.Size() > maxFileSize {
-		return nil, fmt.Errorf("not a regular file of at most %d bytes", maxFileSize)
+		return Scan{}, fmt.Errorf("not a regular file of at most %d bytes", maxFileSize)
 	}
 	content, err := os.ReadFile(path)
 	if err != nil {
-		return nil, err
+		return Scan{}, err
 	}
 	return Decode(content)
 }
 
-// Decode returns the schema.ImageSize pixels of an encoded image.
-func Decode(content []byte) ([]byte, error) {
+// HasSignature reports whether content starts like a PNG, JPEG or DICOM file, and not like raw pixels.
+func HasSignature(content string) bool {
+	// The three bytes that start a JPEG file are also plausible pixels, so its end must match too.
+	isJPEG := strings.HasPrefix(content, "\xff\xd8\xff") && (len(content) != schema.ImageSize || strings.HasSuffix(content, "\xff\xd9"))
+	return isJPEG || strings.HasPrefix(content, "\x89PNG\r\n\x1a\n") || isDICOM([]byte(content[:min(len(content), preambleSize+2)]))
+}
+
+// Decode decodes the content of an image file.
+func Decode(content []byte) (Scan, error) {
 	if isDICOM(content) {
 		return decodeDICOM(content)
 	}
-	return decodeRaster(content)
+	decoded, formatName, err := decodeImage(content)
+	if err != nil {
+		return Scan{}, err
+	}
+	scan := renderRaster(decoded)
+	scan.applyOrientation(readOrientation(content, formatName))
+	return scan, nil
 }
 
 func checkDimensions(width, height int) error {
@@ -58,43 +83,80 @@ func checkDimensions(width, height int) error {
 	return nil
 }
 
-func decodeRaster(content []byte) ([]byte, error) {
+func decodeImage(content []byte) (_ image.Image, formatName string, _ error) {
 	header, _, err := image.DecodeConfig(bytes.NewReader(content))
 	if errors.Is(err, image.ErrFormat) {
-		return nil, errors.New("not a PNG, JPEG or DICOM file")
+		return nil, "", errors.New("not a PNG, JPEG or DICOM file")
 	} else if err != nil {
-		return nil, err
+		return nil, "", err
 	}
 	if err := checkDimensions(header.Width, header.Height); err != nil {
-		return nil, err
+		return nil, "", err
 	}
-	decoded, _, err := image.Decode(bytes.NewReader(content))
-	if err != nil {
-		return nil, err
-	}
+	return image.Decode(bytes.NewReader(content))
+}
+
+func renderRaster(decoded image.Image) Scan {
+	width, height := decoded.Bounds().Dx(), decoded.Bounds().Dy()
 	if wide, isWide := decoded.(*image.Gray16); isWide {
 		getValue := func(index int) float64 { return float64(binary.BigEndian.Uint16(wide.Pix[2*index:])) }
-		if low, high := findRange(header.Width*header.Height, getValue); low < high && high <= maxDetectorValue {
-			return renderWindow(header.Width, header.Height, low, high, getValue), nil
+		low, high := findRange(width*height, getValue, nil)
+		if low < high && high <= maxDetectorValue {
+			scan := newScan(width, height, applyWindow(low, high, getValue))
+			scan.Conversions = append(scan.Conversions, "16-bit samples scaled to their own range")
+			return scan
 		}
 	}
-	gray := image.NewGray(image.Rect(0, 0, header.Width, header.Height))
-	draw.Draw(gray, gray.Rect, decoded, decoded.Bounds().Min, draw.Src)
-	return resizeImage(header.Width, header.Height, func(index int) float64 { return float64(gray.Pix[index]) }), nil
-}
-
-func findRange(pixelCount int, getValue func(index int) float64) (low, high float64) {
-	low, high = math.Inf(1), math.Inf(-1)
-	for index := range pixelCount {
-		low, high = min(low, getValue(index)), max(high, getValue(index))
+	scan := newScan(width, height, newGrayReader(decoded))
+	if hasColor(decoded) {
+		scan.Conversions = append(scan.Conversions, "color converted to gray")
 	}
-	return low, high
+	return scan
 }
 
-// renderWindow maps the values from low to high onto the gray levels, and resizes the image.
-func renderWindow(width, height int, low, high float64, getValue func(index int) float64) []byte {
+// hasColor tests a grid of pixels, because most color files of scans hold gray.
+func hasColor(decoded image.Image) bool {
+	const side, tolerance = schema.ImageSide, 8 << 8
+	bounds := decoded.Bounds()
+	for index := range schema.ImageSize {
+		red, green, blue, _ := decoded.At(bounds.Min.X+index%side*bounds.Dx()/side, bounds.Min.Y+index/side*bounds.Dy()/side).RGBA()
+		if max(red, green, blue)-min(red, green, blue) > tolerance {
+			return true
+		}
+	}
+	return false
+}
+
+func newGrayReader(decoded image.Image) sampleReader {
+	gray := image.NewGray(image.Rectangle{Max: decoded.Bounds().Size()})
+	draw.Draw(gray, gray.Rect, decoded, decoded.Bounds().Min, draw.Src)
+	return func(index int) float64 { return float64(gray.Pix[index]) }
+}
+
+// findRange returns the range of the pixels. isExcluded may be nil.
+func findRange(pixelCount int, getValue sampleReader, isExcluded func(index int) bool) (low, high float64) {
+	low, high = math.MaxFloat32, -math.MaxFloat32
+	for index := range pixelCount {
+		if isExcluded == nil || !isExcluded(index) {
+			low = min(low, getValue(index))
+			high = max(high, getValue(index))
+		}
+	}
+	return low, max(low, high)
+}
+
+// applyWindow maps the values from low to high onto the gray levels.
+func applyWindow(low, high float64, getValue sampleReader) sampleReader {
 	gain := math.MaxUint8 / max(high-low, 1e-9)
-	return resizeImage(width, height, func(index int) float64 { return gain * (min(max(getValue(index), low), high) - low) })
+	return func(index int) float64 { return gain * (min(max(getValue(index), low), high) - low) }
+}
+
+func newScan(width, height int, getIntensity sampleReader) Scan {
+	scan := Scan{Pixels: resizeImage(width, height, getIntensity)}
+	if float64(max(width, height)) > maxAspectRatio*float64(min(width, height)) {
+		scan.Conversions = []string{fmt.Sprintf("stretched from %d by %d", width, height)}
+	}
+	return scan
 }
 
 // resizeImage averages the source area under each output pixel, which does not alias.

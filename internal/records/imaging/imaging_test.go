@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"encoding/binary"
 	"image"
+	"image/draw"
 	"image/jpeg"
 	"image/png"
 	"slices"
@@ -70,8 +71,7 @@ func TestDICOMRendering(t *testing.T) {
 		{80, 80, 80, 80}: startDICOM(syntaxBaselineJPEG, "MONOCHROME2").addElement(tagPixelData, "OB", undefinedLength, "").
 			addValue(tagItem, "", "").addValue(tagItem, "", compressed.String()).addValue(tagSequenceEnd, "", "").content,
 	} {
-		pixels, err := Decode(content)
-		require.NoError(t, err)
+		pixels := decodePixels(t, content)
 		require.InDeltaSlice(t, expected[:], []byte{pixels[0], pixels[7], pixels[14], pixels[21]}, 1)
 	}
 }
@@ -105,17 +105,17 @@ func TestScanSizedPNGIsUnchanged(t *testing.T) {
 	}
 	var encoded bytes.Buffer
 	require.NoError(t, png.Encode(&encoded, scan))
-	pixels, err := Decode(encoded.Bytes())
-	require.NoError(t, err)
+	pixels := decodePixels(t, encoded.Bytes())
 	require.Equal(t, scan.Pix, pixels)
 }
 
 func FuzzDecodeDICOM(f *testing.F) {
 	f.Add(startDICOM(syntaxExplicit, "MONOCHROME2").addSamples())
 	f.Add(startDICOM(syntaxImplicit, "MONOCHROME1").addValue(tagWindowWidth, "DS", "400").addSamples())
+	f.Add(startDICOM(syntaxExplicit, "MONOCHROME2").addTable(tagVOITable, "\x02\x00\x00\x00\x08\x00", "ab").addSamples())
 	f.Fuzz(func(t *testing.T, content []byte) {
-		if pixels, err := Decode(content); err == nil {
-			require.Len(t, pixels, schema.ImageSize)
+		if scan, err := Decode(content); err == nil {
+			require.Len(t, scan.Pixels, schema.ImageSize)
 		}
 	})
 }
@@ -127,8 +127,54 @@ func TestSixteenBitPNGUsesAllGrayLevels(t *testing.T) {
 	} {
 		var encoded bytes.Buffer
 		require.NoError(t, png.Encode(&encoded, &image.Gray16{Pix: []byte(samples), Stride: 8, Rect: image.Rect(0, 0, 4, 1)}))
-		pixels, err := Decode(encoded.Bytes())
-		require.NoError(t, err)
+		pixels := decodePixels(t, encoded.Bytes())
 		require.Equal(t, expected, []byte{pixels[0], pixels[7], pixels[14], pixels[21]})
+	}
+}
+
+func decodePixels(t *testing.T, content []byte) []byte {
+	scan, err := Decode(content)
+	require.NoError(t, err)
+	return scan.Pixels
+}
+
+func (w *dicomWriter) addTable(tag uint32, descriptor, entries string) *dicomWriter {
+	return w.addElement(tag, "SQ", undefinedLength, "").addElement(tagItem, "", undefinedLength, "").
+		addValue(tagTableDescriptor, "SS", descriptor).addValue(tagTableData, "OW", entries).
+		addValue(tagItemEnd, "", "").addValue(tagSequenceEnd, "", "")
+}
+
+func TestDICOMDisplayTransforms(t *testing.T) {
+	start := func(syntax string) *dicomWriter { return startDICOM(syntax, "MONOCHROME2") }
+	// Three entries, for the values -1, 0 and 1.
+	const packedDescriptor, wideDescriptor = "\x03\x00\xff\xff\x08\x00", "\x03\x00\xff\xff\x0a\x00"
+	for expected, writer := range map[[4]byte]*dicomWriter{
+		{10, 20, 90, 90}:   start(syntaxExplicit).addValue(tagWindowWidth, "DS", "50").addTable(tagVOITable, packedDescriptor, "\x0a\x14\x5a\x00"),
+		{0, 64, 255, 255}:  start(syntaxImplicit).addTable(tagVOITable, wideDescriptor, "\x00\x00\x00\x01\xff\x03"),
+		{255, 0, 128, 128}: start(syntaxExplicit).addTable(tagModalityTable, packedDescriptor, "\x1e\x0a\x14\x00"),
+		{5, 128, 225, 250}: start(syntaxExplicit).addValue(tagWindowWidth, "DS", "100").addValue(tagWindowFunction, "CS", "SIGMOID"),
+		{0, 0, 128, 255}:   start(syntaxExplicit).addValue(tagPaddingValue, "SS", "\x9c\xff"),
+		{255, 127, 64, 0}:  start(syntaxExplicit).addValue(tagPresentationShape, "CS", "INVERSE"),
+	} {
+		pixels := decodePixels(t, writer.addSamples())
+		require.InDeltaSlice(t, expected[:], []byte{pixels[0], pixels[7], pixels[14], pixels[21]}, 1)
+	}
+	_, err := Decode(start(syntaxExplicit).addTable(tagVOITable, wideDescriptor, "\x00\x00").addSamples())
+	require.ErrorIs(t, err, errInvalidTable)
+}
+
+func TestEXIFOrientationIsApplied(t *testing.T) {
+	// The stored image is bright in the second quarter of its top edge.
+	stored := image.NewGray(image.Rect(0, 0, 32, 32))
+	draw.Draw(stored, image.Rect(8, 0, 16, 8), image.White, image.Point{}, draw.Src)
+	var encoded bytes.Buffer
+	require.NoError(t, jpeg.Encode(&encoded, stored, nil))
+	for orientation, expected := range map[byte]image.Point{
+		1: {10, 3}, 2: {17, 3}, 3: {17, 24}, 4: {10, 24}, 5: {3, 10}, 6: {24, 10}, 7: {24, 17}, 8: {3, 17},
+	} {
+		segment := "\xff\xe1\x00\x22Exif\x00\x00MM\x00\x2a\x00\x00\x00\x08\x00\x01\x01\x12\x00\x03\x00\x00\x00\x01\x00" +
+			string(orientation) + "\x00\x00\x00\x00\x00\x00"
+		pixels := decodePixels(t, slices.Insert(slices.Clone(encoded.Bytes()), 2, []byte(segment)...))
+		require.Greater(t, pixels[expected.Y*schema.ImageSide+expected.X], byte(200), orientation)
 	}
 }

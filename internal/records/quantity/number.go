@@ -49,9 +49,10 @@ var (
 		`(?is)^([<>]=?|[≤≥=]|less than|greater than)?\s*([+-]?)\s*((?:\d[\d.,' ]*|[.,]\d*)?\d\.?)(e[+-]?\d+)?\s*([^\d.,\s-].*)?$`)
 	pointPattern        = regexp.MustCompile(`^(\d*|[1-9]\d{0,2}([,' ]\d{3})+)(\.\d*)?$`)
 	periodGroupsPattern = regexp.MustCompile(`^\d{1,3}(\.\d{3}){2,}$`)
-	typographyReplacer  = strings.NewReplacer("\u2212", "-", "\u00a0", " ", "\u202f", " ", "\u2009", " ", "\u2019", "'", " 10^", " x10^", " 10*", " x10*")
-	groupingRemover     = strings.NewReplacer(",", "", "'", "", " ", "")
-	markSwapper         = strings.NewReplacer(",", ".", ".", ",")
+	typographyReplacer  = strings.NewReplacer("\u2212", "-", "\u00a0", " ", "\u202f", " ", "\u2009", " ", "\u2019", "'", " 10^", " x10^", " 10*", " x10*",
+		" 10E", " x10E", " 10e", " x10e", " 10³", " x10³", " 10⁶", " x10⁶", " 10⁹", " x10⁹", " 10¹", " x10¹")
+	groupingRemover = strings.NewReplacer(",", "", "'", "", " ", "")
+	markSwapper     = strings.NewReplacer(",", ".", ".", ",")
 
 	// The numbers are the operator concepts of the OMOP vocabulary.
 	comparators = map[string]Censoring{

@@ -1,6 +1,12 @@
 package quantity
 
-import "strings"
+import (
+	"cmp"
+	"math"
+	"regexp"
+	"strconv"
+	"strings"
+)
 
 // Conversion maps a value to value*Factor + Offset.
 type Conversion struct{ Factor, Offset float64 }
@@ -18,8 +24,16 @@ type unit struct {
 }
 
 var (
-	unitReplacer = strings.NewReplacer(" ", "", "[", "", "]", "", "µ", "u", "μ", "u", "°", "deg", "×", "x", "*", "^", "³", "3")
-	simpleUnits  = listSimpleUnits()
+	unitReplacer = strings.NewReplacer(" per ", "/", " ", "", "[", "", "]", "", "(", "^", ")", "", "µ", "u", "μ", "u", "°", "deg", "º", "deg",
+		"×", "x", "**", "^", "*", "^", "¹²", "^12", "²", "2", "^2", "2", "10³", "10^3", "³", "3", "⁶", "^6", "⁹", "^9",
+		"{1.73_m2}", "1.73m2", "mg%", "mg/dl", "gm%", "g/dl", "g%", "g/dl")
+	// annotationPattern matches UCUM's annotations and the words that say what is counted.
+	annotationPattern = regexp.MustCompile(`\{[^{}]*\}|cells?|beats|breaths`)
+	// countPattern matches the prefixes that mean a number of cells where the target is one, and
+	// grams or meters elsewhere.
+	countPattern   = regexp.MustCompile(`^\s*(G|[MmTt])\s*/`)
+	countsByPrefix = map[string]string{"m": "10^6/", "g": "10^9/", "t": "10^12/"}
+	simpleUnits    = listSimpleUnits()
 )
 
 func listSimpleUnits() map[string]unit {
@@ -35,14 +49,20 @@ func listSimpleUnits() map[string]unit {
 		}
 		addUnits("u", factor, 0, prefix+"u "+prefix+"iu")
 	}
-	addUnits("l", 1e-6, 0, "mm3 mm^3 cumm")
-	addUnits("g", 453.59237, 0, "lb lbs lb_av")
+	addUnits("g", 1, 0, "gm gms gram grams")
+	addUnits("g", 1e3, 0, "kgs kilogram kilograms")
+	addUnits("l", 1, 0, "liter litre")
+	addUnits("l", 1e-3, 0, "cc")
+	addUnits("l", 1e-6, 0, "mm3 mm^3 cumm cu.mm cmm microliter")
+	addUnits("g", 453.59237, 0, "lb lbs lb_av pound pounds")
 	addUnits("m", 0.0254, 0, "in inch inches in_i")
-	addUnits("count", 1, 0, " 1 # cells beats breaths {beats} {breaths}")
-	addUnits("count", 1e3, 0, "k 10^3 x10^3 10e3 x10e3")
-	addUnits("count", 1e6, 0, "10^6 x10^6 10e6 x10e6")
-	addUnits("count", 1e9, 0, "10^9 x10^9 10e9 x10e9")
-	addUnits("count", 1e12, 0, "10^12 x10^12 10e12 x10e12")
+	addUnits("count", 1, 0, " 1 #")
+	for exponent, words := range map[int]string{3: "k 1000 x1000 thousand thousands thous thou tsd", 6: "million millions mill mil mio", 9: "gpt giga", 12: "tpt tera"} {
+		addUnits("count", math.Pow10(exponent), 0, words)
+		for _, notation := range []string{"10^", "x10^", "^10^", "10e", "x10e", "e", "1e"} {
+			addUnits("count", math.Pow10(exponent), 0, notation+strconv.Itoa(exponent))
+		}
+	}
 	addUnits("s", 1, 0, "s sec seconds")
 	addUnits("s", 60, 0, "min minute minutes")
 	addUnits("s", 3600, 0, "h hr hour hours")
@@ -53,13 +73,15 @@ func listSimpleUnits() map[string]unit {
 	addUnits("pa", 1e3, 0, "kpa")
 	addUnits("cel", 1, 0, "cel c degc celsius")
 	addUnits("cel", 5.0/9, -32*5.0/9, "f degf fahrenheit")
-	addUnits("%", 1, 0, "% percent")
+	addUnits("l/l", 0.01, 0, "% percent") // A hematocrit is in either.
 	return units
 }
 
 // NormalizeUnit returns a form in which the spellings of one unit are equal.
 func NormalizeUnit(name string) string {
-	return unitReplacer.Replace(strings.ToLower(strings.TrimSpace(name)))
+	name = unitReplacer.Replace(strings.ToLower(strings.TrimSpace(name)))
+	// A unit such as {INR} is nothing but its annotation.
+	return cmp.Or(annotationPattern.ReplaceAllString(name, ""), name)
 }
 
 func parseUnit(name string) (unit, bool) {
@@ -75,6 +97,21 @@ func parseUnit(name string) (unit, bool) {
 // FindConversion returns the conversion between two units, if it is the same for every analyte.
 // There is none between mass, moles and equivalents.
 func FindConversion(sourceName, targetName string) (Conversion, bool) {
+	if conversion, exists := findLiteralConversion(sourceName, targetName); exists {
+		return conversion, true
+	}
+	return findLiteralConversion(expandCountPrefix(sourceName), expandCountPrefix(targetName))
+}
+
+// expandCountPrefix reads G/L, T/L and M/uL as cell counts.
+func expandCountPrefix(name string) string {
+	if parts := countPattern.FindStringSubmatch(name); parts != nil {
+		return countsByPrefix[strings.ToLower(parts[1])] + name[len(parts[0]):]
+	}
+	return name
+}
+
+func findLiteralConversion(sourceName, targetName string) (Conversion, bool) {
 	sourceName, targetName = NormalizeUnit(sourceName), NormalizeUnit(targetName)
 	if sourceName == targetName {
 		return Identity, true

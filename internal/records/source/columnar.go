@@ -19,8 +19,9 @@ func (t *Table) readColumns(fields []int, openColumn func(field int) (columnRead
 			return fmt.Errorf("column %q: %w", t.Header[field], err)
 		}
 	}
-	for firstRow := 0; firstRow < t.RowCount; firstRow += blockRowCount {
-		rowCount := min(blockRowCount, t.RowCount-firstRow)
+	rowsPerBlock := min(blockRowCount, 1+maxColumnarBlockSize/max(t.rowSize, 1))
+	for firstRow := 0; firstRow < t.RowCount; firstRow += rowsPerBlock {
+		rowCount := min(rowsPerBlock, t.RowCount-firstRow)
 		block := newBlock(len(fields), rowCount)
 		for row := range rowCount {
 			block.Lines = append(block.Lines, firstRow+row+1)

@@ -2,7 +2,9 @@ package source
 
 import (
 	"cmp"
+	"fmt"
 	"io"
+	"slices"
 	"strings"
 )
 
@@ -25,25 +27,40 @@ func (t *Table) openCSV(file io.Reader, options Options) error {
 		return err
 	}
 	search := headerSearch{required: options.Required}
+	separators := []byte(",;\t|")
+	if len(options.Required) > 1 {
+		separators = append(separators, ' ') // A single name could be a word of a title.
+	}
+	if options.Header != nil {
+		// The mapping names the separator, because no record may select it for the others.
+		t.startCSV(&csvReader{lines: lines, separator: cmp.Or(options.Separator, ",")[0]}, options.Header, options)
+		return nil
+	}
 	for range maxHeaderLine {
 		first, _ := lines.readLine()
-		for _, separator := range []byte(",;\t|") {
+		for _, separator := range separators {
 			reader := &csvReader{lines: lines, separator: separator}
 			text, continuationCount := reader.extendRecord(first.text)
 			header, _ := reader.splitFields(text, nil)
-			if !search.tryCandidate(header) {
-				continue
+			if search.tryCandidate(header) {
+				lines.skipLines(continuationCount)
+				t.startCSV(reader, header, options)
+				return nil
 			}
-			lines.skipLines(continuationCount)
-			reader.minFieldCount, reader.maxFieldCount = len(header), len(header)
-			for isBlankRow(header[reader.minFieldCount-1:]) {
-				reader.minFieldCount--
-			}
-			t.Format, t.Header, t.Separator, t.ReadBlocks = FormatCSV, header, separator, reader.readBlocks
-			return nil
 		}
 	}
 	return cmp.Or(lines.getError(), search.explainFailure())
+}
+
+func (t *Table) startCSV(reader *csvReader, header Header, options Options) {
+	if options.HasRowNames {
+		header = slices.Concat(Header{""}, header)
+	}
+	reader.minFieldCount, reader.maxFieldCount = len(header), len(header)
+	for reader.minFieldCount > 1 && isBlankRow(header[reader.minFieldCount-1:]) {
+		reader.minFieldCount--
+	}
+	t.Format, t.Header, t.Separator, t.ReadBlocks = FormatCSV, header, reader.separator, reader.readBlocks
 }
 
 func (r *csvReader) readBlocks(fields []int, submit SubmitFunc) error {
@@ -64,7 +81,7 @@ func (r *csvReader) extendRecord(first string) (string, int) {
 	if !hasOddQuoteCount(first) {
 		return first, 0
 	}
-	if _, quoting := r.splitFields(first, nil); quoting != quotingOpen {
+	if _, quoting := r.parseRecord(first, nil); quoting != quotingOpen {
 		return first, 0
 	}
 	parts := []string{first}
@@ -88,7 +105,7 @@ func (r *csvReader) extendRecord(first string) (string, int) {
 func hasOddQuoteCount(text string) bool { return strings.Count(text, `"`)%2 == 1 }
 
 func (r *csvReader) isWholeRecord(text string) bool {
-	values, quoting := r.splitFields(text, nil)
+	values, quoting := r.parseRecord(text, nil)
 	return quoting == quotingStrict && r.hasFieldCount(values)
 }
 
@@ -100,14 +117,18 @@ func (r *csvReader) decodeBlock(records []line, fields []int) *Block {
 	block := newBlock(len(fields), len(records))
 	buffer := make([]string, 0, r.maxFieldCount)
 	for _, record := range records {
-		values, quoting := r.splitFields(record.text, buffer)
-		isIntact := quoting != quotingOpen && !record.isOversized
+		values, quoting := r.parseRecord(record.text, buffer)
 		switch {
-		case isIntact && isBlankRow(values):
-		case isIntact && r.hasFieldCount(values):
+		case record.isOversized:
+			block.Malformed = append(block.Malformed, SkippedRecord{record.number, errOversizedLine.Error()})
+		case quoting == quotingOpen:
+			block.Malformed = append(block.Malformed, SkippedRecord{record.number, "an unclosed quote"})
+		case isBlankRow(values):
+		case r.hasFieldCount(values):
 			block.appendRow(record.number, values, fields)
 		default:
-			block.MalformedLines = append(block.MalformedLines, record.number)
+			cause := fmt.Sprintf("%d fields; the header has %d", len(values), r.maxFieldCount)
+			block.Malformed = append(block.Malformed, SkippedRecord{record.number, cause})
 		}
 	}
 	return block
@@ -122,8 +143,27 @@ const (
 	quotingOpen                   // the last quoted field is not closed
 )
 
+// backslashReplacer rewrites the escapes of Spark and MySQL as those of RFC 4180.
+var backslashReplacer = strings.NewReplacer(`\\`, `\`, `\"`, `""`)
+
+// parseRecord is splitFields, except for a record that is well formed only with backslash escapes.
+func (r *csvReader) parseRecord(text string, buffer []string) ([]string, quoting) {
+	values, result := r.splitFields(text, buffer)
+	if (result == quotingStrict && r.hasFieldCount(values)) || !strings.Contains(text, `\"`) {
+		return values, result
+	}
+	unescaped, unescapedResult := r.splitFields(backslashReplacer.Replace(text), nil)
+	if unescapedResult == quotingStrict && r.hasFieldCount(unescaped) {
+		return unescaped, quotingStrict
+	}
+	return values, result
+}
+
 // splitFields appends the fields of text to values.
 func (r *csvReader) splitFields(text string, values []string) ([]string, quoting) {
+	if r.separator == ' ' {
+		text = strings.TrimRight(text, " ")
+	}
 	result := quotingStrict
 	for start := 0; start <= len(text); start++ {
 		for start < len(text) && text[start] == ' ' {

@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"regexp"
 	"slices"
 	"strconv"
 	"strings"
@@ -18,6 +19,8 @@ import (
 
 // maxWorkbookSize bounds the decompressed size of a workbook.
 const maxWorkbookSize = 4 << 30
+
+var periodGroupPattern = regexp.MustCompile(`^[+-]?[1-9]\d{0,2}\.\d{3}$`)
 
 // Raw values are independent of a cell's display format, which may round or group digits.
 var excelOptions = excelize.Options{RawCellValue: true, UnzipSizeLimit: maxWorkbookSize, UnzipXMLSizeLimit: maxWorkbookSize}
@@ -46,7 +49,10 @@ func (t *Table) openExcel(file io.ReaderAt, size int64, options Options) error {
 			continue // A chart sheet has no rows.
 		}
 		t.closers = append(t.closers, rows)
-		header, headerLine := findSheetHeader(rows, &search)
+		header, headerLine := Header(options.Header), 0
+		if header == nil {
+			header, headerLine = findSheetHeader(rows, &search)
+		}
 		if header == nil {
 			continue
 		}
@@ -57,6 +63,9 @@ func (t *Table) openExcel(file io.ReaderAt, size int64, options Options) error {
 		t.ReadBlocks = func(fields []int, submit SubmitFunc) error {
 			var validation errgroup.Group
 			validation.Go(func() error { return validateWorkbook(workbook, file, size) })
+			if options.HasDecimalComma {
+				submit = markNumbers(workbook, sheet, fields, submit)
+			}
 			return cmp.Or(readSheet(rows, headerLine+1, fields, submit), validation.Wait())
 		}
 	}
@@ -107,7 +116,7 @@ func readSheet(rows *excelize.Rows, lineNumber int, fields []int, submit SubmitF
 		block := newBlock(len(fields), blockRowCount)
 		for ; len(block.Lines) < blockRowCount && rows.Next(); lineNumber++ {
 			if values, err := rows.Columns(excelOptions); err != nil {
-				block.MalformedLines = append(block.MalformedLines, lineNumber)
+				block.Malformed = append(block.Malformed, SkippedRecord{lineNumber, "invalid row"})
 			} else if !isBlankRow(values) {
 				block.appendRow(lineNumber, values, fields)
 			}
@@ -119,6 +128,31 @@ func readSheet(rows *excelize.Rows, lineNumber int, fields []int, submit SubmitF
 		if isLast {
 			return rows.Error()
 		}
+	}
+}
+
+// markNumbers types the numeric cells that have a period, which a workbook stores as the decimal mark
+// in every locale. Only a cell such as 1.200 needs its stored type, for which excelize loads the sheet.
+func markNumbers(workbook *excelize.File, sheet string, fields []int, submit SubmitFunc) SubmitFunc {
+	isStoredAsNumber := func(field, line int) bool {
+		name, _ := excelize.CoordinatesToCellName(field+1, line) // GetCellType refuses the empty name.
+		cellType, err := workbook.GetCellType(sheet, name)
+		return err == nil && (cellType == excelize.CellTypeUnset || cellType == excelize.CellTypeNumber)
+	}
+	return func(decode func() *Block) error {
+		block := decode()
+		for index, cells := range block.Columns {
+			for row, cell := range cells {
+				number, err := strconv.ParseFloat(cell.Text, 64)
+				if err != nil || !strings.Contains(cell.Text, ".") {
+					continue
+				}
+				if !periodGroupPattern.MatchString(cell.Text) || isStoredAsNumber(fields[index], block.Lines[row]) {
+					cells[row] = newFloatCell(number)
+				}
+			}
+		}
+		return submit(func() *Block { return block })
 	}
 }
 

@@ -3,7 +3,10 @@ package source
 import (
 	"cmp"
 	"encoding/json"
+	"errors"
+	"fmt"
 	"io"
+	"slices"
 	"strconv"
 	"strings"
 )
@@ -17,7 +20,11 @@ const (
 	FHIRValue      = "value"
 	FHIRUnit       = "unit"
 	FHIRComparator = "comparator"
+	FHIRStatus     = "status"
 )
+
+// maxBundleDepth bounds the nesting of Bundles, each level of which is parsed again.
+const maxBundleDepth = 4
 
 type codeableConcept struct {
 	Coding []struct{ Code string }
@@ -37,7 +44,7 @@ type result struct {
 	ValueBoolean         *bool
 }
 
-// resource holds the elements of an Observation or a Patient that are read.
+// resource holds the elements of an Observation, a Patient or a Bundle that are read.
 type resource struct {
 	result
 	ResourceType, ID, Status            string
@@ -47,70 +54,164 @@ type resource struct {
 	Component                           []result
 	Gender, BirthDate, DeceasedDateTime string
 	DeceasedBoolean                     bool
+	Issued                              string
+	Meta                                struct {
+		VersionID   any
+		LastUpdated string
+	}
+	Entry []struct {
+		FullURL  string
+		Resource json.RawMessage
+	}
+	// entryID is the ID by which the other entries of a Bundle refer to this one.
+	entryID string
+}
+
+func newResourceReader(file io.Reader) (*lineReader, error) {
+	lines, err := newLineReader(file, "")
+	if err == nil {
+		lines.terminator = '\n' // The first line is a record here, so it must not select the terminator.
+	}
+	return lines, err
+}
+
+// resourceDecoder flattens the resources of one type.
+type resourceDecoder struct {
+	resourceType string
+	flatten      func(*resource) [][]Cell
+	revisions    Revisions
 }
 
 func (t *Table) openFHIR(file io.Reader, options Options) error {
-	lines, err := newLineReader(file, "")
+	lines, err := newResourceReader(file)
 	if err != nil {
 		return err
 	}
-	lines.terminator = '\n' // The first line is a record here, so it must not select the terminator.
 	t.Format = FormatFHIR
-	t.Header = Header{FHIRPatient, FHIREncounter, FHIREffective, "date", FHIRCode, FHIRValue, FHIRUnit, FHIRComparator}
-	flatten := (*resource).flattenObservation
+	t.Header = Header{
+		FHIRPatient, FHIREncounter, FHIREffective, "date", FHIRCode, FHIRValue, FHIRUnit, FHIRComparator, FHIRStatus,
+	}
+	decoder := resourceDecoder{"Observation", (*resource).flattenObservation, options.Revisions}
 	if options.IsLookup {
-		t.Header, flatten = Header{FHIRPatient, "gender", "birthDate", "deceased"}, (*resource).flattenPatient
+		t.Header = Header{FHIRPatient, "gender", "birthDate", "deceased"}
+		decoder = resourceDecoder{"Patient", (*resource).flattenPatient, nil}
 	}
 	t.ReadBlocks = func(fields []int, submit SubmitFunc) error {
-		return lines.submitRecords(lines.readLine, func(records []line) *Block { return decodeResources(records, flatten, fields) }, submit)
+		decode := func(records []line) *Block { return decoder.decodeBlock(records, fields) }
+		return lines.submitRecords(lines.readLine, decode, submit)
 	}
 	return nil
 }
 
-func decodeResources(records []line, flatten func(*resource) [][]string, fields []int) *Block {
+func (d resourceDecoder) decodeBlock(records []line, fields []int) *Block {
 	block := newBlock(len(fields), len(records))
 	for _, record := range records {
 		if !record.isOversized && strings.TrimSpace(record.text) == "" {
 			continue
 		}
-		// encoding/json refuses nesting deeper than 10,000 levels.
-		var parsed resource
-		if err := json.Unmarshal([]byte(record.text), &parsed); err != nil || parsed.ResourceType == "" {
-			block.MalformedLines = append(block.MalformedLines, record.number)
+		resources, err := parseResources([]byte(record.text), 0)
+		if record.isOversized {
+			err = errOversizedLine
+		}
+		if err != nil {
+			block.Malformed = append(block.Malformed, SkippedRecord{record.number, err.Error()})
 			continue
 		}
-		for _, values := range flatten(&parsed) {
-			block.appendRow(record.number, values, fields)
+		for _, parsed := range resources {
+			d.appendResource(block, record.number, parsed, fields)
 		}
 	}
 	return block
+}
+
+func (d resourceDecoder) appendResource(block *Block, line int, parsed *resource, fields []int) {
+	if !parsed.hasType(d.resourceType) {
+		block.Ignored = append(block.Ignored, SkippedRecord{line, parsed.ResourceType})
+		return
+	}
+	if d.revisions.isSuperseded(parsed) {
+		return
+	}
+	rows := d.flatten(parsed)
+	if rows == nil {
+		block.Ignored = append(block.Ignored, SkippedRecord{line, parsed.ResourceType + " without a coded test"})
+	}
+	for _, cells := range rows {
+		block.Lines = append(block.Lines, line)
+		for index, field := range fields {
+			block.Columns[index] = append(block.Columns[index], cells[field])
+		}
+	}
+}
+
+// parseResources returns the resource in content, or the entries of a Bundle.
+func parseResources(content []byte, depth int) (resources []*resource, _ error) {
+	// encoding/json refuses nesting deeper than 10,000 levels.
+	parsed := new(resource)
+	err := json.Unmarshal(content, parsed)
+	switch {
+	case parsed.ResourceType == "":
+		return nil, errors.New("not a JSON object with a resourceType, on one line")
+	case !parsed.hasType("Observation") && !parsed.hasType("Patient") && !parsed.hasType("Bundle"):
+		// Other resources use the same element names with other types.
+		return []*resource{parsed}, nil
+	case err != nil || depth > maxBundleDepth:
+		return nil, fmt.Errorf("not a valid %s", parsed.ResourceType)
+	case !parsed.hasType("Bundle"):
+		return []*resource{parsed}, nil
+	}
+	for _, entry := range parsed.Entry {
+		if entry.Resource == nil {
+			continue
+		}
+		// A Bundle may hold several patients, so an invalid entry does not drop the others.
+		entries, err := parseResources(entry.Resource, depth+1)
+		if err != nil {
+			entries = []*resource{{ResourceType: "invalid Bundle entry"}}
+		}
+		if len(entries) == 1 && entries[0].entryID == "" && (entries[0].ID == "" || strings.HasPrefix(entry.FullURL, "urn:")) {
+			entries[0].entryID = getReferencedID(entry.FullURL)
+		}
+		resources = append(resources, entries...)
+	}
+	return resources, nil
 }
 
 func (r *resource) hasType(name string) bool {
 	return strings.EqualFold(strings.TrimSpace(r.ResourceType), name)
 }
 
-func (r *resource) flattenPatient() [][]string {
-	if !r.hasType("Patient") {
-		return nil
+func newTextCells(texts ...string) []Cell {
+	cells := make([]Cell, len(texts))
+	for index, text := range texts {
+		cells[index].Text = text
 	}
-	return [][]string{{r.ID, r.Gender, r.BirthDate, strconv.FormatBool(r.DeceasedBoolean || r.DeceasedDateTime != "")}}
+	return cells
+}
+
+// flattenPatient returns a row for each ID by which an Observation may refer to the patient.
+func (r *resource) flattenPatient() (rows [][]Cell) {
+	isDeceased := strconv.FormatBool(r.DeceasedBoolean || r.DeceasedDateTime != "")
+	for _, id := range slices.Compact([]string{cmp.Or(r.ID, r.entryID), cmp.Or(r.entryID, r.ID)}) {
+		rows = append(rows, newTextCells(id, r.Gender, r.BirthDate, isDeceased))
+	}
+	return rows
 }
 
 // flattenObservation returns a row for each coding of the observation and of its components.
-func (r *resource) flattenObservation() (rows [][]string) {
-	if !r.hasType("Observation") || r.Status == "entered-in-error" || r.Status == "cancelled" {
-		return nil
-	}
+func (r *resource) flattenObservation() (rows [][]Cell) {
 	effective := cmp.Or(r.EffectiveDateTime, r.EffectiveInstant, r.EffectivePeriod.Start)
 	date, _, _ := strings.Cut(effective, "T")
+	patient, encounter := getReferencedID(r.Subject.Reference), getReferencedID(r.Encounter.Reference)
 	for _, measured := range append(r.Component, r.result) {
 		quantity := measured.ValueQuantity
+		value := Cell{Text: measured.getValue()}
+		if number, err := quantity.Value.Float64(); err == nil {
+			value = newFloatCell(number)
+		}
 		for _, coding := range measured.Code.Coding {
-			rows = append(rows, []string{
-				getReferencedID(r.Subject.Reference), getReferencedID(r.Encounter.Reference), effective, date,
-				coding.Code, measured.getValue(), cmp.Or(quantity.Code, quantity.Unit), quantity.Comparator,
-			})
+			rows = append(rows, slices.Concat(newTextCells(patient, encounter, effective, date, coding.Code), []Cell{value},
+				newTextCells(cmp.Or(quantity.Code, quantity.Unit), quantity.Comparator, r.Status)))
 		}
 	}
 	return rows

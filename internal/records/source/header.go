@@ -1,6 +1,7 @@
 package source
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"regexp"
@@ -57,6 +58,29 @@ func (h Header) GetUnit(index int) string {
 	return ""
 }
 
+// The words that name a field's unit or comparator, as in crp_unit.
+var (
+	UnitWords       = []string{"unit", "units", "uom", "unit_source_value", "einheit", "unite", "unité", "unidad"}
+	ComparatorWords = []string{"comparator", "operator"}
+)
+
+// FindQualifier returns the index of the field that qualifies the named one by one of words, or -1.
+func (h Header) FindQualifier(name string, words []string) int {
+	for _, word := range words {
+		for _, candidate := range []string{name + word, word + name} {
+			if matches := h.Find(candidate); len(matches) == 1 {
+				return matches[0]
+			}
+		}
+	}
+	return -1
+}
+
+// HasUnitAfter reports whether the field after index is named like "Unit" or "unit.2".
+func (h Header) HasUnitAfter(index int) bool {
+	return index+1 < len(h) && slices.Contains(UnitWords, strings.TrimRight(normalizeName(h[index+1]), "0123456789"))
+}
+
 func normalizeName(name string) string {
 	return strings.Map(func(character rune) rune {
 		if unicode.IsSpace(character) || unicode.Is(unicode.Cf, character) || strings.ContainsRune("_-.", character) {
@@ -81,13 +105,15 @@ func (h Header) requireNames(names []string) error {
 	case !utf8.ValidString(strings.Join(h, ",")):
 		return fmt.Errorf("columns %q are missing, and the header is not UTF-8; set the mapping's encoding, such as windows-1252", missing)
 	}
-	return NewMissingColumnsError(missing)
+	return &MissingColumnsError{missing}
 }
 
-// NewMissingColumnsError explains how to map columns that a header lacks.
-func NewMissingColumnsError(names []string) error {
-	return fmt.Errorf("columns %q are missing from the header; in a --mapping file, set each column's "+
-		"source to its name here, or set absent: true if this site does not record it", names)
+// MissingColumnsError explains how to map columns that a header lacks.
+type MissingColumnsError struct{ Names []string }
+
+func (e *MissingColumnsError) Error() string {
+	return fmt.Sprintf("columns %q are missing from the header; in a --mapping file, set each column's "+
+		"source to its name here, or set absent: true if this site does not record it", e.Names)
 }
 
 // headerSearch keeps the first candidate line that has the most required names.
@@ -110,10 +136,19 @@ func (s *headerSearch) tryCandidate(candidate Header) bool {
 }
 
 func (s *headerSearch) explainFailure() error {
-	if err := s.best.requireNames(s.required); err != nil {
-		return err
+	firstLine := strings.Join(s.best, "")
+	switch {
+	case s.best == nil || s.matchCount > 0 || !utf8.ValidString(firstLine):
+		return cmp.Or(s.best.requireNames(s.required), errors.New("the file is empty; expected a header and rows"))
+	case strings.Contains(firstLine, "\x00"):
+		return errors.New("no header line was found, and the text has NUL bytes; if it is UTF-16, set the mapping's encoding to utf-16le or utf-16be")
+	case strings.HasPrefix(strings.TrimSpace(firstLine), "<"):
+		return errors.New("no header line was found, and the file holds HTML or XML; open it in a spreadsheet and save it as .xlsx or CSV")
+	case strings.HasPrefix(firstLine, "{") || strings.HasPrefix(firstLine, "["):
+		return errors.New("no header line was found, and the file holds JSON; FHIR resources need the extension .ndjson")
 	}
-	return errors.New("the file has no header")
+	return fmt.Errorf("no header line was found: none of the first %d lines has any of the columns %q; in a --mapping file, "+
+		"set each column's source to its name here, or list the fields under header if the file has no header line", maxHeaderLine, s.required)
 }
 
 func isBlankRow(values []string) bool {

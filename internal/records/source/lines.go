@@ -17,6 +17,8 @@ import (
 // maxLineSize bounds the memory that one line uses. A longer line is skipped as malformed.
 const maxLineSize = 1 << 20
 
+var errOversizedLine = errors.New("a line over 1 MiB")
+
 // line is a physical line without its terminator, or several that form one CSV record.
 type line struct {
 	text        string
@@ -108,6 +110,13 @@ func (r *lineReader) getError() error {
 
 // submitRecords groups the results of readRecord, and submits a decoder for each group.
 func (r *lineReader) submitRecords(readRecord func() (line, bool), decode func([]line) *Block, submit SubmitFunc) error {
+	return r.groupRecords(readRecord, func(records []line) error {
+		return submit(func() *Block { return decode(records) })
+	})
+}
+
+// groupRecords passes the results of readRecord to handleGroup, a block at a time.
+func (r *lineReader) groupRecords(readRecord func() (line, bool), handleGroup func([]line) error) error {
 	for {
 		records := make([]line, 0, blockRowCount)
 		for size := 0; size < blockSize && len(records) < blockRowCount; {
@@ -120,7 +129,7 @@ func (r *lineReader) submitRecords(readRecord func() (line, bool), decode func([
 		if len(records) == 0 {
 			return r.getError()
 		}
-		if err := submit(func() *Block { return decode(records) }); err != nil {
+		if err := handleGroup(records); err != nil {
 			return err
 		}
 	}

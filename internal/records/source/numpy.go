@@ -49,13 +49,15 @@ func (t *Table) openNumPy(reader io.ReaderAt, size int64, options Options) error
 	for _, entry := range archive.File {
 		names = append(names, strings.TrimSuffix(entry.Name, ".npy"))
 	}
-	imagesIndex, labelsIndex := slices.Index(names, imagesArray), slices.Index(names, labelsArray)
+	imagesIndex, labelsIndex := findArray(names, options.ImageField, imagesArray), findArray(names, options.LabelField, labelsArray)
 	if imagesIndex < 0 || labelsIndex < 0 || options.ImageField == "" {
-		return fmt.Errorf("has arrays %.40q; expected %q and %q, and a schema of kind scan", names[:min(len(names), 10)], imagesArray, labelsArray)
+		return fmt.Errorf("has arrays %.40q; expected %q and %q, or the mapping's source for each, and a schema of kind scan",
+			names[:min(len(names), 10)], imagesArray, labelsArray)
 	}
+	imagesName := names[imagesIndex]
 	images, err := t.openArray(archive.File[imagesIndex], true)
 	if err != nil {
-		return fmt.Errorf("array %q %w", imagesArray, err)
+		return fmt.Errorf("array %q %w", imagesName, err)
 	}
 	names[imagesIndex], names[labelsIndex] = options.ImageField, options.LabelField
 	t.Format, t.Header, t.RowCount = FormatNumPy, names, images.rowCount
@@ -65,7 +67,7 @@ func (t *Table) openNumPy(reader io.ReaderAt, size int64, options Options) error
 		case err != nil:
 			return nil, err
 		case opened.rowCount != t.RowCount:
-			return nil, fmt.Errorf("its length differs from that of array %q", imagesArray)
+			return nil, fmt.Errorf("its length differs from that of array %q", imagesName)
 		case field == imagesIndex:
 			return opened.newReader(func(item []byte) Cell { return Cell{Text: string(item)} }), nil
 		case field == labelsIndex:
@@ -75,6 +77,14 @@ func (t *Table) openNumPy(reader io.ReaderAt, size int64, options Options) error
 	}
 	t.ReadBlocks = func(fields []int, submit SubmitFunc) error { return t.readColumns(fields, openColumn, submit) }
 	return nil
+}
+
+// findArray returns the index of the array that a column's source names, or else of defaultName.
+func findArray(names Header, sourceName, defaultName string) int {
+	if matches := slices.Concat(names.Find(sourceName), names.Find(defaultName)); len(matches) > 0 {
+		return matches[0]
+	}
+	return -1
 }
 
 func getClassName(label Cell, classNames []string) Cell {

@@ -1,6 +1,7 @@
 package source
 
 import (
+	"cmp"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -10,6 +11,7 @@ import (
 	"time"
 
 	"github.com/parquet-go/parquet-go"
+	"github.com/parquet-go/parquet-go/compress"
 	"github.com/parquet-go/parquet-go/format"
 	"github.com/x448/float16"
 )
@@ -17,18 +19,34 @@ import (
 // maxListLength bounds the pixels that are kept from one list cell.
 const maxListLength = 1 << 12
 
+// emptyInputCodec accepts the empty values section that Spark writes in a version 2 page of nulls.
+type emptyInputCodec struct{ compress.Codec }
+
+func (c emptyInputCodec) Decode(destination, compressed []byte) ([]byte, error) {
+	if len(compressed) == 0 {
+		return destination[:0], nil
+	}
+	return c.Codec.Decode(destination, compressed)
+}
+
 func (t *Table) openParquet(reader io.ReaderAt, size int64) error {
-	file, err := parquet.OpenFile(reader, size, parquet.SkipPageIndex(true), parquet.SkipBloomFilters(true), parquet.ReadBufferSize(1<<16))
+	codecs := parquet.FileCompressionCodecs(emptyInputCodec{&parquet.Snappy}, emptyInputCodec{&parquet.Gzip},
+		emptyInputCodec{&parquet.Brotli}, emptyInputCodec{&parquet.Lz4Raw})
+	file, err := parquet.OpenFile(reader, size, codecs,
+		parquet.SkipPageIndex(true), parquet.SkipBloomFilters(true), parquet.ReadBufferSize(1<<16))
 	if err != nil {
 		return fmt.Errorf("not a complete Parquet file: %w", err)
 	}
 	t.Format, t.RowCount = FormatParquet, int(max(file.NumRows(), 0))
-	columns := file.Root().Columns()
+	t.rowSize = int(size) / max(t.RowCount, 1)
+	columns, zoneNames := file.Root().Columns(), readZoneNames(file)
 	for _, column := range columns {
 		t.Header = append(t.Header, column.Name())
 	}
-	t.ReadBlocks = func(fields []int, submit SubmitFunc) error {
-		return t.readColumns(fields, func(field int) (columnReader, error) { return t.openParquetColumn(columns[field]) }, submit)
+	openColumn := func(field int) (columnReader, error) { return t.openParquetColumn(columns[field], zoneNames) }
+	t.ReadBlocks = func(fields []int, submit SubmitFunc) error { return t.readColumns(fields, openColumn, submit) }
+	for _, index := range listRangeIndexes(file) {
+		t.addVirtualField(index)
 	}
 	return nil
 }
@@ -42,7 +60,10 @@ type parquetColumn struct {
 	convert         func(parquet.Value) Cell
 }
 
-func (t *Table) openParquetColumn(column *parquet.Column) (columnReader, error) {
+func (t *Table) openParquetColumn(column *parquet.Column, zoneNames map[string]string) (columnReader, error) {
+	if column.Column("bytes") != nil && column.Column("path") != nil {
+		return t.openImageStruct(column)
+	}
 	for !column.Leaf() && len(column.Columns()) == 1 {
 		column = column.Columns()[0]
 	}
@@ -50,12 +71,34 @@ func (t *Table) openParquetColumn(column *parquet.Column) (columnReader, error) 
 	if !column.Leaf() || isList && column.Type().Kind() != parquet.Int32 && column.Type().Kind() != parquet.Int64 {
 		return nil, errors.New("has a nested type; expected numbers, strings, bytes or a list of pixels")
 	}
-	reader := &parquetColumn{pages: column.Pages(), buffer: make([]parquet.Value, 1024), convert: selectConverter(column.Type())}
+	convertTime, err := selectTimeConverter(column, zoneNames)
+	if err != nil {
+		return nil, err
+	}
+	reader := &parquetColumn{pages: column.Pages(), buffer: make([]parquet.Value, 1024)}
+	reader.convert = selectConverter(column.Type(), convertTime)
 	t.closers = append(t.closers, reader.pages)
 	if isList {
 		return reader.readLists, nil
 	}
 	return reader.readScalars, nil
+}
+
+// openImageStruct reads the image type of Hugging Face datasets: a file's bytes, or else its path.
+func (t *Table) openImageStruct(column *parquet.Column) (columnReader, error) {
+	readBytes, bytesError := t.openParquetColumn(column.Column("bytes"), nil)
+	readPaths, pathError := t.openParquetColumn(column.Column("path"), nil)
+	return func(cells []Cell, rowCount int) ([]Cell, error) {
+		paths, err := readPaths(nil, rowCount)
+		if err == nil {
+			cells, err = readBytes(cells, rowCount)
+		}
+		for row := 0; err == nil && row < rowCount; row++ {
+			cell := &cells[len(cells)-rowCount+row]
+			*cell = cmp.Or(*cell, paths[row])
+		}
+		return cells, err
+	}, errors.Join(bytesError, pathError)
 }
 
 // fillPending makes pending nonempty, or returns io.EOF.
@@ -124,7 +167,31 @@ func (c *parquetColumn) readLists(cells []Cell, rowCount int) ([]Cell, error) {
 	return cells, nil
 }
 
-func selectConverter(columnType parquet.Type) func(parquet.Value) Cell {
+// selectTimeConverter returns the function that gives a timestamp of column its time zone.
+func selectTimeConverter(column *parquet.Column, zoneNames map[string]string) (func(unixSeconds int64) Cell, error) {
+	zoneName, hasArrowType := zoneNames[column.Name()]
+	isInstant := column.Type().Kind() == parquet.Int96 && !hasArrowType
+	if logical := column.Type().LogicalType(); logical != nil {
+		timestamp, isTimestamp := logical.Value.(*format.TimestampType)
+		isInstant = isTimestamp && timestamp.IsAdjustedToUTC
+	}
+	if zoneName == "" && !isInstant {
+		return newTimeCell, nil
+	}
+	zone, err := ParseTimeZone(zoneName) // The empty name is UTC.
+	return func(unixSeconds int64) Cell {
+		return Cell{Text: time.Unix(unixSeconds, 0).In(zone).Format(time.RFC3339), IsTime: true, IsZoneUnknown: zoneName == ""}
+	}, err
+}
+
+func selectConverter(columnType parquet.Type, convertTime func(unixSeconds int64) Cell) func(parquet.Value) Cell {
+	if columnType.Kind() == parquet.Int96 {
+		// The timestamp of Spark and Hive: nanoseconds, then a Julian day.
+		return func(value parquet.Value) Cell {
+			words := value.Int96()
+			return convertTime((int64(words[2])-unixEpochJulianDay)*secondsPerDay + words.Int64()/int64(time.Second))
+		}
+	}
 	if columnType.LogicalType() == nil {
 		return convertPhysical
 	}
@@ -135,7 +202,7 @@ func selectConverter(columnType parquet.Type) func(parquet.Value) Cell {
 		return func(value parquet.Value) Cell { return newTimeCell(int64(value.Int32()) * secondsPerDay) }
 	case *format.TimestampType:
 		ticksPerSecond := int64(time.Second / logical.Unit.Value.Duration())
-		return func(value parquet.Value) Cell { return newTimeCell(value.Int64() / ticksPerSecond) }
+		return func(value parquet.Value) Cell { return convertTime(value.Int64() / ticksPerSecond) }
 	case *format.Float16Type:
 		return func(value parquet.Value) Cell {
 			return newFloatCell(float64(float16.Frombits(binary.LittleEndian.Uint16(value.ByteArray())).Float32()))
@@ -170,9 +237,6 @@ func convertPhysical(value parquet.Value) Cell {
 		return newIntegerCell(value.Int64())
 	case parquet.Boolean:
 		return Cell{Text: value.String()}
-	case parquet.Int96: // The timestamp of Spark and Hive: nanoseconds, then a Julian day.
-		words := value.Int96()
-		return newTimeCell((int64(words[2])-unixEpochJulianDay)*secondsPerDay + words.Int64()/int64(time.Second))
 	}
 	return Cell{Text: string(value.ByteArray())}
 }

@@ -33,18 +33,22 @@ const (
 	// A block ends at blockRowCount rows or, in a text file, after blockSize bytes.
 	blockRowCount = 2048
 	blockSize     = 1 << 20
+	// maxColumnarBlockSize bounds a block of rows that hold whole image files.
+	maxColumnarBlockSize = 16 << 20
 )
 
 // unsupportedExtensions would otherwise be reported as CSV files with a wrong header or encoding.
-var unsupportedExtensions = strings.Fields(".zip .7z .bz2 .xz .zst .ods .json .xml .feather .arrow .sas7bdat .xpt .sav .dta .rds .npy .dcm")
+var unsupportedExtensions = strings.Fields(".zip .7z .bz2 .xz .zst .ods .xml .feather .arrow .sas7bdat .xpt .sav .dta .rds .npy .dcm")
 
 // Cell is a typed number, or else text or bytes. The zero value is blank.
 type Cell struct {
 	Text     string
 	Number   float64
 	IsNumber bool
-	// IsTime marks a typed date or timestamp, whose Text has the layout time.DateTime.
+	// IsTime marks a typed date or timestamp, whose Text is in ISO 8601.
 	IsTime bool
+	// IsZoneUnknown marks a timestamp that is in UTC because the file does not name its time zone.
+	IsZoneUnknown bool
 }
 
 func (c Cell) String() string {
@@ -78,8 +82,14 @@ type Block struct {
 	Columns [][]Cell
 	// Lines holds each row's one-based line or row number in the file.
 	Lines []int
-	// MalformedLines holds the numbers of the records that were skipped.
-	MalformedLines []int
+	// Malformed holds the records that could not be parsed, and Ignored the FHIR resources that give no row.
+	Malformed, Ignored []SkippedRecord
+}
+
+// SkippedRecord is a record that gives no row.
+type SkippedRecord struct {
+	Line  int
+	Cause string
 }
 
 func newBlock(fieldCount, rowCapacity int) *Block {
@@ -110,9 +120,19 @@ type Options struct {
 	Encoding string
 	// Sheet is the worksheet of a workbook. The default is the only one that has the Required names.
 	Sheet string
+	// Header names the fields of a CSV file or worksheet that has no header line.
+	Header []string
+	// Separator is the field separator of a CSV file that has no header line. The default is a comma.
+	Separator string
+	// HasRowNames marks a CSV file whose records start with a field that the header omits.
+	HasRowNames bool
+	// HasDecimalComma makes a workbook tell the number 1.234 from the text, at a cost in memory.
+	HasDecimalComma bool
+	// Revisions selects the latest copy of each FHIR Observation.
+	Revisions Revisions
 	// IsLookup selects the Patient resources of a FHIR file, not its Observations.
 	IsLookup bool
-	// ImageField, LabelField and ClassNames interpret the arrays "images" and "labels" of a NumPy file.
+	// ImageField, LabelField and ClassNames interpret the arrays of a NumPy file.
 	ImageField, LabelField string
 	ClassNames             []string
 }
@@ -129,7 +149,9 @@ type Table struct {
 	// passes submit a function that finishes decoding it and may run on any goroutine.
 	ReadBlocks func(fields []int, submit SubmitFunc) error
 
-	closers      []io.Closer
+	closers []io.Closer
+	// rowSize is the mean size of a row in a columnar file, in bytes.
+	rowSize      int
 	hasEpoch1904 bool
 }
 
@@ -143,7 +165,14 @@ func Open(path string, options Options) (*Table, error) {
 		return nil, err
 	}
 	table := &Table{closers: []io.Closer{file}}
-	if err = table.openFormat(file, options); err == nil {
+	partitions, storedOptions := listPartitionFields(path), options
+	storedOptions.Required = slices.DeleteFunc(slices.Clone(options.Required), func(name string) bool {
+		return slices.ContainsFunc(partitions, func(field virtualField) bool { return Header{field.name}.Find(name) != nil })
+	})
+	if err = table.openFormat(file, storedOptions); err == nil {
+		for _, partition := range partitions {
+			table.addVirtualField(partition)
+		}
 		err = table.Header.requireNames(options.Required)
 	}
 	if err != nil && table.Format == FormatFHIR {
@@ -174,13 +203,20 @@ func (t *Table) openFormat(file *os.File, options Options) (err error) {
 	}
 	switch extension := getExtension(file.Name()); {
 	case info.IsDir():
-		return errors.New("is a directory; expected a file, a quoted pattern such as 'DIRECTORY/*.parquet', or for scans a CSV manifest that lists the image files")
+		return errors.New("is a directory without Parquet files; expected a file, a pattern such as 'DIRECTORY/*.csv', " +
+			"or for scans a CSV manifest that lists the image files")
 	case IsFHIR(file.Name()):
 		return t.openFHIR(file, options)
 	case hasSignature(file, "PAR1") || extension == ".parquet":
+		if err := checkNotVersioned(file.Name()); err != nil {
+			return err
+		}
 		return t.openParquet(file, info.Size())
 	case extension == ".npz":
 		return t.openNumPy(file, info.Size(), options)
+	case extension == ".json":
+		return errors.New(".json files are not supported; write a FHIR Bundle's resources one to a line, " +
+			"as in: jq -c '.entry[].resource' FILE.json > FILE.ndjson")
 	case slices.Contains(unsupportedExtensions, extension):
 		return fmt.Errorf("%s files are not supported; expected CSV, .csv.gz, Parquet, .xlsx, .npz or FHIR .ndjson", extension)
 	case hasSignature(file, "PK\x03\x04"):

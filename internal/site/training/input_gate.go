@@ -4,54 +4,154 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"math"
+	"slices"
 
 	"cirrus.example/cirrus/internal/dp"
 	"cirrus.example/cirrus/internal/records"
 )
 
+// The limits of the input check. One in log odds is that many times the gate's scale in patients, which
+// is about 71/epsilon. See journal/input-gate.md.
 const (
 	maxMisreadPercent = 5
-	// cleanLogOdds is the least log odds that a file without issues passes.
+	// cleanLogOdds is the margin beyond maxMisreadPercent.
 	cleanLogOdds = 15
-	// Half of the patients or records may be dropped, and baseDropLimit more. The log odds of a pass
-	// fall from dropSteepness to 0 on the way to that limit.
+	// noiseLogOdds is the number of patients below which a fit's noise exceeds its signal.
+	noiseLogOdds = 7
+	// joinLogOdds is the margin by which a join's unmatched keys may exceed its matched patients.
+	joinLogOdds = 4
+	// Half of the records may be dropped, and baseDropLimit more. The log odds of a pass fall from
+	// dropSteepness to 0 on the way to that limit.
 	baseDropLimit = 100
 	dropSteepness = 30
+	// mentionedLogOdds is the margin within which a cohort is reported as small: a refusal has a chance of 1%.
+	mentionedLogOdds = 4.6
 )
 
-// The refusals of CheckInput. Their text has no count and no column, so it is safe to log.
-var (
-	ErrNoUsableRows = errors.New("the input has no usable row")
-	ErrMisreadInput = fmt.Errorf("the input does not fit the schema: a column is unreadable, unknown or out of range "+
-		"for over %d%% of the patients, or over half of the patients or records are dropped", maxMisreadPercent)
-)
+// ErrInputRefused is the refusal of CheckInput. It does not say which limit applies, so it is safe to log.
+var ErrInputRefused = errors.New("the input does not fit the schema, or has too few patients for this epsilon")
+
+// Finding is a reason why a fit could waste its budget. It is exact, and must not leave the site.
+type Finding struct {
+	Message string `json:"message"`
+	// RefusalProbability is the chance that CheckInput refuses the input for this reason alone.
+	RefusalProbability float64 `json:"refusal_probability"`
+	// IsFailure marks a finding that is more likely refused than not, or that leaves nothing to learn.
+	IsFailure bool `json:"is_failure"`
+	// IsAboutSize marks a finding that any small sample of a correct export has.
+	IsAboutSize bool `json:"-"`
+}
+
+// limit compares one count with its bound.
+type limit struct {
+	// score is positive beyond the bound. One patient changes it by at most 1.
+	score int
+	// isExceeded is the comparison without the margin for noise, and isCertain needs no margin.
+	isExceeded, isCertain, isAboutSize bool
+	message                            string
+}
 
 // CheckInput refuses records on which a fit would waste its budget, as after a wrong unit, date
-// format or label spelling. It also keeps a schema that only one patient fits from revealing that
-// patient through the site's charge. Train, with the same options, pays for what the outcome
-// reveals. See journal/input-gate.md.
+// format or join key, or with too few patients. It also keeps a schema that only one patient fits
+// from revealing that patient through the site's charge. Train, with the same options, pays for what
+// the outcome reveals.
 func CheckInput(input *records.Report, options Options, acceptsIssues bool) error {
-	gate := dp.NewGate(cmp.Or(options.GeneratorCost, options.ReferenceCost))
-	switch {
-	case !acceptsIssues && gate.DrawRefusal(scoreLosses(input.Losses, gate.Scale)):
-		return ErrMisreadInput
-	case input.RowCount == 0:
-		return ErrNoUsableRows
+	gate := options.newGate()
+	if input.RowCount == 0 || (!acceptsIssues && gate.DrawRefusal(scoreLosses(input.Losses, gate.Scale))) {
+		return ErrInputRefused
 	}
 	return nil
 }
 
-// scoreLosses takes a maximum, which is no more sensitive than its terms.
-func scoreLosses(losses records.Losses, scale int) int {
-	return max(
-		losses.MisreadPatientCount-losses.PatientCount*maxMisreadPercent/100-cleanLogOdds*scale,
-		scoreDropped(losses.UnusablePatientCount, losses.PatientCount, scale),
-		scoreDropped(losses.UnidentifiedRecordCount, losses.RecordCount, scale),
-	)
+// ListFindings explains what CheckInput would decide, without noise.
+func ListFindings(input *records.Report, options Options) (findings []Finding) {
+	scale := options.newGate().Scale
+	for _, limit := range listLimits(input.Losses, scale) {
+		if limit.isExceeded {
+			probability := 1 / (1 + math.Exp(-float64(limit.score)/float64(scale)))
+			findings = append(findings, Finding{limit.message, probability, limit.score > 0 || limit.isCertain, limit.isAboutSize})
+		}
+	}
+	return findings
 }
 
-// scoreDropped has a sensitivity of 1 once the limit reaches dropSteepness·scale. It is steeper in a
-// smaller file, where ErrNoUsableRows would otherwise decide on a single patient.
-func scoreDropped(droppedCount, totalCount, scale int) int {
-	return dropSteepness*scale*2*droppedCount/(2*baseDropLimit+totalCount) - dropSteepness*scale
+func (o Options) newGate() dp.Gate { return dp.NewGate(cmp.Or(o.GeneratorCost, o.ReferenceCost)) }
+
+// scoreLosses takes a maximum, which is no more sensitive than its terms.
+func scoreLosses(losses records.Losses, scale int) int {
+	return slices.MaxFunc(listLimits(losses, scale), func(a, b limit) int { return cmp.Compare(a.score, b.score) }).score
+}
+
+func listLimits(losses records.Losses, scale int) []limit {
+	droppedCount, unidentifiedCount := losses.UnusablePatientCount, losses.UnidentifiedRecordCount
+	limits := []limit{
+		newCohortLimit(losses, scale),
+		{
+			score: 2*droppedCount - losses.PatientCount, isExceeded: 2*droppedCount > losses.PatientCount,
+			message: fmt.Sprintf("%d of %d patients have no usable row", droppedCount, losses.PatientCount),
+		},
+		{
+			score:      dropSteepness*scale*2*unidentifiedCount/(2*baseDropLimit+losses.RecordCount) - dropSteepness*scale,
+			isExceeded: 2*unidentifiedCount > losses.RecordCount,
+			message:    fmt.Sprintf("%d of %d records are malformed or have no patient ID", unidentifiedCount, losses.RecordCount),
+		},
+	}
+	for _, column := range losses.Columns {
+		limits = append(limits, newMisreadLimit(column, losses.PatientCount, scale), newErasureLimit(column, scale))
+	}
+	for _, join := range losses.Joins {
+		limits = append(limits, newJoinLimit(join, scale))
+	}
+	return limits
+}
+
+// scoreScarcity is positive if the good patients are within the noise, or few beside the bad ones.
+func scoreScarcity(goodCount, badCount, scale int) int {
+	return noiseLogOdds*scale - goodCount + badCount*maxMisreadPercent/100
+}
+
+func newCohortLimit(losses records.Losses, scale int) limit {
+	count := losses.InformativePatientCount
+	cohort := limit{score: scoreScarcity(count, losses.PatientCount-count, scale), isCertain: count == 0}
+	cohort.isExceeded = float64(cohort.score) > -mentionedLogOdds*float64(scale)
+	cohort.isAboutSize = 2*count >= losses.PatientCount && count > 0
+	cohort.message = fmt.Sprintf("only %d of %d patients have a label and another value", count, losses.PatientCount)
+	if cohort.isAboutSize {
+		cohort.message = fmt.Sprintf("too few patients: %d, where a fit at this epsilon is mostly noise below %d; "+
+			"export at least %d, or raise --epsilon", count, noiseLogOdds*scale, 2*noiseLogOdds*scale)
+	}
+	return cohort
+}
+
+// newMisreadLimit also covers a rarely ordered test, which is under maxMisreadPercent even if it is misread for all.
+func newMisreadLimit(column records.ColumnLosses, patientCount, scale int) limit {
+	firstRowExcess := column.FirstRowMisreadCount - patientCount*maxMisreadPercent/100
+	excess := column.MisreadCount - column.ReadCount - column.ErasedCount
+	return limit{
+		score: max(firstRowExcess-cleanLogOdds*scale, excess-noiseLogOdds*scale), isExceeded: max(firstRowExcess, excess) > 0,
+		message: fmt.Sprintf("column %q is unreadable, unknown or out of range for %d of the %d patients who have it",
+			column.Name, column.MisreadCount, column.MisreadCount+column.ReadCount+column.ErasedCount),
+	}
+}
+
+func newErasureLimit(column records.ColumnLosses, scale int) limit {
+	return limit{
+		score:      min(column.ErasedCount-column.ReadCount-noiseLogOdds*scale, scoreScarcity(column.ReadCount, column.ErasedCount, scale)),
+		isExceeded: column.ErasedCount > column.ReadCount,
+		message: fmt.Sprintf("column %q rounds to 0 for %d of the %d patients who have it, as after a wrong unit",
+			column.Name, column.ErasedCount, column.MisreadCount+column.ReadCount+column.ErasedCount),
+	}
+}
+
+// newJoinLimit accepts a file that lists only the positive cases, or many more patients than the export.
+func newJoinLimit(join records.JoinLosses, scale int) limit {
+	excess, shortfall := join.UnmatchedKeyCount-join.MatchedPatientCount, noiseLogOdds*scale-join.MatchedPatientCount
+	return limit{
+		score: min(excess-joinLogOdds*scale, shortfall), isCertain: join.MatchedPatientCount == 0,
+		isExceeded: join.MatchedPatientCount == 0 || min(excess, shortfall) > 0,
+		message: fmt.Sprintf("the joined file %s matches %d patients, and %d of its keys match no record; "+
+			"its fields are blank or default for the others, so check that both files spell the key alike",
+			join.Name, join.MatchedPatientCount, join.UnmatchedKeyCount),
+	}
 }

@@ -14,17 +14,28 @@ import (
 func TestOnePatientChangesTheGateScoreByAtMostOne(t *testing.T) {
 	random, scale := rand.New(rand.NewPCG(1, 1)), dp.NewGate(budget.Budget{MicroEpsilon: 1e6, PicoDelta: 1000}).Scale
 	for range 50_000 {
-		// docs/privacy.md states the smallest size.
-		patientCount := 4000<<random.IntN(8) + random.IntN(40)
+		patientCount := random.IntN(4000<<random.IntN(8)) >> random.IntN(4)
+		drawCount := func() int { return random.IntN(patientCount+1) >> random.IntN(12) }
 		losses := records.Losses{
 			PatientCount: patientCount, RecordCount: patientCount,
-			UnusablePatientCount: random.IntN(patientCount + 1), MisreadPatientCount: random.IntN(patientCount) >> random.IntN(8),
+			UnusablePatientCount: drawCount(), InformativePatientCount: patientCount - drawCount(),
+			Columns: []records.ColumnLosses{{FirstRowMisreadCount: drawCount(), ReadCount: drawCount(), MisreadCount: drawCount(), ErasedCount: drawCount()}},
+			Joins:   []records.JoinLosses{{MatchedPatientCount: drawCount(), UnmatchedKeyCount: drawCount()}},
 		}
-		neighbor := losses
+		neighbor, column, join := losses, losses.Columns[0], losses.Joins[0]
 		neighbor.PatientCount++
 		neighbor.RecordCount += 1 + random.IntN(9000)
 		neighbor.UnusablePatientCount += random.IntN(2)
-		neighbor.MisreadPatientCount += random.IntN(2)
-		require.InDelta(t, scoreLosses(losses, scale), scoreLosses(neighbor, scale), 1, "%+v and %+v", losses, neighbor)
+		neighbor.InformativePatientCount += random.IntN(2)
+		column.FirstRowMisreadCount += random.IntN(2)
+		*[]*int{&column.ReadCount, &column.MisreadCount, &column.ErasedCount, new(0)}[random.IntN(4)]++
+		join.MatchedPatientCount += random.IntN(2)
+		join.UnmatchedKeyCount += random.IntN(2)
+		neighbor.Columns = []records.ColumnLosses{column}
+		neighbor.Joins = []records.JoinLosses{join}
+		neighborLimits := listLimits(neighbor, scale)
+		for index, limit := range listLimits(losses, scale) {
+			require.InDelta(t, limit.score, neighborLimits[index].score, 1, "%s: %+v and %+v", limit.message, losses, neighbor)
+		}
 	}
 }

@@ -1,0 +1,56 @@
+package imaging
+
+import (
+	"bytes"
+
+	"github.com/bep/imagemeta"
+
+	"cirrus.example/cirrus/internal/schema"
+)
+
+var metadataFormats = map[string]imagemeta.ImageFormat{"jpeg": imagemeta.JPEG, "png": imagemeta.PNG}
+
+// orientations maps each EXIF orientation but the normal one to the steps from a displayed pixel
+// to the stored one: first the transposition, then the reversals.
+var orientations = map[uint16]struct{ isTransposed, reversesX, reversesY bool }{
+	2: {false, true, false}, 3: {false, true, true}, 4: {false, false, true},
+	5: {true, false, false}, 6: {true, false, true}, 7: {true, true, true}, 8: {true, true, false},
+}
+
+// readOrientation returns the EXIF orientation of an image, or 0. Like a viewer, it ignores invalid metadata.
+func readOrientation(content []byte, formatName string) (orientation uint16) {
+	_, _ = imagemeta.Decode(imagemeta.Options{
+		R: bytes.NewReader(content), ImageFormat: metadataFormats[formatName], Sources: imagemeta.EXIF,
+		ShouldHandleTag: func(tag imagemeta.TagInfo) bool { return tag.Tag == "Orientation" && tag.Namespace == "IFD0" },
+		HandleTag: func(tag imagemeta.TagInfo) error {
+			orientation, _ = tag.Value.(uint16)
+			return imagemeta.ErrStopWalking
+		},
+	})
+	return orientation
+}
+
+// applyOrientation turns the scan as a viewer would.
+func (s *Scan) applyOrientation(orientation uint16) {
+	const side = schema.ImageSide
+	steps, isTurned := orientations[orientation]
+	if !isTurned {
+		return
+	}
+	turned := make([]byte, len(s.Pixels))
+	for index := range turned {
+		x, y := index%side, index/side
+		if steps.isTransposed {
+			x, y = y, x
+		}
+		if steps.reversesX {
+			x = side - 1 - x
+		}
+		if steps.reversesY {
+			y = side - 1 - y
+		}
+		turned[index] = s.Pixels[y*side+x]
+	}
+	s.Pixels = turned
+	s.Conversions = append(s.Conversions, "turned by its EXIF orientation")
+}
