@@ -76,7 +76,7 @@ func (s destructionSchedule) run() {
 // declareLost is the operator, who removes the hosts in the ordinary way if there is a leader.
 func (s destructionSchedule) declareLost(names []string) (isAccepted bool) {
 	h := chooseFrom(s.random, s.hosts...)
-	if h.node == nil {
+	if h.node == nil || len(names) == 0 {
 		return false
 	}
 	s.runOnHost(h, func() {
