@@ -81,7 +81,7 @@ func (v *Version) OpenSelection(ctx context.Context, selection Selection) (*View
 		return nil, err
 	}
 	if kind == ViewConsensus {
-		if err := view.loadModel(ctx, logIndex.ModelIndex); err != nil {
+		if err := view.loadModel(ctx, logIndex); err != nil {
 			return nil, err
 		}
 	} else if !selection.IncludesRecalled && slices.ContainsFunc(view.Recalls, view.isInEffect) {
@@ -107,10 +107,11 @@ func (c *Client) getEntries(ctx context.Context, indexes []int64) ([]*Entry, err
 	return entries, err
 }
 
-func (v *View) loadModel(ctx context.Context, modelIndex int64) (err error) {
+func (v *View) loadModel(ctx context.Context, logIndex protocol.LogIndex) (err error) {
+	modelIndex := logIndex.ModelIndex
 	if modelIndex < 0 {
-		return protocol.NewError(protocol.CodeNotReady, "version %d has no consensus model of table %q, because too few sites "+
-			"had published or the first fit had not finished; use a later version, or the published view", v.Version.Number, v.Table)
+		return protocol.NewError(protocol.CodeNotReady, "version %d has no consensus model of table %q, because %s; use a later version, "+
+			"or the published view", v.Version.Number, v.Table, cmp.Or(logIndex.Refusal, "none had been fitted"))
 	}
 	if v.model, err = v.Version.GetEntry(ctx, modelIndex); err != nil {
 		return err

@@ -8,6 +8,21 @@ groups:
         for: 1m
         labels: {severity: critical}
         annotations: {summary: No coordinator answers as leader. Start every stopped coordinator.}
+      - alert: CirrusNotReadable
+        expr: cirrus_exchange_readable == 0
+        for: 1m
+        labels: {severity: critical}
+        annotations: {summary: "Reads fail. 'cirrus alliance status' gives the cause."}
+      - alert: CirrusNotPublishable
+        expr: cirrus_exchange_publishable == 0
+        for: 5m
+        labels: {severity: critical}
+        annotations: {summary: "Publishing fails. 'cirrus alliance status' gives the cause."}
+      - alert: CirrusViewNotCurrent
+        expr: cirrus_exchange_view_current == 0
+        for: 15m
+        labels: {severity: critical}
+        annotations: {summary: "A default view is withdrawn or not updated. 'cirrus alliance status' gives the cause."}
       - alert: CirrusNodeOffline
         expr: cirrus_exchange_node_online == 0
         for: 5m

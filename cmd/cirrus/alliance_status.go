@@ -1,72 +1,79 @@
 package main
 
 import (
-	"context"
 	"errors"
-	"slices"
 	"time"
 
 	"github.com/spf13/cobra"
 
 	"cirrus.example/cirrus/internal/cli"
-	"cirrus.example/cirrus/internal/monitor"
+	"cirrus.example/cirrus/internal/health"
 	"cirrus.example/cirrus/internal/protocol"
 	"cirrus.example/cirrus/internal/rpc"
 )
 
 const listedRejectionCount = 5
 
-var errNodeUnhealthy = errors.New("a node is not healthy; check its log, and stop no other node until it is")
-
-type allianceReport struct {
-	protocol.Status
-	Nodes []monitor.NodeHealth `json:"nodes"`
-}
+type allianceReport struct{ *health.Report }
 
 func init() {
 	command := &cobra.Command{
 		Use:   "status",
-		Short: "Show the health of the nodes, and each table and site",
-		Long: "Show the health of the nodes, and each table and site. The exit status is 0 only if every node\n" +
-			"has caught up and every file is fully redundant, which is when a node can be restarted safely.\n" +
+		Short: "Show whether reading, publishing and the default view work, and each node, table and site",
+		Long: "Show whether reading, publishing and the default view work, and each node, table and site. The\n" +
+			"exit status is 0 only if all three work, every node has caught up and every file is fully redundant.\n" +
 			"Of a site's SCORES, VOUCHES passed a rejected batch and VETOES failed an accepted one.",
 		Example: "  cirrus alliance status --profile operator --wait 10m",
 	}
-	timeout := command.Flags().Duration("wait", 0, "longest wait for every node to become healthy")
+	timeout := command.Flags().Duration("wait", 0, "longest wait for an exit status of 0")
+	isNodesOnly := command.Flags().Bool("nodes-only", false, "fail only for the nodes' health, which tells whether one can be restarted safely")
 	cli.AddJSONFlag(command)
 	runWithProfile(command, func(command *cobra.Command, member *rpc.Client) error {
 		progress := cli.StartProgress("probing the nodes", -1)
-		isRetryable := func(err error) bool { return errors.Is(err, errNodeUnhealthy) || protocol.IsTransient(err) }
-		report, err := retryUntilTimeout(command.Context(), *timeout, isRetryable, func() (*allianceReport, error) {
-			return probeAlliance(command.Context(), member)
+		isRetryable := func(err error) bool { return protocol.GetCode(err) != protocol.CodeForbidden }
+		report, err := retryUntilTimeout(command.Context(), *timeout, isRetryable, func() (*health.Report, error) {
+			report, err := health.Probe(command.Context(), member)
+			if err != nil {
+				return nil, err
+			}
+			if *isNodesOnly {
+				return report, report.CheckNodes()
+			}
+			return report, errors.Join(report.CheckFunctions(), report.CheckNodes())
 		})
-		if progress.Finish(); report == nil {
+		progress.Finish()
+		if report == nil {
 			return err
 		}
-		return errors.Join(err, cli.PrintReport(command, report, report.formatText))
+		return errors.Join(err, cli.PrintReport(command, report, allianceReport{report}.formatText))
 	})
 	allianceCommand.AddCommand(command)
 }
 
-// probeAlliance returns a report together with errNodeUnhealthy.
-func probeAlliance(ctx context.Context, member *rpc.Client) (*allianceReport, error) {
-	status, err := rpc.CallLeader(ctx, member, protocol.GetStatus, protocol.Empty{})
-	if err != nil {
-		return nil, err
+func (r allianceReport) formatText(text *cli.Text) {
+	for _, function := range r.ListFunctions() {
+		if function.IsWorking {
+			text.AddLine("ok\t%s", function.Name)
+		}
+		for _, problem := range function.Problems {
+			text.AddLine("failure\t%s: %s", function.Name, problem)
+		}
 	}
-	report := &allianceReport{status, monitor.ProbeNodes(ctx, member, status.Nodes)}
-	if slices.ContainsFunc(report.Nodes, func(node monitor.NodeHealth) bool { return node.State != monitor.StateHealthy }) {
-		return report, errNodeUnhealthy
+	text.AddLine("\nFurther failures tolerated: %d of the coordinators and %d of the storage nodes.",
+		r.Tolerance.CoordinatorCount, r.Tolerance.StorageNodeCount)
+	if r.Status != nil {
+		text.AddLine("Leader: %s. Pool version: %d. Pending releases: %d. Tolerated colluders: %d.", r.Leader, r.Version, r.PendingCount, r.ColluderCount)
 	}
-	return report, nil
-}
-
-func (r *allianceReport) formatText(text *cli.Text) {
-	text.AddLine("Leader: %s. Pool version: %d. Pending releases: %d. Tolerated colluders: %d.", r.Leader, r.Version, r.PendingCount, r.ColluderCount)
 	text.AddLine("\nNODE\tADDRESS\tSTATE")
 	for _, node := range r.Nodes {
 		text.AddLine("%s\t%s\t%s", node.Name, node.Address, node.State)
 	}
+	if r.Status != nil {
+		r.formatLedger(text)
+	}
+}
+
+func (r allianceReport) formatLedger(text *cli.Text) {
 	text.AddLine("\nTABLE\tCALIBRATED\tVALIDATORS\tACCEPTED\tREJECTED")
 	for _, table := range r.Tables {
 		text.AddLine("%s\t%t\t%d\t%d\t%d", table.Name, table.IsCalibrated, table.ValidatorCount, table.AcceptedCount, table.RejectedCount)
@@ -80,7 +87,7 @@ func (r *allianceReport) formatText(text *cli.Text) {
 	}
 }
 
-func (r *allianceReport) formatSites(text *cli.Text) {
+func (r allianceReport) formatSites(text *cli.Text) {
 	text.AddLine("\nSITE\tSTATE\tEPSILON\tACCEPTED\tREJECTED\tSCORES\tVOUCHES\tVETOES")
 	for _, site := range r.Sites {
 		state := "offline"

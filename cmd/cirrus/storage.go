@@ -2,19 +2,18 @@ package main
 
 import (
 	"errors"
-	"runtime"
 
 	"github.com/spf13/cobra"
 
 	"cirrus.example/cirrus/internal/bufferpool"
 	"cirrus.example/cirrus/internal/cli"
-	"cirrus.example/cirrus/internal/parallel"
+	"cirrus.example/cirrus/internal/fitter"
 	"cirrus.example/cirrus/internal/storage"
 )
 
 func init() {
 	var directory, listenAddress string
-	var memoryMiB uint32
+	var memoryMiB, fitMemoryMiB uint32
 	command := &cobra.Command{
 		Use:     "storage",
 		Short:   "Run one storage node",
@@ -27,9 +26,7 @@ func init() {
 			tuneGarbageCollector()
 			// A scan upload uses about 90 MB of buffers, and several overlap.
 			bufferpool.SetCapacity(int(memoryMiB) << 20 * 3 / 4)
-			// Consensus fits must not delay uploads.
-			parallel.LimitWorkers(max(2, runtime.GOMAXPROCS(0)/4))
-			node, err := storage.Open(directory, storage.Options{CacheSize: int64(memoryMiB) << 20})
+			node, err := storage.Open(directory, storage.Options{CacheSize: int64(memoryMiB) << 20, FitMemoryLimit: int64(fitMemoryMiB) << 20})
 			if err != nil {
 				return errors.Join(err, listener.Close())
 			}
@@ -39,6 +36,8 @@ func init() {
 	command.Flags().StringVar(&directory, "dir", "", "profile directory of the node; its state is kept in the subdirectory data")
 	command.Flags().StringVar(&listenAddress, "listen", "", "HOST:PORT to listen on (default: the address in the profile)")
 	command.Flags().Uint32Var(&memoryMiB, "memory-mib", storage.DefaultCacheSize>>20, "memory for cached files")
+	command.Flags().Uint32Var(&fitMemoryMiB, "fit-memory-mib", fitter.DefaultMemoryLimit>>20,
+		"memory limit of the process that fits a consensus model; up to two run at once")
 	cli.RequireFlags(command, "dir")
 	rootCommand.AddCommand(command)
 }

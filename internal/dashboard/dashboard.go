@@ -57,8 +57,9 @@ func Run(ctx context.Context, member *rpc.Client, token webserver.Token, listene
 	defer pool.Close()
 	d := &Dashboard{member: member, pool: pool, token: token}
 	d.snapshot.Store(new(snapshot))
-	if d.refreshSnapshot(ctx); protocol.GetCode(d.snapshot.Load().Error) == protocol.CodeForbidden {
-		return d.snapshot.Load().Error
+	d.refreshSnapshot(ctx)
+	if err := d.snapshot.Load().Error; protocol.GetCode(err) == protocol.CodeForbidden {
+		return err
 	}
 	var background sync.WaitGroup
 	defer background.Wait()

@@ -21,7 +21,13 @@ func (c exchangeCollector) Collect(metrics chan<- prometheus.Metric) {
 		}
 		metrics <- prometheus.MustNewConstMetric(prometheus.NewDesc("cirrus_exchange_"+name, help, nil, labels), valueType, value)
 	}
-	if emitMetric("up", "Whether a leader answers.", convertBool(current.Error == nil)); current.Error != nil {
+	emitMetric("up", "Whether a leader answers.", convertBool(current.Health.Status != nil))
+	emitMetric("readable", "Whether every version and file can be read.", convertBool(current.Health.Reading.IsWorking))
+	emitMetric("publishable", "Whether every table in use takes batches.", convertBool(current.Health.Publishing.IsWorking))
+	emitMetric("view_current", "Whether every default view is served and can be updated.", convertBool(current.Health.View.IsWorking))
+	emitMetric("tolerated_coordinator_failures", "Further coordinators that can fail.", float64(current.Health.Tolerance.CoordinatorCount))
+	emitMetric("tolerated_storage_failures", "Further storage nodes that can fail.", float64(current.Health.Tolerance.StorageNodeCount))
+	if current.Health.Status == nil {
 		return
 	}
 	emitMetric("pool_version", "Number of entries in the pool log.", float64(current.Version))
@@ -43,10 +49,10 @@ func (c exchangeCollector) Collect(metrics chan<- prometheus.Metric) {
 		emitMetric("site_scores_total", "Scores of the site that counted toward a verdict.", float64(site.ScoreCount))
 		emitMetric("site_dissents_total", "Scores of the site that opposed the verdict.", float64(site.CountDissents()))
 	}
-	for _, node := range current.Nodes {
+	for _, node := range current.Health.Nodes {
 		labels = prometheus.Labels{"node": node.Name}
 		emitMetric("node_online", "Whether the leader is in contact with the node.", convertBool(node.IsOnline))
-		if storage := current.Storage[node.Name]; storage != nil {
+		if storage := node.Storage; storage != nil {
 			emitMetric("storage_bytes", "Disk space of the node's shards.", float64(storage.StoredBytes))
 			emitMetric("storage_writable", "Whether the node takes shards.", convertBool(storage.IsWritable))
 			emitMetric("storage_fully_redundant", "Whether the node has no repair backlog.", convertBool(storage.IsFullyRedundant))

@@ -1,12 +1,13 @@
 package dashboard
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"time"
 
 	"cirrus.example/cirrus/client"
-	"cirrus.example/cirrus/internal/monitor"
+	"cirrus.example/cirrus/internal/health"
 	"cirrus.example/cirrus/internal/protocol"
 	"cirrus.example/cirrus/internal/rpc"
 )
@@ -23,10 +24,12 @@ const (
 
 // snapshot is everything that the page and the metrics show. It is immutable.
 type snapshot struct {
+	// Status is empty while no leader answers, so that no outdated figure is shown.
 	protocol.Status
-	// Error is set while the exchange does not answer. The other fields are then outdated.
-	Error   error
-	Storage map[string]*protocol.StorageStatus
+	Health      *health.Report
+	ProbeTimeMs int64
+	// Error is set if the exchange refuses the dashboard's member. Health is then empty.
+	Error error
 
 	growth, backlog, latency []point
 	poolVersion              int64
@@ -39,22 +42,26 @@ func (d *Dashboard) pollExchange(ctx context.Context) {
 }
 
 func (d *Dashboard) refreshSnapshot(ctx context.Context) {
-	ctx, cancel := context.WithTimeout(ctx, pollTimeout)
-	defer cancel()
 	next := *d.snapshot.Load()
 	defer d.snapshot.Store(&next)
-	var status protocol.Status
-	if status, next.Error = rpc.CallLeader(ctx, d.member, protocol.GetStatus, protocol.Empty{}); next.Error != nil {
+	report, err := health.Probe(ctx, d.member)
+	next.Health = cmp.Or(report, new(health.Report))
+	next.ProbeTimeMs = time.Now().UnixMilli()
+	next.Error = err
+	status := next.Health.Status
+	if status == nil {
+		next.Status = protocol.Status{}
 		return
 	}
+	next.Status = *status
+	ctx, cancel := context.WithTimeout(ctx, pollTimeout)
+	defer cancel()
 	var latencyMs int64
 	for _, table := range status.Tables {
 		latencyMs = max(latencyMs, table.VerdictLatency.P99Ms)
 	}
-	next.Status = status
 	next.backlog = appendPoint(next.backlog, point{status.TimeMs, int64(status.PendingCount)})
 	next.latency = appendPoint(next.latency, point{status.TimeMs, latencyMs})
-	next.Storage = d.pollStorageNodes(ctx, status.Nodes)
 	if status.Version > next.poolVersion+next.poolVersion/poolRefreshDivisor {
 		if growth, err := readGrowth(ctx, d.pool, status.Version); err == nil {
 			next.growth, next.poolVersion = growth, status.Version
@@ -64,17 +71,6 @@ func (d *Dashboard) refreshSnapshot(ctx context.Context) {
 
 func appendPoint(history []point, newest point) []point {
 	return append(slices.Clip(history[max(0, len(history)+1-historyLength):]), newest)
-}
-
-// pollStorageNodes omits the nodes that do not answer.
-func (d *Dashboard) pollStorageNodes(ctx context.Context, nodes []protocol.NodeStatus) map[string]*protocol.StorageStatus {
-	statuses := map[string]*protocol.StorageStatus{}
-	for _, node := range monitor.ProbeNodes(ctx, d.member, nodes) {
-		if node.Storage != nil {
-			statuses[node.Name] = node.Storage
-		}
-	}
-	return statuses
 }
 
 // readGrowth samples the log's own timestamps, so the chart needs no stored history.

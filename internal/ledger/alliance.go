@@ -126,4 +126,5 @@ func (tx *transaction) setColluderCount(count int) {
 		tx.recomputeThresholds(name)
 		tx.invalidatePolicy(name)
 	}
+	tx.reviewViews()
 }

@@ -11,7 +11,8 @@ import (
 func init() { declareCommand[RegisterModel]("register-model", protocol.RoleStorage) }
 
 // RegisterModel appends a durable consensus model to the pool log. It refuses a model that a
-// recall, another model or a new colluder count made obsolete during its fit.
+// recall, a suspension, another model, new publishers or a new colluder count made obsolete during
+// its fit.
 type RegisterModel protocol.ModelRegistration
 
 func (c RegisterModel) apply(tx *transaction) (protocol.Empty, error) {
@@ -19,10 +20,13 @@ func (c RegisterModel) apply(tx *transaction) (protocol.Empty, error) {
 	if err != nil || last.Index > c.PreviousModelIndex && last.FileDigest == c.Layout.FileDigest {
 		return protocol.Empty{}, err
 	}
-	if last.Index != c.PreviousModelIndex || c.ColluderCount != alliance.get(tx).ColluderCount {
+	// A withdrawal during the fit concerns the previous model, and this one is checked on its own.
+	isSuperseded := last.Index != c.PreviousModelIndex && !last.IsWithdrawal()
+	if isSuperseded || c.ColluderCount != alliance.get(tx).ColluderCount {
 		return protocol.Empty{}, protocol.NewError(protocol.CodeConflict, "the last model or the colluder count of table %.80q changed during the fit", c.Table)
 	}
-	if err := c.validateSources(tx); err != nil {
+	sites, err := c.validateSources(tx)
+	if err != nil {
 		return protocol.Empty{}, err
 	}
 	if err := tx.commitLayout(c.Layout); err != nil {
@@ -32,29 +36,35 @@ func (c RegisterModel) apply(tx *transaction) (protocol.Empty, error) {
 		Kind: protocol.EntryModel, TimeMs: tx.timeMs, Table: c.Table, FileDigest: c.Layout.FileDigest, FileSize: c.Layout.FileSize,
 		SourceIndexes: c.SourceIndexes, ColluderCount: c.ColluderCount,
 	}
+	if HasClusterVersion(tx, protocol.ClusterVersion2) {
+		entry.PublisherCount = len(sites)
+		tx.setCoveredSites(c.Table, sites)
+	}
 	tx.appendEntry(entry)
 	tx.appendEvent(&protocol.Event{Entry: entry})
 	return protocol.Empty{}, nil
 }
 
-func (c RegisterModel) validateSources(store kv.Reader) error {
-	recalls, err := poollog.GetEntries(store, poollog.ListRecallIndexes(store))
-	if err != nil {
-		return err
-	}
+// validateSources returns the publishers of the model.
+func (c RegisterModel) validateSources(store kv.Reader) (map[string]bool, error) {
+	recalls := mustGetEntries(store, poollog.ListRecallIndexes(store))
 	sources, err := poollog.GetEntries(store, c.SourceIndexes)
 	if err != nil {
-		return err
+		return nil, err
 	}
-	publishers := map[string]bool{}
 	for _, source := range sources {
 		if source.Kind != protocol.EntryBatch || source.Table != c.Table || slices.ContainsFunc(recalls, source.IsRecalledBy) {
-			return protocol.NewError(protocol.CodeConflict, "entry %d is recalled, or is not a batch of table %.80q", source.Index, c.Table)
+			return nil, protocol.NewError(protocol.CodeConflict, "entry %d is recalled, or is not a batch of table %.80q", source.Index, c.Table)
 		}
-		publishers[source.Site] = true
 	}
-	if len(publishers) <= 2*c.ColluderCount {
-		return protocol.NewError(protocol.CodeNotReady, "the model has %d publishers; expected at least %d", len(publishers), 2*c.ColluderCount+1)
+	sites := collectSites(sources)
+	if len(sites) <= 2*c.ColluderCount {
+		return nil, protocol.NewError(protocol.CodeNotReady, "the model has %d publishers; expected at least %d", len(sites), 2*c.ColluderCount+1)
 	}
-	return nil
+	if HasClusterVersion(store, protocol.ClusterVersion2) {
+		if cause := checkModel(store, c.Table, c.ColluderCount, sites); cause != "" {
+			return nil, protocol.NewError(protocol.CodeConflict, "the view of table %.80q cannot be served: %s", c.Table, cause)
+		}
+	}
+	return sites, nil
 }

@@ -91,6 +91,7 @@ func (c Resume) apply(tx *transaction) (empty protocol.Empty, err error) {
 	}
 	isRestoring.set(tx, false)
 	tx.recordAction(protocol.Event{Restore: protocol.RestoreFinished}, "resumed the exchange")
+	tx.adoptViews()
 	return empty, nil
 }
 

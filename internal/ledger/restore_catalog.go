@@ -44,7 +44,11 @@ func (c RecoverCatalog) apply(tx *transaction) (empty protocol.Empty, err error)
 		event := &protocol.Event{Restore: protocol.RestoreRecovered, Entry: entry}
 		if entry.Kind == protocol.EntryBatch {
 			tx.recoverCharge(entry)
+			tx.addViewPublisher(entry.Table, entry.Site)
 			event.Verdict = tx.recoverAcceptance(entry)
+		}
+		if entry.Kind == protocol.EntryRecall {
+			tx.applyRecallToViews(*entry)
 		}
 		tx.recoverRecall(entry)
 		tx.appendEvent(event)

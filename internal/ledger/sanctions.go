@@ -63,6 +63,7 @@ func (c SetSuspension) apply(tx *transaction) (empty protocol.Empty, err error) 
 		tx.clearPenalties(c.Name)
 		tx.raiseColluderCount()
 	}
+	tx.reviewViews()
 	return empty, nil
 }
 

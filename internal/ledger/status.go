@@ -14,14 +14,16 @@ func GetStatus(store kv.Reader) protocol.Status {
 	status := protocol.Status{
 		Version:          poollog.GetVersion(store),
 		ColluderCount:    alliance.get(store).ColluderCount,
+		IsRestoring:      IsRestoring(store),
 		RecentRejections: listIndexedReleases(store, rejectedReleases, protocol.ListReleasesRequest{MaxCount: recentRejectionCount}),
 	}
 	for name, table := range tables.scan(store, "") {
 		state, _ := tableStates.get(store, name)
 		calibrated, _ := listCalibrations(store, name)
+		validatorNames := listValidators(store, name)
 		status.Tables = append(status.Tables, protocol.TableStatus{
 			Name: name, IsCalibrated: table.IsCalibrated, ReleaseCounts: state.ReleaseCounts,
-			ValidatorCount: len(listValidators(store, name)), CalibratedSiteCount: len(calibrated),
+			Validators: validatorNames, ValidatorCount: len(validatorNames), CalibratedSiteCount: len(calibrated),
 		})
 	}
 	for name, account := range accounts.scan(store, "") {

@@ -62,6 +62,12 @@ func (tx *transaction) recordAction(event protocol.Event, format string, argumen
 // appendEntry appends to the pool log and returns the new version. The caller puts a recall or
 // a model in the Entry field of an event, so that an audit can recompute the log.
 func (tx *transaction) appendEntry(entry *protocol.Entry) int64 {
+	switch entry.Kind {
+	case protocol.EntryBatch:
+		tx.addViewPublisher(entry.Table, entry.Site)
+	case protocol.EntryRecall:
+		tx.applyRecallToViews(*entry)
+	}
 	tx.result.HasNewVersion = true
 	if HasClusterVersion(tx, protocol.ClusterVersion2) {
 		entry.Format = protocol.EntryFormat

@@ -8,15 +8,9 @@ import (
 	"sync/atomic"
 )
 
-var maxWorkerCount atomic.Int64
-
-// LimitWorkers bounds the goroutines of every later RunTasks call in the process. A server uses it
-// to leave cores for its requests.
-func LimitWorkers(count int) { maxWorkerCount.Store(int64(count)) }
-
 // RunTasks calls runTask with each index below taskCount, and returns when all calls have.
 func RunTasks(taskCount int, runTask func(index int)) {
-	RunLimitedTasks(taskCount, cmp.Or(int(maxWorkerCount.Load()), runtime.GOMAXPROCS(0)), runTask)
+	RunLimitedTasks(taskCount, runtime.GOMAXPROCS(0), runTask)
 }
 
 // RunLimitedTasks is RunTasks on at most workerCount goroutines.

@@ -172,12 +172,26 @@ func GetLogIndex(store kv.Reader, request protocol.LogIndexRequest) (protocol.Lo
 	if err := requireVersion(store, request.Version); err != nil {
 		return protocol.LogIndex{}, err
 	}
-	logIndex := protocol.LogIndex{ModelIndex: -1, RecallIndexes: ListRecallIndexes(store)}
-	for _, value := range store.Scan(makeModelKey(request.Table, request.Version-1), makeModelKey(request.Table, -1)) {
-		logIndex.ModelIndex = decodeIndex(value)
-		break
+	model, err := FindModel(store, request.Table, request.Version)
+	if err != nil {
+		return protocol.LogIndex{}, err
+	}
+	logIndex := protocol.LogIndex{ModelIndex: model.Index, RecallIndexes: ListRecallIndexes(store)}
+	if !model.HasModel() {
+		logIndex.ModelIndex = -1
+		logIndex.Refusal = describeRefusal(model)
 	}
 	return logIndex, nil
+}
+
+// describeRefusal explains a result of FindModel that holds no model.
+func describeRefusal(model *protocol.Entry) string {
+	if !model.IsWithdrawal() {
+		return fmt.Sprintf("too few sites had published (%d are needed for each tolerated colluder) or the first fit had not finished",
+			protocol.GetMinPublisherCount(1))
+	}
+	return fmt.Sprintf("%s; a new model needs unrecalled batches of %d active sites",
+		model.Reason, protocol.GetMinPublisherCount(model.ColluderCount))
 }
 
 // ListRecallIndexes returns the indexes of all recall entries, in order.
@@ -200,11 +214,15 @@ func GetEntries(store kv.Reader, indexes []int64) (entries []*protocol.Entry, er
 	return entries, nil
 }
 
-// FindLastModel returns the newest model entry of table, or an entry whose Index is -1.
-func FindLastModel(store kv.Reader, table string) (*protocol.Entry, error) {
-	logIndex, err := GetLogIndex(store, protocol.LogIndexRequest{Table: table, Version: GetVersion(store)})
-	if err != nil || logIndex.ModelIndex < 0 {
-		return &protocol.Entry{Index: -1}, err
+// FindModel returns the last model or withdrawal of table in version, or an entry whose Index is -1.
+func FindModel(store kv.Reader, table string, version int64) (*protocol.Entry, error) {
+	for _, value := range store.Scan(makeModelKey(table, version-1), makeModelKey(table, -1)) {
+		return GetEntry(store, decodeIndex(value))
 	}
-	return GetEntry(store, logIndex.ModelIndex)
+	return &protocol.Entry{Index: -1}, nil
+}
+
+// FindLastModel is FindModel for the newest version.
+func FindLastModel(store kv.Reader, table string) (*protocol.Entry, error) {
+	return FindModel(store, table, GetVersion(store))
 }

@@ -93,6 +93,7 @@ func TestLogIndexFindsTheLastModelOfTheVersion(t *testing.T) {
 	for version, expected := range []int64{-1, 0, 0, 0, 3} {
 		logIndex, err := GetLogIndex(store, protocol.LogIndexRequest{Table: "labs", Version: int64(version)})
 		require.NoError(t, err)
-		require.Equal(t, protocol.LogIndex{ModelIndex: expected, RecallIndexes: []int64{2}}, logIndex)
+		require.Equal(t, expected < 0, logIndex.Refusal != "")
+		require.Equal(t, protocol.LogIndex{ModelIndex: expected, Refusal: logIndex.Refusal, RecallIndexes: []int64{2}}, logIndex)
 	}
 }

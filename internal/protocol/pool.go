@@ -38,7 +38,6 @@ type ModelDescription struct {
 
 // PendingModelsRequest selects one table, or all if Table is empty.
 type PendingModelsRequest struct {
-	// Table also says that the caller waits for this model, which exempts its fit from rate limits.
 	Table string `json:"table,omitempty"`
 	// Version, if set, ignores the sites that first published after it, so that a wait ends while sites join.
 	Version int64 `json:"version,omitempty"`
@@ -50,6 +49,9 @@ type PendingModels struct {
 	Tables []string `json:"tables"`
 	// Version is that of the request, or else the latest.
 	Version int64 `json:"version"`
+	// Problems maps a table that has batches to the cause for which its consensus view is not
+	// served in the latest version, or cannot be updated.
+	Problems map[string]string `json:"problems,omitempty"`
 }
 
 // PageSize is the number of entries in a full page. As a power of two, it makes each page a
@@ -90,7 +92,7 @@ type Entry struct {
 	RowCount      int           `json:"row_count,omitempty"`
 	ClassCounts   []int         `json:"class_counts,omitempty"`
 
-	// Reason explains a recall.
+	// Reason explains a recall or a withdrawal.
 	Reason string `json:"reason,omitempty"`
 
 	// PoolID is the new ID in an EntryPool.
@@ -99,6 +101,9 @@ type Entry struct {
 	// SourceIndexes lists the batches that a model was fitted to. None was recalled before Index.
 	SourceIndexes []int64 `json:"source_indexes,omitempty"`
 	ColluderCount int     `json:"colluder_count,omitempty"`
+	// PublisherCount is the number of sites among the sources. It is zero in the models of cluster
+	// version 1, which a recall does not withdraw.
+	PublisherCount int `json:"publisher_count,omitempty"`
 
 	// Format is EntryFormat, or zero in the entries of releases 0.1.0 to 0.3.0. The last entry of a
 	// version selects the rules by which that version is read, so a new rule changes no old version.
@@ -162,8 +167,10 @@ type LogIndexRequest struct {
 
 // LogIndex locates special entries.
 type LogIndex struct {
-	// ModelIndex is the table's last model entry in the version, or -1.
+	// ModelIndex is the table's last model entry in the version, or -1 if it has none or withdraws it.
 	ModelIndex int64 `json:"model_index"`
+	// Refusal is the cause of a ModelIndex of -1. It can follow the word "because".
+	Refusal string `json:"refusal,omitempty"`
 	// RecallIndexes lists every recall that the server knows, those after the version included.
 	RecallIndexes []int64 `json:"recall_indexes"`
 }

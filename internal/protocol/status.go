@@ -10,6 +10,8 @@ type Status struct {
 	Term          uint64 `json:"term"`
 	Version       int64  `json:"version"`
 	ColluderCount int    `json:"colluder_count"`
+	// IsRestoring means that the ledger was restored, and is read-only until it is resumed.
+	IsRestoring bool `json:"is_restoring,omitempty"`
 	// PendingCount is the backlog: acknowledged releases without a verdict.
 	PendingCount       int           `json:"pending_count"`
 	OldestPendingAgeMs int64         `json:"oldest_pending_age_ms"`
@@ -67,6 +69,8 @@ type TableStatus struct {
 	CalibratedSiteCount int    `json:"calibrated_site_count"`
 	ReleaseCounts
 	VerdictLatency LatencySummary `json:"verdict_latency"`
+	// Validators lists the active sites that have a reference. Release 0.3.0 omits it.
+	Validators []string `json:"validators,omitempty"`
 }
 
 // LatencySummary describes the time from registration to verdict, over the most recent releases

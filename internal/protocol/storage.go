@@ -146,8 +146,8 @@ type StorageHealth struct {
 	// UnwritableNodes lists the storage nodes that do not take this node's shards.
 	UnwritableNodes []string    `json:"unwritable_nodes,omitempty"`
 	Load            StorageLoad `json:"load,omitzero"`
-	// AwaitedModels maps a table to the index of the last model for whose successor a reader waited.
-	AwaitedModels map[string]int64 `json:"-" cbor:"awaited_models,omitempty"`
+	// FitFailures maps a table to the error with which this node's fits of it keep failing.
+	FitFailures map[string]string `json:"fit_failures,omitempty"`
 }
 
 // StorageLoad lets a storage node compare itself with the others.

@@ -31,13 +31,15 @@ import (
 const (
 	waitTimeout  = time.Minute
 	waitInterval = 50 * time.Millisecond
+	// minPublisherCount is that of a consensus view at one colluder.
+	minPublisherCount = 5
 )
 
 var testSchema = schema.MustParse(`{name: labs, kind: table, one_row_per_patient: true, label: label, columns: [
 	{name: age, type: integer, min: 0, max: 110}, {name: lactate, type: float, min: 0.1, max: 30},
 	{name: label, type: category, values: ["0", "1"]}]}`)
 
-// testCluster is one coordinator, real storage nodes, and six sites that score without reading.
+// testCluster is one coordinator, real storage nodes, and sites that score without reading.
 type testCluster struct {
 	*coordinatortest.Cluster
 	t               *testing.T
@@ -53,10 +55,11 @@ type testCluster struct {
 
 type testNode struct {
 	protocol.Node
-	dataDirectory string
-	server        *storage.Node
-	isPaused      atomic.Bool
-	stop          func()
+	dataDirectory  string
+	server         *storage.Node
+	isPaused       atomic.Bool
+	stop           func()
+	fitMemoryLimit int64
 }
 
 // pausableListener's connections deliver no request while the node is paused.
@@ -84,12 +87,16 @@ func (c pausableConnection) Read(buffer []byte) (int, error) {
 }
 
 func startCluster(t *testing.T, nodeCount int) *testCluster {
+	return startClusterWithSites(t, nodeCount, 6)
+}
+
+func startClusterWithSites(t *testing.T, nodeCount, siteCount int) *testCluster {
 	t.Parallel()
 	c := &testCluster{Cluster: coordinatortest.Start(t, 1, nodeCount), t: t}
 	for index, node := range c.StorageNodes {
 		c.addNode(node, c.StorageListeners[index])
 	}
-	c.sites = c.AddSites(testSchema, 6)
+	c.sites = c.AddSites(testSchema, siteCount)
 	c.reader, c.auditor = c.JoinMember("reader", protocol.RoleReader), c.JoinMember("auditor", protocol.RoleAuditor)
 	c.stopValidators = c.StartValidators(c.sites, nil)
 	for _, site := range c.sites[:3] {
@@ -108,7 +115,9 @@ func (c *testCluster) addNode(member protocol.Node, listener net.Listener) {
 
 // runNode leaves the node no cache, so that every read assembles shards from disks.
 func (c *testCluster) runNode(node *testNode, listener net.Listener) {
-	server, err := storage.Open(c.GetProfileDirectory(node.Name), storage.Options{CacheSize: 1, CollectionDelay: time.Second})
+	server, err := storage.Open(c.GetProfileDirectory(node.Name), storage.Options{
+		CacheSize: 1, CollectionDelay: time.Second, FitMemoryLimit: node.fitMemoryLimit,
+	})
 	require.NoError(c.t, err)
 	node.server, node.stop = server, c.startServer(server.Run, pausableListener{listener, &node.isPaused})
 }

@@ -11,6 +11,7 @@ import (
 	"cirrus.example/cirrus/client"
 	"cirrus.example/cirrus/internal/consensus"
 	"cirrus.example/cirrus/internal/coordinator/coordinatortest"
+	"cirrus.example/cirrus/internal/health"
 	"cirrus.example/cirrus/internal/protocol"
 	"cirrus.example/cirrus/internal/rpc"
 	"cirrus.example/cirrus/internal/storage/filecache"
@@ -33,21 +34,21 @@ func (c *testCluster) registerModelCopy(model *protocol.Entry, fitVersion int) {
 
 func TestOnlyModelsOfEarlierReleasesAreRefitted(t *testing.T) {
 	c := startCluster(t, 3)
-	c.publishBatches(c.nodes[0], 3)
-	first := c.waitForModel(3)
+	c.publishBatches(c.nodes[0], minPublisherCount)
+	first := c.waitForModel(minPublisherCount)
 	c.registerModelCopy(first, consensus.FitVersion-1)
 	c.waitUntil(func(t *assert.CollectT) { require.Equal(t, first.Index+3, c.getStatus(t, c.nodes[0]).Version) })
-	refitted := c.waitForModel(3)
+	refitted := c.waitForModel(minPublisherCount)
 	require.Equal(t, first.FileDigest, refitted.FileDigest)
 
 	c.registerModelCopy(refitted, consensus.FitVersion+1)
 	time.Sleep(2 * time.Second) // Every node checks its models several times.
-	require.Equal(t, refitted.Index+1, c.waitForModel(3).Index)
+	require.Equal(t, refitted.Index+1, c.waitForModel(minPublisherCount).Index)
 }
 
 func TestWaitingReaderGetsAModelOfTheCurrentPublishers(t *testing.T) {
 	c := startCluster(t, 3)
-	c.publishBatches(c.nodes[0], 4)
+	c.publishBatches(c.nodes[0], minPublisherCount+1)
 	pool, err := client.Open(c.GetProfileDirectory("reader"))
 	require.NoError(t, err)
 	defer pool.Close()
@@ -63,18 +64,79 @@ func TestWaitingReaderGetsAModelOfTheCurrentPublishers(t *testing.T) {
 		require.NoError(t, err)
 		card, err := version.BuildCard(ctx, testSchema.Name)
 		require.NoError(t, err)
-		require.Equal(t, 4-index%2, card.ConsensusSiteCount)
+		require.Equal(t, minPublisherCount+1-index%2, card.ConsensusSiteCount)
 	}
 }
 
-func TestLaterPublishersDoNotExtendAWait(t *testing.T) {
-	c := startCluster(t, 1)
-	c.publishBatches(c.nodes[0], 3)
-	request := protocol.PendingModelsRequest{Table: testSchema.Name, Version: c.waitForModel(3).Index + 1}
-	for _, site := range c.sites[3:] {
-		c.publishUpload(c.nodes[0], c.newUpload(site))
-		pending, err := rpc.Call(t.Context(), c.reader, c.nodes[0].Address, protocol.ListPendingModels, request)
-		require.NoError(t, err)
-		require.Empty(t, pending.Tables)
+func (c *testCluster) listPendingModels(node *testNode, request protocol.PendingModelsRequest) protocol.PendingModels {
+	pending, err := rpc.RetryTransient(c.t.Context(), func(ctx context.Context) (protocol.PendingModels, error) {
+		return rpc.Call(ctx, c.reader, node.Address, protocol.ListPendingModels, request)
+	})
+	require.NoError(c.t, err)
+	return pending
+}
+
+func (c *testCluster) openLatestView() error {
+	pool, err := client.Open(c.GetProfileDirectory("reader"))
+	require.NoError(c.t, err)
+	defer pool.Close()
+	version, err := pool.GetLatestWithModel(c.t.Context(), testSchema.Name)
+	require.NoError(c.t, err)
+	_, err = version.OpenView(c.t.Context(), testSchema.Name, client.ViewConsensus)
+	return err
+}
+
+func (c *testCluster) checkFunctions() error {
+	report, err := health.Probe(c.t.Context(), c.OperatorClient)
+	require.NoError(c.t, err)
+	return report.CheckFunctions()
+}
+
+func TestViewIsRefusedWhileItHasTooFewPublishers(t *testing.T) {
+	c := startClusterWithSites(t, 1, 7)
+	c.publishBatches(c.nodes[0], minPublisherCount-1)
+	requireCode(t, protocol.CodeNotReady, c.openLatestView())
+	require.ErrorContains(t, c.checkFunctions(), "batches of 5 active sites at a colluder count of 1, and has those of 4")
+
+	c.publishUpload(c.nodes[0], c.newUpload(c.sites[minPublisherCount-1]))
+	require.NoError(t, c.openLatestView())
+	require.NoError(t, c.checkFunctions())
+
+	suspension := protocol.Suspension{Name: c.sites[0].Name, IsSuspended: true, Reason: "test"}
+	coordinatortest.Call(t, c.OperatorClient, protocol.SetSuspension, suspension)
+	requireCode(t, protocol.CodeNotReady, c.openLatestView())
+	require.ErrorContains(t, c.checkFunctions(), "the suspended site "+suspension.Name)
+}
+
+func TestFailingFitStopsNoNodeAndIsReported(t *testing.T) {
+	c := startCluster(t, 3)
+	for _, node := range c.nodes {
+		node.fitMemoryLimit = 1 << 20
+		c.restartNode(node)
 	}
+	c.publishBatches(c.nodes[0], minPublisherCount)
+	for _, node := range c.nodes {
+		c.waitUntil(func(t *assert.CollectT) {
+			pending := c.listPendingModels(node, protocol.PendingModelsRequest{})
+			require.Contains(t, pending.Problems[testSchema.Name], "raise --fit-memory-mib")
+			require.Empty(t, pending.Tables, "readers do not wait for a failing fit")
+		})
+	}
+	require.ErrorContains(t, c.checkFunctions(), "its fit fails at storage-")
+	c.requireAllFiles(c.nodes...)
+
+	for _, node := range c.nodes {
+		node.fitMemoryLimit = 0
+		c.restartNode(node)
+	}
+	c.waitForModel(minPublisherCount)
+}
+
+// One more publisher leaves the coverage of nine at its limit, so the view stays served.
+func TestLaterPublishersDoNotExtendAWait(t *testing.T) {
+	c := startClusterWithSites(t, 1, 10)
+	c.publishBatches(c.nodes[0], 9)
+	request := protocol.PendingModelsRequest{Table: testSchema.Name, Version: c.waitForModel(9).Index + 1}
+	c.publishUpload(c.nodes[0], c.newUpload(c.sites[9]))
+	require.Empty(t, c.listPendingModels(c.nodes[0], request).Tables)
 }

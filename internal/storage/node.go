@@ -18,10 +18,10 @@ import (
 	"time"
 
 	"github.com/gofrs/flock"
-	"golang.org/x/sync/semaphore"
 	"golang.org/x/time/rate"
 
 	"cirrus.example/cirrus/internal/durable"
+	"cirrus.example/cirrus/internal/fitter"
 	"cirrus.example/cirrus/internal/pki"
 	"cirrus.example/cirrus/internal/protocol"
 	"cirrus.example/cirrus/internal/replication/archive"
@@ -42,6 +42,8 @@ type Options struct {
 	CacheSize int64
 	// CollectionDelay is the time that an upload has to register its shards before they are garbage.
 	CollectionDelay time.Duration
+	// FitMemoryLimit is the memory of each process that fits a consensus model, in bytes.
+	FitMemoryLimit int64
 }
 
 // Node is one storage node.
@@ -69,8 +71,7 @@ type Node struct {
 	garbage     *garbageQueue
 	counters    counters
 
-	fitSlots      *semaphore.Weighted
-	awaitedModels awaitedModels
+	fitter *fitter.Fitter
 }
 
 // Open loads the storage node whose profile is in directory. The caller must then call Run.
@@ -94,7 +95,6 @@ func Open(directory string, options Options) (*Node, error) {
 		inspections: newInspectionCache(),
 		reads:       newReadLimits(),
 		views:       newViewRenderer(),
-		fitSlots:    semaphore.NewWeighted(maxConcurrentFitCount),
 		repairs:     newRepairQueue(),
 		lostFiles:   &lostFileSet{files: map[protocol.Attempt]lostFile{}},
 		garbage:     &garbageQueue{delay: cmp.Or(options.CollectionDelay, defaultCollectionDelay)},
@@ -107,6 +107,10 @@ func Open(directory string, options Options) (*Node, error) {
 	}
 	n.archive = archive.New(filepath.Join(dataDirectory, "archive"), client, n.catalog.GetPosition)
 	n.peers = newPeerSet(client, n.members, n.disk)
+	n.fitter = fitter.New(fitter.Config{
+		Node: fitterNode{n}, Client: client, Members: n.members, Catalog: n.catalog,
+		MemoryLimit: cmp.Or(options.FitMemoryLimit, fitter.DefaultMemoryLimit),
+	})
 	n.registerRoutes()
 	return n, nil
 }
@@ -135,7 +139,7 @@ func (n *Node) registerRoutes() {
 	n.router.HandleRoute(http.MethodGet, protocol.ShardRoute, n.serveShard)
 	n.router.HandleRoute(http.MethodPut, protocol.ShardRoute, n.receiveShard)
 	rpc.Handle(n.router, protocol.GetStorageHealth, n.getHealth)
-	rpc.Handle(n.router, protocol.ListPendingModels, n.listPendingModels)
+	rpc.Handle(n.router, protocol.ListPendingModels, n.fitter.ListPendingModels)
 	rpc.Handle(n.router, protocol.DescribeModel, n.describeModel)
 	rpc.Handle(n.router, protocol.GetStorageStatus, n.getStatus)
 	rpc.Handle(n.router, protocol.ListLostSuspensions, n.members.ListLostSuspensions)
@@ -157,7 +161,7 @@ func (n *Node) Run(ctx context.Context, listener net.Listener) error {
 	for _, task := range []func(context.Context){
 		n.client.MaintainCertificate, n.members.Run, n.catalog.Run, n.archive.Run, n.peers.monitorPeers, n.disk.monitorDisk,
 		n.disk.monitorSegments, n.monitorLostFiles,
-		n.repairShards, n.scrubShards, n.reencodeFiles, n.collectGarbage, n.maintainModels,
+		n.repairShards, n.scrubShards, n.reencodeFiles, n.collectGarbage, n.fitter.Run,
 	} {
 		background.Go(func() { task(ctx) })
 	}

@@ -9,11 +9,15 @@ import (
 	"cirrus.example/cirrus/internal/protocol"
 )
 
-// isResponsible reports whether the background work for key falls to this node. The work needs a
-// node that reaches the ledger and minWritableCount writable nodes.
-func (n *Node) isResponsible(key digest.Digest, minWritableCount int) bool {
+// findResponsibleNode returns the node to which the background work for key falls, or "". The work
+// needs a node that reaches the ledger and minWritableCount writable nodes.
+func (n *Node) findResponsibleNode(key digest.Digest, minWritableCount int) string {
 	names := protocol.ListNames(n.members.GetSnapshot().GetTargetNodes())
-	return selectNode(names, key, minWritableCount, n.findHealth) == n.name
+	return selectNode(names, key, minWritableCount, n.findHealth)
+}
+
+func (n *Node) isResponsible(key digest.Digest, minWritableCount int) bool {
+	return n.findResponsibleNode(key, minWritableCount) == n.name
 }
 
 // findHealth returns nil for a node that does not take this node's shards.

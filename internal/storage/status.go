@@ -24,7 +24,7 @@ func (n *Node) describeHealth() protocol.StorageHealth {
 	return protocol.StorageHealth{
 		Name: n.name, IsWritable: n.disk.checkWritable() == nil, IsLagging: n.catalog.IsLagging(),
 		UnwritableNodes: n.peers.listUnwritable(n.members.GetSnapshot().GetTargetNodes()),
-		Load:            n.traffic.GetLoad(), AwaitedModels: n.awaitedModels.getIndexes(),
+		Load:            n.traffic.GetLoad(), FitFailures: n.fitter.GetFailures(),
 	}
 }
 

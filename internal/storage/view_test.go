@@ -30,22 +30,22 @@ func (c *testCluster) waitForModel(sourceCount int) (model *protocol.Entry) {
 
 func TestModelsFollowPublishersAndRecalls(t *testing.T) {
 	c := startCluster(t, 3)
-	release := c.publishBatches(c.nodes[0], 3)
+	release := c.publishBatches(c.nodes[0], minPublisherCount)
 	downloadView := func(node *testNode, model *protocol.Entry) []byte {
 		view, err := downloadPath(t.Context(), c.reader, node.Address, rpc.ExpandPath(protocol.ViewRoute, model.FileDigest, release.FileDigest), "")
 		require.NoError(t, err)
 		return view
 	}
-	first := c.waitForModel(3)
+	first := c.waitForModel(minPublisherCount)
 	firstView := downloadView(c.nodes[0], first)
 	rows, err := batchfile.Decode(testSchema, firstView)
 	require.NoError(t, err)
 	require.Equal(t, release.RowCount, rows.RowCount)
 
-	c.publishUpload(c.nodes[1], c.newUpload(c.sites[3]))
-	second := c.waitForModel(4)
+	c.publishUpload(c.nodes[1], c.newUpload(c.sites[minPublisherCount]))
+	second := c.waitForModel(minPublisherCount + 1)
 	coordinatortest.Call(t, c.OperatorClient, protocol.Recall, protocol.RecallRequest{RequestID: "recall", Site: c.sites[0].Name, Reason: "test"})
-	third := c.waitForModel(3)
+	third := c.waitForModel(minPublisherCount)
 	require.Equal(t, second.SourceIndexes[1:], third.SourceIndexes)
 	require.NotEqual(t, firstView, downloadView(c.nodes[0], third))
 	for _, node := range c.nodes {
@@ -67,8 +67,8 @@ func TestModelsFollowPublishersAndRecalls(t *testing.T) {
 
 func TestSuspendedSiteHasNoWeightInLaterModels(t *testing.T) {
 	c := startCluster(t, 3)
-	c.publishBatches(c.nodes[0], 4)
-	first := c.waitForModel(4)
+	c.publishBatches(c.nodes[0], minPublisherCount+1)
+	first := c.waitForModel(minPublisherCount + 1)
 	coordinatortest.Call(t, c.OperatorClient, protocol.SetSuspension, protocol.Suspension{Name: c.sites[0].Name, IsSuspended: true, Reason: "test"})
-	require.Greater(t, c.waitForModel(3).Index, first.Index)
+	require.Greater(t, c.waitForModel(minPublisherCount).Index, first.Index)
 }

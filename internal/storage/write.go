@@ -35,8 +35,7 @@ func (n *Node) planWrite() writePlan {
 	directory := n.members.GetSnapshot()
 	nodes := directory.GetTargetNodes()
 	plan := writePlan{epoch: directory.StorageEpoch, nodes: protocol.ListNames(nodes), writableCount: len(n.peers.listWritable(nodes))}
-	// During a migration, a file survives a minority of the larger membership.
-	plan.faultCount = min(len(nodes)-1, erasure.GetFaultCount(max(len(nodes), len(directory.StorageNodes))))
+	plan.faultCount = erasure.GetWriteFaultCount(len(nodes), len(directory.StorageNodes))
 	plan.dataShardCount = max(1, min(erasure.GetNormalDataShardCount(len(nodes)), plan.writableCount-plan.faultCount))
 	return plan
 }

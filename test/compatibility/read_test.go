@@ -3,6 +3,7 @@ package compatibility
 import (
 	"archive/zip"
 	"bytes"
+	"context"
 	"encoding/json"
 	"errors"
 	"os"
@@ -76,33 +77,44 @@ func TestStoredAllianceServesItsPoolAndAcceptsReleases(t *testing.T) {
 	})
 }
 
-func TestStoredModelsAreRefittedWithoutANewBatch(t *testing.T) {
+// The releases before cluster version 2 stored models of four publishers.
+func TestStoredViewsAreServedOnlyWithEnoughPublishers(t *testing.T) {
 	runOnEachRelease(t, func(t *testing.T, a *alliance, expected storedContent) {
 		a.startNodes(storageNames)
+		a.startValidators(siteNames)
 		pool, err := client.Open(a.getPath(cluster.ReaderName))
 		require.NoError(t, err)
 		defer pool.Close()
-		a.waitUntil(func(t *assert.CollectT) {
-			latest, err := pool.GetLatest(a.ctx)
-			require.NoError(t, err)
-			lastModels := map[string]*client.Entry{}
-			for entry, err := range latest.ListEntries(a.ctx, 0) {
-				require.NoError(t, err)
-				if entry.Kind == client.EntryModel {
-					lastModels[entry.Table] = entry
-				}
-			}
-			for table := range rowCounts {
-				file, err := pool.ReadFile(a.ctx, lastModels[table], nil)
+		for table := range rowCounts {
+			a.waitUntil(func(t *assert.CollectT) {
+				model := findLastModel(a.ctx, t, pool, table)
+				require.True(t, model.IsWithdrawal() || model.PublisherCount >= protocol.GetMinPublisherCount(1), "%+v", model)
+			})
+			a.publishSamples(table, siteNames[4:], protocol.Manifest{ReleaseID: table + "-new"}, protocol.StateAccepted)
+			a.waitUntil(func(t *assert.CollectT) {
+				model := findLastModel(a.ctx, t, pool, table)
+				require.True(t, model.HasModel())
+				file, err := pool.ReadFile(a.ctx, model, nil)
 				require.NoError(t, err)
 				fitVersion, err := consensus.ReadFitVersion(file)
 				require.NoError(t, err)
 				require.Equal(t, consensus.FitVersion, fitVersion)
-			}
-			require.LessOrEqual(t, latest.Number, expected.Pool.Version+int64(len(rowCounts)))
-		})
+			})
+		}
 		require.Equal(t, expected.Pool, a.readPool(expected.Pool.Version))
 	})
+}
+
+func findLastModel(ctx context.Context, t require.TestingT, pool *client.Client, table string) (model *client.Entry) {
+	latest, err := pool.GetLatest(ctx)
+	require.NoError(t, err)
+	for entry, err := range latest.ListEntries(ctx, 0) {
+		require.NoError(t, err)
+		if entry.Kind == client.EntryModel && entry.Table == table {
+			model = entry
+		}
+	}
+	return model
 }
 
 func TestStoredBackupRestoresThePool(t *testing.T) {
@@ -120,7 +132,7 @@ func TestStoredBackupRestoresThePool(t *testing.T) {
 		resumed := coordinatortest.Call(t, a.openClient(pki.OperatorName), protocol.Resume, protocol.ResumeRequest{})
 		require.Empty(t, resumed.NewPoolKey)
 		require.GreaterOrEqual(t, resumed.Version, expected.Pool.Version)
-		// Only a refitted model can follow the stored version.
+		// Only a withdrawal or a refitted model can follow the stored version.
 		for index := expected.Pool.Version; index < resumed.Version; index++ {
 			page := coordinatortest.Call(t, a.openClient(pki.OperatorName), protocol.GetPage, protocol.PageRequest{Version: index + 1, Start: index})
 			require.Contains(t, page.Leaves[0], `"kind":"model"`)

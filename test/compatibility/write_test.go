@@ -88,7 +88,7 @@ func foundAlliance(t *testing.T) *alliance {
 	return a
 }
 
-// publishTable trains the first site. Four sites then publish samples of its generator, with the
+// publishTable trains the first site. Every site then publishes samples of its generator, with the
 // name of the table as their release ID.
 func (a *alliance) publishTable(data *dataset.Dataset) {
 	table, cost := data.Schema.Name, budget.Budget{MicroEpsilon: 2_000_000, PicoDelta: 1000}
@@ -101,18 +101,22 @@ func (a *alliance) publishTable(data *dataset.Dataset) {
 			coordinatortest.Call(a.t, a.openClient(name), protocol.ChargeArtifact, charge)
 		}
 	}
+	generatorID, _, _ := a.loadModels(table)
+	calibration := protocol.Manifest{ReleaseID: agent.GetCalibrationReleaseID(generatorID), IsCalibration: true}
+	a.publishSamples(table, siteNames[:4], calibration, protocol.StateCalibrated)
+	a.publishSamples(table, siteNames, protocol.Manifest{ReleaseID: table}, protocol.StateAccepted)
+}
+
+// publishSamples has each named site publish a sample of the first site's generator.
+func (a *alliance) publishSamples(table string, names []string, manifest protocol.Manifest, expected protocol.ReleaseState) {
 	generatorID, source, _ := a.loadModels(table)
-	publishBatches := func(names []string, manifest protocol.Manifest, expected protocol.ReleaseState) {
-		for _, name := range names {
-			_, publisher := a.openSite(name)
-			release, err := publisher.UploadBatch(a.ctx, manifest, source.Sample(digest.Sum([]byte(name+manifest.ReleaseID)), rowCounts[table]))
-			require.NoError(a.t, err)
-			a.requireVerdict(release, expected)
-		}
+	manifest.GeneratorID = generatorID
+	for _, name := range names {
+		_, publisher := a.openSite(name)
+		release, err := publisher.UploadBatch(a.ctx, manifest, source.Sample(digest.Sum([]byte(name+manifest.ReleaseID)), rowCounts[table]))
+		require.NoError(a.t, err)
+		a.requireVerdict(release, expected)
 	}
-	calibration := protocol.Manifest{ReleaseID: agent.GetCalibrationReleaseID(generatorID), GeneratorID: generatorID, IsCalibration: true}
-	publishBatches(siteNames[:4], calibration, protocol.StateCalibrated)
-	publishBatches(siteNames[:4], protocol.Manifest{ReleaseID: table, GeneratorID: generatorID}, protocol.StateAccepted)
 }
 
 // waitForStorageNodes returns once the models are up to date and every shard is stored.

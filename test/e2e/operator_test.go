@@ -29,7 +29,7 @@ func (a alliance) runAsOperator(t *testing.T, arguments ...string) commandResult
 
 func (a alliance) waitUntilHealthy(t *testing.T) protocol.Status {
 	t.Helper()
-	return decodeOutput[protocol.Status](t, a.runAsOperator(t, "status", "--json", "--wait", waitTimeout.String()), 0)
+	return decodeOutput[protocol.Status](t, a.runAsOperator(t, "status", "--nodes-only", "--json", "--wait", waitTimeout.String()), 0)
 }
 
 func (a alliance) stopProcess(t *testing.T, name string) {
@@ -83,7 +83,7 @@ func TestMaintenanceLosesNoRelease(t *testing.T) {
 			for _, role := range []string{"coordinator", "storage"} {
 				removed, added := role+"-1", role+"-4"
 				a.runAsOperator(t, "add-node", "--role", role, "--name", added, "--address", chooseAddress(t), "--output", a.getPath(added))
-				a.runAs("operator", "alliance", "status").requireExitStatus(t, 1)
+				a.runAs("operator", "alliance", "status", "--nodes-only").requireExitStatus(t, 1)
 				a.startStoppedProcesses(t)
 				a.waitUntilHealthy(t)
 				a.runAsOperator(t, "remove-node", "--name", removed)

@@ -35,7 +35,7 @@ func TestOperatorAndPublisherSeeEachSanction(t *testing.T) {
 			require.Contains(t, a.runAtSite("site-7", "publish", "--table", "labs").requireExitStatus(t, 1).stdout, "rejected")
 		}
 		require.Contains(t, getSiteStatus("site-7"), "one batch every 1s")
-		status := runAsOperator("status").stdout
+		status := runAsOperator("status", "--nodes-only").stdout
 		require.Regexp(t, `site-7 +online, one batch per 1s +2 of 10 +0 +9 +\d+ +0 +0\n`, status)
 		require.Regexp(t, `site-1 +online +2 of 10 +1 +0 +[1-9]\d* +0 +0\n`, status)
 		runAsOperator("suspend", "--name", "site-7", "--lift", "--reason", "records fixed").requireExitStatus(t, 0)

@@ -235,9 +235,10 @@ def check_pinned_reads(history: History) -> Iterator[str]:
         if sorted(event["digests"]) != sorted(expected):
             yield f"pool pull of version {event['version']} wrote other files than its log lists"
     for event in history.events["log_index"]:
-        model_index = max(
-            (e["index"] for e in list_entries(event, "model")), default=-1
-        )
+        models = list_entries(event, "model")
+        # A model entry with a reason withdraws the view.
+        is_served = bool(models) and "reason" not in models[-1]
+        model_index = models[-1]["index"] if is_served else -1
         if event["model_index"] != model_index:
             yield f"version {event['version']} has model_index {model_index}, not {event['model_index']}"
     view_digests: dict[str, str] = {}

@@ -75,7 +75,7 @@ def download_latest_views(alliance: Alliance) -> None:
     """Read a source batch's view under each table's newest model, from every node."""
     client = alliance.create_client(alliance.reader)
     entries = download_entries(alliance)
-    models = {entry["table"]: entry for entry in entries if entry["kind"] == "model"}
+    models = {entry["table"]: entry for entry in entries if "source_indexes" in entry}
     for table, model in models.items():
         batch = entries[model["source_indexes"][0]]
         for node in alliance.storage_nodes.values():

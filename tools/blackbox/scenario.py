@@ -67,7 +67,7 @@ def run_scenario(
 
 def publish_first_batches(alliance: Alliance) -> None:
     """Publish from enough sites that each table has a consensus view during the load."""
-    publisher_count = max(5, 2 * math.ceil(len(alliance.sites) / 10) + 1)
+    publisher_count = 5 * math.ceil(len(alliance.sites) / 10)
     for table in PATIENT_COUNTS:
         sites = [s for s in alliance.sites if table in s.tables and not s.is_mislabeled]
         for site in sites[:publisher_count]:

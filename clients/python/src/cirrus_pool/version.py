@@ -77,9 +77,7 @@ class Version:
             if include_recalled or not self._withdraws_published_batches():
                 effective_recalls = []
         else:
-            model_digest = _find_model(
-                self._log, table, log_index["model_index"], recalls
-            )
+            model_digest = _find_model(self._log, table, log_index, recalls)
             if sites is not None:
                 self._require_site_rows(model_digest)
         site_names = None if sites is None else set(sites)
@@ -124,8 +122,11 @@ class Version:
         return list(Log(self._state.transport, tree).fetch_entries(indexes))
 
 
-def _find_model(log: Log, table: str, model_index: int, recalls: list[Message]) -> str:
-    problem = "too few sites had published or the first fit had not finished"
+def _find_model(
+    log: Log, table: str, log_index: Message, recalls: list[Message]
+) -> str:
+    problem = log_index.get("refusal", "none had been fitted")
+    model_index = log_index["model_index"]
     if model_index >= 0:
         (model,) = log.fetch_entries([model_index])
         later_recalls = [recall for recall in recalls if recall["index"] > model_index]

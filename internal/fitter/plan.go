@@ -1,4 +1,4 @@
-package storage
+package fitter
 
 import (
 	"maps"
@@ -55,13 +55,13 @@ func planModel(store kv.Reader, directory *protocol.Directory, table string) (pl
 			plan.sources = append(plan.sources, batches)
 		}
 	}
-	plan.hasEnoughPublishers = len(plan.sources) > 2*directory.ColluderCount
+	plan.hasEnoughPublishers = len(plan.sources) >= protocol.GetMinPublisherCount(directory.ColluderCount)
 	if plan.previous, err = poollog.FindLastModel(store, table); err != nil || !plan.hasEnoughPublishers {
 		return plan, err
 	}
 	previousSources, err := poollog.GetEntries(store, plan.previous.SourceIndexes)
 	isRecalled := func(source *protocol.Entry) bool { return slices.ContainsFunc(recalls, source.IsRecalledBy) }
-	plan.isUrgent = plan.previous.ColluderCount < directory.ColluderCount || slices.ContainsFunc(previousSources, isRecalled)
+	plan.isUrgent = !plan.previous.HasModel() || plan.previous.ColluderCount < directory.ColluderCount || slices.ContainsFunc(previousSources, isRecalled)
 	plan.changedPublishers = listChangedPublishers(previousSources, plan.sources)
 	plan.isDue = plan.isUrgent || plan.previous.ColluderCount != directory.ColluderCount ||
 		!maps.Equal(summarizeSources(previousSources), summarizeSources(slices.Concat(plan.sources...)))

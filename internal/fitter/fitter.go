@@ -1,0 +1,114 @@
+// Package fitter keeps each table's consensus model current. It runs in every storage node: all
+// of them plan the next model and report on it, and the responsible one fits it in a child process.
+package fitter
+
+import (
+	"context"
+	"log/slog"
+	"maps"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/semaphore"
+
+	"cirrus.example/cirrus/internal/digest"
+	"cirrus.example/cirrus/internal/protocol"
+	"cirrus.example/cirrus/internal/rpc"
+	"cirrus.example/cirrus/internal/storage/catalog"
+	"cirrus.example/cirrus/internal/storage/membership"
+)
+
+const (
+	// DefaultMemoryLimit admits the largest schema.
+	DefaultMemoryLimit = 8 << 30
+
+	checkInterval         = 500 * time.Millisecond
+	maxConcurrentFitCount = 2
+)
+
+// Node is what a fitter needs from its storage node.
+type Node interface {
+	// ReadFile is a worker.FileReader.
+	ReadFile(ctx context.Context, fileDigest digest.Digest, consume func(content []byte) error) error
+	// StoreFile makes content durable and passes its layout to register.
+	StoreFile(ctx context.Context, content []byte, register func(context.Context, protocol.Layout) error) error
+	// CanStore reports whether enough nodes are writable for StoreFile.
+	CanStore() bool
+	// IsResponsible reports whether the fits of table fall to this node.
+	IsResponsible(table string) bool
+	// FindFitFailure returns the failure that the responsible node reports for table, or "".
+	FindFitFailure(table string) string
+}
+
+// Config holds the dependencies of a Fitter.
+type Config struct {
+	Node    Node
+	Client  *rpc.Client
+	Members *membership.Tracker
+	Catalog *catalog.Catalog
+	// MemoryLimit is that of each fit, in bytes.
+	MemoryLimit int64
+}
+
+// Fitter is safe for concurrent use.
+type Fitter struct {
+	Config
+	fitSlots *semaphore.Weighted
+
+	mutex sync.Mutex
+	// failures maps a table to the error of its last fit, if that has failed repeatedly.
+	failures map[string]string
+}
+
+// New returns a fitter. The caller must then call Run.
+func New(config Config) *Fitter {
+	return &Fitter{Config: config, fitSlots: semaphore.NewWeighted(maxConcurrentFitCount), failures: map[string]string{}}
+}
+
+// Run gives each table its own goroutine, so that a slow fit delays no other table, until ctx ends.
+func (f *Fitter) Run(ctx context.Context) {
+	var tasks sync.WaitGroup
+	defer tasks.Wait()
+	isMaintained := map[string]bool{}
+	for ctx.Err() == nil {
+		for _, table := range f.Members.GetSnapshot().Tables {
+			if !isMaintained[table.Name] {
+				isMaintained[table.Name] = true
+				tasks.Go(func() { f.maintainModel(ctx, table.Name) })
+			}
+		}
+		_ = rpc.Sleep(ctx, checkInterval)
+	}
+}
+
+// maintainModel refits the model of table whenever this node is responsible for it.
+func (f *Fitter) maintainModel(ctx context.Context, table string) {
+	schedule := newSchedule()
+	for rpc.Sleep(ctx, checkInterval) == nil {
+		if !f.Node.IsResponsible(table) || time.Now().Before(schedule.retryTime) {
+			continue
+		}
+		err := f.refitIfDue(ctx, table, schedule)
+		if err != nil && ctx.Err() == nil {
+			slog.Warn("the consensus fit failed and will be retried", "table", table, "error", err)
+		}
+		f.setFailure(table, schedule.recordOutcome(err))
+	}
+}
+
+func (f *Fitter) setFailure(table, failure string) {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	if failure == "" {
+		delete(f.failures, table)
+	} else {
+		f.failures[table] = failure
+	}
+}
+
+// GetFailures returns protocol.StorageHealth.FitFailures.
+func (f *Fitter) GetFailures() map[string]string {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	return maps.Clone(f.failures)
+}

@@ -1,0 +1,150 @@
+package health
+
+import (
+	"errors"
+	"fmt"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"cirrus.example/cirrus/internal/protocol"
+)
+
+// newObservation describes a healthy exchange of five hosts and eight sites.
+func newObservation() *observation {
+	table := protocol.TableStatus{Name: "labs", IsCalibrated: true, ValidatorCount: 8, CalibratedSiteCount: 8}
+	o := &observation{status: &protocol.Status{ColluderCount: 1}}
+	for index := range 8 {
+		site := protocol.SiteStatus{Name: fmt.Sprint("site-", index), IsOnline: true}
+		o.status.Sites = append(o.status.Sites, site)
+		table.Validators = append(table.Validators, site.Name)
+	}
+	o.status.Tables = []protocol.TableStatus{table, {Name: "unused"}}
+	for index := range 5 {
+		o.membership.Coordinators = append(o.membership.Coordinators, protocol.Node{Name: fmt.Sprint("coordinator-", index)})
+		o.membership.StorageNodes = append(o.membership.StorageNodes, protocol.Node{Name: fmt.Sprint("storage-", index)})
+	}
+	o.nodes = o.membership.listNodes(nil)
+	for index := range 5 {
+		o.nodes[index].State = StateHealthy
+		health := protocol.StorageHealth{Name: o.nodes[5+index].Name, IsWritable: true}
+		o.nodes[5+index].Storage = &protocol.StorageStatus{StorageHealth: health, IsFullyRedundant: true}
+	}
+	return o
+}
+
+func (o *observation) getStorage(index int) *protocol.StorageStatus { return o.nodes[5+index].Storage }
+
+func stopStorageNodes(count int) func(*observation) {
+	return func(o *observation) {
+		for index := range count {
+			o.nodes[5+index].Storage = nil
+		}
+	}
+}
+
+func TestAssessment(t *testing.T) {
+	tests := []struct {
+		name   string
+		change func(*observation)
+		// Each of these is part of the expected problem, or empty if none is expected.
+		reading, publishing, view, nodes string
+		tolerance                        Tolerance
+	}{
+		{name: "healthy", change: func(*observation) {}, tolerance: Tolerance{2, 2}},
+		{name: "two storage nodes down", change: stopStorageNodes(2), nodes: "storage-1 is unavailable", tolerance: Tolerance{2, 0}},
+		{
+			name: "three storage nodes down", change: stopStorageNodes(3), nodes: "unavailable", tolerance: Tolerance{2, 0},
+			publishing: "needs 3 writable", view: "no new model",
+		},
+		{
+			name: "four storage nodes down", change: stopStorageNodes(4), nodes: "unavailable", tolerance: Tolerance{2, 0},
+			reading: "1 of 5 storage nodes answer", publishing: "needs 3 writable", view: "no new model",
+		},
+		{
+			name: "three down and one incomplete", nodes: "unavailable", tolerance: Tolerance{2, 0},
+			change: func(o *observation) {
+				stopStorageNodes(3)(o)
+				o.getStorage(4).MissingShardCount = 1
+			},
+			reading: "may be unreadable", publishing: "needs 3 writable", view: "no new model",
+		},
+		{
+			name: "full disks", nodes: "read-only", tolerance: Tolerance{2, 0}, publishing: "needs 3 writable", view: "no new model",
+			change: func(o *observation) {
+				for index := range 3 {
+					o.getStorage(index).IsWritable = false
+				}
+			},
+		},
+		{
+			name: "broken link", nodes: "storage-0 is disconnected from storage-1", tolerance: Tolerance{2, 2},
+			change: func(o *observation) { o.getStorage(0).UnwritableNodes = []string{"storage-1"} },
+		},
+		{
+			name: "no leader", nodes: "coordinator-0", tolerance: Tolerance{0, 2},
+			change: func(o *observation) {
+				o.status = nil
+				o.leaderError = errors.New("refused")
+				o.viewError = errors.New("lagging")
+				for index := range 5 {
+					o.nodes[index].State = stateUnavailable
+				}
+			},
+			reading: "pinned versions are readable", publishing: "no leader answers: refused", view: "lagging",
+		},
+		{
+			name: "lost batch", reading: "release 7 is lost", tolerance: Tolerance{2, 2},
+			change: func(o *observation) { o.getStorage(2).LostBatches = []string{"release 7 is lost"} },
+		},
+		{
+			name: "restored", publishing: "alliance resume", tolerance: Tolerance{2, 2},
+			change: func(o *observation) { o.status.IsRestoring = true },
+		},
+		{
+			name: "uncalibrated", publishing: "table labs: 8 sites have calibrated", tolerance: Tolerance{2, 2},
+			change: func(o *observation) { o.status.Tables[0].IsCalibrated = false },
+		},
+		{
+			name: "few validators", publishing: "5 active sites have trained", tolerance: Tolerance{2, 2},
+			change: func(o *observation) { o.status.Tables[0].ValidatorCount = 5 },
+		},
+		{
+			name: "just enough validators online", tolerance: Tolerance{2, 2},
+			change: func(o *observation) { o.status.Sites = o.status.Sites[:6] },
+		},
+		{
+			name: "validators offline", publishing: "5 of its 8 validators are online", tolerance: Tolerance{2, 2},
+			change: func(o *observation) { o.status.Sites = o.status.Sites[:5] },
+		},
+		{
+			name: "stalled verdict", publishing: "waited 2m0s", tolerance: Tolerance{2, 2},
+			change: func(o *observation) { o.status.OldestPendingAgeMs = 120_000 },
+		},
+		{
+			name: "withdrawn view", view: "table labs: withdrawn", tolerance: Tolerance{2, 2},
+			change: func(o *observation) { o.viewProblems = map[string]string{"labs": "withdrawn"} },
+		},
+	}
+	for _, test := range tests {
+		t.Run(test.name, func(t *testing.T) {
+			o := newObservation()
+			test.change(o)
+			setStorageStates(o.nodes)
+			report := o.assess()
+			for index, expected := range []string{test.reading, test.publishing, test.view} {
+				function := report.ListFunctions()[index]
+				require.Equal(t, expected == "", function.IsWorking, "%+v", function)
+				if expected != "" {
+					require.ErrorContains(t, report.CheckFunctions(), expected)
+				}
+			}
+			if test.nodes == "" {
+				require.NoError(t, report.CheckNodes())
+			} else {
+				require.ErrorContains(t, report.CheckNodes(), test.nodes)
+			}
+			require.Equal(t, test.tolerance, report.Tolerance)
+		})
+	}
+}

@@ -1,0 +1,147 @@
+package health
+
+import (
+	"cmp"
+	"context"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+
+	"cirrus.example/cirrus/internal/monitor"
+	"cirrus.example/cirrus/internal/protocol"
+	"cirrus.example/cirrus/internal/rpc"
+)
+
+// nodeTimeout exceeds the time for which a storage node waits for the ledger before it reports.
+const nodeTimeout = 2 * time.Second
+
+// The states of a node. A storage node with a broken link has a state that names the other nodes.
+const (
+	// StateHealthy means that the node has caught up and takes writes.
+	StateHealthy     = "healthy"
+	stateUnavailable = "unavailable"
+	stateLeaderless  = "without a leader"
+	stateReadOnly    = "read-only"
+	stateLagging     = "behind the ledger"
+	stateRepairing   = "repairing"
+)
+
+// Node is the result of probing one node.
+type Node struct {
+	protocol.NodeStatus
+	State string `json:"state"`
+	// Detail is a running coordinator's explanation of the missing leader.
+	Detail string `json:"detail,omitempty"`
+	// Storage is nil for a coordinator, and for a storage node that does not answer.
+	Storage *protocol.StorageStatus `json:"storage,omitempty"`
+}
+
+// probeNodes takes a nil status if no leader answers.
+func probeNodes(ctx context.Context, caller *rpc.Client, members membership, status *protocol.Status) []Node {
+	ctx, cancel := context.WithTimeout(ctx, nodeTimeout)
+	defer cancel()
+	nodes := members.listNodes(status)
+	var probes sync.WaitGroup
+	for index := range nodes {
+		node := &nodes[index]
+		probes.Go(func() {
+			if node.Role == protocol.RoleCoordinator {
+				node.probeCoordinator(ctx, caller, status != nil)
+				return
+			}
+			storage, err := rpc.Call(ctx, caller, node.Address, protocol.GetStorageStatus, protocol.Empty{})
+			if err == nil {
+				node.Storage = &storage
+			}
+		})
+	}
+	probes.Wait()
+	setStorageStates(nodes)
+	return nodes
+}
+
+func (m membership) listNodes(status *protocol.Status) (nodes []Node) {
+	if status != nil {
+		for _, node := range status.Nodes {
+			nodes = append(nodes, Node{NodeStatus: node})
+		}
+		return nodes
+	}
+	for _, node := range m.Coordinators {
+		nodes = append(nodes, Node{NodeStatus: protocol.NodeStatus{Node: node, Role: protocol.RoleCoordinator}})
+	}
+	for _, node := range protocol.MergeNodes(m.StorageNodes, m.NextStorageNodes) {
+		nodes = append(nodes, Node{NodeStatus: protocol.NodeStatus{Node: node, Role: protocol.RoleStorage}})
+	}
+	return nodes
+}
+
+func (n *Node) probeCoordinator(ctx context.Context, caller *rpc.Client, hasLeader bool) {
+	n.State = stateUnavailable
+	if hasLeader {
+		if n.IsOnline && monitor.CheckNodeReadiness(ctx, caller, n.Role, n.Address) == nil {
+			n.State = StateHealthy
+		}
+		return
+	}
+	_, err := rpc.Call(ctx, caller, n.Address, protocol.GetStatus, protocol.Empty{})
+	if protocol.GetCode(err) == protocol.CodeNotLeader {
+		n.State = stateLeaderless
+		n.Detail = protocol.ConvertError(err).Message
+	}
+}
+
+// describeMissingLeader prefers the longest explanation, which is that of a coordinator that knows the cause.
+func (o *observation) describeMissingLeader() string {
+	var longest string
+	for _, node := range o.nodes {
+		if len(node.Detail) > len(longest) {
+			longest = node.Detail
+		}
+	}
+	return "no leader answers: " + cmp.Or(longest, o.leaderError.Error()+"; start a majority of the coordinators")
+}
+
+func setStorageStates(nodes []Node) {
+	for index := range nodes {
+		if node := &nodes[index]; node.Role == protocol.RoleStorage {
+			node.State = describeStorageState(node.Storage, nodes)
+		}
+	}
+}
+
+func describeStorageState(storage *protocol.StorageStatus, nodes []Node) string {
+	if storage == nil {
+		return stateUnavailable
+	}
+	var unreachedNames []string
+	for _, other := range nodes {
+		isWritable := other.Storage != nil && other.Storage.IsWritable
+		if isWritable && slices.Contains(storage.UnwritableNodes, other.Name) {
+			unreachedNames = append(unreachedNames, other.Name)
+		}
+	}
+	switch {
+	case !storage.IsWritable:
+		return stateReadOnly
+	case storage.IsLagging:
+		return stateLagging
+	case len(unreachedNames) > 0:
+		return "disconnected from " + strings.Join(unreachedNames, " and ")
+	case !storage.IsFullyRedundant:
+		return stateRepairing
+	}
+	return StateHealthy
+}
+
+// listStorageStatuses returns the status of each of members that answers.
+func (o *observation) listStorageStatuses(members []protocol.Node) (statuses []*protocol.StorageStatus) {
+	names := protocol.ListNames(members)
+	for _, node := range o.nodes {
+		if node.Storage != nil && slices.Contains(names, node.Name) {
+			statuses = append(statuses, node.Storage)
+		}
+	}
+	return statuses
+}

@@ -1,0 +1,94 @@
+package health
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"cirrus.example/cirrus/internal/panel"
+	"cirrus.example/cirrus/internal/protocol"
+	"cirrus.example/cirrus/internal/storage/erasure"
+)
+
+// maxVerdictDelay is far above the slowest verdict of a working exchange.
+const maxVerdictDelay = time.Minute
+
+func (o *observation) listPublishingProblems() (problems []string) {
+	if o.status == nil {
+		return []string{o.describeMissingLeader()}
+	}
+	if o.status.IsRestoring {
+		problems = append(problems, "the exchange was restored, and is read-only until 'cirrus alliance resume'")
+	}
+	if o.countSpareWriters() < 0 {
+		problems = append(problems, fmt.Sprintf("a batch needs %d writable storage nodes, and no node that follows the ledger "+
+			"reaches that many; start the others, and check their disks and links", o.getMinWritableCount()))
+	}
+	for _, table := range o.status.Tables {
+		if problem := describeTableProblem(o.status, table); problem != "" {
+			problems = append(problems, "table "+table.Name+": "+problem)
+		}
+	}
+	if age := time.Duration(o.status.OldestPendingAgeMs) * time.Millisecond; age > maxVerdictDelay {
+		problems = append(problems, fmt.Sprintf("a release has waited %v for its verdict; check the sites that do not score", age.Round(time.Second)))
+	}
+	return problems
+}
+
+// describeTableProblem returns "" also for a table on which no site has trained yet.
+func describeTableProblem(status *protocol.Status, table protocol.TableStatus) string {
+	if table.ValidatorCount == 0 && table.AcceptedCount == 0 {
+		return ""
+	}
+	// The publisher does not score its own batch.
+	rules := panel.Rules{ValidatorCount: table.ValidatorCount - 1, ColluderCount: status.ColluderCount}
+	if rules.ValidatorCount < rules.GetMinValidatorCount() {
+		return fmt.Sprintf("%d active sites have trained on it, and a batch needs %d; more sites must train and start 'cirrus site run'",
+			table.ValidatorCount, rules.GetMinValidatorCount()+1)
+	}
+	onlineCount := 0
+	for _, site := range status.Sites {
+		if site.IsOnline && slices.Contains(table.Validators, site.Name) {
+			onlineCount++
+		}
+	}
+	if minCount := rules.GetQuorum(rules.ValidatorCount) + 1; table.Validators != nil && onlineCount < minCount {
+		return fmt.Sprintf("%d of its %d validators are online, and a verdict needs %d with the publisher; start 'cirrus site run' at the others",
+			onlineCount, table.ValidatorCount, minCount)
+	}
+	if !table.IsCalibrated {
+		return fmt.Sprintf("%d sites have calibrated it, and it needs %d; 'cirrus site status' at the others gives the cause",
+			table.CalibratedSiteCount, 2*status.ColluderCount+1)
+	}
+	return ""
+}
+
+func (o *observation) getWriteTargets() []protocol.Node {
+	sets := o.membership.listStorageSets()
+	return sets[len(sets)-1]
+}
+
+func (o *observation) getMinWritableCount() int {
+	return erasure.GetWriteFaultCount(len(o.getWriteTargets()), len(o.membership.StorageNodes)) + 1
+}
+
+// countSpareWriters returns how many more storage nodes can fail while one can still store a batch,
+// or a negative number.
+func (o *observation) countSpareWriters() int {
+	statuses := o.listStorageStatuses(o.getWriteTargets())
+	mostReachedCount := 0
+	for _, writer := range statuses {
+		// Without a leader, every node lags.
+		if writer.IsLagging && o.status != nil {
+			continue
+		}
+		reachedCount := 0
+		for _, target := range statuses {
+			if target.IsWritable && !slices.Contains(writer.UnwritableNodes, target.Name) {
+				reachedCount++
+			}
+		}
+		mostReachedCount = max(mostReachedCount, reachedCount)
+	}
+	return mostReachedCount - o.getMinWritableCount()
+}

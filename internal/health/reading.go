@@ -1,0 +1,77 @@
+package health
+
+import (
+	"fmt"
+	"slices"
+
+	"cirrus.example/cirrus/internal/protocol"
+	"cirrus.example/cirrus/internal/storage/erasure"
+)
+
+func (o *observation) listReadingProblems() (problems []string) {
+	if len(o.membership.StorageNodes) == 0 {
+		return []string{"unknown: no leader answers, and this profile has not yet learned the storage nodes' addresses"}
+	}
+	for _, members := range o.membership.listStorageSets() {
+		if problem := o.describeShardShortage(members); problem != "" {
+			problems = append(problems, problem)
+		}
+	}
+	if len(problems) == 0 && o.status == nil {
+		problems = append(problems, "pinned versions are readable, but the latest is not, because no leader answers")
+	}
+	for _, node := range o.nodes {
+		if node.Storage == nil {
+			continue
+		}
+		for _, lost := range node.Storage.LostBatches {
+			if !slices.Contains(problems, lost) {
+				problems = append(problems, lost)
+			}
+		}
+	}
+	return problems
+}
+
+func (o *observation) describeShardShortage(members []protocol.Node) string {
+	answeringCount, minCount := len(o.listStorageStatuses(members)), erasure.GetNormalDataShardCount(len(members))
+	if answeringCount < minCount {
+		return fmt.Sprintf("%d of %d storage nodes answer, and a file needs %d; start the others", answeringCount, len(members), minCount)
+	}
+	if o.countSpareReaders(members) < 0 {
+		return fmt.Sprintf("some files may be unreadable: %d of %d storage nodes answer, and fewer than %d of them have all their shards; "+
+			"start the others", answeringCount, len(members), minCount)
+	}
+	return ""
+}
+
+// countSpareReaders returns how many more of members can fail with every file still readable, or a
+// negative number. Either the remaining nodes are complete, or they exceed what a write tolerates.
+func (o *observation) countSpareReaders(members []protocol.Node) int {
+	statuses := o.listStorageStatuses(members)
+	completeCount := 0
+	for _, status := range statuses {
+		if status.MissingShardCount == 0 {
+			completeCount++
+		}
+	}
+	return max(
+		completeCount-erasure.GetNormalDataShardCount(len(members)),
+		min(0, len(statuses)-len(members)+erasure.GetFaultCount(len(members))),
+	)
+}
+
+func (o *observation) computeTolerance() Tolerance {
+	healthyCount := 0
+	for _, node := range o.nodes {
+		if node.Role == protocol.RoleCoordinator && node.State == StateHealthy {
+			healthyCount++
+		}
+	}
+	storageCount := o.countSpareWriters()
+	for _, members := range o.membership.listStorageSets() {
+		storageCount = min(storageCount, o.countSpareReaders(members))
+	}
+	majority := len(o.membership.Coordinators)/2 + 1
+	return Tolerance{CoordinatorCount: max(0, healthyCount-majority), StorageNodeCount: max(0, storageCount)}
+}

@@ -1,0 +1,174 @@
+package ledger
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+
+	"cirrus.example/cirrus/internal/kv"
+	"cirrus.example/cirrus/internal/poollog"
+	"cirrus.example/cirrus/internal/protocol"
+)
+
+// A version serves the last model of each table, so the ledger appends a withdrawal before any
+// change after which that model would miss a condition of checkModel. Readers need no rule of
+// their own, and no earlier version changes.
+
+// viewPublishers is grouped by table, and keyed by the sites that are known to have an unrecalled
+// batch. The value tells whether the table's last model covers the site.
+var viewPublishers = newCollection[bool]("view-publisher")
+
+// checkModel returns the cause for which a model of coveredSites must not be served, or "".
+func checkModel(store kv.Reader, table string, colluderCount int, coveredSites map[string]bool) string {
+	if current := alliance.get(store).ColluderCount; colluderCount < current {
+		return fmt.Sprintf("the colluder count rose from %d to %d after its model was fitted", colluderCount, current)
+	}
+	if minCount := protocol.GetMinPublisherCount(colluderCount); len(coveredSites) < minCount {
+		return fmt.Sprintf("its model has %d publishers, below the minimum of %d", len(coveredSites), minCount)
+	}
+	for _, site := range slices.Sorted(maps.Keys(coveredSites)) {
+		if member, _ := members.get(store, site); member.IsSuspended {
+			return fmt.Sprintf("its model has a vote of the suspended site %s", site)
+		}
+	}
+	publisherCount := len(coveredSites)
+	for _, site := range viewPublishers.selectGroup(table).listKeys(store) {
+		if member, _ := members.get(store, site); !member.IsSuspended && !coveredSites[site] {
+			publisherCount++
+		}
+	}
+	if 100*len(coveredSites) < protocol.MinCoveragePercent*publisherCount {
+		return fmt.Sprintf("its model covers %d of %d publishers", len(coveredSites), publisherCount)
+	}
+	return ""
+}
+
+// findServedModel returns the model that the next version would serve, or nil. A ledger below
+// cluster version 2 withdraws nothing, and a restored one issues no version until it is resumed.
+func findServedModel(store kv.Reader, table string) *protocol.Entry {
+	if !HasClusterVersion(store, protocol.ClusterVersion2) || IsRestoring(store) {
+		return nil
+	}
+	model, err := poollog.FindLastModel(store, table)
+	if err != nil || !model.HasModel() {
+		return nil
+	}
+	return model
+}
+
+// reviewView withdraws the view of table if its model misses a condition.
+func (tx *transaction) reviewView(table string) {
+	model := findServedModel(tx, table)
+	if model == nil {
+		return
+	}
+	coveredSites := map[string]bool{}
+	for site, isCovered := range viewPublishers.selectGroup(table).scan(tx, "") {
+		if isCovered {
+			coveredSites[site] = true
+		}
+	}
+	if cause := checkModel(tx, table, model.ColluderCount, coveredSites); cause != "" {
+		tx.withdrawView(table, cause)
+	}
+}
+
+// reviewViews follows a change of the colluder count or of a suspension.
+func (tx *transaction) reviewViews() {
+	for _, table := range tables.listKeys(tx) {
+		tx.reviewView(table)
+	}
+}
+
+func (tx *transaction) withdrawView(table, cause string) {
+	entry := &protocol.Entry{
+		Kind: protocol.EntryModel, TimeMs: tx.timeMs, Table: table, Reason: cause,
+		ColluderCount: alliance.get(tx).ColluderCount,
+	}
+	tx.appendEntry(entry)
+	tx.appendEvent(&protocol.Event{Entry: entry})
+}
+
+// addViewPublisher precedes the entry of an accepted batch.
+func (tx *transaction) addViewPublisher(table, site string) {
+	publishers := viewPublishers.selectGroup(table)
+	if _, isKnown := publishers.get(tx, site); !isKnown && HasClusterVersion(tx, protocol.ClusterVersion2) {
+		publishers.set(tx, site, false)
+		tx.reviewView(table)
+	}
+}
+
+// applyRecallToViews precedes the entry of recall. It forgets a site that may have no batch left,
+// until a model or a batch shows that it has.
+func (tx *transaction) applyRecallToViews(recall protocol.Entry) {
+	recall.Index = poollog.GetVersion(tx)
+	for _, table := range tables.listKeys(tx) {
+		if recall.Table != "" && recall.Table != table {
+			continue
+		}
+		publishers := viewPublishers.selectGroup(table)
+		isCovered, isKnown := publishers.get(tx, recall.Site)
+		if model := findServedModel(tx, table); model != nil && isCovered {
+			if !hasRecalledSource(mustGetEntries(tx, model.SourceIndexes), []*protocol.Entry{&recall}) {
+				continue
+			}
+			tx.withdrawView(table, fmt.Sprintf("its model was fitted to a recalled batch of %s", recall.Site))
+		}
+		if isKnown {
+			publishers.delete(tx, recall.Site)
+		}
+	}
+}
+
+// adoptViews reviews the models that the ledger did not check itself: those of cluster version 1,
+// and those that a restore took from a storage node.
+func (tx *transaction) adoptViews() {
+	recalls := mustGetEntries(tx, poollog.ListRecallIndexes(tx))
+	for _, table := range tables.listKeys(tx) {
+		model := findServedModel(tx, table)
+		if model == nil {
+			continue
+		}
+		sources := mustGetEntries(tx, model.SourceIndexes)
+		if hasRecalledSource(sources, recalls) {
+			tx.withdrawView(table, "its model was fitted to a recalled batch")
+			continue
+		}
+		tx.setCoveredSites(table, collectSites(sources))
+		tx.reviewView(table)
+	}
+}
+
+func (tx *transaction) setCoveredSites(table string, coveredSites map[string]bool) {
+	publishers := viewPublishers.selectGroup(table)
+	sites := slices.AppendSeq(publishers.listKeys(tx), maps.Keys(coveredSites))
+	slices.Sort(sites)
+	for _, site := range slices.Compact(sites) {
+		if isCovered, isKnown := publishers.get(tx, site); !isKnown || isCovered != coveredSites[site] {
+			publishers.set(tx, site, coveredSites[site])
+		}
+	}
+}
+
+func collectSites(sources []*protocol.Entry) map[string]bool {
+	sites := map[string]bool{}
+	for _, source := range sources {
+		sites[source.Site] = true
+	}
+	return sites
+}
+
+func hasRecalledSource(sources, recalls []*protocol.Entry) bool {
+	return slices.ContainsFunc(sources, func(source *protocol.Entry) bool {
+		return slices.ContainsFunc(recalls, source.IsRecalledBy)
+	})
+}
+
+// mustGetEntries reads indexes that the log itself names, so a failure means a corrupt store.
+func mustGetEntries(store kv.Reader, indexes []int64) []*protocol.Entry {
+	entries, err := poollog.GetEntries(store, indexes)
+	if err != nil {
+		panic(err)
+	}
+	return entries
+}
