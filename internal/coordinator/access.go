@@ -10,32 +10,75 @@ import (
 	"cirrus.example/cirrus/internal/rpc"
 )
 
-// proposeCommand replicates a command on behalf of actor and returns its outcome.
+// proposeCommand replicates a command on behalf of actor and returns its outcome. It first tries the
+// command on this replica's state, and answers a refusal or a repeat without a log entry.
 func proposeCommand[Value any](ctx context.Context, s *Server, actor protocol.Peer, command ledger.Command[Value]) (value Value, err error) {
-	var encoded []byte
-	prepare := func(store kv.Reader) {
-		encoded, err = ledger.PrepareCommand(store, actor, time.Now().UnixMilli(), command)
+	if status, _ := s.replica.GetStatus(); !status.IsLeader {
+		return value, s.newNotLeaderError()
 	}
-	s.replica.View(prepare)
+	finish, err := s.limits.startWork(ctx, actor)
 	if err != nil {
-		// Clients do not retry a refusal, so it must come from a linearizable read.
-		if err := s.replica.WaitForReadIndex(ctx); err != nil {
-			return value, err
+		return value, err
+	}
+	defer finish()
+	tryCommand := func(store kv.Reader) (commandTrial, error) {
+		encoded, err := ledger.PrepareCommand(store, actor, time.Now().UnixMilli(), command)
+		if err != nil {
+			return commandTrial{result: &ledger.Result{Err: err}}, nil
 		}
-		s.replica.View(prepare)
+		result, hasChanges := ledger.TryCommand(store, encoded)
+		return commandTrial{encoded, result, hasChanges}, nil
+	}
+	var trial commandTrial
+	s.replica.View(func(store kv.Reader) { trial, err = tryCommand(store) })
+	if !trial.hasChanges {
+		// Clients do not retry a refusal, so it must come from a linearizable read.
+		trial, err = readLinearizable(ctx, s, tryCommand)
+	}
+	if err == nil && trial.hasChanges {
+		memberCommandBytes.WithLabelValues(actor.Name).Add(float64(len(trial.encoded)))
+		trial.result, err = s.commitCommand(ctx, trial.encoded)
 	}
 	if err != nil {
 		return value, err
 	}
-	untyped, err := s.replica.Propose(ctx, encoded)
+	if trial.result.Err != nil {
+		return value, trial.result.Err
+	}
+	return trial.result.Value.(Value), nil
+}
+
+type commandTrial struct {
+	encoded    []byte
+	result     *ledger.Result
+	hasChanges bool
+}
+
+// commitCommand returns the result of an encoded command once a majority has computed the same state.
+func (s *Server) commitCommand(ctx context.Context, encoded []byte) (*ledger.Result, error) {
+	result, err := s.replica.Propose(ctx, encoded)
 	if err != nil {
-		return value, err
+		return nil, err
 	}
-	result := untyped.(*ledger.Result)
-	if result.Err != nil {
-		return value, result.Err
+	if err := s.waitForAgreement(ctx); err != nil {
+		return nil, protocol.NewError(protocol.CodeOutcomeUnknown, "the command was committed, but %s", protocol.ConvertError(err).Message)
 	}
-	return result.Value.(Value), nil
+	return result.(*ledger.Result), nil
+}
+
+// waitForAgreement returns nil once a majority has confirmed everything that this replica has read so far.
+func (s *Server) waitForAgreement(ctx context.Context) error {
+	return s.replica.ViewAgreed(ctx, func(kv.Reader) {})
+}
+
+// readAgreed reads this replica's state, which may be stale, and returns once a majority has computed
+// the same state. Whatever is signed or acknowledged must be read this way.
+func readAgreed[Value any](ctx context.Context, s *Server, read func(kv.Reader) (Value, error)) (value Value, err error) {
+	if agreementError := s.replica.ViewAgreed(ctx, func(store kv.Reader) { value, err = read(store) }); agreementError != nil {
+		var zero Value
+		return zero, agreementError
+	}
+	return value, err
 }
 
 // handleCommand serves endpoint by proposing the command that newCommand makes of a request.
@@ -59,8 +102,7 @@ func readLinearizable[Value any](ctx context.Context, s *Server, read func(kv.Re
 	if err := s.replica.WaitForReadIndex(ctx); err != nil {
 		return value, err
 	}
-	s.replica.View(func(store kv.Reader) { value, err = read(store) })
-	return value, err
+	return readAgreed(ctx, s, read)
 }
 
 func (s *Server) authorizeCaller(ctx context.Context, caller protocol.Caller) error {

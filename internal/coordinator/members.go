@@ -3,7 +3,6 @@ package coordinator
 import (
 	"context"
 	"slices"
-	"time"
 
 	"cirrus.example/cirrus/internal/digest"
 	"cirrus.example/cirrus/internal/kv"
@@ -28,12 +27,6 @@ func (s *Server) joinAlliance(ctx context.Context, caller protocol.Peer, request
 	command := ledger.Join{
 		Name: request.Name, TokenDigest: digest.Sum([]byte(request.Token)),
 		KeyDigest: digest.Sum(certificateRequest.RawSubjectPublicKeyInfo), SigningKey: request.SigningKey,
-	}
-	_, err = readLinearizable(ctx, s, func(store kv.Reader) (protocol.Empty, error) {
-		return protocol.Empty{}, command.CheckInvitation(store, time.Now().UnixMilli())
-	})
-	if err != nil {
-		return protocol.Certificate{}, err
 	}
 	member, err := proposeCommand(ctx, s, caller, command)
 	if err != nil {

@@ -21,7 +21,7 @@ func init() {
 
 // handlePinnedRead serves a read of an immutable version from the local replica.
 func handlePinnedRead[Request, Response any](s *Server, endpoint protocol.Endpoint[Request, Response], read func(kv.Reader, Request) (Response, error)) {
-	rpc.Handle(s.router, endpoint, func(_ context.Context, _ protocol.Peer, request Request) (response Response, err error) {
+	handleLimited(s, endpoint, func(_ context.Context, _ protocol.Peer, request Request) (response Response, err error) {
 		s.replica.View(func(store kv.Reader) { response, err = read(store, request) })
 		return response, err
 	})
@@ -56,18 +56,21 @@ type checkpointKey struct {
 }
 
 // getCheckpoint caches its answers, because readers that follow the log all ask the same.
-func (s *Server) getCheckpoint(_ context.Context, _ protocol.Peer, request protocol.CheckpointRequest) (response protocol.CheckpointResponse, err error) {
+func (s *Server) getCheckpoint(ctx context.Context, _ protocol.Peer, request protocol.CheckpointRequest) (response protocol.CheckpointResponse, err error) {
 	// Every history contains version 0.
 	if err := s.checkFounding(); err != nil && request.Version != 0 {
 		return response, err
 	}
-	s.replica.View(func(store kv.Reader) {
-		key := checkpointKey{request, poollog.GetNewPoolID(store)}
-		if cached, isCached := s.checkpoints.Get(key); isCached {
-			response = cached
-		} else if response, err = poollog.GetCheckpoint(store, s.exchangeKey, request); err == nil {
-			s.checkpoints.Add(key, response)
-		}
+	key := checkpointKey{request, readLocal(s, poollog.GetNewPoolID)}
+	if cached, isCached := s.checkpoints.Get(key); isCached {
+		return cached, nil
+	}
+	response, err = readAgreed(ctx, s, func(store kv.Reader) (protocol.CheckpointResponse, error) {
+		key.newPoolID = poollog.GetNewPoolID(store)
+		return poollog.GetCheckpoint(store, s.exchangeKey, request)
 	})
+	if err == nil {
+		s.checkpoints.Add(key, response)
+	}
 	return response, err
 }

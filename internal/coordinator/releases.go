@@ -1,6 +1,7 @@
 package coordinator
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
 	"time"
@@ -21,11 +22,11 @@ func init() {
 		handleCommand(s, protocol.ChargeArtifact, func(charge protocol.Charge) ledger.ChargeArtifact { return ledger.ChargeArtifact(charge) })
 		handleCommand(s, protocol.RegisterRelease, drawSeed)
 		rpc.Handle(s.router, protocol.CheckUpload, s.checkUpload)
-		rpc.Handle(s.router, protocol.GetAccount, s.getAccount)
-		rpc.Handle(s.router, protocol.GetAccountPage, s.getAccountPage)
+		handleLimited(s, protocol.GetAccount, s.getAccount)
+		handleLimited(s, protocol.GetAccountPage, s.getAccountPage)
 		rpc.Handle(s.router, protocol.GetSiteAccount, s.getSiteAccount)
 		rpc.Handle(s.router, protocol.GetRelease, s.getRelease)
-		rpc.Handle(s.router, protocol.ListReleases, s.listReleases)
+		handleLimited(s, protocol.ListReleases, s.listReleases)
 	})
 }
 
@@ -83,13 +84,13 @@ func (s *Server) getRelease(ctx context.Context, peer protocol.Peer, request pro
 	}
 	s.replica.View(func(store kv.Reader) { release, err = ledger.FindRelease(store, peer.Name, request.ReleaseID) })
 	if err != nil || !request.WaitForVerdict || release.State != protocol.StatePending {
-		return release, err
+		return release, cmp.Or(s.waitForAgreement(ctx), err)
 	}
 	err = s.verdicts.waitUntil(ctx, driver, release.Sequence, func() bool {
 		s.replica.View(func(store kv.Reader) { release = ledger.GetRelease(store, release.Sequence) })
 		return release.State != protocol.StatePending
 	})
-	return release, err
+	return release, cmp.Or(err, s.waitForAgreement(ctx))
 }
 
 func (s *Server) listReleases(ctx context.Context, peer protocol.Peer, request protocol.ListReleasesRequest) ([]protocol.Release, error) {

@@ -43,6 +43,7 @@ type Server struct {
 	changes  notifier[topic]
 	verdicts notifier[uint64]
 
+	limits      memberLimits
 	directory   directoryCache
 	checkpoints *lru.Cache[checkpointKey, protocol.CheckpointResponse]
 	// storageContacts maps the name of a storage node to the time of its last call.
@@ -102,10 +103,11 @@ func (s *Server) openReplica(directory string, onFatal func(error)) (err error) 
 		Directory: directory,
 		Client:    s.client,
 		Machine: replication.StateMachine{
-			Initialize:  func(store kv.ReadWriter) { ledger.Initialize(store, s.client.Identity.Genesis) },
-			Apply:       func(store kv.ReadWriter, command []byte) any { return ledger.Apply(store, command) },
-			SetMembers:  ledger.SetCoordinators,
-			CheckFormat: ledger.CheckFormat,
+			Initialize:   func(store kv.ReadWriter) { ledger.Initialize(store, s.client.Identity.Genesis) },
+			Apply:        func(store kv.ReadWriter, command []byte) any { return ledger.Apply(store, command) },
+			SetMembers:   ledger.SetCoordinators,
+			CheckFormat:  ledger.CheckFormat,
+			GetStateHash: ledger.GetStateHash,
 		},
 		OnApplied:  s.handleResults,
 		OnSnapshot: s.invalidateDirectory,
@@ -134,7 +136,7 @@ func (s *Server) Run(ctx context.Context, listener net.Listener) error {
 		return s.replica.Run(ctx)
 	})
 	group.Go(func() error {
-		return rpc.Serve(serveContext, listener, s.client.Identity.NewServerTLSConfig(), http.HandlerFunc(s.serveGuarded))
+		return rpc.Serve(serveContext, listener, s.client.Identity.NewServerTLSConfig(), limitRequestSize(http.HandlerFunc(s.serveGuarded)))
 	})
 	s.background.Go(func() { s.followLeadership(serveContext) })
 	s.background.Go(func() { s.rollForward(ctx) })

@@ -28,7 +28,9 @@ func (s *Server) getCatalogChanges(ctx context.Context, peer protocol.Peer, requ
 		// A poll claims nothing about freshness, so it needs no read index.
 		err = s.finishPoll(ctx, peer, s.waitForCatalogChange(ctx, request.CatalogPosition))
 		if err == nil {
-			s.replica.View(func(store kv.Reader) { changes, err = readCatalogChanges(store, request.CatalogPosition) })
+			changes, err = readAgreed(ctx, s, func(store kv.Reader) (protocol.CatalogChanges, error) {
+				return readCatalogChanges(store, request.CatalogPosition)
+			})
 		}
 		if protocol.GetCode(err) != protocol.CodeConflict {
 			return changes, err

@@ -116,8 +116,7 @@ type Join struct {
 	SigningKey ed25519.PublicKey
 }
 
-// CheckInvitation returns the error with which the command would be refused. The leader calls it
-// first, so that anonymous callers cannot write to the log.
+// CheckInvitation returns the error with which the command would be refused.
 func (c Join) CheckInvitation(store kv.Reader, timeMs int64) error {
 	invitation, isFound := invitations.get(store, c.Name)
 	member, _ := members.get(store, c.Name)

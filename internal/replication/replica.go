@@ -10,6 +10,7 @@ import (
 	"math/rand/v2"
 	"os"
 	"path/filepath"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -25,9 +26,10 @@ const (
 	// MaxCommandSize limits one command.
 	MaxCommandSize = 8 << 20
 
-	// defaultRetainedEntryCount covers an outage of 16 hours at the alliance's peak rate, and of
-	// 5 minutes at 3,000 commands a second. A longer one ends with a copy of the whole state.
+	// The retained log covers an outage of about 4 hours at the alliance's peak rate, and of a minute
+	// at 100,000 releases a minute. A longer one ends with a copy of the whole state.
 	defaultRetainedEntryCount = 1_000_000
+	retainedSize              = 256 << 20
 	chunkSize                 = 1 << 20
 	queueLength               = 8192
 	queueRetryAfter           = 100 * time.Millisecond
@@ -77,7 +79,11 @@ type Replica struct {
 	// iterationCount lets the watchdog see that Run is blocked.
 	iterationCount atomic.Uint64
 	published      atomic.Pointer[publication]
-	applied        coalesce.Signal
+	agreed         atomic.Pointer[agreedIndex]
+	// openReads is the group that a new read joins, or nil.
+	openReads *readGroup
+	readMutex sync.Mutex
+	applied   coalesce.Signal
 }
 
 // Open opens the replica's database. The replica takes part in the group while Run executes.
@@ -97,12 +103,15 @@ func Open(config Config) (*Replica, error) {
 		proposals:  make(chan core.Proposal, queueLength),
 		stopped:    make(chan struct{}),
 	}
+	replica.setAgreedIndex(0)
 	_, markerError := os.Stat(replica.markerPath)
 	nodeConfig := core.Config{
 		Self:               replica.self,
 		SeedAddresses:      identity.Coordinators,
 		HasRunBefore:       markerError == nil,
 		RetainedEntryCount: config.RetainedEntryCount,
+		RetainedSize:       retainedSize,
+		OnAgreed:           replica.setAgreedIndex,
 		ChunkSize:          chunkSize,
 		Machine:            config.Machine,
 		Store:              store,
@@ -172,12 +181,6 @@ func (r *Replica) Propose(ctx context.Context, command []byte) (any, error) {
 	done := make(chan response, 1)
 	proposal := core.Proposal{Command: command, Finish: func(result any, err error) { done <- response{result, err} }}
 	return submitRequest(ctx, r, r.proposals, proposal, done, protocol.CodeOutcomeUnknown)
-}
-
-// WaitForReadIndex returns nil once View shows every command that was committed before the call.
-// Only the leader serves it. Concurrent calls share a heartbeat round, and no clock is trusted.
-func (r *Replica) WaitForReadIndex(ctx context.Context) error {
-	return r.callNode(ctx, protocol.CodeUnavailable, r.node.RequestReadIndex)
 }
 
 // AddMember adds a learner, which becomes a voter once it runs and has caught up. It is idempotent.

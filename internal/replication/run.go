@@ -83,6 +83,9 @@ func (r *Replica) driveNode(ctx context.Context, isDone func() bool) error {
 		if r.node.IsSuperseded() {
 			return ErrSuperseded
 		}
+		if err := r.node.GetDivergence(); err != nil {
+			return err
+		}
 		for range len(r.proposals) {
 			proposals = append(proposals, <-r.proposals)
 		}

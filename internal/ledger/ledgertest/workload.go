@@ -3,6 +3,7 @@ package ledgertest
 import (
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"strings"
 	"sync"
 
@@ -10,6 +11,7 @@ import (
 	"cirrus.example/cirrus/internal/kv"
 	"cirrus.example/cirrus/internal/ledger"
 	"cirrus.example/cirrus/internal/protocol"
+	"cirrus.example/cirrus/internal/screen/check"
 )
 
 const (
@@ -38,28 +40,37 @@ type Workload struct {
 	seenReleases []protocol.Release
 }
 
-func newCalibratedLedger(siteCount int, isSigned bool) (*Ledger, *protocol.Directory) {
-	initial := NewLedger(siteCount, isSigned)
+func newCalibratedLedger(version protocol.ClusterVersion, siteCount int, isSigned bool) *Ledger {
+	initial := NewLedgerAtVersion(version, siteCount, isSigned)
 	initial.CalibrateTable()
-	return initial, ledger.GetDirectory(initial)
+	return initial
 }
 
 const smallSiteCount = 7
 
-var getSmallLedger = sync.OnceValues(func() (*Ledger, *protocol.Directory) { return newCalibratedLedger(smallSiteCount, false) })
+// smallLedgers maps a cluster version to a function that returns its *Ledger.
+var smallLedgers sync.Map
 
 // NewWorkload returns a cheap workload for simulations: few sites and no signatures.
 func NewWorkload(seed uint64) *Workload {
-	w := &Workload{random: rand.New(rand.NewPCG(seed, 0)), siteCount: smallSiteCount}
-	w.initial, w.directory = getSmallLedger()
-	return w
+	return NewWorkloadAtVersion(seed, protocol.LatestClusterVersion)
+}
+
+// NewWorkloadAtVersion is NewWorkload for an alliance that starts at the given cluster version.
+func NewWorkloadAtVersion(seed uint64, version protocol.ClusterVersion) *Workload {
+	getLedger, _ := smallLedgers.LoadOrStore(version, sync.OnceValue(func() *Ledger {
+		return newCalibratedLedger(version, smallSiteCount, false)
+	}))
+	return newWorkload(seed, getLedger.(func() *Ledger)(), smallSiteCount)
+}
+
+func newWorkload(seed uint64, initial *Ledger, siteCount int) *Workload {
+	return &Workload{random: rand.New(rand.NewPCG(seed, 0)), initial: initial, directory: ledger.GetDirectory(initial), siteCount: siteCount}
 }
 
 // NewSignedWorkload returns a workload with real signatures.
 func NewSignedWorkload(seed uint64, siteCount int) *Workload {
-	w := &Workload{random: rand.New(rand.NewPCG(seed, 0)), siteCount: siteCount}
-	w.initial, w.directory = newCalibratedLedger(siteCount, true)
-	return w
+	return newWorkload(seed, newCalibratedLedger(protocol.LatestClusterVersion, siteCount, true), siteCount)
 }
 
 // Initialize writes an alliance that is ready for releases to an empty store.
@@ -92,6 +103,23 @@ func (w *Workload) NextCommand(store kv.Reader) []byte {
 	}
 	w.history = append(w.history, encode)
 	return encode()
+}
+
+// NextUpgradeCommand returns a command that only a leader of the latest release might propose. The
+// named coordinators run that release, and isComplete says that no other exists.
+func (w *Workload) NextUpgradeCommand(store kv.Reader, upgradedNames []string, isComplete bool) []byte {
+	table := w.directory.Tables[0]
+	update := ledger.UpdateChecks{
+		Table: table.Name, InspectionChecks: table.InspectionChecks,
+		ReferenceChecks: append(slices.Clone(table.ReferenceChecks), check.Check{Name: "added", Floor: 1, Factor: 2}),
+	}
+	if encoded, err := ledger.PrepareCommand(store, Coordinator, w.initial.TimeMs+w.timeMs, update); err == nil {
+		return encoded
+	}
+	if !isComplete {
+		return w.NextCommand(store)
+	}
+	return bindCommand(w, Coordinator, ledger.RaiseClusterVersion{Version: protocol.LatestClusterVersion, Coordinators: upgradedNames})()
 }
 
 // bindCommand returns a function that encodes command with the time of each attempt.

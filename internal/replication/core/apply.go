@@ -35,6 +35,8 @@ func (n *Node) applyEntries(entries []*raftpb.Entry) {
 					results = append(results, applied.result)
 				}
 			}
+			n.recordStateHash(state)
+			n.recordEntrySize(transaction, entry)
 			if n.leadership != nil && n.leadership.term == entry.GetTerm() {
 				outcomes = append(outcomes, applied)
 			}
@@ -43,6 +45,7 @@ func (n *Node) applyEntries(entries []*raftpb.Entry) {
 		stored.Applied = getPosition(entries[len(entries)-1])
 		stored.Commit = max(stored.Commit, stored.Applied.Index)
 	})
+	n.advanceAgreement()
 	if len(results) > 0 {
 		n.config.OnApplied(results)
 	}

@@ -48,6 +48,9 @@ type raftLog struct {
 	store      Store
 	metadata   metadata
 	membership Membership
+	// sizeMarks is nil until getSizeMarks has loaded it.
+	sizeMarks    []uint64
+	unmarkedSize uint64
 }
 
 // update commits the writes of update together with the metadata.
@@ -89,6 +92,7 @@ func (l *raftLog) resetTo(transaction Transaction, position Position) {
 	transaction.DeleteRange([]byte{entryPrefix}, []byte{entryPrefix + 1})
 	l.metadata.Compacted, l.metadata.Applied, l.metadata.Last = position, position, position
 	l.metadata.Commit = position.Index
+	l.setSizeMarks(transaction, []uint64{})
 }
 
 func (l *raftLog) hasEntry(position Position) bool {

@@ -24,6 +24,10 @@ type Message struct {
 	CopyChunk   *CopyChunk      `cbor:"8,keyasint,omitempty"`
 	// Committed is a former member's answer to a candidate that has not applied its removal.
 	Committed *Position `cbor:"9,keyasint,omitempty"`
+
+	// Applied is the sender's newest state, and Agreed its newest agreed one. See agreement.go.
+	Applied StateReport `cbor:"20,keyasint,omitzero"`
+	Agreed  StateReport `cbor:"21,keyasint,omitzero"`
 }
 
 // Poll asks for a peer's log position and, if the peer leads, for a barrier.

@@ -30,6 +30,9 @@ type StateMachine struct {
 	SetMembers func(state kv.ReadWriter, members []protocol.Node)
 	// CheckFormat, if set, refuses the state of a backup that this release cannot read.
 	CheckFormat func(state kv.Reader) error
+	// GetStateHash, if set, returns the hash that replicas compare. A state whose hash is zero is
+	// not compared.
+	GetStateHash func(state kv.Reader) uint64
 }
 
 // Config holds the parameters and the environment of a Node. No callback may call the Node.
@@ -43,6 +46,8 @@ type Config struct {
 	HasRunBefore bool
 	// RetainedEntryCount is the number of applied entries kept for followers that lag.
 	RetainedEntryCount uint64
+	// RetainedSize, if not zero, limits their size in bytes.
+	RetainedSize uint64
 	// ChunkSize is the approximate limit in bytes on the data in one message.
 	ChunkSize int
 
@@ -57,6 +62,8 @@ type Config struct {
 	OnApplied func(results []any)
 	// OnSnapshot is called after the state was replaced by a peer's.
 	OnSnapshot func()
+	// OnAgreed, if set, receives the agreed index whenever it changes. It restarts at zero with Raft.
+	OnAgreed func(index uint64)
 }
 
 // Status is a replica's view of the group.
@@ -115,6 +122,8 @@ type Node struct {
 
 	election   election
 	leadership *leadership
+	agreement  agreement
+	divergence error
 }
 
 // NewNode loads config.Store and starts recovery.
@@ -127,7 +136,7 @@ func NewNode(config Config) (*Node, error) {
 		config:      config,
 		id:          computeID(config.Self.Name),
 		incarnation: config.Random.Uint64() | 1,
-		log:         raftLog{config.Store, stored, membership},
+		log:         raftLog{store: config.Store, metadata: stored, membership: membership},
 		peers:       map[uint64]*peer{},
 		exports:     map[string]*export{},
 		origin:      readOrigin(config.Store),
@@ -170,6 +179,7 @@ func (n *Node) Receive(message *Message) {
 		return
 	}
 	sender := n.recordPeer(message.From)
+	n.receiveStateReports(message)
 	switch {
 	case message.Raft != nil && n.raft != nil:
 		n.receiveRaft(sender, message)

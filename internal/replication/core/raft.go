@@ -15,8 +15,6 @@ const (
 	maxInflightSize     = 16 << 20
 	// maxApplySize is about 20 releases of a large alliance.
 	maxApplySize = 64 << 10
-	// maxRetentionFactor limits the log kept for a slow peer, as a multiple of RetainedEntryCount.
-	maxRetentionFactor = 50
 )
 
 // raftLogger discards the library's messages, which name nodes by ID. Its Panicf still panics.
@@ -49,6 +47,7 @@ func (n *Node) startRaft(term uint64) {
 	n.poll, n.copier, n.raft, n.isRecovered = nil, nil, rawNode, true
 	n.missingVoters = nil
 	n.election = election{term: n.log.metadata.Term, timeoutTicks: n.computeStaggerTicks()}
+	n.resetAgreement()
 	n.config.Logger.Info("replica joined the group", "term", n.log.metadata.Term, "last_index", n.log.metadata.Last.Index)
 }
 
@@ -173,6 +172,7 @@ func (n *Node) processReady(ready raft.Ready) {
 		}
 	}
 	n.observeRole()
+	n.reportState()
 }
 
 func (n *Node) persistReady(ready raft.Ready) {
@@ -194,36 +194,8 @@ func (n *Node) sendRaft(message *raftpb.Message) {
 		// A candidate that lost its disk may campaign for the same term again.
 		envelope.ReplyTo = receiver.candidateIncarnation
 	}
-	n.sendMessage(receiver.Address, envelope)
-}
-
-// compactLog deletes old applied entries, except those that a peer is still catching up from.
-func (n *Node) compactLog() {
-	stored, retainedCount := &n.log.metadata, n.config.RetainedEntryCount
-	minIndex := stored.Compacted.Index + retainedCount/8 + 1
-	if stored.Applied.Index < minIndex+retainedCount {
-		return
+	if message.GetType() == raftpb.MsgAppResp || message.GetType() == raftpb.MsgHeartbeatResp {
+		n.agreement.reportedIndex = n.log.metadata.Applied.Index
 	}
-	index := stored.Applied.Index - retainedCount
-	retainAfter := func(peerIndex uint64) {
-		if peerIndex >= stored.Compacted.Index && peerIndex+maxRetentionFactor*retainedCount > stored.Applied.Index {
-			index = min(index, peerIndex)
-		}
-	}
-	for _, export := range n.exports {
-		retainAfter(export.metadata.Applied.Index)
-	}
-	if n.leadership != nil {
-		n.raft.WithProgress(func(id uint64, _ raft.ProgressType, progress tracker.Progress) {
-			if n.isActive(id) {
-				retainAfter(progress.Match)
-			}
-		})
-	}
-	if index < minIndex {
-		return
-	}
-	term, err := n.log.Term(index)
-	assertNoError(err)
-	n.log.update(false, func(transaction Transaction) { n.log.compactThrough(transaction, Position{Term: term, Index: index}) })
+	n.sendMessage(receiver.Address, n.addStateReports(envelope))
 }

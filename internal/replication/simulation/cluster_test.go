@@ -27,6 +27,12 @@ type host struct {
 	// isStale holds from a rollback, or from the first start, until recovery has finished.
 	isStale bool
 	backups []*kv.Memory
+	// agreedIndex is the last index that the running process reported as agreed.
+	agreedIndex uint64
+	// editMachine, if set, makes the host run another release than the others.
+	editMachine func(*core.StateMachine)
+	// mayDiverge exempts the host from the check that replicas agree.
+	mayDiverge bool
 }
 
 type packet struct {
@@ -39,6 +45,7 @@ type cluster struct {
 	random             *rand.Rand
 	workload           workload
 	retainedEntryCount uint64
+	retainedSize       uint64
 	chunkSize          int
 	// interruptsFlushes leaves committed entries unapplied between events, as a busy replica does.
 	interruptsFlushes bool
@@ -51,6 +58,8 @@ type cluster struct {
 	// commandCount is also the ID of the latest command.
 	commandCount uint64
 	eventCounts  map[string]int
+	// proposer is the host for which the workload draws a command.
+	proposer *host
 }
 
 func makeMember(number int) protocol.Node {
@@ -94,15 +103,19 @@ func (h *host) getState() kv.Reader { return core.NewStateReader(h.disk) }
 func (c *cluster) startHost(h *host) {
 	config := core.Config{
 		Self: h.self, Genesis: h.genesis, HasRunBefore: h.hasRunBefore,
-		RetainedEntryCount: c.retainedEntryCount, ChunkSize: c.chunkSize,
+		RetainedEntryCount: c.retainedEntryCount, RetainedSize: c.retainedSize, ChunkSize: c.chunkSize,
 		Store: h.disk, Random: c.random, Logger: c.logger.With("replica", h.self.Name),
 		Machine:   wrapMachine(c.workload.machine, c.history.recordStep),
 		Send:      c.sendMessage,
 		OnApplied: func([]any) {},
+		OnAgreed:  func(index uint64) { h.agreedIndex = index },
 		OnSnapshot: func() {
 			c.recordEvent("snapshot installed", h)
 			c.history.checkState(h.getState())
 		},
+	}
+	if h.editMachine != nil {
+		h.editMachine(&config.Machine)
 	}
 	c.runOnHost(h, func() {
 		node, err := core.NewNode(config)
@@ -132,6 +145,7 @@ func (c *cluster) runOnHost(h *host, action func()) {
 	action()
 	for h.node.FlushPart() && (!c.interruptsFlushes || c.random.IntN(2) == 0) {
 	}
+	assertTrue(h.mayDiverge || h.node.GetDivergence() == nil, "a correct replica stopped: %v", h.node.GetDivergence())
 	if h.node.GetStatus().IsRecovered {
 		h.isStale, h.hasRunBefore = false, true
 	}
@@ -154,6 +168,7 @@ func (c *cluster) replaceDisk(h *host, content *kv.Memory) {
 func (c *cluster) proposeCommand(h *host) {
 	c.commandCount++
 	id := c.commandCount
+	c.proposer = h
 	command := append(binary.BigEndian.AppendUint64(nil, id), c.workload.nextCommand(h.getState())...)
 	h.node.Propose(core.Proposal{Command: command, Finish: func(result any, err error) { c.history.recordResponse(id, result, err) }})
 }

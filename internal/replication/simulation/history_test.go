@@ -82,8 +82,13 @@ func executeStep(state kv.ReadWriter, commandID uint64, execute func(kv.ReadWrit
 
 // wrapMachine reports each step of machine. Commands begin with a unique 8-byte ID.
 func wrapMachine(machine core.StateMachine, report func(*step)) core.StateMachine {
+	getStateHash := machine.GetStateHash
+	if getStateHash == nil {
+		getStateHash = func(state kv.Reader) uint64 { return readProgress(state).stateHash | 1 }
+	}
 	return core.StateMachine{
-		Initialize: func(state kv.ReadWriter) { executeStep(state, 0, machine.Initialize) },
+		GetStateHash: getStateHash,
+		Initialize:   func(state kv.ReadWriter) { executeStep(state, 0, machine.Initialize) },
 		Apply: func(state kv.ReadWriter, command []byte) any {
 			executed := executeStep(state, binary.BigEndian.Uint64(command), func(state kv.ReadWriter) { machine.Apply(state, command[8:]) })
 			report(executed)

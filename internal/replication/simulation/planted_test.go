@@ -35,6 +35,10 @@ var plantedBugs = []struct{ name, file, original, replacement string }{
 	{"snapshot installed in two writes", "copy.go", "n.log.update(true, func(transaction Transaction) {\n\t\tactivateStagedState(transaction)",
 		"n.log.store.Update(true, activateStagedState)\nn.log.update(true, func(transaction Transaction) {"},
 	{"chunks of different snapshots", "copy.go", " || chunk.Sequence > 0 && chunk.SnapshotID != copier.snapshotID", ""},
+	{"state agreed without a majority", "agreement.go", "if applied.Hash == 0 {", "if true {"},
+	{"diverged replica keeps running", "agreement.go", "if (isKnown && !isEqual) ||", "if (false && isKnown) ||"},
+	{"diverged leader keeps running", "agreement.go", "(!canAgree && len", "(false && !canAgree && len"},
+	{"command proposed before its version", "../../ledger/ledger.go", "if err := checkRequiredVersion(version, command); err != nil {", "if err := error(nil); err != nil {"},
 	{"membership not copied with the state", "copy.go", "n.log.setMembership(transaction, state.Membership)", ""},
 }
 

@@ -32,6 +32,8 @@ type schedule struct {
 	// blockedLinks holds sender and receiver names.
 	blockedLinks map[[2]string]bool
 	pausedUntil  map[*host]int
+	// beforeRound, if set, adds events to each round.
+	beforeRound func()
 }
 
 func chooseFrom[T any](random *rand.Rand, options ...T) T { return options[random.IntN(len(options))] }
@@ -49,6 +51,7 @@ func newSchedule(seed uint64, newWorkload func(seed uint64) workload) *schedule 
 	}
 	s.interruptsFlushes = random.IntN(2) == 0
 	s.retainedEntryCount, s.chunkSize = chooseFrom[uint64](random, 1, 8, 1000), chooseFrom(random, 2<<10, 8<<10, 1<<20)
+	s.retainedSize = chooseFrom[uint64](random, 0, 4<<10, 64<<10)
 	return s
 }
 
@@ -79,7 +82,8 @@ func (s *schedule) runToConvergence() {
 	minStepCount := s.history.getStepCount() + 3
 	isBehind := func(member protocol.Node) bool {
 		h := s.byName[member.Name]
-		return h.node == nil || !h.node.GetStatus().IsRecovered || readProgress(h.getState()).stepCount < minStepCount
+		return h.node == nil || !h.node.GetStatus().IsRecovered || readProgress(h.getState()).stepCount < minStepCount ||
+			(h.node.GetStatus().Leader.Name != "" && h.agreedIndex < minStepCount)
 	}
 	for slices.ContainsFunc(s.history.members, isBehind) {
 		assertTrue(s.round < faultyRoundCount+maxHealthyRoundCount, "the members did not converge after the faults ended")
@@ -112,6 +116,9 @@ func (s *schedule) drawFault(probability float64) bool { return s.isFaulty && s.
 
 func (s *schedule) runRound() {
 	s.round++
+	if s.beforeRound != nil {
+		s.beforeRound()
+	}
 	arrived := s.inFlight[s.round]
 	delete(s.inFlight, s.round)
 	for _, h := range s.hosts {

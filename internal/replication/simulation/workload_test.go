@@ -11,10 +11,13 @@ import (
 )
 
 // newLedgerWorkload runs the product's ledger and panels, without signature checks.
-func newLedgerWorkload(seed uint64) workload {
-	generator := ledgertest.NewWorkload(seed)
+func newLedgerWorkload(seed uint64) workload { return convertWorkload(ledgertest.NewWorkload(seed)) }
+
+func convertWorkload(generator *ledgertest.Workload) workload {
 	return workload{
-		machine:         core.StateMachine{Initialize: generator.Initialize, Apply: generator.Apply, SetMembers: ledger.SetCoordinators},
+		machine: core.StateMachine{
+			Initialize: generator.Initialize, Apply: generator.Apply, SetMembers: ledger.SetCoordinators, GetStateHash: ledger.GetStateHash,
+		},
 		nextCommand:     generator.NextCommand,
 		checkInvariants: generator.CheckInvariants,
 	}

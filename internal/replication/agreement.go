@@ -1,0 +1,46 @@
+package replication
+
+import (
+	"context"
+	"time"
+
+	"cirrus.example/cirrus/internal/kv"
+	"cirrus.example/cirrus/internal/protocol"
+	"cirrus.example/cirrus/internal/replication/core"
+)
+
+const agreementTimeout = 2 * time.Second
+
+// agreedIndex is immutable.
+type agreedIndex struct {
+	index uint64
+	// changed is closed when the value is replaced.
+	changed chan struct{}
+}
+
+func (r *Replica) setAgreedIndex(index uint64) {
+	if previous := r.agreed.Swap(&agreedIndex{index, make(chan struct{})}); previous != nil {
+		close(previous.changed)
+	}
+}
+
+// ViewAgreed is View, but returns nil only once a majority of the voters have computed the same
+// state. After an error, the caller must not sign or reveal what read has found.
+func (r *Replica) ViewAgreed(ctx context.Context, read func(kv.Reader)) error {
+	index := func() uint64 {
+		snapshot := r.store.NewSnapshot()
+		defer snapshot.Close()
+		read(core.NewStateReader(snapshot))
+		return core.GetAppliedIndex(snapshot)
+	}()
+	ctx, cancel := context.WithTimeout(ctx, agreementTimeout)
+	defer cancel()
+	for agreed := r.agreed.Load(); agreed.index < index; agreed = r.agreed.Load() {
+		select {
+		case <-agreed.changed:
+		case <-ctx.Done():
+			return protocol.NewError(protocol.CodeUnavailable, "no majority of the coordinators has confirmed the state of %s", r.self.Name)
+		}
+	}
+	return nil
+}
