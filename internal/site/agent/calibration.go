@@ -17,11 +17,28 @@ func GetCalibrationReleaseID(generatorID digest.Digest) string {
 // a restore rejects a pending batch, and a release ID has one outcome, so each attempt has its own.
 type calibration struct {
 	generatorID digest.Digest
-	failedCount int
+	// round is the table's CalibrationRound, and failedCount the number of failed attempts in it.
+	round, failedCount int
 
 	getRelease   func(ctx context.Context, releaseID string) (protocol.Release, error)
 	getAccount   func(ctx context.Context) (protocol.Account, error)
 	publishBatch func(ctx context.Context, releaseID string) error
+}
+
+// calibrateGenerator advances the calibration of the generator that progress activates.
+func (s *session) calibrateGenerator(ctx context.Context, progress *activation) (isSettled bool, err error) {
+	directory, err := s.exchange.GetDirectory(ctx)
+	if err != nil {
+		return false, err
+	}
+	table, err := directory.FindTable(progress.artifact.Table)
+	if err != nil {
+		return false, err
+	}
+	if progress.calibration == nil {
+		progress.calibration = s.newCalibration(table.Name, progress.artifact.ID)
+	}
+	return progress.calibration.advance(ctx, table.CalibrationRound)
 }
 
 func (s *session) newCalibration(table string, generatorID digest.Digest) *calibration {
@@ -39,6 +56,9 @@ func (s *session) newCalibration(table string, generatorID digest.Digest) *calib
 
 func (c *calibration) getReleaseID() string {
 	releaseID := GetCalibrationReleaseID(c.generatorID)
+	if c.round > 0 {
+		releaseID += fmt.Sprintf("-r%d", c.round)
+	}
 	if c.failedCount == 0 {
 		return releaseID
 	}
@@ -47,7 +67,11 @@ func (c *calibration) getReleaseID() string {
 
 // advance submits a batch if none is scored or pending. It reports whether there is nothing to
 // wait for: a batch was scored, or the generator is blocked.
-func (c *calibration) advance(ctx context.Context) (isSettled bool, err error) {
+func (c *calibration) advance(ctx context.Context, round int) (isSettled bool, err error) {
+	if round != c.round {
+		c.round = round
+		c.failedCount = 0
+	}
 	release, err := c.getRelease(ctx, c.getReleaseID())
 	for err == nil && release.State == protocol.StateRejected {
 		c.failedCount++

@@ -34,9 +34,10 @@ func TestCalibrationIsRepeatedUntilOneIsScored(t *testing.T) {
 			return nil
 		},
 	}
+	round := 0
 	requireProgress := func(expectedSettled bool, expectedUploadCount int) {
 		t.Helper()
-		isSettled, err := c.advance(t.Context())
+		isSettled, err := c.advance(t.Context(), round)
 		require.NoError(t, err)
 		require.Equal(t, expectedSettled, isSettled)
 		require.Len(t, uploadedIDs, expectedUploadCount)
@@ -53,7 +54,11 @@ func TestCalibrationIsRepeatedUntilOneIsScored(t *testing.T) {
 	requireProgress(true, 2)
 
 	clear(states) // A restore without archives.
-	_, err := c.advance(t.Context())
+	_, err := c.advance(t.Context(), round)
 	require.Equal(t, protocol.CodeConflict, protocol.GetCode(err))
 	requireProgress(false, 3)
+
+	round++
+	requireProgress(false, 4)
+	require.True(t, uploadedIDs[firstID+"-r1"])
 }

@@ -98,17 +98,14 @@ func (s *session) advanceActivation(ctx context.Context, artifact state.Artifact
 	progress.isCharged = progress.isCharged || err == nil
 	isSettled := err == nil
 	if err == nil && artifact.Kind == protocol.ArtifactGenerator {
-		if progress.calibration == nil {
-			progress.calibration = s.newCalibration(artifact.Table, artifact.ID)
-		}
-		isSettled, err = progress.calibration.advance(ctx)
+		isSettled, err = s.calibrateGenerator(ctx, progress)
 	}
 	if code := protocol.GetCode(err); err != nil && code != progress.code && ctx.Err() == nil {
 		slog.Warn("registering or calibrating an artifact failed and will be retried", "kind", artifact.Kind, "table", artifact.Table, "id", artifact.ID, "error", err)
 	}
 	progress.code = protocol.GetCode(err)
 	if isSettled {
-		// A restore can lose the calibration, and the operator can unblock the generator.
+		// A restore, a new calibration round or an unblocked generator can require another batch.
 		progress.nextAttempt = time.Now().Add(reconcileInterval)
 		progress.firstAttempt = progress.nextAttempt
 		return
