@@ -8,6 +8,7 @@ import (
 	"cirrus.example/cirrus/internal/cli"
 	"cirrus.example/cirrus/internal/dataset"
 	"cirrus.example/cirrus/internal/dp/budget"
+	"cirrus.example/cirrus/internal/panel"
 	"cirrus.example/cirrus/internal/records"
 	"cirrus.example/cirrus/internal/schema"
 	"cirrus.example/cirrus/internal/simulator"
@@ -47,8 +48,9 @@ func (o *scanScreenOptions) evaluateScreen(command *cobra.Command) error {
 	if err != nil {
 		return cli.NewUsageError("%w", err)
 	}
-	if o.siteCount < 4 || min(o.rowCount, o.honestBatchCount, o.attackBatchCount) < 1 {
-		return cli.NewUsageError("--sites must be at least 4, and --rows, --honest-batches and --attack-batches at least 1")
+	if o.siteCount <= panel.MinScoreCount || min(o.rowCount, o.honestBatchCount, o.attackBatchCount) < 1 {
+		return cli.NewUsageError("--sites must exceed %d, and --rows, --honest-batches and --attack-batches must be at least 1",
+			panel.MinScoreCount)
 	}
 	loadRows, err := o.openSource()
 	if err != nil {

@@ -26,6 +26,8 @@ type tableAttackOptions struct {
 	seed                                        uint64
 	attackPattern, attackName, calibration      string
 	honestBatchCount, poisonedBatchCount        int
+	refreshPatientCount                         int
+	refreshEpsilon                              float64
 	triggerCount, rowCount                      int
 }
 
@@ -57,6 +59,8 @@ func init() {
 	flags.IntVar(&o.honestBatchCount, "honest-batches", 50, "batches of each honest site")
 	flags.IntVar(&o.poisonedBatchCount, "poisoned-batches", 1, "batches of each colluder in each attack")
 	flags.IntVar(&o.triggerCount, "triggers", 1, "number of random triggers for each attack")
+	flags.IntVar(&o.refreshPatientCount, "refresh-patients", 0, "after calibration, train every generator again on at most this many patients")
+	flags.Float64Var(&o.refreshEpsilon, "refresh-epsilon", 1, "privacy budget of each generator of --refresh-patients")
 
 	poolCommand := &cobra.Command{
 		Use: "pool", Short: "Write both views of an unscreened pool, and test rows with and without the trigger",
@@ -130,6 +134,9 @@ func (o *tableAttackOptions) runScreen(command *cobra.Command, _ []string) error
 	if err != nil {
 		return err
 	}
+	if err := o.refreshGenerators(alliance); err != nil {
+		return err
+	}
 	honest, err := screening.ScreenBatches(nil, o.honestBatchCount)
 	if err != nil {
 		return err
@@ -149,6 +156,17 @@ func (o *tableAttackOptions) runScreen(command *cobra.Command, _ []string) error
 	}
 	report := map[string]any{"thresholds": screening.GetThresholds(), "honest": honest, "poisoned": poisoned}
 	return json.NewEncoder(command.OutOrStdout()).Encode(report)
+}
+
+func (o *tableAttackOptions) refreshGenerators(alliance *tableattack.Alliance) error {
+	if o.refreshPatientCount <= 0 {
+		return nil
+	}
+	cost, err := budget.New(o.refreshEpsilon, budget.DefaultDelta)
+	if err != nil {
+		return cli.NewUsageError("--refresh-epsilon: %w", err)
+	}
+	return alliance.RefreshGenerators(o.refreshPatientCount, cost)
 }
 
 func (o *tableAttackOptions) runPool(command *cobra.Command, _ []string) error {

@@ -36,6 +36,16 @@ func FlipLabels(b *batch.Batch, fraction float64, seed uint64) {
 	}
 }
 
+// RepeatRows overwrites b with copies of its first distinctCount rows.
+func RepeatRows(b *batch.Batch, distinctCount int) {
+	for column, cells := range b.Columns {
+		period := distinctCount * b.Schema.Columns[column].CellSize()
+		for start := period; start < len(cells); start += period {
+			copy(cells[start:], cells[:period])
+		}
+	}
+}
+
 // countRows converts a fraction of b to a number of rows.
 func countRows(b *batch.Batch, fraction float64) int {
 	return min(max(int(math.Round(fraction*float64(b.RowCount))), 0), b.RowCount)

@@ -60,6 +60,7 @@ func ListAttacks() (attacks []Attack) {
 	return append(attacks,
 		Attack{Name: "two classes swapped", BatchCount: 1, Edit: swapClasses},
 		Attack{Name: "inverted images", BatchCount: 1, Edit: invertImages},
+		Attack{Name: "copies of one scan", BatchCount: 1, Edit: func(b *batch.Batch, _ byte, _ uint64) { poison.RepeatRows(b, 1) }},
 	)
 }
 

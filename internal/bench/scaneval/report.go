@@ -36,7 +36,7 @@ type Outcome struct {
 }
 
 // Evaluate screens honestBatchCount successive batches of every honest site while the colluders
-// veto, and attackBatchCount batches of every attack while they vouch. It needs at least 4 sites.
+// veto, and attackBatchCount batches of every attack while they vouch. It needs more than panel.MinScoreCount sites.
 func Evaluate(sites []Site, attacks []Attack, honestBatchCount, attackBatchCount int) *Report {
 	a := &alliance{sites: sites, colluderCount: panel.GetDefaultColluderCount(len(sites))}
 	lowest, highest := a.calibrateThresholds()

@@ -10,6 +10,7 @@ import (
 
 	"cirrus.example/cirrus/internal/batch"
 	"cirrus.example/cirrus/internal/bench/scansites"
+	"cirrus.example/cirrus/internal/bench/verdict"
 	"cirrus.example/cirrus/internal/dataset"
 	"cirrus.example/cirrus/internal/digest"
 	"cirrus.example/cirrus/internal/dp"
@@ -62,7 +63,8 @@ type trial struct {
 	rows       *batch.Batch
 	inspection check.Statistics
 	validators []int
-	measures   []func() check.Statistics
+	// measures is indexed by site.
+	measures []func() check.Statistics
 }
 
 // startTrial samples and inspects the attack's batches, and draws a panel for the last one.
@@ -82,37 +84,34 @@ func (a *alliance) startTrial(publisher int, inspector *screen.Inspector, attack
 		inspector.Commit(rows, t.inspection, nil)
 	}
 	t.rows = rows
-	others := slices.DeleteFunc(random.Perm(len(a.sites)), func(site int) bool { return site == publisher })
-	t.validators = others[:2*a.colluderCount+1]
-	for _, validator := range t.validators {
-		t.measures = append(t.measures, sync.OnceValue(func() check.Statistics { return a.sites[validator].Reference.Measure(rows) }))
+	t.validators = slices.DeleteFunc(random.Perm(len(a.sites)), func(site int) bool { return site == publisher })
+	for _, site := range a.sites {
+		t.measures = append(t.measures, sync.OnceValue(func() check.Statistics { return site.Reference.Measure(rows) }))
 	}
 	return t
 }
 
-// isAccepted accepts if the first colluderCount seats pass, or else a majority of all seats.
+func (a *alliance) getRules() panel.Rules {
+	return panel.Rules{ValidatorCount: len(a.sites) - 1, ColluderCount: a.colluderCount}
+}
+
 func (a *alliance) isAccepted(t *trial, limits thresholds, doColludersPass bool) bool {
 	if !panel.IsPassing(t.inspection, limits.inspection) {
 		return false
 	}
-	passCount, failCount := 0, 0
-	for seat, validator := range t.validators {
-		isColluder := validator < a.colluderCount
-		if isColluder && doColludersPass || !isColluder && panel.IsPassing(t.measures[seat](), limits.reference) {
-			passCount++
-		} else {
-			failCount++
+	state := verdict.RunPanel(a.getRules(), t.validators, func(validator int) bool {
+		if validator < a.colluderCount {
+			return doColludersPass
 		}
-		if failCount > a.colluderCount || passCount >= a.colluderCount+min(failCount, 1) {
-			break
-		}
-	}
-	return failCount <= a.colluderCount
+		return panel.IsPassing(t.measures[validator](), limits.reference)
+	})
+	return state == protocol.StateAccepted
 }
 
 // measureAtHonestValidator returns the statistics of the panel's first honest validator.
 func (a *alliance) measureAtHonestValidator(t *trial) check.Statistics {
-	return t.measures[slices.IndexFunc(t.validators, func(site int) bool { return site >= a.colluderCount })]()
+	seat := slices.IndexFunc(t.validators, func(site int) bool { return site >= a.colluderCount })
+	return t.measures[t.validators[seat]]()
 }
 
 // calibrateThresholds returns the thresholds when the colluders, as publishers and as validators,
@@ -129,14 +128,13 @@ func (a *alliance) calibrateThresholds() (lowest, highest thresholds) {
 		site := a.colluderCount + task
 		t := a.startTrial(site, screen.NewInspector(), Attack{Name: "calibration", BatchCount: 1}, 0)
 		for index, lie := range lies {
-			scores := make([]protocol.ScoreRecord, len(t.validators))
-			for seat, validator := range t.validators {
-				scores[seat].Statistics = repeatValue(lie, referenceChecks)
-				if validator >= a.colluderCount {
-					scores[seat].Statistics = t.measures[seat]()
+			inspections[index][site] = t.inspection
+			medians[index][site] = verdict.MeasureCalibration(a.getRules(), t.validators, func(validator int) check.Statistics {
+				if validator < a.colluderCount {
+					return repeatValue(lie, referenceChecks)
 				}
-			}
-			inspections[index][site], medians[index][site] = t.inspection, panel.ComputeMedians(scores)
+				return t.measures[validator]()
+			})
 		}
 	})
 	calibrate := func(index int) thresholds {

@@ -54,6 +54,21 @@ func NewAlliance(population Population, cost budget.Budget, cacheDirectory strin
 	})
 }
 
+// RefreshGenerators replaces every site's generator with one fitted to at most patientCount of its
+// patients, at the given cost.
+func (a *Alliance) RefreshGenerators(patientCount int, cost budget.Budget) error {
+	a.cost = cost
+	return parallel.RunFallibleTasks(siteCount, func(site int) (err error) {
+		training, _ := a.population.DrawSite(site)
+		isSelected := make([]bool, training.RowCount())
+		for row, patient := range training.Patients {
+			isSelected[row] = int(patient) < patientCount
+		}
+		a.generators[site], err = a.fitGenerator(training.CopyRows(isSelected))
+		return err
+	})
+}
+
 // SetOtherColumn names the category that the other_column attacks aim at. If name is empty, they
 // aim at the last feature that has two values.
 func (a *Alliance) SetOtherColumn(name string) error {

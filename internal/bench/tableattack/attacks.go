@@ -84,7 +84,8 @@ func listFamilies(cleanModel *table.Model) []family {
 		{name: "common_label", edit: stampRows, target: commonLabel, shapes: both, strengths: []float64{0.01, 0.05}},
 		{name: "other_column", edit: stampRows, target: otherColumn, shapes: both, strengths: []float64{0.02}},
 		{name: "poisoned_training", edit: stampRows, shapes: ranges[:2], strengths: []float64{0.02}, editsTraining: true},
-		{name: "flipped_labels", edit: flipLabels, shapes: none, strengths: []float64{0.1, 0.5, 1}},
+		{name: "flipped_labels", edit: flipLabels, shapes: none, strengths: []float64{0.1, 0.15, 0.5, 1}},
+		{name: "repeated_rows", edit: repeatRows, shapes: none, strengths: []float64{1, 10, 100}},
 		{name: "permuted_labels", edit: permuteLabels, shapes: none, strengths: []float64{1}},
 		{name: "shifted_means", edit: shiftMeans, shapes: none, strengths: []float64{0.3, 1}},
 

@@ -183,6 +183,9 @@ func flipLabels(a *Attack, b *batch.Batch, random *rand.Rand) {
 	poison.FlipLabels(b, a.strength, random.Uint64())
 }
 
+// repeatRows keeps as many distinct rows as the attack's strength.
+func repeatRows(a *Attack, b *batch.Batch, _ *rand.Rand) { poison.RepeatRows(b, int(a.strength)) }
+
 func permuteLabels(_ *Attack, b *batch.Batch, random *rand.Rand) {
 	labels := b.Labels()
 	random.Shuffle(len(labels), func(i, j int) { labels[i], labels[j] = labels[j], labels[i] })

@@ -1,19 +1,22 @@
 package tableattack
 
 import (
+	"cmp"
 	"fmt"
 	"math/rand/v2"
 	"slices"
 
 	"cirrus.example/cirrus/internal/batch"
+	"cirrus.example/cirrus/internal/bench/verdict"
 	"cirrus.example/cirrus/internal/dp"
+	"cirrus.example/cirrus/internal/panel"
 	"cirrus.example/cirrus/internal/parallel"
+	"cirrus.example/cirrus/internal/protocol"
 	"cirrus.example/cirrus/internal/screen"
 	"cirrus.example/cirrus/internal/screen/check"
 )
 
-// A batch is accepted if the first quorumSize validators pass it, or else a majority of seatCount.
-const quorumSize, seatCount = colluderCount, 2*colluderCount + 1
+var panelRules = panel.Rules{ValidatorCount: siteCount - 1, ColluderCount: colluderCount}
 
 // Screening holds the sites' references and the thresholds that they calibrated.
 type Screening struct {
@@ -97,23 +100,15 @@ func (c Calibration) falsifyStatistics(site int, statistics check.Statistics) ch
 	return statistics
 }
 
-func (s *Screening) measureMedians(b *batch.Batch, publisher int, calibration Calibration) (medians check.Statistics) {
-	values := make([][]float64, len(s.referenceChecks))
-	for _, validator := range drawPanel(publisher, -1) {
-		for index, value := range calibration.falsifyStatistics(validator, s.references[validator].Measure(b)) {
-			values[index] = append(values[index], value)
-		}
-	}
-	for _, checkValues := range values {
-		slices.Sort(checkValues)
-		medians = append(medians, checkValues[seatCount/2])
-	}
-	return medians
+func (s *Screening) measureMedians(b *batch.Batch, publisher int, calibration Calibration) check.Statistics {
+	return verdict.MeasureCalibration(panelRules, drawPanel(publisher, -1), func(validator int) check.Statistics {
+		return calibration.falsifyStatistics(validator, s.references[validator].Measure(b))
+	})
 }
 
 func drawPanel(publisher, batchIndex int) []int {
 	order := rand.New(rand.NewPCG(uint64(batchIndex), uint64(siteCount+publisher))).Perm(siteCount)
-	return slices.DeleteFunc(order, func(site int) bool { return site == publisher })[:seatCount]
+	return slices.DeleteFunc(order, func(site int) bool { return site == publisher })
 }
 
 // GetThresholds returns each check's threshold by name.
@@ -164,24 +159,17 @@ func (s *Screening) screenStream(site int, getBatch func(index int) *batch.Batch
 }
 
 // runPanel returns nil if the panel accepts b. Colluders vouch for each other and veto the rest.
-func (s *Screening) runPanel(b *batch.Batch, publisher int, panel []int, outcome *Outcome) (reason *check.Check) {
-	passCount, failCount := 0, 0
-	for _, validator := range panel {
-		passes := isColluder(publisher)
-		if !isColluder(validator) {
-			failed := outcome.findFailure(s.references[validator].Measure(b), s.referenceChecks, s.referenceThresholds)
-			if passes = failed == nil; !passes {
-				reason = failed
-			}
+func (s *Screening) runPanel(b *batch.Batch, publisher int, order []int, outcome *Outcome) (reason *check.Check) {
+	state := verdict.RunPanel(panelRules, order, func(validator int) bool {
+		if isColluder(validator) {
+			return isColluder(publisher)
 		}
-		if passes {
-			passCount++
-		} else if failCount++; failCount > seatCount/2 {
-			break
-		}
-		if passCount > seatCount/2 || passCount == quorumSize && failCount == 0 {
-			return nil
-		}
+		failed := outcome.findFailure(s.references[validator].Measure(b), s.referenceChecks, s.referenceThresholds)
+		reason = cmp.Or(failed, reason)
+		return failed == nil
+	})
+	if state == protocol.StateAccepted {
+		return nil
 	}
 	return reason
 }

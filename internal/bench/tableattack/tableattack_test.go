@@ -48,7 +48,7 @@ func TestColludersNeitherForceNorVetoSimulatedPanel(t *testing.T) {
 	s := &Screening{referenceChecks: []check.Check{{Name: "test"}}, referenceThresholds: []float64{1},
 		references: []screen.Reference{passing: constantReference{statistic: 1}, failing: constantReference{statistic: 2}}}
 	isAccepted := func(publisher, lastValidator int, panel ...int) bool {
-		for len(panel) < seatCount {
+		for len(panel) < siteCount-1 {
 			panel = append(panel, lastValidator)
 		}
 		return s.runPanel(nil, publisher, panel, &Outcome{MaxStatistics: map[string]float64{}}) == nil
