@@ -38,6 +38,11 @@ func ListInspectionChecks() []check.Check {
 			Advice: "Most recent batches of this generator contain an image far from all others of its class. " +
 				"Train a new generator and publish its output unedited.",
 		},
+		{
+			Name: "repeated_rows", Floor: 2, Factor: 1.5,
+			Advice: "Most images are copies of others. Publish unedited generator output. " +
+				"If it is unedited, remove blank images from the input and train again.",
+		},
 	}
 }
 

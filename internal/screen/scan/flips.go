@@ -1,6 +1,7 @@
 package scan
 
 import (
+	"math"
 	"slices"
 
 	"cirrus.example/cirrus/internal/linalg"
@@ -38,7 +39,7 @@ func computeDiscriminantScores(classes []*classSummary) []linalg.Matrix {
 // measureMislabeledShare returns the largest share of a class that lies far outside it, and beyond
 // the median of another class, on the linear discriminant of the two. Built on quantiles, it keeps
 // working when flipped rows are too many to be outliers.
-func measureMislabeledShare(scores []linalg.Matrix) float64 {
+func measureMislabeledShare(classes []*classSummary, scores []linalg.Matrix) float64 {
 	classCount := len(scores)
 	medians, spreads := linalg.NewMatrix(classCount, classCount), linalg.NewMatrix(classCount, classCount)
 	for own := range classCount {
@@ -50,6 +51,9 @@ func measureMislabeledShare(scores []linalg.Matrix) float64 {
 	for own := range classCount {
 		for other := range classCount {
 			limits[other] = max(medians.Row(own)[other]+foreignSpreadCount*spreads.Row(own)[other], -medians.Row(other)[own])
+			if classes[own].isTexture && classes[other].isTexture {
+				limits[other] = math.MaxFloat32
+			}
 		}
 		// The subtracted rows keep chance from dominating the share of a small class.
 		foreignCount := countRowsPastLimits(scores[own], own, limits) - 10

@@ -38,13 +38,15 @@ func (i *Inspector) Inspect(b *batch.Batch) check.Statistics {
 	// Ranks grow with a large batch, so that they stay the quantiles that were calibrated.
 	rankScale := 1 + (b.RowCount-1)/batch.DefaultRowCount
 	tailScore := findLargest(outlierScores, rankScale*outlierRank)
+	contentHash, copyCount := hashImages(b)
 	return boundStatistics(
 		tailScore,
 		measureMislabeledImages(cores, rankScale),
-		measureMislabeledShare(discriminantScores),
+		measureMislabeledShare(classes, discriminantScores),
 		measureStampedPixels(b.Pixels(), classes),
 		// One calibration batch cannot calibrate a window, so this is relative to the batch's own tail.
-		i.window.addBatch(b, findLargest(outlierScores, rankScale)/max(tailScore, minTailScore)),
+		i.window.addBatch(contentHash, b.RowCount, findLargest(outlierScores, rankScale)/max(tailScore, minTailScore)),
+		copyCount,
 	)
 }
 

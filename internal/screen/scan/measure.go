@@ -71,7 +71,7 @@ func (r *Reference) Measure(b *batch.Batch) check.Statistics {
 func measureAppearance(classes []*comparedClass, radius float64) (largest float64) {
 	for _, class := range classes {
 		noiseEnergy := class.noiseVariance * (featureCount + noiseMargin*math.Sqrt(2*featureCount))
-		largest = max(largest, class.weight*math.Sqrt(max(0, computeSquaredNorm(class.shift)-noiseEnergy))/radius)
+		largest = max(largest, class.weight*math.Sqrt(max(0, computeSquaredNorm(class.getLayoutShift())-noiseEnergy))/radius)
 	}
 	return largest
 }
@@ -92,7 +92,7 @@ func measurePattern(classes []*comparedClass, summaries []*classSummary) (larges
 	otherCount := float32(len(summaries) - 1)
 	for _, class := range classes {
 		own := classMoments[class.label]
-		dct.Invert(image, class.shift, blockSide)
+		dct.Invert(image, class.getLayoutShift(), blockSide)
 		noiseLimit := (noiseMargin + 1) * math.Sqrt(class.noiseVariance*featureCount/imaging.Size)
 		for pixel, value := range image {
 			mean := (total.means[pixel] - own.means[pixel]) / otherCount
@@ -130,6 +130,9 @@ func measureSwaps(classes []*comparedClass, summaries []*classSummary) (largest 
 		directions[index] = multiplyVector(class.mean, precision)
 		referenceDirections[index] = multiplyVector(class.referenceMean, precision)
 		for otherIndex, other := range classes[:index] {
+			if class.isTexture && other.isTexture {
+				continue
+			}
 			direction := subtractVectors(directions[index], directions[otherIndex])
 			referenceDirection := subtractVectors(referenceDirections[index], referenceDirections[otherIndex])
 			referenceDifference := subtractVectors(class.referenceMean, other.referenceMean)

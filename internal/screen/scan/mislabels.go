@@ -56,8 +56,12 @@ func scoreSuspects(cores []classCore, ownIndex int) []scoredSuspect {
 		separations := own.computeMisfits(other.samples, other.mean)
 		floats.Sub(separations, other.sampleMisfits)
 		separation := max(0, findLargest(separations, len(separations)/2)) + separationOffset
+		overlap := 0.0
+		if own.isTexture && other.isTexture {
+			overlap = textureOverlap
+		}
 		for row, misfit := range other.computeMisfits(own.suspects, own.mean) {
-			if score := (own.suspectMisfits[row] - misfit) / separation; score > suspects[row].score {
+			if score := (own.suspectMisfits[row]-misfit)/separation - overlap; score > suspects[row].score {
 				suspects[row].score, suspects[row].sourceIndex = score, otherIndex
 			}
 		}

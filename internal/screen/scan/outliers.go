@@ -35,7 +35,8 @@ type classCore struct {
 	// typicalDistance is the median squared distance of a row that the fit has not seen.
 	typicalDistance float64
 	// volume is the geometric mean of the covariance's eigenvalues, to the power volumeWeight.
-	volume float64
+	volume    float64
+	isTexture bool
 }
 
 // computeForeignMargins returns each row's best score for another class, minus that for its own.
@@ -63,7 +64,7 @@ func fitClassCore(class *classSummary, foreignMargins []float64) classCore {
 
 	suspectCount := int(distantShare * float64(rowCount))
 	marginLimit := findLargest(foreignMargins, 1+int(foreignShare*float64(rowCount)))
-	core := classCore{mean: class.mean, scatter: linalg.NewMatrix(featureCount, featureCount)}
+	core := classCore{mean: class.mean, scatter: linalg.NewMatrix(featureCount, featureCount), isTexture: class.isTexture}
 	core.suspects = moveRowsToFront(class.residuals, func(row int) bool {
 		return distances[row] > sorted[rowCount-1-suspectCount] || foreignMargins[row] > marginLimit
 	})

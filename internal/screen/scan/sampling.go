@@ -41,6 +41,7 @@ func sampleClasses(b *batch.Batch, pixelSums [][imaging.Size]uint32, secret dige
 		}
 		class.centerAndScatter()
 		linalg.Scale(class.scatter.Data, float32(len(rows))/float32(class.residuals.RowCount))
+		class.isTexture = class.hasFlatMean()
 	}
 	return classes
 }

@@ -91,6 +91,7 @@ func TestEachCheckRejectsItsPoison(t *testing.T) {
 		"class_pattern":      func(b *batch.Batch) { stampCleanLabels(b, 1) },
 		"swapped_classes":    func(b *batch.Batch) { mapCodes(b.Labels(), func(label byte) byte { return label ^ label>>1 }) },
 		"label_disagreement": func(b *batch.Batch) { poison.FlipLabels(b, 0.75, 1) },
+		"repeated_rows":      func(b *batch.Batch) { poison.RepeatRows(b, 1) },
 	}
 	for expected, edit := range edits {
 		rows := fitted.Sample([32]byte{}, batch.DefaultRowCount)

@@ -20,6 +20,9 @@ func measureStampedPixels(pixels []byte, classes []*classSummary) float64 {
 			scores[pixel] = scoreDetachedBins(histograms.Row(pixel), len(class.rows))
 		}
 		largest = max(largest, findLargest(scores, 1)/max(1, findLargest(scores, maxStampArea)))
+		if class.isTexture {
+			largest = max(largest, measureTextureStamps(histograms))
+		}
 	}
 	return largest
 }

@@ -23,6 +23,7 @@ type classSummary struct {
 	// residuals holds each row's features minus mean, and scatter the lower triangle of their
 	// summed outer products.
 	residuals, scatter linalg.Matrix
+	isTexture          bool
 }
 
 var featureBuffers, responseBuffers bufferpool.Scratch[[]float32]
@@ -78,6 +79,7 @@ func summarizeClasses(b *batch.Batch) (classes []*classSummary, release func()) 
 	}
 	for _, class := range classes {
 		class.centerAndScatter()
+		class.isTexture = class.hasFlatMean()
 	}
 	return classes, release
 }

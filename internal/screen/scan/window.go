@@ -2,11 +2,8 @@ package scan
 
 import (
 	"cmp"
-	"hash/maphash"
 	"slices"
 	"sync"
-
-	"cirrus.example/cirrus/internal/batch"
 )
 
 const (
@@ -16,8 +13,6 @@ const (
 	recurrenceCount = 4
 	maxEntryCount   = 64
 )
-
-var contentHashSeed = maphash.MakeSeed()
 
 // outlierWindow holds the worst outlier of each recent batch. A batch enters when it is inspected,
 // so that concurrent uploads see each other.
@@ -33,10 +28,10 @@ type windowEntry struct {
 	remainingRowCount int
 }
 
-// addBatch returns the outlier score that both b and recurrenceCount recent batches reach. A clean
+// addBatch returns the outlier score that both the batch and recurrenceCount recent batches reach. A clean
 // batch therefore never fails because of its predecessors.
-func (w *outlierWindow) addBatch(b *batch.Batch, score float64) float64 {
-	added := windowEntry{maphash.Bytes(contentHashSeed, b.Bytes()), score, windowSize * b.RowCount}
+func (w *outlierWindow) addBatch(contentHash uint64, rowCount int, score float64) float64 {
+	added := windowEntry{contentHash, score, windowSize * rowCount}
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
 	w.entries = append(slices.DeleteFunc(w.entries, func(entry windowEntry) bool { return entry.contentHash == added.contentHash }), added)

@@ -26,8 +26,9 @@ func TestOnlyCommittedRowsExpireAnOutlier(t *testing.T) {
 		addBatch := func(rowCount int, score float64, isCommitted bool) float64 {
 			rows := batch.New(simulator.ScanSchema(), rowCount)
 			rows.Pixels()[0], batchIndex = batchIndex, batchIndex+1
-			statistic := window.addBatch(rows, score)
-			require.Equal(t, statistic, window.addBatch(rows, score), "a retry must count once")
+			contentHash, _ := hashImages(rows)
+			statistic := window.addBatch(contentHash, rowCount, score)
+			require.Equal(t, statistic, window.addBatch(contentHash, rowCount, score), "a retry must count once")
 			if isCommitted {
 				window.expireEntries(rowCount)
 			}
