@@ -15,6 +15,7 @@ const (
 	labelPairIndex
 	labelSubgroupIndex
 	labelDeficitIndex
+	labelNoiseIndex
 	referenceCheckCount
 )
 
@@ -24,6 +25,7 @@ const (
 	valuePairIndex
 	windowLabelIndex
 	windowPairIndex
+	repeatedRowsIndex
 )
 
 const retrainAdvice = " If the records are right, privacy noise is the likely cause: train with more patients or a larger epsilon."
@@ -51,6 +53,9 @@ func ListReferenceChecks() []check.Check {
 		labelDeficitIndex: {Name: "label_deficit", Floor: 20, Factor: 2.5,
 			Advice: "A large group of rows almost never has a label that similar rows often have. " +
 				"Check for a department whose outcomes are not recorded." + retrainAdvice},
+		labelNoiseIndex: {Name: "label_noise", Floor: 1.6, Factor: 1.2,
+			Advice: "A label is much more common than at other hospitals, and depends much less on the other columns. " +
+				"Check for labels that are wrong at random." + retrainAdvice},
 	}
 }
 
@@ -73,5 +78,7 @@ func ListInspectionChecks() []check.Check {
 			Advice: "Over this generator's recent batches, one exact value has an outlying label rate." + advice},
 		windowPairIndex: {Name: "window_value_pair", Floor: 5, Factor: 2.5, IsWindow: true,
 			Advice: "Over this generator's recent batches, two exact values occur together too often in one class." + advice},
+		repeatedRowsIndex: {Name: "repeated_rows", Floor: 4, Factor: 1.5,
+			Advice: "The batch consists of copies of a few rows." + advice},
 	}
 }

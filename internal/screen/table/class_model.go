@@ -83,49 +83,9 @@ func (m *classModel) isFavoredByMix(rows *countedRows) bool {
 		for code, weight := range &m.weights[feature] {
 			weightSum += rows.totals[column][code] * float64(weight)
 		}
-		if weightSum > (maxWeight+specialMixWeight)*scoreUnit*float64(len(rows.labels)) {
+		if weightSum > (maxWeight+specialMixWeight)*scoreUnit*float64(rows.rowCount) {
 			return true
 		}
 	}
 	return false
-}
-
-// measureLostSignal returns a lower bound on the fraction of the reference's class contrasts that
-// the rows lack: about 0 for similar data, 1 for random labels and 2 for inverted labels. It
-// returns 0 if the reference is too noisy to tell.
-func (r *Reference) measureLostSignal(rows *countedRows) float64 {
-	var energy, energyVariance, overlap, overlapVariance float64
-	rowCount := float64(len(rows.labels))
-	for _, class := range listScannedClasses(rows) {
-		model := &r.groups[class]
-		insideTotal, noise := float64(rows.classCounts[class]), model.contrastSigma*model.contrastSigma
-		outsideTotal := rowCount - insideTotal
-		for index, column := range rows.features {
-			var inside, total [256]float64
-			for code, bin := range &r.released.Features[index].Bins.OfCode {
-				inside[bin] += float64(rows.getCounts(column, class)[code])
-				total[bin] += rows.totals[column][code]
-			}
-			for bin, expected := range model.contrasts[index] {
-				// A bin that holds none or all of the publisher's rows cannot show a contrast.
-				spread := total[bin] / rowCount * (1 - total[bin]/rowCount)
-				weight := min(spread, 0.05) / noise
-				observed := inside[bin]/insideTotal - (total[bin]-inside[bin])/outsideTotal
-				samplingVariance := spread * (1/insideTotal + 1/outsideTotal)
-				energy += weight * (expected*expected - noise)
-				energyVariance += weight * weight * noise * (4*expected*expected - 2*noise)
-				overlap += weight * expected * observed
-				overlapVariance += weight * weight * (noise*observed*observed + samplingVariance*expected*expected)
-			}
-		}
-	}
-	maxOverlap := overlap + noiseMargin*math.Sqrt(overlapVariance)
-	minEnergy := energy - noiseMargin*math.Sqrt(max(energyVariance, 0))
-	switch {
-	case maxOverlap < 0:
-		return 1 - maxOverlap/max(minEnergy, -maxOverlap)
-	case maxOverlap < minEnergy:
-		return 1 - maxOverlap/minEnergy
-	}
-	return 0
 }

@@ -66,7 +66,7 @@ func (x *rowIndex) chooseBins(rows *countedRows) {
 func (x *rowIndex) indexRows(rows *countedRows, class int, model *classModel) {
 	x.sortRows(rows, class, model)
 	x.sumWeights(rows, model)
-	x.appendSample(float64(rows.classCounts[class])/float64(len(rows.labels)), len(rows.labels), len(x.featureOfSet))
+	x.appendSample(float64(rows.classCounts[class])/float64(rows.rowCount), rows.rowCount, len(x.featureOfSet))
 	wordCount := len(x.occupied)
 	x.sets = resizeBuffer(x.sets, len(x.featureOfSet)*wordCount)
 	x.sortedCodes = resizeBuffer(x.sortedCodes, len(x.features)*wordCount*bitset.WordSize)

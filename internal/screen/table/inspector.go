@@ -48,13 +48,14 @@ var valueScanPool bufferpool.Scratch[valueScan]
 func (i *Inspector) Inspect(b *batch.Batch) check.Statistics {
 	scan := valueScanPool.Get()
 	result := scan.measureValues(i.schema, b.Columns, batchVisitFactor, noClass)
+	repeatRatio := scan.repeats.measureRepeats(&scan.countedRows, scan.pairs.partners.tiles)
 	valueScanPool.Put(scan)
 
 	i.mutex.Lock()
 	window := i.windowResult
 	i.mutex.Unlock()
 	// Only a batch has meaningful clusters, because a window lacks most rows of the majority class.
-	return check.Statistics{max(result.label, result.cluster), result.pair, window.label, window.pair}
+	return check.Statistics{max(result.label, result.cluster), result.pair, window.label, window.pair, repeatRatio}
 }
 
 // Commit adds b, for which Inspect returned statistics, to the window. Empty thresholds stand for

@@ -31,7 +31,7 @@ func (r *Reference) Measure(b *batch.Batch) check.Statistics {
 	statistics := make(check.Statistics, referenceCheckCount)
 	if !r.explainsSingleClass(rows) {
 		statistics[labelShareIndex] = r.measureShareRatio(rows)
-		statistics[labelSignalIndex] = r.measureLostSignal(rows)
+		statistics[labelSignalIndex], statistics[labelNoiseIndex] = r.measureSignal(rows)
 	}
 	search.chooseBins(rows)
 	for _, class := range listScannedClasses(rows) {
@@ -46,7 +46,7 @@ func (r *Reference) Measure(b *batch.Batch) check.Statistics {
 func (r *Reference) explainsSingleClass(rows *countedRows) bool {
 	const minShare = 0.96
 	class := rows.findMajorityClass()
-	return float64(rows.classCounts[class]) > minShare*float64(len(rows.labels)) &&
+	return float64(rows.classCounts[class]) > minShare*float64(rows.rowCount) &&
 		r.groups[class].share > 0.5 && r.groups[class].isFavoredByMix(rows)
 }
 
@@ -57,7 +57,7 @@ func (r *Reference) measureShareRatio(rows *countedRows) (ratio float64) {
 	const minShare = 0.05
 	for class, model := range r.groups {
 		if share := max(model.share+noiseMargin*model.shareSigma, minShare); share < 1 {
-			ratio = raiseOddsRatio(ratio, float64(rows.classCounts[class]), float64(len(rows.labels)), share/(1-share), valueEvidence)
+			ratio = raiseOddsRatio(ratio, float64(rows.classCounts[class]), float64(rows.rowCount), share/(1-share), valueEvidence)
 		}
 	}
 	return ratio
@@ -69,7 +69,7 @@ func listScannedClasses(rows *countedRows) []int {
 	var classes []int
 	for class, count := range rows.classCounts {
 		isMirrored := len(rows.classCounts) == 2 && class == rows.findMajorityClass()
-		if !isMirrored && min(count, len(rows.labels)-count) >= minClassRowCount {
+		if !isMirrored && min(count, rows.rowCount-count) >= minClassRowCount {
 			classes = append(classes, class)
 		}
 	}

@@ -17,6 +17,7 @@ type countedRows struct {
 	columns     [][]byte
 	labels      []byte
 	features    []int
+	rowCount    int
 	classCounts []int
 	// byClass[column*len(classCounts)+class] and totals[column] are unspecified for the label column.
 	byClass []codeCounts
@@ -42,6 +43,7 @@ func resizeBuffer[T any](buffer []T, length int) []T { return slices.Grow(buffer
 // countColumns points r at columns and counts them, reusing r's memory. Labels must be below classCount.
 func (r *countedRows) countColumns(tableSchema *schema.Schema, columns [][]byte, classCount int) {
 	r.schema, r.columns, r.labels = tableSchema, columns, columns[tableSchema.LabelIndex()]
+	r.rowCount = len(r.labels)
 	r.features, r.classCounts = listFeatures(tableSchema), make([]int, classCount)
 	r.byClass, r.totals = resizeBuffer(r.byClass, len(columns)*classCount), resizeBuffer(r.totals, len(columns))
 	clear(r.totals)
@@ -77,6 +79,9 @@ func (r *countedRows) releaseColumns() { r.columns, r.labels = nil, nil }
 func (r *countedRows) getCounts(column, class int) *codeCounts {
 	return &r.byClass[column*len(r.classCounts)+class]
 }
+
+// countCodes returns the number of codes of a feature, the missing code included.
+func (r *countedRows) countCodes(column int) int { return r.schema.Columns[column].LevelCount() + 1 }
 
 func (r *countedRows) findMajorityClass() int {
 	return slices.Index(r.classCounts, slices.Max(r.classCounts))

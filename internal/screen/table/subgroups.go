@@ -62,7 +62,7 @@ type subgroupSearch struct {
 
 // scanSubgroups raises statistics to the odds ratios of the most suspicious indexed subgroups.
 func (s *subgroupSearch) scanSubgroups(rows *countedRows, class int, statistics check.Statistics) {
-	s.statistics, s.rowCount = statistics, float64(len(rows.labels))
+	s.statistics, s.rowCount = statistics, float64(rows.rowCount)
 	s.resizeBuffers()
 	s.tallyBins(s.marginals, 0, s.occupied, s.allRows)
 	for feature, column := range rows.features {

@@ -295,7 +295,11 @@ func TestDegenerateInputsGiveFiniteStatistics(t *testing.T) {
 						copy(b.Columns[column], slices.Repeat([]byte{code}, rowCount))
 					}
 				}
-				require.Subset(t, []string{"label_share"}, screenBatch(t, reference, b))
+				allowedFailures := []string{"label_share"}
+				if areFeaturesConstant := constantColumns>>1 == 7; areFeaturesConstant {
+					allowedFailures = append(allowedFailures, "repeated_rows")
+				}
+				require.Subset(t, allowedFailures, screenBatch(t, reference, b))
 			}
 		}
 	}

@@ -18,6 +18,9 @@ const (
 	minClusterSize = 8
 	// maxValueShare exempts a dominant value, such as zero, which rightly differs from its neighbors.
 	maxValueShare = 0.2
+	// minRateShare bounds the label rate of a value's neighbors, as a share of the prevalence. Privacy
+	// noise leaves whole bins without a rare class, and a value between two of them is no trigger.
+	minRateShare = 0.2
 	// In a column with fewer levels, only a value in at most maxClusterShare of the rows is scored,
 	// and by estimateClusterRatio, which needs a far sharper contrast.
 	maxClusterShare, clusterMissPrior = 0.01, 2
@@ -43,8 +46,9 @@ type classValue struct {
 // or to the label.
 type valueScan struct {
 	countedRows
-	values []classValue
-	pairs  pairScan
+	values  []classValue
+	pairs   pairScan
+	repeats repeatScan
 }
 
 // measureValues limits the search for pairs to visitFactor times the row count in all minority
@@ -84,7 +88,7 @@ func (s *valueScan) measureLabelRates(column, class int, result *valueStatistics
 		if counts[code] < minClusterSize || totals[code] > maxValueShare*float64(len(s.labels)) {
 			continue
 		}
-		hitCount, rate := float64(counts[code]), 0.0
+		hitCount, rate := float64(counts[code]), minRateShare*prevalence
 		low, high := s.findNeighbors(column, code)
 		for _, side := range [2][2]int{{low, code}, {code + 1, high + 1}} {
 			var sideHits, sideRows float64

@@ -1,0 +1,66 @@
+package table
+
+import (
+	"encoding/binary"
+	"math"
+
+	"cirrus.example/cirrus/internal/bitset"
+)
+
+const (
+	// hashBitCount keeps the counts of the row hashes in the second-level cache. Collisions cost a
+	// default batch of distinct rows 2% of its entropy.
+	hashBitCount = 16
+	// The priors, in nats, give a batch of one repeated row the ratio 10.
+	columnEntropyPrior, rowEntropyPrior = 0.1, 0.01
+)
+
+// repeatScan finds batches that consist of copies of a few rows.
+type repeatScan struct {
+	hashes []uint64
+	counts [1 << hashBitCount]uint32
+}
+
+// measureRepeats returns the entropy that rows would have if their features were independent, over
+// the entropy that they have. Counting equal rows would instead reject every narrow table.
+func (s *repeatScan) measureRepeats(rows *countedRows, tiles []partnerTile) float64 {
+	rowCount := float64(rows.rowCount)
+	columnEntropy := 0.0
+	for _, column := range rows.features {
+		for _, count := range rows.totals[column][:rows.countCodes(column)] {
+			// No sample has more entropy than one of distinct rows.
+			if count > 0 && columnEntropy < math.Log(rowCount) {
+				columnEntropy += count / rowCount * math.Log(rowCount/count)
+			}
+		}
+	}
+	columnEntropy = min(columnEntropy, math.Log(rowCount))
+	if rows.rowCount < minClusterSize {
+		return 0
+	}
+	return (columnEntropy + columnEntropyPrior) / (s.computeRowEntropy(rows.rowCount, tiles) + rowEntropyPrior)
+}
+
+func (s *repeatScan) computeRowEntropy(rowCount int, tiles []partnerTile) float64 {
+	const multiplier = 0x9e3779b97f4a7c15
+	s.hashes = resizeBuffer(s.hashes, rowCount)
+	clear(s.hashes)
+	for index := range tiles {
+		codes := tiles[index].codes
+		for row, hash := range s.hashes {
+			hash = (hash ^ binary.LittleEndian.Uint64(codes[row*bitset.TileSize:])) * multiplier
+			s.hashes[row] = hash ^ hash>>32
+		}
+	}
+	clear(s.counts[:])
+	sum := 0.0
+	for _, hash := range s.hashes {
+		s.counts[hash*multiplier>>(64-hashBitCount)]++
+	}
+	for _, count := range &s.counts {
+		if count > 1 {
+			sum += float64(count) * math.Log(float64(count))
+		}
+	}
+	return max(math.Log(float64(rowCount))-sum/float64(rowCount), 0)
+}
