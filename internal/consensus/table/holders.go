@@ -3,62 +3,84 @@ package table
 import (
 	"slices"
 
-	"gonum.org/v1/gonum/floats"
+	"cirrus.example/cirrus/internal/consensus/robust"
+	"cirrus.example/cirrus/internal/parallel"
 )
 
 const (
-	// fullSupportShare is the share of a publisher's curvature at which it fully holds a value. The cap
-	// keeps a few publishers with most of their rows in one cell from making all others abstain.
-	fullSupportShare = 0.05
-	// holderMargin is the logit by which the holders of a value must differ from all publishers to count.
-	holderMargin = 0.1
+	// A publisher holds a cell or a class if that share of its rows has it.
+	cellHolderShare  = 0.05
+	classHolderShare = 0.01
+	// The holders decide only if the median publisher has less than absentRatio of that share.
+	absentRatio = 0.04
 )
 
-// combineFits returns the consensus of the publishers' logits. Everybody votes on every cell, because
-// colluders could be most of the publishers that have rows in it.
-func (t *term) combineFits(fits []blockFit, colluderCount int) (logits []float64) {
-	votes := make([]vote, len(fits))
-	for cell := range t.shares {
-		for publisher, fit := range fits {
-			votes[publisher] = vote{fit.logits[cell], 1}
-		}
-		logits = append(logits, combineVotes(votes, colluderCount))
-	}
-	if !t.isPair() {
-		t.moveTowardHolders(logits[:len(logits)-1], fits, colluderCount)
-	}
-	return logits
+// holderGroup is the publishers that have many rows of a cell or class that most lack, such as
+// children's ages. The others vote for no effect there, which would erase a real one.
+type holderGroup struct {
+	// publishers is empty unless replacing colluderCount votes could make isDeciding true.
+	publishers    []int
+	isDeciding    bool
+	colluderCount int
 }
 
-// moveTowardHolders keeps the effect of values that few hospitals hold, such as children's ages. The
-// holders count by the square of the support that cannot be the colluders' own.
-func (t *term) moveTowardHolders(logits []float64, fits []blockFit, colluderCount int) {
-	votes, totals := make([]vote, len(fits)), make([]float64, len(fits))
-	for publisher, fit := range fits {
-		totals[publisher] = floats.Sum(fit.curvatures)
+// newHolderGroup takes each publisher's share of rows in the cell or class.
+func newHolderGroup(shares []float64, holderShare float64, colluderCount int) holderGroup {
+	group := holderGroup{colluderCount: colluderCount}
+	sorted := slices.Sorted(slices.Values(shares))
+	if sorted[len(sorted)/2-colluderCount] >= absentRatio*holderShare {
+		return group
 	}
-	slices.Sort(totals)
-	fullSupport := fullSupportShare * totals[len(totals)-1-colluderCount]
-	for cell, logit := range logits {
-		for publisher, fit := range fits {
-			votes[publisher] = vote{fit.logits[cell], t.measureSupport(fit.curvatures, cell)}
+	for publisher, share := range shares {
+		if share >= holderShare {
+			group.publishers = append(group.publishers, publisher)
 		}
-		holders, weight := dropAbstentions(votes, colluderCount), 0.0
-		for _, v := range holders[min(colluderCount, len(holders)):] {
-			weight = min(weight+v.curvature/fullSupport, 1)
-		}
-		difference := combineVotes(votes, colluderCount) - logit
-		logits[cell] += weight * weight * (difference - min(max(difference, -holderMargin), holderMargin))
 	}
+	group.isDeciding = sorted[len(sorted)/2] < absentRatio*holderShare && len(group.publishers) > colluderCount
+	return group
 }
 
-// measureSupport returns the curvature on which a publisher's logit in cell depends.
-func (t *term) measureSupport(curvatures []float64, cell int) float64 {
-	fullSupport, ordered := fullSupportShare*floats.Sum(curvatures), curvatures[:t.orderedCount]
-	if cell >= len(ordered) {
-		return min(curvatures[cell], fullSupport)
+func (p *pool) findClassHolders(class int) holderGroup {
+	shares := make([]float64, len(p.votes))
+	for publisher := range shares {
+		shares[publisher] = p.publisherShares[publisher][p.schema.LabelIndex()][class]
 	}
-	// A curve depends on all measured rows, as long as some lie on each side of cell.
-	tailShare := min(floats.Sum(ordered[:cell+1]), floats.Sum(ordered[cell:])) / floats.Sum(ordered)
-	return min(floats.Sum(ordered), fullSupport) * min(tailShare/fullSupportShare, 1)
+	return newHolderGroup(shares, classHolderShare, p.colluderCount)
+}
+
+// findCellHolders returns a group for each cell of the basis. Missing cells have no holders.
+func (p *pool) findCellHolders() []holderGroup {
+	cellShares := make([][]float64, len(p.votes))
+	parallel.RunTasks(len(cellShares), func(publisher int) {
+		cellShares[publisher] = p.basis.ComputeCellShares(p.publisherShares[publisher])
+	})
+	groups := make([]holderGroup, p.basis.CellCount)
+	shares := make([]float64, len(p.votes))
+	for cell := range groups {
+		for publisher := range shares {
+			shares[publisher] = cellShares[publisher][cell]
+		}
+		groups[cell] = newHolderGroup(shares, cellHolderShare, p.colluderCount)
+	}
+	return groups
+}
+
+// adjustEstimate moves the value into the range of the holders' medians without any colluderCount
+// of them. It widens the interval to every value that colluders could cause by joining or leaving.
+func (g *holderGroup) adjustEstimate(e estimate, votes []float64) estimate {
+	if len(g.publishers) == 0 {
+		return e
+	}
+	held := make([]float64, len(g.publishers))
+	for index, publisher := range g.publishers {
+		held[index] = votes[publisher]
+	}
+	slices.Sort(held)
+	droppedCount := min(g.colluderCount, len(held)-1)
+	low := robust.ComputeMedian(slices.Clone(held[:len(held)-droppedCount]))
+	high := robust.ComputeMedian(held[droppedCount:])
+	if g.isDeciding {
+		e.value = clampValue(e.value, low, high)
+	}
+	return estimate{value: e.value, low: min(e.low, low), high: max(e.high, high)}
 }

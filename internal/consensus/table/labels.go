@@ -1,8 +1,6 @@
 package table
 
 import (
-	"cmp"
-	"math"
 	"slices"
 
 	"gonum.org/v1/gonum/floats"
@@ -10,114 +8,80 @@ import (
 	"cirrus.example/cirrus/internal/parallel"
 )
 
-const (
-	// passCount and stepSize control each publisher's coordinate descent within a round. A damped
-	// step lets correlated columns share an effect.
-	passCount, stepSize = 4, 0.6
-	// minPrevalence separates the classes that enough publishers hold from those that were trimmed.
-	minPrevalence = 1e-9
-	// maxBlockFitCount bounds publishers times terms times classes, and with it the memory of a fit.
-	maxBlockFitCount = 5_000_000
-	// minWeight keeps curvatures and sizes positive, so that division by them is defined.
-	minWeight = 1e-9
-)
+// coefficientChunkSize is the number of coefficients in one parallel task.
+const coefficientChunkSize = 64
 
-// labelFit fits a logistic model to each publisher's rows, and combines each logit robustly. The
-// first round only selects the interactions and the priors of the second. Both rounds vote on whole
-// logits, so the colluders' shifts in the two do not add up.
-type labelFit struct {
-	*pool
-	// classes lists the classes that have logits.
-	classes    []int
-	terms      []*term
-	publishers []*publisherModel
+// classConsensus describes the coefficients of one class's logit: the cells, and then the pairs.
+type classConsensus struct {
+	values []float64
+	// radii holds the largest change of each value that replacing colluderCount votes can cause.
+	radii []float64
+	// spreads holds the standard deviation of the publishers' votes, estimated from their quartiles.
+	spreads []float64
 }
 
-func (p *pool) fitLabelTerms() []storedTerm {
-	f := &labelFit{pool: p, classes: p.chooseClasses(), publishers: make([]*publisherModel, len(p.samples))}
-	parallel.RunTasks(len(p.samples), func(index int) { f.publishers[index] = newPublisherModel(p.samples[index]) })
-	for column := range p.columns {
-		if column != p.schema.LabelIndex() {
-			f.addTerm(p.newColumnTerm(column))
-		}
+// countCoefficients returns the length of the vectors of a classConsensus.
+func (p *pool) countCoefficients() int {
+	if p.schema.ClassCount() > maxPairClassCount {
+		return p.basis.CellCount
 	}
-	f.runRound()
-	for _, pair := range f.choosePairs() {
-		f.addTerm(pair)
-	}
-	f.runRound()
-	f.restoreScales()
-	stored := make([]storedTerm, len(f.terms))
-	for index, t := range f.terms {
-		stored[index].Cells = t.cells
-		for _, logits := range t.logits {
-			stored[index].Logits = append(stored[index].Logits, quantizeLogits(logits))
-		}
-	}
-	return stored
+	return p.basis.CellCount + p.basis.PairCount
 }
 
-// chooseClasses returns the classes that get logits. Any others keep only their prevalence.
-func (p *pool) chooseClasses() (classes []int) {
-	prevalences := p.getPrevalences()
-	for class, prevalence := range prevalences {
-		if prevalence > minPrevalence && (len(prevalences) > 2 || class == 1) {
-			classes = append(classes, class)
+// convertVotes returns each generator's logit of class against referenceClass, in the pool's basis.
+func (p *pool) convertVotes(class int) [][][]float64 {
+	converted := make([][][]float64, len(p.votes))
+	parallel.RunTasks(len(p.votes), func(publisher int) {
+		for _, vote := range p.votes[publisher] {
+			values := make([]float64, p.countCoefficients())
+			p.addLogit(values, vote, class, 1)
+			p.addLogit(values, vote, p.referenceClass, -1)
+			converted[publisher] = append(converted[publisher], values)
 		}
-	}
-	slices.SortStableFunc(classes, func(a, b int) int { return cmp.Compare(prevalences[b], prevalences[a]) })
-	classes = classes[:min(len(classes), max(maxBlockFitCount/len(p.samples)/(len(p.columns)+maxPairCount), 1))]
-	slices.Sort(classes)
-	return classes
+	})
+	return converted
 }
 
-func (f *labelFit) addTerm(t *term) {
-	for _, model := range f.publishers {
-		model.addTerm(t, f.classes)
+func (p *pool) addLogit(values []float64, vote *Vote, class int, factor float64) {
+	// Of two classes, class 0 has no logit.
+	index := class - (p.basis.ClassCount - p.basis.LogitCount)
+	if index < 0 {
+		return
 	}
-	f.terms = append(f.terms, t)
+	logit := p.converter.ConvertLogit(vote.labels, index)
+	sums := p.splitCoefficients(values)
+	floats.AddScaled(sums.Cells, factor, logit.Cells)
+	if len(logit.Pairs) == len(sums.Pairs) {
+		floats.AddScaled(sums.Pairs, factor, logit.Pairs)
+	}
 }
 
-// runRound refits every publisher's model by block coordinate descent, and replaces the consensus.
-func (f *labelFit) runRound() {
-	priors := make([][]prior, len(f.terms))
-	for index, t := range f.terms {
-		for _, class := range f.classes {
-			priors[index] = append(priors[index], t.choosePrior(class))
-		}
-	}
-	parallel.RunTasks(len(f.publishers), func(publisher int) {
-		model, buffer := f.publishers[publisher], make([]byte, maxSampleRowCount)
-		for range passCount {
-			for index, t := range f.terms {
-				cells := t.cells.findCells(buffer, model.rows)
-				for position, class := range f.classes {
-					model.updateBlock(&model.fits[index][class], cells, class, priors[index][position])
+// combineClass takes the result of convertVotes.
+func (p *pool) combineClass(class int, converted [][][]float64) classConsensus {
+	count := p.countCoefficients()
+	consensus := classConsensus{make([]float64, count), make([]float64, count), make([]float64, count)}
+	classHolders := p.findClassHolders(class)
+	parallel.RunTasks((count+coefficientChunkSize-1)/coefficientChunkSize, func(chunk int) {
+		votes := make([]float64, len(converted))
+		for index := chunk * coefficientChunkSize; index < min((chunk+1)*coefficientChunkSize, count); index++ {
+			clear(votes)
+			for publisher, generators := range converted {
+				for generator, values := range generators {
+					votes[publisher] += p.weights[publisher][generator] * values[index]
 				}
 			}
-		}
-	})
-	parallel.RunTasks(len(f.terms), func(index int) {
-		t, fits := f.terms[index], make([]blockFit, len(f.publishers))
-		for _, class := range f.classes {
-			for publisher, model := range f.publishers {
-				fits[publisher] = model.fits[index][class]
+			sorted := slices.Sorted(slices.Values(votes))
+			var result estimate
+			if index < p.basis.CellCount {
+				result = p.cellHolders[index].adjustEstimate(estimateCell(sorted, p.colluderCount), votes)
+			} else {
+				result = estimatePair(sorted, p.colluderCount)
 			}
-			t.logits[class] = t.combineFits(fits, f.colluderCount)
+			result = classHolders.adjustEstimate(result, votes)
+			consensus.values[index] = result.value
+			consensus.radii[index] = max(result.high-result.value, result.value-result.low)
+			consensus.spreads[index] = estimateSpread(sorted)
 		}
 	})
-}
-
-// updateBlock takes one damped, penalized Newton step in the logits of one term for one class.
-func (m *publisherModel) updateBlock(fit *blockFit, cells []byte, class int, blockPrior prior) {
-	gradients, curvatures := m.computeDerivatives(cells, len(fit.logits), class)
-	steps, interceptStep := blockPrior.solveLogits(fit.logits, gradients, curvatures)
-	floats.Sub(steps, fit.logits)
-	// One factor limits all steps, so that the logits remain a combination of the features.
-	factor := stepSize / max(stepSize*floats.Norm(steps, math.Inf(1)), 1)
-	floats.Scale(factor, steps)
-	floats.Add(fit.logits, steps)
-	fit.curvatures = curvatures
-	floats.AddConst(clampStep(factor*interceptStep), steps)
-	m.addLogits(cells, class, steps)
+	return consensus
 }

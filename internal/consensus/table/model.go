@@ -1,6 +1,6 @@
 // Package table is the consensus view of a table: a Bayesian network draws new rows, and a
-// logistic model labels them. Both are built only from statistics that are computed per publisher
-// and then combined robustly, so no published row reaches the reader. See docs/table-consensus.md.
+// logistic model labels them. ComputeVote summarizes one generator's rows, and Combine builds both
+// from the votes, robustly, so no published row reaches the reader. See docs/table-consensus.md.
 package table
 
 import (
@@ -13,41 +13,48 @@ import (
 	"cirrus.example/cirrus/internal/consensus/softlabel"
 	"cirrus.example/cirrus/internal/digest"
 	"cirrus.example/cirrus/internal/generator/table/sampler"
+	"cirrus.example/cirrus/internal/labelmodel"
 	"cirrus.example/cirrus/internal/schema"
 )
 
-var modelFormat = codec.Format{Name: "table consensus", Version: 1}
+var (
+	modelFormat    = codec.Format{Name: "table consensus", Version: 2}
+	version1Format = codec.Format{Name: modelFormat.Name, Version: 1}
+)
 
-// storedTerm is one summand of the label model.
-type storedTerm struct {
-	Cells cellMap `json:"cells"`
-	// Logits[class][cell] is in units of 1/softlabel.LogitUnit. An empty list stands for zeros.
-	Logits [][]int16 `json:"logits"`
-}
-
-// storedModel holds only integers, so that rendering does not depend on the CPU.
+// storedModel renders with integers only, so that its rows do not depend on the CPU.
 type storedModel struct {
 	Schema  digest.Digest   `json:"schema"`
 	Network sampler.Network `json:"network"`
 	// Outputs[column] is the variable of Network that holds the column's codes.
-	Outputs    []int        `json:"outputs"`
-	Terms      []storedTerm `json:"terms"`
-	Intercepts []int16      `json:"intercepts"`
+	Outputs []int `json:"outputs"`
+	// Version 1 has termModel in place of Labels and ShiftBounds.
+	Labels      *labelmodel.Model `json:"labels,omitempty"`
+	ShiftBounds []ShiftBound      `json:"shift_bounds,omitempty"`
+	termModel
 }
 
 // Model is a fitted consensus view. It is immutable.
 type Model struct {
 	schema *schema.Schema
 	stored storedModel
+	// sensitivity is nil in a model that was loaded.
+	sensitivity *sensitivity
 }
 
 // Marshal encodes the model for Load.
-func (m *Model) Marshal() []byte { return modelFormat.Marshal(m.stored) }
+func (m *Model) Marshal() []byte {
+	if m.stored.Labels == nil {
+		return version1Format.Marshal(m.stored)
+	}
+	return modelFormat.Marshal(m.stored)
+}
 
-// Load decodes a model that was fitted for tableSchema.
+// Load decodes a model of any format version that was fitted for tableSchema.
 func Load(tableSchema *schema.Schema, encoded []byte) (*Model, error) {
 	model := &Model{schema: tableSchema}
-	if err := modelFormat.Unmarshal(encoded, &model.stored); err != nil {
+	err := modelFormat.Unmarshal(encoded, &model.stored)
+	if err != nil && version1Format.Unmarshal(encoded, &model.stored) != nil {
 		return nil, err
 	}
 	if err := model.validateShape(); err != nil {
@@ -57,36 +64,48 @@ func Load(tableSchema *schema.Schema, encoded []byte) (*Model, error) {
 }
 
 func (m *Model) validateShape() error {
-	stored, columnCount, classCount := &m.stored, len(m.schema.Columns), m.schema.ClassCount()
+	stored := &m.stored
 	if stored.Schema != m.schema.Digest() {
 		return errors.New("it was fitted for another schema")
 	}
-	if len(stored.Outputs) != columnCount || !areIndexes(stored.Outputs, len(stored.Network)) || len(stored.Intercepts) != classCount {
-		return errors.New("its outputs or intercepts do not match the schema")
+	if len(stored.Outputs) != len(m.schema.Columns) || !areIndexes(stored.Outputs, len(stored.Network)) {
+		return errors.New("its outputs do not match the schema")
 	}
-	for index, term := range stored.Terms {
-		if !term.Cells.isValid(columnCount) || len(term.Logits) != classCount {
-			return fmt.Errorf("term %d does not match the schema", index)
-		}
+	if err := stored.Network.Validate(); err != nil {
+		return err
 	}
-	return stored.Network.Validate()
+	if stored.Labels == nil {
+		return stored.validateTerms(m.schema)
+	}
+	return stored.Labels.Validate(m.schema)
 }
 
 func areIndexes(indexes []int, length int) bool {
 	return !slices.ContainsFunc(indexes, func(index int) bool { return index < 0 || index >= length })
 }
 
+// GetShiftBounds returns the bounds for triggers of 1, 3 and 8 values, or nil for format version 1.
+func (m *Model) GetShiftBounds() []ShiftBound { return m.stored.ShiftBounds }
+
 // Render draws rowCount rows, and returns them with each row's class probabilities.
 func (m *Model) Render(_ *batch.Batch, seed [32]byte, rowCount int) (*batch.Batch, []float32) {
-	rows, classCount := m.drawFeatures(seed, rowCount), m.schema.ClassCount()
-	logits := m.addIntercepts(m.sumTerms(rows))
-	softlabel.DrawLabels(rows.Labels(), logits, classCount, seed)
-	return rows, softlabel.ComputeProbabilities(logits, classCount)
+	rows := m.drawFeatures(seed, rowCount)
+	logits := m.ComputeLogits(rows)
+	softlabel.DrawLabels(rows.Labels(), logits, m.schema.ClassCount(), seed)
+	return rows, softlabel.ComputeProbabilities(logits, m.schema.ClassCount())
 }
 
 // PredictLabels returns the class probabilities of any rows, in the layout of Render.
 func (m *Model) PredictLabels(rows *batch.Batch) []float32 {
-	return softlabel.ComputeProbabilities(m.addIntercepts(m.sumTerms(rows)), m.schema.ClassCount())
+	return softlabel.ComputeProbabilities(m.ComputeLogits(rows), m.schema.ClassCount())
+}
+
+// ComputeLogits returns the logits of PredictLabels, in units of 1/softlabel.LogitUnit.
+func (m *Model) ComputeLogits(rows *batch.Batch) []int32 {
+	if m.stored.Labels == nil {
+		return m.stored.sumTerms(rows)
+	}
+	return m.stored.Labels.ComputeLogits(rows.Columns)
 }
 
 // drawFeatures returns rows whose labels are provisional: the network's counts are easier to bias
@@ -95,32 +114,4 @@ func (m *Model) drawFeatures(seed [32]byte, rowCount int) *batch.Batch {
 	rows := batch.New(m.schema, rowCount)
 	m.stored.Network.Sample(seed, m.stored.Outputs, rows.Columns)
 	return rows
-}
-
-// sumTerms returns the row-major logits, without the intercepts.
-func (m *Model) sumTerms(rows *batch.Batch) []int32 {
-	classCount := m.schema.ClassCount()
-	logits, sums := make([]int32, rows.RowCount*classCount), make([]int32, rows.RowCount)
-	for class := range classCount {
-		clear(sums)
-		for _, term := range m.stored.Terms {
-			if len(term.Logits[class]) > 0 {
-				term.Cells.addLogits(sums, rows, term.Logits[class])
-			}
-		}
-		for row, sum := range sums {
-			logits[row*classCount+class] = sum
-		}
-	}
-	return logits
-}
-
-// addIntercepts completes the result of sumTerms in place, and returns it.
-func (m *Model) addIntercepts(logits []int32) []int32 {
-	for row := range slices.Chunk(logits, len(m.stored.Intercepts)) {
-		for class, intercept := range m.stored.Intercepts {
-			row[class] += int32(intercept)
-		}
-	}
-	return logits
 }

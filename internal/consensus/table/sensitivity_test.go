@@ -51,18 +51,3 @@ func TestColludersCannotPromoteTheNoiseOfOneHospital(t *testing.T) {
 	logits := fitFlagLogits(publishers)
 	require.InDelta(t, 0, logits[1]+logits[2]+logits[3], 0.1)
 }
-
-// A colluder chooses its rows, and so the rounding errors of its own model's odds.
-func TestNaNCurvatureIsAnAbstention(t *testing.T) {
-	logits, curvatures := []float64{1, -1, 0}, []float64{100, 100, 1}
-	fits := []blockFit{{logits, []float64{math.NaN(), 100, 1}}, {logits, curvatures}, {logits, curvatures}}
-	require.Equal(t, logits, (&term{shares: []float64{0.5, 0.5, 0}}).combineFits(fits, 1))
-}
-
-func TestCandidateWeightsFadeAtTheCutoff(t *testing.T) {
-	var weights []float64
-	for _, c := range selectCandidates([]candidate{{size: 1}, {size: 1.25}, {size: 4}, {size: 1.01}, {size: 0.5}}, 3) {
-		weights = append(weights, c.weight)
-	}
-	require.InDeltaSlice(t, []float64{1, 0.5, 0.02}, weights, 1e-6)
-}

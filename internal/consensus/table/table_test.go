@@ -11,7 +11,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"cirrus.example/cirrus/internal/batch"
-	"cirrus.example/cirrus/internal/consensus/robust"
 	"cirrus.example/cirrus/internal/schema"
 	"cirrus.example/cirrus/internal/simulator"
 )
@@ -42,7 +41,7 @@ func computeRisk(age, marker, ward byte) float64 {
 func drawPool(specialistCount int) [][]*batch.Batch {
 	random, publishers := rand.New(rand.NewPCG(1, 2)), make([][]*batch.Batch, publisherCount)
 	for publisher := range publishers {
-		b := batch.New(testSchema, 2000)
+		b := batch.New(testSchema, 10_000)
 		for row := range b.RowCount {
 			age, marker, ward := byte(adultAge+random.IntN(100-adultAge)), byte(random.IntN(100)), byte(random.IntN(unusedWard))
 			if publisher < specialistCount && row%2 == 0 {
@@ -140,28 +139,6 @@ func TestViewKeepsWhatMoreThanTheColludersHold(t *testing.T) {
 			require.Greater(t, precision, 0.8)
 			require.InEpsilon(t, expectedChildRisk, childRisk, 0.28)
 		})
-	}
-}
-
-func TestColludersCannotMoveStepOutsideHonestRange(t *testing.T) {
-	random := rand.New(rand.NewPCG(3, 4))
-	for range 20_000 {
-		liarCount := random.IntN(8)
-		values, mean := make([]float64, 2*liarCount+1+random.IntN(50)), 3*random.NormFloat64()
-		lie := random.NormFloat64() * math.Pow(10, 4*random.Float64())
-		for index := range values {
-			if values[index] = lie; index >= liarCount {
-				values[index] = mean + random.NormFloat64()
-			}
-		}
-		low, high := slices.Min(values[liarCount:])-1e-9, slices.Max(values[liarCount:])+1e-9
-		votes := make([]vote, len(values))
-		for index, value := range values {
-			votes[index] = vote{value: value, curvature: max(0, 2*random.Float64()-1)}
-		}
-		center, share := combineVotes(votes, liarCount), robust.ComputeWinsorizedMean(values, liarCount)
-		require.True(t, min(low, 0) <= center && center <= max(high, 0), "center %g of %v", center, values)
-		require.True(t, low <= share && share <= high, "winsorized mean %g of %v", share, values)
 	}
 }
 

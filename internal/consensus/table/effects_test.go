@@ -55,16 +55,15 @@ func fitFlagLogits(publishers [][]*batch.Batch) (logits []float64) {
 func TestColludersCannotGiveEffectsToUnrelatedColumns(t *testing.T) {
 	predictor, unrelated := flagEffect{0.3, 1}, flagEffect{0.01, 0}
 	publishers := drawFlagPool(publisherCount, predictor, unrelated, unrelated, unrelated)
-	// The honest votes have a standard deviation of 0.2, so the push would move each plain median by 0.03.
-	pushed := flagEffect{0.1, 0.2}
+	cleanLogits := fitFlagLogits(publishers)
+	// The honest votes have a standard deviation of 0.2. A plain mean would move by 0.3.
+	pushed := flagEffect{0.1, 3}
 	copy(publishers, drawFlagPool(colluderCount, predictor, pushed, pushed, pushed))
-	logits := fitFlagLogits(publishers)
-	require.InDelta(t, predictor.logit, logits[0], 0.05)
-	require.InDelta(t, 0, logits[1]+logits[2]+logits[3], 0.02)
+	require.InDeltaSlice(t, cleanLogits, fitFlagLogits(publishers), 0.06)
 }
 
-func TestPriorsKeepStrongEffects(t *testing.T) {
-	for logit, minKeptFractions := range map[float64][]float64{0.3: {0.75, 0.3, 0}, 1: {0.95, 0.85, 0.08}, 2: {0.95, 0.95, 0.35}} {
+func TestViewKeepsWeakAndRareEffects(t *testing.T) {
+	for logit, minKeptFractions := range map[float64][]float64{0.3: {0.9, 0.85, 0.6}, 1: {0.95, 0.9, 0.85}, 2: {0.95, 0.95, 0.85}} {
 		effects := []flagEffect{{0.3, 1.5}, {0.2, logit}, {0.02, logit}, {0.003, logit}}
 		for index, actual := range fitFlagLogits(drawFlagPool(publisherCount, effects...))[1:] {
 			t.Logf("log odds ratio %g in a share of %g: kept %.2f", logit, effects[1+index].share, actual/logit)

@@ -1,0 +1,171 @@
+package table
+
+import (
+	"cmp"
+	"slices"
+
+	"gonum.org/v1/gonum/floats"
+
+	"cirrus.example/cirrus/internal/batch"
+	"cirrus.example/cirrus/internal/consensus/network"
+	"cirrus.example/cirrus/internal/consensus/robust"
+	"cirrus.example/cirrus/internal/labelmodel"
+	"cirrus.example/cirrus/internal/parallel"
+	"cirrus.example/cirrus/internal/schema"
+)
+
+const (
+	// minShare keeps a distribution defined even if the publishers have no code in common.
+	minShare = 1e-12
+	// minPrevalence separates the classes that enough publishers have from those that were clipped.
+	minPrevalence = 1e-9
+	// maxNetworkRowCount bounds the rows of all publishers that the network's fit reads.
+	maxNetworkRowCount = 3_000_000
+	// referenceRowCount is the number of the view's rows that set its intercepts and its bounds.
+	referenceRowCount = 20_000
+)
+
+// pool is the votes of all publishers, and the basis in which they are compared.
+type pool struct {
+	schema        *schema.Schema
+	colluderCount int
+	votes         [][]*Vote
+	// weights[publisher] sums to 1 over the publisher's votes.
+	weights [][]float64
+	// publisherShares[publisher][column][code] mixes the publisher's votes, and shares is their consensus.
+	publisherShares [][][]float64
+	shares          [][]float64
+	basis           *labelmodel.Basis
+	converter       *labelmodel.Converter
+	cellHolders     []holderGroup
+	// Every effect is a log odds ratio of one of classes against referenceClass, the most common.
+	classes        []int
+	referenceClass int
+}
+
+// Fit is Combine for publishers that have one generator each.
+func Fit(tableSchema *schema.Schema, publishers [][]*batch.Batch, colluderCount int) *Model {
+	votes := make([][]*Vote, len(publishers))
+	parallel.RunTasks(len(votes), func(index int) { votes[index] = []*Vote{ComputeVote(tableSchema, publishers[index])} })
+	model, _ := Combine(tableSchema, votes, colluderCount)
+	return model
+}
+
+// Combine returns the view of votes[publisher][generator], and how far each generator is from it.
+// It requires more than 2*colluderCount publishers, each with at least one vote.
+func Combine(tableSchema *schema.Schema, votes [][]*Vote, colluderCount int) (*Model, [][]Deviation) {
+	p := newPool(tableSchema, votes, weighGenerators(tableSchema, votes, colluderCount), colluderCount)
+	model := &Model{schema: tableSchema, stored: storedModel{Schema: tableSchema.Digest()}}
+	model.stored.Network, model.stored.Outputs = network.Fit(p.mixSamples(), p.shares, colluderCount)
+
+	model.sensitivity = &sensitivity{basis: p.basis}
+	finder := newDeviationFinder(p)
+	logits := make([]labelmodel.Coefficients, tableSchema.ClassCount())
+	for _, class := range p.classes {
+		converted := p.convertVotes(class)
+		consensus := p.combineClass(class, converted)
+		logits[class] = p.splitCoefficients(consensus.values)
+		model.sensitivity.radii = append(model.sensitivity.radii, p.splitCoefficients(consensus.radii))
+		finder.searchClass(class, converted, consensus)
+	}
+	model.stored.Labels = p.compileLogits(logits)
+	rows := model.drawFeatures([32]byte{}, referenceRowCount)
+	model.stored.Labels.MatchPrevalences(rows.Columns, p.getPrevalences())
+	model.stored.ShiftBounds = model.sensitivity.boundAllTriggers(rows)
+	return model, finder.listDeviations()
+}
+
+func newPool(tableSchema *schema.Schema, votes [][]*Vote, weights [][]float64, colluderCount int) *pool {
+	p := &pool{schema: tableSchema, colluderCount: colluderCount, votes: votes, weights: weights}
+	for publisher := range votes {
+		p.publisherShares = append(p.publisherShares, p.mixShares(publisher))
+	}
+	p.shares = make([][]float64, len(tableSchema.Columns))
+	parallel.RunTasks(len(p.shares), func(column int) { p.shares[column] = p.combineShares(column) })
+	p.basis = labelmodel.NewBasis(tableSchema, p.shares, voteCategorySD)
+	p.converter = p.basis.NewConverter()
+	p.cellHolders = p.findCellHolders()
+	p.referenceClass = floats.MaxIdx(p.getPrevalences())
+	for class, prevalence := range p.getPrevalences() {
+		if class != p.referenceClass && prevalence > minPrevalence {
+			p.classes = append(p.classes, class)
+		}
+	}
+	slices.SortStableFunc(p.classes, func(a, b int) int { return cmp.Compare(p.getPrevalences()[b], p.getPrevalences()[a]) })
+	return p
+}
+
+func (p *pool) mixShares(publisher int) [][]float64 {
+	votes := p.votes[publisher]
+	if len(votes) == 1 {
+		return votes[0].shares
+	}
+	mixed := make([][]float64, len(p.schema.Columns))
+	for column := range mixed {
+		mixed[column] = make([]float64, len(votes[0].shares[column]))
+		for index, vote := range votes {
+			floats.AddScaled(mixed[column], p.weights[publisher][index], vote.shares[column])
+		}
+	}
+	return mixed
+}
+
+// combineShares returns the winsorized share of each code. A label is never missing.
+func (p *pool) combineShares(column int) []float64 {
+	shares := make([]float64, p.schema.Columns[column].LevelCount()+1)
+	values := make([]float64, len(p.votes))
+	for code := range shares {
+		for publisher := range values {
+			values[publisher] = p.publisherShares[publisher][column][code]
+		}
+		shares[code] = robust.ComputeWinsorizedMean(values, p.colluderCount) + minShare
+	}
+	if column == p.schema.LabelIndex() {
+		shares[len(shares)-1] = 0
+	}
+	floats.Scale(1/floats.Sum(shares), shares)
+	return shares
+}
+
+func (p *pool) getPrevalences() []float64 {
+	return p.shares[p.schema.LabelIndex()][:p.schema.ClassCount()]
+}
+
+// mixSamples returns rows of each publisher, taken from its generators in proportion to their weights.
+func (p *pool) mixSamples() []*batch.Batch {
+	samples := make([]*batch.Batch, len(p.votes))
+	parallel.RunTasks(len(samples), func(publisher int) {
+		weights := p.weights[publisher]
+		heaviest := floats.MaxIdx(weights)
+		rowCount := min(float64(p.votes[publisher][heaviest].sample.RowCount)/weights[heaviest], float64(maxNetworkRowCount/len(samples)))
+		var parts []*batch.Batch
+		for index, vote := range p.votes[publisher] {
+			parts = append(parts, sampleRows(p.schema, []*batch.Batch{vote.sample}, int(weights[index]*rowCount)+1))
+		}
+		samples[publisher] = sampleRows(p.schema, parts, maxSampleRowCount)
+	})
+	return samples
+}
+
+// splitCoefficients returns views of a vector of cells followed by pairs.
+func (p *pool) splitCoefficients(values []float64) labelmodel.Coefficients {
+	return labelmodel.Coefficients{Cells: values[:p.basis.CellCount], Pairs: values[p.basis.CellCount:]}
+}
+
+// compileLogits takes the logit of each class against referenceClass. The zero value stands for zeros.
+func (p *pool) compileLogits(logits []labelmodel.Coefficients) *labelmodel.Model {
+	for class := range logits {
+		if logits[class].Cells == nil {
+			logits[class].Cells = make([]float64, p.basis.CellCount)
+		}
+	}
+	if p.basis.LogitCount == len(logits) {
+		return p.basis.Compile(logits)
+	}
+	if p.referenceClass == 0 {
+		return p.basis.Compile(logits[1:])
+	}
+	negated := slices.Concat(logits[0].Cells, logits[0].Pairs)
+	floats.Scale(-1, negated)
+	return p.basis.Compile([]labelmodel.Coefficients{p.splitCoefficients(negated)})
+}

@@ -1,0 +1,203 @@
+package table
+
+import (
+	"fmt"
+	"math"
+	"slices"
+
+	"cirrus.example/cirrus/internal/consensus/robust"
+	"cirrus.example/cirrus/internal/linalg"
+	"cirrus.example/cirrus/internal/parallel"
+	"cirrus.example/cirrus/internal/schema"
+)
+
+const (
+	maxDeviatingValueCount = 5
+	// The least standard deviations of honest votes. They keep a coefficient on which most publishers
+	// have no data, and so vote zero, from making the others look extreme.
+	minCellSpread = 0.05
+	minPairSpread = 0.004
+	// outlierScore is the Score above which a generator deserves a review.
+	outlierScore = 2.5
+)
+
+// Deviation is how far one generator's labels are from the view, on the trigger where they are furthest.
+type Deviation struct {
+	// Score is that distance, in standard deviations of the publishers' votes, divided by the median
+	// distance of all generators.
+	Score     float64 `json:"score"`
+	IsOutlier bool    `json:"is_outlier,omitempty"`
+	// Weight is the generator's part of its publisher's one vote.
+	Weight float64 `json:"weight"`
+	// Values is the trigger, with the most deviating value first.
+	Values []DeviatingValue `json:"values,omitempty"`
+}
+
+// DeviatingValue is one value of a Deviation's trigger.
+type DeviatingValue struct {
+	// Description names a column and a level or range of it.
+	Description string `json:"description"`
+	Class       string `json:"class"`
+	// LogOdds is what the value adds to the earlier values' effect on Class, beyond its effect in the view.
+	LogOdds float64 `json:"log_odds"`
+}
+
+// candidate is one cell of the basis, as a value of a trigger.
+type candidate struct {
+	description string
+	column      int
+	cell        int
+	// inputs holds the column's inputs, from inputOffset on, at a typical code of the cell.
+	inputOffset int
+	inputs      []float32
+}
+
+// deviationFinder keeps each generator's largest deviation over the classes.
+type deviationFinder struct {
+	pool       *pool
+	candidates []candidate
+	deviations [][]Deviation
+}
+
+func newDeviationFinder(p *pool) *deviationFinder {
+	f := &deviationFinder{pool: p, deviations: make([][]Deviation, len(p.votes))}
+	for publisher, weights := range p.weights {
+		for _, weight := range weights {
+			f.deviations[publisher] = append(f.deviations[publisher], Deviation{Weight: weight})
+		}
+	}
+	for index, column := range p.basis.Columns {
+		for cell := range column.CellCount {
+			var codes []int
+			for code := range column.Shares {
+				isMissing := code == len(column.Shares)-1 && cell == column.CellCount-1
+				if isMissing || column.ValueCells.Row(code)[cell] >= 0.5 {
+					codes = append(codes, code)
+				}
+			}
+			if len(codes) > 0 {
+				f.candidates = append(f.candidates, candidate{
+					description: describeCodes(&p.schema.Columns[index], codes[0], codes[len(codes)-1]),
+					column:      index, cell: column.CellOffset + cell,
+					inputOffset: column.InputOffset, inputs: column.Inputs.Row(codes[len(codes)/2]),
+				})
+			}
+		}
+	}
+	return f
+}
+
+func describeCodes(column *schema.Column, low, high int) string {
+	switch {
+	case low == column.LevelCount():
+		return column.Name + " missing"
+	case !column.IsNumeric():
+		return column.Name + " " + column.Values[low]
+	case low == high:
+		return fmt.Sprintf("%s %g", column.Name, column.Levels()[low])
+	}
+	return fmt.Sprintf("%s %g to %g", column.Name, column.Levels()[low], column.Levels()[high])
+}
+
+// searchClass takes the results of convertVotes and combineClass.
+func (f *deviationFinder) searchClass(class int, converted [][][]float64, consensus classConsensus) {
+	p := f.pool
+	variances := make([]float64, len(consensus.spreads))
+	for index, spread := range consensus.spreads {
+		floor := minPairSpread
+		if index < p.basis.CellCount {
+			floor = minCellSpread
+		}
+		variances[index] = spread*spread + floor*floor
+	}
+	pairVariances := expandPairs(p.basis, variances[p.basis.CellCount:])
+	parallel.RunTasks(len(converted), func(publisher int) {
+		for generator, values := range converted[publisher] {
+			// An effect between zero and the view's is what a generator with little data shows.
+			excesses := make([]float64, len(values))
+			for index, value := range values {
+				excesses[index] = value - clampValue(value, min(consensus.values[index], 0), max(consensus.values[index], 0))
+			}
+			search := triggerSearch{
+				candidates: f.candidates, class: p.schema.Columns[p.schema.LabelIndex()].Values[class],
+				cellExcesses: excesses, cellVariances: variances,
+				pairExcesses: expandPairs(p.basis, excesses[p.basis.CellCount:]), pairVariances: pairVariances,
+			}
+			deviation := &f.deviations[publisher][generator]
+			for _, sign := range []float64{1, -1} {
+				score, trigger := search.findTrigger(sign)
+				if score > deviation.Score {
+					deviation.Score = score
+					deviation.Values = trigger
+				}
+			}
+		}
+	})
+}
+
+// triggerSearch finds the trigger on which one generator deviates by the most standard deviations.
+type triggerSearch struct {
+	candidates                  []candidate
+	class                       string
+	cellExcesses, cellVariances []float64
+	pairExcesses, pairVariances linalg.Matrix
+}
+
+// findTrigger adds values greedily, while the excess times sign grows faster than its standard deviation.
+func (s *triggerSearch) findTrigger(sign float64) (score float64, trigger []DeviatingValue) {
+	// The two vectors hold each input's pair weights with the chosen values, and their variances.
+	inputExcesses := make([]float32, s.pairExcesses.RowCount)
+	inputVariances := make([]float32, s.pairExcesses.RowCount)
+	var usedColumns []int
+	var excess, variance float64
+	for range maxDeviatingValueCount {
+		var best *candidate
+		var bestExcess, bestVariance float64
+		for index := range s.candidates {
+			c := &s.candidates[index]
+			addedExcess := s.cellExcesses[c.cell]
+			addedVariance := s.cellVariances[c.cell]
+			for offset, input := range c.inputs {
+				addedExcess += float64(input * inputExcesses[c.inputOffset+offset])
+				addedVariance += float64(input * input * inputVariances[c.inputOffset+offset])
+			}
+			candidateScore := sign * (excess + addedExcess) / math.Sqrt(variance+addedVariance)
+			if candidateScore > score && !slices.Contains(usedColumns, c.column) {
+				score = candidateScore
+				best = c
+				bestExcess = addedExcess
+				bestVariance = addedVariance
+			}
+		}
+		if best == nil {
+			break
+		}
+		excess += bestExcess
+		variance += bestVariance
+		usedColumns = append(usedColumns, best.column)
+		trigger = append(trigger, DeviatingValue{best.description, s.class, math.Round(100*bestExcess) / 100})
+		for offset, input := range best.inputs {
+			linalg.AddScaled(inputExcesses, s.pairExcesses.Row(best.inputOffset+offset), input)
+			linalg.AddScaled(inputVariances, s.pairVariances.Row(best.inputOffset+offset), input*input)
+		}
+	}
+	return score, trigger
+}
+
+// listDeviations converts the scores to multiples of their median.
+func (f *deviationFinder) listDeviations() [][]Deviation {
+	// With few publishers, or few columns, the median distance can be near zero.
+	const minTypicalScore = 2
+	var scores []float64
+	for _, deviation := range slices.Concat(f.deviations...) {
+		scores = append(scores, deviation.Score)
+	}
+	typicalScore := max(robust.ComputeMedian(scores), minTypicalScore)
+	for _, deviations := range f.deviations {
+		for index := range deviations {
+			deviations[index].Score /= typicalScore
+			deviations[index].IsOutlier = deviations[index].Score > outlierScore
+		}
+	}
+	return f.deviations
+}

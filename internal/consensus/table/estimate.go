@@ -1,0 +1,60 @@
+package table
+
+import "math"
+
+const (
+	// A coefficient is the mean of the votes within windowHalfWidth of the median, by rank. A median
+	// would jump between two kinds of hospital.
+	windowHalfWidth = 0.2
+	// A pair weight is the value nearest zero between two windows that are pairWindowOffset off center.
+	// Most pairs have no effect, and a trigger of eight values involves hundreds.
+	pairWindowOffset = 0.05
+)
+
+// estimate is the consensus of one coefficient. Whatever replaces the votes of any colluderCount
+// publishers, value stays within [low, high].
+type estimate struct{ value, low, high float64 }
+
+func estimateCell(sorted []float64, colluderCount int) estimate {
+	return averageWindow(sorted, 0.5, colluderCount)
+}
+
+func estimatePair(sorted []float64, colluderCount int) estimate {
+	lower := averageWindow(sorted, 0.5-pairWindowOffset, colluderCount)
+	upper := averageWindow(sorted, 0.5+pairWindowOffset, colluderCount)
+	return estimate{
+		value: clampValue(0, lower.value, upper.value),
+		low:   clampValue(0, lower.low, upper.low),
+		high:  clampValue(0, lower.high, upper.high),
+	}
+}
+
+// averageWindow narrows the window if it would reach the colluderCount highest or lowest votes.
+// Replacing that many votes moves each order statistic by at most as many ranks.
+func averageWindow(sorted []float64, center float64, colluderCount int) estimate {
+	count := float64(len(sorted))
+	shift := float64(colluderCount)
+	start := max((center-windowHalfWidth)*count, shift)
+	end := min((center+windowHalfWidth)*count, count-shift)
+	return estimate{
+		value: averageRanks(sorted, start, end),
+		low:   averageRanks(sorted, start-shift, end-shift),
+		high:  averageRanks(sorted, start+shift, end+shift),
+	}
+}
+
+// averageRanks returns the mean over [start, end), where sorted[i] covers [i, i+1).
+func averageRanks(sorted []float64, start, end float64) float64 {
+	sum := 0.0
+	for rank := int(start); rank < min(int(math.Ceil(end)), len(sorted)); rank++ {
+		sum += sorted[rank] * (min(float64(rank+1), end) - max(float64(rank), start))
+	}
+	return sum / (end - start)
+}
+
+func estimateSpread(sorted []float64) float64 {
+	const normalQuartileRange = 1.349
+	return (sorted[len(sorted)-1-len(sorted)/4] - sorted[len(sorted)/4]) / normalQuartileRange
+}
+
+func clampValue(value, low, high float64) float64 { return min(max(value, low), high) }

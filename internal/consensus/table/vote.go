@@ -1,0 +1,132 @@
+package table
+
+import (
+	"errors"
+	"fmt"
+	"math"
+	"slices"
+
+	"gonum.org/v1/gonum/floats"
+
+	"cirrus.example/cirrus/internal/batch"
+	"cirrus.example/cirrus/internal/codec"
+	"cirrus.example/cirrus/internal/digest"
+	"cirrus.example/cirrus/internal/labelmodel"
+	"cirrus.example/cirrus/internal/schema"
+)
+
+const (
+	// The priors of a vote are wide, and do not depend on its row count: noise averages out over the
+	// publishers, but shrinkage does not.
+	voteCategorySD = 1.5
+	votePairSD     = 0.03
+	voteScoreCount = 48
+	// A label of more than maxPairClassCount classes has main effects only.
+	maxPairClassCount = 16
+	// maxVoteLogitCount bounds rows times classes, and with it the time of a vote.
+	maxVoteLogitCount = 2 * MaxVoteRowCount
+	// maxSampleSize bounds the rows that a vote keeps for the network, in bytes.
+	maxSampleSize     = 512 << 10
+	maxSampleRowCount = 20_000
+)
+
+var voteFormat = codec.Format{Name: "table vote", Version: 1}
+
+// Vote is all that Combine needs of one generator. It depends on no other publisher, so it stays
+// valid for as long as its batches do. It is immutable.
+type Vote struct {
+	// shares[column][code] covers all rows, and sample holds some of them.
+	shares [][]float64
+	sample *batch.Batch
+	// labels was fitted on the basis of shares.
+	labels *labelmodel.Model
+}
+
+type storedVote struct {
+	Schema digest.Digest     `json:"schema"`
+	Shares [][]float64       `json:"shares"`
+	Sample []byte            `json:"sample"`
+	Labels *labelmodel.Model `json:"labels"`
+}
+
+// ComputeVote reads up to MaxVoteRowCount rows of batches, which must have at least one. It runs on one core.
+func ComputeVote(tableSchema *schema.Schema, batches []*batch.Batch) *Vote {
+	rows := sampleRows(tableSchema, batches, MaxVoteRowCount)
+	shares := labelmodel.CountShares(tableSchema, rows.Columns)
+	basis := labelmodel.NewBasis(tableSchema, shares, voteCategorySD)
+	options := labelmodel.FitOptions{Ridge: 1, PairSD: votePairSD}
+	if tableSchema.ClassCount() <= maxPairClassCount {
+		options.ScoreCount = voteScoreCount
+	}
+	fitRows := sampleRows(tableSchema, []*batch.Batch{rows}, maxVoteLogitCount/tableSchema.ClassCount())
+	sampleRowCount := min(maxSampleSize/batch.ComputeRowSize(tableSchema), maxSampleRowCount)
+	return &Vote{
+		shares: shares,
+		sample: sampleRows(tableSchema, []*batch.Batch{rows}, sampleRowCount),
+		labels: basis.Compile(basis.Fit(fitRows.Columns, options)),
+	}
+}
+
+// sampleRows returns up to maxRowCount evenly spaced rows of batches. The result may be one of batches.
+func sampleRows(tableSchema *schema.Schema, batches []*batch.Batch, maxRowCount int) *batch.Batch {
+	total := 0
+	for _, b := range batches {
+		total += b.RowCount
+	}
+	if len(batches) == 1 && total <= maxRowCount {
+		return batches[0]
+	}
+	sample := batch.New(tableSchema, min(total, maxRowCount))
+	batchStart := 0
+	filledCount := 0
+	for _, b := range batches {
+		var rows []int
+		for next := filledCount; next*total/sample.RowCount < batchStart+b.RowCount; next++ {
+			rows = append(rows, next*total/sample.RowCount-batchStart)
+		}
+		for column, codes := range b.Columns {
+			sampled := sample.Columns[column][filledCount:]
+			for index, row := range rows {
+				sampled[index] = codes[row]
+			}
+		}
+		batchStart += b.RowCount
+		filledCount += len(rows)
+	}
+	return sample
+}
+
+// Marshal encodes the vote for LoadVote.
+func (v *Vote) Marshal() []byte {
+	return voteFormat.Marshal(storedVote{v.sample.Schema.Digest(), v.shares, v.sample.Bytes(), v.labels})
+}
+
+// LoadVote decodes a vote that was computed for tableSchema.
+func LoadVote(tableSchema *schema.Schema, encoded []byte) (*Vote, error) {
+	var stored storedVote
+	if err := voteFormat.Unmarshal(encoded, &stored); err != nil {
+		return nil, err
+	}
+	sample, err := batch.Parse(tableSchema, stored.Sample)
+	if err == nil {
+		err = stored.validateShape(tableSchema)
+	}
+	if err != nil {
+		return nil, fmt.Errorf("vote on table %q: %w", tableSchema.Name, err)
+	}
+	return &Vote{shares: stored.Shares, sample: sample, labels: stored.Labels}, nil
+}
+
+func (s *storedVote) validateShape(tableSchema *schema.Schema) error {
+	if s.Schema != tableSchema.Digest() || len(s.Shares) != len(tableSchema.Columns) || s.Labels == nil {
+		return errors.New("it was computed for another schema")
+	}
+	for column, shares := range s.Shares {
+		hasAllCodes := len(shares) == tableSchema.Columns[column].LevelCount()+1
+		isDistribution := hasAllCodes && slices.Min(shares) >= 0 && math.Abs(floats.Sum(shares)-1) < 1e-6
+		if !isDistribution {
+			return fmt.Errorf("the shares of column %d are not a distribution of its codes", column)
+		}
+	}
+	return s.Labels.Validate(tableSchema)
+}
