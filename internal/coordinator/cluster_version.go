@@ -40,6 +40,16 @@ func (s *Server) collectReplicaReports(ctx context.Context, nodes []protocol.Nod
 	return reports
 }
 
+func (s *Server) listOutdatedCoordinators(ctx context.Context) (names []string) {
+	nodes := s.loadDirectory().Coordinators
+	for index, report := range s.collectReplicaReports(ctx, nodes) {
+		if report.LatestVersion < protocol.LatestClusterVersion {
+			names = append(names, nodes[index].Name)
+		}
+	}
+	return names
+}
+
 // upgradeLedger runs on the leader until the ledger has this release's cluster version and checks.
 func (s *Server) upgradeLedger(ctx context.Context) {
 	for !s.raiseClusterVersion(ctx) || !s.updateChecks(ctx) {

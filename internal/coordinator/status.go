@@ -37,6 +37,10 @@ func (s *Server) getStatus(ctx context.Context, _ protocol.Peer, _ protocol.Empt
 			status.Tables[index].VerdictLatency = summarizeLatencies(driver.getLatencies(table.Name))
 		}
 	})
+	status.ClusterVersion = readLocal(s, ledger.GetClusterVersion)
+	if status.ClusterVersion < protocol.LatestClusterVersion {
+		status.OutdatedCoordinators = s.listOutdatedCoordinators(ctx)
+	}
 	status.Nodes = append(s.probeCoordinators(ctx), s.listStorageStatuses()...)
 	return status, nil
 }

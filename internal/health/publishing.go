@@ -20,6 +20,10 @@ func (o *observation) listPublishingProblems() (problems []string) {
 	if o.status.IsRestoring {
 		problems = append(problems, "the exchange was restored, and is read-only until 'cirrus alliance resume'")
 	}
+	if names := o.status.OutdatedCoordinators; len(names) > 0 {
+		problems = append(problems, fmt.Sprintf("an upgrade is unfinished, so the cluster version is still %d; "+
+			"run the new release on %v, or remove them", o.status.ClusterVersion, names))
+	}
 	if o.countSpareWriters() < 0 {
 		problems = append(problems, fmt.Sprintf("a batch needs %d writable storage nodes, and no node that follows the ledger "+
 			"reaches that many; start the others, and check their disks and links", o.getMinWritableCount()))

@@ -10,6 +10,11 @@ type Status struct {
 	Term          uint64 `json:"term"`
 	Version       int64  `json:"version"`
 	ColluderCount int    `json:"colluder_count"`
+	// ClusterVersion is zero if the leader's release predates cluster versions.
+	ClusterVersion ClusterVersion `json:"cluster_version,omitempty"`
+	// OutdatedCoordinators keep the cluster version below the leader's latest: each runs an older
+	// release, or is down.
+	OutdatedCoordinators []string `json:"outdated_coordinators,omitempty"`
 	// IsRestoring means that the ledger was restored, and is read-only until it is resumed.
 	IsRestoring bool `json:"is_restoring,omitempty"`
 	// PendingCount is the backlog: acknowledged releases without a verdict.

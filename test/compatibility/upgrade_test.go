@@ -1,0 +1,30 @@
+package compatibility
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"cirrus.example/cirrus/internal/pki"
+	"cirrus.example/cirrus/internal/protocol"
+	"cirrus.example/cirrus/internal/schema"
+	"cirrus.example/cirrus/internal/screen"
+)
+
+func TestStoredAllianceGetsTheLatestClusterVersionAndChecks(t *testing.T) {
+	runOnEachRelease(t, func(t *testing.T, a *alliance, _ storedContent) {
+		a.startNodes(nil)
+		operator := a.openClient(pki.OperatorName)
+		a.waitUntil(func(t *assert.CollectT) {
+			directory, err := operator.GetDirectory(a.ctx, 0)
+			require.NoError(t, err)
+			require.Equal(t, protocol.LatestClusterVersion, directory.ClusterVersion)
+			for _, table := range directory.Tables {
+				parsed := schema.MustParse(table.Schema)
+				require.Equal(t, screen.ListReferenceChecks(parsed), table.ReferenceChecks)
+				require.Equal(t, screen.ListInspectionChecks(parsed), table.InspectionChecks)
+			}
+		})
+	})
+}
