@@ -1,5 +1,7 @@
 # Restoring the ledger after losing a majority
 
+Superseded by [a restore that undoes nothing](ledger-archive.md), except for storage nodes without an archive.
+
 ## Problem
 
 A restored ledger has forgotten charges, release IDs and versions. If it simply went on, it would issue

@@ -81,7 +81,7 @@ func (c Resume) apply(tx *transaction) (empty protocol.Empty, err error) {
 	}
 	// The lost ledger may have rejected these, and a rejected batch must never be accepted.
 	for _, state := range ListPanels(tx) {
-		verdict := tx.finishRelease(&state, protocol.StateRejected, "the exchange was restored and may have lost the verdict; publish under a new release ID")
+		verdict := tx.cancelRelease(&state, "the exchange was restored and may have lost the verdict; publish under a new release ID")
 		tx.appendEvent(&protocol.Event{Restore: protocol.RestoreRecovered, Verdict: verdict})
 	}
 	if c.NewPoolID != "" {

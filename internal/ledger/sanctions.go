@@ -6,6 +6,7 @@ import (
 	"unicode"
 
 	"cirrus.example/cirrus/internal/kv"
+	"cirrus.example/cirrus/internal/panel"
 	"cirrus.example/cirrus/internal/protocol"
 )
 
@@ -95,9 +96,21 @@ func (tx *transaction) clearPenalties(site string) {
 func (tx *transaction) rejectPendingReleases(selector *protocol.Entry, reason string) {
 	for _, state := range ListPanels(tx) {
 		if state.IsSelectedBy(selector) {
-			tx.appendEvent(&protocol.Event{Verdict: tx.finishRelease(&state, protocol.StateRejected, reason)})
+			tx.appendEvent(&protocol.Event{Verdict: tx.cancelRelease(&state, reason)})
 		}
 	}
+}
+
+// cancelRelease rejects a pending release without a verdict of its panel. A calibration can then
+// be repeated at once, because its table may be waiting for it.
+func (tx *transaction) cancelRelease(state *panel.State, reason string) *protocol.Verdict {
+	manifest := &state.Manifest
+	if manifest.IsCalibration && HasClusterVersion(tx, protocol.ClusterVersion2) {
+		calibrations.selectGroup(manifest.Table).update(tx, manifest.Site, func(record *calibrationRecord) {
+			record.RegistrationTimeMs = 0
+		})
+	}
+	return tx.finishRelease(state, protocol.StateRejected, reason)
 }
 
 // Recall appends a recall to the pool log and returns its entry. It also rejects the matching

@@ -1,0 +1,37 @@
+package ledger_test
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"cirrus.example/cirrus/internal/ledger"
+	"cirrus.example/cirrus/internal/ledger/ledgertest"
+	"cirrus.example/cirrus/internal/protocol"
+)
+
+func TestCancelledCalibrationCanBeRepeatedAtOnce(t *testing.T) {
+	suspendAndLift := func(l *ledgertest.Ledger) {
+		for _, isSuspended := range []bool{true, false} {
+			suspension := ledger.SetSuspension{Name: publisher.Name, IsSuspended: isSuspended, Reason: "test"}
+			ledgertest.MustExecute(l, ledgertest.Operator, suspension)
+		}
+	}
+	restoreAndResume := func(l *ledgertest.Ledger) {
+		ledger.BeginRestore(l, l.TimeMs, "a backup")
+		ledgertest.MustExecute(l, ledgertest.Operator, ledger.Resume{})
+		ledgertest.MustExecute(l, publisher, ledger.ConfirmCharges{RestoreID: l.TimeMs})
+	}
+	for _, cancel := range []func(*ledgertest.Ledger){suspendAndLift, restoreAndResume} {
+		l := ledgertest.NewLedger(7, false)
+		first, second := newManifest("first"), newManifest("second")
+		first.IsCalibration = true
+		second.IsCalibration = true
+		ledgertest.MustExecute(l, ledgertest.StorageNode, l.NewRegisterCommand(first))
+		_, err := ledger.CheckManifest(l, &second, l.TimeMs)
+		require.Equal(t, protocol.CodeOverloaded, protocol.GetCode(err))
+		cancel(l)
+		_, err = ledger.CheckManifest(l, &second, l.TimeMs)
+		require.NoError(t, err)
+	}
+}
