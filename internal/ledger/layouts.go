@@ -31,7 +31,11 @@ func validateLayout(store kv.Reader, layout *protocol.Layout) error {
 		return protocol.NewError(protocol.CodeOutdatedLayout, "attempt %s was aborted", layout.AttemptID)
 	}
 	expectedNames := slices.Sorted(slices.Values(protocol.ListNames(record.getTargetNodes())))
-	if !slices.Equal(slices.Sorted(slices.Values(layout.Nodes)), expectedNames) || len(layout.ShardDigests) != len(layout.Nodes) {
+	names := slices.Sorted(slices.Values(layout.Nodes))
+	if layout.Options.WrittenNodeCount > 0 {
+		names = slices.DeleteFunc(names, func(name string) bool { return name == protocol.VacantSlot })
+	}
+	if !slices.Equal(names, expectedNames) || len(layout.ShardDigests) != len(layout.Nodes) {
 		return protocol.NewError(protocol.CodeInvalid, "the layout needs one shard for each storage node of epoch %d", layout.Epoch)
 	}
 	if layout.FileSize < 1 || layout.FileDigest.IsZero() || layout.DataShardCount < 1 || layout.DataShardCount > len(layout.Nodes) {

@@ -19,6 +19,8 @@ const (
 	CodeConflict   Code = "conflict"
 	CodeOverBudget Code = "over_budget"
 	CodeOverQuota  Code = "over_quota"
+	// CodeStorageFull: too few storage nodes have free space.
+	CodeStorageFull Code = "storage_full"
 	// CodeUncharged: the release names a generator that the ledger has not charged.
 	CodeUncharged Code = "uncharged"
 	// CodeNotReady: the table lacks the validators, calibration or publishers for this call.

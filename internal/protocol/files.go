@@ -14,6 +14,8 @@ var (
 	// ShardRoute serves a GET of the node's shard of an attempt, and a PUT with ShardHeader, which
 	// succeeds once the shard is durable.
 	ShardRoute = newRoute("/v1/shards/{digest}/{attempt}", RoleStorage)
+	// RebuiltShardRoute serves a GET of the caller's own shard, computed from the other shards.
+	RebuiltShardRoute = newRoute("/v1/rebuilt-shards/{digest}/{attempt}", RoleStorage)
 )
 
 // Headers of the bulk routes.

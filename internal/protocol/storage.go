@@ -37,6 +37,8 @@ var (
 // Endpoints that each storage node serves about itself.
 var (
 	GetStorageStatus = newEndpoint[Empty, StorageStatus]("get-storage-status", RoleOperator, RoleAuditor, RoleCoordinator, RoleStorage)
+	// ListPresentShards returns those of the attempts of which the node holds a shard.
+	ListPresentShards = newEndpoint[[]Attempt, []Attempt]("list-present-shards", RoleStorage)
 	// GetStorageHealth is the heartbeat between storage nodes.
 	GetStorageHealth = newEndpoint[Empty, StorageHealth]("get-storage-health", RoleStorage)
 )
@@ -67,6 +69,8 @@ type Layout struct {
 	ShardDigests []uint64 `json:"shard_digests"`
 	// Revision is the layout's position in the ledger's sequence of layouts. The ledger sets it.
 	Revision uint64 `json:"revision"`
+
+	Options LayoutOptions `json:"options,omitzero" cbor:"-"`
 }
 
 // UploadCheck holds the first outcome of a repeated manifest, or nil for a new one.
@@ -139,6 +143,9 @@ type StorageChange struct {
 // StorageHealth tells whether a storage node takes shards.
 type StorageHealth struct {
 	Name string `json:"name"`
+	// HasReserve is true if the node takes the shards of re-encoded files, which a full one still does.
+	HasReserve bool      `json:"has_reserve,omitempty"`
+	Disk       DiskSpace `json:"disk,omitzero"`
 	// IsWritable is false while the disk is full, failing or stalled.
 	IsWritable bool `json:"is_writable"`
 	// IsLagging means that the node reaches no leader, or is far behind it.
@@ -148,6 +155,15 @@ type StorageHealth struct {
 	Load            StorageLoad `json:"load,omitzero"`
 	// FitFailures maps a table to the error with which this node's fits of it keep failing.
 	FitFailures map[string]string `json:"fit_failures,omitempty"`
+}
+
+// DiskSpace describes the file system of a storage node's shards.
+type DiskSpace struct {
+	TotalBytes int64 `json:"total_bytes"`
+	FreeBytes  int64 `json:"free_bytes"`
+	// IsLow is set below a fifth of TotalBytes, and IsFull once the node takes no new file.
+	IsLow  bool `json:"is_low,omitempty"`
+	IsFull bool `json:"is_full,omitempty"`
 }
 
 // StorageLoad lets a storage node compare itself with the others.
@@ -167,6 +183,8 @@ type StorageStatus struct {
 	FileBytes int64 `json:"file_bytes"`
 	// StoredBytes is the disk space of this node's shards.
 	StoredBytes int64 `json:"stored_bytes"`
+	// DaysUntilFull extrapolates the last week's growth. It is absent if the pool has not grown.
+	DaysUntilFull *float64 `json:"days_until_full,omitempty"`
 	// MissingShardCount is this node's repair backlog.
 	MissingShardCount int64 `json:"missing_shard_count"`
 	// OutdatedLayoutCount counts the files of the exchange that await re-encoding, because they

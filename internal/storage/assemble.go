@@ -58,6 +58,7 @@ func (n *Node) rankShards(layout *protocol.Layout) []int {
 	var local, reachable, unreachable []int
 	for shardIndex, name := range layout.Nodes {
 		switch {
+		case name == protocol.VacantSlot:
 		case name == n.name:
 			local = append(local, shardIndex)
 		case n.peers.getPeer(name).isUnreachable.Load():
@@ -87,7 +88,7 @@ func (n *Node) fetchShards(ctx context.Context, layout *protocol.Layout) ([][]by
 	hedge := time.NewTicker(minHedgeDelay + hedgeDelayPerByte*time.Duration(layout.FileSize))
 	defer hedge.Stop()
 
-	shards := make([][]byte, len(order))
+	shards := make([][]byte, len(layout.Nodes))
 	var failures []error
 	for receivedCount := 0; receivedCount < layout.DataShardCount; {
 		if len(order)-len(failures) < layout.DataShardCount || ctx.Err() != nil {

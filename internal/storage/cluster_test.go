@@ -2,6 +2,7 @@ package storage_test
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -49,6 +50,8 @@ type testCluster struct {
 	stopValidators  func()
 
 	uploadCount uint64
+	// rowCount is that of new uploads, or zero for 2,000.
+	rowCount int
 	// acknowledged lists the files that must never be lost.
 	acknowledged []digest.Digest
 }
@@ -56,6 +59,7 @@ type testCluster struct {
 type testNode struct {
 	protocol.Node
 	dataDirectory  string
+	diskCapacity   int64
 	server         *storage.Node
 	isPaused       atomic.Bool
 	stop           func()
@@ -116,7 +120,7 @@ func (c *testCluster) addNode(member protocol.Node, listener net.Listener) {
 // runNode leaves the node no cache, so that every read assembles shards from disks.
 func (c *testCluster) runNode(node *testNode, listener net.Listener) {
 	server, err := storage.Open(c.GetProfileDirectory(node.Name), storage.Options{
-		CacheSize: 1, CollectionDelay: time.Second, FitMemoryLimit: node.fitMemoryLimit,
+		CacheSize: 1, CollectionDelay: time.Second, DiskCapacity: node.diskCapacity, FitMemoryLimit: node.fitMemoryLimit,
 	})
 	require.NoError(c.t, err)
 	node.server, node.stop = server, c.startServer(server.Run, pausableListener{listener, &node.isPaused})
@@ -161,7 +165,7 @@ type upload struct {
 
 func (c *testCluster) newUpload(site *coordinatortest.Site) *upload {
 	c.uploadCount++
-	random, rows := rand.New(rand.NewPCG(1, c.uploadCount)), batch.New(testSchema, 2000)
+	random, rows := rand.New(rand.NewPCG(1, c.uploadCount)), batch.New(testSchema, cmp.Or(c.rowCount, 2000))
 	for index, codes := range rows.Columns {
 		for row := range codes {
 			codes[row] = byte(random.IntN(testSchema.Columns[index].LevelCount()))

@@ -6,6 +6,8 @@ import (
 	"sync"
 	"time"
 
+	"golang.org/x/time/rate"
+
 	"cirrus.example/cirrus/internal/protocol"
 	"cirrus.example/cirrus/internal/rpc"
 )
@@ -46,14 +48,7 @@ func (q *garbageQueue) removeDueCandidates() (attempts []protocol.Attempt) {
 
 // collectGarbage deletes the shards of attempts that the ledger has aborted, and no others.
 func (n *Node) collectGarbage(ctx context.Context) {
-	hasListedDisk := false
 	runPeriodically(ctx, "garbage collection", collectionInterval, func(ctx context.Context) (err error) {
-		if !hasListedDisk {
-			if err := n.listOrphans(ctx); err != nil {
-				return err
-			}
-			hasListedDisk = true
-		}
 		for attempts := range slices.Chunk(n.garbage.removeDueCandidates(), layoutPageSize) {
 			if err == nil {
 				err = n.collectAttempts(ctx, attempts)
@@ -66,16 +61,14 @@ func (n *Node) collectGarbage(ctx context.Context) {
 	})
 }
 
-// listOrphans finds the garbage that an earlier process left.
+// listOrphans finds the garbage that an earlier process left. It is part of the scrub.
 func (n *Node) listOrphans(ctx context.Context) error {
-	if err := n.catalog.Synchronize(ctx); err != nil {
-		return err
-	}
+	limiter := rate.NewLimiter(orphanCheckRate, orphanCheckRate)
 	return n.disk.VisitAttempts(func(attempt protocol.Attempt) error {
 		if n.isUnreferenced(attempt) {
 			n.garbage.addCandidate(attempt)
 		}
-		return ctx.Err()
+		return limiter.Wait(ctx)
 	})
 }
 

@@ -2,6 +2,7 @@ package storage
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"path/filepath"
 	"sync"
@@ -9,14 +10,20 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"cirrus.example/cirrus/internal/bufferpool"
 	"cirrus.example/cirrus/internal/durable"
 	"cirrus.example/cirrus/internal/protocol"
+	"cirrus.example/cirrus/internal/storage/erasure"
 	"cirrus.example/cirrus/internal/storage/shardstore"
 )
 
 const (
-	// reservedSpace stays free of shards, for the indexes.
-	reservedSpace     = 256 << 20
+	// reservedSpace stays free of new files. Re-encoding may use it down to minFreeSpace, because
+	// it needs space before it frees more. The rest is for the indexes.
+	reservedSpace = 256 << 20
+	minFreeSpace  = 64 << 20
+	// lowSpaceDivisor gives the share of a disk below which free space is low.
+	lowSpaceDivisor   = 5
 	diskCheckInterval = 500 * time.Millisecond
 	// segmentCheckInterval keeps the check of 10,000 segments below 1% of a core.
 	segmentCheckInterval = 5 * time.Second
@@ -24,68 +31,149 @@ const (
 	diskStallTimeout = 5 * time.Second
 )
 
+// errSlotConflict means that a node already holds another shard of the same attempt.
+var errSlotConflict = errors.New("the node holds another shard of this attempt")
+
 // disk is the node's shard store, with its health.
 type disk struct {
 	*shardstore.Store
 	directory string
+	// capacity, if not zero, replaces the size of the file system.
+	capacity  int64
 	onWritten func(protocol.Attempt)
 
 	mutex sync.Mutex
 	// failure is set from a failed write until a probe succeeds.
-	failure         error
-	writeStartTimes map[protocol.Attempt]time.Time
+	failure error
+	space   protocol.DiskSpace
+	writes  map[protocol.Attempt]*shardWrite
 }
 
-func openDisk(directory string, onWritten func(protocol.Attempt)) (*disk, error) {
+// shardWrite is one or more concurrent writes of the same shard.
+type shardWrite struct {
+	startTime   time.Time
+	shardDigest uint64
+	count       int
+}
+
+func openDisk(directory string, capacity int64, onWritten func(protocol.Attempt)) (*disk, error) {
 	store, err := shardstore.Open(directory)
-	return &disk{Store: store, directory: directory, onWritten: onWritten, writeStartTimes: map[protocol.Attempt]time.Time{}}, err
+	if err != nil {
+		return nil, err
+	}
+	opened := &disk{
+		Store: store, directory: directory, capacity: capacity, onWritten: onWritten,
+		writes: map[protocol.Attempt]*shardWrite{},
+	}
+	_ = opened.checkDisk() // monitorDisk reports a failure.
+	return opened, nil
 }
 
-// writeShard returns nil once shard is durable.
+// writeShard returns nil once shard is durable. It never replaces another shard of attempt, so a
+// delayed write for an outdated membership cannot destroy one that a layout relies on.
 func (d *disk) writeShard(attempt protocol.Attempt, shard []byte, shardDigest uint64) error {
-	if err := d.checkWritable(); err != nil {
+	return d.putShard(attempt, shard, shardDigest, false)
+}
+
+// replaceShard is writeShard for a shard that was verified against the committed layout.
+func (d *disk) replaceShard(attempt protocol.Attempt, shard []byte, shardDigest uint64) error {
+	return d.putShard(attempt, shard, shardDigest, true)
+}
+
+func (d *disk) putShard(attempt protocol.Attempt, shard []byte, shardDigest uint64, mayReplace bool) error {
+	if err := d.checkReserve(); err != nil {
 		return err
 	}
-	d.mutex.Lock()
-	d.writeStartTimes[attempt] = time.Now()
-	d.mutex.Unlock()
-
+	if err := d.startWrite(attempt, shardDigest); err != nil {
+		return err
+	}
+	defer d.finishWrite(attempt)
+	if !mayReplace && d.holdsOtherShard(attempt, shardDigest) {
+		return errSlotConflict
+	}
 	err := d.Put(attempt, shard, shardDigest)
 	d.onWritten(attempt)
-
-	d.mutex.Lock()
-	defer d.mutex.Unlock()
-	delete(d.writeStartTimes, attempt)
 	if err != nil {
+		d.mutex.Lock()
+		defer d.mutex.Unlock()
 		d.failure = err
 	}
 	return err
 }
 
+func (d *disk) holdsOtherShard(attempt protocol.Attempt, shardDigest uint64) bool {
+	existing, err := d.Get(attempt)
+	defer bufferpool.Put(existing)
+	return err == nil && erasure.ComputeShardDigest(existing) != shardDigest
+}
+
+func (d *disk) startWrite(attempt protocol.Attempt, shardDigest uint64) error {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	if d.writes[attempt] == nil {
+		d.writes[attempt] = &shardWrite{startTime: time.Now(), shardDigest: shardDigest}
+	}
+	if d.writes[attempt].shardDigest != shardDigest {
+		return errSlotConflict
+	}
+	d.writes[attempt].count++
+	return nil
+}
+
+func (d *disk) finishWrite(attempt protocol.Attempt) {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	d.writes[attempt].count--
+	if d.writes[attempt].count == 0 {
+		delete(d.writes, attempt)
+	}
+}
+
 func (d *disk) isWriting(attempt protocol.Attempt) bool {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
-	return !d.writeStartTimes[attempt].IsZero()
+	return d.writes[attempt] != nil
 }
 
-func (d *disk) checkWritable() error {
+func (d *disk) getSpace() protocol.DiskSpace {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
-	for _, startTime := range d.writeStartTimes {
-		if time.Since(startTime) > diskStallTimeout {
+	return d.space
+}
+
+// checkWritable fails unless the disk takes the shards of new files.
+func (d *disk) checkWritable() error {
+	if d.getSpace().IsFull {
+		return fmt.Errorf("%s has under %d MiB free; enlarge it or add storage nodes", d.directory, reservedSpace>>20)
+	}
+	return d.checkReserve()
+}
+
+// checkReserve fails unless the disk takes the shards of re-encoded files.
+func (d *disk) checkReserve() error {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	for _, write := range d.writes {
+		if time.Since(write.startTime) > diskStallTimeout {
 			return fmt.Errorf("a write to %s has taken over %s", d.directory, diskStallTimeout)
 		}
 	}
 	return d.failure
 }
 
+// getHealth fills in the fields that describe the disk.
+func (d *disk) getHealth(name string) protocol.StorageHealth {
+	return protocol.StorageHealth{
+		Name: name, IsWritable: d.checkWritable() == nil, HasReserve: d.checkReserve() == nil, Disk: d.getSpace(),
+	}
+}
+
 func (d *disk) monitorDisk(ctx context.Context) {
 	runPeriodically(ctx, "the disk check", diskCheckInterval, func(context.Context) error {
-		err := d.probeDisk()
-		d.mutex.Lock()
-		defer d.mutex.Unlock()
-		d.failure = err
-		return err
+		if err := d.checkDisk(); err != nil {
+			return err
+		}
+		return d.checkWritable()
 	})
 }
 
@@ -95,13 +183,34 @@ func (d *disk) monitorSegments(ctx context.Context) {
 	})
 }
 
-func (d *disk) probeDisk() error {
-	usage, err := vfs.Default.GetDiskUsage(d.directory)
-	if err == nil && usage.AvailBytes < reservedSpace {
-		return fmt.Errorf("%s has under %d MiB free; free space or add a storage node", d.directory, reservedSpace>>20)
+// checkDisk measures the free space, and probes a disk whose last write failed.
+func (d *disk) checkDisk() error {
+	space, err := d.measureSpace()
+	if err == nil && space.FreeBytes < minFreeSpace {
+		err = fmt.Errorf("%s has under %d MiB free; enlarge it, or delete other files", d.directory, minFreeSpace>>20)
 	}
-	if err == nil && d.checkWritable() != nil {
-		return durable.WriteFile(filepath.Join(d.directory, "probe"), []byte{0})
+	if err == nil && d.checkReserve() != nil {
+		err = durable.WriteFile(filepath.Join(d.directory, "probe"), []byte{0})
 	}
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	d.failure = err
+	d.space = space
 	return err
+}
+
+func (d *disk) measureSpace() (space protocol.DiskSpace, err error) {
+	usage, err := vfs.Default.GetDiskUsage(d.directory)
+	if err != nil {
+		return space, err
+	}
+	space.TotalBytes = int64(usage.TotalBytes)
+	space.FreeBytes = int64(usage.AvailBytes)
+	if d.capacity != 0 {
+		space.TotalBytes = d.capacity
+		space.FreeBytes = min(space.FreeBytes, d.capacity-d.GetStoredBytes())
+	}
+	space.IsFull = space.FreeBytes < reservedSpace
+	space.IsLow = space.IsFull || space.FreeBytes < space.TotalBytes/lowSpaceDivisor
+	return space, nil
 }

@@ -50,7 +50,7 @@ func computeSuspicionDelay(peakLatencies []time.Duration) time.Duration {
 func (s *peerSet) sendHeartbeat(ctx context.Context, target *peer, address string, suspicionDelay time.Duration) {
 	defer target.hasPendingHeartbeat.Store(false)
 	if target.disk != nil {
-		s.recordHealth(target, protocol.StorageHealth{Name: target.name, IsWritable: s.disk.checkWritable() == nil})
+		s.recordHealth(target, s.disk.getHealth(target.name))
 		return
 	}
 	start, response := time.Now(), make(chan protocol.StorageHealth)
@@ -81,7 +81,7 @@ func (s *peerSet) sendHeartbeat(ctx context.Context, target *peer, address strin
 func (s *peerSet) recordHealth(target *peer, health protocol.StorageHealth) {
 	target.health.Store(&health)
 	target.isUnreachable.Store(health.Name != target.name)
-	target.isUnwritable.Store(health.Name != target.name || !health.IsWritable)
+	target.isUnwritable.Store(health.Name != target.name || (!health.IsWritable && !health.HasReserve))
 	if target.isUnwritable.Load() {
 		s.heartbeatFailed.Broadcast()
 	}

@@ -147,8 +147,12 @@ func (n *Node) isUnrecoverable(ctx context.Context, layout *protocol.Layout) boo
 	ctx, cancel := context.WithTimeout(ctx, shardTimeout)
 	defer cancel()
 	remainingNodes := protocol.ListNames(n.members.GetSnapshot().GetTargetNodes())
-	var intactCount, answerCount int
+	var nodeCount, intactCount, answerCount int
 	for shardIndex, name := range layout.Nodes {
+		if name == protocol.VacantSlot {
+			continue
+		}
+		nodeCount++
 		isRemaining := slices.Contains(remainingNodes, name)
 		if !isRemaining && n.peers.getPeer(name).isUnreachable.Load() {
 			continue
@@ -164,7 +168,7 @@ func (n *Node) isUnrecoverable(ctx context.Context, layout *protocol.Layout) boo
 			return false
 		}
 	}
-	return intactCount < layout.DataShardCount && answerCount > len(layout.Nodes)/2
+	return intactCount < layout.DataShardCount && answerCount > nodeCount/2
 }
 
 func isShardLost(err error) bool {

@@ -42,6 +42,8 @@ type Options struct {
 	CacheSize int64
 	// CollectionDelay is the time that an upload has to register its shards before they are garbage.
 	CollectionDelay time.Duration
+	// DiskCapacity is the space for shards, in bytes. The default is the whole file system.
+	DiskCapacity int64
 	// FitMemoryLimit is the memory of each process that fits a consensus model, in bytes.
 	FitMemoryLimit int64
 }
@@ -67,6 +69,7 @@ type Node struct {
 	reads       readLimits
 	views       *viewRenderer
 	repairs     *repairQueue
+	presence    presenceCursor
 	lostFiles   *lostFileSet
 	garbage     *garbageQueue
 	counters    counters
@@ -102,7 +105,7 @@ func Open(directory string, options Options) (*Node, error) {
 	if n.exchangeKey, err = pki.LoadExchangeKey(directory); err != nil {
 		return nil, err
 	}
-	if err := n.openData(dataDirectory); err != nil {
+	if err := n.openData(dataDirectory, options.DiskCapacity); err != nil {
 		return nil, errors.Join(err, n.lock.Close())
 	}
 	n.archive = archive.New(filepath.Join(dataDirectory, "archive"), client, n.catalog.GetPosition)
@@ -115,18 +118,21 @@ func Open(directory string, options Options) (*Node, error) {
 	return n, nil
 }
 
-func (n *Node) openData(directory string) (err error) {
+func (n *Node) openData(directory string, diskCapacity int64) (err error) {
 	if err := durable.MakeDirectory(directory); err != nil {
 		return err
 	}
 	if isLocked, err := n.lock.TryLock(); !isLocked {
 		return cmp.Or(err, fmt.Errorf("another storage node is using %s; stop it first", directory))
 	}
-	if n.disk, err = openDisk(filepath.Join(directory, "shards"), n.garbage.addCandidate); err != nil {
+	if n.disk, err = openDisk(filepath.Join(directory, "shards"), diskCapacity, n.garbage.addCandidate); err != nil {
 		return err
 	}
 	if n.catalog, err = catalog.Open(filepath.Join(directory, "catalog"), n.client, n.members, n.garbage.addCandidate); err != nil {
 		return errors.Join(err, n.disk.Close())
+	}
+	if err := n.loadPresenceCursor(); err != nil {
+		return errors.Join(err, n.catalog.Close(), n.disk.Close())
 	}
 	return nil
 }
@@ -138,6 +144,8 @@ func (n *Node) registerRoutes() {
 	n.router.HandleRoute(http.MethodGet, protocol.ViewRoute, n.serveView)
 	n.router.HandleRoute(http.MethodGet, protocol.ShardRoute, n.serveShard)
 	n.router.HandleRoute(http.MethodPut, protocol.ShardRoute, n.receiveShard)
+	n.router.HandleRoute(http.MethodGet, protocol.RebuiltShardRoute, n.serveRebuiltShard)
+	rpc.Handle(n.router, protocol.ListPresentShards, n.listPresentShards)
 	rpc.Handle(n.router, protocol.GetStorageHealth, n.getHealth)
 	rpc.Handle(n.router, protocol.ListPendingModels, n.fitter.ListPendingModels)
 	rpc.Handle(n.router, protocol.DescribeModel, n.describeModel)
@@ -160,7 +168,7 @@ func (n *Node) Run(ctx context.Context, listener net.Listener) error {
 	var background sync.WaitGroup
 	for _, task := range []func(context.Context){
 		n.client.MaintainCertificate, n.members.Run, n.catalog.Run, n.archive.Run, n.peers.monitorPeers, n.disk.monitorDisk,
-		n.disk.monitorSegments, n.monitorLostFiles,
+		n.disk.monitorSegments, n.monitorLostFiles, n.savePresenceCursor,
 		n.repairShards, n.scrubShards, n.reencodeFiles, n.collectGarbage, n.fitter.Run,
 	} {
 		background.Go(func() { task(ctx) })

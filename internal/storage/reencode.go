@@ -25,32 +25,60 @@ const (
 func (n *Node) reencodeFiles(ctx context.Context) {
 	var refusalCount int64
 	var resumeTime time.Time
-	runPeriodically(ctx, "re-encoding", reencodeInterval, func(ctx context.Context) (failures error) {
-		for afterRevision := uint64(0); ctx.Err() == nil; {
-			// Outside a migration, re-encoding only saves space, so it yields to uploads.
-			if count := n.counters.refusedUploads.Load(); count != refusalCount && len(n.members.GetSnapshot().NextStorageNodes) == 0 {
-				refusalCount, resumeTime = count, time.Now().Add(overloadBackoff)
-			}
-			plan := n.planWrite()
-			if !plan.allowsReencoding() || time.Now().Before(resumeTime) {
-				break
-			}
-			layouts, err := n.catalog.ListOutdatedLayouts(afterRevision, plan.epoch, reencodePageSize)
-			if err != nil || len(layouts) == 0 {
-				return errors.Join(failures, err)
-			}
-			afterRevision = layouts[len(layouts)-1].Revision
-			layouts = slices.DeleteFunc(layouts, func(layout *protocol.Layout) bool {
-				isImprovement := layout.Epoch < plan.epoch || layout.Epoch == plan.epoch && layout.DataShardCount < plan.dataShardCount
-				return !isImprovement || !n.isResponsible(layout.FileDigest, plan.getMinReencodingCount())
-			})
-			// An unreadable file must not block the files after it.
-			if err := n.replaceLayouts(ctx, plan, layouts); err != nil {
-				failures = err
-			}
+	// Outside a migration, re-encoding only saves space, so it yields to uploads.
+	shouldYield := func() bool {
+		count := n.counters.refusedUploads.Load()
+		if count != refusalCount && len(n.members.GetSnapshot().NextStorageNodes) == 0 {
+			refusalCount = count
+			resumeTime = time.Now().Add(overloadBackoff)
 		}
-		return failures
+		return time.Now().Before(resumeTime) && !n.isSpaceLow()
+	}
+	var compactedRevision uint64
+	runPeriodically(ctx, "re-encoding", reencodeInterval, func(ctx context.Context) error {
+		_, err := n.reencodeRange(ctx, 0, shouldYield, func(afterRevision, epoch uint64) ([]*protocol.Layout, error) {
+			return n.catalog.ListOutdatedLayouts(afterRevision, epoch, reencodePageSize)
+		})
+		// A file whose shards were moved keeps its larger shards until their space is needed. A
+		// later migration gives it a new revision, so no file is examined twice.
+		var compactionError error
+		shouldStop := func() bool { return !n.isSpaceLow() || len(n.members.GetSnapshot().NextStorageNodes) > 0 }
+		compactedRevision, compactionError = n.reencodeRange(ctx, compactedRevision, shouldStop, func(afterRevision, _ uint64) ([]*protocol.Layout, error) {
+			return n.catalog.ListLayouts(afterRevision, reencodePageSize)
+		})
+		return errors.Join(err, compactionError)
 	})
+}
+
+// reencodeRange returns the last revision up to which it has had no failure.
+func (n *Node) reencodeRange(
+	ctx context.Context, afterRevision uint64, shouldStop func() bool,
+	listLayouts func(afterRevision, epoch uint64) ([]*protocol.Layout, error),
+) (doneRevision uint64, failure error) {
+	doneRevision = afterRevision
+	for ctx.Err() == nil && !shouldStop() {
+		plan := n.planReencoding()
+		if !plan.allowsReencoding() {
+			break
+		}
+		layouts, err := listLayouts(afterRevision, plan.epoch)
+		if err != nil || len(layouts) == 0 {
+			return doneRevision, errors.Join(failure, err)
+		}
+		afterRevision = layouts[len(layouts)-1].Revision
+		layouts = slices.DeleteFunc(layouts, func(layout *protocol.Layout) bool {
+			isImprovement := layout.Epoch < plan.epoch || (layout.Epoch == plan.epoch && layout.DataShardCount < plan.dataShardCount)
+			return !isImprovement || !n.isResponsible(layout.FileDigest, plan.getMinReencodingCount())
+		})
+		// An unreadable file must not block the files after it.
+		if err := n.replaceLayouts(ctx, plan, layouts); err != nil {
+			failure = err
+		}
+		if failure == nil {
+			doneRevision = afterRevision
+		}
+	}
+	return doneRevision, failure
 }
 
 // getMinReencodingCount returns the fewest writable nodes that take a normal layout.
@@ -66,10 +94,19 @@ func (n *Node) replaceLayouts(ctx context.Context, plan writePlan, layouts []*pr
 	if err := n.catalog.Synchronize(ctx); err != nil {
 		return err
 	}
+	holders := n.findHolders(ctx, plan, slices.DeleteFunc(slices.Clone(layouts), func(layout *protocol.Layout) bool {
+		return !n.canMoveShards(plan, layout)
+	}))
 	var mutex sync.Mutex
 	var replacements []protocol.LayoutReplacement
-	writeError := n.processLayouts(ctx, layouts, func(ctx context.Context, previous *protocol.Layout) error {
-		layout, err := n.rewriteFile(ctx, plan, previous)
+	writeError := n.processLayouts(ctx, layouts, func(ctx context.Context, previous *protocol.Layout) (err error) {
+		var layout *protocol.Layout
+		if names := holders[previous.Attempt]; len(names) > 0 {
+			layout, err = n.moveShards(ctx, plan, previous, names)
+		}
+		if layout == nil && err == nil {
+			layout, err = n.rewriteFile(ctx, plan, previous)
+		}
 		if err == nil {
 			mutex.Lock()
 			defer mutex.Unlock()
@@ -85,18 +122,13 @@ func (n *Node) replaceLayouts(ctx context.Context, plan writePlan, layouts []*pr
 }
 
 func (n *Node) rewriteFile(ctx context.Context, plan writePlan, previous *protocol.Layout) (*protocol.Layout, error) {
-	transfer, err := n.traffic.StartBackground(ctx)
+	file, finishTransfer, err := n.assembleInBackground(ctx, previous)
 	if err != nil {
 		return nil, err
 	}
-	defer transfer.Finish()
+	defer finishTransfer()
 	ctx, cancel := context.WithTimeout(ctx, storeTimeout)
 	defer cancel()
-	file, err := n.assembleFile(ctx, previous)
-	if err != nil {
-		n.lostFiles.addCandidate(previous)
-		return nil, err
-	}
 	defer file.Release()
 	// The new shard digests are computed from these bytes, so nothing later could detect an error.
 	if actual := digest.Sum(file.Content); actual != previous.FileDigest {

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"io/fs"
 	"log/slog"
+	"math"
 	"slices"
 	"sync"
 	"time"
@@ -38,15 +39,9 @@ type repairTask struct {
 	creationTime, dueTime time.Time
 }
 
-// repairQueue holds the shards that belong on this node and are absent or corrupt. It is rebuilt
-// from the catalog after each start, so an old or empty disk needs no special handling.
+// repairQueue holds the shards that belong on this node and are absent or corrupt. The presence
+// check refills it after each start, so an old or empty disk needs no special handling.
 type repairQueue struct {
-	// checkMutex guards checkedRevision, the last layout whose shard was looked for.
-	checkMutex      sync.Mutex
-	checkedRevision uint64
-	// lossCount is that of the disk when checkedRevision last started from zero.
-	lossCount int64
-
 	mutex sync.Mutex
 	tasks map[protocol.Attempt]repairTask
 }
@@ -79,6 +74,17 @@ func (q *repairQueue) countTasks() int {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
 	return len(q.tasks)
+}
+
+// getFirstRevision returns the lowest revision of a task, or math.MaxUint64.
+func (q *repairQueue) getFirstRevision() uint64 {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	revision := uint64(math.MaxUint64)
+	for _, task := range q.tasks {
+		revision = min(revision, task.layout.Revision)
+	}
+	return revision
 }
 
 // countTasksExcept counts the tasks whose attempt is not excluded.
@@ -114,34 +120,6 @@ func (n *Node) reportUnreadableShard(layout *protocol.Layout, err error) {
 		n.counters.corruptShards.Add(1)
 		slog.Warn("a shard is corrupt and will be repaired", "error", err)
 	}
-}
-
-// checkPresence schedules the repair of every shard that new layouts assign to this node and
-// that it lacks. It stops early if ctx ends or the queue is full.
-func (n *Node) checkPresence(ctx context.Context) error {
-	for ctx.Err() == nil && n.repairs.countTasks() < maxQueuedRepairCount {
-		if hasMore, err := n.checkNextPage(); err != nil || !hasMore {
-			return err
-		}
-	}
-	return ctx.Err()
-}
-
-func (n *Node) checkNextPage() (hasMore bool, err error) {
-	n.repairs.checkMutex.Lock()
-	defer n.repairs.checkMutex.Unlock()
-	if lossCount := n.disk.GetLossCount(); lossCount != n.repairs.lossCount {
-		n.repairs.lossCount = lossCount
-		n.repairs.checkedRevision = 0
-	}
-	layouts, err := n.catalog.ListLayouts(n.repairs.checkedRevision, layoutPageSize)
-	for _, layout := range layouts {
-		if slices.Contains(layout.Nodes, n.name) && !n.disk.Contains(layout.Attempt) {
-			n.repairs.addTask(layout)
-		}
-		n.repairs.checkedRevision = layout.Revision
-	}
-	return len(layouts) == layoutPageSize, err
 }
 
 func (n *Node) repairShards(ctx context.Context) {
@@ -197,32 +175,6 @@ func (n *Node) awaitsReencoding(layout *protocol.Layout) bool {
 	if !erasure.IsDegraded(layout) || n.repairs.getTaskAge(layout.Attempt) > maxRepairDeferral {
 		return false
 	}
-	plan := n.planWrite()
+	plan := n.planReencoding()
 	return plan.allowsReencoding() && layout.DataShardCount < plan.dataShardCount
-}
-
-func (n *Node) rebuildShard(ctx context.Context, layout *protocol.Layout, shardIndex int) error {
-	if err := n.disk.checkWritable(); err != nil {
-		return err
-	}
-	transfer, err := n.traffic.StartBackground(ctx)
-	if err != nil {
-		return err
-	}
-	file, err := n.assembleFile(ctx, layout)
-	transfer.Finish()
-	if err != nil {
-		n.lostFiles.addCandidate(layout)
-		return err
-	}
-	defer file.Release()
-	shards, releaseShards, err := erasure.EncodeShards(layout, file.Content)
-	defer releaseShards()
-	if err == nil {
-		err = erasure.VerifyShard(layout, shardIndex, shards[shardIndex])
-	}
-	if err != nil {
-		return err
-	}
-	return n.disk.writeShard(layout.Attempt, shards[shardIndex], layout.ShardDigests[shardIndex])
 }

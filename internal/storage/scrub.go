@@ -19,6 +19,10 @@ const (
 	// The pause between passes keeps the scrub below a tenth of the time.
 	minScrubPause    = 20 * time.Second
 	scrubPauseFactor = 9
+	// scrubDeadline bounds the time between two checks of a shard. It overrides the limits above.
+	scrubDeadline = 7 * day
+	// orphanCheckRate is the number of stored shards a second that are compared with the catalog.
+	orphanCheckRate = 5000
 )
 
 // scrubShards repeatedly verifies every local shard, so that corruption is repaired before it
@@ -35,6 +39,9 @@ func (n *Node) scrubShards(ctx context.Context) {
 		if err != nil {
 			return err
 		}
+		if err := n.listOrphans(ctx); err != nil {
+			return err
+		}
 		// With a random start, frequent restarts cannot keep the same shards unverified.
 		split := rand.Uint64N(totals.Revision + 1)
 		for _, bounds := range [][2]uint64{{split, totals.Revision}, {0, split}} {
@@ -43,8 +50,18 @@ func (n *Node) scrubShards(ctx context.Context) {
 			}
 		}
 		n.counters.scrubPasses.Add(1)
-		return rpc.Sleep(ctx, max(minScrubPause, scrubPauseFactor*time.Since(startTime)))
+		duration := time.Since(startTime)
+		return rpc.Sleep(ctx, max(minScrubPause, min(scrubPauseFactor*duration, scrubDeadline/2-duration)))
 	})
+}
+
+// computeScrubRate returns bytes a second. A pass starts anywhere, so it gets half the deadline.
+func computeScrubRate(storedBytes int64, isBusy bool) rate.Limit {
+	preferredRate := rate.Limit(scrubBytesPerSecond)
+	if isBusy {
+		preferredRate /= busyScrubFactor
+	}
+	return max(preferredRate, rate.Limit(float64(storedBytes)/(scrubDeadline/2).Seconds()))
 }
 
 // scrubRange verifies the shards of the layouts with afterRevision < revision <= lastRevision.
@@ -59,14 +76,11 @@ func (n *Node) scrubRange(ctx context.Context, limiter *rate.Limiter, afterRevis
 				return nil
 			}
 			shardIndex := slices.Index(layout.Nodes, n.name)
-			if shardIndex < 0 || !n.verifyLocalShard(ctx, layout, shardIndex) && ctx.Err() == nil {
+			if shardIndex < 0 || (!n.verifyLocalShard(ctx, layout, shardIndex) && ctx.Err() == nil) {
 				continue
 			}
-			tokenCount := erasure.GetShardSize(layout)
-			if n.admission.IsBusy() {
-				tokenCount = min(busyScrubFactor*tokenCount, maxShardSize)
-			}
-			if err := limiter.WaitN(ctx, tokenCount); err != nil {
+			limiter.SetLimit(computeScrubRate(n.disk.GetStoredBytes(), n.admission.IsBusy()))
+			if err := limiter.WaitN(ctx, erasure.GetShardSize(layout)); err != nil {
 				return err
 			}
 		}

@@ -21,11 +21,12 @@ func (n *Node) getHealth(context.Context, protocol.Peer, protocol.Empty) (protoc
 }
 
 func (n *Node) describeHealth() protocol.StorageHealth {
-	return protocol.StorageHealth{
-		Name: n.name, IsWritable: n.disk.checkWritable() == nil, IsLagging: n.catalog.IsLagging(),
-		UnwritableNodes: n.peers.listUnwritable(n.members.GetSnapshot().GetTargetNodes()),
-		Load:            n.traffic.GetLoad(), FitFailures: n.fitter.GetFailures(),
-	}
+	health := n.disk.getHealth(n.name)
+	health.IsLagging = n.catalog.IsLagging()
+	health.UnwritableNodes = n.peers.listUnwritable(n.members.GetSnapshot().GetTargetNodes())
+	health.Load = n.traffic.GetLoad()
+	health.FitFailures = n.fitter.GetFailures()
+	return health
 }
 
 func (n *Node) getStatus(ctx context.Context, caller protocol.Peer, request protocol.Empty) (protocol.StorageStatus, error) {
@@ -37,7 +38,9 @@ func (n *Node) getStatus(ctx context.Context, caller protocol.Peer, request prot
 	health, healthError := n.getHealth(ctx, caller, request)
 	position, positionError := n.catalog.GetPosition()
 	totals, totalsError := n.catalog.GetTotals()
+	daysUntilFull, growthError := n.estimateDaysUntilFull(health.Disk)
 	status := protocol.StorageStatus{
+		DaysUntilFull: daysUntilFull,
 		StorageHealth: health, CatalogPosition: position,
 		FileCount: totals.FileCount, FileBytes: totals.FileBytes, StoredBytes: n.disk.GetStoredBytes(),
 		MissingShardCount:   n.repairs.countTasksExcept(n.lostFiles.isDispensable),
@@ -50,5 +53,5 @@ func (n *Node) getStatus(ctx context.Context, caller protocol.Peer, request prot
 		RefusedUploadCount:  n.counters.refusedUploads.Load(),
 	}
 	status.IsFullyRedundant = isCaughtUp && status.MissingShardCount == 0 && status.OutdatedLayoutCount == 0
-	return status, cmp.Or(healthError, positionError, totalsError)
+	return status, cmp.Or(healthError, positionError, totalsError, growthError)
 }

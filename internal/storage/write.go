@@ -22,19 +22,32 @@ const (
 
 // writePlan is the shape of a layout that the nodes can take now.
 type writePlan struct {
-	epoch          uint64
-	nodes          []string
+	epoch uint64
+	nodes []string
+	// fullNodes take no shard of this write.
+	fullNodes      []string
 	writableCount  int
 	dataShardCount int
 	// faultCount is the number of nodes whose loss the file must survive.
 	faultCount int
 }
 
-// planWrite shrinks the data shard count until the writable nodes make up a quorum.
-func (n *Node) planWrite() writePlan {
+// planWrite plans a new file.
+func (n *Node) planWrite() writePlan { return n.planWithout(n.listFullNodes()) }
+
+// planReencoding also uses the reserve of full disks.
+func (n *Node) planReencoding() writePlan { return n.planWithout(nil) }
+
+// planWithout shrinks the data shard count until the other writable nodes make up a quorum.
+func (n *Node) planWithout(fullNodes []string) writePlan {
 	directory := n.members.GetSnapshot()
 	nodes := directory.GetTargetNodes()
-	plan := writePlan{epoch: directory.StorageEpoch, nodes: protocol.ListNames(nodes), writableCount: len(n.peers.listWritable(nodes))}
+	plan := writePlan{epoch: directory.StorageEpoch, nodes: protocol.ListNames(nodes), fullNodes: fullNodes}
+	for _, name := range n.peers.listWritable(nodes) {
+		if !slices.Contains(fullNodes, name) {
+			plan.writableCount++
+		}
+	}
 	plan.faultCount = erasure.GetWriteFaultCount(len(nodes), len(directory.StorageNodes))
 	plan.dataShardCount = max(1, min(erasure.GetNormalDataShardCount(len(nodes)), plan.writableCount-plan.faultCount))
 	return plan
@@ -43,6 +56,9 @@ func (n *Node) planWrite() writePlan {
 // StoreFile makes file durable and passes its layout to register. It writes the file again if
 // nodes fail meanwhile, or if the ledger finds the layout outdated.
 func (n *Node) StoreFile(ctx context.Context, file filecache.File, register func(context.Context, protocol.Layout) error) (err error) {
+	if err := n.checkSpace(); err != nil {
+		return err
+	}
 	ctx, cancel := context.WithTimeout(ctx, storeTimeout)
 	defer cancel()
 	for attemptIndex := 0; attemptIndex < maxAttemptCount && ctx.Err() == nil; attemptIndex++ {
@@ -84,7 +100,8 @@ func (n *Node) writeAttempt(ctx context.Context, plan writePlan, file filecache.
 	pending := map[int]*peer{}
 	for shardIndex, shard := range shards {
 		layout.ShardDigests = append(layout.ShardDigests, erasure.ComputeShardDigest(shard))
-		if target := n.peers.getPeer(layout.Nodes[shardIndex]); !target.isUnwritable.Load() {
+		target := n.peers.getPeer(layout.Nodes[shardIndex])
+		if !target.isUnwritable.Load() && !slices.Contains(plan.fullNodes, target.name) {
 			pending[shardIndex] = target
 		}
 	}

@@ -39,7 +39,7 @@ func (n *Nodes) UploadBatch(ctx context.Context, manifest protocol.Signed[protoc
 		return release, err
 	})
 	// A suspension or a restore refuses an upload before it looks for the earlier attempt.
-	if code := protocol.GetCode(err); mayBeRegistered && (code == protocol.CodeForbidden || code == protocol.CodeNotReady) {
+	if code := protocol.GetCode(err); mayBeRegistered && (code == protocol.CodeForbidden || code == protocol.CodeNotReady || code == protocol.CodeStorageFull) {
 		err = protocol.NewError(protocol.CodeOutcomeUnknown, "an earlier attempt may have been registered, and its retry was refused: %v", err)
 	}
 	return release, err

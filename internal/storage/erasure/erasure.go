@@ -29,7 +29,7 @@ func GetNormalDataShardCount(nodeCount int) int { return max(1, nodeCount-GetFau
 
 // IsDegraded reports whether layout takes more space than normal, because nodes were down.
 func IsDegraded(layout *protocol.Layout) bool {
-	return layout.DataShardCount < GetNormalDataShardCount(len(layout.Nodes))
+	return layout.DataShardCount < GetNormalDataShardCount(layout.GetWrittenNodeCount())
 }
 
 // GetShardSize returns the size of each shard of layout, in bytes.

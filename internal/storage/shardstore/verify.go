@@ -52,7 +52,7 @@ func (s *Store) VerifySegments() error {
 	slog.Warn("segments are missing or truncated; their shards will be repaired",
 		"directory", s.directory, "segment_count", len(actualSizes))
 	defer s.lossCount.Add(1)
-	if err := s.closeShortSegment(actualSizes); err != nil {
+	if err := errors.Join(s.clearCheckedRevision(), s.closeShortSegment(actualSizes)); err != nil {
 		return err
 	}
 	err = s.VisitAttempts(func(attempt protocol.Attempt) error {

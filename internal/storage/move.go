@@ -1,0 +1,159 @@
+package storage
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"sync"
+
+	"cirrus.example/cirrus/internal/protocol"
+	"cirrus.example/cirrus/internal/rpc"
+	"cirrus.example/cirrus/internal/storage/erasure"
+)
+
+// A membership change keeps a file's attempt and data shard count where it can. A parity shard
+// depends only on its index and the data shard count, so an added node gets one more parity shard,
+// or the shard of a removed node, and no other node writes anything.
+
+// maxSpaceFactor bounds the size of a moved file's shards, against that of a new file's.
+const maxSpaceFactor = 1.5
+
+// canMoveShards reports whether layout may keep its data shard count under plan. When space is
+// low, a larger count is worth rewriting the file, since it shrinks the shard on every node.
+func (n *Node) canMoveShards(plan writePlan, layout *protocol.Layout) bool {
+	if layout.Epoch == plan.epoch || erasure.IsDegraded(layout) || layout.DataShardCount > plan.dataShardCount {
+		return false
+	}
+	isWasteful := float64(plan.dataShardCount) > maxSpaceFactor*float64(layout.DataShardCount)
+	if isWasteful || (layout.DataShardCount < plan.dataShardCount && n.isSpaceLow()) {
+		return false
+	}
+	return n.members.GetSnapshot().HasClusterVersion(protocol.ClusterVersion2)
+}
+
+// assignSlots keeps each remaining node at its index, and gives the added ones the first free indexes.
+func assignSlots(previous, targets []string) []string {
+	slots := slices.Clone(previous)
+	for index, name := range slots {
+		if !slices.Contains(targets, name) {
+			slots[index] = protocol.VacantSlot
+		}
+	}
+	for _, name := range targets {
+		if slices.Contains(previous, name) {
+			continue
+		}
+		if index := slices.Index(slots, protocol.VacantSlot); index >= 0 {
+			slots[index] = name
+		} else {
+			slots = append(slots, name)
+		}
+	}
+	return slots
+}
+
+// listPresentShards serves protocol.ListPresentShards.
+func (n *Node) listPresentShards(_ context.Context, _ protocol.Peer, attempts []protocol.Attempt) ([]protocol.Attempt, error) {
+	return slices.DeleteFunc(attempts, func(attempt protocol.Attempt) bool { return !n.disk.Contains(attempt) }), nil
+}
+
+// findHolders returns, for each attempt, the nodes of plan that hold a shard of it.
+func (n *Node) findHolders(ctx context.Context, plan writePlan, layouts []*protocol.Layout) map[protocol.Attempt][]string {
+	if len(layouts) == 0 {
+		return nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, shardTimeout)
+	defer cancel()
+	attempts := make([]protocol.Attempt, len(layouts))
+	for index, layout := range layouts {
+		attempts[index] = layout.Attempt
+	}
+	var mutex sync.Mutex
+	var calls sync.WaitGroup
+	holders := map[protocol.Attempt][]string{}
+	for _, name := range plan.nodes {
+		target := n.peers.getPeer(name)
+		address, err := target.getAddress()
+		if err != nil || target.isUnreachable.Load() {
+			continue
+		}
+		calls.Go(func() {
+			// A node that does not answer counts as holding nothing.
+			present, _ := rpc.Call(ctx, n.client, address, protocol.ListPresentShards, attempts)
+			mutex.Lock()
+			defer mutex.Unlock()
+			for _, attempt := range present {
+				holders[attempt] = append(holders[attempt], name)
+			}
+		})
+	}
+	calls.Wait()
+	return holders
+}
+
+// moveShards returns the layout of previous under plan, or nil if too few of its shards are durable
+// on the nodes of plan to survive their minority.
+func (n *Node) moveShards(ctx context.Context, plan writePlan, previous *protocol.Layout, holders []string) (*protocol.Layout, error) {
+	layout := *previous
+	layout.Epoch = plan.epoch
+	layout.Nodes = assignSlots(previous.Nodes, plan.nodes)
+	layout.Options.WrittenNodeCount = previous.GetWrittenNodeCount()
+	var durableCount int
+	var addedIndexes []int
+	for index, name := range layout.Nodes {
+		switch {
+		case name == protocol.VacantSlot:
+		case !slices.Contains(previous.Nodes, name):
+			addedIndexes = append(addedIndexes, index)
+		case slices.Contains(holders, name):
+			durableCount++
+		}
+	}
+	quorum := layout.DataShardCount + plan.faultCount
+	if durableCount+len(addedIndexes) < quorum {
+		return nil, nil
+	}
+	if len(addedIndexes) > 0 {
+		writtenCount, err := n.writeAddedShards(ctx, previous, &layout, addedIndexes)
+		if err != nil {
+			return nil, err
+		}
+		durableCount += writtenCount
+	}
+	if durableCount < quorum {
+		return nil, nil
+	}
+	return &layout, nil
+}
+
+// writeAddedShards sets the shard digests of layout, and returns the number of shards that it made durable.
+func (n *Node) writeAddedShards(ctx context.Context, previous, layout *protocol.Layout, addedIndexes []int) (writtenCount int, err error) {
+	file, finishTransfer, err := n.assembleInBackground(ctx, previous)
+	if err != nil {
+		return 0, err
+	}
+	defer finishTransfer()
+	// After a failed request, net/http may still be reading a shard, so the buffers are not recycled.
+	shards, releaseShards, err := erasure.EncodeShards(layout, file.Content)
+	if err != nil {
+		return 0, err
+	}
+	layout.ShardDigests = make([]uint64, len(shards))
+	for index, shard := range shards {
+		layout.ShardDigests[index] = erasure.ComputeShardDigest(shard)
+	}
+	if !slices.Equal(layout.ShardDigests[:len(previous.Nodes)], previous.ShardDigests) {
+		return 0, fmt.Errorf("the shards of file %s differ when it is coded for %d nodes", layout.FileDigest, len(shards))
+	}
+	for _, index := range addedIndexes {
+		target := n.peers.getPeer(layout.Nodes[index])
+		if !target.isUnreachable.Load() && target.putShard(ctx, layout, index, shards[index]) == nil {
+			writtenCount++
+		}
+	}
+	if writtenCount == len(addedIndexes) {
+		releaseShards()
+		file.Release()
+	}
+	return writtenCount, nil
+}

@@ -1,0 +1,34 @@
+package storage
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"golang.org/x/time/rate"
+
+	"cirrus.example/cirrus/internal/kv"
+	"cirrus.example/cirrus/internal/poollog"
+	"cirrus.example/cirrus/internal/protocol"
+)
+
+func TestGrowthIsThatOfTheLastWeek(t *testing.T) {
+	store := kv.NewMemory()
+	now := time.Date(2027, 1, 8, 0, 0, 0, 0, time.UTC)
+	for age := 100; age > 0; age-- {
+		poollog.AppendEntry(store, &protocol.Entry{Kind: protocol.EntryBatch, TimeMs: now.Add(-time.Duration(age) * day).UnixMilli()})
+	}
+	growth, err := measureDailyGrowth(store, now)
+	require.NoError(t, err)
+	require.InDelta(t, 0.01, growth, 1e-9)
+
+	growth, err = measureDailyGrowth(store, now.Add(growthPeriod))
+	require.NoError(t, err)
+	require.Zero(t, growth)
+}
+
+func TestScrubOfALargeDiskMeetsItsDeadlineUnderLoad(t *testing.T) {
+	const storedBytes = 15 << 40
+	require.LessOrEqual(t, storedBytes/float64(computeScrubRate(storedBytes, true)), scrubDeadline.Seconds()/2+1)
+	require.Equal(t, rate.Limit(16<<20), computeScrubRate(1<<30, true))
+}
