@@ -56,7 +56,7 @@ func formatObservation(patient, id, status, version string, hour int, value floa
 		`"valueQuantity":{"value":%g}}`, id, status, version, patient, hour, value)
 }
 
-const observationMapping = "columns: {crp: {codes: c}, heart_rate: {absent: true}, sex: {absent: true}, sepsis: {source: status, values: {final: 0, corrected: 1, preliminary: 0}}}"
+const observationMapping = "columns: {crp: {codes: c}, heart_rate: {absent: true}, sex: {absent: true}, sepsis: {source: observation_status, values: {final: 0, corrected: 1, preliminary: 0}}}"
 
 func TestLatestRevisionOfAnObservationCounts(t *testing.T) {
 	first, second := `"versionId":"9"`, `"versionId":"10"`

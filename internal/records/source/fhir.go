@@ -20,7 +20,8 @@ const (
 	FHIRValue      = "value"
 	FHIRUnit       = "unit"
 	FHIRComparator = "comparator"
-	FHIRStatus     = "status"
+	// FHIRStatus is not "status", which would hide a joined file's field of that name.
+	FHIRStatus = "observation_status"
 )
 
 // maxBundleDepth bounds the nesting of Bundles, each level of which is parsed again.
