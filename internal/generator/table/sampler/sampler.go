@@ -29,6 +29,9 @@ type Variable struct {
 	// Table holds an alias table of Width entries for each context.
 	Width int    `json:"width"`
 	Table []byte `json:"table"`
+	// Summands, if not empty, replaces Table. The value is then not random: it is the sum of
+	// Summands[i][the value of Parents[i]], divided by SumUnit and clamped to the variable's values.
+	Summands [][]int16 `json:"summands,omitempty"`
 }
 
 // Network lists variables in sampling order.
@@ -43,6 +46,12 @@ func (n Network) Validate() error {
 				return fmt.Errorf("variable %d has parent %d; expected an earlier variable", index, parent)
 			}
 			size = min(size*n[parent].ValueCount, 1<<31)
+		}
+		if len(variable.Summands) > 0 {
+			if err := n.validateSum(index); err != nil {
+				return err
+			}
+			continue
 		}
 		if min(variable.Width, variable.ValueCount) < 1 || max(variable.Width, variable.ValueCount) > 256 ||
 			size != len(variable.Table) || size == 1<<31 {
@@ -73,6 +82,14 @@ func (n Network) Sample(seed [32]byte, variables []int, outputs [][]byte) {
 		paddedRowCount := min(blockRowCount, (len(outputs[0])-firstRow+laneCount-1)/laneCount*laneCount)
 		getValues := func(variable int) []byte { return (*scratch)[variable*blockRowCount:][:paddedRowCount] }
 		for index, variable := range n {
+			if len(variable.Summands) > 0 {
+				parentValues := make([][]byte, len(variable.Parents))
+				for position, parent := range variable.Parents {
+					parentValues[position] = getValues(parent)
+				}
+				variable.ComputeSums(getValues(index), parentValues)
+				continue
+			}
 			parents = parents[:0]
 			stride := len(variable.Table) / entrySize
 			for _, parent := range variable.Parents {
