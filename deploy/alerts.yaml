@@ -33,6 +33,11 @@ groups:
         for: 5m
         labels: {severity: critical}
         annotations: {summary: "The disk of {{ $labels.node }} is full or failing."}
+      - alert: CirrusStorageFillingUp
+        expr: cirrus_exchange_storage_days_until_full < 30 or cirrus_exchange_storage_free_bytes < 0.1 * cirrus_exchange_storage_total_bytes
+        for: 1h
+        labels: {severity: warning}
+        annotations: {summary: "The disk of {{ $labels.node }} is filling up. Enlarge it, or add storage nodes."}
       - alert: CirrusRepairBacklog
         expr: cirrus_exchange_storage_fully_redundant == 0
         for: 1h

@@ -2,8 +2,10 @@ package main
 
 import (
 	"errors"
+	"fmt"
 	"time"
 
+	"github.com/dustin/go-humanize"
 	"github.com/spf13/cobra"
 
 	"cirrus.example/cirrus/internal/cli"
@@ -64,13 +66,24 @@ func (r allianceReport) formatText(text *cli.Text) {
 	if r.Status != nil {
 		text.AddLine("Leader: %s. Pool version: %d. Pending releases: %d. Tolerated colluders: %d.", r.Leader, r.Version, r.PendingCount, r.ColluderCount)
 	}
-	text.AddLine("\nNODE\tADDRESS\tSTATE")
+	text.AddLine("\nNODE\tADDRESS\tSTATE\tFREE SPACE")
 	for _, node := range r.Nodes {
-		text.AddLine("%s\t%s\t%s", node.Name, node.Address, node.State)
+		text.AddLine("%s\t%s\t%s\t%s", node.Name, node.Address, node.State, describeFreeSpace(node.Storage))
 	}
 	if r.Status != nil {
 		r.formatLedger(text)
 	}
+}
+
+func describeFreeSpace(status *protocol.StorageStatus) string {
+	if status == nil || status.Disk.TotalBytes == 0 {
+		return ""
+	}
+	description := humanize.IBytes(uint64(max(0, status.Disk.FreeBytes)))
+	if status.DaysUntilFull != nil {
+		description += fmt.Sprintf(", full in %.0f days", *status.DaysUntilFull)
+	}
+	return description
 }
 
 func (r allianceReport) formatLedger(text *cli.Text) {

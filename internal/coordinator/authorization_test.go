@@ -43,7 +43,7 @@ func TestEachRoleReachesOnlyItsRoutes(t *testing.T) {
 	roleRoutes := map[protocol.Role][]string{
 		protocol.RoleReader:  nil,
 		protocol.RoleCache:   {"copy-directory"},
-		protocol.RoleSite:    {"charge-artifact", "charge-artifact-within-cap", "get-account", "get-account-page", "get-release", "list-releases", "poll-assignments", "submit-score", "confirm-charges"},
+		protocol.RoleSite:    {"charge-artifact", "charge-artifact-within-cap", "get-account", "get-publishing-problems", "get-account-page", "get-release", "list-releases", "poll-assignments", "submit-score", "confirm-charges"},
 		protocol.RoleAuditor: {"get-status", "get-trail-head", "list-events"},
 	}
 	for role, routes := range roleRoutes {

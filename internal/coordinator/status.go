@@ -18,6 +18,20 @@ const probeTimeout = time.Second
 func init() { addRoutes(func(s *Server) { rpc.Handle(s.router, protocol.GetStatus, s.getStatus) }) }
 
 func (s *Server) getStatus(ctx context.Context, _ protocol.Peer, _ protocol.Empty) (protocol.Status, error) {
+	status, err := s.getLedgerStatus(ctx)
+	if err != nil {
+		return status, err
+	}
+	status.ClusterVersion = readLocal(s, ledger.GetClusterVersion)
+	if status.ClusterVersion < protocol.LatestClusterVersion {
+		status.OutdatedCoordinators = s.listOutdatedCoordinators(ctx)
+	}
+	status.Nodes = append(s.probeCoordinators(ctx), s.listStorageStatuses()...)
+	return status, nil
+}
+
+// getLedgerStatus asks no other node.
+func (s *Server) getLedgerStatus(ctx context.Context) (protocol.Status, error) {
 	driver, err := s.confirmLeadership(ctx)
 	if err != nil {
 		return protocol.Status{}, err
@@ -37,11 +51,6 @@ func (s *Server) getStatus(ctx context.Context, _ protocol.Peer, _ protocol.Empt
 			status.Tables[index].VerdictLatency = summarizeLatencies(driver.getLatencies(table.Name))
 		}
 	})
-	status.ClusterVersion = readLocal(s, ledger.GetClusterVersion)
-	if status.ClusterVersion < protocol.LatestClusterVersion {
-		status.OutdatedCoordinators = s.listOutdatedCoordinators(ctx)
-	}
-	status.Nodes = append(s.probeCoordinators(ctx), s.listStorageStatuses()...)
 	return status, nil
 }
 

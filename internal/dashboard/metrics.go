@@ -54,6 +54,11 @@ func (c exchangeCollector) Collect(metrics chan<- prometheus.Metric) {
 		emitMetric("node_online", "Whether the leader is in contact with the node.", convertBool(node.IsOnline))
 		if storage := node.Storage; storage != nil {
 			emitMetric("storage_bytes", "Disk space of the node's shards.", float64(storage.StoredBytes))
+			emitMetric("storage_free_bytes", "Free space on the node's disk.", float64(storage.Disk.FreeBytes))
+			emitMetric("storage_total_bytes", "Size of the node's disk.", float64(storage.Disk.TotalBytes))
+			if storage.DaysUntilFull != nil {
+				emitMetric("storage_days_until_full", "Days until the disk is full, at the last week's growth.", *storage.DaysUntilFull)
+			}
 			emitMetric("storage_writable", "Whether the node takes shards.", convertBool(storage.IsWritable))
 			emitMetric("storage_fully_redundant", "Whether the node has no repair backlog.", convertBool(storage.IsFullyRedundant))
 			emitMetric("storage_corrupt_shards_total", "Corrupt shards found since the node started.", float64(storage.CorruptShardCount))

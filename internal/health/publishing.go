@@ -2,7 +2,9 @@ package health
 
 import (
 	"fmt"
+	"maps"
 	"slices"
+	"strings"
 	"time"
 
 	"cirrus.example/cirrus/internal/panel"
@@ -17,24 +19,35 @@ func (o *observation) listPublishingProblems() (problems []string) {
 	if o.status == nil {
 		return []string{o.describeMissingLeader()}
 	}
-	if o.status.IsRestoring {
-		problems = append(problems, "the exchange was restored, and is read-only until 'cirrus alliance resume'")
-	}
-	if names := o.status.OutdatedCoordinators; len(names) > 0 {
-		problems = append(problems, fmt.Sprintf("an upgrade is unfinished, so the cluster version is still %d; "+
-			"run the new release on %v, or remove them", o.status.ClusterVersion, names))
-	}
-	if o.countSpareWriters() < 0 {
+	known := FindPublishingProblems(o.status)
+	problems = known.Exchange
+	if fullNodes := o.listFullNodes(); o.countSpareWriters() < 0 && len(fullNodes) > 0 {
+		problems = append(problems, fmt.Sprintf("a batch needs %d writable storage nodes, and the disks of %s are full; "+
+			"enlarge them, or run 'cirrus alliance add-node'", o.getMinWritableCount(), strings.Join(fullNodes, ", ")))
+	} else if o.countSpareWriters() < 0 {
 		problems = append(problems, fmt.Sprintf("a batch needs %d writable storage nodes, and no node that follows the ledger "+
 			"reaches that many; start the others, and check their disks and links", o.getMinWritableCount()))
 	}
-	for _, table := range o.status.Tables {
-		if problem := describeTableProblem(o.status, table); problem != "" {
-			problems = append(problems, "table "+table.Name+": "+problem)
-		}
+	for _, table := range slices.Sorted(maps.Keys(known.Tables)) {
+		problems = append(problems, "table "+table+": "+known.Tables[table])
 	}
-	if age := time.Duration(o.status.OldestPendingAgeMs) * time.Millisecond; age > maxVerdictDelay {
-		problems = append(problems, fmt.Sprintf("a release has waited %v for its verdict; check the sites that do not score", age.Round(time.Second)))
+	return problems
+}
+
+// FindPublishingProblems returns the causes that the leader's status shows, without those of the storage nodes.
+func FindPublishingProblems(status *protocol.Status) protocol.PublishingProblems {
+	problems := protocol.PublishingProblems{Tables: map[string]string{}}
+	if status.IsRestoring {
+		problems.Exchange = append(problems.Exchange, "the exchange was restored, and is read-only until 'cirrus alliance resume'")
+	}
+	if age := time.Duration(status.OldestPendingAgeMs) * time.Millisecond; age > maxVerdictDelay {
+		problems.Exchange = append(problems.Exchange,
+			fmt.Sprintf("a release has waited %v for its verdict; check the sites that do not score", age.Round(time.Second)))
+	}
+	for _, table := range status.Tables {
+		if problem := describeTableProblem(status, table); problem != "" {
+			problems.Tables[table.Name] = problem
+		}
 	}
 	return problems
 }
@@ -65,6 +78,15 @@ func describeTableProblem(status *protocol.Status, table protocol.TableStatus) s
 			table.CalibratedSiteCount, 2*status.ColluderCount+1)
 	}
 	return ""
+}
+
+func (o *observation) listFullNodes() (names []string) {
+	for _, status := range o.listStorageStatuses(o.getWriteTargets()) {
+		if status.Disk.IsFull {
+			names = append(names, status.Name)
+		}
+	}
+	return names
 }
 
 func (o *observation) getWriteTargets() []protocol.Node {

@@ -1,6 +1,8 @@
 package storage
 
 import (
+	"context"
+	"fmt"
 	"slices"
 	"sort"
 	"strings"
@@ -48,6 +50,20 @@ func (n *Node) checkSpace() error {
 	return protocol.NewError(protocol.CodeStorageFull,
 		"the disks of storage nodes %s are full; the alliance operator must enlarge them or add storage nodes",
 		strings.Join(fullNodes, ", "))
+}
+
+func (n *Node) getWriteProblem(context.Context, protocol.Peer, protocol.Empty) (string, error) {
+	if err := n.checkSpace(); err != nil {
+		return protocol.ConvertError(err).Message, nil
+	}
+	if plan := n.planWrite(); plan.writableCount <= plan.faultCount {
+		return fmt.Sprintf("%d of %d storage nodes are writable, and a batch needs %d; tell the operator",
+			plan.writableCount, len(plan.nodes), plan.faultCount+1), nil
+	}
+	if n.catalog.IsLagging() {
+		return "the storage nodes that answer do not follow the ledger; tell the operator", nil
+	}
+	return "", nil
 }
 
 // estimateDaysUntilFull returns nil if the pool has not grown within growthPeriod.

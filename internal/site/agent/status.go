@@ -4,11 +4,9 @@ import (
 	"context"
 	"fmt"
 	"slices"
-	"sync"
 	"time"
 
 	"cirrus.example/cirrus/internal/protocol"
-	"cirrus.example/cirrus/internal/rpc"
 	"cirrus.example/cirrus/internal/site/exchange"
 	"cirrus.example/cirrus/internal/site/state"
 )
@@ -66,7 +64,7 @@ func GetStatus(ctx context.Context, site *state.Site, request StatusRequest) *St
 	status.checkCertificate(client.RPC.Identity.GetExpiry())
 	if directory, account := status.checkCoordinators(ctx, client, request); directory != nil {
 		status.checkStorageNodes(ctx, client.RPC, directory.StorageNodes)
-		status.checkTables(site, directory, account)
+		status.checkTables(ctx, client.RPC, site, directory, account)
 	}
 	return status
 }
@@ -144,49 +142,4 @@ func (s *Status) loadReleases(ctx context.Context, client *exchange.Client, requ
 		s.Releases = append(s.Releases, release)
 	}
 	return err
-}
-
-func (s *Status) checkStorageNodes(ctx context.Context, client *rpc.Client, nodes []protocol.Node) {
-	ctx, cancel := context.WithTimeout(ctx, statusCallTimeout)
-	defer cancel()
-	unreachable := rpc.ListAddresses(nodes)
-	var probes sync.WaitGroup
-	for index, node := range nodes {
-		probes.Go(func() {
-			if _, err := rpc.Call(ctx, client, node.Address, protocol.GetCheckpoint, protocol.CheckpointRequest{}); err == nil {
-				unreachable[index] = ""
-			}
-		})
-	}
-	probes.Wait()
-	unreachable = slices.DeleteFunc(unreachable, func(address string) bool { return address == "" })
-	switch len(unreachable) {
-	case 0:
-		s.addFinding(LevelOK, "storage nodes", "all %d answer", len(nodes))
-	case len(nodes):
-		s.addFinding(LevelFailure, "storage nodes", "none answers; allow outbound TCP to %v", unreachable)
-	default:
-		s.addFinding(LevelWarning, "storage nodes", "%v do not answer; check the firewall, or tell the operator", unreachable)
-	}
-}
-
-func (s *Status) checkTables(site *state.Site, directory *protocol.Directory, account protocol.Account) {
-	generators, err := listNewestArtifacts(site, protocol.ArtifactGenerator)
-	if err != nil {
-		s.addFinding(LevelFailure, "artifacts", "%v", err)
-		return
-	}
-	for _, table := range directory.Tables {
-		blockReason := account.BlockedGenerators[generators[table.Name].ID.String()]
-		switch subject := "table " + table.Name; {
-		case generators[table.Name].ID.IsZero():
-			s.addFinding(LevelWarning, subject, "no generator; run 'cirrus site check', then 'cirrus site train'")
-		case blockReason != "":
-			s.addFinding(LevelFailure, subject, "%s", blockReason)
-		case !table.IsCalibrated:
-			s.addFinding(LevelWarning, subject, "trained; the table opens once enough sites have trained and are running")
-		default:
-			s.addFinding(LevelOK, subject, "ready to publish")
-		}
-	}
 }

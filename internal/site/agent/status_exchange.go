@@ -1,0 +1,112 @@
+package agent
+
+import (
+	"context"
+	"slices"
+	"sync"
+
+	"cirrus.example/cirrus/internal/health"
+	"cirrus.example/cirrus/internal/protocol"
+	"cirrus.example/cirrus/internal/rpc"
+	"cirrus.example/cirrus/internal/site/state"
+)
+
+// checkStorageNodes fails unless a node that this site reaches could store a batch.
+func (s *Status) checkStorageNodes(ctx context.Context, client *rpc.Client, nodes []protocol.Node) {
+	ctx, cancel := context.WithTimeout(ctx, statusCallTimeout)
+	defer cancel()
+	problems := make([]string, len(nodes))
+	callErrors := make([]error, len(nodes))
+	var probes sync.WaitGroup
+	for index, node := range nodes {
+		probes.Go(func() {
+			problems[index], callErrors[index] = rpc.Call(ctx, client, node.Address, protocol.GetWriteProblem, protocol.Empty{})
+		})
+	}
+	probes.Wait()
+	var unreachable, answers []string
+	for index, node := range nodes {
+		if callErrors[index] != nil {
+			unreachable = append(unreachable, node.Address)
+		} else {
+			answers = append(answers, problems[index])
+		}
+	}
+	switch {
+	case len(answers) == 0:
+		s.addFinding(LevelFailure, "storage nodes", "none answers (%v); allow outbound TCP to %v", callErrors[0], unreachable)
+	case !slices.Contains(answers, ""):
+		s.addFinding(LevelFailure, "storage nodes", "%s", answers[0])
+	case len(unreachable) > 0:
+		s.addFinding(LevelWarning, "storage nodes", "%v do not answer; check the firewall, or tell the operator", unreachable)
+	default:
+		s.addFinding(LevelOK, "storage nodes", "all %d answer", len(nodes))
+	}
+}
+
+func (s *Status) checkTables(ctx context.Context, client *rpc.Client, site *state.Site, directory *protocol.Directory, account protocol.Account) {
+	ctx, cancel := context.WithTimeout(ctx, statusCallTimeout)
+	defer cancel()
+	problems, err := rpc.CallLeader(ctx, client, protocol.GetPublishingProblems, protocol.Empty{})
+	if err != nil {
+		s.addFinding(LevelFailure, "exchange", "%v", err)
+	}
+	for _, problem := range problems.Exchange {
+		s.addFinding(LevelFailure, "exchange", "%s", problem)
+	}
+	for _, table := range directory.Tables {
+		s.checkTable(site, table.Name, account, problems.Tables[table.Name])
+	}
+	viewProblems, err := health.FindViewProblems(ctx, client, directory.StorageNodes)
+	if err != nil {
+		s.addFinding(LevelFailure, "default view", "%v", err)
+	}
+	for _, table := range directory.Tables {
+		if problem := viewProblems[table.Name]; problem != "" {
+			s.addFinding(LevelFailure, "view of "+table.Name, "%s", problem)
+		}
+	}
+}
+
+func (s *Status) checkTable(site *state.Site, table string, account protocol.Account, tableProblem string) {
+	subject := "table " + table
+	generators, err := site.ListArtifacts()
+	if err != nil {
+		s.addFinding(LevelFailure, subject, "%v", err)
+		return
+	}
+	localCap, err := site.GetCap()
+	if err != nil {
+		s.addFinding(LevelFailure, subject, "%v", err)
+		return
+	}
+	generators = slices.DeleteFunc(generators, func(artifact state.ArtifactInfo) bool {
+		return artifact.Kind != protocol.ArtifactGenerator || artifact.Table != table
+	})
+	if len(generators) == 0 {
+		s.addFinding(LevelWarning, subject, "no generator; run 'cirrus site check', then 'cirrus site train'")
+		return
+	}
+	newest := generators[len(generators)-1]
+	usable := slices.DeleteFunc(generators, func(generator state.ArtifactInfo) bool {
+		isCharged := slices.ContainsFunc(account.Charges, func(charge protocol.Charge) bool { return charge.ArtifactID == generator.ID })
+		return !isCharged && account.Spent.Add(generator.Cost).Exceeds(account.Cap.Min(localCap))
+	})
+	if len(usable) == 0 {
+		s.addFinding(LevelFailure, subject, "no generator fits under the caps (%v); ask the operator to raise the exchange's, "+
+			"or raise the local one with 'cirrus site configure'", account.Cap.Min(localCap))
+		return
+	}
+	active := usable[len(usable)-1]
+	switch blockReason := account.BlockedGenerators[active.ID.String()]; {
+	case blockReason != "":
+		s.addFinding(LevelFailure, subject, "%s", blockReason)
+	case tableProblem != "":
+		s.addFinding(LevelFailure, subject, "%s", tableProblem)
+	case active.ID != newest.ID:
+		s.addFinding(LevelWarning, subject, "the newest generator is over a cap, so schedules use %.12s; "+
+			"pass it to 'cirrus site publish --generator'", active.ID)
+	default:
+		s.addFinding(LevelOK, subject, "ready to publish")
+	}
+}
