@@ -124,14 +124,16 @@ func (c *Client) WaitForModel(ctx context.Context, table string) (bool, error) {
 	if _, err := c.GetSchema(ctx, table); err != nil {
 		return false, err
 	}
-	request := protocol.PendingModelsRequest{Table: table}
+	request := protocol.PendingModelsRequest{Table: table, Wait: true}
 	for deadline := time.Now().Add(modelTimeout); time.Now().Before(deadline); {
+		start := time.Now()
 		pending, err := transfer.CallAny(ctx, c.nodes, protocol.ListPendingModels, request)
 		if err != nil || !slices.Contains(pending.Tables, table) {
 			return err == nil, err
 		}
 		request.Version = pending.Version
-		if err := rpc.Sleep(ctx, modelPollInterval); err != nil {
+		// A node of release 0.3.0 answers at once.
+		if err := rpc.Sleep(ctx, modelPollInterval-time.Since(start)); err != nil {
 			return false, err
 		}
 	}

@@ -24,7 +24,8 @@ func init() {
 		Short: "Show whether reading, publishing and the default view work, and each node, table and site",
 		Long: "Show whether reading, publishing and the default view work, and each node, table and site. The\n" +
 			"exit status is 0 only if all three work, every node has caught up and every file is fully redundant.\n" +
-			"Of a site's SCORES, VOUCHES passed a rejected batch and VETOES failed an accepted one.",
+			"Of a site's SCORES, VOUCHES passed a rejected batch and VETOES failed an accepted one.\n" +
+			"A generator's DEVIATION from the consensus view is near 1 if it is typical; --json lists all.",
 		Example: "  cirrus alliance status --profile operator --wait 10m",
 	}
 	timeout := command.Flags().Duration("wait", 0, "longest wait for an exit status of 0")
@@ -91,12 +92,25 @@ func (r allianceReport) formatLedger(text *cli.Text) {
 	for _, table := range r.Tables {
 		text.AddLine("%s\t%t\t%d\t%d\t%d", table.Name, table.IsCalibrated, table.ValidatorCount, table.AcceptedCount, table.RejectedCount)
 	}
+	r.formatDeviations(text)
 	r.formatSites(text)
 	if len(r.RecentRejections) > 0 {
 		text.AddLine("\nLAST REJECTIONS\tSITE\tGENERATOR\tREASON")
 	}
 	for _, release := range r.RecentRejections[:min(len(r.RecentRejections), listedRejectionCount)] {
 		text.AddLine("%s\t%s\t%.12s\t%s", release.ReleaseID, release.Site, release.GeneratorID, release.Reason)
+	}
+}
+
+func (r allianceReport) formatDeviations(text *cli.Text) {
+	for _, table := range r.Tables {
+		if len(table.View.Deviations) == 0 {
+			continue
+		}
+		text.AddLine("\nFURTHEST FROM THE VIEW OF %s\tGENERATOR\tDEVIATION\tVALUES", table.Name)
+		for _, deviation := range table.View.ListLargestDeviations() {
+			text.AddLine("%s\t%.12s\t%s\t%s", deviation.Site, deviation.GeneratorID, deviation.DescribeScore(), deviation.DescribeValues())
+		}
 	}
 }
 

@@ -49,6 +49,11 @@ func formatSiteAudit(text *cli.Text, site *audit.SiteReport) {
 		text.AddLine("  %s\t%s\t%s\t%g\t%g\t%.12s\t%s", formatEventTime(artifact.TimeMs), artifact.Table, artifact.Kind,
 			artifact.Cost.Epsilon(), artifact.Cost.Delta(), artifact.ArtifactID, describeArtifactUse(artifact))
 	}
+	for _, artifact := range site.Artifacts {
+		if deviation := artifact.Deviation; deviation != nil {
+			text.AddLine("  Deviation of generator %.12s from the view: %s. %s", artifact.ArtifactID, deviation.DescribeScore(), deviation.DescribeValues())
+		}
+	}
 }
 
 func describeArtifactUse(artifact *audit.ArtifactReport) string {

@@ -55,6 +55,7 @@ func (v *verifier) checkEvent(event *protocol.Event) error {
 	case event.Verdict != nil:
 		return v.checkSanction(event)
 	case event.Entry != nil:
+		v.addDeviations(event.Deviations)
 		return v.addEntry(event.Entry)
 	case event.Policy != nil:
 		return v.addPolicy(event)

@@ -48,6 +48,8 @@ type ArtifactReport struct {
 	protocol.ReleaseCounts
 	HasFailedWindow bool `json:"has_failed_window"`
 	IsRecalled      bool `json:"is_recalled"`
+	// Deviation comes from the last model in which the generator had a vote.
+	Deviation *protocol.GeneratorDeviation `json:"deviation,omitempty"`
 }
 
 // Action is an administrative change.
@@ -81,6 +83,15 @@ func (v *verifier) addAction(event *protocol.Event) {
 		action.Subject = event.Entry.Site
 	}
 	v.actions = append(v.actions, action)
+}
+
+// addDeviations skips a generator whose charge a restore has lost.
+func (v *verifier) addDeviations(deviations []protocol.GeneratorDeviation) {
+	for _, deviation := range deviations {
+		if site := v.sites[deviation.Site]; site != nil && site.artifacts[deviation.GeneratorID] != nil {
+			site.artifacts[deviation.GeneratorID].Deviation = &deviation
+		}
+	}
 }
 
 func (v *verifier) finishReport(poolID string, head Head) *Report {

@@ -3,77 +3,24 @@ package fitter
 import (
 	"context"
 	"fmt"
-	"log/slog"
+	"path/filepath"
 	"slices"
-	"time"
 
-	"cirrus.example/cirrus/internal/consensus"
 	"cirrus.example/cirrus/internal/digest"
 	"cirrus.example/cirrus/internal/fitter/worker"
-	"cirrus.example/cirrus/internal/kv"
 	"cirrus.example/cirrus/internal/protocol"
 	"cirrus.example/cirrus/internal/rpc"
-	"cirrus.example/cirrus/internal/storage/catalog"
 )
 
-func (f *Fitter) refitIfDue(ctx context.Context, table string, schedule *schedule) error {
-	if err := f.fitSlots.Acquire(ctx, 1); err != nil {
-		return err
-	}
-	defer f.fitSlots.Release(1)
-	directory := f.Members.GetSnapshot().Directory
-	plan, err := catalog.Read(f.Catalog, func(store kv.Reader) (modelPlan, error) { return planModel(store, directory, table) })
-	if err == nil && plan.hasEnoughPublishers && !plan.isDue {
-		plan.isDue, err = f.isOutdated(ctx, plan.previous.FileDigest, schedule)
-	}
-	if err != nil || !schedule.allowsFit(plan) {
-		return err
-	}
-	startTime := time.Now()
-	if err := f.publishModel(ctx, directory, table, plan); err != nil {
-		return err
-	}
-	schedule.recordFit(time.Since(startTime))
-	return nil
-}
+var errPlanChanged = protocol.NewError(protocol.CodeConflict, "a recall, a suspension or a new colluder count preceded the end of the fit")
 
-// isOutdated reports whether an earlier release fitted a model. Nodes leave the models of later
-// releases alone, so two releases never replace each other's in a loop.
-func (f *Fitter) isOutdated(ctx context.Context, modelDigest digest.Digest, schedule *schedule) (bool, error) {
-	if schedule.currentModel == modelDigest {
-		return false, nil
-	}
-	var fitVersion int
-	err := f.Node.ReadFile(ctx, modelDigest, func(content []byte) (err error) {
-		fitVersion, err = consensus.ReadFitVersion(content)
-		return err
-	})
-	if fitVersion >= consensus.FitVersion {
-		schedule.currentModel = modelDigest
-	}
-	return fitVersion < consensus.FitVersion, err
-}
-
-func (f *Fitter) publishModel(ctx context.Context, directory *protocol.Directory, table string, plan modelPlan) error {
-	registered, err := directory.FindTable(table)
+// publishModel fits a model and registers it.
+func (f *Fitter) publishModel(ctx context.Context, selected selection) error {
+	result, err := f.runFit(ctx, selected)
 	if err != nil {
 		return err
 	}
-	job := &worker.Job{Schema: registered.Schema, ColluderCount: directory.ColluderCount, MemoryLimit: f.MemoryLimit}
-	registration := protocol.ModelRegistration{Table: table, ColluderCount: job.ColluderCount, PreviousModelIndex: plan.previous.Index}
-	for _, sources := range plan.sources {
-		var fileDigests []digest.Digest
-		for _, source := range sources {
-			fileDigests = append(fileDigests, source.FileDigest)
-			registration.SourceIndexes = append(registration.SourceIndexes, source.Index)
-		}
-		job.Publishers = append(job.Publishers, fileDigests)
-	}
-	slices.Sort(registration.SourceIndexes)
-	result, err := worker.Run(ctx, job, f.Node.ReadFile)
-	if err != nil {
-		return err
-	}
+	registration := newRegistration(selected, result)
 	err = f.Node.StoreFile(ctx, result.Model, func(ctx context.Context, layout protocol.Layout) error {
 		registration.Layout = layout
 		_, err := rpc.CallLeader(ctx, f.Client, protocol.RegisterModel, registration)
@@ -82,6 +29,90 @@ func (f *Fitter) publishModel(ctx context.Context, directory *protocol.Directory
 	if err != nil {
 		return fmt.Errorf("register the model: %w", err)
 	}
-	slog.Info("consensus model registered", "table", table, "publisher_count", len(plan.sources))
-	return f.Catalog.Synchronize(ctx)
+	return nil
+}
+
+// runFit abandons a fit that the ledger would refuse. Its finished votes stay in the cache.
+func (f *Fitter) runFit(ctx context.Context, selected selection) (*worker.Result, error) {
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	go func() {
+		f.waitForInvalidation(ctx, selected.plan)
+		cancel(errPlanChanged)
+	}()
+	if f.fitSlots.Acquire(ctx, 1) != nil {
+		return nil, context.Cause(ctx)
+	}
+	defer f.fitSlots.Release(1)
+	return worker.Run(ctx, f.newJob(selected), func(ctx context.Context, fileDigest digest.Digest, consume func([]byte) error) error {
+		if err := f.Node.ReadFile(ctx, fileDigest, consume); err != nil {
+			return fmt.Errorf("read %s, which a recall would remove from the fit: %w", selected.describeFile(fileDigest), err)
+		}
+		return nil
+	})
+}
+
+func (f *Fitter) waitForInvalidation(ctx context.Context, earlier *plan) {
+	for ctx.Err() == nil {
+		changed := f.planner.changed.Subscribe()
+		if current := f.planner.current.Load().findPlan(earlier.table.Name); current != nil && current.invalidates(earlier) {
+			return
+		}
+		select {
+		case <-changed:
+		case <-ctx.Done():
+		}
+	}
+}
+
+func (f *Fitter) newJob(selected selection) *worker.Job {
+	p := selected.plan
+	job := &worker.Job{
+		Schema: p.table.Schema, ColluderCount: p.directory.ColluderCount, MemoryLimit: f.MemoryLimit,
+		// A table's name may be any identifier, such as "..", so it is only part of the file name.
+		CacheDirectory: filepath.Join(f.directory, "table-"+p.table.Name),
+	}
+	for index, generators := range selected.generators {
+		publisher := worker.Publisher{Site: p.publishers[index].site}
+		for _, generator := range generators {
+			source := worker.Generator{ID: generator.ID, Epsilon: generator.Cost.Epsilon(), RowCount: countRows(generator.Batches)}
+			for _, b := range generator.Batches {
+				source.FileDigests = append(source.FileDigests, b.FileDigest)
+			}
+			publisher.Generators = append(publisher.Generators, source)
+		}
+		job.Publishers = append(job.Publishers, publisher)
+	}
+	return job
+}
+
+func newRegistration(selected selection, result *worker.Result) protocol.ModelRegistration {
+	p := selected.plan
+	registration := protocol.ModelRegistration{
+		Table: p.table.Name, ColluderCount: p.directory.ColluderCount, PreviousModelIndex: p.previous.Index,
+	}
+	for _, generator := range slices.Concat(selected.generators...) {
+		for _, b := range generator.Batches {
+			registration.SourceIndexes = append(registration.SourceIndexes, b.Index)
+		}
+	}
+	slices.Sort(registration.SourceIndexes)
+	if p.directory.HasClusterVersion(protocol.ClusterVersion2) {
+		registration.ShiftBounds = result.ShiftBounds
+		registration.Deviations = result.Deviations
+	}
+	return registration
+}
+
+func (s selection) describeFile(fileDigest digest.Digest) string {
+	for index, generators := range s.generators {
+		for _, generator := range generators {
+			for _, b := range generator.Batches {
+				if b.FileDigest == fileDigest {
+					return fmt.Sprintf("release %s of %s", b.ReleaseID, s.plan.publishers[index].site)
+				}
+			}
+		}
+	}
+	return "file " + fileDigest.String()
 }

@@ -4,17 +4,18 @@ package fitter
 
 import (
 	"context"
-	"log/slog"
 	"maps"
+	"path/filepath"
 	"sync"
-	"time"
 
 	"golang.org/x/sync/semaphore"
 
 	"cirrus.example/cirrus/internal/digest"
+	"cirrus.example/cirrus/internal/pki"
 	"cirrus.example/cirrus/internal/protocol"
 	"cirrus.example/cirrus/internal/rpc"
 	"cirrus.example/cirrus/internal/storage/catalog"
+	"cirrus.example/cirrus/internal/storage/coalesce"
 	"cirrus.example/cirrus/internal/storage/membership"
 )
 
@@ -22,7 +23,6 @@ const (
 	// DefaultMemoryLimit admits the largest schema.
 	DefaultMemoryLimit = 8 << 30
 
-	checkInterval         = 500 * time.Millisecond
 	maxConcurrentFitCount = 2
 )
 
@@ -53,7 +53,12 @@ type Config struct {
 // Fitter is safe for concurrent use.
 type Fitter struct {
 	Config
-	fitSlots *semaphore.Weighted
+	// directory holds only what can be recomputed.
+	directory string
+	planner   *planner
+	// planBarrier lets many readers share one update of the plans.
+	planBarrier coalesce.Barrier
+	fitSlots    *semaphore.Weighted
 
 	mutex sync.Mutex
 	// failures maps a table to the error of its last fit, if that has failed repeatedly.
@@ -62,37 +67,28 @@ type Fitter struct {
 
 // New returns a fitter. The caller must then call Run.
 func New(config Config) *Fitter {
-	return &Fitter{Config: config, fitSlots: semaphore.NewWeighted(maxConcurrentFitCount), failures: map[string]string{}}
+	directory := filepath.Join(config.Client.Identity.Directory, pki.DataDirectory, "fitter")
+	return &Fitter{
+		Config: config, directory: directory, planner: newPlanner(config, filepath.Join(directory, "history")),
+		fitSlots: semaphore.NewWeighted(maxConcurrentFitCount), failures: map[string]string{},
+	}
 }
 
 // Run gives each table its own goroutine, so that a slow fit delays no other table, until ctx ends.
 func (f *Fitter) Run(ctx context.Context) {
 	var tasks sync.WaitGroup
 	defer tasks.Wait()
+	tasks.Go(func() { f.planner.run(ctx) })
 	isMaintained := map[string]bool{}
 	for ctx.Err() == nil {
 		for _, table := range f.Members.GetSnapshot().Tables {
 			if !isMaintained[table.Name] {
 				isMaintained[table.Name] = true
-				tasks.Go(func() { f.maintainModel(ctx, table.Name) })
+				m := &maintainer{Fitter: f, table: table.Name, schedule: newSchedule()}
+				tasks.Go(func() { m.run(ctx) })
 			}
 		}
 		_ = rpc.Sleep(ctx, checkInterval)
-	}
-}
-
-// maintainModel refits the model of table whenever this node is responsible for it.
-func (f *Fitter) maintainModel(ctx context.Context, table string) {
-	schedule := newSchedule()
-	for rpc.Sleep(ctx, checkInterval) == nil {
-		if !f.Node.IsResponsible(table) || time.Now().Before(schedule.retryTime) {
-			continue
-		}
-		err := f.refitIfDue(ctx, table, schedule)
-		if err != nil && ctx.Err() == nil {
-			slog.Warn("the consensus fit failed and will be retried", "table", table, "error", err)
-		}
-		f.setFailure(table, schedule.recordOutcome(err))
 	}
 }
 

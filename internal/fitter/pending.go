@@ -4,81 +4,101 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"slices"
+	"time"
 
-	"cirrus.example/cirrus/internal/kv"
-	"cirrus.example/cirrus/internal/poollog"
 	"cirrus.example/cirrus/internal/protocol"
-	"cirrus.example/cirrus/internal/storage/catalog"
 )
 
-// ListPendingModels answers protocol.ListPendingModels. Any node can, because a plan is a function
-// of the pool log and the directory.
+// ListPendingModels answers protocol.ListPendingModels from memory. Any node can, because a plan
+// is a function of the pool log and the directory.
 func (f *Fitter) ListPendingModels(
 	ctx context.Context, _ protocol.Peer, request protocol.PendingModelsRequest,
 ) (protocol.PendingModels, error) {
-	if err := f.Catalog.Synchronize(ctx); err != nil {
-		return protocol.PendingModels{}, err
+	// A caller that names a version continues a wait, and needs nothing that is newer.
+	current := f.planner.current.Load()
+	if request.Version <= 0 || current == nil || current.version < request.Version || f.Catalog.IsLagging() {
+		var err error
+		if current, err = f.synchronizePlans(ctx); err != nil {
+			return protocol.PendingModels{}, err
+		}
 	}
-	if err := f.Members.Refresh(ctx); err != nil {
-		return protocol.PendingModels{}, err
+	request.Version = cmp.Or(max(0, request.Version), current.version)
+	timeout := time.After(protocol.PollTimeout)
+	for {
+		changed := f.planner.changed.Subscribe()
+		current = cmp.Or(f.planner.current.Load(), current)
+		pending := f.findPendingModels(current, request)
+		if !request.Wait || len(pending.Tables) == 0 {
+			return pending, nil
+		}
+		select {
+		case <-changed:
+		case <-timeout:
+			return pending, nil
+		case <-ctx.Done():
+			return pending, protocol.NewError(protocol.CodeUnavailable, "the long poll was canceled")
+		}
 	}
-	return catalog.Read(f.Catalog, func(store kv.Reader) (protocol.PendingModels, error) { return f.findPendingModels(store, request) })
 }
 
-func (f *Fitter) findPendingModels(store kv.Reader, request protocol.PendingModelsRequest) (protocol.PendingModels, error) {
-	pending := protocol.PendingModels{
-		Tables: []string{}, Version: cmp.Or(max(0, request.Version), poollog.GetVersion(store)), Problems: map[string]string{},
+// synchronizePlans returns plans that reflect everything that the ledger had committed at the call.
+func (f *Fitter) synchronizePlans(ctx context.Context) (*plans, error) {
+	if err := f.Catalog.Synchronize(ctx); err != nil {
+		return nil, err
 	}
-	directory := f.Members.GetSnapshot().Directory
-	for _, table := range directory.Tables {
-		if request.Table != "" && request.Table != table.Name {
+	if err := f.Members.Refresh(ctx); err != nil {
+		return nil, err
+	}
+	err := f.planBarrier.Run(ctx, func() error {
+		_, err := f.planner.updatePlans()
+		return err
+	})
+	current := f.planner.current.Load()
+	if err == nil && current == nil {
+		err = protocol.NewError(protocol.CodeUnavailable, "%s is still reading the pool log", f.Client.Identity.Name)
+	}
+	return current, err
+}
+
+func (f *Fitter) findPendingModels(current *plans, request protocol.PendingModelsRequest) protocol.PendingModels {
+	pending := protocol.PendingModels{Tables: []string{}, Version: request.Version, Problems: map[string]string{}}
+	for name, p := range current.tables {
+		if request.Table != "" && request.Table != name {
 			continue
 		}
-		plan, err := planModel(store, directory, table.Name)
-		if err != nil {
-			return pending, err
-		}
-		failure := f.Node.FindFitFailure(table.Name)
+		failure := f.Node.FindFitFailure(name)
 		// While no model can be stored, readers continue with a safe one.
-		isAwaited := plan.isUrgent || (f.Node.CanStore() && hasAnyBatch(store, table.Name, plan.changedPublishers, pending.Version))
-		if isAwaited && failure == "" {
-			pending.Tables = append(pending.Tables, table.Name)
+		if p.isAwaited(request.Version) && failure == "" && (p.isUnsafe || f.Node.CanStore()) {
+			pending.Tables = append(pending.Tables, name)
 		}
-		if problem := describeProblem(plan, directory.ColluderCount, failure); problem != "" {
-			pending.Problems[table.Name] = problem
+		if problem := describeProblem(p, failure); problem != "" {
+			pending.Problems[name] = problem
 		}
 	}
-	return pending, nil
+	slices.Sort(pending.Tables)
+	return pending
 }
 
 // describeProblem returns "" for a table whose view is served and kept current, or that has no batch yet.
-func describeProblem(plan modelPlan, colluderCount int, failure string) string {
-	isServed := plan.previous.HasModel()
+func describeProblem(p *plan, failure string) string {
 	state := "there is no consensus view yet"
-	if plan.previous.IsWithdrawal() {
-		state = "the consensus view is withdrawn, because " + plan.previous.Reason
-	} else if isServed {
+	if p.previous.IsWithdrawal() {
+		state = "the consensus view is withdrawn, because " + p.previous.Reason
+	} else if p.previous.HasModel() {
 		state = "the consensus view is not updated"
 	}
+	colluderCount := p.directory.ColluderCount
 	switch {
-	case plan.previous.Index < 0 && len(plan.sources) == 0:
+	case p.previous.Index < 0 && len(p.publishers) == 0:
 		return ""
-	case !plan.hasEnoughPublishers:
+	case !p.hasEnoughPublishers():
 		return fmt.Sprintf("%s; it needs unrecalled batches of %d active sites at a colluder count of %d, and has those of %d",
-			state, protocol.GetMinPublisherCount(colluderCount), colluderCount, len(plan.sources))
+			state, protocol.GetMinPublisherCount(colluderCount), colluderCount, len(p.publishers))
 	case failure != "":
-		return fmt.Sprintf("%s; %s", state, failure)
-	case !isServed:
+		return state + "; " + failure
+	case p.isUnsafe:
 		return state + "; a model is being fitted"
 	}
 	return ""
-}
-
-func hasAnyBatch(store kv.Reader, table string, sites []string, version int64) bool {
-	for _, site := range sites {
-		for range catalog.ScanPublisher(store, table, site, version) {
-			return true
-		}
-	}
-	return false
 }

@@ -1,112 +1,172 @@
 package fitter
 
 import (
-	"maps"
 	"math"
 	"slices"
 
 	"cirrus.example/cirrus/internal/batch"
-	"cirrus.example/cirrus/internal/kv"
-	"cirrus.example/cirrus/internal/poollog"
+	"cirrus.example/cirrus/internal/consensus/table"
+	"cirrus.example/cirrus/internal/dp/budget"
 	"cirrus.example/cirrus/internal/protocol"
-	"cirrus.example/cirrus/internal/storage/catalog"
+	"cirrus.example/cirrus/internal/schema"
 )
 
-// A publisher is represented by its newest unrecalled batches, up to these limits.
-const (
-	sourceRowCount      = batch.DefaultRowCount
-	maxSourceBatchCount = 8
-	// maxExaminedCount bounds the search through the batches of a recalled site.
-	maxExaminedCount = 1024
-)
-
-// modelPlan is what a table's next model would be fitted to. It is a function of the pool log
-// and the directory.
-type modelPlan struct {
+// plan compares a table's last model with the one that its batches allow. It is immutable, and a
+// function of the pool log and the directory.
+type plan struct {
+	table     *protocol.Table
+	directory *protocol.Directory
+	// changeIndex and removalIndex are those of the tableHistory.
+	changeIndex, removalIndex int64
+	// previous is the last model or withdrawal, or has the Index -1.
 	previous *protocol.Entry
-	// sources holds the batches of each publisher, in the order of the publishers' names.
-	sources [][]*protocol.Entry
-	// hasEnoughPublishers means that a model can be fitted. Without it, the fields below are false.
-	hasEnoughPublishers bool
-	// isUrgent means that the previous model is missing or unsafe: it was fitted to a batch that is
-	// now recalled, or for fewer colluders.
-	isUrgent bool
-	// isDue means that the model would change by more than sampling noise.
-	isDue bool
-	// changedPublishers lists the sites that have published their first batch, or were suspended or reinstated.
-	changedPublishers []string
+	// publishers holds the active sites that have an unrecalled batch, in the order of their names.
+	publishers []publisherPlan
+	// isUnsafe means that previous is no model that may be served.
+	isUnsafe bool
+	// publisherChangeIndex is the first batch of any site that the last model wrongly has or lacks,
+	// or math.MaxInt64.
+	publisherChangeIndex int64
 }
 
-func planModel(store kv.Reader, directory *protocol.Directory, table string) (plan modelPlan, err error) {
-	recalls, err := poollog.GetEntries(store, poollog.ListRecallIndexes(store))
-	if err != nil {
-		return plan, err
+// publisherPlan holds one site's generators, each with the batches that would represent it.
+type publisherPlan struct {
+	site string
+	// current is what the last model used, without recalled batches. The fit has it in its cache.
+	current []generatorHistory
+	target  []generatorHistory
+	change  change
+}
+
+// change is the difference between current and target.
+type change int
+
+const (
+	changeNone change = iota
+	// changeRows means that a generator has published enough rows for a more precise vote.
+	changeRows
+	changeGenerators
+)
+
+// modelSources describes the batches of a table's last fitted model.
+type modelSources struct {
+	indexes map[int64]bool
+	// firstIndexes maps each site to its first source.
+	firstIndexes map[string]int64
+	hasRecalled  bool
+}
+
+func newModelSources(sources, recalls []*protocol.Entry) modelSources {
+	s := modelSources{indexes: map[int64]bool{}, firstIndexes: map[string]int64{}}
+	for _, source := range slices.Backward(sources) {
+		s.indexes[source.Index] = true
+		s.firstIndexes[source.Site] = source.Index
+		s.hasRecalled = s.hasRecalled || slices.ContainsFunc(recalls, source.IsRecalledBy)
 	}
+	return s
+}
+
+func newPlan(directory *protocol.Directory, registered *protocol.Table, kind schema.Kind, h *tableHistory, sources modelSources) *plan {
+	p := &plan{
+		table: registered, directory: directory, changeIndex: h.ChangeIndex, removalIndex: h.RemovalIndex,
+		previous: h.LastModel, publisherChangeIndex: math.MaxInt64,
+	}
+	if p.previous == nil {
+		p.previous = &protocol.Entry{Index: -1}
+	}
+	// Below cluster version 2, the ledger withdraws nothing.
+	p.isUnsafe = !p.previous.HasModel() || sources.hasRecalled || p.previous.ColluderCount < directory.ColluderCount
 	for _, member := range directory.Members {
+		generators := h.Sites[member.Name]
 		// The colluder count covers only active sites.
-		if member.Role != protocol.RoleSite || member.IsSuspended {
+		isPublisher := len(generators) > 0 && !member.IsSuspended
+		firstSourceIndex, isCovered := sources.firstIndexes[member.Name]
+		if isPublisher {
+			p.publishers = append(p.publishers, planPublisher(member.Name, kind, generators, sources.indexes))
+		}
+		if isPublisher && !isCovered {
+			p.publisherChangeIndex = min(p.publisherChangeIndex, generators[0].Batches[0].Index)
+		} else if isCovered && !isPublisher {
+			p.publisherChangeIndex = min(p.publisherChangeIndex, firstSourceIndex)
+		}
+	}
+	return p
+}
+
+func planPublisher(site string, kind schema.Kind, generators []*generatorHistory, sourceIndexes map[int64]bool) publisherPlan {
+	p := publisherPlan{site: site}
+	costs := make([]budget.Budget, len(generators))
+	for index, generator := range generators {
+		costs[index] = generator.Cost
+	}
+	selectedIndexes := table.SelectGenerators(costs)
+	for index, generator := range generators {
+		voted := *generator
+		voted.Batches = slices.DeleteFunc(slices.Clone(generator.Batches), func(b batchRecord) bool { return !sourceIndexes[b.Index] })
+		hasVote := len(voted.Batches) > 0
+		isSelected := slices.Contains(selectedIndexes, index)
+		if hasVote {
+			p.current = append(p.current, voted)
+		}
+		if hasVote != isSelected {
+			p.change = changeGenerators
+		}
+		if !isSelected {
 			continue
 		}
-		batches, err := selectSources(store, table, member.Name, recalls)
-		if err != nil {
-			return plan, err
+		available := *generator
+		available.Batches = selectBatches(kind, generator.Batches)
+		if hasVote && !needsNewVote(kind, countRows(voted.Batches), countRows(available.Batches)) {
+			p.target = append(p.target, voted)
+			continue
 		}
-		if len(batches) > 0 {
-			plan.sources = append(plan.sources, batches)
-		}
+		p.target = append(p.target, available)
+		p.change = max(p.change, changeRows)
 	}
-	plan.hasEnoughPublishers = len(plan.sources) >= protocol.GetMinPublisherCount(directory.ColluderCount)
-	if plan.previous, err = poollog.FindLastModel(store, table); err != nil || !plan.hasEnoughPublishers {
-		return plan, err
-	}
-	previousSources, err := poollog.GetEntries(store, plan.previous.SourceIndexes)
-	isRecalled := func(source *protocol.Entry) bool { return slices.ContainsFunc(recalls, source.IsRecalledBy) }
-	plan.isUrgent = !plan.previous.HasModel() || plan.previous.ColluderCount < directory.ColluderCount || slices.ContainsFunc(previousSources, isRecalled)
-	plan.changedPublishers = listChangedPublishers(previousSources, plan.sources)
-	plan.isDue = plan.isUrgent || plan.previous.ColluderCount != directory.ColluderCount ||
-		!maps.Equal(summarizeSources(previousSources), summarizeSources(slices.Concat(plan.sources...)))
-	return plan, err
+	return p
 }
 
-func selectSources(store kv.Reader, table, site string, recalls []*protocol.Entry) (sources []*protocol.Entry, err error) {
-	rowCount, examinedCount := 0, 0
-	for entryIndex := range catalog.ScanPublisher(store, table, site, math.MaxInt64) {
-		entry, err := poollog.GetEntry(store, entryIndex)
-		if err != nil {
-			return nil, err
-		}
-		if !slices.ContainsFunc(recalls, entry.IsRecalledBy) {
-			sources = append(sources, entry)
-			rowCount += entry.RowCount
-		}
-		if examinedCount++; rowCount >= sourceRowCount || len(sources) == maxSourceBatchCount || examinedCount == maxExaminedCount {
-			break
+// selectBatches returns the first batches that hold the rows of a vote. Later samples of the same
+// generator add nothing, so they cause no refit.
+func selectBatches(kind schema.Kind, batches []batchRecord) []batchRecord {
+	missingRowCount := table.MaxVoteRowCount
+	if kind == schema.KindScan {
+		missingRowCount = batch.DefaultRowCount
+	}
+	for index, b := range batches {
+		missingRowCount -= b.RowCount
+		if missingRowCount <= 0 {
+			return batches[:index+1]
 		}
 	}
-	return sources, nil
+	return batches
 }
 
-func listChangedPublishers(previousSources []*protocol.Entry, sources [][]*protocol.Entry) (sites []string) {
-	wasPublisher := map[string]bool{}
-	for _, source := range previousSources {
-		wasPublisher[source.Site] = true
+func needsNewVote(kind schema.Kind, votedRowCount, availableRowCount int) bool {
+	if kind == schema.KindScan {
+		return votedRowCount < availableRowCount
 	}
-	for _, batches := range sources {
-		if !wasPublisher[batches[0].Site] {
-			sites = append(sites, batches[0].Site)
-		}
-		delete(wasPublisher, batches[0].Site)
-	}
-	return slices.AppendSeq(sites, maps.Keys(wasPublisher))
+	return table.NeedsNewVote(votedRowCount, availableRowCount)
 }
 
-// summarizeSources returns the usable row count of each site's generators. More samples of the
-// same generators hold no new information, so they leave the summary unchanged.
-func summarizeSources(sources []*protocol.Entry) map[string]int {
-	rowCounts := map[string]int{}
-	for _, source := range sources {
-		key := source.Site + "/" + source.GeneratorID.String()
-		rowCounts[key] = min(sourceRowCount, rowCounts[key]+source.RowCount)
+func (p *plan) hasEnoughPublishers() bool {
+	return len(p.publishers) >= protocol.GetMinPublisherCount(p.directory.ColluderCount)
+}
+
+// isAwaited reports whether a reader of version waits for the next model. A site cannot cause
+// that repeatedly, so a new generator of a known publisher does not count.
+func (p *plan) isAwaited(version int64) bool {
+	return p.hasEnoughPublishers() && (p.isUnsafe || p.publisherChangeIndex < version)
+}
+
+// invalidates reports whether the ledger may refuse a model of the earlier plan.
+func (p *plan) invalidates(earlier *plan) bool {
+	if p.removalIndex != earlier.removalIndex || p.directory.ColluderCount != earlier.directory.ColluderCount {
+		return true
 	}
-	return rowCounts
+	isPublisher := map[string]bool{}
+	for _, publisher := range p.publishers {
+		isPublisher[publisher.site] = true
+	}
+	return slices.ContainsFunc(earlier.publishers, func(publisher publisherPlan) bool { return !isPublisher[publisher.site] })
 }

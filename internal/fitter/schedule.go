@@ -1,19 +1,28 @@
 package fitter
 
 import (
+	"math"
 	"time"
 
 	"golang.org/x/time/rate"
 
-	"cirrus.example/cirrus/internal/digest"
 	"cirrus.example/cirrus/internal/protocol"
 )
 
+// Each model is a permanent file, and each vote costs seconds of CPU time. journal/consensus-refits.md
+// explains these limits.
 const (
-	// refitPauseFactor keeps the fits of a table, unless urgent, below a tenth of the time.
-	refitPauseFactor       = 9
-	maxModelBurst          = 16
-	sustainedModelInterval = time.Minute
+	// A site's generators change its vote this often, so that its refits delay no other site's.
+	maxGeneratorChangeBurst = 16
+	generatorChangeInterval = time.Minute
+	// generatorPause separates a fit for new generators from the preceding fit.
+	generatorPause = time.Second
+	// A fit only for more rows waits longer, and for rowPauseFactor times the preceding fit.
+	minRowPause    = 10 * time.Second
+	rowPauseFactor = 4
+	// One fit repeats the votes of at most this share of the publishers, or of minRevoteCount.
+	revoteDivisor  = 16
+	minRevoteCount = 8
 
 	minRetryDelay = 250 * time.Millisecond
 	maxRetryDelay = 30 * time.Second
@@ -21,42 +30,87 @@ const (
 	reportedFailureCount = 3
 )
 
-// schedule limits how often one table's model is fitted.
+// schedule decides when one table's model is fitted, and which changes the fit takes up.
 type schedule struct {
-	// models keeps a site that alternates between generators from filling the pool log with models.
-	models      *rate.Limiter
-	nextFitTime time.Time
+	generatorChanges map[string]*rate.Limiter
+	lastFitEnd       time.Time
+	lastFitDuration  time.Duration
 
 	failureCount int
 	retryTime    time.Time
-	// currentModel is the last model that was found not to be outdated.
-	currentModel digest.Digest
 }
 
-func newSchedule() *schedule {
-	return &schedule{models: rate.NewLimiter(rate.Every(sustainedModelInterval), maxModelBurst)}
+// selection is the input of one fit.
+type selection struct {
+	plan *plan
+	// generators holds those of each of plan.publishers.
+	generators [][]generatorHistory
+	// changedSites lists the sites whose generators the fit changes.
+	changedSites []string
+	revoteCount  int
 }
 
-// allowsFit lifts the limits for the changes that readers wait for. No site can repeat those by itself.
-func (s *schedule) allowsFit(plan modelPlan) bool {
-	if plan.isUrgent || len(plan.changedPublishers) > 0 {
-		return true
+func newSchedule() *schedule { return &schedule{generatorChanges: map[string]*rate.Limiter{}} }
+
+func (s *schedule) getLimiter(site string) *rate.Limiter {
+	if s.generatorChanges[site] == nil {
+		s.generatorChanges[site] = rate.NewLimiter(rate.Every(generatorChangeInterval), maxGeneratorChangeBurst)
 	}
-	return plan.isDue && time.Now().After(s.nextFitTime) && s.models.Tokens() >= 1
+	return s.generatorChanges[site]
 }
 
-func (s *schedule) recordFit(duration time.Duration) {
-	s.models.Allow()
-	s.nextFitTime = time.Now().Add(refitPauseFactor * duration)
+// selectSources leaves every avoidable vote to a later fit while readers wait for this one.
+func (s *schedule) selectSources(p *plan, now time.Time) selection {
+	selected := selection{plan: p}
+	maxRevoteCount := max(minRevoteCount, len(p.publishers)/revoteDivisor)
+	for _, publisher := range p.publishers {
+		generators := publisher.target
+		switch {
+		case len(publisher.current) == 0:
+		case p.isUnsafe:
+			generators = publisher.current
+		case publisher.change == changeGenerators && s.getLimiter(publisher.site).TokensAt(now) >= 1:
+			selected.changedSites = append(selected.changedSites, publisher.site)
+		case publisher.change == changeRows && selected.revoteCount < maxRevoteCount:
+			selected.revoteCount++
+		default:
+			generators = publisher.current
+		}
+		selected.generators = append(selected.generators, generators)
+	}
+	return selected
+}
+
+// isDue takes isOutdated for a model that an earlier release fitted, or whose file is lost.
+func (s *schedule) isDue(selected selection, isOutdated bool, now time.Time) bool {
+	p := selected.plan
+	pause := now.Sub(s.lastFitEnd)
+	switch {
+	case !p.hasEnoughPublishers() || now.Before(s.retryTime):
+		return false
+	case p.isAwaited(math.MaxInt64):
+		return true
+	case len(selected.changedSites) > 0 || isOutdated || p.previous.ColluderCount != p.directory.ColluderCount:
+		return pause >= generatorPause
+	}
+	return selected.revoteCount > 0 && pause >= max(minRowPause, rowPauseFactor*s.lastFitDuration)
+}
+
+func (s *schedule) recordFit(selected selection, start, end time.Time) {
+	for _, site := range selected.changedSites {
+		s.getLimiter(site).AllowN(end, 1)
+	}
+	s.lastFitEnd = end
+	s.lastFitDuration = end.Sub(start)
 }
 
 // recordOutcome returns the failure to report, or "". A conflict only means that the plan changed.
-func (s *schedule) recordOutcome(err error) string {
+func (s *schedule) recordOutcome(err error, now time.Time) string {
 	if err == nil || protocol.GetCode(err) == protocol.CodeConflict {
 		s.failureCount = 0
 		return ""
 	}
-	s.retryTime = time.Now().Add(min(minRetryDelay<<min(s.failureCount, 10), maxRetryDelay))
+	s.retryTime = now.Add(min(minRetryDelay<<min(s.failureCount, 10), maxRetryDelay))
 	s.failureCount++
 	if s.failureCount < reportedFailureCount {
 		return ""

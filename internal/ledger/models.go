@@ -29,19 +29,26 @@ func (c RegisterModel) apply(tx *transaction) (protocol.Empty, error) {
 	if err != nil {
 		return protocol.Empty{}, err
 	}
+	if err := c.validateNumbers(); err != nil {
+		return protocol.Empty{}, err
+	}
 	if err := tx.commitLayout(c.Layout); err != nil {
 		return protocol.Empty{}, err
 	}
 	entry := &protocol.Entry{
 		Kind: protocol.EntryModel, TimeMs: tx.timeMs, Table: c.Table, FileDigest: c.Layout.FileDigest, FileSize: c.Layout.FileSize,
-		SourceIndexes: c.SourceIndexes, ColluderCount: c.ColluderCount,
+		SourceIndexes: c.SourceIndexes, ColluderCount: c.ColluderCount, ShiftBounds: c.ShiftBounds,
 	}
+	event := &protocol.Event{Entry: entry}
 	if HasClusterVersion(tx, protocol.ClusterVersion2) {
 		entry.PublisherCount = len(sites)
 		tx.setCoveredSites(c.Table, sites)
+		event.Deviations = tx.saveViewStatus(c.Table, protocol.ViewStatus{
+			PublisherCount: len(sites), ShiftBounds: c.ShiftBounds, Deviations: c.Deviations,
+		})
 	}
 	tx.appendEntry(entry)
-	tx.appendEvent(&protocol.Event{Entry: entry})
+	tx.appendEvent(event)
 	return protocol.Empty{}, nil
 }
 

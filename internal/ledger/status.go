@@ -20,9 +20,10 @@ func GetStatus(store kv.Reader) protocol.Status {
 	for name, table := range tables.scan(store, "") {
 		state, _ := tableStates.get(store, name)
 		calibrated, _ := listCalibrations(store, name)
+		view, _ := viewStatuses.get(store, name)
 		validatorNames := listValidators(store, name)
 		status.Tables = append(status.Tables, protocol.TableStatus{
-			Name: name, IsCalibrated: table.IsCalibrated, ReleaseCounts: state.ReleaseCounts,
+			Name: name, IsCalibrated: table.IsCalibrated, ReleaseCounts: state.ReleaseCounts, View: view,
 			Validators: validatorNames, ValidatorCount: len(validatorNames), CalibratedSiteCount: len(calibrated),
 		})
 	}

@@ -58,6 +58,8 @@ type Event struct {
 	Verdict *Verdict  `json:"verdict,omitempty" cbor:"14,keyasint,omitempty"`
 	// Entry is a recall or a model. A batch's entry follows from its registration and verdict.
 	Entry *Entry `json:"entry,omitempty" cbor:"15,keyasint,omitempty"`
+	// Deviations accompanies a model. It omits each generator whose figures the table's previous model had too.
+	Deviations []GeneratorDeviation `json:"deviations,omitempty" cbor:"50,keyasint,omitempty"`
 
 	// ClusterVersion applies from this event on.
 	ClusterVersion ClusterVersion `json:"cluster_version,omitempty" cbor:"40,keyasint,omitempty"`

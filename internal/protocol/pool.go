@@ -41,7 +41,12 @@ type PendingModelsRequest struct {
 	Table string `json:"table,omitempty"`
 	// Version, if set, ignores the sites that first published after it, so that a wait ends while sites join.
 	Version int64 `json:"version,omitempty"`
+	// Wait makes the call a long poll, which ends when no selected table is pending.
+	Wait bool `json:"wait,omitempty"`
 }
+
+// IsLongPoll reports whether the server may hold the call for PollTimeout.
+func (r PendingModelsRequest) IsLongPoll() bool { return r.Wait }
 
 // PendingModels lists the tables that have enough publishers for a consensus model, but whose
 // newest one is missing, is unsafe or has other publishers. The exchange is about to refit them.
@@ -104,6 +109,8 @@ type Entry struct {
 	// PublisherCount is the number of sites among the sources. It is zero in the models of cluster
 	// version 1, which a recall does not withdraw.
 	PublisherCount int `json:"publisher_count,omitempty"`
+	// ShiftBounds is set for a model of a table that holds no scans.
+	ShiftBounds []ShiftBound `json:"shift_bounds,omitempty"`
 
 	// Format is EntryFormat, or zero in the entries of releases 0.1.0 to 0.3.0. The last entry of a
 	// version selects the rules by which that version is read, so a new rule changes no old version.

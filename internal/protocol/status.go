@@ -74,6 +74,7 @@ type TableStatus struct {
 	CalibratedSiteCount int    `json:"calibrated_site_count"`
 	ReleaseCounts
 	VerdictLatency LatencySummary `json:"verdict_latency"`
+	View           ViewStatus     `json:"view,omitzero"`
 	// Validators lists the active sites that have a reference. Release 0.3.0 omits it.
 	Validators []string `json:"validators,omitempty"`
 }

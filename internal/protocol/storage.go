@@ -97,7 +97,10 @@ type ModelRegistration struct {
 	ColluderCount int     `json:"colluder_count"`
 	// PreviousModelIndex is the model entry that this one follows, or -1. If another model has
 	// followed it already, the call fails with CodeConflict.
-	PreviousModelIndex int64 `json:"previous_model_index"`
+	PreviousModelIndex int64        `json:"previous_model_index"`
+	ShiftBounds        []ShiftBound `json:"shift_bounds,omitempty" since:"2"`
+	// Deviations has each generator of the sources, from the largest score.
+	Deviations []GeneratorDeviation `json:"deviations,omitempty" since:"2"`
 }
 
 // LayoutReplacement replaces the layout whose attempt is PreviousAttemptID.

@@ -1,6 +1,7 @@
 package storage_test
 
 import (
+	"bytes"
 	"context"
 	"testing"
 	"time"
@@ -9,8 +10,11 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"cirrus.example/cirrus/client"
+	"cirrus.example/cirrus/internal/audit"
+	"cirrus.example/cirrus/internal/batch"
 	"cirrus.example/cirrus/internal/consensus"
 	"cirrus.example/cirrus/internal/coordinator/coordinatortest"
+	"cirrus.example/cirrus/internal/digest"
 	"cirrus.example/cirrus/internal/health"
 	"cirrus.example/cirrus/internal/protocol"
 	"cirrus.example/cirrus/internal/rpc"
@@ -139,4 +143,69 @@ func TestLaterPublishersDoNotExtendAWait(t *testing.T) {
 	request := protocol.PendingModelsRequest{Table: testSchema.Name, Version: c.waitForModel(9).Index + 1}
 	c.publishUpload(c.nodes[0], c.newUpload(c.sites[9]))
 	require.Empty(t, c.listPendingModels(c.nodes[0], request).Tables)
+}
+
+func TestLongPollEndsWithTheRefit(t *testing.T) {
+	c := startCluster(t, 3)
+	c.publishBatches(c.nodes[0], minPublisherCount+1)
+	c.waitForModel(minPublisherCount + 1)
+	coordinatortest.Call(t, c.OperatorClient, protocol.Recall, protocol.RecallRequest{RequestID: "recall", Site: c.sites[0].Name, Reason: "test"})
+	request := protocol.PendingModelsRequest{Table: testSchema.Name, Wait: true}
+	for {
+		start := time.Now()
+		pending := c.listPendingModels(c.nodes[1], request)
+		if len(pending.Tables) == 0 {
+			break
+		}
+		require.GreaterOrEqual(t, time.Since(start), protocol.PollTimeout, "a pending table holds the call")
+		request.Version = pending.Version
+	}
+	logIndex := coordinatortest.Call(t, c.reader, protocol.GetLogIndex, protocol.LogIndexRequest{
+		Table: testSchema.Name, Version: c.getStatus(t, c.nodes[1]).Version,
+	})
+	require.Empty(t, logIndex.Refusal)
+}
+
+func TestBoundAndDeviationsReachReadersOperatorsAndAuditors(t *testing.T) {
+	c := startCluster(t, 1)
+	c.publishBatches(c.nodes[0], minPublisherCount)
+	c.waitForModel(minPublisherCount)
+	// This site gives half of the patients of 80 years or more the second label.
+	poisoned := c.newUpload(c.sites[minPublisherCount])
+	rows, err := batch.Parse(testSchema, poisoned.content)
+	require.NoError(t, err)
+	for row, age := range rows.Columns[0] {
+		if age >= 80 && row%2 == 0 {
+			rows.Labels()[row] = 1
+		}
+	}
+	poisoned.ContentDigest = digest.Sum(poisoned.content)
+	require.Equal(t, protocol.StateAccepted, c.publishUpload(c.nodes[0], poisoned).State)
+	model := c.waitForModel(minPublisherCount + 1)
+	require.NotEmpty(t, model.ShiftBounds)
+
+	view := coordinatortest.Call(t, c.OperatorClient, protocol.GetStatus, protocol.Empty{}).Tables[0].View
+	require.Equal(t, model.ShiftBounds, view.ShiftBounds)
+	require.Len(t, view.Deviations, minPublisherCount+1)
+	largest := view.Deviations[0]
+	require.Equal(t, poisoned.Site, largest.Site)
+	require.Contains(t, largest.DescribeValues(), "age")
+
+	var export bytes.Buffer
+	_, err = audit.Export(t.Context(), c.auditor, &export)
+	require.NoError(t, err)
+	report, err := audit.Verify(&export, c.auditor.Identity.PoolVerifier, nil)
+	require.NoError(t, err)
+	scores := map[string]float64{}
+	for _, site := range report.Sites {
+		for _, artifact := range site.Artifacts {
+			if artifact.Deviation != nil {
+				scores[site.Name] = artifact.Deviation.Score
+			}
+		}
+	}
+	for _, deviation := range view.Deviations {
+		require.Contains(t, scores, deviation.Site)
+		require.Equal(t, deviation.Score, scores[deviation.Site])
+	}
 }

@@ -34,6 +34,9 @@ func CallAny[Request, Response any](
 ) (Response, error) {
 	route := nodes.routeRead(digest.Sum(codec.Marshal(request)))
 	return runWithFailover(ctx, nodes, route, func(ctx context.Context, current *attempt) (Response, error) {
+		if poll, isPoll := any(request).(interface{ IsLongPoll() bool }); isPoll && poll.IsLongPoll() {
+			current.reportProgress() // That timeout exceeds protocol.PollTimeout.
+		}
 		response, err := rpc.Call(ctx, current.client, current.address, endpoint, request)
 		return response, classifyReadError(err)
 	})

@@ -14,6 +14,8 @@ const (
 	excludedLabel = schema.MaxLevelCount
 	// A few honest publishers exceed maxDeviation, at no cost in accuracy; see journal/scan-consensus-exclusion.md.
 	maxDeviation = 2
+	// outlierDeviation is the score above which a publisher deserves a review.
+	outlierDeviation = 4
 	// A publisher with fewer than minScoredRowCount rows of a class is not scored on that class.
 	minScoredRowCount = 20
 	// priorRowCount shrinks the moments of few rows, which are mostly sampling noise.
@@ -22,30 +24,44 @@ const (
 	maxDirectionCount = 64
 )
 
+// Deviation is how far one publisher's images stand out, in the class where they do most.
+type Deviation struct {
+	// Score is near 1 for a typical publisher, and 0 for one without a class that is scored.
+	Score     float64
+	Label     byte
+	IsOutlier bool
+}
+
 // excludeDeviatingPublishers sets excludedLabel on the rows of at most colluderCount publishers.
 // Trimming and the filter of each cluster only bound the colluders' influence, and on classes that
 // overlap, a backdoor fits within that bound.
 //
 // The rows of a class with at most 3*colluderCount holders stay, because it needs all of its voters.
-func excludeDeviatingPublishers(samples [][]example, classes []class, colluderCount int) {
-	deviations, isCommon := make([]float32, len(samples)), map[byte]bool{}
+func excludeDeviatingPublishers(samples [][]example, classes []class, colluderCount int) []Deviation {
+	scores := make([]float32, len(samples))
+	deviations := make([]Deviation, len(samples))
+	isCommon := map[byte]bool{}
 	for _, c := range classes {
 		if colluderCount == 0 || len(c.holders) <= 3*colluderCount {
 			continue
 		}
 		isCommon[c.label] = true
 		publishers, moments := computeClassMoments(samples, c.label)
-		for index, deviation := range computeDeviations(moments, colluderCount) {
-			deviations[publishers[index]] = max(deviations[publishers[index]], deviation)
+		for index, score := range computeDeviations(moments, colluderCount) {
+			if publisher := publishers[index]; score > scores[publisher] {
+				scores[publisher] = score
+				deviations[publisher] = Deviation{Score: float64(score), Label: c.label, IsOutlier: score > outlierDeviation}
+			}
 		}
 	}
-	for _, publisher := range findLargestIndexes(deviations, colluderCount) {
+	for _, publisher := range findLargestIndexes(scores, colluderCount) {
 		for row, e := range samples[publisher] {
-			if deviations[publisher] > maxDeviation && isCommon[e.label] {
+			if scores[publisher] > maxDeviation && isCommon[e.label] {
 				samples[publisher][row].label = excludedLabel
 			}
 		}
 	}
+	return deviations
 }
 
 // findLargestIndexes returns the indexes of the count largest values, or of all if there are fewer.

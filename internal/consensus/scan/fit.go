@@ -38,7 +38,7 @@ func Fit(tableSchema *schema.Schema, publishers [][]*batch.Batch, colluderCount 
 	if len(publisherClasses) == 0 {
 		return newUniformModel(tableSchema)
 	}
-	excludeDeviatingPublishers(samples, publisherClasses, colluderCount)
+	deviations := excludeDeviatingPublishers(samples, publisherClasses, colluderCount)
 	e := trainEnsemble(samples, groupPublishers(len(samples), publisherClasses, colluderCount), tableSchema.ClassCount(), colluderCount)
 	templates := fitMixture(samples, e.classes, colluderCount)
 	if len(templates) == 0 {
@@ -54,8 +54,13 @@ func Fit(tableSchema *schema.Schema, publishers [][]*batch.Batch, colluderCount 
 	stored.Schema, stored.Templates, stored.TemplateLogit = tableSchema.Digest(), templates, templateLogit
 	spread := findPrincipalComponents(queries, studentTraining.componentCount).computeSpread()
 	stored.WarpStrength = uint8(min(max(warpStrengthPerSpread*spread, 1), maxWarpStrength))
-	return newModel(tableSchema, stored)
+	model := newModel(tableSchema, stored)
+	model.deviations = deviations
+	return model
 }
+
+// GetDeviations has one element for each publisher that Fit took. It is nil for a loaded or uniform model.
+func (m *Model) GetDeviations() []Deviation { return m.deviations }
 
 // trainEnsemble takes each publisher's sample, and the publishers of each voter.
 func trainEnsemble(samples [][]example, groups [][]int, labelCount, colluderCount int) *ensemble {

@@ -19,11 +19,14 @@ func countBatchRows(batches []*batch.Batch) (rowCount int) {
 	return rowCount
 }
 
+// GetSampleRowCount returns the most rows that a fit reads of each of publisherCount publishers.
+func GetSampleRowCount(publisherCount int) int { return 1 + maxTotalRowCount/publisherCount }
+
 // samplePublishers returns the only rows of each publisher that a fit reads, so that no row reaches a
 // voter or a template without being scored by excludeDeviatingPublishers.
 func samplePublishers(publishers [][]*batch.Batch) (samples [][]example) {
 	for _, batches := range publishers {
-		samples = append(samples, sampleExamples(batches, 1+maxTotalRowCount/len(publishers)))
+		samples = append(samples, sampleExamples(batches, GetSampleRowCount(len(publishers))))
 	}
 	return samples
 }

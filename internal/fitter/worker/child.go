@@ -4,6 +4,7 @@ import (
 	"encoding/gob"
 	"fmt"
 	"os"
+	"runtime"
 	"runtime/debug"
 	"runtime/metrics"
 	"sync"
@@ -12,8 +13,12 @@ import (
 	"cirrus.example/cirrus/internal/digest"
 )
 
-// memoryCheckInterval lets a child exceed its limit by the few dozen MiB that it can write meanwhile.
-const memoryCheckInterval = 10 * time.Millisecond
+const (
+	// memoryCheckInterval lets a child exceed its limit by the few dozen MiB that it can write meanwhile.
+	memoryCheckInterval = 10 * time.Millisecond
+	// memoryPerProcessor keeps concurrent votes within the limit on a host with many processors.
+	memoryPerProcessor = 512 << 20
+)
 
 // The child starts here and not in main, so that every program with a storage node can be one.
 func init() {
@@ -38,6 +43,7 @@ func runChild() error {
 		return err
 	}
 	limitMemory(job.MemoryLimit)
+	runtime.GOMAXPROCS(min(runtime.GOMAXPROCS(0), max(1, int(job.MemoryLimit/memoryPerProcessor))))
 	parent := &parentConnection{output: gob.NewEncoder(os.Stdout)}
 	go parent.receiveFiles(input)
 	result, err := job.fitModel(parent.readFile)

@@ -1,31 +1,64 @@
 package worker
 
 import (
+	"cmp"
+	"math"
+	"slices"
+
 	"cirrus.example/cirrus/internal/batch"
 	"cirrus.example/cirrus/internal/batchfile"
 	"cirrus.example/cirrus/internal/consensus"
 	"cirrus.example/cirrus/internal/digest"
+	"cirrus.example/cirrus/internal/parallel"
+	"cirrus.example/cirrus/internal/protocol"
 	"cirrus.example/cirrus/internal/schema"
 )
 
-// maxSourceBytes bounds the rows of a fit. Above it, every batch is truncated equally.
-const maxSourceBytes = 512 << 20
+// describedDeviationCount bounds the generators whose deviating values are reported, besides outliers.
+const describedDeviationCount = 16
 
 // Job describes one fit.
 type Job struct {
 	// Schema is the table's canonical document.
 	Schema        string
 	ColluderCount int
-	// Publishers holds the files of each publisher.
-	Publishers [][]digest.Digest
+	Publishers    []Publisher
+	// CacheDirectory belongs to the fits of this table.
+	CacheDirectory string
 	// MemoryLimit is in bytes.
 	MemoryLimit int64
+}
+
+// Publisher is one site, whose generators share one vote.
+type Publisher struct {
+	Site       string
+	Generators []Generator
+}
+
+// Generator names the batches that represent one generator.
+type Generator struct {
+	ID          digest.Digest
+	Epsilon     float64
+	FileDigests []digest.Digest
+	// RowCount is the sum over the files.
+	RowCount int
 }
 
 // Result is the outcome of a fit.
 type Result struct {
 	// Model is the content of the model's file.
-	Model []byte
+	Model       []byte
+	ShiftBounds []protocol.ShiftBound
+	// Deviations has every generator of the job, from the largest score.
+	Deviations []protocol.GeneratorDeviation
+}
+
+// fit is a job in the child process.
+type fit struct {
+	*Job
+	schema   *schema.Schema
+	cache    *cache
+	readFile func(digest.Digest) ([]byte, error)
 }
 
 func (j *Job) fitModel(readFile func(digest.Digest) ([]byte, error)) (*Result, error) {
@@ -33,36 +66,68 @@ func (j *Job) fitModel(readFile func(digest.Digest) ([]byte, error)) (*Result, e
 	if err != nil {
 		return nil, err
 	}
-	publishers := make([][]*batch.Batch, len(j.Publishers))
-	for index, fileDigests := range j.Publishers {
-		maxRowCount := maxSourceBytes / (len(publishers) * len(fileDigests) * batch.ComputeRowSize(tableSchema))
-		for _, fileDigest := range fileDigests {
-			content, err := readFile(fileDigest)
-			if err != nil {
-				return nil, err
-			}
-			rows, err := batchfile.Decode(tableSchema, content)
-			if err != nil {
-				return nil, err
-			}
-			publishers[index] = append(publishers[index], truncateBatch(rows, maxRowCount))
-		}
+	f := &fit{Job: j, schema: tableSchema, cache: &cache{directory: j.CacheDirectory}, readFile: readFile}
+	fitKind := f.fitTable
+	if tableSchema.Kind == schema.KindScan {
+		fitKind = f.fitScans
 	}
-	model, err := consensus.Fit(tableSchema, publishers, j.ColluderCount)
+	result, err := fitKind()
 	if err != nil {
 		return nil, err
 	}
-	encoded, err := consensus.AddFitVersion(model.Marshal(), consensus.FitVersion)
-	return &Result{Model: encoded}, err
+	f.cache.removeUnused()
+	result.abridgeDeviations()
+	result.Model, err = consensus.AddFitVersion(result.Model, consensus.FitVersion)
+	return result, err
 }
 
-func truncateBatch(rows *batch.Batch, maxRowCount int) *batch.Batch {
-	if rows.RowCount <= maxRowCount {
-		return rows
+// mapGenerators returns the result of convert for each generator of each publisher, computed in parallel.
+func mapGenerators[Value any](publishers []Publisher, convert func(Publisher, Generator) (Value, error)) ([][]Value, error) {
+	values := make([][]Value, len(publishers))
+	var positions [][2]int
+	for publisherIndex, publisher := range publishers {
+		values[publisherIndex] = make([]Value, len(publisher.Generators))
+		for generatorIndex := range publisher.Generators {
+			positions = append(positions, [2]int{publisherIndex, generatorIndex})
+		}
 	}
-	truncated := batch.New(rows.Schema, maxRowCount)
-	for index, cells := range truncated.Columns {
-		copy(cells, rows.Columns[index])
+	return values, parallel.RunFallibleTasks(len(positions), func(index int) (err error) {
+		publisherIndex, generatorIndex := positions[index][0], positions[index][1]
+		publisher := publishers[publisherIndex]
+		values[publisherIndex][generatorIndex], err = convert(publisher, publisher.Generators[generatorIndex])
+		return err
+	})
+}
+
+// readBatches decodes the first files of generator, until they have rowCount rows.
+func (f *fit) readBatches(generator Generator, rowCount int) (batches []*batch.Batch, _ error) {
+	for _, fileDigest := range generator.FileDigests {
+		content, err := f.readFile(fileDigest)
+		if err != nil {
+			return nil, err
+		}
+		rows, err := batchfile.Decode(f.schema, content)
+		if err != nil {
+			return nil, err
+		}
+		batches = append(batches, rows)
+		rowCount -= rows.RowCount
+		if rowCount <= 0 {
+			break
+		}
 	}
-	return truncated
+	return batches, nil
+}
+
+// abridgeDeviations keeps the audit trail small: it records each score that changes.
+func (r *Result) abridgeDeviations() {
+	slices.SortStableFunc(r.Deviations, func(a, b protocol.GeneratorDeviation) int { return cmp.Compare(b.Score, a.Score) })
+	for index := range r.Deviations {
+		deviation := &r.Deviations[index]
+		deviation.Score = math.Round(10*deviation.Score) / 10
+		deviation.Weight = math.Round(100*deviation.Weight) / 100
+		if index >= describedDeviationCount && !deviation.IsOutlier {
+			deviation.Values = nil
+		}
+	}
 }

@@ -3,6 +3,11 @@ package worker
 import (
 	"context"
 	"errors"
+	"fmt"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"sync"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -17,32 +22,82 @@ import (
 const testDocument = `{name: labs, kind: table, one_row_per_patient: true, label: label, columns: [
 	{name: age, type: integer, min: 0, max: 110}, {name: label, type: category, values: ["0", "1"]}]}`
 
-var testSchema = schema.MustParse(testDocument)
+const scanDocument = `{name: scans, kind: scan, one_row_per_patient: true, label: label, columns: [
+	{name: image, type: image, height: 28, width: 28}, {name: label, type: category, values: ["0", "1"]}]}`
 
-func newJob() *Job {
-	return &Job{Schema: testDocument, ColluderCount: 1, MemoryLimit: 1 << 30, Publishers: [][]digest.Digest{{{1}}, {{2}}, {{3}}}}
+const testRowCount = 200
+
+func newJob(t *testing.T) *Job {
+	job := &Job{Schema: testDocument, ColluderCount: 1, MemoryLimit: 1 << 30, CacheDirectory: t.TempDir()}
+	for index := range byte(5) {
+		generator := Generator{ID: digest.Digest{index}, Epsilon: 1, FileDigests: []digest.Digest{{index}}, RowCount: testRowCount}
+		job.Publishers = append(job.Publishers, Publisher{Site: fmt.Sprint("site-", index), Generators: []Generator{generator}})
+	}
+	return job
 }
 
-func readBatch(_ context.Context, _ digest.Digest, consume func([]byte) error) error {
-	return consume(batchfile.Encode(batch.New(testSchema, 100)))
+// runJob returns the first byte of each digest that the child requested. That byte seeds the file.
+func runJob(t *testing.T, job *Job) (*Result, []byte) {
+	var mutex sync.Mutex
+	var requests []byte
+	result, err := Run(t.Context(), job, func(_ context.Context, fileDigest digest.Digest, consume func([]byte) error) error {
+		mutex.Lock()
+		defer mutex.Unlock()
+		requests = append(requests, fileDigest[0])
+		rows := batch.New(schema.MustParse(job.Schema), testRowCount)
+		random := rand.New(rand.NewPCG(uint64(fileDigest[0]), 0))
+		for _, codes := range rows.Columns {
+			for index := range codes {
+				codes[index] = byte(random.IntN(2))
+			}
+		}
+		return consume(batchfile.Encode(rows))
+	})
+	require.NoError(t, err)
+	_, err = consensus.Load(schema.MustParse(job.Schema), result.Model)
+	require.NoError(t, err)
+	return result, requests
 }
 
-func TestRunReturnsAModel(t *testing.T) {
-	result, err := Run(t.Context(), newJob(), readBatch)
-	require.NoError(t, err)
-	_, err = consensus.Load(testSchema, result.Model)
-	require.NoError(t, err)
+func TestRefitReadsOnlyNewAndDamagedSources(t *testing.T) {
+	for kind, document := range map[string]string{"table": testDocument, "scan": scanDocument} {
+		t.Run(kind, func(t *testing.T) {
+			job := newJob(t)
+			job.Schema = document
+			first, requests := runJob(t, job)
+			require.Len(t, requests, 5)
+			require.Len(t, first.Deviations, 5)
+			require.Equal(t, kind == "table", len(first.ShiftBounds) > 0)
+
+			paths, err := filepath.Glob(filepath.Join(job.CacheDirectory, "*"))
+			require.NoError(t, err)
+			damaged, err := os.ReadFile(paths[0])
+			require.NoError(t, err)
+			damaged[len(damaged)/2] ^= 1
+			require.NoError(t, os.WriteFile(paths[0], damaged, 0o600))
+			second, requests := runJob(t, job)
+			require.Len(t, requests, 1)
+			require.Equal(t, first, second, "the cache does not change the model")
+
+			job.Publishers[0].Generators[0].FileDigests = []digest.Digest{{9}}
+			_, requests = runJob(t, job)
+			require.Equal(t, []byte{9}, requests)
+			entries, err := os.ReadDir(job.CacheDirectory)
+			require.NoError(t, err)
+			require.Len(t, entries, 5, "the replaced entry is removed")
+		})
+	}
 }
 
 func TestPanicEndsOnlyTheChild(t *testing.T) {
-	job := newJob()
-	job.Publishers[0] = nil // No plan has a publisher without batches.
-	_, err := Run(t.Context(), job, readBatch)
-	require.ErrorContains(t, err, "panic: runtime error")
+	job := newJob(t)
+	job.Publishers = nil // No plan lacks publishers.
+	_, err := Run(t.Context(), job, nil)
+	require.ErrorContains(t, err, "panic: ")
 }
 
 func TestMemoryLimitEndsTheChild(t *testing.T) {
-	job := newJob()
+	job := newJob(t)
 	job.MemoryLimit = 64 << 20
 	_, err := Run(t.Context(), job, func(_ context.Context, _ digest.Digest, consume func([]byte) error) error {
 		return consume(make([]byte, 256<<20))
@@ -52,6 +107,6 @@ func TestMemoryLimitEndsTheChild(t *testing.T) {
 
 func TestFailedReadEndsTheFit(t *testing.T) {
 	expected := errors.New("too few shards")
-	_, err := Run(t.Context(), newJob(), func(context.Context, digest.Digest, func([]byte) error) error { return expected })
+	_, err := Run(t.Context(), newJob(t), func(context.Context, digest.Digest, func([]byte) error) error { return expected })
 	require.ErrorIs(t, err, expected)
 }

@@ -6,7 +6,6 @@ import (
 	"context"
 	"encoding/binary"
 	"iter"
-	"math"
 	"sync/atomic"
 	"time"
 
@@ -24,9 +23,8 @@ import (
 const (
 	formatLabel = "cirrus catalog 1"
 
-	// The values under both prefixes are indexes of the pool log.
-	filePrefix      = "f/"
-	publisherPrefix = "s/"
+	// The values under filePrefix are indexes of the pool log. Earlier releases also wrote under "s/".
+	filePrefix = "f/"
 
 	// arrivalWait covers a reader that hears of a version just before this node does.
 	arrivalWait = 20 * time.Millisecond
@@ -59,6 +57,9 @@ func (c *Catalog) Close() error { return c.index.Close() }
 func Read[Result any](c *Catalog, query func(kv.Reader) (Result, error)) (Result, error) {
 	return index.Read(c.index, query)
 }
+
+// Subscribe returns a channel that is closed after the next copy from the ledger.
+func (c *Catalog) Subscribe() <-chan struct{} { return c.changed.Subscribe() }
 
 // IsLagging reports that no leader answers, or that the catalog is far behind it.
 func (c *Catalog) IsLagging() bool { return c.isLagging.Load() }
@@ -141,28 +142,9 @@ func readCurrent[Result any](ctx context.Context, c *Catalog, query func(kv.Read
 	return result, err
 }
 
-func makePublisherKey(table, site string, entryIndex int64) []byte {
-	return binary.BigEndian.AppendUint64([]byte(publisherPrefix+table+"/"+site+"/"), uint64(math.MaxInt64-entryIndex))
-}
-
-// ScanPublisher yields the pool log indexes of the batches of one site in one table of version, newest first.
-func ScanPublisher(store kv.Reader, table, site string, version int64) iter.Seq[int64] {
-	return func(yield func(int64) bool) {
-		for _, value := range store.Scan(makePublisherKey(table, site, version-1), makePublisherKey(table, site, -1)) {
-			if !yield(int64(binary.BigEndian.Uint64(value))) {
-				return
-			}
-		}
-	}
-}
-
 func indexEntry(store kv.ReadWriter, entry *protocol.Entry) {
-	value := binary.BigEndian.AppendUint64(nil, uint64(entry.Index))
 	if !entry.FileDigest.IsZero() {
-		store.Set(append([]byte(filePrefix), entry.FileDigest[:]...), value)
-	}
-	if entry.Kind == protocol.EntryBatch {
-		store.Set(makePublisherKey(entry.Table, entry.Site, entry.Index), value)
+		store.Set(append([]byte(filePrefix), entry.FileDigest[:]...), binary.BigEndian.AppendUint64(nil, uint64(entry.Index)))
 	}
 }
 

@@ -157,9 +157,13 @@ func (t *Tracker) FindSchema(ctx context.Context, table string) (*schema.Schema,
 			return nil, err
 		}
 	}
-	snapshot := t.GetSnapshot()
-	if _, err := snapshot.FindTable(table); err != nil {
+	return t.GetSnapshot().ParseSchema(table)
+}
+
+// ParseSchema returns the schema of a table. It parses each one once.
+func (s *Snapshot) ParseSchema(table string) (*schema.Schema, error) {
+	if _, err := s.FindTable(table); err != nil {
 		return nil, err
 	}
-	return snapshot.schemas[table]()
+	return s.schemas[table]()
 }

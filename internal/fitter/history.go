@@ -1,0 +1,128 @@
+package fitter
+
+import (
+	"slices"
+
+	"golang.org/x/mod/sumdb/tlog"
+
+	"cirrus.example/cirrus/internal/consensus/table"
+	"cirrus.example/cirrus/internal/digest"
+	"cirrus.example/cirrus/internal/dp/budget"
+	"cirrus.example/cirrus/internal/protocol"
+)
+
+// A history keeps the first batches of each generator, until they hold the rows of a vote. It keeps
+// at least minBatchCount, so that the recall of a few releases leaves the generator its vote.
+const (
+	minBatchCount = 16
+	maxBatchCount = 32
+)
+
+// history is what a prefix of the pool log says about the models of all tables. Its size grows with
+// the number of generators, and not with that of batches.
+type history struct {
+	Tree   tlog.Tree
+	Tables map[string]*tableHistory
+}
+
+type tableHistory struct {
+	// Sites holds each site's generators that have an unrecalled batch, from the oldest.
+	Sites map[string][]*generatorHistory
+	// LastModel is the last model or withdrawal, and LastFitted the last model. Either may be nil.
+	LastModel, LastFitted *protocol.Entry
+	// ChangeIndex is the last entry that may have changed the table's plan.
+	ChangeIndex int64
+	// RemovalIndex is the last recall that removed a batch from Sites.
+	RemovalIndex int64
+}
+
+type generatorHistory struct {
+	ID   digest.Digest
+	Cost budget.Budget
+	// Batches is only appended to or replaced, so a plan may share it.
+	Batches []batchRecord
+}
+
+type batchRecord struct {
+	_          struct{} `cbor:",toarray"`
+	Index      int64
+	ReleaseID  string
+	FileDigest digest.Digest
+	RowCount   int
+}
+
+func newHistory() *history { return &history{Tables: map[string]*tableHistory{}} }
+
+func (h *history) getTable(name string) *tableHistory {
+	if h.Tables[name] == nil {
+		h.Tables[name] = &tableHistory{Sites: map[string][]*generatorHistory{}}
+	}
+	return h.Tables[name]
+}
+
+func (h *history) addEntry(entry *protocol.Entry) {
+	switch entry.Kind {
+	case protocol.EntryBatch:
+		h.getTable(entry.Table).addBatch(entry)
+	case protocol.EntryModel:
+		h.getTable(entry.Table).addModel(entry)
+	case protocol.EntryRecall:
+		for name, t := range h.Tables {
+			t.applyRecall(name, entry)
+		}
+	}
+}
+
+func (t *tableHistory) addBatch(entry *protocol.Entry) {
+	generators := t.Sites[entry.Site]
+	index := slices.IndexFunc(generators, func(g *generatorHistory) bool { return g.ID == entry.GeneratorID })
+	if index < 0 {
+		index = len(generators)
+		generators = append(generators, &generatorHistory{ID: entry.GeneratorID, Cost: entry.GeneratorCost})
+		t.Sites[entry.Site] = generators
+	}
+	generator := generators[index]
+	hasEnoughRows := countRows(generator.Batches) >= table.MaxVoteRowCount
+	if len(generator.Batches) == maxBatchCount || (hasEnoughRows && len(generator.Batches) >= minBatchCount) {
+		return
+	}
+	generator.Batches = append(generator.Batches, batchRecord{
+		Index: entry.Index, ReleaseID: entry.ReleaseID, FileDigest: entry.FileDigest, RowCount: entry.RowCount,
+	})
+	if !hasEnoughRows {
+		t.ChangeIndex = entry.Index
+	}
+}
+
+func (t *tableHistory) addModel(entry *protocol.Entry) {
+	t.ChangeIndex = entry.Index
+	t.LastModel = entry
+	if entry.HasModel() {
+		t.LastFitted = entry
+	}
+}
+
+func (t *tableHistory) applyRecall(tableName string, recall *protocol.Entry) {
+	t.ChangeIndex = recall.Index
+	for _, generator := range t.Sites[recall.Site] {
+		kept := slices.DeleteFunc(slices.Clone(generator.Batches), func(b batchRecord) bool {
+			entry := protocol.Entry{
+				Kind: protocol.EntryBatch, Index: b.Index, Table: tableName, Site: recall.Site,
+				GeneratorID: generator.ID, ReleaseID: b.ReleaseID,
+			}
+			return entry.IsRecalledBy(recall)
+		})
+		if len(kept) < len(generator.Batches) {
+			generator.Batches = kept
+			t.RemovalIndex = recall.Index
+		}
+	}
+	t.Sites[recall.Site] = slices.DeleteFunc(t.Sites[recall.Site], func(g *generatorHistory) bool { return len(g.Batches) == 0 })
+}
+
+func countRows(batches []batchRecord) (rowCount int) {
+	for _, b := range batches {
+		rowCount += b.RowCount
+	}
+	return rowCount
+}

@@ -1,0 +1,87 @@
+package fitter
+
+import (
+	"context"
+	"log/slog"
+	"time"
+
+	"cirrus.example/cirrus/internal/consensus"
+	"cirrus.example/cirrus/internal/protocol"
+	"cirrus.example/cirrus/internal/rpc"
+)
+
+const (
+	// checkInterval bounds the delay after a change of the responsible node, or the end of a pause.
+	checkInterval = 250 * time.Millisecond
+	// modelCheckInterval is the time in which the loss of the served model's file is noticed.
+	modelCheckInterval = time.Minute
+)
+
+// maintainer refits the model of one table whenever this node is responsible for it.
+type maintainer struct {
+	*Fitter
+	table    string
+	schedule *schedule
+
+	// checkedIndex is the model that checkModel last read.
+	checkedIndex int64
+	checkTime    time.Time
+	isOutdated   bool
+}
+
+func (m *maintainer) run(ctx context.Context) {
+	for ctx.Err() == nil {
+		changed := m.planner.changed.Subscribe()
+		if p := m.planner.current.Load().findPlan(m.table); p != nil && m.Node.IsResponsible(m.table) {
+			m.refitIfDue(ctx, p)
+		}
+		select {
+		case <-changed:
+		case <-time.After(checkInterval):
+		case <-ctx.Done():
+		}
+	}
+}
+
+func (m *maintainer) refitIfDue(ctx context.Context, p *plan) {
+	// Until the cluster version rises, the operator can return to a release that cannot read a new model.
+	if !p.isUnsafe && p.hasEnoughPublishers() && p.directory.HasClusterVersion(protocol.ClusterVersion2) {
+		m.checkModel(ctx, p.previous)
+	}
+	selected := m.schedule.selectSources(p, time.Now())
+	if !m.schedule.isDue(selected, m.isOutdated, time.Now()) {
+		if time.Now().After(m.schedule.retryTime) {
+			m.setFailure(m.table, m.schedule.recordOutcome(nil, time.Now()))
+		}
+		return
+	}
+	start := time.Now()
+	err := m.publishModel(ctx, selected)
+	if err == nil {
+		m.schedule.recordFit(selected, start, time.Now())
+		slog.Info("consensus model registered", "table", m.table, "publisher_count", len(p.publishers), "duration", time.Since(start))
+	} else if ctx.Err() == nil {
+		slog.Warn("the consensus fit failed and will be retried", "table", m.table, "error", err)
+	}
+	m.setFailure(m.table, m.schedule.recordOutcome(err, time.Now()))
+	// The next plan must have the new model, or whatever made the ledger refuse it.
+	if _, err := m.synchronizePlans(ctx); err != nil {
+		_ = rpc.Sleep(ctx, checkInterval)
+	}
+}
+
+// checkModel finds whether model is unreadable or was fitted by an earlier release. Nodes leave the
+// models of later releases alone, so two releases never replace each other's in a loop.
+func (m *maintainer) checkModel(ctx context.Context, model *protocol.Entry) {
+	if model.Index == m.checkedIndex && time.Since(m.checkTime) < modelCheckInterval {
+		return
+	}
+	var fitVersion int
+	err := m.Node.ReadFile(ctx, model.FileDigest, func(content []byte) (err error) {
+		fitVersion, err = consensus.ReadFitVersion(content)
+		return err
+	})
+	m.checkedIndex = model.Index
+	m.checkTime = time.Now()
+	m.isOutdated = err != nil || fitVersion < consensus.FitVersion
+}

@@ -1,0 +1,167 @@
+package fitter
+
+import (
+	"fmt"
+	"math"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"cirrus.example/cirrus/internal/batch"
+	"cirrus.example/cirrus/internal/codec"
+	"cirrus.example/cirrus/internal/digest"
+	"cirrus.example/cirrus/internal/dp/budget"
+	"cirrus.example/cirrus/internal/fitter/worker"
+	"cirrus.example/cirrus/internal/protocol"
+	"cirrus.example/cirrus/internal/schema"
+)
+
+// testPool drives a history and a schedule as a maintainer does, with a simulated clock.
+type testPool struct {
+	directory *protocol.Directory
+	entries   []*protocol.Entry
+	history   *history
+	schedule  *schedule
+	now       time.Time
+}
+
+// newTestPool returns a pool whose model has one batch of each of its sites.
+func newTestPool(t *testing.T, siteCount int) *testPool {
+	p := &testPool{directory: &protocol.Directory{ColluderCount: 1}, history: newHistory(), schedule: newSchedule(), now: time.Now()}
+	for index := range siteCount {
+		p.directory.Members = append(p.directory.Members, protocol.Member{Peer: protocol.Peer{Name: fmt.Sprint(index)}})
+		p.publishBatch(index, 0)
+	}
+	require.Len(t, p.fitIfDue(0), siteCount)
+	return p
+}
+
+func (p *testPool) appendEntry(entry protocol.Entry) int64 {
+	entry.Index = int64(len(p.entries))
+	entry.Table = "labs"
+	p.entries = append(p.entries, &entry)
+	p.history.addEntry(&entry)
+	return entry.Index
+}
+
+func (p *testPool) publishBatch(site int, generator byte) int64 {
+	return p.appendEntry(protocol.Entry{
+		Kind: protocol.EntryBatch, Site: fmt.Sprint(site), GeneratorID: digest.Digest{1, generator},
+		ReleaseID: fmt.Sprint(len(p.entries)), RowCount: batch.DefaultRowCount, GeneratorCost: budget.Budget{MicroEpsilon: 1},
+	})
+}
+
+func (p *testPool) getPlan() *plan {
+	h := p.history.getTable("labs")
+	var sources []*protocol.Entry
+	if h.LastFitted != nil {
+		for _, index := range h.LastFitted.SourceIndexes {
+			sources = append(sources, p.entries[index])
+		}
+	}
+	return newPlan(p.directory, &protocol.Table{Name: "labs"}, schema.KindTable, h, newModelSources(sources, p.entries))
+}
+
+// fitIfDue returns the sources of the model that is registered after delay, or nil.
+func (p *testPool) fitIfDue(delay time.Duration) []int64 {
+	p.now = p.now.Add(delay)
+	selected := p.schedule.selectSources(p.getPlan(), p.now)
+	if !p.schedule.isDue(selected, false, p.now) {
+		return nil
+	}
+	p.schedule.recordFit(selected, p.now, p.now)
+	indexes := newRegistration(selected, new(worker.Result)).SourceIndexes
+	p.appendEntry(protocol.Entry{Kind: protocol.EntryModel, SourceIndexes: indexes, ColluderCount: p.directory.ColluderCount})
+	return indexes
+}
+
+func TestMoreSamplesCauseTwoRefitsAndBoundedState(t *testing.T) {
+	p := newTestPool(t, 5)
+	var sourceCounts []int
+	for range 100 {
+		p.publishBatch(0, 0)
+		if sources := p.fitIfDue(time.Hour); sources != nil {
+			sourceCounts = append(sourceCounts, len(sources)-4)
+		}
+	}
+	require.Equal(t, []int{4, 10}, sourceCounts)
+	require.Len(t, p.history.getTable("labs").Sites["0"][0].Batches, minBatchCount)
+}
+
+func TestNewGeneratorJoinsTheEarlierOne(t *testing.T) {
+	p := newTestPool(t, 5)
+	index := p.publishBatch(0, 1)
+	require.False(t, p.getPlan().isAwaited(math.MaxInt64), "one site must not keep readers waiting")
+	require.Equal(t, []int64{0, 1, 2, 3, 4, index}, p.fitIfDue(generatorPause))
+	require.Nil(t, p.fitIfDue(time.Hour))
+}
+
+func TestSiteWithEndlessGeneratorsDelaysOnlyItself(t *testing.T) {
+	p := newTestPool(t, 5)
+	fitCount := 0
+	var lastIndex int64
+	for generator := range byte(50) {
+		lastIndex = p.publishBatch(0, 1+generator)
+		if p.fitIfDue(generatorPause) != nil {
+			fitCount++
+		}
+	}
+	require.Equal(t, maxGeneratorChangeBurst, fitCount)
+	index := p.publishBatch(1, 1)
+	sources := p.fitIfDue(generatorPause)
+	require.Contains(t, sources, index)
+	require.NotContains(t, sources, lastIndex)
+	require.Contains(t, p.fitIfDue(generatorChangeInterval), lastIndex)
+}
+
+func TestFitAfterARecallComputesNoNewVote(t *testing.T) {
+	p := newTestPool(t, 6)
+	index := p.publishBatch(1, 1)
+	earlier := p.getPlan()
+	p.appendEntry(protocol.Entry{Kind: protocol.EntryRecall, Site: "0"})
+	require.True(t, p.getPlan().invalidates(earlier))
+	require.Equal(t, []int64{1, 2, 3, 4, 5}, p.fitIfDue(0))
+	require.Contains(t, p.fitIfDue(generatorPause), index)
+}
+
+func TestRecalledReleaseIsReplacedByTheNextBatch(t *testing.T) {
+	p := newTestPool(t, 5)
+	index := p.publishBatch(0, 0)
+	p.appendEntry(protocol.Entry{Kind: protocol.EntryRecall, Site: "0", ReleaseID: "0"})
+	require.Equal(t, []int64{1, 2, 3, 4, index}, p.fitIfDue(0))
+}
+
+func TestSuspensionInvalidatesAFitAndReinstatementIsAwaited(t *testing.T) {
+	p := newTestPool(t, 6)
+	earlier := p.getPlan()
+	p.publishBatch(1, 1)
+	require.False(t, p.getPlan().invalidates(earlier))
+	p.directory.Members[0].IsSuspended = true
+	require.True(t, p.getPlan().invalidates(earlier))
+	require.NotContains(t, p.fitIfDue(0), int64(0))
+	p.directory.Members[0].IsSuspended = false
+	require.True(t, p.getPlan().isAwaited(1))
+	require.Contains(t, p.fitIfDue(0), int64(0))
+}
+
+func TestRevotesAreSpreadOverFits(t *testing.T) {
+	p := newTestPool(t, 20)
+	for site := range 3 * 20 {
+		p.publishBatch(site%20, 0)
+	}
+	require.Nil(t, p.fitIfDue(generatorPause))
+	for _, revoteCount := range []int{8, 16, 20} {
+		require.Len(t, p.fitIfDue(minRowPause), 20+3*revoteCount)
+	}
+}
+
+func TestSavedHistoryGivesTheSamePlan(t *testing.T) {
+	p := newTestPool(t, 5)
+	p.publishBatch(0, 1)
+	expected := p.getPlan()
+	encoded := codec.Marshal(p.history)
+	p.history = newHistory()
+	require.NoError(t, codec.Unmarshal(encoded, p.history))
+	require.Equal(t, expected, p.getPlan())
+}

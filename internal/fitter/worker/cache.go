@@ -1,0 +1,45 @@
+package worker
+
+import (
+	"os"
+	"path/filepath"
+	"sync"
+
+	"cirrus.example/cirrus/internal/codec"
+	"cirrus.example/cirrus/internal/consensus"
+	"cirrus.example/cirrus/internal/digest"
+	"cirrus.example/cirrus/internal/fitter/checkedfile"
+)
+
+// cache keeps what a fit derives from each generator's files, for the next fit. It is safe for
+// concurrent use. Its failures cost only time.
+type cache struct {
+	directory string
+	// usedNames is the set of the files that this fit has looked up.
+	usedNames sync.Map
+}
+
+func (c *cache) getPath(generator Generator) string {
+	name := digest.Sum(codec.Marshal([]any{consensus.FitVersion, generator.FileDigests})).String()
+	c.usedNames.Store(name, true)
+	return filepath.Join(c.directory, name)
+}
+
+// load returns nil unless it has an intact entry.
+func (c *cache) load(generator Generator) []byte {
+	content, _ := checkedfile.Read(c.getPath(generator))
+	return content
+}
+
+func (c *cache) store(generator Generator, content []byte) {
+	_ = checkedfile.Write(c.getPath(generator), content)
+}
+
+func (c *cache) removeUnused() {
+	entries, _ := os.ReadDir(c.directory)
+	for _, entry := range entries {
+		if _, isUsed := c.usedNames.Load(entry.Name()); !isUsed {
+			_ = os.Remove(filepath.Join(c.directory, entry.Name()))
+		}
+	}
+}
