@@ -10,6 +10,7 @@ import (
 	"net/http/httptrace"
 	"net/textproto"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"cirrus.example/cirrus/internal/codec"
@@ -33,8 +34,14 @@ func CallAny[Request, Response any](
 	ctx context.Context, nodes *Nodes, endpoint protocol.Endpoint[Request, Response], request Request,
 ) (Response, error) {
 	route := nodes.routeRead(digest.Sum(codec.Marshal(request)))
+	route.startLatencies = &nodes.calls
+	poll, isPoll := any(request).(interface{ IsLongPoll() bool })
+	isLongPoll := isPoll && poll.IsLongPoll()
+	if isLongPoll {
+		route.startLatencies = nil
+	}
 	return runWithFailover(ctx, nodes, route, func(ctx context.Context, current *attempt) (Response, error) {
-		if poll, isPoll := any(request).(interface{ IsLongPoll() bool }); isPoll && poll.IsLongPoll() {
+		if isLongPoll {
 			current.reportProgress() // That timeout exceeds protocol.PollTimeout.
 		}
 		response, err := rpc.Call(ctx, current.client, current.address, endpoint, request)
@@ -97,7 +104,9 @@ func (n *Nodes) DownloadAssignment(ctx context.Context, assignment protocol.Assi
 		digest: assignment.FileDigest,
 		buffer: buffer,
 	}
-	return request.fetchFile(ctx, n, routing{assignment.FileDigest, assignment.Source})
+	return request.fetchFile(ctx, n, routing{
+		key: assignment.FileDigest, preferredAddress: assignment.Source, startLatencies: &n.downloadStarts,
+	})
 }
 
 type download struct {
@@ -119,22 +128,29 @@ func (a *attempt) traceProgress(ctx context.Context) context.Context {
 // fetchFile starts again if the retry timeout was spent in a node's queue, and not on failures.
 func (d *download) fetchFile(ctx context.Context, nodes *Nodes, route routing) ([]byte, error) {
 	for roundCount := 1; ; roundCount++ {
-		hasQueued := false
+		var hasQueued atomic.Bool
 		file, err := runWithFailover(ctx, nodes, route, func(ctx context.Context, current *attempt) ([]byte, error) {
 			start := time.Now()
-			defer func() { hasQueued = hasQueued || time.Since(start) > max(minQueueTime, 2*current.stallTimeout) }()
-			return d.send(ctx, current)
+			file, err := d.send(ctx, current)
+			if time.Since(start) > max(minQueueTime, 2*current.stallTimeout) {
+				hasQueued.Store(true)
+			}
+			return file, err
 		})
-		if !protocol.IsTransient(err) || !hasQueued || ctx.Err() != nil || roundCount == maxRoundCount {
+		if !protocol.IsTransient(err) || !hasQueued.Load() || ctx.Err() != nil || roundCount == maxRoundCount {
 			return file, err
 		}
 	}
 }
 
 func (d *download) send(ctx context.Context, current *attempt) ([]byte, error) {
-	response, err := current.client.Send(current.traceProgress(ctx), http.MethodGet, current.address, d.path, current.extendHeader(d.header), nil)
+	response, err := current.client.Send(current.traceProgress(ctx), http.MethodGet, current.address, d.path, d.header.Clone(), nil)
 	if err != nil {
 		return nil, classifyReadError(err)
+	}
+	// Only one attempt starts, so only one writes to the buffer.
+	if err := current.start(); err != nil {
+		return nil, errors.Join(err, response.Body.Close())
 	}
 	if err := errors.Join(d.readBody(response, current), response.Body.Close()); err != nil {
 		return nil, protocol.NewError(protocol.CodeUnavailable, "read %s from %s: %v", d.path, current.address, err)

@@ -1,43 +1,37 @@
-// Package transfer moves files to and from storage nodes, and fails over between the nodes.
+// Package transfer moves files to and from storage nodes, and hedges and fails over between the nodes.
+// See journal/hedged-transfers.md.
 package transfer
 
 import (
 	"bytes"
-	"cmp"
-	"context"
-	"errors"
-	"maps"
-	"net/http"
 	"slices"
 	"sync"
 	"time"
 
 	"cirrus.example/cirrus/internal/digest"
-	"cirrus.example/cirrus/internal/protocol"
 	"cirrus.example/cirrus/internal/rpc"
 )
 
+// demotionPeriod is how long a node that failed, or was overtaken, is tried last.
+const demotionPeriod = 5 * time.Second
+
+// The least hedge delays. An acknowledgement's exceeds the node's own hedge of its shard writes.
 const (
-	// demotionPeriod is how long a failed node is tried last.
-	demotionPeriod = 5 * time.Second
-	// maxDeclineCount is the number of nodes that may decline a transfer because they are busy.
-	maxDeclineCount = 4
-	// initialStallTimeout ends an attempt that makes no progress. It doubles each time that one
-	// transfer stalls at the same node, so that slow nodes cannot cause a loop of abandoned attempts.
-	initialStallTimeout = time.Second
-	// minTransferStallTimeout applies once a node has answered. It outlasts TCP retransmissions,
-	// because another node would have to assemble the file and send it from the start.
-	minTransferStallTimeout = 4 * time.Second
-	maxStallTimeout         = 16 * time.Second
+	minUploadStartDelay     = 100 * time.Millisecond
+	minAcknowledgementDelay = 400 * time.Millisecond
+	minReadDelay            = 250 * time.Millisecond
 )
 
-var errStalled = errors.New("the storage node made no progress")
+// largeUploadSize separates raw scan batches, which take far longer to acknowledge.
+const largeUploadSize = 4 << 20
 
 // Nodes is a client of all storage nodes. It is safe for concurrent use.
 type Nodes struct {
 	client *rpc.Client
 	// cacheClient is nil unless the profile names a cache.
 	cacheClient *rpc.Client
+
+	uploadStarts, acknowledgements, largeAcknowledgements, calls, downloadStarts latencyWindow
 
 	mutex        sync.Mutex
 	addresses    []string
@@ -47,6 +41,11 @@ type Nodes struct {
 // NewNodes returns a client that knows no storage node until SetAddresses is called.
 func NewNodes(client *rpc.Client) *Nodes {
 	nodes := &Nodes{client: client, demotedUntil: map[string]time.Time{}}
+	nodes.uploadStarts.minDelay = minUploadStartDelay
+	nodes.acknowledgements.minDelay = minAcknowledgementDelay
+	nodes.largeAcknowledgements.minDelay = 2 * minAcknowledgementDelay
+	nodes.calls.minDelay = minReadDelay
+	nodes.downloadStarts.minDelay = minReadDelay
 	if client.Identity.Cache != "" {
 		nodes.cacheClient = rpc.NewCacheClient(client.Identity)
 	}
@@ -73,6 +72,9 @@ type routing struct {
 	key digest.Digest
 	// preferredAddress, if set, is tried first.
 	preferredAddress string
+	// startLatencies hedges the wait for a server's first answer, and finishLatencies the wait
+	// after attempt.start. A stage without a window is not hedged.
+	startLatencies, finishLatencies *latencyWindow
 }
 
 // computeReleaseKey returns the routing key that a batch's upload and its reads share.
@@ -81,7 +83,17 @@ func computeReleaseKey(site, releaseID string) digest.Digest {
 }
 
 // routeRead prefers the hospital's cache.
-func (n *Nodes) routeRead(key digest.Digest) routing { return routing{key, n.client.Identity.Cache} }
+func (n *Nodes) routeRead(key digest.Digest) routing {
+	return routing{key: key, preferredAddress: n.client.Identity.Cache, startLatencies: &n.downloadStarts}
+}
+
+func (n *Nodes) routeUpload(key digest.Digest, size int) routing {
+	route := routing{key: key, startLatencies: &n.uploadStarts, finishLatencies: &n.acknowledgements}
+	if size >= largeUploadSize {
+		route.finishLatencies = &n.largeAcknowledgements
+	}
+	return route
+}
 
 func (n *Nodes) rankAddresses(route routing) []string {
 	n.mutex.Lock()
@@ -106,63 +118,6 @@ func (n *Nodes) rankAddresses(route routing) []string {
 	}
 	slices.SortFunc(addresses, func(a, b string) int { return bytes.Compare(ranks[a], ranks[b]) })
 	return addresses
-}
-
-// attempt is one request to one server.
-type attempt struct {
-	client         *rpc.Client
-	address        string
-	stallTimeout   time.Duration
-	stallTimer     *time.Timer
-	hasAlternative bool
-}
-
-// extendHeader returns a copy of header that tells the node whether it may decline.
-func (a *attempt) extendHeader(header http.Header) http.Header {
-	extended := http.Header{}
-	maps.Copy(extended, header)
-	if a.hasAlternative {
-		extended.Set(protocol.AlternativeHeader, "1")
-	}
-	return extended
-}
-
-func (a *attempt) reportProgress() { a.stallTimer.Reset(max(a.stallTimeout, minTransferStallTimeout)) }
-
-// runWithFailover tries the servers in order, and repeats that until one gives a final answer.
-func runWithFailover[Result any](
-	ctx context.Context, nodes *Nodes, route routing, send func(context.Context, *attempt) (Result, error),
-) (Result, error) {
-	stallTimeouts := map[string]time.Duration{}
-	var remaining []string
-	attemptCount := 0
-	return rpc.RetryTransient(ctx, func(ctx context.Context) (result Result, err error) {
-		if len(remaining) == 0 {
-			if remaining = nodes.rankAddresses(route); len(remaining) == 0 {
-				return result, protocol.NewError(protocol.CodeUnavailable, "no coordinator has listed the storage nodes yet")
-			}
-		}
-		attemptContext, cancel := context.WithCancelCause(ctx)
-		defer cancel(nil)
-		stallTimeout := cmp.Or(stallTimeouts[remaining[0]], initialStallTimeout)
-		attemptCount++
-		stallTimer := time.AfterFunc(stallTimeout, func() { cancel(errStalled) })
-		current := &attempt{nodes.client, remaining[0], stallTimeout, stallTimer, attemptCount <= maxDeclineCount}
-		defer current.stallTimer.Stop()
-		if remaining = remaining[1:]; current.address == nodes.client.Identity.Cache {
-			current.client = nodes.cacheClient
-		}
-
-		if result, err = send(attemptContext, current); protocol.IsTransient(err) && ctx.Err() == nil {
-			if !protocol.ConvertError(err).IsDeclined {
-				nodes.demoteNode(current.address)
-			}
-			if errors.Is(context.Cause(attemptContext), errStalled) {
-				stallTimeouts[current.address] = min(2*stallTimeout, maxStallTimeout)
-			}
-		}
-		return result, err
-	})
 }
 
 func (n *Nodes) demoteNode(address string) {

@@ -5,6 +5,8 @@ import (
 	"io"
 	"net/http"
 	"net/http/httptrace"
+	"slices"
+	"sync/atomic"
 	"time"
 
 	"cirrus.example/cirrus/internal/protocol"
@@ -18,29 +20,76 @@ const (
 	minUploadRate = 256 << 10
 )
 
-// UploadBatch sends content until a storage node acknowledges or refuses it. It does not retain content.
+// refusalsBeforeLookup can refuse an upload before the node looks for an earlier attempt.
+var refusalsBeforeLookup = []protocol.Code{protocol.CodeForbidden, protocol.CodeNotReady, protocol.CodeStorageFull}
+
+// UploadBatch sends content until a storage node acknowledges or refuses it. It does not retain
+// content. Several nodes may receive it; the ledger registers one of their files.
 func (n *Nodes) UploadBatch(ctx context.Context, manifest protocol.Signed[protocol.Manifest], content []byte) (protocol.Release, error) {
-	// With Expect, a refusal costs no bandwidth and a paused node is noticed before the transfer.
-	header := http.Header{protocol.ManifestHeader: {rpc.EncodeHeader(manifest)}, "Expect": {"100-continue"}}
-	transferTimeout := acknowledgementTimeout + time.Duration(len(content)/minUploadRate)*time.Second
-	body := &revocableContent{content: content}
-	defer body.revokeAccess()
-	route := routing{key: computeReleaseKey(manifest.Statement.Site, manifest.Statement.ReleaseID)}
-	mayBeRegistered := false
-	release, err := runWithFailover(ctx, n, route, func(ctx context.Context, current *attempt) (release protocol.Release, err error) {
-		ctx = httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{
-			Got100Continue: func() { current.stallTimer.Reset(transferTimeout) },
-		})
-		response, err := current.client.Send(ctx, http.MethodPost, current.address, protocol.UploadRoute.Path, current.extendHeader(header), io.NewSectionReader(body, 0, int64(len(content))))
-		if err == nil {
-			err = rpc.ReadResponse(response, &release)
-		}
-		mayBeRegistered = mayBeRegistered || protocol.GetCode(err) == protocol.CodeOutcomeUnknown
-		return release, err
-	})
-	// A suspension or a restore refuses an upload before it looks for the earlier attempt.
-	if code := protocol.GetCode(err); mayBeRegistered && (code == protocol.CodeForbidden || code == protocol.CodeNotReady || code == protocol.CodeStorageFull) {
+	u := &upload{
+		// With Expect, neither a refusal nor a hedge against a silent node costs bandwidth.
+		header:  http.Header{protocol.ManifestHeader: {rpc.EncodeHeader(manifest)}, "Expect": {"100-continue"}},
+		content: &revocableContent{content: content},
+		size:    int64(len(content)),
+	}
+	defer u.content.revokeAccess()
+	route := n.routeUpload(computeReleaseKey(manifest.Statement.Site, manifest.Statement.ReleaseID), len(content))
+	release, err := runWithFailover(ctx, n, route, u.send)
+	if u.mayBeRegistered.Load() && slices.Contains(refusalsBeforeLookup, protocol.GetCode(err)) {
 		err = protocol.NewError(protocol.CodeOutcomeUnknown, "an earlier attempt may have been registered, and its retry was refused: %v", err)
 	}
 	return release, err
+}
+
+type upload struct {
+	header          http.Header
+	content         *revocableContent
+	size            int64
+	mayBeRegistered atomic.Bool
+}
+
+func (u *upload) send(ctx context.Context, current *attempt) (release protocol.Release, err error) {
+	ctx = httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{Got100Continue: func() {
+		if current.start() == nil {
+			current.stallTimer.Reset(acknowledgementTimeout + time.Duration(u.size/minUploadRate)*time.Second)
+		}
+	}})
+	body := &attemptBody{content: u.content, attempt: current}
+	response, err := current.client.Send(
+		ctx, http.MethodPost, current.address, protocol.UploadRoute.Path, u.header.Clone(), io.NewSectionReader(body, 0, u.size),
+	)
+	if err == nil {
+		err = rpc.ReadResponse(response, &release)
+	}
+	if protocol.GetCode(err) != protocol.CodeOutcomeUnknown {
+		return release, err
+	}
+	if body.state.CompareAndSwap(bodyUnread, bodyClosed) {
+		return release, protocol.NewError(protocol.CodeUnavailable, "%s did not ask for the batch: %v", current.address, err)
+	}
+	u.mayBeRegistered.Store(true)
+	return release, err
+}
+
+// The states of an attemptBody.
+const (
+	bodyUnread = iota
+	bodyRead
+	bodyClosed
+)
+
+// attemptBody reports the progress of one attempt, and whether any byte can have left.
+type attemptBody struct {
+	content io.ReaderAt
+	attempt *attempt
+	state   atomic.Int32
+}
+
+func (b *attemptBody) ReadAt(output []byte, offset int64) (int, error) {
+	b.state.CompareAndSwap(bodyUnread, bodyRead)
+	if b.state.Load() == bodyClosed {
+		return 0, io.ErrClosedPipe
+	}
+	b.attempt.postponeHedge()
+	return b.content.ReadAt(output, offset)
 }

@@ -1,11 +1,14 @@
 package transfer
 
 import (
+	"context"
 	"errors"
 	"io"
 	"net/http"
+	"slices"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -47,19 +50,93 @@ func TestRefusalAfterALostAcknowledgementLeavesTheOutcomeUnknown(t *testing.T) {
 	}
 }
 
-func TestAnUploadIsDeclinedOnlyAFewTimes(t *testing.T) {
+// startStallingNodes returns a client of five nodes. The first two in the order of the test's upload
+// never answer, after they have read readSize bytes of the body.
+func startStallingNodes(t *testing.T, readSize int64) (nodes *Nodes, order []string, bodyCount *atomic.Int64) {
+	alliance := rpctest.StartAlliance(t, 5)
+	nodes = NewNodes(alliance.Operator)
+	var addresses []string
+	for _, server := range alliance.StorageNodes {
+		addresses = append(addresses, server.Address)
+	}
+	nodes.SetAddresses(addresses)
+	order = nodes.rankAddresses(routing{key: computeReleaseKey("", "")})
 	route := protocol.Route{Path: protocol.UploadRoute.Path, Roles: []protocol.Role{protocol.RoleOperator}}
-	var declineCount atomic.Int64
-	nodes := startScriptedNode(t, http.MethodPost, route, func(writer http.ResponseWriter, request *http.Request, _ protocol.Peer) error {
-		if request.Header.Get(protocol.AlternativeHeader) != "" {
-			declineCount.Add(1)
-			return &protocol.Error{Code: protocol.CodeUnavailable, IsDeclined: true}
-		}
-		rpc.WriteResponse(writer, request, protocol.Release{})
-		return nil
-	})
-	_, err := nodes.UploadBatch(t.Context(), protocol.Signed[protocol.Manifest]{}, []byte("content"))
+	bodyCount = new(atomic.Int64)
+	for _, server := range alliance.StorageNodes {
+		server.Router.HandleRoute(http.MethodPost, route, func(writer http.ResponseWriter, request *http.Request, _ protocol.Peer) error {
+			if slices.Index(order, server.Address) < 2 {
+				_, _ = io.CopyN(io.Discard, request.Body, readSize)
+				<-t.Context().Done()
+				return nil
+			}
+			if _, err := io.Copy(io.Discard, request.Body); err != nil {
+				return err
+			}
+			bodyCount.Add(1)
+			rpc.WriteResponse(writer, request, protocol.Release{Sequence: 1})
+			return nil
+		})
+	}
+	return nodes, order, bodyCount
+}
+
+func TestUploadDoesNotWaitForNodesThatAreCutOff(t *testing.T) {
+	content := make([]byte, 16<<20)
+	for name, readSize := range map[string]int{"before the body": 0, "during the body": 1, "after the body": len(content)} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			nodes, order, bodyCount := startStallingNodes(t, int64(readSize))
+			// Without a hedge, an attempt that has begun to send would outlast this timeout.
+			ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+			defer cancel()
+			release, err := nodes.UploadBatch(ctx, protocol.Signed[protocol.Manifest]{}, content)
+			require.NoError(t, err)
+			require.EqualValues(t, 1, release.Sequence)
+			require.Positive(t, bodyCount.Load())
+			require.Contains(t, nodes.demotedUntil, order[1])
+		})
+	}
+}
+
+// The first node has the batch, and may register it, when the second one refuses.
+func TestRefusalOfAHedgeDoesNotHideTheFirstAcknowledgement(t *testing.T) {
+	alliance := rpctest.StartAlliance(t, 2)
+	route := protocol.Route{Path: protocol.UploadRoute.Path, Roles: []protocol.Role{protocol.RoleOperator}}
+	var requestCount atomic.Int64
+	received, refused := make(chan struct{}), make(chan struct{})
+	var addresses []string
+	for _, server := range alliance.StorageNodes {
+		addresses = append(addresses, server.Address)
+		server.Router.HandleRoute(http.MethodPost, route, func(writer http.ResponseWriter, request *http.Request, _ protocol.Peer) error {
+			if requestCount.Add(1) == 2 {
+				<-received
+				close(refused)
+				return protocol.NewError(protocol.CodeOverQuota, "scripted failure")
+			}
+			_, err := io.Copy(io.Discard, request.Body)
+			close(received)
+			<-refused
+			time.Sleep(100 * time.Millisecond)
+			rpc.WriteResponse(writer, request, protocol.Release{Sequence: 1})
+			return err
+		})
+	}
+	nodes := NewNodes(alliance.Operator)
+	nodes.SetAddresses(addresses)
+	release, err := nodes.UploadBatch(t.Context(), protocol.Signed[protocol.Manifest]{}, []byte("content"))
 	require.NoError(t, err)
-	require.EqualValues(t, maxDeclineCount, declineCount.Load())
-	require.Empty(t, nodes.demotedUntil)
+	require.EqualValues(t, 1, release.Sequence)
+}
+
+func TestHedgeDelayFollowsTheMedianAndIgnoresOutliers(t *testing.T) {
+	window := latencyWindow{minDelay: time.Second}
+	for _, latency := range []time.Duration{time.Millisecond, time.Minute, time.Millisecond} {
+		window.addSample(latency)
+	}
+	require.Equal(t, time.Second, window.getHedgeDelay())
+	for range latencyWindowSize {
+		window.addSample(time.Second)
+	}
+	require.Equal(t, hedgeFactor*time.Second, window.getHedgeDelay())
 }

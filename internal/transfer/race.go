@@ -1,0 +1,246 @@
+package transfer
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"sync"
+	"time"
+
+	"cirrus.example/cirrus/internal/protocol"
+	"cirrus.example/cirrus/internal/rpc"
+)
+
+const (
+	// initialStallTimeout ends an attempt that makes no progress. It doubles each time that one
+	// transfer stalls at the same node, so that slow nodes cannot cause a loop of abandoned attempts.
+	initialStallTimeout = time.Second
+	// minTransferStallTimeout applies once a node has answered. It outlasts TCP retransmissions,
+	// because another node would have to assemble the file and send it from the start.
+	minTransferStallTimeout = 4 * time.Second
+	maxStallTimeout         = 16 * time.Second
+)
+
+var (
+	errStalled    = errors.New("the storage node made no progress")
+	errSuperseded = errors.New("another storage node answered first")
+)
+
+// attempt is one request to one server.
+type attempt struct {
+	race         *race
+	client       *rpc.Client
+	address      string
+	stallTimeout time.Duration
+	stallTimer   *time.Timer
+	ctx          context.Context
+	cancel       context.CancelCauseFunc
+
+	// The mutex of the race guards the following.
+	progressTime time.Time
+	isStarted    bool
+}
+
+// reportProgress postpones the stall timeout.
+func (a *attempt) reportProgress() { a.stallTimer.Reset(max(a.stallTimeout, minTransferStallTimeout)) }
+
+// postponeHedge notes that bytes are moving, so that a slow link is not given a second copy.
+func (a *attempt) postponeHedge() {
+	a.race.mutex.Lock()
+	defer a.race.mutex.Unlock()
+	a.progressTime = time.Now()
+}
+
+// start is called once the server is ready for the bulk of the transfer. It cancels the attempts
+// that have not come that far, and fails if another attempt has done so to this one.
+func (a *attempt) start() error {
+	r := a.race
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if a.isStarted || a.ctx.Err() != nil {
+		return context.Cause(a.ctx)
+	}
+	r.route.startLatencies.addSample(time.Since(a.progressTime))
+	a.isStarted = true
+	a.progressTime = time.Now()
+	r.supersedeAttempts(a, false)
+	return nil
+}
+
+// race is one transfer. It adds an attempt at the next server whenever those in progress have been
+// silent for longer than is usual, and takes the first success.
+type race struct {
+	nodes *Nodes
+	route routing
+	// remaining holds the servers that this round has yet to try.
+	remaining     []string
+	stallTimeouts map[string]time.Duration
+
+	mutex sync.Mutex
+	// active is ordered by launch.
+	active []*attempt
+}
+
+// runWithFailover tries the servers in order, and repeats that until one gives a final answer.
+// Unless route has no latency windows, calls of send overlap. All have returned when it does.
+func runWithFailover[Result any](
+	ctx context.Context, nodes *Nodes, route routing, send func(context.Context, *attempt) (Result, error),
+) (Result, error) {
+	r := &race{nodes: nodes, route: route, stallTimeouts: map[string]time.Duration{}}
+	return rpc.RetryTransient(ctx, func(ctx context.Context) (Result, error) {
+		if len(r.remaining) == 0 {
+			r.remaining = nodes.rankAddresses(route)
+		}
+		if len(r.remaining) == 0 {
+			var empty Result
+			return empty, protocol.NewError(protocol.CodeUnavailable, "no coordinator has listed the storage nodes yet")
+		}
+		return runAttempts(ctx, r, send)
+	})
+}
+
+type outcome[Result any] struct {
+	attempt *attempt
+	result  Result
+	err     error
+}
+
+// runAttempts launches one attempt and its hedges, and waits for all of them.
+func runAttempts[Result any](
+	ctx context.Context, r *race, send func(context.Context, *attempt) (Result, error),
+) (result Result, failure error) {
+	outcomes := make(chan outcome[Result], len(r.remaining))
+	activeCount := 0
+	launch := func() {
+		current := r.addAttempt(ctx)
+		activeCount++
+		go func() {
+			result, err := send(current.ctx, current)
+			outcomes <- outcome[Result]{current, result, err}
+		}()
+	}
+	launch()
+	hasSucceeded, isDecided := false, false
+	for activeCount > 0 {
+		var hedge <-chan time.Time
+		if wait, isHedged := r.getHedgeWait(); isHedged && !isDecided && ctx.Err() == nil {
+			if wait <= 0 {
+				launch()
+				continue
+			}
+			hedge = time.After(wait)
+		}
+		select {
+		case <-hedge:
+		case finished := <-outcomes:
+			activeCount--
+			isSuperseded := r.finishAttempt(ctx, finished.attempt, finished.err)
+			if hasSucceeded || isSuperseded {
+				continue
+			}
+			if finished.err == nil || rankFailure(finished.err) > rankFailure(failure) {
+				result = finished.result
+				failure = finished.err
+			}
+			hasSucceeded = finished.err == nil
+			isDecided = isDecided || hasSucceeded || isFinalRefusal(finished.err)
+		}
+	}
+	return result, failure
+}
+
+func isFinalRefusal(err error) bool {
+	return err != nil && !protocol.IsTransient(err) && protocol.GetCode(err) != protocol.CodeOverloaded
+}
+
+// rankFailure orders the errors of overlapping attempts as their sequential retries would be.
+func rankFailure(err error) int {
+	switch code := protocol.GetCode(err); {
+	case err == nil:
+		return 0
+	case isFinalRefusal(err):
+		return 4
+	case code == protocol.CodeOutcomeUnknown:
+		return 3
+	case code == protocol.CodeOverloaded:
+		return 2
+	}
+	return 1
+}
+
+func (r *race) addAttempt(ctx context.Context) *attempt {
+	added := &attempt{race: r, client: r.nodes.client, address: r.remaining[0], progressTime: time.Now()}
+	r.remaining = r.remaining[1:]
+	if added.address == r.nodes.client.Identity.Cache {
+		added.client = r.nodes.cacheClient
+	}
+	added.ctx, added.cancel = context.WithCancelCause(ctx)
+	added.stallTimeout = max(initialStallTimeout, r.stallTimeouts[added.address])
+	added.stallTimer = time.AfterFunc(added.stallTimeout, func() { added.cancel(errStalled) })
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.active = append(r.active, added)
+	return added
+}
+
+// getHedgeWait returns the time until every active attempt has been silent for its hedge delay.
+func (r *race) getHedgeWait() (wait time.Duration, isHedged bool) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	for _, current := range r.active {
+		latencies := r.route.startLatencies
+		if current.isStarted {
+			latencies = r.route.finishLatencies
+		}
+		// A cache that is slow is fetching the file over the link that a hedge would share.
+		if latencies == nil || current.client == r.nodes.cacheClient {
+			return 0, false
+		}
+		wait = max(wait, latencies.getHedgeDelay()-time.Since(current.progressTime))
+	}
+	return wait, len(r.remaining) > 0
+}
+
+// finishAttempt records how the server did, and reports whether the race had cancelled the attempt.
+func (r *race) finishAttempt(ctx context.Context, finished *attempt, err error) (isSuperseded bool) {
+	cause := context.Cause(finished.ctx)
+	finished.stallTimer.Stop()
+	finished.cancel(nil)
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	switch {
+	case errors.Is(cause, errSuperseded) && err != nil:
+		isSuperseded = true
+	case err == nil:
+		if finished.isStarted {
+			r.route.finishLatencies.addSample(time.Since(finished.progressTime))
+		} else {
+			r.route.startLatencies.addSample(time.Since(finished.progressTime))
+		}
+		r.supersedeAttempts(finished, true)
+	case isFinalRefusal(err):
+		// An attempt that has started may still take effect, so its outcome is awaited.
+		r.supersedeAttempts(finished, false)
+	case protocol.IsTransient(err) && ctx.Err() == nil:
+		r.nodes.demoteNode(finished.address)
+		if errors.Is(cause, errStalled) {
+			r.stallTimeouts[finished.address] = min(2*finished.stallTimeout, maxStallTimeout)
+		}
+	}
+	r.active = slices.DeleteFunc(r.active, func(other *attempt) bool { return other == finished })
+	return isSuperseded
+}
+
+// supersedeAttempts cancels the rivals of winner, and demotes those that it has overtaken.
+func (r *race) supersedeAttempts(winner *attempt, includesStarted bool) {
+	winnerIndex := slices.Index(r.active, winner)
+	for index, rival := range r.active {
+		if rival == winner || (rival.isStarted && !includesStarted) {
+			continue
+		}
+		rival.cancel(errSuperseded)
+		if index < winnerIndex {
+			r.nodes.demoteNode(rival.address)
+		}
+	}
+}
