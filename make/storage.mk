@@ -7,3 +7,10 @@ benchmark-storage:
 	cd tools/storagebench && for round in 1 2 3; do \
 		go test -mod=mod -bench Write -benchtime 800x && go test -mod=mod -bench Read -benchtime 8000x || exit 1; \
 	done
+
+.PHONY: benchmark-storage-growth
+
+# Replaces, rebuilds and adds one of 15 storage nodes, first idle and then at the alliance's peak load.
+benchmark-storage-growth: build
+	python3 -m tools.evaluation.storage_growth bytes
+	python3 -m tools.evaluation.storage_growth latency

@@ -164,7 +164,7 @@ type StorageHealth struct {
 type DiskSpace struct {
 	TotalBytes int64 `json:"total_bytes"`
 	FreeBytes  int64 `json:"free_bytes"`
-	// IsLow is set below a fifth of TotalBytes, and IsFull once the node takes no new file.
+	// IsLow is set below a quarter of the stored bytes, and IsFull once the node takes no new file.
 	IsLow  bool `json:"is_low,omitempty"`
 	IsFull bool `json:"is_full,omitempty"`
 }

@@ -22,8 +22,8 @@ const (
 	// it needs space before it frees more. The rest is for the indexes.
 	reservedSpace = 256 << 20
 	minFreeSpace  = 64 << 20
-	// lowSpaceDivisor gives the share of a disk below which free space is low.
-	lowSpaceDivisor   = 5
+	// Free space is low below this fraction of the shards' size, which on a dedicated disk is 80% use.
+	lowSpaceDivisor   = 4
 	diskCheckInterval = 500 * time.Millisecond
 	// segmentCheckInterval keeps the check of 10,000 segments below 1% of a core.
 	segmentCheckInterval = 5 * time.Second
@@ -211,6 +211,6 @@ func (d *disk) measureSpace() (space protocol.DiskSpace, err error) {
 		space.FreeBytes = min(space.FreeBytes, d.capacity-d.GetStoredBytes())
 	}
 	space.IsFull = space.FreeBytes < reservedSpace
-	space.IsLow = space.IsFull || space.FreeBytes < space.TotalBytes/lowSpaceDivisor
+	space.IsLow = space.IsFull || space.FreeBytes < d.GetStoredBytes()/lowSpaceDivisor
 	return space, nil
 }
