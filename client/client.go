@@ -30,6 +30,7 @@ import (
 	"cirrus.example/cirrus/internal/rpc"
 	"cirrus.example/cirrus/internal/schema"
 	"cirrus.example/cirrus/internal/transfer"
+	"cirrus.example/cirrus/internal/viewrender"
 )
 
 // Entry is one record of the pool log: a batch, a recall or a consensus model.
@@ -59,10 +60,13 @@ type Client struct {
 	rpc        *rpc.Client
 	nodes      *transfer.Nodes
 	pages      *lru.Cache[int64, *page]
+	renderer   *viewrender.Renderer
 	stop       context.CancelFunc
 	background sync.WaitGroup
 	// opened ends once the first directory has arrived, or after openTimeout.
 	opened context.Context
+
+	unknownModelWarning sync.Once
 
 	mutex sync.Mutex
 	saved savedState
@@ -77,6 +81,9 @@ func Open(profileDirectory string) (*Client, error) {
 		return nil, err
 	}
 	client := &Client{rpc: rpcClient, nodes: transfer.NewNodes(rpcClient)}
+	client.renderer = viewrender.New(func(ctx context.Context, entry *Entry) ([]byte, error) {
+		return client.ReadFile(ctx, entry, nil)
+	})
 	if client.pages, err = lru.New[int64, *page](cachedPageCount); err != nil {
 		return nil, err
 	}

@@ -7,7 +7,6 @@ import (
 	"iter"
 	"slices"
 
-	"cirrus.example/cirrus/internal/batchfile"
 	"cirrus.example/cirrus/internal/protocol"
 	"cirrus.example/cirrus/internal/transfer"
 )
@@ -181,38 +180,6 @@ func (v *View) ListBatches(ctx context.Context) iter.Seq2[Batch, error] {
 			}
 		}
 	}
-}
-
-// ReadBatch returns the Parquet file of batch. It reuses buffer, which may be nil, if that is
-// large enough.
-func (v *View) ReadBatch(ctx context.Context, batch Batch, buffer []byte) ([]byte, error) {
-	if v.Kind == ViewConsensus {
-		return v.Version.client.nodes.DownloadView(ctx, v.model.FileDigest, batch.FileDigest, buffer)
-	}
-	stored, err := v.Version.client.ReadFile(ctx, batch.Entry, buffer)
-	if err != nil {
-		return nil, err
-	}
-	return batchfile.Export(v.Schema, stored)
-}
-
-// HasSiteRows reports whether each file holds rows of its batch's site. That is true of the published
-// view, and of a consensus view of scans that release 0.1.0 fitted.
-func (v *View) HasSiteRows(ctx context.Context) (bool, error) {
-	if v.Kind == ViewPublished {
-		return true, nil
-	}
-	model, err := transfer.CallAny(ctx, v.Version.client.nodes, protocol.DescribeModel, protocol.ModelRequest{FileDigest: v.model.FileDigest})
-	return model.HasSiteRows, err
-}
-
-// GetFileSize returns the size of the file that ReadBatch returns. For the consensus view, it
-// asks a storage node.
-func (v *View) GetFileSize(ctx context.Context, batch Batch) (int64, error) {
-	if v.Kind == ViewConsensus {
-		return v.Version.client.nodes.GetViewSize(ctx, v.model.FileDigest, batch.FileDigest)
-	}
-	return int64(batchfile.ComputeExportSize(v.Schema, batch.RowCount, int(batch.FileSize))), nil
 }
 
 // GetFileName returns a name that sorts in log order and differs whenever the content does.

@@ -57,7 +57,7 @@ func TestFilesHoldTheBatch(t *testing.T) {
 		for _, rowCount := range []int{1, 7, 8, 63, 64, 65, 1003} {
 			for _, missingFraction := range []float64{0, 0.3, 1} {
 				original, probabilities := newRandomBatch(tableSchema, rowCount, missingFraction)
-				require.LessOrEqual(t, len(Encode(original)), computeMaxSize(original))
+				require.LessOrEqual(t, len(Encode(original)), computeMaxSize(tableSchema, rowCount))
 				view := EncodeView(original, probabilities)
 				for _, file := range [][]byte{Encode(original), view} {
 					decoded, err := Decode(tableSchema, file)
@@ -65,6 +65,12 @@ func TestFilesHoldTheBatch(t *testing.T) {
 					require.Equal(t, original.Bytes(), decoded.Bytes())
 				}
 				compareWithLibraryReader(t, original, probabilities, view)
+				padded := Pad(bytes.Clone(view), ComputeMaxViewSize(tableSchema, rowCount))
+				require.Len(t, padded, ComputeMaxViewSize(tableSchema, rowCount))
+				compareWithLibraryReader(t, original, probabilities, padded)
+				decodedProbabilities, err := DecodeProbabilities(tableSchema, view)
+				require.NoError(t, err)
+				require.Equal(t, probabilities, decodedProbabilities)
 				batchfiletest.RequireTrueNullCounts(t, view)
 			}
 		}

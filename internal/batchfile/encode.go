@@ -22,7 +22,9 @@ import (
 )
 
 // Encode returns the Parquet file of b, in a buffer from package bufferpool.
-func Encode(b *batch.Batch) []byte { return writeColumns(b, computeMaxSize(b)).writeFooter(b) }
+func Encode(b *batch.Batch) []byte {
+	return writeColumns(b, computeMaxSize(b.Schema, b.RowCount)).writeFooter(b)
+}
 
 // EncodeView returns the Parquet file of b with the additional schema.ProbabilitiesColumn.
 // probabilities is row-major, with one value for each row and class.
@@ -31,20 +33,26 @@ func EncodeView(b *batch.Batch, probabilities []float32) []byte {
 	if len(probabilities) != b.RowCount*classCount {
 		panic(fmt.Sprintf("got %d probabilities for %d rows of %d classes", len(probabilities), b.RowCount, classCount))
 	}
-	writer := writeColumns(b, computeMaxSize(b)+4*len(probabilities)+countGroups(len(probabilities)))
+	writer := writeColumns(b, ComputeMaxViewSize(b.Schema, b.RowCount))
 	writer.writeProbabilities(probabilities, classCount)
 	return writer.writeFooter(b)
 }
 
-// computeMaxSize returns an upper bound on the size of Encode(b).
-func computeMaxSize(b *batch.Batch) int {
+// ComputeMaxViewSize returns an upper bound on the size of EncodeView's result.
+func ComputeMaxViewSize(tableSchema *schema.Schema, rowCount int) int {
+	valueCount := rowCount * tableSchema.ClassCount()
+	return computeMaxSize(tableSchema, rowCount) + 4*valueCount + countGroups(valueCount)
+}
+
+// computeMaxSize returns an upper bound on the size of Encode's result.
+func computeMaxSize(tableSchema *schema.Schema, rowCount int) int {
 	const metadataSize = 256
-	size := 2 * metadataSize
-	for index := range b.Schema.Columns {
-		column := &b.Schema.Columns[index]
-		size += metadataSize + 2*len(column.Name) + 8*column.LevelCount() + b.RowCount/8 + len(b.Columns[index])
+	size := 3 * metadataSize
+	for index := range tableSchema.Columns {
+		column := &tableSchema.Columns[index]
+		size += metadataSize + 2*len(column.Name) + 8*column.LevelCount() + rowCount/8 + rowCount*column.CellSize()
 		for _, value := range column.Values {
-			size += len(value)
+			size += 4 + len(value)
 		}
 	}
 	return size

@@ -97,7 +97,6 @@ func Open(directory string, options Options) (*Node, error) {
 		admission:   admission.NewController(),
 		inspections: newInspectionCache(),
 		reads:       newReadLimits(),
-		views:       newViewRenderer(),
 		repairs:     newRepairQueue(),
 		lostFiles:   &lostFileSet{files: map[protocol.Attempt]lostFile{}},
 		garbage:     &garbageQueue{delay: cmp.Or(options.CollectionDelay, defaultCollectionDelay)},
@@ -114,6 +113,7 @@ func Open(directory string, options Options) (*Node, error) {
 		Node: fitterNode{n}, Client: client, Members: n.members, Catalog: n.catalog,
 		MemoryLimit: cmp.Or(options.FitMemoryLimit, fitter.DefaultMemoryLimit),
 	})
+	n.views = n.newViewRenderer()
 	n.registerRoutes()
 	return n, nil
 }

@@ -4,36 +4,57 @@ import (
 	"context"
 	"net/http"
 	"runtime"
-	"slices"
+	"sync"
+	"time"
 
-	lru "github.com/hashicorp/golang-lru/v2"
 	"golang.org/x/sync/semaphore"
+	"golang.org/x/time/rate"
 
-	"cirrus.example/cirrus/internal/batch"
 	"cirrus.example/cirrus/internal/batchfile"
 	"cirrus.example/cirrus/internal/consensus"
-	"cirrus.example/cirrus/internal/digest"
 	"cirrus.example/cirrus/internal/protocol"
 	"cirrus.example/cirrus/internal/rpc"
-	"cirrus.example/cirrus/internal/schema"
 	"cirrus.example/cirrus/internal/storage/filecache"
+	"cirrus.example/cirrus/internal/viewrender"
 )
 
-const maxLoadedModelCount = 16
+// The limits on what one member may have this node render, in bytes. The rate costs up to two thirds of a core.
+const (
+	renderBytesPerSecond = 32 << 20
+	renderBurstBytes     = 256 << 20
+	// maxRenderDelay queues a client's concurrent requests in order, so that none of them starves.
+	maxRenderDelay = 5 * time.Second
+)
 
+// viewRenderer serves the clients that do not render for themselves: those of release 0.3.0, those in
+// other languages, and those that do not know a model's format.
 type viewRenderer struct {
-	models *lru.Cache[digest.Digest, consensus.Model]
+	*viewrender.Renderer
 	// slots leaves most processors to uploads.
 	slots *semaphore.Weighted
+	// limiters maps a member's name to a *rate.Limiter.
+	limiters sync.Map
 }
 
-func newViewRenderer() *viewRenderer {
-	return &viewRenderer{newLRU[digest.Digest, consensus.Model](maxLoadedModelCount), semaphore.NewWeighted(int64(1 + runtime.GOMAXPROCS(0)/4))}
+func (n *Node) newViewRenderer() *viewRenderer {
+	readFile := func(ctx context.Context, entry *protocol.Entry) ([]byte, error) {
+		file, err := n.loadFile(ctx, entry.FileDigest)
+		return file.Content, err
+	}
+	return &viewRenderer{Renderer: viewrender.New(readFile), slots: semaphore.NewWeighted(int64(1 + runtime.GOMAXPROCS(0)/4))}
 }
 
-// computeViewSeed is part of the stored format: another seed would change every pinned view.
-func computeViewSeed(modelDigest, fileDigest digest.Digest) digest.Digest {
-	return digest.Sum(slices.Concat(modelDigest[:], fileDigest[:]))
+// reserveRendering returns the time for which member's request of size bytes must wait.
+func (v *viewRenderer) reserveRendering(member string, size int64, now time.Time) (time.Duration, error) {
+	limiter, _ := v.limiters.LoadOrStore(member, rate.NewLimiter(renderBytesPerSecond, renderBurstBytes))
+	reservation := limiter.(*rate.Limiter).ReserveN(now, int(min(size, renderBurstBytes)))
+	delay := reservation.DelayFrom(now)
+	if delay > maxRenderDelay {
+		reservation.CancelAt(now)
+		return 0, protocol.NewOverloadError(delay-maxRenderDelay,
+			"a storage node renders up to %d MiB/s for one member; the current clients render views themselves", renderBytesPerSecond>>20)
+	}
+	return delay, nil
 }
 
 func (n *Node) serveView(writer http.ResponseWriter, request *http.Request, caller protocol.Peer) error {
@@ -45,11 +66,38 @@ func (n *Node) serveView(writer http.ResponseWriter, request *http.Request, call
 	if err != nil {
 		return err
 	}
-	if model.Kind != protocol.EntryModel || source.Kind != protocol.EntryBatch || model.Table != source.Table {
-		return protocol.NewError(protocol.CodeInvalid, "a view needs a model and a batch of one table, not a %s of %s and a %s of %s",
-			model.Kind, model.Table, source.Kind, source.Table)
+	if err := viewrender.CheckEntries(model, source); err != nil {
+		return err
 	}
-	return n.sendFile(writer, request, caller, n.describeView(model, source))
+	tableSchema, err := n.members.FindSchema(request.Context(), source.Table)
+	if err != nil {
+		return err
+	}
+	file := filecache.Request{
+		Key:  viewrender.ComputeSeed(model.FileDigest, source.FileDigest),
+		Size: int64(batchfile.ComputeMaxViewSize(tableSchema, source.RowCount)),
+	}
+	var delay time.Duration
+	if _, isCached := n.files.GetSize(file.Key); !isCached {
+		if delay, err = n.views.reserveRendering(caller.Name, file.Size, time.Now()); err != nil {
+			return err
+		}
+	}
+	file.Load = func(ctx context.Context) (filecache.File, error) {
+		if err := rpc.Sleep(ctx, delay); err != nil {
+			return filecache.File{}, err
+		}
+		if err := n.views.slots.Acquire(ctx, 1); err != nil {
+			return filecache.File{}, err
+		}
+		defer n.views.slots.Release(1)
+		rows, probabilities, err := n.views.RenderRows(ctx, tableSchema, model, source)
+		if err != nil {
+			return filecache.File{}, err
+		}
+		return filecache.NewFile(batchfile.EncodeView(rows, probabilities)), nil
+	}
+	return n.sendFile(writer, request, caller, file)
 }
 
 func (n *Node) findPathEntry(request *http.Request, name string) (*protocol.Entry, error) {
@@ -58,36 +106,6 @@ func (n *Node) findPathEntry(request *http.Request, name string) (*protocol.Entr
 		return nil, err
 	}
 	return n.catalog.FindEntry(request.Context(), fileDigest)
-}
-
-func (n *Node) describeView(model, source *protocol.Entry) filecache.Request {
-	const probabilitySize = 4
-	return filecache.Request{
-		Key:  computeViewSeed(model.FileDigest, source.FileDigest),
-		Size: source.FileSize + int64(probabilitySize*source.RowCount*len(source.ClassCounts)),
-		Load: func(ctx context.Context) (filecache.File, error) { return n.renderView(ctx, model, source) },
-	}
-}
-
-func (n *Node) renderView(ctx context.Context, modelEntry, source *protocol.Entry) (file filecache.File, err error) {
-	if err := n.views.slots.Acquire(ctx, 1); err != nil {
-		return file, err
-	}
-	defer n.views.slots.Release(1)
-	tableSchema, err := n.members.FindSchema(ctx, source.Table)
-	if err != nil {
-		return file, err
-	}
-	model, err := n.loadModel(ctx, tableSchema, modelEntry.FileDigest)
-	var sourceRows *batch.Batch
-	if err == nil && consensus.NeedsSource(model) {
-		sourceRows, err = n.loadBatch(ctx, tableSchema, source.FileDigest)
-	}
-	if err != nil {
-		return file, err
-	}
-	seed := computeViewSeed(modelEntry.FileDigest, source.FileDigest)
-	return filecache.NewFile(batchfile.EncodeView(model.Render(sourceRows, seed, source.RowCount))), nil
 }
 
 func (n *Node) describeModel(ctx context.Context, _ protocol.Peer, request protocol.ModelRequest) (description protocol.ModelDescription, _ error) {
@@ -102,30 +120,6 @@ func (n *Node) describeModel(ctx context.Context, _ protocol.Peer, request proto
 	if err != nil {
 		return description, err
 	}
-	model, err := n.loadModel(ctx, tableSchema, entry.FileDigest)
+	model, err := n.views.LoadModel(ctx, tableSchema, entry)
 	return protocol.ModelDescription{HasSiteRows: err == nil && consensus.NeedsSource(model)}, err
-}
-
-func (n *Node) loadModel(ctx context.Context, tableSchema *schema.Schema, fileDigest digest.Digest) (consensus.Model, error) {
-	if model, isCached := n.views.models.Get(fileDigest); isCached {
-		return model, nil
-	}
-	file, err := n.loadFile(ctx, fileDigest)
-	if err != nil {
-		return nil, err
-	}
-	model, err := consensus.Load(tableSchema, file.Content)
-	if err == nil {
-		n.views.models.Add(fileDigest, model)
-	}
-	return model, err
-}
-
-func (n *Node) loadBatch(ctx context.Context, tableSchema *schema.Schema, fileDigest digest.Digest) (*batch.Batch, error) {
-	file, err := n.loadFile(ctx, fileDigest)
-	if err != nil {
-		return nil, err
-	}
-	defer file.Release()
-	return batchfile.Decode(tableSchema, file.Content)
 }

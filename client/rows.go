@@ -1,0 +1,125 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+
+	"cirrus.example/cirrus/internal/batch"
+	"cirrus.example/cirrus/internal/batchfile"
+	"cirrus.example/cirrus/internal/bufferpool"
+	"cirrus.example/cirrus/internal/consensus"
+	"cirrus.example/cirrus/internal/viewrender"
+)
+
+// Rows holds the cells of one batch.
+type Rows struct {
+	// Columns[i] holds the cells of Schema.Columns[i]. An image is its 784 pixels. Any other cell is one byte:
+	// an index into the column's Values or Levels, or its MissingCode.
+	Columns  [][]byte
+	RowCount int
+	// Probabilities is row-major, with one value for each class. It is nil in the published view.
+	Probabilities []float32
+}
+
+// ReadRows returns the rows of ReadBatch's file, without encoding them.
+func (v *View) ReadRows(ctx context.Context, source Batch) (*Rows, error) {
+	rows, probabilities, err := v.readRows(ctx, source)
+	if err != nil {
+		return nil, v.describeReadError(source, err)
+	}
+	return &Rows{Columns: rows.Columns, RowCount: rows.RowCount, Probabilities: probabilities}, nil
+}
+
+func (v *View) readRows(ctx context.Context, source Batch) (*batch.Batch, []float32, error) {
+	if v.Kind == ViewConsensus {
+		return v.Version.client.renderRows(ctx, v.Schema, v.model, source.Entry)
+	}
+	stored, err := v.Version.client.ReadFile(ctx, source.Entry, nil)
+	if err != nil {
+		return nil, nil, err
+	}
+	rows, err := batchfile.Decode(v.Schema, stored)
+	return rows, nil, err
+}
+
+// ReadBatch returns the Parquet file of source. It reuses buffer, which may be nil, if that is large enough.
+//
+// The first read of a consensus view downloads its model, and checks it against the signed log.
+// The client then computes each file on the calling goroutine.
+func (v *View) ReadBatch(ctx context.Context, source Batch, buffer []byte) (file []byte, err error) {
+	if v.Kind == ViewConsensus {
+		file, err = v.Version.client.RenderBatch(ctx, v.Schema, v.model, source.Entry, buffer)
+	} else if file, err = v.Version.client.ReadFile(ctx, source.Entry, buffer); err == nil {
+		file, err = batchfile.Export(v.Schema, file)
+	}
+	if err != nil {
+		return nil, v.describeReadError(source, err)
+	}
+	return file, nil
+}
+
+func (v *View) describeReadError(source Batch, err error) error {
+	return fmt.Errorf("read %s of table %q in version %d: %w", v.GetFileName(source), v.Table, v.Version.Number, err)
+}
+
+// RenderBatch returns the consensus view of the batch source under model, as View.ReadBatch does.
+func (c *Client) RenderBatch(ctx context.Context, tableSchema *Schema, model, source *Entry, buffer []byte) ([]byte, error) {
+	rows, probabilities, err := c.renderRows(ctx, tableSchema, model, source)
+	if err != nil {
+		return nil, err
+	}
+	file := batchfile.EncodeView(rows, probabilities)
+	if cap(buffer) < len(file) {
+		return file, nil
+	}
+	defer bufferpool.Put(file)
+	return append(buffer[:0], file...), nil
+}
+
+// renderRows lets a storage node render a model of a later release, so that an upgrade of the exchange stops no job.
+func (c *Client) renderRows(ctx context.Context, tableSchema *Schema, model, source *Entry) (*batch.Batch, []float32, error) {
+	rows, probabilities, err := c.renderer.RenderRows(ctx, tableSchema, model, source)
+	if !errors.Is(err, viewrender.ErrUnknownModel) || isDrawn(source) {
+		return rows, probabilities, err
+	}
+	c.unknownModelWarning.Do(func() {
+		slog.Warn("storage nodes render this view, which is slower and cannot be verified", "cause", err)
+	})
+	file, err := c.nodes.DownloadView(ctx, model.FileDigest, source.FileDigest, nil)
+	if err != nil {
+		return nil, nil, err
+	}
+	rows, err = batchfile.Decode(tableSchema, file)
+	if err != nil {
+		return nil, nil, err
+	}
+	probabilities, err = batchfile.DecodeProbabilities(tableSchema, file)
+	return rows, probabilities, err
+}
+
+// isDrawn reports whether entry stands for rows that Selection.RowCount asked for, and not for a batch of the log.
+func isDrawn(entry *Entry) bool { return entry.Site == "" }
+
+// HasSiteRows reports whether each file holds rows of its batch's site. That is true of the published
+// view, and of a consensus view of scans that release 0.1.0 fitted.
+func (v *View) HasSiteRows(ctx context.Context) (bool, error) {
+	if v.Kind == ViewPublished {
+		return true, nil
+	}
+	model, err := v.Version.client.renderer.LoadModel(ctx, v.Schema, v.model)
+	if errors.Is(err, viewrender.ErrUnknownModel) {
+		return false, nil
+	}
+	return err == nil && consensus.NeedsSource(model), err
+}
+
+// GetFileSize returns the size of the file that ReadBatch returns. For the consensus view, it renders the file.
+func (v *View) GetFileSize(ctx context.Context, source Batch) (int64, error) {
+	if v.Kind == ViewPublished {
+		return int64(batchfile.ComputeExportSize(v.Schema, source.RowCount, int(source.FileSize))), nil
+	}
+	file, err := v.ReadBatch(ctx, source, nil)
+	return int64(len(file)), err
+}
