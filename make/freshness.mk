@@ -1,0 +1,7 @@
+.PHONY: benchmark-view-freshness
+
+FRESHNESS = go test ./internal/bench/freshness -run '^$$' -benchtime 1x -timeout 30m
+
+benchmark-view-freshness: ## Time from a new generator or a recall to the latest view, at 60 and 600 sites
+	$(FRESHNESS) -bench 'Freshness//60$$'
+	$(FRESHNESS) -bench 'Freshness//600$$' -rows 10000
