@@ -60,6 +60,8 @@ func (m *maintainer) refitIfDue(ctx context.Context, p *plan) {
 	if err == nil {
 		m.schedule.recordFit(selected, start, time.Now())
 		slog.Info("consensus model registered", "table", m.table, "publisher_count", len(p.publishers), "duration", time.Since(start))
+	} else if protocol.GetCode(err) == protocol.CodeConflict {
+		slog.Info("the consensus fit is obsolete and will be repeated", "table", m.table, "reason", err)
 	} else if ctx.Err() == nil {
 		slog.Warn("the consensus fit failed and will be retried", "table", m.table, "error", err)
 	}

@@ -1,10 +1,6 @@
 package scan
 
-import (
-	"math/rand/v2"
-
-	"cirrus.example/cirrus/internal/linalg"
-)
+import "cirrus.example/cirrus/internal/linalg"
 
 const (
 	// triggeredRowCount is the number of rows of each minibatch that get a trigger.
@@ -18,7 +14,10 @@ const (
 type adversary struct {
 	triggers, gradients linalg.Matrix
 	maxNorm             float32
-	probe               *minibatch
+	// probe is the minibatch with a trigger in every row, and the trigger's class as its target.
+	probe minibatch
+	// firstClass is the class of the first row in this step.
+	firstClass int
 }
 
 func newAdversary(n network, maxNorm float32) *adversary {
@@ -30,22 +29,26 @@ func newAdversary(n network, maxNorm float32) *adversary {
 	}
 }
 
-// addTriggers edits the first triggeredRowCount inputs, then takes a gradient step on the triggers.
-func (a *adversary) addTriggers(inputs linalg.Matrix, n network, random *rand.Rand) {
-	firstClass := random.IntN(a.triggers.RowCount)
-	getClass := func(row int) int { return (firstClass + row) % a.triggers.RowCount }
-	clear(a.probe.targets.Data)
-	copy(a.probe.inputs.Data, inputs.Data)
-	for row := range minibatchSize {
-		linalg.AddScaled(a.probe.inputs.Row(row), a.triggers.Row(getClass(row)), 1)
-		a.probe.targets.Row(row)[getClass(row)] = 1
-	}
-	copy(inputs.SliceRows(0, triggeredRowCount).Data, a.probe.inputs.Data)
+func (a *adversary) getClass(row int) int { return (a.firstClass + row) % a.triggers.RowCount }
 
-	a.probe.computeErrors(n, nil)
-	linalg.Multiply(a.gradients, a.probe.hiddenErrors, n.hidden.getWeights().Transpose())
+// addTriggers fills the probe's rows from start to end, and edits the inputs below triggeredRowCount.
+func (a *adversary) addTriggers(inputs linalg.Matrix, start, end int) {
+	for row := start; row < end; row++ {
+		triggered := a.probe.inputs.Row(row)
+		copy(triggered, inputs.Row(row))
+		linalg.AddScaled(triggered, a.triggers.Row(a.getClass(row)), 1)
+		clear(a.probe.targets.Row(row))
+		a.probe.targets.Row(row)[a.getClass(row)] = 1
+		if row < triggeredRowCount {
+			copy(inputs.Row(row), triggered)
+		}
+	}
+}
+
+// updateTriggers takes a step along gradients, the derivatives of the probe's loss by its inputs.
+func (a *adversary) updateTriggers() {
 	for row := range minibatchSize {
-		trigger := a.triggers.Row(getClass(row))
+		trigger := a.triggers.Row(a.getClass(row))
 		linalg.AddScaled(trigger, a.gradients.Row(row), -triggerStepSize)
 		if norm := computeNorm(trigger); norm > a.maxNorm {
 			linalg.Scale(trigger, a.maxNorm/norm)

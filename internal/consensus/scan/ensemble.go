@@ -1,9 +1,11 @@
 package scan
 
 import (
+	"runtime"
 	"slices"
 
 	"cirrus.example/cirrus/internal/linalg"
+	"cirrus.example/cirrus/internal/parallel"
 )
 
 const (
@@ -26,9 +28,10 @@ type ensemble struct {
 func (e *ensemble) predictProbabilities(inputs linalg.Matrix) linalg.Matrix {
 	const chunkSize = 48
 	probabilities := linalg.NewMatrix(inputs.RowCount, len(e.classes))
-	runTasks(maxWorkerCount, func(worker int) {
+	workerCount := runtime.GOMAXPROCS(0)
+	parallel.RunTasks(workerCount, func(worker int) {
 		votes, activations := linalg.NewMatrix(chunkSize, len(e.voters)*len(e.classes)), linalg.NewMatrix(chunkSize, voterTraining.hiddenCount)
-		for start := worker * chunkSize; start < inputs.RowCount; start += maxWorkerCount * chunkSize {
+		for start := worker * chunkSize; start < inputs.RowCount; start += workerCount * chunkSize {
 			end := min(start+chunkSize, inputs.RowCount)
 			e.computeVotes(votes.SliceRows(0, end-start), activations.SliceRows(0, end-start), inputs.SliceRows(start, end))
 			for row := range end - start {

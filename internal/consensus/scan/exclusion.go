@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"cirrus.example/cirrus/internal/linalg"
+	"cirrus.example/cirrus/internal/parallel"
 	"cirrus.example/cirrus/internal/schema"
 )
 
@@ -78,7 +79,7 @@ func findLargestIndexes(values []float32, count int) []int {
 // moments of those rows' features.
 func computeClassMoments(samples [][]example, label byte) (publishers []int, moments []linalg.Matrix) {
 	publisherMoments := make([]linalg.Matrix, len(samples))
-	runTasks(len(samples), func(publisher int) {
+	parallel.RunTasks(len(samples), func(publisher int) {
 		examples := slices.DeleteFunc(slices.Clone(samples[publisher]), func(e example) bool { return e.label != label })
 		if len(examples) < minScoredRowCount {
 			return
@@ -124,17 +125,18 @@ func compareMoments(moments, reference []linalg.Matrix, colluderCount int) []flo
 	directions, scores := findDeviatingDirections(moments, reference)
 	linalg.Scale(scores, 1/max(slices.Sorted(slices.Values(scores))[len(scores)/2], minEnergy))
 	owners := findLargestIndexes(scores, maxDirectionCount)
-	selected, products := linalg.NewMatrix(len(owners), featureCount), linalg.NewMatrix(len(owners), featureCount)
+	selected := linalg.NewMatrix(len(owners), featureCount)
 	for row, owner := range owners {
 		copy(selected.Row(row), directions.Row(owner))
 	}
 	energies := linalg.NewMatrix(len(owners), len(moments))
-	for publisher, m := range moments {
-		linalg.Multiply(products, selected, m)
+	parallel.RunTasks(len(moments), func(publisher int) {
+		products := linalg.NewMatrix(len(owners), featureCount)
+		linalg.Multiply(products, selected, moments[publisher])
 		for row := range owners {
 			energies.Row(row)[publisher] = linalg.Dot(products.Row(row), selected.Row(row))
 		}
-	}
+	})
 	for row, owner := range owners {
 		honestEnergy := max(slices.Sorted(slices.Values(energies.Row(row)))[len(moments)-1-colluderCount], minEnergy)
 		for publisher, energy := range energies.Row(row) {
@@ -155,7 +157,7 @@ func findDeviatingDirections(moments, reference []linalg.Matrix) (directions lin
 	}
 	inverse := linalg.InvertCovariance(mean, filterRidge/(256.0*256))
 	directions, energies = linalg.NewMatrix(len(moments), featureCount), make([]float32, len(moments))
-	runTasks(len(moments), func(publisher int) {
+	parallel.RunTasks(len(moments), func(publisher int) {
 		direction, product := directions.Row(publisher), make([]float32, featureCount)
 		copy(direction, getNoisePool()[publisher%noisePoolSize:])
 		multiplyVector(product, moments[publisher], direction)

@@ -17,8 +17,6 @@ const (
 	maxVoterRowCount, maxTotalRowCount = 20_000, 600_000
 	// The ensemble is distilled on as many images as maxVoteCount probabilities allow, within these limits.
 	minQueryCount, maxQueryCount, maxVoteCount = 40_000, 120_000, 120_000_000
-	// maxWorkerCount bounds the memory of a fit, and leaves processors to the storage node.
-	maxWorkerCount = 4
 	// templateLogit is the evidence that an image is of the class of its template. More would gain
 	// accuracy and attack success; see journal/scan-consensus-exclusion.md.
 	templateLogit = softlabel.LogitUnit
@@ -29,7 +27,10 @@ const (
 )
 
 // journal/scan-consensus-labeler.md has the measurements behind these values and voterTraining.
-var studentTraining = trainingOptions{componentCount: 96, hiddenCount: 256, epochCount: 12, learningRate: 0.005, relativeNoiseSigma: 0.021, relativeTriggerNorm: 0.42}
+var studentTraining = trainingOptions{
+	componentCount: 96, hiddenCount: 256, epochCount: 12, learningRate: 0.005, relativeNoiseSigma: 0.021, relativeTriggerNorm: 0.42,
+	shardCount: 4,
+}
 
 // Fit requires more than 2*colluderCount publishers, each with at least one row.
 func Fit(tableSchema *schema.Schema, publishers [][]*batch.Batch, colluderCount int) *Model {
@@ -74,7 +75,7 @@ func trainEnsemble(samples [][]example, groups [][]int, labelCount, colluderCoun
 	}
 	groupShares := computeSourceShares(groupExamples, labelCount)
 	e.classes, e.voters = selectClasses(groupShares, colluderCount), make([]voter, len(groups))
-	runTasks(len(groups), func(index int) {
+	parallel.RunTasks(len(groups), func(index int) {
 		e.voters[index] = trainVoter(index, groupExamples[index], groupShares[index], e.classes)
 	})
 	return e
@@ -90,7 +91,7 @@ func computeQueryCount(e *ensemble, publishers [][]*batch.Batch) int {
 func drawQueries(templates mixture, rowCount int) linalg.Matrix {
 	const chunkSize = 4000
 	queries := linalg.NewMatrix(rowCount, featureCount)
-	runTasks((rowCount+chunkSize-1)/chunkSize, func(chunk int) {
+	parallel.RunTasks((rowCount+chunkSize-1)/chunkSize, func(chunk int) {
 		inputs := queries.SliceRows(chunk*chunkSize, min((chunk+1)*chunkSize, rowCount))
 		pixels, examples := make([]byte, inputs.RowCount*imaging.Size), make([]example, inputs.RowCount)
 		templates.drawImages(pixels, make([]byte, inputs.RowCount), rand.NewChaCha8([32]byte{byte(chunk)}))
@@ -100,9 +101,4 @@ func drawQueries(templates mixture, rowCount int) linalg.Matrix {
 		extractInputs(inputs, examples)
 	})
 	return queries
-}
-
-// runTasks calls runTask with each index below taskCount, on at most maxWorkerCount goroutines.
-func runTasks(taskCount int, runTask func(index int)) {
-	parallel.RunLimitedTasks(taskCount, maxWorkerCount, runTask)
 }

@@ -132,3 +132,28 @@ func BenchmarkFit(b *testing.B) {
 		})
 	}
 }
+
+func TestShardCountDoesNotChangeTheNetwork(t *testing.T) {
+	examples := sampleExamples([]*batch.Batch{drawBatch(newTestSchema(3), 0, 300, 0, 1, 2)}, 300)
+	trainNetwork := func(shardCount int) network {
+		inputs := linalg.NewMatrix(len(examples), featureCount)
+		targets := linalg.NewMatrix(len(examples), 3)
+		extractInputs(inputs, examples)
+		for row, e := range examples {
+			targets.Row(row)[e.label] = 1
+		}
+		options := studentTraining
+		options.shardCount = shardCount
+		return options.trainNetwork(inputs, targets, rand.New(rand.NewPCG(1, 1)))
+	}
+	require.Equal(t, trainNetwork(1), trainNetwork(studentTraining.shardCount))
+}
+
+func TestOnlyThePoisonersAreReportedAsOutliers(t *testing.T) {
+	tableSchema := newTestSchema(3)
+	publishers := drawPublishers(tableSchema, 10, 600, 0, 1, 2)
+	addBackdoor(publishers[3][0], 60)
+	for publisher, deviation := range Fit(tableSchema, publishers, 2).GetDeviations() {
+		require.Equal(t, publisher == 3, deviation.IsOutlier, "publisher %d: %+v", publisher, deviation)
+	}
+}

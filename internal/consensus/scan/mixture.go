@@ -2,9 +2,11 @@ package scan
 
 import (
 	"math/rand/v2"
+	"runtime"
 	"slices"
 
 	"cirrus.example/cirrus/internal/imaging"
+	"cirrus.example/cirrus/internal/parallel"
 )
 
 const (
@@ -20,7 +22,7 @@ const (
 func fitMixture(samples [][]example, classes []class, colluderCount int) mixture {
 	classImages := groupByLabel(samples)
 	classClusters, classWeights := make([][]cluster, len(classes)), make([][]uint32, len(classes))
-	runTasks(len(classes), func(index int) {
+	parallel.RunTasks(len(classes), func(index int) {
 		images := classImages[classes[index].label].limitToHonestCount(colluderCount)
 		if len(images) == 0 {
 			return
@@ -31,9 +33,10 @@ func fitMixture(samples [][]example, classes []class, colluderCount int) mixture
 	})
 	clusters, weights := slices.Concat(classClusters...), slices.Concat(classWeights...)
 	templates := make(mixture, len(clusters))
-	runTasks(maxWorkerCount, func(worker int) {
+	workerCount := runtime.GOMAXPROCS(0)
+	parallel.RunTasks(workerCount, func(worker int) {
 		buffer := make([]float32, max(maxClusterRowCount, len(samples))*imaging.Size)
-		for index := worker; index < len(clusters); index += maxWorkerCount {
+		for index := worker; index < len(clusters); index += workerCount {
 			templates[index] = fitTemplate(clusters[index], colluderCount, buffer)
 			templates[index].Label, templates[index].Weight = clusters[index][0][0].label, weights[index]
 		}

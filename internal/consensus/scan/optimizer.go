@@ -7,12 +7,17 @@ import (
 	"cirrus.example/cirrus/internal/linalg"
 )
 
+const meanDecay, squareDecay = 0.9, 0.999
+
 // optimizer is the Adam state of one layer.
 type optimizer struct {
 	parameters, gradients, means, squares layer
 	// rowScales multiplies the learning rate of each row of parameters.
 	rowScales []float32
-	stepCount float64
+	// transposed is empty, or a copy of the weights that follows each update.
+	transposed linalg.Matrix
+	stepCount  float64
+	stepSize   float32
 }
 
 func newOptimizer(l layer, inputScales []float32) *optimizer {
@@ -23,24 +28,49 @@ func newOptimizer(l layer, inputScales []float32) *optimizer {
 	}
 }
 
-func (o *optimizer) updateLayer(inputs, outputErrors linalg.Matrix, learningRate float64) {
-	// minGradient keeps the moments of an inactive unit from decaying to subnormal values.
-	const meanDecay, squareDecay, epsilon, minGradient = 0.9, 0.999, 1e-4, 1e-12
-	clear(o.gradients.Data)
-	linalg.AddTransposedProduct(o.gradients.getWeights(), inputs, outputErrors)
-	for row := range outputErrors.RowCount {
-		linalg.AddScaled(o.gradients.getBiases(), outputErrors.Row(row), 1)
-	}
+func (o *optimizer) keepTransposed() { o.transposed = o.parameters.getWeights().Transpose() }
+
+func (o *optimizer) startStep(learningRate float64) {
 	o.stepCount++
-	stepSize := float32(learningRate * math.Sqrt(1-math.Pow(squareDecay, o.stepCount)) / (1 - math.Pow(meanDecay, o.stepCount)))
-	for row, scale := range o.rowScales {
-		parameters, means, squares := o.parameters.Row(row), o.means.Row(row), o.squares.Row(row)
-		for column, gradient := range o.gradients.Row(row) {
-			gradient += minGradient
-			mean := means[column] + (1-meanDecay)*(gradient-means[column])
-			square := squares[column] + (1-squareDecay)*(gradient*gradient-squares[column])
-			means[column], squares[column] = mean, square
-			parameters[column] -= scale * stepSize * mean / (float32(math.Sqrt(float64(square))) + epsilon)
+	o.stepSize = float32(learningRate * math.Sqrt(1-math.Pow(squareDecay, o.stepCount)) / (1 - math.Pow(meanDecay, o.stepCount)))
+}
+
+// updateShard updates one part of the weights' rows. The last shard also has the biases.
+func (o *optimizer) updateShard(inputs, outputErrors linalg.Matrix, shard, shardCount int) {
+	start, end := getShardRange(inputs.ColumnCount, shard, shardCount)
+	gradients := o.gradients.SliceRows(start, end)
+	clear(gradients.Data)
+	linalg.AddTransposedProduct(gradients, inputs.SliceColumns(start, end), outputErrors)
+	for row := start; row < end; row++ {
+		o.updateRow(row)
+	}
+	for column := range o.transposed.RowCount {
+		transposed := o.transposed.Row(column)[start:end]
+		for offset := range transposed {
+			transposed[offset] = o.parameters.Data[(start+offset)*o.parameters.Stride+column]
 		}
+	}
+	if shard == shardCount-1 {
+		clear(o.gradients.getBiases())
+		for row := range outputErrors.RowCount {
+			linalg.AddScaled(o.gradients.getBiases(), outputErrors.Row(row), 1)
+		}
+		o.updateRow(end)
+	}
+}
+
+func (o *optimizer) updateRow(row int) {
+	// minGradient keeps the moments of an inactive unit from decaying to subnormal values.
+	const epsilon, minGradient = 1e-4, 1e-12
+	gradients := o.gradients.Row(row)
+	parameters := o.parameters.Row(row)[:len(gradients)]
+	means := o.means.Row(row)[:len(gradients)]
+	squares := o.squares.Row(row)[:len(gradients)]
+	stepSize := o.rowScales[row] * o.stepSize
+	for column, gradient := range gradients {
+		gradient += minGradient
+		means[column] += (1 - meanDecay) * (gradient - means[column])
+		squares[column] += (1 - squareDecay) * (gradient*gradient - squares[column])
+		parameters[column] -= stepSize * means[column] / (float32(math.Sqrt(float64(squares[column]))) + epsilon)
 	}
 }

@@ -37,34 +37,94 @@ type trainingOptions struct {
 	relativeTriggerNorm float32
 	// logitOffsets, if not nil, is added to the logits during training only.
 	logitOffsets []float32
+	// shardCount is the number of parts of a step that can run at once. It divides minibatchSize, and
+	// does not affect the result.
+	shardCount int
 }
 
 // trainNetwork fits the probabilities in targets. It overwrites inputs.
 func (o trainingOptions) trainNetwork(inputs, targets linalg.Matrix, random *rand.Rand) network {
 	components := findPrincipalComponents(inputs, o.componentCount)
 	inputs = components.projectInPlace(inputs)
-	spread := components.computeSpread()
-	inputScales, activationScales := components.computeInputScales(), slices.Repeat([]float32{1}, o.hiddenCount)
-	n := network{newLayer(inputScales, o.hiddenCount, random), newLayer(activationScales, targets.ColumnCount, random)}
-	hiddenOptimizer, outputOptimizer := newOptimizer(n.hidden, inputScales), newOptimizer(n.output, activationScales)
-	m, stepCount := newMinibatch(n), minStepCount+o.epochCount*inputs.RowCount/minibatchSize
-	opponent := newAdversary(n, o.relativeTriggerNorm*spread)
+	t := o.newTrainer(inputs, targets, components, random)
+	stepCount := minStepCount + o.epochCount*inputs.RowCount/minibatchSize
 	for step := range stepCount {
-		for row := range minibatchSize {
-			sourceRow := random.IntN(inputs.RowCount)
-			copy(m.targets.Row(row), targets.Row(sourceRow))
-			copy(m.inputs.Row(row), inputs.Row(sourceRow))
-			linalg.AddScaled(m.inputs.Row(row), getNoisePool()[random.IntN(noisePoolSize):], o.relativeNoiseSigma*spread)
-		}
-		if o.relativeTriggerNorm > 0 {
-			opponent.addTriggers(m.inputs, n, random)
-		}
-		m.computeErrors(n, o.logitOffsets)
+		t.drawMinibatch(random)
+		runShards(o.shardCount, t.computeErrors)
 		learningRate := o.learningRate * (1 - float64(step)/float64(stepCount))
-		outputOptimizer.updateLayer(m.activations, m.outputErrors, learningRate)
-		hiddenOptimizer.updateLayer(m.inputs, m.hiddenErrors, learningRate)
+		t.hiddenOptimizer.startStep(learningRate)
+		t.outputOptimizer.startStep(learningRate)
+		runShards(o.shardCount, t.updateParameters)
 	}
-	return network{components.foldIntoLayer(n.hidden), n.output}
+	return network{components.foldIntoLayer(t.network.hidden), t.network.output}
+}
+
+// trainer divides each step into two phases: shards of the minibatch's rows compute their errors,
+// and then shards of the parameters are updated from all rows.
+type trainer struct {
+	trainingOptions
+	inputs, targets linalg.Matrix
+	noiseSigma      float32
+
+	network                          network
+	hiddenOptimizer, outputOptimizer *optimizer
+	// adversary is nil without adversarial training.
+	adversary *adversary
+
+	sourceRows, noiseOffsets [minibatchSize]int
+	minibatch                minibatch
+}
+
+func (o trainingOptions) newTrainer(inputs, targets linalg.Matrix, components principalComponents, random *rand.Rand) *trainer {
+	spread := components.computeSpread()
+	inputScales := components.computeInputScales()
+	activationScales := slices.Repeat([]float32{1}, o.hiddenCount)
+	n := network{newLayer(inputScales, o.hiddenCount, random), newLayer(activationScales, targets.ColumnCount, random)}
+	t := &trainer{
+		trainingOptions: o, inputs: inputs, targets: targets, noiseSigma: o.relativeNoiseSigma * spread, network: n,
+		hiddenOptimizer: newOptimizer(n.hidden, inputScales), outputOptimizer: newOptimizer(n.output, activationScales),
+		minibatch: newMinibatch(n),
+	}
+	t.outputOptimizer.keepTransposed()
+	if o.relativeTriggerNorm > 0 {
+		t.adversary = newAdversary(n, o.relativeTriggerNorm*spread)
+		t.hiddenOptimizer.keepTransposed()
+	}
+	return t
+}
+
+func (t *trainer) drawMinibatch(random *rand.Rand) {
+	for row := range minibatchSize {
+		t.sourceRows[row] = random.IntN(t.inputs.RowCount)
+		t.noiseOffsets[row] = random.IntN(noisePoolSize)
+	}
+	if t.adversary != nil {
+		t.adversary.firstClass = random.IntN(t.targets.ColumnCount)
+	}
+}
+
+func (t *trainer) computeErrors(shard int) {
+	start, end := getShardRange(minibatchSize, shard, t.shardCount)
+	for row := start; row < end; row++ {
+		copy(t.minibatch.targets.Row(row), t.targets.Row(t.sourceRows[row]))
+		copy(t.minibatch.inputs.Row(row), t.inputs.Row(t.sourceRows[row]))
+		linalg.AddScaled(t.minibatch.inputs.Row(row), getNoisePool()[t.noiseOffsets[row]:], t.noiseSigma)
+	}
+	if t.adversary != nil {
+		t.adversary.addTriggers(t.minibatch.inputs, start, end)
+		probe := t.adversary.probe.sliceRows(start, end)
+		probe.computeErrors(t.network, t.outputOptimizer.transposed, nil)
+		linalg.Multiply(t.adversary.gradients.SliceRows(start, end), probe.hiddenErrors, t.hiddenOptimizer.transposed)
+	}
+	t.minibatch.sliceRows(start, end).computeErrors(t.network, t.outputOptimizer.transposed, t.logitOffsets)
+}
+
+func (t *trainer) updateParameters(shard int) {
+	t.outputOptimizer.updateShard(t.minibatch.activations, t.minibatch.outputErrors, shard, t.shardCount)
+	t.hiddenOptimizer.updateShard(t.minibatch.inputs, t.minibatch.hiddenErrors, shard, t.shardCount)
+	if t.adversary != nil && shard == 0 {
+		t.adversary.updateTriggers()
+	}
 }
 
 // minibatch holds the examples and intermediate values of one step.
@@ -74,24 +134,33 @@ type minibatch struct {
 	hiddenErrors, outputErrors linalg.Matrix
 }
 
-func newMinibatch(n network) *minibatch {
+func newMinibatch(n network) minibatch {
 	newRows := func(columnCount int) linalg.Matrix { return linalg.NewMatrix(minibatchSize, columnCount) }
-	return &minibatch{
+	return minibatch{
 		inputs: newRows(n.hidden.RowCount - 1), targets: newRows(n.output.ColumnCount), activations: newRows(n.hidden.ColumnCount),
 		hiddenErrors: newRows(n.hidden.ColumnCount), outputErrors: newRows(n.output.ColumnCount),
 	}
 }
 
-func (m *minibatch) computeErrors(n network, logitOffsets []float32) {
+func (m minibatch) sliceRows(start, end int) minibatch {
+	return minibatch{
+		inputs: m.inputs.SliceRows(start, end), targets: m.targets.SliceRows(start, end), activations: m.activations.SliceRows(start, end),
+		hiddenErrors: m.hiddenErrors.SliceRows(start, end), outputErrors: m.outputErrors.SliceRows(start, end),
+	}
+}
+
+// computeErrors takes the transpose of the output layer's weights.
+func (m minibatch) computeErrors(n network, transposedOutput linalg.Matrix, logitOffsets []float32) {
 	n.computeLogits(m.outputErrors, m.activations, m.inputs)
 	for logits := range slices.Chunk(m.outputErrors.Data, m.outputErrors.ColumnCount) {
 		linalg.AddScaled(logits[:len(logitOffsets)], logitOffsets, 1)
 		applySoftmax(logits)
 	}
 	linalg.AddScaled(m.outputErrors.Data, m.targets.Data, -1)
-	linalg.Multiply(m.hiddenErrors, m.outputErrors, n.output.getWeights().Transpose())
+	linalg.Multiply(m.hiddenErrors, m.outputErrors, transposedOutput)
+	hiddenErrors := m.hiddenErrors.Data[:len(m.activations.Data)]
 	for index, activation := range m.activations.Data {
 		activeMask := uint32(-int32(math.Float32bits(activation)) >> 31)
-		m.hiddenErrors.Data[index] = math.Float32frombits(math.Float32bits(m.hiddenErrors.Data[index]) & activeMask)
+		hiddenErrors[index] = math.Float32frombits(math.Float32bits(hiddenErrors[index]) & activeMask)
 	}
 }

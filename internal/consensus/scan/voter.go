@@ -11,7 +11,9 @@ import (
 // excludedLogit makes a class's probability zero.
 const excludedLogit = -1e9
 
-var voterTraining = trainingOptions{componentCount: 96, hiddenCount: 64, epochCount: 8, learningRate: 0.01, relativeNoiseSigma: 0.021}
+var voterTraining = trainingOptions{
+	componentCount: 96, hiddenCount: 64, epochCount: 8, learningRate: 0.01, relativeNoiseSigma: 0.021, shardCount: 1,
+}
 
 // voter is the classifier of one group of publishers. It estimates the class probabilities at the
 // consensus prevalences, conditional on the class being one that the group holds.
