@@ -44,8 +44,6 @@ type Error struct {
 	Leader       string `json:"leader,omitempty"`
 	// IsRecoveryBlocked accompanies CodeNotLeader if the message names why no leader can be elected.
 	IsRecoveryBlocked bool `json:"is_recovery_blocked,omitempty"`
-	// IsDeclined accompanies CodeUnavailable if the node is healthy, but others are less busy.
-	IsDeclined bool `json:"is_declined,omitempty"`
 	// IsShardMissing accompanies CodeUnavailable if the node's present disk lacks the shard.
 	IsShardMissing bool `json:"is_shard_missing,omitempty"`
 }

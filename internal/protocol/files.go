@@ -22,8 +22,6 @@ var (
 const (
 	// ManifestHeader holds a Signed[Manifest], encoded by rpc.EncodeHeader.
 	ManifestHeader = "Cirrus-Manifest"
-	// AlternativeHeader, with any value, lets a busy node decline a request; see Error.IsDeclined.
-	AlternativeHeader = "Cirrus-Has-Alternative"
 	// TicketHeader holds Assignment.Ticket.
 	TicketHeader = "Cirrus-Ticket"
 	// DigestHeader holds the hexadecimal SHA-256 digest of the response body.

@@ -154,8 +154,7 @@ type StorageHealth struct {
 	// IsLagging means that the node reaches no leader, or is far behind it.
 	IsLagging bool `json:"is_lagging,omitempty"`
 	// UnwritableNodes lists the storage nodes that do not take this node's shards.
-	UnwritableNodes []string    `json:"unwritable_nodes,omitempty"`
-	Load            StorageLoad `json:"load,omitzero"`
+	UnwritableNodes []string `json:"unwritable_nodes,omitempty"`
 	// FitFailures maps a table to the error with which this node's fits of it keep failing.
 	FitFailures map[string]string `json:"fit_failures,omitempty"`
 }
@@ -167,14 +166,6 @@ type DiskSpace struct {
 	// IsLow is set below a quarter of the stored bytes, and IsFull once the node takes no new file.
 	IsLow  bool `json:"is_low,omitempty"`
 	IsFull bool `json:"is_full,omitempty"`
-}
-
-// StorageLoad lets a storage node compare itself with the others.
-type StorageLoad struct {
-	// ScreeningCount measures the uploads and validators' downloads in progress, in downloads.
-	ScreeningCount int `json:"screening_count"`
-	// WaitingCount is the number of reads that have not started.
-	WaitingCount int `json:"waiting_count"`
 }
 
 // StorageStatus describes one storage node.

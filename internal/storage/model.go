@@ -13,7 +13,7 @@ import (
 type fitterNode struct{ node *Node }
 
 func (f fitterNode) ReadFile(ctx context.Context, fileDigest digest.Digest, consume func([]byte) error) error {
-	transfer, err := f.node.traffic.StartBackground(ctx)
+	transfer, err := f.node.admission.StartBackground(ctx)
 	if err != nil {
 		return err
 	}

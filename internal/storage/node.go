@@ -30,7 +30,6 @@ import (
 	"cirrus.example/cirrus/internal/storage/catalog"
 	"cirrus.example/cirrus/internal/storage/filecache"
 	"cirrus.example/cirrus/internal/storage/membership"
-	"cirrus.example/cirrus/internal/storage/traffic"
 )
 
 // DefaultCacheSize is the default of Options.CacheSize.
@@ -63,7 +62,6 @@ type Node struct {
 	peers   *peerSet
 	files   *filecache.Cache
 
-	traffic     *traffic.Scheduler
 	admission   *admission.Controller
 	inspections *inspectionCache
 	reads       readLimits
@@ -93,7 +91,6 @@ func Open(directory string, options Options) (*Node, error) {
 		lock:        flock.New(filepath.Join(dataDirectory, "lock")),
 		members:     membership.NewTracker(client, filepath.Join(dataDirectory, "directory")),
 		files:       filecache.New(cmp.Or(options.CacheSize, DefaultCacheSize)),
-		traffic:     traffic.NewScheduler(traffic.AreProcessorsSaturated),
 		admission:   admission.NewController(),
 		inspections: newInspectionCache(),
 		reads:       newReadLimits(),
@@ -139,7 +136,7 @@ func (n *Node) openData(directory string, diskCapacity int64) (err error) {
 
 func (n *Node) registerRoutes() {
 	n.router = rpc.NewRouter(n.members.Authorize)
-	n.router.HandleRoute(http.MethodPost, protocol.UploadRoute, n.balanceUpload)
+	n.router.HandleRoute(http.MethodPost, protocol.UploadRoute, n.handleUpload)
 	n.router.HandleRoute(http.MethodGet, protocol.FileRoute, n.serveFile)
 	n.router.HandleRoute(http.MethodGet, protocol.ViewRoute, n.serveView)
 	n.router.HandleRoute(http.MethodGet, protocol.ShardRoute, n.serveShard)

@@ -11,8 +11,8 @@ import (
 	"cirrus.example/cirrus/internal/digest"
 	"cirrus.example/cirrus/internal/protocol"
 	"cirrus.example/cirrus/internal/rpc"
+	"cirrus.example/cirrus/internal/storage/admission"
 	"cirrus.example/cirrus/internal/storage/filecache"
-	"cirrus.example/cirrus/internal/storage/traffic"
 )
 
 const (
@@ -62,13 +62,11 @@ func (n *Node) serveFile(writer http.ResponseWriter, request *http.Request, call
 
 // sendFile serves file as soon as its priority allows.
 func (n *Node) sendFile(writer http.ResponseWriter, request *http.Request, caller protocol.Peer, file filecache.Request) error {
-	class := traffic.ClassReader
+	class := admission.ClassReader
 	if file.HasPriority {
-		class = traffic.ClassScreening
-	} else if err := n.balanceRead(request); err != nil {
-		return err
+		class = admission.ClassValidator
 	}
-	response, err := n.traffic.StartResponse(request.Context(), writer, rpc.GetSocket(request.Context()), class, caller.Name)
+	response, err := n.admission.StartResponse(request.Context(), writer, rpc.GetSocket(request.Context()), class, caller.Name)
 	if err != nil {
 		return err
 	}

@@ -98,7 +98,7 @@ func (n *Node) computeShard(ctx context.Context, layout *protocol.Layout, shardI
 // assembleInBackground yields to uploads and readers. The caller calls finishTransfer once it has
 // sent what it made of the file.
 func (n *Node) assembleInBackground(ctx context.Context, layout *protocol.Layout) (file filecache.File, finishTransfer func(), err error) {
-	transfer, err := n.traffic.StartBackground(ctx)
+	transfer, err := n.admission.StartBackground(ctx)
 	if err != nil {
 		return file, nil, err
 	}

@@ -24,7 +24,6 @@ func (n *Node) describeHealth() protocol.StorageHealth {
 	health := n.disk.getHealth(n.name)
 	health.IsLagging = n.catalog.IsLagging()
 	health.UnwritableNodes = n.peers.listUnwritable(n.members.GetSnapshot().GetTargetNodes())
-	health.Load = n.traffic.GetLoad()
 	health.FitFailures = n.fitter.GetFailures()
 	return health
 }

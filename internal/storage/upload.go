@@ -118,7 +118,9 @@ func (n *Node) publishBatch(ctx context.Context, upload *admission.Upload, manif
 	if err != nil {
 		return nil, err
 	}
-	upload.EnterStage(admission.StageProcessing)
+	if err := upload.EnterStage(admission.StageProcessing); err != nil {
+		return nil, err
+	}
 	var inspection check.Statistics
 	var commitInspection func(thresholds []float64)
 	waitForInspection := startInspection(&manifest.Statement, func() {
@@ -143,7 +145,7 @@ func (n *Node) publishBatch(ctx context.Context, upload *admission.Upload, manif
 			return protocol.NewError(protocol.CodeUnavailable, "the upload ended before its registration: %v", ctx.Err())
 		}
 		registration.Layout, registration.Inspection = layout, inspection
-		upload.EnterStage(admission.StageRegistering)
+		_ = upload.EnterStage(admission.StageRegistering) // This stage does not wait.
 		release, err = rpc.CallLeader(ctx, n.client, protocol.RegisterRelease, registration)
 		if err == nil || protocol.IsTransient(err) {
 			commitInspection(table.InspectionThresholds)

@@ -10,7 +10,6 @@ import (
 	"os"
 	"path/filepath"
 	"syscall"
-	"time"
 
 	"cirrus.example/cirrus/internal/protocol"
 	"cirrus.example/cirrus/internal/rpc"
@@ -27,7 +26,6 @@ type Control struct{ Directory string }
 // PublishBatch returns the release once the exchange has acknowledged it. The agent retries
 // across failovers; after an error for which protocol.IsTransient is true, repeat the request.
 func (c Control) PublishBatch(ctx context.Context, request PublishRequest) (protocol.Release, error) {
-	request.SendTimeMs = time.Now().UnixMilli()
 	return callAgent[protocol.Release](ctx, c, publishPath, request)
 }
 

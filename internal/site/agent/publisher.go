@@ -33,8 +33,6 @@ type PublishRequest struct {
 	RowCount int `json:"row_count,omitempty"`
 	// GeneratorID defaults to the table's newest generator.
 	GeneratorID digest.Digest `json:"generator_id,omitzero"`
-	// SendTimeMs is the Unix time at which Control sent the request.
-	SendTimeMs int64 `json:"send_time_ms,omitempty"`
 
 	// isScheduled makes GeneratorID default to the table's activated generator.
 	isScheduled bool
@@ -86,13 +84,6 @@ func (p *publisher) submitBatch(ctx context.Context, request PublishRequest, isC
 	}
 	ctx, cancel := context.WithTimeout(ctx, publishTimeout)
 	defer cancel()
-	if age := time.Since(time.UnixMilli(request.SendTimeMs)); request.SendTimeMs != 0 && age > backlogAge {
-		leaveBacklog, err := p.queue.admitBacklog(ctx, age)
-		if err != nil {
-			return release, err
-		}
-		defer leaveBacklog()
-	}
 	finishPublish, err := p.queue.admitPublish(ctx, batch.ComputeSize(source.schema, request.RowCount))
 	if err != nil {
 		return release, err
@@ -115,16 +106,8 @@ func (r PublishRequest) MatchesRelease(release protocol.Release) bool {
 func (p *publisher) uploadBatch(ctx context.Context, manifest protocol.Manifest, rows *batch.Batch) (protocol.Release, error) {
 	for {
 		release, err := p.exchange.UploadBatch(ctx, manifest, rows)
-		if protocol.GetCode(err) != protocol.CodeOverloaded {
-			p.queue.recordAcknowledgement()
-			return release, err
-		}
 		retryAfter, isRetryable := rpc.GetOverloadDelay(err)
-		if !isRetryable {
-			return release, err
-		}
-		p.queue.recordRefusal(time.Now())
-		if rpc.Sleep(ctx, retryAfter) != nil {
+		if !isRetryable || rpc.Sleep(ctx, retryAfter) != nil {
 			return release, err
 		}
 	}

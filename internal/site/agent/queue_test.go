@@ -1,72 +1,74 @@
 package agent
 
 import (
+	"context"
+	"fmt"
+	"sync"
 	"testing"
-	"testing/synctest"
-	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"cirrus.example/cirrus/internal/batch"
+	"cirrus.example/cirrus/internal/coordinator/coordinatortest"
+	"cirrus.example/cirrus/internal/digest"
+	"cirrus.example/cirrus/internal/generator"
 	"cirrus.example/cirrus/internal/protocol"
+	"cirrus.example/cirrus/internal/simulator"
+	"cirrus.example/cirrus/internal/site/exchange"
+	"cirrus.example/cirrus/internal/site/state"
 )
 
-func TestQueueAbsorbsBurstsAndRefusesSustainedOverload(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		const requestCount, slotCount = 100, memoryLimit / minBatchWeight
-		queue, admitted, refusals := newPublishQueue(), make(chan func(), requestCount), make(chan error, requestCount)
-		requestPublish := func() {
-			if release, err := queue.admitPublish(t.Context(), 1); err == nil {
-				admitted <- release
-			} else {
-				refusals <- err
-			}
-		}
-		finishPublish := func() {
-			(<-admitted)()
-			synctest.Wait()
-		}
-		for range requestCount {
-			go requestPublish()
-		}
-		time.Sleep(time.Minute)
-		queue.recordRefusal(time.Now())
-		finishPublish()
-		require.Len(t, admitted, slotCount)
-		require.Empty(t, refusals, "an outage followed by one refusal")
-
-		for range 3 {
-			time.Sleep(burstDuration / 3)
-			queue.recordRefusal(time.Now())
-		}
-		finishPublish()
-		require.Len(t, refusals, requestCount-slotCount-1)
-		require.Positive(t, protocol.ConvertError(<-refusals).RetryAfterMs)
-
-		time.Sleep(2 * overloadEndGap)
-		requestPublish()
-		require.Len(t, admitted, slotCount)
-	})
+// countingGenerator reports each batch that it allocates.
+type countingGenerator struct {
+	generator.Generator
+	sampled chan<- struct{}
 }
 
-func TestTheBacklogOfAPauseLeavesRoomForNewRequests(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		const requestCount = 1000
-		queue, refusals := newPublishQueue(), make(chan error, requestCount)
-		for index := range requestCount {
-			go func() {
-				_, err := queue.admitBacklog(t.Context(), time.Duration(requestCount-index)*time.Second)
-				if err == nil {
-					_, err = queue.admitPublish(t.Context(), 1)
-				}
-				if err != nil {
-					refusals <- err
-				}
-			}()
-			synctest.Wait()
-		}
-		const recentCount = int(maxConnectDelay/time.Second) - 1
-		require.Len(t, refusals, requestCount-maxPublishCount-maxActiveBacklogCount-recentCount)
-		_, err := queue.admitPublish(t.Context(), 1)
-		require.NoError(t, err)
+func (g countingGenerator) Sample(_ [32]byte, rowCount int) *batch.Batch {
+	g.sampled <- struct{}{}
+	return batch.New(simulator.LabSchema(), rowCount)
+}
+
+// The storage node never answers, so no publish ends before its context does.
+func TestPublisherBoundsItsBatchesAndRefusesTheExcessUnsampled(t *testing.T) {
+	const excessCount, slotCount = 10, memoryLimit / minBatchWeight
+	cluster, directory := coordinatortest.Start(t, 1, 1), t.TempDir()
+	require.NoError(t, JoinAlliance(t.Context(), directory, cluster.InviteMember("site", protocol.RoleSite)))
+	site, err := state.Open(directory)
+	require.NoError(t, err)
+	client, err := exchange.Open(site)
+	require.NoError(t, err)
+	defer client.Close()
+	sampled := make(chan struct{}, maxPublishCount+excessCount)
+	info := state.ArtifactInfo{ID: digest.Digest{1}, Table: "labs"}
+	p := &publisher{
+		exchange: client, queue: newPublishQueue(),
+		generators: newModelCache(t.Context(), nil, protocol.ArtifactGenerator, generator.Load),
+	}
+	p.generators.models.Add(info.ID, &chargedModel[generator.Generator]{
+		ArtifactInfo: info, schema: simulator.LabSchema(), model: countingGenerator{sampled: sampled},
 	})
+
+	ctx, cancel := context.WithCancel(t.Context())
+	var publishes sync.WaitGroup
+	defer publishes.Wait()
+	defer cancel()
+	failures := make(chan error, maxPublishCount+excessCount)
+	for index := range maxPublishCount + excessCount {
+		publishes.Go(func() {
+			request := PublishRequest{Table: info.Table, GeneratorID: info.ID, ReleaseID: fmt.Sprint(index), RowCount: 1}
+			_, err := p.publishBatch(ctx, request, false)
+			failures <- err
+		})
+	}
+	for range excessCount {
+		refusal := protocol.ConvertError(<-failures)
+		require.Equal(t, protocol.CodeOverloaded, refusal.Code)
+		require.Positive(t, refusal.RetryAfterMs)
+	}
+	for range slotCount {
+		<-sampled
+	}
+	require.Empty(t, sampled)
+	require.Empty(t, failures)
 }

@@ -15,12 +15,13 @@ import (
 )
 
 // The simulated node completes 100 uploads a second and is offered 200.
-func TestOverloadIsRefusedFairly(t *testing.T) {
+func TestOverloadDelaysAndRefusesOnlyTheBusySites(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		const seconds = 20
+		const seconds, serviceTime = 20, 10 * time.Millisecond
 		controller, processor := NewController(), make(chan struct{}, 1)
 		offeredRates := []int{120, 70, 2, 2, 2, 2, 2}
 		acceptedCounts := make([]atomic.Int64, len(offeredRates))
+		loadEnd := time.Now().Add(seconds * time.Second)
 		var group sync.WaitGroup
 		for site, rate := range offeredRates {
 			for index := range rate * seconds {
@@ -32,22 +33,25 @@ func TestOverloadIsRefusedFairly(t *testing.T) {
 						return
 					}
 					defer upload.Release()
-					upload.EnterStage(StageProcessing)
 					startTime := time.Now()
+					assert.NoError(t, upload.EnterStage(StageProcessing))
+					if site >= 2 {
+						assert.LessOrEqual(t, time.Since(startTime), 6*serviceTime, "simulated wait of a quiet site")
+					}
 					processor <- struct{}{}
-					time.Sleep(10 * time.Millisecond)
+					time.Sleep(serviceTime)
 					<-processor
-					assert.LessOrEqual(t, time.Since(startTime), 200*time.Millisecond, "simulated queueing delay")
-					acceptedCounts[site].Add(1)
+					if time.Now().Before(loadEnd) || site >= 2 {
+						acceptedCounts[site].Add(1)
+					}
 				})
 			}
 		}
 		group.Wait()
-		// The total includes the uploads that were queued when the offered load ended.
 		busyCount := acceptedCounts[0].Load() + acceptedCounts[1].Load()
 		require.InEpsilon(t, 90*seconds, busyCount, 0.02)
 		for site := range 2 {
-			require.InEpsilon(t, float64(busyCount)/2, acceptedCounts[site].Load(), 0.15)
+			require.InEpsilon(t, float64(busyCount)/2, acceptedCounts[site].Load(), 0.05)
 		}
 		for site := 2; site < len(offeredRates); site++ {
 			require.EqualValues(t, offeredRates[site]*seconds, acceptedCounts[site].Load())

@@ -1,43 +1,63 @@
 package admission
 
-import "time"
+import (
+	"context"
 
-// Stage is what an upload is waiting for.
+	"cirrus.example/cirrus/internal/protocol"
+)
+
+// An upload weighs as much as minUploadLoad downloads and one more for each further MiB, up to
+// maxUploadLoad. That covers its shards.
+const minUploadLoad, maxUploadLoad = 2, 12
+
+// Stage is what an upload is waiting for, once its body has arrived. Until then it is outside the
+// window, which a slow or dishonest site could otherwise occupy.
 type Stage int
 
 const (
-	stageReceiving Stage = iota
-	// StageProcessing uses the storage nodes' processors and disks.
-	StageProcessing
+	// StageProcessing uses the storage nodes' processors, links and disks.
+	StageProcessing Stage = iota
 	// StageRegistering waits for the ledger, perhaps through an election, and is not load.
 	StageRegistering
 )
 
-// Upload is an admitted upload.
+// Upload is an admitted upload. It is not safe for concurrent use.
 type Upload struct {
-	controller    *Controller
-	site          string
-	cost          int
-	admissionTime time.Time
-	stage         Stage
+	controller *Controller
+	ctx        context.Context
+	site       string
+	size       int64
+	transfer   *Transfer
 }
 
-// EnterStage records the upload's progress.
-func (u *Upload) EnterStage(stage Stage) {
-	u.controller.mutex.Lock()
-	defer u.controller.mutex.Unlock()
-	if u.stage = stage; stage == StageRegistering {
-		u.controller.released.Broadcast()
+// EnterStage records the upload's progress. StageProcessing waits for the site's turn in the
+// window, and fails only if the context of Admit ends first.
+func (u *Upload) EnterStage(stage Stage) error {
+	u.leaveWindow()
+	if stage != StageProcessing {
+		return nil
+	}
+	weight := int(min(minUploadLoad+(u.size-1)/(1<<20), maxUploadLoad)) * unitWeight
+	u.transfer = u.controller.addTransfer(&Transfer{class: classUpload, member: u.site, weight: weight})
+	if err := u.transfer.waitForStart(u.ctx, func() {}); err != nil {
+		return protocol.NewError(protocol.CodeUnavailable, "the upload ended before it was processed: %v", err)
+	}
+	return nil
+}
+
+func (u *Upload) leaveWindow() {
+	if u.transfer != nil {
+		u.transfer.Finish()
+		u.transfer = nil
 	}
 }
 
-// Release returns the upload's capacity. It must be called exactly once.
+// Release returns the upload's memory. It must be called exactly once.
 func (u *Upload) Release() {
+	u.leaveWindow()
 	c := u.controller
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	c.totalUsage -= u.cost
-	c.usages[u.site] -= u.cost
-	delete(c.uploads, u)
-	c.released.Broadcast()
+	c.totalUsage -= u.size
+	c.usages[u.site] -= u.size
 }

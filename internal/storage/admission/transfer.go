@@ -1,4 +1,4 @@
-package traffic
+package admission
 
 import (
 	"context"
@@ -13,13 +13,13 @@ type Socket interface{ GetState() rpc.SocketState }
 
 // Transfer is one upload, download or assembly.
 type Transfer struct {
-	scheduler *Scheduler
-	class     Class
-	member    string
-	weight    int
-	started   chan struct{}
+	controller *Controller
+	class      Class
+	member     string
+	weight     int
+	started    chan struct{}
 
-	// The scheduler's mutex guards the following. socket is nil unless a response may be undelivered.
+	// The controller's mutex guards the following. socket is nil unless a response may be undelivered.
 	socket       Socket
 	progressTime time.Time
 	isSending    bool
@@ -28,19 +28,20 @@ type Transfer struct {
 
 // Finish reports that the caller has passed all bytes to the kernel, or has failed.
 func (t *Transfer) Finish() {
-	s := t.scheduler
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	t.isFinished, t.progressTime = true, time.Now()
-	if index := slices.Index(s.waiting, t); index >= 0 {
-		s.waiting = slices.Delete(s.waiting, index, index+1)
+	c := t.controller
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	t.isFinished = true
+	t.progressTime = time.Now()
+	if index := slices.Index(c.waiting, t); index >= 0 {
+		c.waiting = slices.Delete(c.waiting, index, index+1)
 	}
-	s.updateTransfers()
+	c.updateTransfers()
 }
 
 func (t *Transfer) recordProgress() {
-	t.scheduler.mutex.Lock()
-	defer t.scheduler.mutex.Unlock()
+	t.controller.mutex.Lock()
+	defer t.controller.mutex.Unlock()
 	t.isSending, t.progressTime = true, time.Now()
 }
 
@@ -58,12 +59,12 @@ func (t *Transfer) waitForStart(ctx context.Context, reportProgress func()) erro
 	}
 }
 
-func (t *Transfer) isComplete(now time.Time, isSaturated bool) bool {
+func (t *Transfer) isComplete(now time.Time) bool {
 	idleTime := now.Sub(t.progressTime)
 	switch {
 	case t.isSending && idleTime >= stallTimeout:
 		return true
-	case !t.isFinished, t.class == ClassReader && isSaturated && idleTime < saturatedHoldTime:
+	case !t.isFinished:
 		return false
 	}
 	return t.socket == nil || !t.socket.GetState().HasUnacknowledgedBytes

@@ -1,0 +1,166 @@
+package admission
+
+import (
+	"cmp"
+	"context"
+	"slices"
+	"time"
+)
+
+// Class is the priority of a transfer.
+type Class int
+
+// The classes, in decreasing priority.
+const (
+	// ClassValidator never waits: its release is admitted already, and the caller limits each member.
+	ClassValidator Class = iota
+	classUpload
+	ClassReader
+	// classBackground covers repair, re-encoding and the sources of consensus fits.
+	classBackground
+	classCount
+)
+
+const (
+	// unitWeight is the weight of one download over a short round trip.
+	unitWeight = 16
+	// windowSize is the total weight up to which readers and background work start.
+	windowSize = 16 * unitWeight
+	// reservedWeight is available to each of those classes even if the window is full.
+	reservedWeight = unitWeight
+	// uploadWindowSize is the weight of uploads up to which another one starts. Most of them wait
+	// for disks, so it exceeds windowSize.
+	uploadWindowSize = 4 * windowSize
+	// idleWindowSize replaces windowSize from idleTimeout after the last upload or validator.
+	idleWindowSize = 8 * windowSize
+	idleTimeout    = 2 * time.Second
+	// stallTimeout stops counting a response that has made no progress, so that stalled clients
+	// cannot occupy the window.
+	stallTimeout = time.Second
+
+	pollInterval     = 2 * time.Millisecond
+	progressInterval = 250 * time.Millisecond
+)
+
+// window holds the transfers of a Controller, whose mutex guards it.
+type window struct {
+	active, waiting []*Transfer
+	classWeights    [classCount]int
+	memberWeights   map[string]int
+	// startIndexes holds the startCount at each member's latest transfer.
+	startIndexes      map[string]uint64
+	startCount        uint64
+	lastScreeningTime time.Time
+	lastPollTime      time.Time
+	isPollScheduled   bool
+}
+
+// StartBackground waits until the node may assemble one file for its own use.
+func (c *Controller) StartBackground(ctx context.Context) (*Transfer, error) {
+	transfer := c.addTransfer(&Transfer{class: classBackground, weight: unitWeight})
+	return transfer, transfer.waitForStart(ctx, func() {})
+}
+
+func (c *Controller) addTransfer(transfer *Transfer) *Transfer {
+	transfer.controller = c
+	transfer.started = make(chan struct{})
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	// A request on a socket proves that the previous response has arrived.
+	for _, previous := range c.active {
+		if previous.socket == transfer.socket {
+			previous.socket = nil
+		}
+	}
+	c.waiting = append(c.waiting, transfer)
+	c.updateTransfers()
+	return transfer
+}
+
+func (w *window) startTransfer(transfer *Transfer) {
+	w.active = append(w.active, transfer)
+	transfer.progressTime = time.Now()
+	w.addWeight(transfer, transfer.weight)
+	w.startCount++
+	w.startIndexes[transfer.member] = w.startCount
+	close(transfer.started)
+}
+
+func (w *window) addWeight(transfer *Transfer, weight int) {
+	w.classWeights[transfer.class] += weight
+	w.memberWeights[transfer.member] += weight
+	if transfer.class <= classUpload {
+		w.lastScreeningTime = time.Now()
+	}
+}
+
+// updateTransfers starts the transfers that fit, and runs again while any is waiting.
+func (c *Controller) updateTransfers() {
+	if time.Since(c.lastPollTime) >= pollInterval/2 {
+		c.removeCompleted()
+	}
+	for index := c.chooseNext(); index >= 0; index = c.chooseNext() {
+		c.startTransfer(c.waiting[index])
+		c.waiting = slices.Delete(c.waiting, index, index+1)
+	}
+	if len(c.waiting) > 0 && !c.isPollScheduled {
+		c.isPollScheduled = true
+		time.AfterFunc(pollInterval, func() {
+			c.mutex.Lock()
+			defer c.mutex.Unlock()
+			c.isPollScheduled = false
+			c.updateTransfers()
+		})
+	}
+}
+
+func (w *window) removeCompleted() {
+	w.lastPollTime = time.Now()
+	w.active = slices.DeleteFunc(w.active, func(transfer *Transfer) bool {
+		isComplete := transfer.isComplete(w.lastPollTime)
+		if isComplete {
+			w.addWeight(transfer, -transfer.weight)
+		}
+		return isComplete
+	})
+}
+
+// findOpenClasses returns whether a transfer of each class may start.
+func (w *window) findOpenClasses() (isOpen [classCount]bool) {
+	weights := &w.classWeights
+	screeningWeight := weights[ClassValidator] + weights[classUpload]
+	size := windowSize
+	if screeningWeight == 0 && time.Since(w.lastScreeningTime) >= idleTimeout {
+		size = idleWindowSize
+	}
+	hasRoom := screeningWeight+weights[ClassReader]+weights[classBackground] < size
+	isOpen[ClassValidator] = true
+	isOpen[classUpload] = weights[classUpload] < uploadWindowSize
+	isOpen[ClassReader] = hasRoom || weights[ClassReader] < reservedWeight
+	isOpen[classBackground] = hasRoom || weights[classBackground] < reservedWeight
+	return isOpen
+}
+
+// chooseNext returns the index of the waiting transfer to start, or -1.
+func (w *window) chooseNext() int {
+	isOpen := w.findOpenClasses()
+	bestIndex := -1
+	for index, transfer := range w.waiting {
+		if isOpen[transfer.class] && (bestIndex < 0 || w.compareTransfers(transfer, w.waiting[bestIndex]) < 0) {
+			bestIndex = index
+		}
+	}
+	return bestIndex
+}
+
+// compareTransfers prefers, within a class, the member with the least in progress, and then the one
+// that was served least recently.
+func (w *window) compareTransfers(a, b *Transfer) int {
+	if a.class != b.class || a.member == b.member {
+		return cmp.Compare(a.class, b.class)
+	}
+	return cmp.Or(
+		cmp.Compare(w.memberWeights[a.member], w.memberWeights[b.member]),
+		cmp.Compare(w.startIndexes[a.member], w.startIndexes[b.member]),
+	)
+}
