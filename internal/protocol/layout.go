@@ -15,7 +15,12 @@ type LayoutOptions struct {
 	// WrittenNodeCount is the number of nodes for which DataShardCount was chosen. It is set once a
 	// membership change has moved single shards of the layout.
 	WrittenNodeCount int `json:"written_node_count,omitempty" cbor:"1,keyasint,omitempty" since:"2"`
+	// CompressedSize, if not zero, says that the shards encode that many bytes of batchfile.Compress.
+	CompressedSize int64 `json:"compressed_size,omitempty" cbor:"2,keyasint,omitempty" since:"2"`
 }
+
+// GetStoredSize returns the number of bytes that the shards encode.
+func (l *Layout) GetStoredSize() int64 { return cmp.Or(l.Options.CompressedSize, l.FileSize) }
 
 // GetWrittenNodeCount returns the number of nodes for which DataShardCount was chosen.
 func (l *Layout) GetWrittenNodeCount() int { return cmp.Or(l.Options.WrittenNodeCount, len(l.Nodes)) }

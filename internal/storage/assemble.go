@@ -30,16 +30,21 @@ func (n *Node) loadFile(ctx context.Context, fileDigest digest.Digest) (filecach
 	if err != nil && n.catalog.Synchronize(ctx) == nil {
 		// The file may have been re-encoded, and its old shards deleted.
 		if current, _ := n.catalog.GetLocalLayout(fileDigest); current != nil && current.Attempt != layout.Attempt {
-			return n.assembleFile(ctx, current)
+			file, err = n.assembleFile(ctx, current)
 		}
 	}
-	return file, err
+	if err != nil {
+		return filecache.File{}, err
+	}
+	return file.decompress()
 }
 
-func (n *Node) assembleFile(ctx context.Context, layout *protocol.Layout) (file filecache.File, err error) {
+func (n *Node) assembleFile(ctx context.Context, layout *protocol.Layout) (file storedFile, err error) {
 	shards, err := n.fetchShards(ctx, layout)
 	if err == nil {
 		file.Digest = layout.FileDigest
+		file.size = layout.FileSize
+		file.isCompressed = layout.Options.CompressedSize != 0
 		file.Content, err = erasure.RestoreFile(layout, shards)
 		file.ReferenceCount = bufferpool.Share(file.Content)
 	}

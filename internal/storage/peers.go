@@ -4,6 +4,7 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"golang.org/x/sync/semaphore"
 
@@ -21,6 +22,8 @@ const (
 	sendWindowBytes = 16 << 20
 	// minSendWeight makes sendWindowBytes bound the number of small transfers too.
 	minSendWeight = 1 << 20
+	// latePeriod is how long writes avoid a quorum that needs a late node.
+	latePeriod = 2 * time.Second
 )
 
 // peer is one storage node, possibly this one, as this node sees it. It is presumed healthy
@@ -33,12 +36,19 @@ type peer struct {
 	members *membership.Tracker
 
 	isUnreachable, isUnwritable atomic.Bool
-	hasPendingHeartbeat         atomic.Bool
+	// lateTime is when a write last waited too long for the node. A prompt shard clears it.
+	lateTime            atomic.Pointer[time.Time]
+	hasPendingHeartbeat atomic.Bool
 	// peakLatency is the decaying maximum of the heartbeats' durations, in nanoseconds.
 	peakLatency              atomic.Int64
 	health                   atomic.Pointer[protocol.StorageHealth]
 	acknowledgedShardCount   atomic.Int64
 	pendingBytes, sendWindow *semaphore.Weighted
+}
+
+func (p *peer) isLate() bool {
+	lateTime := p.lateTime.Load()
+	return lateTime != nil && time.Since(*lateTime) < latePeriod
 }
 
 func (p *peer) getAddress() (string, error) {

@@ -13,7 +13,6 @@ import (
 	"cirrus.example/cirrus/internal/protocol"
 	"cirrus.example/cirrus/internal/rpc"
 	"cirrus.example/cirrus/internal/storage/erasure"
-	"cirrus.example/cirrus/internal/storage/filecache"
 )
 
 // rebuildShard asks another node to compute the shard. That takes a whole file's bytes, which an
@@ -97,7 +96,7 @@ func (n *Node) computeShard(ctx context.Context, layout *protocol.Layout, shardI
 
 // assembleInBackground yields to uploads and readers. The caller calls finishTransfer once it has
 // sent what it made of the file.
-func (n *Node) assembleInBackground(ctx context.Context, layout *protocol.Layout) (file filecache.File, finishTransfer func(), err error) {
+func (n *Node) assembleInBackground(ctx context.Context, layout *protocol.Layout) (file storedFile, finishTransfer func(), err error) {
 	transfer, err := n.admission.StartBackground(ctx)
 	if err != nil {
 		return file, nil, err

@@ -122,17 +122,23 @@ func (n *Node) replaceLayouts(ctx context.Context, plan writePlan, layouts []*pr
 }
 
 func (n *Node) rewriteFile(ctx context.Context, plan writePlan, previous *protocol.Layout) (*protocol.Layout, error) {
-	file, finishTransfer, err := n.assembleInBackground(ctx, previous)
+	assembled, finishTransfer, err := n.assembleInBackground(ctx, previous)
 	if err != nil {
 		return nil, err
 	}
 	defer finishTransfer()
 	ctx, cancel := context.WithTimeout(ctx, storeTimeout)
 	defer cancel()
+	file, err := assembled.decompress()
+	if err != nil {
+		return nil, err
+	}
 	defer file.Release()
 	// The new shard digests are computed from these bytes, so nothing later could detect an error.
 	if actual := digest.Sum(file.Content); actual != previous.FileDigest {
 		return nil, fmt.Errorf("file %s was assembled with digest %s", previous.FileDigest, actual)
 	}
-	return n.writeAttempt(ctx, plan, file)
+	stored := n.compressFile(file)
+	defer stored.Release()
+	return n.writeAttempt(ctx, plan, stored, nil)
 }

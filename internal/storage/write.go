@@ -2,11 +2,9 @@ package storage
 
 import (
 	"context"
-	"crypto/rand"
 	"errors"
-	"fmt"
 	"slices"
-	"sync/atomic"
+	"sync"
 	"time"
 
 	"cirrus.example/cirrus/internal/protocol"
@@ -53,18 +51,38 @@ func (n *Node) planWithout(fullNodes []string) writePlan {
 	return plan
 }
 
+func (p writePlan) getQuorum() int { return p.dataShardCount + p.faultCount }
+
+// excludeLateNodes shrinks the data shard count until the quorum needs no node that was recently
+// late. Such a node still gets its shard.
+func (n *Node) excludeLateNodes(plan writePlan) writePlan {
+	promptCount := 0
+	for _, name := range plan.nodes {
+		target := n.peers.getPeer(name)
+		if !target.isUnwritable.Load() && !target.isLate() && !slices.Contains(plan.fullNodes, name) {
+			promptCount++
+		}
+	}
+	if promptCount > plan.faultCount {
+		plan.dataShardCount = min(plan.dataShardCount, promptCount-plan.faultCount)
+	}
+	return plan
+}
+
 // StoreFile makes file durable and passes its layout to register. It writes the file again if
 // nodes fail meanwhile, or if the ledger finds the layout outdated.
 func (n *Node) StoreFile(ctx context.Context, file filecache.File, register func(context.Context, protocol.Layout) error) (err error) {
 	if err := n.checkSpace(); err != nil {
 		return err
 	}
+	stored := n.compressFile(file)
+	defer stored.Release()
 	ctx, cancel := context.WithTimeout(ctx, storeTimeout)
 	defer cancel()
 	for attemptIndex := 0; attemptIndex < maxAttemptCount && ctx.Err() == nil; attemptIndex++ {
 		var layout *protocol.Layout
-		plan := n.planWrite()
-		if layout, err = n.writeAttempt(ctx, plan, file); err == nil {
+		plan := n.excludeLateNodes(n.planWrite())
+		if layout, err = n.writeWithHedge(ctx, plan, stored); err == nil {
 			if err = register(ctx, *layout); protocol.GetCode(err) != protocol.CodeOutdatedLayout {
 				return err
 			}
@@ -76,95 +94,36 @@ func (n *Node) StoreFile(ctx context.Context, file filecache.File, register func
 	return protocol.NewError(protocol.CodeUnavailable, "store file: %v", errors.Join(err, ctx.Err()))
 }
 
-type shardResult struct {
-	shardIndex int
-	shard      []byte
-	err        error
-}
-
-// writeAttempt returns a new layout of file once dataShardCount + faultCount nodes have synced
-// their shards. The other writes continue, and a node that misses its shard repairs it.
-func (n *Node) writeAttempt(ctx context.Context, plan writePlan, file filecache.File) (*protocol.Layout, error) {
-	// Readers prefer data shards, so the rotation spreads their load over all nodes.
-	firstIndex := int(file.Digest[0]) * len(plan.nodes) / 256
-	layout := &protocol.Layout{
-		Attempt:  protocol.Attempt{FileDigest: file.Digest},
-		FileSize: int64(len(file.Content)), Epoch: plan.epoch, DataShardCount: plan.dataShardCount,
-		Nodes: slices.Concat(plan.nodes[firstIndex:], plan.nodes[:firstIndex]),
-	}
-	rand.Read(layout.AttemptID[:])
-	shards, releaseShards, err := erasure.EncodeShards(layout, file.Content)
-	if err != nil {
-		return nil, err
-	}
-	pending := map[int]*peer{}
-	for shardIndex, shard := range shards {
-		layout.ShardDigests = append(layout.ShardDigests, erasure.ComputeShardDigest(shard))
-		target := n.peers.getPeer(layout.Nodes[shardIndex])
-		if !target.isUnwritable.Load() && !slices.Contains(plan.fullNodes, target.name) {
-			pending[shardIndex] = target
+// writeWithHedge is writeAttempt, but if the quorum waits for late nodes, a second attempt that
+// does not need them runs beside the first. Its shards are larger until the file is re-encoded.
+// See journal/hedged-transfers.md.
+func (n *Node) writeWithHedge(ctx context.Context, plan writePlan, file storedFile) (*protocol.Layout, error) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	var hedge sync.WaitGroup
+	var hedgeLayout *protocol.Layout
+	layout, err := n.writeAttempt(ctx, plan, file, func(lateNodes []*peer) {
+		for _, target := range lateNodes {
+			target.lateTime.Store(new(time.Now()))
 		}
-	}
-	quorum := plan.dataShardCount + plan.faultCount
-	if len(pending) < quorum {
-		return nil, fmt.Errorf("%d of %d storage nodes are writable, and a write needs %d", len(pending), len(plan.nodes), quorum)
-	}
-	file.Retain()
-	sendContext, cancelSends := context.WithCancel(context.WithoutCancel(ctx))
-	results := sendShards(sendContext, layout, shards, pending, func() {
-		cancelSends()
-		releaseShards()
-		file.Release()
+		hedgePlan := n.excludeLateNodes(n.planWrite())
+		if hedgePlan.dataShardCount >= plan.dataShardCount {
+			return
+		}
+		hedge.Go(func() {
+			written, err := n.writeAttempt(ctx, hedgePlan, file, nil)
+			if err == nil {
+				hedgeLayout = written
+				cancel()
+			}
+		})
 	})
-	if err = n.waitForQuorum(ctx, quorum, pending, results); err != nil {
-		cancelSends()
+	if err == nil {
+		cancel()
+	}
+	hedge.Wait()
+	if err != nil && hedgeLayout != nil {
+		return hedgeLayout, nil
 	}
 	return layout, err
-}
-
-// sendShards starts one write for each target, and calls recycle if all of them succeed. After a
-// failure, net/http may still be reading the shard.
-func sendShards(ctx context.Context, layout *protocol.Layout, shards [][]byte, targets map[int]*peer, recycle func()) <-chan shardResult {
-	results := make(chan shardResult, len(targets))
-	var successCount atomic.Int32
-	for shardIndex, target := range targets {
-		go func() {
-			err := target.putShard(ctx, layout, shardIndex, shards[shardIndex])
-			if err != nil && ctx.Err() == nil {
-				target.isUnwritable.Store(true)
-			} else if err == nil && int(successCount.Add(1)) == cap(results) {
-				recycle()
-			}
-			results <- shardResult{shardIndex: shardIndex, err: err}
-		}()
-	}
-	return results
-}
-
-// waitForQuorum fails as soon as the nodes that are still writable cannot complete the quorum.
-func (n *Node) waitForQuorum(ctx context.Context, quorum int, pending map[int]*peer, results <-chan shardResult) error {
-	var failures error
-	for durableCount := 0; durableCount < quorum; {
-		heartbeatFailed := n.peers.heartbeatFailed.Subscribe()
-		attainableCount := durableCount + len(results)
-		for _, target := range pending {
-			if !target.isUnwritable.Load() {
-				attainableCount++
-			}
-		}
-		if attainableCount < quorum {
-			return errors.Join(fmt.Errorf("%d storage nodes can sync a shard, and the write needs %d", attainableCount, quorum), failures)
-		}
-		select {
-		case result := <-results:
-			delete(pending, result.shardIndex)
-			if failures = errors.Join(failures, result.err); result.err == nil {
-				durableCount++
-			}
-		case <-heartbeatFailed:
-		case <-ctx.Done():
-			return ctx.Err()
-		}
-	}
-	return nil
 }

@@ -34,7 +34,7 @@ func IsDegraded(layout *protocol.Layout) bool {
 
 // GetShardSize returns the size of each shard of layout, in bytes.
 func GetShardSize(layout *protocol.Layout) int {
-	return (int(layout.FileSize) + layout.DataShardCount - 1) / layout.DataShardCount
+	return (int(layout.GetStoredSize()) + layout.DataShardCount - 1) / layout.DataShardCount
 }
 
 // ComputeShardDigest returns the digest that a layout records for shard.
@@ -122,5 +122,5 @@ func RestoreFile(layout *protocol.Layout, shards [][]byte) ([]byte, error) {
 			return nil, err
 		}
 	}
-	return file[:layout.FileSize], nil
+	return file[:layout.GetStoredSize()], nil
 }

@@ -1,0 +1,43 @@
+package storage
+
+import (
+	"cirrus.example/cirrus/internal/batchfile"
+	"cirrus.example/cirrus/internal/bufferpool"
+	"cirrus.example/cirrus/internal/protocol"
+	"cirrus.example/cirrus/internal/storage/filecache"
+)
+
+// storedFile is what the shards of a file encode. Its Digest is always that of the original.
+type storedFile struct {
+	filecache.File
+	// size is that of the original.
+	size         int64
+	isCompressed bool
+}
+
+// compressFile returns the form in which file is stored, which the caller must release.
+func (n *Node) compressFile(file filecache.File) storedFile {
+	stored := storedFile{File: file, size: int64(len(file.Content))}
+	if n.members.GetSnapshot().HasClusterVersion(protocol.ClusterVersion2) {
+		if compressed := batchfile.Compress(file.Content); compressed != nil {
+			stored.File = filecache.File{Digest: file.Digest, Content: compressed, ReferenceCount: bufferpool.Share(compressed)}
+			stored.isCompressed = true
+			return stored
+		}
+	}
+	file.Retain()
+	return stored
+}
+
+// decompress returns the original file, and takes over the caller's reference to f.
+func (f storedFile) decompress() (filecache.File, error) {
+	if !f.isCompressed {
+		return f.File, nil
+	}
+	defer f.Release()
+	content, err := batchfile.Decompress(f.Content, int(f.size))
+	if err != nil {
+		return filecache.File{}, protocol.NewError(protocol.CodeUnavailable, "decompress file %s: %v", f.Digest, err)
+	}
+	return filecache.File{Digest: f.Digest, Content: content, ReferenceCount: bufferpool.Share(content)}, nil
+}

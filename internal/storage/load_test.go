@@ -1,0 +1,168 @@
+package storage_test
+
+import (
+	"context"
+	"io"
+	"net"
+	"net/http"
+	"net/http/httptest"
+	"net/http/httptrace"
+	"net/textproto"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"cirrus.example/cirrus/internal/protocol"
+	"cirrus.example/cirrus/internal/rpc"
+	"cirrus.example/cirrus/internal/storage/admission"
+)
+
+// stalledBody reports that the node asked for it, and then yields nothing until ctx ends.
+type stalledBody struct {
+	ctx      context.Context
+	admitted chan<- error
+}
+
+func (b stalledBody) ReadAt([]byte, int64) (int, error) {
+	b.admitted <- nil
+	<-b.ctx.Done()
+	return 0, b.ctx.Err()
+}
+
+func TestOneSiteCannotTakeAllUploadMemory(t *testing.T) {
+	c := startCluster(t, 1)
+	ctx, cancel := context.WithCancel(t.Context())
+	var uploads sync.WaitGroup
+	defer uploads.Wait()
+	defer cancel()
+	u := c.newUpload(c.sites[0])
+	manifest := rpc.EncodeHeader(protocol.Sign(u.site.SigningKey, u.Manifest))
+	var refusal error
+	for count := 0; refusal == nil; count++ {
+		require.Less(t, count, 256)
+		outcomes := make(chan error, 2)
+		uploads.Go(func() {
+			header := http.Header{protocol.ManifestHeader: {manifest}, "Expect": {"100-continue"}}
+			body := io.NewSectionReader(stalledBody{ctx, outcomes}, 0, int64(len(u.content)))
+			_, err := u.site.Client.Send(ctx, http.MethodPost, c.nodes[0].Address, protocol.UploadRoute.Path, header, body)
+			outcomes <- err
+		})
+		refusal = <-outcomes
+	}
+	requireCode(t, protocol.CodeOverloaded, refusal)
+	require.Positive(t, protocol.ConvertError(refusal).RetryAfterMs)
+	_, err := c.sendUploadOnce(c.nodes[0], c.newUpload(c.sites[1]))
+	require.NoError(t, err)
+}
+
+func TestUploadsAndReadsWaitForAFullWindow(t *testing.T) {
+	c := startCluster(t, 1)
+	node := c.nodes[0]
+	fileDigest := c.publishBatches(node, 1).FileDigest
+	controller := node.server.GetAdmission()
+	var occupants []*admission.Upload
+	for range 32 {
+		upload, err := controller.Admit(t.Context(), "other", 1)
+		require.NoError(t, err)
+		require.NoError(t, upload.EnterStage(admission.StageProcessing))
+		occupants = append(occupants, upload)
+	}
+	reserved, err := controller.StartResponse(t.Context(), httptest.NewRecorder(), rpc.Socket{}, admission.ClassReader, "other")
+	require.NoError(t, err)
+
+	uploaded, downloaded := make(chan error, 1), make(chan error, 1)
+	u := c.newUpload(c.sites[0])
+	go func() {
+		_, err := c.sendUploadOnce(node, u)
+		uploaded <- err
+	}()
+	interimResponses := make(chan struct{}, 1000)
+	ctx := httptrace.WithClientTrace(t.Context(), &httptrace.ClientTrace{Got1xxResponse: func(int, textproto.MIMEHeader) error {
+		interimResponses <- struct{}{}
+		return nil
+	}})
+	go func() {
+		_, err := downloadPath(ctx, c.reader, node.Address, rpc.ExpandPath(protocol.FileRoute, fileDigest), "")
+		downloaded <- err
+	}()
+	for range 4 {
+		select {
+		case <-interimResponses:
+		case err := <-uploaded:
+			require.Fail(t, "the upload did not wait", "%v", err)
+		case err := <-downloaded:
+			require.Fail(t, "the read did not wait", "%v", err)
+		}
+	}
+
+	occupants[0].Release()
+	require.NoError(t, <-uploaded)
+	require.Empty(t, downloaded, "the room went to the upload")
+	for _, upload := range occupants[1:] {
+		upload.Release()
+	}
+	require.NoError(t, <-downloaded)
+	reserved.Finish()
+}
+
+// slowShardListener's connections hold each shard back, while heartbeats pass.
+type slowShardListener struct {
+	net.Listener
+	released <-chan struct{}
+}
+
+type slowShardConnection struct {
+	net.Conn
+	released <-chan struct{}
+}
+
+func (l slowShardListener) Accept() (net.Conn, error) {
+	connection, err := l.Listener.Accept()
+	return slowShardConnection{connection, l.released}, err
+}
+
+func (c slowShardConnection) Read(buffer []byte) (int, error) {
+	const maxControlMessageSize = 4000
+	size, err := c.Conn.Read(buffer)
+	if size > maxControlMessageSize {
+		select {
+		case <-c.released:
+		case <-time.After(time.Second):
+		}
+	}
+	return size, err
+}
+
+func (c *testCluster) findLayout(release protocol.Release) (found protocol.Layout) {
+	for _, layout := range c.listLayouts() {
+		if layout.FileDigest == release.FileDigest {
+			found = layout
+		}
+	}
+	return found
+}
+
+func TestWriteDoesNotWaitForTwoSlowNodes(t *testing.T) {
+	c := startCluster(t, 5)
+	released := make(chan struct{})
+	for _, node := range c.nodes[3:] {
+		node.stop()
+		c.runNode(node, slowShardListener{c.openListener(node.Address), released})
+	}
+	c.waitForFullRedundancy(c.nodes...)
+	c.rowCount = 100_000
+	release, err := c.sendUpload(c.nodes[0], c.newUpload(c.sites[0]))
+	require.NoError(t, err)
+	c.acknowledged = append(c.acknowledged, release.FileDigest)
+	require.Equal(t, 1, c.findLayout(release).DataShardCount, "two data shards need a slow node for their quorum")
+
+	close(released)
+	c.waitUntil(func(t *assert.CollectT) { require.Equal(t, 2, c.findLayout(release).DataShardCount) })
+	c.waitForFullRedundancy(c.nodes...)
+	c.nodes[0].stop()
+	c.nodes[1].stop()
+	c.requireAllFiles(c.nodes[2:]...)
+}

@@ -1,0 +1,137 @@
+package storage
+
+import (
+	"context"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"cirrus.example/cirrus/internal/protocol"
+	"cirrus.example/cirrus/internal/storage/erasure"
+)
+
+// A shard is late once it has taken minLateDelay, and lateFactor times as long as it took a bare
+// majority to sync theirs. A load that slows every node thus makes none late. The minimum exceeds
+// a round trip between continents, so that a distant node is not always late.
+const (
+	minLateDelay = 250 * time.Millisecond
+	lateFactor   = 4
+)
+
+type shardResult struct {
+	shardIndex int
+	shard      []byte
+	err        error
+}
+
+// writeAttempt returns a new layout of file once dataShardCount + faultCount nodes have synced
+// their shards. The other writes continue, and a node that misses its shard repairs it.
+// onLate, which may be nil, is called at most once, if the quorum waits for late nodes.
+func (n *Node) writeAttempt(ctx context.Context, plan writePlan, file storedFile, onLate func([]*peer)) (*protocol.Layout, error) {
+	// Readers prefer data shards, so the rotation spreads their load over all nodes.
+	firstIndex := int(file.Digest[0]) * len(plan.nodes) / 256
+	layout := &protocol.Layout{
+		Attempt:  protocol.Attempt{FileDigest: file.Digest},
+		FileSize: file.size, Epoch: plan.epoch, DataShardCount: plan.dataShardCount,
+		Nodes: slices.Concat(plan.nodes[firstIndex:], plan.nodes[:firstIndex]),
+	}
+	if file.isCompressed {
+		layout.Options.CompressedSize = int64(len(file.Content))
+	}
+	rand.Read(layout.AttemptID[:])
+	shards, releaseShards, err := erasure.EncodeShards(layout, file.Content)
+	if err != nil {
+		return nil, err
+	}
+	pending := map[int]*peer{}
+	for shardIndex, shard := range shards {
+		layout.ShardDigests = append(layout.ShardDigests, erasure.ComputeShardDigest(shard))
+		target := n.peers.getPeer(layout.Nodes[shardIndex])
+		if !target.isUnwritable.Load() && !slices.Contains(plan.fullNodes, target.name) {
+			pending[shardIndex] = target
+		}
+	}
+	if len(pending) < plan.getQuorum() {
+		return nil, fmt.Errorf("%d of %d storage nodes are writable, and a write needs %d",
+			len(pending), len(plan.nodes), plan.getQuorum())
+	}
+	file.Retain()
+	sendContext, cancelSends := context.WithCancel(context.WithoutCancel(ctx))
+	results := sendShards(sendContext, layout, shards, pending, func() {
+		cancelSends()
+		releaseShards()
+		file.Release()
+	})
+	if err = n.waitForQuorum(ctx, plan, pending, results, onLate); err != nil {
+		cancelSends()
+	}
+	return layout, err
+}
+
+// sendShards starts one write for each target, and calls recycle if all of them succeed. After a
+// failure, net/http may still be reading the shard.
+func sendShards(ctx context.Context, layout *protocol.Layout, shards [][]byte, targets map[int]*peer, recycle func()) <-chan shardResult {
+	results := make(chan shardResult, len(targets))
+	var successCount atomic.Int32
+	startTime := time.Now()
+	for shardIndex, target := range targets {
+		go func() {
+			err := target.putShard(ctx, layout, shardIndex, shards[shardIndex])
+			if err != nil && ctx.Err() == nil {
+				target.isUnwritable.Store(true)
+			}
+			if err == nil && time.Since(startTime) < minLateDelay {
+				target.lateTime.Store(nil)
+			}
+			if err == nil && int(successCount.Add(1)) == cap(results) {
+				recycle()
+			}
+			results <- shardResult{shardIndex: shardIndex, err: err}
+		}()
+	}
+	return results
+}
+
+// waitForQuorum fails as soon as the nodes that are still writable cannot complete the quorum.
+func (n *Node) waitForQuorum(
+	ctx context.Context, plan writePlan, pending map[int]*peer, results <-chan shardResult, onLate func([]*peer),
+) error {
+	var failures error
+	var lateDeadline <-chan time.Time
+	startTime := time.Now()
+	for durableCount := 0; durableCount < plan.getQuorum(); {
+		heartbeatFailed := n.peers.heartbeatFailed.Subscribe()
+		var awaited []*peer
+		for _, target := range pending {
+			if !target.isUnwritable.Load() {
+				awaited = append(awaited, target)
+			}
+		}
+		if attainableCount := durableCount + len(results) + len(awaited); attainableCount < plan.getQuorum() {
+			shortage := fmt.Errorf("%d storage nodes can sync a shard, and the write needs %d", attainableCount, plan.getQuorum())
+			return errors.Join(shortage, failures)
+		}
+		select {
+		case result := <-results:
+			delete(pending, result.shardIndex)
+			failures = errors.Join(failures, result.err)
+			if result.err != nil {
+				continue
+			}
+			durableCount++
+			if durableCount == plan.faultCount+1 && onLate != nil {
+				elapsed := time.Since(startTime)
+				lateDeadline = time.After(max(minLateDelay, lateFactor*elapsed) - elapsed)
+			}
+		case <-lateDeadline:
+			onLate(awaited)
+		case <-heartbeatFailed:
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+	}
+	return nil
+}
