@@ -42,6 +42,7 @@ func formatSiteAudit(text *cli.Text, site *audit.SiteReport) {
 		text.AddLine("  This site is suspended.")
 	}
 	text.AddLine("  Privacy budget: spent epsilon %g of %g, and delta %g of %g.", site.Spent.Epsilon(), site.Cap.Epsilon(), site.Spent.Delta(), site.Cap.Delta())
+	text.AddLine("  Fits that the site never used are not counted; 'cirrus site budget' at the site lists them.")
 	text.AddLine("  Batches: %d accepted (%d synthetic rows), %d rejected.", site.AcceptedCount, site.AcceptedRowCount, site.RejectedCount)
 	text.AddLine("  Scores given: %d, of which %d passed a rejected batch and %d failed an accepted one.", site.ScoreCount, site.VouchCount, site.VetoCount)
 	text.AddLine("  CHARGED\tTABLE\tKIND\tEPSILON\tDELTA\tID\tUSE")

@@ -99,6 +99,7 @@ func TestHospitalCommands(t *testing.T) {
 		a.runAs("operator", "alliance", "set-cap", "--site", "site-5", "--epsilon-cap", "2").requireExitStatus(t, 0)
 		retrainSite(t, "site-5")
 		requireRefusal(t, "site-5", "over_budget")
+		require.Regexp(t, `Spent: +epsilon 3,.*\nRegistered at the exchange: +epsilon 2,`, a.runAtSite("site-5", "budget").stdout)
 		require.Equal(t, first, a.publishBatch(t, "site-5", "within-cap"))
 		a.publishBatch(t, "site-5", "charged-generator", "--generator", first.GeneratorID.String())
 	})
