@@ -44,7 +44,7 @@ func TestEachRoleReachesOnlyItsRoutes(t *testing.T) {
 		protocol.RoleReader:  nil,
 		protocol.RoleCache:   {"copy-directory"},
 		protocol.RoleSite:    {"charge-artifact", "charge-artifact-within-cap", "get-account", "get-publishing-problems", "get-account-page", "get-release", "list-releases", "poll-assignments", "submit-score", "confirm-charges"},
-		protocol.RoleAuditor: {"get-status", "get-trail-head", "list-events"},
+		protocol.RoleAuditor: {"get-status", "list-members", "get-trail-head", "list-events"},
 	}
 	for role, routes := range roleRoutes {
 		member := cluster.JoinMember(string(role), role)
