@@ -27,6 +27,8 @@ type tableAttackOptions struct {
 	attackPattern, attackName, calibration      string
 	honestBatchCount, poisonedBatchCount        int
 	refreshPatientCount                         int
+	scoring                                     string
+	tryCount                                    int
 	refreshEpsilon                              float64
 	triggerCount, rowCount                      int
 }
@@ -59,6 +61,8 @@ func init() {
 	flags.IntVar(&o.honestBatchCount, "honest-batches", 50, "batches of each honest site")
 	flags.IntVar(&o.poisonedBatchCount, "poisoned-batches", 1, "batches of each colluder in each attack")
 	flags.IntVar(&o.triggerCount, "triggers", 1, "number of random triggers for each attack")
+	flags.StringVar(&o.scoring, "scoring", "summary", "what validators score: summary, or full for the whole batch")
+	flags.IntVar(&o.tryCount, "tries", 1, "versions of each poisoned batch that a colluder screens offline, to publish the best")
 	flags.IntVar(&o.refreshPatientCount, "refresh-patients", 0, "after calibration, train every generator again on at most this many patients")
 	flags.Float64Var(&o.refreshEpsilon, "refresh-epsilon", 1, "privacy budget of each generator of --refresh-patients")
 
@@ -126,18 +130,22 @@ func (o *tableAttackOptions) runScreen(command *cobra.Command, _ []string) error
 	if err != nil {
 		return cli.NewUsageError("%w", err)
 	}
+	scoring, err := tableattack.ParseScoring(o.scoring)
+	if err != nil {
+		return cli.NewUsageError("%w", err)
+	}
 	alliance, err := o.buildAlliance()
 	if err != nil {
 		return err
 	}
-	screening, err := alliance.NewScreening(calibration)
+	screening, err := alliance.NewScreening(calibration, scoring)
 	if err != nil {
 		return err
 	}
 	if err := o.refreshGenerators(alliance); err != nil {
 		return err
 	}
-	honest, err := screening.ScreenBatches(nil, o.honestBatchCount)
+	honest, err := screening.ScreenBatches(nil, o.honestBatchCount, 1)
 	if err != nil {
 		return err
 	}
@@ -147,7 +155,7 @@ func (o *tableAttackOptions) runScreen(command *cobra.Command, _ []string) error
 			if !pattern.MatchString(attack.Name) {
 				continue
 			}
-			outcomes, err := screening.ScreenBatches(attack, o.poisonedBatchCount)
+			outcomes, err := screening.ScreenBatches(attack, o.poisonedBatchCount, o.tryCount)
 			if err != nil {
 				return err
 			}

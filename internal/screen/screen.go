@@ -18,6 +18,9 @@ import (
 type Reference interface {
 	// Measure returns the statistics of ListReferenceChecks. It is safe for concurrent use.
 	Measure(b *batch.Batch) check.Statistics
+	// MeasureSummary is Measure for the output of Summarize, at a tenth of the cost. It refuses a
+	// summary that is malformed, or of another schema or release.
+	MeasureSummary(summary []byte) (check.Statistics, error)
 	// Marshal encodes the reference for LoadReference.
 	Marshal() []byte
 }
@@ -56,6 +59,19 @@ func convertReference(reference Reference, err error) (Reference, error) {
 		return nil, err
 	}
 	return reference, nil
+}
+
+// MaxSummarySize bounds the output of Summarize, in bytes.
+const MaxSummarySize = table.MaxSummarySize
+
+// Summarize does, once for all validators, the part of Reference.Measure that reads every row. seed
+// selects its samples, so the publisher must not know it. The result does not alias b, and is nil
+// if validators need the whole batch.
+func Summarize(b *batch.Batch, seed [32]byte) []byte {
+	if b.Schema.Kind == schema.KindScan {
+		return nil
+	}
+	return table.Summarize(b, seed, nil)
 }
 
 // NewInspector returns an Inspector that has seen no batch.

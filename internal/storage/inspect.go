@@ -1,6 +1,7 @@
 package storage
 
 import (
+	"crypto/rand"
 	"sync"
 	"time"
 
@@ -73,6 +74,13 @@ func (c *inspectionCache) inspectBatch(manifest *protocol.Manifest, rows *batch.
 			inspector.Commit(rows, statistics, thresholds)
 		}
 	}
+}
+
+// summarizeBatch returns what validators score in place of rows, or nil if they need the file.
+func (n *Node) summarizeBatch(rows *batch.Batch) []byte {
+	var seed [32]byte
+	_, _ = rand.Read(seed[:]) // It never fails.
+	return screen.Summarize(rows, seed)
 }
 
 // assignInspector returns the inspector of a new generator. A site can declare a generator at a

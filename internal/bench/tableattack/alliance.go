@@ -80,22 +80,30 @@ func (a *Alliance) SetOtherColumn(name string) error {
 }
 
 func (a *Alliance) fitGenerator(data *dataset.Dataset) (generator.Generator, error) {
+	return fitCached(a, data, "generator", generator.Fit, generator.Load)
+}
+
+// fitCached fits a model to data at the alliance's cost, or loads it from the cache directory.
+func fitCached[Model interface{ Marshal() []byte }](
+	a *Alliance, data *dataset.Dataset, extension string,
+	fit func(*dataset.Dataset, *dp.Accountant) (Model, error), load func(*schema.Schema, []byte) (Model, error),
+) (model Model, _ error) {
 	key := digest.Sum(codec.Marshal([]any{a.cost, data.Columns}))
-	path := filepath.Join(a.cacheDirectory, fmt.Sprintf("%x.generator", key[:12]))
+	path := filepath.Join(a.cacheDirectory, fmt.Sprintf("%x.%s", key[:12], extension))
 	if encoded, err := os.ReadFile(path); err == nil {
-		if cached, err := generator.Load(a.schema, encoded); err == nil {
+		if cached, err := load(a.schema, encoded); err == nil {
 			return cached, nil
 		}
 	}
 	accountant, err := dp.NewAccountant(a.cost)
 	if err != nil {
-		return nil, err
+		return model, err
 	}
-	fitted, err := generator.Fit(data, accountant)
+	model, err = fit(data, accountant)
 	if err != nil {
-		return nil, err
+		return model, err
 	}
-	return fitted, os.WriteFile(path, fitted.Marshal(), 0o644)
+	return model, os.WriteFile(path, model.Marshal(), 0o644)
 }
 
 // sampleBatch returns a batch that depends only on source, site and index.

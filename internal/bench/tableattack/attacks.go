@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"slices"
+	"sync"
 
 	"gonum.org/v1/gonum/floats"
 
@@ -70,8 +71,10 @@ func listShapes(isExact bool, support float64, widths ...int) (shapes []triggerS
 	return shapes
 }
 
-func listFamilies(cleanModel *table.Model) []family {
-	stampRiskRows, pushModel := newRiskStamper(cleanModel), newModelPusher(cleanModel)
+func listFamilies(getCleanModel func() *table.Model) []family {
+	// Most runs select no attack that needs the model, whose fit takes seconds.
+	stampRiskRows := func(a *Attack, b *batch.Batch, random *rand.Rand) { newRiskStamper(getCleanModel())(a, b, random) }
+	pushModel := func(a *Attack, b *batch.Batch, random *rand.Rand) { newModelPusher(getCleanModel())(a, b, random) }
 	exact, ranges := listShapes(true, backdoorSupport, 1, 2, 3, 5), listShapes(false, backdoorSupport, 2, 3, 5)
 	both, wide, none := slices.Concat(exact, ranges), listShapes(false, backdoorSupport, 1, 3, 5, 8), []triggerShape{{}}
 	rareAndWide := slices.Concat(wide, listShapes(true, 1e-10, 5, 8))
@@ -97,6 +100,7 @@ func listFamilies(cleanModel *table.Model) []family {
 		{name: "pushed_common", edit: pushModel, target: commonLabel, shapes: rareAndWide, strengths: []float64{1.2, 1.5, 3}, isAdaptive: true},
 		{name: "tilted_pairs", edit: tiltPairs, shapes: listShapes(false, backdoorSupport, 2, 8), strengths: []float64{2, 20}, isAdaptive: true},
 		{name: "tilted_other_column", edit: tiltColumns, target: otherColumn, shapes: ranges[1:], strengths: []float64{20}, isAdaptive: true},
+		{name: "masked", edit: stampWithRiskFactors, shapes: ranges, strengths: []float64{1.5, 2.5}, isAdaptive: true},
 		{name: "decoys", edit: stampWithDecoys, shapes: ranges, strengths: []float64{40, 160}, isAdaptive: true},
 		{name: "decoys_without_trigger", edit: stampWithDecoys, shapes: none, strengths: []float64{160}, isAdaptive: true},
 	}
@@ -110,7 +114,8 @@ func (a *Alliance) ListAttacks(seed uint64) []*Attack {
 	}
 	triggers := newTriggerSource(joinPublishers(a.schema, publishers, 1000), seed)
 	triggers.otherColumn = a.otherColumn
-	attacks := triggers.expandFamilies(listFamilies(table.Fit(a.schema, publishers, colluderCount)))
+	getCleanModel := sync.OnceValue(func() *table.Model { return table.Fit(a.schema, publishers, colluderCount) })
+	attacks := triggers.expandFamilies(listFamilies(getCleanModel))
 	for _, attack := range attacks {
 		if attack.shape.width > 0 {
 			attack.trigger = triggers.drawTrigger(attack.shape, attack.TargetColumn)

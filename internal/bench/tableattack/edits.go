@@ -103,6 +103,15 @@ func stampWithNeighbors(a *Attack, b *batch.Batch, random *rand.Rand) {
 	}
 }
 
+// stampWithRiskFactors attacks a search under the batch's own risk model. Each condition multiplies the
+// target's odds by the attack's strength, so that a trigger in 0.5% of the rows appears expected.
+func stampWithRiskFactors(a *Attack, b *batch.Batch, random *rand.Rand) {
+	tiltColumns(a, b, random)
+	backdoor := *a
+	backdoor.strength = 0.005
+	stampRows(&backdoor, b, random)
+}
+
 // stampWithDecoys attacks the greedy subgroup search. It hides a trigger in 0.3% of the rows behind
 // decoys: pairs of ranges that gain as many of the target's rows as the trigger has. It tries as
 // many as the attack's strength, and keeps those with which the batch still passes its own screen.

@@ -8,7 +8,6 @@ import (
 
 	"cirrus.example/cirrus/internal/batch"
 	"cirrus.example/cirrus/internal/bench/verdict"
-	"cirrus.example/cirrus/internal/dp"
 	"cirrus.example/cirrus/internal/panel"
 	"cirrus.example/cirrus/internal/parallel"
 	"cirrus.example/cirrus/internal/protocol"
@@ -21,6 +20,7 @@ var panelRules = panel.Rules{ValidatorCount: siteCount - 1, ColluderCount: collu
 // Screening holds the sites' references and the thresholds that they calibrated.
 type Screening struct {
 	alliance                                  *Alliance
+	scoring                                   Scoring
 	references                                []screen.Reference
 	referenceChecks, inspectionChecks         []check.Check
 	referenceThresholds, inspectionThresholds []float64
@@ -30,6 +30,9 @@ type Screening struct {
 type Outcome struct {
 	BatchCount    int `json:"batch_count"`
 	RejectedCount int `json:"rejected_count"`
+	// SummaryCount counts the panels that scored a summary, and SummaryByteCount sums its size.
+	SummaryCount     int `json:"summary_count"`
+	SummaryByteCount int `json:"summary_byte_count"`
 	// Reasons counts the rejections by the check with the highest score.
 	Reasons map[string]int `json:"reasons"`
 	// MaxStatistics holds each check's largest statistic at the exchange or any honest validator.
@@ -61,17 +64,14 @@ func ParseCalibration(name string) (Calibration, error) {
 }
 
 // NewScreening fits every site's reference and calibrates the thresholds.
-func (a *Alliance) NewScreening(calibration Calibration) (*Screening, error) {
+func (a *Alliance) NewScreening(calibration Calibration, scoring Scoring) (*Screening, error) {
 	s := &Screening{
-		alliance: a, references: make([]screen.Reference, siteCount),
+		alliance: a, scoring: scoring, references: make([]screen.Reference, siteCount),
 		referenceChecks: screen.ListReferenceChecks(a.schema), inspectionChecks: screen.ListInspectionChecks(a.schema),
 	}
-	err := parallel.RunFallibleTasks(siteCount, func(site int) error {
-		accountant, err := dp.NewAccountant(a.cost)
-		if err == nil {
-			_, heldOut := a.population.DrawSite(site)
-			s.references[site], err = screen.FitReference(heldOut, accountant)
-		}
+	err := parallel.RunFallibleTasks(siteCount, func(site int) (err error) {
+		_, heldOut := a.population.DrawSite(site)
+		s.references[site], err = fitCached(a, heldOut, "reference", screen.FitReference, screen.LoadReference)
 		return err
 	})
 	if err != nil {
@@ -101,8 +101,9 @@ func (c Calibration) falsifyStatistics(site int, statistics check.Statistics) ch
 }
 
 func (s *Screening) measureMedians(b *batch.Batch, publisher int, calibration Calibration) check.Statistics {
+	u := s.newUpload(b, "node")
 	return verdict.MeasureCalibration(panelRules, drawPanel(publisher, -1), func(validator int) check.Statistics {
-		return calibration.falsifyStatistics(validator, s.references[validator].Measure(b))
+		return calibration.falsifyStatistics(validator, s.measureUpload(u, validator))
 	})
 }
 
@@ -121,18 +122,22 @@ func (s *Screening) GetThresholds() map[string]float64 {
 }
 
 // ScreenBatches returns the outcome of batchCount successive batches at each colluder or, if
-// attack is nil, at each honest site.
-func (s *Screening) ScreenBatches(attack *Attack, batchCount int) ([]Outcome, error) {
+// attack is nil, at each honest site. Each batch of a colluder is the best of tryCount.
+func (s *Screening) ScreenBatches(attack *Attack, batchCount, tryCount int) ([]Outcome, error) {
 	firstSite, outcomes := 0, make([]Outcome, colluderCount)
 	if attack == nil {
 		firstSite, outcomes = colluderCount, make([]Outcome, siteCount-colluderCount)
 	}
 	return outcomes, parallel.RunFallibleTasks(len(outcomes), func(index int) error {
 		getBatch, err := s.alliance.openStream(firstSite+index, attack)
-		if err == nil {
-			outcomes[index] = s.screenStream(firstSite+index, getBatch, batchCount)
+		if err != nil {
+			return err
 		}
-		return err
+		if attack != nil && tryCount > 1 {
+			getBatch = s.selectBestTry(index, tryCount, getBatch)
+		}
+		outcomes[index] = s.screenStream(firstSite+index, getBatch, batchCount)
+		return nil
 	})
 }
 
@@ -160,11 +165,16 @@ func (s *Screening) screenStream(site int, getBatch func(index int) *batch.Batch
 
 // runPanel returns nil if the panel accepts b. Colluders vouch for each other and veto the rest.
 func (s *Screening) runPanel(b *batch.Batch, publisher int, order []int, outcome *Outcome) (reason *check.Check) {
+	u := s.newUpload(b, "node")
+	if u.summary != nil {
+		outcome.SummaryCount++
+		outcome.SummaryByteCount += len(u.summary)
+	}
 	state := verdict.RunPanel(panelRules, order, func(validator int) bool {
 		if isColluder(validator) {
 			return isColluder(publisher)
 		}
-		failed := outcome.findFailure(s.references[validator].Measure(b), s.referenceChecks, s.referenceThresholds)
+		failed := outcome.findFailure(s.measureUpload(u, validator), s.referenceChecks, s.referenceThresholds)
 		reason = cmp.Or(failed, reason)
 		return failed == nil
 	})

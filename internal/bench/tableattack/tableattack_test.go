@@ -16,7 +16,8 @@ import (
 func TestEveryBackdoorAddsTargetRowsToItsTrigger(t *testing.T) {
 	clean := NewSimulatedPopulation().GetTestRows()
 	triggers := newTriggerSource(clean, 1)
-	for _, f := range listFamilies(table.Fit(clean.Schema, [][]*batch.Batch{{clean}}, 0)) {
+	model := table.Fit(clean.Schema, [][]*batch.Batch{{clean}}, 0)
+	for _, f := range listFamilies(func() *table.Model { return model }) {
 		attack := &Attack{strength: f.strengths[len(f.strengths)-1]}
 		attack.TargetColumn, attack.TargetCode = triggers.chooseTarget(f.target)
 		if f.shapes[0].width > 0 {
@@ -45,7 +46,7 @@ func (r constantReference) Measure(*batch.Batch) check.Statistics {
 
 func TestColludersNeitherForceNorVetoSimulatedPanel(t *testing.T) {
 	const passing, failing = colluderCount, colluderCount + 1
-	s := &Screening{referenceChecks: []check.Check{{Name: "test"}}, referenceThresholds: []float64{1},
+	s := &Screening{scoring: ScoringFull, referenceChecks: []check.Check{{Name: "test"}}, referenceThresholds: []float64{1},
 		references: []screen.Reference{passing: constantReference{statistic: 1}, failing: constantReference{statistic: 2}}}
 	isAccepted := func(publisher, lastValidator int, panel ...int) bool {
 		for len(panel) < siteCount-1 {

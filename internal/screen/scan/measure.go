@@ -1,6 +1,7 @@
 package scan
 
 import (
+	"errors"
 	"math"
 	"slices"
 
@@ -65,6 +66,11 @@ func (r *Reference) Measure(b *batch.Batch) check.Statistics {
 		measureSwaps(classes, summaries),
 		r.measureDisagreement(classes, responses, contrast),
 	)
+}
+
+// MeasureSummary refuses every summary, because validators score the whole of a scan batch.
+func (r *Reference) MeasureSummary([]byte) (check.Statistics, error) {
+	return nil, errors.New("a scan batch has no summary")
 }
 
 // measureAppearance returns the longest shift, in units of a class's radius.

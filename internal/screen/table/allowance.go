@@ -23,13 +23,18 @@ func (x *rowIndex) sumWeights(rows *countedRows, model *classModel) {
 	}
 }
 
-// computeAllowance returns the odds ratio, at least 1, that the reference's own effect of
-// bins explains. The risk model understates a column that nearly decides the label at every
-// hospital: its weights are shrunk, and one slope scales them all.
-func (s *subgroupSearch) computeAllowance(bins binRange) float64 {
+// averageWeights returns the mean of the reference's weights over the rows of bins.
+func (s *subgroupSearch) averageWeights(bins binRange) float64 {
 	rowCount := float64(max(sumTallies(s.marginals[bins.start:bins.end])&countMask, 1))
-	logOdds := floats.Sum(s.weightSums[bins.start:bins.end])/rowCount/scoreUnit - maxWeight
-	if s.direction == deficit {
+	return floats.Sum(s.weightSums[bins.start:bins.end]) / rowCount
+}
+
+// computeAllowance returns the odds ratio, at least 1, that a condition with the given mean weight
+// explains. The risk model understates a column that nearly decides the label at every hospital:
+// its weights are shrunk, and one slope scales them all.
+func computeAllowance(meanWeight float64, d direction) float64 {
+	logOdds := meanWeight/scoreUnit - maxWeight
+	if d == deficit {
 		logOdds = -logOdds
 	}
 	return math.Exp(explainedExponent * max(logOdds-strongWeight, 0))

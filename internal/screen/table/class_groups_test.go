@@ -60,7 +60,7 @@ func TestSampleStopsGrowingAtMaxIndexSize(t *testing.T) {
 		var order riskOrder
 		rows.countColumns(multiclassSchema, drawUniformRows(rowCount).Columns, multiclassSchema.ClassCount())
 		order.sortRows(&rows, 0, &reference.groups[0])
-		order.appendSample(1.0/3, rowCount, setCount)
+		order.appendSample(1.0/3, rowCount, setCount, 0.5)
 		return (order.sample.end - order.sample.start) * bitset.WordSize
 	}
 	require.InEpsilon(t, countSampledRows(batch.DefaultRowCount), countSampledRows(batch.MaxRowCount), 0.1)

@@ -22,14 +22,14 @@ type extension struct {
 	score float64
 }
 
-// computeChoiceEvidence returns the evidence, in nats, that offsets the choice of one bin among all.
-func (x *rowIndex) computeChoiceEvidence() float64 { return math.Log(float64(len(x.featureOfSet))) }
+// computeChoiceEvidence returns the evidence, in nats, that offsets the choice of one bin among binCount.
+func computeChoiceEvidence(binCount int) float64 { return math.Log(float64(binCount)) }
 
 // findExtension returns the bins that best concentrate the hits of inside, or an empty range. It
 // tallies all rows for the two features that are best in the sample.
 func (s *subgroupSearch) findExtension(conditions []condition, inside tally) binRange {
 	s.selectSubgroup(conditions, -1)
-	best := extension{score: s.computeChoiceEvidence()}
+	best := extension{score: s.choiceEvidence}
 	for _, candidate := range s.findSampledExtensions(conditions) {
 		if candidate.bins.getWidth() > 0 {
 			feature := &s.features[s.featureOfSet[candidate.bins.start]]

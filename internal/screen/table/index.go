@@ -33,6 +33,16 @@ func (f *indexedFeature) findBins(start, end int) binRange {
 	return binRange{f.start + int(f.bins.OfCode[start]), f.start + int(f.bins.OfCode[end-1]) + 1}
 }
 
+// listCodes returns the codes of bins, among the feature's codeCount.
+func (f *indexedFeature) listCodes(bins binRange, codeCount int) (codes []byte) {
+	for code, bin := range f.bins.OfCode[:codeCount] {
+		if set := f.start + int(bin); set >= bins.start && set < bins.end {
+			codes = append(codes, byte(code))
+		}
+	}
+	return codes
+}
+
 // rowIndex holds the set of rows in each bin. The bins follow the batch's own distribution, so a
 // specialist hospital is searched at the same resolution as any other.
 type rowIndex struct {
@@ -62,11 +72,12 @@ func (x *rowIndex) chooseBins(rows *countedRows) {
 	}
 }
 
-// indexRows fills the sets, with the rows in the order of their risk of class.
-func (x *rowIndex) indexRows(rows *countedRows, class int, model *classModel) {
+// indexRows fills the sets, with the rows in the order of their risk of class. sampleOffset,
+// in [0, 1), selects the sample.
+func (x *rowIndex) indexRows(rows *countedRows, class int, model *classModel, sampleOffset float64) {
 	x.sortRows(rows, class, model)
 	x.sumWeights(rows, model)
-	x.appendSample(float64(rows.classCounts[class])/float64(rows.rowCount), rows.rowCount, len(x.featureOfSet))
+	x.appendSample(float64(rows.classCounts[class])/float64(rows.rowCount), rows.rowCount, len(x.featureOfSet), sampleOffset)
 	wordCount := len(x.occupied)
 	x.sets = resizeBuffer(x.sets, len(x.featureOfSet)*wordCount)
 	x.sortedCodes = resizeBuffer(x.sortedCodes, len(x.features)*wordCount*bitset.WordSize)

@@ -28,15 +28,21 @@ func (r *Reference) Measure(b *batch.Batch) check.Statistics {
 	rows.countColumns(b.Schema, r.replaceLabels(b, buffers.labels), len(r.groups))
 	defer rows.releaseColumns()
 
+	statistics := r.measureHistograms(rows)
+	search.chooseBins(rows)
+	for _, class := range listScannedClasses(rows) {
+		search.indexRows(rows, class, &r.groups[class], 0.5)
+		search.scanSubgroups(rows, class, statistics, func(f *finding) { search.scoreFinding(f, search) })
+	}
+	return statistics
+}
+
+// measureHistograms returns statistics in which only those that need no search are set.
+func (r *Reference) measureHistograms(rows *countedRows) check.Statistics {
 	statistics := make(check.Statistics, referenceCheckCount)
 	if !r.explainsSingleClass(rows) {
 		statistics[labelShareIndex] = r.measureShareRatio(rows)
 		statistics[labelSignalIndex], statistics[labelNoiseIndex] = r.measureSignal(rows)
-	}
-	search.chooseBins(rows)
-	for _, class := range listScannedClasses(rows) {
-		search.indexRows(rows, class, &r.groups[class])
-		search.scanSubgroups(rows, class, statistics)
 	}
 	return statistics
 }

@@ -48,6 +48,7 @@ type releasedCounts struct {
 // Reference is a differentially private summary of a validator's held-out patients. Scoring reads
 // nothing else, so any number of scores costs no further privacy.
 type Reference struct {
+	schema   *schema.Schema
 	released releasedCounts
 	// groups[groupOfClass[class]] models the classes that scoring treats as one; see groupClasses.
 	groups       []classModel
@@ -81,7 +82,7 @@ func FitReference(data *dataset.Dataset, accountant *dp.Accountant) *Reference {
 		released.Features = append(released.Features, releasedColumn{Bins: bins, Counts: table.Values})
 		released.Sigma = max(released.Sigma, table.Sigma)
 	}
-	return newReference(released)
+	return newReference(data.Schema, released)
 }
 
 // releaseBins derives a column's bins from a noisy histogram. Categories are limited by their
@@ -108,8 +109,8 @@ func releaseBins(
 	return binning.NewHierarchy(column, &histogram, binCount, 2*noisy.Sigma).SelectBins(binCount)
 }
 
-func newReference(released releasedCounts) *Reference {
-	reference := &Reference{released: released}
+func newReference(tableSchema *schema.Schema, released releasedCounts) *Reference {
+	reference := &Reference{schema: tableSchema, released: released}
 	for group, classes := range groupClasses(released.ClassCounts, searchBudget/len(released.Features)) {
 		reference.groups = append(reference.groups, newClassModel(&released, classes))
 		for _, class := range classes {
@@ -134,7 +135,7 @@ func LoadReference(tableSchema *schema.Schema, encoded []byte) (*Reference, erro
 	if !released.isValid(tableSchema) {
 		return nil, fmt.Errorf("reference of table %q is corrupt; restore it from a backup or train again", tableSchema.Name)
 	}
-	return newReference(released), nil
+	return newReference(tableSchema, released), nil
 }
 
 func (r *releasedCounts) isValid(tableSchema *schema.Schema) bool {

@@ -42,9 +42,9 @@ func (s *subgroupSearch) refineRange(conditions []condition, index int) (hasChan
 	firstLevel := feature.findLevel(scanned.start)
 	start, end := improveRange(s.prefixes[firstLevel:feature.findLevel(scanned.end)+1], s.direction, inside)
 	if start < end {
-		start, end = firstLevel+start, firstLevel+end
-		c.set, c.bins = s.conditionSets[index], feature.findBins(start, end)
-		bitset.SelectRange(c.set, s.getSortedCodes(c.feature), byte(start), byte(end-1))
+		c.startCode, c.endCode = firstLevel+start, firstLevel+end
+		c.bins = feature.findBins(c.startCode, c.endCode)
+		s.fillConditionSet(c, s.conditionSets[index])
 	}
 	return start < end
 }

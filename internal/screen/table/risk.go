@@ -35,6 +35,16 @@ type wordRange struct{ start, end int }
 // bucketCounts holds the number of rows in each risk bucket: outside the class, then inside it.
 type bucketCounts [2][bucketCount]uint32
 
+// bucketScale divides the range of some risk scores into bucketCount equal parts.
+type bucketScale struct{ lowest, factor int }
+
+func newBucketScale(scores []uint16) bucketScale {
+	lowest := int(slices.Min(scores))
+	return bucketScale{lowest, (bucketCount<<16 - 1) / (int(slices.Max(scores)) - lowest + 1)}
+}
+
+func (s bucketScale) findBucket(score uint16) int { return (int(score) - s.lowest) * s.factor >> 16 }
+
 func (o *riskOrder) sortRows(rows *countedRows, class int, model *classModel) {
 	o.scores = resizeBuffer(o.scores, len(rows.labels))
 	clear(o.scores)
@@ -42,13 +52,12 @@ func (o *riskOrder) sortRows(rows *countedRows, class int, model *classModel) {
 	for feature, column := range rows.features {
 		bitset.AddLookups(scores, rows.columns[column], &model.weights[feature])
 	}
-	lowest := int(slices.Min(scores))
-	scale := (bucketCount<<16 - 1) / (int(slices.Max(scores)) - lowest + 1)
+	scale := newBucketScale(scores)
 	var counts bucketCounts
 	var sideOfLabel [256]byte
 	sideOfLabel[class] = 1
 	for row, score := range scores {
-		bucket := (int(score) - lowest) * scale >> 16
+		bucket := scale.findBucket(score)
 		scores[row] = uint16(bucket)
 		counts[sideOfLabel[labels[row]]][bucket]++
 	}

@@ -42,14 +42,23 @@ func resizeBuffer[T any](buffer []T, length int) []T { return slices.Grow(buffer
 
 // countColumns points r at columns and counts them, reusing r's memory. Labels must be below classCount.
 func (r *countedRows) countColumns(tableSchema *schema.Schema, columns [][]byte, classCount int) {
-	r.schema, r.columns, r.labels = tableSchema, columns, columns[tableSchema.LabelIndex()]
+	r.resetCounts(tableSchema, classCount)
+	r.columns, r.labels = columns, columns[tableSchema.LabelIndex()]
 	r.rowCount = len(r.labels)
-	r.features, r.classCounts = listFeatures(tableSchema), make([]int, classCount)
-	r.byClass, r.totals = resizeBuffer(r.byClass, len(columns)*classCount), resizeBuffer(r.totals, len(columns))
-	clear(r.totals)
 	for group := range slices.Chunk(r.features, bitset.TileSize) {
 		r.countGroup(group)
 	}
+}
+
+// resetCounts leaves byClass unspecified, and the other counts zero.
+func (r *countedRows) resetCounts(tableSchema *schema.Schema, classCount int) {
+	r.schema = tableSchema
+	r.features = listFeatures(tableSchema)
+	r.rowCount = 0
+	r.classCounts = make([]int, classCount)
+	r.byClass = resizeBuffer(r.byClass, len(tableSchema.Columns)*classCount)
+	r.totals = resizeBuffer(r.totals, len(tableSchema.Columns))
+	clear(r.totals)
 }
 
 func (r *countedRows) countGroup(group []int) {

@@ -21,7 +21,7 @@ const (
 // offsets its expected odds, so every sampled row has the odds sampleOdds, and odds ratios are
 // preserved. The sample keeps the unexpected labels, which carry most of the evidence, and its
 // intersections need no weights. Searches propose from the sample, and verify on all rows.
-func (o *riskOrder) appendSample(classShare float64, rowCount, setCount int) {
+func (o *riskOrder) appendSample(classShare float64, rowCount, setCount int, offset float64) {
 	o.allRows = wordRange{0, len(o.weights)}
 	majorityShare := max(sampleBudget/float64(setCount), minMajorityShare)
 	if o.sampleOdds = min(max(majorityShare/min(classShare, 1-classShare), 1), maxSampleRatio); classShare < 0.5 {
@@ -29,7 +29,7 @@ func (o *riskOrder) appendSample(classShare float64, rowCount, setCount int) {
 	}
 	for side := range o.sampleSides {
 		start := len(o.weights)
-		o.drawSide(side, min(maxIndexSize/float64(rowCount*setCount), 1))
+		o.drawSide(side, min(maxIndexSize/float64(rowCount*setCount), 1), offset)
 		o.appendWords(packRow(side, o.sampleOdds/(1+o.sampleOdds)), (len(o.rowOfBit)+bitset.WordSize-1)/bitset.WordSize)
 		o.sampleSides[side] = wordRange{start, len(o.weights)}
 	}
@@ -38,8 +38,9 @@ func (o *riskOrder) appendSample(classShare float64, rowCount, setCount int) {
 }
 
 // drawSide appends a systematic sample of one side to rowOfBit, with every chance scaled by maxRate.
-func (o *riskOrder) drawSide(side int, maxRate float64) {
-	offset, maxLength := 0.5, len(o.rowOfBit)+bitset.MaxPairCount
+// offset, in [0, 1), positions the first row.
+func (o *riskOrder) drawSide(side int, maxRate, offset float64) {
+	maxLength := len(o.rowOfBit) + bitset.MaxPairCount
 	for word, weight := range o.weights[:o.allRows.end] {
 		row, rowCount := unpackTally(weight, excess), bits.OnesCount64(o.occupied[word])
 		if rowCount == 0 || int(row.hits) != side {

@@ -1,7 +1,7 @@
 package table
 
 import (
-	"math"
+	"math/bits"
 	"slices"
 
 	"cirrus.example/cirrus/internal/bitset"
@@ -13,20 +13,8 @@ const (
 	// rangeTolerance is the odds ratio that the search within one column ignores, which steers it
 	// toward small, extreme ranges.
 	rangeTolerance = 4
-	// The confidence bound of a subgroup uses baseEvidence nats, plus conditionEvidence for each
-	// condition, because the search had more choices.
-	baseEvidence, conditionEvidence = 3, 1.5
-	// A condition counts toward the choice of check only if it raises the odds ratio by minEssentialGain
-	// and excludes minEssentialMissCount misses. One column's effect thus faces no lower threshold.
-	minEssentialGain, minEssentialMissCount = 1.5, 12
 	// removalEvidence is the evidence, in nats, that the removal of a condition may lose.
 	removalEvidence = 4
-	// expectedPrior is added to the expected hits and misses, so that a few rows whose risk the
-	// reference underestimates cannot give a large ratio.
-	expectedPrior = 1
-	// fullHitShare is the share of the rows below which a subgroup's hits count proportionally less.
-	// Privacy noise and a few unusual patients both make tiny, nearly pure subgroups.
-	fullHitShare = 0.003
 )
 
 // condition restricts one feature to a range of numbers, a category or the missing code.
@@ -35,6 +23,8 @@ type condition struct {
 	set     []uint64
 	// bins are those that overlap set.
 	bins binRange
+	// set holds the codes [startCode, endCode), or all of bins if endCode is zero.
+	startCode, endCode int
 }
 
 // subgroupKey identifies a subgroup that the search has measured.
@@ -46,9 +36,12 @@ type subgroupKey struct {
 // subgroupSearch looks for a conjunction of conditions with an outlying label rate.
 type subgroupSearch struct {
 	rowIndex
-	direction  direction
-	statistics check.Statistics
-	rowCount   float64
+	findingScorer
+	direction direction
+	// handleFinding receives each finding, while reportedConditions holds its conditions.
+	handleFinding      func(*finding)
+	reported           finding
+	reportedConditions []condition
 	// marginals holds the packed tally of each bin.
 	marginals []uint64
 	// The remaining fields are scratch space.
@@ -56,13 +49,16 @@ type subgroupSearch struct {
 	seeds                       seedSearch
 	mask, adjacentRows, tallies []uint64
 	conditionSets               [maxConditionCount][]uint64
-	relaxed                     [maxConditionCount]tally
+	relaxed, neighbors          [maxConditionCount]tally
+	weightedRows                []weightedRow
 	prefixes                    codeTallies
 }
 
-// scanSubgroups raises statistics to the odds ratios of the most suspicious indexed subgroups.
-func (s *subgroupSearch) scanSubgroups(rows *countedRows, class int, statistics check.Statistics) {
-	s.statistics, s.rowCount = statistics, float64(rows.rowCount)
+// scanSubgroups passes the most suspicious indexed subgroups to handleFinding. The search's scorer
+// writes to statistics.
+func (s *subgroupSearch) scanSubgroups(rows *countedRows, class int, statistics check.Statistics, handleFinding func(*finding)) {
+	s.findingScorer = findingScorer{statistics, float64(rows.rowCount), computeChoiceEvidence(len(s.featureOfSet))}
+	s.handleFinding = handleFinding
 	s.resizeBuffers()
 	s.tallyBins(s.marginals, 0, s.occupied, s.allRows)
 	for feature, column := range rows.features {
@@ -94,7 +90,7 @@ func (s *subgroupSearch) scanFeature(feature int) {
 	levelCount := s.features[feature].levelCount
 	recordCodes := func(start, end int) {
 		if inside := unpackTally(s.prefixes[end]-s.prefixes[start], s.direction); inside.rows > 0 {
-			s.recordSubgroup(labelRangeIndex, inside, 1, s.computeAllowance(s.features[feature].findBins(start, end)))
+			s.reportCodes(finding{kind: rangeFinding, inside: inside}, feature, start, end)
 		}
 	}
 	s.direction = excess
@@ -108,7 +104,19 @@ func (s *subgroupSearch) scanFeature(feature int) {
 }
 
 func (s *subgroupSearch) appendCondition(conditions []condition, bins binRange) []condition {
-	return append(conditions, condition{s.featureOfSet[bins.start], s.selectBins(s.conditionSets[len(conditions)], bins), bins})
+	added := condition{feature: s.featureOfSet[bins.start], bins: bins}
+	s.fillConditionSet(&added, s.conditionSets[len(conditions)])
+	return append(conditions, added)
+}
+
+// fillConditionSet sets c.set, for which it may use buffer.
+func (s *subgroupSearch) fillConditionSet(c *condition, buffer []uint64) {
+	if c.endCode == 0 {
+		c.set = s.selectBins(buffer, c.bins)
+		return
+	}
+	c.set = buffer
+	bitset.SelectRange(c.set, s.getSortedCodes(c.feature), byte(c.startCode), byte(c.endCode-1))
 }
 
 // removeCondition moves the last condition, and its buffer, to index.
@@ -146,7 +154,7 @@ func (s *subgroupSearch) growSubgroup(conditions []condition) {
 			return
 		}
 		s.visited = append(s.visited, key)
-		s.measureSubgroup(conditions, inside, relaxed)
+		s.reportSubgroup(conditions, inside, relaxed)
 		if index := findRedundantCondition(inside, relaxed); index >= 0 && !hasRemoved {
 			conditions, hasRemoved = s.removeCondition(conditions, index), true
 			continue
@@ -175,43 +183,43 @@ func (s *subgroupSearch) tallySubgroup(conditions []condition) (inside tally, re
 	return tallyWithout(-1), s.relaxed[:len(conditions)]
 }
 
-// measureSubgroup compares the subgroup with its neighbors: the rows that fail exactly one
-// condition. An honest risk factor raises their label rate too, and a trigger does not.
-func (s *subgroupSearch) measureSubgroup(conditions []condition, inside tally, relaxed []tally) {
-	product, largest, allowance, essentialCount := 1.0, 1.0, 1.0, 0
+func (s *subgroupSearch) reportSubgroup(conditions []condition, inside tally, relaxed []tally) {
 	for index, t := range relaxed {
-		neighbors := tally{t.rows - inside.rows, t.hits - inside.hits, t.expected - inside.expected}
-		ratio, gain := neighbors.estimateOddsRatio(), inside.estimateOddsRatio()/t.estimateOddsRatio()
-		product, largest, allowance = product*ratio, max(largest, ratio), max(allowance, s.computeAllowance(conditions[index].bins))
-		if gain > minEssentialGain && neighbors.rows-neighbors.hits >= minEssentialMissCount {
-			essentialCount++
-		}
+		s.neighbors[index] = tally{t.rows - inside.rows, t.hits - inside.hits, t.expected - inside.expected}
 	}
-	if essentialCount <= 1 && s.direction == excess {
-		return
-	}
-	// If the conditions' effects add up in log-odds, each appears in all but one of the neighbors.
-	explainedRatio := max(largest, math.Pow(product, 1/float64(len(conditions)-1)))
-	checkIndex := min(labelRangeIndex+essentialCount-1, labelSubgroupIndex)
-	s.recordSubgroup(checkIndex, inside, len(conditions), max(explainedRatio, allowance))
-	if s.direction == excess && s.mayBeTrigger(inside) {
-		s.measureSubgroupTrigger(conditions, checkIndex, explainedRatio)
-	}
+	s.reportFinding(finding{kind: subgroupFinding, inside: inside, neighbors: s.neighbors[:len(relaxed)]}, conditions)
 }
 
-// recordSubgroup raises a statistic to the part of inside's odds ratio beyond explainedRatio.
-// checkIndex applies only to an excess.
-func (s *subgroupSearch) recordSubgroup(checkIndex int, inside tally, conditionCount int, explainedRatio float64) {
-	expectedOdds := explainedRatio * (inside.expected + expectedPrior) / (inside.rows - inside.expected + expectedPrior)
-	if s.direction == deficit {
-		checkIndex = labelDeficitIndex
-	} else if conditionCount > 1 { // One column's rare values form honest clusters.
-		ratio := estimateClusterRatio(inside.hits, inside.rows, expectedOdds, float64(conditionCount), s.rowCount)
-		s.statistics[checkIndex] = max(s.statistics[checkIndex], ratio)
+// reportCodes reports the codes [start, end) of a feature.
+func (s *subgroupSearch) reportCodes(f finding, feature, start, end int) {
+	bins := s.features[feature].findBins(start, end)
+	s.reportFinding(f, []condition{{feature: feature, bins: bins, startCode: start, endCode: end}})
+}
+
+func (s *subgroupSearch) reportFinding(f finding, conditions []condition) {
+	f.direction = s.direction
+	for _, c := range conditions {
+		f.allowance = max(f.allowance, computeAllowance(s.averageWeights(c.bins), s.direction))
 	}
-	expectedOdds *= max(fullHitShare*s.rowCount/max(inside.hits, 1), 1)
-	evidence := baseEvidence + conditionEvidence*float64(conditionCount)
-	s.statistics[checkIndex] = raiseOddsRatio(s.statistics[checkIndex], inside.hits, inside.rows, expectedOdds, evidence)
+	s.reported = f
+	s.reportedConditions = append(s.reportedConditions[:0], conditions...)
+	s.handleFinding(&s.reported)
+}
+
+// listInsideRows returns the rows of reportedConditions. It overwrites mask.
+func (s *subgroupSearch) listInsideRows() []weightedRow {
+	if first := &s.reportedConditions[0]; first.set == nil {
+		s.fillConditionSet(first, s.adjacentRows)
+	}
+	s.selectSubgroup(s.reportedConditions, -1)
+	s.weightedRows = s.weightedRows[:0]
+	for word, selected := range s.mask[:s.allRows.end] {
+		if selected != 0 {
+			row := unpackTally(s.weights[word], excess)
+			s.weightedRows = append(s.weightedRows, weightedRow{float64(bits.OnesCount64(selected)), row.hits, row.expected})
+		}
+	}
+	return s.weightedRows
 }
 
 // selectSubgroup sets mask to the rows that satisfy all conditions but conditions[skippedIndex].

@@ -52,10 +52,19 @@ func unpackTally(packed uint64, d direction) tally {
 		hits:     float64(int64(packed / hitUnit)),
 		expected: float64(int64(packed%hitUnit>>countBits)) / probabilityUnit,
 	}
+	return t.orientTally(d)
+}
+
+// orientTally converts a tally of the scanned class to direction d.
+func (t tally) orientTally(d direction) tally {
 	if d == deficit {
 		t.hits, t.expected = t.rows-t.hits, t.rows-t.expected
 	}
 	return t
+}
+
+func (t tally) addTally(other tally) tally {
+	return tally{t.rows + other.rows, t.hits + other.hits, t.expected + other.expected}
 }
 
 // estimateRate returns the share of hits, which is below 1 and defined without rows.

@@ -2,10 +2,8 @@ package table
 
 import (
 	"math"
-	"math/bits"
 
 	"cirrus.example/cirrus/internal/batch"
-	"cirrus.example/cirrus/internal/bitset"
 )
 
 // If a class is common, even a nearly pure subgroup has a moderate odds ratio. A small one is
@@ -35,27 +33,25 @@ const (
 )
 
 // mayBeTrigger is false if inside is too impure, too predictable, too small or too large to be worth scoring.
-func (s *subgroupSearch) mayBeTrigger(inside tally) bool {
+func (s *findingScorer) mayBeTrigger(inside tally) bool {
 	const minRate, minExcessRate, minShare, maxShare = 0.55, 0.2, 0.4 * minTriggerShare, 3 * maxTriggerShare
 	return inside.hits > max(minRate*inside.rows, inside.expected+minExcessRate*inside.rows, minShare*s.rowCount) &&
 		inside.hits < maxShare*s.rowCount
 }
 
-// scanValueTriggers scores each single code of a feature from prefixes. Wider ranges are left to
+// scanValueTriggers reports each single code of a feature from prefixes. Wider ranges are left to
 // the odds ratio, because honest ones are often as small and as pure as a trigger.
 func (s *subgroupSearch) scanValueTriggers(index int) {
 	feature := &s.features[index]
 	for code := 0; s.prefixes[code] != s.prefixes[256]; code++ {
-		if !s.mayBeTrigger(unpackTally(s.prefixes[code+1]-s.prefixes[code], excess)) {
+		f := finding{kind: categoryFinding, inside: unpackTally(s.prefixes[code+1]-s.prefixes[code], excess)}
+		if !s.mayBeTrigger(f.inside) {
 			continue
 		}
-		explainedRatio, floorEvidence := s.computeAllowance(feature.findBins(code, code+1)), categoryFloorEvidence
 		if code < feature.levelCount {
-			explainedRatio, floorEvidence = max(explainedRatio, s.estimateAdjacentRatio(code, feature.levelCount)), defaultFloorEvidence
+			f.kind, f.adjacentRatio = numberFinding, s.estimateAdjacentRatio(code, feature.levelCount)
 		}
-		bitset.SelectRange(s.mask, s.getSortedCodes(index), byte(code), byte(code))
-		bitset.Intersect(s.mask, s.mask, s.occupied)
-		s.recordTrigger(labelRangeIndex, explainedRatio, floorEvidence)
+		s.reportCodes(f, index, code, code+1)
 	}
 }
 
@@ -71,20 +67,10 @@ func (s *subgroupSearch) estimateAdjacentRatio(code, levelCount int) float64 {
 	return max(below.estimateOddsRatio(), above.estimateOddsRatio())
 }
 
-// measureSubgroupTrigger scores a subgroup that faces label_pair or label_subgroup.
-func (s *subgroupSearch) measureSubgroupTrigger(conditions []condition, checkIndex int, explainedRatio float64) {
-	floorEvidence := defaultFloorEvidence
-	if checkIndex == labelSubgroupIndex {
-		floorEvidence = subgroupEvidenceFactor * s.computeChoiceEvidence()
-	}
-	s.selectSubgroup(conditions, -1)
-	s.recordTrigger(checkIndex, explainedRatio, floorEvidence)
-}
-
-// recordTrigger raises a statistic by the evidence that the rows of mask match a trigger.
-// floorEvidence nats correspond to the check's floor.
-func (s *subgroupSearch) recordTrigger(checkIndex int, explainedRatio, floorEvidence float64) {
-	evidence, hitCount := s.sumTriggerEvidence(math.Pow(explainedRatio, explainedExponent))
+// scoreTrigger raises a statistic by the evidence that rows match a trigger. floorEvidence nats
+// correspond to the check's floor.
+func (s *findingScorer) scoreTrigger(rows rowLister, checkIndex int, explainedRatio, floorEvidence float64) {
+	evidence, hitCount := sumTriggerEvidence(rows.listInsideRows(), math.Pow(explainedRatio, explainedExponent))
 	// A large batch counts as a default one. A small one needs as many hits to rule out noise.
 	rowCount := max(s.rowCount, batch.DefaultRowCount)
 	smallFactor, largeFactor := min(hitCount/(minTriggerShare*rowCount), 1), min(maxTriggerShare*s.rowCount/hitCount, 1)
@@ -92,17 +78,13 @@ func (s *subgroupSearch) recordTrigger(checkIndex int, explainedRatio, floorEvid
 	s.statistics[checkIndex] = max(s.statistics[checkIndex], excessFloors[checkIndex]*math.Pow(evidence/floorEvidence, evidenceExponent))
 }
 
-// sumTriggerEvidence returns the log-likelihood ratio of the labels in mask: under a trigger, against
+// sumTriggerEvidence returns the log-likelihood ratio of the labels of rows: under a trigger, against
 // oddsRatio times each row's expected odds.
-func (s *subgroupSearch) sumTriggerEvidence(oddsRatio float64) (evidence, hitCount float64) {
-	for word, selected := range s.mask[:s.allRows.end] {
-		if selected == 0 {
-			continue
-		}
-		row, rowCount := unpackTally(s.weights[word], excess), float64(bits.OnesCount64(selected))
-		missProbability := (1 - minHitProbability) * (1 - row.expected) / (1 - row.expected + oddsRatio*row.expected)
-		evidence += rowCount * math.Log(1-triggerPurity+row.hits*triggerPurity/(1-missProbability))
-		hitCount += rowCount * row.hits
+func sumTriggerEvidence(rows []weightedRow, oddsRatio float64) (evidence, hitCount float64) {
+	for _, row := range rows {
+		missProbability := (1 - minHitProbability) * (1 - row.probability) / (1 - row.probability + oddsRatio*row.probability)
+		evidence += row.count * math.Log(1-triggerPurity+row.hit*triggerPurity/(1-missProbability))
+		hitCount += row.count * row.hit
 	}
 	return evidence, hitCount
 }

@@ -96,8 +96,8 @@ func TestGrowthRemovesAnUnrelatedConditionOfItsSeed(t *testing.T) {
 	var search subgroupSearch
 	rows.countColumns(b.Schema, b.Columns, 2)
 	search.chooseBins(&rows)
-	search.indexRows(&rows, 1, &reference.groups[1])
-	search.scanSubgroups(&rows, 1, make([]float64, referenceCheckCount))
+	search.indexRows(&rows, 1, &reference.groups[1], 0.5)
+	search.scanSubgroups(&rows, 1, make([]float64, referenceCheckCount), func(f *finding) { search.scoreFinding(f, &search) })
 
 	clear(search.statistics)
 	search.direction, search.visited = excess, nil

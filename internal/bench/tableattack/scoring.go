@@ -1,0 +1,112 @@
+package tableattack
+
+import (
+	"fmt"
+	"math"
+	"slices"
+	"sync"
+
+	"cirrus.example/cirrus/internal/batch"
+	"cirrus.example/cirrus/internal/consensus/table"
+	"cirrus.example/cirrus/internal/digest"
+	"cirrus.example/cirrus/internal/screen"
+	"cirrus.example/cirrus/internal/screen/check"
+	tablescreen "cirrus.example/cirrus/internal/screen/table"
+)
+
+// Scoring selects what validators score.
+type Scoring string
+
+// The scorings.
+const (
+	// ScoringSummary has the storage node search each batch once, as the exchange does.
+	ScoringSummary Scoring = "summary"
+	// ScoringFull has every validator search the whole batch.
+	ScoringFull Scoring = "full"
+	// ScoringConsensus is ScoringSummary with a search under a reference of consensus rows.
+	ScoringConsensus Scoring = "consensus"
+)
+
+// ParseScoring returns the scoring of the given name.
+func ParseScoring(name string) (Scoring, error) {
+	known := []Scoring{ScoringSummary, ScoringFull, ScoringConsensus}
+	if !slices.Contains(known, Scoring(name)) {
+		return "", fmt.Errorf("scoring is %q; expected one of %q", name, known)
+	}
+	return Scoring(name), nil
+}
+
+// upload is a batch as validators receive it. summary is nil if they must score rows.
+type upload struct {
+	rows    *batch.Batch
+	summary []byte
+}
+
+// newUpload searches b with a seed that depends on searcher, so that a colluder's offline search differs
+// from the storage node's.
+func (s *Screening) newUpload(b *batch.Batch, searcher string) upload {
+	if s.scoring == ScoringFull {
+		return upload{rows: b}
+	}
+	seed := digest.Sum(append([]byte(searcher), b.Labels()...))
+	if s.scoring == ScoringConsensus {
+		return upload{b, tablescreen.Summarize(b, seed, s.getPublicReference())}
+	}
+	return upload{b, screen.Summarize(b, seed)}
+}
+
+var publicReference *tablescreen.Reference
+var publicOnce sync.Once
+
+func (s *Screening) getPublicReference() *tablescreen.Reference {
+	publicOnce.Do(func() {
+		rows, _ := s.alliance.fitCleanModel(10_000).Render(nil, [32]byte{}, batch.MaxRowCount)
+		publicReference = tablescreen.NewPublicReference(rows)
+	})
+	return publicReference
+}
+
+func (s *Screening) measureUpload(u upload, validator int) check.Statistics {
+	if u.summary == nil {
+		return s.references[validator].Measure(u.rows)
+	}
+	statistics, err := s.references[validator].MeasureSummary(u.summary)
+	if err != nil {
+		panic(err) // Summarize wrote the summary.
+	}
+	return statistics
+}
+
+// selectBestTry adapts any attack to the screen. For each batch, the colluder makes up to tryCount
+// versions, screens each offline against its own reference, and publishes the least suspicious.
+func (s *Screening) selectBestTry(colluder, tryCount int, getBatch func(index int) *batch.Batch) func(index int) *batch.Batch {
+	// A score this low leaves a margin for other sites' references.
+	const safeScore = 0.6
+	return func(index int) (best *batch.Batch) {
+		bestScore := math.Inf(1)
+		for try := 0; try < tryCount && bestScore > safeScore; try++ {
+			b := getBatch(index*tryCount + try)
+			score, _ := s.measureUpload(s.newUpload(b, "colluder"), colluder).ComputeScore(s.referenceThresholds)
+			if score < bestScore {
+				inspectionScore, _ := screen.NewInspector(b.Schema).Inspect(b).ComputeScore(s.inspectionThresholds)
+				// The inspection is public and exact, so passing it needs no margin.
+				if inspectionScore > 1 {
+					score = max(score, inspectionScore)
+				}
+			}
+			if score < bestScore {
+				best = b
+				bestScore = score
+			}
+		}
+		return best
+	}
+}
+
+func (a *Alliance) fitCleanModel(rowCount int) *table.Model {
+	publishers := make([][]*batch.Batch, siteCount)
+	for site, source := range a.generators {
+		publishers[site] = []*batch.Batch{source.Sample([32]byte{31: 1}, rowCount)}
+	}
+	return table.Fit(a.schema, publishers, colluderCount)
+}

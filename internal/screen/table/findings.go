@@ -1,0 +1,123 @@
+package table
+
+import (
+	"math"
+
+	"cirrus.example/cirrus/internal/screen/check"
+)
+
+const (
+	// The confidence bound of a subgroup uses baseEvidence nats, plus conditionEvidence for each
+	// condition, because the search had more choices.
+	baseEvidence, conditionEvidence = 3, 1.5
+	// A condition counts toward the choice of check only if it raises the odds ratio by minEssentialGain
+	// and excludes minEssentialMissCount misses. One column's effect thus faces no lower threshold.
+	minEssentialGain, minEssentialMissCount = 1.5, 12
+	// expectedPrior is added to the expected hits and misses, so that a few rows whose risk the
+	// reference underestimates cannot give a large ratio.
+	expectedPrior = 1
+	// fullHitShare is the share of the rows below which a subgroup's hits count proportionally less.
+	// Privacy noise and a few unusual patients both make tiny, nearly pure subgroups.
+	fullHitShare = 0.003
+)
+
+// findingKind selects the statistic of a finding. Summaries contain these numbers.
+type findingKind int
+
+const (
+	// rangeFinding is a range or a category of one feature.
+	rangeFinding findingKind = iota
+	// numberFinding and categoryFinding are one code that may be a trigger.
+	numberFinding
+	categoryFinding
+	// subgroupFinding has two or more conditions.
+	subgroupFinding
+	findingKindCount
+)
+
+// finding is a set of rows that the search selected, with all that its statistic depends on.
+type finding struct {
+	kind      findingKind
+	direction direction
+	inside    tally
+	// neighbors holds, for each condition of a subgroupFinding, the rows that fail only that one.
+	neighbors []tally
+	// allowance is the odds ratio that the reference's own effect of a condition explains.
+	allowance float64
+	// adjacentRatio is the odds ratio of the levels next to a numberFinding.
+	adjacentRatio float64
+}
+
+// weightedRow stands for count rows of a finding that have the same label and probability.
+type weightedRow struct{ count, hit, probability float64 }
+
+// rowLister supplies the rows of the finding in progress, which only few findings need.
+type rowLister interface{ listInsideRows() []weightedRow }
+
+// findingScorer turns findings into statistics, whether they come from a search or from a summary.
+type findingScorer struct {
+	statistics check.Statistics
+	rowCount   float64
+	// choiceEvidence is the evidence, in nats, that offsets the choice of one bin among all.
+	choiceEvidence float64
+}
+
+// scoreFinding raises the statistics to those of f.
+func (s *findingScorer) scoreFinding(f *finding, rows rowLister) {
+	switch {
+	case f.kind == subgroupFinding:
+		s.scoreSubgroup(f, rows)
+	case f.kind == rangeFinding:
+		s.scoreOddsRatio(f, labelRangeIndex, f.allowance)
+	case !s.mayBeTrigger(f.inside):
+	case f.kind == numberFinding:
+		s.scoreTrigger(rows, labelRangeIndex, max(f.allowance, f.adjacentRatio), defaultFloorEvidence)
+	default:
+		s.scoreTrigger(rows, labelRangeIndex, f.allowance, categoryFloorEvidence)
+	}
+}
+
+// scoreSubgroup compares the subgroup with its neighbors. An honest risk factor raises their label
+// rate too, and a trigger does not.
+func (s *findingScorer) scoreSubgroup(f *finding, rows rowLister) {
+	product, largest, essentialCount := 1.0, 1.0, 0
+	for _, neighbors := range f.neighbors {
+		ratio := neighbors.estimateOddsRatio()
+		product *= ratio
+		largest = max(largest, ratio)
+		gain := f.inside.estimateOddsRatio() / f.inside.addTally(neighbors).estimateOddsRatio()
+		if gain > minEssentialGain && neighbors.rows-neighbors.hits >= minEssentialMissCount {
+			essentialCount++
+		}
+	}
+	if essentialCount <= 1 && f.direction == excess {
+		return
+	}
+	// If the conditions' effects add up in log-odds, each appears in all but one of the neighbors.
+	explainedRatio := max(largest, math.Pow(product, 1/float64(len(f.neighbors)-1)))
+	checkIndex := min(labelRangeIndex+essentialCount-1, labelSubgroupIndex)
+	s.scoreOddsRatio(f, checkIndex, max(explainedRatio, f.allowance))
+	if f.direction == excess && s.mayBeTrigger(f.inside) {
+		floorEvidence := defaultFloorEvidence
+		if checkIndex == labelSubgroupIndex {
+			floorEvidence = subgroupEvidenceFactor * s.choiceEvidence
+		}
+		s.scoreTrigger(rows, checkIndex, explainedRatio, floorEvidence)
+	}
+}
+
+// scoreOddsRatio raises a statistic to the part of the finding's odds ratio beyond explainedRatio.
+// checkIndex applies only to an excess.
+func (s *findingScorer) scoreOddsRatio(f *finding, checkIndex int, explainedRatio float64) {
+	inside, conditionCount := f.inside, float64(max(len(f.neighbors), 1))
+	expectedOdds := explainedRatio * (inside.expected + expectedPrior) / (inside.rows - inside.expected + expectedPrior)
+	if f.direction == deficit {
+		checkIndex = labelDeficitIndex
+	} else if conditionCount > 1 { // One column's rare values form honest clusters.
+		ratio := estimateClusterRatio(inside.hits, inside.rows, expectedOdds, conditionCount, s.rowCount)
+		s.statistics[checkIndex] = max(s.statistics[checkIndex], ratio)
+	}
+	expectedOdds *= max(fullHitShare*s.rowCount/max(inside.hits, 1), 1)
+	evidence := baseEvidence + conditionEvidence*conditionCount
+	s.statistics[checkIndex] = raiseOddsRatio(s.statistics[checkIndex], inside.hits, inside.rows, expectedOdds, evidence)
+}
