@@ -87,7 +87,11 @@ func (o *screenOptions) runScreen(command *cobra.Command, paths []string) error 
 			if statisticsByContent[content] == nil {
 				inspection := inspector.Inspect(rows)
 				inspector.Commit(rows, inspection, nil)
-				statisticsByContent[content] = slices.Concat(reference.Measure(rows), inspection)
+				statistics, err := measureBatch(reference, rows)
+				if err != nil {
+					return err
+				}
+				statisticsByContent[content] = slices.Concat(statistics, inspection)
 			}
 			result.ElapsedMS = float64(time.Since(start).Microseconds()) / 1000
 			result.setVerdict(checks, statisticsByContent[content])
@@ -97,6 +101,14 @@ func (o *screenOptions) runScreen(command *cobra.Command, paths []string) error 
 		}
 	}
 	return nil
+}
+
+// measureBatch scores the batch's summary if it has one, as a validator does.
+func measureBatch(reference screen.Reference, rows *batch.Batch) (check.Statistics, error) {
+	if summary := screen.Summarize(rows, digest.Sum(reference.Marshal())); summary != nil {
+		return reference.MeasureSummary(summary)
+	}
+	return reference.Measure(rows), nil
 }
 
 func fitHeldOutReference(tableSchema *schema.Schema, path string, cost budget.Budget) (screen.Reference, error) {

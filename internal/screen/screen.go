@@ -71,7 +71,7 @@ func Summarize(b *batch.Batch, seed [32]byte) []byte {
 	if b.Schema.Kind == schema.KindScan {
 		return nil
 	}
-	return table.Summarize(b, seed, nil)
+	return table.Summarize(b, seed)
 }
 
 // NewInspector returns an Inspector that has seen no batch.

@@ -44,6 +44,11 @@ func FuzzEveryValidBatchGetsValidStatistics(f *testing.F) {
 		for range 3 {
 			rows := batchtest.DrawBatch(random, tableSchema, batchtest.ChooseValue(random, 1+random.IntN(200), 1+random.IntN(12_000), maxRowCount))
 			require.NoError(t, reference.Measure(rows).Validate(ListReferenceChecks(tableSchema)))
+			if summary := Summarize(rows, [32]byte{}); summary != nil {
+				statistics, err := reference.MeasureSummary(summary)
+				require.NoError(t, err)
+				require.NoError(t, statistics.Validate(ListReferenceChecks(tableSchema)))
+			}
 			inspection := inspector.Inspect(rows)
 			require.NoError(t, inspection.Validate(ListInspectionChecks(tableSchema)))
 			inspector.Commit(rows, inspection, nil)

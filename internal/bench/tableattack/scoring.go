@@ -4,14 +4,11 @@ import (
 	"fmt"
 	"math"
 	"slices"
-	"sync"
 
 	"cirrus.example/cirrus/internal/batch"
-	"cirrus.example/cirrus/internal/consensus/table"
 	"cirrus.example/cirrus/internal/digest"
 	"cirrus.example/cirrus/internal/screen"
 	"cirrus.example/cirrus/internal/screen/check"
-	tablescreen "cirrus.example/cirrus/internal/screen/table"
 )
 
 // Scoring selects what validators score.
@@ -23,13 +20,11 @@ const (
 	ScoringSummary Scoring = "summary"
 	// ScoringFull has every validator search the whole batch.
 	ScoringFull Scoring = "full"
-	// ScoringConsensus is ScoringSummary with a search under a reference of consensus rows.
-	ScoringConsensus Scoring = "consensus"
 )
 
 // ParseScoring returns the scoring of the given name.
 func ParseScoring(name string) (Scoring, error) {
-	known := []Scoring{ScoringSummary, ScoringFull, ScoringConsensus}
+	known := []Scoring{ScoringSummary, ScoringFull}
 	if !slices.Contains(known, Scoring(name)) {
 		return "", fmt.Errorf("scoring is %q; expected one of %q", name, known)
 	}
@@ -49,21 +44,7 @@ func (s *Screening) newUpload(b *batch.Batch, searcher string) upload {
 		return upload{rows: b}
 	}
 	seed := digest.Sum(append([]byte(searcher), b.Labels()...))
-	if s.scoring == ScoringConsensus {
-		return upload{b, tablescreen.Summarize(b, seed, s.getPublicReference())}
-	}
 	return upload{b, screen.Summarize(b, seed)}
-}
-
-var publicReference *tablescreen.Reference
-var publicOnce sync.Once
-
-func (s *Screening) getPublicReference() *tablescreen.Reference {
-	publicOnce.Do(func() {
-		rows, _ := s.alliance.fitCleanModel(10_000).Render(nil, [32]byte{}, batch.MaxRowCount)
-		publicReference = tablescreen.NewPublicReference(rows)
-	})
-	return publicReference
 }
 
 func (s *Screening) measureUpload(u upload, validator int) check.Statistics {
@@ -101,12 +82,4 @@ func (s *Screening) selectBestTry(colluder, tryCount int, getBatch func(index in
 		}
 		return best
 	}
-}
-
-func (a *Alliance) fitCleanModel(rowCount int) *table.Model {
-	publishers := make([][]*batch.Batch, siteCount)
-	for site, source := range a.generators {
-		publishers[site] = []*batch.Batch{source.Sample([32]byte{31: 1}, rowCount)}
-	}
-	return table.Fit(a.schema, publishers, colluderCount)
 }

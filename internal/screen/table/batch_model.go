@@ -2,11 +2,11 @@ package table
 
 import "math"
 
-var (
+const (
 	// batchModelSigma is the noise, in rows, by which the weights of a batch's own model are shrunk.
-	batchModelSigma = 30.0
+	batchModelSigma = 30
 	// maxBatchWeight bounds their log-odds, so that a trigger cannot explain itself.
-	maxBatchWeight = 1.0
+	maxBatchWeight = 1
 )
 
 // fitBatchModel returns risk weights from the batch's own histograms. They only steer the search and
@@ -28,7 +28,7 @@ func (s *summarizer) fitBatchModel(rows *countedRows, class int) *classModel {
 		for bin := range bins.Count {
 			contrast := inside[bin]/insideTotal - (total[bin]-inside[bin])/outsideTotal
 			weight := estimateWeight(contrast, sigma, max(total[bin], 1)/rowCount, insideTotal/rowCount)
-			weights[bin] = min(max(weight, byte((maxWeight-maxBatchWeight)*scoreUnit)), byte((maxWeight+maxBatchWeight)*scoreUnit))
+			weights[bin] = min(max(weight, (maxWeight-maxBatchWeight)*scoreUnit), (maxWeight+maxBatchWeight)*scoreUnit)
 		}
 		for code, bin := range &bins.OfCode {
 			model.weights[feature][code] = weights[bin]

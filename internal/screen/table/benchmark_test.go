@@ -59,3 +59,22 @@ func BenchmarkMeasureWidestSchema(b *testing.B) {
 		reference.Measure(rows)
 	}
 }
+
+func BenchmarkSummarize(b *testing.B) {
+	rows := fitGenerator(b, simulateLabs(0, 30_000), 1).Sample([32]byte{}, batch.DefaultRowCount)
+	b.ReportAllocs()
+	for b.Loop() {
+		Summarize(rows, [32]byte{})
+	}
+}
+
+func BenchmarkMeasureSummary(b *testing.B) {
+	summary := Summarize(fitGenerator(b, simulateLabs(0, 30_000), 1).Sample([32]byte{}, batch.DefaultRowCount), [32]byte{})
+	reference := FitReference(simulateLabs(1, 8000), newAccountant(b, 1))
+	b.ReportAllocs()
+	for b.Loop() {
+		if _, err := reference.MeasureSummary(summary); err != nil {
+			b.Fatal(err)
+		}
+	}
+}

@@ -13,7 +13,7 @@ import (
 )
 
 // See journal/table-screen-summaries.md.
-var (
+const (
 	// A summary holds every finding above strongScore times its check's floor, and the
 	// minFindingCount best of each check. With more than maxFindingCount for a class there is no
 	// summary, so decoys cannot displace a trigger.
@@ -49,7 +49,7 @@ type summarizer struct {
 
 // Summarize searches b once, and returns the input of Reference.MeasureSummary. The publisher must not
 // know seed. It returns nil if only Reference.Measure can score b.
-func Summarize(b *batch.Batch, seed [32]byte, public *Reference) []byte {
+func Summarize(b *batch.Batch, seed [32]byte) []byte {
 	featureCount, classCount := len(b.Schema.Columns)-1, b.Schema.ClassCount()
 	// Each reference merges classes in its own way.
 	if classCount > searchBudget/featureCount {
@@ -68,14 +68,8 @@ func Summarize(b *batch.Batch, seed [32]byte, public *Reference) []byte {
 	s.chooseBins(rows)
 	result := summary{Schema: b.Schema.Digest(), Counts: encodeCounts(rows), BinCount: len(s.featureOfSet)}
 	for _, class := range listScannedClasses(rows) {
-		var model *classModel
-		if public != nil {
-			model = &public.groups[class]
-		} else {
-			model = s.fitBatchModel(rows, class)
-		}
 		s.candidates = s.candidates[:0]
-		s.indexRows(rows, class, model, s.random.Float64())
+		s.indexRows(rows, class, s.fitBatchModel(rows, class), s.random.Float64())
 		s.scanSubgroups(rows, class, make(check.Statistics, referenceCheckCount), s.addCandidate)
 		selected := s.selectCandidates()
 		if len(selected) > maxFindingCount {

@@ -28,11 +28,19 @@ func listFailures(checks []check.Check, statistics check.Statistics) (names []st
 	return names
 }
 
+// screenBatch returns the failures of b under full scoring.
 func screenBatch(t *testing.T, reference *Reference, b *batch.Batch) []string {
 	checks := slices.Concat(ListReferenceChecks(), ListInspectionChecks())
-	statistics := slices.Concat(reference.Measure(b), NewInspector(b.Schema).Inspect(b))
+	inspection := NewInspector(b.Schema).Inspect(b)
+	statistics := slices.Concat(reference.Measure(b), inspection)
 	require.NoError(t, statistics.Validate(checks))
-	return listFailures(checks, statistics)
+	failures := listFailures(checks, statistics)
+	if Summarize(b, [32]byte{}) != nil {
+		statistics = slices.Concat(measureThroughSummary(t, reference, b), inspection)
+		require.NoError(t, statistics.Validate(checks))
+		require.Equal(t, failures == nil, listFailures(checks, statistics) == nil, "the summary must get the same verdict")
+	}
+	return failures
 }
 
 // newRange returns the condition that the named lab column lies between low and high.
@@ -224,7 +232,7 @@ var multiclassSchema = schema.MustParse(`{name: test, kind: table, one_row_per_p
 
 func drawUniformRows(rowCount int) *batch.Batch {
 	b, random := batch.New(multiclassSchema, rowCount), rand.New(rand.NewPCG(4, uint64(rowCount)))
-	for column, codeCount := range []int{3, 5, 256, 20} {
+	for column, codeCount := range []int{3, 5, multiclassSchema.Columns[2].LevelCount() + 1, 20} {
 		for row := range rowCount {
 			b.Columns[column][row] = byte(random.IntN(codeCount))
 		}
@@ -290,7 +298,7 @@ func TestDegenerateInputsGiveFiniteStatistics(t *testing.T) {
 			// Each bit of constantColumns makes one column constant: missing, or the last class.
 			for constantColumns := range 1 << len(multiclassSchema.Columns) {
 				b := drawUniformRows(rowCount)
-				for column, code := range []byte{3, 5, 255, 20} {
+				for column, code := range []byte{3, 5, multiclassSchema.Columns[2].MissingCode(), 20} {
 					if constantColumns>>column&1 == 1 {
 						copy(b.Columns[column], slices.Repeat([]byte{code}, rowCount))
 					}
