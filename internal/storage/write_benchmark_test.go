@@ -1,0 +1,84 @@
+package storage_test
+
+import (
+	"context"
+	"flag"
+	"log/slog"
+	"sync"
+	"sync/atomic"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"cirrus.example/cirrus/internal/batch"
+	"cirrus.example/cirrus/internal/batchfile"
+	"cirrus.example/cirrus/internal/coordinator/coordinatortest"
+	"cirrus.example/cirrus/internal/dp"
+	"cirrus.example/cirrus/internal/dp/budget"
+	"cirrus.example/cirrus/internal/generator"
+	"cirrus.example/cirrus/internal/protocol"
+	"cirrus.example/cirrus/internal/simulator"
+	"cirrus.example/cirrus/internal/storage"
+	"cirrus.example/cirrus/internal/storage/filecache"
+)
+
+var (
+	benchmarkNodeCount   = flag.Int("nodes", 5, "the number of storage nodes in BenchmarkStoreFile")
+	benchmarkWriterCount = flag.Int("writers", 40, "the number of concurrent writes in BenchmarkStoreFile")
+)
+
+func getCPUTime(b *testing.B) time.Duration {
+	var usage syscall.Rusage
+	require.NoError(b, syscall.Getrusage(syscall.RUSAGE_SELF, &usage))
+	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
+}
+
+func encodeLabFile(b *testing.B) []byte {
+	accountant, err := dp.NewAccountant(budget.Budget{MicroEpsilon: 1e6, PicoDelta: 1000})
+	require.NoError(b, err)
+	fitted, err := generator.Fit(simulator.Simulate(simulator.LabSchema(), 1, 1, 50_000), accountant)
+	require.NoError(b, err)
+	return batchfile.Encode(fitted.Sample([32]byte{}, batch.DefaultRowCount))
+}
+
+// BenchmarkStoreFile measures what all nodes together spend on making one lab file durable.
+func BenchmarkStoreFile(b *testing.B) {
+	slog.SetLogLoggerLevel(slog.LevelError)
+	cluster := coordinatortest.Start(b, 1, *benchmarkNodeCount)
+	cluster.GetDirectory()
+	var nodes []*storage.Node
+	for index, member := range cluster.StorageNodes {
+		node, err := storage.Open(cluster.GetProfileDirectory(member.Name), storage.Options{CollectionDelay: time.Hour})
+		require.NoError(b, err)
+		runError := make(chan error, 1)
+		ctx := b.Context()
+		go func() { runError <- node.Run(ctx, cluster.StorageListeners[index]) }()
+		b.Cleanup(func() { assert.NoError(b, <-runError) })
+		nodes = append(nodes, node)
+	}
+	time.Sleep(time.Second) // The nodes find each other.
+	file := filecache.NewFile(encodeLabFile(b))
+
+	var startedCount, shardBytes atomic.Int64
+	countBytes := func(_ context.Context, layout protocol.Layout) error {
+		shardBytes.Add(layout.GetStoredSize() * int64(len(layout.Nodes)) / int64(layout.DataShardCount))
+		return nil
+	}
+	var writers sync.WaitGroup
+	b.ResetTimer()
+	startCPUTime := getCPUTime(b)
+	for range *benchmarkWriterCount {
+		writers.Go(func() {
+			for index := startedCount.Add(1); index <= int64(b.N); index = startedCount.Add(1) {
+				assert.NoError(b, nodes[int(index)%len(nodes)].StoreFile(b.Context(), file, countBytes))
+			}
+		})
+	}
+	writers.Wait()
+	b.StopTimer()
+	b.ReportMetric(1e3*(getCPUTime(b)-startCPUTime).Seconds()/float64(b.N), "cpu_ms/op")
+	b.ReportMetric(float64(shardBytes.Load())/float64(b.N), "shard_bytes/op")
+}
