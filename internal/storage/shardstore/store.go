@@ -12,7 +12,6 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
-	"slices"
 	"sync"
 	"sync/atomic"
 
@@ -23,7 +22,7 @@ import (
 
 const (
 	maxSegmentSize = 1 << 30
-	// Larger shards would only flush the page cache: their readers are served from the file cache.
+	// Reads of larger shards would only flush the page cache: their readers are served from the file cache.
 	maxCachedShardSize = 1 << 20
 )
 
@@ -124,7 +123,8 @@ func (s *Store) commitGroup(group *writeGroup) error {
 
 func (s *Store) appendRecords(group *writeGroup) (end position, err error) {
 	end = s.activeEnd
-	setDirectIO(s.activeFile, slices.ContainsFunc(group.records, record.isLarge))
+	// Filling and writing back page cache would cost more processor time than all else here.
+	setDirectIO(s.activeFile, true)
 	s.writer.reset(io.NewOffsetWriter(directFile{s.activeFile}, end.Offset))
 	var header [headerSize]byte
 	for recordIndex, shard := range group.shards {
