@@ -48,13 +48,15 @@ func (o trainingOptions) trainNetwork(inputs, targets linalg.Matrix, random *ran
 	inputs = components.projectInPlace(inputs)
 	t := o.newTrainer(inputs, targets, components, random)
 	stepCount := minStepCount + o.epochCount*inputs.RowCount/minibatchSize
+	runner := startShardRunner(o.shardCount)
+	defer runner.stop()
 	for step := range stepCount {
 		t.drawMinibatch(random)
-		runShards(o.shardCount, t.computeErrors)
+		runner.runShards(t.computeErrors)
 		learningRate := o.learningRate * (1 - float64(step)/float64(stepCount))
 		t.hiddenOptimizer.startStep(learningRate)
 		t.outputOptimizer.startStep(learningRate)
-		runShards(o.shardCount, t.updateParameters)
+		runner.runShards(t.updateParameters)
 	}
 	return network{components.foldIntoLayer(t.network.hidden), t.network.output}
 }
