@@ -66,9 +66,7 @@ func (p *Process) GetPID() int {
 		return 0
 	}
 	defer func() { _ = file.Close() }()
-	if syscall.Flock(int(file.Fd()), syscall.LOCK_SH|syscall.LOCK_NB) == nil {
-		// Closing would not unlock while a concurrent fork holds a copy of the descriptor.
-		_ = syscall.Flock(int(file.Fd()), syscall.LOCK_UN)
+	if !isPIDFileLocked(file) {
 		return 0
 	}
 	var pid int
@@ -88,8 +86,8 @@ func (p *Process) Start() error {
 		return err
 	}
 	defer func() { _ = pidFile.Close() }()
-	if err := syscall.Flock(int(pidFile.Fd()), syscall.LOCK_EX|syscall.LOCK_NB); err != nil {
-		return fmt.Errorf("another command is starting %s: %w", p.Name, err)
+	if err := lockPIDFile(pidFile); err != nil {
+		return fmt.Errorf("lock the PID file of %s, which another command may be starting: %w", p.Name, err)
 	}
 	if err := pidFile.Truncate(0); err != nil {
 		return err
@@ -121,7 +119,7 @@ func (p *Process) buildCommand(logFile, pidFile *os.File) *exec.Cmd {
 	command := exec.Command(p.cluster.Executable, append(arguments, "--dir", p.Directory)...)
 	command.Env = append(environment, "CIRRUS_CPU_PROFILE="+p.CPUProfilePath)
 	command.ExtraFiles = []*os.File{pidFile}
-	command.SysProcAttr = &syscall.SysProcAttr{Setsid: true}
+	command.SysProcAttr = newSessionAttributes()
 	var output io.Writer = logFile
 	if !p.cluster.IsDetached {
 		BindToParent(command.SysProcAttr)
@@ -142,7 +140,7 @@ func openForAppend(path string) (*os.File, error) {
 // SendSignal signals the process. It does nothing if the process is not running.
 func (p *Process) SendSignal(signal syscall.Signal) error {
 	if pid := p.GetPID(); pid > 0 {
-		if err := syscall.Kill(pid, signal); err != nil && !errors.Is(err, syscall.ESRCH) {
+		if err := signalProcess(pid, signal); err != nil {
 			return fmt.Errorf("signal %s (PID %d): %w", p.Name, pid, err)
 		}
 	}
@@ -154,7 +152,7 @@ func (p *Process) Kill() error { return p.terminate(syscall.SIGKILL) }
 
 // Stop requests a clean shutdown, and kills the process after a timeout.
 func (p *Process) Stop() error {
-	if p.terminate(syscall.SIGTERM, syscall.SIGCONT) == nil {
+	if p.terminate(stopSignals...) == nil {
 		return nil
 	}
 	return p.Kill()

@@ -7,6 +7,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"runtime"
 )
 
 // WriteFile atomically replaces path with data, readable by the owner only. After an error,
@@ -51,6 +52,9 @@ func MakeDirectory(path string) error {
 
 // SyncDirectory makes the creations, renames and removals in path durable.
 func SyncDirectory(path string) error {
+	if runtime.GOOS == "windows" {
+		return nil // Windows refuses to flush a directory that was opened for reading.
+	}
 	directory, err := os.Open(path)
 	if err != nil {
 		return err

@@ -18,7 +18,6 @@ import (
 	"runtime"
 	"strings"
 	"sync"
-	"syscall"
 	"time"
 
 	"cirrus.example/cirrus/internal/digest"
@@ -26,8 +25,6 @@ import (
 
 const (
 	processName = "cirrus-fit"
-	// niceness gives the node's own threads three times the child's share of a contended processor.
-	niceness = 5
 	// stallTimeout ends a child that neither requests a file nor finishes.
 	stallTimeout = 30 * time.Minute
 )
@@ -77,18 +74,14 @@ func startProcess(ctx context.Context, errorOutput io.Writer) (*exec.Cmd, io.Wri
 	command := exec.CommandContext(ctx, executable)
 	command.Args = []string{processName}
 	command.Stderr = errorOutput
-	// Linux keeps a priority for each thread, and only a process group names them all.
-	command.SysProcAttr = &syscall.SysProcAttr{Setpgid: true}
 	input, inputError := command.StdinPipe()
 	output, outputError := command.StdoutPipe()
 	if err := errors.Join(inputError, outputError); err != nil {
 		return nil, nil, nil, err
 	}
-	if err := command.Start(); err != nil {
+	if err := startAtLowPriority(command); err != nil {
 		return nil, nil, nil, err
 	}
-	// This fails if the node itself has a lower priority, which the child then keeps.
-	_ = syscall.Setpriority(syscall.PRIO_PGRP, command.Process.Pid, niceness)
 	return command, input, output, nil
 }
 

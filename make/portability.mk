@@ -1,0 +1,27 @@
+PLATFORMS := windows/amd64 darwin/arm64 linux/arm64
+KERNEL_PACKAGES := ./internal/batchfile ./internal/bitset ./internal/imaging ./internal/linalg ./internal/generator/table/sampler
+# The packages in which goroutines share state. The race detector needs a C compiler.
+CONCURRENT_PACKAGES := ./client ./internal/coordinator ./internal/replication ./internal/rpc ./internal/transfer \
+	./internal/site/agent ./internal/storage/...
+
+.PHONY: check-platforms check-generated test-portable test-race
+
+test: check-platforms check-generated test-portable test-race
+
+check-platforms:
+	for platform in $(PLATFORMS); do \
+		GOOS=$${platform%/*} GOARCH=$${platform#*/} go build -o /dev/null ./cmd/cirrus || exit 1; \
+	done
+
+# Generates the assembly in a copy of the sources, and compares it with the committed files.
+check-generated:
+	directory=$$(mktemp -d) && trap 'rm -r "$$directory"' EXIT && \
+		mkdir "$$directory/tools" && cp -R internal "$$directory" && cp -R tools/asm "$$directory/tools" && \
+		go -C "$$directory/tools/asm" generate ./... && diff -r internal "$$directory/internal"
+
+# The Go fallbacks of the vector kernels must give the same rows, so the pinned views are read with them too.
+test-portable:
+	go test -tags purego $(KERNEL_PACKAGES) ./test/compatibility
+
+test-race:
+	CGO_ENABLED=1 go test -race -timeout 30m $(CONCURRENT_PACKAGES)
