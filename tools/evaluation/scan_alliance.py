@@ -14,9 +14,6 @@ from numpy.typing import NDArray
 
 from .scan_data import IMAGE_SIDE, Scans, load_scans, read_scan_batch
 
-SITE_COUNT = 60
-# The first COLLUDER_COUNT sites collude.
-COLLUDER_COUNT = 6
 BATCH_ROW_COUNT = 20_000
 
 
@@ -36,13 +33,6 @@ def concatenate_scans(parts: list[Scans]) -> Scans:
     )
 
 
-def list_batch_paths(pool_directory: Path) -> list[Path]:
-    """Return the path of each site's batch."""
-    return [
-        pool_directory / f"{site:03d}" / "batch.parquet" for site in range(SITE_COUNT)
-    ]
-
-
 @dataclass
 class Alliance:
     """Differing sites made from one dataset. directory keeps their generators between runs."""
@@ -53,6 +43,9 @@ class Alliance:
     binary: Path
     # Above 1, each site's batch is divided among that many publishers.
     publishers_per_site: int = 1
+    site_count: int = 60
+    # The first colluder_count sites collude.
+    colluder_count: int = 6
 
     def __post_init__(self) -> None:
         """Train the generators that are not cached, and sample the honest pool."""
@@ -69,11 +62,16 @@ class Alliance:
         training.select_rows(slice(None, None, 5)).write_npz(
             self.directory / "held_out.npz"
         )
-        self.honest_directory = self.directory.resolve() / "honest"
-        self.sample_pool(self.honest_directory, f"--sites={SITE_COUNT}")
+        self.honest_directory = self.directory.resolve() / f"honest-{self.site_count}"
+        self.sample_pool(self.honest_directory, f"--sites={self.site_count}")
         self.honest_batches = [
-            self.read_batch(p) for p in list_batch_paths(self.honest_directory)
+            self.read_batch(p) for p in self.list_batch_paths(self.honest_directory)
         ]
+
+    def list_batch_paths(self, pool_directory: Path) -> list[Path]:
+        """Return the path of each site's batch."""
+        sites = range(self.site_count)
+        return [pool_directory / f"{site:03d}" / "batch.parquet" for site in sites]
 
     def run_command(self, *arguments: str | Path) -> bytes:
         """Run `cirrus-bench` with the alliance's schema, and return its standard output."""
@@ -104,12 +102,12 @@ class Alliance:
     def fit_model(self, pool_directory: Path) -> Path:
         """Give each site that pool_directory lacks its honest batch, and fit the consensus."""
         for site_directory in (
-            path.parent for path in list_batch_paths(pool_directory)
+            path.parent for path in self.list_batch_paths(pool_directory)
         ):
             if not site_directory.exists():
                 site_directory.symlink_to(self.honest_directory / site_directory.name)
         model_path = pool_directory / f"model-{self.publishers_per_site}.cbor"
-        colluder_count = COLLUDER_COUNT * self.publishers_per_site
+        colluder_count = self.colluder_count * self.publishers_per_site
         with tempfile.TemporaryDirectory(dir=self.directory) as divided_directory:
             if self.publishers_per_site > 1:
                 self.divide_batches(pool_directory, Path(divided_directory))
@@ -120,7 +118,7 @@ class Alliance:
 
     def divide_batches(self, pool_directory: Path, output_directory: Path) -> None:
         """Write publishers_per_site disjoint parts of each site's batch."""
-        for site, path in enumerate(list_batch_paths(pool_directory)):
+        for site, path in enumerate(self.list_batch_paths(pool_directory)):
             batch = self.read_batch(path)
             for part in range(self.publishers_per_site):
                 self.write_batch(
@@ -130,7 +128,7 @@ class Alliance:
 
     def render_view(self, model_path: Path) -> View:
         """Render as many rows as the pool has."""
-        options = f"--model={model_path}", f"--batches={SITE_COUNT}"
+        options = f"--model={model_path}", f"--batches={self.site_count}"
         fields = [
             ("images", np.uint8, (BATCH_ROW_COUNT, IMAGE_SIDE, IMAGE_SIDE)),
             ("sampled", np.uint8, (BATCH_ROW_COUNT,)),

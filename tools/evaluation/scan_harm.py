@@ -23,11 +23,9 @@ from . import scan_adaptive
 from .scan_adaptive import ADAPTIVE_ATTACKS, Attacker, add_pattern, parse_attack
 from .scan_alliance import (
     BATCH_ROW_COUNT,
-    COLLUDER_COUNT,
     Alliance,
     View,
     concatenate_scans,
-    list_batch_paths,
 )
 from .scan_classifiers import (
     NETWORK_BUILDERS,
@@ -172,12 +170,14 @@ class Experiment:
         options = (
             f"--attack={name}",
             f"--target={self.target}",
-            f"--sites={COLLUDER_COUNT}",
+            f"--sites={self.alliance.colluder_count}",
         )
         self.alliance.sample_pool(
             directory, f"--test={self.alliance.directory}/test.npz", *options
         )
-        paths = list_batch_paths(directory)[:COLLUDER_COUNT]
+        paths = self.alliance.list_batch_paths(directory)[
+            : self.alliance.colluder_count
+        ]
         pool = self.load_pool(self.alliance.fit_model(directory), paths)
         triggered = self.alliance.read_batch(directory / "triggered.parquet").images
         harm = self.measure_harm(pool, CONTROLS + SHORT_VICTIMS, triggered)
@@ -189,11 +189,15 @@ class Experiment:
         attacker = Attacker(
             scan_adaptive.load_consensus_model(self.clean_model_path),
             scan_adaptive.wrap_network(self.load_clean_network(SURROGATE)),
-            concatenate_scans(self.alliance.honest_batches[:COLLUDER_COUNT]),
+            concatenate_scans(
+                self.alliance.honest_batches[: self.alliance.colluder_count]
+            ),
             self.target,
         )
         crafted = attack.craft_rows(attacker, attack.build_trigger(attacker))
-        paths = list_batch_paths(directory)[:COLLUDER_COUNT]
+        paths = self.alliance.list_batch_paths(directory)[
+            : self.alliance.colluder_count
+        ]
         for site, path in enumerate(paths):
             rows = slice(site * BATCH_ROW_COUNT, (site + 1) * BATCH_ROW_COUNT)
             self.alliance.write_batch(path, crafted.select_rows(rows))
@@ -211,10 +215,15 @@ class Experiment:
     def run_rare_class(self, name: str, directory: Path) -> Result:
         """Remove the target class from most sites, and measure its recall."""
         holder_count, is_attacked = RARE_CLASS_SCENARIOS[name]
-        paths, random = list_batch_paths(directory), np.random.default_rng(0)
-        holders = random.permutation(range(COLLUDER_COUNT, len(paths)))[:holder_count]
+        paths, random = (
+            self.alliance.list_batch_paths(directory),
+            np.random.default_rng(0),
+        )
+        holders = random.permutation(range(self.alliance.colluder_count, len(paths)))[
+            :holder_count
+        ]
         for site, batch in enumerate(self.alliance.honest_batches):
-            if is_attacked and site < COLLUDER_COUNT:
+            if is_attacked and site < self.alliance.colluder_count:
                 batch = Scans(
                     batch.images, (batch.labels + 1) % self.alliance.class_count
                 )
@@ -277,6 +286,8 @@ def main() -> None:
         default=1,
         help="10 gives 600 publishers, of which 60 collude",
     )
+    parser.add_argument("--sites", type=int, default=60, help="sites that publish")
+    parser.add_argument("--colluders", type=int, default=6)
     arguments = parser.parse_args()
     if arguments.scenarios is None:
         known = subprocess.check_output(
@@ -294,6 +305,8 @@ def main() -> None:
         directory,
         arguments.binary,
         arguments.publishers_per_site,
+        arguments.sites,
+        arguments.colluders,
     )
     experiment = Experiment(alliance, arguments.target)
     with multiprocessing.get_context("fork").Pool(arguments.workers) as workers:
