@@ -4,10 +4,14 @@ import (
 	"slices"
 
 	"gonum.org/v1/gonum/floats"
+	"gonum.org/v1/gonum/stat"
 )
 
-// scalingPassCount is the number of passes of iterative proportional fitting.
-const scalingPassCount = 6
+const (
+	// scalingPassCount is the number of passes of iterative proportional fitting.
+	scalingPassCount = 6
+	minProbability   = 1e-30
+)
 
 // conditional is the distribution of a column's bins in each of several states.
 type conditional struct {
@@ -49,9 +53,17 @@ func (c conditional) scaleOdds(factors []float64) {
 	c.normalizeStates()
 }
 
+// normalizeStates also keeps every probability positive, so that ratios and logarithms are defined.
 func (c conditional) normalizeStates() {
 	for probabilities := range slices.Chunk(c.probabilities, c.binCount) {
-		floats.Scale(1/floats.Sum(probabilities), probabilities)
+		sum := minProbability
+		for _, probability := range probabilities {
+			sum += probability
+		}
+		scale := 1 / sum
+		for bin, probability := range probabilities {
+			probabilities[bin] = probability*scale + minProbability
+		}
 	}
 }
 
@@ -69,4 +81,68 @@ func computeRatios(numerators, denominators []float64, smoothing float64) []floa
 		ratios[index] = (numerator + smoothing) / (denominators[index] + smoothing)
 	}
 	return ratios
+}
+
+// computeJoint returns the share of the rows in each bin of each state.
+func (c conditional) computeJoint() []float64 { return c.sumStates(c.shares, len(c.shares)) }
+
+// swapRoles returns the distribution of the states given the bin.
+func (c conditional) swapRoles() conditional {
+	swapped := conditional{len(c.shares), make([]float64, len(c.probabilities)), c.computeMarginal()}
+	for cell, share := range c.computeJoint() {
+		swapped.getState(cell % c.binCount)[cell/c.binCount] = share
+	}
+	swapped.normalizeStates()
+	return swapped
+}
+
+// mergeBins returns the distribution of groups of bins. A negative group conditions on the bin's absence.
+func (c conditional) mergeBins(groupOfBin []int) conditional {
+	groupCount := slices.Max(groupOfBin) + 1
+	merged := conditional{groupCount, make([]float64, len(c.shares)*groupCount), slices.Clone(c.shares)}
+	for state := range c.shares {
+		for bin, probability := range c.getState(state) {
+			if groupOfBin[bin] >= 0 {
+				merged.getState(state)[groupOfBin[bin]] += probability
+			}
+		}
+		merged.shares[state] *= floats.Sum(merged.getState(state))
+	}
+	merged.normalizeStates()
+	normalizeShares(merged.shares)
+	return merged
+}
+
+// splitStates divides each state equally often, into states with the given shares and an unchanged distribution.
+func (c conditional) splitStates(shares []float64) conditional {
+	split := conditional{c.binCount, make([]float64, 0, len(shares)*c.binCount), shares}
+	for state := range c.shares {
+		for range len(shares) / len(c.shares) {
+			split.probabilities = append(split.probabilities, c.getState(state)...)
+		}
+	}
+	return split
+}
+
+// fitCells takes the result of base.splitStates by the bins of a parent, and moves its joint
+// distribution with that parent toward joint. It keeps the distribution in each state of base, so
+// that correlated parents share an effect.
+func (c conditional) fitCells(base conditional, joint []float64, smoothing float64) {
+	parentBinCount := len(c.shares) / len(base.shares)
+	for range scalingPassCount {
+		c.scaleOdds(computeRatios(joint, c.sumStates(c.shares, parentBinCount), smoothing))
+		for state := range base.shares {
+			parts := conditional{c.binCount, c.probabilities[state*len(joint):][:len(joint)], c.shares[state*parentBinCount:][:parentBinCount]}
+			parts.fitMarginal(base.getState(state), 1)
+		}
+	}
+}
+
+// measureGain returns the mutual information, in nats, that the result of base.splitStates adds to base.
+func (c conditional) measureGain(base conditional) (information float64) {
+	parentBinCount := len(c.shares) / len(base.shares)
+	for state, share := range c.shares {
+		information += share * stat.KullbackLeibler(c.getState(state), base.getState(state/parentBinCount))
+	}
+	return information
 }

@@ -7,142 +7,78 @@ import (
 
 	"gonum.org/v1/gonum/floats"
 
-	"cirrus.example/cirrus/internal/binning"
 	"cirrus.example/cirrus/internal/parallel"
 )
 
-const (
-	// Each column gets up to maxParentCount parents, out of its parentCandidateCount most informative
-	// earlier columns. A parent must add minParentInformation, in nats.
-	maxParentCount, parentCandidateCount, minParentInformation = 12, 32, 0.0002
-	// maxStateCount limits the states that summarize a column's parents.
-	maxStateCount = 48
-)
+// candidateCount is the number of earlier columns, the most informative, on which a column can depend.
+const candidateCount = 32
 
-// family is the distribution of a column given earlier columns. Each parent multiplies the odds of
-// the child's bins. A state machine reads one parent at a time, so no table grows with their number.
+// family is a column and the earlier columns on which it may depend, the most informative first.
 type family struct {
-	child   int
-	parents []int
-	// fine is the child's fine bin given the first parent's fine bin, which is also the first state.
+	child      int
+	candidates []int
+	// fine is the child's fine bin given the first candidate's fine bin.
 	fine conditional
-	// transitions[i] maps a state and the coarse bin of parents[i+1] to the next state.
-	transitions [][]byte
-	// coarse is the child's coarse bin given the last state.
-	coarse conditional
 }
 
-// partition is a column at one resolution.
-type partition struct {
-	// bins[publisher][row] is the bin of a sampled cell, and shares the winsorized share of each bin.
-	bins   [][]byte
-	shares []float64
-}
-
-// networkFit holds the bins of every sampled cell, by column.
-type networkFit struct {
-	*pool
-	coarse, fine []partition
-	// zeroStates puts every row in state 0.
-	zeroStates [][]byte
-}
-
-func newNetworkFit(p *pool) *networkFit {
-	n := &networkFit{pool: p, coarse: make([]partition, len(p.columns)), fine: make([]partition, len(p.columns))}
-	n.zeroStates = slices.Repeat([][]byte{make([]byte, maxSampleRowCount)}, len(p.samples))
-	parallel.RunTasks(len(p.columns), func(column int) {
-		n.coarse[column], n.fine[column] = p.binColumn(column, &p.columns[column].coarse), p.binColumn(column, &p.columns[column].fine)
-	})
-	return n
-}
-
-func (p *pool) binColumn(column int, bins *binning.Bins) (binned partition) {
-	var histograms [][]float64
-	for _, sample := range p.samples {
-		indexes := make([]byte, sample.RowCount)
-		for row, code := range sample.Columns[column] {
-			indexes[row] = bins.OfCode[code]
+// chooseFamilies returns the columns in sampling order.
+func (p *pool) chooseFamilies(pairs [][]conditional) []family {
+	information := make([][]float64, len(pairs))
+	for child := range pairs {
+		information[child] = make([]float64, len(pairs))
+		for parent, pair := range pairs[child] {
+			if parent != child {
+				information[child][parent] = p.measureInformation(pair)
+			}
 		}
-		binned.bins, histograms = append(binned.bins, indexes), append(histograms, countCells(indexes, bins.Count))
 	}
-	binned.shares = p.combineCounts(histograms)
-	return binned
-}
-
-// fitPair returns the distribution of child given parent alone.
-func (n *networkFit) fitPair(parent, child partition) (_ conditional, information float64) {
-	return n.addParent(newMarginal(child.shares), n.zeroStates, parent, child)
-}
-
-// fitFamilies orders the columns along the maximum spanning tree of mutual information.
-func (n *networkFit) fitFamilies() []family {
-	columnCount := len(n.columns)
-	information := make([][]float64, columnCount)
-	for column := range information {
-		information[column] = make([]float64, columnCount)
-	}
-	parallel.RunTasks(columnCount, func(child int) {
-		for parent := range child {
-			_, value := n.fitPair(n.coarse[parent], n.coarse[child])
-			information[child][parent], information[parent][child] = value, value
-		}
-	})
-	order := orderColumns(information)
-	families := make([]family, columnCount)
-	parallel.RunTasks(columnCount, func(position int) {
-		child, candidates := order[position], slices.Clone(order[:position])
+	order := p.orderColumns(information)
+	families := make([]family, len(order))
+	parallel.RunTasks(len(order), func(position int) {
+		child := order[position]
+		candidates := slices.Clone(order[:position])
 		slices.SortStableFunc(candidates, func(a, b int) int { return cmp.Compare(information[child][b], information[child][a]) })
-		families[position] = n.fitFamily(child, candidates[:min(position, parentCandidateCount)])
+		f := family{child: child, candidates: candidates[:min(position, candidateCount)], fine: newMarginal(p.columns[child].fine.shares)}
+		if position > 0 {
+			f.fine = p.voteOnPair(&p.columns[candidates[0]].fine, &p.columns[child].fine)
+		}
+		families[position] = f
 	})
 	return families
 }
 
-// orderColumns is Prim's algorithm, started at the column with the most information in total.
-func orderColumns(information [][]float64) (order []int) {
-	totals, links := make([]float64, len(information)), make([]float64, len(information))
-	for column, values := range information {
-		totals[column] = floats.Sum(values)
+// measureInformation returns the mutual information of a pair, less the part that sampling noise explains.
+func (p *pool) measureInformation(pair conditional) float64 {
+	return pair.measureGain(newMarginal(pair.computeMarginal())) - p.estimateNoise(len(pair.shares), pair.binCount)
+}
+
+// estimateNoise returns the mutual information, in nats, that the votes give two independent columns.
+func (p *pool) estimateNoise(parentBinCount, childBinCount int) float64 {
+	return float64((parentBinCount-1)*(childBinCount-1)) / (p.typicalRowCount * float64(len(p.samples)))
+}
+
+// orderColumns follows the maximum spanning tree of information by Prim's algorithm, so that each
+// column comes after its closest relative. Numbers that are often missing come last: as parents,
+// their absence would change the weights of the others, which a sum cannot express.
+func (p *pool) orderColumns(information [][]float64) (order []int) {
+	const deferral = 1000
+	penalties := make([]float64, len(information))
+	priorities := make([]float64, len(information))
+	for index, column := range p.columns {
+		if column.isNumeric && column.coarse.shares[column.coarse.Count-1] > maxCompleteMissingShare {
+			penalties[index] = deferral
+		}
+		priorities[index] = floats.Sum(information[index]) - penalties[index]
 	}
-	for next := floats.MaxIdx(totals); len(order) < len(information); next = floats.MaxIdx(links) {
+	links := make([]float64, len(information))
+	for len(order) < len(information) {
+		next := floats.MaxIdx(priorities)
 		order = append(order, next)
+		penalties[next] = math.Inf(1)
 		for column, value := range information[next] {
 			links[column] = max(links[column], value)
 		}
-		for _, column := range order {
-			links[column] = math.Inf(-1)
-		}
+		floats.SubTo(priorities, links, penalties)
 	}
 	return order
-}
-
-// fitFamily adds candidates as parents in turn, and skips those that add too little information.
-func (n *networkFit) fitFamily(child int, candidates []int) family {
-	if len(candidates) == 0 {
-		return family{child: child, fine: newMarginal(n.fine[child].shares), coarse: newMarginal(n.coarse[child].shares)}
-	}
-	f, states := family{child: child, parents: []int{candidates[0]}}, n.fine[candidates[0]].bins
-	f.fine, _ = n.fitPair(n.fine[candidates[0]], n.fine[child])
-	f.coarse = n.columns[child].coarsenBins(f.fine)
-	for _, candidate := range candidates[1:] {
-		if split, information := n.addParent(f.coarse, states, n.coarse[candidate], n.coarse[child]); information > minParentInformation {
-			merged, transition := split.mergeStates(maxStateCount)
-			f.coarse, f.parents, f.transitions = merged, append(f.parents, candidate), append(f.transitions, transition)
-			states = applyTransition(transition, states, n.coarse[candidate])
-		}
-		if len(f.parents) == maxParentCount {
-			break
-		}
-	}
-	return f
-}
-
-func applyTransition(transition []byte, states [][]byte, parent partition) (nextStates [][]byte) {
-	for publisher, bins := range parent.bins {
-		next := slices.Clone(states[publisher])
-		for row, state := range next {
-			next[row] = transition[int(state)*len(parent.shares)+int(bins[row])]
-		}
-		nextStates = append(nextStates, next)
-	}
-	return nextStates
 }

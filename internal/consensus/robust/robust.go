@@ -1,12 +1,8 @@
 // Package robust holds means that a few arbitrary values cannot move outside the range of the others.
-// Each function sorts its values.
+// Each function reorders its values, and takes linear time on average.
 package robust
 
-import (
-	"slices"
-
-	"gonum.org/v1/gonum/floats"
-)
+import "gonum.org/v1/gonum/floats"
 
 // ComputeTrimmedMean drops the trimCount largest and smallest values.
 func ComputeTrimmedMean(values []float64, trimCount int) float64 {
@@ -25,7 +21,42 @@ func ComputeWinsorizedMean(values []float64, trimCount int) float64 {
 	return (floats.Sum(kept) + float64(trimCount)*(kept[0]+kept[len(kept)-1])) / float64(len(values))
 }
 
+// trimValues returns the remaining values, with the smallest first and the largest last.
 func trimValues(values []float64, trimCount int) []float64 {
-	slices.Sort(values)
-	return values[trimCount : len(values)-trimCount]
+	SelectRank(values, trimCount)
+	keptCount := len(values) - 2*trimCount
+	if keptCount > 1 {
+		SelectRank(values[trimCount+1:], keptCount-2)
+	}
+	return values[trimCount:][:keptCount]
+}
+
+// SelectRank returns the value that sorting would put at rank, and partitions values around it.
+// This is Hoare's quickselect; values must not hold NaN.
+func SelectRank(values []float64, rank int) float64 {
+	for start, end := 0, len(values)-1; start < end; {
+		pivot := values[rank]
+		left := start
+		right := end
+		for left <= right {
+			for values[left] < pivot {
+				left++
+			}
+			for values[right] > pivot {
+				right--
+			}
+			if left <= right {
+				values[left], values[right] = values[right], values[left]
+				left++
+				right--
+			}
+		}
+		if right < rank {
+			start = left
+		}
+		if rank < left {
+			end = right
+		}
+	}
+	return values[rank]
 }
