@@ -9,6 +9,9 @@ import (
 	"cirrus.example/cirrus/internal/labelmodel"
 )
 
+// particleCount is the number of the network's own rows on which each column is fitted.
+const particleCount = 40_000
+
 // The last three variables of a column, relative to its output.
 const (
 	coarseVariable = iota - 2 // the coarse bin, given the state that summarizes the parents
@@ -56,13 +59,15 @@ func (b *builder) appendNumber(f family) {
 	flagOfBin := make([]int, valueBinCount+1)
 	flagOfBin[valueBinCount] = 1
 	flag := b.newNode(f, flagOfBin, b.drawParticles(f, nil))
-	flag.addScore([]float64{0, 1})
+	flag.addScore([]float64{0, 1}, flagScore)
 	flagWeights := flag.fitDistribution()
 	flagVariable := b.appendVariable(buildVariable(flag.stateVariables, []byte{0, 0}, flagWeights))
 
 	valueOfBin := append(listIndexes(valueBinCount), -1)
 	value := b.newNode(f, valueOfBin, b.drawParticles(f, []int{flagVariable}))
-	value.addScore(computeNormalScores(value.marginal))
+	normalScores := computeNormalScores(value.marginal)
+	value.addScore(normalScores, locationScore)
+	value.addScore(floats.MulTo(make([]float64, valueBinCount), normalScores, normalScores), spreadScore)
 	value.tryFineBins(f.fine.mergeBins(convertBins(b.columns[f.child].mapFineBins())).mergeBins(valueOfBin))
 	var weights []float64
 	for probabilities := range slices.Chunk(value.fitDistribution(), valueBinCount) {
@@ -78,7 +83,7 @@ func (b *builder) appendCategory(f family) {
 	if countCommonBins(n.marginal) <= 2 {
 		indicator := make([]float64, column.coarse.Count)
 		indicator[floats.MaxIdx(n.marginal)] = 1
-		n.addScore(indicator)
+		n.addScore(indicator, flagScore)
 	}
 	n.tryFineBins(f.fine.mergeBins(convertBins(column.mapFineBins())))
 	weights := n.fitDistribution()

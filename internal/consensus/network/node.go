@@ -1,16 +1,18 @@
 package network
 
 import (
-	"slices"
-
 	"gonum.org/v1/gonum/stat"
 )
 
 const (
 	// A node has up to maxParentCount parents besides its score. Each must add minParentInformation,
-	// in nats, or minResidualInformation to a score, whose states it makes coarser.
-	maxParentCount       = 12
-	minParentInformation = 0.0002
+	// in nats, or minResidualInformation to the scores, whose states it makes coarser.
+	maxParentCount         = 12
+	minParentInformation   = 0.0002
+	minResidualInformation = 0.01
+	// minTableAdvantage is the information by which one parent's table must exceed the scores to replace them.
+	minTableAdvantage = 0.3
+	maxStateCount     = 48
 	// minParticleCount is the least number of rows on which a node's parents can be fitted.
 	minParticleCount = 200
 )
@@ -30,7 +32,8 @@ type node struct {
 	// states holds the state of each particle.
 	states       []byte
 	distribution conditional
-	hasScore     bool
+	// responses holds the function of the bin that each score predicts.
+	responses [][]float64
 }
 
 // newNode returns a node without parents. groupOfBin is the argument of conditional.mergeBins.
@@ -72,16 +75,14 @@ func (n *node) tryFineBins(distribution conditional) {
 	}
 	distribution.shares = countShares(n.particles.firstFine, len(distribution.shares))
 	margin := minParentInformation
-	if n.hasScore {
+	if len(n.responses) > 0 {
 		margin = minTableAdvantage
 	}
 	if n.measureInformation(distribution) < n.distribution.measureGain(newMarginal(n.marginal))+margin {
 		return
 	}
-	if n.hasScore {
-		n.network = n.network[:len(n.network)-1]
-	}
-	n.hasScore = false
+	n.network = n.network[:len(n.network)-len(n.responses)]
+	n.responses = nil
 	n.stateVariables = []int{n.outputs[n.candidates[0]] + fineVariable}
 	n.states = n.particles.firstFine
 	n.distribution = distribution
@@ -101,8 +102,13 @@ func (n *node) splitByValues(values []byte, valueCount int) (split conditional, 
 	return n.distribution.splitStates(countShares(contexts, len(n.distribution.shares)*valueCount)), contexts
 }
 
-// addParents multiplies the odds by a table of factors for each candidate that adds minInformation.
-func (n *node) addParents(minInformation float64, stateCount int) {
+// addParents multiplies the odds by a table of factors for each candidate whose association the
+// state does not yet reproduce.
+func (n *node) addParents() {
+	minInformation := minParentInformation
+	if len(n.responses) > 0 {
+		minInformation = minResidualInformation
+	}
 	parentCount := 0
 	for candidate, target := range n.targets {
 		split, contexts := n.splitByParent(candidate)
@@ -110,7 +116,7 @@ func (n *node) addParents(minInformation float64, stateCount int) {
 			continue
 		}
 		var transition []byte
-		n.distribution, transition = split.mergeStates(stateCount)
+		n.distribution, transition = split.mergeStates(maxStateCount)
 		for row, context := range contexts {
 			n.states[row] = transition[context]
 		}
@@ -136,39 +142,10 @@ func (n *node) fitParent(split, target conditional, minInformation float64) bool
 	return split.measureGain(n.distribution) > threshold
 }
 
-// addCorrection multiplies the odds by those of a second state machine, which is fitted to the small
-// associations that the first one misses. In one machine, merging states would round them away.
-func (n *node) addCorrection() {
-	correction := &node{
-		builder: n.builder, candidates: n.candidates, particles: n.particles,
-		states: make([]byte, len(n.states)), distribution: newMarginal(slices.Clone(n.marginal)),
-	}
-	for candidate, target := range n.targets {
-		split, _ := n.splitByParent(candidate)
-		residual := correction.distribution.splitStates(target.shares)
-		residual.scaleOdds(computeRatios(target.computeJoint(), split.sumStates(split.shares, len(target.shares)), n.getSmoothing()))
-		correction.targets = append(correction.targets, residual)
-	}
-	correction.addParents(minCorrectionInformation, correctionStateCount)
-	if len(correction.stateVariables) == 0 {
-		return
-	}
-	n.stateVariables = append(n.stateVariables, correction.stateVariables...)
-	n.distribution, _ = n.splitByValues(correction.states, len(correction.distribution.shares))
-	factors := slices.Repeat(n.marginal, len(correction.distribution.shares))
-	n.distribution.scaleOdds(computeRatios(correction.distribution.probabilities, factors, minShare))
-}
-
 // fitDistribution completes the node. It returns the distribution in each context of stateVariables,
 // rescaled so that the particles have the consensus marginal.
 func (n *node) fitDistribution() []float64 {
-	if n.hasScore {
-		n.addParents(minResidualInformation, maxStateCount)
-		n.addCorrection()
-	} else {
-		n.addParents(minParentInformation, maxStateCount)
-		if tune("CALL", 0) > 0 { n.addCorrection() }
-	}
+	n.addParents()
 	n.distribution.fitMarginal(n.marginal, scalingPassCount)
 	return n.distribution.probabilities
 }

@@ -50,9 +50,7 @@ func (p *pool) voteOnPair(parent, child *partition) conditional {
 	marginal := newMarginal(child.shares)
 	pair := marginal.splitStates(parent.shares)
 	pair.fitCells(marginal, p.combineCounts(counts), p.getSmoothing())
-	for range associationRoundCount {
-		pair.fitCells(marginal, p.voteOnCells(pair, counts), p.getSmoothing())
-	}
+	pair.fitCells(marginal, p.voteOnCells(pair, counts), p.getSmoothing())
 	return pair
 }
 
@@ -110,7 +108,7 @@ func (p *pool) voteOnCells(pair conditional, counts [][]float64) []float64 {
 			}
 		}
 		if len(votes) > 2*p.colluderCount {
-			shares[cell] *= robust.ComputeTrimmedMean(votes, max(p.colluderCount, int(associationTrimFraction*float64(len(votes)))))
+			shares[cell] *= robust.ComputeTrimmedMean(votes, p.colluderCount)
 		}
 	}
 	return shares

@@ -8,34 +8,54 @@ import (
 	"gonum.org/v1/gonum/mat"
 	"gonum.org/v1/gonum/stat"
 
+	"cirrus.example/cirrus/internal/consensus/robust"
 	"cirrus.example/cirrus/internal/generator/table/sampler"
 	"cirrus.example/cirrus/internal/linalg"
 )
 
 const (
-	scoreStateCount = 64
 	// polynomialDegree is that of a number's effect on a score, in the number's normal score.
 	polynomialDegree = 3
+	// scoreRidge and minScoreVariance, the least contribution of a parent, are relative to the response's variance.
+	scoreRidge       = 0.003
+	minScoreVariance = 0.00005
 	// minFeatureVariance limits the leverage of a value that few particles have.
 	minFeatureVariance = 1e-4
+)
+
+// scoreGrid divides the range of a score into equal states. tailShare of the particles lies beyond each end.
+type scoreGrid struct {
+	stateCount int
+	tailShare  float64
+	// maxSlope limits the search of tiltStates. No slope reproduces some spreads, and a steep one
+	// then destroys the location.
+	maxSlope float64
+}
+
+// A number has two scores, whose states must fit one byte together.
+var (
+	flagScore     = scoreGrid{stateCount: 64, tailShare: 0.0005, maxSlope: 60}
+	locationScore = scoreGrid{stateCount: 42, tailShare: 0.001, maxSlope: 60}
+	spreadScore   = scoreGrid{stateCount: 6, tailShare: 0.01, maxSlope: 2}
 )
 
 // feature is a standardized function of one candidate's coarse bin.
 type feature struct {
 	candidate int
 	values    []float64
-	// covariance is that with the response, in the consensus.
+	// covariance is that with the part of the response that the state does not explain.
 	covariance float64
 }
 
-// addScore makes the state a linear prediction of response[bin] from all candidates at once. Adding
+// addScore extends the state by a linear prediction of response[bin] from all candidates at once. Adding
 // parents one at a time misses effects that show only given another column, such as that of systolic
 // pressure given diastolic.
-func (n *node) addScore(response []float64) {
+func (n *node) addScore(response []float64, grid scoreGrid) {
 	response = standardizeValues(response, n.marginal)
 	var features []feature
+	residuals := n.measureResiduals(response)
 	for candidate := range n.candidates {
-		features = append(features, n.listFeatures(candidate, response)...)
+		features = append(features, n.listFeatures(candidate, residuals[candidate])...)
 	}
 	if len(features) == 0 {
 		return
@@ -50,8 +70,36 @@ func (n *node) addScore(response []float64) {
 		}
 	}
 	if len(kept) > 0 {
-		n.setScore(n.fitEffects(features, covariances, kept), response)
+		effects = n.fitEffects(features, covariances, kept)
+		covariance := 0.0
+		for candidate, effect := range effects {
+			for bin, value := range effect {
+				covariance += n.targets[candidate].shares[bin] * value * residuals[candidate][bin]
+			}
+		}
+		n.tiltStates(grid, n.appendScore(effects, grid), response, covariance)
+		n.responses = append(n.responses, response)
 	}
+}
+
+// measureResiduals returns, for each bin of each candidate, the consensus mean of response minus the node's.
+func (n *node) measureResiduals(response []float64) [][]float64 {
+	stateMeans := make([]float64, len(n.distribution.shares))
+	for state := range stateMeans {
+		stateMeans[state] = floats.Dot(n.distribution.getState(state), response)
+	}
+	residuals := make([][]float64, len(n.targets))
+	for candidate, target := range n.targets {
+		sums := make([]float64, len(target.shares))
+		for row, bin := range n.particles.coarse[candidate] {
+			sums[bin] += stateMeans[n.states[row]]
+		}
+		for bin, share := range target.shares {
+			sums[bin] = floats.Dot(target.getState(bin), response) - sums[bin]/(share*float64(len(n.states)))
+		}
+		residuals[candidate] = sums
+	}
+	return residuals
 }
 
 // standardizeValues returns a copy with mean 0 and variance about 1 under shares.
@@ -63,21 +111,17 @@ func standardizeValues(values, shares []float64) []float64 {
 	return standardized
 }
 
-// listFeatures returns a number's missing flag and polynomials, or a category's mean response.
-func (n *node) listFeatures(candidate int, response []float64) (features []feature) {
+// listFeatures returns a number's missing flag and polynomials, or a category's residuals.
+func (n *node) listFeatures(candidate int, residuals []float64) (features []feature) {
 	target := n.targets[candidate]
-	means := make([]float64, len(target.shares))
-	for bin := range means {
-		means[bin] = floats.Dot(target.getState(bin), response)
-	}
-	functions := [][]float64{means}
+	functions := [][]float64{residuals}
 	column := &n.columns[n.candidates[candidate]]
 	if column.isNumeric {
 		functions = listNumberFunctions(column.coarse.shares)
 	}
 	for _, values := range functions {
 		values = standardizeValues(values, target.shares)
-		covariance := stat.Mean(floats.MulTo(make([]float64, len(values)), values, means), target.shares)
+		covariance := stat.Mean(floats.MulTo(make([]float64, len(values)), values, residuals), target.shares)
 		features = append(features, feature{candidate, values, covariance})
 	}
 	return features
@@ -147,12 +191,12 @@ func (n *node) fitEffects(features []feature, covariances linalg.Matrix, indexes
 	return effects
 }
 
-// setScore appends the variable that divides the range of the particles' scores into equal states.
-func (n *node) setScore(effects [][]float64, response []float64) {
+// appendScore appends the variable that sums effects, and splits the states by it. It returns the
+// mean score of the particles in each of its values.
+func (n *node) appendScore(effects [][]float64, grid scoreGrid) []float64 {
 	scores := make([]float64, len(n.states))
-	variable := sampler.Variable{ValueCount: scoreStateCount}
+	variable := sampler.Variable{ValueCount: grid.stateCount}
 	var parentValues [][]byte
-	covariance := 0.0
 	for candidate, effect := range effects {
 		if effect == nil {
 			continue
@@ -160,59 +204,77 @@ func (n *node) setScore(effects [][]float64, response []float64) {
 		for row, bin := range n.particles.coarse[candidate] {
 			scores[row] += effect[bin]
 		}
-		for bin, share := range n.targets[candidate].shares {
-			covariance += share * effect[bin] * floats.Dot(n.targets[candidate].getState(bin), response)
-		}
 		variable.Parents = append(variable.Parents, n.outputs[n.candidates[candidate]]+coarseVariable)
 		parentValues = append(parentValues, n.particles.coarse[candidate])
 	}
-	lowest := floats.Min(scores)
-	step := (floats.Max(scores)-lowest)/scoreStateCount + 1e-9
-	for _, effect := range slices.DeleteFunc(effects, func(effect []float64) bool { return effect == nil }) {
-		summands := make([]int16, len(effect))
-		for bin, value := range effect {
-			summand := (value - lowest/float64(len(parentValues))) / step * sampler.SumUnit
-			summands[bin] = int16(min(max(math.Round(summand), math.MinInt16), math.MaxInt16))
-		}
-		variable.Summands = append(variable.Summands, summands)
+	reordered := slices.Clone(scores)
+	tailCount := int(grid.tailShare * float64(len(scores)))
+	lowest := robust.SelectRank(reordered, tailCount)
+	step := max(robust.SelectRank(reordered, len(scores)-1-tailCount)-lowest, stat.StdDev(scores, nil), 1e-9) / float64(grid.stateCount)
+	variable.SetSummands(slices.DeleteFunc(effects, func(effect []float64) bool { return effect == nil }), lowest, step)
+	values := make([]byte, len(scores))
+	variable.ComputeSums(values, parentValues)
+	n.stateVariables = append(n.stateVariables, n.appendVariable(variable))
+	var contexts []uint16
+	n.distribution, contexts = n.splitByValues(values, grid.stateCount)
+
+	// A value that no particle has keeps the middle of its interval.
+	means := floats.Span(make([]float64, grid.stateCount), lowest+step/2, lowest+step*(float64(grid.stateCount)-0.5))
+	counts := make([]float64, grid.stateCount)
+	for row, value := range values {
+		n.states[row] = byte(contexts[row])
+		counts[value]++
+		means[value] += (scores[row] - means[value]) / counts[value]
 	}
-	variable.ComputeSums(n.states, parentValues)
-	n.stateVariables = []int{n.appendVariable(variable)}
-	n.distribution = n.distribution.splitStates(countShares(n.states, scoreStateCount))
-	n.hasScore = true
-	n.tiltStates(floats.Span(make([]float64, scoreStateCount), lowest+step/2, lowest+step*(scoreStateCount-0.5)), response, covariance)
+	return means
 }
 
-// tiltStates multiplies the odds by exp(slope·score·response), with the slope that gives the two the
-// expected covariance. That is the distribution of greatest entropy: normal for a number, logistic for a flag.
-func (n *node) tiltStates(scores, response []float64, expectedCovariance float64) {
-	const stepCount, maxSlope = 14, 60.0
-	scores = slices.Clone(scores)
-	floats.AddConst(-stat.Mean(scores, n.distribution.shares), scores)
-	low := math.Log(1 / maxSlope)
-	high := math.Log(maxSlope)
-	for range stepCount {
-		middle := (low + high) / 2
-		for state, score := range scores {
-			logits := n.distribution.getState(state)
-			for bin, value := range response {
-				// The second term is the bin's offset if the score is calibrated, so few scaling passes remain.
-				logits[bin] = math.Log(n.marginal[bin]) + math.Exp(middle)*value*(score-expectedCovariance*value/2)
-			}
-			normalizer := floats.LogSumExp(logits)
-			for bin, logit := range logits {
-				logits[bin] = math.Exp(logit-normalizer) + minProbability
-			}
+// tiltStates multiplies the odds by exp(slope·score·response), with the slope that raises the covariance
+// of the two by addedCovariance. That is the distribution of greatest entropy: normal for a number,
+// and logistic for a flag. The last digit of a state is its index in scores.
+func (n *node) tiltStates(grid scoreGrid, scores, response []float64, addedCovariance float64) {
+	const stepCount, minSlope, maxExponent = 11, 0.02, 300
+	base := n.distribution
+	measureCovariance := func() (covariance float64) {
+		for state, share := range base.shares {
+			covariance += share * scores[state%len(scores)] * floats.Dot(n.distribution.getState(state), response)
 		}
-		n.distribution.fitMarginal(n.marginal, 2*scalingPassCount)
-		covariance := 0.0
-		for state, share := range n.distribution.shares {
-			covariance += share * scores[state] * floats.Dot(n.distribution.getState(state), response)
-		}
-		if covariance < expectedCovariance {
-			low = middle
-		} else {
-			high = middle
+		return covariance
+	}
+	expectedCovariance := measureCovariance() + addedCovariance
+	exponents := make([]float64, 0, len(base.probabilities))
+	for state := range base.shares {
+		for _, value := range n.removeEarlierResponses(response, base.getState(state)) {
+			// The second term is the bin's offset if the score is calibrated, so few scaling passes remain.
+			exponents = append(exponents, value*(scores[state%len(scores)]-addedCovariance*value/2))
 		}
 	}
+	n.distribution.probabilities = make([]float64, len(exponents))
+	low := minSlope
+	high := grid.maxSlope
+	for range stepCount {
+		slope := math.Sqrt(low * high)
+		for cell, exponent := range exponents {
+			n.distribution.probabilities[cell] = base.probabilities[cell] * math.Exp(min(max(slope*exponent, -maxExponent), maxExponent))
+		}
+		n.distribution.normalizeStates()
+		n.distribution.fitMarginal(n.marginal, scalingPassCount)
+		if measureCovariance() < expectedCovariance {
+			low = slope
+		} else {
+			high = slope
+		}
+	}
+}
+
+// removeEarlierResponses returns the part of response that is uncorrelated with the earlier scores'
+// responses under probabilities, so that a new score leaves their means as they are.
+func (n *node) removeEarlierResponses(response, probabilities []float64) []float64 {
+	remainder := slices.Clone(response)
+	for _, earlier := range n.responses {
+		earlier = standardizeValues(earlier, probabilities)
+		floats.AddScaled(remainder, -stat.Mean(floats.MulTo(make([]float64, len(earlier)), earlier, remainder), probabilities), earlier)
+	}
+	floats.AddConst(-floats.Dot(remainder, probabilities), remainder)
+	return remainder
 }

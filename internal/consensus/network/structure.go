@@ -10,8 +10,12 @@ import (
 	"cirrus.example/cirrus/internal/parallel"
 )
 
-// candidateCount is the number of earlier columns, the most informative, on which a column can depend.
-const candidateCount = 32
+const (
+	// candidateCount is the number of earlier columns, the most informative, on which a column can depend.
+	candidateCount = 32
+	// A number that is missing in more than maxEarlyMissingShare of the rows is drawn late.
+	maxEarlyMissingShare = 0.3
+)
 
 // family is a column and the earlier columns on which it may depend, the most informative first.
 type family struct {
@@ -65,7 +69,7 @@ func (p *pool) orderColumns(information [][]float64) (order []int) {
 	penalties := make([]float64, len(information))
 	priorities := make([]float64, len(information))
 	for index, column := range p.columns {
-		if column.isNumeric && column.coarse.shares[column.coarse.Count-1] > maxCompleteMissingShare {
+		if column.isNumeric && column.coarse.shares[column.coarse.Count-1] > maxEarlyMissingShare {
 			penalties[index] = deferral
 		}
 		priorities[index] = floats.Sum(information[index]) - penalties[index]

@@ -30,7 +30,7 @@ type Variable struct {
 	Width int    `json:"width"`
 	Table []byte `json:"table"`
 	// Summands, if not empty, replaces Table. The value is then not random: it is the sum of
-	// Summands[i][the value of Parents[i]], divided by SumUnit and clamped to the variable's values.
+	// Summands[i][the value of Parents[i]], divided by sumUnit and clamped to the variable's values.
 	Summands [][]int16 `json:"summands,omitempty"`
 }
 
@@ -48,8 +48,8 @@ func (n Network) Validate() error {
 			size = min(size*n[parent].ValueCount, 1<<31)
 		}
 		if len(variable.Summands) > 0 {
-			if err := n.validateSum(index); err != nil {
-				return err
+			if err := variable.validateSum(); err != nil {
+				return fmt.Errorf("variable %d %w", index, err)
 			}
 			continue
 		}
@@ -81,13 +81,12 @@ func (n Network) Sample(seed [32]byte, variables []int, outputs [][]byte) {
 	for firstRow := 0; firstRow < len(outputs[0]); firstRow += blockRowCount {
 		paddedRowCount := min(blockRowCount, (len(outputs[0])-firstRow+laneCount-1)/laneCount*laneCount)
 		getValues := func(variable int) []byte { return (*scratch)[variable*blockRowCount:][:paddedRowCount] }
+		isComputed := make([]bool, len(n))
 		for index, variable := range n {
 			if len(variable.Summands) > 0 {
-				parentValues := make([][]byte, len(variable.Parents))
-				for position, parent := range variable.Parents {
-					parentValues[position] = getValues(parent)
+				if !isComputed[index] {
+					n.computeSums(n.listReadySums(index, isComputed), getValues)
 				}
-				variable.ComputeSums(getValues(index), parentValues)
 				continue
 			}
 			parents = parents[:0]

@@ -1,52 +1,142 @@
 package sampler
 
-import "fmt"
-
-const (
-	// SumUnit is the summand that raises the value of a sum variable by 1.
-	SumUnit = 64
-	// sumChunkSize keeps the partial sums in the first-level cache.
-	sumChunkSize = 2048
+import (
+	"fmt"
+	"math"
+	"slices"
 )
 
-func (n Network) validateSum(index int) error {
-	variable := &n[index]
-	if len(variable.Summands) != len(variable.Parents) || variable.ValueCount < 1 || variable.ValueCount > 256 {
-		return fmt.Errorf("variable %d has %d values, %d parents and summands for %d; expected 1 to 256 values and equal counts",
-			index, variable.ValueCount, len(variable.Parents), len(variable.Summands))
+const (
+	// sumUnit is the summand that raises the value of a sum variable by 1.
+	sumUnit = 32
+	// The sums of up to sumLaneCount variables share a uint64, so one lookup of a parent serves them all.
+	sumLaneCount = 4
+	sumLaneBias  = 0x8000_8000_8000_8000
+	// sumChunkSize keeps the partial sums in the first-level cache.
+	sumChunkSize = 1024
+)
+
+// clampTable converts a biased sum over sumUnit to a value. A branch would be mispredicted.
+type clampTable [1 << 16 / sumUnit]byte
+
+// SetSummands makes the variable's value the index of the interval in which the sum of effects lies,
+// where effects[i] is indexed by the value of Parents[i]. The intervals have the width step, from lowest on.
+func (v *Variable) SetSummands(effects [][]float64, lowest, step float64) {
+	for limit := float64(math.MaxInt16); v.Summands == nil || v.boundSum() > math.MaxInt16; limit *= 0.8 {
+		v.Summands = make([][]int16, len(effects))
+		for parent, values := range effects {
+			for _, value := range values {
+				summand := (value - lowest/float64(len(effects))) / step * sumUnit
+				v.Summands[parent] = append(v.Summands[parent], int16(math.Round(min(max(summand, -limit), limit))))
+			}
+		}
+	}
+}
+
+// boundSum returns the largest magnitude of a partial sum.
+func (v *Variable) boundSum() (bound int) {
+	for _, summands := range v.Summands {
+		largest := 0
+		for _, summand := range summands {
+			largest = max(largest, int(summand), -int(summand))
+		}
+		bound += largest
+	}
+	return bound
+}
+
+func (v *Variable) validateSum() error {
+	if len(v.Summands) != len(v.Parents) || v.ValueCount < 1 || v.ValueCount > 256 {
+		return fmt.Errorf("has %d values, %d parents and summands for %d; expected 1 to 256 values and equal counts",
+			v.ValueCount, len(v.Parents), len(v.Summands))
+	}
+	if v.boundSum() > math.MaxInt16 {
+		return fmt.Errorf("has sums up to %d; expected at most %d", v.boundSum(), math.MaxInt16)
 	}
 	return nil
 }
 
 // ComputeSums writes the values of a sum variable to output, given the values of each of its parents.
 func (v *Variable) ComputeSums(output []byte, parentValues [][]byte) {
-	// One pass over the rows adds four parents, so the last group is padded with zero summands.
-	tables := make([][4][256]int16, (len(parentValues)+3)/4)
-	for parent, summands := range v.Summands {
-		copy(tables[parent/4][parent%4][:], summands)
-	}
-	var buffer [sumChunkSize]int32
-	for start := 0; start < len(output); start += sumChunkSize {
-		sums := buffer[:min(sumChunkSize, len(output)-start)]
-		clear(sums)
-		getValues := func(parent int) []byte { return parentValues[min(parent, len(parentValues)-1)][start:] }
-		for group := range tables {
-			addSummands(sums, &tables[group], getValues(4*group), getValues(4*group+1), getValues(4*group+2), getValues(4*group+3))
+	getValues := func(variable int) []byte {
+		if variable == 0 {
+			return output
 		}
-		values := output[start:][:len(sums)]
-		for row, sum := range sums {
-			values[row] = byte(min(uint32(max(sum, 0))/SumUnit, uint32(v.ValueCount-1)))
+		return parentValues[variable-1]
+	}
+	local := *v
+	local.Parents = nil
+	for parent := range parentValues {
+		local.Parents = append(local.Parents, 1+parent)
+	}
+	Network{local}.computeSums([]int{0}, getValues)
+}
+
+// listReadySums returns the sum variable at index, and the next ones whose parents all precede it.
+func (n Network) listReadySums(index int, isComputed []bool) (group []int) {
+	for next := index; next < len(n) && len(group) < sumLaneCount; next++ {
+		if len(n[next].Summands) > 0 && !isComputed[next] && slices.Max(n[next].Parents) < index {
+			group = append(group, next)
+			isComputed[next] = true
+		}
+	}
+	return group
+}
+
+// computeSums fills the values of a group of sum variables.
+func (n Network) computeSums(group []int, getValues func(variable int) []byte) {
+	var parents []int
+	for _, variable := range group {
+		parents = append(parents, n[variable].Parents...)
+	}
+	slices.Sort(parents)
+	parents = slices.Compact(parents)
+	// One pass over the rows adds four parents, so the last pass is padded with zero summands.
+	tables := make([][4][256]uint64, (len(parents)+3)/4)
+	for lane, variable := range group {
+		for position, summands := range n[variable].Summands {
+			parent, _ := slices.BinarySearch(parents, n[variable].Parents[position])
+			for value, summand := range summands[:min(len(summands), 256)] {
+				tables[parent/4][parent%4][value] += uint64(summand) << (16 * lane)
+			}
+		}
+	}
+	clamps := make([]clampTable, len(group))
+	for lane, variable := range group {
+		for step := range len(clamps[lane]) / 2 {
+			clamps[lane][len(clamps[lane])/2+step] = byte(min(step, n[variable].ValueCount-1))
+		}
+	}
+	var buffer [sumChunkSize]uint64
+	rowCount := len(getValues(group[0]))
+	for start := 0; start < rowCount; start += sumChunkSize {
+		sums := buffer[:min(sumChunkSize, rowCount-start)]
+		clear(sums)
+		getParent := func(parent int) []byte { return getValues(parents[min(parent, len(parents)-1)])[start:] }
+		for pass := range tables {
+			addSummands(sums, &tables[pass], getParent(4*pass), getParent(4*pass+1), getParent(4*pass+2), getParent(4*pass+3))
+		}
+		for lane, variable := range group {
+			extractLane(getValues(variable)[start:], sums, lane, &clamps[lane])
 		}
 	}
 }
 
-func addSummands(sums []int32, tables *[4][256]int16, first, second, third, fourth []byte) {
+func addSummands(sums []uint64, tables *[4][256]uint64, first, second, third, fourth []byte) {
 	first = first[:len(sums)]
 	second = second[:len(sums)]
 	third = third[:len(sums)]
 	fourth = fourth[:len(sums)]
 	for row := range sums {
-		sums[row] += int32(tables[0][first[row]]) + int32(tables[1][second[row]]) +
-			int32(tables[2][third[row]]) + int32(tables[3][fourth[row]])
+		sums[row] += tables[0][first[row]] + tables[1][second[row]] + tables[2][third[row]] + tables[3][fourth[row]]
+	}
+}
+
+// extractLane adds sumLaneBias, which makes every lane non-negative and so cancels the borrows between lanes.
+func extractLane(values []byte, sums []uint64, lane int, clamp *clampTable) {
+	values = values[:len(sums)]
+	shift := uint(16*lane) & 63
+	for row, sum := range sums {
+		values[row] = clamp[uint16((sum+sumLaneBias)>>shift)/sumUnit]
 	}
 }
