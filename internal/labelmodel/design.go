@@ -174,6 +174,27 @@ func (d *Design) ConvertWeights(offset float64, weights []float64) Coefficients 
 	return coefficients
 }
 
+// ConvertMainEffects returns the weights for which ConvertWeights, with the offset
+// coefficients.Intercept, gives the main effects of coefficients.
+func (d *Design) ConvertMainEffects(coefficients Coefficients) []float64 {
+	unrotated := make([]float64, d.CountMainFeatures())
+	for index, column := range d.Basis.Columns {
+		if index != d.Basis.LabelIndex {
+			ones := slices.Repeat([]float64{1}, column.CellCount)
+			copy(unrotated[d.getFeatureOffset(index):], solveLeastSquares(column.priorFactor, ones, column.SliceCells(coefficients.Cells)))
+		}
+	}
+	weights := make([]float64, len(d.Moments))
+	d.rotateVector(weights, unrotated)
+	return weights
+}
+
+func (d *Design) rotateVector(rotated, unrotated []float64) {
+	for _, block := range d.Blocks {
+		copy(rotated[block.Start:], multiplyVector(block.rotation, unrotated[block.Start:block.End]))
+	}
+}
+
 // addOwnProducts moves the products of two inputs of one column to that column's main effect.
 func (d *Design) addOwnProducts(coefficients *Coefficients, matrix linalg.Matrix) {
 	for _, column := range d.Basis.Columns {

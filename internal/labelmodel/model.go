@@ -38,6 +38,8 @@ type Logit struct {
 	// Pairs is in units of 2^-PairExponent. An empty list stands for zeros.
 	Pairs        []int16 `json:"pairs"`
 	PairExponent int     `json:"pair_exponent"`
+	// PairRange, if present, clamps the sum of the pair terms. It is in the units of Intercept.
+	PairRange *[2]int16 `json:"pair_range,omitempty"`
 }
 
 // Compile rounds the basis's LogitCount logits to integers. Values beyond the range of the format,
@@ -157,6 +159,9 @@ func (m *Model) validateLogit(tableSchema *schema.Schema, logit *Logit, pairCoun
 	if len(logit.Pairs) != pairCount || logit.PairExponent < 0 || logit.PairExponent > maxPairExponent {
 		return fmt.Errorf("found %d pairs with exponent %d; expected %d with exponent 0 to %d",
 			len(logit.Pairs), logit.PairExponent, pairCount, maxPairExponent)
+	}
+	if logit.PairRange != nil && logit.PairRange[0] > logit.PairRange[1] {
+		return fmt.Errorf("found the pair range %v; expected increasing bounds", *logit.PairRange)
 	}
 	if bound := slices.Max(m.boundProducts(logit.Pairs)); bound > maxExactInteger {
 		return fmt.Errorf("pair products reach %d; expected at most %d", bound, maxExactInteger)

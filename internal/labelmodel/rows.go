@@ -116,9 +116,7 @@ func (d *Design) SumFeatures(sums []float64, rows Rows, factors []float32) {
 		}
 		addTransposedProduct(unrotated[d.getFeatureOffset(column):], d.features[column], histograms[0][:])
 	}
-	for _, block := range d.Blocks {
-		copy(sums[block.Start:], multiplyVector(block.rotation, unrotated[block.Start:block.End]))
-	}
+	d.rotateVector(sums, unrotated)
 	if d.ScoreCount > 0 {
 		d.sumProducts(sums[len(unrotated):], rows.Scores, factors)
 	}

@@ -7,6 +7,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"regexp"
+	"slices"
 	"strconv"
 	"testing"
 
@@ -26,6 +27,7 @@ type probeResult struct {
 	Violations        []string
 	ReleaseCount      int
 	BudgetFraction    float64
+	GradientFractions []float64
 	EpsilonLowerBound float64
 }
 
@@ -64,6 +66,11 @@ func TestPrivacy(t *testing.T) {
 			t.Logf("%d releases; the worst planted patient loses %.3f of the budget", result.ReleaseCount, result.BudgetFraction)
 			require.Empty(t, result.Violations)
 			require.Positive(t, result.BudgetFraction)
+			if target == "table_generator" {
+				t.Logf("label gradients move by %.3f of their sensitivity", result.GradientFractions)
+				require.GreaterOrEqual(t, len(result.GradientFractions), 4, "too few settings fitted a label model")
+				require.Greater(t, slices.Min(result.GradientFractions), 0.5, "a halved sensitivity would go unnoticed")
+			}
 			for _, fault := range []string{"halved_sensitivity", "unbounded_rows"} {
 				require.NotEmpty(t, runProbe(t, probePath, target, fault, 0).Violations, fault)
 			}

@@ -19,16 +19,23 @@ const (
 	targetSignalToNoise = 150
 )
 
+// classPriorities describes how weighRows favored rare classes. It holds released values only.
+type classPriorities struct {
+	maximum int
+	// classCounts is without the bias of the priorities. It is nil if all of them are 1.
+	classCounts []float64
+}
+
 // weighRows bounds each patient's contribution.
 //
 // Noise is sized for a patient with the full number of rows, yet a rare class, such as the hours
 // before sepsis, covers few of any patient's rows. Such rows get a larger part of their patient's
-// weight. The second result then holds the released class counts without that bias; else it is nil.
-func weighRows(data *dataset.Dataset, accountant *dp.Accountant) (*dp.Weights, []float64) {
+// weight.
+func weighRows(data *dataset.Dataset, accountant *dp.Accountant) (*dp.Weights, classPriorities) {
 	weights, labels := dp.WeighRows(data, nil), data.Labels()
 	priorityLimit := float64(min(data.Schema.RowBound()/2, maxClassPriority))
 	if priorityLimit < minPriorityLimit {
-		return weights, nil
+		return weights, classPriorities{maximum: 1}
 	}
 	counts := accountant.ReleaseHistogram("classes", weights, data.Schema.ClassCount(),
 		func(row int) int { return int(labels[row]) }, classCountShare*accountant.RemainingShare())
@@ -39,9 +46,9 @@ func weighRows(data *dataset.Dataset, accountant *dp.Accountant) (*dp.Weights, [
 		priorities[class] = uint8(min(max(targetCount/counts.Values[class], 1), priorityLimit))
 	}
 	if slices.Max(priorities) == 1 {
-		return weights, nil
+		return weights, classPriorities{maximum: 1}
 	}
-	return dp.WeighRows(data, priorities), counts.Values
+	return dp.WeighRows(data, priorities), classPriorities{int(slices.Max(priorities)), counts.Values}
 }
 
 // restoreClassCounts undoes the effect of class priorities on the label's distribution.

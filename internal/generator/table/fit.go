@@ -9,6 +9,8 @@ import (
 
 	"cirrus.example/cirrus/internal/dataset"
 	"cirrus.example/cirrus/internal/dp"
+	"cirrus.example/cirrus/internal/generator/table/labelfit"
+	"cirrus.example/cirrus/internal/labelmodel"
 	"cirrus.example/cirrus/internal/schema"
 )
 
@@ -16,6 +18,8 @@ const (
 	// The shares of the budget. The rounds get the remainder.
 	histogramShare = 0.25
 	labelShare     = 0.18
+	// provisionalLabelShare replaces labelShare if a label model will redraw the network's labels.
+	provisionalLabelShare = 0.04
 	// selectionFraction is the part of a round's budget that selects its marginals.
 	selectionFraction = 0.1
 )
@@ -33,7 +37,7 @@ type fitter struct {
 // Fit spends the remaining budget of accountant on a generator for data, which may be empty.
 // It cannot fail, because a failure would reveal something about the data.
 func Fit(data *dataset.Dataset, accountant *dp.Accountant) *Generator {
-	weights, classCounts := weighRows(data, accountant)
+	weights, priorities := weighRows(data, accountant)
 	accountant = accountant.Split("table generator", accountant.RemainingShare())
 	histograms := measureHistograms(data, weights, accountant.Split("columns", histogramShare))
 	m := newIndependentModel(data.Schema, histograms)
@@ -41,14 +45,33 @@ func Fit(data *dataset.Dataset, accountant *dp.Accountant) *Generator {
 		schema: data.Schema, accountant: accountant, sensitivity: weights.Sensitivity(), model: m,
 		candidates: newCandidateSet(m.domain, m.labelIndex, data.Columns, weights),
 	}
-	f.plan = newPlan(m.rowCount/f.computeSigma(1), len(m.domain))
-	f.measureLabelMarginals(labelShare)
-	f.runRounds()
-	m.fitParameters(f.plan.finalIterationCount)
-	if classCounts != nil {
-		restoreClassCounts(m, classCounts)
+	reservedShare := f.chooseLabelModelShare()
+	f.fitNetwork(reservedShare)
+	var labelModel *labelmodel.Model
+	if reservedShare > 0 {
+		labelModel = f.fitLabelModel(labelfit.Input{Data: data, Weights: weights, MaxPriority: priorities.maximum})
 	}
-	return newGenerator(data.Schema, m)
+	if priorities.classCounts != nil {
+		restoreClassCounts(m, priorities.classCounts)
+	}
+	g := newGenerator(data.Schema, m)
+	if labelModel != nil {
+		g.setLabelModel(labelModel, m.domain[m.labelIndex].base)
+	}
+	return g
+}
+
+// fitNetwork spends all of the remaining budget but reservedShare, which is for a label model.
+func (f *fitter) fitNetwork(reservedShare float64) {
+	marginalShare := labelShare
+	if reservedShare > 0 {
+		marginalShare = provisionalLabelShare
+	}
+	roundShare := f.accountant.RemainingShare() - marginalShare - reservedShare
+	f.plan = newPlan(f.model.rowCount/f.computeSigma(roundShare), len(f.model.domain))
+	f.measureLabelMarginals(marginalShare)
+	f.runRounds(roundShare)
+	f.model.fitParameters(f.plan.finalIterationCount)
 }
 
 // newIndependentModel derives the bins of every column and a model without dependencies.
@@ -119,9 +142,9 @@ func (f *fitter) measureLabelMarginals(share float64) {
 	f.measureMarginals(scopes, finestScopes, share)
 }
 
-// runRounds spends the remaining budget equally over the rounds.
-func (f *fitter) runRounds() {
-	share := f.accountant.RemainingShare() / float64(f.plan.roundCount*f.plan.selectionsPerRound)
+// runRounds spends roundShare equally over the rounds.
+func (f *fitter) runRounds(roundShare float64) {
+	share := roundShare / float64(f.plan.roundCount*f.plan.selectionsPerRound)
 	selectionShare, measurementShare := selectionFraction*share, (1-selectionFraction)*share
 	m, sigma := f.model, f.computeSigma(measurementShare)
 	m.ridgeScale = m.rowCount / sigma

@@ -13,10 +13,10 @@ type plan struct {
 }
 
 // newPlan scales the work with signalToNoise: the row count over the noise of one histogram that
-// has the whole budget. Noisy data supports few marginals, so its fits are also cheap.
+// has the budget of all rounds. Noisy data supports few marginals, so its fits are also cheap.
 func newPlan(signalToNoise float64, columnCount int) plan {
 	// The scale is 1 for 35,000 one-row patients at epsilon 1.
-	scale := signalToNoise / 6000
+	scale := signalToNoise / 4530
 	clamp := func(value, low, high float64) float64 { return min(max(value, low), high) }
 	width := float64(columnCount)
 	selectionCount := clamp(3.3*math.Sqrt(scale), 0.6, 8) * width

@@ -2,7 +2,8 @@
 //
 // It follows the select, measure and fit loop of AIM (McKenna et al., 2022) over nested bins:
 // a dependency between two columns is measured at whichever resolution the budget can afford.
-// Only fit.go, classes.go, base.go and candidates.go touch private data.
+// A private logistic model then redraws the labels. Only fit.go, classes.go, base.go, candidates.go
+// and package labelfit touch private data.
 package table
 
 import (
@@ -12,10 +13,15 @@ import (
 	"cirrus.example/cirrus/internal/codec"
 	"cirrus.example/cirrus/internal/digest"
 	"cirrus.example/cirrus/internal/generator/table/sampler"
+	"cirrus.example/cirrus/internal/labelmodel"
 	"cirrus.example/cirrus/internal/schema"
 )
 
-var format = codec.Format{Name: "table generator", Version: 1}
+// A generator with a label model has version 2, so that a release which would ignore it refuses it.
+var (
+	networkFormat    = codec.Format{Name: "table generator", Version: 1}
+	labelModelFormat = codec.Format{Name: "table generator", Version: 2}
+)
 
 // Generator draws synthetic rows. It is immutable.
 type Generator struct {
@@ -28,6 +34,8 @@ type storedGenerator struct {
 	Network      sampler.Network `json:"network"`
 	// Outputs holds the variable of Network that draws each column's code.
 	Outputs []int `json:"outputs"`
+	// LabelModel, if present, replaces the labels of Network.
+	LabelModel *labelmodel.Model `json:"label_model,omitempty"`
 }
 
 func newGenerator(tableSchema *schema.Schema, m *model) *Generator {
@@ -36,24 +44,34 @@ func newGenerator(tableSchema *schema.Schema, m *model) *Generator {
 		network = append(network, column.compileCodes(outputs[index]))
 		outputs[index] = len(network) - 1
 	}
-	return &Generator{tableSchema, storedGenerator{tableSchema.Digest(), network, outputs}}
+	return &Generator{tableSchema, storedGenerator{SchemaDigest: tableSchema.Digest(), Network: network, Outputs: outputs}}
 }
 
 // Sample draws rowCount independent rows. Equal arguments give equal rows on every processor.
 func (g *Generator) Sample(seed [32]byte, rowCount int) *batch.Batch {
 	rows := batch.NewPooled(g.schema, rowCount)
 	g.stored.Network.Sample(seed, g.stored.Outputs, rows.Columns)
+	if g.stored.LabelModel != nil {
+		g.stored.LabelModel.DrawLabels(rows.Labels(), rows.Columns, seed)
+	}
 	return rows
 }
 
 // Marshal returns the encoding that Load reads.
-func (g *Generator) Marshal() []byte { return format.Marshal(g.stored) }
+func (g *Generator) Marshal() []byte {
+	if g.stored.LabelModel == nil {
+		return networkFormat.Marshal(g.stored)
+	}
+	return labelModelFormat.Marshal(g.stored)
+}
 
 // Load decodes and validates a generator that was fitted for tableSchema.
 func Load(tableSchema *schema.Schema, encoded []byte) (*Generator, error) {
 	g := &Generator{schema: tableSchema}
-	if err := format.Unmarshal(encoded, &g.stored); err != nil {
-		return nil, err
+	if networkFormat.Unmarshal(encoded, &g.stored) != nil {
+		if err := labelModelFormat.Unmarshal(encoded, &g.stored); err != nil {
+			return nil, err
+		}
 	}
 	if g.stored.SchemaDigest != tableSchema.Digest() || len(g.stored.Outputs) != len(tableSchema.Columns) {
 		return nil, fmt.Errorf("generator was fitted for a schema other than that of table %q", tableSchema.Name)
@@ -66,6 +84,11 @@ func Load(tableSchema *schema.Schema, encoded []byte) (*Generator, error) {
 		if output < 0 || output >= len(network) || network[output].ValueCount != countCodes(tableSchema, column) {
 			return nil, fmt.Errorf("generator is corrupt: variable %d does not draw the codes of column %q",
 				output, tableSchema.Columns[column].Name)
+		}
+	}
+	if g.stored.LabelModel != nil {
+		if err := g.stored.LabelModel.Validate(tableSchema); err != nil {
+			return nil, fmt.Errorf("generator is corrupt: %w", err)
 		}
 	}
 	return g, nil

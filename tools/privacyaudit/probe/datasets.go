@@ -35,6 +35,18 @@ func simulateBackground(source *schema.Schema, patientCount, rowBound int) *data
 	return data
 }
 
+// addClass moves every fifth row of data to a new class.
+func addClass(data *dataset.Dataset) {
+	var definition schema.Schema
+	must(0, json.Unmarshal([]byte(data.Schema.Document()), &definition))
+	label := &definition.Columns[data.Schema.LabelIndex()]
+	label.Values = append(label.Values, "added")
+	data.Schema = must(schema.Parse(must(json.Marshal(definition))))
+	for row := 0; row < data.RowCount(); row += 5 {
+		data.Labels()[row] = byte(len(label.Values) - 1)
+	}
+}
+
 // cellSource returns the cells of a planted patient's rows in one column.
 type cellSource func(data *dataset.Dataset, column int) []byte
 

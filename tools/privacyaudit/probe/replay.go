@@ -7,9 +7,11 @@ import (
 	"fmt"
 	"math"
 	"slices"
+	"strings"
 	"sync"
 
 	"cirrus.example/cirrus/internal/dp"
+	"cirrus.example/cirrus/internal/schema"
 )
 
 type replayResult struct {
@@ -17,6 +19,9 @@ type replayResult struct {
 	ReleaseCount int
 	// BudgetFraction is the largest zCDP loss of a planted patient, over the fit's budget.
 	BudgetFraction float64
+	// GradientFractions holds, for each setting that fitted a label model, the largest movement of a
+	// gradient over its declared sensitivity.
+	GradientFractions []float64
 }
 
 type release struct {
@@ -31,18 +36,35 @@ type replay struct {
 	replayedCount int
 	rho           float64
 	violations    []string
+	// gradientFraction is zero until a label gradient is replayed.
+	gradientFraction float64
+}
+
+type replaySetting struct {
+	epsilon       float64
+	rowBound      int
+	hasExtraClass bool
+}
+
+// listReplaySettings has large epsilons to reach the code paths of large datasets, such as a label
+// model with pairs, and large row bounds to reach class priorities.
+func (t target) listReplaySettings() []replaySetting {
+	settings := []replaySetting{{declaredEpsilon, 4, false}, {declaredEpsilon, 1, false}, {30, 4, false}, {10, 40, false}}
+	if t.isGenerator && t.schema.Kind == schema.KindTable {
+		settings = append(settings, replaySetting{300, 1, false}, replaySetting{300, 40, false}, replaySetting{300, 4, true})
+	}
+	return settings
 }
 
 // auditByReplay checks the premises of the privacy proof on real fits. Given equal outputs so far,
 // a fit on a neighboring dataset must make the same release, with an input within the declared
 // sensitivity, and must end with the same bytes: any other difference has bypassed the noise.
 func auditByReplay(t target) (result replayResult) {
-	// The large epsilon reaches the code paths of large datasets; the large bound, class priorities.
-	for _, setting := range []struct {
-		epsilon  float64
-		rowBound int
-	}{{declaredEpsilon, 4}, {declaredEpsilon, 1}, {30, 4}, {10, 40}} {
+	for _, setting := range t.listReplaySettings() {
 		data, r := simulateBackground(t.schema, 3000, setting.rowBound), &replay{releases: map[string]release{}}
+		if setting.hasExtraClass {
+			addClass(data)
+		}
 		dp.Intercept = r.recordRelease
 		expected := t.fitArtifact(data, newAccountant(setting.epsilon)).Marshal()
 		dp.Intercept = r.replayRelease
@@ -58,6 +80,9 @@ func auditByReplay(t target) (result replayResult) {
 			if result.Violations = r.violations; len(r.violations) > 0 {
 				return result
 			}
+		}
+		if r.gradientFraction > 0 {
+			result.GradientFractions = append(result.GradientFractions, r.gradientFraction)
 		}
 	}
 	return result
@@ -96,6 +121,9 @@ func (r *replay) replayRelease(key string, mechanism dp.Mechanism, input []int64
 	}
 	distance := math.Sqrt(squaredDistance)
 	r.check(distance <= float64(sensitivity), "release %s moved by %g; its declared sensitivity is %d", key, distance, sensitivity)
+	if strings.HasSuffix(key, "label gradient") {
+		r.gradientFraction = max(r.gradientFraction, distance/float64(sensitivity))
+	}
 	r.replayedCount++
 	r.rho += squaredDistance / (2 * output.Sigma * output.Sigma)
 	return recorded.output.Divide(1)

@@ -1,0 +1,116 @@
+package table
+
+import (
+	"math"
+	"slices"
+
+	"gonum.org/v1/gonum/floats"
+	"gonum.org/v1/gonum/stat"
+
+	"cirrus.example/cirrus/internal/generator/table/labelfit"
+	"cirrus.example/cirrus/internal/labelmodel"
+)
+
+const (
+	// The ratio of a minority class's rows to the noise of the whole budget decides the label model's
+	// share. At epsilon 1, the thresholds are about 150 and 1,700 one-row patients.
+	minEventSignalToNoise  = 25
+	weakEventSignalToNoise = 300
+	weakLabelModelShare    = 0.45
+	labelModelShare        = 0.3
+	// maxLabelTableCount bounds classes times columns, to which the time of a draw is proportional.
+	maxLabelTableCount = 1280
+	// The network keeps its labels if a logistic model's log loss on them exceeds its own by this factor.
+	maxLossRatio = 1.15
+	// calibrationRowCount rows compare the two models, and set the intercepts.
+	calibrationRowCount  = 20_000
+	maxSyntheticRowCount = 200_000
+)
+
+// chooseLabelModelShare returns the share of the budget for a label model, or 0 for none.
+func (f *fitter) chooseLabelModelShare() float64 {
+	m := f.model
+	classShares := m.domain[m.labelIndex].base
+	signalToNoise := m.rowCount / f.computeSigma(1)
+	eventSignalToNoise := signalToNoise * (1 - floats.Max(classShares)) / float64(len(classShares)-1)
+	if eventSignalToNoise < minEventSignalToNoise || len(classShares)*len(m.domain) > maxLabelTableCount {
+		return 0
+	}
+	if eventSignalToNoise < weakEventSignalToNoise {
+		return weakLabelModelShare
+	}
+	return labelModelShare
+}
+
+// fitLabelModel spends the remaining budget. It returns nil if the label is too sharp a function of the
+// other columns for a logistic model, as a diagnosis defined by thresholds is.
+func (f *fitter) fitLabelModel(input labelfit.Input) *labelmodel.Model {
+	m := f.model
+	syntheticRowCount := int(min(max(2*m.rowCount, calibrationRowCount), maxSyntheticRowCount))
+	input.Synthetic = newGenerator(f.schema, m).Sample([32]byte{}, syntheticRowCount).Columns
+	input.RowCount = m.rowCount
+	if f.isLabelSharp(labelmodel.SliceColumns(input.Synthetic, 0, calibrationRowCount)) {
+		f.measureLabelMarginals(f.accountant.RemainingShare())
+		m.fitParameters(f.plan.finalIterationCount)
+		return nil
+	}
+	return labelfit.Fit(input, f.accountant.Split("label model", f.accountant.RemainingShare()))
+}
+
+func (f *fitter) isLabelSharp(synthetic [][]byte) bool {
+	m := f.model
+	maxLoss := maxLossRatio * m.computeLabelLoss(synthetic)
+	// The entropy is the loss of a constant model, so it spares most weak labels a fit.
+	return stat.Entropy(m.domain[m.labelIndex].base) > maxLoss && labelfit.ComputeBestLoss(f.schema, synthetic, m.rowCount) > maxLoss
+}
+
+// computeLabelLoss returns the mean log loss of the network's own label probabilities on its samples.
+func (m *model) computeLabelLoss(columns [][]byte) float64 {
+	label := m.domain[m.labelIndex]
+	binMasses := label.computeBinMasses(label.finestStage)
+	labels := columns[m.labelIndex]
+	logits := make([]float64, len(labels)*len(binMasses))
+	for _, f := range m.factors {
+		if f.scope.getStage(m.labelIndex) > 0 {
+			m.addFactorLogits(logits, f, columns)
+		}
+	}
+	loss := 0.0
+	for row, bin := range translateBytes(labels, label.mapCodes()) {
+		rowLogits := logits[row*len(binMasses):][:len(binMasses)]
+		loss += floats.LogSumExp(rowLogits) - rowLogits[bin] - math.Log(label.base[labels[row]]/binMasses[bin])
+	}
+	return loss / float64(len(labels))
+}
+
+// addFactorLogits adds the logarithm of f to the logit of each row and each of the label's finest bins.
+func (m *model) addFactorLogits(logits []float64, f *factor, columns [][]byte) {
+	mapOffsets := func(column int) []int32 { return m.domain.mapCells([]axis{m.domain.getFinestAxis(column)}, &f.scope) }
+	cells := make([]int32, len(columns[0]))
+	for a := range f.scope.iterateAxes() {
+		if a.column != m.labelIndex {
+			offsets := mapOffsets(a.column)
+			for row, bin := range translateBytes(columns[a.column], m.domain[a.column].mapCodes()) {
+				cells[row] += offsets[bin]
+			}
+		}
+	}
+	values := slices.Clone(f.parameters)
+	for cell, base := range f.base {
+		values[cell] += math.Log(base)
+	}
+	labelOffsets := mapOffsets(m.labelIndex)
+	for row, cell := range cells {
+		for bin, offset := range labelOffsets {
+			logits[row*len(labelOffsets)+bin] += values[cell+offset]
+		}
+	}
+}
+
+// setLabelModel makes labelModel redraw the labels, in proportion to classShares.
+func (g *Generator) setLabelModel(labelModel *labelmodel.Model, classShares []float64) {
+	columns := g.Sample([32]byte{1}, calibrationRowCount).Columns
+	labelModel.LimitPairs(columns)
+	labelModel.MatchPrevalences(columns, classShares)
+	g.stored.LabelModel = labelModel
+}

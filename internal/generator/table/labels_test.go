@@ -1,0 +1,109 @@
+package table
+
+import (
+	"crypto/sha256"
+	"fmt"
+	"math"
+	"math/rand/v2"
+	"os"
+	"strings"
+	"testing"
+	"testing/cryptotest"
+
+	"github.com/stretchr/testify/require"
+
+	"cirrus.example/cirrus/internal/consensus/softlabel"
+	"cirrus.example/cirrus/internal/schema"
+)
+
+// newRiskSchema has the label, a flag and eight numbers, in that order.
+func newRiskSchema(classCount, rowBound int) *schema.Schema {
+	document := fmt.Sprintf("name: risk\nkind: table\npatient_id: id\nmax_rows_per_patient: %d\nlabel: y\ncolumns:\n"+
+		"- {name: y, type: category, values: [%s]}\n- {name: flag, type: category, values: [a, b]}\n",
+		rowBound, strings.Join(strings.Split("abcd"[:classCount], ""), ","))
+	for index := range 8 {
+		document += fmt.Sprintf("- {name: n%d, type: integer, min: 0, max: 100}\n", index)
+	}
+	return schema.MustParse(document)
+}
+
+// computeRiskLogit has a flag in 1% of the rows, two slopes and an interaction.
+func computeRiskLogit(row []byte, class int) float64 {
+	if class == 0 {
+		return 0
+	}
+	standardize := func(column int) float64 { return (float64(row[column]) - 50) / 21 }
+	return -2.5 + float64(row[1]) + 0.5*standardize(1+class) - 0.3*standardize(5) + 0.25*standardize(6)*standardize(7)
+}
+
+func drawRiskRow(random *rand.Rand, classCount int) []byte {
+	row := []byte{0, byte(random.IntN(100) / 99)}
+	shared := random.IntN(51)
+	for range 8 {
+		row = append(row, byte(shared+random.IntN(51)))
+	}
+	bestScore := math.Inf(-1)
+	for class := range classCount {
+		score := computeRiskLogit(row, class) - math.Log(random.ExpFloat64())
+		if score > bestScore {
+			bestScore = score
+			row[0] = byte(class)
+		}
+	}
+	return row
+}
+
+func TestLabelModelRecoversTrueLogits(t *testing.T) {
+	for _, setting := range []struct{ classCount, rowBound int }{{2, 1}, {4, 1}, {2, 16}} {
+		cryptotest.SetGlobalRandom(t, 1)
+		classCount := setting.classCount
+		tableSchema := newRiskSchema(classCount, setting.rowBound)
+		data := buildDataset(tableSchema, 100_000, func(random *rand.Rand) []byte { return drawRiskRow(random, classCount) })
+		fitted, err := Load(tableSchema, fitGenerator(t, data, 2*float64(setting.rowBound)).Marshal())
+		require.NoError(t, err)
+		require.NotNil(t, fitted.stored.LabelModel)
+
+		logits := fitted.stored.LabelModel.ComputeLogits(data.Columns)
+		var squaredError, flagError, flagCount, caseCount float64
+		cells := make([]byte, len(data.Columns))
+		for row := range data.RowCount() {
+			for column, codes := range data.Columns {
+				cells[column] = codes[row]
+			}
+			logitError := float64(logits[row*classCount+1]-logits[row*classCount])/softlabel.LogitUnit - computeRiskLogit(cells, 1)
+			squaredError += logitError * logitError
+			flagError += float64(cells[1]) * logitError
+			flagCount += float64(cells[1])
+			if cells[0] == 1 {
+				caseCount++
+			}
+		}
+		rowCount := float64(data.RowCount())
+		require.Less(t, math.Sqrt(squaredError/rowCount), 0.25, "%+v", setting)
+		require.InDelta(t, 0, flagError/flagCount, 0.3, "%+v", setting)
+		require.InDelta(t, caseCount/rowCount, computeFrequency(fitted.Sample([32]byte{}, 100_000), 0, 1), 0.006, "%+v", setting)
+	}
+}
+
+func TestNetworkKeepsWeakAndSharpLabels(t *testing.T) {
+	cryptotest.SetGlobalRandom(t, 1)
+	weak := buildDataset(newRiskSchema(2, 1), 500, func(random *rand.Rand) []byte { return drawRiskRow(random, 2) })
+	require.Nil(t, fitGenerator(t, weak, 1).stored.LabelModel)
+	sharp := buildDataset(newRiskSchema(2, 1), 50_000, func(random *rand.Rand) []byte {
+		row := drawRiskRow(random, 2)
+		row[0] = row[2] / 70
+		return row
+	})
+	require.Nil(t, fitGenerator(t, sharp, 1).stored.LabelModel)
+}
+
+// Release 0.3.0 wrote the generator and computed the digest.
+func TestVersion1GeneratorSamplesTheSameBytes(t *testing.T) {
+	encoded, err := os.ReadFile("testdata/version1.generator")
+	require.NoError(t, err)
+	loaded, err := Load(testSchema, encoded)
+	require.NoError(t, err)
+	require.Equal(t, encoded, loaded.Marshal())
+	require.Equal(t, "e8fca54fd8f6733428222b93ff84eb3894d78f613f2381f6e97128d53509e9b9",
+		fmt.Sprintf("%x", sha256.Sum256(loaded.Sample([32]byte{7}, 45_001).Bytes())))
+}
