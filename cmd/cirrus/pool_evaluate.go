@@ -3,6 +3,8 @@ package main
 import (
 	"cmp"
 	"context"
+	"errors"
+	"fmt"
 
 	"github.com/spf13/cobra"
 	"golang.org/x/sync/errgroup"
@@ -10,73 +12,148 @@ import (
 	"cirrus.example/cirrus/client"
 	"cirrus.example/cirrus/internal/batchfile"
 	"cirrus.example/cirrus/internal/cli"
+	"cirrus.example/cirrus/internal/dataset"
 	"cirrus.example/cirrus/internal/learner"
 	"cirrus.example/cirrus/internal/records"
+	"cirrus.example/cirrus/internal/schema"
 )
 
-// maxEvaluationBatchCount supplies about as many rows as learner.Train draws.
-const maxEvaluationBatchCount = 64
+const (
+	// maxEvaluationBatchCount supplies about as many rows as learner.Train uses.
+	maxEvaluationBatchCount = 64
+	evaluationFoldCount     = 5
+)
 
 type evaluationReport struct {
+	// Metrics describes the model that was trained on the view alone.
 	learner.Metrics
 	Version            int64           `json:"version"`
 	View               client.ViewKind `json:"view"`
 	TrainingBatchCount int             `json:"training_batch_count"`
 	TestRowCount       int             `json:"test_row_count"`
+	// Comparison is absent if the local records have too few rows outside their largest class.
+	Comparison *learner.Comparison `json:"comparison,omitempty"`
+}
+
+// evaluation holds what the online phase of the command passes to its offline phase.
+type evaluation struct {
+	input    inputFlags
+	mapping  records.Mapping
+	schema   *schema.Schema
+	examples []learner.Examples
+	report   evaluationReport
 }
 
 func init() {
 	command := &cobra.Command{
 		Use:   "evaluate",
-		Short: "Train a small model on a version and test it on local records",
-		Long: "Train a small neural network on a version and test it on local records.\n" +
+		Short: "Test whether a version helps to predict the label of local records",
+		Long: "Train a small model on your records, on a version, and on both, and test each on patients that it did not see.\n" +
 			"Nothing about the records is sent. The result has no noise, so keep it as private as they are.",
-		Example: "  cirrus pool evaluate --profile reader --table labs --input test.csv",
+		Example: "  cirrus pool evaluate --profile reader --table labs --input labs.csv",
 	}
 	selection := addSelectionFlags(command, client.ViewConsensus)
-	var input inputFlags
-	input.addInputFlags(command)
+	var e evaluation
+	e.input.addInputFlags(command)
 	cli.AddJSONFlag(command)
 	runWithVersion(command, func(command *cobra.Command, _ *client.Client, version *client.Version) error {
-		mapping, err := input.loadMapping()
-		if err != nil {
-			return err
-		}
-		view, err := selection.openView(command, version)
-		if err != nil {
-			return err
-		}
-		totals, err := selection.visitBatches(command.Context(), view, func(client.Batch) error { return nil })
-		if err != nil {
-			return err
-		}
-		totals.warnAboutRecalls(command)
-		examples, err := downloadExamples(command.Context(), selection, view, totals.batchCount)
-		if err != nil {
-			return err
-		}
-		// The records are opened after the last request, so no request can depend on them.
-		testRows, inputReport, err := readRecords(view.Schema, records.ExpandPatterns(input.inputPatterns), mapping)
-		if err != nil {
-			return err
-		}
-		if len(inputReport.Issues) > 0 {
-			command.PrintErrln("warning: some test records were not used as written; 'cirrus site check' lists them.", summarizeInput(inputReport))
-		}
-		model, err := learner.Train(view.Schema, examples, uint64(version.Number))
-		if err != nil {
-			return err
-		}
-		report := evaluationReport{Version: version.Number, View: view.Kind, TrainingBatchCount: len(examples), TestRowCount: testRows.RowCount()}
-		if report.Metrics, err = model.Evaluate(testRows.Columns); err != nil {
-			return err
-		}
-		return cli.PrintReport(command, report, func(text *cli.Text) {
-			text.AddLine("Trained on %d batches of the %s view of version %d.", report.TrainingBatchCount, view.Kind, version.Number)
-			text.AddLine("On %d local rows: AUC %.3f, accuracy %.1f%%", report.TestRowCount, report.AUC, 100*report.Accuracy)
-		})
+		return e.downloadView(command, selection, version)
 	})
+	runOnline := command.RunE
+	command.RunE = func(command *cobra.Command, arguments []string) error {
+		if err := runOnline(command, arguments); err != nil {
+			return err
+		}
+		// The client and its background requests have ended, so nothing that is sent can depend on the records.
+		return e.evaluateRecords(command)
+	}
 	poolCommand.AddCommand(command)
+}
+
+func (e *evaluation) downloadView(command *cobra.Command, selection *batchSelection, version *client.Version) (err error) {
+	if e.mapping, err = e.input.loadMapping(); err != nil {
+		return err
+	}
+	view, err := selection.openView(command, version)
+	if err != nil {
+		return err
+	}
+	totals, err := selection.visitBatches(command.Context(), view, func(client.Batch) error { return nil })
+	if err != nil {
+		return err
+	}
+	totals.warnAboutRecalls(command)
+	e.schema = view.Schema
+	e.examples, err = downloadExamples(command.Context(), selection, view, totals.batchCount)
+	e.report = evaluationReport{Version: version.Number, View: view.Kind, TrainingBatchCount: len(e.examples)}
+	return err
+}
+
+func (e *evaluation) evaluateRecords(command *cobra.Command) error {
+	cli.RestoreSignals(command, nil)
+	data, inputReport, err := readRecords(e.schema, records.ExpandPatterns(e.input.inputPatterns), e.mapping)
+	if err != nil {
+		return err
+	}
+	if len(inputReport.Issues) > 0 {
+		command.PrintErrln("warning: some records were not used as written; 'cirrus site check' lists them.", summarizeInput(inputReport))
+	}
+	if err := e.compareModels(data); err != nil {
+		return err
+	}
+	return cli.PrintReport(command, e.report, e.report.formatText)
+}
+
+func (e *evaluation) compareModels(data *dataset.Dataset) error {
+	defer cli.StartProgress("Training", -1).Finish()
+	e.report.TestRowCount = data.RowCount()
+	seed := uint64(e.report.Version)
+	comparison, err := learner.Compare(data, e.examples, learner.CompareOptions{FoldCount: evaluationFoldCount, Seed: seed})
+	if !errors.Is(err, learner.ErrTooFewRows) {
+		e.report.Metrics = comparison.Synthetic
+		e.report.Comparison = &comparison
+		return err
+	}
+	model, err := learner.Train(e.schema, e.examples, seed)
+	if err != nil {
+		return err
+	}
+	e.report.Metrics, err = model.Evaluate(data.Columns)
+	return err
+}
+
+func (r evaluationReport) formatText(text *cli.Text) {
+	text.AddLine("Trained on %d batches of the %s view of version %d.", r.TrainingBatchCount, r.View, r.Version)
+	text.AddLine("On %d local rows: AUC %.3f, accuracy %.1f%%", r.TestRowCount, r.AUC, 100*r.Accuracy)
+	c := r.Comparison
+	if c == nil {
+		text.AddLine("A comparison with your own rows needs %d of them outside the largest class.", learner.MinMinorityRowCount)
+		return
+	}
+	formatGain := func(gain learner.Estimate) string {
+		return fmt.Sprintf("%+.3f (%+.3f to %+.3f)", gain.Value, gain.Low, gain.High)
+	}
+	text.AddLine("")
+	text.AddLine("Trained on\tAUC\tGain over your rows (95%% interval)")
+	text.AddLine("Your rows\t%.3f\t", c.Own.AUC)
+	text.AddLine("The view\t%.3f\t%s", c.Synthetic.AUC, formatGain(c.SyntheticGain))
+	text.AddLine("Both\t%.3f\t%s", c.Combined.AUC, formatGain(c.CombinedGain))
+	text.AddLine("")
+	text.AddLine("%s", describeComparison(c))
+	text.AddLine("This tests patients like yours. It cannot show what the pool adds at other hospitals.")
+}
+
+func describeComparison(c *learner.Comparison) string {
+	switch {
+	case c.SyntheticGain.Low > 0 && c.Synthetic.AUC > c.Combined.AUC:
+		return "The pool helps: the view alone gives the best model."
+	case c.CombinedGain.Low > 0:
+		return "The pool helps: train on your rows together with the view."
+	case c.CombinedGain.High < 0:
+		return "The pool does not help: your rows alone give the best model."
+	default:
+		return "The pool makes no measurable difference."
+	}
 }
 
 // downloadExamples reads evenly spaced batches of the batchCount selected ones.

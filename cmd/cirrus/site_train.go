@@ -13,6 +13,7 @@ import (
 	"cirrus.example/cirrus/internal/dp/budget"
 	"cirrus.example/cirrus/internal/protocol"
 	"cirrus.example/cirrus/internal/records"
+	"cirrus.example/cirrus/internal/site/quality"
 	"cirrus.example/cirrus/internal/site/state"
 	"cirrus.example/cirrus/internal/site/training"
 )
@@ -23,6 +24,8 @@ type trainResult struct {
 	Spent         budget.Budget        `json:"spent"`
 	Cap           budget.Budget        `json:"cap"`
 	QualityReport string               `json:"quality_report,omitempty"`
+	// verdict depends on the records without noise, so it is in neither format of the report.
+	verdict quality.Verdict
 }
 
 func init() {
@@ -77,6 +80,11 @@ func (f *fitFlags) trainSite(command *cobra.Command) error {
 	if err != nil {
 		return err
 	}
+	if term.IsTerminal(int(os.Stderr.Fd())) {
+		for _, warning := range result.verdict.Warnings {
+			command.PrintErrln("WARNING:", warning)
+		}
+	}
 	return cli.PrintReport(command, result, result.formatText)
 }
 
@@ -88,7 +96,8 @@ func fitArtifacts(site *state.Site, data *dataset.Dataset, input *records.Report
 		return result, err
 	}
 	if first := result.Artifacts[0]; first.Kind == protocol.ArtifactGenerator {
-		if result.QualityReport, err = training.SaveQualityReport(site, first.ID, data, input); err != nil {
+		result.QualityReport, result.verdict, err = training.SaveQualityReport(site, first.ID, data, input)
+		if err != nil {
 			return result, fmt.Errorf("the artifacts are saved, but the quality report is not: %w", err)
 		}
 	}

@@ -1,8 +1,6 @@
 package learner
 
 import (
-	"slices"
-
 	"gonum.org/v1/gonum/stat"
 
 	"cirrus.example/cirrus/internal/linalg"
@@ -50,9 +48,9 @@ func computeMeanImage(sets []Examples, columnIndex int) []float32 {
 	mean, pixels := make([]float32, schema.ImageSize), make([]float32, schema.ImageSize)
 	var imageCount float32
 	for _, set := range sets {
-		for image := range slices.Chunk(set.Columns[columnIndex], schema.ImageSize) {
+		for _, row := range set.Rows {
 			imageCount++
-			linalg.ConvertBytes(pixels, image)
+			linalg.ConvertBytes(pixels, set.Columns[columnIndex][int(row)*schema.ImageSize:][:schema.ImageSize])
 			linalg.Combine(mean, 1-1/imageCount, pixels, 1/imageCount)
 		}
 	}
@@ -65,8 +63,8 @@ func standardizeCodes(sets []Examples, columnIndex, levelCount int) []float32 {
 		codes[code], counts[code] = float64(code), 1 // The pseudocounts keep the deviation positive.
 	}
 	for _, set := range sets {
-		for _, code := range set.Columns[columnIndex] {
-			counts[code]++
+		for _, row := range set.Rows {
+			counts[set.Columns[columnIndex][row]]++
 		}
 	}
 	mean, deviation := stat.MeanStdDev(codes, counts[:levelCount])

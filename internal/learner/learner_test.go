@@ -1,10 +1,14 @@
 package learner
 
 import (
+	"math/rand/v2"
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
+	"cirrus.example/cirrus/internal/dataset"
+	"cirrus.example/cirrus/internal/labelmodel"
 	"cirrus.example/cirrus/internal/schema"
 	"cirrus.example/cirrus/internal/simulator"
 )
@@ -35,4 +39,50 @@ func TestDegenerateInputIsRefused(t *testing.T) {
 	clear(data.Labels())
 	_, err = model.Evaluate(data.Columns)
 	require.ErrorContains(t, err, "1 distinct labels")
+}
+
+func TestAUCCountsTiesAsHalf(t *testing.T) {
+	auc, influences := computeAUC([]scoredRow{{0.9, 0, true}, {0.5, 1, true}, {0.5, 2, false}, {0.1, 3, false}})
+	require.Equal(t, 0.875, auc)
+	require.Equal(t, []float64{0.0625, -0.0625, -0.0625, 0.0625}, influences)
+}
+
+func TestCompareSeparatesUsefulAndUselessRows(t *testing.T) {
+	tableSchema := simulator.LabSchema()
+	data := simulator.Simulate(tableSchema, 1, 0, 1500)
+	other := simulator.Simulate(tableSchema, 2, 0, 30_000)
+	options := CompareOptions{FoldCount: 3, Seed: 1}
+	useful, err := Compare(data, []Examples{{Columns: other.Columns}}, options)
+	require.NoError(t, err)
+	require.Positive(t, useful.OwnSignal.Low)
+	require.Positive(t, useful.SyntheticGain.Low)
+	require.Positive(t, useful.CombinedGain.Low)
+
+	slices.Reverse(other.Labels())
+	useless, err := Compare(data, []Examples{{Columns: other.Columns}}, options)
+	require.NoError(t, err)
+	require.Equal(t, useful.Own, useless.Own)
+	require.Negative(t, useless.SyntheticGain.High)
+	require.Negative(t, useless.CombinedGain.High)
+}
+
+// Each patient has five equal rows with a random label, so a split by row would find a strong signal.
+func TestCompareKeepsEachPatientInOneFold(t *testing.T) {
+	source := simulator.Simulate(simulator.LabSchema(), 1, 0, 300)
+	data := &dataset.Dataset{Schema: source.Schema, PatientCount: source.RowCount()}
+	random := rand.New(rand.NewPCG(1, 1))
+	for row := range source.RowCount() {
+		source.Labels()[row] = byte(random.IntN(2))
+		data.Patients = append(data.Patients, slices.Repeat([]uint32{uint32(row)}, 5)...)
+	}
+	data.Columns = labelmodel.SelectRows(source.Columns, data.Patients)
+	comparison, err := Compare(data, []Examples{{Columns: source.Columns}}, CompareOptions{FoldCount: 5, SkipCombined: true})
+	require.NoError(t, err)
+	require.Negative(t, comparison.OwnSignal.Low)
+	// Independent rows would give an interval of under half this width.
+	require.Greater(t, comparison.OwnSignal.High-comparison.OwnSignal.Low, 0.08)
+
+	clear(data.Labels()[MinMinorityRowCount-1:])
+	_, err = Compare(data, nil, CompareOptions{FoldCount: 5})
+	require.ErrorIs(t, err, ErrTooFewRows)
 }

@@ -1,11 +1,11 @@
 package learner
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 
-	"gonum.org/v1/gonum/integrate"
-	"gonum.org/v1/gonum/stat"
+	"gonum.org/v1/gonum/floats"
 )
 
 // Metrics describes a model on test rows.
@@ -15,28 +15,86 @@ type Metrics struct {
 	Accuracy float64 `json:"accuracy"`
 }
 
+// evaluation adds each row's influence on the AUC. The variance of an AUC, or of the difference of
+// two, is the sum of the squares of these (DeLong, DeLong and Clarke-Pearson, 1988).
+type evaluation struct {
+	Metrics
+	influences []float64
+}
+
 // Evaluate compares the model's predictions with the labels in columns.
 func (m *Model) Evaluate(columns [][]byte) (Metrics, error) {
-	labels, classCount := columns[m.schema.LabelIndex()], m.schema.ClassCount()
+	probabilities := m.predictProbabilities(Examples{Columns: columns}.listRows(m.schema))
+	result, err := evaluateProbabilities(probabilities, columns[m.schema.LabelIndex()], m.schema.ClassCount())
+	return result.Metrics, err
+}
+
+func evaluateProbabilities(probabilities []float32, labels []byte, classCount int) (evaluation, error) {
 	classes := slices.Compact(slices.Sorted(slices.Values(labels)))
 	if len(classes) < 2 {
-		return Metrics{}, fmt.Errorf("the test rows have %d distinct labels; AUC needs at least 2", len(classes))
+		return evaluation{}, fmt.Errorf("the test rows have %d distinct labels; AUC needs at least 2", len(classes))
 	}
-	var metrics Metrics
-	probabilities := m.predictProbabilities(columns)
+	if classCount == 2 {
+		// Both classes have the same curve, and float32 resolves the small probabilities of class 1 better.
+		classes = classes[1:]
+	}
+	result := evaluation{influences: make([]float64, len(labels))}
 	for row, label := range labels {
-		if predicted := probabilities[row*classCount:][:classCount]; slices.Index(predicted, slices.Max(predicted)) == int(label) {
-			metrics.Accuracy++
+		predicted := probabilities[row*classCount:][:classCount]
+		if slices.Index(predicted, slices.Max(predicted)) == int(label) {
+			result.Accuracy++
 		}
 	}
-	scores, isPositive := make([]float64, len(labels)), make([]bool, len(labels))
+	result.Accuracy /= float64(len(labels))
+	scores := make([]scoredRow, len(labels))
 	for _, class := range classes {
 		for row, label := range labels {
-			scores[row], isPositive[row] = float64(probabilities[row*classCount+int(class)]), label == class
+			scores[row] = scoredRow{probabilities[row*classCount+int(class)], uint32(row), label == class}
 		}
-		stat.SortWeightedLabeled(scores, isPositive, nil)
-		truePositiveRates, falsePositiveRates, _ := stat.ROC(nil, scores, isPositive, nil)
-		metrics.AUC += integrate.Trapezoidal(falsePositiveRates, truePositiveRates)
+		auc, influences := computeAUC(scores)
+		result.AUC += auc / float64(len(classes))
+		floats.AddScaled(result.influences, 1/float64(len(classes)), influences)
 	}
-	return Metrics{metrics.AUC / float64(len(classes)), metrics.Accuracy / float64(len(labels))}, nil
+	return result, nil
+}
+
+type scoredRow struct {
+	score      float32
+	row        uint32
+	isPositive bool
+}
+
+// computeAUC counts a tie as half a correctly ordered pair. It reorders scores.
+func computeAUC(scores []scoredRow) (auc float64, influences []float64) {
+	slices.SortFunc(scores, func(a, b scoredRow) int { return cmp.Compare(a.score, b.score) })
+	// lowerCounts holds, for each row, the rows of the other kind that have a lower score.
+	lowerCounts := make([]float64, len(scores))
+	var positiveCount, negativeCount float64
+	for start, end := 0, 0; start < len(scores); start = end {
+		lowerPositiveCount := positiveCount
+		lowerNegativeCount := negativeCount
+		for ; end < len(scores) && scores[end].score == scores[start].score; end++ {
+			if scores[end].isPositive {
+				positiveCount++
+			} else {
+				negativeCount++
+			}
+		}
+		for _, tied := range scores[start:end] {
+			lowerCounts[tied.row] = (lowerPositiveCount + positiveCount) / 2
+			if tied.isPositive {
+				lowerCounts[tied.row] = (lowerNegativeCount + negativeCount) / 2
+				auc += lowerCounts[tied.row]
+			}
+		}
+	}
+	auc /= positiveCount * negativeCount
+	influences = make([]float64, len(scores))
+	for _, scored := range scores {
+		influences[scored.row] = (1 - lowerCounts[scored.row]/positiveCount - auc) / negativeCount
+		if scored.isPositive {
+			influences[scored.row] = (lowerCounts[scored.row]/negativeCount - auc) / positiveCount
+		}
+	}
+	return auc, influences
 }

@@ -82,6 +82,8 @@ func TestPinnedVersionSurvivesGrowthRecallAndOutage(t *testing.T) {
 
 	evaluation := a.runAs("reader", "pool", "evaluate", "--table", "labs", "--json", "--input", a.simulateRecords(t, "test-9"))
 	require.Greater(t, decodeOutput[learner.Metrics](t, evaluation, 0).AUC, 0.75)
+	comparison := decodeOutput[struct{ Comparison learner.Comparison }](t, evaluation, 0).Comparison
+	require.Greater(t, min(comparison.Own.AUC, comparison.Synthetic.AUC, comparison.Combined.AUC), 0.75)
 
 	a.runAs("operator", "alliance", "recall", "--site", "site-2", "--all", "--reason", "mislabeled").requireExitStatus(t, 0)
 	require.Equal(t, siteCount-1, a.countSharedFiles(t, "consensus"))

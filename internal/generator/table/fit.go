@@ -56,7 +56,7 @@ func Fit(data *dataset.Dataset, accountant *dp.Accountant) *Generator {
 	}
 	g := newGenerator(data.Schema, m)
 	if labelModel != nil {
-		g.setLabelModel(labelModel, m.domain[m.labelIndex].base)
+		g.setLabelModel(labelModel, m.computeClassShares())
 	}
 	return g
 }

@@ -107,6 +107,19 @@ func (m *model) addFactorLogits(logits []float64, f *factor, columns [][]byte) {
 	}
 }
 
+// computeClassShares returns the label's fitted distribution. Every marginal with the label measures
+// it, so it is more exact than the label's histogram.
+func (m *model) computeClassShares() []float64 {
+	label := m.domain[m.labelIndex]
+	f := m.findFactor(newScope(m.domain.getFinestAxis(m.labelIndex)))
+	binMasses := label.computeBinMasses(label.finestStage)
+	shares := make([]float64, len(label.base))
+	for class, bin := range label.mapCodes() {
+		shares[class] = f.values[bin] * f.gradients[bin] * label.base[class] / binMasses[bin]
+	}
+	return shares
+}
+
 // setLabelModel makes labelModel redraw the labels, in proportion to classShares.
 func (g *Generator) setLabelModel(labelModel *labelmodel.Model, classShares []float64) {
 	columns := g.Sample([32]byte{1}, calibrationRowCount).Columns

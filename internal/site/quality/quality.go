@@ -27,10 +27,23 @@ type page struct {
 	MeanDistance           float64
 	LabelPairs, OtherPairs []bin
 	Classes                []classView
+	Verdict                Verdict
 }
 
-// RenderReport returns a self-contained HTML page that shows data beside a sample of generator.
-func RenderReport(data *dataset.Dataset, input *records.Report, generator state.ArtifactInfo, sample *batch.Batch) ([]byte, error) {
+// ChooseSampleRowCount returns the size of the sample for RenderReport. A table's is large, so that
+// a rare label has enough rows to train on.
+func ChooseSampleRowCount(tableSchema *schema.Schema) int {
+	if tableSchema.Kind == schema.KindScan {
+		return batch.DefaultRowCount
+	}
+	return batch.MaxRowCount
+}
+
+// RenderReport returns a self-contained HTML page that shows data beside a sample of generator,
+// and the verdict at its top.
+func RenderReport(
+	data *dataset.Dataset, input *records.Report, generator state.ArtifactInfo, sample *batch.Batch,
+) ([]byte, Verdict, error) {
 	content := page{Generator: generator, Input: input, SampleRowCount: sample.RowCount}
 	for index := range data.Schema.Columns {
 		if index != data.Schema.ImageIndex() {
@@ -48,6 +61,7 @@ func RenderReport(data *dataset.Dataset, input *records.Report, generator state.
 	} else {
 		content.LabelPairs, content.OtherPairs = compareCorrelations(data.Schema, data.Columns, sample.Columns)
 	}
+	content.Verdict = judgeGenerator(data, sample, &content)
 
 	functions := template.FuncMap{
 		"formatPercent": func(fraction float64) string { return fmt.Sprintf("%.1f%%", 100*fraction) },
@@ -55,5 +69,5 @@ func RenderReport(data *dataset.Dataset, input *records.Report, generator state.
 	}
 	var output bytes.Buffer
 	err := template.Must(template.New("report").Funcs(functions).Parse(reportSource)).Execute(&output, content)
-	return output.Bytes(), err
+	return output.Bytes(), content.Verdict, err
 }

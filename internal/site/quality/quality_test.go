@@ -26,7 +26,7 @@ var smallData = &dataset.Dataset{
 
 func renderPage(t *testing.T, data *dataset.Dataset) string {
 	input := &records.Report{Issues: []records.Issue{{Column: "<script>", Examples: []string{"Jane Doe"}}}}
-	page, err := RenderReport(data, input, state.ArtifactInfo{}, batch.New(data.Schema, 10))
+	page, _, err := RenderReport(data, input, state.ArtifactInfo{}, batch.New(data.Schema, 10))
 	require.NoError(t, err)
 	require.Contains(t, string(page), "PRIVATE")
 	for _, forbidden := range []string{"<script", "://", "NaN", "Inf", "ZgotmplZ", "Jane Doe"} {

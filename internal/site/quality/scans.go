@@ -15,6 +15,8 @@ const (
 	gridColumnCount = 8
 	gridRowCount    = 2
 	gridPitch       = schema.ImageSide + 1
+
+	maxSummaryScanCount = 200_000
 )
 
 // classView holds the mean real and the mean synthetic scan of one class, and a grid of synthetic ones.
@@ -27,34 +29,53 @@ type classView struct {
 // compareScans shows no real scan, because the report is stored where the networked process and
 // its backups can read it.
 func compareScans(data *dataset.Dataset, sample *batch.Batch) (views []classView) {
+	actual := summarizeClasses(data.Pixels(), data.Labels(), data.Schema.ClassCount())
+	synthetic := summarizeClasses(sample.Pixels(), sample.Labels(), data.Schema.ClassCount())
 	for class, name := range data.Schema.Columns[data.Schema.LabelIndex()].Values {
 		views = append(views, classView{
 			Name:          name,
-			RealMean:      renderMean(data.Pixels(), data.Labels(), byte(class)),
-			SyntheticMean: renderMean(sample.Pixels(), sample.Labels(), byte(class)),
+			RealMean:      actual[class].renderMean(),
+			SyntheticMean: synthetic[class].renderMean(),
 			Synthetic:     renderGrid(sample.Pixels(), sample.Labels(), byte(class)),
 		})
 	}
 	return views
 }
 
-// renderMean returns the mean scan of class as a PNG data URL, or "" if it has too few scans.
-func renderMean(pixels, labels []byte, class byte) template.URL {
-	sums, scanCount := make([]int, schema.ImageSize), 0
-	for row, label := range labels {
-		if label == class {
-			scanCount++
-			for index, pixel := range pixels[row*schema.ImageSize:][:schema.ImageSize] {
-				sums[index] += int(pixel)
-			}
+// classSummary holds sums over the scans of one class.
+type classSummary struct {
+	scanCount int
+	pixelSums [schema.ImageSize]int
+	squareSum int
+}
+
+// summarizeClasses uses evenly spaced scans of a large set.
+func summarizeClasses(pixels, labels []byte, classCount int) []classSummary {
+	summaries := make([]classSummary, classCount)
+	for row := 0; row < len(labels); row += len(labels)/maxSummaryScanCount + 1 {
+		summary := &summaries[labels[row]]
+		summary.scanCount++
+		scan := pixels[row*schema.ImageSize:][:schema.ImageSize]
+		for index, pixel := range scan {
+			summary.pixelSums[index] += int(pixel)
+			summary.squareSum += int(pixel) * int(pixel)
 		}
 	}
-	if scanCount < rareRowCount {
+	return summaries
+}
+
+func (s *classSummary) computeMean(pixel int) float64 {
+	return float64(s.pixelSums[pixel]) / float64(max(s.scanCount, 1))
+}
+
+// renderMean returns the mean scan as a PNG data URL, or "" if the class has too few scans.
+func (s *classSummary) renderMean() template.URL {
+	if s.scanCount < rareRowCount {
 		return ""
 	}
 	mean := image.NewGray(image.Rect(0, 0, schema.ImageSide, schema.ImageSide))
-	for index, sum := range sums {
-		mean.Pix[index] = byte(sum / scanCount)
+	for pixel := range mean.Pix {
+		mean.Pix[pixel] = byte(s.computeMean(pixel))
 	}
 	return pngurl.Encode(mean)
 }

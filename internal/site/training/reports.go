@@ -4,7 +4,6 @@ import (
 	"encoding/json"
 	"fmt"
 
-	"cirrus.example/cirrus/internal/batch"
 	"cirrus.example/cirrus/internal/dataset"
 	"cirrus.example/cirrus/internal/digest"
 	"cirrus.example/cirrus/internal/dp"
@@ -15,21 +14,25 @@ import (
 )
 
 // SaveQualityReport compares data with a sample of a stored generator, and returns the path of the
-// HTML report, which is private.
-func SaveQualityReport(site *state.Site, generatorID digest.Digest, data *dataset.Dataset, input *records.Report) (string, error) {
+// HTML report and its verdict, which are private.
+func SaveQualityReport(
+	site *state.Site, generatorID digest.Digest, data *dataset.Dataset, input *records.Report,
+) (string, quality.Verdict, error) {
 	artifact, err := site.LoadArtifact(generatorID)
 	if err != nil {
-		return "", err
+		return "", quality.Verdict{}, err
 	}
 	model, err := generator.Load(data.Schema, artifact.Model)
 	if err != nil {
-		return "", err
+		return "", quality.Verdict{}, err
 	}
-	page, err := quality.RenderReport(data, input, artifact.ArtifactInfo, model.Sample(generatorID, batch.DefaultRowCount))
+	sample := model.Sample(generatorID, quality.ChooseSampleRowCount(data.Schema))
+	page, verdict, err := quality.RenderReport(data, input, artifact.ArtifactInfo, sample)
 	if err != nil {
-		return "", err
+		return "", verdict, err
 	}
-	return site.SaveReport(formatReportName(artifact.ArtifactInfo, "html"), page)
+	path, err := site.SaveReport(formatReportName(artifact.ArtifactInfo, "html"), page)
+	return path, verdict, err
 }
 
 // saveNoiseRecords lets a privacy officer recompute an artifact's cost with another accountant.

@@ -1,0 +1,166 @@
+package learner
+
+import (
+	"cmp"
+	"errors"
+	"math"
+	"math/rand/v2"
+	"slices"
+
+	"gonum.org/v1/gonum/floats"
+
+	"cirrus.example/cirrus/internal/dataset"
+	"cirrus.example/cirrus/internal/parallel"
+)
+
+const (
+	// MinMinorityRowCount is the number of rows outside the largest class that a comparison needs.
+	MinMinorityRowCount = 30
+	// The combined model gets syntheticRatio synthetic rows for each real one, and at least minSyntheticRowCount.
+	syntheticRatio       = 2
+	minSyntheticRowCount = 20_000
+	// confidenceFactor standard errors give a 95% interval.
+	confidenceFactor = 1.96
+)
+
+// ErrTooFewRows means that Compare cannot estimate anything.
+var ErrTooFewRows = errors.New("too few rows are outside the largest class")
+
+// Estimate is a difference of two AUCs, with its 95% interval over the choice of test patients.
+type Estimate struct {
+	Value float64 `json:"value"`
+	Low   float64 `json:"low"`
+	High  float64 `json:"high"`
+}
+
+// Comparison describes three models on the same real rows, none of which was trained on the patient it predicts.
+type Comparison struct {
+	Own       Metrics `json:"own"`
+	Synthetic Metrics `json:"synthetic"`
+	Combined  Metrics `json:"combined"`
+	// OwnSignal is Own.AUC minus 0.5. Each gain is an AUC minus Own.AUC.
+	OwnSignal     Estimate `json:"own_signal"`
+	SyntheticGain Estimate `json:"synthetic_gain"`
+	CombinedGain  Estimate `json:"combined_gain"`
+}
+
+// CompareOptions set the cost of Compare, which trains 1 + FoldCount models, and FoldCount more for Combined.
+type CompareOptions struct {
+	FoldCount    int
+	SkipCombined bool
+	Seed         uint64
+}
+
+// Compare cross-validates, by patient, models that are trained on data, on synthetic, and on both.
+func Compare(data *dataset.Dataset, synthetic []Examples, options CompareOptions) (Comparison, error) {
+	classCounts := make([]float64, data.Schema.ClassCount())
+	for _, label := range data.Labels() {
+		classCounts[label]++
+	}
+	if data.RowCount()-int(floats.Max(classCounts)) < MinMinorityRowCount || data.PatientCount < options.FoldCount {
+		return Comparison{}, ErrTooFewRows
+	}
+	folds := splitPatients(data, classCounts, options)
+	sources := []source{{synthetic, false}, {nil, true}}
+	if !options.SkipCombined {
+		rowCount := max(syntheticRatio*(data.RowCount()-len(folds[0])), minSyntheticRowCount)
+		sources = append(sources, source{limitRows(data, synthetic, rowCount), true})
+	}
+	results := make([]evaluation, len(sources))
+	err := parallel.RunFallibleTasks(len(sources), func(index int) error {
+		probabilities, err := sources[index].predictFolds(data, folds, options.Seed)
+		if err == nil {
+			results[index], err = evaluateProbabilities(probabilities, data.Labels(), len(classCounts))
+		}
+		return err
+	})
+	if err != nil {
+		return Comparison{}, err
+	}
+	own := results[1]
+	chance := evaluation{Metrics{AUC: 0.5}, make([]float64, data.RowCount())}
+	comparison := Comparison{
+		Own: own.Metrics, OwnSignal: estimateGain(data, own, chance),
+		Synthetic: results[0].Metrics, SyntheticGain: estimateGain(data, results[0], own),
+	}
+	if !options.SkipCombined {
+		comparison.Combined = results[2].Metrics
+		comparison.CombinedGain = estimateGain(data, results[2], own)
+	}
+	return comparison, nil
+}
+
+// splitPatients returns the rows of each fold. Patients are dealt in order of their rarest class,
+// because folds with unequal class shares would lower an AUC that is pooled over them.
+func splitPatients(data *dataset.Dataset, classCounts []float64, options CompareOptions) [][]uint32 {
+	rarestCounts := slices.Repeat([]float64{math.Inf(1)}, data.PatientCount)
+	for row, label := range data.Labels() {
+		patient := data.Patients[row]
+		rarestCounts[patient] = min(rarestCounts[patient], classCounts[label]+float64(label)/256)
+	}
+	patients := rand.New(rand.NewPCG(options.Seed, 1)).Perm(data.PatientCount)
+	slices.SortFunc(patients, func(a, b int) int { return cmp.Compare(rarestCounts[a], rarestCounts[b]) })
+	foldOfPatient := make([]int, data.PatientCount)
+	for index, patient := range patients {
+		foldOfPatient[patient] = index % options.FoldCount
+	}
+	folds := make([][]uint32, options.FoldCount)
+	for row, patient := range data.Patients {
+		folds[foldOfPatient[patient]] = append(folds[foldOfPatient[patient]], uint32(row))
+	}
+	return folds
+}
+
+// limitRows takes an equal part of rowCount rows from each set.
+func limitRows(data *dataset.Dataset, sets []Examples, rowCount int) []Examples {
+	limited := make([]Examples, len(sets))
+	for index, set := range sets {
+		set = set.listRows(data.Schema)
+		set.Rows = set.Rows[:min(len(set.Rows), rowCount/len(sets)+1)]
+		limited[index] = set
+	}
+	return limited
+}
+
+// source describes the training rows of one model.
+type source struct {
+	synthetic   []Examples
+	hasRealRows bool
+}
+
+// predictFolds returns the class probabilities of every row of data, from a model that lacked its fold.
+func (s source) predictFolds(data *dataset.Dataset, folds [][]uint32, seed uint64) ([]float32, error) {
+	if !s.hasRealRows {
+		folds = [][]uint32{slices.Concat(folds...)}
+	}
+	classCount := data.Schema.ClassCount()
+	probabilities := make([]float32, data.RowCount()*classCount)
+	return probabilities, parallel.RunFallibleTasks(len(folds), func(testIndex int) error {
+		sets := slices.Clone(s.synthetic)
+		for index, rows := range folds {
+			if index != testIndex && len(rows) > 0 {
+				sets = append(sets, Examples{data.Columns, rows})
+			}
+		}
+		model, err := Train(data.Schema, sets, seed)
+		if err != nil {
+			return err
+		}
+		predicted := model.predictProbabilities(Examples{data.Columns, folds[testIndex]})
+		for index, row := range folds[testIndex] {
+			copy(probabilities[int(row)*classCount:], predicted[index*classCount:][:classCount])
+		}
+		return nil
+	})
+}
+
+// estimateGain sums the influences of each patient's rows, since they are not independent.
+func estimateGain(data *dataset.Dataset, candidate, baseline evaluation) Estimate {
+	influences := make([]float64, data.PatientCount)
+	for row, patient := range data.Patients {
+		influences[patient] += candidate.influences[row] - baseline.influences[row]
+	}
+	gain := candidate.AUC - baseline.AUC
+	margin := confidenceFactor * floats.Norm(influences, 2)
+	return Estimate{Value: gain, Low: gain - margin, High: gain + margin}
+}

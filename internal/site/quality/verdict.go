@@ -1,0 +1,121 @@
+package quality
+
+import (
+	"fmt"
+	"math"
+
+	"cirrus.example/cirrus/internal/batch"
+	"cirrus.example/cirrus/internal/dataset"
+	"cirrus.example/cirrus/internal/learner"
+	"cirrus.example/cirrus/internal/schema"
+)
+
+// journal/quality-verdict.md has the measurements behind these limits.
+const (
+	// minSignalShare is the part of the real rows' AUC above 0.5 that the synthetic rows must keep.
+	minSignalShare = 0.5
+	// maxMeanDistance and maxClassDistance are total variation distances.
+	maxMeanDistance  = 0.15
+	maxClassDistance = 0.15
+	// maxMeanScanError is relative to the distance of a real scan from the mean of its class.
+	maxMeanScanError = 0.75
+
+	// maxComparisonSize bounds the bytes of the real rows on which models are trained.
+	maxComparisonSize = 16 << 20
+	foldCount         = 3
+
+	noiseAdvice = "Privacy noise dominates: train on more patients or with a larger --epsilon, if the budget allows."
+)
+
+// Verdict says whether a generator is worth publishing from. Like the report, it is private.
+type Verdict struct {
+	// Warnings each name a cause and the next step. A usable generator has none.
+	Warnings []string
+	// Signal is nil if too few real rows are outside the largest class.
+	Signal *learner.Comparison
+	// ScanError is the measure that maxMeanScanError limits. It is zero for a table.
+	ScanError float64
+}
+
+func judgeGenerator(data *dataset.Dataset, sample *batch.Batch, content *page) Verdict {
+	var v Verdict
+	v.judgeLabelSignal(data, sample)
+	if data.Schema.Kind == schema.KindScan {
+		v.judgeScans(data, sample)
+	} else if content.MeanDistance > maxMeanDistance {
+		v.addWarning("The columns are far from the real ones: their mean distance is %.2f; expected at most %.2f. %s",
+			content.MeanDistance, maxMeanDistance, noiseAdvice)
+	}
+	label := data.Schema.LabelIndex()
+	distance := compareColumn(&data.Schema.Columns[label], data.Labels(), sample.Labels()).Distance
+	if distance > maxClassDistance {
+		v.addWarning("The shares of the classes are far from the real ones: their distance is %.2f; expected at most %.2f. %s",
+			distance, maxClassDistance, noiseAdvice)
+	}
+	return v
+}
+
+func (v *Verdict) addWarning(format string, arguments ...any) {
+	v.Warnings = append(v.Warnings, fmt.Sprintf(format, arguments...))
+}
+
+func (v *Verdict) judgeLabelSignal(data *dataset.Dataset, sample *batch.Batch) {
+	options := learner.CompareOptions{FoldCount: foldCount, SkipCombined: true}
+	comparison, err := learner.Compare(limitPatients(data), []learner.Examples{{Columns: sample.Columns}}, options)
+	if err != nil {
+		v.addWarning("Fewer than %d real rows are outside the largest class, so the generator cannot have learned the label. "+
+			"Check the label's mapping with 'cirrus site check'.", learner.MinMinorityRowCount)
+		return
+	}
+	v.Signal = &comparison
+	switch {
+	case comparison.OwnSignal.Low <= 0:
+		v.addWarning("The real rows do not predict their own label (AUC %.2f; chance is 0.50), so the synthetic rows cannot. "+
+			"Check that the label is mapped and joined to the right patients.", comparison.Own.AUC)
+	case comparison.Synthetic.AUC-0.5 < minSignalShare*comparison.OwnSignal.Value:
+		v.addWarning("The synthetic rows have little or no label signal: a model trained on them has AUC %.2f on the real rows, "+
+			"against %.2f from the real rows and 0.50 by chance. %s", comparison.Synthetic.AUC, comparison.Own.AUC, noiseAdvice)
+	}
+}
+
+// limitPatients returns evenly spaced patients with about maxComparisonSize bytes of rows.
+func limitPatients(data *dataset.Dataset) *dataset.Dataset {
+	stride := uint32(data.RowCount()*batch.ComputeRowSize(data.Schema)/maxComparisonSize + 1)
+	if stride == 1 {
+		return data
+	}
+	isSelected := make([]bool, data.RowCount())
+	for row, patient := range data.Patients {
+		isSelected[row] = patient%stride == 0
+	}
+	return data.CopyRows(isSelected)
+}
+
+// judgeScans compares the mean scans of the classes that have rareRowCount real ones.
+func (v *Verdict) judgeScans(data *dataset.Dataset, sample *batch.Batch) {
+	var squaredError, variance float64
+	synthetic := summarizeClasses(sample.Pixels(), sample.Labels(), data.Schema.ClassCount())
+	for class, actual := range summarizeClasses(data.Pixels(), data.Labels(), data.Schema.ClassCount()) {
+		if actual.scanCount < rareRowCount {
+			continue
+		}
+		weight := float64(actual.scanCount)
+		variance += float64(actual.squareSum)
+		for pixel := range schema.ImageSize {
+			mean := actual.computeMean(pixel)
+			variance -= weight * mean * mean
+			squaredError += weight * math.Pow(synthetic[class].computeMean(pixel)-mean, 2)
+		}
+		// One gray level for each pixel keeps the ratio finite for constant scans.
+		variance += weight * schema.ImageSize
+	}
+	if variance == 0 {
+		v.addWarning("No class has %d real scans, which is too few for a private generator. Train on more patients.", rareRowCount)
+		return
+	}
+	v.ScanError = math.Sqrt(squaredError / variance)
+	if v.ScanError > maxMeanScanError {
+		v.addWarning("The synthetic scans are mostly noise: the error of their mean is %.2f times the spread of the real scans; "+
+			"expected at most %.2f. %s", v.ScanError, maxMeanScanError, noiseAdvice)
+	}
+}
