@@ -16,12 +16,12 @@ import (
 	"cirrus.example/cirrus/internal/schema"
 )
 
-// newRiskSchema has the label, a flag and eight numbers, in that order.
+// newRiskSchema has the label, a flag and three numbers, in that order.
 func newRiskSchema(classCount, rowBound int) *schema.Schema {
 	document := fmt.Sprintf("name: risk\nkind: table\npatient_id: id\nmax_rows_per_patient: %d\nlabel: y\ncolumns:\n"+
 		"- {name: y, type: category, values: [%s]}\n- {name: flag, type: category, values: [a, b]}\n",
 		rowBound, strings.Join(strings.Split("abcd"[:classCount], ""), ","))
-	for index := range 8 {
+	for index := range 3 {
 		document += fmt.Sprintf("- {name: n%d, type: integer, min: 0, max: 100}\n", index)
 	}
 	return schema.MustParse(document)
@@ -33,13 +33,13 @@ func computeRiskLogit(row []byte, class int) float64 {
 		return 0
 	}
 	standardize := func(column int) float64 { return (float64(row[column]) - 50) / 21 }
-	return -2.5 + float64(row[1]) + 0.5*standardize(1+class) - 0.3*standardize(5) + 0.25*standardize(6)*standardize(7)
+	return -2.5 + float64(row[1]) + 0.5*standardize(1+class) - 0.3*standardize(3) + 0.25*standardize(2)*standardize(4)
 }
 
 func drawRiskRow(random *rand.Rand, classCount int) []byte {
 	row := []byte{0, byte(random.IntN(100) / 99)}
 	shared := random.IntN(51)
-	for range 8 {
+	for range 3 {
 		row = append(row, byte(shared+random.IntN(51)))
 	}
 	bestScore := math.Inf(-1)
