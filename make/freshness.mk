@@ -4,4 +4,5 @@ FRESHNESS = go test ./internal/bench/freshness -run '^$$' -benchtime 1x -timeout
 
 benchmark-view-freshness: ## Time from a new generator or a recall to the latest view, at 60 and 600 sites
 	$(FRESHNESS) -bench 'Freshness//60$$'
-	$(FRESHNESS) -bench 'Freshness//600$$' -rows 10000
+	$(FRESHNESS) -bench 'Freshness/labs/600$$'
+	$(FRESHNESS) -bench 'Freshness/scans/600$$' -rows 2000

@@ -33,9 +33,13 @@ func init() {
 	cli.AddJSONFlag(command)
 	runWithProfile(command, func(command *cobra.Command, member *rpc.Client) error {
 		progress := cli.StartProgress("probing the nodes", -1)
+		refitTimeout := health.RefitTimeout
+		if *isNodesOnly {
+			refitTimeout = 0
+		}
 		isRetryable := func(err error) bool { return protocol.GetCode(err) != protocol.CodeForbidden }
 		report, err := retryUntilTimeout(command.Context(), *timeout, isRetryable, func() (*health.Report, error) {
-			report, err := health.Probe(command.Context(), member)
+			report, err := health.Probe(command.Context(), member, refitTimeout)
 			if err != nil {
 				return nil, err
 			}

@@ -44,7 +44,7 @@ func (d *Dashboard) pollExchange(ctx context.Context) {
 func (d *Dashboard) refreshSnapshot(ctx context.Context) {
 	next := *d.snapshot.Load()
 	defer d.snapshot.Store(&next)
-	report, err := health.Probe(ctx, d.member)
+	report, err := health.Probe(ctx, d.member, 0)
 	next.Health = cmp.Or(report, new(health.Report))
 	next.ProbeTimeMs = time.Now().UnixMilli()
 	next.Error = err

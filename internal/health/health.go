@@ -56,8 +56,9 @@ type observation struct {
 }
 
 // Probe asks the leader and every node. The caller is an operator or an auditor. An outage is part
-// of the report, so the only errors are a refusal of the caller and the end of ctx.
-func Probe(ctx context.Context, caller *rpc.Client) (*Report, error) {
+// of the report, so the only errors are a refusal of the caller and the end of ctx. refitTimeout is
+// that of FindViewProblems.
+func Probe(ctx context.Context, caller *rpc.Client, refitTimeout time.Duration) (*Report, error) {
 	var o observation
 	o.status, o.membership, o.leaderError = queryLeader(ctx, caller)
 	if protocol.GetCode(o.leaderError) == protocol.CodeForbidden {
@@ -65,35 +66,14 @@ func Probe(ctx context.Context, caller *rpc.Client) (*Report, error) {
 	}
 	var probes sync.WaitGroup
 	probes.Go(func() { o.nodes = probeNodes(ctx, caller, o.membership, o.status) })
-	probes.Go(func() { o.viewProblems, o.viewError = FindViewProblems(ctx, caller, o.membership.StorageNodes) })
+	probes.Go(func() {
+		o.viewProblems, o.viewError = FindViewProblems(ctx, caller, o.membership.StorageNodes, refitTimeout)
+	})
 	probes.Wait()
 	if ctx.Err() != nil {
 		return nil, ctx.Err()
 	}
 	return o.assess(), nil
-}
-
-// FindViewProblems maps each table whose default view cannot work to the cause. Any member may call it.
-func FindViewProblems(ctx context.Context, caller *rpc.Client, storageNodes []protocol.Node) (map[string]string, error) {
-	ctx, cancel := context.WithTimeout(ctx, nodeTimeout)
-	defer cancel()
-	answers := make(chan *protocol.PendingModels, len(storageNodes))
-	for _, node := range storageNodes {
-		go func() {
-			pending, err := rpc.Call(ctx, caller, node.Address, protocol.ListPendingModels, protocol.PendingModelsRequest{})
-			if err != nil {
-				answers <- nil
-				return
-			}
-			answers <- &pending
-		}()
-	}
-	for range storageNodes {
-		if pending := <-answers; pending != nil {
-			return pending.Problems, nil
-		}
-	}
-	return nil, errors.New("no storage node that has caught up with the ledger answers")
 }
 
 func (o *observation) assess() *Report {

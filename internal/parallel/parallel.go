@@ -10,14 +10,9 @@ import (
 
 // RunTasks calls runTask with each index below taskCount, and returns when all calls have.
 func RunTasks(taskCount int, runTask func(index int)) {
-	RunLimitedTasks(taskCount, runtime.GOMAXPROCS(0), runTask)
-}
-
-// RunLimitedTasks is RunTasks on at most workerCount goroutines.
-func RunLimitedTasks(taskCount, workerCount int, runTask func(index int)) {
 	var workers sync.WaitGroup
 	var startedCount atomic.Int64
-	for range min(taskCount, workerCount) {
+	for range min(taskCount, runtime.GOMAXPROCS(0)) {
 		workers.Go(func() {
 			for next := startedCount.Add(1); next <= int64(taskCount); next = startedCount.Add(1) {
 				runTask(int(next - 1))

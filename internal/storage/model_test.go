@@ -91,7 +91,7 @@ func (c *testCluster) openLatestView() error {
 }
 
 func (c *testCluster) checkFunctions() error {
-	report, err := health.Probe(c.t.Context(), c.OperatorClient)
+	report, err := health.Probe(c.t.Context(), c.OperatorClient, waitTimeout)
 	require.NoError(c.t, err)
 	return report.CheckFunctions()
 }
@@ -103,8 +103,8 @@ func TestViewIsRefusedWhileItHasTooFewPublishers(t *testing.T) {
 	require.ErrorContains(t, c.checkFunctions(), "batches of 5 active sites at a colluder count of 1, and has those of 4")
 
 	c.publishUpload(c.nodes[0], c.newUpload(c.sites[minPublisherCount-1]))
+	require.NoError(t, c.checkFunctions(), "the status waits for the fit")
 	require.NoError(t, c.openLatestView())
-	require.NoError(t, c.checkFunctions())
 
 	suspension := protocol.Suspension{Name: c.sites[0].Name, IsSuspended: true, Reason: "test"}
 	coordinatortest.Call(t, c.OperatorClient, protocol.SetSuspension, suspension)

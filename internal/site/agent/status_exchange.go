@@ -45,9 +45,9 @@ func (s *Status) checkStorageNodes(ctx context.Context, client *rpc.Client, node
 }
 
 func (s *Status) checkTables(ctx context.Context, client *rpc.Client, site *state.Site, directory *protocol.Directory, account protocol.Account) {
-	ctx, cancel := context.WithTimeout(ctx, statusCallTimeout)
+	callContext, cancel := context.WithTimeout(ctx, statusCallTimeout)
 	defer cancel()
-	problems, err := rpc.CallLeader(ctx, client, protocol.GetPublishingProblems, protocol.Empty{})
+	problems, err := rpc.CallLeader(callContext, client, protocol.GetPublishingProblems, protocol.Empty{})
 	if err != nil {
 		s.addFinding(LevelFailure, "exchange", "%v", err)
 	}
@@ -57,7 +57,7 @@ func (s *Status) checkTables(ctx context.Context, client *rpc.Client, site *stat
 	for _, table := range directory.Tables {
 		s.checkTable(site, table.Name, account, problems.Tables[table.Name])
 	}
-	viewProblems, err := health.FindViewProblems(ctx, client, directory.StorageNodes)
+	viewProblems, err := health.FindViewProblems(ctx, client, directory.StorageNodes, health.RefitTimeout)
 	if err != nil {
 		s.addFinding(LevelFailure, "default view", "%v", err)
 	}
