@@ -19,6 +19,7 @@ type scanScreenOptions struct {
 	epsilon                                                 float64
 	siteCount, rowCount, honestBatchCount, attackBatchCount int
 	seed                                                    uint16
+	isRaw                                                   bool
 }
 
 func init() {
@@ -38,6 +39,7 @@ func init() {
 	flags.IntVar(&options.honestBatchCount, "honest-batches", 60, "batches of each honest site")
 	flags.IntVar(&options.attackBatchCount, "attack-batches", 20, "batches of each attack")
 	flags.Uint16Var(&options.seed, "seed", 0, "first seed of the resampled sites or simulated patients")
+	flags.BoolVar(&options.isRaw, "raw", false, "screen every pixel, as in a table with encoding: raw")
 	command.MarkFlagsRequiredTogether("schema", "input")
 	cli.AddJSONFlag(command)
 	rootCommand.AddCommand(command)
@@ -78,17 +80,22 @@ func (o *scanScreenOptions) evaluateScreen(command *cobra.Command) error {
 }
 
 func (o *scanScreenOptions) openSource() (scaneval.RowLoader, error) {
+	encoding := schema.EncodingCompact
+	if o.isRaw {
+		encoding = schema.EncodingRaw
+	}
 	rowCounts := map[scansites.Split]int{scansites.Training: o.rowCount - o.rowCount/5, scansites.HeldOut: o.rowCount / 5}
 	if o.inputPath == "" {
+		simulatedSchema := simulator.ScanSchema().ResolveEncoding(encoding)
 		return func(siteIndex int, split scansites.Split) *dataset.Dataset {
-			return simulator.Simulate(simulator.ScanSchema(), 1+uint64(o.seed)+uint64(split), siteIndex, rowCounts[split])
+			return simulator.Simulate(simulatedSchema, 1+uint64(o.seed)+uint64(split), siteIndex, rowCounts[split])
 		}, nil
 	}
 	tableSchema, err := schema.Load(o.schemaPath)
 	if err != nil {
 		return nil, err
 	}
-	source, _, err := records.Read(tableSchema, o.inputPath, records.Options{})
+	source, _, err := records.Read(tableSchema.ResolveEncoding(encoding), o.inputPath, records.Options{})
 	if err != nil {
 		return nil, err
 	}

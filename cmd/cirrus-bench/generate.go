@@ -72,6 +72,7 @@ func (o *generateOptions) generateFiles(command *cobra.Command) error {
 	if err != nil {
 		return err
 	}
+	tableSchema = tableSchema.ResolveEncoding(schema.EncodingCompact)
 	maxRowCount := maxGeneratedSize / batch.ComputeRowSize(tableSchema)
 	if o.rowCount < 1 || o.rowCount > maxRowCount {
 		return cli.NewUsageError("--rows is %d; expected 1 to %d (use --batches for more)", o.rowCount, maxRowCount)
@@ -84,7 +85,9 @@ func (o *generateOptions) generateFiles(command *cobra.Command) error {
 	for index := range report.FileCount {
 		var seed [32]byte
 		_, _ = rand.Read(seed[:]) // It never returns an error.
-		if err := writeOutputFile(o.getFilePath(index), batchfile.Encode(fitted.Sample(seed, o.rowCount))); err != nil {
+		rows := fitted.Sample(seed, o.rowCount)
+		rows.ApplyEncoding()
+		if err := writeOutputFile(o.getFilePath(index), batchfile.Encode(rows)); err != nil {
 			return fmt.Errorf("write samples: %w", err)
 		}
 	}

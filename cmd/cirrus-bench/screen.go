@@ -65,6 +65,8 @@ func (o *screenOptions) runScreen(command *cobra.Command, paths []string) error 
 	if err != nil {
 		return err
 	}
+	// The files hold decoded pixels, so the encoding selects only the checks.
+	tableSchema = tableSchema.ResolveEncoding(schema.EncodingCompact)
 	reference, err := fitHeldOutReference(tableSchema, o.heldOutPath, cost)
 	if err != nil {
 		return err

@@ -3,6 +3,8 @@
 // The layout has no free-form field, so it can carry nothing but cells:
 //
 //	"CRB" | version (1 byte) | row count (uint32, little-endian) | schema digest | columns in order
+//
+// In memory, a scan has all its pixels. An Upload of compact scans has a record in their place.
 package batch
 
 import (
@@ -35,6 +37,8 @@ type Batch struct {
 	// Columns[i] holds RowCount cells of Schema.Columns[i]. The slices alias Bytes: write their
 	// elements, and never replace them.
 	Columns [][]byte
+	// ImageRecords holds the compact records from which ParseUpload decoded the pixels, or nil.
+	ImageRecords []byte
 
 	encoded []byte
 }
@@ -64,33 +68,46 @@ func NewPooled(tableSchema *schema.Schema, rowCount int) *Batch {
 }
 
 func newInBuffer(tableSchema *schema.Schema, rowCount int, encoded []byte) *Batch {
+	writeHeader(encoded, tableSchema, rowCount)
+	return sliceColumns(tableSchema, rowCount, encoded)
+}
+
+func writeHeader(encoded []byte, tableSchema *schema.Schema, rowCount int) {
 	schemaDigest := tableSchema.Digest()
 	copy(encoded, signature)
 	binary.LittleEndian.PutUint32(encoded[len(signature):], uint32(rowCount))
 	copy(encoded[digestOffset:], schemaDigest[:])
-	return sliceColumns(tableSchema, rowCount, encoded)
 }
 
 // Parse validates untrusted bytes and returns a batch that aliases them.
 func Parse(tableSchema *schema.Schema, encoded []byte) (*Batch, error) {
-	if len(encoded) < headerSize || string(encoded[:len(signature)]) != signature {
-		return nil, fmt.Errorf("batch does not start with a %d-byte version 1 header", headerSize)
-	}
-	if digest.Digest(encoded[digestOffset:headerSize]) != tableSchema.Digest() {
-		return nil, fmt.Errorf("batch was encoded for a schema other than that of table %q", tableSchema.Name)
-	}
-	rowCount := int(binary.LittleEndian.Uint32(encoded[len(signature):]))
-	if rowCount < 1 || rowCount > MaxRowCount {
-		return nil, fmt.Errorf("batch has %d rows; expected 1 to %d", rowCount, MaxRowCount)
-	}
-	if expected := ComputeSize(tableSchema, rowCount); len(encoded) != expected {
-		return nil, fmt.Errorf("batch has %d bytes; expected %d for %d rows", len(encoded), expected, rowCount)
+	rowCount, err := parseHeader(tableSchema, encoded, ComputeSize)
+	if err != nil {
+		return nil, err
 	}
 	parsed := sliceColumns(tableSchema, rowCount, encoded)
 	if err := parsed.ValidateCodes(); err != nil {
 		return nil, err
 	}
 	return parsed, nil
+}
+
+// parseHeader also checks that encoded has the size that computeSize gives for its rows.
+func parseHeader(tableSchema *schema.Schema, encoded []byte, computeSize func(*schema.Schema, int) int) (rowCount int, _ error) {
+	if len(encoded) < headerSize || string(encoded[:len(signature)]) != signature {
+		return 0, fmt.Errorf("batch does not start with a %d-byte version 1 header", headerSize)
+	}
+	if digest.Digest(encoded[digestOffset:headerSize]) != tableSchema.Digest() {
+		return 0, fmt.Errorf("batch was encoded for a schema other than that of table %q", tableSchema.Name)
+	}
+	rowCount = int(binary.LittleEndian.Uint32(encoded[len(signature):]))
+	if rowCount < 1 || rowCount > MaxRowCount {
+		return 0, fmt.Errorf("batch has %d rows; expected 1 to %d", rowCount, MaxRowCount)
+	}
+	if expected := computeSize(tableSchema, rowCount); len(encoded) != expected {
+		return 0, fmt.Errorf("batch has %d bytes; expected %d for %d rows", len(encoded), expected, rowCount)
+	}
+	return rowCount, nil
 }
 
 func sliceColumns(tableSchema *schema.Schema, rowCount int, encoded []byte) *Batch {

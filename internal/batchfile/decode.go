@@ -12,6 +12,7 @@ import (
 	"github.com/parquet-go/parquet-go/format"
 
 	"cirrus.example/cirrus/internal/batch"
+	"cirrus.example/cirrus/internal/imaging"
 	"cirrus.example/cirrus/internal/schema"
 )
 
@@ -31,7 +32,9 @@ func Decode(tableSchema *schema.Schema, file []byte) (*batch.Batch, error) {
 	for index, cells := range decoded.Columns {
 		column := &tableSchema.Columns[index]
 		page, err := readDataPage(file, rowGroup.Columns[index].MetaData.DataPageOffset)
-		if err == nil {
+		if err == nil && column.Encoding == schema.EncodingCompact && len(page) == rowCount*imaging.RecordSize {
+			imaging.DecodeRecords(cells, page)
+		} else if err == nil {
 			err = decodeCells(cells, presentCodes, page, column)
 		}
 		if err != nil {
@@ -67,7 +70,7 @@ func readRowGroup(tableSchema *schema.Schema, file []byte) (*format.RowGroup, er
 	}
 	rowGroup := &footer.RowGroups[0]
 	if rowGroup.NumRows < 1 || rowGroup.NumRows > maxRowsPerByte*int64(len(file)) ||
-		tableSchema.Kind == schema.KindScan && rowGroup.NumRows*schema.ImageSize > int64(len(file)) {
+		(tableSchema.Kind == schema.KindScan && rowGroup.NumRows*int64(imaging.RecordSize) > int64(len(file))) {
 		return nil, fmt.Errorf("a file of %d bytes cannot hold %d rows", len(file), rowGroup.NumRows)
 	}
 	return rowGroup, nil

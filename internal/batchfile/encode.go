@@ -18,12 +18,21 @@ import (
 
 	"cirrus.example/cirrus/internal/batch"
 	"cirrus.example/cirrus/internal/bufferpool"
+	"cirrus.example/cirrus/internal/imaging"
 	"cirrus.example/cirrus/internal/schema"
 )
 
-// Encode returns the Parquet file of b, in a buffer from package bufferpool.
+// recordColumnSuffix keeps a reader that does not know compact records from taking them for pixels.
+const recordColumnSuffix = "_compact_record"
+
+// Encode returns the Parquet file of b, in a buffer from package bufferpool. If b has ImageRecords, the file
+// holds those and not the pixels, and only Decode and Export can read its images.
 func Encode(b *batch.Batch) []byte {
-	return writeColumns(b, computeMaxSize(b.Schema, b.RowCount)).writeFooter(b)
+	capacity := computeMaxSize(b.Schema, b.RowCount)
+	if b.ImageRecords != nil {
+		capacity -= len(b.Pixels()) - len(b.ImageRecords)
+	}
+	return writeColumns(b, capacity).writeFooter(b)
 }
 
 // EncodeView returns the Parquet file of b with the additional schema.ProbabilitiesColumn.
@@ -58,6 +67,13 @@ func computeMaxSize(tableSchema *schema.Schema, rowCount int) int {
 	return size
 }
 
+func getStoredCells(b *batch.Batch, columnIndex int) []byte {
+	if b.ImageRecords != nil && b.Schema.Columns[columnIndex].Type == schema.TypeImage {
+		return b.ImageRecords
+	}
+	return b.Columns[columnIndex]
+}
+
 type fileWriter struct {
 	file     []byte
 	elements []format.SchemaElement
@@ -75,15 +91,19 @@ func writeColumns(b *batch.Batch, capacity int) *fileWriter {
 		bitmap:       make([]byte, countGroups(b.RowCount)),
 		presentCodes: make([]byte, b.RowCount+codePadding),
 	}
-	for index, cells := range b.Columns {
-		column := &b.Schema.Columns[index]
+	for index := range b.Columns {
+		column, cells := &b.Schema.Columns[index], getStoredCells(b, index)
 		element := describeColumn(column)
-		writer.elements = append(writer.elements, element)
 		if column.Type == schema.TypeImage {
+			if b.ImageRecords != nil {
+				element.Name += recordColumnSuffix
+				element.TypeLength = thrift.New(int32(imaging.RecordSize))
+			}
 			writer.writeImages(element, cells)
 		} else {
 			writer.writeCodes(element, column, cells)
 		}
+		writer.elements = append(writer.elements, element)
 	}
 	return writer
 }
@@ -121,7 +141,7 @@ func (w *fileWriter) writeCodes(element format.SchemaElement, column *schema.Col
 }
 
 func (w *fileWriter) writeImages(element format.SchemaElement, pixels []byte) {
-	imageCount := len(pixels) / schema.ImageSize
+	imageCount := len(pixels) / int(element.TypeLength.V)
 	dataOffset := w.writeDataHeader(len(pixels), imageCount, format.Plain)
 	w.file = append(w.file, pixels...)
 	w.finishPlainChunk(dataOffset, element.Type.V, imageCount, element.Name)

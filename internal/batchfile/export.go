@@ -7,17 +7,18 @@ import (
 	"slices"
 
 	"cirrus.example/cirrus/internal/bufferpool"
+	"cirrus.example/cirrus/internal/imaging"
 	"cirrus.example/cirrus/internal/schema"
 )
 
-// Export returns the file that a user gets for a stored batch. That is stored itself, unless it declares
-// false null counts, as releases 0.1.0 to 0.3.0 did. The caller verifies stored first.
+// Export returns the file that a user gets for a stored batch. That is stored itself, unless it holds compact
+// scans, or declares false null counts, as releases 0.1.0 to 0.3.0 did. The caller verifies stored first.
 func Export(tableSchema *schema.Schema, stored []byte) ([]byte, error) {
 	isAccurate, err := hasTrueNullCounts(tableSchema, stored)
 	if err != nil {
 		return nil, fmt.Errorf("read a batch file of table %q: %w", tableSchema.Name, err)
 	}
-	if isAccurate {
+	if isAccurate && !tableSchema.HasCompactImages() {
 		return stored, nil
 	}
 	rows, err := Decode(tableSchema, stored)
@@ -30,7 +31,14 @@ func Export(tableSchema *schema.Schema, stored []byte) ([]byte, error) {
 }
 
 // ComputeExportSize returns the size of Export's result, so that a listing needs no download.
-func ComputeExportSize(_ *schema.Schema, _, storedSize int) int { return storedSize }
+func ComputeExportSize(tableSchema *schema.Schema, rowCount, storedSize int) int {
+	if !tableSchema.HasCompactImages() {
+		return storedSize
+	}
+	// The larger sizes and offsets in the metadata are longer varints.
+	const metadataGrowth = 32
+	return storedSize + rowCount*(schema.ImageSize-imaging.RecordSize) + metadataGrowth
+}
 
 // Pad extends file to at least size bytes. The padding precedes the footer, where no offset points.
 func Pad(file []byte, size int) []byte {

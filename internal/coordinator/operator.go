@@ -5,6 +5,7 @@ import (
 	"context"
 
 	"cirrus.example/cirrus/internal/batch"
+	"cirrus.example/cirrus/internal/kv"
 	"cirrus.example/cirrus/internal/ledger"
 	"cirrus.example/cirrus/internal/protocol"
 	"cirrus.example/cirrus/internal/rpc"
@@ -31,6 +32,10 @@ func (s *Server) addTable(ctx context.Context, peer protocol.Peer, request proto
 	parsed, err := schema.Parse([]byte(request.Schema))
 	if err != nil {
 		return protocol.Empty{}, protocol.NewError(protocol.CodeInvalid, "%v", err)
+	}
+	parsed, err = readLinearizable(ctx, s, func(store kv.Reader) (*schema.Schema, error) { return resolveEncoding(store, parsed) })
+	if err != nil {
+		return protocol.Empty{}, err
 	}
 	return proposeCommand(ctx, s, peer, ledger.AddTable{
 		Name: parsed.Name, Schema: parsed.Document(), MinRowCount: cmp.Or(request.MinRowCount, batch.DefaultMinRowCount),

@@ -17,7 +17,7 @@ const (
 	bandCount = 15
 	// A plane is bandSize 16-bit words, each with one coefficient of several bands.
 	planeSize   = 2 * bandSize
-	planeCount  = 4
+	planeCount  = 3
 	scaleOffset = planeCount * planeSize
 	// recordBlockSide is the number of frequencies that a record reaches along each axis.
 	recordBlockSide = 17
@@ -34,7 +34,7 @@ const (
 const RecordSize = scaleOffset + bandCount + 1
 
 // planeWidths holds the bit width of each band, from the top of its plane's words.
-var planeWidths = [planeCount][]uint{{6, 5, 5}, {4, 4, 4, 4}, {4, 4, 4, 4}, {4, 4, 4, 4}}
+var planeWidths = [planeCount][]uint{{6, 5, 5}, {4, 3, 3, 3, 3}, {3, 3, 2, 2, 2, 2, 2}}
 
 // band locates the codes of bandSize coefficients.
 type band struct {

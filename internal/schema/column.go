@@ -37,15 +37,16 @@ const (
 // Column describes one published column. A cell is a code: a level index below LevelCount,
 // or MissingCode. An image cell is ImageSize pixels in row-major order.
 type Column struct {
-	Name   string   `json:"name" yaml:"name"`
-	Type   Type     `json:"type" yaml:"type"`
-	Min    float64  `json:"min,omitempty" yaml:"min"`
-	Max    float64  `json:"max,omitempty" yaml:"max"`
-	Scale  string   `json:"scale,omitempty" yaml:"scale"`
-	Unit   string   `json:"unit,omitempty" yaml:"unit"`
-	Values []string `json:"values,omitempty" yaml:"values"`
-	Height int      `json:"height,omitempty" yaml:"height"`
-	Width  int      `json:"width,omitempty" yaml:"width"`
+	Name     string   `json:"name" yaml:"name"`
+	Type     Type     `json:"type" yaml:"type"`
+	Min      float64  `json:"min,omitempty" yaml:"min"`
+	Max      float64  `json:"max,omitempty" yaml:"max"`
+	Scale    string   `json:"scale,omitempty" yaml:"scale"`
+	Unit     string   `json:"unit,omitempty" yaml:"unit"`
+	Values   []string `json:"values,omitempty" yaml:"values"`
+	Height   int      `json:"height,omitempty" yaml:"height"`
+	Width    int      `json:"width,omitempty" yaml:"width"`
+	Encoding Encoding `json:"encoding,omitempty" yaml:"encoding"`
 
 	levels []float64
 }

@@ -44,6 +44,8 @@ type Schema struct {
 	MaxRowsPerPatient int      `json:"max_rows_per_patient,omitempty" yaml:"max_rows_per_patient"`
 	Label             string   `json:"label" yaml:"label"`
 	Columns           []Column `json:"columns" yaml:"columns"`
+	// TableEncoding is empty after Parse, which moves it to the image column.
+	TableEncoding Encoding `json:"-" yaml:"encoding"`
 
 	labelIndex int
 	document   []byte
@@ -72,7 +74,7 @@ func Parse(document []byte) (*Schema, error) {
 	if err == nil && s == nil {
 		err = errors.New("the file is empty")
 	} else if err == nil {
-		err = errors.Join(s.validateHeader(), s.initializeColumns())
+		err = errors.Join(s.validateHeader(), s.initializeColumns(), s.initializeEncoding())
 	}
 	if err != nil {
 		return nil, fmt.Errorf("invalid schema: %w", err)

@@ -85,7 +85,7 @@ func NewInspector(tableSchema *schema.Schema) Inspector {
 // ListReferenceChecks describes the statistics of Reference.Measure.
 func ListReferenceChecks(tableSchema *schema.Schema) []check.Check {
 	if tableSchema.Kind == schema.KindScan {
-		return scan.ListReferenceChecks()
+		return scan.ListReferenceChecks(tableSchema)
 	}
 	return table.ListReferenceChecks()
 }

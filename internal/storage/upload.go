@@ -84,13 +84,13 @@ func (n *Node) validateManifest(ctx context.Context, caller protocol.Peer, signe
 }
 
 func validateSize(tableSchema *schema.Schema, rowCount int, bodySize int64) error {
-	if maxSize := batch.ComputeSize(tableSchema, batch.MaxRowCount); rowCount > batch.MaxRowCount || bodySize > int64(maxSize) {
+	if maxSize := batch.ComputeUploadSize(tableSchema, batch.MaxRowCount); rowCount > batch.MaxRowCount || bodySize > int64(maxSize) {
 		return protocol.NewError(protocol.CodeTooLarge, "the batch has %d rows in %d bytes; the limits are %d and %d", rowCount, bodySize, batch.MaxRowCount, maxSize)
 	}
 	if rowCount < 1 {
 		return protocol.NewError(protocol.CodeInvalid, "row_count is %d; expected at least 1", rowCount)
 	}
-	if expected := batch.ComputeSize(tableSchema, rowCount); bodySize != int64(expected) {
+	if expected := batch.ComputeUploadSize(tableSchema, rowCount); bodySize != int64(expected) {
 		return protocol.NewError(protocol.CodeInvalid, "Content-Length is %d; expected %d for %d rows", bodySize, expected, rowCount)
 	}
 	return nil
@@ -105,7 +105,7 @@ func readBatch(writer http.ResponseWriter, request *http.Request, tableSchema *s
 	if actual := digest.Digest(hash.Sum(nil)); actual != expected {
 		return nil, protocol.NewError(protocol.CodeInvalid, "the body has digest %s, but content_digest is %s", actual, expected)
 	}
-	rows, err := batch.Parse(tableSchema, content)
+	rows, err := batch.ParseUpload(tableSchema, content)
 	if err != nil {
 		return nil, protocol.NewError(protocol.CodeInvalid, "%v", err)
 	}

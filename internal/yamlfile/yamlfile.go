@@ -85,7 +85,7 @@ func describeType(name string) string {
 		return "a number, as in 1500.5"
 	case name == "bool":
 		return "true or false"
-	case name == "string" || name == "schema.Type" || name == "schema.Kind":
+	case name == "string" || name == "schema.Type" || name == "schema.Kind" || name == "schema.Encoding":
 		return "one value"
 	}
 	return "a mapping, as in {name: value}"

@@ -113,7 +113,7 @@ func (a *alliance) publishSamples(table string, names []string, manifest protoco
 	manifest.GeneratorID = generatorID
 	for _, name := range names {
 		_, publisher := a.openSite(name)
-		release, err := publisher.UploadBatch(a.ctx, manifest, source.Sample(digest.Sum([]byte(name+manifest.ReleaseID)), rowCounts[table]))
+		release, err := publisher.UploadBatch(a.ctx, manifest, source.Sample(digest.Sum([]byte(name+manifest.ReleaseID)), rowCounts[table]).EncodeUpload())
 		require.NoError(a.t, err)
 		a.requireVerdict(release, expected)
 	}

@@ -104,5 +104,5 @@ func (r *runner) uploadDirectly(ctx context.Context, publisher *site, attempt hi
 	case colluders.Attack == workload.AttackLabelFlip:
 		poison.FlipLabels(rows, colluders.PoisonFraction, poisonSeed)
 	}
-	return publisher.exchange.UploadBatch(ctx, protocol.Manifest{ReleaseID: attempt.ReleaseID, GeneratorID: attempt.Generator.ArtifactID}, rows)
+	return publisher.exchange.UploadBatch(ctx, protocol.Manifest{ReleaseID: attempt.ReleaseID, GeneratorID: attempt.Generator.ArtifactID}, rows.EncodeUpload())
 }

@@ -48,7 +48,7 @@ type site struct {
 
 func getSchema(table string) *schema.Schema {
 	if table == workload.TableScans {
-		return simulator.ScanSchema()
+		return simulator.ScanSchema().ResolveEncoding(schema.EncodingCompact)
 	}
 	return simulator.LabSchema()
 }

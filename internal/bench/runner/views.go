@@ -55,10 +55,10 @@ func (r *runner) publishFirstBatch(ctx context.Context, publisher *site, table s
 	var release protocol.Release
 	for attempt := range maxFirstBatchAttemptCount {
 		manifest := protocol.Manifest{ReleaseID: fmt.Sprintf("first-%s-%d", table, attempt), GeneratorID: generator.ArtifactID}
-		rows := sampler.Sample(digest.Sum([]byte(publisher.name+"/"+manifest.ReleaseID)), r.Workload.Publish.RowsPerBatch)
-		release, err = publisher.exchange.UploadBatch(ctx, manifest, rows)
+		upload := sampler.Sample(digest.Sum([]byte(publisher.name+"/"+manifest.ReleaseID)), r.Workload.Publish.RowsPerBatch).EncodeUpload()
+		release, err = publisher.exchange.UploadBatch(ctx, manifest, upload)
 		for protocol.GetCode(err) == protocol.CodeOverloaded && rpc.Sleep(ctx, idleDelay) == nil {
-			release, err = publisher.exchange.UploadBatch(ctx, manifest, rows)
+			release, err = publisher.exchange.UploadBatch(ctx, manifest, upload)
 		}
 		if err == nil {
 			release, err = publisher.exchange.WaitForVerdict(ctx, release)

@@ -42,7 +42,7 @@ func Evaluate(sites []Site, attacks []Attack, honestBatchCount, attackBatchCount
 	lowest, highest := a.calibrateThresholds()
 	honest := &Outcome{Name: "honest", RejectionsBySite: map[int]int{}}
 	report := &Report{
-		Checks:            slices.Concat(screen.ListInspectionChecks(), screen.ListReferenceChecks()),
+		Checks:            slices.Concat(screen.ListInspectionChecks(), a.listReferenceChecks()),
 		LowestThresholds:  slices.Concat(lowest.inspection, lowest.reference),
 		HighestThresholds: slices.Concat(highest.inspection, highest.reference),
 		Outcomes:          []*Outcome{honest},
@@ -71,7 +71,7 @@ func Evaluate(sites []Site, attacks []Attack, honestBatchCount, attackBatchCount
 func (a *alliance) recordTrial(outcome *Outcome, t *trial, publisher int, isAccepted bool) {
 	statistics := slices.Concat(t.inspection, a.measureAtHonestValidator(t))
 	bufferpool.Put(t.rows.Bytes())
-	floors := check.CalibrateThresholds(slices.Concat(screen.ListInspectionChecks(), screen.ListReferenceChecks()), nil, 0)
+	floors := check.CalibrateThresholds(slices.Concat(screen.ListInspectionChecks(), a.listReferenceChecks()), nil, 0)
 	outcome.mutex.Lock()
 	defer outcome.mutex.Unlock()
 	outcome.BatchCount++

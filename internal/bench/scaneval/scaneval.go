@@ -58,6 +58,10 @@ type alliance struct {
 	colluderCount int
 }
 
+func (a *alliance) listReferenceChecks() []check.Check {
+	return screen.ListReferenceChecks(a.sites[0].Generator.Schema())
+}
+
 // trial is one screened batch. Its panel measures lazily, as most verdicts need few scores.
 type trial struct {
 	rows       *batch.Batch
@@ -80,6 +84,7 @@ func (a *alliance) startTrial(publisher int, inspector *screen.Inspector, attack
 		if attack.Edit != nil {
 			attack.Edit(rows, byte(seed%uint64(rows.Schema.ClassCount())), random.Uint64())
 		}
+		rows.ApplyEncoding()
 		t.inspection = inspector.Inspect(rows)
 		inspector.Commit(rows, t.inspection, nil)
 	}
@@ -118,7 +123,7 @@ func (a *alliance) measureAtHonestValidator(t *trial) check.Statistics {
 // make every statistic as low as possible, and those when they make it as high as possible.
 func (a *alliance) calibrateThresholds() (lowest, highest thresholds) {
 	lies := [2]float64{0, check.MaxStatistic}
-	inspectionChecks, referenceChecks := screen.ListInspectionChecks(), screen.ListReferenceChecks()
+	inspectionChecks, referenceChecks := screen.ListInspectionChecks(), a.listReferenceChecks()
 	var inspections, medians [2][]check.Statistics
 	for index, lie := range lies {
 		inspections[index] = slices.Repeat([]check.Statistics{repeatValue(lie, inspectionChecks)}, len(a.sites))

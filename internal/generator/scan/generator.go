@@ -48,6 +48,9 @@ func Load(tableSchema *schema.Schema, encoded []byte) (*Generator, error) {
 	return newGenerator(tableSchema, components)
 }
 
+// Schema returns the schema of the samples.
+func (g *Generator) Schema() *schema.Schema { return g.schema }
+
 // Marshal encodes the generator.
 func (g *Generator) Marshal() []byte { return format.Marshal(g.components) }
 

@@ -148,3 +148,11 @@ func BenchmarkSample(b *testing.B) {
 		})
 	}
 }
+
+func TestUploadEncodesTheSampledRows(t *testing.T) {
+	cryptotest.SetGlobalRandom(t, 1)
+	generator, _ := fitGenerator(t, simulator.Simulate(simulator.ScanSchema().ResolveEncoding(schema.EncodingCompact), 1, 0, 2000), 1e6)
+	upload := generator.SampleUpload([32]byte{1}, 500)
+	require.Less(t, len(upload.Content), 500*120)
+	require.True(t, slices.Equal(generator.Sample([32]byte{1}, 500).EncodeUpload().Content, upload.Content))
+}

@@ -35,10 +35,43 @@ const (
 
 // Sample returns rowCount synthetic rows. Equal seeds give equal batches on one kind of processor.
 func (g *Generator) Sample(seed [32]byte, rowCount int) *batch.Batch {
-	output, random := batch.NewPooled(g.schema, rowCount), rand.New(rand.NewChaCha8(seed))
-	labels, pixels := output.Labels(), output.Pixels()
+	output := batch.NewPooled(g.schema, rowCount)
+	pixels := output.Pixels()
+	getImage := func(row int) []byte {
+		// A component's rows are scattered over the batch, so their memory is not cached.
+		image := imaging.GetImage(pixels, row)
+		imaging.PrefetchImage(image)
+		return image
+	}
+	g.renderRows(seed, output.Labels(), imageSink{getImage, func(int) {}})
+	return output
+}
+
+// SampleUpload returns the upload of Sample's rows. It encodes each compact image while that is in the
+// processor's cache, and never holds the pixels of the batch.
+func (g *Generator) SampleUpload(seed [32]byte, rowCount int) batch.Upload {
+	if !g.schema.HasCompactImages() {
+		return g.Sample(seed, rowCount).EncodeUpload()
+	}
+	upload, labels, records := batch.NewCompactUpload(g.schema, rowCount)
+	codec, image := new(imaging.RecordCodec), make([]byte, imaging.Size)
+	g.renderRows(seed, labels, imageSink{
+		getImage:    func(int) []byte { return image },
+		finishImage: func(row int) { codec.Encode(records[row*imaging.RecordSize:], image) },
+	})
+	return upload
+}
+
+// imageSink provides the memory for one row's image at a time, in no particular order of rows.
+type imageSink struct {
+	getImage    func(row int) []byte
+	finishImage func(row int)
+}
+
+func (g *Generator) renderRows(seed [32]byte, labels []byte, sink imageSink) {
+	random := rand.New(rand.NewChaCha8(seed))
 	componentRows, totalWeight := make([][]int, len(g.components)), g.cumulativeWeights[len(g.components)-1]
-	for row := range rowCount {
+	for row := range labels {
 		index, _ := slices.BinarySearch(g.cumulativeWeights, random.Float64()*totalWeight)
 		componentRows[index] = append(componentRows[index], row)
 		labels[row] = g.components[index].Label
@@ -46,10 +79,9 @@ func (g *Generator) Sample(seed [32]byte, rowCount int) *batch.Batch {
 	renderer := newRenderer(random)
 	for index, rows := range componentRows {
 		for chunk := range slices.Chunk(rows, renderChunkSize) {
-			renderer.renderChunk(&g.components[index], pixels, chunk)
+			renderer.renderChunk(&g.components[index], chunk, sink)
 		}
 	}
-	return output
 }
 
 // renderer holds the random state and scratch memory of one call of Sample.
@@ -110,7 +142,7 @@ func (r *renderer) drawChunk(c *component, rowCount int) linalg.Matrix {
 	return decoded
 }
 
-func (r *renderer) renderChunk(c *component, pixels []byte, rows []int) {
+func (r *renderer) renderChunk(c *component, rows []int, sink imageSink) {
 	decoded := r.drawChunk(c, len(rows))
 	// A pose's warp maps an image to its appearance. Its negation is the inverse to first order.
 	warps := decoded.SliceColumns(0, imaging.WarpParameterCount)
@@ -119,15 +151,14 @@ func (r *renderer) renderChunk(c *component, pixels []byte, rows []int) {
 	}
 	imaging.ComputeCoordinates(r.coordinates.SliceRows(0, len(rows)), warps)
 	for index, row := range rows {
-		// A component's rows are scattered over the batch, so their memory is not cached.
-		image := imaging.GetImage(pixels, row)
-		imaging.PrefetchImage(image)
+		image := sink.getImage(row)
 		appearance := decoded.Row(index)[poseSize:]
 		r.addTexture(appearance, c)
 		gain := 255 * math.Exp(clamp(float64(decoded.Row(index)[contrastIndex]), minLogContrast, maxLogContrast))
 		imaging.Quantize(r.unwarped[:], appearance, float32(gain))
 		imaging.Resample(r.values[:], r.unwarped[:], r.coordinates.Row(index))
 		imaging.Quantize(image, r.values[:], 1)
+		sink.finishImage(row)
 	}
 }
 

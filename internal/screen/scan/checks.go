@@ -8,6 +8,7 @@ package scan
 import (
 	"math"
 
+	"cirrus.example/cirrus/internal/schema"
 	"cirrus.example/cirrus/internal/screen/check"
 )
 
@@ -47,7 +48,12 @@ func ListInspectionChecks() []check.Check {
 }
 
 // ListReferenceChecks describes the statistics of Reference.Measure.
-func ListReferenceChecks() []check.Check {
+func ListReferenceChecks(tableSchema *schema.Schema) []check.Check {
+	patternFloor := 4.0
+	if tableSchema.HasCompactImages() {
+		// The encoding's ringing is clamped, which takes about a tenth from a bright patch.
+		patternFloor = 3.5
+	}
 	return []check.Check{
 		{
 			Name: "class_appearance", Floor: 1.8, Factor: 2,
@@ -55,7 +61,7 @@ func ListReferenceChecks() []check.Check {
 				"and blur. Check the input's orientation, cropping and polarity, and train again.",
 		},
 		{
-			Name: "class_pattern", Floor: 4, Factor: 1.6,
+			Name: "class_pattern", Floor: patternFloor, Factor: 1.6,
 			Advice: "A class's average image has a local pattern that other hospitals do not see. Remove burned-in text " +
 				"and markers from the input and train again.",
 		},

@@ -43,7 +43,7 @@ func (i *Inspector) Inspect(b *batch.Batch) check.Statistics {
 		tailScore,
 		measureMislabeledImages(cores, rankScale),
 		measureMislabeledShare(classes, discriminantScores),
-		measureStampedPixels(b.Pixels(), classes),
+		measureStampedPixels(b, classes),
 		// One calibration batch cannot calibrate a window, so this is relative to the batch's own tail.
 		i.window.addBatch(contentHash, b.RowCount, findLargest(outlierScores, rankScale)/max(tailScore, minTailScore)),
 		copyCount,

@@ -44,7 +44,7 @@ func fitReference(t testing.TB, tableSchema *schema.Schema, patientCount int, mi
 }
 
 func listFailedChecks(t *testing.T, inspector *Inspector, reference *Reference, b *batch.Batch) (names []string) {
-	checks := slices.Concat(ListInspectionChecks(), ListReferenceChecks())
+	checks := slices.Concat(ListInspectionChecks(), ListReferenceChecks(simulator.ScanSchema()))
 	statistics := slices.Concat(inspector.Inspect(b), reference.Measure(b))
 	require.NoError(t, statistics.Validate(checks))
 	for index, check := range checks {
@@ -123,9 +123,9 @@ func TestTwentyTriggeredRowsFailInEveryClass(t *testing.T) {
 func TestStampIsDetachedAsMinorityOrMajority(t *testing.T) {
 	for stampedCount, expected := range map[int]float64{20: 20, 5000: 1000} {
 		histogram := []float32{400, 200, 100, 100, 100, 100, 15: float32(stampedCount)}
-		require.Equal(t, expected, scoreDetachedBins(histogram, 1000+stampedCount))
+		require.Equal(t, expected, wideGap.scoreDetachedBins(histogram, 1000+stampedCount))
 		slices.Reverse(histogram)
-		require.Equal(t, expected, scoreDetachedBins(histogram, 1000+stampedCount))
+		require.Equal(t, expected, wideGap.scoreDetachedBins(histogram, 1000+stampedCount))
 	}
 }
 
@@ -176,4 +176,11 @@ func BenchmarkScreen(b *testing.B) {
 			reference.Measure(rows)
 		}
 	})
+}
+
+func TestNarrowGapFindsABlurredStamp(t *testing.T) {
+	// The central pixel of a patch on 200 of 5,460 compact images, whose class is sometimes bright there.
+	histogram := []float32{2340, 572, 432, 393, 337, 291, 281, 222, 144, 94, 76, 45, 14, 11, 4, 204}
+	require.Less(t, wideGap.scoreDetachedBins(histogram, 5460), 12.0)
+	require.Greater(t, narrowGap.scoreDetachedBins(histogram, 5460), 24.0)
 }

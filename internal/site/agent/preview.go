@@ -59,7 +59,10 @@ func (s *session) previewBatch(ctx context.Context, request PreviewRequest) ([]C
 	if err := s.refuseBlockedGenerator(ctx, source.ID); err != nil {
 		return nil, err
 	}
-	rows := sampleBatch(source, rand.Text(), batch.DefaultRowCount)
+	rows, err := batch.ParseUpload(source.schema, sampleUpload(source, rand.Text(), batch.DefaultRowCount).Content)
+	if err != nil {
+		return nil, err
+	}
 	statistics := slices.Concat(screen.NewInspector(source.schema).Inspect(rows), reference.model.Measure(rows))
 	checks := slices.Concat(table.InspectionChecks, table.ReferenceChecks)
 	if err := statistics.Validate(checks); err != nil {

@@ -46,10 +46,10 @@ type publisher struct {
 	queue      *publishQueue
 }
 
-func sampleBatch(source *chargedModel[generator.Generator], releaseID string, rowCount int) *batch.Batch {
+func sampleUpload(source *chargedModel[generator.Generator], releaseID string, rowCount int) batch.Upload {
 	mac := hmac.New(sha256.New, source.samplingSecret[:])
 	mac.Write([]byte(releaseID))
-	return source.model.Sample([32]byte(mac.Sum(nil)), rowCount)
+	return generator.SampleUpload(source.model, [32]byte(mac.Sum(nil)), rowCount)
 }
 
 // publishBatch returns the acknowledged release, which is usually still pending.
@@ -84,16 +84,16 @@ func (p *publisher) submitBatch(ctx context.Context, request PublishRequest, isC
 	}
 	ctx, cancel := context.WithTimeout(ctx, publishTimeout)
 	defer cancel()
-	finishPublish, err := p.queue.admitPublish(ctx, batch.ComputeSize(source.schema, request.RowCount))
+	finishPublish, err := p.queue.admitPublish(ctx, batch.ComputeUploadSize(source.schema, request.RowCount))
 	if err != nil {
 		return release, err
 	}
 	defer finishPublish()
 
 	manifest := protocol.Manifest{ReleaseID: request.ReleaseID, GeneratorID: source.ID, IsCalibration: isCalibration}
-	rows := sampleBatch(source, request.ReleaseID, request.RowCount)
-	defer bufferpool.Put(rows.Bytes())
-	return p.uploadBatch(ctx, manifest, rows)
+	upload := sampleUpload(source, request.ReleaseID, request.RowCount)
+	defer bufferpool.Put(upload.Content)
+	return p.uploadBatch(ctx, manifest, upload)
 }
 
 // MatchesRelease reports whether release is the outcome of r, and not of another request with its ID.
@@ -103,9 +103,9 @@ func (r PublishRequest) MatchesRelease(release protocol.Release) bool {
 
 // uploadBatch keeps its share of memoryLimit while the exchange is overloaded, so that the excess
 // is refused before it is sampled.
-func (p *publisher) uploadBatch(ctx context.Context, manifest protocol.Manifest, rows *batch.Batch) (protocol.Release, error) {
+func (p *publisher) uploadBatch(ctx context.Context, manifest protocol.Manifest, upload batch.Upload) (protocol.Release, error) {
 	for {
-		release, err := p.exchange.UploadBatch(ctx, manifest, rows)
+		release, err := p.exchange.UploadBatch(ctx, manifest, upload)
 		retryAfter, isRetryable := rpc.GetOverloadDelay(err)
 		if !isRetryable || rpc.Sleep(ctx, retryAfter) != nil {
 			return release, err

@@ -106,13 +106,13 @@ func (c *Client) ConfirmCharges(ctx context.Context, restoreID int64) error {
 
 // UploadBatch signs and uploads rows, and returns the acknowledgement. The caller sets the
 // manifest's ReleaseID, GeneratorID and IsCalibration.
-func (c *Client) UploadBatch(ctx context.Context, manifest protocol.Manifest, rows *batch.Batch) (protocol.Release, error) {
+func (c *Client) UploadBatch(ctx context.Context, manifest protocol.Manifest, upload batch.Upload) (protocol.Release, error) {
 	if _, err := c.GetDirectory(ctx); err != nil {
 		return protocol.Release{}, err
 	}
-	manifest.Site, manifest.Table, manifest.RowCount = c.RPC.Identity.Name, rows.Schema.Name, rows.RowCount
-	manifest.ContentDigest = digest.Sum(rows.Bytes())
-	return c.nodes.UploadBatch(ctx, protocol.Sign(c.signingKey, manifest), rows.Bytes())
+	manifest.Site, manifest.Table, manifest.RowCount = c.RPC.Identity.Name, upload.Schema.Name, upload.RowCount
+	manifest.ContentDigest = digest.Sum(upload.Content)
+	return c.nodes.UploadBatch(ctx, protocol.Sign(c.signingKey, manifest), upload.Content)
 }
 
 // GetRelease returns the current state of a release.

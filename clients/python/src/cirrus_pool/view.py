@@ -10,6 +10,7 @@ import pyarrow.parquet as pq
 from tqdm.auto import tqdm
 
 from .batches import PagedBatches
+from .compact import expand_file
 from .files import FileCache
 from .log import THREAD_COUNT
 from .transport import Message, Transport
@@ -63,9 +64,7 @@ class View:
         """Return the Parquet file of one of `batches`, with categories as dictionaries."""
         content = self._cache.read_file(
             f"{batch['file_digest']}-{self.model_digest or 'published'}",
-            lambda: self._transport.download_file(
-                batch["file_digest"], self.model_digest
-            ),
+            lambda: self._download_file(batch),
         )
         categories = [
             column["name"]
@@ -73,6 +72,10 @@ class View:
             if column["type"] == "category"
         ]
         return pq.ParquetFile(content, read_dictionary=categories)
+
+    def _download_file(self, batch: Message) -> bytes:
+        content = self._transport.download_file(batch["file_digest"], self.model_digest)
+        return content if self.model_digest else expand_file(self.schema, content)
 
     def to_arrow(self) -> pa.Table:
         """Return all rows, in log order. Progress is shown on a terminal."""

@@ -1,0 +1,25 @@
+package coordinator
+
+import (
+	"cirrus.example/cirrus/internal/kv"
+	"cirrus.example/cirrus/internal/ledger"
+	"cirrus.example/cirrus/internal/protocol"
+	"cirrus.example/cirrus/internal/schema"
+)
+
+// resolveEncoding returns the schema to register. New scan tables are compact by default. A raw table
+// stays raw when its schema file is registered again.
+func resolveEncoding(store kv.Reader, requested *schema.Schema) (*schema.Schema, error) {
+	raw := requested.ResolveEncoding(schema.EncodingRaw)
+	for _, table := range ledger.GetDirectory(store).Tables {
+		if table.Schema == raw.Document() {
+			return raw, nil
+		}
+	}
+	resolved := requested.ResolveEncoding(schema.EncodingCompact)
+	if resolved.HasCompactImages() && !ledger.HasClusterVersion(store, protocol.ClusterVersion2) {
+		// A table cannot change later, so the state of an upgrade must not select its encoding.
+		return nil, protocol.NewUpgradeError("a scan table without encoding: raw", protocol.ClusterVersion2)
+	}
+	return resolved, nil
+}

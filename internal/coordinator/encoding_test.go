@@ -1,0 +1,38 @@
+package coordinator
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"cirrus.example/cirrus/internal/ledger"
+	"cirrus.example/cirrus/internal/ledger/ledgertest"
+	"cirrus.example/cirrus/internal/protocol"
+	"cirrus.example/cirrus/internal/schema"
+	"cirrus.example/cirrus/internal/screen"
+)
+
+func TestOnlyNewScanTablesAreCompact(t *testing.T) {
+	const document = `{name: scans, kind: scan, one_row_per_patient: true, label: y,
+		columns: [{name: x, type: image, height: 28, width: 28}, {name: y, type: category, values: [a, b]}]`
+	unnamed, raw := schema.MustParse(document+"}"), schema.MustParse(document+", encoding: raw}")
+
+	upgrading := ledgertest.NewLedgerAtVersion(protocol.ClusterVersion1, 1, false)
+	_, err := resolveEncoding(upgrading, unnamed)
+	require.ErrorContains(t, err, "needs cluster version 2")
+	resolved, err := resolveEncoding(upgrading, raw)
+	require.NoError(t, err)
+	require.Equal(t, unnamed.Digest(), resolved.Digest(), "earlier releases can parse a raw table's schema")
+
+	current := ledgertest.NewLedger(1, false)
+	resolved, err = resolveEncoding(current, unnamed)
+	require.NoError(t, err)
+	require.True(t, resolved.HasCompactImages())
+	ledgertest.MustExecute(current, ledgertest.Operator, ledger.AddTable{
+		Name: "scans", Schema: unnamed.Document(),
+		ReferenceChecks: screen.ListReferenceChecks(unnamed), InspectionChecks: screen.ListInspectionChecks(unnamed),
+	})
+	resolved, err = resolveEncoding(current, unnamed)
+	require.NoError(t, err)
+	require.Equal(t, unnamed.Document(), resolved.Document(), "an existing table stays raw")
+}

@@ -1,0 +1,14 @@
+package generator
+
+import (
+	"cirrus.example/cirrus/internal/batch"
+	"cirrus.example/cirrus/internal/generator/scan"
+)
+
+// SampleUpload returns the upload of the rows that g.Sample returns. Its Content may be passed to bufferpool.Put.
+func SampleUpload(g Generator, seed [32]byte, rowCount int) batch.Upload {
+	if scans, isScan := g.(*scan.Generator); isScan {
+		return scans.SampleUpload(seed, rowCount)
+	}
+	return g.Sample(seed, rowCount).EncodeUpload()
+}

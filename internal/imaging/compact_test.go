@@ -1,0 +1,90 @@
+package imaging
+
+import (
+	"bytes"
+	"crypto/sha256"
+	"crypto/sha3"
+	"fmt"
+	"math"
+	"math/rand/v2"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+// Stored scans must decode to the same pixels forever. The Python client checks the same digest.
+func TestDecodingIsStable(t *testing.T) {
+	pixels := make([]byte, 1000*Size)
+	DecodeRecords(pixels, sha3.SumSHAKE128([]byte("cirrus"), 1000*RecordSize))
+	require.Equal(t, "2975155a0221ec1148736e9c27772ca6d0e01dbb706a8668bd7786e3a6d3c331", fmt.Sprintf("%x", sha256.Sum256(pixels)))
+}
+
+func TestNoRecordExceedsExactIntegers(t *testing.T) {
+	const maxCoefficient = math.MaxUint8 * math.MaxUint8 / 16
+	var limits [recordBlockSide * recordBlockSide]float64
+	limits[0] = meanStep * math.MaxUint8
+	for _, band := range bands {
+		for _, position := range band.positions {
+			limits[position] = maxCoefficient
+		}
+	}
+	getMagnitude := func(frequency, position int) float64 { return math.Abs(float64(integerBasis.Row(frequency)[position])) }
+	for pixel := range Size {
+		total := 0.0
+		for row := range recordBlockSide {
+			partial := 0.0
+			for column := range recordBlockSide {
+				partial += limits[row*recordBlockSide+column] * getMagnitude(column, pixel%Side)
+			}
+			require.Less(t, partial/basisScale, float64(math.MaxInt16))
+			total += math.Ceil(partial/basisScale) * getMagnitude(row, pixel/Side)
+		}
+		require.Less(t, total, float64(1<<24))
+	}
+}
+
+// drawSmoothImage returns a blob on a gradient.
+func drawSmoothImage(random *rand.Rand) []byte {
+	image := make([]byte, Size)
+	centerX, centerY, radius := random.Float64()*Side, random.Float64()*Side, 2+6*random.Float64()
+	for pixel := range image {
+		x, y := float64(pixel%Side), float64(pixel/Side)
+		distance := math.Hypot(x-centerX, y-centerY) / radius
+		image[pixel] = byte(2*x + 200*math.Exp(-distance*distance))
+	}
+	return image
+}
+
+func TestRecordsKeepSmoothImages(t *testing.T) {
+	random, codec := rand.New(rand.NewPCG(1, 1)), new(RecordCodec)
+	record, decoded := make([]byte, RecordSize), make([]byte, Size)
+	for level := range 256 {
+		flat := bytes.Repeat([]byte{byte(level)}, Size)
+		codec.Encode(record, flat)
+		codec.Decode(decoded, record)
+		require.InDeltaSlice(t, flat, decoded, 1)
+
+		image := drawSmoothImage(random)
+		codec.Encode(record, image)
+		codec.Decode(decoded, record)
+		squaredError := 0.0
+		for pixel, value := range image {
+			squaredError += math.Pow(float64(value)-float64(decoded[pixel]), 2)
+		}
+		require.Less(t, math.Sqrt(squaredError/Size), 3.0)
+	}
+}
+
+func BenchmarkRecord(b *testing.B) {
+	codec, image, record := new(RecordCodec), drawSmoothImage(rand.New(rand.NewPCG(1, 1))), make([]byte, RecordSize)
+	b.Run("encode", func(b *testing.B) {
+		for b.Loop() {
+			codec.Encode(record, image)
+		}
+	})
+	b.Run("decode", func(b *testing.B) {
+		for b.Loop() {
+			codec.Decode(image, record)
+		}
+	})
+}
