@@ -78,7 +78,7 @@ func ListInspectionChecks() []check.Check {
 			Advice: "Over this generator's recent batches, one exact value has an outlying label rate." + advice},
 		windowPairIndex: {Name: "window_value_pair", Floor: 5, Factor: 2.5, IsWindow: true,
 			Advice: "Over this generator's recent batches, two exact values occur together too often in one class." + advice},
-		repeatedRowsIndex: {Name: "repeated_rows", Floor: 4, Factor: 1.5,
+		repeatedRowsIndex: {Name: "repeated_rows", Floor: repeatedRowsFloor, Factor: repeatedRowsFactor,
 			Advice: "The batch consists of copies of a few rows." + advice},
 	}
 }

@@ -10,7 +10,8 @@ import (
 const (
 	// hashBitCount keeps the counts of the row hashes in the second-level cache. Collisions cost a
 	// default batch of distinct rows 2% of its entropy.
-	hashBitCount = 16
+	hashBitCount                          = 16
+	repeatedRowsFloor, repeatedRowsFactor = 4, 1.5
 	// The priors, in nats, give a batch of one repeated row the ratio 10.
 	columnEntropyPrior, rowEntropyPrior = 0.1, 0.01
 )
@@ -23,22 +24,34 @@ type repeatScan struct {
 
 // measureRepeats returns the entropy that rows would have if their features were independent, over
 // the entropy that they have. Counting equal rows would instead reject every narrow table.
+// It returns 1 in place of a ratio that is too low to affect a verdict or a threshold.
 func (s *repeatScan) measureRepeats(rows *countedRows, tiles []partnerTile) float64 {
-	rowCount := float64(rows.rowCount)
-	columnEntropy := 0.0
-	for _, column := range rows.features {
-		for _, count := range rows.totals[column][:rows.countCodes(column)] {
-			// No sample has more entropy than one of distinct rows.
-			if count > 0 && columnEntropy < math.Log(rowCount) {
-				columnEntropy += count / rowCount * math.Log(rowCount/count)
-			}
-		}
-	}
-	columnEntropy = min(columnEntropy, math.Log(rowCount))
 	if rows.rowCount < minClusterSize {
 		return 0
 	}
-	return (columnEntropy + columnEntropyPrior) / (s.computeRowEntropy(rows.rowCount, tiles) + rowEntropyPrior)
+	// No sample has more entropy than one of distinct rows.
+	maxEntropy := math.Log(float64(rows.rowCount))
+	entropySum := 0.0
+	for _, column := range rows.features {
+		entropy := computeEntropy(rows.totals[column][:rows.countCodes(column)], rows.rowCount)
+		// Rows have at least the entropy of any one feature, which mostly settles the check.
+		if (maxEntropy+columnEntropyPrior)/(entropy+rowEntropyPrior) <= repeatedRowsFloor/repeatedRowsFactor {
+			return 1
+		}
+		entropySum += entropy
+	}
+	return (min(entropySum, maxEntropy) + columnEntropyPrior) / (s.computeRowEntropy(rows.rowCount, tiles) + rowEntropyPrior)
+}
+
+// computeEntropy returns the entropy, in nats, of counts that sum to rowCount.
+func computeEntropy[Count float64 | uint32](counts []Count, rowCount int) float64 {
+	sum := 0.0
+	for _, count := range counts {
+		if count > 1 {
+			sum += float64(count) * math.Log(float64(count))
+		}
+	}
+	return max(math.Log(float64(rowCount))-sum/float64(rowCount), 0)
 }
 
 func (s *repeatScan) computeRowEntropy(rowCount int, tiles []partnerTile) float64 {
@@ -53,14 +66,8 @@ func (s *repeatScan) computeRowEntropy(rowCount int, tiles []partnerTile) float6
 		}
 	}
 	clear(s.counts[:])
-	sum := 0.0
 	for _, hash := range s.hashes {
 		s.counts[hash*multiplier>>(64-hashBitCount)]++
 	}
-	for _, count := range &s.counts {
-		if count > 1 {
-			sum += float64(count) * math.Log(float64(count))
-		}
-	}
-	return max(math.Log(float64(rowCount))-sum/float64(rowCount), 0)
+	return computeEntropy(s.counts[:], rowCount)
 }

@@ -37,6 +37,8 @@ type valueStatistics struct{ label, cluster, pair float64 }
 type classValue struct {
 	column, code int
 	rowCount     int
+	// The levels [low, high] are the value and its neighbors.
+	low, high int
 	// priority is a z-score of rowCount against the adjacent values.
 	priority float64
 }
@@ -57,7 +59,7 @@ type valueScan struct {
 func (s *valueScan) measureValues(tableSchema *schema.Schema, columns [][]byte, visitFactor float64, thinnedClass int) valueStatistics {
 	s.countColumns(tableSchema, columns, tableSchema.ClassCount())
 	defer s.releaseColumns()
-	rankedColumns := s.pairs.partners.rankColumns(&s.countedRows)
+	s.pairs.rankedColumns = rankColumns(&s.countedRows)
 	s.pairs.partners.interleaveColumns(&s.countedRows)
 	var result valueStatistics
 	for class, rowCount := range s.classCounts {
@@ -65,7 +67,7 @@ func (s *valueScan) measureValues(tableSchema *schema.Schema, columns [][]byte, 
 			continue
 		}
 		s.values = s.values[:0]
-		for _, column := range rankedColumns {
+		for _, column := range s.pairs.rankedColumns {
 			s.measureLabelRates(column, class, &result)
 		}
 		classFactor := majorityVisitFactor
@@ -84,17 +86,22 @@ func (s *valueScan) measureLabelRates(column, class int, result *valueStatistics
 	counts, totals := s.getCounts(column, class), &s.totals[column]
 	prevalence := float64(s.classCounts[class]) / float64(len(s.labels)+1)
 	levelCount := len(s.schema.Columns[column].Levels())
+	// hitSums[i] and rowSums[i] are the sums of the levels below i.
+	var hitSums, rowSums [257]float64
+	for code := range levelCount {
+		hitSums[code+1] = hitSums[code] + float64(counts[code])
+		rowSums[code+1] = rowSums[code] + totals[code]
+	}
+	neighbors := neighborRange{minMass: neighborFraction * float64(s.rowCount)}
 	for code := range levelCount {
 		if counts[code] < minClusterSize || totals[code] > maxValueShare*float64(len(s.labels)) {
 			continue
 		}
 		hitCount, rate := float64(counts[code]), minRateShare*prevalence
-		low, high := s.findNeighbors(column, code)
+		low, high := neighbors.advanceToCode(rowSums[:levelCount+1], code)
 		for _, side := range [2][2]int{{low, code}, {code + 1, high + 1}} {
-			var sideHits, sideRows float64
-			for neighbor := side[0]; neighbor < side[1]; neighbor++ {
-				sideHits, sideRows = sideHits+float64(counts[neighbor]), sideRows+totals[neighbor]
-			}
+			sideHits := hitSums[side[1]] - hitSums[side[0]]
+			sideRows := rowSums[side[1]] - rowSums[side[0]]
 			// The prior leaves a side with few rows at the prevalence.
 			const priorRowCount = 10
 			rate = max(rate, (sideHits+priorRowCount*prevalence)/(sideRows+priorRowCount))
@@ -112,21 +119,26 @@ func (s *valueScan) measureLabelRates(column, class int, result *valueStatistics
 		const spikeWeight, maxSpikePriority = 0.2, 2
 		priority := (hitCount-rate*totals[code])/math.Sqrt(rate*(1-rate)*totals[code]+4) +
 			min(spikeWeight*(hitCount-adjacent)/math.Sqrt(adjacent+4), maxSpikePriority)
-		s.values = append(s.values, classValue{column, code, int(counts[code]), priority})
+		s.values = append(s.values, classValue{column, code, int(counts[code]), low, high, priority})
 	}
 }
 
-// findNeighbors returns the range [low, high] of levels around code that holds neighborFraction
-// of the rows on each side, or else reaches the end of the grid.
-func (r *countedRows) findNeighbors(column, code int) (low, high int) {
-	totals, minMass := &r.totals[column], neighborFraction*float64(len(r.labels))
-	lastLevel := r.schema.Columns[column].LevelCount() - 1
-	low, high = code, code
-	for mass := 0.0; low > 0 && mass < minMass; mass += totals[low] {
-		low--
+// neighborRange is the range [low, high] of levels around a code that holds minMass rows on each
+// side, or else reaches the end of the grid.
+type neighborRange struct {
+	minMass   float64
+	low, high int
+}
+
+// advanceToCode moves the range to code, which must not decrease. rowSums[i] is the number of rows
+// below level i.
+func (r *neighborRange) advanceToCode(rowSums []float64, code int) (low, high int) {
+	for r.low+1 < code && rowSums[code]-rowSums[r.low+1] >= r.minMass {
+		r.low++
 	}
-	for mass := 0.0; high < lastLevel && mass < minMass; mass += totals[high] {
-		high++
+	r.high = max(r.high, code)
+	for r.high+2 < len(rowSums) && rowSums[r.high+1]-rowSums[code+1] < r.minMass {
+		r.high++
 	}
-	return low, high
+	return r.low, r.high
 }
