@@ -3,7 +3,6 @@ package table
 import (
 	"bytes"
 	"cmp"
-	"iter"
 	"math"
 	"slices"
 
@@ -32,11 +31,8 @@ type valuePair struct {
 // pairScan finds two exact values that occur together too often within one class.
 type pairScan struct {
 	*countedRows
-	class int
-	// rankedColumns is the result of rankColumns.
-	rankedColumns []int
-	partners      partnerIndex
-	cells         cellIndex
+	class    int
+	partners partnerIndex
 	// classRows lists the class's rows, and groupedRows lists some of them by their code of one column.
 	classRows, groupedRows []uint32
 	candidates             []valuePair
@@ -50,11 +46,17 @@ func (s *pairScan) measurePairs(rows *countedRows, class int, values []classValu
 	}
 	s.countedRows, s.class, s.candidates = rows, class, s.candidates[:0]
 	s.listClassRows()
+	s.partners.loadClassCounts(rows, class)
 	// An exhaustive search costs half as much per row, because it counts each pair only once.
-	if countVisits(values, math.Inf(-1)) <= 2*maxVisitCount {
-		s.scanAllValues(values)
-	} else {
-		s.scanSelectedValues(selectValues(values, maxVisitCount))
+	isExhaustive := countVisits(values, math.Inf(-1)) <= 2*maxVisitCount
+	if !isExhaustive {
+		values = selectValues(values, maxVisitCount)
+	}
+	for start, end := 0, 1; start < len(values); end++ {
+		if end == len(values) || values[end].column != values[start].column {
+			s.scanColumn(values[start:end], isExhaustive)
+			start = end
+		}
 	}
 	largest := 0.0
 	for _, pair := range s.candidates {
@@ -100,50 +102,17 @@ func (s *pairScan) listClassRows() {
 	s.classRows = rows[:rowCount]
 }
 
-// scanAllValues pairs each value with the features of a higher rank.
-func (s *pairScan) scanAllValues(values []classValue) {
-	// A more frequent code fills over 1/minCandidateRatio of the class outside any one value.
-	maxValueCount := slices.MaxFunc(values, func(a, b classValue) int { return a.rowCount - b.rowCount }).rowCount
-	maxRowCount := maxValueCount + int(float64(len(s.classRows)-maxValueCount+1)/minCandidateRatio)
-	cells := &s.cells
-	cells.numberCells(s.countedRows, s.class, s.rankedColumns, uint32(maxRowCount))
-	cells.listRowCells(s.countedRows, s.classRows, s.rankedColumns)
-	for _, value := range values {
-		start := cells.countPartners(value)
-		counts := cells.counts[start:len(cells.codes)]
-		for index := range s.iterateLargeCounts(value, counts, cells.classCounts[start:]) {
-			partner := cells.codes[start+index]
-			s.considerPair(value, partner.column, partner.code, float64(counts[index]))
-		}
-		clear(counts)
+// scanColumn pairs the values of one column with all other columns or, if isExhaustive, with those
+// of a higher rank.
+func (s *pairScan) scanColumn(values []classValue, isExhaustive bool) {
+	ends, firstRank := s.groupRows(values), s.partners.firstRank
+	if isExhaustive {
+		firstRank += slices.Index(s.partners.columns[firstRank:], values[0].column) + 1
 	}
-}
-
-// scanSelectedValues pairs each value with all other features.
-func (s *pairScan) scanSelectedValues(values []classValue) {
-	s.partners.loadClassCounts(s.countedRows, s.class)
-	for start, end := 0, 1; start < len(values); end++ {
-		if end == len(values) || values[end].column != values[start].column {
-			s.scanColumn(values[start:end])
-			start = end
-		}
-	}
-}
-
-func (s *pairScan) scanColumn(values []classValue) {
-	ends, counts := s.groupRows(values), &s.partners.counts
-	for tileIndex := range s.partners.tiles {
-		tile := &s.partners.tiles[tileIndex]
+	for tileIndex := firstRank / bitset.TileSize; tileIndex < len(s.partners.tiles); tileIndex++ {
 		for _, value := range values {
 			end := int(ends[value.code])
-			bitset.CountInterleaved(counts, tile.codes, s.groupedRows[end-value.rowCount:end])
-			for index := range s.iterateLargeCounts(value, counts[:], tile.classCounts[:]) {
-				column := tile.columns[index/256]
-				if isPadding := tileIndex*bitset.TileSize+index/256 >= len(s.features); !isPadding && column != value.column {
-					s.considerPair(value, column, index%256, float64(counts[index]))
-				}
-			}
-			clear(counts[:])
+			s.collectCandidates(value, s.groupedRows[end-value.rowCount:end], tileIndex, firstRank)
 		}
 	}
 }
@@ -183,21 +152,26 @@ func (s *pairScan) findRows(rows []uint32, value classValue) {
 	}
 }
 
-// iterateLargeCounts yields the indexes of the codes that may form a suspicious pair with first. counts
-// holds their rows among those of first, and classCounts among the class.
-func (s *pairScan) iterateLargeCounts(first classValue, counts, classCounts []uint16) iter.Seq[int] {
+// collectCandidates counts one tile's codes in rows, which are the rows of first, and considers
+// those from firstRank on.
+func (s *pairScan) collectCandidates(first classValue, rows []uint32, tileIndex, firstRank int) {
 	// minSurplus rows beyond the expected count are necessary for pairEvidence.
 	const minSurplus = 6
+	tile, counts := &s.partners.tiles[tileIndex], &s.partners.counts
+	bitset.CountInterleaved(counts, tile.codes, rows)
 	// At minCandidateRatio, this share of a code's rows have the first value.
-	share := minCandidateRatio / (minCandidateRatio + float64(len(s.classRows)-first.rowCount+1)/float64(first.rowCount))
-	return func(yield func(int) bool) {
-		for index := 0; ; index++ {
-			index = bitset.FindLargeShare(counts, classCounts, uint16(share*bitset.ShareUnit), uint16(minSurplus*(1-share)), index)
-			if index == len(counts) || (counts[index] >= minClusterSize && !yield(index)) {
-				return
-			}
+	share := minCandidateRatio / (minCandidateRatio + float64(len(s.classRows)-len(rows)+1)/float64(len(rows)))
+	for index := 0; ; index++ {
+		index = bitset.FindLargeShare(counts[:], tile.classCounts[:], uint16(share*bitset.ShareUnit), uint16(minSurplus*(1-share)), index)
+		if index == len(counts) {
+			break
+		}
+		rank := tileIndex*bitset.TileSize + index/256
+		if column := s.partners.columns[rank]; rank >= firstRank && column != first.column && counts[index] >= minClusterSize {
+			s.considerPair(first, column, index%256, float64(counts[index]))
 		}
 	}
+	clear(counts[:])
 }
 
 func (s *pairScan) computeMinExpectedCount() float64 {

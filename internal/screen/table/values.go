@@ -59,7 +59,7 @@ type valueScan struct {
 func (s *valueScan) measureValues(tableSchema *schema.Schema, columns [][]byte, visitFactor float64, thinnedClass int) valueStatistics {
 	s.countColumns(tableSchema, columns, tableSchema.ClassCount())
 	defer s.releaseColumns()
-	s.pairs.rankedColumns = rankColumns(&s.countedRows)
+	rankedColumns := s.pairs.partners.rankColumns(&s.countedRows)
 	s.pairs.partners.interleaveColumns(&s.countedRows)
 	var result valueStatistics
 	for class, rowCount := range s.classCounts {
@@ -67,7 +67,7 @@ func (s *valueScan) measureValues(tableSchema *schema.Schema, columns [][]byte, 
 			continue
 		}
 		s.values = s.values[:0]
-		for _, column := range s.pairs.rankedColumns {
+		for _, column := range rankedColumns {
 			s.measureLabelRates(column, class, &result)
 		}
 		classFactor := majorityVisitFactor
