@@ -153,22 +153,23 @@ func TestFindExcessFindsEveryOutlyingSum(t *testing.T) {
 	}
 }
 
-func TestFindLargeShareFindsEveryOutlyingCount(t *testing.T) {
+func TestDrainLargeSharesFindsEveryOutlyingCount(t *testing.T) {
 	random := rand.New(rand.NewPCG(13, 14))
-	for length := range 200 {
-		counts, totals, share, margin := make([]uint16, length), make([]uint16, length), uint16(random.Uint32()), uint16(random.Uint32())
-		var expected, found []int
-		for index := range length {
+	for trial := range 200 {
+		var counts, totals [TileSize * 256]uint16
+		share, margin := uint16(random.Uint32()), uint16(random.Uint32())
+		var expected []LargeShare
+		for index := range counts {
 			totals[index] = uint16(random.Uint32())
 			limit := float64(totals[index])*float64(share)/ShareUnit + float64(margin)
-			if counts[index] = uint16(int(limit) + 1 - random.IntN(8)); float64(counts[index]) > limit {
-				expected = append(expected, index)
+			// Later trials have whole blocks without an outlier.
+			counts[index] = uint16(int(limit) + 1 - random.IntN(2+8*trial))
+			if float64(counts[index]) > limit {
+				expected = append(expected, LargeShare{index, counts[index]})
 			}
 		}
-		for index := FindLargeShare(counts, totals, share, margin, 0); index < length; index = FindLargeShare(counts, totals, share, margin, index+1) {
-			found = append(found, index)
-		}
-		require.Equal(t, expected, found)
+		require.Equal(t, expected, DrainLargeShares(nil, &counts, &totals, share, margin))
+		require.Zero(t, counts)
 	}
 }
 

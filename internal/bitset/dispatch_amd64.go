@@ -80,13 +80,11 @@ func skipToExcessVector(hits, misses []uint16, odds []float32, scale, limit floa
 	return findExcessAVX2(&hits[0], &misses[0], &odds[0], scale, limit, len(hits)/laneCount*laneCount)
 }
 
-// skipToLargeShareVector returns a number of leading counts that are within their limits.
-func skipToLargeShareVector(counts, totals []uint16, share, margin uint16) int {
-	const laneCount = 16
-	if !hasAVX2 || len(counts) < laneCount {
-		return 0
+func clearSmallSharesVector(counts, totals []uint16, share, margin uint16) (start int, isLarge uint64, isDone bool) {
+	if hasAVX2 {
+		start, isLarge = clearSmallSharesAVX2(&counts[0], &totals[0], &[2]uint16{share, margin}, len(counts))
 	}
-	return findLargeShareAVX2(&counts[0], &totals[0], &[2]uint16{share, margin}, len(counts)/laneCount*laneCount)
+	return start, isLarge, hasAVX2
 }
 
 func selectRangeVector(set []uint64, codes []byte, low, high byte) bool {

@@ -50,7 +50,7 @@ func uniteAVX2(output *uint64, first *uint64, second *uint64, size int)
 func findExcessAVX2(hits *uint16, misses *uint16, odds *float32, scale float32, limit float32, count int) int
 
 //go:noescape
-func findLargeShareAVX2(counts *uint16, totals *uint16, shareAndMargin *[2]uint16, count int) int
+func clearSmallSharesAVX2(counts *uint16, totals *uint16, shareAndMargin *[2]uint16, count int) (index int, isLarge uint64)
 
 //go:noescape
 func interleaveColumnsAVX2(interleaved *byte, columns *[8]*byte, rowCount int)

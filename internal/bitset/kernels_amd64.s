@@ -1663,7 +1663,6 @@ vector:
 
 found:
 	BSFQ DI, DI
-	SHRQ $0x00, DI
 	ADDQ DI, SI
 
 done:
@@ -1671,38 +1670,70 @@ done:
 	VZEROUPPER
 	RET
 
-// func findLargeShareAVX2(counts *uint16, totals *uint16, shareAndMargin *[2]uint16, count int) int
+// func clearSmallSharesAVX2(counts *uint16, totals *uint16, shareAndMargin *[2]uint16, count int) (index int, isLarge uint64)
 // Requires: AVX, AVX2
-TEXT ·findLargeShareAVX2(SB), NOSPLIT, $0-40
+TEXT ·clearSmallSharesAVX2(SB), NOSPLIT, $0-48
 	MOVQ         counts+0(FP), AX
 	MOVQ         totals+8(FP), CX
 	MOVQ         shareAndMargin+16(FP), DX
+	MOVQ         count+24(FP), BX
+	VPXOR        Y2, Y2, Y2
 	VPBROADCASTW (DX), Y0
 	VPBROADCASTW 2(DX), Y1
-	MOVQ         count+24(FP), DX
-	XORQ         BX, BX
+	XORQ         DX, DX
+	XORQ         SI, SI
 
-vector:
-	VPMULHUW  (CX)(BX*2), Y0, Y2
-	VPADDUSW  Y1, Y2, Y2
-	VPMAXUW   (AX)(BX*2), Y2, Y3
-	VPCMPEQW  Y2, Y3, Y3
-	VPMOVMSKB Y3, SI
-	NOTL      SI
-	TESTQ     SI, SI
-	JNZ       found
-	ADDQ      $0x10, BX
-	CMPQ      BX, DX
-	JLT       vector
-	JMP       done
+block:
+	VPMULHUW (CX)(DX*2), Y0, Y3
+	VPADDUSW Y1, Y3, Y3
+	VMOVDQU  (AX)(DX*2), Y4
+	VPSUBUSW Y3, Y4, Y4
+	VPMULHUW 32(CX)(DX*2), Y0, Y3
+	VPADDUSW Y1, Y3, Y3
+	VMOVDQU  32(AX)(DX*2), Y5
+	VPSUBUSW Y3, Y5, Y5
+	VPMULHUW 64(CX)(DX*2), Y0, Y3
+	VPADDUSW Y1, Y3, Y3
+	VMOVDQU  64(AX)(DX*2), Y6
+	VPSUBUSW Y3, Y6, Y6
+	VPMULHUW 96(CX)(DX*2), Y0, Y3
+	VPADDUSW Y1, Y3, Y3
+	VMOVDQU  96(AX)(DX*2), Y7
+	VPSUBUSW Y3, Y7, Y7
+	VPOR     Y4, Y5, Y3
+	VPOR     Y6, Y3, Y3
+	VPOR     Y7, Y3, Y3
+	VPTEST   Y3, Y3
+	JNZ      found
+	VMOVDQU  Y2, (AX)(DX*2)
+	VMOVDQU  Y2, 32(AX)(DX*2)
+	VMOVDQU  Y2, 64(AX)(DX*2)
+	VMOVDQU  Y2, 96(AX)(DX*2)
+	ADDQ     $0x40, DX
+	CMPQ     DX, BX
+	JLT      block
+	JMP      done
 
 found:
-	BSFQ SI, SI
-	SHRQ $0x01, SI
-	ADDQ SI, BX
+	VPCMPEQW  Y2, Y4, Y4
+	VPCMPEQW  Y2, Y5, Y5
+	VPACKSSWB Y5, Y4, Y4
+	VPERMQ    $0xd8, Y4, Y4
+	VPMOVMSKB Y4, AX
+	SHLQ      $0x00, AX
+	ORQ       AX, SI
+	VPCMPEQW  Y2, Y6, Y6
+	VPCMPEQW  Y2, Y7, Y7
+	VPACKSSWB Y7, Y6, Y6
+	VPERMQ    $0xd8, Y6, Y6
+	VPMOVMSKB Y6, AX
+	SHLQ      $0x20, AX
+	ORQ       AX, SI
+	NOTQ      SI
 
 done:
-	MOVQ BX, ret+32(FP)
+	MOVQ DX, index+32(FP)
+	MOVQ SI, isLarge+40(FP)
 	VZEROUPPER
 	RET
 

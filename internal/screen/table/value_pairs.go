@@ -36,6 +36,7 @@ type pairScan struct {
 	// classRows lists the class's rows, and groupedRows lists some of them by their code of one column.
 	classRows, groupedRows []uint32
 	candidates             []valuePair
+	largeShares            []bitset.LargeShare
 }
 
 // measurePairs returns the largest ratio of a pair or triple that includes one of values, which
@@ -161,17 +162,14 @@ func (s *pairScan) collectCandidates(first classValue, rows []uint32, tileIndex,
 	bitset.CountInterleaved(counts, tile.codes, rows)
 	// At minCandidateRatio, this share of a code's rows have the first value.
 	share := minCandidateRatio / (minCandidateRatio + float64(len(s.classRows)-len(rows)+1)/float64(len(rows)))
-	for index := 0; ; index++ {
-		index = bitset.FindLargeShare(counts[:], tile.classCounts[:], uint16(share*bitset.ShareUnit), uint16(minSurplus*(1-share)), index)
-		if index == len(counts) {
-			break
-		}
-		rank := tileIndex*bitset.TileSize + index/256
-		if column := s.partners.columns[rank]; rank >= firstRank && column != first.column && counts[index] >= minClusterSize {
-			s.considerPair(first, column, index%256, float64(counts[index]))
+	s.largeShares = bitset.DrainLargeShares(s.largeShares[:0], counts, &tile.classCounts,
+		uint16(share*bitset.ShareUnit), uint16(minSurplus*(1-share)))
+	for _, large := range s.largeShares {
+		rank := tileIndex*bitset.TileSize + large.Index/256
+		if column := s.partners.columns[rank]; rank >= firstRank && column != first.column && large.Count >= minClusterSize {
+			s.considerPair(first, column, large.Index%256, float64(large.Count))
 		}
 	}
-	clear(counts[:])
 }
 
 func (s *pairScan) computeMinExpectedCount() float64 {

@@ -29,7 +29,7 @@ func main() {
 	generateElementwise("intersectAVX2", "uint64", build.VPAND)
 	generateElementwise("uniteAVX2", "uint64", build.VPOR)
 	generateFindExcess()
-	generateFindLargeShare()
+	generateClearSmallShares()
 	generateInterleaveColumns()
 	generateGatherRows()
 	build.Generate()
