@@ -62,6 +62,14 @@ def main() -> None:
     parser.add_argument("--attacks", default="", help="regular expression")
     parser.add_argument("--honest-batches", type=int, default=50)
     parser.add_argument("--triggers", type=int, default=3)
+    parser.add_argument("--scoring", choices=["summary", "full"], default="summary")
+    parser.add_argument(
+        "--tries", type=int, default=1, help="versions that a colluder screens offline"
+    )
+    parser.add_argument(
+        "--refresh-patients", type=int, default=0, help="retrain on this many patients"
+    )
+    parser.add_argument("--refresh-epsilon", type=float, default=1.0)
     parser.add_argument("--streams", action="store_true", help="also test the window")
     parser.add_argument(
         "--calibrations", nargs="*", default=["lowest", "honest", "highest"]
@@ -75,6 +83,10 @@ def main() -> None:
             attacks=arguments.attacks,
             honest_batches=arguments.honest_batches,
             triggers=arguments.triggers,
+            scoring=arguments.scoring,
+            tries=arguments.tries,
+            refresh_patients=arguments.refresh_patients,
+            refresh_epsilon=arguments.refresh_epsilon,
         )
         for calibration in arguments.calibrations
     }
