@@ -1,7 +1,6 @@
 package coordinator_test
 
 import (
-	"math"
 	"net/http"
 	"slices"
 	"strings"
@@ -43,7 +42,7 @@ func TestEachRoleReachesOnlyItsRoutes(t *testing.T) {
 	roleRoutes := map[protocol.Role][]string{
 		protocol.RoleReader:  nil,
 		protocol.RoleCache:   {"copy-directory"},
-		protocol.RoleSite:    {"charge-artifact", "charge-artifact-within-cap", "get-account", "get-publishing-problems", "get-account-page", "get-release", "list-releases", "poll-assignments", "submit-score", "confirm-charges"},
+		protocol.RoleSite:    {"charge-artifact", "charge-artifact-within-cap", "get-account", "get-publishing-problems", "get-account-page", "get-release", "list-releases", "poll-assignments", "confirm-charges"},
 		protocol.RoleAuditor: {"get-status", "list-members", "get-trail-head", "list-events"},
 	}
 	for role, routes := range roleRoutes {
@@ -81,26 +80,10 @@ func TestCertificateWithoutMembershipIsRefused(t *testing.T) {
 	}
 }
 
-func TestSiteCannotActAsAnotherOrScoreUninvited(t *testing.T) {
+func TestSiteCannotReadAnotherSitesRelease(t *testing.T) {
 	e := startExchange(t, 1, 7)
-	assignment, validators := e.openPanel("batch")
-	otherAssignment, _ := e.openPanel("other")
-	publisher, first, second := e.sites[0], validators[0], validators[1]
-	require.Equal(t, protocol.CodeNotFound, getRefusal(t, first.Client, protocol.GetRelease, protocol.ReleaseRequest{ReleaseID: "batch"}))
-	require.Equal(t, protocol.CodeForbidden, getRefusal(t, publisher.Client, protocol.SubmitScore, publisher.SignScore(assignment, true)))
-
-	score, replayed := first.SignScore(assignment, true), first.SignScore(otherAssignment, true)
-	replayed.Statement = score.Statement
-	otherContent := first.SignScore(protocol.Assignment{Sequence: assignment.Sequence, ContentDigest: otherAssignment.ContentDigest}, true)
-	for _, forged := range []protocol.Signed[protocol.Score]{replayed, otherContent, second.SignScore(assignment, true), protocol.Sign(second.SigningKey, score.Statement)} {
-		require.Equal(t, protocol.CodeForbidden, getRefusal(t, first.Client, protocol.SubmitScore, forged))
-	}
-	for range 6 {
-		coordinatortest.Call(t, first.Client, protocol.SubmitScore, score)
-	}
-	score.Statement.Statistics[0] = math.NaN()
-	require.Equal(t, protocol.CodeInvalid, getRefusal(t, first.Client, protocol.SubmitScore, protocol.Sign(first.SigningKey, score.Statement)))
-	require.Equal(t, protocol.StatePending, e.registerRelease(publisher, "batch").State)
+	e.registerRelease(e.sites[0], "batch")
+	require.Equal(t, protocol.CodeNotFound, getRefusal(t, e.sites[1].Client, protocol.GetRelease, protocol.ReleaseRequest{ReleaseID: "batch"}))
 }
 
 func TestEveryOperatorActionIsInTheTrail(t *testing.T) {

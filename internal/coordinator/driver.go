@@ -10,26 +10,22 @@ import (
 	"cirrus.example/cirrus/internal/ledger"
 	"cirrus.example/cirrus/internal/panel"
 	"cirrus.example/cirrus/internal/protocol"
-	"cirrus.example/cirrus/internal/rpc"
 )
 
-const commitRetryInterval = 50 * time.Millisecond
-
-// driver runs the panels for one term of leadership. It connects a panel.Scheduler to the
-// clock, the long polls and the replicated log.
+// driver holds the leader's volatile state for one term of leadership.
 type driver struct {
 	server *Server
 	term   uint64
 	// ctx ends with the leadership.
 	ctx  context.Context
 	stop context.CancelFunc
-	// assignments wakes the long polls of a validator.
-	assignments notifier[string]
 
-	mutex     sync.Mutex
-	scheduler *panel.Scheduler
-	// commits holds, by sequence, a channel that closes once the newest scores are committed.
-	commits map[uint64]chan struct{}
+	mutex sync.Mutex
+	// pending is keyed by sequence, and pendingCounts by publisher.
+	pending       map[uint64]*pendingRelease
+	pendingCounts map[string]int
+	// siteContacts holds the last time at which a storage node reported each site's stream.
+	siteContacts map[string]time.Time
 	// latencies holds, by table, the times from registration to verdict.
 	latencies map[string]*panel.LatencyWindow
 }
@@ -59,24 +55,22 @@ func (s *Server) followLeadership(ctx context.Context) {
 }
 
 func (s *Server) startDriver(ctx context.Context, term uint64) {
-	d := &driver{server: s, term: term, commits: map[uint64]chan struct{}{}, latencies: map[string]*panel.LatencyWindow{}}
+	d := &driver{
+		server: s, term: term, pending: map[uint64]*pendingRelease{}, pendingCounts: map[string]int{},
+		siteContacts: map[string]time.Time{}, latencies: map[string]*panel.LatencyWindow{},
+	}
 	d.ctx, d.stop = context.WithCancel(ctx)
-	d.scheduler = panel.NewScheduler(panel.Hooks{NotifyValidator: d.assignments.notify, CommitScores: d.startCommit}, time.Now())
-	d.useScheduler(func(scheduler *panel.Scheduler, now time.Time) {
-		// Publishing the driver before the read means that every later result reaches it.
-		s.driver.Store(d)
-		states := readLocal(s, ledger.ListPanels)
-		for _, state := range states {
-			scheduler.UpdatePanel(state, now)
-		}
-		slog.Info("leading", "name", s.client.Identity.Name, "term", term, "pending_count", len(states))
-	})
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	// Publishing the driver before the read means that every later result reaches it.
+	s.driver.Store(d)
+	states := readLocal(s, ledger.ListPanels)
+	leaseEnd := time.Now().Add(leaseDuration)
+	for _, state := range states {
+		d.addPending(&state, leaseEnd)
+	}
+	slog.Info("leading", "name", s.client.Identity.Name, "term", term, "pending_count", len(states))
 	s.background.Go(func() { s.upgradeLedger(d.ctx) })
-	go func() {
-		for rpc.Sleep(d.ctx, panel.TickInterval) == nil {
-			d.useScheduler((*panel.Scheduler).CheckTimeouts)
-		}
-	}()
 }
 
 // getDriver returns the driver if this replica believes that it leads.
@@ -95,25 +89,42 @@ func (s *Server) confirmLeadership(ctx context.Context) (*driver, error) {
 	return s.getDriver()
 }
 
-// useScheduler calls use with the driver's mutex held.
-func (d *driver) useScheduler(use func(scheduler *panel.Scheduler, now time.Time)) {
-	d.mutex.Lock()
-	defer d.mutex.Unlock()
-	use(d.scheduler, time.Now())
+func (d *driver) addPending(state *panel.State, leaseEnd time.Time) {
+	if d.pending[state.Sequence] == nil {
+		site := state.Manifest.Site
+		d.pending[state.Sequence] = &pendingRelease{site: site, timeMs: state.TimeMs, holder: state.Source, leaseEnd: leaseEnd}
+		d.pendingCounts[site]++
+	}
 }
 
 func (d *driver) handleResult(result *ledger.Result) {
-	d.useScheduler(func(scheduler *panel.Scheduler, now time.Time) {
-		for _, state := range result.Panels {
-			scheduler.UpdatePanel(state, now)
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	now := time.Now()
+	leaseEnd := now.Add(leaseDuration)
+	// Only a node that registers through a block runs the panel.
+	if _, isBlock := result.Value.([]ledger.BlockResult); !isBlock {
+		leaseEnd = now
+		d.server.changes.notify(topicPanels)
+	}
+	for _, state := range result.Panels {
+		d.addPending(&state, leaseEnd)
+	}
+	for _, release := range result.Decided {
+		if d.pending[release.Sequence] != nil {
+			delete(d.pending, release.Sequence)
+			d.pendingCounts[release.Site]--
 		}
-		for _, release := range result.Decided {
-			scheduler.ClosePanel(release.Sequence, now)
-			if !release.IsCalibration {
-				d.getLatencies(release.Table).AddSample(max(0, now.Sub(time.UnixMilli(release.TimeMs))))
-			}
+		if !release.IsCalibration {
+			d.getLatencies(release.Table).AddSample(max(0, now.Sub(time.UnixMilli(release.TimeMs))))
 		}
-	})
+	}
+}
+
+func (d *driver) checkBacklog(site string) error {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	return panel.CheckBacklog(site, d.pendingCounts[site], len(d.pending))
 }
 
 func (d *driver) getLatencies(table string) *panel.LatencyWindow {
@@ -121,38 +132,4 @@ func (d *driver) getLatencies(table string) *panel.LatencyWindow {
 		d.latencies[table] = new(panel.LatencyWindow)
 	}
 	return d.latencies[table]
-}
-
-// startCommit proposes scores in the background. The scheduler calls it with the mutex held.
-func (d *driver) startCommit(scores protocol.ScoreSet) {
-	committed := make(chan struct{})
-	d.commits[scores.Sequence] = committed
-	go func() {
-		if d.commitScores(scores) != nil {
-			return
-		}
-		close(committed)
-		d.mutex.Lock()
-		defer d.mutex.Unlock()
-		if d.commits[scores.Sequence] == committed {
-			delete(d.commits, scores.Sequence)
-		}
-	}()
-}
-
-// commitScores retries for as long as the leadership lasts.
-func (d *driver) commitScores(scores protocol.ScoreSet) error {
-	for {
-		_, err := proposeCommand(d.ctx, d.server, d.server.client.Identity.Peer, ledger.RecordScores(scores))
-		if err == nil {
-			return nil
-		}
-		if !protocol.IsTransient(err) && protocol.GetCode(err) != protocol.CodeOverloaded {
-			slog.Error("the ledger refused verified scores", "sequence", scores.Sequence, "error", err)
-			return err
-		}
-		if err := rpc.Sleep(d.ctx, commitRetryInterval); err != nil {
-			return err
-		}
-	}
 }

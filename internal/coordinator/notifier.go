@@ -50,9 +50,13 @@ func (n *notifier[Key]) removeWaiter(key Key, waiter chan struct{}) {
 // waitUntil calls isReady at once and after each notification of key, until it returns true or
 // protocol.PollTimeout has passed. It fails if the request or the leadership of d ends first.
 func (n *notifier[Key]) waitUntil(ctx context.Context, d *driver, key Key, isReady func() bool) error {
+	return n.waitUntilTimeout(ctx, d, key, protocol.PollTimeout, isReady)
+}
+
+func (n *notifier[Key]) waitUntilTimeout(ctx context.Context, d *driver, key Key, duration time.Duration, isReady func() bool) error {
 	waiter := n.addWaiter(key)
 	defer n.removeWaiter(key, waiter)
-	timeout := time.NewTimer(protocol.PollTimeout)
+	timeout := time.NewTimer(duration)
 	defer timeout.Stop()
 	for !isReady() {
 		select {

@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
-	"slices"
 	"sync/atomic"
 	"testing"
 
@@ -65,16 +64,6 @@ func (e *exchange) verifyTrail() (*audit.Report, map[string]*audit.Release) {
 	return report, releases
 }
 
-// openPanel registers a release of the first site, and returns its validators in order.
-func (e *exchange) openPanel(releaseID string) (assignment protocol.Assignment, validators []*coordinatortest.Site) {
-	release := e.registerRelease(e.sites[0], releaseID)
-	_, releases := e.verifyTrail()
-	for _, name := range releases[releaseID].ListValidators(len(e.sites)) {
-		validators = append(validators, e.sites[slices.IndexFunc(e.sites, func(site *coordinatortest.Site) bool { return site.Name == name })])
-	}
-	return protocol.Assignment{Sequence: release.Sequence, ContentDigest: release.ContentDigest}, validators
-}
-
 func getRefusal[Request, Response any](t *testing.T, client *rpc.Client, endpoint protocol.Endpoint[Request, Response], request Request) protocol.Code {
 	_, err := rpc.CallLeader(t.Context(), client, endpoint, request)
 	return protocol.GetCode(err)
@@ -104,31 +93,6 @@ func TestOnlyAcceptedReleasesEnterThePool(t *testing.T) {
 	require.Equal(t, protocol.ReleaseCounts{AcceptedCount: 1, RejectedCount: 1, AcceptedRowCount: ledgertest.RowCount}, status.Tables[0].ReleaseCounts)
 	require.EqualValues(t, 1, status.Sites[1].RejectedCount)
 	require.Len(t, status.Nodes, 4)
-}
-
-func TestSparesCoverSilentValidators(t *testing.T) {
-	e := startExchange(t, 1, 9)
-	_, validators := e.openPanel("batch")
-	e.StartValidators(validators[3:], nil)
-	require.Equal(t, protocol.StateAccepted, e.publishRelease(e.sites[0], "batch").State)
-	_, releases := e.verifyTrail()
-	require.Equal(t, 8, releases["batch"].InvitedCount)
-}
-
-func TestFailingScoreAndSeedSurviveFailover(t *testing.T) {
-	e := startExchange(t, 3, 8)
-	assignment, validators := e.openPanel("batch")
-	coordinatortest.Call(t, validators[0].Client, protocol.SubmitScore, validators[0].SignScore(assignment, false))
-	e.StopCoordinator(e.FindLeader())
-
-	_, validatorsAfterRetry := e.openPanel("batch")
-	require.True(t, slices.Equal(validators, validatorsAfterRetry))
-	e.StartValidators(validators[1:], nil)
-	require.Equal(t, protocol.StateAccepted, e.publishRelease(e.sites[0], "batch").State)
-	report, releases := e.verifyTrail()
-	require.Equal(t, 1, releases["batch"].ComputeTally().FailCount)
-	require.True(t, report.SelectSite(validators[0].Name))
-	require.EqualValues(t, 1, report.Sites[0].VetoCount)
 }
 
 func TestConcurrentRetriesAcrossFailoversAcceptOnce(t *testing.T) {

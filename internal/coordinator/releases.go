@@ -9,7 +9,6 @@ import (
 	"cirrus.example/cirrus/internal/digest"
 	"cirrus.example/cirrus/internal/kv"
 	"cirrus.example/cirrus/internal/ledger"
-	"cirrus.example/cirrus/internal/panel"
 	"cirrus.example/cirrus/internal/protocol"
 	"cirrus.example/cirrus/internal/rpc"
 )
@@ -57,7 +56,7 @@ func (d *driver) checkManifest(manifest *protocol.Manifest) (check protocol.Uplo
 		check.Release, err = ledger.CheckManifest(store, manifest, time.Now().UnixMilli())
 	})
 	if check.Release == nil && err == nil {
-		d.useScheduler(func(scheduler *panel.Scheduler, now time.Time) { err = scheduler.AdmitRelease(manifest.Site, now) })
+		err = d.checkBacklog(manifest.Site)
 	}
 	return check, err
 }
@@ -78,11 +77,19 @@ func (s *Server) getAccountPage(ctx context.Context, peer protocol.Peer, request
 }
 
 func (s *Server) getRelease(ctx context.Context, peer protocol.Peer, request protocol.ReleaseRequest) (release protocol.Release, err error) {
-	driver, err := s.confirmLeadership(ctx)
+	driver, err := s.getDriver()
 	if err != nil {
 		return release, err
 	}
-	s.replica.View(func(store kv.Reader) { release, err = ledger.FindRelease(store, peer.Name, request.ReleaseID) })
+	findRelease := func(store kv.Reader) { release, err = ledger.FindRelease(store, peer.Name, request.ReleaseID) }
+	s.replica.View(findRelease)
+	// A verdict is final, and a poll claims nothing about freshness, so neither needs a read index.
+	if err != nil || (release.State == protocol.StatePending && !request.WaitForVerdict) {
+		if driver, err = s.confirmLeadership(ctx); err != nil {
+			return protocol.Release{}, err
+		}
+		s.replica.View(findRelease)
+	}
 	if err != nil || !request.WaitForVerdict || release.State != protocol.StatePending {
 		return release, cmp.Or(s.waitForAgreement(ctx), err)
 	}

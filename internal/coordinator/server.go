@@ -17,6 +17,7 @@ import (
 	lru "github.com/hashicorp/golang-lru/v2"
 	"golang.org/x/sync/errgroup"
 
+	"cirrus.example/cirrus/internal/batcher"
 	"cirrus.example/cirrus/internal/kv"
 	"cirrus.example/cirrus/internal/ledger"
 	"cirrus.example/cirrus/internal/pki"
@@ -43,6 +44,10 @@ type Server struct {
 	changes  notifier[topic]
 	verdicts notifier[uint64]
 
+	blocks *batcher.Batcher[*blockPart]
+	// appendedCommands holds the log entries whose signatures are not verified yet.
+	appendedCommands chan []byte
+
 	limits      memberLimits
 	directory   directoryCache
 	checkpoints *lru.Cache[checkpointKey, protocol.CheckpointResponse]
@@ -60,6 +65,8 @@ type topic int
 const (
 	topicDirectory topic = iota
 	topicVersion
+	// topicPanels reports a pending panel without a lease.
+	topicPanels
 )
 
 var routeRegistrars []func(*Server)
@@ -78,6 +85,8 @@ func Open(directory string, onFatal func(error)) (*Server, error) {
 		return nil, fmt.Errorf("%s holds the profile of a %s, not of a coordinator", directory, role)
 	}
 	s := &Server{client: client, rollForwardRequests: make(chan chan<- nodeFailures), rollForwardDone: make(chan struct{})}
+	s.blocks = s.newBlockBatcher()
+	s.appendedCommands = make(chan []byte, prefetchQueueLength)
 	if s.authority, err = pki.LoadAuthority(directory); err != nil {
 		return nil, err
 	}
@@ -105,6 +114,7 @@ func (s *Server) openReplica(directory string, onFatal func(error)) (err error) 
 		Machine: replication.StateMachine{
 			Initialize:   func(store kv.ReadWriter) { ledger.Initialize(store, s.client.Identity.Genesis) },
 			Apply:        func(store kv.ReadWriter, command []byte) any { return ledger.Apply(store, command) },
+			Prefetch:     s.queuePrefetch,
 			SetMembers:   ledger.SetCoordinators,
 			CheckFormat:  ledger.CheckFormat,
 			GetStateHash: ledger.GetStateHash,
@@ -138,6 +148,8 @@ func (s *Server) Run(ctx context.Context, listener net.Listener) error {
 	group.Go(func() error {
 		return rpc.Serve(serveContext, listener, s.client.Identity.NewServerTLSConfig(), limitRequestSize(http.HandlerFunc(s.serveGuarded)))
 	})
+	s.background.Go(func() { s.blocks.Run(serveContext) })
+	s.background.Go(func() { s.prefetchSignatures(serveContext) })
 	s.background.Go(func() { s.followLeadership(serveContext) })
 	s.background.Go(func() { s.rollForward(ctx) })
 	s.background.Go(func() { s.client.MaintainCertificate(serveContext) })

@@ -38,20 +38,26 @@ func (s *Server) getLedgerStatus(ctx context.Context) (protocol.Status, error) {
 	}
 	status := readLocal(s, ledger.GetStatus)
 	status.Leader, status.Term = s.client.Identity.Name, driver.term
-	driver.useScheduler(func(scheduler *panel.Scheduler, now time.Time) {
-		status.TimeMs = now.UnixMilli()
-		for index := range status.Sites {
-			site := &status.Sites[index]
-			pendingCount, oldestAge := scheduler.GetBacklog(site.Name, now)
-			site.PendingCount, site.IsOnline = pendingCount, scheduler.IsOnline(site.Name, now)
-			status.PendingCount += pendingCount
-			status.OldestPendingAgeMs = max(status.OldestPendingAgeMs, oldestAge.Milliseconds())
-		}
-		for index, table := range status.Tables {
-			status.Tables[index].VerdictLatency = summarizeLatencies(driver.getLatencies(table.Name))
-		}
-	})
+	driver.addStatus(&status)
 	return status, nil
+}
+
+func (d *driver) addStatus(status *protocol.Status) {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	now := time.Now()
+	status.TimeMs = now.UnixMilli()
+	status.PendingCount = len(d.pending)
+	for _, release := range d.pending {
+		status.OldestPendingAgeMs = max(status.OldestPendingAgeMs, status.TimeMs-release.timeMs)
+	}
+	for index, site := range status.Sites {
+		status.Sites[index].PendingCount = d.pendingCounts[site.Name]
+		status.Sites[index].IsOnline = now.Sub(d.siteContacts[site.Name]) <= panel.OfflineTimeout
+	}
+	for index, table := range status.Tables {
+		status.Tables[index].VerdictLatency = summarizeLatencies(d.getLatencies(table.Name))
+	}
 }
 
 func summarizeLatencies(window *panel.LatencyWindow) protocol.LatencySummary {

@@ -1,10 +1,13 @@
 package ledger
 
 import (
+	"bytes"
 	"encoding/binary"
 	"fmt"
 	"iter"
 	"math"
+
+	lru "github.com/hashicorp/golang-lru/v2"
 
 	"cirrus.example/cirrus/internal/codec"
 	"cirrus.example/cirrus/internal/kv"
@@ -37,6 +40,31 @@ func (c collection[Record]) get(store kv.Reader, key string) (record Record, isF
 		return record, false
 	}
 	return c.decodeRecord(encoded), true
+}
+
+// sharedRecords holds, by key, a record with the bytes from which it was decoded. It is used only for
+// equal bytes, so it cannot make replicas differ. The constructor fails only for a size below 1.
+var sharedRecords, _ = lru.New[string, sharedRecord](1 << 13)
+
+type sharedRecord struct {
+	encoded []byte
+	record  any
+}
+
+// getShared is get for a record that is read far more often than it is written. The caller must not
+// modify what the record refers to.
+func (c collection[Record]) getShared(store kv.Reader, key string) (record Record, isFound bool) {
+	key = c.prefix + key
+	encoded := store.Get([]byte(key))
+	if encoded == nil {
+		return record, false
+	}
+	if shared, isCached := sharedRecords.Get(key); isCached && bytes.Equal(shared.encoded, encoded) {
+		return shared.record.(Record), true
+	}
+	record = c.decodeRecord(encoded)
+	sharedRecords.Add(key, sharedRecord{bytes.Clone(encoded), record})
+	return record, true
 }
 
 // set stores record and returns its encoding.

@@ -214,23 +214,3 @@ func isAllowedDuringRestore(name string) bool {
 	// A restored backup may have an earlier cluster version than the commands that complete it.
 	return name == getCommandName(RaiseClusterVersion{}) || slices.Contains(commandsDuringRestore, name)
 }
-
-// verifySignature checks a statement against the registered key of site.
-func verifySignature[T protocol.Statement](tx *transaction, site string, statement protocol.Signed[T]) error {
-	if tx.skipsSignatures {
-		return nil
-	}
-	member, _ := members.get(tx, site)
-	err := statement.VerifySignature(member.SigningKey)
-	if err == nil {
-		return nil
-	}
-	// Servers admit only the current key, but the leader may hold a score from before its replacement.
-	keys, _ := retiredKeys.get(tx, site)
-	for _, key := range keys {
-		if statement.VerifySignature(key) == nil {
-			return nil
-		}
-	}
-	return err
-}

@@ -13,7 +13,8 @@ func Authorize(store kv.Reader, peer protocol.Peer) error {
 	if peer.Role == protocol.RoleCoordinator || peer.Role == protocol.RoleAnonymous {
 		return nil
 	}
-	return GetMember(store, peer.Name).CheckPeer(peer)
+	member, _ := members.getShared(store, peer.Name)
+	return member.CheckPeer(peer)
 }
 
 // GetMember returns the named member, or the zero value.

@@ -47,7 +47,7 @@ func admitManifest(store kv.Reader, manifest *protocol.Manifest, fileSize, timeM
 	if a.existing, err = findDuplicate(store, manifest); a.existing != nil || err != nil {
 		return a, err
 	}
-	a.table, _ = tables.get(store, manifest.Table)
+	a.table, _ = tables.getShared(store, manifest.Table)
 	if minRowCount := max(1, a.table.MinRowCount); manifest.RowCount < minRowCount || manifest.RowCount > batch.MaxRowCount {
 		return a, protocol.NewError(protocol.CodeInvalid, "row_count is %d; expected %d to %d, the sizes that can be screened", manifest.RowCount, minRowCount, batch.MaxRowCount)
 	}
@@ -123,7 +123,7 @@ func (a *admission) checkLimits(store kv.Reader, manifest *protocol.Manifest, fi
 
 func (c RegisterRelease) apply(tx *transaction) (protocol.Release, error) {
 	manifest := &c.Manifest.Statement
-	if err := verifySignature(tx, manifest.Site, c.Manifest); err != nil {
+	if err := verifySignatures(tx, getPublisher, c.Manifest); err != nil {
 		return protocol.Release{}, err
 	}
 	admitted, err := admitManifest(tx, manifest, c.Layout.FileSize, tx.timeMs)

@@ -49,6 +49,15 @@ func GetRelease(store kv.Reader, sequence uint64) protocol.Release {
 	return newRelease(event.Submission, event.TimeMs, record.Verdict)
 }
 
+// findSubmission returns nil for a sequence that is not registered.
+func findSubmission(store kv.Reader, sequence uint64) *protocol.Submission {
+	record, isFound := releases.get(store, encodeAscending(sequence))
+	if !isFound {
+		return nil
+	}
+	return getEvent(store, record.EventIndex).Submission
+}
+
 // FindRelease returns the release that site registered under releaseID.
 func FindRelease(store kv.Reader, site, releaseID string) (protocol.Release, error) {
 	sequence, isFound := releasesByID.selectGroup(site).get(store, releaseID)
@@ -95,7 +104,7 @@ func ListPanels(store kv.Reader) (states []panel.State) {
 func loadPanel(store kv.Reader, scores protocol.ScoreSet) panel.State {
 	record, _ := releases.get(store, encodeAscending(scores.Sequence))
 	event := getEvent(store, record.EventIndex)
-	state := panel.NewState(event, getEvent(store, event.Submission.PolicyIndex).Policy)
+	state := panel.NewState(event, getSharedEvent(store, event.Submission.PolicyIndex).Policy)
 	state.InvitedCount, state.Scores = scores.InvitedCount, scores.Scores
 	return state
 }

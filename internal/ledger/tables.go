@@ -112,7 +112,7 @@ func (tx *transaction) invalidatePolicy(table string) {
 // means that the event is new, and savePolicyEvent must append it.
 func getPolicyEvent(store kv.Reader, table *protocol.Table, state tableState) *protocol.Event {
 	if state.PolicyIndex != 0 {
-		return getEvent(store, state.PolicyIndex)
+		return getSharedEvent(store, state.PolicyIndex)
 	}
 	return &protocol.Event{Policy: &protocol.Policy{
 		Table: table.Name, Validators: listValidators(store, table.Name), ColluderCount: alliance.get(store).ColluderCount,

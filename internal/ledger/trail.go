@@ -42,6 +42,21 @@ func getEvent(store kv.Reader, index uint64) *protocol.Event {
 	return event
 }
 
+// getSharedEvent is getEvent for a policy, whose roster would otherwise be decoded for each release.
+func getSharedEvent(store kv.Reader, index uint64) *protocol.Event {
+	event, _ := events.getShared(store, encodeAscending(index))
+	return event
+}
+
+// GetPolicy returns the policy in the event at index. The caller must not modify it.
+func GetPolicy(store kv.Reader, index uint64) (protocol.Policy, error) {
+	event := getSharedEvent(store, index)
+	if event == nil || event.Policy == nil {
+		return protocol.Policy{}, protocol.NewError(protocol.CodeNotFound, "event %d holds no policy", index)
+	}
+	return *event.Policy, nil
+}
+
 // appendEvent sets the index, time and actor of event, and appends it to the audit trail.
 func (tx *transaction) appendEvent(event *protocol.Event) {
 	head := trailHead.get(tx)

@@ -32,7 +32,7 @@ func (c RecordScores) apply(tx *transaction) (protocol.ReleaseState, error) {
 		return nil
 	})
 	if err == nil {
-		err = tx.verifyScores(unverified)
+		err = verifySignatures(tx, getValidator, unverified...)
 	}
 	if err != nil || len(added) == 0 {
 		return protocol.StatePending, err

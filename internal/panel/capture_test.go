@@ -20,13 +20,14 @@ var panelCount = flag.Int("panels", 10_000, "number of simulated panels for each
 
 // attackedPanel runs one release through the Scheduler under an adversarial schedule. Colluders
 // answer first and against the truth, a random share of the honest sites is paused for as long
-// as anyone else can answer, and timeouts and failovers occur at any step.
+// as anyone else can answer, and timeouts and node failures occur at any step. A second node may run the
+// same panel meanwhile.
 type attackedPanel struct {
-	random     *rand.Rand
-	isPoisoned bool
-	committed  State
-	now        time.Time
-	leader     *recordingScheduler
+	random          *rand.Rand
+	isPoisoned      bool
+	committed       State
+	now             time.Time
+	node, otherNode *recordingScheduler
 	// ranks orders the answers: 0 for colluders, 1 for running sites and 2 for paused ones.
 	ranks map[string]int
 }
@@ -46,36 +47,55 @@ func newAttackedPanel(policy *protocol.Policy, sequence uint64, isPoisoned bool)
 	return a
 }
 
-func (a *attackedPanel) electLeader() {
-	a.leader = newRecordingScheduler(a.now)
-	a.leader.UpdatePanel(a.committed, a.now)
+// resumePanel replaces the current node with one that starts from the ledger.
+func (a *attackedPanel) resumePanel() {
+	a.node = newRecordingScheduler(a.now)
+	a.node.UpdatePanel(a.committed, nil, a.now)
+}
+
+// switchNodes continues with the other node, which knows nothing of what the current one has done.
+func (a *attackedPanel) switchNodes() {
+	current := a.node
+	a.node = a.otherNode
+	a.otherNode = current
+	if a.node == nil {
+		a.resumePanel()
+	}
 }
 
 func (a *attackedPanel) runStep() {
-	waiting := a.leader.invited
+	waiting := a.node.invited
 	a.random.Shuffle(len(waiting), func(i, j int) { waiting[i], waiting[j] = waiting[j], waiting[i] })
 	next := slices.MinFunc(waiting, func(x, y string) int { return a.ranks[x] - a.ranks[y] })
-	open := a.leader.panels[a.committed.Sequence]
+	open := a.node.panels[a.committed.Sequence]
 	switch percentile := a.random.IntN(100); {
 	case percentile < 1:
-		a.electLeader()
+		a.resumePanel()
+	case percentile >= 95:
+		a.switchNodes()
 	case percentile < 3 || (a.ranks[next] == 2 && open.InvitedCount < open.rules.ValidatorCount):
 		a.now = a.now.Add(2 * abandonTimeout)
-		a.leader.CheckTimeouts(a.now)
+		a.node.CheckTimeouts(a.now)
 	default:
-		a.leader.invited = slices.DeleteFunc(waiting, func(name string) bool { return name == next })
-		a.leader.AddScore(a.committed.Sequence, newScore(next, (a.ranks[next] == 0) == a.isPoisoned), a.now)
+		a.node.invited = slices.DeleteFunc(waiting, func(name string) bool { return name == next })
+		a.node.AddScore(a.committed.Sequence, newScore(next, (a.ranks[next] == 0) == a.isPoisoned), a.now)
 	}
 }
 
 func (a *attackedPanel) runToVerdict() (protocol.ReleaseState, error) {
-	for a.electLeader(); a.committed.DecideState() == protocol.StatePending; a.leader.commits = nil {
+	for a.resumePanel(); a.committed.DecideState() == protocol.StatePending; {
 		a.runStep()
-		for _, scores := range a.leader.commits {
+		for len(a.node.commits) > 0 {
+			scores := a.node.commits[0]
+			a.node.commits = a.node.commits[1:]
 			if a.random.IntN(20) == 0 {
-				a.electLeader() // The proposal is lost.
+				a.resumePanel() // The proposal is lost.
 			} else if _, err := a.committed.AddScores(&scores, func(protocol.Signed[protocol.Score]) error { return nil }); err != nil {
 				return "", err
+			} else if a.committed.DecideState() == protocol.StatePending {
+				a.node.UpdatePanel(a.committed, nil, a.now)
+			} else {
+				break
 			}
 		}
 	}

@@ -77,8 +77,8 @@ func (s *loadSimulation) isPaused(site int) bool {
 }
 
 func (s *loadSimulation) publishRelease(site int) {
-	if name := s.policy.Validators[site]; s.scheduler.AdmitRelease(name, s.getTime()) == nil {
-		s.scheduler.UpdatePanel(newTestState(s.policy, name, s.random.Uint64()), s.getTime())
+	if name := s.policy.Validators[site]; CheckBacklog(name, s.scheduler.panelCounts[name], len(s.scheduler.panels)) == nil {
+		s.scheduler.UpdatePanel(newTestState(s.policy, name, s.random.Uint64()), nil, s.getTime())
 	} else if s.refusedCount++; site >= s.siteCount/2 {
 		s.quietRefusalCount++
 	}
@@ -92,7 +92,7 @@ func (s *loadSimulation) runMillisecond() {
 		s.scheduler.CheckTimeouts(s.getTime())
 	}
 	for site, name := range s.policy.Validators {
-		if s.elapsed%protocol.PollTimeout == 0 && !s.isPaused(site) {
+		if s.elapsed%protocol.PingInterval == 0 && !s.isPaused(site) {
 			s.scheduler.RecordContact(name, s.getTime())
 		}
 	}
@@ -105,7 +105,7 @@ func (s *loadSimulation) runMillisecond() {
 			if open.Manifest.Site >= s.policy.Validators[s.siteCount/2] {
 				s.quietLatencies = append(s.quietLatencies, s.getTime().Sub(open.openTime))
 			}
-			s.scheduler.ClosePanel(scores.Sequence, s.getTime())
+			s.scheduler.ClosePanel(scores.Sequence)
 		}
 	}
 	s.commitCount += len(s.scheduler.commits)
@@ -117,7 +117,12 @@ func (s *loadSimulation) startScores(site int) {
 		return
 	}
 	name, isVetoing := s.policy.Validators[site], site >= s.siteCount-s.vetoingCount
-	for _, state := range s.scheduler.ListAssignments(name, protocol.PollRequest{ActiveSequences: s.active[site], MaxCount: max(scoreSlotCount, s.sharedCoreCount) - len(s.active[site])}) {
+	isActive := func(sequence uint64) bool { return slices.Contains(s.active[site], sequence) }
+	for len(s.active[site]) < max(scoreSlotCount, s.sharedCoreCount) {
+		state := s.scheduler.TakeAssignment(name, isActive, s.getTime())
+		if state == nil {
+			return
+		}
 		s.active[site] = append(s.active[site], state.Sequence)
 		endTime := s.elapsed + time.Millisecond
 		if !isVetoing {
@@ -183,12 +188,6 @@ func TestOverloadRefusesOnlyBusySites(t *testing.T) {
 	require.Positive(t, result.refusedCount)
 	require.Zero(t, result.quietRefusalCount)
 	require.Less(t, getQuantile(result.quietLatencies, 0.5), 3*overload.scoreTime)
-}
-
-func TestOverloadOfSharedProcessorsKeepsQueuesShort(t *testing.T) {
-	result := simulateLoad(sharedCores, 1)
-	require.Greater(t, len(result.latencies), sharedCores.releasesPerMinute/2*9/10)
-	require.Less(t, getQuantile(result.quietLatencies, 0.5), time.Second, "the full capacity takes 1.35 s")
 }
 
 // BenchmarkSimulatedLoad reports simulated latency and work. Each iteration is one seed.

@@ -13,13 +13,29 @@ import (
 // The order is a Fisher-Yates shuffle whose step i takes its random number from
 // SHA-256(seed, i). Stored verdicts depend on it, so it must never change.
 func DrawValidators(seed digest.Digest, roster []string, publisher string, count int) []string {
-	order := slices.DeleteFunc(slices.Clone(roster), func(name string) bool { return name == publisher })
-	count = min(count, len(order))
-	for index := range count {
-		hash := digest.Sum(binary.BigEndian.AppendUint32(seed[:], uint32(index)))
-		// The modulo bias is below len(order) / 2^64.
-		other := index + int(binary.BigEndian.Uint64(hash[:])%uint64(len(order)-index))
-		order[index], order[other] = order[other], order[index]
+	publisherIndex := slices.Index(roster, publisher)
+	candidateCount := len(roster)
+	if publisherIndex >= 0 {
+		candidateCount--
 	}
-	return slices.Clone(order[:count])
+	// swapped holds the elements of the shuffle that have moved, so the roster is not copied.
+	swapped := map[int]string{}
+	getCandidate := func(index int) string {
+		if name, isSwapped := swapped[index]; isSwapped {
+			return name
+		}
+		if publisherIndex >= 0 && index >= publisherIndex {
+			index++
+		}
+		return roster[index]
+	}
+	order := make([]string, min(count, candidateCount))
+	for index := range order {
+		hash := digest.Sum(binary.BigEndian.AppendUint32(seed[:], uint32(index)))
+		// The modulo bias is below candidateCount / 2^64.
+		other := index + int(binary.BigEndian.Uint64(hash[:])%uint64(candidateCount-index))
+		order[index] = getCandidate(other)
+		swapped[other] = getCandidate(index)
+	}
+	return order
 }

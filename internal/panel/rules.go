@@ -1,5 +1,5 @@
 // Package panel holds the rules that choose the validators of a release and turn their scores
-// into a verdict. It is pure: the ledger, the leader and the offline audit all call it.
+// into a verdict. It is pure: the ledger, the storage nodes and the offline audit all call it.
 // See docs/panels.md.
 package panel
 
@@ -109,7 +109,7 @@ func (r Rules) CountMissingScores(t Tally) int {
 }
 
 // DecideState returns the verdict, or protocol.StatePending. A tie, which only the merged scores
-// of two leaders can produce, rejects.
+// of two nodes can produce, rejects.
 func (r Rules) DecideState(t Tally) protocol.ReleaseState {
 	switch {
 	case r.CountMissingScores(t) > 0:

@@ -6,45 +6,54 @@ import (
 	"slices"
 	"time"
 
-	"cirrus.example/cirrus/internal/fairshare"
 	"cirrus.example/cirrus/internal/protocol"
 )
 
-// Scheduler is the leader's volatile view of the pending panels. It decides when to invite the
+// priorityStep defers a release, in validators' queues, for each earlier open panel of its publisher.
+// Under overload, only the busiest publishers thus see their backlog age.
+const priorityStep = 4 * time.Second
+
+// Scheduler is a storage node's volatile view of the panels that it runs. It decides when to invite the
 // next validator and when scores must be committed. It affects latency only: the ledger checks
-// everything again, and a new leader rebuilds it from the ledger.
+// everything again, and another node rebuilds it from the ledger.
 //
 // It has no clock and is not safe for concurrent use.
 type Scheduler struct {
 	hooks      Hooks
 	panels     map[uint64]*openPanel
 	validators map[string]*validator
-	// backlogs holds each publisher's panels, oldest first.
-	backlogs map[string][]*openPanel
-	spares   sparePolicy
-	capacity capacityController
-	shares   *fairshare.Tracker
-	// arrivals holds the admitted uploads that are not yet registered, oldest first.
-	arrivals []arrival
+	// panelCounts is keyed by publisher.
+	panelCounts map[string]int
+	spares      sparePolicy
 }
 
 // Hooks are the outputs of a Scheduler. They must not block or call it.
 type Hooks struct {
-	// NotifyValidator reports that the named validator has a new assignment.
+	// NotifyValidator reports that the named validator has a new assignment, or one fewer.
 	NotifyValidator func(name string)
 	// CommitScores asks for scores to be written to the ledger.
 	CommitScores func(protocol.ScoreSet)
 }
 
 type validator struct {
-	lastContact time.Time
-	assignments map[uint64]*openPanel
+	lastContact    time.Time
+	isDisconnected bool
+	lastAnswer     time.Time
+	assignments    map[uint64]*openPanel
+}
+
+// Assignment is a release that validators should score. It is immutable, and has no scores.
+type Assignment struct {
+	State
+	// Summary is nil if the validators must score the file.
+	Summary []byte
 }
 
 type openPanel struct {
 	State
-	rules Rules
-	tally Tally
+	assignment *Assignment
+	rules      Rules
+	tally      Tally
 	// order is a prefix of the validator order, at least as long as invitations.
 	order       []string
 	invitations []invitation
@@ -54,19 +63,23 @@ type openPanel struct {
 	priority time.Time
 	// isDecided is set while the deciding scores are being committed.
 	isDecided bool
+	// isStalled is set while every validator is invited, and too few are expected to answer.
+	isStalled bool
 }
 
 type invitation struct {
-	validator                         *validator
-	time                              time.Time
+	validator *validator
+	time      time.Time
+	// sendTime is zero while the assignment waits at the node.
+	sendTime                          time.Time
 	isAnswered, isOverdue, isReplaced bool
 }
 
 // NewScheduler returns a scheduler with no panels, which presumes every validator online.
 func NewScheduler(hooks Hooks, now time.Time) *Scheduler {
 	return &Scheduler{
-		hooks: hooks, spares: newSparePolicy(now), capacity: newCapacityController(), shares: fairshare.NewTracker(),
-		panels: map[uint64]*openPanel{}, validators: map[string]*validator{}, backlogs: map[string][]*openPanel{},
+		hooks: hooks, spares: newSparePolicy(now),
+		panels: map[uint64]*openPanel{}, validators: map[string]*validator{}, panelCounts: map[string]int{},
 	}
 }
 
@@ -78,13 +91,13 @@ func (s *Scheduler) getValidator(name string) *validator {
 }
 
 // UpdatePanel opens a panel from its committed state, or merges that state into an open one.
-func (s *Scheduler) UpdatePanel(committed State, now time.Time) {
+// Only the summary of the opening call is used.
+func (s *Scheduler) UpdatePanel(committed State, summary []byte, now time.Time) {
 	p := s.panels[committed.Sequence]
-	if p == nil {
-		p = &openPanel{State: committed, rules: committed.GetRules(), workload: s.spares.getWorkload(&committed.Manifest), openTime: now}
-		p.InvitedCount, p.Scores = 0, nil
-		s.panels[p.Sequence] = p
-		s.addToBacklog(p)
+	// A restored ledger can give the sequence to another release.
+	if p == nil || p.Seed != committed.Seed {
+		s.ClosePanel(committed.Sequence)
+		p = s.addPanel(committed, summary, now)
 	}
 	oldTally := p.tally
 	for p.InvitedCount < committed.InvitedCount {
@@ -100,15 +113,48 @@ func (s *Scheduler) UpdatePanel(committed State, now time.Time) {
 	}
 }
 
-// ClosePanel forgets a release whose verdict is committed.
-func (s *Scheduler) ClosePanel(sequence uint64, now time.Time) {
-	if p := s.panels[sequence]; p != nil {
-		for _, invited := range p.invitations {
-			delete(invited.validator.assignments, sequence)
-		}
-		s.removeFromBacklog(p, now)
-		delete(s.panels, sequence)
+func (s *Scheduler) addPanel(state State, summary []byte, now time.Time) *openPanel {
+	state.InvitedCount = 0
+	state.Scores = nil
+	p := &openPanel{
+		State: state, assignment: &Assignment{state, summary}, rules: state.GetRules(), openTime: now,
+		workload: s.spares.getWorkload(workloadKey{state.Manifest.Table, state.Manifest.IsCalibration, summary != nil}),
+		priority: now.Add(priorityStep * time.Duration(s.panelCounts[state.Manifest.Site])),
 	}
+	s.panels[p.Sequence] = p
+	s.panelCounts[p.Manifest.Site]++
+	return p
+}
+
+// HasPanel reports whether the panel of a release is open.
+func (s *Scheduler) HasPanel(sequence uint64) bool { return s.panels[sequence] != nil }
+
+// ListPanels returns the sequences of the open panels.
+func (s *Scheduler) ListPanels() (running, stalled []uint64) {
+	for sequence, p := range s.panels {
+		if p.isStalled && !p.isDecided {
+			stalled = append(stalled, sequence)
+		} else {
+			running = append(running, sequence)
+		}
+	}
+	return running, stalled
+}
+
+// ClosePanel forgets a release.
+func (s *Scheduler) ClosePanel(sequence uint64) {
+	p := s.panels[sequence]
+	if p == nil {
+		return
+	}
+	for index, invited := range p.invitations {
+		if !invited.isAnswered {
+			delete(invited.validator.assignments, sequence)
+			s.hooks.NotifyValidator(p.order[index])
+		}
+	}
+	s.panelCounts[p.Manifest.Site]--
+	delete(s.panels, sequence)
 }
 
 // CheckTimeouts invites spares for late validators. Call it every TickInterval.
@@ -122,51 +168,46 @@ func (s *Scheduler) CheckTimeouts(now time.Time) {
 	}
 }
 
-// Assignment is a release that a validator should score.
-type Assignment struct {
-	State
-	// Priority orders a validator's assignments, earliest first.
-	Priority time.Time
-}
-
-// ListAssignments returns the releases that the named validator should score next.
-func (s *Scheduler) ListAssignments(name string, request protocol.PollRequest) []Assignment {
-	var open []*openPanel
+// TakeAssignment returns the release that the named validator should score next, other than those whose
+// sequences isExcluded, or nil. Its timeout starts now.
+func (s *Scheduler) TakeAssignment(name string, isExcluded func(sequence uint64) bool, now time.Time) *Assignment {
+	var first *openPanel
 	for sequence, p := range s.getValidator(name).assignments {
-		if !p.isDecided && !slices.Contains(request.ActiveSequences, sequence) {
-			open = append(open, p)
+		if (first == nil || comparePriority(p, first) < 0) && !p.isDecided && !isExcluded(sequence) {
+			first = p
 		}
 	}
-	slices.SortFunc(open, func(a, b *openPanel) int {
-		return cmp.Or(a.priority.Compare(b.priority), cmp.Compare(a.Sequence, b.Sequence))
-	})
-	assignments := make([]Assignment, min(len(open), max(0, request.MaxCount)))
-	for index := range assignments {
-		assignments[index] = Assignment{open[index].State, open[index].priority}
+	if first == nil {
+		return nil
 	}
-	return assignments
+	if invited := first.findInvitation(name); invited.sendTime.IsZero() {
+		invited.sendTime = now
+	}
+	return first.assignment
+}
+
+func comparePriority(a, b *openPanel) int {
+	return cmp.Or(a.priority.Compare(b.priority), cmp.Compare(a.Sequence, b.Sequence))
+}
+
+// NeedsScore reports whether the panel of assignment is open, and the named validator has not answered.
+func (s *Scheduler) NeedsScore(name string, assignment *Assignment) bool {
+	p := s.getValidator(name).assignments[assignment.Sequence]
+	return p != nil && p.assignment == assignment
 }
 
 // RecordContact notes that the named validator is online.
-func (s *Scheduler) RecordContact(name string, now time.Time) { s.getValidator(name).lastContact = now }
-
-// IsOnline reports whether the named validator has recently polled or answered.
-func (s *Scheduler) IsOnline(name string, now time.Time) bool {
-	return now.Sub(s.getValidator(name).lastContact) <= OfflineTimeout
+func (s *Scheduler) RecordContact(name string, now time.Time) {
+	s.getValidator(name).lastContact = now
+	s.getValidator(name).isDisconnected = false
 }
 
-// FindAssignment returns the release that the named validator was invited to score, nil if that
-// release is not pending, or an error if the validator is not invited.
-func (s *Scheduler) FindAssignment(name string, sequence uint64) (*State, error) {
-	p := s.panels[sequence]
-	if p == nil {
-		return nil, nil
-	}
-	if p.findInvitation(name) == nil {
-		return nil, newUninvitedError(name, sequence)
-	}
-	state := p.State
-	return &state, nil
+// RecordDisconnect notes that the named validator is offline until its next contact.
+func (s *Scheduler) RecordDisconnect(name string) { s.getValidator(name).isDisconnected = true }
+
+// IsOnline reports whether the named validator has recently sent anything.
+func (s *Scheduler) IsOnline(name string, now time.Time) bool {
+	return now.Sub(s.getValidator(name).lastContact) <= OfflineTimeout
 }
 
 // AddScore counts a verified score. It ignores one that is late, repeated or not invited.
@@ -182,7 +223,7 @@ func (s *Scheduler) AddScore(sequence uint64, score protocol.ScoreRecord, now ti
 	}
 }
 
-// evaluatePanel commits the scores if they decide the panel, or if a failover must not forget
+// evaluatePanel commits the scores if they decide the panel, or if a failure of this node must not forget
 // them. A lost passing score is merely requested again.
 func (s *Scheduler) evaluatePanel(p *openPanel, hasNewFailure bool, now time.Time) {
 	if p.isDecided = p.rules.CountMissingScores(p.tally) == 0; !p.isDecided {
@@ -205,6 +246,7 @@ func (s *Scheduler) fillPanel(p *openPanel, now time.Time) {
 			expectedCount++
 		}
 	}
+	p.isStalled = expectedCount < p.rules.CountMissingScores(p.tally)
 }
 
 func (s *Scheduler) inviteNext(p *openPanel, now time.Time) {

@@ -49,11 +49,11 @@ func newRecordingScheduler(now time.Time) *recordingScheduler {
 
 func TestUnanimousPanelCommitsOnce(t *testing.T) {
 	s, state := newRecordingScheduler(startTime), newTestState(newPolicy(60), "site-000", 1)
-	s.UpdatePanel(state, startTime)
+	s.UpdatePanel(state, nil, startTime)
 	order := state.ListValidators(7)
 	require.Equal(t, order[:6], s.invited)
-	require.Len(t, s.ListAssignments(order[0], protocol.PollRequest{MaxCount: 8}), 1)
-	require.Empty(t, s.ListAssignments(order[0], protocol.PollRequest{MaxCount: 8, ActiveSequences: []uint64{1}}))
+	require.NotNil(t, s.TakeAssignment(order[0], func(uint64) bool { return false }, startTime))
+	require.Nil(t, s.TakeAssignment(order[0], func(sequence uint64) bool { return sequence == 1 }, startTime))
 
 	s.AddScore(1, newScore(order[6], true), startTime)
 	for _, name := range order[:6] {
@@ -67,7 +67,7 @@ func TestUnanimousPanelCommitsOnce(t *testing.T) {
 
 func TestFailingScoreIsCommittedAndWidensThePanel(t *testing.T) {
 	s := newRecordingScheduler(startTime)
-	s.UpdatePanel(newTestState(newPolicy(60), "site-000", 1), startTime)
+	s.UpdatePanel(newTestState(newPolicy(60), "site-000", 1), nil, startTime)
 	s.AddScore(1, newScore(s.invited[0], false), startTime)
 	require.Len(t, s.commits, 1)
 	require.Len(t, s.invited, 7)
@@ -87,13 +87,36 @@ func TestOfflineValidatorIsInvitedWithASpare(t *testing.T) {
 	for _, name := range state.ListValidators(59)[1:] {
 		s.RecordContact(name, now)
 	}
-	s.UpdatePanel(state, now)
+	s.UpdatePanel(state, nil, now)
 	require.Equal(t, state.ListValidators(7), s.invited)
 }
 
-func TestStalledLeaderPresumesValidatorsOnline(t *testing.T) {
+func TestStalledNodePresumesValidatorsOnline(t *testing.T) {
 	s, now := newRecordingScheduler(startTime), startTime.Add(time.Minute)
 	s.CheckTimeouts(now)
-	s.UpdatePanel(newTestState(newPolicy(60), "site-000", 1), now)
+	s.UpdatePanel(newTestState(newPolicy(60), "site-000", 1), nil, now)
 	require.Len(t, s.invited, 6)
+}
+
+func TestDisconnectedValidatorGetsASpareAtOnce(t *testing.T) {
+	s := newRecordingScheduler(startTime)
+	state := newTestState(newPolicy(60), "site-000", 1)
+	s.RecordDisconnect(state.ListValidators(1)[0])
+	s.UpdatePanel(state, nil, startTime)
+	require.Equal(t, state.ListValidators(7), s.invited)
+}
+
+func TestReusedSequenceReplacesItsPanel(t *testing.T) {
+	s := newRecordingScheduler(startTime)
+	lost := newTestState(newPolicy(6), "site-000", 1)
+	s.UpdatePanel(lost, nil, startTime)
+	takeAssignment := func() *Assignment {
+		return s.TakeAssignment("site-001", func(uint64) bool { return false }, startTime)
+	}
+	old := takeAssignment()
+	restored := newTestState(lost.Policy, "site-000", 2)
+	restored.Sequence = 1
+	s.UpdatePanel(restored, nil, startTime)
+	require.False(t, s.NeedsScore("site-001", old))
+	require.Equal(t, restored.Seed, takeAssignment().Seed)
 }

@@ -9,9 +9,9 @@ import (
 const (
 	// TickInterval is the resolution of score timeouts.
 	TickInterval = 20 * time.Millisecond
-	// OfflineTimeout is the silence after which a caller that long-polls is presumed offline.
-	OfflineTimeout = protocol.PollTimeout + time.Second
-	// maxTickGap is the longest gap between ticks that does not indicate a stalled leader.
+	// OfflineTimeout is the silence after which a member that pings or polls is presumed offline.
+	OfflineTimeout = 3 * protocol.PingInterval
+	// maxTickGap is the longest gap between ticks that does not indicate a stalled node.
 	maxTickGap = 500 * time.Millisecond
 
 	// The score timeout is timeoutFactor times a quantile of recent latencies. The quantile
@@ -37,7 +37,7 @@ type sparePolicy struct {
 	workloads  map[workloadKey]*workload
 	tokenCount float64
 	lastTick   time.Time
-	// listenTime is the time since which the leader has been able to receive calls.
+	// listenTime is the time since which the node has been able to receive frames.
 	listenTime time.Time
 }
 
@@ -45,6 +45,7 @@ type sparePolicy struct {
 type workloadKey struct {
 	table         string
 	isCalibration bool
+	hasSummary    bool
 }
 
 // workload is the recent behavior of validators on one kind of release.
@@ -59,8 +60,7 @@ func newSparePolicy(now time.Time) sparePolicy {
 	return sparePolicy{workloads: map[workloadKey]*workload{}, tokenCount: maxTokenCount, lastTick: now, listenTime: now}
 }
 
-func (s *sparePolicy) getWorkload(manifest *protocol.Manifest) *workload {
-	key := workloadKey{manifest.Table, manifest.IsCalibration}
+func (s *sparePolicy) getWorkload(key workloadKey) *workload {
 	if s.workloads[key] == nil {
 		s.workloads[key] = &workload{timeout: initialScoreTimeout, isSlow: map[*validator]bool{}}
 	}
@@ -75,8 +75,18 @@ func (s *sparePolicy) advanceClock(now time.Time) {
 	s.lastTick, s.tokenCount = now, min(maxTokenCount, s.tokenCount+tokensPerSecond*gap.Seconds())
 }
 
+// getWaitTime leaves out the time that the assignment queued behind others which the validator was
+// answering. A spare would only queue too.
+func (i *invitation) getWaitTime(now time.Time) time.Duration {
+	if !i.sendTime.IsZero() {
+		return now.Sub(i.sendTime)
+	}
+	return min(now.Sub(i.time), now.Sub(i.validator.lastAnswer))
+}
+
 func (s *sparePolicy) recordAnswer(w *workload, invited *invitation, now time.Time) {
-	latency := now.Sub(invited.time)
+	latency := invited.getWaitTime(now)
+	invited.validator.lastAnswer = now
 	w.isSlow[invited.validator] = latency > w.timeout
 	if w.latencies.AddSample(latency); w.latencies.totalCount%timeoutUpdateInterval == 0 {
 		w.timeout = max(minScoreTimeout, timeoutFactor*w.latencies.GetQuantile(timeoutQuantile))
@@ -90,12 +100,12 @@ func (s *sparePolicy) expectsAnswer(w *workload, invited *invitation, now time.T
 	if invited.isAnswered || invited.isReplaced {
 		return false
 	}
-	overdueTime := now.Sub(invited.time) - w.timeout
+	overdueTime := invited.getWaitTime(now) - w.timeout
 	if overdueTime > 0 && !invited.isOverdue {
 		invited.isOverdue, w.isSlow[invited.validator] = true, true
 	}
 	silence := min(now.Sub(invited.validator.lastContact), now.Sub(s.listenTime))
-	if silence > max(OfflineTimeout, w.timeout) || overdueTime > abandonTimeout {
+	if invited.validator.isDisconnected || silence > max(OfflineTimeout, w.timeout) || overdueTime > abandonTimeout {
 		invited.isReplaced = true
 	} else if (invited.isOverdue || w.isSlow[invited.validator]) && s.tokenCount >= 1 {
 		invited.isReplaced = true

@@ -117,24 +117,6 @@ type ScoreSet struct {
 	Scores       []ScoreRecord `json:"scores"`
 }
 
-// ScoreRecord is a Signed[Score] without the fields that its Submission implies.
-type ScoreRecord struct {
-	_          struct{}         `cbor:",toarray"`
-	Validator  string           `json:"validator"`
-	Statistics check.Statistics `json:"statistics"`
-	Signature  []byte           `json:"signature"`
-}
-
-// NewScoreRecord returns the stored form of score.
-func NewScoreRecord(score Signed[Score]) ScoreRecord {
-	return ScoreRecord{Validator: score.Statement.Validator, Statistics: score.Statement.Statistics, Signature: score.Signature}
-}
-
-// RestoreScore is the inverse of NewScoreRecord for a score of this release.
-func (r *Submission) RestoreScore(record ScoreRecord) Signed[Score] {
-	return Signed[Score]{Score{r.Sequence, r.Manifest.ContentDigest, record.Validator, record.Statistics}, record.Signature}
-}
-
 // Verdict is the final state of a release.
 type Verdict struct {
 	_        struct{}     `cbor:",toarray"`

@@ -19,11 +19,6 @@ var (
 	GetRelease = newEndpoint[ReleaseRequest, Release]("get-release", RoleSite)
 	// ListReleases returns the caller's releases, newest first.
 	ListReleases = newEndpoint[ListReleasesRequest, []Release]("list-releases", RoleSite)
-	// PollAssignments is a long poll for batches that the caller is invited to score. It also
-	// tells the leader that the caller is online.
-	PollAssignments = newEndpoint[PollRequest, []Assignment]("poll-assignments", RoleSite)
-	// SubmitScore answers an assignment. A repeated or late score is ignored without an error.
-	SubmitScore = newEndpoint[Signed[Score], Empty]("submit-score", RoleSite)
 )
 
 // ArtifactKind distinguishes the two products of a private fit.
@@ -129,29 +124,6 @@ type ListReleasesRequest struct {
 	MaxCount       int    `json:"max_count"`
 }
 
-// PollRequest asks for up to MaxCount assignments, oldest first.
-type PollRequest struct {
-	// ActiveSequences lists the assignments that the caller already holds.
-	ActiveSequences []uint64 `json:"active_sequences,omitempty"`
-	MaxCount        int      `json:"max_count"`
-}
-
-// Assignment invites a validator to score a release.
-type Assignment struct {
-	Sequence      uint64        `json:"sequence"`
-	Table         string        `json:"table"`
-	Publisher     string        `json:"publisher"`
-	ContentDigest digest.Digest `json:"content_digest"`
-	FileDigest    digest.Digest `json:"file_digest"`
-	FileSize      int64         `json:"file_size"`
-	// Source is the address of the storage node that took the upload and has the file in memory.
-	Source string `json:"source"`
-	// Ticket lets the validator read the pending file. See pki.ExchangeKey.IssueTicket.
-	Ticket string `json:"ticket"`
-	// DeferralMs orders a validator's work: the assignment counts as received that much later.
-	DeferralMs int64 `json:"deferral_ms,omitempty"`
-}
-
 // Score is a validator's measurement of a release. The ledger compares it with the thresholds
 // that the release froze.
 type Score struct {
@@ -159,6 +131,8 @@ type Score struct {
 	ContentDigest digest.Digest    `json:"content_digest"`
 	Validator     string           `json:"validator"`
 	Statistics    check.Statistics `json:"statistics"`
+	// SummaryDigest identifies the summary that was measured. It is zero for a score of the whole file.
+	SummaryDigest digest.Digest `json:"summary_digest,omitzero"`
 }
 
 func (Score) getFormat() codec.Format { return codec.Format{Name: "cirrus score", Version: 1} }

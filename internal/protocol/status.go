@@ -92,7 +92,7 @@ type LatencySummary struct {
 type SiteStatus struct {
 	Name        string `json:"name"`
 	IsSuspended bool   `json:"is_suspended"`
-	// IsOnline reports whether the site is polling for assignments or answering them.
+	// IsOnline reports whether the site has a working score stream to a storage node.
 	IsOnline bool `json:"is_online"`
 	Balance
 	StoredBytes  int64 `json:"stored_bytes"`

@@ -16,6 +16,7 @@ var (
 	// would get, or the first outcome of a repeat. A storage node calls it before it reads a body.
 	CheckUpload = newEndpoint[Manifest, UploadCheck]("check-upload", RoleStorage)
 	// RegisterRelease records a release whose file is durable. A repeat returns the first outcome.
+	// Nodes call it in place of SubmitBlock while a rolling upgrade from ClusterVersion1 lasts.
 	RegisterRelease = newEndpoint[ReleaseRegistration, Release]("register-release", RoleStorage)
 	// RegisterModel appends an EntryModel for a durable file.
 	RegisterModel = newEndpoint[ModelRegistration, Empty]("register-model", RoleStorage)
@@ -85,7 +86,7 @@ type ReleaseRegistration struct {
 	ClassCounts []int            `json:"class_counts"`
 	// Inspection holds one value for each of Table.InspectionChecks.
 	Inspection check.Statistics `json:"inspection"`
-	// Source is the address of the registering node. It becomes Assignment.Source.
+	// Source is unused. The commands of cluster version 1 have it.
 	Source string `json:"source"`
 }
 

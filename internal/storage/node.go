@@ -30,6 +30,7 @@ import (
 	"cirrus.example/cirrus/internal/storage/catalog"
 	"cirrus.example/cirrus/internal/storage/filecache"
 	"cirrus.example/cirrus/internal/storage/membership"
+	"cirrus.example/cirrus/internal/storage/panels"
 )
 
 // DefaultCacheSize is the default of Options.CacheSize.
@@ -59,6 +60,7 @@ type Node struct {
 	catalog *catalog.Catalog
 	archive *archive.Archive
 	disk    *disk
+	panels  *panels.Runner
 	peers   *peerSet
 	files   *filecache.Cache
 
@@ -105,6 +107,7 @@ func Open(directory string, options Options) (*Node, error) {
 		return nil, errors.Join(err, n.lock.Close())
 	}
 	n.archive = archive.New(filepath.Join(dataDirectory, "archive"), client, n.catalog.GetPosition)
+	n.panels = panels.NewRunner(client, n.members, n.exchangeKey.TicketKey)
 	n.peers = newPeerSet(client, n.members, n.disk)
 	n.fitter = fitter.New(fitter.Config{
 		Node: fitterNode{n}, Client: client, Members: n.members, Catalog: n.catalog,
@@ -137,6 +140,7 @@ func (n *Node) openData(directory string, diskCapacity int64) (err error) {
 func (n *Node) registerRoutes() {
 	n.router = rpc.NewRouter(n.members.Authorize)
 	n.router.HandleRoute(http.MethodPost, protocol.UploadRoute, n.handleUpload)
+	n.router.HandleRoute(http.MethodGet, protocol.ScoreStream, n.panels.ServeStream)
 	n.router.HandleRoute(http.MethodGet, protocol.FileRoute, n.serveFile)
 	n.router.HandleRoute(http.MethodGet, protocol.ViewRoute, n.serveView)
 	n.router.HandleRoute(http.MethodGet, protocol.ShardRoute, n.serveShard)
@@ -165,6 +169,7 @@ func (n *Node) Run(ctx context.Context, listener net.Listener) error {
 	ctx, cancel := context.WithCancel(ctx)
 	var background sync.WaitGroup
 	for _, task := range []func(context.Context){
+		n.panels.Run,
 		n.client.MaintainCertificate, n.members.Run, n.catalog.Run, n.archive.Run, n.peers.monitorPeers, n.disk.monitorDisk,
 		n.disk.monitorSegments, n.monitorLostFiles, n.savePresenceCursor,
 		n.repairShards, n.scrubShards, n.reencodeFiles, n.collectGarbage, n.fitter.Run,

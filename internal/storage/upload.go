@@ -10,6 +10,7 @@ import (
 	"cirrus.example/cirrus/internal/batchfile"
 	"cirrus.example/cirrus/internal/bufferpool"
 	"cirrus.example/cirrus/internal/digest"
+	"cirrus.example/cirrus/internal/panel"
 	"cirrus.example/cirrus/internal/protocol"
 	"cirrus.example/cirrus/internal/rpc"
 	"cirrus.example/cirrus/internal/schema"
@@ -122,13 +123,15 @@ func (n *Node) publishBatch(ctx context.Context, upload *admission.Upload, manif
 		return nil, err
 	}
 	var inspection check.Statistics
+	var summary []byte
 	var commitInspection func(thresholds []float64)
 	waitForInspection := startInspection(&manifest.Statement, func() {
 		inspection, commitInspection = n.inspections.inspectBatch(&manifest.Statement, rows)
+		summary = n.summarizeForPanel(table, &manifest.Statement, rows, inspection)
 	})
 	defer func() { _ = waitForInspection() }() // The caller recycles rows.
 
-	registration := protocol.ReleaseRegistration{Manifest: manifest, Source: n.GetAddress(), ClassCounts: make([]int, rows.Schema.ClassCount())}
+	registration := protocol.ReleaseRegistration{Manifest: manifest, ClassCounts: make([]int, rows.Schema.ClassCount())}
 	for _, label := range rows.Labels() {
 		registration.ClassCounts[label]++
 	}
@@ -146,10 +149,21 @@ func (n *Node) publishBatch(ctx context.Context, upload *admission.Upload, manif
 		}
 		registration.Layout, registration.Inspection = layout, inspection
 		_ = upload.EnterStage(admission.StageRegistering) // This stage does not wait.
-		release, err = rpc.CallLeader(ctx, n.client, protocol.RegisterRelease, registration)
+		release, err = n.panels.RegisterRelease(ctx, registration, summary)
 		if err == nil || protocol.IsTransient(err) {
 			commitInspection(table.InspectionThresholds)
 		}
 		return err
 	})
+}
+
+// summarizeForPanel returns nil if the release will have no panel.
+func (n *Node) summarizeForPanel(table *protocol.Table, manifest *protocol.Manifest, rows *batch.Batch, inspection check.Statistics) []byte {
+	// During an upgrade, the table has fewer checks than this release.
+	inspection = inspection[:min(len(inspection), len(table.InspectionThresholds))]
+	hasPanel := manifest.IsCalibration || panel.IsPassing(inspection, table.InspectionThresholds)
+	if !hasPanel {
+		return nil
+	}
+	return n.summarizeBatch(rows)
 }

@@ -26,6 +26,7 @@ import (
 	"cirrus.example/cirrus/internal/pki"
 	"cirrus.example/cirrus/internal/protocol"
 	"cirrus.example/cirrus/internal/rpc"
+	"cirrus.example/cirrus/internal/scoring"
 	"cirrus.example/cirrus/internal/site/agent"
 	"cirrus.example/cirrus/internal/site/exchange"
 	"cirrus.example/cirrus/internal/site/state"
@@ -176,22 +177,14 @@ func (a *alliance) startAgent() agent.Control {
 }
 
 func (a *alliance) startValidators(names []string) {
-	directory, err := a.openClient(pki.OperatorName).GetDirectory(a.ctx, 0)
-	require.NoError(a.t, err)
+	passBatch := func(_ context.Context, assignment *protocol.Assignment) (scoring.Measurement, error) {
+		return scoring.Measurement{Statistics: make([]float64, assignment.CheckCount)}, nil
+	}
 	for _, name := range names {
 		_, validator := a.openSite(name)
-		a.tasks.Go(func() { a.passAssignments(validator, directory) })
-	}
-}
-
-// passAssignments ignores errors, because the leader repeats an assignment until it has the score.
-func (a *alliance) passAssignments(validator *exchange.Client, directory *protocol.Directory) {
-	for a.ctx.Err() == nil {
-		assignments, _ := validator.PollAssignments(a.ctx, protocol.PollRequest{MaxCount: 1})
-		for _, assignment := range assignments {
-			table, _ := directory.FindTable(assignment.Table)
-			_ = validator.SubmitScore(a.ctx, assignment, make([]float64, len(table.ReferenceChecks)))
-		}
+		_, err := validator.GetDirectory(a.ctx)
+		require.NoError(a.t, err)
+		a.tasks.Go(func() { validator.ServeAssignments(a.ctx, passBatch) })
 	}
 }
 

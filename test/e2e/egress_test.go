@@ -141,7 +141,7 @@ func TestNothingThatASiteSendsOrLogsHoldsARecordOrModel(t *testing.T) {
 	a.publishBatch(t, "site-1", "scored")
 
 	content := capture.decodeContent(t)
-	for _, expected := range []string{protocol.Join.Path, protocol.ChargeArtifact.Path, protocol.SubmitScore.Path, "CRB\x01", "is_calibration", "site mode applied"} {
+	for _, expected := range []string{protocol.Join.Path, protocol.ChargeArtifact.Path, protocol.ScoreStream.Path, "CRB\x01", "is_calibration", "site mode applied"} {
 		require.True(t, bytes.Contains(content, []byte(expected)), "the capture lacks %q", expected)
 	}
 	for _, secret := range slices.Concat(planted, listSiteSecrets(t, a.getPath(site))) {

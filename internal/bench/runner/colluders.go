@@ -5,7 +5,6 @@ import (
 	"encoding/binary"
 	"fmt"
 	"slices"
-	"time"
 
 	"cirrus.example/cirrus/internal/bench/history"
 	"cirrus.example/cirrus/internal/bench/poison"
@@ -13,13 +12,8 @@ import (
 	"cirrus.example/cirrus/internal/codec"
 	"cirrus.example/cirrus/internal/digest"
 	"cirrus.example/cirrus/internal/protocol"
-	"cirrus.example/cirrus/internal/rpc"
+	"cirrus.example/cirrus/internal/scoring"
 	"cirrus.example/cirrus/internal/screen/check"
-)
-
-const (
-	maxAssignmentCount   = 64
-	withholdPollInterval = 100 * time.Millisecond
 )
 
 // chargeReferences makes a colluder a validator of every table.
@@ -41,37 +35,23 @@ func (r *runner) startVoting(ctx context.Context) {
 	}
 }
 
-// castVotes answers every assignment of colluder without reading the batch, until ctx ends.
-// A colluder that withholds its votes keeps polling, so that it appears to be online.
+// castVotes answers every assignment of colluder without measuring it, until ctx ends. A colluder that
+// withholds its votes keeps its streams open, so that it appears to be online.
 func (r *runner) castVotes(ctx context.Context, colluder *site) {
-	for ctx.Err() == nil {
-		assignments, err := colluder.exchange.PollAssignments(ctx, protocol.PollRequest{MaxCount: maxAssignmentCount})
-		if err == nil && r.Workload.Colluders.Vote != workload.VoteWithhold {
-			err = applyConcurrently(ctx, assignments, maxAssignmentCount, func(ctx context.Context, assignment protocol.Assignment) error {
-				return r.castVote(ctx, colluder, assignment)
-			})
+	go colluder.exchange.WatchDirectory(ctx, func(*protocol.Directory) {})
+	colluder.exchange.ServeAssignments(ctx, func(ctx context.Context, assignment *protocol.Assignment) (scoring.Measurement, error) {
+		if r.Workload.Colluders.Vote == workload.VoteWithhold {
+			<-ctx.Done()
+			return scoring.Measurement{}, ctx.Err()
 		}
-		if err != nil || r.Workload.Colluders.Vote == workload.VoteWithhold {
-			_ = rpc.Sleep(ctx, withholdPollInterval) // The loop condition checks ctx.
+		var statistic float64
+		isPartner := r.Workload.IsColluder(slices.Index(r.siteNames, assignment.Publisher))
+		if !isPartner && r.Workload.Colluders.Vote == workload.VoteVouchAndVeto {
+			statistic = check.MaxStatistic
 		}
-	}
-}
-
-func (r *runner) castVote(ctx context.Context, colluder *site, assignment protocol.Assignment) error {
-	directory, err := colluder.exchange.GetDirectory(ctx)
-	if err != nil {
-		return err
-	}
-	table, err := directory.FindTable(assignment.Table)
-	if err != nil {
-		return err
-	}
-	var statistic float64
-	isPartner := r.Workload.IsColluder(slices.Index(r.siteNames, assignment.Publisher))
-	if !isPartner && r.Workload.Colluders.Vote == workload.VoteVouchAndVeto {
-		statistic = check.MaxStatistic
-	}
-	return colluder.exchange.SubmitScore(ctx, assignment, slices.Repeat([]float64{statistic}, len(table.ReferenceChecks)))
+		statistics := slices.Repeat([]float64{statistic}, assignment.CheckCount)
+		return scoring.Measurement{Statistics: statistics, IsFromSummary: assignment.Summary != nil}, nil
+	})
 }
 
 // uploadDirectly publishes without the site's process, which would neither poison a batch nor

@@ -3,6 +3,7 @@ package ledgertest
 import (
 	"fmt"
 
+	"cirrus.example/cirrus/internal/digest"
 	"cirrus.example/cirrus/internal/kv"
 	"cirrus.example/cirrus/internal/ledger"
 	"cirrus.example/cirrus/internal/panel"
@@ -116,7 +117,11 @@ func (l *Ledger) NewRegisterCommand(manifest protocol.Manifest) ledger.RegisterR
 
 // NewScore returns the answer of validator to the release of state.
 func (l *Ledger) NewScore(state *panel.State, validator string, statistics check.Statistics) protocol.ScoreRecord {
-	score := state.RestoreScore(protocol.ScoreRecord{Validator: validator, Statistics: statistics})
+	return l.newSummaryScore(state, validator, statistics, digest.Digest{})
+}
+
+func (l *Ledger) newSummaryScore(state *panel.State, validator string, statistics check.Statistics, summaryDigest digest.Digest) protocol.ScoreRecord {
+	score := state.RestoreScore(protocol.ScoreRecord{Validator: validator, Statistics: statistics, SummaryDigest: summaryDigest})
 	return protocol.NewScoreRecord(signStatement(l, validator, score.Statement))
 }
 

@@ -7,6 +7,7 @@ import (
 	"strings"
 	"sync"
 
+	"cirrus.example/cirrus/internal/digest"
 	"cirrus.example/cirrus/internal/dp/budget"
 	"cirrus.example/cirrus/internal/kv"
 	"cirrus.example/cirrus/internal/ledger"
@@ -34,6 +35,10 @@ type Workload struct {
 	siteCount int
 	timeMs    int64
 	history   []func() []byte
+	// takesBlocks says whether the current store has blocks. They have their own random source.
+	takesBlocks bool
+	blockRandom *rand.Rand
+	entries     []func() ledger.BlockEntry
 
 	// The invariants compare each store with what any earlier store showed.
 	seenEntries  []string
@@ -65,7 +70,10 @@ func NewWorkloadAtVersion(seed uint64, version protocol.ClusterVersion) *Workloa
 }
 
 func newWorkload(seed uint64, initial *Ledger, siteCount int) *Workload {
-	return &Workload{random: rand.New(rand.NewPCG(seed, 0)), initial: initial, directory: ledger.GetDirectory(initial), siteCount: siteCount}
+	return &Workload{
+		random: rand.New(rand.NewPCG(seed, 0)), blockRandom: rand.New(rand.NewPCG(seed, 1)),
+		initial: initial, directory: ledger.GetDirectory(initial), siteCount: siteCount,
+	}
 }
 
 // NewSignedWorkload returns a workload with real signatures.
@@ -88,6 +96,7 @@ func (w *Workload) Apply(store kv.ReadWriter, command []byte) any {
 // NextCommand returns a command that a leader with the given store might propose.
 func (w *Workload) NextCommand(store kv.Reader) []byte {
 	w.timeMs += w.random.Int64N(60_000)
+	w.takesBlocks = ledger.HasClusterVersion(store, protocol.ClusterVersion2)
 	var encode func() []byte
 	switch percentile := w.random.IntN(100); {
 	case percentile < 15 && len(w.history) > 0:
@@ -125,6 +134,27 @@ func (w *Workload) NextUpgradeCommand(store kv.Reader, upgradedNames []string, i
 // bindCommand returns a function that encodes command with the time of each attempt.
 func bindCommand[Value any](w *Workload, actor protocol.Peer, command ledger.Command[Value]) func() []byte {
 	return func() []byte { return ledger.EncodeCommand(actor, w.initial.TimeMs+w.timeMs, command) }
+}
+
+// bindEntry returns a function that encodes an entry as a command of its own, or in a block among
+// repeats of earlier entries.
+func (w *Workload) bindEntry(makeEntry func() ledger.BlockEntry) func() []byte {
+	w.entries = append(w.entries, makeEntry)
+	return func() []byte {
+		entry := makeEntry()
+		if w.takesBlocks && w.blockRandom.IntN(4) > 0 {
+			block := ledger.Block{entry}
+			for range w.blockRandom.IntN(3) {
+				repeat := w.entries[w.blockRandom.IntN(len(w.entries))]()
+				block = slices.Insert(block, w.blockRandom.IntN(len(block)+1), repeat)
+			}
+			return bindCommand(w, Coordinator, block)()
+		}
+		if entry.Registration != nil {
+			return bindCommand(w, StorageNode, *entry.Registration)()
+		}
+		return bindCommand(w, Coordinator, *entry.Scores)()
+	}
 }
 
 func (w *Workload) drawSite() string { return GetSiteName(w.random.IntN(w.siteCount)) }
@@ -184,10 +214,11 @@ func (w *Workload) drawRegistration() func() []byte {
 	if w.drawBool(0.03) {
 		registration.Inspection[w.random.IntN(len(registration.Inspection))] = 100
 	}
-	return func() []byte {
+	return w.bindEntry(func() ledger.BlockEntry {
 		// As at a real leader, each attempt draws another seed.
-		return bindCommand(w, StorageNode, ledger.RegisterRelease{ReleaseRegistration: registration, Seed: MakeDigest(w.random.Uint64())})()
-	}
+		seed := MakeDigest(w.blockRandom.Uint64())
+		return ledger.BlockEntry{Node: StorageNode.Name, Registration: &ledger.RegisterRelease{ReleaseRegistration: registration, Seed: seed}}
+	})
 }
 
 func (w *Workload) drawScores(store kv.Reader) func() []byte {
@@ -203,8 +234,12 @@ func (w *Workload) drawScores(store kv.Reader) func() []byte {
 			isPassing := w.isColluder(validator) == isPoisoned(state.Manifest.ReleaseID)
 			statistics := NewStatistics(len(state.Policy.ReferenceThresholds), isPassing)
 			statistics[1] = w.random.Float64()
-			command.Scores = append(command.Scores, w.initial.NewScore(state, validator, statistics))
+			var summaryDigest digest.Digest
+			if w.takesBlocks && w.blockRandom.IntN(4) > 0 {
+				summaryDigest = MakeDigest("summary", state.Sequence)
+			}
+			command.Scores = append(command.Scores, w.initial.newSummaryScore(state, validator, statistics, summaryDigest))
 		}
 	}
-	return bindCommand(w, Coordinator, command)
+	return w.bindEntry(func() ledger.BlockEntry { return ledger.BlockEntry{Node: StorageNode.Name, Scores: &command} })
 }

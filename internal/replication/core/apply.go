@@ -13,6 +13,14 @@ type outcome struct {
 	result   any
 }
 
+func (n *Node) prefetchEntries(entries []*raftpb.Entry) {
+	for _, entry := range entries {
+		if n.config.Machine.Prefetch != nil && !isMembershipEntry(entry) && len(entry.Data) > sequenceSize {
+			n.config.Machine.Prefetch(entry.Data[sequenceSize:])
+		}
+	}
+}
+
 // applyEntries executes committed entries in one transaction. The log can repeat it after a crash,
 // so it needs no sync. A membership change is synced because it decides whom recovery polls.
 func (n *Node) applyEntries(entries []*raftpb.Entry) {

@@ -26,6 +26,9 @@ type StateMachine struct {
 	Initialize func(state kv.ReadWriter)
 	// Apply executes a committed command and returns its result.
 	Apply func(state kv.ReadWriter, command []byte) any
+	// Prefetch, if set, receives each command when it enters the log, and so may get one that is never
+	// committed. It must not block.
+	Prefetch func(command []byte)
 	// SetMembers records the members, learners included, after each change.
 	SetMembers func(state kv.ReadWriter, members []protocol.Node)
 	// CheckFormat, if set, refuses the state of a backup that this release cannot read.

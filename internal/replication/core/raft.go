@@ -143,6 +143,7 @@ func (n *Node) FlushPart() (hasMore bool) {
 }
 
 func (n *Node) processReady(ready raft.Ready) {
+	n.prefetchEntries(ready.Entries)
 	// A leader's term is already durable, so its followers can sync while it does.
 	for _, message := range ready.Messages {
 		if isLeaderMessage(message) {

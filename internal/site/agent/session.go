@@ -40,11 +40,10 @@ func startSession(ctx context.Context, site *state.Site, options Options) (*sess
 		queue:      newPublishQueue(),
 	}
 	s.validator = &validator{
-		exchange:        client,
-		references:      newModelCache(s.ctx, s.charges, protocol.ArtifactReference, screen.LoadReference),
-		memory:          semaphore.NewWeighted(memoryLimit),
-		cores:           &coreQueue{freeCount: max(1, options.ValidatorCoreCount)},
-		activeSequences: map[uint64]struct{}{},
+		exchange:   client,
+		references: newModelCache(s.ctx, s.charges, protocol.ArtifactReference, screen.LoadReference),
+		memory:     semaphore.NewWeighted(memoryLimit),
+		cores:      semaphore.NewWeighted(int64(max(1, options.ValidatorCoreCount))),
 	}
 	for _, task := range []func(context.Context){
 		client.RPC.MaintainCertificate, s.followDirectory, s.maintainCharges, s.maintainArtifacts, s.validator.serveAssignments,

@@ -4,10 +4,7 @@ import (
 	"context"
 	"fmt"
 	"log/slog"
-	"maps"
-	"slices"
-	"sync"
-	"time"
+	"math/rand/v2"
 
 	"golang.org/x/sync/semaphore"
 
@@ -15,26 +12,22 @@ import (
 	"cirrus.example/cirrus/internal/bufferpool"
 	"cirrus.example/cirrus/internal/protocol"
 	"cirrus.example/cirrus/internal/rpc"
+	"cirrus.example/cirrus/internal/scoring"
 	"cirrus.example/cirrus/internal/screen"
 	"cirrus.example/cirrus/internal/screen/check"
 	"cirrus.example/cirrus/internal/site/exchange"
 )
 
-const (
-	maxAssignmentCount = 64
-	// failureDelay separates the attempts at a failed poll or assignment.
-	failureDelay = time.Second
-)
+// fullScoreInterval is the mean number of summaries for which a validator secretly scores one file
+// instead. Summaries detect as much, so this only lets an audit find a node whose summaries are faulty.
+const fullScoreInterval = 256
 
 // validator scores other sites' batches from this site's private references alone.
 type validator struct {
 	exchange   *exchange.Client
 	references *modelCache[screen.Reference]
 	memory     *semaphore.Weighted
-	cores      *coreQueue
-
-	mutex           sync.Mutex
-	activeSequences map[uint64]struct{}
+	cores      *semaphore.Weighted
 }
 
 func (v *validator) getReference(table string) (*chargedModel[screen.Reference], error) {
@@ -42,68 +35,49 @@ func (v *validator) getReference(table string) (*chargedModel[screen.Reference],
 }
 
 func (v *validator) serveAssignments(ctx context.Context) {
-	var workers sync.WaitGroup
-	defer workers.Wait()
-	slots := semaphore.NewWeighted(maxAssignmentCount)
-	for slots.Acquire(ctx, 1) == nil {
-		slots.Release(1)
-		v.mutex.Lock()
-		active := slices.Collect(maps.Keys(v.activeSequences))
-		v.mutex.Unlock()
-		request := protocol.PollRequest{ActiveSequences: active, MaxCount: maxAssignmentCount - len(active)}
-		assignments, err := v.exchange.PollAssignments(ctx, request)
-		if err != nil && rpc.Sleep(ctx, failureDelay) == nil {
-			slog.Warn("polling for assignments failed", "error", err)
+	v.exchange.ServeAssignments(ctx, func(ctx context.Context, assignment *protocol.Assignment) (scoring.Measurement, error) {
+		measurement, err := v.measureAssignment(ctx, assignment)
+		if ctx.Err() == nil {
+			assignmentCounter.WithLabelValues(rpc.GetResultLabel(err)).Inc()
 		}
-		for _, assignment := range assignments {
-			if slots.Acquire(ctx, 1) != nil {
-				return
-			}
-			v.mutex.Lock()
-			v.activeSequences[assignment.Sequence] = struct{}{}
-			v.mutex.Unlock()
-			workers.Go(func() {
-				defer slots.Release(1)
-				v.completeAssignment(ctx, assignment)
-			})
-		}
-	}
+		return measurement, err
+	})
 }
 
-// completeAssignment sends nothing after a failure, because an error is not evidence about a batch.
-func (v *validator) completeAssignment(ctx context.Context, assignment protocol.Assignment) {
-	statistics, err := v.measureAssignment(ctx, assignment)
-	if err == nil {
-		err = v.exchange.SubmitScore(ctx, assignment, statistics)
-	}
-	assignmentCounter.WithLabelValues(rpc.GetResultLabel(err)).Inc()
-	if err != nil && rpc.Sleep(ctx, failureDelay) == nil {
-		slog.Warn("scoring failed", "sequence", assignment.Sequence, "table", assignment.Table, "error", err)
-	}
-	v.mutex.Lock()
-	defer v.mutex.Unlock()
-	delete(v.activeSequences, assignment.Sequence)
-}
-
-func (v *validator) measureAssignment(ctx context.Context, assignment protocol.Assignment) (check.Statistics, error) {
-	priority := time.Now().Add(time.Duration(assignment.DeferralMs) * time.Millisecond)
+func (v *validator) measureAssignment(ctx context.Context, assignment *protocol.Assignment) (scoring.Measurement, error) {
 	reference, err := v.getReference(assignment.Table)
 	if err != nil {
-		return nil, err
+		return scoring.Measurement{}, err
 	}
+	if assignment.Summary != nil && rand.N(fullScoreInterval) > 0 {
+		statistics, err := reference.model.MeasureSummary(assignment.Summary)
+		if err == nil {
+			return scoring.Measurement{Statistics: statistics, IsFromSummary: true}, nil
+		}
+		slog.Debug("a summary was refused, so the file is scored", "sequence", assignment.Sequence, "error", err)
+	}
+	statistics, err := v.measureFile(ctx, reference, assignment)
+	return scoring.Measurement{Statistics: statistics}, err
+}
+
+func (v *validator) measureFile(
+	ctx context.Context, reference *chargedModel[screen.Reference], assignment *protocol.Assignment,
+) (check.Statistics, error) {
 	weight := min(max(minBatchWeight, assignment.FileSize), memoryLimit)
 	if err := v.memory.Acquire(ctx, weight); err != nil {
 		return nil, err
 	}
 	defer v.memory.Release(weight)
-	file, err := v.exchange.DownloadAssignment(ctx, assignment, bufferpool.Get(int(min(assignment.FileSize, weight))))
+	file, err := v.exchange.DownloadAssignment(ctx, *assignment, bufferpool.Get(int(min(assignment.FileSize, weight))))
 	if err != nil {
 		return nil, err
 	}
 	defer bufferpool.Put(file)
 
-	v.cores.acquireCore(priority)
-	defer v.cores.releaseCore()
+	if err := v.cores.Acquire(ctx, 1); err != nil {
+		return nil, err
+	}
+	defer v.cores.Release(1)
 	rows, err := batchfile.Decode(reference.schema, file)
 	if err != nil {
 		return nil, fmt.Errorf("decode file %s: %w", assignment.FileDigest, err)

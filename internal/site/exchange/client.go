@@ -138,24 +138,3 @@ func (c *Client) WaitForVerdict(ctx context.Context, release protocol.Release) (
 func (c *Client) ListReleases(ctx context.Context, request protocol.ListReleasesRequest) ([]protocol.Release, error) {
 	return rpc.CallLeader(ctx, c.RPC, protocol.ListReleases, request)
 }
-
-// PollAssignments waits up to protocol.PollTimeout for batches to score.
-func (c *Client) PollAssignments(ctx context.Context, request protocol.PollRequest) ([]protocol.Assignment, error) {
-	return rpc.CallLeader(ctx, c.RPC, protocol.PollAssignments, request)
-}
-
-// DownloadAssignment returns the Parquet file to score. It reuses buffer if that is large enough.
-func (c *Client) DownloadAssignment(ctx context.Context, assignment protocol.Assignment, buffer []byte) ([]byte, error) {
-	return c.nodes.DownloadAssignment(ctx, assignment, buffer)
-}
-
-// SubmitScore signs and sends the statistics of an assignment.
-func (c *Client) SubmitScore(ctx context.Context, assignment protocol.Assignment, statistics []float64) error {
-	_, err := rpc.CallLeader(ctx, c.RPC, protocol.SubmitScore, protocol.Sign(c.signingKey, protocol.Score{
-		Sequence:      assignment.Sequence,
-		ContentDigest: assignment.ContentDigest,
-		Validator:     c.RPC.Identity.Name,
-		Statistics:    statistics,
-	}))
-	return err
-}

@@ -1,0 +1,132 @@
+package coordinator
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"cirrus.example/cirrus/internal/batcher"
+	"cirrus.example/cirrus/internal/kv"
+	"cirrus.example/cirrus/internal/ledger"
+	"cirrus.example/cirrus/internal/panel"
+	"cirrus.example/cirrus/internal/protocol"
+	"cirrus.example/cirrus/internal/rpc"
+)
+
+const (
+	blockInterval = 20 * time.Millisecond
+	// maxBlockSize is about 100 releases, which a replica applies within a heartbeat interval.
+	maxBlockSize = 256 << 10
+	// maxPendingBlockCount lets blocks follow each other while a slow disk delays their commits.
+	maxPendingBlockCount = 8
+	prefetchQueueLength  = 64
+)
+
+// blockPart is one node's share of a block.
+type blockPart struct {
+	entries ledger.Block
+	// results and err are set before done is closed.
+	results []ledger.BlockResult
+	err     error
+	done    chan struct{}
+}
+
+func init() {
+	addRoutes(func(s *Server) { rpc.Handle(s.router, protocol.SubmitBlock, s.submitBlock) })
+}
+
+func (s *Server) newBlockBatcher() *batcher.Batcher[*blockPart] {
+	return batcher.New(batcher.Config[*blockPart]{
+		Interval: blockInterval, MaxSize: maxBlockSize, MaxFlushCount: maxPendingBlockCount, Flush: s.commitBlock,
+	})
+}
+
+func (s *Server) submitBlock(ctx context.Context, node protocol.Peer, items []protocol.BlockItem) ([]protocol.BlockOutcome, error) {
+	if _, err := s.getDriver(); err != nil {
+		return nil, err
+	}
+	part := &blockPart{done: make(chan struct{})}
+	size := 0
+	for _, item := range items {
+		if (item.Registration == nil) == (item.Scores == nil) {
+			return nil, protocol.NewError(protocol.CodeInvalid, "each item needs either a registration or scores")
+		}
+		entry := ledger.BlockEntry{Node: node.Name, Scores: (*ledger.RecordScores)(item.Scores)}
+		if item.Registration != nil {
+			entry.Registration = new(drawSeed(*item.Registration))
+		}
+		part.entries = append(part.entries, entry)
+		size += item.EstimateSize()
+	}
+	s.blocks.Add(part, size)
+	select {
+	case <-part.done:
+	case <-ctx.Done():
+		return nil, protocol.NewError(protocol.CodeOutcomeUnknown, "wait for the block's commit: %v", ctx.Err())
+	}
+	outcomes := make([]protocol.BlockOutcome, len(part.results))
+	for index, result := range part.results {
+		outcomes[index].Release = result.Release
+		if result.Err != nil {
+			outcomes[index].Refusal = protocol.ConvertError(result.Err)
+		} else if result.Panel != nil {
+			outcomes[index].Panel = new(s.convertPanel(result.Panel))
+		}
+	}
+	return outcomes, part.err
+}
+
+// commitBlock makes no trial run: the nodes are trusted, and have called check-upload.
+func (s *Server) commitBlock(ctx context.Context, parts []*blockPart) {
+	var block ledger.Block
+	for _, part := range parts {
+		block = append(block, part.entries...)
+	}
+	var encoded []byte
+	var result *ledger.Result
+	var err error
+	s.replica.View(func(store kv.Reader) {
+		encoded, err = ledger.PrepareCommand(store, s.client.Identity.Peer, time.Now().UnixMilli(), block)
+	})
+	if err == nil {
+		result, err = s.commitCommand(ctx, encoded)
+	}
+	if err == nil {
+		err = result.Err
+	}
+	start := 0
+	for _, part := range parts {
+		if err == nil {
+			part.results = slices.Clip(result.Value.([]ledger.BlockResult)[start : start+len(part.entries)])
+		}
+		start += len(part.entries)
+		part.err = err
+		close(part.done)
+	}
+}
+
+func (s *Server) convertPanel(state *panel.State) protocol.Panel {
+	return protocol.Panel{
+		Submission: state.Submission, RestoreID: s.loadDirectory().RestoreID, InvitedCount: state.InvitedCount, Scores: state.Scores,
+	}
+}
+
+// queuePrefetch runs on the replica's goroutine. Apply verifies what a full queue drops.
+func (s *Server) queuePrefetch(command []byte) {
+	select {
+	case s.appendedCommands <- command:
+	default:
+	}
+}
+
+// prefetchSignatures verifies the signatures of each block while the block is being replicated.
+func (s *Server) prefetchSignatures(ctx context.Context) {
+	for {
+		select {
+		case command := <-s.appendedCommands:
+			s.replica.View(func(store kv.Reader) { ledger.PrefetchSignatures(store, command) })
+		case <-ctx.Done():
+			return
+		}
+	}
+}

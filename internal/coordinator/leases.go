@@ -1,0 +1,128 @@
+package coordinator
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"cirrus.example/cirrus/internal/kv"
+	"cirrus.example/cirrus/internal/ledger"
+	"cirrus.example/cirrus/internal/protocol"
+	"cirrus.example/cirrus/internal/rpc"
+)
+
+const (
+	// leaseDuration is how long a node may be silent before another resumes its panels. A lease only
+	// saves work: two nodes can safely run one panel.
+	leaseDuration = 4 * protocol.ClaimInterval
+	// maxGrantCount spreads a backlog over the nodes.
+	maxGrantCount = 64
+)
+
+// pendingRelease is the leader's volatile record of a release without a verdict.
+type pendingRelease struct {
+	site   string
+	timeMs int64
+	// holder names the storage node that runs the panel, until leaseEnd.
+	holder   string
+	leaseEnd time.Time
+}
+
+func init() {
+	addRoutes(func(s *Server) {
+		rpc.Handle(s.router, protocol.ClaimPanels, s.claimPanels)
+		rpc.Handle(s.router, protocol.GetPolicy, s.getPolicy)
+		rpc.Handle(s.router, protocol.PollAssignments, refuseOldValidator)
+	})
+}
+
+func refuseOldValidator(_ context.Context, site protocol.Peer, _ protocol.Empty) (protocol.Empty, error) {
+	return protocol.Empty{}, protocol.NewError(protocol.CodeNotReady, "%s runs a release older than 0.4.0, which cannot score "+
+		"batches for this exchange; install the current release and restart 'cirrus site run'", site.Name)
+}
+
+func (s *Server) getPolicy(ctx context.Context, _ protocol.Peer, eventIndex uint64) (protocol.Policy, error) {
+	return readLinearizable(ctx, s, func(store kv.Reader) (protocol.Policy, error) { return ledger.GetPolicy(store, eventIndex) })
+}
+
+// claimPanels needs no read index. A deposed leader can only make a node run a panel that has ended,
+// or drop one whose lease the real leader then grants again.
+func (s *Server) claimPanels(ctx context.Context, node protocol.Peer, claim protocol.PanelClaim) (grant protocol.PanelGrant, err error) {
+	driver, err := s.getDriver()
+	if err != nil {
+		return grant, err
+	}
+	grant.ClosedSequences = driver.renewLeases(node.Name, &claim)
+	var granted []uint64
+	err = s.changes.waitUntilTimeout(ctx, driver, topicPanels, protocol.ClaimInterval, func() bool {
+		granted = driver.grantLeases(node.Name, &claim)
+		return len(granted)+len(grant.ClosedSequences) > 0
+	})
+	if err != nil || len(granted) == 0 {
+		return grant, err
+	}
+	// A seed is revealed only from the committed and agreed state.
+	grant.Panels, err = readAgreed(ctx, s, func(store kv.Reader) (panels []protocol.Panel, _ error) {
+		for _, sequence := range granted {
+			if state, isPending := ledger.GetPanel(store, sequence); isPending {
+				panels = append(panels, s.convertPanel(&state))
+			}
+		}
+		return panels, nil
+	})
+	return grant, err
+}
+
+// renewLeases returns the claimed sequences that are not pending.
+func (d *driver) renewLeases(node string, claim *protocol.PanelClaim) (closedSequences []uint64) {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	now := time.Now()
+	for _, site := range claim.ConnectedSites {
+		d.siteContacts[site] = now
+	}
+	for _, sequence := range claim.RunningSequences {
+		if release := d.pending[sequence]; release == nil {
+			closedSequences = append(closedSequences, sequence)
+		} else {
+			release.holder = node
+			release.leaseEnd = now.Add(leaseDuration)
+		}
+	}
+	for _, sequence := range claim.StalledSequences {
+		if release := d.pending[sequence]; release == nil {
+			closedSequences = append(closedSequences, sequence)
+		} else if release.holder == node {
+			release.holder = ""
+			release.leaseEnd = now
+			d.server.changes.notify(topicPanels)
+		}
+	}
+	return closedSequences
+}
+
+// grantLeases gives node the oldest panels that nobody runs, unless it has tried them already.
+func (d *driver) grantLeases(node string, claim *protocol.PanelClaim) (sequences []uint64) {
+	if len(claim.ConnectedSites) == 0 {
+		return nil
+	}
+	isStalled := map[uint64]bool{}
+	for _, sequence := range claim.StalledSequences {
+		isStalled[sequence] = true
+	}
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	now := time.Now()
+	for sequence, release := range d.pending {
+		if !now.Before(release.leaseEnd) && !isStalled[sequence] {
+			sequences = append(sequences, sequence)
+		}
+	}
+	slices.Sort(sequences)
+	sequences = sequences[:min(len(sequences), maxGrantCount)]
+	for _, sequence := range sequences {
+		d.pending[sequence].holder = node
+		d.pending[sequence].leaseEnd = now.Add(leaseDuration)
+	}
+	return sequences
+}

@@ -1,0 +1,76 @@
+package ledger
+
+import (
+	"cirrus.example/cirrus/internal/panel"
+	"cirrus.example/cirrus/internal/protocol"
+)
+
+func init() { declareCommandSince[Block](protocol.ClusterVersion2, "block", protocol.RoleCoordinator) }
+
+// Block applies, in order, what the storage nodes submitted during one tick. Each entry has the effect
+// and the outcome that it would have as a command of its own, so a refused one affects no other.
+type Block []BlockEntry
+
+// BlockEntry holds Registration or Scores.
+type BlockEntry struct {
+	// Node names the storage node that submitted the entry.
+	Node         string           `cbor:"1,keyasint"`
+	Registration *RegisterRelease `cbor:"2,keyasint,omitempty"`
+	Scores       *RecordScores    `cbor:"3,keyasint,omitempty"`
+}
+
+// BlockResult is the outcome of a BlockEntry.
+type BlockResult struct {
+	Err error
+	// Release is set for a registration.
+	Release *protocol.Release
+	// Panel is set if the entry left its release pending.
+	Panel *panel.State
+}
+
+func (c Block) apply(tx *transaction) ([]BlockResult, error) {
+	leader := tx.actor
+	results := make([]BlockResult, len(c))
+	for index, entry := range c {
+		node := protocol.Peer{Name: entry.Node, Role: protocol.RoleStorage}
+		switch err := Authorize(tx, node); {
+		case err != nil:
+			results[index].Err = err
+		case entry.Registration != nil:
+			tx.actor = node
+			results[index] = tx.applyRegistration(entry.Registration)
+		case entry.Scores != nil:
+			tx.actor = leader
+			results[index] = tx.applyScores(entry.Scores)
+		}
+	}
+	return results, nil
+}
+
+func (tx *transaction) applyRegistration(registration *RegisterRelease) BlockResult {
+	release, err := registration.apply(tx)
+	if err != nil {
+		return BlockResult{Err: err}
+	}
+	return BlockResult{Release: &release, Panel: tx.findPanel(release.Sequence, release.State)}
+}
+
+func (tx *transaction) applyScores(scores *RecordScores) BlockResult {
+	state, err := scores.apply(tx)
+	if err != nil {
+		return BlockResult{Err: err}
+	}
+	return BlockResult{Panel: tx.findPanel(scores.Sequence, state)}
+}
+
+// findPanel returns nil unless state is pending.
+func (tx *transaction) findPanel(sequence uint64, state protocol.ReleaseState) *panel.State {
+	if state != protocol.StatePending {
+		return nil
+	}
+	if saved := tx.result.Panels; len(saved) > 0 && saved[len(saved)-1].Sequence == sequence {
+		return new(saved[len(saved)-1])
+	}
+	loaded, _ := GetPanel(tx, sequence)
+	return &loaded
+}

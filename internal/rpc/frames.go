@@ -1,0 +1,118 @@
+package rpc
+
+import (
+	"bufio"
+	"context"
+	"encoding/binary"
+	"fmt"
+	"io"
+	"net/http"
+	"slices"
+	"sync"
+	"time"
+
+	"cirrus.example/cirrus/internal/codec"
+	"cirrus.example/cirrus/internal/protocol"
+)
+
+const (
+	streamProtocol = "cirrus-stream"
+	// silenceTimeout is the silence after which a stream is closed.
+	silenceTimeout = 5 * protocol.PingInterval
+	frameSizeSize  = 4
+)
+
+// Stream carries frames both ways over an upgraded HTTP connection. A frame is a 32-bit size and a
+// CBOR message. Each side must send one every protocol.PingInterval.
+type Stream struct {
+	connection io.WriteCloser
+	reader     *bufio.Reader
+	silence    *time.Timer
+	readBuffer []byte
+
+	writeMutex  sync.Mutex
+	writeBuffer []byte
+}
+
+func newStream(reader io.Reader, connection io.WriteCloser) *Stream {
+	stream := &Stream{connection: connection}
+	stream.silence = time.AfterFunc(silenceTimeout, func() { _ = connection.Close() })
+	stream.reader = bufio.NewReader(progressReader{reader, stream.silence})
+	return stream
+}
+
+// progressReader restarts a timer at each read, so that a large frame may cross a slow link.
+type progressReader struct {
+	io.Reader
+	timer *time.Timer
+}
+
+func (r progressReader) Read(buffer []byte) (int, error) {
+	r.timer.Reset(silenceTimeout)
+	return r.Reader.Read(buffer)
+}
+
+// OpenStream connects to a route that calls AcceptStream. ctx applies to the connection attempt only.
+func (c *Client) OpenStream(ctx context.Context, address string, route protocol.Route) (*Stream, error) {
+	ctx, cancel := context.WithTimeout(ctx, dialTimeout)
+	defer cancel()
+	header := http.Header{"Connection": {"Upgrade"}, "Upgrade": {streamProtocol}}
+	response, err := c.Send(ctx, http.MethodGet, address, route.Path, header, nil)
+	if err != nil {
+		return nil, err
+	}
+	connection, isUpgraded := response.Body.(io.ReadWriteCloser)
+	if !isUpgraded {
+		_ = response.Body.Close() // The status is the cause.
+		return nil, fmt.Errorf("%s answered %s with status %s", address, route.Path, response.Status)
+	}
+	return newStream(connection, connection), nil
+}
+
+// AcceptStream takes over the connection of a request from OpenStream.
+func AcceptStream(writer http.ResponseWriter, request *http.Request) (*Stream, error) {
+	if request.Header.Get("Upgrade") != streamProtocol {
+		return nil, protocol.NewError(protocol.CodeInvalid, "%s needs the header 'Upgrade: %s'", request.URL.Path, streamProtocol)
+	}
+	writer.Header().Set("Connection", "Upgrade")
+	writer.Header().Set("Upgrade", streamProtocol)
+	writer.WriteHeader(http.StatusSwitchingProtocols)
+	connection, buffered, err := http.NewResponseController(writer).Hijack()
+	if err != nil {
+		return nil, err
+	}
+	return newStream(buffered.Reader, connection), nil
+}
+
+// Send writes one frame. It is safe for concurrent use.
+func (s *Stream) Send(message any) error {
+	encoded := codec.Marshal(message)
+	s.writeMutex.Lock()
+	defer s.writeMutex.Unlock()
+	s.writeBuffer = append(binary.BigEndian.AppendUint32(s.writeBuffer[:0], uint32(len(encoded))), encoded...)
+	_, err := s.connection.Write(s.writeBuffer)
+	return err
+}
+
+// Receive decodes the next frame, of at most maxSize bytes, into target.
+func (s *Stream) Receive(target any, maxSize int) error {
+	var header [frameSizeSize]byte
+	if _, err := io.ReadFull(s.reader, header[:]); err != nil {
+		return err
+	}
+	size := int64(binary.BigEndian.Uint32(header[:]))
+	if size > int64(maxSize) {
+		return fmt.Errorf("the frame has %d bytes; the limit is %d", size, maxSize)
+	}
+	s.readBuffer = slices.Grow(s.readBuffer[:0], int(size))[:size]
+	if _, err := io.ReadFull(s.reader, s.readBuffer); err != nil {
+		return err
+	}
+	return codec.Unmarshal(s.readBuffer, target)
+}
+
+// Close makes every current and later call fail. It may be repeated.
+func (s *Stream) Close() {
+	s.silence.Stop()
+	_ = s.connection.Close() // The peer notices a failed close as silence.
+}

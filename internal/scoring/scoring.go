@@ -1,0 +1,188 @@
+// Package scoring is a validator's end of the panel protocol, which package storage/panels describes.
+package scoring
+
+import (
+	"context"
+	"crypto/ed25519"
+	"fmt"
+	"log/slog"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"time"
+
+	lru "github.com/hashicorp/golang-lru/v2"
+
+	"cirrus.example/cirrus/internal/digest"
+	"cirrus.example/cirrus/internal/protocol"
+	"cirrus.example/cirrus/internal/rpc"
+	"cirrus.example/cirrus/internal/screen/check"
+)
+
+const (
+	addressPollInterval = 200 * time.Millisecond
+	minReconnectDelay   = 20 * time.Millisecond
+	maxReconnectDelay   = 500 * time.Millisecond
+	// outageWarningDelay keeps a restart of a node out of the log.
+	outageWarningDelay = 30 * time.Second
+	// maxFrameSize holds the largest summary.
+	maxFrameSize = 2 << 20
+	// retainedScoreCount exceeds the number of releases that the leader lets be pending.
+	retainedScoreCount = 4096
+)
+
+// Measurement is a validator's result for one assignment.
+type Measurement struct {
+	Statistics    check.Statistics
+	IsFromSummary bool
+}
+
+// Config describes a validator.
+type Config struct {
+	Client     *rpc.Client
+	SigningKey ed25519.PrivateKey
+	// ListAddresses returns the current addresses of the storage nodes.
+	ListAddresses func() []string
+	// Measure is called concurrently, and its context ends when the score is not needed any more. An
+	// error is no evidence about a batch, so it gives no score.
+	Measure func(context.Context, *protocol.Assignment) (Measurement, error)
+}
+
+type validator struct {
+	Config
+	// scores makes a node that resumes a panel get the score that the failed node got.
+	scores *lru.Cache[scoreKey, protocol.ScoreRecord]
+}
+
+// scoreKey includes the content, because a restored ledger can reuse a sequence.
+type scoreKey struct {
+	sequence      uint64
+	contentDigest digest.Digest
+}
+
+// ServeAssignments keeps a stream to each storage node and answers its assignments, until ctx ends.
+func ServeAssignments(ctx context.Context, config Config) {
+	v := &validator{Config: config}
+	v.scores, _ = lru.New[scoreKey, protocol.ScoreRecord](retainedScoreCount) // Only a size below 1 fails.
+	var streams sync.WaitGroup
+	defer streams.Wait()
+	stopFunctions := map[string]context.CancelFunc{}
+	for {
+		addresses := v.ListAddresses()
+		for address, stop := range stopFunctions {
+			if !slices.Contains(addresses, address) {
+				stop()
+				delete(stopFunctions, address)
+			}
+		}
+		for _, address := range addresses {
+			if stopFunctions[address] == nil {
+				streamContext, stop := context.WithCancel(ctx)
+				stopFunctions[address] = stop
+				streams.Go(func() { v.maintainStream(streamContext, address) })
+			}
+		}
+		if rpc.Sleep(ctx, addressPollInterval) != nil {
+			return
+		}
+	}
+}
+
+func (v *validator) maintainStream(ctx context.Context, address string) {
+	outageStart := time.Now()
+	hasWarned := false
+	for ctx.Err() == nil {
+		stream, err := v.Client.OpenStream(ctx, address, protocol.ScoreStream)
+		if err == nil {
+			err = v.serveStream(ctx, stream)
+			outageStart = time.Now()
+			hasWarned = false
+		}
+		outage := time.Since(outageStart)
+		if outage > outageWarningDelay && !hasWarned && ctx.Err() == nil {
+			slog.Warn("a storage node takes no scores; it may be down, or run an older release", "address", address, "error", err)
+			hasWarned = true
+		}
+		delay := min(max(minReconnectDelay, outage), maxReconnectDelay)
+		_ = rpc.Sleep(ctx, delay/2+rand.N(delay/2)) // The loop condition checks ctx.
+	}
+}
+
+func (v *validator) serveStream(ctx context.Context, stream *rpc.Stream) error {
+	var tasks sync.WaitGroup
+	defer tasks.Wait()
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	tasks.Go(func() {
+		defer stream.Close()
+		for rpc.Sleep(ctx, protocol.PingInterval) == nil {
+			if stream.Send(protocol.ScoreFrame{}) != nil {
+				return
+			}
+		}
+	})
+	// cancelFunctions maps the sequence of each unanswered assignment to a *context.CancelFunc.
+	var cancelFunctions sync.Map
+	for {
+		var frame protocol.AssignmentFrame
+		if err := stream.Receive(&frame, maxFrameSize); err != nil {
+			return err
+		}
+		for _, sequence := range frame.CanceledSequences {
+			if cancelAnswer, isUnanswered := cancelFunctions.Load(sequence); isUnanswered {
+				(*cancelAnswer.(*context.CancelFunc))()
+			}
+		}
+		if assignment := frame.Assignment; assignment != nil {
+			answerContext, cancelAnswer := context.WithCancel(ctx)
+			cancelFunctions.Store(assignment.Sequence, &cancelAnswer)
+			tasks.Go(func() {
+				defer cancelFunctions.CompareAndDelete(assignment.Sequence, &cancelAnswer)
+				defer cancelAnswer()
+				v.answerAssignment(answerContext, stream, assignment)
+			})
+		}
+	}
+}
+
+func (v *validator) answerAssignment(ctx context.Context, stream *rpc.Stream, assignment *protocol.Assignment) {
+	frame := protocol.ScoreFrame{Sequence: assignment.Sequence}
+	score, err := v.computeScore(ctx, assignment)
+	if ctx.Err() != nil {
+		return
+	}
+	if err != nil {
+		slog.Warn("scoring failed", "sequence", assignment.Sequence, "table", assignment.Table, "error", err)
+	} else {
+		frame.Score = &score
+	}
+	_ = stream.Send(frame) // A failed stream is opened again, and the node repeats the assignment.
+}
+
+func (v *validator) computeScore(ctx context.Context, assignment *protocol.Assignment) (protocol.ScoreRecord, error) {
+	key := scoreKey{assignment.Sequence, assignment.ContentDigest}
+	if retained, isRetained := v.scores.Get(key); isRetained {
+		return retained, nil
+	}
+	measurement, err := v.Measure(ctx, assignment)
+	if err != nil {
+		return protocol.ScoreRecord{}, err
+	}
+	if len(measurement.Statistics) < assignment.CheckCount {
+		return protocol.ScoreRecord{}, fmt.Errorf("the table has %d reference checks, and this release computes %d; upgrade it",
+			assignment.CheckCount, len(measurement.Statistics))
+	}
+	score := protocol.Score{
+		Sequence: assignment.Sequence, ContentDigest: assignment.ContentDigest, Validator: v.Client.Identity.Name,
+		Statistics: measurement.Statistics[:assignment.CheckCount],
+	}
+	if measurement.IsFromSummary {
+		score.SummaryDigest = digest.Sum(assignment.Summary)
+	}
+	record := protocol.NewScoreRecord(protocol.Sign(v.SigningKey, score))
+	// Two nodes may have asked at once, and both get the first score.
+	if retained, isRetained, _ := v.scores.PeekOrAdd(key, record); isRetained {
+		return retained, nil
+	}
+	return record, nil
+}

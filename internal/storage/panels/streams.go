@@ -1,0 +1,228 @@
+package panels
+
+import (
+	"cmp"
+	"context"
+	"log/slog"
+	"net/http"
+	"slices"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"cirrus.example/cirrus/internal/panel"
+	"cirrus.example/cirrus/internal/pki"
+	"cirrus.example/cirrus/internal/protocol"
+	"cirrus.example/cirrus/internal/rpc"
+)
+
+const (
+	// windowSize limits the unanswered assignments on a stream, so that a backlog waits at the node,
+	// where quiet publishers go first.
+	windowSize = 16
+	// fileWeight is the part of the window that an assignment without a summary takes.
+	fileWeight = 4
+	// maxStreamCount is for each site. An older stream may be dead, or belong to a second copy of the site.
+	maxStreamCount    = 4
+	maxScoreFrameSize = 16 << 10
+	// retryDelay separates the assignments of one release to a validator that failed to score it.
+	retryDelay = 2 * time.Second
+	// ticketLifetime also absorbs the clock skew between storage nodes.
+	ticketLifetime = time.Hour
+)
+
+// scoreStream is the node's end of one site's stream.
+type scoreStream struct {
+	*rpc.Stream
+	site   string
+	wakeUp chan struct{}
+
+	// The maps are keyed by sequence, and belong to the runner's mutex.
+	unanswered map[uint64]*panel.Assignment
+	retryTimes map[uint64]time.Time
+}
+
+func (s *scoreStream) isWindowFull() bool {
+	weight := 0
+	for _, assignment := range s.unanswered {
+		if assignment.Summary == nil {
+			weight += fileWeight
+		} else {
+			weight++
+		}
+	}
+	return weight >= windowSize
+}
+
+// ServeStream is the handler of protocol.ScoreStream.
+func (r *Runner) ServeStream(writer http.ResponseWriter, request *http.Request, site protocol.Peer) error {
+	accepted, err := rpc.AcceptStream(writer, request)
+	if err != nil {
+		return err
+	}
+	stream := &scoreStream{
+		Stream: accepted, site: site.Name, wakeUp: make(chan struct{}, 1),
+		unanswered: map[uint64]*panel.Assignment{}, retryTimes: map[uint64]time.Time{},
+	}
+	r.addStream(stream)
+	defer r.removeStream(stream)
+	// The router checked the caller once, but the stream outlives suspensions and certificates.
+	caller := protocol.Caller{Peer: site, PublicKey: request.TLS.PeerCertificates[0].RawSubjectPublicKeyInfo}
+	authorize := func(ctx context.Context) error {
+		if pki.HasOutlivedCertificate(request.TLS) {
+			return protocol.NewError(protocol.CodeUnavailable, "the certificate of this connection has expired")
+		}
+		return r.members.Authorize(ctx, caller)
+	}
+	tasks, ctx := errgroup.WithContext(request.Context())
+	context.AfterFunc(ctx, stream.Close)
+	tasks.Go(func() error { return r.sendAssignments(ctx, stream, authorize) })
+	tasks.Go(func() error { return r.receiveScores(ctx, stream, site) })
+	err = tasks.Wait()
+	slog.Debug("a score stream ended", "site", site.Name, "error", err)
+	return nil
+}
+
+func (r *Runner) addStream(stream *scoreStream) {
+	openStreams.Inc()
+	r.useScheduler(func(scheduler *panel.Scheduler, now time.Time) {
+		streams := append(r.streams[stream.site], stream)
+		if len(streams) > maxStreamCount {
+			go streams[0].Close()
+			streams = streams[1:]
+		}
+		r.streams[stream.site] = streams
+		scheduler.RecordContact(stream.site, now)
+	})
+}
+
+func (r *Runner) removeStream(stream *scoreStream) {
+	openStreams.Dec()
+	r.useScheduler(func(scheduler *panel.Scheduler, _ time.Time) {
+		r.streams[stream.site] = slices.DeleteFunc(r.streams[stream.site], func(other *scoreStream) bool { return other == stream })
+		if len(r.streams[stream.site]) == 0 {
+			delete(r.streams, stream.site)
+			scheduler.RecordDisconnect(stream.site)
+		}
+	})
+}
+
+// wakeStreams is called with the mutex held.
+func (r *Runner) wakeStreams(site string) {
+	for _, stream := range r.streams[site] {
+		select {
+		case stream.wakeUp <- struct{}{}:
+		default:
+		}
+	}
+}
+
+func (r *Runner) sendAssignments(ctx context.Context, stream *scoreStream, authorize func(context.Context) error) error {
+	pings := time.NewTicker(protocol.PingInterval)
+	defer pings.Stop()
+	for isPingDue := false; ; {
+		if err := authorize(ctx); err != nil {
+			return err
+		}
+		canceledSequences, assignments := r.updateWindow(stream)
+		if isPingDue || len(canceledSequences) > 0 {
+			if err := stream.Send(protocol.AssignmentFrame{CanceledSequences: canceledSequences}); err != nil {
+				return err
+			}
+		}
+		for _, assignment := range assignments {
+			if err := stream.Send(protocol.AssignmentFrame{Assignment: r.describeAssignment(stream.site, assignment)}); err != nil {
+				return err
+			}
+		}
+		select {
+		case <-stream.wakeUp:
+			isPingDue = false
+		case <-pings.C:
+			isPingDue = true
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+	}
+}
+
+// updateWindow removes the assignments that need no answer any more, and refills the window.
+func (r *Runner) updateWindow(stream *scoreStream) (canceledSequences []uint64, assignments []*panel.Assignment) {
+	r.useScheduler(func(scheduler *panel.Scheduler, now time.Time) {
+		for sequence, assignment := range stream.unanswered {
+			if !scheduler.NeedsScore(stream.site, assignment) {
+				delete(stream.unanswered, sequence)
+				canceledSequences = append(canceledSequences, sequence)
+			}
+		}
+		for sequence, retryTime := range stream.retryTimes {
+			if now.After(retryTime) {
+				delete(stream.retryTimes, sequence)
+			}
+		}
+		isExcluded := func(sequence uint64) bool {
+			return stream.unanswered[sequence] != nil || !stream.retryTimes[sequence].IsZero()
+		}
+		for !stream.isWindowFull() {
+			assignment := scheduler.TakeAssignment(stream.site, isExcluded, now)
+			if assignment == nil {
+				break
+			}
+			stream.unanswered[assignment.Sequence] = assignment
+			assignments = append(assignments, assignment)
+		}
+	})
+	return canceledSequences, assignments
+}
+
+func (r *Runner) describeAssignment(validator string, assignment *panel.Assignment) *protocol.Assignment {
+	manifest := &assignment.Manifest
+	return &protocol.Assignment{
+		Sequence: assignment.Sequence, Table: manifest.Table, Publisher: manifest.Site, ContentDigest: manifest.ContentDigest,
+		CheckCount: len(assignment.Policy.ReferenceThresholds), Summary: assignment.Summary,
+		FileDigest: assignment.FileDigest, FileSize: assignment.FileSize, Source: r.client.Identity.Address,
+		Ticket: r.tickets.IssueTicket(validator, assignment.FileDigest.String(), time.Now().Add(ticketLifetime)),
+	}
+}
+
+// receiveScores ends the stream at a score that the ledger would refuse, and with it the whole set.
+func (r *Runner) receiveScores(ctx context.Context, stream *scoreStream, site protocol.Peer) error {
+	for {
+		var frame protocol.ScoreFrame
+		if err := stream.Receive(&frame, maxScoreFrameSize); err != nil {
+			return err
+		}
+		var assignment *panel.Assignment
+		r.useScheduler(func(scheduler *panel.Scheduler, now time.Time) {
+			scheduler.RecordContact(site.Name, now)
+			assignment = stream.unanswered[frame.Sequence]
+		})
+		if assignment == nil {
+			continue
+		}
+		if frame.Score != nil {
+			if err := r.verifyScore(ctx, site, assignment, *frame.Score); err != nil {
+				return err
+			}
+		}
+		r.useScheduler(func(scheduler *panel.Scheduler, now time.Time) {
+			if stream.isWindowFull() {
+				r.wakeStreams(site.Name)
+			}
+			delete(stream.unanswered, frame.Sequence)
+			if frame.Score == nil {
+				stream.retryTimes[frame.Sequence] = now.Add(retryDelay)
+			} else if scheduler.NeedsScore(site.Name, assignment) {
+				scheduler.AddScore(frame.Sequence, *frame.Score, now)
+			}
+		})
+	}
+}
+
+func (r *Runner) verifyScore(ctx context.Context, site protocol.Peer, assignment *panel.Assignment, score protocol.ScoreRecord) error {
+	if score.Validator != site.Name {
+		return protocol.NewError(protocol.CodeForbidden, "%s cannot submit the score of %.80q", site.Name, score.Validator)
+	}
+	member, err := r.members.FindMember(ctx, site)
+	return cmp.Or(err, assignment.ValidateScore(score), assignment.RestoreScore(score).VerifySignature(member.SigningKey))
+}

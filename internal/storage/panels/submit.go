@@ -1,0 +1,128 @@
+package panels
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"cirrus.example/cirrus/internal/batcher"
+	"cirrus.example/cirrus/internal/protocol"
+	"cirrus.example/cirrus/internal/rpc"
+)
+
+const (
+	// submitInterval is half the leader's tick, so an item rarely misses a block.
+	submitInterval = 10 * time.Millisecond
+	maxSubmitSize  = 128 << 10
+	maxSubmitCount = 8
+)
+
+// submission is an item on its way to the ledger.
+type submission struct {
+	item protocol.BlockItem
+	// The other fields belong to a registration.
+	summary     []byte
+	isAbandoned func() bool
+	outcome     chan registrationOutcome
+}
+
+type registrationOutcome struct {
+	release protocol.Release
+	err     error
+}
+
+func (r *Runner) newBatcher() *batcher.Batcher[*submission] {
+	return batcher.New(batcher.Config[*submission]{
+		Interval: submitInterval, MaxSize: maxSubmitSize, MaxFlushCount: maxSubmitCount, Flush: r.submitBlock,
+	})
+}
+
+// RegisterRelease registers a durable upload, and starts its panel even if ctx ends meanwhile. With a
+// nil summary, the validators score the file.
+func (r *Runner) RegisterRelease(ctx context.Context, registration protocol.ReleaseRegistration, summary []byte) (protocol.Release, error) {
+	if !r.members.GetSnapshot().HasClusterVersion(protocol.ClusterVersion2) {
+		release, err := r.registerDuringUpgrade(ctx, registration)
+		// The upgrade may have ended during the call, and given the table more checks.
+		isUpgraded := protocol.GetCode(err) == protocol.CodeInvalid && r.members.Refresh(ctx) == nil &&
+			r.members.GetSnapshot().HasClusterVersion(protocol.ClusterVersion2)
+		if !isUpgraded {
+			return release, err
+		}
+	}
+	queued := &submission{
+		item: protocol.BlockItem{Registration: &registration}, summary: summary,
+		isAbandoned: func() bool { return ctx.Err() != nil }, outcome: make(chan registrationOutcome, 1),
+	}
+	r.submissions.Add(queued, queued.item.EstimateSize())
+	select {
+	case outcome := <-queued.outcome:
+		return outcome.release, outcome.err
+	case <-ctx.Done():
+		return protocol.Release{}, protocol.NewError(protocol.CodeOutcomeUnknown, "wait for the registration: %v", ctx.Err())
+	}
+}
+
+// registerDuringUpgrade uses only what the coordinators of cluster version 1 know.
+func (r *Runner) registerDuringUpgrade(ctx context.Context, registration protocol.ReleaseRegistration) (protocol.Release, error) {
+	table, err := r.members.GetSnapshot().FindTable(registration.Manifest.Statement.Table)
+	if err != nil {
+		return protocol.Release{}, err
+	}
+	registration.Inspection = registration.Inspection[:min(len(registration.Inspection), len(table.InspectionChecks))]
+	return rpc.CallLeader(ctx, r.client, protocol.RegisterRelease, registration)
+}
+
+// submitScores is called by the scheduler, with the mutex held.
+func (r *Runner) submitScores(scores protocol.ScoreSet) {
+	item := protocol.BlockItem{Scores: &scores}
+	r.submissions.Add(&submission{item: item}, item.EstimateSize())
+}
+
+func (r *Runner) submitBlock(ctx context.Context, submissions []*submission) {
+	submissions = slices.DeleteFunc(submissions, func(queued *submission) bool { return queued.isAbandoned != nil && queued.isAbandoned() })
+	if len(submissions) == 0 {
+		return
+	}
+	items := make([]protocol.BlockItem, len(submissions))
+	for index, queued := range submissions {
+		items[index] = queued.item
+	}
+	outcomes, err := rpc.CallLeader(ctx, r.client, protocol.SubmitBlock, items)
+	for index, queued := range submissions {
+		if err != nil {
+			r.failSubmission(queued, err)
+		} else if refusal := outcomes[index].Refusal; refusal != nil {
+			r.failSubmission(queued, refusal)
+		} else {
+			r.finishSubmission(ctx, queued, &outcomes[index])
+		}
+	}
+}
+
+func (r *Runner) failSubmission(failed *submission, err error) {
+	if failed.item.Scores != nil {
+		r.abandonPanel(failed.item.Scores.Sequence, err)
+	} else {
+		failed.outcome <- registrationOutcome{err: err}
+	}
+}
+
+func (r *Runner) finishSubmission(ctx context.Context, finished *submission, outcome *protocol.BlockOutcome) {
+	if finished.item.Registration != nil {
+		finished.outcome <- registrationOutcome{release: *outcome.Release}
+		if outcome.Panel != nil {
+			r.updatePanel(ctx, outcome.Panel, finished.summary)
+		}
+		return
+	}
+	sequence := finished.item.Scores.Sequence
+	r.mutex.Lock()
+	isOpen := r.scheduler.HasPanel(sequence)
+	r.mutex.Unlock()
+	// The outcome of a later block may have arrived first, and closed the panel.
+	if outcome.Panel != nil && isOpen {
+		r.updatePanel(ctx, outcome.Panel, nil)
+	} else {
+		r.closePanel(sequence)
+	}
+}
