@@ -14,6 +14,7 @@ import (
 	"path/filepath"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"cirrus.example/cirrus/internal/durable"
 	"cirrus.example/cirrus/internal/protocol"
@@ -22,6 +23,8 @@ import (
 
 const (
 	maxSegmentSize = 1 << 30
+	// minCommitInterval lets writes share a sync also on a fast disk. An idle store does not wait.
+	minCommitInterval = 5 * time.Millisecond
 	// Reads of larger shards would only flush the page cache: their readers are served from the file cache.
 	maxCachedShardSize = 1 << 20
 )
@@ -46,6 +49,7 @@ type Store struct {
 	activeFileInfo os.FileInfo
 	activeEnd      position
 	writer         alignedWriter
+	lastCommitTime time.Time
 	isClosed       bool
 }
 
@@ -83,6 +87,8 @@ func (s *Store) Put(attempt protocol.Attempt, shard []byte, shardDigest uint64) 
 	group, isFirst := s.joinGroup(added, shard)
 	if isFirst {
 		s.writeMutex.Lock()
+		time.Sleep(time.Until(s.lastCommitTime.Add(minCommitInterval)))
+		s.lastCommitTime = time.Now()
 		s.queueMutex.Lock()
 		s.nextGroup = nil
 		s.queueMutex.Unlock()
