@@ -1,7 +1,6 @@
 package batchfile
 
 import (
-	"bytes"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -11,8 +10,6 @@ import (
 	"github.com/cespare/xxhash/v2"
 	"github.com/klauspost/compress/huff0"
 	"github.com/klauspost/compress/zstd"
-	"github.com/parquet-go/parquet-go/encoding/thrift"
-	"github.com/parquet-go/parquet-go/format"
 
 	"cirrus.example/cirrus/internal/bufferpool"
 )
@@ -253,20 +250,4 @@ func findPackedRuns(file []byte) (runs []packedRun) {
 		}
 	}
 	return runs
-}
-
-func readFooter(file []byte) (*format.FileMetaData, error) {
-	footerEnd := len(file) - trailerSize
-	if footerEnd < len(magic) || !bytes.HasSuffix(file, []byte(magic)) {
-		return nil, errors.New("the file has no Parquet trailer")
-	}
-	footerStart := int64(footerEnd) - int64(binary.LittleEndian.Uint32(file[footerEnd:]))
-	if footerStart < 0 {
-		return nil, errors.New("the footer is longer than the file")
-	}
-	footer := new(format.FileMetaData)
-	if err := thrift.Unmarshal(compactProtocol, file[footerStart:footerEnd], footer); err != nil {
-		return nil, fmt.Errorf("parse footer: %w", err)
-	}
-	return footer, nil
 }

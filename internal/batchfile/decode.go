@@ -47,7 +47,7 @@ func Decode(tableSchema *schema.Schema, file []byte) (*batch.Batch, error) {
 	return decoded, nil
 }
 
-func readRowGroup(tableSchema *schema.Schema, file []byte) (*format.RowGroup, error) {
+func readFooter(file []byte) (*format.FileMetaData, error) {
 	footerEnd := len(file) - trailerSize
 	if footerEnd < len(magic) || !bytes.HasSuffix(file, []byte(magic)) {
 		return nil, errors.New("the file has no Parquet trailer")
@@ -56,9 +56,17 @@ func readRowGroup(tableSchema *schema.Schema, file []byte) (*format.RowGroup, er
 	if footerStart < 0 {
 		return nil, errors.New("the footer is longer than the file")
 	}
-	var footer format.FileMetaData
-	if err := thrift.Unmarshal(compactProtocol, file[footerStart:footerEnd], &footer); err != nil {
+	footer := new(format.FileMetaData)
+	if err := thrift.Unmarshal(compactProtocol, file[footerStart:footerEnd], footer); err != nil {
 		return nil, fmt.Errorf("parse footer: %w", err)
+	}
+	return footer, nil
+}
+
+func readRowGroup(tableSchema *schema.Schema, file []byte) (*format.RowGroup, error) {
+	footer, err := readFooter(file)
+	if err != nil {
+		return nil, err
 	}
 	switch {
 	case footer.CreatedBy != writerName:
