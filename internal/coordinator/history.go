@@ -10,6 +10,7 @@ import (
 	"sync/atomic"
 
 	"cirrus.example/cirrus/internal/kv"
+	"cirrus.example/cirrus/internal/ledger"
 	"cirrus.example/cirrus/internal/pki"
 	"cirrus.example/cirrus/internal/protocol"
 	"cirrus.example/cirrus/internal/replication"
@@ -70,7 +71,7 @@ func (s *Server) checkHistory(path string, role protocol.Role) error {
 }
 
 // checkFounding tells a new alliance from one whose coordinators were all rebuilt, before anything
-// is signed. A ledger with a file needs no confirmation: a majority of the nodes took its shards.
+// is signed. A ledger with a release needs no confirmation: a majority of the nodes took its shards.
 func (s *Server) checkFounding() error {
 	if s.history.isFounded.Load() {
 		return nil
@@ -82,7 +83,7 @@ func (s *Server) checkFounding() error {
 			confirmedCount++
 		}
 	}
-	if 2*confirmedCount <= len(nodes) && readLocal(s, layoutlog.GetPosition).LayoutRevision == 0 {
+	if 2*confirmedCount <= len(nodes) && readLocal(s, ledger.GetLastSequence) == 0 {
 		return protocol.NewError(protocol.CodeUnavailable, "the pool is empty on these coordinators, and a majority of "+
 			"the storage nodes must confirm that before it is signed; start the storage nodes")
 	}

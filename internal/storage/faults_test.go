@@ -10,12 +10,14 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"cirrus.example/cirrus/internal/bench/netfault"
 	"cirrus.example/cirrus/internal/coordinator/coordinatortest"
 	"cirrus.example/cirrus/internal/digest"
 	"cirrus.example/cirrus/internal/pki"
@@ -45,18 +47,44 @@ func TestAcknowledgedFilesSurviveEveryMinority(t *testing.T) {
 	c.requireAllFiles(c.nodes[0], c.nodes[1], c.nodes[4])
 }
 
+// makePausable restarts nodes behind a proxy, so that a pause stops their own calls too. A node
+// that could still call out would count itself as writable, and re-encode files during the pause.
+func (c *testCluster) makePausable(nodes ...*testNode) (setPaused func(bool)) {
+	network, host := netfault.NewNetwork(), netfault.NewHost(netfault.Link{CanFail: true})
+	c.t.Cleanup(network.Close)
+	for _, member := range slices.Concat(c.Coordinators, c.StorageNodes) {
+		network.AddDestination(member.Address, netfault.NewHost(netfault.Link{}))
+	}
+	proxy, err := network.StartProxy(host)
+	require.NoError(c.t, err)
+	for _, node := range nodes {
+		directory := c.GetProfileDirectory(node.Name)
+		profile, err := pki.LoadProfile(directory)
+		require.NoError(c.t, err)
+		profile.Proxy = proxy
+		require.NoError(c.t, pki.SaveProfile(directory, profile))
+		c.restartNode(node)
+	}
+	c.waitForFullRedundancy(c.nodes...)
+	return func(isPaused bool) {
+		host.SetPartitioned(isPaused)
+		for _, node := range nodes {
+			node.isPaused.Store(isPaused)
+		}
+	}
+}
+
 func TestPausedNodesDegradeLayoutsUntilTheyResume(t *testing.T) {
 	c := startCluster(t, 5)
-	c.nodes[3].isPaused.Store(true)
-	c.nodes[4].isPaused.Store(true)
+	setPaused := c.makePausable(c.nodes[2:4]...)
+	setPaused(true)
 	c.publishBatches(c.nodes[0], 1)
 	c.requireAllFiles(c.nodes[1])
 	degraded := c.listLayouts()[len(c.acknowledged)-1]
 	require.Equal(t, 1, degraded.DataShardCount)
 	require.False(t, c.getStatus(t, c.nodes[0]).IsFullyRedundant)
 
-	c.nodes[3].isPaused.Store(false)
-	c.nodes[4].isPaused.Store(false)
+	setPaused(false)
 	c.waitForFullRedundancy(c.nodes...)
 	for _, layout := range c.listLayouts() {
 		require.Equal(t, 2, layout.DataShardCount)

@@ -9,6 +9,7 @@ import (
 	"net/http/httptrace"
 	"net/textproto"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -18,6 +19,7 @@ import (
 	"cirrus.example/cirrus/internal/protocol"
 	"cirrus.example/cirrus/internal/rpc"
 	"cirrus.example/cirrus/internal/storage/admission"
+	"cirrus.example/cirrus/internal/storage/filecache"
 )
 
 // stalledBody reports that the node asked for it, and then yields nothing until ctx ends.
@@ -108,30 +110,27 @@ func TestUploadsAndReadsWaitForAFullWindow(t *testing.T) {
 	reserved.Finish()
 }
 
-// slowShardListener's connections hold each shard back, while heartbeats pass.
+// slowShardListener's connections hold shards back while isHolding, and let heartbeats pass.
 type slowShardListener struct {
 	net.Listener
-	released <-chan struct{}
+	isHolding *atomic.Bool
 }
 
 type slowShardConnection struct {
 	net.Conn
-	released <-chan struct{}
+	isHolding *atomic.Bool
 }
 
 func (l slowShardListener) Accept() (net.Conn, error) {
 	connection, err := l.Listener.Accept()
-	return slowShardConnection{connection, l.released}, err
+	return slowShardConnection{connection, l.isHolding}, err
 }
 
 func (c slowShardConnection) Read(buffer []byte) (int, error) {
 	const maxControlMessageSize = 4000
 	size, err := c.Conn.Read(buffer)
-	if size > maxControlMessageSize {
-		select {
-		case <-c.released:
-		case <-time.After(time.Second):
-		}
+	for size > maxControlMessageSize && c.isHolding.Load() {
+		time.Sleep(waitInterval)
 	}
 	return size, err
 }
@@ -147,22 +146,24 @@ func (c *testCluster) findLayout(release protocol.Release) (found protocol.Layou
 
 func TestWriteDoesNotWaitForTwoSlowNodes(t *testing.T) {
 	c := startCluster(t, 5)
-	released := make(chan struct{})
+	var isHolding atomic.Bool
 	for _, node := range c.nodes[3:] {
 		node.stop()
-		c.runNode(node, slowShardListener{c.openListener(node.Address), released})
+		c.runNode(node, slowShardListener{c.openListener(node.Address), &isHolding})
 	}
 	c.waitForFullRedundancy(c.nodes...)
-	c.rowCount = 100_000
-	release, err := c.sendUpload(c.nodes[0], c.newUpload(c.sites[0]))
+	// The first node must have noticed that the others are back.
+	c.waitUntil(func(t *assert.CollectT) { require.Equal(t, 5, c.nodes[0].server.CountWritableNodes()) })
+	isHolding.Store(true)
+	defer isHolding.Store(false)
+	var layout protocol.Layout
+	err := c.nodes[0].server.StoreFile(t.Context(), filecache.NewFile(make([]byte, 200_000)), func(_ context.Context, written protocol.Layout) error {
+		layout = written
+		return nil
+	})
 	require.NoError(t, err)
-	c.acknowledged = append(c.acknowledged, release.FileDigest)
-	require.Equal(t, 1, c.findLayout(release).DataShardCount, "two data shards need a slow node for their quorum")
-
-	close(released)
-	c.waitUntil(func(t *assert.CollectT) { require.Equal(t, 2, c.findLayout(release).DataShardCount) })
-	c.waitForFullRedundancy(c.nodes...)
-	c.nodes[0].stop()
-	c.nodes[1].stop()
-	c.requireAllFiles(c.nodes[2:]...)
+	require.Equal(t, 1, layout.DataShardCount, "two data shards need a slow node for their quorum")
+	for _, node := range c.nodes[3:] {
+		require.True(t, c.nodes[0].server.WasLate(node.Name), "the hedge, and not a timeout, ended the wait")
+	}
 }
