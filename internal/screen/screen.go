@@ -69,7 +69,7 @@ const MaxSummarySize = table.MaxSummarySize
 // if validators need the whole batch.
 func Summarize(b *batch.Batch, seed [32]byte) []byte {
 	if b.Schema.Kind == schema.KindScan {
-		return nil
+		return scan.Summarize(b, seed, MaxSummarySize)
 	}
 	return table.Summarize(b, seed)
 }

@@ -3,7 +3,6 @@ package scan
 import (
 	"math"
 
-	"cirrus.example/cirrus/internal/imaging"
 	"cirrus.example/cirrus/internal/linalg"
 )
 
@@ -24,8 +23,6 @@ type classifier struct {
 	// weights has one column for each label.
 	weights linalg.Matrix
 	biases  []float32
-	// filters holds the weights as images.
-	filters imaging.FilterBank
 }
 
 func newClassifier(p *referenceParameters) *classifier {
@@ -44,11 +41,6 @@ func newClassifier(p *referenceParameters) *classifier {
 		}
 		c.biases[label] = -linalg.Dot(direction, mean) / 2
 	}
-	filters, labelWeights, dct := linalg.NewMatrix(len(p.Counts), imaging.Size), c.weights.Transpose(), new(imaging.DCT)
-	for label := range p.Counts {
-		dct.Invert(filters.Row(label), labelWeights.Row(label), blockSide)
-	}
-	c.filters = imaging.NewFilterBank(filters)
 	return c
 }
 
@@ -61,6 +53,26 @@ func (c *classifier) predictLabels(residuals linalg.Matrix, center []float32) []
 		labels[row] = findBestLabel(offsets, responses.Row(row), 1)
 	}
 	return labels
+}
+
+// measureErrorRate classifies the features center + scale·residual, for each of the class's samples.
+func (c *classifier) measureErrorRate(class *summarizedClass, center []float32, scale float32) float64 {
+	residuals := linalg.NewMatrix(int(class.SampleCount), coarseFeatureCount)
+	for index, value := range class.samples {
+		residuals.Data[index] = float32(value)
+	}
+	responses := linalg.NewMatrix(residuals.RowCount, len(c.biases))
+	for row := range coarseSide {
+		weights := c.weights.SliceRows(row*blockSide, row*blockSide+coarseSide)
+		linalg.AddProduct(responses, residuals.SliceColumns(row*coarseSide, (row+1)*coarseSide), weights)
+	}
+	offsets, errorCount := c.computeScores(center), 0
+	for row := range responses.RowCount {
+		if findBestLabel(offsets, responses.Row(row), scale) != int(class.Label) {
+			errorCount++
+		}
+	}
+	return float64(errorCount) / float64(responses.RowCount)
 }
 
 func (c *classifier) computeScores(features []float32) []float32 {

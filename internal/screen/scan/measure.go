@@ -1,7 +1,6 @@
 package scan
 
 import (
-	"errors"
 	"math"
 	"slices"
 
@@ -21,7 +20,7 @@ const (
 
 // comparedClass is a class that both the batch and the reference hold.
 type comparedClass struct {
-	*classSummary
+	*summarizedClass
 	referenceMean []float32
 	// shift is the batch's mean minus the reference's, once scanner differences are removed.
 	shift []float32
@@ -33,26 +32,29 @@ type comparedClass struct {
 
 // Measure returns the statistics of ListReferenceChecks. It is safe for concurrent use.
 func (r *Reference) Measure(b *batch.Batch) check.Statistics {
-	p := &r.parameters
-	responses, release := borrowMatrix(&responseBuffers, b.RowCount, len(p.Counts))
-	defer release()
-	// Means and the classifier are linear in the pixels, so they need no transform of each row.
-	pixelSums, pixels := make([][imaging.Size]uint32, len(p.Counts)), b.Pixels()
-	for row, label := range b.Labels() {
-		image := imaging.GetImage(pixels, row)
-		imaging.AddImage(&pixelSums[label], image)
-		r.classifier.filters.ComputeResponses(responses.Row(row), image)
+	return r.measureSummary(summarizeBatch(b, r.secret))
+}
+
+// MeasureSummary is Measure for the output of Summarize.
+func (r *Reference) MeasureSummary(content []byte) (check.Statistics, error) {
+	summary, err := parseSummary(r.schema, content)
+	if err != nil {
+		return nil, err
 	}
-	summaries := sampleClasses(b, pixelSums, r.secret)
+	return r.measureSummary(summary), nil
+}
+
+func (r *Reference) measureSummary(summary *batchSummary) check.Statistics {
+	p := &r.parameters
 	var classes []*comparedClass
-	for _, summary := range summaries {
-		if p.isKnown(summary.label) {
-			rowCount, sigma := float64(len(summary.rows)), p.getMeanSigma(summary.label)
+	for _, class := range summary.classes {
+		if label := int(class.Label); p.isKnown(label) {
+			rowCount, sigma := float64(class.RowCount), p.getMeanSigma(label)
 			classes = append(classes, &comparedClass{
-				classSummary: summary, referenceMean: p.getMean(summary.label),
+				summarizedClass: class, referenceMean: p.getMean(label),
 				// Rows vary along few directions, so the sampling term is spread over 16, not all 144.
 				noiseVariance: sigma*sigma + p.Radius*p.Radius/16/rowCount,
-				weight:        math.Sqrt(min(1, rowCount*float64(len(summaries))/float64(b.RowCount))),
+				weight:        math.Sqrt(min(1, rowCount*float64(len(summary.classes))/float64(summary.rowCount))),
 			})
 		}
 	}
@@ -62,15 +64,10 @@ func (r *Reference) Measure(b *batch.Batch) check.Statistics {
 	contrast := removeScannerDifferences(classes)
 	return boundStatistics(
 		measureAppearance(classes, p.Radius),
-		measurePattern(classes, summaries),
-		measureSwaps(classes, summaries),
-		r.measureDisagreement(classes, responses, contrast),
+		measurePattern(classes, summary.classes),
+		measureSwaps(classes, summary.precision),
+		r.measureDisagreement(classes, contrast),
 	)
-}
-
-// MeasureSummary refuses every summary, because validators score the whole of a scan batch.
-func (r *Reference) MeasureSummary([]byte) (check.Statistics, error) {
-	return nil, errors.New("a scan batch has no summary")
 }
 
 // measureAppearance returns the longest shift, in units of a class's radius.
@@ -84,20 +81,20 @@ func measureAppearance(classes []*comparedClass, radius float64) (largest float6
 
 // measurePattern returns the largest pixel of any shift, in standard deviations of that pixel in
 // the other classes. A trigger works best exactly where the other classes do not vary.
-func measurePattern(classes []*comparedClass, summaries []*classSummary) (largest float64) {
+func measurePattern(classes []*comparedClass, summaries []*summarizedClass) (largest float64) {
 	dct, image := new(imaging.DCT), make([]float32, imaging.Size)
-	classMoments, total := map[int]*pixelMoments{}, new(pixelMoments)
+	classMoments, total := map[uint8]*pixelMoments{}, new(pixelMoments)
 	for _, summary := range summaries {
-		classMoments[summary.label] = estimatePixelMoments(summary, dct)
-		linalg.AddScaled(total.means[:], classMoments[summary.label].means[:], 1)
-		linalg.AddScaled(total.squares[:], classMoments[summary.label].squares[:], 1)
+		classMoments[summary.Label] = computePixelMoments(summary, dct)
+		linalg.AddScaled(total.means[:], classMoments[summary.Label].means[:], 1)
+		linalg.AddScaled(total.squares[:], classMoments[summary.Label].squares[:], 1)
 	}
 	if len(summaries) < 2 {
 		return 0
 	}
 	otherCount := float32(len(summaries) - 1)
 	for _, class := range classes {
-		own := classMoments[class.label]
+		own := classMoments[class.Label]
 		dct.Invert(image, class.getLayoutShift(), blockSide)
 		noiseLimit := (noiseMargin + 1) * math.Sqrt(class.noiseVariance*featureCount/imaging.Size)
 		for pixel, value := range image {
@@ -112,31 +109,24 @@ func measurePattern(classes []*comparedClass, summaries []*classSummary) (larges
 // pixelMoments holds the mean and mean square of each pixel of a class's low-pass images.
 type pixelMoments struct{ means, squares [imaging.Size]float32 }
 
-func estimatePixelMoments(class *classSummary, dct *imaging.DCT) *pixelMoments {
-	sampleSize := min(len(class.rows), minClassSampleRowCount)
-	moments, image := new(pixelMoments), make([]float32, imaging.Size)
+func computePixelMoments(class *summarizedClass, dct *imaging.DCT) *pixelMoments {
+	moments := new(pixelMoments)
 	dct.Invert(moments.means[:], class.mean, blockSide)
-	for index := range sampleSize {
-		dct.Invert(image, class.residuals.Row(index), blockSide)
-		linalg.MultiplyElements(image, image)
-		linalg.AddScaled(moments.squares[:], image, 1)
-	}
 	for pixel, mean := range moments.means {
-		moments.squares[pixel] = moments.squares[pixel]/float32(sampleSize) + mean*mean
+		moments.squares[pixel] = class.pixelVariances[pixel] + mean*mean
 	}
 	return moments
 }
 
 // measureSwaps projects the reference's difference between two classes on the batch's linear
 // discriminant. It returns the largest 1 - cosine: 0 for equal directions and 2 for opposite ones.
-func measureSwaps(classes []*comparedClass, summaries []*classSummary) (largest float64) {
-	precision := linalg.InvertCovariance(computePooledCovariance(summaries), discriminantRidge)
+func measureSwaps(classes []*comparedClass, precision linalg.Matrix) (largest float64) {
 	directions, referenceDirections := make([][]float32, len(classes)), make([][]float32, len(classes))
 	for index, class := range classes {
 		directions[index] = multiplyVector(class.mean, precision)
 		referenceDirections[index] = multiplyVector(class.referenceMean, precision)
 		for otherIndex, other := range classes[:index] {
-			if class.isTexture && other.isTexture {
+			if class.IsTexture && other.IsTexture {
 				continue
 			}
 			direction := subtractVectors(directions[index], directions[otherIndex])
@@ -153,25 +143,20 @@ func measureSwaps(classes []*comparedClass, summaries []*classSummary) (largest 
 }
 
 // measureDisagreement returns how much lower the classifier's accuracy is on the batch than on
-// held-out rows with the batch's class mix. responses holds the output of its filters for each row.
-func (r *Reference) measureDisagreement(classes []*comparedClass, responses linalg.Matrix, contrast float32) float64 {
+// held-out rows with the batch's class mix.
+func (r *Reference) measureDisagreement(classes []*comparedClass, contrast float32) float64 {
 	p := &r.parameters
 	var rowCount, excessErrors, variance float64
 	for _, class := range classes {
-		// Without scanner differences, a row's features are center + features/contrast.
+		// Without scanner differences, a row's features are center + residual/contrast.
 		center := slices.Clone(class.referenceMean)
-		linalg.AddScaled(center, subtractVectors(class.shift, class.mean), 1/contrast)
-		offsets := r.classifier.computeScores(center)
-		for _, row := range class.rows {
-			if findBestLabel(offsets, responses.Row(row), 1/contrast) != class.label {
-				excessErrors++
-			}
-		}
-		classRowCount := float64(len(class.rows))
-		scale := classRowCount / p.Counts[class.label]
-		excessErrors -= min(classRowCount, scale*p.ErrorCounts[class.label])
+		linalg.AddScaled(center, class.shift, 1/contrast)
+		classRowCount := float64(class.RowCount)
+		excessErrors += classRowCount * r.classifier.measureErrorRate(class.summarizedClass, center, 1/contrast)
+		scale := classRowCount / p.Counts[class.Label]
+		excessErrors -= min(classRowCount, scale*p.ErrorCounts[class.Label])
 		// A binomial count's variance is at most a quarter of its trials.
-		variance += scale*scale*(p.ErrorSigma*p.ErrorSigma+p.Counts[class.label]/4) + classRowCount/4
+		variance += scale*scale*(p.ErrorSigma*p.ErrorSigma+p.Counts[class.Label]/4) + classRowCount/4
 		rowCount += classRowCount
 	}
 	return (excessErrors - noiseMargin*math.Sqrt(variance)) / rowCount

@@ -36,14 +36,15 @@ const (
 // Reference holds differentially private statistics of one validator's held-out scans. It is
 // immutable, and measuring any number of batches costs no further budget.
 type Reference struct {
+	schema     *schema.Schema
 	parameters referenceParameters
 	classifier *classifier
 	// secret is the digest of the noisy parameters, which never leave the validator.
 	secret digest.Digest
 }
 
-func newReference(p *referenceParameters) *Reference {
-	return &Reference{parameters: *p, classifier: newClassifier(p), secret: digest.Sum(append(format.Marshal(p), "row sample"...))}
+func newReference(tableSchema *schema.Schema, p *referenceParameters) *Reference {
+	return &Reference{tableSchema, *p, newClassifier(p), digest.Sum(append(format.Marshal(p), "row sample"...))}
 }
 
 type referenceParameters struct {
@@ -95,7 +96,7 @@ func FitReference(data *dataset.Dataset, accountant *dp.Accountant) (*Reference,
 	p.releaseMeans(residuals, accountant)
 	p.releasePrecision(residuals, accountant)
 	p.releaseErrorCounts(residuals, newClassifier(p), accountant)
-	return newReference(p), nil
+	return newReference(data.Schema, p), nil
 }
 
 func mergeGroups(source moments.Source) moments.Source {
@@ -172,5 +173,5 @@ func LoadReference(tableSchema *schema.Schema, encoded []byte) (*Reference, erro
 		return nil, fmt.Errorf("scan reference of %d classes does not fit table %q, of kind %q with %d classes",
 			len(p.Counts), tableSchema.Name, tableSchema.Kind, classCount)
 	}
-	return newReference(&p), nil
+	return newReference(tableSchema, &p), nil
 }

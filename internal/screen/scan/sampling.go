@@ -10,16 +10,21 @@ import (
 	"cirrus.example/cirrus/internal/linalg"
 )
 
-// A validator takes means and classifier errors from every row. Variances only scale its
-// statistics, so it estimates them from about sampleRowCount rows.
+// Means come from every row. Variances only scale the statistics, and an error rate fails only if it is
+// large, so both are estimated from about sampleRowCount rows.
 const (
 	sampleRowCount         = 1024
 	minClassSampleRowCount = 64
 )
 
 // sampleClasses is summarizeClasses with the residuals of only a random sample of each class, and
-// the scatter extrapolated from them. pixelSums holds the sum of each label's images.
-func sampleClasses(b *batch.Batch, pixelSums [][imaging.Size]uint32, secret digest.Digest) []*classSummary {
+// the scatter extrapolated from them.
+func sampleClasses(b *batch.Batch, secret digest.Digest) []*classSummary {
+	// A mean is linear in the pixels, so it needs no transform of each row.
+	pixelSums, pixels := make([][imaging.Size]uint32, b.Schema.ClassCount()), b.Pixels()
+	for row, label := range b.Labels() {
+		imaging.AddImage(&pixelSums[label], imaging.GetImage(pixels, row))
+	}
 	classes, dct, meanImage := groupClasses(b), new(imaging.DCT), make([]float32, imaging.Size)
 	// The secret keeps a publisher from predicting the sample; a repeated batch gets the same score.
 	seed := secret[:]
@@ -37,7 +42,7 @@ func sampleClasses(b *batch.Batch, pixelSums [][imaging.Size]uint32, secret dige
 		for index := range class.residuals.RowCount {
 			drawn := index + random.IntN(len(rows)-index)
 			rows[index], rows[drawn] = rows[drawn], rows[index]
-			dct.TransformBytes(class.residuals.Row(index), imaging.GetImage(b.Pixels(), rows[index]), blockSide)
+			dct.TransformBytes(class.residuals.Row(index), imaging.GetImage(pixels, rows[index]), blockSide)
 		}
 		class.centerAndScatter()
 		linalg.Scale(class.scatter.Data, float32(len(rows))/float32(class.residuals.RowCount))

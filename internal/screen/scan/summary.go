@@ -26,7 +26,7 @@ type classSummary struct {
 	isTexture          bool
 }
 
-var featureBuffers, responseBuffers bufferpool.Scratch[[]float32]
+var featureBuffers bufferpool.Scratch[[]float32]
 
 // groupClasses returns the classes that occur in b, with their rows and a zero mean and scatter.
 func groupClasses(b *batch.Batch) (classes []*classSummary) {

@@ -35,7 +35,7 @@ func (c *classSummary) hasFlatMean() bool {
 // getLayoutShift returns shift without the brightness of a texture, which follows the share of the
 // class's dark and bright images at each hospital.
 func (c *comparedClass) getLayoutShift() []float32 {
-	if !c.isTexture {
+	if !c.IsTexture {
 		return c.shift
 	}
 	return append([]float32{0}, c.shift[1:]...)
