@@ -20,50 +20,66 @@ const (
 	planeCount  = 3
 	scaleOffset = planeCount * planeSize
 	// recordBlockSide is the number of frequencies that a record reaches along each axis.
-	recordBlockSide = 17
+	recordBlockSide = 16
+	recordBlockSize = recordBlockSide * recordBlockSide
 	// basisScale is the factor of the decoder's integer basis. With it, no sum of any record exceeds 2^24,
 	// so float32 products are exact in any order and on any processor.
 	basisScale = 256
 	// meanStep is the constant coefficient for each unit of a record's last byte.
 	meanStep = 29
-	// paddedBlockSize is a power of two, so that a remainder replaces a bounds check.
-	paddedBlockSize = 512
 )
 
 // RecordSize is the size of a compact image, in bytes: its planes, each band's scale, and its mean.
 const RecordSize = scaleOffset + bandCount + 1
 
 // planeWidths holds the bit width of each band, from the top of its plane's words.
-var planeWidths = [planeCount][]uint{{6, 5, 5}, {4, 3, 3, 3, 3}, {3, 3, 2, 2, 2, 2, 2}}
+var planeWidths = [planeCount][]uint32{{6, 5, 5}, {4, 3, 3, 3, 3}, {3, 3, 2, 2, 2, 2, 2}}
 
-// band locates the codes of bandSize coefficients.
+// rangePerDeviation holds, for each bit width, the largest half range in standard deviations. For 2 and
+// 3 bits, that is the best uniform quantizer of a normal value.
+var rangePerDeviation = [...]float32{2: 1.991, 3: 2.344, 4: 4, 5: 4, 6: 4}
+
+// band describes the codes of bandSize coefficients. The kernels read its fields in this order.
 type band struct {
-	plane        int
-	width, shift uint
-	// positions holds each coefficient's index in the block of frequencies.
-	positions [bandSize]uint16
+	planeOffset, width, shift uint32
+	// halfCount is half the number of codes.
+	halfCount float32
+	// The half range is the smaller of peakGain times the largest magnitude, and normGain times the norm.
+	peakGain, normGain float32
 }
 
-var bands = listBands()
+// bandValues holds the coefficients of a record.
+type bandValues = [bandCount][bandSize]float32
+
+var bands, bandPositions = listBands(), listBandPositions()
 
 func listBands() (bands []band) {
-	var positions []uint16
-	for position := uint16(1); position < recordBlockSide*recordBlockSide; position++ {
-		positions = append(positions, position)
-	}
-	computeSquaredRadius := func(position uint16) uint16 {
-		row, column := position/recordBlockSide, position%recordBlockSide
-		return row*row + column*column
-	}
-	slices.SortStableFunc(positions, func(a, b uint16) int { return cmp.Compare(computeSquaredRadius(a), computeSquaredRadius(b)) })
 	for plane, widths := range planeWidths {
-		shift := uint(16)
+		shift := uint32(16)
 		for _, width := range widths {
 			shift -= width
-			bands = append(bands, band{plane, width, shift, [bandSize]uint16(positions[len(bands)*bandSize:])})
+			halfCount := float32(int(1) << (width - 1))
+			bands = append(bands, band{uint32(plane * planeSize), width, shift, halfCount, 1 + 0.25/halfCount, rangePerDeviation[width] / 4})
 		}
 	}
 	return bands
+}
+
+// listBandPositions returns each coefficient's row-major index in the block of frequencies.
+func listBandPositions() (bandPositions [bandCount][bandSize]uint8) {
+	var positions []uint8
+	for position := 1; position < recordBlockSize; position++ {
+		positions = append(positions, uint8(position))
+	}
+	computeSquaredRadius := func(position uint8) int {
+		row, column := int(position/recordBlockSide), int(position%recordBlockSide)
+		return row*row + column*column
+	}
+	slices.SortStableFunc(positions, func(a, b uint8) int { return cmp.Compare(computeSquaredRadius(a), computeSquaredRadius(b)) })
+	for index := range bandPositions {
+		bandPositions[index] = [bandSize]uint8(positions[index*bandSize:])
+	}
+	return bandPositions
 }
 
 var integerBasis, transposedIntegerBasis = buildIntegerBasis()
@@ -80,23 +96,20 @@ func buildIntegerBasis() (basis, transposed linalg.Matrix) {
 type RecordCodec struct {
 	dct DCT
 	// The frequencies of decoded that no band has stay zero.
-	encoded, decoded, partial [paddedBlockSize]float32
-	values                    [Size]float32
+	encoded, decoded [recordBlockSize]float32
+	ordered          bandValues
+	partial          [recordBlockSide * Side]float32
+	values           [Size]float32
 }
 
 // Decode writes the image of record. Its result is the same on every processor.
 func (c *RecordCodec) Decode(image, record []byte) {
+	dequantizeBands(&c.ordered, (*[RecordSize]byte)(record))
 	c.decoded[0] = meanStep * float32(record[RecordSize-1])
-	for index := range bands {
-		band := &bands[index]
-		scale := int32(record[scaleOffset+index])
-		scale *= scale
-		plane := (*[planeSize]byte)(record[band.plane*planeSize:])
-		leftShift, rightShift, fractionBits := (32-band.shift-band.width)&31, (32-band.width)&31, (band.width+4)&31
-		bias := scale + 1<<(fractionBits-1)
-		for word, position := range &band.positions {
-			code := int32(binary.LittleEndian.Uint16(plane[2*word:])) << leftShift >> rightShift
-			c.decoded[position%paddedBlockSize] = float32((2*code*scale + bias) >> fractionBits)
+	for index := range bandPositions {
+		values := &c.ordered[index]
+		for word, position := range &bandPositions[index] {
+			c.decoded[position] = values[word]
 		}
 	}
 	partial := linalg.WrapMatrix(c.partial[:], recordBlockSide, Side)
@@ -106,40 +119,51 @@ func (c *RecordCodec) Decode(image, record []byte) {
 	Quantize(image, c.values[:], 1.0/basisScale)
 }
 
-// rangePerDeviation holds, for each bit width, the largest half range in standard deviations. For 2 and
-// 3 bits, that is the best uniform quantizer of a normal value.
-var rangePerDeviation = [...]float32{2: 1.991, 3: 2.344, 4: 4, 5: 4, 6: 4}
-
 // Encode writes the record of image. Its result may differ between processors.
 func (c *RecordCodec) Encode(record, image []byte) {
 	c.dct.TransformBytes(c.encoded[:], image, recordBlockSide)
-	constantGain := integerBasis.Data[0] / basisScale
-	record[RecordSize-1] = byte(c.encoded[0]/Side/(meanStep*constantGain*constantGain) + 0.5)
-	var words [planeCount][bandSize]uint16
-	for index := range bands {
-		band := &bands[index]
-		var values [bandSize]float32
-		var energy float32
-		var peakBits uint32
-		for word, position := range &band.positions {
-			value := c.encoded[position%paddedBlockSize]
-			values[word] = value
-			energy += value * value
-			peakBits = max(peakBits, math.Float32bits(value)<<1)
-		}
-		halfCount := int32(1) << (band.width - 1)
-		peak := math.Float32frombits(peakBits>>1) * (1 + 0.25/float32(halfCount))
-		halfRange := min(peak, rangePerDeviation[band.width]*float32(math.Sqrt(float64(energy/bandSize))))
-		scale := min(int32(4*math.Sqrt(float64(halfRange))+0.5), 255)
-		record[scaleOffset+index] = byte(scale)
-		gain, plane := 16*float32(halfCount)/float32(max(scale*scale, 1)), &words[band.plane]
-		for word, value := range &values {
-			level := min(max(int32(value*gain+float32(halfCount)), 0), 2*halfCount-1)
-			plane[word] |= uint16(level^halfCount) << (band.shift & 15)
+	for index := range bandPositions {
+		values := &c.ordered[index]
+		for word, position := range &bandPositions[index] {
+			values[word] = c.encoded[position]
 		}
 	}
-	for index := range planeCount * bandSize {
-		binary.LittleEndian.PutUint16(record[2*index:], words[index/bandSize][index%bandSize])
+	quantizeBands((*[RecordSize]byte)(record), &c.ordered)
+	constantGain := integerBasis.Data[0] / basisScale
+	record[RecordSize-1] = byte(c.encoded[0]/Side/(meanStep*constantGain*constantGain) + 0.5)
+}
+
+// dequantizeBandsPortable gives a code q of b bits, in a band of scale s, the integer nearest to
+// (q + 1/2)·s²/2^(b+3).
+func dequantizeBandsPortable(values *bandValues, record *[RecordSize]byte) {
+	for index, band := range bands {
+		scale := int32(record[scaleOffset+index])
+		for word := range bandSize {
+			bits := int32(binary.LittleEndian.Uint16(record[int(band.planeOffset)+2*word:]))
+			code := bits << (32 - band.shift - band.width) >> (32 - band.width)
+			values[index][word] = float32(((2*code+1)*scale*scale + 8<<band.width) >> (band.width + 4))
+		}
+	}
+}
+
+func quantizeBandsPortable(record *[RecordSize]byte, values *bandValues) {
+	computeRoot := func(value float32) float32 { return float32(math.Sqrt(float64(value))) }
+	clear(record[:scaleOffset])
+	for index, band := range bands {
+		var energy, peak float32
+		for _, value := range &values[index] {
+			energy += value * value
+			peak = max(peak, value, -value)
+		}
+		// No image has a coefficient above 3,570, so the scale fits in a byte.
+		scale := float32(math.RoundToEven(float64(4 * computeRoot(min(band.peakGain*peak, band.normGain*computeRoot(energy))))))
+		record[scaleOffset+index] = byte(scale)
+		gain := 16 * band.halfCount / max(scale*scale, 1)
+		for word, value := range &values[index] {
+			level := uint16(min(max(value*gain+band.halfCount, 0), 2*band.halfCount-1))
+			bits := record[int(band.planeOffset)+2*word:]
+			binary.LittleEndian.PutUint16(bits, binary.LittleEndian.Uint16(bits)|(level^uint16(band.halfCount))<<band.shift)
+		}
 	}
 }
 

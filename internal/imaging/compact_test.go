@@ -16,15 +16,15 @@ import (
 func TestDecodingIsStable(t *testing.T) {
 	pixels := make([]byte, 1000*Size)
 	DecodeRecords(pixels, sha3.SumSHAKE128([]byte("cirrus"), 1000*RecordSize))
-	require.Equal(t, "2975155a0221ec1148736e9c27772ca6d0e01dbb706a8668bd7786e3a6d3c331", fmt.Sprintf("%x", sha256.Sum256(pixels)))
+	require.Equal(t, "3f6846fe3d65637c3fa3b679bdcac59c8c5678e4b8835df8877335791273c6c6", fmt.Sprintf("%x", sha256.Sum256(pixels)))
 }
 
 func TestNoRecordExceedsExactIntegers(t *testing.T) {
 	const maxCoefficient = math.MaxUint8 * math.MaxUint8 / 16
 	var limits [recordBlockSide * recordBlockSide]float64
 	limits[0] = meanStep * math.MaxUint8
-	for _, band := range bands {
-		for _, position := range band.positions {
+	for _, positions := range bandPositions {
+		for _, position := range positions {
 			limits[position] = maxCoefficient
 		}
 	}
@@ -73,6 +73,35 @@ func TestRecordsKeepSmoothImages(t *testing.T) {
 		}
 		require.Less(t, math.Sqrt(squaredError/Size), 3.0)
 	}
+}
+
+func TestBandKernelsMatchPortableCode(t *testing.T) {
+	random := rand.New(rand.NewPCG(2, 2))
+	differenceCount := 0
+	for range 2000 {
+		var values, expectedValues bandValues
+		var record, expectedRecord [RecordSize]byte
+		for index := range record {
+			record[index] = byte(random.Uint32())
+		}
+		dequantizeBands(&values, &record)
+		dequantizeBandsPortable(&expectedValues, &record)
+		require.Equal(t, expectedValues, values)
+
+		for index := range values {
+			deviation := 500 * math.Pow(random.Float64(), 6)
+			for word := range values[index] {
+				values[index][word] = float32(deviation * random.NormFloat64())
+			}
+		}
+		expectedRecord = record
+		quantizeBands(&record, &values)
+		quantizeBandsPortable(&expectedRecord, &values)
+		if record != expectedRecord {
+			differenceCount++
+		}
+	}
+	require.Less(t, differenceCount, 10, "only a value on the boundary of two codes may round differently")
 }
 
 func BenchmarkRecord(b *testing.B) {

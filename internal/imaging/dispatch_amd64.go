@@ -58,10 +58,19 @@ func addImage(sums *[Size]uint32, image *[Size]byte) {
 	}
 }
 
-func applyFilters(responses *[filterGroupSize]int32, filters *filterGroup, image *[Size]byte) {
+func quantizeBands(record *[RecordSize]byte, values *bandValues) {
 	if linalg.HasAVX2 {
-		applyFiltersAVX2(&responses[0], &filters[0][0], &image[0])
+		clear(record[:scaleOffset])
+		quantizeBandsAVX2(&record[0], &record[scaleOffset], &values[0][0], &bands[0].planeOffset, bandCount)
 	} else {
-		applyFiltersPortable(responses, filters, image)
+		quantizeBandsPortable(record, values)
+	}
+}
+
+func dequantizeBands(values *bandValues, record *[RecordSize]byte) {
+	if linalg.HasAVX2 {
+		dequantizeBandsAVX2(&record[0], &record[scaleOffset], &values[0][0], &bands[0].planeOffset, bandCount)
+	} else {
+		dequantizeBandsPortable(values, record)
 	}
 }

@@ -3,12 +3,13 @@
 package imaging
 
 var (
-	countBins    = countBinsPortable
-	resample     = resamplePortable
-	quantize     = quantizePortable
-	addTexture   = addTexturePortable
-	addImage     = addImagePortable
-	applyFilters = applyFiltersPortable
+	countBins       = countBinsPortable
+	resample        = resamplePortable
+	quantize        = quantizePortable
+	addTexture      = addTexturePortable
+	addImage        = addImagePortable
+	quantizeBands   = quantizeBandsPortable
+	dequantizeBands = dequantizeBandsPortable
 )
 
 func prefetch([]byte) {}

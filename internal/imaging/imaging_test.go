@@ -78,27 +78,14 @@ func TestCountPixelValuesMatchesDirectCounting(t *testing.T) {
 	}
 }
 
-func TestFiltersAndSumsMatchDirectArithmetic(t *testing.T) {
+func TestSumsMatchDirectArithmetic(t *testing.T) {
 	hasAVX2 := linalg.HasAVX2
 	defer func() { linalg.HasAVX2 = hasAVX2 }()
-	random, filters := rand.New(rand.NewPCG(7, 8)), linalg.NewMatrix(7, Size)
-	for index := range filters.Data {
-		filters.Data[index] = 2*random.Float32() - 1
-	}
-	// On a white image, this filter has the largest possible response.
-	copy(filters.Row(5), slices.Repeat([]float32{1}, Size))
-	bank, noise, white := NewFilterBank(filters), drawImage(random), slices.Repeat([]byte{255}, Size)
+	noise, white := drawImage(rand.New(rand.NewPCG(7, 8))), slices.Repeat([]byte{255}, Size)
 	for _, linalg.HasAVX2 = range []bool{hasAVX2, false} {
 		var sums [Size]uint32
-		for _, image := range [][]byte{noise[:], white} {
-			values, responses := make([]float32, Size), make([]float32, filters.RowCount)
-			linalg.ConvertBytes(values, image)
-			bank.ComputeResponses(responses, image)
-			for index, response := range responses {
-				require.InDelta(t, linalg.Dot(values, filters.Row(index)), response, 1)
-			}
-			AddImage(&sums, image)
-		}
+		AddImage(&sums, noise[:])
+		AddImage(&sums, white)
 		for pixel, sum := range sums {
 			require.Equal(t, 255+uint32(noise[pixel]), sum)
 		}

@@ -17,7 +17,10 @@ func countBinsAVX2(counts *byte, strip *byte, rows *int, rowCount int)
 func addImageAVX2(sums *uint32, image *byte)
 
 //go:noescape
-func applyFiltersAVX2(responses *int32, filters *int16, image *byte)
+func quantizeBandsAVX2(planes *byte, scales *byte, values *float32, bands *uint32, bandCount int)
+
+//go:noescape
+func dequantizeBandsAVX2(planes *byte, scales *byte, values *float32, bands *uint32, bandCount int)
 
 //go:noescape
 func prefetch(image []byte)

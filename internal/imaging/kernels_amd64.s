@@ -565,37 +565,150 @@ loop:
 	VZEROUPPER
 	RET
 
-// func applyFiltersAVX2(responses *int32, filters *int16, image *byte)
-// Requires: AVX, AVX2
-TEXT ·applyFiltersAVX2(SB), NOSPLIT, $0-24
-	MOVQ  filters+8(FP), AX
-	MOVQ  image+16(FP), CX
-	VPXOR Y0, Y0, Y0
-	VPXOR Y1, Y1, Y1
-	VPXOR Y2, Y2, Y2
-	VPXOR Y3, Y3, Y3
-	XORQ  DX, DX
+// func quantizeBandsAVX2(planes *byte, scales *byte, values *float32, bands *uint32, bandCount int)
+// Requires: AVX, AVX2, FMA3
+TEXT ·quantizeBandsAVX2(SB), NOSPLIT, $0-40
+	MOVL         $0x00000000, AX
+	VMOVD        AX, X0
+	VPBROADCASTD X0, Y0
+	MOVL         $0x3f800000, AX
+	VMOVD        AX, X1
+	VPBROADCASTD X1, Y1
+	MOVL         $0x41800000, AX
+	VMOVD        AX, X2
+	VPBROADCASTD X2, Y2
+	MOVL         $0x7fffffff, AX
+	VMOVD        AX, X3
+	VPBROADCASTD X3, Y3
+	MOVQ         planes+0(FP), AX
+	MOVQ         bandCount+32(FP), CX
+	MOVQ         bands+24(FP), BX
+	MOVQ         scales+8(FP), SI
+	MOVQ         values+16(FP), DI
 
 loop:
-	VPMOVZXBW    (CX)(DX*1), Y4
-	VPMADDWD     (AX)(DX*2), Y4, Y5
-	VPADDD       Y5, Y0, Y0
-	VPMADDWD     1568(AX)(DX*2), Y4, Y5
-	VPADDD       Y5, Y1, Y1
-	VPMADDWD     3136(AX)(DX*2), Y4, Y5
-	VPADDD       Y5, Y2, Y2
-	VPMADDWD     4704(AX)(DX*2), Y4, Y4
-	VPADDD       Y4, Y3, Y3
-	ADDQ         $0x10, DX
-	CMPQ         DX, $0x00000310
-	JB           loop
-	VPHADDD      Y1, Y0, Y0
-	VPHADDD      Y3, Y2, Y2
-	VPHADDD      Y2, Y0, Y0
-	VEXTRACTI128 $0x01, Y0, X1
-	VPADDD       X0, X1, X1
-	MOVQ         responses+0(FP), AX
-	VMOVDQU      X1, (AX)
+	MOVLQZX      (BX), DX
+	VMOVUPS      (DI), Y4
+	VMULPS       Y4, Y4, Y5
+	VANDPS       Y3, Y4, Y6
+	VMOVUPS      32(DI), Y7
+	VMULPS       Y7, Y7, Y8
+	VANDPS       Y3, Y7, Y9
+	VADDPS       Y5, Y8, Y5
+	VPERM2F128   $0x01, Y5, Y5, Y8
+	VADDPS       Y8, Y5, Y5
+	VPERMILPS    $0x4e, Y5, Y8
+	VADDPS       Y8, Y5, Y5
+	VPERMILPS    $0xb1, Y5, Y8
+	VADDPS       Y8, Y5, Y5
+	VSQRTPS      Y5, Y5
+	VPBROADCASTD 20(BX), Y8
+	VMULPS       Y5, Y8, Y5
+	VMAXPS       Y6, Y9, Y6
+	VPERM2F128   $0x01, Y6, Y6, Y8
+	VMAXPS       Y8, Y6, Y6
+	VPERMILPS    $0x4e, Y6, Y8
+	VMAXPS       Y8, Y6, Y6
+	VPERMILPS    $0xb1, Y6, Y8
+	VMAXPS       Y8, Y6, Y6
+	VPBROADCASTD 16(BX), Y8
+	VMULPS       Y6, Y8, Y6
+	VMINPS       Y5, Y6, Y5
+	VMULPS       Y2, Y5, Y5
+	VSQRTPS      Y5, Y5
+	VCVTPS2DQ    Y5, Y5
+	VPEXTRB      $0x00, X5, (SI)
+	VCVTDQ2PS    Y5, Y5
+	VPBROADCASTD 12(BX), Y6
+	VMULPS       Y5, Y5, Y5
+	VMAXPS       Y1, Y5, Y5
+	VMULPS       Y2, Y6, Y8
+	VDIVPS       Y5, Y8, Y5
+	VADDPS       Y6, Y6, Y8
+	VSUBPS       Y1, Y8, Y8
+	VCVTPS2DQ    Y6, Y9
+	VPBROADCASTD 8(BX), Y10
+	VFMADD213PS  Y6, Y5, Y4
+	VMAXPS       Y0, Y4, Y4
+	VMINPS       Y8, Y4, Y4
+	VCVTTPS2DQ   Y4, Y4
+	VPXOR        Y9, Y4, Y4
+	VPSLLVD      Y10, Y4, Y4
+	VFMADD213PS  Y6, Y5, Y7
+	VMAXPS       Y0, Y7, Y7
+	VMINPS       Y8, Y7, Y7
+	VCVTTPS2DQ   Y7, Y7
+	VPXOR        Y9, Y7, Y7
+	VPSLLVD      Y10, Y7, Y7
+	VPACKUSDW    Y7, Y4, Y4
+	VPERMQ       $0xd8, Y4, Y4
+	VPOR         (AX)(DX*1), Y4, Y4
+	VMOVDQU      Y4, (AX)(DX*1)
+	ADDQ         $0x18, BX
+	INCQ         SI
+	ADDQ         $0x40, DI
+	DECQ         CX
+	JNZ          loop
+	VZEROUPPER
+	RET
+
+// func dequantizeBandsAVX2(planes *byte, scales *byte, values *float32, bands *uint32, bandCount int)
+// Requires: AVX, AVX2
+TEXT ·dequantizeBandsAVX2(SB), NOSPLIT, $0-40
+	MOVL         $0x00000001, AX
+	VMOVD        AX, X0
+	VPBROADCASTD X0, Y0
+	MOVL         $0x00000004, AX
+	VMOVD        AX, X1
+	VPBROADCASTD X1, Y1
+	MOVL         $0x00000008, AX
+	VMOVD        AX, X2
+	VPBROADCASTD X2, Y2
+	MOVL         $0x00000020, AX
+	VMOVD        AX, X3
+	VPBROADCASTD X3, Y3
+	MOVQ         planes+0(FP), AX
+	MOVQ         bandCount+32(FP), CX
+	MOVQ         bands+24(FP), BX
+	MOVQ         scales+8(FP), SI
+	MOVQ         values+16(FP), DI
+
+loop:
+	MOVLQZX      (BX), DX
+	VPBROADCASTB (SI), Y4
+	VPSRLD       $0x18, Y4, Y4
+	VPMULLD      Y4, Y4, Y4
+	VPBROADCASTD 4(BX), Y5
+	VPSUBD       Y5, Y3, Y6
+	VPBROADCASTD 8(BX), Y7
+	VPSUBD       Y7, Y6, Y7
+	VPADDD       Y1, Y5, Y8
+	VPSLLVD      Y5, Y2, Y5
+	VPMOVZXWD    (AX)(DX*1), Y9
+	VPSLLVD      Y7, Y9, Y9
+	VPSRAVD      Y6, Y9, Y9
+	VPADDD       Y9, Y9, Y9
+	VPOR         Y0, Y9, Y9
+	VPMULLD      Y4, Y9, Y9
+	VPADDD       Y5, Y9, Y9
+	VPSRAVD      Y8, Y9, Y9
+	VCVTDQ2PS    Y9, Y9
+	VMOVUPS      Y9, (DI)
+	VPMOVZXWD    16(AX)(DX*1), Y9
+	VPSLLVD      Y7, Y9, Y9
+	VPSRAVD      Y6, Y9, Y9
+	VPADDD       Y9, Y9, Y9
+	VPOR         Y0, Y9, Y9
+	VPMULLD      Y4, Y9, Y9
+	VPADDD       Y5, Y9, Y9
+	VPSRAVD      Y8, Y9, Y9
+	VCVTDQ2PS    Y9, Y9
+	VMOVUPS      Y9, 32(DI)
+	ADDQ         $0x18, BX
+	INCQ         SI
+	ADDQ         $0x40, DI
+	DECQ         CX
+	JNZ          loop
 	VZEROUPPER
 	RET
 

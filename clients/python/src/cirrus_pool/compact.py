@@ -7,7 +7,7 @@ import pyarrow.parquet as pq
 from .transport import Message
 
 SIDE = 28
-BLOCK_SIDE = 17
+BLOCK_SIDE = 16
 BAND_SIZE = 16
 PLANE_WIDTHS = ((6, 5, 5), (4, 3, 3, 3, 3), (3, 3, 2, 2, 2, 2, 2))
 BASIS_SCALE = 256

@@ -1,0 +1,131 @@
+package main
+
+import (
+	"math"
+
+	. "github.com/mmcloughlin/avo/build"   //nolint:staticcheck // avo is designed for dot imports.
+	. "github.com/mmcloughlin/avo/operand" //nolint:staticcheck // As above.
+	"github.com/mmcloughlin/avo/reg"
+)
+
+// The offsets of the fields of imaging.band, and its size.
+const (
+	planeOffsetField = 4 * iota
+	widthField
+	shiftField
+	halfCountField
+	peakGainField
+	normGainField
+	bandStructSize
+)
+
+// bandOperands locates one band: its description, its 16 words, its scale byte and its 16 coefficients.
+type bandOperands struct{ band, plane, scale, values Mem }
+
+func declareBandKernel(name string) {
+	TEXT(name, NOSPLIT, "func(planes, scales *byte, values *float32, bands *uint32, bandCount int)")
+	Pragma("noescape")
+}
+
+// emitBandLoop emits a loop that runs body for each band, and the return.
+func emitBandLoop(body func(operands bandOperands)) {
+	planes, remaining, planeOffset := loadPointer("planes"), Load(Param("bandCount"), GP64()), GP64()
+	operands := bandOperands{loadPointer("bands"), planes.Idx(planeOffset, 1), loadPointer("scales"), loadPointer("values")}
+	Label("loop")
+	MOVLQZX(operands.band.Offset(planeOffsetField), planeOffset)
+	body(operands)
+	ADDQ(Imm(bandStructSize), operands.band.Base)
+	INCQ(operands.scale.Base)
+	ADDQ(Imm(16*4), operands.values.Base)
+	DECQ(remaining)
+	JNZ(LabelRef("loop"))
+	VZEROUPPER()
+	RET()
+}
+
+func (o bandOperands) broadcastField(offset int) reg.VecVirtual {
+	vector := YMM()
+	VPBROADCASTD(o.band.Offset(offset), vector)
+	return vector
+}
+
+// emitVector emits an instruction whose destination is a new register.
+func emitVector(instruction func(...Op), sources ...Op) reg.VecVirtual {
+	result := YMM()
+	instruction(append(sources, result)...)
+	return result
+}
+
+// emitReduction combines the 16 lanes of halves, and returns the result in every lane.
+func emitReduction(combine func(...Op), halves [2]reg.VecVirtual) reg.VecVirtual {
+	result, swapped := emitVector(combine, halves[0], halves[1]), YMM()
+	VPERM2F128(Imm(1), result, result, swapped)
+	combine(swapped, result, result)
+	for _, order := range []uint64{0b01_00_11_10, 0b10_11_00_01} {
+		combine(emitVector(VPERMILPS, Imm(order), result), result, result)
+	}
+	return result
+}
+
+// generateQuantizeBands emits imaging.quantizeBandsPortable, for planes that start as zero.
+func generateQuantizeBands() {
+	declareBandKernel("quantizeBandsAVX2")
+	zero, one, sixteen := broadcastFloat(0, YMM()), broadcastFloat(1, YMM()), broadcastFloat(16, YMM())
+	magnitudeMask := broadcastBits(math.MaxInt32, YMM())
+	emitBandLoop(func(o bandOperands) {
+		var values, squares, magnitudes [2]reg.VecVirtual
+		for half := range values {
+			values[half] = emitVector(VMOVUPS, o.values.Offset(32*half))
+			squares[half] = emitVector(VMULPS, values[half], values[half])
+			magnitudes[half] = emitVector(VANDPS, magnitudeMask, values[half])
+		}
+		normLimit := emitVector(VMULPS, emitVector(VSQRTPS, emitReduction(VADDPS, squares)), o.broadcastField(normGainField))
+		peakLimit := emitVector(VMULPS, emitReduction(VMAXPS, magnitudes), o.broadcastField(peakGainField))
+		squaredScale := emitVector(VMULPS, sixteen, emitVector(VMINPS, normLimit, peakLimit))
+		scale := emitVector(VCVTPS2DQ, emitVector(VSQRTPS, squaredScale))
+		VPEXTRB(Imm(0), scale.AsX(), o.scale)
+		VCVTDQ2PS(scale, scale)
+		halfCount := o.broadcastField(halfCountField)
+		gain := emitVector(VDIVPS, emitVector(VMAXPS, one, emitVector(VMULPS, scale, scale)), emitVector(VMULPS, sixteen, halfCount))
+		maxLevel := emitVector(VSUBPS, one, emitVector(VADDPS, halfCount, halfCount))
+		signBit, shift := emitVector(VCVTPS2DQ, halfCount), o.broadcastField(shiftField)
+		for _, value := range values {
+			VFMADD213PS(halfCount, gain, value)
+			VMAXPS(zero, value, value)
+			VMINPS(maxLevel, value, value)
+			VCVTTPS2DQ(value, value)
+			VPXOR(signBit, value, value)
+			VPSLLVD(shift, value, value)
+		}
+		words := emitVector(VPERMQ, Imm(0b11_01_10_00), emitVector(VPACKUSDW, values[1], values[0]))
+		VPOR(o.plane, words, words)
+		VMOVDQU(words, o.plane)
+	})
+}
+
+// generateDequantizeBands emits imaging.dequantizeBandsPortable.
+func generateDequantizeBands() {
+	declareBandKernel("dequantizeBandsAVX2")
+	one, four, eight, laneWidth := broadcastBits(1, YMM()), broadcastBits(4, YMM()), broadcastBits(8, YMM()), broadcastBits(32, YMM())
+	emitBandLoop(func(o bandOperands) {
+		scale := emitVector(VPBROADCASTB, o.scale)
+		VPSRLD(Imm(24), scale, scale)
+		VPMULLD(scale, scale, scale)
+		width := o.broadcastField(widthField)
+		rightShift := emitVector(VPSUBD, width, laneWidth)
+		leftShift := emitVector(VPSUBD, o.broadcastField(shiftField), rightShift)
+		fractionBits, bias := emitVector(VPADDD, four, width), emitVector(VPSLLVD, width, eight)
+		for half := range 2 {
+			value := emitVector(VPMOVZXWD, o.plane.Offset(16*half))
+			VPSLLVD(leftShift, value, value)
+			VPSRAVD(rightShift, value, value)
+			VPADDD(value, value, value)
+			VPOR(one, value, value)
+			VPMULLD(scale, value, value)
+			VPADDD(bias, value, value)
+			VPSRAVD(fractionBits, value, value)
+			VCVTDQ2PS(value, value)
+			VMOVUPS(value, o.values.Offset(32*half))
+		}
+	})
+}
