@@ -3,6 +3,7 @@ package coordinator
 import (
 	"context"
 	"log/slog"
+	"slices"
 	"sync"
 	"time"
 
@@ -11,7 +12,12 @@ import (
 	"cirrus.example/cirrus/internal/rpc"
 )
 
-const versionPollInterval = 200 * time.Millisecond
+const (
+	versionPollInterval = 200 * time.Millisecond
+	// storageAbsenceTimeout is how long a minority of silent storage nodes delays an upgrade. Waiting
+	// for them for good would let one failed node stop all verdicts.
+	storageAbsenceTimeout = 5 * time.Second
+)
 
 func init() {
 	addRoutes(func(s *Server) { rpc.Handle(s.router, protocol.GetReplicaReport, s.getReplicaReport) })
@@ -21,59 +27,82 @@ func (s *Server) getReplicaReport(context.Context, protocol.Peer, protocol.Empty
 	return protocol.ReplicaReport{Name: s.client.Identity.Name, LatestVersion: protocol.LatestClusterVersion}, nil
 }
 
-// collectReplicaReports returns a report for each of nodes. That of a coordinator which is down, or
-// whose release predates reports, is the zero value.
-func (s *Server) collectReplicaReports(ctx context.Context, nodes []protocol.Node) []protocol.ReplicaReport {
-	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
+// versionSurvey holds the latest cluster version of each node. That of a node which does not answer
+// is zero, and so is that of a coordinator whose release predates reports.
+type versionSurvey struct {
+	coordinators, storageNodes           []protocol.Node
+	coordinatorVersions, storageVersions []protocol.ClusterVersion
+}
+
+func (s *Server) surveyNodes(ctx context.Context) *versionSurvey {
+	ctx, cancel := context.WithTimeout(ctx, protocol.PollTimeout)
 	defer cancel()
-	reports := make([]protocol.ReplicaReport, len(nodes))
+	directory := s.loadDirectory()
+	survey := &versionSurvey{
+		coordinators: directory.Coordinators, storageNodes: protocol.MergeNodes(directory.StorageNodes, directory.NextStorageNodes),
+	}
+	survey.coordinatorVersions = make([]protocol.ClusterVersion, len(survey.coordinators))
+	survey.storageVersions = make([]protocol.ClusterVersion, len(survey.storageNodes))
 	var calls sync.WaitGroup
-	for index, node := range nodes {
+	for index, node := range survey.coordinators {
 		calls.Go(func() {
 			report, err := rpc.Call(ctx, s.client, node.Address, protocol.GetReplicaReport, protocol.Empty{})
 			if err == nil && report.Name == node.Name {
-				reports[index] = report
+				survey.coordinatorVersions[index] = report.LatestVersion
+			}
+		})
+	}
+	for index, node := range survey.storageNodes {
+		calls.Go(func() {
+			status, err := rpc.Call(ctx, s.client, node.Address, protocol.GetStorageStatus, protocol.Empty{})
+			if err == nil {
+				survey.storageVersions[index] = max(status.LatestClusterVersion, protocol.ClusterVersion1)
 			}
 		})
 	}
 	calls.Wait()
-	return reports
+	return survey
 }
 
-func (s *Server) listOutdatedCoordinators(ctx context.Context) (names []string) {
-	nodes := s.loadDirectory().Coordinators
-	for index, report := range s.collectReplicaReports(ctx, nodes) {
-		if report.LatestVersion < protocol.LatestClusterVersion {
-			names = append(names, nodes[index].Name)
+func (v *versionSurvey) listOutdated() (names []string) {
+	versions := slices.Concat(v.coordinatorVersions, v.storageVersions)
+	for index, node := range slices.Concat(v.coordinators, v.storageNodes) {
+		if versions[index] < protocol.LatestClusterVersion {
+			names = append(names, node.Name)
 		}
 	}
 	return names
 }
 
+// findCommonVersion returns the version that every coordinator and every answering storage node
+// supports, or zero unless most storage nodes answer. isComplete reports that all of them do.
+func (v *versionSurvey) findCommonVersion() (version protocol.ClusterVersion, isComplete bool) {
+	answers := slices.DeleteFunc(slices.Clone(v.storageVersions), func(version protocol.ClusterVersion) bool { return version == 0 })
+	if 2*len(answers) <= len(v.storageNodes) {
+		return 0, false
+	}
+	version = min(protocol.LatestClusterVersion, slices.Min(slices.Concat(v.coordinatorVersions, answers)))
+	return version, len(answers) == len(v.storageNodes)
+}
+
 // upgradeLedger runs on the leader until the ledger has this release's cluster version and checks.
 func (s *Server) upgradeLedger(ctx context.Context) {
-	for !s.raiseClusterVersion(ctx) || !s.updateChecks(ctx) {
-		if rpc.Sleep(ctx, versionPollInterval) != nil {
+	// blockedTime is the last time at which more than silent storage nodes prevented an upgrade.
+	blockedTime := time.Now()
+	for ; ctx.Err() == nil; _ = rpc.Sleep(ctx, versionPollInterval) {
+		if current := readLocal(s, ledger.GetClusterVersion); current < protocol.LatestClusterVersion {
+			survey := s.surveyNodes(ctx)
+			version, isComplete := survey.findCommonVersion()
+			if version <= current {
+				blockedTime = time.Now()
+			} else if isComplete || time.Since(blockedTime) > storageAbsenceTimeout {
+				command := ledger.RaiseClusterVersion{Version: version, Coordinators: protocol.ListNames(survey.coordinators)}
+				_, err := proposeCommand(ctx, s, s.client.Identity.Peer, command)
+				slog.Info("proposed a cluster version", "version", version, "error", err)
+			}
+		}
+		if readLocal(s, ledger.GetClusterVersion) == protocol.LatestClusterVersion && s.updateChecks(ctx) {
 			return
 		}
 	}
-}
-
-// raiseClusterVersion makes one attempt, and reports whether the ledger has the latest version.
-func (s *Server) raiseClusterVersion(ctx context.Context) (isLatest bool) {
-	current := readLocal(s, ledger.GetClusterVersion)
-	if current == protocol.LatestClusterVersion {
-		return true
-	}
-	command := ledger.RaiseClusterVersion{Version: protocol.LatestClusterVersion}
-	for _, report := range s.collectReplicaReports(ctx, s.loadDirectory().Coordinators) {
-		command.Version = min(command.Version, report.LatestVersion)
-		command.Coordinators = append(command.Coordinators, report.Name)
-	}
-	if command.Version <= current {
-		return false
-	}
-	_, err := proposeCommand(ctx, s, s.client.Identity.Peer, command)
-	slog.Info("proposed a cluster version", "version", command.Version, "error", err)
-	return err == nil && command.Version == protocol.LatestClusterVersion
 }

@@ -19,7 +19,7 @@ const maxReleasePageSize = 1000
 func init() {
 	addRoutes(func(s *Server) {
 		handleCommand(s, protocol.ChargeArtifact, func(charge protocol.Charge) ledger.ChargeArtifact { return ledger.ChargeArtifact(charge) })
-		handleCommand(s, protocol.RegisterRelease, drawSeed)
+		rpc.Handle(s.router, protocol.RegisterRelease, s.registerRelease)
 		rpc.Handle(s.router, protocol.CheckUpload, s.checkUpload)
 		handleLimited(s, protocol.GetAccount, s.getAccount)
 		handleLimited(s, protocol.GetAccountPage, s.getAccountPage)
@@ -33,6 +33,16 @@ func init() {
 // so a publisher cannot fit a batch to its panel.
 func drawSeed(registration protocol.ReleaseRegistration) ledger.RegisterRelease {
 	return ledger.RegisterRelease{ReleaseRegistration: registration, Seed: digest.Sum([]byte(rand.Text()))}
+}
+
+// registerRelease sends the site to another node if this one missed an upgrade that added a check.
+func (s *Server) registerRelease(ctx context.Context, node protocol.Peer, registration protocol.ReleaseRegistration) (protocol.Release, error) {
+	table, err := s.loadDirectory().FindTable(registration.Manifest.Statement.Table)
+	if err == nil && len(registration.Inspection) < len(table.InspectionChecks) {
+		return protocol.Release{}, protocol.NewError(protocol.CodeUnavailable,
+			"%s lacks an inspection check of table %s; upgrade this storage node", node.Name, table.Name)
+	}
+	return proposeCommand(ctx, s, node, drawSeed(registration))
 }
 
 // checkUpload is also where the backlog refuses a release, before any work is spent on it.

@@ -22,9 +22,8 @@ func (s *Server) getStatus(ctx context.Context, _ protocol.Peer, _ protocol.Empt
 	if err != nil {
 		return status, err
 	}
-	status.ClusterVersion = readLocal(s, ledger.GetClusterVersion)
 	if status.ClusterVersion < protocol.LatestClusterVersion {
-		status.OutdatedCoordinators = s.listOutdatedCoordinators(ctx)
+		status.OutdatedNodes = s.surveyNodes(ctx).listOutdated()
 	}
 	status.Nodes = append(s.probeCoordinators(ctx), s.listStorageStatuses()...)
 	return status, nil
@@ -38,6 +37,7 @@ func (s *Server) getLedgerStatus(ctx context.Context) (protocol.Status, error) {
 	}
 	status := readLocal(s, ledger.GetStatus)
 	status.Leader, status.Term = s.client.Identity.Name, driver.term
+	status.ClusterVersion = readLocal(s, ledger.GetClusterVersion)
 	driver.addStatus(&status)
 	return status, nil
 }

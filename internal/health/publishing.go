@@ -21,6 +21,11 @@ func (o *observation) listPublishingProblems() (problems []string) {
 	}
 	known := FindPublishingProblems(o.status)
 	problems = known.Exchange
+	for _, node := range o.nodes {
+		if node.Storage != nil && max(node.Storage.LatestClusterVersion, protocol.ClusterVersion1) < o.status.ClusterVersion {
+			problems = append(problems, node.Name+" was down during an upgrade, and takes no upload until it runs the new release")
+		}
+	}
 	if fullNodes := o.listFullNodes(); o.countSpareWriters() < 0 && len(fullNodes) > 0 {
 		problems = append(problems, fmt.Sprintf("a batch needs %d writable storage nodes, and the disks of %s are full; "+
 			"enlarge them, or run 'cirrus alliance add-node'", o.getMinWritableCount(), strings.Join(fullNodes, ", ")))
@@ -39,6 +44,14 @@ func FindPublishingProblems(status *protocol.Status) protocol.PublishingProblems
 	problems := protocol.PublishingProblems{Tables: map[string]string{}}
 	if status.IsRestoring {
 		problems.Exchange = append(problems.Exchange, "the exchange was restored, and is read-only until 'cirrus alliance resume'")
+	}
+	// A leader of the old release sends no version, and still runs the panels itself.
+	if status.ClusterVersion == protocol.ClusterVersion1 {
+		problem := "verdicts wait until every node runs the new release"
+		if len(status.OutdatedNodes) > 0 {
+			problem += "; upgrade or start " + strings.Join(status.OutdatedNodes, ", ")
+		}
+		problems.Exchange = append(problems.Exchange, problem)
 	}
 	if age := time.Duration(status.OldestPendingAgeMs) * time.Millisecond; age > maxVerdictDelay {
 		problems.Exchange = append(problems.Exchange,

@@ -1,7 +1,7 @@
 package protocol
 
 // ClusterVersion selects the behavior of the replicated commands. It is replicated state, which the
-// leader raises once every coordinator runs a release that supports the new version.
+// leader raises once every node runs a release that supports the new version.
 type ClusterVersion int
 
 // The cluster versions.
@@ -32,6 +32,6 @@ func (d *Directory) HasClusterVersion(version ClusterVersion) bool {
 
 // NewUpgradeError returns the refusal of an operation that needs a higher cluster version.
 func NewUpgradeError(operation string, required ClusterVersion) *Error {
-	return NewError(CodeNotReady, "%s needs cluster version %d, which starts once every coordinator runs the new release; "+
-		"upgrade or remove the coordinators that 'cirrus alliance status' names", operation, required)
+	return NewError(CodeNotReady, "%s needs cluster version %d, which starts once every node runs the new release; "+
+		"upgrade the nodes that 'cirrus alliance status' names", operation, required)
 }

@@ -12,9 +12,9 @@ type Status struct {
 	ColluderCount int    `json:"colluder_count"`
 	// ClusterVersion is zero if the leader's release predates cluster versions.
 	ClusterVersion ClusterVersion `json:"cluster_version,omitempty"`
-	// OutdatedCoordinators keep the cluster version below the leader's latest: each runs an older
-	// release, or is down.
-	OutdatedCoordinators []string `json:"outdated_coordinators,omitempty"`
+	// OutdatedNodes keep the cluster version below the leader's latest: each runs an older release,
+	// or is down.
+	OutdatedNodes []string `json:"outdated_nodes,omitempty"`
 	// IsRestoring means that the ledger was restored, and is read-only until it is resumed.
 	IsRestoring bool `json:"is_restoring,omitempty"`
 	// PendingCount is the backlog: acknowledged releases without a verdict.

@@ -173,6 +173,8 @@ type DiskSpace struct {
 type StorageStatus struct {
 	StorageHealth
 	CatalogPosition
+	// LatestClusterVersion is the highest that the node's release supports, or zero for ClusterVersion1.
+	LatestClusterVersion ClusterVersion `json:"latest_cluster_version,omitempty"`
 	// FileCount and FileBytes cover every committed file of the exchange, before coding.
 	FileCount int64 `json:"file_count"`
 	FileBytes int64 `json:"file_bytes"`

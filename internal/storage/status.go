@@ -39,7 +39,7 @@ func (n *Node) getStatus(ctx context.Context, caller protocol.Peer, request prot
 	totals, totalsError := n.catalog.GetTotals()
 	daysUntilFull, growthError := n.estimateDaysUntilFull(health.Disk)
 	status := protocol.StorageStatus{
-		DaysUntilFull: daysUntilFull,
+		DaysUntilFull: daysUntilFull, LatestClusterVersion: protocol.LatestClusterVersion,
 		StorageHealth: health, CatalogPosition: position,
 		FileCount: totals.FileCount, FileBytes: totals.FileBytes, StoredBytes: n.disk.GetStoredBytes(),
 		MissingShardCount:   n.repairs.countTasksExcept(n.lostFiles.isDispensable),

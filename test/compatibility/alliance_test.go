@@ -143,7 +143,11 @@ func (a *alliance) startNodes(storageNames []string) {
 	server, err := coordinator.Open(a.getPath(coordinatorName), nil)
 	require.NoError(a.t, err)
 	a.startServer(server.GetAddress(), server.Run)
-	for _, name := range storageNames {
+	a.startStorageNodes(storageNames)
+}
+
+func (a *alliance) startStorageNodes(names []string) {
+	for _, name := range names {
 		node, err := storage.Open(a.getPath(name), storage.Options{})
 		require.NoError(a.t, err)
 		a.startServer(node.GetAddress(), node.Run)

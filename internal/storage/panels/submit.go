@@ -40,15 +40,19 @@ func (r *Runner) newBatcher() *batcher.Batcher[*submission] {
 // RegisterRelease registers a durable upload, and starts its panel even if ctx ends meanwhile. With a
 // nil summary, the validators score the file.
 func (r *Runner) RegisterRelease(ctx context.Context, registration protocol.ReleaseRegistration, summary []byte) (protocol.Release, error) {
-	if !r.members.GetSnapshot().HasClusterVersion(protocol.ClusterVersion2) {
-		release, err := r.registerDuringUpgrade(ctx, registration)
-		// The upgrade may have ended during the call, and given the table more checks.
-		isUpgraded := protocol.GetCode(err) == protocol.CodeInvalid && r.members.Refresh(ctx) == nil &&
-			r.members.GetSnapshot().HasClusterVersion(protocol.ClusterVersion2)
-		if !isUpgraded {
-			return release, err
-		}
+	if r.members.GetSnapshot().HasClusterVersion(protocol.ClusterVersion2) {
+		return r.registerInBlock(ctx, registration, summary)
 	}
+	// The upgrade may end between two attempts.
+	return rpc.RetryTransient(ctx, func(ctx context.Context) (protocol.Release, error) {
+		if r.members.GetSnapshot().HasClusterVersion(protocol.ClusterVersion2) {
+			return r.registerInBlock(ctx, registration, summary)
+		}
+		return r.registerDuringUpgrade(ctx, registration)
+	})
+}
+
+func (r *Runner) registerInBlock(ctx context.Context, registration protocol.ReleaseRegistration, summary []byte) (protocol.Release, error) {
 	queued := &submission{
 		item: protocol.BlockItem{Registration: &registration}, summary: summary,
 		isAbandoned: func() bool { return ctx.Err() != nil }, outcome: make(chan registrationOutcome, 1),
@@ -69,6 +73,8 @@ func (r *Runner) registerDuringUpgrade(ctx context.Context, registration protoco
 		return protocol.Release{}, err
 	}
 	registration.Inspection = registration.Inspection[:min(len(registration.Inspection), len(table.InspectionChecks))]
+	ctx, cancel := context.WithTimeout(ctx, protocol.PollTimeout)
+	defer cancel()
 	return rpc.CallLeader(ctx, r.client, protocol.RegisterRelease, registration)
 }
 
