@@ -41,6 +41,8 @@ type disk struct {
 	// capacity, if not zero, replaces the size of the file system.
 	capacity  int64
 	onWritten func(protocol.Attempt)
+	// streams is read-locked by each shard stream that may write.
+	streams sync.RWMutex
 
 	mutex sync.Mutex
 	// failure is set from a failed write until a probe succeeds.
@@ -67,6 +69,13 @@ func openDisk(directory string, capacity int64, onWritten func(protocol.Attempt)
 	}
 	_ = opened.checkDisk() // monitorDisk reports a failure.
 	return opened, nil
+}
+
+// Close waits for the shard streams, whose context must have ended, and closes the store.
+func (d *disk) Close() error {
+	d.streams.Lock()
+	defer d.streams.Unlock()
+	return d.Store.Close()
 }
 
 // writeShard returns nil once shard is durable. It never replaces another shard of attempt, so a

@@ -22,6 +22,7 @@ const (
 )
 
 func (s *peerSet) monitorPeers(ctx context.Context) {
+	defer s.closeStreams()
 	var heartbeats sync.WaitGroup
 	defer heartbeats.Wait()
 	for rpc.Sleep(ctx, heartbeatInterval) == nil {

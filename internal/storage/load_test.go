@@ -2,6 +2,7 @@ package storage_test
 
 import (
 	"context"
+	"fmt"
 	"io"
 	"net"
 	"net/http"
@@ -19,6 +20,7 @@ import (
 	"cirrus.example/cirrus/internal/protocol"
 	"cirrus.example/cirrus/internal/rpc"
 	"cirrus.example/cirrus/internal/storage/admission"
+	"cirrus.example/cirrus/internal/storage/erasure"
 	"cirrus.example/cirrus/internal/storage/filecache"
 )
 
@@ -166,4 +168,29 @@ func TestWriteDoesNotWaitForTwoSlowNodes(t *testing.T) {
 	for _, node := range c.nodes[3:] {
 		require.True(t, c.nodes[0].server.WasLate(node.Name), "the hedge, and not a timeout, ended the wait")
 	}
+}
+
+func TestShardStreamStoresOnlyIntactShardsForThisNode(t *testing.T) {
+	c := startCluster(t, 3)
+	node, shard := c.nodes[0], []byte("shard")
+	_, err := c.reader.OpenStream(t.Context(), node.Address, protocol.ShardStreamRoute)
+	requireCode(t, protocol.CodeForbidden, err)
+	stream, err := c.OpenClient(c.nodes[1].Name).OpenStream(t.Context(), node.Address, protocol.ShardStreamRoute)
+	require.NoError(t, err)
+	defer stream.Close()
+	shardDigest := erasure.ComputeShardDigest(shard)
+	for index, sent := range []struct {
+		receiver    string
+		shardDigest uint64
+		isStored    bool
+	}{{c.nodes[2].Name, shardDigest, false}, {node.Name, shardDigest + 1, false}, {node.Name, shardDigest, true}} {
+		frame := protocol.ShardFrame{ID: uint64(index + 1), Size: len(shard), Header: fmt.Sprintf("%s %016x", sent.receiver, sent.shardDigest)}
+		require.NoError(t, stream.SendWithPayload(frame, shard))
+		var receipt protocol.ShardReceipt
+		require.NoError(t, stream.Receive(&receipt, 4096))
+		require.Equal(t, frame.ID, receipt.ID)
+		require.Equal(t, sent.isStored, receipt.Failure == "", receipt.Failure)
+	}
+	require.NoError(t, stream.Send(protocol.ShardFrame{ID: 4, Size: protocol.MaxStreamedShardSize + 1}))
+	require.Error(t, stream.Receive(new(protocol.ShardReceipt), 4096))
 }

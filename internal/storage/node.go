@@ -145,6 +145,7 @@ func (n *Node) registerRoutes() {
 	n.router.HandleRoute(http.MethodGet, protocol.ViewRoute, n.serveView)
 	n.router.HandleRoute(http.MethodGet, protocol.ShardRoute, n.serveShard)
 	n.router.HandleRoute(http.MethodPut, protocol.ShardRoute, n.receiveShard)
+	n.router.HandleRoute(http.MethodGet, protocol.ShardStreamRoute, n.serveShardStream)
 	n.router.HandleRoute(http.MethodGet, protocol.RebuiltShardRoute, n.serveRebuiltShard)
 	rpc.Handle(n.router, protocol.GetWriteProblem, n.getWriteProblem)
 	rpc.Handle(n.router, protocol.ListPresentShards, n.listPresentShards)

@@ -1,6 +1,7 @@
 package storage
 
 import (
+	"context"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -20,7 +21,7 @@ const (
 	// sendWindowBytes bounds the shards in transit to one node. More concurrent transfers would
 	// only overflow the network's queues.
 	sendWindowBytes = 16 << 20
-	// minSendWeight makes sendWindowBytes bound the number of small transfers too.
+	// minSendWeight makes sendWindowBytes bound the number of concurrent requests too.
 	minSendWeight = 1 << 20
 	// latePeriod is how long writes avoid a quorum that needs a late node.
 	latePeriod = 2 * time.Second
@@ -44,6 +45,12 @@ type peer struct {
 	health                   atomic.Pointer[protocol.StorageHealth]
 	acknowledgedShardCount   atomic.Int64
 	pendingBytes, sendWindow *semaphore.Weighted
+
+	// lifetime ends when the node stops.
+	lifetime context.Context
+	// streamLock is a mutex for stream whose waiters observe their contexts.
+	streamLock *semaphore.Weighted
+	stream     *shardStream
 }
 
 func (p *peer) isLate() bool {
@@ -67,13 +74,17 @@ type peerSet struct {
 	disk    *disk
 	// heartbeatFailed is broadcast whenever a heartbeat finds a node unwritable.
 	heartbeatFailed coalesce.Signal
+	lifetime        context.Context
+	closeStreams    context.CancelFunc
 
 	mutex sync.Mutex
 	peers map[string]*peer
 }
 
 func newPeerSet(client *rpc.Client, members *membership.Tracker, disk *disk) *peerSet {
-	return &peerSet{client: client, members: members, disk: disk, peers: map[string]*peer{}}
+	set := &peerSet{client: client, members: members, disk: disk, peers: map[string]*peer{}}
+	set.lifetime, set.closeStreams = context.WithCancel(context.Background())
+	return set
 }
 
 func (s *peerSet) getPeer(name string) *peer {
@@ -81,7 +92,7 @@ func (s *peerSet) getPeer(name string) *peer {
 	defer s.mutex.Unlock()
 	if s.peers[name] == nil {
 		s.peers[name] = &peer{
-			name: name, client: s.client, members: s.members,
+			name: name, client: s.client, members: s.members, lifetime: s.lifetime, streamLock: semaphore.NewWeighted(1),
 			pendingBytes: semaphore.NewWeighted(maxPendingBytes), sendWindow: semaphore.NewWeighted(sendWindowBytes),
 		}
 		if name == s.client.Identity.Name {

@@ -52,18 +52,41 @@ func (p *peer) putShard(ctx context.Context, layout *protocol.Layout, shardIndex
 	}
 	ctx, cancel := context.WithTimeout(ctx, shardTimeout)
 	defer cancel()
-	weight := int64(min(max(len(shard), minSendWeight), sendWindowBytes))
+	isStreamed := len(shard) <= protocol.MaxStreamedShardSize && p.members.GetSnapshot().HasClusterVersion(protocol.ClusterVersion2)
+	weight := int64(min(len(shard), sendWindowBytes))
+	if !isStreamed {
+		weight = max(weight, minSendWeight)
+	}
 	if err := p.sendWindow.Acquire(ctx, weight); err != nil {
 		return err
 	}
 	defer p.sendWindow.Release(weight)
-	// The empty Idempotency-Key lets net/http retry on a connection that a restart has closed.
-	header := http.Header{protocol.ShardHeader: {formatShardHeader(p.name, layout.ShardDigests[shardIndex])}, "Idempotency-Key": nil}
-	response, err := p.sendShardRequest(ctx, http.MethodPut, layout.Attempt, header, bytes.NewReader(shard))
-	if err != nil {
+	send := p.putShardByRequest
+	if isStreamed {
+		send = p.putShardOnStream
+	}
+	if err := send(ctx, layout.Attempt, formatShardHeader(p.name, layout.ShardDigests[shardIndex]), shard); err != nil {
 		return err
 	}
 	p.acknowledgedShardCount.Add(1)
+	return nil
+}
+
+func (p *peer) putShardOnStream(ctx context.Context, attempt protocol.Attempt, shardHeader string, shard []byte) error {
+	stream, err := p.getShardStream(ctx)
+	if err != nil {
+		return err
+	}
+	return stream.putShard(ctx, protocol.ShardFrame{Attempt: attempt, Header: shardHeader}, shard)
+}
+
+func (p *peer) putShardByRequest(ctx context.Context, attempt protocol.Attempt, shardHeader string, shard []byte) error {
+	// The empty Idempotency-Key lets net/http retry on a connection that a restart has closed.
+	header := http.Header{protocol.ShardHeader: {shardHeader}, "Idempotency-Key": nil}
+	response, err := p.sendShardRequest(ctx, http.MethodPut, attempt, header, bytes.NewReader(shard))
+	if err != nil {
+		return err
+	}
 	return response.Body.Close()
 }
 
@@ -116,8 +139,12 @@ func (n *Node) receiveShard(writer http.ResponseWriter, request *http.Request, _
 	if err := filecache.ReadBody(writer, request.Body, shard); err != nil {
 		return err
 	}
+	return n.storeReceivedShard(attempt, request.Header.Get(protocol.ShardHeader), shard)
+}
+
+func (n *Node) storeReceivedShard(attempt protocol.Attempt, shardHeader string, shard []byte) error {
 	shardDigest := erasure.ComputeShardDigest(shard)
-	if expected := formatShardHeader(n.name, shardDigest); request.Header.Get(protocol.ShardHeader) != expected {
+	if expected := formatShardHeader(n.name, shardDigest); shardHeader != expected || len(shard) == 0 {
 		return protocol.NewError(protocol.CodeInvalid, "header %s does not match this node and body, %q", protocol.ShardHeader, expected)
 	}
 	return n.disk.writeShard(attempt, shard, shardDigest)
