@@ -31,7 +31,9 @@ func (n *Node) handleUpload(writer http.ResponseWriter, request *http.Request, c
 	if err != nil {
 		return err
 	}
-	upload, err := n.admission.Admit(ctx, caller.Name, request.ContentLength)
+	// A compact scan batch takes seven times its body once it is decoded.
+	decodedSize := batch.ComputeSize(tableSchema, manifest.Statement.RowCount)
+	upload, err := n.admission.Admit(ctx, caller.Name, int64(decodedSize))
 	if err != nil {
 		n.counters.refusedUploads.Add(1)
 		return err

@@ -43,13 +43,13 @@ func NewController() *Controller {
 	}
 }
 
-// Admit reserves memory for an upload of bodySize bytes until its Release, or returns
+// Admit reserves memory for an upload of size bytes until its Release, or returns
 // protocol.CodeOverloaded with a retry time.
 //
 // A site may hold only as much as is still free, as in a shared-buffer switch. A lone site thus
 // gets many uploads, busy sites get equal shares, and memory remains for a site that holds none.
-func (c *Controller) Admit(ctx context.Context, site string, bodySize int64) (*Upload, error) {
-	upload := &Upload{controller: c, ctx: ctx, site: site, size: max(bodySize, minUploadMemory)}
+func (c *Controller) Admit(ctx context.Context, site string, size int64) (*Upload, error) {
+	upload := &Upload{controller: c, ctx: ctx, site: site, size: max(size, minUploadMemory)}
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	limit := sharedMemory - c.totalUsage
