@@ -10,7 +10,6 @@ import (
 	"github.com/cespare/xxhash/v2"
 	"github.com/klauspost/compress/huff0"
 	"github.com/klauspost/compress/zstd"
-	"github.com/parquet-go/parquet-go/format"
 
 	"cirrus.example/cirrus/internal/bufferpool"
 )
@@ -20,21 +19,17 @@ import (
 //	version       1 byte
 //	checksum      XXH64 of the original file, little-endian
 //	run count     uvarint
-//	each run      uvarints gap, count, width and coded size; then the coded bytes
+//	each run      uvarints gap, group count, bit width and coded size; then the coded bytes
 //	remainder     one Zstandard frame of all the bytes outside the runs
 //
-// A run starts gap bytes after the previous one, and is count groups of eight width-bit values, or
-// count records (see compress_records.go). Its values are unpacked to one byte each and
-// Huffman-coded. It is kept as it is if its coded size is zero.
+// A run is a sequence of bit-packed values, which starts gap bytes after the previous run. It is
+// unpacked to one byte a value and Huffman-coded, or kept as it is if its coded size is zero.
 // Decompression thus knows nothing of Parquet, schemas or this release's writer.
 // See journal/shard-compression.md.
 const (
 	compressionVersion = 1
 	// maxRunGroupCount keeps a run within one block of package huff0.
 	maxRunGroupCount = 16 << 10
-	maxRunValueCount = maxRunGroupCount * groupSize
-	// maxRecordSize excludes raw images, whose coding saves too little for its time.
-	maxRecordSize = 256
 	// minRunSize is the size below which a Huffman table costs more than it saves.
 	minRunSize = 256
 )
@@ -49,17 +44,17 @@ var (
 	remainderDecoder = sync.OnceValues(func() (*zstd.Decoder, error) {
 		return zstd.NewReader(nil, zstd.WithDecodeAllCapLimit(true), zstd.WithDecoderConcurrency(0))
 	})
-	runCoders = sync.Pool{New: func() any { return &runCoder{codes: make([]byte, maxRunValueCount+groupSize)} }}
+	runCoders = sync.Pool{New: func() any { return &runCoder{codes: make([]byte, (maxRunGroupCount+1)*groupSize)} }}
 )
 
-// packedRun locates count units of width bytes in a file.
-type packedRun struct{ offset, count, width int }
+// packedRun locates groupCount groups of bitWidth-bit values in a file.
+type packedRun struct{ offset, groupCount, bitWidth int }
 
-func (r packedRun) getSize() int { return r.count * r.width }
+func (r packedRun) getSize() int { return r.groupCount * r.bitWidth }
 
 type runCoder struct {
 	encoder, decoder huff0.Scratch
-	codes, coded     []byte
+	codes            []byte
 }
 
 // Compress returns a smaller form of a batch file, in a buffer from package bufferpool. It returns
@@ -86,7 +81,7 @@ func Compress(file []byte) []byte {
 	for _, run := range runs {
 		remainder = append(remainder, file[end:run.offset]...)
 		coded := coder.encodeRun(file, run)
-		for _, field := range []int{run.offset - end, run.count, run.width, len(coded)} {
+		for _, field := range []int{run.offset - end, run.groupCount, run.bitWidth, len(coded)} {
 			output = binary.AppendUvarint(output, uint64(field))
 		}
 		end = run.offset + run.getSize()
@@ -106,12 +101,9 @@ func Compress(file []byte) []byte {
 // encodeRun returns nil if the run is no larger as it is. The result is valid until the next call.
 func (c *runCoder) encodeRun(file []byte, run packedRun) []byte {
 	codes := file[run.offset:][:run.getSize()]
-	if run.width > 8 {
-		return c.encodeRecords(codes, run.count, run.width)
-	}
-	if run.width < 8 {
-		codes = c.codes[:run.count*groupSize]
-		unpackCodes(codes, file[run.offset:], run.width)
+	if run.bitWidth != 8 {
+		codes = c.codes[:run.groupCount*groupSize]
+		unpackCodes(codes, file[run.offset:], run.bitWidth)
 	}
 	c.encoder.Reuse = huff0.ReusePolicyNone
 	coded, _, err := huff0.Compress4X(codes, &c.encoder)
@@ -182,15 +174,15 @@ func parseRuns(input []byte, fileSize int) (runs []codedRun, frame []byte, err e
 	for range readField() {
 		var run codedRun
 		run.offset = end + readField()
-		run.count = readField()
-		run.width = readField()
+		run.groupCount = readField()
+		run.bitWidth = readField()
 		size := readField()
 		run.isCoded = size > 0
 		if !run.isCoded {
 			size = run.getSize()
 		}
 		end = run.offset + run.getSize()
-		isValid := run.width >= 1 && (run.count <= maxRunGroupCount || (run.width > 8 && run.count <= maxRunValueCount))
+		isValid := run.groupCount <= maxRunGroupCount && run.bitWidth >= 1 && run.bitWidth <= 8
 		if err != nil || !isValid || end > fileSize || size > len(input) {
 			return nil, nil, errDamagedCompression
 		}
@@ -205,28 +197,20 @@ func (c *runCoder) appendRun(file []byte, run codedRun) ([]byte, error) {
 	if !run.isCoded {
 		return append(file, run.content...), nil
 	}
-	if run.width > 8 {
-		file = slices.Grow(file, run.getSize())[:len(file)+run.getSize()]
-		return file, c.decodeRecords(file[run.offset:], run.content, run.count, run.width)
-	}
-	codes, err := c.decodeValues(run.content, run.count*groupSize)
-	if err != nil {
-		return nil, err
-	}
-	return appendPacked(file, codes, run.width), nil
-}
-
-// decodeValues returns a buffer that is valid until the next call.
-func (c *runCoder) decodeValues(coded []byte, valueCount int) ([]byte, error) {
-	_, streams, err := huff0.ReadTable(coded, &c.decoder)
+	_, streams, err := huff0.ReadTable(run.content, &c.decoder)
 	if err != nil {
 		return nil, err
 	}
 	// The capacity of the destination gives the number of values.
-	return c.decoder.Decoder().Decompress4X(c.codes[:0:valueCount], streams)
+	codeCount := run.groupCount * groupSize
+	codes, err := c.decoder.Decoder().Decompress4X(c.codes[:0:codeCount], streams)
+	if err != nil {
+		return nil, err
+	}
+	return appendPacked(file, codes, run.bitWidth), nil
 }
 
-// findPackedRuns returns the null bitmaps, dictionary indexes and compact images of a batch file, in order. Any
+// findPackedRuns returns the null bitmaps and dictionary indexes of a batch file, in order. Any
 // disjoint ranges would be lossless, so a wrong guess only costs space.
 func findPackedRuns(file []byte) (runs []packedRun) {
 	footer, err := readFooter(file)
@@ -234,17 +218,17 @@ func findPackedRuns(file []byte) (runs []packedRun) {
 		return nil
 	}
 	end := 0
-	addRun := func(content []byte, width int) {
+	addRun := func(content []byte, bitWidth int) {
 		offset := cap(file) - cap(content)
-		if offset < end || len(content) < minRunSize || width < 1 || width > 8 {
+		if offset < end || len(content) < minRunSize || bitWidth < 1 || bitWidth > 8 {
 			return
 		}
 		// Coding several values as one byte lets a value cost less than a bit.
-		if 8%width == 0 {
-			width = 8
+		if 8%bitWidth == 0 {
+			bitWidth = 8
 		}
-		for part := range slices.Chunk(content[:len(content)/width*width], maxRunGroupCount*width) {
-			runs = append(runs, packedRun{offset: offset, count: len(part) / width, width: width})
+		for part := range slices.Chunk(content[:len(content)/bitWidth*bitWidth], maxRunGroupCount*bitWidth) {
+			runs = append(runs, packedRun{offset: offset, groupCount: len(part) / bitWidth, bitWidth: bitWidth})
 			offset += len(part)
 		}
 		end = offset
@@ -252,16 +236,7 @@ func findPackedRuns(file []byte) (runs []packedRun) {
 	rowGroup := &footer.RowGroups[0]
 	for _, chunk := range rowGroup.Columns {
 		page, err := readDataPage(file, chunk.MetaData.DataPageOffset)
-		if err != nil {
-			continue
-		}
-		if chunk.MetaData.Type == format.FixedLenByteArray {
-			run := packedRun{offset: cap(file) - cap(page), count: int(rowGroup.NumRows)}
-			run.width = len(page) / max(1, run.count)
-			if run.offset >= end && run.width > 8 && run.width <= maxRecordSize && run.count >= minRunSize && run.count <= maxRunValueCount {
-				runs = append(runs, run)
-				end = run.offset + run.getSize()
-			}
+		if err != nil || chunk.MetaData.DictionaryPageOffset == 0 {
 			continue
 		}
 		bitmap, presentCount, indexes, err := readDefinitionLevels(page, int(rowGroup.NumRows))
@@ -269,9 +244,9 @@ func findPackedRuns(file []byte) (runs []packedRun) {
 			continue
 		}
 		addRun(bitmap, 1)
-		width := int(indexes[0])
-		if size := countGroups(presentCount) * width; size < len(indexes) {
-			addRun(indexes[len(indexes)-size:], width)
+		bitWidth := int(indexes[0])
+		if size := countGroups(presentCount) * bitWidth; size < len(indexes) {
+			addRun(indexes[len(indexes)-size:], bitWidth)
 		}
 	}
 	return runs
