@@ -348,6 +348,10 @@ def check_validator_outage(history: History) -> Iterator[str]:
         earlier = {
             get_release_key(e) for e in publishes if e["start"] < outage["start"]
         }
+        for event in publishes:
+            is_within = outage["start"] < event["start"] < outage["end"]
+            if is_within and event["code"] == "overloaded":
+                yield f"{get_release_key(event)} was refused because validators were away"
         for key in history.acknowledgements.keys() - earlier:
             for event in history.acknowledgements[key]:
                 if (

@@ -12,6 +12,9 @@ from .alliance import CANARY, Alliance, Site
 from .history import Json
 
 FRAGMENT_SIZE = 48
+SCORE_FRAME_CALL = "score frame"
+# An empty CBOR map.
+PING = b"\xa0"
 
 
 def sample_fragments(data: bytes, count: int) -> list[bytes]:
@@ -53,6 +56,25 @@ def parse_requests(stream: bytes) -> Iterator[tuple[Json, bytes]]:
             "digest": hashlib.sha256(body).hexdigest(),
         }
         yield summary, b"".join(decode_base64(value) for value in headers.values())
+        if "Upgrade" in headers and not file.getvalue().startswith(
+            (b"GET ", b"POST "), file.tell()
+        ):
+            yield from ((frame, b"") for frame in parse_frames(file))
+
+
+def parse_frames(file: io.BytesIO) -> Iterator[Json]:
+    """Yield a summary of each frame of a score stream, except for the pings."""
+    while header := file.read(4):
+        size = int.from_bytes(header, "big")
+        body = file.read(size)
+        if body != PING:
+            yield {
+                "call": SCORE_FRAME_CALL,
+                "size": len(header) + len(body),
+                "body_size": len(body),
+                "is_complete": len(body) == size,
+                "digest": hashlib.sha256(body).hexdigest(),
+            }
 
 
 def decode_base64(value: str) -> bytes:

@@ -94,7 +94,7 @@ class FaultInjector:
                 ]
             for future in futures:
                 future.result()
-            # sites[2] has four old pending releases, so it is refused as overloaded.
+            # Four old pending releases are no reason to refuse sites[2].
             publish_batch(self._alliance, sites[2], "labs", "backlog", timeout_s=3)
             yield
             self._alliance.recorder.record_event("no_quorum", start=start)

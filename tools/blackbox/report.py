@@ -3,6 +3,7 @@
 from collections import Counter
 
 from .checks import find_violations
+from .egress import SCORE_FRAME_CALL
 from .faults import NODE_ACTIONS, SITE_ACTIONS
 from .history import History, Json
 
@@ -29,6 +30,8 @@ REQUIRED_EVIDENCE = [
     "releases.seen_pending",
     "releases.acknowledged_repeatedly",
     "publishes.conflict",
+    "scores.of_summary",
+    "scores.of_file",
     "views.labs",
     "views.scans",
     "scan_views.drawn",
@@ -40,7 +43,8 @@ REQUIRED_EVIDENCE = [
 ]
 REQUIRED_LOCAL_EVIDENCE = [
     "egress.requests",
-    "site_refusals.overloaded_by_backlog",
+    "egress.score_frames",
+    "panels.resumed",
     "full_read.storage minority down",
     "full_read.coordinators down",
     *(
@@ -89,6 +93,9 @@ def count_evidence(history: History) -> Counter[str]:
         counts[f"full_read.{event['condition']}"] += event["count"]
     for event in history.events["egress"]:
         counts["egress.requests"] += len(event["requests"])
+        counts["egress.score_frames"] += sum(
+            request["call"] == SCORE_FRAME_CALL for request in event["requests"]
+        )
         counts["egress.bytes"] += sum(request["size"] for request in event["requests"])
     counts.update(
         f"read_errors.{event['code']}" for event in history.events["read_error"]
@@ -103,11 +110,26 @@ def count_evidence(history: History) -> Counter[str]:
     for event in history.events["site_refusal"]:
         code = "declined" if event.get("is_declined") else event["code"]
         counts[f"site_refusals.{code}"] += 1
-        # The hourly limit on calibration batches has the same code.
-        counts["site_refusals.overloaded_by_backlog"] += (
-            code == "overloaded" and "calibrate" not in event["message"]
-        )
+    counts += count_panel_evidence(history)
     return counts + count_exhausted_sites(history) + count_upgrade_evidence(history)
+
+
+def count_panel_evidence(history: History) -> Counter[str]:
+    """A node that resumes a lab batch's panel has no summary, so the panel scores the file."""
+    tables = {
+        item["sequence"]: item["manifest"]["table"]
+        for item in history.list_trail_items("submission")
+    }
+    counts: Counter[str] = Counter()
+    for panel in history.list_trail_items("scores"):
+        scores = panel["scores"] or []
+        file_count = sum("summary_digest" not in score for score in scores)
+        counts["scores.of_file"] += file_count
+        counts["scores.of_summary"] += len(scores) - file_count
+        counts["panels.resumed"] += (
+            tables[panel["sequence"]] == "labs" and file_count > 2
+        )
+    return counts
 
 
 def count_upgrade_evidence(history: History) -> Counter[str]:

@@ -102,6 +102,7 @@ MUTATIONS = {
             build_publish(6, "b", state="accepted", version=2) | {"end": 7},
             "four validators",
         ),
+        ("pending.code", "overloaded", "validators were away"),
     ],
     "screening": [("setup.mislabeled_sites", ["site-0"], "mislabeled release")],
     "scan views": [

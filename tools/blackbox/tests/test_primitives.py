@@ -73,3 +73,17 @@ def test_rho_adds_releases_and_takes_the_largest_part():
     release = {"mechanism": "discrete_gaussian", "sensitivity": 1, "scale": 2}
     partition = {"mechanism": "partition", "parts": [[release], [release, release]]}
     assert sum_rho([release, partition]) == 3 / 8
+
+
+def test_parse_requests_measures_each_frame_of_a_stream():
+    request = b"GET /v1/score-stream HTTP/1.1\r\nUpgrade: cirrus-stream\r\n\r\n"
+    frames = b"".join(
+        len(body).to_bytes(4, "big") + body for body in (b"\xa0", b"\r\n" * 5000)
+    )
+    summaries = [summary for summary, _ in parse_requests(request + request + frames)]
+    assert [summary["call"] for summary in summaries] == [
+        "GET /v1/score-stream",
+        "GET /v1/score-stream",
+        "score frame",
+    ]
+    assert summaries[-1]["size"] == 10_004
