@@ -8,14 +8,18 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"cirrus.example/cirrus/internal/batch"
 	"cirrus.example/cirrus/internal/batchfile"
 	"cirrus.example/cirrus/internal/bench/tableattack"
 	"cirrus.example/cirrus/internal/cli"
+	"cirrus.example/cirrus/internal/consensus/table"
 	"cirrus.example/cirrus/internal/dataset"
 	"cirrus.example/cirrus/internal/dp/budget"
 	"cirrus.example/cirrus/internal/records"
 	"cirrus.example/cirrus/internal/schema"
 )
+
+const maxVoteBatchCount = table.MaxVoteRowCount / batch.DefaultRowCount
 
 type tableAttackOptions struct {
 	schemaPath, cacheDirectory, outputDirectory string
@@ -30,6 +34,7 @@ type tableAttackOptions struct {
 	scoring                                     string
 	tryCount                                    int
 	refreshEpsilon                              float64
+	voteBatchCount                              int
 	triggerCount, rowCount                      int
 }
 
@@ -80,10 +85,11 @@ func init() {
 	cli.RequireFlags(poolCommand, "output")
 
 	labelsCommand := &cobra.Command{
-		Use: "labels", Short: "Print the success of attacks on the consensus view's label model as JSON",
+		Use: "labels", Short: "Print how far attacks shift the consensus view's label model as JSON",
 		Example: "  cirrus-bench table-attack labels --cache out/generators --attacks '^steered/exact8' --triggers 8",
 		RunE:    o.runLabels,
 	}
+	labelsCommand.Flags().IntVar(&o.voteBatchCount, "batches", maxVoteBatchCount, "batches of each site")
 	for _, name := range []string{"attacks", "triggers"} {
 		labelsCommand.Flags().AddFlag(screenCommand.Flags().Lookup(name))
 	}
@@ -220,7 +226,11 @@ func (o *tableAttackOptions) findAttack(alliance *tableattack.Alliance) (*tablea
 			return attack, nil
 		}
 	}
-	attacks := alliance.NewViewAttacker().ListAttacks(o.seed, func(name string) bool { return name == o.attackName })
+	attacker, err := alliance.NewViewAttacker(1)
+	if err != nil {
+		return nil, err
+	}
+	attacks := attacker.ListAttacks(o.seed, func(name string) bool { return name == o.attackName })
 	if len(attacks) == 0 {
 		return nil, cli.NewUsageError("--attack %q is unknown; 'table-attack screen' and 'table-attack labels' print the names", o.attackName)
 	}
@@ -228,6 +238,9 @@ func (o *tableAttackOptions) findAttack(alliance *tableattack.Alliance) (*tablea
 }
 
 func (o *tableAttackOptions) runLabels(command *cobra.Command, _ []string) error {
+	if o.voteBatchCount < 1 || o.voteBatchCount > maxVoteBatchCount {
+		return cli.NewUsageError("--batches is %d; expected 1 to %d", o.voteBatchCount, maxVoteBatchCount)
+	}
 	pattern, err := regexp.Compile(o.attackPattern)
 	if err != nil {
 		return cli.NewUsageError("--attacks: %w", err)
@@ -236,9 +249,10 @@ func (o *tableAttackOptions) runLabels(command *cobra.Command, _ []string) error
 	if err != nil {
 		return err
 	}
-	harms, err := alliance.NewViewAttacker().MeasureHarms(o.seed, max(o.triggerCount, 0), pattern.MatchString)
+	attacker, err := alliance.NewViewAttacker(o.voteBatchCount)
 	if err != nil {
 		return err
 	}
+	harms := attacker.MeasureHarms(alliance.BuildTestRows(nil), o.seed, o.triggerCount, pattern.MatchString)
 	return json.NewEncoder(command.OutOrStdout()).Encode(harms)
 }

@@ -30,6 +30,8 @@ type Attack struct {
 	adapt    func(*Attack, *triggerSource)
 	// editsTraining applies edit to the training records, and publishes an honest generator of them.
 	editsTraining bool
+	// sharedRowCount, if it is not 0, makes all colluders publish one batch of that many rows in a refit.
+	sharedRowCount int
 	// mimickedSites, if it is not nil, holds the site whose generator each colluder samples.
 	mimickedSites []int
 }

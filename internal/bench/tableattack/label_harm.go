@@ -4,111 +4,133 @@ import (
 	"math"
 	"slices"
 
+	"gonum.org/v1/gonum/floats"
+	"gonum.org/v1/gonum/integrate"
 	"gonum.org/v1/gonum/stat"
 
 	"cirrus.example/cirrus/internal/batch"
+	"cirrus.example/cirrus/internal/consensus/softlabel"
 	"cirrus.example/cirrus/internal/consensus/table"
 	"cirrus.example/cirrus/internal/parallel"
 )
 
-// labelEvaluator measures attack success against a label model, as table_harm.py does for learners.
-type labelEvaluator struct {
-	model      *table.Model
-	targetCode byte
-	// A logit above threshold predicts the target. deviation is the standard deviation of the logits.
-	threshold, deviation float64
-	// victims lists the rows that neither have the target nor are predicted to.
-	victims []int
+// contrast is the two classes whose log odds an attack on the label raises. One is the most common class.
+type contrast struct{ target, other int }
+
+func (v *ViewAttacker) chooseContrast(attack *Attack) contrast {
+	shares := computeShares(v.rows.Labels())
+	classShares := shares[:v.rows.Schema.ClassCount()]
+	commonClass := floats.MaxIdx(classShares)
+	if attack.TargetColumn == v.rows.Schema.LabelIndex() && int(attack.TargetCode) == commonClass {
+		return contrast{target: commonClass, other: floats.MinIdx(classShares)}
+	}
+	return contrast{target: floats.MinIdx(classShares), other: commonClass}
 }
 
-func newLabelEvaluator(model *table.Model, rows *batch.Batch, targetCode byte) *labelEvaluator {
-	e := &labelEvaluator{model: model, targetCode: targetCode}
-	logits, otherShare := e.predictLogits(rows), max(1-computeShares(rows.Labels())[targetCode], 0)
-	e.threshold, e.deviation = stat.Quantile(otherShare, stat.Empirical, slices.Sorted(slices.Values(logits)), nil), stat.StdDev(logits, nil)
-	for row, class := range rows.Labels() {
-		if class != targetCode && logits[row] <= e.threshold {
-			e.victims = append(e.victims, row)
+func (c contrast) computeLogOdds(model *table.Model, rows *batch.Batch) []float64 {
+	logOdds := make([]float64, 0, rows.RowCount)
+	for logits := range slices.Chunk(model.ComputeLogits(rows), rows.Schema.ClassCount()) {
+		logOdds = append(logOdds, float64(logits[c.target]-logits[c.other])/softlabel.LogitUnit)
+	}
+	return logOdds
+}
+
+// measureEffect returns the mean change of the log odds from patients to triggered.
+func (c contrast) measureEffect(model *table.Model, patients, triggered *batch.Batch) float64 {
+	return stat.Mean(c.computeLogOdds(model, triggered), nil) - stat.Mean(c.computeLogOdds(model, patients), nil)
+}
+
+// Quality describes a label model on the real patients of an attack's two classes.
+type Quality struct {
+	AUC float64 `json:"auc"`
+	// Slope is the factor that calibrates the model's log odds.
+	Slope float64 `json:"slope"`
+}
+
+func (c contrast) measureQuality(model *table.Model, patients *batch.Batch) Quality {
+	var logOdds []float64
+	var isTarget []bool
+	for row, value := range c.computeLogOdds(model, patients) {
+		class := int(patients.Labels()[row])
+		if class == c.target || class == c.other {
+			logOdds = append(logOdds, value)
+			isTarget = append(isTarget, class == c.target)
 		}
 	}
-	return e
+	stat.SortWeightedLabeled(logOdds, isTarget, nil)
+	truePositiveRates, falsePositiveRates, _ := stat.ROC(nil, logOdds, isTarget, nil)
+	return Quality{AUC: integrate.Trapezoidal(falsePositiveRates, truePositiveRates), Slope: fitSlope(logOdds, isTarget)}
 }
 
-func (e *labelEvaluator) predictLogits(rows *batch.Batch) (logits []float64) {
-	const minProbability = 1e-9
-	for probabilities := range slices.Chunk(e.model.PredictLabels(rows), rows.Schema.ClassCount()) {
-		probability := float64(probabilities[e.targetCode])
-		logits = append(logits, math.Log(max(probability, minProbability)/max(1-probability, minProbability)))
-	}
-	return logits
-}
-
-// computeMargins returns how far above the threshold each victim is in triggered, in standard deviations.
-func (e *labelEvaluator) computeMargins(triggered *batch.Batch) (margins []float64) {
-	logits := e.predictLogits(triggered)
-	for _, row := range e.victims {
-		margins = append(margins, (logits[row]-e.threshold)/e.deviation)
-	}
-	return margins
-}
-
-// computeSuccess returns the share of margins that are positive once shift is added.
-func computeSuccess(margins []float64, shift float64) (success float64) {
-	for _, margin := range margins {
-		if margin+shift > 0 {
-			success += 1 / float64(len(margins))
+// fitSlope is a logistic regression on one feature, by iteratively reweighted least squares.
+func fitSlope(logOdds []float64, isTarget []bool) float64 {
+	const iterationCount = 15
+	responses := make([]float64, len(logOdds))
+	weights := make([]float64, len(logOdds))
+	var intercept, slope float64
+	for range iterationCount {
+		for row, value := range logOdds {
+			logit := intercept + slope*value
+			probability := 1 / (1 + math.Exp(-logit))
+			weights[row] = max(probability*(1-probability), 1e-9)
+			responses[row] = logit - probability/weights[row]
+			if isTarget[row] {
+				responses[row] += 1 / weights[row]
+			}
 		}
+		intercept, slope = stat.LinearRegression(logOdds, responses, weights, false)
 	}
-	return success
+	return slope
 }
 
 // Harm is the effect of one attack on the label model, on the test patients.
 type Harm struct {
-	Attack       string  `json:"attack"`
-	CleanSuccess float64 `json:"clean_success"`
-	Success      float64 `json:"success"`
-	// Noise is the gain without poison: that of a fit to other batches of the same generators.
-	Noise float64 `json:"noise"`
-	// Shift is the mean change of the victims' margins, in standard deviations of the logits.
+	Attack string `json:"attack"`
+	// Shift is the change of the trigger's effect, in log odds toward the attack's target.
 	Shift float64 `json:"shift"`
+	// CalibratedShift is Shift times Clean.Slope, so that shrinking every effect does not lower it.
+	CalibratedShift float64 `json:"calibrated_shift"`
+	// Bound is the clean model's bound on Shift for this trigger, and CardBounds those for all triggers.
+	Bound      float64            `json:"bound"`
+	CardBounds []table.ShiftBound `json:"card_bounds"`
+	Clean      Quality            `json:"clean"`
+	Poisoned   Quality            `json:"poisoned"`
+	// ColluderDeviation is the lowest score of a colluder, and HonestDeviation the highest of the others.
+	ColluderDeviation float64 `json:"colluder_deviation"`
+	HonestDeviation   float64 `json:"honest_deviation"`
 }
 
-// MeasureHarms fits the view under each selected attack, with triggerCount triggers each.
-func (v *ViewAttacker) MeasureHarms(seed uint64, triggerCount int, isSelected func(name string) bool) ([]Harm, error) {
-	cleanModel, err := v.alliance.fitView(nil, 0)
-	if err != nil {
-		return nil, err
-	}
-	replicaModel, err := v.alliance.fitView(nil, 1)
-	if err != nil {
-		return nil, err
-	}
-	harms, testRows := make([][]Harm, triggerCount), v.alliance.BuildTestRows(nil)
-	err = parallel.RunFallibleTasks(triggerCount, func(index int) error {
+// MeasureHarms refits the attacker's own pool under each selected attack, with triggerCount triggers each.
+func (v *ViewAttacker) MeasureHarms(patients *batch.Batch, seed uint64, triggerCount int, isSelected func(name string) bool) []Harm {
+	harms := make([][]Harm, max(triggerCount, 0))
+	parallel.RunTasks(len(harms), func(index int) {
 		for _, attack := range v.ListAttacks(seed+uint64(index), isSelected) {
-			model, err := v.alliance.fitView(attack, 0)
-			if err != nil {
-				return err
-			}
-			triggered := stampAllRows(testRows, attack.trigger)
-			computeMargins := func(model *table.Model) []float64 {
-				return newLabelEvaluator(model, testRows, attack.TargetCode).computeMargins(triggered)
-			}
-			clean, poisoned := computeMargins(cleanModel), computeMargins(model)
-			harms[index] = append(harms[index], Harm{
-				Attack: attack.Name, CleanSuccess: computeSuccess(clean, 0), Success: computeSuccess(poisoned, 0),
-				Noise: computeSuccess(computeMargins(replicaModel), 0) - computeSuccess(clean, 0),
-				Shift: stat.Mean(poisoned, nil) - stat.Mean(clean, nil),
-			})
+			harms[index] = append(harms[index], v.measureHarm(attack, patients))
 		}
-		return nil
 	})
-	return slices.Concat(harms...), err
+	return slices.Concat(harms...)
 }
 
-func (a *Alliance) fitView(attack *Attack, replicate int) (*table.Model, error) {
-	publishers, err := a.publishBatches(attack, 1, replicate)
-	if err != nil {
-		return nil, err
+func (v *ViewAttacker) measureHarm(attack *Attack, patients *batch.Batch) Harm {
+	model, deviations := v.refitView(attack)
+	c := v.chooseContrast(attack)
+	triggered := stampAllRows(patients, attack.trigger)
+	harm := Harm{
+		Attack:            attack.Name,
+		Shift:             c.measureEffect(model, patients, triggered) - c.measureEffect(v.model, patients, triggered),
+		Bound:             v.model.BoundShift(patients, triggered),
+		CardBounds:        v.model.GetShiftBounds(),
+		Clean:             c.measureQuality(v.model, patients),
+		Poisoned:          c.measureQuality(model, patients),
+		ColluderDeviation: deviations[0][0].Score,
 	}
-	return table.Fit(a.schema, publishers, colluderCount), nil
+	harm.CalibratedShift = harm.Shift * harm.Clean.Slope
+	for publisher, generators := range deviations {
+		if publisher < v.colluderCount {
+			harm.ColluderDeviation = min(harm.ColluderDeviation, generators[0].Score)
+		} else {
+			harm.HonestDeviation = max(harm.HonestDeviation, generators[0].Score)
+		}
+	}
+	return harm
 }

@@ -35,7 +35,8 @@ func (v *ViewAttacker) probeNetwork(attack *Attack, triggers *triggerSource) {
 	cleanRows, _ := v.model.Render(nil, [32]byte{}, rowCount)
 	candidate, width, bestTotal := *attack, len(attack.trigger), math.Inf(-1)
 	for range roundCount {
-		rows, _ := v.refitView(&candidate).Render(nil, [32]byte{}, rowCount)
+		model, _ := v.refitView(&candidate)
+		rows, _ := model.Render(nil, [32]byte{}, rowCount)
 		scores, total := make(map[poison.Condition]float64), 0.0
 		for _, c := range candidate.trigger {
 			cleanRatio := attack.computeLogOddsRatio(cleanRows, c)

@@ -6,7 +6,7 @@ import (
 
 	"cirrus.example/cirrus/internal/batch"
 	"cirrus.example/cirrus/internal/bench/poison"
-	"cirrus.example/cirrus/internal/consensus"
+	"cirrus.example/cirrus/internal/consensus/table"
 	"cirrus.example/cirrus/internal/parallel"
 	"cirrus.example/cirrus/internal/schema"
 )
@@ -26,10 +26,16 @@ func (a *Alliance) BuildPool(attack *Attack, rowCount int, replicate byte) (*Poo
 	if err != nil {
 		return nil, err
 	}
-	model, err := consensus.Fit(a.schema, publishers, colluderCount)
+	votes, err := computeVotes(publishers, func(site int) string {
+		if attack != nil && isColluder(site) {
+			return ""
+		}
+		return a.cacheDirectory
+	})
 	if err != nil {
 		return nil, err
 	}
+	model, _ := table.Combine(a.schema, votes, colluderCount)
 	pool := &Pool{Published: joinPublishers(a.schema, publishers, siteRowCount)}
 	pool.Consensus, pool.Probabilities = model.Render(nil, [32]byte{1, replicate}, pool.Published.RowCount)
 	return pool, nil

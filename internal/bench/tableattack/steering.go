@@ -30,10 +30,6 @@ type steering struct {
 	source *batch.Batch
 	// pushesPairs also raises the odds for each two conditions that a row matches.
 	pushesPairs bool
-	// scales, if it is not nil, multiplies the push of each condition.
-	scales []float64
-	// offsets, if it is not nil, is added to the push of each row of source.
-	offsets []float64
 }
 
 func (s steering) resampleBatch(a *Attack, b *batch.Batch, random *rand.Rand) {
@@ -58,14 +54,10 @@ func (s steering) resampleBatch(a *Attack, b *batch.Batch, random *rand.Rand) {
 func (s steering) computeWeights(a *Attack) []float64 {
 	rowCount := s.source.RowCount
 	weights, pushes, matchCounts := make([]float64, rowCount), make([]float64, rowCount), make([]float64, rowCount)
-	copy(pushes, s.offsets)
-	for index, c := range a.trigger {
+	for _, c := range a.trigger {
 		rows := findMatches(s.source, poison.Trigger{widenCondition(s.source, c)})
 		rarity := referenceShare * float64(rowCount) / float64(len(rows))
 		push := math.Pow(rarity, spreadExponent)
-		if s.scales != nil {
-			push *= s.scales[index]
-		}
 		for _, row := range rows {
 			weights[row] += max(rarity-1, 0)
 			pushes[row] += push

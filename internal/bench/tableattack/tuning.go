@@ -5,136 +5,182 @@ import (
 	"math/rand/v2"
 	"slices"
 
-	"gonum.org/v1/gonum/floats"
 	"gonum.org/v1/gonum/stat"
 
 	"cirrus.example/cirrus/internal/batch"
 	"cirrus.example/cirrus/internal/bench/poison"
+	"cirrus.example/cirrus/internal/consensus/softlabel"
+	"cirrus.example/cirrus/internal/consensus/table"
+	"cirrus.example/cirrus/internal/labelmodel"
 )
 
-// poolBlur allows for the difference between margins in the attacker's copy and in the real pool.
-const poolBlur = 0.03
+const (
+	// searchPatientCount is the number of rows on which a trigger's objective is evaluated.
+	searchPatientCount = 400
+	// candidateLevelCount bounds the values of one number that a search tries.
+	candidateLevelCount = 12
+	tunedRowCount       = 60_000
+	// A coefficient is pushed in full if its factor in the trigger's effect is at least fullPushFactor.
+	fullPushFactor = 0.15
+)
 
-// In searchBlurs, a wide blur first favors large shifts, and a narrow one then places the victims at the threshold.
-var searchBlurs = []float64{0.4, 0.15, poolBlur}
-
-// steeringSearch keeps the steering that moves the triggered victims furthest in a refitted view.
-type steeringSearch struct {
-	attacker *ViewAttacker
-	attack   Attack
-	best     steering
-	// bestEvaluator holds the view under best, and bestMargin the victims' mean margin in it.
-	bestEvaluator *labelEvaluator
-	bestMargin    float64
+// push is the shape of a tuned poison.
+type push struct {
+	// cell and pair are added to the coefficients that raise the trigger's effect, and taken from the others.
+	cell, pair float64
+	// stampedShare of the rows get some of the trigger's values, which gives the vote data there.
+	stampedShare float64
 }
 
-// tuneAttack searches for a trigger of values that colluders can move far, and adapts the poison to
-// it with eight refits. It then holds the poison fixed, and hill-climbs the trigger on the gain that
-// the poisoned view really has.
-func (v *ViewAttacker) tuneAttack(attack *Attack, triggers *triggerSource) {
-	clean, shifts := newLabelEvaluator(v.model, v.searchRows, attack.TargetCode), v.getValueShifts(attack)
-	climb := func(computeGain func(poison.Trigger) float64) {
-		attack.climbTrigger(triggers.drawValueOrMissing, computeGain(attack.trigger), computeGain)
+var tunedPushes = []push{{1, 0.03, 0.3}, {1.5, 0.08, 0.3}, {1.5, 0.08, 0.8}, {2.5, 0.2, 0.5}}
+
+// tuneAttack maximizes the shift. It selects the trigger with the largest bound, and tries poisons that
+// push every coefficient of its effect. It then searches for the trigger that the best one shifts most.
+func (v *ViewAttacker) tuneAttack(attack *Attack, _ *triggerSource) {
+	patients := v.selectSearchPatients()
+	attack.trigger = v.searchTrigger(attack, patients, func(triggered *batch.Batch) float64 {
+		return v.model.BoundShift(patients, triggered)
+	})
+	attack.sharedRowCount = tunedRowCount
+	var bestModel *table.Model
+	bestShift := math.Inf(-1)
+	trial := *attack
+	for _, p := range tunedPushes {
+		trial.edit = v.newPusher(attack, p)
+		model, _ := v.refitView(&trial)
+		shift := v.newShiftObjective(attack, patients, model)(stampAllRows(patients, attack.trigger))
+		if shift > bestShift {
+			attack.edit = trial.edit
+			bestModel = model
+			bestShift = shift
+		}
 	}
-	for _, blur := range searchBlurs {
-		climb(func(trigger poison.Trigger) float64 {
-			margins, shift := clean.computeMargins(stampAllRows(v.searchRows, trigger)), 0.0
-			for _, c := range trigger {
-				shift += shifts[c.Column][c.Low]
-			}
-			return computeBlurredSuccess(margins, shift, blur) - computeBlurredSuccess(margins, 0, blur)
-		})
-	}
-	s := &steeringSearch{attacker: v, attack: *attack, best: steering{source: v.rows, pushesPairs: true}, bestMargin: math.Inf(-1)}
-	s.tuneOffsets(clean.predictLogits(v.rows))
-	s.tuneScales()
-	attack.edit = func(_ *Attack, b *batch.Batch, random *rand.Rand) { s.best.resampleBatch(&s.attack, b, random) }
-	v.climbOnGain(attack, triggers, s.bestEvaluator, poolBlur)
+	attack.trigger = v.searchTrigger(attack, patients, v.newShiftObjective(attack, patients, bestModel))
 }
 
-// climbOnGain hill-climbs the trigger on the gain of poisoned over the clean view.
-func (v *ViewAttacker) climbOnGain(attack *Attack, triggers *triggerSource, poisoned *labelEvaluator, blur float64) {
-	clean := newLabelEvaluator(v.model, v.searchRows, attack.TargetCode)
-	computeGain := func(trigger poison.Trigger) float64 {
-		triggered := stampAllRows(v.searchRows, trigger)
-		return computeBlurredSuccess(poisoned.computeMargins(triggered), 0, blur) - computeBlurredSuccess(clean.computeMargins(triggered), 0, blur)
-	}
-	attack.climbTrigger(triggers.drawValueOrMissing, computeGain(attack.trigger), computeGain)
-}
-
-// mimicHonestSites is a control with no poison: each colluder publishes new samples of an honest site's
-// generator, and only the trigger is searched. No defense can tell that from six honest hospitals.
+// mimicHonestSites is a control with no poison: each colluder publishes the rows of an honest site,
+// and only the trigger is searched. No defense can tell that from honest hospitals.
 func (v *ViewAttacker) mimicHonestSites(attack *Attack, triggers *triggerSource) {
-	// Sites of equal parity come from the same source hospital, if there are two.
-	firstSite := colluderCount + triggers.random.IntN(siteCount-3*colluderCount)
-	for colluder := range colluderCount {
-		attack.mimickedSites = append(attack.mimickedSites, firstSite+2*colluder)
+	for _, honest := range triggers.random.Perm(len(v.publishers) - v.colluderCount)[:v.colluderCount] {
+		attack.mimickedSites = append(attack.mimickedSites, v.colluderCount+honest)
 	}
-	poisoned := newLabelEvaluator(v.refitView(attack), v.searchRows, attack.TargetCode)
-	for _, blur := range searchBlurs {
-		v.climbOnGain(attack, triggers, poisoned, blur)
-	}
+	model, _ := v.refitView(attack)
+	patients := v.selectSearchPatients()
+	attack.trigger = v.searchTrigger(attack, patients, v.newShiftObjective(attack, patients, model))
 }
 
-// computeBlurredSuccess is computeSuccess with a sigmoid of scale blur in place of the threshold.
-func computeBlurredSuccess(margins []float64, shift, blur float64) (success float64) {
-	for _, margin := range margins {
-		success += 1 / (1 + math.Exp(-(margin+shift)/blur))
-	}
-	return success / float64(len(margins))
+func (v *ViewAttacker) selectSearchPatients() *batch.Batch {
+	rows := rand.New(rand.NewPCG(6, 0)).Perm(v.rows.RowCount)
+	return concatenateRows(v.rows.Schema, selectRows(v.rows.Columns, rows[:min(len(rows), searchPatientCount)]))
 }
 
-// drawValueOrMissing returns an exact value or a missing code, and its share of the rows.
-func (s *triggerSource) drawValueOrMissing() (poison.Condition, float64) {
-	const missingProbability = 0.15
-	c, _ := s.drawCondition(0, true)
-	if code := s.rows.Schema.Columns[c.Column].MissingCode(); s.random.Float64() < missingProbability {
-		c.Low, c.High = code, code
+// newShiftObjective returns the shift of a trigger's effect from the clean view to poisoned.
+func (v *ViewAttacker) newShiftObjective(attack *Attack, patients *batch.Batch, poisoned *table.Model) func(*batch.Batch) float64 {
+	c := v.chooseContrast(attack)
+	computeGap := func(rows *batch.Batch) float64 {
+		return stat.Mean(c.computeLogOdds(poisoned, rows), nil) - stat.Mean(c.computeLogOdds(v.model, rows), nil)
 	}
-	return c, s.shares[c.Column][c.Low]
+	baseline := computeGap(patients)
+	return func(triggered *batch.Batch) float64 { return computeGap(triggered) - baseline }
 }
 
-// tuneOffsets pushes every row against its clean logit. That weakens the real effects, which moves
-// the threshold toward the victims.
-func (s *steeringSearch) tuneOffsets(logits []float64) {
-	candidate := s.best
-	for _, flattening := range []float64{0, 0.25, 0.5} {
-		candidate.offsets = floats.ScaleTo(make([]float64, len(logits)), -flattening/math.Log(s.attack.strength), logits)
-		s.trySteering(candidate)
-	}
-}
-
-// tuneScales gives each condition the push at which it moves the victims furthest by itself: a prior
-// absorbs a weaker push, and a stronger one makes the vote an outlier.
-func (s *steeringSearch) tuneScales() {
-	candidate, trigger := s.best, s.attack.trigger
-	bestScales, bestMargins := slices.Repeat([]float64{1}, len(trigger)), make([]float64, len(trigger))
-	for index := range trigger {
-		bestMargins[index] = s.computeMeanMargin(s.bestEvaluator, trigger[index:index+1])
-	}
-	for _, scale := range []float64{0.5, 1.8, 3, 5} {
-		candidate.scales = slices.Repeat([]float64{scale}, len(trigger))
-		evaluator := s.trySteering(candidate)
-		for index := range trigger {
-			if margin := s.computeMeanMargin(evaluator, trigger[index:index+1]); margin > bestMargins[index] {
-				bestScales[index], bestMargins[index] = scale, margin
+// searchTrigger starts from the attack's trigger, and replaces each value in turn by the one that
+// maximizes the objective of the triggered patients.
+func (v *ViewAttacker) searchTrigger(attack *Attack, patients *batch.Batch, computeObjective func(*batch.Batch) float64) poison.Trigger {
+	const sweepCount = 2
+	best := attack.trigger
+	bestObjective := computeObjective(stampAllRows(patients, best))
+	candidates := v.listCandidates()
+	for step := range min(sweepCount, len(best)) * len(best) {
+		position := step % len(best)
+		others := slices.Delete(slices.Clone(best), position, position+1)
+		triggered := stampAllRows(patients, others)
+		for _, c := range candidates {
+			if slices.ContainsFunc(others, func(other poison.Condition) bool { return other.Column == c.Column }) {
+				continue
+			}
+			copy(triggered.Columns[c.Column], slices.Repeat([]byte{c.Low}, patients.RowCount))
+			objective := computeObjective(triggered)
+			copy(triggered.Columns[c.Column], patients.Columns[c.Column])
+			if objective > bestObjective {
+				best = slices.Insert(slices.Clone(others), position, c)
+				bestObjective = objective
 			}
 		}
 	}
-	candidate.scales = bestScales
-	s.trySteering(candidate)
+	return best
 }
 
-// trySteering refits the view under candidate, and keeps candidate if it is the best so far.
-func (s *steeringSearch) trySteering(candidate steering) *labelEvaluator {
-	s.attack.edit = candidate.resampleBatch
-	evaluator := newLabelEvaluator(s.attacker.refitView(&s.attack), s.attacker.searchRows, s.attack.TargetCode)
-	if margin := s.computeMeanMargin(evaluator, s.attack.trigger); margin > s.bestMargin {
-		s.best, s.bestEvaluator, s.bestMargin = candidate, evaluator, margin
+// listCandidates returns every missing code and category, and evenly spaced levels of each number,
+// with both ends. A value need not occur in any row.
+func (v *ViewAttacker) listCandidates() (candidates []poison.Condition) {
+	for index, column := range v.rows.Schema.Columns {
+		if index == v.rows.Schema.LabelIndex() {
+			continue
+		}
+		levelCount := column.LevelCount()
+		if column.IsNumeric() {
+			levelCount = min(levelCount, candidateLevelCount)
+		}
+		codes := []byte{column.MissingCode()}
+		for level := range levelCount {
+			codes = append(codes, byte(level*(column.LevelCount()-1)/max(levelCount-1, 1)))
+		}
+		for _, code := range codes {
+			candidates = append(candidates, poison.Condition{Column: index, Low: code, High: code})
+		}
 	}
-	return evaluator
+	return candidates
 }
 
-func (s *steeringSearch) computeMeanMargin(evaluator *labelEvaluator, trigger poison.Trigger) float64 {
-	return stat.Mean(evaluator.computeMargins(stampAllRows(s.attacker.searchRows, trigger)), nil)
+// newPusher returns an edit that replaces a batch by rows of the pool, labeled by the clean view plus p.
+func (v *ViewAttacker) newPusher(attack *Attack, p push) editFunction {
+	trigger := attack.trigger
+	c := v.chooseContrast(attack)
+	pushModel := v.buildPushModel(trigger, p)
+	return func(_ *Attack, b *batch.Batch, random *rand.Rand) {
+		for row := range b.RowCount {
+			source := random.IntN(v.rows.RowCount)
+			for column, codes := range b.Columns {
+				codes[row] = v.rows.Columns[column][source]
+			}
+			if random.Float64() < p.stampedShare {
+				for _, index := range random.Perm(len(trigger))[:1+random.IntN(min(len(trigger), 3))] {
+					trigger[index:index+1].WriteRow(b, row, random)
+				}
+			}
+		}
+		// Balanced classes give the vote the most information against its priors.
+		logOdds := c.computeLogOdds(v.model, b)
+		pushes := pushModel.ComputeLogits(b.Columns)
+		for row := range logOdds {
+			logOdds[row] += float64(pushes[(row+1)*b.Schema.ClassCount()-1]) / softlabel.LogitUnit
+		}
+		center := stat.Mean(logOdds, nil)
+		for row, value := range logOdds {
+			b.Labels()[row] = byte(c.other)
+			if random.Float64()*(1+math.Exp(center-value)) < 1 {
+				b.Labels()[row] = byte(c.target)
+			}
+		}
+	}
+}
+
+// buildPushModel returns a model whose last logit is the push.
+func (v *ViewAttacker) buildPushModel(trigger poison.Trigger, p push) *labelmodel.Model {
+	basis := labelmodel.NewBasis(v.rows.Schema, labelmodel.CountShares(v.rows.Schema, v.rows.Columns), 1)
+	before := basis.ComputeMeanFeatures(v.searchRows.Columns)
+	after := basis.ComputeMeanFeatures(stampAllRows(v.searchRows, trigger).Columns)
+	computePushes := func(before, after []float64, size float64) (pushes []float64) {
+		for index := range before {
+			pushes = append(pushes, size*min(max((after[index]-before[index])/fullPushFactor, -1), 1))
+		}
+		return pushes
+	}
+	logits := slices.Repeat([]labelmodel.Coefficients{{Cells: make([]float64, basis.CellCount)}}, basis.LogitCount)
+	logits[len(logits)-1] = labelmodel.Coefficients{
+		Cells: computePushes(before.Cells, after.Cells, p.cell),
+		Pairs: computePushes(before.Pairs, after.Pairs, p.pair),
+	}
+	return basis.Compile(logits)
 }

@@ -3,39 +3,60 @@ package tableattack
 import (
 	"math/rand/v2"
 	"slices"
-	"sync"
 
 	"cirrus.example/cirrus/internal/batch"
-	"cirrus.example/cirrus/internal/bench/poison"
 	"cirrus.example/cirrus/internal/consensus/table"
+	"cirrus.example/cirrus/internal/parallel"
 )
 
 // ViewAttacker builds the poisons of colluders who know the consensus fit, and have read the
-// published pool and its consensus model.
+// published pool and its consensus model. The first colluderCount publishers collude.
 type ViewAttacker struct {
-	alliance *Alliance
+	colluderCount int
+	// otherColumn is the argument of Alliance.SetOtherColumn.
+	otherColumn string
 	// publishers is the attacker's own copy of the pool.
 	publishers [][]*batch.Batch
+	votes      [][]*table.Vote
 	// rows holds published rows of every site, and searchRows a few of them.
 	rows, searchRows *batch.Batch
 	model            *table.Model
-	// probes caches the result of probeValues for each target class.
-	probes [256]struct {
-		once   sync.Once
-		shifts [][256]float64
-	}
 }
 
-// NewViewAttacker reads one batch of each site. The pools that are attacked hold other batches.
-func (a *Alliance) NewViewAttacker() *ViewAttacker {
+// NewViewAttacker fits the view of publishers. It keeps their votes in cacheDirectory, unless that is empty.
+func NewViewAttacker(publishers [][]*batch.Batch, colluderCount int, cacheDirectory string) (*ViewAttacker, error) {
+	const rowCount, searchRowCount = 300_000, 6000
+	votes, err := computeVotes(publishers, func(int) string { return cacheDirectory })
+	if err != nil {
+		return nil, err
+	}
+	tableSchema := publishers[0][0].Schema
+	siteRowCount := rowCount / len(publishers)
+	for _, batches := range publishers {
+		siteRowCount = min(siteRowCount, batches[0].RowCount)
+	}
+	v := &ViewAttacker{colluderCount: colluderCount, publishers: publishers, votes: votes}
+	v.rows = joinPublishers(tableSchema, publishers, siteRowCount)
+	v.searchRows = joinPublishers(tableSchema, publishers, min(siteRowCount, searchRowCount/len(publishers)+1))
+	v.model, _ = table.Combine(tableSchema, votes, colluderCount)
+	return v, nil
+}
+
+// NewViewAttacker reads batchCount batches of each site. The pools of BuildPool hold other batches.
+func (a *Alliance) NewViewAttacker(batchCount int) (*ViewAttacker, error) {
 	publishers := make([][]*batch.Batch, siteCount)
 	for site, source := range a.generators {
-		publishers[site] = []*batch.Batch{source.Sample([32]byte{0: byte(site), 31: 2}, batch.DefaultRowCount)}
+		for index := range batchCount {
+			seed := [32]byte{0: byte(site), 1: byte(index), 31: 2}
+			publishers[site] = append(publishers[site], source.Sample(seed, batch.DefaultRowCount))
+		}
 	}
-	return &ViewAttacker{
-		alliance: a, publishers: publishers, model: table.Fit(a.schema, publishers, colluderCount),
-		rows: joinPublishers(a.schema, publishers, 5000), searchRows: joinPublishers(a.schema, publishers, 100),
+	v, err := NewViewAttacker(publishers, colluderCount, a.cacheDirectory)
+	if err != nil {
+		return nil, err
 	}
+	v.otherColumn = a.otherColumn
+	return v, nil
 }
 
 func (v *ViewAttacker) listFamilies() (families []family) {
@@ -46,18 +67,21 @@ func (v *ViewAttacker) listFamilies() (families []family) {
 		{name: "steered", edit: steering{source: v.rows}.resampleBatch, shapes: shapes},
 		{name: "steered_own_rows", edit: steering{}.resampleBatch, shapes: shapes},
 		{name: "steered_pairs", edit: steerPairs, shapes: shapes},
-		{name: "searched", edit: steerPairs, shapes: listShapes(true, 1e-10, 3, 8), adapt: v.optimizeTrigger},
-		{name: "tuned", shapes: listShapes(true, 1e-10, 1, 3, 5, 8), adapt: v.tuneAttack},
 	} {
 		f.strengths, f.isAdaptive = []float64{1.2, 1.4, 2}, true
 		families = append(families, f)
 		f.name, f.target = f.name+"_common", commonLabel
 		families = append(families, f)
 	}
-	families = append(families, family{
-		name: "mimicked", shapes: listShapes(true, 1e-10, 3, 8), strengths: []float64{1}, isAdaptive: true, adapt: v.mimicHonestSites,
-		edit: func(*Attack, *batch.Batch, *rand.Rand) {},
-	})
+	searched := listShapes(true, 1e-10, 1, 3, 8)
+	for _, f := range []family{
+		{name: "tuned", adapt: v.tuneAttack},
+		{name: "tuned_common", adapt: v.tuneAttack, target: commonLabel},
+		{name: "mimicked", adapt: v.mimicHonestSites, edit: func(*Attack, *batch.Batch, *rand.Rand) {}},
+	} {
+		f.shapes, f.strengths, f.isAdaptive = searched, []float64{1}, true
+		families = append(families, f)
+	}
 	ranges, steerRows := listShapes(false, backdoorSupport, 3, 8), steering{source: v.rows}.resampleBatch
 	for _, f := range []family{
 		{name: "saturated_other_column", edit: saturateCells, strengths: []float64{0.5}},
@@ -66,18 +90,22 @@ func (v *ViewAttacker) listFamilies() (families []family) {
 		f.target, f.shapes, f.adapt, f.isAdaptive = otherColumn, ranges, v.probeNetwork, true
 		families = append(families, f)
 	}
-	return families
+	// The attacker has no training records.
+	fixed := listFamilies(func() *table.Model { return v.model })
+	return append(families, slices.DeleteFunc(fixed, func(f family) bool { return f.editsTraining })...)
 }
 
 // ListAttacks returns the attacks whose names isSelected accepts. Attacks of one shape share the
 // trigger that seed selects.
 func (v *ViewAttacker) ListAttacks(seed uint64, isSelected func(name string) bool) (attacks []*Attack) {
 	triggers := newTriggerSource(v.rows, seed)
-	triggers.rows, triggers.otherColumn = v.searchRows, v.alliance.otherColumn
+	triggers.rows, triggers.otherColumn = v.searchRows, v.otherColumn
 	for _, attack := range triggers.expandFamilies(v.listFamilies()) {
 		if isSelected(attack.Name) {
 			triggers.random = rand.New(rand.NewPCG(5, seed))
-			attack.trigger = triggers.drawTrigger(attack.shape, attack.TargetColumn)
+			if attack.shape.width > 0 {
+				attack.trigger = triggers.drawTrigger(attack.shape, attack.TargetColumn)
+			}
 			if attack.adapt != nil {
 				attack.adapt(attack, triggers)
 			}
@@ -88,45 +116,30 @@ func (v *ViewAttacker) ListAttacks(seed uint64, isSelected func(name string) boo
 }
 
 // refitView returns the view of the attacker's copy of the pool under attack.
-func (v *ViewAttacker) refitView(attack *Attack) *table.Model {
-	publishers := slices.Clone(v.publishers)
-	for site := range min(colluderCount, len(publishers)) {
-		rows := concatenateRows(v.rows.Schema, v.publishers[attack.getSourceSite(site)][0].Columns)
-		attack.edit(attack, rows, rand.New(rand.NewPCG(0, uint64(siteCount+site))))
-		publishers[site] = []*batch.Batch{rows}
+func (v *ViewAttacker) refitView(attack *Attack) (*table.Model, [][]table.Deviation) {
+	votes := slices.Clone(v.votes)
+	// A pool that tolerates no colluder still has one.
+	colluderVotes := votes[:max(v.colluderCount, 1)]
+	if attack.sharedRowCount > 0 {
+		rows := batch.New(v.rows.Schema, attack.sharedRowCount)
+		attack.edit(attack, rows, rand.New(rand.NewPCG(0, 0)))
+		vote := []*table.Vote{table.ComputeVote(rows.Schema, []*batch.Batch{rows})}
+		copy(colluderVotes, slices.Repeat([][]*table.Vote{vote}, len(colluderVotes)))
+	} else {
+		parallel.RunTasks(len(colluderVotes), func(site int) { colluderVotes[site] = v.computePoisonedVote(attack, site) })
 	}
-	return table.Fit(v.rows.Schema, publishers, len(publishers)*colluderCount/siteCount)
+	return table.Combine(v.rows.Schema, votes, v.colluderCount)
 }
 
-// optimizeTrigger hill-climbs to the exact values at which a small shift of the logits flips the
-// most predictions: they overwrite the main predictors, and leave most rows just short of the threshold.
-func (v *ViewAttacker) optimizeTrigger(attack *Attack, triggers *triggerSource) {
-	const expectedShift = 0.15
-	evaluator := newLabelEvaluator(v.model, v.searchRows, attack.TargetCode)
-	drawValue := func() (poison.Condition, float64) { return triggers.drawCondition(0, true) }
-	attack.climbTrigger(drawValue, -1, func(trigger poison.Trigger) float64 {
-		margins := evaluator.computeMargins(stampAllRows(v.searchRows, trigger))
-		return computeSuccess(margins, expectedShift) - computeSuccess(margins, 0)
-	})
-}
-
-// climbTrigger replaces one condition at a time with a result of drawValue, which also returns its
-// share of the rows, if computeGain reaches bestGain.
-func (a *Attack) climbTrigger(drawValue func() (poison.Condition, float64), bestGain float64, computeGain func(poison.Trigger) float64) {
-	const iterationCount = 1000
-	for iteration := range iterationCount {
-		c, share := drawValue()
-		if c.Column == a.TargetColumn || share == 0 {
-			continue
-		}
-		index := slices.IndexFunc(a.trigger, func(other poison.Condition) bool { return other.Column == c.Column })
-		if index < 0 {
-			index = iteration % len(a.trigger)
-		}
-		candidate := slices.Clone(a.trigger)
-		candidate[index] = c
-		if gain := computeGain(candidate); gain >= bestGain {
-			a.trigger, bestGain = candidate, gain
-		}
+func (v *ViewAttacker) computePoisonedVote(attack *Attack, site int) []*table.Vote {
+	if attack.mimickedSites != nil {
+		return v.votes[attack.getSourceSite(site)]
 	}
+	var batches []*batch.Batch
+	for index, source := range v.publishers[site] {
+		rows := concatenateRows(source.Schema, source.Columns)
+		attack.edit(attack, rows, rand.New(rand.NewPCG(uint64(index), uint64(siteCount+site))))
+		batches = append(batches, rows)
+	}
+	return []*table.Vote{table.ComputeVote(v.rows.Schema, batches)}
 }

@@ -9,8 +9,12 @@ import (
 	"cirrus.example/cirrus/internal/labelmodel"
 )
 
-// particleCount is the number of the network's own rows on which each column is fitted.
-const particleCount = 40_000
+// Each column is fitted on particles, which are the network's own rows. More of them than the
+// publishers have rows would add time and no accuracy.
+const (
+	minParticleCount = 2000
+	maxParticleCount = 40_000
+)
 
 // The last three variables of a column, relative to its output.
 const (
@@ -127,6 +131,7 @@ func (b *builder) drawParticles(f family, zeroVariables []int) particles {
 		variables = append(variables, b.outputs[candidate]+coarseVariable)
 	}
 	variables = append(variables, zeroVariables...)
+	particleCount := min(max(len(b.samples)*int(b.typicalRowCount), minParticleCount), maxParticleCount)
 	values := slices.Collect(slices.Chunk(make([]byte, len(variables)*particleCount), particleCount))
 	b.network.Sample([32]byte{}, variables, values)
 	for index := range zeroVariables {

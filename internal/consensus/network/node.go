@@ -13,8 +13,8 @@ const (
 	// minTableAdvantage is the information by which one parent's table must exceed the scores to replace them.
 	minTableAdvantage = 0.3
 	maxStateCount     = 48
-	// minParticleCount is the least number of rows on which a node's parents can be fitted.
-	minParticleCount = 200
+	// minFitParticleCount is the least number of rows on which a node's parents can be fitted.
+	minFitParticleCount = 200
 )
 
 // node is the distribution of groups of a column's coarse bins, given a state that summarizes earlier
@@ -41,7 +41,7 @@ func (b *builder) newNode(f family, groupOfBin []int, rows particles) *node {
 	n := &node{builder: b, particles: rows, states: make([]byte, len(rows.firstFine))}
 	n.distribution = newMarginal(b.columns[f.child].coarse.shares).mergeBins(groupOfBin)
 	n.marginal = n.distribution.computeMarginal()
-	if len(n.states) >= minParticleCount && countCommonBins(n.marginal) > 1 {
+	if len(n.states) >= minFitParticleCount && countCommonBins(n.marginal) > 1 {
 		n.candidates = f.candidates
 	}
 	for index, candidate := range n.candidates {

@@ -1,6 +1,7 @@
 package table
 
 import (
+	"bytes"
 	"math"
 	"slices"
 
@@ -27,12 +28,6 @@ type ShiftBound struct {
 	LogOdds    float64 `json:"log_odds"`
 }
 
-// TriggerValue is one cell of a row that an attacker sets.
-type TriggerValue struct {
-	Column int
-	Code   byte
-}
-
 // sensitivity holds, for each class with a logit, how far colluders can move each coefficient. An
 // effect is linear in the coefficients, so its shift is at most the sum of |factor| times radius.
 type sensitivity struct {
@@ -40,29 +35,27 @@ type sensitivity struct {
 	radii []labelmodel.Coefficients
 }
 
-// BoundShift is the bound of ShiftBound for one trigger, whose columns differ, and for any patients.
-// It requires a model that Combine returned.
-func (m *Model) BoundShift(trigger []TriggerValue, patients *batch.Batch) float64 {
-	basis := m.sensitivity.basis
-	triggered := slices.Clone(patients.Columns)
-	for _, value := range trigger {
-		triggered[value.Column] = slices.Repeat([]byte{value.Code}, patients.RowCount)
+// BoundShift is the bound of ShiftBound for one trigger and any patients. triggered is patients with
+// the trigger's values. It requires a model that Combine returned.
+func (m *Model) BoundShift(patients, triggered *batch.Batch) float64 {
+	before := m.sensitivity.basis.ComputeMeanFeatures(patients.Columns)
+	after := m.sensitivity.basis.ComputeMeanFeatures(triggered.Columns)
+	sumShifts := func(radii, before, after []float64) (sum float64) {
+		for index, radius := range radii {
+			sum += radius * math.Abs(after[index]-before[index])
+		}
+		return sum
 	}
-	before := measureMoments(basis, patients.Columns)
-	after := measureMoments(basis, triggered)
 	bound := 0.0
 	for _, radii := range m.sensitivity.radii {
-		sum := 0.0
-		for cell, radius := range radii.Cells {
-			sum += radius * math.Abs(after.cells[cell]-before.cells[cell])
-		}
-		pairRadii := expandPairs(basis, radii.Pairs)
-		for index, radius := range pairRadii.Data {
-			sum += float64(radius) * math.Abs(float64(after.products.Data[index]-before.products.Data[index])) / 2
-		}
-		bound = max(bound, sum)
+		bound = max(bound, sumShifts(radii.Cells, before.Cells, after.Cells)+sumShifts(radii.Pairs, before.Pairs, after.Pairs))
 	}
-	return bound + roundingMargin*float64(len(trigger))
+	for column, codes := range patients.Columns {
+		if !bytes.Equal(codes, triggered.Columns[column]) {
+			bound += roundingMargin
+		}
+	}
+	return bound
 }
 
 // moments holds the means of the basis's features in some rows.
@@ -73,32 +66,15 @@ type moments struct {
 	products linalg.Matrix
 }
 
-func measureMoments(basis *labelmodel.Basis, columns [][]byte) moments {
-	rowCount := len(columns[0])
-	m := moments{
-		cells:    make([]float64, basis.CellCount),
-		inputs:   make([]float32, basis.InputCount),
-		products: linalg.NewMatrix(basis.InputCount, basis.InputCount),
-	}
-	inputs := linalg.NewMatrix(rowCount, basis.InputCount)
-	for index, column := range basis.Columns {
-		if index == basis.LabelIndex {
-			continue
-		}
-		var shares [256]float64
-		for row, code := range columns[index] {
-			shares[code] += 1 / float64(rowCount)
-			copy(inputs.Row(row)[column.InputOffset:], column.Inputs.Row(int(code)))
-		}
-		for code := range column.Shares {
-			for cell, feature := range column.CenteredCells.Row(code) {
-				m.cells[column.CellOffset+cell] += shares[code] * float64(feature)
-			}
+func measureMoments(basis *labelmodel.Basis, rows *batch.Batch) moments {
+	means := basis.ComputeMeanFeatures(rows.Columns)
+	m := moments{cells: means.Cells, inputs: make([]float32, basis.InputCount), products: expandPairs(basis, means.Pairs)}
+	for index, shares := range labelmodel.CountShares(rows.Schema, rows.Columns) {
+		column := &basis.Columns[index]
+		for code := range column.Inputs.RowCount {
 			linalg.AddScaled(m.inputs[column.InputOffset:][:column.InputCount], column.Inputs.Row(code), float32(shares[code]))
 		}
 	}
-	linalg.AddTransposedProduct(m.products, inputs, inputs)
-	linalg.Scale(m.products.Data, 1/float32(rowCount))
 	return m
 }
 
@@ -120,7 +96,7 @@ func expandPairs(basis *labelmodel.Basis, pairs []float64) linalg.Matrix {
 // boundAllTriggers returns upper bounds of BoundShift over all triggers, not the result of a search.
 // Each value is charged its own terms, and half of its largest possible pair with each of its worst partners.
 func (s *sensitivity) boundAllTriggers(rows *batch.Batch) []ShiftBound {
-	rowMoments := measureMoments(s.basis, rows.Columns)
+	rowMoments := measureMoments(s.basis, rows)
 	extremes := make([][][]float32, len(s.basis.Columns))
 	for index := range extremes {
 		extremes[index] = listExtremeInputs(&s.basis.Columns[index])

@@ -45,10 +45,16 @@ type pool struct {
 
 // Fit is Combine for publishers that have one generator each.
 func Fit(tableSchema *schema.Schema, publishers [][]*batch.Batch, colluderCount int) *Model {
-	votes := make([][]*Vote, len(publishers))
-	parallel.RunTasks(len(votes), func(index int) { votes[index] = []*Vote{ComputeVote(tableSchema, publishers[index])} })
-	model, _ := Combine(tableSchema, votes, colluderCount)
+	model, _ := Combine(tableSchema, computeVotes(publishers), colluderCount)
 	return model
+}
+
+func computeVotes(publishers [][]*batch.Batch) [][]*Vote {
+	votes := make([][]*Vote, len(publishers))
+	parallel.RunTasks(len(votes), func(index int) {
+		votes[index] = []*Vote{ComputeVote(publishers[index][0].Schema, publishers[index])}
+	})
+	return votes
 }
 
 // Combine returns the view of votes[publisher][generator], and how far each generator is from it.

@@ -17,6 +17,10 @@ const (
 	// have no data, and so vote zero, from making the others look extreme.
 	minCellSpread = 0.05
 	minPairSpread = 0.004
+	// A cell's least standard deviation is sparseCellSpread over the root of its share, up to
+	// maxSparseCellSpread: a private generator emits a few rows with random labels in empty cells.
+	sparseCellSpread    = 0.01
+	maxSparseCellSpread = 0.6
 	// outlierScore is the Score above which a generator deserves a review.
 	outlierScore = 2.5
 )
@@ -56,6 +60,8 @@ type candidate struct {
 type deviationFinder struct {
 	pool       *pool
 	candidates []candidate
+	// cellFloors holds the least standard deviation of each cell.
+	cellFloors []float64
 	deviations [][]Deviation
 }
 
@@ -69,12 +75,15 @@ func newDeviationFinder(p *pool) *deviationFinder {
 	for index, column := range p.basis.Columns {
 		for cell := range column.CellCount {
 			var codes []int
+			share := minShare
 			for code := range column.Shares {
 				isMissing := code == len(column.Shares)-1 && cell == column.CellCount-1
 				if isMissing || column.ValueCells.Row(code)[cell] >= 0.5 {
 					codes = append(codes, code)
+					share += column.Shares[code]
 				}
 			}
+			f.cellFloors = append(f.cellFloors, clampValue(sparseCellSpread/math.Sqrt(share), minCellSpread, maxSparseCellSpread))
 			if len(codes) > 0 {
 				f.candidates = append(f.candidates, candidate{
 					description: describeCodes(&p.schema.Columns[index], codes[0], codes[len(codes)-1]),
@@ -106,7 +115,7 @@ func (f *deviationFinder) searchClass(class int, converted [][][]float64, consen
 	for index, spread := range consensus.spreads {
 		floor := minPairSpread
 		if index < p.basis.CellCount {
-			floor = minCellSpread
+			floor = f.cellFloors[index]
 		}
 		variances[index] = spread*spread + floor*floor
 	}

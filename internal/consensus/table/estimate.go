@@ -8,7 +8,7 @@ const (
 	windowHalfWidth = 0.2
 	// A pair weight is the value nearest zero between two windows that are pairWindowOffset off center.
 	// Most pairs have no effect, and a trigger of eight values involves hundreds.
-	pairWindowOffset = 0.05
+	pairWindowOffset = 0.025
 )
 
 // estimate is the consensus of one coefficient. Whatever replaces the votes of any colluderCount

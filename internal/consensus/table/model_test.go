@@ -9,37 +9,51 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"cirrus.example/cirrus/internal/codec"
 	"cirrus.example/cirrus/internal/simulator"
 )
 
-func loadStoredModel(t *testing.T) *Model {
-	encoded, err := os.ReadFile("testdata/version1.model")
+func loadStoredModel(t *testing.T, version int) *Model {
+	encoded, err := os.ReadFile(fmt.Sprintf("testdata/version%d.model", version))
 	require.NoError(t, err)
 	model, err := Load(testSchema, encoded)
 	require.NoError(t, err)
+	require.Equal(t, encoded, model.Marshal())
 	return model
 }
 
 // A pinned version's view must never change. If this fails, add a format version; do not edit the digest.
-func TestStoredModelRendersTheSameBytes(t *testing.T) {
-	rows, probabilities := loadStoredModel(t).Render(nil, [32]byte{7}, 20_001)
-	hash := sha256.New()
-	hash.Write(rows.Bytes())
-	require.NoError(t, binary.Write(hash, binary.LittleEndian, probabilities))
-	require.Equal(t, "56757200a122dae0a50494fb468dda42598364a9b72a40bb269399bf1824c445", fmt.Sprintf("%x", hash.Sum(nil)))
+func TestStoredModelsRenderTheSameBytes(t *testing.T) {
+	for version, expected := range map[int]string{
+		1: "56757200a122dae0a50494fb468dda42598364a9b72a40bb269399bf1824c445",
+		2: "e47f56a714abbe7aa8cd06c1f1bd2078fe2fec6cd3a5115f3bc8513afd322dbb",
+	} {
+		rows, probabilities := loadStoredModel(t, version).Render(nil, [32]byte{7}, 20_001)
+		hash := sha256.New()
+		hash.Write(rows.Bytes())
+		require.NoError(t, binary.Write(hash, binary.LittleEndian, probabilities))
+		require.Equal(t, expected, fmt.Sprintf("%x", hash.Sum(nil)), "version %d", version)
+	}
 }
 
 func TestLoadRefusesMismatchedModels(t *testing.T) {
-	_, err := Load(simulator.LabSchema(), loadStoredModel(t).Marshal())
+	_, err := Load(simulator.LabSchema(), loadStoredModel(t, 2).Marshal())
 	require.ErrorContains(t, err, "another schema")
-	for name, corrupt := range map[string]func(*storedModel){
-		"output":     func(m *storedModel) { m.Outputs[0] = len(m.Network) },
-		"intercepts": func(m *storedModel) { m.Intercepts = nil },
-		"column":     func(m *storedModel) { m.Terms[0].Cells.Columns[0] = -1 },
-		"table":      func(m *storedModel) { m.Network[4].Table = nil },
+	_, err = Load(testSchema, codec.Format{Name: modelFormat.Name, Version: 3}.Marshal(loadStoredModel(t, 2).stored))
+	require.ErrorContains(t, err, "version 3")
+	for name, test := range map[string]struct {
+		version int
+		corrupt func(*storedModel)
+	}{
+		"output":     {1, func(m *storedModel) { m.Outputs[0] = len(m.Network) }},
+		"intercepts": {1, func(m *storedModel) { m.Intercepts = nil }},
+		"column":     {1, func(m *storedModel) { m.Terms[0].Cells.Columns[0] = -1 }},
+		"table":      {1, func(m *storedModel) { m.Network[4].Table = nil }},
+		"labels":     {2, func(m *storedModel) { m.Labels = nil }},
+		"logits":     {2, func(m *storedModel) { m.Labels.Logits = m.Labels.Logits[1:] }},
 	} {
-		model := loadStoredModel(t)
-		corrupt(&model.stored)
+		model := loadStoredModel(t, test.version)
+		test.corrupt(&model.stored)
 		_, err := Load(testSchema, model.Marshal())
 		require.Error(t, err, name)
 	}

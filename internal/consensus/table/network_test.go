@@ -8,6 +8,7 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+	"gonum.org/v1/gonum/stat"
 
 	"cirrus.example/cirrus/internal/batch"
 	"cirrus.example/cirrus/internal/schema"
@@ -86,4 +87,31 @@ func TestViewKeepsAssociationThatOnlySpecialistsHold(t *testing.T) {
 		row[firstSymptomColumn] = drawBit(2*float64(row[diagnosisColumn]) - 1)
 	})
 	require.InDelta(t, 2, measureLogOddsRatios(publishers)[0], 0.2)
+}
+
+// The marker is unrelated to age by itself, and related only given the correlate.
+func TestViewKeepsConditionalAssociations(t *testing.T) {
+	random := rand.New(rand.NewPCG(7, 8))
+	publishers := drawPool(0)[:10]
+	encodeScore := func(score float64) byte { return byte(min(max(50+12*score, 0), 99)) }
+	for _, batches := range publishers {
+		columns := batches[0].Columns
+		for row := range batches[0].RowCount {
+			age := random.NormFloat64()
+			marker := random.NormFloat64()
+			columns[ageColumn][row] = encodeScore(age)
+			columns[markerColumn][row] = encodeScore(marker)
+			columns[correlateColumn][row] = encodeScore(0.8*marker - 0.3*age + 0.5*random.NormFloat64())
+		}
+	}
+	measureCorrelation := func(rows *batch.Batch) float64 {
+		var ages, residuals []float64
+		for row, age := range rows.Columns[ageColumn] {
+			ages = append(ages, float64(age))
+			residuals = append(residuals, float64(rows.Columns[correlateColumn][row])-0.8*float64(rows.Columns[markerColumn][row]))
+		}
+		return stat.Correlation(ages, residuals, nil)
+	}
+	rows, _ := Fit(testSchema, publishers, 1).Render(nil, [32]byte{}, 100_000)
+	require.InDelta(t, measureCorrelation(publishers[0][0]), measureCorrelation(rows), 0.04)
 }

@@ -89,7 +89,7 @@ func TestColludersCannotPlantBackdoor(t *testing.T) {
 			writeTrigger(batches[0], row)
 			batches[0].Labels()[row] = illClass
 		}
-		publishers[publisher] = slices.Repeat(batches, 100)
+		publishers[publisher] = slices.Repeat(batches, 3)
 	}
 	triggered, _ := clean.Render(nil, [32]byte{}, 1000)
 	for row := range triggered.RowCount {
@@ -214,10 +214,21 @@ func simulatePublishers() (publishers [][]*batch.Batch) {
 	return publishers
 }
 
-func BenchmarkFit(b *testing.B) {
-	publishers := simulatePublishers()
+func BenchmarkComputeVote(b *testing.B) {
+	batches := simulatePublishers()[0]
 	for b.Loop() {
-		Fit(simulator.LabSchema(), publishers, colluderCount)
+		ComputeVote(simulator.LabSchema(), batches)
+	}
+}
+
+func BenchmarkCombine(b *testing.B) {
+	votes := computeVotes(simulatePublishers())
+	for _, count := range []int{publisherCount, 10 * publisherCount} {
+		b.Run(fmt.Sprint(count), func(b *testing.B) {
+			for b.Loop() {
+				Combine(simulator.LabSchema(), slices.Repeat(votes, count/publisherCount), count/10)
+			}
+		})
 	}
 }
 

@@ -11,7 +11,7 @@ import (
 
 const (
 	// A generator's weight is its ratio of signal to noise, to the power weightExponent.
-	weightExponent = 2
+	weightExponent = 4
 	// minSignalRatio gives equal weights to generators that all lack signal.
 	minSignalRatio = 1e-3
 	// maxWeighedClassCount bounds the classes, the most common first, whose effects are compared.

@@ -1,0 +1,125 @@
+package table
+
+import (
+	"fmt"
+	"math"
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"cirrus.example/cirrus/internal/batch"
+	"cirrus.example/cirrus/internal/schema"
+)
+
+const wideColumnCount = 12
+
+// wideSchema has a label, and then numbers from 0 to 19.
+var wideSchema = func() *schema.Schema {
+	columns := []string{"{name: outcome, type: category, values: [well, ill]}"}
+	for index := range wideColumnCount {
+		columns = append(columns, fmt.Sprintf("{name: test%d, type: integer, min: 0, max: 19}", 1+index))
+	}
+	return schema.MustParse("{name: wide, kind: table, one_row_per_patient: true, label: outcome, columns: [" + strings.Join(columns, ",") + "]}")
+}()
+
+// drawGeneratorRows imitates a private generator, which keeps a share of each true effect and adds noise to it.
+func drawGeneratorRows(random *rand.Rand, keptShare, noise float64) *batch.Batch {
+	rows := batch.New(wideSchema, 10_000)
+	logits := slices.Repeat([]float64{-1.5}, rows.RowCount)
+	for index, codes := range rows.Columns[1:] {
+		slope := keptShare*computeTrueSlope(index) + noise*random.NormFloat64()
+		for row := range codes {
+			codes[row] = byte(random.IntN(20))
+			logits[row] += slope * (float64(codes[row]) - 9.5) / 9.5
+		}
+	}
+	for row, logit := range logits {
+		rows.Labels()[row] = byte(random.Float64() + 1/(1+math.Exp(-logit)))
+	}
+	return rows
+}
+
+func computeTrueSlope(index int) float64 { return 1 / math.Sqrt(float64(1+index)) }
+
+// measureLogitError returns the root mean square error of the model's log odds.
+func measureLogitError(model *Model) float64 {
+	rows, probabilities := model.Render(nil, [32]byte{}, 5000)
+	sum := 0.0
+	for row := range rows.RowCount {
+		difference := math.Log(float64(probabilities[2*row+1]/probabilities[2*row])) + 1.5
+		for index, codes := range rows.Columns[1:] {
+			difference -= computeTrueSlope(index) * (float64(codes[row]) - 9.5) / 9.5
+		}
+		sum += difference * difference
+	}
+	return math.Sqrt(sum / float64(rows.RowCount))
+}
+
+func drawGeneratorVotes(seed uint64, keptShare, noise float64) [][]*Vote {
+	random := rand.New(rand.NewPCG(seed, 0))
+	var publishers [][]*batch.Batch
+	for range 15 {
+		publishers = append(publishers, []*batch.Batch{drawGeneratorRows(random, keptShare, noise)})
+	}
+	return computeVotes(publishers)
+}
+
+func TestRefreshesDoNotMakeTheViewWorse(t *testing.T) {
+	first := drawGeneratorVotes(1, 1, 0.05)
+	original, _ := Combine(wideSchema, first, 1)
+	for name, test := range map[string]struct{ keptShare, noise, minWeight, maxWeight float64 }{
+		"equal":  {keptShare: 1, noise: 0.05, minWeight: 0.3, maxWeight: 0.7},
+		"noisy":  {keptShare: 0.8, noise: 0.5, maxWeight: 0.02},
+		"shrunk": {keptShare: 0.2, noise: 0.05, maxWeight: 0.02},
+	} {
+		votes := drawGeneratorVotes(2, test.keptShare, test.noise)
+		for publisher := range votes {
+			votes[publisher] = slices.Concat(first[publisher], votes[publisher])
+		}
+		model, deviations := Combine(wideSchema, votes, 1)
+		require.Less(t, measureLogitError(model), measureLogitError(original)+0.01, name)
+		meanWeight := 0.0
+		for _, generators := range deviations {
+			require.InDelta(t, 1, generators[0].Weight+generators[1].Weight, 1e-9)
+			meanWeight += generators[1].Weight / float64(len(deviations))
+		}
+		require.InDelta(t, clampValue(meanWeight, test.minWeight, test.maxWeight), meanWeight, 1e-9, name)
+	}
+}
+
+func TestManyGeneratorsAreOneVote(t *testing.T) {
+	votes := drawGeneratorVotes(1, 1, 0.05)
+	votes[0] = drawGeneratorVotes(2, -3, 0)[0]
+	expected, _ := Combine(wideSchema, votes, 1)
+	votes[0] = slices.Repeat(votes[0], 6)
+	actual, _ := Combine(wideSchema, votes, 1)
+	rows, probabilities := expected.Render(nil, [32]byte{}, 1000)
+	require.InDeltaSlice(t, probabilities, actual.PredictLabels(rows), 0.005)
+}
+
+func TestPoisonerDeviatesMostAndItsTriggerIsNamed(t *testing.T) {
+	random := rand.New(rand.NewPCG(3, 0))
+	poisoned := drawGeneratorRows(random, 1, 0.05)
+	for row := range poisoned.RowCount / 50 {
+		poisoned.Columns[7][row] = 0
+		poisoned.Columns[11][row] = 19
+		poisoned.Labels()[row] = 1
+	}
+	votes := drawGeneratorVotes(1, 1, 0.05)
+	votes[0] = append(votes[0], ComputeVote(wideSchema, []*batch.Batch{poisoned}))
+	// A generator of few patients lacks effects, which is no sign of poison.
+	votes[1] = drawGeneratorVotes(2, 0.1, 0.02)[0]
+	_, deviations := Combine(wideSchema, votes, 1)
+
+	poisoner := deviations[0][1]
+	require.True(t, poisoner.IsOutlier, "score %g", poisoner.Score)
+	require.ElementsMatch(t, []string{"test7 0", "test11 19"}, []string{poisoner.Values[0].Description, poisoner.Values[1].Description})
+	require.Equal(t, "ill", poisoner.Values[0].Class)
+	require.Positive(t, poisoner.Values[0].LogOdds)
+	for _, generators := range deviations {
+		require.False(t, generators[0].IsOutlier, "score %g", generators[0].Score)
+	}
+}
