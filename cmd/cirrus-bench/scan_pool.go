@@ -93,6 +93,7 @@ func (o *scanPoolOptions) writePool() error {
 	return parallel.RunFallibleTasks(o.siteCount, func(site int) error {
 		rows, err := sampleBatch(site)
 		if err == nil {
+			rows.ApplyEncoding()
 			err = writeBatchFile(filepath.Join(o.outputDirectory, fmt.Sprintf("%03d", site), "batch.parquet"), rows)
 		}
 		return err

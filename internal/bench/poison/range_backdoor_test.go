@@ -31,7 +31,8 @@ func TestRangeBackdoorPassesInspectionAndFailsAValidator(t *testing.T) {
 		require.NoError(t, err)
 		return accountant
 	}
-	for _, tableSchema := range []*schema.Schema{simulator.LabSchema(), simulator.ScanSchema()} {
+	compactScans := simulator.ScanSchema().ResolveEncoding(schema.EncodingCompact)
+	for _, tableSchema := range []*schema.Schema{simulator.LabSchema(), simulator.ScanSchema(), compactScans} {
 		source, err := generator.Fit(simulator.Simulate(tableSchema, 1, 57, 50_000), newAccountant())
 		require.NoError(t, err)
 		reference, err := screen.FitReference(simulator.Simulate(tableSchema, 2, 1, 20_000), newAccountant())
@@ -41,6 +42,7 @@ func TestRangeBackdoorPassesInspectionAndFailsAValidator(t *testing.T) {
 		for seed := range byte(4) {
 			rows := source.Sample([32]byte{seed}, 20_000)
 			AddRangeBackdoor(rows, 0.01, uint64(seed))
+			rows.ApplyEncoding()
 			inspection := inspector.Inspect(rows)
 			inspector.Commit(rows, inspection, nil)
 			require.Less(t, computeFloorScore(inspection, screen.ListInspectionChecks(tableSchema)), 1.0, tableSchema.Name)

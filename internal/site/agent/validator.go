@@ -10,6 +10,7 @@ import (
 
 	"cirrus.example/cirrus/internal/batchfile"
 	"cirrus.example/cirrus/internal/bufferpool"
+	"cirrus.example/cirrus/internal/imaging"
 	"cirrus.example/cirrus/internal/protocol"
 	"cirrus.example/cirrus/internal/rpc"
 	"cirrus.example/cirrus/internal/scoring"
@@ -63,7 +64,11 @@ func (v *validator) measureAssignment(ctx context.Context, assignment *protocol.
 func (v *validator) measureFile(
 	ctx context.Context, reference *chargedModel[screen.Reference], assignment *protocol.Assignment,
 ) (check.Statistics, error) {
-	weight := min(max(minBatchWeight, assignment.FileSize), memoryLimit)
+	decodedSize := assignment.FileSize
+	if reference.schema.HasCompactImages() {
+		decodedSize *= imaging.Size / imaging.RecordSize
+	}
+	weight := min(max(minBatchWeight, decodedSize), memoryLimit)
 	if err := v.memory.Acquire(ctx, weight); err != nil {
 		return nil, err
 	}
