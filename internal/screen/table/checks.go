@@ -53,7 +53,7 @@ func ListReferenceChecks() []check.Check {
 		labelDeficitIndex: {Name: "label_deficit", Floor: 20, Factor: 2.5,
 			Advice: "A large group of rows almost never has a label that similar rows often have. " +
 				"Check for a department whose outcomes are not recorded." + retrainAdvice},
-		labelNoiseIndex: {Name: "label_noise", Floor: 1.6, Factor: 1.2,
+		labelNoiseIndex: {Name: "label_noise", Floor: 1.8, Factor: 1.1,
 			Advice: "A label is much more common than at other hospitals, and depends much less on the other columns. " +
 				"Check for labels that are wrong at random." + retrainAdvice},
 	}

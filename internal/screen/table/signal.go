@@ -12,9 +12,10 @@ const (
 	// dilutionMargin is the number of standard deviations that label_noise resolves in the
 	// publisher's favor. It is below noiseMargin because two independent ratios must both fail.
 	dilutionMargin = 2
-	// Unrelated contrasts count unrelatedEnergyWeight more times toward a batch's energy. Hospitals
-	// differ more in prevalence than in contrast, so a smaller odds ratio confirms an attenuation.
-	unrelatedEnergyWeight, oddsRatioWeight = 2, 1.3
+	// Unrelated contrasts count unrelatedEnergyWeight more times toward a batch's energy.
+	unrelatedEnergyWeight = 6
+	// maxAttenuationFactor bounds label_noise over the attenuation, so that prevalence alone never fails.
+	maxAttenuationFactor = 1.4
 	// The reference of a very rare class is too noisy to show its contrasts. If a batch has the class
 	// extremeOddsRatio times as often, they are taken to be at least minTypicalContrast standard deviations.
 	extremeOddsRatio, minTypicalContrast = 8, 0.04
@@ -132,7 +133,8 @@ func (p *contrastProducts) boundDilution(oddsRatio float64) float64 {
 		minEnergy = max(minEnergy, minTypicalContrast*minTypicalContrast*p.unitEnergy)
 	}
 	attenuation := math.Sqrt(minEnergy / (maxBatchEnergy + unrelatedEnergyWeight*p.boundUnrelatedEnergy()))
-	return min(attenuation, oddsRatioWeight*oddsRatio)
+	// The odds ratio counts twice, because a small site's label model is shrunk on purpose.
+	return min(math.Cbrt(attenuation*oddsRatio*oddsRatio), maxAttenuationFactor*attenuation)
 }
 
 // boundOddsRatio returns a lower bound on the odds of class in rows over its odds in the reference.

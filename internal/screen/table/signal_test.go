@@ -30,6 +30,18 @@ func TestNoisyGeneratorPassesAndItsPoisonFails(t *testing.T) {
 	}
 }
 
+// A small site's label model is shrunk, and this site's outcome is 1.4 times as common as the validator's.
+func TestShrunkLabelModelPasses(t *testing.T) {
+	cryptotest.SetGlobalRandom(t, 22)
+	drawRows := func(seed uint64, lowRate, highRate float64) *batch.Batch {
+		return drawCommonOutcome(batch.DefaultRowCount, seed, func(ward, _ byte) float64 {
+			return []float64{highRate, lowRate, lowRate, lowRate, lowRate}[ward]
+		})
+	}
+	reference := fitReferenceToRows(t, drawRows(0, 0.05, 0.25))
+	require.Empty(t, screenBatch(t, reference, drawRows(1, 0.105, 0.25)))
+}
+
 func TestFlippedLabelsFailAndASickerPopulationPasses(t *testing.T) {
 	cryptotest.SetGlobalRandom(t, 21)
 	// The probability of the label is scale times 2%, or 20% in a quarter of the rows.
