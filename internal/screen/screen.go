@@ -74,6 +74,14 @@ func Summarize(b *batch.Batch, seed [32]byte) []byte {
 	return table.Summarize(b, seed)
 }
 
+// InspectAndSummarize returns the results of inspector.Inspect and Summarize, which share work.
+func InspectAndSummarize(inspector Inspector, b *batch.Batch, seed [32]byte) (check.Statistics, []byte) {
+	if tableInspector, isTable := inspector.(*table.Inspector); isTable {
+		return tableInspector.InspectAndSummarize(b, seed)
+	}
+	return inspector.Inspect(b), Summarize(b, seed)
+}
+
 // NewInspector returns an Inspector that has seen no batch.
 func NewInspector(tableSchema *schema.Schema) Inspector {
 	if tableSchema.Kind == schema.KindScan {

@@ -40,13 +40,21 @@ type siteInspections struct {
 	committedDigests *lru.Cache[digest.Digest, struct{}]
 }
 
+// inspection is the result of a storage node's work on one batch.
+type inspection struct {
+	statistics check.Statistics
+	// summary is what validators score in place of the batch, or nil if they need the file.
+	summary []byte
+	// The caller runs commit, while the batch is still valid, if the release may have been registered.
+	commit func(thresholds []float64)
+}
+
 func newInspectionCache() *inspectionCache {
 	return &inspectionCache{sites: map[[2]string]*siteInspections{}}
 }
 
-// inspectBatch requires that the ledger has matched the manifest's generator to its table. The
-// caller runs commit, while rows is still valid, if the release may have been registered.
-func (c *inspectionCache) inspectBatch(manifest *protocol.Manifest, rows *batch.Batch) (statistics check.Statistics, commit func(thresholds []float64)) {
+// inspectBatch requires that the ledger has matched the manifest's generator to its table.
+func (c *inspectionCache) inspectBatch(manifest *protocol.Manifest, rows *batch.Batch) inspection {
 	c.mutex.Lock()
 	key := [2]string{manifest.Site, manifest.Table}
 	site := c.sites[key]
@@ -64,8 +72,11 @@ func (c *inspectionCache) inspectBatch(manifest *protocol.Manifest, rows *batch.
 		site.inspectors.Add(manifest.GeneratorID, inspector)
 	}
 	c.mutex.Unlock()
-	statistics = inspector.Inspect(rows)
-	return statistics, func(thresholds []float64) {
+
+	var seed [32]byte
+	_, _ = rand.Read(seed[:]) // It never fails.
+	statistics, summary := screen.InspectAndSummarize(inspector, rows, seed)
+	commit := func(thresholds []float64) {
 		// The ledger fails no calibration batch, so one could otherwise consume a failed window.
 		if manifest.IsCalibration {
 			return
@@ -74,13 +85,7 @@ func (c *inspectionCache) inspectBatch(manifest *protocol.Manifest, rows *batch.
 			inspector.Commit(rows, statistics, thresholds)
 		}
 	}
-}
-
-// summarizeBatch returns what validators score in place of rows, or nil if they need the file.
-func (n *Node) summarizeBatch(rows *batch.Batch) []byte {
-	var seed [32]byte
-	_, _ = rand.Read(seed[:]) // It never fails.
-	return screen.Summarize(rows, seed)
+	return inspection{statistics, summary, commit}
 }
 
 // assignInspector returns the inspector of a new generator. A site can declare a generator at a

@@ -40,7 +40,7 @@ func (i *countingInspector) Commit(*batch.Batch, check.Statistics, []float64) { 
 
 func TestRetriedUploadSeesTheCurrentWindowAndCommitsOnce(t *testing.T) {
 	cache, rows := newInspectionCache(), batch.New(simulator.LabSchema(), 100)
-	inspectContent := func(index byte) (check.Statistics, func([]float64)) {
+	inspectContent := func(index byte) inspection {
 		return cache.inspectBatch(&protocol.Manifest{Site: "site", Table: "labs", ContentDigest: digest.Digest{index}}, rows)
 	}
 	inspectContent(0)
@@ -48,12 +48,11 @@ func TestRetriedUploadSeesTheCurrentWindowAndCommitsOnce(t *testing.T) {
 
 	inspectContent(1) // An abandoned upload.
 	for _, expected := range []float64{0, 1} {
-		statistics, commit := inspectContent(2)
-		require.Equal(t, check.Statistics{expected}, statistics)
-		commit(nil)
+		inspected := inspectContent(2)
+		require.Equal(t, check.Statistics{expected}, inspected.statistics)
+		inspected.commit(nil)
 	}
-	statistics, _ := inspectContent(1)
-	require.Equal(t, check.Statistics{1}, statistics)
+	require.Equal(t, check.Statistics{1}, inspectContent(1).statistics)
 }
 
 func TestCalibrationBatchDoesNotAdvanceTheWindow(t *testing.T) {
@@ -62,7 +61,6 @@ func TestCalibrationBatchDoesNotAdvanceTheWindow(t *testing.T) {
 	cache.inspectBatch(manifest, rows)
 	cache.sites[[2]string{"site", "labs"}].inspectors.Add(digest.Digest{}, inspector)
 
-	_, commit := cache.inspectBatch(manifest, rows)
-	commit(nil)
+	cache.inspectBatch(manifest, rows).commit(nil)
 	require.Zero(t, inspector.commitCount)
 }

@@ -10,11 +10,9 @@ import (
 	"cirrus.example/cirrus/internal/batchfile"
 	"cirrus.example/cirrus/internal/bufferpool"
 	"cirrus.example/cirrus/internal/digest"
-	"cirrus.example/cirrus/internal/panel"
 	"cirrus.example/cirrus/internal/protocol"
 	"cirrus.example/cirrus/internal/rpc"
 	"cirrus.example/cirrus/internal/schema"
-	"cirrus.example/cirrus/internal/screen/check"
 	"cirrus.example/cirrus/internal/storage/admission"
 	"cirrus.example/cirrus/internal/storage/filecache"
 )
@@ -124,12 +122,9 @@ func (n *Node) publishBatch(ctx context.Context, upload *admission.Upload, manif
 	if err := upload.EnterStage(admission.StageProcessing); err != nil {
 		return nil, err
 	}
-	var inspection check.Statistics
-	var summary []byte
-	var commitInspection func(thresholds []float64)
+	var inspected inspection
 	waitForInspection := startInspection(&manifest.Statement, func() {
-		inspection, commitInspection = n.inspections.inspectBatch(&manifest.Statement, rows)
-		summary = n.summarizeForPanel(table, &manifest.Statement, rows, inspection)
+		inspected = n.inspections.inspectBatch(&manifest.Statement, rows)
 	})
 	defer func() { _ = waitForInspection() }() // The caller recycles rows.
 
@@ -149,23 +144,12 @@ func (n *Node) publishBatch(ctx context.Context, upload *admission.Upload, manif
 		if ctx.Err() != nil {
 			return protocol.NewError(protocol.CodeUnavailable, "the upload ended before its registration: %v", ctx.Err())
 		}
-		registration.Layout, registration.Inspection = layout, inspection
+		registration.Layout, registration.Inspection = layout, inspected.statistics
 		_ = upload.EnterStage(admission.StageRegistering) // This stage does not wait.
-		release, err = n.panels.RegisterRelease(ctx, registration, summary)
+		release, err = n.panels.RegisterRelease(ctx, registration, inspected.summary)
 		if err == nil || protocol.IsTransient(err) {
-			commitInspection(table.InspectionThresholds)
+			inspected.commit(table.InspectionThresholds)
 		}
 		return err
 	})
-}
-
-// summarizeForPanel returns nil if the release will have no panel.
-func (n *Node) summarizeForPanel(table *protocol.Table, manifest *protocol.Manifest, rows *batch.Batch, inspection check.Statistics) []byte {
-	// During an upgrade, the table has fewer checks than this release.
-	inspection = inspection[:min(len(inspection), len(table.InspectionThresholds))]
-	hasPanel := manifest.IsCalibration || panel.IsPassing(inspection, table.InspectionThresholds)
-	if !hasPanel {
-		return nil
-	}
-	return n.summarizeBatch(rows)
 }

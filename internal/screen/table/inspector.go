@@ -47,9 +47,26 @@ var valueScanPool bufferpool.Scratch[valueScan]
 // Inspect returns the statistics of ListInspectionChecks. It does not retain b.
 func (i *Inspector) Inspect(b *batch.Batch) check.Statistics {
 	scan := valueScanPool.Get()
-	result := scan.measureValues(i.schema, b.Columns, batchVisitFactor, noClass)
+	defer valueScanPool.Put(scan)
+	scan.countColumns(i.schema, b.Columns, i.schema.ClassCount())
+	defer scan.releaseColumns()
+	return i.inspectRows(scan)
+}
+
+// InspectAndSummarize returns the results of Inspect and Summarize, from one count of b's columns.
+func (i *Inspector) InspectAndSummarize(b *batch.Batch, seed [32]byte) (check.Statistics, []byte) {
+	scan := valueScanPool.Get()
+	defer valueScanPool.Put(scan)
+	buffers := measurePool.Get()
+	defer measurePool.Put(buffers)
+	scan.countColumns(i.schema, b.Columns, i.schema.ClassCount())
+	defer scan.releaseColumns()
+	return i.inspectRows(scan), summarizeRows(&scan.countedRows, &buffers.search, seed)
+}
+
+func (i *Inspector) inspectRows(scan *valueScan) check.Statistics {
+	result := scan.measureValues(batchVisitFactor, noClass)
 	repeatRatio := scan.repeats.measureRepeats(&scan.countedRows, scan.pairs.partners.tiles)
-	valueScanPool.Put(scan)
 
 	i.mutex.Lock()
 	window := i.windowResult
@@ -124,7 +141,9 @@ func (i *Inspector) extendWindow(b *batch.Batch, rows []uint32) []uint32 {
 func (i *Inspector) flushWindow(thresholds []float64) {
 	scan := valueScanPool.Get()
 	defer valueScanPool.Put(scan)
-	result := scan.measureValues(i.schema, i.window, windowVisitFactor, i.thinnedClass)
+	scan.countColumns(i.schema, i.window, i.schema.ClassCount())
+	defer scan.releaseColumns()
+	result := scan.measureValues(windowVisitFactor, i.thinnedClass)
 	// One calibration batch fills no window, so a window gets the allowance that calibration gave to batches.
 	result.label /= max(1, thresholds[valueLabelIndex]/valueLabelFloor)
 	result.pair /= max(1, thresholds[valuePairIndex]/valuePairFloor)

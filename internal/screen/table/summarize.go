@@ -50,23 +50,24 @@ type summarizer struct {
 // Summarize searches b once, and returns the input of Reference.MeasureSummary. The publisher must not
 // know seed. It returns nil if only Reference.Measure can score b.
 func Summarize(b *batch.Batch, seed [32]byte) []byte {
-	featureCount, classCount := len(b.Schema.Columns)-1, b.Schema.ClassCount()
-	// Each reference merges classes in its own way.
-	if classCount > searchBudget/featureCount {
-		return nil
-	}
 	buffers := measurePool.Get()
 	defer measurePool.Put(buffers)
-	rows := &buffers.rows
-	rows.countColumns(b.Schema, b.Columns, classCount)
-	defer rows.releaseColumns()
+	buffers.rows.countColumns(b.Schema, b.Columns, b.Schema.ClassCount())
+	defer buffers.rows.releaseColumns()
+	return summarizeRows(&buffers.rows, &buffers.search, seed)
+}
 
+func summarizeRows(rows *countedRows, search *subgroupSearch, seed [32]byte) []byte {
+	// Each reference merges classes in its own way.
+	if len(rows.classCounts) > searchBudget/len(rows.features) {
+		return nil
+	}
 	s := &summarizer{
-		subgroupSearch: &buffers.search, random: rand.New(rand.NewChaCha8(seed)),
+		subgroupSearch: search, random: rand.New(rand.NewChaCha8(seed)),
 		floors: check.CalibrateThresholds(ListReferenceChecks(), nil, 0),
 	}
 	s.chooseBins(rows)
-	result := summary{Schema: b.Schema.Digest(), Counts: encodeCounts(rows), BinCount: len(s.featureOfSet)}
+	result := summary{Schema: rows.schema.Digest(), Counts: encodeCounts(rows), BinCount: len(s.featureOfSet)}
 	for _, class := range listScannedClasses(rows) {
 		s.candidates = s.candidates[:0]
 		s.indexRows(rows, class, s.fitBatchModel(rows, class), s.random.Float64())

@@ -30,6 +30,9 @@ func TestSummaryHasExactHistogramsAndFewRows(t *testing.T) {
 	}
 	require.Less(t, len(Summarize(b, [32]byte{})), len(b.Bytes())/10)
 	require.Equal(t, Summarize(b, [32]byte{1}), Summarize(b, [32]byte{1}))
+	inspection, summary := NewInspector(b.Schema).InspectAndSummarize(b, [32]byte{1})
+	require.Equal(t, NewInspector(b.Schema).Inspect(b), inspection)
+	require.Equal(t, Summarize(b, [32]byte{1}), summary)
 	require.NotEqual(t, Summarize(b, [32]byte{1}), Summarize(b, [32]byte{2}))
 }
 

@@ -1,10 +1,6 @@
 package table
 
-import (
-	"math"
-
-	"cirrus.example/cirrus/internal/schema"
-)
+import "math"
 
 const (
 	// minFineLevelCount is the number of levels above which adjacent values of a column are
@@ -53,12 +49,10 @@ type valueScan struct {
 	repeats repeatScan
 }
 
-// measureValues limits the search for pairs to visitFactor times the row count in all minority
+// measureValues requires countColumns. It limits the search for pairs to visitFactor times the row count in all minority
 // classes together, and majorityVisitFactor times in the majority class. It skips thinnedClass,
 // of which a window holds hardly more rows than one batch, and often far fewer.
-func (s *valueScan) measureValues(tableSchema *schema.Schema, columns [][]byte, visitFactor float64, thinnedClass int) valueStatistics {
-	s.countColumns(tableSchema, columns, tableSchema.ClassCount())
-	defer s.releaseColumns()
+func (s *valueScan) measureValues(visitFactor float64, thinnedClass int) valueStatistics {
 	rankedColumns := s.pairs.partners.rankColumns(&s.countedRows)
 	s.pairs.partners.interleaveColumns(&s.countedRows)
 	var result valueStatistics
