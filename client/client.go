@@ -9,9 +9,13 @@
 //		file, err := view.ReadBatch(ctx, batch, nil) // A Parquet file.
 //	}
 //
+// Opening a view costs the same at any history. View.GetBatches reads batches in any order, and
+// Selection.DrawnRowCount draws any number of consensus rows.
+//
 // The client verifies checkpoint signatures, that each version extends the earlier ones, that
-// each entry belongs to its version, and every file digest. It fails over between nodes, and a
-// pinned version needs no coordinator. All types are safe for concurrent use.
+// each entry belongs to its version, and every file digest. It computes consensus rows from their
+// verified model. It fails over between nodes, and a pinned version needs no coordinator. All types
+// are safe for concurrent use. Test for ErrNotReady and the other errors with errors.Is.
 package client
 
 import (
@@ -24,7 +28,9 @@ import (
 
 	lru "github.com/hashicorp/golang-lru/v2"
 	"golang.org/x/mod/sumdb/tlog"
+	"golang.org/x/sync/singleflight"
 
+	"cirrus.example/cirrus/internal/diskcache"
 	"cirrus.example/cirrus/internal/poollog"
 	"cirrus.example/cirrus/internal/protocol"
 	"cirrus.example/cirrus/internal/rpc"
@@ -47,25 +53,30 @@ const (
 )
 
 const (
-	// optionalCallTimeout bounds a coordinator call without which a pinned read can proceed.
+	// optionalCallTimeout bounds a call that needs a leader, and without which a pinned read can proceed.
 	optionalCallTimeout = 2 * time.Second
 	cachedPageCount     = 256
 	// modelTimeout outlasts a scan fit in progress and the next one, on a slow node.
-	modelTimeout      = 5 * time.Minute
-	modelPollInterval = 200 * time.Millisecond
+	modelTimeout = 5 * time.Minute
+	// minModelPollInterval matters during an upgrade, when a node of release 0.3.0 answers a long poll at once.
+	minModelPollInterval = 200 * time.Millisecond
 )
 
 // Client is a connection to the pool.
 type Client struct {
-	rpc        *rpc.Client
-	nodes      *transfer.Nodes
-	pages      *lru.Cache[int64, *page]
-	renderer   *viewrender.Renderer
-	stop       context.CancelFunc
-	background sync.WaitGroup
-	// opened ends once the first directory has arrived, or after openTimeout.
-	opened context.Context
+	rpc      *rpc.Client
+	nodes    *transfer.Nodes
+	pages    *lru.Cache[int64, *page]
+	renderer *viewrender.Renderer
+	// files is nil without WithDiskCache.
+	files *diskcache.Cache
+	// schemas maps a table's name to its *Schema.
+	schemas sync.Map
 
+	stop                context.CancelFunc
+	background          sync.WaitGroup
+	slowCalls           chan struct{}
+	addressCalls        singleflight.Group
 	unknownModelWarning sync.Once
 
 	mutex sync.Mutex
@@ -74,13 +85,25 @@ type Client struct {
 	trusted tlog.Tree
 }
 
+// Option configures a Client.
+type Option func(*Client)
+
+// WithDiskCache keeps up to capacity bytes of models and published batches in directory, which
+// processes may share. If it is not writable, every read downloads.
+func WithDiskCache(directory string, capacity int64) Option {
+	return func(c *Client) { c.files = diskcache.New(directory, capacity) }
+}
+
 // Open loads the profile directory of any member. The caller must call Close.
-func Open(profileDirectory string) (*Client, error) {
+func Open(profileDirectory string, options ...Option) (*Client, error) {
 	rpcClient, err := rpc.OpenClient(profileDirectory)
 	if err != nil {
 		return nil, err
 	}
-	client := &Client{rpc: rpcClient, nodes: transfer.NewNodes(rpcClient)}
+	client := &Client{rpc: rpcClient, nodes: transfer.NewNodes(rpcClient), slowCalls: make(chan struct{}, 1)}
+	for _, option := range options {
+		option(client)
+	}
 	client.renderer = viewrender.New(func(ctx context.Context, entry *Entry) ([]byte, error) {
 		return client.ReadFile(ctx, entry, nil)
 	})
@@ -93,17 +116,15 @@ func Open(profileDirectory string) (*Client, error) {
 	var ctx context.Context
 	ctx, client.stop = context.WithCancel(context.Background())
 	client.background.Go(func() { rpcClient.MaintainCertificate(ctx) })
-	opened, finishOpening := context.WithTimeout(ctx, openTimeout)
-	client.opened = opened
-	client.background.Go(func() { client.maintainDirectory(ctx, finishOpening) })
+	client.background.Go(func() { client.maintainDirectory(ctx) })
 	return client, nil
 }
 
-// Close records the newest verified version in the profile and releases the connections.
+// Close calls SaveState, and releases the connections.
 func (c *Client) Close() {
 	c.stop()
 	c.background.Wait()
-	c.saveState()
+	c.SaveState()
 	c.nodes.Close()
 	c.rpc.Close()
 }
@@ -114,48 +135,96 @@ func (c *Client) GetPoolID() string { return c.rpc.Identity.PoolVerifier.Name() 
 // GetLatest pins the newest version. It includes every batch accepted before the call.
 func (c *Client) GetLatest(ctx context.Context) (*Version, error) { return c.WaitForVersion(ctx, 0) }
 
-// GetLatestWithModel is GetLatest after WaitForModel, for a reader of the consensus view of table.
-// It logs a warning if the wait times out.
+// GetLatestWithModel is WaitForLatest for one table. It logs a warning if the wait times out.
 func (c *Client) GetLatestWithModel(ctx context.Context, table string) (*Version, error) {
-	if isUpToDate, err := c.WaitForModel(ctx, table); err != nil {
-		return nil, err
-	} else if !isUpToDate {
+	version, pendingTables, err := c.WaitForLatest(ctx, []string{table})
+	if len(pendingTables) > 0 {
 		slog.Warn("the consensus model is still being refitted; a later version will have the new one", "table", table)
 	}
-	return c.GetLatest(ctx)
+	return version, err
 }
 
-// WaitForModel waits up to 5 minutes while the exchange refits the consensus model of table, as it does
-// after a site's first batch, a suspension or a recall. It reports whether the model is then up to date.
-func (c *Client) WaitForModel(ctx context.Context, table string) (bool, error) {
-	if _, err := c.GetSchema(ctx, table); err != nil {
-		return false, err
-	}
-	request := protocol.PendingModelsRequest{Table: table, Wait: true}
-	for deadline := time.Now().Add(modelTimeout); time.Now().Before(deadline); {
-		start := time.Now()
-		pending, err := transfer.CallAny(ctx, c.nodes, protocol.ListPendingModels, request)
-		if err != nil || !slices.Contains(pending.Tables, table) {
-			return err == nil, err
+// WaitForLatest is GetLatest for a reader of the consensus views of tables. It first waits as WaitForModel does,
+// and returns the tables whose wait timed out.
+func (c *Client) WaitForLatest(ctx context.Context, tables []string) (version *Version, pendingTables []string, err error) {
+	deadline := time.Now().Add(modelTimeout)
+	for {
+		// A model can be withdrawn after its wait. A version up to checkedNumber lacks one only if no refit helps.
+		checkedNumbers := make([]int64, len(tables))
+		for position, table := range tables {
+			pending, err := c.waitForModel(ctx, table, deadline)
+			if err != nil {
+				return nil, nil, err
+			}
+			checkedNumbers[position] = pending.Version
+			if slices.Contains(pending.Tables, table) {
+				pendingTables = append(pendingTables, table)
+			}
 		}
-		request.Version = pending.Version
-		// A node of release 0.3.0 answers at once.
-		if err := rpc.Sleep(ctx, modelPollInterval-time.Since(start)); err != nil {
+		if version, err = c.GetLatest(ctx); err != nil || len(pendingTables) > 0 {
+			return version, pendingTables, err
+		}
+		if isWithdrawn, err := version.withdrawsModelAfter(ctx, tables, checkedNumbers); err != nil {
+			return nil, nil, err
+		} else if !isWithdrawn || time.Now().After(deadline) {
+			return version, nil, nil
+		}
+	}
+}
+
+// withdrawsModelAfter reports whether the version lacks a table's model because of an entry that
+// follows that table's version in numbers.
+func (v *Version) withdrawsModelAfter(ctx context.Context, tables []string, numbers []int64) (bool, error) {
+	for position, table := range tables {
+		if numbers[position] >= v.Number {
+			continue
+		}
+		current, err := callStorage(ctx, v.client, protocol.GetLogIndex, protocol.LogIndexRequest{Table: table, Version: v.Number})
+		if err != nil {
 			return false, err
+		}
+		if current.WithdrawalIndex >= max(1, numbers[position]) {
+			return true, nil
 		}
 	}
 	return false, nil
 }
 
+// WaitForModel waits up to 5 minutes while the exchange refits the consensus model of table, as it does
+// after a site's first batch, a suspension or a recall. It reports whether the model is then up to date.
+func (c *Client) WaitForModel(ctx context.Context, table string) (bool, error) {
+	pending, err := c.waitForModel(ctx, table, time.Now().Add(modelTimeout))
+	return err == nil && !slices.Contains(pending.Tables, table), err
+}
+
+func (c *Client) waitForModel(ctx context.Context, table string, deadline time.Time) (protocol.PendingModels, error) {
+	if _, err := c.GetSchema(ctx, table); err != nil {
+		return protocol.PendingModels{}, err
+	}
+	request := protocol.PendingModelsRequest{Table: table, Wait: true}
+	for {
+		start := time.Now()
+		pending, err := callStorage(ctx, c, protocol.ListPendingModels, request)
+		if err != nil {
+			return pending, fmt.Errorf("find the latest model of table %q: %w", table, err)
+		}
+		if !slices.Contains(pending.Tables, table) || time.Now().After(deadline) {
+			return pending, nil
+		}
+		request.Version = pending.Version
+		if err := rpc.Sleep(ctx, minModelPollInterval-time.Since(start)); err != nil {
+			return pending, err
+		}
+	}
+}
+
 // WaitForVersion pins the newest version, once its number is at least minNumber.
 func (c *Client) WaitForVersion(ctx context.Context, minNumber int64) (*Version, error) {
-	c.waitUntilOpened(ctx)
 	for {
 		trusted := c.getTrustedTree()
-		request := protocol.LatestRequest{KnownVersion: trusted.N, MinVersion: minNumber}
-		response, err := rpc.CallLeader(ctx, c.rpc, protocol.GetLatest, request)
+		response, err := callStorage(ctx, c, protocol.GetLatest, protocol.LatestRequest{KnownVersion: trusted.N, MinVersion: minNumber})
 		if err != nil {
-			return nil, err
+			return nil, fmt.Errorf("get the latest version: %w", err)
 		}
 		if version, err := c.verifyCheckpoint(response, trusted); err != nil || version.Number >= minNumber {
 			return version, err
@@ -165,34 +234,28 @@ func (c *Client) WaitForVersion(ctx context.Context, minNumber int64) (*Version,
 
 // OpenVersion pins the version with the given number.
 func (c *Client) OpenVersion(ctx context.Context, number int64) (*Version, error) {
-	version, err := c.openVersion(ctx, number)
-	if err != nil {
-		return nil, fmt.Errorf("open version %d: %w", number, err)
-	}
-	return version, nil
-}
-
-func (c *Client) openVersion(ctx context.Context, number int64) (*Version, error) {
 	if number > c.getTrustedTree().N {
-		// Only a coordinator can tell a version that does not exist from a lagging storage node.
+		// Only the leader can tell a version that does not exist from a lagging storage node.
 		latestContext, cancel := context.WithTimeout(ctx, optionalCallTimeout)
 		latest, err := c.GetLatest(latestContext)
 		cancel()
 		if err == nil && latest.Number < number {
 			return nil, protocol.NewError(protocol.CodeNotFound, "version %d does not exist; the latest is %d", number, latest.Number)
-		} else if protocol.GetCode(err) == protocol.CodeForbidden {
-			return nil, err
 		}
 	}
+	return c.openKnownVersion(ctx, number)
+}
+
+// openKnownVersion pins a version of which the caller knows that it exists.
+func (c *Client) openKnownVersion(ctx context.Context, number int64) (*Version, error) {
 	trusted := c.getTrustedTree()
-	request := protocol.CheckpointRequest{Version: number, KnownVersion: trusted.N}
-	response, err := transfer.CallAny(ctx, c.nodes, protocol.GetCheckpoint, request)
+	response, err := callStorage(ctx, c, protocol.GetCheckpoint, protocol.CheckpointRequest{Version: number, KnownVersion: trusted.N})
 	if err != nil {
-		return nil, err
+		return nil, fmt.Errorf("open version %d: %w", number, err)
 	}
 	version, err := c.verifyCheckpoint(response, trusted)
 	if err == nil && version.Number != number {
-		return nil, protocol.NewError(protocol.CodeInvalid, "received version %d; expected %d", version.Number, number)
+		return nil, newVerificationError(fmt.Errorf("received version %d; expected %d", version.Number, number))
 	}
 	return version, err
 }
@@ -205,16 +268,17 @@ func (c *Client) getTrustedTree() tlog.Tree {
 
 func (c *Client) verifyCheckpoint(response protocol.CheckpointResponse, trusted tlog.Tree) (*Version, error) {
 	tree, err := poollog.OpenCheckpoint(response.Note, c.rpc.Identity.PoolVerifier)
-	if err != nil {
-		return nil, err
+	if err == nil {
+		err = poollog.VerifyConsistency(trusted, tree, response.Proof)
 	}
-	if err := poollog.VerifyConsistency(trusted, tree, response.Proof); err != nil {
-		return nil, err
+	if err != nil {
+		return nil, newVerificationError(err)
 	}
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	if tree.N > c.trusted.N {
-		c.trusted, c.saved.Checkpoint = tree, response.Note
+		c.trusted = tree
+		c.saved.Checkpoint = response.Note
 	}
 	return &Version{Number: tree.N, RootHash: tree.Hash.String(), Checkpoint: response.Note, client: c, tree: tree}, nil
 }
@@ -224,7 +288,18 @@ func (c *Client) verifyCheckpoint(response protocol.CheckpointResponse, trusted 
 // It reuses buffer, which may be nil, if that is large enough.
 func (c *Client) ReadFile(ctx context.Context, entry *Entry, buffer []byte) ([]byte, error) {
 	if entry.FileDigest.IsZero() {
-		return nil, protocol.NewError(protocol.CodeInvalid, "entry %d is a %s, which has no file", entry.Index, entry.Kind)
+		return nil, protocol.NewError(protocol.CodeInvalid, "entry %d is a %s without a file", entry.Index, entry.Kind)
 	}
-	return c.nodes.DownloadEntry(ctx, entry, buffer)
+	if c.files != nil {
+		if file, isCached := c.files.LoadFile(entry.FileDigest, buffer); isCached {
+			return file, nil
+		}
+	}
+	file, err := runTransfer(ctx, c, func() ([]byte, error) { return c.nodes.DownloadEntry(ctx, entry, buffer) })
+	if err == nil && c.files != nil {
+		if err := c.files.SaveFile(entry.FileDigest, file); err != nil {
+			slog.Debug("a file was not cached", "error", err)
+		}
+	}
+	return file, err
 }

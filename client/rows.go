@@ -34,7 +34,7 @@ func (v *View) ReadRows(ctx context.Context, source Batch) (*Rows, error) {
 
 func (v *View) readRows(ctx context.Context, source Batch) (*batch.Batch, []float32, error) {
 	if v.Kind == ViewConsensus {
-		return v.Version.client.renderRows(ctx, v.Schema, v.model, source.Entry)
+		return v.Version.client.renderRows(ctx, v.Schema, v.Model, source.Entry)
 	}
 	stored, err := v.Version.client.ReadFile(ctx, source.Entry, nil)
 	if err != nil {
@@ -50,7 +50,7 @@ func (v *View) readRows(ctx context.Context, source Batch) (*batch.Batch, []floa
 // The client then computes each file on the calling goroutine.
 func (v *View) ReadBatch(ctx context.Context, source Batch, buffer []byte) (file []byte, err error) {
 	if v.Kind == ViewConsensus {
-		file, err = v.Version.client.RenderBatch(ctx, v.Schema, v.model, source.Entry, buffer)
+		file, err = v.renderFile(ctx, source, buffer)
 	} else if file, err = v.Version.client.ReadFile(ctx, source.Entry, buffer); err == nil {
 		file, err = batchfile.Export(v.Schema, file)
 	}
@@ -64,9 +64,8 @@ func (v *View) describeReadError(source Batch, err error) error {
 	return fmt.Errorf("read %s of table %q in version %d: %w", v.GetFileName(source), v.Table, v.Version.Number, err)
 }
 
-// RenderBatch returns the consensus view of the batch source under model, as View.ReadBatch does.
-func (c *Client) RenderBatch(ctx context.Context, tableSchema *Schema, model, source *Entry, buffer []byte) ([]byte, error) {
-	rows, probabilities, err := c.renderRows(ctx, tableSchema, model, source)
+func (v *View) renderFile(ctx context.Context, source Batch, buffer []byte) ([]byte, error) {
+	rows, probabilities, err := v.readRows(ctx, source)
 	if err != nil {
 		return nil, err
 	}
@@ -87,7 +86,9 @@ func (c *Client) renderRows(ctx context.Context, tableSchema *Schema, model, sou
 	c.unknownModelWarning.Do(func() {
 		slog.Warn("storage nodes render this view, which is slower and cannot be verified", "cause", err)
 	})
-	file, err := c.nodes.DownloadView(ctx, model.FileDigest, source.FileDigest, nil)
+	file, err := runTransfer(ctx, c, func() ([]byte, error) {
+		return c.nodes.DownloadView(ctx, model.FileDigest, source.FileDigest, nil)
+	})
 	if err != nil {
 		return nil, nil, err
 	}
@@ -99,16 +100,13 @@ func (c *Client) renderRows(ctx context.Context, tableSchema *Schema, model, sou
 	return rows, probabilities, err
 }
 
-// isDrawn reports whether entry stands for rows that Selection.RowCount asked for, and not for a batch of the log.
-func isDrawn(entry *Entry) bool { return entry.Site == "" }
-
 // HasSiteRows reports whether each file holds rows of its batch's site. That is true of the published
 // view, and of a consensus view of scans that release 0.1.0 fitted.
 func (v *View) HasSiteRows(ctx context.Context) (bool, error) {
 	if v.Kind == ViewPublished {
 		return true, nil
 	}
-	model, err := v.Version.client.renderer.LoadModel(ctx, v.Schema, v.model)
+	model, err := v.Version.client.renderer.LoadModel(ctx, v.Schema, v.Model)
 	if errors.Is(err, viewrender.ErrUnknownModel) {
 		return false, nil
 	}

@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"fmt"
 	"iter"
 	"slices"
 	"sync"
@@ -11,7 +12,6 @@ import (
 
 	"cirrus.example/cirrus/internal/poollog"
 	"cirrus.example/cirrus/internal/protocol"
-	"cirrus.example/cirrus/internal/transfer"
 )
 
 const maxPrefetchedPageCount = 16
@@ -59,9 +59,9 @@ func (v *Version) GetEntry(ctx context.Context, index int64) (*Entry, error) {
 // extendPage downloads only the entries that follow prefix.
 func (v *Version) extendPage(ctx context.Context, pageIndex int64, prefix *page) (*page, error) {
 	request := protocol.PageRequest{Version: v.Number, Start: pageIndex*protocol.PageSize + int64(len(prefix.entries))}
-	response, err := transfer.CallAny(ctx, v.client.nodes, protocol.GetPage, request)
+	response, err := callStorage(ctx, v.client, protocol.GetPage, request)
 	if err != nil {
-		return nil, err
+		return nil, fmt.Errorf("read the log of version %d: %w", v.Number, err)
 	}
 	extended := &page{slices.Clip(prefix.entries), slices.Clip(prefix.leafHashes)}
 	for offset, leaf := range response.Leaves {
@@ -69,7 +69,44 @@ func (v *Version) extendPage(ctx context.Context, pageIndex int64, prefix *page)
 		extended.entries = append(extended.entries, sync.OnceValues(parseEntry))
 		extended.leafHashes = append(extended.leafHashes, tlog.RecordHash([]byte(leaf)))
 	}
-	return extended, poollog.VerifyPage(v.tree, pageIndex, extended.leafHashes, response.Proof)
+	if err := poollog.VerifyPage(v.tree, pageIndex, extended.leafHashes, response.Proof); err != nil {
+		return nil, newVerificationError(err)
+	}
+	return extended, nil
+}
+
+// GetEntries is GetEntry for scattered indexes. It downloads no whole page.
+func (v *Version) GetEntries(ctx context.Context, indexes []int64) ([]*Entry, error) {
+	return lookUpAll(indexes, func(chunk []int64) ([]*Entry, error) {
+		proven, err := callStorage(ctx, v.client, protocol.GetEntries, protocol.EntriesRequest{Version: v.Number, Indexes: chunk})
+		if err != nil {
+			return nil, fmt.Errorf("read the log of version %d: %w", v.Number, err)
+		}
+		entries := make([]*Entry, min(len(proven), len(chunk)))
+		for offset := range entries {
+			if entries[offset], err = poollog.VerifyEntry(v.tree, chunk[offset], proven[offset]); err != nil {
+				return nil, newVerificationError(err)
+			}
+		}
+		return entries, nil
+	})
+}
+
+// lookUpAll repeats lookUp, which may answer only a prefix of its keys, until each key has its result.
+func lookUpAll[Result any](keys []int64, lookUp func([]int64) ([]Result, error)) ([]Result, error) {
+	results := make([]Result, 0, len(keys))
+	for len(results) < len(keys) {
+		chunk := keys[len(results):min(len(keys), len(results)+protocol.MaxLookupCount)]
+		found, err := lookUp(chunk)
+		if err != nil {
+			return nil, err
+		}
+		if len(found) == 0 || len(found) > len(chunk) {
+			return nil, newVerificationError(fmt.Errorf("received %d results for %d keys", len(found), len(chunk)))
+		}
+		results = append(results, found...)
+	}
+	return results, nil
 }
 
 // ListEntries yields the entries from index start on. It ends after the first error.

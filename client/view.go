@@ -4,11 +4,9 @@ import (
 	"cmp"
 	"context"
 	"fmt"
-	"iter"
 	"slices"
 
 	"cirrus.example/cirrus/internal/protocol"
-	"cirrus.example/cirrus/internal/transfer"
 )
 
 // ViewKind selects what ReadBatch returns.
@@ -22,34 +20,66 @@ const (
 	ViewPublished ViewKind = "published"
 )
 
+// MaxDrawnRowCount limits Selection.DrawnRowCount.
+const MaxDrawnRowCount = 1 << 40
+
 // Selection chooses the rows of a view.
 type Selection struct {
 	Table string `json:"table"`
 	// Kind defaults to ViewConsensus.
 	Kind ViewKind `json:"view"`
+	// Sites selects the batches of these sites, each of which must have one. It requires View.HasSiteRows.
+	Sites []string `json:"sites"`
 	// IncludesRecalled keeps the batches that the version's recalls withdraw from the published view.
 	IncludesRecalled bool `json:"include_recalled"`
+	// MaxBatchCount, if set, selects only the first batches.
+	MaxBatchCount int64 `json:"max_batch_count"`
+	// DrawnRowCount, if set, draws exactly this many rows from the consensus model, whatever the number
+	// of batches. They depend only on the model and on this count.
+	DrawnRowCount int64 `json:"row_count"`
 }
 
-// View is one table of one version.
+func (s *Selection) validate() error {
+	problem := ""
+	switch {
+	case s.Kind != ViewConsensus && s.Kind != ViewPublished:
+		problem = fmt.Sprintf("view is %q; expected %q or %q", s.Kind, ViewConsensus, ViewPublished)
+	case s.IncludesRecalled && s.Kind != ViewPublished:
+		problem = "only the published view can include recalled batches"
+	case s.MaxBatchCount < 0:
+		problem = fmt.Sprintf("the batch count is %d; expected 1 or more", s.MaxBatchCount)
+	case s.DrawnRowCount < 0 || s.DrawnRowCount > MaxDrawnRowCount:
+		problem = fmt.Sprintf("the row count is %d; expected 1 to %d", s.DrawnRowCount, int64(MaxDrawnRowCount))
+	case s.DrawnRowCount > 0 && (s.Kind != ViewConsensus || s.MaxBatchCount > 0 || len(s.Sites) > 0):
+		problem = "a row count draws from the consensus model, so it excludes the published view, sites and a batch count"
+	default:
+		return nil
+	}
+	return protocol.NewError(protocol.CodeInvalid, "%s", problem)
+}
+
+// View is a sequence of batches of one table of one version, in log order. It may be empty.
 type View struct {
 	Selection
 	Version *Version
 	Schema  *Schema
+	// Model is the entry of the consensus model, or nil in the published view.
+	Model      *Entry
+	BatchCount int64
+	RowCount   int64
+
 	// Recalls holds every known recall. Those whose Index is Version.Number or more came after
 	// the version, and do not change it.
 	Recalls []*Entry
+	// BatchRecalls holds those that cover batches of the view, of which there are RecalledBatchCount.
+	BatchRecalls       []*Entry
+	RecalledBatchCount int64
+	// ModelRecalls holds those that cover batches to which Model was fitted. They came after the
+	// version, and concern every row of the view, whichever files are read.
+	ModelRecalls []*Entry
 
-	model *Entry
-	// omitsRecalled means that the recalls in the version withdraw their batches.
-	omitsRecalled bool
-}
-
-// Batch is an accepted batch of a view.
-type Batch struct {
-	*Entry
-	// Recall is the first recall that covers the batch, or nil. It may postdate the version.
-	Recall *Entry `json:"recall,omitempty"`
+	batches     protocol.BatchSelection
+	description protocol.BatchDescription
 }
 
 // OpenView returns a view of all of table.
@@ -57,136 +87,150 @@ func (v *Version) OpenView(ctx context.Context, table string, kind ViewKind) (*V
 	return v.OpenSelection(ctx, Selection{Table: table, Kind: kind})
 }
 
-// OpenSelection returns a view of the selected rows.
+// OpenSelection returns a view of the selected rows. It returns ErrNotReady if the version has no such view.
 func (v *Version) OpenSelection(ctx context.Context, selection Selection) (*View, error) {
 	selection.Kind = cmp.Or(selection.Kind, ViewConsensus)
-	table, kind := selection.Table, selection.Kind
-	if selection.IncludesRecalled && kind != ViewPublished {
-		return nil, protocol.NewError(protocol.CodeInvalid, "only the published view can include recalled batches")
-	}
-	if kind != ViewConsensus && kind != ViewPublished {
-		return nil, protocol.NewError(protocol.CodeInvalid, "view is %q; expected %q or %q", kind, ViewConsensus, ViewPublished)
-	}
-	tableSchema, err := v.client.GetSchema(ctx, table)
-	if err != nil {
+	if err := selection.validate(); err != nil {
 		return nil, err
 	}
-	logIndex, err := transfer.CallAny(ctx, v.client.nodes, protocol.GetLogIndex, protocol.LogIndexRequest{Table: table, Version: v.Number})
-	if err != nil {
-		return nil, err
-	}
-	view := &View{Selection: selection, Version: v, Schema: tableSchema, omitsRecalled: kind == ViewConsensus}
-	if view.Recalls, err = v.client.getEntries(ctx, logIndex.RecallIndexes); err != nil {
-		return nil, err
-	}
-	if kind == ViewConsensus {
-		if err := view.loadModel(ctx, logIndex); err != nil {
-			return nil, err
-		}
-	} else if !selection.IncludesRecalled && slices.ContainsFunc(view.Recalls, view.isInEffect) {
-		last, err := v.GetEntry(ctx, v.Number-1)
-		if err != nil {
-			return nil, err
-		}
-		view.omitsRecalled = last.Format >= protocol.EntryFormat
+	view := &View{Selection: selection, Version: v}
+	if err := view.loadDescription(ctx); err != nil {
+		return nil, fmt.Errorf("open table %q of version %d: %w", selection.Table, v.Number, err)
 	}
 	return view, nil
 }
 
-// getEntries returns the entries at indexes, from the first version that has them all.
-func (c *Client) getEntries(ctx context.Context, indexes []int64) ([]*Entry, error) {
-	entries := make([]*Entry, len(indexes))
-	if len(indexes) == 0 {
-		return entries, nil
-	}
-	version, err := c.OpenVersion(ctx, slices.Max(indexes)+1)
-	for position := 0; position < len(indexes) && err == nil; position++ {
-		entries[position], err = version.GetEntry(ctx, indexes[position])
-	}
-	return entries, err
-}
-
-func (v *View) loadModel(ctx context.Context, logIndex protocol.LogIndex) (err error) {
-	modelIndex := logIndex.ModelIndex
-	if modelIndex < 0 {
-		return protocol.NewError(protocol.CodeNotReady, "version %d has no consensus model of table %q, because %s; use a later version, "+
-			"or the published view", v.Version.Number, v.Table, cmp.Or(logIndex.Refusal, "none had been fitted"))
-	}
-	if v.model, err = v.Version.GetEntry(ctx, modelIndex); err != nil {
+func (v *View) loadDescription(ctx context.Context) (err error) {
+	if v.Schema, err = v.Version.client.GetSchema(ctx, v.Table); err != nil {
 		return err
 	}
-	if !slices.ContainsFunc(v.Recalls, func(recall *Entry) bool { return recall.Index > modelIndex && v.isInEffect(recall) }) {
-		return nil
-	}
-	for _, sourceIndex := range v.model.SourceIndexes {
-		source, err := v.Version.GetEntry(ctx, sourceIndex)
-		if err != nil {
+	v.batches = protocol.BatchSelection{Version: v.Version.Number, Table: v.Table, Sites: v.Sites, OmitsRecalled: v.Kind == ViewConsensus}
+	if v.Kind == ViewPublished && !v.IncludesRecalled {
+		if v.batches.OmitsRecalled, err = v.Version.withdrawsPublishedBatches(ctx); err != nil {
 			return err
 		}
-		if v.isInEffect(v.findRecall(source)) {
-			return protocol.NewError(protocol.CodeNotReady, "version %d recalls a source of its consensus model of table %q; "+
-				"use a later version, which has a new model once enough sites have unrecalled batches", v.Version.Number, v.Table)
+	}
+	request := protocol.DescriptionRequest{BatchSelection: v.batches, MaxBatchCount: v.MaxBatchCount}
+	description, err := callStorage(ctx, v.Version.client, protocol.DescribeBatches, request)
+	if err != nil {
+		return err
+	}
+	v.description = description
+	if v.Recalls, err = v.Version.getRecalls(ctx, description.RecallIndexes); err != nil {
+		return err
+	}
+	if v.Kind == ViewConsensus {
+		if v.Model, err = v.Version.getModel(ctx, &description); err != nil {
+			return err
 		}
+		v.ModelRecalls = selectEntries(v.Recalls, description.ModelRecallIndexes)
+	}
+	if err := v.checkRowOrigin(ctx); err != nil {
+		return err
+	}
+	if len(description.EmptySites) > 0 {
+		return protocol.NewError(protocol.CodeNotFound, "it has no batch from sites %q; its card lists the sites", description.EmptySites)
+	}
+	if v.DrawnRowCount > 0 {
+		v.RowCount = v.DrawnRowCount
+		v.BatchCount = (v.RowCount + drawnBatchRowCount - 1) / drawnBatchRowCount
+		return nil
+	}
+	v.BatchCount = description.BatchCount
+	v.RowCount = description.RowCount
+	v.RecalledBatchCount = description.RecalledBatchCount
+	v.BatchRecalls = selectEntries(v.Recalls, description.BatchRecallIndexes)
+	return nil
+}
+
+// checkRowOrigin refuses to select the sites of drawn rows, and to draw from a model that only relabels batches.
+func (v *View) checkRowOrigin(ctx context.Context) error {
+	if len(v.Sites) == 0 && v.DrawnRowCount == 0 {
+		return nil
+	}
+	hasSiteRows, err := v.HasSiteRows(ctx)
+	switch {
+	case err != nil:
+		return err
+	case len(v.Sites) > 0 && !hasSiteRows:
+		return protocol.NewError(protocol.CodeInvalid, "consensus rows belong to no site; selecting sites requires the published view")
+	case v.DrawnRowCount > 0 && hasSiteRows:
+		return protocol.NewError(protocol.CodeInvalid, "a scan model of release 0.1.0 draws no rows; select batches, or a later version")
 	}
 	return nil
 }
 
-// ListModelRecalls returns the recalls, all later than the version, of batches to which its consensus
-// model was fitted. Such a recall concerns every row of the view, whichever files are read.
-func (v *View) ListModelRecalls(ctx context.Context) ([]*Entry, error) {
-	if v.model == nil || len(v.Recalls) == 0 || v.isInEffect(v.Recalls[len(v.Recalls)-1]) {
-		return nil, nil
+// withdrawsPublishedBatches reports whether the version's recalls apply to its published view.
+func (v *Version) withdrawsPublishedBatches(ctx context.Context) (bool, error) {
+	if v.Number == 0 {
+		return false, nil
 	}
-	var recalls []*Entry
-	for _, sourceIndex := range v.model.SourceIndexes {
-		source, err := v.Version.GetEntry(ctx, sourceIndex)
-		if err != nil {
+	last, err := v.GetEntries(ctx, []int64{v.Number - 1})
+	return err == nil && last[0].Format >= protocol.EntryFormat, err
+}
+
+// getRecalls returns the entries at the sorted indexes, which may lie after the version.
+func (v *Version) getRecalls(ctx context.Context, indexes []int64) (_ []*Entry, err error) {
+	containing := v
+	if len(indexes) > 0 && slices.Max(indexes) >= v.Number {
+		if containing, err = v.client.openKnownVersion(ctx, slices.Max(indexes)+1); err != nil {
 			return nil, err
 		}
-		if recall := v.findRecall(source); recall != nil && !slices.Contains(recalls, recall) {
-			recalls = append(recalls, recall)
+	}
+	return containing.GetEntries(ctx, indexes)
+}
+
+// getModel returns the entry of the version's consensus model, or ErrNotReady.
+func (v *Version) getModel(ctx context.Context, description *protocol.BatchDescription) (*Entry, error) {
+	if refusal := v.findRefusal(description); refusal != "" {
+		return nil, protocol.NewError(protocol.CodeNotReady,
+			"it has no consensus view, because %s; use a later version, or the published view", refusal)
+	}
+	entries, err := v.GetEntries(ctx, []int64{description.ModelIndex})
+	if err != nil {
+		return nil, err
+	}
+	if !entries[0].HasModel() {
+		return nil, newVerificationError(fmt.Errorf("entry %d is a %s; expected a model", description.ModelIndex, entries[0].Kind))
+	}
+	return entries[0], nil
+}
+
+// findRefusal returns the cause for which the version has no consensus view, or "".
+func (v *Version) findRefusal(description *protocol.BatchDescription) string {
+	if description.ModelIndex < 0 {
+		return description.Refusal
+	}
+	// Before cluster version 2, the ledger did not withdraw such a model.
+	if slices.ContainsFunc(description.ModelRecallIndexes, func(index int64) bool { return index < v.Number }) {
+		return "it recalls a source of its model"
+	}
+	return ""
+}
+
+// selectEntries returns the entries with the sorted indexes.
+func selectEntries(entries []*Entry, indexes []int64) []*Entry {
+	return slices.DeleteFunc(append([]*Entry{}, entries...), func(entry *Entry) bool {
+		_, isSelected := slices.BinarySearch(indexes, entry.Index)
+		return !isSelected
+	})
+}
+
+// ListWarnings describes the recalls that concern the view's rows. Show them to the user.
+func (v *View) ListWarnings() (warnings []string) {
+	listReasons := func(recalls []*Entry) (reasons []string) {
+		for _, recall := range recalls {
+			reasons = append(reasons, recall.Site+": "+recall.Reason)
 		}
+		slices.Sort(reasons)
+		return slices.Compact(reasons)
 	}
-	return recalls, nil
-}
-
-func (v *View) isWithdrawn(batch Batch) bool { return v.omitsRecalled && v.isInEffect(batch.Recall) }
-
-func (v *View) findRecall(entry *Entry) *Entry {
-	if position := slices.IndexFunc(v.Recalls, entry.IsRecalledBy); position >= 0 {
-		return v.Recalls[position]
+	if len(v.ModelRecalls) > 0 {
+		warnings = append(warnings, fmt.Sprintf("this consensus model was fitted to batches that are now recalled: %q; "+
+			"read the latest version", listReasons(v.ModelRecalls)))
 	}
-	return nil
-}
-
-func (v *View) isInEffect(recall *Entry) bool {
-	return recall != nil && recall.Index < v.Version.Number
-}
-
-// ListBatches yields the view's batches in log order, and ends after the first error.
-func (v *View) ListBatches(ctx context.Context) iter.Seq2[Batch, error] {
-	return func(yield func(Batch, error) bool) {
-		for entry, err := range v.Version.ListEntries(ctx, 0) {
-			if err != nil {
-				yield(Batch{}, err)
-				return
-			}
-			if entry.Kind != EntryBatch || entry.Table != v.Table {
-				continue
-			}
-			batch := Batch{entry, v.findRecall(entry)}
-			if !v.isWithdrawn(batch) && !yield(batch, nil) {
-				return
-			}
-		}
+	if v.RecalledBatchCount > 0 {
+		warnings = append(warnings, fmt.Sprintf("%d of these batches are recalled: %q", v.RecalledBatchCount, listReasons(v.BatchRecalls)))
 	}
-}
-
-// GetFileName returns a name that sorts in log order and differs whenever the content does.
-func (v *View) GetFileName(batch Batch) string {
-	name := fmt.Sprintf("%010d-%s-%.8s", batch.Index, batch.Site, batch.FileDigest)
-	if v.Kind == ViewConsensus {
-		name += fmt.Sprintf("-consensus-%.8s", v.model.FileDigest)
-	}
-	return name + ".parquet"
+	return warnings
 }

@@ -1,7 +1,6 @@
 package main
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -10,7 +9,6 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"cirrus.example/cirrus/client"
-	"cirrus.example/cirrus/internal/batchfile"
 	"cirrus.example/cirrus/internal/cli"
 	"cirrus.example/cirrus/internal/dataset"
 	"cirrus.example/cirrus/internal/learner"
@@ -52,7 +50,7 @@ func init() {
 			"Nothing about the records is sent. The result has no noise, so keep it as private as they are.",
 		Example: "  cirrus pool evaluate --profile reader --table labs --input labs.csv",
 	}
-	selection := addSelectionFlags(command, client.ViewConsensus)
+	selection := addSelectionFlags(command)
 	var e evaluation
 	e.input.addInputFlags(command)
 	cli.AddJSONFlag(command)
@@ -78,13 +76,8 @@ func (e *evaluation) downloadView(command *cobra.Command, selection *batchSelect
 	if err != nil {
 		return err
 	}
-	totals, err := selection.visitBatches(command.Context(), view, func(client.Batch) error { return nil })
-	if err != nil {
-		return err
-	}
-	totals.warnAboutRecalls(command)
 	e.schema = view.Schema
-	e.examples, err = downloadExamples(command.Context(), selection, view, totals.batchCount)
+	e.examples, err = readExamples(command.Context(), view)
 	e.report = evaluationReport{Version: version.Number, View: view.Kind, TrainingBatchCount: len(e.examples)}
 	return err
 }
@@ -156,37 +149,30 @@ func describeComparison(c *learner.Comparison) string {
 	}
 }
 
-// downloadExamples reads evenly spaced batches of the batchCount selected ones.
-func downloadExamples(ctx context.Context, selection *batchSelection, view *client.View, batchCount int) ([]learner.Examples, error) {
-	examples := make([]learner.Examples, min(batchCount, maxEvaluationBatchCount))
-	progress := cli.StartProgress("downloading", len(examples))
+// readExamples reads evenly spaced batches of view.
+func readExamples(ctx context.Context, view *client.View) ([]learner.Examples, error) {
+	positions := make([]int64, min(view.BatchCount, maxEvaluationBatchCount))
+	for index := range positions {
+		positions[index] = int64(index) * view.BatchCount / int64(len(positions))
+	}
+	batches, err := view.GetBatches(ctx, positions)
+	if err != nil {
+		return nil, err
+	}
+	examples := make([]learner.Examples, len(batches))
+	progress := cli.StartProgress("reading", len(examples))
 	defer progress.Finish()
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(pullWorkerCount)
-	batchIndex, exampleIndex := -1, 0
-	_, err := selection.visitBatches(ctx, view, func(batch client.Batch) error {
-		if batchIndex++; batchIndex == exampleIndex*batchCount/len(examples) {
-			target := &examples[exampleIndex]
-			exampleIndex++
-			group.Go(func() (err error) {
-				defer progress.AddStep()
-				target.Columns, err = downloadColumns(ctx, view, batch)
-				return err
-			})
-		}
-		return ctx.Err()
-	})
-	return examples, cmp.Or(group.Wait(), err)
-}
-
-func downloadColumns(ctx context.Context, view *client.View, batch client.Batch) ([][]byte, error) {
-	file, err := view.ReadBatch(ctx, batch, nil)
-	if err != nil {
-		return nil, err
+	for index, batch := range batches {
+		group.Go(func() error {
+			defer progress.AddStep()
+			rows, err := view.ReadRows(ctx, batch)
+			if err == nil {
+				examples[index].Columns = rows.Columns
+			}
+			return err
+		})
 	}
-	rows, err := batchfile.Decode(view.Schema, file)
-	if err != nil {
-		return nil, err
-	}
-	return rows.Columns, nil
+	return examples, group.Wait()
 }

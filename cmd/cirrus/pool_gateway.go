@@ -70,7 +70,7 @@ func newURLsCommand() *cobra.Command {
 		Short:   "List signed URLs of a version's files, which 'pool serve' answers",
 		Example: "  cirrus pool urls --profile reader --table labs > labs.urls",
 	}
-	selection := addSelectionFlags(command, client.ViewConsensus)
+	selection := addSelectionFlags(command)
 	baseURL := command.Flags().String("gateway", "http://"+defaultGatewayAddress, "URL of 'pool serve' with this profile")
 	lifetime := command.Flags().Duration("lifetime", gateway.DefaultURLLifetime, "time until the URLs expire")
 	cli.AddJSONFlag(command)
@@ -84,13 +84,13 @@ func newURLsCommand() *cobra.Command {
 			return err
 		}
 		signer := gateway.Signer{BaseURL: strings.TrimSuffix(*baseURL, "/"), Token: token, Expiry: time.Now().Add(*lifetime)}
-		return printURLs(command, selection, view, signer)
+		return printURLs(command, view, signer)
 	})
 	return command
 }
 
 // printURLs prints each URL as it is listed. After an error, the JSON document stays unterminated.
-func printURLs(command *cobra.Command, selection *batchSelection, view *client.View, signer gateway.Signer) error {
+func printURLs(command *cobra.Command, view *client.View, signer gateway.Signer) error {
 	isJSON, _ := command.Flags().GetBool("json")
 	prefix, separator, suffix := "", "\n", "\n"
 	if isJSON {
@@ -99,19 +99,20 @@ func printURLs(command *cobra.Command, selection *batchSelection, view *client.V
 		separator, suffix = ",\n    ", "\n  ]\n}\n"
 	}
 	output := bufio.NewWriter(command.OutOrStdout())
-	totals, err := selection.visitBatches(command.Context(), view, func(batch client.Batch) error {
+	for batch, err := range view.ListBatches(command.Context()) {
+		if err != nil {
+			return cmp.Or(err, output.Flush())
+		}
 		url := signer.SignURL(view, batch)
 		if isJSON {
 			url = quoteJSON(url)
 		}
-		_, err := output.WriteString(prefix + url)
+		if _, err := output.WriteString(prefix + url); err != nil {
+			return err
+		}
 		prefix = separator
-		return err
-	})
-	if err == nil {
-		totals.warnAboutRecalls(command)
-		_, err = output.WriteString(suffix)
 	}
+	_, err := output.WriteString(suffix)
 	return cmp.Or(err, output.Flush())
 }
 

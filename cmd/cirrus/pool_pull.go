@@ -20,7 +20,6 @@ import (
 	"cirrus.example/cirrus/internal/cli"
 	"cirrus.example/cirrus/internal/digest"
 	"cirrus.example/cirrus/internal/durable"
-	"cirrus.example/cirrus/internal/protocol"
 )
 
 const pullWorkerCount = 16
@@ -29,19 +28,19 @@ type pullReport struct {
 	Version   int64           `json:"version"`
 	Citation  string          `json:"citation"`
 	View      client.ViewKind `json:"view"`
-	FileCount int             `json:"file_count"`
+	FileCount int64           `json:"file_count"`
 	RowCount  int64           `json:"row_count"`
 }
 
 func init() {
 	command := &cobra.Command{
 		Use:   "pull",
-		Short: "Download one table of a version as Parquet files",
-		Long: "Download one table of a version as Parquet files, one for each batch. The default is the consensus view,\n" +
+		Short: "Write one table of a version as Parquet files",
+		Long: "Write one table of a version as Parquet files, one for each batch. The default is the consensus view,\n" +
 			"which is the one to train on. Published files that are already there are kept.",
 		Example: "  cirrus pool pull --profile reader --table labs --output labs",
 	}
-	selection := addSelectionFlags(command, client.ViewConsensus)
+	selection := addSelectionFlags(command)
 	outputDirectory := command.Flags().String("output", "", "output directory")
 	cli.RequireFlags(command, "output")
 	cli.AddJSONFlag(command)
@@ -50,15 +49,13 @@ func init() {
 		if err != nil {
 			return err
 		}
-		totals, err := prepareOutputDirectory(command.Context(), selection, view, *outputDirectory)
-		if err != nil {
+		if err := prepareOutputDirectory(command.Context(), view, *outputDirectory); err != nil {
 			return err
 		}
-		totals.warnAboutRecalls(command)
-		if err := pullBatches(command.Context(), selection, view, totals.batchCount, *outputDirectory); err != nil {
+		if err := pullBatches(command.Context(), view, *outputDirectory); err != nil {
 			return err
 		}
-		report := pullReport{version.Number, version.GetCitation(), view.Kind, totals.batchCount, totals.rowCount}
+		report := pullReport{version.Number, version.GetCitation(), view.Kind, view.BatchCount, view.RowCount}
 		return cli.PrintReport(command, report, func(text *cli.Text) {
 			text.AddLine("%s holds the %s view of version %d: %d rows in %d files.",
 				*outputDirectory, view.Kind, version.Number, report.RowCount, report.FileCount)
@@ -73,24 +70,26 @@ func init() {
 
 // prepareOutputDirectory refuses a directory with other Parquet files, which a job would read as
 // part of the version.
-func prepareOutputDirectory(ctx context.Context, selection *batchSelection, view *client.View, outputDirectory string) (batchTotals, error) {
+func prepareOutputDirectory(ctx context.Context, view *client.View, outputDirectory string) error {
 	if err := durable.MakeDirectory(outputDirectory); err != nil {
-		return batchTotals{}, err
+		return err
 	}
 	otherCount, err := countParquetFiles(outputDirectory)
-	if err != nil {
-		return batchTotals{}, err
+	if err != nil || otherCount == 0 {
+		return err
 	}
-	totals, err := selection.visitBatches(ctx, view, func(batch client.Batch) error {
+	for batch, err := range view.ListBatches(ctx) {
+		if err != nil {
+			return err
+		}
 		if _, err := os.Lstat(filepath.Join(outputDirectory, view.GetFileName(batch))); err == nil {
 			otherCount--
 		}
-		return nil
-	})
-	if err == nil && otherCount > 0 {
-		err = fmt.Errorf("%s holds %d Parquet files that are not part of this pull; choose an empty --output", outputDirectory, otherCount)
+		if otherCount == 0 {
+			return nil
+		}
 	}
-	return totals, err
+	return fmt.Errorf("%s holds %d Parquet files that are not part of this pull; choose an empty --output", outputDirectory, otherCount)
 }
 
 func countParquetFiles(path string) (count int, err error) {
@@ -110,8 +109,8 @@ func countParquetFiles(path string) (count int, err error) {
 	return count, errors.Join(err, directory.Close())
 }
 
-func pullBatches(ctx context.Context, selection *batchSelection, view *client.View, batchCount int, outputDirectory string) error {
-	progress := cli.StartProgress("downloading", batchCount)
+func pullBatches(ctx context.Context, view *client.View, outputDirectory string) error {
+	progress := cli.StartProgress("writing", int(view.BatchCount))
 	defer progress.Finish()
 	group, ctx := errgroup.WithContext(ctx)
 	// Each download takes a buffer, so their number limits the concurrency.
@@ -120,13 +119,16 @@ func pullBatches(ctx context.Context, selection *batchSelection, view *client.Vi
 		buffers <- nil
 	}
 	var recalledError atomic.Pointer[error]
-	_, err := selection.visitBatches(ctx, view, func(batch client.Batch) error {
+	for batch, err := range view.ListBatches(ctx) {
+		if err != nil || ctx.Err() != nil {
+			return cmp.Or(group.Wait(), err, ctx.Err())
+		}
 		buffer := <-buffers
 		group.Go(func() error {
 			defer progress.AddStep()
 			buffer, err := pullBatch(ctx, view, batch, outputDirectory, buffer)
 			buffers <- buffer
-			if batch.Recall != nil && protocol.IsTransient(err) {
+			if batch.Recall != nil && errors.Is(err, client.ErrUnavailable) {
 				// An operator recalls a batch whose file is lost. It must not keep the other files from the reader.
 				err = fmt.Errorf("recalled batch %s is unreadable, and the unrecalled batches are written; "+
 					"the latest version leaves it out: %w", view.GetFileName(batch), err)
@@ -135,9 +137,8 @@ func pullBatches(ctx context.Context, selection *batchSelection, view *client.Vi
 			}
 			return err
 		})
-		return ctx.Err()
-	})
-	err = cmp.Or(group.Wait(), err)
+	}
+	err := group.Wait()
 	if failure := recalledError.Load(); err == nil && failure != nil {
 		return *failure
 	}

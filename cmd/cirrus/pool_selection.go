@@ -1,9 +1,8 @@
 package main
 
 import (
-	"context"
+	"errors"
 	"fmt"
-	"slices"
 
 	"github.com/spf13/cobra"
 
@@ -11,108 +10,42 @@ import (
 	"cirrus.example/cirrus/internal/cli"
 )
 
-// batchSelection holds the flags that choose batches of a version.
-type batchSelection struct {
-	table    string
-	view     string
-	sites    []string
-	maxCount uint
+// batchSelection holds the flags that choose rows of a version.
+type batchSelection struct{ client.Selection }
 
-	includesRecalled bool
-	// modelRecalls is set by openView.
-	modelRecalls []*client.Entry
-}
-
-func addSelectionFlags(command *cobra.Command, defaultView client.ViewKind) *batchSelection {
+func addSelectionFlags(command *cobra.Command) *batchSelection {
 	selection := new(batchSelection)
-	command.Flags().StringVar(&selection.table, "table", "", "table to read")
-	command.Flags().StringVar(&selection.view, "view", string(defaultView),
+	flags := command.Flags()
+	flags.StringVar(&selection.Table, "table", "", "table to read")
+	flags.StringVar((*string)(&selection.Kind), "view", string(client.ViewConsensus),
 		"consensus (poison-resistant, for training) or published (the accepted batches, which can hold poison)")
-	command.Flags().BoolVar(&selection.includesRecalled, "include-recalled", false,
+	flags.BoolVar(&selection.IncludesRecalled, "include-recalled", false,
 		"also read the batches that a recall withdrew from the published view")
-	command.Flags().StringSliceVar(&selection.sites, "site", nil, "read only the batches of these sites")
-	command.Flags().UintVar(&selection.maxCount, "max-batches", 0, "read only the first batches (default: all)")
+	flags.StringSliceVar(&selection.Sites, "site", nil, "read only the batches of these sites; requires --view published")
+	flags.Int64Var(&selection.MaxBatchCount, "max-batches", 0, "read only the first batches (default: all)")
+	flags.Int64Var(&selection.DrawnRowCount, "rows", 0, "draw exactly this many consensus rows (default: as many as were published)")
 	cli.RequireFlags(command, "table")
 	return selection
 }
 
-// openView checks the selection, before a command prints or downloads anything.
+// openView checks the selection and warns about recalls, before a command prints or downloads anything.
 func (s *batchSelection) openView(command *cobra.Command, version *client.Version) (*client.View, error) {
-	kind := client.ViewKind(s.view)
-	if kind != client.ViewConsensus && kind != client.ViewPublished {
-		return nil, cli.NewUsageError("--view is %q; expected %s or %s", kind, client.ViewConsensus, client.ViewPublished)
+	view, err := version.OpenSelection(command.Context(), s.Selection)
+	needsPublishedView := s.Kind == client.ViewConsensus && s.DrawnRowCount == 0 && (s.IncludesRecalled || len(s.Sites) > 0)
+	if errors.Is(err, client.ErrInvalid) && needsPublishedView {
+		return nil, cli.NewUsageError("%v; this requires --view published", err)
 	}
-	if s.includesRecalled && kind != client.ViewPublished {
-		return nil, cli.NewUsageError("--include-recalled requires --view published")
+	if errors.Is(err, client.ErrInvalid) {
+		return nil, cli.NewUsageError("%v", err)
 	}
-	selection := client.Selection{Table: s.table, Kind: kind, IncludesRecalled: s.includesRecalled}
-	view, err := version.OpenSelection(command.Context(), selection)
 	if err != nil {
 		return nil, err
 	}
-	if s.modelRecalls, err = view.ListModelRecalls(command.Context()); err != nil {
-		return nil, err
+	if view.BatchCount == 0 {
+		return nil, fmt.Errorf("version %d has no batch of table %q; 'cirrus pool show' lists its content", version.Number, s.Table)
 	}
-	if len(s.sites) > 0 {
-		if hasSiteRows, err := view.HasSiteRows(command.Context()); err != nil {
-			return nil, err
-		} else if !hasSiteRows {
-			return nil, cli.NewUsageError("consensus rows belong to no site; --site requires --view published")
-		}
+	for _, warning := range view.ListWarnings() {
+		command.PrintErrln("warning:", warning)
 	}
-	return view, s.requireBatches(command.Context(), view)
-}
-
-// requireBatches refuses a site without a batch, because its name is probably mistyped.
-func (s *batchSelection) requireBatches(ctx context.Context, view *client.View) error {
-	unseenSites := slices.Clone(s.sites)
-	for batch, err := range view.ListBatches(ctx) {
-		if err != nil {
-			return err
-		}
-		if unseenSites = slices.DeleteFunc(unseenSites, func(site string) bool { return site == batch.Site }); len(unseenSites) == 0 {
-			return nil
-		}
-	}
-	if len(unseenSites) > 0 {
-		return fmt.Errorf("version %d has no batch of table %q from sites %q; 'cirrus pool show' lists the sites", view.Version.Number, s.table, unseenSites)
-	}
-	return fmt.Errorf("version %d has no batch of table %q; 'cirrus pool show' lists its content", view.Version.Number, s.table)
-}
-
-type batchTotals struct {
-	batchCount, recalledCount int
-	rowCount                  int64
-	modelRecalls              []*client.Entry
-}
-
-// visitBatches streams the selected batches, so that memory does not grow with the history.
-func (s *batchSelection) visitBatches(ctx context.Context, view *client.View, visit func(client.Batch) error) (totals batchTotals, _ error) {
-	totals.modelRecalls = s.modelRecalls
-	for batch, err := range view.ListBatches(ctx) {
-		if err != nil {
-			return totals, err
-		}
-		if len(s.sites) > 0 && !slices.Contains(s.sites, batch.Site) {
-			continue
-		}
-		totals.rowCount += int64(batch.RowCount)
-		if totals.batchCount++; batch.Recall != nil {
-			totals.recalledCount++
-		}
-		if err := visit(batch); err != nil || uint(totals.batchCount) == s.maxCount {
-			return totals, err
-		}
-	}
-	return totals, nil
-}
-
-func (t batchTotals) warnAboutRecalls(command *cobra.Command) {
-	for _, recall := range t.modelRecalls {
-		command.PrintErrf("warning: this consensus model was fitted to batches of %s that are now recalled (%q); "+
-			"read the latest version\n", recall.Site, recall.Reason)
-	}
-	if t.recalledCount > 0 {
-		command.PrintErrf("warning: %d of these batches are recalled; 'cirrus pool show' gives the reasons\n", t.recalledCount)
-	}
+	return view, nil
 }

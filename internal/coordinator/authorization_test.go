@@ -38,7 +38,7 @@ func listOpenRoutes(t *testing.T, client *rpc.Client) (names []string) {
 func TestEachRoleReachesOnlyItsRoutes(t *testing.T) {
 	t.Parallel()
 	cluster := coordinatortest.Start(t, 1, 1)
-	memberRoutes := []string{"watch-leader", "get-directory", "renew-certificate", "get-latest", "get-checkpoint", "get-page", "get-log-index"}
+	memberRoutes := []string{"watch-leader", "get-directory", "get-reader-directory", "renew-certificate", "get-latest", "get-checkpoint", "get-page", "get-log-index"}
 	roleRoutes := map[protocol.Role][]string{
 		protocol.RoleReader:  nil,
 		protocol.RoleCache:   {"copy-directory"},

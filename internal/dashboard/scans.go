@@ -5,7 +5,6 @@ import (
 	"html/template"
 	"image"
 	"log/slog"
-	"slices"
 
 	"cirrus.example/cirrus/client"
 	"cirrus.example/cirrus/internal/batch"
@@ -17,8 +16,6 @@ import (
 
 const (
 	sampleScanCount = 18
-	// maxSearchLength bounds the search for a table's newest batch, in log entries.
-	maxSearchLength = 4096
 	// sampleRefreshPollCount spaces the downloads of a table that has a sample.
 	sampleRefreshPollCount = 30
 )
@@ -55,7 +52,7 @@ func (d *Dashboard) pollSamples(ctx context.Context) {
 	}
 }
 
-// readSample returns nil for a table that holds no scans or has no recent unrecalled batch.
+// readSample returns nil for a table that holds no scans or has no unrecalled batch.
 func readSample(ctx context.Context, pool *client.Client, table string, number int64) (*scanSample, error) {
 	tableSchema, err := pool.GetSchema(ctx, table)
 	if err != nil || tableSchema.Kind != schema.KindScan {
@@ -82,15 +79,14 @@ func findNewestBatch(ctx context.Context, pool *client.Client, table string, num
 		return nil, err
 	}
 	view, err := version.OpenView(ctx, table, client.ViewPublished)
-	for index := number - 1; err == nil && index >= max(0, number-maxSearchLength); index-- {
-		var entry *client.Entry
-		entry, err = version.GetEntry(ctx, index)
-		isBatch := err == nil && entry.Kind == client.EntryBatch && entry.Table == table
-		if isBatch && !slices.ContainsFunc(view.Recalls, entry.IsRecalledBy) {
-			return entry, nil
-		}
+	if err != nil || view.BatchCount == 0 {
+		return nil, err
 	}
-	return nil, err
+	batches, err := view.GetBatches(ctx, []int64{view.BatchCount - 1})
+	if err != nil || batches[0].Recall != nil {
+		return nil, err
+	}
+	return batches[0].Entry, nil
 }
 
 func encodeSample(entry *client.Entry, rows *batch.Batch) *scanSample {

@@ -11,12 +11,14 @@ import (
 	"fmt"
 	"net/http"
 	"strconv"
+	"strings"
 	"time"
 
 	"github.com/hashicorp/golang-lru/v2/expirable"
 	"golang.org/x/sync/singleflight"
 
 	"cirrus.example/cirrus/client"
+	"cirrus.example/cirrus/internal/batchfile"
 	"cirrus.example/cirrus/internal/pki"
 	"cirrus.example/cirrus/internal/protocol"
 	"cirrus.example/cirrus/internal/rpc"
@@ -32,6 +34,11 @@ const (
 	// cachedFileCount covers the files that query engines are reading by ranges.
 	cachedFileCount = 64
 	cacheLifetime   = time.Minute
+
+	// drawnViewPrefix and a row count name the view of client.Selection.DrawnRowCount.
+	drawnViewPrefix = "rows-"
+	// paddedParameter asks for a file of the size that a Delta Sharing listing states.
+	paddedParameter = "padded"
 )
 
 // Signer makes the URLs that a gateway with the same Token serves.
@@ -43,7 +50,11 @@ type Signer struct {
 
 // SignURL returns the URL of one batch. It names the version, so its content never changes.
 func (s Signer) SignURL(view *client.View, batch client.Batch) string {
-	resource := fmt.Sprintf("%d/%s/%s/%d", view.Version.Number, view.Table, view.Kind, batch.Index)
+	viewName := string(view.Kind)
+	if view.DrawnRowCount > 0 {
+		viewName = fmt.Sprint(drawnViewPrefix, view.DrawnRowCount)
+	}
+	resource := fmt.Sprintf("%d/%s/%s/%d", view.Version.Number, view.Table, viewName, batch.Index)
 	ticket := pki.TicketKey(s.Token).IssueTicket("", resource, s.Expiry)
 	return fmt.Sprintf("%s/files/%s/%s/%s", s.BaseURL, resource, ticket, view.GetFileName(batch))
 }
@@ -80,6 +91,9 @@ func (g *gateway) serveFile(writer http.ResponseWriter, request *http.Request, _
 	if err := pki.TicketKey(g.token).VerifyTicket("", resource, request.PathValue("ticket")); err != nil {
 		return err
 	}
+	if request.URL.Query().Has(paddedParameter) {
+		resource += "?" + paddedParameter
+	}
 	file, err, _ := g.loads.Do(resource, func() (any, error) {
 		if cached, isCached := g.files.Get(resource); isCached {
 			return cached, nil
@@ -106,11 +120,28 @@ func (g *gateway) downloadFile(ctx context.Context, request *http.Request) ([]by
 	if err != nil {
 		return nil, err
 	}
-	entry, err := view.Version.GetEntry(ctx, index)
+	batch, err := findBatch(ctx, view, index)
 	if err != nil {
 		return nil, err
 	}
-	return view.ReadBatch(ctx, client.Batch{Entry: entry}, nil)
+	file, err := view.ReadBatch(ctx, batch, nil)
+	if err != nil || !request.URL.Query().Has(paddedParameter) {
+		return file, err
+	}
+	return batchfile.Pad(file, computeListedSize(view, batch)), nil
+}
+
+// findBatch does not apply the view's recalls, because the signature shows that a listing selected the batch.
+func findBatch(ctx context.Context, view *client.View, index int64) (client.Batch, error) {
+	if view.DrawnRowCount == 0 {
+		entry, err := view.Version.GetEntry(ctx, index)
+		return client.Batch{Entry: entry}, err
+	}
+	batches, err := view.GetBatches(ctx, []int64{index})
+	if err != nil {
+		return client.Batch{}, err
+	}
+	return batches[0], nil
 }
 
 // openView returns the view that the request's path names.
@@ -127,6 +158,12 @@ func (g *gateway) openView(ctx context.Context, request *http.Request, number in
 	if key.view == recalledSchemaName {
 		selection.Kind = client.ViewPublished
 		selection.IncludesRecalled = true
+	}
+	if rowCount, isDrawn := strings.CutPrefix(key.view, drawnViewPrefix); isDrawn {
+		selection.Kind = client.ViewConsensus
+		if selection.DrawnRowCount, err = strconv.ParseInt(rowCount, 10, 64); err != nil {
+			return nil, protocol.NewError(protocol.CodeInvalid, "view %.80q has no row count", key.view)
+		}
 	}
 	view, err := version.OpenSelection(ctx, selection)
 	if err == nil {

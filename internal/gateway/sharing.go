@@ -5,6 +5,7 @@ import (
 	"log/slog"
 	"net/http"
 	"strconv"
+	"strings"
 	"time"
 
 	"cirrus.example/cirrus/client"
@@ -20,7 +21,7 @@ const (
 	recalledSchemaName = "published_with_recalled"
 
 	contentTypeJSON = "application/json; charset=utf-8"
-	// responseTimeout starts at each write. Sizing a large consensus view takes longer
+	// responseTimeout starts at each write. Listing a large view takes longer
 	// than the server's own timeout, which starts with the request.
 	responseTimeout = 2 * time.Minute
 )
@@ -159,7 +160,7 @@ func (g *gateway) resolveVersion(request *http.Request, query tableQuery) (int64
 	}
 	var latest *client.Version
 	var err error
-	if request.PathValue("view") == string(client.ViewConsensus) {
+	if !strings.HasPrefix(request.PathValue("view"), string(client.ViewPublished)) {
 		latest, err = g.pool.GetLatestWithModel(request.Context(), request.PathValue("table"))
 	} else {
 		latest, err = g.pool.GetLatest(request.Context())
@@ -202,11 +203,9 @@ func (g *gateway) queryTable(response *sharingResponse, request *http.Request) e
 		signer.BaseURL = "https://" + request.Host
 	}
 	// The first lines wait for the first files, so that an early error still has a status.
-	return listFiles(request.Context(), view, query.LimitHint, func(batches []client.Batch) error {
-		files, err := describeFiles(request.Context(), view, signer, batches)
-		if err == nil {
-			lines, err = nil, response.writeLines(append(lines, files...)...)
-		}
+	return listFiles(request.Context(), view, signer, query.LimitHint, func(files []any) error {
+		err := response.writeLines(append(lines, files...)...)
+		lines = nil
 		return err
 	})
 }

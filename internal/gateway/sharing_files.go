@@ -4,15 +4,11 @@ import (
 	"context"
 	"log/slog"
 
-	"golang.org/x/sync/errgroup"
-
 	"cirrus.example/cirrus/client"
+	"cirrus.example/cirrus/internal/batchfile"
 )
 
-const (
-	concurrentSizeCount = 8
-	chunkFileCount      = 1024
-)
+const chunkFileCount = 1024
 
 type fileLine struct {
 	File struct {
@@ -23,52 +19,43 @@ type fileLine struct {
 	} `json:"file"`
 }
 
-// listFiles passes the view's batches to visit in chunks. It stops after rowLimit rows, if set,
-// because sizing a consensus file renders it.
-func listFiles(ctx context.Context, view *client.View, rowLimit *int64, visit func([]client.Batch) error) error {
-	modelRecalls, err := view.ListModelRecalls(ctx)
-	if err != nil {
-		return err
+// listFiles passes the lines of the view's files to visit in chunks. It stops after rowLimit rows, if set.
+func listFiles(ctx context.Context, view *client.View, signer Signer, rowLimit *int64, visit func([]any) error) error {
+	// Delta Sharing has no field for a warning.
+	for _, warning := range view.ListWarnings() {
+		slog.Warn(warning, "table", view.Table, "version", view.Version.Number)
 	}
-	if len(modelRecalls) > 0 {
-		slog.Warn("a query read a consensus model that was fitted to recalled batches; 'cirrus pool show' gives the reasons",
-			"table", view.Table, "version", view.Version.Number)
-	}
-	var chunk []client.Batch
-	recalledCount, rowCount := 0, int64(0)
+	var chunk []any
+	var rowCount int64
 	for batch, err := range view.ListBatches(ctx) {
 		if err == nil && len(chunk) == chunkFileCount {
-			chunk, err = nil, visit(chunk)
+			err = visit(chunk)
+			chunk = nil
 		}
 		if err != nil {
 			return err
 		}
-		if chunk = append(chunk, batch); batch.Recall != nil {
-			recalledCount++
-		}
-		if rowCount += int64(batch.RowCount); rowLimit != nil && rowCount >= *rowLimit {
+		chunk = append(chunk, describeFile(view, signer, batch))
+		rowCount += int64(batch.RowCount)
+		if rowLimit != nil && rowCount >= *rowLimit {
 			break
 		}
-	}
-	if recalledCount > 0 {
-		// Delta Sharing has no field for a warning.
-		slog.Warn("a query returned recalled batches; 'cirrus pool show' gives the reasons",
-			"table", view.Table, "version", view.Version.Number, "count", recalledCount)
 	}
 	return visit(chunk)
 }
 
-func describeFiles(ctx context.Context, view *client.View, signer Signer, batches []client.Batch) (lines []any, _ error) {
-	group, ctx := errgroup.WithContext(ctx)
-	group.SetLimit(concurrentSizeCount)
-	for _, batch := range batches {
-		line := new(fileLine)
-		line.File.ID, line.File.URL = view.GetFileName(batch), signer.SignURL(view, batch)
-		lines = append(lines, line)
-		group.Go(func() (err error) {
-			line.File.Size, err = view.GetFileSize(ctx, batch)
-			return err
-		})
+func describeFile(view *client.View, signer Signer, batch client.Batch) (line fileLine) {
+	line.File.ID = view.GetFileName(batch)
+	line.File.URL = signer.SignURL(view, batch) + "?" + paddedParameter
+	line.File.Size = int64(computeListedSize(view, batch))
+	return line
+}
+
+// computeListedSize returns the size to which a shared file is padded. The size of a consensus file depends
+// on its missing cells, so a listing of exact sizes would have to render every file.
+func computeListedSize(view *client.View, batch client.Batch) int {
+	if view.Kind == client.ViewConsensus {
+		return batchfile.ComputeMaxViewSize(view.Schema, batch.RowCount)
 	}
-	return lines, group.Wait()
+	return batchfile.ComputeExportSize(view.Schema, batch.RowCount, int(batch.FileSize))
 }

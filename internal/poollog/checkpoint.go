@@ -56,14 +56,18 @@ func GetCheckpoint(store kv.Reader, key Key, request protocol.CheckpointRequest)
 
 // OpenCheckpoint verifies the signature of a checkpoint and returns its version and root hash.
 func OpenCheckpoint(signedNote string, verifier note.Verifier) (tlog.Tree, error) {
-	var tree tlog.Tree
 	opened, err := note.Open([]byte(signedNote), note.VerifierList(verifier))
 	if err != nil {
-		return tree, fmt.Errorf("checkpoint is not signed by pool %s; if the exchange was restored "+
+		return tlog.Tree{}, fmt.Errorf("checkpoint is not signed by pool %s; if the exchange was restored "+
 			"under a new pool ID, ask its operator for the new pool_key: %w", verifier.Name(), err)
 	}
+	return ParseCheckpoint(opened.Text)
+}
+
+// ParseCheckpoint is OpenCheckpoint without the signature check, for a checkpoint that the leader has just sent.
+func ParseCheckpoint(text string) (tree tlog.Tree, err error) {
 	var poolID, root string
-	if _, err := fmt.Sscanf(opened.Text, checkpointFormat, &poolID, &tree.N, &root); err != nil {
+	if _, err := fmt.Sscanf(text, checkpointFormat, &poolID, &tree.N, &root); err != nil {
 		return tree, fmt.Errorf("parse checkpoint: %w", err)
 	}
 	tree.Hash, err = tlog.ParseHash(root)

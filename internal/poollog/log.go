@@ -180,6 +180,7 @@ func GetLogIndex(store kv.Reader, request protocol.LogIndexRequest) (protocol.Lo
 	if !model.HasModel() {
 		logIndex.ModelIndex = -1
 		logIndex.Refusal = describeRefusal(model)
+		logIndex.WithdrawalIndex = max(0, model.Index)
 	}
 	return logIndex, nil
 }

@@ -7,7 +7,7 @@ import (
 	"cirrus.example/cirrus/internal/dp/budget"
 )
 
-// GetLatest returns the newest checkpoint. The leading coordinator serves it, linearizably.
+// GetLatest returns the newest checkpoint. The leading coordinator, storage nodes and caches serve it, linearizably.
 var GetLatest = newEndpoint[LatestRequest, CheckpointResponse]("get-latest", MemberRoles...)
 
 // Pinned reads, served by every coordinator, storage node and cache from its own copy of the
@@ -178,6 +178,8 @@ type LogIndex struct {
 	ModelIndex int64 `json:"model_index"`
 	// Refusal is the cause of a ModelIndex of -1. It can follow the word "because".
 	Refusal string `json:"refusal,omitempty"`
+	// WithdrawalIndex is the entry that withdraws the model, or zero.
+	WithdrawalIndex int64 `json:"withdrawal_index,omitempty"`
 	// RecallIndexes lists every recall that the server knows, those after the version included.
 	RecallIndexes []int64 `json:"recall_indexes"`
 }

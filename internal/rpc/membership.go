@@ -73,24 +73,32 @@ func (c *Client) MaintainCertificate(ctx context.Context) {
 	}
 }
 
-// GetDirectory calls protocol.GetDirectory. It records a changed coordinator list in the
-// profile, so that the member still connects after every original coordinator is replaced.
+// GetDirectory calls protocol.GetDirectory, and then RecordCoordinators.
 func (c *Client) GetDirectory(ctx context.Context, knownRevision uint64) (*protocol.Directory, error) {
 	directory, err := CallLeader(ctx, c, protocol.GetDirectory, protocol.DirectoryRequest{KnownRevision: knownRevision})
 	if err != nil {
 		return nil, err
 	}
-	if addresses := ListAddresses(directory.Coordinators); len(addresses) > 0 && !slices.Equal(addresses, c.GetCoordinators()) {
-		c.SetCoordinators(addresses)
-		profile, err := pki.LoadProfile(c.Identity.Directory)
-		if profile.Coordinators = addresses; err == nil {
-			err = pki.SaveProfile(c.Identity.Directory, profile)
-		}
-		if err != nil {
-			slog.Warn("the changed coordinator list was not saved", "error", err)
-		}
-	}
+	c.RecordCoordinators(directory.Coordinators)
 	return &directory, nil
+}
+
+// RecordCoordinators saves a changed coordinator list in the profile, so that the member still
+// connects after every original coordinator is replaced.
+func (c *Client) RecordCoordinators(coordinators []protocol.Node) {
+	addresses := ListAddresses(coordinators)
+	if len(addresses) == 0 || slices.Equal(addresses, c.GetCoordinators()) {
+		return
+	}
+	c.SetCoordinators(addresses)
+	profile, err := pki.LoadProfile(c.Identity.Directory)
+	if err == nil {
+		profile.Coordinators = addresses
+		err = pki.SaveProfile(c.Identity.Directory, profile)
+	}
+	if err != nil {
+		slog.Warn("the changed coordinator list was not saved", "error", err)
+	}
 }
 
 // WatchDirectory passes each revision of the directory to update, until ctx ends.

@@ -28,7 +28,13 @@ func (c *testCluster) registerModelCopy(model *protocol.Entry, fitVersion int) {
 	require.NoError(c.t, err)
 	content, err = consensus.AddFitVersion(content, fitVersion)
 	require.NoError(c.t, err)
-	require.NoError(c.t, node.server.StoreFile(ctx, filecache.NewFile(content), func(ctx context.Context, layout protocol.Layout) error {
+	c.registerModelFile(model, filecache.NewFile(content))
+}
+
+// registerModelFile registers file as the successor of model, with the same sources.
+func (c *testCluster) registerModelFile(model *protocol.Entry, file filecache.File) {
+	node := c.nodes[0]
+	require.NoError(c.t, node.server.StoreFile(c.t.Context(), file, func(ctx context.Context, layout protocol.Layout) error {
 		_, err := rpc.CallLeader(ctx, c.OpenClient(node.Name), protocol.RegisterModel, protocol.ModelRegistration{
 			Table: model.Table, Layout: layout, SourceIndexes: model.SourceIndexes, ColluderCount: model.ColluderCount, PreviousModelIndex: model.Index,
 		})

@@ -98,7 +98,7 @@ func TestPinnedVersionSurvivesGrowthRecallAndOutage(t *testing.T) {
 	require.Equal(t, published, a.pullVersion(t, recalled.Version, "published", "--include-recalled"))
 	// The first batch is not recalled, but its consensus rows come from a model that the recalled one shaped.
 	firstURL := a.runAs("reader", "pool", "urls", "--table", "labs", "--version", strconv.FormatInt(pinned.Version, 10), "--max-batches", "1")
-	require.Contains(t, firstURL.requireExitStatus(t, 0).stderr, "fitted to batches of site-2 that are now recalled")
+	require.Contains(t, firstURL.requireExitStatus(t, 0).stderr, "fitted to batches that are now recalled: [\"site-2: mislabeled\"]")
 	require.Contains(t, pullLatest("--version", strconv.FormatInt(pinned.Version, 10)).requireExitStatus(t, 0).stderr, "1 of these batches are recalled")
 
 	for _, name := range []string{"coordinator-1", "coordinator-2", "coordinator-3", "storage-1"} {

@@ -23,6 +23,8 @@ const (
 	// maxMissCount is the number of consecutive random entries of other tables after which a
 	// sampling reader pins a newer version.
 	maxMissCount = 1000
+	// windowBatchCount is that of the Python client's shuffle.
+	windowBatchCount = 8
 )
 
 // reader is one training job, with its own connections.
@@ -132,11 +134,39 @@ func (r *reader) readSamples(ctx context.Context) error {
 		return err
 	}
 	end := r.GetTime() + time.Duration((0.5+r.random.Float64())*float64(jobDuration))
+	if r.View == workload.ViewConsensus {
+		return r.readViewSamples(ctx, version, end)
+	}
 	for missCount := 0; missCount < maxMissCount && r.GetTime() < end && r.loadContext.Err() == nil; missCount++ {
 		if isBatch, err := r.readEntry(ctx, version, r.firstIndex+r.random.Int64N(version.Number-r.firstIndex)); err != nil {
 			return err
 		} else if isBatch {
 			missCount = 0
+		}
+	}
+	return nil
+}
+
+// readViewSamples reads as a shuffled training job does: it looks up the batches of one window at a time.
+func (r *reader) readViewSamples(ctx context.Context, version *client.Version, end time.Duration) error {
+	if err := r.openView(ctx, version); err != nil || r.view.BatchCount == 0 {
+		return err
+	}
+	var window []client.Batch
+	for ; r.GetTime() < end && r.loadContext.Err() == nil; window = window[1:] {
+		if len(window) == 0 {
+			positions := make([]int64, windowBatchCount)
+			for index := range positions {
+				positions[index] = r.random.Int64N(r.view.BatchCount)
+			}
+			var err error
+			if window, err = r.view.GetBatches(ctx, positions); err != nil {
+				return err
+			}
+		}
+		r.recordEntry(window[0].Entry)
+		if err := r.consumeBatch(ctx, version, window[0].Entry); err != nil {
+			return err
 		}
 	}
 	return nil
@@ -175,9 +205,14 @@ func (r *reader) readEntry(ctx context.Context, version *client.Version, index i
 	if r.recordEntry(entry); entry.Kind != protocol.EntryBatch || entry.Table != r.Table {
 		return false, nil
 	}
+	return true, r.consumeBatch(ctx, version, entry)
+}
+
+// consumeBatch reads and counts a batch, and then waits as the reader's cap requires.
+func (r *reader) consumeBatch(ctx context.Context, version *client.Version, entry *protocol.Entry) error {
 	file, err := r.readBatch(ctx, version, entry)
 	if err != nil {
-		return true, err
+		return err
 	}
 	if r.openTime != 0 {
 		r.current.FirstBatch, r.openTime = r.GetTime()-r.openTime, 0
@@ -191,17 +226,22 @@ func (r *reader) readEntry(ctx context.Context, version *client.Version, index i
 		r.readyTime = max(r.readyTime+transferTime.Duration(), r.GetTime())
 		_ = r.SleepUntil(r.loadContext, r.readyTime) // The callers check the context.
 	}
-	return true, nil
+	return nil
+}
+
+func (r *reader) openView(ctx context.Context, version *client.Version) (err error) {
+	if r.view == nil || r.view.Version != version {
+		r.view, err = version.OpenView(ctx, r.Table, client.ViewConsensus)
+	}
+	return err
 }
 
 func (r *reader) readBatch(ctx context.Context, version *client.Version, entry *protocol.Entry) (file []byte, err error) {
 	if r.View != workload.ViewConsensus {
 		return r.pool.ReadFile(ctx, entry, r.buffer)
 	}
-	if r.view == nil || r.view.Version != version {
-		if r.view, err = version.OpenView(ctx, r.Table, client.ViewConsensus); err != nil {
-			return nil, err
-		}
+	if err := r.openView(ctx, version); err != nil {
+		return nil, err
 	}
 	return r.view.ReadBatch(ctx, client.Batch{Entry: entry}, r.buffer)
 }

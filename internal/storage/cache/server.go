@@ -1,5 +1,5 @@
 // Package cache is a read-only server through which a hospital's jobs fetch each file once.
-// Clients verify its checkpoints, pages and published files, but must trust it for consensus views.
+// Clients verify its checkpoints, pages and published files, and render consensus views from verified models.
 package cache
 
 import (
@@ -9,27 +9,29 @@ import (
 	"log/slog"
 	"net"
 	"net/http"
+	"os"
 	"path/filepath"
-	"slices"
 	"sync"
 
 	"github.com/hashicorp/golang-lru/v2/expirable"
 
 	"cirrus.example/cirrus/internal/digest"
+	"cirrus.example/cirrus/internal/diskcache"
+	"cirrus.example/cirrus/internal/durable"
 	"cirrus.example/cirrus/internal/pki"
 	"cirrus.example/cirrus/internal/protocol"
 	"cirrus.example/cirrus/internal/rpc"
 	"cirrus.example/cirrus/internal/storage/filecache"
 	"cirrus.example/cirrus/internal/storage/membership"
 	"cirrus.example/cirrus/internal/transfer"
+	"cirrus.example/cirrus/internal/viewrender"
 )
 
 const (
 	maxResponseCount = 1024
 	// reservedFileSize is reserved for a download, whose size is unknown. It fits a scan batch.
 	reservedFileSize = 16 << 20
-	// viewKeyPrefix skips the views that release 0.3.0 saved, which declare that they have no nulls.
-	viewKeyPrefix = "view 2"
+	noExpiry         = 0
 )
 
 // Options hold the capacities of a cache, in bytes.
@@ -37,11 +39,13 @@ type Options struct{ MemorySize, DiskSize int64 }
 
 // Server is one cache.
 type Server struct {
-	client  *rpc.Client
-	members *membership.Tracker
-	nodes   *transfer.Nodes
-	memory  *filecache.Cache
-	disk    *diskCache
+	client   *rpc.Client
+	members  *membership.Tracker
+	nodes    *transfer.Nodes
+	memory   *filecache.Cache
+	disk     *diskcache.Cache
+	renderer *viewrender.Renderer
+	entries  *expirable.LRU[digest.Digest, *protocol.Entry]
 }
 
 // Open loads the cache whose profile is in directory. The caller must then call Run.
@@ -55,12 +59,20 @@ func Open(directory string, options Options) (*Server, error) {
 	}
 	// A cache that named itself as its cache would wait for itself.
 	client.Identity.Cache = ""
-	disk, err := openDiskCache(filepath.Join(directory, pki.DataDirectory, "files-v1"), options.DiskSize)
-	if err != nil {
-		return nil, err
+	dataDirectory := filepath.Join(directory, pki.DataDirectory)
+	s := &Server{
+		client:  client,
+		members: membership.NewTracker(client, filepath.Join(dataDirectory, "directory")),
+		nodes:   transfer.NewNodes(client),
+		memory:  filecache.New(options.MemorySize),
+		disk:    diskcache.New(filepath.Join(dataDirectory, "files-v2"), options.DiskSize),
+		entries: expirable.NewLRU[digest.Digest, *protocol.Entry](maxResponseCount, nil, noExpiry),
 	}
-	members := membership.NewTracker(client, filepath.Join(directory, pki.DataDirectory, "directory"))
-	return &Server{client, members, transfer.NewNodes(client), filecache.New(options.MemorySize), disk}, nil
+	s.renderer = viewrender.New(func(ctx context.Context, entry *protocol.Entry) ([]byte, error) {
+		return s.readFile(ctx, entry.FileDigest)
+	})
+	earlierFiles := filepath.Join(dataDirectory, "files-v1")
+	return s, errors.Join(durable.MakeDirectory(dataDirectory), os.RemoveAll(earlierFiles), s.disk.EvictFiles(options.DiskSize))
 }
 
 // Run serves on listener until ctx ends.
@@ -70,10 +82,18 @@ func (s *Server) Run(ctx context.Context, listener net.Listener) error {
 	router.HandleRoute(http.MethodGet, protocol.ViewRoute, s.serveView)
 	forwardImmutable(s, router, protocol.GetPage)
 	forwardImmutable(s, router, protocol.DescribeModel)
-	// These change: the signing key after a restore, the pending models, and the list of recalls.
+	// These change: the signing key after a restore, the pending models, the directory and the recalls.
 	rpc.Handle(router, protocol.GetCheckpoint, newForwarder(s, protocol.GetCheckpoint))
 	rpc.Handle(router, protocol.ListPendingModels, newForwarder(s, protocol.ListPendingModels))
 	rpc.Handle(router, protocol.GetLogIndex, newForwarder(s, protocol.GetLogIndex))
+	rpc.Handle(router, protocol.GetLatest, newForwarder(s, protocol.GetLatest))
+	rpc.Handle(router, protocol.GetReaderDirectory, newForwarder(s, protocol.GetReaderDirectory))
+	rpc.Handle(router, protocol.FindEntry, newForwarder(s, protocol.FindEntry))
+	rpc.Handle(router, protocol.DescribeBatches, newForwarder(s, protocol.DescribeBatches))
+	rpc.Handle(router, protocol.SummarizeTable, newForwarder(s, protocol.SummarizeTable))
+	// Jobs rarely repeat these.
+	rpc.Handle(router, protocol.GetEntries, newForwarder(s, protocol.GetEntries))
+	rpc.Handle(router, protocol.LocateBatches, newForwarder(s, protocol.LocateBatches))
 
 	refreshError := s.members.CatchUp(ctx)
 	slog.Info("cache started", "address", listener.Addr().String(), "has_current_directory", refreshError == nil)
@@ -102,7 +122,6 @@ func newForwarder[Request, Response any](
 }
 
 func forwardImmutable[Request comparable, Response any](s *Server, router *rpc.Router, endpoint protocol.Endpoint[Request, Response]) {
-	const noExpiry = 0
 	responses, forward := expirable.NewLRU[Request, Response](maxResponseCount, nil, noExpiry), newForwarder(s, endpoint)
 	rpc.Handle(router, endpoint, func(ctx context.Context, caller protocol.Peer, request Request) (Response, error) {
 		if response, isCached := responses.Get(request); isCached {
@@ -116,40 +135,28 @@ func forwardImmutable[Request comparable, Response any](s *Server, router *rpc.R
 	})
 }
 
-// serveFile needs no check of its own, because storage nodes give a cache only files of the pool.
+// readFile needs no check of its own, because storage nodes give a cache only files of the pool.
+func (s *Server) readFile(ctx context.Context, fileDigest digest.Digest) ([]byte, error) {
+	if content, isCached := s.disk.LoadFile(fileDigest, nil); isCached {
+		return content, nil
+	}
+	content, err := s.getNodes().DownloadFile(ctx, fileDigest, nil)
+	if err == nil {
+		if err := s.disk.SaveFile(fileDigest, content); err != nil {
+			slog.Warn("a file was not cached on disk", "error", err)
+		}
+	}
+	return content, err
+}
+
 func (s *Server) serveFile(writer http.ResponseWriter, request *http.Request, _ protocol.Peer) error {
 	fileDigest, err := rpc.ParsePathDigest(request, "digest")
 	if err != nil {
 		return err
 	}
-	return s.serveCached(writer, request, fileDigest, func(ctx context.Context) (filecache.File, error) {
-		content, err := s.getNodes().DownloadFile(ctx, fileDigest, nil)
-		return filecache.File{Content: content, Digest: fileDigest}, err
-	})
-}
-
-func (s *Server) serveView(writer http.ResponseWriter, request *http.Request, _ protocol.Peer) error {
-	modelDigest, modelError := rpc.ParsePathDigest(request, "model")
-	fileDigest, fileError := rpc.ParsePathDigest(request, "digest")
-	if err := errors.Join(modelError, fileError); err != nil {
-		return err
-	}
-	return s.serveCached(writer, request, digest.Sum(slices.Concat([]byte(viewKeyPrefix), modelDigest[:], fileDigest[:])), func(ctx context.Context) (filecache.File, error) {
-		content, err := s.getNodes().DownloadView(ctx, modelDigest, fileDigest, nil)
-		return filecache.NewFile(content), err
-	})
-}
-
-func (s *Server) serveCached(writer http.ResponseWriter, request *http.Request, key digest.Digest, download func(context.Context) (filecache.File, error)) error {
 	load := func(ctx context.Context) (filecache.File, error) {
-		if file, isCached := s.disk.loadFile(key); isCached {
-			return file, nil
-		}
-		file, err := download(ctx)
-		if err == nil {
-			s.disk.saveFile(key, file)
-		}
-		return file, err
+		content, err := s.readFile(ctx, fileDigest)
+		return filecache.File{Content: content, Digest: fileDigest}, err
 	}
-	return s.memory.ServeFile(writer, request, filecache.Request{Key: key, Size: reservedFileSize, Load: load})
+	return s.memory.ServeFile(writer, request, filecache.Request{Key: fileDigest, Size: reservedFileSize, Load: load})
 }

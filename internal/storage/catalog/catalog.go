@@ -150,6 +150,7 @@ func indexEntry(store kv.ReadWriter, entry *protocol.Entry) {
 
 // RegisterRoutes serves the pinned reads, and the catalog's changes for other storage nodes.
 func (c *Catalog) RegisterRoutes(router *rpc.Router, signer poollog.Key) {
+	registerReaderRoutes(c, router, signer)
 	handleQuery(c, router, protocol.GetPage, poollog.GetPage)
 	handleQuery(c, router, protocol.GetLogIndex, poollog.GetLogIndex)
 	handleQuery(c, router, protocol.GetCheckpoint, func(store kv.Reader, request protocol.CheckpointRequest) (protocol.CheckpointResponse, error) {

@@ -26,6 +26,9 @@ const (
 // Run follows the ledger until ctx ends. While no coordinator answers, it copies what other
 // storage nodes have.
 func (c *Catalog) Run(ctx context.Context) {
+	var background sync.WaitGroup
+	defer background.Wait()
+	background.Go(func() { c.maintainPoolIndex(ctx) })
 	isFailing := false
 	for delay := time.Duration(0); rpc.Sleep(ctx, delay) == nil; {
 		err := c.copyFromLeader(ctx, protocol.PollTimeout+syncTimeout, true)

@@ -1,0 +1,193 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"time"
+
+	"cirrus.example/cirrus/internal/protocol"
+	"cirrus.example/cirrus/internal/rpc"
+	"cirrus.example/cirrus/internal/schema"
+	"cirrus.example/cirrus/internal/transfer"
+)
+
+const (
+	directoryRefreshInterval = time.Minute
+	directoryTimeout         = 2 * time.Second
+	// coordinatorStagger is the time after which the next coordinator is asked too.
+	coordinatorStagger = 100 * time.Millisecond
+	// slowCallTime is the time after which a call suggests that the storage nodes have changed. It exceeds a long poll.
+	slowCallTime = protocol.PollTimeout + time.Second
+)
+
+// callStorage makes a call at the cache or at any storage node.
+func callStorage[Request, Response any](
+	ctx context.Context, c *Client, endpoint protocol.Endpoint[Request, Response], request Request,
+) (Response, error) {
+	return runTransfer(ctx, c, func() (Response, error) { return transfer.CallAny(ctx, c.nodes, endpoint, request) })
+}
+
+// runTransfer looks for new storage nodes while call is slow.
+func runTransfer[Result any](ctx context.Context, c *Client, call func() (Result, error)) (result Result, _ error) {
+	if len(c.getDirectory().StorageNodes) == 0 {
+		if err := c.waitForAddresses(ctx); err != nil {
+			return result, err
+		}
+	}
+	timer := time.AfterFunc(slowCallTime, func() {
+		select {
+		case c.slowCalls <- struct{}{}:
+		default:
+		}
+	})
+	defer timer.Stop()
+	result, err := call()
+	if err != nil && ctx.Err() != nil {
+		return result, errors.Join(classifyFailure(err), ctx.Err())
+	}
+	return result, classifyFailure(err)
+}
+
+// waitForAddresses serves a profile that has not been used yet.
+func (c *Client) waitForAddresses(ctx context.Context) error {
+	_, err := rpc.RetryTransient(ctx, func(ctx context.Context) (any, error) {
+		_, err, _ := c.addressCalls.Do("", func() (any, error) {
+			if len(c.getDirectory().StorageNodes) > 0 {
+				return nil, nil
+			}
+			return nil, c.askCoordinators(context.WithoutCancel(ctx))
+		})
+		return nil, err
+	})
+	return classifyFailure(err)
+}
+
+// askCoordinators installs the directory of the first coordinator that answers. It need not be the leader.
+func (c *Client) askCoordinators(ctx context.Context) (err error) {
+	ctx, cancel := context.WithTimeout(ctx, directoryTimeout)
+	defer cancel()
+	addresses := c.rpc.GetCoordinators()
+	results := make(chan error, len(addresses))
+	for order, index := range rand.Perm(len(addresses)) {
+		go func() {
+			if err := rpc.Sleep(ctx, time.Duration(order)*coordinatorStagger); err != nil {
+				results <- err
+				return
+			}
+			directory, err := rpc.Call(ctx, c.rpc, addresses[index], protocol.GetReaderDirectory, protocol.ReaderDirectoryRequest{})
+			if err == nil {
+				c.installDirectory(directory)
+			}
+			results <- err
+		}()
+	}
+	for range addresses {
+		// Only the leader refuses a member.
+		if err = <-results; !protocol.IsTransient(err) {
+			break
+		}
+	}
+	return err
+}
+
+// maintainDirectory asks a storage node now and then, and the coordinators once the storage nodes are slow.
+func (c *Client) maintainDirectory(ctx context.Context) {
+	for needsCoordinators := false; ctx.Err() == nil; {
+		var err error
+		if needsCoordinators {
+			err = c.askCoordinators(ctx)
+		} else if len(c.getDirectory().StorageNodes) > 0 {
+			callContext, cancel := context.WithTimeout(ctx, directoryTimeout)
+			err = c.refreshDirectory(callContext, protocol.ReaderDirectoryRequest{})
+			cancel()
+		}
+		// The jitter keeps jobs that started together from asking together.
+		interval := directoryRefreshInterval/2 + rand.N(directoryRefreshInterval)
+		if protocol.IsTransient(err) {
+			interval = time.Second
+		}
+		select {
+		case <-ctx.Done():
+		case <-c.slowCalls:
+			needsCoordinators = rpc.Sleep(ctx, rand.N(time.Second)) == nil
+		case <-time.After(interval):
+			needsCoordinators = protocol.IsTransient(err) && !needsCoordinators
+		}
+	}
+}
+
+func (c *Client) refreshDirectory(ctx context.Context, request protocol.ReaderDirectoryRequest) error {
+	directory, err := callStorage(ctx, c, protocol.GetReaderDirectory, request)
+	if err == nil {
+		c.installDirectory(directory)
+	}
+	return err
+}
+
+// installDirectory ignores the older copy of a node that lags, or was removed.
+func (c *Client) installDirectory(directory protocol.Directory) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if directory.Revision > c.saved.Directory.Revision {
+		c.saved.Directory = directory
+		c.nodes.SetAddresses(rpc.ListAddresses(directory.StorageNodes))
+		c.rpc.RecordCoordinators(directory.Coordinators)
+	}
+}
+
+func (c *Client) getDirectory() *protocol.Directory {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return new(c.saved.Directory)
+}
+
+// ListTables returns the names of the registered tables. With an error, it returns those that it last knew.
+func (c *Client) ListTables(ctx context.Context) ([]string, error) {
+	if err := c.refreshDirectory(ctx, protocol.ReaderDirectoryRequest{IsCurrent: true}); err != nil {
+		return c.listKnownTables(), fmt.Errorf("list the tables: %w", err)
+	}
+	return c.listKnownTables(), nil
+}
+
+// ListTables returns the names of tables that include those of the version. It needs no coordinator.
+func (v *Version) ListTables(ctx context.Context) ([]string, error) {
+	if err := v.client.refreshDirectory(ctx, protocol.ReaderDirectoryRequest{}); err != nil {
+		return nil, fmt.Errorf("list the tables of version %d: %w", v.Number, err)
+	}
+	return v.client.listKnownTables(), nil
+}
+
+func (c *Client) listKnownTables() []string {
+	names := []string{}
+	for _, table := range c.getDirectory().Tables {
+		names = append(names, table.Name)
+	}
+	return names
+}
+
+// GetSchema returns the schema of table that the alliance registered. A schema never changes.
+func (c *Client) GetSchema(ctx context.Context, table string) (*Schema, error) {
+	if cached, isCached := c.schemas.Load(table); isCached {
+		return cached.(*Schema), nil
+	}
+	// Only the last attempt needs a leader.
+	for _, isCurrent := range []bool{false, true} {
+		if _, err := c.getDirectory().FindTable(table); err == nil {
+			break
+		}
+		if err := c.refreshDirectory(ctx, protocol.ReaderDirectoryRequest{IsCurrent: isCurrent}); err != nil {
+			return nil, fmt.Errorf("get the schema of table %q: %w", table, err)
+		}
+	}
+	found, err := c.getDirectory().FindTable(table)
+	if err != nil {
+		return nil, err
+	}
+	parsed, err := schema.Parse([]byte(found.Schema))
+	if err == nil {
+		c.schemas.Store(table, parsed)
+	}
+	return parsed, err
+}

@@ -1,0 +1,17 @@
+package coordinator
+
+import (
+	"context"
+
+	"cirrus.example/cirrus/internal/protocol"
+	"cirrus.example/cirrus/internal/rpc"
+)
+
+func init() {
+	addRoutes(func(s *Server) { rpc.Handle(s.router, protocol.GetReaderDirectory, s.getReaderDirectory) })
+}
+
+// getReaderDirectory answers from this replica, so that a reader finds the storage nodes without a leader.
+func (s *Server) getReaderDirectory(context.Context, protocol.Peer, protocol.ReaderDirectoryRequest) (protocol.Directory, error) {
+	return s.loadDirectory().SelectReaderFields(), nil
+}

@@ -1,0 +1,82 @@
+package cache
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net/http"
+
+	"cirrus.example/cirrus/internal/batchfile"
+	"cirrus.example/cirrus/internal/digest"
+	"cirrus.example/cirrus/internal/poollog"
+	"cirrus.example/cirrus/internal/protocol"
+	"cirrus.example/cirrus/internal/rpc"
+	"cirrus.example/cirrus/internal/storage/filecache"
+	"cirrus.example/cirrus/internal/transfer"
+	"cirrus.example/cirrus/internal/viewrender"
+)
+
+// serveView renders for the hospital's clients that do not render for themselves.
+func (s *Server) serveView(writer http.ResponseWriter, request *http.Request, _ protocol.Peer) error {
+	modelDigest, modelError := rpc.ParsePathDigest(request, "model")
+	fileDigest, fileError := rpc.ParsePathDigest(request, "digest")
+	if err := errors.Join(modelError, fileError); err != nil {
+		return err
+	}
+	load := func(ctx context.Context) (filecache.File, error) {
+		content, err := s.renderView(ctx, modelDigest, fileDigest)
+		if errors.Is(err, viewrender.ErrUnknownModel) {
+			content, err = s.getNodes().DownloadView(ctx, modelDigest, fileDigest, nil)
+		}
+		return filecache.NewFile(content), err
+	}
+	key := viewrender.ComputeSeed(modelDigest, fileDigest)
+	return s.memory.ServeFile(writer, request, filecache.Request{Key: key, Size: reservedFileSize, Load: load})
+}
+
+func (s *Server) renderView(ctx context.Context, modelDigest, fileDigest digest.Digest) ([]byte, error) {
+	model, err := s.findEntry(ctx, modelDigest)
+	if err != nil {
+		return nil, err
+	}
+	source, err := s.findEntry(ctx, fileDigest)
+	if err != nil {
+		return nil, err
+	}
+	if err := viewrender.CheckEntries(model, source); err != nil {
+		return nil, err
+	}
+	tableSchema, err := s.members.FindSchema(ctx, model.Table)
+	if err != nil {
+		return nil, err
+	}
+	rows, probabilities, err := s.renderer.RenderRows(ctx, tableSchema, model, source)
+	if err != nil {
+		return nil, err
+	}
+	return batchfile.EncodeView(rows, probabilities), nil
+}
+
+// findEntry returns the entry of a file, verified against a signed checkpoint.
+func (s *Server) findEntry(ctx context.Context, fileDigest digest.Digest) (*protocol.Entry, error) {
+	if entry, isCached := s.entries.Get(fileDigest); isCached {
+		return entry, nil
+	}
+	found, err := transfer.CallAny(ctx, s.getNodes(), protocol.FindEntry, protocol.FileRequest{FileDigest: fileDigest})
+	if err != nil {
+		return nil, err
+	}
+	tree, err := poollog.OpenCheckpoint(found.Note, s.client.Identity.PoolVerifier)
+	if err != nil {
+		return nil, err
+	}
+	entry, err := poollog.VerifyEntry(tree, tree.N-1, found.ProvenEntry)
+	if err != nil {
+		return nil, err
+	}
+	if entry.FileDigest != fileDigest {
+		return nil, fmt.Errorf("entry %d has file %s; expected %s", entry.Index, entry.FileDigest, fileDigest)
+	}
+	s.entries.Add(fileDigest, entry)
+	return entry, nil
+}

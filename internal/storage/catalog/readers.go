@@ -1,0 +1,194 @@
+package catalog
+
+import (
+	"context"
+	"log/slog"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/mod/sumdb/tlog"
+	"golang.org/x/time/rate"
+
+	"cirrus.example/cirrus/internal/kv"
+	"cirrus.example/cirrus/internal/poolindex"
+	"cirrus.example/cirrus/internal/poollog"
+	"cirrus.example/cirrus/internal/protocol"
+	"cirrus.example/cirrus/internal/rpc"
+	"cirrus.example/cirrus/internal/storage/coalesce"
+)
+
+const (
+	// indexStepSize keeps one update of the pool index short, because copies from the ledger wait for it.
+	indexStepSize = 1024
+	// indexInterval lets one update cover many entries. A query that needs them sooner indexes them itself.
+	indexInterval = 200 * time.Millisecond
+	// minLeaderInterval bounds what any number of this node's readers cost the leader.
+	minLeaderInterval = 10 * time.Millisecond
+	// latestTimeout lets a node that reaches no leader say so before the reader takes it for stalled.
+	latestTimeout = 400 * time.Millisecond
+)
+
+// readerService answers the calls with which readers open versions and views.
+type readerService struct {
+	catalog *Catalog
+	key     poollog.Key
+	queries *poolindex.Queries
+
+	latestBarrier coalesce.Barrier
+	leaderLimit   *rate.Limiter
+	// leaderTree is the result of the last successful run of latestBarrier.
+	leaderTree atomic.Pointer[tlog.Tree]
+}
+
+func registerReaderRoutes(catalog *Catalog, router *rpc.Router, key poollog.Key) {
+	s := &readerService{
+		catalog: catalog, key: key, queries: poolindex.NewQueries(), leaderLimit: rate.NewLimiter(rate.Every(minLeaderInterval), 1),
+	}
+	rpc.Handle(router, protocol.GetLatest, s.getLatest)
+	rpc.Handle(router, protocol.GetReaderDirectory, s.getDirectory)
+	rpc.Handle(router, protocol.FindEntry, s.findEntry)
+	handleQuery(catalog, router, protocol.GetEntries, poollog.ProveEntries)
+	handleIndexQuery(s, router, protocol.DescribeBatches, s.queries.DescribeBatches)
+	handleIndexQuery(s, router, protocol.LocateBatches, s.queries.LocateBatches)
+	handleIndexQuery(s, router, protocol.SummarizeTable, s.queries.SummarizeTable)
+}
+
+// maintainPoolIndex keeps the pool index up to date until ctx ends. After an upgrade, it first indexes the whole log.
+func (c *Catalog) maintainPoolIndex(ctx context.Context) {
+	logLimit := rate.Sometimes{Interval: 10 * time.Second}
+	for delay := time.Duration(0); rpc.Sleep(ctx, delay) == nil; {
+		remainingCount, err := c.extendPoolIndex()
+		delay = indexInterval
+		if err != nil {
+			logLimit.Do(func() { slog.Warn("the pool index was not updated", "error", err) })
+		} else if remainingCount > 0 {
+			delay = 0
+			logLimit.Do(func() { slog.Info("indexing the pool log", "remaining_entry_count", remainingCount) })
+		}
+	}
+}
+
+func (c *Catalog) extendPoolIndex() (remainingCount int64, _ error) {
+	isCurrent, err := Read(c, func(store kv.Reader) (bool, error) {
+		return poolindex.GetVersion(store) == poollog.GetVersion(store), nil
+	})
+	if err != nil || isCurrent {
+		return 0, err
+	}
+	err = c.index.Update(func(store kv.ReadWriter) (err error) {
+		remainingCount, err = poolindex.Extend(store, indexStepSize)
+		return err
+	})
+	return remainingCount, err
+}
+
+// handleIndexQuery serves a query of the pool index, once that covers the request's version.
+func handleIndexQuery[Request interface{ GetVersion() int64 }, Response any](
+	s *readerService, router *rpc.Router, endpoint protocol.Endpoint[Request, Response], query func(kv.Reader, Request) (Response, error),
+) {
+	rpc.Handle(router, endpoint, func(ctx context.Context, _ protocol.Peer, request Request) (response Response, _ error) {
+		if _, err := s.readTree(ctx, request.GetVersion()); err != nil {
+			return response, err
+		}
+		if _, err := s.catalog.extendPoolIndex(); err != nil {
+			return response, err
+		}
+		return Read(s.catalog, func(store kv.Reader) (Response, error) { return query(store, request) })
+	})
+}
+
+// readTree catches up with the ledger if the catalog lacks version.
+func (s *readerService) readTree(ctx context.Context, version int64) (tlog.Tree, error) {
+	return readCurrent(ctx, s.catalog, func(store kv.Reader) (tlog.Tree, error) { return poollog.GetTree(store, version) })
+}
+
+// getLatest is linearizable, because the leader names the version in a call that starts after this one.
+// All readers that wait at this node share that call.
+func (s *readerService) getLatest(
+	ctx context.Context, peer protocol.Peer, request protocol.LatestRequest,
+) (response protocol.CheckpointResponse, _ error) {
+	if request.MinVersion > 0 {
+		s.waitForVersion(ctx, request.MinVersion)
+		// The caller may have been suspended meanwhile.
+		if _, err := s.catalog.members.FindMember(ctx, peer); err != nil {
+			return response, err
+		}
+	}
+	if err := s.latestBarrier.Run(ctx, func() error { return s.askLeader(context.WithoutCancel(ctx)) }); err != nil {
+		return response, err
+	}
+	latest := *s.leaderTree.Load()
+	local, err := s.readTree(ctx, latest.N)
+	if err != nil {
+		return response, err
+	}
+	if local != latest {
+		return response, protocol.NewError(protocol.CodeUnavailable, "this node's copy of version %d differs from the ledger's", latest.N)
+	}
+	return readCurrent(ctx, s.catalog, func(store kv.Reader) (protocol.CheckpointResponse, error) {
+		return poollog.GetCheckpoint(store, s.key, protocol.CheckpointRequest{Version: latest.N, KnownVersion: request.KnownVersion})
+	})
+}
+
+// waitForVersion returns after protocol.PollTimeout at most.
+func (s *readerService) waitForVersion(ctx context.Context, minVersion int64) {
+	ctx, cancel := context.WithTimeout(ctx, protocol.PollTimeout)
+	defer cancel()
+	for ctx.Err() == nil {
+		changed := s.catalog.Subscribe()
+		position, err := s.catalog.GetPosition()
+		if err != nil || position.Version >= minVersion {
+			return
+		}
+		select {
+		case <-changed:
+		case <-ctx.Done():
+		}
+	}
+}
+
+func (s *readerService) askLeader(ctx context.Context) error {
+	ctx, cancel := context.WithTimeout(ctx, latestTimeout)
+	defer cancel()
+	if err := s.leaderLimit.Wait(ctx); err != nil {
+		return err
+	}
+	response, err := rpc.CallLeader(ctx, s.catalog.client, protocol.GetLatest, protocol.LatestRequest{})
+	if protocol.IsTransient(err) || protocol.GetCode(err) == protocol.CodeForbidden {
+		// The ledger refuses this node, and not the reader, if the node was removed.
+		return protocol.NewError(protocol.CodeUnavailable, "%s cannot ask the ledger: %v", s.catalog.client.Identity.Name, err)
+	}
+	if err != nil {
+		return err
+	}
+	tree, err := poollog.ParseCheckpoint(response.Note)
+	if err == nil {
+		s.leaderTree.Store(&tree)
+	}
+	return err
+}
+
+func (s *readerService) getDirectory(ctx context.Context, _ protocol.Peer, request protocol.ReaderDirectoryRequest) (protocol.Directory, error) {
+	if request.IsCurrent {
+		if err := s.catalog.members.Refresh(ctx); err != nil {
+			return protocol.Directory{}, err
+		}
+	}
+	return s.catalog.members.GetSnapshot().SelectReaderFields(), nil
+}
+
+func (s *readerService) findEntry(ctx context.Context, _ protocol.Peer, request protocol.FileRequest) (protocol.FoundEntry, error) {
+	entry, err := s.catalog.FindEntry(ctx, request.FileDigest)
+	if err != nil {
+		return protocol.FoundEntry{}, err
+	}
+	return Read(s.catalog, func(store kv.Reader) (protocol.FoundEntry, error) {
+		version := entry.Index + 1
+		proven, err := poollog.ProveEntries(store, protocol.EntriesRequest{Version: version, Indexes: []int64{entry.Index}})
+		if err != nil {
+			return protocol.FoundEntry{}, err
+		}
+		checkpoint, err := poollog.GetCheckpoint(store, s.key, protocol.CheckpointRequest{Version: version})
+		return protocol.FoundEntry{ProvenEntry: proven[0], Note: checkpoint.Note}, err
+	})
+}
