@@ -3,6 +3,8 @@ package main
 import (
 	"cmp"
 	"fmt"
+	"maps"
+	"slices"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -27,6 +29,12 @@ func init() {
 			text.AddLine("Pool %s at version %d, verified from %d events. Times are UTC.", report.PoolID, report.Version, report.EventCount)
 			for _, site := range report.Sites {
 				formatSiteAudit(text, site)
+			}
+			if len(report.Samples) > 0 {
+				text.AddLine("\nWhole files scored in panels that accepted a summary\n  NODE\tSCORED\tFAILED")
+			}
+			for _, node := range slices.Sorted(maps.Keys(report.Samples)) {
+				text.AddLine("  %s\t%d\t%d", node, report.Samples[node].ScoreCount, report.Samples[node].FailingCount)
 			}
 			text.AddLine("\nAdministrative actions\n  TIME\tBY\tACTION")
 			for _, action := range report.Actions {

@@ -1,10 +1,12 @@
 package audit_test
 
 import (
+	"bytes"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
+	"cirrus.example/cirrus/internal/audit"
 	"cirrus.example/cirrus/internal/ledger"
 	"cirrus.example/cirrus/internal/ledger/ledgertest"
 	"cirrus.example/cirrus/internal/protocol"
@@ -43,4 +45,23 @@ func TestAddedCheckAppliesOnceItIsCalibrated(t *testing.T) {
 	require.Equal(t, protocol.StateRejected, l.DecideRelease(registerRelease(0, "beyond", false), check.Statistics{0, 0, 9}))
 	key := newPoolKey(t)
 	require.NoError(t, key.verifyExport(key.signExport(t, l, listEvents(l))))
+}
+
+func TestReportCountsTheFilesThatContradictASummary(t *testing.T) {
+	l := ledgertest.NewLedger(7, true)
+	l.CalibrateTable()
+	for releaseID, isFilePassing := range map[string]bool{"agrees": true, "contradicts": false} {
+		manifest := ledgertest.NewManifest(ledgertest.GetSiteName(0), ledgertest.TableName, releaseID)
+		state, _ := ledger.GetPanel(l, ledgertest.MustExecute(l, ledgertest.StorageNode, l.NewRegisterCommand(manifest)).Sequence)
+		validators := state.ListValidators(5)
+		scores := []protocol.ScoreRecord{l.NewScore(&state, validators[0], ledgertest.NewStatistics(2, isFilePassing))}
+		for _, validator := range validators[1:] {
+			scores = append(scores, l.NewSummaryScore(&state, validator, ledgertest.NewStatistics(2, true), ledgertest.MakeDigest(releaseID)))
+		}
+		ledgertest.MustExecute(l, ledgertest.Coordinator, ledger.RecordScores{Sequence: state.Sequence, InvitedCount: 5, Scores: scores})
+	}
+	key := newPoolKey(t)
+	report, err := audit.Verify(bytes.NewReader(key.signExport(t, l, listEvents(l))), key.verifier, nil)
+	require.NoError(t, err)
+	require.Equal(t, map[string]*audit.SampleReport{ledgertest.StorageNode.Name: {ScoreCount: 2, FailingCount: 1}}, report.Samples)
 }

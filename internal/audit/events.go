@@ -17,6 +17,7 @@ type verifier struct {
 	entryFormat    int
 	lastRecall     *protocol.Entry
 	actions        []Action
+	samples        map[string]*SampleReport
 	timeMs         int64
 	isRestoring    bool
 	recoveredCount int64
@@ -35,6 +36,7 @@ func newVerifier(visit func(*Release)) *verifier {
 	}
 	return &verifier{
 		sites: map[string]*SiteReport{}, tables: map[string]*tableState{}, lastRecall: new(protocol.Entry),
+		samples: map[string]*SampleReport{},
 		pending: map[uint64]*Release{}, usedKeys: map[[16]byte]struct{}{}, visit: visit, signatures: newSignatureQueue(),
 	}
 }

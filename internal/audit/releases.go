@@ -104,6 +104,9 @@ func (v *verifier) checkScores(event *protocol.Event) error {
 			v.sites[score.Validator].AddScore(release.IsPassing(score), state)
 		}
 	}
+	if state == protocol.StateAccepted {
+		v.addSamples(release)
+	}
 	return v.checkVerdict(event, release, state)
 }
 

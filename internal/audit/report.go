@@ -21,6 +21,8 @@ type Report struct {
 	RecoveredCount int64 `json:"recovered_count"`
 	// Sites is sorted by name.
 	Sites []*SiteReport `json:"sites,omitempty"`
+	// Samples is keyed by the storage node that took the releases.
+	Samples map[string]*SampleReport `json:"samples,omitempty"`
 	// Actions lists every administrative change, oldest first.
 	Actions []Action `json:"actions,omitempty"`
 }
@@ -50,6 +52,30 @@ type ArtifactReport struct {
 	IsRecalled      bool `json:"is_recalled"`
 	// Deviation comes from the last model in which the generator had a vote.
 	Deviation *protocol.GeneratorDeviation `json:"deviation,omitempty"`
+}
+
+// SampleReport counts the scores of whole files in panels that accepted a release on its summary. A node
+// whose share of failures is far above the others' makes summaries that omit what the files hold.
+type SampleReport struct {
+	ScoreCount   int64 `json:"score_count"`
+	FailingCount int64 `json:"failing_count"`
+}
+
+func (v *verifier) addSamples(release *Release) {
+	isSummaryScore := func(score protocol.ScoreRecord) bool { return !score.SummaryDigest.IsZero() }
+	samples := slices.DeleteFunc(slices.Clone(release.Scores), isSummaryScore)
+	if len(samples) == 0 || 2*len(samples) > len(release.Scores) {
+		return
+	}
+	if v.samples[release.Source] == nil {
+		v.samples[release.Source] = new(SampleReport)
+	}
+	for _, score := range samples {
+		v.samples[release.Source].ScoreCount++
+		if !release.IsPassing(score) {
+			v.samples[release.Source].FailingCount++
+		}
+	}
 }
 
 // Action is an administrative change.
@@ -99,6 +125,7 @@ func (v *verifier) finishReport(poolID string, head Head) *Report {
 		v.visit(v.pending[sequence])
 	}
 	report := &Report{PoolID: poolID, Head: head, TimeMs: v.timeMs, ReleaseCount: v.lastSequence, PendingCount: len(v.pending), RecoveredCount: v.recoveredCount, Actions: v.actions}
+	report.Samples = v.samples
 	for _, name := range slices.Sorted(maps.Keys(v.sites)) {
 		report.Sites = append(report.Sites, v.sites[name])
 	}
@@ -110,5 +137,6 @@ func (v *verifier) finishReport(poolID string, head Head) *Report {
 func (r *Report) SelectSite(name string) bool {
 	r.Sites = slices.DeleteFunc(r.Sites, func(site *SiteReport) bool { return site.Name != name })
 	r.Actions = slices.DeleteFunc(r.Actions, func(action Action) bool { return action.Subject != name })
+	r.Samples = nil
 	return len(r.Sites) > 0
 }

@@ -2,6 +2,7 @@ package coordinator
 
 import (
 	"context"
+	"crypto/ed25519"
 	"slices"
 	"time"
 
@@ -124,7 +125,9 @@ func (s *Server) prefetchSignatures(ctx context.Context) {
 	for {
 		select {
 		case command := <-s.appendedCommands:
-			s.replica.View(func(store kv.Reader) { ledger.PrefetchSignatures(store, command) })
+			members := s.loadDirectory().members
+			getKey := func(site string) ed25519.PublicKey { return members[site].SigningKey }
+			s.replica.View(func(store kv.Reader) { ledger.PrefetchSignatures(store, getKey, command) })
 		case <-ctx.Done():
 			return
 		}

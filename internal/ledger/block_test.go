@@ -45,7 +45,7 @@ func TestBlockEqualsItsEntriesAsCommands(t *testing.T) {
 	require.Equal(t, []protocol.Code{"", protocol.CodeForbidden, protocol.CodeForbidden, "", "", ""}, expectedCodes)
 
 	block = append(block, ledger.BlockEntry{Node: "removed-node", Registration: new(separate.NewRegisterCommand(newManifest("late")))})
-	ledger.PrefetchSignatures(joint, ledger.EncodeCommand(ledgertest.Coordinator, joint.TimeMs, block))
+	ledger.PrefetchSignatures(joint, ledgertest.GetPublicKey, ledger.EncodeCommand(ledgertest.Coordinator, joint.TimeMs, block))
 	results := ledgertest.MustExecute(joint, ledgertest.Coordinator, block)
 	for index, expected := range append(expectedCodes, protocol.CodeForbidden) {
 		require.Equal(t, expected, protocol.GetCode(results[index].Err), "entry %d", index)

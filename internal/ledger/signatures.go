@@ -2,6 +2,7 @@ package ledger
 
 import (
 	"crypto/ed25519"
+	"slices"
 	"sync"
 
 	lru "github.com/hashicorp/golang-lru/v2"
@@ -28,15 +29,14 @@ func findVerification[T protocol.Statement](statement protocol.Signed[T], key ed
 }
 
 // PrefetchSignatures verifies the signatures of a block on all cores. A replica calls it when the
-// block enters its log, so that Apply finds the results. store may be older than the block: that
-// only leaves more work to Apply.
-func PrefetchSignatures(store kv.Reader, command []byte) {
+// block enters its log, so that Apply finds the results. store and getKey may be older than the block:
+// that only leaves more work to Apply.
+func PrefetchSignatures(store kv.Reader, getKey func(site string) ed25519.PublicKey, command []byte) {
 	_, decoded, err := decodeCommand(command)
 	block, isBlock := decoded.value.(Block)
 	if err != nil || !isBlock {
 		return
 	}
-	store = kv.NewOverlay(store)
 	var tasks []func() error
 	addTask := func(verify func() error, isNew bool) {
 		if isNew {
@@ -45,14 +45,14 @@ func PrefetchSignatures(store kv.Reader, command []byte) {
 	}
 	for _, entry := range block {
 		if registration := entry.Registration; registration != nil {
-			addTask(findVerification(registration.Manifest, getSigningKey(store, registration.Manifest.Statement.Site)))
+			addTask(findVerification(registration.Manifest, getKey(registration.Manifest.Statement.Site)))
 		} else if entry.Scores != nil {
 			submission := findSubmission(store, entry.Scores.Sequence)
 			if submission == nil {
 				continue
 			}
 			for _, score := range entry.Scores.Scores {
-				addTask(findVerification(submission.RestoreScore(score), getSigningKey(store, score.Validator)))
+				addTask(findVerification(submission.RestoreScore(score), getKey(score.Validator)))
 			}
 		}
 	}
@@ -61,7 +61,14 @@ func PrefetchSignatures(store kv.Reader, command []byte) {
 
 // runVerifications leaves each result with its function.
 func runVerifications(tasks []func() error) {
-	parallel.RunTasks(len(tasks), func(index int) { _ = tasks[index]() })
+	// Waking a core costs about as much as one verification.
+	const tasksPerWorker = 8
+	chunks := slices.Collect(slices.Chunk(tasks, tasksPerWorker))
+	parallel.RunTasks(len(chunks), func(index int) {
+		for _, verify := range chunks[index] {
+			_ = verify()
+		}
+	})
 }
 
 func getSigningKey(store kv.Reader, site string) ed25519.PublicKey {

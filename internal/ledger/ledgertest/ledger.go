@@ -117,10 +117,11 @@ func (l *Ledger) NewRegisterCommand(manifest protocol.Manifest) ledger.RegisterR
 
 // NewScore returns the answer of validator to the release of state.
 func (l *Ledger) NewScore(state *panel.State, validator string, statistics check.Statistics) protocol.ScoreRecord {
-	return l.newSummaryScore(state, validator, statistics, digest.Digest{})
+	return l.NewSummaryScore(state, validator, statistics, digest.Digest{})
 }
 
-func (l *Ledger) newSummaryScore(state *panel.State, validator string, statistics check.Statistics, summaryDigest digest.Digest) protocol.ScoreRecord {
+// NewSummaryScore is NewScore for a score of the summary with summaryDigest.
+func (l *Ledger) NewSummaryScore(state *panel.State, validator string, statistics check.Statistics, summaryDigest digest.Digest) protocol.ScoreRecord {
 	score := state.RestoreScore(protocol.ScoreRecord{Validator: validator, Statistics: statistics, SummaryDigest: summaryDigest})
 	return protocol.NewScoreRecord(signStatement(l, validator, score.Statement))
 }

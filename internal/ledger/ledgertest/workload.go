@@ -238,7 +238,7 @@ func (w *Workload) drawScores(store kv.Reader) func() []byte {
 			if w.takesBlocks && w.blockRandom.IntN(4) > 0 {
 				summaryDigest = MakeDigest("summary", state.Sequence)
 			}
-			command.Scores = append(command.Scores, w.initial.newSummaryScore(state, validator, statistics, summaryDigest))
+			command.Scores = append(command.Scores, w.initial.NewSummaryScore(state, validator, statistics, summaryDigest))
 		}
 	}
 	return w.bindEntry(func() ledger.BlockEntry { return ledger.BlockEntry{Node: StorageNode.Name, Scores: &command} })

@@ -18,6 +18,7 @@ type Store struct {
 	lock       *pebble.Lock
 	monitor    *monitor
 	continuity pebblekv.Continuity
+	cache      valueCache
 }
 
 // Update implements core.Store.
@@ -25,7 +26,7 @@ func (s *Store) Update(isSynced bool, update func(core.Transaction)) {
 	batch := s.database.NewIndexedBatch()
 	transaction := pebblekv.NewWriter(batch, s.monitor.checkError)
 	defer transaction.Close()
-	update(transaction)
+	update(cachedTransaction{transaction, &s.cache})
 	s.continuity.RecordUpdate(transaction)
 	s.monitor.checkError(batch.Commit(&pebble.WriteOptions{Sync: isSynced}))
 }
