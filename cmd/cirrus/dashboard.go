@@ -2,6 +2,7 @@ package main
 
 import (
 	"path/filepath"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -18,7 +19,11 @@ func init() {
 		Example: "  cirrus dashboard --profile alliance/auditor",
 	}
 	config := addWebServerFlags(command, "127.0.0.1:7480")
+	sessionLifetime := command.Flags().Duration("session-lifetime", 12*time.Hour, "time after which a browser must sign in again")
 	runWithProfile(command, func(command *cobra.Command, member *rpc.Client) error {
+		if *sessionLifetime < time.Second {
+			return cli.NewUsageError("--session-lifetime is %v; expected at least 1s", *sessionLifetime)
+		}
 		tokenPath := filepath.Join(member.Identity.Directory, "dashboard.token")
 		token, err := webserver.LoadToken(tokenPath)
 		if err != nil {
@@ -31,7 +36,7 @@ func init() {
 		if err := cli.PrintLine(command, "Open %s and sign in with the token in %s", listener.URL, tokenPath); err != nil {
 			return err
 		}
-		return dashboard.Run(command.Context(), member, token, listener)
+		return dashboard.Run(command.Context(), member, token, *sessionLifetime, listener)
 	})
 	rootCommand.AddCommand(command)
 }

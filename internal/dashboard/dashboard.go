@@ -16,20 +16,18 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 
 	"cirrus.example/cirrus/client"
-	"cirrus.example/cirrus/internal/pki"
 	"cirrus.example/cirrus/internal/protocol"
 	"cirrus.example/cirrus/internal/rpc"
 	"cirrus.example/cirrus/internal/webserver"
 )
 
 const (
-	sessionCookie   = "cirrus_session"
-	sessionLifetime = 12 * time.Hour
-	maxFormSize     = 4 << 10
-	securityPolicy  = "default-src 'none'; style-src 'self'; img-src data:; form-action 'self'; frame-ancestors 'none'"
+	maxFormSize    = 4 << 10
+	securityPolicy = "default-src 'none'; style-src 'self'; script-src 'self'; connect-src 'self'; img-src data:; " +
+		"form-action 'self'; frame-ancestors 'none'"
 )
 
-//go:embed page.html style.css
+//go:embed page.html refresh.js style.css
 var assets embed.FS
 
 var templates = template.Must(template.New("").Funcs(template.FuncMap{
@@ -43,19 +41,20 @@ type Dashboard struct {
 	member   *rpc.Client
 	pool     *client.Client
 	token    webserver.Token
+	sessions sessionSet
 	snapshot atomic.Pointer[snapshot]
 	// samples maps a table's name to its *scanSample.
 	samples sync.Map
 }
 
 // Run serves the dashboard as member, an operator or auditor, until ctx ends.
-func Run(ctx context.Context, member *rpc.Client, token webserver.Token, listener *webserver.Listener) error {
+func Run(ctx context.Context, member *rpc.Client, token webserver.Token, sessionLifetime time.Duration, listener *webserver.Listener) error {
 	pool, err := client.Open(member.Identity.Directory)
 	if err != nil {
 		return err
 	}
 	defer pool.Close()
-	d := &Dashboard{member: member, pool: pool, token: token}
+	d := &Dashboard{member: member, pool: pool, token: token, sessions: newSessionSet(sessionLifetime)}
 	d.snapshot.Store(new(snapshot))
 	d.refreshSnapshot(ctx)
 	if err := d.snapshot.Load().Error; protocol.GetCode(err) == protocol.CodeForbidden {
@@ -78,9 +77,10 @@ func (d *Dashboard) newHandler() http.Handler {
 
 	router := http.NewServeMux()
 	router.Handle("GET /style.css", http.FileServerFS(assets))
+	router.Handle("GET /refresh.js", http.FileServerFS(assets))
 	router.HandleFunc("GET /{$}", d.servePage)
 	router.Handle("POST /sign-in", http.MaxBytesHandler(http.HandlerFunc(d.signIn), maxFormSize))
-	router.HandleFunc("POST /sign-out", func(writer http.ResponseWriter, request *http.Request) { setSession(writer, request, "") })
+	router.HandleFunc("POST /sign-out", d.sessions.endSession)
 	router.HandleFunc("GET /metrics", func(writer http.ResponseWriter, request *http.Request) {
 		if !d.token.IsBearerOf(request) {
 			http.Error(writer, "send the dashboard's token as a bearer token", http.StatusUnauthorized)
@@ -92,18 +92,19 @@ func (d *Dashboard) newHandler() http.Handler {
 }
 
 func (d *Dashboard) servePage(writer http.ResponseWriter, request *http.Request) {
-	cookie, err := request.Cookie(sessionCookie)
-	if err != nil || pki.TicketKey(d.token).VerifyTicket("", sessionCookie, cookie.Value) != nil {
+	if !d.sessions.isSignedIn(request) {
 		renderTemplate(writer, http.StatusUnauthorized, "sign-in", "")
 		return
 	}
 	page := struct {
 		*snapshot
-		PoolID  string
-		Samples []any
+		PoolID   string
+		Samples  []*scanSample
+		SiteList siteList
 	}{snapshot: d.snapshot.Load(), PoolID: d.member.Identity.PoolVerifier.Name()}
+	page.SiteList = selectSites(page.Sites, request.URL.Query())
 	for _, table := range page.Tables {
-		if sample, hasSample := d.samples.Load(table.Name); hasSample {
+		if sample := d.getSample(table.Name, page.Recalls); sample != nil {
 			page.Samples = append(page.Samples, sample)
 		}
 	}
@@ -115,14 +116,7 @@ func (d *Dashboard) signIn(writer http.ResponseWriter, request *http.Request) {
 		renderTemplate(writer, http.StatusUnauthorized, "sign-in", "The token is incorrect.")
 		return
 	}
-	setSession(writer, request, pki.TicketKey(d.token).IssueTicket("", sessionCookie, time.Now().Add(sessionLifetime)))
-}
-
-func setSession(writer http.ResponseWriter, request *http.Request, ticket string) {
-	http.SetCookie(writer, &http.Cookie{
-		Name: sessionCookie, Value: ticket, HttpOnly: true, Secure: request.TLS != nil, SameSite: http.SameSiteLaxMode,
-	})
-	http.Redirect(writer, request, "/", http.StatusSeeOther)
+	d.sessions.startSession(writer, request)
 }
 
 func renderTemplate(writer http.ResponseWriter, status int, name string, content any) {

@@ -8,19 +8,29 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"cirrus.example/cirrus/client"
 	"cirrus.example/cirrus/internal/coordinator/coordinatortest"
-	"cirrus.example/cirrus/internal/pki"
+	"cirrus.example/cirrus/internal/health"
+	"cirrus.example/cirrus/internal/protocol"
 	"cirrus.example/cirrus/internal/webserver"
 )
 
 // renderPage returns the first page of a newly started dashboard.
 func renderPage(t *testing.T, c *coordinatortest.Cluster) string {
-	d := &Dashboard{member: c.OperatorClient, token: webserver.Token("token")}
+	pool, err := client.Open(c.OperatorClient.Identity.Directory)
+	require.NoError(t, err)
+	defer pool.Close()
+	d := &Dashboard{member: c.OperatorClient, pool: pool, token: webserver.Token("token"), sessions: newSessionSet(time.Minute)}
 	d.snapshot.Store(new(snapshot))
 	d.refreshSnapshot(t.Context())
+	return requestPage(t, d)
+}
+
+func requestPage(t *testing.T, d *Dashboard) string {
 	request := httptest.NewRequest(http.MethodGet, "/", nil)
-	ticket := pki.TicketKey(d.token).IssueTicket("", sessionCookie, time.Now().Add(time.Minute))
-	request.AddCookie(&http.Cookie{Name: sessionCookie, Value: ticket})
+	signIn := httptest.NewRecorder()
+	d.sessions.startSession(signIn, request)
+	request.AddCookie(signIn.Result().Cookies()[0])
 	response := httptest.NewRecorder()
 	d.newHandler().ServeHTTP(response, request)
 	require.Contains(t, response.Body.String(), "</html>")
@@ -44,4 +54,18 @@ func TestPageShowsOutagesAndNoStaleFigures(t *testing.T) {
 	for _, unexpected := range []string{">works<", ">healthy<", "Pool version", "1970"} {
 		require.NotContains(t, page, unexpected)
 	}
+}
+
+func TestRecallIsShownAndHidesItsSampleAtOnce(t *testing.T) {
+	d := &Dashboard{member: coordinatortest.Start(t, 1, 1).OperatorClient, sessions: newSessionSet(time.Minute)}
+	d.samples.Store("scans", &scanSample{Entry: &client.Entry{Kind: client.EntryBatch, Table: "scans", Site: "general"}})
+	status := protocol.Status{Tables: []protocol.TableStatus{{Name: "scans"}}}
+	current := &snapshot{Status: status, Health: &health.Report{Status: &status}}
+	d.snapshot.Store(current)
+	require.Contains(t, requestPage(t, d), "Sample of scans")
+
+	current.Recalls = []*client.Entry{{Index: 1, Kind: protocol.EntryRecall, Site: "general", Reason: "<backdoor>"}}
+	page := requestPage(t, d)
+	require.NotContains(t, page, "Sample of scans")
+	require.Contains(t, page, "&lt;backdoor&gt;")
 }

@@ -16,8 +16,9 @@ const (
 	pollInterval = 2 * time.Second
 	pollTimeout  = 5 * time.Second
 	// historyLength is about one hour of polls.
-	historyLength    = 1800
-	growthPointCount = 48
+	historyLength     = 1800
+	growthPointCount  = 48
+	listedRecallCount = 20
 	// poolRefreshDivisor skips reading the log until it has grown by this fraction.
 	poolRefreshDivisor = 100
 )
@@ -30,6 +31,9 @@ type snapshot struct {
 	ProbeTimeMs int64
 	// Error is set if the exchange refuses the dashboard's member. Health is then empty.
 	Error error
+
+	// Recalls holds every recall, newest first.
+	Recalls []*client.Entry
 
 	growth, backlog, latency []point
 	poolVersion              int64
@@ -62,11 +66,37 @@ func (d *Dashboard) refreshSnapshot(ctx context.Context) {
 	}
 	next.backlog = appendPoint(next.backlog, point{status.TimeMs, int64(status.PendingCount)})
 	next.latency = appendPoint(next.latency, point{status.TimeMs, latencyMs})
+	if recalls, err := readRecalls(ctx, d.pool, status); err == nil {
+		next.Recalls = recalls
+	}
 	if status.Version > next.poolVersion+next.poolVersion/poolRefreshDivisor {
 		if growth, err := readGrowth(ctx, d.pool, status.Version); err == nil {
 			next.growth, next.poolVersion = growth, status.Version
 		}
 	}
+}
+
+func readRecalls(ctx context.Context, pool *client.Client, status *protocol.Status) ([]*client.Entry, error) {
+	if len(status.Tables) == 0 || status.Version == 0 {
+		return nil, nil
+	}
+	version, err := pool.OpenVersion(ctx, status.Version)
+	if err != nil {
+		return nil, err
+	}
+	// A view lists the recalls of all tables.
+	view, err := version.OpenView(ctx, status.Tables[0].Name, client.ViewPublished)
+	if err != nil {
+		return nil, err
+	}
+	recalls := slices.Clone(view.Recalls)
+	slices.Reverse(recalls)
+	return recalls, nil
+}
+
+// ListRecentRecalls returns the recalls that the page shows.
+func (s *snapshot) ListRecentRecalls() []*client.Entry {
+	return s.Recalls[:min(len(s.Recalls), listedRecallCount)]
 }
 
 func appendPoint(history []point, newest point) []point {

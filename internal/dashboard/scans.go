@@ -5,6 +5,7 @@ import (
 	"html/template"
 	"image"
 	"log/slog"
+	"slices"
 
 	"cirrus.example/cirrus/client"
 	"cirrus.example/cirrus/internal/batch"
@@ -31,11 +32,22 @@ type labeledScan struct {
 	URL   template.URL
 }
 
+// getSample returns nil if table has no sample, or one of recalls covers it.
+func (d *Dashboard) getSample(table string, recalls []*client.Entry) *scanSample {
+	stored, _ := d.samples.Load(table)
+	sample, hasSample := stored.(*scanSample)
+	if !hasSample || slices.ContainsFunc(recalls, sample.IsRecalledBy) {
+		return nil
+	}
+	return sample
+}
+
 func (d *Dashboard) pollSamples(ctx context.Context) {
 	for pollCount := 0; ; pollCount++ {
 		current := d.snapshot.Load()
 		for _, table := range current.Tables {
-			if _, hasSample := d.samples.Load(table.Name); table.AcceptedCount == 0 || hasSample && pollCount%sampleRefreshPollCount != 0 {
+			isFresh := d.getSample(table.Name, current.Recalls) != nil && pollCount%sampleRefreshPollCount != 0
+			if table.AcceptedCount == 0 || isFresh {
 				continue
 			}
 			if sample, err := readSample(ctx, d.pool, table.Name, current.Version); err != nil && ctx.Err() == nil {

@@ -96,7 +96,7 @@ class Alliance:
         ]
         with subprocess.Popen(command, stdout=subprocess.PIPE, text=True) as process:
             try:
-                yield re.search(r"http://\S+", process.stdout.readline()).group()
+                yield re.search(r"https?://\S+", process.stdout.readline()).group()
             finally:
                 process.terminate()
 
