@@ -83,7 +83,8 @@ func (e *exchange) publishFromSites(siteCount, batchCount int, manifest protocol
 func (e *exchange) publishBatch(siteIndex int, manifest protocol.Manifest) (int64, error) {
 	site := e.sites[siteIndex]
 	manifest.ReleaseID = fmt.Sprint("release-", e.releaseCount.Add(1))
-	content := e.generators[siteIndex%len(e.generators)].Sample(digest.Sum([]byte(manifest.ReleaseID)), manifest.RowCount).Bytes()
+	rows := e.generators[siteIndex%len(e.generators)].Sample(digest.Sum([]byte(manifest.ReleaseID)), manifest.RowCount)
+	content := rows.EncodeUpload().Content
 	manifest.Site = site.Name
 	manifest.Table = site.Table
 	manifest.ContentDigest = digest.Sum(content)

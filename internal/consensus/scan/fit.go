@@ -3,6 +3,7 @@ package scan
 import (
 	"math/rand/v2"
 	"slices"
+	"sync"
 
 	"cirrus.example/cirrus/internal/batch"
 	"cirrus.example/cirrus/internal/consensus/softlabel"
@@ -40,12 +41,17 @@ func Fit(tableSchema *schema.Schema, publishers [][]*batch.Batch, colluderCount 
 		return newUniformModel(tableSchema)
 	}
 	deviations := excludeDeviatingPublishers(samples, publisherClasses, colluderCount)
-	e := trainEnsemble(samples, groupPublishers(len(samples), publisherClasses, colluderCount), tableSchema.ClassCount(), colluderCount)
+	e, trainVoters := newEnsemble(samples, groupPublishers(len(samples), publisherClasses, colluderCount), tableSchema.ClassCount(), colluderCount)
+	// Neither the voters nor the templates keep every processor busy alone.
+	var training sync.WaitGroup
+	defer training.Wait()
+	training.Go(trainVoters)
 	templates := fitMixture(samples, e.classes, colluderCount)
 	if len(templates) == 0 {
 		return newUniformModel(tableSchema)
 	}
 	queries := drawQueries(templates, computeQueryCount(e, publishers))
+	training.Wait()
 	// One network imitates the ensemble, so that the cost of rendering does not grow with the
 	// number of voters. It never sees a published row.
 	student := studentTraining.trainNetwork(queries, e.predictProbabilities(queries), rand.New(rand.NewPCG(0, 2)))
@@ -63,9 +69,10 @@ func Fit(tableSchema *schema.Schema, publishers [][]*batch.Batch, colluderCount 
 // GetDeviations has one element for each publisher that Fit took. It is nil for a loaded or uniform model.
 func (m *Model) GetDeviations() []Deviation { return m.deviations }
 
-// trainEnsemble takes each publisher's sample, and the publishers of each voter.
-func trainEnsemble(samples [][]example, groups [][]int, labelCount, colluderCount int) *ensemble {
-	e := &ensemble{colluderCount: colluderCount}
+// newEnsemble takes each publisher's sample, and the publishers of each voter. The ensemble can
+// predict once trainVoters has returned.
+func newEnsemble(samples [][]example, groups [][]int, labelCount, colluderCount int) (e *ensemble, trainVoters func()) {
+	e = &ensemble{colluderCount: colluderCount}
 	groupExamples := make([][]example, len(groups))
 	for index, members := range groups {
 		rowsPerMember := 1 + min(maxVoterRowCount, maxTotalRowCount/len(groups))/len(members)
@@ -75,10 +82,11 @@ func trainEnsemble(samples [][]example, groups [][]int, labelCount, colluderCoun
 	}
 	groupShares := computeSourceShares(groupExamples, labelCount)
 	e.classes, e.voters = selectClasses(groupShares, colluderCount), make([]voter, len(groups))
-	parallel.RunTasks(len(groups), func(index int) {
-		e.voters[index] = trainVoter(index, groupExamples[index], groupShares[index], e.classes)
-	})
-	return e
+	return e, func() {
+		parallel.RunTasks(len(groups), func(index int) {
+			e.voters[index] = trainVoter(index, groupExamples[index], groupShares[index], e.classes)
+		})
+	}
 }
 
 // computeQueryCount also keeps the fit of a small pool short.
