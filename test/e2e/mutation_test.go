@@ -55,7 +55,14 @@ func buildMutant(t *testing.T, bug mutation) string {
 		mutated = strings.Replace(mutated, "import (", `import ("time";`, 1)
 	}
 
-	overlayPath, executable := overlaytest.WriteOverlay(t, map[string]string{path: mutated}), filepath.Join(t.TempDir(), "cirrus")
+	sources := map[string]string{path: mutated}
+	if strings.Contains(bug.replacement, "time.Now") {
+		// Replicas that compare their states would stop before the checker sees the fork.
+		hashPath := filepath.Join(repositoryRoot, "internal", "ledger", "state_hash.go")
+		sources[hashPath] = overlaytest.EditSource(t, hashPath, "if !HasClusterVersion(", "if true || !HasClusterVersion(")
+	}
+
+	overlayPath, executable := overlaytest.WriteOverlay(t, sources), filepath.Join(t.TempDir(), "cirrus")
 	require.NoError(t, runGoBuild("-overlay", overlayPath, "-o", executable, "./cmd/cirrus"))
 	return executable
 }

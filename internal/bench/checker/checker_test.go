@@ -177,6 +177,7 @@ func TestEachAnomalyIsReported(t *testing.T) {
 		{PromiseQuorum, "scored twice", func(h *history.History) { h.Panels[0].Scores[1] = h.Panels[0].Scores[0] }},
 		{PromiseQuorum, "without an invitation", func(h *history.History) { h.Panels[0].Submission.Seed[0]++ }},
 		{PromiseQuorum, "signature", func(h *history.History) { h.Panels[0].Scores = h.Panels[1].Scores }},
+		{PromiseQuorum, "signature", func(h *history.History) { h.Panels[0].Scores[0].SummaryDigest[0]++ }},
 		{PromiseQuorum, "failed inspection", func(h *history.History) { h.Panels[0].Submission.Inspection[0] = 2 }},
 		{PromiseQuorum, "not its only verdict", func(h *history.History) { h.Panels = h.Panels[1:] }},
 

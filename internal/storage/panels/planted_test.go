@@ -39,7 +39,7 @@ func TestPlantedBugsAreCaught(t *testing.T) {
 			}
 			// The outcome is read from the output, because a build error fails the command too.
 			output, _ := exec.Command("go", "test", "-overlay", overlaytest.WriteOverlay(t, map[string]string{bug.path: source}),
-				"-vet=off", "-skip", "Planted|Fuzz", ".", "../../panel", "../../ledger").CombinedOutput()
+				"-vet=off", "-failfast", "-skip", "Planted|Fuzz|Overload", ".", "../../panel", "../../ledger").CombinedOutput()
 			failures := regexp.MustCompile(`--- FAIL: \w+`).FindAllString(string(output), -1)
 			require.NotEmpty(t, failures, string(output))
 			t.Log(failures)
