@@ -20,8 +20,10 @@ type inputFlags struct {
 
 func (f *inputFlags) addInputFlags(command *cobra.Command) {
 	command.Flags().StringArrayVar(&f.inputPatterns, "input", nil,
-		"`FILE` of records: CSV, Parquet, .xlsx, FHIR .ndjson, .npz or a CSV manifest of images; for several, repeat it, or give a pattern or a Parquet directory")
-	command.Flags().StringVar(&f.mappingPath, "mapping", "", "YAML file that maps the input's names, codes and units to the schema")
+		"`FILE` of records: CSV, Parquet, .xlsx, FHIR .ndjson, .npz or a CSV manifest of images; for several, "+
+			"repeat it, or give a pattern or a Parquet directory")
+	command.Flags().StringVar(&f.mappingPath, "mapping", "",
+		"YAML file that maps the input's names, codes and units to the schema")
 	cli.RequireFlags(command, "input")
 	// A shell expands an unquoted pattern into one value of --input and further arguments.
 	command.Args = func(command *cobra.Command, arguments []string) error {
@@ -42,12 +44,15 @@ func (f *inputFlags) loadMapping() (records.Mapping, error) {
 	return records.LoadMapping(f.mappingPath)
 }
 
-func readRecords(tableSchema *schema.Schema, paths []string, mapping records.Mapping) (*dataset.Dataset, *records.Report, error) {
+func readRecords(
+	tableSchema *schema.Schema, paths []string, mapping records.Mapping,
+) (*dataset.Dataset, *records.Report, error) {
 	defer cli.StartProgress("Reading the records", -1).Finish()
 	return records.ReadFiles(tableSchema, paths, records.Options{Mapping: mapping})
 }
 
 func summarizeInput(input *records.Report) string {
 	return fmt.Sprintf("Read %d rows of %d patients; dropped %d. Cells: %d unreadable, %d unknown, %d out of range.",
-		input.RowCount, input.PatientCount, input.DroppedRowCount, input.UnreadableCellCount, input.UnknownCellCount, input.ClampedCellCount)
+		input.RowCount, input.PatientCount, input.DroppedRowCount, input.UnreadableCellCount, input.UnknownCellCount,
+		input.ClampedCellCount)
 }

@@ -33,8 +33,10 @@ func init() {
 	command := &cobra.Command{
 		Use:   "check",
 		Short: "Show what 'site train' would read and cost, without spending anything",
-		Long: "Read the records as 'site train' would, and show what could not be read, each column's values and the cost.\n" +
-			"The output is exact patient data: keep it inside the hospital. The exit status is 1 if training would likely be refused.",
+		Long: "Read the records as 'site train' would, and show what could not be read, " +
+			"each column's values and the cost.\n" +
+			"The output is exact patient data: keep it inside the hospital. " +
+			"The exit status is 1 if training would likely be refused.",
 		Example: "  cirrus site check --dir site --table labs --input labs.csv --mapping mapping.yaml\n" +
 			"  cirrus site check --schema labs.schema.yaml --input labs.csv",
 		PreRun: cli.RestoreSignals,
@@ -100,7 +102,8 @@ func (f *fitFlags) explainRefusal(result checkResult) error {
 	case causes == nil || f.acceptsIssues:
 		return nil
 	}
-	return fmt.Errorf("training would waste its budget: %s. Fix that, or pass --accept-issues to train on the records as shown",
+	return fmt.Errorf("training would waste its budget: %s. Fix that, "+
+		"or pass --accept-issues to train on the records as shown",
 		strings.Join(causes, "; "))
 }
 
@@ -108,7 +111,8 @@ func (r checkResult) formatText(text *cli.Text) {
 	text.AddLine("PRIVATE: exact patient data follows. Keep it inside the hospital.\n")
 	text.AddLine("COLUMN\tMISSING\tVALUES")
 	for _, column := range r.Columns {
-		text.AddLine("%s\t%.1f%%\t%s", column.Name, 100*float64(column.MissingCount)/float64(max(r.RowCount, 1)), column.Description)
+		text.AddLine("%s\t%.1f%%\t%s", column.Name, 100*float64(column.MissingCount)/float64(max(r.RowCount, 1)),
+			column.Description)
 	}
 	for index, issue := range r.Issues {
 		if index == 0 || issue.Kind != r.Issues[index-1].Kind {
@@ -126,7 +130,8 @@ func (r checkResult) formatText(text *cli.Text) {
 	}
 	text.AddLine("\n%s", summarizeInput(r.Report))
 	for _, finding := range r.Findings {
-		text.AddLine("WARNING: %s. Chance that training is refused for this: %.1f%%.", finding.Message, 100*finding.RefusalProbability)
+		text.AddLine("WARNING: %s. Chance that training is refused for this: %.1f%%.", finding.Message,
+			100*finding.RefusalProbability)
 	}
 	text.AddLine("Training would cost %v (generator %g, reference %g). This check cost nothing.",
 		r.ComputeTotalCost(), r.GeneratorCost.Epsilon(), r.ReferenceCost.Epsilon())

@@ -93,7 +93,9 @@ func Parse(tableSchema *schema.Schema, encoded []byte) (*Batch, error) {
 }
 
 // parseHeader also checks that encoded has the size that computeSize gives for its rows.
-func parseHeader(tableSchema *schema.Schema, encoded []byte, computeSize func(*schema.Schema, int) int) (rowCount int, _ error) {
+func parseHeader(
+	tableSchema *schema.Schema, encoded []byte, computeSize func(*schema.Schema, int) int,
+) (rowCount int, _ error) {
 	if len(encoded) < headerSize || string(encoded[:len(signature)]) != signature {
 		return 0, fmt.Errorf("batch does not start with a %d-byte version 1 header", headerSize)
 	}

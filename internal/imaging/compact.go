@@ -59,7 +59,8 @@ func listBands() (bands []band) {
 		for _, width := range widths {
 			shift -= width
 			halfCount := float32(int(1) << (width - 1))
-			bands = append(bands, band{uint32(plane * planeSize), width, shift, halfCount, 1 + 0.25/halfCount, rangePerDeviation[width] / 4})
+			bands = append(bands, band{uint32(plane * planeSize), width, shift, halfCount, 1 + 0.25/halfCount,
+				rangePerDeviation[width] / 4})
 		}
 	}
 	return bands
@@ -156,7 +157,8 @@ func quantizeBandsPortable(record *[RecordSize]byte, values *bandValues) {
 			peak = max(peak, value, -value)
 		}
 		// No image has a coefficient above 3,570, so the scale fits in a byte.
-		scale := float32(math.RoundToEven(float64(4 * computeRoot(min(band.peakGain*peak, band.normGain*computeRoot(energy))))))
+		scale := float32(math.RoundToEven(float64(4 * computeRoot(min(band.peakGain*peak,
+			band.normGain*computeRoot(energy))))))
 		record[scaleOffset+index] = byte(scale)
 		gain := 16 * band.halfCount / max(scale*scale, 1)
 		for word, value := range &values[index] {

@@ -74,7 +74,8 @@ func (e *blockEncoder) encodeBlock(block *source.Block) *encodedBlock {
 	e.joinBlock(block, encoded)
 	e.encodeKeys(block, encoded)
 	for index, encoder := range e.cellEncoders {
-		encoded.columns = append(encoded.columns, slices.Repeat([]byte{encoder.missingCode}, rowCount*encoder.column.CellSize()))
+		encoded.columns = append(encoded.columns, slices.Repeat([]byte{encoder.missingCode},
+			rowCount*encoder.column.CellSize()))
 		switch cells := e.getCells(block, encoder.rule.Source); {
 		case encoder.column.Type == schema.TypeImage:
 			e.encodeImages(cells, index, encoded)
@@ -121,7 +122,9 @@ func (e *blockEncoder) encodeCells(cells []source.Cell, qualifiers qualifiers, c
 	}
 }
 
-func (e *blockEncoder) encodeCell(cell *source.Cell, qualifiers *qualifiers, row, columnIndex int, encoded *encodedBlock) {
+func (e *blockEncoder) encodeCell(
+	cell *source.Cell, qualifiers *qualifiers, row, columnIndex int, encoded *encodedBlock,
+) {
 	unit, censoring := "", quantity.Measured
 	if qualifiers.units != nil && !isMissingCell(qualifiers.units[row]) {
 		unit = cleanText(qualifiers.units[row].String())

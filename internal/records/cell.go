@@ -16,7 +16,8 @@ import (
 const rangeTolerance = 1e-6
 
 // synonyms lists spellings that mean the same category.
-var synonyms = [][]string{{"true", "yes", "1"}, {"false", "no", "0"}, {"female", "f"}, {"male", "m"}, {"yes", "y"}, {"no", "n"}}
+var synonyms = [][]string{{"true", "yes", "1"}, {"false", "no", "0"}, {"female", "f"}, {"male", "m"},
+	{"yes", "y"}, {"no", "n"}}
 
 // cellEncoder converts cells to the codes of one column. A code depends on the cell, the schema
 // and the mapping alone. It is immutable.
@@ -38,7 +39,8 @@ func newCellEncoder(column *schema.Column, mapping Mapping, origin field) (*cell
 	e := &cellEncoder{
 		column: column, rule: mapping.Columns[column.Name], notation: selectNotation(mapping, origin.file),
 		missingCode: column.MissingCode(), defaultConversion: quantity.Identity,
-		exactCodes: map[string]byte{}, normalizedCodes: map[string]byte{}, numberCodes: map[float64]byte{}, factors: map[string]float64{},
+		exactCodes: map[string]byte{}, normalizedCodes: map[string]byte{}, numberCodes: map[float64]byte{},
+		factors: map[string]float64{},
 	}
 	e.addCategories()
 	if err := e.addReplacements(slices.Concat(mapping.Missing, e.rule.Missing)); err != nil {
@@ -50,7 +52,8 @@ func newCellEncoder(column *schema.Column, mapping Mapping, origin field) (*cell
 	if unit := cmp.Or(e.rule.Unit, origin.headerUnit); unit != "" && column.IsNumeric() && e.rule.getStartDate() == "" {
 		var isKnown bool
 		if e.defaultConversion, isKnown = e.findConversion(unit); !isKnown {
-			return nil, fmt.Errorf("unit %q has no known conversion to %q; in the mapping, set the column's factors or unit", unit, column.Unit)
+			return nil, fmt.Errorf("unit %q has no known conversion to %q; in the mapping, "+
+				"set the column's factors or unit", unit, column.Unit)
 		}
 	}
 	return e, nil

@@ -130,7 +130,8 @@ func (c *collector) mergeRecord(block *encodedBlock, record int) {
 		if code == encoder.missingCode {
 			continue
 		}
-		if c.data.Columns[index][row] == encoder.missingCode || (block.ranks != nil && block.ranks[record] < c.ranks[cellIndex]) {
+		if c.data.Columns[index][row] == encoder.missingCode ||
+			(block.ranks != nil && block.ranks[record] < c.ranks[cellIndex]) {
 			c.data.Columns[index][row] = code
 			if block.ranks != nil {
 				c.ranks[cellIndex] = block.ranks[record]

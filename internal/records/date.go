@@ -35,7 +35,8 @@ var (
 func listTimeLayouts() (layouts []string) {
 	clocks := []string{
 		" 15:04:05", "T15:04:05", ":15:04:05", "150405", " 15:04", "T15:04", ":15:04", "1504", "15", "T150405", " 150405",
-		" 3:04:05 PM", " 3:04 PM", " 3:04:05PM", " 3:04PM", " 3.04.05 PM", ":3:04:05 PM", " 15.04.05", ", 15:04:05", ", 15:04",
+		" 3:04:05 PM", " 3:04 PM", " 3:04:05PM", " 3:04PM", " 3.04.05 PM", ":3:04:05 PM", " 15.04.05", ", 15:04:05",
+		", 15:04",
 		", 3:04:05 PM", ", 3:04 PM",
 	}
 	for _, clock := range clocks {
@@ -68,7 +69,8 @@ func newDateParser(format, zoneName string) (parser dateParser, err error) {
 	}
 	format = strings.ToUpper(format)
 	if !dateFormatPattern.MatchString(format) {
-		return parser, fmt.Errorf("date_format is %q; expected YYYY, MM (or MMM) and DD with no time, as in DD/MM/YYYY", format)
+		return parser, fmt.Errorf("date_format is %q; expected YYYY, MM (or MMM) and DD with no time, "+
+			"as in DD/MM/YYYY", format)
 	}
 	parser.layouts = []string{dateReplacer.Replace(format)}
 	return parser, nil

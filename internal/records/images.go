@@ -69,7 +69,8 @@ func (f *inputFile) loadImage(cell source.Cell) (image loadedImage) {
 		image.name = strings.TrimSpace(cell.String())
 		image.Scan, image.err = imaging.Load(resolvePath(filepath.Dir(f.path), strings.ReplaceAll(image.name, `\`, "/")))
 	default:
-		image.err = fmt.Errorf("cell has %d bytes; expected %d pixels, or a PNG, JPEG or DICOM file", len(cell.Text), schema.ImageSize)
+		image.err = fmt.Errorf("cell has %d bytes; expected %d pixels, or a PNG, JPEG or DICOM file", len(cell.Text),
+			schema.ImageSize)
 	}
 	return image
 }

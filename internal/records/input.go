@@ -48,7 +48,8 @@ func (in *input) openFiles(path string, revisions source.Revisions) error {
 	mapping, tableSchema := in.mapping, in.schema
 	unresolved := mapping.listFields(tableSchema)
 	options := source.Options{
-		Required: unresolved, Encoding: mapping.Encoding, Sheet: mapping.Sheet, Header: mapping.Header, Separator: mapping.Separator,
+		Required: unresolved, Encoding: mapping.Encoding, Sheet: mapping.Sheet, Header: mapping.Header,
+		Separator:   mapping.Separator,
 		HasRowNames: mapping.HasRowNames, HasDecimalComma: mapping.Decimal == ",", Revisions: revisions,
 	}
 	if len(mapping.Joins) > 0 {
@@ -63,8 +64,10 @@ func (in *input) openFiles(path string, revisions source.Revisions) error {
 		options.ClassNames = tableSchema.Columns[tableSchema.LabelIndex()].Values
 	}
 	unresolved, err := in.addFile(path, options, unresolved)
-	if missing, isMissing := errors.AsType[*source.MissingColumnsError](err); isMissing && slices.Contains(missing.Names, mapping.PatientID) {
-		return fmt.Errorf("%w; %q is the patient ID, which --patient-id or the mapping's patient_id renames", err, mapping.PatientID)
+	if missing, isMissing := errors.AsType[*source.MissingColumnsError](err); isMissing &&
+		slices.Contains(missing.Names, mapping.PatientID) {
+		return fmt.Errorf("%w; %q is the patient ID, which --patient-id or the mapping's patient_id renames", err,
+			mapping.PatientID)
 	}
 	if err != nil {
 		return err
@@ -104,7 +107,9 @@ func (in *input) addFile(path string, options source.Options, names []string) (u
 }
 
 // locateFields returns the fields of header that have one of names, each followed by its qualifiers.
-func (in *input) locateFields(header source.Header, names []string) (fields []locatedField, unresolved []string, _ error) {
+func (in *input) locateFields(
+	header source.Header, names []string,
+) (fields []locatedField, unresolved []string, _ error) {
 	for _, name := range names {
 		switch matches := header.Find(name); len(matches) {
 		case 0:

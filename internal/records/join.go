@@ -51,7 +51,8 @@ func (in *input) openJoin(join Join, names []string) (unresolved []string, err e
 	if len(file.fields) == 0 {
 		for index, earlier := range in.files[1 : len(in.files)-1] {
 			isLacking := func(name string) bool { return file.Header.Find(name) == nil }
-			if in.mapping.Joins[index].Key == join.Key && earlier.names != nil && !slices.ContainsFunc(earlier.names, isLacking) {
+			if in.mapping.Joins[index].Key == join.Key && earlier.names != nil &&
+				!slices.ContainsFunc(earlier.names, isLacking) {
 				file = earlier
 				break
 			}
@@ -104,10 +105,11 @@ func (in *input) loadPart(part Join, first *inputFile, joined *joinedTable, issu
 		return fmt.Errorf("%s: expected the fields %q with the same units as in %s", part.File, first.names, first.path)
 	}
 	keyIndex := table.Header.Find(cmp.Or(part.FileKey, part.Key))[0]
-	err = table.ReadBlocks(append([]int{keyIndex}, listHeaderIndexes(fields)...), func(decode func() *source.Block) error {
-		joined.indexBlock(decode(), filepath.Base(part.File), issues)
-		return checkRowCount(len(joined.rowsByKey), maxRowCount)
-	})
+	err = table.ReadBlocks(append([]int{keyIndex}, listHeaderIndexes(fields)...),
+		func(decode func() *source.Block) error {
+			joined.indexBlock(decode(), filepath.Base(part.File), issues)
+			return checkRowCount(len(joined.rowsByKey), maxRowCount)
+		})
 	if err != nil {
 		return fmt.Errorf("%s: %w", part.File, err)
 	}

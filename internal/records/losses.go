@@ -107,7 +107,9 @@ func (c *lossCounter) addRecord(row int, patient uint32, flags recordFlags) {
 }
 
 // countLosses reads data before default values are applied and unusable rows are removed.
-func (c *lossCounter) countLosses(data *dataset.Dataset, encoders []*cellEncoder, joins joinCache, issues issueLog) Losses {
+func (c *lossCounter) countLosses(
+	data *dataset.Dataset, encoders []*cellEncoder, joins joinCache, issues issueLog,
+) Losses {
 	for _, id := range data.PatientIDs {
 		delete(c.imagelessPatientIDs, id)
 	}

@@ -134,7 +134,8 @@ func resolvePath(directory, path string) string {
 func (m Mapping) applyDefaults(tableSchema *schema.Schema, path string) Mapping {
 	if source.IsFHIR(path) {
 		m.PatientID, m.OrderBy = cmp.Or(m.PatientID, source.FHIRPatient), cmp.Or(m.OrderBy, source.FHIREffective)
-		m.Long = cmp.Or(m.Long, &LongLayout{source.FHIRCode, stringList{source.FHIRValue}, source.FHIRUnit, source.FHIRComparator, ""})
+		m.Long = cmp.Or(m.Long, &LongLayout{source.FHIRCode, stringList{source.FHIRValue}, source.FHIRUnit,
+			source.FHIRComparator, ""})
 		layout := *m.Long
 		layout.Status = cmp.Or(layout.Status, source.FHIRStatus)
 		m.Long = &layout
@@ -165,14 +166,16 @@ func (m Mapping) validate(tableSchema *schema.Schema) error {
 	case m.Separator != "" && (len(m.Separator) > 1 || m.Header == nil):
 		return fmt.Errorf("separator is %q; expected one character, and only together with header", m.Separator)
 	case len(m.Joins) > maxJoinCount:
-		return fmt.Errorf("joins has %d entries; the limit is %d, and one entry may be a pattern", len(m.Joins), maxJoinCount)
+		return fmt.Errorf("joins has %d entries; the limit is %d, and one entry may be a pattern", len(m.Joins),
+			maxJoinCount)
 	case (m.isGrouped() || m.FillDown != nil) && m.PatientID == "":
 		return errors.New("long, group_by and fill_down require patient_id")
 	case m.isGrouped() && tableSchema.Kind == schema.KindScan:
 		return errors.New("long, group_by and FHIR input require a schema of kind table")
 	case m.Long != nil && (m.Long.Code == "" || m.Long.Value == nil):
 		return errors.New("long requires code and value")
-	case slices.Contains(m.GroupBy, "") || slices.Contains(m.FillDown, "") || m.Long != nil && slices.Contains(m.Long.Value, ""):
+	case slices.Contains(m.GroupBy, "") || slices.Contains(m.FillDown, "") || m.Long != nil &&
+		slices.Contains(m.Long.Value, ""):
 		return errors.New("group_by, fill_down or long.value has an empty field name")
 	case m.OrderBy != "" && !m.isGrouped():
 		return errors.New("order_by requires long or group_by")
@@ -206,7 +209,8 @@ func (r ColumnMapping) validate(column *schema.Column, isRequired, isLong bool) 
 		return errors.New("set only one of years_since, days_since, codes and absent")
 	case r.OutOfRange != "" && r.OutOfRange != "clamp" && r.OutOfRange != "missing":
 		return fmt.Errorf("out_of_range is %q; expected clamp or missing", r.OutOfRange)
-	case !column.IsNumeric() && (r.Unit != "" || r.UnitSource != "" || r.Factors != nil || r.OutOfRange != "" || r.getStartDate() != ""):
+	case !column.IsNumeric() && (r.Unit != "" || r.UnitSource != "" || r.Factors != nil || r.OutOfRange != "" ||
+		r.getStartDate() != ""):
 		return errors.New("unit, unit_source, factors, out_of_range, years_since and days_since require a numeric column")
 	case column.Type == schema.TypeImage && (r.Values != nil || r.Default != ""):
 		return errors.New("values and default do not apply to an image")

@@ -23,7 +23,8 @@ func (m Mapping) CheckPatientID(tableSchema *schema.Schema, path string) error {
 	case tableSchema.OneRowPerPatient:
 		return fmt.Errorf("table %q has no patient_id, so it would protect each row separately", tableSchema.Name)
 	case patientIDNames.Find(tableSchema.PatientID) == nil:
-		return fmt.Errorf("table %q has the patient_id %q, which may identify a visit and not a person", tableSchema.Name, tableSchema.PatientID)
+		return fmt.Errorf("table %q has the patient_id %q, which may identify a visit and not a person",
+			tableSchema.Name, tableSchema.PatientID)
 	}
 	return nil
 }

@@ -74,7 +74,8 @@ type exportReader struct {
 
 func (r *exportReader) readFile(path string) error {
 	tableSchema := r.rows.data.Schema
-	in := &input{schema: tableSchema, mapping: r.mapping.applyDefaults(tableSchema, path), fieldsByName: map[string]field{}}
+	in := &input{schema: tableSchema, mapping: r.mapping.applyDefaults(tableSchema, path),
+		fieldsByName: map[string]field{}}
 	if err := in.mapping.validate(tableSchema); err != nil {
 		return fmt.Errorf("invalid mapping: %w", err)
 	}

@@ -49,35 +49,49 @@ const (
 )
 
 var adviceByKind = map[IssueKind]string{
-	IssueUnreadableNumber: "Not a number; read as missing. Translate such text with the column's values or missing setting.",
-	IssueAmbiguousNumber:  `The mark may be a decimal or a thousands separator; read as missing. Set the mapping's decimal to "." or ",".`,
-	IssueLocaleDamage: "Several periods in one number; read as missing. A spreadsheet with another locale probably removed the decimal marks, " +
+	IssueUnreadableNumber: "Not a number; read as missing. " +
+		"Translate such text with the column's values or missing setting.",
+	IssueAmbiguousNumber: `The mark may be a decimal or a thousands separator; read as missing. Set the mapping's decimal to "." or ",".`,
+	IssueLocaleDamage: "Several periods in one number; read as missing. " +
+		"A spreadsheet with another locale probably removed the decimal marks, " +
 		`so OTHER VALUES IN THIS FILE MAY BE WRONG TOO: export it again. If periods do group thousands here, set decimal: ",".`,
-	IssueUnexpectedUnit:  "The unit has no known conversion to the schema's; read as missing. Add it to the column's factors.",
-	IssueUnreadableDate:  "Not a date, or its day and month could be swapped; read as missing. Set the mapping's date_format, as in DD/MM/YYYY.",
-	IssueDateOrder:       "The date is before its start date; read as missing.",
-	IssueUnknownCategory: "Not one of the schema's values; read as missing. Leading and trailing zeros count. Translate it with the column's values setting.",
-	IssueOutOfRange:      "Outside the schema's range; clamped, or missing with out_of_range: missing. Check the unit, and list placeholders under missing.",
-	IssueCensored:        "A detection limit; read as the adjacent level beyond the limit. No action is needed.",
-	IssueLimitOffGrid:    "A detection limit at the end of the schema's grid; read as the limit itself. A wider range or a log scale would keep it distinct.",
-	IssueUnmappedCode:    "No column lists this test code; the record is ignored.",
-	IssueUnmatchedKey:    "The joined file has no row with this key; its fields are blank.",
-	IssueConflictingKey:  "The joined file repeats a key with other values; the first row is used.",
+	IssueUnexpectedUnit: "The unit has no known conversion to the schema's; read as missing. " +
+		"Add it to the column's factors.",
+	IssueUnreadableDate: "Not a date, or its day and month could be swapped; read as missing. " +
+		"Set the mapping's date_format, as in DD/MM/YYYY.",
+	IssueDateOrder: "The date is before its start date; read as missing.",
+	IssueUnknownCategory: "Not one of the schema's values; read as missing. Leading and trailing zeros count. " +
+		"Translate it with the column's values setting.",
+	IssueOutOfRange: "Outside the schema's range; clamped, or missing with out_of_range: missing. " +
+		"Check the unit, and list placeholders under missing.",
+	IssueCensored: "A detection limit; read as the adjacent level beyond the limit. No action is needed.",
+	IssueLimitOffGrid: "A detection limit at the end of the schema's grid; read as the limit itself. " +
+		"A wider range or a log scale would keep it distinct.",
+	IssueUnmappedCode:   "No column lists this test code; the record is ignored.",
+	IssueUnmatchedKey:   "The joined file has no row with this key; its fields are blank.",
+	IssueConflictingKey: "The joined file repeats a key with other values; the first row is used.",
 	IssueMalformedRecord: "The record is dropped. With too many fields, quote the cells that hold the separator, " +
 		"or set the mapping's row_names: true if each record starts with R's row names.",
-	IssueNoPatientID:     "The patient ID is blank or was rounded by a spreadsheet (1.2E+11); the record is dropped. If only a patient's first row has it, set fill_down.",
-	IssueNoLabel:         "The label is missing or unknown; the row is dropped. Set the label's values or default.",
-	IssueRepeatedPatient: "The schema allows one row per patient; the later rows are dropped. To merge them, set group_by to the patient ID.",
+	IssueNoPatientID: "The patient ID is blank or was rounded by a spreadsheet (1.2E+11); " +
+		"the record is dropped. If only a patient's first row has it, set fill_down.",
+	IssueNoLabel: "The label is missing or unknown; the row is dropped. Set the label's values or default.",
+	IssueRepeatedPatient: "The schema allows one row per patient; the later rows are dropped. To merge them, " +
+		"set group_by to the patient ID.",
 	IssueUnreadableImage: "The image could not be decoded; the row is dropped.",
 	IssueConvertedImage:  "The image is used after this conversion. Check that it is a scan of the expected kind.",
 	IssueInvalidEncoding: "The text is not UTF-8; read as missing. Set the mapping's encoding, such as windows-1252.",
 	IssueRoundedToZero: "Nearer to 0 than to the next level of the schema's grid; read as 0. Check the unit. " +
 		"If it is right, the schema needs a narrower range or a log scale.",
-	IssueUnknownTimeZone: "The timestamp has no time zone, so its calendar day is that in UTC. Set the mapping's time_zone, as in America/Chicago.",
-	IssueEmptyColumn:     "No row has a value in this column. Check its source, codes, dates and joins, or set absent: true if this site does not record it.",
-	IssueBlankGroupKey:   "The group_by field is blank; the record merges only with those of the same day in order_by, or else of the same other keys.",
-	IssueUnusedJoin:      "Every field of the joined file that the mapping names is taken from an earlier file; the join has no effect. Rename the field, and set source.",
-	IssueIgnoredResource: "Only Observations with a coded test are read from the input, and Patients from a joined file; the resource is ignored.",
+	IssueUnknownTimeZone: "The timestamp has no time zone, so its calendar day is that in UTC. " +
+		"Set the mapping's time_zone, as in America/Chicago.",
+	IssueEmptyColumn: "No row has a value in this column. Check its source, codes, dates and joins, " +
+		"or set absent: true if this site does not record it.",
+	IssueBlankGroupKey: "The group_by field is blank; " +
+		"the record merges only with those of the same day in order_by, or else of the same other keys.",
+	IssueUnusedJoin: "Every field of the joined file that the mapping names is taken from an earlier file; " +
+		"the join has no effect. Rename the field, and set source.",
+	IssueIgnoredResource: "Only Observations with a coded test are read from the input, " +
+		"and Patients from a joined file; the resource is ignored.",
 }
 
 // Issue counts one kind of problem in one column.
@@ -137,7 +151,8 @@ func (l issueLog) mergeIssue(added *Issue) {
 	key := issueKey{added.Kind, added.Column}
 	issue := l[key]
 	if issue == nil {
-		issue = &Issue{Kind: key.kind, Column: key.column, FirstLine: added.FirstLine, FirstFile: added.FirstFile, Advice: adviceByKind[key.kind]}
+		issue = &Issue{Kind: key.kind, Column: key.column, FirstLine: added.FirstLine, FirstFile: added.FirstFile,
+			Advice: adviceByKind[key.kind]}
 		l[key] = issue
 	}
 	issue.Count += added.Count
@@ -149,7 +164,8 @@ func (l issueLog) mergeIssue(added *Issue) {
 		if example == "" || len(issue.Examples) == exampleLimit || slices.Contains(issue.Examples, example) {
 			continue
 		}
-		if example = fmt.Sprintf("%.300s", strings.ToValidUTF8(example, "\ufffd")); !slices.Contains(issue.Examples, example) {
+		if example = fmt.Sprintf("%.300s", strings.ToValidUTF8(example, "\ufffd")); !slices.Contains(issue.Examples,
+			example) {
 			issue.Examples = append(issue.Examples, example)
 		}
 	}
@@ -160,7 +176,8 @@ func (l issueLog) buildReport() *Report {
 	for _, issue := range l {
 		report.Issues = append(report.Issues, *issue)
 		switch issue.Kind {
-		case IssueUnreadableNumber, IssueAmbiguousNumber, IssueLocaleDamage, IssueUnexpectedUnit, IssueUnreadableDate, IssueDateOrder,
+		case IssueUnreadableNumber, IssueAmbiguousNumber, IssueLocaleDamage, IssueUnexpectedUnit, IssueUnreadableDate,
+			IssueDateOrder,
 			IssueInvalidEncoding:
 			report.UnreadableCellCount += issue.Count
 		case IssueUnknownCategory:

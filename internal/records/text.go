@@ -94,7 +94,8 @@ func normalizeCode(code string) string { return removeZeroFraction(strings.ToLow
 // removeZeroFraction returns "7" for "7.0" and "7,00", as which exports write an integer column that has nulls.
 func removeZeroFraction(text string) string {
 	markIndex := strings.IndexAny(text, ".,")
-	if markIndex > 0 && isDigits(strings.TrimPrefix(text[:markIndex], "-")) && strings.Trim(text[markIndex+1:], "0") == "" {
+	if markIndex > 0 && isDigits(strings.TrimPrefix(text[:markIndex], "-")) &&
+		strings.Trim(text[markIndex+1:], "0") == "" {
 		return text[:markIndex]
 	}
 	return text

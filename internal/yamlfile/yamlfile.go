@@ -65,7 +65,8 @@ func describeError(err error) error {
 	}
 	var messages []string
 	for _, message := range typeError.Errors {
-		message = unknownFieldPattern.ReplaceAllString(message, "field $1 not found among the settings; check its spelling and indentation")
+		message = unknownFieldPattern.ReplaceAllString(message,
+			"field $1 not found among the settings; check its spelling and indentation")
 		if parts := wrongTypePattern.FindStringSubmatch(message); parts != nil {
 			found := cmp.Or(nounsByTag[parts[1]], strconv.Quote(parts[2]))
 			message = strings.TrimSuffix(message, parts[0]) + "found " + found + "; expected " + describeType(parts[3])

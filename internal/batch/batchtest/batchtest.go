@@ -19,7 +19,8 @@ func ChooseValue[Value any](random *rand.Rand, values ...Value) Value {
 
 // DrawSchema returns a schema of the given kind.
 func DrawSchema(random *rand.Rand, kind schema.Kind, maxClassCount int) *schema.Schema {
-	columns := []string{formatCategory("label", min(ChooseValue(random, 2, 2, 2, 3, 10, schema.MaxLevelCount), maxClassCount))}
+	columns := []string{formatCategory("label", min(ChooseValue(random, 2, 2, 2, 3, 10, schema.MaxLevelCount),
+		maxClassCount))}
 	if kind == schema.KindScan {
 		columns = append(columns, "{name: image, type: image, height: 28, width: 28}")
 	} else {
@@ -28,7 +29,8 @@ func DrawSchema(random *rand.Rand, kind schema.Kind, maxClassCount int) *schema.
 		}
 	}
 	random.Shuffle(len(columns), func(i, j int) { columns[i], columns[j] = columns[j], columns[i] })
-	return schema.MustParse(fmt.Sprintf("{name: t, kind: %s, one_row_per_patient: true, label: label, columns: [%s]}", kind, strings.Join(columns, ", ")))
+	return schema.MustParse(fmt.Sprintf("{name: t, kind: %s, one_row_per_patient: true, label: label, "+
+		"columns: [%s]}", kind, strings.Join(columns, ", ")))
 }
 
 func drawColumn(random *rand.Rand, name string) string {
@@ -54,7 +56,8 @@ func DrawBatch(random *rand.Rand, tableSchema *schema.Schema, rowCount int) *bat
 		if column := &tableSchema.Columns[index]; column.Type == schema.TypeImage {
 			fillCodes(random, codes, math.MaxUint8+1, rows.Labels())
 		} else if index != tableSchema.LabelIndex() {
-			fillCodes(random, codes, column.LevelCount()+1, ChooseValue(random, rows.Labels(), rows.Columns[random.IntN(index+1)]))
+			fillCodes(random, codes, column.LevelCount()+1,
+				ChooseValue(random, rows.Labels(), rows.Columns[random.IntN(index+1)]))
 		}
 	}
 	return rows
@@ -70,7 +73,8 @@ func fillCodes(random *rand.Rand, codes []byte, codeCount int, parent []byte) {
 		func(cell int) int { return cell * codeCount / len(codes) },
 		func(cell int) int { return int(parent[cell/(len(codes)/len(parent))]) * period },
 	}
-	common, rare, rareShare := ChooseValue(random, patterns...), ChooseValue(random, patterns...), ChooseValue(random, 0, 0.0005, 0.003, 0.02, 0.5)
+	common, rare, rareShare := ChooseValue(random, patterns...), ChooseValue(random, patterns...),
+		ChooseValue(random, 0, 0.0005, 0.003, 0.02, 0.5)
 	for cell := range codes {
 		getCode := common
 		if random.Float64() < rareShare {

@@ -19,7 +19,8 @@ func decodeDICOM(content []byte) (Scan, error) {
 	photometric, frameCount := parsed.getText(tagPhotometric), parsed.getDecimal(tagFrameCount, 1)
 	switch {
 	case (photometric != "MONOCHROME1" && photometric != "MONOCHROME2") || parsed.getShort(tagSamplesPerPixel) > 1:
-		return Scan{}, fmt.Errorf("DICOM photometric interpretation is %q; expected MONOCHROME1 or MONOCHROME2", photometric)
+		return Scan{}, fmt.Errorf("DICOM photometric interpretation is %q; expected MONOCHROME1 or MONOCHROME2",
+			photometric)
 	case frameCount != 1:
 		return Scan{}, fmt.Errorf("DICOM file has %g frames; expected 1", frameCount)
 	}
@@ -57,7 +58,8 @@ func (a attributes) openSamples() (width, height int, _ sampleReader, _ error) {
 	}
 	bitsAllocated, bitsStored := a.getShort(tagBitsAllocated), a.getShort(tagBitsStored)
 	if (bitsAllocated != 8 && bitsAllocated != 16) || bitsStored < 1 || bitsStored > bitsAllocated {
-		return 0, 0, nil, fmt.Errorf("DICOM samples use %d of %d bits; expected samples of 8 or 16 bits", bitsStored, bitsAllocated)
+		return 0, 0, nil, fmt.Errorf("DICOM samples use %d of %d bits; expected samples of 8 or 16 bits", bitsStored,
+			bitsAllocated)
 	}
 	if len(samples) < width*height*bitsAllocated/8 {
 		return 0, 0, nil, errTruncated

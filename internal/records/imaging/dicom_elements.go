@@ -76,7 +76,8 @@ func parseAttributes(content []byte) (attributes, error) {
 		isMetadata := binary.LittleEndian.Uint16(reader.remaining) == metadataGroup
 		syntax := parsed.getText(tagTransferSyntax)
 		if !isMetadata && syntax != syntaxImplicit && syntax != syntaxExplicit && syntax != syntaxBaselineJPEG {
-			return nil, fmt.Errorf("DICOM transfer syntax %q is not supported; convert the file with 'gdcmconv --raw'", syntax)
+			return nil, fmt.Errorf("DICOM transfer syntax %q is not supported; convert the file with 'gdcmconv --raw'",
+				syntax)
 		}
 		tag, value, err := reader.readElement(isMetadata || syntax != syntaxImplicit, 0)
 		if err != nil {

@@ -58,8 +58,10 @@ func Load(path string) (Scan, error) {
 // HasSignature reports whether content starts like a PNG, JPEG or DICOM file, and not like raw pixels.
 func HasSignature(content string) bool {
 	// The three bytes that start a JPEG file are also plausible pixels, so its end must match too.
-	isJPEG := strings.HasPrefix(content, "\xff\xd8\xff") && (len(content) != schema.ImageSize || strings.HasSuffix(content, "\xff\xd9"))
-	return isJPEG || strings.HasPrefix(content, "\x89PNG\r\n\x1a\n") || isDICOM([]byte(content[:min(len(content), preambleSize+2)]))
+	isJPEG := strings.HasPrefix(content, "\xff\xd8\xff") &&
+		(len(content) != schema.ImageSize || strings.HasSuffix(content, "\xff\xd9"))
+	return isJPEG || strings.HasPrefix(content, "\x89PNG\r\n\x1a\n") ||
+		isDICOM([]byte(content[:min(len(content), preambleSize+2)]))
 }
 
 // Decode decodes the content of an image file.
@@ -119,7 +121,8 @@ func hasColor(decoded image.Image) bool {
 	const side, tolerance = schema.ImageSide, 8 << 8
 	bounds := decoded.Bounds()
 	for index := range schema.ImageSize {
-		red, green, blue, _ := decoded.At(bounds.Min.X+index%side*bounds.Dx()/side, bounds.Min.Y+index/side*bounds.Dy()/side).RGBA()
+		red, green, blue, _ := decoded.At(bounds.Min.X+index%side*bounds.Dx()/side,
+			bounds.Min.Y+index/side*bounds.Dy()/side).RGBA()
 		if max(red, green, blue)-min(red, green, blue) > tolerance {
 			return true
 		}

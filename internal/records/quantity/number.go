@@ -49,15 +49,18 @@ var (
 		`(?is)^([<>]=?|[≤≥=]|less than|greater than)?\s*([+-]?)\s*((?:\d[\d.,' ]*|[.,]\d*)?\d\.?)(e[+-]?\d+)?\s*([^\d.,\s-].*)?$`)
 	pointPattern        = regexp.MustCompile(`^(\d*|[1-9]\d{0,2}([,' ]\d{3})+)(\.\d*)?$`)
 	periodGroupsPattern = regexp.MustCompile(`^\d{1,3}(\.\d{3}){2,}$`)
-	typographyReplacer  = strings.NewReplacer("\u2212", "-", "\u00a0", " ", "\u202f", " ", "\u2009", " ", "\u2019", "'", " 10^", " x10^", " 10*", " x10*",
+	typographyReplacer  = strings.NewReplacer("\u2212", "-", "\u00a0", " ", "\u202f", " ", "\u2009", " ", "\u2019",
+		"'", " 10^", " x10^", " 10*", " x10*",
 		" 10E", " x10E", " 10e", " x10e", " 10³", " x10³", " 10⁶", " x10⁶", " 10⁹", " x10⁹", " 10¹", " x10¹")
 	groupingRemover = strings.NewReplacer(",", "", "'", "", " ", "")
 	markSwapper     = strings.NewReplacer(",", ".", ".", ",")
 
 	// The numbers are the operator concepts of the OMOP vocabulary.
 	comparators = map[string]Censoring{
-		"<": BelowLimit, "<=": BelowLimit, "≤": BelowLimit, "less than": BelowLimit, "4171756": BelowLimit, "4171754": BelowLimit,
-		">": AboveLimit, ">=": AboveLimit, "≥": AboveLimit, "greater than": AboveLimit, "4172704": AboveLimit, "4171755": AboveLimit,
+		"<": BelowLimit, "<=": BelowLimit, "≤": BelowLimit, "less than": BelowLimit, "4171756": BelowLimit,
+		"4171754": BelowLimit,
+		">":       AboveLimit, ">=": AboveLimit, "≥": AboveLimit, "greater than": AboveLimit, "4172704": AboveLimit,
+		"4171755": AboveLimit,
 	}
 )
 
@@ -84,7 +87,8 @@ func Parse(text string, notation Notation) Result {
 	if notation != NotationComma {
 		addReading(digits)
 	}
-	if notation == NotationComma || notation == NotationUnknown || notation == NotationLikelyPoint && strings.Contains(digits, ",") {
+	if notation == NotationComma || notation == NotationUnknown || notation == NotationLikelyPoint &&
+		strings.Contains(digits, ",") {
 		addReading(markSwapper.Replace(digits))
 	}
 	return result
@@ -126,7 +130,8 @@ func isDecimalMark(digits string, index int, notation Notation) bool {
 	case index == len(digits)-1:
 		return false
 	case digits[index] == '.':
-		return notation == NotationLikelyPoint || notation == NotationPoint || notation == NotationUnknown && !mayGroupDigits
+		return notation == NotationLikelyPoint || notation == NotationPoint || notation == NotationUnknown &&
+			!mayGroupDigits
 	case digits[index] == ',':
 		return notation == NotationComma || notation != NotationPoint && !mayGroupDigits
 	}

@@ -24,7 +24,8 @@ type unit struct {
 }
 
 var (
-	unitReplacer = strings.NewReplacer(" per ", "/", " ", "", "[", "", "]", "", "(", "^", ")", "", "µ", "u", "μ", "u", "°", "deg", "º", "deg",
+	unitReplacer = strings.NewReplacer(" per ", "/", " ", "", "[", "", "]", "", "(", "^", ")", "", "µ", "u", "μ",
+		"u", "°", "deg", "º", "deg",
 		"×", "x", "**", "^", "*", "^", "¹²", "^12", "²", "2", "^2", "2", "10³", "10^3", "³", "3", "⁶", "^6", "⁹", "^9",
 		"{1.73_m2}", "1.73m2", "mg%", "mg/dl", "gm%", "g/dl", "g%", "g/dl")
 	// annotationPattern matches UCUM's annotations and the words that say what is counted.
@@ -43,7 +44,8 @@ func listSimpleUnits() map[string]unit {
 			units[name] = unit{dimension, Conversion{factor, offset}}
 		}
 	}
-	for prefix, factor := range map[string]float64{"k": 1e3, "": 1, "d": .1, "c": .01, "m": 1e-3, "u": 1e-6, "mc": 1e-6, "n": 1e-9, "p": 1e-12, "f": 1e-15} {
+	for prefix, factor := range map[string]float64{"k": 1e3, "": 1, "d": .1, "c": .01, "m": 1e-3, "u": 1e-6,
+		"mc": 1e-6, "n": 1e-9, "p": 1e-12, "f": 1e-15} {
 		for _, base := range []string{"g", "mol", "eq", "l", "m"} {
 			addUnits(base, factor, 0, prefix+base)
 		}
@@ -57,7 +59,8 @@ func listSimpleUnits() map[string]unit {
 	addUnits("g", 453.59237, 0, "lb lbs lb_av pound pounds")
 	addUnits("m", 0.0254, 0, "in inch inches in_i")
 	addUnits("count", 1, 0, " 1 #")
-	for exponent, words := range map[int]string{3: "k 1000 x1000 thousand thousands thous thou tsd", 6: "million millions mill mil mio", 9: "gpt giga", 12: "tpt tera"} {
+	for exponent, words := range map[int]string{3: "k 1000 x1000 thousand thousands thous thou tsd",
+		6: "million millions mill mil mio", 9: "gpt giga", 12: "tpt tera"} {
 		addUnits("count", math.Pow10(exponent), 0, words)
 		for _, notation := range []string{"10^", "x10^", "^10^", "10e", "x10e", "e", "1e"} {
 			addUnits("count", math.Pow10(exponent), 0, notation+strconv.Itoa(exponent))
@@ -91,7 +94,8 @@ func parseUnit(name string) (unit, bool) {
 		return numerator, isKnown
 	}
 	denominator, isKnown := simpleUnits[denominatorName]
-	return unit{numerator.dimension + "/" + denominator.dimension, Conversion{Factor: numerator.Factor / denominator.Factor}}, isKnown
+	return unit{numerator.dimension + "/" + denominator.dimension,
+		Conversion{Factor: numerator.Factor / denominator.Factor}}, isKnown
 }
 
 // FindConversion returns the conversion between two units, if it is the same for every analyte.

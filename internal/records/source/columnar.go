@@ -11,7 +11,9 @@ type columnReader func(cells []Cell, rowCount int) ([]Cell, error)
 
 // readColumns implements ReadBlocks for formats that store each column apart, by decoding the
 // columns in parallel.
-func (t *Table) readColumns(fields []int, openColumn func(field int) (columnReader, error), submit SubmitFunc) (err error) {
+func (t *Table) readColumns(
+	fields []int, openColumn func(field int) (columnReader, error), submit SubmitFunc,
+) (err error) {
 	defer recoverError(&err)
 	readers := make([]columnReader, len(fields))
 	for index, field := range fields {
@@ -31,7 +33,8 @@ func (t *Table) readColumns(fields []int, openColumn func(field int) (columnRead
 			group.Go(func() (err error) {
 				defer recoverError(&err)
 				if block.Columns[index], err = readCells(block.Columns[index], rowCount); err != nil {
-					return fmt.Errorf("column %q is truncated or corrupt (%w); export the file again", t.Header[fields[index]], err)
+					return fmt.Errorf("column %q is truncated or corrupt (%w); export the file again",
+						t.Header[fields[index]], err)
 				}
 				return nil
 			})

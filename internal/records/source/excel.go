@@ -23,7 +23,8 @@ const maxWorkbookSize = 4 << 30
 var periodGroupPattern = regexp.MustCompile(`^[+-]?[1-9]\d{0,2}\.\d{3}$`)
 
 // Raw values are independent of a cell's display format, which may round or group digits.
-var excelOptions = excelize.Options{RawCellValue: true, UnzipSizeLimit: maxWorkbookSize, UnzipXMLSizeLimit: maxWorkbookSize}
+var excelOptions = excelize.Options{RawCellValue: true, UnzipSizeLimit: maxWorkbookSize,
+	UnzipXMLSizeLimit: maxWorkbookSize}
 
 // openExcel holds the worksheets in memory, so that no patient record reaches a temporary file.
 func (t *Table) openExcel(file io.ReaderAt, size int64, options Options) error {
@@ -57,7 +58,8 @@ func (t *Table) openExcel(file io.ReaderAt, size int64, options Options) error {
 			continue
 		}
 		if selectedSheet != "" {
-			return fmt.Errorf("sheets %q and %q both have the columns; set the mapping's sheet, or combine them", selectedSheet, sheet)
+			return fmt.Errorf("sheets %q and %q both have the columns; set the mapping's sheet, or combine them",
+				selectedSheet, sheet)
 		}
 		selectedSheet, t.Header = sheet, header
 		t.ReadBlocks = func(fields []int, submit SubmitFunc) error {
@@ -82,7 +84,8 @@ func validateWorkbook(workbook *excelize.File, file io.ReaderAt, size int64) err
 		return err
 	}
 	for _, part := range archive.File {
-		if strings.HasSuffix(part.Name, ".xml") && strings.HasPrefix(part.Name, "xl") && validatePart(workbook, part) != nil {
+		if strings.HasSuffix(part.Name, ".xml") && strings.HasPrefix(part.Name, "xl") &&
+			validatePart(workbook, part) != nil {
 			return fmt.Errorf("part %q is truncated or corrupt; export the workbook again", part.Name)
 		}
 	}

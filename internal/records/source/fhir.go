@@ -170,7 +170,8 @@ func parseResources(content []byte, depth int) (resources []*resource, _ error) 
 		if err != nil {
 			entries = []*resource{{ResourceType: "invalid Bundle entry"}}
 		}
-		if len(entries) == 1 && entries[0].entryID == "" && (entries[0].ID == "" || strings.HasPrefix(entry.FullURL, "urn:")) {
+		if len(entries) == 1 && entries[0].entryID == "" &&
+			(entries[0].ID == "" || strings.HasPrefix(entry.FullURL, "urn:")) {
 			entries[0].entryID = getReferencedID(entry.FullURL)
 		}
 		resources = append(resources, entries...)

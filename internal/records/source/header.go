@@ -103,7 +103,8 @@ func (h Header) requireNames(names []string) error {
 	case len(h) == 0:
 		return errors.New("the file is empty; expected a header and rows")
 	case !utf8.ValidString(strings.Join(h, ",")):
-		return fmt.Errorf("columns %q are missing, and the header is not UTF-8; set the mapping's encoding, such as windows-1252", missing)
+		return fmt.Errorf("columns %q are missing, and the header is not UTF-8; set the mapping's encoding, "+
+			"such as windows-1252", missing)
 	}
 	return &MissingColumnsError{missing}
 }
@@ -141,14 +142,18 @@ func (s *headerSearch) explainFailure() error {
 	case s.best == nil || s.matchCount > 0 || !utf8.ValidString(firstLine):
 		return cmp.Or(s.best.requireNames(s.required), errors.New("the file is empty; expected a header and rows"))
 	case strings.Contains(firstLine, "\x00"):
-		return errors.New("no header line was found, and the text has NUL bytes; if it is UTF-16, set the mapping's encoding to utf-16le or utf-16be")
+		return errors.New("no header line was found, and the text has NUL bytes; if it is UTF-16, " +
+			"set the mapping's encoding to utf-16le or utf-16be")
 	case strings.HasPrefix(strings.TrimSpace(firstLine), "<"):
-		return errors.New("no header line was found, and the file holds HTML or XML; open it in a spreadsheet and save it as .xlsx or CSV")
+		return errors.New("no header line was found, and the file holds HTML or XML; " +
+			"open it in a spreadsheet and save it as .xlsx or CSV")
 	case strings.HasPrefix(firstLine, "{") || strings.HasPrefix(firstLine, "["):
 		return errors.New("no header line was found, and the file holds JSON; FHIR resources need the extension .ndjson")
 	}
-	return fmt.Errorf("no header line was found: none of the first %d lines has any of the columns %q; in a --mapping file, "+
-		"set each column's source to its name here, or list the fields under header if the file has no header line", maxHeaderLine, s.required)
+	return fmt.Errorf("no header line was found: none of the first %d lines has any of the columns %q; "+
+		"in a --mapping file, "+
+		"set each column's source to its name here, or list the fields under header if the file has no header line",
+		maxHeaderLine, s.required)
 }
 
 func isBlankRow(values []string) bool {

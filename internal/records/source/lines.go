@@ -55,7 +55,8 @@ func newLineReader(file io.Reader, encodingName string) (_ *lineReader, err erro
 	lines := &lineReader{reader: bufio.NewReaderSize(decoded, maxLineSize), terminator: '\n'}
 	// The first line alone selects the terminator. A read error is returned again by readLine.
 	prefix, _ := lines.reader.Peek(maxLineSize)
-	if end := bytes.IndexAny(prefix, "\r\n"); end >= 0 && !bytes.HasPrefix(bytes.TrimLeft(prefix[end:], "\r"), []byte("\n")) {
+	if end := bytes.IndexAny(prefix, "\r\n"); end >= 0 &&
+		!bytes.HasPrefix(bytes.TrimLeft(prefix[end:], "\r"), []byte("\n")) {
 		lines.terminator = '\r'
 	}
 	return lines, nil
@@ -109,7 +110,9 @@ func (r *lineReader) getError() error {
 }
 
 // submitRecords groups the results of readRecord, and submits a decoder for each group.
-func (r *lineReader) submitRecords(readRecord func() (line, bool), decode func([]line) *Block, submit SubmitFunc) error {
+func (r *lineReader) submitRecords(
+	readRecord func() (line, bool), decode func([]line) *Block, submit SubmitFunc,
+) error {
 	return r.groupRecords(readRecord, func(records []line) error {
 		return submit(func() *Block { return decode(records) })
 	})

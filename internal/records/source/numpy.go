@@ -49,9 +49,11 @@ func (t *Table) openNumPy(reader io.ReaderAt, size int64, options Options) error
 	for _, entry := range archive.File {
 		names = append(names, strings.TrimSuffix(entry.Name, ".npy"))
 	}
-	imagesIndex, labelsIndex := findArray(names, options.ImageField, imagesArray), findArray(names, options.LabelField, labelsArray)
+	imagesIndex, labelsIndex := findArray(names, options.ImageField, imagesArray),
+		findArray(names, options.LabelField, labelsArray)
 	if imagesIndex < 0 || labelsIndex < 0 || options.ImageField == "" {
-		return fmt.Errorf("has arrays %.40q; expected %q and %q, or the mapping's source for each, and a schema of kind scan",
+		return fmt.Errorf("has arrays %.40q; expected %q and %q, or the mapping's source for each, "+
+			"and a schema of kind scan",
 			names[:min(len(names), 10)], imagesArray, labelsArray)
 	}
 	imagesName := names[imagesIndex]

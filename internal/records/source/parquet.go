@@ -154,7 +154,8 @@ func (c *parquetColumn) readLists(cells []Cell, rowCount int) ([]Cell, error) {
 				break
 			}
 			value := c.pending[0]
-			if isValid = isValid && !value.IsNull() && value.Uint64() <= math.MaxUint8 && len(pixels) < maxListLength; isValid {
+			if isValid = isValid && !value.IsNull() && value.Uint64() <= math.MaxUint8 &&
+				len(pixels) < maxListLength; isValid {
 				pixels = append(pixels, value.Byte())
 			}
 			c.pending = c.pending[1:]
@@ -180,7 +181,8 @@ func selectTimeConverter(column *parquet.Column, zoneNames map[string]string) (f
 	}
 	zone, err := ParseTimeZone(zoneName) // The empty name is UTC.
 	return func(unixSeconds int64) Cell {
-		return Cell{Text: time.Unix(unixSeconds, 0).In(zone).Format(time.RFC3339), IsTime: true, IsZoneUnknown: zoneName == ""}
+		return Cell{Text: time.Unix(unixSeconds, 0).In(zone).Format(time.RFC3339), IsTime: true,
+			IsZoneUnknown: zoneName == ""}
 	}, err
 }
 

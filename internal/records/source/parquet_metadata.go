@@ -32,7 +32,8 @@ func ParseTimeZone(name string) (*time.Location, error) {
 	}
 	zone, err := time.LoadLocation(name)
 	if err != nil {
-		return nil, fmt.Errorf("time zone is %q; expected a name such as America/Chicago, or an offset such as +01:00", name)
+		return nil, fmt.Errorf("time zone is %q; expected a name such as America/Chicago, "+
+			"or an offset such as +01:00", name)
 	}
 	return zone, nil
 }
@@ -46,7 +47,8 @@ func readZoneNames(file *parquet.File) map[string]string {
 		return nil
 	}
 	message = message[arrowMessagePadding:]
-	arrowSchema := getChildTable(flatbuffers.Table{Bytes: message, Pos: flatbuffers.GetUOffsetT(message)}, arrowMessageHeader)
+	arrowSchema := getChildTable(flatbuffers.Table{Bytes: message, Pos: flatbuffers.GetUOffsetT(message)},
+		arrowMessageHeader)
 	fieldsOffset := flatbuffers.UOffsetT(arrowSchema.Offset(arrowSchemaFields))
 	zoneNames := map[string]string{}
 	for index := range arrowSchema.VectorLen(fieldsOffset) {
@@ -84,7 +86,8 @@ func listRangeIndexes(file *parquet.File) (fields []virtualField) {
 	_ = json.Unmarshal([]byte(encoded), &metadata) // An index that has a column is a string, and stays zero here.
 	for _, index := range metadata.IndexColumns {
 		// A file that was filtered or merged afterward keeps metadata that no longer describes its rows.
-		isCurrent := index.Step != 0 && (index.Stop-index.Start+index.Step-int64(cmp.Compare(index.Step, 0)))/index.Step == file.NumRows()
+		isCurrent := index.Step != 0 && (index.Stop-index.Start+index.Step-int64(cmp.Compare(index.Step,
+			0)))/index.Step == file.NumRows()
 		if index.Kind == "range" && index.Name != "" && isCurrent {
 			getCell := func(line int) Cell { return newIntegerCell(index.Start + int64(line-1)*index.Step) }
 			fields = append(fields, virtualField{index.Name, getCell})

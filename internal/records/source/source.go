@@ -38,7 +38,8 @@ const (
 )
 
 // unsupportedExtensions would otherwise be reported as CSV files with a wrong header or encoding.
-var unsupportedExtensions = strings.Fields(".zip .7z .bz2 .xz .zst .ods .xml .feather .arrow .sas7bdat .xpt .sav .dta .rds .npy .dcm")
+var unsupportedExtensions = strings.Fields(".zip .7z .bz2 .xz .zst .ods .xml .feather .arrow .sas7bdat .xpt " +
+	".sav .dta .rds .npy .dcm")
 
 // Cell is a typed number, or else text or bytes. The zero value is blank.
 type Cell struct {
@@ -176,7 +177,8 @@ func Open(path string, options Options) (*Table, error) {
 		err = table.Header.requireNames(options.Required)
 	}
 	if err != nil && table.Format == FormatFHIR {
-		err = fmt.Errorf("is read as FHIR Observations, which have no fields %q; in a --mapping file, give each column its codes or a joined file",
+		err = fmt.Errorf("is read as FHIR Observations, which have no fields %q; in a --mapping file, "+
+			"give each column its codes or a joined file",
 			table.Header.listMissing(options.Required))
 	}
 	if err != nil {
@@ -218,7 +220,8 @@ func (t *Table) openFormat(file *os.File, options Options) (err error) {
 		return errors.New(".json files are not supported; write a FHIR Bundle's resources one to a line, " +
 			"as in: jq -c '.entry[].resource' FILE.json > FILE.ndjson")
 	case slices.Contains(unsupportedExtensions, extension):
-		return fmt.Errorf("%s files are not supported; expected CSV, .csv.gz, Parquet, .xlsx, .npz or FHIR .ndjson", extension)
+		return fmt.Errorf("%s files are not supported; expected CSV, .csv.gz, Parquet, .xlsx, .npz or FHIR .ndjson",
+			extension)
 	case hasSignature(file, "PK\x03\x04"):
 		return t.openExcel(file, info.Size(), options)
 	case hasSignature(file, "\xd0\xcf\x11\xe0"):

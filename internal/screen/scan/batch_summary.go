@@ -58,7 +58,8 @@ func Summarize(b *batch.Batch, seed [32]byte, maxSize int) []byte {
 		encoded.Precision = appendValues(encoded.Precision, summary.precision.Row(row)[:row+1])
 	}
 	for _, class := range summary.classes {
-		encoded.Classes = append(encoded.Classes, appendValues(nil, class.classHeader, class.mean, class.pixelVariances, class.samples))
+		encoded.Classes = append(encoded.Classes, appendValues(nil, class.classHeader, class.mean,
+			class.pixelVariances, class.samples))
 	}
 	if content := summaryFormat.Marshal(encoded); len(content) <= maxSize {
 		return content
@@ -72,8 +73,9 @@ func summarizeBatch(b *batch.Batch, seed digest.Digest) *batchSummary {
 	coarse := make([]float32, coarseFeatureCount)
 	for _, class := range sampled {
 		summarized := &summarizedClass{
-			classHeader: classHeader{uint8(class.label), class.isTexture, uint32(len(class.rows)), uint32(class.residuals.RowCount)},
-			mean:        class.mean, pixelVariances: estimatePixelVariances(class, dct),
+			classHeader: classHeader{uint8(class.label), class.isTexture, uint32(len(class.rows)),
+				uint32(class.residuals.RowCount)},
+			mean: class.mean, pixelVariances: estimatePixelVariances(class, dct),
 		}
 		for row := range class.residuals.RowCount {
 			selectCoarseFeatures(coarse, class.residuals.Row(row))

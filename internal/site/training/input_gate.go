@@ -70,7 +70,8 @@ func ListFindings(input *records.Report, options Options) (findings []Finding) {
 	for _, limit := range listLimits(input.Losses, scale) {
 		if limit.isExceeded {
 			probability := 1 / (1 + math.Exp(-float64(limit.score)/float64(scale)))
-			findings = append(findings, Finding{limit.message, probability, limit.score > 0 || limit.isCertain, limit.isAboutSize})
+			findings = append(findings, Finding{limit.message, probability, limit.score > 0 || limit.isCertain,
+				limit.isAboutSize})
 		}
 	}
 	return findings
@@ -94,7 +95,8 @@ func listLimits(losses records.Losses, scale int) []limit {
 		{
 			score:      dropSteepness*scale*2*unidentifiedCount/(2*baseDropLimit+losses.RecordCount) - dropSteepness*scale,
 			isExceeded: 2*unidentifiedCount > losses.RecordCount,
-			message:    fmt.Sprintf("%d of %d records are malformed or have no patient ID", unidentifiedCount, losses.RecordCount),
+			message: fmt.Sprintf("%d of %d records are malformed or have no patient ID", unidentifiedCount,
+				losses.RecordCount),
 		},
 	}
 	for _, column := range losses.Columns {
@@ -129,7 +131,8 @@ func newMisreadLimit(column records.ColumnLosses, patientCount, scale int) limit
 	firstRowExcess := column.FirstRowMisreadCount - patientCount*maxMisreadPercent/100
 	excess := column.MisreadCount - column.ReadCount - column.ErasedCount
 	return limit{
-		score: max(firstRowExcess-cleanLogOdds*scale, excess-noiseLogOdds*scale), isExceeded: max(firstRowExcess, excess) > 0,
+		score:      max(firstRowExcess-cleanLogOdds*scale, excess-noiseLogOdds*scale),
+		isExceeded: max(firstRowExcess, excess) > 0,
 		message: fmt.Sprintf("column %q is unreadable, unknown or out of range for %d of the %d patients who have it",
 			column.Name, column.MisreadCount, column.MisreadCount+column.ReadCount+column.ErasedCount),
 	}
@@ -137,7 +140,8 @@ func newMisreadLimit(column records.ColumnLosses, patientCount, scale int) limit
 
 func newErasureLimit(column records.ColumnLosses, scale int) limit {
 	return limit{
-		score:      min(column.ErasedCount-column.ReadCount-noiseLogOdds*scale, scoreScarcity(column.ReadCount, column.ErasedCount, scale)),
+		score: min(column.ErasedCount-column.ReadCount-noiseLogOdds*scale,
+			scoreScarcity(column.ReadCount, column.ErasedCount, scale)),
 		isExceeded: column.ErasedCount > column.ReadCount,
 		message: fmt.Sprintf("column %q rounds to 0 for %d of the %d patients who have it, as after a wrong unit",
 			column.Name, column.ErasedCount, column.MisreadCount+column.ReadCount+column.ErasedCount),

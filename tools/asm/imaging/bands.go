@@ -30,7 +30,8 @@ func declareBandKernel(name string) {
 // emitBandLoop emits a loop that runs body for each band, and the return.
 func emitBandLoop(body func(operands bandOperands)) {
 	planes, remaining, planeOffset := loadPointer("planes"), Load(Param("bandCount"), GP64()), GP64()
-	operands := bandOperands{loadPointer("bands"), planes.Idx(planeOffset, 1), loadPointer("scales"), loadPointer("values")}
+	operands := bandOperands{loadPointer("bands"), planes.Idx(planeOffset, 1), loadPointer("scales"),
+		loadPointer("values")}
 	Label("loop")
 	MOVLQZX(operands.band.Offset(planeOffsetField), planeOffset)
 	body(operands)
@@ -79,14 +80,16 @@ func generateQuantizeBands() {
 			squares[half] = emitVector(VMULPS, values[half], values[half])
 			magnitudes[half] = emitVector(VANDPS, magnitudeMask, values[half])
 		}
-		normLimit := emitVector(VMULPS, emitVector(VSQRTPS, emitReduction(VADDPS, squares)), o.broadcastField(normGainField))
+		normLimit := emitVector(VMULPS, emitVector(VSQRTPS, emitReduction(VADDPS, squares)),
+			o.broadcastField(normGainField))
 		peakLimit := emitVector(VMULPS, emitReduction(VMAXPS, magnitudes), o.broadcastField(peakGainField))
 		squaredScale := emitVector(VMULPS, sixteen, emitVector(VMINPS, normLimit, peakLimit))
 		scale := emitVector(VCVTPS2DQ, emitVector(VSQRTPS, squaredScale))
 		VPEXTRB(Imm(0), scale.AsX(), o.scale)
 		VCVTDQ2PS(scale, scale)
 		halfCount := o.broadcastField(halfCountField)
-		gain := emitVector(VDIVPS, emitVector(VMAXPS, one, emitVector(VMULPS, scale, scale)), emitVector(VMULPS, sixteen, halfCount))
+		gain := emitVector(VDIVPS, emitVector(VMAXPS, one, emitVector(VMULPS, scale, scale)),
+			emitVector(VMULPS, sixteen, halfCount))
 		maxLevel := emitVector(VSUBPS, one, emitVector(VADDPS, halfCount, halfCount))
 		signBit, shift := emitVector(VCVTPS2DQ, halfCount), o.broadcastField(shiftField)
 		for _, value := range values {
@@ -106,7 +109,8 @@ func generateQuantizeBands() {
 // generateDequantizeBands emits imaging.dequantizeBandsPortable.
 func generateDequantizeBands() {
 	declareBandKernel("dequantizeBandsAVX2")
-	one, four, eight, laneWidth := broadcastBits(1, YMM()), broadcastBits(4, YMM()), broadcastBits(8, YMM()), broadcastBits(32, YMM())
+	one, four, eight, laneWidth := broadcastBits(1, YMM()), broadcastBits(4, YMM()), broadcastBits(8, YMM()),
+		broadcastBits(32, YMM())
 	emitBandLoop(func(o bandOperands) {
 		scale := emitVector(VPBROADCASTB, o.scale)
 		VPSRLD(Imm(24), scale, scale)
