@@ -16,4 +16,4 @@ evaluate-scan-screening: build $(EVAL_PYTHON) ## Rejection rates of honest and p
 	done
 
 benchmark-scans: ## One-core speed of scan sampling and screening
-	go test -p 1 -run '^$$' -bench 'Multiply|Sample|Screen' -cpu 1 ./internal/linalg ./internal/generator/scan ./internal/screen/scan
+	go test -p 1 -run '^$$' -bench 'Multiply|Record|Sample|Screen' -cpu 1 ./internal/linalg ./internal/imaging ./internal/generator/scan ./internal/screen/scan

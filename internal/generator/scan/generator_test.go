@@ -149,6 +149,14 @@ func BenchmarkSample(b *testing.B) {
 	}
 }
 
+func BenchmarkSampleCompactUpload(b *testing.B) {
+	compact := simulator.ScanSchema().ResolveEncoding(schema.EncodingCompact)
+	generator, _ := fitGenerator(b, simulator.Simulate(compact, 1, 0, 10_000), 1e6)
+	for b.Loop() {
+		bufferpool.Put(generator.SampleUpload([32]byte{}, batch.DefaultRowCount).Content)
+	}
+}
+
 func TestUploadEncodesTheSampledRows(t *testing.T) {
 	cryptotest.SetGlobalRandom(t, 1)
 	generator, _ := fitGenerator(t, simulator.Simulate(simulator.ScanSchema().ResolveEncoding(schema.EncodingCompact), 1, 0, 2000), 1e6)

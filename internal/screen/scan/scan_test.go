@@ -176,6 +176,18 @@ func BenchmarkScreen(b *testing.B) {
 			reference.Measure(rows)
 		}
 	})
+	b.Run("Summarize", func(b *testing.B) {
+		for b.Loop() {
+			Summarize(rows, [32]byte{}, 1<<20)
+		}
+	})
+	b.Run("MeasureSummary", func(b *testing.B) {
+		summary := Summarize(rows, [32]byte{}, 1<<20)
+		for b.Loop() {
+			_, err := reference.MeasureSummary(summary)
+			require.NoError(b, err)
+		}
+	})
 }
 
 func TestNarrowGapFindsABlurredStamp(t *testing.T) {
