@@ -28,6 +28,7 @@ type probeResult struct {
 	ReleaseCount      int
 	BudgetFraction    float64
 	GradientFractions []float64
+	TransportCount    int
 	EpsilonLowerBound float64
 }
 
@@ -68,6 +69,7 @@ func TestPrivacy(t *testing.T) {
 			require.Positive(t, result.BudgetFraction)
 			if target == "table_generator" {
 				t.Logf("label gradients move by %.3f of their sensitivity", result.GradientFractions)
+				require.Positive(t, result.TransportCount)
 				require.GreaterOrEqual(t, len(result.GradientFractions), 4, "too few settings fitted a label model")
 				require.Greater(t, slices.Min(result.GradientFractions), 0.5, "a halved sensitivity would go unnoticed")
 			}

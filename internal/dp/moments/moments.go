@@ -160,7 +160,23 @@ func (s Source) ReleaseSums(accountant *dp.Accountant, name string, share, clipN
 // ReleaseScatters releases each group's symmetric sum of outer products of vectors, each clipped
 // to clipNorm. sigma is the standard deviation of the noise in each off-diagonal element.
 func (s Source) ReleaseScatters(accountant *dp.Accountant, name string, share, clipNorm float64) (scatters []linalg.Matrix, sigma float64) {
-	totals := s.accumulateTotals(s.Dimension*(s.Dimension+1)/2, func() func([]int64, linalg.Matrix) {
+	noisy := accountant.ReleaseVector(name, s.sumScatters(clipNorm), int64(s.RowBound)*diagonalWeight*scatterNorm*scatterNorm, share)
+	unit := clipNorm * clipNorm / (scatterNorm * scatterNorm)
+	return s.unpackScatters(noisy.Values, unit), noisy.Sigma * unit / offDiagonalWeight
+}
+
+// ComputeScatters is ReleaseScatters without noise, so the source must not depend on private rows.
+// It gives synthetic rows the same clipping and rounding as real ones.
+func (s Source) ComputeScatters(clipNorm float64) []linalg.Matrix {
+	var values []float64
+	for _, total := range s.sumScatters(clipNorm) {
+		values = append(values, float64(total))
+	}
+	return s.unpackScatters(values, clipNorm*clipNorm/(scatterNorm*scatterNorm))
+}
+
+func (s Source) sumScatters(clipNorm float64) []int64 {
+	return s.accumulateTotals(s.Dimension*(s.Dimension+1)/2, func() func([]int64, linalg.Matrix) {
 		chunkScatter := linalg.NewMatrix(s.Dimension, s.Dimension)
 		return func(totals []int64, vectors linalg.Matrix) {
 			for row := range vectors.RowCount {
@@ -171,8 +187,9 @@ func (s Source) ReleaseScatters(accountant *dp.Accountant, name string, share, c
 			addWeightedTriangle(totals, chunkScatter)
 		}
 	})
-	noisy := accountant.ReleaseVector(name, totals, int64(s.RowBound)*diagonalWeight*scatterNorm*scatterNorm, share)
-	unit, values := clipNorm*clipNorm/(scatterNorm*scatterNorm), noisy.Values
+}
+
+func (s Source) unpackScatters(values []float64, unit float64) (scatters []linalg.Matrix) {
 	for range s.Groups {
 		scatter := linalg.NewMatrix(s.Dimension, s.Dimension)
 		for row := range s.Dimension {
@@ -185,7 +202,7 @@ func (s Source) ReleaseScatters(accountant *dp.Accountant, name string, share, c
 		}
 		scatters = append(scatters, scatter)
 	}
-	return scatters, noisy.Sigma * unit / offDiagonalWeight
+	return scatters
 }
 
 func addWeightedTriangle(totals []int64, scatter linalg.Matrix) {

@@ -10,7 +10,6 @@ import (
 	"cirrus.example/cirrus/internal/dataset"
 	"cirrus.example/cirrus/internal/dp"
 	"cirrus.example/cirrus/internal/generator/table/labelfit"
-	"cirrus.example/cirrus/internal/labelmodel"
 	"cirrus.example/cirrus/internal/schema"
 )
 
@@ -45,23 +44,23 @@ func Fit(data *dataset.Dataset, accountant *dp.Accountant) *Generator {
 		schema: data.Schema, accountant: accountant, sensitivity: weights.Sensitivity(), model: m,
 		candidates: newCandidateSet(m.domain, m.labelIndex, data.Columns, weights),
 	}
-	reservedShare := f.chooseLabelModelShare()
-	f.fitNetwork(reservedShare)
-	var labelModel *labelmodel.Model
-	if reservedShare > 0 {
-		labelModel = f.fitLabelModel(labelfit.Input{Data: data, Weights: weights, MaxPriority: priorities.maximum})
+	shares := f.chooseCorrectionShares(priorities)
+	f.fitNetwork(shares.labelModel + shares.transport)
+	var fitted corrections
+	if shares.labelModel > 0 {
+		fitted = f.fitCorrections(labelfit.Input{Data: data, Weights: weights, MaxPriority: priorities.maximum}, shares.transport)
 	}
 	if priorities.classCounts != nil {
 		restoreClassCounts(m, priorities.classCounts)
 	}
 	g := newGenerator(data.Schema, m)
-	if labelModel != nil {
-		g.setLabelModel(labelModel, m.computeClassShares())
+	if fitted.labelModel != nil {
+		g.setCorrections(fitted, m.computeClassShares())
 	}
 	return g
 }
 
-// fitNetwork spends all of the remaining budget but reservedShare, which is for a label model.
+// fitNetwork spends all of the remaining budget but reservedShare, which is for its corrections.
 func (f *fitter) fitNetwork(reservedShare float64) {
 	marginalShare := labelShare
 	if reservedShare > 0 {

@@ -2,8 +2,8 @@
 //
 // It follows the select, measure and fit loop of AIM (McKenna et al., 2022) over nested bins:
 // a dependency between two columns is measured at whichever resolution the budget can afford.
-// A private logistic model then redraws the labels. Only fit.go, classes.go, base.go, candidates.go
-// and package labelfit touch private data.
+// Package transport then corrects the correlations, and a logistic model redraws the labels. Only fit.go,
+// classes.go, base.go, candidates.go and the packages transport and labelfit touch private data.
 package table
 
 import (
@@ -13,11 +13,13 @@ import (
 	"cirrus.example/cirrus/internal/codec"
 	"cirrus.example/cirrus/internal/digest"
 	"cirrus.example/cirrus/internal/generator/table/sampler"
+	"cirrus.example/cirrus/internal/generator/table/transport"
 	"cirrus.example/cirrus/internal/labelmodel"
 	"cirrus.example/cirrus/internal/schema"
 )
 
 // A generator with a label model has version 2, so that a release which would ignore it refuses it.
+// Only such a generator has a transport.
 var (
 	networkFormat    = codec.Format{Name: "table generator", Version: 1}
 	labelModelFormat = codec.Format{Name: "table generator", Version: 2}
@@ -34,7 +36,8 @@ type storedGenerator struct {
 	Network      sampler.Network `json:"network"`
 	// Outputs holds the variable of Network that draws each column's code.
 	Outputs []int `json:"outputs"`
-	// LabelModel, if present, replaces the labels of Network.
+	// Transport, if present, moves the numbers of Network. LabelModel, if present, then replaces its labels.
+	Transport  *transport.Map    `json:"transport,omitempty"`
 	LabelModel *labelmodel.Model `json:"label_model,omitempty"`
 }
 
@@ -51,6 +54,9 @@ func newGenerator(tableSchema *schema.Schema, m *model) *Generator {
 func (g *Generator) Sample(seed [32]byte, rowCount int) *batch.Batch {
 	rows := batch.NewPooled(g.schema, rowCount)
 	g.stored.Network.Sample(seed, g.stored.Outputs, rows.Columns)
+	if g.stored.Transport != nil {
+		g.stored.Transport.MoveRows(rows.Columns)
+	}
 	if g.stored.LabelModel != nil {
 		g.stored.LabelModel.DrawLabels(rows.Labels(), rows.Columns, seed)
 	}
@@ -86,12 +92,22 @@ func Load(tableSchema *schema.Schema, encoded []byte) (*Generator, error) {
 				output, tableSchema.Columns[column].Name)
 		}
 	}
-	if g.stored.LabelModel != nil {
-		if err := g.stored.LabelModel.Validate(tableSchema); err != nil {
-			return nil, fmt.Errorf("generator is corrupt: %w", err)
-		}
+	if err := g.validateCorrections(); err != nil {
+		return nil, fmt.Errorf("generator is corrupt: %w", err)
 	}
 	return g, nil
+}
+
+func (g *Generator) validateCorrections() error {
+	if g.stored.Transport != nil {
+		if err := g.stored.Transport.Validate(g.schema); err != nil {
+			return err
+		}
+	}
+	if g.stored.LabelModel != nil {
+		return g.stored.LabelModel.Validate(g.schema)
+	}
+	return nil
 }
 
 // countCodes returns the number of valid codes of a column. The label is never missing.

@@ -22,6 +22,8 @@ type replayResult struct {
 	// GradientFractions holds, for each setting that fitted a label model, the largest movement of a
 	// gradient over its declared sensitivity.
 	GradientFractions []float64
+	// TransportCount is the number of replayed measurements of a transport.
+	TransportCount int
 }
 
 type release struct {
@@ -38,6 +40,7 @@ type replay struct {
 	violations    []string
 	// gradientFraction is zero until a label gradient is replayed.
 	gradientFraction float64
+	transportCount   int
 }
 
 type replaySetting struct {
@@ -81,6 +84,7 @@ func auditByReplay(t target) (result replayResult) {
 				return result
 			}
 		}
+		result.TransportCount += r.transportCount
 		if r.gradientFraction > 0 {
 			result.GradientFractions = append(result.GradientFractions, r.gradientFraction)
 		}
@@ -121,6 +125,9 @@ func (r *replay) replayRelease(key string, mechanism dp.Mechanism, input []int64
 	}
 	distance := math.Sqrt(squaredDistance)
 	r.check(distance <= float64(sensitivity), "release %s moved by %g; its declared sensitivity is %d", key, distance, sensitivity)
+	if strings.HasSuffix(key, ":correlations") {
+		r.transportCount++
+	}
 	if strings.HasSuffix(key, "label gradient") {
 		r.gradientFraction = max(r.gradientFraction, distance/float64(sensitivity))
 	}

@@ -1,6 +1,7 @@
 package table
 
 import (
+	"bytes"
 	"crypto/sha256"
 	"fmt"
 	"math"
@@ -10,9 +11,11 @@ import (
 	"testing"
 	"testing/cryptotest"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"cirrus.example/cirrus/internal/consensus/softlabel"
+	"cirrus.example/cirrus/internal/parallel"
 	"cirrus.example/cirrus/internal/schema"
 )
 
@@ -95,6 +98,31 @@ func TestNetworkKeepsWeakAndSharpLabels(t *testing.T) {
 		return row
 	})
 	require.Nil(t, fitGenerator(t, sharp, 1).stored.LabelModel)
+}
+
+func TestCorrectedGeneratorIsRepeatableAndContainsCorruption(t *testing.T) {
+	cryptotest.SetGlobalRandom(t, 1)
+	tableSchema := newRiskSchema(2, 1)
+	fitted := fitGenerator(t, buildDataset(tableSchema, 40_000, func(random *rand.Rand) []byte { return drawRiskRow(random, 2) }), 1)
+	require.NotNil(t, fitted.stored.Transport)
+	require.NotEmpty(t, fitted.stored.LabelModel.Logits[0].Pairs)
+	encoded := fitted.Marshal()
+	require.ErrorContains(t, networkFormat.Unmarshal(encoded, &storedGenerator{}), "version 2")
+	loaded, err := Load(tableSchema, encoded)
+	require.NoError(t, err)
+	expected := fitted.Sample([32]byte{1}, 3001).Bytes()
+	parallel.RunTasks(8, func(int) { assert.Equal(t, expected, loaded.Sample([32]byte{1}, 3001).Bytes()) })
+
+	random := rand.New(rand.NewPCG(1, 1))
+	// The encoding sorts keys by length, so the transport and the label model follow the network.
+	start := bytes.Index(encoded, []byte("transport"))
+	for range 1000 {
+		corrupt := bytes.Clone(encoded)
+		corrupt[start+random.IntN(len(corrupt)-start)] ^= 1 << random.IntN(8)
+		if loaded, err := Load(tableSchema, corrupt); err == nil {
+			require.NoError(t, loaded.Sample([32]byte{}, 200).ValidateCodes())
+		}
+	}
 }
 
 // Release 0.3.0 wrote the generator and computed the digest.

@@ -8,6 +8,7 @@ import (
 	"gonum.org/v1/gonum/stat"
 
 	"cirrus.example/cirrus/internal/generator/table/labelfit"
+	"cirrus.example/cirrus/internal/generator/table/transport"
 	"cirrus.example/cirrus/internal/labelmodel"
 )
 
@@ -25,36 +26,62 @@ const (
 	// calibrationRowCount rows compare the two models, and set the intercepts.
 	calibrationRowCount  = 20_000
 	maxSyntheticRowCount = 200_000
+	// transportRowCount rows estimate a correlation to 0.002.
+	transportRowCount = 300_000
 )
 
-// chooseLabelModelShare returns the share of the budget for a label model, or 0 for none.
-func (f *fitter) chooseLabelModelShare() float64 {
+// corrections change the rows that the network draws. A transport would blur the network's own labels,
+// so it is used only with a label model.
+type corrections struct {
+	transport  *transport.Map
+	labelModel *labelmodel.Model
+}
+
+// correctionShares are shares of the budget. Zero omits a correction.
+type correctionShares struct{ transport, labelModel float64 }
+
+func (f *fitter) chooseCorrectionShares(priorities classPriorities) correctionShares {
 	m := f.model
 	classShares := m.domain[m.labelIndex].base
 	signalToNoise := m.rowCount / f.computeSigma(1)
 	eventSignalToNoise := signalToNoise * (1 - floats.Max(classShares)) / float64(len(classShares)-1)
 	if eventSignalToNoise < minEventSignalToNoise || len(classShares)*len(m.domain) > maxLabelTableCount {
-		return 0
+		return correctionShares{}
 	}
+	shares := correctionShares{labelModel: labelModelShare}
 	if eventSignalToNoise < weakEventSignalToNoise {
-		return weakLabelModelShare
+		shares.labelModel = weakLabelModelShare
 	}
-	return labelModelShare
+	// The transport's measurement gives equal weight to a patient's rows, and priorities do not.
+	if priorities.maximum == 1 {
+		var codeShares [][]float64
+		for _, column := range m.domain {
+			codeShares = append(codeShares, column.base)
+		}
+		codeShares[m.labelIndex] = append(slices.Clone(classShares), 0)
+		shares.transport = transport.ChooseShare(f.schema, codeShares, signalToNoise)
+	}
+	return shares
 }
 
-// fitLabelModel spends the remaining budget. It returns nil if the label is too sharp a function of the
-// other columns for a logistic model, as a diagnosis defined by thresholds is.
-func (f *fitter) fitLabelModel(input labelfit.Input) *labelmodel.Model {
+// fitCorrections spends the remaining budget. It returns none if the label is too sharp a function of
+// the other columns for a logistic model, as a diagnosis defined by thresholds is.
+func (f *fitter) fitCorrections(input labelfit.Input, transportShare float64) (fitted corrections) {
 	m := f.model
-	syntheticRowCount := int(min(max(2*m.rowCount, calibrationRowCount), maxSyntheticRowCount))
-	input.Synthetic = newGenerator(f.schema, m).Sample([32]byte{}, syntheticRowCount).Columns
+	network := newGenerator(f.schema, m)
 	input.RowCount = m.rowCount
+	input.Synthetic = network.Sample([32]byte{}, int(min(max(2*m.rowCount, calibrationRowCount), maxSyntheticRowCount))).Columns
 	if f.isLabelSharp(labelmodel.SliceColumns(input.Synthetic, 0, calibrationRowCount)) {
 		f.measureLabelMarginals(f.accountant.RemainingShare())
 		m.fitParameters(f.plan.finalIterationCount)
-		return nil
+		return corrections{}
 	}
-	return labelfit.Fit(input, f.accountant.Split("label model", f.accountant.RemainingShare()))
+	if transportShare > 0 {
+		fitted.transport = transport.Fit(input.Data, network.Sample([32]byte{2}, transportRowCount).Columns, f.accountant, transportShare)
+		fitted.transport.MoveRows(input.Synthetic)
+	}
+	fitted.labelModel = labelfit.Fit(input, f.accountant.Split("label model", f.accountant.RemainingShare()))
+	return fitted
 }
 
 func (f *fitter) isLabelSharp(synthetic [][]byte) bool {
@@ -120,10 +147,11 @@ func (m *model) computeClassShares() []float64 {
 	return shares
 }
 
-// setLabelModel makes labelModel redraw the labels, in proportion to classShares.
-func (g *Generator) setLabelModel(labelModel *labelmodel.Model, classShares []float64) {
+// setCorrections adds fitted to the generator, and sets the label model's intercepts by classShares.
+func (g *Generator) setCorrections(fitted corrections, classShares []float64) {
+	g.stored.Transport = fitted.transport
 	columns := g.Sample([32]byte{1}, calibrationRowCount).Columns
-	labelModel.LimitPairs(columns)
-	labelModel.MatchPrevalences(columns, classShares)
-	g.stored.LabelModel = labelModel
+	fitted.labelModel.LimitPairs(columns)
+	fitted.labelModel.MatchPrevalences(columns, classShares)
+	g.stored.LabelModel = fitted.labelModel
 }
