@@ -55,7 +55,7 @@ func CountShares(tableSchema *schema.Schema, columns [][]byte) [][]float64 {
 func NewBasis(tableSchema *schema.Schema, shares [][]float64, categorySD float64) *Basis {
 	b := &Basis{
 		Columns:    make([]Column, len(shares)),
-		LogitCount: countLogits(tableSchema.ClassCount()),
+		LogitCount: CountLogits(tableSchema.ClassCount()),
 		ClassCount: tableSchema.ClassCount(),
 		LabelIndex: tableSchema.LabelIndex(),
 	}
@@ -74,7 +74,8 @@ func NewBasis(tableSchema *schema.Schema, shares [][]float64, categorySD float64
 	return b
 }
 
-func countLogits(classCount int) int {
+// CountLogits returns Basis.LogitCount.
+func CountLogits(classCount int) int {
 	if classCount == 2 {
 		return 1
 	}

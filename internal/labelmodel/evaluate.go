@@ -29,8 +29,6 @@ type logitTables struct {
 	// with the inputs. logitScale converts that dot product to units of 1/softlabel.LogitUnit.
 	productScale float32
 	logitScale   float64
-	// The sum of the pair terms is within [minPairLogit, maxPairLogit].
-	minPairLogit, maxPairLogit int32
 }
 
 func (m *Model) prepareEvaluator() {
@@ -51,12 +49,6 @@ func (m *Model) prepareEvaluator() {
 			shift := chooseProductShift(m.boundInputs(), m.boundProducts(logit.Pairs))
 			tables.productScale = float32(math.Ldexp(1, -shift))
 			tables.logitScale = math.Ldexp(float64(softlabel.LogitUnit)/(InputUnit*InputUnit), shift-logit.PairExponent)
-			tables.minPairLogit = -maxPairLogit
-			tables.maxPairLogit = maxPairLogit
-			if logit.PairRange != nil {
-				tables.minPairLogit = int32(logit.PairRange[0])
-				tables.maxPairLogit = int32(logit.PairRange[1])
-			}
 		}
 		m.evaluator.logits = append(m.evaluator.logits, tables)
 	}
@@ -141,6 +133,6 @@ func (t *logitTables) addPairs(sums []int32, inputs, products linalg.Matrix) {
 	linalg.RoundScaled(products.Data[:len(sums)*width], t.productScale)
 	for row := range sums {
 		logit := float64(linalg.Dot(products.Row(row), inputs.Row(row))) * t.logitScale
-		sums[row] += int32(min(max(int64(logit), int64(t.minPairLogit)), int64(t.maxPairLogit)))
+		sums[row] += int32(min(max(int64(logit), -maxPairLogit), maxPairLogit))
 	}
 }

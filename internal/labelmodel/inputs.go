@@ -59,20 +59,6 @@ func (t *inputTable) gatherInputs(buffer linalg.Matrix, columns [][]byte, start,
 	return buffer.SliceRows(0, end-start)
 }
 
-// gatherSelectedInputs is gatherInputs for the rows at the given distances from start.
-func (t *inputTable) gatherSelectedInputs(buffer linalg.Matrix, columns [][]byte, start int, rows []uint16) linalg.Matrix {
-	data := buffer.Data[:cap(buffer.Data)]
-	for _, group := range t.groups {
-		offset := group.offset
-		codes := columns[group.column][start:]
-		for _, row := range rows {
-			*(*[groupSize]float32)(data[offset : offset+groupSize]) = group.values[codes[row]]
-			offset += buffer.Stride
-		}
-	}
-	return buffer.SliceRows(0, len(rows))
-}
-
 // quantizeInputs returns the layout of Model.Inputs.
 func (b *Basis) quantizeInputs() [][][]int16 {
 	inputs := make([][][]int16, len(b.Columns))

@@ -158,36 +158,6 @@ func TestPairTermEqualsIntegerArithmetic(t *testing.T) {
 	}
 }
 
-// With a wide range, almost every row takes the path that computes its pair terms.
-func TestSkippingPairsDoesNotChangeLabels(t *testing.T) {
-	rows := drawTestRows(newTestSchema(2, 6), 20_001)
-	basis, logits := fitTestModel(rows)
-	limited := basis.Compile(logits)
-	limited.LimitPairs(rows.Columns)
-	unlimited := basis.Compile(logits)
-	labels := make([]byte, rows.RowCount)
-	limited.DrawLabels(labels, rows.Columns, [32]byte{1})
-	unlimited.DrawLabels(rows.Labels(), rows.Columns, [32]byte{1})
-	limitedLogits := limited.ComputeLogits(rows.Columns)
-	unlimitedLogits := unlimited.ComputeLogits(rows.Columns)
-	probabilities := softlabel.ComputeProbabilities(limitedLogits, 2)
-	var clampedCount, residualSum, residualMoment float64
-	for row, label := range labels {
-		if limitedLogits[2*row+1] == unlimitedLogits[2*row+1] {
-			require.Equal(t, rows.Labels()[row], label)
-		} else {
-			clampedCount++
-		}
-		residual := float64(label) - float64(probabilities[2*row+1])
-		residualSum += residual
-		residualMoment += residual * float64(probabilities[2*row+1])
-	}
-	require.InDelta(t, 2*pairTailShare, clampedCount/float64(len(labels)), pairTailShare)
-	// Each limit is about four standard deviations.
-	require.InDelta(t, 0, residualSum, 200)
-	require.InDelta(t, 0, residualMoment, 45)
-}
-
 func TestMatchPrevalences(t *testing.T) {
 	for _, prevalences := range [][]float64{{0.995, 0.005}, {0.1, 0.9}, {0.1, 0.6, 0, 0.3}} {
 		rows := drawTestRows(newTestSchema(len(prevalences), 3), 5000)
@@ -232,7 +202,6 @@ func TestValidateRejectsCorruptModels(t *testing.T) {
 		"large input": func(m *Model) { m.Inputs[3][0][0] = math.MinInt16 },
 		"logit codes": func(m *Model) { m.Logits[0].Codes[2] = nil },
 		"pair count":  func(m *Model) { m.Logits[0].Pairs = m.Logits[0].Pairs[1:] },
-		"pair range":  func(m *Model) { m.Logits[0].PairRange = &[2]int16{1, 0} },
 		"exponent":    func(m *Model) { m.Logits[0].PairExponent = -1 },
 		"large pairs": func(m *Model) {
 			for index := range m.Logits[0].Pairs {
@@ -259,16 +228,5 @@ func BenchmarkComputeLogits(b *testing.B) {
 	model := basis.Compile(logits)
 	for b.Loop() {
 		model.ComputeLogits(rows.Columns)
-	}
-}
-
-func BenchmarkDrawLabels(b *testing.B) {
-	rows := drawTestRows(newTestSchema(2, 29), batch.DefaultRowCount)
-	basis, logits := fitTestModel(rows)
-	model := basis.Compile(logits)
-	model.LimitPairs(rows.Columns)
-	model.MatchPrevalences(rows.Columns, []float64{0.93, 0.07})
-	for b.Loop() {
-		model.DrawLabels(rows.Labels(), rows.Columns, [32]byte{})
 	}
 }

@@ -38,8 +38,6 @@ type Logit struct {
 	// Pairs is in units of 2^-PairExponent. An empty list stands for zeros.
 	Pairs        []int16 `json:"pairs"`
 	PairExponent int     `json:"pair_exponent"`
-	// PairRange, if present, clamps the sum of the pair terms. It is in the units of Intercept.
-	PairRange *[2]int16 `json:"pair_range,omitempty"`
 }
 
 // Compile rounds the basis's LogitCount logits to integers. Values beyond the range of the format,
@@ -116,7 +114,7 @@ func (m *Model) boundProducts(pairs []int16) []int64 {
 
 // Validate checks that the model fits tableSchema, and that its evaluation is exact.
 func (m *Model) Validate(tableSchema *schema.Schema) error {
-	logitCount := countLogits(tableSchema.ClassCount())
+	logitCount := CountLogits(tableSchema.ClassCount())
 	if len(m.Inputs) != len(tableSchema.Columns) || len(m.Logits) != logitCount {
 		return fmt.Errorf("label model has %d columns and %d logits; expected %d and %d",
 			len(m.Inputs), len(m.Logits), len(tableSchema.Columns), logitCount)
@@ -160,9 +158,6 @@ func (m *Model) validateLogit(tableSchema *schema.Schema, logit *Logit, pairCoun
 		return fmt.Errorf("found %d pairs with exponent %d; expected %d with exponent 0 to %d",
 			len(logit.Pairs), logit.PairExponent, pairCount, maxPairExponent)
 	}
-	if logit.PairRange != nil && logit.PairRange[0] > logit.PairRange[1] {
-		return fmt.Errorf("found the pair range %v; expected increasing bounds", *logit.PairRange)
-	}
 	if bound := slices.Max(m.boundProducts(logit.Pairs)); bound > maxExactInteger {
 		return fmt.Errorf("pair products reach %d; expected at most %d", bound, maxExactInteger)
 	}
@@ -175,44 +170,4 @@ func countCodes(tableSchema *schema.Schema, column int) int {
 		return 0
 	}
 	return tableSchema.Columns[column].LevelCount() + 1
-}
-
-// MatchPrevalences changes the intercepts so that the mean class probabilities of the given rows are
-// proportional to prevalences. It must not run concurrently with another method.
-func (m *Model) MatchPrevalences(columns [][]byte, prevalences []float64) {
-	const maxIterationCount = 50
-	classCount := len(prevalences)
-	firstClass := classCount - len(m.Logits)
-	logits := m.ComputeLogits(columns)
-	for range maxIterationCount {
-		masses := make([]float64, classCount)
-		for row := range slices.Chunk(softlabel.ComputeProbabilities(logits, classCount), classCount) {
-			for class, probability := range row {
-				masses[class] += float64(probability)
-			}
-		}
-		computeGap := func(class int) float64 { return math.Log(max(prevalences[class], 1e-9) / max(masses[class], 1e-9)) }
-		reference := slices.Index(prevalences, slices.Max(prevalences))
-		if firstClass > 0 {
-			reference = 0
-		}
-		largestStep := int32(0)
-		for index := range m.Logits {
-			logit := &m.Logits[index]
-			gap := computeGap(firstClass+index) - computeGap(reference)
-			// A softlabel probability has a floor, so a class that is rarer than that never converges.
-			intercept := quantizeValue(float64(logit.Intercept) + gap*softlabel.LogitUnit)
-			step := int32(intercept) - int32(logit.Intercept)
-			logit.Intercept = intercept
-			for offset := firstClass + index; offset < len(logits); offset += classCount {
-				logits[offset] += step
-			}
-			if prevalences[firstClass+index] > 1e-6 {
-				largestStep = max(largestStep, step, -step)
-			}
-		}
-		if largestStep <= 1 {
-			return
-		}
-	}
 }

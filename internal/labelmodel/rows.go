@@ -52,24 +52,37 @@ func (d *Design) EncodeRows(columns [][]byte) Rows {
 	return rows
 }
 
+// ComputeCodeScores returns what each code of a column adds to a row's scores.
+func (d *Design) ComputeCodeScores(column int) linalg.Matrix {
+	c := &d.Basis.Columns[column]
+	scores := linalg.NewMatrix(len(c.Shares), d.projection.ColumnCount)
+	if d.ScoreCount > 0 {
+		linalg.Multiply(scores, c.Inputs, d.projection.SliceRows(c.InputOffset, c.InputOffset+c.InputCount))
+		linalg.Scale(scores.Data, InputUnit)
+	}
+	return scores
+}
+
 // Predictor is one vector of weights, expanded to tables.
 type Predictor struct {
-	intercept   float32
-	codeLogits  [][256]float32
-	scoreMatrix linalg.Matrix
+	Intercept float32
+	// CodeLogits holds each column's main effects.
+	CodeLogits [][256]float32
+	// ScoreMatrix is the lower triangular M for which a row's pair terms are scoresᵀ·M·scores.
+	ScoreMatrix linalg.Matrix
 }
 
 // NewPredictor returns the predictor of the logit offset + weights·features.
 func (d *Design) NewPredictor(offset float64, weights []float64) *Predictor {
 	unrotated := d.unrotateWeights(weights)
 	p := &Predictor{
-		intercept:   float32(offset + interceptSD*unrotated[0]),
-		codeLogits:  make([][256]float32, len(d.features)),
-		scoreMatrix: d.buildScoreMatrix(weights),
+		Intercept:   float32(offset + interceptSD*unrotated[0]),
+		CodeLogits:  make([][256]float32, len(d.features)),
+		ScoreMatrix: d.buildScoreMatrix(weights),
 	}
 	for column, features := range d.features {
 		for code, logit := range multiplyVector(features, unrotated[d.getFeatureOffset(column):]) {
-			p.codeLogits[column][code] = float32(logit)
+			p.CodeLogits[column][code] = float32(logit)
 		}
 	}
 	return p
@@ -78,21 +91,21 @@ func (d *Design) NewPredictor(offset float64, weights []float64) *Predictor {
 // ComputeLogits writes the logit of each of rows.
 func (p *Predictor) ComputeLogits(logits []float32, rows Rows) {
 	for row := range logits {
-		logits[row] = p.intercept
+		logits[row] = p.Intercept
 	}
 	for column, codes := range rows.Columns {
-		table := &p.codeLogits[column]
+		table := &p.CodeLogits[column]
 		for row, code := range codes[:len(logits)] {
 			logits[row] += table[code]
 		}
 	}
-	if p.scoreMatrix.RowCount == 0 {
+	if p.ScoreMatrix.RowCount == 0 {
 		return
 	}
-	buffer := linalg.NewMatrix(ChunkSize, p.scoreMatrix.RowCount)
+	buffer := linalg.NewMatrix(ChunkSize, p.ScoreMatrix.RowCount)
 	for start := 0; start < len(logits); start += ChunkSize {
 		scores := rows.Scores.SliceRows(start, min(start+ChunkSize, len(logits)))
-		linalg.Multiply(buffer.SliceRows(0, scores.RowCount), scores, p.scoreMatrix)
+		linalg.Multiply(buffer.SliceRows(0, scores.RowCount), scores, p.ScoreMatrix)
 		for row := range scores.RowCount {
 			logits[start+row] += linalg.Dot(buffer.Row(row), scores.Row(row))
 		}

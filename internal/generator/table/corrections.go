@@ -19,7 +19,7 @@ const (
 	weakEventSignalToNoise = 300
 	weakLabelModelShare    = 0.45
 	labelModelShare        = 0.3
-	// maxLabelTableCount bounds classes times columns, to which the time of a draw is proportional.
+	// maxLabelTableCount bounds classes times columns, to which the time of a fit is proportional.
 	maxLabelTableCount = 1280
 	// The network keeps its labels if a logistic model's log loss on them exceeds its own by this factor.
 	maxLossRatio = 1.15
@@ -34,7 +34,7 @@ const (
 // so it is used only with a label model.
 type corrections struct {
 	transport  *transport.Map
-	labelModel *labelmodel.Model
+	labelModel *labelfit.Model
 }
 
 // correctionShares are shares of the budget. Zero omits a correction.
@@ -151,7 +151,6 @@ func (m *model) computeClassShares() []float64 {
 func (g *Generator) setCorrections(fitted corrections, classShares []float64) {
 	g.stored.Transport = fitted.transport
 	columns := g.Sample([32]byte{1}, calibrationRowCount).Columns
-	fitted.labelModel.LimitPairs(columns)
 	fitted.labelModel.MatchPrevalences(columns, classShares)
 	g.stored.LabelModel = fitted.labelModel
 }

@@ -105,7 +105,7 @@ func TestCorrectedGeneratorIsRepeatableAndContainsCorruption(t *testing.T) {
 	tableSchema := newRiskSchema(2, 1)
 	fitted := fitGenerator(t, buildDataset(tableSchema, 40_000, func(random *rand.Rand) []byte { return drawRiskRow(random, 2) }), 1)
 	require.NotNil(t, fitted.stored.Transport)
-	require.NotEmpty(t, fitted.stored.LabelModel.Logits[0].Pairs)
+	require.NotEmpty(t, fitted.stored.LabelModel.PositiveCounts)
 	encoded := fitted.Marshal()
 	require.ErrorContains(t, networkFormat.Unmarshal(encoded, &storedGenerator{}), "version 2")
 	loaded, err := Load(tableSchema, encoded)

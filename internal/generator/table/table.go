@@ -11,10 +11,11 @@ import (
 
 	"cirrus.example/cirrus/internal/batch"
 	"cirrus.example/cirrus/internal/codec"
+	"cirrus.example/cirrus/internal/consensus/softlabel"
 	"cirrus.example/cirrus/internal/digest"
+	"cirrus.example/cirrus/internal/generator/table/labelfit"
 	"cirrus.example/cirrus/internal/generator/table/sampler"
 	"cirrus.example/cirrus/internal/generator/table/transport"
-	"cirrus.example/cirrus/internal/labelmodel"
 	"cirrus.example/cirrus/internal/schema"
 )
 
@@ -37,8 +38,8 @@ type storedGenerator struct {
 	// Outputs holds the variable of Network that draws each column's code.
 	Outputs []int `json:"outputs"`
 	// Transport, if present, moves the numbers of Network. LabelModel, if present, then replaces its labels.
-	Transport  *transport.Map    `json:"transport,omitempty"`
-	LabelModel *labelmodel.Model `json:"label_model,omitempty"`
+	Transport  *transport.Map  `json:"transport,omitempty"`
+	LabelModel *labelfit.Model `json:"label_model,omitempty"`
 }
 
 func newGenerator(tableSchema *schema.Schema, m *model) *Generator {
@@ -47,6 +48,7 @@ func newGenerator(tableSchema *schema.Schema, m *model) *Generator {
 		network = append(network, column.compileCodes(outputs[index]))
 		outputs[index] = len(network) - 1
 	}
+	network, outputs = network.MergeChains(outputs)
 	return &Generator{tableSchema, storedGenerator{SchemaDigest: tableSchema.Digest(), Network: network, Outputs: outputs}}
 }
 
@@ -58,7 +60,7 @@ func (g *Generator) Sample(seed [32]byte, rowCount int) *batch.Batch {
 		g.stored.Transport.MoveRows(rows.Columns)
 	}
 	if g.stored.LabelModel != nil {
-		g.stored.LabelModel.DrawLabels(rows.Labels(), rows.Columns, seed)
+		softlabel.DrawLabels(rows.Labels(), g.stored.LabelModel.ComputeLogits(rows.Columns), g.schema.ClassCount(), seed)
 	}
 	return rows
 }

@@ -41,6 +41,8 @@ const (
 	maxScoreCount        = 40
 	// maxPairWeightCount bounds the pair weights of all logits together.
 	maxPairWeightCount = 2500
+	// maxPairLogitCount bounds the time of a draw, since each logit with pairs takes a pass over the rows.
+	maxPairLogitCount = 8
 )
 
 // Input describes the rows of one fit. All but Data and Weights must be released values.
@@ -67,14 +69,14 @@ type fitter struct {
 }
 
 // Fit spends the whole of accountant.
-func Fit(input Input, accountant *dp.Accountant) *labelmodel.Model {
+func Fit(input Input, accountant *dp.Accountant) *Model {
 	tableSchema := input.Data.Schema
 	basis := labelmodel.NewBasis(tableSchema, labelmodel.CountShares(tableSchema, input.Synthetic), categorySD)
 	start := basis.Fit(input.Synthetic, labelmodel.FitOptions{Ridge: startRidge * float64(len(input.Synthetic[0])) / input.RowCount})
 	sigma := accountant.ComputeSigma(input.Weights.Sensitivity(), 1) / dp.RowWeight * getResidualBound(basis)
 	eventCount := input.RowCount * (1 - floats.Max(basis.Columns[basis.LabelIndex].Shares)) / float64(basis.ClassCount-1)
 	scoreCount := 0
-	if eventCount >= minPairSignalToNoise*sigma {
+	if eventCount >= minPairSignalToNoise*sigma && basis.LogitCount <= maxPairLogitCount {
 		scoreCount = chooseScoreCount(basis)
 	}
 	f := &fitter{surrogate: newSurrogate(basis, input.Synthetic, start, input.RowCount, scoreCount)}
@@ -85,12 +87,7 @@ func Fit(input Input, accountant *dp.Accountant) *labelmodel.Model {
 	}
 	f.prepareRows(input, sigma)
 	f.sigmas = f.private.computeSigmas(accountant)
-	weights := f.runSteps(accountant)
-	logits := make([]labelmodel.Coefficients, len(start))
-	for index, offset := range f.offsets {
-		logits[index] = design.ConvertWeights(offset, weights[index*len(design.Moments):])
-	}
-	return basis.Compile(logits)
+	return compileModel(design, f.buildPredictors(f.runSteps(accountant)), f.surrogate.rows)
 }
 
 // ComputeBestLoss returns the mean log loss, on synthetic rows, of the model that a fit without noise

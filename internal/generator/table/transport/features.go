@@ -19,16 +19,31 @@ const (
 	// or that another column mostly determines, since a shift would break that rule.
 	maxModeShare        = 0.5
 	maxCategoryFeatures = 4
+	maxFeatureCount     = 256
 	maxNormalScore      = 4
+	// maxFeature limits the leverage of an extreme value.
+	maxFeature = 2.5
 )
 
-// newMap returns a map without weights or thresholds, for rows with the given share of each code.
-// It does not move the columns for which isFixed returns true.
-func newMap(tableSchema *schema.Schema, shares [][]float64, isFixed func(column int) bool) *Map {
-	m := &Map{}
+// feature is a function of one column, with a value for each code.
+type feature struct {
+	column int
+	values []float64
+}
+
+// featureSet lists the normal scores of the moved numbers, then a constant, then the other features.
+type featureSet struct {
+	features []feature
+	// scores holds the unclipped scores of the moved numbers. The missing code has zero.
+	scores [][]float64
+}
+
+// newFeatureSet takes the share of the rows that has each code. It does not move the columns for which
+// isFixed returns true.
+func newFeatureSet(tableSchema *schema.Schema, shares [][]float64, isFixed func(column int) bool) *featureSet {
+	s := &featureSet{}
 	// The constant lets the shifts match the means, so that a mean's error does not distort the products.
-	constant := slices.Repeat([]int8{featureUnit}, tableSchema.Columns[0].LevelCount()+1)
-	fixedFeatures := []Feature{{0, constant}}
+	fixedFeatures := []feature{{0, slices.Repeat([]float64{1}, len(shares[0]))}}
 	for index := range tableSchema.Columns {
 		column := &tableSchema.Columns[index]
 		if index == tableSchema.LabelIndex() {
@@ -43,21 +58,16 @@ func newMap(tableSchema *schema.Schema, shares [][]float64, isFixed func(column 
 		if !column.IsNumeric() || floats.Sum(levelShares) < minShare {
 			continue
 		}
-		scores := computeNormalScores(levelShares)
-		feature := newFeature(index, append(slices.Clone(scores), 0))
+		scores := append(computeNormalScores(levelShares), 0)
 		if floats.Max(levelShares) > maxModeShare*floats.Sum(levelShares) || isFixed(index) {
-			fixedFeatures = append(fixedFeatures, feature)
-			continue
+			fixedFeatures = append(fixedFeatures, newFeature(index, scores))
+		} else {
+			s.features = append(s.features, newFeature(index, scores))
+			s.scores = append(s.scores, scores)
 		}
-		var shift Shift
-		for _, score := range scores {
-			shift.Positions = append(shift.Positions, int16(math.Round(score*positionUnit)))
-		}
-		m.Features = append(m.Features, feature)
-		m.Shifts = append(m.Shifts, shift)
 	}
-	m.Features = append(m.Features, fixedFeatures[:min(len(fixedFeatures), maxFeatureCount-len(m.Features))]...)
-	return m
+	s.features = append(s.features, fixedFeatures[:min(len(fixedFeatures), maxFeatureCount-len(s.features))]...)
+	return s
 }
 
 // isDetermined reports whether some other column's code gives the exact level of most present values.
@@ -114,30 +124,30 @@ func computeNormalScores(levelShares []float64) []float64 {
 	return scores
 }
 
-func newFeature(column int, values []float64) Feature {
-	feature := Feature{Column: column}
+func newFeature(column int, values []float64) feature {
+	f := feature{column: column}
 	for _, value := range values {
-		feature.Values = append(feature.Values, int8(min(max(math.Round(value*featureUnit), -maxFeature), maxFeature)))
+		f.values = append(f.values, min(max(value, -maxFeature), maxFeature))
 	}
-	return feature
+	return f
 }
 
-// encodeRows writes the features of rows, one row each, in units of 1.
-func (m *Map) encodeRows(vectors linalg.Matrix, columns [][]byte, rows []uint32) {
-	for index, feature := range m.Features {
+// encodeRows writes the features of rows, one row each.
+func (s *featureSet) encodeRows(vectors linalg.Matrix, columns [][]byte, rows []uint32) {
+	for index, f := range s.features {
 		for position, row := range rows {
-			vectors.Row(position)[index] = float32(feature.Values[columns[feature.Column][row]]) / featureUnit
+			vectors.Row(position)[index] = float32(f.values[columns[f.column][row]])
 		}
 	}
 }
 
 // chooseSquaredClipNorm returns the mean of a row's squared norm, plus two standard deviations if the
 // features were independent and normal. Tighter clipping would weaken the gaps.
-func (m *Map) chooseSquaredClipNorm(shares [][]float64) float64 {
+func (s *featureSet) chooseSquaredClipNorm(shares [][]float64) float64 {
 	sum := 0.0
-	for _, feature := range m.Features {
-		for code, value := range feature.Values {
-			sum += shares[feature.Column][code] * math.Pow(float64(value)/featureUnit, 2)
+	for _, f := range s.features {
+		for code, value := range f.values {
+			sum += shares[f.column][code] * value * value
 		}
 	}
 	return sum + 2*math.Sqrt(2*sum)

@@ -24,9 +24,9 @@ const (
 // shares has the layout of labelmodel.CountShares. signalToNoise is the row count over the noise of a
 // histogram with the whole budget. Both must be released values.
 func ChooseShare(tableSchema *schema.Schema, shares [][]float64, signalToNoise float64) float64 {
-	m := newMap(tableSchema, shares, func(int) bool { return false })
-	noise := m.chooseSquaredClipNorm(shares) / math.Sqrt2 / signalToNoise
-	if len(m.Shifts) < minShiftCount || noise/math.Sqrt(maxShare) > maxNoise {
+	s := newFeatureSet(tableSchema, shares, func(int) bool { return false })
+	noise := s.chooseSquaredClipNorm(shares) / math.Sqrt2 / signalToNoise
+	if len(s.scores) < minShiftCount || noise/math.Sqrt(maxShare) > maxNoise {
 		return 0
 	}
 	return min(max(math.Pow(noise/targetNoise, 2), maxShare/100), maxShare)
@@ -36,20 +36,18 @@ func ChooseShare(tableSchema *schema.Schema, shares [][]float64, signalToNoise f
 // synthetic rows to it. The features, and so each real row's vector, depend on synthetic alone.
 func Fit(data *dataset.Dataset, synthetic [][]byte, accountant *dp.Accountant, share float64) *Map {
 	shares := labelmodel.CountShares(data.Schema, synthetic)
-	m := newMap(data.Schema, shares, func(column int) bool { return isDetermined(data.Schema, synthetic, column) })
-	clipNorm := math.Sqrt(m.chooseSquaredClipNorm(shares))
+	s := newFeatureSet(data.Schema, shares, func(column int) bool { return isDetermined(data.Schema, synthetic, column) })
+	clipNorm := math.Sqrt(s.chooseSquaredClipNorm(shares))
 	source := moments.Source{
-		Groups: [][]uint32{dp.SelectRows(data)}, RowBound: data.Schema.RowBound(), Dimension: len(m.Features),
-		Encode: func(vectors linalg.Matrix, _ int, rows []uint32) { m.encodeRows(vectors, data.Columns, rows) },
+		Groups: [][]uint32{dp.SelectRows(data)}, RowBound: data.Schema.RowBound(), Dimension: len(s.features),
+		Encode: func(vectors linalg.Matrix, _ int, rows []uint32) { s.encodeRows(vectors, data.Columns, rows) },
 	}
 	scatters, sigma := source.ReleaseScatters(accountant, "correlations", share, clipNorm)
 
-	source.Encode = func(vectors linalg.Matrix, _ int, rows []uint32) { m.encodeRows(vectors, synthetic, rows) }
+	source.Encode = func(vectors linalg.Matrix, _ int, rows []uint32) { s.encodeRows(vectors, synthetic, rows) }
 	source.Groups = [][]uint32{listRows(len(synthetic[0]))}
-	gaps, scale := m.compareScatters(scatters[0], source.ComputeScatters(clipNorm)[0])
-	m.fitWeights(synthetic, gaps, sigma*scale)
-	m.fitThresholds(synthetic)
-	return m
+	gaps, scale := s.compareScatters(scatters[0], source.ComputeScatters(clipNorm)[0])
+	return s.compileMap(s.fitWeights(synthetic, gaps, sigma*scale), synthetic)
 }
 
 func listRows(rowCount int) []uint32 {
@@ -63,48 +61,13 @@ func listRows(rowCount int) []uint32 {
 // compareScatters returns the real minus the synthetic mean product of each shifted feature with each
 // feature, and the factor of the real scatter in it. The constant's square counts the rows with the
 // weights that clipping gave them, so it converts each scatter to means.
-func (m *Map) compareScatters(actual, synthetic linalg.Matrix) (gaps linalg.Matrix, actualScale float64) {
-	constant := len(m.Shifts)
+func (s *featureSet) compareScatters(actual, synthetic linalg.Matrix) (gaps linalg.Matrix, actualScale float64) {
+	constant := len(s.scores)
 	actualScale = 1 / max(float64(actual.Row(constant)[constant]), 1)
-	gaps = linalg.NewMatrix(len(m.Shifts), len(m.Features))
-	for index := range m.Shifts {
+	gaps = linalg.NewMatrix(len(s.scores), len(s.features))
+	for index := range s.scores {
 		linalg.AddScaled(gaps.Row(index), actual.Row(index), float32(actualScale))
 		linalg.AddScaled(gaps.Row(index), synthetic.Row(index), -1/synthetic.Row(constant)[constant])
 	}
 	return gaps, actualScale
-}
-
-// fitThresholds makes each level as frequent in the moved rows as in the given ones.
-func (m *Map) fitThresholds(columns [][]byte) {
-	t := m.buildTables()
-	offsetCounts := make([][2*maxPosition + 1]int, len(m.Shifts))
-	levelCounts := make([][256]int, len(m.Shifts))
-	m.visitProducts(t, columns, func(shift int, codes []byte, products []float32) {
-		for row, code := range codes {
-			if int(code) < len(m.Shifts[shift].Positions) {
-				levelCounts[shift][code]++
-				offsetCounts[shift][computeOffset(t.entries[shift][code], products[row])]++
-			}
-		}
-	})
-	for index := range m.Shifts {
-		shift := &m.Shifts[index]
-		counts := &offsetCounts[index]
-		offset := 0
-		surplus := 0
-		for _, levelCount := range levelCounts[index][:len(shift.Positions)-1] {
-			surplus -= levelCount
-			// The level takes the next offset while that brings the cumulative counts closer.
-			for offset < len(counts) && 2*surplus+counts[offset] < 0 {
-				surplus += counts[offset]
-				offset++
-			}
-			// A gap between two levels is divided equally, since new rows can fall into it.
-			gapEnd := offset
-			for gapEnd < len(counts) && counts[gapEnd] == 0 {
-				gapEnd++
-			}
-			shift.Thresholds = append(shift.Thresholds, int16((offset+gapEnd)/2-maxPosition))
-		}
-	}
 }

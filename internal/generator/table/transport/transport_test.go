@@ -90,7 +90,8 @@ func TestMapRestoresCorrelationsAndKeepsDistributions(t *testing.T) {
 	}
 	originalShares := labelmodel.CountShares(testSchema, original)
 	for column, shares := range labelmodel.CountShares(testSchema, moved) {
-		require.Less(t, floats.Distance(shares, originalShares[column], 1)/2, 0.02, "column %d", column)
+		differences := floats.SubTo(shares, shares, originalShares[column])
+		require.Less(t, floats.Norm(floats.CumSum(differences, differences), math.Inf(1)), 0.006, "column %d", column)
 	}
 	require.Equal(t, moved[degreeColumn], moved[yearsColumn])
 	for row, code := range original[lactateColumn] {

@@ -1,8 +1,6 @@
 package transport
 
 import (
-	"math"
-
 	"cirrus.example/cirrus/internal/lbfgs"
 	"cirrus.example/cirrus/internal/linalg"
 )
@@ -27,18 +25,19 @@ type weightProblem struct {
 	ridge                       float64
 }
 
-func (m *Map) fitWeights(synthetic [][]byte, gaps linalg.Matrix, noise float64) {
+// fitWeights returns the weights in the layout of gaps.
+func (s *featureSet) fitWeights(synthetic [][]byte, gaps linalg.Matrix, noise float64) []float64 {
 	rowCount := min(len(synthetic[0]), operatorRowCount)
 	p := &weightProblem{
-		features:  linalg.NewMatrix(rowCount, len(m.Features)),
-		isPresent: linalg.NewMatrix(rowCount, len(m.Shifts)),
-		shifts:    linalg.NewMatrix(rowCount, len(m.Shifts)),
+		features:  linalg.NewMatrix(rowCount, len(s.features)),
+		isPresent: linalg.NewMatrix(rowCount, len(s.scores)),
+		shifts:    linalg.NewMatrix(rowCount, len(s.scores)),
 		ridge:     baseRidge + ridgePerNoise*noise,
 	}
-	m.encodeRows(p.features, synthetic, listRows(rowCount))
-	for index, shift := range m.Shifts {
-		for row, code := range synthetic[m.Features[index].Column][:rowCount] {
-			if int(code) < len(shift.Positions) {
+	s.encodeRows(p.features, synthetic, listRows(rowCount))
+	for index, scores := range s.scores {
+		for row, code := range synthetic[s.features[index].column][:rowCount] {
+			if int(code) < len(scores)-1 {
 				p.isPresent.Row(row)[index] = 1
 			}
 		}
@@ -50,12 +49,7 @@ func (m *Map) fitWeights(synthetic [][]byte, gaps linalg.Matrix, noise float64) 
 			return p.evaluateLoss(targets, point, gradient, preconditioner)
 		}, weights, iterationCount, 1e-7)
 	}
-	for index := range m.Shifts {
-		for _, weight := range weights[index*len(m.Features):][:len(m.Features)] {
-			integer := min(max(int64(math.Round(weight*weightUnit)), -maxWeight), maxWeight)
-			m.Shifts[index].Weights = append(m.Shifts[index].Weights, int16(integer))
-		}
-	}
+	return weights
 }
 
 // subtractShiftProducts returns the gaps that the first-order term must close, given the current shifts.
