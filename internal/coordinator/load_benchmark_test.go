@@ -23,7 +23,7 @@ import (
 
 var (
 	allianceDirectory = flag.String("alliance", "", "directory of a test alliance without sites whose coordinators are running (default: three in this process)")
-	loadSiteCount     = flag.Int("sites", 60, "number of polling sites")
+	loadSiteCount     = flag.Int("sites", 60, "number of sites")
 	loadReaderCount   = flag.Int("readers", 10, "number of readers, each of which opens a random version every 5 s")
 	releasesPerMinute = flag.Int("rate", 10_000, "releases per minute")
 )
@@ -69,7 +69,7 @@ func openRandomVersion(ctx context.Context, reader *rpc.Client) error {
 	return err
 }
 
-// BenchmarkReleases loads the coordinators alone: no file is stored, and validators answer at
+// BenchmarkReleases loads the coordinators and the panels alone: no file is stored, and validators answer at
 // once. Latency runs from the scheduled start of a release to its verdict. Set the number of
 // releases with -benchtime=5000x.
 func BenchmarkReleases(b *testing.B) {
@@ -80,8 +80,16 @@ func BenchmarkReleases(b *testing.B) {
 		cluster = coordinatortest.Connect(b, *allianceDirectory)
 	}
 	sites := cluster.AddSites(simulator.LabSchema(), *loadSiteCount)
-	cluster.StartValidators(sites, nil)
+	stopValidators := cluster.StartValidators(sites, nil)
 	cluster.CalibrateTable(sites)
+	stopValidators()
+	var nodes []*coordinatortest.PanelNode
+	var addresses []string
+	for index := range cluster.StorageNodes {
+		nodes = append(nodes, cluster.StartPanelNode(index))
+		addresses = append(addresses, nodes[index].Address)
+	}
+	cluster.ConnectValidators(sites, nil, func() []string { return addresses })
 
 	var publishLatencies, openLatencies latencyLog
 	var readers, publishers errgroup.Group
@@ -106,7 +114,8 @@ func BenchmarkReleases(b *testing.B) {
 		time.Sleep(time.Until(scheduled))
 		publishers.Go(func() error {
 			defer publishLatencies.addSample(scheduled)
-			release, err := registrar.RegisterRelease(b.Context(), ledgertest.NewManifest(site.Name, site.Table, fmt.Sprint(index)))
+			manifest := ledgertest.NewManifest(site.Name, site.Table, fmt.Sprint(index))
+			release, err := registrar.RegisterAtNode(b.Context(), nodes[index%len(nodes)], manifest)
 			if err == nil {
 				_, err = site.WaitForVerdict(b.Context(), release.ReleaseID)
 			}

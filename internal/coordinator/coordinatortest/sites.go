@@ -68,6 +68,15 @@ func (r *Registrar) RegisterRelease(ctx context.Context, manifest protocol.Manif
 	return rpc.CallLeader(ctx, r.Client, protocol.RegisterRelease, ledgertest.NewRegistration(r.directory, signed))
 }
 
+// RegisterAtNode is RegisterRelease through a block of node, which then runs the panel on a summary.
+func (r *Registrar) RegisterAtNode(ctx context.Context, node *PanelNode, manifest protocol.Manifest) (protocol.Release, error) {
+	if _, err := rpc.CallLeader(ctx, r.Client, protocol.CheckUpload, manifest); err != nil {
+		return protocol.Release{}, err
+	}
+	signed := protocol.Sign(ledgertest.GetSigningKey(manifest.Site), manifest)
+	return node.RegisterRelease(ctx, ledgertest.NewRegistration(r.directory, signed), manifest.ContentDigest[:])
+}
+
 // CalibrateTable opens the table of sites for ordinary releases, with its floors as thresholds.
 // Validators must be running. The calibration releases have layouts but no shards.
 func (c *Cluster) CalibrateTable(sites []*Site) {
