@@ -1,6 +1,7 @@
 """Sets up the alliance under test with the documented commands."""
 
 import json
+import math
 import random
 import socket
 from concurrent.futures import ThreadPoolExecutor
@@ -43,7 +44,8 @@ class Site:
 def plan_sites(directory: Path, site_count: int, is_local: bool) -> list[Site]:
     """Return the sites in descending order of traffic."""
     sites = [Site(f"site-{i}", i, directory / f"site-{i}") for i in range(site_count)]
-    for site in sites[:3] + sites[8 : 8 + max(5, site_count // 3)]:
+    # A view needs five publishers for each tolerated colluder.
+    for site in sites[:3] + sites[8 : 8 + 5 * math.ceil(site_count / 10)]:
         site.tables = ("labs", "scans")
     for site in sites[1:16]:
         site.is_proxied = True
@@ -135,7 +137,9 @@ class Alliance:
             list(executor.map(self._start_site, self.sites))
 
     def wait_until_healthy(self) -> None:
-        self.binary.run_command("alliance status", profile=self.operator, wait="90s")
+        self.binary.run_command(
+            "alliance status", profile=self.operator, wait="90s", nodes_only=True
+        )
 
     def kill_servers(self) -> None:
         for server in self.servers.values():
