@@ -1,8 +1,14 @@
 # PROFILE is a reader of a running alliance that has consensus views of both tables.
 PROFILE ?= alliance/reader
+WHEEL_PLATFORMS ?= linux/amd64 linux/arm64 darwin/amd64 darwin/arm64 windows/amd64
 
-.PHONY: benchmark-loader
+.PHONY: benchmark-loader wheels
 
 benchmark-loader: build $(EVAL_PYTHON)
-	$(EVAL_PYTHON) -m tools.evaluation.loader_speed --profile $(PROFILE) --table labs
+	$(EVAL_PYTHON) -m tools.evaluation.loader_speed --profile $(PROFILE) --table labs --max-batches 256
 	$(EVAL_PYTHON) -m tools.evaluation.loader_speed --profile $(PROFILE) --table scans
+
+wheels: $(PYTHON)
+	for platform in $(WHEEL_PLATFORMS); do \
+		GOOS=$${platform%/*} GOARCH=$${platform#*/} $(PYTHON) -m pip wheel --quiet --no-deps --wheel-dir dist ./clients/python || exit; \
+	done

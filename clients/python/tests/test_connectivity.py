@@ -53,10 +53,9 @@ def join_member(alliance, tmp_path):
     return redeem_invitation
 
 
-def open_uncached_view(profile, version):
-    return cirrus_pool.open_version(profile, version.number, cache_bytes=0).open_view(
-        "labs"
-    )
+def open_uncached_view(profile, version, kind="published"):
+    pinned = cirrus_pool.open_version(profile, version.number, cache_bytes=0)
+    return pinned.open_view("labs", view=kind)
 
 
 def is_listening(address):
@@ -101,7 +100,8 @@ def test_every_file_passes_through_the_proxy(version, join_member):
                 f"--proxy=http://ada:p%40ss@127.0.0.1:{proxy.server_port}",
             )
             view = open_uncached_view(profile, version)
-            assert view.to_arrow().equals(version.open_view("labs").to_arrow())
+            expected = version.open_view("labs", view="published").to_arrow()
+            assert view.to_arrow().equals(expected)
         finally:
             proxy.shutdown()
     assert sum(proxy.chunk_sizes) > sum(batch["file_size"] for batch in view.batches)
@@ -136,9 +136,9 @@ def test_both_clients_use_a_cache_and_survive_its_failure(
     ) as process:
         try:
             wait_until(lambda: is_listening(address))
-            view = open_uncached_view(profile, version)
+            view = open_uncached_view(profile, version, "consensus")
             assert view.to_arrow().equals(expected)
-            wait_until(lambda: count_cached_files() > 0)
+            assert count_cached_files() == 1
             pull_published_view("through-cache")
             wait_until(lambda: count_cached_files() > len(view.batches))
         finally:
@@ -176,7 +176,7 @@ def test_open_view_survives_the_replacement_of_every_storage_node(tmp_path):
             f"--output={tmp_path / 'storage-2'}",
         )
         small.run_cluster_command("up")
-        small.run_as("operator", "alliance", "status", "--wait=3m")
+        small.run_as("operator", "alliance", "status", "--nodes-only", "--wait=3m")
         small.run_as("operator", "alliance", "remove-node", "--name=storage-1")
         small.kill_process("storage-1")
         assert view.to_arrow().equals(expected)

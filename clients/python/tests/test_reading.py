@@ -1,23 +1,16 @@
 import json
+import os
+import pickle
+import shutil
+import signal
 
+import cirrus_pool
 import pyarrow.parquet as pq
 import pytest
-from cirrus_pool import RecallWarning, VerificationError
-from cirrus_pool.log import Log
-from cirrus_pool.transport import Transport
-
-
-def replace_endpoint(monkeypatch, name, answer_request):
-    call_storage = Transport.call_storage
-    monkeypatch.setattr(
-        Transport,
-        "call_storage",
-        lambda self, endpoint, request: (
-            answer_request(request)
-            if endpoint == name
-            else call_storage(self, endpoint, request)
-        ),
-    )
+import urllib3
+from cirrus_pool import CirrusError, RecallWarning, VerificationError
+from cirrus_pool.bridge import supervisor
+from conftest import run_cirrus
 
 
 @pytest.mark.parametrize("table", ["labs", "scans"])
@@ -53,19 +46,30 @@ def test_filters_select_sites_and_columns(version):
     assert frame["age"].dtype == "Int64"
 
 
-def test_site_filter_stops_reading_the_log_once_it_is_full(version, monkeypatch):
-    batches = version.open_view("labs", view="published").batches
-    sites = list(dict.fromkeys(batch["site"] for batch in batches))[:2]
-    unread = iter(batches)
-    monkeypatch.setattr(Log, "list_entries", lambda _: unread)
-    view = version.open_view("labs", view="published", sites=sites, max_batch_count=1)
-    assert view.batches == batches[:1]
-    assert list(unread)
+def test_paged_batches_equal_the_list(version, monkeypatch):
+    expected = version.open_view("labs").batches
+    assert isinstance(expected, list)
+    monkeypatch.setattr("cirrus_pool.view.MAX_LISTED_BATCH_COUNT", 1)
+    monkeypatch.setattr("cirrus_pool.view.LISTING_SIZE", 3)
+    paged = pickle.loads(pickle.dumps(version.open_view("labs").batches))
+    assert list(paged) == paged[:] == expected
+    assert (paged[-1], paged[::-3]) == (expected[-1], expected[::-3])
+    with pytest.raises(IndexError):
+        paged[len(expected)]
 
 
-def test_scan_model_of_release_1_still_selects_sites(version, monkeypatch):
-    replace_endpoint(monkeypatch, "describe-model", lambda _: {"has_site_rows": True})
-    assert version.open_view("scans", sites=["site-3"]).row_count == 19_991
+def test_row_count_draws_the_same_rows_in_every_interface(alliance, version, tmp_path):
+    view = version.open_view("labs", row_count=200_001)
+    assert view.row_count > version.open_view("labs").row_count
+    flags = ["--table=labs", f"--version={version.number}", "--rows=200001"]
+    alliance.run_as("reader", "pool", "pull", *flags, f"--output={tmp_path}")
+    expected = pq.read_table(tmp_path)
+    assert len(expected) == 200_001
+    assert view.to_arrow().cast(expected.schema).equals(expected)
+    with alliance.start_server("reader", "pool", "serve") as url:
+        urls = alliance.run_as("reader", "pool", "urls", *flags, f"--gateway={url}")
+        served = urllib3.request("GET", urls.split()[-1]).data
+    assert served == max(tmp_path.iterdir()).read_bytes()
 
 
 @pytest.mark.parametrize(
@@ -76,7 +80,12 @@ def test_scan_model_of_release_1_still_selects_sites(version, monkeypatch):
         ({"columns": ["weight"]}, "expected a subset"),
         ({"sites": ["site-1"]}, "belong to no site"),
         ({"sites": ["site-1"], "table": "scans"}, "belong to no site"),
-        ({"sites": "site-1", "view": "published"}, "expected a subset"),
+        ({"sites": "site-1", "view": "published"}, "expected a list"),
+        ({"sites": [], "view": "published"}, "expected a list"),
+        ({"sites": ["site-1", "site1"], "view": "published"}, r'sites \["site1"\]'),
+        ({"row_count": 0}, "expected 1 or more"),
+        ({"row_count": 10, "view": "published"}, "excludes the published view"),
+        ({"include_recalled": True}, "only the published view"),
     ],
 )
 def test_invalid_selection_names_its_cause(version, options, expected_message):
@@ -84,22 +93,31 @@ def test_invalid_selection_names_its_cause(version, options, expected_message):
         version.open_view(**{"table": "labs", **options})
 
 
-@pytest.mark.parametrize(
-    ("original", "forged"), [("site-1", "site-9"), ("cirrus-", "forged-")]
-)
-def test_forged_entries_and_checkpoints_are_refused(
-    alliance, monkeypatch, original, forged
-):
-    call_storage = Transport.call_storage
-
-    def forge_response(*arguments):
-        return json.loads(
-            json.dumps(call_storage(*arguments)).replace(original, forged)
-        )
-
-    monkeypatch.setattr(Transport, "call_storage", forge_response)
+def test_checkpoint_of_another_key_is_refused(alliance, tmp_path):
+    flags = ["--coordinator=a.invalid:1", "--storage=a.invalid:2"]
+    run_cirrus("alliance", "init", f"--dir={tmp_path / 'other'}", *flags)
+    other = json.loads((tmp_path / "other/operator/profile.json").read_text())
+    path = shutil.copytree(alliance.directory / "reader", tmp_path / "reader")
+    profile = json.loads((path / "profile.json").read_text())
+    profile["pool_key"] = other["pool_key"]
+    (path / "profile.json").write_text(json.dumps(profile))
     with pytest.raises(VerificationError):
-        alliance.open_version().open_view("labs")
+        cirrus_pool.open_version(path)
+
+
+def test_missing_profile_and_missing_view_have_their_own_errors(alliance, tmp_path):
+    with pytest.raises(FileNotFoundError):
+        cirrus_pool.open_version(tmp_path)
+    with pytest.raises(CirrusError, match="version 1") as raised:
+        alliance.open_version(1).open_view("labs")
+    assert raised.value.code == "not_ready"
+
+
+def test_open_view_survives_the_death_of_its_program(version):
+    view = version.open_view("labs", max_batch_count=2)
+    expected = view.to_arrow()
+    os.kill(supervisor.get_server().process_id, signal.SIGKILL)
+    assert view.to_arrow().equals(expected)
 
 
 def test_every_version_is_consistent_with_the_latest(alliance, version):
@@ -114,7 +132,7 @@ def test_cache_is_bounded_and_replaces_corrupt_files(alliance, version, tmp_path
     capacity = 2_000_000
     view = alliance.open_version(
         version.number, cache_directory=tmp_path, cache_bytes=capacity
-    ).open_view("labs")
+    ).open_view("labs", view="published")
     expected = [view.read_batch(batch) for batch in view.batches][-1]
     assert 0 < sum(path.stat().st_size for path in tmp_path.iterdir()) <= capacity
     for path in list(tmp_path.iterdir()):
@@ -162,7 +180,6 @@ def test_recall_warns_earlier_versions_and_leaves_later_views(alliance, version)
         "--reason",
         "mislabeled",
     )
-    alliance.wait_for_consensus()
     later = alliance.open_version()
 
     def list_release_ids(source, **options):
@@ -189,27 +206,12 @@ def test_recalled_model_source_warns_a_reader_of_other_batches(alliance, version
     with pytest.warns(RecallWarning, match="model was fitted to .*blurred"):
         view = earlier.open_view("scans", max_batch_count=1)
     assert view.batches[0]["recall"] is None
-    alliance.wait_for_consensus()
-
-
-def test_named_tables_limit_the_wait_for_a_number(alliance, monkeypatch):
-    responses = [{"tables": ["scans"]}]
-    replace_endpoint(monkeypatch, "list-pending-models", lambda _: responses.pop())
-    assert alliance.open_version(tables=["labs"]).number > 0
+    # The recall withdrew the model, and only a reader of that table waits for the next.
+    assert alliance.open_version(tables=["labs"]).open_view("labs")
+    latest = alliance.open_version().open_view("scans")
+    assert latest.model_digest != view.model_digest
 
 
 def test_unknown_table_is_refused_before_the_wait(alliance):
     with pytest.raises(ValueError, match="expected a subset"):
         alliance.open_version(tables=["lab"])
-
-
-def test_latest_version_follows_the_pending_model(alliance, monkeypatch):
-    def list_pending_models(request):
-        if "table" not in request:
-            return {"tables": ["scans"]}
-        alliance.run_at_site(2, "publish", "--table", "scans")
-        return {"tables": []}
-
-    earlier_number = alliance.open_version().number
-    replace_endpoint(monkeypatch, "list-pending-models", list_pending_models)
-    assert alliance.open_version().number > earlier_number

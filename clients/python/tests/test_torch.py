@@ -67,19 +67,62 @@ def test_plain_loop_resumes_once_and_then_reads_whole_epochs(version):
     assert list_rows(resumed) == expected
 
 
-def test_paged_view_keeps_the_order_and_the_checkpoint(version, monkeypatch):
-    view = version.open_view("labs", max_batch_count=3)
-    monkeypatch.setattr("cirrus_pool.batches.MAX_LISTED_BATCH_COUNT", 1)
-    paged = PoolDataset(version.open_view("labs", max_batch_count=3), 5000)
+def test_checkpoint_of_release_3_resumes_in_its_order(version, monkeypatch):
+    monkeypatch.setattr("cirrus_pool.torch.SEGMENT_COUNT", 2)
+    view = version.open_view("labs", max_batch_count=5)
     files = [view.model_digest, *(batch["file_digest"] for batch in view.batches)]
-    expected_digest = hashlib.sha256(str(files).encode()).hexdigest()
-    assert paged.state_dict()["selection"] == expected_digest
-    minibatches = paged.iterate_epoch(num_workers=1, multiprocessing_context="spawn")
-    assert list_rows(minibatches) == list_rows(PoolDataset(view, 5000))
+    state = {
+        "epoch": 1,
+        "step": 3,
+        "version": version.number,
+        "selection": hashlib.sha256(str(files).encode()).hexdigest(),
+        "seed": 7,
+        "batch_size": 5000,
+        "world_size": 1,
+    }
+    # That release permuted the batches, and then scattered the rows of each window.
+    order = np.random.RandomState([7, 1]).permutation(5)
+    rows = list_rows(read_arrays(view, view.batches[position]) for position in order)
+    positions = np.random.RandomState([7, 1, 0]).permutation(len(rows))
+    expected = [rows[row] for row in np.argsort(positions)][15_000:]
+    for _ in range(2):
+        dataset = PoolDataset(view, 5000, seed=7)
+        dataset.load_state_dict(state)
+        state = dataset.state_dict()
+        assert list_rows(dataset) == expected
+    with pytest.raises(ValueError, match="the checkpoint has selection"):
+        PoolDataset(version.open_view("labs"), 5000, seed=7).load_state_dict(state)
+
+
+def test_ranks_and_resumes_of_several_rounds_keep_the_order(version, monkeypatch):
+    monkeypatch.setattr("cirrus_pool.torch.SEGMENT_COUNT", 2)
+    view = version.open_view("labs", max_batch_count=7)
+    expected = list_rows(PoolDataset(view, 9000))
+    unshuffled = list_rows(read_arrays(view, batch) for batch in view.batches)
+    assert sorted(expected) == sorted(unshuffled)
+    ranks = [PoolDataset(view, 9000, rank=rank, world_size=3) for rank in range(3)]
+    assert list_rows(itertools.chain(*ranks)) == expected
+    resumed = PoolDataset(view, 9000)
+    resumed.load_state_dict(resumed.state_dict() | {"step": 11})
+    assert list_rows(resumed.iterate_epoch(num_workers=2)) == expected[99_000:]
+
+
+@pytest.mark.parametrize("kind", ["consensus", "published"])
+def test_arrays_equal_the_parquet_file(version, kind):
+    view = version.open_view("scans", view=kind, max_batch_count=1)
+    arrays, table = read_arrays(view, view.batches[0]), view.to_arrow()
+    assert arrays["features"].shape == (len(table), 1, 28, 28)
+    assert arrays["features"].tobytes() == b"".join(table["image"].to_pylist())
+    values = view.schema["columns"][1]["values"]
+    assert [values[label] for label in arrays["label"]] == table["label"].to_pylist()
+    expected = np.eye(len(values))[arrays["label"]].tolist()
+    if kind == "consensus":
+        expected = table["label_probabilities"].to_pylist()
+    assert arrays["label_probabilities"].tolist() == expected
 
 
 def test_minibatches_span_shuffle_windows(version, monkeypatch):
-    monkeypatch.setattr("cirrus_pool.shuffle.WINDOW_BATCH_COUNT", 2)
+    monkeypatch.setattr("cirrus_pool.order.WINDOW_BATCH_COUNT", 2)
     view = version.open_view("labs", view="published", columns=["sex", "troponin"])
     frame = view.to_pandas()
     expected = np.column_stack(

@@ -4,12 +4,9 @@
 class CirrusError(Exception):
     """A refused or failed call. `code` is the exchange's error code."""
 
-    def __init__(
-        self, message: str, code: str = "unavailable", leader: str = ""
-    ) -> None:
+    def __init__(self, message: str, code: str = "unavailable") -> None:
         super().__init__(message)
         self.code = code
-        self.leader = leader
 
 
 class VerificationError(CirrusError):
@@ -17,4 +14,15 @@ class VerificationError(CirrusError):
 
 
 class RecallWarning(UserWarning):
-    """A view contains batches that the alliance has recalled."""
+    """A view contains batches that the alliance has recalled, or rows of a model of them."""
+
+
+def create_error(message: str, code: str) -> Exception:
+    """Return the exception for a failure that `cirrus-reader` reports."""
+    if code in ("invalid", "not_found"):
+        return ValueError(message)
+    if code == "no_file":
+        return FileNotFoundError(message)
+    if code == "verification":
+        return VerificationError(message, code)
+    return CirrusError(message, code)

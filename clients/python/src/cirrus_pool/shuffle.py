@@ -1,34 +1,50 @@
-"""The deterministic order of a view's rows in one epoch."""
+"""Mixes the rows of each window of batches, which threads read ahead."""
 
-import array
-import bisect
-import itertools
-from concurrent.futures import Executor
+import contextlib
+import threading
+from collections.abc import Iterator
 
 import numpy as np
 
-from .arrays import Arrays, allocate_arrays, read_arrays
-from .transport import Message
-from .view import View
+from .arrays import ArrayReader, Arrays, allocate_arrays
+from .bridge import Message
+from .order import WindowPlan
+from .view import View, create_executor
 
-# Rows are mixed among this many batches, which bounds memory.
-WINDOW_BATCH_COUNT = 8
+
+class WindowLoader:
+    """Owns the threads that read batches, and their buffers."""
+
+    def __init__(self, view: View, seed: list[int], is_shared: bool) -> None:
+        self.view = view
+        self.seed = seed
+        self.executor = create_executor()
+        self._is_shared = is_shared
+        self._local = threading.local()
+
+    def read_arrays(self, batch: Message) -> Arrays:
+        """Return arrays that are valid until this thread's next call."""
+        if not hasattr(self._local, "reader"):
+            self._local.reader = ArrayReader(self.view, self._is_shared)
+        arrays: Arrays = self._local.reader.read_arrays(batch)
+        return arrays
 
 
 class Window:
-    """The permuted rows of several batches, which `executor` reads in the background."""
+    """The permuted rows of several batches, which `loader` reads in the background."""
 
-    def __init__(
-        self, view: View, batches: list[Message], seed: list[int], executor: Executor
-    ) -> None:
-        offsets = np.cumsum([batch["row_count"] for batch in batches])
-        positions = np.random.RandomState(seed).permutation(offsets[-1])
-        self._arrays = allocate_arrays(view, len(positions))
+    def __init__(self, loader: WindowLoader, plan: WindowPlan) -> None:
+        self.plan = plan
+        self._loader = loader
+        self._arrays = allocate_arrays(loader.view, plan.stop - plan.start)
+        # The executor starts tasks in order, so a read never waits for one that is queued.
+        self._batches = loader.executor.submit(
+            loader.view.call_reader, "get_batches", locations=plan.locations
+        )
+        self._positions = loader.executor.submit(self._permute_rows)
         self._reads = [
-            executor.submit(self._scatter_batch, view, batch, batch_positions)
-            for batch, batch_positions in zip(
-                batches, np.split(positions, offsets[:-1]), strict=True
-            )
+            loader.executor.submit(self._scatter_batch, index)
+            for index in range(len(plan.locations))
         ]
 
     def get_rows(self, start: int, stop: int) -> Arrays:
@@ -36,58 +52,52 @@ class Window:
         while self._reads:
             self._reads[-1].result()
             self._reads.pop()
-        return {name: values[start:stop] for name, values in self._arrays.items()}
+        rows = slice(start - self.plan.start, stop - self.plan.start)
+        return {name: values[rows] for name, values in self._arrays.items()}
 
-    def _scatter_batch(self, view: View, batch: Message, positions: np.ndarray) -> None:
-        for name, values in read_arrays(view, batch).items():
+    def _permute_rows(self) -> list[np.ndarray]:
+        offsets = np.cumsum([location["row_count"] for location in self.plan.locations])
+        random = np.random.RandomState([*self._loader.seed, self.plan.index])
+        return np.split(random.permutation(offsets[-1]), offsets[:-1])
+
+    def _scatter_batch(self, index: int) -> None:
+        arrays = self._loader.read_arrays(self._batches.result()[index])
+        positions = self._positions.result()[index]
+        for name, values in arrays.items():
             _view_as_records(self._arrays[name])[positions] = _view_as_records(values)
 
 
-class ShuffledRows:
-    """Permutes the batches, and then the rows of each window of consecutive batches.
-
-    It uses `RandomState`, whose stream NumPy keeps constant across releases.
-    """
+class ShuffledRows(contextlib.AbstractContextManager["ShuffledRows"]):
+    """Reads the windows of `plans` up to the row `stop`, one ahead of the caller."""
 
     def __init__(
-        self, view: View, row_counts: np.ndarray, seed: list[int], executor: Executor
+        self, loader: WindowLoader, plans: Iterator[WindowPlan], stop: int
     ) -> None:
-        self._view, self._seed, self._executor = view, seed, executor
-        self._order = np.random.RandomState(seed).permutation(len(row_counts))
-        window_starts = np.arange(0, len(row_counts), WINDOW_BATCH_COUNT)
-        sizes = np.add.reduceat(row_counts[self._order], window_starts, dtype=np.int32)
-        self._offsets = array.array(
-            "q", itertools.accumulate(map(int, sizes), initial=0)
-        )
-        self._open_windows: dict[int, Window] = {}
-        self._window_index = -1
+        self._loader = loader
+        self._plans = plans
+        self._stop = stop
+        self._windows: list[Window] = []
+
+    def __exit__(self, *_: object) -> None:
+        self._loader.executor.shutdown(wait=False, cancel_futures=True)
 
     def read_rows(self, start: int, stop: int) -> Arrays:
-        """Return the rows from `start` to `stop`. Increasing ranges are fastest."""
+        """Return the rows from `start` to `stop`, which follow those of the last call."""
         parts = []
         while start < stop:
-            index = bisect.bisect_right(self._offsets, start) - 1
-            if index != self._window_index:
-                self._move_to_window(index)
-            offset = self._offsets[index]
-            parts.append(
-                self._open_windows[index].get_rows(start - offset, stop - offset)
-            )
-            start = self._offsets[index + 1]
+            if not self._windows or self._windows[0].plan.stop <= start:
+                self._move_to_row(start)
+            parts.append(self._windows[0].get_rows(start, stop))
+            start = self._windows[0].plan.stop
         return parts[0] if len(parts) == 1 else _concatenate_arrays(parts)
 
-    def _move_to_window(self, index: int) -> None:
-        # The next window is read while the caller consumes this one.
-        self._open_windows = {
-            other: self._open_windows.get(other) or self._open_window(other)
-            for other in range(index, min(index + 2, len(self._offsets) - 1))
-        }
-        self._window_index = index
-
-    def _open_window(self, index: int) -> Window:
-        positions = self._order[index * WINDOW_BATCH_COUNT :][:WINDOW_BATCH_COUNT]
-        batches = [self._view.batches[position] for position in positions]
-        return Window(self._view, batches, [*self._seed, index], self._executor)
+    def _move_to_row(self, row: int) -> None:
+        windows = self._windows
+        windows[:] = [window for window in windows if window.plan.stop > row]
+        while len(windows) < 2 and not (windows and windows[0].plan.stop >= self._stop):
+            plan = next(self._plans)
+            if plan.stop > row:
+                windows.append(Window(self._loader, plan))
 
 
 def _concatenate_arrays(parts: list[Arrays]) -> Arrays:
@@ -96,5 +106,5 @@ def _concatenate_arrays(parts: list[Arrays]) -> Arrays:
 
 def _view_as_records(array: np.ndarray) -> np.ndarray:
     """Return each row as one opaque element, which NumPy copies with one `memcpy`."""
-    matrix = np.ascontiguousarray(array).reshape(len(array), -1)
+    matrix = array.reshape(len(array), -1)
     return matrix.view(f"V{matrix[0].nbytes}")[:, 0]

@@ -3,22 +3,18 @@
 import copy
 import hashlib
 from collections.abc import Iterator
-from concurrent.futures import ThreadPoolExecutor
 from typing import Any
 
-import numpy as np
 import torch
 from torch import distributed
 from torch.utils.data import DataLoader, IterableDataset, get_worker_info
 
 from .arrays import list_feature_columns
-from .shuffle import ShuffledRows
-from .view import View
+from .order import SEGMENT_COUNT, BatchOrder
+from .shuffle import ShuffledRows, WindowLoader
+from .view import PagedBatches, View
 
 Minibatch = dict[str, torch.Tensor]
-
-# More threads contend for the interpreter lock, and are slower.
-THREAD_COUNT = 4
 
 
 class PoolDataset(IterableDataset[Minibatch]):
@@ -56,7 +52,7 @@ class PoolDataset(IterableDataset[Minibatch]):
             raise ValueError(
                 f"columns is {view.columns!r}; expected at least one feature"
             )
-        self._row_counts, self._selection_digest = _summarize_batches(view)
+        self._segment_count = SEGMENT_COUNT
         self.epoch = 0
         # The number of this epoch's minibatches that have been consumed.
         self.step = 0
@@ -80,10 +76,12 @@ class PoolDataset(IterableDataset[Minibatch]):
         steps = range(self.step, len(self))
         if worker := get_worker_info():
             steps = steps[worker.id :: worker.num_workers]
-        with ThreadPoolExecutor(THREAD_COUNT) as executor:
-            rows = ShuffledRows(
-                self.view, self._row_counts, [self._seed, self.epoch], executor
-            )
+        seed = [self._seed, self.epoch]
+        order = BatchOrder(self.view, seed, self._segment_count)
+        plans = order.list_windows(self._find_position(self.step))
+        is_shared = worker is not None and worker.num_workers > 1
+        loader = WindowLoader(self.view, seed, is_shared)
+        with ShuffledRows(loader, plans, self._rows.stop) as rows:
             for step in steps:
                 arrays = rows.read_rows(
                     self._find_position(step), self._find_position(step + 1)
@@ -122,22 +120,32 @@ class PoolDataset(IterableDataset[Minibatch]):
         to `iterate_epoch` instead.
         """
         step = max(self.step, self._loop_step)
-        return {"epoch": self.epoch, "step": step, **self._describe_order()}
+        position = {"epoch": self.epoch, "step": step}
+        return {
+            **position,
+            "segment_count": self._segment_count,
+            **self._describe_order(),
+        }
 
     def load_state_dict(self, state: dict[str, Any]) -> None:
         """Resume from `state_dict`, which is the same at every rank."""
-        for name, value in self._describe_order().items():
+        expected = self._describe_order()
+        if "segment_count" not in state:
+            # Release 0.3.0 permuted all batches at once, which is one segment for each.
+            expected["selection"] = _compute_listing_digest(self.view)
+        for name, value in expected.items():
             if state[name] != value:
                 raise ValueError(
                     f"the checkpoint has {name} {state[name]!r}, but this dataset has {value!r}"
                 )
         self.set_epoch(state["epoch"])
         self.step = state["step"]
+        self._segment_count = state.get("segment_count", self.view.batch_count)
 
     def _describe_order(self) -> dict[str, Any]:
         return {
             "version": self.view.version_number,
-            "selection": self._selection_digest,
+            "selection": self.view.compute_digest(),
             "seed": self._seed,
             "batch_size": self._batch_size,
             "world_size": self._world_size,
@@ -151,13 +159,10 @@ class PoolDataset(IterableDataset[Minibatch]):
         )
 
 
-def _summarize_batches(view: View) -> tuple[np.ndarray, str]:
-    """Return each batch's row count, and the digest of the view's files, in one pass."""
-    row_counts = np.empty(len(view.batches), np.int32)
-    # Saved checkpoints hold the hash of the printed list of digests.
+def _compute_listing_digest(view: View) -> str:
+    """Return the hash of the printed list of digests, which checkpoints of release 0.3.0 hold."""
     digest = hashlib.sha256(f"[{view.model_digest!r}".encode())
-    for position, batch in enumerate(view.batches):
-        row_counts[position] = batch["row_count"]
+    for batch in PagedBatches(view):
         digest.update(f", {batch['file_digest']!r}".encode())
     digest.update(b"]")
-    return row_counts, digest.hexdigest()
+    return digest.hexdigest()

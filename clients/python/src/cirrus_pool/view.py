@@ -1,71 +1,110 @@
 """Reads the rows of one table of one version."""
 
-from collections.abc import Sequence
+import functools
+import hashlib
+import json
+import os
+from collections.abc import Callable, Iterator, Sequence
 from concurrent.futures import ThreadPoolExecutor
-from dataclasses import dataclass
-from typing import TYPE_CHECKING
+from typing import TYPE_CHECKING, Any, overload
 
 import pyarrow as pa
 import pyarrow.parquet as pq
 from tqdm.auto import tqdm
 
-from .batches import PagedBatches
-from .compact import expand_file
-from .files import FileCache
-from .log import THREAD_COUNT
-from .transport import Message, Transport
+from .bridge import Message, call_reader
 
 if TYPE_CHECKING:
     import pandas as pd
 
 PROBABILITIES_COLUMN = "label_probabilities"
+# The number of entries that one call lists.
+LISTING_SIZE = 4096
+# A list of this many entries takes about 50 MiB.
+MAX_LISTED_BATCH_COUNT = 32_768
+# More concurrent reads than this only use more memory.
+MAX_THREAD_COUNT = 8
 
 
-@dataclass(repr=False)
+def create_executor() -> ThreadPoolExecutor:
+    """Return an executor with a thread for each core that a read can occupy."""
+    if hasattr(os, "sched_getaffinity"):
+        core_count = len(os.sched_getaffinity(0))
+    else:
+        core_count = os.cpu_count() or 1
+    # Downloads wait for the network, so even one core has several.
+    return ThreadPoolExecutor(min(max(core_count, 4), MAX_THREAD_COUNT))
+
+
 class View:
-    """A fixed list of batches, from `Version.open_view`. It can be pickled."""
+    """A fixed sequence of batches, from `Version.open_view`. It can be pickled."""
 
-    version_number: int
-    schema: Message
-    # Each is a log entry: site, generator_id, row_count, recall and more.
-    batches: Sequence[Message]
-    # None for the published view.
-    model_digest: str | None
-    # None selects all columns.
-    columns: Sequence[str] | None
-    _transport: Transport
-    _cache: FileCache
+    def __init__(
+        self,
+        context: Message,
+        description: Message,
+        schema: Message,
+        columns: Sequence[str] | None,
+    ) -> None:
+        self.version_number: int = context["number"]
+        self.schema = schema
+        # None selects all columns.
+        self.columns = columns
+        self.batch_count: int = description["batch_count"]
+        self.row_count: int = description["row_count"]
+        # None for the published view.
+        self.model_digest: str | None = description.get("model_digest")
+        self._context = context
 
-    def __post_init__(self) -> None:
-        names = [column["name"] for column in self.schema["columns"]]
+        names = [column["name"] for column in schema["columns"]]
         if self.model_digest:
             names.append(PROBABILITIES_COLUMN)
-        if self.columns is not None and not set(names).issuperset(self.columns):
+        if columns is not None and not set(names).issuperset(columns):
+            raise ValueError(f"columns is {columns!r}; expected a subset of {names}")
+        if not self.batch_count:
             raise ValueError(
-                f"columns is {self.columns!r}; expected a subset of {names}"
+                f"version {self.version_number} has no selected batch of table {schema['name']!r}"
             )
-        if not self.batches:
-            raise ValueError(
-                f"version {self.version_number} has no selected batch of table {self.schema['name']!r}"
-            )
+
+    def call_reader(
+        self,
+        call: str,
+        allocate_payload: Callable[[int], memoryview] | None = None,
+        **arguments: Any,
+    ) -> Any:
+        """Make one of the Go client's calls on this view."""
+        return call_reader(self._context | arguments | {"call": call}, allocate_payload)
+
+    def compute_digest(self) -> str:
+        """Return a digest of what selects the rows. A restore that renames the pool keeps it."""
+        _, _, number_and_root = self._context["citation"].partition("/")
+        document = json.dumps([number_and_root, self._context["selection"]])
+        return hashlib.sha256(document.encode()).hexdigest()
 
     @property
-    def row_count(self) -> int:
-        """The number of rows in all batches."""
-        if isinstance(self.batches, PagedBatches):
-            return self.batches.row_count
-        return sum(batch["row_count"] for batch in self.batches)
+    def batches(self) -> Sequence[Message]:
+        """The log entry of each batch: site, generator_id, row_count, recall and more."""
+        return self._batches
+
+    @functools.cached_property
+    def _batches(self) -> Sequence[Message]:
+        batches = PagedBatches(self)
+        return list(batches) if len(batches) <= MAX_LISTED_BATCH_COUNT else batches
 
     def read_batch(self, batch: Message) -> pa.Table:
-        """Return one of `batches`, verified, from the cache or the exchange."""
+        """Return the verified rows of one of `batches`."""
         return self.open_file(batch).read(self.columns, use_threads=False)
 
     def open_file(self, batch: Message) -> pq.ParquetFile:
         """Return the Parquet file of one of `batches`, with categories as dictionaries."""
-        content = self._cache.read_file(
-            f"{batch['file_digest']}-{self.model_digest or 'published'}",
-            lambda: self._download_file(batch),
-        )
+        content: pa.Buffer = None
+
+        def allocate_payload(size: int) -> memoryview:
+            nonlocal content
+            content = pa.allocate_buffer(size)
+            return memoryview(content)
+
+        self.call_reader("read_file", allocate_payload, batch=batch)
         categories = [
             column["name"]
             for column in self.schema["columns"]
@@ -73,13 +112,9 @@ class View:
         ]
         return pq.ParquetFile(content, read_dictionary=categories)
 
-    def _download_file(self, batch: Message) -> bytes:
-        content = self._transport.download_file(batch["file_digest"], self.model_digest)
-        return content if self.model_digest else expand_file(self.schema, content)
-
     def to_arrow(self) -> pa.Table:
         """Return all rows, in log order. Progress is shown on a terminal."""
-        with ThreadPoolExecutor(THREAD_COUNT) as executor:
+        with create_executor() as executor:
             tables = executor.map(self.read_batch, self.batches)
             return pa.concat_tables(
                 tqdm(
@@ -96,3 +131,37 @@ class View:
         import pandas as pd  # Training jobs do not need this slow import.
 
         return self.to_arrow().to_pandas(types_mapper={pa.int64(): pd.Int64Dtype()}.get)
+
+
+class PagedBatches(Sequence[Message]):
+    """The batches of a view, which it downloads on access."""
+
+    def __init__(self, view: View) -> None:
+        self._view = view
+
+    def __len__(self) -> int:
+        return self._view.batch_count
+
+    def __iter__(self) -> Iterator[Message]:
+        for start in range(0, len(self), LISTING_SIZE):
+            listed = self._view.call_reader(
+                "list_batches", start=start, count=LISTING_SIZE
+            )
+            yield from map(_add_recall_key, listed)
+
+    @overload
+    def __getitem__(self, key: int) -> Message: ...
+    @overload
+    def __getitem__(self, key: slice) -> list[Message]: ...
+    def __getitem__(self, key: int | slice) -> Message | list[Message]:
+        selected = range(len(self))[key]
+        positions = list(selected) if isinstance(selected, range) else [selected]
+        locations = self._view.call_reader("locate_batches", positions=positions)
+        found = self._view.call_reader("get_batches", locations=locations)
+        batches = list(map(_add_recall_key, found))
+        return batches if isinstance(selected, range) else batches[0]
+
+
+def _add_recall_key(batch: Message) -> Message:
+    batch.setdefault("recall", None)
+    return batch

@@ -1,0 +1,35 @@
+package bridge
+
+import (
+	"encoding/binary"
+	"math"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"cirrus.example/cirrus/client"
+	"cirrus.example/cirrus/internal/schema"
+)
+
+func TestFeaturesAreRowMajorValues(t *testing.T) {
+	tableSchema := schema.MustParse(`{name: labs, kind: table, one_row_per_patient: true, label: label, columns: [
+		{name: age, type: integer, min: 10, max: 110}, {name: sex, type: category, values: [F, M]},
+		{name: label, type: category, values: ["0", "1"]}]}`)
+	const rowCount = 2*blockRowCount + 1
+	rows := &client.Rows{RowCount: rowCount, Columns: [][]byte{make([]byte, rowCount), make([]byte, rowCount)}}
+	for row := range rowCount {
+		rows.Columns[0][row] = byte(row % 100)
+		rows.Columns[1][row] = byte(row % 3)
+	}
+	values := make([]float32, 2*rowCount)
+	_, err := binary.Decode(appendFeatures([]byte{7}, tableSchema, rows, []int{1, 0})[1:], binary.LittleEndian, values)
+	require.NoError(t, err)
+	for row := range rowCount {
+		if row%3 == 2 {
+			require.True(t, math.IsNaN(float64(values[2*row])))
+		} else {
+			require.EqualValues(t, row%3, values[2*row])
+		}
+		require.EqualValues(t, 10+row%100, values[2*row+1])
+	}
+}

@@ -1,0 +1,172 @@
+package bridge
+
+import (
+	"context"
+	"encoding/json"
+	"iter"
+	"slices"
+
+	"cirrus.example/cirrus/client"
+	"cirrus.example/cirrus/internal/batch"
+	"cirrus.example/cirrus/internal/protocol"
+)
+
+// request holds the parameters of every call.
+type request struct {
+	Call    string  `json:"call"`
+	Session session `json:"session"`
+
+	// Number and Citation name a version. For open_version, IsLatest replaces them, and waits for the
+	// models of Tables. Nil Tables means all.
+	Number   int64    `json:"number"`
+	Citation string   `json:"citation"`
+	IsLatest bool     `json:"is_latest"`
+	Tables   []string `json:"tables"`
+
+	Selection client.Selection `json:"selection"`
+	// Start and Count select the entries or batches to list.
+	Start     int64                  `json:"start"`
+	Count     int                    `json:"count"`
+	Positions []int64                `json:"positions"`
+	Locations []client.BatchLocation `json:"locations"`
+	Batch     client.Entry           `json:"batch"`
+	// Features names the columns of read_arrays. IsShared says that other workers read the same batch.
+	Features []string `json:"features"`
+	IsShared bool     `json:"is_shared"`
+}
+
+type versionDescription struct {
+	Number        int64                      `json:"number"`
+	Citation      string                     `json:"citation"`
+	Schemas       map[string]json.RawMessage `json:"schemas"`
+	PendingTables []string                   `json:"pending_tables"`
+}
+
+type viewDescription struct {
+	BatchCount  int64    `json:"batch_count"`
+	RowCount    int64    `json:"row_count"`
+	ModelDigest string   `json:"model_digest,omitempty"`
+	Warnings    []string `json:"warnings"`
+}
+
+// handler answers the requests of one connection. A payload is valid until the next request.
+type handler struct {
+	*state
+	buffer []byte
+}
+
+func (h *handler) answerRequest(ctx context.Context, document []byte) (result any, payload [][]byte, err error) {
+	r := new(request)
+	if err := json.Unmarshal(document, r); err != nil {
+		return nil, nil, protocol.NewError(protocol.CodeInvalid, "decode the arguments: %v", err)
+	}
+	switch r.Call {
+	case "open_version":
+		result, err = h.openVersion(ctx, r)
+	case "list_entries":
+		var version *client.Version
+		if version, err = h.getVersion(ctx, r); err == nil {
+			result, err = collectFirst(version.ListEntries(ctx, r.Start), r.Count)
+		}
+	default:
+		var view *client.View
+		if view, err = h.getView(ctx, r, r.Call == "open_view"); err == nil {
+			return h.answerViewRequest(ctx, view, r)
+		}
+	}
+	return result, nil, err
+}
+
+func (h *handler) answerViewRequest(ctx context.Context, view *client.View, r *request) (result any, payload [][]byte, err error) {
+	batch := client.Batch{Entry: &r.Batch}
+	switch r.Call {
+	case "open_view":
+		description := viewDescription{BatchCount: view.BatchCount, RowCount: view.RowCount, Warnings: view.ListWarnings()}
+		if view.Model != nil {
+			description.ModelDigest = view.Model.FileDigest.String()
+		}
+		result = description
+	case "list_batches":
+		result, err = collectFirst(view.ListBatchesFrom(ctx, r.Start), r.Count)
+	case "locate_batches":
+		result, err = view.LocateBatches(ctx, r.Positions)
+	case "get_batches":
+		result, err = view.GetLocatedBatches(ctx, r.Locations)
+	case "read_file":
+		if err = checkBatch(view, batch); err == nil {
+			h.buffer, err = view.ReadBatch(ctx, batch, h.buffer)
+			payload = [][]byte{h.buffer}
+		}
+	case "read_arrays":
+		if err = checkBatch(view, batch); err == nil {
+			payload, err = h.readArrays(ctx, view, batch, r)
+		}
+	default:
+		err = protocol.NewError(protocol.CodeInvalid, "call %.80q is unknown", r.Call)
+	}
+	return result, payload, err
+}
+
+// checkBatch refuses what a user passed in place of one of the view's batches.
+func checkBatch(view *client.View, source client.Batch) error {
+	if source.Kind != client.EntryBatch || source.Table != view.Table || source.RowCount < 1 || source.RowCount > batch.MaxRowCount {
+		return protocol.NewError(protocol.CodeInvalid, "entry %d is not a batch of table %q", source.Index, view.Table)
+	}
+	return nil
+}
+
+func (h *handler) openVersion(ctx context.Context, r *request) (description versionDescription, _ error) {
+	pool, err := h.getClient(r.Session)
+	if err != nil {
+		return description, err
+	}
+	var version *client.Version
+	var tables []string
+	if r.IsLatest {
+		tables, err = pool.ListTables(ctx)
+	} else if version, err = pool.OpenVersion(ctx, r.Number); err == nil {
+		tables, err = version.ListTables(ctx)
+	}
+	if err != nil {
+		return description, err
+	}
+	if slices.ContainsFunc(r.Tables, func(table string) bool { return !slices.Contains(tables, table) }) {
+		return description, protocol.NewError(protocol.CodeInvalid, "tables is %q; expected a subset of %q", r.Tables, tables)
+	}
+	if r.IsLatest {
+		awaited := r.Tables
+		if awaited == nil {
+			awaited = tables
+		}
+		if version, description.PendingTables, err = pool.WaitForLatest(ctx, awaited); err != nil {
+			return description, err
+		}
+	}
+	description.Number = version.Number
+	description.Citation = version.GetCitation()
+	description.Schemas = map[string]json.RawMessage{}
+	for _, table := range tables {
+		tableSchema, err := pool.GetSchema(ctx, table)
+		if err != nil {
+			return description, err
+		}
+		description.Schemas[table] = json.RawMessage(tableSchema.Document())
+	}
+	// A job may be killed before its client is closed.
+	pool.SaveState()
+	return description, nil
+}
+
+func collectFirst[Item any](items iter.Seq2[Item, error], maxCount int) ([]Item, error) {
+	collected := []Item{}
+	for item, err := range items {
+		if err != nil {
+			return nil, err
+		}
+		collected = append(collected, item)
+		if len(collected) >= maxCount {
+			break
+		}
+	}
+	return collected, nil
+}
