@@ -1,8 +1,5 @@
 """Reads batches as the NumPy arrays that models take."""
 
-import weakref
-from collections import deque
-
 import numpy as np
 
 from .bridge import Message
@@ -42,39 +39,13 @@ def describe_row(view: View) -> dict[str, np.dtype]:
     }
 
 
-def slice_arrays(
-    buffer: np.ndarray, row_types: dict[str, np.dtype], row_count: int
-) -> Arrays:
-    """Return consecutive parts of `buffer` as arrays of `row_count` rows."""
-    arrays = {}
-    offset = 0
-    for name, row_type in row_types.items():
-        arrays[name] = np.ndarray(row_count, row_type, buffer, offset)
-        offset += arrays[name].nbytes
-    return arrays
-
-
-class ArrayPool:
-    """Reuses the memory of arrays that nothing refers to, which saves faulting in its pages."""
-
-    def __init__(self, view: View) -> None:
-        self._row_types = describe_row(view)
-        self._row_size = sum(row_type.itemsize for row_type in self._row_types.values())
-        self._free_buffers: deque[np.ndarray] = deque(maxlen=1)
-
-    def allocate_arrays(self, row_count: int) -> Arrays:
-        """Return uninitialized arrays with the layout of those of `read_arrays`."""
-        size = row_count * self._row_size
-        buffer = self._free_buffers.pop() if self._free_buffers else None
-        if buffer is None or len(buffer) < size:
-            buffer = np.empty(size, np.uint8)
-        # Every slice and tensor of the arrays keeps this array alive.
-        lease = np.frombuffer(buffer.data, np.uint8)
-        weakref.finalize(lease, self._free_buffers.append, buffer)
-        arrays = slice_arrays(lease, self._row_types, row_count)
-        return {
-            name: arrays[name] for name in ("features", "label", PROBABILITIES_COLUMN)
-        }
+def allocate_arrays(view: View, row_count: int) -> Arrays:
+    """Return uninitialized arrays with the layout of those of `read_arrays`."""
+    row_types = describe_row(view)
+    return {
+        name: np.empty(row_count, row_types[name])
+        for name in ("features", "label", PROBABILITIES_COLUMN)
+    }
 
 
 class ArrayReader:
@@ -97,7 +68,14 @@ class ArrayReader:
             features=self._features,
             is_shared=self._is_shared,
         )
-        return slice_arrays(self._buffer, self._row_types, batch["row_count"])
+        arrays = {}
+        offset = 0
+        for name, row_type in self._row_types.items():
+            arrays[name] = np.frombuffer(
+                self._buffer, row_type, batch["row_count"], offset
+            )
+            offset += arrays[name].nbytes
+        return arrays
 
     def _allocate_payload(self, size: int) -> memoryview:
         if len(self._buffer) < size:

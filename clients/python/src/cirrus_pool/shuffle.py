@@ -6,20 +6,19 @@ from collections.abc import Iterator
 
 import numpy as np
 
-from .arrays import ArrayPool, ArrayReader, Arrays
+from .arrays import ArrayReader, Arrays, allocate_arrays
 from .bridge import Message
 from .order import WindowPlan
 from .view import View, create_executor
 
 
 class WindowLoader:
-    """Owns the threads that read batches, and their memory."""
+    """Owns the threads that read batches, and their buffers."""
 
     def __init__(self, view: View, seed: list[int], is_shared: bool) -> None:
         self.view = view
         self.seed = seed
         self.executor = create_executor()
-        self.memory = ArrayPool(view)
         self._is_shared = is_shared
         self._local = threading.local()
 
@@ -37,7 +36,7 @@ class Window:
     def __init__(self, loader: WindowLoader, plan: WindowPlan) -> None:
         self.plan = plan
         self._loader = loader
-        self._arrays = loader.memory.allocate_arrays(plan.stop - plan.start)
+        self._arrays = allocate_arrays(loader.view, plan.stop - plan.start)
         # The executor starts tasks in order, so a read never waits for one that is queued.
         self._batches = loader.executor.submit(
             loader.view.call_reader, "get_batches", locations=plan.locations
