@@ -84,7 +84,7 @@ func (n Network) Sample(seed [32]byte, variables []int, outputs [][]byte) {
 		isComputed := make([]bool, len(n))
 		for index, variable := range n {
 			if len(variable.Summands) > 0 {
-				if !isComputed[index] {
+				if !isComputed[index] && !n.computeSumByShuffles(index, getValues(index), *scratch) {
 					n.computeSums(n.listReadySums(index, isComputed), getValues)
 				}
 				continue

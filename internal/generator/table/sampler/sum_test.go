@@ -11,9 +11,17 @@ import (
 // Sums that share a word, or depend on each other, must equal sums that are computed one at a time.
 func TestSumVariablesAddSummandsAndSaturate(t *testing.T) {
 	random := rand.New(rand.NewPCG(1, 2))
+	requireExactSums(t, random, func() int { return 1 + random.IntN(256) })
+	// A vector kernel takes the sums whose parents have few values.
+	for range 20 {
+		requireExactSums(t, random, func() int { return shuffleSize + random.IntN(3) })
+	}
+}
+
+func requireExactSums(t *testing.T, random *rand.Rand, drawValueCount func() int) {
 	network := buildNetwork()
 	for index := range 12 {
-		sum := Variable{ValueCount: 1 + random.IntN(256)}
+		sum := Variable{ValueCount: drawValueCount()}
 		var effects [][]float64
 		for range 1 + random.IntN(6) {
 			parent := random.IntN(2 + index/6*index)
