@@ -30,8 +30,8 @@ type tableHistory struct {
 	Sites map[string][]*generatorHistory
 	// LastModel is the last model or withdrawal, and LastFitted the last model. Either may be nil.
 	LastModel, LastFitted *protocol.Entry
-	// ChangeIndex is the last entry that may have changed the table's plan.
-	ChangeIndex int64
+	// ChangeVersion is the last version that may have changed the table's plan, or zero.
+	ChangeVersion int64
 	// RemovalIndex is the last recall that removed a batch from Sites.
 	RemovalIndex int64
 }
@@ -90,12 +90,12 @@ func (t *tableHistory) addBatch(entry *protocol.Entry) {
 		Index: entry.Index, ReleaseID: entry.ReleaseID, FileDigest: entry.FileDigest, RowCount: entry.RowCount,
 	})
 	if !hasEnoughRows {
-		t.ChangeIndex = entry.Index
+		t.ChangeVersion = entry.Index + 1
 	}
 }
 
 func (t *tableHistory) addModel(entry *protocol.Entry) {
-	t.ChangeIndex = entry.Index
+	t.ChangeVersion = entry.Index + 1
 	t.LastModel = entry
 	if entry.HasModel() {
 		t.LastFitted = entry
@@ -103,7 +103,7 @@ func (t *tableHistory) addModel(entry *protocol.Entry) {
 }
 
 func (t *tableHistory) applyRecall(tableName string, recall *protocol.Entry) {
-	t.ChangeIndex = recall.Index
+	t.ChangeVersion = recall.Index + 1
 	for _, generator := range t.Sites[recall.Site] {
 		kept := slices.DeleteFunc(slices.Clone(generator.Batches), func(b batchRecord) bool {
 			entry := protocol.Entry{

@@ -16,8 +16,8 @@ import (
 type plan struct {
 	table     *protocol.Table
 	directory *protocol.Directory
-	// changeIndex and removalIndex are those of the tableHistory.
-	changeIndex, removalIndex int64
+	// changeVersion and removalIndex are those of the tableHistory.
+	changeVersion, removalIndex int64
 	// previous is the last model or withdrawal, or has the Index -1.
 	previous *protocol.Entry
 	// publishers holds the active sites that have an unrecalled batch, in the order of their names.
@@ -68,7 +68,7 @@ func newModelSources(sources, recalls []*protocol.Entry) modelSources {
 
 func newPlan(directory *protocol.Directory, registered *protocol.Table, kind schema.Kind, h *tableHistory, sources modelSources) *plan {
 	p := &plan{
-		table: registered, directory: directory, changeIndex: h.ChangeIndex, removalIndex: h.RemovalIndex,
+		table: registered, directory: directory, changeVersion: h.ChangeVersion, removalIndex: h.RemovalIndex,
 		previous: h.LastModel, publisherChangeIndex: math.MaxInt64,
 	}
 	if p.previous == nil {

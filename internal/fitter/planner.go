@@ -165,7 +165,7 @@ func (p *planner) computePlans(store kv.Reader) (*plans, error) {
 	for index := range snapshot.Tables {
 		registered := &snapshot.Tables[index]
 		h := p.history.getTable(registered.Name)
-		if known := previous.findPlan(registered.Name); known != nil && known.directory == snapshot.Directory && known.changeIndex == h.ChangeIndex {
+		if known := previous.findPlan(registered.Name); known != nil && known.directory == snapshot.Directory && known.changeVersion == h.ChangeVersion {
 			next.tables[registered.Name] = known
 			continue
 		}

@@ -104,6 +104,9 @@ func (c *testCluster) checkFunctions() error {
 
 func TestViewIsRefusedWhileItHasTooFewPublishers(t *testing.T) {
 	c := startClusterWithSites(t, 1, 7)
+	require.NoError(t, c.checkFunctions(), "a table without a batch needs no view")
+	c.publishBatches(c.nodes[0], 1)
+	require.ErrorContains(t, c.checkFunctions(), "has those of 1")
 	c.publishBatches(c.nodes[0], minPublisherCount-1)
 	requireCode(t, protocol.CodeNotReady, c.openLatestView())
 	require.ErrorContains(t, c.checkFunctions(), "batches of 5 active sites at a colluder count of 1, and has those of 4")
