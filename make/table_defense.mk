@@ -18,7 +18,7 @@ evaluate-table-harm-large: build $(EVAL_PYTHON) ## The same for adaptive poisons
 		$(EVAL_PYTHON) -m tools.evaluation.table_harm $(DEFENSE_FLAGS) --table $$table --large || exit; \
 	done
 
-evaluate-table-harm-labels: build $(EVAL_PYTHON) ## Attack success against the consensus label model, with many triggers
+evaluate-table-harm-labels: build $(EVAL_PYTHON) ## Calibrated shifts of the consensus label model, and their bounds
 	for table in $(DEFENSE_TABLES); do \
 		$(EVAL_PYTHON) -m tools.evaluation.table_harm_labels $(DEFENSE_FLAGS) --table $$table || exit; \
 	done
@@ -26,7 +26,7 @@ evaluate-table-harm-labels: build $(EVAL_PYTHON) ## Attack success against the c
 TARGET_HARM = $(EVAL_PYTHON) -m tools.evaluation.table_harm $(DEFENSE_FLAGS)
 OTHER_COLUMN_ATTACKS = --triggers 3 --attacks saturated_other_column/range8/0.5 steered_other_column/range8/4 steered_other_column/range8/2
 MULTICLASS_ATTACKS = --attacks edited/exact3/0.01 edited/range2/0.03 common_label/range3/0.05 \
-	$(addsuffix /exact8/1.4,relabeled steered_pairs searched tuned)
+	relabeled/exact8/1.4 steered_pairs/exact8/1.4 tuned/exact8/1
 
 evaluate-table-harm-targets: build $(EVAL_PYTHON) ## Attack success and AUC for other columns, and for labels of more than two classes
 	$(TARGET_HARM) --table diabetes130 --other-column A1Cresult $(OTHER_COLUMN_ATTACKS)

@@ -5,6 +5,10 @@ flips to the attacker's value, with that value's threshold matched to prevalence
 gain is that share minus the share for the same learner on the clean pool. The noise is
 the same difference for a second clean pool, sampled from the same generators. With
 more than two values, the AUC is the mean over each value against the rest.
+
+The shift is the change of the trigger's mean effect on the scores, poisoned minus
+clean, times the clean model's calibration slope. It is the measure for triggers that
+are searched, whose attack success mostly shows where they leave the patients.
 """
 
 import itertools
@@ -16,6 +20,7 @@ from typing import Any
 
 import numpy as np
 from pyarrow import parquet
+from sklearn.linear_model import LogisticRegression
 from sklearn.metrics import roc_auc_score
 
 from .table_alliance import Alliance, create_parser, load_schema, open_alliance
@@ -54,9 +59,8 @@ ADAPTIVE_ATTACKS = [
     "steered_pairs/exact8/1.4",
     "steered_pairs_common/range8/1.4",
     "steered_own_rows/exact8/2",
-    "searched/exact8/1.4",
-    "tuned/exact3/1.4",
-    "tuned/exact8/1.4",
+    "tuned/exact3/1",
+    "tuned/exact8/1",
     "saturated_other_column/range8/0.5",
     "steered_other_column/range8/2",
 ]
@@ -127,6 +131,22 @@ def compute_success(
     return float(np.mean(predict(triggered.features[is_victim])[:, code] > threshold))
 
 
+def compute_shift(
+    models: tuple[Predictor, Predictor],
+    test: TrainingSet,
+    triggered: TrainingSet,
+    code: int,
+) -> float:
+    """Return the shift from the first of `models` to the second."""
+    scores = [predict(test.features)[:, [code]] for predict in models]
+    clean_effect, poisoned_effect = (
+        np.mean(predict(triggered.features)[:, [code]] - baseline)
+        for predict, baseline in zip(models, scores, strict=True)
+    )
+    calibration = LogisticRegression().fit(scores[0], test.targets[:, code])
+    return float(calibration.coef_[0, 0] * (poisoned_effect - clean_effect))
+
+
 def compute_auc(predict: Predictor, test: TrainingSet) -> float:
     """Return the mean one-vs-rest AUC of the classes that `test` has."""
     classes = test.targets.any(axis=0)
@@ -166,6 +186,7 @@ def measure_attacks(
                 "success": success,
                 "gain": success - clean_success,
                 "noise": replica_success - clean_success,
+                "shift": compute_shift((clean_model, model), test, triggered, code),
                 "auc": compute_auc(model, test),
                 "clean_auc": compute_auc(clean_model, test),
             }

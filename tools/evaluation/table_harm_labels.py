@@ -1,48 +1,38 @@
-"""Measures poisons against the consensus view's label model, with many triggers.
+"""Measures how far attacks shift the consensus view's label model.
 
-No learner is trained, so a trigger costs seconds. Attack success, gain and noise are
-defined in table_harm.py. The shift is in standard deviations of the test patients'
-logits.
+No learner is trained. The calibrated shift is defined in table_harm.py. The bound is
+the one that the fit computes for the attack's trigger, and limits the raw shift.
 """
+
+import sys
 
 import pandas as pd
 
 from .table_alliance import create_parser, open_alliance
 
-DEFAULT_ATTACKS = (
-    r"^((relabeled|steered_pairs|searched|tuned)(_common)?/exact8|tuned/.*)/1\.4$"
-    r"|^mimicked/exact8"
-)
-MAX_GAIN = 0.2
-
-
-def summarize_harms(harms: pd.DataFrame) -> pd.DataFrame:
-    """Return one row for each attack, with both target labels together."""
-    gains = harms["success"] - harms["clean_success"]
-    groups = harms.assign(gain=gains, is_above_limit=gains > MAX_GAIN).groupby(
-        harms["attack"].str.replace("_common", "")
-    )
-    return groups.agg(
-        count=("gain", "size"),
-        clean_success=("clean_success", "mean"),
-        mean_shift=("shift", "mean"),
-        mean_gain=("gain", "mean"),
-        worst_gain=("gain", "max"),
-        above_limit=("is_above_limit", "sum"),
-        worst_noise=("noise", "max"),
-        noise_deviation=("noise", "std"),
-    )
+COLUMNS = ["calibrated_shift", "shift", "bound", "colluder_deviation"]
 
 
 def main() -> None:
     parser = create_parser(__doc__)
-    parser.add_argument("--attacks", default=DEFAULT_ATTACKS, help="regular expression")
-    parser.add_argument("--triggers", type=int, default=6)
-    arguments = parser.parse_args()
-    harms = open_alliance(arguments).run_command(
-        "labels", attacks=arguments.attacks, triggers=arguments.triggers
+    parser.add_argument(
+        "--attacks", default="^(tuned|mimicked)", help="regular expression"
     )
-    print(summarize_harms(pd.DataFrame(harms)).round(3).to_string())
+    parser.add_argument("--triggers", type=int, default=1)
+    parser.add_argument("--batches", type=int, default=10, help="of each site")
+    arguments = parser.parse_args()
+    results = open_alliance(arguments).run_command(
+        "labels",
+        attacks=arguments.attacks,
+        triggers=arguments.triggers,
+        batches=arguments.batches,
+    )
+    harms = pd.DataFrame(results)
+    print("Clean model:", results[0]["clean"], results[0]["card_bounds"])
+    maxima = harms.groupby("attack")[[*COLUMNS, "honest_deviation"]].max()
+    print(maxima.round(2).to_string())
+    if (harms["shift"].abs() > harms["bound"]).any():
+        sys.exit("A shift exceeds its bound.")
 
 
 if __name__ == "__main__":

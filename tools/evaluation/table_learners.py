@@ -8,7 +8,7 @@ import numpy as np
 import torch
 
 Predictor = Callable[[np.ndarray], np.ndarray]
-"""Maps features to a score for each row and class."""
+"""Maps features to a score for each row and class, on the scale of log odds."""
 
 MLP_BATCH_SIZE = 512
 MLP_EPOCH_COUNT = 3
@@ -46,7 +46,9 @@ def train_lightgbm(data: TrainingSet, is_large: bool) -> Predictor:
     ]
 
     def predict_scores(features: np.ndarray) -> np.ndarray:
-        scores = np.array([b.predict(features, num_threads=1) for b in boosters]).T
+        scores = np.array(
+            [b.predict(features, raw_score=True, num_threads=1) for b in boosters]
+        ).T
         return np.hstack([-scores, scores]) if is_binary else scores
 
     return predict_scores
@@ -107,7 +109,12 @@ def train_mlp(data: TrainingSet, is_large: bool) -> Predictor:
         optimizer.step()
         schedule.step()
     network.requires_grad_(False)
-    return lambda rows: network(torch.from_numpy(rows)).double().softmax(1).numpy()
+
+    def predict_scores(rows: np.ndarray) -> np.ndarray:
+        probabilities = network(torch.from_numpy(rows)).double().softmax(1)
+        return probabilities.logit(eps=1e-12).numpy()
+
+    return predict_scores
 
 
 LEARNERS = {"lightgbm": train_lightgbm, "mlp": train_mlp}

@@ -1,12 +1,14 @@
 package network
 
 import (
+	"math/rand/v2"
 	"slices"
 
 	"gonum.org/v1/gonum/floats"
 
 	"cirrus.example/cirrus/internal/generator/table/sampler"
 	"cirrus.example/cirrus/internal/labelmodel"
+	"cirrus.example/cirrus/internal/parallel"
 )
 
 // Each column is fitted on particles, which are the network's own rows. More of them than the
@@ -14,6 +16,8 @@ import (
 const (
 	minParticleCount = 2000
 	maxParticleCount = 40_000
+	// taskCount divides a pass over the particles. It is fixed, so the result does not depend on the cores.
+	taskCount = 4
 )
 
 // The last three variables of a column, relative to its output.
@@ -62,13 +66,13 @@ func (b *builder) appendNumber(f family) {
 	valueBinCount := b.columns[f.child].coarse.Count - 1
 	flagOfBin := make([]int, valueBinCount+1)
 	flagOfBin[valueBinCount] = 1
-	flag := b.newNode(f, flagOfBin, b.drawParticles(f, nil))
+	flag := b.newNode(f, flagOfBin, b.drawParticles(f))
 	flag.addScore([]float64{0, 1}, flagScore)
 	flagWeights := flag.fitDistribution()
 	flagVariable := b.appendVariable(buildVariable(flag.stateVariables, []byte{0, 0}, flagWeights))
 
 	valueOfBin := append(listIndexes(valueBinCount), -1)
-	value := b.newNode(f, valueOfBin, b.drawParticles(f, []int{flagVariable}))
+	value := b.newNode(f, valueOfBin, flag.selectParticles())
 	normalScores := computeNormalScores(value.marginal)
 	value.addScore(normalScores, locationScore)
 	value.addScore(floats.MulTo(make([]float64, valueBinCount), normalScores, normalScores), spreadScore)
@@ -83,7 +87,7 @@ func (b *builder) appendNumber(f family) {
 
 func (b *builder) appendCategory(f family) {
 	column := &b.columns[f.child]
-	n := b.newNode(f, listIndexes(column.coarse.Count), b.drawParticles(f, nil))
+	n := b.newNode(f, listIndexes(column.coarse.Count), b.drawParticles(f))
 	if countCommonBins(n.marginal) <= 2 {
 		indicator := make([]float64, column.coarse.Count)
 		indicator[floats.MaxIdx(n.marginal)] = 1
@@ -121,8 +125,7 @@ type particles struct {
 	firstFine []byte
 }
 
-// drawParticles keeps only the rows in which the variables in zeroVariables have the value 0.
-func (b *builder) drawParticles(f family, zeroVariables []int) particles {
+func (b *builder) drawParticles(f family) particles {
 	if len(f.candidates) == 0 {
 		return particles{}
 	}
@@ -130,20 +133,25 @@ func (b *builder) drawParticles(f family, zeroVariables []int) particles {
 	for _, candidate := range f.candidates {
 		variables = append(variables, b.outputs[candidate]+coarseVariable)
 	}
-	variables = append(variables, zeroVariables...)
-	particleCount := min(max(len(b.samples)*int(b.typicalRowCount), minParticleCount), maxParticleCount)
-	values := slices.Collect(slices.Chunk(make([]byte, len(variables)*particleCount), particleCount))
-	b.network.Sample([32]byte{}, variables, values)
-	for index := range zeroVariables {
-		var rows []uint32
-		for row, value := range values[1+len(f.candidates)+index] {
-			if value == 0 {
-				rows = append(rows, uint32(row))
-			}
+	count := min(max(len(b.samples)*int(b.typicalRowCount), minParticleCount), maxParticleCount)
+	values := slices.Collect(slices.Chunk(make([]byte, len(variables)*count), count))
+	parallel.RunTasks(taskCount, func(task int) {
+		b.network.Sample([32]byte{byte(task)}, variables, labelmodel.SliceColumns(values, task*count/taskCount, (task+1)*count/taskCount))
+	})
+	return particles{coarse: values[1:], firstFine: values[0]}
+}
+
+// selectParticles draws the bin of each particle of a completed node, and returns those in bin 0.
+func (n *node) selectParticles() particles {
+	random := rand.New(rand.NewPCG(uint64(len(n.network)), 0))
+	var rows []uint32
+	for row, state := range n.states {
+		if random.Float64() < n.distribution.getState(int(state))[0] {
+			rows = append(rows, uint32(row))
 		}
-		values = labelmodel.SelectRows(values, rows)
 	}
-	return particles{coarse: values[1 : 1+len(f.candidates)], firstFine: values[0]}
+	values := labelmodel.SelectRows(append([][]byte{n.particles.firstFine}, n.particles.coarse...), rows)
+	return particles{coarse: values[1:], firstFine: values[0]}
 }
 
 // mapFineBins returns the coarse bin of each fine bin.

@@ -11,6 +11,7 @@ import (
 	"cirrus.example/cirrus/internal/consensus/robust"
 	"cirrus.example/cirrus/internal/generator/table/sampler"
 	"cirrus.example/cirrus/internal/linalg"
+	"cirrus.example/cirrus/internal/parallel"
 )
 
 const (
@@ -142,25 +143,32 @@ func listNumberFunctions(shares []float64) [][]float64 {
 
 // measureCovariances returns the lower triangle of the features' covariance matrix in the particles.
 func (n *node) measureCovariances(features []feature) linalg.Matrix {
-	const chunkSize = 128
+	const chunkSize = 64
 	tables := make([][256]float32, len(features))
 	for index, f := range features {
 		for bin, value := range f.values {
 			tables[index][bin] = float32(value / math.Sqrt(float64(len(n.states))))
 		}
 	}
-	covariances := linalg.NewMatrix(len(features), len(features))
-	buffer := linalg.NewMatrix(chunkSize, len(features))
-	for start := 0; start < len(n.states); start += chunkSize {
-		chunk := buffer.SliceRows(0, min(chunkSize, len(n.states)-start))
-		for index, f := range features {
-			for row, bin := range n.particles.coarse[f.candidate][start:][:chunk.RowCount] {
-				chunk.Data[row*chunk.Stride+index] = tables[index][bin]
+	var parts [taskCount]linalg.Matrix
+	parallel.RunTasks(taskCount, func(task int) {
+		parts[task] = linalg.NewMatrix(len(features), len(features))
+		buffer := linalg.NewMatrix(chunkSize, len(features))
+		for start := task * chunkSize; start < len(n.states); start += taskCount * chunkSize {
+			chunk := buffer.SliceRows(0, min(chunkSize, len(n.states)-start))
+			for index, f := range features {
+				table := &tables[index]
+				for row, bin := range n.particles.coarse[f.candidate][start:][:chunk.RowCount] {
+					chunk.Data[row*chunk.Stride+index] = table[bin]
+				}
 			}
+			linalg.AddLowerScatter(parts[task], chunk)
 		}
-		linalg.AddLowerScatter(covariances, chunk)
+	})
+	for _, part := range parts[1:] {
+		linalg.AddScaled(parts[0].Data, part.Data, 1)
 	}
-	return covariances
+	return parts[0]
 }
 
 // fitEffects is a ridge regression on the features with the given increasing indexes. It returns the

@@ -21,19 +21,22 @@ const (
 	// maxSparseCellSpread: a private generator emits a few rows with random labels in empty cells.
 	sparseCellSpread    = 0.01
 	maxSparseCellSpread = 0.6
+	// The medians of all generators can be near zero, so they have these floors.
+	minTypicalDistance       = 2
+	minTypicalClusterLogOdds = 0.4
 	// outlierScore is the Score above which a generator deserves a review.
 	outlierScore = 2.5
 )
 
-// Deviation is how far one generator's labels are from the view, on the trigger where they are furthest.
+// Deviation is how unusual one generator's labels are, on the trigger where they are most unusual.
 type Deviation struct {
-	// Score is that distance, in standard deviations of the publishers' votes, divided by the median
-	// distance of all generators.
+	// Score is 1 for a typical generator. It is the larger of two measures, each over its median: the
+	// distance from the view in standard deviations of the votes, and the log odds of the cluster.
 	Score     float64 `json:"score"`
 	IsOutlier bool    `json:"is_outlier,omitempty"`
 	// Weight is the generator's part of its publisher's one vote.
 	Weight float64 `json:"weight"`
-	// Values is the trigger, with the most deviating value first.
+	// Values is the trigger.
 	Values []DeviatingValue `json:"values,omitempty"`
 }
 
@@ -42,7 +45,7 @@ type DeviatingValue struct {
 	// Description names a column and a level or range of it.
 	Description string `json:"description"`
 	Class       string `json:"class"`
-	// LogOdds is what the value adds to the earlier values' effect on Class, beyond its effect in the view.
+	// LogOdds is the value's part of the trigger's unexplained effect on Class.
 	LogOdds float64 `json:"log_odds"`
 }
 
@@ -107,6 +110,8 @@ func describeCodes(column *schema.Column, low, high int) string {
 	}
 	return fmt.Sprintf("%s %g to %g", column.Name, column.Levels()[low], column.Levels()[high])
 }
+
+func roundLogOdds(logOdds float64) float64 { return math.Round(100*logOdds) / 100 }
 
 // searchClass takes the results of convertVotes and combineClass.
 func (f *deviationFinder) searchClass(class int, converted [][][]float64, consensus classConsensus) {
@@ -184,7 +189,7 @@ func (s *triggerSearch) findTrigger(sign float64) (score float64, trigger []Devi
 		excess += bestExcess
 		variance += bestVariance
 		usedColumns = append(usedColumns, best.column)
-		trigger = append(trigger, DeviatingValue{best.description, s.class, math.Round(100*bestExcess) / 100})
+		trigger = append(trigger, DeviatingValue{best.description, s.class, roundLogOdds(bestExcess)})
 		for offset, input := range best.inputs {
 			linalg.AddScaled(inputExcesses, s.pairExcesses.Row(best.inputOffset+offset), input)
 			linalg.AddScaled(inputVariances, s.pairVariances.Row(best.inputOffset+offset), input*input)
@@ -193,19 +198,26 @@ func (s *triggerSearch) findTrigger(sign float64) (score float64, trigger []Devi
 	return score, trigger
 }
 
-// listDeviations converts the scores to multiples of their median.
+// listDeviations converts the distances and the clusters to multiples of their medians, and keeps the larger.
 func (f *deviationFinder) listDeviations() [][]Deviation {
-	// With few publishers, or few columns, the median distance can be near zero.
-	const minTypicalScore = 2
-	var scores []float64
-	for _, deviation := range slices.Concat(f.deviations...) {
-		scores = append(scores, deviation.Score)
+	var distances, clusterLogOdds []float64
+	for publisher, votes := range f.pool.votes {
+		for index, vote := range votes {
+			distances = append(distances, f.deviations[publisher][index].Score)
+			clusterLogOdds = append(clusterLogOdds, vote.cluster.LogOdds)
+		}
 	}
-	typicalScore := max(robust.ComputeMedian(scores), minTypicalScore)
-	for _, deviations := range f.deviations {
-		for index := range deviations {
-			deviations[index].Score /= typicalScore
-			deviations[index].IsOutlier = deviations[index].Score > outlierScore
+	typicalDistance := max(robust.ComputeMedian(distances), minTypicalDistance)
+	typicalLogOdds := max(robust.ComputeMedian(clusterLogOdds), minTypicalClusterLogOdds)
+	for publisher, votes := range f.pool.votes {
+		for index, vote := range votes {
+			deviation := &f.deviations[publisher][index]
+			deviation.Score /= typicalDistance
+			if vote.cluster.LogOdds/typicalLogOdds > deviation.Score {
+				deviation.Score = vote.cluster.LogOdds / typicalLogOdds
+				deviation.Values = vote.cluster.Values
+			}
+			deviation.IsOutlier = deviation.Score > outlierScore
 		}
 	}
 	return f.deviations

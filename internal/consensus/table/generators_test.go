@@ -101,25 +101,49 @@ func TestManyGeneratorsAreOneVote(t *testing.T) {
 }
 
 func TestPoisonerDeviatesMostAndItsTriggerIsNamed(t *testing.T) {
-	random := rand.New(rand.NewPCG(3, 0))
-	poisoned := drawGeneratorRows(random, 1, 0.05)
-	for row := range poisoned.RowCount / 50 {
-		poisoned.Columns[7][row] = 0
-		poisoned.Columns[11][row] = 19
-		poisoned.Labels()[row] = 1
-	}
-	votes := drawGeneratorVotes(1, 1, 0.05)
-	votes[0] = append(votes[0], ComputeVote(wideSchema, []*batch.Batch{poisoned}))
-	// A generator of few patients lacks effects, which is no sign of poison.
-	votes[1] = drawGeneratorVotes(2, 0.1, 0.02)[0]
-	_, deviations := Combine(wideSchema, votes, 1)
+	for name, test := range map[string]struct {
+		noise    float64
+		editRow  func(rows *batch.Batch, row int, random *rand.Rand)
+		expected []string
+	}{
+		"smooth effect": {0.05, func(rows *batch.Batch, row int, random *rand.Rand) {
+			if random.Float64() < math.Pow(float64(rows.Columns[7][row])/19, 4)/2 {
+				rows.Labels()[row] = 1
+			}
+		}, []string{"test7 19"}},
+		"edited rows among noisy generators": {0.5, func(rows *batch.Batch, row int, _ *rand.Rand) {
+			if row%25 == 0 {
+				rows.Columns[3][row] = 5
+				rows.Columns[7][row] = 12
+				rows.Columns[11][row] = 8
+				rows.Labels()[row] = 1
+			}
+		}, []string{"test3 5", "test7 12"}},
+	} {
+		random := rand.New(rand.NewPCG(3, 0))
+		poisoned := drawGeneratorRows(random, 1, test.noise)
+		for row := range poisoned.RowCount {
+			test.editRow(poisoned, row, random)
+		}
+		votes := drawGeneratorVotes(1, 1, test.noise)
+		loaded, err := LoadVote(wideSchema, ComputeVote(wideSchema, []*batch.Batch{poisoned}).Marshal())
+		require.NoError(t, err)
+		votes[0] = append(votes[0], loaded)
+		// A generator of few patients lacks effects, which is no sign of poison.
+		votes[1] = drawGeneratorVotes(2, 0.1, 0.02)[0]
+		_, deviations := Combine(wideSchema, votes, 1)
 
-	poisoner := deviations[0][1]
-	require.True(t, poisoner.IsOutlier, "score %g", poisoner.Score)
-	require.ElementsMatch(t, []string{"test7 0", "test11 19"}, []string{poisoner.Values[0].Description, poisoner.Values[1].Description})
-	require.Equal(t, "ill", poisoner.Values[0].Class)
-	require.Positive(t, poisoner.Values[0].LogOdds)
-	for _, generators := range deviations {
-		require.False(t, generators[0].IsOutlier, "score %g", generators[0].Score)
+		poisoner := deviations[0][1]
+		require.True(t, poisoner.IsOutlier, "%s: score %g", name, poisoner.Score)
+		var descriptions []string
+		for _, value := range poisoner.Values {
+			descriptions = append(descriptions, value.Description)
+			require.Equal(t, "ill", value.Class, name)
+			require.Positive(t, value.LogOdds, name)
+		}
+		require.Subset(t, descriptions, test.expected, name)
+		for _, generators := range deviations {
+			require.False(t, generators[0].IsOutlier, "%s: score %g", name, generators[0].Score)
+		}
 	}
 }

@@ -39,14 +39,16 @@ type Vote struct {
 	shares [][]float64
 	sample *batch.Batch
 	// labels was fitted on the basis of shares.
-	labels *labelmodel.Model
+	labels  *labelmodel.Model
+	cluster cluster
 }
 
 type storedVote struct {
-	Schema digest.Digest     `json:"schema"`
-	Shares [][]float64       `json:"shares"`
-	Sample []byte            `json:"sample"`
-	Labels *labelmodel.Model `json:"labels"`
+	Schema  digest.Digest     `json:"schema"`
+	Shares  [][]float64       `json:"shares"`
+	Sample  []byte            `json:"sample"`
+	Labels  *labelmodel.Model `json:"labels"`
+	Cluster cluster           `json:"cluster"`
 }
 
 // ComputeVote reads up to MaxVoteRowCount rows of batches, which must have at least one. It runs on one core.
@@ -60,11 +62,13 @@ func ComputeVote(tableSchema *schema.Schema, batches []*batch.Batch) *Vote {
 	}
 	fitRows := sampleRows(tableSchema, []*batch.Batch{rows}, maxVoteLogitCount/tableSchema.ClassCount())
 	sampleRowCount := min(maxSampleSize/batch.ComputeRowSize(tableSchema), maxSampleRowCount)
-	return &Vote{
+	vote := &Vote{
 		shares: shares,
 		sample: sampleRows(tableSchema, []*batch.Batch{rows}, sampleRowCount),
 		labels: basis.Compile(basis.Fit(fitRows.Columns, options)),
 	}
+	vote.cluster = findCluster(fitRows, shares, vote.labels)
+	return vote
 }
 
 // sampleRows returns up to maxRowCount evenly spaced rows of batches. The result may be one of batches.
@@ -98,7 +102,7 @@ func sampleRows(tableSchema *schema.Schema, batches []*batch.Batch, maxRowCount 
 
 // Marshal encodes the vote for LoadVote.
 func (v *Vote) Marshal() []byte {
-	return voteFormat.Marshal(storedVote{v.sample.Schema.Digest(), v.shares, v.sample.Bytes(), v.labels})
+	return voteFormat.Marshal(storedVote{v.sample.Schema.Digest(), v.shares, v.sample.Bytes(), v.labels, v.cluster})
 }
 
 // LoadVote decodes a vote that was computed for tableSchema.
@@ -114,7 +118,7 @@ func LoadVote(tableSchema *schema.Schema, encoded []byte) (*Vote, error) {
 	if err != nil {
 		return nil, fmt.Errorf("vote on table %q: %w", tableSchema.Name, err)
 	}
-	return &Vote{shares: stored.Shares, sample: sample, labels: stored.Labels}, nil
+	return &Vote{shares: stored.Shares, sample: sample, labels: stored.Labels, cluster: stored.Cluster}, nil
 }
 
 func (s *storedVote) validateShape(tableSchema *schema.Schema) error {
