@@ -1,4 +1,4 @@
-// Command sampler generates the AVX2 kernel of internal/generator/table/sampler.
+// Command sampler generates the AVX2 and AVX-512 kernels of internal/generator/table/sampler.
 package main
 
 import (
@@ -16,9 +16,16 @@ const (
 	parentSize, strideOffset = 8, 4
 )
 
+const signature = "func(output []byte, values []byte, parents [][2]uint32, table []byte, width uint32, state *[4][8]uint32)"
+
 func main() {
-	TEXT("drawValuesAVX2", NOSPLIT,
-		"func(output []byte, values []byte, parents [][2]uint32, table []byte, width uint32, state *[4][8]uint32)")
+	emitAVX2Kernel()
+	emitAVX512Kernel()
+	Generate()
+}
+
+func emitAVX2Kernel() {
+	TEXT("drawValuesAVX2", NOSPLIT, signature)
 	Pragma("noescape")
 	Doc("drawValuesAVX2 is drawValuesPortable without bounds checks. output must not be empty.")
 	output, rowCount := Load(Param("output").Base(), GP64()), Load(Param("output").Len(), GP64())
@@ -72,7 +79,6 @@ func main() {
 	}
 	VZEROUPPER()
 	RET()
-	Generate()
 }
 
 func broadcastRegister(source reg.Register) reg.VecVirtual {

@@ -13,8 +13,14 @@ type randomState = [4][laneCount]uint32
 // row's first table entry.
 type parentColumn = [2]uint32
 
-// drawValues is the fastest kernel that the processor supports. All give identical output.
-var drawValues = drawValuesPortable
+type kernel = func(output, values []byte, parents []parentColumn, table []byte, width uint32, state *randomState)
+
+// kernels lists those that the processor supports, and drawValues is the last and fastest. All give
+// identical output.
+var (
+	kernels    = []kernel{drawValuesPortable}
+	drawValues = drawValuesPortable
+)
 
 // drawValuesPortable draws one variable for every row of output.
 //

@@ -6,3 +6,8 @@ package sampler
 //
 //go:noescape
 func drawValuesAVX2(output []byte, values []byte, parents [][2]uint32, table []byte, width uint32, state *[4][8]uint32)
+
+// drawValuesAVX512 is drawValuesAVX2 for a positive multiple of 64 rows.
+//
+//go:noescape
+func drawValuesAVX512(output []byte, values []byte, parents [][2]uint32, table []byte, width uint32, state *[4][8]uint32)

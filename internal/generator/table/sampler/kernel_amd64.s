@@ -92,3 +92,204 @@ next_parent:
 	VMOVDQU      Y4, 96(R8)
 	VZEROUPPER
 	RET
+
+// func drawValuesAVX512(output []byte, values []byte, parents [][2]uint32, table []byte, width uint32, state *[4][8]uint32)
+// Requires: AVX, AVX2, AVX512F, AVX512VL, CMOV
+TEXT ·drawValuesAVX512(SB), NOSPLIT, $0-112
+	MOVQ         output_base+0(FP), AX
+	MOVQ         output_len+8(FP), CX
+	MOVQ         values_base+24(FP), DX
+	MOVQ         table_base+72(FP), BX
+	MOVL         width+96(FP), SI
+	VPBROADCASTD SI, Z0
+	MOVQ         state+104(FP), SI
+	VMOVDQU32    (SI), Y1
+	VMOVDQU32    32(SI), Y2
+	VMOVDQU32    64(SI), Y3
+	VMOVDQU32    96(SI), Y4
+	MOVQ         table_len+80(FP), R8
+	IMUL3Q       $0x40, CX, DI
+	CMPQ         R8, DI
+	CMOVQLT      R8, DI
+	XORQ         R8, R8
+
+lines:
+	CMPB (BX)(R8*1), $0x00
+	ADDQ $0x40, R8
+	CMPQ R8, DI
+	JL   lines
+
+rows:
+	VPXORD Z5, Z5, Z5
+	VPXORD Z6, Z6, Z6
+	VPXORD Z7, Z7, Z7
+	VPXORD Z8, Z8, Z8
+	MOVQ   parents_base+48(FP), DI
+	MOVQ   parents_len+56(FP), R8
+	JMP    next_parent
+
+parents:
+	MOVL         (DI)(R8*8), R9
+	VPBROADCASTD 4(DI)(R8*8), Z9
+	VPMOVZXBD    (DX)(R9*1), Z10
+	VPMULLD      Z9, Z10, Z10
+	VPADDD       Z10, Z5, Z5
+	VPMOVZXBD    16(DX)(R9*1), Z10
+	VPMULLD      Z9, Z10, Z10
+	VPADDD       Z10, Z6, Z6
+	VPMOVZXBD    32(DX)(R9*1), Z10
+	VPMULLD      Z9, Z10, Z10
+	VPADDD       Z10, Z7, Z7
+	VPMOVZXBD    48(DX)(R9*1), Z10
+	VPMULLD      Z9, Z10, Z10
+	VPADDD       Z10, Z8, Z8
+
+next_parent:
+	DECQ         R8
+	JGE          parents
+	VPADDD       Y1, Y4, Y11
+	VPROLD       $0x07, Y11, Y11
+	VPADDD       Y1, Y11, Y11
+	VPSLLD       $0x09, Y2, Y9
+	VPXORD       Y1, Y3, Y3
+	VPXORD       Y2, Y4, Y4
+	VPXORD       Y3, Y2, Y2
+	VPXORD       Y4, Y1, Y1
+	VPXORD       Y9, Y3, Y3
+	VPROLD       $0x0b, Y4, Y4
+	VPADDD       Y1, Y4, Y9
+	VPROLD       $0x07, Y9, Y9
+	VPADDD       Y1, Y9, Y9
+	VPSLLD       $0x09, Y2, Y10
+	VPXORD       Y1, Y3, Y3
+	VPXORD       Y2, Y4, Y4
+	VPXORD       Y3, Y2, Y2
+	VPXORD       Y4, Y1, Y1
+	VPXORD       Y10, Y3, Y3
+	VPROLD       $0x0b, Y4, Y4
+	VINSERTI64X4 $0x01, Y9, Z11, Z9
+	VPSRLD       $0x08, Z9, Z9
+	VPMULLD      Z0, Z9, Z9
+	VPSRLD       $0x18, Z9, Z10
+	VPADDD       Z10, Z5, Z5
+	VPXORD       Z5, Z5, Z12
+	KXNORW       K0, K0, K1
+	VPGATHERDD   (BX)(Z5*4), K1, Z12
+	VPSLLD       $0x08, Z9, Z9
+	VPSRLD       $0x10, Z9, Z9
+	VPSRLD       $0x10, Z12, Z10
+	VPCMPD       $0x05, Z10, Z9, K1
+	VPSRLD       $0x08, Z12, K1, Z12
+	VPMOVDB      Z12, (AX)
+	VPADDD       Y1, Y4, Y11
+	VPROLD       $0x07, Y11, Y11
+	VPADDD       Y1, Y11, Y11
+	VPSLLD       $0x09, Y2, Y9
+	VPXORD       Y1, Y3, Y3
+	VPXORD       Y2, Y4, Y4
+	VPXORD       Y3, Y2, Y2
+	VPXORD       Y4, Y1, Y1
+	VPXORD       Y9, Y3, Y3
+	VPROLD       $0x0b, Y4, Y4
+	VPADDD       Y1, Y4, Y9
+	VPROLD       $0x07, Y9, Y9
+	VPADDD       Y1, Y9, Y9
+	VPSLLD       $0x09, Y2, Y10
+	VPXORD       Y1, Y3, Y3
+	VPXORD       Y2, Y4, Y4
+	VPXORD       Y3, Y2, Y2
+	VPXORD       Y4, Y1, Y1
+	VPXORD       Y10, Y3, Y3
+	VPROLD       $0x0b, Y4, Y4
+	VINSERTI64X4 $0x01, Y9, Z11, Z9
+	VPSRLD       $0x08, Z9, Z9
+	VPMULLD      Z0, Z9, Z9
+	VPSRLD       $0x18, Z9, Z10
+	VPADDD       Z10, Z6, Z6
+	VPXORD       Z6, Z6, Z12
+	KXNORW       K0, K0, K1
+	VPGATHERDD   (BX)(Z6*4), K1, Z12
+	VPSLLD       $0x08, Z9, Z9
+	VPSRLD       $0x10, Z9, Z9
+	VPSRLD       $0x10, Z12, Z10
+	VPCMPD       $0x05, Z10, Z9, K1
+	VPSRLD       $0x08, Z12, K1, Z12
+	VPMOVDB      Z12, 16(AX)
+	VPADDD       Y1, Y4, Y11
+	VPROLD       $0x07, Y11, Y11
+	VPADDD       Y1, Y11, Y11
+	VPSLLD       $0x09, Y2, Y9
+	VPXORD       Y1, Y3, Y3
+	VPXORD       Y2, Y4, Y4
+	VPXORD       Y3, Y2, Y2
+	VPXORD       Y4, Y1, Y1
+	VPXORD       Y9, Y3, Y3
+	VPROLD       $0x0b, Y4, Y4
+	VPADDD       Y1, Y4, Y9
+	VPROLD       $0x07, Y9, Y9
+	VPADDD       Y1, Y9, Y9
+	VPSLLD       $0x09, Y2, Y10
+	VPXORD       Y1, Y3, Y3
+	VPXORD       Y2, Y4, Y4
+	VPXORD       Y3, Y2, Y2
+	VPXORD       Y4, Y1, Y1
+	VPXORD       Y10, Y3, Y3
+	VPROLD       $0x0b, Y4, Y4
+	VINSERTI64X4 $0x01, Y9, Z11, Z9
+	VPSRLD       $0x08, Z9, Z9
+	VPMULLD      Z0, Z9, Z9
+	VPSRLD       $0x18, Z9, Z10
+	VPADDD       Z10, Z7, Z7
+	VPXORD       Z7, Z7, Z12
+	KXNORW       K0, K0, K1
+	VPGATHERDD   (BX)(Z7*4), K1, Z12
+	VPSLLD       $0x08, Z9, Z9
+	VPSRLD       $0x10, Z9, Z9
+	VPSRLD       $0x10, Z12, Z10
+	VPCMPD       $0x05, Z10, Z9, K1
+	VPSRLD       $0x08, Z12, K1, Z12
+	VPMOVDB      Z12, 32(AX)
+	VPADDD       Y1, Y4, Y11
+	VPROLD       $0x07, Y11, Y11
+	VPADDD       Y1, Y11, Y11
+	VPSLLD       $0x09, Y2, Y9
+	VPXORD       Y1, Y3, Y3
+	VPXORD       Y2, Y4, Y4
+	VPXORD       Y3, Y2, Y2
+	VPXORD       Y4, Y1, Y1
+	VPXORD       Y9, Y3, Y3
+	VPROLD       $0x0b, Y4, Y4
+	VPADDD       Y1, Y4, Y9
+	VPROLD       $0x07, Y9, Y9
+	VPADDD       Y1, Y9, Y9
+	VPSLLD       $0x09, Y2, Y10
+	VPXORD       Y1, Y3, Y3
+	VPXORD       Y2, Y4, Y4
+	VPXORD       Y3, Y2, Y2
+	VPXORD       Y4, Y1, Y1
+	VPXORD       Y10, Y3, Y3
+	VPROLD       $0x0b, Y4, Y4
+	VINSERTI64X4 $0x01, Y9, Z11, Z9
+	VPSRLD       $0x08, Z9, Z9
+	VPMULLD      Z0, Z9, Z9
+	VPSRLD       $0x18, Z9, Z10
+	VPADDD       Z10, Z8, Z8
+	VPXORD       Z8, Z8, Z12
+	KXNORW       K0, K0, K1
+	VPGATHERDD   (BX)(Z8*4), K1, Z12
+	VPSLLD       $0x08, Z9, Z9
+	VPSRLD       $0x10, Z9, Z9
+	VPSRLD       $0x10, Z12, Z10
+	VPCMPD       $0x05, Z10, Z9, K1
+	VPSRLD       $0x08, Z12, K1, Z12
+	VPMOVDB      Z12, 48(AX)
+	ADDQ         $0x40, AX
+	ADDQ         $0x40, DX
+	SUBQ         $0x40, CX
+	JG           rows
+	VMOVDQU32    Y1, (SI)
+	VMOVDQU32    Y2, 32(SI)
+	VMOVDQU32    Y3, 64(SI)
+	VMOVDQU32    Y4, 96(SI)
+	VZEROUPPER
+	RET

@@ -25,8 +25,8 @@ func (n Network) MergeChains(outputs []int) (merged Network, mergedOutputs []int
 	for child := len(n) - 1; child >= 0; child-- {
 		for useCounts[child] > 0 && len(n[child].Parents) == 1 && useCounts[n[child].Parents[0]] == 1 {
 			parent := n[child].Parents[0]
-			variable, isSmall := mergeVariables(&n[parent], &n[child])
-			if !isSmall {
+			variable, isMerged := mergeVariables(&n[parent], &n[child])
+			if !isMerged {
 				break
 			}
 			n[child] = variable
@@ -50,8 +50,12 @@ func (n Network) MergeChains(outputs []int) (merged Network, mergedOutputs []int
 	return merged, renumber(outputs)
 }
 
-// mergeVariables returns the distribution of child given the parents of parent, unless it is too large.
-func mergeVariables(parent, child *Variable) (merged Variable, isSmall bool) {
+// mergeVariables returns the distribution of child given the parents of parent, unless it is too large
+// or one of them is a sum.
+func mergeVariables(parent, child *Variable) (merged Variable, isMerged bool) {
+	if len(parent.Summands) > 0 || len(child.Summands) > 0 {
+		return merged, false
+	}
 	merged = Variable{Parents: parent.Parents, ValueCount: child.ValueCount}
 	contextCount := len(parent.Table) / entrySize / parent.Width
 	if contextCount*child.Width*entrySize > maxMergedTableSize {

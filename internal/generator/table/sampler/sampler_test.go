@@ -49,7 +49,7 @@ func TestRowsAreIndependentDrawsOfTheNetwork(t *testing.T) {
 	}
 }
 
-func TestFastestKernelMatchesPortableKernel(t *testing.T) {
+func TestEveryKernelMatchesPortableKernel(t *testing.T) {
 	random := rand.New(rand.NewPCG(1, 2))
 	var network Network
 	for index, valueCount := range []int{256, 1, 3, 17, 2, 9, 255} {
@@ -69,11 +69,12 @@ func TestFastestKernelMatchesPortableKernel(t *testing.T) {
 	require.NoError(t, network.Validate())
 	fastest := drawValues
 	defer func() { drawValues = fastest }()
-	for _, rowCount := range []int{0, 1, 9, blockRowCount + 3} {
+	for _, rowCount := range []int{0, 1, 9, 64, 129, blockRowCount + 3} {
 		drawValues = drawValuesPortable
 		expected := sampleColumns(network, 2, rowCount)
-		drawValues = fastest
-		require.Equal(t, expected, sampleColumns(network, 2, rowCount))
+		for _, drawValues = range kernels {
+			require.Equal(t, expected, sampleColumns(network, 2, rowCount))
+		}
 	}
 }
 
