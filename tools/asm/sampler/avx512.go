@@ -33,10 +33,13 @@ func emitAVX512Kernel() {
 		VMOVDQU32(stateAddress.Offset(32*word), state[word])
 	}
 
+	staged := AllocLocal(4 * vectorCount * wideLaneCount)
 	loadTable(table, rowCount)
 	Label("rows")
+	var products [vectorCount]reg.VecVirtual
 	for vector, indexes := range sumWideParents(values) {
 		product := ZMM()
+		products[vector] = product
 		temporary := ZMM()
 		first := drawRandomAVX512(state)
 		VINSERTI64X4(Imm(1), drawRandomAVX512(state), first.AsZ(), product)
@@ -44,13 +47,19 @@ func emitAVX512Kernel() {
 		VPMULLD(width, product, product)
 		VPSRLD(Imm(24), product, temporary)
 		VPADDD(temporary, indexes, indexes)
-
+		VMOVDQU32(indexes, staged.Offset(4*wideLaneCount*vector))
+	}
+	Comment("Scalar loads replace each staged index by its entry. A gather instruction is slower.")
+	for row := range vectorCount * wideLaneCount {
+		index := GP64()
+		MOVL(staged.Offset(4*row), index.As32())
+		MOVL(Mem{Base: table, Index: index, Scale: 4}, index.As32())
+		MOVL(index.As32(), staged.Offset(4*row))
+	}
+	for vector, product := range products {
 		entries := ZMM()
-		mask := K()
-		VPXORD(indexes, indexes, entries)
-		KXNORW(reg.K0, reg.K0, mask)
-		VPGATHERDD(Mem{Base: table, Index: indexes, Scale: 4}, mask, entries)
-
+		temporary := ZMM()
+		VMOVDQU32(staged.Offset(4*wideLaneCount*vector), entries)
 		isAlias := K()
 		VPSLLD(Imm(8), product, product)
 		VPSRLD(Imm(16), product, product)

@@ -95,7 +95,7 @@ next_parent:
 
 // func drawValuesAVX512(output []byte, values []byte, parents [][2]uint32, table []byte, width uint32, state *[4][8]uint32)
 // Requires: AVX, AVX2, AVX512F, AVX512VL, CMOV
-TEXT ·drawValuesAVX512(SB), NOSPLIT, $0-112
+TEXT ·drawValuesAVX512(SB), NOSPLIT, $256-112
 	MOVQ         output_base+0(FP), AX
 	MOVQ         output_len+8(FP), CX
 	MOVQ         values_base+24(FP), DX
@@ -172,28 +172,10 @@ next_parent:
 	VPMULLD      Z0, Z9, Z9
 	VPSRLD       $0x18, Z9, Z10
 	VPADDD       Z10, Z5, Z5
-	VPXORD       Z5, Z5, Z12
-	KXNORW       K0, K0, K1
-	VPGATHERDD   (BX)(Z5*4), K1, Z12
-	VPSLLD       $0x08, Z9, Z9
-	VPSRLD       $0x10, Z9, Z9
-	VPSRLD       $0x10, Z12, Z10
-	VPCMPD       $0x05, Z10, Z9, K1
-	VPSRLD       $0x08, Z12, K1, Z12
-	VPMOVDB      Z12, (AX)
+	VMOVDQU32    Z5, (SP)
 	VPADDD       Y1, Y4, Y11
 	VPROLD       $0x07, Y11, Y11
 	VPADDD       Y1, Y11, Y11
-	VPSLLD       $0x09, Y2, Y9
-	VPXORD       Y1, Y3, Y3
-	VPXORD       Y2, Y4, Y4
-	VPXORD       Y3, Y2, Y2
-	VPXORD       Y4, Y1, Y1
-	VPXORD       Y9, Y3, Y3
-	VPROLD       $0x0b, Y4, Y4
-	VPADDD       Y1, Y4, Y9
-	VPROLD       $0x07, Y9, Y9
-	VPADDD       Y1, Y9, Y9
 	VPSLLD       $0x09, Y2, Y10
 	VPXORD       Y1, Y3, Y3
 	VPXORD       Y2, Y4, Y4
@@ -201,95 +183,303 @@ next_parent:
 	VPXORD       Y4, Y1, Y1
 	VPXORD       Y10, Y3, Y3
 	VPROLD       $0x0b, Y4, Y4
-	VINSERTI64X4 $0x01, Y9, Z11, Z9
-	VPSRLD       $0x08, Z9, Z9
-	VPMULLD      Z0, Z9, Z9
-	VPSRLD       $0x18, Z9, Z10
-	VPADDD       Z10, Z6, Z6
-	VPXORD       Z6, Z6, Z12
-	KXNORW       K0, K0, K1
-	VPGATHERDD   (BX)(Z6*4), K1, Z12
-	VPSLLD       $0x08, Z9, Z9
-	VPSRLD       $0x10, Z9, Z9
-	VPSRLD       $0x10, Z12, Z10
-	VPCMPD       $0x05, Z10, Z9, K1
-	VPSRLD       $0x08, Z12, K1, Z12
-	VPMOVDB      Z12, 16(AX)
+	VPADDD       Y1, Y4, Y10
+	VPROLD       $0x07, Y10, Y10
+	VPADDD       Y1, Y10, Y10
+	VPSLLD       $0x09, Y2, Y12
+	VPXORD       Y1, Y3, Y3
+	VPXORD       Y2, Y4, Y4
+	VPXORD       Y3, Y2, Y2
+	VPXORD       Y4, Y1, Y1
+	VPXORD       Y12, Y3, Y3
+	VPROLD       $0x0b, Y4, Y4
+	VINSERTI64X4 $0x01, Y10, Z11, Z10
+	VPSRLD       $0x08, Z10, Z10
+	VPMULLD      Z0, Z10, Z10
+	VPSRLD       $0x18, Z10, Z12
+	VPADDD       Z12, Z6, Z6
+	VMOVDQU32    Z6, 64(SP)
 	VPADDD       Y1, Y4, Y11
 	VPROLD       $0x07, Y11, Y11
 	VPADDD       Y1, Y11, Y11
-	VPSLLD       $0x09, Y2, Y9
+	VPSLLD       $0x09, Y2, Y12
 	VPXORD       Y1, Y3, Y3
 	VPXORD       Y2, Y4, Y4
 	VPXORD       Y3, Y2, Y2
 	VPXORD       Y4, Y1, Y1
-	VPXORD       Y9, Y3, Y3
+	VPXORD       Y12, Y3, Y3
 	VPROLD       $0x0b, Y4, Y4
-	VPADDD       Y1, Y4, Y9
-	VPROLD       $0x07, Y9, Y9
-	VPADDD       Y1, Y9, Y9
-	VPSLLD       $0x09, Y2, Y10
+	VPADDD       Y1, Y4, Y12
+	VPROLD       $0x07, Y12, Y12
+	VPADDD       Y1, Y12, Y12
+	VPSLLD       $0x09, Y2, Y13
 	VPXORD       Y1, Y3, Y3
 	VPXORD       Y2, Y4, Y4
 	VPXORD       Y3, Y2, Y2
 	VPXORD       Y4, Y1, Y1
-	VPXORD       Y10, Y3, Y3
+	VPXORD       Y13, Y3, Y3
 	VPROLD       $0x0b, Y4, Y4
-	VINSERTI64X4 $0x01, Y9, Z11, Z9
-	VPSRLD       $0x08, Z9, Z9
-	VPMULLD      Z0, Z9, Z9
-	VPSRLD       $0x18, Z9, Z10
-	VPADDD       Z10, Z7, Z7
-	VPXORD       Z7, Z7, Z12
-	KXNORW       K0, K0, K1
-	VPGATHERDD   (BX)(Z7*4), K1, Z12
-	VPSLLD       $0x08, Z9, Z9
-	VPSRLD       $0x10, Z9, Z9
-	VPSRLD       $0x10, Z12, Z10
-	VPCMPD       $0x05, Z10, Z9, K1
-	VPSRLD       $0x08, Z12, K1, Z12
-	VPMOVDB      Z12, 32(AX)
+	VINSERTI64X4 $0x01, Y12, Z11, Z12
+	VPSRLD       $0x08, Z12, Z12
+	VPMULLD      Z0, Z12, Z12
+	VPSRLD       $0x18, Z12, Z13
+	VPADDD       Z13, Z7, Z7
+	VMOVDQU32    Z7, 128(SP)
 	VPADDD       Y1, Y4, Y11
 	VPROLD       $0x07, Y11, Y11
 	VPADDD       Y1, Y11, Y11
-	VPSLLD       $0x09, Y2, Y9
+	VPSLLD       $0x09, Y2, Y13
 	VPXORD       Y1, Y3, Y3
 	VPXORD       Y2, Y4, Y4
 	VPXORD       Y3, Y2, Y2
 	VPXORD       Y4, Y1, Y1
-	VPXORD       Y9, Y3, Y3
+	VPXORD       Y13, Y3, Y3
 	VPROLD       $0x0b, Y4, Y4
-	VPADDD       Y1, Y4, Y9
-	VPROLD       $0x07, Y9, Y9
-	VPADDD       Y1, Y9, Y9
-	VPSLLD       $0x09, Y2, Y10
+	VPADDD       Y1, Y4, Y13
+	VPROLD       $0x07, Y13, Y13
+	VPADDD       Y1, Y13, Y13
+	VPSLLD       $0x09, Y2, Y14
 	VPXORD       Y1, Y3, Y3
 	VPXORD       Y2, Y4, Y4
 	VPXORD       Y3, Y2, Y2
 	VPXORD       Y4, Y1, Y1
-	VPXORD       Y10, Y3, Y3
+	VPXORD       Y14, Y3, Y3
 	VPROLD       $0x0b, Y4, Y4
-	VINSERTI64X4 $0x01, Y9, Z11, Z9
-	VPSRLD       $0x08, Z9, Z9
-	VPMULLD      Z0, Z9, Z9
-	VPSRLD       $0x18, Z9, Z10
-	VPADDD       Z10, Z8, Z8
-	VPXORD       Z8, Z8, Z12
-	KXNORW       K0, K0, K1
-	VPGATHERDD   (BX)(Z8*4), K1, Z12
-	VPSLLD       $0x08, Z9, Z9
-	VPSRLD       $0x10, Z9, Z9
-	VPSRLD       $0x10, Z12, Z10
-	VPCMPD       $0x05, Z10, Z9, K1
-	VPSRLD       $0x08, Z12, K1, Z12
-	VPMOVDB      Z12, 48(AX)
-	ADDQ         $0x40, AX
-	ADDQ         $0x40, DX
-	SUBQ         $0x40, CX
-	JG           rows
-	VMOVDQU32    Y1, (SI)
-	VMOVDQU32    Y2, 32(SI)
-	VMOVDQU32    Y3, 64(SI)
-	VMOVDQU32    Y4, 96(SI)
+	VINSERTI64X4 $0x01, Y13, Z11, Z13
+	VPSRLD       $0x08, Z13, Z13
+	VPMULLD      Z0, Z13, Z13
+	VPSRLD       $0x18, Z13, Z14
+	VPADDD       Z14, Z8, Z8
+	VMOVDQU32    Z8, 192(SP)
+
+	// Scalar loads replace each staged index by its entry. A gather instruction is slower.
+	MOVL      (SP), DI
+	MOVL      (BX)(DI*4), DI
+	MOVL      DI, (SP)
+	MOVL      4(SP), DI
+	MOVL      (BX)(DI*4), DI
+	MOVL      DI, 4(SP)
+	MOVL      8(SP), DI
+	MOVL      (BX)(DI*4), DI
+	MOVL      DI, 8(SP)
+	MOVL      12(SP), DI
+	MOVL      (BX)(DI*4), DI
+	MOVL      DI, 12(SP)
+	MOVL      16(SP), DI
+	MOVL      (BX)(DI*4), DI
+	MOVL      DI, 16(SP)
+	MOVL      20(SP), DI
+	MOVL      (BX)(DI*4), DI
+	MOVL      DI, 20(SP)
+	MOVL      24(SP), DI
+	MOVL      (BX)(DI*4), DI
+	MOVL      DI, 24(SP)
+	MOVL      28(SP), DI
+	MOVL      (BX)(DI*4), DI
+	MOVL      DI, 28(SP)
+	MOVL      32(SP), DI
+	MOVL      (BX)(DI*4), DI
+	MOVL      DI, 32(SP)
+	MOVL      36(SP), DI
+	MOVL      (BX)(DI*4), DI
+	MOVL      DI, 36(SP)
+	MOVL      40(SP), DI
+	MOVL      (BX)(DI*4), DI
+	MOVL      DI, 40(SP)
+	MOVL      44(SP), DI
+	MOVL      (BX)(DI*4), DI
+	MOVL      DI, 44(SP)
+	MOVL      48(SP), DI
+	MOVL      (BX)(DI*4), DI
+	MOVL      DI, 48(SP)
+	MOVL      52(SP), DI
+	MOVL      (BX)(DI*4), DI
+	MOVL      DI, 52(SP)
+	MOVL      56(SP), DI
+	MOVL      (BX)(DI*4), DI
+	MOVL      DI, 56(SP)
+	MOVL      60(SP), DI
+	MOVL      (BX)(DI*4), DI
+	MOVL      DI, 60(SP)
+	MOVL      64(SP), DI
+	MOVL      (BX)(DI*4), DI
+	MOVL      DI, 64(SP)
+	MOVL      68(SP), DI
+	MOVL      (BX)(DI*4), DI
+	MOVL      DI, 68(SP)
+	MOVL      72(SP), DI
+	MOVL      (BX)(DI*4), DI
+	MOVL      DI, 72(SP)
+	MOVL      76(SP), DI
+	MOVL      (BX)(DI*4), DI
+	MOVL      DI, 76(SP)
+	MOVL      80(SP), DI
+	MOVL      (BX)(DI*4), DI
+	MOVL      DI, 80(SP)
+	MOVL      84(SP), DI
+	MOVL      (BX)(DI*4), DI
+	MOVL      DI, 84(SP)
+	MOVL      88(SP), DI
+	MOVL      (BX)(DI*4), DI
+	MOVL      DI, 88(SP)
+	MOVL      92(SP), DI
+	MOVL      (BX)(DI*4), DI
+	MOVL      DI, 92(SP)
+	MOVL      96(SP), DI
+	MOVL      (BX)(DI*4), DI
+	MOVL      DI, 96(SP)
+	MOVL      100(SP), DI
+	MOVL      (BX)(DI*4), DI
+	MOVL      DI, 100(SP)
+	MOVL      104(SP), DI
+	MOVL      (BX)(DI*4), DI
+	MOVL      DI, 104(SP)
+	MOVL      108(SP), DI
+	MOVL      (BX)(DI*4), DI
+	MOVL      DI, 108(SP)
+	MOVL      112(SP), DI
+	MOVL      (BX)(DI*4), DI
+	MOVL      DI, 112(SP)
+	MOVL      116(SP), DI
+	MOVL      (BX)(DI*4), DI
+	MOVL      DI, 116(SP)
+	MOVL      120(SP), DI
+	MOVL      (BX)(DI*4), DI
+	MOVL      DI, 120(SP)
+	MOVL      124(SP), DI
+	MOVL      (BX)(DI*4), DI
+	MOVL      DI, 124(SP)
+	MOVL      128(SP), DI
+	MOVL      (BX)(DI*4), DI
+	MOVL      DI, 128(SP)
+	MOVL      132(SP), DI
+	MOVL      (BX)(DI*4), DI
+	MOVL      DI, 132(SP)
+	MOVL      136(SP), DI
+	MOVL      (BX)(DI*4), DI
+	MOVL      DI, 136(SP)
+	MOVL      140(SP), DI
+	MOVL      (BX)(DI*4), DI
+	MOVL      DI, 140(SP)
+	MOVL      144(SP), DI
+	MOVL      (BX)(DI*4), DI
+	MOVL      DI, 144(SP)
+	MOVL      148(SP), DI
+	MOVL      (BX)(DI*4), DI
+	MOVL      DI, 148(SP)
+	MOVL      152(SP), DI
+	MOVL      (BX)(DI*4), DI
+	MOVL      DI, 152(SP)
+	MOVL      156(SP), DI
+	MOVL      (BX)(DI*4), DI
+	MOVL      DI, 156(SP)
+	MOVL      160(SP), DI
+	MOVL      (BX)(DI*4), DI
+	MOVL      DI, 160(SP)
+	MOVL      164(SP), DI
+	MOVL      (BX)(DI*4), DI
+	MOVL      DI, 164(SP)
+	MOVL      168(SP), DI
+	MOVL      (BX)(DI*4), DI
+	MOVL      DI, 168(SP)
+	MOVL      172(SP), DI
+	MOVL      (BX)(DI*4), DI
+	MOVL      DI, 172(SP)
+	MOVL      176(SP), DI
+	MOVL      (BX)(DI*4), DI
+	MOVL      DI, 176(SP)
+	MOVL      180(SP), DI
+	MOVL      (BX)(DI*4), DI
+	MOVL      DI, 180(SP)
+	MOVL      184(SP), DI
+	MOVL      (BX)(DI*4), DI
+	MOVL      DI, 184(SP)
+	MOVL      188(SP), DI
+	MOVL      (BX)(DI*4), DI
+	MOVL      DI, 188(SP)
+	MOVL      192(SP), DI
+	MOVL      (BX)(DI*4), DI
+	MOVL      DI, 192(SP)
+	MOVL      196(SP), DI
+	MOVL      (BX)(DI*4), DI
+	MOVL      DI, 196(SP)
+	MOVL      200(SP), DI
+	MOVL      (BX)(DI*4), DI
+	MOVL      DI, 200(SP)
+	MOVL      204(SP), DI
+	MOVL      (BX)(DI*4), DI
+	MOVL      DI, 204(SP)
+	MOVL      208(SP), DI
+	MOVL      (BX)(DI*4), DI
+	MOVL      DI, 208(SP)
+	MOVL      212(SP), DI
+	MOVL      (BX)(DI*4), DI
+	MOVL      DI, 212(SP)
+	MOVL      216(SP), DI
+	MOVL      (BX)(DI*4), DI
+	MOVL      DI, 216(SP)
+	MOVL      220(SP), DI
+	MOVL      (BX)(DI*4), DI
+	MOVL      DI, 220(SP)
+	MOVL      224(SP), DI
+	MOVL      (BX)(DI*4), DI
+	MOVL      DI, 224(SP)
+	MOVL      228(SP), DI
+	MOVL      (BX)(DI*4), DI
+	MOVL      DI, 228(SP)
+	MOVL      232(SP), DI
+	MOVL      (BX)(DI*4), DI
+	MOVL      DI, 232(SP)
+	MOVL      236(SP), DI
+	MOVL      (BX)(DI*4), DI
+	MOVL      DI, 236(SP)
+	MOVL      240(SP), DI
+	MOVL      (BX)(DI*4), DI
+	MOVL      DI, 240(SP)
+	MOVL      244(SP), DI
+	MOVL      (BX)(DI*4), DI
+	MOVL      DI, 244(SP)
+	MOVL      248(SP), DI
+	MOVL      (BX)(DI*4), DI
+	MOVL      DI, 248(SP)
+	MOVL      252(SP), DI
+	MOVL      (BX)(DI*4), DI
+	MOVL      DI, 252(SP)
+	VMOVDQU32 (SP), Z14
+	VPSLLD    $0x08, Z9, Z9
+	VPSRLD    $0x10, Z9, Z9
+	VPSRLD    $0x10, Z14, Z15
+	VPCMPD    $0x05, Z15, Z9, K1
+	VPSRLD    $0x08, Z14, K1, Z14
+	VPMOVDB   Z14, (AX)
+	VMOVDQU32 64(SP), Z9
+	VPSLLD    $0x08, Z10, Z10
+	VPSRLD    $0x10, Z10, Z10
+	VPSRLD    $0x10, Z9, Z14
+	VPCMPD    $0x05, Z14, Z10, K1
+	VPSRLD    $0x08, Z9, K1, Z9
+	VPMOVDB   Z9, 16(AX)
+	VMOVDQU32 128(SP), Z9
+	VPSLLD    $0x08, Z12, Z12
+	VPSRLD    $0x10, Z12, Z12
+	VPSRLD    $0x10, Z9, Z10
+	VPCMPD    $0x05, Z10, Z12, K1
+	VPSRLD    $0x08, Z9, K1, Z9
+	VPMOVDB   Z9, 32(AX)
+	VMOVDQU32 192(SP), Z9
+	VPSLLD    $0x08, Z13, Z13
+	VPSRLD    $0x10, Z13, Z13
+	VPSRLD    $0x10, Z9, Z10
+	VPCMPD    $0x05, Z10, Z13, K1
+	VPSRLD    $0x08, Z9, K1, Z9
+	VPMOVDB   Z9, 48(AX)
+	ADDQ      $0x40, AX
+	ADDQ      $0x40, DX
+	SUBQ      $0x40, CX
+	JG        rows
+	VMOVDQU32 Y1, (SI)
+	VMOVDQU32 Y2, 32(SI)
+	VMOVDQU32 Y3, 64(SI)
+	VMOVDQU32 Y4, 96(SI)
 	VZEROUPPER
 	RET
