@@ -138,7 +138,7 @@ func computeWhitening(moments []float64, information, sigma float64) []float64 {
 	}
 	ridge := findRidge(func(ridge float64) float64 {
 		count := countDegreesOfFreedom(ridge)
-		return math.Sqrt(count/information + math.Pow(sigma*count/information, 2))
+		return math.Hypot(math.Sqrt(count/information), sigma*count/information)
 	}, maxLogitNoise)
 	whitening := make([]float64, len(moments))
 	for feature, moment := range moments {

@@ -8,6 +8,7 @@ import (
 	"gonum.org/v1/gonum/floats"
 	"gonum.org/v1/gonum/stat/distuv"
 
+	"cirrus.example/cirrus/internal/generator/table/codesum"
 	"cirrus.example/cirrus/internal/linalg"
 	"cirrus.example/cirrus/internal/schema"
 )
@@ -68,6 +69,24 @@ func newFeatureSet(tableSchema *schema.Schema, shares [][]float64, isFixed func(
 	}
 	s.features = append(s.features, fixedFeatures[:min(len(fixedFeatures), maxFeatureCount-len(s.features))]...)
 	return s
+}
+
+// chooseFeatures leaves the most rarely measured numbers fixed, if that saves a nearly empty block of
+// codesum. A block costs a pass over the rows, however few of its lanes are used.
+func chooseFeatures(tableSchema *schema.Schema, shares [][]float64, synthetic [][]byte) *featureSet {
+	const maxSurplusCount = 4
+	s := newFeatureSet(tableSchema, shares, func(column int) bool { return isDetermined(tableSchema, synthetic, column) })
+	surplusCount := len(s.scores) % codesum.BlockWidth
+	if len(s.scores) < codesum.BlockWidth || surplusCount > maxSurplusCount {
+		return s
+	}
+	var moved []int
+	for _, f := range s.features[:len(s.scores)] {
+		moved = append(moved, f.column)
+	}
+	getMissingShare := func(column int) float64 { return shares[column][len(shares[column])-1] }
+	slices.SortStableFunc(moved, func(a, b int) int { return cmp.Compare(getMissingShare(b), getMissingShare(a)) })
+	return newFeatureSet(tableSchema, shares, func(column int) bool { return !slices.Contains(moved[surplusCount:], column) })
 }
 
 // isDetermined reports whether some other column's code gives the exact level of most present values.

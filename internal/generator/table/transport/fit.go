@@ -29,14 +29,14 @@ func ChooseShare(tableSchema *schema.Schema, shares [][]float64, signalToNoise f
 	if len(s.scores) < minShiftCount || noise/math.Sqrt(maxShare) > maxNoise {
 		return 0
 	}
-	return min(max(math.Pow(noise/targetNoise, 2), maxShare/100), maxShare)
+	return min(max(noise*noise/(targetNoise*targetNoise), maxShare/100), maxShare)
 }
 
 // Fit spends share of accountant on one scatter matrix of data, and returns the map that moves
 // synthetic rows to it. The features, and so each real row's vector, depend on synthetic alone.
 func Fit(data *dataset.Dataset, synthetic [][]byte, accountant *dp.Accountant, share float64) *Map {
 	shares := labelmodel.CountShares(data.Schema, synthetic)
-	s := newFeatureSet(data.Schema, shares, func(column int) bool { return isDetermined(data.Schema, synthetic, column) })
+	s := chooseFeatures(data.Schema, shares, synthetic)
 	clipNorm := math.Sqrt(s.chooseSquaredClipNorm(shares))
 	source := moments.Source{
 		Groups: [][]uint32{dp.SelectRows(data)}, RowBound: data.Schema.RowBound(), Dimension: len(s.features),
