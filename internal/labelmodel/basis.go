@@ -62,7 +62,12 @@ func NewBasis(tableSchema *schema.Schema, shares [][]float64, categorySD float64
 	for index := range b.Columns {
 		column := Column{Shares: shares[index]}
 		if index != b.LabelIndex {
-			column = newColumn(shares[index], tableSchema.Columns[index].IsNumeric(), categorySD, maxInputCount/len(shares))
+			column = newColumn(
+				shares[index],
+				tableSchema.Columns[index].IsNumeric(),
+				categorySD,
+				maxInputCount/len(shares),
+			)
 		}
 		column.CellOffset = b.CellCount
 		column.InputOffset = b.InputCount

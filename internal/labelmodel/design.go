@@ -80,7 +80,10 @@ func (d *Design) addBlock(block Block, columns [][]byte, rowWeights []float32) {
 			features := chunk.Row(row)
 			features[0] = interceptSD
 			for _, column := range block.Columns {
-				copy(features[d.getFeatureOffset(column)-block.Start:], d.features[column].Row(int(columns[column][start+row])))
+				copy(
+					features[d.getFeatureOffset(column)-block.Start:],
+					d.features[column].Row(int(columns[column][start+row])),
+				)
 			}
 			linalg.Scale(features, float32(math.Sqrt(float64(rowWeights[start+row]))))
 		}
@@ -158,7 +161,10 @@ func (d *Design) ConvertWeights(offset float64, weights []float64) Coefficients 
 		Pairs:     make([]float64, 0, d.Basis.PairCount),
 	}
 	for index, column := range d.Basis.Columns {
-		copy(column.SliceCells(coefficients.Cells), multiplyVector(column.priorFactor, unrotated[d.getFeatureOffset(index):]))
+		copy(
+			column.SliceCells(coefficients.Cells),
+			multiplyVector(column.priorFactor, unrotated[d.getFeatureOffset(index):]),
+		)
 	}
 	projected := linalg.NewMatrix(d.projection.RowCount, d.projection.ColumnCount)
 	matrix := linalg.NewMatrix(d.Basis.InputCount, d.Basis.InputCount)
@@ -181,7 +187,10 @@ func (d *Design) ConvertMainEffects(coefficients Coefficients) []float64 {
 	for index, column := range d.Basis.Columns {
 		if index != d.Basis.LabelIndex {
 			ones := slices.Repeat([]float64{1}, column.CellCount)
-			copy(unrotated[d.getFeatureOffset(index):], solveLeastSquares(column.priorFactor, ones, column.SliceCells(coefficients.Cells)))
+			copy(
+				unrotated[d.getFeatureOffset(index):],
+				solveLeastSquares(column.priorFactor, ones, column.SliceCells(coefficients.Cells)),
+			)
 		}
 	}
 	weights := make([]float64, len(d.Moments))
@@ -205,7 +214,9 @@ func (d *Design) addOwnProducts(coefficients *Coefficients, matrix linalg.Matrix
 		for code := range effects {
 			inputs := column.Inputs.Row(code)
 			for index, input := range inputs {
-				effects[code] += float64(input * linalg.Dot(inputs, matrix.Row(column.InputOffset + index)[column.InputOffset:]))
+				effects[code] += float64(
+					input * linalg.Dot(inputs, matrix.Row(column.InputOffset + index)[column.InputOffset:]),
+				)
 			}
 		}
 		column.addEffects(coefficients, effects)

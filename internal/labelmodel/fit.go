@@ -34,7 +34,11 @@ type FitOptions struct {
 func (b *Basis) Fit(columns [][]byte, options FitOptions) []Coefficients {
 	sample, sampleCounts, classCounts := b.sampleControls(columns)
 	rowWeights := slices.Repeat([]float32{1}, len(sample[0]))
-	r := &regression{ridge: options.Ridge, offsets: b.ComputeLogOdds(sampleCounts), weights: make([][]float64, b.LogitCount)}
+	r := &regression{
+		ridge:   options.Ridge,
+		offsets: b.ComputeLogOdds(sampleCounts),
+		weights: make([][]float64, b.LogitCount),
+	}
 	design := b.NewDesign(sample, rowWeights)
 	logits := r.fitWeights(design, sample)
 	if options.ScoreCount > 0 {
@@ -142,7 +146,12 @@ func (r *regression) fitWeights(design *Design, columns [][]byte) []Coefficients
 
 // evaluateLoss is the negative log posterior, as an lbfgs.Objective. buffers has a row's worth of
 // scratch memory for each logit.
-func (r *regression) evaluateLoss(design *Design, rows Rows, buffers [][]float32, point, gradient, preconditioner []float64) float64 {
+func (r *regression) evaluateLoss(
+	design *Design,
+	rows Rows,
+	buffers [][]float32,
+	point, gradient, preconditioner []float64,
+) float64 {
 	featureCount := len(design.Moments)
 	labels := rows.Columns[design.Basis.LabelIndex]
 	firstClass := design.Basis.ClassCount - len(buffers)

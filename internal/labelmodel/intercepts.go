@@ -36,7 +36,9 @@ func FitInterceptShifts(logits []int32, prevalences []float64) []int32 {
 		computeGap := func(class int) float64 { return math.Log(max(prevalences[class], 1e-9) / max(masses[class], 1e-9)) }
 		largestStep := int32(0)
 		for class, shift := range shifts {
-			shifts[class] = int32(quantizeValue(float64(shift) + (computeGap(class)-computeGap(reference))*softlabel.LogitUnit))
+			shifts[class] = int32(
+				quantizeValue(float64(shift) + (computeGap(class)-computeGap(reference))*softlabel.LogitUnit),
+			)
 			step := shifts[class] - shift
 			for offset := class; offset < len(logits); offset += classCount {
 				logits[offset] += step

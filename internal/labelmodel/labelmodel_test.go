@@ -120,7 +120,12 @@ func TestStoredModelMatchesCoefficients(t *testing.T) {
 	predicted := model.ComputeLogits(rows.Columns)
 	for row := range rows.RowCount {
 		require.Zero(t, predicted[2*row])
-		require.InDelta(t, computeFloatLogit(basis, logits[0], rows.Columns, row), float64(predicted[2*row+1])/softlabel.LogitUnit, 0.04)
+		require.InDelta(
+			t,
+			computeFloatLogit(basis, logits[0], rows.Columns, row),
+			float64(predicted[2*row+1])/softlabel.LogitUnit,
+			0.04,
+		)
 	}
 }
 
@@ -154,7 +159,11 @@ func TestPairTermEqualsIntegerArithmetic(t *testing.T) {
 		for input, product := range products {
 			sum += inputs[input] * int64(math.RoundToEven(math.Ldexp(float64(product), -shift)))
 		}
-		require.Equal(t, sum<<shift*softlabel.LogitUnit/(InputUnit*InputUnit<<logit.PairExponent), int64(predicted[2*row+1]))
+		require.Equal(
+			t,
+			sum<<shift*softlabel.LogitUnit/(InputUnit*InputUnit<<logit.PairExponent),
+			int64(predicted[2*row+1]),
+		)
 	}
 }
 
@@ -179,7 +188,11 @@ func TestFitIsFiniteOnExtremeBatches(t *testing.T) {
 	for range 12 {
 		tableSchema := batchtest.DrawSchema(random, schema.KindTable, 4)
 		rows := batchtest.DrawBatch(random, tableSchema, batchtest.ChooseValue(random, 1, 70, 500))
-		basis := NewBasis(tableSchema, CountShares(tableSchema, batchtest.DrawBatch(random, tableSchema, 100).Columns), 1.5)
+		basis := NewBasis(
+			tableSchema,
+			CountShares(tableSchema, batchtest.DrawBatch(random, tableSchema, 100).Columns),
+			1.5,
+		)
 		logits := basis.Fit(rows.Columns, voteOptions)
 		for _, logit := range logits {
 			for _, value := range append(append(logit.Cells, logit.Pairs...), logit.Intercept) {

@@ -47,7 +47,10 @@ func (b *Basis) Compile(logits []Coefficients) *Model {
 	for _, coefficients := range logits {
 		logit := Logit{Intercept: quantizeValue(coefficients.Intercept * softlabel.LogitUnit)}
 		for _, column := range b.Columns {
-			logit.Codes = append(logit.Codes, quantizeValues(column.ComputeCodeLogits(coefficients.Cells), softlabel.LogitUnit))
+			logit.Codes = append(
+				logit.Codes,
+				quantizeValues(column.ComputeCodeLogits(coefficients.Cells), softlabel.LogitUnit),
+			)
 		}
 		logit.Pairs, logit.PairExponent = m.quantizePairs(coefficients.Pairs)
 		m.Logits = append(m.Logits, logit)
@@ -148,7 +151,12 @@ func (m *Model) validateLogit(tableSchema *schema.Schema, logit *Logit, pairCoun
 	}
 	for column, codes := range logit.Codes {
 		if len(codes) != countCodes(tableSchema, column) {
-			return fmt.Errorf("column %d has %d codes; expected %d", column, len(codes), countCodes(tableSchema, column))
+			return fmt.Errorf(
+				"column %d has %d codes; expected %d",
+				column,
+				len(codes),
+				countCodes(tableSchema, column),
+			)
 		}
 	}
 	if len(logit.Pairs) == 0 {

@@ -12,7 +12,13 @@ import (
 
 // AddPairs returns a copy of a design of main effects with at most scoreCount scores. Each pair weight
 // has the prior standard deviation pairSD. mainEffects is a fit without pairs.
-func (d *Design) AddPairs(columns [][]byte, rowWeights []float32, mainEffects []Coefficients, scoreCount int, pairSD float64) *Design {
+func (d *Design) AddPairs(
+	columns [][]byte,
+	rowWeights []float32,
+	mainEffects []Coefficients,
+	scoreCount int,
+	pairSD float64,
+) *Design {
 	rowWeights = normalizeWeights(rowWeights)
 	columns = SliceColumns(columns, 0, len(rowWeights))
 	extended := *d

@@ -33,7 +33,12 @@ func trainLogistic(tableSchema *schema.Schema, sets []Examples, seed uint64) *lo
 			addresses = append(addresses, rowAddress{uint32(index), row})
 		}
 	}
-	rand.New(rand.NewPCG(seed, 0)).Shuffle(len(addresses), func(a, b int) { addresses[a], addresses[b] = addresses[b], addresses[a] })
+	rand.New(
+		rand.NewPCG(seed, 0),
+	).Shuffle(
+		len(addresses),
+		func(a, b int) { addresses[a], addresses[b] = addresses[b], addresses[a] },
+	)
 	representative := gatherRows(sets, addresses[:min(len(addresses), interceptRowCount)])
 	basis := labelmodel.NewBasis(tableSchema, labelmodel.CountShares(tableSchema, representative), categorySD)
 
@@ -67,5 +72,8 @@ func gatherRows(sets []Examples, addresses []rowAddress) [][]byte {
 }
 
 func (l *logistic) predictProbabilities(test Examples) []float32 {
-	return softlabel.ComputeProbabilities(l.model.ComputeLogits(labelmodel.SelectRows(test.Columns, test.Rows)), l.classCount)
+	return softlabel.ComputeProbabilities(
+		l.model.ComputeLogits(labelmodel.SelectRows(test.Columns, test.Rows)),
+		l.classCount,
+	)
 }

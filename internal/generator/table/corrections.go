@@ -70,14 +70,22 @@ func (f *fitter) fitCorrections(input labelfit.Input, transportShare float64) (f
 	m := f.model
 	network := newGenerator(f.schema, m)
 	input.RowCount = m.rowCount
-	input.Synthetic = network.Sample([32]byte{}, int(min(max(2*m.rowCount, calibrationRowCount), maxSyntheticRowCount))).Columns
+	input.Synthetic = network.Sample(
+		[32]byte{},
+		int(min(max(2*m.rowCount, calibrationRowCount), maxSyntheticRowCount)),
+	).Columns
 	if f.isLabelSharp(labelmodel.SliceColumns(input.Synthetic, 0, calibrationRowCount)) {
 		f.measureLabelMarginals(f.accountant.RemainingShare())
 		m.fitParameters(f.plan.finalIterationCount)
 		return corrections{}
 	}
 	if transportShare > 0 {
-		fitted.transport = transport.Fit(input.Data, network.Sample([32]byte{2}, transportRowCount).Columns, f.accountant, transportShare)
+		fitted.transport = transport.Fit(
+			input.Data,
+			network.Sample([32]byte{2}, transportRowCount).Columns,
+			f.accountant,
+			transportShare,
+		)
 		fitted.transport.MoveRows(input.Synthetic)
 	}
 	fitted.labelModel = labelfit.Fit(input, f.accountant.Split("label model", f.accountant.RemainingShare()))
@@ -88,7 +96,8 @@ func (f *fitter) isLabelSharp(synthetic [][]byte) bool {
 	m := f.model
 	maxLoss := maxLossRatio * m.computeLabelLoss(synthetic)
 	// The entropy is the loss of a constant model, so it spares most weak labels a fit.
-	return stat.Entropy(m.domain[m.labelIndex].base) > maxLoss && labelfit.ComputeBestLoss(f.schema, synthetic, m.rowCount) > maxLoss
+	return stat.Entropy(m.domain[m.labelIndex].base) > maxLoss &&
+		labelfit.ComputeBestLoss(f.schema, synthetic, m.rowCount) > maxLoss
 }
 
 // computeLabelLoss returns the mean log loss of the network's own label probabilities on its samples.

@@ -61,7 +61,11 @@ func TestLabelModelRecoversTrueLogits(t *testing.T) {
 		cryptotest.SetGlobalRandom(t, 1)
 		classCount := setting.classCount
 		tableSchema := newRiskSchema(classCount, setting.rowBound)
-		data := buildDataset(tableSchema, 100_000, func(random *rand.Rand) []byte { return drawRiskRow(random, classCount) })
+		data := buildDataset(
+			tableSchema,
+			100_000,
+			func(random *rand.Rand) []byte { return drawRiskRow(random, classCount) },
+		)
 		fitted, err := Load(tableSchema, fitGenerator(t, data, 2*float64(setting.rowBound)).Marshal())
 		require.NoError(t, err)
 		require.NotNil(t, fitted.stored.LabelModel)
@@ -73,7 +77,12 @@ func TestLabelModelRecoversTrueLogits(t *testing.T) {
 			for column, codes := range data.Columns {
 				cells[column] = codes[row]
 			}
-			logitError := float64(logits[row*classCount+1]-logits[row*classCount])/softlabel.LogitUnit - computeRiskLogit(cells, 1)
+			logitError := float64(
+				logits[row*classCount+1]-logits[row*classCount],
+			)/softlabel.LogitUnit - computeRiskLogit(
+				cells,
+				1,
+			)
 			squaredError += logitError * logitError
 			flagError += float64(cells[1]) * logitError
 			flagCount += float64(cells[1])
@@ -84,7 +93,14 @@ func TestLabelModelRecoversTrueLogits(t *testing.T) {
 		rowCount := float64(data.RowCount())
 		require.Less(t, math.Sqrt(squaredError/rowCount), 0.25, "%+v", setting)
 		require.InDelta(t, 0, flagError/flagCount, 0.3, "%+v", setting)
-		require.InDelta(t, caseCount/rowCount, computeFrequency(fitted.Sample([32]byte{}, 100_000), 0, 1), 0.006, "%+v", setting)
+		require.InDelta(
+			t,
+			caseCount/rowCount,
+			computeFrequency(fitted.Sample([32]byte{}, 100_000), 0, 1),
+			0.006,
+			"%+v",
+			setting,
+		)
 	}
 }
 
@@ -103,7 +119,11 @@ func TestNetworkKeepsWeakAndSharpLabels(t *testing.T) {
 func TestCorrectedGeneratorIsRepeatableAndContainsCorruption(t *testing.T) {
 	cryptotest.SetGlobalRandom(t, 1)
 	tableSchema := newRiskSchema(2, 1)
-	fitted := fitGenerator(t, buildDataset(tableSchema, 40_000, func(random *rand.Rand) []byte { return drawRiskRow(random, 2) }), 1)
+	fitted := fitGenerator(
+		t,
+		buildDataset(tableSchema, 40_000, func(random *rand.Rand) []byte { return drawRiskRow(random, 2) }),
+		1,
+	)
 	require.NotNil(t, fitted.stored.Transport)
 	require.NotEmpty(t, fitted.stored.LabelModel.PositiveCounts)
 	encoded := fitted.Marshal()

@@ -49,8 +49,12 @@ func judgeGenerator(data *dataset.Dataset, sample *batch.Batch, content *page) V
 	label := data.Schema.LabelIndex()
 	distance := compareColumn(&data.Schema.Columns[label], data.Labels(), sample.Labels()).Distance
 	if distance > maxClassDistance {
-		v.addWarning("The shares of the classes are far from the real ones: their distance is %.2f; expected at most %.2f. %s",
-			distance, maxClassDistance, noiseAdvice)
+		v.addWarning(
+			"The shares of the classes are far from the real ones: their distance is %.2f; expected at most %.2f. %s",
+			distance,
+			maxClassDistance,
+			noiseAdvice,
+		)
 	}
 	return v
 }
@@ -63,18 +67,29 @@ func (v *Verdict) judgeLabelSignal(data *dataset.Dataset, sample *batch.Batch) {
 	options := learner.CompareOptions{FoldCount: foldCount, SkipCombined: true}
 	comparison, err := learner.Compare(limitPatients(data), []learner.Examples{{Columns: sample.Columns}}, options)
 	if err != nil {
-		v.addWarning("Fewer than %d real rows are outside the largest class, so the generator cannot have learned the label. "+
-			"Check the label's mapping with 'cirrus site check'.", learner.MinMinorityRowCount)
+		v.addWarning(
+			"Fewer than %d real rows are outside the largest class, so the generator cannot have learned the label. "+
+				"Check the label's mapping with 'cirrus site check'.",
+			learner.MinMinorityRowCount,
+		)
 		return
 	}
 	v.Signal = &comparison
 	switch {
 	case comparison.OwnSignal.Low <= 0:
-		v.addWarning("The real rows do not predict their own label (AUC %.2f; chance is 0.50), so the synthetic rows cannot. "+
-			"Check that the label is mapped and joined to the right patients.", comparison.Own.AUC)
+		v.addWarning(
+			"The real rows do not predict their own label (AUC %.2f; chance is 0.50), so the synthetic rows cannot. "+
+				"Check that the label is mapped and joined to the right patients.",
+			comparison.Own.AUC,
+		)
 	case comparison.Synthetic.AUC-0.5 < minSignalShare*comparison.OwnSignal.Value:
-		v.addWarning("The synthetic rows have little or no label signal: a model trained on them has AUC %.2f on the real rows, "+
-			"against %.2f from the real rows and 0.50 by chance. %s", comparison.Synthetic.AUC, comparison.Own.AUC, noiseAdvice)
+		v.addWarning(
+			"The synthetic rows have little or no label signal: a model trained on them has AUC %.2f on the real rows, "+
+				"against %.2f from the real rows and 0.50 by chance. %s",
+			comparison.Synthetic.AUC,
+			comparison.Own.AUC,
+			noiseAdvice,
+		)
 	}
 }
 
@@ -110,12 +125,20 @@ func (v *Verdict) judgeScans(data *dataset.Dataset, sample *batch.Batch) {
 		variance += weight * schema.ImageSize
 	}
 	if variance == 0 {
-		v.addWarning("No class has %d real scans, which is too few for a private generator. Train on more patients.", rareRowCount)
+		v.addWarning(
+			"No class has %d real scans, which is too few for a private generator. Train on more patients.",
+			rareRowCount,
+		)
 		return
 	}
 	v.ScanError = math.Sqrt(squaredError / variance)
 	if v.ScanError > maxMeanScanError {
-		v.addWarning("The synthetic scans are mostly noise: the error of their mean is %.2f times the spread of the real scans; "+
-			"expected at most %.2f. %s", v.ScanError, maxMeanScanError, noiseAdvice)
+		v.addWarning(
+			"The synthetic scans are mostly noise: the error of their mean is %.2f times the spread of the real scans; "+
+				"expected at most %.2f. %s",
+			v.ScanError,
+			maxMeanScanError,
+			noiseAdvice,
+		)
 	}
 }

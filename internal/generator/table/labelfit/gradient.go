@@ -41,7 +41,13 @@ type privateRows struct {
 }
 
 // newPrivateRows takes the public bound maxPriority on a row's weight, in full rows.
-func newPrivateRows(columns [][]byte, weights *dp.Weights, maxPriority int, features *integerFeatures, clipNorm float64) *privateRows {
+func newPrivateRows(
+	columns [][]byte,
+	weights *dp.Weights,
+	maxPriority int,
+	features *integerFeatures,
+	clipNorm float64,
+) *privateRows {
 	p := &privateRows{
 		columns: columns, weights: weights, features: features, clipNorm: clipNorm,
 		norms:        make([]float32, len(weights.Values())),
@@ -87,7 +93,11 @@ func (p *privateRows) computeSigmas(accountant *dp.Accountant) []float64 {
 }
 
 // releaseGradient returns the noisy gradient at predictors, logit by logit, in the design's units.
-func (p *privateRows) releaseGradient(accountant *dp.Accountant, predictors []*labelmodel.Predictor, share float64) []float64 {
+func (p *privateRows) releaseGradient(
+	accountant *dp.Accountant,
+	predictors []*labelmodel.Predictor,
+	share float64,
+) []float64 {
 	gradient := accountant.ReleaseVector("label gradient", p.sumGradient(predictors), p.getSensitivity(), share).Values
 	for index := range gradient {
 		gradient[index] /= p.features.scales[index%len(p.features.scales)] * p.residualUnit
@@ -116,7 +126,10 @@ func (p *privateRows) sumSlices(predictors []*labelmodel.Predictor, starts []int
 	sums := make([]residualSums, len(predictors))
 	residuals := make([][]float32, len(predictors))
 	for index := range sums {
-		sums[index] = residualSums{byCode: make([][256]int64, len(p.columns)), byPair: make([]int64, len(p.features.pairFactors))}
+		sums[index] = residualSums{
+			byCode: make([][256]int64, len(p.columns)),
+			byPair: make([]int64, len(p.features.pairFactors)),
+		}
 		residuals[index] = make([]float32, sliceSize)
 	}
 	for _, start := range starts {

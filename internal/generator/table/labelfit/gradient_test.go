@@ -32,13 +32,26 @@ func newTestFitter(data *dataset.Dataset, synthetic [][]byte, weightSD float64) 
 }
 
 // sumPatients returns the integer gradient of the selected patients.
-func sumPatients(f *fitter, predictors []*labelmodel.Predictor, data *dataset.Dataset, isSelected func(patient uint32) bool) []int64 {
+func sumPatients(
+	f *fitter,
+	predictors []*labelmodel.Predictor,
+	data *dataset.Dataset,
+	isSelected func(patient uint32) bool,
+) []int64 {
 	rows := make([]bool, data.RowCount())
 	for row, patient := range data.Patients {
 		rows[row] = isSelected(patient)
 	}
 	subset := data.CopyRows(rows)
-	return newPrivateRows(subset.Columns, dp.WeighRows(subset, nil), 1, f.private.features, f.private.clipNorm).sumGradient(predictors)
+	return newPrivateRows(
+		subset.Columns,
+		dp.WeighRows(subset, nil),
+		1,
+		f.private.features,
+		f.private.clipNorm,
+	).sumGradient(
+		predictors,
+	)
 }
 
 // The rows are unlike the synthetic ones, and the logits saturate, so both clipping rules apply.
@@ -48,7 +61,11 @@ func TestGradientIsAnExactSumOfBoundedPatientTerms(t *testing.T) {
 	largestFraction := 0.0
 	for range 6 {
 		tableSchema := batchtest.DrawSchema(random, schema.KindTable, 4)
-		data := &dataset.Dataset{Schema: tableSchema, Columns: batchtest.DrawBatch(random, tableSchema, 1500).Columns, PatientCount: patientCount}
+		data := &dataset.Dataset{
+			Schema:       tableSchema,
+			Columns:      batchtest.DrawBatch(random, tableSchema, 1500).Columns,
+			PatientCount: patientCount,
+		}
 		for row := range 1500 {
 			// Odd patients have one row each.
 			patient := 2 * random.IntN(patientCount/2)
@@ -93,6 +110,14 @@ func TestIntegerGradientApproximatesTheClippedGradient(t *testing.T) {
 		actual[index] = float64(total) / p.residualUnit
 	}
 	mainCount := f.surrogate.design.CountMainFeatures()
-	require.Less(t, floats.Distance(expected[:mainCount], actual[:mainCount], 2), 0.05*floats.Norm(expected[:mainCount], 2))
-	require.Less(t, floats.Distance(expected[mainCount:], actual[mainCount:], 2), 0.05*floats.Norm(expected[mainCount:], 2))
+	require.Less(
+		t,
+		floats.Distance(expected[:mainCount], actual[:mainCount], 2),
+		0.05*floats.Norm(expected[:mainCount], 2),
+	)
+	require.Less(
+		t,
+		floats.Distance(expected[mainCount:], actual[mainCount:], 2),
+		0.05*floats.Norm(expected[mainCount:], 2),
+	)
 }

@@ -72,9 +72,14 @@ type fitter struct {
 func Fit(input Input, accountant *dp.Accountant) *Model {
 	tableSchema := input.Data.Schema
 	basis := labelmodel.NewBasis(tableSchema, labelmodel.CountShares(tableSchema, input.Synthetic), categorySD)
-	start := basis.Fit(input.Synthetic, labelmodel.FitOptions{Ridge: startRidge * float64(len(input.Synthetic[0])) / input.RowCount})
+	start := basis.Fit(
+		input.Synthetic,
+		labelmodel.FitOptions{Ridge: startRidge * float64(len(input.Synthetic[0])) / input.RowCount},
+	)
 	sigma := accountant.ComputeSigma(input.Weights.Sensitivity(), 1) / dp.RowWeight * getResidualBound(basis)
-	eventCount := input.RowCount * (1 - floats.Max(basis.Columns[basis.LabelIndex].Shares)) / float64(basis.ClassCount-1)
+	eventCount := input.RowCount * (1 - floats.Max(basis.Columns[basis.LabelIndex].Shares)) / float64(
+		basis.ClassCount-1,
+	)
 	scoreCount := 0
 	if eventCount >= minPairSignalToNoise*sigma && basis.LogitCount <= maxPairLogitCount {
 		scoreCount = chooseScoreCount(basis)
@@ -95,7 +100,11 @@ func Fit(input Input, accountant *dp.Accountant) *Model {
 func ComputeBestLoss(tableSchema *schema.Schema, synthetic [][]byte, rowCount float64) float64 {
 	basis := labelmodel.NewBasis(tableSchema, labelmodel.CountShares(tableSchema, synthetic), categorySD)
 	labels := synthetic[basis.LabelIndex]
-	options := labelmodel.FitOptions{Ridge: min(float64(len(labels))/rowCount, 1), ScoreCount: chooseScoreCount(basis), PairSD: pairSD}
+	options := labelmodel.FitOptions{
+		Ridge:      min(float64(len(labels))/rowCount, 1),
+		ScoreCount: chooseScoreCount(basis),
+		PairSD:     pairSD,
+	}
 	logits := basis.Compile(basis.Fit(synthetic, options)).ComputeLogits(synthetic)
 	probabilities := softlabel.ComputeProbabilities(logits, basis.ClassCount)
 	loss := 0.0
@@ -114,7 +123,11 @@ func chooseScoreCount(basis *labelmodel.Basis) int {
 func (f *fitter) prepareRows(input Input, sigma float64) {
 	s := f.surrogate
 	unclipped := floats.Sum(s.computeInformation())
-	features := newIntegerFeatures(s.design, computeWhitening(s.design.Moments, unclipped/float64(len(f.offsets)), sigma), s.rows)
+	features := newIntegerFeatures(
+		s.design,
+		computeWhitening(s.design.Moments, unclipped/float64(len(f.offsets)), sigma),
+		s.rows,
+	)
 	norms := make([]float32, len(s.rowWeights))
 	features.boundNorms(norms, s.rows.Columns)
 	// The surrogate's rows were sampled by curvature, so this quantile is weighted by it.

@@ -44,7 +44,10 @@ func compileModel(design *labelmodel.Design, predictors []*labelmodel.Predictor,
 	if design.ScoreCount > 0 {
 		stride = codesum.BlockWidth
 	}
-	m := &Model{Intercepts: make([]int32, basis.ClassCount), Table: codesum.NewTable(len(basis.Columns), len(predictors)*stride)}
+	m := &Model{
+		Intercepts: make([]int32, basis.ClassCount),
+		Table:      codesum.NewTable(len(basis.Columns), len(predictors)*stride),
+	}
 	for index, predictor := range predictors {
 		intercept := clampInteger(float64(predictor.Intercept)*softlabel.LogitUnit, maxIntercept/2)
 		m.Intercepts[basis.ClassCount-len(predictors)+index] = int32(intercept)
@@ -92,7 +95,10 @@ func diagonalizePairs(matrix, scores linalg.Matrix) (components linalg.Matrix, p
 	for index := range order {
 		order[index] = index
 	}
-	slices.SortFunc(order, func(a, b int) int { return cmp.Compare(math.Abs(eigenvalues[b]), math.Abs(eigenvalues[a])) })
+	slices.SortFunc(
+		order,
+		func(a, b int) int { return cmp.Compare(math.Abs(eigenvalues[b]), math.Abs(eigenvalues[a])) },
+	)
 	order = order[:min(len(order), maxComponentCount)]
 	// The eigenvalues decrease with their index.
 	slices.Sort(order)
@@ -101,7 +107,11 @@ func diagonalizePairs(matrix, scores linalg.Matrix) (components linalg.Matrix, p
 		if eigenvalues[index] > 0 {
 			positiveCount++
 		}
-		linalg.AddScaled(components.Row(component), eigenvectors.Row(index), float32(math.Sqrt(math.Abs(eigenvalues[index]))))
+		linalg.AddScaled(
+			components.Row(component),
+			eigenvectors.Row(index),
+			float32(math.Sqrt(math.Abs(eigenvalues[index]))),
+		)
 		linalg.MultiplyElements(components.Row(component), scales)
 	}
 	return components, positiveCount
@@ -112,13 +122,24 @@ func (m *Model) Validate(tableSchema *schema.Schema) error {
 	logitCount := labelmodel.CountLogits(tableSchema.ClassCount())
 	isOutOfRange := func(intercept int32) bool { return intercept < -maxIntercept || intercept > maxIntercept }
 	if len(m.Intercepts) != tableSchema.ClassCount() || slices.ContainsFunc(m.Intercepts, isOutOfRange) {
-		return fmt.Errorf("label model has the intercepts %v; expected %d within ±%d", m.Intercepts, tableSchema.ClassCount(), maxIntercept)
+		return fmt.Errorf(
+			"label model has the intercepts %v; expected %d within ±%d",
+			m.Intercepts,
+			tableSchema.ClassCount(),
+			maxIntercept,
+		)
 	}
 	if len(m.PositiveCounts) == 0 {
 		return m.Table.Validate(tableSchema, logitCount)
 	}
-	if len(m.PositiveCounts) != logitCount || slices.Min(m.PositiveCounts) < 0 || slices.Max(m.PositiveCounts) > maxComponentCount {
-		return fmt.Errorf("label model has the component counts %v; expected %d from 0 to %d", m.PositiveCounts, logitCount, maxComponentCount)
+	if len(m.PositiveCounts) != logitCount || slices.Min(m.PositiveCounts) < 0 ||
+		slices.Max(m.PositiveCounts) > maxComponentCount {
+		return fmt.Errorf(
+			"label model has the component counts %v; expected %d from 0 to %d",
+			m.PositiveCounts,
+			logitCount,
+			maxComponentCount,
+		)
 	}
 	return m.Table.Validate(tableSchema, logitCount*codesum.BlockWidth)
 }

@@ -76,7 +76,11 @@ func newSurrogate(
 }
 
 // predictSmoothedProbabilities returns the probability of each logit's class in each row.
-func predictSmoothedProbabilities(basis *labelmodel.Basis, columns [][]byte, logits []labelmodel.Coefficients) [][]float32 {
+func predictSmoothedProbabilities(
+	basis *labelmodel.Basis,
+	columns [][]byte,
+	logits []labelmodel.Coefficients,
+) [][]float32 {
 	byRow := softlabel.ComputeProbabilities(basis.Compile(logits).ComputeLogits(columns), basis.ClassCount)
 	var probabilities [][]float32
 	for class := basis.ClassCount - basis.LogitCount; class < basis.ClassCount; class++ {

@@ -13,7 +13,11 @@ func (s *featureSet) compileMap(weights []float64, synthetic [][]byte) *Map {
 	for lane, scores := range s.scores {
 		m.Numbers = append(m.Numbers, Number{Column: s.features[lane].column})
 		addValues := func(column int, values []float64, weight float64) {
-			m.Positions.AddValues(column, lane, floats.ScaleTo(make([]float64, len(values)), weight*positionUnit, values))
+			m.Positions.AddValues(
+				column,
+				lane,
+				floats.ScaleTo(make([]float64, len(values)), weight*positionUnit, values),
+			)
 		}
 		addValues(s.features[lane].column, scores, 1)
 		for index, feature := range s.features {

@@ -75,7 +75,11 @@ func newFeatureSet(tableSchema *schema.Schema, shares [][]float64, isFixed func(
 // codesum. A block costs a pass over the rows, however few of its lanes are used.
 func chooseFeatures(tableSchema *schema.Schema, shares [][]float64, synthetic [][]byte) *featureSet {
 	const maxSurplusCount = 4
-	s := newFeatureSet(tableSchema, shares, func(column int) bool { return isDetermined(tableSchema, synthetic, column) })
+	s := newFeatureSet(
+		tableSchema,
+		shares,
+		func(column int) bool { return isDetermined(tableSchema, synthetic, column) },
+	)
 	surplusCount := len(s.scores) % codesum.BlockWidth
 	if len(s.scores) < codesum.BlockWidth || surplusCount > maxSurplusCount {
 		return s
@@ -86,7 +90,11 @@ func chooseFeatures(tableSchema *schema.Schema, shares [][]float64, synthetic []
 	}
 	getMissingShare := func(column int) float64 { return shares[column][len(shares[column])-1] }
 	slices.SortStableFunc(moved, func(a, b int) int { return cmp.Compare(getMissingShare(b), getMissingShare(a)) })
-	return newFeatureSet(tableSchema, shares, func(column int) bool { return !slices.Contains(moved[surplusCount:], column) })
+	return newFeatureSet(
+		tableSchema,
+		shares,
+		func(column int) bool { return !slices.Contains(moved[surplusCount:], column) },
+	)
 }
 
 // isDetermined reports whether some other column's code gives the exact level of most present values.

@@ -44,10 +44,15 @@ type Number struct {
 // Validate checks that the map gives valid codes for tableSchema.
 func (m *Map) Validate(tableSchema *schema.Schema) error {
 	for index, number := range m.Numbers {
-		isNumber := number.Column >= 0 && number.Column < len(tableSchema.Columns) && tableSchema.Columns[number.Column].IsNumeric()
+		isNumber := number.Column >= 0 && number.Column < len(tableSchema.Columns) &&
+			tableSchema.Columns[number.Column].IsNumeric()
 		if !isNumber || len(number.Thresholds) != tableSchema.Columns[number.Column].LevelCount()-1 {
-			return fmt.Errorf("number %d of the transport has %d thresholds for column %d; expected one between each two levels of a number",
-				index, len(number.Thresholds), number.Column)
+			return fmt.Errorf(
+				"number %d of the transport has %d thresholds for column %d; expected one between each two levels of a number",
+				index,
+				len(number.Thresholds),
+				number.Column,
+			)
 		}
 	}
 	return m.Positions.Validate(tableSchema, len(m.Numbers))
@@ -74,7 +79,13 @@ func (m *Map) MoveRows(columns [][]byte) {
 	m.Positions.VisitSums(columns, func(start, end int, sums codesum.Sums) {
 		for lane, number := range m.Numbers {
 			missingCode := uint32(len(number.Thresholds) + 1)
-			moveCodes(columns[number.Column][start:end], missingCode, &m.levels[lane], &sums[lane/codesum.BlockWidth], lane)
+			moveCodes(
+				columns[number.Column][start:end],
+				missingCode,
+				&m.levels[lane],
+				&sums[lane/codesum.BlockWidth],
+				lane,
+			)
 		}
 	})
 }

@@ -62,7 +62,12 @@ func fitMap(t *testing.T, tableSchema *schema.Schema, columns, synthetic [][]byt
 	cryptotest.SetGlobalRandom(t, 1)
 	accountant, err := dp.NewAccountant(budget.Budget{MicroEpsilon: 1_000_000, PicoDelta: 1000})
 	require.NoError(t, err)
-	data := &dataset.Dataset{Schema: tableSchema, Columns: columns, Patients: listRows(len(columns[0])), PatientCount: len(columns[0])}
+	data := &dataset.Dataset{
+		Schema:       tableSchema,
+		Columns:      columns,
+		Patients:     listRows(len(columns[0])),
+		PatientCount: len(columns[0]),
+	}
 	m := Fit(data, synthetic, accountant, maxShare)
 	require.NoError(t, m.Validate(tableSchema))
 	return m
@@ -86,7 +91,14 @@ func TestMapRestoresCorrelationsAndKeepsDistributions(t *testing.T) {
 	moved := drawColumns(3, 100_001, 0)
 	m.MoveRows(moved)
 	for _, column := range []int{pulseColumn, lactateColumn, sexColumn, yearsColumn} {
-		require.InDelta(t, computeAgeCorrelation(actual, column), computeAgeCorrelation(moved, column), 0.04, "column %d", column)
+		require.InDelta(
+			t,
+			computeAgeCorrelation(actual, column),
+			computeAgeCorrelation(moved, column),
+			0.04,
+			"column %d",
+			column,
+		)
 	}
 	originalShares := labelmodel.CountShares(testSchema, original)
 	for column, shares := range labelmodel.CountShares(testSchema, moved) {
