@@ -14,10 +14,17 @@ func TestItemsShareATickWithinTheLimits(t *testing.T) {
 		const interval = 20 * time.Millisecond
 		batches := make(chan []int, 8)
 		finishFlush := make(chan struct{})
-		b := New(Config[int]{Interval: interval, MaxSize: 10, MaxFlushCount: 2, Flush: func(ctx context.Context, items []int) {
-			batches <- items
-			receive(ctx, finishFlush)
-		}})
+		b := New(
+			Config[int]{
+				Interval:      interval,
+				MaxSize:       10,
+				MaxFlushCount: 2,
+				Flush: func(ctx context.Context, items []int) {
+					batches <- items
+					receive(ctx, finishFlush)
+				},
+			},
+		)
 		go b.Run(t.Context())
 		start := time.Now()
 		b.Add(1, 50)

@@ -12,7 +12,12 @@ import (
 
 // proposeCommand replicates a command on behalf of actor and returns its outcome. It first tries the
 // command on this replica's state, and answers a refusal or a repeat without a log entry.
-func proposeCommand[Value any](ctx context.Context, s *Server, actor protocol.Peer, command ledger.Command[Value]) (value Value, err error) {
+func proposeCommand[Value any](
+	ctx context.Context,
+	s *Server,
+	actor protocol.Peer,
+	command ledger.Command[Value],
+) (value Value, err error) {
 	if status, _ := s.replica.GetStatus(); !status.IsLeader {
 		return value, s.newNotLeaderError()
 	}
@@ -61,7 +66,11 @@ func (s *Server) commitCommand(ctx context.Context, encoded []byte) (*ledger.Res
 		return nil, err
 	}
 	if err := s.waitForAgreement(ctx); err != nil {
-		return nil, protocol.NewError(protocol.CodeOutcomeUnknown, "the command was committed, but %s", protocol.ConvertError(err).Message)
+		return nil, protocol.NewError(
+			protocol.CodeOutcomeUnknown,
+			"the command was committed, but %s",
+			protocol.ConvertError(err).Message,
+		)
 	}
 	return result.(*ledger.Result), nil
 }
@@ -73,8 +82,15 @@ func (s *Server) waitForAgreement(ctx context.Context) error {
 
 // readAgreed reads this replica's state, which may be stale, and returns once a majority has computed
 // the same state. Whatever is signed or acknowledged must be read this way.
-func readAgreed[Value any](ctx context.Context, s *Server, read func(kv.Reader) (Value, error)) (value Value, err error) {
-	if agreementError := s.replica.ViewAgreed(ctx, func(store kv.Reader) { value, err = read(store) }); agreementError != nil {
+func readAgreed[Value any](
+	ctx context.Context,
+	s *Server,
+	read func(kv.Reader) (Value, error),
+) (value Value, err error) {
+	if agreementError := s.replica.ViewAgreed(
+		ctx,
+		func(store kv.Reader) { value, err = read(store) },
+	); agreementError != nil {
 		var zero Value
 		return zero, agreementError
 	}
@@ -98,7 +114,11 @@ func readLocal[Value any](s *Server, read func(kv.Reader) Value) (value Value) {
 
 // readLinearizable reads a state that includes every command acknowledged before the call.
 // Only the leader can.
-func readLinearizable[Value any](ctx context.Context, s *Server, read func(kv.Reader) (Value, error)) (value Value, err error) {
+func readLinearizable[Value any](
+	ctx context.Context,
+	s *Server,
+	read func(kv.Reader) (Value, error),
+) (value Value, err error) {
 	if err := s.replica.WaitForReadIndex(ctx); err != nil {
 		return value, err
 	}
@@ -137,7 +157,11 @@ func (s *Server) newNotLeaderError() error {
 	if refusal := s.describeBlockedRecovery(status); refusal != nil {
 		return refusal
 	}
-	refusal := protocol.NewError(protocol.CodeNotLeader, "%s is not the leader; a majority of the coordinators must be running", s.client.Identity.Name)
+	refusal := protocol.NewError(
+		protocol.CodeNotLeader,
+		"%s is not the leader; a majority of the coordinators must be running",
+		s.client.Identity.Name,
+	)
 	refusal.Leader = status.Leader.Address
 	return refusal
 }

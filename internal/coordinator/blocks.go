@@ -42,7 +42,11 @@ func (s *Server) newBlockBatcher() *batcher.Batcher[*blockPart] {
 	})
 }
 
-func (s *Server) submitBlock(ctx context.Context, node protocol.Peer, items []protocol.BlockItem) ([]protocol.BlockOutcome, error) {
+func (s *Server) submitBlock(
+	ctx context.Context,
+	node protocol.Peer,
+	items []protocol.BlockItem,
+) ([]protocol.BlockOutcome, error) {
 	if _, err := s.getDriver(); err != nil {
 		return nil, err
 	}
@@ -108,7 +112,10 @@ func (s *Server) commitBlock(ctx context.Context, parts []*blockPart) {
 
 func (s *Server) convertPanel(state *panel.State) protocol.Panel {
 	return protocol.Panel{
-		Submission: state.Submission, RestoreID: s.loadDirectory().RestoreID, InvitedCount: state.InvitedCount, Scores: state.Scores,
+		Submission:   state.Submission,
+		RestoreID:    s.loadDirectory().RestoreID,
+		InvitedCount: state.InvitedCount,
+		Scores:       state.Scores,
 	}
 }
 

@@ -18,14 +18,21 @@ func (s *Server) updateChecks(ctx context.Context) (isDone bool) {
 	for _, table := range readLocal(s, ledger.GetDirectory).Tables {
 		parsed, err := schema.Parse([]byte(table.Schema))
 		if err != nil {
-			slog.Error("the schema of a table cannot be parsed, so it keeps its checks", "table", table.Name, "error", err)
+			slog.Error(
+				"the schema of a table cannot be parsed, so it keeps its checks",
+				"table",
+				table.Name,
+				"error",
+				err,
+			)
 			continue
 		}
 		command := ledger.UpdateChecks{
 			Table:           table.Name,
 			ReferenceChecks: screen.ListReferenceChecks(parsed), InspectionChecks: screen.ListInspectionChecks(parsed),
 		}
-		if slices.Equal(table.ReferenceChecks, command.ReferenceChecks) && slices.Equal(table.InspectionChecks, command.InspectionChecks) {
+		if slices.Equal(table.ReferenceChecks, command.ReferenceChecks) &&
+			slices.Equal(table.InspectionChecks, command.InspectionChecks) {
 			continue
 		}
 		_, err = proposeCommand(ctx, s, s.client.Identity.Peer, command)

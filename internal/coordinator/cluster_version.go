@@ -39,7 +39,8 @@ func (s *Server) surveyNodes(ctx context.Context) *versionSurvey {
 	defer cancel()
 	directory := s.loadDirectory()
 	survey := &versionSurvey{
-		coordinators: directory.Coordinators, storageNodes: protocol.MergeNodes(directory.StorageNodes, directory.NextStorageNodes),
+		coordinators: directory.Coordinators,
+		storageNodes: protocol.MergeNodes(directory.StorageNodes, directory.NextStorageNodes),
 	}
 	survey.coordinatorVersions = make([]protocol.ClusterVersion, len(survey.coordinators))
 	survey.storageVersions = make([]protocol.ClusterVersion, len(survey.storageNodes))
@@ -77,7 +78,10 @@ func (v *versionSurvey) listOutdated() (names []string) {
 // findCommonVersion returns the version that every coordinator and every answering storage node
 // supports, or zero unless most storage nodes answer. isComplete reports that all of them do.
 func (v *versionSurvey) findCommonVersion() (version protocol.ClusterVersion, isComplete bool) {
-	answers := slices.DeleteFunc(slices.Clone(v.storageVersions), func(version protocol.ClusterVersion) bool { return version == 0 })
+	answers := slices.DeleteFunc(
+		slices.Clone(v.storageVersions),
+		func(version protocol.ClusterVersion) bool { return version == 0 },
+	)
 	if 2*len(answers) <= len(v.storageNodes) {
 		return 0, false
 	}
@@ -96,7 +100,10 @@ func (s *Server) upgradeLedger(ctx context.Context) {
 			if version <= current {
 				blockedTime = time.Now()
 			} else if isComplete || time.Since(blockedTime) > storageAbsenceTimeout {
-				command := ledger.RaiseClusterVersion{Version: version, Coordinators: protocol.ListNames(survey.coordinators)}
+				command := ledger.RaiseClusterVersion{
+					Version:      version,
+					Coordinators: protocol.ListNames(survey.coordinators),
+				}
 				_, err := proposeCommand(ctx, s, s.client.Identity.Peer, command)
 				slog.Info("proposed a cluster version", "version", version, "error", err)
 			}

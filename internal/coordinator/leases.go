@@ -37,17 +37,29 @@ func init() {
 }
 
 func refuseOldValidator(_ context.Context, site protocol.Peer, _ protocol.Empty) (protocol.Empty, error) {
-	return protocol.Empty{}, protocol.NewError(protocol.CodeNotReady, "%s runs a release older than 0.4.0, which cannot score "+
-		"batches for this exchange; install the current release and restart 'cirrus site run'", site.Name)
+	return protocol.Empty{}, protocol.NewError(
+		protocol.CodeNotReady,
+		"%s runs a release older than 0.4.0, which cannot score "+
+			"batches for this exchange; install the current release and restart 'cirrus site run'",
+		site.Name,
+	)
 }
 
 func (s *Server) getPolicy(ctx context.Context, _ protocol.Peer, eventIndex uint64) (protocol.Policy, error) {
-	return readLinearizable(ctx, s, func(store kv.Reader) (protocol.Policy, error) { return ledger.GetPolicy(store, eventIndex) })
+	return readLinearizable(
+		ctx,
+		s,
+		func(store kv.Reader) (protocol.Policy, error) { return ledger.GetPolicy(store, eventIndex) },
+	)
 }
 
 // claimPanels needs no read index. A deposed leader can only make a node run a panel that has ended,
 // or drop one whose lease the real leader then grants again.
-func (s *Server) claimPanels(ctx context.Context, node protocol.Peer, claim protocol.PanelClaim) (grant protocol.PanelGrant, err error) {
+func (s *Server) claimPanels(
+	ctx context.Context,
+	node protocol.Peer,
+	claim protocol.PanelClaim,
+) (grant protocol.PanelGrant, err error) {
 	driver, err := s.getDriver()
 	if err != nil {
 		return grant, err

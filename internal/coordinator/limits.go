@@ -36,7 +36,8 @@ var (
 		Name: "cirrus_member_work_seconds_total", Help: "Time that a member's commands and ledger scans have taken.",
 	}, []string{"member"})
 	memberCommandBytes = promauto.NewCounterVec(prometheus.CounterOpts{
-		Name: "cirrus_member_command_bytes_total", Help: "Bytes that a member's commands have added to the replicated log.",
+		Name: "cirrus_member_command_bytes_total",
+		Help: "Bytes that a member's commands have added to the replicated log.",
 	}, []string{"member"})
 )
 
@@ -50,8 +51,11 @@ func limitRequestSize(next http.Handler) http.Handler {
 	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 		if isLimited(pki.GetPeer(request.TLS).Role) {
 			if request.ContentLength > maxMemberRequestSize {
-				rpc.WriteError(writer, protocol.NewError(protocol.CodeTooLarge, "the request has %d bytes; the limit is %d",
-					request.ContentLength, maxMemberRequestSize))
+				rpc.WriteError(
+					writer,
+					protocol.NewError(protocol.CodeTooLarge, "the request has %d bytes; the limit is %d",
+						request.ContentLength, maxMemberRequestSize),
+				)
 				return
 			}
 			request.Body = http.MaxBytesReader(writer, request.Body, maxMemberRequestSize)
@@ -84,10 +88,19 @@ func (l *memberLimits) startWork(ctx context.Context, peer protocol.Peer) (finis
 	defer queue.length.Add(-1)
 	if queue.length.Add(1) > maxMemberQueueLength {
 		queue.warning.Do(func() { slog.Warn("a member sends more requests than its limit", "member", peer.Name) })
-		return nil, protocol.NewOverloadError(memberRetryAfter, "%s has %d queued requests", peer.Name, maxMemberQueueLength)
+		return nil, protocol.NewOverloadError(
+			memberRetryAfter,
+			"%s has %d queued requests",
+			peer.Name,
+			maxMemberQueueLength,
+		)
 	}
 	if err := queue.slots.Acquire(ctx, 1); err != nil {
-		return nil, protocol.NewError(protocol.CodeUnavailable, "the request was canceled in the queue of %s", peer.Name)
+		return nil, protocol.NewError(
+			protocol.CodeUnavailable,
+			"the request was canceled in the queue of %s",
+			peer.Name,
+		)
 	}
 	start := time.Now()
 	return func() {
@@ -101,12 +114,16 @@ func handleLimited[Request, Response any](
 	s *Server, endpoint protocol.Endpoint[Request, Response],
 	handler func(context.Context, protocol.Peer, Request) (Response, error),
 ) {
-	rpc.Handle(s.router, endpoint, func(ctx context.Context, peer protocol.Peer, request Request) (response Response, err error) {
-		finish, err := s.limits.startWork(ctx, peer)
-		if err != nil {
-			return response, err
-		}
-		defer finish()
-		return handler(ctx, peer, request)
-	})
+	rpc.Handle(
+		s.router,
+		endpoint,
+		func(ctx context.Context, peer protocol.Peer, request Request) (response Response, err error) {
+			finish, err := s.limits.startWork(ctx, peer)
+			if err != nil {
+				return response, err
+			}
+			defer finish()
+			return handler(ctx, peer, request)
+		},
+	)
 }

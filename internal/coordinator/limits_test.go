@@ -70,7 +70,12 @@ func TestOneSiteCannotExhaustTheLedgerOrStarveTheOperator(t *testing.T) {
 	for number := range ledger.MaxArtifactCount {
 		flood.Go(func() error { return chargeGenerator(number) })
 		if number%512 == 511 {
-			coordinatortest.Call(t, cluster.OperatorClient, protocol.SetLimits, protocol.Limits{Site: name, QuotaBytes: int64(number)})
+			coordinatortest.Call(
+				t,
+				cluster.OperatorClient,
+				protocol.SetLimits,
+				protocol.Limits{Site: name, QuotaBytes: int64(number)},
+			)
 		}
 	}
 	require.NoError(t, flood.Wait())
@@ -87,5 +92,9 @@ func TestOneSiteCannotExhaustTheLedgerOrStarveTheOperator(t *testing.T) {
 	require.Len(t, account.Charges, ledger.MaxArtifactCount)
 	require.Len(t, artifactIDs, ledger.MaxArtifactCount)
 	other := cluster.JoinMember("other-site", protocol.RoleSite)
-	require.Equal(t, protocol.CodeForbidden, getRefusal(t, other, protocol.GetAccountPage, protocol.AccountPageRequest{Site: name}))
+	require.Equal(
+		t,
+		protocol.CodeForbidden,
+		getRefusal(t, other, protocol.GetAccountPage, protocol.AccountPageRequest{Site: name}),
+	)
 }

@@ -53,7 +53,13 @@ func (n *notifier[Key]) waitUntil(ctx context.Context, d *driver, key Key, isRea
 	return n.waitUntilTimeout(ctx, d, key, protocol.PollTimeout, isReady)
 }
 
-func (n *notifier[Key]) waitUntilTimeout(ctx context.Context, d *driver, key Key, duration time.Duration, isReady func() bool) error {
+func (n *notifier[Key]) waitUntilTimeout(
+	ctx context.Context,
+	d *driver,
+	key Key,
+	duration time.Duration,
+	isReady func() bool,
+) error {
 	waiter := n.addWaiter(key)
 	defer n.removeWaiter(key, waiter)
 	timeout := time.NewTimer(duration)

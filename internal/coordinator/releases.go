@@ -18,7 +18,11 @@ const maxReleasePageSize = 1000
 
 func init() {
 	addRoutes(func(s *Server) {
-		handleCommand(s, protocol.ChargeArtifact, func(charge protocol.Charge) ledger.ChargeArtifact { return ledger.ChargeArtifact(charge) })
+		handleCommand(
+			s,
+			protocol.ChargeArtifact,
+			func(charge protocol.Charge) ledger.ChargeArtifact { return ledger.ChargeArtifact(charge) },
+		)
 		rpc.Handle(s.router, protocol.RegisterRelease, s.registerRelease)
 		rpc.Handle(s.router, protocol.CheckUpload, s.checkUpload)
 		handleLimited(s, protocol.GetAccount, s.getAccount)
@@ -36,7 +40,11 @@ func drawSeed(registration protocol.ReleaseRegistration) ledger.RegisterRelease 
 }
 
 // registerRelease sends the site to another node if this one missed an upgrade that added a check.
-func (s *Server) registerRelease(ctx context.Context, node protocol.Peer, registration protocol.ReleaseRegistration) (protocol.Release, error) {
+func (s *Server) registerRelease(
+	ctx context.Context,
+	node protocol.Peer,
+	registration protocol.ReleaseRegistration,
+) (protocol.Release, error) {
 	table, err := s.loadDirectory().FindTable(registration.Manifest.Statement.Table)
 	if err == nil && len(registration.Inspection) < len(table.InspectionChecks) {
 		return protocol.Release{}, protocol.NewError(protocol.CodeUnavailable,
@@ -46,7 +54,11 @@ func (s *Server) registerRelease(ctx context.Context, node protocol.Peer, regist
 }
 
 // checkUpload is also where the backlog refuses a release, before any work is spent on it.
-func (s *Server) checkUpload(ctx context.Context, _ protocol.Peer, manifest protocol.Manifest) (protocol.UploadCheck, error) {
+func (s *Server) checkUpload(
+	ctx context.Context,
+	_ protocol.Peer,
+	manifest protocol.Manifest,
+) (protocol.UploadCheck, error) {
 	driver, err := s.getDriver()
 	if err != nil {
 		return protocol.UploadCheck{}, err
@@ -79,14 +91,30 @@ func (s *Server) getSiteAccount(ctx context.Context, peer protocol.Peer, site st
 	return s.getAccountPage(ctx, peer, protocol.AccountPageRequest{Site: site})
 }
 
-func (s *Server) getAccountPage(ctx context.Context, peer protocol.Peer, request protocol.AccountPageRequest) (protocol.Account, error) {
+func (s *Server) getAccountPage(
+	ctx context.Context,
+	peer protocol.Peer,
+	request protocol.AccountPageRequest,
+) (protocol.Account, error) {
 	if peer.Role == protocol.RoleSite && request.Site != peer.Name {
-		return protocol.Account{}, protocol.NewError(protocol.CodeForbidden, "%s can read only its own account", peer.Name)
+		return protocol.Account{}, protocol.NewError(
+			protocol.CodeForbidden,
+			"%s can read only its own account",
+			peer.Name,
+		)
 	}
-	return readLinearizable(ctx, s, func(store kv.Reader) (protocol.Account, error) { return ledger.GetAccountPage(store, request) })
+	return readLinearizable(
+		ctx,
+		s,
+		func(store kv.Reader) (protocol.Account, error) { return ledger.GetAccountPage(store, request) },
+	)
 }
 
-func (s *Server) getRelease(ctx context.Context, peer protocol.Peer, request protocol.ReleaseRequest) (release protocol.Release, err error) {
+func (s *Server) getRelease(
+	ctx context.Context,
+	peer protocol.Peer,
+	request protocol.ReleaseRequest,
+) (release protocol.Release, err error) {
 	driver, err := s.getDriver()
 	if err != nil {
 		return release, err
@@ -110,7 +138,11 @@ func (s *Server) getRelease(ctx context.Context, peer protocol.Peer, request pro
 	return release, cmp.Or(err, s.waitForAgreement(ctx))
 }
 
-func (s *Server) listReleases(ctx context.Context, peer protocol.Peer, request protocol.ListReleasesRequest) ([]protocol.Release, error) {
+func (s *Server) listReleases(
+	ctx context.Context,
+	peer protocol.Peer,
+	request protocol.ListReleasesRequest,
+) ([]protocol.Release, error) {
 	if request.MaxCount < 1 || request.MaxCount > maxReleasePageSize {
 		request.MaxCount = maxReleasePageSize
 	}

@@ -14,13 +14,21 @@ import (
 func TestBlockEqualsItsEntriesAsCommands(t *testing.T) {
 	separate := newCalibratedLedger(7)
 	pending, _ := ledger.GetPanel(separate, registerRelease(separate, "pending").Sequence)
-	joint := &ledgertest.Ledger{ReadWriter: separate.ReadWriter.(*kv.Memory).Clone(), TimeMs: separate.TimeMs, IsSigned: true}
+	joint := &ledgertest.Ledger{
+		ReadWriter: separate.ReadWriter.(*kv.Memory).Clone(),
+		TimeMs:     separate.TimeMs,
+		IsSigned:   true,
+	}
 
 	scores := ledger.RecordScores{Sequence: pending.Sequence, InvitedCount: 5}
 	for _, validator := range pending.ListValidators(5) {
 		scores.Scores = append(scores.Scores, separate.NewScore(&pending, validator, ledgertest.NewStatistics(2, true)))
 	}
-	forged := ledger.RecordScores{Sequence: pending.Sequence, InvitedCount: 5, Scores: []protocol.ScoreRecord{scores.Scores[0]}}
+	forged := ledger.RecordScores{
+		Sequence:     pending.Sequence,
+		InvitedCount: 5,
+		Scores:       []protocol.ScoreRecord{scores.Scores[0]},
+	}
 	forged.Scores[0].SummaryDigest = ledgertest.MakeDigest("other summary")
 	partial := ledger.RecordScores{Sequence: pending.Sequence, InvitedCount: 5, Scores: scores.Scores[:2]}
 	first := separate.NewRegisterCommand(newManifest("first"))
@@ -29,7 +37,14 @@ func TestBlockEqualsItsEntriesAsCommands(t *testing.T) {
 	unsigned := separate.NewRegisterCommand(newManifest("unsigned"))
 	unsigned.Manifest.Signature = first.Manifest.Signature
 	block := ledger.Block{
-		{Registration: &first}, {Registration: &unsigned}, {Scores: &forged}, {Scores: &partial}, {Registration: &repeat}, {Scores: &scores},
+		{
+			Registration: &first,
+		},
+		{Registration: &unsigned},
+		{Scores: &forged},
+		{Scores: &partial},
+		{Registration: &repeat},
+		{Scores: &scores},
 	}
 	var expectedCodes []protocol.Code
 	for index, entry := range block {
@@ -44,8 +59,15 @@ func TestBlockEqualsItsEntriesAsCommands(t *testing.T) {
 	}
 	require.Equal(t, []protocol.Code{"", protocol.CodeForbidden, protocol.CodeForbidden, "", "", ""}, expectedCodes)
 
-	block = append(block, ledger.BlockEntry{Node: "removed-node", Registration: new(separate.NewRegisterCommand(newManifest("late")))})
-	ledger.PrefetchSignatures(joint, ledgertest.GetPublicKey, ledger.EncodeCommand(ledgertest.Coordinator, joint.TimeMs, block))
+	block = append(
+		block,
+		ledger.BlockEntry{Node: "removed-node", Registration: new(separate.NewRegisterCommand(newManifest("late")))},
+	)
+	ledger.PrefetchSignatures(
+		joint,
+		ledgertest.GetPublicKey,
+		ledger.EncodeCommand(ledgertest.Coordinator, joint.TimeMs, block),
+	)
 	results := ledgertest.MustExecute(joint, ledgertest.Coordinator, block)
 	for index, expected := range append(expectedCodes, protocol.CodeForbidden) {
 		require.Equal(t, expected, protocol.GetCode(results[index].Err), "entry %d", index)

@@ -24,16 +24,25 @@ func (c UpdateChecks) apply(tx *transaction) (empty protocol.Empty, _ error) {
 		return empty, err
 	}
 	table, _ := tables.get(tx, c.Table)
-	if slices.Equal(table.ReferenceChecks, c.ReferenceChecks) && slices.Equal(table.InspectionChecks, c.InspectionChecks) {
+	if slices.Equal(table.ReferenceChecks, c.ReferenceChecks) &&
+		slices.Equal(table.InspectionChecks, c.InspectionChecks) {
 		return empty, nil
 	}
-	if !isExtension(table.ReferenceChecks, c.ReferenceChecks) || !isExtension(table.InspectionChecks, c.InspectionChecks) {
-		return empty, protocol.NewError(protocol.CodeConflict, "the new checks of table %s drop or reorder earlier ones", c.Table)
+	if !isExtension(table.ReferenceChecks, c.ReferenceChecks) ||
+		!isExtension(table.InspectionChecks, c.InspectionChecks) {
+		return empty, protocol.NewError(
+			protocol.CodeConflict,
+			"the new checks of table %s drop or reorder earlier ones",
+			c.Table,
+		)
 	}
 	if err := validateChecks(slices.Concat(c.ReferenceChecks, c.InspectionChecks)); err != nil {
 		return empty, err
 	}
-	added := slices.Concat(c.ReferenceChecks[len(table.ReferenceChecks):], c.InspectionChecks[len(table.InspectionChecks):])
+	added := slices.Concat(
+		c.ReferenceChecks[len(table.ReferenceChecks):],
+		c.InspectionChecks[len(table.InspectionChecks):],
+	)
 	if slices.ContainsFunc(added, func(added check.Check) bool { return added.Factor > 0 }) {
 		table.CalibrationRound++
 		tx.allowRecalibration(c.Table)
@@ -56,7 +65,8 @@ func isExtension(oldChecks, newChecks []check.Check) bool {
 
 func validateChecks(checks []check.Check) error {
 	for _, declared := range checks {
-		isValid := declared.Floor > 0 && declared.Factor >= 0 && max(declared.Floor, declared.Factor) <= check.MaxStatistic
+		isValid := declared.Floor > 0 && declared.Factor >= 0 &&
+			max(declared.Floor, declared.Factor) <= check.MaxStatistic
 		if !isValid {
 			return protocol.NewError(protocol.CodeInvalid, "check %.80q has the invalid floor %g or factor %g",
 				declared.Name, declared.Floor, declared.Factor)

@@ -39,8 +39,11 @@ func HasClusterVersion(store kv.Reader, version protocol.ClusterVersion) bool {
 // CheckFormat refuses a store whose cluster version this release does not support.
 func CheckFormat(store kv.Reader) error {
 	if version := alliance.get(store).FormatVersion; version > protocol.LatestClusterVersion {
-		return fmt.Errorf("the ledger has cluster version %d, but this release supports up to version %d; upgrade this coordinator",
-			version, protocol.LatestClusterVersion)
+		return fmt.Errorf(
+			"the ledger has cluster version %d, but this release supports up to version %d; upgrade this coordinator",
+			version,
+			protocol.LatestClusterVersion,
+		)
 	}
 	return nil
 }

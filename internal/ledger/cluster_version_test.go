@@ -40,7 +40,11 @@ func TestNewFieldIsRefusedUntilEveryCoordinatorSupportsIt(t *testing.T) {
 	require.ErrorContains(t, Apply(store, EncodeCommand(testCoordinator, 1, gated)).Err, "needs cluster version 2")
 
 	raise := RaiseClusterVersion{Version: protocol.ClusterVersion2, Coordinators: []string{"a"}}
-	require.ErrorContains(t, Apply(store, EncodeCommand(testCoordinator, 1, raise)).Err, "coordinator b has not reported")
+	require.ErrorContains(
+		t,
+		Apply(store, EncodeCommand(testCoordinator, 1, raise)).Err,
+		"coordinator b has not reported",
+	)
 	require.False(t, GetDirectory(store).HasClusterVersion(protocol.ClusterVersion2))
 	raise.Coordinators = []string{"a", "b"}
 	require.NoError(t, Apply(store, EncodeCommand(testCoordinator, 1, raise)).Err)

@@ -85,7 +85,11 @@ func declareCommand[C Command[Value], Value any](name string, roles ...protocol.
 
 // declareCommandSince registers the stored name of a command, the cluster version that introduces
 // it, and the roles that may cause it.
-func declareCommandSince[C Command[Value], Value any](since protocol.ClusterVersion, name string, roles ...protocol.Role) {
+func declareCommandSince[C Command[Value], Value any](
+	since protocol.ClusterVersion,
+	name string,
+	roles ...protocol.Role,
+) {
 	if _, exists := commandTypes[name]; exists {
 		panic("command " + name + " is declared twice")
 	}
@@ -123,12 +127,19 @@ func checkRequiredVersion(version protocol.ClusterVersion, command any) error {
 
 func encodeCommand(version protocol.ClusterVersion, actor protocol.Peer, timeMs int64, command any) []byte {
 	format := codec.Format{Name: commandFormatName, Version: int(version)}
-	return format.Marshal(envelope{Name: getCommandName(command), Actor: actor, TimeMs: timeMs, Body: codec.Marshal(command)})
+	return format.Marshal(
+		envelope{Name: getCommandName(command), Actor: actor, TimeMs: timeMs, Body: codec.Marshal(command)},
+	)
 }
 
 // PrepareCommand returns the log entry that the leader proposes for a command that actor requested
 // at timeMs. It refuses a command that the cluster version of store does not have.
-func PrepareCommand[Value any](store kv.Reader, actor protocol.Peer, timeMs int64, command Command[Value]) ([]byte, error) {
+func PrepareCommand[Value any](
+	store kv.Reader,
+	actor protocol.Peer,
+	timeMs int64,
+	command Command[Value],
+) ([]byte, error) {
 	version := GetClusterVersion(store)
 	if err := checkRequiredVersion(version, command); err != nil {
 		return nil, err
@@ -181,7 +192,11 @@ func decodeCommand(encoded []byte) (envelope, decodedCommand, error) {
 	}
 	declared, isDeclared := commandTypes[record.Body.Name]
 	if record.Name != commandFormatName || record.Version > int(protocol.LatestClusterVersion) || !isDeclared {
-		return record.Body, decodedCommand{}, fmt.Errorf("this release has no such %q of version %d", record.Name, record.Version)
+		return record.Body, decodedCommand{}, fmt.Errorf(
+			"this release has no such %q of version %d",
+			record.Name,
+			record.Version,
+		)
 	}
 	decoded, err := declared.decode(record.Body.Body)
 	return record.Body, decoded, err
@@ -198,7 +213,14 @@ func applyCommand(tx *transaction, encoded []byte) *Result {
 	declared := commandTypes[command.Name]
 	tx.actor, tx.timeMs, tx.result = command.Actor, command.TimeMs, new(Result)
 	if !slices.Contains(declared.roles, tx.actor.Role) {
-		return &Result{Err: protocol.NewError(protocol.CodeForbidden, "command %s requires one of the roles %v", command.Name, declared.roles)}
+		return &Result{
+			Err: protocol.NewError(
+				protocol.CodeForbidden,
+				"command %s requires one of the roles %v",
+				command.Name,
+				declared.roles,
+			),
+		}
 	}
 	if err := Authorize(tx, tx.actor); err != nil {
 		return &Result{Err: err}

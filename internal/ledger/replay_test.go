@@ -116,8 +116,10 @@ func (r *logRecorder) recordModel() {
 		}
 	}
 	model := ledger.RegisterModel{
-		Table: ledgertest.TableName, PreviousModelIndex: last.Index, ColluderCount: ledger.GetDirectory(r).ColluderCount,
-		Layout: r.makeLayout(fmt.Sprint("model", len(r.Steps))),
+		Table:              ledgertest.TableName,
+		PreviousModelIndex: last.Index,
+		ColluderCount:      ledger.GetDirectory(r).ColluderCount,
+		Layout:             r.makeLayout(fmt.Sprint("model", len(r.Steps))),
 	}
 	for _, member := range ledger.GetDirectory(r).Members {
 		if index, hasBatch := sources[member.Name]; hasBatch {
@@ -134,15 +136,31 @@ func (r *logRecorder) recordAdministration() {
 		site := ledgertest.GetSitePeer(ledgertest.GetSiteName(index))
 		token := ledgertest.MakeDigest(index)
 		recordCommand(r, operator, ledger.Invite{Peer: site, TokenDigest: token, Cap: ledgertest.SiteCap})
-		recordCommand(r, ledgertest.Anonymous, ledger.Join{Name: site.Name, TokenDigest: token, KeyDigest: token, SigningKey: token[:]})
-		recordCommand(r, site, ledger.ChargeArtifact(ledgertest.NewCharge(site.Name, ledgertest.TableName, protocol.ArtifactReference)))
+		recordCommand(
+			r,
+			ledgertest.Anonymous,
+			ledger.Join{Name: site.Name, TokenDigest: token, KeyDigest: token, SigningKey: token[:]},
+		)
+		recordCommand(
+			r,
+			site,
+			ledger.ChargeArtifact(ledgertest.NewCharge(site.Name, ledgertest.TableName, protocol.ArtifactReference)),
+		)
 		recordCommand(r, site, ledger.ConfirmCharges{})
 	}
 	site := ledgertest.GetSitePeer(ledgertest.GetSiteName(7))
 	token := ledgertest.MakeDigest("new key")
-	recordCommand(r, operator, ledger.Invite{Peer: site, TokenDigest: ledgertest.MakeDigest("renewal"), IsRenewal: true})
+	recordCommand(
+		r,
+		operator,
+		ledger.Invite{Peer: site, TokenDigest: ledgertest.MakeDigest("renewal"), IsRenewal: true},
+	)
 	recordCommand(r, operator, ledger.ReplaceKey{Peer: site, TokenDigest: token})
-	recordCommand(r, ledgertest.Anonymous, ledger.Join{Name: site.Name, TokenDigest: token, KeyDigest: token, SigningKey: token[:]})
+	recordCommand(
+		r,
+		ledgertest.Anonymous,
+		ledger.Join{Name: site.Name, TokenDigest: token, KeyDigest: token, SigningKey: token[:]},
+	)
 	recordCommand(r, operator, ledger.SetColluderCount{ColluderCount: 3})
 	table := ledger.GetDirectory(r).Tables[0]
 	recordCommand(r, operator, ledger.AddTable{Name: "other", Schema: "{}", ReferenceChecks: table.ReferenceChecks})
@@ -150,12 +168,19 @@ func (r *logRecorder) recordAdministration() {
 	recordCommand(r, operator, ledger.Resume{})
 	recordCommand(r, ledgertest.StorageNode, ledger.AbortAttempts{r.makeLayout("aborted").Attempt})
 
-	recordCommand(r, operator, ledger.ChangeStorageNodes{Add: []protocol.Node{{Name: "storage-2", Address: "storage.invalid:7201"}}})
+	recordCommand(
+		r,
+		operator,
+		ledger.ChangeStorageNodes{Add: []protocol.Node{{Name: "storage-2", Address: "storage.invalid:7201"}}},
+	)
 	var replacements ledger.ReplaceLayouts
 	for old := range layoutlog.ScanLayouts(r, 0) {
 		layout := r.makeLayout(old.FileDigest.String())
 		layout.FileDigest = old.FileDigest
-		replacements = append(replacements, protocol.LayoutReplacement{PreviousAttemptID: old.AttemptID, Layout: layout})
+		replacements = append(
+			replacements,
+			protocol.LayoutReplacement{PreviousAttemptID: old.AttemptID, Layout: layout},
+		)
 	}
 	recordCommand(r, ledgertest.StorageNode, replacements)
 }

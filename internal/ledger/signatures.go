@@ -19,7 +19,10 @@ import (
 var verifications, _ = lru.New[digest.Digest, func() error](1 << 15)
 
 // findVerification returns the function that verifies statement once, and whether it is new.
-func findVerification[T protocol.Statement](statement protocol.Signed[T], key ed25519.PublicKey) (verify func() error, isNew bool) {
+func findVerification[T protocol.Statement](
+	statement protocol.Signed[T],
+	key ed25519.PublicKey,
+) (verify func() error, isNew bool) {
 	verify = sync.OnceValue(func() error { return statement.VerifySignature(key) })
 	known, isKnown, _ := verifications.PeekOrAdd(digest.Sum(codec.Marshal([]any{statement, key})), verify)
 	if isKnown {
@@ -77,7 +80,11 @@ func getSigningKey(store kv.Reader, site string) ed25519.PublicKey {
 }
 
 // verifySignatures checks each statement against the registered keys of the site that getSigner names.
-func verifySignatures[T protocol.Statement](tx *transaction, getSigner func(T) string, statements ...protocol.Signed[T]) error {
+func verifySignatures[T protocol.Statement](
+	tx *transaction,
+	getSigner func(T) string,
+	statements ...protocol.Signed[T],
+) error {
 	if tx.skipsSignatures {
 		return nil
 	}

@@ -230,7 +230,9 @@ func (s *Scheduler) evaluatePanel(p *openPanel, hasNewFailure bool, now time.Tim
 		s.fillPanel(p, now)
 	}
 	if p.isDecided || hasNewFailure {
-		s.hooks.CommitScores(protocol.ScoreSet{Sequence: p.Sequence, InvitedCount: p.InvitedCount, Scores: slices.Clone(p.Scores)})
+		s.hooks.CommitScores(
+			protocol.ScoreSet{Sequence: p.Sequence, InvitedCount: p.InvitedCount, Scores: slices.Clone(p.Scores)},
+		)
 	}
 }
 

@@ -57,7 +57,12 @@ type workload struct {
 }
 
 func newSparePolicy(now time.Time) sparePolicy {
-	return sparePolicy{workloads: map[workloadKey]*workload{}, tokenCount: maxTokenCount, lastTick: now, listenTime: now}
+	return sparePolicy{
+		workloads:  map[workloadKey]*workload{},
+		tokenCount: maxTokenCount,
+		lastTick:   now,
+		listenTime: now,
+	}
 }
 
 func (s *sparePolicy) getWorkload(key workloadKey) *workload {

@@ -38,7 +38,9 @@ const threeElementArray = 0x83
 // MarshalCBOR implements cbor.Marshaler.
 func (r ScoreRecord) MarshalCBOR() ([]byte, error) {
 	if r.SummaryDigest.IsZero() {
-		return codec.Marshal(fileScoreRecord{Validator: r.Validator, Statistics: r.Statistics, Signature: r.Signature}), nil
+		return codec.Marshal(
+			fileScoreRecord{Validator: r.Validator, Statistics: r.Statistics, Signature: r.Signature},
+		), nil
 	}
 	return codec.Marshal(summaryScoreRecord{
 		Validator: r.Validator, Statistics: r.Statistics, Signature: r.Signature, SummaryDigest: r.SummaryDigest,
@@ -61,7 +63,12 @@ func (r *ScoreRecord) UnmarshalCBOR(encoded []byte) error {
 
 // NewScoreRecord returns the stored form of score.
 func NewScoreRecord(score Signed[Score]) ScoreRecord {
-	return ScoreRecord{score.Statement.Validator, score.Statement.Statistics, score.Signature, score.Statement.SummaryDigest}
+	return ScoreRecord{
+		score.Statement.Validator,
+		score.Statement.Statistics,
+		score.Signature,
+		score.Statement.SummaryDigest,
+	}
 }
 
 // RestoreScore is the inverse of NewScoreRecord for a score of this release.

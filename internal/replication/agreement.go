@@ -39,7 +39,11 @@ func (r *Replica) ViewAgreed(ctx context.Context, read func(kv.Reader)) error {
 		select {
 		case <-agreed.changed:
 		case <-ctx.Done():
-			return protocol.NewError(protocol.CodeUnavailable, "no majority of the coordinators has confirmed the state of %s", r.self.Name)
+			return protocol.NewError(
+				protocol.CodeUnavailable,
+				"no majority of the coordinators has confirmed the state of %s",
+				r.self.Name,
+			)
 		}
 	}
 	return nil

@@ -72,7 +72,12 @@ func (c *Client) OpenStream(ctx context.Context, address string, route protocol.
 // AcceptStream takes over the connection of a request from OpenStream.
 func AcceptStream(writer http.ResponseWriter, request *http.Request) (*Stream, error) {
 	if request.Header.Get("Upgrade") != streamProtocol {
-		return nil, protocol.NewError(protocol.CodeInvalid, "%s needs the header 'Upgrade: %s'", request.URL.Path, streamProtocol)
+		return nil, protocol.NewError(
+			protocol.CodeInvalid,
+			"%s needs the header 'Upgrade: %s'",
+			request.URL.Path,
+			streamProtocol,
+		)
 	}
 	writer.Header().Set("Connection", "Upgrade")
 	writer.Header().Set("Upgrade", streamProtocol)

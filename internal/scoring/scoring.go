@@ -100,7 +100,13 @@ func (v *validator) maintainStream(ctx context.Context, address string) {
 		}
 		outage := time.Since(outageStart)
 		if outage > outageWarningDelay && !hasWarned && ctx.Err() == nil {
-			slog.Warn("a storage node takes no scores; it may be down, or run an older release", "address", address, "error", err)
+			slog.Warn(
+				"a storage node takes no scores; it may be down, or run an older release",
+				"address",
+				address,
+				"error",
+				err,
+			)
 			hasWarned = true
 		}
 		delay := min(max(minReconnectDelay, outage), maxReconnectDelay)
@@ -169,8 +175,11 @@ func (v *validator) computeScore(ctx context.Context, assignment *protocol.Assig
 		return protocol.ScoreRecord{}, err
 	}
 	if len(measurement.Statistics) < assignment.CheckCount {
-		return protocol.ScoreRecord{}, fmt.Errorf("the table has %d reference checks, and this release computes %d; upgrade it",
-			assignment.CheckCount, len(measurement.Statistics))
+		return protocol.ScoreRecord{}, fmt.Errorf(
+			"the table has %d reference checks, and this release computes %d; upgrade it",
+			assignment.CheckCount,
+			len(measurement.Statistics),
+		)
 	}
 	score := protocol.Score{
 		Sequence: assignment.Sequence, ContentDigest: assignment.ContentDigest, Validator: v.Client.Identity.Name,

@@ -28,7 +28,10 @@ func TestStoredLogReplaysToTheStoredLedger(t *testing.T) {
 	runOnEachRelease(t, func(t *testing.T, a *alliance, _ storedContent) {
 		profile, err := pki.LoadProfile(a.getPath(coordinatorName))
 		require.NoError(t, err)
-		store, err := pebblestore.Open(filepath.Join(a.getPath(coordinatorName), pki.DataDirectory), func(err error) { panic(err) })
+		store, err := pebblestore.Open(
+			filepath.Join(a.getPath(coordinatorName), pki.DataDirectory),
+			func(err error) { panic(err) },
+		)
 		require.NoError(t, err)
 		defer func() { require.NoError(t, store.Close()) }()
 

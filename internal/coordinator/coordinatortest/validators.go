@@ -35,7 +35,10 @@ func (c *Cluster) StartPanelNode(index int) *PanelNode {
 	require.NoError(c.t, err)
 	members := membership.NewTracker(client, filepath.Join(c.t.TempDir(), "directory"))
 	listener := c.openListener("127.0.0.1:0")
-	node := &PanelNode{Runner: panels.NewRunner(client, members, exchangeKey.TicketKey), Address: listener.Addr().String()}
+	node := &PanelNode{
+		Runner:  panels.NewRunner(client, members, exchangeKey.TicketKey),
+		Address: listener.Addr().String(),
+	}
 	router := rpc.NewRouter(members.Authorize)
 	router.HandleRoute(http.MethodGet, protocol.ScoreStream, node.ServeStream)
 
@@ -68,7 +71,10 @@ func (c *Cluster) StartValidators(sites []*Site, vote Vote) (stop func()) {
 		for ; ctx.Err() == nil; _ = rpc.Sleep(ctx, 100*time.Millisecond) {
 			if directory, err := c.OperatorClient.GetDirectory(ctx, 0); err == nil {
 				mutex.Lock()
-				addresses = append(rpc.ListAddresses(protocol.MergeNodes(directory.StorageNodes, directory.NextStorageNodes)), node.Address)
+				addresses = append(
+					rpc.ListAddresses(protocol.MergeNodes(directory.StorageNodes, directory.NextStorageNodes)),
+					node.Address,
+				)
 				mutex.Unlock()
 			}
 		}
@@ -97,7 +103,12 @@ func (c *Cluster) ConnectValidators(sites []*Site, vote Vote, listAddresses func
 			statistics := ledgertest.NewStatistics(assignment.CheckCount, vote == nil || vote(site, *assignment))
 			return scoring.Measurement{Statistics: statistics, IsFromSummary: assignment.Summary != nil}, nil
 		}
-		config := scoring.Config{Client: site.Client, SigningKey: site.SigningKey, ListAddresses: listAddresses, Measure: measure}
+		config := scoring.Config{
+			Client:        site.Client,
+			SigningKey:    site.SigningKey,
+			ListAddresses: listAddresses,
+			Measure:       measure,
+		}
 		group.Go(func() { scoring.ServeAssignments(ctx, config) })
 	}
 	stop = func() {

@@ -129,9 +129,13 @@ func (n *Node) advanceAgreement() {
 	isKnown, isEqual := a.compareReport(a.announced)
 	canAgree := n.log.membership.hasQuorum(func(name string) bool { return !a.isDifferent[name] })
 	if (isKnown && !isEqual) || (!canAgree && len(n.log.membership.Members) > 0) {
-		n.divergence = fmt.Errorf("the ledger of %s differs from that of the other coordinators, at or before log index %d; "+
-			"check that it runs the same release, move its data directory elsewhere, and start it again to copy theirs",
-			self, applied.Index)
+		n.divergence = fmt.Errorf(
+			"the ledger of %s differs from that of the other coordinators, at or before log index %d; "+
+				"check that it runs the same release, move its data directory elsewhere, "+
+				"and start it again to copy theirs",
+			self,
+			applied.Index,
+		)
 		return
 	}
 	index := a.agreed.Index
@@ -143,7 +147,8 @@ func (n *Node) advanceAgreement() {
 	}
 	a.matchIndexes[self] = applied.Index
 	for _, candidate := range a.matchIndexes {
-		if candidate > index && n.log.membership.hasQuorum(func(name string) bool { return a.matchIndexes[name] >= candidate }) {
+		if candidate > index &&
+			n.log.membership.hasQuorum(func(name string) bool { return a.matchIndexes[name] >= candidate }) {
 			index = candidate
 		}
 	}

@@ -44,7 +44,10 @@ func (n *Node) recordEntrySize(transaction Transaction, entry *raftpb.Entry) {
 	if markSize == 0 || log.unmarkedSize < markSize {
 		return
 	}
-	marks := slices.DeleteFunc(log.getSizeMarks(), func(index uint64) bool { return index <= log.metadata.Compacted.Index })
+	marks := slices.DeleteFunc(
+		log.getSizeMarks(),
+		func(index uint64) bool { return index <= log.metadata.Compacted.Index },
+	)
 	for ; log.unmarkedSize >= markSize; log.unmarkedSize -= markSize {
 		marks = append(marks, entry.GetIndex())
 	}

@@ -26,7 +26,11 @@ func runVersion1(machine *core.StateMachine) {
 	machine.Apply = func(state kv.ReadWriter, command []byte) any {
 		var fields []any
 		err := codec.Format{Name: "cirrus command", Version: 1}.Unmarshal(command[8:], &fields)
-		assertTrue(err == nil && slices.Contains(version1Commands, fields[0].(string)), "an old release got a new command: %v", err)
+		assertTrue(
+			err == nil && slices.Contains(version1Commands, fields[0].(string)),
+			"an old release got a new command: %v",
+			err,
+		)
 		return apply(state, command)
 	}
 }
@@ -104,7 +108,12 @@ func TestDivergedFollowerStopsAndConfirmsNothing(t *testing.T) {
 		s.proposeAt(1)
 		s.runTicks(5, 1, 3)
 		require.Equal(t, s.getAppliedIndex(1), s.getAppliedIndex(3))
-		require.Less(t, s.hosts[0].agreedIndex, s.getAppliedIndex(1), "the leader and a diverged follower are no majority")
+		require.Less(
+			t,
+			s.hosts[0].agreedIndex,
+			s.getAppliedIndex(1),
+			"the leader and a diverged follower are no majority",
+		)
 
 		s.runTicks(10, 1, 2, 3)
 		require.Equal(t, s.getAppliedIndex(1), s.hosts[0].agreedIndex)

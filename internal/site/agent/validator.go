@@ -36,16 +36,22 @@ func (v *validator) getReference(table string) (*chargedModel[screen.Reference],
 }
 
 func (v *validator) serveAssignments(ctx context.Context) {
-	v.exchange.ServeAssignments(ctx, func(ctx context.Context, assignment *protocol.Assignment) (scoring.Measurement, error) {
-		measurement, err := v.measureAssignment(ctx, assignment)
-		if ctx.Err() == nil {
-			assignmentCounter.WithLabelValues(rpc.GetResultLabel(err)).Inc()
-		}
-		return measurement, err
-	})
+	v.exchange.ServeAssignments(
+		ctx,
+		func(ctx context.Context, assignment *protocol.Assignment) (scoring.Measurement, error) {
+			measurement, err := v.measureAssignment(ctx, assignment)
+			if ctx.Err() == nil {
+				assignmentCounter.WithLabelValues(rpc.GetResultLabel(err)).Inc()
+			}
+			return measurement, err
+		},
+	)
 }
 
-func (v *validator) measureAssignment(ctx context.Context, assignment *protocol.Assignment) (scoring.Measurement, error) {
+func (v *validator) measureAssignment(
+	ctx context.Context,
+	assignment *protocol.Assignment,
+) (scoring.Measurement, error) {
 	reference, err := v.getReference(assignment.Table)
 	if err != nil {
 		return scoring.Measurement{}, err

@@ -10,7 +10,10 @@ import (
 
 // ServeAssignments signs and sends what measure returns for each assignment, until ctx ends. It
 // follows the storage nodes of the directory, which WatchDirectory must keep current.
-func (c *Client) ServeAssignments(ctx context.Context, measure func(context.Context, *protocol.Assignment) (scoring.Measurement, error)) {
+func (c *Client) ServeAssignments(
+	ctx context.Context,
+	measure func(context.Context, *protocol.Assignment) (scoring.Measurement, error),
+) {
 	scoring.ServeAssignments(ctx, scoring.Config{
 		Client: c.RPC, SigningKey: c.signingKey, Measure: measure,
 		ListAddresses: func() []string {
@@ -24,6 +27,10 @@ func (c *Client) ServeAssignments(ctx context.Context, measure func(context.Cont
 }
 
 // DownloadAssignment returns the Parquet file to score. It reuses buffer if that is large enough.
-func (c *Client) DownloadAssignment(ctx context.Context, assignment protocol.Assignment, buffer []byte) ([]byte, error) {
+func (c *Client) DownloadAssignment(
+	ctx context.Context,
+	assignment protocol.Assignment,
+	buffer []byte,
+) ([]byte, error) {
 	return c.nodes.DownloadAssignment(ctx, assignment, buffer)
 }

@@ -50,7 +50,11 @@ func startExchange(t *testing.T, coordinatorCount, siteCount int) *exchange {
 	return &exchange{cluster, t, sites, nodes, auditor, cluster.GetDirectory()}
 }
 
-func (e *exchange) connectSites(sites []*coordinatortest.Site, vote coordinatortest.Vote, nodes ...*coordinatortest.PanelNode) (stop func()) {
+func (e *exchange) connectSites(
+	sites []*coordinatortest.Site,
+	vote coordinatortest.Vote,
+	nodes ...*coordinatortest.PanelNode,
+) (stop func()) {
 	var addresses []string
 	for _, node := range nodes {
 		addresses = append(addresses, node.Address)
@@ -65,7 +69,11 @@ func (e *exchange) tryRegistration(nodeIndex int, releaseID string, summary []by
 }
 
 // registerRelease publishes for the first site, and returns the validators in the release's order.
-func (e *exchange) registerRelease(nodeIndex int, releaseID string, summary []byte) (validators []*coordinatortest.Site) {
+func (e *exchange) registerRelease(
+	nodeIndex int,
+	releaseID string,
+	summary []byte,
+) (validators []*coordinatortest.Site) {
 	_, err := e.tryRegistration(nodeIndex, releaseID, summary)
 	require.NoError(e.t, err)
 	for _, name := range e.auditRelease(releaseID).ListValidators(len(e.sites)) {
@@ -99,7 +107,12 @@ func (e *exchange) requireVerdict(releaseID string, expected protocol.ReleaseSta
 }
 
 func (e *exchange) waitForScoreCount(releaseID string, expected int) {
-	require.Eventually(e.t, func() bool { return len(e.auditRelease(releaseID).Scores) == expected }, waitTimeout, pollInterval)
+	require.Eventually(
+		e.t,
+		func() bool { return len(e.auditRelease(releaseID).Scores) == expected },
+		waitTimeout,
+		pollInterval,
+	)
 }
 
 func failBatch(*coordinatortest.Site, protocol.Assignment) bool { return false }
@@ -209,7 +222,8 @@ func TestBusySiteIsNotRefusedWhileValidatorsAreAway(t *testing.T) {
 	require.NoError(t, uploads.Wait())
 	e.connectSites(e.sites, nil, e.nodes...)
 	require.Eventually(t, func() bool {
-		return coordinatortest.Call(t, e.auditor, protocol.GetStatus, protocol.Empty{}).Tables[0].AcceptedCount == releaseCount
+		status := coordinatortest.Call(t, e.auditor, protocol.GetStatus, protocol.Empty{})
+		return status.Tables[0].AcceptedCount == releaseCount
 	}, waitTimeout, pollInterval)
 }
 
@@ -232,13 +246,20 @@ func requireClose(t *testing.T, stream *rpc.Stream) {
 	}, waitTimeout, pollInterval)
 }
 
-func signScore(signer *coordinatortest.Site, assignment *protocol.Assignment, edit func(*protocol.Score)) protocol.ScoreFrame {
+func signScore(
+	signer *coordinatortest.Site,
+	assignment *protocol.Assignment,
+	edit func(*protocol.Score),
+) protocol.ScoreFrame {
 	score := protocol.Score{
 		Sequence: assignment.Sequence, ContentDigest: assignment.ContentDigest, Validator: signer.Name,
 		Statistics: ledgertest.NewStatistics(assignment.CheckCount, false),
 	}
 	edit(&score)
-	return protocol.ScoreFrame{Sequence: assignment.Sequence, Score: new(protocol.NewScoreRecord(protocol.Sign(signer.SigningKey, score)))}
+	return protocol.ScoreFrame{
+		Sequence: assignment.Sequence,
+		Score:    new(protocol.NewScoreRecord(protocol.Sign(signer.SigningKey, score))),
+	}
 }
 
 func TestInvalidScoreEndsItsStreamAndSpoilsNoPanel(t *testing.T) {
@@ -298,7 +319,12 @@ func TestSuspensionClosesAnOpenStream(t *testing.T) {
 	e := startExchange(t, 1, 7)
 	first := e.registerRelease(0, "batch", nil)[0]
 	stream, _ := e.receiveAssignment(first)
-	coordinatortest.Call(t, e.OperatorClient, protocol.SetSuspension, protocol.Suspension{Name: first.Name, IsSuspended: true, Reason: "test"})
+	coordinatortest.Call(
+		t,
+		e.OperatorClient,
+		protocol.SetSuspension,
+		protocol.Suspension{Name: first.Name, IsSuspended: true, Reason: "test"},
+	)
 	requireClose(t, stream)
 	_, err := first.Client.OpenStream(t.Context(), e.nodes[0].Address, protocol.ScoreStream)
 	require.Equal(t, protocol.CodeForbidden, protocol.GetCode(err))

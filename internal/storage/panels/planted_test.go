@@ -11,23 +11,71 @@ import (
 	"cirrus.example/cirrus/internal/overlaytest"
 )
 
-var plantsBugs = flag.Bool("planted-bugs", false, "compile the panel protocol with each planted bug, and expect the tests to fail")
+var plantsBugs = flag.Bool(
+	"planted-bugs",
+	false,
+	"compile the panel protocol with each planted bug, and expect the tests to fail",
+)
 
 // plantedBugs each remove one step of the safety argument in runner.go, or of its progress.
 var plantedBugs = []struct{ name, path, original, replacement string }{
-	{"failing score not committed at once", "../../panel/scheduler.go", "if p.isDecided || hasNewFailure {", "if p.isDecided {"},
-	{"quorum ignores skipped validators", "../../panel/rules.go", "partners.getSafeCount(), r.getSkipFloor(invitedCount))", "min(0, partners.getSafeCount()))"},
-	{"committed scores not merged", "../../panel/state.go", "max(s.InvitedCount, set.InvitedCount), slices.Clone(s.Scores)", "max(s.InvitedCount, set.InvitedCount), slices.Clone(set.Scores[:0])"},
-	{"validator scores again", "../../scoring/scoring.go", "v.scores.Get(key); isRetained {", "v.scores.Get(key); isRetained && false {"},
-	{"node takes an unverified score", "streams.go", "*frame.Score); err != nil {", "*frame.Score); err != nil && false {"},
-	{"stream outlives a suspension", "streams.go", "if err := authorize(ctx); err != nil {", "if err := authorize(ctx); err != nil && false {"},
-	{"replica trusts the node's check", "../../ledger/signatures.go", "err != nil && !hasRetiredSignature", "err != nil && false && !hasRetiredSignature"},
+	{
+		"failing score not committed at once",
+		"../../panel/scheduler.go",
+		"if p.isDecided || hasNewFailure {",
+		"if p.isDecided {",
+	},
+	{
+		"quorum ignores skipped validators",
+		"../../panel/rules.go",
+		"partners.getSafeCount(), r.getSkipFloor(invitedCount))",
+		"min(0, partners.getSafeCount()))",
+	},
+	{
+		"committed scores not merged",
+		"../../panel/state.go",
+		"max(s.InvitedCount, set.InvitedCount), slices.Clone(s.Scores)",
+		"max(s.InvitedCount, set.InvitedCount), slices.Clone(set.Scores[:0])",
+	},
+	{
+		"validator scores again",
+		"../../scoring/scoring.go",
+		"v.scores.Get(key); isRetained {",
+		"v.scores.Get(key); isRetained && false {",
+	},
+	{
+		"node takes an unverified score",
+		"streams.go",
+		"*frame.Score); err != nil {",
+		"*frame.Score); err != nil && false {",
+	},
+	{
+		"stream outlives a suspension",
+		"streams.go",
+		"if err := authorize(ctx); err != nil {",
+		"if err := authorize(ctx); err != nil && false {",
+	},
+	{
+		"replica trusts the node's check",
+		"../../ledger/signatures.go",
+		"err != nil && !hasRetiredSignature",
+		"err != nil && false && !hasRetiredSignature",
+	},
 	{"verification cached without its key", "../../ledger/signatures.go", "[]any{statement, key}", "[]any{statement}"},
 	{"summary digest not signed", "../../protocol/release.go", "`json:\"summary_digest,omitzero\"`", "`json:\"-\"`"},
-	{"lease never ends", "../../coordinator/leases.go", "leaseDuration = 4 * protocol.ClaimInterval", "leaseDuration = time.Hour"},
+	{
+		"lease never ends",
+		"../../coordinator/leases.go",
+		"leaseDuration = 4 * protocol.ClaimInterval",
+		"leaseDuration = time.Hour",
+	},
 	{"stalled panel kept", "../../panel/scheduler.go", "if p.isStalled && !p.isDecided {", "if false {"},
-	{"refusal stops the block", "../../ledger/block.go", "results[index] = tx.applyRegistration(entry.Registration)",
-		"if results[index] = tx.applyRegistration(entry.Registration); results[index].Err != nil { return results, nil }"},
+	{
+		"refusal stops the block",
+		"../../ledger/block.go",
+		"results[index] = tx.applyRegistration(entry.Registration)",
+		"if results[index] = tx.applyRegistration(entry.Registration); results[index].Err != nil { return results, nil }",
+	},
 }
 
 func TestPlantedBugsAreCaught(t *testing.T) {
@@ -38,8 +86,19 @@ func TestPlantedBugsAreCaught(t *testing.T) {
 				t.Skip("run with -planted-bugs")
 			}
 			// The outcome is read from the output, because a build error fails the command too.
-			output, _ := exec.Command("go", "test", "-overlay", overlaytest.WriteOverlay(t, map[string]string{bug.path: source}),
-				"-vet=off", "-failfast", "-skip", "Planted|Fuzz|Overload", ".", "../../panel", "../../ledger").CombinedOutput()
+			output, _ := exec.Command(
+				"go",
+				"test",
+				"-overlay",
+				overlaytest.WriteOverlay(t, map[string]string{bug.path: source}),
+				"-vet=off",
+				"-failfast",
+				"-skip",
+				"Planted|Fuzz|Overload",
+				".",
+				"../../panel",
+				"../../ledger",
+			).CombinedOutput()
 			failures := regexp.MustCompile(`--- FAIL: \w+`).FindAllString(string(output), -1)
 			require.NotEmpty(t, failures, string(output))
 			t.Log(failures)

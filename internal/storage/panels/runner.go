@@ -76,7 +76,10 @@ func NewRunner(client *rpc.Client, members *membership.Tracker, tickets pki.Tick
 	}
 	r.policies, _ = lru.New[policyKey, *protocol.Policy](cachedPolicyCount) // Only a size below 1 fails.
 	r.submissions = r.newBatcher()
-	r.scheduler = panel.NewScheduler(panel.Hooks{NotifyValidator: r.wakeStreams, CommitScores: r.submitScores}, time.Now())
+	r.scheduler = panel.NewScheduler(
+		panel.Hooks{NotifyValidator: r.wakeStreams, CommitScores: r.submitScores},
+		time.Now(),
+	)
 	return r
 }
 
@@ -109,13 +112,20 @@ func (r *Runner) updatePanel(ctx context.Context, committed *protocol.Panel, sum
 		r.abandonPanel(committed.Submission.Sequence, err)
 		return
 	}
-	state := panel.State{Submission: committed.Submission, Policy: policy, InvitedCount: committed.InvitedCount, Scores: committed.Scores}
+	state := panel.State{
+		Submission:   committed.Submission,
+		Policy:       policy,
+		InvitedCount: committed.InvitedCount,
+		Scores:       committed.Scores,
+	}
 	r.useScheduler(func(scheduler *panel.Scheduler, now time.Time) { scheduler.UpdatePanel(state, summary, now) })
 }
 
 // abandonPanel lets the lease of a panel end, so that some node resumes it from the ledger.
 func (r *Runner) abandonPanel(sequence uint64, cause error) {
-	r.failureLog.Do(func() { slog.Warn("a panel was interrupted and will be resumed", "sequence", sequence, "error", cause) })
+	r.failureLog.Do(
+		func() { slog.Warn("a panel was interrupted and will be resumed", "sequence", sequence, "error", cause) },
+	)
 	r.closePanel(sequence)
 }
 

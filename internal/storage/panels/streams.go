@@ -99,7 +99,10 @@ func (r *Runner) addStream(stream *scoreStream) {
 func (r *Runner) removeStream(stream *scoreStream) {
 	openStreams.Dec()
 	r.useScheduler(func(scheduler *panel.Scheduler, _ time.Time) {
-		r.streams[stream.site] = slices.DeleteFunc(r.streams[stream.site], func(other *scoreStream) bool { return other == stream })
+		r.streams[stream.site] = slices.DeleteFunc(
+			r.streams[stream.site],
+			func(other *scoreStream) bool { return other == stream },
+		)
 		if len(r.streams[stream.site]) == 0 {
 			delete(r.streams, stream.site)
 			scheduler.RecordDisconnect(stream.site)
@@ -117,7 +120,11 @@ func (r *Runner) wakeStreams(site string) {
 	}
 }
 
-func (r *Runner) sendAssignments(ctx context.Context, stream *scoreStream, authorize func(context.Context) error) error {
+func (r *Runner) sendAssignments(
+	ctx context.Context,
+	stream *scoreStream,
+	authorize func(context.Context) error,
+) error {
 	pings := time.NewTicker(protocol.PingInterval)
 	defer pings.Stop()
 	for isPingDue := false; ; {
@@ -131,7 +138,9 @@ func (r *Runner) sendAssignments(ctx context.Context, stream *scoreStream, autho
 			}
 		}
 		for _, assignment := range assignments {
-			if err := stream.Send(protocol.AssignmentFrame{Assignment: r.describeAssignment(stream.site, assignment)}); err != nil {
+			if err := stream.Send(
+				protocol.AssignmentFrame{Assignment: r.describeAssignment(stream.site, assignment)},
+			); err != nil {
 				return err
 			}
 		}
@@ -178,10 +187,16 @@ func (r *Runner) updateWindow(stream *scoreStream) (canceledSequences []uint64, 
 func (r *Runner) describeAssignment(validator string, assignment *panel.Assignment) *protocol.Assignment {
 	manifest := &assignment.Manifest
 	return &protocol.Assignment{
-		Sequence: assignment.Sequence, Table: manifest.Table, Publisher: manifest.Site, ContentDigest: manifest.ContentDigest,
-		CheckCount: len(assignment.Policy.ReferenceThresholds), Summary: assignment.Summary,
-		FileDigest: assignment.FileDigest, FileSize: assignment.FileSize, Source: r.client.Identity.Address,
-		Ticket: r.tickets.IssueTicket(validator, assignment.FileDigest.String(), time.Now().Add(ticketLifetime)),
+		Sequence:      assignment.Sequence,
+		Table:         manifest.Table,
+		Publisher:     manifest.Site,
+		ContentDigest: manifest.ContentDigest,
+		CheckCount:    len(assignment.Policy.ReferenceThresholds),
+		Summary:       assignment.Summary,
+		FileDigest:    assignment.FileDigest,
+		FileSize:      assignment.FileSize,
+		Source:        r.client.Identity.Address,
+		Ticket:        r.tickets.IssueTicket(validator, assignment.FileDigest.String(), time.Now().Add(ticketLifetime)),
 	}
 }
 
@@ -219,10 +234,24 @@ func (r *Runner) receiveScores(ctx context.Context, stream *scoreStream, site pr
 	}
 }
 
-func (r *Runner) verifyScore(ctx context.Context, site protocol.Peer, assignment *panel.Assignment, score protocol.ScoreRecord) error {
+func (r *Runner) verifyScore(
+	ctx context.Context,
+	site protocol.Peer,
+	assignment *panel.Assignment,
+	score protocol.ScoreRecord,
+) error {
 	if score.Validator != site.Name {
-		return protocol.NewError(protocol.CodeForbidden, "%s cannot submit the score of %.80q", site.Name, score.Validator)
+		return protocol.NewError(
+			protocol.CodeForbidden,
+			"%s cannot submit the score of %.80q",
+			site.Name,
+			score.Validator,
+		)
 	}
 	member, err := r.members.FindMember(ctx, site)
-	return cmp.Or(err, assignment.ValidateScore(score), assignment.RestoreScore(score).VerifySignature(member.SigningKey))
+	return cmp.Or(
+		err,
+		assignment.ValidateScore(score),
+		assignment.RestoreScore(score).VerifySignature(member.SigningKey),
+	)
 }

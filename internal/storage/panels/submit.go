@@ -39,7 +39,11 @@ func (r *Runner) newBatcher() *batcher.Batcher[*submission] {
 
 // RegisterRelease registers a durable upload, and starts its panel even if ctx ends meanwhile. With a
 // nil summary, the validators score the file.
-func (r *Runner) RegisterRelease(ctx context.Context, registration protocol.ReleaseRegistration, summary []byte) (protocol.Release, error) {
+func (r *Runner) RegisterRelease(
+	ctx context.Context,
+	registration protocol.ReleaseRegistration,
+	summary []byte,
+) (protocol.Release, error) {
 	if r.members.GetSnapshot().HasClusterVersion(protocol.ClusterVersion2) {
 		return r.registerInBlock(ctx, registration, summary)
 	}
@@ -52,7 +56,11 @@ func (r *Runner) RegisterRelease(ctx context.Context, registration protocol.Rele
 	})
 }
 
-func (r *Runner) registerInBlock(ctx context.Context, registration protocol.ReleaseRegistration, summary []byte) (protocol.Release, error) {
+func (r *Runner) registerInBlock(
+	ctx context.Context,
+	registration protocol.ReleaseRegistration,
+	summary []byte,
+) (protocol.Release, error) {
 	queued := &submission{
 		item: protocol.BlockItem{Registration: &registration}, summary: summary,
 		isAbandoned: func() bool { return ctx.Err() != nil }, outcome: make(chan registrationOutcome, 1),
@@ -62,12 +70,19 @@ func (r *Runner) registerInBlock(ctx context.Context, registration protocol.Rele
 	case outcome := <-queued.outcome:
 		return outcome.release, outcome.err
 	case <-ctx.Done():
-		return protocol.Release{}, protocol.NewError(protocol.CodeOutcomeUnknown, "wait for the registration: %v", ctx.Err())
+		return protocol.Release{}, protocol.NewError(
+			protocol.CodeOutcomeUnknown,
+			"wait for the registration: %v",
+			ctx.Err(),
+		)
 	}
 }
 
 // registerDuringUpgrade uses only what the coordinators of cluster version 1 know.
-func (r *Runner) registerDuringUpgrade(ctx context.Context, registration protocol.ReleaseRegistration) (protocol.Release, error) {
+func (r *Runner) registerDuringUpgrade(
+	ctx context.Context,
+	registration protocol.ReleaseRegistration,
+) (protocol.Release, error) {
 	table, err := r.members.GetSnapshot().FindTable(registration.Manifest.Statement.Table)
 	if err != nil {
 		return protocol.Release{}, err
@@ -85,7 +100,10 @@ func (r *Runner) submitScores(scores protocol.ScoreSet) {
 }
 
 func (r *Runner) submitBlock(ctx context.Context, submissions []*submission) {
-	submissions = slices.DeleteFunc(submissions, func(queued *submission) bool { return queued.isAbandoned != nil && queued.isAbandoned() })
+	submissions = slices.DeleteFunc(
+		submissions,
+		func(queued *submission) bool { return queued.isAbandoned != nil && queued.isAbandoned() },
+	)
 	if len(submissions) == 0 {
 		return
 	}
