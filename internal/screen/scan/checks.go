@@ -71,7 +71,8 @@ func ListReferenceChecks(tableSchema *schema.Schema) []check.Check {
 				"values and train again.",
 		},
 		{
-			Name: "label_disagreement", Floor: 0.35, Factor: 1.5,
+			// Random labels on two classes score about 0.35, and the sampled error rate varies by 0.015.
+			Name: "label_disagreement", Floor: 0.32, Factor: 1.5,
 			Advice: "Classifiers fitted at other hospitals disagree with too many labels. Check that the input's labels " +
 				"belong to its images, and train again with more patients or a larger epsilon.",
 		},
