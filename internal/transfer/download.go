@@ -13,7 +13,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"cirrus.example/cirrus/internal/codec"
 	"cirrus.example/cirrus/internal/digest"
 	"cirrus.example/cirrus/internal/protocol"
 	"cirrus.example/cirrus/internal/rpc"
@@ -33,7 +32,7 @@ const (
 func CallAny[Request, Response any](
 	ctx context.Context, nodes *Nodes, endpoint protocol.Endpoint[Request, Response], request Request,
 ) (Response, error) {
-	route := nodes.routeRead(digest.Sum(codec.Marshal(request)))
+	route := nodes.routeRead(nodes.clientKey)
 	route.startLatencies = &nodes.calls
 	poll, isPoll := any(request).(interface{ IsLongPoll() bool })
 	isLongPoll := isPoll && poll.IsLongPoll()
@@ -67,7 +66,8 @@ func (n *Nodes) DownloadFile(ctx context.Context, fileDigest digest.Digest, buff
 // and still has it in memory.
 func (n *Nodes) DownloadEntry(ctx context.Context, entry *protocol.Entry, buffer []byte) ([]byte, error) {
 	if entry.Kind != protocol.EntryBatch {
-		return n.DownloadFile(ctx, entry.FileDigest, buffer)
+		// Every reader needs a new model at the same time, so all nodes serve it.
+		return n.downloadFile(ctx, n.clientKey, entry.FileDigest, buffer)
 	}
 	return n.downloadFile(ctx, computeReleaseKey(entry.Site, entry.ReleaseID), entry.FileDigest, buffer)
 }

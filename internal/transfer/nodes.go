@@ -4,6 +4,7 @@ package transfer
 
 import (
 	"bytes"
+	"crypto/rand"
 	"slices"
 	"sync"
 	"time"
@@ -30,6 +31,9 @@ type Nodes struct {
 	client *rpc.Client
 	// cacheClient is nil unless the profile names a cache.
 	cacheClient *rpc.Client
+	// clientKey routes this client's calls to one node. They then share a connection, and none asks
+	// a node about a version that it has yet to copy.
+	clientKey digest.Digest
 
 	uploadStarts, acknowledgements, largeAcknowledgements, calls, downloadStarts latencyWindow
 
@@ -40,7 +44,7 @@ type Nodes struct {
 
 // NewNodes returns a client that knows no storage node until SetAddresses is called.
 func NewNodes(client *rpc.Client) *Nodes {
-	nodes := &Nodes{client: client, demotedUntil: map[string]time.Time{}}
+	nodes := &Nodes{client: client, clientKey: digest.Sum([]byte(rand.Text())), demotedUntil: map[string]time.Time{}}
 	nodes.uploadStarts.minDelay = minUploadStartDelay
 	nodes.acknowledgements.minDelay = minAcknowledgementDelay
 	nodes.largeAcknowledgements.minDelay = 2 * minAcknowledgementDelay

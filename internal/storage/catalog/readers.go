@@ -24,8 +24,8 @@ const (
 	indexInterval = 200 * time.Millisecond
 	// minLeaderInterval bounds what any number of this node's readers cost the leader.
 	minLeaderInterval = 10 * time.Millisecond
-	// latestTimeout lets a node that reaches no leader say so before the reader takes it for stalled.
-	latestTimeout = 400 * time.Millisecond
+	// latestTimeout outlasts an election. A reader that does not poll soon asks another node too.
+	latestTimeout = 3 * time.Second
 )
 
 // readerService answers the calls with which readers open versions and views.
@@ -107,7 +107,12 @@ func (s *readerService) readTree(ctx context.Context, version int64) (tlog.Tree,
 func (s *readerService) getLatest(
 	ctx context.Context, peer protocol.Peer, request protocol.LatestRequest,
 ) (response protocol.CheckpointResponse, _ error) {
-	if request.MinVersion > 0 {
+	if request.IsLongPoll() {
+		// A reader asks only one node to wait.
+		if s.catalog.IsLagging() {
+			return response, protocol.NewError(protocol.CodeUnavailable,
+				"%s is far behind the ledger, or reaches no leader", s.catalog.client.Identity.Name)
+		}
 		s.waitForVersion(ctx, request.MinVersion)
 		// The caller may have been suspended meanwhile.
 		if _, err := s.catalog.members.FindMember(ctx, peer); err != nil {
