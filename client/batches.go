@@ -31,19 +31,33 @@ type BatchLocation = protocol.BatchLocation
 func (v *View) LocateBatches(ctx context.Context, positions []int64) ([]BatchLocation, error) {
 	for _, position := range positions {
 		if position < 0 || position >= v.BatchCount {
-			return nil, protocol.NewError(protocol.CodeInvalid, "position is %d, but the view has %d batches", position, v.BatchCount)
+			return nil, protocol.NewError(
+				protocol.CodeInvalid,
+				"position is %d, but the view has %d batches",
+				position,
+				v.BatchCount,
+			)
 		}
 	}
 	if v.DrawnRowCount > 0 {
 		locations := make([]BatchLocation, len(positions))
 		for offset, position := range positions {
 			firstRow := position * drawnBatchRowCount
-			locations[offset] = BatchLocation{Index: position, FirstRow: firstRow, RowCount: min(drawnBatchRowCount, v.RowCount-firstRow)}
+			locations[offset] = BatchLocation{
+				Index:    position,
+				FirstRow: firstRow,
+				RowCount: min(drawnBatchRowCount, v.RowCount-firstRow),
+			}
 		}
 		return locations, nil
 	}
 	locations, err := lookUpAll(positions, func(chunk []int64) ([]BatchLocation, error) {
-		return callStorage(ctx, v.Version.client, protocol.LocateBatches, protocol.LocationRequest{BatchSelection: v.batches, Positions: chunk})
+		return callStorage(
+			ctx,
+			v.Version.client,
+			protocol.LocateBatches,
+			protocol.LocationRequest{BatchSelection: v.batches, Positions: chunk},
+		)
 	})
 	if err != nil {
 		return nil, fmt.Errorf("locate batches of table %q in version %d: %w", v.Table, v.Version.Number, err)
@@ -83,7 +97,9 @@ func (v *View) GetLocatedBatches(ctx context.Context, locations []BatchLocation)
 	for offset, entry := range entries {
 		selected, isSelected := v.selectBatch(entry)
 		if !isSelected || int64(entry.RowCount) != locations[offset].RowCount {
-			return nil, newVerificationError(fmt.Errorf("entry %d is not the batch that a storage node located", entry.Index))
+			return nil, newVerificationError(
+				fmt.Errorf("entry %d is not the batch that a storage node located", entry.Index),
+			)
 		}
 		batches[offset] = selected
 	}
@@ -95,7 +111,8 @@ func isDrawn(entry *Entry) bool { return entry.Site == "" }
 
 // selectBatch applies the view's selection, apart from MaxBatchCount, to a verified entry.
 func (v *View) selectBatch(entry *Entry) (selected Batch, isSelected bool) {
-	if entry.Kind != EntryBatch || entry.Table != v.Table || (len(v.Sites) > 0 && !slices.Contains(v.Sites, entry.Site)) {
+	if entry.Kind != EntryBatch || entry.Table != v.Table ||
+		(len(v.Sites) > 0 && !slices.Contains(v.Sites, entry.Site)) {
 		return selected, false
 	}
 	selected.Entry = entry

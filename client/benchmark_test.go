@@ -62,7 +62,8 @@ func openBenchmarkView(b *testing.B, selection Selection) (*Client, *View) {
 	return pool, view
 }
 
-// BenchmarkFirstRows times a new client that opens a version, its card and its consensus view, and reads a random batch.
+// BenchmarkFirstRows times a new client that opens a version, its card and its consensus view,
+// and reads a random batch.
 func BenchmarkFirstRows(b *testing.B) {
 	var latencies []time.Duration
 	for b.Loop() {

@@ -146,7 +146,10 @@ func (c *Client) GetLatestWithModel(ctx context.Context, table string) (*Version
 
 // WaitForLatest is GetLatest for a reader of the consensus views of tables. It first waits as WaitForModel does,
 // and returns the tables whose wait timed out.
-func (c *Client) WaitForLatest(ctx context.Context, tables []string) (version *Version, pendingTables []string, err error) {
+func (c *Client) WaitForLatest(
+	ctx context.Context,
+	tables []string,
+) (version *Version, pendingTables []string, err error) {
 	deadline := time.Now().Add(modelTimeout)
 	for {
 		// A model can be withdrawn after its wait. A version up to checkedNumber lacks one only if no refit helps.
@@ -179,7 +182,12 @@ func (v *Version) withdrawsModelAfter(ctx context.Context, tables []string, numb
 		if numbers[position] >= v.Number {
 			continue
 		}
-		current, err := callStorage(ctx, v.client, protocol.GetLogIndex, protocol.LogIndexRequest{Table: table, Version: v.Number})
+		current, err := callStorage(
+			ctx,
+			v.client,
+			protocol.GetLogIndex,
+			protocol.LogIndexRequest{Table: table, Version: v.Number},
+		)
 		if err != nil {
 			return false, err
 		}
@@ -222,7 +230,12 @@ func (c *Client) waitForModel(ctx context.Context, table string, deadline time.T
 func (c *Client) WaitForVersion(ctx context.Context, minNumber int64) (*Version, error) {
 	for {
 		trusted := c.getTrustedTree()
-		response, err := callStorage(ctx, c, protocol.GetLatest, protocol.LatestRequest{KnownVersion: trusted.N, MinVersion: minNumber})
+		response, err := callStorage(
+			ctx,
+			c,
+			protocol.GetLatest,
+			protocol.LatestRequest{KnownVersion: trusted.N, MinVersion: minNumber},
+		)
 		if err != nil {
 			return nil, fmt.Errorf("get the latest version: %w", err)
 		}
@@ -240,7 +253,12 @@ func (c *Client) OpenVersion(ctx context.Context, number int64) (*Version, error
 		latest, err := c.GetLatest(latestContext)
 		cancel()
 		if err == nil && latest.Number < number {
-			return nil, protocol.NewError(protocol.CodeNotFound, "version %d does not exist; the latest is %d", number, latest.Number)
+			return nil, protocol.NewError(
+				protocol.CodeNotFound,
+				"version %d does not exist; the latest is %d",
+				number,
+				latest.Number,
+			)
 		}
 	}
 	return c.openKnownVersion(ctx, number)
@@ -249,7 +267,12 @@ func (c *Client) OpenVersion(ctx context.Context, number int64) (*Version, error
 // openKnownVersion pins a version of which the caller knows that it exists.
 func (c *Client) openKnownVersion(ctx context.Context, number int64) (*Version, error) {
 	trusted := c.getTrustedTree()
-	response, err := callStorage(ctx, c, protocol.GetCheckpoint, protocol.CheckpointRequest{Version: number, KnownVersion: trusted.N})
+	response, err := callStorage(
+		ctx,
+		c,
+		protocol.GetCheckpoint,
+		protocol.CheckpointRequest{Version: number, KnownVersion: trusted.N},
+	)
 	if err != nil {
 		return nil, fmt.Errorf("open version %d: %w", number, err)
 	}

@@ -76,7 +76,13 @@ func (c *Client) askCoordinators(ctx context.Context) (err error) {
 				results <- err
 				return
 			}
-			directory, err := rpc.Call(ctx, c.rpc, addresses[index], protocol.GetReaderDirectory, protocol.ReaderDirectoryRequest{})
+			directory, err := rpc.Call(
+				ctx,
+				c.rpc,
+				addresses[index],
+				protocol.GetReaderDirectory,
+				protocol.ReaderDirectoryRequest{},
+			)
 			if err == nil {
 				c.installDirectory(directory)
 			}

@@ -78,7 +78,11 @@ func (v *View) renderFile(ctx context.Context, source Batch, buffer []byte) ([]b
 }
 
 // renderRows lets a storage node render a model of a later release, so that an upgrade of the exchange stops no job.
-func (c *Client) renderRows(ctx context.Context, tableSchema *Schema, model, source *Entry) (*batch.Batch, []float32, error) {
+func (c *Client) renderRows(
+	ctx context.Context,
+	tableSchema *Schema,
+	model, source *Entry,
+) (*batch.Batch, []float32, error) {
 	rows, probabilities, err := c.renderer.RenderRows(ctx, tableSchema, model, source)
 	if !errors.Is(err, viewrender.ErrUnknownModel) || isDrawn(source) {
 		return rows, probabilities, err

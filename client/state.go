@@ -62,7 +62,11 @@ func (c *Client) SaveState() {
 	stored, _ := os.ReadFile(c.getStatePath())
 	var storedState savedState
 	if json.Unmarshal(stored, &storedState) == nil {
-		if tree, err := poollog.OpenCheckpoint(storedState.Checkpoint, c.rpc.Identity.PoolVerifier); err == nil && tree.N > trusted.N {
+		if tree, err := poollog.OpenCheckpoint(
+			storedState.Checkpoint,
+			c.rpc.Identity.PoolVerifier,
+		); err == nil &&
+			tree.N > trusted.N {
 			state.Checkpoint = storedState.Checkpoint
 		}
 	}

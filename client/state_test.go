@@ -24,7 +24,11 @@ func TestCloseKeepsANewerCheckpointOfAnotherClient(t *testing.T) {
 	store, older, newer := kv.NewMemory(), openClient(), openClient()
 	for _, pool := range []*Client{older, newer} {
 		poollog.AppendEntry(store, &Entry{Kind: EntryBatch})
-		response, err := poollog.GetCheckpoint(store, key, protocol.CheckpointRequest{Version: poollog.GetVersion(store)})
+		response, err := poollog.GetCheckpoint(
+			store,
+			key,
+			protocol.CheckpointRequest{Version: poollog.GetVersion(store)},
+		)
 		require.NoError(t, err)
 		_, err = pool.verifyCheckpoint(response, pool.getTrustedTree())
 		require.NoError(t, err)

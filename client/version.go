@@ -78,7 +78,12 @@ func (v *Version) extendPage(ctx context.Context, pageIndex int64, prefix *page)
 // GetEntries is GetEntry for scattered indexes. It downloads no whole page.
 func (v *Version) GetEntries(ctx context.Context, indexes []int64) ([]*Entry, error) {
 	return lookUpAll(indexes, func(chunk []int64) ([]*Entry, error) {
-		proven, err := callStorage(ctx, v.client, protocol.GetEntries, protocol.EntriesRequest{Version: v.Number, Indexes: chunk})
+		proven, err := callStorage(
+			ctx,
+			v.client,
+			protocol.GetEntries,
+			protocol.EntriesRequest{Version: v.Number, Indexes: chunk},
+		)
 		if err != nil {
 			return nil, fmt.Errorf("read the log of version %d: %w", v.Number, err)
 		}

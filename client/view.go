@@ -51,7 +51,7 @@ func (s *Selection) validate() error {
 	case s.DrawnRowCount < 0 || s.DrawnRowCount > MaxDrawnRowCount:
 		problem = fmt.Sprintf("the row count is %d; expected 1 to %d", s.DrawnRowCount, int64(MaxDrawnRowCount))
 	case s.DrawnRowCount > 0 && (s.Kind != ViewConsensus || s.MaxBatchCount > 0 || len(s.Sites) > 0):
-		problem = "a row count draws from the consensus model, so it excludes the published view, sites and a batch count"
+		problem = "a row count draws consensus rows, so it excludes the published view, sites and a batch count"
 	default:
 		return nil
 	}
@@ -104,7 +104,12 @@ func (v *View) loadDescription(ctx context.Context) (err error) {
 	if v.Schema, err = v.Version.client.GetSchema(ctx, v.Table); err != nil {
 		return err
 	}
-	v.batches = protocol.BatchSelection{Version: v.Version.Number, Table: v.Table, Sites: v.Sites, OmitsRecalled: v.Kind == ViewConsensus}
+	v.batches = protocol.BatchSelection{
+		Version:       v.Version.Number,
+		Table:         v.Table,
+		Sites:         v.Sites,
+		OmitsRecalled: v.Kind == ViewConsensus,
+	}
 	if v.Kind == ViewPublished && !v.IncludesRecalled {
 		if v.batches.OmitsRecalled, err = v.Version.withdrawsPublishedBatches(ctx); err != nil {
 			return err
@@ -129,7 +134,11 @@ func (v *View) loadDescription(ctx context.Context) (err error) {
 		return err
 	}
 	if len(description.EmptySites) > 0 {
-		return protocol.NewError(protocol.CodeNotFound, "it has no batch from sites %q; its card lists the sites", description.EmptySites)
+		return protocol.NewError(
+			protocol.CodeNotFound,
+			"it has no batch from sites %q; its card lists the sites",
+			description.EmptySites,
+		)
 	}
 	if v.DrawnRowCount > 0 {
 		v.RowCount = v.DrawnRowCount
@@ -153,9 +162,15 @@ func (v *View) checkRowOrigin(ctx context.Context) error {
 	case err != nil:
 		return err
 	case len(v.Sites) > 0 && !hasSiteRows:
-		return protocol.NewError(protocol.CodeInvalid, "consensus rows belong to no site; selecting sites requires the published view")
+		return protocol.NewError(
+			protocol.CodeInvalid,
+			"consensus rows belong to no site; selecting sites requires the published view",
+		)
 	case v.DrawnRowCount > 0 && hasSiteRows:
-		return protocol.NewError(protocol.CodeInvalid, "a scan model of release 0.1.0 draws no rows; select batches, or a later version")
+		return protocol.NewError(
+			protocol.CodeInvalid,
+			"a scan model of release 0.1.0 draws no rows; select batches, or a later version",
+		)
 	}
 	return nil
 }
@@ -191,7 +206,9 @@ func (v *Version) getModel(ctx context.Context, description *protocol.BatchDescr
 		return nil, err
 	}
 	if !entries[0].HasModel() {
-		return nil, newVerificationError(fmt.Errorf("entry %d is a %s; expected a model", description.ModelIndex, entries[0].Kind))
+		return nil, newVerificationError(
+			fmt.Errorf("entry %d is a %s; expected a model", description.ModelIndex, entries[0].Kind),
+		)
 	}
 	return entries[0], nil
 }
@@ -226,11 +243,17 @@ func (v *View) ListWarnings() (warnings []string) {
 		return slices.Compact(reasons)
 	}
 	if len(v.ModelRecalls) > 0 {
-		warnings = append(warnings, fmt.Sprintf("this consensus model was fitted to batches that are now recalled: %q; "+
-			"read the latest version", listReasons(v.ModelRecalls)))
+		warnings = append(
+			warnings,
+			fmt.Sprintf("this consensus model was fitted to batches that are now recalled: %q; "+
+				"read the latest version", listReasons(v.ModelRecalls)),
+		)
 	}
 	if v.RecalledBatchCount > 0 {
-		warnings = append(warnings, fmt.Sprintf("%d of these batches are recalled: %q", v.RecalledBatchCount, listReasons(v.BatchRecalls)))
+		warnings = append(
+			warnings,
+			fmt.Sprintf("%d of these batches are recalled: %q", v.RecalledBatchCount, listReasons(v.BatchRecalls)),
+		)
 	}
 	return warnings
 }

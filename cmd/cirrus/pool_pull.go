@@ -36,8 +36,9 @@ func init() {
 	command := &cobra.Command{
 		Use:   "pull",
 		Short: "Write one table of a version as Parquet files",
-		Long: "Write one table of a version as Parquet files, one for each batch. The default is the consensus view,\n" +
-			"which is the one to train on. Published files that are already there are kept.",
+		Long: "Write one table of a version as Parquet files, one for each batch.\n" +
+			"The default is the consensus view, which is the one to train on.\n" +
+			"Published files that are already there are kept.",
 		Example: "  cirrus pool pull --profile reader --table labs --output labs",
 	}
 	selection := addSelectionFlags(command)
@@ -89,7 +90,11 @@ func prepareOutputDirectory(ctx context.Context, view *client.View, outputDirect
 			return nil
 		}
 	}
-	return fmt.Errorf("%s holds %d Parquet files that are not part of this pull; choose an empty --output", outputDirectory, otherCount)
+	return fmt.Errorf(
+		"%s holds %d Parquet files that are not part of this pull; choose an empty --output",
+		outputDirectory,
+		otherCount,
+	)
 }
 
 func countParquetFiles(path string) (count int, err error) {
@@ -146,7 +151,13 @@ func pullBatches(ctx context.Context, view *client.View, outputDirectory string)
 }
 
 // pullBatch keeps an existing file only if it has the digest that the log lists, and true metadata.
-func pullBatch(ctx context.Context, view *client.View, batch client.Batch, outputDirectory string, buffer []byte) ([]byte, error) {
+func pullBatch(
+	ctx context.Context,
+	view *client.View,
+	batch client.Batch,
+	outputDirectory string,
+	buffer []byte,
+) ([]byte, error) {
 	path := filepath.Join(outputDirectory, view.GetFileName(batch))
 	if existing, err := os.ReadFile(path); err == nil && digest.Sum(existing) == batch.FileDigest {
 		exported, err := batchfile.Export(view.Schema, existing)

@@ -21,9 +21,19 @@ func addSelectionFlags(command *cobra.Command) *batchSelection {
 		"consensus (poison-resistant, for training) or published (the accepted batches, which can hold poison)")
 	flags.BoolVar(&selection.IncludesRecalled, "include-recalled", false,
 		"also read the batches that a recall withdrew from the published view")
-	flags.StringSliceVar(&selection.Sites, "site", nil, "read only the batches of these sites; requires --view published")
+	flags.StringSliceVar(
+		&selection.Sites,
+		"site",
+		nil,
+		"read only the batches of these sites; requires --view published",
+	)
 	flags.Int64Var(&selection.MaxBatchCount, "max-batches", 0, "read only the first batches (default: all)")
-	flags.Int64Var(&selection.DrawnRowCount, "rows", 0, "draw exactly this many consensus rows (default: as many as were published)")
+	flags.Int64Var(
+		&selection.DrawnRowCount,
+		"rows",
+		0,
+		"draw exactly this many consensus rows (default: as many as were published)",
+	)
 	cli.RequireFlags(command, "table")
 	return selection
 }
@@ -31,7 +41,8 @@ func addSelectionFlags(command *cobra.Command) *batchSelection {
 // openView checks the selection and warns about recalls, before a command prints or downloads anything.
 func (s *batchSelection) openView(command *cobra.Command, version *client.Version) (*client.View, error) {
 	view, err := version.OpenSelection(command.Context(), s.Selection)
-	needsPublishedView := s.Kind == client.ViewConsensus && s.DrawnRowCount == 0 && (s.IncludesRecalled || len(s.Sites) > 0)
+	needsPublishedView := s.Kind == client.ViewConsensus && s.DrawnRowCount == 0 &&
+		(s.IncludesRecalled || len(s.Sites) > 0)
 	if errors.Is(err, client.ErrInvalid) && needsPublishedView {
 		return nil, cli.NewUsageError("%v; this requires --view published", err)
 	}
@@ -42,7 +53,11 @@ func (s *batchSelection) openView(command *cobra.Command, version *client.Versio
 		return nil, err
 	}
 	if view.BatchCount == 0 {
-		return nil, fmt.Errorf("version %d has no batch of table %q; 'cirrus pool show' lists its content", version.Number, s.Table)
+		return nil, fmt.Errorf(
+			"version %d has no batch of table %q; 'cirrus pool show' lists its content",
+			version.Number,
+			s.Table,
+		)
 	}
 	for _, warning := range view.ListWarnings() {
 		command.PrintErrln("warning:", warning)

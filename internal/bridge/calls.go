@@ -77,11 +77,19 @@ func (h *handler) answerRequest(ctx context.Context, document []byte) (result an
 	return result, nil, err
 }
 
-func (h *handler) answerViewRequest(ctx context.Context, view *client.View, r *request) (result any, payload [][]byte, err error) {
+func (h *handler) answerViewRequest(
+	ctx context.Context,
+	view *client.View,
+	r *request,
+) (result any, payload [][]byte, err error) {
 	batch := client.Batch{Entry: &r.Batch}
 	switch r.Call {
 	case "open_view":
-		description := viewDescription{BatchCount: view.BatchCount, RowCount: view.RowCount, Warnings: view.ListWarnings()}
+		description := viewDescription{
+			BatchCount: view.BatchCount,
+			RowCount:   view.RowCount,
+			Warnings:   view.ListWarnings(),
+		}
 		if view.Model != nil {
 			description.ModelDigest = view.Model.FileDigest.String()
 		}
@@ -109,7 +117,8 @@ func (h *handler) answerViewRequest(ctx context.Context, view *client.View, r *r
 
 // checkBatch refuses what a user passed in place of one of the view's batches.
 func checkBatch(view *client.View, source client.Batch) error {
-	if source.Kind != client.EntryBatch || source.Table != view.Table || source.RowCount < 1 || source.RowCount > batch.MaxRowCount {
+	if source.Kind != client.EntryBatch || source.Table != view.Table || source.RowCount < 1 ||
+		source.RowCount > batch.MaxRowCount {
 		return protocol.NewError(protocol.CodeInvalid, "entry %d is not a batch of table %q", source.Index, view.Table)
 	}
 	return nil
@@ -131,7 +140,12 @@ func (h *handler) openVersion(ctx context.Context, r *request) (description vers
 		return description, err
 	}
 	if slices.ContainsFunc(r.Tables, func(table string) bool { return !slices.Contains(tables, table) }) {
-		return description, protocol.NewError(protocol.CodeInvalid, "tables is %q; expected a subset of %q", r.Tables, tables)
+		return description, protocol.NewError(
+			protocol.CodeInvalid,
+			"tables is %q; expected a subset of %q",
+			r.Tables,
+			tables,
+		)
 	}
 	if r.IsLatest {
 		awaited := r.Tables

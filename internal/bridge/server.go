@@ -77,7 +77,8 @@ func authenticate(connection net.Conn, secrets greeting) bool {
 	received := make([]byte, len(secrets.ClientSecret))
 	deadlineError := connection.SetReadDeadline(time.Now().Add(handshakeTimeout))
 	_, readError := io.ReadFull(connection, received)
-	if errors.Join(deadlineError, readError) != nil || subtle.ConstantTimeCompare(received, []byte(secrets.ClientSecret)) == 0 {
+	if errors.Join(deadlineError, readError) != nil ||
+		subtle.ConstantTimeCompare(received, []byte(secrets.ClientSecret)) == 0 {
 		return false
 	}
 	_, err := io.WriteString(connection, secrets.ServerSecret)

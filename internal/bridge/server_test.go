@@ -34,7 +34,10 @@ func TestOnlyTheParentIsServed(t *testing.T) {
 	require.Empty(t, received)
 
 	parent := connect(secrets.ClientSecret)
-	require.NoError(t, json.NewEncoder(parent).Encode(request{Call: "open_version", Session: session{Profile: t.TempDir()}}))
+	require.NoError(
+		t,
+		json.NewEncoder(parent).Encode(request{Call: "open_version", Session: session{Profile: t.TempDir()}}),
+	)
 	const headerSize = 16
 	received = make([]byte, len(secrets.ServerSecret)+headerSize)
 	_, err = io.ReadFull(parent, received)

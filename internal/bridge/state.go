@@ -43,7 +43,11 @@ func newState() *state {
 	// These fail only for a size below 1. An evicted client still finishes its calls.
 	clients, _ := lru.NewWithEvict(maxSessionCount, func(_ session, pool *client.Client) { pool.Close() })
 	views, _ := lru.New[string, *client.View](maxViewCount)
-	return &state{clients: clients, views: views, sharedRows: expirable.NewLRU[string, *client.Rows](maxSharedCount, nil, sharedLifetime)}
+	return &state{
+		clients:    clients,
+		views:      views,
+		sharedRows: expirable.NewLRU[string, *client.Rows](maxSharedCount, nil, sharedLifetime),
+	}
 }
 
 func (s *state) close() { s.clients.Purge() }
@@ -69,7 +73,12 @@ func (s *state) getVersion(ctx context.Context, r *request) (*client.Version, er
 	}
 	version, err := pool.OpenVersion(ctx, r.Number)
 	if err == nil && version.GetCitation() != r.Citation {
-		return nil, fmt.Errorf("%w: the profile now reads %s, not %s", client.ErrVerification, version.GetCitation(), r.Citation)
+		return nil, fmt.Errorf(
+			"%w: the profile now reads %s, not %s",
+			client.ErrVerification,
+			version.GetCitation(),
+			r.Citation,
+		)
 	}
 	return version, err
 }

@@ -152,7 +152,12 @@ func (w indexWriter) addBatch(entry *protocol.Entry) {
 		w.generators[key] = generator
 	}
 	if generator.Totals.BatchCount == 0 {
-		*generator = generatorHead{GeneratorID: entry.GeneratorID, Site: entry.Site, Cost: entry.GeneratorCost, Start: entry.Index}
+		*generator = generatorHead{
+			GeneratorID: entry.GeneratorID,
+			Site:        entry.Site,
+			Cost:        entry.GeneratorCost,
+			Start:       entry.Index,
+		}
 	}
 	added := totals{BatchCount: 1, RowCount: record.RowCount, ByteCount: entry.FileSize}
 	for _, rowCount := range entry.ClassCounts {

@@ -38,9 +38,17 @@ func (l *testLog) appendEntry(entry *protocol.Entry) {
 func (l *testLog) appendBatch(table, site string, generator int) {
 	rowCount := 2 + l.random.IntN(50)
 	entry := &protocol.Entry{
-		Kind: protocol.EntryBatch, Table: table, Site: site, ReleaseID: fmt.Sprint(len(l.entries)),
-		GeneratorID: digest.Sum(fmt.Append(nil, table, generator)), GeneratorCost: budget.Budget{MicroEpsilon: int64(1 + generator)},
-		RowCount: rowCount, ClassCounts: []int{1, rowCount - 1}, FileSize: l.random.Int64N(1000),
+		Kind:      protocol.EntryBatch,
+		Table:     table,
+		Site:      site,
+		ReleaseID: fmt.Sprint(len(l.entries)),
+		GeneratorID: digest.Sum(
+			fmt.Append(nil, table, generator),
+		),
+		GeneratorCost: budget.Budget{MicroEpsilon: int64(1 + generator)},
+		RowCount:      rowCount,
+		ClassCounts:   []int{1, rowCount - 1},
+		FileSize:      l.random.Int64N(1000),
 	}
 	l.appendEntry(entry)
 	l.batches = append(l.batches, entry)
@@ -120,7 +128,11 @@ func (l *testLog) requireDescription(t *testing.T, queries *Queries, request pro
 		batches = batches[:min(len(batches), int(request.MaxBatchCount))]
 	}
 	for _, entry := range batches {
-		location := protocol.BatchLocation{Index: entry.Index, FirstRow: expected.RowCount, RowCount: int64(entry.RowCount)}
+		location := protocol.BatchLocation{
+			Index:    entry.Index,
+			FirstRow: expected.RowCount,
+			RowCount: int64(entry.RowCount),
+		}
 		locations, err := queries.LocateBatches(l.store,
 			protocol.LocationRequest{BatchSelection: request.BatchSelection, Positions: []int64{expected.BatchCount}})
 		require.NoError(t, err)
@@ -146,7 +158,10 @@ func (l *testLog) requireSummary(t *testing.T, queries *Queries, request protoco
 		expected.Totals.BatchCount++
 		expected.Totals.RowCount += int64(entry.RowCount)
 		expected.Totals.ByteCount += entry.FileSize
-		expected.Totals.ClassCounts = []int64{expected.Totals.BatchCount, expected.Totals.RowCount - expected.Totals.BatchCount}
+		expected.Totals.ClassCounts = []int64{
+			expected.Totals.BatchCount,
+			expected.Totals.RowCount - expected.Totals.BatchCount,
+		}
 		site := siteTotals[entry.Site]
 		site.Site = entry.Site
 		site.BatchCount++
@@ -180,13 +195,21 @@ func TestAnswersEqualAScanOfTheLog(t *testing.T) {
 				require.NoError(t, err)
 			}
 			selection := protocol.BatchSelection{
-				Version: l.random.Int64N(int64(len(l.entries)) + 1), Table: tables[l.random.IntN(2)], OmitsRecalled: l.random.IntN(4) > 0,
+				Version: l.random.Int64N(
+					int64(len(l.entries)) + 1,
+				),
+				Table:         tables[l.random.IntN(2)],
+				OmitsRecalled: l.random.IntN(4) > 0,
 			}
 			l.requireSummary(t, queries, selection)
 			for range l.random.IntN(3) {
 				selection.Sites = append(selection.Sites, sites[l.random.IntN(len(sites))])
 			}
-			l.requireDescription(t, queries, protocol.DescriptionRequest{BatchSelection: selection, MaxBatchCount: l.random.Int64N(3) * 7})
+			l.requireDescription(
+				t,
+				queries,
+				protocol.DescriptionRequest{BatchSelection: selection, MaxBatchCount: l.random.Int64N(3) * 7},
+			)
 		}
 	}
 }
@@ -229,7 +252,10 @@ func TestReadsDoNotGrowWithTheHistory(t *testing.T) {
 		require.NoError(t, err)
 		for range 100 {
 			positions := []int64{l.random.Int64N(description.BatchCount)}
-			_, err = queries.LocateBatches(store, protocol.LocationRequest{BatchSelection: selection, Positions: positions})
+			_, err = queries.LocateBatches(
+				store,
+				protocol.LocationRequest{BatchSelection: selection, Positions: positions},
+			)
 			require.NoError(t, err)
 		}
 		return store.readCount
@@ -241,7 +267,10 @@ func TestInvalidAndEarlyRequestsAreRefused(t *testing.T) {
 	l := &testLog{store: kv.NewMemory(), random: rand.New(rand.NewPCG(1, 0))}
 	l.appendBatch("labs", sites[0], 0)
 	locate := func(table string, positions ...int64) protocol.Code {
-		request := protocol.LocationRequest{BatchSelection: protocol.BatchSelection{Version: 1, Table: table}, Positions: positions}
+		request := protocol.LocationRequest{
+			BatchSelection: protocol.BatchSelection{Version: 1, Table: table},
+			Positions:      positions,
+		}
 		_, err := NewQueries().LocateBatches(l.store, request)
 		return protocol.GetCode(err)
 	}

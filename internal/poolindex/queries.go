@@ -44,7 +44,11 @@ func NewQueries() *Queries {
 
 // computeOnce returns the cached result of compute, which gets every indexed recall.
 func computeOnce[Result any](
-	q *Queries, store kv.Reader, cache *lru.Cache[cacheKey, Result], key cacheKey, compute func([]*protocol.Entry) (Result, error),
+	q *Queries,
+	store kv.Reader,
+	cache *lru.Cache[cacheKey, Result],
+	key cacheKey,
+	compute func([]*protocol.Entry) (Result, error),
 ) (result Result, _ error) {
 	indexes := poollog.ListRecallIndexes(store)
 	key.recallCount, _ = slices.BinarySearch(indexes, GetVersion(store))
@@ -76,16 +80,30 @@ func (q *Queries) resolveSelection(store kv.Reader, request protocol.BatchSelect
 		return nil, protocol.NewError(protocol.CodeInvalid, "version %d is negative", request.Version)
 	}
 	if indexed := GetVersion(store); indexed < request.Version {
-		return nil, protocol.NewError(protocol.CodeUnavailable, "this node has indexed version %d, not yet %d", indexed, request.Version)
+		return nil, protocol.NewError(
+			protocol.CodeUnavailable,
+			"this node has indexed version %d, not yet %d",
+			indexed,
+			request.Version,
+		)
 	}
-	spans, err := computeOnce(q, store, q.spans, cacheKey{table: request.Table}, func(recalls []*protocol.Entry) ([]span, error) {
-		return buildRecalledSpans(store, request.Table, recalls)
-	})
+	spans, err := computeOnce(
+		q,
+		store,
+		q.spans,
+		cacheKey{table: request.Table},
+		func(recalls []*protocol.Entry) ([]span, error) {
+			return buildRecalledSpans(store, request.Table, recalls)
+		},
+	)
 	return newSelection(store, request, spans), err
 }
 
 // DescribeBatches answers protocol.DescribeBatches.
-func (q *Queries) DescribeBatches(store kv.Reader, request protocol.DescriptionRequest) (description protocol.BatchDescription, _ error) {
+func (q *Queries) DescribeBatches(
+	store kv.Reader,
+	request protocol.DescriptionRequest,
+) (description protocol.BatchDescription, _ error) {
 	s, err := q.resolveSelection(store, request.BatchSelection)
 	if err != nil {
 		return description, err
@@ -98,7 +116,11 @@ func (q *Queries) DescribeBatches(store kv.Reader, request protocol.DescriptionR
 		selected = counts{BatchCount: request.MaxBatchCount, RowCount: next.FirstRow}
 		endIndex = next.Index
 	}
-	description = protocol.BatchDescription{BatchCount: selected.BatchCount, RowCount: selected.RowCount, EmptySites: s.listEmptySites()}
+	description = protocol.BatchDescription{
+		BatchCount: selected.BatchCount,
+		RowCount:   selected.RowCount,
+		EmptySites: s.listEmptySites(),
+	}
 	description.RecalledBatchCount, description.BatchRecallIndexes = s.countRecalled(s.recalled, endIndex)
 
 	description.LogIndex, err = poollog.GetLogIndex(store, protocol.LogIndexRequest{Table: s.Table, Version: s.Version})
@@ -106,13 +128,19 @@ func (q *Queries) DescribeBatches(store kv.Reader, request protocol.DescriptionR
 		return description, err
 	}
 	key := cacheKey{modelIndex: description.ModelIndex}
-	description.ModelRecallIndexes, err = computeOnce(q, store, q.modelRecalls, key, func(recalls []*protocol.Entry) ([]int64, error) {
-		model, err := poollog.GetEntry(store, description.ModelIndex)
-		if err != nil {
-			return nil, err
-		}
-		return findModelRecalls(store, model, recalls)
-	})
+	description.ModelRecallIndexes, err = computeOnce(
+		q,
+		store,
+		q.modelRecalls,
+		key,
+		func(recalls []*protocol.Entry) ([]int64, error) {
+			model, err := poollog.GetEntry(store, description.ModelIndex)
+			if err != nil {
+				return nil, err
+			}
+			return findModelRecalls(store, model, recalls)
+		},
+	)
 	return description, err
 }
 
@@ -132,7 +160,12 @@ func (q *Queries) LocateBatches(store kv.Reader, request protocol.LocationReques
 	locations := []protocol.BatchLocation{}
 	for _, position := range request.Positions {
 		if position < 0 || position >= batchCount {
-			return nil, protocol.NewError(protocol.CodeInvalid, "position %d is outside the %d selected batches", position, batchCount)
+			return nil, protocol.NewError(
+				protocol.CodeInvalid,
+				"position %d is outside the %d selected batches",
+				position,
+				batchCount,
+			)
 		}
 		locations = append(locations, s.locateBatch(position, end, batchCount))
 		if time.Now().After(deadline) {
@@ -143,7 +176,10 @@ func (q *Queries) LocateBatches(store kv.Reader, request protocol.LocationReques
 }
 
 // SummarizeTable answers protocol.SummarizeTable. It reads at most two records for each generator.
-func (q *Queries) SummarizeTable(store kv.Reader, request protocol.BatchSelection) (summary protocol.TableSummary, _ error) {
+func (q *Queries) SummarizeTable(
+	store kv.Reader,
+	request protocol.BatchSelection,
+) (summary protocol.TableSummary, _ error) {
 	if len(request.Sites) > 0 {
 		return summary, protocol.NewError(protocol.CodeInvalid, "a summary covers all sites; omit sites")
 	}
@@ -151,7 +187,10 @@ func (q *Queries) SummarizeTable(store kv.Reader, request protocol.BatchSelectio
 	if err != nil {
 		return summary, err
 	}
-	summary.RecalledBatchCount, summary.RecallIndexes = s.countRecalled(slices.Concat(s.withdrawn, s.recalled), s.Version)
+	summary.RecalledBatchCount, summary.RecallIndexes = s.countRecalled(
+		slices.Concat(s.withdrawn, s.recalled),
+		s.Version,
+	)
 	withdrawn := map[string]totals{}
 	for _, covered := range s.withdrawn {
 		withdrawn[covered.generator.key] = addTotals(withdrawn[covered.generator.key], covered.inside, 1)

@@ -124,7 +124,10 @@ func (b *spanBuilder) addRelease(recall *protocol.Entry) error {
 
 // findModelRecalls returns the indexes of the recalls that first cover a source of model.
 func findModelRecalls(store kv.Reader, model *protocol.Entry, recalls []*protocol.Entry) (indexes []int64, _ error) {
-	recalls = slices.DeleteFunc(slices.Clone(recalls), func(recall *protocol.Entry) bool { return recall.Index < model.Index })
+	recalls = slices.DeleteFunc(
+		slices.Clone(recalls),
+		func(recall *protocol.Entry) bool { return recall.Index < model.Index },
+	)
 	if len(recalls) == 0 {
 		return nil, nil
 	}

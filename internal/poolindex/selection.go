@@ -20,7 +20,11 @@ type selection struct {
 }
 
 func newSelection(store kv.Reader, request protocol.BatchSelection, recalledSpans []span) *selection {
-	s := &selection{BatchSelection: request, store: store, head: getRecord[tableHead](store, []byte(tablePrefix+request.Table))}
+	s := &selection{
+		BatchSelection: request,
+		store:          store,
+		head:           getRecord[tableHead](store, []byte(tablePrefix+request.Table)),
+	}
 	isSelected := map[string]bool{}
 	for _, site := range request.Sites {
 		if !isSelected[site] {
@@ -55,7 +59,12 @@ func (s *selection) findVersionEnd() int64 {
 	if s.head.BatchCount == 0 || s.getBatch(s.head.BatchCount-1).Index < s.Version {
 		return s.head.BatchCount
 	}
-	return int64(sort.Search(int(s.head.BatchCount), func(position int) bool { return s.getBatch(int64(position)).Index >= s.Version }))
+	return int64(
+		sort.Search(
+			int(s.head.BatchCount),
+			func(position int) bool { return s.getBatch(int64(position)).Index >= s.Version },
+		),
+	)
 }
 
 // countBefore counts the selected batches and rows that precede a table position.

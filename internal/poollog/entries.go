@@ -25,7 +25,12 @@ func ProveEntries(store kv.Reader, request protocol.EntriesRequest) ([]protocol.
 	leafBytes := 0
 	for _, index := range request.Indexes {
 		if index < 0 || index >= request.Version {
-			return nil, protocol.NewError(protocol.CodeInvalid, "index %d is outside version %d", index, request.Version)
+			return nil, protocol.NewError(
+				protocol.CodeInvalid,
+				"index %d is outside version %d",
+				index,
+				request.Version,
+			)
 		}
 		proof, err := tlog.ProveRecord(request.Version, index, newHashReader(store))
 		if err != nil {
@@ -43,7 +48,13 @@ func ProveEntries(store kv.Reader, request protocol.EntriesRequest) ([]protocol.
 
 // VerifyEntry checks that proven is the entry at index of tree, and decodes it.
 func VerifyEntry(tree tlog.Tree, index int64, proven protocol.ProvenEntry) (*protocol.Entry, error) {
-	if err := tlog.CheckRecord(proven.Proof, tree.N, tree.Hash, index, tlog.RecordHash([]byte(proven.Leaf))); err != nil {
+	if err := tlog.CheckRecord(
+		proven.Proof,
+		tree.N,
+		tree.Hash,
+		index,
+		tlog.RecordHash([]byte(proven.Leaf)),
+	); err != nil {
 		return nil, fmt.Errorf("entry %d is not part of version %d: %w", index, tree.N, err)
 	}
 	return ParseLeaf(proven.Leaf, index)

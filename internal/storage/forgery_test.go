@@ -33,7 +33,14 @@ func (c *testCluster) openPoolThroughCache(edit editFunc) *client.Client {
 	require.NoError(c.t, err)
 	forward := http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 		var body []byte
-		response, err := cache.Send(request.Context(), request.Method, c.nodes[0].Address, request.URL.Path, request.Header, request.Body)
+		response, err := cache.Send(
+			request.Context(),
+			request.Method,
+			c.nodes[0].Address,
+			request.URL.Path,
+			request.Header,
+			request.Body,
+		)
 		if err == nil {
 			body, _ = io.ReadAll(response.Body)
 			_ = response.Body.Close()

@@ -89,9 +89,12 @@ func TestLatestIncludesEveryAcceptedBatchAtEveryNode(t *testing.T) {
 	pool := c.openPool()
 	for index := range 12 {
 		release := c.publishUpload(c.nodes[0], c.newUpload(c.sites[0]))
-		response, err := rpc.RetryTransient(t.Context(), func(ctx context.Context) (protocol.CheckpointResponse, error) {
-			return rpc.Call(ctx, c.reader, c.nodes[index%3].Address, protocol.GetLatest, protocol.LatestRequest{})
-		})
+		response, err := rpc.RetryTransient(
+			t.Context(),
+			func(ctx context.Context) (protocol.CheckpointResponse, error) {
+				return rpc.Call(ctx, c.reader, c.nodes[index%3].Address, protocol.GetLatest, protocol.LatestRequest{})
+			},
+		)
 		require.NoError(t, err)
 		tree, err := poollog.OpenCheckpoint(response.Note, c.reader.Identity.PoolVerifier)
 		require.NoError(t, err)
@@ -137,14 +140,22 @@ func TestListingSkipsLongGapsAndErrorsHaveNames(t *testing.T) {
 		{client.Selection{Table: "vitals"}, client.ErrNotFound},
 		{client.Selection{Table: testSchema.Name}, client.ErrNotReady},
 		{client.Selection{Table: testSchema.Name, Kind: "raw"}, client.ErrInvalid},
-		{client.Selection{Table: testSchema.Name, Kind: client.ViewPublished, Sites: []string{recall.Site}}, client.ErrNotFound},
+		{
+			client.Selection{Table: testSchema.Name, Kind: client.ViewPublished, Sites: []string{recall.Site}},
+			client.ErrNotFound,
+		},
 	} {
 		_, err := view.Version.OpenSelection(t.Context(), test.selection)
 		require.ErrorIs(t, err, test.expected)
 		require.NotErrorIs(t, err, client.ErrUnavailable)
 		require.True(t, errors.As(err, new(*client.Error)))
 	}
-	coordinatortest.Call(t, c.OperatorClient, protocol.SetSuspension, protocol.Suspension{Name: "reader", IsSuspended: true, Reason: "test"})
+	coordinatortest.Call(
+		t,
+		c.OperatorClient,
+		protocol.SetSuspension,
+		protocol.Suspension{Name: "reader", IsSuspended: true, Reason: "test"},
+	)
 	c.waitUntil(func(collect *assert.CollectT) {
 		_, err := pool.GetLatest(t.Context())
 		require.ErrorIs(collect, err, client.ErrForbidden)

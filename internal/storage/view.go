@@ -41,7 +41,10 @@ func (n *Node) newViewRenderer() *viewRenderer {
 		file, err := n.loadFile(ctx, entry.FileDigest)
 		return file.Content, err
 	}
-	return &viewRenderer{Renderer: viewrender.New(readFile), slots: semaphore.NewWeighted(int64(1 + runtime.GOMAXPROCS(0)/4))}
+	return &viewRenderer{
+		Renderer: viewrender.New(readFile),
+		slots:    semaphore.NewWeighted(int64(1 + runtime.GOMAXPROCS(0)/4)),
+	}
 }
 
 // reserveRendering returns the time for which member's request of size bytes must wait.
@@ -51,8 +54,11 @@ func (v *viewRenderer) reserveRendering(member string, size int64, now time.Time
 	delay := reservation.DelayFrom(now)
 	if delay > maxRenderDelay {
 		reservation.CancelAt(now)
-		return 0, protocol.NewOverloadError(delay-maxRenderDelay,
-			"a storage node renders up to %d MiB/s for one member; the current clients render views themselves", renderBytesPerSecond>>20)
+		return 0, protocol.NewOverloadError(
+			delay-maxRenderDelay,
+			"a storage node renders up to %d MiB/s for one member; the current clients render views themselves",
+			renderBytesPerSecond>>20,
+		)
 	}
 	return delay, nil
 }
@@ -108,13 +114,21 @@ func (n *Node) findPathEntry(request *http.Request, name string) (*protocol.Entr
 	return n.catalog.FindEntry(request.Context(), fileDigest)
 }
 
-func (n *Node) describeModel(ctx context.Context, _ protocol.Peer, request protocol.ModelRequest) (description protocol.ModelDescription, _ error) {
+func (n *Node) describeModel(
+	ctx context.Context,
+	_ protocol.Peer,
+	request protocol.ModelRequest,
+) (description protocol.ModelDescription, _ error) {
 	entry, err := n.catalog.FindEntry(ctx, request.FileDigest)
 	if err != nil {
 		return description, err
 	}
 	if entry.Kind != protocol.EntryModel {
-		return description, protocol.NewError(protocol.CodeInvalid, "file_digest names a %s; expected a model", entry.Kind)
+		return description, protocol.NewError(
+			protocol.CodeInvalid,
+			"file_digest names a %s; expected a model",
+			entry.Kind,
+		)
 	}
 	tableSchema, err := n.members.FindSchema(ctx, entry.Table)
 	if err != nil {

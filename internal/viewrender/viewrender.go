@@ -51,7 +51,11 @@ func ComputeSeed(modelDigest, fileDigest digest.Digest) digest.Digest {
 }
 
 // LoadModel returns the model of entry. Concurrent callers share one download.
-func (r *Renderer) LoadModel(ctx context.Context, tableSchema *schema.Schema, entry *protocol.Entry) (consensus.Model, error) {
+func (r *Renderer) LoadModel(
+	ctx context.Context,
+	tableSchema *schema.Schema,
+	entry *protocol.Entry,
+) (consensus.Model, error) {
 	if loaded, isCached := r.models.Get(entry.FileDigest); isCached {
 		return loaded.model, loaded.err
 	}
@@ -99,15 +103,25 @@ func (r *Renderer) RenderRows(
 			return nil, nil, err
 		}
 	}
-	rows, probabilities := model.Render(sourceRows, ComputeSeed(modelEntry.FileDigest, source.FileDigest), source.RowCount)
+	rows, probabilities := model.Render(
+		sourceRows,
+		ComputeSeed(modelEntry.FileDigest, source.FileDigest),
+		source.RowCount,
+	)
 	return rows, probabilities, nil
 }
 
 // CheckEntries refuses a pair of entries that names no file of a view.
 func CheckEntries(model, source *protocol.Entry) error {
 	if !model.HasModel() || source.Kind != protocol.EntryBatch || model.Table != source.Table {
-		return protocol.NewError(protocol.CodeInvalid, "a view needs a model and a batch of one table, not a %s of %s and a %s of %s",
-			model.Kind, model.Table, source.Kind, source.Table)
+		return protocol.NewError(
+			protocol.CodeInvalid,
+			"a view needs a model and a batch of one table, not a %s of %s and a %s of %s",
+			model.Kind,
+			model.Table,
+			source.Kind,
+			source.Table,
+		)
 	}
 	return nil
 }

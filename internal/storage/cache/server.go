@@ -55,7 +55,11 @@ func Open(directory string, options Options) (*Server, error) {
 		return nil, err
 	}
 	if role := client.Identity.Role; role != protocol.RoleCache {
-		return nil, fmt.Errorf("%s holds the profile of a %s; ask the operator for an invitation with role cache", directory, role)
+		return nil, fmt.Errorf(
+			"%s holds the profile of a %s; ask the operator for an invitation with role cache",
+			directory,
+			role,
+		)
 	}
 	// A cache that named itself as its cache would wait for itself.
 	client.Identity.Cache = ""
@@ -72,7 +76,11 @@ func Open(directory string, options Options) (*Server, error) {
 		return s.readFile(ctx, entry.FileDigest)
 	})
 	earlierFiles := filepath.Join(dataDirectory, "files-v1")
-	return s, errors.Join(durable.MakeDirectory(dataDirectory), os.RemoveAll(earlierFiles), s.disk.EvictFiles(options.DiskSize))
+	return s, errors.Join(
+		durable.MakeDirectory(dataDirectory),
+		os.RemoveAll(earlierFiles),
+		s.disk.EvictFiles(options.DiskSize),
+	)
 }
 
 // Run serves on listener until ctx ends.
@@ -121,8 +129,19 @@ func newForwarder[Request, Response any](
 	}
 }
 
-func forwardImmutable[Request comparable, Response any](s *Server, router *rpc.Router, endpoint protocol.Endpoint[Request, Response]) {
-	responses, forward := expirable.NewLRU[Request, Response](maxResponseCount, nil, noExpiry), newForwarder(s, endpoint)
+func forwardImmutable[Request comparable, Response any](
+	s *Server,
+	router *rpc.Router,
+	endpoint protocol.Endpoint[Request, Response],
+) {
+	responses, forward := expirable.NewLRU[Request, Response](
+		maxResponseCount,
+		nil,
+		noExpiry,
+	), newForwarder(
+		s,
+		endpoint,
+	)
 	rpc.Handle(router, endpoint, func(ctx context.Context, caller protocol.Peer, request Request) (Response, error) {
 		if response, isCached := responses.Get(request); isCached {
 			return response, nil

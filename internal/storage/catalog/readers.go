@@ -42,7 +42,10 @@ type readerService struct {
 
 func registerReaderRoutes(catalog *Catalog, router *rpc.Router, key poollog.Key) {
 	s := &readerService{
-		catalog: catalog, key: key, queries: poolindex.NewQueries(), leaderLimit: rate.NewLimiter(rate.Every(minLeaderInterval), 1),
+		catalog:     catalog,
+		key:         key,
+		queries:     poolindex.NewQueries(),
+		leaderLimit: rate.NewLimiter(rate.Every(minLeaderInterval), 1),
 	}
 	rpc.Handle(router, protocol.GetLatest, s.getLatest)
 	rpc.Handle(router, protocol.GetReaderDirectory, s.getDirectory)
@@ -84,22 +87,33 @@ func (c *Catalog) extendPoolIndex() (remainingCount int64, _ error) {
 
 // handleIndexQuery serves a query of the pool index, once that covers the request's version.
 func handleIndexQuery[Request interface{ GetVersion() int64 }, Response any](
-	s *readerService, router *rpc.Router, endpoint protocol.Endpoint[Request, Response], query func(kv.Reader, Request) (Response, error),
+	s *readerService,
+	router *rpc.Router,
+	endpoint protocol.Endpoint[Request, Response],
+	query func(kv.Reader, Request) (Response, error),
 ) {
-	rpc.Handle(router, endpoint, func(ctx context.Context, _ protocol.Peer, request Request) (response Response, _ error) {
-		if _, err := s.readTree(ctx, request.GetVersion()); err != nil {
-			return response, err
-		}
-		if _, err := s.catalog.extendPoolIndex(); err != nil {
-			return response, err
-		}
-		return Read(s.catalog, func(store kv.Reader) (Response, error) { return query(store, request) })
-	})
+	rpc.Handle(
+		router,
+		endpoint,
+		func(ctx context.Context, _ protocol.Peer, request Request) (response Response, _ error) {
+			if _, err := s.readTree(ctx, request.GetVersion()); err != nil {
+				return response, err
+			}
+			if _, err := s.catalog.extendPoolIndex(); err != nil {
+				return response, err
+			}
+			return Read(s.catalog, func(store kv.Reader) (Response, error) { return query(store, request) })
+		},
+	)
 }
 
 // readTree catches up with the ledger if the catalog lacks version.
 func (s *readerService) readTree(ctx context.Context, version int64) (tlog.Tree, error) {
-	return readCurrent(ctx, s.catalog, func(store kv.Reader) (tlog.Tree, error) { return poollog.GetTree(store, version) })
+	return readCurrent(
+		ctx,
+		s.catalog,
+		func(store kv.Reader) (tlog.Tree, error) { return poollog.GetTree(store, version) },
+	)
 }
 
 // getLatest is linearizable, because the leader names the version in a call that starts after this one.
@@ -128,10 +142,18 @@ func (s *readerService) getLatest(
 		return response, err
 	}
 	if local != latest {
-		return response, protocol.NewError(protocol.CodeUnavailable, "this node's copy of version %d differs from the ledger's", latest.N)
+		return response, protocol.NewError(
+			protocol.CodeUnavailable,
+			"this node's copy of version %d differs from the ledger's",
+			latest.N,
+		)
 	}
 	return readCurrent(ctx, s.catalog, func(store kv.Reader) (protocol.CheckpointResponse, error) {
-		return poollog.GetCheckpoint(store, s.key, protocol.CheckpointRequest{Version: latest.N, KnownVersion: request.KnownVersion})
+		return poollog.GetCheckpoint(
+			store,
+			s.key,
+			protocol.CheckpointRequest{Version: latest.N, KnownVersion: request.KnownVersion},
+		)
 	})
 }
 
@@ -161,7 +183,12 @@ func (s *readerService) askLeader(ctx context.Context) error {
 	response, err := rpc.CallLeader(ctx, s.catalog.client, protocol.GetLatest, protocol.LatestRequest{})
 	if protocol.IsTransient(err) || protocol.GetCode(err) == protocol.CodeForbidden {
 		// The ledger refuses this node, and not the reader, if the node was removed.
-		return protocol.NewError(protocol.CodeUnavailable, "%s cannot ask the ledger: %v", s.catalog.client.Identity.Name, err)
+		return protocol.NewError(
+			protocol.CodeUnavailable,
+			"%s cannot ask the ledger: %v",
+			s.catalog.client.Identity.Name,
+			err,
+		)
 	}
 	if err != nil {
 		return err
@@ -173,7 +200,11 @@ func (s *readerService) askLeader(ctx context.Context) error {
 	return err
 }
 
-func (s *readerService) getDirectory(ctx context.Context, _ protocol.Peer, request protocol.ReaderDirectoryRequest) (protocol.Directory, error) {
+func (s *readerService) getDirectory(
+	ctx context.Context,
+	_ protocol.Peer,
+	request protocol.ReaderDirectoryRequest,
+) (protocol.Directory, error) {
 	if request.IsCurrent {
 		if err := s.catalog.members.Refresh(ctx); err != nil {
 			return protocol.Directory{}, err
@@ -182,14 +213,21 @@ func (s *readerService) getDirectory(ctx context.Context, _ protocol.Peer, reque
 	return s.catalog.members.GetSnapshot().SelectReaderFields(), nil
 }
 
-func (s *readerService) findEntry(ctx context.Context, _ protocol.Peer, request protocol.FileRequest) (protocol.FoundEntry, error) {
+func (s *readerService) findEntry(
+	ctx context.Context,
+	_ protocol.Peer,
+	request protocol.FileRequest,
+) (protocol.FoundEntry, error) {
 	entry, err := s.catalog.FindEntry(ctx, request.FileDigest)
 	if err != nil {
 		return protocol.FoundEntry{}, err
 	}
 	return Read(s.catalog, func(store kv.Reader) (protocol.FoundEntry, error) {
 		version := entry.Index + 1
-		proven, err := poollog.ProveEntries(store, protocol.EntriesRequest{Version: version, Indexes: []int64{entry.Index}})
+		proven, err := poollog.ProveEntries(
+			store,
+			protocol.EntriesRequest{Version: version, Indexes: []int64{entry.Index}},
+		)
 		if err != nil {
 			return protocol.FoundEntry{}, err
 		}
