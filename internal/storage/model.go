@@ -12,13 +12,10 @@ import (
 // fitterNode implements fitter.Node.
 type fitterNode struct{ node *Node }
 
+// ReadFile does not queue behind readers, who may be waiting for the model. A fit reads each file
+// once, and one at a time on each of its processors.
 func (f fitterNode) ReadFile(ctx context.Context, fileDigest digest.Digest, consume func([]byte) error) error {
-	transfer, err := f.node.admission.StartBackground(ctx)
-	if err != nil {
-		return err
-	}
 	file, err := f.node.loadFile(ctx, fileDigest)
-	transfer.Finish()
 	if err != nil {
 		return err
 	}

@@ -45,7 +45,8 @@ func BenchmarkFreshness(b *testing.B) {
 	if !*isVerbose {
 		slog.SetLogLoggerLevel(slog.LevelError)
 	}
-	for _, tableSchema := range []*schema.Schema{simulator.LabSchema(), simulator.ScanSchema()} {
+	scanSchema := simulator.ScanSchema().ResolveEncoding(schema.EncodingCompact)
+	for _, tableSchema := range []*schema.Schema{simulator.LabSchema(), scanSchema} {
 		for _, siteCount := range []int{60, 600} {
 			b.Run(fmt.Sprintf("%s/%d", tableSchema.Name, siteCount), func(b *testing.B) { measureFreshness(b, tableSchema, siteCount) })
 		}
