@@ -203,9 +203,9 @@ func TestHedgedRegistrationsAcrossFailoversAcceptOnce(t *testing.T) {
 	require.Zero(t, status.PendingCount)
 }
 
-func TestBusySiteIsNotRefusedWhileValidatorsAreAway(t *testing.T) {
+func TestBusySiteIsRefusedOnlyAtHalfTheBacklogLimit(t *testing.T) {
 	e := startExchange(t, 1, 7)
-	const releaseCount = 300
+	const releaseCount = 1024
 	node := e.OpenClient(e.StorageNodes[0].Name)
 	var uploads errgroup.Group
 	uploads.SetLimit(32)
@@ -220,11 +220,20 @@ func TestBusySiteIsNotRefusedWhileValidatorsAreAway(t *testing.T) {
 		})
 	}
 	require.NoError(t, uploads.Wait())
+	checkUpload := func(site *coordinatortest.Site) error {
+		manifest := ledgertest.NewManifest(site.Name, site.Table, "next")
+		_, err := rpc.CallLeader(t.Context(), node, protocol.CheckUpload, manifest)
+		return err
+	}
+	require.Equal(t, protocol.CodeOverloaded, protocol.GetCode(checkUpload(e.sites[0])))
+	require.NoError(t, checkUpload(e.sites[1]))
+
 	e.connectSites(e.sites, nil, e.nodes...)
 	require.Eventually(t, func() bool {
 		status := coordinatortest.Call(t, e.auditor, protocol.GetStatus, protocol.Empty{})
 		return status.Tables[0].AcceptedCount == releaseCount
-	}, waitTimeout, pollInterval)
+	}, 4*waitTimeout, 10*pollInterval)
+	require.NoError(t, checkUpload(e.sites[0]))
 }
 
 // receiveAssignment opens a stream as site, and returns its first assignment.
