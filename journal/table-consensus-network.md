@@ -1,5 +1,7 @@
 # The table view's network: votes on associations
 
+This is the 0.3.0 fit. [Another](table-view-network-scores.md) replaced it.
+
 Readers also predict columns other than the label, and those come from the network alone. The first
 [poisons aimed at it](table-poisons.md) gained 0.95 attack success, and on a clean pool it cost up to 0.06 AUC.
 `cae9785` replaced its fit; the parent commit has the old fit with the same poisons. The stored format did not

@@ -1,5 +1,7 @@
 # Bounding what colluders can move in any cell
 
+This is the 0.3.0 fit. [Another](table-view-votes.md) replaced it.
+
 The [0.2.0 fit](table-consensus-priors.md) was tuned against triggers of random values. A breakdown of the searched
 trigger's shift by term showed that values differ twentyfold in how far six votes move them. An attacker picks the worst.
 [Such an attack](table-poisons.md) gained 0.95 on sepsis, so the default view had a real backdoor.
