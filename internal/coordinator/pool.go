@@ -47,7 +47,9 @@ func (s *Server) getLatest(ctx context.Context, peer protocol.Peer, request prot
 	if err := s.finishPoll(ctx, peer, err); err != nil {
 		return protocol.CheckpointResponse{}, err
 	}
-	return s.getCheckpoint(ctx, peer, protocol.CheckpointRequest{Version: version, KnownVersion: request.KnownVersion})
+	response, err := s.getCheckpoint(ctx, peer, protocol.CheckpointRequest{Version: version, KnownVersion: request.KnownVersion})
+	response.DirectoryRevision = readLocal(s, ledger.GetRevision)
+	return response, err
 }
 
 type checkpointKey struct {

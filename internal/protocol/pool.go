@@ -149,6 +149,9 @@ type CheckpointResponse struct {
 	Note string `json:"note"`
 	// Proof is the RFC 6962 consistency proof, empty if either version is zero.
 	Proof tlog.TreeProof `json:"proof"`
+	// DirectoryRevision is set in the leader's answer to GetLatest, so that a storage node can tell
+	// whether it knows of every suspension and revocation.
+	DirectoryRevision uint64 `json:"directory_revision,omitempty"`
 }
 
 // PageRequest asks for the entries of Version from Start to the end of Start's page.

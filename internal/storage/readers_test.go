@@ -6,7 +6,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"cirrus.example/cirrus/client"
@@ -156,8 +155,6 @@ func TestListingSkipsLongGapsAndErrorsHaveNames(t *testing.T) {
 		protocol.SetSuspension,
 		protocol.Suspension{Name: "reader", IsSuspended: true, Reason: "test"},
 	)
-	c.waitUntil(func(collect *assert.CollectT) {
-		_, err := pool.GetLatest(t.Context())
-		require.ErrorIs(collect, err, client.ErrForbidden)
-	})
+	_, err := pool.GetLatest(t.Context())
+	require.ErrorIs(t, err, client.ErrForbidden)
 }

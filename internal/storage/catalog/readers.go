@@ -3,6 +3,7 @@ package catalog
 import (
 	"context"
 	"log/slog"
+	"net/http"
 	"sync/atomic"
 	"time"
 
@@ -47,7 +48,7 @@ func registerReaderRoutes(catalog *Catalog, router *rpc.Router, key poollog.Key)
 		queries:     poolindex.NewQueries(),
 		leaderLimit: rate.NewLimiter(rate.Every(minLeaderInterval), 1),
 	}
-	rpc.Handle(router, protocol.GetLatest, s.getLatest)
+	router.HandleRoute(http.MethodPost, protocol.GetLatest.Route, s.serveLatest)
 	rpc.Handle(router, protocol.GetReaderDirectory, s.getDirectory)
 	rpc.Handle(router, protocol.FindEntry, s.findEntry)
 	handleQuery(catalog, router, protocol.GetEntries, poollog.ProveEntries)
@@ -116,10 +117,20 @@ func (s *readerService) readTree(ctx context.Context, version int64) (tlog.Tree,
 	)
 }
 
+func (s *readerService) serveLatest(writer http.ResponseWriter, request *http.Request, peer protocol.Peer) error {
+	caller := protocol.Caller{Peer: peer, PublicKey: request.TLS.PeerCertificates[0].RawSubjectPublicKeyInfo}
+	handler := rpc.NewCallHandler(
+		func(ctx context.Context, _ protocol.Peer, latest protocol.LatestRequest) (protocol.CheckpointResponse, error) {
+			return s.getLatest(ctx, caller, latest)
+		},
+	)
+	return handler(writer, request, peer)
+}
+
 // getLatest is linearizable, because the leader names the version in a call that starts after this one.
 // All readers that wait at this node share that call.
 func (s *readerService) getLatest(
-	ctx context.Context, peer protocol.Peer, request protocol.LatestRequest,
+	ctx context.Context, caller protocol.Caller, request protocol.LatestRequest,
 ) (response protocol.CheckpointResponse, _ error) {
 	if request.IsLongPoll() {
 		// A reader asks only one node to wait.
@@ -128,12 +139,12 @@ func (s *readerService) getLatest(
 				"%s is far behind the ledger, or reaches no leader", s.catalog.client.Identity.Name)
 		}
 		s.waitForVersion(ctx, request.MinVersion)
-		// The caller may have been suspended meanwhile.
-		if _, err := s.catalog.members.FindMember(ctx, peer); err != nil {
-			return response, err
-		}
 	}
 	if err := s.latestBarrier.Run(ctx, func() error { return s.askLeader(context.WithoutCancel(ctx)) }); err != nil {
+		return response, err
+	}
+	// The directory is now current, so a suspension or a revocation takes effect at once, as at the leader.
+	if err := s.catalog.members.Authorize(ctx, caller); err != nil {
 		return response, err
 	}
 	latest := *s.leaderTree.Load()
@@ -192,6 +203,11 @@ func (s *readerService) askLeader(ctx context.Context) error {
 	}
 	if err != nil {
 		return err
+	}
+	if response.DirectoryRevision > s.catalog.members.GetSnapshot().Revision {
+		if err := s.catalog.members.Refresh(ctx); err != nil {
+			return err
+		}
 	}
 	tree, err := poollog.ParseCheckpoint(response.Note)
 	if err == nil {
