@@ -223,9 +223,14 @@ def check_pinned_reads(history: History) -> Iterator[str]:
 
     for event in history.events["pull"]:
         entries = history.entries[: event["version"]]
+        # An earlier release keeps recalled batches, in its client and in its versions.
+        is_earlier_version = history.setup["is_upgrade"] and "format" not in entries[-1]
+        omits_recalled = event["is_current_client"] and not is_earlier_version
         # The scenario recalls single releases.
         recalled = [
-            (e["site"], e["release_id"]) for e in entries if e["kind"] == "recall"
+            (e["site"], e["release_id"])
+            for e in entries
+            if e["kind"] == "recall" and omits_recalled
         ]
         expected = [
             entry["file_digest"]
@@ -241,12 +246,21 @@ def check_pinned_reads(history: History) -> Iterator[str]:
         model_index = models[-1]["index"] if is_served else -1
         if event["model_index"] != model_index:
             yield f"version {event['version']} has model_index {model_index}, not {event['model_index']}"
-    view_digests: dict[str, str] = {}
+    view_digests: dict[tuple[str, bool], str] = {}
+    page_digests: dict[str, str] = {}
+    upgrade_end = max((e["end"] for e in history.events["upgrade"]), default=0)
     for event in history.events["view"]:
         if event["digest"] != event["actual_digest"]:
             yield f"{event['path']} does not match its Cirrus-Digest header"
-        if view_digests.setdefault(event["path"], event["digest"]) != event["digest"]:
+        # An upgrade corrects the null counts, and may change no other part of a view.
+        key = event["path"], event["is_earlier_layout"]
+        if view_digests.setdefault(key, event["digest"]) != event["digest"]:
             yield f"{event['path']} differs between reads"
+        pages_digest = event["pages_digest"]
+        if page_digests.setdefault(event["path"], pages_digest) != pages_digest:
+            yield f"the rows of {event['path']} differ between reads"
+        if event["is_earlier_layout"] and event["end"] > upgrade_end:
+            yield f"{event['path']} has the null counts of an earlier release"
 
 
 def check_verdict_order(history: History) -> Iterator[str]:

@@ -16,6 +16,7 @@ from .egress import sample_fragments
 from .history import Json, ReleaseKey, get_release_key, load_history
 from .merkle import PAGE_SIZE
 from .notes import parse_checkpoint
+from .parquet import Pages, read_pages
 from .processes import Binary
 from .publishers import look_up_release
 from .readers import download_file, download_page, download_view
@@ -202,9 +203,31 @@ def pull_version(alliance: Alliance, binary: Binary, version: int) -> None:
             output=output_directory,
         )
     )
-    paths = output_directory.rglob("*.parquet")
-    digests = [hashlib.sha256(path.read_bytes()).hexdigest() for path in paths]
+    entries = download_entries(alliance)
+    digests = [
+        find_stored_digest(alliance, path.read_bytes(), entries[int(path.name[:10])])
+        for path in output_directory.rglob("*.parquet")
+    ]
     shutil.rmtree(output_directory)
     alliance.recorder.record_event(
-        "pull", table="labs", version=version, digests=digests
+        "pull",
+        table="labs",
+        version=version,
+        digests=digests,
+        is_current_client=binary is alliance.binary,
     )
+
+
+def find_stored_digest(alliance: Alliance, pulled: bytes, entry: Json) -> str:
+    """Return the digest of `pulled`, or of the earlier release's file that it corrects."""
+    digest = hashlib.sha256(pulled).hexdigest()
+    if digest == entry["file_digest"]:
+        return digest
+    client = alliance.create_client(alliance.reader)
+    nodes = list(alliance.storage_nodes.values())
+    path = f"/v1/files/{entry['file_digest']}"
+    stored, _ = retry_call(lambda: client.send_request(random.choice(nodes), path))
+    pages = read_pages(stored)
+    if pages.is_earlier_layout and read_pages(pulled) == Pages(pages.digest, False):
+        return hashlib.sha256(stored).hexdigest()
+    return digest

@@ -15,6 +15,7 @@ from .api import CallError, Client
 from .history import Json, Recorder
 from .merkle import PAGE_SIZE, Tree
 from .notes import parse_checkpoint
+from .parquet import read_pages
 
 
 @dataclass
@@ -25,6 +26,8 @@ class ReaderGroup:
     profile: Path
     coordinators: list[str]
     storage_nodes: list[str]
+    # Those of earlier releases do not answer get-latest.
+    probed_storage_nodes: list[str]
     reader_count: int
     seed: str
     deadline: float
@@ -51,6 +54,7 @@ def download_view(
 ) -> bytes:
     path = f"/v1/views/{model['file_digest']}/{batch['file_digest']}"
     body, headers = client.send_request(node, path)
+    pages = read_pages(body)
     recorder.record_event(
         "view",
         node=node,
@@ -60,6 +64,8 @@ def download_view(
         batch_index=batch["index"],
         digest=headers["Cirrus-Digest"],
         actual_digest=hashlib.sha256(body).hexdigest(),
+        pages_digest=pages.digest,
+        is_earlier_layout=pages.is_earlier_layout,
     )
     return body
 
@@ -116,8 +122,8 @@ class Reader:
                 if error.code != "not_leader":
                     record_read_error(self._recorder, error)
 
-    def probe_coordinator(self, node: str) -> None:
-        """Ask node for the latest version, to detect a deposed leader that answers."""
+    def probe_node(self, node: str) -> None:
+        """Ask node for the latest version, to detect a deposed leader or a stale copy."""
         self._read_checkpoint("get-latest", node, {"known_version": 0})
 
     def read_pool(self) -> None:
@@ -190,12 +196,10 @@ def run_readers(group: ReaderGroup) -> None:
     for index in range(group.reader_count):
         reader = Reader(group, str(index))
         loops.append(partial(reader.repeat_operation, reader.read_pool, 4))
-    for node in group.coordinators:
+    for node in group.coordinators + group.probed_storage_nodes:
         reader = Reader(group, node)
         loops.append(
-            partial(
-                reader.repeat_operation, partial(reader.probe_coordinator, node), 0.15
-            )
+            partial(reader.repeat_operation, partial(reader.probe_node, node), 0.15)
         )
     with ThreadPoolExecutor(len(loops)) as executor:
         for future in [executor.submit(loop) for loop in loops]:

@@ -138,6 +138,9 @@ def run_load(
             alliance.reader,
             list(alliance.coordinators.values()),
             list(alliance.storage_nodes.values()),
+            []
+            if alliance.previous_binary_path
+            else list(alliance.storage_nodes.values()),
             len(range(index, reader_count, READER_PROCESS_COUNT)),
             f"{alliance.seed}/readers/{index}",
             deadline,

@@ -122,6 +122,7 @@ def build_events():
         "digest": "content-a",
     }
     view = {"path": "view", "table": "labs", "digest": "d", "actual_digest": "d"}
+    view |= {"pages_digest": "p", "is_earlier_layout": False}
     events = {
         "setup": {
             "pool_key": POOL_KEY,
@@ -186,7 +187,12 @@ def build_events():
         "view": view,
         "second_view": view | {"kind": "view"},
         "log_index": {"table": "labs", "version": 2, "model_index": -1},
-        "pull": {"table": "labs", "version": 1, "digests": ["file-a"]},
+        "pull": {
+            "table": "labs",
+            "version": 1,
+            "digests": ["file-a"],
+            "is_current_client": True,
+        },
         "full_read": {"condition": "final", "count": 3, "failures": {}},
         "egress": {"site": "site-0", "requests": [upload], "leaks": []},
         "read_error": {"code": "unavailable", "error": ""},

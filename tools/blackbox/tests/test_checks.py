@@ -79,6 +79,8 @@ MUTATIONS = {
         ("log_index.model_index", 1, "model_index"),
         ("view.actual_digest", "other", "Cirrus-Digest"),
         ("second_view.digest", "other", "differs between reads"),
+        ("second_view.pages_digest", "other", "rows of view differ"),
+        ("second_view.is_earlier_layout", True, "null counts"),
     ],
     "P6 verdict order": [
         ("audit.trail", [*TRAIL, TRAIL[3]], "2 verdicts"),
