@@ -71,12 +71,15 @@ type seedSearch struct {
 	// sideCounts[width-1][side][set] counts the pairs of the bin range in progress.
 	sideCounts [maxSeedWidth][2][]uint16
 	candidates []seedPair
+	// strongSeedCount is the number of seeds of an excess that are above their quota's strongScore.
+	strongSeedCount int
 	// coveredCells holds the pairs of bins that better candidates include.
 	coveredCells map[[2]int]bool
 }
 
 func (s *seedSearch) countPairs(index *rowIndex) {
 	s.rowIndex = index
+	s.strongSeedCount = 0
 	for side, words := range s.sampleSides {
 		s.pairCounts[side].CountPairs(s.sets, len(s.occupied), words.start, words.end)
 	}
@@ -96,6 +99,9 @@ func (s *seedSearch) findSeeds(d direction, marginals []uint64) []seedPair {
 	for rank, pair := range pairs {
 		if !seedQuotas[d].admitsPair(pair, rank) {
 			return pairs[:rank]
+		}
+		if d == excess && pair.getScore() > seedQuotas[d].strongScore {
+			s.strongSeedCount++
 		}
 	}
 	return pairs

@@ -19,6 +19,9 @@ const (
 	// summary, so decoys cannot displace a trigger.
 	strongScore                      = 0.5
 	minFindingCount, maxFindingCount = 2, 48
+	// Honest batches have up to maxStrongSeedCount strong pairs. More may be decoys, which can hide a
+	// trigger from one search, but seldom from those of a whole panel.
+	maxStrongSeedCount = 4
 	// The numbers of rows that are sampled from the batch, from a weak finding and from a strong one.
 	// Each set of neighbors gets a quarter of its finding's.
 	batchSampleSize, weakSampleSize, strongSampleSize = 384, 24, 128
@@ -73,7 +76,7 @@ func summarizeRows(rows *countedRows, search *subgroupSearch, seed [32]byte) []b
 		s.indexRows(rows, class, s.fitBatchModel(rows, class), s.random.Float64())
 		s.scanSubgroups(rows, class, make(check.Statistics, referenceCheckCount), s.addCandidate)
 		selected := s.selectCandidates()
-		if len(selected) > maxFindingCount {
+		if len(selected) > maxFindingCount || s.seeds.strongSeedCount > maxStrongSeedCount {
 			return nil
 		}
 		result.Classes = append(result.Classes, s.summarizeClass(rows, selected))

@@ -64,6 +64,18 @@ func TestBatchWithTooManyStrongFindingsHasNoSummary(t *testing.T) {
 	require.Nil(t, Summarize(b, [32]byte{}))
 }
 
+func TestBatchWithDecoysHasNoSummary(t *testing.T) {
+	b := drawCommonOutcome(batch.DefaultRowCount, 1, func(_, _ byte) float64 { return 0.05 })
+	require.NotNil(t, Summarize(b, [32]byte{}))
+	// Eight pairs of ranges get five times the label rate, which is too little to fail.
+	for row, first := range b.Columns[firstColumn] {
+		if first/5 == 3*(b.Columns[secondColumn][row]/5)%8 && row%5 == 0 {
+			b.Labels()[row] = 1
+		}
+	}
+	require.Nil(t, Summarize(b, [32]byte{}))
+}
+
 func TestMergedClassesHaveNoSummary(t *testing.T) {
 	require.Nil(t, Summarize(drawWidestRows(1000, 0), [32]byte{}))
 }
