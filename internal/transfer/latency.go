@@ -10,7 +10,7 @@ const (
 	latencyWindowSize = 15
 	// hedgeFactor multiplies the median latency. When every node or the caller's own link is slow,
 	// the median rises, so hedges do not add to an overload.
-	hedgeFactor = 4
+	hedgeFactor = 3
 )
 
 // latencyWindow holds the latest latencies of one stage of a transfer, over all nodes. It is safe

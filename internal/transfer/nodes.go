@@ -5,6 +5,7 @@ package transfer
 import (
 	"bytes"
 	"crypto/rand"
+	"math/bits"
 	"slices"
 	"sync"
 	"time"
@@ -19,12 +20,12 @@ const demotionPeriod = 5 * time.Second
 // The least hedge delays. An acknowledgement's exceeds the node's own hedge of its shard writes.
 const (
 	minUploadStartDelay     = 100 * time.Millisecond
-	minAcknowledgementDelay = 400 * time.Millisecond
+	minAcknowledgementDelay = 300 * time.Millisecond
 	minReadDelay            = 250 * time.Millisecond
 )
 
-// largeUploadSize separates raw scan batches, which take far longer to acknowledge.
-const largeUploadSize = 4 << 20
+// acknowledgementTimePerByte extends the least delay for the node's work on a larger batch.
+const acknowledgementTimePerByte = 100 * time.Nanosecond
 
 // Nodes is a client of all storage nodes. It is safe for concurrent use.
 type Nodes struct {
@@ -35,19 +36,19 @@ type Nodes struct {
 	// a node about a version that it has yet to copy.
 	clientKey digest.Digest
 
-	uploadStarts, acknowledgements, largeAcknowledgements, calls, downloadStarts latencyWindow
+	uploadStarts, calls, downloadStarts latencyWindow
 
 	mutex        sync.Mutex
 	addresses    []string
 	demotedUntil map[string]time.Time
+	// acknowledgements has a window for each power of two of the upload size, which the node's work follows.
+	acknowledgements map[int]*latencyWindow
 }
 
 // NewNodes returns a client that knows no storage node until SetAddresses is called.
 func NewNodes(client *rpc.Client) *Nodes {
-	nodes := &Nodes{client: client, clientKey: digest.Sum([]byte(rand.Text())), demotedUntil: map[string]time.Time{}}
+	nodes := &Nodes{client: client, clientKey: digest.Sum([]byte(rand.Text())), demotedUntil: map[string]time.Time{}, acknowledgements: map[int]*latencyWindow{}}
 	nodes.uploadStarts.minDelay = minUploadStartDelay
-	nodes.acknowledgements.minDelay = minAcknowledgementDelay
-	nodes.largeAcknowledgements.minDelay = 2 * minAcknowledgementDelay
 	nodes.calls.minDelay = minReadDelay
 	nodes.downloadStarts.minDelay = minReadDelay
 	if client.Identity.Cache != "" {
@@ -92,11 +93,14 @@ func (n *Nodes) routeRead(key digest.Digest) routing {
 }
 
 func (n *Nodes) routeUpload(key digest.Digest, size int) routing {
-	route := routing{key: key, startLatencies: &n.uploadStarts, finishLatencies: &n.acknowledgements}
-	if size >= largeUploadSize {
-		route.finishLatencies = &n.largeAcknowledgements
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	sizeClass := bits.Len(uint(size))
+	if n.acknowledgements[sizeClass] == nil {
+		minDelay := minAcknowledgementDelay + time.Duration(size)*acknowledgementTimePerByte
+		n.acknowledgements[sizeClass] = &latencyWindow{minDelay: minDelay}
 	}
-	return route
+	return routing{key: key, startLatencies: &n.uploadStarts, finishLatencies: n.acknowledgements[sizeClass]}
 }
 
 func (n *Nodes) rankAddresses(route routing) []string {
