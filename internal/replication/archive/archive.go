@@ -21,8 +21,12 @@ const (
 	// pollInterval lets one poll collect many commands under load.
 	pollInterval  = 25 * time.Millisecond
 	retryInterval = 200 * time.Millisecond
-	// snapshotRetryInterval keeps a node with a full disk from downloading snapshots back to back.
-	snapshotRetryInterval = 2 * time.Second
+	// After a failed snapshot, a node waits snapshotBackoffFactor times as long as it took, so that
+	// a disk which is too small does not keep the leader sending snapshots.
+	snapshotBackoffFactor = 4
+	maxSnapshotBackoff    = 10 * time.Minute
+	// reservedSpace is twice the free space below which a node refuses shards.
+	reservedSpace = 512 << 20
 	// minCommandBytes is the size that the commands must reach, and the snapshot's size too, before
 	// a new snapshot replaces both. Snapshots thus cost at most as many bytes as the commands.
 	minCommandBytes = 1 << 30
@@ -32,8 +36,10 @@ const (
 type Archive struct {
 	client             *rpc.Client
 	getCatalogPosition func() (protocol.CatalogPosition, error)
-	// file belongs to the goroutine of Run.
-	file file
+	// These belong to the goroutine of Run.
+	file             file
+	nextSnapshotTime time.Time
+	snapshotError    error
 	// published is nil while the file is being verified.
 	published atomic.Pointer[extent]
 	isFailing atomic.Bool
@@ -42,7 +48,7 @@ type Archive struct {
 // New returns the archive in directory, which it owns. The caller must then call Run.
 func New(directory string, client *rpc.Client, getCatalogPosition func() (protocol.CatalogPosition, error)) *Archive {
 	path := filepath.Join(directory, "ledger")
-	return &Archive{client: client, getCatalogPosition: getCatalogPosition, file: file{path: path}}
+	return &Archive{client: client, getCatalogPosition: getCatalogPosition, file: file{path: path, reserve: reservedSpace}}
 }
 
 // IsFailing reports that the last attempt to read or write the file failed.
@@ -91,11 +97,19 @@ func (a *Archive) copyChanges(ctx context.Context) (time.Duration, error) {
 			return pollInterval, nil
 		}
 	}
+	if time.Now().Before(a.nextSnapshotTime) {
+		if response.NeedsSnapshot {
+			return retryInterval, a.snapshotError
+		}
+		return pollInterval, nil
+	}
+	startTime := time.Now()
 	err = a.client.ReadStream(ctx, response.Address, protocol.ArchiveSnapshotRoute, a.file.replace)
 	if err != nil {
-		return snapshotRetryInterval, err
+		a.nextSnapshotTime = time.Now().Add(min(maxSnapshotBackoff, retryInterval+snapshotBackoffFactor*time.Since(startTime)))
 	}
-	return 0, nil
+	a.snapshotError = err
+	return pollInterval, err
 }
 
 // RegisterRoutes serves the archive to coordinators. It checks their certificates only: the

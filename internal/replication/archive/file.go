@@ -4,12 +4,15 @@ import (
 	"bufio"
 	"bytes"
 	"errors"
+	"fmt"
 	"io"
 	"io/fs"
 	"log/slog"
 	"os"
 	"path/filepath"
 	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"cirrus.example/cirrus/internal/durable"
 	"cirrus.example/cirrus/internal/protocol"
@@ -46,7 +49,9 @@ func scanFrames(input io.Reader) (scanned extent, _ error) {
 // file is an archive on disk. It holds no descriptor, so that it cannot write to a deleted file.
 type file struct {
 	extent
-	path         string
+	path string
+	// reserve is the free space that a snapshot must leave.
+	reserve      uint64
 	isDirty      bool
 	lastSyncTime time.Time
 }
@@ -100,11 +105,37 @@ func (f *file) isChanged() bool {
 	return info.Size() != f.size
 }
 
+// reserveWriter fails instead of leaving less than reserve bytes free for the node's shards.
+type reserveWriter struct {
+	output    io.Writer
+	directory string
+	reserve   uint64
+	// uncheckedSize is the number of bytes written since the last check.
+	uncheckedSize int
+}
+
+func (w *reserveWriter) Write(data []byte) (int, error) {
+	const checkInterval = 16 << 20
+	w.uncheckedSize += len(data)
+	// A snapshot that is smaller than checkInterval is no threat, and is written to a full disk too.
+	if w.uncheckedSize > checkInterval {
+		w.uncheckedSize = 0
+		usage, err := vfs.Default.GetDiskUsage(w.directory)
+		if err != nil {
+			return 0, err
+		}
+		if usage.AvailBytes < w.reserve {
+			return 0, fmt.Errorf("a snapshot of the ledger leaves %s under %d MiB free; enlarge the disk", w.directory, w.reserve>>20)
+		}
+	}
+	return w.output.Write(data)
+}
+
 // replace makes the frames of snapshot the whole file, if they are complete.
 func (f *file) replace(snapshot io.Reader) error {
 	var scanned extent
 	err := durable.WriteStream(f.path, func(output io.Writer) (err error) {
-		scanned, err = scanFrames(io.TeeReader(snapshot, output))
+		scanned, err = scanFrames(io.TeeReader(snapshot, &reserveWriter{output: output, directory: filepath.Dir(f.path), reserve: f.reserve}))
 		if err == nil && scanned.end.IsZero() {
 			return errDamaged
 		}

@@ -2,6 +2,7 @@ package archive
 
 import (
 	"bytes"
+	"math"
 	"os"
 	"path/filepath"
 	"slices"
@@ -58,4 +59,14 @@ func TestDeletedArchiveIsNoticed(t *testing.T) {
 	require.Error(t, f.appendFrame(encodeFrame(4)))
 	require.NoError(t, f.load())
 	require.True(t, f.end.IsZero())
+}
+
+func TestSnapshotLeavesTheReserveFree(t *testing.T) {
+	f := writeArchive(t)
+	expected := f.extent
+	f.reserve = math.MaxUint64
+	frame := Frame{End: protocol.ArchivePosition{Index: 9}, Payload: make([]byte, 20<<20)}
+	require.ErrorContains(t, f.replace(bytes.NewReader(frame.Encode())), "enlarge the disk")
+	require.NoError(t, f.load())
+	require.Equal(t, expected, f.extent)
 }
