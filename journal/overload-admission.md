@@ -1,5 +1,7 @@
 # Admission under sustained overload
 
+The site's and the node's mechanisms are superseded by [three load-control mechanisms](load-control.md).
+
 ## Problem
 
 With 30,000 lab batches offered a minute, publishes queued for up to 50 s and the quiet sites' median

@@ -1,5 +1,7 @@
 # Screening before readers, without knowing the link's speed
 
+Declining and the processor rule are superseded by [three load-control mechanisms](load-control.md).
+
 ## Problem
 
 `scale_600` accepted 6,754 batches a minute, refused 6% of the honest ones and failed 5,900 reads.

@@ -1,0 +1,44 @@
+# Three load-control mechanisms
+
+Supersedes the site's and the node's parts of [admission](overload-admission.md), and the declining and
+processor rules of [transfer priority](transfer-priority.md).
+
+## Problem
+
+Load control was ten mechanisms with 51 constants, coupled across packages, and seven edits that disabled
+them passed the tests. Two existed because of the load generator. With validators away, the site's
+adaptive limit also turned the leader's short refusals into refusals of the busiest honest site.
+
+| Mechanism | Now | Why |
+|---|---|---|
+| Site: memory bound | Kept | |
+| Site: backlog slots after a pause | Deleted | Only the load generator sends thousands of requests to a stopped process. |
+| Site: adaptive limit | Deleted | It reduced refusals by nodes, each of which cost a TLS handshake. Nodes now queue. |
+| Node: dynamic memory thresholds | Kept, in decoded bytes | A compact scan batch takes seven times its body. |
+| Node: processing limit by each site's recent rate | Merged into the window | The window already serves the member with the least in progress first. |
+| Node: window of unacknowledged transfers | Kept | It has evidence from 40 machines. |
+| Node: hold reads while `/proc/loadavg` is high | Deleted | It compared the host's threads with the process's processors, which is wrong in a container. |
+| Node: decline to less busy peers; defer calibrations | Deleted | A waiting client [hedges](hedged-transfers.md) to the next node, which needs no load reports. |
+
+The leader's backlog limit is the third. An upload enters the window only with its last byte, so a
+slow link holds memory but no turn. In the simulated node at twice its ceiling, two busy sites get
+equal shares within 5%, and quiet sites are never refused and wait at most six service times.
+The site's bound is tested through its publisher, and the node's two limits through a running node.
+
+## Readers of the published view
+
+The [same runs](hedged-transfers.md#results), with 100 such readers:
+
+| | Reads, Gbit/s | Lab p50, ms | Lab p99, ms |
+|---|---|---|---|
+| 8 cores, no readers | | 84 | 926 |
+| 8 cores, those readers | 5.5 | 241 | 2,224 |
+| 32 cores, those and 260 readers of the consensus view | 10.4 | 88 | 820 |
+
+With processors to spare, readers cost nothing. On 8 cores they still more than double the p99, where
+0.3.0 was reported at 16 s. There the readers, the proxy that carries all traffic and the 70 servers share
+the processors, and on loopback a response is acknowledged at once, so no window limits the read rate. Only a
+rate limit would, and that is the rule that we deleted.
+
+Not measured: hedged reads in place of declining on separate machines, where declining and a common routing
+key together had raised reads by over half.
