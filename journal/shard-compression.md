@@ -21,7 +21,7 @@ One 618,461-byte file from a generator at ε = 1; CPU ms on one core of a busy m
 
 The third would tie every stored file to the exact bytes of one Parquet writer, which changed in this very
 release. The chosen container copies byte ranges that it does not understand, so it is lossless for any file.
-Two sepsis files shrink by 36%. zstd alone gains little, because 5- to 7-bit values straddle its bytes.
+Two larger files of another table shrink by 36%. zstd alone gains little, because 5- to 7-bit values straddle its bytes.
 
 **Compact scans: rejected** (built in `9b87bbe`, "Entropy-code compact scan files"). One Huffman table for each of a
 record's 112 bytes saved 27% on simulated scans, but only 12%, 11% and 16% on PneumoniaMNIST, Medical MNIST and

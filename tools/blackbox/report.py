@@ -108,7 +108,7 @@ def count_evidence(history: History) -> Counter[str]:
     for event in history.events["old_key"]:
         counts[f"old_key.{event['phase']}.{event['code']}"] += 1
     for event in history.events["site_refusal"]:
-        code = "declined" if event.get("is_declined") else event["code"]
+        code = event["code"]
         counts[f"site_refusals.{code}"] += 1
     counts += count_panel_evidence(history)
     return counts + count_exhausted_sites(history) + count_upgrade_evidence(history)
