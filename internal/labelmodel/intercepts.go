@@ -33,7 +33,9 @@ func FitInterceptShifts(logits []int32, prevalences []float64) []int32 {
 				masses[class] += float64(probability)
 			}
 		}
-		computeGap := func(class int) float64 { return math.Log(max(prevalences[class], 1e-9) / max(masses[class], 1e-9)) }
+		computeGap := func(class int) float64 {
+			return math.Log(max(prevalences[class], 1e-9) / max(masses[class], 1e-9))
+		}
 		largestStep := int32(0)
 		for class, shift := range shifts {
 			shifts[class] = int32(

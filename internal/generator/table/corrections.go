@@ -121,7 +121,9 @@ func (m *model) computeLabelLoss(columns [][]byte) float64 {
 
 // addFactorLogits adds the logarithm of f to the logit of each row and each of the label's finest bins.
 func (m *model) addFactorLogits(logits []float64, f *factor, columns [][]byte) {
-	mapOffsets := func(column int) []int32 { return m.domain.mapCells([]axis{m.domain.getFinestAxis(column)}, &f.scope) }
+	mapOffsets := func(column int) []int32 {
+		return m.domain.mapCells([]axis{m.domain.getFinestAxis(column)}, &f.scope)
+	}
 	cells := make([]int32, len(columns[0]))
 	for a := range f.scope.iterateAxes() {
 		if a.column != m.labelIndex {

@@ -48,7 +48,8 @@ func Fit(data *dataset.Dataset, accountant *dp.Accountant) *Generator {
 	f.fitNetwork(shares.labelModel + shares.transport)
 	var fitted corrections
 	if shares.labelModel > 0 {
-		fitted = f.fitCorrections(labelfit.Input{Data: data, Weights: weights, MaxPriority: priorities.maximum}, shares.transport)
+		input := labelfit.Input{Data: data, Weights: weights, MaxPriority: priorities.maximum}
+		fitted = f.fitCorrections(input, shares.transport)
 	}
 	if priorities.classCounts != nil {
 		restoreClassCounts(m, priorities.classCounts)

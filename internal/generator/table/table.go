@@ -49,7 +49,8 @@ func newGenerator(tableSchema *schema.Schema, m *model) *Generator {
 		outputs[index] = len(network) - 1
 	}
 	network, outputs = network.MergeChains(outputs)
-	return &Generator{tableSchema, storedGenerator{SchemaDigest: tableSchema.Digest(), Network: network, Outputs: outputs}}
+	stored := storedGenerator{SchemaDigest: tableSchema.Digest(), Network: network, Outputs: outputs}
+	return &Generator{tableSchema, stored}
 }
 
 // Sample draws rowCount independent rows. Equal arguments give equal rows on every processor.
@@ -60,7 +61,8 @@ func (g *Generator) Sample(seed [32]byte, rowCount int) *batch.Batch {
 		g.stored.Transport.MoveRows(rows.Columns)
 	}
 	if g.stored.LabelModel != nil {
-		softlabel.DrawLabels(rows.Labels(), g.stored.LabelModel.ComputeLogits(rows.Columns), g.schema.ClassCount(), seed)
+		logits := g.stored.LabelModel.ComputeLogits(rows.Columns)
+		softlabel.DrawLabels(rows.Labels(), logits, g.schema.ClassCount(), seed)
 	}
 	return rows
 }

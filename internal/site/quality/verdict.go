@@ -84,7 +84,8 @@ func (v *Verdict) judgeLabelSignal(data *dataset.Dataset, sample *batch.Batch) {
 		)
 	case comparison.Synthetic.AUC-0.5 < minSignalShare*comparison.OwnSignal.Value:
 		v.addWarning(
-			"The synthetic rows have little or no label signal: a model trained on them has AUC %.2f on the real rows, "+
+			"The synthetic rows have little or no label signal: "+
+				"a model trained on them has AUC %.2f on the real rows, "+
 				"against %.2f from the real rows and 0.50 by chance. %s",
 			comparison.Synthetic.AUC,
 			comparison.Own.AUC,
@@ -134,7 +135,8 @@ func (v *Verdict) judgeScans(data *dataset.Dataset, sample *batch.Batch) {
 	v.ScanError = math.Sqrt(squaredError / variance)
 	if v.ScanError > maxMeanScanError {
 		v.addWarning(
-			"The synthetic scans are mostly noise: the error of their mean is %.2f times the spread of the real scans; "+
+			"The synthetic scans are mostly noise: "+
+				"the error of their mean is %.2f times the spread of the real scans; "+
 				"expected at most %.2f. %s",
 			v.ScanError,
 			maxMeanScanError,

@@ -46,8 +46,12 @@ func TestVerdictNamesEachProblem(t *testing.T) {
 	}{
 		{"no label signal", labs, func(_ *dataset.Dataset, sample *batch.Batch) { slices.Reverse(sample.Labels()) }},
 		{"no label signal", scans, func(_ *dataset.Dataset, sample *batch.Batch) { slices.Reverse(sample.Labels()) }},
-		{"scans are mostly noise", scans, func(_ *dataset.Dataset, sample *batch.Batch) { _, _ = random.Read(sample.Pixels()) }},
-		{"do not predict their own label", labs, func(data *dataset.Dataset, _ *batch.Batch) { slices.Reverse(data.Labels()) }},
+		{"scans are mostly noise", scans, func(_ *dataset.Dataset, sample *batch.Batch) {
+			_, _ = random.Read(sample.Pixels())
+		}},
+		{"do not predict their own label", labs, func(data *dataset.Dataset, _ *batch.Batch) {
+			slices.Reverse(data.Labels())
+		}},
 		{"outside the largest class", labs, func(data *dataset.Dataset, _ *batch.Batch) { clear(data.Labels()) }},
 		{"shares of the classes", scans, func(_ *dataset.Dataset, sample *batch.Batch) { clear(sample.Labels()) }},
 		{"columns are far", labs, func(_ *dataset.Dataset, sample *batch.Batch) {

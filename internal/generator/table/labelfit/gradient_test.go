@@ -78,7 +78,8 @@ func TestGradientIsAnExactSumOfBoundedPatientTerms(t *testing.T) {
 		remainder := f.private.sumGradient(predictors)
 		for patient := range uint32(patientCount) {
 			norm := 0.0
-			for index, term := range sumPatients(f, predictors, data, func(other uint32) bool { return other == patient }) {
+			terms := sumPatients(f, predictors, data, func(other uint32) bool { return other == patient })
+			for index, term := range terms {
 				remainder[index] -= term
 				norm = math.Hypot(norm, float64(term))
 			}

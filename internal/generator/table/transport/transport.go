@@ -48,7 +48,7 @@ func (m *Map) Validate(tableSchema *schema.Schema) error {
 			tableSchema.Columns[number.Column].IsNumeric()
 		if !isNumber || len(number.Thresholds) != tableSchema.Columns[number.Column].LevelCount()-1 {
 			return fmt.Errorf(
-				"number %d of the transport has %d thresholds for column %d; expected one between each two levels of a number",
+				"number %d of the transport has %d thresholds for column %d; expected one fewer than its levels",
 				index,
 				len(number.Thresholds),
 				number.Column,
