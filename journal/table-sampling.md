@@ -20,5 +20,19 @@ An entry packs value, alias and a 16-bit threshold into four bytes, so a draw ne
 Not built:
 
 - Stratified sampling lowers the prototype's two-way error on Adult by 0.0025, but makes rows dependent, and the screens test for independence.
-- AVX-512 should gain little, since a gather's cost is per element, and fewer hospitals' machines have it.
-- Merging a column's stages would remove draws, and multiply the size of the tables.
+- AVX-512 and merged stages, at first; see below.
+
+## Fewer and cheaper draws
+
+The label model and the transport added about 4 ms, so the network was measured again: 300 alternating batches of a
+hospital-sized generator, on a machine with a load average above 100.
+
+| Change | Own effect | Commit |
+|---|---|---|
+| Merge a bin into the code that is its only use, up to 128 KiB a table | 169 → 131 draws a row; 168 → 101 for 20,000 patients. Only new generators. | 0fc1846 |
+| AVX-512 with gathers, 64 rows for each parent | 4.01 → 3.59 ms | 1cae711, "Add an AVX-512 kernel for draws" |
+| The same with scalar loads of the entries | 3.42 → 2.80 ms (fastest 2.58) | 7d996db |
+
+AVX-512 had been expected to gain little, which held as long as it used gathers: on this processor three scalar instructions for each
+element are faster. The time fell by less than the draws, since the merged ones had few parents and small tables. All kernels
+give the same bytes, and a test holds a generator of release 0.3.0 with the digest of its sample.
