@@ -53,6 +53,11 @@ func CountShares(tableSchema *schema.Schema, columns [][]byte) [][]float64 {
 // NewBasis returns the basis for rows with the given shares, in the layout of CountShares.
 // categorySD is the prior standard deviation of a category's logit; it affects only fits.
 func NewBasis(tableSchema *schema.Schema, shares [][]float64, categorySD float64) *Basis {
+	return NewBasisWithFlags(tableSchema, shares, categorySD, categorySD)
+}
+
+// NewBasisWithFlags is NewBasis with the prior flagSD for categories of two values.
+func NewBasisWithFlags(tableSchema *schema.Schema, shares [][]float64, categorySD, flagSD float64) *Basis {
 	b := &Basis{
 		Columns:    make([]Column, len(shares)),
 		LogitCount: CountLogits(tableSchema.ClassCount()),
@@ -62,12 +67,11 @@ func NewBasis(tableSchema *schema.Schema, shares [][]float64, categorySD float64
 	for index := range b.Columns {
 		column := Column{Shares: shares[index]}
 		if index != b.LabelIndex {
-			column = newColumn(
-				shares[index],
-				tableSchema.Columns[index].IsNumeric(),
-				categorySD,
-				maxInputCount/len(shares),
-			)
+			levelSD := categorySD
+			if tableSchema.Columns[index].LevelCount() == 2 {
+				levelSD = flagSD
+			}
+			column = newColumn(shares[index], tableSchema.Columns[index].IsNumeric(), levelSD, maxInputCount/len(shares))
 		}
 		column.CellOffset = b.CellCount
 		column.InputOffset = b.InputCount

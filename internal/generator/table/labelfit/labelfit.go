@@ -18,8 +18,10 @@ import (
 )
 
 const (
-	// The prior standard deviations of a category's logit and of a pair weight.
-	categorySD = 0.8
+	// The prior standard deviations of logits. A flag is often a rare risk factor. The many values
+	// of a wider category would take most of a small site's noise allowance.
+	flagSD     = 0.8
+	categorySD = 0.4
 	pairSD     = 0.012
 	// startRidge shrinks the starting point, because the network's labels are overconfident.
 	startRidge = 30
@@ -71,7 +73,7 @@ type fitter struct {
 // Fit spends the whole of accountant.
 func Fit(input Input, accountant *dp.Accountant) *Model {
 	tableSchema := input.Data.Schema
-	basis := labelmodel.NewBasis(tableSchema, labelmodel.CountShares(tableSchema, input.Synthetic), categorySD)
+	basis := newBasis(tableSchema, input.Synthetic)
 	start := basis.Fit(
 		input.Synthetic,
 		labelmodel.FitOptions{Ridge: startRidge * float64(len(input.Synthetic[0])) / input.RowCount},
@@ -98,7 +100,7 @@ func Fit(input Input, accountant *dp.Accountant) *Model {
 // ComputeBestLoss returns the mean log loss, on synthetic rows, of the model that a fit without noise
 // would reach on rowCount such rows.
 func ComputeBestLoss(tableSchema *schema.Schema, synthetic [][]byte, rowCount float64) float64 {
-	basis := labelmodel.NewBasis(tableSchema, labelmodel.CountShares(tableSchema, synthetic), categorySD)
+	basis := newBasis(tableSchema, synthetic)
 	labels := synthetic[basis.LabelIndex]
 	options := labelmodel.FitOptions{
 		Ridge:      min(float64(len(labels))/rowCount, 1),
@@ -112,6 +114,10 @@ func ComputeBestLoss(tableSchema *schema.Schema, synthetic [][]byte, rowCount fl
 		loss -= math.Log(float64(probabilities[row*basis.ClassCount+int(label)]))
 	}
 	return loss / float64(len(labels))
+}
+
+func newBasis(tableSchema *schema.Schema, synthetic [][]byte) *labelmodel.Basis {
+	return labelmodel.NewBasisWithFlags(tableSchema, labelmodel.CountShares(tableSchema, synthetic), categorySD, flagSD)
 }
 
 func chooseScoreCount(basis *labelmodel.Basis) int {
