@@ -14,9 +14,9 @@ import (
 
 const (
 	// The ratio of a minority class's rows to the noise of the whole budget decides the label model's
-	// share. At epsilon 1, the thresholds are about 150 and 1,700 one-row patients.
+	// share. At epsilon 1, the thresholds are about 150 and 3,500 one-row patients.
 	minEventSignalToNoise  = 25
-	weakEventSignalToNoise = 300
+	weakEventSignalToNoise = 600
 	weakLabelModelShare    = 0.45
 	labelModelShare        = 0.3
 	// maxLabelTableCount bounds classes times columns, to which the time of a fit is proportional.

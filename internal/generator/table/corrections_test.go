@@ -121,7 +121,7 @@ func TestCorrectedGeneratorIsRepeatableAndContainsCorruption(t *testing.T) {
 	tableSchema := newRiskSchema(2, 1)
 	fitted := fitGenerator(
 		t,
-		buildDataset(tableSchema, 40_000, func(random *rand.Rand) []byte { return drawRiskRow(random, 2) }),
+		buildDataset(tableSchema, 60_000, func(random *rand.Rand) []byte { return drawRiskRow(random, 2) }),
 		1,
 	)
 	require.NotNil(t, fitted.stored.Transport)

@@ -39,7 +39,7 @@ const (
 	finalIterationCount = 30
 	// minPairSignalToNoise is the ratio of a minority class's rows to the noise from which pairs gain
 	// more than their noise costs.
-	minPairSignalToNoise = 250
+	minPairSignalToNoise = 400
 	maxScoreCount        = 40
 	// maxPairWeightCount bounds the pair weights of all logits together.
 	maxPairWeightCount = 2500
