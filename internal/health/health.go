@@ -59,21 +59,31 @@ type observation struct {
 // of the report, so the only errors are a refusal of the caller and the end of ctx. refitTimeout is
 // that of FindViewProblems.
 func Probe(ctx context.Context, caller *rpc.Client, refitTimeout time.Duration) (*Report, error) {
-	var o observation
+	o, err := observeExchange(ctx, caller)
+	if err == nil && len(o.viewProblems) > 0 && refitTimeout > 0 {
+		// The report is taken again, so that all of it follows the refit.
+		problems, viewError := FindViewProblems(ctx, caller, o.membership.StorageNodes, refitTimeout)
+		if viewError == nil && !maps.Equal(problems, o.viewProblems) {
+			o, err = observeExchange(ctx, caller)
+		}
+	}
+	if err != nil {
+		return nil, err
+	}
+	return o.assess(), nil
+}
+
+func observeExchange(ctx context.Context, caller *rpc.Client) (*observation, error) {
+	o := new(observation)
 	o.status, o.membership, o.leaderError = queryLeader(ctx, caller)
 	if protocol.GetCode(o.leaderError) == protocol.CodeForbidden {
 		return nil, o.leaderError
 	}
 	var probes sync.WaitGroup
 	probes.Go(func() { o.nodes = probeNodes(ctx, caller, o.membership, o.status) })
-	probes.Go(func() {
-		o.viewProblems, o.viewError = FindViewProblems(ctx, caller, o.membership.StorageNodes, refitTimeout)
-	})
+	probes.Go(func() { o.viewProblems, o.viewError = FindViewProblems(ctx, caller, o.membership.StorageNodes, 0) })
 	probes.Wait()
-	if ctx.Err() != nil {
-		return nil, ctx.Err()
-	}
-	return o.assess(), nil
+	return o, ctx.Err()
 }
 
 func (o *observation) assess() *Report {
@@ -126,5 +136,7 @@ func (r *Report) CheckNodes() error {
 	if len(states) == 0 {
 		return nil
 	}
-	return errors.New(strings.Join(states, ", ") + "; check each one's log, and stop no other node until all are healthy")
+	return errors.New(
+		strings.Join(states, ", ") + "; check each one's log, and stop no other node until all are healthy",
+	)
 }

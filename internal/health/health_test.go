@@ -21,8 +21,14 @@ func newObservation() *observation {
 	}
 	o.status.Tables = []protocol.TableStatus{table, {Name: "unused"}}
 	for index := range 5 {
-		o.membership.Coordinators = append(o.membership.Coordinators, protocol.Node{Name: fmt.Sprint("coordinator-", index)})
-		o.membership.StorageNodes = append(o.membership.StorageNodes, protocol.Node{Name: fmt.Sprint("storage-", index)})
+		o.membership.Coordinators = append(
+			o.membership.Coordinators,
+			protocol.Node{Name: fmt.Sprint("coordinator-", index)},
+		)
+		o.membership.StorageNodes = append(
+			o.membership.StorageNodes,
+			protocol.Node{Name: fmt.Sprint("storage-", index)},
+		)
 	}
 	o.nodes = o.membership.listNodes(nil)
 	for index := range 5 {
@@ -52,14 +58,28 @@ func TestAssessment(t *testing.T) {
 		tolerance                        Tolerance
 	}{
 		{name: "healthy", change: func(*observation) {}, tolerance: Tolerance{2, 2}},
-		{name: "two storage nodes down", change: stopStorageNodes(2), nodes: "storage-1 is unavailable", tolerance: Tolerance{2, 0}},
 		{
-			name: "three storage nodes down", change: stopStorageNodes(3), nodes: "unavailable", tolerance: Tolerance{2, 0},
-			publishing: "needs 3 writable", view: "no new model",
+			name:      "two storage nodes down",
+			change:    stopStorageNodes(2),
+			nodes:     "storage-1 is unavailable",
+			tolerance: Tolerance{2, 0},
 		},
 		{
-			name: "four storage nodes down", change: stopStorageNodes(4), nodes: "unavailable", tolerance: Tolerance{2, 0},
-			reading: "1 of 5 storage nodes answer", publishing: "needs 3 writable", view: "no new model",
+			name:       "three storage nodes down",
+			change:     stopStorageNodes(3),
+			nodes:      "unavailable",
+			tolerance:  Tolerance{2, 0},
+			publishing: "needs 3 writable",
+			view:       "no new model",
+		},
+		{
+			name:       "four storage nodes down",
+			change:     stopStorageNodes(4),
+			nodes:      "unavailable",
+			tolerance:  Tolerance{2, 0},
+			reading:    "1 of 5 storage nodes answer",
+			publishing: "needs 3 writable",
+			view:       "no new model",
 		},
 		{
 			name: "three down and one incomplete", nodes: "unavailable", tolerance: Tolerance{2, 0},
@@ -70,7 +90,11 @@ func TestAssessment(t *testing.T) {
 			reading: "may be unreadable", publishing: "needs 3 writable", view: "no new model",
 		},
 		{
-			name: "full disks", nodes: "read-only", tolerance: Tolerance{2, 0}, publishing: "needs 3 writable", view: "no new model",
+			name:       "full disks",
+			nodes:      "read-only",
+			tolerance:  Tolerance{2, 0},
+			publishing: "needs 3 writable",
+			view:       "no new model",
 			change: func(o *observation) {
 				for index := range 3 {
 					o.getStorage(index).IsWritable = false
@@ -82,7 +106,9 @@ func TestAssessment(t *testing.T) {
 			change: func(o *observation) { o.getStorage(0).UnwritableNodes = []string{"storage-1"} },
 		},
 		{
-			name: "no leader", nodes: "coordinator-0", tolerance: Tolerance{0, 2},
+			name:      "no leader",
+			nodes:     "coordinator-0",
+			tolerance: Tolerance{0, 2},
 			change: func(o *observation) {
 				o.status = nil
 				o.leaderError = errors.New("refused")
@@ -91,7 +117,9 @@ func TestAssessment(t *testing.T) {
 					o.nodes[index].State = stateUnavailable
 				}
 			},
-			reading: "pinned versions are readable", publishing: "no leader answers: refused", view: "lagging",
+			reading:    "pinned versions are readable",
+			publishing: "no leader answers: refused; 0 of 5 coordinators answer",
+			view:       "lagging",
 		},
 		{
 			name: "lost batch", reading: "release 7 is lost", tolerance: Tolerance{2, 2},

@@ -3,6 +3,7 @@ package health
 import (
 	"cmp"
 	"context"
+	"fmt"
 	"slices"
 	"strings"
 	"sync"
@@ -95,12 +96,20 @@ func (n *Node) probeCoordinator(ctx context.Context, caller *rpc.Client, hasLead
 // describeMissingLeader prefers the longest explanation, which is that of a coordinator that knows the cause.
 func (o *observation) describeMissingLeader() string {
 	var longest string
+	runningCount := 0
 	for _, node := range o.nodes {
+		if node.State == stateLeaderless {
+			runningCount++
+		}
 		if len(node.Detail) > len(longest) {
 			longest = node.Detail
 		}
 	}
-	return "no leader answers: " + cmp.Or(longest, o.leaderError.Error()+"; start a majority of the coordinators")
+	problem := "no leader answers: " + cmp.Or(longest, o.leaderError.Error())
+	if totalCount := len(o.membership.Coordinators); 2*runningCount <= totalCount {
+		problem += fmt.Sprintf("; %d of %d coordinators answer, so start the others", runningCount, totalCount)
+	}
+	return problem
 }
 
 func setStorageStates(nodes []Node) {

@@ -22,16 +22,26 @@ func (o *observation) listPublishingProblems() (problems []string) {
 	known := FindPublishingProblems(o.status)
 	problems = known.Exchange
 	for _, node := range o.nodes {
-		if node.Storage != nil && max(node.Storage.LatestClusterVersion, protocol.ClusterVersion1) < o.status.ClusterVersion {
-			problems = append(problems, node.Name+" was down during an upgrade, and takes no upload until it runs the new release")
+		if node.Storage != nil &&
+			max(node.Storage.LatestClusterVersion, protocol.ClusterVersion1) < o.status.ClusterVersion {
+			problems = append(
+				problems,
+				node.Name+" was down during an upgrade, and takes no upload until it runs the new release",
+			)
 		}
 	}
 	if fullNodes := o.listFullNodes(); o.countSpareWriters() < 0 && len(fullNodes) > 0 {
-		problems = append(problems, fmt.Sprintf("a batch needs %d writable storage nodes, and the disks of %s are full; "+
-			"enlarge them, or run 'cirrus alliance add-node'", o.getMinWritableCount(), strings.Join(fullNodes, ", ")))
+		problems = append(
+			problems,
+			fmt.Sprintf("a batch needs %d writable storage nodes, and the disks of %s are full; "+
+				"enlarge them, or run 'cirrus alliance add-node'", o.getMinWritableCount(), strings.Join(fullNodes, ", ")),
+		)
 	} else if o.countSpareWriters() < 0 {
-		problems = append(problems, fmt.Sprintf("a batch needs %d writable storage nodes, and no node that follows the ledger "+
-			"reaches that many; start the others, and check their disks and links", o.getMinWritableCount()))
+		problems = append(
+			problems,
+			fmt.Sprintf("a batch needs %d writable storage nodes, and no node that follows the ledger "+
+				"reaches that many; start the others, and check their disks and links", o.getMinWritableCount()),
+		)
 	}
 	for _, table := range slices.Sorted(maps.Keys(known.Tables)) {
 		problems = append(problems, "table "+table+": "+known.Tables[table])
@@ -43,7 +53,10 @@ func (o *observation) listPublishingProblems() (problems []string) {
 func FindPublishingProblems(status *protocol.Status) protocol.PublishingProblems {
 	problems := protocol.PublishingProblems{Tables: map[string]string{}}
 	if status.IsRestoring {
-		problems.Exchange = append(problems.Exchange, "the exchange was restored, and is read-only until 'cirrus alliance resume'")
+		problems.Exchange = append(
+			problems.Exchange,
+			"the exchange was restored, and is read-only until 'cirrus alliance resume'",
+		)
 	}
 	// A leader of the old release sends no version, and still runs the panels itself.
 	if status.ClusterVersion == protocol.ClusterVersion1 {
@@ -54,8 +67,13 @@ func FindPublishingProblems(status *protocol.Status) protocol.PublishingProblems
 		problems.Exchange = append(problems.Exchange, problem)
 	}
 	if age := time.Duration(status.OldestPendingAgeMs) * time.Millisecond; age > maxVerdictDelay {
-		problems.Exchange = append(problems.Exchange,
-			fmt.Sprintf("a release has waited %v for its verdict; check the sites that do not score", age.Round(time.Second)))
+		problems.Exchange = append(
+			problems.Exchange,
+			fmt.Sprintf(
+				"a release has waited %v for its verdict; check the sites that do not score",
+				age.Round(time.Second),
+			),
+		)
 	}
 	for _, table := range status.Tables {
 		if problem := describeTableProblem(status, table); problem != "" {
@@ -73,8 +91,11 @@ func describeTableProblem(status *protocol.Status, table protocol.TableStatus) s
 	// The publisher does not score its own batch.
 	rules := panel.Rules{ValidatorCount: table.ValidatorCount - 1, ColluderCount: status.ColluderCount}
 	if rules.ValidatorCount < rules.GetMinValidatorCount() {
-		return fmt.Sprintf("%d active sites have trained on it, and a batch needs %d; more sites must train and start 'cirrus site run'",
-			table.ValidatorCount, rules.GetMinValidatorCount()+1)
+		return fmt.Sprintf(
+			"%d active sites have trained on it, and a batch needs %d; more sites must train and start 'cirrus site run'",
+			table.ValidatorCount,
+			rules.GetMinValidatorCount()+1,
+		)
 	}
 	onlineCount := 0
 	for _, site := range status.Sites {
@@ -83,12 +104,19 @@ func describeTableProblem(status *protocol.Status, table protocol.TableStatus) s
 		}
 	}
 	if minCount := rules.GetQuorum(rules.ValidatorCount) + 1; table.Validators != nil && onlineCount < minCount {
-		return fmt.Sprintf("%d of its %d validators are online, and a verdict needs %d with the publisher; start 'cirrus site run' at the others",
-			onlineCount, table.ValidatorCount, minCount)
+		return fmt.Sprintf(
+			"%d of its %d validators are online, and a verdict needs %d with the publisher; start 'cirrus site run' at the others",
+			onlineCount,
+			table.ValidatorCount,
+			minCount,
+		)
 	}
 	if !table.IsCalibrated {
-		return fmt.Sprintf("%d sites have calibrated it, and it needs %d; 'cirrus site status' at the others gives the cause",
-			table.CalibratedSiteCount, 2*status.ColluderCount+1)
+		return fmt.Sprintf(
+			"%d sites have calibrated it, and it needs %d; 'cirrus site status' at the others gives the cause",
+			table.CalibratedSiteCount,
+			2*status.ColluderCount+1,
+		)
 	}
 	return ""
 }

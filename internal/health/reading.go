@@ -36,11 +36,21 @@ func (o *observation) listReadingProblems() (problems []string) {
 func (o *observation) describeShardShortage(members []protocol.Node) string {
 	answeringCount, minCount := len(o.listStorageStatuses(members)), erasure.GetNormalDataShardCount(len(members))
 	if answeringCount < minCount {
-		return fmt.Sprintf("%d of %d storage nodes answer, and a file needs %d; start the others", answeringCount, len(members), minCount)
+		return fmt.Sprintf(
+			"%d of %d storage nodes answer, and a file needs %d; start the others",
+			answeringCount,
+			len(members),
+			minCount,
+		)
 	}
 	if o.countSpareReaders(members) < 0 {
-		return fmt.Sprintf("some files may be unreadable: %d of %d storage nodes answer, and fewer than %d of them have all their shards; "+
-			"start the others", answeringCount, len(members), minCount)
+		return fmt.Sprintf(
+			"some files may be unreadable: %d of %d storage nodes answer, and fewer than %d of them have all their shards; "+
+				"start the others",
+			answeringCount,
+			len(members),
+			minCount,
+		)
 	}
 	return ""
 }

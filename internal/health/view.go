@@ -25,7 +25,10 @@ func FindViewProblems(
 		if err != nil {
 			return nil, err
 		}
-		isRefitting := slices.ContainsFunc(pending.Tables, func(table string) bool { return pending.Problems[table] != "" })
+		isRefitting := slices.ContainsFunc(
+			pending.Tables,
+			func(table string) bool { return pending.Problems[table] != "" },
+		)
 		if !isRefitting || time.Now().After(deadline) {
 			return pending.Problems, nil
 		}
