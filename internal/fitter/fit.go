@@ -12,7 +12,10 @@ import (
 	"cirrus.example/cirrus/internal/rpc"
 )
 
-var errPlanChanged = protocol.NewError(protocol.CodeConflict, "a recall, a suspension or a new colluder count preceded the end of the fit")
+var errPlanChanged = protocol.NewError(
+	protocol.CodeConflict,
+	"a recall, a suspension or a new colluder count preceded the end of the fit",
+)
 
 // publishModel fits a model and registers it.
 func (f *Fitter) publishModel(ctx context.Context, selected selection) error {
@@ -44,18 +47,21 @@ func (f *Fitter) runFit(ctx context.Context, selected selection) (*worker.Result
 		return nil, context.Cause(ctx)
 	}
 	defer f.fitSlots.Release(1)
-	return worker.Run(ctx, f.newJob(selected), func(ctx context.Context, fileDigest digest.Digest, consume func([]byte) error) error {
+	readFile := func(ctx context.Context, fileDigest digest.Digest, consume func([]byte) error) error {
 		if err := f.Node.ReadFile(ctx, fileDigest, consume); err != nil {
-			return fmt.Errorf("read %s, which a recall would remove from the fit: %w", selected.describeFile(fileDigest), err)
+			source := selected.describeFile(fileDigest)
+			return fmt.Errorf("read %s, which a recall would remove from the fit: %w", source, err)
 		}
 		return nil
-	})
+	}
+	return worker.Run(ctx, f.newJob(selected), readFile)
 }
 
 func (f *Fitter) waitForInvalidation(ctx context.Context, earlier *plan) {
 	for ctx.Err() == nil {
 		changed := f.planner.changed.Subscribe()
-		if current := f.planner.current.Load().findPlan(earlier.table.Name); current != nil && current.invalidates(earlier) {
+		current := f.planner.current.Load().findPlan(earlier.table.Name)
+		if current != nil && current.invalidates(earlier) {
 			return
 		}
 		select {
@@ -75,7 +81,11 @@ func (f *Fitter) newJob(selected selection) *worker.Job {
 	for index, generators := range selected.generators {
 		publisher := worker.Publisher{Site: p.publishers[index].site}
 		for _, generator := range generators {
-			source := worker.Generator{ID: generator.ID, Epsilon: generator.Cost.Epsilon(), RowCount: countRows(generator.Batches)}
+			source := worker.Generator{
+				ID:       generator.ID,
+				Epsilon:  generator.Cost.Epsilon(),
+				RowCount: countRows(generator.Batches),
+			}
 			for _, b := range generator.Batches {
 				source.FileDigests = append(source.FileDigests, b.FileDigest)
 			}

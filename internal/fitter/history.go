@@ -117,7 +117,10 @@ func (t *tableHistory) applyRecall(tableName string, recall *protocol.Entry) {
 			t.RemovalIndex = recall.Index
 		}
 	}
-	t.Sites[recall.Site] = slices.DeleteFunc(t.Sites[recall.Site], func(g *generatorHistory) bool { return len(g.Batches) == 0 })
+	t.Sites[recall.Site] = slices.DeleteFunc(
+		t.Sites[recall.Site],
+		func(g *generatorHistory) bool { return len(g.Batches) == 0 },
+	)
 }
 
 func countRows(batches []batchRecord) (rowCount int) {

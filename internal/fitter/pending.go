@@ -93,8 +93,13 @@ func describeProblem(p *plan, failure string) string {
 	case p.previous.Index < 0 && len(p.publishers) == 0:
 		return ""
 	case !p.hasEnoughPublishers():
-		return fmt.Sprintf("%s; it needs unrecalled batches of %d active sites at a colluder count of %d, and has those of %d",
-			state, protocol.GetMinPublisherCount(colluderCount), colluderCount, len(p.publishers))
+		return fmt.Sprintf(
+			"%s; it needs unrecalled batches of %d active sites at a colluder count of %d, and has those of %d",
+			state,
+			protocol.GetMinPublisherCount(colluderCount),
+			colluderCount,
+			len(p.publishers),
+		)
 	case failure != "":
 		return state + "; " + failure
 	case p.isUnsafe:

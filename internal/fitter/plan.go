@@ -66,7 +66,13 @@ func newModelSources(sources, recalls []*protocol.Entry) modelSources {
 	return s
 }
 
-func newPlan(directory *protocol.Directory, registered *protocol.Table, kind schema.Kind, h *tableHistory, sources modelSources) *plan {
+func newPlan(
+	directory *protocol.Directory,
+	registered *protocol.Table,
+	kind schema.Kind,
+	h *tableHistory,
+	sources modelSources,
+) *plan {
 	p := &plan{
 		table: registered, directory: directory, changeVersion: h.ChangeVersion, removalIndex: h.RemovalIndex,
 		previous: h.LastModel, publisherChangeIndex: math.MaxInt64,
@@ -93,8 +99,13 @@ func newPlan(directory *protocol.Directory, registered *protocol.Table, kind sch
 	return p
 }
 
-func planPublisher(site string, kind schema.Kind, generators []*generatorHistory, sourceIndexes map[int64]bool) publisherPlan {
-	p := publisherPlan{site: site}
+func planPublisher(
+	site string,
+	kind schema.Kind,
+	generators []*generatorHistory,
+	sourceIndexes map[int64]bool,
+) publisherPlan {
+	p := publisherPlan{site: site, change: changeNone}
 	costs := make([]budget.Budget, len(generators))
 	for index, generator := range generators {
 		costs[index] = generator.Cost
@@ -102,7 +113,10 @@ func planPublisher(site string, kind schema.Kind, generators []*generatorHistory
 	selectedIndexes := table.SelectGenerators(costs)
 	for index, generator := range generators {
 		voted := *generator
-		voted.Batches = slices.DeleteFunc(slices.Clone(generator.Batches), func(b batchRecord) bool { return !sourceIndexes[b.Index] })
+		voted.Batches = slices.DeleteFunc(
+			slices.Clone(generator.Batches),
+			func(b batchRecord) bool { return !sourceIndexes[b.Index] },
+		)
 		hasVote := len(voted.Batches) > 0
 		isSelected := slices.Contains(selectedIndexes, index)
 		if hasVote {
@@ -168,5 +182,8 @@ func (p *plan) invalidates(earlier *plan) bool {
 	for _, publisher := range p.publishers {
 		isPublisher[publisher.site] = true
 	}
-	return slices.ContainsFunc(earlier.publishers, func(publisher publisherPlan) bool { return !isPublisher[publisher.site] })
+	return slices.ContainsFunc(
+		earlier.publishers,
+		func(publisher publisherPlan) bool { return !isPublisher[publisher.site] },
+	)
 }

@@ -28,7 +28,12 @@ type testPool struct {
 
 // newTestPool returns a pool whose model has one batch of each of its sites.
 func newTestPool(t *testing.T, siteCount int) *testPool {
-	p := &testPool{directory: &protocol.Directory{ColluderCount: 1}, history: newHistory(), schedule: newSchedule(), now: time.Now()}
+	p := &testPool{
+		directory: &protocol.Directory{ColluderCount: 1},
+		history:   newHistory(),
+		schedule:  newSchedule(),
+		now:       time.Now(),
+	}
 	for index := range siteCount {
 		p.directory.Members = append(p.directory.Members, protocol.Member{Peer: protocol.Peer{Name: fmt.Sprint(index)}})
 		p.publishBatch(index, 0)
@@ -47,8 +52,14 @@ func (p *testPool) appendEntry(entry protocol.Entry) int64 {
 
 func (p *testPool) publishBatch(site int, generator byte) int64 {
 	return p.appendEntry(protocol.Entry{
-		Kind: protocol.EntryBatch, Site: fmt.Sprint(site), GeneratorID: digest.Digest{1, generator},
-		ReleaseID: fmt.Sprint(len(p.entries)), RowCount: batch.DefaultRowCount, GeneratorCost: budget.Budget{MicroEpsilon: 1},
+		Kind:        protocol.EntryBatch,
+		Site:        fmt.Sprint(site),
+		GeneratorID: digest.Digest{1, generator},
+		ReleaseID: fmt.Sprint(
+			len(p.entries),
+		),
+		RowCount:      batch.DefaultRowCount,
+		GeneratorCost: budget.Budget{MicroEpsilon: 1},
 	})
 }
 
@@ -72,7 +83,9 @@ func (p *testPool) fitIfDue(delay time.Duration) []int64 {
 	}
 	p.schedule.recordFit(selected, p.now, p.now)
 	indexes := newRegistration(selected, new(worker.Result)).SourceIndexes
-	p.appendEntry(protocol.Entry{Kind: protocol.EntryModel, SourceIndexes: indexes, ColluderCount: p.directory.ColluderCount})
+	p.appendEntry(
+		protocol.Entry{Kind: protocol.EntryModel, SourceIndexes: indexes, ColluderCount: p.directory.ColluderCount},
+	)
 	return indexes
 }
 

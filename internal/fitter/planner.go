@@ -165,7 +165,8 @@ func (p *planner) computePlans(store kv.Reader) (*plans, error) {
 	for index := range snapshot.Tables {
 		registered := &snapshot.Tables[index]
 		h := p.history.getTable(registered.Name)
-		if known := previous.findPlan(registered.Name); known != nil && known.directory == snapshot.Directory && known.changeVersion == h.ChangeVersion {
+		known := previous.findPlan(registered.Name)
+		if known != nil && known.directory == snapshot.Directory && known.changeVersion == h.ChangeVersion {
 			next.tables[registered.Name] = known
 			continue
 		}

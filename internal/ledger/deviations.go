@@ -30,7 +30,10 @@ func (c RegisterModel) validateNumbers() error {
 }
 
 // saveViewStatus returns the deviations that the audit trail does not have yet.
-func (tx *transaction) saveViewStatus(table string, status protocol.ViewStatus) (changed []protocol.GeneratorDeviation) {
+func (tx *transaction) saveViewStatus(
+	table string,
+	status protocol.ViewStatus,
+) (changed []protocol.GeneratorDeviation) {
 	type generatorKey struct {
 		site string
 		id   digest.Digest
@@ -42,7 +45,8 @@ func (tx *transaction) saveViewStatus(table string, status protocol.ViewStatus) 
 	}
 	for _, deviation := range status.Deviations {
 		old, isRecorded := recorded[generatorKey{deviation.Site, deviation.GeneratorID}]
-		if !isRecorded || old.Score != deviation.Score || old.IsOutlier != deviation.IsOutlier || old.Weight != deviation.Weight {
+		if !isRecorded || old.Score != deviation.Score || old.IsOutlier != deviation.IsOutlier ||
+			old.Weight != deviation.Weight {
 			changed = append(changed, deviation)
 		}
 	}

@@ -43,9 +43,14 @@ func (l *viewLedger) planModel(sourceIndexes []int64) ledger.RegisterModel {
 	directory := ledger.GetDirectory(l)
 	manifest := ledgertest.NewManifest("model", ledgertest.TableName, fmt.Sprint(previous.Index, sourceIndexes))
 	return ledger.RegisterModel{
-		Table: ledgertest.TableName, SourceIndexes: sourceIndexes, ColluderCount: directory.ColluderCount,
+		Table:              ledgertest.TableName,
+		SourceIndexes:      sourceIndexes,
+		ColluderCount:      directory.ColluderCount,
 		PreviousModelIndex: previous.Index,
-		Layout:             ledgertest.NewRegistration(directory, protocol.Signed[protocol.Manifest]{Statement: manifest}).Layout,
+		Layout: ledgertest.NewRegistration(
+			directory,
+			protocol.Signed[protocol.Manifest]{Statement: manifest},
+		).Layout,
 	}
 }
 
@@ -67,7 +72,12 @@ func (l *viewLedger) suspendSite(siteIndex int) {
 }
 
 func (l *viewLedger) recallRelease(siteIndex int, releaseID string) {
-	recall := ledger.Recall{RequestID: "recall", Site: ledgertest.GetSiteName(siteIndex), ReleaseID: releaseID, Reason: "test"}
+	recall := ledger.Recall{
+		RequestID: "recall",
+		Site:      ledgertest.GetSiteName(siteIndex),
+		ReleaseID: releaseID,
+		Reason:    "test",
+	}
 	ledgertest.MustExecute(l.Ledger, ledgertest.Operator, recall)
 }
 

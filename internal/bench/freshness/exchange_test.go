@@ -42,7 +42,12 @@ func startExchange(b *testing.B, tableSchema *schema.Schema, siteCount int) *exc
 	e := &exchange{b: b, generators: make([]generator.Generator, trainedGeneratorCount)}
 	cache := &models.Cache{Directory: *cacheDirectory}
 	require.NoError(b, parallel.RunFallibleTasks(len(e.generators), func(index int) error {
-		key := models.Key{Schema: tableSchema, Kind: protocol.ArtifactGenerator, SiteIndex: index, Cost: ledgertest.ArtifactCost}
+		key := models.Key{
+			Schema:    tableSchema,
+			Kind:      protocol.ArtifactGenerator,
+			SiteIndex: index,
+			Cost:      ledgertest.ArtifactCost,
+		}
 		encoded, err := cache.LoadModel(key)
 		if err == nil {
 			e.generators[index], err = generator.Load(tableSchema, encoded)

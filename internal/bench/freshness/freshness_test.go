@@ -33,7 +33,11 @@ const (
 )
 
 var (
-	cacheDirectory = flag.String("generator-cache", filepath.Join(os.TempDir(), "cirrus-freshness"), "directory of the trained generators")
+	cacheDirectory = flag.String(
+		"generator-cache",
+		filepath.Join(os.TempDir(), "cirrus-freshness"),
+		"directory of the trained generators",
+	)
 	batchesPerSite = flag.Int("batches", 1, "batches that each site publishes before the measurement")
 	rowsPerBatch   = flag.Int("rows", batch.DefaultRowCount, "rows of those batches")
 	generatorCount = flag.Int("generators", 30, "new generators, which arrive at random")
@@ -48,14 +52,21 @@ func BenchmarkFreshness(b *testing.B) {
 	scanSchema := simulator.ScanSchema().ResolveEncoding(schema.EncodingCompact)
 	for _, tableSchema := range []*schema.Schema{simulator.LabSchema(), scanSchema} {
 		for _, siteCount := range []int{60, 600} {
-			b.Run(fmt.Sprintf("%s/%d", tableSchema.Name, siteCount), func(b *testing.B) { measureFreshness(b, tableSchema, siteCount) })
+			b.Run(
+				fmt.Sprintf("%s/%d", tableSchema.Name, siteCount),
+				func(b *testing.B) { measureFreshness(b, tableSchema, siteCount) },
+			)
 		}
 	}
 }
 
 func measureFreshness(b *testing.B, tableSchema *schema.Schema, siteCount int) {
 	e := startExchange(b, tableSchema, siteCount)
-	e.publishFromSites(2*e.GetDirectory().ColluderCount+1, 1, protocol.Manifest{RowCount: *rowsPerBatch, IsCalibration: true})
+	e.publishFromSites(
+		2*e.GetDirectory().ColluderCount+1,
+		1,
+		protocol.Manifest{RowCount: *rowsPerBatch, IsCalibration: true},
+	)
 	e.publishFromSites(siteCount, *batchesPerSite, protocol.Manifest{RowCount: *rowsPerBatch})
 	e.JoinMember("reader", protocol.RoleReader)
 	jobs := make([]*client.Client, jobCount)
@@ -70,7 +81,11 @@ func measureFreshness(b *testing.B, tableSchema *schema.Schema, siteCount int) {
 	var outages []time.Duration
 	for index := range *recallCount {
 		start := time.Now()
-		recall := protocol.RecallRequest{RequestID: fmt.Sprint("recall-", index), Site: e.sites[siteCount-1-index].Name, Reason: "benchmark"}
+		recall := protocol.RecallRequest{
+			RequestID: fmt.Sprint("recall-", index),
+			Site:      e.sites[siteCount-1-index].Name,
+			Reason:    "benchmark",
+		}
 		coordinatortest.Call(b, e.OperatorClient, protocol.Recall, recall)
 		e.openViews(jobs)
 		outages = append(outages, time.Since(start))
@@ -111,13 +126,19 @@ func (e *exchange) measureGeneratorLags(reader *client.Client) []time.Duration {
 	lags := make([]time.Duration, *generatorCount)
 	var arrivals errgroup.Group
 	for siteIndex := range lags {
-		require.NoError(e.b, rpc.Sleep(e.b.Context(), time.Duration(random.ExpFloat64()*float64(meanGeneratorInterval))))
+		require.NoError(
+			e.b,
+			rpc.Sleep(e.b.Context(), time.Duration(random.ExpFloat64()*float64(meanGeneratorInterval))),
+		)
 		site := e.sites[siteIndex]
 		charge := ledgertest.NewCharge(site.Name, site.Table, protocol.ArtifactGenerator)
 		charge.ArtifactID = ledgertest.MakeDigest(site.Name, "second generator")
 		coordinatortest.Call(e.b, site.Client, protocol.ChargeArtifact, charge)
 		arrivals.Go(func() error {
-			index, err := e.publishBatch(siteIndex, protocol.Manifest{GeneratorID: charge.ArtifactID, RowCount: batch.DefaultRowCount})
+			index, err := e.publishBatch(
+				siteIndex,
+				protocol.Manifest{GeneratorID: charge.ArtifactID, RowCount: batch.DefaultRowCount},
+			)
 			if err != nil {
 				return err
 			}

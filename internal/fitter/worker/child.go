@@ -63,7 +63,9 @@ func limitMemory(limit int64) {
 	checkMemory := func() {
 		metrics.Read(samples)
 		if samples[0].Value.Uint64()-samples[1].Value.Uint64() > uint64(limit) {
-			exitWithError(fmt.Errorf("it needs more than %d MiB; raise --fit-memory-mib of the storage nodes", limit>>20))
+			exitWithError(
+				fmt.Errorf("it needs more than %d MiB; raise --fit-memory-mib of the storage nodes", limit>>20),
+			)
 		}
 	}
 	checkMemory()

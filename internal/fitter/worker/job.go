@@ -82,7 +82,10 @@ func (j *Job) fitModel(readFile func(digest.Digest) ([]byte, error)) (*Result, e
 }
 
 // mapGenerators returns the result of convert for each generator of each publisher, computed in parallel.
-func mapGenerators[Value any](publishers []Publisher, convert func(Publisher, Generator) (Value, error)) ([][]Value, error) {
+func mapGenerators[Value any](
+	publishers []Publisher,
+	convert func(Publisher, Generator) (Value, error),
+) ([][]Value, error) {
 	values := make([][]Value, len(publishers))
 	var positions [][2]int
 	for publisherIndex, publisher := range publishers {
@@ -121,7 +124,10 @@ func (f *fit) readBatches(generator Generator, rowCount int) (batches []*batch.B
 
 // abridgeDeviations keeps the audit trail small: it records each score that changes.
 func (r *Result) abridgeDeviations() {
-	slices.SortStableFunc(r.Deviations, func(a, b protocol.GeneratorDeviation) int { return cmp.Compare(b.Score, a.Score) })
+	slices.SortStableFunc(
+		r.Deviations,
+		func(a, b protocol.GeneratorDeviation) int { return cmp.Compare(b.Score, a.Score) },
+	)
 	for index := range r.Deviations {
 		deviation := &r.Deviations[index]
 		deviation.Score = math.Round(10*deviation.Score) / 10

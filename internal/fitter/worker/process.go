@@ -95,9 +95,17 @@ func findExecutable() (string, error) {
 
 // serveProcess answers the child's requests. It returns nil if the child ends without a result.
 func serveProcess(
-	ctx context.Context, cancel context.CancelCauseFunc, job *Job, readFile FileReader, input *gob.Encoder, output *gob.Decoder,
+	ctx context.Context,
+	cancel context.CancelCauseFunc,
+	job *Job,
+	readFile FileReader,
+	input *gob.Encoder,
+	output *gob.Decoder,
 ) *Result {
-	stallTimer := time.AfterFunc(stallTimeout, func() { cancel(fmt.Errorf("the fit made no progress for %v", stallTimeout)) })
+	stallTimer := time.AfterFunc(
+		stallTimeout,
+		func() { cancel(fmt.Errorf("the fit made no progress for %v", stallTimeout)) },
+	)
 	defer stallTimer.Stop()
 	if input.Encode(job) != nil {
 		return nil

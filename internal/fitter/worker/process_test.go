@@ -30,8 +30,16 @@ const testRowCount = 200
 func newJob(t *testing.T) *Job {
 	job := &Job{Schema: testDocument, ColluderCount: 1, MemoryLimit: 1 << 30, CacheDirectory: t.TempDir()}
 	for index := range byte(5) {
-		generator := Generator{ID: digest.Digest{index}, Epsilon: 1, FileDigests: []digest.Digest{{index}}, RowCount: testRowCount}
-		job.Publishers = append(job.Publishers, Publisher{Site: fmt.Sprint("site-", index), Generators: []Generator{generator}})
+		generator := Generator{
+			ID:          digest.Digest{index},
+			Epsilon:     1,
+			FileDigests: []digest.Digest{{index}},
+			RowCount:    testRowCount,
+		}
+		job.Publishers = append(
+			job.Publishers,
+			Publisher{Site: fmt.Sprint("site-", index), Generators: []Generator{generator}},
+		)
 	}
 	return job
 }
@@ -40,19 +48,23 @@ func newJob(t *testing.T) *Job {
 func runJob(t *testing.T, job *Job) (*Result, []byte) {
 	var mutex sync.Mutex
 	var requests []byte
-	result, err := Run(t.Context(), job, func(_ context.Context, fileDigest digest.Digest, consume func([]byte) error) error {
-		mutex.Lock()
-		defer mutex.Unlock()
-		requests = append(requests, fileDigest[0])
-		rows := batch.New(schema.MustParse(job.Schema), testRowCount)
-		random := rand.New(rand.NewPCG(uint64(fileDigest[0]), 0))
-		for _, codes := range rows.Columns {
-			for index := range codes {
-				codes[index] = byte(random.IntN(2))
+	result, err := Run(
+		t.Context(),
+		job,
+		func(_ context.Context, fileDigest digest.Digest, consume func([]byte) error) error {
+			mutex.Lock()
+			defer mutex.Unlock()
+			requests = append(requests, fileDigest[0])
+			rows := batch.New(schema.MustParse(job.Schema), testRowCount)
+			random := rand.New(rand.NewPCG(uint64(fileDigest[0]), 0))
+			for _, codes := range rows.Columns {
+				for index := range codes {
+					codes[index] = byte(random.IntN(2))
+				}
 			}
-		}
-		return consume(batchfile.Encode(rows))
-	})
+			return consume(batchfile.Encode(rows))
+		},
+	)
 	require.NoError(t, err)
 	_, err = consensus.Load(schema.MustParse(job.Schema), result.Model)
 	require.NoError(t, err)
@@ -107,6 +119,10 @@ func TestMemoryLimitEndsTheChild(t *testing.T) {
 
 func TestFailedReadEndsTheFit(t *testing.T) {
 	expected := errors.New("too few shards")
-	_, err := Run(t.Context(), newJob(t), func(context.Context, digest.Digest, func([]byte) error) error { return expected })
+	_, err := Run(
+		t.Context(),
+		newJob(t),
+		func(context.Context, digest.Digest, func([]byte) error) error { return expected },
+	)
 	require.ErrorIs(t, err, expected)
 }
