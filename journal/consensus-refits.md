@@ -1,5 +1,7 @@
 # When the consensus model is refitted
 
+The sections up to "A reader that waits" describe releases up to 0.3.0. [The last](#incremental-refits) replaces their sources, pauses and heartbeats.
+
 ## Problem
 
 Each model is a permanent file and log entry, and a fit takes seconds of CPU time. A stale model omits
@@ -81,3 +83,33 @@ Python's `open_version` does not know the table:
 Both clients downloaded the model, 4 MB for scans, and compared its first bytes with a CBOR prefix. Decoding the
 header in each would add a CBOR dependency to Python and keep the rule in three places. They now call
 `describe-model`, which asks the renderer's own `NeedsSource`. Readers already trust that node for the view.
+
+## Incremental refits
+
+In 0.3.0, a new generator waited 76 s at 60 sites, and a recall closed the view for 9 s, or 22 s with 300 waiting jobs (six cores).
+Each poll of each job searched the log for the plan, 48 ms at 600 sites, and each fit read every source and was followed by a
+pause of nine times its length. A site's newest rows also replaced its history.
+
+| Change | Its own effect |
+|---|---|
+| Each node follows the log, and keeps each generator's first batches | A poll reads no entry. The catalog loses its index of publishers, one write for each batch. |
+| A long poll, which calls the leader only the first time | One call for each job every 2 s, not every 200 ms, and no delay after the model |
+| A cache of votes | At 600 lab sites, a fit with 300 votes to compute took 21.7 s, and one with none 4.7 s (12 processors of a loaded machine) |
+| No pause for a new generator beyond 1 s | The lag is at most two fits and 1 s |
+| A limit for each site, not for the table | A site with endless generators delays only itself; before, it used up everybody's tokens |
+| A fit that readers wait for computes no avoidable vote | A recall costs one combination; not timed alone |
+| Votes on more rows are spread over fits, a sixteenth of the publishers each | Bounds the fit that a new generator can arrive behind; not timed alone |
+
+[The manual](../docs/refits.md#measurements) has the resulting times. Sources are now a generator's first batches, so
+they never change once there are enough, and a vote can be cached under their digests.
+
+An index by generator in the catalog would have avoided the saved history, but every node would have copied its catalog again at the upgrade.
+The history keeps 16 batches of a generator. If all 16 are recalled one by one, the generator has no vote until its next batch.
+
+Every generator's deviation in each model's event would be about 70 kB at 600 sites. The trail records only the scores that changed by a tenth.
+
+Two mistakes. The history marked a change by its entry's index, so the pool's very first batch, at index 0, looked like no change, and the
+status called a table with one batch healthy; an end-to-end test found it. And the fit first read its sources as a background transfer, which waits
+while any reader does, so busy readers could have delayed the model that other readers were waiting for.
+
+Not built: a second node with a warm cache. After a failover, the first fit computes every vote again.

@@ -13,7 +13,7 @@ MINIMUM_SCAN_DATASET ?= fashion_mnist
 MINIMUM_SCAN_SCENARIOS = patch_50% boundary_faint_patch_10% shifted:patch:0.05 mislabeled:optimized_3_fixed
 
 evaluate-scan-harm-minimum: build $(EVAL_PYTHON) ## The same with the fewest publishers that get a view
-	for colluders in 6 1; do \
+	for colluders in 6 2 1; do \
 		$(EVAL_PYTHON) -m tools.evaluation.scan_harm $(MINIMUM_SCAN_DATASET) --data-directory $(DATA_DIRECTORY) \
 			--cache-directory $(SCAN_CACHE_DIRECTORY) --sites $$((5 * colluders)) --colluders $$colluders \
 			--scenarios $(MINIMUM_SCAN_SCENARIOS) || exit; \
