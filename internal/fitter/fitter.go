@@ -108,3 +108,7 @@ func (f *Fitter) GetFailures() map[string]string {
 	defer f.mutex.Unlock()
 	return maps.Clone(f.failures)
 }
+
+// HasPlans is false while the node reads a long pool log, as at its first start. It then neither
+// fits nor answers waiting readers, so an upgrade must not go on to the next node.
+func (f *Fitter) HasPlans() bool { return f.planner.current.Load() != nil }
