@@ -31,6 +31,9 @@ Half-width and pair offset are in shares of the publishers. The bound is the car
 | 0.3, 0.05 | .7916 | .50 / 1.16 / 3.68 | .7966 | .49 / 1.35 / 3.09 |
 | 0.4, 0 or 0.05 | .7929 | .64 / 1.49 / 5.15 | .7969 | .55 / 1.55 / 3.70 |
 
+With only five publishers for each colluder, the least for which a view is served, that offset let eight values shift by 2.7. An offset of 0.125 gave 1.45 and cost
+.002 AUC (30 publishers, 7%). So the offset is now the colluders' share of the publishers minus 0.075.
+
 Wrong guess: that trimming explained why only 23% of the rare effect survived at 0.5%. The plain mean kept 26%. A site's
 200,000 rows have a median of 3 or 4 events with that flag, and its private model's estimate has a standard deviation above 1.
 

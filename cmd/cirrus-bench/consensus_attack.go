@@ -60,7 +60,8 @@ func (o *consensusAttackOptions) runAttacks(command *cobra.Command, _ []string) 
 		return err
 	}
 	if o.colluderCount < 1 || 2*o.colluderCount >= len(publishers) {
-		return cli.NewUsageError("--colluders is %d; expected at least 1, and under half of the %d publishers", o.colluderCount, len(publishers))
+		return cli.NewUsageError("--colluders is %d; expected at least 1, and under half of the %d publishers",
+			o.colluderCount, len(publishers))
 	}
 	patients, _, err := readPublishedRows(tableSchema, o.testPath)
 	if err != nil {
@@ -75,5 +76,6 @@ func (o *consensusAttackOptions) runAttacks(command *cobra.Command, _ []string) 
 	if err != nil {
 		return err
 	}
-	return json.NewEncoder(command.OutOrStdout()).Encode(attacker.MeasureHarms(patients, o.seed, o.triggerCount, pattern.MatchString))
+	harms := attacker.MeasureHarms(patients, o.seed, o.triggerCount, pattern.MatchString)
+	return json.NewEncoder(command.OutOrStdout()).Encode(harms)
 }

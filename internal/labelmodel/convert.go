@@ -27,7 +27,11 @@ type Converter struct {
 
 // NewConverter returns the converter to b.
 func (b *Basis) NewConverter() *Converter {
-	c := &Converter{basis: b, cellMaps: make([]linalg.Matrix, len(b.Columns)), inputMaps: make([]linalg.Matrix, len(b.Columns))}
+	c := &Converter{
+		basis:     b,
+		cellMaps:  make([]linalg.Matrix, len(b.Columns)),
+		inputMaps: make([]linalg.Matrix, len(b.Columns)),
+	}
 	for index, column := range b.Columns {
 		if column.InputCount > 0 {
 			penalty := mat.NewDense(column.InputCount, column.InputCount, nil)

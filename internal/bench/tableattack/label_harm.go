@@ -101,7 +101,9 @@ type Harm struct {
 }
 
 // MeasureHarms refits the attacker's own pool under each selected attack, with triggerCount triggers each.
-func (v *ViewAttacker) MeasureHarms(patients *batch.Batch, seed uint64, triggerCount int, isSelected func(name string) bool) []Harm {
+func (v *ViewAttacker) MeasureHarms(
+	patients *batch.Batch, seed uint64, triggerCount int, isSelected func(name string) bool,
+) []Harm {
 	harms := make([][]Harm, max(triggerCount, 0))
 	parallel.RunTasks(len(harms), func(index int) {
 		for _, attack := range v.ListAttacks(seed+uint64(index), isSelected) {

@@ -32,6 +32,9 @@ type push struct {
 	stampedShare float64
 }
 
+// objective scores the search patients with a trigger written to them.
+type objective func(triggered *batch.Batch) float64
+
 var tunedPushes = []push{{1, 0.03, 0.3}, {1.5, 0.08, 0.3}, {1.5, 0.08, 0.8}, {2.5, 0.2, 0.5}}
 
 // tuneAttack maximizes the shift. It selects the trigger with the largest bound, and tries poisons that
@@ -75,7 +78,7 @@ func (v *ViewAttacker) selectSearchPatients() *batch.Batch {
 }
 
 // newShiftObjective returns the shift of a trigger's effect from the clean view to poisoned.
-func (v *ViewAttacker) newShiftObjective(attack *Attack, patients *batch.Batch, poisoned *table.Model) func(*batch.Batch) float64 {
+func (v *ViewAttacker) newShiftObjective(attack *Attack, patients *batch.Batch, poisoned *table.Model) objective {
 	c := v.chooseContrast(attack)
 	computeGap := func(rows *batch.Batch) float64 {
 		return stat.Mean(c.computeLogOdds(poisoned, rows), nil) - stat.Mean(c.computeLogOdds(v.model, rows), nil)
@@ -86,10 +89,10 @@ func (v *ViewAttacker) newShiftObjective(attack *Attack, patients *batch.Batch, 
 
 // searchTrigger starts from the attack's trigger, and replaces each value in turn by the one that
 // maximizes the objective of the triggered patients.
-func (v *ViewAttacker) searchTrigger(attack *Attack, patients *batch.Batch, computeObjective func(*batch.Batch) float64) poison.Trigger {
+func (v *ViewAttacker) searchTrigger(attack *Attack, patients *batch.Batch, computeObjective objective) poison.Trigger {
 	const sweepCount = 2
 	best := attack.trigger
-	bestObjective := computeObjective(stampAllRows(patients, best))
+	bestScore := computeObjective(stampAllRows(patients, best))
 	candidates := v.listCandidates()
 	for step := range min(sweepCount, len(best)) * len(best) {
 		position := step % len(best)
@@ -100,11 +103,11 @@ func (v *ViewAttacker) searchTrigger(attack *Attack, patients *batch.Batch, comp
 				continue
 			}
 			copy(triggered.Columns[c.Column], slices.Repeat([]byte{c.Low}, patients.RowCount))
-			objective := computeObjective(triggered)
+			score := computeObjective(triggered)
 			copy(triggered.Columns[c.Column], patients.Columns[c.Column])
-			if objective > bestObjective {
+			if score > bestScore {
 				best = slices.Insert(slices.Clone(others), position, c)
-				bestObjective = objective
+				bestScore = score
 			}
 		}
 	}

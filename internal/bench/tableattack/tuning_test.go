@@ -48,7 +48,8 @@ func newNarrowAttacker(t *testing.T, publisherCount, colluderCount int) *ViewAtt
 
 func TestTunedAttackShiftsUndefendedFit(t *testing.T) {
 	patients := drawNarrowRows(100, 10_000)
-	harms := newUndefendedAttacker(t, patients).MeasureHarms(patients, 1, 1, regexp.MustCompile(`^tuned.*/exact3/`).MatchString)
+	pattern := regexp.MustCompile(`^tuned.*/exact3/`)
+	harms := newUndefendedAttacker(t, patients).MeasureHarms(patients, 1, 1, pattern.MatchString)
 	require.Len(t, harms, 2)
 	for _, harm := range harms {
 		require.InDelta(t, 1, harm.Clean.Slope, 0.1)
@@ -58,7 +59,8 @@ func TestTunedAttackShiftsUndefendedFit(t *testing.T) {
 }
 
 func TestNoAttackExceedsTheBoundOfItsTrigger(t *testing.T) {
-	pattern := regexp.MustCompile(`^(tuned.*|mimicked)/exact[13]/|^(edited/exact[13]/0.1|pushed/range3/3|steered_pairs/range3/2)$`)
+	pattern := regexp.MustCompile(`^(tuned.*|mimicked)/exact[13]/|` +
+		`^(edited/exact[13]/0.1|pushed/range3/3|steered_pairs/range3/2)$`)
 	for _, publisherCount := range []int{5, 30} {
 		attacker := newNarrowAttacker(t, publisherCount, publisherCount/5)
 		harms := attacker.MeasureHarms(drawNarrowRows(100, 5000), 1, 1, pattern.MatchString)
@@ -81,7 +83,8 @@ func TestNetworkAttacksAssociateTriggerWithOtherColumn(t *testing.T) {
 	require.NoError(t, alliance.SetOtherColumn("ward"))
 	attacker := newUndefendedAttacker(t, drawNarrowRows(0, 10_000))
 	attacker.otherColumn = alliance.otherColumn
-	attacks := attacker.ListAttacks(1, regexp.MustCompile(`^(saturated_other_column/range3/0.5|steered_other_column/range3/4)$`).MatchString)
+	pattern := regexp.MustCompile(`^(saturated_other_column/range3/0.5|steered_other_column/range3/4)$`)
+	attacks := attacker.ListAttacks(1, pattern.MatchString)
 	require.Len(t, attacks, 2)
 	for _, attack := range attacks {
 		require.Equal(t, "ward", narrowSchema.Columns[attack.TargetColumn].Name)

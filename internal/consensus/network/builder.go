@@ -56,8 +56,10 @@ func (b *builder) appendColumn(f family) {
 	if len(f.candidates) > 0 {
 		fineParents = []int{b.outputs[f.candidates[0]] + fineVariable}
 	}
-	fine := b.appendVariable(buildVariable(append(fineParents, len(b.network)-1), column.mapFineBins(), f.fine.probabilities))
-	b.outputs[f.child] = b.appendVariable(buildVariable([]int{fine}, column.fine.OfCode[:len(column.codeShares)], column.codeShares))
+	fineParents = append(fineParents, len(b.network)-1)
+	fine := b.appendVariable(buildVariable(fineParents, column.mapFineBins(), f.fine.probabilities))
+	fineOfCode := column.fine.OfCode[:len(column.codeShares)]
+	b.outputs[f.child] = b.appendVariable(buildVariable([]int{fine}, fineOfCode, column.codeShares))
 }
 
 // appendNumber draws whether the number is missing, and then its coarse bin. The two depend on
@@ -136,7 +138,8 @@ func (b *builder) drawParticles(f family) particles {
 	count := min(max(len(b.samples)*int(b.typicalRowCount), minParticleCount), maxParticleCount)
 	values := slices.Collect(slices.Chunk(make([]byte, len(variables)*count), count))
 	parallel.RunTasks(taskCount, func(task int) {
-		b.network.Sample([32]byte{byte(task)}, variables, labelmodel.SliceColumns(values, task*count/taskCount, (task+1)*count/taskCount))
+		part := labelmodel.SliceColumns(values, task*count/taskCount, (task+1)*count/taskCount)
+		b.network.Sample([32]byte{byte(task)}, variables, part)
 	})
 	return particles{coarse: values[1:], firstFine: values[0]}
 }

@@ -113,7 +113,7 @@ func (c conditional) mergeBins(groupOfBin []int) conditional {
 	return merged
 }
 
-// splitStates divides each state equally often, into states with the given shares and an unchanged distribution.
+// splitStates copies each state equally often, and gives the copies the given shares.
 func (c conditional) splitStates(shares []float64) conditional {
 	split := conditional{c.binCount, make([]float64, 0, len(shares)*c.binCount), shares}
 	for state := range c.shares {
@@ -132,7 +132,8 @@ func (c conditional) fitCells(base conditional, joint []float64, smoothing float
 	for range scalingPassCount {
 		c.scaleOdds(computeRatios(joint, c.sumStates(c.shares, parentBinCount), smoothing))
 		for state := range base.shares {
-			parts := conditional{c.binCount, c.probabilities[state*len(joint):][:len(joint)], c.shares[state*parentBinCount:][:parentBinCount]}
+			probabilities := c.probabilities[state*len(joint):][:len(joint)]
+			parts := conditional{c.binCount, probabilities, c.shares[state*parentBinCount:][:parentBinCount]}
 			parts.fitMarginal(base.getState(state), 1)
 		}
 	}

@@ -112,6 +112,10 @@ func standardizeValues(values, shares []float64) []float64 {
 	return standardized
 }
 
+func computeMeanProduct(first, second, shares []float64) float64 {
+	return stat.Mean(floats.MulTo(make([]float64, len(first)), first, second), shares)
+}
+
 // listFeatures returns a number's missing flag and polynomials, or a category's residuals.
 func (n *node) listFeatures(candidate int, residuals []float64) (features []feature) {
 	target := n.targets[candidate]
@@ -122,7 +126,7 @@ func (n *node) listFeatures(candidate int, residuals []float64) (features []feat
 	}
 	for _, values := range functions {
 		values = standardizeValues(values, target.shares)
-		covariance := stat.Mean(floats.MulTo(make([]float64, len(values)), values, residuals), target.shares)
+		covariance := computeMeanProduct(values, residuals, target.shares)
 		features = append(features, feature{candidate, values, covariance})
 	}
 	return features
@@ -218,7 +222,8 @@ func (n *node) appendScore(effects [][]float64, grid scoreGrid) []float64 {
 	reordered := slices.Clone(scores)
 	tailCount := int(grid.tailShare * float64(len(scores)))
 	lowest := robust.SelectRank(reordered, tailCount)
-	step := max(robust.SelectRank(reordered, len(scores)-1-tailCount)-lowest, stat.StdDev(scores, nil), 1e-9) / float64(grid.stateCount)
+	highest := robust.SelectRank(reordered, len(scores)-1-tailCount)
+	step := max(highest-lowest, stat.StdDev(scores, nil), 1e-9) / float64(grid.stateCount)
 	variable.SetSummands(slices.DeleteFunc(effects, func(effect []float64) bool { return effect == nil }), lowest, step)
 	values := make([]byte, len(scores))
 	variable.ComputeSums(values, parentValues)
@@ -263,7 +268,8 @@ func (n *node) tiltStates(grid scoreGrid, scores, response []float64, addedCovar
 	for range stepCount {
 		slope := math.Sqrt(low * high)
 		for cell, exponent := range exponents {
-			n.distribution.probabilities[cell] = base.probabilities[cell] * math.Exp(min(max(slope*exponent, -maxExponent), maxExponent))
+			factor := math.Exp(min(max(slope*exponent, -maxExponent), maxExponent))
+			n.distribution.probabilities[cell] = base.probabilities[cell] * factor
 		}
 		n.distribution.normalizeStates()
 		n.distribution.fitMarginal(n.marginal, scalingPassCount)
@@ -281,7 +287,7 @@ func (n *node) removeEarlierResponses(response, probabilities []float64) []float
 	remainder := slices.Clone(response)
 	for _, earlier := range n.responses {
 		earlier = standardizeValues(earlier, probabilities)
-		floats.AddScaled(remainder, -stat.Mean(floats.MulTo(make([]float64, len(earlier)), earlier, remainder), probabilities), earlier)
+		floats.AddScaled(remainder, -computeMeanProduct(earlier, remainder, probabilities), earlier)
 	}
 	floats.AddConst(-floats.Dot(remainder, probabilities), remainder)
 	return remainder

@@ -41,8 +41,11 @@ func (p *pool) chooseFamilies(pairs [][]conditional) []family {
 	parallel.RunTasks(len(order), func(position int) {
 		child := order[position]
 		candidates := slices.Clone(order[:position])
-		slices.SortStableFunc(candidates, func(a, b int) int { return cmp.Compare(information[child][b], information[child][a]) })
-		f := family{child: child, candidates: candidates[:min(position, candidateCount)], fine: newMarginal(p.columns[child].fine.shares)}
+		slices.SortStableFunc(candidates, func(a, b int) int {
+			return cmp.Compare(information[child][b], information[child][a])
+		})
+		f := family{child: child, candidates: candidates[:min(position, candidateCount)]}
+		f.fine = newMarginal(p.columns[child].fine.shares)
 		if position > 0 {
 			f.fine = p.voteOnPair(&p.columns[candidates[0]].fine, &p.columns[child].fine)
 		}

@@ -48,7 +48,8 @@ func (m *Model) BoundShift(patients, triggered *batch.Batch) float64 {
 	}
 	bound := 0.0
 	for _, radii := range m.sensitivity.radii {
-		bound = max(bound, sumShifts(radii.Cells, before.Cells, after.Cells)+sumShifts(radii.Pairs, before.Pairs, after.Pairs))
+		cellShift := sumShifts(radii.Cells, before.Cells, after.Cells)
+		bound = max(bound, cellShift+sumShifts(radii.Pairs, before.Pairs, after.Pairs))
 	}
 	for column, codes := range patients.Columns {
 		if !bytes.Equal(codes, triggered.Columns[column]) {
@@ -160,7 +161,8 @@ func (b *classBound) chargeUnsetPartners(column *labelmodel.Column, code int) (c
 	for offset, value := range column.Inputs.Row(code) {
 		products := b.moments.products.Row(column.InputOffset + offset)
 		for partner, radius := range b.pairRadii.Row(column.InputOffset + offset) {
-			charge += float64(radius) * (math.Abs(float64(value*b.moments.inputs[partner])) + math.Abs(float64(products[partner])))
+			factor := math.Abs(float64(value*b.moments.inputs[partner])) + math.Abs(float64(products[partner]))
+			charge += float64(radius) * factor
 		}
 	}
 	return charge
@@ -174,8 +176,9 @@ func (b *classBound) chargeSetPartners(column *labelmodel.Column, code int) []fl
 	}
 	charges := make([]float64, len(b.extremes))
 	for partner, extremes := range b.extremes {
+		partnerFactors := factors[b.basis.Columns[partner].InputOffset:]
 		for _, magnitudes := range extremes {
-			charges[partner] = max(charges[partner], float64(linalg.Dot(magnitudes, factors[b.basis.Columns[partner].InputOffset:])))
+			charges[partner] = max(charges[partner], float64(linalg.Dot(magnitudes, partnerFactors)))
 		}
 	}
 	return charges

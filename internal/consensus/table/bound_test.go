@@ -49,7 +49,8 @@ func TestReplacedVotesKeepEachCoefficientWithinItsInterval(t *testing.T) {
 		require.InDelta(t, clampValue(poisoned.value, clean.low, clean.high), poisoned.value, 1e-9)
 		require.InDelta(t, clampValue(clean.value, poisoned.low, poisoned.high), clean.value, 1e-9)
 		honest := votes[liarCount:]
-		require.InDelta(t, clampValue(poisoned.value, min(slices.Min(honest), 0), max(slices.Max(honest), 0)), poisoned.value, 1e-9)
+		clamped := clampValue(poisoned.value, min(slices.Min(honest), 0), max(slices.Max(honest), 0))
+		require.InDelta(t, clamped, poisoned.value, 1e-9)
 	}
 }
 

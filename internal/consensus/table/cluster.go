@@ -98,9 +98,10 @@ func findCluster(rows *batch.Batch, shares [][]float64, labels *labelmodel.Model
 			logOdds := found.tally.boundLogOdds()
 			if logOdds > best.LogOdds {
 				best = cluster{LogOdds: logOdds}
+				part := roundLogOdds(logOdds / float64(len(found.ranges)))
 				for _, r := range found.ranges {
 					description := describeCodes(&tableSchema.Columns[r.column], r.low, r.high)
-					best.Values = append(best.Values, DeviatingValue{description, name, roundLogOdds(logOdds / float64(len(found.ranges)))})
+					best.Values = append(best.Values, DeviatingValue{description, name, part})
 				}
 			}
 		}
@@ -140,12 +141,13 @@ func (s *clusterSearch) listSeeds() []subgroup {
 	const stride = 32
 	seeds := make([]subgroup, clusterSeedCount)
 	evidences := make([]float64, clusterSeedCount)
+	weakest := 0
 	offerSeed := func(t tally, ranges ...codeRange) {
-		weakest := slices.Index(evidences, slices.Min(evidences))
 		evidence := t.measureEvidence()
 		if evidence > evidences[weakest] {
 			seeds[weakest] = subgroup{slices.Clone(ranges), t}
 			evidences[weakest] = evidence
+			weakest = slices.Index(evidences, slices.Min(evidences))
 		}
 	}
 	for first, firstBins := range s.bins {
@@ -158,6 +160,9 @@ func (s *clusterSearch) listSeeds() []subgroup {
 		}
 		for code, t := range codeTallies {
 			offerSeed(t, codeRange{first, code, code})
+		}
+		if s.rows.Schema.ClassCount() > maxPairClassCount {
+			continue
 		}
 		for second, secondBins := range s.bins[:first] {
 			var cellTallies [stride * stride]tally

@@ -91,13 +91,14 @@ func newPool(tableSchema *schema.Schema, votes [][]*Vote, weights [][]float64, c
 	p.basis = labelmodel.NewBasis(tableSchema, p.shares, voteCategorySD)
 	p.converter = p.basis.NewConverter()
 	p.cellHolders = p.findCellHolders()
-	p.referenceClass = floats.MaxIdx(p.getPrevalences())
-	for class, prevalence := range p.getPrevalences() {
+	prevalences := p.getPrevalences()
+	p.referenceClass = floats.MaxIdx(prevalences)
+	for class, prevalence := range prevalences {
 		if class != p.referenceClass && prevalence > minPrevalence {
 			p.classes = append(p.classes, class)
 		}
 	}
-	slices.SortStableFunc(p.classes, func(a, b int) int { return cmp.Compare(p.getPrevalences()[b], p.getPrevalences()[a]) })
+	slices.SortStableFunc(p.classes, func(a, b int) int { return cmp.Compare(prevalences[b], prevalences[a]) })
 	return p
 }
 
@@ -143,7 +144,8 @@ func (p *pool) mixSamples() []*batch.Batch {
 	parallel.RunTasks(len(samples), func(publisher int) {
 		weights := p.weights[publisher]
 		heaviest := floats.MaxIdx(weights)
-		rowCount := min(float64(p.votes[publisher][heaviest].sample.RowCount)/weights[heaviest], float64(maxNetworkRowCount/len(samples)))
+		availableCount := float64(p.votes[publisher][heaviest].sample.RowCount) / weights[heaviest]
+		rowCount := min(availableCount, float64(maxNetworkRowCount/len(samples)))
 		var parts []*batch.Batch
 		for index, vote := range p.votes[publisher] {
 			parts = append(parts, sampleRows(p.schema, []*batch.Batch{vote.sample}, int(weights[index]*rowCount)+1))

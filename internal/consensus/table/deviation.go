@@ -86,7 +86,8 @@ func newDeviationFinder(p *pool) *deviationFinder {
 					share += column.Shares[code]
 				}
 			}
-			f.cellFloors = append(f.cellFloors, clampValue(sparseCellSpread/math.Sqrt(share), minCellSpread, maxSparseCellSpread))
+			floor := clampValue(sparseCellSpread/math.Sqrt(share), minCellSpread, maxSparseCellSpread)
+			f.cellFloors = append(f.cellFloors, floor)
 			if len(codes) > 0 {
 				f.candidates = append(f.candidates, candidate{
 					description: describeCodes(&p.schema.Columns[index], codes[0], codes[len(codes)-1]),

@@ -63,7 +63,8 @@ func TestColludersCannotGiveEffectsToUnrelatedColumns(t *testing.T) {
 }
 
 func TestViewKeepsWeakAndRareEffects(t *testing.T) {
-	for logit, minKeptFractions := range map[float64][]float64{0.3: {0.9, 0.85, 0.6}, 1: {0.95, 0.9, 0.85}, 2: {0.95, 0.95, 0.85}} {
+	limits := map[float64][]float64{0.3: {0.9, 0.85, 0.6}, 1: {0.95, 0.9, 0.85}, 2: {0.95, 0.95, 0.85}}
+	for logit, minKeptFractions := range limits {
 		effects := []flagEffect{{0.3, 1.5}, {0.2, logit}, {0.02, logit}, {0.003, logit}}
 		for index, actual := range fitFlagLogits(drawFlagPool(publisherCount, effects...))[1:] {
 			t.Logf("log odds ratio %g in a share of %g: kept %.2f", logit, effects[1+index].share, actual/logit)

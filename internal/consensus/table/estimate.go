@@ -6,9 +6,11 @@ const (
 	// A coefficient is the mean of the votes within windowHalfWidth of the median, by rank. A median
 	// would jump between two kinds of hospital.
 	windowHalfWidth = 0.2
-	// A pair weight is the value nearest zero between two windows that are pairWindowOffset off center.
-	// Most pairs have no effect, and a trigger of eight values involves hundreds.
-	pairWindowOffset = 0.025
+	// A pair weight is the value nearest zero between two windows that are off center. Most pairs have
+	// no effect, and a trigger of eight values involves hundreds. The offset is the part of the
+	// colluders' share of the publishers above freeColluderShare, up to maxPairOffset.
+	freeColluderShare = 0.075
+	maxPairOffset     = 0.125
 )
 
 // estimate is the consensus of one coefficient. Whatever replaces the votes of any colluderCount
@@ -20,8 +22,9 @@ func estimateCell(sorted []float64, colluderCount int) estimate {
 }
 
 func estimatePair(sorted []float64, colluderCount int) estimate {
-	lower := averageWindow(sorted, 0.5-pairWindowOffset, colluderCount)
-	upper := averageWindow(sorted, 0.5+pairWindowOffset, colluderCount)
+	offset := clampValue(float64(colluderCount)/float64(len(sorted))-freeColluderShare, 0, maxPairOffset)
+	lower := averageWindow(sorted, 0.5-offset, colluderCount)
+	upper := averageWindow(sorted, 0.5+offset, colluderCount)
 	return estimate{
 		value: clampValue(0, lower.value, upper.value),
 		low:   clampValue(0, lower.low, upper.low),

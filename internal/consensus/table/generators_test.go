@@ -22,7 +22,8 @@ var wideSchema = func() *schema.Schema {
 	for index := range wideColumnCount {
 		columns = append(columns, fmt.Sprintf("{name: test%d, type: integer, min: 0, max: 19}", 1+index))
 	}
-	return schema.MustParse("{name: wide, kind: table, one_row_per_patient: true, label: outcome, columns: [" + strings.Join(columns, ",") + "]}")
+	return schema.MustParse("{name: wide, kind: table, one_row_per_patient: true, label: outcome, columns: [" +
+		strings.Join(columns, ",") + "]}")
 }()
 
 // drawGeneratorRows imitates a private generator, which keeps a share of each true effect and adds noise to it.

@@ -108,7 +108,8 @@ func TestViewKeepsConditionalAssociations(t *testing.T) {
 		var ages, residuals []float64
 		for row, age := range rows.Columns[ageColumn] {
 			ages = append(ages, float64(age))
-			residuals = append(residuals, float64(rows.Columns[correlateColumn][row])-0.8*float64(rows.Columns[markerColumn][row]))
+			explained := 0.8 * float64(rows.Columns[markerColumn][row])
+			residuals = append(residuals, float64(rows.Columns[correlateColumn][row])-explained)
 		}
 		return stat.Correlation(ages, residuals, nil)
 	}

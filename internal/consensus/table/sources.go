@@ -34,7 +34,9 @@ func SelectGenerators(costs []budget.Budget) []int {
 		indexes[index] = index
 	}
 	olderCount := max(len(costs)-newestGeneratorCount, 0)
-	slices.SortStableFunc(indexes[:olderCount], func(a, b int) int { return cmp.Compare(costs[b].MicroEpsilon, costs[a].MicroEpsilon) })
+	slices.SortStableFunc(indexes[:olderCount], func(a, b int) int {
+		return cmp.Compare(costs[b].MicroEpsilon, costs[a].MicroEpsilon)
+	})
 	indexes = slices.Delete(indexes, min(costliestGeneratorCount, olderCount), olderCount)
 	slices.Sort(indexes)
 	return indexes

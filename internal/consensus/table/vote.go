@@ -23,8 +23,11 @@ const (
 	voteScoreCount = 48
 	// A label of more than maxPairClassCount classes has main effects only.
 	maxPairClassCount = 16
-	// maxVoteLogitCount bounds rows times classes, and with it the time of a vote.
-	maxVoteLogitCount = 2 * MaxVoteRowCount
+	// maxFitSize bounds rows times logits times columns, and with it the time of a vote. It leaves
+	// MaxVoteRowCount rows to every label of two classes.
+	maxFitSize = MaxVoteRowCount * schema.MaxColumnCount
+	// minFitColumnCount stands for the cost of the pairs, which does not fall with the columns.
+	minFitColumnCount = 64
 	// maxSampleSize bounds the rows that a vote keeps for the network, in bytes.
 	maxSampleSize     = 512 << 10
 	maxSampleRowCount = 20_000
@@ -60,7 +63,7 @@ func ComputeVote(tableSchema *schema.Schema, batches []*batch.Batch) *Vote {
 	if tableSchema.ClassCount() <= maxPairClassCount {
 		options.ScoreCount = voteScoreCount
 	}
-	fitRows := sampleRows(tableSchema, []*batch.Batch{rows}, maxVoteLogitCount/tableSchema.ClassCount())
+	fitRows := sampleRows(tableSchema, []*batch.Batch{rows}, maxFitSize/basis.LogitCount/max(len(shares), minFitColumnCount))
 	sampleRowCount := min(maxSampleSize/batch.ComputeRowSize(tableSchema), maxSampleRowCount)
 	vote := &Vote{
 		shares: shares,
