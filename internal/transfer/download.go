@@ -37,7 +37,8 @@ func CallAny[Request, Response any](
 	poll, isPoll := any(request).(interface{ IsLongPoll() bool })
 	isLongPoll := isPoll && poll.IsLongPoll()
 	if isLongPoll {
-		route.startLatencies = nil
+		// The polls of a busy pool return at once, and are hedged. Those of an idle one are not.
+		route.startLatencies = nodes.getLatencyWindow(endpoint.Path, minReadDelay)
 	}
 	return runWithFailover(ctx, nodes, route, func(ctx context.Context, current *attempt) (Response, error) {
 		if isLongPoll {

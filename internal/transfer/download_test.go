@@ -1,9 +1,12 @@
 package transfer
 
 import (
+	"context"
 	"net/http"
 	"slices"
+	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -78,4 +81,30 @@ func TestABatchIsReadFromTheNodeThatTookItsUpload(t *testing.T) {
 		require.NoError(t, err)
 	}
 	require.Empty(t, nodes.demotedUntil, "any other node serves the wrong content")
+}
+
+func TestLongPollOfABusyPoolDoesNotWaitForANodeThatIsCutOff(t *testing.T) {
+	alliance := rpctest.StartAlliance(t, 2)
+	nodes := NewNodes(alliance.Operator)
+	nodes.SetAddresses([]string{alliance.StorageNodes[0].Address, alliance.StorageNodes[1].Address})
+	order := nodes.rankAddresses(nodes.routeRead(nodes.clientKey))
+	var isFirstPollOpen, hasOverlapped atomic.Bool
+	for _, server := range alliance.StorageNodes {
+		rpc.Handle(server.Router, protocol.GetLatest, func(
+			ctx context.Context, _ protocol.Peer, _ protocol.LatestRequest,
+		) (protocol.CheckpointResponse, error) {
+			if server.Address == order[0] {
+				isFirstPollOpen.Store(true)
+				<-ctx.Done()
+				isFirstPollOpen.Store(false)
+				return protocol.CheckpointResponse{}, ctx.Err()
+			}
+			time.Sleep(100 * time.Millisecond) // A poll that had timed out would have closed by now.
+			hasOverlapped.Store(isFirstPollOpen.Load())
+			return protocol.CheckpointResponse{}, nil
+		})
+	}
+	_, err := CallAny(t.Context(), nodes, protocol.GetLatest, protocol.LatestRequest{MinVersion: 1})
+	require.NoError(t, err)
+	require.True(t, hasOverlapped.Load(), "the second node was asked only after the first had timed out")
 }

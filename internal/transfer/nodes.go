@@ -7,6 +7,7 @@ import (
 	"crypto/rand"
 	"math/bits"
 	"slices"
+	"strconv"
 	"sync"
 	"time"
 
@@ -41,13 +42,13 @@ type Nodes struct {
 	mutex        sync.Mutex
 	addresses    []string
 	demotedUntil map[string]time.Time
-	// acknowledgements has a window for each power of two of the upload size, which the node's work follows.
-	acknowledgements map[int]*latencyWindow
+	// latencyWindows covers each size of upload, and each endpoint with long polls.
+	latencyWindows map[string]*latencyWindow
 }
 
 // NewNodes returns a client that knows no storage node until SetAddresses is called.
 func NewNodes(client *rpc.Client) *Nodes {
-	nodes := &Nodes{client: client, clientKey: digest.Sum([]byte(rand.Text())), demotedUntil: map[string]time.Time{}, acknowledgements: map[int]*latencyWindow{}}
+	nodes := &Nodes{client: client, clientKey: digest.Sum([]byte(rand.Text())), demotedUntil: map[string]time.Time{}, latencyWindows: map[string]*latencyWindow{}}
 	nodes.uploadStarts.minDelay = minUploadStartDelay
 	nodes.calls.minDelay = minReadDelay
 	nodes.downloadStarts.minDelay = minReadDelay
@@ -93,14 +94,20 @@ func (n *Nodes) routeRead(key digest.Digest) routing {
 }
 
 func (n *Nodes) routeUpload(key digest.Digest, size int) routing {
+	// The node's work follows the size, so each power of two has its own window.
+	minDelay := minAcknowledgementDelay + time.Duration(size)*acknowledgementTimePerByte
+	acknowledgements := n.getLatencyWindow(strconv.Itoa(bits.Len(uint(size))), minDelay)
+	return routing{key: key, startLatencies: &n.uploadStarts, finishLatencies: acknowledgements}
+}
+
+// getLatencyWindow returns the named window, which it creates with minDelay at its first use.
+func (n *Nodes) getLatencyWindow(name string, minDelay time.Duration) *latencyWindow {
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
-	sizeClass := bits.Len(uint(size))
-	if n.acknowledgements[sizeClass] == nil {
-		minDelay := minAcknowledgementDelay + time.Duration(size)*acknowledgementTimePerByte
-		n.acknowledgements[sizeClass] = &latencyWindow{minDelay: minDelay}
+	if n.latencyWindows[name] == nil {
+		n.latencyWindows[name] = &latencyWindow{minDelay: minDelay}
 	}
-	return routing{key: key, startLatencies: &n.uploadStarts, finishLatencies: n.acknowledgements[sizeClass]}
+	return n.latencyWindows[name]
 }
 
 func (n *Nodes) rankAddresses(route routing) []string {
