@@ -145,13 +145,21 @@ func TestCorrectedGeneratorIsRepeatableAndContainsCorruption(t *testing.T) {
 	}
 }
 
-// Release 0.3.0 wrote the generator and computed the digest.
-func TestVersion1GeneratorSamplesTheSameBytes(t *testing.T) {
-	encoded, err := os.ReadFile("testdata/version1.generator")
-	require.NoError(t, err)
-	loaded, err := Load(testSchema, encoded)
-	require.NoError(t, err)
-	require.Equal(t, encoded, loaded.Marshal())
-	require.Equal(t, "e8fca54fd8f6733428222b93ff84eb3894d78f613f2381f6e97128d53509e9b9",
-		fmt.Sprintf("%x", sha256.Sum256(loaded.Sample([32]byte{7}, 45_001).Bytes())))
+// A retried release must have the same bytes after an upgrade. Release 0.3.0 wrote version 1 and
+// computed its digest. Version 2 has a transport and a label model with pairs.
+func TestStoredGeneratorsSampleTheSameBytes(t *testing.T) {
+	for _, stored := range []struct {
+		name, digest string
+		schema       *schema.Schema
+	}{
+		{"version1", "e8fca54fd8f6733428222b93ff84eb3894d78f613f2381f6e97128d53509e9b9", testSchema},
+		{"version2", "7b70331638b7570f3958cfb8dc83029e1f30eafc018da56c80ff6959e86c4804", newRiskSchema(2, 1)},
+	} {
+		encoded, err := os.ReadFile("testdata/" + stored.name + ".generator")
+		require.NoError(t, err)
+		loaded, err := Load(stored.schema, encoded)
+		require.NoError(t, err)
+		require.Equal(t, encoded, loaded.Marshal())
+		require.Equal(t, stored.digest, fmt.Sprintf("%x", sha256.Sum256(loaded.Sample([32]byte{7}, 45_001).Bytes())))
+	}
 }
