@@ -22,7 +22,7 @@ func (n *Node) getHealth(context.Context, protocol.Peer, protocol.Empty) (protoc
 
 func (n *Node) describeHealth() protocol.StorageHealth {
 	health := n.disk.getHealth(n.name)
-	health.IsLagging = n.catalog.IsLagging()
+	health.IsLagging = n.catalog.IsLagging() || !n.fitter.HasPlans()
 	health.UnwritableNodes = n.peers.listUnwritable(n.members.GetSnapshot().GetTargetNodes())
 	health.FitFailures = n.fitter.GetFailures()
 	return health
