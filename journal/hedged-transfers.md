@@ -48,8 +48,15 @@ found no violation. Times are in ms.
 Scans miss their 1.5 s. One takes 0.35 s without any fault, and one that is cut off in flight pays the
 hedge delay and that time again. The site's and the node's hedges were not measured apart.
 
-## Wrong guess
+## Wrong guesses
 
 We put compact scans in the labs' latency window, because their size is similar. A node works about five
 times as long on them, so by our reading of these runs, sites hedged scans without cause. There is now a window for
 each power of two of the size, and the factor is 3, not 4. The table precedes both changes.
+
+We also left long polls unhedged, since silence is their normal state. Once readers took the latest version
+from storage nodes, a follower waited 4 s at each of two nodes that were cut off, while acknowledgements took 0.4 s. The
+median rule needs no exception: a busy pool's polls return at once, and an idle pool's never reach three times their
+median. With 800 lab batches a minute from 20 sites and the storage faults of `main_job_peak`, the p99 fell from
+7,719 to 384 ms and the maximum to 1,138 (seed 6, one run each, on a busy machine). With a batch every few seconds,
+a follower can still wait 4 s for such a node.
