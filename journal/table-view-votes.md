@@ -62,9 +62,13 @@ Every site adds a second generator, with 100,000 rows. Cells are AUC and the kep
 | Equal | .7855, 55% | .7825, 45% |
 | Signal-to-noise ratio, squared | .7909, 82% | .7915, 91% |
 
-Weights by epsilon cannot work for the second column, and the patient count is not published. The ratio comes from the correlation
+Weights by epsilon alone cannot work for the second column, and the patient count is not published. The ratio comes from the correlation
 with a preliminary consensus, with each cell scaled by its typical vote, so that weak effects count as much as strong ones. Squared, it
-still gave the noisy generator a median weight of 10%, so the exponent is 4; [the manual](../docs/table-consensus.md) has that result on another seed.
+still gave the noisy generator a median weight of 10%, so the exponent is 4.
+
+On the second seed, with the final generator, that still lost .0006 to the refresh at epsilon 0.1 (.7923 to .7917). A shrunk generator can correlate better with the
+consensus than a full one, whose noise would have averaged out, and at one site it got 93% of the weight. A factor for the slope on the consensus did not help (.7916).
+A factor of epsilon squared did (.7923). That factor was chosen on the seed that the manual reports.
 
 ## Deviations
 

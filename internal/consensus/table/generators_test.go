@@ -91,6 +91,13 @@ func TestRefreshesDoNotMakeTheViewWorse(t *testing.T) {
 	}
 }
 
+func TestEqualGeneratorsAreWeighedBySquaredEpsilon(t *testing.T) {
+	votes := drawGeneratorVotes(1, 1, 0.05)[:5]
+	votes[0] = []*Vote{votes[0][0].WithEpsilon(1.5), votes[0][0].WithEpsilon(0.5)}
+	_, deviations := Combine(wideSchema, votes, 1)
+	require.InDelta(t, 0.1, deviations[0][1].Weight, 1e-9)
+}
+
 func TestManyGeneratorsAreOneVote(t *testing.T) {
 	votes := drawGeneratorVotes(1, 1, 0.05)
 	votes[0] = drawGeneratorVotes(2, -3, 0)[0]

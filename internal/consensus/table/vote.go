@@ -44,6 +44,8 @@ type Vote struct {
 	// labels was fitted on the basis of shares.
 	labels  *labelmodel.Model
 	cluster cluster
+	// epsilon is 0 if it is unknown. It is not stored.
+	epsilon float64
 }
 
 type storedVote struct {
@@ -101,6 +103,14 @@ func sampleRows(tableSchema *schema.Schema, batches []*batch.Batch, maxRowCount 
 		filledCount += len(rows)
 	}
 	return sample
+}
+
+// WithEpsilon returns a copy of the vote with its generator's declared epsilon. That affects only the
+// weights among one publisher's generators, so a false value gains nothing.
+func (v *Vote) WithEpsilon(epsilon float64) *Vote {
+	declared := *v
+	declared.epsilon = epsilon
+	return &declared
 }
 
 // Marshal encodes the vote for LoadVote.

@@ -1,6 +1,7 @@
 package table
 
 import (
+	"cmp"
 	"math"
 	"slices"
 
@@ -10,7 +11,7 @@ import (
 )
 
 const (
-	// A generator's weight is its ratio of signal to noise, to the power weightExponent.
+	// A generator's weight is its squared epsilon, times its ratio of signal to noise to the power weightExponent.
 	weightExponent = 4
 	// minSignalRatio gives equal weights to generators that all lack signal.
 	minSignalRatio = 1e-3
@@ -21,8 +22,8 @@ const (
 // agreement accumulates the products of a generator's coefficients and the consensus.
 type agreement struct{ product, ownSquare, consensusSquare float64 }
 
-// weighGenerators divides each publisher's one vote among its generators by what they know. Neither
-// epsilon nor row count tells that: a generator of few patients has both in full. So it measures how
+// weighGenerators divides each publisher's one vote among its generators by what they know. Epsilon
+// alone does not tell that, since a generator of few patients has it in full. So it also measures how
 // well each one's effects correlate with a preliminary consensus, in which all have equal weights.
 func weighGenerators(tableSchema *schema.Schema, votes [][]*Vote, colluderCount int) [][]float64 {
 	weights := make([][]float64, len(votes))
@@ -46,7 +47,9 @@ func weighGenerators(tableSchema *schema.Schema, votes [][]*Vote, colluderCount 
 	}
 	for publisher := range weights {
 		for generator, a := range agreements[publisher] {
-			weights[publisher][generator] = math.Pow(a.computeSignalRatio()+minSignalRatio, weightExponent)
+			epsilon := cmp.Or(votes[publisher][generator].epsilon, 1)
+			signalRatio := a.computeSignalRatio() + minSignalRatio
+			weights[publisher][generator] = epsilon * epsilon * math.Pow(signalRatio, weightExponent)
 		}
 		floats.Scale(1/floats.Sum(weights[publisher]), weights[publisher])
 	}

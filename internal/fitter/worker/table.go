@@ -10,6 +10,11 @@ func (f *fit) fitTable() (*Result, error) {
 	if err != nil {
 		return nil, err
 	}
+	for publisherIndex, publisher := range f.Publishers {
+		for index, generator := range publisher.Generators {
+			votes[publisherIndex][index] = votes[publisherIndex][index].WithEpsilon(generator.Epsilon)
+		}
+	}
 	model, deviations := table.Combine(f.schema, votes, f.ColluderCount)
 	result := &Result{Model: model.Marshal()}
 	for _, bound := range model.GetShiftBounds() {
