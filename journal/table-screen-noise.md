@@ -32,7 +32,7 @@ Our wrong guess was that a noisy generator has weak associations. It has random 
 contrasts that is orthogonal to the reference's measures its generator's noise, and nothing needs to be declared.
 
 - `label_signal` adds that orthogonal length to the projection.
-- The new `label_noise` is the smaller of two ratios: how much shorter the contrasts are, and how much more common the class is.
+- The new `label_noise` combines two ratios, at first by their minimum: how much shorter the contrasts are, and how much more common the class is.
 
 ## Each change
 
@@ -51,13 +51,38 @@ Assuming a small contrast when the class is over eight times too common gave 16 
 `value_label` failures (3 of 32), such as 12 events in 3,026 rows between two bins that noise had emptied. A value's neighbors
 now count as having at least a fifth of the prevalence: 0 of 32.
 
+## The private label model undid part of it
+
+The generator then gained a label model that is shrunk at small sites. Its associations *are* weak, so any simulated site with an
+above-average prevalence failed `label_noise` after a refresh. Tuning on one generator was the mistake.
+
+| `label_noise` | Honest rejected of 540: 3,000 patients, 8,000, epsilon 0.1 | Flips rejected, simulator |
+|---|---|---|
+| As above | 71, 36, 74 | 16 of 18 |
+| Cube root of attenuation times the squared odds ratio; orthogonal energy counts seven times; floor 1.7 | 1, 0, 9 | 41 of 60 |
+| **Floor 1.8** | 0, not run, 1 | 31 of 60 |
+
+On the simulator the two overlap, and we preferred honest sites: when six of 60 sites flip 10% of their labels or
+permute them all, the view loses 0.0002 and 0.0009 of AUC. A held-out set of 60 simulated
+hospitals of 200,000 patients, at the floors and with the final generator, gave:
+
+| Rejected | Outcome in 7% | In 0.5% |
+|---|---|---|
+| Honest, of 300 | 0 | 0 |
+| Honest, 3,000 patients, of 300 | 1 | **7** |
+| Honest, epsilon 0.1, of 300 | 0 | 1 |
+| 15% flipped, of 60 | 60 | 60 |
+| Permuted, of 60 | 60 | 0 |
+
+All nine honest rejections were for `value_pair`, seven of them by generators that saw about 15 events.
+
 ## What a colluder gains
 
 It can add random associations to permuted labels, or really train on 1,000 patients. Either gives a batch that an honest
 small site could have published, so no screen can reject one and accept the other. It could already pass with 40% of the
 signal. No check for triggers has any allowance, and the view has one vote for the site whatever it publishes.
 
-Flips remain invisible where they neither raise a class's odds nor halve its contrasts, which is above a prevalence of about 20%.
+Flips remain invisible where they neither raise a class's odds nor halve its contrasts, which is above a prevalence of about 15%.
 
 ## Copies of a row
 
