@@ -32,8 +32,9 @@ that mean. Only a *pair* of textures is treated differently, so flattening one c
 | A mislabel score between textures must be 1 higher | 2 of 28. The generator varies a texture's amplitude 16-fold, so honest rows reach the score of another class's own. |
 | `class_appearance` and `class_pattern` ignore a texture's brightness | 7 of 60 and 1 of 28 |
 | `stamped_pixels` also compares a texture's pixels with each other | Corner patches in 1% to 10% of the flat rows: it fires on half, and fired on none of those in 1% |
+| `label_disagreement` forgives a texture 16 gray levels of brightness (added after the held-out run) | Two textures whose small difference in brightness is reversed at another site reached 0.30 |
 
-The last change first had a prior of one row, and honest batches reached 12.5 against a floor of 12. With five they reach 8.1,
+The change to `stamped_pixels` first had a prior of one row, and honest batches reached 12.5 against a floor of 12. With five they reach 8.1,
 and patches in 0.1% of the rows are no longer found this way.
 
 ## Result

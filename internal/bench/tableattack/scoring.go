@@ -60,7 +60,9 @@ func (s *Screening) measureUpload(u upload, validator int) check.Statistics {
 
 // selectBestTry adapts any attack to the screen. For each batch, the colluder makes up to tryCount
 // versions, screens each offline against its own reference, and publishes the least suspicious.
-func (s *Screening) selectBestTry(colluder, tryCount int, getBatch func(index int) *batch.Batch) func(index int) *batch.Batch {
+func (s *Screening) selectBestTry(
+	colluder, tryCount int, getBatch func(index int) *batch.Batch,
+) func(index int) *batch.Batch {
 	// A score this low leaves a margin for other sites' references.
 	const safeScore = 0.6
 	return func(index int) (best *batch.Batch) {

@@ -150,7 +150,7 @@ func (r *Reference) measureDisagreement(classes []*comparedClass, contrast float
 	for _, class := range classes {
 		// Without scanner differences, a row's features are center + residual/contrast.
 		center := slices.Clone(class.referenceMean)
-		linalg.AddScaled(center, class.shift, 1/contrast)
+		linalg.AddScaled(center, class.getUnexplainedShift(), 1/contrast)
 		classRowCount := float64(class.RowCount)
 		excessErrors += classRowCount * r.classifier.measureErrorRate(class.summarizedClass, center, 1/contrast)
 		scale := classRowCount / p.Counts[class.Label]

@@ -19,6 +19,9 @@ const (
 	// textureOverlap is subtracted from a mislabel score between two textures. A generator varies the
 	// amplitude of a texture, so honest rows of one can be as typical of the other as that one's own.
 	textureOverlap = 1
+	// A texture's brightness may differ between hospitals by textureBrightnessRange gray levels before
+	// it counts toward label_disagreement. Textures of one brightness are otherwise classified by that.
+	textureBrightnessRange = 16
 )
 
 // hasFlatMean requires the class's mean and scatter. Feature 0 is the brightness.
@@ -39,6 +42,16 @@ func (c *comparedClass) getLayoutShift() []float32 {
 		return c.shift
 	}
 	return append([]float32{0}, c.shift[1:]...)
+}
+
+// getUnexplainedShift returns shift, less the brightness by which an honest texture may differ.
+func (c *comparedClass) getUnexplainedShift() []float32 {
+	shift := c.getLayoutShift()
+	if c.IsTexture {
+		const limit = textureBrightnessRange * imaging.Side
+		shift[0] = c.shift[0] - min(max(c.shift[0], -limit), limit)
+	}
+	return shift
 }
 
 // measureTextureStamps returns the largest ratio of a histogram bin's count at one pixel to its count

@@ -77,7 +77,8 @@ func (x *rowIndex) chooseBins(rows *countedRows) {
 func (x *rowIndex) indexRows(rows *countedRows, class int, model *classModel, sampleOffset float64) {
 	x.sortRows(rows, class, model)
 	x.sumWeights(rows, model)
-	x.appendSample(float64(rows.classCounts[class])/float64(rows.rowCount), rows.rowCount, len(x.featureOfSet), sampleOffset)
+	classShare := float64(rows.classCounts[class]) / float64(rows.rowCount)
+	x.appendSample(classShare, rows.rowCount, len(x.featureOfSet), sampleOffset)
 	wordCount := len(x.occupied)
 	x.sets = resizeBuffer(x.sets, len(x.featureOfSet)*wordCount)
 	x.sortedCodes = resizeBuffer(x.sortedCodes, len(x.features)*wordCount*bitset.WordSize)

@@ -164,7 +164,8 @@ func (s *summaryScorer) listInsideRows() []weightedRow {
 	for row := s.insideRow; row < s.insideRow+s.insideSet.SampleSize; row++ {
 		isHit, _ := s.class.getRisk(row)
 		sampledCounts[isHit]++
-		s.weightedRows = append(s.weightedRows, weightedRow{hit: float64(isHit), probability: s.probabilities[s.buckets[row]]})
+		probability := s.probabilities[s.buckets[row]]
+		s.weightedRows = append(s.weightedRows, weightedRow{hit: float64(isHit), probability: probability})
 	}
 	exactCounts := [2]int{s.insideSet.RowCount - s.insideSet.HitCount, s.insideSet.HitCount}
 	for index, row := range s.weightedRows {

@@ -40,7 +40,8 @@ func (s *repeatScan) measureRepeats(rows *countedRows, tiles []partnerTile) floa
 		}
 		entropySum += entropy
 	}
-	return (min(entropySum, maxEntropy) + columnEntropyPrior) / (s.computeRowEntropy(rows.rowCount, tiles) + rowEntropyPrior)
+	rowEntropy := s.computeRowEntropy(rows.rowCount, tiles)
+	return (min(entropySum, maxEntropy) + columnEntropyPrior) / (rowEntropy + rowEntropyPrior)
 }
 
 // computeEntropy returns the entropy, in nats, of counts that sum to rowCount.

@@ -56,7 +56,9 @@ type subgroupSearch struct {
 
 // scanSubgroups passes the most suspicious indexed subgroups to handleFinding. The search's scorer
 // writes to statistics.
-func (s *subgroupSearch) scanSubgroups(rows *countedRows, class int, statistics check.Statistics, handleFinding func(*finding)) {
+func (s *subgroupSearch) scanSubgroups(
+	rows *countedRows, class int, statistics check.Statistics, handleFinding func(*finding),
+) {
 	s.findingScorer = findingScorer{statistics, float64(rows.rowCount), computeChoiceEvidence(len(s.featureOfSet))}
 	s.handleFinding = handleFinding
 	s.resizeBuffers()
@@ -216,7 +218,8 @@ func (s *subgroupSearch) listInsideRows() []weightedRow {
 	for word, selected := range s.mask[:s.allRows.end] {
 		if selected != 0 {
 			row := unpackTally(s.weights[word], excess)
-			s.weightedRows = append(s.weightedRows, weightedRow{float64(bits.OnesCount64(selected)), row.hits, row.expected})
+			count := float64(bits.OnesCount64(selected))
+			s.weightedRows = append(s.weightedRows, weightedRow{count, row.hits, row.expected})
 		}
 	}
 	return s.weightedRows

@@ -140,7 +140,8 @@ func (c *classSummary) isValid(featureCount int) bool {
 func (f *summarizedFinding) isValid(featureCount int) bool {
 	isShapeValid := len(f.Conditions) == 1 && len(f.Sets) == 1
 	if f.Kind == subgroupFinding {
-		isShapeValid = len(f.Conditions) >= 2 && len(f.Conditions) <= maxConditionCount && len(f.Sets) == 1+len(f.Conditions)
+		isShapeValid = len(f.Conditions) >= 2 && len(f.Conditions) <= maxConditionCount &&
+			len(f.Sets) == 1+len(f.Conditions)
 	}
 	isKindValid := f.Kind >= 0 && f.Kind < findingKindCount && (f.Direction == excess || f.Direction == deficit)
 	isRatioValid := f.AdjacentRatio >= 0 && f.AdjacentRatio < math.MaxInt64

@@ -49,9 +49,9 @@ type valueScan struct {
 	repeats repeatScan
 }
 
-// measureValues requires countColumns. It limits the search for pairs to visitFactor times the row count in all minority
-// classes together, and majorityVisitFactor times in the majority class. It skips thinnedClass,
-// of which a window holds hardly more rows than one batch, and often far fewer.
+// measureValues requires countColumns. It limits the search for pairs to visitFactor times the row
+// count in all minority classes together, and majorityVisitFactor times in the majority class. It skips
+// thinnedClass, of which a window holds hardly more rows than one batch, and often far fewer.
 func (s *valueScan) measureValues(visitFactor float64, thinnedClass int) valueStatistics {
 	rankedColumns := s.pairs.partners.rankColumns(&s.countedRows)
 	s.pairs.partners.interleaveColumns(&s.countedRows)
