@@ -31,7 +31,7 @@ back by its rank keeps each column's distribution.
 Clipping removes the rows that carry most of a product, and so weakens every gap. With four features, 1.4 still lost a
 quarter of a correlation, so the limit is now the mean plus two standard deviations.
 
-The sepsis table's two-way error fell from about 0.061 to 0.056, which repays the budget that the label model took.
+The sepsis table's two-way error fell from about 0.061 to 0.056, which repays most of the budget that the label model takes.
 
 ## What failed
 

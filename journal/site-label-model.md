@@ -75,8 +75,22 @@ Pairs are what hurt. AUC of LightGBM on the published rows, one run each:
 | Diabetes, 20 × 4,100 | 0.632 | 0.633 | 0.650 |
 | BRFSS, 60 × 4,300 | 0.821 | 0.829 | 0.831 |
 
-Pairs are now fitted only if a minority class has 250 times as many rows as the gradient's noise. These single runs vary
-by 0.01 on diabetes, so the view's own label model was then scored on six splits: SMALL_RESULTS
+Pairs are now fitted only if a minority class has 400 times as many rows as the gradient's noise. These single runs vary
+by 0.01 on diabetes, so the view's own label model was then scored on six splits:
+
+| Diabetes, 20 × 4,100 | Mean AUC (standard error 0.004) |
+|---|---|
+| Network's labels | 0.625 |
+| Label model without pairs | 0.628 |
+| Logit noise up to 0.5; up to 1.15 | 0.618; 0.639 |
+| **Prior of 0.4, not 0.8, for categories of more than two values** | 0.641 |
+
+The 0.650 had been luck, and more shrinkage was worse. One ridge serves all features, so the hundreds of values of wide
+categories took the noise allowance from the curves. Flags keep the wider prior, because rare risk factors need it.
+
+The final check then found the sepsis table, with 2,300 events, below the network's labels. Over ten splits its AUC was 0.759
+with those, 0.753 with 30% of the budget, 0.756 with a noise limit of 0.55, and 0.763 with 45%. So 45% now applies up to 3,500
+events, not 1,700. Its two-way error is then 0.058, against 0.057.
 
 ## Labels that are not smooth
 
