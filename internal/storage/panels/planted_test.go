@@ -69,7 +69,7 @@ var plantedBugs = []struct{ name, path, original, replacement string }{
 		"leaseDuration = 4 * protocol.ClaimInterval",
 		"leaseDuration = time.Hour",
 	},
-	{"stalled panel kept", "../../panel/scheduler.go", "if p.isStalled && !p.isDecided {", "if false {"},
+	{"stalled panel kept", "../../panel/scheduler.go", "if p.isStalled && !p.isDecided {", "if p.isStalled && false {"},
 	{
 		"refusal stops the block",
 		"../../ledger/block.go",
