@@ -26,6 +26,8 @@ type driver struct {
 	pendingCounts map[string]int
 	// siteContacts holds the last time at which a storage node reported each site's stream.
 	siteContacts map[string]time.Time
+	// claims is keyed by storage node.
+	claims map[string]claimHistory
 	// latencies holds, by table, the times from registration to verdict.
 	latencies map[string]*panel.LatencyWindow
 }
@@ -57,6 +59,7 @@ func (s *Server) followLeadership(ctx context.Context) {
 func (s *Server) startDriver(ctx context.Context, term uint64) {
 	d := &driver{
 		server: s, term: term, pending: map[uint64]*pendingRelease{}, pendingCounts: map[string]int{},
+		claims:       map[string]claimHistory{},
 		siteContacts: map[string]time.Time{}, latencies: map[string]*panel.LatencyWindow{},
 	}
 	d.ctx, d.stop = context.WithCancel(ctx)
@@ -103,11 +106,12 @@ func (d *driver) handleResult(result *ledger.Result) {
 	now := time.Now()
 	leaseEnd := now.Add(leaseDuration)
 	// Only a node that registers through a block runs the panel.
-	if _, isBlock := result.Value.([]ledger.BlockResult); !isBlock {
-		leaseEnd = now
-		d.server.changes.notify(topicPanels)
-	}
+	_, isBlock := result.Value.([]ledger.BlockResult)
 	for _, state := range result.Panels {
+		if !isBlock {
+			state.Source = ""
+			d.server.changes.notify(topicPanels)
+		}
 		d.addPending(&state, leaseEnd)
 	}
 	for _, release := range result.Decided {

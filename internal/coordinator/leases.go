@@ -15,6 +15,9 @@ const (
 	// leaseDuration is how long a node may be silent before another resumes its panels. A lease only
 	// saves work: two nodes can safely run one panel.
 	leaseDuration = 4 * protocol.ClaimInterval
+	// omissionDelay extends the lease of a panel that its working node does not list. The node has
+	// lost the panel, or else has not received the outcome of its block yet.
+	omissionDelay = 2 * time.Second
 	// maxGrantCount spreads a backlog over the nodes.
 	maxGrantCount = 64
 )
@@ -26,6 +29,12 @@ type pendingRelease struct {
 	// holder names the storage node that runs the panel, until leaseEnd.
 	holder   string
 	leaseEnd time.Time
+}
+
+// claimHistory is the last claim of a storage node, and the time since the one before.
+type claimHistory struct {
+	time     time.Time
+	interval time.Duration
 }
 
 func init() {
@@ -68,7 +77,7 @@ func (s *Server) claimPanels(
 	var granted []uint64
 	err = s.changes.waitUntilTimeout(ctx, driver, topicPanels, protocol.ClaimInterval, func() bool {
 		granted = driver.grantLeases(node.Name, &claim)
-		return len(granted)+len(grant.ClosedSequences) > 0
+		return len(granted) > 0
 	})
 	if err != nil || len(granted) == 0 {
 		return grant, err
@@ -90,6 +99,11 @@ func (d *driver) renewLeases(node string, claim *protocol.PanelClaim) (closedSeq
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
 	now := time.Now()
+	history := claimHistory{time: now}
+	if last, hasClaimed := d.claims[node]; hasClaimed {
+		history.interval = now.Sub(last.time)
+	}
+	d.claims[node] = history
 	for _, site := range claim.ConnectedSites {
 		d.siteContacts[site] = now
 	}
@@ -113,6 +127,20 @@ func (d *driver) renewLeases(node string, claim *protocol.PanelClaim) (closedSeq
 	return closedSequences
 }
 
+// isOrphaned stretches the lease if the asking node's own claims arrive late. The leader is then
+// overloaded, and a resumed panel, which scores the whole file, would add to the load.
+func (d *driver) isOrphaned(release *pendingRelease, asker string, now time.Time) bool {
+	if release.holder == "" {
+		return true
+	}
+	timeout := max(leaseDuration, d.claims[asker].interval*(leaseDuration/protocol.ClaimInterval))
+	extension := timeout - leaseDuration
+	if now.Sub(d.claims[release.holder].time) < timeout {
+		extension += omissionDelay
+	}
+	return now.Sub(release.leaseEnd) >= extension
+}
+
 // grantLeases gives node the oldest panels that nobody runs, unless it has tried them already.
 func (d *driver) grantLeases(node string, claim *protocol.PanelClaim) (sequences []uint64) {
 	if len(claim.ConnectedSites) == 0 {
@@ -126,7 +154,7 @@ func (d *driver) grantLeases(node string, claim *protocol.PanelClaim) (sequences
 	defer d.mutex.Unlock()
 	now := time.Now()
 	for sequence, release := range d.pending {
-		if !now.Before(release.leaseEnd) && !isStalled[sequence] {
+		if !isStalled[sequence] && d.isOrphaned(release, node, now) {
 			sequences = append(sequences, sequence)
 		}
 	}
