@@ -2,6 +2,8 @@
 
 The site's and the node's mechanisms are superseded by [three load-control mechanisms](load-control.md).
 
+The leader no longer runs panels; see [panels at the storage nodes](panels-at-storage-nodes.md).
+
 ## Problem
 
 With 30,000 lab batches offered a minute, publishes queued for up to 50 s and the quiet sites' median

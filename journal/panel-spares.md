@@ -1,5 +1,7 @@
 # Panel spares: delayed, with a memory and a budget
 
+The leader no longer runs panels; see [panels at the storage nodes](panels-at-storage-nodes.md).
+
 ## Problem
 
 With 3 paused and 3 slow sites of 60, about half of all six-member panels include one. Waiting for
