@@ -19,9 +19,9 @@ const (
 	planeSize   = 2 * bandSize
 	planeCount  = 3
 	scaleOffset = planeCount * planeSize
-	// recordBlockSide is the number of frequencies that a record reaches along each axis.
-	recordBlockSide = 16
-	recordBlockSize = recordBlockSide * recordBlockSide
+	// RecordBlockSide is the number of frequencies that a record reaches along each axis.
+	RecordBlockSide = 16
+	recordBlockSize = RecordBlockSide * RecordBlockSide
 	// basisScale is the factor of the decoder's integer basis. With it, no sum of any record exceeds 2^24,
 	// so float32 products are exact in any order and on any processor.
 	basisScale = 256
@@ -73,7 +73,7 @@ func listBandPositions() (bandPositions [bandCount][bandSize]uint8) {
 		positions = append(positions, uint8(position))
 	}
 	computeSquaredRadius := func(position uint8) int {
-		row, column := int(position/recordBlockSide), int(position%recordBlockSide)
+		row, column := int(position/RecordBlockSide), int(position%RecordBlockSide)
 		return row*row + column*column
 	}
 	slices.SortStableFunc(positions, func(a, b uint8) int { return cmp.Compare(computeSquaredRadius(a), computeSquaredRadius(b)) })
@@ -86,7 +86,7 @@ func listBandPositions() (bandPositions [bandCount][bandSize]uint8) {
 var integerBasis, transposedIntegerBasis = buildIntegerBasis()
 
 func buildIntegerBasis() (basis, transposed linalg.Matrix) {
-	basis = linalg.NewMatrix(recordBlockSide, Side)
+	basis = linalg.NewMatrix(RecordBlockSide, Side)
 	copy(basis.Data, buildCosines().Data)
 	linalg.RoundScaled(basis.Data, basisScale)
 	return basis, basis.Transpose()
@@ -99,7 +99,7 @@ type RecordCodec struct {
 	// The frequencies of decoded that no band has stay zero.
 	encoded, decoded [recordBlockSize]float32
 	ordered          bandValues
-	partial          [recordBlockSide * Side]float32
+	partial          [RecordBlockSide * Side]float32
 	values           [Size]float32
 }
 
@@ -113,8 +113,8 @@ func (c *RecordCodec) Decode(image, record []byte) {
 			c.decoded[position] = values[word]
 		}
 	}
-	partial := linalg.WrapMatrix(c.partial[:], recordBlockSide, Side)
-	linalg.Multiply(partial, linalg.WrapMatrix(c.decoded[:], recordBlockSide, recordBlockSide), integerBasis)
+	partial := linalg.WrapMatrix(c.partial[:], RecordBlockSide, Side)
+	linalg.Multiply(partial, linalg.WrapMatrix(c.decoded[:], RecordBlockSide, RecordBlockSide), integerBasis)
 	linalg.RoundScaled(c.partial[:], 1.0/basisScale)
 	linalg.Multiply(linalg.WrapMatrix(c.values[:], Side, Side), transposedIntegerBasis, partial)
 	Quantize(image, c.values[:], 1.0/basisScale)
@@ -122,7 +122,7 @@ func (c *RecordCodec) Decode(image, record []byte) {
 
 // Encode writes the record of image. Its result may differ between processors.
 func (c *RecordCodec) Encode(record, image []byte) {
-	c.dct.TransformBytes(c.encoded[:], image, recordBlockSide)
+	c.dct.TransformBytes(c.encoded[:], image, RecordBlockSide)
 	for index := range bandPositions {
 		values := &c.ordered[index]
 		for word, position := range &bandPositions[index] {

@@ -21,7 +21,7 @@ func TestDecodingIsStable(t *testing.T) {
 
 func TestNoRecordExceedsExactIntegers(t *testing.T) {
 	const maxCoefficient = math.MaxUint8 * math.MaxUint8 / 16
-	var limits [recordBlockSide * recordBlockSide]float64
+	var limits [RecordBlockSide * RecordBlockSide]float64
 	limits[0] = meanStep * math.MaxUint8
 	for _, positions := range bandPositions {
 		for _, position := range positions {
@@ -31,10 +31,10 @@ func TestNoRecordExceedsExactIntegers(t *testing.T) {
 	getMagnitude := func(frequency, position int) float64 { return math.Abs(float64(integerBasis.Row(frequency)[position])) }
 	for pixel := range Size {
 		total := 0.0
-		for row := range recordBlockSide {
+		for row := range RecordBlockSide {
 			partial := 0.0
-			for column := range recordBlockSide {
-				partial += limits[row*recordBlockSide+column] * getMagnitude(column, pixel%Side)
+			for column := range RecordBlockSide {
+				partial += limits[row*RecordBlockSide+column] * getMagnitude(column, pixel%Side)
 			}
 			require.Less(t, partial/basisScale, float64(math.MaxInt16))
 			total += math.Ceil(partial/basisScale) * getMagnitude(row, pixel/Side)

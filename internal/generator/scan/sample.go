@@ -76,8 +76,13 @@ func (g *Generator) renderRows(seed [32]byte, labels []byte, sink imageSink) {
 		componentRows[index] = append(componentRows[index], row)
 		labels[row] = g.components[index].Label
 	}
-	renderer := newRenderer(random)
+	textureSide := imaging.Side
+	if g.schema.HasCompactImages() {
+		textureSide = imaging.RecordBlockSide // The encoding would drop the higher frequencies.
+	}
+	renderer := newRenderer(random, textureSide)
 	for index, rows := range componentRows {
+		renderer.selectSpectrum(&g.components[index])
 		for chunk := range slices.Chunk(rows, renderChunkSize) {
 			renderer.renderChunk(&g.components[index], chunk, sink)
 		}
@@ -90,13 +95,17 @@ type renderer struct {
 	noisePool, latents   []float32
 	decoded, coordinates linalg.Matrix
 	values               [imaging.Size]float32
-	dct                  imaging.DCT
-	unwarped             [imaging.Size]byte
+	// spectrum holds the textureSide×textureSide lowest frequencies of the current component's.
+	spectrum    []float32
+	textureSide int
+	dct         imaging.DCT
+	unwarped    [imaging.Size]byte
 }
 
-func newRenderer(random *rand.Rand) *renderer {
+func newRenderer(random *rand.Rand, textureSide int) *renderer {
 	r := &renderer{
 		random:      random,
+		textureSide: textureSide,
 		noisePool:   make([]float32, noisePoolSize+imaging.Size),
 		decoded:     linalg.NewMatrix(renderChunkSize, featureCount),
 		coordinates: linalg.NewMatrix(renderChunkSize, 2*imaging.Size),
@@ -105,6 +114,13 @@ func newRenderer(random *rand.Rand) *renderer {
 		r.noisePool[index] = float32(random.NormFloat64() / math.Sqrt2)
 	}
 	return r
+}
+
+func (r *renderer) selectSpectrum(c *component) {
+	r.spectrum = r.spectrum[:0]
+	for row := range r.textureSide {
+		r.spectrum = append(r.spectrum, c.Spectrum[row*imaging.Side:][:r.textureSide]...)
+	}
 }
 
 // drawNormals fills values, at most one image of them, with the difference of two pool windows.
@@ -164,8 +180,9 @@ func (r *renderer) renderChunk(c *component, rows []int, sink imageSink) {
 
 func (r *renderer) addTexture(appearance []float32, c *component) {
 	noise := r.values[:]
-	r.drawNormals(noise, float32(r.drawUniform(minTextureScale, maxTextureScale)))
-	linalg.MultiplyElements(noise, c.Spectrum)
-	r.dct.Invert(noise, noise, imaging.Side)
+	coefficients := noise[:len(r.spectrum)]
+	r.drawNormals(coefficients, float32(r.drawUniform(minTextureScale, maxTextureScale)))
+	linalg.MultiplyElements(coefficients, r.spectrum)
+	r.dct.Invert(noise, coefficients, r.textureSide)
 	imaging.AddTexture(appearance, c.Amplitudes, noise, textureGateSlope, blackLevel)
 }
