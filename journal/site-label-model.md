@@ -111,3 +111,18 @@ Times are for 20,000 rows of 34 numbers, on an overloaded machine where the netw
 | **Diagonalize the pairs to 31 components, and sum one cache line for each cell** | 1.8 to 2.1 ms | 0fc1846 |
 
 The sum in Go, four lanes to a 64-bit addition, took 5.2 ms against 1.1 ms in AVX2, so it has a kernel.
+
+## Result
+
+Through the consensus view and LightGBM, on two seeds that were not used for tuning. These batches predate the tighter prior
+for wide categories; no other later change applies to them.
+
+| | Outcome in 7% | Outcome in 0.5% |
+|---|---|---|
+| AUC at other hospitals, minus own rows' | +0.0036, +0.0042 | +0.0035, +0.0059 |
+| Kept of log odds 1 in 0.3% | 99%, 98% | 38%, 51% |
+| Age ≥ 65 | 0.756, 0.752 | 0.752, 0.752 |
+
+What got worse: for the outcome in 0.5%, the published view is 0.017 and 0.023 below own rows, where the network's labels had
+matched them on the tuning seed. A million drawn labels hold 5,000 events, and each site's logits are noisy by design. The
+consensus view averages the logits first.
