@@ -12,7 +12,7 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-// Stored scans must decode to the same pixels forever. The Python client checks the same digest.
+// Stored scans must decode to the same pixels forever. A NumPy implementation gave the same digest.
 func TestDecodingIsStable(t *testing.T) {
 	pixels := make([]byte, 1000*Size)
 	DecodeRecords(pixels, sha3.SumSHAKE128([]byte("cirrus"), 1000*RecordSize))
