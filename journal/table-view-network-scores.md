@@ -45,3 +45,9 @@ Failures and wrong guesses:
 - No slope reproduced the spread of diastolic pressure, so the search ran to its limit of 60, and the correlation with mean pressure fell from .81 to .31.
 - Preferring the first parent's table whenever it held more information than the score cost .006 with LightGBM. It must now lead by 0.3 nats.
 - A pair table says little about a spread that shows only given a strong parent: a test's correlation of .28 came out as .07.
+
+## After the freeze
+
+With the generator's scatter matrix, the published view rose to .771 on two other seeds, and the consensus view only to .752 to .756. So the network now
+loses far more than the .003 that it was tuned to; the cause was not investigated. On disjoint small sites, against the 0.3.0 fit of the same batches,
+LightGBM predicted four other columns better or equally (by up to .05), and two worse: Adult's relationship by .006, and stroke by .07, of which those generators know almost nothing.

@@ -83,3 +83,11 @@ The honest outliers were missing values that only privacy noise had produced.
 
 The second measure ignores the privacy noise, because the vote reproduces it. It uses a lower bound of the odds ratio, not a
 significance: with unlimited synthetic rows, any misfit is significant. The two misses were 10 rows in a batch and a smooth push by a factor of 1.5.
+
+## What got worse
+
+On the resampled sepsis sites, LightGBM reaches .775 from this view and .781 from the 0.3.0 fit of the same batches (published rows: .789; 557 test events).
+The label model itself scores .781, and tighter priors lowered that (pairs: .778; all: .775), so the loss arises when a small learner is fitted to the view's rows. The cause was not found.
+On the five other labels that were compared on the same batches or with the earlier figures, the new fit was equal or up to .005 better.
+
+The resampled public tables were measured with generators that had the private label model, but not yet the scatter matrix.
