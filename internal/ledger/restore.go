@@ -99,14 +99,15 @@ func (c Resume) apply(tx *transaction) (empty protocol.Empty, err error) {
 func (tx *transaction) adoptStorageEpoch() error {
 	record := alliance.get(tx)
 	for newest := range layoutlog.ScanLayouts(tx, max(layoutlog.GetTotals(tx).Revision, 1)-1) {
-		for _, name := range newest.Nodes {
+		holders := newest.ListHolders()
+		for _, name := range holders {
 			if _, isMember := members.get(tx, name); !isMember {
 				return protocol.NewError(protocol.CodeConflict, "storage node %s holds shards but was added after the backup; repeat 'cirrus alliance add-node'", name)
 			}
 		}
 		record.StorageEpoch = max(record.StorageEpoch, newest.Epoch)
 		targetNames := slices.Sorted(slices.Values(protocol.ListNames(record.getTargetNodes())))
-		if !slices.Equal(slices.Sorted(slices.Values(newest.Nodes)), targetNames) {
+		if !slices.Equal(holders, targetNames) {
 			record.StorageEpoch = max(record.StorageEpoch, newest.Epoch+1)
 		}
 	}

@@ -2,6 +2,7 @@ package protocol
 
 import (
 	"cmp"
+	"slices"
 
 	"cirrus.example/cirrus/internal/codec"
 )
@@ -24,6 +25,12 @@ func (l *Layout) GetStoredSize() int64 { return cmp.Or(l.Options.CompressedSize,
 
 // GetWrittenNodeCount returns the number of nodes for which DataShardCount was chosen.
 func (l *Layout) GetWrittenNodeCount() int { return cmp.Or(l.Options.WrittenNodeCount, len(l.Nodes)) }
+
+// ListHolders returns the sorted names of the nodes that have a slot.
+func (l *Layout) ListHolders() []string {
+	names := slices.Sorted(slices.Values(l.Nodes))
+	return slices.DeleteFunc(names, func(name string) bool { return name == VacantSlot })
+}
 
 // basicLayout has the fields of Layout without its methods, and omits Options.
 type basicLayout Layout
