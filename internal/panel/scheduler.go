@@ -106,6 +106,8 @@ func (s *Scheduler) UpdatePanel(committed State, summary []byte, now time.Time) 
 	for _, score := range committed.Scores {
 		if invited := p.findInvitation(score.Validator); !invited.isAnswered {
 			p.recordAnswer(invited, score)
+		} else {
+			p.replaceScore(score)
 		}
 	}
 	if !p.isDecided || p.tally != oldTally {
@@ -268,6 +270,17 @@ func (p *openPanel) findInvitation(name string) *invitation {
 		return &p.invitations[index]
 	}
 	return nil
+}
+
+// replaceScore adopts the score that the ledger counts. Its validator may have sent this node another.
+func (p *openPanel) replaceScore(committed protocol.ScoreRecord) {
+	p.tally = Tally{InvitedCount: p.InvitedCount}
+	for index, score := range p.Scores {
+		if score.Validator == committed.Validator {
+			p.Scores[index] = committed
+		}
+		p.tally.AddScore(p.IsPassing(p.Scores[index]))
+	}
 }
 
 func (p *openPanel) recordAnswer(invited *invitation, score protocol.ScoreRecord) {

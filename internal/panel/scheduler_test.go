@@ -120,3 +120,28 @@ func TestReusedSequenceReplacesItsPanel(t *testing.T) {
 	require.False(t, s.NeedsScore("site-001", old))
 	require.Equal(t, restored.Seed, takeAssignment().Seed)
 }
+
+// A validator that lies, or has restarted, can give each node another score.
+func TestCommittedScoreReplacesTheOneThatThisNodeReceived(t *testing.T) {
+	s := newRecordingScheduler(startTime)
+	committed := newTestState(newPolicy(60), "site-000", 1)
+	s.UpdatePanel(committed, nil, startTime)
+	order := committed.ListValidators(8)
+	commitScores := func(scores protocol.ScoreSet) {
+		_, err := committed.AddScores(&scores, func(protocol.Signed[protocol.Score]) error { return nil })
+		require.NoError(t, err)
+	}
+	commitScores(protocol.ScoreSet{Sequence: 1, InvitedCount: 6, Scores: []protocol.ScoreRecord{newScore(order[0], false)}})
+	for _, name := range order[:6] {
+		s.AddScore(1, newScore(name, true), startTime)
+	}
+	commitScores(s.commits[0])
+	require.Equal(t, protocol.StatePending, committed.DecideState())
+
+	s.UpdatePanel(committed, nil, startTime)
+	for _, name := range order[6:] {
+		s.AddScore(1, newScore(name, true), startTime)
+	}
+	commitScores(s.commits[len(s.commits)-1])
+	require.Equal(t, protocol.StateAccepted, committed.DecideState())
+}
