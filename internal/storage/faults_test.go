@@ -93,6 +93,34 @@ func TestPausedNodesDegradeLayoutsUntilTheyResume(t *testing.T) {
 	c.requireAllFiles(c.nodes...)
 }
 
+// The paused nodes can still call out, so they may re-encode the file meanwhile.
+func TestFileSurvivesAMinorityAfterNodesReceivedNothing(t *testing.T) {
+	c := startCluster(t, 5)
+	c.nodes[3].isPaused.Store(true)
+	c.nodes[4].isPaused.Store(true)
+	c.publishBatches(c.nodes[0], 1)
+	c.requireAllFiles(c.nodes[1])
+	require.False(t, c.getStatus(t, c.nodes[0]).IsFullyRedundant)
+
+	c.nodes[0].stop()
+	c.nodes[1].stop()
+	c.nodes[3].isPaused.Store(false)
+	c.nodes[4].isPaused.Store(false)
+	c.requireAllFiles(c.nodes[2:]...)
+}
+
+// uploadShard sends shard to node, in a request that names receiver.
+func (c *testCluster) uploadShard(node *testNode, receiver string, attempt protocol.Attempt, shard []byte) error {
+	header := http.Header{protocol.ShardHeader: {fmt.Sprintf("%s %016x", receiver, erasure.ComputeShardDigest(shard))}}
+	path := rpc.ExpandPath(protocol.ShardRoute, attempt.FileDigest, attempt.AttemptID)
+	client := c.OpenClient(c.nodes[0].Name)
+	response, err := client.Send(c.t.Context(), http.MethodPut, node.Address, path, header, bytes.NewReader(shard))
+	if err != nil {
+		return err
+	}
+	return response.Body.Close()
+}
+
 func (c *testCluster) downloadShard(node *testNode, attempt protocol.Attempt) ([]byte, error) {
 	path := rpc.ExpandPath(protocol.ShardRoute, attempt.FileDigest, attempt.AttemptID)
 	return downloadPath(c.t.Context(), c.OpenClient(node.Name), node.Address, path, "")
@@ -180,15 +208,7 @@ func TestOnlyTheLedgerMakesAShardGarbage(t *testing.T) {
 	c := startCluster(t, 1)
 	node, shard := c.nodes[0], []byte("unregistered shard")
 	orphan := protocol.Attempt{FileDigest: digest.Sum(shard), AttemptID: protocol.AttemptID{1}}
-	putShard := func(receiver string) error {
-		header := http.Header{protocol.ShardHeader: {fmt.Sprintf("%s %016x", receiver, erasure.ComputeShardDigest(shard))}}
-		path := rpc.ExpandPath(protocol.ShardRoute, orphan.FileDigest, orphan.AttemptID)
-		response, err := c.OpenClient(node.Name).Send(t.Context(), http.MethodPut, node.Address, path, header, bytes.NewReader(shard))
-		if err != nil {
-			return err
-		}
-		return response.Body.Close()
-	}
+	putShard := func(receiver string) error { return c.uploadShard(node, receiver, orphan, shard) }
 	c.StopCoordinator(0)
 	requireCode(t, protocol.CodeInvalid, putShard("another-node"))
 	require.NoError(t, putShard(node.Name))

@@ -74,6 +74,34 @@ func TestAddingAndRemovingANodeRewritesNoFile(t *testing.T) {
 	c.requireAllFiles(added, replacement)
 }
 
+// A second change during a migration gives the added node another slot than the one whose shard it holds.
+func TestAddedNodeThatHoldsAnotherShardStillGetsItsOwn(t *testing.T) {
+	c := startCluster(t, 5)
+	c.waitForFullRedundancy(c.nodes...)
+	layouts := c.listLayouts()
+	added := c.startNewNode()
+	// Three stopped nodes keep the first migration from committing.
+	for _, node := range c.nodes[2:5] {
+		node.stop()
+	}
+	coordinatortest.Call(t, c.OperatorClient, protocol.ChangeStorageNodes, protocol.StorageChange{Add: []protocol.Node{added.Node}})
+	for _, layout := range layouts {
+		shard, err := c.downloadShard(c.nodes[0], layout.Attempt)
+		require.NoError(t, err)
+		c.waitUntil(func(t *assert.CollectT) { require.NoError(t, c.uploadShard(added, added.Name, layout.Attempt, shard)) })
+	}
+	coordinatortest.Call(t, c.OperatorClient, protocol.ChangeStorageNodes, protocol.StorageChange{Remove: []string{c.nodes[4].Name}})
+	c.restartNode(c.nodes[2])
+	c.restartNode(c.nodes[3])
+	c.waitUntil(func(t *assert.CollectT) { require.Empty(t, c.GetDirectory().NextStorageNodes) })
+	c.waitForFullRedundancy(c.nodes[0], c.nodes[1], c.nodes[2], c.nodes[3], added)
+
+	for _, node := range c.nodes[1:4] {
+		node.stop()
+	}
+	c.requireAllFiles(c.nodes[0])
+}
+
 func TestFullClusterNamesTheCauseAndGrowsByOneNode(t *testing.T) {
 	const reservedSpace = 256 << 20
 	c := startCluster(t, 5)

@@ -92,7 +92,8 @@ func (n *Node) findHolders(ctx context.Context, plan writePlan, layouts []*proto
 }
 
 // moveShards returns the layout of previous under plan, or nil if too few of its shards are durable
-// on the nodes of plan to survive their minority.
+// on the nodes of plan to survive their minority. It also returns nil unless every added node has
+// confirmed its shard: one that holds another from an abandoned move would count as a holder ever after.
 func (n *Node) moveShards(ctx context.Context, plan writePlan, previous *protocol.Layout, holders []string) (*protocol.Layout, error) {
 	layout := *previous
 	layout.Epoch = plan.epoch
@@ -115,13 +116,9 @@ func (n *Node) moveShards(ctx context.Context, plan writePlan, previous *protoco
 	}
 	if len(addedIndexes) > 0 {
 		writtenCount, err := n.writeAddedShards(ctx, previous, &layout, addedIndexes)
-		if err != nil {
+		if err != nil || writtenCount < len(addedIndexes) {
 			return nil, err
 		}
-		durableCount += writtenCount
-	}
-	if durableCount < quorum {
-		return nil, nil
 	}
 	return &layout, nil
 }

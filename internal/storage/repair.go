@@ -154,8 +154,13 @@ func (n *Node) repairShard(ctx context.Context, layout *protocol.Layout) error {
 	if err != nil || n.disk.isWriting(layout.Attempt) {
 		return err
 	}
+	isOutdated := current != nil && current.Revision > layout.Revision
+	isReplaced := isOutdated && (current.Attempt != layout.Attempt || !slices.Contains(current.Nodes, n.name))
+	if isOutdated && !isReplaced {
+		// A move keeps the attempt, and a repair for an earlier slot would overwrite the current shard.
+		layout = current
+	}
 	shardIndex := slices.Index(layout.Nodes, n.name)
-	isReplaced := current != nil && current.Revision > layout.Revision && current.Attempt != layout.Attempt
 	if n.awaitsReencoding(layout) && !isReplaced {
 		return nil
 	}
