@@ -16,6 +16,8 @@ from .processes import Binary, Server
 from .proxy import Capture, Network, Proxy
 
 REPLICA_COUNT = 5
+# Added during the run.
+SPARE_NODES = ("storage-6", "coordinator-6", "coordinator-7")
 PATIENT_COUNTS = {"labs": 30_000, "scans": 20_000}
 # Planted in every patient ID, and in an input column that the schema does not name.
 CANARY = "Zq7CanaryXv"
@@ -107,11 +109,13 @@ class Alliance:
         self.reader = self.directory / "blackbox-reader"
         self.auditor = self.directory / "blackbox-auditor"
         self.revoked = self.directory / "revoked-key"
+        self.backup_path = self.directory / "ledger.backup"
         self.sites = plan_sites(self.directory, site_count, self.is_local)
         self.servers: dict[str, Server] = {}
         # Node addresses by name.
         self.coordinators: dict[str, str] = {}
         self.storage_nodes: dict[str, str] = {}
+        self._spare_nodes: dict[str, str] = {}
         self.network: Network
 
     def create_client(self, profile: Path, timeout_s: float = 10) -> Client:
@@ -123,7 +127,9 @@ class Alliance:
         else:
             self._discover_nodes()
         nodes = self.coordinators | self.storage_nodes
-        node_names = {address: name for name, address in nodes.items()}
+        node_names = {
+            address: name for name, address in (nodes | self._spare_nodes).items()
+        }
         self.network = Network(node_names, [site.name for site in self.sites])
         if self.is_local:
             for name in nodes:
@@ -140,6 +146,39 @@ class Alliance:
         self.binary.run_command(
             "alliance status", profile=self.operator, wait="90s", nodes_only=True
         )
+
+    def add_node(self, name: str) -> None:
+        role = name.partition("-")[0]
+        address = self._spare_nodes.pop(name)
+        retry_call(
+            lambda: self.binary.run_command(
+                "alliance add-node",
+                profile=self.operator,
+                role=role,
+                name=name,
+                address=address,
+                output=self.node_profiles / name,
+            )
+        )
+        nodes = self.storage_nodes if role == "storage" else self.coordinators
+        nodes[name] = address
+        self._start_node(name)
+
+    def remove_node(self, name: str) -> None:
+        retry_call(
+            lambda: self.binary.run_command(
+                "alliance remove-node", profile=self.operator, name=name
+            )
+        )
+        self.discard_node(name)
+
+    def discard_node(self, name: str) -> None:
+        """Destroy the node's process and disk, without telling the exchange."""
+        server = self.servers.pop(name)
+        server.kill_process(may_have_exited=True)
+        server.delete_state()
+        self.coordinators.pop(name, None)
+        self.storage_nodes.pop(name, None)
 
     def kill_servers(self) -> None:
         for server in self.servers.values():
@@ -193,7 +232,8 @@ class Alliance:
         self.storage_nodes = {n["name"]: n["address"] for n in listing["storage_nodes"]}
 
     def _create_nodes(self) -> None:
-        addresses = allocate_addresses(2 * REPLICA_COUNT)
+        addresses = allocate_addresses(2 * REPLICA_COUNT + len(SPARE_NODES))
+        self._spare_nodes = {name: addresses.pop() for name in SPARE_NODES}
         self.binary.run_command(
             "alliance init",
             dir=self.node_profiles,

@@ -421,6 +421,19 @@ def check_upgrade(history: History) -> Iterator[str]:
                 yield f"the publish of {get_release_key(event)} failed while nodes were upgraded"
 
 
+def check_broken_links(history: History) -> Iterator[str]:
+    """One broken link must not stop the exchange."""
+    for outage in history.events["cut_link"]:
+        has_progress = any(
+            events[0]["release"]["state"] == "accepted"
+            and outage["start"] < events[0]["start"]
+            and events[0]["end"] < outage["end"]
+            for events in history.acknowledgements.values()
+        )
+        if not has_progress:
+            yield f"nothing was accepted while the link {outage['ends']} was cut"
+
+
 def check_audit_trail(history: History) -> Iterator[str]:
     for event in history.events["audit"]:
         if event["status"] != 0:
@@ -462,6 +475,7 @@ CHECKS: dict[str, Callable[[History], Iterator[str]]] = {
     "revocation": check_revocation,
     "overload": check_overload,
     "upgrade": check_upgrade,
+    "broken links": check_broken_links,
     "audit trail": check_audit_trail,
     "liveness": check_liveness,
 }

@@ -49,7 +49,7 @@ class FaultInjector:
         for action in self._cycle_actions((*NODE_ACTIONS, "kill_all"), deadline):
             self._rng.shuffle(names)
             if not is_storage and self._rng.random() < 0.8:
-                names.sort(key=self._find_leader().__ne__)
+                names.sort(key=self.find_leader().__ne__)
             # Undetected corruption adds to the next fault, so it affects only one node.
             counts = {"kill_all": len(names), "corrupt": 1}
             with self._inject_fault(
@@ -142,7 +142,7 @@ class FaultInjector:
                 server.start_process()
         self._alliance.recorder.record_event("fault", role=self._role, **event)
 
-    def _find_leader(self) -> str:
+    def find_leader(self) -> str:
         """Return the leader's name, or any coordinator's if none leads."""
         with suppress(CallError):
             retry_call(lambda: self._client.call_leader("get-latest", {}), 5)

@@ -72,10 +72,11 @@ class Server:
                 self._build_command(), stdout=log, stderr=log
             )
 
-    def kill_process(self) -> None:
+    def kill_process(self, may_have_exited: bool = False) -> None:
         if self._process is None:
             return
-        if (status := self._process.poll()) is not None:
+        status = self._process.poll()
+        if status is not None and not may_have_exited:
             self._recorder.record_event(
                 "exit", name=self.name, status=status, log=self.read_log()[-600:]
             )

@@ -47,6 +47,8 @@ class Network:
         self._indexes = {name: index for index, name in enumerate(members)}
         self._sides = multiprocessing.RawArray("i", len(members))
         self._blocked_counts = multiprocessing.RawArray("i", len(members))
+        # Set for the two ends of the one link that is cut.
+        self._is_link_end = multiprocessing.RawArray("b", len(members))
 
     def start_partition(self, side: list[str]) -> None:
         """Delay all bytes between side and the other members until heal_partition."""
@@ -61,12 +63,29 @@ class Network:
             self._sides[self._indexes[name]] = 0
         return sum(self._blocked_counts[self._indexes[name]] for name in side)
 
+    def cut_link(self, ends: list[str]) -> None:
+        """Delay all bytes between two members until heal_link."""
+        for name in ends:
+            self._blocked_counts[self._indexes[name]] = 0
+            self._is_link_end[self._indexes[name]] = True
+
+    def heal_link(self, ends: list[str]) -> int:
+        """Deliver the delayed bytes. Return the approximate number of blocked transfers."""
+        for name in ends:
+            self._is_link_end[self._indexes[name]] = False
+        return self._blocked_counts[self._indexes[ends[0]]]
+
+    def _is_blocked(self, first: int, second: int) -> bool:
+        is_cut = self._is_link_end[first] and self._is_link_end[second]
+        is_partitioned = self._sides[first] != self._sides[second]
+        return is_partitioned or (is_cut and first != second)
+
     async def wait_for_link(self, source: str, destination: str) -> None:
         first, second = self._indexes[source], self._indexes[destination]
-        if self._sides[first] != self._sides[second]:
+        if self._is_blocked(first, second):
             self._blocked_counts[first] += 1
             self._blocked_counts[second] += 1
-        while self._sides[first] != self._sides[second]:
+        while self._is_blocked(first, second):
             await asyncio.sleep(0.05)
 
 

@@ -6,6 +6,7 @@ from .checks import find_violations
 from .egress import SCORE_FRAME_CALL
 from .faults import NODE_ACTIONS, SITE_ACTIONS
 from .history import History, Json
+from .maintenance import LINK_KINDS, PROCEDURES
 
 REQUIRED_EVIDENCE = [
     *(
@@ -45,6 +46,8 @@ REQUIRED_LOCAL_EVIDENCE = [
     "egress.requests",
     "egress.score_frames",
     "panels.resumed",
+    *(f"cut_links.{'-'.join(kinds)}" for kinds in LINK_KINDS),
+    *(f"procedures_under_load.{name}" for name in PROCEDURES),
     "full_read.storage minority down",
     "full_read.coordinators down",
     *(
@@ -58,6 +61,13 @@ REQUIRED_UPGRADE_EVIDENCE = [
     "upgrade.earlier_views.labs",
     "upgrade.earlier_views.scans",
 ]
+
+
+def is_under_load(history: History, event: Json) -> bool:
+    return any(
+        load["start"] <= event["start"] <= load["end"]
+        for load in history.events["load"]
+    )
 
 
 def count_evidence(history: History) -> Counter[str]:
@@ -82,13 +92,16 @@ def count_evidence(history: History) -> Counter[str]:
             sum(e["kind"] == "publish" for e in events) > 1
         )
     for event in history.events["fault"]:
-        if (
-            event["role"] != "site"
-            and event["start"] > history.events["load"][-1]["end"]
-        ):
+        if event["role"] != "site" and not is_under_load(history, event):
             counts["faults.after_load"] += 1
         if event.get("blocked_count") != 0:
             counts[f"faults.{event['role']}.{event['action']}"] += 1
+    for event in history.events["cut_link"]:
+        counts[f"cut_links.{event['link']}"] += event["blocked_count"] > 0
+    for event in history.events["procedure"]:
+        counts[f"procedures_under_load.{event['name']}"] += is_under_load(
+            history, event
+        )
     for event in history.events["full_read"]:
         counts[f"full_read.{event['condition']}"] += event["count"]
     for event in history.events["egress"]:

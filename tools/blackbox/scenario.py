@@ -16,6 +16,7 @@ from .alliance import PATIENT_COUNTS, Alliance
 from .api import CallError, retry_call
 from .egress import record_egress
 from .faults import FaultInjector
+from .maintenance import back_up_ledger, run_maintenance
 from .overload import run_overload
 from .processes import Binary
 from .readers import ReaderGroup, run_readers
@@ -33,6 +34,7 @@ def run_scenario(
     alliance.start_members()
     publish_first_batches(alliance)
     if alliance.is_local:
+        back_up_ledger(alliance)
         back_up_nodes(alliance)
     run_phase = partial(run_load, alliance, duration_s, per_minute, reader_count)
     if alliance.previous_binary_path:
@@ -58,6 +60,9 @@ def run_scenario(
     run_overload(alliance)
     call_with_old_key(alliance, "propagated")
     final_reads.export_audit_trail(alliance)
+    if alliance.is_local:
+        logger.info("cutting links, replacing nodes and restoring, under load")
+        run_phase("maintenance", [partial(run_maintenance, alliance)])
     run_validator_outage(alliance)
     if alliance.is_local:
         run_coordinator_outage(alliance)
@@ -130,7 +135,7 @@ def run_load(
     """Publish and read for duration_s, while operations run concurrently."""
     start = time.monotonic()
     deadline = start + duration_s
-    alliance.recorder.record_event("load", start=start, end=deadline)
+    alliance.recorder.record_event("load", start=start, end=deadline, phase=phase)
     schedule = publishers.plan_publishes(alliance, phase, duration_s, per_minute)
     groups = [
         ReaderGroup(
@@ -138,9 +143,7 @@ def run_load(
             alliance.reader,
             list(alliance.coordinators.values()),
             list(alliance.storage_nodes.values()),
-            []
-            if alliance.previous_binary_path
-            else list(alliance.storage_nodes.values()),
+            [] if phase == "upgrade" else list(alliance.storage_nodes.values()),
             len(range(index, reader_count, READER_PROCESS_COUNT)),
             f"{alliance.seed}/readers/{index}",
             deadline,

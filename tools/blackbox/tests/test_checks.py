@@ -125,6 +125,13 @@ MUTATIONS = {
         ("audit.status", 1, "audit verify failed"),
         ("early_audit.trail.1", {}, "not a prefix"),
     ],
+    "broken links": [
+        (
+            "cut_link",
+            {"kind": "cut_link", "start": 900, "end": 906, "ends": ["a", "b"]},
+            "nothing was accepted",
+        ),
+    ],
     "liveness": [
         ("exit", {"kind": "exit", "name": "node", "status": 2, "log": ""}, "exited"),
         ("log", {"kind": "abort", "error": ""}, "aborted"),
