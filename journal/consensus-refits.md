@@ -87,6 +87,7 @@ header in each would add a CBOR dependency to Python and keep the rule in three 
 ## Incremental refits
 
 In 0.3.0, a new generator waited 76 s at 60 sites, and a recall closed the view for 9 s, or 22 s with 300 waiting jobs (six cores).
+The freshness benchmark, run once on that release on an overloaded 32-core machine, gave 80 s and 12 to 16 s for labs.
 Each poll of each job searched the log for the plan, 48 ms at 600 sites, and each fit read every source and was followed by a
 pause of nine times its length. A site's newest rows also replaced its history.
 

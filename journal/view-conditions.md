@@ -40,7 +40,7 @@ would need every hospital of 60, and 20 publishers in an alliance of 16. With 5c
 It is higher than with a tenth. For tables, the adaptive shift with 30 publishers is 0.39 / 0.85 / 1.49 log odds for 1 / 3 / 8 values, against
 0.16 / 0.39 / 1.29 with 60; for a rare outcome it is about twice the limits, which hold only from 10c. The card's bound reflects that.
 For scans, the worst gain on simulated radiographs rose from 6.2 points to 16.8 with 30 publishers,
-and to 28.3 with five, which misses the target of 20. A higher minimum for scans would leave an alliance of fewer than ten sites
+21.2 with ten and 28.3 with five. The last two miss the target of 20. A higher minimum for scans would leave a small alliance
 only the published view, where poisons gain up to 100 points, so the miss is stated and the view is served.
 
 **90% coverage.** A stricter limit would close a large table for each new publisher. With 90%, the missing sites are no more than the
