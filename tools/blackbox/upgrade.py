@@ -6,6 +6,10 @@ from .alliance import Alliance
 from .final_reads import download_latest_views, get_latest_version
 
 
+def sleep_until(deadline: float) -> None:
+    time.sleep(max(0, deadline - time.monotonic()))
+
+
 def upgrade_members(alliance: Alliance, duration_s: float) -> None:
     """Restart each node and all but a tenth of the sites, within about duration_s."""
     time.sleep(duration_s / 4)
@@ -14,14 +18,15 @@ def upgrade_members(alliance: Alliance, duration_s: float) -> None:
     alliance.binary.path = alliance.current_binary_path
     hosts = zip(sorted(alliance.storage_nodes), sorted(alliance.coordinators))
     nodes = [name for host in hosts for name in host]
-    for name in nodes:
+    # The time that a restart takes counts toward its interval, or the load would end first.
+    for count, name in enumerate(nodes, 1):
         alliance.servers[name].restart_process()
         alliance.wait_until_healthy()
-        time.sleep(duration_s / 4 / len(nodes))
+        sleep_until(start + count * duration_s / 4 / len(nodes))
     nodes_end = time.monotonic()
-    for site in alliance.sites[: -(len(alliance.sites) // 10)]:
+    for count, site in enumerate(alliance.sites[: -(len(alliance.sites) // 10)], 1):
         alliance.servers[site.name].restart_process()
-        time.sleep(duration_s / 8 / len(alliance.sites))
+        sleep_until(nodes_end + count * duration_s / 8 / len(alliance.sites))
     alliance.recorder.record_event(
         "upgrade",
         start=start,
