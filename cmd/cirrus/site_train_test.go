@@ -54,6 +54,7 @@ func TestCheckIsFreeAndTrainFitsOneReference(t *testing.T) {
 }
 
 func TestTrainSpendsNothingOnUnusableInput(t *testing.T) {
+	cryptotest.SetGlobalRandom(t, 1)
 	site, flags, command, _ := prepareFit(t, "1,50,positive\n")
 	require.ErrorIs(t, flags.trainSite(command), training.ErrInputRefused)
 	requireSpentEpsilon(t, site, 0)
@@ -163,19 +164,25 @@ func TestIssuesThatTheMappingHandlesDoNotRefuseTraining(t *testing.T) {
 
 func TestJoinMustMatchSomeRecords(t *testing.T) {
 	cryptotest.SetGlobalRandom(t, 1)
+	for _, key := range []string{"mrn", "visit"} {
+		t.Run(key, func(t *testing.T) { testJoinByKey(t, key) })
+	}
+}
+
+func testJoinByKey(t *testing.T, key string) {
 	for prefix, expected := range map[string]error{"": nil, "P": training.ErrInputRefused} {
 		site, flags, command, _ := prepareFit(t, "")
 		t.Chdir(t.TempDir())
-		visits, cases := "mrn,age\n", "mrn,y\n"
+		visits, cases := "mrn,visit,age\n", key+",y\n"
 		for index := range 5000 {
-			visits += fmt.Sprintf("%d,50\n", index)
+			visits += fmt.Sprintf("%d,%d,50\n", index, index)
 			if index%10 == 0 {
 				cases += fmt.Sprintf("%s%d,b\n", prefix, index)
 			}
 		}
 		flags.mappingPath = "mapping.yaml"
 		for path, content := range map[string]string{
-			flags.inputPatterns[0]: visits, "cases.csv": cases, "mapping.yaml": "{joins: [{file: cases.csv, key: mrn}], columns: {y: {default: a}}}",
+			flags.inputPatterns[0]: visits, "cases.csv": cases, "mapping.yaml": "{joins: [{file: cases.csv, key: " + key + "}], columns: {y: {default: a}}}",
 		} {
 			require.NoError(t, os.WriteFile(path, []byte(content), 0o600))
 		}
@@ -201,4 +208,17 @@ func TestFilesAfterTheInputFlagAreInputs(t *testing.T) {
 	require.ErrorContains(t, command.ValidateArgs([]string{"labs"}), `unexpected argument "labs"`)
 	require.NoError(t, command.ValidateArgs(other.inputPatterns))
 	require.Equal(t, []string{"first.csv", other.inputPatterns[0]}, flags.inputPatterns)
+}
+
+// The input check passes a file without a usable row at random, and a failure would then reveal it.
+func TestFitSucceedsWithoutAUsableRow(t *testing.T) {
+	site, flags, _, _ := prepareFit(t, "1,50,positive\n")
+	data, input, err := flags.readInput(trainingSchema)
+	require.NoError(t, err)
+	require.Zero(t, input.RowCount)
+	options, err := flags.planFit(site, trainingSchema)
+	require.NoError(t, err)
+	result, err := fitArtifacts(site, data, input, options)
+	require.NoError(t, err)
+	require.Len(t, result.Artifacts, 2)
 }

@@ -22,10 +22,13 @@ type joinedTable struct {
 	joinIndex int
 	name      string
 	rowsByKey map[string]*joinedRow
+	// hasPatientIDs is true if every file has the patient ID.
+	hasPatientIDs bool
 }
 
 type joinedRow struct {
 	cells     []source.Cell
+	patientID string
 	isMatched atomic.Bool
 }
 
@@ -77,7 +80,9 @@ func (in *input) loadJoins(cache joinCache, issues issueLog) error {
 		}
 		cacheKey := fmt.Sprint(index, file.fields)
 		if cache[cacheKey] == nil {
-			cache[cacheKey] = &joinedTable{index, name, map[string]*joinedRow{}}
+			cache[cacheKey] = &joinedTable{
+				joinIndex: index, name: name, rowsByKey: map[string]*joinedRow{}, hasPatientIDs: true,
+			}
 			for _, part := range file.parts {
 				if err := in.loadPart(part, file, cache[cacheKey], issues); err != nil {
 					return err
@@ -105,9 +110,18 @@ func (in *input) loadPart(part Join, first *inputFile, joined *joinedTable, issu
 		return fmt.Errorf("%s: expected the fields %q with the same units as in %s", part.File, first.names, first.path)
 	}
 	keyIndex := table.Header.Find(cmp.Or(part.FileKey, part.Key))[0]
-	err = table.ReadBlocks(append([]int{keyIndex}, listHeaderIndexes(fields)...),
+	headerIndexes := append([]int{keyIndex}, listHeaderIndexes(fields)...)
+	patientColumn := -1
+	if patientIndex := in.findPatientField(table, part, keyIndex); patientIndex >= 0 {
+		if !slices.Contains(headerIndexes, patientIndex) {
+			headerIndexes = append(headerIndexes, patientIndex)
+		}
+		patientColumn = slices.Index(headerIndexes, patientIndex)
+	}
+	joined.hasPatientIDs = joined.hasPatientIDs && patientColumn >= 0
+	err = table.ReadBlocks(headerIndexes,
 		func(decode func() *source.Block) error {
-			joined.indexBlock(decode(), filepath.Base(part.File), issues)
+			joined.indexBlock(decode(), len(fields), patientColumn, filepath.Base(part.File), issues)
 			return checkRowCount(len(joined.rowsByKey), maxRowCount)
 		})
 	if err != nil {
@@ -116,13 +130,29 @@ func (in *input) loadPart(part Join, first *inputFile, joined *joinedTable, issu
 	return nil
 }
 
-// indexBlock adds the rows of a block whose first column is the key.
-func (t *joinedTable) indexBlock(block *source.Block, fileName string, issues issueLog) {
+// findPatientField returns the index of the patient ID in a joined file's header, or -1.
+func (in *input) findPatientField(table *source.Table, part Join, keyIndex int) int {
+	// A FHIR Patient has a row for each of its IDs, so those would count it twice.
+	if in.mapping.PatientID == "" || table.Format == source.FormatFHIR {
+		return -1
+	}
+	if part.Key == in.mapping.PatientID {
+		return keyIndex
+	}
+	if matches := table.Header.Find(in.mapping.PatientID); len(matches) == 1 {
+		return matches[0]
+	}
+	return -1
+}
+
+// indexBlock adds the rows of a block whose columns start with the key and fieldCount fields.
+// patientColumn is the column of the patient ID, or -1.
+func (t *joinedTable) indexBlock(block *source.Block, fieldCount, patientColumn int, fileName string, issues issueLog) {
 	for _, record := range block.Malformed {
 		issues.addIssue(IssueMalformedRecord, fileName, record.Line, record.Cause)
 	}
 	for row, line := range block.Lines {
-		cells := make([]source.Cell, len(block.Columns)-1)
+		cells := make([]source.Cell, fieldCount)
 		for index := range cells {
 			cells[index] = block.Columns[index+1][row]
 			cells[index].Text = strings.Clone(cells[index].Text) // Releases the rest of the line.
@@ -130,20 +160,34 @@ func (t *joinedTable) indexBlock(block *source.Block, fileName string, issues is
 		key := normalizeKey(block.Columns[0][row])
 		switch known := t.rowsByKey[key]; {
 		case known == nil && key != "":
-			t.rowsByKey[strings.Clone(key)] = &joinedRow{cells: cells}
+			added := &joinedRow{cells: cells}
+			if patientColumn >= 0 {
+				added.patientID = strings.Clone(normalizeKey(block.Columns[patientColumn][row]))
+			}
+			t.rowsByKey[strings.Clone(key)] = added
 		case known != nil && !slices.Equal(known.cells, cells):
 			issues.addIssue(IssueConflictingKey, fileName, line, "")
 		}
 	}
 }
 
-func (t *joinedTable) countUnmatchedKeys() (count int) {
+// countUnmatchedPatients counts patients and not keys, of which one patient may have any number.
+func (t *joinedTable) countUnmatchedPatients() int {
+	if !t.hasPatientIDs {
+		return 0
+	}
+	unmatchedIDs := map[string]struct{}{}
 	for _, row := range t.rowsByKey {
-		if !row.isMatched.Load() {
-			count++
+		if !row.isMatched.Load() && row.patientID != "" {
+			unmatchedIDs[row.patientID] = struct{}{}
 		}
 	}
-	return count
+	for _, row := range t.rowsByKey {
+		if row.isMatched.Load() {
+			delete(unmatchedIDs, row.patientID)
+		}
+	}
+	return len(unmatchedIDs)
 }
 
 // joinBlock appends the fields of the joined files to a block of the main file.

@@ -39,8 +39,10 @@ type ColumnLosses struct {
 type JoinLosses struct {
 	Name                string
 	MatchedPatientCount int
-	// UnmatchedKeyCount counts the keys of the joined file that no record has.
-	UnmatchedKeyCount int
+	// UnmatchedPatientCount counts the patients of the joined file whose keys no record has. It is 0
+	// unless that file HasPatientIDs.
+	UnmatchedPatientCount int
+	HasPatientIDs         bool
 }
 
 // columnSet is a set of column indexes.
@@ -193,7 +195,9 @@ func (c *lossCounter) countColumnLosses(data *dataset.Dataset, encoders []*cellE
 func (c *lossCounter) countJoinLosses(joins joinCache) (losses []JoinLosses) {
 	compareTables := func(a, b *joinedTable) int { return cmp.Compare(a.joinIndex, b.joinIndex) }
 	for _, table := range slices.SortedFunc(maps.Values(joins), compareTables) {
-		join := JoinLosses{Name: table.name, UnmatchedKeyCount: table.countUnmatchedKeys()}
+		join := JoinLosses{
+			Name: table.name, UnmatchedPatientCount: table.countUnmatchedPatients(), HasPatientIDs: table.hasPatientIDs,
+		}
 		for _, matchedJoins := range c.joinsByPatient {
 			join.MatchedPatientCount += int(matchedJoins >> table.joinIndex & 1)
 		}

@@ -34,7 +34,7 @@ func TestUnreadableImagesCountOncePerPatient(t *testing.T) {
 func TestLossesCountEachPatientOnce(t *testing.T) {
 	_, report, err := fixture{
 		content:    "id,visit,heart_rate,crp\n" + strings.Repeat("1,a,,0.001\n1,b,999,5\n2,c,999,\n2,d,80,2\n3,e,,\n", 100),
-		otherFiles: map[string]string{"cases.csv": "visit,sepsis\na,1\nb,1\nz,1\n"},
+		otherFiles: map[string]string{"cases.csv": "visit,id,sepsis\na,1,1\nb,1,1\ny,4,1\nz,4,1\n"},
 		mapping:    "{joins: [{file: cases.csv, key: visit}], columns: {sex: {absent: true}, sepsis: {default: 0}}}",
 	}.readInput(t)
 	require.NoError(t, err)
@@ -43,6 +43,6 @@ func TestLossesCountEachPatientOnce(t *testing.T) {
 		Columns: []ColumnLosses{
 			{Name: "heart_rate", FirstRowMisreadCount: 1, MisreadCount: 2}, {Name: "crp", ReadCount: 1, ErasedCount: 1}, {Name: "sepsis", ReadCount: 1},
 		},
-		Joins: []JoinLosses{{Name: "cases.csv", MatchedPatientCount: 1, UnmatchedKeyCount: 1}},
+		Joins: []JoinLosses{{Name: "cases.csv", MatchedPatientCount: 1, UnmatchedPatientCount: 1, HasPatientIDs: true}},
 	}, report.Losses)
 }

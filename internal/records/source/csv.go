@@ -32,7 +32,8 @@ func (t *Table) openCSV(file io.Reader, options Options) error {
 		separators = append(separators, ' ') // A single name could be a word of a title.
 	}
 	if options.Header != nil {
-		// The mapping names the separator, because no record may select it for the others.
+		// The first line is a record, and no record may select the separator or terminator for the others.
+		lines.terminator = '\n'
 		t.startCSV(&csvReader{lines: lines, separator: cmp.Or(options.Separator, ",")[0]}, options.Header, options)
 		return nil
 	}

@@ -72,6 +72,7 @@ func newResourceReader(file io.Reader) (*lineReader, error) {
 	lines, err := newLineReader(file, "")
 	if err == nil {
 		lines.terminator = '\n' // The first line is a record here, so it must not select the terminator.
+		lines.hasSharedLines = true
 	}
 	return lines, err
 }
@@ -107,13 +108,10 @@ func (t *Table) openFHIR(file io.Reader, options Options) error {
 func (d resourceDecoder) decodeBlock(records []line, fields []int) *Block {
 	block := newBlock(len(fields), len(records))
 	for _, record := range records {
-		if !record.isOversized && strings.TrimSpace(record.text) == "" {
+		if strings.TrimSpace(record.text) == "" {
 			continue
 		}
 		resources, err := parseResources([]byte(record.text), 0)
-		if record.isOversized {
-			err = errOversizedLine
-		}
 		if err != nil {
 			block.Malformed = append(block.Malformed, SkippedRecord{record.number, err.Error()})
 			continue
@@ -156,7 +154,8 @@ func parseResources(content []byte, depth int) (resources []*resource, _ error) 
 	case !parsed.hasType("Observation") && !parsed.hasType("Patient") && !parsed.hasType("Bundle"):
 		// Other resources use the same element names with other types.
 		return []*resource{parsed}, nil
-	case err != nil || depth > maxBundleDepth:
+	case (err != nil && !parsed.hasType("Bundle")) || depth > maxBundleDepth:
+		// In a Bundle, err is an element of the wrong type, which leaves the other entries intact.
 		return nil, fmt.Errorf("not a valid %s", parsed.ResourceType)
 	case !parsed.hasType("Bundle"):
 		return []*resource{parsed}, nil

@@ -8,7 +8,6 @@ import (
 	"slices"
 	"strconv"
 	"strings"
-	"sync"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -99,23 +98,35 @@ func (r Revisions) indexFile(path string) error {
 	if err != nil {
 		return err
 	}
-	var mutex sync.Mutex
+	// revision.compare is not transitive, so blocks are added in file order. Otherwise, the block
+	// boundaries, which depend on other patients, could select a revision.
+	previousDone := make(chan struct{})
+	close(previousDone)
 	var group errgroup.Group
 	group.SetLimit(runtime.GOMAXPROCS(0))
 	err = lines.groupRecords(lines.readLine, func(records []line) error {
+		turn := previousDone
+		done := make(chan struct{})
+		previousDone = done
 		group.Go(func() error {
-			for _, record := range records {
-				resources, _ := parseResources([]byte(record.text), 0)
-				resources = slices.DeleteFunc(resources, func(parsed *resource) bool { return !parsed.maySupersede() })
-				mutex.Lock()
-				r.addObservations(resources)
-				mutex.Unlock()
-			}
+			defer close(done)
+			observations := parseSuperseding(records)
+			<-turn
+			r.addObservations(observations)
 			return nil
 		})
 		return nil
 	})
 	return cmp.Or(group.Wait(), err)
+}
+
+func parseSuperseding(records []line) (observations []*resource) {
+	for _, record := range records {
+		resources, _ := parseResources([]byte(record.text), 0)
+		resources = slices.DeleteFunc(resources, func(parsed *resource) bool { return !parsed.maySupersede() })
+		observations = append(observations, resources...)
+	}
+	return observations
 }
 
 // maySupersede keeps first versions, which are most of an export, out of memory.

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"strings"
 
 	"github.com/klauspost/compress/gzip"
 	"golang.org/x/text/encoding"
@@ -14,10 +15,18 @@ import (
 	"golang.org/x/text/transform"
 )
 
-// maxLineSize bounds the memory that one line uses. A longer line is skipped as malformed.
-const maxLineSize = 1 << 20
+const (
+	// maxLineSize bounds the memory that one line uses. A longer line is skipped as malformed.
+	maxLineSize = 1 << 20
+	// maxSharedLineSize bounds a line that may hold several patients. A longer one is an error, because
+	// skipping it would let one patient remove the others.
+	maxSharedLineSize = 256 << 20
+)
 
-var errOversizedLine = errors.New("a line over 1 MiB")
+var (
+	errOversizedLine       = errors.New("a line over 1 MiB")
+	errOversizedSharedLine = errors.New("is over the limit of 256 MiB; write a Bundle's resources one to a line")
+)
 
 // line is a physical line without its terminator, or several that form one CSV record.
 type line struct {
@@ -32,6 +41,8 @@ type lineReader struct {
 	terminator byte
 	lineCount  int
 	lookahead  []line
+	// hasSharedLines replaces maxLineSize by maxSharedLineSize.
+	hasSharedLines bool
 	// err is io.EOF at the end of an intact file.
 	err error
 }
@@ -67,6 +78,9 @@ func (r *lineReader) readPhysicalLine() (line, bool) {
 		return line{}, false
 	}
 	r.lineCount++
+	if r.hasSharedLines {
+		return r.readSharedLine()
+	}
 	content, err := r.reader.ReadSlice(r.terminator)
 	isOversized := errors.Is(err, bufio.ErrBufferFull)
 	for errors.Is(err, bufio.ErrBufferFull) {
@@ -75,6 +89,20 @@ func (r *lineReader) readPhysicalLine() (line, bool) {
 	}
 	r.err = err
 	return line{string(bytes.Trim(content, "\r\n")), r.lineCount, isOversized}, len(content) > 0 || isOversized
+}
+
+func (r *lineReader) readSharedLine() (line, bool) {
+	var text strings.Builder
+	for text.Len() <= maxSharedLineSize {
+		content, err := r.reader.ReadSlice(r.terminator)
+		text.Write(content)
+		if !errors.Is(err, bufio.ErrBufferFull) {
+			r.err = err
+			return line{text: strings.Trim(text.String(), "\r\n"), number: r.lineCount}, text.Len() > 0
+		}
+	}
+	r.err = errOversizedSharedLine
+	return line{}, false
 }
 
 // readLine returns the next line, or false at the end of the file or on an error.
@@ -105,6 +133,9 @@ func (r *lineReader) skipLines(lineCount int) { r.lookahead = r.lookahead[lineCo
 func (r *lineReader) getError() error {
 	if r.err == nil || errors.Is(r.err, io.EOF) {
 		return nil
+	}
+	if errors.Is(r.err, errOversizedSharedLine) {
+		return fmt.Errorf("line %d %w", r.lineCount, r.err)
 	}
 	return fmt.Errorf("the file is truncated or corrupt (%w); export it again", r.err)
 }

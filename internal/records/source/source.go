@@ -209,7 +209,8 @@ func (t *Table) openFormat(file *os.File, options Options) (err error) {
 			"or for scans a CSV manifest that lists the image files")
 	case IsFHIR(file.Name()):
 		return t.openFHIR(file, options)
-	case hasSignature(file, "PAR1") || extension == ".parquet":
+	case extension == ".parquet" || (options.Header == nil && hasSignature(file, "PAR1")):
+		// A file without a header line starts with a record, whose ID may be PAR1.
 		if err := checkNotVersioned(file.Name()); err != nil {
 			return err
 		}

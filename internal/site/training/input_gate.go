@@ -19,8 +19,10 @@ const (
 	cleanLogOdds = 15
 	// noiseLogOdds is the number of patients below which a fit's noise exceeds its signal.
 	noiseLogOdds = 7
-	// joinLogOdds is the margin by which a join's unmatched keys may exceed its matched patients.
+	// joinLogOdds is the margin by which a join's unmatched patients may exceed its matched ones.
 	joinLogOdds = 4
+	// anonymousJoinLogOdds is the number of patients that a joined file without patient IDs must match.
+	anonymousJoinLogOdds = 5
 	// Half of the records may be dropped, and baseDropLimit more. The log odds of a pass fall from
 	// dropSteepness to 0 on the way to that limit.
 	baseDropLimit = 100
@@ -58,7 +60,13 @@ type limit struct {
 // the outcome reveals.
 func CheckInput(input *records.Report, options Options, acceptsIssues bool) error {
 	gate := options.newGate()
-	if input.RowCount == 0 || (!acceptsIssues && gate.DrawRefusal(scoreLosses(input.Losses, gate.Scale))) {
+	// A schema can decide whether any row is usable, but not whether there is a record. So a file
+	// without a usable row must have the same small chance to pass as one with a single row.
+	isRefused := input.RowCount == 0
+	if !acceptsIssues && input.Losses.RecordCount > 0 {
+		isRefused = gate.DrawRefusal(scoreLosses(input.Losses, gate.Scale))
+	}
+	if isRefused {
 		return ErrInputRefused
 	}
 	return nil
@@ -150,12 +158,28 @@ func newErasureLimit(column records.ColumnLosses, scale int) limit {
 
 // newJoinLimit accepts a file that lists only the positive cases, or many more patients than the export.
 func newJoinLimit(join records.JoinLosses, scale int) limit {
-	excess, shortfall := join.UnmatchedKeyCount-join.MatchedPatientCount, noiseLogOdds*scale-join.MatchedPatientCount
+	if !join.HasPatientIDs {
+		return newAnonymousJoinLimit(join, scale)
+	}
+	excess := join.UnmatchedPatientCount - join.MatchedPatientCount
+	shortfall := noiseLogOdds*scale - join.MatchedPatientCount
 	return limit{
 		score: min(excess-joinLogOdds*scale, shortfall), isCertain: join.MatchedPatientCount == 0,
 		isExceeded: join.MatchedPatientCount == 0 || min(excess, shortfall) > 0,
-		message: fmt.Sprintf("the joined file %s matches %d patients, and %d of its keys match no record; "+
+		message: fmt.Sprintf("the joined file %s matches %d patients, and %d of its patients match no record; "+
 			"its fields are blank or default for the others, so check that both files spell the key alike",
-			join.Name, join.MatchedPatientCount, join.UnmatchedKeyCount),
+			join.Name, join.MatchedPatientCount, join.UnmatchedPatientCount),
+	}
+}
+
+// newAnonymousJoinLimit ignores the unmatched keys, because all of them may belong to one patient.
+func newAnonymousJoinLimit(join records.JoinLosses, scale int) limit {
+	score := anonymousJoinLogOdds*scale - join.MatchedPatientCount
+	return limit{
+		score: score, isExceeded: float64(score) > -mentionedLogOdds*float64(scale),
+		isAboutSize: join.MatchedPatientCount > 0,
+		message: fmt.Sprintf("the joined file %s matches %d patients, and one without patient IDs must match about %d; "+
+			"check that both files spell the key alike, and if they do, add the patient ID to the joined file",
+			join.Name, join.MatchedPatientCount, 2*anonymousJoinLogOdds*scale),
 	}
 }

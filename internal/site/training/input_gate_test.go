@@ -3,6 +3,7 @@ package training
 import (
 	"math/rand/v2"
 	"testing"
+	"testing/cryptotest"
 
 	"github.com/stretchr/testify/require"
 
@@ -20,7 +21,7 @@ func TestOnePatientChangesTheGateScoreByAtMostOne(t *testing.T) {
 			PatientCount: patientCount, RecordCount: patientCount,
 			UnusablePatientCount: drawCount(), InformativePatientCount: patientCount - drawCount(),
 			Columns: []records.ColumnLosses{{FirstRowMisreadCount: drawCount(), ReadCount: drawCount(), MisreadCount: drawCount(), ErasedCount: drawCount()}},
-			Joins:   []records.JoinLosses{{MatchedPatientCount: drawCount(), UnmatchedKeyCount: drawCount()}},
+			Joins:   []records.JoinLosses{{MatchedPatientCount: drawCount(), UnmatchedPatientCount: drawCount(), HasPatientIDs: random.IntN(2) == 0}},
 		}
 		neighbor, column, join := losses, losses.Columns[0], losses.Joins[0]
 		neighbor.PatientCount++
@@ -30,7 +31,7 @@ func TestOnePatientChangesTheGateScoreByAtMostOne(t *testing.T) {
 		column.FirstRowMisreadCount += random.IntN(2)
 		*[]*int{&column.ReadCount, &column.MisreadCount, &column.ErasedCount, new(0)}[random.IntN(4)]++
 		join.MatchedPatientCount += random.IntN(2)
-		join.UnmatchedKeyCount += random.IntN(2)
+		join.UnmatchedPatientCount += random.IntN(2)
 		neighbor.Columns = []records.ColumnLosses{column}
 		neighbor.Joins = []records.JoinLosses{join}
 		neighborLimits := listLimits(neighbor, scale)
@@ -38,4 +39,26 @@ func TestOnePatientChangesTheGateScoreByAtMostOne(t *testing.T) {
 			require.InDelta(t, limit.score, neighborLimits[index].score, 1, "%s: %+v and %+v", limit.message, losses, neighbor)
 		}
 	}
+}
+
+func TestSmallFileWithoutAUsableRowPassesAsOftenAsItsNeighbor(t *testing.T) {
+	cryptotest.SetGlobalRandom(t, 1)
+	options := Options{GeneratorCost: budget.Budget{MicroEpsilon: 1e6, PicoDelta: 1000}}
+	countPasses := func(rowCount, unusableCount int) (passCount int) {
+		patientCount := rowCount + unusableCount
+		input := &records.Report{RowCount: rowCount, Losses: records.Losses{
+			PatientCount: patientCount, RecordCount: patientCount,
+			InformativePatientCount: rowCount, UnusablePatientCount: unusableCount,
+		}}
+		for range 20_000 {
+			if CheckInput(input, options, false) == nil {
+				passCount++
+			}
+		}
+		return passCount
+	}
+	// About 15 passes are expected of each.
+	require.InDelta(t, 15, countPasses(1, 300), 12)
+	require.InDelta(t, 15, countPasses(0, 300), 12)
+	require.Zero(t, countPasses(0, 0))
 }
