@@ -9,6 +9,7 @@ import (
 	"regexp"
 	"slices"
 	"strconv"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -19,7 +20,7 @@ import (
 var trialCount = flag.Int("trials", 0, "fits for each dataset in the membership audit; 0 runs a short audit of tables only")
 
 var (
-	targets         = []string{"table_generator", "table_reference", "scan_generator", "scan_reference"}
+	targets         = []string{"table_generator", "table_reference", "label_model", "scan_generator", "scan_reference"}
 	wrappedFunction = regexp.MustCompile(`(?m)^(func (?:\(a \*Accountant\) )?)(Partition|ReleaseVector|SelectIndex|SelectRows|WeighRows)\(`)
 )
 
@@ -61,7 +62,7 @@ func runProbe(t *testing.T, probePath, target, fault string, trialCount int) (re
 
 func TestPrivacy(t *testing.T) {
 	probePath := buildProbe(t)
-	for index, target := range targets {
+	for _, target := range targets {
 		t.Run("replay/"+target, func(t *testing.T) {
 			result := runProbe(t, probePath, target, "none", 0)
 			t.Logf("%d releases; the worst planted patient loses %.3f of the budget", result.ReleaseCount, result.BudgetFraction)
@@ -78,7 +79,7 @@ func TestPrivacy(t *testing.T) {
 			}
 		})
 		t.Run("membership/"+target, func(t *testing.T) {
-			if *trialCount == 0 && index >= 2 {
+			if *trialCount == 0 && strings.HasPrefix(target, "scan_") {
 				t.Skip("scan fits are slow; run make audit-privacy")
 			}
 			for _, fault := range []string{"none", "weak_noise", "unbounded_rows"} {

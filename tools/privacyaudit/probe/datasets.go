@@ -22,17 +22,23 @@ const (
 func simulateBackground(source *schema.Schema, patientCount, rowBound int) *dataset.Dataset {
 	simulated := simulator.Simulate(source, 1, 0, patientCount)
 	definition := schema.Schema{Name: "audit", Kind: source.Kind, PatientID: "patient", MaxRowsPerPatient: rowBound, Label: source.Label}
-	data := &dataset.Dataset{PatientCount: simulated.RowCount()}
-	for index, column := range source.Columns {
-		if index < featureCount || index == source.LabelIndex() {
-			definition.Columns, data.Columns = append(definition.Columns, column), append(data.Columns, simulated.Columns[index])
-		}
-	}
+	definition.Columns = selectAudited(source, source.Columns)
+	data := &dataset.Dataset{PatientCount: simulated.RowCount(), Columns: selectAudited(source, simulated.Columns)}
 	for row := range simulated.RowCount() {
 		data.Patients = append(data.Patients, uint32(row))
 	}
 	data.Schema = must(schema.Parse(must(json.Marshal(definition))))
 	return data
+}
+
+// selectAudited takes an element for each column of source, and keeps those of the audited columns.
+func selectAudited[T any](source *schema.Schema, elements []T) (selected []T) {
+	for index, element := range elements {
+		if index < featureCount || index == source.LabelIndex() {
+			selected = append(selected, element)
+		}
+	}
+	return selected
 }
 
 // addClass moves every fifth row of data to a new class.

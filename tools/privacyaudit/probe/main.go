@@ -24,15 +24,17 @@ const declaredEpsilon = 1
 type artifact interface{ Marshal() []byte }
 
 type target struct {
-	schema      *schema.Schema
-	isGenerator bool
+	schema       *schema.Schema
+	isGenerator  bool
+	isLabelModel bool
 }
 
 var targets = map[string]target{
-	"table_generator": {simulator.LabSchema(), true},
-	"table_reference": {simulator.LabSchema(), false},
-	"scan_generator":  {simulator.ScanSchema(), true},
-	"scan_reference":  {simulator.ScanSchema(), false},
+	"table_generator": {schema: simulator.LabSchema(), isGenerator: true},
+	"table_reference": {schema: simulator.LabSchema()},
+	"label_model":     {schema: simulator.LabSchema(), isLabelModel: true},
+	"scan_generator":  {schema: simulator.ScanSchema(), isGenerator: true},
+	"scan_reference":  {schema: simulator.ScanSchema()},
 }
 
 func main() {
@@ -50,6 +52,9 @@ func main() {
 }
 
 func (t target) fitArtifact(data *dataset.Dataset, accountant *dp.Accountant) artifact {
+	if t.isLabelModel {
+		return fitLabelModel(data, accountant)
+	}
 	if t.isGenerator {
 		return must(generator.Fit(data, accountant))
 	}

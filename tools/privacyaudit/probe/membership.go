@@ -62,6 +62,9 @@ func auditMembership(t target, trialCount int) membershipResult {
 // extractFeatures gives the attacker the stored parameters, which is more than leaves a site. A
 // table generator's are opaque, so its features are the frequencies of the planted row's codes.
 func extractFeatures(fitted artifact, planted *dataset.Dataset) features {
+	if model, isLabelModel := fitted.(labelModel); isLabelModel {
+		return model.extractFeatures(planted)
+	}
 	result := features{}
 	if generator, isTable := fitted.(*table.Generator); isTable {
 		for column, codes := range generator.Sample([32]byte{}, 100_000).Columns {
