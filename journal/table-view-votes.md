@@ -88,6 +88,6 @@ significance: with unlimited synthetic rows, any misfit is significant. The two 
 
 On the resampled sepsis sites, LightGBM reaches .775 from this view and .781 from the 0.3.0 fit of the same batches (published rows: .789; 557 test events).
 The label model itself scores .781, and tighter priors lowered that (pairs: .778; all: .775), so the loss arises when a small learner is fitted to the view's rows. The cause was not found.
-On the five other labels that were compared on the same batches or with the earlier figures, the new fit was equal or up to .005 better.
+On the other labels that were compared on the same batches or with the earlier figures, the new fit was equal or up to .005 better.
 
 The resampled public tables were measured with generators that had the private label model, but not yet the scatter matrix.
