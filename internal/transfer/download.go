@@ -116,6 +116,8 @@ type download struct {
 	// digest is zero if the response's header supplies it.
 	digest digest.Digest
 	buffer []byte
+	// isBufferInUse is set while an attempt writes to buffer, and stays set once buffer is verified.
+	isBufferInUse atomic.Bool
 }
 
 // traceProgress keeps the attempt alive while the server reports that the file is queued or loading.
@@ -145,15 +147,21 @@ func (d *download) fetchFile(ctx context.Context, nodes *Nodes, route routing) (
 }
 
 func (d *download) send(ctx context.Context, current *attempt) ([]byte, error) {
-	response, err := current.client.Send(current.traceProgress(ctx), http.MethodGet, current.address, d.path, d.header.Clone(), nil)
+	ctx = current.traceProgress(ctx)
+	response, err := current.client.Send(ctx, http.MethodGet, current.address, d.path, d.header.Clone(), nil)
 	if err != nil {
 		return nil, classifyReadError(err)
 	}
-	// Only one attempt starts, so only one writes to the buffer.
 	if err := current.start(); err != nil {
 		return nil, errors.Join(err, response.Body.Close())
 	}
+	// A start supersedes the attempts that exist, but not a hedge that is being launched.
+	if !d.isBufferInUse.CompareAndSwap(false, true) {
+		_ = response.Body.Close() // The response is not needed.
+		return nil, protocol.NewError(protocol.CodeUnavailable, "read %s: %v", d.path, errSuperseded)
+	}
 	if err := errors.Join(d.readBody(response, current), response.Body.Close()); err != nil {
+		d.isBufferInUse.Store(false)
 		return nil, protocol.NewError(protocol.CodeUnavailable, "read %s from %s: %v", d.path, current.address, err)
 	}
 	return d.buffer, nil

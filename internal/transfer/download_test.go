@@ -108,3 +108,23 @@ func TestLongPollOfABusyPoolDoesNotWaitForANodeThatIsCutOff(t *testing.T) {
 	require.NoError(t, err)
 	require.True(t, hasOverlapped.Load(), "the second node was asked only after the first had timed out")
 }
+
+// A hedge that is launched just after an attempt has started is not superseded by that start.
+func TestLateHedgeDoesNotOverwriteAVerifiedFile(t *testing.T) {
+	newHandler := func(content string) rpc.RouteHandler {
+		return func(writer http.ResponseWriter, _ *http.Request, _ protocol.Peer) error {
+			_, err := writer.Write([]byte(content))
+			return err
+		}
+	}
+	nodes := startScriptedNode(t, http.MethodGet, protocol.FileRoute, newHandler("correct"), newHandler("corrupt"))
+	fileDigest := digest.Sum([]byte("correct"))
+	request := download{path: rpc.ExpandPath(protocol.FileRoute, fileDigest), digest: fileDigest}
+	r := &race{nodes: nodes, route: nodes.routeRead(fileDigest), remaining: slices.Repeat(nodes.addresses, 2)}
+
+	file, err := request.send(t.Context(), r.addAttempt(t.Context()))
+	require.NoError(t, err)
+	_, err = request.send(t.Context(), r.addAttempt(t.Context()))
+	require.Error(t, err)
+	require.Equal(t, "correct", string(file))
+}
