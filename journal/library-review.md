@@ -16,7 +16,7 @@ points are from reading our side, or from the runs below. Each finding has a tes
 | Certificates renew themselves. | Renewal needs a valid one. An operator who was idle for a year, or coordinators restored from an old profile copy, were locked out while holding the authority's key. | Holders of that key reissue their own. | `TestOnlyHoldersOfTheAuthorityKeyReplaceAnExpiredCertificate` |
 | A final refusal of a retry covers the earlier attempts. | A suspension and a restore are checked before the release ID, so a registered release could be reported as refused. | After an unknown outcome, those two stay unknown. | `TestRefusalAfterALostAcknowledgementLeavesTheOutcomeUnknown` |
 | Every proxy failure is a `proxyconnect` error. | A refused `CONNECT` returns the bare status text. A hospital behind a filtering proxy saw "Forbidden (outcome_unknown)". | It is `unavailable`, and names the proxy. | `TestCallThatAProxyRefusesHasAKnownOutcome` |
-| Every error response has a body. | Not for `HEAD`. A suspended reader's size query was retried for 30 s. | Status 403 is final. | `TestRefusedViewSizeIsNotRetried` |
+| Every error response has a body. | Not for `HEAD`. A suspended reader's size query was retried for 30 s. | Status 403 was made final. The size query has since been removed. | `TestRefusedViewIsNotRetried` |
 | `WriteTimeout` times the writing. | It starts with the request. A Delta Sharing query rendered each consensus batch in turn for its size, and lost its connection if that took 2 minutes. | The deadline starts with the response, and 8 sizes are fetched at once. | `TestSlowQueryOutlastsTheWriteTimeout` |
 | Our error body suits Delta Sharing. | It specifies `errorCode`, status 401 for a wrong token, and `GET /shares/{share}`. | All three. | `TestSharesAndErrorsFollowTheDeltaSharingProtocol` |
 

@@ -113,10 +113,6 @@ func readFailure(response *http.Response) error {
 	if response.StatusCode < http.StatusMultipleChoices {
 		return nil
 	}
-	if response.Request.Method == http.MethodHead && response.StatusCode == http.StatusForbidden {
-		// The response to a HEAD request has no body to carry the code.
-		return protocol.NewError(protocol.CodeForbidden, "%s refused this member", response.Request.URL)
-	}
 	failure := new(protocol.Error)
 	if err := decodeResponse(response, json.Unmarshal, failure); err != nil || failure.Code == "" {
 		return fmt.Errorf("%s answered with status %s", response.Request.URL, response.Status)

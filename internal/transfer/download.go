@@ -84,18 +84,6 @@ func (n *Nodes) DownloadView(ctx context.Context, modelDigest, fileDigest digest
 	return request.fetchFile(ctx, n, n.routeRead(fileDigest))
 }
 
-// GetViewSize returns the size of the file that DownloadView returns.
-func (n *Nodes) GetViewSize(ctx context.Context, modelDigest, fileDigest digest.Digest) (int64, error) {
-	path := rpc.ExpandPath(protocol.ViewRoute, modelDigest, fileDigest)
-	return runWithFailover(ctx, n, n.routeRead(fileDigest), func(ctx context.Context, current *attempt) (int64, error) {
-		response, err := current.client.Send(current.traceProgress(ctx), http.MethodHead, current.address, path, nil, nil)
-		if err != nil {
-			return 0, classifyReadError(err)
-		}
-		return response.ContentLength, response.Body.Close()
-	})
-}
-
 // DownloadAssignment returns the verified file that a validator is invited to score. It reuses
 // buffer if that is large enough.
 func (n *Nodes) DownloadAssignment(ctx context.Context, assignment protocol.Assignment, buffer []byte) ([]byte, error) {

@@ -48,11 +48,11 @@ func TestDownloadFailsOverPastStalledCorruptAndOutdatedNodes(t *testing.T) {
 	require.Contains(t, nodes.demotedUntil, order[1])
 }
 
-func TestRefusedViewSizeIsNotRetried(t *testing.T) {
+func TestRefusedViewIsNotRetried(t *testing.T) {
 	succeed := func(http.ResponseWriter, *http.Request, protocol.Peer) error { return nil }
 	nodes := startScriptedNode(t, http.MethodGet, protocol.ViewRoute,
 		newFailingHandler(protocol.CodeOverloaded), newFailingHandler(protocol.CodeForbidden), succeed)
-	_, err := nodes.GetViewSize(t.Context(), digest.Digest{}, digest.Digest{})
+	_, err := nodes.DownloadView(t.Context(), digest.Digest{}, digest.Digest{}, nil)
 	require.Equal(t, protocol.CodeForbidden, protocol.GetCode(err))
 }
 
