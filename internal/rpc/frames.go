@@ -18,8 +18,8 @@ import (
 const (
 	streamProtocol = "cirrus-stream"
 	// silenceTimeout is the silence after which a stream is closed.
-	silenceTimeout = 5 * protocol.PingInterval
-	frameSizeSize  = 4
+	silenceTimeout  = 5 * protocol.PingInterval
+	frameHeaderSize = 4
 )
 
 // Stream carries frames both ways over an upgraded HTTP connection. A frame is a 32-bit size and a
@@ -90,18 +90,27 @@ func AcceptStream(writer http.ResponseWriter, request *http.Request) (*Stream, e
 }
 
 // Send writes one frame. It is safe for concurrent use.
-func (s *Stream) Send(message any) error {
+func (s *Stream) Send(message any) error { return s.SendWithPayload(message, nil) }
+
+// SendWithPayload is Send, followed by payload without a copy. The message must give its size.
+func (s *Stream) SendWithPayload(message any, payload []byte) error {
 	encoded := codec.Marshal(message)
 	s.writeMutex.Lock()
 	defer s.writeMutex.Unlock()
+	// Filling the first TLS record lets the connection coalesce it with the others.
 	s.writeBuffer = append(binary.BigEndian.AppendUint32(s.writeBuffer[:0], uint32(len(encoded))), encoded...)
+	headSize := min(len(payload), max(0, fullRecordSize-len(s.writeBuffer)))
+	s.writeBuffer = append(s.writeBuffer, payload[:headSize]...)
 	_, err := s.connection.Write(s.writeBuffer)
+	if err == nil && headSize < len(payload) {
+		_, err = s.connection.Write(payload[headSize:])
+	}
 	return err
 }
 
 // Receive decodes the next frame, of at most maxSize bytes, into target.
 func (s *Stream) Receive(target any, maxSize int) error {
-	var header [frameSizeSize]byte
+	var header [frameHeaderSize]byte
 	if _, err := io.ReadFull(s.reader, header[:]); err != nil {
 		return err
 	}
@@ -114,6 +123,12 @@ func (s *Stream) Receive(target any, maxSize int) error {
 		return err
 	}
 	return codec.Unmarshal(s.readBuffer, target)
+}
+
+// ReceivePayload fills payload with the bytes that follow the frame which Receive last returned.
+func (s *Stream) ReceivePayload(payload []byte) error {
+	_, err := io.ReadFull(s.reader, payload)
+	return err
 }
 
 // Close makes every current and later call fail. It may be repeated.
