@@ -1,5 +1,7 @@
 # The order of rows in the PyTorch loader
 
+[Python over the Go client](python-over-go.md#the-order-of-an-epoch) replaces the permutation of the batches.
+
 ## Problem
 
 Each row must come once per epoch across ranks and workers, and a resume must be exact with another

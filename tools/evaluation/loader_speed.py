@@ -171,6 +171,7 @@ def prepare_files(options: argparse.Namespace, directory: Path) -> None:
         field.with_type(pa.binary()) if field.name == "image" else field
         for field in table.schema
     ]
+    datasets.disable_progress_bars()
     datasets.config.DEFAULT_MAX_BATCH_SIZE = WINDOW_ROW_COUNT
     for name, content in {
         "columns": table.cast(pa.schema(fields)),
