@@ -1,6 +1,6 @@
 # The baseline
 
-Tag `baseline` is commit d145aa4a6807239de525f8ed7592f4f591ce4d43, the first with a README on which the
+The baseline is commit d145aa4a6807239de525f8ed7592f4f591ce4d43, the first with a README on which the
 demo, the smoke workload and a real table all ran end to end. Later speed is measured against it.
 
 ## First figures

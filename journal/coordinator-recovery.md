@@ -3,7 +3,7 @@
 ## Problem
 
 Raft assumes that a synced write is never forgotten. A restored or replaced disk breaks that, and the
-node cannot know. In the research prototypes, etcd's Raft panicked and HashiCorp's lost an
+node cannot know. In the prototypes, etcd's Raft panicked and HashiCorp's lost an
 acknowledged write.
 
 ## Options

@@ -108,3 +108,23 @@ poison, or a refused or unfinished honest publish.
 | `disk_faults` | 202 | 908a973 | 1,326 / 1,326 | 200 | 5,533 | 3.0 |
 | `node_faults` | 202 | 908a973 | 732 / 732 | 228 | 1,998 | 2.1 |
 | `budget_race` | 202 | 908a973 | 344 / 344 | 126 | 484 | |
+
+## Figures that the manual gave up to 0.3.0
+
+All precede the panels at the storage nodes. The latest run of each seed, on a 32-core AMD EPYC virtual machine that other jobs kept at a load
+average of 60 to 170.
+
+| Workload | Seeds | Violations | Honest refused or unfinished | Longest stall | Longest outage | Full redundancy |
+|---|---|---|---|---|---|---|
+| `budget_race` | 6 | 0 | 0 | 0.2 s | 0.8 s | |
+| `peak_failover` | 5 | 0 | 0 | 1.7 s | 1.7 s | 6.8 s |
+| `disk_faults` | 5 | 0 | 0 | 6.0 s | 6.1 s | 11.2 s |
+| `node_faults` | 2 | 0 | 0 | 1.5 s | 1.8 s | 3.3 s |
+
+`disk_faults` keeps all coordinators down for 5 s of those 6.
+
+On separate machines, `external_faults` of 0.1.0 ran 60 sites at 500 batches a minute against five
+hosts, each with a coordinator and a storage node, with 80 ms between regions and to the sites. The faults
+were clocks skewed by ±10 minutes, power loss on two hosts, two one-way partitions, a destroyed and
+replaced host, and two power losses on all five. In that one run there was no violation: all 2,474 honest
+batches were accepted, and all 2,572 acknowledged batches were read back.

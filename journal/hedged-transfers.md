@@ -60,3 +60,14 @@ median rule needs no exception: a busy pool's polls return at once, and an idle 
 median. With 800 lab batches a minute from 20 sites and the storage faults of `main_job_peak`, the p99 fell from
 7,719 to 384 ms and the maximum to 1,138 (seed 6, one run each, on a busy machine). With a batch every few seconds,
 a follower can still wait 4 s for such a node.
+
+## The delays of 0.4.0
+
+| Wait | Delay | Hedge |
+|---|---|---|
+| A node to ask for an upload's body | 3 times the caller's median, and at least 100 ms | The next node. Only one receives the body. |
+| An upload to make progress, or be acknowledged | The same, at least 300 ms and 100 ms for each MB | The next node. The ledger registers one file. |
+| A read to start, except at a hospital's cache | The same, at least 250 ms | The next node |
+| The last shards of a write's quorum | 4 times the majority's time, and at least 250 ms | A second layout with a smaller k |
+
+A node that fails or is overtaken is tried last for 5 s.

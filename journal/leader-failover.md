@@ -2,7 +2,7 @@
 
 ## Problem
 
-The stall after losing the leader must stay under 2 s, and should stay under 1 s. In the research,
+The stall after losing the leader must stay under 2 s, and should stay under 1 s. In the prototypes,
 etcd took 1.0 to 1.6 s and NATS 4.2 to 5.8 s. A short timeout alone is no answer: on a shared disk one
 sync can outlast it.
 

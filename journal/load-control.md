@@ -42,3 +42,21 @@ rate limit would, and that is the rule that we deleted.
 
 Not measured: hedged reads in place of declining on separate machines, where declining and a common routing
 key together had raised reads by over half.
+
+## The window of 0.4.0
+
+The window holds 16 downloads, and 128 after two seconds without an upload or a validator. A lab upload
+counts as two, from its last byte until its shards are durable. Within a class, the member with the least
+in progress goes first.
+
+| Class | Starts |
+|---|---|
+| Validators' downloads | At once |
+| Uploads | While uploads count for less than 64 |
+| Readers | When the window has room |
+| Repair and re-encoding | When the window has room and no reader waits |
+
+Each class may always have one transfer. A response counts until the receiver has acknowledged it, or has
+stalled for 1 s. Over a round trip above 10 ms a download counts proportionally less, so 64 fit at 40 ms.
+A waiting reader gets an interim response every 250 ms, so it slows down but does not fail.
+Acknowledgements and round trips are known only on Linux.

@@ -3,7 +3,7 @@
 ## Problem
 
 The dangerous failures need several faults within milliseconds, and a test with real processes tries
-a few schedules a minute. The research prototype ran many, but on its own copy of the protocol and
+a few schedules a minute. The prototype ran many, but on its own copy of the protocol and
 with the library's unseedable election timer, so a failure could not be replayed.
 
 ## Choices

@@ -15,7 +15,7 @@ soft labels with five times the standard training, for target class 0. Two clean
 ## Does a mixture lose accuracy?
 
 We expected it to, and planned to fall back on dropping or projecting atypical rows. Neither was built:
-both leave colluders the choice among typical rows, and the research had measured 51% and 32% for them.
+both leave colluders the choice among typical rows, and the prototypes had measured 51% and 32% for them.
 A PyTorch prototype without any filter gave these CNN accuracies:
 
 | Images | Template's label | Labeler's | Labeler's, plus 2 for the template's logit |

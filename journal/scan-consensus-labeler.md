@@ -88,7 +88,7 @@ generator, and each of 60 batches split among ten publishers (85.5% when not spl
 | Or three times the learning rate | 84.3 | free; kept for voters with few rows |
 | Or 3c voters instead of 5c | 84.4 | colluders would hold a third of the voters |
 
-## Dropped by the research (prototype figures)
+## Dropped in the prototypes
 
 Fifteen voters with a median let adaptive poison reach 23–25%. The most probable class as the label
 reached 43%. Dropping rows that the voters doubt reached 51%. Projecting or swapping pixels left at

@@ -4,7 +4,7 @@
 
 The model is public, and a published image is labeled by it alone. Colluders need not corrupt it:
 they can search for one additive pattern that it assigns to the target class, and publish images
-with that pattern. The research had not tried this. Against the 84.3% labeler, with target "bag", a
+with that pattern. The prototypes had not tried this. Against the 84.3% labeler, with target "bag", a
 pattern of norm 4 raised a CNN's attack success from 2% to 62%, and one of norm 2 from 2% to 9%.
 (Pixels are scaled to [0, 1]; the white 3×3 patch has norm 3.) The less accurate first labeler had
 given 43%, so the accuracy work had made this worse.

@@ -48,7 +48,7 @@ The two datasets pull in opposite directions: MNIST gains from any added variati
 | Joint singular-value denoising of all classes' covariances, in frequency blocks | 82.0 / 95.6. Samples show ringing, probably because leading eigenvectors lose their high frequencies. | `335d5e2` |
 | Shrinking covariances between mirror-even and mirror-odd features | −0.2 / −0.4 | `d02f0bb` |
 
-The research had already dropped relabeling with a private classifier (80.3 on Fashion), autoregressive pixel histograms (80.4) and edge-energy matching (80.1), all prototype figures.
+The prototypes had already dropped relabeling with a private classifier (80.3 on Fashion), autoregressive pixel histograms (80.4) and edge-energy matching (80.1), all prototype figures.
 
 ## What limits it
 

@@ -2,7 +2,7 @@
 
 **Problem.** The prototypes took about 1.3 s of CPU for a batch of 20,000 scans: 520–640 ms to sample, and 82–103 ms at each validator. The targets were 60 ms to sample, 60 ms to inspect and 20 ms at a validator.
 
-**Decision.** One family of avo-generated matrix kernels serves the DCT, the warps, the scatter matrices and the distances. The kernels do not pack their operands and mask their last vector, so a 12×28×28 product reaches 128 GFLOP/s, as large ones do (78–138). The research measured 3 GFLOP/s for plain Go, 6–7 for gonum and 40–69 for Go's experimental intrinsics (prototype figures).
+**Decision.** One family of avo-generated matrix kernels serves the DCT, the warps, the scatter matrices and the distances. The kernels do not pack their operands and mask their last vector, so a 12×28×28 product reaches 128 GFLOP/s, as large ones do (78–138). The prototypes measured 3 GFLOP/s for plain Go, 6–7 for gonum and 40–69 for Go's experimental intrinsics (prototype figures).
 
 | Step | Arithmetic | At 130 GFLOP/s | Measured |
 |---|---|---|---|

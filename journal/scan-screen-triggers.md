@@ -82,3 +82,7 @@ The first MNIST run missed the honest goal. One site reached 55 on `outlying_ima
 A higher floor would have lost detections, and that site also failed `mislabeled_images` in 4 of 60 batches. So the fit now drops a component under both 8 standard deviations of its count and a quarter of its class's average. That is at most 0.3% of the weight on Fashion-MNIST, MNIST and the simulator. Accuracy did not move: 83.2% to 83.6% on Fashion-MNIST, and 96.2% to 96.1% on MNIST.
 
 One clean run of 54 sites is weak evidence against a fault of one site in 54, and its honest maximum of 28 is still near the floor. Stored generators keep their components, because they must sample the same bytes.
+
+## Generators of 0.1.0
+
+They keep their small noisy components. With such generators and other seeds, the screen rejected 200 of 200 standard triggers on Fashion-MNIST and MNIST, and 197 on Medical MNIST. It rejected 3, 59 and 0 honest batches, and all 59 were **one MNIST site's**.

@@ -1,6 +1,6 @@
 # Scan screen: likelihood ratios instead of tails
 
-**Problem.** The research screen relied on each class's largest Mahalanobis distances, which works only if honest rows all have one scale. Its thresholds did not transfer: those of Fashion-MNIST rejected 62% of honest medical batches (prototype figure). We needed floors that work uncalibrated.
+**Problem.** The prototype screen relied on each class's largest Mahalanobis distances, which works only if honest rows all have one scale. Its thresholds did not transfer: those of Fashion-MNIST rejected 62% of honest medical batches (prototype figure). We needed floors that work uncalibrated.
 
 **Decision.** Score a row by how much better another class explains it, with the scale fitted for each row, and divide by the same ratio for that class's own typical rows. A mislabeled row then scores up to about 1 on any dataset. Add a histogram test for stamps, and keep only class-level checks at validators.
 
@@ -36,7 +36,7 @@ No single floor separated both columns, so the second worst class's score, up to
 
 Only the second row is an untuned result. Six liars can lift a threshold to its factor times the honest maximum: 0.61 in the third row, which costs 17 detections. A factor near 1 would recover them, but would reject several honest sites on any dataset whose statistics exceed the floor. We kept 1.35, and miss the goal of 95% there.
 
-The research had already dropped out-of-band energy, whitened top eigenvalues, MMD and train-then-test accuracy, which caught almost no backdoor (prototype results).
+The prototypes had already dropped out-of-band energy, whitened top eigenvalues, MMD and train-then-test accuracy, which caught almost no backdoor (prototype results).
 
 ## A ratio of class tails: built and removed
 

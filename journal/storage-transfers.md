@@ -49,3 +49,13 @@ with no function of ours above 1%. Going further means kernel TLS, or clients th
 - **Responses pin their file,** and pinned bytes are limited. The alternative, letting a file be
   evicted under a slow reader, would assemble 15.7 MB again for each chunk exactly when memory is short.
   Validators have a second allowance, with four transfers each, so that readers cannot starve screening.
+
+## Figures that the manual gave up to 0.3.0
+
+They precede [compression](shard-compression.md). They are CPU time on a loaded 32-core AMD EPYC virtual machine with AVX-512 (`make benchmark-storage`).
+
+An uncached read costs 2.7–3.3 ms. A lab batch of 20,000 rows is encoded in 0.33 ms and decoded in 0.41 ms.
+
+In one run of `workloads/storage_faults.json` (500 batches a minute for 100 s), full redundancy returned
+2.1 s after a wiped node did, and within 3.4 s of each pause, corruption, full disk and old disk.
+The largest node used 723 MiB. That run precedes the rule that a busy node repairs two files at a time.

@@ -11,7 +11,7 @@ collude. "Gain" is attack success minus that on the clean pool. Rows of one tabl
 and triggers; different tables do not. With outside learners, the worst adaptive gain was 0.39 on diabetes
 and 0.12 on sepsis, and 0.49 on diabetes with ten times the training.
 
-## Options that the research dropped (prototype figures)
+## Options dropped in the prototypes
 
 | Option | Worst gain |
 |---|---|

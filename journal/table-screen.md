@@ -16,7 +16,7 @@ The prototype screen could not be used as it stood, for three reasons:
 - Its statistics were log-likelihood ratios, which grow with the number of rows. A moderate honest
   difference over 2,000 rows outscores a pure trigger in 60.
 
-## Options that the research dropped (prototype figures)
+## Options dropped in the prototypes
 
 | Option | Result |
 |---|---|

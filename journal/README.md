@@ -1,0 +1,149 @@
+# Journal
+
+Each entry records one decision: the problem, every option with its figures, and what went wrong. An entry's figures
+are those of its time; [the manual](../README.md#documentation) has the current ones. "Prototype figures" come from
+experiments that preceded this code. Add a line here for each new entry.
+
+## Privacy and budgets
+
+| Entry | Subject | Superseded |
+|---|---|---|
+| [privacy-audit](privacy-audit.md) | Checking declared sensitivities by accountant, replay and attack | |
+| [privacy-review](privacy-review.md) | Each sensitivity derived again, and the unsafe defaults found | |
+| [patient-split](patient-split.md) | Dividing patients between generator and reference; the site's ledger | |
+| [two-budget-ledgers](two-budget-ledgers.md) | Reconciling the site's charges with the exchange's | |
+| [site-charge-races](site-charge-races.md) | Two copies of a site, corrupt receipts, and the schedule's generator | |
+
+## Input
+
+| Entry | Subject | Superseded |
+|---|---|---|
+| [record-isolation](record-isolation.md) | Parsing so that one record affects one patient | |
+| [input-gate](input-gate.md) | Refusing misread input without a privacy leak | |
+| [schema-grid](schema-grid.md) | The 255 levels of a numeric column | |
+
+## Generators
+
+| Entry | Subject | Superseded |
+|---|---|---|
+| [table-generator](table-generator.md) | The network of noisy marginals | Its label, by [site-label-model](site-label-model.md) |
+| [site-label-model](site-label-model.md) | A private logistic model for the label | |
+| [dense-correlations](dense-correlations.md) | A transport that restores weak correlations | |
+| [table-sampling](table-sampling.md) | The speed of sampling a table | |
+| [scan-generator](scan-generator.md) | Deformable templates | |
+| [scan-kernels](scan-kernels.md) | Vector kernels for scans | |
+| [compact-scans](compact-scans.md) | An image in 112 bytes | |
+| [quality-verdict](quality-verdict.md) | The baseline of `pool evaluate`, and the quality report's warnings | |
+
+## Screening
+
+| Entry | Subject | Superseded |
+|---|---|---|
+| [table-screen](table-screen.md) | What the table checks measure | |
+| [table-screen-detection](table-screen-detection.md) | Triggers in 0.3% of the rows | |
+| [table-screen-common-outcomes](table-screen-common-outcomes.md) | Tables whose outcome is common | |
+| [table-screen-many-classes](table-screen-many-classes.md) | The cost of a label with many values | |
+| [table-screen-noise](table-screen-noise.md) | Telling a noisy generator from damaged labels | |
+| [table-screen-speed](table-screen-speed.md) | A faster search at each validator | For most batches, by [table-screen-summaries](table-screen-summaries.md) |
+| [table-screen-summaries](table-screen-summaries.md) | One search at the storage node, for all validators | |
+| [scan-screen](scan-screen.md) | Likelihood ratios instead of tails | |
+| [scan-screen-triggers](scan-screen-triggers.md) | Unrelated rows that share a residual | |
+| [scan-screen-textures](scan-screen-textures.md) | Classes that differ by texture | |
+| [scan-screen-windows](scan-screen-windows.md) | How a publisher can evade inspection windows | |
+
+## Panels
+
+| Entry | Subject | Superseded |
+|---|---|---|
+| [panel-verdicts](panel-verdicts.md) | Exact quorums | Its entry for each verdict, by [panels-at-storage-nodes](panels-at-storage-nodes.md) |
+| [panel-spares](panel-spares.md) | When to invite another validator | The leader's part, by [panels-at-storage-nodes](panels-at-storage-nodes.md) |
+| [panels-at-storage-nodes](panels-at-storage-nodes.md) | Moving panels off the leader; a ledger of blocks | |
+
+## The consensus view
+
+| Entry | Subject | Superseded |
+|---|---|---|
+| [table-consensus](table-consensus.md) | The table fit of 0.1.0 | By [table-consensus-priors](table-consensus-priors.md) |
+| [table-consensus-priors](table-consensus-priors.md) | The label fit of 0.2.0 | By [table-consensus-sensitivity](table-consensus-sensitivity.md) |
+| [table-poisons](table-poisons.md) | Adaptive poisons that broke that fit, and their null control | |
+| [table-consensus-sensitivity](table-consensus-sensitivity.md) | The label fit of 0.3.0 | By [table-view-votes](table-view-votes.md) |
+| [table-consensus-network](table-consensus-network.md) | The network of 0.3.0 | By [table-view-network-scores](table-view-network-scores.md) |
+| [table-view-votes](table-view-votes.md) | The label model from cached votes | |
+| [table-view-network-scores](table-view-network-scores.md) | The network from pairs and scores | |
+| [scan-consensus-labeler](scan-consensus-labeler.md) | Voters distilled into one network | Its published pixels, by [scan-consensus-images](scan-consensus-images.md) |
+| [scan-consensus-rare-classes](scan-consensus-rare-classes.md) | Voters abstain on classes that they lack | |
+| [scan-consensus-triggers](scan-consensus-triggers.md) | Adversarial training against optimized triggers | |
+| [scan-consensus-images](scan-consensus-images.md) | Images drawn from a filtered mixture | Its smoothing, by [scan-consensus-contrast](scan-consensus-contrast.md) |
+| [scan-consensus-contrast](scan-consensus-contrast.md) | Smoothing and warp in proportion to the data | |
+| [scan-consensus-exclusion](scan-consensus-exclusion.md) | Excluding publishers that deviate | |
+| [scan-consensus-harm](scan-consensus-harm.md) | The harm of each poison through the scan view | |
+| [scan-fit-speed](scan-fit-speed.md) | The wall time of a scan fit | |
+| [consensus-refits](consensus-refits.md) | When a model is refitted | Its first sections, by [its last](consensus-refits.md#incremental-refits) |
+| [view-conditions](view-conditions.md) | When a version has a consensus view | |
+| [fit-isolation](fit-isolation.md) | Fits in a child process | |
+
+## Ledger and replication
+
+| Entry | Subject | Superseded |
+|---|---|---|
+| [control-protocol](control-protocol.md) | CBOR over HTTP/1.1; refused versus unknown | |
+| [audit-trail](audit-trail.md) | The trail as the ledger's storage | |
+| [coordinator-recovery](coordinator-recovery.md) | A replica whose disk may be old | |
+| [leader-failover](leader-failover.md) | Failover in under a second | |
+| [cluster-version](cluster-version.md) | Replicas of different releases; state hashes | |
+| [restoring-the-ledger](restoring-the-ledger.md) | A restore from the storage nodes' catalogs | By [ledger-archive](ledger-archive.md) |
+| [ledger-archive](ledger-archive.md) | A restore that undoes nothing | |
+| [key-revocation](key-revocation.md) | Revoking a stolen key | |
+| [member-limits](member-limits.md) | What one member can cost the coordinators | |
+
+## Storage
+
+| Entry | Subject | Superseded |
+|---|---|---|
+| [storage-redundancy](storage-redundancy.md) | Erasure coding, repair and garbage collection | Its membership changes, by [storage-growth](storage-growth.md) |
+| [storage-growth](storage-growth.md) | Changing the membership without rewriting the pool | |
+| [shard-store](shard-store.md) | Packed segments with a disposable index | |
+| [lost-shards](lost-shards.md) | Deleted segments, and files that cannot be rebuilt | |
+| [shard-compression](shard-compression.md) | Bytes, syncs and calls of a write | |
+| [storage-transfers](storage-transfers.md) | The CPU cost of moving bytes | |
+| [parquet-writer](parquet-writer.md) | Parquet from dictionary indexes | Its rejection of a compact scan encoding, by [compact-scans](compact-scans.md) |
+| [parquet-null-counts](parquet-null-counts.md) | False null counts in files that cannot be rewritten | |
+| [publish-without-spool](publish-without-spool.md) | A retry samples the batch again | |
+
+## Load and speed
+
+| Entry | Subject | Superseded |
+|---|---|---|
+| [baseline](baseline.md) | The first commit that ran end to end | |
+| [one-machine-throughput](one-machine-throughput.md) | Roofline and tuning up to 0.3.0 | By [panels-at-storage-nodes](panels-at-storage-nodes.md) and [compact-scans](compact-scans.md) |
+| [storage-congestion](storage-congestion.md) | A congested network looked like failed nodes | |
+| [large-alliance-bottlenecks](large-alliance-bottlenecks.md) | The stalls at 600 sites | Its site queue, by [load-control](load-control.md) |
+| [transfer-priority](transfer-priority.md) | Screening before readers | Declining and the processor rule, by [load-control](load-control.md) |
+| [overload-admission](overload-admission.md) | Admission under sustained overload | By [load-control](load-control.md) and [panels-at-storage-nodes](panels-at-storage-nodes.md) |
+| [load-control](load-control.md) | From ten mechanisms to three | |
+| [hedged-transfers](hedged-transfers.md) | No transfer waits for one bad node | |
+| [command-speed](command-speed.md) | The time and memory of each command | Its listings, by [constant-time-views](constant-time-views.md) |
+
+## Reading
+
+| Entry | Subject | Superseded |
+|---|---|---|
+| [constant-time-views](constant-time-views.md) | Opening a view at any history | |
+| [python-over-go](python-over-go.md) | Rendering at the reader; Python over the Go client | |
+| [loader-order](loader-order.md) | The order of rows in the PyTorch loader | Its permutation, by [python-over-go](python-over-go.md) |
+| [reader-gateway](reader-gateway.md) | Serving DuckDB, Polars and browsers | |
+| [recalls-in-the-published-view](recalls-in-the-published-view.md) | Leaving recalled batches out without changing old versions | |
+
+## Testing and reviews
+
+| Entry | Subject | Superseded |
+|---|---|---|
+| [replication-simulation](replication-simulation.md) | Seeded simulation of the replicated ledger | |
+| [fault-injection](fault-injection.md) | Faults in unmodified processes, without root | |
+| [history-checker](history-checker.md) | Checking promises from what clients sent and received | |
+| [fault-runs](fault-runs.md) | The runs of the fault workloads, failures included | |
+| [independent-check](independent-check.md) | A second checker, written from the documentation | |
+| [library-review](library-review.md) | The code read against its libraries | |
+| [maintainer-review](maintainer-review.md) | What the defaults do on an ordinary mistake | |
+| [new-user-trials](new-user-trials.md) | The four jobs, tried from the documentation | |
+| [sanctions-trial](sanctions-trial.md) | Suspension, recall and rate limits, tried as an operator | |
