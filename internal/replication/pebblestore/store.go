@@ -18,7 +18,8 @@ type Store struct {
 	lock       *pebble.Lock
 	monitor    *monitor
 	continuity pebblekv.Continuity
-	cache      valueCache
+	cache      valueMap
+	readCache  readCache
 }
 
 // Update implements core.Store.
@@ -26,14 +27,19 @@ func (s *Store) Update(isSynced bool, update func(core.Transaction)) {
 	batch := s.database.NewIndexedBatch()
 	transaction := pebblekv.NewWriter(batch, s.monitor.checkError)
 	defer transaction.Close()
-	update(cachedTransaction{transaction, &s.cache})
-	s.continuity.RecordUpdate(transaction)
+	writes := &writeSet{Transaction: transaction}
+	update(cachedTransaction{writes, &s.cache})
+	s.continuity.RecordUpdate(writes)
+	s.readCache.startCommit(writes)
+	defer s.readCache.finishCommit()
 	s.monitor.checkError(batch.Commit(&pebble.WriteOptions{Sync: isSynced}))
 }
 
 // NewSnapshot implements core.Store.
 func (s *Store) NewSnapshot() core.Snapshot {
-	return pebblekv.NewReader(s.database.NewSnapshot(), s.monitor.checkError)
+	commitCount := s.readCache.getCommitCount()
+	snapshot := pebblekv.NewReader(s.database.NewSnapshot(), s.monitor.checkError)
+	return cachedSnapshot{snapshot, &s.readCache, commitCount}
 }
 
 // Close closes the database. Every snapshot must be closed first.
