@@ -37,16 +37,21 @@ func (r *Replica) WriteArchiveSnapshot(output io.Writer) error {
 }
 
 // ReadArchiveFrame returns the frame that follows an archive's end. If there is none yet, it
-// returns nil, and applied is closed when there may be one.
+// returns nil, and applied is closed when there may be one. The caller must not modify the frame.
 func (r *Replica) ReadArchiveFrame(end protocol.ArchivePosition) (frame []byte, applied <-chan struct{}, err error) {
 	applied = r.applied.Subscribe()
+	if frame := r.recentFrames.findFrame(end); frame != nil {
+		return frame, applied, nil
+	}
 	snapshot := r.store.NewSnapshot()
 	defer snapshot.Close()
 	chunk, err := core.ReadArchiveEntries(snapshot, end, chunkSize)
 	if chunk == nil {
 		return nil, applied, err
 	}
-	return encodeArchiveChunk(chunk), applied, nil
+	frame = encodeArchiveChunk(chunk)
+	r.recentFrames.addFrame(end, frame)
+	return frame, applied, nil
 }
 
 func readArchive(input io.Reader) iter.Seq2[*core.ArchiveChunk, error] {

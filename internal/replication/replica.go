@@ -84,6 +84,8 @@ type Replica struct {
 	openReads *readGroup
 	readMutex sync.Mutex
 	applied   coalesce.Signal
+
+	recentFrames frameCache
 }
 
 // Open opens the replica's database. The replica takes part in the group while Run executes.
