@@ -65,6 +65,7 @@ type Node struct {
 	files   *filecache.Cache
 
 	admission   *admission.Controller
+	progress    uploadProgress
 	inspections *inspectionCache
 	reads       readLimits
 	views       *viewRenderer

@@ -38,7 +38,9 @@ func (n *Node) handleUpload(writer http.ResponseWriter, request *http.Request, c
 	}
 	defer upload.Release()
 
+	stopReports := n.progress.startReports(writer)
 	outcome, err := rpc.CallLeader(ctx, n.client, protocol.CheckUpload, manifest.Statement)
+	stopReports()
 	if protocol.IsTransient(err) {
 		return protocol.NewError(protocol.CodeUnavailable, "%s cannot reach the ledger: %v", n.name, err)
 	}
@@ -46,7 +48,10 @@ func (n *Node) handleUpload(writer http.ResponseWriter, request *http.Request, c
 		var rows *batch.Batch
 		if rows, err = readBatch(writer, request, tableSchema, manifest.Statement.ContentDigest); err == nil {
 			defer bufferpool.Put(rows.Bytes())
+			stopReports = n.progress.startReports(writer)
+			defer stopReports() // A panic must not leave it running.
 			outcome.Release, err = n.publishBatch(ctx, upload, manifest, rows)
+			stopReports()
 		}
 	}
 	if err != nil {
@@ -147,6 +152,9 @@ func (n *Node) publishBatch(ctx context.Context, upload *admission.Upload, manif
 		registration.Layout, registration.Inspection = layout, inspected.statistics
 		_ = upload.EnterStage(admission.StageRegistering) // This stage does not wait.
 		release, err = n.panels.RegisterRelease(ctx, registration, inspected.summary)
+		if err == nil {
+			n.progress.recordRegistration()
+		}
 		if err == nil || protocol.IsTransient(err) {
 			inspected.commit(table.InspectionThresholds)
 		}

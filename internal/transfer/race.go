@@ -39,6 +39,8 @@ type attempt struct {
 	// The mutex of the race guards the following.
 	progressTime time.Time
 	isStarted    bool
+	// busyUntil is the end of the validity of the server's last report that it is busy.
+	busyUntil time.Time
 }
 
 // reportProgress postpones the stall timeout.
@@ -49,6 +51,16 @@ func (a *attempt) postponeHedge() {
 	a.race.mutex.Lock()
 	defer a.race.mutex.Unlock()
 	a.progressTime = time.Now()
+}
+
+// recordBusyReport suspends hedging, because the attempt waits in the queue of a working server.
+func (a *attempt) recordBusyReport() {
+	a.race.mutex.Lock()
+	defer a.race.mutex.Unlock()
+	a.busyUntil = time.Now().Add(protocol.UploadProgressValidity)
+	if !a.isStarted {
+		a.reportProgress()
+	}
 }
 
 // start is called once the server is ready for the bulk of the transfer. It cancels the attempts
@@ -196,7 +208,7 @@ func (r *race) getHedgeWait() (wait time.Duration, isHedged bool) {
 		if latencies == nil || current.client == r.nodes.cacheClient {
 			return 0, false
 		}
-		wait = max(wait, latencies.getHedgeDelay()-time.Since(current.progressTime))
+		wait = max(wait, latencies.getHedgeDelay()-time.Since(current.progressTime), time.Until(current.busyUntil))
 	}
 	return wait, len(r.remaining) > 0
 }

@@ -5,6 +5,7 @@ import (
 	"io"
 	"net/http"
 	"net/http/httptrace"
+	"net/textproto"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -49,11 +50,19 @@ type upload struct {
 }
 
 func (u *upload) send(ctx context.Context, current *attempt) (release protocol.Release, err error) {
-	ctx = httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{Got100Continue: func() {
-		if current.start() == nil {
-			current.stallTimer.Reset(acknowledgementTimeout + time.Duration(u.size/minUploadRate)*time.Second)
-		}
-	}})
+	ctx = httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{
+		Got100Continue: func() {
+			if current.start() == nil {
+				current.stallTimer.Reset(acknowledgementTimeout + time.Duration(u.size/minUploadRate)*time.Second)
+			}
+		},
+		Got1xxResponse: func(status int, _ textproto.MIMEHeader) error {
+			if status == http.StatusProcessing {
+				current.recordBusyReport()
+			}
+			return nil
+		},
+	})
 	body := &attemptBody{content: u.content, attempt: current}
 	response, err := current.client.Send(
 		ctx, http.MethodPost, current.address, protocol.UploadRoute.Path, u.header.Clone(), io.NewSectionReader(body, 0, u.size),

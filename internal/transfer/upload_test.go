@@ -140,3 +140,48 @@ func TestHedgeDelayFollowsTheMedianAndIgnoresOutliers(t *testing.T) {
 	}
 	require.Equal(t, hedgeFactor*time.Second, window.getHedgeDelay())
 }
+
+func TestUploadIsHedgedOnlyOnceItsNodeStopsReportingThatItIsBusy(t *testing.T) {
+	alliance := rpctest.StartAlliance(t, 2)
+	route := protocol.Route{Path: protocol.UploadRoute.Path, Roles: []protocol.Role{protocol.RoleOperator}}
+	var requestCount atomic.Int64
+	var isSilent atomic.Bool
+	reportBusy := func(writer http.ResponseWriter) {
+		for range 60 {
+			writer.WriteHeader(http.StatusProcessing)
+			time.Sleep(20 * time.Millisecond)
+		}
+	}
+	handleUpload := func(writer http.ResponseWriter, request *http.Request, _ protocol.Peer) error {
+		isFirst := requestCount.Add(1) == 1
+		if isFirst {
+			reportBusy(writer)
+		} else if !isSilent.Load() {
+			t.Error("the upload was hedged while its node reported progress")
+		}
+		if _, err := io.Copy(io.Discard, request.Body); err != nil {
+			return err
+		}
+		if isFirst {
+			reportBusy(writer)
+			isSilent.Store(true)
+			<-request.Context().Done()
+			return nil
+		}
+		rpc.WriteResponse(writer, request, protocol.Release{Sequence: 1})
+		return nil
+	}
+	nodes := NewNodes(alliance.Operator)
+	var addresses []string
+	for _, server := range alliance.StorageNodes {
+		addresses = append(addresses, server.Address)
+		server.Router.HandleRoute(http.MethodPost, route, handleUpload)
+	}
+	nodes.SetAddresses(addresses)
+	// A slow TLS handshake must not cause the hedge.
+	nodes.uploadStarts.minDelay = 400 * time.Millisecond
+	release, err := nodes.UploadBatch(t.Context(), protocol.Signed[protocol.Manifest]{}, []byte("content"))
+	require.NoError(t, err)
+	require.EqualValues(t, 1, release.Sequence)
+	require.EqualValues(t, 2, requestCount.Load())
+}
