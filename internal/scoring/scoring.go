@@ -119,14 +119,9 @@ func (v *validator) serveStream(ctx context.Context, stream *rpc.Stream) error {
 	defer tasks.Wait()
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	tasks.Go(func() {
-		defer stream.Close()
-		for rpc.Sleep(ctx, protocol.PingInterval) == nil {
-			if stream.Send(protocol.ScoreFrame{}) != nil {
-				return
-			}
-		}
-	})
+	pings := time.NewTicker(protocol.PingInterval)
+	defer pings.Stop()
+	tasks.Go(func() { sendPings(ctx, stream, pings) })
 	// cancelFunctions maps the sequence of each unanswered assignment to a *context.CancelFunc.
 	var cancelFunctions sync.Map
 	for {
@@ -145,24 +140,47 @@ func (v *validator) serveStream(ctx context.Context, stream *rpc.Stream) error {
 			tasks.Go(func() {
 				defer cancelFunctions.CompareAndDelete(assignment.Sequence, &cancelAnswer)
 				defer cancelAnswer()
-				v.answerAssignment(answerContext, stream, assignment)
+				if v.answerAssignment(answerContext, stream, assignment) {
+					// Any frame serves as a ping.
+					pings.Reset(protocol.PingInterval)
+				}
 			})
 		}
 	}
 }
 
-func (v *validator) answerAssignment(ctx context.Context, stream *rpc.Stream, assignment *protocol.Assignment) {
+// sendPings closes stream when ctx ends or a ping fails.
+func sendPings(ctx context.Context, stream *rpc.Stream, pings *time.Ticker) {
+	defer stream.Close()
+	for {
+		select {
+		case <-pings.C:
+			if stream.Send(protocol.ScoreFrame{}) != nil {
+				return
+			}
+		case <-ctx.Done():
+			return
+		}
+	}
+}
+
+func (v *validator) answerAssignment(
+	ctx context.Context,
+	stream *rpc.Stream,
+	assignment *protocol.Assignment,
+) (isSent bool) {
 	frame := protocol.ScoreFrame{Sequence: assignment.Sequence}
 	score, err := v.computeScore(ctx, assignment)
 	if ctx.Err() != nil {
-		return
+		return false
 	}
 	if err != nil {
 		slog.Warn("scoring failed", "sequence", assignment.Sequence, "table", assignment.Table, "error", err)
 	} else {
 		frame.Score = &score
 	}
-	_ = stream.Send(frame) // A failed stream is opened again, and the node repeats the assignment.
+	// A failed stream is opened again, and the node repeats the assignment.
+	return stream.Send(frame) == nil
 }
 
 func (v *validator) computeScore(ctx context.Context, assignment *protocol.Assignment) (protocol.ScoreRecord, error) {

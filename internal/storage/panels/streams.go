@@ -132,7 +132,11 @@ func (r *Runner) sendAssignments(
 			return err
 		}
 		canceledSequences, assignments := r.updateWindow(stream)
-		if isPingDue || len(canceledSequences) > 0 {
+		if len(assignments)+len(canceledSequences) > 0 {
+			// Any frame serves as a ping.
+			pings.Reset(protocol.PingInterval)
+		}
+		if (isPingDue && len(assignments) == 0) || len(canceledSequences) > 0 {
 			if err := stream.Send(protocol.AssignmentFrame{CanceledSequences: canceledSequences}); err != nil {
 				return err
 			}
