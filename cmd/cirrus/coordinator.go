@@ -17,6 +17,7 @@ func init() {
 		Short:   "Run one replica of the ledger",
 		Example: "  cirrus coordinator --dir alliance/coordinator-1",
 		RunE: func(command *cobra.Command, _ []string) error {
+			tuneGarbageCollector(coordinatorGCPercent)
 			listener, err := openListener(directory, listenAddress)
 			if err != nil {
 				return err

@@ -10,11 +10,17 @@ import (
 	"cirrus.example/cirrus/internal/pki"
 )
 
-// tuneGarbageCollector keeps cached files and pooled buffers from doubling the heap. They hold no
-// pointers, so the additional collections are cheap.
-func tuneGarbageCollector() {
+const (
+	// bufferGCPercent keeps cached files and pooled buffers from doubling the heap. They hold no
+	// pointers, so the additional collections are cheap.
+	bufferGCPercent = 30
+	// coordinatorGCPercent suits a small heap of connections, whose stacks each collection scans.
+	coordinatorGCPercent = 300
+)
+
+func tuneGarbageCollector(percent int) {
 	if os.Getenv("GOGC") == "" {
-		debug.SetGCPercent(30)
+		debug.SetGCPercent(percent)
 	}
 }
 

@@ -18,8 +18,8 @@ const (
 	blockInterval = 20 * time.Millisecond
 	// maxBlockSize is about 100 releases, which a replica applies within a heartbeat interval.
 	maxBlockSize = 256 << 10
-	// maxPendingBlockCount lets blocks follow each other while a slow disk delays their commits.
-	maxPendingBlockCount = 8
+	// maxPendingBlockCount lets later blocks be replicated and verified while earlier ones are applied.
+	maxPendingBlockCount = 32
 	prefetchQueueLength  = 64
 )
 

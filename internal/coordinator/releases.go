@@ -132,7 +132,12 @@ func (s *Server) getRelease(
 		return release, cmp.Or(s.waitForAgreement(ctx), err)
 	}
 	err = s.verdicts.waitUntil(ctx, driver, release.Sequence, func() bool {
-		s.replica.View(func(store kv.Reader) { release = ledger.GetRelease(store, release.Sequence) })
+		verdict := readLocal(s, func(store kv.Reader) protocol.Verdict {
+			return ledger.GetVerdict(store, release.Sequence)
+		})
+		release.State = verdict.State
+		release.Reason = verdict.Reason
+		release.Version = verdict.Version
 		return release.State != protocol.StatePending
 	})
 	return release, cmp.Or(err, s.waitForAgreement(ctx))

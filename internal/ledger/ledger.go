@@ -203,7 +203,7 @@ func decodeCommand(encoded []byte) (envelope, decodedCommand, error) {
 }
 
 func applyCommand(tx *transaction, encoded []byte) *Result {
-	command, decoded, err := decodeCommand(encoded)
+	command, decoded, err := takeDecodedCommand(encoded)
 	if err != nil {
 		panic(fmt.Sprintf("the log holds the unknown command %q (%v); upgrade this coordinator", command.Name, err))
 	}

@@ -49,6 +49,12 @@ func GetRelease(store kv.Reader, sequence uint64) protocol.Release {
 	return newRelease(event.Submission, event.TimeMs, record.Verdict)
 }
 
+// GetVerdict is cheaper than GetRelease, whose other fields never change.
+func GetVerdict(store kv.Reader, sequence uint64) protocol.Verdict {
+	record, _ := releases.get(store, encodeAscending(sequence))
+	return record.Verdict
+}
+
 // findSubmission returns nil for a sequence that is not registered.
 func findSubmission(store kv.Reader, sequence uint64) *protocol.Submission {
 	record, isFound := releases.get(store, encodeAscending(sequence))

@@ -18,6 +18,24 @@ import (
 // replicas differ. The constructor fails only for a size that is not positive.
 var verifications, _ = lru.New[digest.Digest, func() error](1 << 15)
 
+// prefetchedBlocks is keyed by the encoded command, so it cannot make replicas differ either.
+var prefetchedBlocks, _ = lru.New[string, prefetchedBlock](64)
+
+type prefetchedBlock struct {
+	header  envelope
+	decoded decodedCommand
+}
+
+// takeDecodedCommand is decodeCommand, unless PrefetchSignatures has done that on another core.
+func takeDecodedCommand(encoded []byte) (envelope, decodedCommand, error) {
+	key := string(encoded)
+	prefetched, isPrefetched := prefetchedBlocks.Peek(key)
+	if isPrefetched && prefetchedBlocks.Remove(key) {
+		return prefetched.header, prefetched.decoded, nil
+	}
+	return decodeCommand(encoded)
+}
+
 // findVerification returns the function that verifies statement once, and whether it is new.
 func findVerification[T protocol.Statement](
 	statement protocol.Signed[T],
@@ -35,11 +53,12 @@ func findVerification[T protocol.Statement](
 // block enters its log, so that Apply finds the results. store and getKey may be older than the block:
 // that only leaves more work to Apply.
 func PrefetchSignatures(store kv.Reader, getKey func(site string) ed25519.PublicKey, command []byte) {
-	_, decoded, err := decodeCommand(command)
+	header, decoded, err := decodeCommand(command)
 	block, isBlock := decoded.value.(Block)
 	if err != nil || !isBlock {
 		return
 	}
+	prefetchedBlocks.Add(string(command), prefetchedBlock{header, decoded})
 	var tasks []func() error
 	addTask := func(verify func() error, isNew bool) {
 		if isNew {

@@ -28,7 +28,7 @@ func GetStatus(store kv.Reader) protocol.Status {
 		})
 	}
 	for name, account := range accounts.scan(store, "") {
-		member, _ := members.get(store, name)
+		member, _ := members.getShared(store, name)
 		votes, _ := votingRecords.get(store, name)
 		status.Sites = append(status.Sites, protocol.SiteStatus{
 			Name: name, IsSuspended: member.IsSuspended, Balance: account.Balance,

@@ -99,7 +99,7 @@ func (tx *transaction) addValidator(table, site string) {
 
 func listValidators(store kv.Reader, table string) []string {
 	return slices.DeleteFunc(validators.selectGroup(table).listKeys(store), func(site string) bool {
-		member, _ := members.get(store, site)
+		member, _ := members.getShared(store, site)
 		return member.IsSuspended
 	})
 }
