@@ -13,7 +13,8 @@ import (
 
 func main() {
 	if len(os.Args) > 1 {
-		fmt.Fprintln(os.Stderr, "cirrus-reader takes no arguments. The Python package cirrus_pool starts it; use 'cirrus pool' instead.")
+		fmt.Fprintln(os.Stderr,
+			"cirrus-reader takes no arguments. The Python package cirrus_pool starts it; use 'cirrus pool' instead.")
 		os.Exit(2)
 	}
 	ctx, stop := context.WithCancel(context.Background())

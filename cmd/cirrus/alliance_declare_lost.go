@@ -14,7 +14,8 @@ func init() {
 	command := &cobra.Command{
 		Use:   "declare-lost",
 		Short: "Let the coordinators recover from a power loss without one that is gone for good",
-		Long: "After a majority of the coordinators restarts at once, they wait for every other one. This command lets\n" +
+		Long: "After a majority of the coordinators restarts at once, they wait for every other one. " +
+			"This command lets\n" +
 			"them go on without a minority that is gone for good, and removes it. The others keep their disks, and\n" +
 			"nothing acknowledged is lost. It refuses a coordinator that answers, and a majority.",
 		Example: "  cirrus alliance declare-lost --profile operator --name coordinator-5",
@@ -25,7 +26,8 @@ func init() {
 		if err := coordinator.DeclareLost(command.Context(), operator, *names); err != nil {
 			return err
 		}
-		return cli.PrintLine(command, "The exchange runs again, without %s. Add a replacement with 'cirrus alliance add-node'.",
+		return cli.PrintLine(command,
+			"The exchange runs again, without %s. Add a replacement with 'cirrus alliance add-node'.",
 			strings.Join(*names, " and "))
 	})
 	allianceCommand.AddCommand(command)

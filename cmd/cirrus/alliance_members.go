@@ -36,7 +36,8 @@ func newMembersCommand() *cobra.Command {
 				if invitation.IsRenewal {
 					state = "invited to renew"
 				}
-				text.AddLine("%s\t%s\t%s until %s", invitation.Name, invitation.Role, state, formatEventTime(invitation.ExpiryMs))
+				text.AddLine("%s\t%s\t%s until %s",
+					invitation.Name, invitation.Role, state, formatEventTime(invitation.ExpiryMs))
 			}
 		})
 	})

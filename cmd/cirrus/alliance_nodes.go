@@ -134,5 +134,6 @@ func checkLostBatches(ctx context.Context, operator *rpc.Client, directory *prot
 	if len(status.LostBatches) == 0 {
 		return nil
 	}
-	return fmt.Errorf("the migration cannot finish: %s; then repeat this command", strings.Join(status.LostBatches, "; "))
+	return fmt.Errorf("the migration cannot finish: %s; then repeat this command",
+		strings.Join(status.LostBatches, "; "))
 }

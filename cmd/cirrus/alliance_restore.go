@@ -27,7 +27,8 @@ func init() {
 	}
 	directory := command.Flags().String("dir", "", "profile directory of the stopped coordinator")
 	backupPath := command.Flags().String("backup", "", "take the ledger from this output of 'cirrus alliance backup'")
-	usesOwnLedger := command.Flags().Bool("force-quorum", false, "take the ledger from this coordinator's own disk, or from the storage nodes if that is empty")
+	usesOwnLedger := command.Flags().Bool("force-quorum", false,
+		"take the ledger from this coordinator's own disk, or from the storage nodes if that is empty")
 	cli.RequireFlags(command, "dir")
 	command.RunE = func(command *cobra.Command, _ []string) (err error) {
 		switch {

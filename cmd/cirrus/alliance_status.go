@@ -29,7 +29,8 @@ func init() {
 		Example: "  cirrus alliance status --profile operator --wait 10m",
 	}
 	timeout := command.Flags().Duration("wait", 0, "longest wait for an exit status of 0")
-	isNodesOnly := command.Flags().Bool("nodes-only", false, "fail only for the nodes' health, which tells whether one can be restarted safely")
+	isNodesOnly := command.Flags().Bool("nodes-only", false,
+		"fail only for the nodes' health, which tells whether one can be restarted safely")
 	cli.AddJSONFlag(command)
 	runWithProfile(command, func(command *cobra.Command, member *rpc.Client) error {
 		progress := cli.StartProgress("probing the nodes", -1)
@@ -69,7 +70,8 @@ func (r allianceReport) formatText(text *cli.Text) {
 	text.AddLine("\nFurther failures tolerated: %d of the coordinators and %d of the storage nodes.",
 		r.Tolerance.CoordinatorCount, r.Tolerance.StorageNodeCount)
 	if r.Status != nil {
-		text.AddLine("Leader: %s. Pool version: %d. Pending releases: %d. Tolerated colluders: %d.", r.Leader, r.Version, r.PendingCount, r.ColluderCount)
+		text.AddLine("Leader: %s. Pool version: %d. Pending releases: %d. Tolerated colluders: %d.",
+			r.Leader, r.Version, r.PendingCount, r.ColluderCount)
 	}
 	text.AddLine("\nNODE\tADDRESS\tSTATE\tFREE SPACE")
 	for _, node := range r.Nodes {
@@ -113,7 +115,8 @@ func (r allianceReport) formatDeviations(text *cli.Text) {
 		}
 		text.AddLine("\nFURTHEST FROM THE VIEW OF %s\tGENERATOR\tDEVIATION\tVALUES", table.Name)
 		for _, deviation := range table.View.ListLargestDeviations() {
-			text.AddLine("%s\t%.12s\t%s\t%s", deviation.Site, deviation.GeneratorID, deviation.DescribeScore(), deviation.DescribeValues())
+			text.AddLine("%s\t%.12s\t%s\t%s",
+				deviation.Site, deviation.GeneratorID, deviation.DescribeScore(), deviation.DescribeValues())
 		}
 	}
 }

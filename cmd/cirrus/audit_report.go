@@ -60,7 +60,8 @@ func formatSiteAudit(text *cli.Text, site *audit.SiteReport) {
 	}
 	for _, artifact := range site.Artifacts {
 		if deviation := artifact.Deviation; deviation != nil {
-			text.AddLine("  Deviation of generator %.12s from the view: %s. %s", artifact.ArtifactID, deviation.DescribeScore(), deviation.DescribeValues())
+			text.AddLine("  Deviation of generator %.12s from the view: %s. %s",
+				artifact.ArtifactID, deviation.DescribeScore(), deviation.DescribeValues())
 		}
 	}
 }

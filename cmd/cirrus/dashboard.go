@@ -19,7 +19,8 @@ func init() {
 		Example: "  cirrus dashboard --profile alliance/auditor",
 	}
 	config := addWebServerFlags(command, "127.0.0.1:7480")
-	sessionLifetime := command.Flags().Duration("session-lifetime", 12*time.Hour, "time after which a browser must sign in again")
+	sessionLifetime := command.Flags().Duration("session-lifetime", 12*time.Hour,
+		"time after which a browser must sign in again")
 	runWithProfile(command, func(command *cobra.Command, member *rpc.Client) error {
 		if *sessionLifetime < time.Second {
 			return cli.NewUsageError("--session-lifetime is %v; expected at least 1s", *sessionLifetime)

@@ -29,7 +29,8 @@ func (f *inputFlags) addInputFlags(command *cobra.Command) {
 	command.Args = func(command *cobra.Command, arguments []string) error {
 		for _, argument := range arguments {
 			if _, err := os.Stat(argument); err != nil || f.inputPatterns == nil {
-				return fmt.Errorf("unexpected argument %q; expected only flags, and further files after --input", argument)
+				return fmt.Errorf("unexpected argument %q; expected only flags, and further files after --input",
+					argument)
 			}
 		}
 		f.inputPatterns = append(f.inputPatterns, arguments...)

@@ -46,7 +46,8 @@ func init() {
 	command := &cobra.Command{
 		Use:   "evaluate",
 		Short: "Test whether a version helps to predict the label of local records",
-		Long: "Train a small model on your records, on a version, and on both, and test each on patients that it did not see.\n" +
+		Long: "Train a small model on your records, on a version, and on both, " +
+			"and test each on patients that it did not see.\n" +
 			"Nothing about the records is sent. The result has no noise, so keep it as private as they are.",
 		Example: "  cirrus pool evaluate --profile reader --table labs --input labs.csv",
 	}
@@ -68,7 +69,9 @@ func init() {
 	poolCommand.AddCommand(command)
 }
 
-func (e *evaluation) downloadView(command *cobra.Command, selection *batchSelection, version *client.Version) (err error) {
+func (e *evaluation) downloadView(
+	command *cobra.Command, selection *batchSelection, version *client.Version,
+) (err error) {
 	if e.mapping, err = e.input.loadMapping(); err != nil {
 		return err
 	}
@@ -89,7 +92,8 @@ func (e *evaluation) evaluateRecords(command *cobra.Command) error {
 		return err
 	}
 	if len(inputReport.Issues) > 0 {
-		command.PrintErrln("warning: some records were not used as written; 'cirrus site check' lists them.", summarizeInput(inputReport))
+		command.PrintErrln("warning: some records were not used as written; 'cirrus site check' lists them.",
+			summarizeInput(inputReport))
 	}
 	if err := e.compareModels(data); err != nil {
 		return err
@@ -101,7 +105,8 @@ func (e *evaluation) compareModels(data *dataset.Dataset) error {
 	defer cli.StartProgress("Training", -1).Finish()
 	e.report.TestRowCount = data.RowCount()
 	seed := uint64(e.report.Version)
-	comparison, err := learner.Compare(data, e.examples, learner.CompareOptions{FoldCount: evaluationFoldCount, Seed: seed})
+	comparison, err := learner.Compare(data, e.examples,
+		learner.CompareOptions{FoldCount: evaluationFoldCount, Seed: seed})
 	if !errors.Is(err, learner.ErrTooFewRows) {
 		e.report.Metrics = comparison.Synthetic
 		e.report.Comparison = &comparison
@@ -120,7 +125,8 @@ func (r evaluationReport) formatText(text *cli.Text) {
 	text.AddLine("On %d local rows: AUC %.3f, accuracy %.1f%%", r.TestRowCount, r.AUC, 100*r.Accuracy)
 	c := r.Comparison
 	if c == nil {
-		text.AddLine("A comparison with your own rows needs %d of them outside the largest class.", learner.MinMinorityRowCount)
+		text.AddLine("A comparison with your own rows needs %d of them outside the largest class.",
+			learner.MinMinorityRowCount)
 		return
 	}
 	formatGain := func(gain learner.Estimate) string {

@@ -40,12 +40,14 @@ func formatCard(text *cli.Text, card *client.Card) {
 	text.AddLine("\nTable %s: %d rows in %d batches (%.1f MB) from %d sites",
 		card.Table, card.RowCount, card.BatchCount, float64(card.ByteCount)/1e6, len(card.Sites))
 	if card.HasConsensusView {
-		text.AddLine("Its consensus model is fitted to %d sites, of which %d may collude.", card.ConsensusSiteCount, card.ColluderCount)
+		text.AddLine("Its consensus model is fitted to %d sites, of which %d may collude.",
+			card.ConsensusSiteCount, card.ColluderCount)
 	} else {
 		text.AddLine("This version has no consensus view of the table, because %s.", card.ConsensusRefusal)
 	}
 	for _, bound := range card.ShiftBounds {
-		text.AddLine("  They can shift the effect of %d of a row's values by at most %.2f log odds.", bound.ValueCount, bound.LogOdds)
+		text.AddLine("  They can shift the effect of %d of a row's values by at most %.2f log odds.",
+			bound.ValueCount, bound.LogOdds)
 	}
 	text.AddLine("\nCOLUMN\tTYPE\tVALUES")
 	for _, column := range card.Schema.Columns {

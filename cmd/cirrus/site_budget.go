@@ -45,7 +45,8 @@ func init() {
 func (r *budgetReport) formatText(text *cli.Text) {
 	text.AddLine("Local cap:\t%v\nSpent:\t%v\nRegistered at the exchange:\t%v", r.Cap, r.Spent, r.Registered)
 	if r.Spent != r.Registered {
-		text.AddLine("The exchange and its audit report count a fit only from its first use. The others have not left this site.")
+		text.AddLine("The exchange and its audit report count a fit only from its first use. " +
+			"The others have not left this site.")
 	}
 	text.AddLine("\nTIME (UTC)\tTABLE\tKIND\tEPSILON\tDELTA\tREGISTERED\tARTIFACT")
 	for _, charge := range r.Charges {

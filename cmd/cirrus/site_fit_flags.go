@@ -31,7 +31,8 @@ func (f *fitFlags) addFlags(command *cobra.Command) {
 	flags.StringVar(&f.table, "table", "", "name of the alliance's table")
 	flags.StringVar(&f.patientID, "patient-id", "", "input field that identifies a person (default: patient_id of the mapping, or else of the schema)")
 	flags.BoolVar(&f.hasOneRowPerPatient, "one-row-per-patient", false, "confirm that no person has two rows, if the input has no patient ID")
-	flags.BoolVar(&f.acceptsIssues, "accept-issues", false, "train even if much of the input is unreadable or dropped, or the cohort is too small")
+	flags.BoolVar(&f.acceptsIssues, "accept-issues", false,
+		"train even if much of the input is unreadable or dropped, or the cohort is too small")
 	flags.StringVar(&f.fit, "fit", "auto", "generator, reference, both, or auto (a generator, and a reference if there is none)")
 	flags.Float64Var(&f.epsilon, "epsilon", 1, "epsilon of each artifact")
 	flags.Float64Var(&f.delta, "delta", budget.DefaultDelta, "delta of each artifact")

@@ -46,7 +46,8 @@ func (v *verifier) updateChecks(updated *protocol.Table) error {
 	if err != nil {
 		return err
 	}
-	if len(updated.ReferenceChecks) < len(table.ReferenceChecks) || len(updated.InspectionChecks) < len(table.InspectionChecks) {
+	if len(updated.ReferenceChecks) < len(table.ReferenceChecks) ||
+		len(updated.InspectionChecks) < len(table.InspectionChecks) {
 		return fmt.Errorf("table %q loses a screening check", table.Name)
 	}
 	table.ReferenceChecks = updated.ReferenceChecks

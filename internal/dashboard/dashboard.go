@@ -48,7 +48,10 @@ type Dashboard struct {
 }
 
 // Run serves the dashboard as member, an operator or auditor, until ctx ends.
-func Run(ctx context.Context, member *rpc.Client, token webserver.Token, sessionLifetime time.Duration, listener *webserver.Listener) error {
+func Run(
+	ctx context.Context, member *rpc.Client, token webserver.Token, sessionLifetime time.Duration,
+	listener *webserver.Listener,
+) error {
 	pool, err := client.Open(member.Identity.Directory)
 	if err != nil {
 		return err

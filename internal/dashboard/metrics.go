@@ -23,10 +23,14 @@ func (c exchangeCollector) Collect(metrics chan<- prometheus.Metric) {
 	}
 	emitMetric("up", "Whether a leader answers.", convertBool(current.Health.Status != nil))
 	emitMetric("readable", "Whether every version and file can be read.", convertBool(current.Health.Reading.IsWorking))
-	emitMetric("publishable", "Whether every table in use takes batches.", convertBool(current.Health.Publishing.IsWorking))
-	emitMetric("view_current", "Whether every default view is served and can be updated.", convertBool(current.Health.View.IsWorking))
-	emitMetric("tolerated_coordinator_failures", "Further coordinators that can fail.", float64(current.Health.Tolerance.CoordinatorCount))
-	emitMetric("tolerated_storage_failures", "Further storage nodes that can fail.", float64(current.Health.Tolerance.StorageNodeCount))
+	emitMetric("publishable", "Whether every table in use takes batches.",
+		convertBool(current.Health.Publishing.IsWorking))
+	emitMetric("view_current", "Whether every default view is served and can be updated.",
+		convertBool(current.Health.View.IsWorking))
+	emitMetric("tolerated_coordinator_failures", "Further coordinators that can fail.",
+		float64(current.Health.Tolerance.CoordinatorCount))
+	emitMetric("tolerated_storage_failures", "Further storage nodes that can fail.",
+		float64(current.Health.Tolerance.StorageNodeCount))
 	if current.Health.Status == nil {
 		return
 	}
@@ -57,7 +61,8 @@ func (c exchangeCollector) Collect(metrics chan<- prometheus.Metric) {
 			emitMetric("storage_free_bytes", "Free space on the node's disk.", float64(storage.Disk.FreeBytes))
 			emitMetric("storage_total_bytes", "Size of the node's disk.", float64(storage.Disk.TotalBytes))
 			if storage.DaysUntilFull != nil {
-				emitMetric("storage_days_until_full", "Days until the disk is full, at the last week's growth.", *storage.DaysUntilFull)
+				emitMetric("storage_days_until_full", "Days until the disk is full, at the last week's growth.",
+					*storage.DaysUntilFull)
 			}
 			emitMetric("storage_writable", "Whether the node takes shards.", convertBool(storage.IsWritable))
 			emitMetric("storage_fully_redundant", "Whether the node has no repair backlog.", convertBool(storage.IsFullyRedundant))

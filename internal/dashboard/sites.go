@@ -17,7 +17,9 @@ type siteColumn struct {
 
 var siteColumns = []siteColumn{
 	{"name", "Site", func(protocol.SiteStatus) float64 { return 0 }},
-	{"state", "State", func(site protocol.SiteStatus) float64 { return float64(slices.Index(siteStates, getSiteState(site))) }},
+	{"state", "State", func(site protocol.SiteStatus) float64 {
+		return float64(slices.Index(siteStates, getSiteState(site)))
+	}},
 	{"epsilon", "Epsilon spent", func(site protocol.SiteStatus) float64 { return site.Spent.Epsilon() }},
 	{"accepted", "Accepted", func(site protocol.SiteStatus) float64 { return float64(site.AcceptedCount) }},
 	{"rejected", "Rejected", func(site protocol.SiteStatus) float64 { return float64(site.RejectedCount) }},
@@ -49,7 +51,8 @@ type siteList struct {
 
 // selectSites keeps the sites whose name or state contains the filter.
 func selectSites(sites []protocol.SiteStatus, query url.Values) siteList {
-	column := siteColumns[max(0, slices.IndexFunc(siteColumns, func(c siteColumn) bool { return c.Name == query.Get("sort") }))]
+	sortIndex := slices.IndexFunc(siteColumns, func(c siteColumn) bool { return c.Name == query.Get("sort") })
+	column := siteColumns[max(0, sortIndex)]
 	list := siteList{Filter: query.Get("filter"), Sort: column.Name, Columns: siteColumns}
 	filter := strings.ToLower(strings.TrimSpace(list.Filter))
 	for _, site := range sites {
@@ -57,6 +60,8 @@ func selectSites(sites []protocol.SiteStatus, query url.Values) siteList {
 			list.Rows = append(list.Rows, site)
 		}
 	}
-	slices.SortStableFunc(list.Rows, func(a, b protocol.SiteStatus) int { return cmp.Compare(column.getKey(b), column.getKey(a)) })
+	slices.SortStableFunc(list.Rows, func(a, b protocol.SiteStatus) int {
+		return cmp.Compare(column.getKey(b), column.getKey(a))
+	})
 	return list
 }

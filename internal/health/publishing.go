@@ -34,7 +34,8 @@ func (o *observation) listPublishingProblems() (problems []string) {
 		problems = append(
 			problems,
 			fmt.Sprintf("a batch needs %d writable storage nodes, and the disks of %s are full; "+
-				"enlarge them, or run 'cirrus alliance add-node'", o.getMinWritableCount(), strings.Join(fullNodes, ", ")),
+				"enlarge them, or run 'cirrus alliance add-node'",
+				o.getMinWritableCount(), strings.Join(fullNodes, ", ")),
 		)
 	} else if o.countSpareWriters() < 0 {
 		problems = append(
@@ -92,7 +93,8 @@ func describeTableProblem(status *protocol.Status, table protocol.TableStatus) s
 	rules := panel.Rules{ValidatorCount: table.ValidatorCount - 1, ColluderCount: status.ColluderCount}
 	if rules.ValidatorCount < rules.GetMinValidatorCount() {
 		return fmt.Sprintf(
-			"%d active sites have trained on it, and a batch needs %d; more sites must train and start 'cirrus site run'",
+			"%d active sites have trained on it, and a batch needs %d; "+
+				"more sites must train and start 'cirrus site run'",
 			table.ValidatorCount,
 			rules.GetMinValidatorCount()+1,
 		)
@@ -105,7 +107,8 @@ func describeTableProblem(status *protocol.Status, table protocol.TableStatus) s
 	}
 	if minCount := rules.GetQuorum(rules.ValidatorCount) + 1; table.Validators != nil && onlineCount < minCount {
 		return fmt.Sprintf(
-			"%d of its %d validators are online, and a verdict needs %d with the publisher; start 'cirrus site run' at the others",
+			"%d of its %d validators are online, and a verdict needs %d with the publisher; "+
+				"start 'cirrus site run' at the others",
 			onlineCount,
 			table.ValidatorCount,
 			minCount,

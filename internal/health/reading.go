@@ -45,8 +45,8 @@ func (o *observation) describeShardShortage(members []protocol.Node) string {
 	}
 	if o.countSpareReaders(members) < 0 {
 		return fmt.Sprintf(
-			"some files may be unreadable: %d of %d storage nodes answer, and fewer than %d of them have all their shards; "+
-				"start the others",
+			"some files may be unreadable: %d of %d storage nodes answer, "+
+				"and fewer than %d of them have all their shards; start the others",
 			answeringCount,
 			len(members),
 			minCount,

@@ -19,7 +19,8 @@ const (
 // siteCount of the totalCount pending releases, if that is more than its share.
 func CheckBacklog(site string, siteCount, totalCount int) error {
 	if siteCount >= max(reservedBacklog, backlogLimit-totalCount) {
-		return protocol.NewOverloadError(backlogRetryInterval, "%s has %d releases waiting for validators", site, siteCount)
+		return protocol.NewOverloadError(backlogRetryInterval, "%s has %d releases waiting for validators",
+			site, siteCount)
 	}
 	return nil
 }

@@ -188,8 +188,8 @@ func GetLogIndex(store kv.Reader, request protocol.LogIndexRequest) (protocol.Lo
 // describeRefusal explains a result of FindModel that holds no model.
 func describeRefusal(model *protocol.Entry) string {
 	if !model.IsWithdrawal() {
-		return fmt.Sprintf("too few sites had published (%d are needed for each tolerated colluder) or the first fit had not finished",
-			protocol.GetMinPublisherCount(1))
+		return fmt.Sprintf("too few sites had published (%d are needed for each tolerated colluder) "+
+			"or the first fit had not finished", protocol.GetMinPublisherCount(1))
 	}
 	return fmt.Sprintf("%s; a new model needs unrecalled batches of %d active sites",
 		model.Reason, protocol.GetMinPublisherCount(model.ColluderCount))

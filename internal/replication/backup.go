@@ -37,7 +37,9 @@ func (r *Replica) WriteBackup(output io.Writer, allianceID string) error {
 	snapshot := r.store.NewSnapshot()
 	defer snapshot.Close()
 	for part := range core.ReadArchiveSnapshot(snapshot, chunkSize) {
-		chunk := backupChunk{AllianceID: allianceID, Pairs: part.Pairs, IsLast: part.Membership != nil, Position: part.End}
+		chunk := backupChunk{
+			AllianceID: allianceID, Pairs: part.Pairs, IsLast: part.Membership != nil, Position: part.End,
+		}
 		encoded := backupFormat.Marshal(chunk)
 		_, err = compressor.Write(append(binary.BigEndian.AppendUint32(nil, uint32(len(encoded))), encoded...))
 		if err != nil {
@@ -106,7 +108,9 @@ func (r *Replica) ForceQuorum(backup io.Reader, allianceID string, prepare func(
 	return r.node.ForceQuorum(newOverride(readBackup(backup, allianceID), prepare))
 }
 
-func newOverride(state iter.Seq2[*core.ArchiveChunk, error], prepare func(kv.ReadWriter) []protocol.Node) core.Override {
+func newOverride(
+	state iter.Seq2[*core.ArchiveChunk, error], prepare func(kv.ReadWriter) []protocol.Node,
+) core.Override {
 	// A backup may predate an earlier override, so only the clock orders the epochs.
 	return core.Override{MinEpoch: uint64(time.Now().UnixMilli()), State: state, Prepare: prepare}
 }

@@ -41,7 +41,9 @@ func (r streamReader) Read(buffer []byte) (int, error) {
 }
 
 // ReadStream passes the response to a GET of route to read. The response fails if it stalls.
-func (c *Client) ReadStream(ctx context.Context, address string, route protocol.Route, read func(io.Reader) error) error {
+func (c *Client) ReadStream(
+	ctx context.Context, address string, route protocol.Route, read func(io.Reader) error,
+) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	timeout := time.AfterFunc(streamReadTimeout, cancel)

@@ -20,7 +20,9 @@ func (n *Node) compressFile(file filecache.File) storedFile {
 	stored := storedFile{File: file, size: int64(len(file.Content))}
 	if n.members.GetSnapshot().HasClusterVersion(protocol.ClusterVersion2) {
 		if compressed := batchfile.Compress(file.Content); compressed != nil {
-			stored.File = filecache.File{Digest: file.Digest, Content: compressed, ReferenceCount: bufferpool.Share(compressed)}
+			stored.File = filecache.File{
+				Digest: file.Digest, Content: compressed, ReferenceCount: bufferpool.Share(compressed),
+			}
 			stored.isCompressed = true
 			return stored
 		}

@@ -16,10 +16,11 @@ func startInspection(manifest *protocol.Manifest, inspect func()) (wait func() e
 		defer close(done)
 		defer func() {
 			if value := recover(); value != nil {
-				slog.Error("the inspection of a batch panicked",
-					"site", manifest.Site, "release_id", manifest.ReleaseID, "panic", value, "stack", string(debug.Stack()))
+				slog.Error("the inspection of a batch panicked", "site", manifest.Site,
+					"release_id", manifest.ReleaseID, "panic", value, "stack", string(debug.Stack()))
 				err = protocol.NewError(protocol.CodeInvalid, "the storage node failed to inspect release %.80q; "+
-					"publish under a new release ID, and ask the alliance operator to report the node's log", manifest.ReleaseID)
+					"publish under a new release ID, and ask the alliance operator to report the node's log",
+					manifest.ReleaseID)
 			}
 		}()
 		inspect()

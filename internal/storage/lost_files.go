@@ -84,8 +84,10 @@ func (s *lostFileSet) isDispensable(attempt protocol.Attempt) bool {
 func (s *lostFileSet) describeLostBatches() (descriptions []string) {
 	for _, file := range s.listFiles() {
 		if file.batch != nil {
-			descriptions = append(descriptions, fmt.Sprintf("release %[1]s of %[2]s has too few intact shards; bring back a lost disk, "+
-				"or run 'cirrus alliance recall --site %[2]s --release-id %[1]s'", file.batch.ReleaseID, file.batch.Site))
+			descriptions = append(descriptions,
+				fmt.Sprintf("release %[1]s of %[2]s has too few intact shards; bring back a lost disk, "+
+					"or run 'cirrus alliance recall --site %[2]s --release-id %[1]s'",
+					file.batch.ReleaseID, file.batch.Site))
 		}
 	}
 	slices.Sort(descriptions)
@@ -172,7 +174,8 @@ func (n *Node) isUnrecoverable(ctx context.Context, layout *protocol.Layout) boo
 }
 
 func isShardLost(err error) bool {
-	return errors.Is(err, fs.ErrNotExist) || errors.Is(err, erasure.ErrCorruptShard) || protocol.ConvertError(err).IsShardMissing
+	return errors.Is(err, fs.ErrNotExist) || errors.Is(err, erasure.ErrCorruptShard) ||
+		protocol.ConvertError(err).IsShardMissing
 }
 
 func (n *Node) findUnrecalledBatch(ctx context.Context, layout *protocol.Layout) (*protocol.Entry, error) {

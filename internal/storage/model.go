@@ -23,7 +23,9 @@ func (f fitterNode) ReadFile(ctx context.Context, fileDigest digest.Digest, cons
 	return consume(file.Content)
 }
 
-func (f fitterNode) StoreFile(ctx context.Context, content []byte, register func(context.Context, protocol.Layout) error) error {
+func (f fitterNode) StoreFile(
+	ctx context.Context, content []byte, register func(context.Context, protocol.Layout) error,
+) error {
 	return f.node.StoreFile(ctx, filecache.NewFile(content), register)
 }
 

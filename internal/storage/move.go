@@ -53,12 +53,16 @@ func assignSlots(previous, targets []string) []string {
 }
 
 // listPresentShards serves protocol.ListPresentShards.
-func (n *Node) listPresentShards(_ context.Context, _ protocol.Peer, attempts []protocol.Attempt) ([]protocol.Attempt, error) {
+func (n *Node) listPresentShards(
+	_ context.Context, _ protocol.Peer, attempts []protocol.Attempt,
+) ([]protocol.Attempt, error) {
 	return slices.DeleteFunc(attempts, func(attempt protocol.Attempt) bool { return !n.disk.Contains(attempt) }), nil
 }
 
 // findHolders returns, for each attempt, the nodes of plan that hold a shard of it.
-func (n *Node) findHolders(ctx context.Context, plan writePlan, layouts []*protocol.Layout) map[protocol.Attempt][]string {
+func (n *Node) findHolders(
+	ctx context.Context, plan writePlan, layouts []*protocol.Layout,
+) map[protocol.Attempt][]string {
 	if len(layouts) == 0 {
 		return nil
 	}
@@ -94,7 +98,9 @@ func (n *Node) findHolders(ctx context.Context, plan writePlan, layouts []*proto
 // moveShards returns the layout of previous under plan, or nil if too few of its shards are durable
 // on the nodes of plan to survive their minority. It also returns nil unless every added node has
 // confirmed its shard: one that holds another from an abandoned move would count as a holder ever after.
-func (n *Node) moveShards(ctx context.Context, plan writePlan, previous *protocol.Layout, holders []string) (*protocol.Layout, error) {
+func (n *Node) moveShards(
+	ctx context.Context, plan writePlan, previous *protocol.Layout, holders []string,
+) (*protocol.Layout, error) {
 	layout := *previous
 	layout.Epoch = plan.epoch
 	layout.Nodes = assignSlots(previous.Nodes, plan.nodes)
@@ -124,7 +130,9 @@ func (n *Node) moveShards(ctx context.Context, plan writePlan, previous *protoco
 }
 
 // writeAddedShards sets the shard digests of layout, and returns the number of shards that it made durable.
-func (n *Node) writeAddedShards(ctx context.Context, previous, layout *protocol.Layout, addedIndexes []int) (writtenCount int, err error) {
+func (n *Node) writeAddedShards(
+	ctx context.Context, previous, layout *protocol.Layout, addedIndexes []int,
+) (writtenCount int, err error) {
 	file, finishTransfer, err := n.assembleInBackground(ctx, previous)
 	if err != nil {
 		return 0, err
@@ -140,7 +148,8 @@ func (n *Node) writeAddedShards(ctx context.Context, previous, layout *protocol.
 		layout.ShardDigests[index] = erasure.ComputeShardDigest(shard)
 	}
 	if !slices.Equal(layout.ShardDigests[:len(previous.Nodes)], previous.ShardDigests) {
-		return 0, fmt.Errorf("the shards of file %s differ when it is coded for %d nodes", layout.FileDigest, len(shards))
+		return 0, fmt.Errorf("the shards of file %s differ when it is coded for %d nodes",
+			layout.FileDigest, len(shards))
 	}
 	for _, index := range addedIndexes {
 		target := n.peers.getPeer(layout.Nodes[index])

@@ -92,7 +92,8 @@ func (s *peerSet) getPeer(name string) *peer {
 	defer s.mutex.Unlock()
 	if s.peers[name] == nil {
 		s.peers[name] = &peer{
-			name: name, client: s.client, members: s.members, lifetime: s.lifetime, streamLock: semaphore.NewWeighted(1),
+			name: name, client: s.client, members: s.members,
+			lifetime: s.lifetime, streamLock: semaphore.NewWeighted(1),
 			pendingBytes: semaphore.NewWeighted(maxPendingBytes), sendWindow: semaphore.NewWeighted(sendWindowBytes),
 		}
 		if name == s.client.Identity.Name {
@@ -109,5 +110,7 @@ func (s *peerSet) listWritable(nodes []protocol.Node) []string {
 
 // listUnwritable is the complement of listWritable.
 func (s *peerSet) listUnwritable(nodes []protocol.Node) []string {
-	return slices.DeleteFunc(protocol.ListNames(nodes), func(name string) bool { return !s.getPeer(name).isUnwritable.Load() })
+	return slices.DeleteFunc(protocol.ListNames(nodes), func(name string) bool {
+		return !s.getPeer(name).isUnwritable.Load()
+	})
 }

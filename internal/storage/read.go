@@ -66,7 +66,8 @@ func (n *Node) sendFile(writer http.ResponseWriter, request *http.Request, calle
 	if file.HasPriority {
 		class = admission.ClassValidator
 	}
-	response, err := n.admission.StartResponse(request.Context(), writer, rpc.GetSocket(request.Context()), class, caller.Name)
+	response, err := n.admission.StartResponse(request.Context(), writer, rpc.GetSocket(request.Context()), class,
+		caller.Name)
 	if err != nil {
 		return err
 	}

@@ -68,7 +68,8 @@ func (n *Node) serveRebuiltShard(writer http.ResponseWriter, request *http.Reque
 	}
 	layout, err := n.catalog.GetLocalLayout(attempt.FileDigest)
 	if err != nil || layout == nil || layout.Attempt != attempt || !slices.Contains(layout.Nodes, caller.Name) {
-		return protocol.NewError(protocol.CodeUnavailable, "this node knows no shard of attempt %s for %s", attempt.AttemptID, caller.Name)
+		return protocol.NewError(protocol.CodeUnavailable, "this node knows no shard of attempt %s for %s",
+			attempt.AttemptID, caller.Name)
 	}
 	return n.computeShard(request.Context(), layout, slices.Index(layout.Nodes, caller.Name), func(shard []byte) error {
 		writer.Header().Set("Content-Type", "application/octet-stream")
@@ -79,7 +80,9 @@ func (n *Node) serveRebuiltShard(writer http.ResponseWriter, request *http.Reque
 }
 
 // computeShard passes useShard a shard that is valid only during the call.
-func (n *Node) computeShard(ctx context.Context, layout *protocol.Layout, shardIndex int, useShard func([]byte) error) error {
+func (n *Node) computeShard(
+	ctx context.Context, layout *protocol.Layout, shardIndex int, useShard func([]byte) error,
+) error {
 	file, finishTransfer, err := n.assembleInBackground(ctx, layout)
 	if err != nil {
 		return err
@@ -96,7 +99,9 @@ func (n *Node) computeShard(ctx context.Context, layout *protocol.Layout, shardI
 
 // assembleInBackground yields to uploads and readers. The caller calls finishTransfer once it has
 // sent what it made of the file.
-func (n *Node) assembleInBackground(ctx context.Context, layout *protocol.Layout) (file storedFile, finishTransfer func(), err error) {
+func (n *Node) assembleInBackground(
+	ctx context.Context, layout *protocol.Layout,
+) (file storedFile, finishTransfer func(), err error) {
 	transfer, err := n.admission.StartBackground(ctx)
 	if err != nil {
 		return file, nil, err

@@ -43,9 +43,10 @@ func (n *Node) reencodeFiles(ctx context.Context) {
 		// later migration gives it a new revision, so no file is examined twice.
 		var compactionError error
 		shouldStop := func() bool { return !n.isSpaceLow() || len(n.members.GetSnapshot().NextStorageNodes) > 0 }
-		compactedRevision, compactionError = n.reencodeRange(ctx, compactedRevision, shouldStop, func(afterRevision, _ uint64) ([]*protocol.Layout, error) {
+		listAll := func(afterRevision, _ uint64) ([]*protocol.Layout, error) {
 			return n.catalog.ListLayouts(afterRevision, reencodePageSize)
-		})
+		}
+		compactedRevision, compactionError = n.reencodeRange(ctx, compactedRevision, shouldStop, listAll)
 		return errors.Join(err, compactionError)
 	})
 }
@@ -67,7 +68,8 @@ func (n *Node) reencodeRange(
 		}
 		afterRevision = layouts[len(layouts)-1].Revision
 		layouts = slices.DeleteFunc(layouts, func(layout *protocol.Layout) bool {
-			isImprovement := layout.Epoch < plan.epoch || (layout.Epoch == plan.epoch && layout.DataShardCount < plan.dataShardCount)
+			isImprovement := layout.Epoch < plan.epoch ||
+				(layout.Epoch == plan.epoch && layout.DataShardCount < plan.dataShardCount)
 			return !isImprovement || !n.isResponsible(layout.FileDigest, plan.getMinReencodingCount())
 		})
 		// An unreadable file must not block the files after it.

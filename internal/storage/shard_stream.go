@@ -138,7 +138,8 @@ func (n *Node) serveShardStream(writer http.ResponseWriter, request *http.Reques
 	context.AfterFunc(ctx, stream.Close)
 	for {
 		var frame protocol.ShardFrame
-		if stream.Receive(&frame, maxShardFrameSize) != nil || frame.Size < 0 || frame.Size > protocol.MaxStreamedShardSize {
+		if stream.Receive(&frame, maxShardFrameSize) != nil || frame.Size < 0 ||
+			frame.Size > protocol.MaxStreamedShardSize {
 			return nil
 		}
 		shard := bufferpool.Get(frame.Size)

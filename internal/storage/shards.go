@@ -52,7 +52,8 @@ func (p *peer) putShard(ctx context.Context, layout *protocol.Layout, shardIndex
 	}
 	ctx, cancel := context.WithTimeout(ctx, shardTimeout)
 	defer cancel()
-	isStreamed := len(shard) <= protocol.MaxStreamedShardSize && p.members.GetSnapshot().HasClusterVersion(protocol.ClusterVersion2)
+	isStreamed := len(shard) <= protocol.MaxStreamedShardSize &&
+		p.members.GetSnapshot().HasClusterVersion(protocol.ClusterVersion2)
 	weight := int64(min(len(shard), sendWindowBytes))
 	if !isStreamed {
 		weight = max(weight, minSendWeight)
@@ -80,7 +81,9 @@ func (p *peer) putShardOnStream(ctx context.Context, attempt protocol.Attempt, s
 	return stream.putShard(ctx, protocol.ShardFrame{Attempt: attempt, Header: shardHeader}, shard)
 }
 
-func (p *peer) putShardByRequest(ctx context.Context, attempt protocol.Attempt, shardHeader string, shard []byte) error {
+func (p *peer) putShardByRequest(
+	ctx context.Context, attempt protocol.Attempt, shardHeader string, shard []byte,
+) error {
 	// The empty Idempotency-Key lets net/http retry on a connection that a restart has closed.
 	header := http.Header{protocol.ShardHeader: {shardHeader}, "Idempotency-Key": nil}
 	response, err := p.sendShardRequest(ctx, http.MethodPut, attempt, header, bytes.NewReader(shard))

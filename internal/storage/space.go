@@ -68,7 +68,9 @@ func (n *Node) getWriteProblem(context.Context, protocol.Peer, protocol.Empty) (
 
 // estimateDaysUntilFull returns nil if the pool has not grown within growthPeriod.
 func (n *Node) estimateDaysUntilFull(space protocol.DiskSpace) (*float64, error) {
-	growth, err := catalog.Read(n.catalog, func(store kv.Reader) (float64, error) { return measureDailyGrowth(store, time.Now()) })
+	growth, err := catalog.Read(n.catalog, func(store kv.Reader) (float64, error) {
+		return measureDailyGrowth(store, time.Now())
+	})
 	bytesPerDay := growth * float64(n.disk.GetStoredBytes())
 	if err != nil || bytesPerDay == 0 {
 		return nil, err

@@ -31,7 +31,8 @@ func (n *Node) describeHealth() protocol.StorageHealth {
 func (n *Node) getStatus(ctx context.Context, caller protocol.Peer, request protocol.Empty) (protocol.StorageStatus, error) {
 	ctx, cancel := context.WithTimeout(ctx, statusTimeout)
 	defer cancel()
-	isCaughtUp := n.catalog.Synchronize(ctx) == nil && n.disk.VerifySegments() == nil && n.checkPresence(ctx) == nil && !n.archive.IsFailing()
+	isCaughtUp := n.catalog.Synchronize(ctx) == nil && n.disk.VerifySegments() == nil && n.checkPresence(ctx) == nil &&
+		!n.archive.IsFailing()
 	// Read first, so that the backlog includes what the counted passes found.
 	scrubPassCount := n.counters.scrubPasses.Load()
 	health, healthError := n.getHealth(ctx, caller, request)

@@ -30,7 +30,9 @@ type shardResult struct {
 // writeAttempt returns a new layout of file once dataShardCount + faultCount nodes have synced
 // their shards. The other writes continue, and a node that misses its shard repairs it.
 // onLate, which may be nil, is called at most once, if the quorum waits for late nodes.
-func (n *Node) writeAttempt(ctx context.Context, plan writePlan, file storedFile, onLate func([]*peer)) (*protocol.Layout, error) {
+func (n *Node) writeAttempt(
+	ctx context.Context, plan writePlan, file storedFile, onLate func([]*peer),
+) (*protocol.Layout, error) {
 	// Readers prefer data shards, so the rotation spreads their load over all nodes.
 	firstIndex := int(file.Digest[0]) * len(plan.nodes) / 256
 	layout := &protocol.Layout{
@@ -73,7 +75,9 @@ func (n *Node) writeAttempt(ctx context.Context, plan writePlan, file storedFile
 
 // sendShards starts one write for each target, and calls recycle if all of them succeed. After a
 // failure, net/http may still be reading the shard.
-func sendShards(ctx context.Context, layout *protocol.Layout, shards [][]byte, targets map[int]*peer, recycle func()) <-chan shardResult {
+func sendShards(
+	ctx context.Context, layout *protocol.Layout, shards [][]byte, targets map[int]*peer, recycle func(),
+) <-chan shardResult {
 	results := make(chan shardResult, len(targets))
 	var successCount atomic.Int32
 	startTime := time.Now()
@@ -111,7 +115,8 @@ func (n *Node) waitForQuorum(
 			}
 		}
 		if attainableCount := durableCount + len(results) + len(awaited); attainableCount < plan.getQuorum() {
-			shortage := fmt.Errorf("%d storage nodes can sync a shard, and the write needs %d", attainableCount, plan.getQuorum())
+			shortage := fmt.Errorf("%d storage nodes can sync a shard, and the write needs %d",
+				attainableCount, plan.getQuorum())
 			return errors.Join(shortage, failures)
 		}
 		select {

@@ -48,7 +48,10 @@ type Nodes struct {
 
 // NewNodes returns a client that knows no storage node until SetAddresses is called.
 func NewNodes(client *rpc.Client) *Nodes {
-	nodes := &Nodes{client: client, clientKey: digest.Sum([]byte(rand.Text())), demotedUntil: map[string]time.Time{}, latencyWindows: map[string]*latencyWindow{}}
+	nodes := &Nodes{
+		client: client, clientKey: digest.Sum([]byte(rand.Text())),
+		demotedUntil: map[string]time.Time{}, latencyWindows: map[string]*latencyWindow{},
+	}
 	nodes.uploadStarts.minDelay = minUploadStartDelay
 	nodes.calls.minDelay = minReadDelay
 	nodes.downloadStarts.minDelay = minReadDelay

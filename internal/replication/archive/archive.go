@@ -48,7 +48,9 @@ type Archive struct {
 // New returns the archive in directory, which it owns. The caller must then call Run.
 func New(directory string, client *rpc.Client, getCatalogPosition func() (protocol.CatalogPosition, error)) *Archive {
 	path := filepath.Join(directory, "ledger")
-	return &Archive{client: client, getCatalogPosition: getCatalogPosition, file: file{path: path, reserve: reservedSpace}}
+	return &Archive{
+		client: client, getCatalogPosition: getCatalogPosition, file: file{path: path, reserve: reservedSpace},
+	}
 }
 
 // IsFailing reports that the last attempt to read or write the file failed.
@@ -106,7 +108,8 @@ func (a *Archive) copyChanges(ctx context.Context) (time.Duration, error) {
 	startTime := time.Now()
 	err = a.client.ReadStream(ctx, response.Address, protocol.ArchiveSnapshotRoute, a.file.replace)
 	if err != nil {
-		a.nextSnapshotTime = time.Now().Add(min(maxSnapshotBackoff, retryInterval+snapshotBackoffFactor*time.Since(startTime)))
+		backoff := min(maxSnapshotBackoff, retryInterval+snapshotBackoffFactor*time.Since(startTime))
+		a.nextSnapshotTime = time.Now().Add(backoff)
 	}
 	a.snapshotError = err
 	return pollInterval, err
@@ -129,7 +132,9 @@ func (a *Archive) getExtent() (*extent, error) {
 	return nil, protocol.NewError(protocol.CodeUnavailable, "the ledger archive is still being verified")
 }
 
-func (a *Archive) getPosition(ctx context.Context, _ protocol.Peer, _ protocol.Empty) (protocol.ArchivePosition, error) {
+func (a *Archive) getPosition(
+	ctx context.Context, _ protocol.Peer, _ protocol.Empty,
+) (protocol.ArchivePosition, error) {
 	ctx, cancel := context.WithTimeout(ctx, time.Second)
 	defer cancel()
 	current, err := rpc.RetryTransient(ctx, func(context.Context) (*extent, error) { return a.getExtent() })

@@ -125,7 +125,8 @@ func (w *reserveWriter) Write(data []byte) (int, error) {
 			return 0, err
 		}
 		if usage.AvailBytes < w.reserve {
-			return 0, fmt.Errorf("a snapshot of the ledger leaves %s under %d MiB free; enlarge the disk", w.directory, w.reserve>>20)
+			return 0, fmt.Errorf("a snapshot of the ledger leaves %s under %d MiB free; enlarge the disk",
+				w.directory, w.reserve>>20)
 		}
 	}
 	return w.output.Write(data)
@@ -135,7 +136,8 @@ func (w *reserveWriter) Write(data []byte) (int, error) {
 func (f *file) replace(snapshot io.Reader) error {
 	var scanned extent
 	err := durable.WriteStream(f.path, func(output io.Writer) (err error) {
-		scanned, err = scanFrames(io.TeeReader(snapshot, &reserveWriter{output: output, directory: filepath.Dir(f.path), reserve: f.reserve}))
+		writer := &reserveWriter{output: output, directory: filepath.Dir(f.path), reserve: f.reserve}
+		scanned, err = scanFrames(io.TeeReader(snapshot, writer))
 		if err == nil && scanned.end.IsZero() {
 			return errDamaged
 		}

@@ -25,8 +25,9 @@ func (n *Node) DeclareLost(names []string) error {
 	}
 	for _, name := range names {
 		if !slices.Contains(n.missingVoters, name) || n.poll.replies[name] != nil {
-			return protocol.NewError(protocol.CodeConflict, "%.80q is not among the coordinators that do not answer %s, "+
-				"which are %v", name, n.config.Self.Name, n.missingVoters)
+			return protocol.NewError(protocol.CodeConflict,
+				"%.80q is not among the coordinators that do not answer %s, which are %v",
+				name, n.config.Self.Name, n.missingVoters)
 		}
 	}
 	summary := n.poll.summarizeReplies(n.removed, slices.Concat(n.lost, names))
@@ -36,7 +37,8 @@ func (n *Node) DeclareLost(names []string) error {
 	}
 	for _, name := range n.missingVoters {
 		if !slices.Contains(names, name) && !n.isLost(name) {
-			return protocol.NewError(protocol.CodeConflict, "%s does not answer either; start it, or declare it lost too", name)
+			return protocol.NewError(protocol.CodeConflict,
+				"%s does not answer either; start it, or declare it lost too", name)
 		}
 	}
 	if n.recordLost(names) {

@@ -112,7 +112,8 @@ func (n *Node) tickPoll() {
 		if n.isMajorityLost {
 			n.config.Logger.Error("a majority of the coordinators lost their data; see `cirrus alliance restore --help`")
 		} else {
-			n.config.Logger.Warn("recovery needs a leader, or a reply from every coordinator", "missing", n.missingVoters)
+			n.config.Logger.Warn("recovery needs a leader, or a reply from every coordinator",
+				"missing", n.missingVoters)
 		}
 		n.startPoll()
 	case n.poll.elapsedTicks%pollRetryTicks == 0:

@@ -103,7 +103,9 @@ func (r PublishRequest) MatchesRelease(release protocol.Release) bool {
 
 // uploadBatch keeps its share of memoryLimit while the exchange is overloaded, so that the excess
 // is refused before it is sampled.
-func (p *publisher) uploadBatch(ctx context.Context, manifest protocol.Manifest, upload batch.Upload) (protocol.Release, error) {
+func (p *publisher) uploadBatch(
+	ctx context.Context, manifest protocol.Manifest, upload batch.Upload,
+) (protocol.Release, error) {
 	for {
 		release, err := p.exchange.UploadBatch(ctx, manifest, upload)
 		retryAfter, isRetryable := rpc.GetOverloadDelay(err)

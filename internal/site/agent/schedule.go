@@ -48,13 +48,16 @@ func (p *publisher) runSchedule(ctx context.Context, schedule Schedule) {
 		}
 		if p.generators.getActiveID(schedule.Table).IsZero() {
 			warning.Do(func() {
-				slog.Warn("scheduled releases wait for a charged generator; see 'cirrus site status'", "table", schedule.Table)
+				slog.Warn("scheduled releases wait for a charged generator; see 'cirrus site status'",
+					"table", schedule.Table)
 			})
 		}
 	}
 	for {
 		periodStart := time.Now().Truncate(schedule.Interval)
-		request := PublishRequest{Table: schedule.Table, ReleaseID: schedule.getReleaseID(periodStart), isScheduled: true}
+		request := PublishRequest{
+			Table: schedule.Table, ReleaseID: schedule.getReleaseID(periodStart), isScheduled: true,
+		}
 		release, err := p.publishBatch(ctx, request, false)
 		delay := time.Until(periodStart.Add(schedule.Interval))
 		if err == nil {

@@ -20,7 +20,8 @@ func (s *Status) checkStorageNodes(ctx context.Context, client *rpc.Client, node
 	var probes sync.WaitGroup
 	for index, node := range nodes {
 		probes.Go(func() {
-			problems[index], callErrors[index] = rpc.Call(ctx, client, node.Address, protocol.GetWriteProblem, protocol.Empty{})
+			problems[index], callErrors[index] = rpc.Call(ctx, client, node.Address, protocol.GetWriteProblem,
+				protocol.Empty{})
 		})
 	}
 	probes.Wait()
@@ -34,17 +35,21 @@ func (s *Status) checkStorageNodes(ctx context.Context, client *rpc.Client, node
 	}
 	switch {
 	case len(answers) == 0:
-		s.addFinding(LevelFailure, "storage nodes", "none answers (%v); allow outbound TCP to %v", callErrors[0], unreachable)
+		s.addFinding(LevelFailure, "storage nodes", "none answers (%v); allow outbound TCP to %v",
+			callErrors[0], unreachable)
 	case !slices.Contains(answers, ""):
 		s.addFinding(LevelFailure, "storage nodes", "%s", answers[0])
 	case len(unreachable) > 0:
-		s.addFinding(LevelWarning, "storage nodes", "%v do not answer; check the firewall, or tell the operator", unreachable)
+		s.addFinding(LevelWarning, "storage nodes", "%v do not answer; check the firewall, or tell the operator",
+			unreachable)
 	default:
 		s.addFinding(LevelOK, "storage nodes", "all %d answer", len(nodes))
 	}
 }
 
-func (s *Status) checkTables(ctx context.Context, client *rpc.Client, site *state.Site, directory *protocol.Directory, account protocol.Account) {
+func (s *Status) checkTables(
+	ctx context.Context, client *rpc.Client, site *state.Site, directory *protocol.Directory, account protocol.Account,
+) {
 	callContext, cancel := context.WithTimeout(ctx, statusCallTimeout)
 	defer cancel()
 	problems, err := rpc.CallLeader(callContext, client, protocol.GetPublishingProblems, protocol.Empty{})
@@ -89,12 +94,15 @@ func (s *Status) checkTable(site *state.Site, table string, account protocol.Acc
 	}
 	newest := generators[len(generators)-1]
 	usable := slices.DeleteFunc(generators, func(generator state.ArtifactInfo) bool {
-		isCharged := slices.ContainsFunc(account.Charges, func(charge protocol.Charge) bool { return charge.ArtifactID == generator.ID })
+		isCharged := slices.ContainsFunc(account.Charges, func(charge protocol.Charge) bool {
+			return charge.ArtifactID == generator.ID
+		})
 		return !isCharged && account.Spent.Add(generator.Cost).Exceeds(account.Cap.Min(localCap))
 	})
 	if len(usable) == 0 {
-		s.addFinding(LevelFailure, subject, "no generator fits under the caps (%v); ask the operator to raise the exchange's, "+
-			"or raise the local one with 'cirrus site configure'", account.Cap.Min(localCap))
+		s.addFinding(LevelFailure, subject,
+			"no generator fits under the caps (%v); ask the operator to raise the exchange's, "+
+				"or raise the local one with 'cirrus site configure'", account.Cap.Min(localCap))
 		return
 	}
 	active := usable[len(usable)-1]

@@ -106,7 +106,9 @@ func (c *Client) ConfirmCharges(ctx context.Context, restoreID int64) error {
 
 // UploadBatch signs and uploads rows, and returns the acknowledgement. The caller sets the
 // manifest's ReleaseID, GeneratorID and IsCalibration.
-func (c *Client) UploadBatch(ctx context.Context, manifest protocol.Manifest, upload batch.Upload) (protocol.Release, error) {
+func (c *Client) UploadBatch(
+	ctx context.Context, manifest protocol.Manifest, upload batch.Upload,
+) (protocol.Release, error) {
 	if _, err := c.GetDirectory(ctx); err != nil {
 		return protocol.Release{}, err
 	}

@@ -58,7 +58,8 @@ func (c *Controller) Admit(ctx context.Context, site string, size int64) (*Uploa
 	}
 	if c.usages[site]+upload.size > limit {
 		retryAfter := minRetryAfter + rand.N(3*minRetryAfter)
-		return nil, protocol.NewOverloadError(retryAfter, "this storage node has no capacity for another upload of %s", site)
+		return nil, protocol.NewOverloadError(retryAfter, "this storage node has no capacity for another upload of %s",
+			site)
 	}
 	c.totalUsage += upload.size
 	c.usages[site] += upload.size

@@ -18,7 +18,9 @@ type Response struct {
 
 // StartResponse waits until a download of class may start. Meanwhile it sends interim responses,
 // without which the client would take the wait for a stall and ask another node.
-func (c *Controller) StartResponse(ctx context.Context, writer http.ResponseWriter, socket Socket, class Class, member string) (Response, error) {
+func (c *Controller) StartResponse(
+	ctx context.Context, writer http.ResponseWriter, socket Socket, class Class, member string,
+) (Response, error) {
 	weight := max(1, int(unitWeight*shortRoundTrip/max(shortRoundTrip, socket.GetState().MinRoundTrip)))
 	transfer := c.addTransfer(&Transfer{class: class, member: member, weight: weight, socket: socket})
 	return Response{writer, transfer}, transfer.waitForStart(ctx, func() { writer.WriteHeader(http.StatusContinue) })

@@ -144,7 +144,8 @@ func readCurrent[Result any](ctx context.Context, c *Catalog, query func(kv.Read
 
 func indexEntry(store kv.ReadWriter, entry *protocol.Entry) {
 	if !entry.FileDigest.IsZero() {
-		store.Set(append([]byte(filePrefix), entry.FileDigest[:]...), binary.BigEndian.AppendUint64(nil, uint64(entry.Index)))
+		store.Set(append([]byte(filePrefix), entry.FileDigest[:]...),
+			binary.BigEndian.AppendUint64(nil, uint64(entry.Index)))
 	}
 }
 
