@@ -62,11 +62,8 @@ func (c *Client) SaveState() {
 	stored, _ := os.ReadFile(c.getStatePath())
 	var storedState savedState
 	if json.Unmarshal(stored, &storedState) == nil {
-		if tree, err := poollog.OpenCheckpoint(
-			storedState.Checkpoint,
-			c.rpc.Identity.PoolVerifier,
-		); err == nil &&
-			tree.N > trusted.N {
+		tree, err := poollog.OpenCheckpoint(storedState.Checkpoint, c.rpc.Identity.PoolVerifier)
+		if err == nil && tree.N > trusted.N {
 			state.Checkpoint = storedState.Checkpoint
 		}
 	}

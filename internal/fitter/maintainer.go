@@ -59,15 +59,8 @@ func (m *maintainer) refitIfDue(ctx context.Context, p *plan) {
 	err := m.publishModel(ctx, selected)
 	if err == nil {
 		m.schedule.recordFit(selected, start, time.Now())
-		slog.Info(
-			"consensus model registered",
-			"table",
-			m.table,
-			"publisher_count",
-			len(p.publishers),
-			"duration",
-			time.Since(start),
-		)
+		slog.Info("consensus model registered",
+			"table", m.table, "publisher_count", len(p.publishers), "duration", time.Since(start))
 	} else if protocol.GetCode(err) == protocol.CodeConflict {
 		slog.Info("the consensus fit is obsolete and will be repeated", "table", m.table, "reason", err)
 	} else if ctx.Err() == nil {

@@ -28,14 +28,14 @@ func (n *Node) describeHealth() protocol.StorageHealth {
 	return health
 }
 
-func (n *Node) getStatus(ctx context.Context, caller protocol.Peer, request protocol.Empty) (protocol.StorageStatus, error) {
+func (n *Node) getStatus(ctx context.Context, _ protocol.Peer, _ protocol.Empty) (protocol.StorageStatus, error) {
 	ctx, cancel := context.WithTimeout(ctx, statusTimeout)
 	defer cancel()
 	isCaughtUp := n.catalog.Synchronize(ctx) == nil && n.disk.VerifySegments() == nil && n.checkPresence(ctx) == nil &&
 		!n.archive.IsFailing()
 	// Read first, so that the backlog includes what the counted passes found.
 	scrubPassCount := n.counters.scrubPasses.Load()
-	health, healthError := n.getHealth(ctx, caller, request)
+	health := n.describeHealth()
 	position, positionError := n.catalog.GetPosition()
 	totals, totalsError := n.catalog.GetTotals()
 	daysUntilFull, growthError := n.estimateDaysUntilFull(health.Disk)
@@ -53,5 +53,5 @@ func (n *Node) getStatus(ctx context.Context, caller protocol.Peer, request prot
 		RefusedUploadCount:  n.counters.refusedUploads.Load(),
 	}
 	status.IsFullyRedundant = isCaughtUp && status.MissingShardCount == 0 && status.OutdatedLayoutCount == 0
-	return status, cmp.Or(healthError, positionError, totalsError, growthError)
+	return status, cmp.Or(positionError, totalsError, growthError)
 }

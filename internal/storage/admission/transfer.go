@@ -42,7 +42,8 @@ func (t *Transfer) Finish() {
 func (t *Transfer) recordProgress() {
 	t.controller.mutex.Lock()
 	defer t.controller.mutex.Unlock()
-	t.isSending, t.progressTime = true, time.Now()
+	t.isSending = true
+	t.progressTime = time.Now()
 }
 
 func (t *Transfer) waitForStart(ctx context.Context, reportProgress func()) error {

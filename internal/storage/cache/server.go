@@ -134,14 +134,8 @@ func forwardImmutable[Request comparable, Response any](
 	router *rpc.Router,
 	endpoint protocol.Endpoint[Request, Response],
 ) {
-	responses, forward := expirable.NewLRU[Request, Response](
-		maxResponseCount,
-		nil,
-		noExpiry,
-	), newForwarder(
-		s,
-		endpoint,
-	)
+	responses := expirable.NewLRU[Request, Response](maxResponseCount, nil, noExpiry)
+	forward := newForwarder(s, endpoint)
 	rpc.Handle(router, endpoint, func(ctx context.Context, caller protocol.Peer, request Request) (Response, error) {
 		if response, isCached := responses.Get(request); isCached {
 			return response, nil
