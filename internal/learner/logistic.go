@@ -33,12 +33,8 @@ func trainLogistic(tableSchema *schema.Schema, sets []Examples, seed uint64) *lo
 			addresses = append(addresses, rowAddress{uint32(index), row})
 		}
 	}
-	rand.New(
-		rand.NewPCG(seed, 0),
-	).Shuffle(
-		len(addresses),
-		func(a, b int) { addresses[a], addresses[b] = addresses[b], addresses[a] },
-	)
+	random := rand.New(rand.NewPCG(seed, 0))
+	random.Shuffle(len(addresses), func(a, b int) { addresses[a], addresses[b] = addresses[b], addresses[a] })
 	representative := gatherRows(sets, addresses[:min(len(addresses), interceptRowCount)])
 	basis := labelmodel.NewBasis(tableSchema, labelmodel.CountShares(tableSchema, representative), categorySD)
 
