@@ -59,7 +59,8 @@ class Exchange:
     def run_as_operator(self, *arguments: str) -> str:
         command = [str(self.cirrus), "alliance", *arguments]
         command += ["--profile", str(self.directory / "operator")]
-        return subprocess.run(command, capture_output=True, text=True).stdout
+        result = subprocess.run(command, check=False, capture_output=True, text=True)
+        return result.stdout
 
     def wait_until_redundant(self) -> list[dict[str, int]]:
         """Return the status of each storage node, once all are fully redundant."""
