@@ -38,7 +38,8 @@ func init() {
 		Short: "Write one table of a version as Parquet files",
 		Long: "Write one table of a version as Parquet files, one for each batch.\n" +
 			"The default is the consensus view, which is the one to train on.\n" +
-			"Published files that are already there are kept.",
+			"A file that is already there is kept if it has the digest that the log lists.\n" +
+			"Consensus files and compact scans never do, and are written again.",
 		Example: "  cirrus pool pull --profile reader --table labs --output labs",
 	}
 	selection := addSelectionFlags(command)
