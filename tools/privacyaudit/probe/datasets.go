@@ -86,6 +86,17 @@ func buildZeroCells(data *dataset.Dataset, column int) []byte {
 	return make([]byte, plantedRowCount*data.Schema.Columns[column].CellSize())
 }
 
+// swapLabel returns the features of buildCells with the label of other. A label model cannot fit both
+// labels, so one of the two patients has a large gradient.
+func swapLabel(buildCells, other cellSource) cellSource {
+	return func(data *dataset.Dataset, column int) []byte {
+		if column == data.Schema.LabelIndex() {
+			return other(data, column)
+		}
+		return buildCells(data, column)
+	}
+}
+
 // buildTypicalCells copies rows of every class, which tests parallel composition.
 func buildTypicalCells(data *dataset.Dataset, column int) []byte {
 	return data.Columns[column][:plantedRowCount*data.Schema.Columns[column].CellSize()]

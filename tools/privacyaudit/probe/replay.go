@@ -59,6 +59,14 @@ func (t target) listReplaySettings() []replaySetting {
 	return settings
 }
 
+func (t target) listPlantedPatients() []cellSource {
+	patients := []cellSource{buildOutlierCells, buildZeroCells, buildTypicalCells}
+	if t.isLabelModel || (t.isGenerator && t.schema.Kind == schema.KindTable) {
+		return append(patients, swapLabel(buildOutlierCells, buildZeroCells), swapLabel(buildZeroCells, buildOutlierCells))
+	}
+	return patients
+}
+
 // auditByReplay checks the premises of the privacy proof on real fits. Given equal outputs so far,
 // a fit on a neighboring dataset must make the same release, with an input within the declared
 // sensitivity, and must end with the same bytes: any other difference has bypassed the noise.
@@ -71,7 +79,7 @@ func auditByReplay(t target) (result replayResult) {
 		dp.Intercept = r.recordRelease
 		expected := t.fitArtifact(data, newAccountant(setting.epsilon)).Marshal()
 		dp.Intercept = r.replayRelease
-		for _, buildCells := range []cellSource{buildOutlierCells, buildZeroCells, buildTypicalCells} {
+		for _, buildCells := range t.listPlantedPatients() {
 			r.replayedCount, r.rho = 0, 0
 			accountant := newAccountant(setting.epsilon)
 			actual := t.fitArtifact(plantPatient(data, buildCells), accountant).Marshal()
