@@ -10,6 +10,7 @@ experiments that preceded this code. Add a line here for each new entry.
 |---|---|---|
 | [privacy-audit](privacy-audit.md) | Checking declared sensitivities by accountant, replay and attack | |
 | [privacy-review](privacy-review.md) | Each sensitivity derived again, and the unsafe defaults found | |
+| [privacy-review-label-model](privacy-review-label-model.md) | Sensitivities of the label model and correlations, and five faults in reading and checking input | |
 | [patient-split](patient-split.md) | Dividing patients between generator and reference; the site's ledger | |
 | [two-budget-ledgers](two-budget-ledgers.md) | Reconciling the site's charges with the exchange's | |
 | [site-charge-races](site-charge-races.md) | Two copies of a site, corrupt receipts, and the schedule's generator | |
