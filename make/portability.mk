@@ -23,5 +23,11 @@ check-generated:
 test-portable:
 	go test -tags purego $(KERNEL_PACKAGES) ./test/compatibility
 
+# Each test of package storage runs a whole cluster in the process, at a tenth of its speed here.
 test-race:
-	CGO_ENABLED=1 go test -race -timeout 30m $(CONCURRENT_PACKAGES)
+	CGO_ENABLED=1 go test -race -p 2 -parallel 4 -timeout 30m $(CONCURRENT_PACKAGES)
+
+# Those clusters would time out if they shared the processors with the start of every other suite.
+ifneq ($(filter test,$(MAKECMDGOALS)),)
+test-race: | lint check-platforms test-portable
+endif

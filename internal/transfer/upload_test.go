@@ -6,6 +6,7 @@ import (
 	"io"
 	"net/http"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -51,8 +52,9 @@ func TestRefusalAfterALostAcknowledgementLeavesTheOutcomeUnknown(t *testing.T) {
 }
 
 // startStallingNodes returns a client of five nodes. The first two in the order of the test's upload
-// never answer, after they have read readSize bytes of the body.
-func startStallingNodes(t *testing.T, readSize int64) (nodes *Nodes, order []string, bodyCount *atomic.Int64) {
+// never answer, after they have read readSize bytes of the body. stalledNodes holds the addresses
+// of those that have come that far.
+func startStallingNodes(t *testing.T, readSize int64) (nodes *Nodes, stalledNodes *sync.Map, bodyCount *atomic.Int64) {
 	alliance := rpctest.StartAlliance(t, 5)
 	nodes = NewNodes(alliance.Operator)
 	var addresses []string
@@ -60,13 +62,16 @@ func startStallingNodes(t *testing.T, readSize int64) (nodes *Nodes, order []str
 		addresses = append(addresses, server.Address)
 	}
 	nodes.SetAddresses(addresses)
-	order = nodes.rankAddresses(routing{key: computeReleaseKey("", "")})
+	stalledNodes = new(sync.Map)
+	order := nodes.rankAddresses(routing{key: computeReleaseKey("", "")})
 	route := protocol.Route{Path: protocol.UploadRoute.Path, Roles: []protocol.Role{protocol.RoleOperator}}
 	bodyCount = new(atomic.Int64)
 	for _, server := range alliance.StorageNodes {
 		server.Router.HandleRoute(http.MethodPost, route, func(writer http.ResponseWriter, request *http.Request, _ protocol.Peer) error {
 			if slices.Index(order, server.Address) < 2 {
-				_, _ = io.CopyN(io.Discard, request.Body, readSize)
+				if _, err := io.CopyN(io.Discard, request.Body, readSize); err == nil {
+					stalledNodes.Store(server.Address, nil)
+				}
 				<-t.Context().Done()
 				return nil
 			}
@@ -78,7 +83,7 @@ func startStallingNodes(t *testing.T, readSize int64) (nodes *Nodes, order []str
 			return nil
 		})
 	}
-	return nodes, order, bodyCount
+	return nodes, stalledNodes, bodyCount
 }
 
 func TestUploadDoesNotWaitForNodesThatAreCutOff(t *testing.T) {
@@ -86,7 +91,7 @@ func TestUploadDoesNotWaitForNodesThatAreCutOff(t *testing.T) {
 	for name, readSize := range map[string]int{"before the body": 0, "during the body": 1, "after the body": len(content)} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			nodes, order, bodyCount := startStallingNodes(t, int64(readSize))
+			nodes, stalledNodes, bodyCount := startStallingNodes(t, int64(readSize))
 			// Without a hedge, an attempt that has begun to send would outlast this timeout.
 			ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 			defer cancel()
@@ -94,7 +99,11 @@ func TestUploadDoesNotWaitForNodesThatAreCutOff(t *testing.T) {
 			require.NoError(t, err)
 			require.EqualValues(t, 1, release.Sequence)
 			require.Positive(t, bodyCount.Load())
-			require.Contains(t, nodes.demotedUntil, order[1])
+			// On a slow machine, the first node may cancel the hedge to the second before that stalls.
+			require.NotEmpty(t, nodes.demotedUntil)
+			for address := range stalledNodes.Range {
+				require.Contains(t, nodes.demotedUntil, address)
+			}
 		})
 	}
 }
