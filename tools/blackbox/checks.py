@@ -12,6 +12,7 @@ from .merkle import PAGE_SIZE
 from .notes import parse_checkpoint, verify_note
 
 MIN_SCORE_COUNT = 5
+PUBLISHERS_PER_COLLUDER = 5
 DEFAULT_DELTA = 1e-9
 # The first fit of `site train` pays for the input check with this much more noise.
 INPUT_CHECK_NOISE_FACTOR = 1.006
@@ -389,6 +390,26 @@ def check_scan_views(history: History) -> Iterator[str]:
             yield f"the view of model {event['model_index']} contains published pixels"
 
 
+def check_served_models(history: History) -> Iterator[str]:
+    """Entries without a format are those of an earlier release, which withdrew nothing."""
+    sources_by_table: dict[str, list[Json]] = {}
+    recalled = set()
+    for entry in history.entries:
+        if entry["kind"] == "recall":
+            recalled.add(get_release_key(entry))
+        if entry["kind"] == "model":
+            sources = [history.entries[i] for i in entry.get("source_indexes", [])]
+            sources_by_table[entry["table"]] = sources
+            publisher_count = len({source["site"] for source in sources})
+            min_count = PUBLISHERS_PER_COLLUDER * entry["colluder_count"]
+            if "format" in entry and 0 < publisher_count < min_count:
+                yield f"model {entry['index']} has only {publisher_count} publishers"
+        if entry["kind"] != "batch" and "format" in entry:
+            for table, sources in sources_by_table.items():
+                if recalled & set(map(get_release_key, sources)):
+                    yield f"version {entry['index'] + 1} serves a {table} model of a recalled batch"
+
+
 def check_revocation(history: History) -> Iterator[str]:
     """The leader refuses a revoked key at once, and other nodes when the change reaches them."""
     for revocation in history.events["revocation"]:
@@ -472,6 +493,7 @@ CHECKS: dict[str, Callable[[History], Iterator[str]]] = {
     "P7 validator outage": check_validator_outage,
     "screening": check_screening,
     "scan views": check_scan_views,
+    "served models": check_served_models,
     "revocation": check_revocation,
     "overload": check_overload,
     "upgrade": check_upgrade,

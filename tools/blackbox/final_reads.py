@@ -19,7 +19,7 @@ from .notes import parse_checkpoint
 from .parquet import Pages, read_pages
 from .processes import Binary
 from .publishers import look_up_release
-from .readers import download_file, download_page, download_view
+from .readers import READER, download_file, download_page, download_view, record_view
 
 TIMEOUT_S = 90
 
@@ -95,6 +95,27 @@ def download_latest_views(alliance: Alliance) -> None:
                 fragment_count=len(fragments),
                 copied_count=sum(fragment in view for fragment in fragments),
             )
+
+
+def render_views(alliance: Alliance) -> None:
+    """Record what the product's client renders, for comparison with the nodes' views."""
+    entries = download_entries(alliance)
+    models = {entry["table"]: entry for entry in entries if "source_indexes" in entry}
+    for table, model in models.items():
+        output_directory = alliance.directory / f"rendered-{table}"
+        pull_view = partial(
+            alliance.binary.run_command,
+            "pool pull",
+            profile=alliance.reader,
+            table=table,
+            version=model["index"] + 1,
+            max_batches=4,
+            output=output_directory,
+        )
+        retry_call(pull_view)
+        for path in output_directory.rglob("*.parquet"):
+            batch = entries[int(path.name[:10])]
+            record_view(alliance.recorder, READER, model, batch, path.read_bytes())
 
 
 def download_earlier_views(alliance: Alliance) -> None:

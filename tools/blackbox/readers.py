@@ -17,6 +17,9 @@ from .merkle import PAGE_SIZE, Tree
 from .notes import parse_checkpoint
 from .parquet import read_pages
 
+# Stands for the node of a view that `pool pull` rendered.
+READER = "reader"
+
 
 @dataclass
 class ReaderGroup:
@@ -49,25 +52,40 @@ def download_file(
     )
 
 
+def get_view_path(model: Json, batch: Json) -> str:
+    return f"/v1/views/{model['file_digest']}/{batch['file_digest']}"
+
+
 def download_view(
     client: Client, recorder: Recorder, node: str, model: Json, batch: Json
 ) -> bytes:
-    path = f"/v1/views/{model['file_digest']}/{batch['file_digest']}"
-    body, headers = client.send_request(node, path)
+    body, headers = client.send_request(node, get_view_path(model, batch))
+    record_view(recorder, node, model, batch, body, str(headers["Cirrus-Digest"]))
+    return body
+
+
+def record_view(
+    recorder: Recorder,
+    node: str,
+    model: Json,
+    batch: Json,
+    body: bytes,
+    declared_digest: str = "",
+) -> None:
+    actual_digest = hashlib.sha256(body).hexdigest()
     pages = read_pages(body)
     recorder.record_event(
         "view",
         node=node,
-        path=path,
+        path=get_view_path(model, batch),
         table=batch["table"],
         model_index=model["index"],
         batch_index=batch["index"],
-        digest=headers["Cirrus-Digest"],
-        actual_digest=hashlib.sha256(body).hexdigest(),
+        digest=declared_digest or actual_digest,
+        actual_digest=actual_digest,
         pages_digest=pages.digest,
         is_earlier_layout=pages.is_earlier_layout,
     )
-    return body
 
 
 def record_read_error(

@@ -7,6 +7,7 @@ from .egress import SCORE_FRAME_CALL
 from .faults import NODE_ACTIONS, SITE_ACTIONS
 from .history import History, Json
 from .maintenance import LINK_KINDS, PROCEDURES
+from .readers import READER
 
 REQUIRED_EVIDENCE = [
     *(
@@ -35,6 +36,8 @@ REQUIRED_EVIDENCE = [
     "scores.of_file",
     "views.labs",
     "views.scans",
+    "views.rendered_by_reader",
+    "entries.withdrawal",
     "scan_views.drawn",
     "old_key.before.answered",
     "old_key.propagated.forbidden",
@@ -115,6 +118,12 @@ def count_evidence(history: History) -> Counter[str]:
     )
     counts.update(f"entries.{entry['kind']}" for entry in history.entries)
     counts.update(f"views.{event['table']}" for event in history.events["view"])
+    counts["views.rendered_by_reader"] = sum(
+        event["node"] == READER for event in history.events["view"]
+    )
+    counts["entries.withdrawal"] = sum(
+        entry["kind"] == "model" and "reason" in entry for entry in history.entries
+    )
     for event in history.events["scan_view"]:
         origin = "copied" if event["copied_count"] else "drawn"
         counts[f"scan_views.{origin}"] += event["fragment_count"] > 0

@@ -103,12 +103,25 @@ def back_up_nodes(alliance: Alliance) -> None:
     publishers.publish_until_decided(alliance, "labs", "after-backup")
 
 
+def recall_model_source(alliance: Alliance, delay_s: float) -> None:
+    """Recall the busiest site's newest batch in the lab model, which must withdraw the view."""
+    time.sleep(delay_s)
+    entries = final_reads.download_entries(alliance)
+    models = [e for e in entries if "source_indexes" in e and e["table"] == "labs"]
+    sources = [entries[index] for index in models[-1]["source_indexes"]]
+    for source in reversed(sources):
+        if source["site"] == alliance.sites[0].name:
+            publishers.recall_release(alliance, source["release_id"], 0)
+            return
+
+
 def plan_faults(alliance: Alliance, duration_s: float) -> list[Callable[[], None]]:
     """Return the faults and administrative changes of the next duration_s."""
     deadline = time.monotonic() + duration_s
     operations: list[Callable[[], None]] = [
         partial(replace_key, alliance, duration_s / 4, deadline),
         partial(publishers.recall_release, alliance, "first-labs", duration_s / 2),
+        partial(recall_model_source, alliance, duration_s * 3 / 4),
         partial(FaultInjector(alliance, "site").fail_sites, deadline),
     ]
     operations += [
@@ -230,6 +243,7 @@ def read_final_state(alliance: Alliance) -> None:
         final_reads.pull_version(
             alliance, Binary(alliance.previous_binary_path), version
         )
+    final_reads.render_views(alliance)
     final_reads.download_earlier_views(alliance)
     final_reads.download_latest_views(alliance)
     final_reads.export_audit_trail(alliance)

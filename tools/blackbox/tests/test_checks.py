@@ -16,6 +16,10 @@ from .example_history import (
 
 FAILING_SCORES = [{"validator": name, "statistics": [2]} for name in VALIDATORS[1:6]]
 TRAIL = build_trail()
+MODEL_LEAF = build_leaf(
+    2, "", kind="model", source_indexes=[0], colluder_count=1, format=2
+)
+RECALL_LEAF = build_leaf(3, "a", kind="recall", format=2)
 UPLOAD = build_events()["egress"]["requests"][0]
 
 # For each check: the path of a field, its new value, and part of the expected message.
@@ -124,6 +128,10 @@ MUTATIONS = {
     "audit trail": [
         ("audit.status", 1, "audit verify failed"),
         ("early_audit.trail.1", {}, "not a prefix"),
+    ],
+    "served models": [
+        ("log.leaves", [*LEAVES, MODEL_LEAF], "only 1 publishers"),
+        ("log.leaves", [*LEAVES, MODEL_LEAF, RECALL_LEAF], "recalled batch"),
     ],
     "broken links": [
         (
