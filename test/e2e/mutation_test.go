@@ -25,7 +25,7 @@ type mutation struct {
 
 var mutations = []mutation{
 	{checker.PromiseDurability, "write quorum without the tolerated faults", "storage/write.go",
-		"plan.faultCount = min(", "plan.faultCount = min(0, "},
+		"plan.faultCount = erasure.", "plan.faultCount = 0 * erasure."},
 	{checker.PromiseDurability, "repair that writes nothing", "storage/repair.go",
 		"if !isReplaced && ", "if isReplaced && "},
 	{checker.PromiseBudget, "cap checked without the new cost", "ledger/accounts.go",
@@ -65,6 +65,12 @@ func buildMutant(t *testing.T, bug mutation) string {
 	overlayPath, executable := overlaytest.WriteOverlay(t, sources), filepath.Join(t.TempDir(), "cirrus")
 	require.NoError(t, runGoBuild("-overlay", overlayPath, "-o", executable, "./cmd/cirrus"))
 	return executable
+}
+
+func TestEveryMutationMatchesTheSource(t *testing.T) {
+	for _, bug := range mutations {
+		overlaytest.EditSource(t, filepath.Join(repositoryRoot, "internal", bug.path), bug.original, bug.replacement)
+	}
 }
 
 func TestCheckerReportsPlantedBugs(t *testing.T) {
