@@ -66,10 +66,9 @@ REQUIRED_UPGRADE_EVIDENCE = [
 ]
 
 
-def is_under_load(history: History, event: Json) -> bool:
+def is_under_load(history: History, time_s: float) -> bool:
     return any(
-        load["start"] <= event["start"] <= load["end"]
-        for load in history.events["load"]
+        load["start"] <= time_s <= load["end"] for load in history.events["load"]
     )
 
 
@@ -95,7 +94,7 @@ def count_evidence(history: History) -> Counter[str]:
             sum(e["kind"] == "publish" for e in events) > 1
         )
     for event in history.events["fault"]:
-        if event["role"] != "site" and not is_under_load(history, event):
+        if event["role"] != "site" and not is_under_load(history, event["start"]):
             counts["faults.after_load"] += 1
         if event.get("blocked_count") != 0:
             counts[f"faults.{event['role']}.{event['action']}"] += 1
@@ -103,7 +102,7 @@ def count_evidence(history: History) -> Counter[str]:
         counts[f"cut_links.{event['link']}"] += event["blocked_count"] > 0
     for event in history.events["procedure"]:
         counts[f"procedures_under_load.{event['name']}"] += is_under_load(
-            history, event
+            history, event["start"]
         )
     for event in history.events["full_read"]:
         counts[f"full_read.{event['condition']}"] += event["count"]
@@ -157,9 +156,7 @@ def count_panel_evidence(history: History) -> Counter[str]:
 def count_upgrade_evidence(history: History) -> Counter[str]:
     counts: Counter[str] = Counter()
     for upgrade in history.events["upgrade"]:
-        counts["upgrade.under_load"] += (
-            upgrade["end"] < history.events["load"][0]["end"]
-        )
+        counts["upgrade.under_load"] += is_under_load(history, upgrade["end"])
         for view in history.events["view"]:
             counts[f"upgrade.earlier_views.{view['table']}"] += (
                 view["end"] < upgrade["start"]

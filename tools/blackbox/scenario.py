@@ -7,7 +7,7 @@ import multiprocessing
 import random
 import time
 from collections.abc import Callable, Iterator
-from concurrent.futures import ProcessPoolExecutor, ThreadPoolExecutor
+from concurrent.futures import ProcessPoolExecutor, ThreadPoolExecutor, wait
 from contextlib import contextmanager
 from functools import partial
 
@@ -24,6 +24,7 @@ from .revocation import call_with_old_key, replace_key
 from .upgrade import upgrade_members
 
 READER_PROCESS_COUNT = 4
+LOAD_EXTENSION_S = 20
 logger = logging.getLogger(__name__)
 
 
@@ -145,7 +146,26 @@ def run_load(
     phase: str,
     operations: list[Callable[[], None]],
 ) -> None:
-    """Publish and read for duration_s, while operations run concurrently."""
+    """Publish and read for duration_s, and for longer while any of operations runs."""
+    generate = partial(generate_load, alliance, per_minute, reader_count)
+    with ThreadPoolExecutor(32) as threads:
+        loads = [threads.submit(generate, phase, duration_s)]
+        futures = [threads.submit(operation) for operation in operations]
+        timeout_s = duration_s
+        while wait(futures, timeout_s).not_done:
+            timeout_s = LOAD_EXTENSION_S
+            loads.append(threads.submit(generate, f"{phase}-{len(loads)}", timeout_s))
+        for future in futures + loads:
+            future.result()
+
+
+def generate_load(
+    alliance: Alliance,
+    per_minute: float,
+    reader_count: int,
+    phase: str,
+    duration_s: float,
+) -> None:
     start = time.monotonic()
     deadline = start + duration_s
     alliance.recorder.record_event("load", start=start, end=deadline, phase=phase)
@@ -156,7 +176,9 @@ def run_load(
             alliance.reader,
             list(alliance.coordinators.values()),
             list(alliance.storage_nodes.values()),
-            [] if phase == "upgrade" else list(alliance.storage_nodes.values()),
+            []
+            if phase.startswith("upgrade")
+            else list(alliance.storage_nodes.values()),
             len(range(index, reader_count, READER_PROCESS_COUNT)),
             f"{alliance.seed}/readers/{index}",
             deadline,
@@ -165,13 +187,9 @@ def run_load(
     ]
     # Readers get their own processes, so that they do not delay the proxies.
     context = multiprocessing.get_context("spawn")
-    with (
-        ProcessPoolExecutor(len(groups), context) as processes,
-        ThreadPoolExecutor(16) as threads,
-    ):
+    with ProcessPoolExecutor(len(groups), context) as processes:
         futures = [processes.submit(run_readers, group) for group in groups]
-        futures.append(threads.submit(publishers.play_schedule, schedule))
-        futures += map(threads.submit, operations)
+        publishers.play_schedule(schedule)
         for future in futures:
             future.result()
 
