@@ -2,6 +2,7 @@ package fitter
 
 import (
 	"context"
+	"errors"
 	"log/slog"
 	"time"
 
@@ -56,7 +57,13 @@ func (m *maintainer) refitIfDue(ctx context.Context, p *plan) {
 		return
 	}
 	start := time.Now()
-	err := m.publishModel(ctx, selected)
+	fitContext, stopFit := watchResponsibility(ctx, func() bool { return m.Node.IsResponsible(m.table) })
+	err := m.publishModel(fitContext, selected)
+	stopFit()
+	if err != nil && errors.Is(context.Cause(fitContext), errNotResponsible) {
+		slog.Info("the consensus fit was stopped", "table", m.table, "reason", errNotResponsible)
+		return
+	}
 	if err == nil {
 		m.schedule.recordFit(selected, start, time.Now())
 		slog.Info("consensus model registered",
