@@ -11,6 +11,8 @@ import (
 	"reflect"
 	"strings"
 	"sync"
+
+	"cirrus.example/cirrus/internal/parallel"
 )
 
 // FileName is the name of the history in a run's output directory.
@@ -73,11 +75,15 @@ func (r *Recorder) Flush() error {
 
 // Load merges the histories of all runners of one run. A name that ends in .gz is decompressed.
 func Load(paths ...string) (*History, error) {
+	parts := make([]History, len(paths))
+	readErrors := make([]error, len(paths))
+	parallel.RunTasks(len(paths), func(index int) { readErrors[index] = parts[index].readFile(paths[index]) })
 	h := new(History)
-	for _, path := range paths {
-		if err := h.readFile(path); err != nil {
+	for index, path := range paths {
+		if err := readErrors[index]; err != nil {
 			return nil, fmt.Errorf("read history %s: %w", path, err)
 		}
+		h.appendHistory(&parts[index])
 	}
 	if len(h.Runs) != len(paths) {
 		return nil, fmt.Errorf("%d files hold %d run events; expected one each", len(paths), len(h.Runs))
@@ -95,6 +101,13 @@ func Load(paths ...string) (*History, error) {
 		isLoaded[run.Runner] = true
 	}
 	return h, nil
+}
+
+func (h *History) appendHistory(other *History) {
+	for _, index := range fieldsByName {
+		events := reflect.ValueOf(h).Elem().Field(index)
+		events.Set(reflect.AppendSlice(events, reflect.ValueOf(other).Elem().Field(index)))
+	}
 }
 
 func (h *History) readFile(path string) error {
