@@ -108,7 +108,7 @@ func Build(h *history.History, clockSkew time.Duration) *Report {
 		LongestOutageMs:  measureInterval(outage, outage.End != infinity),
 		LongestOutageAtS: Number(outage.Start.Seconds()),
 		RunnerDelayMs:    measureRunnerDelay(releases),
-		ViewLagMs:        measureViewLag(h),
+		ViewLagMs:        MeasureViewLag(h),
 		PeakRSSMiB:       map[string]Number{},
 		Attempts:         map[protocol.Code]int{},
 	}

@@ -35,9 +35,9 @@ func computeServedShare(h *history.History, start, end time.Duration) Number {
 	return servedMbit / allowedMbit
 }
 
-// measureViewLag summarizes, for each table, the time from a generator's first accepted batch to
+// MeasureViewLag summarizes, for each table, the time from a generator's first accepted batch to
 // the first model with a source of its site that is at least as new. It uses one runner's clock.
-func measureViewLag(h *history.History) map[string]Latency {
+func MeasureViewLag(h *history.History) map[string]Latency {
 	run := &h.Runs[0]
 	entries := slices.DeleteFunc(slices.Clone(h.Entries), func(observed history.Entry) bool {
 		return observed.Runner != run.Runner || observed.Entry.Index < run.FirstVersion

@@ -23,10 +23,10 @@ func TestViewLagEndsAtTheFirstModelThatCoversAGenerator(t *testing.T) {
 	appendEntry(1, protocol.Entry{Kind: protocol.EntryBatch, Site: "0", GeneratorID: digest.Digest{1}})
 	appendEntry(2, protocol.Entry{Kind: protocol.EntryBatch, Site: "1", GeneratorID: digest.Digest{2}})
 	appendEntry(5, protocol.Entry{Kind: protocol.EntryModel, SourceIndexes: []int64{0, 2}})
-	require.Equal(t, Latency{3000, convertToMilliseconds(infinity), convertToMilliseconds(infinity), 2}, measureViewLag(f.History)["labs"])
+	require.Equal(t, Latency{3000, convertToMilliseconds(infinity), convertToMilliseconds(infinity), 2}, MeasureViewLag(f.History)["labs"])
 
 	appendEntry(9, protocol.Entry{Kind: protocol.EntryModel, SourceIndexes: []int64{1, 2}})
-	require.Equal(t, Latency{3000, 8000, 8000, 2}, measureViewLag(f.History)["labs"])
+	require.Equal(t, Latency{3000, 8000, 8000, 2}, MeasureViewLag(f.History)["labs"])
 }
 
 func TestServedShareCountsOnlyCappedSamplingReaders(t *testing.T) {

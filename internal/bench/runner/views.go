@@ -5,9 +5,13 @@ import (
 	"fmt"
 	"log/slog"
 	"maps"
+	"math"
 	"slices"
+	"time"
 
 	"cirrus.example/cirrus/client"
+	"cirrus.example/cirrus/internal/bench/history"
+	"cirrus.example/cirrus/internal/bench/report"
 	"cirrus.example/cirrus/internal/cluster"
 	"cirrus.example/cirrus/internal/digest"
 	"cirrus.example/cirrus/internal/protocol"
@@ -18,6 +22,7 @@ const (
 	concurrentFirstBatchCount = 8
 	// maxFirstBatchAttemptCount allows for the rare rejection of an honest batch.
 	maxFirstBatchAttemptCount = 3
+	finalModelPollInterval    = 500 * time.Millisecond
 )
 
 // prepareViews returns once each consensus view that a reader uses covers the sites of all runners.
@@ -96,8 +101,8 @@ func (r *runner) waitForView(ctx context.Context, table string) error {
 	return err
 }
 
-// observeFinalModels records the models that cover the last generators of the load, for the report's
-// view lag. A model that does not come within the drain timeout counts as infinitely late.
+// observeFinalModels keeps the log's observer running until models cover the last generators of the
+// load, for the report's view lag. One that is not covered within the drain timeout is infinitely late.
 func (r *runner) observeFinalModels(ctx context.Context) error {
 	pool, err := client.Open(r.cluster.GetProfileDirectory(r.readerName))
 	if err != nil {
@@ -107,15 +112,29 @@ func (r *runner) observeFinalModels(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, r.DrainTimeout)
 	defer cancel()
 	for _, table := range r.Workload.ListTables() {
+		// A table with too few publishers gets no model, however long the wait.
 		version, err := pool.GetLatestWithModel(ctx, table)
-		if err != nil {
-			return nil
+		if err == nil {
+			_, err = version.OpenView(ctx, table, client.ViewConsensus)
 		}
-		// The log's observer records the entry, with the time at which it became readable.
-		_, _ = rpc.PollUntil(ctx, r.DrainTimeout, func() bool {
-			_, isRecorded := r.entries.Load(version.Number - 1)
-			return isRecorded || version.Number <= r.run.FirstVersion
-		})
+		for err == nil && !r.hasCoveredGenerators(table, version.Number) {
+			err = rpc.Sleep(ctx, finalModelPollInterval)
+		}
 	}
 	return nil
+}
+
+// hasCoveredGenerators reports whether the observer has reached version, and a model of every generator of table.
+func (r *runner) hasCoveredGenerators(table string, version int64) bool {
+	if _, isRecorded := r.entries.Load(version - 1); !isRecorded && version > r.run.FirstVersion {
+		return false
+	}
+	observed := &history.History{Runs: []history.Run{*r.run}}
+	for _, local := range r.sites {
+		observed.Sites = append(observed.Sites, history.Site{PublishedGeneratorIDs: local.publishedGeneratorIDs})
+	}
+	for _, entry := range r.entries.Range {
+		observed.Entries = append(observed.Entries, history.Entry{Runner: r.run.Runner, Entry: *entry.(*protocol.Entry)})
+	}
+	return !math.IsInf(float64(report.MeasureViewLag(observed)[table].Max), 1)
 }
