@@ -11,6 +11,7 @@ import (
 
 	"cirrus.example/cirrus/internal/bench/history"
 	"cirrus.example/cirrus/internal/panel"
+	"cirrus.example/cirrus/internal/parallel"
 	"cirrus.example/cirrus/internal/protocol"
 )
 
@@ -27,17 +28,28 @@ func (c *checker) checkVerdicts() {
 	for _, member := range c.Runs[0].Directory.Members {
 		keys[member.Name] = member.SigningKey
 	}
-	panels := groupEvents(c.Panels, func(event *history.Panel) history.ReleaseKey {
+	getReleaseKey := func(event *history.Panel) history.ReleaseKey {
 		return history.ReleaseKey{Site: event.Submission.Manifest.Site, ReleaseID: event.Submission.Manifest.ReleaseID}
-	})
+	}
+	panels := groupEvents(c.Panels, getReleaseKey)
 	policies := groupEvents(c.Policies, func(event *history.Policy) uint64 { return event.Index })
+	// The signatures of a large run take minutes on one core.
+	panelErrors := make([]error, len(c.Panels))
+	parallel.RunTasks(len(c.Panels), func(index int) {
+		record := &c.Panels[index]
+		if policy := policies[record.Submission.PolicyIndex]; policy == nil {
+			panelErrors[index] = errors.New("it names no policy of the audit trail")
+		} else {
+			panelErrors[index] = verifyPanel(record, &policy[0].Policy, keys, c.Runs[0].Directory.ColluderCount)
+		}
+	})
+	for index, err := range panelErrors {
+		if err != nil {
+			c.addViolation(PromiseQuorum, "release %v: %v", getReleaseKey(&c.Panels[index]), err)
+		}
+	}
 	for key, records := range panels {
 		for _, record := range records {
-			if policy := policies[record.Submission.PolicyIndex]; policy == nil {
-				c.addViolation(PromiseQuorum, "release %v names no policy of the audit trail", key)
-			} else if err := verifyPanel(record, &policy[0].Policy, keys, c.Runs[0].Directory.ColluderCount); err != nil {
-				c.addViolation(PromiseQuorum, "release %v: %v", key, err)
-			}
 			if first := records[0].Submission.Sequence; record.Submission.Sequence != first {
 				c.addViolation(PromiseReleaseID, "release %v was registered as sequences %d and %d", key, first, record.Submission.Sequence)
 			}
