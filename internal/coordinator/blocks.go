@@ -19,7 +19,8 @@ const (
 	// maxBlockSize is about 100 releases, which a replica applies within a heartbeat interval.
 	maxBlockSize = 256 << 10
 	// maxPendingBlockCount lets later blocks be replicated and verified while earlier ones are applied.
-	maxPendingBlockCount = 32
+	// A linearizable read waits for all of them, so they must be applied well within a second.
+	maxPendingBlockCount = 10
 	prefetchQueueLength  = 64
 )
 

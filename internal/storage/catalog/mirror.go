@@ -62,11 +62,15 @@ func (c *Catalog) Synchronize(ctx context.Context) error {
 }
 
 func (c *Catalog) copyFromLeader(ctx context.Context, callTimeout time.Duration, waitForChange bool) error {
+	hasMore := false
 	return c.copyChanges(ctx, callTimeout, func(ctx context.Context, request protocol.CatalogRequest) (protocol.CatalogChanges, error) {
-		request.WaitForChange = waitForChange && !c.isLagging.Load()
+		// A poll with changes left returns at once, and unlike a linearizable read, it does not wait for
+		// the blocks that a saturated leader has queued.
+		request.WaitForChange = waitForChange && (hasMore || !c.isLagging.Load())
 		changes, err := rpc.CallLeader(ctx, c.client, protocol.GetCatalogChanges, request)
 		if err == nil {
-			c.isLagging.Store(changes.HasMore)
+			hasMore = changes.HasMore
+			c.isLagging.Store(hasMore)
 		}
 		return changes, err
 	})
