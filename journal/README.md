@@ -123,6 +123,7 @@ experiments that preceded this code. Add a line here for each new entry.
 | [overload-admission](overload-admission.md) | Admission under sustained overload | By [load-control](load-control.md) and [panels-at-storage-nodes](panels-at-storage-nodes.md) |
 | [load-control](load-control.md) | From ten mechanisms to three | |
 | [hedged-transfers](hedged-transfers.md) | No transfer waits for one bad node | |
+| [thousand-sites](thousand-sites.md) | What limits 1,000 sites | |
 | [command-speed](command-speed.md) | The time and memory of each command | Its listings, by [constant-time-views](constant-time-views.md) |
 
 ## Reading
