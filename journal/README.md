@@ -117,6 +117,7 @@ experiments that preceded this code. Add a line here for each new entry.
 |---|---|---|
 | [baseline](baseline.md) | The first commit that ran end to end | |
 | [one-machine-throughput](one-machine-throughput.md) | Roofline and tuning up to 0.3.0 | By [panels-at-storage-nodes](panels-at-storage-nodes.md) and [compact-scans](compact-scans.md) |
+| [main-job-throughput](main-job-throughput.md) | Every run of the main job on one machine, and the ceiling against 0.3.0 | |
 | [storage-congestion](storage-congestion.md) | A congested network looked like failed nodes | |
 | [large-alliance-bottlenecks](large-alliance-bottlenecks.md) | The stalls at 600 sites | Its site queue, by [load-control](load-control.md) |
 | [transfer-priority](transfer-priority.md) | Screening before readers | Declining and the processor rule, by [load-control](load-control.md) |

@@ -53,7 +53,7 @@ own connection, and a call that times out closes it and dials again. This is not
 
 `workloads/long_history.json` adds storage nodes, real batches and the client to the measurement above. Its
 first run, with 11 million releases, was stopped after 28 minutes, before the preload had ended. A run with
-3 million completed; its figures are in `docs/performance.md`.
+3 million completed; its figures are in [main-job-throughput](main-job-throughput.md#superseded-figures).
 
 The stopped run showed that a storage node with an empty catalog holds a pinned read for its whole 1 s sync
 timeout. With one such node, a client loses that second and fails over. With all five, reads failed until

@@ -1,0 +1,65 @@
+# The main job on one machine: every run
+
+## Problem
+
+Release 0.3.0 saturated at 16,000 lab batches a minute. The targets were 2.5 times that, 40 CPU ms a batch, and the
+`main_job` workloads. Each change had been measured alone, on its own seed; these runs measure their sum.
+
+## Method
+
+Seed 9161, on two fresh virtual machines with 32 AMD EPYC processors without AVX-512. Machine A ran `d9272d8`;
+machine B ran `8fa2048` and release 0.3.0 (`d06344b`). No run is left out, and none had a violation.
+Release 0.3.0 cannot play readers of the consensus view, so the side-by-side workload, `ceiling_labs`, has no readers.
+
+## The ceiling (B, in order)
+
+| Version | 22,000 offered: accepted a minute | Refused of 3,667 | CPU ms | 45,000 offered: accepted | CPU ms | Sites, storage, coordinators | Disk MB/s |
+|---|---|---|---|---|---|---|---|
+| 0.3.0 | 12,570 | 1,310 | 128 | 13,818 | 124 | 73, 38, 14 | 347 |
+| New | 21,702 | 0 | 60 | 23,502 | 67 | 26, 32, 8 | 608 |
+| 0.3.0 | 15,960 | 779 | 105 | 15,834 | 104 | 63, 28, 13 | 449 |
+| New | 21,654 | 0 | 59 | 22,236 | 63 | 25, 30, 8 | 579 |
+| 0.3.0 | 14,916 | 796 | 105 | 16,914 | 107 | 64, 31, 12 | 439 |
+| New | 21,588 | 0 | 60 | 23,208 | 68 | 27, 33, 9 | 569 |
+
+Both targets are missed: 1.45 times, and 67 ms. The whole gain is at the sites (64 to 26 ms) and the coordinators
+(13 to 8). Storage nodes cost what they did: they send less, but now search, run panels and compress.
+
+A phase of 10 s was too short. The 40 s of `main_job_labs` accepted more, at 58 ms and with readers. Probably the
+phase pays for a backlog whose verdicts come after its end; the disk's 1.5 MB for each verdict, against 1.2, agrees.
+Even 25,100 would be only 1.6 times.
+
+Wrong guess: that the disk would be the next limit. It was at most 60% busy, while 28 of 32 processors were.
+
+## The other workloads
+
+Latencies are p50, p99 and maximum, in ms.
+
+| Workload | Machine | Accepted a minute | Honest: refused, rejected | Labs | Scans | Readers served | CPU ms |
+|---|---|---|---|---|---|---|---|
+| `main_job_labs` | A | 18,260 | 4,977, 9 of 20,000 | 8,973, ∞ | | 86% | 75 |
+| | B | 23,996 | 1,992, 17 | 2,274, ∞ | | 96% | 58 |
+| | B | 25,092 | 1,664, 7 | 1,737, ∞ | | 97% | 57 |
+| `main_job_scans` | A | 2,979 | 0, 0 of 2,250 | | 333, 786, 977 | 100% | 350 |
+| | B | 2,977 | 0, 0 | | 335, 712, 1,190 | 100% | 350 |
+| | B | 2,977 | 0, 0 | | 350, 650, 843 | 99% | 363 |
+| `hospital_link` | A | 498 | 0, 0 of 500 | 207, 376, 402 | 560, 881, 881 | | 233 |
+| | B | 498 | 0, 0 | 210, 357, 425 | 580, 700, 700 | | 247 |
+| | B | 498 | 0, 0 | 205, 352, 442 | 580, 693, 693 | | 232 |
+| `main_job_peak` | A | 722 | 0, 0 of 1,299 | 96, 424, 2,014 | 365, 778, 2,190 | 100% | 376 |
+| `peak` | B | 451 | 0, 0 of 684 | 62, 192, 1,555 | 291, 650, 650 | 100% | 483 |
+
+- During the first lab run and its training, the processors waited 199 s for the host, so its difference from the
+  others cannot be credited to the commits between them.
+- `peak` is slower than the 0.08 and 0.36 s recorded for 0.3.0. That was not side by side, and the cause is unknown.
+- `main_job_peak` accepted 5 of the 93 poisoned batches that got a verdict.
+- These runs' view lag was infinite at p99 in `main_job_peak`, and for scans in `peak` and `hospital_link`. The runner
+  stopped observing before the last refit, which has since been fixed. The lab p99 was 26 to 27 s in `peak` and
+  `hospital_link`, and 34 to 37 s in `ceiling_labs`.
+
+Not measured: `overload_labs`, `reader_burst`, and publish latency during a storage node's replacement.
+
+## Superseded figures
+
+Before 0.3.0, `long_history` with 3 million preloaded batches and one coordinator accepted 9,822 of 10,000 a minute at a
+p99 of 0.25 s, against 9,910 and 0.39 s when empty (one run each). Its coordinator used 840 MiB, against 273.
