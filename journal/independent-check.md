@@ -159,6 +159,8 @@ Random faults found nothing. Reading the new code against the promises found thr
 | A validator that gave two nodes different scores left one node with a decided panel that the ledger held pending. That node renewed the lease forever. | Honest validators repeat their score, and the simulated colluders never equivocate. | The committed score replaces the node's. `TestCommittedScoreReplacesTheOneThatThisNodeReceived` |
 
 `make check-mutations` could not run, because one planted bug no longer matched its source. `go test` now checks that all match.
+Two mutants of the recovery protocol ran for minutes and grew past 7 GB, after other tests or schedules had already caught them.
+`-failfast` ends one in 4 s. The other, "polled log not copied", still runs on; its cause was not traced, and the unmodified code passes the same schedules.
 
 ### Replaced fault tests
 

@@ -61,6 +61,6 @@ func TestPlantedBugsAreCaught(t *testing.T) {
 func runTestsWithOverlay(overlayPath string) (output string) {
 	// The caller reads the outcome from the output, because a build error fails the command too.
 	combined, _ := exec.Command("go", "test", "-overlay", overlayPath, "-vet=off", "-skip", "Planted|SeedReproduces", ".",
-		"-registers", "-schedules", "1000").CombinedOutput()
+		"-failfast", "-registers", "-schedules", "1000").CombinedOutput()
 	return string(combined)
 }
