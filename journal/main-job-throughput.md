@@ -58,6 +58,7 @@ Latencies are p50, p99 and maximum, in ms.
   `hospital_link`, and 34 to 37 s in `ceiling_labs`.
 
 Not measured: `overload_labs`, `reader_burst`, and publish latency during a storage node's replacement.
+A second `main_job_peak`, with the fixed runner on a contended host, was stopped at a timeout before it had a report.
 
 ## Superseded figures
 
