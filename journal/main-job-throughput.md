@@ -64,3 +64,13 @@ A second `main_job_peak`, with the fixed runner on a contended host, was stopped
 
 Before 0.3.0, `long_history` with 3 million preloaded batches and one coordinator accepted 9,822 of 10,000 a minute at a
 p99 of 0.25 s, against 9,910 and 0.39 s when empty (one run each). Its coordinator used 840 MiB, against 273.
+
+## A second run of the peak with faults
+
+The first run's infinite view lag was a fault of the runner. It stopped observing once no reader had to wait, and a reader
+does not wait for a known publisher's new generator. With that fixed, `main_job_peak` ran once more at `d490a25`, seed 9161, on
+another idle 32-core machine: no violation or honest refusal, p99 0.90 s for labs and 1.89 s for scans, and a view lag of 18 s at
+the median and 32 s at most. The same refit takes at most 7.4 s without load, so the fit's low priority is the first suspect.
+
+None of its 89 screened poisoned batches was accepted, against 5 of 93 before. The two runs trained their own generators and
+references, whose noise may explain that; it was not examined.
