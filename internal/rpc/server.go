@@ -87,7 +87,13 @@ func (r *Router) checkAccess(request *http.Request, route protocol.Route, peer p
 	if peer.Role == protocol.RoleAnonymous {
 		return nil
 	}
-	return r.authorize(request.Context(), protocol.Caller{Peer: peer, PublicKey: request.TLS.PeerCertificates[0].RawSubjectPublicKeyInfo})
+	return r.authorize(request.Context(), NewCaller(request, peer))
+}
+
+// NewCaller pairs peer with the public key of request's client certificate.
+// peer must not be anonymous: an anonymous request has no certificate.
+func NewCaller(request *http.Request, peer protocol.Peer) protocol.Caller {
+	return protocol.Caller{Peer: peer, PublicKey: request.TLS.PeerCertificates[0].RawSubjectPublicKeyInfo}
 }
 
 // Handle registers the handler of a control endpoint.

@@ -118,7 +118,7 @@ func (s *readerService) readTree(ctx context.Context, version int64) (tlog.Tree,
 }
 
 func (s *readerService) serveLatest(writer http.ResponseWriter, request *http.Request, peer protocol.Peer) error {
-	caller := protocol.Caller{Peer: peer, PublicKey: request.TLS.PeerCertificates[0].RawSubjectPublicKeyInfo}
+	caller := rpc.NewCaller(request, peer)
 	handler := rpc.NewCallHandler(
 		func(ctx context.Context, _ protocol.Peer, latest protocol.LatestRequest) (protocol.CheckpointResponse, error) {
 			return s.getLatest(ctx, caller, latest)

@@ -67,7 +67,7 @@ func (r *Runner) ServeStream(writer http.ResponseWriter, request *http.Request, 
 	r.addStream(stream)
 	defer r.removeStream(stream)
 	// The router checked the caller once, but the stream outlives suspensions and certificates.
-	caller := protocol.Caller{Peer: site, PublicKey: request.TLS.PeerCertificates[0].RawSubjectPublicKeyInfo}
+	caller := rpc.NewCaller(request, site)
 	authorize := func(ctx context.Context) error {
 		if pki.HasOutlivedCertificate(request.TLS) {
 			return protocol.NewError(protocol.CodeUnavailable, "the certificate of this connection has expired")
