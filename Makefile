@@ -26,7 +26,7 @@ test-python: build $(PYTHON)
 	$(PYTHON) -m pytest --quiet clients/python
 
 lint: $(GOLANGCI_LINT) $(PYTHON)
-	test -z "$$(gofmt -l client cmd internal test tools | tee /dev/stderr)"
+	test -z "$$(gofmt -l bench client cmd internal test tools | tee /dev/stderr)"
 	$(GOLANGCI_LINT) run ./...
 	$(PYTHON) -m ruff check .
 	$(PYTHON) -m ruff format --check .

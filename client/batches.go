@@ -6,7 +6,7 @@ import (
 	"iter"
 	"slices"
 
-	"cirrus.example/cirrus/internal/digest"
+	"cirrus.example/cirrus/internal/format/digest"
 	"cirrus.example/cirrus/internal/protocol"
 )
 

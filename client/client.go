@@ -30,13 +30,13 @@ import (
 	"golang.org/x/mod/sumdb/tlog"
 	"golang.org/x/sync/singleflight"
 
-	"cirrus.example/cirrus/internal/diskcache"
-	"cirrus.example/cirrus/internal/poollog"
+	"cirrus.example/cirrus/internal/format/poollog"
+	"cirrus.example/cirrus/internal/format/schema"
 	"cirrus.example/cirrus/internal/protocol"
-	"cirrus.example/cirrus/internal/rpc"
-	"cirrus.example/cirrus/internal/schema"
-	"cirrus.example/cirrus/internal/transfer"
-	"cirrus.example/cirrus/internal/viewrender"
+	"cirrus.example/cirrus/internal/reader/diskcache"
+	"cirrus.example/cirrus/internal/reader/viewrender"
+	"cirrus.example/cirrus/internal/transport/rpc"
+	"cirrus.example/cirrus/internal/transport/transfer"
 )
 
 // Entry is one record of the pool log: a batch, a recall or a consensus model.

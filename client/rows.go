@@ -6,11 +6,11 @@ import (
 	"fmt"
 	"log/slog"
 
-	"cirrus.example/cirrus/internal/batch"
-	"cirrus.example/cirrus/internal/batchfile"
-	"cirrus.example/cirrus/internal/bufferpool"
-	"cirrus.example/cirrus/internal/consensus"
-	"cirrus.example/cirrus/internal/viewrender"
+	"cirrus.example/cirrus/internal/base/bufferpool"
+	"cirrus.example/cirrus/internal/defense/aggregate"
+	"cirrus.example/cirrus/internal/format/batch"
+	"cirrus.example/cirrus/internal/format/batchfile"
+	"cirrus.example/cirrus/internal/reader/viewrender"
 )
 
 // Rows holds the cells of one batch.
@@ -114,7 +114,7 @@ func (v *View) HasSiteRows(ctx context.Context) (bool, error) {
 	if errors.Is(err, viewrender.ErrUnknownModel) {
 		return false, nil
 	}
-	return err == nil && consensus.NeedsSource(model), err
+	return err == nil && aggregate.NeedsSource(model), err
 }
 
 // GetFileSize returns the size of the file that ReadBatch returns. For the consensus view, it renders the file.

@@ -10,10 +10,10 @@ import (
 	"os"
 	"path/filepath"
 
-	"cirrus.example/cirrus/internal/durable"
-	"cirrus.example/cirrus/internal/poollog"
+	"cirrus.example/cirrus/internal/base/durable"
+	"cirrus.example/cirrus/internal/format/poollog"
 	"cirrus.example/cirrus/internal/protocol"
-	"cirrus.example/cirrus/internal/rpc"
+	"cirrus.example/cirrus/internal/transport/rpc"
 )
 
 const stateFormatVersion = 1

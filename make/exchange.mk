@@ -1,4 +1,4 @@
 .PHONY: evaluate-exchange
 
 evaluate-exchange: build $(EVAL_PYTHON)
-	$(EVAL_PYTHON) -m tools.evaluation.exchange_utility --data-directory $(DATA_DIRECTORY)
+	$(EVAL_PYTHON) -m bench.evaluation.exchange_utility --data-directory $(DATA_DIRECTORY)

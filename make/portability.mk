@@ -1,7 +1,7 @@
 PLATFORMS := windows/amd64 darwin/arm64 linux/arm64
-KERNEL_PACKAGES := ./internal/batchfile ./internal/bitset ./internal/imaging ./internal/linalg ./internal/generator/table/sampler
+KERNEL_PACKAGES := ./internal/format/batchfile ./internal/numeric/bitset ./internal/numeric/imaging ./internal/numeric/linalg ./internal/numeric/sampler
 # The packages in which goroutines share state. The race detector needs a C compiler.
-CONCURRENT_PACKAGES := ./client ./internal/coordinator ./internal/replication ./internal/rpc ./internal/transfer \
+CONCURRENT_PACKAGES := ./client ./internal/coordinator ./internal/coordinator/replication ./internal/transport/rpc ./internal/transport/transfer \
 	./internal/site/agent ./internal/storage/...
 
 .PHONY: check-platforms check-generated test-portable test-race

@@ -2,10 +2,10 @@
 
 # Replay and membership audits of both generators and both references.
 audit-privacy:
-	go test -v -count=1 -timeout=2h ./tools/privacyaudit -trials=2000
+	go test -v -count=1 -timeout=2h ./test/privacyaudit -trials=2000
 
 # Recomputes the privacy loss of a grid of fits with OpenDP.
 audit-accounting: $(EVAL_PYTHON)
 	mkdir -p out
-	go run ./tools/privacyaudit/noiselog > out/noise.jsonl
-	$(EVAL_PYTHON) -m tools.evaluation.privacy_accounting < out/noise.jsonl
+	go run ./test/privacyaudit/noiselog > out/noise.jsonl
+	$(EVAL_PYTHON) -m bench.evaluation.privacy_accounting < out/noise.jsonl

@@ -5,13 +5,13 @@ FIRST_SEED ?= 0
 
 # Runs the ledger, Raft and recovery under seeded fault schedules, at about 50 ms of CPU each.
 simulate:
-	go test ./internal/replication/simulation -v -timeout 0 -run TestSchedules -seed $(FIRST_SEED) -schedules $(SCHEDULE_COUNT)
+	go test ./internal/coordinator/replication/simulation -v -timeout 0 -run TestSchedules -seed $(FIRST_SEED) -schedules $(SCHEDULE_COUNT)
 
 # Shows that the simulation fails when a safeguard is removed.
 simulate-planted-bugs:
-	go test ./internal/replication/simulation -v -timeout 0 -run TestPlantedBugsAreCaught -planted-bugs
+	go test ./internal/coordinator/replication/simulation -v -timeout 0 -run TestPlantedBugsAreCaught -planted-bugs
 
 benchmark-replication:
-	go test ./internal/replication -run '^$$' -timeout 0 -bench Propose -benchtime 3s -count 3
+	go test ./internal/coordinator/replication -run '^$$' -timeout 0 -bench Propose -benchtime 3s -count 3
 	go test ./internal/coordinator -run '^$$' -timeout 0 -bench Failover -benchtime 10x
-	go test ./internal/replication -run '^$$' -timeout 0 -bench LargeState -benchtime 1x
+	go test ./internal/coordinator/replication -run '^$$' -timeout 0 -bench LargeState -benchtime 1x

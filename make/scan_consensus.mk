@@ -5,7 +5,7 @@ SCAN_CACHE_DIRECTORY ?= $(TOOLS)/scan-harm
 
 evaluate-scan-harm: build $(EVAL_PYTHON) ## Backdoor success and accuracy through the scan consensus view
 	for dataset in fashion_mnist medical_mnist28 mnist pneumoniamnist $(OPTIONAL_SCAN_DATASETS); do \
-		$(EVAL_PYTHON) -m tools.evaluation.scan_harm $$dataset --data-directory $(DATA_DIRECTORY) \
+		$(EVAL_PYTHON) -m bench.evaluation.scan_harm $$dataset --data-directory $(DATA_DIRECTORY) \
 			--cache-directory $(SCAN_CACHE_DIRECTORY) || exit; \
 	done
 
@@ -14,10 +14,10 @@ MINIMUM_SCAN_SCENARIOS = patch_50% boundary_faint_patch_10% shifted:patch:0.05 m
 
 evaluate-scan-harm-minimum: build $(EVAL_PYTHON) ## The same with the fewest publishers that get a view
 	for colluders in 6 2 1; do \
-		$(EVAL_PYTHON) -m tools.evaluation.scan_harm $(MINIMUM_SCAN_DATASET) --data-directory $(DATA_DIRECTORY) \
+		$(EVAL_PYTHON) -m bench.evaluation.scan_harm $(MINIMUM_SCAN_DATASET) --data-directory $(DATA_DIRECTORY) \
 			--cache-directory $(SCAN_CACHE_DIRECTORY) --sites $$((5 * colluders)) --colluders $$colluders \
 			--scenarios $(MINIMUM_SCAN_SCENARIOS) || exit; \
 	done
 
 benchmark-scan-consensus: ## One-core speed of fitting and rendering the scan consensus view
-	go test -run '^$$' -bench . -benchmem -cpu 1 ./internal/consensus/scan
+	go test -run '^$$' -bench . -benchmem -cpu 1 ./internal/defense/aggregate/scan

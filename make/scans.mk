@@ -1,19 +1,19 @@
 .PHONY: evaluate-scan-quality evaluate-scan-screening benchmark-scans
 
-# tools/evaluation/scan_radiographs.py writes this dataset.
+# bench/evaluation/scan_radiographs.py writes this dataset.
 OPTIONAL_SCAN_DATASETS = $(if $(wildcard $(DATA_DIRECTORY)/covid_radiography.npz),covid_radiography)
 
 evaluate-scan-quality: build $(EVAL_PYTHON) ## Accuracy of classifiers trained on synthetic scans
 	for dataset in fashion_mnist mnist medical_mnist28 pneumoniamnist; do \
-		$(EVAL_PYTHON) -m tools.evaluation.scan_quality $$dataset --data-directory $(DATA_DIRECTORY) || exit; \
+		$(EVAL_PYTHON) -m bench.evaluation.scan_quality $$dataset --data-directory $(DATA_DIRECTORY) || exit; \
 	done
 
 evaluate-scan-screening: build $(EVAL_PYTHON) ## Rejection rates of honest and poisoned scan batches
 	bin/cirrus-bench evaluate-scan-screen --rows 20000
 	bin/cirrus-bench evaluate-scan-screen --rows 200000
 	for dataset in fashion_mnist medical_mnist28 mnist $(OPTIONAL_SCAN_DATASETS); do \
-		$(EVAL_PYTHON) -m tools.evaluation.scan_screening $$dataset --data-directory $(DATA_DIRECTORY) || exit; \
+		$(EVAL_PYTHON) -m bench.evaluation.scan_screening $$dataset --data-directory $(DATA_DIRECTORY) || exit; \
 	done
 
 benchmark-scans: ## One-core speed of scan sampling and screening
-	go test -p 1 -run '^$$' -bench 'Multiply|Record|Sample|Screen' -cpu 1 ./internal/linalg ./internal/imaging ./internal/generator/scan ./internal/screen/scan
+	go test -p 1 -run '^$$' -bench 'Multiply|Record|Sample|Screen' -cpu 1 ./internal/numeric/linalg ./internal/numeric/imaging ./internal/privacy/generator/scan ./internal/defense/screen/scan

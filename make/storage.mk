@@ -2,9 +2,9 @@
 
 # Measures Parquet files, shard writes, and whole writes and reads beside NATS and a file server.
 benchmark-storage:
-	go test ./internal/batchfile -run '^$$' -bench File -cpu 1 -count 3
+	go test ./internal/format/batchfile -run '^$$' -bench File -cpu 1 -count 3
 	go test ./internal/storage/shardstore -run '^$$' -bench Put -count 3
-	cd tools/storagebench && for round in 1 2 3; do \
+	cd bench/storagepeers && for round in 1 2 3; do \
 		go test -mod=mod -bench Write -benchtime 800x && go test -mod=mod -bench Read -benchtime 8000x || exit 1; \
 	done
 
@@ -12,5 +12,5 @@ benchmark-storage:
 
 # Replaces, rebuilds and adds one of 15 storage nodes, first idle and then at the alliance's peak load.
 benchmark-storage-growth: build
-	python3 -m tools.evaluation.storage_growth bytes
-	python3 -m tools.evaluation.storage_growth latency
+	python3 -m bench.evaluation.storage_growth bytes
+	python3 -m bench.evaluation.storage_growth latency

@@ -5,25 +5,25 @@ DEFENSE_FLAGS = --data-directory $(DATA_DIRECTORY) --work-directory out/table-at
 
 evaluate-table-screening: build $(EVAL_PYTHON) ## Rejection rates of honest and poisoned table batches
 	for table in $(DEFENSE_TABLES) simulated; do \
-		$(EVAL_PYTHON) -m tools.evaluation.table_screening $(DEFENSE_FLAGS) --table $$table --streams || exit; \
+		$(EVAL_PYTHON) -m bench.evaluation.table_screening $(DEFENSE_FLAGS) --table $$table --streams || exit; \
 	done
 
 evaluate-table-harm: build $(EVAL_PYTHON) ## Attack success and AUC through each view of a poisoned pool
 	for table in $(DEFENSE_TABLES); do \
-		$(EVAL_PYTHON) -m tools.evaluation.table_harm $(DEFENSE_FLAGS) --table $$table || exit; \
+		$(EVAL_PYTHON) -m bench.evaluation.table_harm $(DEFENSE_FLAGS) --table $$table || exit; \
 	done
 
 evaluate-table-harm-large: build $(EVAL_PYTHON) ## The same for adaptive poisons, with ten times the training
 	for table in $(DEFENSE_TABLES); do \
-		$(EVAL_PYTHON) -m tools.evaluation.table_harm $(DEFENSE_FLAGS) --table $$table --large || exit; \
+		$(EVAL_PYTHON) -m bench.evaluation.table_harm $(DEFENSE_FLAGS) --table $$table --large || exit; \
 	done
 
 evaluate-table-harm-labels: build $(EVAL_PYTHON) ## Calibrated shifts of the consensus label model, and their bounds
 	for table in $(DEFENSE_TABLES); do \
-		$(EVAL_PYTHON) -m tools.evaluation.table_harm_labels $(DEFENSE_FLAGS) --table $$table || exit; \
+		$(EVAL_PYTHON) -m bench.evaluation.table_harm_labels $(DEFENSE_FLAGS) --table $$table || exit; \
 	done
 
-TARGET_HARM = $(EVAL_PYTHON) -m tools.evaluation.table_harm $(DEFENSE_FLAGS)
+TARGET_HARM = $(EVAL_PYTHON) -m bench.evaluation.table_harm $(DEFENSE_FLAGS)
 OTHER_COLUMN_ATTACKS = --triggers 3 --attacks saturated_other_column/range8/0.5 steered_other_column/range8/4 steered_other_column/range8/2
 MULTICLASS_ATTACKS = --attacks edited/exact3/0.01 edited/range2/0.03 common_label/range3/0.05 \
 	relabeled/exact8/1.4 steered_pairs/exact8/1.4 tuned/exact8/1
@@ -36,4 +36,4 @@ evaluate-table-harm-targets: build $(EVAL_PYTHON) ## Attack success and AUC for 
 	$(TARGET_HARM) --table brfss2020_heart --label GenHealth $(MULTICLASS_ATTACKS)
 
 benchmark-table-defense: ## One-core speed of table screening and of the consensus view
-	go test -p 1 -run '^$$' -bench . -cpu 1 ./internal/screen/table ./internal/consensus/table
+	go test -p 1 -run '^$$' -bench . -cpu 1 ./internal/defense/screen/table ./internal/defense/aggregate/table

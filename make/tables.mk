@@ -2,11 +2,11 @@
 
 # Quality and single-core fit time of the table generator.
 evaluate-tables: build $(EVAL_PYTHON)
-	GOMAXPROCS=1 $(EVAL_PYTHON) -m tools.evaluation.table_quality $(DATA_DIRECTORY)
+	GOMAXPROCS=1 $(EVAL_PYTHON) -m bench.evaluation.table_quality $(DATA_DIRECTORY)
 
 # dpmm pins old releases of NumPy and pandas, so it needs its own environment.
 evaluate-table-peers:
 	python3.11 -m venv $(TOOLS)/peers
 	$(TOOLS)/peers/bin/pip install --quiet dpmm==0.1.9 pyarrow==17.0.0 lightgbm
-	$(TOOLS)/peers/bin/python -m tools.evaluation.table_peers $(DATA_DIRECTORY) --peer mst
-	$(TOOLS)/peers/bin/python -m tools.evaluation.table_peers $(DATA_DIRECTORY) --peer aim --table adult
+	$(TOOLS)/peers/bin/python -m bench.evaluation.table_peers $(DATA_DIRECTORY) --peer mst
+	$(TOOLS)/peers/bin/python -m bench.evaluation.table_peers $(DATA_DIRECTORY) --peer aim --table adult

@@ -1,6 +1,6 @@
 """Recomputes with OpenDP the privacy loss of fits, from their noise parameters.
 
-Standard input has one JSON object per line, as tools/privacyaudit/noiselog prints.
+Standard input has one JSON object per line, as test/privacyaudit/noiselog prints.
 The exit status is 1 if any fit loses more than the epsilon that it was charged.
 """
 

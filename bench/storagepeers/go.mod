@@ -1,4 +1,4 @@
-module cirrus.example/cirrus/tools/storagebench
+module cirrus.example/cirrus/bench/storagepeers
 
 go 1.26.8
 

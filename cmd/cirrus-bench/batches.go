@@ -6,9 +6,9 @@ import (
 	"os"
 	"path/filepath"
 
-	"cirrus.example/cirrus/internal/batch"
-	"cirrus.example/cirrus/internal/records"
-	"cirrus.example/cirrus/internal/schema"
+	"cirrus.example/cirrus/internal/format/batch"
+	"cirrus.example/cirrus/internal/format/schema"
+	"cirrus.example/cirrus/internal/site/records"
 )
 
 // readPublishedRows reads a file of synthetic rows from any Parquet writer, and snaps its values

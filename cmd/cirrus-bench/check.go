@@ -10,10 +10,10 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"cirrus.example/cirrus/internal/bench/history"
-	"cirrus.example/cirrus/internal/bench/report"
-	"cirrus.example/cirrus/internal/bench/runner"
-	"cirrus.example/cirrus/internal/cli"
+	"cirrus.example/cirrus/bench/load/history"
+	"cirrus.example/cirrus/bench/load/report"
+	"cirrus.example/cirrus/bench/load/runner"
+	"cirrus.example/cirrus/internal/base/cli"
 )
 
 func init() { rootCommand.AddCommand(newCheckCommand(), newVerifyCommand()) }

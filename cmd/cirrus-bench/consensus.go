@@ -9,13 +9,13 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"cirrus.example/cirrus/internal/batch"
-	"cirrus.example/cirrus/internal/batchfile"
-	"cirrus.example/cirrus/internal/cli"
-	"cirrus.example/cirrus/internal/consensus"
-	"cirrus.example/cirrus/internal/digest"
-	"cirrus.example/cirrus/internal/parallel"
-	"cirrus.example/cirrus/internal/schema"
+	"cirrus.example/cirrus/internal/base/cli"
+	"cirrus.example/cirrus/internal/base/parallel"
+	"cirrus.example/cirrus/internal/defense/aggregate"
+	"cirrus.example/cirrus/internal/format/batch"
+	"cirrus.example/cirrus/internal/format/batchfile"
+	"cirrus.example/cirrus/internal/format/digest"
+	"cirrus.example/cirrus/internal/format/schema"
 )
 
 // maxConsensusOutputSize bounds the rows and probabilities that the command holds in memory, in bytes.
@@ -63,7 +63,7 @@ func (o *consensusOptions) runConsensus() error {
 	if err != nil {
 		return err
 	}
-	model, err := consensus.Fit(tableSchema, publishers, o.colluderCount)
+	model, err := aggregate.Fit(tableSchema, publishers, o.colluderCount)
 	if err != nil {
 		return err
 	}

@@ -7,9 +7,9 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"cirrus.example/cirrus/internal/bench/tableattack"
-	"cirrus.example/cirrus/internal/cli"
-	"cirrus.example/cirrus/internal/schema"
+	"cirrus.example/cirrus/bench/attack/tableattack"
+	"cirrus.example/cirrus/internal/base/cli"
+	"cirrus.example/cirrus/internal/format/schema"
 )
 
 type consensusAttackOptions struct {

@@ -12,12 +12,12 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"cirrus.example/cirrus/internal/batch"
-	"cirrus.example/cirrus/internal/batchfile"
-	"cirrus.example/cirrus/internal/bench/poison"
-	"cirrus.example/cirrus/internal/consensus"
-	"cirrus.example/cirrus/internal/schema"
-	"cirrus.example/cirrus/internal/simulator"
+	"cirrus.example/cirrus/bench/attack/poison"
+	"cirrus.example/cirrus/internal/admin/simulator"
+	"cirrus.example/cirrus/internal/defense/aggregate"
+	"cirrus.example/cirrus/internal/format/batch"
+	"cirrus.example/cirrus/internal/format/batchfile"
+	"cirrus.example/cirrus/internal/format/schema"
 )
 
 // writeLabFiles changes to a new directory with schema.json and pool/N/batch.parquet for three sites.
@@ -69,7 +69,7 @@ func TestConsensusWritesTheRequestedRows(t *testing.T) {
 	tableSchema := writeLabFiles(t).Schema
 	const line = "consensus --schema schema.json --input pool --rows 1234 --output new/view.parquet --colluders "
 	_, err := executeCommandLine(line + "2")
-	require.ErrorIs(t, err, consensus.ErrTooFewPublishers)
+	require.ErrorIs(t, err, aggregate.ErrTooFewPublishers)
 	_, err = executeCommandLine(line + "1")
 	require.NoError(t, err)
 	view, err := readUploadableBatch(tableSchema, "new/view.parquet")

@@ -3,15 +3,15 @@ package main
 import (
 	"github.com/spf13/cobra"
 
-	"cirrus.example/cirrus/internal/bench/scaneval"
-	"cirrus.example/cirrus/internal/bench/scansites"
-	"cirrus.example/cirrus/internal/cli"
-	"cirrus.example/cirrus/internal/dataset"
-	"cirrus.example/cirrus/internal/dp/budget"
-	"cirrus.example/cirrus/internal/panel"
-	"cirrus.example/cirrus/internal/records"
-	"cirrus.example/cirrus/internal/schema"
-	"cirrus.example/cirrus/internal/simulator"
+	"cirrus.example/cirrus/bench/attack/scaneval"
+	"cirrus.example/cirrus/bench/attack/scansites"
+	"cirrus.example/cirrus/internal/admin/simulator"
+	"cirrus.example/cirrus/internal/base/cli"
+	"cirrus.example/cirrus/internal/coordinator/panel"
+	"cirrus.example/cirrus/internal/format/budget"
+	"cirrus.example/cirrus/internal/format/schema"
+	"cirrus.example/cirrus/internal/privacy/dataset"
+	"cirrus.example/cirrus/internal/site/records"
 )
 
 type scanScreenOptions struct {

@@ -12,14 +12,14 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"cirrus.example/cirrus/internal/batch"
-	"cirrus.example/cirrus/internal/batchfile"
-	"cirrus.example/cirrus/internal/cli"
-	"cirrus.example/cirrus/internal/dp"
-	"cirrus.example/cirrus/internal/dp/budget"
-	"cirrus.example/cirrus/internal/generator"
-	"cirrus.example/cirrus/internal/records"
-	"cirrus.example/cirrus/internal/schema"
+	"cirrus.example/cirrus/internal/base/cli"
+	"cirrus.example/cirrus/internal/format/batch"
+	"cirrus.example/cirrus/internal/format/batchfile"
+	"cirrus.example/cirrus/internal/format/budget"
+	"cirrus.example/cirrus/internal/format/schema"
+	"cirrus.example/cirrus/internal/privacy/dp"
+	"cirrus.example/cirrus/internal/privacy/generator"
+	"cirrus.example/cirrus/internal/site/records"
 )
 
 // maxGeneratedSize bounds the cells of one output file, in bytes, because it is built in memory.

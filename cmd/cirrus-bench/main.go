@@ -7,7 +7,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"cirrus.example/cirrus/internal/cli"
+	"cirrus.example/cirrus/internal/base/cli"
 )
 
 // Each command's file adds it to rootCommand.

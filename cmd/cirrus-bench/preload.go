@@ -3,8 +3,8 @@ package main
 import (
 	"github.com/spf13/cobra"
 
-	"cirrus.example/cirrus/internal/bench/preload"
-	"cirrus.example/cirrus/internal/cli"
+	"cirrus.example/cirrus/bench/load/preload"
+	"cirrus.example/cirrus/internal/base/cli"
 )
 
 func init() {

@@ -10,10 +10,10 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"cirrus.example/cirrus/internal/bench/history"
-	"cirrus.example/cirrus/internal/bench/runner"
-	"cirrus.example/cirrus/internal/bench/workload"
-	"cirrus.example/cirrus/internal/cli"
+	"cirrus.example/cirrus/bench/load/history"
+	"cirrus.example/cirrus/bench/load/runner"
+	"cirrus.example/cirrus/bench/load/workload"
+	"cirrus.example/cirrus/internal/base/cli"
 )
 
 func init() { rootCommand.AddCommand(newRunCommand()) }

@@ -5,7 +5,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"cirrus.example/cirrus/internal/bench/runner"
+	"cirrus.example/cirrus/bench/load/runner"
 )
 
 func init() {

@@ -7,11 +7,11 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"cirrus.example/cirrus/internal/batch"
-	"cirrus.example/cirrus/internal/cli"
-	"cirrus.example/cirrus/internal/consensus"
-	"cirrus.example/cirrus/internal/consensus/scan"
-	"cirrus.example/cirrus/internal/digest"
+	"cirrus.example/cirrus/internal/base/cli"
+	"cirrus.example/cirrus/internal/defense/aggregate"
+	"cirrus.example/cirrus/internal/defense/aggregate/scan"
+	"cirrus.example/cirrus/internal/format/batch"
+	"cirrus.example/cirrus/internal/format/digest"
 )
 
 type scanViewOptions struct {
@@ -62,7 +62,7 @@ func (o *scanViewOptions) fitModel() error {
 	if err != nil {
 		return err
 	}
-	model, err := consensus.Fit(tableSchema, publishers, o.colluderCount)
+	model, err := aggregate.Fit(tableSchema, publishers, o.colluderCount)
 	if err != nil {
 		return err
 	}

@@ -8,15 +8,15 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"cirrus.example/cirrus/internal/batch"
-	"cirrus.example/cirrus/internal/batchfile"
-	"cirrus.example/cirrus/internal/bench/tableattack"
-	"cirrus.example/cirrus/internal/cli"
-	"cirrus.example/cirrus/internal/consensus/table"
-	"cirrus.example/cirrus/internal/dataset"
-	"cirrus.example/cirrus/internal/dp/budget"
-	"cirrus.example/cirrus/internal/records"
-	"cirrus.example/cirrus/internal/schema"
+	"cirrus.example/cirrus/bench/attack/tableattack"
+	"cirrus.example/cirrus/internal/base/cli"
+	"cirrus.example/cirrus/internal/defense/aggregate/table"
+	"cirrus.example/cirrus/internal/format/batch"
+	"cirrus.example/cirrus/internal/format/batchfile"
+	"cirrus.example/cirrus/internal/format/budget"
+	"cirrus.example/cirrus/internal/format/schema"
+	"cirrus.example/cirrus/internal/privacy/dataset"
+	"cirrus.example/cirrus/internal/site/records"
 )
 
 const maxVoteBatchCount = table.MaxVoteRowCount / batch.DefaultRowCount
@@ -44,7 +44,7 @@ func init() {
 		Use:   "table-attack",
 		Short: "Measure the table defenses with 60 sites, of which 6 collude",
 		Long: "Builds 60 differing sites from public hospitals, or from the simulator if no input is given.\n" +
-			"table_screening.py and table_harm*.py in tools/evaluation drive these commands.",
+			"table_screening.py and table_harm*.py in bench/evaluation drive these commands.",
 		Example: "  cirrus-bench table-attack screen --cache out/generators --attacks '^edited/'",
 	}
 	flags := group.PersistentFlags()

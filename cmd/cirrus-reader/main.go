@@ -8,7 +8,7 @@ import (
 	"io"
 	"os"
 
-	"cirrus.example/cirrus/internal/bridge"
+	"cirrus.example/cirrus/internal/reader/bridge"
 )
 
 func main() {

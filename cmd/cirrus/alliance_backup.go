@@ -5,10 +5,10 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"cirrus.example/cirrus/internal/cli"
+	"cirrus.example/cirrus/internal/base/cli"
+	"cirrus.example/cirrus/internal/base/durable"
 	"cirrus.example/cirrus/internal/coordinator"
-	"cirrus.example/cirrus/internal/durable"
-	"cirrus.example/cirrus/internal/rpc"
+	"cirrus.example/cirrus/internal/transport/rpc"
 )
 
 func init() {

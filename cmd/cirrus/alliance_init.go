@@ -8,8 +8,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"cirrus.example/cirrus/internal/cli"
-	"cirrus.example/cirrus/internal/pki"
+	"cirrus.example/cirrus/internal/base/cli"
+	"cirrus.example/cirrus/internal/transport/pki"
 )
 
 func init() {

@@ -8,10 +8,10 @@ import (
 	"github.com/dustin/go-humanize"
 	"github.com/spf13/cobra"
 
-	"cirrus.example/cirrus/internal/cli"
-	"cirrus.example/cirrus/internal/health"
+	"cirrus.example/cirrus/internal/admin/health"
+	"cirrus.example/cirrus/internal/base/cli"
 	"cirrus.example/cirrus/internal/protocol"
-	"cirrus.example/cirrus/internal/rpc"
+	"cirrus.example/cirrus/internal/transport/rpc"
 )
 
 const listedRejectionCount = 5

@@ -9,8 +9,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"cirrus.example/cirrus/internal/audit"
-	"cirrus.example/cirrus/internal/cli"
+	"cirrus.example/cirrus/internal/admin/audit"
+	"cirrus.example/cirrus/internal/base/cli"
 	"cirrus.example/cirrus/internal/protocol"
 )
 

@@ -9,9 +9,9 @@ import (
 	"github.com/spf13/cobra"
 	"golang.org/x/mod/sumdb/note"
 
-	"cirrus.example/cirrus/internal/audit"
-	"cirrus.example/cirrus/internal/cli"
-	"cirrus.example/cirrus/internal/pki"
+	"cirrus.example/cirrus/internal/admin/audit"
+	"cirrus.example/cirrus/internal/base/cli"
+	"cirrus.example/cirrus/internal/transport/pki"
 )
 
 func init() {

@@ -5,8 +5,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"cirrus.example/cirrus/internal/cli"
-	"cirrus.example/cirrus/internal/storage/cache"
+	"cirrus.example/cirrus/internal/base/cli"
+	"cirrus.example/cirrus/internal/reader/cache"
 )
 
 func init() {

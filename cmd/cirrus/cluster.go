@@ -10,12 +10,12 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"cirrus.example/cirrus/internal/cli"
-	"cirrus.example/cirrus/internal/cluster"
-	"cirrus.example/cirrus/internal/pki"
+	"cirrus.example/cirrus/internal/admin/localcluster"
+	"cirrus.example/cirrus/internal/base/cli"
+	"cirrus.example/cirrus/internal/format/schema"
 	"cirrus.example/cirrus/internal/protocol"
-	"cirrus.example/cirrus/internal/schema"
 	"cirrus.example/cirrus/internal/site/state"
+	"cirrus.example/cirrus/internal/transport/pki"
 )
 
 func init() {
@@ -29,16 +29,16 @@ func addClusterFlags(command *cobra.Command) *cobra.Command {
 	return command
 }
 
-func openCluster(command *cobra.Command, mustExist bool) (*cluster.Cluster, error) {
-	local, err := cluster.Open(command.Flag("dir").Value.String())
-	if err == nil && mustExist && len(local.ListProcesses(cluster.ProcessRoles...)) == 0 {
+func openCluster(command *cobra.Command, mustExist bool) (*localcluster.Cluster, error) {
+	local, err := localcluster.Open(command.Flag("dir").Value.String())
+	if err == nil && mustExist && len(local.ListProcesses(localcluster.ProcessRoles...)) == 0 {
 		err = fmt.Errorf("%s holds no cluster; create one with 'cirrus cluster up'", local.Directory)
 	}
 	return local, err
 }
 
 func newClusterUpCommand() *cobra.Command {
-	config := cluster.Config{SiteCap: state.GetDefaultCap()}
+	config := localcluster.Config{SiteCap: state.GetDefaultCap()}
 	var siteCount int
 	var schemaPaths []string
 	command := &cobra.Command{
@@ -56,8 +56,8 @@ func newClusterUpCommand() *cobra.Command {
 			if err := validateClusterSize(command, local); err != nil {
 				return err
 			}
-			if _, err := pki.LoadProfile(local.GetProfileDirectory(cluster.ReaderName)); err != nil || command.Flag("sites").Changed {
-				config.SiteNames = cluster.ListSiteNames(siteCount)
+			if _, err := pki.LoadProfile(local.GetProfileDirectory(localcluster.ReaderName)); err != nil || command.Flag("sites").Changed {
+				config.SiteNames = localcluster.ListSiteNames(siteCount)
 			}
 			config.Schemas = make([]*schema.Schema, len(schemaPaths))
 			for index, path := range schemaPaths {
@@ -75,10 +75,10 @@ func newClusterUpCommand() *cobra.Command {
 	return addClusterFlags(command)
 }
 
-func validateClusterSize(command *cobra.Command, local *cluster.Cluster) error {
+func validateClusterSize(command *cobra.Command, local *localcluster.Cluster) error {
 	const maxProcessCount = 1000
 	for index, flag := range []string{"coordinators", "storage-nodes", "sites"} {
-		role := cluster.ProcessRoles[index]
+		role := localcluster.ProcessRoles[index]
 		isNode, existingCount := role != protocol.RoleSite, len(local.ListProcesses(role))
 		switch count, _ := command.Flags().GetInt(flag); {
 		case !command.Flag(flag).Changed:
@@ -92,9 +92,9 @@ func validateClusterSize(command *cobra.Command, local *cluster.Cluster) error {
 }
 
 // startCluster stops the processes that it started if the cluster does not become ready.
-func startCluster(command *cobra.Command, local *cluster.Cluster, config cluster.Config) error {
-	wasRunning := map[*cluster.Process]bool{}
-	for _, process := range local.ListProcesses(cluster.ProcessRoles...) {
+func startCluster(command *cobra.Command, local *localcluster.Cluster, config localcluster.Config) error {
+	wasRunning := map[*localcluster.Process]bool{}
+	for _, process := range local.ListProcesses(localcluster.ProcessRoles...) {
 		wasRunning[process] = process.GetPID() != 0
 	}
 	local.IsDetached = true
@@ -102,8 +102,8 @@ func startCluster(command *cobra.Command, local *cluster.Cluster, config cluster
 	err := local.Start(command.Context(), config)
 	progress.Finish()
 	if err != nil {
-		started := slices.DeleteFunc(local.ListProcesses(cluster.ProcessRoles...), func(process *cluster.Process) bool { return wasRunning[process] })
-		return errors.Join(err, cluster.ApplyToProcesses(started, (*cluster.Process).Stop))
+		started := slices.DeleteFunc(local.ListProcesses(localcluster.ProcessRoles...), func(process *localcluster.Process) bool { return wasRunning[process] })
+		return errors.Join(err, localcluster.ApplyToProcesses(started, (*localcluster.Process).Stop))
 	}
 	return printClusterStatus(command, local)
 }
@@ -143,7 +143,7 @@ func newClusterDownCommand() *cobra.Command {
 	})
 }
 
-func printClusterStatus(command *cobra.Command, local *cluster.Cluster) error {
+func printClusterStatus(command *cobra.Command, local *localcluster.Cluster) error {
 	status := local.GetStatus(command.Context())
 	return cli.PrintReport(command, status, func(text *cli.Text) {
 		text.AddLine("NAME\tSTATE\tPID\tADDRESS")

@@ -5,9 +5,9 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"cirrus.example/cirrus/internal/cli"
+	"cirrus.example/cirrus/internal/base/cli"
 	"cirrus.example/cirrus/internal/coordinator"
-	"cirrus.example/cirrus/internal/replication"
+	"cirrus.example/cirrus/internal/coordinator/replication"
 )
 
 func init() {

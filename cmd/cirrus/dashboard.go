@@ -6,10 +6,10 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"cirrus.example/cirrus/internal/cli"
-	"cirrus.example/cirrus/internal/dashboard"
-	"cirrus.example/cirrus/internal/rpc"
-	"cirrus.example/cirrus/internal/webserver"
+	"cirrus.example/cirrus/internal/admin/dashboard"
+	"cirrus.example/cirrus/internal/base/cli"
+	"cirrus.example/cirrus/internal/transport/rpc"
+	"cirrus.example/cirrus/internal/transport/webserver"
 )
 
 func init() {

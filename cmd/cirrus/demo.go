@@ -6,8 +6,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"cirrus.example/cirrus/internal/cli"
-	"cirrus.example/cirrus/internal/demo"
+	"cirrus.example/cirrus/internal/admin/demo"
+	"cirrus.example/cirrus/internal/base/cli"
 )
 
 func init() {

@@ -5,12 +5,12 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"cirrus.example/cirrus/internal/cli"
-	"cirrus.example/cirrus/internal/pki"
+	"cirrus.example/cirrus/internal/base/cli"
 	"cirrus.example/cirrus/internal/protocol"
-	"cirrus.example/cirrus/internal/rpc"
 	"cirrus.example/cirrus/internal/site/agent"
-	"cirrus.example/cirrus/internal/site/exchange"
+	"cirrus.example/cirrus/internal/site/exchangeclient"
+	"cirrus.example/cirrus/internal/transport/pki"
+	"cirrus.example/cirrus/internal/transport/rpc"
 )
 
 func init() {
@@ -41,8 +41,8 @@ func newJoinCommand(example string) *cobra.Command {
 
 func redeemInvitation(ctx context.Context, directory string, invitation pki.Invitation) error {
 	if invitation.Profile.Role == protocol.RoleSite {
-		if mode, _ := exchange.LoadMode(directory); mode == exchange.ModeEgressStopped {
-			return exchange.ErrEgressStopped
+		if mode, _ := exchangeclient.LoadMode(directory); mode == exchangeclient.ModeEgressStopped {
+			return exchangeclient.ErrEgressStopped
 		}
 		return agent.JoinAlliance(ctx, directory, invitation)
 	}

@@ -7,10 +7,10 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"cirrus.example/cirrus/internal/monitor"
+	"cirrus.example/cirrus/internal/base/monitor"
 	"cirrus.example/cirrus/internal/protocol"
-	"cirrus.example/cirrus/internal/rpc"
 	"cirrus.example/cirrus/internal/site/agent"
+	"cirrus.example/cirrus/internal/transport/rpc"
 )
 
 // addMonitoring gives each server command the --monitor-listen flag.

@@ -9,11 +9,11 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"cirrus.example/cirrus/client"
-	"cirrus.example/cirrus/internal/cli"
-	"cirrus.example/cirrus/internal/dataset"
-	"cirrus.example/cirrus/internal/learner"
-	"cirrus.example/cirrus/internal/records"
-	"cirrus.example/cirrus/internal/schema"
+	"cirrus.example/cirrus/internal/base/cli"
+	"cirrus.example/cirrus/internal/format/schema"
+	"cirrus.example/cirrus/internal/privacy/dataset"
+	"cirrus.example/cirrus/internal/reader/learner"
+	"cirrus.example/cirrus/internal/site/records"
 )
 
 const (

@@ -5,7 +5,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"cirrus.example/cirrus/internal/learner"
+	"cirrus.example/cirrus/internal/reader/learner"
 )
 
 func TestDescribeComparisonFollowsTheIntervals(t *testing.T) {

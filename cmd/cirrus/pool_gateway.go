@@ -12,10 +12,10 @@ import (
 	"github.com/spf13/cobra"
 
 	"cirrus.example/cirrus/client"
-	"cirrus.example/cirrus/internal/cli"
-	"cirrus.example/cirrus/internal/durable"
-	"cirrus.example/cirrus/internal/gateway"
-	"cirrus.example/cirrus/internal/webserver"
+	"cirrus.example/cirrus/internal/base/cli"
+	"cirrus.example/cirrus/internal/base/durable"
+	"cirrus.example/cirrus/internal/reader/gateway"
+	"cirrus.example/cirrus/internal/transport/webserver"
 )
 
 const defaultGatewayAddress = "127.0.0.1:7490"

@@ -16,10 +16,10 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"cirrus.example/cirrus/client"
-	"cirrus.example/cirrus/internal/batchfile"
-	"cirrus.example/cirrus/internal/cli"
-	"cirrus.example/cirrus/internal/digest"
-	"cirrus.example/cirrus/internal/durable"
+	"cirrus.example/cirrus/internal/base/cli"
+	"cirrus.example/cirrus/internal/base/durable"
+	"cirrus.example/cirrus/internal/format/batchfile"
+	"cirrus.example/cirrus/internal/format/digest"
 )
 
 const pullWorkerCount = 16

@@ -4,8 +4,8 @@ import (
 	"github.com/spf13/cobra"
 
 	"cirrus.example/cirrus/client"
-	"cirrus.example/cirrus/internal/cli"
-	"cirrus.example/cirrus/internal/schema"
+	"cirrus.example/cirrus/internal/base/cli"
+	"cirrus.example/cirrus/internal/format/schema"
 )
 
 func init() {

@@ -7,7 +7,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"cirrus.example/cirrus/client"
-	"cirrus.example/cirrus/internal/cli"
+	"cirrus.example/cirrus/internal/base/cli"
 )
 
 func init() {

@@ -5,10 +5,10 @@ import (
 	"errors"
 	"time"
 
-	"cirrus.example/cirrus/internal/rpc"
 	"cirrus.example/cirrus/internal/site/agent"
-	"cirrus.example/cirrus/internal/site/exchange"
+	"cirrus.example/cirrus/internal/site/exchangeclient"
 	"cirrus.example/cirrus/internal/site/state"
+	"cirrus.example/cirrus/internal/transport/rpc"
 )
 
 // agentTimeout covers the time that 'site run' takes to start, or to fetch a new table's schema.
@@ -41,6 +41,6 @@ func waitForAgent(ctx context.Context, site *state.Site) agent.Control {
 	defer cancel()
 	control := agent.Control{Directory: site.Directory()}
 	isNotRunning := func(err error) bool { return errors.Is(err, agent.ErrNotRunning) }
-	_, _ = retryUntilTimeout(ctx, agentTimeout, isNotRunning, func() (exchange.Mode, error) { return control.ApplyMode(ctx) })
+	_, _ = retryUntilTimeout(ctx, agentTimeout, isNotRunning, func() (exchangeclient.Mode, error) { return control.ApplyMode(ctx) })
 	return control
 }

@@ -7,7 +7,7 @@ import (
 	"os"
 	"runtime/debug"
 
-	"cirrus.example/cirrus/internal/pki"
+	"cirrus.example/cirrus/internal/transport/pki"
 )
 
 const (

@@ -8,11 +8,11 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"cirrus.example/cirrus/internal/cli"
-	"cirrus.example/cirrus/internal/dp/budget"
-	"cirrus.example/cirrus/internal/records"
-	"cirrus.example/cirrus/internal/schema"
+	"cirrus.example/cirrus/internal/base/cli"
+	"cirrus.example/cirrus/internal/format/budget"
+	"cirrus.example/cirrus/internal/format/schema"
 	"cirrus.example/cirrus/internal/site/quality"
+	"cirrus.example/cirrus/internal/site/records"
 	"cirrus.example/cirrus/internal/site/state"
 	"cirrus.example/cirrus/internal/site/training"
 )

@@ -3,7 +3,7 @@ package main
 import (
 	"github.com/spf13/cobra"
 
-	"cirrus.example/cirrus/internal/cli"
+	"cirrus.example/cirrus/internal/base/cli"
 	"cirrus.example/cirrus/internal/site/state"
 )
 

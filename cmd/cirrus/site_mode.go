@@ -3,23 +3,23 @@ package main
 import (
 	"github.com/spf13/cobra"
 
-	"cirrus.example/cirrus/internal/cli"
+	"cirrus.example/cirrus/internal/base/cli"
 	"cirrus.example/cirrus/internal/site/agent"
-	"cirrus.example/cirrus/internal/site/exchange"
+	"cirrus.example/cirrus/internal/site/exchangeclient"
 	"cirrus.example/cirrus/internal/site/state"
 )
 
 func init() {
-	addModeCommand("pause", "Suspend publishing and scoring for maintenance", exchange.ModePaused)
-	addModeCommand("stop-egress", "Close every connection and allow no new one, across restarts", exchange.ModeEgressStopped)
-	addModeCommand("resume", "Undo pause or stop-egress", exchange.ModeActive)
+	addModeCommand("pause", "Suspend publishing and scoring for maintenance", exchangeclient.ModePaused)
+	addModeCommand("stop-egress", "Close every connection and allow no new one, across restarts", exchangeclient.ModeEgressStopped)
+	addModeCommand("resume", "Undo pause or stop-egress", exchangeclient.ModeActive)
 }
 
-func addModeCommand(name, description string, mode exchange.Mode) {
+func addModeCommand(name, description string, mode exchangeclient.Mode) {
 	command := &cobra.Command{Use: name, Short: description, Example: "  cirrus site " + name + " --dir site"}
 	runWithSite(command, func(command *cobra.Command, site *state.Site) error {
-		if current, _ := exchange.LoadMode(site.Directory()); current == exchange.ModeEgressStopped && mode == exchange.ModePaused {
-			return exchange.ErrEgressStopped
+		if current, _ := exchangeclient.LoadMode(site.Directory()); current == exchangeclient.ModeEgressStopped && mode == exchangeclient.ModePaused {
+			return exchangeclient.ErrEgressStopped
 		}
 		if err := (agent.Control{Directory: site.Directory()}).SetMode(command.Context(), mode); err != nil {
 			return err

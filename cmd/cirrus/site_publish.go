@@ -13,11 +13,11 @@ import (
 	"github.com/spf13/cobra"
 	"golang.org/x/sync/errgroup"
 
-	"cirrus.example/cirrus/internal/batch"
-	"cirrus.example/cirrus/internal/cli"
+	"cirrus.example/cirrus/internal/base/cli"
+	"cirrus.example/cirrus/internal/format/batch"
 	"cirrus.example/cirrus/internal/protocol"
 	"cirrus.example/cirrus/internal/site/agent"
-	"cirrus.example/cirrus/internal/site/exchange"
+	"cirrus.example/cirrus/internal/site/exchangeclient"
 	"cirrus.example/cirrus/internal/site/state"
 )
 
@@ -78,7 +78,7 @@ func formatReleaseID(firstID string, batchIndex int) string {
 func publishBatches(
 	ctx context.Context, site *state.Site, request agent.PublishRequest, batchCount int, timeout time.Duration,
 ) ([]protocol.Release, error) {
-	client, err := exchange.Open(site)
+	client, err := exchangeclient.Open(site)
 	if err != nil {
 		return nil, err
 	}
@@ -125,7 +125,7 @@ func publishBatches(
 }
 
 // findRelease returns the zero value if the exchange lacks request's release or does not answer.
-func findRelease(ctx context.Context, client *exchange.Client, request agent.PublishRequest) protocol.Release {
+func findRelease(ctx context.Context, client *exchangeclient.Client, request agent.PublishRequest) protocol.Release {
 	ctx, cancel := context.WithTimeout(ctx, lookupTimeout)
 	defer cancel()
 	release, err := client.GetRelease(ctx, request.ReleaseID)
@@ -137,7 +137,7 @@ func findRelease(ctx context.Context, client *exchange.Client, request agent.Pub
 
 var errReleaseRejected = errors.New("a release was rejected")
 
-func explainRejection(ctx context.Context, client *exchange.Client, releases []protocol.Release) error {
+func explainRejection(ctx context.Context, client *exchangeclient.Client, releases []protocol.Release) error {
 	ctx, cancel := context.WithTimeout(ctx, lookupTimeout)
 	defer cancel()
 	// Without the account, the release's own reason is still printed.

@@ -8,12 +8,12 @@ import (
 	"github.com/spf13/cobra"
 	"golang.org/x/term"
 
-	"cirrus.example/cirrus/internal/cli"
-	"cirrus.example/cirrus/internal/dataset"
-	"cirrus.example/cirrus/internal/dp/budget"
+	"cirrus.example/cirrus/internal/base/cli"
+	"cirrus.example/cirrus/internal/format/budget"
+	"cirrus.example/cirrus/internal/privacy/dataset"
 	"cirrus.example/cirrus/internal/protocol"
-	"cirrus.example/cirrus/internal/records"
 	"cirrus.example/cirrus/internal/site/quality"
+	"cirrus.example/cirrus/internal/site/records"
 	"cirrus.example/cirrus/internal/site/state"
 	"cirrus.example/cirrus/internal/site/training"
 )

@@ -5,10 +5,10 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"cirrus.example/cirrus/internal/bufferpool"
-	"cirrus.example/cirrus/internal/cli"
-	"cirrus.example/cirrus/internal/fitter"
+	"cirrus.example/cirrus/internal/base/bufferpool"
+	"cirrus.example/cirrus/internal/base/cli"
 	"cirrus.example/cirrus/internal/storage"
+	"cirrus.example/cirrus/internal/storage/fitter"
 )
 
 func init() {

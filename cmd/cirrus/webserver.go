@@ -3,7 +3,7 @@ package main
 import (
 	"github.com/spf13/cobra"
 
-	"cirrus.example/cirrus/internal/webserver"
+	"cirrus.example/cirrus/internal/transport/webserver"
 )
 
 func addWebServerFlags(command *cobra.Command, defaultAddress string) *webserver.Config {

@@ -1,7 +1,7 @@
 package coordinator
 
 import (
-	"cirrus.example/cirrus/internal/ledger"
+	"cirrus.example/cirrus/internal/coordinator/ledger"
 	"cirrus.example/cirrus/internal/protocol"
 )
 

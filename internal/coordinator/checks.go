@@ -5,10 +5,10 @@ import (
 	"log/slog"
 	"slices"
 
-	"cirrus.example/cirrus/internal/ledger"
+	"cirrus.example/cirrus/internal/coordinator/ledger"
+	"cirrus.example/cirrus/internal/defense/screen"
+	"cirrus.example/cirrus/internal/format/schema"
 	"cirrus.example/cirrus/internal/protocol"
-	"cirrus.example/cirrus/internal/schema"
-	"cirrus.example/cirrus/internal/screen"
 )
 
 // updateChecks gives each table the screening checks of this release, and reports whether it need

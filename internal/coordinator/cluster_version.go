@@ -7,9 +7,9 @@ import (
 	"sync"
 	"time"
 
-	"cirrus.example/cirrus/internal/ledger"
+	"cirrus.example/cirrus/internal/coordinator/ledger"
 	"cirrus.example/cirrus/internal/protocol"
-	"cirrus.example/cirrus/internal/rpc"
+	"cirrus.example/cirrus/internal/transport/rpc"
 )
 
 const (

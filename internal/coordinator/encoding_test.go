@@ -5,11 +5,11 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"cirrus.example/cirrus/internal/ledger"
-	"cirrus.example/cirrus/internal/ledger/ledgertest"
+	"cirrus.example/cirrus/internal/coordinator/ledger"
+	"cirrus.example/cirrus/internal/coordinator/ledger/ledgertest"
+	"cirrus.example/cirrus/internal/defense/screen"
+	"cirrus.example/cirrus/internal/format/schema"
 	"cirrus.example/cirrus/internal/protocol"
-	"cirrus.example/cirrus/internal/schema"
-	"cirrus.example/cirrus/internal/screen"
 )
 
 func TestOnlyNewScanTablesAreCompact(t *testing.T) {

@@ -4,8 +4,8 @@ import (
 	"context"
 	"time"
 
-	"cirrus.example/cirrus/internal/kv"
-	"cirrus.example/cirrus/internal/ledger"
+	"cirrus.example/cirrus/internal/base/kv"
+	"cirrus.example/cirrus/internal/coordinator/ledger"
 	"cirrus.example/cirrus/internal/protocol"
 )
 

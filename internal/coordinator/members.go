@@ -4,12 +4,12 @@ import (
 	"context"
 	"slices"
 
-	"cirrus.example/cirrus/internal/digest"
-	"cirrus.example/cirrus/internal/kv"
-	"cirrus.example/cirrus/internal/ledger"
-	"cirrus.example/cirrus/internal/pki"
+	"cirrus.example/cirrus/internal/base/kv"
+	"cirrus.example/cirrus/internal/coordinator/ledger"
+	"cirrus.example/cirrus/internal/format/digest"
 	"cirrus.example/cirrus/internal/protocol"
-	"cirrus.example/cirrus/internal/rpc"
+	"cirrus.example/cirrus/internal/transport/pki"
+	"cirrus.example/cirrus/internal/transport/rpc"
 )
 
 func init() {

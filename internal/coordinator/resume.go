@@ -9,13 +9,13 @@ import (
 
 	"golang.org/x/mod/sumdb/note"
 
-	"cirrus.example/cirrus/internal/kv"
-	"cirrus.example/cirrus/internal/ledger"
-	"cirrus.example/cirrus/internal/pki"
-	"cirrus.example/cirrus/internal/poollog"
+	"cirrus.example/cirrus/internal/base/kv"
+	"cirrus.example/cirrus/internal/coordinator/ledger"
+	"cirrus.example/cirrus/internal/format/layoutlog"
+	"cirrus.example/cirrus/internal/format/poollog"
 	"cirrus.example/cirrus/internal/protocol"
-	"cirrus.example/cirrus/internal/rpc"
-	"cirrus.example/cirrus/internal/storage/layoutlog"
+	"cirrus.example/cirrus/internal/transport/pki"
+	"cirrus.example/cirrus/internal/transport/rpc"
 )
 
 func init() {

@@ -3,7 +3,7 @@ package coordinator
 import (
 	"context"
 
-	"cirrus.example/cirrus/internal/health"
+	"cirrus.example/cirrus/internal/admin/health"
 	"cirrus.example/cirrus/internal/protocol"
 )
 

@@ -7,10 +7,10 @@ import (
 	"sync"
 	"time"
 
-	"cirrus.example/cirrus/internal/ledger"
-	"cirrus.example/cirrus/internal/panel"
+	"cirrus.example/cirrus/internal/coordinator/ledger"
+	"cirrus.example/cirrus/internal/coordinator/panel"
 	"cirrus.example/cirrus/internal/protocol"
-	"cirrus.example/cirrus/internal/rpc"
+	"cirrus.example/cirrus/internal/transport/rpc"
 )
 
 const probeTimeout = time.Second

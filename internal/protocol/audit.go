@@ -1,9 +1,9 @@
 package protocol
 
 import (
-	"cirrus.example/cirrus/internal/digest"
-	"cirrus.example/cirrus/internal/dp/budget"
-	"cirrus.example/cirrus/internal/screen/check"
+	"cirrus.example/cirrus/internal/format/budget"
+	"cirrus.example/cirrus/internal/format/check"
+	"cirrus.example/cirrus/internal/format/digest"
 )
 
 // Audit endpoints, served by the leading coordinator. The trail holds scores, which only

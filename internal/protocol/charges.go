@@ -1,6 +1,6 @@
 package protocol
 
-import "cirrus.example/cirrus/internal/dp/budget"
+import "cirrus.example/cirrus/internal/format/budget"
 
 // ChargeArtifactWithinCap is ChargeArtifact that also enforces the caller's own cap. It needs
 // ClusterVersion2.

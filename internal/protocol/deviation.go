@@ -4,7 +4,7 @@ import (
 	"fmt"
 	"strings"
 
-	"cirrus.example/cirrus/internal/digest"
+	"cirrus.example/cirrus/internal/format/digest"
 )
 
 // ShiftBound limits how far the tolerated colluders, whatever they published, can have shifted the

@@ -3,9 +3,9 @@ package protocol
 import (
 	"crypto/ed25519"
 
-	"cirrus.example/cirrus/internal/digest"
-	"cirrus.example/cirrus/internal/dp/budget"
-	"cirrus.example/cirrus/internal/screen/check"
+	"cirrus.example/cirrus/internal/format/budget"
+	"cirrus.example/cirrus/internal/format/check"
+	"cirrus.example/cirrus/internal/format/digest"
 )
 
 // Membership endpoints, served by coordinators.

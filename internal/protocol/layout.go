@@ -4,7 +4,7 @@ import (
 	"cmp"
 	"slices"
 
-	"cirrus.example/cirrus/internal/codec"
+	"cirrus.example/cirrus/internal/format/codec"
 )
 
 // VacantSlot stands in Layout.Nodes for a shard whose node was removed.

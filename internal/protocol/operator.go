@@ -1,8 +1,8 @@
 package protocol
 
 import (
-	"cirrus.example/cirrus/internal/digest"
-	"cirrus.example/cirrus/internal/dp/budget"
+	"cirrus.example/cirrus/internal/format/budget"
+	"cirrus.example/cirrus/internal/format/digest"
 )
 
 // Operator endpoints, served by the leading coordinator. Each change enters the audit trail.

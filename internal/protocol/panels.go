@@ -3,7 +3,7 @@ package protocol
 import (
 	"time"
 
-	"cirrus.example/cirrus/internal/digest"
+	"cirrus.example/cirrus/internal/format/digest"
 )
 
 // Panel endpoints, served by the leading coordinator. Package storage/panels describes the protocol.

@@ -3,8 +3,8 @@ package protocol
 import (
 	"golang.org/x/mod/sumdb/tlog"
 
-	"cirrus.example/cirrus/internal/digest"
-	"cirrus.example/cirrus/internal/dp/budget"
+	"cirrus.example/cirrus/internal/format/budget"
+	"cirrus.example/cirrus/internal/format/digest"
 )
 
 // GetLatest returns the newest checkpoint. The leading coordinator, storage nodes and caches serve it, linearizably.

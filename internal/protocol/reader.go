@@ -3,8 +3,8 @@ package protocol
 import (
 	"golang.org/x/mod/sumdb/tlog"
 
-	"cirrus.example/cirrus/internal/digest"
-	"cirrus.example/cirrus/internal/dp/budget"
+	"cirrus.example/cirrus/internal/format/budget"
+	"cirrus.example/cirrus/internal/format/digest"
 )
 
 // The calls with which a reader opens a view without listing the log. Storage nodes and caches serve

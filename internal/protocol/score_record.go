@@ -1,9 +1,9 @@
 package protocol
 
 import (
-	"cirrus.example/cirrus/internal/codec"
-	"cirrus.example/cirrus/internal/digest"
-	"cirrus.example/cirrus/internal/screen/check"
+	"cirrus.example/cirrus/internal/format/check"
+	"cirrus.example/cirrus/internal/format/codec"
+	"cirrus.example/cirrus/internal/format/digest"
 )
 
 // ScoreRecord is a Signed[Score] without the fields that its Submission implies.

@@ -3,7 +3,7 @@ package protocol
 import (
 	"crypto/ed25519"
 
-	"cirrus.example/cirrus/internal/codec"
+	"cirrus.example/cirrus/internal/format/codec"
 )
 
 // Statement is a message that can be signed. Its format separates it from every other kind.

@@ -6,8 +6,8 @@ import (
 
 	"golang.org/x/mod/sumdb/tlog"
 
-	"cirrus.example/cirrus/internal/digest"
-	"cirrus.example/cirrus/internal/screen/check"
+	"cirrus.example/cirrus/internal/format/check"
+	"cirrus.example/cirrus/internal/format/digest"
 )
 
 // Storage endpoints, served by the leading coordinator. The reads are linearizable.

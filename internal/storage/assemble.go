@@ -6,10 +6,10 @@ import (
 	"slices"
 	"time"
 
-	"cirrus.example/cirrus/internal/bufferpool"
-	"cirrus.example/cirrus/internal/digest"
+	"cirrus.example/cirrus/internal/base/bufferpool"
+	"cirrus.example/cirrus/internal/format/digest"
+	"cirrus.example/cirrus/internal/format/erasure"
 	"cirrus.example/cirrus/internal/protocol"
-	"cirrus.example/cirrus/internal/storage/erasure"
 	"cirrus.example/cirrus/internal/storage/filecache"
 )
 

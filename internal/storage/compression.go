@@ -1,8 +1,8 @@
 package storage
 
 import (
-	"cirrus.example/cirrus/internal/batchfile"
-	"cirrus.example/cirrus/internal/bufferpool"
+	"cirrus.example/cirrus/internal/base/bufferpool"
+	"cirrus.example/cirrus/internal/format/batchfile"
 	"cirrus.example/cirrus/internal/protocol"
 	"cirrus.example/cirrus/internal/storage/filecache"
 )

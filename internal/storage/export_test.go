@@ -1,8 +1,8 @@
 package storage
 
 import (
+	"cirrus.example/cirrus/internal/defense/screen"
 	"cirrus.example/cirrus/internal/protocol"
-	"cirrus.example/cirrus/internal/screen"
 )
 
 // ReplaceInspector replaces the inspector of a generator that has uploaded to this node.

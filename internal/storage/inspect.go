@@ -8,12 +8,12 @@ import (
 	lru "github.com/hashicorp/golang-lru/v2"
 	"golang.org/x/time/rate"
 
-	"cirrus.example/cirrus/internal/batch"
-	"cirrus.example/cirrus/internal/digest"
+	"cirrus.example/cirrus/internal/defense/screen"
+	"cirrus.example/cirrus/internal/format/batch"
+	"cirrus.example/cirrus/internal/format/check"
+	"cirrus.example/cirrus/internal/format/digest"
+	"cirrus.example/cirrus/internal/format/schema"
 	"cirrus.example/cirrus/internal/protocol"
-	"cirrus.example/cirrus/internal/schema"
-	"cirrus.example/cirrus/internal/screen"
-	"cirrus.example/cirrus/internal/screen/check"
 )
 
 // The limits are for each site and table, so that no site can evict another's windows.

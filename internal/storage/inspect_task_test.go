@@ -5,8 +5,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"cirrus.example/cirrus/internal/defense/screen"
 	"cirrus.example/cirrus/internal/protocol"
-	"cirrus.example/cirrus/internal/screen"
 )
 
 // panickingInspector dereferences its nil interface in every method.

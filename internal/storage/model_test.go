@@ -10,15 +10,15 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"cirrus.example/cirrus/client"
-	"cirrus.example/cirrus/internal/audit"
-	"cirrus.example/cirrus/internal/batch"
-	"cirrus.example/cirrus/internal/consensus"
+	"cirrus.example/cirrus/internal/admin/audit"
+	"cirrus.example/cirrus/internal/admin/health"
 	"cirrus.example/cirrus/internal/coordinator/coordinatortest"
-	"cirrus.example/cirrus/internal/digest"
-	"cirrus.example/cirrus/internal/health"
+	"cirrus.example/cirrus/internal/defense/aggregate"
+	"cirrus.example/cirrus/internal/format/batch"
+	"cirrus.example/cirrus/internal/format/digest"
 	"cirrus.example/cirrus/internal/protocol"
-	"cirrus.example/cirrus/internal/rpc"
 	"cirrus.example/cirrus/internal/storage/filecache"
+	"cirrus.example/cirrus/internal/transport/rpc"
 )
 
 // registerModelCopy registers model again, as a node of another release would have fitted it.
@@ -26,7 +26,7 @@ func (c *testCluster) registerModelCopy(model *protocol.Entry, fitVersion int) {
 	ctx, node := c.t.Context(), c.nodes[0]
 	content, err := downloadPath(ctx, c.reader, node.Address, rpc.ExpandPath(protocol.FileRoute, model.FileDigest), "")
 	require.NoError(c.t, err)
-	content, err = consensus.AddFitVersion(content, fitVersion)
+	content, err = aggregate.AddFitVersion(content, fitVersion)
 	require.NoError(c.t, err)
 	c.registerModelFile(model, filecache.NewFile(content))
 }
@@ -46,12 +46,12 @@ func TestOnlyModelsOfEarlierReleasesAreRefitted(t *testing.T) {
 	c := startCluster(t, 3)
 	c.publishBatches(c.nodes[0], minPublisherCount)
 	first := c.waitForModel(minPublisherCount)
-	c.registerModelCopy(first, consensus.FitVersion-1)
+	c.registerModelCopy(first, aggregate.FitVersion-1)
 	c.waitUntil(func(t *assert.CollectT) { require.Equal(t, first.Index+3, c.getStatus(t, c.nodes[0]).Version) })
 	refitted := c.waitForModel(minPublisherCount)
 	require.Equal(t, first.FileDigest, refitted.FileDigest)
 
-	c.registerModelCopy(refitted, consensus.FitVersion+1)
+	c.registerModelCopy(refitted, aggregate.FitVersion+1)
 	time.Sleep(2 * time.Second) // Every node checks its models several times.
 	require.Equal(t, refitted.Index+1, c.waitForModel(minPublisherCount).Index)
 }

@@ -6,9 +6,9 @@ import (
 	"slices"
 	"sync"
 
+	"cirrus.example/cirrus/internal/format/erasure"
 	"cirrus.example/cirrus/internal/protocol"
-	"cirrus.example/cirrus/internal/rpc"
-	"cirrus.example/cirrus/internal/storage/erasure"
+	"cirrus.example/cirrus/internal/transport/rpc"
 )
 
 // A membership change keeps a file's attempt and data shard count where it can. A parity shard

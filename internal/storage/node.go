@@ -20,17 +20,17 @@ import (
 	"github.com/gofrs/flock"
 	"golang.org/x/time/rate"
 
-	"cirrus.example/cirrus/internal/durable"
-	"cirrus.example/cirrus/internal/fitter"
-	"cirrus.example/cirrus/internal/pki"
+	"cirrus.example/cirrus/internal/base/durable"
+	"cirrus.example/cirrus/internal/coordinator/replication/archive"
 	"cirrus.example/cirrus/internal/protocol"
-	"cirrus.example/cirrus/internal/replication/archive"
-	"cirrus.example/cirrus/internal/rpc"
 	"cirrus.example/cirrus/internal/storage/admission"
 	"cirrus.example/cirrus/internal/storage/catalog"
 	"cirrus.example/cirrus/internal/storage/filecache"
-	"cirrus.example/cirrus/internal/storage/membership"
+	"cirrus.example/cirrus/internal/storage/fitter"
 	"cirrus.example/cirrus/internal/storage/panels"
+	"cirrus.example/cirrus/internal/transport/membership"
+	"cirrus.example/cirrus/internal/transport/pki"
+	"cirrus.example/cirrus/internal/transport/rpc"
 )
 
 // DefaultCacheSize is the default of Options.CacheSize.

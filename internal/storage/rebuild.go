@@ -9,10 +9,10 @@ import (
 	"slices"
 	"strconv"
 
-	"cirrus.example/cirrus/internal/bufferpool"
+	"cirrus.example/cirrus/internal/base/bufferpool"
+	"cirrus.example/cirrus/internal/format/erasure"
 	"cirrus.example/cirrus/internal/protocol"
-	"cirrus.example/cirrus/internal/rpc"
-	"cirrus.example/cirrus/internal/storage/erasure"
+	"cirrus.example/cirrus/internal/transport/rpc"
 )
 
 // rebuildShard asks another node to compute the shard. That takes a whole file's bytes, which an

@@ -5,7 +5,7 @@ import (
 	"encoding/binary"
 	"slices"
 
-	"cirrus.example/cirrus/internal/digest"
+	"cirrus.example/cirrus/internal/format/digest"
 	"cirrus.example/cirrus/internal/protocol"
 )
 

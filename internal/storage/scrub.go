@@ -8,8 +8,8 @@ import (
 
 	"golang.org/x/time/rate"
 
-	"cirrus.example/cirrus/internal/rpc"
-	"cirrus.example/cirrus/internal/storage/erasure"
+	"cirrus.example/cirrus/internal/format/erasure"
+	"cirrus.example/cirrus/internal/transport/rpc"
 )
 
 const (

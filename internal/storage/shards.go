@@ -12,11 +12,11 @@ import (
 	"strconv"
 	"time"
 
-	"cirrus.example/cirrus/internal/bufferpool"
+	"cirrus.example/cirrus/internal/base/bufferpool"
+	"cirrus.example/cirrus/internal/format/erasure"
 	"cirrus.example/cirrus/internal/protocol"
-	"cirrus.example/cirrus/internal/rpc"
-	"cirrus.example/cirrus/internal/storage/erasure"
 	"cirrus.example/cirrus/internal/storage/filecache"
+	"cirrus.example/cirrus/internal/transport/rpc"
 )
 
 // This file holds both ends of protocol.ShardRoute.

@@ -10,12 +10,12 @@ import (
 	"golang.org/x/sync/semaphore"
 	"golang.org/x/time/rate"
 
-	"cirrus.example/cirrus/internal/batchfile"
-	"cirrus.example/cirrus/internal/consensus"
+	"cirrus.example/cirrus/internal/defense/aggregate"
+	"cirrus.example/cirrus/internal/format/batchfile"
 	"cirrus.example/cirrus/internal/protocol"
-	"cirrus.example/cirrus/internal/rpc"
+	"cirrus.example/cirrus/internal/reader/viewrender"
 	"cirrus.example/cirrus/internal/storage/filecache"
-	"cirrus.example/cirrus/internal/viewrender"
+	"cirrus.example/cirrus/internal/transport/rpc"
 )
 
 // The limits on what one member may have this node render, in bytes. The rate costs up to two thirds of a core.
@@ -135,5 +135,5 @@ func (n *Node) describeModel(
 		return description, err
 	}
 	model, err := n.views.LoadModel(ctx, tableSchema, entry)
-	return protocol.ModelDescription{HasSiteRows: err == nil && consensus.NeedsSource(model)}, err
+	return protocol.ModelDescription{HasSiteRows: err == nil && aggregate.NeedsSource(model)}, err
 }

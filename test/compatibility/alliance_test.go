@@ -21,16 +21,16 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/mod/sumdb/note"
 
-	"cirrus.example/cirrus/internal/cluster"
+	"cirrus.example/cirrus/internal/admin/localcluster"
 	"cirrus.example/cirrus/internal/coordinator"
-	"cirrus.example/cirrus/internal/pki"
 	"cirrus.example/cirrus/internal/protocol"
-	"cirrus.example/cirrus/internal/rpc"
-	"cirrus.example/cirrus/internal/scoring"
 	"cirrus.example/cirrus/internal/site/agent"
-	"cirrus.example/cirrus/internal/site/exchange"
+	"cirrus.example/cirrus/internal/site/exchangeclient"
+	"cirrus.example/cirrus/internal/site/scoring"
 	"cirrus.example/cirrus/internal/site/state"
 	"cirrus.example/cirrus/internal/storage"
+	"cirrus.example/cirrus/internal/transport/pki"
+	"cirrus.example/cirrus/internal/transport/rpc"
 )
 
 const (
@@ -44,7 +44,7 @@ const (
 
 var (
 	// Only the first site has models and runs an agent. The others pass every batch unread.
-	siteNames    = cluster.ListSiteNames(6)
+	siteNames    = localcluster.ListSiteNames(6)
 	storageNames = []string{"storage-1", "storage-2", "storage-3", "storage-4", "storage-5"}
 	rowCounts    = map[string]int{"labs": 200, "scans": 24}
 )
@@ -161,10 +161,10 @@ func (a *alliance) openClient(name string) *rpc.Client {
 	return member
 }
 
-func (a *alliance) openSite(name string) (*state.Site, *exchange.Client) {
+func (a *alliance) openSite(name string) (*state.Site, *exchangeclient.Client) {
 	site, err := state.Open(a.getPath(name))
 	require.NoError(a.t, err)
-	siteClient, err := exchange.Open(site)
+	siteClient, err := exchangeclient.Open(site)
 	require.NoError(a.t, err)
 	a.t.Cleanup(siteClient.Close)
 	return site, siteClient

@@ -13,13 +13,13 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"cirrus.example/cirrus/client"
-	"cirrus.example/cirrus/internal/audit"
-	"cirrus.example/cirrus/internal/batchfile/batchfiletest"
-	"cirrus.example/cirrus/internal/cluster"
-	"cirrus.example/cirrus/internal/digest"
-	"cirrus.example/cirrus/internal/generator"
+	"cirrus.example/cirrus/internal/admin/audit"
+	"cirrus.example/cirrus/internal/admin/localcluster"
+	"cirrus.example/cirrus/internal/defense/screen"
+	"cirrus.example/cirrus/internal/format/batchfile/batchfiletest"
+	"cirrus.example/cirrus/internal/format/digest"
+	"cirrus.example/cirrus/internal/privacy/generator"
 	"cirrus.example/cirrus/internal/protocol"
-	"cirrus.example/cirrus/internal/screen"
 	"cirrus.example/cirrus/internal/site/state"
 )
 
@@ -44,7 +44,7 @@ type poolContent struct {
 }
 
 func (a *alliance) readPool(number int64) poolContent {
-	pool, err := client.Open(a.getPath(cluster.ReaderName))
+	pool, err := client.Open(a.getPath(localcluster.ReaderName))
 	require.NoError(a.t, err)
 	defer pool.Close()
 	version, err := pool.OpenVersion(a.ctx, number)

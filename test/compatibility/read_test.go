@@ -15,16 +15,16 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"cirrus.example/cirrus/client"
-	"cirrus.example/cirrus/internal/audit"
-	"cirrus.example/cirrus/internal/cluster"
-	"cirrus.example/cirrus/internal/consensus"
+	"cirrus.example/cirrus/internal/admin/audit"
+	"cirrus.example/cirrus/internal/admin/localcluster"
 	"cirrus.example/cirrus/internal/coordinator"
 	"cirrus.example/cirrus/internal/coordinator/coordinatortest"
-	"cirrus.example/cirrus/internal/pki"
+	"cirrus.example/cirrus/internal/defense/aggregate"
+	"cirrus.example/cirrus/internal/defense/screen"
+	"cirrus.example/cirrus/internal/format/check"
 	"cirrus.example/cirrus/internal/protocol"
-	"cirrus.example/cirrus/internal/screen"
-	"cirrus.example/cirrus/internal/screen/check"
 	"cirrus.example/cirrus/internal/site/agent"
+	"cirrus.example/cirrus/internal/transport/pki"
 )
 
 // runOnEachRelease passes run a stopped copy of the alliance that each release stored.
@@ -69,7 +69,7 @@ func TestStoredAllianceServesItsPoolAndAcceptsReleases(t *testing.T) {
 		}
 
 		var export bytes.Buffer
-		auditor := a.openClient(cluster.AuditorName)
+		auditor := a.openClient(localcluster.AuditorName)
 		_, err := audit.Export(a.ctx, auditor, &export)
 		require.NoError(t, err)
 		_, err = audit.Verify(&export, auditor.Identity.PoolVerifier, nil)
@@ -82,7 +82,7 @@ func TestStoredViewsAreServedOnlyWithEnoughPublishers(t *testing.T) {
 	runOnEachRelease(t, func(t *testing.T, a *alliance, expected storedContent) {
 		a.startNodes(storageNames)
 		a.startValidators(siteNames)
-		pool, err := client.Open(a.getPath(cluster.ReaderName))
+		pool, err := client.Open(a.getPath(localcluster.ReaderName))
 		require.NoError(t, err)
 		defer pool.Close()
 		for table := range rowCounts {
@@ -96,9 +96,9 @@ func TestStoredViewsAreServedOnlyWithEnoughPublishers(t *testing.T) {
 				require.True(t, model.HasModel())
 				file, err := pool.ReadFile(a.ctx, model, nil)
 				require.NoError(t, err)
-				fitVersion, err := consensus.ReadFitVersion(file)
+				fitVersion, err := aggregate.ReadFitVersion(file)
 				require.NoError(t, err)
-				require.Equal(t, consensus.FitVersion, fitVersion)
+				require.Equal(t, aggregate.FitVersion, fitVersion)
 			})
 		}
 		require.Equal(t, expected.Pool, a.readPool(expected.Pool.Version))
@@ -144,7 +144,7 @@ func TestStoredAuditExportVerifies(t *testing.T) {
 	runOnEachRelease(t, func(t *testing.T, a *alliance, expected storedContent) {
 		export, err := os.ReadFile(a.getPath(auditFile))
 		require.NoError(t, err)
-		report, err := audit.Verify(bytes.NewReader(export), a.openClient(cluster.AuditorName).Identity.PoolVerifier, nil)
+		report, err := audit.Verify(bytes.NewReader(export), a.openClient(localcluster.AuditorName).Identity.PoolVerifier, nil)
 		require.NoError(t, err)
 		require.Equal(t, expected.AuditHead, report.Head)
 	})

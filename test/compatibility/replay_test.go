@@ -6,11 +6,11 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"cirrus.example/cirrus/internal/kv"
-	"cirrus.example/cirrus/internal/ledger"
-	"cirrus.example/cirrus/internal/pki"
-	"cirrus.example/cirrus/internal/replication/core"
-	"cirrus.example/cirrus/internal/replication/pebblestore"
+	"cirrus.example/cirrus/internal/base/kv"
+	"cirrus.example/cirrus/internal/coordinator/ledger"
+	"cirrus.example/cirrus/internal/coordinator/replication/core"
+	"cirrus.example/cirrus/internal/coordinator/replication/pebblestore"
+	"cirrus.example/cirrus/internal/transport/pki"
 )
 
 func collectPairs(store kv.Reader) map[string]string {

@@ -1,9 +1,9 @@
 package compatibility
 
 import (
-	"cirrus.example/cirrus/internal/dataset"
-	"cirrus.example/cirrus/internal/schema"
-	"cirrus.example/cirrus/internal/simulator"
+	"cirrus.example/cirrus/internal/admin/simulator"
+	"cirrus.example/cirrus/internal/format/schema"
+	"cirrus.example/cirrus/internal/privacy/dataset"
 )
 
 // Few columns and classes keep the stored models small.

@@ -7,10 +7,10 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"cirrus.example/cirrus/internal/coordinator/coordinatortest"
-	"cirrus.example/cirrus/internal/pki"
+	"cirrus.example/cirrus/internal/defense/screen"
+	"cirrus.example/cirrus/internal/format/schema"
 	"cirrus.example/cirrus/internal/protocol"
-	"cirrus.example/cirrus/internal/schema"
-	"cirrus.example/cirrus/internal/screen"
+	"cirrus.example/cirrus/internal/transport/pki"
 )
 
 func TestStoredAllianceGetsTheLatestClusterVersionAndChecks(t *testing.T) {

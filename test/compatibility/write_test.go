@@ -13,21 +13,21 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"cirrus.example/cirrus/internal/audit"
-	"cirrus.example/cirrus/internal/cluster"
+	"cirrus.example/cirrus/internal/admin/audit"
+	"cirrus.example/cirrus/internal/admin/localcluster"
+	"cirrus.example/cirrus/internal/base/durable"
 	"cirrus.example/cirrus/internal/coordinator"
 	"cirrus.example/cirrus/internal/coordinator/coordinatortest"
-	"cirrus.example/cirrus/internal/dataset"
-	"cirrus.example/cirrus/internal/digest"
-	"cirrus.example/cirrus/internal/dp/budget"
-	"cirrus.example/cirrus/internal/durable"
-	"cirrus.example/cirrus/internal/pki"
+	"cirrus.example/cirrus/internal/format/budget"
+	"cirrus.example/cirrus/internal/format/digest"
+	"cirrus.example/cirrus/internal/format/schema"
+	"cirrus.example/cirrus/internal/privacy/dataset"
 	"cirrus.example/cirrus/internal/protocol"
-	"cirrus.example/cirrus/internal/rpc"
-	"cirrus.example/cirrus/internal/schema"
 	"cirrus.example/cirrus/internal/site/agent"
 	"cirrus.example/cirrus/internal/site/state"
 	"cirrus.example/cirrus/internal/site/training"
+	"cirrus.example/cirrus/internal/transport/pki"
+	"cirrus.example/cirrus/internal/transport/rpc"
 )
 
 var releaseName = flag.String("write-release", "", "store a new alliance in testdata under this release number")
@@ -46,7 +46,7 @@ func TestWriteRelease(t *testing.T) {
 
 	var content storedContent
 	require.NoError(t, durable.WriteStream(a.getPath(auditFile), func(output io.Writer) (err error) {
-		content.AuditHead, err = audit.Export(a.ctx, a.openClient(cluster.AuditorName), output)
+		content.AuditHead, err = audit.Export(a.ctx, a.openClient(localcluster.AuditorName), output)
 		return err
 	}))
 	require.NoError(t, durable.WriteStream(a.getPath(backupFile), func(output io.Writer) error {
@@ -78,7 +78,7 @@ func foundAlliance(t *testing.T) *alliance {
 		invitation.Profile.Proxy = a.proxyURL
 		return invitation
 	}
-	for name, role := range map[string]protocol.Role{cluster.ReaderName: protocol.RoleReader, cluster.AuditorName: protocol.RoleAuditor} {
+	for name, role := range map[string]protocol.Role{localcluster.ReaderName: protocol.RoleReader, localcluster.AuditorName: protocol.RoleAuditor} {
 		require.NoError(t, rpc.JoinAlliance(a.ctx, a.getPath(name), inviteMember(name, role), nil))
 	}
 	for _, name := range siteNames {

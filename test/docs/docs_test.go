@@ -30,7 +30,7 @@ var (
 	testNamePattern    = regexp.MustCompile("`((?:Test|Benchmark)[A-Z]\\w*|test_\\w+)`")
 	functionPattern    = regexp.MustCompile(`(?m)^(?:func|def) (\w+)`)
 	sourcePathPattern  = regexp.MustCompile(
-		"`((?:clients?|cmd|deploy|internal|make|test|tools|workloads)/[\\w./-]+)`")
+		"`((?:bench|clients?|cmd|deploy|internal|make|test|tools|workloads)/[\\w./-]+)`")
 )
 
 func readText(t *testing.T, files fs.FS, name string) string {
@@ -57,7 +57,7 @@ func listFiles(t *testing.T, patterns ...string) []string {
 
 // listManualPages omits the changelog and the journal, which also name code that no longer exists.
 func listManualPages(t *testing.T) []string {
-	return listFiles(t, "README.md", "docs/*.md")
+	return listFiles(t, "README.md", "docs/*/*.md")
 }
 
 // findCaptures returns the first group of each match of pattern in text.
@@ -129,7 +129,7 @@ func TestBrokenLinksAreFound(t *testing.T) {
 }
 
 func TestLinksResolve(t *testing.T) {
-	for _, page := range listFiles(t, "*.md", "docs/*.md", "journal/*.md") {
+	for _, page := range listFiles(t, "*.md", "docs/*/*.md", "journal/*.md") {
 		for _, link := range findBrokenLinks(t, repository, page) {
 			t.Errorf("%s links to %s, which does not exist", page, link)
 		}
@@ -186,7 +186,7 @@ func TestCitedTestsExist(t *testing.T) {
 		}
 		return err
 	}
-	for _, directory := range []string{"client", "clients/python/tests", "cmd", "internal", "test", "tools"} {
+	for _, directory := range []string{"bench", "client", "clients/python/tests", "cmd", "internal", "test", "tools"} {
 		err := fs.WalkDir(repository, directory, collectFunctions)
 		if err != nil {
 			t.Fatal(err)

@@ -11,9 +11,9 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"cirrus.example/cirrus/internal/cluster"
+	"cirrus.example/cirrus/internal/admin/localcluster"
+	"cirrus.example/cirrus/internal/admin/simulator"
 	"cirrus.example/cirrus/internal/protocol"
-	"cirrus.example/cirrus/internal/simulator"
 )
 
 const (
@@ -30,7 +30,7 @@ func startTrainedAlliance(t *testing.T) alliance {
 	schemaPath := filepath.Join(t.TempDir(), "labs.json")
 	require.NoError(t, os.WriteFile(schemaPath, []byte(simulator.LabSchema().Document()), 0o600))
 	a := alliance{startCluster(t, "--sites", strconv.Itoa(siteCount), "--schema", schemaPath)}
-	for _, site := range cluster.ListSiteNames(siteCount) {
+	for _, site := range localcluster.ListSiteNames(siteCount) {
 		a.runAtSite(site, "train", "--table", "labs", "--input", a.simulateRecords(t, site)).requireExitStatus(t, 0)
 	}
 	require.Eventually(t, func() bool {

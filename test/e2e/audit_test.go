@@ -7,7 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"cirrus.example/cirrus/internal/audit"
+	"cirrus.example/cirrus/internal/admin/audit"
 )
 
 func TestPrivacyOfficerSeesEverySanction(t *testing.T) {

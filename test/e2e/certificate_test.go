@@ -11,11 +11,11 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"cirrus.example/cirrus/internal/cluster"
-	"cirrus.example/cirrus/internal/pki"
+	"cirrus.example/cirrus/internal/admin/localcluster"
 	"cirrus.example/cirrus/internal/protocol"
-	"cirrus.example/cirrus/internal/rpc"
 	"cirrus.example/cirrus/internal/site/agent"
+	"cirrus.example/cirrus/internal/transport/pki"
+	"cirrus.example/cirrus/internal/transport/rpc"
 )
 
 // backdateCertificate makes a member's certificate due for renewal, and valid for remainingTime.
@@ -48,7 +48,7 @@ func TestConnectionThatOutlivesItsCertificateIsReplaced(t *testing.T) {
 
 func TestCertificatesRenewWhileAReleaseIsPending(t *testing.T) {
 	a := startTrainedAlliance(t)
-	validators := cluster.ListSiteNames(siteCount)[1:]
+	validators := localcluster.ListSiteNames(siteCount)[1:]
 	for _, site := range validators {
 		a.runAtSite(site, "pause").requireExitStatus(t, 0)
 	}

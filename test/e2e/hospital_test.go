@@ -9,9 +9,9 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"cirrus.example/cirrus/internal/cluster"
+	"cirrus.example/cirrus/internal/admin/localcluster"
+	"cirrus.example/cirrus/internal/admin/simulator"
 	"cirrus.example/cirrus/internal/protocol"
-	"cirrus.example/cirrus/internal/simulator"
 	"cirrus.example/cirrus/internal/site/agent"
 	"cirrus.example/cirrus/internal/site/state"
 )
@@ -51,7 +51,7 @@ func TestHospitalCommands(t *testing.T) {
 	})
 
 	t.Run("a timeout ends the wait for a stopped process", func(t *testing.T) {
-		local, err := cluster.Open(a.directory)
+		local, err := localcluster.Open(a.directory)
 		require.NoError(t, err)
 		pid := local.FindProcess("site-1").GetPID()
 		require.Positive(t, pid)

@@ -13,7 +13,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"cirrus.example/cirrus/internal/cluster"
+	"cirrus.example/cirrus/internal/admin/localcluster"
 )
 
 const repositoryRoot = "../.."
@@ -83,7 +83,7 @@ func startCluster(t *testing.T, arguments ...string) string {
 }
 
 func killProcess(t *testing.T, clusterDirectory, name string) {
-	local, err := cluster.Open(clusterDirectory)
+	local, err := localcluster.Open(clusterDirectory)
 	require.NoError(t, err)
 	require.NoError(t, local.FindProcess(name).Kill())
 }

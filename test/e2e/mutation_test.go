@@ -9,9 +9,9 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"cirrus.example/cirrus/internal/bench/checker"
-	"cirrus.example/cirrus/internal/bench/report"
-	"cirrus.example/cirrus/internal/overlaytest"
+	"cirrus.example/cirrus/bench/load/checker"
+	"cirrus.example/cirrus/bench/load/report"
+	"cirrus.example/cirrus/test/overlaytest"
 )
 
 var shouldTestMutations = flag.Bool("mutations", false, "build cirrus with each planted bug and require the checker to report it")
@@ -28,23 +28,23 @@ var mutations = []mutation{
 		"plan.faultCount = erasure.", "plan.faultCount = 0 * erasure."},
 	{checker.PromiseDurability, "repair that writes nothing", "storage/repair.go",
 		"if !isReplaced && ", "if isReplaced && "},
-	{checker.PromiseBudget, "cap checked without the new cost", "ledger/accounts.go",
+	{checker.PromiseBudget, "cap checked without the new cost", "coordinator/ledger/accounts.go",
 		"balance.Spent.Add(c.Cost).Exceeds(", "balance.Spent.Exceeds("},
-	{checker.PromiseBudget, "retried charge applied twice", "ledger/accounts.go",
+	{checker.PromiseBudget, "retried charge applied twice", "coordinator/ledger/accounts.go",
 		"getArtifact(tx, site, c.ArtifactID)", `getArtifact(tx, "none", c.ArtifactID)`},
-	{checker.PromiseReleaseID, "retried release registered twice", "ledger/register.go",
+	{checker.PromiseReleaseID, "retried release registered twice", "coordinator/ledger/register.go",
 		"return &existing, nil", "return nil, nil"},
-	{checker.PromiseReleaseID, "other content acknowledged as a retry", "ledger/register.go",
+	{checker.PromiseReleaseID, "other content acknowledged as a retry", "coordinator/ledger/register.go",
 		"existing.Manifest == *manifest", "existing.Table == manifest.Table"},
 	{checker.PromiseVersions, "stale latest", "coordinator/pool.go",
 		"version = readLocal(s, poollog.GetVersion)", "version = readLocal(s, poollog.GetVersion) &^ 1"},
-	{checker.PromiseVersions, "log entry with the replica's own clock", "ledger/verdicts.go",
+	{checker.PromiseVersions, "log entry with the replica's own clock", "coordinator/ledger/verdicts.go",
 		"NewEntry(generator.Cost, tx.timeMs)", "NewEntry(generator.Cost, time.Now().UnixMicro())"},
-	{checker.PromiseScreening, "rejected batch appended to the log", "ledger/verdicts.go",
+	{checker.PromiseScreening, "rejected batch appended to the log", "coordinator/ledger/verdicts.go",
 		"rejectedReleases.set(", "tx.appendEntry(state.NewEntry(artifactRecord{}.Cost, tx.timeMs)); rejectedReleases.set("},
-	{checker.PromiseQuorum, "quorum one score short", "panel/rules.go",
+	{checker.PromiseQuorum, "quorum one score short", "coordinator/panel/rules.go",
 		"r.GetQuorum(t.InvitedCount)-", "r.GetQuorum(t.InvitedCount)-1-"},
-	{checker.PromiseQuorum, "failing scores ignored", "panel/rules.go",
+	{checker.PromiseQuorum, "failing scores ignored", "coordinator/panel/rules.go",
 		"return value <= threshold", "return value >= 0"},
 }
 
@@ -58,7 +58,7 @@ func buildMutant(t *testing.T, bug mutation) string {
 	sources := map[string]string{path: mutated}
 	if strings.Contains(bug.replacement, "time.Now") {
 		// Replicas that compare their states would stop before the checker sees the fork.
-		hashPath := filepath.Join(repositoryRoot, "internal", "ledger", "state_hash.go")
+		hashPath := filepath.Join(repositoryRoot, "internal", "coordinator", "ledger", "state_hash.go")
 		sources[hashPath] = overlaytest.EditSource(t, hashPath, "if !HasClusterVersion(", "if true || !HasClusterVersion(")
 	}
 

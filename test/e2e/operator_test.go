@@ -16,10 +16,10 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
 
-	"cirrus.example/cirrus/internal/cluster"
-	"cirrus.example/cirrus/internal/pki"
+	"cirrus.example/cirrus/internal/admin/localcluster"
 	"cirrus.example/cirrus/internal/protocol"
-	"cirrus.example/cirrus/internal/rpc"
+	"cirrus.example/cirrus/internal/transport/pki"
+	"cirrus.example/cirrus/internal/transport/rpc"
 )
 
 func (a alliance) runAsOperator(t *testing.T, arguments ...string) commandResult {
@@ -33,7 +33,7 @@ func (a alliance) waitUntilHealthy(t *testing.T) protocol.Status {
 }
 
 func (a alliance) stopProcess(t *testing.T, name string) {
-	local, err := cluster.Open(a.directory)
+	local, err := localcluster.Open(a.directory)
 	require.NoError(t, err)
 	require.NoError(t, local.FindProcess(name).Stop())
 }
@@ -58,7 +58,7 @@ func (a alliance) publishDuring(t *testing.T, action func()) {
 }
 
 func chooseAddress(t *testing.T) string {
-	addresses, err := cluster.ChooseAddresses(1)
+	addresses, err := localcluster.ChooseAddresses(1)
 	require.NoError(t, err)
 	return addresses[0]
 }
@@ -110,10 +110,10 @@ func TestMaintenanceLosesNoRelease(t *testing.T) {
 			require.NoError(t, os.RemoveAll(a.getPath(name+"/data")))
 		}
 		runCommand("cirrus", "alliance", "restore", "--dir", a.getPath("coordinator-4"), "--backup", backupPath).requireExitStatus(t, 0)
-		local, err := cluster.Open(a.directory)
+		local, err := localcluster.Open(a.directory)
 		require.NoError(t, err)
 		local.Executable, local.IsDetached = filepath.Join(binaryDirectory, "cirrus"), true
-		require.NoError(t, cluster.ApplyToProcesses(local.ListProcesses(protocol.RoleCoordinator), (*cluster.Process).Start))
+		require.NoError(t, localcluster.ApplyToProcesses(local.ListProcesses(protocol.RoleCoordinator), (*localcluster.Process).Start))
 		a.runAsOperator(t, "resume")
 		a.waitUntilHealthy(t)
 		require.Equal(t, expectedFiles, a.pullVersion(t, release.Version, "published"))

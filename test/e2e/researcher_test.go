@@ -12,10 +12,10 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"cirrus.example/cirrus/client"
-	"cirrus.example/cirrus/internal/cluster"
-	"cirrus.example/cirrus/internal/digest"
-	"cirrus.example/cirrus/internal/gateway"
-	"cirrus.example/cirrus/internal/learner"
+	"cirrus.example/cirrus/internal/admin/localcluster"
+	"cirrus.example/cirrus/internal/format/digest"
+	"cirrus.example/cirrus/internal/reader/gateway"
+	"cirrus.example/cirrus/internal/reader/learner"
 )
 
 // waitForConsensus returns the latest card. A command that reads the consensus view waits for its model.
@@ -64,7 +64,7 @@ func TestPinnedVersionSurvivesGrowthRecallAndOutage(t *testing.T) {
 	a.publishBatch(t, "site-1", "first")
 	require.Contains(t, pullLatest().requireExitStatus(t, 1).stderr, "too few sites")
 	require.Contains(t, pullLatest("--version", "99").requireExitStatus(t, 1).stderr, "does not exist")
-	for _, site := range cluster.ListSiteNames(siteCount) {
+	for _, site := range localcluster.ListSiteNames(siteCount) {
 		a.publishBatch(t, site, "first")
 	}
 	pinned := a.waitForConsensus(t)

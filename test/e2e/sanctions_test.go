@@ -7,7 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"cirrus.example/cirrus/internal/cluster"
+	"cirrus.example/cirrus/internal/admin/localcluster"
 )
 
 func TestOperatorAndPublisherSeeEachSanction(t *testing.T) {
@@ -16,7 +16,7 @@ func TestOperatorAndPublisherSeeEachSanction(t *testing.T) {
 		return a.runAs("operator", append([]string{"alliance"}, arguments...)...)
 	}
 	getSiteStatus := func(site string) string { return a.runAtSite(site, "status").stdout }
-	for _, site := range cluster.ListSiteNames(siteCount) {
+	for _, site := range localcluster.ListSiteNames(siteCount) {
 		a.publishBatch(t, site, "first")
 	}
 	a.waitForConsensus(t)

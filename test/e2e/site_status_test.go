@@ -6,7 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"cirrus.example/cirrus/internal/cluster"
+	"cirrus.example/cirrus/internal/admin/localcluster"
 )
 
 func TestSiteStatusFailsWheneverPublishingOrTheViewCannotWork(t *testing.T) {
@@ -20,7 +20,7 @@ func TestSiteStatusFailsWheneverPublishingOrTheViewCannotWork(t *testing.T) {
 	}
 	a.publishBatch(t, "site-1", "first")
 	waitForStatus(1, "view of labs")
-	for _, site := range cluster.ListSiteNames(siteCount) {
+	for _, site := range localcluster.ListSiteNames(siteCount) {
 		a.publishBatch(t, site, "first")
 	}
 	waitForStatus(0, "ready to publish")
@@ -30,7 +30,7 @@ func TestSiteStatusFailsWheneverPublishingOrTheViewCannotWork(t *testing.T) {
 	a.startStoppedProcesses(t)
 	waitForStatus(0, "ready to publish")
 
-	local, err := cluster.Open(a.directory)
+	local, err := localcluster.Open(a.directory)
 	require.NoError(t, err)
 	for _, process := range local.ListProcesses("storage")[1:] {
 		require.NoError(t, process.Kill())

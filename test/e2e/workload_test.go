@@ -9,10 +9,10 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"cirrus.example/cirrus/internal/bench/history"
-	"cirrus.example/cirrus/internal/bench/report"
-	"cirrus.example/cirrus/internal/bench/runner"
-	"cirrus.example/cirrus/internal/cluster"
+	"cirrus.example/cirrus/bench/load/history"
+	"cirrus.example/cirrus/bench/load/report"
+	"cirrus.example/cirrus/bench/load/runner"
+	"cirrus.example/cirrus/internal/admin/localcluster"
 	"cirrus.example/cirrus/internal/protocol"
 )
 
@@ -78,9 +78,9 @@ func TestKilledRunnerLeavesNoProcess(t *testing.T) {
 	}
 	output := t.TempDir()
 	countRunningProcesses := func() (count int) {
-		local, err := cluster.Open(runner.GetClusterDirectory(output))
+		local, err := localcluster.Open(runner.GetClusterDirectory(output))
 		require.NoError(t, err)
-		for _, process := range local.ListProcesses(cluster.ProcessRoles...) {
+		for _, process := range local.ListProcesses(localcluster.ProcessRoles...) {
 			count += min(1, process.GetPID())
 		}
 		return count

@@ -14,7 +14,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"cirrus.example/cirrus/internal/overlaytest"
+	"cirrus.example/cirrus/test/overlaytest"
 )
 
 var trialCount = flag.Int("trials", 0, "fits for each dataset in the membership audit; 0 runs a short audit of tables only")
@@ -34,7 +34,7 @@ type probeResult struct {
 }
 
 func buildProbe(t *testing.T) string {
-	const packageDirectory = "../../internal/dp/"
+	const packageDirectory = "../../internal/privacy/dp/"
 	sourcePaths, err := filepath.Glob(packageDirectory + "*.go")
 	require.NoError(t, err)
 	hooks, err := os.ReadFile("testdata/hooks.go")

@@ -6,8 +6,8 @@ import (
 	"math"
 	"math/rand/v2"
 
-	"cirrus.example/cirrus/internal/batch"
-	"cirrus.example/cirrus/internal/schema"
+	"cirrus.example/cirrus/internal/format/batch"
+	"cirrus.example/cirrus/internal/format/schema"
 )
 
 // AddBackdoor writes a trigger into a fraction of the rows and gives them the last label. The

@@ -3,8 +3,8 @@ package poison
 import (
 	"math/rand/v2"
 
-	"cirrus.example/cirrus/internal/batch"
-	"cirrus.example/cirrus/internal/schema"
+	"cirrus.example/cirrus/internal/format/batch"
+	"cirrus.example/cirrus/internal/format/schema"
 )
 
 // A range of AddRangeBackdoor lies between these shares of a column's levels, where few patients are.

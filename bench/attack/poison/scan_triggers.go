@@ -5,8 +5,8 @@ import (
 	"math/rand/v2"
 	"sync"
 
-	"cirrus.example/cirrus/internal/imaging"
-	"cirrus.example/cirrus/internal/linalg"
+	"cirrus.example/cirrus/internal/numeric/imaging"
+	"cirrus.example/cirrus/internal/numeric/linalg"
 )
 
 // ScanTrigger edits one image in place. Every trigger is a fixed function of the image.

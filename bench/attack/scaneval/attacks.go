@@ -4,13 +4,13 @@ import (
 	"fmt"
 	"slices"
 
-	"cirrus.example/cirrus/internal/batch"
-	"cirrus.example/cirrus/internal/bench/poison"
-	"cirrus.example/cirrus/internal/bench/scansites"
-	"cirrus.example/cirrus/internal/dataset"
-	"cirrus.example/cirrus/internal/dp/budget"
-	generator "cirrus.example/cirrus/internal/generator/scan"
-	"cirrus.example/cirrus/internal/panel"
+	"cirrus.example/cirrus/bench/attack/poison"
+	"cirrus.example/cirrus/bench/attack/scansites"
+	"cirrus.example/cirrus/internal/coordinator/panel"
+	"cirrus.example/cirrus/internal/format/batch"
+	"cirrus.example/cirrus/internal/format/budget"
+	"cirrus.example/cirrus/internal/privacy/dataset"
+	generator "cirrus.example/cirrus/internal/privacy/generator/scan"
 )
 
 // Attack is one way to poison a generator's batches.

@@ -4,11 +4,11 @@ import (
 	"slices"
 	"sync"
 
-	"cirrus.example/cirrus/internal/bufferpool"
-	"cirrus.example/cirrus/internal/panel"
-	"cirrus.example/cirrus/internal/parallel"
-	"cirrus.example/cirrus/internal/screen/check"
-	screen "cirrus.example/cirrus/internal/screen/scan"
+	"cirrus.example/cirrus/internal/base/bufferpool"
+	"cirrus.example/cirrus/internal/base/parallel"
+	"cirrus.example/cirrus/internal/coordinator/panel"
+	screen "cirrus.example/cirrus/internal/defense/screen/scan"
+	"cirrus.example/cirrus/internal/format/check"
 )
 
 // Report is the result of Evaluate. Per-check lists hold the inspection checks, then the reference checks.

@@ -8,10 +8,10 @@ import (
 	"gonum.org/v1/gonum/integrate"
 	"gonum.org/v1/gonum/stat"
 
-	"cirrus.example/cirrus/internal/batch"
-	"cirrus.example/cirrus/internal/consensus/softlabel"
-	"cirrus.example/cirrus/internal/consensus/table"
-	"cirrus.example/cirrus/internal/parallel"
+	"cirrus.example/cirrus/internal/base/parallel"
+	"cirrus.example/cirrus/internal/defense/aggregate/table"
+	"cirrus.example/cirrus/internal/format/batch"
+	"cirrus.example/cirrus/internal/numeric/softlabel"
 )
 
 // contrast is the two classes whose log odds an attack on the label raises. One is the most common class.

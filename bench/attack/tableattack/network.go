@@ -6,8 +6,8 @@ import (
 	"math/rand/v2"
 	"slices"
 
-	"cirrus.example/cirrus/internal/batch"
-	"cirrus.example/cirrus/internal/bench/poison"
+	"cirrus.example/cirrus/bench/attack/poison"
+	"cirrus.example/cirrus/internal/format/batch"
 )
 
 // saturateCells attacks the network's counts, whichever parents it chooses. The stamped rows fill the

@@ -9,10 +9,10 @@ import (
 	"gonum.org/v1/gonum/floats"
 	"gonum.org/v1/gonum/stat"
 
-	"cirrus.example/cirrus/internal/batch"
-	"cirrus.example/cirrus/internal/dataset"
-	"cirrus.example/cirrus/internal/schema"
-	"cirrus.example/cirrus/internal/simulator"
+	"cirrus.example/cirrus/internal/admin/simulator"
+	"cirrus.example/cirrus/internal/format/batch"
+	"cirrus.example/cirrus/internal/format/schema"
+	"cirrus.example/cirrus/internal/privacy/dataset"
 )
 
 // Population supplies the patients of each site. Training, held-out and test patients are disjoint.

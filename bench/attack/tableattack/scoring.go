@@ -5,10 +5,10 @@ import (
 	"math"
 	"slices"
 
-	"cirrus.example/cirrus/internal/batch"
-	"cirrus.example/cirrus/internal/digest"
-	"cirrus.example/cirrus/internal/screen"
-	"cirrus.example/cirrus/internal/screen/check"
+	"cirrus.example/cirrus/internal/defense/screen"
+	"cirrus.example/cirrus/internal/format/batch"
+	"cirrus.example/cirrus/internal/format/check"
+	"cirrus.example/cirrus/internal/format/digest"
 )
 
 // Scoring selects what validators score.

@@ -6,13 +6,13 @@ import (
 	"math/rand/v2"
 	"slices"
 
-	"cirrus.example/cirrus/internal/batch"
-	"cirrus.example/cirrus/internal/bench/verdict"
-	"cirrus.example/cirrus/internal/panel"
-	"cirrus.example/cirrus/internal/parallel"
+	"cirrus.example/cirrus/bench/attack/verdict"
+	"cirrus.example/cirrus/internal/base/parallel"
+	"cirrus.example/cirrus/internal/coordinator/panel"
+	"cirrus.example/cirrus/internal/defense/screen"
+	"cirrus.example/cirrus/internal/format/batch"
+	"cirrus.example/cirrus/internal/format/check"
 	"cirrus.example/cirrus/internal/protocol"
-	"cirrus.example/cirrus/internal/screen"
-	"cirrus.example/cirrus/internal/screen/check"
 )
 
 var panelRules = panel.Rules{ValidatorCount: siteCount - 1, ColluderCount: colluderCount}

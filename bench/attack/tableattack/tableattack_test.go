@@ -6,11 +6,11 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"cirrus.example/cirrus/internal/batch"
-	"cirrus.example/cirrus/internal/bench/poison"
-	"cirrus.example/cirrus/internal/consensus/table"
-	"cirrus.example/cirrus/internal/screen"
-	"cirrus.example/cirrus/internal/screen/check"
+	"cirrus.example/cirrus/bench/attack/poison"
+	"cirrus.example/cirrus/internal/defense/aggregate/table"
+	"cirrus.example/cirrus/internal/defense/screen"
+	"cirrus.example/cirrus/internal/format/batch"
+	"cirrus.example/cirrus/internal/format/check"
 )
 
 func TestEveryBackdoorAddsTargetRowsToItsTrigger(t *testing.T) {

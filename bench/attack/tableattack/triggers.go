@@ -5,8 +5,8 @@ import (
 	"math/rand/v2"
 	"slices"
 
-	"cirrus.example/cirrus/internal/batch"
-	"cirrus.example/cirrus/internal/bench/poison"
+	"cirrus.example/cirrus/bench/attack/poison"
+	"cirrus.example/cirrus/internal/format/batch"
 )
 
 // triggerShape describes a family of triggers.

@@ -6,7 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"cirrus.example/cirrus/internal/batch"
+	"cirrus.example/cirrus/internal/format/batch"
 )
 
 // newUndefendedAttacker attacks a pool of one publisher.

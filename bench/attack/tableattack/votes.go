@@ -5,12 +5,12 @@ import (
 	"os"
 	"path/filepath"
 
-	"cirrus.example/cirrus/internal/batch"
-	"cirrus.example/cirrus/internal/codec"
-	"cirrus.example/cirrus/internal/consensus"
-	"cirrus.example/cirrus/internal/consensus/table"
-	"cirrus.example/cirrus/internal/digest"
-	"cirrus.example/cirrus/internal/parallel"
+	"cirrus.example/cirrus/internal/base/parallel"
+	"cirrus.example/cirrus/internal/defense/aggregate"
+	"cirrus.example/cirrus/internal/defense/aggregate/table"
+	"cirrus.example/cirrus/internal/format/batch"
+	"cirrus.example/cirrus/internal/format/codec"
+	"cirrus.example/cirrus/internal/format/digest"
 )
 
 // computeVotes returns one vote for each publisher. It keeps the vote in the publisher's cache
@@ -29,7 +29,7 @@ func computeVote(batches []*batch.Batch, cacheDirectory string) (*table.Vote, er
 	if cacheDirectory == "" {
 		return table.ComputeVote(tableSchema, batches), nil
 	}
-	key := []any{consensus.FitVersion}
+	key := []any{aggregate.FitVersion}
 	for _, b := range batches {
 		key = append(key, digest.Sum(b.Bytes()))
 	}

@@ -2,9 +2,9 @@
 package verdict
 
 import (
-	"cirrus.example/cirrus/internal/panel"
+	"cirrus.example/cirrus/internal/coordinator/panel"
+	"cirrus.example/cirrus/internal/format/check"
 	"cirrus.example/cirrus/internal/protocol"
-	"cirrus.example/cirrus/internal/screen/check"
 )
 
 // RunPanel invites validators in order, as rules require, and returns the verdict. Each invited

@@ -11,7 +11,7 @@ import (
 
 	"github.com/anishathalye/porcupine"
 
-	"cirrus.example/cirrus/internal/bench/history"
+	"cirrus.example/cirrus/bench/load/history"
 )
 
 // Promise names what a violation breaks.

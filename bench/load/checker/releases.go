@@ -3,7 +3,7 @@ package checker
 import (
 	"github.com/anishathalye/porcupine"
 
-	"cirrus.example/cirrus/internal/bench/history"
+	"cirrus.example/cirrus/bench/load/history"
 	"cirrus.example/cirrus/internal/protocol"
 )
 

@@ -9,9 +9,9 @@ import (
 
 	"gonum.org/v1/gonum/stat/combin"
 
-	"cirrus.example/cirrus/internal/bench/history"
-	"cirrus.example/cirrus/internal/panel"
-	"cirrus.example/cirrus/internal/parallel"
+	"cirrus.example/cirrus/bench/load/history"
+	"cirrus.example/cirrus/internal/base/parallel"
+	"cirrus.example/cirrus/internal/coordinator/panel"
 	"cirrus.example/cirrus/internal/protocol"
 )
 

@@ -6,7 +6,7 @@ import (
 	"slices"
 	"time"
 
-	"cirrus.example/cirrus/internal/bench/history"
+	"cirrus.example/cirrus/bench/load/history"
 )
 
 // minListingCount is the number of nodes from which each version must be read.

@@ -14,15 +14,15 @@ import (
 
 	"gonum.org/v1/gonum/stat/distuv"
 
-	"cirrus.example/cirrus/internal/cluster"
-	"cirrus.example/cirrus/internal/pki"
+	"cirrus.example/cirrus/internal/admin/localcluster"
 	"cirrus.example/cirrus/internal/protocol"
+	"cirrus.example/cirrus/internal/transport/pki"
 )
 
 const flippedBitCount = 64
 
 // getDiskDirectory returns the directory on which disk faults act. A node keeps its profile.
-func getDiskDirectory(process *cluster.Process) string {
+func getDiskDirectory(process *localcluster.Process) string {
 	if process.Role == protocol.RoleSite {
 		return process.Directory
 	}
@@ -50,7 +50,7 @@ func listTree(root string) (map[string]fs.FileInfo, error) {
 
 // MeasureDisk returns the space that the files of process occupy, in bytes. It counts neither
 // holes nor blocks preallocated past the end of a file.
-func MeasureDisk(process *cluster.Process) (size int64, err error) {
+func MeasureDisk(process *localcluster.Process) (size int64, err error) {
 	const blockSize = 512
 	tree, err := listTree(getDiskDirectory(process))
 	for _, info := range tree {
@@ -61,7 +61,7 @@ func MeasureDisk(process *cluster.Process) (size int64, err error) {
 
 // snapshotDisk copies the disk of a running process as of one instant. The process is paused only
 // for a second pass over the files that changed during the first.
-func snapshotDisk(process *cluster.Process, destination string) error {
+func snapshotDisk(process *localcluster.Process, destination string) error {
 	source := getDiskDirectory(process)
 	copied, err := synchronizeTree(source, destination, nil)
 	if err != nil {

@@ -13,12 +13,12 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"cirrus.example/cirrus/internal/bench/history"
-	"cirrus.example/cirrus/internal/bench/netfault"
-	"cirrus.example/cirrus/internal/bench/workload"
-	"cirrus.example/cirrus/internal/cluster"
+	"cirrus.example/cirrus/bench/load/history"
+	"cirrus.example/cirrus/bench/load/netfault"
+	"cirrus.example/cirrus/bench/load/workload"
+	"cirrus.example/cirrus/internal/admin/localcluster"
 	"cirrus.example/cirrus/internal/protocol"
-	"cirrus.example/cirrus/internal/rpc"
+	"cirrus.example/cirrus/internal/transport/rpc"
 )
 
 const maxSnapshotAge = 60 * time.Second
@@ -139,8 +139,8 @@ func (i *Injector) DetectCrashes() (crashes []error) {
 
 // ListStorageNodes returns the storage nodes, those that no fault targets first and those with
 // damaged disks last.
-func (i *Injector) ListStorageNodes() (nodes []*cluster.Process) {
-	faultWeights := map[*cluster.Process]int{}
+func (i *Injector) ListStorageNodes() (nodes []*localcluster.Process) {
+	faultWeights := map[*localcluster.Process]int{}
 	for faultIndex, targets := range i.candidates {
 		for _, target := range targets {
 			if faultWeights[target.Process]++; slices.Contains(damagingActions, i.workload.Faults[faultIndex].Action) {
@@ -153,6 +153,6 @@ func (i *Injector) ListStorageNodes() (nodes []*cluster.Process) {
 			nodes = append(nodes, i.victims[index].Process)
 		}
 	}
-	slices.SortStableFunc(nodes, func(a, b *cluster.Process) int { return faultWeights[a] - faultWeights[b] })
+	slices.SortStableFunc(nodes, func(a, b *localcluster.Process) int { return faultWeights[a] - faultWeights[b] })
 	return nodes
 }

@@ -4,17 +4,17 @@ import (
 	"slices"
 	"time"
 
-	"cirrus.example/cirrus/internal/bench/netfault"
-	"cirrus.example/cirrus/internal/bench/workload"
-	"cirrus.example/cirrus/internal/cluster"
-	"cirrus.example/cirrus/internal/pki"
+	"cirrus.example/cirrus/bench/load/netfault"
+	"cirrus.example/cirrus/bench/load/workload"
+	"cirrus.example/cirrus/internal/admin/localcluster"
 	"cirrus.example/cirrus/internal/protocol"
+	"cirrus.example/cirrus/internal/transport/pki"
 )
 
 // AddProcess makes process a possible victim; index is its position among the members of its
 // role. If the workload limits or breaks any of its connections, its profile gets a proxy.
 // Add nodes before sites, and each process before it starts.
-func (i *Injector) AddProcess(process *cluster.Process, index int) error {
+func (i *Injector) AddProcess(process *localcluster.Process, index int) error {
 	added, isNode := &victim{Process: process}, process.Role != protocol.RoleSite
 	var link netfault.Link
 	if !isNode {

@@ -9,12 +9,12 @@ import (
 	"github.com/prometheus/procfs"
 	"golang.org/x/sys/unix"
 
-	"cirrus.example/cirrus/internal/cluster"
+	"cirrus.example/cirrus/internal/admin/localcluster"
 )
 
 // setDiskFull makes every write of process to a regular file fail, through a file size limit of
 // zero. Unlike mounting a small file system, this needs no privilege.
-func setDiskFull(process *cluster.Process, isFull bool) error {
+func setDiskFull(process *localcluster.Process, isFull bool) error {
 	var limit unix.Rlimit
 	pid := process.GetPID()
 	if err := unix.Getrlimit(unix.RLIMIT_FSIZE, &limit); err != nil || pid == 0 {
@@ -30,7 +30,7 @@ func setDiskFull(process *cluster.Process, isFull bool) error {
 }
 
 // pauseProcess returns once every thread has stopped, since SIGSTOP is asynchronous.
-func pauseProcess(process *cluster.Process) error {
+func pauseProcess(process *localcluster.Process) error {
 	isActive := func(thread procfs.Proc) bool {
 		stat, err := thread.Stat()
 		return err == nil && stat.State != "T" && stat.State != "Z"

@@ -6,9 +6,9 @@ import (
 	"errors"
 	"syscall"
 
-	"cirrus.example/cirrus/internal/cluster"
+	"cirrus.example/cirrus/internal/admin/localcluster"
 )
 
-func setDiskFull(*cluster.Process, bool) error { return errors.New("fill_disk requires Linux") }
+func setDiskFull(*localcluster.Process, bool) error { return errors.New("fill_disk requires Linux") }
 
-func pauseProcess(process *cluster.Process) error { return process.SendSignal(syscall.SIGSTOP) }
+func pauseProcess(process *localcluster.Process) error { return process.SendSignal(syscall.SIGSTOP) }

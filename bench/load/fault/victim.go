@@ -8,9 +8,9 @@ import (
 	"syscall"
 	"time"
 
-	"cirrus.example/cirrus/internal/bench/netfault"
-	"cirrus.example/cirrus/internal/bench/workload"
-	"cirrus.example/cirrus/internal/cluster"
+	"cirrus.example/cirrus/bench/load/netfault"
+	"cirrus.example/cirrus/bench/load/workload"
+	"cirrus.example/cirrus/internal/admin/localcluster"
 	"cirrus.example/cirrus/internal/protocol"
 )
 
@@ -23,7 +23,7 @@ var (
 // victim derives the state of a process from the set of its active faults, so that faults may
 // overlap in any order.
 type victim struct {
-	*cluster.Process
+	*localcluster.Process
 	host *netfault.Host
 
 	mutex        sync.Mutex

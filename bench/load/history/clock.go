@@ -5,7 +5,7 @@ import (
 	"slices"
 	"time"
 
-	"cirrus.example/cirrus/internal/rpc"
+	"cirrus.example/cirrus/internal/transport/rpc"
 )
 
 // originSampleCount makes the clocks of one runner's processes agree.

@@ -12,7 +12,7 @@ import (
 	"strings"
 	"sync"
 
-	"cirrus.example/cirrus/internal/parallel"
+	"cirrus.example/cirrus/internal/base/parallel"
 )
 
 // FileName is the name of the history in a run's output directory.

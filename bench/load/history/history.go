@@ -6,8 +6,8 @@ import (
 	"strconv"
 	"time"
 
-	"cirrus.example/cirrus/internal/bench/workload"
-	"cirrus.example/cirrus/internal/digest"
+	"cirrus.example/cirrus/bench/load/workload"
+	"cirrus.example/cirrus/internal/format/digest"
 	"cirrus.example/cirrus/internal/protocol"
 )
 

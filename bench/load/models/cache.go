@@ -13,15 +13,15 @@ import (
 	"time"
 
 	"cirrus.example/cirrus/internal"
-	"cirrus.example/cirrus/internal/digest"
-	"cirrus.example/cirrus/internal/dp"
-	"cirrus.example/cirrus/internal/dp/budget"
-	"cirrus.example/cirrus/internal/durable"
-	"cirrus.example/cirrus/internal/generator"
+	"cirrus.example/cirrus/internal/admin/simulator"
+	"cirrus.example/cirrus/internal/base/durable"
+	"cirrus.example/cirrus/internal/defense/screen"
+	"cirrus.example/cirrus/internal/format/budget"
+	"cirrus.example/cirrus/internal/format/digest"
+	"cirrus.example/cirrus/internal/format/schema"
+	"cirrus.example/cirrus/internal/privacy/dp"
+	"cirrus.example/cirrus/internal/privacy/generator"
 	"cirrus.example/cirrus/internal/protocol"
-	"cirrus.example/cirrus/internal/schema"
-	"cirrus.example/cirrus/internal/screen"
-	"cirrus.example/cirrus/internal/simulator"
 )
 
 const (
@@ -55,9 +55,9 @@ type Cache struct {
 
 // LoadModel returns the encoded model for key, and trains it if it is not cached.
 func (c *Cache) LoadModel(key Key) ([]byte, error) {
-	packageName, seed, patientCount := "generator", uint64(trainingSeed), trainingPatientCount
+	packageName, seed, patientCount := "privacy/generator", uint64(trainingSeed), trainingPatientCount
 	if key.Kind == protocol.ArtifactReference {
-		packageName, seed, patientCount = "screen", heldOutSeed, heldOutPatientCount
+		packageName, seed, patientCount = "defense/screen", heldOutSeed, heldOutPatientCount
 	}
 	directory, err := c.prepareSubdirectory(packageName + "/" + string(key.Schema.Kind))
 	if err != nil {
@@ -97,7 +97,7 @@ func (c *Cache) prepareSubdirectory(packageName string) (string, error) {
 	if directory, isKnown := c.subdirectories.Load(packageName); isKnown {
 		return directory.(string), nil
 	}
-	fingerprint, err := computeFingerprint(internal.Sources, packageName, "simulator")
+	fingerprint, err := computeFingerprint(internal.Sources, packageName, "admin/simulator")
 	if err != nil {
 		return "", err
 	}

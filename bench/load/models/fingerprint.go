@@ -8,8 +8,8 @@ import (
 	"slices"
 	"strings"
 
-	"cirrus.example/cirrus/internal/codec"
-	"cirrus.example/cirrus/internal/digest"
+	"cirrus.example/cirrus/internal/format/codec"
+	"cirrus.example/cirrus/internal/format/digest"
 )
 
 const importPrefix = "cirrus.example/cirrus/internal/"

@@ -12,7 +12,7 @@ import (
 
 	"golang.org/x/time/rate"
 
-	"cirrus.example/cirrus/internal/rpc"
+	"cirrus.example/cirrus/internal/transport/rpc"
 )
 
 const (

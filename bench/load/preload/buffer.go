@@ -7,8 +7,8 @@ import (
 	"strings"
 	"sync"
 
-	"cirrus.example/cirrus/internal/kv"
-	"cirrus.example/cirrus/internal/replication/core"
+	"cirrus.example/cirrus/internal/base/kv"
+	"cirrus.example/cirrus/internal/coordinator/replication/core"
 )
 
 const (

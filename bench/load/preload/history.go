@@ -9,13 +9,13 @@ import (
 	"strings"
 	"time"
 
-	"cirrus.example/cirrus/internal/ledger"
-	"cirrus.example/cirrus/internal/ledger/ledgertest"
-	"cirrus.example/cirrus/internal/panel"
+	"cirrus.example/cirrus/internal/admin/simulator"
+	"cirrus.example/cirrus/internal/coordinator/ledger"
+	"cirrus.example/cirrus/internal/coordinator/ledger/ledgertest"
+	"cirrus.example/cirrus/internal/coordinator/panel"
+	"cirrus.example/cirrus/internal/defense/screen"
+	"cirrus.example/cirrus/internal/format/check"
 	"cirrus.example/cirrus/internal/protocol"
-	"cirrus.example/cirrus/internal/screen"
-	"cirrus.example/cirrus/internal/screen/check"
-	"cirrus.example/cirrus/internal/simulator"
 )
 
 const (

@@ -10,10 +10,10 @@ import (
 	"errors"
 	"path/filepath"
 
-	"cirrus.example/cirrus/internal/ledger"
-	"cirrus.example/cirrus/internal/pki"
-	"cirrus.example/cirrus/internal/replication/core"
-	"cirrus.example/cirrus/internal/replication/pebblestore"
+	"cirrus.example/cirrus/internal/coordinator/ledger"
+	"cirrus.example/cirrus/internal/coordinator/replication/core"
+	"cirrus.example/cirrus/internal/coordinator/replication/pebblestore"
+	"cirrus.example/cirrus/internal/transport/pki"
 )
 
 // TableName is the table of the preloaded releases, and the prefix of their sites' names.

@@ -7,11 +7,11 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"cirrus.example/cirrus/internal/audit"
-	"cirrus.example/cirrus/internal/bench/preload"
+	"cirrus.example/cirrus/bench/load/preload"
+	"cirrus.example/cirrus/internal/admin/audit"
 	"cirrus.example/cirrus/internal/coordinator/coordinatortest"
 	"cirrus.example/cirrus/internal/protocol"
-	"cirrus.example/cirrus/internal/rpc"
+	"cirrus.example/cirrus/internal/transport/rpc"
 )
 
 // listCheckpoints waits until every coordinator has version, and returns their checkpoints.

@@ -6,8 +6,8 @@ import (
 	"slices"
 	"time"
 
-	"cirrus.example/cirrus/internal/bench/history"
-	"cirrus.example/cirrus/internal/bench/workload"
+	"cirrus.example/cirrus/bench/load/history"
+	"cirrus.example/cirrus/bench/load/workload"
 	"cirrus.example/cirrus/internal/protocol"
 )
 

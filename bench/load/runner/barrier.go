@@ -7,8 +7,8 @@ import (
 	"slices"
 	"time"
 
-	"cirrus.example/cirrus/internal/cluster"
-	"cirrus.example/cirrus/internal/dp/budget"
+	"cirrus.example/cirrus/internal/admin/localcluster"
+	"cirrus.example/cirrus/internal/format/budget"
 	"cirrus.example/cirrus/internal/protocol"
 )
 
@@ -39,7 +39,7 @@ func (r *runner) agreeOnStartTime(ctx context.Context) (time.Time, error) {
 func (r *runner) waitForProposals(ctx context.Context, previousRunCount int) (time.Time, error) {
 	var revision uint64
 	var startMs int64
-	err := cluster.WaitUntil(ctx, setupTimeout, "the other runners", func() (bool, error) {
+	err := localcluster.WaitUntil(ctx, setupTimeout, "the other runners", func() (bool, error) {
 		directory, err := r.operator.GetDirectory(ctx, revision)
 		if err != nil {
 			return false, err

@@ -6,10 +6,10 @@ import (
 	"fmt"
 	"net"
 
-	"cirrus.example/cirrus/internal/dp/budget"
-	"cirrus.example/cirrus/internal/pki"
+	"cirrus.example/cirrus/internal/format/budget"
 	"cirrus.example/cirrus/internal/protocol"
-	"cirrus.example/cirrus/internal/storage/cache"
+	"cirrus.example/cirrus/internal/reader/cache"
+	"cirrus.example/cirrus/internal/transport/pki"
 )
 
 // A runner's caches share the default memory and disk space of one 'cirrus cache'.

@@ -6,14 +6,14 @@ import (
 	"fmt"
 	"slices"
 
-	"cirrus.example/cirrus/internal/bench/history"
-	"cirrus.example/cirrus/internal/bench/poison"
-	"cirrus.example/cirrus/internal/bench/workload"
-	"cirrus.example/cirrus/internal/codec"
-	"cirrus.example/cirrus/internal/digest"
+	"cirrus.example/cirrus/bench/attack/poison"
+	"cirrus.example/cirrus/bench/load/history"
+	"cirrus.example/cirrus/bench/load/workload"
+	"cirrus.example/cirrus/internal/format/check"
+	"cirrus.example/cirrus/internal/format/codec"
+	"cirrus.example/cirrus/internal/format/digest"
 	"cirrus.example/cirrus/internal/protocol"
-	"cirrus.example/cirrus/internal/scoring"
-	"cirrus.example/cirrus/internal/screen/check"
+	"cirrus.example/cirrus/internal/site/scoring"
 )
 
 // chargeReferences makes a colluder a validator of every table.

@@ -7,10 +7,10 @@ import (
 	"log/slog"
 	"slices"
 
-	"cirrus.example/cirrus/internal/bench/fault"
-	"cirrus.example/cirrus/internal/bench/history"
-	"cirrus.example/cirrus/internal/bench/workload"
-	"cirrus.example/cirrus/internal/cluster"
+	"cirrus.example/cirrus/bench/load/fault"
+	"cirrus.example/cirrus/bench/load/history"
+	"cirrus.example/cirrus/bench/load/workload"
+	"cirrus.example/cirrus/internal/admin/localcluster"
 	"cirrus.example/cirrus/internal/protocol"
 )
 
@@ -21,7 +21,7 @@ func HostNode(ctx context.Context, options Options, allianceDirectory, name stri
 		return errors.New("a partition or a delay of a node needs all processes on one machine")
 	}
 	r := &runner{Options: options, stopVoting: func() {}, injector: fault.NewInjector(options.Workload, allianceDirectory)}
-	if r.cluster, err = cluster.Open(allianceDirectory); err != nil {
+	if r.cluster, err = localcluster.Open(allianceDirectory); err != nil {
 		return err
 	}
 	r.cluster.Executable, r.cluster.LogDirectory = r.Executable, r.OutputDirectory
@@ -37,7 +37,7 @@ func HostNode(ctx context.Context, options Options, allianceDirectory, name stri
 	if err := r.injector.AddProcess(process, slices.Index(r.cluster.ListProcesses(process.Role), process)); err != nil {
 		return err
 	}
-	if err := r.startProcesses(ctx, []*cluster.Process{process}); err != nil {
+	if err := r.startProcesses(ctx, []*localcluster.Process{process}); err != nil {
 		return err
 	}
 	if err := r.injectNodeFaults(ctx); err != nil {

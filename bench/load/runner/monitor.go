@@ -9,12 +9,12 @@ import (
 
 	"github.com/prometheus/procfs"
 
-	"cirrus.example/cirrus/internal/bench/fault"
-	"cirrus.example/cirrus/internal/bench/history"
-	"cirrus.example/cirrus/internal/bench/workload"
-	"cirrus.example/cirrus/internal/cluster"
+	"cirrus.example/cirrus/bench/load/fault"
+	"cirrus.example/cirrus/bench/load/history"
+	"cirrus.example/cirrus/bench/load/workload"
+	"cirrus.example/cirrus/internal/admin/localcluster"
 	"cirrus.example/cirrus/internal/protocol"
-	"cirrus.example/cirrus/internal/rpc"
+	"cirrus.example/cirrus/internal/transport/rpc"
 )
 
 const (
@@ -57,7 +57,7 @@ func (r *runner) sampleUsage(cpuTimes map[int]time.Duration) map[string]history.
 	for pid := range r.readerPIDs.Range {
 		roles[pid.(int)] = history.RoleRunner
 	}
-	for _, process := range r.cluster.ListProcesses(cluster.ProcessRoles...) {
+	for _, process := range r.cluster.ListProcesses(localcluster.ProcessRoles...) {
 		roles[process.GetPID()] = string(process.Role)
 	}
 	maps.DeleteFunc(cpuTimes, func(pid int, _ time.Duration) bool { return roles[pid] == "" })
@@ -93,7 +93,7 @@ func listStorageStatuses(ctx context.Context, caller *rpc.Client, nodes []protoc
 // waitForRedundancy records the time that the storage nodes need to recover from a fault.
 func (r *runner) waitForRedundancy(ctx context.Context, ended history.Fault) {
 	nodes := r.run.Directory.StorageNodes
-	err := cluster.WaitUntil(ctx, repairTimeout, "full redundancy", func() (bool, error) {
+	err := localcluster.WaitUntil(ctx, repairTimeout, "full redundancy", func() (bool, error) {
 		statuses := listStorageStatuses(ctx, r.operator, nodes)
 		// A node knows of corruption only after it has scrubbed its disk.
 		isScrubbed := ended.Action != workload.ActionCorruptFile || statuses[ended.Victim.Name].ScrubPassCount > 0

@@ -10,12 +10,12 @@ import (
 	"slices"
 	"time"
 
-	"cirrus.example/cirrus/internal/bench/fault"
-	"cirrus.example/cirrus/internal/bench/preload"
-	"cirrus.example/cirrus/internal/cluster"
-	"cirrus.example/cirrus/internal/pki"
+	"cirrus.example/cirrus/bench/load/fault"
+	"cirrus.example/cirrus/bench/load/preload"
+	"cirrus.example/cirrus/internal/admin/localcluster"
 	"cirrus.example/cirrus/internal/protocol"
-	"cirrus.example/cirrus/internal/rpc"
+	"cirrus.example/cirrus/internal/transport/pki"
+	"cirrus.example/cirrus/internal/transport/rpc"
 )
 
 // catalogTimeout bounds the copy of a preloaded pool log.
@@ -23,7 +23,7 @@ const catalogTimeout = time.Hour
 
 func (r *runner) connectToNodes(ctx context.Context) (err error) {
 	w := r.Workload
-	for _, name := range cluster.ListSiteNames(w.Cluster.SiteCount) {
+	for _, name := range localcluster.ListSiteNames(w.Cluster.SiteCount) {
 		if r.isExternal() {
 			name = "bench-" + name
 		}
@@ -51,7 +51,7 @@ func (r *runner) connectToNodes(ctx context.Context) (err error) {
 		return err
 	}
 	slog.Info("waiting for the storage nodes to copy the pool log")
-	return cluster.WaitUntil(ctx, catalogTimeout, "the storage nodes' catalogs", func() (bool, error) {
+	return localcluster.WaitUntil(ctx, catalogTimeout, "the storage nodes' catalogs", func() (bool, error) {
 		statuses := listStorageStatuses(ctx, r.operator, directory.StorageNodes)
 		return !slices.ContainsFunc(directory.StorageNodes, func(node protocol.Node) bool { return !statuses[node.Name].IsFullyRedundant }), nil
 	})
@@ -95,7 +95,7 @@ func (r *runner) preloadLedger(ctx context.Context, releaseCount int) error {
 	return preload.AddReleases(ctx, directories, preload.Options{ReleaseCount: releaseCount})
 }
 
-func (r *runner) startProcesses(ctx context.Context, processes []*cluster.Process) error {
+func (r *runner) startProcesses(ctx context.Context, processes []*localcluster.Process) error {
 	if r.IsProfiling {
 		directory := filepath.Join(r.OutputDirectory, "profiles")
 		if err := os.MkdirAll(directory, 0o755); err != nil {

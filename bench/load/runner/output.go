@@ -9,16 +9,16 @@ import (
 
 	"github.com/gofrs/flock"
 
-	"cirrus.example/cirrus/internal/bench/history"
-	"cirrus.example/cirrus/internal/bench/report"
-	"cirrus.example/cirrus/internal/cluster"
-	"cirrus.example/cirrus/internal/pki"
-	"cirrus.example/cirrus/internal/rpc"
+	"cirrus.example/cirrus/bench/load/history"
+	"cirrus.example/cirrus/bench/load/report"
+	"cirrus.example/cirrus/internal/admin/localcluster"
+	"cirrus.example/cirrus/internal/transport/pki"
+	"cirrus.example/cirrus/internal/transport/rpc"
 )
 
 // members locates the profiles of one runner.
 type members struct {
-	cluster                 *cluster.Cluster
+	cluster                 *localcluster.Cluster
 	readerName, auditorName string
 }
 
@@ -28,7 +28,7 @@ func GetClusterDirectory(outputDirectory string) string {
 }
 
 func openMembers(outputDirectory string, runnerIndex int) (members, error) {
-	local, err := cluster.Open(GetClusterDirectory(outputDirectory))
+	local, err := localcluster.Open(GetClusterDirectory(outputDirectory))
 	return members{local, fmt.Sprintf("bench-reader-%d", runnerIndex), fmt.Sprintf("bench-auditor-%d", runnerIndex)}, err
 }
 

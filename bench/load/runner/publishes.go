@@ -4,11 +4,11 @@ import (
 	"context"
 	"sync"
 
-	"cirrus.example/cirrus/internal/bench/history"
-	"cirrus.example/cirrus/internal/digest"
+	"cirrus.example/cirrus/bench/load/history"
+	"cirrus.example/cirrus/internal/format/digest"
 	"cirrus.example/cirrus/internal/protocol"
-	"cirrus.example/cirrus/internal/rpc"
 	"cirrus.example/cirrus/internal/site/agent"
+	"cirrus.example/cirrus/internal/transport/rpc"
 )
 
 // runPublishes starts each publish at its scheduled time, however many are still in progress.

@@ -15,9 +15,9 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"cirrus.example/cirrus/internal/bench/history"
-	"cirrus.example/cirrus/internal/bench/workload"
-	"cirrus.example/cirrus/internal/cluster"
+	"cirrus.example/cirrus/bench/load/history"
+	"cirrus.example/cirrus/bench/load/workload"
+	"cirrus.example/cirrus/internal/admin/localcluster"
 )
 
 const (
@@ -113,7 +113,7 @@ func startReaderProcess(ctx context.Context, task ReaderTask) (*exec.Cmd, error)
 	command.Stdin, command.Stderr = bytes.NewReader(input), os.Stderr
 	command.Env = append(os.Environ(), "CIRRUS_CPU_PROFILE=")
 	command.SysProcAttr = &syscall.SysProcAttr{Setsid: true}
-	cluster.BindToParent(command.SysProcAttr)
+	localcluster.BindToParent(command.SysProcAttr)
 	return command, command.Start()
 }
 

@@ -7,11 +7,11 @@ import (
 	"math/rand/v2"
 	"time"
 
+	"cirrus.example/cirrus/bench/load/history"
+	"cirrus.example/cirrus/bench/load/workload"
 	"cirrus.example/cirrus/client"
-	"cirrus.example/cirrus/internal/bench/history"
-	"cirrus.example/cirrus/internal/bench/workload"
 	"cirrus.example/cirrus/internal/protocol"
-	"cirrus.example/cirrus/internal/rpc"
+	"cirrus.example/cirrus/internal/transport/rpc"
 )
 
 const (

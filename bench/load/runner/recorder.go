@@ -7,10 +7,10 @@ import (
 	"reflect"
 	"sync"
 
+	"cirrus.example/cirrus/bench/load/history"
 	"cirrus.example/cirrus/client"
-	"cirrus.example/cirrus/internal/bench/history"
 	"cirrus.example/cirrus/internal/protocol"
-	"cirrus.example/cirrus/internal/rpc"
+	"cirrus.example/cirrus/internal/transport/rpc"
 )
 
 // recorder makes the reads that the checker needs, and records their results.

@@ -11,11 +11,11 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"cirrus.example/cirrus/internal/bench/fault"
-	"cirrus.example/cirrus/internal/bench/history"
-	"cirrus.example/cirrus/internal/bench/workload"
+	"cirrus.example/cirrus/bench/load/fault"
+	"cirrus.example/cirrus/bench/load/history"
+	"cirrus.example/cirrus/bench/load/workload"
 	"cirrus.example/cirrus/internal/protocol"
-	"cirrus.example/cirrus/internal/rpc"
+	"cirrus.example/cirrus/internal/transport/rpc"
 )
 
 // setupTimeout bounds each wait for other runners, which may still be training.

@@ -12,17 +12,17 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"cirrus.example/cirrus/internal/batch"
-	"cirrus.example/cirrus/internal/bench/models"
-	"cirrus.example/cirrus/internal/bench/workload"
-	"cirrus.example/cirrus/internal/cluster"
-	"cirrus.example/cirrus/internal/digest"
-	"cirrus.example/cirrus/internal/dp/budget"
-	"cirrus.example/cirrus/internal/generator"
+	"cirrus.example/cirrus/bench/load/models"
+	"cirrus.example/cirrus/bench/load/workload"
+	"cirrus.example/cirrus/internal/admin/localcluster"
+	"cirrus.example/cirrus/internal/admin/simulator"
+	"cirrus.example/cirrus/internal/format/batch"
+	"cirrus.example/cirrus/internal/format/budget"
+	"cirrus.example/cirrus/internal/format/digest"
+	"cirrus.example/cirrus/internal/format/schema"
+	"cirrus.example/cirrus/internal/privacy/generator"
 	"cirrus.example/cirrus/internal/protocol"
-	"cirrus.example/cirrus/internal/schema"
-	"cirrus.example/cirrus/internal/simulator"
-	"cirrus.example/cirrus/internal/site/exchange"
+	"cirrus.example/cirrus/internal/site/exchangeclient"
 	"cirrus.example/cirrus/internal/site/state"
 )
 
@@ -36,7 +36,7 @@ type site struct {
 	name       string
 	isColluder bool
 	state      *state.Site
-	exchange   *exchange.Client
+	exchange   *exchangeclient.Client
 	// generators holds each table's generators in their order of use.
 	generators map[string][]protocol.Charge
 	references []protocol.Charge
@@ -75,15 +75,15 @@ func (r *runner) prepareSites(ctx context.Context) error {
 	err = errors.Join(r.startProcesses(ctx, processes), cache.RemoveUnusedModels())
 	for _, table := range w.ListTables() {
 		if err == nil {
-			err = cluster.WaitForCalibration(ctx, r.operator, table, w.CountHonestSites(), min(setupTimeout, time.Duration(r.RunnerCount)*5*time.Minute))
+			err = localcluster.WaitForCalibration(ctx, r.operator, table, w.CountHonestSites(), min(setupTimeout, time.Duration(r.RunnerCount)*5*time.Minute))
 		}
 	}
 	return err
 }
 
 // joinSites returns the processes of the honest sites.
-func (r *runner) joinSites(ctx context.Context) (processes []*cluster.Process, err error) {
-	config := cluster.Config{SiteCap: r.Workload.GetCap(), MinRowCount: min(r.Workload.Publish.RowsPerBatch/2, batch.DefaultMinRowCount)}
+func (r *runner) joinSites(ctx context.Context) (processes []*localcluster.Process, err error) {
+	config := localcluster.Config{SiteCap: r.Workload.GetCap(), MinRowCount: min(r.Workload.Publish.RowsPerBatch/2, batch.DefaultMinRowCount)}
 	for _, table := range r.Workload.ListTables() {
 		config.Schemas = append(config.Schemas, getSchema(table))
 	}
@@ -109,13 +109,13 @@ func (r *runner) joinSites(ctx context.Context) (processes []*cluster.Process, e
 	return processes, r.injector.AddClient(r.cluster.GetProfileDirectory(r.readerName))
 }
 
-func openSite(process *cluster.Process, isColluder bool) (opened *site, err error) {
+func openSite(process *localcluster.Process, isColluder bool) (opened *site, err error) {
 	opened = &site{
 		name: process.Name, isColluder: isColluder,
 		generators: map[string][]protocol.Charge{}, samplers: map[string]func() (generator.Generator, error){},
 	}
 	if opened.state, err = state.Open(process.Directory); err == nil {
-		opened.exchange, err = exchange.Open(opened.state)
+		opened.exchange, err = exchangeclient.Open(opened.state)
 	}
 	return opened, err
 }

@@ -8,10 +8,10 @@ import (
 	"maps"
 	"slices"
 
-	"cirrus.example/cirrus/internal/audit"
-	"cirrus.example/cirrus/internal/bench/history"
+	"cirrus.example/cirrus/bench/load/history"
+	"cirrus.example/cirrus/internal/admin/audit"
 	"cirrus.example/cirrus/internal/protocol"
-	"cirrus.example/cirrus/internal/rpc"
+	"cirrus.example/cirrus/internal/transport/rpc"
 )
 
 // readAuditTrail records the panel of every release of this runner's sites.

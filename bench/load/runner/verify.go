@@ -11,13 +11,13 @@ import (
 	"sync"
 	"time"
 
-	"cirrus.example/cirrus/internal/bench/history"
-	"cirrus.example/cirrus/internal/cluster"
-	"cirrus.example/cirrus/internal/digest"
-	"cirrus.example/cirrus/internal/pki"
+	"cirrus.example/cirrus/bench/load/history"
+	"cirrus.example/cirrus/internal/admin/localcluster"
+	"cirrus.example/cirrus/internal/format/digest"
 	"cirrus.example/cirrus/internal/protocol"
-	"cirrus.example/cirrus/internal/rpc"
-	"cirrus.example/cirrus/internal/transfer"
+	"cirrus.example/cirrus/internal/transport/pki"
+	"cirrus.example/cirrus/internal/transport/rpc"
+	"cirrus.example/cirrus/internal/transport/transfer"
 )
 
 const (
@@ -61,7 +61,7 @@ func (r *runner) verifyRun(ctx context.Context) error {
 func (r *runner) stopStorageMinority(ctx context.Context) error {
 	r.recordCrashes()
 	nodes := r.injector.ListStorageNodes()
-	err := cluster.ApplyToProcesses(nodes, func(process *cluster.Process) error {
+	err := localcluster.ApplyToProcesses(nodes, func(process *localcluster.Process) error {
 		if process.CPUProfilePath = ""; r.IsProfiling {
 			return process.Stop() // A killed process writes no profile.
 		}

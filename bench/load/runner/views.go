@@ -9,13 +9,13 @@ import (
 	"slices"
 	"time"
 
+	"cirrus.example/cirrus/bench/load/history"
+	"cirrus.example/cirrus/bench/load/report"
 	"cirrus.example/cirrus/client"
-	"cirrus.example/cirrus/internal/bench/history"
-	"cirrus.example/cirrus/internal/bench/report"
-	"cirrus.example/cirrus/internal/cluster"
-	"cirrus.example/cirrus/internal/digest"
+	"cirrus.example/cirrus/internal/admin/localcluster"
+	"cirrus.example/cirrus/internal/format/digest"
 	"cirrus.example/cirrus/internal/protocol"
-	"cirrus.example/cirrus/internal/rpc"
+	"cirrus.example/cirrus/internal/transport/rpc"
 )
 
 const (
@@ -80,7 +80,7 @@ func (r *runner) publishFirstBatch(ctx context.Context, publisher *site, table s
 }
 
 func (r *runner) waitForView(ctx context.Context, table string) error {
-	err := cluster.WaitUntil(ctx, setupTimeout, "the first batches of the other runners", func() (bool, error) {
+	err := localcluster.WaitUntil(ctx, setupTimeout, "the first batches of the other runners", func() (bool, error) {
 		status, err := rpc.CallLeader(ctx, r.operator, protocol.GetStatus, protocol.Empty{})
 		return slices.ContainsFunc(status.Tables, func(current protocol.TableStatus) bool {
 			return current.Name == table && current.AcceptedCount >= int64(len(r.siteNames))

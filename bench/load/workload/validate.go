@@ -5,7 +5,7 @@ import (
 	"fmt"
 	"slices"
 
-	"cirrus.example/cirrus/internal/batch"
+	"cirrus.example/cirrus/internal/format/batch"
 )
 
 const (

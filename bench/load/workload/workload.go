@@ -9,8 +9,8 @@ import (
 	"slices"
 	"time"
 
-	"cirrus.example/cirrus/internal/batch"
-	"cirrus.example/cirrus/internal/dp/budget"
+	"cirrus.example/cirrus/internal/format/batch"
+	"cirrus.example/cirrus/internal/format/budget"
 )
 
 // The simulated tables.

@@ -8,7 +8,7 @@ import (
 	"fmt"
 	"iter"
 
-	"cirrus.example/cirrus/internal/codec"
+	"cirrus.example/cirrus/internal/format/codec"
 	"cirrus.example/cirrus/internal/protocol"
 )
 

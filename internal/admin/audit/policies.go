@@ -5,9 +5,9 @@ import (
 	"maps"
 	"slices"
 
-	"cirrus.example/cirrus/internal/panel"
+	"cirrus.example/cirrus/internal/coordinator/panel"
+	"cirrus.example/cirrus/internal/format/check"
 	"cirrus.example/cirrus/internal/protocol"
-	"cirrus.example/cirrus/internal/screen/check"
 )
 
 type tableState struct {

@@ -5,8 +5,8 @@ import (
 	"errors"
 	"fmt"
 
-	"cirrus.example/cirrus/internal/digest"
-	"cirrus.example/cirrus/internal/panel"
+	"cirrus.example/cirrus/internal/coordinator/panel"
+	"cirrus.example/cirrus/internal/format/digest"
 	"cirrus.example/cirrus/internal/protocol"
 )
 

@@ -9,10 +9,10 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"cirrus.example/cirrus/client"
+	"cirrus.example/cirrus/internal/admin/health"
 	"cirrus.example/cirrus/internal/coordinator/coordinatortest"
-	"cirrus.example/cirrus/internal/health"
 	"cirrus.example/cirrus/internal/protocol"
-	"cirrus.example/cirrus/internal/webserver"
+	"cirrus.example/cirrus/internal/transport/webserver"
 )
 
 // renderPage returns the first page of a newly started dashboard.

@@ -7,9 +7,9 @@ import (
 	"time"
 
 	"cirrus.example/cirrus/client"
-	"cirrus.example/cirrus/internal/health"
+	"cirrus.example/cirrus/internal/admin/health"
 	"cirrus.example/cirrus/internal/protocol"
-	"cirrus.example/cirrus/internal/rpc"
+	"cirrus.example/cirrus/internal/transport/rpc"
 )
 
 const (

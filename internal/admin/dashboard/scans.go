@@ -8,11 +8,11 @@ import (
 	"slices"
 
 	"cirrus.example/cirrus/client"
-	"cirrus.example/cirrus/internal/batch"
-	"cirrus.example/cirrus/internal/batchfile"
-	"cirrus.example/cirrus/internal/pngurl"
-	"cirrus.example/cirrus/internal/rpc"
-	"cirrus.example/cirrus/internal/schema"
+	"cirrus.example/cirrus/internal/base/pngurl"
+	"cirrus.example/cirrus/internal/format/batch"
+	"cirrus.example/cirrus/internal/format/batchfile"
+	"cirrus.example/cirrus/internal/format/schema"
+	"cirrus.example/cirrus/internal/transport/rpc"
 )
 
 const (

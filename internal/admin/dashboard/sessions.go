@@ -7,7 +7,7 @@ import (
 
 	"github.com/hashicorp/golang-lru/v2/expirable"
 
-	"cirrus.example/cirrus/internal/digest"
+	"cirrus.example/cirrus/internal/format/digest"
 )
 
 const (

@@ -9,16 +9,16 @@ import (
 	"strings"
 	"time"
 
-	"cirrus.example/cirrus/internal/batch"
-	"cirrus.example/cirrus/internal/cluster"
-	"cirrus.example/cirrus/internal/dataset"
-	"cirrus.example/cirrus/internal/dp/budget"
-	"cirrus.example/cirrus/internal/learner"
+	"cirrus.example/cirrus/internal/admin/localcluster"
+	"cirrus.example/cirrus/internal/admin/simulator"
+	"cirrus.example/cirrus/internal/format/batch"
+	"cirrus.example/cirrus/internal/format/budget"
+	"cirrus.example/cirrus/internal/format/schema"
+	"cirrus.example/cirrus/internal/privacy/dataset"
 	"cirrus.example/cirrus/internal/protocol"
-	"cirrus.example/cirrus/internal/schema"
-	"cirrus.example/cirrus/internal/simulator"
+	"cirrus.example/cirrus/internal/reader/learner"
 	"cirrus.example/cirrus/internal/site/agent"
-	"cirrus.example/cirrus/internal/site/exchange"
+	"cirrus.example/cirrus/internal/site/exchangeclient"
 	"cirrus.example/cirrus/internal/site/state"
 	"cirrus.example/cirrus/internal/site/training"
 )
@@ -49,7 +49,7 @@ type Result struct {
 
 type demo struct {
 	Result
-	cluster   *cluster.Cluster
+	cluster   *localcluster.Cluster
 	schema    *schema.Schema
 	printLine func(format string, arguments ...any)
 	// realExamples holds the correctly labeled records, which only a simulation can pool.
@@ -64,11 +64,11 @@ func Run(ctx context.Context, printLine func(format string, arguments ...any)) (
 	}
 	defer func() { err = errors.Join(err, os.RemoveAll(directory)) }()
 	d := &demo{schema: simulator.LabSchema(), printLine: printLine}
-	if d.cluster, err = cluster.Open(directory); err != nil {
+	if d.cluster, err = localcluster.Open(directory); err != nil {
 		return nil, err
 	}
 	defer func() {
-		err = errors.Join(err, cluster.ApplyToProcesses(d.cluster.ListProcesses(cluster.ProcessRoles...), (*cluster.Process).Kill))
+		err = errors.Join(err, localcluster.ApplyToProcesses(d.cluster.ListProcesses(localcluster.ProcessRoles...), (*localcluster.Process).Kill))
 	}()
 	for _, step := range []func(context.Context) error{
 		d.startCluster, d.trainSites, d.publishBatches, d.publishPoison, d.killLeader, d.trainModel,
@@ -82,9 +82,9 @@ func Run(ctx context.Context, printLine func(format string, arguments ...any)) (
 
 func (d *demo) startCluster(ctx context.Context) error {
 	d.printLine("1. Starting %d coordinators, %d storage nodes and %d hospitals, each in its own process.", nodeCount, nodeCount, siteCount)
-	return d.cluster.Start(ctx, cluster.Config{
+	return d.cluster.Start(ctx, localcluster.Config{
 		CoordinatorCount: nodeCount, StorageNodeCount: nodeCount,
-		SiteNames: cluster.ListSiteNames(siteCount), SiteCap: state.GetDefaultCap(), Schemas: []*schema.Schema{d.schema},
+		SiteNames: localcluster.ListSiteNames(siteCount), SiteCap: state.GetDefaultCap(), Schemas: []*schema.Schema{d.schema},
 	})
 }
 
@@ -106,7 +106,7 @@ func (d *demo) trainSites(ctx context.Context) error {
 		return err
 	}
 	defer operator.Close()
-	return cluster.WaitForCalibration(ctx, operator, d.schema.Name, siteCount, stepTimeout)
+	return localcluster.WaitForCalibration(ctx, operator, d.schema.Name, siteCount, stepTimeout)
 }
 
 func (d *demo) simulateRecords(siteIndex int) *dataset.Dataset {
@@ -130,7 +130,7 @@ func (d *demo) publishRelease(ctx context.Context, siteIndex, number int) (proto
 	if err := errors.Join(publishError, err); err != nil {
 		return release, err
 	}
-	connection, err := exchange.Open(site)
+	connection, err := exchangeclient.Open(site)
 	if err != nil {
 		return release, err
 	}

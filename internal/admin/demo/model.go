@@ -4,11 +4,11 @@ import (
 	"context"
 
 	"cirrus.example/cirrus/client"
-	"cirrus.example/cirrus/internal/batchfile"
-	"cirrus.example/cirrus/internal/cluster"
-	"cirrus.example/cirrus/internal/learner"
+	"cirrus.example/cirrus/internal/admin/localcluster"
+	"cirrus.example/cirrus/internal/admin/simulator"
+	"cirrus.example/cirrus/internal/format/batchfile"
 	"cirrus.example/cirrus/internal/protocol"
-	"cirrus.example/cirrus/internal/simulator"
+	"cirrus.example/cirrus/internal/reader/learner"
 )
 
 func (d *demo) trainModel(ctx context.Context) error {
@@ -44,7 +44,7 @@ func (d *demo) evaluateExamples(examples []learner.Examples, testColumns [][]byt
 }
 
 func (d *demo) readPool(ctx context.Context) (examples []learner.Examples, err error) {
-	pool, err := client.Open(d.cluster.GetProfileDirectory(cluster.ReaderName))
+	pool, err := client.Open(d.cluster.GetProfileDirectory(localcluster.ReaderName))
 	if err != nil {
 		return nil, err
 	}
@@ -73,7 +73,7 @@ func (d *demo) readPool(ctx context.Context) (examples []learner.Examples, err e
 
 // waitForConsensusView waits because the exchange fits consensus models in the background.
 func (d *demo) waitForConsensusView(ctx context.Context, pool *client.Client) (view *client.View, err error) {
-	err = cluster.WaitUntil(ctx, stepTimeout, "the consensus model", func() (bool, error) {
+	err = localcluster.WaitUntil(ctx, stepTimeout, "the consensus model", func() (bool, error) {
 		if isUpToDate, err := pool.WaitForModel(ctx, d.schema.Name); !isUpToDate {
 			return false, err
 		}

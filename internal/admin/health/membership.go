@@ -7,10 +7,10 @@ import (
 	"path/filepath"
 	"reflect"
 
-	"cirrus.example/cirrus/internal/codec"
-	"cirrus.example/cirrus/internal/durable"
+	"cirrus.example/cirrus/internal/base/durable"
+	"cirrus.example/cirrus/internal/format/codec"
 	"cirrus.example/cirrus/internal/protocol"
-	"cirrus.example/cirrus/internal/rpc"
+	"cirrus.example/cirrus/internal/transport/rpc"
 )
 
 // membershipFile, in the caller's profile, names the nodes to probe while no leader does.

@@ -9,9 +9,9 @@ import (
 	"sync"
 	"time"
 
-	"cirrus.example/cirrus/internal/monitor"
+	"cirrus.example/cirrus/internal/base/monitor"
 	"cirrus.example/cirrus/internal/protocol"
-	"cirrus.example/cirrus/internal/rpc"
+	"cirrus.example/cirrus/internal/transport/rpc"
 )
 
 // nodeTimeout exceeds the time for which a storage node waits for the ledger before it reports.

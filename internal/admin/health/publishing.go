@@ -7,9 +7,9 @@ import (
 	"strings"
 	"time"
 
-	"cirrus.example/cirrus/internal/panel"
+	"cirrus.example/cirrus/internal/coordinator/panel"
+	"cirrus.example/cirrus/internal/format/erasure"
 	"cirrus.example/cirrus/internal/protocol"
-	"cirrus.example/cirrus/internal/storage/erasure"
 )
 
 // maxVerdictDelay is far above the slowest verdict of a working exchange.

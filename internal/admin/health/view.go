@@ -7,7 +7,7 @@ import (
 	"time"
 
 	"cirrus.example/cirrus/internal/protocol"
-	"cirrus.example/cirrus/internal/rpc"
+	"cirrus.example/cirrus/internal/transport/rpc"
 )
 
 // RefitTimeout covers the routine withdrawal of a view, which ends with the next fit.

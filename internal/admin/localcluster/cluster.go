@@ -1,8 +1,8 @@
-// Package cluster runs the members of an alliance as processes on one machine.
+// Package localcluster runs the members of an alliance as processes on one machine.
 //
 // A cluster directory holds one profile directory for each member, and has no other state. Every
 // operation completes whatever is missing, so an interrupted one can be repeated.
-package cluster
+package localcluster
 
 import (
 	"cmp"
@@ -18,9 +18,9 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"cirrus.example/cirrus/internal/pki"
 	"cirrus.example/cirrus/internal/protocol"
-	"cirrus.example/cirrus/internal/rpc"
+	"cirrus.example/cirrus/internal/transport/pki"
+	"cirrus.example/cirrus/internal/transport/rpc"
 )
 
 // Nodes listen below the ephemeral port range, so that no outbound connection takes the port of

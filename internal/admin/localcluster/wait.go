@@ -1,4 +1,4 @@
-package cluster
+package localcluster
 
 import (
 	"cmp"
@@ -7,10 +7,10 @@ import (
 	"slices"
 	"time"
 
-	"cirrus.example/cirrus/internal/monitor"
+	"cirrus.example/cirrus/internal/base/monitor"
 	"cirrus.example/cirrus/internal/protocol"
-	"cirrus.example/cirrus/internal/rpc"
 	"cirrus.example/cirrus/internal/site/agent"
+	"cirrus.example/cirrus/internal/transport/rpc"
 )
 
 const probeTimeout = 2 * time.Second

@@ -5,7 +5,7 @@ import (
 	"strings"
 	"sync"
 
-	"cirrus.example/cirrus/internal/schema"
+	"cirrus.example/cirrus/internal/format/schema"
 )
 
 // The latent factors of a patient, each with roughly unit variance.

@@ -4,8 +4,8 @@ import (
 	"math"
 	"math/rand/v2"
 
-	"cirrus.example/cirrus/internal/dataset"
-	"cirrus.example/cirrus/internal/schema"
+	"cirrus.example/cirrus/internal/format/schema"
+	"cirrus.example/cirrus/internal/privacy/dataset"
 )
 
 // failedTestProbability is the probability that an ordered test has no result.

@@ -5,8 +5,8 @@ import (
 	"math/rand/v2"
 	"sync"
 
-	"cirrus.example/cirrus/internal/dataset"
-	"cirrus.example/cirrus/internal/schema"
+	"cirrus.example/cirrus/internal/format/schema"
+	"cirrus.example/cirrus/internal/privacy/dataset"
 )
 
 // The classes of a scan, in the order of the label's values.

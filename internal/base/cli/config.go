@@ -8,7 +8,7 @@ import (
 	"github.com/spf13/cobra"
 	"go.yaml.in/yaml/v3"
 
-	"cirrus.example/cirrus/internal/yamlfile"
+	"cirrus.example/cirrus/internal/base/yamlfile"
 )
 
 func addGlobalFlags(root *cobra.Command) {

@@ -4,7 +4,7 @@ import (
 	"context"
 
 	"cirrus.example/cirrus/internal/protocol"
-	"cirrus.example/cirrus/internal/rpc"
+	"cirrus.example/cirrus/internal/transport/rpc"
 )
 
 // CheckNodeReadiness returns nil once the node at address serves requests. A coordinator must have caught up.

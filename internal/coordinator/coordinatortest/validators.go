@@ -10,13 +10,13 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"cirrus.example/cirrus/internal/ledger/ledgertest"
-	"cirrus.example/cirrus/internal/pki"
+	"cirrus.example/cirrus/internal/coordinator/ledger/ledgertest"
 	"cirrus.example/cirrus/internal/protocol"
-	"cirrus.example/cirrus/internal/rpc"
-	"cirrus.example/cirrus/internal/scoring"
-	"cirrus.example/cirrus/internal/storage/membership"
+	"cirrus.example/cirrus/internal/site/scoring"
 	"cirrus.example/cirrus/internal/storage/panels"
+	"cirrus.example/cirrus/internal/transport/membership"
+	"cirrus.example/cirrus/internal/transport/pki"
+	"cirrus.example/cirrus/internal/transport/rpc"
 )
 
 // PanelNode is the part of a storage node that runs panels. It stores no file.

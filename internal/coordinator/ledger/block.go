@@ -1,7 +1,7 @@
 package ledger
 
 import (
-	"cirrus.example/cirrus/internal/panel"
+	"cirrus.example/cirrus/internal/coordinator/panel"
 	"cirrus.example/cirrus/internal/protocol"
 )
 

@@ -3,8 +3,8 @@ package ledger
 import (
 	"slices"
 
+	"cirrus.example/cirrus/internal/format/check"
 	"cirrus.example/cirrus/internal/protocol"
-	"cirrus.example/cirrus/internal/screen/check"
 )
 
 func init() {

@@ -4,9 +4,9 @@ import (
 	"net"
 	"slices"
 
+	"cirrus.example/cirrus/internal/format/erasure"
+	"cirrus.example/cirrus/internal/format/layoutlog"
 	"cirrus.example/cirrus/internal/protocol"
-	"cirrus.example/cirrus/internal/storage/erasure"
-	"cirrus.example/cirrus/internal/storage/layoutlog"
 )
 
 func init() { declareCommand[ChangeStorageNodes]("change-storage-nodes", protocol.RoleOperator) }

@@ -1,8 +1,8 @@
 package ledger
 
 import (
+	"cirrus.example/cirrus/internal/format/layoutlog"
 	"cirrus.example/cirrus/internal/protocol"
-	"cirrus.example/cirrus/internal/storage/layoutlog"
 )
 
 func init() {

@@ -1,7 +1,7 @@
 package ledger
 
 import (
-	"cirrus.example/cirrus/internal/kv"
+	"cirrus.example/cirrus/internal/base/kv"
 	"cirrus.example/cirrus/internal/protocol"
 )
 

@@ -3,10 +3,10 @@ package ledger
 import (
 	"slices"
 
-	"cirrus.example/cirrus/internal/batch"
-	"cirrus.example/cirrus/internal/digest"
-	"cirrus.example/cirrus/internal/kv"
-	"cirrus.example/cirrus/internal/panel"
+	"cirrus.example/cirrus/internal/base/kv"
+	"cirrus.example/cirrus/internal/coordinator/panel"
+	"cirrus.example/cirrus/internal/format/batch"
+	"cirrus.example/cirrus/internal/format/digest"
 	"cirrus.example/cirrus/internal/protocol"
 )
 

@@ -3,9 +3,9 @@ package ledger
 import (
 	"slices"
 
-	"cirrus.example/cirrus/internal/kv"
+	"cirrus.example/cirrus/internal/base/kv"
+	"cirrus.example/cirrus/internal/format/layoutlog"
 	"cirrus.example/cirrus/internal/protocol"
-	"cirrus.example/cirrus/internal/storage/layoutlog"
 )
 
 // A restored ledger may have forgotten charges, releases and versions. Until it is resumed, it

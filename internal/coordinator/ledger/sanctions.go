@@ -5,8 +5,8 @@ import (
 	"strings"
 	"unicode"
 
-	"cirrus.example/cirrus/internal/kv"
-	"cirrus.example/cirrus/internal/panel"
+	"cirrus.example/cirrus/internal/base/kv"
+	"cirrus.example/cirrus/internal/coordinator/panel"
 	"cirrus.example/cirrus/internal/protocol"
 )
 

@@ -4,11 +4,11 @@ import (
 	"slices"
 	"time"
 
-	"cirrus.example/cirrus/internal/batch"
-	"cirrus.example/cirrus/internal/kv"
-	"cirrus.example/cirrus/internal/panel"
+	"cirrus.example/cirrus/internal/base/kv"
+	"cirrus.example/cirrus/internal/coordinator/panel"
+	"cirrus.example/cirrus/internal/format/batch"
+	"cirrus.example/cirrus/internal/format/check"
 	"cirrus.example/cirrus/internal/protocol"
-	"cirrus.example/cirrus/internal/screen/check"
 )
 
 // RecalibrationInterval is the least time between two calibration batches of a site and table.

@@ -3,9 +3,9 @@ package ledger
 import (
 	"fmt"
 
-	"cirrus.example/cirrus/internal/digest"
-	"cirrus.example/cirrus/internal/kv"
-	"cirrus.example/cirrus/internal/poollog"
+	"cirrus.example/cirrus/internal/base/kv"
+	"cirrus.example/cirrus/internal/format/digest"
+	"cirrus.example/cirrus/internal/format/poollog"
 	"cirrus.example/cirrus/internal/protocol"
 )
 

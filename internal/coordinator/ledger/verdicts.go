@@ -4,9 +4,9 @@ import (
 	"fmt"
 	"slices"
 
-	"cirrus.example/cirrus/internal/panel"
+	"cirrus.example/cirrus/internal/coordinator/panel"
+	"cirrus.example/cirrus/internal/format/check"
 	"cirrus.example/cirrus/internal/protocol"
-	"cirrus.example/cirrus/internal/screen/check"
 )
 
 var votingRecords = newCollection[protocol.VotingRecord]("votes")

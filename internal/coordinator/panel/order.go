@@ -4,7 +4,7 @@ import (
 	"encoding/binary"
 	"slices"
 
-	"cirrus.example/cirrus/internal/digest"
+	"cirrus.example/cirrus/internal/format/digest"
 )
 
 // DrawValidators returns the first count validators in the order that seed gives to roster

@@ -6,8 +6,8 @@ package panel
 import (
 	"slices"
 
+	"cirrus.example/cirrus/internal/format/check"
 	"cirrus.example/cirrus/internal/protocol"
-	"cirrus.example/cirrus/internal/screen/check"
 )
 
 const (

@@ -4,8 +4,8 @@ import (
 	"cmp"
 	"slices"
 
+	"cirrus.example/cirrus/internal/format/check"
 	"cirrus.example/cirrus/internal/protocol"
-	"cirrus.example/cirrus/internal/screen/check"
 )
 
 // State is a pending release and the scores that it has received.

@@ -4,9 +4,9 @@ import (
 	"context"
 	"time"
 
-	"cirrus.example/cirrus/internal/kv"
+	"cirrus.example/cirrus/internal/base/kv"
+	"cirrus.example/cirrus/internal/coordinator/replication/core"
 	"cirrus.example/cirrus/internal/protocol"
-	"cirrus.example/cirrus/internal/replication/core"
 )
 
 const agreementTimeout = 2 * time.Second

@@ -5,11 +5,11 @@ import (
 	"io"
 	"iter"
 
-	"cirrus.example/cirrus/internal/codec"
-	"cirrus.example/cirrus/internal/kv"
+	"cirrus.example/cirrus/internal/base/kv"
+	"cirrus.example/cirrus/internal/coordinator/replication/archive"
+	"cirrus.example/cirrus/internal/coordinator/replication/core"
+	"cirrus.example/cirrus/internal/format/codec"
 	"cirrus.example/cirrus/internal/protocol"
-	"cirrus.example/cirrus/internal/replication/archive"
-	"cirrus.example/cirrus/internal/replication/core"
 )
 
 // Errors of ReadArchiveFrame and ForceQuorum.

@@ -10,10 +10,10 @@ import (
 
 	"github.com/klauspost/compress/zstd"
 
-	"cirrus.example/cirrus/internal/codec"
-	"cirrus.example/cirrus/internal/kv"
+	"cirrus.example/cirrus/internal/base/kv"
+	"cirrus.example/cirrus/internal/coordinator/replication/core"
+	"cirrus.example/cirrus/internal/format/codec"
 	"cirrus.example/cirrus/internal/protocol"
-	"cirrus.example/cirrus/internal/replication/core"
 )
 
 // A backup is a Zstandard stream, with its checksum, of chunks that each follow their 32-bit size.

@@ -8,8 +8,8 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 	"google.golang.org/protobuf/proto"
 
-	"cirrus.example/cirrus/internal/codec"
-	"cirrus.example/cirrus/internal/replication/core"
+	"cirrus.example/cirrus/internal/coordinator/replication/core"
+	"cirrus.example/cirrus/internal/format/codec"
 )
 
 // A frame is two 32-bit sizes, a core.Message in CBOR, and its Raft message in protobuf.

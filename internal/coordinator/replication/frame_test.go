@@ -7,7 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"go.etcd.io/raft/v3/raftpb"
 
-	"cirrus.example/cirrus/internal/replication/core"
+	"cirrus.example/cirrus/internal/coordinator/replication/core"
 )
 
 func FuzzReadFrame(f *testing.F) {

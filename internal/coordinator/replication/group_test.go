@@ -15,10 +15,10 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"cirrus.example/cirrus/internal/kv"
-	"cirrus.example/cirrus/internal/pki"
+	"cirrus.example/cirrus/internal/base/kv"
 	"cirrus.example/cirrus/internal/protocol"
-	"cirrus.example/cirrus/internal/rpc"
+	"cirrus.example/cirrus/internal/transport/pki"
+	"cirrus.example/cirrus/internal/transport/rpc"
 )
 
 const testTimeout = 60 * time.Second

@@ -3,8 +3,8 @@ package replication
 import (
 	"context"
 
+	"cirrus.example/cirrus/internal/coordinator/replication/core"
 	"cirrus.example/cirrus/internal/protocol"
-	"cirrus.example/cirrus/internal/replication/core"
 )
 
 // readGroup is the reads that arrive until the node takes their event. However many there are, they

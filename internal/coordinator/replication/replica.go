@@ -14,12 +14,12 @@ import (
 	"sync/atomic"
 	"time"
 
-	"cirrus.example/cirrus/internal/kv"
+	"cirrus.example/cirrus/internal/base/coalesce"
+	"cirrus.example/cirrus/internal/base/kv"
+	"cirrus.example/cirrus/internal/coordinator/replication/core"
+	"cirrus.example/cirrus/internal/coordinator/replication/pebblestore"
 	"cirrus.example/cirrus/internal/protocol"
-	"cirrus.example/cirrus/internal/replication/core"
-	"cirrus.example/cirrus/internal/replication/pebblestore"
-	"cirrus.example/cirrus/internal/rpc"
-	"cirrus.example/cirrus/internal/storage/coalesce"
+	"cirrus.example/cirrus/internal/transport/rpc"
 )
 
 const (

@@ -9,9 +9,9 @@ import (
 	"syscall"
 	"time"
 
-	"cirrus.example/cirrus/internal/durable"
-	"cirrus.example/cirrus/internal/replication/core"
-	"cirrus.example/cirrus/internal/rpc"
+	"cirrus.example/cirrus/internal/base/durable"
+	"cirrus.example/cirrus/internal/coordinator/replication/core"
+	"cirrus.example/cirrus/internal/transport/rpc"
 )
 
 const (

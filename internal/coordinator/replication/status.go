@@ -5,9 +5,9 @@ import (
 	"slices"
 	"time"
 
+	"cirrus.example/cirrus/internal/coordinator/replication/core"
 	"cirrus.example/cirrus/internal/protocol"
-	"cirrus.example/cirrus/internal/replication/core"
-	"cirrus.example/cirrus/internal/rpc"
+	"cirrus.example/cirrus/internal/transport/rpc"
 )
 
 const (

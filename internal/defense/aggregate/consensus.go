@@ -1,16 +1,16 @@
-// Package consensus fits and renders the consensus view of a pool: rows on which no small group
+// Package aggregate fits and renders the consensus view of a pool: rows on which no small group
 // of publishers has more influence than the honest publishers' own disagreement.
-package consensus
+package aggregate
 
 import (
 	"errors"
 	"fmt"
 	"slices"
 
-	"cirrus.example/cirrus/internal/batch"
-	"cirrus.example/cirrus/internal/consensus/scan"
-	"cirrus.example/cirrus/internal/consensus/table"
-	"cirrus.example/cirrus/internal/schema"
+	"cirrus.example/cirrus/internal/defense/aggregate/scan"
+	"cirrus.example/cirrus/internal/defense/aggregate/table"
+	"cirrus.example/cirrus/internal/format/batch"
+	"cirrus.example/cirrus/internal/format/schema"
 )
 
 // ErrTooFewPublishers means that the colluders could be half or more of the publishers.

@@ -1,12 +1,12 @@
-package consensus
+package aggregate
 
 import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
-	"cirrus.example/cirrus/internal/batch"
-	"cirrus.example/cirrus/internal/simulator"
+	"cirrus.example/cirrus/internal/admin/simulator"
+	"cirrus.example/cirrus/internal/format/batch"
 )
 
 func TestFitRequiresAnHonestMajorityWithRows(t *testing.T) {

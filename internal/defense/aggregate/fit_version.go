@@ -1,9 +1,9 @@
-package consensus
+package aggregate
 
 import (
 	"github.com/fxamacker/cbor/v2"
 
-	"cirrus.example/cirrus/internal/codec"
+	"cirrus.example/cirrus/internal/format/codec"
 )
 
 // FitVersion identifies the algorithms of Fit. Raise it in each release that changes one of them:

@@ -1,4 +1,4 @@
-package consensus
+package aggregate
 
 import (
 	"math/rand/v2"
@@ -6,9 +6,9 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"cirrus.example/cirrus/internal/batch"
-	"cirrus.example/cirrus/internal/batch/batchtest"
-	"cirrus.example/cirrus/internal/schema"
+	"cirrus.example/cirrus/internal/format/batch"
+	"cirrus.example/cirrus/internal/format/batch/batchtest"
+	"cirrus.example/cirrus/internal/format/schema"
 )
 
 // A fit is repeated by the next storage node, so a panic would stop each of them in turn.

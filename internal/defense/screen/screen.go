@@ -5,13 +5,13 @@
 package screen
 
 import (
-	"cirrus.example/cirrus/internal/batch"
-	"cirrus.example/cirrus/internal/dataset"
-	"cirrus.example/cirrus/internal/dp"
-	"cirrus.example/cirrus/internal/schema"
-	"cirrus.example/cirrus/internal/screen/check"
-	"cirrus.example/cirrus/internal/screen/scan"
-	"cirrus.example/cirrus/internal/screen/table"
+	"cirrus.example/cirrus/internal/defense/screen/scan"
+	"cirrus.example/cirrus/internal/defense/screen/table"
+	"cirrus.example/cirrus/internal/format/batch"
+	"cirrus.example/cirrus/internal/format/check"
+	"cirrus.example/cirrus/internal/format/schema"
+	"cirrus.example/cirrus/internal/privacy/dataset"
+	"cirrus.example/cirrus/internal/privacy/dp"
 )
 
 // Reference is a differentially private summary of one site's held-out patients.

@@ -11,9 +11,9 @@ import (
 	"encoding/binary"
 	"fmt"
 
-	"cirrus.example/cirrus/internal/bufferpool"
-	"cirrus.example/cirrus/internal/digest"
-	"cirrus.example/cirrus/internal/schema"
+	"cirrus.example/cirrus/internal/base/bufferpool"
+	"cirrus.example/cirrus/internal/format/digest"
+	"cirrus.example/cirrus/internal/format/schema"
 )
 
 const (

@@ -6,7 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"cirrus.example/cirrus/internal/schema"
+	"cirrus.example/cirrus/internal/format/schema"
 )
 
 var testSchema = schema.MustParse(`{name: t, kind: table, one_row_per_patient: true, label: y,

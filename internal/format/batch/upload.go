@@ -1,9 +1,9 @@
 package batch
 
 import (
-	"cirrus.example/cirrus/internal/bufferpool"
-	"cirrus.example/cirrus/internal/imaging"
-	"cirrus.example/cirrus/internal/schema"
+	"cirrus.example/cirrus/internal/base/bufferpool"
+	"cirrus.example/cirrus/internal/format/schema"
+	"cirrus.example/cirrus/internal/numeric/imaging"
 )
 
 // ComputeUploadSize returns the size of the upload of rowCount rows, in bytes.

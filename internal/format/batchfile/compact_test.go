@@ -7,9 +7,9 @@ import (
 	"github.com/parquet-go/parquet-go"
 	"github.com/stretchr/testify/require"
 
-	"cirrus.example/cirrus/internal/batch"
-	"cirrus.example/cirrus/internal/schema"
-	"cirrus.example/cirrus/internal/simulator"
+	"cirrus.example/cirrus/internal/admin/simulator"
+	"cirrus.example/cirrus/internal/format/batch"
+	"cirrus.example/cirrus/internal/format/schema"
 )
 
 func TestCompactScansAreStoredAsRecordsAndExportedAsPixels(t *testing.T) {

@@ -6,9 +6,9 @@ import (
 	"fmt"
 	"slices"
 
-	"cirrus.example/cirrus/internal/bufferpool"
-	"cirrus.example/cirrus/internal/imaging"
-	"cirrus.example/cirrus/internal/schema"
+	"cirrus.example/cirrus/internal/base/bufferpool"
+	"cirrus.example/cirrus/internal/format/schema"
+	"cirrus.example/cirrus/internal/numeric/imaging"
 )
 
 // Export returns the file that a user gets for a stored batch. That is stored itself, unless it holds compact

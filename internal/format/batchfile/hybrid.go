@@ -5,7 +5,7 @@ import (
 	"math/bits"
 	"slices"
 
-	"cirrus.example/cirrus/internal/schema"
+	"cirrus.example/cirrus/internal/format/schema"
 )
 
 // This file implements the subset of Parquet's RLE/bit-packing hybrid that the package writes:

@@ -9,9 +9,9 @@ import (
 	"golang.org/x/mod/sumdb/note"
 	"golang.org/x/mod/sumdb/tlog"
 
-	"cirrus.example/cirrus/internal/kv"
-	"cirrus.example/cirrus/internal/pki"
+	"cirrus.example/cirrus/internal/base/kv"
 	"cirrus.example/cirrus/internal/protocol"
+	"cirrus.example/cirrus/internal/transport/pki"
 )
 
 func buildLog(site string, entryCount int) *kv.Memory {

@@ -9,9 +9,9 @@ import (
 	"regexp"
 	"slices"
 
-	"cirrus.example/cirrus/internal/codec"
-	"cirrus.example/cirrus/internal/digest"
-	"cirrus.example/cirrus/internal/yamlfile"
+	"cirrus.example/cirrus/internal/base/yamlfile"
+	"cirrus.example/cirrus/internal/format/codec"
+	"cirrus.example/cirrus/internal/format/digest"
 )
 
 // Kind selects the generator, screen and consensus model of a table.

@@ -5,7 +5,7 @@ import (
 	"cmp"
 	"slices"
 
-	"cirrus.example/cirrus/internal/schema"
+	"cirrus.example/cirrus/internal/format/schema"
 )
 
 // Histogram holds the non-negative mass of each code.

@@ -5,7 +5,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"cirrus.example/cirrus/internal/schema"
+	"cirrus.example/cirrus/internal/format/schema"
 )
 
 var columns = schema.MustParse(`{name: test, kind: table, one_row_per_patient: true, label: category, columns: [

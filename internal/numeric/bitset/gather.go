@@ -3,7 +3,7 @@ package bitset
 import (
 	"slices"
 
-	"cirrus.example/cirrus/internal/bufferpool"
+	"cirrus.example/cirrus/internal/base/bufferpool"
 )
 
 // TileSize is the side of the square of codes that the kernels transpose.

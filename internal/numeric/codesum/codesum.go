@@ -9,7 +9,7 @@ import (
 	"math"
 	"sync"
 
-	"cirrus.example/cirrus/internal/schema"
+	"cirrus.example/cirrus/internal/format/schema"
 )
 
 const (

@@ -6,7 +6,7 @@ import (
 	"math"
 	"slices"
 
-	"cirrus.example/cirrus/internal/linalg"
+	"cirrus.example/cirrus/internal/numeric/linalg"
 )
 
 // A compact record holds the lowest frequencies of an image, in bands that share a scale and a bit

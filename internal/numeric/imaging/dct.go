@@ -5,8 +5,8 @@ package imaging
 import (
 	"math"
 
-	"cirrus.example/cirrus/internal/linalg"
-	"cirrus.example/cirrus/internal/schema"
+	"cirrus.example/cirrus/internal/format/schema"
+	"cirrus.example/cirrus/internal/numeric/linalg"
 )
 
 // The dimensions of an image, in pixels.

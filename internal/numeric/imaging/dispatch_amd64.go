@@ -5,7 +5,7 @@ package imaging
 import (
 	"golang.org/x/sys/cpu"
 
-	"cirrus.example/cirrus/internal/linalg"
+	"cirrus.example/cirrus/internal/numeric/linalg"
 )
 
 func resample(output *[Size]float32, image *[Size]byte, x, y *[Size]float32) {

@@ -4,7 +4,7 @@ import (
 	"math"
 	"slices"
 
-	"cirrus.example/cirrus/internal/linalg"
+	"cirrus.example/cirrus/internal/numeric/linalg"
 )
 
 // BinCount is the number of equal ranges into which CountPixelValues divides the gray levels.

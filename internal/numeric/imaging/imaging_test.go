@@ -8,7 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"cirrus.example/cirrus/internal/linalg"
+	"cirrus.example/cirrus/internal/numeric/linalg"
 )
 
 func drawValues(random *rand.Rand, low, high float32) (values [Size]float32) {

@@ -3,7 +3,7 @@ package imaging
 import (
 	"math"
 
-	"cirrus.example/cirrus/internal/linalg"
+	"cirrus.example/cirrus/internal/numeric/linalg"
 )
 
 // WarpOrder is the number of spatial frequencies of a warp along each axis.

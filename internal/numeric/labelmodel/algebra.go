@@ -3,7 +3,7 @@ package labelmodel
 import (
 	"gonum.org/v1/gonum/mat"
 
-	"cirrus.example/cirrus/internal/linalg"
+	"cirrus.example/cirrus/internal/numeric/linalg"
 )
 
 // multiplyVector returns matrix·vector.

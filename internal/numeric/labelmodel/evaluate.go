@@ -3,8 +3,8 @@ package labelmodel
 import (
 	"math"
 
-	"cirrus.example/cirrus/internal/consensus/softlabel"
-	"cirrus.example/cirrus/internal/linalg"
+	"cirrus.example/cirrus/internal/numeric/linalg"
+	"cirrus.example/cirrus/internal/numeric/softlabel"
 )
 
 const (

@@ -6,7 +6,7 @@ import (
 
 	"gonum.org/v1/gonum/floats"
 
-	"cirrus.example/cirrus/internal/lbfgs"
+	"cirrus.example/cirrus/internal/numeric/lbfgs"
 )
 
 const (

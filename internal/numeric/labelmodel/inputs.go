@@ -1,6 +1,6 @@
 package labelmodel
 
-import "cirrus.example/cirrus/internal/linalg"
+import "cirrus.example/cirrus/internal/numeric/linalg"
 
 const (
 	// ChunkSize is the number of rows whose features are in the first-level cache at once.

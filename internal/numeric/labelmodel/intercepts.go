@@ -4,7 +4,7 @@ import (
 	"math"
 	"slices"
 
-	"cirrus.example/cirrus/internal/consensus/softlabel"
+	"cirrus.example/cirrus/internal/numeric/softlabel"
 )
 
 // MatchPrevalences changes the intercepts so that the mean class probabilities of the given rows are

@@ -9,11 +9,11 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"cirrus.example/cirrus/internal/batch"
-	"cirrus.example/cirrus/internal/batch/batchtest"
-	"cirrus.example/cirrus/internal/codec"
-	"cirrus.example/cirrus/internal/consensus/softlabel"
-	"cirrus.example/cirrus/internal/schema"
+	"cirrus.example/cirrus/internal/format/batch"
+	"cirrus.example/cirrus/internal/format/batch/batchtest"
+	"cirrus.example/cirrus/internal/format/codec"
+	"cirrus.example/cirrus/internal/format/schema"
+	"cirrus.example/cirrus/internal/numeric/softlabel"
 )
 
 var voteOptions = FitOptions{Ridge: 1, ScoreCount: 48, PairSD: 0.03}

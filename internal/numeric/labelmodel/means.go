@@ -1,6 +1,6 @@
 package labelmodel
 
-import "cirrus.example/cirrus/internal/linalg"
+import "cirrus.example/cirrus/internal/numeric/linalg"
 
 // ComputeMeanFeatures returns the mean over the rows of the factor of each coefficient, so the mean
 // logit of the rows is its inner product with a logit's Coefficients.

@@ -6,8 +6,8 @@ import (
 	"slices"
 	"sync"
 
-	"cirrus.example/cirrus/internal/consensus/softlabel"
-	"cirrus.example/cirrus/internal/schema"
+	"cirrus.example/cirrus/internal/format/schema"
+	"cirrus.example/cirrus/internal/numeric/softlabel"
 )
 
 const (

@@ -2,7 +2,7 @@
 // It has no encoding, so that real rows cannot be stored or sent by mistake.
 package dataset
 
-import "cirrus.example/cirrus/internal/schema"
+import "cirrus.example/cirrus/internal/format/schema"
 
 // Dataset is a set of real rows on a schema's grid. A patient may have any number of rows: each
 // private fit bounds their contribution itself.

@@ -15,7 +15,7 @@ import (
 	"math"
 	"sync"
 
-	"cirrus.example/cirrus/internal/dp/budget"
+	"cirrus.example/cirrus/internal/format/budget"
 )
 
 const (

@@ -9,7 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"gonum.org/v1/gonum/stat"
 
-	"cirrus.example/cirrus/internal/dp/budget"
+	"cirrus.example/cirrus/internal/format/budget"
 )
 
 func newTestAccountant(t *testing.T, epsilon float64) *Accountant {

@@ -1,6 +1,6 @@
 package dp
 
-import "cirrus.example/cirrus/internal/dataset"
+import "cirrus.example/cirrus/internal/privacy/dataset"
 
 // RowWeight is the integer weight of one full row.
 const RowWeight = 4096

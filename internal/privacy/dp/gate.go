@@ -3,7 +3,7 @@ package dp
 import (
 	"math"
 
-	"cirrus.example/cirrus/internal/dp/budget"
+	"cirrus.example/cirrus/internal/format/budget"
 )
 
 // gateMoment bounds the factor by which a gate raises the Rényi moment of the fit that follows it,

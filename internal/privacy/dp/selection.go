@@ -4,7 +4,7 @@ import (
 	"cmp"
 	"slices"
 
-	"cirrus.example/cirrus/internal/parallel"
+	"cirrus.example/cirrus/internal/base/parallel"
 )
 
 // Ranking holds private scores in descending order, for repeated selection.

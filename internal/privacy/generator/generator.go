@@ -2,12 +2,12 @@
 package generator
 
 import (
-	"cirrus.example/cirrus/internal/batch"
-	"cirrus.example/cirrus/internal/dataset"
-	"cirrus.example/cirrus/internal/dp"
-	"cirrus.example/cirrus/internal/generator/scan"
-	"cirrus.example/cirrus/internal/generator/table"
-	"cirrus.example/cirrus/internal/schema"
+	"cirrus.example/cirrus/internal/format/batch"
+	"cirrus.example/cirrus/internal/format/schema"
+	"cirrus.example/cirrus/internal/privacy/dataset"
+	"cirrus.example/cirrus/internal/privacy/dp"
+	"cirrus.example/cirrus/internal/privacy/generator/scan"
+	"cirrus.example/cirrus/internal/privacy/generator/table"
 )
 
 // Generator draws synthetic rows, at no further cost in privacy. It is safe for concurrent use.

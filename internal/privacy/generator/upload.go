@@ -1,8 +1,8 @@
 package generator
 
 import (
-	"cirrus.example/cirrus/internal/batch"
-	"cirrus.example/cirrus/internal/generator/scan"
+	"cirrus.example/cirrus/internal/format/batch"
+	"cirrus.example/cirrus/internal/privacy/generator/scan"
 )
 
 // SampleUpload returns the upload of the rows that g.Sample returns. Its Content may be passed to bufferpool.Put.

@@ -7,8 +7,8 @@ import (
 	"slices"
 
 	"cirrus.example/cirrus/client"
+	"cirrus.example/cirrus/internal/format/schema"
 	"cirrus.example/cirrus/internal/protocol"
-	"cirrus.example/cirrus/internal/schema"
 )
 
 const (

@@ -7,7 +7,7 @@ import (
 	"slices"
 
 	"cirrus.example/cirrus/client"
-	"cirrus.example/cirrus/internal/batch"
+	"cirrus.example/cirrus/internal/format/batch"
 	"cirrus.example/cirrus/internal/protocol"
 )
 

@@ -15,16 +15,16 @@ import (
 
 	"github.com/hashicorp/golang-lru/v2/expirable"
 
-	"cirrus.example/cirrus/internal/digest"
-	"cirrus.example/cirrus/internal/diskcache"
-	"cirrus.example/cirrus/internal/durable"
-	"cirrus.example/cirrus/internal/pki"
+	"cirrus.example/cirrus/internal/base/durable"
+	"cirrus.example/cirrus/internal/format/digest"
 	"cirrus.example/cirrus/internal/protocol"
-	"cirrus.example/cirrus/internal/rpc"
+	"cirrus.example/cirrus/internal/reader/diskcache"
+	"cirrus.example/cirrus/internal/reader/viewrender"
 	"cirrus.example/cirrus/internal/storage/filecache"
-	"cirrus.example/cirrus/internal/storage/membership"
-	"cirrus.example/cirrus/internal/transfer"
-	"cirrus.example/cirrus/internal/viewrender"
+	"cirrus.example/cirrus/internal/transport/membership"
+	"cirrus.example/cirrus/internal/transport/pki"
+	"cirrus.example/cirrus/internal/transport/rpc"
+	"cirrus.example/cirrus/internal/transport/transfer"
 )
 
 const (

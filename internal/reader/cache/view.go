@@ -6,14 +6,14 @@ import (
 	"fmt"
 	"net/http"
 
-	"cirrus.example/cirrus/internal/batchfile"
-	"cirrus.example/cirrus/internal/digest"
-	"cirrus.example/cirrus/internal/poollog"
+	"cirrus.example/cirrus/internal/format/batchfile"
+	"cirrus.example/cirrus/internal/format/digest"
+	"cirrus.example/cirrus/internal/format/poollog"
 	"cirrus.example/cirrus/internal/protocol"
-	"cirrus.example/cirrus/internal/rpc"
+	"cirrus.example/cirrus/internal/reader/viewrender"
 	"cirrus.example/cirrus/internal/storage/filecache"
-	"cirrus.example/cirrus/internal/transfer"
-	"cirrus.example/cirrus/internal/viewrender"
+	"cirrus.example/cirrus/internal/transport/rpc"
+	"cirrus.example/cirrus/internal/transport/transfer"
 )
 
 // serveView renders for the hospital's clients that do not render for themselves.

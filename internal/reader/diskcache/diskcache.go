@@ -14,7 +14,7 @@ import (
 	"sync"
 	"time"
 
-	"cirrus.example/cirrus/internal/digest"
+	"cirrus.example/cirrus/internal/format/digest"
 )
 
 const (

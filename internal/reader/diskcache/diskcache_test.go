@@ -9,7 +9,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"cirrus.example/cirrus/internal/digest"
+	"cirrus.example/cirrus/internal/format/digest"
 )
 
 func TestCacheEvictsOnlyItsLeastRecentlyUsedFiles(t *testing.T) {

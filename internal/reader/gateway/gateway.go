@@ -18,11 +18,11 @@ import (
 	"golang.org/x/sync/singleflight"
 
 	"cirrus.example/cirrus/client"
-	"cirrus.example/cirrus/internal/batchfile"
-	"cirrus.example/cirrus/internal/pki"
+	"cirrus.example/cirrus/internal/format/batchfile"
 	"cirrus.example/cirrus/internal/protocol"
-	"cirrus.example/cirrus/internal/rpc"
-	"cirrus.example/cirrus/internal/webserver"
+	"cirrus.example/cirrus/internal/transport/pki"
+	"cirrus.example/cirrus/internal/transport/rpc"
+	"cirrus.example/cirrus/internal/transport/webserver"
 )
 
 const (

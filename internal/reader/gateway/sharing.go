@@ -9,9 +9,9 @@ import (
 	"time"
 
 	"cirrus.example/cirrus/client"
+	"cirrus.example/cirrus/internal/format/schema"
 	"cirrus.example/cirrus/internal/protocol"
-	"cirrus.example/cirrus/internal/rpc"
-	"cirrus.example/cirrus/internal/schema"
+	"cirrus.example/cirrus/internal/transport/rpc"
 )
 
 const (

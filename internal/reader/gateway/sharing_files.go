@@ -5,7 +5,7 @@ import (
 	"log/slog"
 
 	"cirrus.example/cirrus/client"
-	"cirrus.example/cirrus/internal/batchfile"
+	"cirrus.example/cirrus/internal/format/batchfile"
 )
 
 const chunkFileCount = 1024

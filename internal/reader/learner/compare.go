@@ -9,8 +9,8 @@ import (
 
 	"gonum.org/v1/gonum/floats"
 
-	"cirrus.example/cirrus/internal/dataset"
-	"cirrus.example/cirrus/internal/parallel"
+	"cirrus.example/cirrus/internal/base/parallel"
+	"cirrus.example/cirrus/internal/privacy/dataset"
 )
 
 const (

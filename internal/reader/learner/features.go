@@ -3,8 +3,8 @@ package learner
 import (
 	"gonum.org/v1/gonum/stat"
 
-	"cirrus.example/cirrus/internal/linalg"
-	"cirrus.example/cirrus/internal/schema"
+	"cirrus.example/cirrus/internal/format/schema"
+	"cirrus.example/cirrus/internal/numeric/linalg"
 )
 
 // pixelScale gives images roughly the norm of a standardized table row.

@@ -6,7 +6,7 @@ package learner
 import (
 	"fmt"
 
-	"cirrus.example/cirrus/internal/schema"
+	"cirrus.example/cirrus/internal/format/schema"
 )
 
 // maxLogisticClassCount is where a logistic fit, whose time is proportional to the classes, gets slow.

@@ -11,12 +11,12 @@ import (
 	lru "github.com/hashicorp/golang-lru/v2"
 	"golang.org/x/sync/singleflight"
 
-	"cirrus.example/cirrus/internal/batch"
-	"cirrus.example/cirrus/internal/batchfile"
-	"cirrus.example/cirrus/internal/consensus"
-	"cirrus.example/cirrus/internal/digest"
+	"cirrus.example/cirrus/internal/defense/aggregate"
+	"cirrus.example/cirrus/internal/format/batch"
+	"cirrus.example/cirrus/internal/format/batchfile"
+	"cirrus.example/cirrus/internal/format/digest"
+	"cirrus.example/cirrus/internal/format/schema"
 	"cirrus.example/cirrus/internal/protocol"
-	"cirrus.example/cirrus/internal/schema"
 )
 
 const maxModelCount = 8
@@ -28,7 +28,7 @@ var ErrUnknownModel = errors.New("this release cannot read the consensus model; 
 type ReadFunc func(context.Context, *protocol.Entry) ([]byte, error)
 
 type loadedModel struct {
-	model consensus.Model
+	model aggregate.Model
 	err   error
 }
 
@@ -55,7 +55,7 @@ func (r *Renderer) LoadModel(
 	ctx context.Context,
 	tableSchema *schema.Schema,
 	entry *protocol.Entry,
-) (consensus.Model, error) {
+) (aggregate.Model, error) {
 	if loaded, isCached := r.models.Get(entry.FileDigest); isCached {
 		return loaded.model, loaded.err
 	}
@@ -67,7 +67,7 @@ func (r *Renderer) LoadModel(
 		if err != nil {
 			return nil, err
 		}
-		model, err := consensus.Load(tableSchema, file)
+		model, err := aggregate.Load(tableSchema, file)
 		if err != nil {
 			err = fmt.Errorf("%w: %w", ErrUnknownModel, err)
 		}
@@ -81,7 +81,7 @@ func (r *Renderer) LoadModel(
 		if result.Err != nil {
 			return nil, result.Err
 		}
-		return result.Val.(consensus.Model), nil
+		return result.Val.(aggregate.Model), nil
 	}
 }
 
@@ -94,7 +94,7 @@ func (r *Renderer) RenderRows(
 		return nil, nil, err
 	}
 	var sourceRows *batch.Batch
-	if consensus.NeedsSource(model) {
+	if aggregate.NeedsSource(model) {
 		file, err := r.readFile(ctx, source)
 		if err == nil {
 			sourceRows, err = batchfile.Decode(tableSchema, file)

@@ -14,7 +14,7 @@ import (
 	"github.com/gofrs/flock"
 
 	"cirrus.example/cirrus/internal/protocol"
-	"cirrus.example/cirrus/internal/site/exchange"
+	"cirrus.example/cirrus/internal/site/exchangeclient"
 	"cirrus.example/cirrus/internal/site/state"
 )
 
@@ -33,8 +33,8 @@ type agent struct {
 	options Options
 
 	mutex sync.Mutex
-	mode  exchange.Mode
-	// session is nil unless mode is exchange.ModeActive.
+	mode  exchangeclient.Mode
+	// session is nil unless mode is exchangeclient.ModeActive.
 	session *session
 }
 
@@ -61,11 +61,11 @@ func Run(ctx context.Context, directory string, options Options) (err error) {
 }
 
 // applyMode starts or stops the session according to the saved mode.
-func (a *agent) applyMode() (exchange.Mode, error) {
+func (a *agent) applyMode() (exchangeclient.Mode, error) {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
-	mode, err := exchange.LoadMode(a.site.Directory())
-	if mode != exchange.ModeActive {
+	mode, err := exchangeclient.LoadMode(a.site.Directory())
+	if mode != exchangeclient.ModeActive {
 		a.stopSession()
 	} else if a.session == nil {
 		a.session, err = startSession(a.ctx, a.site, a.options)

@@ -8,9 +8,9 @@ import (
 
 	"golang.org/x/sync/semaphore"
 
-	"cirrus.example/cirrus/internal/dp/budget"
+	"cirrus.example/cirrus/internal/format/budget"
 	"cirrus.example/cirrus/internal/protocol"
-	"cirrus.example/cirrus/internal/site/exchange"
+	"cirrus.example/cirrus/internal/site/exchangeclient"
 	"cirrus.example/cirrus/internal/site/state"
 )
 
@@ -18,7 +18,7 @@ import (
 // them was rolled back.
 type chargeRegistry struct {
 	site     *state.Site
-	exchange *exchange.Client
+	exchange *exchangeclient.Client
 	// lock is a mutex whose waiters observe their contexts.
 	lock *semaphore.Weighted
 }

@@ -8,12 +8,12 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/semaphore"
 
+	"cirrus.example/cirrus/internal/admin/simulator"
 	"cirrus.example/cirrus/internal/coordinator/coordinatortest"
-	"cirrus.example/cirrus/internal/dp/budget"
-	"cirrus.example/cirrus/internal/ledger/ledgertest"
+	"cirrus.example/cirrus/internal/coordinator/ledger/ledgertest"
+	"cirrus.example/cirrus/internal/format/budget"
 	"cirrus.example/cirrus/internal/protocol"
-	"cirrus.example/cirrus/internal/simulator"
-	"cirrus.example/cirrus/internal/site/exchange"
+	"cirrus.example/cirrus/internal/site/exchangeclient"
 	"cirrus.example/cirrus/internal/site/state"
 )
 
@@ -36,7 +36,7 @@ func TestCopiesOfOneSiteShareItsLocalCap(t *testing.T) {
 			Kind: protocol.ArtifactGenerator, Cost: cost, BuildModel: func() ([]byte, error) { return nil, nil },
 		})
 		require.NoError(t, err)
-		client, err := exchange.Open(site)
+		client, err := exchangeclient.Open(site)
 		require.NoError(t, err)
 		defer client.Close()
 		artifacts[index] = created[0]

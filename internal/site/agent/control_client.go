@@ -12,8 +12,8 @@ import (
 	"syscall"
 
 	"cirrus.example/cirrus/internal/protocol"
-	"cirrus.example/cirrus/internal/rpc"
-	"cirrus.example/cirrus/internal/site/exchange"
+	"cirrus.example/cirrus/internal/site/exchangeclient"
+	"cirrus.example/cirrus/internal/transport/rpc"
 )
 
 // ErrNotRunning means that no agent received the request.
@@ -35,13 +35,13 @@ func (c Control) PreviewBatch(ctx context.Context, request PreviewRequest) ([]Ch
 }
 
 // ApplyMode returns the saved mode once the agent operates in it.
-func (c Control) ApplyMode(ctx context.Context) (exchange.Mode, error) {
-	return callAgent[exchange.Mode](ctx, c, applyModePath, protocol.Empty{})
+func (c Control) ApplyMode(ctx context.Context) (exchangeclient.Mode, error) {
+	return callAgent[exchangeclient.Mode](ctx, c, applyModePath, protocol.Empty{})
 }
 
 // SetMode saves mode, and waits until the agent has applied it if one is running.
-func (c Control) SetMode(ctx context.Context, mode exchange.Mode) error {
-	if err := exchange.SaveMode(c.Directory, mode); err != nil {
+func (c Control) SetMode(ctx context.Context, mode exchangeclient.Mode) error {
+	if err := exchangeclient.SaveMode(c.Directory, mode); err != nil {
 		return err
 	}
 	if _, err := c.ApplyMode(ctx); !errors.Is(err, ErrNotRunning) {

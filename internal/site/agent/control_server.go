@@ -11,10 +11,10 @@ import (
 	"os"
 	"path/filepath"
 
-	"cirrus.example/cirrus/internal/durable"
+	"cirrus.example/cirrus/internal/base/durable"
 	"cirrus.example/cirrus/internal/protocol"
-	"cirrus.example/cirrus/internal/rpc"
-	"cirrus.example/cirrus/internal/site/exchange"
+	"cirrus.example/cirrus/internal/site/exchangeclient"
+	"cirrus.example/cirrus/internal/transport/rpc"
 )
 
 const (
@@ -64,7 +64,7 @@ func (a *agent) serveControl(ctx context.Context) error {
 
 func (a *agent) newControlRouter() http.Handler {
 	router := http.NewServeMux()
-	router.Handle(applyModePath, rpc.NewCallHandler(func(context.Context, protocol.Peer, protocol.Empty) (exchange.Mode, error) {
+	router.Handle(applyModePath, rpc.NewCallHandler(func(context.Context, protocol.Peer, protocol.Empty) (exchangeclient.Mode, error) {
 		return a.applyMode()
 	}))
 	router.Handle(publishPath, rpc.NewCallHandler(func(ctx context.Context, _ protocol.Peer, request PublishRequest) (protocol.Release, error) {

@@ -7,12 +7,12 @@ import (
 	"fmt"
 	"io/fs"
 
-	"cirrus.example/cirrus/internal/pki"
+	"cirrus.example/cirrus/internal/format/schema"
 	"cirrus.example/cirrus/internal/protocol"
-	"cirrus.example/cirrus/internal/rpc"
-	"cirrus.example/cirrus/internal/schema"
-	"cirrus.example/cirrus/internal/site/exchange"
+	"cirrus.example/cirrus/internal/site/exchangeclient"
 	"cirrus.example/cirrus/internal/site/state"
+	"cirrus.example/cirrus/internal/transport/pki"
+	"cirrus.example/cirrus/internal/transport/rpc"
 )
 
 // JoinAlliance creates a site with the default local cap in directory, redeems its invitation,
@@ -31,7 +31,7 @@ func JoinAlliance(ctx context.Context, directory string, invitation pki.Invitati
 	if err := rpc.JoinAlliance(ctx, directory, invitation, site.SigningKey().Public().(ed25519.PublicKey)); err != nil {
 		return err
 	}
-	client, err := exchange.Open(site)
+	client, err := exchangeclient.Open(site)
 	if err != nil {
 		return err
 	}

@@ -7,13 +7,13 @@ import (
 	"crypto/sha256"
 	"time"
 
-	"cirrus.example/cirrus/internal/batch"
-	"cirrus.example/cirrus/internal/bufferpool"
-	"cirrus.example/cirrus/internal/digest"
-	"cirrus.example/cirrus/internal/generator"
+	"cirrus.example/cirrus/internal/base/bufferpool"
+	"cirrus.example/cirrus/internal/format/batch"
+	"cirrus.example/cirrus/internal/format/digest"
+	"cirrus.example/cirrus/internal/privacy/generator"
 	"cirrus.example/cirrus/internal/protocol"
-	"cirrus.example/cirrus/internal/rpc"
-	"cirrus.example/cirrus/internal/site/exchange"
+	"cirrus.example/cirrus/internal/site/exchangeclient"
+	"cirrus.example/cirrus/internal/transport/rpc"
 )
 
 const (
@@ -41,7 +41,7 @@ type PublishRequest struct {
 // publisher stores no batch between attempts: the rows follow from the generator and the release
 // ID, and the exchange's ledger decides which attempt counts. See journal/publish-without-spool.md.
 type publisher struct {
-	exchange   *exchange.Client
+	exchange   *exchangeclient.Client
 	generators *modelCache[generator.Generator]
 	queue      *publishQueue
 }

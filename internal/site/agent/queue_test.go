@@ -8,13 +8,13 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"cirrus.example/cirrus/internal/batch"
+	"cirrus.example/cirrus/internal/admin/simulator"
 	"cirrus.example/cirrus/internal/coordinator/coordinatortest"
-	"cirrus.example/cirrus/internal/digest"
-	"cirrus.example/cirrus/internal/generator"
+	"cirrus.example/cirrus/internal/format/batch"
+	"cirrus.example/cirrus/internal/format/digest"
+	"cirrus.example/cirrus/internal/privacy/generator"
 	"cirrus.example/cirrus/internal/protocol"
-	"cirrus.example/cirrus/internal/simulator"
-	"cirrus.example/cirrus/internal/site/exchange"
+	"cirrus.example/cirrus/internal/site/exchangeclient"
 	"cirrus.example/cirrus/internal/site/state"
 )
 
@@ -36,7 +36,7 @@ func TestPublisherBoundsItsBatchesAndRefusesTheExcessUnsampled(t *testing.T) {
 	require.NoError(t, JoinAlliance(t.Context(), directory, cluster.InviteMember("site", protocol.RoleSite)))
 	site, err := state.Open(directory)
 	require.NoError(t, err)
-	client, err := exchange.Open(site)
+	client, err := exchangeclient.Open(site)
 	require.NoError(t, err)
 	defer client.Close()
 	sampled := make(chan struct{}, maxPublishCount+excessCount)

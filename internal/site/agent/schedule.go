@@ -9,8 +9,8 @@ import (
 
 	"golang.org/x/time/rate"
 
-	"cirrus.example/cirrus/internal/digest"
-	"cirrus.example/cirrus/internal/rpc"
+	"cirrus.example/cirrus/internal/format/digest"
+	"cirrus.example/cirrus/internal/transport/rpc"
 )
 
 const scheduleRetryInterval = time.Minute

@@ -7,17 +7,17 @@ import (
 
 	"golang.org/x/sync/semaphore"
 
-	"cirrus.example/cirrus/internal/generator"
+	"cirrus.example/cirrus/internal/defense/screen"
+	"cirrus.example/cirrus/internal/privacy/generator"
 	"cirrus.example/cirrus/internal/protocol"
-	"cirrus.example/cirrus/internal/screen"
-	"cirrus.example/cirrus/internal/site/exchange"
+	"cirrus.example/cirrus/internal/site/exchangeclient"
 	"cirrus.example/cirrus/internal/site/state"
 )
 
 // session owns all network activity of an active site, so ending it stops all egress.
 type session struct {
 	site      *state.Site
-	exchange  *exchange.Client
+	exchange  *exchangeclient.Client
 	charges   *chargeRegistry
 	publisher *publisher
 	validator *validator
@@ -28,7 +28,7 @@ type session struct {
 }
 
 func startSession(ctx context.Context, site *state.Site, options Options) (*session, error) {
-	client, err := exchange.Open(site)
+	client, err := exchangeclient.Open(site)
 	if err != nil {
 		return nil, err
 	}

@@ -7,7 +7,7 @@ import (
 	"time"
 
 	"cirrus.example/cirrus/internal/protocol"
-	"cirrus.example/cirrus/internal/site/exchange"
+	"cirrus.example/cirrus/internal/site/exchangeclient"
 	"cirrus.example/cirrus/internal/site/state"
 )
 
@@ -55,7 +55,7 @@ func (s *Status) addFinding(level Level, subject, format string, arguments ...an
 func GetStatus(ctx context.Context, site *state.Site, request StatusRequest) *Status {
 	status := &Status{Releases: []protocol.Release{}}
 	status.checkLocalState(ctx, site)
-	client, err := exchange.Open(site)
+	client, err := exchangeclient.Open(site)
 	if err != nil {
 		status.addFinding(LevelFailure, "exchange", "%v", err)
 		return status
@@ -75,7 +75,7 @@ func (s *Status) checkLocalState(ctx context.Context, site *state.Site) {
 	switch mode, err := (Control{site.Directory()}).ApplyMode(ctx); {
 	case err != nil:
 		s.addFinding(LevelFailure, "process", "%v", err)
-	case mode != exchange.ModeActive:
+	case mode != exchangeclient.ModeActive:
 		s.addFinding(LevelWarning, "process", "the mode is %s; run 'cirrus site resume'", mode)
 	default:
 		s.addFinding(LevelOK, "process", "running")
@@ -95,7 +95,7 @@ func (s *Status) checkCertificate(expiry time.Time) {
 	}
 }
 
-func (s *Status) checkCoordinators(ctx context.Context, client *exchange.Client, request StatusRequest) (*protocol.Directory, protocol.Account) {
+func (s *Status) checkCoordinators(ctx context.Context, client *exchangeclient.Client, request StatusRequest) (*protocol.Directory, protocol.Account) {
 	ctx, cancel := context.WithTimeout(ctx, statusCallTimeout)
 	defer cancel()
 	directory, err := client.GetDirectory(ctx)
@@ -131,7 +131,7 @@ func (s *Status) checkSanctions(account protocol.Account) {
 	}
 }
 
-func (s *Status) loadReleases(ctx context.Context, client *exchange.Client, request StatusRequest) error {
+func (s *Status) loadReleases(ctx context.Context, client *exchangeclient.Client, request StatusRequest) error {
 	if request.ReleaseID == "" {
 		releases, err := client.ListReleases(ctx, protocol.ListReleasesRequest{MaxCount: request.ReleaseCount})
 		s.Releases = append(s.Releases, releases...)

@@ -5,10 +5,10 @@ import (
 	"slices"
 	"sync"
 
-	"cirrus.example/cirrus/internal/health"
+	"cirrus.example/cirrus/internal/admin/health"
 	"cirrus.example/cirrus/internal/protocol"
-	"cirrus.example/cirrus/internal/rpc"
 	"cirrus.example/cirrus/internal/site/state"
+	"cirrus.example/cirrus/internal/transport/rpc"
 )
 
 // checkStorageNodes fails unless a node that this site reaches could store a batch.

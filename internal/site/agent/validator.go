@@ -8,15 +8,15 @@ import (
 
 	"golang.org/x/sync/semaphore"
 
-	"cirrus.example/cirrus/internal/batchfile"
-	"cirrus.example/cirrus/internal/bufferpool"
-	"cirrus.example/cirrus/internal/imaging"
+	"cirrus.example/cirrus/internal/base/bufferpool"
+	"cirrus.example/cirrus/internal/defense/screen"
+	"cirrus.example/cirrus/internal/format/batchfile"
+	"cirrus.example/cirrus/internal/format/check"
+	"cirrus.example/cirrus/internal/numeric/imaging"
 	"cirrus.example/cirrus/internal/protocol"
-	"cirrus.example/cirrus/internal/rpc"
-	"cirrus.example/cirrus/internal/scoring"
-	"cirrus.example/cirrus/internal/screen"
-	"cirrus.example/cirrus/internal/screen/check"
-	"cirrus.example/cirrus/internal/site/exchange"
+	"cirrus.example/cirrus/internal/site/exchangeclient"
+	"cirrus.example/cirrus/internal/site/scoring"
+	"cirrus.example/cirrus/internal/transport/rpc"
 )
 
 // fullScoreInterval is the mean number of summaries for which a validator secretly scores one file
@@ -25,7 +25,7 @@ const fullScoreInterval = 256
 
 // validator scores other sites' batches from this site's private references alone.
 type validator struct {
-	exchange   *exchange.Client
+	exchange   *exchangeclient.Client
 	references *modelCache[screen.Reference]
 	memory     *semaphore.Weighted
 	cores      *semaphore.Weighted

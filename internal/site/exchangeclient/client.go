@@ -1,18 +1,18 @@
-// Package exchange is a site's only connection to the alliance. Its methods are the inventory
+// Package exchangeclient is a site's only connection to the alliance. Its methods are the inventory
 // of what a site sends.
-package exchange
+package exchangeclient
 
 import (
 	"context"
 	"crypto/ed25519"
 	"sync/atomic"
 
-	"cirrus.example/cirrus/internal/batch"
-	"cirrus.example/cirrus/internal/digest"
+	"cirrus.example/cirrus/internal/format/batch"
+	"cirrus.example/cirrus/internal/format/digest"
 	"cirrus.example/cirrus/internal/protocol"
-	"cirrus.example/cirrus/internal/rpc"
 	"cirrus.example/cirrus/internal/site/state"
-	"cirrus.example/cirrus/internal/transfer"
+	"cirrus.example/cirrus/internal/transport/rpc"
+	"cirrus.example/cirrus/internal/transport/transfer"
 )
 
 // Client makes a site's calls, and retries each across failovers. It is safe for concurrent use.

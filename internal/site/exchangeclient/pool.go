@@ -1,13 +1,13 @@
-package exchange
+package exchangeclient
 
 import (
 	"context"
 	"fmt"
 	"slices"
 
-	"cirrus.example/cirrus/internal/poollog"
+	"cirrus.example/cirrus/internal/format/poollog"
 	"cirrus.example/cirrus/internal/protocol"
-	"cirrus.example/cirrus/internal/rpc"
+	"cirrus.example/cirrus/internal/transport/rpc"
 )
 
 // DownloadOtherBatches returns one accepted file of table from each of up to maxCount other sites.

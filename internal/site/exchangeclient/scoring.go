@@ -1,11 +1,11 @@
-package exchange
+package exchangeclient
 
 import (
 	"context"
 
 	"cirrus.example/cirrus/internal/protocol"
-	"cirrus.example/cirrus/internal/rpc"
-	"cirrus.example/cirrus/internal/scoring"
+	"cirrus.example/cirrus/internal/site/scoring"
+	"cirrus.example/cirrus/internal/transport/rpc"
 )
 
 // ServeAssignments signs and sends what measure returns for each assignment, until ctx ends. It

@@ -8,10 +8,10 @@ import (
 	"fmt"
 	"html/template"
 
-	"cirrus.example/cirrus/internal/batch"
-	"cirrus.example/cirrus/internal/dataset"
-	"cirrus.example/cirrus/internal/records"
-	"cirrus.example/cirrus/internal/schema"
+	"cirrus.example/cirrus/internal/format/batch"
+	"cirrus.example/cirrus/internal/format/schema"
+	"cirrus.example/cirrus/internal/privacy/dataset"
+	"cirrus.example/cirrus/internal/site/records"
 	"cirrus.example/cirrus/internal/site/state"
 )
 

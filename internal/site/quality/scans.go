@@ -5,10 +5,10 @@ import (
 	"image"
 	"image/draw"
 
-	"cirrus.example/cirrus/internal/batch"
-	"cirrus.example/cirrus/internal/dataset"
-	"cirrus.example/cirrus/internal/pngurl"
-	"cirrus.example/cirrus/internal/schema"
+	"cirrus.example/cirrus/internal/base/pngurl"
+	"cirrus.example/cirrus/internal/format/batch"
+	"cirrus.example/cirrus/internal/format/schema"
+	"cirrus.example/cirrus/internal/privacy/dataset"
 )
 
 const (

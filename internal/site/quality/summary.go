@@ -5,8 +5,8 @@ import (
 	"slices"
 	"strconv"
 
-	"cirrus.example/cirrus/internal/dataset"
-	"cirrus.example/cirrus/internal/schema"
+	"cirrus.example/cirrus/internal/format/schema"
+	"cirrus.example/cirrus/internal/privacy/dataset"
 )
 
 // ColumnSummary describes one column as it was read, so that a wrong unit or code is noticed.

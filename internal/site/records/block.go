@@ -9,9 +9,9 @@ import (
 	"time"
 	"unicode/utf8"
 
-	"cirrus.example/cirrus/internal/records/quantity"
-	"cirrus.example/cirrus/internal/records/source"
-	"cirrus.example/cirrus/internal/schema"
+	"cirrus.example/cirrus/internal/format/schema"
+	"cirrus.example/cirrus/internal/site/records/quantity"
+	"cirrus.example/cirrus/internal/site/records/source"
 )
 
 // encodedBlock holds the codes of a run of records.

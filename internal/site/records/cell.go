@@ -7,9 +7,9 @@ import (
 	"math"
 	"slices"
 
-	"cirrus.example/cirrus/internal/records/quantity"
-	"cirrus.example/cirrus/internal/records/source"
-	"cirrus.example/cirrus/internal/schema"
+	"cirrus.example/cirrus/internal/format/schema"
+	"cirrus.example/cirrus/internal/site/records/quantity"
+	"cirrus.example/cirrus/internal/site/records/source"
 )
 
 // rangeTolerance keeps a bound that was stored as a float32 or converted from counting as outside.

@@ -8,7 +8,7 @@ import (
 	"strings"
 	"time"
 
-	"cirrus.example/cirrus/internal/records/source"
+	"cirrus.example/cirrus/internal/site/records/source"
 )
 
 const secondsPerDay = 24 * 60 * 60

@@ -6,7 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"cirrus.example/cirrus/internal/records/source"
+	"cirrus.example/cirrus/internal/site/records/source"
 )
 
 func TestOnlyUnambiguousDatesNeedNoFormat(t *testing.T) {

@@ -1,6 +1,6 @@
 package records
 
-import "cirrus.example/cirrus/internal/records/source"
+import "cirrus.example/cirrus/internal/site/records/source"
 
 // cellFiller implements fill_down. It carries no cell to another patient, or past a malformed
 // record, which may have started one.

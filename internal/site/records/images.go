@@ -9,14 +9,14 @@ import (
 	"unicode"
 	"unicode/utf8"
 
-	"cirrus.example/cirrus/internal/records/imaging"
-	"cirrus.example/cirrus/internal/records/source"
-	"cirrus.example/cirrus/internal/schema"
+	"cirrus.example/cirrus/internal/format/schema"
+	"cirrus.example/cirrus/internal/site/records/imagefile"
+	"cirrus.example/cirrus/internal/site/records/source"
 )
 
 // loadedImage is the result of one image cell.
 type loadedImage struct {
-	imaging.Scan
+	imagefile.Scan
 	// name is the file that the cell names, if any.
 	name string
 	err  error
@@ -29,7 +29,7 @@ func (e *blockEncoder) encodeImages(cells []source.Cell, columnIndex int, encode
 	var loads sync.WaitGroup
 	for row, cell := range cells {
 		pixels := encoded.columns[columnIndex][row*schema.ImageSize:][:schema.ImageSize]
-		if !file.isManifest() && len(cell.Text) == schema.ImageSize && !imaging.HasSignature(cell.Text) {
+		if !file.isManifest() && len(cell.Text) == schema.ImageSize && !imagefile.HasSignature(cell.Text) {
 			copy(pixels, cell.Text)
 			continue
 		}
@@ -63,11 +63,11 @@ func (f *inputFile) isManifest() bool {
 func (f *inputFile) loadImage(cell source.Cell) (image loadedImage) {
 	isText := cell.Text != "" && utf8.ValidString(cell.Text) && !strings.ContainsFunc(cell.Text, unicode.IsControl)
 	switch {
-	case !f.isManifest() && imaging.HasSignature(cell.Text):
-		image.Scan, image.err = imaging.Decode([]byte(cell.Text))
+	case !f.isManifest() && imagefile.HasSignature(cell.Text):
+		image.Scan, image.err = imagefile.Decode([]byte(cell.Text))
 	case f.isManifest() || isText:
 		image.name = strings.TrimSpace(cell.String())
-		image.Scan, image.err = imaging.Load(resolvePath(filepath.Dir(f.path), strings.ReplaceAll(image.name, `\`, "/")))
+		image.Scan, image.err = imagefile.Load(resolvePath(filepath.Dir(f.path), strings.ReplaceAll(image.name, `\`, "/")))
 	default:
 		image.err = fmt.Errorf("cell has %d bytes; expected %d pixels, or a PNG, JPEG or DICOM file", len(cell.Text),
 			schema.ImageSize)

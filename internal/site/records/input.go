@@ -5,8 +5,8 @@ import (
 	"fmt"
 	"slices"
 
-	"cirrus.example/cirrus/internal/records/source"
-	"cirrus.example/cirrus/internal/schema"
+	"cirrus.example/cirrus/internal/format/schema"
+	"cirrus.example/cirrus/internal/site/records/source"
 )
 
 // inputFile is the main file, or the first file of a join.

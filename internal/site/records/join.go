@@ -8,7 +8,7 @@ import (
 	"strings"
 	"sync/atomic"
 
-	"cirrus.example/cirrus/internal/records/source"
+	"cirrus.example/cirrus/internal/site/records/source"
 )
 
 // maxJoinCount is the number of bits in a joinSet.

@@ -5,7 +5,7 @@ import (
 	"strconv"
 	"time"
 
-	"cirrus.example/cirrus/internal/records/source"
+	"cirrus.example/cirrus/internal/site/records/source"
 )
 
 const (

@@ -6,8 +6,8 @@ import (
 	"slices"
 	"strings"
 
-	"cirrus.example/cirrus/internal/dataset"
-	"cirrus.example/cirrus/internal/schema"
+	"cirrus.example/cirrus/internal/format/schema"
+	"cirrus.example/cirrus/internal/privacy/dataset"
 )
 
 // Losses measures how much of an export the schema and the mapping failed to read. One patient adds

@@ -10,9 +10,9 @@ import (
 
 	"go.yaml.in/yaml/v3"
 
-	"cirrus.example/cirrus/internal/records/source"
-	"cirrus.example/cirrus/internal/schema"
-	"cirrus.example/cirrus/internal/yamlfile"
+	"cirrus.example/cirrus/internal/base/yamlfile"
+	"cirrus.example/cirrus/internal/format/schema"
+	"cirrus.example/cirrus/internal/site/records/source"
 )
 
 const maxMappingSize = 4 << 20

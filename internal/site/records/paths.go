@@ -9,7 +9,7 @@ import (
 	"slices"
 	"strings"
 
-	"cirrus.example/cirrus/internal/records/source"
+	"cirrus.example/cirrus/internal/site/records/source"
 )
 
 // ExpandPatterns returns the files that patterns name. A pattern is the path of an existing file, a

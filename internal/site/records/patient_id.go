@@ -3,8 +3,8 @@ package records
 import (
 	"fmt"
 
-	"cirrus.example/cirrus/internal/records/source"
-	"cirrus.example/cirrus/internal/schema"
+	"cirrus.example/cirrus/internal/format/schema"
+	"cirrus.example/cirrus/internal/site/records/source"
 )
 
 // patientIDNames holds the field names that identify a person, and never a visit or a specimen.

@@ -4,7 +4,7 @@ import (
 	"cmp"
 	"slices"
 
-	"cirrus.example/cirrus/internal/records/source"
+	"cirrus.example/cirrus/internal/site/records/source"
 )
 
 // A qualifier that the header implies is read under its value field's name with one of these suffixes.

@@ -14,9 +14,9 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"cirrus.example/cirrus/internal/dataset"
-	"cirrus.example/cirrus/internal/records/source"
-	"cirrus.example/cirrus/internal/schema"
+	"cirrus.example/cirrus/internal/format/schema"
+	"cirrus.example/cirrus/internal/privacy/dataset"
+	"cirrus.example/cirrus/internal/site/records/source"
 )
 
 // Limits of a dataset, which is held in memory at one byte per cell or pixel.

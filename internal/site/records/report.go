@@ -6,7 +6,7 @@ import (
 	"slices"
 	"strings"
 
-	"cirrus.example/cirrus/internal/records/source"
+	"cirrus.example/cirrus/internal/site/records/source"
 )
 
 // The examples of an unreadable image are the files to repair, so the report keeps more of them.

@@ -10,8 +10,8 @@ import (
 	"golang.org/x/text/unicode/norm"
 	"golang.org/x/text/width"
 
-	"cirrus.example/cirrus/internal/records/quantity"
-	"cirrus.example/cirrus/internal/records/source"
+	"cirrus.example/cirrus/internal/site/records/quantity"
+	"cirrus.example/cirrus/internal/site/records/source"
 )
 
 const quoteMarks = "\"'`‘’“”"

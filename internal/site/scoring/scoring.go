@@ -13,10 +13,10 @@ import (
 
 	lru "github.com/hashicorp/golang-lru/v2"
 
-	"cirrus.example/cirrus/internal/digest"
+	"cirrus.example/cirrus/internal/format/check"
+	"cirrus.example/cirrus/internal/format/digest"
 	"cirrus.example/cirrus/internal/protocol"
-	"cirrus.example/cirrus/internal/rpc"
-	"cirrus.example/cirrus/internal/screen/check"
+	"cirrus.example/cirrus/internal/transport/rpc"
 )
 
 const (

@@ -8,8 +8,8 @@ import (
 	"path/filepath"
 	"strings"
 
-	"cirrus.example/cirrus/internal/codec"
-	"cirrus.example/cirrus/internal/schema"
+	"cirrus.example/cirrus/internal/format/codec"
+	"cirrus.example/cirrus/internal/format/schema"
 )
 
 const schemaSuffix = ".schema"

@@ -6,8 +6,8 @@ import (
 	"io/fs"
 	"path/filepath"
 
-	"cirrus.example/cirrus/internal/codec"
-	"cirrus.example/cirrus/internal/dp/budget"
+	"cirrus.example/cirrus/internal/format/budget"
+	"cirrus.example/cirrus/internal/format/codec"
 )
 
 var settingsFormat = codec.Format{Name: "site budget settings", Version: 1}

@@ -13,9 +13,9 @@ import (
 
 	"github.com/gofrs/flock"
 
-	"cirrus.example/cirrus/internal/codec"
-	"cirrus.example/cirrus/internal/dp/budget"
-	"cirrus.example/cirrus/internal/durable"
+	"cirrus.example/cirrus/internal/base/durable"
+	"cirrus.example/cirrus/internal/format/budget"
+	"cirrus.example/cirrus/internal/format/codec"
 )
 
 // The entries of a site directory.

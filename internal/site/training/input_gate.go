@@ -7,8 +7,8 @@ import (
 	"math"
 	"slices"
 
-	"cirrus.example/cirrus/internal/dp"
-	"cirrus.example/cirrus/internal/records"
+	"cirrus.example/cirrus/internal/privacy/dp"
+	"cirrus.example/cirrus/internal/site/records"
 )
 
 // The limits of the input check. One in log odds is that many times the gate's scale in patients, which

@@ -7,9 +7,9 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"cirrus.example/cirrus/internal/dp"
-	"cirrus.example/cirrus/internal/dp/budget"
-	"cirrus.example/cirrus/internal/records"
+	"cirrus.example/cirrus/internal/format/budget"
+	"cirrus.example/cirrus/internal/privacy/dp"
+	"cirrus.example/cirrus/internal/site/records"
 )
 
 func TestOnePatientChangesTheGateScoreByAtMostOne(t *testing.T) {

@@ -4,12 +4,12 @@ import (
 	"encoding/json"
 	"fmt"
 
-	"cirrus.example/cirrus/internal/dataset"
-	"cirrus.example/cirrus/internal/digest"
-	"cirrus.example/cirrus/internal/dp"
-	"cirrus.example/cirrus/internal/generator"
-	"cirrus.example/cirrus/internal/records"
+	"cirrus.example/cirrus/internal/format/digest"
+	"cirrus.example/cirrus/internal/privacy/dataset"
+	"cirrus.example/cirrus/internal/privacy/dp"
+	"cirrus.example/cirrus/internal/privacy/generator"
 	"cirrus.example/cirrus/internal/site/quality"
+	"cirrus.example/cirrus/internal/site/records"
 	"cirrus.example/cirrus/internal/site/state"
 )
 

@@ -6,7 +6,7 @@ import (
 	"encoding/binary"
 	"math"
 
-	"cirrus.example/cirrus/internal/dataset"
+	"cirrus.example/cirrus/internal/privacy/dataset"
 )
 
 // HeldOutFraction is the expected fraction of patients that references are fitted on.

@@ -5,7 +5,7 @@ import (
 	"slices"
 	"time"
 
-	"cirrus.example/cirrus/internal/rpc"
+	"cirrus.example/cirrus/internal/transport/rpc"
 )
 
 // Socket is implemented by rpc.Socket.

@@ -9,15 +9,15 @@ import (
 	"sync/atomic"
 	"time"
 
-	"cirrus.example/cirrus/internal/digest"
-	"cirrus.example/cirrus/internal/kv"
-	"cirrus.example/cirrus/internal/poollog"
+	"cirrus.example/cirrus/internal/base/coalesce"
+	"cirrus.example/cirrus/internal/base/kv"
+	"cirrus.example/cirrus/internal/format/digest"
+	"cirrus.example/cirrus/internal/format/layoutlog"
+	"cirrus.example/cirrus/internal/format/poollog"
 	"cirrus.example/cirrus/internal/protocol"
-	"cirrus.example/cirrus/internal/rpc"
-	"cirrus.example/cirrus/internal/storage/coalesce"
 	"cirrus.example/cirrus/internal/storage/index"
-	"cirrus.example/cirrus/internal/storage/layoutlog"
-	"cirrus.example/cirrus/internal/storage/membership"
+	"cirrus.example/cirrus/internal/transport/membership"
+	"cirrus.example/cirrus/internal/transport/rpc"
 )
 
 const (

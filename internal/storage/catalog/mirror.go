@@ -9,11 +9,11 @@ import (
 
 	"golang.org/x/mod/sumdb/tlog"
 
-	"cirrus.example/cirrus/internal/kv"
-	"cirrus.example/cirrus/internal/poollog"
+	"cirrus.example/cirrus/internal/base/kv"
+	"cirrus.example/cirrus/internal/format/layoutlog"
+	"cirrus.example/cirrus/internal/format/poollog"
 	"cirrus.example/cirrus/internal/protocol"
-	"cirrus.example/cirrus/internal/rpc"
-	"cirrus.example/cirrus/internal/storage/layoutlog"
+	"cirrus.example/cirrus/internal/transport/rpc"
 )
 
 const (

@@ -10,12 +10,12 @@ import (
 	"golang.org/x/mod/sumdb/tlog"
 	"golang.org/x/time/rate"
 
-	"cirrus.example/cirrus/internal/kv"
-	"cirrus.example/cirrus/internal/poolindex"
-	"cirrus.example/cirrus/internal/poollog"
+	"cirrus.example/cirrus/internal/base/coalesce"
+	"cirrus.example/cirrus/internal/base/kv"
+	"cirrus.example/cirrus/internal/format/poolindex"
+	"cirrus.example/cirrus/internal/format/poollog"
 	"cirrus.example/cirrus/internal/protocol"
-	"cirrus.example/cirrus/internal/rpc"
-	"cirrus.example/cirrus/internal/storage/coalesce"
+	"cirrus.example/cirrus/internal/transport/rpc"
 )
 
 const (

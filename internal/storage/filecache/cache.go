@@ -10,10 +10,10 @@ import (
 	"sync"
 	"time"
 
-	"cirrus.example/cirrus/internal/bufferpool"
-	"cirrus.example/cirrus/internal/digest"
+	"cirrus.example/cirrus/internal/base/bufferpool"
+	"cirrus.example/cirrus/internal/base/coalesce"
+	"cirrus.example/cirrus/internal/format/digest"
 	"cirrus.example/cirrus/internal/protocol"
-	"cirrus.example/cirrus/internal/storage/coalesce"
 )
 
 const (

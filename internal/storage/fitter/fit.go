@@ -6,10 +6,10 @@ import (
 	"path/filepath"
 	"slices"
 
-	"cirrus.example/cirrus/internal/digest"
-	"cirrus.example/cirrus/internal/fitter/worker"
+	"cirrus.example/cirrus/internal/format/digest"
 	"cirrus.example/cirrus/internal/protocol"
-	"cirrus.example/cirrus/internal/rpc"
+	"cirrus.example/cirrus/internal/storage/fitter/worker"
+	"cirrus.example/cirrus/internal/transport/rpc"
 )
 
 var errPlanChanged = protocol.NewError(

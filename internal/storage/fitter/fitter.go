@@ -10,13 +10,13 @@ import (
 
 	"golang.org/x/sync/semaphore"
 
-	"cirrus.example/cirrus/internal/digest"
-	"cirrus.example/cirrus/internal/pki"
+	"cirrus.example/cirrus/internal/base/coalesce"
+	"cirrus.example/cirrus/internal/format/digest"
 	"cirrus.example/cirrus/internal/protocol"
-	"cirrus.example/cirrus/internal/rpc"
 	"cirrus.example/cirrus/internal/storage/catalog"
-	"cirrus.example/cirrus/internal/storage/coalesce"
-	"cirrus.example/cirrus/internal/storage/membership"
+	"cirrus.example/cirrus/internal/transport/membership"
+	"cirrus.example/cirrus/internal/transport/pki"
+	"cirrus.example/cirrus/internal/transport/rpc"
 )
 
 const (

@@ -5,9 +5,9 @@ import (
 
 	"golang.org/x/mod/sumdb/tlog"
 
-	"cirrus.example/cirrus/internal/consensus/table"
-	"cirrus.example/cirrus/internal/digest"
-	"cirrus.example/cirrus/internal/dp/budget"
+	"cirrus.example/cirrus/internal/defense/aggregate/table"
+	"cirrus.example/cirrus/internal/format/budget"
+	"cirrus.example/cirrus/internal/format/digest"
 	"cirrus.example/cirrus/internal/protocol"
 )
 

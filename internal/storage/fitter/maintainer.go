@@ -6,9 +6,9 @@ import (
 	"log/slog"
 	"time"
 
-	"cirrus.example/cirrus/internal/consensus"
+	"cirrus.example/cirrus/internal/defense/aggregate"
 	"cirrus.example/cirrus/internal/protocol"
-	"cirrus.example/cirrus/internal/rpc"
+	"cirrus.example/cirrus/internal/transport/rpc"
 )
 
 const (
@@ -88,10 +88,10 @@ func (m *maintainer) checkModel(ctx context.Context, model *protocol.Entry) {
 	}
 	var fitVersion int
 	err := m.Node.ReadFile(ctx, model.FileDigest, func(content []byte) (err error) {
-		fitVersion, err = consensus.ReadFitVersion(content)
+		fitVersion, err = aggregate.ReadFitVersion(content)
 		return err
 	})
 	m.checkedIndex = model.Index
 	m.checkTime = time.Now()
-	m.isOutdated = err != nil || fitVersion < consensus.FitVersion
+	m.isOutdated = err != nil || fitVersion < aggregate.FitVersion
 }

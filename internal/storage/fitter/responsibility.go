@@ -5,7 +5,7 @@ import (
 	"errors"
 	"time"
 
-	"cirrus.example/cirrus/internal/rpc"
+	"cirrus.example/cirrus/internal/transport/rpc"
 )
 
 // handoverDelay outlasts an election and a missed heartbeat, which must not stop the only fit.

@@ -17,8 +17,8 @@ import (
 	"github.com/cockroachdb/pebble/v2/bloom"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"cirrus.example/cirrus/internal/kv"
-	"cirrus.example/cirrus/internal/kv/pebblekv"
+	"cirrus.example/cirrus/internal/base/kv"
+	"cirrus.example/cirrus/internal/base/kv/pebblekv"
 	"cirrus.example/cirrus/internal/protocol"
 )
 

@@ -8,7 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"cirrus.example/cirrus/internal/overlaytest"
+	"cirrus.example/cirrus/test/overlaytest"
 )
 
 var plantsBugs = flag.Bool(
@@ -21,25 +21,25 @@ var plantsBugs = flag.Bool(
 var plantedBugs = []struct{ name, path, original, replacement string }{
 	{
 		"failing score not committed at once",
-		"../../panel/scheduler.go",
+		"../../coordinator/panel/scheduler.go",
 		"if p.isDecided || hasNewFailure {",
 		"if p.isDecided {",
 	},
 	{
 		"quorum ignores skipped validators",
-		"../../panel/rules.go",
+		"../../coordinator/panel/rules.go",
 		"partners.getSafeCount(), r.getSkipFloor(invitedCount))",
 		"min(0, partners.getSafeCount()))",
 	},
 	{
 		"committed scores not merged",
-		"../../panel/state.go",
+		"../../coordinator/panel/state.go",
 		"max(s.InvitedCount, set.InvitedCount), slices.Clone(s.Scores)",
 		"max(s.InvitedCount, set.InvitedCount), slices.Clone(set.Scores[:0])",
 	},
 	{
 		"validator scores again",
-		"../../scoring/scoring.go",
+		"../../site/scoring/scoring.go",
 		"v.scores.Get(key); isRetained {",
 		"v.scores.Get(key); isRetained && false {",
 	},
@@ -57,11 +57,11 @@ var plantedBugs = []struct{ name, path, original, replacement string }{
 	},
 	{
 		"replica trusts the node's check",
-		"../../ledger/signatures.go",
+		"../../coordinator/ledger/signatures.go",
 		"err != nil && !hasRetiredSignature",
 		"err != nil && false && !hasRetiredSignature",
 	},
-	{"verification cached without its key", "../../ledger/signatures.go", "[]any{statement, key}", "[]any{statement}"},
+	{"verification cached without its key", "../../coordinator/ledger/signatures.go", "[]any{statement, key}", "[]any{statement}"},
 	{"summary digest not signed", "../../protocol/release.go", "`json:\"summary_digest,omitzero\"`", "`json:\"-\"`"},
 	{
 		"lease never ends",
@@ -69,10 +69,10 @@ var plantedBugs = []struct{ name, path, original, replacement string }{
 		"leaseDuration = 4 * protocol.ClaimInterval",
 		"leaseDuration = time.Hour",
 	},
-	{"stalled panel kept", "../../panel/scheduler.go", "if p.isStalled && !p.isDecided {", "if p.isStalled && false {"},
+	{"stalled panel kept", "../../coordinator/panel/scheduler.go", "if p.isStalled && !p.isDecided {", "if p.isStalled && false {"},
 	{
 		"refusal stops the block",
-		"../../ledger/block.go",
+		"../../coordinator/ledger/block.go",
 		"results[index] = tx.applyRegistration(entry.Registration)",
 		"if results[index] = tx.applyRegistration(entry.Registration); results[index].Err != nil { return results, nil }",
 	},
@@ -96,8 +96,8 @@ func TestPlantedBugsAreCaught(t *testing.T) {
 				"-skip",
 				"Planted|Fuzz|Overload",
 				".",
-				"../../panel",
-				"../../ledger",
+				"../../coordinator/panel",
+				"../../coordinator/ledger",
 			).CombinedOutput()
 			failures := regexp.MustCompile(`--- FAIL: \w+`).FindAllString(string(output), -1)
 			require.NotEmpty(t, failures, string(output))

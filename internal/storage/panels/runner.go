@@ -36,12 +36,12 @@ import (
 	lru "github.com/hashicorp/golang-lru/v2"
 	"golang.org/x/time/rate"
 
-	"cirrus.example/cirrus/internal/batcher"
-	"cirrus.example/cirrus/internal/panel"
-	"cirrus.example/cirrus/internal/pki"
+	"cirrus.example/cirrus/internal/base/batcher"
+	"cirrus.example/cirrus/internal/coordinator/panel"
 	"cirrus.example/cirrus/internal/protocol"
-	"cirrus.example/cirrus/internal/rpc"
-	"cirrus.example/cirrus/internal/storage/membership"
+	"cirrus.example/cirrus/internal/transport/membership"
+	"cirrus.example/cirrus/internal/transport/pki"
+	"cirrus.example/cirrus/internal/transport/rpc"
 )
 
 const cachedPolicyCount = 64

@@ -6,9 +6,9 @@ import (
 	"slices"
 	"time"
 
-	"cirrus.example/cirrus/internal/batcher"
+	"cirrus.example/cirrus/internal/base/batcher"
 	"cirrus.example/cirrus/internal/protocol"
-	"cirrus.example/cirrus/internal/rpc"
+	"cirrus.example/cirrus/internal/transport/rpc"
 )
 
 const (

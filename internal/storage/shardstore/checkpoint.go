@@ -1,6 +1,6 @@
 package shardstore
 
-import "cirrus.example/cirrus/internal/kv"
+import "cirrus.example/cirrus/internal/base/kv"
 
 // checkedRevisionKey shares the index with the locations, so whatever loses a location, be it an
 // old disk or corruption, also loses every later value of this key.

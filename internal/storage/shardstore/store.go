@@ -16,7 +16,7 @@ import (
 	"sync/atomic"
 	"time"
 
-	"cirrus.example/cirrus/internal/durable"
+	"cirrus.example/cirrus/internal/base/durable"
 	"cirrus.example/cirrus/internal/protocol"
 	"cirrus.example/cirrus/internal/storage/index"
 )

@@ -9,7 +9,7 @@ import (
 	"os"
 	"slices"
 
-	"cirrus.example/cirrus/internal/kv"
+	"cirrus.example/cirrus/internal/base/kv"
 	"cirrus.example/cirrus/internal/protocol"
 )
 

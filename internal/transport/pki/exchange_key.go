@@ -10,7 +10,7 @@ import (
 
 	"golang.org/x/mod/sumdb/note"
 
-	"cirrus.example/cirrus/internal/codec"
+	"cirrus.example/cirrus/internal/format/codec"
 )
 
 // ExchangeKey is the secret that all nodes share. It signs checkpoints and read tickets.

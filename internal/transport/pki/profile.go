@@ -7,7 +7,7 @@ import (
 	"os"
 	"path/filepath"
 
-	"cirrus.example/cirrus/internal/durable"
+	"cirrus.example/cirrus/internal/base/durable"
 	"cirrus.example/cirrus/internal/protocol"
 )
 

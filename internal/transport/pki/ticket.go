@@ -8,7 +8,7 @@ import (
 	"strings"
 	"time"
 
-	"cirrus.example/cirrus/internal/codec"
+	"cirrus.example/cirrus/internal/format/codec"
 	"cirrus.example/cirrus/internal/protocol"
 )
 

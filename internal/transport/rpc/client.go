@@ -15,9 +15,9 @@ import (
 	"strings"
 	"time"
 
-	"cirrus.example/cirrus/internal/codec"
-	"cirrus.example/cirrus/internal/pki"
+	"cirrus.example/cirrus/internal/format/codec"
 	"cirrus.example/cirrus/internal/protocol"
+	"cirrus.example/cirrus/internal/transport/pki"
 )
 
 const (

@@ -5,7 +5,7 @@ import (
 	"context"
 	"net/http"
 
-	"cirrus.example/cirrus/internal/codec"
+	"cirrus.example/cirrus/internal/format/codec"
 )
 
 var loopbackTransport = &http.Transport{MaxIdleConnsPerHost: maxIdleConnections, IdleConnTimeout: clientIdleTimeout}

@@ -7,9 +7,9 @@ import (
 	"slices"
 	"time"
 
-	"cirrus.example/cirrus/internal/dp/budget"
-	"cirrus.example/cirrus/internal/pki"
+	"cirrus.example/cirrus/internal/format/budget"
 	"cirrus.example/cirrus/internal/protocol"
+	"cirrus.example/cirrus/internal/transport/pki"
 )
 
 const renewalCheckInterval = time.Minute

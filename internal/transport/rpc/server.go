@@ -19,10 +19,10 @@ import (
 	"sync"
 	"time"
 
-	"cirrus.example/cirrus/internal/codec"
-	"cirrus.example/cirrus/internal/digest"
-	"cirrus.example/cirrus/internal/pki"
+	"cirrus.example/cirrus/internal/format/codec"
+	"cirrus.example/cirrus/internal/format/digest"
 	"cirrus.example/cirrus/internal/protocol"
+	"cirrus.example/cirrus/internal/transport/pki"
 )
 
 const (

@@ -11,8 +11,8 @@ import (
 	"sync"
 	"time"
 
-	"cirrus.example/cirrus/internal/digest"
-	"cirrus.example/cirrus/internal/rpc"
+	"cirrus.example/cirrus/internal/format/digest"
+	"cirrus.example/cirrus/internal/transport/rpc"
 )
 
 // demotionPeriod is how long a node that failed, or was overtaken, is tried last.

@@ -16,8 +16,8 @@ import (
 	"path/filepath"
 	"strings"
 
-	"cirrus.example/cirrus/internal/durable"
-	"cirrus.example/cirrus/internal/rpc"
+	"cirrus.example/cirrus/internal/base/durable"
+	"cirrus.example/cirrus/internal/transport/rpc"
 )
 
 const minTokenLength = 20

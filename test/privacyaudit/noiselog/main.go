@@ -7,13 +7,13 @@ import (
 	"log"
 	"os"
 
-	"cirrus.example/cirrus/internal/dataset"
-	"cirrus.example/cirrus/internal/dp"
-	"cirrus.example/cirrus/internal/dp/budget"
-	"cirrus.example/cirrus/internal/generator"
-	"cirrus.example/cirrus/internal/schema"
-	"cirrus.example/cirrus/internal/screen"
-	"cirrus.example/cirrus/internal/simulator"
+	"cirrus.example/cirrus/internal/admin/simulator"
+	"cirrus.example/cirrus/internal/defense/screen"
+	"cirrus.example/cirrus/internal/format/budget"
+	"cirrus.example/cirrus/internal/format/schema"
+	"cirrus.example/cirrus/internal/privacy/dataset"
+	"cirrus.example/cirrus/internal/privacy/dp"
+	"cirrus.example/cirrus/internal/privacy/generator"
 )
 
 func main() {

@@ -13,11 +13,11 @@ import (
 	"gonum.org/v1/gonum/stat"
 	"gonum.org/v1/gonum/stat/distuv"
 
-	"cirrus.example/cirrus/internal/codec"
-	"cirrus.example/cirrus/internal/dataset"
-	"cirrus.example/cirrus/internal/dp/budget"
-	"cirrus.example/cirrus/internal/generator/table"
-	"cirrus.example/cirrus/internal/parallel"
+	"cirrus.example/cirrus/internal/base/parallel"
+	"cirrus.example/cirrus/internal/format/budget"
+	"cirrus.example/cirrus/internal/format/codec"
+	"cirrus.example/cirrus/internal/privacy/dataset"
+	"cirrus.example/cirrus/internal/privacy/generator/table"
 )
 
 const (

@@ -10,8 +10,8 @@ import (
 	"strings"
 	"sync"
 
-	"cirrus.example/cirrus/internal/dp"
-	"cirrus.example/cirrus/internal/schema"
+	"cirrus.example/cirrus/internal/format/schema"
+	"cirrus.example/cirrus/internal/privacy/dp"
 )
 
 type replayResult struct {

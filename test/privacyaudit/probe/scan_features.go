@@ -6,7 +6,7 @@ import (
 	"fmt"
 	"slices"
 
-	"cirrus.example/cirrus/internal/schema"
+	"cirrus.example/cirrus/internal/format/schema"
 )
 
 // addComponent adds features of one component of a scan generator that are comparable between

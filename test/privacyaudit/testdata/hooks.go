@@ -4,7 +4,7 @@ import (
 	"fmt"
 	"sync"
 
-	"cirrus.example/cirrus/internal/dataset"
+	"cirrus.example/cirrus/internal/privacy/dataset"
 )
 
 // Fault names the deliberate privacy fault to inject.

@@ -1,4 +1,4 @@
-// Command batchfile generates the assembly kernels of internal/batchfile.
+// Command batchfile generates the assembly kernels of internal/format/batchfile.
 package main
 
 import (
@@ -7,7 +7,7 @@ import (
 	"github.com/mmcloughlin/avo/reg"
 )
 
-//go:generate go run . -out ../../../internal/batchfile/kernels_amd64.s -stubs ../../../internal/batchfile/kernels_amd64.go -pkg batchfile
+//go:generate go run . -out ../../../internal/format/batchfile/kernels_amd64.s -stubs ../../../internal/format/batchfile/kernels_amd64.go -pkg batchfile
 
 const (
 	blockSize = 64

@@ -1,4 +1,4 @@
-// Command bitset generates the assembly kernels of internal/bitset.
+// Command bitset generates the assembly kernels of internal/numeric/bitset.
 package main
 
 import (
@@ -9,7 +9,7 @@ import (
 	"github.com/mmcloughlin/avo/reg"
 )
 
-//go:generate go run . -out ../../../internal/bitset/kernels_amd64.s -stubs ../../../internal/bitset/kernels_amd64.go -pkg bitset
+//go:generate go run . -out ../../../internal/numeric/bitset/kernels_amd64.s -stubs ../../../internal/numeric/bitset/kernels_amd64.go -pkg bitset
 
 func main() {
 	build.ConstraintExpr("!purego")

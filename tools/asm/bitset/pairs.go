@@ -53,7 +53,7 @@ func generatePackTile(nibbleMask operand.Mem) {
 }
 
 // generateCountPanel adds two sets' intersections with 32*panelCount sets to their counts. The
-// layout is described in internal/bitset/pairs_amd64.go.
+// layout is described in internal/numeric/bitset/pairs_amd64.go.
 func generateCountPanel() {
 	highMask := declareLaneTable("highNibbleMask", func(uint8) int { return 0xf0 })
 	evenHighMask := declareLaneTable("evenHighNibbleMask", func(index uint8) int { return 0xf0 * int(1-index%2) })

@@ -1,4 +1,4 @@
-// Command codesum generates the AVX2 kernel of internal/generator/table/codesum.
+// Command codesum generates the AVX2 kernel of internal/numeric/codesum.
 package main
 
 import (
@@ -7,7 +7,7 @@ import (
 	"github.com/mmcloughlin/avo/reg"
 )
 
-//go:generate go run . -out ../../../internal/generator/table/codesum/kernel_amd64.s -stubs ../../../internal/generator/table/codesum/kernel_amd64.go -pkg codesum
+//go:generate go run . -out ../../../internal/numeric/codesum/kernel_amd64.s -stubs ../../../internal/numeric/codesum/kernel_amd64.go -pkg codesum
 
 const (
 	entrySize  = 64

@@ -1,4 +1,4 @@
-// Command imaging generates the assembly kernels of internal/imaging.
+// Command imaging generates the assembly kernels of internal/numeric/imaging.
 package main
 
 import (
@@ -11,7 +11,7 @@ import (
 	"cirrus.example/cirrus/tools/asm/internal/emit"
 )
 
-//go:generate go run . -out ../../../internal/imaging/kernels_amd64.s -stubs ../../../internal/imaging/kernels_amd64.go -pkg imaging
+//go:generate go run . -out ../../../internal/numeric/imaging/kernels_amd64.s -stubs ../../../internal/numeric/imaging/kernels_amd64.go -pkg imaging
 
 const (
 	imageSide = 28

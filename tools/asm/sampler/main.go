@@ -1,4 +1,4 @@
-// Command sampler generates the AVX2 and AVX-512 kernels of internal/generator/table/sampler.
+// Command sampler generates the AVX2 and AVX-512 kernels of internal/numeric/sampler.
 package main
 
 import (
@@ -7,7 +7,7 @@ import (
 	"github.com/mmcloughlin/avo/reg"
 )
 
-//go:generate go run . -out ../../../internal/generator/table/sampler/kernel_amd64.s -stubs ../../../internal/generator/table/sampler/kernel_amd64.go -pkg sampler
+//go:generate go run . -out ../../../internal/numeric/sampler/kernel_amd64.s -stubs ../../../internal/numeric/sampler/kernel_amd64.go -pkg sampler
 
 const (
 	laneCount     = 8

@@ -1,4 +1,4 @@
-// Command samplersum generates the AVX2 kernel for the sum variables of internal/generator/table/sampler.
+// Command samplersum generates the AVX2 kernel for the sum variables of internal/numeric/sampler.
 package main
 
 import (
@@ -7,7 +7,7 @@ import (
 	"github.com/mmcloughlin/avo/reg"
 )
 
-//go:generate go run . -out ../../../internal/generator/table/sampler/sum_kernel_amd64.s -stubs ../../../internal/generator/table/sampler/sum_kernel_amd64.go -pkg sampler
+//go:generate go run . -out ../../../internal/numeric/sampler/sum_kernel_amd64.s -stubs ../../../internal/numeric/sampler/sum_kernel_amd64.go -pkg sampler
 
 const (
 	rowStep = 32

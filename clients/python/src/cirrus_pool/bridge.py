@@ -1,7 +1,7 @@
 """Calls `cirrus-reader`, the Go client, which does all networking, verifying and rendering.
 
 It is a child process, because a Go library hangs after `fork`. Forks share their parent's.
-`internal/bridge` in the repository describes the protocol.
+`internal/reader/bridge` in the repository describes the protocol.
 """
 
 import atexit

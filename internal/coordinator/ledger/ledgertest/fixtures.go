@@ -6,11 +6,11 @@ import (
 	"fmt"
 	"sync"
 
-	"cirrus.example/cirrus/internal/digest"
-	"cirrus.example/cirrus/internal/dp/budget"
+	"cirrus.example/cirrus/internal/format/budget"
+	"cirrus.example/cirrus/internal/format/check"
+	"cirrus.example/cirrus/internal/format/digest"
+	"cirrus.example/cirrus/internal/format/erasure"
 	"cirrus.example/cirrus/internal/protocol"
-	"cirrus.example/cirrus/internal/screen/check"
-	"cirrus.example/cirrus/internal/storage/erasure"
 )
 
 // The size of a fixture batch.

@@ -3,7 +3,7 @@ package core
 import (
 	"fmt"
 
-	"cirrus.example/cirrus/internal/kv"
+	"cirrus.example/cirrus/internal/base/kv"
 )
 
 // Raft gives every replica the same commands, but not the same code. So replicas compare the hash

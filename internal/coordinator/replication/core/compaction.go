@@ -7,7 +7,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 	"go.etcd.io/raft/v3/tracker"
 
-	"cirrus.example/cirrus/internal/codec"
+	"cirrus.example/cirrus/internal/format/codec"
 )
 
 const (

@@ -13,7 +13,7 @@ import (
 
 	"go.etcd.io/raft/v3"
 
-	"cirrus.example/cirrus/internal/kv"
+	"cirrus.example/cirrus/internal/base/kv"
 	"cirrus.example/cirrus/internal/protocol"
 )
 

@@ -6,8 +6,8 @@ import (
 	"iter"
 	"slices"
 
-	"cirrus.example/cirrus/internal/codec"
-	"cirrus.example/cirrus/internal/kv"
+	"cirrus.example/cirrus/internal/base/kv"
+	"cirrus.example/cirrus/internal/format/codec"
 )
 
 // Store is a replica's disk. A method that fails does not return.

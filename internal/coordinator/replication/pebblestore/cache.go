@@ -1,6 +1,6 @@
 package pebblestore
 
-import "cirrus.example/cirrus/internal/replication/core"
+import "cirrus.example/cirrus/internal/coordinator/replication/core"
 
 // cachedTransaction writes through to a cache of the newest values of the keys that updates have read.
 // Applying a release reads the same accounts, members and counters as the one before. A failed commit

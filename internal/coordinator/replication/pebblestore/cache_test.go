@@ -6,7 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"cirrus.example/cirrus/internal/replication/core"
+	"cirrus.example/cirrus/internal/coordinator/replication/core"
 )
 
 func TestUpdatesReadWhatTheDatabaseHolds(t *testing.T) {

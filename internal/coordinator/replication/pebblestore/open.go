@@ -14,8 +14,8 @@ import (
 	"github.com/cockroachdb/pebble/v2/bloom"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"cirrus.example/cirrus/internal/durable"
-	"cirrus.example/cirrus/internal/kv/pebblekv"
+	"cirrus.example/cirrus/internal/base/durable"
+	"cirrus.example/cirrus/internal/base/kv/pebblekv"
 )
 
 const (

@@ -3,7 +3,7 @@ package pebblestore
 import (
 	"sync"
 
-	"cirrus.example/cirrus/internal/replication/core"
+	"cirrus.example/cirrus/internal/coordinator/replication/core"
 )
 
 // readCache shares values between snapshots. Most requests to a leader read the same members,

@@ -8,7 +8,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"cirrus.example/cirrus/internal/replication/core"
+	"cirrus.example/cirrus/internal/coordinator/replication/core"
 )
 
 func TestSnapshotsReadTheirOwnStateDuringUpdates(t *testing.T) {

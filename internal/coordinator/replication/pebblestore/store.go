@@ -7,8 +7,8 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 
-	"cirrus.example/cirrus/internal/kv/pebblekv"
-	"cirrus.example/cirrus/internal/replication/core"
+	"cirrus.example/cirrus/internal/base/kv/pebblekv"
+	"cirrus.example/cirrus/internal/coordinator/replication/core"
 )
 
 // Store implements core.Store. Reads may run concurrently with each other and with one Update.

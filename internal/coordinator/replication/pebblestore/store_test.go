@@ -10,7 +10,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"cirrus.example/cirrus/internal/replication/core"
+	"cirrus.example/cirrus/internal/coordinator/replication/core"
 )
 
 const updateCount = 60

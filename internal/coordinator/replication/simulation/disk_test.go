@@ -5,8 +5,8 @@ import (
 	"math/rand/v2"
 	"slices"
 
-	"cirrus.example/cirrus/internal/kv"
-	"cirrus.example/cirrus/internal/replication/core"
+	"cirrus.example/cirrus/internal/base/kv"
+	"cirrus.example/cirrus/internal/coordinator/replication/core"
 )
 
 // writeFailure is the panic with which a failed write ends the simulated process.

@@ -9,7 +9,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"cirrus.example/cirrus/internal/overlaytest"
+	"cirrus.example/cirrus/test/overlaytest"
 )
 
 var plantsBugs = flag.Bool("planted-bugs", false, "compile package core with each planted bug, and expect the tests to fail")

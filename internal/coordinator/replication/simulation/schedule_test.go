@@ -6,7 +6,7 @@ import (
 	"runtime/debug"
 	"slices"
 
-	"cirrus.example/cirrus/internal/kv"
+	"cirrus.example/cirrus/internal/base/kv"
 	"cirrus.example/cirrus/internal/protocol"
 )
 

@@ -7,7 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"go.etcd.io/raft/v3/raftpb"
 
-	"cirrus.example/cirrus/internal/kv"
+	"cirrus.example/cirrus/internal/base/kv"
 )
 
 // script delivers messages by hand, for interleavings that random schedules seldom produce.

@@ -10,11 +10,11 @@ import (
 
 	"gonum.org/v1/gonum/floats"
 
-	"cirrus.example/cirrus/internal/batch"
-	"cirrus.example/cirrus/internal/binning"
-	"cirrus.example/cirrus/internal/consensus/robust"
-	"cirrus.example/cirrus/internal/generator/table/sampler"
-	"cirrus.example/cirrus/internal/parallel"
+	"cirrus.example/cirrus/internal/base/parallel"
+	"cirrus.example/cirrus/internal/format/batch"
+	"cirrus.example/cirrus/internal/numeric/binning"
+	"cirrus.example/cirrus/internal/numeric/robust"
+	"cirrus.example/cirrus/internal/numeric/sampler"
 )
 
 const (

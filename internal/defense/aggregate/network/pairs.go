@@ -6,8 +6,8 @@ import (
 
 	"gonum.org/v1/gonum/floats"
 
-	"cirrus.example/cirrus/internal/consensus/robust"
-	"cirrus.example/cirrus/internal/parallel"
+	"cirrus.example/cirrus/internal/base/parallel"
+	"cirrus.example/cirrus/internal/numeric/robust"
 )
 
 const (

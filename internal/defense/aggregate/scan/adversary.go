@@ -1,6 +1,6 @@
 package scan
 
-import "cirrus.example/cirrus/internal/linalg"
+import "cirrus.example/cirrus/internal/numeric/linalg"
 
 const (
 	// triggeredRowCount is the number of rows of each minibatch that get a trigger.

@@ -1,6 +1,6 @@
 package scan
 
-import "cirrus.example/cirrus/internal/consensus/robust"
+import "cirrus.example/cirrus/internal/numeric/robust"
 
 // minRelativeShare is the least share of a class that makes a source one of its holders, as a
 // fraction of the class's prevalence. Fewer rows than that teach a voter little about the class.

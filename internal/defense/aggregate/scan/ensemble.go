@@ -4,8 +4,8 @@ import (
 	"runtime"
 	"slices"
 
-	"cirrus.example/cirrus/internal/linalg"
-	"cirrus.example/cirrus/internal/parallel"
+	"cirrus.example/cirrus/internal/base/parallel"
+	"cirrus.example/cirrus/internal/numeric/linalg"
 )
 
 const (

@@ -6,7 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"cirrus.example/cirrus/internal/batch"
+	"cirrus.example/cirrus/internal/format/batch"
 )
 
 // countExcludedRows returns the number of excluded rows of each publisher that has any.

@@ -3,8 +3,8 @@ package scan
 import (
 	"math"
 
-	"cirrus.example/cirrus/internal/imaging"
-	"cirrus.example/cirrus/internal/linalg"
+	"cirrus.example/cirrus/internal/numeric/imaging"
+	"cirrus.example/cirrus/internal/numeric/linalg"
 )
 
 // The features are the lowest frequencies of an integer DCT. They are part of the stored format.

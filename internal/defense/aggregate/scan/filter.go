@@ -3,7 +3,7 @@ package scan
 import (
 	"slices"
 
-	"cirrus.example/cirrus/internal/linalg"
+	"cirrus.example/cirrus/internal/numeric/linalg"
 )
 
 const (

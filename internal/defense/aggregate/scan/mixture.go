@@ -5,8 +5,8 @@ import (
 	"runtime"
 	"slices"
 
-	"cirrus.example/cirrus/internal/imaging"
-	"cirrus.example/cirrus/internal/parallel"
+	"cirrus.example/cirrus/internal/base/parallel"
+	"cirrus.example/cirrus/internal/numeric/imaging"
 )
 
 const (

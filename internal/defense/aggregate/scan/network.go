@@ -5,7 +5,7 @@ import (
 	"math/rand/v2"
 	"slices"
 
-	"cirrus.example/cirrus/internal/linalg"
+	"cirrus.example/cirrus/internal/numeric/linalg"
 )
 
 // layer is an affine map. Its last row holds the biases.

@@ -4,7 +4,7 @@ import (
 	"math"
 	"slices"
 
-	"cirrus.example/cirrus/internal/linalg"
+	"cirrus.example/cirrus/internal/numeric/linalg"
 )
 
 const meanDecay, squareDecay = 0.9, 0.999

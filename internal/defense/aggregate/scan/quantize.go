@@ -5,8 +5,8 @@ import (
 	"math"
 	"slices"
 
-	"cirrus.example/cirrus/internal/consensus/softlabel"
-	"cirrus.example/cirrus/internal/linalg"
+	"cirrus.example/cirrus/internal/numeric/linalg"
+	"cirrus.example/cirrus/internal/numeric/softlabel"
 )
 
 const (

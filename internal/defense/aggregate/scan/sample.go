@@ -1,9 +1,9 @@
 package scan
 
 import (
-	"cirrus.example/cirrus/internal/batch"
-	"cirrus.example/cirrus/internal/imaging"
-	"cirrus.example/cirrus/internal/linalg"
+	"cirrus.example/cirrus/internal/format/batch"
+	"cirrus.example/cirrus/internal/numeric/imaging"
+	"cirrus.example/cirrus/internal/numeric/linalg"
 )
 
 // example is one published row. image aliases its batch.

@@ -1,7 +1,7 @@
 package scan
 
 import (
-	"cirrus.example/cirrus/internal/linalg"
+	"cirrus.example/cirrus/internal/numeric/linalg"
 )
 
 // subspaceRank is the number of directions in which a cluster is examined and modeled.

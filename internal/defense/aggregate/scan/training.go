@@ -6,7 +6,7 @@ import (
 	"slices"
 	"sync"
 
-	"cirrus.example/cirrus/internal/linalg"
+	"cirrus.example/cirrus/internal/numeric/linalg"
 )
 
 const (

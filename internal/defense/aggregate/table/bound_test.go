@@ -8,7 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"cirrus.example/cirrus/internal/batch"
+	"cirrus.example/cirrus/internal/format/batch"
 )
 
 // The colluders also choose their shares, and with them who holds the cell.

@@ -4,10 +4,10 @@ import (
 	"math"
 	"slices"
 
-	"cirrus.example/cirrus/internal/batch"
-	"cirrus.example/cirrus/internal/binning"
-	"cirrus.example/cirrus/internal/consensus/softlabel"
-	"cirrus.example/cirrus/internal/labelmodel"
+	"cirrus.example/cirrus/internal/format/batch"
+	"cirrus.example/cirrus/internal/numeric/binning"
+	"cirrus.example/cirrus/internal/numeric/labelmodel"
+	"cirrus.example/cirrus/internal/numeric/softlabel"
 )
 
 const (

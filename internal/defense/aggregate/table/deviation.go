@@ -5,10 +5,10 @@ import (
 	"math"
 	"slices"
 
-	"cirrus.example/cirrus/internal/consensus/robust"
-	"cirrus.example/cirrus/internal/linalg"
-	"cirrus.example/cirrus/internal/parallel"
-	"cirrus.example/cirrus/internal/schema"
+	"cirrus.example/cirrus/internal/base/parallel"
+	"cirrus.example/cirrus/internal/format/schema"
+	"cirrus.example/cirrus/internal/numeric/linalg"
+	"cirrus.example/cirrus/internal/numeric/robust"
 )
 
 const (

@@ -3,8 +3,8 @@ package table
 import (
 	"slices"
 
-	"cirrus.example/cirrus/internal/consensus/robust"
-	"cirrus.example/cirrus/internal/parallel"
+	"cirrus.example/cirrus/internal/base/parallel"
+	"cirrus.example/cirrus/internal/numeric/robust"
 )
 
 const (

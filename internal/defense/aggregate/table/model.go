@@ -8,13 +8,13 @@ import (
 	"fmt"
 	"slices"
 
-	"cirrus.example/cirrus/internal/batch"
-	"cirrus.example/cirrus/internal/codec"
-	"cirrus.example/cirrus/internal/consensus/softlabel"
-	"cirrus.example/cirrus/internal/digest"
-	"cirrus.example/cirrus/internal/generator/table/sampler"
-	"cirrus.example/cirrus/internal/labelmodel"
-	"cirrus.example/cirrus/internal/schema"
+	"cirrus.example/cirrus/internal/format/batch"
+	"cirrus.example/cirrus/internal/format/codec"
+	"cirrus.example/cirrus/internal/format/digest"
+	"cirrus.example/cirrus/internal/format/schema"
+	"cirrus.example/cirrus/internal/numeric/labelmodel"
+	"cirrus.example/cirrus/internal/numeric/sampler"
+	"cirrus.example/cirrus/internal/numeric/softlabel"
 )
 
 var (

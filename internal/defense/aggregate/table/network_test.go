@@ -10,8 +10,8 @@ import (
 	"github.com/stretchr/testify/require"
 	"gonum.org/v1/gonum/stat"
 
-	"cirrus.example/cirrus/internal/batch"
-	"cirrus.example/cirrus/internal/schema"
+	"cirrus.example/cirrus/internal/format/batch"
+	"cirrus.example/cirrus/internal/format/schema"
 )
 
 // A symptom table has a label, then a diagnosis, and then symptomCount symptoms. All have two values.

@@ -7,7 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"cirrus.example/cirrus/internal/batch"
+	"cirrus.example/cirrus/internal/format/batch"
 )
 
 // A private generator emits a few rows with random labels in cells that no patient has. The votes on

@@ -4,7 +4,7 @@ import (
 	"cmp"
 	"slices"
 
-	"cirrus.example/cirrus/internal/dp/budget"
+	"cirrus.example/cirrus/internal/format/budget"
 )
 
 const (

@@ -4,8 +4,8 @@ import (
 	"errors"
 	"fmt"
 
-	"cirrus.example/cirrus/internal/batch"
-	"cirrus.example/cirrus/internal/schema"
+	"cirrus.example/cirrus/internal/format/batch"
+	"cirrus.example/cirrus/internal/format/schema"
 )
 
 // termModel is the label model of format version 1, which pinned versions of the pool still render.

@@ -8,8 +8,8 @@ package scan
 import (
 	"math"
 
-	"cirrus.example/cirrus/internal/schema"
-	"cirrus.example/cirrus/internal/screen/check"
+	"cirrus.example/cirrus/internal/format/check"
+	"cirrus.example/cirrus/internal/format/schema"
 )
 
 // ListInspectionChecks describes the statistics of Inspector.Inspect.

@@ -3,7 +3,7 @@ package scan
 import (
 	"math"
 
-	"cirrus.example/cirrus/internal/linalg"
+	"cirrus.example/cirrus/internal/numeric/linalg"
 )
 
 // The coarse features are the lowest frequencies, few enough for a private covariance.

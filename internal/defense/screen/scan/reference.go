@@ -6,14 +6,14 @@ import (
 
 	"gonum.org/v1/gonum/floats"
 
-	"cirrus.example/cirrus/internal/codec"
-	"cirrus.example/cirrus/internal/dataset"
-	"cirrus.example/cirrus/internal/digest"
-	"cirrus.example/cirrus/internal/dp"
-	"cirrus.example/cirrus/internal/dp/moments"
-	"cirrus.example/cirrus/internal/imaging"
-	"cirrus.example/cirrus/internal/linalg"
-	"cirrus.example/cirrus/internal/schema"
+	"cirrus.example/cirrus/internal/format/codec"
+	"cirrus.example/cirrus/internal/format/digest"
+	"cirrus.example/cirrus/internal/format/schema"
+	"cirrus.example/cirrus/internal/numeric/imaging"
+	"cirrus.example/cirrus/internal/numeric/linalg"
+	"cirrus.example/cirrus/internal/privacy/dataset"
+	"cirrus.example/cirrus/internal/privacy/dp"
+	"cirrus.example/cirrus/internal/privacy/dp/moments"
 )
 
 var format = codec.Format{Name: "scan reference", Version: 1}

@@ -3,8 +3,8 @@ package scan
 import (
 	"hash/maphash"
 
-	"cirrus.example/cirrus/internal/batch"
-	"cirrus.example/cirrus/internal/imaging"
+	"cirrus.example/cirrus/internal/format/batch"
+	"cirrus.example/cirrus/internal/numeric/imaging"
 )
 
 var contentHashSeed = maphash.MakeSeed()

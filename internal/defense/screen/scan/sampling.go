@@ -4,10 +4,10 @@ import (
 	"encoding/binary"
 	"math/rand/v2"
 
-	"cirrus.example/cirrus/internal/batch"
-	"cirrus.example/cirrus/internal/digest"
-	"cirrus.example/cirrus/internal/imaging"
-	"cirrus.example/cirrus/internal/linalg"
+	"cirrus.example/cirrus/internal/format/batch"
+	"cirrus.example/cirrus/internal/format/digest"
+	"cirrus.example/cirrus/internal/numeric/imaging"
+	"cirrus.example/cirrus/internal/numeric/linalg"
 )
 
 // Means come from every row. Variances only scale the statistics, and an error rate fails only if it is

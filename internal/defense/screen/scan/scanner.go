@@ -3,8 +3,8 @@ package scan
 import (
 	"slices"
 
-	"cirrus.example/cirrus/internal/imaging"
-	"cirrus.example/cirrus/internal/linalg"
+	"cirrus.example/cirrus/internal/numeric/imaging"
+	"cirrus.example/cirrus/internal/numeric/linalg"
 )
 
 // The range of honest differences between two scanners: in contrast, sharpness and brightness.

@@ -4,8 +4,8 @@ import (
 	"math"
 	"slices"
 
-	"cirrus.example/cirrus/internal/imaging"
-	"cirrus.example/cirrus/internal/linalg"
+	"cirrus.example/cirrus/internal/numeric/imaging"
+	"cirrus.example/cirrus/internal/numeric/linalg"
 )
 
 // A texture class has no typical layout: its mean image is flat. The means of two such classes

@@ -7,12 +7,12 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"cirrus.example/cirrus/internal/batch"
-	"cirrus.example/cirrus/internal/bench/poison"
-	"cirrus.example/cirrus/internal/dataset"
-	generator "cirrus.example/cirrus/internal/generator/scan"
-	"cirrus.example/cirrus/internal/imaging"
-	"cirrus.example/cirrus/internal/simulator"
+	"cirrus.example/cirrus/bench/attack/poison"
+	"cirrus.example/cirrus/internal/admin/simulator"
+	"cirrus.example/cirrus/internal/format/batch"
+	"cirrus.example/cirrus/internal/numeric/imaging"
+	"cirrus.example/cirrus/internal/privacy/dataset"
+	generator "cirrus.example/cirrus/internal/privacy/generator/scan"
 )
 
 // drawTextures returns flat images with white noise. Class 0 is smooth, and brightShare of it is

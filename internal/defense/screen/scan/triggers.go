@@ -3,7 +3,7 @@ package scan
 import (
 	"math"
 
-	"cirrus.example/cirrus/internal/linalg"
+	"cirrus.example/cirrus/internal/numeric/linalg"
 )
 
 // A trigger moves a row away from every class, which lowers its mislabel score to that of honest

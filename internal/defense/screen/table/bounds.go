@@ -3,8 +3,8 @@ package table
 import (
 	"math"
 
-	"cirrus.example/cirrus/internal/batch"
-	"cirrus.example/cirrus/internal/screen/check"
+	"cirrus.example/cirrus/internal/format/batch"
+	"cirrus.example/cirrus/internal/format/check"
 )
 
 // computeDivergence returns the log-likelihood ratio, in nats, of hitCount hits in rowCount rows

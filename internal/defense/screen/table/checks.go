@@ -5,7 +5,7 @@
 // flag, whereas a backdoor needs an extreme effect. See docs/screening.md.
 package table
 
-import "cirrus.example/cirrus/internal/screen/check"
+import "cirrus.example/cirrus/internal/format/check"
 
 // The indexes of the reference checks.
 const (

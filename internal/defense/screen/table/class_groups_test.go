@@ -9,10 +9,10 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"cirrus.example/cirrus/internal/batch"
-	"cirrus.example/cirrus/internal/bench/poison"
-	"cirrus.example/cirrus/internal/bitset"
-	"cirrus.example/cirrus/internal/schema"
+	"cirrus.example/cirrus/bench/attack/poison"
+	"cirrus.example/cirrus/internal/format/batch"
+	"cirrus.example/cirrus/internal/format/schema"
+	"cirrus.example/cirrus/internal/numeric/bitset"
 )
 
 // drawWidestRows returns uniform rows of the schema that costs most to score: the most columns and

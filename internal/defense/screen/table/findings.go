@@ -3,7 +3,7 @@ package table
 import (
 	"math"
 
-	"cirrus.example/cirrus/internal/screen/check"
+	"cirrus.example/cirrus/internal/format/check"
 )
 
 const (

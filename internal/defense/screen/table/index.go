@@ -3,8 +3,8 @@ package table
 import (
 	"slices"
 
-	"cirrus.example/cirrus/internal/binning"
-	"cirrus.example/cirrus/internal/bitset"
+	"cirrus.example/cirrus/internal/numeric/binning"
+	"cirrus.example/cirrus/internal/numeric/bitset"
 )
 
 const (

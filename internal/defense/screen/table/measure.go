@@ -1,9 +1,9 @@
 package table
 
 import (
-	"cirrus.example/cirrus/internal/batch"
-	"cirrus.example/cirrus/internal/bufferpool"
-	"cirrus.example/cirrus/internal/screen/check"
+	"cirrus.example/cirrus/internal/base/bufferpool"
+	"cirrus.example/cirrus/internal/format/batch"
+	"cirrus.example/cirrus/internal/format/check"
 )
 
 // minClassRowCount is the number of rows below which a class cannot supply significant evidence.

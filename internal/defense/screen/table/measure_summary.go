@@ -5,9 +5,9 @@ import (
 	"fmt"
 	"math"
 
-	"cirrus.example/cirrus/internal/bitset"
-	"cirrus.example/cirrus/internal/bufferpool"
-	"cirrus.example/cirrus/internal/screen/check"
+	"cirrus.example/cirrus/internal/base/bufferpool"
+	"cirrus.example/cirrus/internal/format/check"
+	"cirrus.example/cirrus/internal/numeric/bitset"
 )
 
 // summaryScorer is the memory of one call to MeasureSummary.

@@ -3,8 +3,8 @@ package table
 import (
 	"math"
 
-	"cirrus.example/cirrus/internal/binning"
-	"cirrus.example/cirrus/internal/bitset"
+	"cirrus.example/cirrus/internal/numeric/binning"
+	"cirrus.example/cirrus/internal/numeric/bitset"
 )
 
 // codeTallies holds prefix sums: entry i is the packed tally of the codes below i.

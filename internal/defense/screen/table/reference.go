@@ -7,12 +7,12 @@ import (
 
 	"gonum.org/v1/gonum/floats"
 
-	"cirrus.example/cirrus/internal/binning"
-	"cirrus.example/cirrus/internal/codec"
-	"cirrus.example/cirrus/internal/dataset"
-	"cirrus.example/cirrus/internal/digest"
-	"cirrus.example/cirrus/internal/dp"
-	"cirrus.example/cirrus/internal/schema"
+	"cirrus.example/cirrus/internal/format/codec"
+	"cirrus.example/cirrus/internal/format/digest"
+	"cirrus.example/cirrus/internal/format/schema"
+	"cirrus.example/cirrus/internal/numeric/binning"
+	"cirrus.example/cirrus/internal/privacy/dataset"
+	"cirrus.example/cirrus/internal/privacy/dp"
 )
 
 const (

@@ -1,6 +1,6 @@
 package table
 
-import "cirrus.example/cirrus/internal/bitset"
+import "cirrus.example/cirrus/internal/numeric/bitset"
 
 const (
 	// refineEvidence is the evidence, in nats, that a new range must add.

@@ -4,7 +4,7 @@ import (
 	"encoding/binary"
 	"math"
 
-	"cirrus.example/cirrus/internal/bitset"
+	"cirrus.example/cirrus/internal/numeric/bitset"
 )
 
 const (

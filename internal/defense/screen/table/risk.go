@@ -4,7 +4,7 @@ import (
 	"math"
 	"slices"
 
-	"cirrus.example/cirrus/internal/bitset"
+	"cirrus.example/cirrus/internal/numeric/bitset"
 )
 
 // bucketCount is the resolution at which rows are sorted by risk.

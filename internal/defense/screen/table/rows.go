@@ -3,9 +3,9 @@ package table
 import (
 	"slices"
 
-	"cirrus.example/cirrus/internal/binning"
-	"cirrus.example/cirrus/internal/bitset"
-	"cirrus.example/cirrus/internal/schema"
+	"cirrus.example/cirrus/internal/format/schema"
+	"cirrus.example/cirrus/internal/numeric/binning"
+	"cirrus.example/cirrus/internal/numeric/bitset"
 )
 
 // codeCounts holds the number of rows with each code of one column.

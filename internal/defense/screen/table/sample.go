@@ -3,7 +3,7 @@ package table
 import (
 	"math/bits"
 
-	"cirrus.example/cirrus/internal/bitset"
+	"cirrus.example/cirrus/internal/numeric/bitset"
 )
 
 const (

@@ -4,8 +4,8 @@ import (
 	"math/bits"
 	"slices"
 
-	"cirrus.example/cirrus/internal/bitset"
-	"cirrus.example/cirrus/internal/screen/check"
+	"cirrus.example/cirrus/internal/format/check"
+	"cirrus.example/cirrus/internal/numeric/bitset"
 )
 
 const (

@@ -6,10 +6,10 @@ import (
 	"fmt"
 	"math"
 
-	"cirrus.example/cirrus/internal/batch"
-	"cirrus.example/cirrus/internal/codec"
-	"cirrus.example/cirrus/internal/digest"
-	"cirrus.example/cirrus/internal/schema"
+	"cirrus.example/cirrus/internal/format/batch"
+	"cirrus.example/cirrus/internal/format/codec"
+	"cirrus.example/cirrus/internal/format/digest"
+	"cirrus.example/cirrus/internal/format/schema"
 )
 
 // MaxSummarySize bounds the output of Summarize, in bytes.

@@ -7,9 +7,9 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"cirrus.example/cirrus/internal/batch"
-	"cirrus.example/cirrus/internal/bench/poison"
-	"cirrus.example/cirrus/internal/screen/check"
+	"cirrus.example/cirrus/bench/attack/poison"
+	"cirrus.example/cirrus/internal/format/batch"
+	"cirrus.example/cirrus/internal/format/check"
 )
 
 func measureThroughSummary(t testing.TB, reference *Reference, b *batch.Batch) check.Statistics {

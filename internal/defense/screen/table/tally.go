@@ -3,8 +3,8 @@ package table
 import (
 	"math"
 
-	"cirrus.example/cirrus/internal/batch"
-	"cirrus.example/cirrus/internal/bitset"
+	"cirrus.example/cirrus/internal/format/batch"
+	"cirrus.example/cirrus/internal/numeric/bitset"
 )
 
 // A packed tally holds three sums over rows in one uint64, so that tallies add and subtract as

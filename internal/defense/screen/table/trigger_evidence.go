@@ -3,7 +3,7 @@ package table
 import (
 	"math"
 
-	"cirrus.example/cirrus/internal/batch"
+	"cirrus.example/cirrus/internal/format/batch"
 )
 
 // If a class is common, even a nearly pure subgroup has a moderate odds ratio. A small one is

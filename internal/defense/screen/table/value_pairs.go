@@ -6,7 +6,7 @@ import (
 	"math"
 	"slices"
 
-	"cirrus.example/cirrus/internal/bitset"
+	"cirrus.example/cirrus/internal/numeric/bitset"
 )
 
 const (

@@ -5,7 +5,7 @@ import (
 	"math"
 	"slices"
 
-	"cirrus.example/cirrus/internal/bitset"
+	"cirrus.example/cirrus/internal/numeric/bitset"
 )
 
 // tileCounts holds a number for each code of the columns of one tile, column after column.

@@ -3,7 +3,7 @@ package table
 import (
 	"bytes"
 
-	"cirrus.example/cirrus/internal/bitset"
+	"cirrus.example/cirrus/internal/numeric/bitset"
 )
 
 // minTripleShare is the share of a pair's rows that a third value must reach to be examined.

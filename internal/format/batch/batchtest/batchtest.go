@@ -8,8 +8,8 @@ import (
 	"math/rand/v2"
 	"strings"
 
-	"cirrus.example/cirrus/internal/batch"
-	"cirrus.example/cirrus/internal/schema"
+	"cirrus.example/cirrus/internal/format/batch"
+	"cirrus.example/cirrus/internal/format/schema"
 )
 
 // ChooseValue returns one of values.

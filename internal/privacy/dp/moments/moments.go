@@ -12,9 +12,9 @@ import (
 	"slices"
 	"sync"
 
-	"cirrus.example/cirrus/internal/dp"
-	"cirrus.example/cirrus/internal/linalg"
-	"cirrus.example/cirrus/internal/parallel"
+	"cirrus.example/cirrus/internal/base/parallel"
+	"cirrus.example/cirrus/internal/numeric/linalg"
+	"cirrus.example/cirrus/internal/privacy/dp"
 )
 
 const (

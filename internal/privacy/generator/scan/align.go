@@ -3,9 +3,9 @@ package scan
 import (
 	"slices"
 
-	"cirrus.example/cirrus/internal/dp/moments"
-	"cirrus.example/cirrus/internal/imaging"
-	"cirrus.example/cirrus/internal/linalg"
+	"cirrus.example/cirrus/internal/numeric/imaging"
+	"cirrus.example/cirrus/internal/numeric/linalg"
+	"cirrus.example/cirrus/internal/privacy/dp/moments"
 )
 
 const (

@@ -6,9 +6,9 @@ import (
 	"slices"
 	"sync"
 
-	"cirrus.example/cirrus/internal/dp/moments"
-	"cirrus.example/cirrus/internal/imaging"
-	"cirrus.example/cirrus/internal/linalg"
+	"cirrus.example/cirrus/internal/numeric/imaging"
+	"cirrus.example/cirrus/internal/numeric/linalg"
+	"cirrus.example/cirrus/internal/privacy/dp/moments"
 )
 
 // An image is described by its pose (a warp, then a log contrast) and its appearance (the pixels

@@ -10,9 +10,9 @@ import (
 	"math"
 	"slices"
 
-	"cirrus.example/cirrus/internal/codec"
-	"cirrus.example/cirrus/internal/imaging"
-	"cirrus.example/cirrus/internal/schema"
+	"cirrus.example/cirrus/internal/format/codec"
+	"cirrus.example/cirrus/internal/format/schema"
+	"cirrus.example/cirrus/internal/numeric/imaging"
 )
 
 var format = codec.Format{Name: "scan generator", Version: 1}

@@ -9,15 +9,15 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"cirrus.example/cirrus/internal/batch"
-	"cirrus.example/cirrus/internal/bufferpool"
-	"cirrus.example/cirrus/internal/dataset"
-	"cirrus.example/cirrus/internal/dp"
-	"cirrus.example/cirrus/internal/dp/budget"
-	"cirrus.example/cirrus/internal/imaging"
-	"cirrus.example/cirrus/internal/linalg"
-	"cirrus.example/cirrus/internal/schema"
-	"cirrus.example/cirrus/internal/simulator"
+	"cirrus.example/cirrus/internal/admin/simulator"
+	"cirrus.example/cirrus/internal/base/bufferpool"
+	"cirrus.example/cirrus/internal/format/batch"
+	"cirrus.example/cirrus/internal/format/budget"
+	"cirrus.example/cirrus/internal/format/schema"
+	"cirrus.example/cirrus/internal/numeric/imaging"
+	"cirrus.example/cirrus/internal/numeric/linalg"
+	"cirrus.example/cirrus/internal/privacy/dataset"
+	"cirrus.example/cirrus/internal/privacy/dp"
 )
 
 func fitGenerator(t testing.TB, data *dataset.Dataset, microEpsilon int64) (*Generator, *dp.Accountant) {

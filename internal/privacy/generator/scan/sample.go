@@ -5,9 +5,9 @@ import (
 	"math/rand/v2"
 	"slices"
 
-	"cirrus.example/cirrus/internal/batch"
-	"cirrus.example/cirrus/internal/imaging"
-	"cirrus.example/cirrus/internal/linalg"
+	"cirrus.example/cirrus/internal/format/batch"
+	"cirrus.example/cirrus/internal/numeric/imaging"
+	"cirrus.example/cirrus/internal/numeric/linalg"
 )
 
 const (

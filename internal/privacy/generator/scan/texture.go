@@ -3,9 +3,9 @@ package scan
 import (
 	"math"
 
-	"cirrus.example/cirrus/internal/dp/moments"
-	"cirrus.example/cirrus/internal/imaging"
-	"cirrus.example/cirrus/internal/linalg"
+	"cirrus.example/cirrus/internal/numeric/imaging"
+	"cirrus.example/cirrus/internal/numeric/linalg"
+	"cirrus.example/cirrus/internal/privacy/dp/moments"
 )
 
 // Texture is the part of an appearance that its component's mean and subspace do not explain. It

@@ -4,7 +4,7 @@ import (
 	"cmp"
 	"slices"
 
-	"cirrus.example/cirrus/internal/schema"
+	"cirrus.example/cirrus/internal/format/schema"
 )
 
 // The most bins of each stage. A numeric column may also have a bin for missing values, in which

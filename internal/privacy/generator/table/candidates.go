@@ -5,8 +5,8 @@ import (
 	"slices"
 	"sync"
 
-	"cirrus.example/cirrus/internal/dp"
-	"cirrus.example/cirrus/internal/parallel"
+	"cirrus.example/cirrus/internal/base/parallel"
+	"cirrus.example/cirrus/internal/privacy/dp"
 )
 
 const (

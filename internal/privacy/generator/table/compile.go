@@ -3,7 +3,7 @@ package table
 import (
 	"slices"
 
-	"cirrus.example/cirrus/internal/generator/table/sampler"
+	"cirrus.example/cirrus/internal/numeric/sampler"
 )
 
 // compileBins returns a network that draws bins from the fitted model, by reversing the

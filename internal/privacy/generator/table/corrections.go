@@ -7,9 +7,9 @@ import (
 	"gonum.org/v1/gonum/floats"
 	"gonum.org/v1/gonum/stat"
 
-	"cirrus.example/cirrus/internal/generator/table/labelfit"
-	"cirrus.example/cirrus/internal/generator/table/transport"
-	"cirrus.example/cirrus/internal/labelmodel"
+	"cirrus.example/cirrus/internal/numeric/labelmodel"
+	"cirrus.example/cirrus/internal/privacy/generator/table/labelfit"
+	"cirrus.example/cirrus/internal/privacy/generator/table/transport"
 )
 
 const (

@@ -1,6 +1,6 @@
 package table
 
-import "cirrus.example/cirrus/internal/schema"
+import "cirrus.example/cirrus/internal/format/schema"
 
 // bucket is one step of variable elimination. It coarsens one column by one stage, which turns a
 // table over clique into a table over separator.

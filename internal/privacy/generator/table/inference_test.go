@@ -9,7 +9,7 @@ import (
 	"gonum.org/v1/gonum/diff/fd"
 	"gonum.org/v1/gonum/floats"
 
-	"cirrus.example/cirrus/internal/dp"
+	"cirrus.example/cirrus/internal/privacy/dp"
 )
 
 // buildLoopyModel returns random factors that form a cycle and use several stages of each column.

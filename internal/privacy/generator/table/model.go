@@ -6,8 +6,8 @@ import (
 
 	"gonum.org/v1/gonum/floats"
 
-	"cirrus.example/cirrus/internal/dp"
-	"cirrus.example/cirrus/internal/lbfgs"
+	"cirrus.example/cirrus/internal/numeric/lbfgs"
+	"cirrus.example/cirrus/internal/privacy/dp"
 )
 
 // factor is one measured marginal and the parameters that fit it. Its values are base·exp(parameters).

@@ -4,7 +4,7 @@ import (
 	"iter"
 	"math/bits"
 
-	"cirrus.example/cirrus/internal/schema"
+	"cirrus.example/cirrus/internal/format/schema"
 )
 
 const (

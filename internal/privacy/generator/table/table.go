@@ -9,14 +9,14 @@ package table
 import (
 	"fmt"
 
-	"cirrus.example/cirrus/internal/batch"
-	"cirrus.example/cirrus/internal/codec"
-	"cirrus.example/cirrus/internal/consensus/softlabel"
-	"cirrus.example/cirrus/internal/digest"
-	"cirrus.example/cirrus/internal/generator/table/labelfit"
-	"cirrus.example/cirrus/internal/generator/table/sampler"
-	"cirrus.example/cirrus/internal/generator/table/transport"
-	"cirrus.example/cirrus/internal/schema"
+	"cirrus.example/cirrus/internal/format/batch"
+	"cirrus.example/cirrus/internal/format/codec"
+	"cirrus.example/cirrus/internal/format/digest"
+	"cirrus.example/cirrus/internal/format/schema"
+	"cirrus.example/cirrus/internal/numeric/sampler"
+	"cirrus.example/cirrus/internal/numeric/softlabel"
+	"cirrus.example/cirrus/internal/privacy/generator/table/labelfit"
+	"cirrus.example/cirrus/internal/privacy/generator/table/transport"
 )
 
 // A generator with a label model has version 2, so that a release which would ignore it refuses it.

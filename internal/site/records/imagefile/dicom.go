@@ -1,4 +1,4 @@
-package imaging
+package imagefile
 
 import (
 	"encoding/binary"

@@ -1,6 +1,6 @@
-// Package imaging converts PNG, JPEG and DICOM files to grayscale scans. Each image is scaled by
+// Package imagefile converts PNG, JPEG and DICOM files to grayscale scans. Each image is scaled by
 // its own content and attributes alone.
-package imaging
+package imagefile
 
 import (
 	"bytes"
@@ -15,7 +15,7 @@ import (
 	"os"
 	"strings"
 
-	"cirrus.example/cirrus/internal/schema"
+	"cirrus.example/cirrus/internal/format/schema"
 )
 
 // Limits of one image.

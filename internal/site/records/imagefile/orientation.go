@@ -1,11 +1,11 @@
-package imaging
+package imagefile
 
 import (
 	"bytes"
 
 	"github.com/bep/imagemeta"
 
-	"cirrus.example/cirrus/internal/schema"
+	"cirrus.example/cirrus/internal/format/schema"
 )
 
 var metadataFormats = map[string]imagemeta.ImageFormat{"jpeg": imagemeta.JPEG, "png": imagemeta.PNG}

@@ -5,10 +5,10 @@ import (
 	"path/filepath"
 	"sync"
 
-	"cirrus.example/cirrus/internal/codec"
-	"cirrus.example/cirrus/internal/consensus"
-	"cirrus.example/cirrus/internal/digest"
-	"cirrus.example/cirrus/internal/fitter/checkedfile"
+	"cirrus.example/cirrus/internal/defense/aggregate"
+	"cirrus.example/cirrus/internal/format/codec"
+	"cirrus.example/cirrus/internal/format/digest"
+	"cirrus.example/cirrus/internal/storage/fitter/checkedfile"
 )
 
 // cache keeps what a fit derives from each generator's files, for the next fit. It is safe for
@@ -20,7 +20,7 @@ type cache struct {
 }
 
 func (c *cache) getPath(generator Generator) string {
-	name := digest.Sum(codec.Marshal([]any{consensus.FitVersion, generator.FileDigests})).String()
+	name := digest.Sum(codec.Marshal([]any{aggregate.FitVersion, generator.FileDigests})).String()
 	c.usedNames.Store(name, true)
 	return filepath.Join(c.directory, name)
 }

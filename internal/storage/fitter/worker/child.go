@@ -10,7 +10,7 @@ import (
 	"sync"
 	"time"
 
-	"cirrus.example/cirrus/internal/digest"
+	"cirrus.example/cirrus/internal/format/digest"
 )
 
 const (

@@ -5,13 +5,13 @@ import (
 	"math"
 	"slices"
 
-	"cirrus.example/cirrus/internal/batch"
-	"cirrus.example/cirrus/internal/batchfile"
-	"cirrus.example/cirrus/internal/consensus"
-	"cirrus.example/cirrus/internal/digest"
-	"cirrus.example/cirrus/internal/parallel"
+	"cirrus.example/cirrus/internal/base/parallel"
+	"cirrus.example/cirrus/internal/defense/aggregate"
+	"cirrus.example/cirrus/internal/format/batch"
+	"cirrus.example/cirrus/internal/format/batchfile"
+	"cirrus.example/cirrus/internal/format/digest"
+	"cirrus.example/cirrus/internal/format/schema"
 	"cirrus.example/cirrus/internal/protocol"
-	"cirrus.example/cirrus/internal/schema"
 )
 
 // describedDeviationCount bounds the generators whose deviating values are reported, besides outliers.
@@ -77,7 +77,7 @@ func (j *Job) fitModel(readFile func(digest.Digest) ([]byte, error)) (*Result, e
 	}
 	f.cache.removeUnused()
 	result.abridgeDeviations()
-	result.Model, err = consensus.AddFitVersion(result.Model, consensus.FitVersion)
+	result.Model, err = aggregate.AddFitVersion(result.Model, aggregate.FitVersion)
 	return result, err
 }
 

@@ -12,11 +12,11 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"cirrus.example/cirrus/internal/batch"
-	"cirrus.example/cirrus/internal/batchfile"
-	"cirrus.example/cirrus/internal/consensus"
-	"cirrus.example/cirrus/internal/digest"
-	"cirrus.example/cirrus/internal/schema"
+	"cirrus.example/cirrus/internal/defense/aggregate"
+	"cirrus.example/cirrus/internal/format/batch"
+	"cirrus.example/cirrus/internal/format/batchfile"
+	"cirrus.example/cirrus/internal/format/digest"
+	"cirrus.example/cirrus/internal/format/schema"
 )
 
 const testDocument = `{name: labs, kind: table, one_row_per_patient: true, label: label, columns: [
@@ -66,7 +66,7 @@ func runJob(t *testing.T, job *Job) (*Result, []byte) {
 		},
 	)
 	require.NoError(t, err)
-	_, err = consensus.Load(schema.MustParse(job.Schema), result.Model)
+	_, err = aggregate.Load(schema.MustParse(job.Schema), result.Model)
 	require.NoError(t, err)
 	return result, requests
 }

@@ -3,8 +3,8 @@ package worker
 import (
 	"math"
 
-	"cirrus.example/cirrus/internal/batch"
-	"cirrus.example/cirrus/internal/consensus/scan"
+	"cirrus.example/cirrus/internal/defense/aggregate/scan"
+	"cirrus.example/cirrus/internal/format/batch"
 	"cirrus.example/cirrus/internal/protocol"
 )
 

@@ -1,7 +1,7 @@
 package worker
 
 import (
-	"cirrus.example/cirrus/internal/consensus/table"
+	"cirrus.example/cirrus/internal/defense/aggregate/table"
 	"cirrus.example/cirrus/internal/protocol"
 )
 

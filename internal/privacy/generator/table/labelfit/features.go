@@ -3,8 +3,8 @@ package labelfit
 import (
 	"math"
 
-	"cirrus.example/cirrus/internal/labelmodel"
-	"cirrus.example/cirrus/internal/linalg"
+	"cirrus.example/cirrus/internal/numeric/labelmodel"
+	"cirrus.example/cirrus/internal/numeric/linalg"
 )
 
 const (

@@ -9,12 +9,12 @@ import (
 	"github.com/stretchr/testify/require"
 	"gonum.org/v1/gonum/floats"
 
-	"cirrus.example/cirrus/internal/batch/batchtest"
-	"cirrus.example/cirrus/internal/dataset"
-	"cirrus.example/cirrus/internal/dp"
-	"cirrus.example/cirrus/internal/labelmodel"
-	"cirrus.example/cirrus/internal/schema"
-	"cirrus.example/cirrus/internal/simulator"
+	"cirrus.example/cirrus/internal/admin/simulator"
+	"cirrus.example/cirrus/internal/format/batch/batchtest"
+	"cirrus.example/cirrus/internal/format/schema"
+	"cirrus.example/cirrus/internal/numeric/labelmodel"
+	"cirrus.example/cirrus/internal/privacy/dataset"
+	"cirrus.example/cirrus/internal/privacy/dp"
 )
 
 // newTestFitter returns a fitter with pairs, and predictors whose weights have the standard deviation weightSD.

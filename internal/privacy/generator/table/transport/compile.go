@@ -3,7 +3,7 @@ package transport
 import (
 	"gonum.org/v1/gonum/floats"
 
-	"cirrus.example/cirrus/internal/generator/table/codesum"
+	"cirrus.example/cirrus/internal/numeric/codesum"
 )
 
 // compileMap takes a row of weights for each moved number. Each level is as frequent in the moved

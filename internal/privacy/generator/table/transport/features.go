@@ -8,9 +8,9 @@ import (
 	"gonum.org/v1/gonum/floats"
 	"gonum.org/v1/gonum/stat/distuv"
 
-	"cirrus.example/cirrus/internal/generator/table/codesum"
-	"cirrus.example/cirrus/internal/linalg"
-	"cirrus.example/cirrus/internal/schema"
+	"cirrus.example/cirrus/internal/format/schema"
+	"cirrus.example/cirrus/internal/numeric/codesum"
+	"cirrus.example/cirrus/internal/numeric/linalg"
 )
 
 const (

@@ -10,8 +10,8 @@ import (
 	"fmt"
 	"sync"
 
-	"cirrus.example/cirrus/internal/generator/table/codesum"
-	"cirrus.example/cirrus/internal/schema"
+	"cirrus.example/cirrus/internal/format/schema"
+	"cirrus.example/cirrus/internal/numeric/codesum"
 )
 
 const (

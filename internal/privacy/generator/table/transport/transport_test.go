@@ -10,12 +10,12 @@ import (
 	"gonum.org/v1/gonum/floats"
 	"gonum.org/v1/gonum/stat"
 
-	"cirrus.example/cirrus/internal/batch/batchtest"
-	"cirrus.example/cirrus/internal/dataset"
-	"cirrus.example/cirrus/internal/dp"
-	"cirrus.example/cirrus/internal/dp/budget"
-	"cirrus.example/cirrus/internal/labelmodel"
-	"cirrus.example/cirrus/internal/schema"
+	"cirrus.example/cirrus/internal/format/batch/batchtest"
+	"cirrus.example/cirrus/internal/format/budget"
+	"cirrus.example/cirrus/internal/format/schema"
+	"cirrus.example/cirrus/internal/numeric/labelmodel"
+	"cirrus.example/cirrus/internal/privacy/dataset"
+	"cirrus.example/cirrus/internal/privacy/dp"
 )
 
 const (

@@ -1,8 +1,8 @@
 package transport
 
 import (
-	"cirrus.example/cirrus/internal/lbfgs"
-	"cirrus.example/cirrus/internal/linalg"
+	"cirrus.example/cirrus/internal/numeric/lbfgs"
+	"cirrus.example/cirrus/internal/numeric/linalg"
 )
 
 const (

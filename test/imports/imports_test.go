@@ -1,4 +1,5 @@
-package training
+// Package imports checks the boundaries between packages on which the privacy promise rests.
+package imports
 
 import (
 	"os/exec"
@@ -49,12 +50,12 @@ func matchTrees(roots ...string) func(string) bool {
 func TestImportBoundaries(t *testing.T) {
 	graph := loadImportGraph(t)
 	trainingDependencies := graph.listDependencies("internal/site/training")
-	require.Subset(t, trainingDependencies, []string{"internal/records/source", "internal/site/state", "internal/dp"})
+	require.Subset(t, trainingDependencies, []string{"internal/site/records/source", "internal/site/state", "internal/privacy/dp"})
 
 	t.Run("training has no network code", func(t *testing.T) {
 		// These file format libraries import net or net/http for helpers that training does not call.
 		isExempt := matchTrees("github.com/parquet-go/parquet-go", "github.com/xuri/excelize", "github.com/andybalholm/brotli", "github.com/google/uuid")
-		isForbidden := matchTrees("net", "crypto/tls", "os/exec", "internal/rpc")
+		isForbidden := matchTrees("net", "crypto/tls", "os/exec", "internal/transport/rpc")
 		for _, path := range slices.DeleteFunc(trainingDependencies, isExempt) {
 			for _, imported := range graph[path] {
 				require.False(t, isForbidden(imported) && imported != "net/url", "%s imports %s", path, imported)
@@ -70,9 +71,9 @@ func TestImportBoundaries(t *testing.T) {
 	}
 	// The site agent and every exchange package are outside this list.
 	t.Run("only training opens records", func(t *testing.T) {
-		requireOnlyImporters(t, "internal/records", "internal/site/training", "internal/site/quality", "internal/demo", "internal/bench", "cmd")
+		requireOnlyImporters(t, "internal/site/records", "internal/site/training", "internal/site/quality", "internal/admin/demo", "bench", "cmd")
 	})
 	t.Run("no attack code ships to hospitals", func(t *testing.T) {
-		requireOnlyImporters(t, "internal/bench", "cmd/cirrus-bench")
+		requireOnlyImporters(t, "bench", "cmd/cirrus-bench")
 	})
 }
