@@ -6,7 +6,7 @@ TOOLS := $(CURDIR)/.tools
 GOLANGCI_LINT ?= $(TOOLS)/golangci-lint
 PYTHON ?= $(TOOLS)/venv/bin/python
 EVAL_PYTHON ?= $(PYTHON)
-# The public data sets that the evaluations read; see docs/development.md.
+# The public data sets that the evaluations read; see docs/guide/development.md.
 DATA_DIRECTORY ?= data
 
 .PHONY: build demo test test-go test-python lint

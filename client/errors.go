@@ -10,7 +10,7 @@ import (
 // Error is a refusal by the exchange or by this client. Find it with errors.As.
 type Error = protocol.Error
 
-// Code classifies an Error. docs/protocol.md lists the values.
+// Code classifies an Error. docs/reference/protocol.md lists the values.
 type Code = protocol.Code
 
 // The errors that a caller can act on. Test for them with errors.Is.

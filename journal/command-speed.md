@@ -3,7 +3,7 @@
 ## Problem
 
 The workloads time the exchange, but nothing timed what a person types. `make benchmark-commands` runs
-the commands and client calls on a small and a large input ([method](../docs/command-speed.md)).
+the commands and client calls on a small and a large input ([method](../docs/results/command-speed.md)).
 
 A pool of 3,000 batches showed nothing: each listing took about 0.2 s of CPU. The gaps appeared only
 with 100,000 preloaded releases, so the tool has that third size.

@@ -46,7 +46,7 @@ stayed at 112 bytes, and two checks changed for compact tables.
 On new sites (seed 5000), raw and compact gave 997 and 998 of 1,000 standard triggers, 89 and 88 faint patches, 127 and 129 of 200
 clean-label patches, and 19 and 17 for two patched rows. The narrow gap did not help where it was meant to: Fashion-MNIST's
 clean-label patch stayed at 17 of 20, against 20 raw. It gained 4 of 20 on PneumoniaMNIST instead. The final figures, on a third
-seed, are in [scans](../docs/scans.md#encoding).
+seed, are in [scans](../docs/design/scans.md#encoding).
 
 ## An exact decoder from float32 products
 

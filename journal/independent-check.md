@@ -4,7 +4,7 @@
 
 `cirrus-bench run` shares the product's client, Merkle code and assumptions, so both can be wrong in
 the same way. `tools/blackbox` was written from the promises, the docs and `--help`, without reading
-the implementation or this journal. [Verification](../docs/verification.md) lists what it checks.
+the implementation or this journal. [Verification](../docs/results/verification.md) lists what it checks.
 
 ## Decisions
 
@@ -128,7 +128,7 @@ No run had a violation. These three were fixed in the docs; the behavior remains
 | aa7b40b | 1803 | 60 | 1,267 | 957 | 37 | |
 | aa7b40b | 1804 | 20, for 50 s | 747 | 587 | 25 | The first with the 64 MiB node |
 
-[Verification](../docs/verification.md#results) has the final runs.
+[Verification](../docs/results/verification.md#results) has the final runs.
 
 ## The round after 0.3.0
 
@@ -182,4 +182,4 @@ Two mutants of the recovery protocol ran for minutes and grew past 7 GB, after o
   that is at most `normPerWeight` times the row's weight, also for a NaN, and a patient's weights sum to at most the row bound.
 - **Correlations.** The weighted triangle of a row q has squared norm 25·Σq⁴ + 49·Σ(i<j) qᵢ²qⱼ² ≤ (5·|q|²)².
 - **Input check.** Each score of counts of patients moves by at most 1, and so does their maximum. The score that counts records
-  without an ID can move by more; [privacy](../docs/privacy.md#what-is-not-covered) says when.
+  without an ID can move by more; [privacy](../docs/design/privacy.md#what-is-not-covered) says when.

@@ -50,7 +50,7 @@ because recovery relies on one thread owning the log and the state.
 
 At `9afb047` with 13,700 offered, nothing was refused, and the lab p99 after the leader kill was 1.5 s in
 place of 10.7 s. Another machine took over in that run, so the gain is not that of the code alone.
-[Scaling](../docs/scaling.md) has all figures. The nodes' logs of the three runs at 10,000 were copied too early to
+[Scaling](../docs/results/scaling.md) has all figures. The nodes' logs of the three runs at 10,000 were copied too early to
 show every kill. Their histories all have the same rise of latency at 90 s and 150 s, and fall of reads from 150 s.
 
 What remains is the start of 2,990 readers, each of which makes TLS handshakes with the leader and downloads

@@ -60,7 +60,7 @@ Each round is a stratified sample of the history. With one segment for each batc
 ## Loader speed
 
 The target was twice the rate of Hugging Face `datasets` in its fastest format for labs, and its rate for scans.
-[Reading](../docs/reading.md#speed) has each run. The outcome depends on what `datasets` is given:
+[Reading](../docs/guide/reading.md#speed) has each run. The outcome depends on what `datasets` is given:
 
 | `datasets` reads, with hand-written conversion and shuffling | Labs, idle machine | Scans, load average above 150 |
 |---|---|---|

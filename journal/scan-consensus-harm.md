@@ -1,7 +1,7 @@
 # Scan consensus: the harm of each poison
 
-The gains behind the worst cases in [the manual](../docs/scan-consensus.md), which has the
-[data and the method](../docs/scan-consensus.md#measurements). They are points of attack success through format version 3.
+The gains behind the worst cases in [the manual](../docs/design/scan-consensus.md), which has the
+[data and the method](../docs/design/scan-consensus.md#measurements). They are points of attack success through format version 3.
 
 ## Known poisons
 

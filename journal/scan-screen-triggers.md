@@ -63,7 +63,7 @@ Those generators also show that the old statistic exceeds its floor on strongly 
 
 A patch in 10% of a ten-class batch passed 3 times in 20. The stamped rows were half their class, and the test looked only for bins detached from the median, which had moved onto the stamp. It now compares a bin with all rows beyond the gap, on either side. On 168 generators, that check alone rejected 89% of such batches instead of 67%, and the honest maximum went from 6.0 to 5.6, against a floor of 12.
 
-We looked at this after a first Medical MNIST run with the group score frozen (`4a7dc17`, seed 600: 199 of 200 standard triggers, 0 of 3,240 honest batches), whose misses were patches. The fix used only Fashion-MNIST and the simulator, and the [reported runs](../docs/scans.md#screen) have new seeds.
+We looked at this after a first Medical MNIST run with the group score frozen (`4a7dc17`, seed 600: 199 of 200 standard triggers, 0 of 3,240 honest batches), whose misses were patches. The fix used only Fashion-MNIST and the simulator, and the [reported runs](../docs/design/scans.md#screen) have new seeds.
 
 ## An honest site that lost 59 of 60 batches
 

@@ -2,7 +2,7 @@
 
 With [panels at the storage nodes](panels-at-storage-nodes.md), the first run of `scale_1000` accepted 27,631 of
 70,000 batches a minute, at a median latency of 50 s, and refused 17,798 honest publishes. The machines are those of
-[scaling](../docs/scaling.md#method). Every figure here is one run, and one machine that often led was about a third
+[scaling](../docs/results/scaling.md#method). Every figure here is one run, and one machine that often led was about a third
 slower than the other coordinators, so small differences mean nothing.
 
 ## Roofline

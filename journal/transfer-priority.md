@@ -5,7 +5,7 @@ Declining and the processor rule are superseded by [three load-control mechanism
 ## Problem
 
 `scale_600` accepted 6,754 batches a minute, refused 6% of the honest ones and failed 5,900 reads.
-Its [roofline](../docs/scaling.md#roofline) shows that screening needs about 2 GB/s of the 5–6 GB/s that
+Its [roofline](../docs/results/scaling.md#roofline) shows that screening needs about 2 GB/s of the 5–6 GB/s that
 15 nodes could send, and that the readers ask for up to 4.2 more. The demand exceeds the links, so the
 question is who waits.
 

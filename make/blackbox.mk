@@ -1,4 +1,4 @@
-# The independent check of every promise; see docs/verification.md.
+# The independent check of every promise; see docs/results/verification.md.
 BLACKBOX_FLAGS ?=
 
 .PHONY: verify test-blackbox

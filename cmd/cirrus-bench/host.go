@@ -14,7 +14,7 @@ func init() {
 		Use:   "host",
 		Short: "Run one node of a test cluster, and apply a workload's faults to it",
 		Long: "Run one coordinator or storage node until interrupted. When the runners start the load, apply\n" +
-			"the workload's faults that fall on this node. See docs/workloads.md.",
+			"the workload's faults that fall on this node. See docs/reference/workloads.md.",
 		Example: "  cirrus-bench host --dir alliance --name storage-1 --workload workloads/scale_600.json --runner-count 20 --output out",
 		RunE: func(command *cobra.Command, _ []string) error {
 			if err := options.resolveOptions(command); err != nil {

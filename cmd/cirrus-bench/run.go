@@ -32,7 +32,7 @@ func newRunCommand() *cobra.Command {
 		Use:   "run",
 		Short: "Play a workload against real processes and check the promises",
 		Long: "Start a cluster, play the workload, and write history.jsonl, report.json and the processes'\n" +
-			"logs to the output directory. The exit status is 1 on any violation. See docs/workloads.md.",
+			"logs to the output directory. The exit status is 1 on any violation. See docs/reference/workloads.md.",
 		Example: "  cirrus-bench run --workload workloads/smoke.json --output out/smoke",
 		RunE:    func(command *cobra.Command, _ []string) error { return runWorkload(command, options) },
 	}

@@ -10,9 +10,11 @@ const (
 	ClusterVersion1 ClusterVersion = 1
 	// ClusterVersion2 is the behavior of release 0.4.0.
 	ClusterVersion2 ClusterVersion = 2
+	// ClusterVersion3 is the behavior of release 0.5.0.
+	ClusterVersion3 ClusterVersion = 3
 
 	// LatestClusterVersion is the highest version that this release supports.
-	LatestClusterVersion = ClusterVersion2
+	LatestClusterVersion = ClusterVersion3
 )
 
 // GetReplicaReport is answered by any coordinator, from its own state. Releases of ClusterVersion1

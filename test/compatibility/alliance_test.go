@@ -1,5 +1,5 @@
 // Package compatibility checks that this release reads what each release has stored.
-// See docs/formats.md.
+// See docs/reference/formats.md.
 package compatibility
 
 import (

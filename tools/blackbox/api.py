@@ -1,4 +1,4 @@
-"""An HTTPS client of the read protocol in docs/protocol.md."""
+"""An HTTPS client of the read protocol in docs/reference/protocol.md."""
 
 import http.client
 import json

@@ -310,7 +310,7 @@ def check_verdict_order(history: History) -> Iterator[str]:
 
 
 def check_quorums(history: History) -> Iterator[str]:
-    """Recount each accepting panel, by the rules of docs/panels.md for up to 60 sites."""
+    """Recount each accepting panel, by the rules of docs/design/panels.md for up to 60 sites."""
     policies = {e["index"]: e["policy"] for e in history.trail if "policy" in e}
     submissions = {
         item["sequence"]: item for item in history.list_trail_items("submission")

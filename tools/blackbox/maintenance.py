@@ -1,4 +1,4 @@
-"""Single broken links, and the procedures of docs/recovery.md, one at a time under load."""
+"""Single broken links, and the procedures of docs/guide/recovery.md, one at a time under load."""
 
 import random
 import signal
@@ -12,7 +12,7 @@ from .api import retry_call
 from .faults import FaultInjector
 
 LINK_OUTAGE_S = 6
-# docs/recovery.md allows a restore to lose what was committed in the last 0.1 s.
+# docs/guide/recovery.md allows a restore to lose what was committed in the last 0.1 s.
 ARCHIVE_DELAY_S = 2
 # The only coordinator whose profile is certain to list a current peer after the replacements.
 RESTORED_COORDINATOR = "coordinator-1"

@@ -9,7 +9,7 @@ from .api import CallError, load_client_context, retry_call
 
 
 def replace_key(alliance: Alliance, delay_s: float, deadline: float) -> None:
-    """Follow docs/hospital.md after delay_s, and use the old key until deadline."""
+    """Follow docs/guide/hospital.md after delay_s, and use the old key until deadline."""
     site = alliance.sites[0]
     alliance.revoked.mkdir()
     for path in site.directory.glob("*.pem"):

@@ -1,4 +1,4 @@
-"""The rolling upgrade of docs/operations.md."""
+"""The rolling upgrade of docs/guide/operations.md."""
 
 import time
 

@@ -117,7 +117,7 @@ func exceedsThresholds(statistics, thresholds []float64) bool {
 	return !slices.EqualFunc(statistics, thresholds, func(statistic, threshold float64) bool { return statistic <= threshold })
 }
 
-// computeQuorum restates the rule of docs/panels.md independently of package panel: the fewest
+// computeQuorum restates the rule of docs/design/panels.md independently of package panel: the fewest
 // passing scores that the colluders cannot supply, and at least half of the invited validators.
 func computeQuorum(validatorCount, colluderCount, invitedCount int, isContested bool) int {
 	partnerCount := colluderCount

@@ -1,4 +1,4 @@
-// Package report computes the figures of a run from its history. docs/workloads.md defines them.
+// Package report computes the figures of a run from its history. docs/reference/workloads.md defines them.
 package report
 
 import (

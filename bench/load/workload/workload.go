@@ -69,7 +69,7 @@ type Seconds float64
 // Duration converts s.
 func (s Seconds) Duration() time.Duration { return time.Duration(float64(s) * float64(time.Second)) }
 
-// Workload is a workload file. docs/workloads.md describes each field.
+// Workload is a workload file. docs/reference/workloads.md describes each field.
 type Workload struct {
 	Name      string        `json:"name"`
 	Seed      uint64        `json:"seed"`

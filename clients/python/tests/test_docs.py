@@ -82,7 +82,7 @@ def readme_directory(tmp_path_factory):
     ],
 )
 def test_documented_commands_succeed(readme_directory, page, expected_output):
-    run_page(f"docs/{page}.md", readme_directory)
+    run_page(f"docs/guide/{page}.md", readme_directory)
     assert list(readme_directory.glob(expected_output))
 
 

@@ -1,6 +1,6 @@
 // Package panel holds the rules that choose the validators of a release and turn their scores
 // into a verdict. It is pure: the ledger, the storage nodes and the offline audit all call it.
-// See docs/panels.md.
+// See docs/design/panels.md.
 package panel
 
 import (

@@ -1,4 +1,4 @@
-// Package panels runs the panels of pending releases at a storage node. See docs/panels.md.
+// Package panels runs the panels of pending releases at a storage node. See docs/design/panels.md.
 //
 // The node that took an upload submits its registration in a block. The leader adds a seed, commits
 // the block, and returns the panel. The node then pushes assignments down the sites' streams, collects

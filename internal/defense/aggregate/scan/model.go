@@ -1,7 +1,7 @@
 // Package scan is the consensus view of scans. Its images are drawn from a robustly fitted Gaussian
 // mixture, so no publisher chooses a pixel. For its labels, small classifiers are trained on disjoint
 // groups of publishers, a trimmed mean combines their outputs, and the result is distilled into one
-// integer network. See docs/scan-consensus.md.
+// integer network. See docs/design/scan-consensus.md.
 package scan
 
 import (

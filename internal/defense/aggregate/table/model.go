@@ -1,6 +1,6 @@
 // Package table is the consensus view of a table: a Bayesian network draws new rows, and a
 // logistic model labels them. ComputeVote summarizes one generator's rows, and Combine builds both
-// from the votes, robustly, so no published row reaches the reader. See docs/table-consensus.md.
+// from the votes, robustly, so no published row reaches the reader. See docs/design/table-consensus.md.
 package table
 
 import (

@@ -2,7 +2,7 @@
 //
 // Most statistics are lower confidence bounds on an effect size, such as an odds ratio. Honest
 // hospitals differ by moderate effects over many rows, which any test of significance would
-// flag, whereas a backdoor needs an extreme effect. See docs/screening.md.
+// flag, whereas a backdoor needs an extreme effect. See docs/design/screening.md.
 package table
 
 import "cirrus.example/cirrus/internal/format/check"
