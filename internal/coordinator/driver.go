@@ -9,6 +9,7 @@ import (
 
 	"cirrus.example/cirrus/internal/coordinator/ledger"
 	"cirrus.example/cirrus/internal/coordinator/panel"
+	"cirrus.example/cirrus/internal/coordinator/panel/scheduler"
 	"cirrus.example/cirrus/internal/protocol"
 )
 
@@ -29,7 +30,7 @@ type driver struct {
 	// claims is keyed by storage node.
 	claims map[string]claimHistory
 	// latencies holds, by table, the times from registration to verdict.
-	latencies map[string]*panel.LatencyWindow
+	latencies map[string]*scheduler.LatencyWindow
 }
 
 // followLeadership keeps a driver running exactly while this replica leads.
@@ -60,7 +61,7 @@ func (s *Server) startDriver(ctx context.Context, term uint64) {
 	d := &driver{
 		server: s, term: term, pending: map[uint64]*pendingRelease{}, pendingCounts: map[string]int{},
 		claims:       map[string]claimHistory{},
-		siteContacts: map[string]time.Time{}, latencies: map[string]*panel.LatencyWindow{},
+		siteContacts: map[string]time.Time{}, latencies: map[string]*scheduler.LatencyWindow{},
 	}
 	d.ctx, d.stop = context.WithCancel(ctx)
 	d.mutex.Lock()
@@ -128,12 +129,12 @@ func (d *driver) handleResult(result *ledger.Result) {
 func (d *driver) checkBacklog(site string) error {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
-	return panel.CheckBacklog(site, d.pendingCounts[site], len(d.pending))
+	return scheduler.CheckBacklog(site, d.pendingCounts[site], len(d.pending))
 }
 
-func (d *driver) getLatencies(table string) *panel.LatencyWindow {
+func (d *driver) getLatencies(table string) *scheduler.LatencyWindow {
 	if d.latencies[table] == nil {
-		d.latencies[table] = new(panel.LatencyWindow)
+		d.latencies[table] = new(scheduler.LatencyWindow)
 	}
 	return d.latencies[table]
 }

@@ -8,7 +8,7 @@ import (
 	"time"
 
 	"cirrus.example/cirrus/internal/coordinator/ledger"
-	"cirrus.example/cirrus/internal/coordinator/panel"
+	"cirrus.example/cirrus/internal/coordinator/panel/scheduler"
 	"cirrus.example/cirrus/internal/protocol"
 	"cirrus.example/cirrus/internal/transport/rpc"
 )
@@ -53,14 +53,14 @@ func (d *driver) addStatus(status *protocol.Status) {
 	}
 	for index, site := range status.Sites {
 		status.Sites[index].PendingCount = d.pendingCounts[site.Name]
-		status.Sites[index].IsOnline = now.Sub(d.siteContacts[site.Name]) <= panel.OfflineTimeout
+		status.Sites[index].IsOnline = now.Sub(d.siteContacts[site.Name]) <= scheduler.OfflineTimeout
 	}
 	for index, table := range status.Tables {
 		status.Tables[index].VerdictLatency = summarizeLatencies(d.getLatencies(table.Name))
 	}
 }
 
-func summarizeLatencies(window *panel.LatencyWindow) protocol.LatencySummary {
+func summarizeLatencies(window *scheduler.LatencyWindow) protocol.LatencySummary {
 	return protocol.LatencySummary{
 		SampleCount: window.GetSampleCount(),
 		P50Ms:       window.GetQuantile(0.5).Milliseconds(),
@@ -93,7 +93,7 @@ func (s *Server) listStorageStatuses() (statuses []protocol.NodeStatus) {
 		contact, hasCalled := s.storageContacts.Load(name)
 		statuses = append(statuses, protocol.NodeStatus{
 			Node: protocol.Node{Name: name, Address: addresses[name]}, Role: protocol.RoleStorage,
-			IsOnline: hasCalled && time.Since(contact.(time.Time)) <= panel.OfflineTimeout,
+			IsOnline: hasCalled && time.Since(contact.(time.Time)) <= scheduler.OfflineTimeout,
 		})
 	}
 	return statuses

@@ -10,7 +10,7 @@ import (
 	"cirrus.example/cirrus/internal/protocol"
 )
 
-func TestAVerifiedScoreVouchesForNoOtherStatementOrKey(t *testing.T) {
+func TestAVerifiedScoreValidatesNoOtherStatementOrKey(t *testing.T) {
 	privateKey := ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize))
 	publicKey := privateKey.Public().(ed25519.PublicKey)
 	score := protocol.Sign(privateKey, protocol.Score{Sequence: 1, Validator: "site-1", Statistics: []float64{1}})

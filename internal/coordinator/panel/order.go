@@ -7,18 +7,18 @@ import (
 	"cirrus.example/cirrus/internal/format/digest"
 )
 
-// DrawValidators returns the first count validators in the order that seed gives to roster
+// DrawValidators returns the first count validators in the order that seed gives to validators
 // without publisher. A larger count extends the result and never changes its prefix.
 //
 // The order is a Fisher-Yates shuffle whose step i takes its random number from
 // SHA-256(seed, i). Stored verdicts depend on it, so it must never change.
-func DrawValidators(seed digest.Digest, roster []string, publisher string, count int) []string {
-	publisherIndex := slices.Index(roster, publisher)
-	candidateCount := len(roster)
+func DrawValidators(seed digest.Digest, validators []string, publisher string, count int) []string {
+	publisherIndex := slices.Index(validators, publisher)
+	candidateCount := len(validators)
 	if publisherIndex >= 0 {
 		candidateCount--
 	}
-	// swapped holds the elements of the shuffle that have moved, so the roster is not copied.
+	// swapped holds the elements of the shuffle that have moved, so validators is not copied.
 	swapped := map[int]string{}
 	getCandidate := func(index int) string {
 		if name, isSwapped := swapped[index]; isSwapped {
@@ -27,7 +27,7 @@ func DrawValidators(seed digest.Digest, roster []string, publisher string, count
 		if publisherIndex >= 0 && index >= publisherIndex {
 			index++
 		}
-		return roster[index]
+		return validators[index]
 	}
 	order := make([]string, min(count, candidateCount))
 	for index := range order {

@@ -1,6 +1,9 @@
 // Package panel holds the rules that choose the validators of a release and turn their scores
 // into a verdict. It is pure: the ledger, the storage nodes and the offline audit all call it.
-// See docs/design/panels.md.
+//
+// Everything here is frozen: replicas of different versions must derive the same verdicts, and an audit
+// repeats old ones. A change needs a cluster version. What can be tuned is in package scheduler.
+// See docs/design/panels.md, and package storage/panels for the safety argument.
 package panel
 
 import (
@@ -27,7 +30,7 @@ func GetDefaultColluderCount(siteCount int) int {
 
 // Rules are the parameters that a release freezes.
 type Rules struct {
-	// ValidatorCount is the size of the roster without the publisher.
+	// ValidatorCount is the number of validators without the publisher.
 	ValidatorCount int
 	ColluderCount  int
 	// IsCalibration selects a panel that only measures, and ends in protocol.StateCalibrated.
@@ -66,8 +69,8 @@ func (t *Tally) AddScore(isPassing bool) {
 // GetQuorum returns the number of passing scores that accept a release with no failing score.
 // A dishonest publisher is itself one of the colluders.
 func (r Rules) GetQuorum(invitedCount int) int {
-	partners := hypergeometric{r.ValidatorCount, max(0, r.ColluderCount-1), invitedCount}
-	return max(MinScoreCount, partners.getSafeCount(), r.getSkipFloor(invitedCount))
+	otherColluders := hypergeometric{r.ValidatorCount, max(0, r.ColluderCount-1), invitedCount}
+	return max(MinScoreCount, otherColluders.getSafeCount(), r.getSkipFloor(invitedCount))
 }
 
 // GetMajority returns the number of agreeing scores that decide a panel with a failing score.
@@ -75,15 +78,15 @@ func (r Rules) GetMajority(invitedCount int) int {
 	return max(r.getSafeMajority(invitedCount), r.getSkipFloor(invitedCount))
 }
 
-// GetSeatCount returns the number of scores whose median the colluders cannot control.
-func (r Rules) GetSeatCount(invitedCount int) int { return 2*r.getSafeMajority(invitedCount) - 1 }
+// GetPanelSize returns the number of scores whose median the colluders cannot control.
+func (r Rules) GetPanelSize(invitedCount int) int { return 2*r.getSafeMajority(invitedCount) - 1 }
 
 // getSkipFloor keeps a panel with many silent validators from being decided by one honest site.
 func (r Rules) getSkipFloor(invitedCount int) int {
 	return min((invitedCount+1)/2, r.ColluderCount+honestMargin)
 }
 
-// getSafeMajority returns the smallest majority of seats that the colluders cannot fill.
+// getSafeMajority returns the smallest majority of a panel that the colluders cannot fill.
 func (r Rules) getSafeMajority(invitedCount int) int {
 	majority := (MinScoreCount + 1) / 2
 	for {
@@ -101,7 +104,7 @@ func (r Rules) CountMissingScores(t Tally) int {
 	scoreCount := t.PassCount + t.FailCount
 	switch {
 	case r.IsCalibration:
-		return max(0, r.GetSeatCount(t.InvitedCount)-scoreCount)
+		return max(0, r.GetPanelSize(t.InvitedCount)-scoreCount)
 	case t.FailCount == 0:
 		return max(0, r.GetQuorum(t.InvitedCount)-t.PassCount)
 	}

@@ -14,12 +14,12 @@ import (
 	"cirrus.example/cirrus/internal/protocol"
 )
 
-func makeRoster(siteCount int) []string {
-	roster := make([]string, siteCount)
-	for index := range roster {
-		roster[index] = fmt.Sprintf("site-%03d", index)
+func makeValidators(siteCount int) []string {
+	validators := make([]string, siteCount)
+	for index := range validators {
+		validators[index] = fmt.Sprintf("site-%03d", index)
 	}
-	return roster
+	return validators
 }
 
 func TestQuorumSizes(t *testing.T) {
@@ -32,7 +32,7 @@ func TestQuorumSizes(t *testing.T) {
 		require.Equal(t, row.quorum, rules.GetQuorum(row.invitedCount), "%+v", row)
 		require.Equal(t, row.majority, rules.GetMajority(row.invitedCount), "%+v", row)
 	}
-	require.Equal(t, 13, Rules{ValidatorCount: 59, ColluderCount: 6}.GetSeatCount(0))
+	require.Equal(t, 13, Rules{ValidatorCount: 59, ColluderCount: 6}.GetPanelSize(0))
 }
 
 func TestSafeCountMatchesNaiveTail(t *testing.T) {
@@ -79,13 +79,13 @@ func findViolation(rules Rules, tally Tally) string {
 	case !isPending && scoreCount < 5:
 		return "a verdict without five scores"
 	case isAccepted && tally.PassCount < colluderCount:
-		return "acceptance by the publisher's partners alone"
+		return "acceptance by the other colluders alone"
 	case isAccepted && tally.FailCount > 0 && tally.PassCount <= max(colluderCount, tally.FailCount):
 		return "acceptance of a contested batch without a majority"
 	case isAccepted && 2*tally.PassCount < min(tally.InvitedCount, 2*(colluderCount+4)):
 		return "acceptance after skipping most invited validators"
 	case state == protocol.StateRejected && tally.FailCount < max(colluderCount+1, tally.PassCount):
-		return "a veto"
+		return "a rejection by colluders alone"
 	case isPending && scoreCount == rules.ValidatorCount:
 		return "no verdict although every validator answered"
 	case isPending && max(tally.PassCount, tally.FailCount) >= max(5, rules.ValidatorCount-colluderCount):
@@ -95,10 +95,10 @@ func findViolation(rules Rules, tally Tally) string {
 }
 
 func TestValidatorOrderIsStable(t *testing.T) {
-	roster, seed := makeRoster(60), digest.Sum([]byte("seed"))
-	order := DrawValidators(seed, roster, roster[0], 100)
-	require.Equal(t, roster[1:], slices.Sorted(slices.Values(order)))
-	require.Equal(t, order[:3], DrawValidators(seed, roster, roster[0], 3))
+	validators, seed := makeValidators(60), digest.Sum([]byte("seed"))
+	order := DrawValidators(seed, validators, validators[0], 100)
+	require.Equal(t, validators[1:], slices.Sorted(slices.Values(order)))
+	require.Equal(t, order[:3], DrawValidators(seed, validators, validators[0], 3))
 	require.Equal(t, []string{"site-004", "site-025", "site-009"}, order[:3], "stored verdicts depend on this order")
 }
 
@@ -106,7 +106,7 @@ func TestValidatorOrderIsUniform(t *testing.T) {
 	const permutationCount, expectedCount = 24, 1000
 	counts := map[string]int{}
 	for index := range permutationCount * expectedCount {
-		counts[fmt.Sprint(DrawValidators(digest.Sum(fmt.Append(nil, index)), makeRoster(5), "site-002", 4))]++
+		counts[fmt.Sprint(DrawValidators(digest.Sum(fmt.Append(nil, index)), makeValidators(5), "site-002", 4))]++
 	}
 	require.Len(t, counts, permutationCount)
 	for _, count := range counts {

@@ -129,7 +129,7 @@ func TestScoresSignTheSummaryThatTheNodeSent(t *testing.T) {
 	}
 }
 
-func TestSparesCoverSilentValidators(t *testing.T) {
+func TestHedgesCoverSilentValidators(t *testing.T) {
 	e := startExchange(t, 1, 9)
 	validators := e.registerRelease(0, "batch", nil)
 	e.connectSites(validators[3:], nil, e.nodes[0])

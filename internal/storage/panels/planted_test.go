@@ -21,15 +21,15 @@ var plantsBugs = flag.Bool(
 var plantedBugs = []struct{ name, path, original, replacement string }{
 	{
 		"failing score not committed at once",
-		"../../coordinator/panel/scheduler.go",
+		"../../coordinator/panel/scheduler/scheduler.go",
 		"if p.isDecided || hasNewFailure {",
 		"if p.isDecided {",
 	},
 	{
 		"quorum ignores skipped validators",
 		"../../coordinator/panel/rules.go",
-		"partners.getSafeCount(), r.getSkipFloor(invitedCount))",
-		"min(0, partners.getSafeCount()))",
+		"otherColluders.getSafeCount(), r.getSkipFloor(invitedCount))",
+		"min(0, otherColluders.getSafeCount()))",
 	},
 	{
 		"committed scores not merged",
@@ -69,7 +69,7 @@ var plantedBugs = []struct{ name, path, original, replacement string }{
 		"leaseDuration = 4 * protocol.ClaimInterval",
 		"leaseDuration = time.Hour",
 	},
-	{"stalled panel kept", "../../coordinator/panel/scheduler.go", "if p.isStalled && !p.isDecided {", "if p.isStalled && false {"},
+	{"stalled panel kept", "../../coordinator/panel/scheduler/scheduler.go", "if p.isStalled && !p.isDecided {", "if p.isStalled && false {"},
 	{
 		"refusal stops the block",
 		"../../coordinator/ledger/block.go",
@@ -96,7 +96,7 @@ func TestPlantedBugsAreCaught(t *testing.T) {
 				"-skip",
 				"Planted|Fuzz|Overload",
 				".",
-				"../../coordinator/panel",
+				"../../coordinator/panel/...",
 				"../../coordinator/ledger",
 			).CombinedOutput()
 			failures := regexp.MustCompile(`--- FAIL: \w+`).FindAllString(string(output), -1)

@@ -38,6 +38,7 @@ import (
 
 	"cirrus.example/cirrus/internal/base/batcher"
 	"cirrus.example/cirrus/internal/coordinator/panel"
+	"cirrus.example/cirrus/internal/coordinator/panel/scheduler"
 	"cirrus.example/cirrus/internal/protocol"
 	"cirrus.example/cirrus/internal/transport/membership"
 	"cirrus.example/cirrus/internal/transport/pki"
@@ -57,7 +58,7 @@ type Runner struct {
 	failureLog  rate.Sometimes
 
 	mutex     sync.Mutex
-	scheduler *panel.Scheduler
+	scheduler *scheduler.Scheduler
 	// streams holds each site's open streams, oldest first.
 	streams map[string][]*scoreStream
 }
@@ -76,8 +77,8 @@ func NewRunner(client *rpc.Client, members *membership.Tracker, tickets pki.Tick
 	}
 	r.policies, _ = lru.New[policyKey, *protocol.Policy](cachedPolicyCount) // Only a size below 1 fails.
 	r.submissions = r.newBatcher()
-	r.scheduler = panel.NewScheduler(
-		panel.Hooks{NotifyValidator: r.wakeStreams, CommitScores: r.submitScores},
+	r.scheduler = scheduler.NewScheduler(
+		scheduler.Hooks{NotifyValidator: r.wakeStreams, CommitScores: r.submitScores},
 		time.Now(),
 	)
 	return r
@@ -89,20 +90,20 @@ func (r *Runner) Run(ctx context.Context) {
 	defer tasks.Wait()
 	tasks.Go(func() { r.submissions.Run(ctx) })
 	tasks.Go(func() { r.maintainLeases(ctx) })
-	for rpc.Sleep(ctx, panel.TickInterval) == nil {
-		r.useScheduler((*panel.Scheduler).CheckTimeouts)
+	for rpc.Sleep(ctx, scheduler.TickInterval) == nil {
+		r.useScheduler((*scheduler.Scheduler).CheckTimeouts)
 	}
 }
 
 // useScheduler calls use with the mutex held.
-func (r *Runner) useScheduler(use func(scheduler *panel.Scheduler, now time.Time)) {
+func (r *Runner) useScheduler(use func(panels *scheduler.Scheduler, now time.Time)) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	use(r.scheduler, time.Now())
 }
 
 func (r *Runner) closePanel(sequence uint64) {
-	r.useScheduler(func(scheduler *panel.Scheduler, _ time.Time) { scheduler.ClosePanel(sequence) })
+	r.useScheduler(func(panels *scheduler.Scheduler, _ time.Time) { panels.ClosePanel(sequence) })
 }
 
 // updatePanel opens a committed panel, or merges it into the open one. summary may be nil.
@@ -118,7 +119,7 @@ func (r *Runner) updatePanel(ctx context.Context, committed *protocol.Panel, sum
 		InvitedCount: committed.InvitedCount,
 		Scores:       committed.Scores,
 	}
-	r.useScheduler(func(scheduler *panel.Scheduler, now time.Time) { scheduler.UpdatePanel(state, summary, now) })
+	r.useScheduler(func(panels *scheduler.Scheduler, now time.Time) { panels.UpdatePanel(state, summary, now) })
 }
 
 // abandonPanel lets the lease of a panel end, so that some node resumes it from the ledger.
@@ -164,10 +165,10 @@ func (r *Runner) claimPanels(ctx context.Context) (protocol.PanelGrant, error) {
 		return protocol.PanelGrant{}, protocol.NewUpgradeError("a panel", protocol.ClusterVersion2)
 	}
 	var claim protocol.PanelClaim
-	r.useScheduler(func(scheduler *panel.Scheduler, now time.Time) {
-		claim.RunningSequences, claim.StalledSequences = scheduler.ListPanels()
+	r.useScheduler(func(panels *scheduler.Scheduler, now time.Time) {
+		claim.RunningSequences, claim.StalledSequences = panels.ListPanels()
 		for site := range r.streams {
-			if scheduler.IsOnline(site, now) {
+			if panels.IsOnline(site, now) {
 				claim.ConnectedSites = append(claim.ConnectedSites, site)
 			}
 		}

@@ -10,7 +10,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"cirrus.example/cirrus/internal/coordinator/panel"
+	"cirrus.example/cirrus/internal/coordinator/panel/scheduler"
 	"cirrus.example/cirrus/internal/protocol"
 	"cirrus.example/cirrus/internal/transport/pki"
 	"cirrus.example/cirrus/internal/transport/rpc"
@@ -38,7 +38,7 @@ type scoreStream struct {
 	wakeUp chan struct{}
 
 	// The maps are keyed by sequence, and belong to the runner's mutex.
-	unanswered map[uint64]*panel.Assignment
+	unanswered map[uint64]*scheduler.Assignment
 	retryTimes map[uint64]time.Time
 }
 
@@ -62,7 +62,7 @@ func (r *Runner) ServeStream(writer http.ResponseWriter, request *http.Request, 
 	}
 	stream := &scoreStream{
 		Stream: accepted, site: site.Name, wakeUp: make(chan struct{}, 1),
-		unanswered: map[uint64]*panel.Assignment{}, retryTimes: map[uint64]time.Time{},
+		unanswered: map[uint64]*scheduler.Assignment{}, retryTimes: map[uint64]time.Time{},
 	}
 	r.addStream(stream)
 	defer r.removeStream(stream)
@@ -85,27 +85,27 @@ func (r *Runner) ServeStream(writer http.ResponseWriter, request *http.Request, 
 
 func (r *Runner) addStream(stream *scoreStream) {
 	openStreams.Inc()
-	r.useScheduler(func(scheduler *panel.Scheduler, now time.Time) {
+	r.useScheduler(func(panels *scheduler.Scheduler, now time.Time) {
 		streams := append(r.streams[stream.site], stream)
 		if len(streams) > maxStreamCount {
 			go streams[0].Close()
 			streams = streams[1:]
 		}
 		r.streams[stream.site] = streams
-		scheduler.RecordContact(stream.site, now)
+		panels.RecordContact(stream.site, now)
 	})
 }
 
 func (r *Runner) removeStream(stream *scoreStream) {
 	openStreams.Dec()
-	r.useScheduler(func(scheduler *panel.Scheduler, _ time.Time) {
+	r.useScheduler(func(panels *scheduler.Scheduler, _ time.Time) {
 		r.streams[stream.site] = slices.DeleteFunc(
 			r.streams[stream.site],
 			func(other *scoreStream) bool { return other == stream },
 		)
 		if len(r.streams[stream.site]) == 0 {
 			delete(r.streams, stream.site)
-			scheduler.RecordDisconnect(stream.site)
+			panels.RecordDisconnect(stream.site)
 		}
 	})
 }
@@ -160,10 +160,10 @@ func (r *Runner) sendAssignments(
 }
 
 // updateWindow removes the assignments that need no answer any more, and refills the window.
-func (r *Runner) updateWindow(stream *scoreStream) (canceledSequences []uint64, assignments []*panel.Assignment) {
-	r.useScheduler(func(scheduler *panel.Scheduler, now time.Time) {
+func (r *Runner) updateWindow(stream *scoreStream) (canceledSequences []uint64, assignments []*scheduler.Assignment) {
+	r.useScheduler(func(panels *scheduler.Scheduler, now time.Time) {
 		for sequence, assignment := range stream.unanswered {
-			if !scheduler.NeedsScore(stream.site, assignment) {
+			if !panels.NeedsScore(stream.site, assignment) {
 				delete(stream.unanswered, sequence)
 				canceledSequences = append(canceledSequences, sequence)
 			}
@@ -177,7 +177,7 @@ func (r *Runner) updateWindow(stream *scoreStream) (canceledSequences []uint64, 
 			return stream.unanswered[sequence] != nil || !stream.retryTimes[sequence].IsZero()
 		}
 		for !stream.isWindowFull() {
-			assignment := scheduler.TakeAssignment(stream.site, isExcluded, now)
+			assignment := panels.TakeAssignment(stream.site, isExcluded, now)
 			if assignment == nil {
 				break
 			}
@@ -188,7 +188,7 @@ func (r *Runner) updateWindow(stream *scoreStream) (canceledSequences []uint64, 
 	return canceledSequences, assignments
 }
 
-func (r *Runner) describeAssignment(validator string, assignment *panel.Assignment) *protocol.Assignment {
+func (r *Runner) describeAssignment(validator string, assignment *scheduler.Assignment) *protocol.Assignment {
 	manifest := &assignment.Manifest
 	return &protocol.Assignment{
 		Sequence:      assignment.Sequence,
@@ -211,9 +211,9 @@ func (r *Runner) receiveScores(ctx context.Context, stream *scoreStream, site pr
 		if err := stream.Receive(&frame, maxScoreFrameSize); err != nil {
 			return err
 		}
-		var assignment *panel.Assignment
-		r.useScheduler(func(scheduler *panel.Scheduler, now time.Time) {
-			scheduler.RecordContact(site.Name, now)
+		var assignment *scheduler.Assignment
+		r.useScheduler(func(panels *scheduler.Scheduler, now time.Time) {
+			panels.RecordContact(site.Name, now)
 			assignment = stream.unanswered[frame.Sequence]
 		})
 		if assignment == nil {
@@ -224,15 +224,15 @@ func (r *Runner) receiveScores(ctx context.Context, stream *scoreStream, site pr
 				return err
 			}
 		}
-		r.useScheduler(func(scheduler *panel.Scheduler, now time.Time) {
+		r.useScheduler(func(panels *scheduler.Scheduler, now time.Time) {
 			if stream.isWindowFull() {
 				r.wakeStreams(site.Name)
 			}
 			delete(stream.unanswered, frame.Sequence)
 			if frame.Score == nil {
 				stream.retryTimes[frame.Sequence] = now.Add(retryDelay)
-			} else if scheduler.NeedsScore(site.Name, assignment) {
-				scheduler.AddScore(frame.Sequence, *frame.Score, now)
+			} else if panels.NeedsScore(site.Name, assignment) {
+				panels.AddScore(frame.Sequence, *frame.Score, now)
 			}
 		})
 	}
@@ -241,7 +241,7 @@ func (r *Runner) receiveScores(ctx context.Context, stream *scoreStream, site pr
 func (r *Runner) verifyScore(
 	ctx context.Context,
 	site protocol.Peer,
-	assignment *panel.Assignment,
+	assignment *scheduler.Assignment,
 	score protocol.ScoreRecord,
 ) error {
 	if score.Validator != site.Name {

@@ -1,4 +1,4 @@
-package panel
+package scheduler
 
 import (
 	"math"
@@ -15,10 +15,10 @@ import (
 // scenario is a load on the Scheduler in simulated time. Publishers follow a Zipf law. Each site
 // scores two batches at a time, with log-normal durations.
 type scenario struct {
-	name                                 string
-	siteCount, releasesPerMinute         int
-	scoreTime                            time.Duration
-	vetoingCount, pausedCount, slowCount int
+	name                                  string
+	siteCount, releasesPerMinute          int
+	scoreTime                             time.Duration
+	colluderCount, pausedCount, slowCount int
 	// slowdown multiplies every score time once the faults start.
 	slowdown float64
 	// sharedCoreCount, if set, is the number of processors that all sites share.
@@ -116,7 +116,7 @@ func (s *loadSimulation) startScores(site int) {
 	if s.isPaused(site) {
 		return
 	}
-	name, isVetoing := s.policy.Validators[site], site >= s.siteCount-s.vetoingCount
+	name, isColluder := s.policy.Validators[site], site >= s.siteCount-s.colluderCount
 	isActive := func(sequence uint64) bool { return slices.Contains(s.active[site], sequence) }
 	for len(s.active[site]) < max(scoreSlotCount, s.sharedCoreCount) {
 		state := s.scheduler.TakeAssignment(name, isActive, s.getTime())
@@ -125,13 +125,13 @@ func (s *loadSimulation) startScores(site int) {
 		}
 		s.active[site] = append(s.active[site], state.Sequence)
 		endTime := s.elapsed + time.Millisecond
-		if !isVetoing {
+		if !isColluder {
 			s.scoreCount++
 			endTime += s.drawScoreTime(site).Round(time.Millisecond)
 		}
 		s.timers[endTime] = append(s.timers[endTime], func() {
 			s.active[site] = slices.DeleteFunc(s.active[site], func(sequence uint64) bool { return sequence == state.Sequence })
-			s.scheduler.AddScore(state.Sequence, newScore(name, !isVetoing), s.getTime())
+			s.scheduler.AddScore(state.Sequence, newScore(name, !isColluder), s.getTime())
 			s.startScores(site)
 		})
 	}
@@ -162,12 +162,12 @@ func (r loadResult) getScoresPerRelease() float64 {
 
 var (
 	healthyLabs  = scenario{name: "healthy", siteCount: 60, releasesPerMinute: 10_000, scoreTime: 20 * time.Millisecond}
-	peakLabs     = scenario{name: "peak_labs", siteCount: 60, releasesPerMinute: 450, scoreTime: 20 * time.Millisecond, vetoingCount: 6, pausedCount: 3, slowCount: 3}
-	peakScans    = scenario{name: "peak_scans", siteCount: 60, releasesPerMinute: 50, scoreTime: 200 * time.Millisecond, vetoingCount: 6, pausedCount: 3, slowCount: 3}
+	peakLabs     = scenario{name: "peak_labs", siteCount: 60, releasesPerMinute: 450, scoreTime: 20 * time.Millisecond, colluderCount: 6, pausedCount: 3, slowCount: 3}
+	peakScans    = scenario{name: "peak_scans", siteCount: 60, releasesPerMinute: 50, scoreTime: 200 * time.Millisecond, colluderCount: 6, pausedCount: 3, slowCount: 3}
 	allSlow      = scenario{name: "all_slow", siteCount: 60, releasesPerMinute: 2_000, scoreTime: 20 * time.Millisecond, slowdown: 20}
 	overload     = scenario{name: "overload", siteCount: 60, releasesPerMinute: 4_600, scoreTime: 500 * time.Millisecond, warmUp: 30 * time.Second}
 	sharedCores  = scenario{name: "shared_cores", siteCount: 60, releasesPerMinute: 16_000, scoreTime: 40 * time.Millisecond, sharedCoreCount: 32}
-	largeCluster = scenario{name: "600_sites", siteCount: 600, releasesPerMinute: 10_000, scoreTime: 20 * time.Millisecond, vetoingCount: 60, pausedCount: 30}
+	largeCluster = scenario{name: "600_sites", siteCount: 600, releasesPerMinute: 10_000, scoreTime: 20 * time.Millisecond, colluderCount: 60, pausedCount: 30}
 )
 
 func TestPausedAndSlowSitesDoNotDelayVerdicts(t *testing.T) {
@@ -177,7 +177,7 @@ func TestPausedAndSlowSitesDoNotDelayVerdicts(t *testing.T) {
 
 func TestUniformSlownessIsNotAmplified(t *testing.T) {
 	result := simulateLoad(allSlow, 1)
-	require.Less(t, result.getScoresPerRelease(), 6*1.05, "spares may add 5% to the six scores")
+	require.Less(t, result.getScoresPerRelease(), 6*1.05, "hedges may add 5% to the six scores")
 	require.Zero(t, result.refusedCount)
 }
 

@@ -1,4 +1,4 @@
-package panel
+package scheduler
 
 import (
 	"time"

@@ -1,4 +1,7 @@
-package panel
+// Package scheduler decides when a storage node invites validators and commits their scores, and how
+// many pending releases the leader admits. Nothing here is replicated or stored, so any release of
+// Cirrus may tune it. The frozen rules are in package panel.
+package scheduler
 
 import (
 	"cmp"
@@ -6,6 +9,7 @@ import (
 	"slices"
 	"time"
 
+	"cirrus.example/cirrus/internal/coordinator/panel"
 	"cirrus.example/cirrus/internal/protocol"
 )
 
@@ -24,7 +28,7 @@ type Scheduler struct {
 	validators map[string]*validator
 	// panelCounts is keyed by publisher.
 	panelCounts map[string]int
-	spares      sparePolicy
+	hedges      hedgePolicy
 }
 
 // Hooks are the outputs of a Scheduler. They must not block or call it.
@@ -44,16 +48,16 @@ type validator struct {
 
 // Assignment is a release that validators should score. It is immutable, and has no scores.
 type Assignment struct {
-	State
+	panel.State
 	// Summary is nil if the validators must score the file.
 	Summary []byte
 }
 
 type openPanel struct {
-	State
+	panel.State
 	assignment *Assignment
-	rules      Rules
-	tally      Tally
+	rules      panel.Rules
+	tally      panel.Tally
 	// order is a prefix of the validator order, at least as long as invitations.
 	order       []string
 	invitations []invitation
@@ -78,7 +82,7 @@ type invitation struct {
 // NewScheduler returns a scheduler with no panels, which presumes every validator online.
 func NewScheduler(hooks Hooks, now time.Time) *Scheduler {
 	return &Scheduler{
-		hooks: hooks, spares: newSparePolicy(now),
+		hooks: hooks, hedges: newHedgePolicy(now),
 		panels: map[uint64]*openPanel{}, validators: map[string]*validator{}, panelCounts: map[string]int{},
 	}
 }
@@ -92,7 +96,7 @@ func (s *Scheduler) getValidator(name string) *validator {
 
 // UpdatePanel opens a panel from its committed state, or merges that state into an open one.
 // Only the summary of the opening call is used.
-func (s *Scheduler) UpdatePanel(committed State, summary []byte, now time.Time) {
+func (s *Scheduler) UpdatePanel(committed panel.State, summary []byte, now time.Time) {
 	p := s.panels[committed.Sequence]
 	// A restored ledger can give the sequence to another release.
 	if p == nil || p.Seed != committed.Seed {
@@ -115,12 +119,12 @@ func (s *Scheduler) UpdatePanel(committed State, summary []byte, now time.Time) 
 	}
 }
 
-func (s *Scheduler) addPanel(state State, summary []byte, now time.Time) *openPanel {
+func (s *Scheduler) addPanel(state panel.State, summary []byte, now time.Time) *openPanel {
 	state.InvitedCount = 0
 	state.Scores = nil
 	p := &openPanel{
 		State: state, assignment: &Assignment{state, summary}, rules: state.GetRules(), openTime: now,
-		workload: s.spares.getWorkload(workloadKey{state.Manifest.Table, state.Manifest.IsCalibration, summary != nil}),
+		workload: s.hedges.getWorkload(workloadKey{state.Manifest.Table, state.Manifest.IsCalibration, summary != nil}),
 		priority: now.Add(priorityStep * time.Duration(s.panelCounts[state.Manifest.Site])),
 	}
 	s.panels[p.Sequence] = p
@@ -159,10 +163,10 @@ func (s *Scheduler) ClosePanel(sequence uint64) {
 	delete(s.panels, sequence)
 }
 
-// CheckTimeouts invites spares for late validators. Call it every TickInterval.
+// CheckTimeouts hedges late validators, by inviting the next ones. Call it every TickInterval.
 func (s *Scheduler) CheckTimeouts(now time.Time) {
-	s.spares.advanceClock(now)
-	// The oldest panels get the spares first.
+	s.hedges.advanceClock(now)
+	// The oldest panels get the hedges first.
 	for _, sequence := range slices.Sorted(maps.Keys(s.panels)) {
 		if p := s.panels[sequence]; !p.isDecided {
 			s.fillPanel(p, now)
@@ -219,7 +223,7 @@ func (s *Scheduler) AddScore(sequence uint64, score protocol.ScoreRecord, now ti
 		return
 	}
 	if invited := p.findInvitation(score.Validator); invited != nil && !invited.isAnswered {
-		s.spares.recordAnswer(p.workload, invited, now)
+		s.hedges.recordAnswer(p.workload, invited, now)
 		p.recordAnswer(invited, score)
 		s.evaluatePanel(p, !p.IsPassing(score), now)
 	}
@@ -246,7 +250,7 @@ func (s *Scheduler) fillPanel(p *openPanel, now time.Time) {
 		if index == p.InvitedCount {
 			s.inviteNext(p, now)
 		}
-		if s.spares.expectsAnswer(p.workload, &p.invitations[index], now) {
+		if s.hedges.expectsAnswer(p.workload, &p.invitations[index], now) {
 			expectedCount++
 		}
 	}
@@ -255,7 +259,7 @@ func (s *Scheduler) fillPanel(p *openPanel, now time.Time) {
 
 func (s *Scheduler) inviteNext(p *openPanel, now time.Time) {
 	if p.InvitedCount == len(p.order) {
-		p.order = p.ListValidators(2 * max(MinScoreCount, p.InvitedCount))
+		p.order = p.ListValidators(2 * max(panel.MinScoreCount, p.InvitedCount))
 	}
 	name := p.order[p.InvitedCount]
 	p.InvitedCount++
@@ -274,7 +278,7 @@ func (p *openPanel) findInvitation(name string) *invitation {
 
 // replaceScore adopts the score that the ledger counts. Its validator may have sent this node another.
 func (p *openPanel) replaceScore(committed protocol.ScoreRecord) {
-	p.tally = Tally{InvitedCount: p.InvitedCount}
+	p.tally = panel.Tally{InvitedCount: p.InvitedCount}
 	for index, score := range p.Scores {
 		if score.Validator == committed.Validator {
 			p.Scores[index] = committed

@@ -1,4 +1,4 @@
-package panel
+package scheduler
 
 import (
 	"fmt"
@@ -7,6 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"cirrus.example/cirrus/internal/coordinator/panel"
 	"cirrus.example/cirrus/internal/format/check"
 	"cirrus.example/cirrus/internal/format/digest"
 	"cirrus.example/cirrus/internal/protocol"
@@ -15,11 +16,11 @@ import (
 var startTime = time.Unix(1_800_000_000, 0)
 
 func newPolicy(siteCount int) *protocol.Policy {
-	return &protocol.Policy{Validators: makeRoster(siteCount), ColluderCount: GetDefaultColluderCount(siteCount), ReferenceThresholds: []float64{1}}
+	return &protocol.Policy{Validators: makeValidators(siteCount), ColluderCount: panel.GetDefaultColluderCount(siteCount), ReferenceThresholds: []float64{1}}
 }
 
-func newTestState(policy *protocol.Policy, publisher string, sequence uint64) State {
-	return State{Policy: policy, Submission: &protocol.Submission{
+func newTestState(policy *protocol.Policy, publisher string, sequence uint64) panel.State {
+	return panel.State{Policy: policy, Submission: &protocol.Submission{
 		Sequence: sequence, Manifest: protocol.Manifest{Site: publisher}, Seed: digest.Sum(fmt.Append(nil, sequence)),
 	}}
 }
@@ -79,7 +80,7 @@ func TestFailingScoreIsCommittedAndWidensThePanel(t *testing.T) {
 	require.Len(t, s.commits, 2)
 }
 
-func TestOfflineValidatorIsInvitedWithASpare(t *testing.T) {
+func TestOfflineValidatorIsInvitedWithAHedge(t *testing.T) {
 	s, state, now := newRecordingScheduler(startTime), newTestState(newPolicy(60), "site-000", 1), startTime
 	for ; now.Sub(startTime) <= OfflineTimeout; now = now.Add(TickInterval) {
 		s.CheckTimeouts(now)
@@ -98,7 +99,7 @@ func TestStalledNodePresumesValidatorsOnline(t *testing.T) {
 	require.Len(t, s.invited, 6)
 }
 
-func TestDisconnectedValidatorGetsASpareAtOnce(t *testing.T) {
+func TestDisconnectedValidatorIsHedgedAtOnce(t *testing.T) {
 	s := newRecordingScheduler(startTime)
 	state := newTestState(newPolicy(60), "site-000", 1)
 	s.RecordDisconnect(state.ListValidators(1)[0])
@@ -144,4 +145,12 @@ func TestCommittedScoreReplacesTheOneThatThisNodeReceived(t *testing.T) {
 	}
 	commitScores(s.commits[len(s.commits)-1])
 	require.Equal(t, protocol.StateAccepted, committed.DecideState())
+}
+
+func makeValidators(siteCount int) []string {
+	validators := make([]string, siteCount)
+	for index := range validators {
+		validators[index] = fmt.Sprintf("site-%03d", index)
+	}
+	return validators
 }

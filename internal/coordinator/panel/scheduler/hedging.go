@@ -1,4 +1,4 @@
-package panel
+package scheduler
 
 import (
 	"time"
@@ -22,8 +22,8 @@ const (
 	minScoreTimeout       = 100 * time.Millisecond
 	initialScoreTimeout   = 300 * time.Millisecond
 
-	// A spare for an online validator adds load, so it costs a token. When every validator is
-	// slow, spares thus add at most tokensPerScore to the work.
+	// A hedge for an online validator adds load, so it costs a token. When every validator is
+	// slow, hedges thus add at most tokensPerScore to the work.
 	tokensPerScore  = 0.25
 	tokensPerSecond = 10
 	maxTokenCount   = 64
@@ -32,8 +32,8 @@ const (
 	abandonTimeout = 15 * time.Second
 )
 
-// sparePolicy decides which invited validators get a spare. See journal/panel-spares.md.
-type sparePolicy struct {
+// hedgePolicy decides which invited validators are hedged with the next one. See journal/panel-spares.md.
+type hedgePolicy struct {
 	workloads  map[workloadKey]*workload
 	tokenCount float64
 	lastTick   time.Time
@@ -56,8 +56,8 @@ type workload struct {
 	isSlow map[*validator]bool
 }
 
-func newSparePolicy(now time.Time) sparePolicy {
-	return sparePolicy{
+func newHedgePolicy(now time.Time) hedgePolicy {
+	return hedgePolicy{
 		workloads:  map[workloadKey]*workload{},
 		tokenCount: maxTokenCount,
 		lastTick:   now,
@@ -65,14 +65,14 @@ func newSparePolicy(now time.Time) sparePolicy {
 	}
 }
 
-func (s *sparePolicy) getWorkload(key workloadKey) *workload {
+func (s *hedgePolicy) getWorkload(key workloadKey) *workload {
 	if s.workloads[key] == nil {
 		s.workloads[key] = &workload{timeout: initialScoreTimeout, isSlow: map[*validator]bool{}}
 	}
 	return s.workloads[key]
 }
 
-func (s *sparePolicy) advanceClock(now time.Time) {
+func (s *hedgePolicy) advanceClock(now time.Time) {
 	gap := now.Sub(s.lastTick)
 	if gap > maxTickGap {
 		s.listenTime = now
@@ -81,7 +81,7 @@ func (s *sparePolicy) advanceClock(now time.Time) {
 }
 
 // getWaitTime leaves out the time that the assignment queued behind others which the validator was
-// answering. A spare would only queue too.
+// answering. A hedge would only queue too.
 func (i *invitation) getWaitTime(now time.Time) time.Duration {
 	if !i.sendTime.IsZero() {
 		return now.Sub(i.sendTime)
@@ -89,7 +89,7 @@ func (i *invitation) getWaitTime(now time.Time) time.Duration {
 	return min(now.Sub(i.time), now.Sub(i.validator.lastAnswer))
 }
 
-func (s *sparePolicy) recordAnswer(w *workload, invited *invitation, now time.Time) {
+func (s *hedgePolicy) recordAnswer(w *workload, invited *invitation, now time.Time) {
 	latency := invited.getWaitTime(now)
 	invited.validator.lastAnswer = now
 	w.isSlow[invited.validator] = latency > w.timeout
@@ -101,7 +101,7 @@ func (s *sparePolicy) recordAnswer(w *workload, invited *invitation, now time.Ti
 
 // expectsAnswer reports whether the panel should still count on a score from invited. Once it
 // returns false for an invitation it always does, although a late score still counts.
-func (s *sparePolicy) expectsAnswer(w *workload, invited *invitation, now time.Time) bool {
+func (s *hedgePolicy) expectsAnswer(w *workload, invited *invitation, now time.Time) bool {
 	if invited.isAnswered || invited.isReplaced {
 		return false
 	}

@@ -1,4 +1,4 @@
-package panel
+package scheduler
 
 import (
 	"flag"
@@ -13,6 +13,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
 
+	"cirrus.example/cirrus/internal/coordinator/panel"
 	"cirrus.example/cirrus/internal/protocol"
 )
 
@@ -25,7 +26,7 @@ var panelCount = flag.Int("panels", 10_000, "number of simulated panels for each
 type attackedPanel struct {
 	random          *rand.Rand
 	isPoisoned      bool
-	committed       State
+	committed       panel.State
 	now             time.Time
 	node, otherNode *recordingScheduler
 	// ranks orders the answers: 0 for colluders, 1 for running sites and 2 for paused ones.
@@ -126,7 +127,7 @@ func TestColludersNeverCaptureAPanel(t *testing.T) {
 	simulateAttacks(t, 600, *panelCount/200, protocol.StateRejected)
 }
 
-func TestColludersNeverVeto(t *testing.T) {
+func TestColludersNeverRejectAnHonestBatch(t *testing.T) {
 	simulateAttacks(t, 60, *panelCount/10, protocol.StateAccepted)
 	simulateAttacks(t, 600, *panelCount/1000, protocol.StateAccepted)
 }
