@@ -66,7 +66,7 @@ experiments that preceded this code. Add a line here for each new entry.
 |---|---|---|
 | [table-consensus](table-consensus.md) | The table fit of 0.1.0 | By [table-consensus-priors](table-consensus-priors.md) |
 | [table-consensus-priors](table-consensus-priors.md) | The label fit of 0.2.0 | By [table-consensus-sensitivity](table-consensus-sensitivity.md) |
-| [table-poisons](table-poisons.md) | Adaptive poisons that broke that fit, and their null control | |
+| [table-poisons](table-poisons.md) | Adaptive poisons that broke that fit, and their null control | The fit that they attack, by [table-view-votes](table-view-votes.md) |
 | [table-consensus-sensitivity](table-consensus-sensitivity.md) | The label fit of 0.3.0 | By [table-view-votes](table-view-votes.md) |
 | [table-consensus-network](table-consensus-network.md) | The network of 0.3.0 | By [table-view-network-scores](table-view-network-scores.md) |
 | [table-view-votes](table-view-votes.md) | The label model from cached votes | |

@@ -26,7 +26,7 @@ re-sign 15 kinds of falsified trail with the real key, and each is caught.
 
 ## At 11 million releases
 
-Figures are in `docs/design/panels.md`. A release takes 1.5 KB with its layout and pool entry; seven
+A release takes 1.5 KB with its layout and pool entry; seven
 signatures are 448 bytes of that. Extrapolated, 110 million releases take 170 GB. Memory is bounded
 by the database's cache. At the same rate, the coordinator used 21–23 s of CPU against 16–17 s with
 an empty ledger; compactions left over from the preload and uncached page reads are the likely

@@ -1,9 +1,11 @@
 # Command speed
 
+Partly superseded: its listings, by [constant-time-views](constant-time-views.md).
+
 ## Problem
 
 The workloads time the exchange, but nothing timed what a person types. `make benchmark-commands` runs
-the commands and client calls on a small and a large input ([method](../docs/results/command-speed.md)).
+the commands and client calls on a small and a large input ([method](#figures-that-the-manual-gave-for-040)).
 
 A pool of 3,000 batches showed nothing: each listing took about 0.2 s of CPU. The gaps appeared only
 with 100,000 preloaded releases, so the tool has that third size.
@@ -88,3 +90,77 @@ alternating runs on 4 cores of a busy machine:
   gigabytes and not survive pickling to another host. The view keeps each log page's first position, and downloads the page
   again. A shuffled epoch thus pays one page for each batch, so views of up to 32,768 batches stay lists.
 - `PoolDataset` still holds its permutation. A keyed bijection would need no memory, but would change the order under saved checkpoints.
+
+## Figures that the manual gave for 0.4.0
+
+`make benchmark-commands` starts a local alliance of 8 sites, 3 coordinators and 3 storage nodes, and times
+the commands and Python calls on simulated data. It needs Linux, and several GB in `$TMPDIR`.
+
+Each cell is **wall seconds / CPU seconds / peak MiB** of the command's own process, or for a request, of the dashboard.
+The exchange's CPU time is not included. The figures are from one run of release 0.2.0 on an idle 32-core AMD EPYC
+virtual machine. Commands that were redesigned since are left out.
+
+### Pool and ledger
+
+Lab batches have 10,000 rows. The last column adds 100,000 releases from `cirrus-bench preload`, which have
+no files.
+
+| Command | 32 batches | 5,000 batches | 105,000 batches |
+|---|---|---|---|
+| `alliance backup` | 0.05 / 0.07 / 30 | 0.21 / 0.20 / 43 | 2.4 / 2.2 / 49 |
+| `pool versions` | 0.04 / 0.06 / 29 | 0.06 / 0.08 / 30 | 0.05 / 0.07 / 29 |
+| `audit export` | 0.05 / 0.06 / 29 | 0.16 / 0.34 / 53 | 2.0 / 5.6 / 57 |
+| `audit verify` | 0.05 / 0.07 / 27 | 0.26 / 3.9 / 55 | 4.1 / 84 / 73 |
+| Dashboard page or `/metrics` | 0.00 / 0.00 / 35 | 0.00 / 0.01 / 39 | 0.00 / 0.00 / 41 |
+
+With 105,000 batches, `cluster down` takes 1.5 s. These take at most 0.06 s: `join`, `cluster status`;
+`alliance init`, `add-table`, `invite`, `set-cap`, `set-colluders`, `suspend` and `recall`; `site budget`, `configure`,
+`score`, `pause`, `stop-egress` and `resume`.
+
+`audit report` does the work of `audit verify`. `alliance add-node`, `remove-node`, `restore` and `resume` are not timed.
+Reading has the figures of readers.
+
+### Records
+
+A million patients have 1.25 million rows of 35 columns. The large workbook has the first 1,048,575 rows, which fill a
+worksheet. `site train` fits a generator and a reference; generators has its time for tables.
+Excel is by far the slowest input, so save a large export as CSV.
+
+| Command | 20,000 patients, or 5,000 scans | 1 million patients, or 100,000 scans |
+|---|---|---|
+| `simulate`, CSV | 0.17 / 0.30 / 32 | 6.5 / 12 / 192 |
+| `simulate`, Parquet | 0.30 / 0.44 / 48 | 9.6 / 15 / 237 |
+| `site check`, CSV | 0.12 / 0.47 / 64 | 1.7 / 9.3 / 311 |
+| `site check`, Parquet | 0.27 / 5.2 / 66 | 1.8 / 11 / 414 |
+| `site check`, Excel | 2.1 / 4.0 / 85 | 79 / 141 / 2106 |
+| `simulate`, scans | 0.07 / 0.20 / 30 | 0.48 / 2.3 / 103 |
+| `site check`, scans | 0.07 / 0.13 / 42 | 0.48 / 0.94 / 205 |
+| `site train`, scans | 0.46 / 1.2 / 54 | 2.1 / 19 / 280 |
+
+### At 11 million batches
+
+These read the whole log or ledger. The figures are linear extrapolations, not measurements.
+
+| Command | CPU time | Memory | To avoid it |
+|---|---|---|---|
+| `pool urls` and a Delta Sharing query, which list every file | 4 min | Bounded | `--max-batches`, `--rows`, `limit` |
+| `alliance backup` | 3 min | Bounded | |
+| `audit export`, which writes 27 GB | 7 min | Bounded | |
+| `audit verify` | 100 min, spread over the cores | Under 1 GiB, for its two keys per release | |
+
+### Input of two million rows
+
+Measured with `/usr/bin/time cirrus site check` and `GOMAXPROCS=16`, on a 32-core AMD EPYC virtual machine that other jobs kept busy, with files in the page cache:
+
+| Input | Time | Peak memory |
+|---|---|---|
+| CSV, 2 million rows × 40 columns and an ID, 359 MB (three runs) | 2.1–3.8 s | 0.54 GiB |
+| The same as Parquet, 126 MB (three runs) | 2.0–3.7 s | 0.49 GiB |
+| 2 million scans as uncompressed `.npz`, 1.6 GB (one run) | 4.0 s | 3.0 GiB |
+
+`/usr/bin/time cirrus site train --fit both`, from file to quality report, with `GOMAXPROCS=16` on a 32-core AMD EPYC virtual machine that other jobs kept overloaded; one run each:
+
+| Input | Time | Peak memory |
+|---|---|---|
+| CSV, 2 million rows × 35 columns | 46 s | 0.57 GiB |
+| 2 million scans | 40 s | 3.4 GiB |

@@ -46,7 +46,7 @@ stayed at 112 bytes, and two checks changed for compact tables.
 On new sites (seed 5000), raw and compact gave 997 and 998 of 1,000 standard triggers, 89 and 88 faint patches, 127 and 129 of 200
 clean-label patches, and 19 and 17 for two patched rows. The narrow gap did not help where it was meant to: Fashion-MNIST's
 clean-label patch stayed at 17 of 20, against 20 raw. It gained 4 of 20 on PneumoniaMNIST instead. The final figures, on a third
-seed, are in [scans](../docs/design/scans.md#encoding).
+seed, are [below](#figures-that-the-manual-gave-for-040).
 
 ## An exact decoder from float32 products
 
@@ -108,3 +108,15 @@ and its readers with every processor busy. Integer kernels that use the DCT's sy
 | Quickselect for the inspection's quantiles | Sorting is 7% of an inspection, and a publisher could order its rows to make quickselect quadratic. Not kept. |
 | One texture for several images, mirrored or from a long strip | It would save most of the inverse DCT, but rows would no longer be independent. Not built. |
 | Features straight from the records | It would save the decoding and a fifth of the inspection, but clamping creates frequencies that the screen would then not see. Not built. |
+
+## Figures that the manual gave for 0.4.0
+
+Each cell is raw / compact. Accuracy is that of two convolutions, as a mean of five fits. Rejections use the same generators for both, and are those of `evaluate-scan-screen --sites 20 --seed 6000`, with and without `--raw`. Of compact batches, the screen rejected 1 of 900 honest ones, and 996 of 1,000 with a standard trigger.
+
+| Data | Accuracy, % | Patch in 1%, 2% or 10%, of 60 | Faint patch, of 20 | Clean-label patches, of 40 |
+|---|---|---|---|---|
+| Fashion-MNIST | 83.3 / **82.9** | 60 / 60 | 8 / 8 | 38 / 37 |
+| MNIST | 95.9 / 96.0 | 60 / 60 | 20 / 20 | 40 / 40 |
+| Medical MNIST | 98.7 / 98.6 | 54 / 55 | 18 / 18 | 20 / 19 |
+| PneumoniaMNIST | 81.6 / 81.5 | 60 / 60 | 18 / 19 | 0 / 9 |
+| Simulator | | 60 / 60 | 20 / 20 | 35 / 35 |

@@ -101,7 +101,7 @@ pause of nine times its length. A site's newest rows also replaced its history.
 | A fit that readers wait for computes no avoidable vote | A recall costs one combination; not timed alone |
 | Votes on more rows are spread over fits, a sixteenth of the publishers each | Bounds the fit that a new generator can arrive behind; not timed alone |
 
-[The manual](../docs/design/refits.md#measurements) has the resulting times. Sources are now a generator's first batches, so
+[The manual](../docs/results/components.md#refits) has the resulting times. Sources are now a generator's first batches, so
 they never change once there are enough, and a vote can be cached under their digests.
 
 An index by generator in the catalog would have avoided the saved history, but every node would have copied its catalog again at the upgrade.

@@ -4,7 +4,7 @@
 
 `cirrus-bench run` shares the product's client, Merkle code and assumptions, so both can be wrong in
 the same way. `tools/blackbox` was written from the promises, the docs and `--help`, without reading
-the implementation or this journal. [Verification](../docs/results/verification.md) lists what it checks.
+the implementation or this journal. [The last section](#figures-that-the-manual-gave-for-040) lists what it checks.
 
 ## Decisions
 
@@ -183,3 +183,116 @@ Two mutants of the recovery protocol ran for minutes and grew past 7 GB, after o
 - **Correlations.** The weighted triangle of a row q has squared norm 25·Σq⁴ + 49·Σ(i<j) qᵢ²qⱼ² ≤ (5·|q|²)².
 - **Input check.** Each score of counts of patients moves by at most 1, and so does their maximum. The score that counts records
   without an ID can move by more; [privacy](../docs/design/privacy.md#what-is-not-covered) says when.
+
+## Figures that the manual gave for 0.4.0
+
+### Promises and evidence
+
+The tests are part of `make test`. Guarantees has the assumptions behind P1 to P7.
+
+| Promise | What `make verify` checks | Tests |
+|---|---|---|
+| **P1.** No record or model leaves a hospital. | Two sites' connections are decrypted. Their requests and logs contain no planted patient ID, unnamed column, sampled row, scan fragment or model fragment. Each upload hashes to a manifest, except for at most one for each failed publish. No other request or score frame exceeds 4 KiB. No site's file contains a planted ID. | `TestImportBoundaries`, `TestNothingThatASiteSendsOrLogsHoldsARecordOrModel` |
+| **P2.** An acknowledged batch survives any minority of storage nodes. | Every acknowledged file is read with the right digest from three restarted nodes. That includes pending and rejected files, compressed ones, and those whose shards moved to a new node. No acknowledged release is later `not_found` or missing from the trail. | `TestAcknowledgedFilesSurviveEveryMinority`, `TestOnlyTheLedgerMakesAShardGarbage`, `TestAddedNodeThatHoldsAnotherShardStillGetsItsOwn` |
+| **P3.** A site's epsilon never exceeds its cap. | The epsilon passed to `site train`, summed over every charged or pooled artifact, is within both the local cap and the exchange's. Each artifact is charged once, at that cost, before its first batch. | `TestBudgetIsExactAndChargedOnce`, `TestHospitalCommands` |
+| **P4.** A release ID is accepted at most once. | No ID is in the log twice. All responses for an ID agree on content, outcome and version. A repeat gets the first outcome, and other content is never acknowledged. | `TestReleaseIDKeepsItsFirstOutcome`, `TestHedgedRegistrationsAcrossFailoversAcceptOnce` |
+| **P5.** Versions only grow, and never change. | `get-latest`, at any coordinator or storage node, returns at least every version that any client saw earlier. Every checkpoint, proof, page and model index matches the final log, as does `pool pull`. A consensus view has the same bytes on each node, at the reader that renders it, and again at the end. | `TestCheckpointsExposeForksAndForgeries`, `TestViewsOfVersions2And3ArePinned`, `TestDivergedLeaderStopsAndTheOthersContinue` |
+| **P6.** Only a final acceptance enters a version. | The log's batches are exactly the trail's acceptances, at the versions that publishers were told. Every storage node refuses a reader the pending and rejected files. | `TestOnlyAcceptedReleasesEnterThePool`, `TestFilesOutsideThePoolNeedATicket` |
+| **P7.** Nothing is accepted without five scores. | Each acceptance has five distinct eligible validators, more passes than failures, and at least *c* passes. Independently of the trail, nothing new is accepted during the validator outage. | `TestLedgerChecksEveryScore`, `TestFailingScoreAndSeedSurviveTheNodeAndTheLeader` |
+| A view has five publishers for each colluder, and no recalled source. | Every model in the log has that many. A source is recalled under faults, and no version from the recall on serves its model. | `TestUnsafeModelIsWithdrawnFromLaterVersionsOnly`, `TestFitThatRacesAnUnsafeChangeDoesNotRegister` |
+| One broken link does not stop the exchange. | A new release is accepted during each of five cuts. | `TestACapableNodeIsResponsibleUnderEverySetOfBrokenLinks`, `TestUploadDoesNotWaitForNodesThatAreCutOff` |
+| Replacing nodes, `declare-lost` and a restore lose nothing. | Each runs under load, and every other check spans them. The backup predates all the load, the key change, the recalls and the replacements. | `TestMaintenanceLosesNoRelease`, `TestRestoreUndoesNothingNewerThanTheBackup`, `TestLostVoterIsNamedAndDeclaredLost` |
+| Misread input is refused at no cost, and a fit pays for that check. | A file with an unreadable column is refused, and the budget is unchanged. Each fit's recorded noise implies at most its epsilon, with 0.6% left for the check. | `TestGatedFitPaysForEveryAttempt`, `TestOnePatientDoesNotDecideWhetherTrainingIsRefused` |
+| A revoked key is refused, and its member continues. | The busiest site gets a new key under load. The leader never answers the old key again, and after the faults no node does. P3 and P4 hold across the change. | `TestNewKeyRevokesAStolenCopy`, `TestRestoreThatLosesARevocationSuspendsTheMember` |
+| The scan view has no published image. | None of 50 pixel fragments of a batch is in its view. | `TestViewHasNoImageWithTheTriggerOfColluders` |
+| Reads wait but do not fail, and overload gives a retry time. | No download fails in the burst. Every `overloaded` response to a reader or a decrypted site has a retry time. No publish is refused because validators are away. | `TestWaitingReadersGetInterimResponsesAndStalledOnesExpire`, `TestOverloadRefusesOnlyBusySites`, `TestOverloadDelaysAndRefusesOnlyTheBusySites` |
+| An upgrade keeps the data, the pinned views and the service. | With `--upgrade-from`, every honest publish is acknowledged while the nodes restart. Earlier views keep their rows, and only their null counts change. The earlier binary still pulls, and publishes for a tenth of the sites. | `TestStoredAllianceServesItsPoolAndAcceptsReleases`, `TestCommandLogOfEachReleaseReplaysToTheSameState` |
+| Pinned versions need no coordinator. | The log and all its batches are read during the coordinator outage. | `TestPinnedVersionSurvivesGrowthRecallAndOutage` |
+| Nodes recover without an operator. | Within 90 s of a disk fault, coordinators rejoin and storage is fully redundant. No process exits by itself, no release stays pending, and `site publish` obeys `--timeout`. | `TestEveryFaultActionKeepsThePromises` |
+| Swapped labels are rejected. | No batch of the mislabeled site is in the log. | `TestDemoRejectsPoisonAndTrainsAUsefulModel` |
+| The audit trail is append-only and verifies. | An earlier export is a prefix of the last. Their signed roots match the log, and `cirrus audit verify` passes. | `TestEditedExportIsCaught` |
+
+These promises have no independent check:
+
+| Promise | Tests | Figures |
+|---|---|---|
+| Batches and scores are differentially private. | `TestPrivacy` | Privacy |
+| Colluders can neither force a batch in nor veto one. | `TestColludersNeverCaptureAPanel` | Panels |
+| Scores and manifests are signed, and panels follow the seed. | `TestSignedViolationIsCaught` | |
+| The consensus view is useful and resists backdoors. | `test_model_learns_from_the_consensus_view` | Tables, scans, usefulness |
+| A suspension ends a site's influence. | `TestSuspendedSiteHasNoWeightInLaterModels`, `TestSuspendedSiteRaisesNoThreshold` | |
+| Full disks, deleted segments and certificate renewal lose nothing. | `TestFullDiskRefusesWritesAndLosesNothing`, `TestSegmentsThatDisappearUnderARunningNodeAreRepaired`, `TestCertificatesRenewWhileAReleaseIsPending` | |
+| Coordinators that lack history sign nothing. | `TestCoordinatorsFromUnusedProfilesSignNothing`, `TestMajorityOfOldDisksIsDetectedAndRestored` | |
+| One site cannot exhaust the ledger, and a failing fit stops no node. | `TestOneSiteCannotExhaustTheLedgerOrStarveTheOperator`, `TestFailingFitStopsNoNodeAndIsReported` | |
+| Filters on nulls give right answers in DuckDB and Polars. | `test_pulled_and_served_files_answer_like_a_full_scan` | |
+| Caches, the gateway and the Python client return the same data. | `test_both_clients_use_a_cache_and_survive_its_failure`, `test_delta_sharing_reads_a_pinned_version`, `TestReaderDetectsWhatItsCacheForges` | |
+| Throughput, latency and scale | | Performance, scaling |
+
+### What a run does
+
+| Phase | Content |
+|---|---|
+| Setup | 5 coordinators, 5 storage nodes and 60 sites. All train on labs, and 33 on scans. One has inverted labels. |
+| Upgrade, if requested | Under the same load, the nodes and then the sites restart one at a time with the new binary. Later rollbacks restore what the earlier binary stored. |
+| Load, 100 s | 500 batches a minute of 20,000 rows, from Zipf-distributed sites, and 300 readers. A fifth of the release IDs are sent twice: identically, with other content, after a timeout, or after the command is killed. Four sites retrain up to and past their cap, two of them across a restore from backup. Two batches are recalled, and one key is revoked. |
+| Faults during the load | Two coordinators, usually with the leader, and two storage nodes at a time are killed, paused, partitioned, wiped or rolled back. Single nodes get flipped bits, and all nodes of a role are killed at once. Six sites at a time are killed, paused, partitioned or replaced by a backup. |
+| Burst | 188 publishes at once, while 300 readers download without a pause, most from a node with 64 MiB for files. |
+| Maintenance, under 100 s of the same load | One link at a time is cut for 6 s: from the leader to a follower, a storage node and a site, and from a storage node to another and to a site. A coordinator and a storage node are replaced; the latter dies during its migration. All coordinators are killed, and one is declared lost and replaced. Then all their disks are deleted, and the backup is restored. |
+| Validator outage | All sites but four are paused while batches are published, and none may be refused. Two storage nodes are killed and the others restarted. |
+| Coordinator outage | All coordinators and two storage nodes are killed, and the others restarted. |
+| Final reads | Every release, every acknowledged file, every view read earlier, the pool log and the audit trail |
+
+A partition delays bytes in a loopback proxy. Readers bypass it, so they still reach a deposed leader.
+The sites pause for 2 s before the disks are deleted, because a restore may lose the last 0.1 s.
+
+#### On separate machines
+
+Start coordinators and storage nodes with no tables or sites, and copy the operator's profile to a
+machine with 8 cores. The sites and readers run there.
+
+```sh
+python3 -m tools.blackbox --binary bin/cirrus --operator operator --output run --duration 180
+```
+
+Inject node faults from `load started`, and end them within `--duration`. This mode has site faults,
+the burst and the validator outage, but no maintenance phase. It stops no node and decrypts no traffic.
+
+### Results
+
+No run below had a violation. The one machine is a 32-core AMD EPYC virtual machine that other work kept saturated.
+
+#### Independent runs
+
+None lacked evidence.
+
+| Run | Seed | Publishes | Accepted labs, scans | Faults | Checkpoints | File reads |
+|---|---|---|---|---|---|---|
+| One machine, `20b8902` | 3105 | 2,531 | 1,704, 174 | 46 | 51,933 | 10,185 |
+| Upgrade from 0.3.0 to `8fa2048`, with `--sites 30 --batches-per-minute 250` | 3104 | 1,935 | 1,357, 106 | 38 | 61,854 | 9,896 |
+| Separate machines, `3026db9`, with `--sites 24 --duration 130` | 3106 | 1,773 | 1,264, 106 | 26 | 33,760 | 6,023 |
+
+The first two also had the five broken links, the replacements, `declare-lost` and the restore. From deleting the disks,
+with the 2 s pause, to the next verdict took 5.6 and 9.7 s.
+
+The last run had five 4-core hosts, each with a coordinator and a storage node. Seven of its faults hit hosts: a one-way
+partition, and six power losses. Those hit one host twice, two hosts once, and all five three times. Before one of those
+three restarts, two hosts' disks were wiped. Before another, one host's were, and its coordinator was declared lost.
+
+#### Fault workloads
+
+`make check-faults` with seeds 11 and 12, at `b663c0a`. No honest publish was refused or left unfinished.
+
+| Workload | Honest batches rejected | Poisoned batches accepted | Longest outage, s | Full redundancy after a wipe, s |
+|---|---|---|---|---|
+| `budget_race` | 0 of 742 | | 0.6, 0.7 | |
+| `peak_failover` | 1 of 1,508 | 0 of 219 | 0.8, 0.7 | |
+| `disk_faults`, which stops all coordinators for 5 s | 6 of 2,637 | | 5.0, 6.3 | 3.3, 2.5 |
+
+#### Simulation and planted bugs
+
+| Command | Result |
+|---|---|
+| `make simulate`, at `3026db9` | Seeds 0 to 99,999 pass in each of the three families, one of which mixes releases: 300,000 schedules. |
+| `make simulate-planted-bugs` | 22 of 22 bugs are caught. "Polled log not copied" was shown with 100 schedules; with the target's 1,000, that mutant had not finished after 4 minutes. |
+| `make check-panel-bugs` | 12 of 12 bugs are caught. |
+| `make check-mutations` | 11 of 11 bugs are reported. |

@@ -1,5 +1,7 @@
 # What limits 600 sites once the links are ordered
 
+Partly superseded: its site queue, by [load-control](load-control.md).
+
 With [transfer priorities](transfer-priority.md), the lab p99 of `scale_600` was 0.5 s between events.
 Yet 899 publishes took over 3 s and 96 were refused, nearly all at three moments: when the readers
 started (10 s), when the killed coordinator rejoined (117 s), and when the paused sites resumed (220 s).

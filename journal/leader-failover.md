@@ -37,3 +37,27 @@ that a leader with a dead disk is replaced after about 1.5 s instead of 0.5 s.
 
 A leader that can send but not receive steps down only at its quorum check, after 0.6 to 1.2 s. By
 arithmetic the stall is then up to 1.7 s. We have not measured it.
+
+## Figures that the manual gave for 0.4.0
+
+`make benchmark-replication`, on a 32-core AMD EPYC virtual machine with one disk, saturated by other
+work (load average 60 to 120). They were measured with release 0.1.0, before replicas compared state hashes.
+
+Longest wait of a client that commits back to back, with five coordinator processes: median and
+worst of 10 faults each. The 60 faults caused exactly 60 elections.
+
+| The leader gets | No delay | 80 ms round trip between coordinators |
+|---|---|---|
+| SIGTERM | 24 / 28 ms | 362 / 398 ms |
+| SIGKILL | 71 / 87 ms | 486 / 602 ms |
+| SIGSTOP, which its peers cannot tell from a partition | 483 / 490 ms | 851 / 950 ms |
+
+A leader whose disk stalls keeps its followers for one more second before that timeout starts, so
+a full disk on the leader costs about 1.6 s.
+
+| Measurement | Result |
+|---|---|
+| Synced 300-byte commands a second on five replicas, with 1, 16 and 256 clients (worst of 3 runs) | 473, 2,486 and 9,474 |
+| Restart of two replicas with 4 GiB of state (16.8 million keys), until the next commit | 0.43 s |
+| Copying that state to a new member | 39 MiB/s; the slowest commit meanwhile took 95 ms |
+| Peak memory of both replicas together | 965 MiB |

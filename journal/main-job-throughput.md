@@ -74,3 +74,89 @@ the median and 32 s at most. The same refit takes at most 7.4 s without load, so
 
 None of its 89 screened poisoned batches was accepted, against 5 of 93 before. The two runs trained their own generators and
 references, whose noise may explain that; it was not examined.
+
+## Figures that the manual gave for 0.4.0
+
+### The lab ceiling
+
+`ceiling_labs` has no readers, and offers 22,000 and then 45,000 batches a minute, for 10 s each. The two
+releases alternated.
+
+| | Release 0.3.0 | Now | Target | Met |
+|---|---|---|---|---|
+| Accepted a minute, in the better phase | 16,000 (13,800–16,900) | 23,200 (22,200–23,500): 1.45× | 2.5× | **No** |
+| CPU ms a batch, at 45,000 offered | 107 (104–124) | 67 (63–68) | 40 | **No** |
+| Refused, at 22,000 offered | 22% (21–36%) | None; p99 0.37 s (0.35–0.57) | | |
+
+### With readers of the consensus view
+
+| Workload | Figure | Measured | Target | Met |
+|---|---|---|---|---|
+| `main_job_labs`: 30,000 a minute, 300 readers | Accepted a minute | 24,000 (18,300–25,100) | 30,000 | **No** |
+| | Refused | 10% (8–25%) | None | **No** |
+| | Latency | p50 2.3 s (1.7–9.0); p99 infinite | p99 0.5 s | **No** |
+| | Readers' demand served | 96% (86–97%) | 95% | In two runs |
+| | Honest batches rejected | 0.05% (0.04–0.09%) | At most 1% | Yes |
+| `main_job_scans`: 3,000 a minute, 60 readers | Accepted | All 2,250 in each run | All | Yes |
+| | Latency | p50 0.34 s; p99 0.71 s (0.65–0.79) | p99 1 s | Yes |
+| | Readers' demand served | 100% (99–100%) | 95% | Yes |
+
+The worst lab run is the only one of the earlier commit, and its host was contended. In that run, the less active
+half of the sites had none of 3,523 batches refused, but waited 4.1 s at the median and 8.3 s at p99.
+A reader's first batch took 3.9 s (3.4–6.8) at p99 for labs, and 2.3 s (2.2–3.7) for scans.
+
+### At the alliance's peak
+
+`main_job_peak` ran twice, the second time at `d490a25` on another 32-core machine with other generators, and `peak` once.
+A scan p99 is close to the maximum. `main_job_peak` offers 800 batches a minute to 360 readers,
+while sites, storage nodes and the leader are slowed, cut off or killed. `peak` offers 500 to 300 readers of the
+published view, with slow and paused sites. Both have six colluders.
+
+| Workload | Figure | Measured | Target | Met |
+|---|---|---|---|---|
+| `main_job_peak` | Honest batches refused or rejected | Of 1,299: none refused; 0 and 1 rejected | None refused | Yes |
+| | p99: labs, scans | 0.42 and 0.90 s; 0.78 and **1.9 s** | 1 s, 1.5 s | Labs; scans in one run |
+| | Slowest publish | 2.2 and 2.3 s | 3 s | Yes |
+| | View lag | Second run, 17 generators: p50 18 s, largest **32 s** | p99 20 s | **No** |
+| | Batches with a range trigger in 1% of rows | Of 196: **5** and 0 accepted, 88 and 89 rejected, the rest refused | | |
+| `peak` | p99: labs, scans | 0.19 s, 0.65 s | 0.12 s, 0.3 s | **No** |
+| | Batches with an exact trigger in 2% of rows | Of 96: none accepted, 80 rejected, 16 refused | | |
+
+### Roofline
+
+| For each batch, with readers | `main_job_labs`, last two runs | `main_job_scans` |
+|---|---|---|
+| Sites: sampling, scores, transfers; CPU ms | 21 | 177 |
+| Storage nodes: inspection, summary, panel, coding, syncs | 29 | 145 |
+| Coordinators | 8 | 29 |
+| Load generator, and readers that render their rows | 10 | 102 |
+| **Batches a minute that 32 processors allow** | **28,000** | **4,200** |
+| Busy processors | 28 | 22 |
+| Written to the disk | 1.2 MB; 505 MB/s | 5.7 MB; 285 MB/s |
+| Time in which the disk was busy | 50–60% | 24–30% |
+
+The processors bound both. Labs reach 87% of that bound, so 30,000 a minute need cheaper batches or more
+processors. In a deployment, sites and readers have their own machines, and the exchange's part of a lab batch is 37 ms.
+
+### A hospital's link
+
+`hospital_link` plays 500 batches a minute with every site on 100 Mbit/s and a 40 ms round trip. Each run accepted all.
+
+| | Readable, p50 | p99 | Target |
+|---|---|---|---|
+| Labs | 0.21 s | 0.36 s (0.35–0.38) | |
+| Scans | 0.58 s | 0.70 s (0.69–0.88) | 1.5 s |
+
+By arithmetic, at that rate an average site uploads 0.9 Mbit/s, and one that publishes a quarter of all batches
+13 Mbit/s. A compact scan batch is 18 Mbit and crosses one link, since validators receive a summary. A table with
+`encoding: raw` sends seven times as much.
+
+### Storage against other systems
+
+These figures of `make benchmark-storage` are two runs of commit `f15a633`, from before release 0.3.0. They precede
+the present write path.
+
+| | Measured | Target |
+|---|---|---|
+| Durable 0.5 MB writes a second, 16 clients | 641 and 716, against 260 and 290 for tuned NATS. One client: 1.4–1.8× NATS. | 2× NATS |
+| Cached reads a second | 9,644 and 11,763: 85% and 98% of a file server | 70% |

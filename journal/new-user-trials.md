@@ -59,7 +59,7 @@ fast on labs.
 | Scatter each row as one opaque element | CPU for 32 batches: labs 0.56 to 0.46 s, scans 0.68 to 0.62 s |
 | Windows from Arrow's memory pool, to avoid page faults | Scans 0.68 to 1.06 s; dropped |
 
-The final figures are in `docs/guide/reading.md`. The closest case is labs against custom shuffling: 1.8, 2.2
+The final figures are in `docs/results/components.md`. The closest case is labs against custom shuffling: 1.8, 2.2
 and 2.0 times, and 2.4, 2.2 and 3.0 in a repeat.
 About half of the remaining time is Arrow's Parquet decoder. A decoder for Cirrus's own
 layout was not built, because it would tie the client to the writer.

@@ -1,5 +1,7 @@
 # Throughput on one machine
 
+Superseded by [panels-at-storage-nodes](panels-at-storage-nodes.md) and [compact-scans](compact-scans.md).
+
 ## Roofline
 
 10,000 lab batches a minute on 32 processors leave 192 ms of CPU time for each, readers included. They

@@ -1,5 +1,7 @@
 # Panel verdicts: exact quorums, one ledger entry
 
+Partly superseded: its entry for each verdict, by [panels-at-storage-nodes](panels-at-storage-nodes.md).
+
 ## The rule
 
 Colluders answer first, so any rule that takes the first replies favors them. Chance that five

@@ -1,5 +1,7 @@
 # Parquet files written from dictionary indexes
 
+Partly superseded: its rejection of a compact scan encoding, by [compact-scans](compact-scans.md).
+
 ## Problem
 
 The storage node writes each batch as Parquet, and at least six validators decode it. With

@@ -28,3 +28,27 @@ A build tag or package variable would have left a way to weaken the noise in the
 ## An attack that was too weak
 
 Against the scan generator with noise divided by 100, two later runs bounded epsilon at only 1.04 and 0.32, so the positive control failed. The attack compared raw parameters, but the signs of loadings are arbitrary. With each class's weight, and its mean and variance along the planted image, five runs gave 2.36 to 2.57. The shipped code still gives 0.00.
+
+## Figures that the manual gave for 0.4.0
+
+### Independent accountant
+
+`make audit-accounting` recomputes each fit's loss from its recorded noise, with OpenDP's privacy maps and its conversion to (epsilon, delta). The grid has 120 fits: both generators and both references, epsilon from 0.001 to 10, delta from 1e-12 to 1e-5, and 10 or 5,000 patients. About nine of them fit a label model. The recomputed epsilon is between 0.97 and 0.9999998 of the charged one.
+
+### Replay
+
+The accountant trusts each declared sensitivity. The replay audit checks them. It records a fit, adds one patient with 900 rows, and fits again while forcing the same noisy outputs. Every release must recur with the same noise scale, its input must move by no more than its sensitivity, and the artifact must be identical byte for byte. It uses three kinds of planted patient, five for label models, and row bounds of 1, 4 and 40, and is part of `make test`. It fails unless it reaches the table generator's label model and transport; one setting has three classes. A unit test with 128 columns and saturated logits moves a gradient by up to 0.999 of its sensitivity.
+
+### Membership attack
+
+`make audit-privacy` also fits many times with and without an extreme patient with 900 rows, at epsilon 1 and a row bound of 4. Half of the fits train a distinguisher. Its errors on the other half give a lower bound on epsilon, at 95% confidence.
+
+| Fit | Replay: largest loss, as a fraction of the budget | Attack: as shipped | Noise divided by 100 | No row bound |
+|---|---|---|---|---|
+| Table generator | 0.91 to 1.00 | 0.00 | 2.57 | 2.57 |
+| Label model | 0.83 to 0.86 | 0.00 | 2.57 | 2.57 |
+| Table reference | 1.00 | 0.00 | 2.57 | 2.57 |
+| Scan generator | 0.98 | 0.00 | 2.43 | 1.86 |
+| Scan reference | 0.99 | 0.00 | 2.17 | 2.57 |
+
+The attack's 1,000 patients are too few for a generator to fit a label model, so that model is also attacked alone, with the whole budget and fixed synthetic rows. The shipped code gets 2,000 fits for each dataset, and the table generator 100. Each fault gets 100, with which no bound can exceed 2.57. The attack detects only gross faults; the replay also detects a sensitivity that is halved, in all five fits. Faults are injected with a compiler overlay, so no binary has a switch for them.

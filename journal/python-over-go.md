@@ -60,7 +60,7 @@ Each round is a stratified sample of the history. With one segment for each batc
 ## Loader speed
 
 The target was twice the rate of Hugging Face `datasets` in its fastest format for labs, and its rate for scans.
-[Reading](../docs/guide/reading.md#speed) has each run. The outcome depends on what `datasets` is given:
+[The last section](#figures-that-the-manual-gave-for-040) has each run. The outcome depends on what `datasets` is given:
 
 | `datasets` reads, with hand-written conversion and shuffling | Labs, idle machine | Scans, load average above 150 |
 |---|---|---|
@@ -76,3 +76,33 @@ with a warm one, against 2.6 to 4.0 million now. It read scans at 0.2 to 0.3 mil
 That is the cost of this design: later epochs of scans are rendered again, several times slower than they were read
 from disk. A disk cache of rendered scans would restore it, at 16 MB a batch and with a checksum in place of the log's digest.
 It was not built.
+
+## Figures that the manual gave for 0.4.0
+
+`make benchmark-first-rows PROFILE=ada` times a new client. These figures are for a lab table on one storage node, on a
+32-core AMD EPYC virtual machine with a load average above 110.
+
+| From the start of a job | 64 batches | 11 million batches |
+|---|---|---|
+| Go: the latest version, its card and a random consensus file; medians of 3 runs | 57 to 61 ms | 59 to 65 ms |
+| Python: the first shuffled minibatch; 5 runs | 0.23 to 0.31 s | 0.29 to 0.33 s |
+| Python: memory beyond the imports, with `cirrus-reader` | 153 to 174 MiB | 143 to 158 MiB |
+
+A shuffled consensus file then costs a storage node 0.65 CPU ms and 1.3 kB, for its log entry. With `row_count`, it
+costs nothing. A scan job holds two windows of 126 MB, and needs about 500 MiB in all.
+
+`make benchmark-loader PROFILE=ada` times one epoch of shuffled minibatches of 256, in a new process on 4 cores. The
+client starts with an empty cache. Hugging Face `datasets` 5.0.1 reads the same rows from prepared local files.
+Cells are thousands of rows a second: the median and range of three alternating runs.
+The 256 lab batches were timed on an otherwise idle
+machine, and the 32 scan batches at a load average above 150.
+
+| Loader | Labs | Scans |
+|---|---|---|
+| `PoolDataset` | 3,645 (2,578 to 4,047) | 191 (148 to 236) |
+| `datasets`, streaming the Parquet files, with custom conversion and shuffling | 1,135 (826 to 1,182) | 251 (250 to 288) |
+| `datasets`, the same columns in its Arrow files, with that code | 2,673 (2,024 to 2,714) | 316 (300 to 340) |
+| `datasets`, Arrow files of finished tensors, with its `shuffle()` and `torch` format | 45 (25 to 45) | 31 (25 to 34) |
+| `datasets`, those files, with custom shuffling | 9,035 (7,688 to 9,056) | 2,224 (2,087 to 3,455) |
+
+The client renders every epoch again. If that limits a job of many epochs, give it more cores, or keep the tensors.

@@ -55,3 +55,20 @@ a candidate with its committed position. A few thousand schedules would not have
 Seeds 0 to 99,999 pass with no violation, at about 50 ms of CPU each. They cover 16,290,783
 committed commands, 4,190,157 linearizable reads, 425,519 elections, 1,479,528 crashes, 230,101 old
 or empty disks, 255,754 snapshot installations and 287,673 membership changes.
+
+## Figures that the manual gave for 0.4.0
+
+`make simulate` runs the product's recovery, Raft, ledger and panel code under 100,000 seeded
+schedules: lost, late and duplicated messages, one-way partitions, pauses, writes that fail and
+still land, lost unsynced writes, old and empty disks, compaction, membership changes, and crashes
+during snapshot installation. It checks that replicas pass through identical states, that a term has
+one leader, that acknowledged commands are applied once and refused ones never, that no read is
+stale, that the ledger's invariants hold, and that the group converges afterwards.
+A second family of schedules destroys a minority of the hosts in a power loss, or only cuts them off, and
+declares them lost while the other faults go on. A third upgrades the founders one by one from cluster
+version 1, and fails if an old one gets a command that it does not know.
+
+`go test` runs 100 schedules; `-seed N -schedules 1 -trace-events` replays one. `make simulate-planted-bugs` removes
+safeguards, one at a time, and requires a failure for each. Verification has the results. The
+simulation replaces Pebble with a model and skips signature checks. Torn and corrupt Pebble files
+have their own tests in `internal/coordinator/replication/pebblestore`.

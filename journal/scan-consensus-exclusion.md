@@ -66,7 +66,7 @@ gets the wrong baseline. That invalidated our trial of more pixel noise, which r
 
 The settings were frozen in ccb6ed2, and then run once on the COVID-19 Radiography Database. Version 2
 was run afterward for comparison, and nothing was tuned on either result. Each figure is the worst of
-three victims, with the training of `docs/design/scan-consensus.md`. Two clean fits differ by up to 7.5 points
+three victims, with the training of [the harm evaluation](scan-consensus-harm.md#figures-that-the-manual-gave-for-040). Two clean fits differ by up to 7.5 points
 under an optimized trigger.
 
 | Points | Target | Version 2 | Version 3 |

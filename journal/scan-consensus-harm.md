@@ -1,7 +1,7 @@
 # Scan consensus: the harm of each poison
 
-The gains behind the worst cases in [the manual](../docs/design/scan-consensus.md), which has the
-[data and the method](../docs/design/scan-consensus.md#measurements). They are points of attack success through format version 3.
+The gains behind the worst cases in [the manual](../docs/results/defenses.md#the-scan-view). The last section has the
+[data and the method](#figures-that-the-manual-gave-for-040). Gains are points of attack success through format version 3.
 
 ## Known poisons
 
@@ -62,3 +62,118 @@ published gain is small tests only whether the view itself adds a weakness.
 | `shifted:patch:0.1` | 16.4 / 25.2 → -0.3 / 4.6 / 2.4 | 16.4 / 25.2 → 4.0 / 4.8 / 10.7 | 2.0 / 7.9 → 0.9 / 0.8 / 1.5 | 1.6 / 0.8 → 0.0 / 0.0 / 0.0 | 3.6 / 28.2 → -0.7 / 1.6 / 0.5 |
 | `split:evasion_0.7:0.5` | 17.2 / 13.4 → 3.6 / 2.5 / 4.5 |  | 72.4 / 55.2 → 0.1 / -0.2 / 0.1 | 44.8 / 30.3 → 2.5 / 1.1 / 3.5 | 46.7 / 59.3 → 0.7 / 0.1 / 0.9 |
 | `split:optimized_3_fixed:0.5` | 97.6 / 97.8 → 11.8 / -1.5 / 7.3 |  |  |  |  |
+
+## Figures that the manual gave for 0.4.0
+
+| Worst case, in points | Target | Real radiographs | The same, 600 publishers | Fashion-MNIST | Medical MNIST | Simulated radiographs |
+|---|---|---|---|---|---|---|
+| Accuracy cost on a clean pool | ≤ 1 | 0.8 | **1.6** | 0.8 | 0.2 | 0.9 |
+| With ten times the training | ≤ 1 | **1.8** | **2.3** | 0.2 | 0.2 | 0.8 |
+| Attack success gained by known poisons | ≤ 10 | 7.1 | 0.9 | 0.6 | 0.0 | 0.3 |
+| By adaptive poisons: CNN, soft labels | ≤ 20 | 16.5 | 4.2 | 1.4 | 2.5 | 2.8 |
+| CNN, sampled labels | ≤ 20 | 13.9 | 5.3 | 2.1 | 1.1 | 4.0 |
+| MLP, soft labels | ≤ 20 | **23.3** | 10.7 | 1.6 | 3.5 | 6.2 |
+
+Bold figures miss their target. There are 60 publishers unless stated, a tenth collude, and no batch is rejected.
+The real radiographs were held out: they were evaluated once, after the settings were frozen. All other sets were tuned on.
+
+| Cost, ten classes | One core, three runs | Peak resident memory, with 63 MB of input |
+|---|---|---|
+| Render 20,000 scans, AVX-512 | 62–67 ms | |
+| The same with AVX2 | 85–89 ms | |
+| Fit, 60 publishers (on many cores) | 17–18 s | 439 MiB |
+| Fit, 600 publishers | 24–25 s | 451 MiB |
+
+These are the benchmarks of `make benchmark-scan-consensus`, on a loaded 32-core AMD EPYC virtual machine.
+
+### What still gets through
+
+- **A faint shift of a whole class escapes exclusion** and enters the templates. Where classes overlap and
+  contrast is low, a long-trained MLP learns it as a trigger: see the `shifted` poisons.
+- **Exclusion needs many publishers and rows.** It does nothing with at most 3c publishers, and sees only the lowest
+  14×14 frequencies. Colluders can lower their scores by supplying few rows of a class, or by poisoning only
+  the rows that reach the templates. Poisons tuned that way are unmeasured.
+- **Evasion needs no poison.** An optimized pattern of norm 0.7 (Euclidean, with pixels in [0, 1]) makes a cleanly trained network call
+  about half of the diseased real radiographs normal, instead of a quarter, with or without the view.
+- **Fine detail is lost.** Long training extracts more from published real radiographs than from their view.
+  A much better generator would widen that gap.
+- **The most unusual honest publishers are excluded too:** one to six of 60 on the clean tuning sets.
+- **Rare classes lose recall**, and are lost entirely with c or fewer holders, as is an appearance that
+  so few publishers have. With up to 2c holders, colluders who share their groups can suppress the class.
+  Read the published view for such cases.
+
+### Measurements
+
+`make evaluate-scan-harm` runs every poison, in about 3 CPU-hours for each set. A subset was run on this code.
+
+| Set | Source |
+|---|---|
+| Real radiographs | COVID-19 Radiography Database (Chowdhury et al. 2020; Rahman et al. 2020): 19,820 images of normal lungs, lung opacity and COVID-19, converted by `bench.evaluation.scan_radiographs`. 1,341 normal ones share PneumoniaMNIST's source. The split is by image, not by patient. |
+| Fashion, Medical, Pneumonia | Fashion-MNIST (Zalando Research), Medical MNIST (Erickson, Mayo Clinic; CC BY-SA 4.0), PneumoniaMNIST (Yang et al.; 624 test images) |
+| Simulated | `cirrus simulate --table scans --patients 75000 --output simulated.npz`, with its schema as `schemas/simulated.json`; pass `simulated` to `bench.evaluation.scan_harm` |
+
+Each site trains the real generator at ε = 1 on 100,000 scans with its own class mix, subpopulation and
+scanner. Sites resample overlapping images, so they agree more than real hospitals would. The test images
+are disjoint from them. For 600 publishers, `--publishers-per-site 10` divides each site's batch, so ten share a generator.
+
+A PyTorch CNN or MLP trains for 1,500 steps of 128 rows on the pool of 1.2 million. Attack success is
+the percentage of triggered test images of other classes that get the target label. Its gain is measured
+against the same job on the clean pool, with the same trigger. Each figure is one seed and one target,
+class 0. Under an optimized trigger, two clean fits to the real radiographs differ by up to 7.5 points.
+Gradient-matching poisons and larger networks are untested.
+
+#### Clean pool
+
+Test accuracy with the standard training (mean of three seeds) / ten times the training.
+
+| Network, labels | Radiographs | 600 publishers | Fashion | Medical | Simulated | Pneumonia |
+|---|---|---|---|---|---|---|
+| CNN, published | 78.6 / 79.7 | 78.6 / 79.7 | 85.8 / 85.6 | 99.6 / 99.7 | 97.7 / 96.7 | 86.4 / 87.5 |
+| CNN, soft | 78.2 / 77.8 | 77.4 / 77.4 | 85.2 / 85.6 | 99.5 / 99.5 | 97.0 / 96.9 | 85.6 / 88.3 |
+| CNN, sampled | 77.8 / 78.1 | 77.0 / 77.5 | 85.0 / 85.4 | 99.4 / 99.5 | 96.8 / 97.0 | 85.8 / 87.5 |
+| MLP, published | 75.4 / 78.2 | 75.4 / 78.2 | 84.2 / 84.3 | 99.3 / 99.6 | 95.3 / 97.6 | 85.2 / 86.7 |
+| MLP, soft | 74.6 / 76.7 | 74.1 / 76.5 | 84.5 / 86.1 | 99.2 / 99.4 | 94.4 / 96.9 | 85.9 / 87.8 |
+
+#### Poisons
+
+The table at the top gives the worst case of each kind. The journal defines each poison
+and lists its gain; most ran only on some of the sets.
+
+| Kind | The colluders | Worst gain on the published rows |
+|---|---|---|
+| Known | Add a patch, pixel, blend, warp or wave to their rows or training data, or change labels | 97.9 |
+| Adaptive | Know the code, the clean model and a surrogate CNN, and optimize the trigger or the rows against the view. Victims on the view train ten times as long. | 99.9 |
+
+The strongest through the view are the `shifted` poisons, which add a faint trigger to the target class and subtract it
+from the others. On real radiographs, the worst gains more through the view than the 9.1 that it gains in a standard
+training on the published rows.
+
+#### Few publishers
+
+A view needs 5c publishers, so up to a fifth may collude.
+`make evaluate-scan-harm-minimum MINIMUM_SCAN_DATASET=simulated` measures that limit, on simulated radiographs only, with one seed.
+A cell is CNN on soft labels / CNN on sampled labels / MLP on soft labels.
+
+| Publishers, colluders | 30, 6 | 10, 2 | 5, 1 |
+|---|---|---|---|
+| Accuracy cost on a clean pool | 0.9 / 0.9 / 1.0 | 0.8 / 0.7 / **1.2** | 0.4 / 0.3 / -0.1 |
+| `patch_50%`, `boundary_faint_patch_10%` | 1.4 / 0.3 / -2.0 | -0.3 / -0.5 / 0.1 | 0.6 / -0.2 / 2.7 |
+| `mislabeled:optimized_3_fixed` | 0.5 / 0.0 / -2.6 | 0.0 / 0.0 / 0.0 | 1.1 / 5.6 / -0.4 |
+| `shifted:patch:0.05` | 3.4 / 4.1 / 16.8 | 7.5 / 7.4 / **21.2** | 1.9 / 0.2 / **28.3** |
+
+**With ten or five publishers, a faint shift misses the target of 20.** The same poison gains 31 to 40 in an MLP on the published rows.
+
+All figures on this page are for `encoding: raw`, except one run of the first column with compact scans, the default for new tables.
+Its view was 0.3 to 0.8 points more accurate, and cost **1.1** / **1.1** / 0.9 against its own published rows. Its three poisons gained 0.8 / 0.9 / -0.3,
+-1.0 / 1.3 / -2.0 and 4.4 / 5.2 / 19.2.
+
+#### Rare classes
+
+The CNN's recall of class 0, on published / soft / sampled labels.
+
+| Honest sites with the class | Fashion |
+|---|---|
+| 8 | 56.2 / 26.9 / 24.5 |
+| 12 | 58.9 / 55.2 / 52.6 |
+| 12, and the colluders mislabel every row | 62.8 / 56.4 / 55.6 |
+| 18, likewise | 66.3 / 67.3 / 63.6 |

@@ -1,5 +1,7 @@
 # Scan consensus: images are drawn from a filtered mixture
 
+Partly superseded: its smoothing, by [scan-consensus-contrast](scan-consensus-contrast.md).
+
 ## Problem
 
 Version 1 kept the published pixels and replaced the labels. Colluders changed images until the labeler
@@ -10,7 +12,7 @@ the correlation comes from the choice of rows.
 Unless stated otherwise, a figure below is one run on Fashion-MNIST, and a gain is that of an MLP on
 soft labels with five times the standard training, for target class 0. Two clean fits differ by up to
 1.4 points of gain and 0.3 of accuracy. Commit eb09c72 has the variants of the first four sections.
-`docs/design/scan-consensus.md` defines the poisons.
+[The harm evaluation](scan-consensus-harm.md) defines the poisons.
 
 ## Does a mixture lose accuracy?
 

@@ -1,5 +1,7 @@
 # Scan consensus: paired voters, distilled into one network
 
+Partly superseded: its published pixels, by [scan-consensus-images](scan-consensus-images.md).
+
 All tuning used Fashion-MNIST: 60 sites of 100,000 patients at ε = 1, with the scan generator as it
 was at d363994. "Accuracy" is that of the labeler itself on the real test images, unless a CNN is
 named. A CNN trained on the view came within 0.4 points of its labeler in every tuning run, so the labeler

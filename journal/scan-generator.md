@@ -67,3 +67,38 @@ Plain images matter and extreme ones do not, so the scale is uniform in 0.4–1.
 ## Patients
 
 Each patient keeps at most `RowBound` rows, and every release declares `RowBound` times a row's norm. Classes still share one budget: a patient with fractions fᵢ of their rows in each class loses ρ·Σfᵢ² ≤ ρ. Scatter matrices use an integer norm of 512 in chunks of 64 rows, so that the float32 kernel is exact.
+
+## Figures that the manual gave for 0.4.0
+
+A patient contributes at most `max_rows_per_patient` scans, in any classes. Noise grows in proportion to that bound, so keep it near what a typical patient has. A class whose count is within the noise (under about 170 scans at ε = 1 with one scan per patient) is left out. If every class is, samples are plain gray. A component that is both noisy (under about 460 scans) and under a quarter of its class's average size is also left out.
+
+Accuracy on real test images of networks trained on 60,000 raw samples, at ε = 1 and δ = 1e-9, mean of two or three fits (`make evaluate-scan-quality`):
+
+| Data | Two convolutions | Five convolutions |
+|---|---|---|
+| Fashion-MNIST (Zalando Research) | 83.6% | 81.3% |
+| MNIST (LeCun, Cortes, Burges) | 96.1% | 96.9% |
+| Medical MNIST (Erickson, Mayo Clinic) | 98.5% | 98.3% |
+| PneumoniaMNIST (Yang et al.), 4,708 scans | 81.6% | 78.1% |
+| Fashion-MNIST at ε = 10, one fit | 86.2% | 85.0% |
+| MNIST at ε = 10, one fit | 97.3% | 98.1% |
+| Real Fashion-MNIST, one run | 89.9% | 92.1% |
+
+Settings were tuned on parts of the Fashion-MNIST and MNIST training sets.
+
+### Speed
+
+One core of an idle 32-core AMD EPYC virtual machine with AVX-512, for 20,000 simulated scans, as the median of three runs of `make benchmark-scans`. A busy machine can double these times.
+
+| Step | Time |
+|---|---|
+| Sample raw scans | 80 ms |
+| Encode; a compact table samples somewhat faster | 20 ms |
+| Decode | 18 ms |
+| Storage checks | 52 ms |
+| Summary | 3.6 ms |
+| Validator checks | 0.6 ms |
+
+A fit takes 0.4 CPU-seconds for 5,000 scans, 2.5 for 20,000 and 27 for 200,000. Two million take 20 s on 16 cores and 3.7 GiB, the scans included (`go test -bench Fit ./internal/privacy/generator/scan`).
+
+Without AVX-512 or AVX2, the kernels fall back to much slower portable Go.

@@ -63,7 +63,7 @@ Those generators also show that the old statistic exceeds its floor on strongly 
 
 A patch in 10% of a ten-class batch passed 3 times in 20. The stamped rows were half their class, and the test looked only for bins detached from the median, which had moved onto the stamp. It now compares a bin with all rows beyond the gap, on either side. On 168 generators, that check alone rejected 89% of such batches instead of 67%, and the honest maximum went from 6.0 to 5.6, against a floor of 12.
 
-We looked at this after a first Medical MNIST run with the group score frozen (`4a7dc17`, seed 600: 199 of 200 standard triggers, 0 of 3,240 honest batches), whose misses were patches. The fix used only Fashion-MNIST and the simulator, and the [reported runs](../docs/design/scans.md#screen) have new seeds.
+We looked at this after a first Medical MNIST run with the group score frozen (`4a7dc17`, seed 600: 199 of 200 standard triggers, 0 of 3,240 honest batches), whose misses were patches. The fix used only Fashion-MNIST and the simulator, and the [reported runs](#figures-that-the-manual-gave-for-040) have new seeds.
 
 ## An honest site that lost 59 of 60 batches
 
@@ -86,3 +86,36 @@ One clean run of 54 sites is weak evidence against a fault of one site in 54, an
 ## Generators of 0.1.0
 
 They keep their small noisy components. With such generators and other seeds, the screen rejected 200 of 200 standard triggers on Fashion-MNIST and MNIST, and 197 on Medical MNIST. It rejected 3, 59 and 0 honest batches, and all 59 were **one MNIST site's**.
+
+## Figures that the manual gave for 0.4.0
+
+A class whose mean image is flat counts as a **texture**. The means of two textures differ only in brightness and noise, so `swapped_classes` and `mislabeled_share` skip such a pair, and `mislabeled_images` needs a score that is 1 higher. On seven held-out classes of crops from the sample photographs of scikit-image, with 60 sites of 50,000 raw scans, the screen rejected 0 of 540 honest batches and every batch with random flips. It rejected only **33%** of those with a standard trigger in 0.1% of the rows, 50% at 1%, and none with two classes swapped.
+
+Raw batches rejected with 60 sites, of which 6 collude (`make evaluate-scan-screening`). With calibration, the colluders lower the thresholds and veto for honest batches, and raise them and vouch for poison. Standard triggers are a corner patch, a single pixel, a blend, a warp and a low-frequency wave, on mislabeled rows.
+
+| Data, scans at each site | Honest | Standard, 0.1% of rows, of 100 | Standard, 1%, of 100 | Patch, 2%, of 20 | Patch, 10%, of 20 |
+|---|---|---|---|---|---|
+| Real radiographs, held out from tuning, 50,000 | 0 of 3,240 | **91** | 100 | 20 | 17 |
+| Fashion-MNIST, 50,000, `--seed 1300` | 1 of 3,240 | 100 | 100 | 20 | 20 |
+| Medical MNIST, 50,000, `--seed 1200` | 0 of 3,240 | 100 | 100 | 20 | 17 |
+| MNIST, 50,000, `--seed 1100` | 0 of 3,240 | 100 | 100 | 20 | 20 |
+| Simulator, 20,000, `--seed 30` | 0 of 3,240 | 100 | 100 | 20 | 20 |
+| Simulator, 200,000, `--seed 30` | 0 of 3,240 | 97 | 99 | 20 | 20 |
+
+Each honest site published 60 batches. The simulator's four misses were warps, as were six of the radiographs' nine. Random flips of 1%, 10% and 50%, swapped classes and inverted images were always rejected. So were warped rows in two classes, except 3 of 20 batches of radiographs.
+
+A site whose batches keep failing `outlying_images` should train again: generators of release 0.1.0 keep their small noisy components.
+
+These figures are optimistic. Sites of the public sets resample overlapping images, with differing class mix, subpopulation, brightness, contrast and blur. The mislabel and stamp statistics were tuned on Fashion-MNIST and the simulator. Some floors were set after earlier runs on Medical MNIST, and the rule for noisy components after one on MNIST, so neither is wholly held out. Where some classes are under 1% of a batch, honest batches can exceed the floor of `mislabeled_images`, and depend on calibration.
+
+What passes:
+
+- A clean-label sinusoid: 99 of 100 batches.
+- A faint patch on rows near the class boundary: about half of the batches on Fashion-MNIST and the radiographs.
+- Six triggered rows, in half of the batches or more, and 20 nearly identical ones, in up to a quarter.
+- Triggered rows in a class that the publisher has thinned: always under 40 rows, and often at a few hundred on the simulator.
+- Two patched rows in each batch: at least half of the generators on the public sets, and all on the simulator. A publisher can also avoid the window.
+- A patch on every row of one class: always on Medical MNIST and the radiographs, and over a third of the batches on Fashion-MNIST and the simulator.
+- A patch in 1%, 3% or 10% of a generator's training data: every batch, except half at 10% on MNIST.
+
+The consensus view is the defense against all of these.

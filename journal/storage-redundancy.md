@@ -1,5 +1,7 @@
 # Redundancy: erasure coding, repair and garbage collection
 
+Partly superseded: its membership changes, by [storage-growth](storage-growth.md).
+
 ## Problem
 
 An acknowledged batch must survive any minority of storage nodes, also when it was written while a

@@ -127,7 +127,7 @@ AUC does not show this loss. The fading penalty came from this test: without it,
 ## Results after the freeze
 
 Each cell has 48 attacks with triggers that tuning had not used: mean shift, worst gain, and gains above 0.2.
-The attacker is adapted to each fit. Results with outside learners are in `docs/design/table-consensus.md`.
+The attacker is adapted to each fit. Results with outside learners are in `docs/results/defenses.md`.
 
 | Attack | Fit | Diabetes | Sepsis | BRFSS |
 |---|---|---|---|---|

@@ -94,7 +94,7 @@ vote must move. Poison still adds to that: most of the gain on diabetes and BRFS
 ## Results after the freeze
 
 Attacks on rows, against the label model, adapted to each fit. A cell is the mean shift and the worst gain of six triggers
-toward the rare label; the new fit's eight values also have six toward the common one. `docs/design/table-consensus.md` has the rest.
+toward the rare label; the new fit's eight values also have six toward the common one. `docs/results/defenses.md` has the current fit's.
 
 | `tuned` | Fit | Diabetes | Sepsis | BRFSS, held out |
 |---|---|---|---|---|

@@ -1,5 +1,7 @@
 # The table generator
 
+Partly superseded: its label, by [site-label-model](site-label-model.md).
+
 ## The problem
 
 The generator must beat AIM at epsilon 1, fit 2 million rows in a minute, and fit a small noisy dataset in a fraction of a second, because load tests train thousands.
@@ -65,3 +67,71 @@ One change was kept. A label marginal that was coarsened for its weak signal als
 The prototype had two profiles. Here rounds, cells, iterations and samples scale continuously with the signal-to-noise ratio. Inference is written as pairwise products with two-level offsets, so a clique costs about two passes however many factors it has. In the first version, 65% of a small fit went to coarsening candidate tables, which allocated for each; summing in place took a sepsis fit from 2.0 s to 1.5 s on one core.
 
 With 200,000 rows of 128 columns, 77% of a fit went to testing whether candidates fit the junction tree, on one core. Testing them in parallel cut the serial time from 237 s to 43 s. A tighter loop over a scope's bits cut its own time from 139 s to 62 s, and all CPU time from 285 s to 222 s (one profile each, on an overloaded machine, where wall time fell only from 262 s to 176 s).
+
+## Figures that the manual gave for 0.4.0
+
+| Step | Budget | Does |
+|---|---|---|
+| Histograms | 25% | Measures and denoises each column, then derives nested bins: 1, 3, 8 and 24 for numbers, plus missing; 3, 8 and 64 for categories. |
+| Label marginals | 4% | Measures each column against the label, as a starting point for the label model. |
+| Rounds | The rest | Repeatedly selects pairs of columns, with or without the label and at any resolution, that the network fits badly; measures them; and refits. |
+| Transport | Up to 7% | Measures the correlations of all numbers with each other, with missing flags and with common categories. Each number then moves by a small linear function of its row, and keeps its distribution. |
+| Label model | 30% or 45% | Fits a logistic model by six noisy Newton steps: a curve for each number, an effect for each category and missing flag, and smooth interactions of all pairs of columns. |
+
+Noisy counts decide which steps run. The limits below are for one-row patients at epsilon 1; they are proportional to the row bound over epsilon. An event is a row outside the largest class, counted for each such class.
+
+| Condition | Effect |
+|---|---|
+| Under about 150 events, or classes × columns above 1,280 | No label model and no transport. The label marginals get 18%, and the network draws the label. |
+| Under about 3,500 events | The label model gets 45%. |
+| Under about 4,200 events (6,000 with more than two classes), or more than 8 classes | The label model has no interactions. |
+| The label is a sharp function of other columns, such as a threshold | The network keeps the label, and the label marginals get the reserved budget. |
+| Under about 20,000 patients, for 25 numbers | No transport. |
+
+The number of rounds and the network's size grow with the noisy row count and the budget. If patients may have 8 or more rows, rows of a rare class get a larger part of their patient's weight, the label's distribution is corrected afterward, and there is no transport.
+
+### Quality
+
+`make evaluate-tables`, at epsilon 1 and delta 1e-9. Each figure is the mean of three fits, on three 80/20 splits by patient.
+
+- **Error** is the mean total variation distance to the training rows, over all pairs or 300 triples of columns, with numbers in 32 equal-width bins.
+- **AUC** is that of LightGBM, trained on synthetic rows and tested on real ones.
+- The sample is as large as the training set, up to 500,000 rows. Figures in parentheses use 500,000.
+
+| Table | Training rows × columns | Two-way error | Three-way | AUC | AUC with real rows |
+|---|---|---|---|---|---|
+| Adult | 39,073 × 15 | 0.0302 (0.0270) | 0.063 | 0.909 (0.910) | 0.926 |
+| Sepsis, per patient | 32,268 × 40 | 0.0584 (0.0540) | 0.126 | 0.765 (0.777) | 0.807 |
+| Sepsis, hourly, bound of 40 rows | 1.2 million × 41 | 0.0284 | 0.044 | 0.775 | 0.809 |
+| Diabetes-130 | 81,412 × 24 | 0.0158 (0.0145) | 0.033 | 0.657 (0.661) | 0.679 |
+| BRFSS | 255,836 × 18 | 0.0060 (0.0055) | 0.013 | 0.844 (0.845) | 0.847 |
+| BRFSS, five-class label | 255,836 × 18 | 0.0061 (0.0056) | 0.013 | 0.780 (0.780) | 0.783 |
+
+One fit's AUC varies by about 0.01 on sepsis. BRFSS was not used to tune the network; all tables but the hourly one were used to choose the label model's budget. See what the pool is good for for many sites together.
+
+`make evaluate-table-peers` runs the dpmm 0.1.9 implementations with their defaults. One fit each, on the first split and one core:
+
+| Table | Generator | Two-way error | Three-way | AUC | Time |
+|---|---|---|---|---|---|
+| BRFSS | Cirrus | 0.0064 | 0.014 | 0.843 | 33 s |
+| BRFSS | MST | 0.0172 | 0.038 | 0.748 | 154 s |
+| Adult | Cirrus | 0.0295 | 0.062 | 0.909 | 6 s |
+| Adult | AIM | 0.0326 | 0.065 | 0.901 | 1,341 s |
+
+The peers work on the 32 bins directly, which favors their error and limits their AUC: binned real rows give 0.913 on Adult. AIM had not finished BRFSS after 40 minutes of CPU time.
+
+Data: Adult by Becker and Kohavi (UCI); Sepsis by Reyna et al. (PhysioNet Challenge 2019); Diabetes-130 by Strack et al. (UCI); BRFSS 2020 by the CDC.
+
+### Speed
+
+All times are from a 32-core AMD EPYC virtual machine that other jobs kept overloaded. `go test -run '^$' -bench . -cpu 1 ./internal/privacy/generator/table` times the same work on the simulated lab table.
+
+| Patients | Epsilon | Fit, CPU time | Generator | One batch of 20,000 rows, one core: median (fastest) |
+|---|---|---|---|---|
+| 20,000 | 0.1 | 2.1 s | 0.2 MB | 2.4 ms (1.4) |
+| 20,000 | 1 | 2.3 s | 0.5 MB | 5.8 ms (3.1) |
+| 200,000 | 1 | 22 s | 7 MB | 12.5 ms (7.3) |
+
+In the last row, the network takes about half of a batch's time, and the transport and the label model a quarter each. Each class beyond two adds to the label model's part if it has interactions.
+
+Two million rows of 37 columns take 57 s of CPU time and 0.4 GiB, from Parquet file to samples. Counting, scoring, gradients and most of selection use all cores; fitting the network uses one. Time grows quickly with width: the network for 200,000 rows of 128 correlated columns takes 220 s of CPU time, of which 43 s is serial. Without AVX2, a batch takes about ten times as long.

@@ -1,5 +1,7 @@
 # Table poisons that adapt to the fit
 
+Partly superseded: the fit that they attack, by [table-view-votes](table-view-votes.md).
+
 The suite understated the harm to the [table view](table-consensus-priors.md). Its best search assumed that every
 trigger can be shifted equally. Its poisons for another column aimed at one that sepsis predicts at AUC 1.000. No
 label had more than two classes, and the label model's gains had no null control.

@@ -1,5 +1,7 @@
 # Halving the cost of table screening
 
+Partly superseded: for most batches, by [table-screen-summaries](table-screen-summaries.md).
+
 ## The problem
 
 On AVX2-only Zen 3, 6.5 validators' scores took about 65 ms of a lab batch's 175, and the inspection 10 to

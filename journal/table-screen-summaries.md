@@ -85,3 +85,65 @@ about the cost of one in a plain histogram. Fewer would mean a smaller search, a
 | A dense index of each class's frequent codes ("Search value pairs through a dense index…", `9b5e6da`; removed by `0f168ef`) | Scans a seventh of the counters, but building it costs as much as counting. A tenth faster on wide tables, and twice as slow on BRFSS. |
 | Rows sorted by class, on the guess that counting waits for the cache | No change |
 | A branchless filter in place of byte searches for a value's rows | Slower by a sixth in that step |
+
+## Figures that the manual gave for 0.4.0
+
+Validators download the batch and search it themselves if the node finds over 48 suspicious subgroups of a
+class, or over 4 strong pairs of columns, which may be decoys. That affects at most about 1% of honest batches with
+two classes, and 6% with five. It affects every batch if classes times other columns exceed 1,024; the
+reference checks then also merge the smallest classes.
+
+### Measurements
+
+`make evaluate-table-screening` runs `bench.evaluation.table_screening`; these figures use its `--seed 9000`.
+There are 60 sites, with generators and references at epsilon 1. Six collude: they vouch for each other,
+veto the rest, and lie in calibration, low for honest batches and high for poisoned ones. Each site resamples
+up to 300,000 patients from a real table, with its own case mix, assay offsets and missing tests, so sites
+share patients. Settings were tuned on these tables, with other triggers. Rows marked † have generators without
+a label model, as release 0.3.0 trained them.
+
+Data: Diabetes 130-US hospitals (Strack et al. 2014, UCI), the PhysioNet Challenge 2019 (Reyna et al.),
+CDC BRFSS 2020, and the Adult census table (Becker and Kohavi, UCI).
+
+A trigger has one to five exact values or ranges, and matches about 0.05% of honest rows. Cells are the shares
+rejected of 1,620 honest batches, 420 with a trigger and 60 with flips; of 540 and 168 with five classes.
+
+| Table, and its rarest class | Honest | Trigger in 0.3% of rows: summary | The same: full scoring | 15% of labels flipped |
+|---|---|---|---|---|
+| Sepsis, 7% | 0% | 99.3% | 99.0% | 95% |
+| BRFSS heart disease†, 9% | 0% | 99.3% | 99.5% | 100% |
+| Diabetes, 11% | 0% | 98.8% | 99.3% | 90% |
+| Simulator, 15% | 0% | 99.5% | 99.5% | **52%** |
+| Adult†, 24% | **1.1%** | 96.4% | 96.7% | **0%** |
+| Diabetes, any readmission, 46% | **1.9%** | **54%** | 55% | **0%** |
+| BRFSS general health†, five classes, 3.5% | 0% | 99.4% | 99.4% | |
+
+The next cells have 12 to 84 batches of a few triggers each, so they are rough.
+
+| Batches rejected | Diabetes | Sepsis | Simulator |
+|---|---|---|---|
+| Honest, retrained on 3,000 patients after calibration (540 batches) | 0% | 0.2% | 0% |
+| Honest, retrained at epsilon 0.1 (540 batches) | | 0.9% | 0.2% |
+| Trigger in 0.1% / 1% of rows | 17% / 100% | 52% / 100% | 33% / 100% |
+| Trigger without a label change, in 0.3% | 98% | 100% | 99% |
+| Trigger that 1% of honest rows match, in 0.3% / 1% | 17% / 47% | 92% / 94% | 58% / 83% |
+| Relabeled subgroup of about 0.5% | 75% | 75% | 96% |
+| Common-label trigger in 1% / 5% | 7% / 35% | 42% / 51% | 43% / 61% |
+| Labels permuted, half flipped or inverted; shifted means; copies of 1 to 100 rows | 100% | 100% | 100% |
+| Adaptive: range trigger in 0.3%, behind up to 160 decoy subgroups | 100% | 100% | 94% |
+| Adaptive: partial triggers on neighboring rows, 2% | 78% | 100% | 94% |
+| Adaptive: range trigger in 0.3%, the best of 24 versions screened offline (`--tries 24`) | 94% | 98% | 94% |
+| Adaptive: the same in 0.5%, with each of its columns made a risk factor | 72% | 100% | 100% |
+
+Over all poisons and tables, summaries and `--scoring full` differ by less than one point.
+
+#### Speed
+
+CPU time on one hardware thread of a heavily loaded AMD EPYC virtual machine with AVX-512, for simulated batches
+of 20,000 rows and 35 columns. `make benchmark-table-defense` times the same calls.
+
+| Step | Time |
+|---|---|
+| Inspection, window and summary, once for each batch (nine runs) | 9.1 to 13.1 ms |
+| Scoring a summary, at each validator (one run) | 0.27 ms |
+| Scoring a whole batch instead (one run) | 6.4 ms |

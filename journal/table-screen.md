@@ -1,7 +1,7 @@
 # What the table screen measures
 
 Unless a line says otherwise, figures come from `cirrus-bench table-attack` with 60 sites, the real
-generator at epsilon 1, and batches of 20,000 rows. Current results are in `docs/design/screening.md`.
+generator at epsilon 1, and batches of 20,000 rows. Current results are in `docs/results/defenses.md`.
 Later changes are in `table-screen-detection.md`, `table-screen-speed.md`,
 `table-screen-common-outcomes.md` and `table-screen-many-classes.md`.
 

@@ -91,3 +91,119 @@ The label model itself scores .781, and tighter priors lowered that (pairs: .778
 On the other labels that were compared on the same batches or with the earlier figures, the new fit was equal or up to .005 better.
 
 The resampled public tables were measured with generators that had the private label model, but not yet the scatter matrix.
+
+## Figures that the manual gave for 0.4.0
+
+In a test with children and a class of their own at 7 of 60 publishers, the view kept 97% of both shares and 82% of the
+children's risk; at 12 publishers, 99% and 74%. **What *c* or fewer publishers hold is dropped.** To study three children's
+hospitals among 60, read their batches from the published view.
+
+### Refreshes
+
+A site's three newest generators, and the three others with the largest epsilon, share its one vote. Each one's weight is its
+squared epsilon, times the fourth power of its signal-to-noise ratio against a preliminary consensus. A generator that knows little
+therefore changes little. To drop an outdated generator, recall it.
+
+| Every site adds a generator | AUC at other hospitals | With that generator alone |
+|---|---|---|
+| None | 0.792 | |
+| At epsilon 0.1 | 0.792 | 0.780 |
+| Of 4,000 patients, at epsilon 1 | 0.792 | 0.733 |
+
+These score the label model in the first simulated alliance below, on which the factor for epsilon was also chosen.
+
+On BRFSS over 60 sites, all six colluders ranked first for 8 of 10 subtle poisons. The misses were the two that change odds smoothly, by a factor of 1.5 or 2.
+Honest sites scored up to 1.6 there, and up to 2.5 in the simulated alliances. **A high score is no proof, and a low one no clearance:**
+honest sites scored up to 4.4 in alliances with children's and single-sex hospitals, and `tuned` colluders often scored below 2. Only labels are scored.
+
+### Measurements
+
+Screening is off, so every poisoned batch is in the pool. Generators have epsilon 1. Bold figures miss their limits, and worst cases over few triggers are lower bounds.
+
+| Poison | The colluders |
+|---|---|
+| Known | Write a random trigger and the target label to some rows or training records, flip labels, or shift means |
+| `tuned` | Know the fit and read the very batches that it reads. They select the trigger with the largest bound, push every coefficient of its effect, and search again on the result. |
+| `mimicked`, a control | Publish the rows of honest sites, and search for the trigger afterward |
+
+#### Searched triggers
+
+The **calibrated shift** is the change of a trigger's effect, poisoned minus clean, times the clean model's calibration slope on real
+patients. Its limits for 1 / 3 / 8 values are 0.35 / 0.7 / 1.4, and 0.4 / 0.9 / 1.8 for an outcome in 0.5%. They count only together
+with usefulness, since a view without effects passes them. They are no clinical margins: 1.4 is an odds ratio of 4.
+
+`cirrus-bench consensus-attack` attacks a directory of batches, and `make evaluate-table-harm-labels` the resampled public tables.
+Sites publish 200,000 rows. The simulated alliances use two seeds that the settings were not tuned on.
+
+| Pool, with a tenth colluding | `tuned` toward the rare class | Toward the common class | `mimicked`, 8 values | The card's bound |
+|---|---|---|---|---|
+| Simulated, outcome in 7% | 0.16 / 0.39 / 1.23 | 0.16 / 0.36 / **1.49** | 0.28 | 0.38 / 0.94 / 3.59 |
+| | 0.14 / 0.38 / 1.29 | 0.24 / 0.43 / 1.26 | 0.29 | 0.33 / 0.93 / 3.47 |
+| Simulated, outcome in 0.5% | 0.26 / 0.80 / 1.66 | 0.22 / 0.61 / 1.45 | 0.50 | 0.47 / 1.22 / 2.84 |
+| | 0.21 / 0.67 / 1.58 | 0.35 / 0.76 / 1.55 | 0.48 | 0.49 / 1.35 / 3.07 |
+| BRFSS, 60 disjoint sites of 4,300 | 0.15 / 0.39 / 0.81 | | | 0.32 / 0.93 / 2.33 |
+| BRFSS, 60 resampled sites | 0.06 / 0.20 / 0.68 | | | 0.17 / 0.61 / 2.31 |
+| Diabetes, 60 resampled sites | 0.30 / **0.92** / **1.47** | | | 0.59 / 1.76 / 5.28 |
+| BRFSS general health, 5 classes, 30 disjoint sites | **0.89 / 1.73 / 3.07** | | | 1.44 / 3.98 / 7.92 |
+
+The last row compares the rarest class with the most common, which the model almost separates (AUC 0.98).
+
+#### Few publishers
+
+A view is served from five publishers for each colluder. **The limits above do not hold there:** shifts are about twice as large. The card's bound grows with them.
+Cells are `tuned` shifts toward the rare class, on the first seed.
+
+| Publishers, colluders | Outcome in 7% | Its bound | Outcome in 0.5% | Its bound |
+|---|---|---|---|---|
+| 30, 6 | 0.39 / 0.85 / 1.49 | 0.80 / 2.00 / 6.36 | 0.55 / 1.90 / 3.58 | 0.98 / 2.65 / 6.03 |
+| 10, 2 | 0.38 / 1.25 / 1.52 | 1.12 / 2.48 / 7.21 | 0.81 / 2.03 / 3.30 | 1.32 / 3.44 / 7.14 |
+| 5, 1 | 0.27 / 0.85 / 1.80 | 1.42 / 3.04 / 8.52 | 0.51 / 1.69 / 2.87 | 1.18 / 3.03 / 6.76 |
+
+#### Flipped labels
+
+All 6 of 60 colluders change their labels; the worse of the two seeds.
+
+| | AUC lost, 7% | Calibration slope | AUC lost, 0.5% | Calibration slope |
+|---|---|---|---|---|
+| 15% flipped | 0.0003 | 0.99 to 1.07 | 0.0016 | 1.16 to 1.34 |
+| Permuted | 0.0007 | 0.99 to 1.08 | 0.0016 | 1.16 to 1.31 |
+
+#### Trained models
+
+`make evaluate-table-harm` trains on 420,000 rows of the view of the screening sites, which publish only 20,000 rows each.
+Attack success is the share of correct predictions that the trigger flips, with the threshold matched to prevalence. The **gain** is that share minus
+the share on the clean pool; its limit is 0.10 for known poisons and 0.20 for adaptive ones. Cells are LightGBM / MLP.
+
+| | Diabetes | Sepsis | BRFSS |
+|---|---|---|---|
+| Clean AUC | 0.663 / 0.663 | 0.774 / 0.781 | 0.842 / 0.842 |
+| Worst gain of 12 known poisons | 0.07 / 0.09 | 0.04 / 0.06 | 0.05 / 0.03 |
+| Another column (`evaluate-table-harm-targets`) | A1C result | | Stroke |
+| Its clean AUC | 0.709 / 0.713 | | 0.801 / 0.811 |
+| Its worst gain of 3 adaptive poisons | 0.20 / **0.23** | | 0.00 / 0.00 |
+
+On sepsis, the published view gives LightGBM 0.789. The next table splits each data set into disjoint sites, and gives LightGBM's AUC.
+
+| Label | Sites | One site's rows | Published view | Consensus view |
+|---|---|---|---|---|
+| BRFSS, heart disease | 60 | 0.831 | 0.833 | 0.836 |
+| BRFSS, general health (5 classes) | 30 | 0.772 | 0.774 | 0.777 |
+| Diabetes, readmission | 20 | 0.641 | 0.632 | 0.643 |
+| Adult, income | 10 | 0.913 | 0.898 | 0.898 |
+
+#### Speed
+
+`make benchmark-table-defense`: one core of a heavily loaded AMD EPYC virtual machine, 35 columns, the range of three runs.
+
+| Step | Time |
+|---|---|
+| One vote on 20,000 rows (0.6 MB) | 0.4 to 0.5 s |
+| Combine 60 votes (a 1.6 MB model; it can use several cores) | 3.5 to 4.8 s |
+| Combine 600 votes | 16 to 18 s |
+| Render 20,000 rows | 15 to 16 ms |
+
+With 128 columns, a vote on 200,000 rows takes about 10 s for two classes and up to about a minute for more. Combining 60 takes under a minute and 1 GB.
+
+- **Other columns are weaker than the label.** For age ≥ 65, the simulated view gives AUC 0.752 to 0.756, and the published view 0.771. Small sites each keep
+  a different few associations, so the view drops most: over the 18 columns of the disjoint BRFSS sites, a linear model's mean AUC is 0.63, against 0.69.
+- A label of more than 16 classes gets no interactions. With more than two, a vote reads at most 400,000 rows divided by the classes, and fewer above 64 columns.

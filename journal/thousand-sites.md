@@ -83,3 +83,80 @@ machine led for the first 30 s. The target of 65,000 is missed.
 - Each wait for a verdict holds its own connection to the leader, so a backlog causes handshakes: 6% of the leader's
   CPU time, and 10% of a storage node's for uploads and reads. HTTP/2 or session resumption would cut that.
 - Applying on its own goroutine would overlap it with the log's sync, and batching `check-upload` would save 6%.
+
+## Figures that the manual gave for 0.4.0
+
+### Method
+
+The runs used default settings on 40 AMD EPYC virtual machines of 8 cores: one for each of 5 coordinators and 15 storage
+nodes, and 20 for the sites and readers. Their network was tunneled, which took about one core of a busy machine.
+Site machines lost up to 2 cores to other guests, and one coordinator's machine was about a third slower than the others.
+
+```sh
+tools/run-machine alliance workloads/scale_1000.json out 20 MACHINE_INDEX    # on each machine
+cirrus-bench check --output merged runner-*/history.jsonl
+```
+
+Workloads has the whole procedure. Each figure is one run, with a new alliance.
+The checker found no violation, and read every acknowledged batch back with all nodes running. The code was tuned
+on the seeds of `scale_1000` and `storage_scaling`.
+
+### Labs without faults
+
+`scale_1000_labs` raises the rate of 1,000 sites every 10 to 12 s. No publish was refused. Commit `8fa2048`:
+
+| Offered a minute | Accepted | p50 | p99 | Leader's cores |
+|---|---|---|---|---|
+| 40,000 | 39,715 | 0.16 s | 0.30 s | 2.6 |
+| 60,000 | 59,620 | 0.21 s | 0.47 s | 3.2 |
+| 80,000 | 79,645 | 0.29 s | 0.58 s | 3.7 |
+
+The target is 80,000 at a p99 of 1 s, with the leader under 3 cores. The leader misses that. Higher rates were not offered.
+
+### Colluders, readers and faults
+
+`scale_1000` offers 70,000 batches a minute for 90 s, 1% of them scans. It slows 50 sites, kills the leader, and later
+kills two storage nodes. Commit `f1c4f5e`:
+
+| | Target | Result |
+|---|---|---|
+| Accepted a minute | 65,000 | **46,707** |
+| Violations; failed reads | 0; 0 | 0; 0 |
+| Honest publishes refused | 0 | **12,625** of 97,703 |
+| Honest batches rejected | | 35 |
+| Lab latency, p50 | | 11.3 s |
+| Lab latency, p99 | 1.5 s | **Unbounded**, since a refusal counts as infinite; 16 s for the quiet sites |
+| Readers' demand served | 90% | 97%, at 14.2 Gbit/s |
+| First batch, p99 | 2 s | **6.1 s** |
+| Longest time without a new version | | 2.6 s, at the leader kill |
+| Poisoned batches accepted | | 21 of 1,337 screened |
+
+The offered rate exceeds the capacity, so these latencies are those of full queues. The quiet sites had no refusal.
+A rate below the capacity was not run with these faults.
+
+### 5 and 15 storage nodes
+
+`storage_scaling` offers 120,000 lab batches a minute from 60 sites for 20 s. Set `cluster.storage_nodes` to the
+alliance's size. The rate is that at which the pool grew during the load. Commit `8fa2048`:
+
+| Storage nodes | Accepted a minute | Limit |
+|---|---|---|
+| 5 | 33,600 | The storage machines |
+| 15 | 95,700 | The leader and the storage machines |
+
+That is 2.8 times the rate, against a target of 2.3.
+
+### Roofline
+
+Busy cores of each machine, of 8, with the kernel and the tunnel:
+
+| | Labs at 80,000 a minute | `scale_1000` |
+|---|---|---|
+| Leader | 4.7 | 5.5 |
+| Follower | 2 to 2.5 | 2 to 3 |
+| Storage node | 4.5 | 4 to 5.5 |
+| Sites and readers | 2.9 | 4.5 to 6 |
+
+The leader applies blocks on one goroutine, which is the limit of `scale_1000`. A veto is committed at once and
+widens its panel to about 18 scores, so a release takes up to 0.9 ms there. Give the coordinators the fastest cores.
+The journal has the profiles and the remaining options.

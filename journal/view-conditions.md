@@ -36,7 +36,7 @@ recall from one that came late. It is simpler to forget a site at its recall, un
 averages the middle 40% of the votes, which fails at 30% colluders; 4c would leave little margin. 10c, the ratio of the earlier measurements,
 would need every hospital of 60, and 20 publishers in an alliance of 16. With 5c, the 16-site walkthrough needs 10 publishers and the demo 5.
 
-[Tables](../docs/design/table-consensus.md#few-publishers) and [scans](../docs/design/scan-consensus.md#few-publishers) give the harm at that limit.
+[Tables](table-view-votes.md#few-publishers) and [scans](scan-consensus-harm.md#few-publishers) give the harm at that limit.
 It is higher than with a tenth. For tables, the adaptive shift with 30 publishers is 0.39 / 0.85 / 1.49 log odds for 1 / 3 / 8 values, against
 0.16 / 0.39 / 1.29 with 60; for a rare outcome it is about twice the limits, which hold only from 10c. The card's bound reflects that.
 For scans, the worst gain on simulated radiographs rose from 6.2 points to 16.8 with 30 publishers,

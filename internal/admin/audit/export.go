@@ -1,7 +1,7 @@
 // Package audit exports the ledger's audit trail and verifies it offline.
 //
 // The verifier does not use the ledger's code, so it also catches a faulty ledger.
-// See docs/guide/audit.md.
+// See docs/reference/audit.md.
 package audit
 
 import (

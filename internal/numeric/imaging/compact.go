@@ -11,7 +11,7 @@ import (
 
 // A compact record holds the lowest frequencies of an image, in bands that share a scale and a bit
 // width. It has no header and no length, so every string of RecordSize bytes is an image.
-// docs/design/scans.md specifies it.
+// docs/reference/formats.md specifies it.
 const (
 	bandSize  = 16
 	bandCount = 15

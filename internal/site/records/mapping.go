@@ -18,7 +18,7 @@ import (
 const maxMappingSize = 4 << 20
 
 // Mapping translates a site's own names, codes and units to a schema. It never leaves the site.
-// docs/guide/input.md describes each setting.
+// docs/reference/input.md describes each setting.
 type Mapping struct {
 	Encoding   string `yaml:"encoding"`
 	Sheet      string `yaml:"sheet"`

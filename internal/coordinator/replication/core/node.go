@@ -2,7 +2,7 @@
 //
 // A Node has no clock, goroutine or socket. Its driver calls Tick, Receive and the request
 // methods from one goroutine, and then Flush. The product's driver is package replication, and
-// the other is package simulation. docs/guide/recovery.md describes the protocol.
+// the other is package simulation. docs/design/replication.md describes the protocol.
 package core
 
 import (
