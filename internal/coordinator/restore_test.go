@@ -3,6 +3,7 @@ package coordinator_test
 import (
 	"bytes"
 	"context"
+	"fmt"
 	"io"
 	"os"
 	"path/filepath"
@@ -190,7 +191,9 @@ func changeLedgerFormat(t *testing.T, backup io.Reader) io.Reader {
 	defer decompressor.Close()
 	content, err := io.ReadAll(decompressor)
 	require.NoError(t, err)
-	content = bytes.Replace(content, []byte("FormatVersion\x02"), []byte("FormatVersion\x03"), 1)
+	encodeVersion := func(version protocol.ClusterVersion) []byte { return append([]byte("FormatVersion"), byte(version)) }
+	latest := protocol.LatestClusterVersion
+	content = bytes.Replace(content, encodeVersion(latest), encodeVersion(latest+1), 1)
 	return bytes.NewReader(zstd.EncodeTo(nil, content))
 }
 
@@ -201,7 +204,8 @@ func TestRefusedBackupOfALaterFormatIsNotInstalled(t *testing.T) {
 	e.StopCoordinator(0)
 	require.NoError(t, os.RemoveAll(filepath.Join(directory, pki.DataDirectory)))
 
-	require.ErrorContains(t, coordinator.RestoreLedger(t.Context(), directory, laterBackup), "cluster version 3")
+	expectedMessage := fmt.Sprintf("cluster version %d", protocol.LatestClusterVersion+1)
+	require.ErrorContains(t, coordinator.RestoreLedger(t.Context(), directory, laterBackup), expectedMessage)
 	require.NoError(t, coordinator.RestoreLedger(t.Context(), directory, backup))
 }
 
