@@ -16,7 +16,7 @@ type LayoutOptions struct {
 	// WrittenNodeCount is the number of nodes for which DataShardCount was chosen. It is set once a
 	// membership change has moved single shards of the layout.
 	WrittenNodeCount int `json:"written_node_count,omitempty" cbor:"1,keyasint,omitempty" since:"2"`
-	// CompressedSize, if not zero, says that the shards encode that many bytes of batchfile.Compress.
+	// CompressedSize, if not zero, says that the shards encode that many bytes from a batchfile.Compressor.
 	CompressedSize int64 `json:"compressed_size,omitempty" cbor:"2,keyasint,omitempty" since:"2"`
 }
 

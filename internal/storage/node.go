@@ -18,10 +18,12 @@ import (
 	"time"
 
 	"github.com/gofrs/flock"
+	lru "github.com/hashicorp/golang-lru/v2"
 	"golang.org/x/time/rate"
 
 	"cirrus.example/cirrus/internal/base/durable"
 	"cirrus.example/cirrus/internal/coordinator/replication/archive"
+	"cirrus.example/cirrus/internal/format/batchfile"
 	"cirrus.example/cirrus/internal/protocol"
 	"cirrus.example/cirrus/internal/storage/admission"
 	"cirrus.example/cirrus/internal/storage/catalog"
@@ -67,6 +69,7 @@ type Node struct {
 	admission   *admission.Controller
 	progress    uploadProgress
 	inspections *inspectionCache
+	compressors *lru.Cache[compressorKey, *batchfile.Compressor]
 	reads       readLimits
 	views       *viewRenderer
 	repairs     *repairQueue
@@ -96,6 +99,7 @@ func Open(directory string, options Options) (*Node, error) {
 		files:       filecache.New(cmp.Or(options.CacheSize, DefaultCacheSize)),
 		admission:   admission.NewController(),
 		inspections: newInspectionCache(),
+		compressors: newLRU[compressorKey, *batchfile.Compressor](maxCompressorCount),
 		reads:       newReadLimits(),
 		repairs:     newRepairQueue(),
 		lostFiles:   &lostFileSet{files: map[protocol.Attempt]lostFile{}},

@@ -8,6 +8,7 @@ import (
 	"sync"
 	"time"
 
+	"cirrus.example/cirrus/internal/format/batchfile"
 	"cirrus.example/cirrus/internal/format/digest"
 	"cirrus.example/cirrus/internal/protocol"
 	"cirrus.example/cirrus/internal/transport/rpc"
@@ -131,6 +132,8 @@ func (n *Node) rewriteFile(ctx context.Context, plan writePlan, previous *protoc
 	defer finishTransfer()
 	ctx, cancel := context.WithTimeout(ctx, storeTimeout)
 	defer cancel()
+	assembled.Retain()
+	defer assembled.Release()
 	file, err := assembled.decompress()
 	if err != nil {
 		return nil, err
@@ -140,7 +143,10 @@ func (n *Node) rewriteFile(ctx context.Context, plan writePlan, previous *protoc
 	if actual := digest.Sum(file.Content); actual != previous.FileDigest {
 		return nil, fmt.Errorf("file %s was assembled with digest %s", previous.FileDigest, actual)
 	}
-	stored := n.compressFile(file)
+	if assembled.isCompressed {
+		return n.writeAttempt(ctx, plan, assembled, nil)
+	}
+	stored := n.compressFile(file, new(batchfile.Compressor))
 	defer stored.Release()
 	return n.writeAttempt(ctx, plan, stored, nil)
 }

@@ -142,7 +142,8 @@ func (n *Node) publishBatch(ctx context.Context, upload *admission.Upload, manif
 	// Validators ask this node for the file as soon as the release is registered.
 	n.files.Add(file)
 	var release protocol.Release
-	return &release, n.StoreFile(ctx, file, func(ctx context.Context, layout protocol.Layout) (err error) {
+	compressor := n.getCompressor(&manifest.Statement)
+	return &release, n.StoreCompressed(ctx, file, compressor, func(ctx context.Context, layout protocol.Layout) (err error) {
 		if err := waitForInspection(); err != nil {
 			return err
 		}

@@ -7,6 +7,7 @@ import (
 	"sync"
 	"time"
 
+	"cirrus.example/cirrus/internal/format/batchfile"
 	"cirrus.example/cirrus/internal/format/erasure"
 	"cirrus.example/cirrus/internal/protocol"
 	"cirrus.example/cirrus/internal/storage/filecache"
@@ -71,11 +72,21 @@ func (n *Node) excludeLateNodes(plan writePlan) writePlan {
 
 // StoreFile makes file durable and passes its layout to register. It writes the file again if
 // nodes fail meanwhile, or if the ledger finds the layout outdated.
-func (n *Node) StoreFile(ctx context.Context, file filecache.File, register func(context.Context, protocol.Layout) error) (err error) {
+func (n *Node) StoreFile(
+	ctx context.Context, file filecache.File, register func(context.Context, protocol.Layout) error,
+) error {
+	return n.StoreCompressed(ctx, file, nil, register)
+}
+
+// StoreCompressed is StoreFile for a batch file. compressor may be nil.
+func (n *Node) StoreCompressed(
+	ctx context.Context, file filecache.File, compressor *batchfile.Compressor,
+	register func(context.Context, protocol.Layout) error,
+) (err error) {
 	if err := n.checkSpace(); err != nil {
 		return err
 	}
-	stored := n.compressFile(file)
+	stored := n.compressFile(file, compressor)
 	defer stored.Release()
 	ctx, cancel := context.WithTimeout(ctx, storeTimeout)
 	defer cancel()

@@ -67,13 +67,15 @@ func BenchmarkStoreFile(b *testing.B) {
 		shardBytes.Add(layout.GetStoredSize() * int64(len(layout.Nodes)) / int64(layout.DataShardCount))
 		return nil
 	}
+	var compressor batchfile.Compressor
 	var writers sync.WaitGroup
 	b.ResetTimer()
 	startCPUTime := getCPUTime(b)
 	for range *benchmarkWriterCount {
 		writers.Go(func() {
 			for index := startedCount.Add(1); index <= int64(b.N); index = startedCount.Add(1) {
-				assert.NoError(b, nodes[int(index)%len(nodes)].StoreFile(b.Context(), file, countBytes))
+				node := nodes[int(index)%len(nodes)]
+				assert.NoError(b, node.StoreCompressed(b.Context(), file, &compressor, countBytes))
 			}
 		})
 	}

@@ -1,14 +1,13 @@
 package batchfile
 
 import (
+	"bytes"
+	"crypto/subtle"
 	"encoding/binary"
-	"errors"
-	"fmt"
-	"slices"
 	"sync"
 
 	"github.com/cespare/xxhash/v2"
-	"github.com/klauspost/compress/huff0"
+	lru "github.com/hashicorp/golang-lru/v2"
 	"github.com/klauspost/compress/zstd"
 
 	"cirrus.example/cirrus/internal/base/bufferpool"
@@ -19,59 +18,78 @@ import (
 //	version       1 byte
 //	checksum      XXH64 of the original file, little-endian
 //	run count     uvarint
-//	each run      uvarints gap, group count, bit width and coded size; then the coded bytes
+//	each run      uvarints gap, group count, bit width, base distance and coded size; then the coded bytes
 //	remainder     one Zstandard frame of all the bytes outside the runs
 //
 // A run is a sequence of bit-packed values, which starts gap bytes after the previous run. It is
-// unpacked to one byte a value and Huffman-coded, or kept as it is if its coded size is zero.
-// Decompression thus knows nothing of Parquet, schemas or this release's writer.
+// unpacked to one byte a value and Huffman-coded, or kept as it is if its coded size is zero. If the
+// base distance is not zero, the run is first XORed with the bytes that far before it; version 1 lacks
+// that field. Decompression thus knows nothing of Parquet, schemas or this release's writer.
 // See journal/shard-compression.md.
 const (
-	compressionVersion = 1
+	compressionVersion = 2
+	// headerSize covers the version and the checksum.
+	headerSize = 9
 	// maxRunGroupCount keeps a run within one block of package huff0.
 	maxRunGroupCount = 16 << 10
-	// minRunSize is the size below which a Huffman table costs more than it saves.
-	minRunSize = 256
+	maxRunCodeCount  = maxRunGroupCount * groupSize
+	// maxCachedRemainderCount exceeds the number of tables that are published at a time.
+	maxCachedRemainderCount = 32
 )
 
 var (
-	errDamagedCompression = errors.New("the compressed file is damaged")
-
 	remainderEncoder = sync.OnceValues(func() (*zstd.Encoder, error) {
-		return zstd.NewWriter(nil, zstd.WithEncoderLevel(zstd.SpeedFastest), zstd.WithEncoderCRC(false),
-			zstd.WithWindowSize(1<<17), zstd.WithLowerEncoderMem(true))
+		return zstd.NewWriter(nil, zstd.WithEncoderLevel(zstd.SpeedBetterCompression), zstd.WithEncoderCRC(false),
+			zstd.WithWindowSize(1<<17), zstd.WithLowerEncoderMem(true), zstd.WithEncoderConcurrency(1))
 	})
-	remainderDecoder = sync.OnceValues(func() (*zstd.Decoder, error) {
-		return zstd.NewReader(nil, zstd.WithDecodeAllCapLimit(true), zstd.WithDecoderConcurrency(0))
-	})
-	runCoders = sync.Pool{New: func() any { return &runCoder{codes: make([]byte, (maxRunGroupCount+1)*groupSize)} }}
+	// remainders is keyed by the XXH64 of the content. New fails only for a capacity below 1.
+	remainders, _ = lru.New[uint64, codedRemainder](maxCachedRemainderCount)
+	runEncoders   = sync.Pool{New: func() any { return new(runEncoder) }}
 )
 
-// packedRun locates groupCount groups of bitWidth-bit values in a file.
-type packedRun struct{ offset, groupCount, bitWidth int }
+// codedRemainder holds the dictionary pages, which are equal in all files of a table.
+type codedRemainder struct{ content, frame []byte }
 
-func (r packedRun) getSize() int { return r.groupCount * r.bitWidth }
+// Compressor compresses files whose columns have the same distributions, such as those of one
+// generator. It keeps the Huffman codes that it derives from the first file, until one is twice as large.
+// Any other file is compressed without loss too, but less well. The zero value is ready, and safe for
+// concurrent use.
+type Compressor struct {
+	// models maps a runKey to a *runModel.
+	models sync.Map
+}
 
-type runCoder struct {
-	encoder, decoder huff0.Scratch
-	codes            []byte
+// runModel is how one run is coded in every file.
+type runModel struct {
+	// code is nil if the run is kept as it is.
+	code     *huffmanCode
+	usesBase bool
+	// sampleSize is the size of the run from which the model was derived.
+	sampleSize int
+}
+
+type runEncoder struct {
+	difference [maxRunCodeCount + groupSize]byte
+	codes      [maxRunCodeCount]byte
+	coded      [2 * maxRunCodeCount]byte
 }
 
 // Compress returns a smaller form of a batch file, in a buffer from package bufferpool. It returns
 // nil for any other file, and if it would save less than a tenth.
-func Compress(file []byte) []byte {
-	runs := findPackedRuns(file)
-	runSize := 0
+func (c *Compressor) Compress(file []byte) []byte {
+	runs := findRuns(file)
+	codedRunSize := 0
 	for _, run := range runs {
-		runSize += run.getSize()
+		if run.key.kind != runVerbatim {
+			codedRunSize += run.getSize()
+		}
 	}
-	encoder, err := remainderEncoder()
-	if err != nil || runSize < len(file)/2 {
+	if codedRunSize <= len(file)/2 {
 		return nil
 	}
-	coder := runCoders.Get().(*runCoder)
-	defer runCoders.Put(coder)
-	remainder := bufferpool.Get(len(file) - runSize)[:0]
+	encoder := runEncoders.Get().(*runEncoder)
+	defer runEncoders.Put(encoder)
+	remainder := bufferpool.Get(len(file) - codedRunSize)[:0]
 	defer bufferpool.Put(remainder)
 
 	output := append(bufferpool.Get(len(file))[:0], compressionVersion)
@@ -80,174 +98,93 @@ func Compress(file []byte) []byte {
 	end := 0
 	for _, run := range runs {
 		remainder = append(remainder, file[end:run.offset]...)
-		coded := coder.encodeRun(file, run)
-		for _, field := range []int{run.offset - end, run.groupCount, run.bitWidth, len(coded)} {
-			output = binary.AppendUvarint(output, uint64(field))
-		}
+		output = binary.AppendUvarint(output, uint64(run.offset-end))
+		output = encoder.appendRun(output, file, run.packedRun, c.getModel(encoder, file, run))
 		end = run.offset + run.getSize()
-		if len(coded) == 0 {
-			coded = file[run.offset:end]
-		}
-		output = append(output, coded...)
 	}
-	output = encoder.EncodeAll(append(remainder, file[end:]...), output)
-	if len(output) > len(file)-len(file)/10 {
+	frame, err := compressRemainder(append(remainder, file[end:]...))
+	if err != nil || len(output)+len(frame) > len(file)-len(file)/10 {
 		bufferpool.Put(output)
 		return nil
 	}
-	return output
+	return append(output, frame...)
 }
 
-// encodeRun returns nil if the run is no larger as it is. The result is valid until the next call.
-func (c *runCoder) encodeRun(file []byte, run packedRun) []byte {
-	codes := file[run.offset:][:run.getSize()]
-	if run.bitWidth != 8 {
-		codes = c.codes[:run.groupCount*groupSize]
-		unpackCodes(codes, file[run.offset:], run.bitWidth)
+func compressRemainder(content []byte) (frame []byte, _ error) {
+	key := xxhash.Sum64(content)
+	if cached, isCached := remainders.Get(key); isCached && bytes.Equal(cached.content, content) {
+		return cached.frame, nil
 	}
-	c.encoder.Reuse = huff0.ReusePolicyNone
-	coded, _, err := huff0.Compress4X(codes, &c.encoder)
-	if err != nil || len(coded) >= run.getSize() {
-		return nil
-	}
-	return coded
-}
-
-// Decompress returns the file of fileSize bytes that Compress was given, in a buffer from package bufferpool.
-func Decompress(compressed []byte, fileSize int) ([]byte, error) {
-	const headerSize = 9
-	if len(compressed) < headerSize || compressed[0] != compressionVersion {
-		return nil, fmt.Errorf("the file is not compressed in format version %d; upgrade this node", compressionVersion)
-	}
-	runs, frame, err := parseRuns(compressed[headerSize:], fileSize)
+	encoder, err := remainderEncoder()
 	if err != nil {
 		return nil, err
 	}
-	decoder, err := remainderDecoder()
-	if err != nil {
-		return nil, err
+	frame = encoder.EncodeAll(content, nil)
+	remainders.Add(key, codedRemainder{bytes.Clone(content), frame})
+	return frame, nil
+}
+
+func (c *Compressor) getModel(encoder *runEncoder, file []byte, run foundRun) *runModel {
+	if run.key.kind == runVerbatim {
+		return &runModel{}
 	}
-	remainderBuffer := bufferpool.Get(fileSize)
-	defer bufferpool.Put(remainderBuffer)
-	remainder, err := decoder.DecodeAll(frame, remainderBuffer[:0])
-	if err != nil {
-		return nil, errors.Join(errDamagedCompression, err)
+	cached, isCached := c.models.Load(run.key)
+	if isCached && run.getSize() <= 2*cached.(*runModel).sampleSize {
+		return cached.(*runModel)
 	}
-	coder := runCoders.Get().(*runCoder)
-	defer runCoders.Put(coder)
-	file := bufferpool.Get(fileSize + groupSize)[:0]
-	for _, run := range runs {
-		gap := run.offset - len(file)
-		if gap > len(remainder) {
-			return nil, errDamagedCompression
+	model := &runModel{sampleSize: run.getSize()}
+	bestSize := run.getSize()
+	for _, usesBase := range []bool{false, true} {
+		if usesBase && run.baseDistance == 0 {
+			break
 		}
-		file, err = coder.appendRun(append(file, remainder[:gap]...), run)
+		codes := encoder.unpackRun(file, run.packedRun, usesBase)
+		code, err := newHuffmanCode(codes, run.bitWidth)
 		if err != nil {
-			return nil, errors.Join(errDamagedCompression, err)
-		}
-		remainder = remainder[gap:]
-	}
-	file = append(file, remainder...)
-	if len(file) != fileSize || xxhash.Sum64(file) != binary.LittleEndian.Uint64(compressed[1:]) {
-		return nil, errDamagedCompression
-	}
-	return file, nil
-}
-
-type codedRun struct {
-	packedRun
-	content []byte
-	isCoded bool
-}
-
-func parseRuns(input []byte, fileSize int) (runs []codedRun, frame []byte, err error) {
-	readField := func() int {
-		value, size := binary.Uvarint(input)
-		if size <= 0 || value > uint64(fileSize) {
-			err = errDamagedCompression
-			return 0
-		}
-		input = input[size:]
-		return int(value)
-	}
-	end := 0
-	for range readField() {
-		var run codedRun
-		run.offset = end + readField()
-		run.groupCount = readField()
-		run.bitWidth = readField()
-		size := readField()
-		run.isCoded = size > 0
-		if !run.isCoded {
-			size = run.getSize()
-		}
-		end = run.offset + run.getSize()
-		isValid := run.groupCount <= maxRunGroupCount && run.bitWidth >= 1 && run.bitWidth <= 8
-		if err != nil || !isValid || end > fileSize || size > len(input) {
-			return nil, nil, errDamagedCompression
-		}
-		run.content = input[:size]
-		input = input[size:]
-		runs = append(runs, run)
-	}
-	return runs, input, err
-}
-
-func (c *runCoder) appendRun(file []byte, run codedRun) ([]byte, error) {
-	if !run.isCoded {
-		return append(file, run.content...), nil
-	}
-	_, streams, err := huff0.ReadTable(run.content, &c.decoder)
-	if err != nil {
-		return nil, err
-	}
-	// The capacity of the destination gives the number of values.
-	codeCount := run.groupCount * groupSize
-	codes, err := c.decoder.Decoder().Decompress4X(c.codes[:0:codeCount], streams)
-	if err != nil {
-		return nil, err
-	}
-	return appendPacked(file, codes, run.bitWidth), nil
-}
-
-// findPackedRuns returns the null bitmaps and dictionary indexes of a batch file, in order. Any
-// disjoint ranges would be lossless, so a wrong guess only costs space.
-func findPackedRuns(file []byte) (runs []packedRun) {
-	footer, err := readFooter(file)
-	if err != nil || len(footer.RowGroups) != 1 {
-		return nil
-	}
-	end := 0
-	addRun := func(content []byte, bitWidth int) {
-		offset := cap(file) - cap(content)
-		if offset < end || len(content) < minRunSize || bitWidth < 1 || bitWidth > 8 {
-			return
-		}
-		// Coding several values as one byte lets a value cost less than a bit.
-		if 8%bitWidth == 0 {
-			bitWidth = 8
-		}
-		for part := range slices.Chunk(content[:len(content)/bitWidth*bitWidth], maxRunGroupCount*bitWidth) {
-			runs = append(runs, packedRun{offset: offset, groupCount: len(part) / bitWidth, bitWidth: bitWidth})
-			offset += len(part)
-		}
-		end = offset
-	}
-	rowGroup := &footer.RowGroups[0]
-	for _, chunk := range rowGroup.Columns {
-		page, err := readDataPage(file, chunk.MetaData.DataPageOffset)
-		if err != nil || chunk.MetaData.DictionaryPageOffset == 0 {
 			continue
 		}
-		bitmap, presentCount, indexes, err := readDefinitionLevels(page, int(rowGroup.NumRows))
-		if err != nil || len(indexes) == 0 {
-			continue
-		}
-		addRun(bitmap, 1)
-		bitWidth := int(indexes[0])
-		if size := countGroups(presentCount) * bitWidth; size < len(indexes) {
-			addRun(indexes[len(indexes)-size:], bitWidth)
+		if coded := code.encodeBlock(encoder.coded[:], codes); coded != nil && len(coded) < bestSize {
+			model.code = code
+			model.usesBase = usesBase
+			bestSize = len(coded)
 		}
 	}
-	return runs
+	c.models.Store(run.key, model)
+	return model
+}
+
+// appendRun appends the fields after the gap, and the coded bytes.
+func (e *runEncoder) appendRun(output, file []byte, run packedRun, model *runModel) []byte {
+	if !model.usesBase {
+		run.baseDistance = 0
+	}
+	var content []byte
+	if model.code != nil {
+		content = model.code.encodeBlock(e.coded[:], e.unpackRun(file, run, run.baseDistance > 0))
+	}
+	codedSize := len(content)
+	if codedSize == 0 || codedSize >= run.getSize() {
+		content = run.getContent(file)
+		codedSize = 0
+		run.baseDistance = 0
+	}
+	for _, field := range []int{run.groupCount, run.bitWidth, run.baseDistance, codedSize} {
+		output = binary.AppendUvarint(output, uint64(field))
+	}
+	return append(output, content...)
+}
+
+// unpackRun returns one byte for each value. The result is valid until the next call.
+func (e *runEncoder) unpackRun(file []byte, run packedRun, usesBase bool) []byte {
+	packed := file[run.offset:]
+	if usesBase {
+		packed = e.difference[:]
+		subtle.XORBytes(packed, run.getContent(file), run.getBase(file))
+	}
+	if run.bitWidth == 8 {
+		return packed[:run.getSize()]
+	}
+	codes := e.codes[:run.groupCount*groupSize]
+	unpackCodes(codes, packed, run.bitWidth)
+	return codes
 }

@@ -1,0 +1,161 @@
+package batchfile
+
+import (
+	"bytes"
+	"encoding/binary"
+	"errors"
+	"math"
+
+	"github.com/klauspost/compress/huff0"
+)
+
+// This file writes the four-stream Huffman blocks of Zstandard (RFC 8878, section 4.2), which package
+// huff0 decodes. That package's encoder counts the symbols of every block even when it reuses a table.
+
+const (
+	streamCount = 4
+	// jumpTableSize covers the sizes of all streams but the last.
+	jumpTableSize = 2 * (streamCount - 1)
+	maxCodeLength = 11
+	// lengthBits is the width of the length in an entry of a code.
+	lengthBits = 4
+	lengthMask = 1<<lengthBits - 1
+	// minBlockSize gives each stream a symbol.
+	minBlockSize = 32
+)
+
+// huffmanCode has a code word for every symbol of its bit width, so it can code any block.
+type huffmanCode struct {
+	header []byte
+	// entries holds each symbol's code word above its length.
+	entries [256]uint16
+}
+
+// newHuffmanCode returns the code that suits the distribution of sample.
+func newHuffmanCode(sample []byte, bitWidth int) (*huffmanCode, error) {
+	var counts [256]uint32
+	for _, symbol := range sample {
+		counts[symbol]++
+	}
+	for symbol := range 1 << bitWidth {
+		// The factor lets a short sample have code words of the maximum length.
+		counts[symbol] = 8*counts[symbol] + 1
+	}
+	scratch := huff0.Scratch{TableLog: maxCodeLength}
+	if err := scratch.BuildCTable(&counts); err != nil {
+		return nil, err
+	}
+	header, err := scratch.AppendTable(nil)
+	if err != nil {
+		return nil, err
+	}
+	var lengths [256]uint8
+	scratch.TableBits(&lengths)
+
+	// The canonical order: the longest code words come first, each length in the order of its symbols.
+	code := &huffmanCode{header: header}
+	word := uint16(0)
+	for length := uint8(maxCodeLength); length > 0; length-- {
+		for symbol := range lengths {
+			if lengths[symbol] == length {
+				code.entries[symbol] = word<<lengthBits | uint16(length)
+				word++
+			}
+		}
+		word /= 2
+	}
+	return code, code.verify(bitWidth)
+}
+
+// verify checks every code word against the decoder, because a file that it cannot read would be lost.
+func (c *huffmanCode) verify(bitWidth int) error {
+	symbols := make([]byte, len(c.entries))
+	for index := range symbols {
+		symbols[index] = byte(index % (1 << bitWidth))
+	}
+	block := c.encodeBlock(make([]byte, len(c.header)+2*len(symbols)), symbols)
+	scratch, streams, err := huff0.ReadTable(block, nil)
+	if err != nil {
+		return err
+	}
+	decoded, err := scratch.Decoder().Decompress4X(make([]byte, 0, len(symbols)), streams)
+	if err == nil && !bytes.Equal(decoded, symbols) {
+		return errors.New("the Huffman decoder derives other code words from the header")
+	}
+	return err
+}
+
+// encodeBlock returns a prefix of buffer, or nil if the format cannot hold the block. buffer must have
+// room for the header and maxCodeLength bits a symbol, and 64 bytes more.
+func (c *huffmanCode) encodeBlock(buffer, symbols []byte) []byte {
+	if len(symbols) < minBlockSize {
+		return nil
+	}
+	var table streamTable
+	table.load(c)
+	jumpTable := buffer[copy(buffer, c.header):]
+	size := len(c.header) + jumpTableSize
+	segmentSize := (len(symbols) + streamCount - 1) / streamCount
+	for index := range streamCount {
+		segment := symbols[index*segmentSize : min((index+1)*segmentSize, len(symbols))]
+		streamSize := table.encodeStream(buffer[size:], segment)
+		if streamSize > math.MaxUint16 {
+			return nil
+		}
+		if index < streamCount-1 {
+			binary.LittleEndian.PutUint16(jumpTable[2*index:], uint16(streamSize))
+		}
+		size += streamSize
+	}
+	return buffer[:size]
+}
+
+// streamTable holds each symbol's code word in the highest bits, and its length in the lowest.
+type streamTable [256]uint64
+
+func (t *streamTable) load(code *huffmanCode) {
+	for symbol, entry := range &code.entries {
+		length := uint64(entry & lengthMask)
+		t[symbol] = uint64(entry>>lengthBits)<<((64-length)%64) | length
+	}
+}
+
+// bitWriter holds the unwritten bits in the highest bits of container.
+type bitWriter struct {
+	container uint64
+	// Only the lowest byte of bitCount is valid.
+	bitCount uint64
+	size     int
+}
+
+// add also leaves the entry's length in the lowest bits of the container. They are never written as long
+// as it holds at most 64 - lengthBits bits.
+func (w bitWriter) add(entry uint64) bitWriter {
+	return bitWriter{w.container>>(entry%64) | entry, w.bitCount + entry, w.size}
+}
+
+// flush writes eight bytes, and keeps the whole ones among them. The writer must hold a bit.
+func (w bitWriter) flush(output []byte) bitWriter {
+	binary.LittleEndian.PutUint64(output[w.size:w.size+8], w.container>>(-w.bitCount%64))
+	return bitWriter{w.container, w.bitCount % 8, w.size + int(uint8(w.bitCount)/8)}
+}
+
+// encodeStream writes symbols from the last to the first, then the closing bit, and returns the size.
+func (t *streamTable) encodeStream(output, symbols []byte) int {
+	var writer bitWriter
+	for len(symbols) >= 8 {
+		group := (*[8]byte)(symbols[len(symbols)-8:])
+		writer = writer.add(t[group[7]]).add(t[group[6]]).add(t[group[5]]).add(t[group[4]]).flush(output)
+		writer = writer.add(t[group[3]]).add(t[group[2]]).add(t[group[1]]).add(t[group[0]]).flush(output)
+		symbols = symbols[:len(symbols)-8]
+	}
+	for index := len(symbols) - 1; index >= 0; index-- {
+		writer = writer.add(t[symbols[index]]).flush(output)
+	}
+	const closingEntry = 1<<63 | 1
+	writer = writer.add(closingEntry).flush(output)
+	if writer.bitCount > 0 {
+		return writer.size + 1
+	}
+	return writer.size
+}
