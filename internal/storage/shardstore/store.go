@@ -24,7 +24,7 @@ import (
 const (
 	maxSegmentSize = 1 << 30
 	// minCommitInterval lets writes share a sync also on a fast disk. An idle store does not wait.
-	minCommitInterval = 5 * time.Millisecond
+	minCommitInterval = 10 * time.Millisecond
 	// Reads of larger shards would only flush the page cache: their readers are served from the file cache.
 	maxCachedShardSize = 1 << 20
 )
