@@ -4,6 +4,7 @@ import (
 	"log/slog"
 	"runtime/debug"
 
+	"cirrus.example/cirrus/internal/base/parallel"
 	"cirrus.example/cirrus/internal/protocol"
 )
 
@@ -12,7 +13,7 @@ import (
 func startInspection(manifest *protocol.Manifest, inspect func()) (wait func() error) {
 	var err error
 	done := make(chan struct{})
-	go func() {
+	parallel.Go(func() {
 		defer close(done)
 		defer func() {
 			if value := recover(); value != nil {
@@ -24,7 +25,7 @@ func startInspection(manifest *protocol.Manifest, inspect func()) (wait func() e
 			}
 		}()
 		inspect()
-	}()
+	})
 	return func() error {
 		<-done
 		return err

@@ -12,6 +12,7 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"cirrus.example/cirrus/internal/base/bufferpool"
+	"cirrus.example/cirrus/internal/base/parallel"
 	"cirrus.example/cirrus/internal/protocol"
 	"cirrus.example/cirrus/internal/transport/rpc"
 )
@@ -146,7 +147,9 @@ func (n *Node) serveShardStream(writer http.ResponseWriter, request *http.Reques
 		if stream.ReceivePayload(shard) != nil {
 			return nil
 		}
-		writes.Go(func() {
+		writes.Add(1)
+		parallel.Go(func() {
+			defer writes.Done()
 			defer bufferpool.Put(shard)
 			receipt := protocol.ShardReceipt{ID: frame.ID}
 			if frame.ID != 0 {

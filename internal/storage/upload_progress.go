@@ -29,27 +29,29 @@ func (p *uploadProgress) isRegistering() bool {
 // startReports sends 102 Processing until stop is called. The caller must neither use writer nor read
 // the request's body meanwhile.
 func (p *uploadProgress) startReports(writer http.ResponseWriter) (stop func()) {
-	done := make(chan struct{})
-	var reporter sync.WaitGroup
-	reporter.Go(func() {
-		timer := time.NewTimer(firstProgressDelay)
-		defer timer.Stop()
-		for {
-			select {
-			case <-done:
-				return
-			case <-timer.C:
-			}
-			if p.isRegistering() {
-				writer.WriteHeader(http.StatusProcessing)
-				timer.Reset(protocol.UploadProgressValidity / 2)
-			} else {
-				timer.Reset(firstProgressDelay)
-			}
+	var mutex sync.Mutex
+	var timer *time.Timer
+	isStopped := false
+	// Most uploads end before the first report, and so start no goroutine.
+	report := func() {
+		mutex.Lock()
+		defer mutex.Unlock()
+		switch {
+		case isStopped:
+		case p.isRegistering():
+			writer.WriteHeader(http.StatusProcessing)
+			timer.Reset(protocol.UploadProgressValidity / 2)
+		default:
+			timer.Reset(firstProgressDelay)
 		}
-	})
-	return sync.OnceFunc(func() {
-		close(done)
-		reporter.Wait()
-	})
+	}
+	mutex.Lock()
+	defer mutex.Unlock()
+	timer = time.AfterFunc(firstProgressDelay, report)
+	return func() {
+		mutex.Lock()
+		defer mutex.Unlock()
+		isStopped = true
+		timer.Stop()
+	}
 }

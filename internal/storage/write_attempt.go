@@ -9,6 +9,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"cirrus.example/cirrus/internal/base/parallel"
 	"cirrus.example/cirrus/internal/format/erasure"
 	"cirrus.example/cirrus/internal/protocol"
 )
@@ -82,7 +83,7 @@ func sendShards(
 	var successCount atomic.Int32
 	startTime := time.Now()
 	for shardIndex, target := range targets {
-		go func() {
+		parallel.Go(func() {
 			err := target.putShard(ctx, layout, shardIndex, shards[shardIndex])
 			if err != nil && ctx.Err() == nil {
 				target.isUnwritable.Store(true)
@@ -94,7 +95,7 @@ func sendShards(
 				recycle()
 			}
 			results <- shardResult{shardIndex: shardIndex, err: err}
-		}()
+		})
 	}
 	return results
 }
