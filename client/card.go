@@ -29,6 +29,13 @@ type Card struct {
 	ConsensusSiteCount int `json:"consensus_site_count"`
 	// ColluderCount is the number of dishonest sites that the model tolerates.
 	ColluderCount int `json:"colluder_count,omitempty"`
+	// MemberCount and AllianceColluderCount are set if the table had a member list when its model was registered.
+	MemberCount           int `json:"member_count,omitempty"`
+	AllianceColluderCount int `json:"alliance_colluder_count,omitempty"`
+	// ColluderClaim is set if the model tolerates fewer colluders than the alliance did then.
+	ColluderClaim string `json:"colluder_claim,omitempty"`
+	// CurrentMembership is set if the table has a member list now. Unlike the model's counts, it can change.
+	CurrentMembership *TableMembership `json:"current_membership,omitempty"`
 	// ShiftBounds limits what those can do to a table's model. Scans and models of earlier releases have none.
 	ShiftBounds []ShiftBound `json:"shift_bounds,omitempty"`
 
@@ -40,6 +47,9 @@ type Card struct {
 
 // ShiftBound is the most by which the colluders can shift the effect of a number of values.
 type ShiftBound = protocol.ShiftBound
+
+// TableMembership is the sites that publish and score in a table, and the number of them that may collude.
+type TableMembership = protocol.TableMembership
 
 // ClassCount is the number of rows with one label value.
 type ClassCount struct {
@@ -70,7 +80,8 @@ func (v *Version) BuildCard(ctx context.Context, table string) (*Card, error) {
 		return nil, err
 	}
 	card := &Card{Citation: v.GetCitation(), Version: v.Number, Table: table, Schema: view.Schema}
-	if err := errors.Join(card.addTotals(ctx, view), card.addModel(ctx, view)); err != nil {
+	err = errors.Join(card.addTotals(ctx, view), card.addModel(ctx, view), card.addMembership(ctx, v.client))
+	if err != nil {
 		return nil, fmt.Errorf("summarize table %q of version %d: %w", table, v.Number, err)
 	}
 	return card, nil
@@ -113,6 +124,18 @@ func (c *Card) addTotals(ctx context.Context, view *View) error {
 	return err
 }
 
+func (c *Card) addMembership(ctx context.Context, client *Client) error {
+	if err := client.refreshDirectory(ctx, protocol.ReaderDirectoryRequest{}); err != nil {
+		return err
+	}
+	directory := client.getDirectory()
+	table, err := directory.FindTable(c.Table)
+	if err == nil && !table.MemberSet.IsOpen() {
+		c.CurrentMembership = new(directory.GetMembership(table))
+	}
+	return err
+}
+
 func (c *Card) addModel(ctx context.Context, view *View) error {
 	c.ConsensusRefusal = view.Version.findRefusal(&view.description)
 	if c.ConsensusRefusal != "" {
@@ -124,6 +147,9 @@ func (c *Card) addModel(ctx context.Context, view *View) error {
 	}
 	c.HasConsensusView = true
 	c.ColluderCount = model.ColluderCount
+	c.MemberCount = model.MemberCount
+	c.AllianceColluderCount = model.AllianceColluderCount
+	c.ColluderClaim = protocol.DescribeClaim(model.MemberCount, model.ColluderCount, model.AllianceColluderCount)
 	c.ShiftBounds = model.ShiftBounds
 	c.ConsensusSiteCount = model.PublisherCount
 	if model.PublisherCount > 0 {

@@ -21,7 +21,19 @@ func init() {
 		if _, err := rpc.CallLeader(command.Context(), operator, protocol.SetColluderCount, request); err != nil {
 			return err
 		}
-		return cli.PrintLine(command, "New releases tolerate %d colluding sites.", request.ColluderCount)
+		directory, err := operator.GetDirectory(command.Context(), 0)
+		if err != nil {
+			return err
+		}
+		return cli.PrintReport(command, request, func(text *cli.Text) {
+			text.AddLine("New releases tolerate %d colluding sites.", request.ColluderCount)
+			for _, table := range directory.Tables {
+				if !table.MemberSet.IsOpen() {
+					text.AddLine("Table %s keeps its own count of %d; 'cirrus alliance set-table' changes it.",
+						table.Name, table.MemberSet.ColluderCount)
+				}
+			}
+		})
 	})
 	allianceCommand.AddCommand(command)
 }

@@ -94,9 +94,16 @@ func describeFreeSpace(status *protocol.StorageStatus) string {
 }
 
 func (r allianceReport) formatLedger(text *cli.Text) {
-	text.AddLine("\nTABLE\tCALIBRATED\tVALIDATORS\tACCEPTED\tREJECTED")
+	text.AddLine("\nTABLE\tCALIBRATED\tVALIDATORS\tACCEPTED\tREJECTED\tMEMBERS\tCOLLUDERS")
 	for _, table := range r.Tables {
-		text.AddLine("%s\t%t\t%d\t%d\t%d", table.Name, table.IsCalibrated, table.ValidatorCount, table.AcceptedCount, table.RejectedCount)
+		membership := r.GetMembership(table)
+		text.AddLine("%s\t%t\t%d\t%d\t%d\t%s\t%d", table.Name, table.IsCalibrated, table.ValidatorCount,
+			table.AcceptedCount, table.RejectedCount, membership.DescribeMemberCount(), membership.ColluderCount)
+	}
+	for _, table := range r.Tables {
+		if membership := r.GetMembership(table); !membership.IsOpen() {
+			formatMembership(text, table.Name, membership)
+		}
 	}
 	r.formatDeviations(text)
 	r.formatSites(text)

@@ -27,6 +27,9 @@ func init() {
 		}
 		return cli.PrintReport(command, report, func(text *cli.Text) {
 			text.AddLine("Pool %s at version %d, verified from %d events. Times are UTC.", report.PoolID, report.Version, report.EventCount)
+			for _, table := range report.Tables {
+				formatMembership(text, table.Name, table.TableMembership)
+			}
 			for _, site := range report.Sites {
 				formatSiteAudit(text, site)
 			}

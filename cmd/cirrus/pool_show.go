@@ -1,6 +1,8 @@
 package main
 
 import (
+	"strings"
+
 	"github.com/spf13/cobra"
 
 	"cirrus.example/cirrus/client"
@@ -48,6 +50,16 @@ func formatCard(text *cli.Text, card *client.Card) {
 	for _, bound := range card.ShiftBounds {
 		text.AddLine("  They can shift the effect of %d of a row's values by at most %.2f log odds.",
 			bound.ValueCount, bound.LogOdds)
+	}
+	if card.ColluderClaim != "" {
+		text.AddLine("  The model is safe only if this holds: %s.", card.ColluderClaim)
+	}
+	if membership := card.CurrentMembership; membership != nil {
+		text.AddLine("Today its members are %s, at a colluder count of %d.",
+			strings.Join(membership.Members, ", "), membership.ColluderCount)
+		if claim := membership.DescribeClaim(); claim != "" && claim != card.ColluderClaim {
+			text.AddLine("  Today %s.", claim)
+		}
 	}
 	text.AddLine("\nCOLUMN\tTYPE\tVALUES")
 	for _, column := range card.Schema.Columns {

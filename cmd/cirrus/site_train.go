@@ -50,6 +50,9 @@ func (f *fitFlags) trainSite(command *cobra.Command) error {
 	if err != nil {
 		return err
 	}
+	if err := site.CheckMembership(tableSchema.Name); err != nil {
+		return err
+	}
 	options, err := f.planFit(site, tableSchema)
 	if err != nil {
 		return err

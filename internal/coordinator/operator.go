@@ -24,6 +24,9 @@ func init() {
 		})
 		handleCommand(s, protocol.SetColluderCount, func(request protocol.Tolerance) ledger.SetColluderCount { return ledger.SetColluderCount(request) })
 		handleCommand(s, protocol.Recall, func(request protocol.RecallRequest) ledger.Recall { return ledger.Recall(request) })
+		handleCommand(s, protocol.SetTableMembership, func(r protocol.TableMembershipRequest) ledger.SetTableMembership {
+			return ledger.SetTableMembership(r)
+		})
 		rpc.Handle(s.router, protocol.AddTable, s.addTable)
 	})
 }
@@ -40,5 +43,6 @@ func (s *Server) addTable(ctx context.Context, peer protocol.Peer, request proto
 	return proposeCommand(ctx, s, peer, ledger.AddTable{
 		Name: parsed.Name, Schema: parsed.Document(), MinRowCount: cmp.Or(request.MinRowCount, batch.DefaultMinRowCount),
 		ReferenceChecks: screen.ListReferenceChecks(parsed), InspectionChecks: screen.ListInspectionChecks(parsed),
+		MemberSet: request.MemberSet,
 	})
 }

@@ -49,6 +49,8 @@ type Event struct {
 	Table      *Table      `json:"table,omitempty" cbor:"9,keyasint,omitempty"`
 	// NewChecks is an existing table with its updated screening checks.
 	NewChecks *Table `json:"new_checks,omitempty" cbor:"30,keyasint,omitempty"`
+	// MemberSet replaces that of an existing table.
+	MemberSet *MemberSetChange `json:"member_set,omitempty" cbor:"60,keyasint,omitempty"`
 	// Charge is added to the account of Actor.
 	Charge     *Charge     `json:"charge,omitempty" cbor:"10,keyasint,omitempty"`
 	Policy     *Policy     `json:"policy,omitempty" cbor:"11,keyasint,omitempty"`
@@ -75,7 +77,7 @@ func ExtendTrailHash(hash digest.Digest, encodedEvent []byte) digest.Digest {
 // Policy is an immutable snapshot of how a table is screened. Many releases refer to one.
 type Policy struct {
 	Table string `json:"table"`
-	// Validators is the roster: the unsuspended sites that hold a reference, sorted by name.
+	// Validators is the roster: the unsuspended members that hold a reference, sorted by name.
 	Validators           []string  `json:"validators"`
 	ColluderCount        int       `json:"colluder_count"`
 	ReferenceThresholds  []float64 `json:"reference_thresholds"`

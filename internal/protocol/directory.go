@@ -142,6 +142,8 @@ type Table struct {
 	InspectionThresholds []float64     `json:"inspection_thresholds"`
 	// CalibrationRound rises when a check that needs calibration is added. Every site then calibrates again.
 	CalibrationRound int `json:"calibration_round,omitempty"`
+	// MemberSet is as the operator set it. Directory.GetMembership returns the figures that apply.
+	MemberSet MemberSet `json:"member_set,omitzero"`
 }
 
 // CalibrateThresholds sets the thresholds and IsCalibrated from the statistics of each site's
@@ -189,6 +191,8 @@ type AddTableRequest struct {
 	// MinRowCount defaults to batch.DefaultMinRowCount. A lower value weakens screening, and is
 	// for load tests; see journal/privacy-review.md.
 	MinRowCount int `json:"min_row_count,omitempty"`
+	// MemberSet needs ClusterVersion3. A list without a colluder count gets the alliance's present one.
+	MemberSet MemberSet `json:"member_set,omitzero"`
 }
 
 // JoinRequest redeems the invitation whose TokenDigest is the digest of Token.

@@ -109,6 +109,9 @@ type Entry struct {
 	// PublisherCount is the number of sites among the sources. It is zero in the models of cluster
 	// version 1, which a recall does not withdraw.
 	PublisherCount int `json:"publisher_count,omitempty"`
+	// MemberCount and AllianceColluderCount are set in the model of a table that has a member list.
+	MemberCount           int `json:"member_count,omitempty"`
+	AllianceColluderCount int `json:"alliance_colluder_count,omitempty"`
 	// ShiftBounds is set for a model of a table that holds no scans.
 	ShiftBounds []ShiftBound `json:"shift_bounds,omitempty"`
 

@@ -40,8 +40,11 @@ type ReaderDirectoryRequest struct {
 // SelectReaderFields answers GetReaderDirectory.
 func (d *Directory) SelectReaderFields() Directory {
 	selected := Directory{Revision: d.Revision, Coordinators: d.Coordinators, StorageNodes: d.StorageNodes}
+	selected.ColluderCount = d.ColluderCount
 	for _, table := range d.Tables {
-		selected.Tables = append(selected.Tables, Table{Name: table.Name, Schema: table.Schema})
+		selected.Tables = append(selected.Tables, Table{
+			Name: table.Name, Schema: table.Schema, MemberSet: table.MemberSet,
+		})
 	}
 	return selected
 }

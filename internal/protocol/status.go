@@ -77,6 +77,8 @@ type TableStatus struct {
 	View           ViewStatus     `json:"view,omitzero"`
 	// Validators lists the active sites that have a reference. Release 0.3.0 omits it.
 	Validators []string `json:"validators,omitempty"`
+	// MemberSet is as the operator set it. Status.GetMembership returns the figures that apply.
+	MemberSet MemberSet `json:"member_set,omitzero"`
 }
 
 // LatencySummary describes the time from registration to verdict, over the most recent releases

@@ -140,6 +140,8 @@ class Alliance:
         self._join_member(self.auditor, "auditor")
         with ThreadPoolExecutor(16) as executor:
             list(executor.map(self._join_site, self.sites))
+            if not self.previous_binary_path:
+                self._list_scan_members()
             list(executor.map(self._start_site, self.sites))
 
     def wait_until_healthy(self) -> None:
@@ -266,6 +268,17 @@ class Alliance:
             self.binary.run_command(
                 "alliance add-table", profile=self.operator, schema=schema
             )
+
+    def _list_scan_members(self) -> None:
+        """With 60 sites, scans then tolerate four colluders, and labs six."""
+        names = [site.name for site in self.sites if "scans" in site.tables]
+        self.binary.run_command(
+            "alliance set-table",
+            profile=self.operator,
+            table="scans",
+            members=",".join(names),
+            colluders=math.ceil(len(names) / 10),
+        )
 
     def _join_member(self, profile: Path, role: str, **limits: float) -> None:
         invitation = profile.with_suffix(".invitation")

@@ -356,6 +356,35 @@ def check_panel(
         yield "despite a failed inspection"
 
 
+def check_table_members(history: History) -> Iterator[str]:
+    """Compare each policy, release and model with the table's member list at that time."""
+    member_sets: dict[str, Json] = {}
+    for event in history.trail:
+        if table := event.get("table"):
+            member_sets[table["name"]] = table.get("member_set", {})
+        if change := event.get("member_set"):
+            member_sets[change["table"]] = change
+        if "policy" in event:
+            item = event["policy"]
+            sites = item["validators"]
+        elif "submission" in event:
+            item = event["submission"]["manifest"]
+            sites = [item["site"]]
+        elif "source_indexes" in event.get("entry", {}):
+            item = event["entry"]
+            sites = [history.entries[i]["site"] for i in item["source_indexes"]]
+        else:
+            continue
+        member_set = member_sets.get(item["table"], {})
+        if "members" not in member_set or "restore" in event:
+            continue
+        if outsiders := set(sites) - set(member_set["members"]):
+            yield f"non-members {sorted(outsiders)} took part in {item['table']}"
+        expected_count = member_set["colluder_count"]
+        if item.get("colluder_count", expected_count) != expected_count:
+            yield f"{item['table']} did not use its colluder count of {expected_count}"
+
+
 def check_validator_outage(history: History) -> Iterator[str]:
     """This check of the quorum does not depend on the audit trail."""
     for outage in history.events["no_quorum"]:
@@ -491,6 +520,7 @@ CHECKS: dict[str, Callable[[History], Iterator[str]]] = {
     "P6 verdict order": check_verdict_order,
     "P7 quorums": check_quorums,
     "P7 validator outage": check_validator_outage,
+    "table members": check_table_members,
     "screening": check_screening,
     "scan views": check_scan_views,
     "served models": check_served_models,

@@ -100,6 +100,11 @@ func setScores(h *history.History, record *history.Panel, passCount, failCount i
 	}
 }
 
+func listMembers(h *history.History, memberCount, colluderCount int) {
+	memberSet := protocol.MemberSet{Members: h.Policies[0].Policy.Validators[:memberCount], ColluderCount: colluderCount}
+	h.Runs[0].Directory.Tables = []protocol.Table{{MemberSet: memberSet}}
+}
+
 // repeatPublish appends a later attempt at the first release.
 func repeatPublish(h *history.History, code protocol.Code) *history.Publish {
 	attempt, release := h.Publishes[0], *h.Statuses[0].Release
@@ -122,6 +127,11 @@ func TestLegalHistoriesPass(t *testing.T) {
 		},
 		"unknown outcome with effect": func(h *history.History) {
 			h.Publishes[0].Code, h.Publishes[0].Release = protocol.CodeOutcomeUnknown, nil
+		},
+		"table with a lower colluder count": func(h *history.History) {
+			listMembers(h, testSiteCount, 1)
+			h.Policies[0].Policy.ColluderCount = 1
+			setScores(h, &h.Panels[0], 5, 0)
 		},
 		"outvoted vetoes": func(h *history.History) { setScores(h, &h.Panels[0], 7, 6) },
 		"older read within the clock skew": func(h *history.History) {
@@ -174,6 +184,8 @@ func TestEachAnomalyIsReported(t *testing.T) {
 		{PromiseQuorum, "at least 7", func(h *history.History) { setScores(h, &h.Panels[0], 6, 1) }},
 		{PromiseQuorum, "8 failing", func(h *history.History) { setScores(h, &h.Panels[0], 8, 8) }},
 		{PromiseQuorum, "at least 10", func(h *history.History) { h.Panels[0].InvitedCount = 40 }},
+		{PromiseQuorum, "no member", func(h *history.History) { listMembers(h, testSiteCount-1, testColluderCount) }},
+		{PromiseQuorum, "at least 7", func(h *history.History) { listMembers(h, testSiteCount, 12) }},
 		{PromiseQuorum, "scored twice", func(h *history.History) { h.Panels[0].Scores[1] = h.Panels[0].Scores[0] }},
 		{PromiseQuorum, "without an invitation", func(h *history.History) { h.Panels[0].Submission.Seed[0]++ }},
 		{PromiseQuorum, "signature", func(h *history.History) { h.Panels[0].Scores = h.Panels[1].Scores }},

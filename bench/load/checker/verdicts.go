@@ -40,7 +40,7 @@ func (c *checker) checkVerdicts() {
 		if policy := policies[record.Submission.PolicyIndex]; policy == nil {
 			panelErrors[index] = errors.New("it names no policy of the audit trail")
 		} else {
-			panelErrors[index] = verifyPanel(record, &policy[0].Policy, keys, c.Runs[0].Directory.ColluderCount)
+			panelErrors[index] = verifyPanel(record, &policy[0].Policy, keys, c.getMemberSet(record))
 		}
 	})
 	for index, err := range panelErrors {
@@ -67,8 +67,26 @@ func (c *checker) checkVerdicts() {
 	}
 }
 
-func verifyPanel(record *history.Panel, policy *protocol.Policy, keys map[string]ed25519.PublicKey, minColluderCount int) error {
+// getMemberSet returns the members and the colluder count of the release's table. No workload changes them.
+func (c *checker) getMemberSet(record *history.Panel) protocol.MemberSet {
+	directory := c.Runs[0].Directory
+	for _, table := range directory.Tables {
+		if table.Name == record.Submission.Manifest.Table && len(table.MemberSet.Members) > 0 {
+			return table.MemberSet
+		}
+	}
+	return protocol.MemberSet{ColluderCount: directory.ColluderCount}
+}
+
+func verifyPanel(
+	record *history.Panel, policy *protocol.Policy, keys map[string]ed25519.PublicKey, memberSet protocol.MemberSet,
+) error {
 	submission := &record.Submission
+	for _, site := range append(slices.Clone(policy.Validators), submission.Manifest.Site) {
+		if len(memberSet.Members) > 0 && !slices.Contains(memberSet.Members, site) {
+			return fmt.Errorf("%s publishes or validates, but is no member of the table", site)
+		}
+	}
 	manifest := protocol.Signed[protocol.Manifest]{Statement: submission.Manifest, Signature: submission.Signature}
 	if err := manifest.VerifySignature(keys[submission.Manifest.Site]); err != nil {
 		return err
@@ -84,7 +102,8 @@ func verifyPanel(record *history.Panel, policy *protocol.Policy, keys map[string
 	if slices.Contains(policy.Validators, submission.Manifest.Site) {
 		validatorCount--
 	}
-	quorum := computeQuorum(validatorCount, max(policy.ColluderCount, minColluderCount), record.InvitedCount, failCount > 0)
+	colluderCount := max(policy.ColluderCount, memberSet.ColluderCount)
+	quorum := computeQuorum(validatorCount, colluderCount, record.InvitedCount, failCount > 0)
 	if passCount < quorum || passCount <= failCount || passCount+failCount < minScoreCount {
 		return fmt.Errorf("accepted with %d passing and %d failing scores of %d invited; expected at least %d scores and a majority of at least %d",
 			passCount, failCount, record.InvitedCount, minScoreCount, quorum)

@@ -20,6 +20,7 @@ type verifier struct {
 	samples        map[string]*SampleReport
 	timeMs         int64
 	isRestoring    bool
+	wasRestored    bool
 	recoveredCount int64
 
 	lastSequence uint64
@@ -75,6 +76,8 @@ func (v *verifier) checkEvent(event *protocol.Event) error {
 		return v.addTable(event.Table)
 	case event.NewChecks != nil:
 		return v.updateChecks(event.NewChecks)
+	case event.MemberSet != nil:
+		return v.setMemberSet(event.MemberSet)
 	case event.Tolerance != nil:
 		v.colluderCount = event.Tolerance.ColluderCount
 		v.invalidatePolicies()
@@ -135,6 +138,9 @@ func (v *verifier) addCharge(event *protocol.Event) error {
 	if site.artifacts[charge.ArtifactID] != nil || charge.Cost.Validate() != nil {
 		return fmt.Errorf("artifact %s is charged twice or at an invalid cost", charge.ArtifactID)
 	}
+	if !table.MemberSet.HasMember(site.Name) && !v.wasRestored {
+		return fmt.Errorf("site %q is charged for table %q, of which it is no member", site.Name, table.Name)
+	}
 	artifact := &ArtifactReport{Charge: *charge, TimeMs: event.TimeMs}
 	site.artifacts[charge.ArtifactID], site.Artifacts = artifact, append(site.Artifacts, artifact)
 	site.Spent = site.Spent.Add(charge.Cost)
@@ -170,6 +176,9 @@ func (v *verifier) addEntry(entry *protocol.Entry) error {
 			generator.IsRecalled = true
 		}
 		v.lastRecall = entry
+	}
+	if err := v.checkModelCounts(entry); err != nil {
+		return err
 	}
 	return v.pool.appendEntry(*entry)
 }

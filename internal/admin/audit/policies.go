@@ -38,7 +38,7 @@ func (v *verifier) addTable(table *protocol.Table) error {
 		return fmt.Errorf("table %q is registered twice", table.Name)
 	}
 	v.tables[table.Name] = &tableState{Table: *table, validators: map[string]*SiteReport{}, calibrations: map[string]calibration{}}
-	return nil
+	return v.setMemberSet(&protocol.MemberSetChange{Table: table.Name, MemberSet: table.MemberSet})
 }
 
 func (v *verifier) updateChecks(updated *protocol.Table) error {
@@ -96,20 +96,32 @@ func (v *verifier) checkPolicy(table *tableState, policyIndex uint64) error {
 	}
 	policy := table.policyEvent.Policy
 	minCount := panel.GetDefaultColluderCount(len(listActiveSites(v.sites)))
-	if policy.ColluderCount != v.colluderCount || v.colluderCount < minCount || v.colluderCount > len(v.sites) {
-		return fmt.Errorf("the policy tolerates %d colluders; expected %d, and at least %d", policy.ColluderCount, v.colluderCount, minCount)
+	if v.colluderCount < minCount || v.colluderCount > len(v.sites) {
+		return fmt.Errorf("the alliance tolerates %d colluders; expected %d to %d",
+			v.colluderCount, minCount, len(v.sites))
 	}
-	if roster := listActiveSites(table.validators); !slices.Equal(policy.Validators, roster) {
+	membership := table.MemberSet.ResolveMembership(v.colluderCount)
+	if policy.ColluderCount != membership.ColluderCount {
+		return fmt.Errorf("the policy tolerates %d colluders; expected %d",
+			policy.ColluderCount, membership.ColluderCount)
+	}
+	roster := slices.DeleteFunc(listActiveSites(table.validators), func(site string) bool {
+		return !membership.HasMember(site)
+	})
+	if !slices.Equal(policy.Validators, roster) {
 		return fmt.Errorf("the policy has the roster %q; expected %q", policy.Validators, roster)
 	}
 	var reference, inspection []check.Statistics
-	for _, calibrated := range table.calibrations {
+	for site, calibrated := range table.calibrations {
+		if !membership.HasMember(site) {
+			continue
+		}
 		if calibrated.isIgnored {
 			calibrated.reference, calibrated.inspection = calibrated.reference.MakeZeros(), calibrated.inspection.MakeZeros()
 		}
 		reference, inspection = append(reference, calibrated.reference), append(inspection, calibrated.inspection)
 	}
-	table.CalibrateThresholds(reference, inspection, v.colluderCount)
+	table.CalibrateThresholds(reference, inspection, membership.ColluderCount)
 	if !slices.Equal(policy.ReferenceThresholds, table.ReferenceThresholds) || !slices.Equal(policy.InspectionThresholds, table.InspectionThresholds) {
 		return fmt.Errorf("the policy's thresholds differ from those that the calibration batches of table %q give", table.Name)
 	}

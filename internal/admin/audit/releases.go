@@ -34,6 +34,9 @@ func (v *verifier) checkSubmission(event *protocol.Event) error {
 	if err != nil {
 		return err
 	}
+	if !table.MemberSet.HasMember(manifest.Site) {
+		return fmt.Errorf("site %q published in table %q, of which it is no member", manifest.Site, table.Name)
+	}
 	generator, err := v.findGenerator(manifest)
 	signed := protocol.Signed[protocol.Manifest]{Statement: *manifest, Signature: submission.Signature}
 	if err = cmp.Or(err, v.checkUniqueness(submission), v.checkPolicy(table, submission.PolicyIndex),
@@ -110,14 +113,16 @@ func (v *verifier) checkScores(event *protocol.Event) error {
 	return v.checkVerdict(event, release, state)
 }
 
-// checkSanction checks a verdict without scores, which only a suspension or a recall can cause.
+// checkSanction checks a verdict without scores, which only a suspension, a removal or a recall can cause.
 func (v *verifier) checkSanction(event *protocol.Event) error {
 	release := v.pending[event.Verdict.Sequence]
 	if release == nil {
 		return fmt.Errorf("release %d gets a verdict but is not pending", event.Verdict.Sequence)
 	}
-	if !v.sites[release.Manifest.Site].IsSuspended && !release.IsSelectedBy(v.lastRecall) {
-		return fmt.Errorf("release %d gets a verdict without scores, a suspension or a recall", release.Sequence)
+	isMember := v.tables[release.Manifest.Table].MemberSet.HasMember(release.Manifest.Site)
+	if isMember && !v.sites[release.Manifest.Site].IsSuspended && !release.IsSelectedBy(v.lastRecall) {
+		return fmt.Errorf("release %d gets a verdict without scores, a suspension, a removal or a recall",
+			release.Sequence)
 	}
 	return v.checkVerdict(event, release, protocol.StateRejected)
 }
@@ -139,6 +144,9 @@ func (v *verifier) checkVerdict(event *protocol.Event, release *Release, expecte
 	case protocol.StateCalibrated:
 		v.tables[manifest.Table].addCalibration(release)
 	case protocol.StateAccepted:
+		if !v.tables[manifest.Table].MemberSet.HasMember(manifest.Site) {
+			return fmt.Errorf("release %d is accepted after its publisher was removed from the table", release.Sequence)
+		}
 		entry := release.NewEntry(generator.Cost, event.TimeMs)
 		entry.Format = v.entryFormat
 		if err := v.pool.appendEntry(*entry); err != nil || release.Verdict.Version != v.pool.version {

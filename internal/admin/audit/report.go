@@ -21,6 +21,8 @@ type Report struct {
 	RecoveredCount int64 `json:"recovered_count"`
 	// Sites is sorted by name.
 	Sites []*SiteReport `json:"sites,omitempty"`
+	// Tables is sorted by name.
+	Tables []TableReport `json:"tables,omitempty"`
 	// Samples is keyed by the storage node that took the releases.
 	Samples map[string]*SampleReport `json:"samples,omitempty"`
 	// Actions lists every administrative change, oldest first.
@@ -126,6 +128,7 @@ func (v *verifier) finishReport(poolID string, head Head) *Report {
 	}
 	report := &Report{PoolID: poolID, Head: head, TimeMs: v.timeMs, ReleaseCount: v.lastSequence, PendingCount: len(v.pending), RecoveredCount: v.recoveredCount, Actions: v.actions}
 	report.Samples = v.samples
+	report.Tables = v.listTables()
 	for _, name := range slices.Sorted(maps.Keys(v.sites)) {
 		report.Sites = append(report.Sites, v.sites[name])
 	}
@@ -137,6 +140,7 @@ func (v *verifier) finishReport(poolID string, head Head) *Report {
 func (r *Report) SelectSite(name string) bool {
 	r.Sites = slices.DeleteFunc(r.Sites, func(site *SiteReport) bool { return site.Name != name })
 	r.Actions = slices.DeleteFunc(r.Actions, func(action Action) bool { return action.Subject != name })
+	r.Tables = slices.DeleteFunc(r.Tables, func(table TableReport) bool { return !table.HasMember(name) })
 	r.Samples = nil
 	return len(r.Sites) > 0
 }

@@ -12,6 +12,7 @@ import (
 func (v *verifier) checkRestore(event *protocol.Event) error {
 	if event.Restore != protocol.RestoreRecovered {
 		v.isRestoring = event.Restore == protocol.RestoreStarted
+		v.wasRestored = true
 		return nil
 	}
 	if !v.isRestoring {

@@ -7,6 +7,7 @@ import (
 	"html/template"
 	"log/slog"
 	"net/http"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -31,6 +32,7 @@ const (
 var assets embed.FS
 
 var templates = template.Must(template.New("").Funcs(template.FuncMap{
+	"joinNames":   func(names []string) string { return strings.Join(names, ", ") },
 	"formatCount": humanize.Comma,
 	"formatBytes": func(size int64) string { return humanize.Bytes(uint64(size)) },
 	"formatTime":  func(timeMs int64) string { return time.UnixMilli(timeMs).UTC().Format(time.DateTime) },

@@ -89,14 +89,16 @@ func describeTableProblem(status *protocol.Status, table protocol.TableStatus) s
 	if table.ValidatorCount == 0 && table.AcceptedCount == 0 {
 		return ""
 	}
+	membership := status.GetMembership(table)
 	// The publisher does not score its own batch.
-	rules := panel.Rules{ValidatorCount: table.ValidatorCount - 1, ColluderCount: status.ColluderCount}
+	rules := panel.Rules{ValidatorCount: table.ValidatorCount - 1, ColluderCount: membership.ColluderCount}
 	if rules.ValidatorCount < rules.GetMinValidatorCount() {
 		return fmt.Sprintf(
-			"%d active sites have trained on it, and a batch needs %d; "+
-				"more sites must train and start 'cirrus site run'",
+			"%d active sites have trained on it, and a batch needs %d at its colluder count of %d; more sites must "+
+				"train and start 'cirrus site run', or the operator must run 'cirrus alliance set-table'",
 			table.ValidatorCount,
 			rules.GetMinValidatorCount()+1,
+			membership.ColluderCount,
 		)
 	}
 	onlineCount := 0
@@ -118,7 +120,7 @@ func describeTableProblem(status *protocol.Status, table protocol.TableStatus) s
 		return fmt.Sprintf(
 			"%d sites have calibrated it, and it needs %d; 'cirrus site status' at the others gives the cause",
 			table.CalibratedSiteCount,
-			2*status.ColluderCount+1,
+			2*membership.ColluderCount+1,
 		)
 	}
 	return ""

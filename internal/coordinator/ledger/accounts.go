@@ -119,6 +119,10 @@ func (c ChargeArtifact) apply(tx *transaction) (protocol.Balance, error) {
 		return protocol.Balance{}, protocol.NewError(protocol.CodeConflict,
 			"artifact %s is already charged as a %s of table %s, at %s", c.ArtifactID, existing.Kind, existing.Table, existing.Cost)
 	}
+	// After a restore, a site sends its lost charges again, also for a table that it has left since.
+	if err := tx.checkChargeMembership(charge); err != nil && alliance.get(tx).RestoreID == 0 {
+		return protocol.Balance{}, err
+	}
 	if err := c.validateCharge(tx, account.Balance); err != nil {
 		return protocol.Balance{}, err
 	}

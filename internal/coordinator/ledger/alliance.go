@@ -91,9 +91,7 @@ type SetColluderCount protocol.Tolerance
 
 func (c SetColluderCount) apply(tx *transaction) (protocol.Empty, error) {
 	activeCount := countActiveSites(tx)
-	// A publisher needs 2c+1 other sites.
-	minCount := panel.GetDefaultColluderCount(activeCount)
-	maxCount := max(minCount, (activeCount-2)/2)
+	minCount, maxCount := getColluderCountRange(activeCount)
 	if c.ColluderCount < minCount || c.ColluderCount > maxCount {
 		return protocol.Empty{}, protocol.NewError(protocol.CodeInvalid,
 			"colluder_count is %d; expected %d to %d for %d active sites", c.ColluderCount, minCount, maxCount, activeCount)

@@ -11,6 +11,9 @@ func init() {
 type ChargeArtifactWithinCap protocol.CappedCharge
 
 func (c ChargeArtifactWithinCap) apply(tx *transaction) (protocol.Balance, error) {
+	if err := tx.checkChargeMembership(c.Charge); err != nil {
+		return protocol.Balance{}, err
+	}
 	account, _ := accounts.get(tx, tx.actor.Name)
 	_, isCharged := getArtifact(tx, tx.actor.Name, c.Charge.ArtifactID)
 	if !isCharged && c.Charge.Cost.Validate() == nil && account.Spent.Add(c.Charge.Cost).Exceeds(c.LocalCap) {

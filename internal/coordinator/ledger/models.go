@@ -11,7 +11,7 @@ import (
 func init() { declareCommand[RegisterModel]("register-model", protocol.RoleStorage) }
 
 // RegisterModel appends a durable consensus model to the pool log. It refuses a model that a
-// recall, a suspension, another model, new publishers or a new colluder count made obsolete during
+// recall, a suspension, a removal, another model, new publishers or a new colluder count made obsolete during
 // its fit.
 type RegisterModel protocol.ModelRegistration
 
@@ -22,7 +22,8 @@ func (c RegisterModel) apply(tx *transaction) (protocol.Empty, error) {
 	}
 	// A withdrawal during the fit concerns the previous model, and this one is checked on its own.
 	isSuperseded := last.Index != c.PreviousModelIndex && !last.IsWithdrawal()
-	if isSuperseded || c.ColluderCount != alliance.get(tx).ColluderCount {
+	membership := getMembership(tx, c.Table)
+	if isSuperseded || c.ColluderCount != membership.ColluderCount {
 		return protocol.Empty{}, protocol.NewError(protocol.CodeConflict, "the last model or the colluder count of table %.80q changed during the fit", c.Table)
 	}
 	sites, err := c.validateSources(tx)
@@ -38,6 +39,10 @@ func (c RegisterModel) apply(tx *transaction) (protocol.Empty, error) {
 	entry := &protocol.Entry{
 		Kind: protocol.EntryModel, TimeMs: tx.timeMs, Table: c.Table, FileDigest: c.Layout.FileDigest, FileSize: c.Layout.FileSize,
 		SourceIndexes: c.SourceIndexes, ColluderCount: c.ColluderCount, ShiftBounds: c.ShiftBounds,
+	}
+	if !membership.IsOpen() {
+		entry.MemberCount = len(membership.Members)
+		entry.AllianceColluderCount = membership.AllianceColluderCount
 	}
 	event := &protocol.Event{Entry: entry}
 	if HasClusterVersion(tx, protocol.ClusterVersion2) {

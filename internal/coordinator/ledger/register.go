@@ -48,6 +48,9 @@ func admitManifest(store kv.Reader, manifest *protocol.Manifest, fileSize, timeM
 		return a, err
 	}
 	a.table, _ = tables.getShared(store, manifest.Table)
+	if err := a.table.CheckMember(manifest.Site); err != nil {
+		return a, err
+	}
 	if minRowCount := max(1, a.table.MinRowCount); manifest.RowCount < minRowCount || manifest.RowCount > batch.MaxRowCount {
 		return a, protocol.NewError(protocol.CodeInvalid, "row_count is %d; expected %d to %d, the sizes that can be screened", manifest.RowCount, minRowCount, batch.MaxRowCount)
 	}

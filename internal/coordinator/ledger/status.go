@@ -25,6 +25,7 @@ func GetStatus(store kv.Reader) protocol.Status {
 		status.Tables = append(status.Tables, protocol.TableStatus{
 			Name: name, IsCalibrated: table.IsCalibrated, ReleaseCounts: state.ReleaseCounts, View: view,
 			Validators: validatorNames, ValidatorCount: len(validatorNames), CalibratedSiteCount: len(calibrated),
+			MemberSet: table.MemberSet,
 		})
 	}
 	for name, account := range accounts.scan(store, "") {

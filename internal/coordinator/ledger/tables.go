@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -55,25 +56,52 @@ func getTableState(store kv.Reader, name string) (tableState, error) {
 type AddTable struct {
 	Name, Schema                      string
 	ReferenceChecks, InspectionChecks []check.Check
-	MinRowCount                       int `cbor:",omitempty"`
+	MinRowCount                       int                `cbor:",omitempty"`
+	MemberSet                         protocol.MemberSet `cbor:",omitzero" since:"3"`
 }
 
-func (c AddTable) apply(tx *transaction) (protocol.Empty, error) {
-	if existing, exists := tables.get(tx, c.Name); exists && existing.Schema == c.Schema {
-		return protocol.Empty{}, nil
-	} else if exists {
-		return protocol.Empty{}, protocol.NewError(protocol.CodeConflict, "table %s already has another schema; give the new schema a new name", c.Name)
+func (c AddTable) apply(tx *transaction) (empty protocol.Empty, err error) {
+	if existing, exists := tables.get(tx, c.Name); exists {
+		return empty, c.checkRepeat(&existing)
 	}
 	if err := c.validateTable(); err != nil {
-		return protocol.Empty{}, err
+		return empty, err
 	}
-	table := protocol.Table{Name: c.Name, Schema: c.Schema, MinRowCount: c.MinRowCount, ReferenceChecks: c.ReferenceChecks, InspectionChecks: c.InspectionChecks}
+	table := protocol.Table{
+		Name: c.Name, Schema: c.Schema, MinRowCount: c.MinRowCount,
+		ReferenceChecks: c.ReferenceChecks, InspectionChecks: c.InspectionChecks,
+	}
+	action := "added table " + c.Name
+	if !c.MemberSet.Equal(protocol.MemberSet{}) {
+		if table.MemberSet, err = completeMemberSet(tx, protocol.MemberSet{}, c.MemberSet); err != nil {
+			return empty, err
+		}
+		action += " with " + describeMemberSet(table.MemberSet)
+	}
 	table.CalibrateThresholds(nil, nil, 0)
 	tables.set(tx, c.Name, table)
 	tableStates.set(tx, c.Name, tableState{})
 	tx.incrementRevision()
-	tx.recordAction(protocol.Event{Table: &table}, "added table %s", c.Name)
-	return protocol.Empty{}, nil
+	tx.recordAction(protocol.Event{Table: &table}, "%s", action)
+	return empty, nil
+}
+
+// checkRepeat refuses a command that would change the existing table.
+func (c AddTable) checkRepeat(existing *protocol.Table) error {
+	if existing.Schema != c.Schema {
+		return protocol.NewError(protocol.CodeConflict,
+			"table %s already has another schema; give the new schema a new name", c.Name)
+	}
+	requested := existing.MemberSet
+	requested.ColluderCount = cmp.Or(c.MemberSet.ColluderCount, requested.ColluderCount)
+	if !c.MemberSet.IsOpen() {
+		requested.Members = sortNames(c.MemberSet.Members)
+	}
+	if !requested.Equal(existing.MemberSet) {
+		return protocol.NewError(protocol.CodeConflict,
+			"table %s exists with other members or another colluder count; use 'cirrus alliance set-table'", c.Name)
+	}
+	return nil
 }
 
 func (c AddTable) validateTable() error {
@@ -98,9 +126,10 @@ func (tx *transaction) addValidator(table, site string) {
 }
 
 func listValidators(store kv.Reader, table string) []string {
+	membership := getMembership(store, table)
 	return slices.DeleteFunc(validators.selectGroup(table).listKeys(store), func(site string) bool {
 		member, _ := members.getShared(store, site)
-		return member.IsSuspended
+		return member.IsSuspended || !membership.HasMember(site)
 	})
 }
 
@@ -115,7 +144,8 @@ func getPolicyEvent(store kv.Reader, table *protocol.Table, state tableState) *p
 		return getSharedEvent(store, state.PolicyIndex)
 	}
 	return &protocol.Event{Policy: &protocol.Policy{
-		Table: table.Name, Validators: listValidators(store, table.Name), ColluderCount: alliance.get(store).ColluderCount,
+		Table: table.Name, Validators: listValidators(store, table.Name),
+		ColluderCount:       getMembership(store, table.Name).ColluderCount,
 		ReferenceThresholds: table.ReferenceThresholds, InspectionThresholds: table.InspectionThresholds,
 	}}
 }
@@ -128,11 +158,12 @@ func (tx *transaction) savePolicyEvent(event *protocol.Event) {
 }
 
 func listCalibrations(store kv.Reader, table string) (reference, inspection []check.Statistics) {
-	for _, calibration := range calibrations.selectGroup(table).scan(store, "") {
+	membership := getMembership(store, table)
+	for site, calibration := range calibrations.selectGroup(table).scan(store, "") {
 		if calibration.IsIgnored {
 			calibration.Reference, calibration.Inspection = calibration.Reference.MakeZeros(), calibration.Inspection.MakeZeros()
 		}
-		if calibration.Sequence != 0 {
+		if calibration.Sequence != 0 && membership.HasMember(site) {
 			reference, inspection = append(reference, calibration.Reference), append(inspection, calibration.Inspection)
 		}
 	}
@@ -161,7 +192,7 @@ func (tx *transaction) recomputeThresholds(name string) {
 	old, _ := tables.get(tx, name)
 	table := old
 	reference, inspection := listCalibrations(tx, name)
-	table.CalibrateThresholds(reference, inspection, alliance.get(tx).ColluderCount)
+	table.CalibrateThresholds(reference, inspection, getMembership(tx, name).ColluderCount)
 	if table.IsCalibrated != old.IsCalibrated || !slices.Equal(table.ReferenceThresholds, old.ReferenceThresholds) ||
 		!slices.Equal(table.InspectionThresholds, old.InspectionThresholds) {
 		tables.set(tx, name, table)

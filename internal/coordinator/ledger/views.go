@@ -20,7 +20,8 @@ var viewPublishers = newCollection[bool]("view-publisher")
 
 // checkModel returns the cause for which a model of coveredSites must not be served, or "".
 func checkModel(store kv.Reader, table string, colluderCount int, coveredSites map[string]bool) string {
-	if current := alliance.get(store).ColluderCount; colluderCount < current {
+	membership := getMembership(store, table)
+	if current := membership.ColluderCount; colluderCount < current {
 		return fmt.Sprintf("the colluder count rose from %d to %d after its model was fitted", colluderCount, current)
 	}
 	if minCount := protocol.GetMinPublisherCount(colluderCount); len(coveredSites) < minCount {
@@ -30,10 +31,14 @@ func checkModel(store kv.Reader, table string, colluderCount int, coveredSites m
 		if member, _ := members.get(store, site); member.IsSuspended {
 			return fmt.Sprintf("its model has a vote of the suspended site %s", site)
 		}
+		if !membership.HasMember(site) {
+			return fmt.Sprintf("its model has a vote of %s, which was removed from the table", site)
+		}
 	}
 	publisherCount := len(coveredSites)
 	for _, site := range viewPublishers.selectGroup(table).listKeys(store) {
-		if member, _ := members.get(store, site); !member.IsSuspended && !coveredSites[site] {
+		member, _ := members.get(store, site)
+		if !member.IsSuspended && membership.HasMember(site) && !coveredSites[site] {
 			publisherCount++
 		}
 	}
@@ -83,7 +88,7 @@ func (tx *transaction) reviewViews() {
 func (tx *transaction) withdrawView(table, cause string) {
 	entry := &protocol.Entry{
 		Kind: protocol.EntryModel, TimeMs: tx.timeMs, Table: table, Reason: cause,
-		ColluderCount: alliance.get(tx).ColluderCount,
+		ColluderCount: getMembership(tx, table).ColluderCount,
 	}
 	tx.appendEntry(entry)
 	tx.appendEvent(&protocol.Event{Entry: entry})

@@ -40,12 +40,12 @@ func JoinAlliance(ctx context.Context, directory string, invitation pki.Invitati
 	if err != nil {
 		return err
 	}
-	return saveSchemas(site, allianceDirectory)
+	return saveSchemas(site, client.RPC.Identity.Name, allianceDirectory)
 }
 
 // saveSchemas never replaces a cached schema: its patient_id and row bound define the privacy
 // unit, which the exchange must not be able to change.
-func saveSchemas(site *state.Site, directory *protocol.Directory) error {
+func saveSchemas(site *state.Site, siteName string, directory *protocol.Directory) error {
 	var failures []error
 	for _, table := range directory.Tables {
 		registered, err := schema.Parse([]byte(table.Schema))
@@ -53,6 +53,8 @@ func saveSchemas(site *state.Site, directory *protocol.Directory) error {
 			failures = append(failures, err)
 			continue
 		}
+		// This precedes the schema, for which 'cirrus site train' waits.
+		failures = append(failures, site.SaveMembership(registered.Name, table.MemberSet.HasMember(siteName)))
 		cached, err := site.LoadSchema(registered.Name)
 		if errors.Is(err, fs.ErrNotExist) {
 			err = site.SaveSchema(registered)

@@ -70,7 +70,7 @@ func (s *session) followDirectory(ctx context.Context) {
 			restoreID = directory.RestoreID
 			_ = s.charges.reconcileLedgers(ctx) // maintainCharges retries it and reports a failure.
 		}
-		if err := saveSchemas(s.site, directory); err != nil {
+		if err := saveSchemas(s.site, s.exchange.RPC.Identity.Name, directory); err != nil {
 			slog.Warn("saving schemas failed", "error", err)
 		}
 	})

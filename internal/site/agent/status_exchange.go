@@ -60,14 +60,22 @@ func (s *Status) checkTables(
 		s.addFinding(LevelFailure, "exchange", "%s", problem)
 	}
 	for _, table := range directory.Tables {
+		if err := table.CheckMember(client.Identity.Name); err != nil {
+			s.addFinding(LevelWarning, "table "+table.Name, "%v", err)
+			continue
+		}
 		s.checkTable(site, table.Name, account, problems.Tables[table.Name])
+		if membership := directory.GetMembership(&table); !membership.IsOpen() {
+			s.addFinding(LevelOK, "members of "+table.Name, "%d sites, at a colluder count of %d",
+				len(membership.Members), membership.ColluderCount)
+		}
 	}
 	viewProblems, err := health.FindViewProblems(ctx, client, directory.StorageNodes, health.RefitTimeout)
 	if err != nil {
 		s.addFinding(LevelFailure, "default view", "%v", err)
 	}
 	for _, table := range directory.Tables {
-		if problem := viewProblems[table.Name]; problem != "" {
+		if problem := viewProblems[table.Name]; problem != "" && table.MemberSet.HasMember(client.Identity.Name) {
 			s.addFinding(LevelFailure, "view of "+table.Name, "%s", problem)
 		}
 	}

@@ -14,7 +14,7 @@ import (
 
 var errPlanChanged = protocol.NewError(
 	protocol.CodeConflict,
-	"a recall, a suspension or a new colluder count preceded the end of the fit",
+	"a recall, a suspension, a removal or a new colluder count preceded the end of the fit",
 )
 
 // publishModel fits a model and registers it.
@@ -74,7 +74,7 @@ func (f *Fitter) waitForInvalidation(ctx context.Context, earlier *plan) {
 func (f *Fitter) newJob(selected selection) *worker.Job {
 	p := selected.plan
 	job := &worker.Job{
-		Schema: p.table.Schema, ColluderCount: p.directory.ColluderCount, MemoryLimit: f.MemoryLimit,
+		Schema: p.table.Schema, ColluderCount: p.membership.ColluderCount, MemoryLimit: f.MemoryLimit,
 		// A table's name may be any identifier, such as "..", so it is only part of the file name.
 		CacheDirectory: filepath.Join(f.directory, "table-"+p.table.Name),
 	}
@@ -99,7 +99,7 @@ func (f *Fitter) newJob(selected selection) *worker.Job {
 func newRegistration(selected selection, result *worker.Result) protocol.ModelRegistration {
 	p := selected.plan
 	registration := protocol.ModelRegistration{
-		Table: p.table.Name, ColluderCount: p.directory.ColluderCount, PreviousModelIndex: p.previous.Index,
+		Table: p.table.Name, ColluderCount: p.membership.ColluderCount, PreviousModelIndex: p.previous.Index,
 	}
 	for _, generator := range slices.Concat(selected.generators...) {
 		for _, b := range generator.Batches {

@@ -88,7 +88,7 @@ func describeProblem(p *plan, failure string) string {
 	} else if p.previous.HasModel() {
 		state = "the consensus view is not updated"
 	}
-	colluderCount := p.directory.ColluderCount
+	colluderCount := p.membership.ColluderCount
 	switch {
 	case p.previous.Index < 0 && len(p.publishers) == 0:
 		return ""

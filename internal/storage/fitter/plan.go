@@ -14,13 +14,14 @@ import (
 // plan compares a table's last model with the one that its batches allow. It is immutable, and a
 // function of the pool log and the directory.
 type plan struct {
-	table     *protocol.Table
-	directory *protocol.Directory
+	table      *protocol.Table
+	directory  *protocol.Directory
+	membership protocol.TableMembership
 	// changeVersion and removalIndex are those of the tableHistory.
 	changeVersion, removalIndex int64
 	// previous is the last model or withdrawal, or has the Index -1.
 	previous *protocol.Entry
-	// publishers holds the active sites that have an unrecalled batch, in the order of their names.
+	// publishers holds the active members that have an unrecalled batch, in the order of their names.
 	publishers []publisherPlan
 	// isUnsafe means that previous is no model that may be served.
 	isUnsafe bool
@@ -75,17 +76,17 @@ func newPlan(
 ) *plan {
 	p := &plan{
 		table: registered, directory: directory, changeVersion: h.ChangeVersion, removalIndex: h.RemovalIndex,
-		previous: h.LastModel, publisherChangeIndex: math.MaxInt64,
+		previous: h.LastModel, publisherChangeIndex: math.MaxInt64, membership: directory.GetMembership(registered),
 	}
 	if p.previous == nil {
 		p.previous = &protocol.Entry{Index: -1}
 	}
 	// Below cluster version 2, the ledger withdraws nothing.
-	p.isUnsafe = !p.previous.HasModel() || sources.hasRecalled || p.previous.ColluderCount < directory.ColluderCount
+	p.isUnsafe = !p.previous.HasModel() || sources.hasRecalled || p.previous.ColluderCount < p.membership.ColluderCount
 	for _, member := range directory.Members {
 		generators := h.Sites[member.Name]
-		// The colluder count covers only active sites.
-		isPublisher := len(generators) > 0 && !member.IsSuspended
+		// The colluder count covers only active members.
+		isPublisher := len(generators) > 0 && !member.IsSuspended && p.membership.HasMember(member.Name)
 		firstSourceIndex, isCovered := sources.firstIndexes[member.Name]
 		if isPublisher {
 			p.publishers = append(p.publishers, planPublisher(member.Name, kind, generators, sources.indexes))
@@ -164,7 +165,7 @@ func needsNewVote(kind schema.Kind, votedRowCount, availableRowCount int) bool {
 }
 
 func (p *plan) hasEnoughPublishers() bool {
-	return len(p.publishers) >= protocol.GetMinPublisherCount(p.directory.ColluderCount)
+	return len(p.publishers) >= protocol.GetMinPublisherCount(p.membership.ColluderCount)
 }
 
 // isAwaited reports whether a reader of version waits for the next model. A site cannot cause
@@ -175,7 +176,7 @@ func (p *plan) isAwaited(version int64) bool {
 
 // invalidates reports whether the ledger may refuse a model of the earlier plan.
 func (p *plan) invalidates(earlier *plan) bool {
-	if p.removalIndex != earlier.removalIndex || p.directory.ColluderCount != earlier.directory.ColluderCount {
+	if p.removalIndex != earlier.removalIndex || p.membership.ColluderCount != earlier.membership.ColluderCount {
 		return true
 	}
 	isPublisher := map[string]bool{}

@@ -90,7 +90,7 @@ func (s *schedule) isDue(selected selection, isOutdated bool, now time.Time) boo
 		return false
 	case p.isAwaited(math.MaxInt64):
 		return true
-	case len(selected.changedSites) > 0 || isOutdated || p.previous.ColluderCount != p.directory.ColluderCount:
+	case len(selected.changedSites) > 0 || isOutdated || p.previous.ColluderCount != p.membership.ColluderCount:
 		return pause >= generatorPause
 	}
 	return selected.revoteCount > 0 && pause >= max(minRowPause, rowPauseFactor*s.lastFitDuration)

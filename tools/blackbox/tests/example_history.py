@@ -79,13 +79,15 @@ def build_download(release_id, role):
 
 def build_trail():
     policy = {
+        "table": "labs",
         "validators": VALIDATORS,
         "colluder_count": 1,
         "reference_thresholds": [1],
         "inspection_thresholds": [1],
     }
+    member_set = {"table": "labs", "members": VALIDATORS[:], "colluder_count": 1}
     trail = [
-        {"index": 0, "policy": policy},
+        {"index": 0, "member_set": member_set, "policy": policy},
         {"actor": "site-0", "charge": {"artifact_id": "generator", "cost": COST}},
     ]
     scores = [{"validator": name, "statistics": [0]} for name in VALIDATORS[1:6]]

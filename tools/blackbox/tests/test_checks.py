@@ -110,6 +110,11 @@ MUTATIONS = {
         ),
         ("pending.code", "overloaded", "validators were away"),
     ],
+    "table members": [
+        ("audit.trail.0.member_set.members", VALIDATORS[:-1], "non-members"),
+        ("audit.trail.2.submission.manifest.site", "outsider", "['outsider']"),
+        ("audit.trail.0.member_set.colluder_count", 2, "colluder count of 2"),
+    ],
     "screening": [("setup.mislabeled_sites", ["site-0"], "mislabeled release")],
     "scan views": [
         ("scan_view.copied_count", 1, "model 2 contains published pixels"),
