@@ -22,9 +22,9 @@ type driver struct {
 	stop context.CancelFunc
 
 	mutex sync.Mutex
-	// pending is keyed by sequence, and pendingCounts by publisher.
-	pending       map[uint64]*pendingRelease
-	pendingCounts map[string]int
+	// pending is keyed by sequence.
+	pending map[uint64]*pendingRelease
+	backlog *scheduler.Backlog
 	// siteContacts holds the last time at which a storage node reported each site's stream.
 	siteContacts map[string]time.Time
 	// claims is keyed by storage node.
@@ -59,7 +59,7 @@ func (s *Server) followLeadership(ctx context.Context) {
 
 func (s *Server) startDriver(ctx context.Context, term uint64) {
 	d := &driver{
-		server: s, term: term, pending: map[uint64]*pendingRelease{}, pendingCounts: map[string]int{},
+		server: s, term: term, pending: map[uint64]*pendingRelease{}, backlog: scheduler.NewBacklog(),
 		claims:       map[string]claimHistory{},
 		siteContacts: map[string]time.Time{}, latencies: map[string]*scheduler.LatencyWindow{},
 	}
@@ -97,7 +97,7 @@ func (d *driver) addPending(state *panel.State, leaseEnd time.Time) {
 	if d.pending[state.Sequence] == nil {
 		site := state.Manifest.Site
 		d.pending[state.Sequence] = &pendingRelease{site: site, timeMs: state.TimeMs, holder: state.Source, leaseEnd: leaseEnd}
-		d.pendingCounts[site]++
+		d.backlog.AddRelease(site)
 	}
 }
 
@@ -116,12 +116,13 @@ func (d *driver) handleResult(result *ledger.Result) {
 		d.addPending(&state, leaseEnd)
 	}
 	for _, release := range result.Decided {
+		latency := max(0, now.Sub(time.UnixMilli(release.TimeMs)))
 		if d.pending[release.Sequence] != nil {
 			delete(d.pending, release.Sequence)
-			d.pendingCounts[release.Site]--
+			d.backlog.RemoveRelease(release.Site, latency)
 		}
 		if !release.IsCalibration {
-			d.getLatencies(release.Table).AddSample(max(0, now.Sub(time.UnixMilli(release.TimeMs))))
+			d.getLatencies(release.Table).AddSample(latency)
 		}
 	}
 }
@@ -129,7 +130,7 @@ func (d *driver) handleResult(result *ledger.Result) {
 func (d *driver) checkBacklog(site string) error {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
-	return scheduler.CheckBacklog(site, d.pendingCounts[site], len(d.pending))
+	return d.backlog.CheckRelease(site, time.Now())
 }
 
 func (d *driver) getLatencies(table string) *scheduler.LatencyWindow {

@@ -52,7 +52,7 @@ func (d *driver) addStatus(status *protocol.Status) {
 		status.OldestPendingAgeMs = max(status.OldestPendingAgeMs, status.TimeMs-release.timeMs)
 	}
 	for index, site := range status.Sites {
-		status.Sites[index].PendingCount = d.pendingCounts[site.Name]
+		status.Sites[index].PendingCount = d.backlog.GetSiteCount(site.Name)
 		status.Sites[index].IsOnline = now.Sub(d.siteContacts[site.Name]) <= scheduler.OfflineTimeout
 	}
 	for index, table := range status.Tables {

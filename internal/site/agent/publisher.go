@@ -12,7 +12,6 @@ import (
 	"cirrus.example/cirrus/internal/format/digest"
 	"cirrus.example/cirrus/internal/privacy/generator"
 	"cirrus.example/cirrus/internal/protocol"
-	"cirrus.example/cirrus/internal/site/exchangeclient"
 	"cirrus.example/cirrus/internal/transport/rpc"
 )
 
@@ -41,9 +40,15 @@ type PublishRequest struct {
 // publisher stores no batch between attempts: the rows follow from the generator and the release
 // ID, and the exchange's ledger decides which attempt counts. See journal/publish-without-spool.md.
 type publisher struct {
-	exchange   *exchangeclient.Client
+	exchange   publishExchange
 	generators *modelCache[generator.Generator]
-	queue      *publishQueue
+	queue      publishQueue
+}
+
+// publishExchange is implemented by exchangeclient.Client.
+type publishExchange interface {
+	UploadBatch(context.Context, protocol.Manifest, batch.Upload) (protocol.Release, error)
+	GetRelease(ctx context.Context, releaseID string) (protocol.Release, error)
 }
 
 func sampleUpload(source *chargedModel[generator.Generator], releaseID string, rowCount int) batch.Upload {
@@ -101,7 +106,7 @@ func (r PublishRequest) MatchesRelease(release protocol.Release) bool {
 	return r.Table == release.Table && r.RowCount == release.RowCount && cmp.Or(r.GeneratorID, release.GeneratorID) == release.GeneratorID
 }
 
-// uploadBatch keeps its share of memoryLimit while the exchange is overloaded, so that the excess
+// uploadBatch keeps its slot in the queue while the exchange is overloaded, so that the excess
 // is refused before it is sampled.
 func (p *publisher) uploadBatch(
 	ctx context.Context, manifest protocol.Manifest, upload batch.Upload,
@@ -109,6 +114,9 @@ func (p *publisher) uploadBatch(
 	for {
 		release, err := p.exchange.UploadBatch(ctx, manifest, upload)
 		retryAfter, isRetryable := rpc.GetOverloadDelay(err)
+		if err == nil || isRetryable {
+			p.queue.recordAnswer(err == nil)
+		}
 		if !isRetryable || rpc.Sleep(ctx, retryAfter) != nil {
 			return release, err
 		}

@@ -25,13 +25,35 @@ type countingGenerator struct {
 }
 
 func (g countingGenerator) Sample(_ [32]byte, rowCount int) *batch.Batch {
-	g.sampled <- struct{}{}
-	return batch.New(simulator.LabSchema(), rowCount)
+	if g.sampled != nil {
+		g.sampled <- struct{}{}
+	}
+	return batch.New(testSchema, rowCount)
+}
+
+var (
+	testSchema    = simulator.LabSchema()
+	testGenerator = state.ArtifactInfo{ID: digest.Digest{1}, Table: "labs"}
+)
+
+func newTestPublisher(t *testing.T, exchange publishExchange, sampled chan<- struct{}) *publisher {
+	generators := newModelCache(t.Context(), nil, protocol.ArtifactGenerator, generator.Load)
+	generators.models.Add(testGenerator.ID, &chargedModel[generator.Generator]{
+		ArtifactInfo: testGenerator, schema: testSchema, model: countingGenerator{sampled: sampled},
+	})
+	return &publisher{exchange: exchange, generators: generators}
+}
+
+func publishTestBatch(ctx context.Context, p *publisher, index int) error {
+	_, err := p.publishBatch(ctx, PublishRequest{
+		Table: testGenerator.Table, GeneratorID: testGenerator.ID, ReleaseID: fmt.Sprint(index), RowCount: 1,
+	}, false)
+	return err
 }
 
 // The storage node never answers, so no publish ends before its context does.
 func TestPublisherBoundsItsBatchesAndRefusesTheExcessUnsampled(t *testing.T) {
-	const excessCount, slotCount = 10, memoryLimit / minBatchWeight
+	const excessCount = 10
 	cluster, directory := coordinatortest.Start(t, 1, 1), t.TempDir()
 	require.NoError(t, JoinAlliance(t.Context(), directory, cluster.InviteMember("site", protocol.RoleSite)))
 	site, err := state.Open(directory)
@@ -40,14 +62,7 @@ func TestPublisherBoundsItsBatchesAndRefusesTheExcessUnsampled(t *testing.T) {
 	require.NoError(t, err)
 	defer client.Close()
 	sampled := make(chan struct{}, maxPublishCount+excessCount)
-	info := state.ArtifactInfo{ID: digest.Digest{1}, Table: "labs"}
-	p := &publisher{
-		exchange: client, queue: newPublishQueue(),
-		generators: newModelCache(t.Context(), nil, protocol.ArtifactGenerator, generator.Load),
-	}
-	p.generators.models.Add(info.ID, &chargedModel[generator.Generator]{
-		ArtifactInfo: info, schema: simulator.LabSchema(), model: countingGenerator{sampled: sampled},
-	})
+	p := newTestPublisher(t, client, sampled)
 
 	ctx, cancel := context.WithCancel(t.Context())
 	var publishes sync.WaitGroup
@@ -56,9 +71,7 @@ func TestPublisherBoundsItsBatchesAndRefusesTheExcessUnsampled(t *testing.T) {
 	failures := make(chan error, maxPublishCount+excessCount)
 	for index := range maxPublishCount + excessCount {
 		publishes.Go(func() {
-			request := PublishRequest{Table: info.Table, GeneratorID: info.ID, ReleaseID: fmt.Sprint(index), RowCount: 1}
-			_, err := p.publishBatch(ctx, request, false)
-			failures <- err
+			failures <- publishTestBatch(ctx, p, index)
 		})
 	}
 	for range excessCount {
@@ -66,7 +79,7 @@ func TestPublisherBoundsItsBatchesAndRefusesTheExcessUnsampled(t *testing.T) {
 		require.Equal(t, protocol.CodeOverloaded, refusal.Code)
 		require.Positive(t, refusal.RetryAfterMs)
 	}
-	for range slotCount {
+	for range minWindowSize {
 		<-sampled
 	}
 	require.Empty(t, sampled)

@@ -37,7 +37,6 @@ func startSession(ctx context.Context, site *state.Site, options Options) (*sess
 	s.publisher = &publisher{
 		exchange:   client,
 		generators: newModelCache(s.ctx, s.charges, protocol.ArtifactGenerator, generator.Load),
-		queue:      newPublishQueue(),
 	}
 	s.validator = &validator{
 		exchange:   client,

@@ -47,6 +47,7 @@ type loadSimulation struct {
 	random    *rand.Rand
 	policy    *protocol.Policy
 	scheduler *recordingScheduler
+	backlog   *Backlog
 	elapsed   time.Duration
 	timers    map[time.Duration][]func()
 	active    [][]uint64
@@ -54,7 +55,7 @@ type loadSimulation struct {
 
 func simulateLoad(load scenario, seed uint64) loadResult {
 	s := &loadSimulation{
-		scenario: load, random: rand.New(rand.NewPCG(seed, 0)), policy: newPolicy(load.siteCount),
+		scenario: load, random: rand.New(rand.NewPCG(seed, 0)), policy: newPolicy(load.siteCount), backlog: NewBacklog(),
 		scheduler: newRecordingScheduler(startTime), timers: map[time.Duration][]func(){}, active: make([][]uint64, load.siteCount),
 	}
 	publishers := rand.NewZipf(s.random, 1.1, 1, uint64(load.siteCount-1))
@@ -77,7 +78,8 @@ func (s *loadSimulation) isPaused(site int) bool {
 }
 
 func (s *loadSimulation) publishRelease(site int) {
-	if name := s.policy.Validators[site]; CheckBacklog(name, s.scheduler.panelCounts[name], len(s.scheduler.panels)) == nil {
+	if name := s.policy.Validators[site]; s.backlog.CheckRelease(name, s.getTime()) == nil {
+		s.backlog.AddRelease(name)
 		s.scheduler.UpdatePanel(newTestState(s.policy, name, s.random.Uint64()), nil, s.getTime())
 	} else if s.refusedCount++; site >= s.siteCount/2 {
 		s.quietRefusalCount++
@@ -105,6 +107,7 @@ func (s *loadSimulation) runMillisecond() {
 			if open.Manifest.Site >= s.policy.Validators[s.siteCount/2] {
 				s.quietLatencies = append(s.quietLatencies, s.getTime().Sub(open.openTime))
 			}
+			s.backlog.RemoveRelease(open.Manifest.Site, s.getTime().Sub(open.openTime))
 			s.scheduler.ClosePanel(scores.Sequence)
 		}
 	}
@@ -190,6 +193,13 @@ func TestOverloadRefusesOnlyBusySites(t *testing.T) {
 	require.Less(t, getQuantile(result.quietLatencies, 0.5), 3*overload.scoreTime)
 }
 
+func TestOverloadOfSharedProcessorsKeepsQueuesShort(t *testing.T) {
+	result := simulateLoad(sharedCores, 1)
+	require.Greater(t, len(result.latencies), sharedCores.releasesPerMinute/2*9/10)
+	require.Less(t, getQuantile(result.quietLatencies, 0.5), time.Second)
+	require.Less(t, getQuantile(result.latencies, 0.5), time.Second, "busy sites are refused, and not delayed")
+}
+
 // BenchmarkSimulatedLoad reports simulated latency and work. Each iteration is one seed.
 func BenchmarkSimulatedLoad(b *testing.B) {
 	for _, load := range []scenario{healthyLabs, peakLabs, peakScans, allSlow, overload, sharedCores, largeCluster} {
@@ -201,10 +211,12 @@ func BenchmarkSimulatedLoad(b *testing.B) {
 				total.quietLatencies = append(total.quietLatencies, result.quietLatencies...)
 				total.scoreCount += result.scoreCount
 				total.commitCount += result.commitCount
+				total.quietRefusalCount += result.quietRefusalCount
 			}
 			b.ReportMetric(float64(getQuantile(total.latencies, 0.5).Milliseconds()), "p50-ms")
 			b.ReportMetric(float64(getQuantile(total.latencies, 0.99).Milliseconds()), "p99-ms")
 			b.ReportMetric(float64(getQuantile(total.quietLatencies, 0.5).Milliseconds()), "quiet-p50-ms")
+			b.ReportMetric(float64(total.quietRefusalCount)/float64(b.N), "quiet-refusals")
 			b.ReportMetric(total.getScoresPerRelease(), "scores/release")
 			b.ReportMetric(float64(total.commitCount)/float64(len(total.latencies)), "commits/release")
 			b.ReportMetric(float64(len(total.latencies)/b.N), "releases/min")

@@ -1,0 +1,169 @@
+package agent
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"sync"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"cirrus.example/cirrus/internal/format/batch"
+	"cirrus.example/cirrus/internal/protocol"
+	"cirrus.example/cirrus/internal/storage/admission"
+)
+
+const (
+	simulatedCapacity = 100
+	serviceTime       = time.Second / simulatedCapacity
+)
+
+// simulatedNode has a storage node's admission, and completes simulatedCapacity uploads a second.
+type simulatedNode struct {
+	controller *admission.Controller
+	processor  chan struct{}
+}
+
+func newSimulatedNode() simulatedNode {
+	return simulatedNode{admission.NewController(), make(chan struct{}, 1)}
+}
+
+// simulatedLink connects one site to a simulatedNode.
+type simulatedLink struct {
+	publishExchange
+	node simulatedNode
+	site string
+}
+
+func (l simulatedLink) UploadBatch(ctx context.Context, _ protocol.Manifest, _ batch.Upload) (protocol.Release, error) {
+	upload, err := l.node.controller.Admit(ctx, l.site, 700_000)
+	if err != nil {
+		return protocol.Release{}, err
+	}
+	defer upload.Release()
+	if err := upload.EnterStage(admission.StageProcessing); err != nil {
+		return protocol.Release{}, err
+	}
+	l.node.processor <- struct{}{}
+	time.Sleep(serviceTime)
+	<-l.node.processor
+	return protocol.Release{}, nil
+}
+
+// simulatedSite records the simulated durations of one publisher's requests.
+type simulatedSite struct {
+	publisher *publisher
+	requests  sync.WaitGroup
+
+	mutex                  sync.Mutex
+	acknowledged, refusals []time.Duration
+}
+
+func newSimulatedSite(t *testing.T, node simulatedNode, name string) *simulatedSite {
+	return &simulatedSite{publisher: newTestPublisher(t, simulatedLink{node: node, site: name}, nil)}
+}
+
+// requestPublishes makes count requests, one in each interval, and does not wait for them.
+func (s *simulatedSite) requestPublishes(t *testing.T, count int, interval time.Duration) {
+	for index := range count {
+		s.requests.Go(func() {
+			time.Sleep(time.Duration(index) * interval)
+			startTime := time.Now()
+			err := publishTestBatch(t.Context(), s.publisher, index)
+			s.mutex.Lock()
+			defer s.mutex.Unlock()
+			if err == nil {
+				s.acknowledged = append(s.acknowledged, time.Since(startTime))
+				return
+			}
+			if refusal := protocol.ConvertError(err); refusal.Code != protocol.CodeOverloaded || refusal.RetryAfterMs == 0 {
+				t.Errorf("the refusal is %v; expected an overload with a retry time", err)
+			}
+			s.refusals = append(s.refusals, time.Since(startTime))
+		})
+	}
+}
+
+func getMedian(durations []time.Duration) time.Duration {
+	return slices.Sorted(slices.Values(durations))[len(durations)/2]
+}
+
+func TestOverloadRefusesBusySitesQuicklyAndKeepsTheGoodput(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const seconds, busySiteCount = 30, 3
+		node, startTime := newSimulatedNode(), time.Now()
+		var sites []*simulatedSite
+		for index, rate := range []int{150, 80, 60, 2, 2, 2, 2, 2} {
+			sites = append(sites, newSimulatedSite(t, node, fmt.Sprint(index)))
+			sites[index].requestPublishes(t, rate*seconds, time.Second/time.Duration(rate))
+		}
+		acknowledgedCount := 0
+		for index, site := range sites {
+			site.requests.Wait()
+			acknowledgedCount += len(site.acknowledged)
+			if index >= busySiteCount {
+				require.Empty(t, site.refusals)
+				require.Less(t, slices.Max(site.acknowledged), 500*time.Millisecond)
+				continue
+			}
+			require.Greater(t, len(site.acknowledged), seconds*simulatedCapacity/4)
+			require.Less(t, getMedian(site.acknowledged), 1200*time.Millisecond)
+			require.Less(t, getMedian(site.refusals), 2*overloadTimeout)
+			require.Less(t, slices.Max(slices.Concat(site.acknowledged, site.refusals)), burstTimeout+2*windowDuration)
+		}
+		require.Greater(t, float64(acknowledgedCount), 0.99*simulatedCapacity*time.Since(startTime).Seconds())
+	})
+}
+
+func TestBurstsAndOutagesAreQueued(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		node := newSimulatedNode()
+		site := newSimulatedSite(t, node, "site")
+		site.requestPublishes(t, maxPublishCount, 0)
+		site.requests.Wait()
+
+		node.processor <- struct{}{}
+		site.requestPublishes(t, 100, time.Second/2)
+		time.Sleep(time.Minute)
+		<-node.processor
+		site.requests.Wait()
+		require.Empty(t, site.refusals)
+	})
+}
+
+// The requests that were sent to a paused agent arrive at once, and before any new one.
+func TestTheBacklogOfAPauseLeavesRoomForNewRequests(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const backlogCount = 1000
+		site := newSimulatedSite(t, newSimulatedNode(), "site")
+		site.requestPublishes(t, backlogCount, 0)
+		synctest.Wait()
+		require.Len(t, site.refusals, backlogCount-maxPublishCount)
+
+		startTime := time.Now()
+		require.NoError(t, publishTestBatch(t.Context(), site.publisher, backlogCount))
+		require.LessOrEqual(t, time.Since(startTime), (minWindowSize+2)*serviceTime)
+		site.requests.Wait()
+		require.Len(t, site.acknowledged, maxPublishCount-1)
+	})
+}
+
+func TestMemoryBoundsAWideWindow(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		node := newSimulatedNode()
+		sampled := make(chan struct{}, 2*maxPublishCount)
+		site := &simulatedSite{publisher: newTestPublisher(t, simulatedLink{node: node, site: "site"}, sampled)}
+		site.requestPublishes(t, simulatedCapacity, 0)
+		site.requests.Wait()
+
+		node.processor <- struct{}{}
+		site.requestPublishes(t, simulatedCapacity, 0)
+		synctest.Wait()
+		require.Len(t, sampled, simulatedCapacity+memoryLimit/minBatchWeight)
+		<-node.processor
+		site.requests.Wait()
+	})
+}
