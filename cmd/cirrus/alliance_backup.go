@@ -1,7 +1,10 @@
 package main
 
 import (
+	"cmp"
+	"fmt"
 	"io"
+	"path/filepath"
 
 	"github.com/spf13/cobra"
 
@@ -18,6 +21,8 @@ func init() {
 		Example: "  cirrus alliance backup --profile operator --output ledger.backup",
 	}
 	outputPath := command.Flags().String("output", "", "file to write; it is replaced only by a complete backup")
+	tileDirectory := command.Flags().String("tiles", "",
+		"directory for the sealed history, which later backups only add to (default: ledger-tiles, beside --output)")
 	cli.RequireFlags(command, "output")
 	runWithProfile(command, func(command *cobra.Command, operator *rpc.Client) error {
 		progress := cli.StartProgress("downloading", -1)
@@ -27,7 +32,19 @@ func init() {
 		if progress.Finish(); err != nil {
 			return err
 		}
-		return cli.PrintLine(command, "Wrote and verified %s. It holds no keys and no batches; keep a copy of each profile directory too.", *outputPath)
+		directory := cmp.Or(*tileDirectory, filepath.Join(filepath.Dir(*outputPath), "ledger-tiles"))
+		progress = cli.StartProgress("downloading tiles", -1)
+		counts, err := coordinator.DownloadTiles(command.Context(), operator, directory)
+		if progress.Finish(); err != nil {
+			return fmt.Errorf("%s is complete, but %s is not: %w", *outputPath, directory, err)
+		}
+		message := fmt.Sprintf("Wrote and verified %s. It holds no keys and no batches; "+
+			"keep a copy of each profile directory too.", *outputPath)
+		if counts.TotalCount > 0 {
+			message += fmt.Sprintf("\nThe older history is in %s: %d tiles, of which %d (%d bytes) are new.",
+				directory, counts.TotalCount, counts.CopiedCount, counts.CopiedBytes)
+		}
+		return cli.PrintLine(command, "%s", message)
 	})
 	allianceCommand.AddCommand(command)
 }

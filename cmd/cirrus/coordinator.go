@@ -2,6 +2,7 @@ package main
 
 import (
 	"errors"
+	"fmt"
 
 	"github.com/spf13/cobra"
 
@@ -12,11 +13,15 @@ import (
 
 func init() {
 	var directory, listenAddress string
+	sealPolicy := coordinator.DefaultSealPolicy
 	command := &cobra.Command{
 		Use:     "coordinator",
 		Short:   "Run one replica of the ledger",
 		Example: "  cirrus coordinator --dir alliance/coordinator-1",
 		RunE: func(command *cobra.Command, _ []string) error {
+			if sealPolicy.MinRecordCount < 2 {
+				return fmt.Errorf("--seal-records is %d; expected at least 2", sealPolicy.MinRecordCount)
+			}
 			tuneGarbageCollector(coordinatorGCPercent)
 			listener, err := openListener(directory, listenAddress)
 			if err != nil {
@@ -26,11 +31,14 @@ func init() {
 			if err != nil {
 				return errors.Join(err, listener.Close())
 			}
+			server.SealPolicy = sealPolicy
 			return server.Run(command.Context(), listener)
 		},
 	}
 	command.Flags().StringVar(&directory, "dir", "", "profile directory of the coordinator; its state is kept in the subdirectory data")
 	command.Flags().StringVar(&listenAddress, "listen", "", "HOST:PORT to listen on (default: the address in the profile)")
+	command.Flags().IntVar(&sealPolicy.MinRecordCount, "seal-records", sealPolicy.MinRecordCount,
+		"number of old records of one kind at which the leader moves them to a tile on the storage nodes")
 	cli.RequireFlags(command, "dir")
 	rootCommand.AddCommand(command)
 }

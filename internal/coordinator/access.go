@@ -2,6 +2,7 @@ package coordinator
 
 import (
 	"context"
+	"errors"
 	"time"
 
 	"cirrus.example/cirrus/internal/base/kv"
@@ -32,6 +33,13 @@ func proposeCommand[Value any](
 			return commandTrial{result: &ledger.Result{Err: err}}, nil
 		}
 		result, hasChanges := ledger.TryCommand(store, encoded)
+		if errors.Is(result.Err, ledger.ErrSealed) {
+			encoded, err = ledger.AttachSealedRecords(store, s.tiles.newLoader(ctx), s.client.Identity.Peer, encoded)
+			if err != nil {
+				return commandTrial{result: &ledger.Result{Err: err}}, nil
+			}
+			result, hasChanges = ledger.TryCommand(store, encoded)
+		}
 		return commandTrial{encoded, result, hasChanges}, nil
 	}
 	var trial commandTrial

@@ -21,9 +21,8 @@ func init() {
 
 // handlePinnedRead serves a read of an immutable version from the local replica.
 func handlePinnedRead[Request, Response any](s *Server, endpoint protocol.Endpoint[Request, Response], read func(kv.Reader, Request) (Response, error)) {
-	handleLimited(s, endpoint, func(_ context.Context, _ protocol.Peer, request Request) (response Response, err error) {
-		s.replica.View(func(store kv.Reader) { response, err = read(store, request) })
-		return response, err
+	handleLimited(s, endpoint, func(ctx context.Context, _ protocol.Peer, request Request) (Response, error) {
+		return readLocalHistory(ctx, s, func(store kv.Reader) (Response, error) { return read(store, request) })
 	})
 }
 
@@ -67,10 +66,10 @@ func (s *Server) getCheckpoint(ctx context.Context, _ protocol.Peer, request pro
 	if cached, isCached := s.checkpoints.Get(key); isCached {
 		return cached, nil
 	}
-	response, err = readAgreed(ctx, s, func(store kv.Reader) (protocol.CheckpointResponse, error) {
+	response, err = readAgreed(ctx, s, withHistory(ctx, s, func(store kv.Reader) (protocol.CheckpointResponse, error) {
 		key.newPoolID = poollog.GetNewPoolID(store)
 		return poollog.GetCheckpoint(store, s.exchangeKey, request)
-	})
+	}))
 	if err == nil {
 		s.checkpoints.Add(key, response)
 	}

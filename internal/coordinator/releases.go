@@ -64,18 +64,20 @@ func (s *Server) checkUpload(
 		return protocol.UploadCheck{}, err
 	}
 	// Admitting a manifest promises nothing, so only the other answers need a read index.
-	if check, err := driver.checkManifest(&manifest); check.Release == nil && err == nil {
+	if check, err := driver.checkManifest(ctx, &manifest); check.Release == nil && err == nil {
 		return check, nil
 	}
 	if driver, err = s.confirmLeadership(ctx); err != nil {
 		return protocol.UploadCheck{}, err
 	}
-	return driver.checkManifest(&manifest)
+	return driver.checkManifest(ctx, &manifest)
 }
 
-func (d *driver) checkManifest(manifest *protocol.Manifest) (check protocol.UploadCheck, err error) {
-	d.server.replica.View(func(store kv.Reader) {
-		check.Release, err = ledger.CheckManifest(store, manifest, time.Now().UnixMilli())
+func (d *driver) checkManifest(
+	ctx context.Context, manifest *protocol.Manifest,
+) (check protocol.UploadCheck, err error) {
+	check.Release, err = readLocalHistory(ctx, d.server, func(store kv.Reader) (*protocol.Release, error) {
+		return ledger.CheckManifest(store, manifest, time.Now().UnixMilli())
 	})
 	if check.Release == nil && err == nil {
 		err = d.checkBacklog(manifest.Site)
@@ -119,22 +121,27 @@ func (s *Server) getRelease(
 	if err != nil {
 		return release, err
 	}
-	findRelease := func(store kv.Reader) { release, err = ledger.FindRelease(store, peer.Name, request.ReleaseID) }
-	s.replica.View(findRelease)
+	findRelease := func(store kv.Reader) (protocol.Release, error) {
+		return ledger.FindRelease(store, peer.Name, request.ReleaseID)
+	}
+	release, err = readLocalHistory(ctx, s, findRelease)
 	// A verdict is final, and a poll claims nothing about freshness, so neither needs a read index.
 	if err != nil || (release.State == protocol.StatePending && !request.WaitForVerdict) {
 		if driver, err = s.confirmLeadership(ctx); err != nil {
 			return protocol.Release{}, err
 		}
-		s.replica.View(findRelease)
+		release, err = readLocalHistory(ctx, s, findRelease)
 	}
 	if err != nil || !request.WaitForVerdict || release.State != protocol.StatePending {
 		return release, cmp.Or(s.waitForAgreement(ctx), err)
 	}
 	err = s.verdicts.waitUntil(ctx, driver, release.Sequence, func() bool {
-		verdict := readLocal(s, func(store kv.Reader) protocol.Verdict {
-			return ledger.GetVerdict(store, release.Sequence)
+		verdict, err := readLocalHistory(ctx, s, func(store kv.Reader) (protocol.Verdict, error) {
+			return ledger.GetVerdict(store, release.Sequence), nil
 		})
+		if err != nil {
+			return false
+		}
 		release.State = verdict.State
 		release.Reason = verdict.Reason
 		release.Version = verdict.Version
@@ -151,7 +158,7 @@ func (s *Server) listReleases(
 	if request.MaxCount < 1 || request.MaxCount > maxReleasePageSize {
 		request.MaxCount = maxReleasePageSize
 	}
-	return readLinearizable(ctx, s, func(store kv.Reader) ([]protocol.Release, error) {
+	return readLinearizable(ctx, s, withHistory(ctx, s, func(store kv.Reader) ([]protocol.Release, error) {
 		return ledger.ListReleases(store, peer.Name, request), nil
-	})
+	}))
 }

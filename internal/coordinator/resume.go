@@ -112,7 +112,9 @@ func (s *Server) resumeExchange(ctx context.Context, operator protocol.Peer, req
 	}
 	var command ledger.Resume
 	if readLocal(s, ledger.IsRestoring) {
-		s.replica.View(func(store kv.Reader) { response.Problems, err = s.checkCheckpoints(store, request.Checkpoints) })
+		response.Problems, err = readLocalHistory(ctx, s, func(store kv.Reader) ([]string, error) {
+			return s.checkCheckpoints(store, request.Checkpoints)
+		})
 		response.Problems = slices.Concat(status.Problems, response.Problems)
 	}
 	switch {

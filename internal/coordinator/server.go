@@ -30,6 +30,9 @@ const checkpointCacheSize = 1024
 
 // Server is one coordinator.
 type Server struct {
+	// SealPolicy may be changed before Run.
+	SealPolicy SealPolicy
+
 	client      *rpc.Client
 	authority   *pki.Authority
 	exchangeKey *pki.ExchangeKey
@@ -54,6 +57,7 @@ type Server struct {
 	// storageContacts maps the name of a storage node to the time of its last call.
 	storageContacts sync.Map
 
+	tiles   *tileStore
 	history historyGuard
 	// rollForwardRequests starts an attempt at once, and receives its problems.
 	rollForwardRequests chan chan<- nodeFailures
@@ -85,6 +89,8 @@ func Open(directory string, onFatal func(error)) (*Server, error) {
 		return nil, fmt.Errorf("%s holds the profile of a %s, not of a coordinator", directory, role)
 	}
 	s := &Server{client: client, rollForwardRequests: make(chan chan<- nodeFailures), rollForwardDone: make(chan struct{})}
+	s.SealPolicy = DefaultSealPolicy
+	s.tiles = newTileStore(s)
 	s.blocks = s.newBlockBatcher()
 	s.appendedCommands = make(chan []byte, prefetchQueueLength)
 	if s.authority, err = pki.LoadAuthority(directory); err != nil {

@@ -24,21 +24,20 @@ func init() {
 }
 
 func (s *Server) getCatalogChanges(ctx context.Context, peer protocol.Peer, request protocol.CatalogRequest) (changes protocol.CatalogChanges, err error) {
+	readChanges := withHistory(ctx, s, func(store kv.Reader) (protocol.CatalogChanges, error) {
+		return readCatalogChanges(store, request.CatalogPosition)
+	})
 	if request.WaitForChange {
 		// A poll claims nothing about freshness, so it needs no read index.
 		err = s.finishPoll(ctx, peer, s.waitForCatalogChange(ctx, request.CatalogPosition))
 		if err == nil {
-			changes, err = readAgreed(ctx, s, func(store kv.Reader) (protocol.CatalogChanges, error) {
-				return readCatalogChanges(store, request.CatalogPosition)
-			})
+			changes, err = readAgreed(ctx, s, readChanges)
 		}
 		if protocol.GetCode(err) != protocol.CodeConflict {
 			return changes, err
 		}
 	}
-	return readLinearizable(ctx, s, func(store kv.Reader) (protocol.CatalogChanges, error) {
-		return readCatalogChanges(store, request.CatalogPosition)
-	})
+	return readLinearizable(ctx, s, readChanges)
 }
 
 // waitForCatalogChange wakes for new versions only. Layouts alone are not urgent, because a node

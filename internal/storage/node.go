@@ -153,6 +153,8 @@ func (n *Node) registerRoutes() {
 	n.router.HandleRoute(http.MethodGet, protocol.ShardStreamRoute, n.serveShardStream)
 	n.router.HandleRoute(http.MethodGet, protocol.RebuiltShardRoute, n.serveRebuiltShard)
 	rpc.Handle(n.router, protocol.GetWriteProblem, n.getWriteProblem)
+	rpc.Handle(n.router, protocol.StoreTile, n.storeTile)
+	rpc.Handle(n.router, protocol.ReadTile, n.readTile)
 	rpc.Handle(n.router, protocol.ListPresentShards, n.listPresentShards)
 	rpc.Handle(n.router, protocol.GetStorageHealth, n.getHealth)
 	rpc.Handle(n.router, protocol.ListPendingModels, n.fitter.ListPendingModels)

@@ -31,6 +31,8 @@ type Cluster struct {
 	OperatorClient *rpc.Client
 	// StorageListeners are bound to the storage nodes' addresses, for a test that serves them.
 	StorageListeners []net.Listener
+	// SealPolicy applies from a coordinator's next start.
+	SealPolicy coordinator.SealPolicy
 
 	t             testing.TB
 	stopFunctions []func()
@@ -39,6 +41,7 @@ type Cluster struct {
 // Start founds an alliance and starts its coordinators.
 func Start(t testing.TB, coordinatorCount, storageCount int) *Cluster {
 	c := &Cluster{Directory: t.TempDir(), t: t, stopFunctions: make([]func(), coordinatorCount)}
+	c.SealPolicy = coordinator.DefaultSealPolicy
 	listeners, addresses := make([]net.Listener, coordinatorCount+storageCount), make([]string, coordinatorCount+storageCount)
 	for index := range listeners {
 		listeners[index] = c.openListener("127.0.0.1:0")
@@ -90,6 +93,7 @@ func (c *Cluster) openListener(address string) net.Listener {
 func (c *Cluster) runCoordinator(index int, listener net.Listener) {
 	server, err := coordinator.Open(c.GetProfileDirectory(c.Coordinators[index].Name), nil)
 	require.NoError(c.t, err)
+	server.SealPolicy = c.SealPolicy
 	ctx, cancel := context.WithCancel(context.Background())
 	runError := make(chan error, 1)
 	go func() { runError <- server.Run(ctx, listener) }()

@@ -47,8 +47,16 @@ func (c Block) apply(tx *transaction) ([]BlockResult, error) {
 	return results, nil
 }
 
+// applyEntry refuses only the entry that needs a sealed record. Its reads of old records precede its writes.
+func applyEntry[Value any](tx *transaction, entry Command[Value]) (value Value, err error) {
+	if failure := catchReadFailure(func() { value, err = entry.apply(tx) }); failure != nil {
+		return value, failure
+	}
+	return value, err
+}
+
 func (tx *transaction) applyRegistration(registration *RegisterRelease) BlockResult {
-	release, err := registration.apply(tx)
+	release, err := applyEntry(tx, registration)
 	if err != nil {
 		return BlockResult{Err: err}
 	}
@@ -56,7 +64,7 @@ func (tx *transaction) applyRegistration(registration *RegisterRelease) BlockRes
 }
 
 func (tx *transaction) applyScores(scores *RecordScores) BlockResult {
-	state, err := scores.apply(tx)
+	state, err := applyEntry(tx, scores)
 	if err != nil {
 		return BlockResult{Err: err}
 	}

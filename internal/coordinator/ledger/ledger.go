@@ -181,7 +181,11 @@ func TryCommand(store kv.Reader, command []byte) (result *Result, hasChanges boo
 
 func runCommand(store kv.Reader, command []byte, skipsSignatures bool) (*Result, []kv.Change) {
 	overlay := kv.NewOverlay(store)
-	result := applyCommand(&transaction{ReadWriter: overlay, skipsSignatures: skipsSignatures}, command)
+	tx := &transaction{ReadWriter: sealGuard{overlay}, skipsSignatures: skipsSignatures}
+	var result *Result
+	if err := catchReadFailure(func() { result = applyCommand(tx, command) }); err != nil {
+		return &Result{Err: err}, nil
+	}
 	return result, overlay.ListChanges()
 }
 

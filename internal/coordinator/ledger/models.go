@@ -60,7 +60,7 @@ func (c RegisterModel) apply(tx *transaction) (protocol.Empty, error) {
 // validateSources returns the publishers of the model.
 func (c RegisterModel) validateSources(store kv.Reader) (map[string]bool, error) {
 	recalls := mustGetEntries(store, poollog.ListRecallIndexes(store))
-	sources, err := poollog.GetEntries(store, c.SourceIndexes)
+	sources, err := getSources(store, c.SourceIndexes, recalls)
 	if err != nil {
 		return nil, err
 	}

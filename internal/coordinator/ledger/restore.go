@@ -15,6 +15,7 @@ var commandsDuringRestore = []string{
 	"recover-catalog", "resume", "charge-artifact", "confirm-charges",
 	"invite", "join", "add-table", "set-limits", "set-suspension", "set-colluder-count", "change-storage-nodes",
 	"set-table-membership",
+	"with-sealed-records", "restore-tile",
 }
 
 // ErrRestoring is the refusal of a restored ledger that has not been resumed.

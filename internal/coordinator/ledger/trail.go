@@ -29,10 +29,9 @@ func GetTrailHead(store kv.Reader) TrailHead { return trailHead.get(store) }
 // ListEvents returns up to maxCount events, from the index start on.
 func ListEvents(store kv.Reader, start uint64, maxCount int) (list []protocol.Event) {
 	for _, event := range events.scan(store, encodeAscending(start)) {
-		if len(list) == maxCount {
+		if list = append(list, *event); len(list) == maxCount {
 			break
 		}
-		list = append(list, *event)
 	}
 	return list
 }
@@ -82,6 +81,8 @@ func (tx *transaction) appendEntry(entry *protocol.Entry) int64 {
 		tx.addViewPublisher(entry.Table, entry.Site)
 	case protocol.EntryRecall:
 		tx.applyRecallToViews(*entry)
+	case protocol.EntryModel:
+		tx.dropSealedModel(entry.Table)
 	}
 	tx.result.HasNewVersion = true
 	if HasClusterVersion(tx, protocol.ClusterVersion2) {

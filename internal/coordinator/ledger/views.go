@@ -114,7 +114,8 @@ func (tx *transaction) applyRecallToViews(recall protocol.Entry) {
 		publishers := viewPublishers.selectGroup(table)
 		isCovered, isKnown := publishers.get(tx, recall.Site)
 		if model := findServedModel(tx, table); model != nil && isCovered {
-			if !hasRecalledSource(mustGetEntries(tx, model.SourceIndexes), []*protocol.Entry{&recall}) {
+			recalls := []*protocol.Entry{&recall}
+			if !hasRecalledSource(mustGetSources(tx, model.SourceIndexes, recalls), recalls) {
 				continue
 			}
 			tx.withdrawView(table, fmt.Sprintf("its model was fitted to a recalled batch of %s", recall.Site))
@@ -134,7 +135,7 @@ func (tx *transaction) adoptViews() {
 		if model == nil {
 			continue
 		}
-		sources := mustGetEntries(tx, model.SourceIndexes)
+		sources := mustGetSources(tx, model.SourceIndexes, recalls)
 		if hasRecalledSource(sources, recalls) {
 			tx.withdrawView(table, "its model was fitted to a recalled batch")
 			continue

@@ -20,12 +20,14 @@ import (
 // The log owns every key that starts with "l/".
 const (
 	totalsKey      = "l/t"
-	layoutPrefix   = "l/r" // Revision to layout.
 	filePrefix     = "l/f" // File digest to the key of its layout.
 	degradedPrefix = "l/d" // Revision to the key of its layout.
 
 	maxChangeCount = 8 * protocol.PageSize
 )
+
+// LayoutPrefix and a revision, in 8 bytes, are the key of a layout.
+const LayoutPrefix = "l/r"
 
 // Totals summarizes the log.
 type Totals struct {
@@ -110,12 +112,12 @@ func AppendLayout(store kv.ReadWriter, layout *protocol.Layout) *protocol.Layout
 	totals, replaced := GetTotals(store), FindLayout(store, layout.FileDigest)
 	if replaced != nil {
 		totals.addLayout(replaced, -1)
-		store.Delete(makeKey(layoutPrefix, replaced.Revision))
+		store.Delete(makeKey(LayoutPrefix, replaced.Revision))
 		store.Delete(makeKey(degradedPrefix, replaced.Revision))
 	}
 	totals.addLayout(layout, 1)
 	totals.Revision = layout.Revision
-	key := makeKey(layoutPrefix, layout.Revision)
+	key := makeKey(LayoutPrefix, layout.Revision)
 	store.Set(key, codec.Marshal(layout))
 	store.Set(makeFileKey(layout.FileDigest), key)
 	if erasure.IsDegraded(layout) {
@@ -128,7 +130,7 @@ func AppendLayout(store kv.ReadWriter, layout *protocol.Layout) *protocol.Layout
 // ScanLayouts yields the layouts after afterRevision, in order.
 func ScanLayouts(store kv.Reader, afterRevision uint64) iter.Seq[*protocol.Layout] {
 	return func(yield func(*protocol.Layout) bool) {
-		for _, encoded := range store.Scan(makeKey(layoutPrefix, afterRevision+1), makeKey(layoutPrefix, math.MaxUint64)) {
+		for _, encoded := range store.Scan(makeKey(LayoutPrefix, afterRevision+1), makeKey(LayoutPrefix, math.MaxUint64)) {
 			if !yield(decodeRecord[protocol.Layout](encoded)) {
 				return
 			}

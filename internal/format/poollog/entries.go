@@ -36,7 +36,7 @@ func ProveEntries(store kv.Reader, request protocol.EntriesRequest) ([]protocol.
 		if err != nil {
 			return nil, err
 		}
-		leaf := store.Get(makeKey(leafPrefix, index))
+		leaf := store.Get(makeKey(LeafPrefix, index))
 		entries = append(entries, protocol.ProvenEntry{Leaf: string(leaf), Proof: proof})
 		leafBytes += len(leaf)
 		if leafBytes > maxLeafBytes {

@@ -18,11 +18,15 @@ import (
 // The log owns every key that starts with "p/".
 const (
 	versionKey   = "p/v"
-	leafPrefix   = "p/l"
-	hashPrefix   = "p/h"
 	recallPrefix = "p/r"
 	modelPrefix  = "p/m"
 	poolIDKey    = "p/i"
+)
+
+// The key of a leaf or a stored hash is its prefix and its index, in 8 bytes.
+const (
+	LeafPrefix = "p/l"
+	HashPrefix = "p/h"
 )
 
 func makeKey(prefix string, index int64) []byte {
@@ -84,9 +88,9 @@ func storeLeaf(store kv.ReadWriter, entry *protocol.Entry, leaf []byte) {
 	}
 	firstHashIndex := tlog.StoredHashIndex(0, entry.Index)
 	for offset, hash := range hashes {
-		store.Set(makeKey(hashPrefix, firstHashIndex+int64(offset)), hash[:])
+		store.Set(makeKey(HashPrefix, firstHashIndex+int64(offset)), hash[:])
 	}
-	store.Set(makeKey(leafPrefix, entry.Index), leaf)
+	store.Set(makeKey(LeafPrefix, entry.Index), leaf)
 	store.Set([]byte(versionKey), makeKey("", entry.Index+1))
 	switch entry.Kind {
 	case protocol.EntryRecall:
@@ -102,7 +106,7 @@ func newHashReader(store kv.Reader) tlog.HashReaderFunc {
 	return func(indexes []int64) ([]tlog.Hash, error) {
 		hashes := make([]tlog.Hash, len(indexes))
 		for position, index := range indexes {
-			if copy(hashes[position][:], store.Get(makeKey(hashPrefix, index))) != tlog.HashSize {
+			if copy(hashes[position][:], store.Get(makeKey(HashPrefix, index))) != tlog.HashSize {
 				return nil, fmt.Errorf("pool log hash %d is missing", index)
 			}
 		}
@@ -112,7 +116,7 @@ func newHashReader(store kv.Reader) tlog.HashReaderFunc {
 
 // GetEntry returns the entry at index.
 func GetEntry(store kv.Reader, index int64) (*protocol.Entry, error) {
-	leaf := store.Get(makeKey(leafPrefix, index))
+	leaf := store.Get(makeKey(LeafPrefix, index))
 	if leaf == nil {
 		return nil, protocol.NewError(protocol.CodeNotFound, "the pool log has no entry %d", index)
 	}
@@ -140,7 +144,7 @@ func GetTree(store kv.Reader, version int64) (tlog.Tree, error) {
 
 // ListLeaves returns the leaves with start <= index < end.
 func ListLeaves(store kv.Reader, start, end int64) (leaves []string) {
-	for _, leaf := range store.Scan(makeKey(leafPrefix, start), makeKey(leafPrefix, end)) {
+	for _, leaf := range store.Scan(makeKey(LeafPrefix, start), makeKey(LeafPrefix, end)) {
 		leaves = append(leaves, string(leaf))
 	}
 	return leaves
@@ -217,10 +221,17 @@ func GetEntries(store kv.Reader, indexes []int64) (entries []*protocol.Entry, er
 
 // FindModel returns the last model or withdrawal of table in version, or an entry whose Index is -1.
 func FindModel(store kv.Reader, table string, version int64) (*protocol.Entry, error) {
-	for _, value := range store.Scan(makeModelKey(table, version-1), makeModelKey(table, -1)) {
-		return GetEntry(store, decodeIndex(value))
+	if index := findModelIndex(store, table, version); index >= 0 {
+		return GetEntry(store, index)
 	}
 	return &protocol.Entry{Index: -1}, nil
+}
+
+func findModelIndex(store kv.Reader, table string, version int64) int64 {
+	for _, value := range store.Scan(makeModelKey(table, version-1), makeModelKey(table, -1)) {
+		return decodeIndex(value)
+	}
+	return -1
 }
 
 // FindLastModel is FindModel for the newest version.

@@ -20,6 +20,13 @@ func (w *Workload) CheckInvariants(store kv.Reader) error {
 	if ledger.GetRevision(store) == 0 {
 		return nil
 	}
+	_, err := ledger.ReadHistory(store, w.tiles.LoadTile, func(history kv.Reader) (any, error) {
+		return nil, w.checkHistory(history)
+	})
+	return err
+}
+
+func (w *Workload) checkHistory(store kv.Reader) error {
 	releases := make([]protocol.Release, ledger.GetLastSequence(store))
 	for index := range releases {
 		releases[index] = ledger.GetRelease(store, uint64(index+1))

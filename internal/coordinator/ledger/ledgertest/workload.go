@@ -39,6 +39,9 @@ type Workload struct {
 	takesBlocks bool
 	blockRandom *rand.Rand
 	entries     []func() ledger.BlockEntry
+	// These are set by EnableSealing.
+	tiles      Tiles
+	sealRandom *rand.Rand
 
 	// The invariants compare each store with what any earlier store showed.
 	seenEntries  []string
@@ -93,8 +96,7 @@ func (w *Workload) Apply(store kv.ReadWriter, command []byte) any {
 	return w.initial.Apply(store, command)
 }
 
-// NextCommand returns a command that a leader with the given store might propose.
-func (w *Workload) NextCommand(store kv.Reader) []byte {
+func (w *Workload) drawCommand(store kv.Reader) []byte {
 	w.timeMs += w.random.Int64N(60_000)
 	w.takesBlocks = ledger.HasClusterVersion(store, protocol.ClusterVersion2)
 	var encode func() []byte

@@ -10,8 +10,12 @@ import (
 	"cirrus.example/cirrus/internal/protocol"
 )
 
-// newLedgerWorkload runs the product's ledger and panels, without signature checks.
-func newLedgerWorkload(seed uint64) workload { return convertWorkload(ledgertest.NewWorkload(seed)) }
+// newLedgerWorkload runs the product's ledger, panels and seals, without signature checks.
+func newLedgerWorkload(seed uint64) workload {
+	generator := ledgertest.NewWorkload(seed)
+	generator.EnableSealing(seed)
+	return convertWorkload(generator)
+}
 
 func convertWorkload(generator *ledgertest.Workload) workload {
 	return workload{

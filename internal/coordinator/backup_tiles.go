@@ -1,0 +1,200 @@
+package coordinator
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"sync"
+
+	"golang.org/x/sync/errgroup"
+
+	"cirrus.example/cirrus/internal/base/durable"
+	"cirrus.example/cirrus/internal/base/kv"
+	"cirrus.example/cirrus/internal/coordinator/ledger"
+	"cirrus.example/cirrus/internal/format/digest"
+	"cirrus.example/cirrus/internal/protocol"
+	"cirrus.example/cirrus/internal/transport/rpc"
+)
+
+// A backup is the ledger's state and a directory of tiles. Tiles are named by their digests and never
+// change, so any number of backups share one directory.
+
+const tilePageSize = 4096
+
+func init() {
+	addRoutes(func(s *Server) {
+		rpc.Handle(s.router, protocol.ListTiles, s.listTiles)
+		rpc.Handle(s.router, protocol.GetTile, s.getTile)
+		rpc.Handle(s.router, protocol.RestoreTile, s.restoreTile)
+	})
+}
+
+func (s *Server) listTiles(
+	ctx context.Context, _ protocol.Peer, request protocol.TileRequest,
+) ([]protocol.TileDescriptor, error) {
+	return readLinearizable(ctx, s, func(store kv.Reader) ([]protocol.TileDescriptor, error) {
+		return ledger.ListTiles(store, request, tilePageSize), nil
+	})
+}
+
+func (s *Server) findTileLayout(ctx context.Context, fileDigest digest.Digest) (*protocol.Layout, error) {
+	return readLinearizable(ctx, s, func(store kv.Reader) (*protocol.Layout, error) {
+		return ledger.FindTileLayout(store, fileDigest)
+	})
+}
+
+func (s *Server) getTile(ctx context.Context, _ protocol.Peer, fileDigest digest.Digest) ([]byte, error) {
+	layout, err := s.findTileLayout(ctx, fileDigest)
+	if err != nil {
+		return nil, err
+	}
+	return s.tiles.readFile(ctx, layout)
+}
+
+func (s *Server) restoreTile(ctx context.Context, operator protocol.Peer, file []byte) (isRestored bool, _ error) {
+	previous, err := s.findTileLayout(ctx, digest.Sum(file))
+	if err != nil {
+		return false, err
+	}
+	if _, err := s.tiles.readFile(ctx, previous); err == nil {
+		return false, nil
+	}
+	layout, err := s.tiles.writeFile(ctx, file)
+	if err != nil {
+		return false, err
+	}
+	_, err = proposeCommand(ctx, s, operator, ledger.RestoreTile{PreviousAttemptID: previous.AttemptID, Layout: layout})
+	return err == nil, err
+}
+
+// TileCounts summarizes a transfer between the exchange and a directory of tiles.
+type TileCounts struct {
+	// TotalCount is the number of tiles in the ledger.
+	TotalCount int
+	// CopiedCount and CopiedBytes cover the tiles that the destination lacked.
+	CopiedCount int
+	CopiedBytes int64
+	// MissingCount is the number of tiles that RestoreTiles did not find in the directory.
+	MissingCount int
+}
+
+type transferOutcome int
+
+const (
+	tileSkipped transferOutcome = iota
+	tileCopied
+	tileMissing
+)
+
+type tileTransfer func(ctx context.Context, descriptor protocol.TileDescriptor, path string) (transferOutcome, error)
+
+// DownloadTiles adds to directory the tiles that it lacks. Called after DownloadBackup, it covers
+// every tile that the backup refers to.
+func DownloadTiles(ctx context.Context, operator *rpc.Client, directory string) (TileCounts, error) {
+	download := func(ctx context.Context, descriptor protocol.TileDescriptor, path string) (transferOutcome, error) {
+		if info, err := os.Stat(path); err == nil && info.Size() == descriptor.Size {
+			return tileSkipped, nil
+		}
+		file, err := rpc.CallLeader(ctx, operator, protocol.GetTile, descriptor.Digest)
+		if err == nil {
+			err = verifyTileFile(descriptor, file)
+		}
+		if err == nil {
+			err = durable.MakeDirectory(directory)
+		}
+		if err == nil {
+			err = durable.WriteFile(path, file)
+		}
+		return tileCopied, err
+	}
+	return transferTiles(ctx, operator, directory, download)
+}
+
+// RestoreTiles stores again each tile in directory that the storage nodes cannot assemble.
+func RestoreTiles(ctx context.Context, operator *rpc.Client, directory string) (TileCounts, error) {
+	if _, err := os.Stat(directory); err != nil {
+		return TileCounts{}, err
+	}
+	restore := func(ctx context.Context, descriptor protocol.TileDescriptor, path string) (transferOutcome, error) {
+		file, err := os.ReadFile(path)
+		if errors.Is(err, fs.ErrNotExist) || (err == nil && verifyTileFile(descriptor, file) != nil) {
+			return tileMissing, nil
+		}
+		if err != nil {
+			return tileSkipped, err
+		}
+		isRestored, err := rpc.CallLeader(ctx, operator, protocol.RestoreTile, file)
+		if isRestored {
+			return tileCopied, nil
+		}
+		return tileSkipped, err
+	}
+	return transferTiles(ctx, operator, directory, restore)
+}
+
+func verifyTileFile(descriptor protocol.TileDescriptor, file []byte) error {
+	if actual := digest.Sum(file); actual != descriptor.Digest {
+		return fmt.Errorf("the file has digest %s; expected %s", actual, descriptor.Digest)
+	}
+	return nil
+}
+
+// transferTiles calls transfer for each tile of the ledger.
+func transferTiles(
+	ctx context.Context, operator *rpc.Client, directory string, transfer tileTransfer,
+) (counts TileCounts, _ error) {
+	descriptors, err := ListAllTiles(ctx, operator)
+	if err != nil {
+		return counts, err
+	}
+	counts.TotalCount = len(descriptors)
+	var mutex sync.Mutex
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(maxTileLoadCount)
+	for _, descriptor := range descriptors {
+		group.Go(func() error {
+			outcome, err := transfer(ctx, descriptor, filepath.Join(directory, descriptor.Digest.String()))
+			if err != nil {
+				return fmt.Errorf("the tile of the %s from %d to %d: %w",
+					descriptor.Kind, descriptor.Start, descriptor.End, err)
+			}
+			mutex.Lock()
+			defer mutex.Unlock()
+			switch outcome {
+			case tileCopied:
+				counts.CopiedCount++
+				counts.CopiedBytes += descriptor.Size
+			case tileMissing:
+				counts.MissingCount++
+			}
+			return nil
+		})
+	}
+	err = group.Wait()
+	return counts, err
+}
+
+// ListAllTiles returns the tiles of every kind. An exchange below cluster version 3 has none.
+func ListAllTiles(ctx context.Context, operator *rpc.Client) (descriptors []protocol.TileDescriptor, _ error) {
+	directory, err := operator.GetDirectory(ctx, 0)
+	if err != nil || !directory.HasClusterVersion(protocol.ClusterVersion3) {
+		return nil, err
+	}
+	for _, kind := range protocol.TileKinds {
+		for request := (protocol.TileRequest{Kind: kind}); ; {
+			page, err := rpc.CallLeader(ctx, operator, protocol.ListTiles, request)
+			if err != nil {
+				return nil, err
+			}
+			if len(page) == 0 {
+				break
+			}
+			descriptors = append(descriptors, page...)
+			request.Start = page[len(page)-1].End
+		}
+	}
+	return descriptors, nil
+}

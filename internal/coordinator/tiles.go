@@ -1,0 +1,146 @@
+package coordinator
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"sync/atomic"
+	"time"
+
+	lru "github.com/hashicorp/golang-lru/v2"
+	"golang.org/x/sync/semaphore"
+	"golang.org/x/sync/singleflight"
+
+	"cirrus.example/cirrus/internal/base/kv"
+	"cirrus.example/cirrus/internal/coordinator/ledger"
+	"cirrus.example/cirrus/internal/format/digest"
+	"cirrus.example/cirrus/internal/format/tile"
+	"cirrus.example/cirrus/internal/protocol"
+	"cirrus.example/cirrus/internal/transport/rpc"
+)
+
+const (
+	// tileCacheSize bounds the cache to about 128 MiB.
+	tileCacheSize = 64
+	// maxTileLoadCount bounds the cores and memory that reads of old history take from the leader.
+	maxTileLoadCount = 4
+	// tileCallTimeout applies to one storage node.
+	tileCallTimeout = 5 * time.Second
+)
+
+// tileStore reads and writes tiles through the storage nodes.
+type tileStore struct {
+	client    *rpc.Client
+	listNodes func() []protocol.Node
+	// preferredIndex is the node that answered last, so that a paused node delays few calls.
+	preferredIndex atomic.Int64
+
+	cache     *lru.Cache[digest.Digest, *tile.Tile]
+	loads     singleflight.Group
+	loadSlots *semaphore.Weighted
+}
+
+func newTileStore(s *Server) *tileStore {
+	cache, _ := lru.New[digest.Digest, *tile.Tile](tileCacheSize) // It fails only for a size below 1.
+	return &tileStore{
+		client: s.client, cache: cache, loadSlots: semaphore.NewWeighted(maxTileLoadCount),
+		listNodes: func() []protocol.Node { return s.loadDirectory().GetTargetNodes() },
+	}
+}
+
+// callAnyNode tries the storage nodes in turn, and returns the first node's error if all fail.
+func (t *tileStore) callAnyNode(ctx context.Context, call func(ctx context.Context, address string) error) error {
+	nodes := t.listNodes()
+	firstIndex := int(t.preferredIndex.Load())
+	failures := []error{}
+	for offset := 0; offset < len(nodes) && ctx.Err() == nil; offset++ {
+		index := (firstIndex + offset) % len(nodes)
+		callContext, cancel := context.WithTimeout(ctx, tileCallTimeout)
+		err := call(callContext, nodes[index].Address)
+		cancel()
+		if err == nil {
+			t.preferredIndex.Store(int64(index))
+			return nil
+		}
+		failures = append(failures, fmt.Errorf("%s: %w", nodes[index].Name, err))
+	}
+	cause := errors.Join(append(failures[:min(1, len(failures))], ctx.Err())...)
+	return protocol.NewError(protocol.CodeUnavailable, "no storage node completed the transfer of a tile: %v", cause)
+}
+
+// readFile returns the verified file of a tile.
+func (t *tileStore) readFile(ctx context.Context, layout *protocol.Layout) (file []byte, _ error) {
+	err := t.callAnyNode(ctx, func(ctx context.Context, address string) (err error) {
+		file, err = rpc.Call(ctx, t.client, address, protocol.ReadTile, *layout)
+		if err == nil && digest.Sum(file) != layout.FileDigest {
+			return fmt.Errorf("tile %s was assembled with digest %s", layout.FileDigest, digest.Sum(file))
+		}
+		return err
+	})
+	return file, err
+}
+
+// writeFile returns a layout of file whose shards are synced. It also reads the file back, because
+// the ledger is about to delete the only other copy.
+func (t *tileStore) writeFile(ctx context.Context, file []byte) (layout protocol.Layout, _ error) {
+	err := t.callAnyNode(ctx, func(ctx context.Context, address string) (err error) {
+		layout, err = rpc.Call(ctx, t.client, address, protocol.StoreTile, file)
+		if err == nil && layout.FileDigest != digest.Sum(file) {
+			return fmt.Errorf("tile %s was stored with digest %s", digest.Sum(file), layout.FileDigest)
+		}
+		return err
+	})
+	if err == nil {
+		_, err = t.readFile(ctx, &layout)
+	}
+	return layout, err
+}
+
+// newLoader returns a loader that waits until ctx ends. A load that has started continues, so that a
+// caller with a short timeout finds the tile in the cache when it retries.
+func (t *tileStore) newLoader(ctx context.Context) ledger.TileLoader {
+	return func(layout *protocol.Layout) (*tile.Tile, error) {
+		if cached, isCached := t.cache.Get(layout.FileDigest); isCached {
+			return cached, nil
+		}
+		select {
+		case result := <-t.loads.DoChan(string(layout.FileDigest[:]), func() (any, error) {
+			return t.loadTile(ctx, layout)
+		}):
+			return result.Val.(*tile.Tile), result.Err
+		case <-ctx.Done():
+			return nil, ctx.Err()
+		}
+	}
+}
+
+func (t *tileStore) loadTile(ctx context.Context, layout *protocol.Layout) (*tile.Tile, error) {
+	if err := t.loadSlots.Acquire(ctx, 1); err != nil {
+		return nil, err
+	}
+	defer t.loadSlots.Release(1)
+	file, err := t.readFile(context.WithoutCancel(ctx), layout)
+	if err != nil {
+		return nil, err
+	}
+	loaded, err := tile.Decode(file)
+	if err == nil {
+		t.cache.Add(layout.FileDigest, loaded)
+	}
+	return loaded, err
+}
+
+// withHistory extends query, which is passed to a read of the replica, to the sealed records.
+func withHistory[Value any](
+	ctx context.Context, s *Server, query func(kv.Reader) (Value, error),
+) func(kv.Reader) (Value, error) {
+	return func(store kv.Reader) (Value, error) { return ledger.ReadHistory(store, s.tiles.newLoader(ctx), query) }
+}
+
+// readLocalHistory is readLocal with the sealed records.
+func readLocalHistory[Value any](
+	ctx context.Context, s *Server, query func(kv.Reader) (Value, error),
+) (value Value, err error) {
+	s.replica.View(func(store kv.Reader) { value, err = withHistory(ctx, s, query)(store) })
+	return value, err
+}

@@ -1,0 +1,255 @@
+package storage_test
+
+import (
+	"bytes"
+	"io"
+	"os"
+	"path/filepath"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"cirrus.example/cirrus/internal/admin/audit"
+	"cirrus.example/cirrus/internal/coordinator"
+	"cirrus.example/cirrus/internal/coordinator/coordinatortest"
+	"cirrus.example/cirrus/internal/format/digest"
+	"cirrus.example/cirrus/internal/format/tile"
+	"cirrus.example/cirrus/internal/protocol"
+	"cirrus.example/cirrus/internal/transport/pki"
+	"cirrus.example/cirrus/internal/transport/rpc"
+)
+
+// sealedCluster has accepted releases whose records of every kind are in tiles.
+type sealedCluster struct {
+	*testCluster
+	uploads  []*upload
+	releases []protocol.Release
+	// oldBackup predates every release and every seal.
+	oldBackup bytes.Buffer
+}
+
+func startSealedCluster(t *testing.T, nodeCount int) *sealedCluster {
+	c := &sealedCluster{testCluster: startCluster(t, nodeCount)}
+	require.NoError(t, coordinator.DownloadBackup(t.Context(), c.OperatorClient, &c.oldBackup))
+	c.SealPolicy = coordinator.SealPolicy{MinRecordCount: 4, Delay: 50 * time.Millisecond}
+	c.RestartCoordinator(0)
+	c.publishAndSeal()
+	return c
+}
+
+// publishAndSeal uses too few sites for a consensus model.
+func (c *sealedCluster) publishAndSeal() {
+	firstIndex := len(c.releases)
+	for index := range 10 {
+		c.uploads = append(c.uploads, c.newUpload(c.sites[index%3]))
+		c.releases = append(c.releases, c.publishUpload(c.nodes[0], c.uploads[firstIndex+index]))
+	}
+	sealedRelease := c.releases[firstIndex+3]
+	c.waitUntil(func(t *assert.CollectT) {
+		ends := map[protocol.TileKind]uint64{}
+		for _, descriptor := range c.listTiles() {
+			ends[descriptor.Kind] = descriptor.End
+		}
+		require.Len(t, ends, len(protocol.TileKinds))
+		require.Greater(t, ends[protocol.TileReleases], sealedRelease.Sequence)
+		require.Greater(t, ends[protocol.TileEvents], c.countEvents()-6)
+		require.GreaterOrEqual(t, ends[protocol.TileLeaves], uint64(sealedRelease.Version))
+		require.Greater(t, ends[protocol.TileLayouts], sealedRelease.Sequence)
+	})
+}
+
+func (c *sealedCluster) countEvents() uint64 {
+	signed := coordinatortest.Call(c.t, c.auditor, protocol.GetTrailHead, protocol.Empty{})
+	head, err := audit.OpenHead(signed, c.auditor.Identity.PoolVerifier)
+	require.NoError(c.t, err)
+	return head.EventCount
+}
+
+func (c *sealedCluster) listTiles() []protocol.TileDescriptor {
+	descriptors, err := coordinator.ListAllTiles(c.t.Context(), c.OperatorClient)
+	require.NoError(c.t, err)
+	return descriptors
+}
+
+// requireHistory first empties the coordinator's cache of tiles.
+func (c *sealedCluster) requireHistory() {
+	c.t.Helper()
+	c.RestartCoordinator(0)
+	for index, expected := range c.releases {
+		site := c.uploads[index].site.Client
+		actual := coordinatortest.Call(c.t, site, protocol.GetRelease, protocol.ReleaseRequest{ReleaseID: expected.ReleaseID})
+		require.Equal(c.t, expected, actual)
+		require.Contains(c.t, coordinatortest.Call(c.t, site, protocol.ListReleases, protocol.ListReleasesRequest{}), expected)
+	}
+	var export bytes.Buffer
+	_, err := audit.Export(c.t.Context(), c.auditor, &export)
+	require.NoError(c.t, err)
+	_, err = audit.Verify(&export, c.auditor.Identity.PoolVerifier, nil)
+	require.NoError(c.t, err)
+}
+
+// requireCatalog compares the pool log of node with the coordinator's.
+func (c *sealedCluster) requireCatalog(node *testNode) {
+	request := protocol.PageRequest{Version: c.releases[len(c.releases)-1].Version}
+	expected := coordinatortest.Call(c.t, c.reader, protocol.GetPage, request)
+	require.Len(c.t, expected.Leaves, int(request.Version))
+	c.waitUntil(func(t *assert.CollectT) {
+		actual, err := rpc.Call(c.t.Context(), c.reader, node.Address, protocol.GetPage, request)
+		require.NoError(t, err)
+		require.Equal(t, expected, actual)
+	})
+}
+
+// deleteData restarts nodes at once, each without the named part of its data directory.
+func (c *sealedCluster) deleteData(part string, nodes ...*testNode) {
+	for _, node := range nodes {
+		node.stop()
+		require.NoError(c.t, os.RemoveAll(filepath.Join(node.dataDirectory, part)))
+	}
+	for _, node := range nodes {
+		c.restartNode(node)
+	}
+}
+
+func (c *sealedCluster) restoreLedger(backup io.Reader) {
+	c.StopCoordinator(0)
+	directory := c.GetProfileDirectory(c.Coordinators[0].Name)
+	require.NoError(c.t, os.RemoveAll(filepath.Join(directory, pki.DataDirectory)))
+	require.NoError(c.t, coordinator.RestoreLedger(c.t.Context(), directory, backup))
+	c.RestartCoordinator(0)
+	require.Empty(c.t, coordinatortest.Call(c.t, c.OperatorClient, protocol.Resume, protocol.ResumeRequest{}).NewPoolKey)
+	for _, site := range c.sites {
+		account := coordinatortest.Call(c.t, site.Client, protocol.GetAccount, protocol.Empty{})
+		coordinatortest.Call(c.t, site.Client, protocol.ConfirmCharges, protocol.ChargeConfirmation{RestoreID: account.RestoreID})
+	}
+}
+
+func TestSealedReleaseKeepsItsOutcome(t *testing.T) {
+	c := startSealedCluster(t, 3)
+	repeated, err := c.sendUpload(c.nodes[1], c.uploads[0])
+	require.NoError(t, err)
+	require.Equal(t, c.releases[0], repeated)
+
+	reusedID := c.newUpload(c.sites[0])
+	reusedID.ReleaseID = c.uploads[0].ReleaseID
+	renamed := *c.uploads[0]
+	renamed.ReleaseID = "renamed"
+	for _, conflicting := range []*upload{reusedID, &renamed} {
+		_, err = c.sendUpload(c.nodes[1], conflicting)
+		requireCode(t, protocol.CodeConflict, err)
+	}
+	coordinatortest.Call(t, c.OperatorClient, protocol.Recall, protocol.RecallRequest{
+		RequestID: "recall", Site: c.sites[0].Name, ReleaseID: c.uploads[0].ReleaseID, Reason: "test",
+	})
+	c.requireHistory()
+
+	tileDigest := c.listTiles()[0].Digest
+	for _, client := range []*rpc.Client{c.sites[0].Client, c.reader} {
+		requireCode(t, protocol.CodeForbidden, c.downloadFile(client, c.nodes[0].Address, tileDigest, ""))
+	}
+}
+
+func TestSealedHistorySurvivesEachMinorityInTurn(t *testing.T) {
+	c := startSealedCluster(t, 5)
+	for _, minority := range [][]*testNode{c.nodes[:2], c.nodes[2:4], c.nodes[3:]} {
+		for _, node := range minority {
+			node.stop()
+		}
+		c.requireHistory()
+		c.deleteData("", minority...)
+		c.waitForFullRedundancy(c.nodes...)
+		c.requireCatalog(minority[0])
+	}
+	c.requireAllFiles(c.nodes[0])
+}
+
+func TestEveryCatalogIsRebuiltFromTiles(t *testing.T) {
+	c := startSealedCluster(t, 3)
+	c.StopCoordinator(0)
+	c.deleteData("catalog", c.nodes...)
+	c.RestartCoordinator(0)
+	c.waitForFullRedundancy(c.nodes...)
+	c.requireCatalog(c.nodes[2])
+	c.requireAllFiles(c.nodes...)
+	c.requireHistory()
+}
+
+func TestUncommittedTileIsCollected(t *testing.T) {
+	c := startSealedCluster(t, 3)
+	leader := c.OpenClient(c.Coordinators[0].Name)
+	file := (&tile.Tile{Kind: protocol.TileEvents}).Encode()
+	layout, err := rpc.Call(t.Context(), leader, c.nodes[0].Address, protocol.StoreTile, file)
+	require.NoError(t, err)
+	require.Equal(t, digest.Sum(file), layout.FileDigest)
+	c.RestartCoordinator(0)
+	c.waitUntil(func(t *assert.CollectT) {
+		_, err := rpc.Call(c.t.Context(), leader, c.nodes[0].Address, protocol.ReadTile, layout)
+		requireCode(t, protocol.CodeUnavailable, err)
+	})
+	c.publishAndSeal()
+	c.requireHistory()
+}
+
+func TestTilesMoveWithTheMembership(t *testing.T) {
+	c := startSealedCluster(t, 1)
+	added := []*testNode{c.startNewNode(), c.startNewNode()}
+	c.changeNodes(protocol.StorageChange{Add: []protocol.Node{added[0].Node, added[1].Node}})
+	c.changeNodes(protocol.StorageChange{Remove: []string{c.nodes[0].Name}})
+	c.nodes[0].stop()
+	c.requireHistory()
+	c.deleteData("catalog", added...)
+	c.requireCatalog(added[0])
+	c.requireAllFiles(added...)
+}
+
+func TestRestoreKeepsSealedHistory(t *testing.T) {
+	c := startSealedCluster(t, 3)
+	var newBackup bytes.Buffer
+	require.NoError(t, coordinator.DownloadBackup(t.Context(), c.OperatorClient, &newBackup))
+	for _, backup := range []io.Reader{&c.oldBackup, &newBackup, nil} {
+		c.waitForArchives()
+		c.restoreLedger(backup)
+		c.publishAndSeal()
+		c.requireHistory()
+	}
+	c.requireAllFiles(c.nodes[0])
+}
+
+// waitForArchives returns once the first node has archived every committed command.
+func (c *sealedCluster) waitForArchives() {
+	leader, node := c.OpenClient(c.Coordinators[0].Name), c.OpenClient(c.nodes[0].Name)
+	c.waitUntil(func(t *assert.CollectT) {
+		end, err := rpc.Call(c.t.Context(), leader, c.nodes[0].Address, protocol.GetArchivePosition, protocol.Empty{})
+		require.NoError(t, err)
+		response, err := rpc.CallLeader(c.t.Context(), node, protocol.PollArchive, protocol.ArchiveRequest{Archive: end})
+		require.NoError(t, err)
+		require.True(t, !response.NeedsSnapshot && response.Frame == nil)
+	})
+}
+
+func TestBackupCopiesOnlyNewTilesAndRestoresLostOnes(t *testing.T) {
+	c := startSealedCluster(t, 1)
+	directory := filepath.Join(t.TempDir(), "tiles")
+	first, err := coordinator.DownloadTiles(t.Context(), c.OperatorClient, directory)
+	require.NoError(t, err)
+	require.Equal(t, first.TotalCount, first.CopiedCount)
+	c.publishAndSeal()
+	c.SealPolicy = coordinator.DefaultSealPolicy
+	c.RestartCoordinator(0)
+	second, err := coordinator.DownloadTiles(t.Context(), c.OperatorClient, directory)
+	require.NoError(t, err)
+	require.Positive(t, second.CopiedCount)
+	require.Equal(t, second.TotalCount-first.TotalCount, second.CopiedCount)
+
+	counts, err := coordinator.RestoreTiles(t.Context(), c.OperatorClient, directory)
+	require.NoError(t, err)
+	require.Equal(t, coordinator.TileCounts{TotalCount: second.TotalCount}, counts)
+	c.deleteData("", c.nodes...)
+	counts, err = coordinator.RestoreTiles(t.Context(), c.OperatorClient, directory)
+	require.NoError(t, err)
+	require.Equal(t, second.TotalCount, counts.CopiedCount)
+	c.requireHistory()
+	c.requireCatalog(c.nodes[0])
+}
