@@ -1,6 +1,7 @@
 package storage
 
 import (
+	"bytes"
 	"context"
 	"crypto/sha256"
 	"io"
@@ -134,8 +135,8 @@ func (n *Node) publishBatch(ctx context.Context, upload *admission.Upload, manif
 	defer func() { _ = waitForInspection() }() // The caller recycles rows.
 
 	registration := protocol.ReleaseRegistration{Manifest: manifest, ClassCounts: make([]int, rows.Schema.ClassCount())}
-	for _, label := range rows.Labels() {
-		registration.ClassCounts[label]++
+	for class := range registration.ClassCounts {
+		registration.ClassCounts[class] = bytes.Count(rows.Labels(), []byte{byte(class)})
 	}
 	file := filecache.NewFile(batchfile.Encode(rows))
 	defer file.Release()

@@ -8,6 +8,7 @@ import (
 
 	"github.com/cespare/xxhash/v2"
 	lru "github.com/hashicorp/golang-lru/v2"
+	"github.com/klauspost/compress/huff0"
 	"github.com/klauspost/compress/zstd"
 
 	"cirrus.example/cirrus/internal/base/bufferpool"
@@ -69,6 +70,7 @@ type runModel struct {
 }
 
 type runEncoder struct {
+	scratch    huff0.Scratch
 	difference [maxRunCodeCount + groupSize]byte
 	codes      [maxRunCodeCount]byte
 	coded      [2 * maxRunCodeCount]byte
@@ -139,7 +141,7 @@ func (c *Compressor) getModel(encoder *runEncoder, file []byte, run foundRun) *r
 			break
 		}
 		codes := encoder.unpackRun(file, run.packedRun, usesBase)
-		code, err := newHuffmanCode(codes, run.bitWidth)
+		code, err := newHuffmanCode(codes, run.bitWidth, &encoder.scratch)
 		if err != nil {
 			continue
 		}

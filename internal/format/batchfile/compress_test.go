@@ -11,6 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"cirrus.example/cirrus/internal/format/batch"
+	"cirrus.example/cirrus/internal/format/batchfile/batchfiletest"
 	"cirrus.example/cirrus/internal/format/schema"
 )
 
@@ -59,6 +60,10 @@ func TestCompressionIsLossless(t *testing.T) {
 		requireRoundTrip(t, new(Compressor), newSkewedFile(rowCount))
 		requireRoundTrip(t, &shared, newSkewedFile(rowCount))
 	}
+}
+
+func TestFileOfRelease030IsCompressed(t *testing.T) {
+	requireRoundTrip(t, new(Compressor), batchfiletest.DeclareNoNulls(t, newSkewedFile(5000)))
 }
 
 func TestCompressorCodesValuesThatItsFirstFileLacked(t *testing.T) {

@@ -94,16 +94,8 @@ func readDataPage(file []byte, offset int64) ([]byte, error) {
 	if offset < 0 || offset > int64(len(pages)) {
 		return nil, fmt.Errorf("page offset %d is outside the file", offset)
 	}
-	reader := compactProtocol.NewReaderFromBytes(pages[offset:])
-	var header format.PageHeader
-	if err := thrift.NewDecoder(reader).Decode(&header); err != nil {
-		return nil, fmt.Errorf("parse page header: %w", err)
-	}
-	body := pages[int(offset)+reader.BytesRead():]
-	if header.CompressedPageSize < 0 || int(header.CompressedPageSize) > len(body) {
-		return nil, fmt.Errorf("page size %d exceeds the file", header.CompressedPageSize)
-	}
-	return body[:header.CompressedPageSize], nil
+	_, body, _, err := cutPage(pages[offset:])
+	return body, err
 }
 
 func decodeCells(cells, presentCodes, page []byte, column *schema.Column) error {

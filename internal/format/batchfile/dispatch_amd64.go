@@ -7,8 +7,10 @@ import "golang.org/x/sys/cpu"
 // blockSize is the number of codes in one vector.
 const blockSize = 64
 
-// hasAVX512 also selects the BMI2 kernels, which are slow on some processors without AVX-512.
+// hasAVX512 also selects the kernels with PEXT and PDEP, which are slow on some processors without AVX-512.
 var hasAVX512 = cpu.X86.HasAVX512BW && cpu.X86.HasAVX512VBMI2 && cpu.X86.HasBMI2
+
+var hasBMI2 = cpu.X86.HasBMI2
 
 var hasAVX2 = cpu.X86.HasAVX2 && cpu.X86.HasPOPCNT
 
@@ -70,4 +72,14 @@ func unpackGroups(codes, packed []byte, bitWidth int) {
 	} else {
 		unpackGroupsPortable(codes, packed, bitWidth)
 	}
+}
+
+func encodeGroups(table *streamTable, output, symbols []byte) (writer bitWriter) {
+	if !hasBMI2 || len(symbols) == 0 {
+		return encodeGroupsPortable(table, output, symbols)
+	}
+	_ = output[len(symbols)*maxCodeLength/8+8] // The kernel checks no bounds.
+	writer.container, writer.bitCount, writer.size = encodeGroupsBMI2(
+		&output[0], &symbols[len(symbols)-1], &table[0], len(symbols)/symbolGroupSize)
+	return writer
 }

@@ -28,3 +28,14 @@ func TestKernelsMatchPortableCode(t *testing.T) {
 		}
 	}
 }
+
+func TestHuffmanKernelMatchesPortableCode(t *testing.T) {
+	if !hasBMI2 {
+		t.Skip("the processor lacks BMI2")
+	}
+	defer func() { hasBMI2 = true }()
+	file := newSkewedFile(20_001)
+	compressed := new(Compressor).Compress(file)
+	hasBMI2 = false
+	require.Equal(t, compressed, new(Compressor).Compress(file))
+}

@@ -5,6 +5,7 @@ package batchfile
 var (
 	removeMissing = removeMissingPortable
 	insertMissing = insertMissingPortable
+	encodeGroups  = encodeGroupsPortable
 	packGroups    = packGroupsPortable
 	unpackGroups  = unpackGroupsPortable
 )

@@ -111,10 +111,7 @@ func writeColumns(b *batch.Batch, capacity int) *fileWriter {
 func (w *fileWriter) writeCodes(element format.SchemaElement, column *schema.Column, codes []byte) {
 	chunkOffset := len(w.file)
 	w.dictionary = appendDictionary(w.dictionary[:0], column)
-	w.writePageHeader(len(w.dictionary), pageHeader{
-		Type:                 format.DictionaryPage,
-		DictionaryPageHeader: thrift.New(format.DictionaryPageHeader{NumValues: int32(column.LevelCount())}),
-	})
+	w.file = pageHeader{format.DictionaryPage, len(w.dictionary), column.LevelCount(), format.Plain}.appendTo(w.file)
 	w.file = append(w.file, w.dictionary...)
 
 	presentCount := removeMissing(w.presentCodes, w.bitmap, codes, column.MissingCode())
@@ -168,19 +165,8 @@ func (w *fileWriter) writeProbabilities(probabilities []float32, classCount int)
 
 func (w *fileWriter) writeDataHeader(pageSize, valueCount int, encoding format.Encoding) (offset int) {
 	offset = len(w.file)
-	w.writePageHeader(pageSize, pageHeader{
-		Type: format.DataPage,
-		DataPageHeader: thrift.New(dataPageHeader{
-			NumValues: int32(valueCount), Encoding: encoding,
-			DefinitionLevelEncoding: format.RLE, RepetitionLevelEncoding: format.RLE,
-		}),
-	})
+	w.file = pageHeader{format.DataPage, pageSize, valueCount, encoding}.appendTo(w.file)
 	return offset
-}
-
-func (w *fileWriter) writePageHeader(pageSize int, header pageHeader) {
-	header.UncompressedPageSize, header.CompressedPageSize = int32(pageSize), int32(pageSize)
-	w.file = append(w.file, marshalThrift(&header)...)
 }
 
 func (w *fileWriter) finishPlainChunk(offset int, valueType format.Type, valueCount int, path ...string) {

@@ -20,6 +20,8 @@ const (
 	// lengthBits is the width of the length in an entry of a code.
 	lengthBits = 4
 	lengthMask = 1<<lengthBits - 1
+	// symbolGroupSize is a multiple of the symbols between two flushes, in each implementation.
+	symbolGroupSize = 20
 	// minBlockSize gives each stream a symbol.
 	minBlockSize = 32
 )
@@ -32,7 +34,7 @@ type huffmanCode struct {
 }
 
 // newHuffmanCode returns the code that suits the distribution of sample.
-func newHuffmanCode(sample []byte, bitWidth int) (*huffmanCode, error) {
+func newHuffmanCode(sample []byte, bitWidth int, scratch *huff0.Scratch) (*huffmanCode, error) {
 	var counts [256]uint32
 	for _, symbol := range sample {
 		counts[symbol]++
@@ -41,7 +43,7 @@ func newHuffmanCode(sample []byte, bitWidth int) (*huffmanCode, error) {
 		// The factor lets a short sample have code words of the maximum length.
 		counts[symbol] = 8*counts[symbol] + 1
 	}
-	scratch := huff0.Scratch{TableLog: maxCodeLength}
+	scratch.TableLog = maxCodeLength
 	if err := scratch.BuildCTable(&counts); err != nil {
 		return nil, err
 	}
@@ -64,17 +66,17 @@ func newHuffmanCode(sample []byte, bitWidth int) (*huffmanCode, error) {
 		}
 		word /= 2
 	}
-	return code, code.verify(bitWidth)
+	return code, code.verify(bitWidth, scratch)
 }
 
 // verify checks every code word against the decoder, because a file that it cannot read would be lost.
-func (c *huffmanCode) verify(bitWidth int) error {
+func (c *huffmanCode) verify(bitWidth int, scratch *huff0.Scratch) error {
 	symbols := make([]byte, len(c.entries))
 	for index := range symbols {
 		symbols[index] = byte(index % (1 << bitWidth))
 	}
 	block := c.encodeBlock(make([]byte, len(c.header)+2*len(symbols)), symbols)
-	scratch, streams, err := huff0.ReadTable(block, nil)
+	_, streams, err := huff0.ReadTable(block, scratch)
 	if err != nil {
 		return err
 	}
@@ -140,16 +142,20 @@ func (w bitWriter) flush(output []byte) bitWriter {
 	return bitWriter{w.container, w.bitCount % 8, w.size + int(uint8(w.bitCount)/8)}
 }
 
+// encodeGroupsPortable starts a stream with symbols, which are whole groups.
+func encodeGroupsPortable(t *streamTable, output, symbols []byte) (writer bitWriter) {
+	for ; len(symbols) >= 4; symbols = symbols[:len(symbols)-4] {
+		group := (*[4]byte)(symbols[len(symbols)-4:])
+		writer = writer.add(t[group[3]]).add(t[group[2]]).add(t[group[1]]).add(t[group[0]]).flush(output)
+	}
+	return writer
+}
+
 // encodeStream writes symbols from the last to the first, then the closing bit, and returns the size.
 func (t *streamTable) encodeStream(output, symbols []byte) int {
-	var writer bitWriter
-	for len(symbols) >= 8 {
-		group := (*[8]byte)(symbols[len(symbols)-8:])
-		writer = writer.add(t[group[7]]).add(t[group[6]]).add(t[group[5]]).add(t[group[4]]).flush(output)
-		writer = writer.add(t[group[3]]).add(t[group[2]]).add(t[group[1]]).add(t[group[0]]).flush(output)
-		symbols = symbols[:len(symbols)-8]
-	}
-	for index := len(symbols) - 1; index >= 0; index-- {
+	headSize := len(symbols) % symbolGroupSize
+	writer := encodeGroups(t, output, symbols[headSize:])
+	for index := headSize - 1; index >= 0; index-- {
 		writer = writer.add(t[symbols[index]]).flush(output)
 	}
 	const closingEntry = 1<<63 | 1

@@ -17,9 +17,10 @@ func TestHuffmanBlocksMatchTheLibraryDecoder(t *testing.T) {
 		}
 		return symbols
 	}
+	var builder huff0.Scratch
 	for _, bitWidth := range []int{3, 5, 6, 7, 8} {
 		for _, scale := range []float64{0, 0.3, 2, 40} {
-			code, err := newHuffmanCode(drawSymbols(5000, bitWidth, scale), bitWidth)
+			code, err := newHuffmanCode(drawSymbols(5000, bitWidth, scale), bitWidth, &builder)
 			require.NoError(t, err)
 			for symbolCount := minBlockSize; symbolCount < 20_000; symbolCount += 1 + symbolCount/40 {
 				// Uniform symbols have the longest code words.

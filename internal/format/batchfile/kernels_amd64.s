@@ -291,3 +291,159 @@ loop:
 	DECQ  SI
 	JNZ   loop
 	RET
+
+// func encodeGroupsBMI2(output *byte, lastSymbol *byte, table *uint64, groupCount int) (container uint64, bitCount uint64, size int)
+// Requires: BMI2
+TEXT ·encodeGroupsBMI2(SB), NOSPLIT, $0-56
+	MOVQ output+0(FP), AX
+	MOVQ lastSymbol+8(FP), CX
+	MOVQ table+16(FP), DX
+	XORQ BX, BX
+	XORQ SI, SI
+	XORQ DI, DI
+	MOVQ groupCount+24(FP), R8
+
+loop:
+	MOVBLZX (CX), R9
+	MOVQ    (DX)(R9*8), R9
+	SHRXQ   R9, BX, BX
+	ADDQ    R9, SI
+	ORQ     R9, BX
+	MOVBLZX -1(CX), R9
+	MOVQ    (DX)(R9*8), R9
+	SHRXQ   R9, BX, BX
+	ADDQ    R9, SI
+	ORQ     R9, BX
+	MOVBLZX -2(CX), R9
+	MOVQ    (DX)(R9*8), R9
+	SHRXQ   R9, BX, BX
+	ADDQ    R9, SI
+	ORQ     R9, BX
+	MOVBLZX -3(CX), R9
+	MOVQ    (DX)(R9*8), R9
+	SHRXQ   R9, BX, BX
+	ADDQ    R9, SI
+	ORQ     R9, BX
+	MOVBLZX -4(CX), R9
+	MOVQ    (DX)(R9*8), R9
+	SHRXQ   R9, BX, BX
+	ADDQ    R9, SI
+	ANDQ    $-16, R9
+	ORQ     R9, BX
+	MOVQ    SI, R9
+	NEGQ    R9
+	SHRXQ   R9, BX, R9
+	MOVQ    R9, (AX)(DI*1)
+	MOVBLZX SI, R9
+	SHRL    $0x03, R9
+	ADDQ    R9, DI
+	ANDL    $0x07, SI
+	MOVBLZX -5(CX), R9
+	MOVQ    (DX)(R9*8), R9
+	SHRXQ   R9, BX, BX
+	ADDQ    R9, SI
+	ORQ     R9, BX
+	MOVBLZX -6(CX), R9
+	MOVQ    (DX)(R9*8), R9
+	SHRXQ   R9, BX, BX
+	ADDQ    R9, SI
+	ORQ     R9, BX
+	MOVBLZX -7(CX), R9
+	MOVQ    (DX)(R9*8), R9
+	SHRXQ   R9, BX, BX
+	ADDQ    R9, SI
+	ORQ     R9, BX
+	MOVBLZX -8(CX), R9
+	MOVQ    (DX)(R9*8), R9
+	SHRXQ   R9, BX, BX
+	ADDQ    R9, SI
+	ORQ     R9, BX
+	MOVBLZX -9(CX), R9
+	MOVQ    (DX)(R9*8), R9
+	SHRXQ   R9, BX, BX
+	ADDQ    R9, SI
+	ANDQ    $-16, R9
+	ORQ     R9, BX
+	MOVQ    SI, R9
+	NEGQ    R9
+	SHRXQ   R9, BX, R9
+	MOVQ    R9, (AX)(DI*1)
+	MOVBLZX SI, R9
+	SHRL    $0x03, R9
+	ADDQ    R9, DI
+	ANDL    $0x07, SI
+	MOVBLZX -10(CX), R9
+	MOVQ    (DX)(R9*8), R9
+	SHRXQ   R9, BX, BX
+	ADDQ    R9, SI
+	ORQ     R9, BX
+	MOVBLZX -11(CX), R9
+	MOVQ    (DX)(R9*8), R9
+	SHRXQ   R9, BX, BX
+	ADDQ    R9, SI
+	ORQ     R9, BX
+	MOVBLZX -12(CX), R9
+	MOVQ    (DX)(R9*8), R9
+	SHRXQ   R9, BX, BX
+	ADDQ    R9, SI
+	ORQ     R9, BX
+	MOVBLZX -13(CX), R9
+	MOVQ    (DX)(R9*8), R9
+	SHRXQ   R9, BX, BX
+	ADDQ    R9, SI
+	ORQ     R9, BX
+	MOVBLZX -14(CX), R9
+	MOVQ    (DX)(R9*8), R9
+	SHRXQ   R9, BX, BX
+	ADDQ    R9, SI
+	ANDQ    $-16, R9
+	ORQ     R9, BX
+	MOVQ    SI, R9
+	NEGQ    R9
+	SHRXQ   R9, BX, R9
+	MOVQ    R9, (AX)(DI*1)
+	MOVBLZX SI, R9
+	SHRL    $0x03, R9
+	ADDQ    R9, DI
+	ANDL    $0x07, SI
+	MOVBLZX -15(CX), R9
+	MOVQ    (DX)(R9*8), R9
+	SHRXQ   R9, BX, BX
+	ADDQ    R9, SI
+	ORQ     R9, BX
+	MOVBLZX -16(CX), R9
+	MOVQ    (DX)(R9*8), R9
+	SHRXQ   R9, BX, BX
+	ADDQ    R9, SI
+	ORQ     R9, BX
+	MOVBLZX -17(CX), R9
+	MOVQ    (DX)(R9*8), R9
+	SHRXQ   R9, BX, BX
+	ADDQ    R9, SI
+	ORQ     R9, BX
+	MOVBLZX -18(CX), R9
+	MOVQ    (DX)(R9*8), R9
+	SHRXQ   R9, BX, BX
+	ADDQ    R9, SI
+	ORQ     R9, BX
+	MOVBLZX -19(CX), R9
+	MOVQ    (DX)(R9*8), R9
+	SHRXQ   R9, BX, BX
+	ADDQ    R9, SI
+	ANDQ    $-16, R9
+	ORQ     R9, BX
+	MOVQ    SI, R9
+	NEGQ    R9
+	SHRXQ   R9, BX, R9
+	MOVQ    R9, (AX)(DI*1)
+	MOVBLZX SI, R9
+	SHRL    $0x03, R9
+	ADDQ    R9, DI
+	ANDL    $0x07, SI
+	SUBQ    $0x14, CX
+	DECQ    R8
+	JNZ     loop
+	MOVQ    BX, container+32(FP)
+	MOVQ    SI, bitCount+40(FP)
+	MOVQ    DI, size+48(FP)
+	RET

@@ -19,22 +19,6 @@ const (
 
 var compactProtocol = new(thrift.CompactProtocol)
 
-// pageHeader is format.PageHeader without page statistics, which that type always writes.
-type pageHeader struct {
-	Type                 format.PageType                          `thrift:"1,required"`
-	UncompressedPageSize int32                                    `thrift:"2,required"`
-	CompressedPageSize   int32                                    `thrift:"3,required"`
-	DataPageHeader       thrift.Null[dataPageHeader]              `thrift:"5,optional"`
-	DictionaryPageHeader thrift.Null[format.DictionaryPageHeader] `thrift:"7,optional"`
-}
-
-type dataPageHeader struct {
-	NumValues               int32           `thrift:"1,required"`
-	Encoding                format.Encoding `thrift:"2,required"`
-	DefinitionLevelEncoding format.Encoding `thrift:"3,required"`
-	RepetitionLevelEncoding format.Encoding `thrift:"4,required"`
-}
-
 // probabilityElements is the standard three-level encoding of a list of floats.
 var probabilityElements = []format.SchemaElement{
 	{

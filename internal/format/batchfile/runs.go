@@ -1,9 +1,19 @@
 package batchfile
 
-import "slices"
+import (
+	"bytes"
+	"encoding/binary"
+	"slices"
 
-// minRunSize is the size below which a Huffman table costs more than it saves.
-const minRunSize = 256
+	"github.com/parquet-go/parquet-go/format"
+)
+
+const (
+	// minRunSize is the size below which a Huffman table costs more than it saves.
+	minRunSize = 256
+	// typicalRunCount covers 40 columns.
+	typicalRunCount = 200
+)
 
 // packedRun locates groupCount groups of bitWidth-bit values in a file.
 type packedRun struct {
@@ -44,44 +54,55 @@ type runFinder struct {
 	file []byte
 	runs []foundRun
 	// end is the offset up to which the file has been assigned to runs or to the remainder.
-	end int
+	end            int
+	previousBitmap []byte
 }
 
 // findRuns returns runs that cover all of a batch file but its dictionary pages. Any disjoint
 // ranges would be lossless, so a wrong guess only costs space.
 func findRuns(file []byte) []foundRun {
-	footer, err := readFooter(file)
-	if err != nil || len(footer.RowGroups) != 1 {
+	if len(file) < len(magic)+trailerSize || !bytes.HasPrefix(file, []byte(magic)) {
 		return nil
 	}
-	rowGroup := &footer.RowGroups[0]
-	finder := runFinder{file: file, runs: make([]foundRun, 0, 4*len(rowGroup.Columns)+3)}
-	var previousBitmap []byte
-	for columnIndex := range rowGroup.Columns {
-		metadata := &rowGroup.Columns[columnIndex].MetaData
-		page, err := readDataPage(file, metadata.DataPageOffset)
-		if err != nil || metadata.DictionaryPageOffset == 0 || metadata.DataPageOffset < int64(finder.end) {
+	finder := runFinder{file: file, runs: make([]foundRun, 0, typicalRunCount), end: len(magic)}
+	pages := file[len(magic) : len(file)-trailerSize]
+	footerSize := int(binary.LittleEndian.Uint32(file[len(file)-trailerSize:]))
+	for columnIndex := 0; len(pages) > footerSize; columnIndex++ {
+		header, _, afterDictionary, err := cutPage(pages)
+		if err != nil || header.pageType != format.DictionaryPage {
 			return nil
 		}
-		bitmap, presentCount, indexes, err := readDefinitionLevels(page, int(rowGroup.NumRows))
-		if err != nil || len(indexes) == 0 {
+		header, page, rest, err := cutPage(afterDictionary)
+		if err != nil || header.valueCount < 1 || header.valueCount > maxRowsPerByte*len(file) {
 			return nil
 		}
-		finder.end = int(metadata.DataPageOffset)
-		if bitmap != nil {
-			// Tests that are ordered together are missing together.
-			finder.addCoded(runKey{runBitmap, columnIndex, 1}, bitmap, previousBitmap)
-			previousBitmap = bitmap
+		finder.end = finder.getOffset(afterDictionary)
+		if !finder.addDataPage(columnIndex, page, header.valueCount) {
+			return nil
 		}
-		bitWidth := int(indexes[0])
-		if size := countGroups(presentCount) * bitWidth; size < len(indexes) {
-			finder.addCoded(runKey{runIndexes, columnIndex, bitWidth}, indexes[len(indexes)-size:], nil)
-		}
-		finder.addVerbatim(finder.getOffset(page) + len(page))
+		pages = rest
 	}
-	finder.addCoded(runKey{runFooter, 0, 8}, file[finder.end:], nil)
+	finder.addCoded(runKey{runFooter, 0, 8}, pages, nil)
 	finder.addVerbatim(len(file))
 	return finder.runs
+}
+
+func (f *runFinder) addDataPage(columnIndex int, page []byte, rowCount int) (isValid bool) {
+	bitmap, presentCount, indexes, err := readDefinitionLevels(page, rowCount)
+	if err != nil || len(indexes) == 0 {
+		return false
+	}
+	if bitmap != nil {
+		// Tests that are ordered together are missing together.
+		f.addCoded(runKey{runBitmap, columnIndex, 1}, bitmap, f.previousBitmap)
+		f.previousBitmap = bitmap
+	}
+	bitWidth := int(indexes[0])
+	if size := countGroups(presentCount) * bitWidth; size < len(indexes) {
+		f.addCoded(runKey{runIndexes, columnIndex, bitWidth}, indexes[len(indexes)-size:], nil)
+	}
+	f.addVerbatim(f.getOffset(page) + len(page))
+	return true
 }
 
 func (f *runFinder) getOffset(part []byte) int { return cap(f.file) - cap(part) }
@@ -96,7 +117,7 @@ func (f *runFinder) addVerbatim(end int) {
 }
 
 // addCoded covers the bytes up to the last whole group of content. base is nil, or an earlier part of
-// the file that is as long as content.
+// the file that resembles content.
 func (f *runFinder) addCoded(key runKey, content, base []byte) {
 	if len(content) < minRunSize || key.bitWidth < 1 || key.bitWidth > 8 {
 		return
@@ -107,7 +128,7 @@ func (f *runFinder) addCoded(key runKey, content, base []byte) {
 	}
 	f.addVerbatim(f.getOffset(content))
 	baseDistance := 0
-	if base != nil {
+	if len(base) == len(content) {
 		baseDistance = f.getOffset(content) - f.getOffset(base)
 	}
 	wholeGroups := content[:len(content)/key.bitWidth*key.bitWidth]

@@ -22,6 +22,7 @@ func main() {
 	generateInsertMissingAVX2()
 	generatePackGroups()
 	generateUnpackGroups()
+	generateEncodeGroups()
 	Generate()
 }
 

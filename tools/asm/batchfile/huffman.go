@@ -1,0 +1,55 @@
+package main
+
+import (
+	. "github.com/mmcloughlin/avo/build"   //nolint:staticcheck // avo is designed for dot imports.
+	. "github.com/mmcloughlin/avo/operand" //nolint:staticcheck // As above.
+)
+
+const (
+	symbolGroupSize = 20
+	// flushInterval code words of 11 bits, and the 7 bits that a flush leaves, fill 62 bits.
+	flushInterval = 5
+	lengthMask    = 15
+)
+
+// generateEncodeGroups emits batchfile.encodeGroupsPortable. It returns the fields of a bitWriter.
+func generateEncodeGroups() {
+	TEXT("encodeGroupsBMI2", NOSPLIT,
+		"func(output, lastSymbol *byte, table *uint64, groupCount int) (container, bitCount uint64, size int)")
+	Pragma("noescape")
+	output, lastSymbol, table := loadPointer("output"), loadPointer("lastSymbol"), loadPointer("table")
+	container, bitCount, size := GP64(), GP64(), GP64()
+	XORQ(container, container)
+	XORQ(bitCount, bitCount)
+	XORQ(size, size)
+	emitLoop("groupCount", func() {
+		for index := range symbolGroupSize {
+			entry := GP64()
+			MOVBLZX(lastSymbol.Offset(-index), entry.As32())
+			MOVQ(table.Idx(entry, 8), entry)
+			SHRXQ(entry, container, container)
+			ADDQ(entry, bitCount)
+			if (index+1)%flushInterval != 0 {
+				ORQ(entry, container)
+				continue
+			}
+			// The container may now be too full to hold the entry's length below its bits.
+			ANDQ(I8(^lengthMask), entry)
+			ORQ(entry, container)
+			word, byteCount := GP64(), GP64()
+			MOVQ(bitCount, word)
+			NEGQ(word)
+			SHRXQ(word, container, word)
+			MOVQ(word, output.Idx(size, 1))
+			MOVBLZX(bitCount.As8(), byteCount.As32())
+			SHRL(Imm(3), byteCount.As32())
+			ADDQ(byteCount, size)
+			ANDL(Imm(7), bitCount.As32())
+		}
+		SUBQ(Imm(symbolGroupSize), lastSymbol.Base)
+	})
+	Store(container, ReturnIndex(0))
+	Store(bitCount, ReturnIndex(1))
+	Store(size, ReturnIndex(2))
+	RET()
+}
