@@ -114,10 +114,16 @@ func (n *Node) fetchShards(ctx context.Context, layout *protocol.Layout) ([][]by
 }
 
 // verifyLocalShard reports whether this node's shard is intact, and schedules its repair if not.
-func (n *Node) verifyLocalShard(ctx context.Context, layout *protocol.Layout, shardIndex int) bool {
-	result := n.fetchShard(ctx, layout, shardIndex)
-	bufferpool.Put(result.shard)
-	return result.err == nil
+func (n *Node) verifyLocalShard(layout *protocol.Layout, shardIndex int) bool {
+	shard, err := n.disk.GetFromDisk(layout.Attempt)
+	defer bufferpool.Put(shard)
+	if err == nil {
+		err = erasure.VerifyShard(layout, shardIndex, shard)
+	}
+	if err != nil {
+		n.reportUnreadableShard(layout, err)
+	}
+	return err == nil
 }
 
 func (n *Node) fetchShard(ctx context.Context, layout *protocol.Layout, shardIndex int) shardResult {

@@ -164,7 +164,7 @@ func (n *Node) repairShard(ctx context.Context, layout *protocol.Layout) error {
 	if n.awaitsReencoding(layout) && !isReplaced {
 		return nil
 	}
-	if !isReplaced && !n.verifyLocalShard(ctx, layout, shardIndex) {
+	if !isReplaced && !n.verifyLocalShard(layout, shardIndex) {
 		if err := n.rebuildShard(ctx, layout, shardIndex); err != nil {
 			return err
 		}

@@ -76,7 +76,7 @@ func (n *Node) scrubRange(ctx context.Context, limiter *rate.Limiter, afterRevis
 				return nil
 			}
 			shardIndex := slices.Index(layout.Nodes, n.name)
-			if shardIndex < 0 || (!n.verifyLocalShard(ctx, layout, shardIndex) && ctx.Err() == nil) {
+			if shardIndex < 0 || (!n.verifyLocalShard(layout, shardIndex) && ctx.Err() == nil) {
 				continue
 			}
 			limiter.SetLimit(computeScrubRate(n.disk.GetStoredBytes(), n.admission.IsBusy()))

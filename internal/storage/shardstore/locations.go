@@ -150,7 +150,7 @@ func (s *Store) indexRecords(records []record, end position) error {
 }
 
 func (s *Store) isIntact(found location, shardDigest uint64) bool {
-	shard, err := s.readShard(found)
+	shard, err := s.readShard(found, false)
 	return err == nil && erasure.ComputeShardDigest(shard) == shardDigest
 }
 

@@ -128,12 +128,12 @@ func (s *Store) scanSegment(start position) (records []record, end position, err
 	return records, position{start.Segment, size}, errors.Join(err, file.Sync(), file.Close())
 }
 
-func (s *Store) readShard(found location) ([]byte, error) {
+func (s *Store) readShard(found location, isDirect bool) ([]byte, error) {
 	file, err := os.Open(s.getPath(found.Segment))
 	if err != nil {
 		return nil, err
 	}
-	setDirectIO(file, found.isLarge())
+	setDirectIO(file, isDirect || found.isLarge())
 	buffer := bufferpool.Get(int(found.getPaddedSize()) + blockSize)
 	blocks := alignBuffer(buffer, blockSize)[:found.getPaddedSize()]
 	_, err = directFile{file}.ReadAt(blocks, found.Offset)

@@ -191,7 +191,16 @@ func (s *Store) Get(attempt protocol.Attempt) ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
-	return s.readShard(found)
+	return s.readShard(found, false)
+}
+
+// GetFromDisk is Get without the page cache, which would hide damage, and which one read fills in vain.
+func (s *Store) GetFromDisk(attempt protocol.Attempt) ([]byte, error) {
+	found, err := s.findLocation(attempt)
+	if err != nil {
+		return nil, err
+	}
+	return s.readShard(found, true)
 }
 
 // Contains reports whether the store has a shard of attempt.
