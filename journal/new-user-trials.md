@@ -87,3 +87,14 @@ select eight batches; it now stops early (100 to 16 ms). Both clients paid one r
 entries, and now read ahead. On loopback that gains nothing. Through a proxy that delays each request
 by 80 ms, `pool show` on the large pool went from 2.53, 2.93 and 2.82 s to 1.91, 1.70 and 1.75 s.
 A whole view still lists the whole log, at about 0.05 ms an entry.
+
+## The manual after its split
+
+The manual had 37,000 words, and most pages mixed commands, formats, methods and runs. Moving the pages into four
+directories changed none of that, so each was rewritten to hold one kind of content. Internal constants were left to
+the code, and the detailed runs went to the entries of their decisions, as "Figures that the manual gave for 0.4.0".
+
+The guides were then followed on a cluster of 16 sites, with the blocks that no test runs: the cache, a suspension, a
+recall, `declare-lost`, a restore, the four mappings and `pip install`. The systemd units and the rolling restart over
+SSH were not tried. One step misled: the README ran `pool show` before the first fit had finished, so a new user's first
+card said that the table had no consensus view. `pool pull` waits for that fit, and now comes first.

@@ -16,7 +16,7 @@ to be worst cases. The noise mechanisms held. All faults were before them, where
 | Revisions were indexed in the order that goroutines finished | Three revisions that compare in a cycle, split by a block boundary | Other patients' line count selected a patient's value | Index in file order |
 | A file without a header let its first record select the format | An ID that starts with `PAR1`; a carriage return in a quoted cell | One patient made the file unreadable | The mapping selects both |
 
-The tests are in `internal/records/isolation_test.go` and `internal/site/training/input_gate_test.go`. The old test of the
+The tests are in `internal/site/records/isolation_test.go` and `internal/site/training/input_gate_test.go`. The old test of the
 gate's sensitivity passed because it drew counts that moved by at most 1. It assumed what the reader had to provide.
 
 ### The join

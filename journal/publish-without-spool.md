@@ -14,7 +14,7 @@ bytes even after an upgrade changes the sampler.
 | Spool only the request | One small synced write | Resumes by itself, but still needs the case below |
 | **No spool** | None | The caller repeats the request |
 
-The times are `BenchmarkWriteFile` in `internal/durable`: three runs on a loaded machine. With one
+The times are `BenchmarkWriteFile` in `internal/base/durable`: three runs on a loaded machine. With one
 disk under the whole cluster, a spool would add 1 byte written to storage's 2.5.
 
 ## Decision
