@@ -153,7 +153,7 @@ By arithmetic, at that rate an average site uploads 0.9 Mbit/s, and one that pub
 
 ### Storage against other systems
 
-These figures of `make benchmark-storage` are two runs of commit `f15a633`, from before release 0.3.0. They precede the present write path, and that target no longer runs the comparison.
+These figures of `make benchmark-storage` are two runs of commit `f15a633`, from before release 0.3.0. They precede the present write path.
 
 | | Measured | Target |
 |---|---|---|

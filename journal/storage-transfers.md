@@ -8,7 +8,7 @@ baseline showed a quarter of the CPU time in system calls, and every request all
 ## Each change by itself
 
 CPU milliseconds for one 0.5 MB operation, summed over the client, five storage nodes and five
-coordinators (`tools/storagebench`, 16 clients, three alternating runs). The machine was
+coordinators (`bench/storagepeers`, 16 clients, three alternating runs). The machine was
 oversubscribed two to six times, so rates varied threefold and only CPU time is compared.
 
 | Change | Durable write | Assembled read | Cached read |
