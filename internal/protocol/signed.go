@@ -4,6 +4,7 @@ import (
 	"crypto/ed25519"
 
 	"cirrus.example/cirrus/internal/format/codec"
+	"cirrus.example/cirrus/internal/format/signature"
 )
 
 // Statement is a message that can be signed. Its format separates it from every other kind.
@@ -23,7 +24,7 @@ func Sign[T Statement](key ed25519.PrivateKey, statement T) Signed[T] {
 // VerifySignature checks that the holder of key signed the statement.
 func (s Signed[T]) VerifySignature(key ed25519.PublicKey) error {
 	format := s.Statement.getFormat()
-	if len(key) != ed25519.PublicKeySize || !ed25519.Verify(key, format.Marshal(s.Statement), s.Signature) {
+	if !signature.Verify(key, format.Marshal(s.Statement), s.Signature) {
 		return NewError(CodeForbidden, "the signature of the %s does not match the registered signing key", format.Name)
 	}
 	return nil
