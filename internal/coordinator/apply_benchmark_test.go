@@ -76,12 +76,11 @@ func newBlockSource() *blockSource {
 	return s
 }
 
-// addScores keeps one set for each release in a block, as a storage node does.
 func (s *blockSource) addScores(set protocol.ScoreSet) {
-	s.block = slices.DeleteFunc(s.block, func(entry ledger.BlockEntry) bool {
-		return entry.Scores != nil && entry.Scores.Sequence == set.Sequence
+	release := ledger.GetRelease(s.fixtures, set.Sequence)
+	s.block = append(s.block, ledger.BlockEntry{
+		Node: ledgertest.StorageNode.Name, Scores: (*ledger.RecordScores)(&set), ContentDigest: &release.ContentDigest,
 	})
-	s.block = append(s.block, ledger.BlockEntry{Node: ledgertest.StorageNode.Name, Scores: (*ledger.RecordScores)(&set)})
 }
 
 func (s *blockSource) addRegistration() {
@@ -192,20 +191,22 @@ func BenchmarkApplyBlocks(b *testing.B) {
 	for _, member := range ledger.GetDirectory(start).Members {
 		keys[member.Name] = member.SigningKey
 	}
-	getKey := func(site string) ed25519.PublicKey { return keys[site] }
+	signingKeys := ledger.SigningKeys{
+		Revision: ledger.GetRevision(start),
+		GetKey:   func(site string) ed25519.PublicKey { return keys[site] },
+	}
+	prefetcher := ledger.NewPrefetcher(func() ledger.SigningKeys { return signingKeys }, func(task func()) { task() })
 
 	var applyTime time.Duration
 	size := 0
 	startProcessTime := getProcessTime(b)
 	for _, command := range commands {
-		snapshot := store.NewSnapshot()
-		ledger.PrefetchSignatures(core.NewStateReader(snapshot), getKey, command)
-		snapshot.Close()
+		prefetcher.Prefetch(command)
 		startTime := time.Now()
 		var result *ledger.Result
 		store.Update(false, func(transaction core.Transaction) {
 			state := core.NewStateWriter(transaction)
-			result = ledger.Apply(state, command)
+			result = prefetcher.Apply(state, command)
 			ledger.GetStateHash(state)
 		})
 		applyTime += time.Since(startTime)

@@ -21,7 +21,6 @@ const (
 	// maxPendingBlockCount lets later blocks be replicated and verified while earlier ones are applied.
 	// A linearizable read waits for all of them, so they must be applied well within a second.
 	maxPendingBlockCount = 10
-	prefetchQueueLength  = 64
 )
 
 // blockPart is one node's share of a block.
@@ -48,7 +47,8 @@ func (s *Server) submitBlock(
 	node protocol.Peer,
 	items []protocol.BlockItem,
 ) ([]protocol.BlockOutcome, error) {
-	if _, err := s.getDriver(); err != nil {
+	driver, err := s.getDriver()
+	if err != nil {
 		return nil, err
 	}
 	part := &blockPart{done: make(chan struct{})}
@@ -63,6 +63,9 @@ func (s *Server) submitBlock(
 		}
 		part.entries = append(part.entries, entry)
 		size += item.EstimateSize()
+	}
+	if s.loadDirectory().HasClusterVersion(protocol.ClusterVersion3) {
+		driver.addContentDigests(part.entries)
 	}
 	s.blocks.Add(part, size)
 	select {
@@ -80,6 +83,20 @@ func (s *Server) submitBlock(
 		}
 	}
 	return outcomes, part.err
+}
+
+// addContentDigests sets the ContentDigest of each entry with scores for a pending release.
+func (d *driver) addContentDigests(entries ledger.Block) {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	for index, entry := range entries {
+		if entry.Scores == nil {
+			continue
+		}
+		if release := d.pending[entry.Scores.Sequence]; release != nil {
+			entries[index].ContentDigest = &release.contentDigest
+		}
+	}
 }
 
 // commitBlock makes no trial run: the nodes are trusted, and have called check-upload.
@@ -120,24 +137,10 @@ func (s *Server) convertPanel(state *panel.State) protocol.Panel {
 	}
 }
 
-// queuePrefetch runs on the replica's goroutine. Apply verifies what a full queue drops.
-func (s *Server) queuePrefetch(command []byte) {
-	select {
-	case s.appendedCommands <- command:
-	default:
-	}
-}
-
-// prefetchSignatures verifies the signatures of each block while the block is being replicated.
-func (s *Server) prefetchSignatures(ctx context.Context) {
-	for {
-		select {
-		case command := <-s.appendedCommands:
-			members := s.loadDirectory().members
-			getKey := func(site string) ed25519.PublicKey { return members[site].SigningKey }
-			s.replica.View(func(store kv.Reader) { ledger.PrefetchSignatures(store, getKey, command) })
-		case <-ctx.Done():
-			return
-		}
+func (s *Server) loadSigningKeys() ledger.SigningKeys {
+	directory := s.loadDirectory()
+	return ledger.SigningKeys{
+		Revision: directory.Revision,
+		GetKey:   func(site string) ed25519.PublicKey { return directory.members[site].SigningKey },
 	}
 }

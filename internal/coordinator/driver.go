@@ -97,7 +97,10 @@ func (s *Server) confirmLeadership(ctx context.Context) (*driver, error) {
 func (d *driver) addPending(state *panel.State, leaseEnd time.Time) {
 	if d.pending[state.Sequence] == nil {
 		site := state.Manifest.Site
-		d.pending[state.Sequence] = &pendingRelease{site: site, timeMs: state.TimeMs, holder: state.Source, leaseEnd: leaseEnd}
+		d.pending[state.Sequence] = &pendingRelease{
+			site: site, timeMs: state.TimeMs, contentDigest: state.Manifest.ContentDigest,
+			holder: state.Source, leaseEnd: leaseEnd,
+		}
 		d.backlog.AddRelease(site)
 	}
 }

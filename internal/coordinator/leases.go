@@ -7,6 +7,7 @@ import (
 
 	"cirrus.example/cirrus/internal/base/kv"
 	"cirrus.example/cirrus/internal/coordinator/ledger"
+	"cirrus.example/cirrus/internal/format/digest"
 	"cirrus.example/cirrus/internal/protocol"
 	"cirrus.example/cirrus/internal/transport/rpc"
 )
@@ -24,8 +25,9 @@ const (
 
 // pendingRelease is the leader's volatile record of a release without a verdict.
 type pendingRelease struct {
-	site   string
-	timeMs int64
+	site          string
+	timeMs        int64
+	contentDigest digest.Digest
 	// holder names the storage node that runs the panel, until leaseEnd.
 	holder   string
 	leaseEnd time.Time

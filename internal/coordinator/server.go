@@ -48,8 +48,6 @@ type Server struct {
 	verdicts notifier[uint64]
 
 	blocks *batcher.Batcher[*blockPart]
-	// appendedCommands holds the log entries whose signatures are not verified yet.
-	appendedCommands chan []byte
 
 	limits      memberLimits
 	directory   directoryCache
@@ -92,7 +90,6 @@ func Open(directory string, onFatal func(error)) (*Server, error) {
 	s.SealPolicy = DefaultSealPolicy
 	s.tiles = newTileStore(s)
 	s.blocks = s.newBlockBatcher()
-	s.appendedCommands = make(chan []byte, prefetchQueueLength)
 	if s.authority, err = pki.LoadAuthority(directory); err != nil {
 		return nil, err
 	}
@@ -114,13 +111,14 @@ func Open(directory string, onFatal func(error)) (*Server, error) {
 }
 
 func (s *Server) openReplica(directory string, onFatal func(error)) (err error) {
+	prefetcher := ledger.NewPrefetcher(s.loadSigningKeys, s.background.Go)
 	s.replica, err = replication.Open(replication.Config{
 		Directory: directory,
 		Client:    s.client,
 		Machine: replication.StateMachine{
 			Initialize:   func(store kv.ReadWriter) { ledger.Initialize(store, s.client.Identity.Genesis) },
-			Apply:        func(store kv.ReadWriter, command []byte) any { return ledger.Apply(store, command) },
-			Prefetch:     s.queuePrefetch,
+			Apply:        func(store kv.ReadWriter, command []byte) any { return prefetcher.Apply(store, command) },
+			Prefetch:     prefetcher.Prefetch,
 			SetMembers:   ledger.SetCoordinators,
 			CheckFormat:  ledger.CheckFormat,
 			GetStateHash: ledger.GetStateHash,
@@ -155,7 +153,6 @@ func (s *Server) Run(ctx context.Context, listener net.Listener) error {
 		return rpc.Serve(serveContext, listener, s.client.Identity.NewServerTLSConfig(), limitRequestSize(http.HandlerFunc(s.serveGuarded)))
 	})
 	s.background.Go(func() { s.blocks.Run(serveContext) })
-	s.background.Go(func() { s.prefetchSignatures(serveContext) })
 	s.background.Go(func() { s.followLeadership(serveContext) })
 	s.background.Go(func() { s.rollForward(ctx) })
 	s.background.Go(func() { s.client.MaintainCertificate(serveContext) })

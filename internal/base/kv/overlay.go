@@ -10,9 +10,16 @@ import (
 // Overlay is a ReadWriter that buffers its writes over a Reader, and reads each key of it once.
 // It is not safe for concurrent use.
 type Overlay struct {
-	base Reader
-	// In both maps, a nil value is an absent key.
-	baseValues, writes map[string][]byte
+	base    Reader
+	entries map[string]*overlayEntry
+	// written holds the entries with isWritten.
+	written []*overlayEntry
+}
+
+// overlayEntry has OldValue if isRead, and NewValue if isWritten.
+type overlayEntry struct {
+	Change
+	isRead, isWritten bool
 }
 
 // Change is the net effect of the writes to one key. A nil value is an absent key.
@@ -23,45 +30,59 @@ type Change struct {
 
 // NewOverlay returns an Overlay without writes. base must not change while it is in use.
 func NewOverlay(base Reader) *Overlay {
-	return &Overlay{base: base, baseValues: map[string][]byte{}, writes: map[string][]byte{}}
+	return &Overlay{base: base, entries: map[string]*overlayEntry{}}
+}
+
+func (o *Overlay) getEntry(key []byte) *overlayEntry {
+	entry := o.entries[string(key)]
+	if entry == nil {
+		entry = &overlayEntry{Change: Change{Key: string(key)}}
+		o.entries[entry.Key] = entry
+	}
+	return entry
 }
 
 // Get implements Reader.
 func (o *Overlay) Get(key []byte) []byte {
-	if value, isWritten := o.writes[string(key)]; isWritten {
-		return value
+	entry := o.getEntry(key)
+	if entry.isWritten {
+		return entry.NewValue
 	}
-	return o.getBaseValue(key)
-}
-
-func (o *Overlay) getBaseValue(key []byte) []byte {
-	value, isCached := o.baseValues[string(key)]
-	if !isCached {
-		value = o.base.Get(key)
-		o.baseValues[string(key)] = value
+	if !entry.isRead {
+		entry.OldValue = o.base.Get(key)
+		entry.isRead = true
 	}
-	return value
+	return entry.OldValue
 }
 
 // Set implements ReadWriter.
-func (o *Overlay) Set(key, value []byte) { o.writes[string(key)] = append([]byte{}, value...) }
+func (o *Overlay) Set(key, value []byte) { o.writeValue(key, append([]byte{}, value...)) }
 
 // Delete implements ReadWriter.
-func (o *Overlay) Delete(key []byte) { o.writes[string(key)] = nil }
+func (o *Overlay) Delete(key []byte) { o.writeValue(key, nil) }
+
+func (o *Overlay) writeValue(key, value []byte) {
+	entry := o.getEntry(key)
+	if !entry.isWritten {
+		entry.isWritten = true
+		o.written = append(o.written, entry)
+	}
+	entry.NewValue = value
+}
 
 // Scan implements Reader.
 func (o *Overlay) Scan(start, end []byte) iter.Seq2[[]byte, []byte] {
 	return func(yield func(key, value []byte) bool) {
 		var writtenKeys []string
-		for key, value := range o.writes {
-			if value != nil && key >= string(start) && key < string(end) {
-				writtenKeys = append(writtenKeys, key)
+		for _, entry := range o.written {
+			if entry.NewValue != nil && entry.Key >= string(start) && entry.Key < string(end) {
+				writtenKeys = append(writtenKeys, entry.Key)
 			}
 		}
 		slices.Sort(writtenKeys)
 		yieldWritesBefore := func(limit []byte) bool {
 			for len(writtenKeys) > 0 && writtenKeys[0] < string(limit) {
-				if !yield([]byte(writtenKeys[0]), o.writes[writtenKeys[0]]) {
+				if !yield([]byte(writtenKeys[0]), o.entries[writtenKeys[0]].NewValue) {
 					return false
 				}
 				writtenKeys = writtenKeys[1:]
@@ -69,7 +90,7 @@ func (o *Overlay) Scan(start, end []byte) iter.Seq2[[]byte, []byte] {
 			return true
 		}
 		for key, value := range o.base.Scan(start, end) {
-			if _, isWritten := o.writes[string(key)]; isWritten {
+			if entry := o.entries[string(key)]; entry != nil && entry.isWritten {
 				continue
 			}
 			if !yieldWritesBefore(key) || !yield(key, value) {
@@ -80,13 +101,17 @@ func (o *Overlay) Scan(start, end []byte) iter.Seq2[[]byte, []byte] {
 	}
 }
 
-// ListChanges returns the keys whose values differ from those of the base, in key order.
-func (o *Overlay) ListChanges() []Change {
-	changes := make([]Change, 0, len(o.writes))
-	for key, value := range o.writes {
-		oldValue := o.getBaseValue([]byte(key))
-		if (oldValue == nil) != (value == nil) || !bytes.Equal(oldValue, value) {
-			changes = append(changes, Change{key, oldValue, value})
+// ListChanges returns the keys whose values differ from those of the base, in key order. A key that was set
+// without being read is taken to be absent from the base if isNew says so.
+func (o *Overlay) ListChanges(isNew func(key string) bool) []Change {
+	changes := make([]Change, 0, len(o.written))
+	for _, entry := range o.written {
+		change := entry.Change
+		if !entry.isRead && (change.NewValue == nil || !isNew(change.Key)) {
+			change.OldValue = o.base.Get([]byte(change.Key))
+		}
+		if (change.OldValue == nil) != (change.NewValue == nil) || !bytes.Equal(change.OldValue, change.NewValue) {
+			changes = append(changes, change)
 		}
 	}
 	slices.SortFunc(changes, func(a, b Change) int { return strings.Compare(a.Key, b.Key) })

@@ -40,7 +40,7 @@ func TestOverlayAgreesWithDirectWrites(t *testing.T) {
 			require.Equal(t, expected.Get(start), overlay.Get(start))
 			require.Equal(t, listPairs(expected, start, end, maxCount), listPairs(overlay, start, end, maxCount))
 		}
-		for _, change := range overlay.ListChanges() {
+		for _, change := range overlay.ListChanges(func(string) bool { return false }) {
 			require.Equal(t, base.Get([]byte(change.Key)), change.OldValue)
 			require.NotEqual(t, change.OldValue, change.NewValue)
 			base.Delete([]byte(change.Key))

@@ -67,7 +67,7 @@ func (tx *transaction) updateAlliance(change func(*allianceRecord)) {
 func (tx *transaction) incrementRevision() { tx.updateAlliance(func(*allianceRecord) {}) }
 
 // GetRevision returns the revision of the directory.
-func GetRevision(store kv.Reader) uint64 { return alliance.get(store).Revision }
+func GetRevision(store kv.Reader) uint64 { return alliance.getShared(store).Revision }
 
 // GetDirectory returns the public state of the alliance, with members and tables sorted by name.
 func GetDirectory(store kv.Reader) *protocol.Directory {

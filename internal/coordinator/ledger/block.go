@@ -2,6 +2,7 @@ package ledger
 
 import (
 	"cirrus.example/cirrus/internal/coordinator/panel"
+	"cirrus.example/cirrus/internal/format/digest"
 	"cirrus.example/cirrus/internal/protocol"
 )
 
@@ -17,6 +18,9 @@ type BlockEntry struct {
 	Node         string           `cbor:"1,keyasint"`
 	Registration *RegisterRelease `cbor:"2,keyasint,omitempty"`
 	Scores       *RecordScores    `cbor:"3,keyasint,omitempty"`
+	// ContentDigest may repeat that of the release of Scores. A replica can then verify them before it has
+	// applied the registration. A wrong value only costs time.
+	ContentDigest *digest.Digest `cbor:"4,keyasint,omitempty" since:"3"`
 }
 
 // BlockResult is the outcome of a BlockEntry.
@@ -31,7 +35,9 @@ type BlockResult struct {
 func (c Block) apply(tx *transaction) ([]BlockResult, error) {
 	leader := tx.actor
 	results := make([]BlockResult, len(c))
+	verifiedContents := tx.getVerifiedContents(c)
 	for index, entry := range c {
+		tx.verifiedContent = verifiedContents[index]
 		node := protocol.Peer{Name: entry.Node, Role: protocol.RoleStorage}
 		switch err := Authorize(tx, node); {
 		case err != nil:

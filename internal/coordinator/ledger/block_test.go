@@ -63,11 +63,6 @@ func TestBlockEqualsItsEntriesAsCommands(t *testing.T) {
 		block,
 		ledger.BlockEntry{Node: "removed-node", Registration: new(separate.NewRegisterCommand(newManifest("late")))},
 	)
-	ledger.PrefetchSignatures(
-		joint,
-		ledgertest.GetPublicKey,
-		ledger.EncodeCommand(ledgertest.Coordinator, joint.TimeMs, block),
-	)
 	results := ledgertest.MustExecute(joint, ledgertest.Coordinator, block)
 	for index, expected := range append(expectedCodes, protocol.CodeForbidden) {
 		require.Equal(t, expected, protocol.GetCode(results[index].Err), "entry %d", index)

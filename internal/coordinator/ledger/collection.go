@@ -124,6 +124,12 @@ func (s singleton[Record]) get(store kv.Reader) Record {
 	return record
 }
 
+// getShared has the condition of collection.getShared.
+func (s singleton[Record]) getShared(store kv.Reader) Record {
+	record, _ := s.records.getShared(store, "")
+	return record
+}
+
 func (s singleton[Record]) set(store kv.ReadWriter, record Record) { s.records.set(store, "", record) }
 
 // encodeAscending returns a key that sorts like number.

@@ -4,7 +4,7 @@ import "cirrus.example/cirrus/internal/protocol"
 
 // HasKnownEnvelope reports whether Apply would decode encoded, instead of stopping the replica.
 func HasKnownEnvelope(encoded []byte) bool {
-	_, decoded, err := decodeCommand(encoded)
+	decoded := parseCommand(encoded)
 	raise, isRaise := decoded.value.(RaiseClusterVersion)
-	return err == nil && (!isRaise || raise.Version <= protocol.LatestClusterVersion)
+	return decoded.err == nil && (!isRaise || raise.Version <= protocol.LatestClusterVersion)
 }

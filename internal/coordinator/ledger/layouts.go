@@ -23,7 +23,7 @@ func isCommitted(store kv.Reader, attempt protocol.Attempt) bool {
 }
 
 func validateLayout(store kv.Reader, layout *protocol.Layout) error {
-	record := alliance.get(store)
+	record := alliance.getShared(store)
 	if layout.Epoch != record.StorageEpoch {
 		return protocol.NewError(protocol.CodeOutdatedLayout, "the layout has storage epoch %d; expected %d", layout.Epoch, record.StorageEpoch)
 	}

@@ -19,6 +19,7 @@ import (
 	"cirrus.example/cirrus/internal/base/kv"
 	"cirrus.example/cirrus/internal/coordinator/panel"
 	"cirrus.example/cirrus/internal/format/codec"
+	"cirrus.example/cirrus/internal/format/digest"
 	"cirrus.example/cirrus/internal/protocol"
 )
 
@@ -52,6 +53,10 @@ type transaction struct {
 	timeMs          int64
 	skipsSignatures bool
 	result          *Result
+	// prefetched is nil unless a Prefetcher has verified the command, which is then a Block.
+	prefetched *blockVerification
+	// verifiedContent is the element of verifyBlock's result for the entry that is being applied.
+	verifiedContent *digest.Digest
 }
 
 type envelope struct {
@@ -156,15 +161,17 @@ func EncodeCommand[Value any](actor protocol.Peer, timeMs int64, command Command
 // Apply executes a log entry. It panics on a cluster version, command or field that this release does
 // not know, because a replica that refused or ignored one would diverge.
 func Apply(store kv.ReadWriter, command []byte) *Result {
-	result, changes := runCommand(store, command, false)
-	commitChanges(store, changes)
-	return result
+	return applyParsedCommand(store, parseCommand(command), false)
 }
 
 // ApplyUnsigned is Apply without signature checks, which take most of its time. It serves
 // simulations and generated histories.
 func ApplyUnsigned(store kv.ReadWriter, command []byte) *Result {
-	result, changes := runCommand(store, command, true)
+	return applyParsedCommand(store, parseCommand(command), true)
+}
+
+func applyParsedCommand(store kv.ReadWriter, command parsedCommand, skipsSignatures bool) *Result {
+	result, changes := runCommand(store, command, skipsSignatures)
 	commitChanges(store, changes)
 	return result
 }
@@ -172,46 +179,53 @@ func ApplyUnsigned(store kv.ReadWriter, command []byte) *Result {
 // TryCommand returns what Apply would, and whether Apply would change store. The leader proposes
 // only commands that do, so a refusal or a repeat takes no space in the log.
 func TryCommand(store kv.Reader, command []byte) (result *Result, hasChanges bool) {
-	if _, _, err := decodeCommand(command); err != nil {
+	parsed := parseCommand(command)
+	if err := parsed.err; err != nil {
 		return &Result{Err: protocol.NewError(protocol.CodeInvalid, "the request cannot be replicated: %v", err)}, false
 	}
-	result, changes := runCommand(store, command, false)
+	result, changes := runCommand(store, parsed, false)
 	return result, len(changes) > 0
 }
 
-func runCommand(store kv.Reader, command []byte, skipsSignatures bool) (*Result, []kv.Change) {
+func runCommand(store kv.Reader, command parsedCommand, skipsSignatures bool) (*Result, []kv.Change) {
 	overlay := kv.NewOverlay(store)
 	tx := &transaction{ReadWriter: sealGuard{overlay}, skipsSignatures: skipsSignatures}
 	var result *Result
 	if err := catchReadFailure(func() { result = applyCommand(tx, command) }); err != nil {
 		return &Result{Err: err}, nil
 	}
-	return result, overlay.ListChanges()
+	return result, overlay.ListChanges(isAppendOnly)
 }
 
-func decodeCommand(encoded []byte) (envelope, decodedCommand, error) {
+// parsedCommand is a log entry, or the reason for which this release cannot apply it.
+type parsedCommand struct {
+	envelope
+	decodedCommand
+	err          error
+	verification *blockVerification
+}
+
+func parseCommand(encoded []byte) parsedCommand {
 	var record codec.Record[envelope]
-	if err := codec.UnmarshalStrict(encoded, &record); err != nil {
-		return record.Body, decodedCommand{}, err
+	err := codec.UnmarshalStrict(encoded, &record)
+	parsed := parsedCommand{envelope: record.Body, err: err}
+	if err != nil {
+		return parsed
 	}
-	declared, isDeclared := commandTypes[record.Body.Name]
+	declared, isDeclared := commandTypes[parsed.Name]
 	if record.Name != commandFormatName || record.Version > int(protocol.LatestClusterVersion) || !isDeclared {
-		return record.Body, decodedCommand{}, fmt.Errorf(
-			"this release has no such %q of version %d",
-			record.Name,
-			record.Version,
-		)
+		parsed.err = fmt.Errorf("this release has no such %q of version %d", record.Name, record.Version)
+		return parsed
 	}
-	decoded, err := declared.decode(record.Body.Body)
-	return record.Body, decoded, err
+	parsed.decodedCommand, parsed.err = declared.decode(parsed.Body)
+	return parsed
 }
 
-func applyCommand(tx *transaction, encoded []byte) *Result {
-	command, decoded, err := takeDecodedCommand(encoded)
-	if err != nil {
+func applyCommand(tx *transaction, command parsedCommand) *Result {
+	if err := command.err; err != nil {
 		panic(fmt.Sprintf("the log holds the unknown command %q (%v); upgrade this coordinator", command.Name, err))
 	}
-	if err := checkRequiredVersion(GetClusterVersion(tx), decoded.value); err != nil {
+	if err := checkRequiredVersion(GetClusterVersion(tx), command.value); err != nil {
 		return &Result{Err: err}
 	}
 	declared := commandTypes[command.Name]
@@ -232,7 +246,8 @@ func applyCommand(tx *transaction, encoded []byte) *Result {
 	if IsRestoring(tx) && !isAllowedDuringRestore(command.Name) {
 		return &Result{Err: ErrRestoring}
 	}
-	tx.result.Value, tx.result.Err = decoded.apply(tx)
+	tx.prefetched = command.verification
+	tx.result.Value, tx.result.Err = command.apply(tx)
 	return tx.result
 }
 

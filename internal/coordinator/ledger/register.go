@@ -126,7 +126,7 @@ func (a *admission) checkLimits(store kv.Reader, manifest *protocol.Manifest, fi
 
 func (c RegisterRelease) apply(tx *transaction) (protocol.Release, error) {
 	manifest := &c.Manifest.Statement
-	if err := verifySignatures(tx, getPublisher, c.Manifest); err != nil {
+	if err := verifySignature(tx, manifest.Site, manifest.ContentDigest, c.Manifest); err != nil {
 		return protocol.Release{}, err
 	}
 	admitted, err := admitManifest(tx, manifest, c.Layout.FileSize, tx.timeMs)

@@ -55,18 +55,6 @@ func GetVerdict(store kv.Reader, sequence uint64) protocol.Verdict {
 	return record.Verdict
 }
 
-// findSubmission returns nil for a sequence that is not registered, or whose registration is sealed.
-func findSubmission(store kv.Reader, sequence uint64) *protocol.Submission {
-	record, isFound := releases.get(store, encodeAscending(sequence))
-	if !isFound {
-		return nil
-	}
-	if event := getEvent(store, record.EventIndex); event != nil {
-		return event.Submission
-	}
-	return nil
-}
-
 // FindRelease returns the release that site registered under releaseID.
 func FindRelease(store kv.Reader, site, releaseID string) (protocol.Release, error) {
 	sequence, isFound := releasesByID.selectGroup(site).get(store, releaseID)

@@ -125,7 +125,11 @@ func (tx *transaction) recoverRecall(entry *protocol.Entry) {
 // findRecoveredRelease returns what the pool log says of an accepted release that a restore lost.
 // Its Sequence and ContentDigest are zero.
 func findRecoveredRelease(store kv.Reader, site, releaseID string) (protocol.Release, error) {
-	index, isFound := recoveredReleases.selectGroup(site).get(store, releaseID)
+	var index int64
+	isFound := false
+	if wasRestored(store) {
+		index, isFound = recoveredReleases.selectGroup(site).get(store, releaseID)
+	}
 	if !isFound {
 		return protocol.Release{}, protocol.NewError(protocol.CodeNotFound, "%.80s has no release %.80q", site, releaseID)
 	}
@@ -141,8 +145,14 @@ func findRecoveredRelease(store kv.Reader, site, releaseID string) (protocol.Rel
 
 // refuseRecoveredFile keeps a batch that the lost ledger screened from drawing a second panel.
 func refuseRecoveredFile(store kv.Reader, fileDigest digest.Digest) error {
+	if !wasRestored(store) {
+		return nil
+	}
 	if _, isRecovered := recoveredFiles.get(store, string(fileDigest[:])); isRecovered {
 		return protocol.NewError(protocol.CodeConflict, "this batch was already published before the exchange was restored; choose a new release ID")
 	}
 	return nil
 }
+
+// wasRestored saves each registration the lookups in collections that only a restore fills.
+func wasRestored(store kv.Reader) bool { return alliance.getShared(store).RestoreID != 0 }

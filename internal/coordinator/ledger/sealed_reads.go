@@ -159,7 +159,7 @@ func (c withSealedRecords) apply(tx *transaction) (any, error) {
 		records.Set(record.Key, record.Value)
 	}
 	store := fallbackReader{tx.ReadWriter.(sealGuard).Overlay, records.Get}
-	result, changes := runCommand(store, c.Command, tx.skipsSignatures)
+	result, changes := runCommand(store, parseCommand(c.Command), tx.skipsSignatures)
 	for _, change := range changes {
 		if change.NewValue == nil {
 			tx.Delete([]byte(change.Key))
@@ -182,7 +182,7 @@ func AttachSealedRecords(store kv.Reader, loadTile TileLoader, leader protocol.P
 			wrapper.Records = append(wrapper.Records, sealedRecord{Key: bytes.Clone(key), Value: value})
 		}
 		return value
-	}}, command, true)
+	}}, parseCommand(command), true)
 	if protocol.IsTransient(result.Err) {
 		return nil, result.Err
 	}

@@ -2,124 +2,80 @@ package ledger
 
 import (
 	"crypto/ed25519"
-	"slices"
-	"sync"
-
-	lru "github.com/hashicorp/golang-lru/v2"
 
 	"cirrus.example/cirrus/internal/base/kv"
 	"cirrus.example/cirrus/internal/base/parallel"
-	"cirrus.example/cirrus/internal/format/codec"
 	"cirrus.example/cirrus/internal/format/digest"
 	"cirrus.example/cirrus/internal/protocol"
 )
 
-// verifications memoizes a pure function of a statement, a signature and a key, so it cannot make
-// replicas differ. The constructor fails only for a size that is not positive.
-var verifications, _ = lru.New[digest.Digest, func() error](1 << 15)
-
-// prefetchedBlocks is keyed by the encoded command, so it cannot make replicas differ either.
-var prefetchedBlocks, _ = lru.New[string, prefetchedBlock](64)
-
-type prefetchedBlock struct {
-	header  envelope
-	decoded decodedCommand
-}
-
-// takeDecodedCommand is decodeCommand, unless PrefetchSignatures has done that on another core.
-func takeDecodedCommand(encoded []byte) (envelope, decodedCommand, error) {
-	key := string(encoded)
-	prefetched, isPrefetched := prefetchedBlocks.Peek(key)
-	if isPrefetched && prefetchedBlocks.Remove(key) {
-		return prefetched.header, prefetched.decoded, nil
-	}
-	return decodeCommand(encoded)
-}
-
-// findVerification returns the function that verifies statement once, and whether it is new.
-func findVerification[T protocol.Statement](
-	statement protocol.Signed[T],
-	key ed25519.PublicKey,
-) (verify func() error, isNew bool) {
-	verify = sync.OnceValue(func() error { return statement.VerifySignature(key) })
-	known, isKnown, _ := verifications.PeekOrAdd(digest.Sum(codec.Marshal([]any{statement, key})), verify)
-	if isKnown {
-		return known, false
-	}
-	return verify, true
-}
-
-// PrefetchSignatures verifies the signatures of a block on all cores. A replica calls it when the
-// block enters its log, so that Apply finds the results. store and getKey may be older than the block:
-// that only leaves more work to Apply.
-func PrefetchSignatures(store kv.Reader, getKey func(site string) ed25519.PublicKey, command []byte) {
-	header, decoded, err := decodeCommand(command)
-	block, isBlock := decoded.value.(Block)
-	if err != nil || !isBlock {
-		return
-	}
-	prefetchedBlocks.Add(string(command), prefetchedBlock{header, decoded})
-	var tasks []func() error
-	addTask := func(verify func() error, isNew bool) {
-		if isNew {
-			tasks = append(tasks, verify)
-		}
-	}
-	for _, entry := range block {
-		if registration := entry.Registration; registration != nil {
-			addTask(findVerification(registration.Manifest, getKey(registration.Manifest.Statement.Site)))
-		} else if entry.Scores != nil {
-			submission := findSubmission(store, entry.Scores.Sequence)
-			if submission == nil {
-				continue
-			}
-			for _, score := range entry.Scores.Scores {
-				addTask(findVerification(submission.RestoreScore(score), getKey(score.Validator)))
-			}
-		}
-	}
-	runVerifications(tasks)
-}
-
-// runVerifications leaves each result with its function.
-func runVerifications(tasks []func() error) {
-	// Waking a core costs about as much as one verification.
-	const tasksPerWorker = 8
-	chunks := slices.Collect(slices.Chunk(tasks, tasksPerWorker))
-	parallel.RunTasks(len(chunks), func(index int) {
-		for _, verify := range chunks[index] {
-			_ = verify()
-		}
-	})
-}
+// signatureCheck verifies one statement with one key.
+type signatureCheck func() error
 
 func getSigningKey(store kv.Reader, site string) ed25519.PublicKey {
 	member, _ := members.getShared(store, site)
 	return member.SigningKey
 }
 
-// verifySignatures checks each statement against the registered keys of the site that getSigner names.
-func verifySignatures[T protocol.Statement](
+// verifyBlock verifies the signatures of block on all cores, and returns for each entry the content digest
+// for which all its signatures are valid, or nil. It calls getKey on the caller's goroutine only.
+func verifyBlock(block Block, getKey func(site string) ed25519.PublicKey) []*digest.Digest {
+	contentDigests := make([]*digest.Digest, len(block))
+	var checks []signatureCheck
+	var entryIndexes []int
+	for index, entry := range block {
+		if entry.Registration != nil {
+			manifest := entry.Registration.Manifest
+			contentDigests[index] = &manifest.Statement.ContentDigest
+			checks = append(checks, newSignatureCheck(manifest, getKey(manifest.Statement.Site)))
+			entryIndexes = append(entryIndexes, index)
+		} else if entry.Scores != nil && entry.ContentDigest != nil {
+			contentDigests[index] = entry.ContentDigest
+			submission := protocol.Submission{Sequence: entry.Scores.Sequence}
+			submission.Manifest.ContentDigest = *entry.ContentDigest
+			for _, score := range entry.Scores.Scores {
+				checks = append(checks, newSignatureCheck(submission.RestoreScore(score), getKey(score.Validator)))
+				entryIndexes = append(entryIndexes, index)
+			}
+		}
+	}
+	for checkIndex, isValid := range runSignatureChecks(checks) {
+		if !isValid {
+			contentDigests[entryIndexes[checkIndex]] = nil
+		}
+	}
+	return contentDigests
+}
+
+func newSignatureCheck[T protocol.Statement](statement protocol.Signed[T], key ed25519.PublicKey) signatureCheck {
+	return func() error { return statement.VerifySignature(key) }
+}
+
+func runSignatureChecks(checks []signatureCheck) []bool {
+	// Waking a core costs about as much as one verification.
+	const checksPerTask = 16
+	results := make([]bool, len(checks))
+	parallel.RunTasks((len(checks)+checksPerTask-1)/checksPerTask, func(taskIndex int) {
+		for index := taskIndex * checksPerTask; index < min(len(checks), (taskIndex+1)*checksPerTask); index++ {
+			results[index] = checks[index]() == nil
+		}
+	})
+	return results
+}
+
+// verifySignature checks a statement of site about the batch with contentDigest, unless verifyBlock has.
+func verifySignature[T protocol.Statement](
 	tx *transaction,
-	getSigner func(T) string,
-	statements ...protocol.Signed[T],
+	site string,
+	contentDigest digest.Digest,
+	statement protocol.Signed[T],
 ) error {
-	if tx.skipsSignatures {
+	if tx.skipsSignatures || (tx.verifiedContent != nil && *tx.verifiedContent == contentDigest) {
 		return nil
 	}
-	var all, missing []func() error
-	for _, statement := range statements {
-		verify, isNew := findVerification(statement, getSigningKey(tx, getSigner(statement.Statement)))
-		all = append(all, verify)
-		if isNew {
-			missing = append(missing, verify)
-		}
-	}
-	runVerifications(missing)
-	for index, statement := range statements {
-		if err := all[index](); err != nil && !hasRetiredSignature(tx, getSigner(statement.Statement), statement) {
-			return err
-		}
+	err := statement.VerifySignature(getSigningKey(tx, site))
+	if err != nil && !hasRetiredSignature(tx, site, statement) {
+		return err
 	}
 	return nil
 }
@@ -134,7 +90,3 @@ func hasRetiredSignature[T protocol.Statement](store kv.Reader, site string, sta
 	}
 	return false
 }
-
-func getPublisher(manifest protocol.Manifest) string { return manifest.Site }
-
-func getValidator(score protocol.Score) string { return score.Validator }

@@ -2,6 +2,8 @@ package ledger
 
 import (
 	"encoding/binary"
+	"slices"
+	"strings"
 
 	"github.com/cespare/xxhash/v2"
 
@@ -48,4 +50,13 @@ func commitChanges(store kv.ReadWriter, changes []kv.Change) {
 	if len(changes) > 0 && HasClusterVersion(store, protocol.ClusterVersion2) {
 		changeSum.set(store, changeSum.get(store)+difference)
 	}
+}
+
+// appendOnlyPrefixes start the keys that are new unless the command has read them: events, pool log leaves
+// and hashes, layouts, and what a release adds under its sequence. Looking up their old values would take
+// more time than any other step of a registration.
+var appendOnlyPrefixes = []string{"e/", "p/l", "p/h", "l/r", "r/", "rr/", "pending/"}
+
+func isAppendOnly(key string) bool {
+	return slices.ContainsFunc(appendOnlyPrefixes, func(prefix string) bool { return strings.HasPrefix(key, prefix) })
 }

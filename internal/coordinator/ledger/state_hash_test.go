@@ -33,3 +33,31 @@ func TestStateHashShowsADifferenceFromBeforeItsVersion(t *testing.T) {
 	}
 	require.NotEqual(t, computeHash(1), computeHash(2))
 }
+
+// oldValueChecker fails if a command overwrites an append-only key that it has not read.
+type oldValueChecker struct {
+	kv.ReadWriter
+	t      *testing.T
+	isRead map[string]bool
+}
+
+func (c oldValueChecker) Get(key []byte) []byte {
+	c.isRead[string(key)] = true
+	return c.ReadWriter.Get(key)
+}
+
+func (c oldValueChecker) Set(key, value []byte) {
+	require.True(c.t, c.isRead[string(key)] || c.ReadWriter.Get(key) == nil, "key %q", key)
+	c.ReadWriter.Set(key, value)
+}
+
+func TestStateHashSeesEveryReplacedValue(t *testing.T) {
+	for seed := range uint64(5) {
+		workload := ledgertest.NewWorkload(seed)
+		store := kv.NewMemory()
+		workload.Initialize(store)
+		for range 300 {
+			workload.Apply(oldValueChecker{store, t, map[string]bool{}}, workload.NextCommand(store))
+		}
+	}
+}

@@ -28,14 +28,14 @@ func GetStatus(store kv.Reader) protocol.Status {
 			MemberSet: table.MemberSet,
 		})
 	}
+	getVotingRecord := newVotingRecordReader(store)
 	for name, account := range accounts.scan(store, "") {
 		member, _ := members.getShared(store, name)
-		votes, _ := votingRecords.get(store, name)
 		status.Sites = append(status.Sites, protocol.SiteStatus{
 			Name: name, IsSuspended: member.IsSuspended, Balance: account.Balance,
 			StoredBytes: account.StoredBytes, QuotaBytes: account.QuotaBytes,
 			MinReleaseIntervalMs: account.Penalty.getMinInterval().Milliseconds(),
-			ReleaseCounts:        account.ReleaseCounts, VotingRecord: votes,
+			ReleaseCounts:        account.ReleaseCounts, VotingRecord: getVotingRecord(name),
 		})
 	}
 	return status

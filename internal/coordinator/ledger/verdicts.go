@@ -9,8 +9,6 @@ import (
 	"cirrus.example/cirrus/internal/protocol"
 )
 
-var votingRecords = newCollection[protocol.VotingRecord]("votes")
-
 func init() { declareCommand[RecordScores]("record-scores", protocol.RoleCoordinator) }
 
 // RecordScores adds signed scores to a pending release and returns its state. The command
@@ -26,14 +24,9 @@ func (c RecordScores) apply(tx *transaction) (protocol.ReleaseState, error) {
 		}
 		return record.Verdict.State, nil
 	}
-	var unverified []protocol.Signed[protocol.Score]
 	added, err := state.AddScores((*protocol.ScoreSet)(&c), func(score protocol.Signed[protocol.Score]) error {
-		unverified = append(unverified, score)
-		return nil
+		return verifySignature(tx, score.Statement.Validator, score.Statement.ContentDigest, score)
 	})
-	if err == nil {
-		err = verifySignatures(tx, getValidator, unverified...)
-	}
 	if err != nil || len(added) == 0 {
 		return protocol.StatePending, err
 	}
@@ -46,10 +39,10 @@ func (c RecordScores) apply(tx *transaction) (protocol.ReleaseState, error) {
 		tx.saveCalibration(&state)
 		event.Verdict = tx.finishRelease(&state, outcome, "")
 	case protocol.StateAccepted:
-		tx.updateVotingRecords(&state, outcome)
+		tx.recordVotes(&state, outcome)
 		event.Verdict = tx.finishRelease(&state, outcome, "")
 	case protocol.StateRejected:
-		tx.updateVotingRecords(&state, outcome)
+		tx.recordVotes(&state, outcome)
 		table, _ := tables.get(tx, state.Manifest.Table)
 		event.Verdict = tx.finishRelease(&state, outcome, describeFailure(table.ReferenceChecks[findMostFailedCheck(&state)]))
 	}
@@ -73,12 +66,6 @@ func findMostFailedCheck(state *panel.State) int {
 // describeFailure contains no statistic, because a publisher must not learn its scores.
 func describeFailure(failed check.Check) string {
 	return fmt.Sprintf("check %s failed: %s", failed.Name, failed.Advice)
-}
-
-func (tx *transaction) updateVotingRecords(state *panel.State, outcome protocol.ReleaseState) {
-	for _, score := range state.Scores {
-		votingRecords.update(tx, score.Validator, func(record *protocol.VotingRecord) { record.AddScore(state.IsPassing(score), outcome) })
-	}
 }
 
 // finishRelease makes outcome final, and appends an accepted release to the pool log. The

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"slices"
 
-	"cirrus.example/cirrus/internal/format/check"
 	"cirrus.example/cirrus/internal/protocol"
 )
 
@@ -67,6 +66,7 @@ func (s *State) AddScores(
 	}
 	next := *s
 	next.InvitedCount, next.Scores = max(s.InvitedCount, set.InvitedCount), slices.Clone(s.Scores)
+	next.Scores = slices.Grow(next.Scores, len(set.Scores))
 	invited := s.ListValidators(next.InvitedCount)
 	for _, score := range set.Scores {
 		if next.HasScore(score.Validator) {
@@ -87,7 +87,7 @@ func (s *State) AddScores(
 
 // ValidateScore checks that score has one bounded statistic for each threshold.
 func (s *State) ValidateScore(score protocol.ScoreRecord) error {
-	if err := score.Statistics.Validate(make([]check.Check, len(s.Policy.ReferenceThresholds))); err != nil {
+	if err := score.Statistics.ValidateCount(len(s.Policy.ReferenceThresholds)); err != nil {
 		return protocol.NewError(protocol.CodeInvalid, "score of %s: %v", score.Validator, err)
 	}
 	return nil

@@ -4,6 +4,7 @@ package check
 
 import (
 	"fmt"
+	"math"
 	"slices"
 )
 
@@ -33,13 +34,21 @@ func (s Statistics) Validate(checks []Check) error {
 	if len(s) != len(checks) {
 		return fmt.Errorf("got %d statistics; expected %d", len(s), len(checks))
 	}
-	for index, value := range s {
-		if isInRange := value >= 0 && value <= MaxStatistic; !isInRange {
-			return fmt.Errorf("statistic %q is %g; expected 0 to %g", checks[index].Name, value, MaxStatistic)
-		}
+	if index := slices.IndexFunc(s, isOutOfRange); index >= 0 {
+		return fmt.Errorf("statistic %q is %g; expected 0 to %g", checks[index].Name, s[index], MaxStatistic)
 	}
 	return nil
 }
+
+// ValidateCount is Validate for checkCount checks whose names are not known.
+func (s Statistics) ValidateCount(checkCount int) error {
+	if len(s) == checkCount && !slices.ContainsFunc(s, isOutOfRange) {
+		return nil
+	}
+	return s.Validate(make([]Check, checkCount))
+}
+
+func isOutOfRange(value float64) bool { return math.IsNaN(value) || value < 0 || value > MaxStatistic }
 
 // MakeZeros returns new statistics of the same length, which raise no threshold.
 func (s Statistics) MakeZeros() Statistics { return make(Statistics, len(s)) }

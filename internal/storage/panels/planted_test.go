@@ -20,10 +20,10 @@ var plantsBugs = flag.Bool(
 // plantedBugs each remove one step of the safety argument in runner.go, or of its progress.
 var plantedBugs = []struct{ name, path, original, replacement string }{
 	{
-		"failing score not committed at once",
+		"failing score not committed before the verdict",
 		"../../coordinator/panel/scheduler/scheduler.go",
-		"if p.isDecided || hasNewFailure {",
-		"if p.isDecided {",
+		"s.commitOverdueFailures(p, now)",
+		"",
 	},
 	{
 		"quorum ignores skipped validators",
@@ -61,7 +61,24 @@ var plantedBugs = []struct{ name, path, original, replacement string }{
 		"err != nil && !hasRetiredSignature",
 		"err != nil && false && !hasRetiredSignature",
 	},
-	{"verification cached without its key", "../../coordinator/ledger/signatures.go", "[]any{statement, key}", "[]any{statement}"},
+	{
+		"prefetched with other keys",
+		"../../coordinator/ledger/prefetch.go",
+		" && prefetched.revision == GetRevision(tx)",
+		"",
+	},
+	{
+		"prefetched for other content",
+		"../../coordinator/ledger/signatures.go",
+		" && *tx.verifiedContent == contentDigest",
+		"",
+	},
+	{
+		"invalid signature in a block ignored",
+		"../../coordinator/ledger/signatures.go",
+		"if !isValid {",
+		"if !isValid && false {",
+	},
 	{"summary digest not signed", "../../protocol/release.go", "`json:\"summary_digest,omitzero\"`", "`json:\"-\"`"},
 	{
 		"lease never ends",

@@ -1,7 +1,6 @@
 package panels
 
 import (
-	"bytes"
 	"context"
 	"slices"
 	"time"
@@ -105,7 +104,6 @@ func (r *Runner) submitBlock(ctx context.Context, submissions []*submission) {
 		submissions,
 		func(queued *submission) bool { return queued.isAbandoned != nil && queued.isAbandoned() },
 	)
-	submissions = dropRepeatedScores(submissions)
 	if len(submissions) == 0 {
 		return
 	}
@@ -123,27 +121,6 @@ func (r *Runner) submitBlock(ctx context.Context, submissions []*submission) {
 			r.finishSubmission(ctx, queued, &outcomes[index])
 		}
 	}
-}
-
-// dropRepeatedScores drops each set of scores that a later set for the same release begins with. Several
-// failing scores, or a failing one and the deciding ones, often arrive within one submitInterval.
-func dropRepeatedScores(submissions []*submission) []*submission {
-	lastSets := map[uint64]*protocol.ScoreSet{}
-	for _, queued := range submissions {
-		if set := queued.item.Scores; set != nil {
-			lastSets[set.Sequence] = set
-		}
-	}
-	hasSameSignature := func(a, b protocol.ScoreRecord) bool { return bytes.Equal(a.Signature, b.Signature) }
-	return slices.DeleteFunc(submissions, func(queued *submission) bool {
-		set := queued.item.Scores
-		if set == nil {
-			return false
-		}
-		last := lastSets[set.Sequence]
-		return set != last && set.InvitedCount <= last.InvitedCount && len(set.Scores) <= len(last.Scores) &&
-			slices.EqualFunc(set.Scores, last.Scores[:len(set.Scores)], hasSameSignature)
-	})
 }
 
 func (r *Runner) failSubmission(failed *submission, err error) {

@@ -36,9 +36,10 @@ type Workload struct {
 	timeMs    int64
 	history   []func() []byte
 	// takesBlocks says whether the current store has blocks. They have their own random source.
-	takesBlocks bool
-	blockRandom *rand.Rand
-	entries     []func() ledger.BlockEntry
+	takesBlocks         bool
+	takesContentDigests bool
+	blockRandom         *rand.Rand
+	entries             []func() ledger.BlockEntry
 	// These are set by EnableSealing.
 	tiles      Tiles
 	sealRandom *rand.Rand
@@ -99,6 +100,7 @@ func (w *Workload) Apply(store kv.ReadWriter, command []byte) any {
 func (w *Workload) drawCommand(store kv.Reader) []byte {
 	w.timeMs += w.random.Int64N(60_000)
 	w.takesBlocks = ledger.HasClusterVersion(store, protocol.ClusterVersion2)
+	w.takesContentDigests = ledger.HasClusterVersion(store, protocol.ClusterVersion3)
 	var encode func() []byte
 	switch percentile := w.random.IntN(100); {
 	case percentile < 15 && len(w.history) > 0:
@@ -243,5 +245,11 @@ func (w *Workload) drawScores(store kv.Reader) func() []byte {
 			command.Scores = append(command.Scores, w.initial.NewSummaryScore(state, validator, statistics, summaryDigest))
 		}
 	}
-	return w.bindEntry(func() ledger.BlockEntry { return ledger.BlockEntry{Node: StorageNode.Name, Scores: &command} })
+	return w.bindEntry(func() ledger.BlockEntry {
+		entry := ledger.BlockEntry{Node: StorageNode.Name, Scores: &command}
+		if w.takesContentDigests {
+			entry.ContentDigest = &state.Manifest.ContentDigest
+		}
+		return entry
+	})
 }

@@ -2,6 +2,9 @@ package pebblestore
 
 import "cirrus.example/cirrus/internal/coordinator/replication/core"
 
+// maxInsertedSize admits a new registration, which the release's scores read, but no log entry.
+const maxInsertedSize = 1 << 10
+
 // cachedTransaction writes through to a cache of the newest values of the keys that updates have read.
 // Applying a release reads the same accounts, members and counters as the one before. A failed commit
 // ends the process, so nothing is undone.
@@ -21,7 +24,7 @@ func (t cachedTransaction) Get(key []byte) []byte {
 
 func (t cachedTransaction) Set(key, value []byte) {
 	t.Transaction.Set(key, value)
-	if _, isCached := t.cache.findEntry(key); isCached {
+	if _, isCached := t.cache.findEntry(key); isCached || len(value) <= maxInsertedSize {
 		t.cache.setEntry(string(key), cacheEntry{value: append([]byte{}, value...)})
 	}
 }
