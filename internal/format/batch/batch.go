@@ -10,6 +10,7 @@ package batch
 import (
 	"encoding/binary"
 	"fmt"
+	"math"
 
 	"cirrus.example/cirrus/internal/base/bufferpool"
 	"cirrus.example/cirrus/internal/format/digest"
@@ -132,6 +133,9 @@ func (b *Batch) ValidateCodes() error {
 		maxCode := column.MissingCode()
 		if index == b.Schema.LabelIndex() {
 			maxCode--
+		}
+		if maxCode == math.MaxUint8 {
+			continue
 		}
 		for row := skipValidWords(codes, maxCode); row < len(codes); row++ {
 			if codes[row] > maxCode {
