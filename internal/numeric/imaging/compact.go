@@ -23,8 +23,9 @@ const (
 	RecordBlockSide = 16
 	recordBlockSize = RecordBlockSide * RecordBlockSide
 	// basisScale is the factor of the decoder's integer basis. With it, no sum of any record exceeds 2^24,
-	// so float32 products are exact in any order and on any processor.
-	basisScale = 256
+	// and the result of the first pass fits in 16 bits.
+	basisScale     = 1 << basisScaleBits
+	basisScaleBits = 8
 	// meanStep is the constant coefficient for each unit of a record's last byte.
 	meanStep = 29
 )
@@ -50,6 +51,9 @@ type band struct {
 
 // bandValues holds the coefficients of a record.
 type bandValues = [bandCount][bandSize]float32
+
+// bandIntegers holds the coefficients as they are decoded.
+type bandIntegers = [bandCount][bandSize]int32
 
 var bands, bandPositions = listBands(), listBandPositions()
 
@@ -83,41 +87,54 @@ func listBandPositions() (bandPositions [bandCount][bandSize]uint8) {
 	return bandPositions
 }
 
-var integerBasis, transposedIntegerBasis = buildIntegerBasis()
+// blockIndexes holds each coefficient's index in an integerBlock.
+var blockIndexes = listBlockIndexes()
 
-func buildIntegerBasis() (basis, transposed linalg.Matrix) {
-	basis = linalg.NewMatrix(RecordBlockSide, Side)
+func listBlockIndexes() (indexes [bandCount][bandSize]uint8) {
+	for band := range bandPositions {
+		for word, position := range bandPositions[band] {
+			row, column := int(position/RecordBlockSide), int(position%RecordBlockSide)
+			indexes[band][word] = uint8(getFrequencyIndex(row)*RecordBlockSide + getFrequencyIndex(column))
+		}
+	}
+	return indexes
+}
+
+var integerBasis = buildIntegerBasis()
+
+func buildIntegerBasis() linalg.Matrix {
+	basis := linalg.NewMatrix(RecordBlockSide, Side)
 	copy(basis.Data, buildCosines().Data)
 	linalg.RoundScaled(basis.Data, basisScale)
-	return basis, basis.Transpose()
+	return basis
 }
 
 // RecordCodec converts between images and compact records. The zero value is ready to use. It holds
 // scratch memory, so each goroutine needs its own.
 type RecordCodec struct {
-	dct DCT
-	// The frequencies of decoded that no band has stay zero.
-	encoded, decoded [recordBlockSize]float32
-	ordered          bandValues
-	partial          [RecordBlockSide * Side]float32
-	values           [Size]float32
+	dct         DCT
+	encoded     [recordBlockSize]float32
+	ordered     bandValues
+	dequantized bandIntegers
+	// The frequencies that no band has stay zero.
+	decoded integerBlock
 }
 
 // Decode writes the image of record. Its result is the same on every processor.
 func (c *RecordCodec) Decode(image, record []byte) {
-	dequantizeBands(&c.ordered, (*[RecordSize]byte)(record))
-	c.decoded[0] = meanStep * float32(record[RecordSize-1])
-	for index := range bandPositions {
-		values := &c.ordered[index]
-		for word, position := range &bandPositions[index] {
-			c.decoded[position] = values[word]
+	dequantizeBands(&c.dequantized, (*[RecordSize]byte)(record))
+	c.decoded[0] = meanStep * int16(record[RecordSize-1])
+	for band := range blockIndexes {
+		values, indexes := &c.dequantized[band], &blockIndexes[band]
+		// Unrolling halves the time of this loop.
+		for word := 0; word < bandSize; word += 4 {
+			c.decoded[indexes[word]] = int16(values[word])
+			c.decoded[indexes[word+1]] = int16(values[word+1])
+			c.decoded[indexes[word+2]] = int16(values[word+2])
+			c.decoded[indexes[word+3]] = int16(values[word+3])
 		}
 	}
-	partial := linalg.WrapMatrix(c.partial[:], RecordBlockSide, Side)
-	linalg.Multiply(partial, linalg.WrapMatrix(c.decoded[:], RecordBlockSide, RecordBlockSide), integerBasis)
-	linalg.RoundScaled(c.partial[:], 1.0/basisScale)
-	linalg.Multiply(linalg.WrapMatrix(c.values[:], Side, Side), transposedIntegerBasis, partial)
-	Quantize(image, c.values[:], 1.0/basisScale)
+	invertBlock((*[Size]byte)(image), &c.decoded)
 }
 
 // Encode writes the record of image. Its result may differ between processors.
@@ -136,13 +153,13 @@ func (c *RecordCodec) Encode(record, image []byte) {
 
 // dequantizeBandsPortable gives a code q of b bits, in a band of scale s, the integer nearest to
 // (q + 1/2)·s²/2^(b+3).
-func dequantizeBandsPortable(values *bandValues, record *[RecordSize]byte) {
+func dequantizeBandsPortable(values *bandIntegers, record *[RecordSize]byte) {
 	for index, band := range bands {
 		scale := int32(record[scaleOffset+index])
 		for word := range bandSize {
 			bits := int32(binary.LittleEndian.Uint16(record[int(band.planeOffset)+2*word:]))
 			code := bits << (32 - band.shift - band.width) >> (32 - band.width)
-			values[index][word] = float32(((2*code+1)*scale*scale + 8<<band.width) >> (band.width + 4))
+			values[index][word] = ((2*code+1)*scale*scale + 8<<band.width) >> (band.width + 4)
 		}
 	}
 }

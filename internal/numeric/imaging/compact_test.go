@@ -10,6 +10,8 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"cirrus.example/cirrus/internal/numeric/linalg"
 )
 
 // Stored scans must decode to the same pixels forever. A NumPy implementation gave the same digest.
@@ -17,6 +19,45 @@ func TestDecodingIsStable(t *testing.T) {
 	pixels := make([]byte, 1000*Size)
 	DecodeRecords(pixels, sha3.SumSHAKE128([]byte("cirrus"), 1000*RecordSize))
 	require.Equal(t, "3f6846fe3d65637c3fa3b679bdcac59c8c5678e4b8835df8877335791273c6c6", fmt.Sprintf("%x", sha256.Sum256(pixels)))
+}
+
+// decodeInFloats follows docs/reference/formats.md, without the symmetry of the basis.
+func decodeInFloats(record []byte) []byte {
+	var integers bandIntegers
+	dequantizeBandsPortable(&integers, (*[RecordSize]byte)(record))
+	block := linalg.NewMatrix(RecordBlockSide, RecordBlockSide)
+	block.Data[0] = meanStep * float32(record[RecordSize-1])
+	for band := range bandPositions {
+		for word, position := range bandPositions[band] {
+			block.Data[position] = float32(integers[band][word])
+		}
+	}
+	partial, values := linalg.NewMatrix(RecordBlockSide, Side), linalg.NewMatrix(Side, Side)
+	linalg.Multiply(partial, block, integerBasis)
+	linalg.RoundScaled(partial.Data, 1.0/basisScale)
+	linalg.Multiply(values, integerBasis.Transpose(), partial)
+	image := make([]byte, Size)
+	Quantize(image, values.Data, 1.0/basisScale)
+	return image
+}
+
+// Most pixels of a uniformly random record are clipped, which would hide an error of rounding.
+func TestDecodingMatchesMatrixProductsAtEveryScale(t *testing.T) {
+	random, codec := rand.New(rand.NewPCG(3, 3)), new(RecordCodec)
+	record := make([]byte, RecordSize)
+	var image, portableImage [Size]byte
+	for maxScale := range 256 {
+		for index := range record {
+			record[index] = byte(random.Uint32())
+		}
+		for band := range bandCount {
+			record[scaleOffset+band] = byte(maxScale - random.IntN(1+maxScale/4))
+		}
+		codec.Decode(image[:], record)
+		require.Equal(t, decodeInFloats(record), image[:])
+		invertBlockPortable(&portableImage, &codec.decoded)
+		require.Equal(t, image, portableImage)
+	}
 }
 
 func TestNoRecordExceedsExactIntegers(t *testing.T) {
@@ -79,14 +120,15 @@ func TestBandKernelsMatchPortableCode(t *testing.T) {
 	random := rand.New(rand.NewPCG(2, 2))
 	differenceCount := 0
 	for range 2000 {
-		var values, expectedValues bandValues
+		var values bandValues
+		var integers, expectedIntegers bandIntegers
 		var record, expectedRecord [RecordSize]byte
 		for index := range record {
 			record[index] = byte(random.Uint32())
 		}
-		dequantizeBands(&values, &record)
-		dequantizeBandsPortable(&expectedValues, &record)
-		require.Equal(t, expectedValues, values)
+		dequantizeBands(&integers, &record)
+		dequantizeBandsPortable(&expectedIntegers, &record)
+		require.Equal(t, expectedIntegers, integers)
 
 		for index := range values {
 			deviation := 500 * math.Pow(random.Float64(), 6)

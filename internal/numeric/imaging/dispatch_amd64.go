@@ -67,10 +67,18 @@ func quantizeBands(record *[RecordSize]byte, values *bandValues) {
 	}
 }
 
-func dequantizeBands(values *bandValues, record *[RecordSize]byte) {
+func dequantizeBands(values *bandIntegers, record *[RecordSize]byte) {
 	if linalg.HasAVX2 {
 		dequantizeBandsAVX2(&record[0], &record[scaleOffset], &values[0][0], &bands[0].planeOffset, bandCount)
 	} else {
 		dequantizeBandsPortable(values, record)
+	}
+}
+
+func invertBlock(image *[Size]byte, block *integerBlock) {
+	if linalg.HasAVX2 {
+		invertBlockAVX2(&image[0], &block[0], &pairedBasis[0][0][0])
+	} else {
+		invertBlockPortable(image, block)
 	}
 }

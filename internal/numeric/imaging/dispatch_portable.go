@@ -8,6 +8,7 @@ var (
 	quantize        = quantizePortable
 	addTexture      = addTexturePortable
 	addImage        = addImagePortable
+	invertBlock     = invertBlockPortable
 	quantizeBands   = quantizeBandsPortable
 	dequantizeBands = dequantizeBandsPortable
 )

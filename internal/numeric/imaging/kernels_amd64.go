@@ -20,7 +20,10 @@ func addImageAVX2(sums *uint32, image *byte)
 func quantizeBandsAVX2(planes *byte, scales *byte, values *float32, bands *uint32, bandCount int)
 
 //go:noescape
-func dequantizeBandsAVX2(planes *byte, scales *byte, values *float32, bands *uint32, bandCount int)
+func dequantizeBandsAVX2(planes *byte, scales *byte, values *int32, bands *uint32, bandCount int)
+
+//go:noescape
+func invertBlockAVX2(image *byte, block *int16, basis *int16)
 
 //go:noescape
 func prefetch(image []byte)

@@ -652,7 +652,7 @@ loop:
 	VZEROUPPER
 	RET
 
-// func dequantizeBandsAVX2(planes *byte, scales *byte, values *float32, bands *uint32, bandCount int)
+// func dequantizeBandsAVX2(planes *byte, scales *byte, values *int32, bands *uint32, bandCount int)
 // Requires: AVX, AVX2
 TEXT ·dequantizeBandsAVX2(SB), NOSPLIT, $0-40
 	MOVL         $0x00000001, AX
@@ -692,8 +692,7 @@ loop:
 	VPMULLD      Y4, Y9, Y9
 	VPADDD       Y5, Y9, Y9
 	VPSRAVD      Y8, Y9, Y9
-	VCVTDQ2PS    Y9, Y9
-	VMOVUPS      Y9, (DI)
+	VMOVDQU      Y9, (DI)
 	VPMOVZXWD    16(AX)(DX*1), Y9
 	VPSLLVD      Y7, Y9, Y9
 	VPSRAVD      Y6, Y9, Y9
@@ -702,13 +701,284 @@ loop:
 	VPMULLD      Y4, Y9, Y9
 	VPADDD       Y5, Y9, Y9
 	VPSRAVD      Y8, Y9, Y9
-	VCVTDQ2PS    Y9, Y9
-	VMOVUPS      Y9, 32(DI)
+	VMOVDQU      Y9, 32(DI)
 	ADDQ         $0x18, BX
 	INCQ         SI
 	ADDQ         $0x40, DI
 	DECQ         CX
 	JNZ          loop
+	VZEROUPPER
+	RET
+
+DATA packedOrder<>+0(SB)/4, $0x00000000
+DATA packedOrder<>+4(SB)/4, $0x00000004
+DATA packedOrder<>+8(SB)/4, $0x00000001
+DATA packedOrder<>+12(SB)/4, $0x00000005
+DATA packedOrder<>+16(SB)/4, $0x00000002
+DATA packedOrder<>+20(SB)/4, $0x00000006
+DATA packedOrder<>+24(SB)/4, $0x00000003
+DATA packedOrder<>+28(SB)/4, $0x00000007
+GLOBL packedOrder<>(SB), RODATA|NOPTR, $32
+
+DATA reversedUpperLane<>+0(SB)/8, $0x0706050403020100
+DATA reversedUpperLane<>+8(SB)/8, $0x0f0e0d0c0b0a0908
+DATA reversedUpperLane<>+16(SB)/8, $0x08090a0b0c0d0e0f
+DATA reversedUpperLane<>+24(SB)/8, $0x0001020304050607
+GLOBL reversedUpperLane<>(SB), RODATA|NOPTR, $32
+
+// func invertBlockAVX2(image *byte, block *int16, basis *int16)
+// Requires: AVX, AVX2
+TEXT ·invertBlockAVX2(SB), $1056-24
+	MOVQ         block+8(FP), AX
+	MOVQ         basis+16(FP), CX
+	MOVL         $0x3b800000, DX
+	VMOVD        DX, X0
+	VPBROADCASTD X0, Y0
+	LEAQ         32(SP), DX
+	ANDQ         $-32, DX
+	XORQ         BX, BX
+
+rowPairs:
+	VPBROADCASTD (AX), Y1
+	VPMADDWD     (CX), Y1, Y2
+	VPMADDWD     32(CX), Y1, Y1
+	VPBROADCASTD 4(AX), Y3
+	VPMADDWD     64(CX), Y3, Y4
+	VPADDD       Y4, Y2, Y2
+	VPMADDWD     96(CX), Y3, Y3
+	VPADDD       Y3, Y1, Y1
+	VPBROADCASTD 8(AX), Y3
+	VPMADDWD     128(CX), Y3, Y4
+	VPADDD       Y4, Y2, Y2
+	VPMADDWD     160(CX), Y3, Y3
+	VPADDD       Y3, Y1, Y1
+	VPBROADCASTD 12(AX), Y3
+	VPMADDWD     192(CX), Y3, Y4
+	VPADDD       Y4, Y2, Y2
+	VPMADDWD     224(CX), Y3, Y3
+	VPADDD       Y3, Y1, Y1
+	VPBROADCASTD 16(AX), Y3
+	VPMADDWD     256(CX), Y3, Y4
+	VPMADDWD     288(CX), Y3, Y3
+	VPBROADCASTD 20(AX), Y5
+	VPMADDWD     320(CX), Y5, Y6
+	VPADDD       Y6, Y4, Y4
+	VPMADDWD     352(CX), Y5, Y5
+	VPADDD       Y5, Y3, Y3
+	VPBROADCASTD 24(AX), Y5
+	VPMADDWD     384(CX), Y5, Y6
+	VPADDD       Y6, Y4, Y4
+	VPMADDWD     416(CX), Y5, Y5
+	VPADDD       Y5, Y3, Y3
+	VPBROADCASTD 28(AX), Y5
+	VPMADDWD     448(CX), Y5, Y6
+	VPADDD       Y6, Y4, Y4
+	VPMADDWD     480(CX), Y5, Y5
+	VPADDD       Y5, Y3, Y3
+	VPADDD       Y4, Y2, Y5
+	VCVTDQ2PS    Y5, Y5
+	VMULPS       Y0, Y5, Y5
+	VCVTPS2DQ    Y5, Y5
+	VPSUBD       Y4, Y2, Y2
+	VCVTDQ2PS    Y2, Y2
+	VMULPS       Y0, Y2, Y2
+	VCVTPS2DQ    Y2, Y2
+	VPADDD       Y3, Y1, Y4
+	VCVTDQ2PS    Y4, Y4
+	VMULPS       Y0, Y4, Y4
+	VCVTPS2DQ    Y4, Y4
+	VPSUBD       Y3, Y1, Y1
+	VCVTDQ2PS    Y1, Y1
+	VMULPS       Y0, Y1, Y1
+	VCVTPS2DQ    Y1, Y1
+	VPBROADCASTD 32(AX), Y3
+	VPMADDWD     (CX), Y3, Y6
+	VPMADDWD     32(CX), Y3, Y3
+	VPBROADCASTD 36(AX), Y7
+	VPMADDWD     64(CX), Y7, Y8
+	VPADDD       Y8, Y6, Y6
+	VPMADDWD     96(CX), Y7, Y7
+	VPADDD       Y7, Y3, Y3
+	VPBROADCASTD 40(AX), Y7
+	VPMADDWD     128(CX), Y7, Y8
+	VPADDD       Y8, Y6, Y6
+	VPMADDWD     160(CX), Y7, Y7
+	VPADDD       Y7, Y3, Y3
+	VPBROADCASTD 44(AX), Y7
+	VPMADDWD     192(CX), Y7, Y8
+	VPADDD       Y8, Y6, Y6
+	VPMADDWD     224(CX), Y7, Y7
+	VPADDD       Y7, Y3, Y3
+	VPBROADCASTD 48(AX), Y7
+	VPMADDWD     256(CX), Y7, Y8
+	VPMADDWD     288(CX), Y7, Y7
+	VPBROADCASTD 52(AX), Y9
+	VPMADDWD     320(CX), Y9, Y10
+	VPADDD       Y10, Y8, Y8
+	VPMADDWD     352(CX), Y9, Y9
+	VPADDD       Y9, Y7, Y7
+	VPBROADCASTD 56(AX), Y9
+	VPMADDWD     384(CX), Y9, Y10
+	VPADDD       Y10, Y8, Y8
+	VPMADDWD     416(CX), Y9, Y9
+	VPADDD       Y9, Y7, Y7
+	VPBROADCASTD 60(AX), Y9
+	VPMADDWD     448(CX), Y9, Y10
+	VPADDD       Y10, Y8, Y8
+	VPMADDWD     480(CX), Y9, Y9
+	VPADDD       Y9, Y7, Y7
+	VPADDD       Y8, Y6, Y9
+	VCVTDQ2PS    Y9, Y9
+	VMULPS       Y0, Y9, Y9
+	VCVTPS2DQ    Y9, Y9
+	VPSUBD       Y8, Y6, Y6
+	VCVTDQ2PS    Y6, Y6
+	VMULPS       Y0, Y6, Y6
+	VCVTPS2DQ    Y6, Y6
+	VPADDD       Y7, Y3, Y8
+	VCVTDQ2PS    Y8, Y8
+	VMULPS       Y0, Y8, Y8
+	VCVTPS2DQ    Y8, Y8
+	VPSUBD       Y7, Y3, Y3
+	VCVTDQ2PS    Y3, Y3
+	VMULPS       Y0, Y3, Y3
+	VCVTPS2DQ    Y3, Y3
+	VPSLLD       $0x10, Y9, Y7
+	VPBLENDW     $0xaa, Y7, Y5, Y7
+	VMOVDQA      Y7, (DX)(BX*1)
+	VPSLLD       $0x10, Y8, Y5
+	VPBLENDW     $0xaa, Y5, Y4, Y5
+	VMOVDQA      Y5, 32(DX)(BX*1)
+	VPSLLD       $0x10, Y6, Y4
+	VPBLENDW     $0xaa, Y4, Y2, Y4
+	VMOVDQA      Y4, 64(DX)(BX*1)
+	VPSLLD       $0x10, Y3, Y2
+	VPBLENDW     $0xaa, Y2, Y1, Y2
+	VMOVDQA      Y2, 96(DX)(BX*1)
+	ADDQ         $0x40, AX
+	ADDQ         $0x00000080, BX
+	CMPQ         BX, $0x00000400
+	JB           rowPairs
+	MOVQ         image+0(FP), AX
+	LEAQ         756(AX), BX
+	VMOVDQU      packedOrder<>+0(SB), Y1
+
+mirroredRows:
+	VPBROADCASTD (CX), Y2
+	VPMADDWD     (DX), Y2, Y3
+	VPMADDWD     32(DX), Y2, Y4
+	VPMADDWD     64(DX), Y2, Y5
+	VPMADDWD     96(DX), Y2, Y2
+	VPBROADCASTD 64(CX), Y6
+	VPMADDWD     128(DX), Y6, Y7
+	VPADDD       Y7, Y3, Y3
+	VPMADDWD     160(DX), Y6, Y7
+	VPADDD       Y7, Y4, Y4
+	VPMADDWD     192(DX), Y6, Y7
+	VPADDD       Y7, Y5, Y5
+	VPMADDWD     224(DX), Y6, Y6
+	VPADDD       Y6, Y2, Y2
+	VPBROADCASTD 128(CX), Y6
+	VPMADDWD     256(DX), Y6, Y7
+	VPADDD       Y7, Y3, Y3
+	VPMADDWD     288(DX), Y6, Y7
+	VPADDD       Y7, Y4, Y4
+	VPMADDWD     320(DX), Y6, Y7
+	VPADDD       Y7, Y5, Y5
+	VPMADDWD     352(DX), Y6, Y6
+	VPADDD       Y6, Y2, Y2
+	VPBROADCASTD 192(CX), Y6
+	VPMADDWD     384(DX), Y6, Y7
+	VPADDD       Y7, Y3, Y3
+	VPMADDWD     416(DX), Y6, Y7
+	VPADDD       Y7, Y4, Y4
+	VPMADDWD     448(DX), Y6, Y7
+	VPADDD       Y7, Y5, Y5
+	VPMADDWD     480(DX), Y6, Y6
+	VPADDD       Y6, Y2, Y2
+	VPBROADCASTD 256(CX), Y6
+	VPMADDWD     512(DX), Y6, Y7
+	VPMADDWD     544(DX), Y6, Y8
+	VPMADDWD     576(DX), Y6, Y9
+	VPMADDWD     608(DX), Y6, Y6
+	VPBROADCASTD 320(CX), Y10
+	VPMADDWD     640(DX), Y10, Y11
+	VPADDD       Y11, Y7, Y7
+	VPMADDWD     672(DX), Y10, Y11
+	VPADDD       Y11, Y8, Y8
+	VPMADDWD     704(DX), Y10, Y11
+	VPADDD       Y11, Y9, Y9
+	VPMADDWD     736(DX), Y10, Y10
+	VPADDD       Y10, Y6, Y6
+	VPBROADCASTD 384(CX), Y10
+	VPMADDWD     768(DX), Y10, Y11
+	VPADDD       Y11, Y7, Y7
+	VPMADDWD     800(DX), Y10, Y11
+	VPADDD       Y11, Y8, Y8
+	VPMADDWD     832(DX), Y10, Y11
+	VPADDD       Y11, Y9, Y9
+	VPMADDWD     864(DX), Y10, Y10
+	VPADDD       Y10, Y6, Y6
+	VPBROADCASTD 448(CX), Y10
+	VPMADDWD     896(DX), Y10, Y11
+	VPADDD       Y11, Y7, Y7
+	VPMADDWD     928(DX), Y10, Y11
+	VPADDD       Y11, Y8, Y8
+	VPMADDWD     960(DX), Y10, Y11
+	VPADDD       Y11, Y9, Y9
+	VPMADDWD     992(DX), Y10, Y10
+	VPADDD       Y10, Y6, Y6
+	VPADDD       Y7, Y3, Y10
+	VCVTDQ2PS    Y10, Y10
+	VMULPS       Y0, Y10, Y10
+	VCVTPS2DQ    Y10, Y10
+	VPSUBD       Y7, Y3, Y3
+	VCVTDQ2PS    Y3, Y3
+	VMULPS       Y0, Y3, Y3
+	VCVTPS2DQ    Y3, Y3
+	VPADDD       Y8, Y4, Y7
+	VCVTDQ2PS    Y7, Y7
+	VMULPS       Y0, Y7, Y7
+	VCVTPS2DQ    Y7, Y7
+	VPSUBD       Y8, Y4, Y4
+	VCVTDQ2PS    Y4, Y4
+	VMULPS       Y0, Y4, Y4
+	VCVTPS2DQ    Y4, Y4
+	VPADDD       Y9, Y5, Y8
+	VCVTDQ2PS    Y8, Y8
+	VMULPS       Y0, Y8, Y8
+	VCVTPS2DQ    Y8, Y8
+	VPSUBD       Y9, Y5, Y5
+	VCVTDQ2PS    Y5, Y5
+	VMULPS       Y0, Y5, Y5
+	VCVTPS2DQ    Y5, Y5
+	VPADDD       Y6, Y2, Y9
+	VCVTDQ2PS    Y9, Y9
+	VMULPS       Y0, Y9, Y9
+	VCVTPS2DQ    Y9, Y9
+	VPSUBD       Y6, Y2, Y2
+	VCVTDQ2PS    Y2, Y2
+	VMULPS       Y0, Y2, Y2
+	VCVTPS2DQ    Y2, Y2
+	VPACKSSDW    Y7, Y10, Y6
+	VPACKSSDW    Y9, Y8, Y7
+	VPACKUSWB    Y7, Y6, Y6
+	VPERMD       Y6, Y1, Y6
+	VPSHUFB      reversedUpperLane<>+0(SB), Y6, Y6
+	VMOVDQU      X6, (AX)
+	VEXTRACTI128 $0x01, Y6, 12(AX)
+	VPACKSSDW    Y4, Y3, Y3
+	VPACKSSDW    Y2, Y5, Y2
+	VPACKUSWB    Y2, Y3, Y2
+	VPERMD       Y2, Y1, Y2
+	VPSHUFB      reversedUpperLane<>+0(SB), Y2, Y2
+	VMOVDQU      X2, (BX)
+	VEXTRACTI128 $0x01, Y2, 12(BX)
+	ADDQ         $0x04, CX
+	ADDQ         $0x1c, AX
+	SUBQ         $0x1c, BX
+	CMPQ         AX, BX
+	JB           mirroredRows
 	VZEROUPPER
 	RET
 

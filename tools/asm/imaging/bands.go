@@ -22,8 +22,8 @@ const (
 // bandOperands locates one band: its description, its 16 words, its scale byte and its 16 coefficients.
 type bandOperands struct{ band, plane, scale, values Mem }
 
-func declareBandKernel(name string) {
-	TEXT(name, NOSPLIT, "func(planes, scales *byte, values *float32, bands *uint32, bandCount int)")
+func declareBandKernel(name, valueType string) {
+	TEXT(name, NOSPLIT, "func(planes, scales *byte, values *"+valueType+", bands *uint32, bandCount int)")
 	Pragma("noescape")
 }
 
@@ -70,7 +70,7 @@ func emitReduction(combine func(...Op), halves [2]reg.VecVirtual) reg.VecVirtual
 
 // generateQuantizeBands emits imaging.quantizeBandsPortable, for planes that start as zero.
 func generateQuantizeBands() {
-	declareBandKernel("quantizeBandsAVX2")
+	declareBandKernel("quantizeBandsAVX2", "float32")
 	zero, one, sixteen := broadcastFloat(0, YMM()), broadcastFloat(1, YMM()), broadcastFloat(16, YMM())
 	magnitudeMask := broadcastBits(math.MaxInt32, YMM())
 	emitBandLoop(func(o bandOperands) {
@@ -108,7 +108,7 @@ func generateQuantizeBands() {
 
 // generateDequantizeBands emits imaging.dequantizeBandsPortable.
 func generateDequantizeBands() {
-	declareBandKernel("dequantizeBandsAVX2")
+	declareBandKernel("dequantizeBandsAVX2", "int32")
 	one, four, eight, laneWidth := broadcastBits(1, YMM()), broadcastBits(4, YMM()), broadcastBits(8, YMM()),
 		broadcastBits(32, YMM())
 	emitBandLoop(func(o bandOperands) {
@@ -128,8 +128,7 @@ func generateDequantizeBands() {
 			VPMULLD(scale, value, value)
 			VPADDD(bias, value, value)
 			VPSRAVD(fractionBits, value, value)
-			VCVTDQ2PS(value, value)
-			VMOVUPS(value, o.values.Offset(32*half))
+			VMOVDQU(value, o.values.Offset(32*half))
 		}
 	})
 }

@@ -26,6 +26,7 @@ func main() {
 	generateAddImage()
 	generateQuantizeBands()
 	generateDequantizeBands()
+	generateInvertBlock()
 	generatePrefetch()
 	generateQuantize()
 	generateAddTexture()
