@@ -12,10 +12,13 @@ from contextlib import ExitStack
 from pathlib import Path
 
 COORDINATOR_COUNT = 3
-FILL_SECONDS = 40
-FILL_RATE = 3000
+FILL_SECONDS = 25
+FILL_RATE = 3600
 PEAK_RATE = 500
+PEAK_SCAN_FRACTION = 0.1
 PHASE_SECONDS = 30
+# The last change of a phase ends in the gap before the next.
+GAP_SECONDS = 8
 # The shards of a replaced layout are deleted 20 s later.
 COLLECTION_SECONDS = 25
 
@@ -115,7 +118,11 @@ class Exchange:
 
 
 def start_load(
-    exchange: Exchange, bench: Path, output: Path, rates: list[tuple[int, int]]
+    exchange: Exchange,
+    bench: Path,
+    output: Path,
+    rates: list[tuple[int, int]],
+    scan_fraction: float = 0,
 ) -> subprocess.Popen[str]:
     """Start a workload of (seconds, batches a minute) phases, and return when its load begins."""
     phases = []
@@ -128,7 +135,7 @@ def start_load(
         "seed": 41,
         "duration_s": duration,
         "cluster": {"coordinators": 1, "storage_nodes": 1, "sites": 20},
-        "publish": {"site_zipf": 0.9, "phases": phases},
+        "publish": {"site_zipf": 0.9, "scan_fraction": scan_fraction, "phases": phases},
     }
     workload_path = output.with_suffix(".json")
     workload_path.write_text(json.dumps(workload))
@@ -166,19 +173,36 @@ def measure_written_bytes(exchange: Exchange, bench: Path, output: Path) -> None
 
 
 def measure_latency(exchange: Exchange, bench: Path, output: Path) -> None:
-    changes = exchange.list_changes()
+    """Repeat each change for a whole phase, because one takes only seconds in a pool this small."""
+    changes = {
+        "no change": lambda: time.sleep(1),
+        "replace": exchange.replace_node,
+        "add": exchange.add_node,
+        "rebuild": exchange.wipe_node,
+    }
+    node_count = len(exchange.list_storage_nodes())
     rates = [(FILL_SECONDS, FILL_RATE)]
-    rates += [(PHASE_SECONDS, PEAK_RATE)] * (1 + len(changes))
-    process = start_load(exchange, bench, output, rates)
-    phase_start = time.monotonic() + FILL_SECONDS
-    for change in changes.values():
-        phase_start += PHASE_SECONDS
-        time.sleep(max(0, phase_start - time.monotonic()))
-        change()
+    rates += [(GAP_SECONDS, PEAK_RATE), (PHASE_SECONDS, PEAK_RATE)] * len(changes)
+    process = start_load(exchange, bench, output, rates, PEAK_SCAN_FRACTION)
+    phase_end = time.monotonic() + FILL_SECONDS - 1
+    change_counts = dict.fromkeys(changes, 0)
+    for name, change in changes.items():
+        phase_end += GAP_SECONDS + PHASE_SECONDS
+        time.sleep(max(0, phase_end - PHASE_SECONDS - time.monotonic()))
+        while time.monotonic() < phase_end:
+            if len(exchange.list_storage_nodes()) > node_count:
+                exchange.remove_node()
+            change()
+            exchange.wait_until_redundant()
+            change_counts[name] += 1
     process.communicate()
     report = json.loads((output / "report.json").read_text())
-    for name, phase in zip(["no change", *changes], report["phases"][1:], strict=True):
-        print(f"{name}: publish latency {phase['latency_ms']['labs']} ms")
+    for name, phase in zip(changes, report["phases"][2::2], strict=True):
+        latencies = ", ".join(
+            f"{table} {ms['p50']}/{ms['p99']}/{ms['max']} of {ms['count']}"
+            for table, ms in phase["latency_ms"].items()
+        )
+        print(f"{name} ({change_counts[name]} times): p50/p99/max ms: {latencies}")
     print("violations:", report["violations"])
 
 
