@@ -14,25 +14,45 @@ import (
 func init() {
 	command := &cobra.Command{
 		Use:     "export",
-		Short:   "Download the signed audit trail",
-		Example: "  cirrus audit export --profile auditor --output ledger.jsonl",
+		Short:   "Download the signed audit trail, or its new events",
+		Example: "  cirrus audit export --profile auditor --dir trail",
 	}
-	outputPath := command.Flags().String("output", "", "JSON Lines file to write")
-	cli.RequireFlags(command, "output")
+	directory := command.Flags().String("dir", "", "directory that gets one more part, with the events that it lacks")
+	outputPath := command.Flags().String("output", "", "JSON Lines file to write the whole trail to")
+	command.MarkFlagsOneRequired("dir", "output")
+	command.MarkFlagsMutuallyExclusive("dir", "output")
 	cli.AddJSONFlag(command)
 	runWithProfile(command, func(command *cobra.Command, auditor *rpc.Client) error {
-		var head audit.Head
-		progress := cli.StartProgress("exporting", -1)
-		err := durable.WriteStream(*outputPath, func(output io.Writer) (err error) {
-			head, err = audit.Export(command.Context(), auditor, io.MultiWriter(output, progress))
-			return err
-		})
-		if progress.Finish(); err != nil {
+		trail, err := audit.OpenTrail(command.Context(), auditor)
+		if err != nil {
 			return err
 		}
-		return cli.PrintReport(command, head, func(text *cli.Text) {
-			text.AddLine("Wrote %d events, up to pool version %d, to %s. Check them with 'cirrus audit verify'.", head.EventCount, head.Version, *outputPath)
+		result, err := writeTrail(trail, *directory, *outputPath)
+		if err != nil {
+			return err
+		}
+		return cli.PrintReport(command, result, func(text *cli.Text) {
+			if result.Path == "" {
+				text.AddLine("%s already has all %d events.", *directory, result.EventCount)
+				return
+			}
+			text.AddLine("Wrote %d events, up to pool version %d, to %s. Check them with 'cirrus audit verify'.",
+				result.EventCount-result.FirstIndex, result.Version, result.Path)
 		})
 	})
 	auditCommand.AddCommand(command)
+}
+
+func writeTrail(trail audit.Trail, directory, outputPath string) (audit.ExportResult, error) {
+	progress := cli.StartProgress("exporting", -1)
+	defer progress.Finish()
+	if directory != "" {
+		return trail.WritePart(directory, progress)
+	}
+	result := audit.ExportResult{Path: outputPath}
+	err := durable.WriteStream(outputPath, func(output io.Writer) (err error) {
+		result.Head, err = trail.WriteExport(io.MultiWriter(output, progress))
+		return err
+	})
+	return result, err
 }

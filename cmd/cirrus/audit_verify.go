@@ -1,7 +1,8 @@
 package main
 
 import (
-	"errors"
+	"cmp"
+	"context"
 	"fmt"
 	"io"
 	"os"
@@ -18,14 +19,17 @@ func init() {
 	command := &cobra.Command{
 		Use:     "verify EXPORT",
 		Short:   "Recompute every budget, panel and verdict of an export, offline",
-		Example: "  cirrus audit verify --profile auditor ledger.jsonl",
+		Example: "  cirrus audit verify --profile auditor --checkpoint verified trail",
 	}
 	runWithVerifiedExport(command, func(command *cobra.Command, report *audit.Report) error {
 		siteCount := len(report.Sites)
-		report.Sites, report.Actions = nil, nil
+		report.Sites, report.Tables, report.Actions = nil, nil, nil
 		return cli.PrintReport(command, report, func(text *cli.Text) {
 			text.AddLine("Pool %s signed this export. It is complete up to its last event (UTC): %s.", report.PoolID, formatEventTime(report.TimeMs))
 			text.AddLine("Events\t%d, with hash %s", report.EventCount, report.TrailHash)
+			if report.ResumedEventCount > 0 {
+				text.AddLine("Checkpoint\tthe first %d were verified earlier", report.ResumedEventCount)
+			}
 			text.AddLine("Budgets\t%d sites, none ever over its cap", siteCount)
 			text.AddLine("Releases\t%d (%d pending); every verdict follows from the rules and signed scores", report.ReleaseCount, report.PendingCount)
 			if report.RecoveredCount > 0 {
@@ -41,25 +45,62 @@ func init() {
 func runWithVerifiedExport(command *cobra.Command, run func(*cobra.Command, *audit.Report) error) {
 	profileDirectory := command.Flags().String("profile", os.Getenv(profileVariable), "profile directory of any member, read only for its pool key")
 	poolKey := command.Flags().String("pool-key", "", "the pool's public key, in place of --profile")
+	checkpointDirectory := command.Flags().String("checkpoint", "",
+		"directory of your own that records what is verified, so that the next run reads only new parts")
 	cli.AddJSONFlag(command)
-	command.Args, command.PreRun = cobra.ExactArgs(1), cli.RestoreSignals
+	command.Args = cobra.ExactArgs(1)
 	command.RunE = func(command *cobra.Command, arguments []string) error {
 		verifier, err := loadPoolVerifier(*profileDirectory, *poolKey)
 		if err != nil {
 			return err
 		}
-		export, err := os.Open(arguments[0])
+		report, err := verifyExport(command.Context(), arguments[0], *checkpointDirectory, verifier)
 		if err != nil {
 			return err
 		}
-		progress := cli.StartProgress("verifying", -1)
-		report, err := audit.Verify(io.TeeReader(export, progress), verifier, nil)
-		progress.Finish()
-		if err = errors.Join(err, export.Close()); err != nil {
-			return fmt.Errorf("%s failed verification: %w", arguments[0], err)
-		}
 		return run(command, report)
 	}
+}
+
+func verifyExport(
+	ctx context.Context, path, checkpointDirectory string, verifier note.Verifier,
+) (report *audit.Report, err error) {
+	export, err := os.Open(path)
+	if err != nil {
+		return nil, err
+	}
+	defer func() { err = cmp.Or(err, export.Close()) }()
+	info, err := export.Stat()
+	if err != nil {
+		return nil, err
+	}
+	if !info.IsDir() && checkpointDirectory != "" {
+		return nil, cli.NewUsageError("--checkpoint needs the directory of 'cirrus audit export --dir', not a file")
+	}
+	progress := cli.StartProgress("verifying", -1)
+	defer progress.Finish()
+	if info.IsDir() {
+		report, err = audit.VerifyParts(path, checkpointDirectory, verifier, cancelableWriter{ctx, progress})
+	} else {
+		report, err = audit.Verify(io.TeeReader(export, cancelableWriter{ctx, progress}), verifier, nil)
+	}
+	if err != nil {
+		return nil, cmp.Or(ctx.Err(), fmt.Errorf("%s failed verification: %w", path, err))
+	}
+	return report, nil
+}
+
+// cancelableWriter ends a verification at a signal, so that its temporary files are removed.
+type cancelableWriter struct {
+	ctx    context.Context
+	output io.Writer
+}
+
+func (w cancelableWriter) Write(data []byte) (int, error) {
+	if err := w.ctx.Err(); err != nil {
+		return 0, err
+	}
+	return w.output.Write(data)
 }
 
 // loadPoolVerifier never takes the key from the export, because a forger could replace both.

@@ -6,6 +6,7 @@ import (
 	"context"
 	"encoding/json"
 	"errors"
+	"io"
 	"os"
 	"path/filepath"
 	"strings"
@@ -25,6 +26,7 @@ import (
 	"cirrus.example/cirrus/internal/protocol"
 	"cirrus.example/cirrus/internal/site/agent"
 	"cirrus.example/cirrus/internal/transport/pki"
+	"cirrus.example/cirrus/internal/transport/rpc"
 )
 
 // runOnEachRelease passes run a stopped copy of the alliance that each release stored.
@@ -74,7 +76,27 @@ func TestStoredAllianceServesItsPoolAndAcceptsReleases(t *testing.T) {
 		require.NoError(t, err)
 		_, err = audit.Verify(&export, auditor.Identity.PoolVerifier, nil)
 		require.NoError(t, err)
+		requireContinuedExport(t, a, auditor)
 	})
+}
+
+// requireContinuedExport makes the stored export the first part of an incremental one.
+func requireContinuedExport(t *testing.T, a *alliance, auditor *rpc.Client) {
+	directory, checkpointDirectory := t.TempDir(), t.TempDir()
+	stored, err := os.ReadFile(a.getPath(auditFile))
+	require.NoError(t, err)
+	require.NoError(t, os.WriteFile(filepath.Join(directory, "000000000000.jsonl"), stored, 0o600))
+	first, err := audit.VerifyParts(directory, checkpointDirectory, auditor.Identity.PoolVerifier, io.Discard)
+	require.NoError(t, err)
+	trail, err := audit.OpenTrail(a.ctx, auditor)
+	require.NoError(t, err)
+	part, err := trail.WritePart(directory, io.Discard)
+	require.NoError(t, err)
+	resumed, err := audit.VerifyParts(directory, checkpointDirectory, auditor.Identity.PoolVerifier, io.Discard)
+	require.NoError(t, err)
+	require.Equal(t, part.Head, resumed.Head)
+	require.Equal(t, first.EventCount, resumed.ResumedEventCount)
+	require.Greater(t, resumed.ReleaseCount, first.ReleaseCount)
 }
 
 // The releases before cluster version 2 stored models of four publishers.

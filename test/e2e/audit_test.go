@@ -3,6 +3,7 @@ package e2e
 import (
 	"bytes"
 	"os"
+	"path/filepath"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -16,6 +17,13 @@ func TestPrivacyOfficerSeesEverySanction(t *testing.T) {
 	runOperator := func(expectedExitStatus int, arguments ...string) {
 		a.runAs("operator", append([]string{"alliance"}, arguments...)...).requireExitStatus(t, expectedExitStatus)
 	}
+	trail, checkpoint := a.getPath("trail"), a.getPath("verified")
+	verifyNewEvents := func() audit.Report {
+		a.runAs("auditor", "audit", "export", "--dir", trail).requireExitStatus(t, 0)
+		result := a.runAs("auditor", "audit", "verify", "--json", "--checkpoint", checkpoint, trail)
+		return decodeOutput[audit.Report](t, result, 0)
+	}
+	earlier := verifyNewEvents()
 	runOperator(0, "set-cap", "--site", "site-1", "--epsilon-cap", "7.5")
 	runOperator(1, "set-cap", "--site", "site-1", "--epsilon-cap", "0.1")
 	runOperator(2, "recall", "--site", "site-1", "--reason", "backdoor found")
@@ -30,6 +38,7 @@ func TestPrivacyOfficerSeesEverySanction(t *testing.T) {
 	a.runAs("site-2", "audit", "export", "--output", exportPath).requireExitStatus(t, 1)
 	require.NoFileExists(t, exportPath)
 	a.runAs("officer", "audit", "export", "--output", exportPath).requireExitStatus(t, 0)
+	require.Equal(t, earlier.EventCount, verifyNewEvents().ResumedEventCount)
 	runCommand("cirrus", "cluster", "down", "--dir", a.directory).requireExitStatus(t, 0)
 
 	require.EqualValues(t, 2, decodeOutput[audit.Report](t, a.runAs("officer", "audit", "verify", "--json", exportPath), 0).Version)
@@ -39,6 +48,11 @@ func TestPrivacyOfficerSeesEverySanction(t *testing.T) {
 		require.Contains(t, report, expected)
 	}
 	require.NotContains(t, report, "site-2")
+	resumed := a.runAs("officer", "audit", "report", "--site", "site-1", "--checkpoint", checkpoint, trail)
+	require.Contains(t, resumed.requireExitStatus(t, 0).stdout, "suspended site-1: under review")
+	require.NoError(t, os.Remove(filepath.Join(trail, "000000000000.jsonl")))
+	incomplete := a.runAs("officer", "audit", "verify", "--checkpoint", checkpoint, trail)
+	require.Contains(t, incomplete.requireExitStatus(t, 1).stderr, "is missing")
 
 	export, err := os.ReadFile(exportPath)
 	require.NoError(t, err)

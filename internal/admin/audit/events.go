@@ -8,45 +8,11 @@ import (
 	"cirrus.example/cirrus/internal/protocol"
 )
 
-// verifier is the state that the events so far imply.
-type verifier struct {
-	sites          map[string]*SiteReport
-	tables         map[string]*tableState
-	colluderCount  int
-	pool           merkleRange
-	entryFormat    int
-	lastRecall     *protocol.Entry
-	actions        []Action
-	samples        map[string]*SampleReport
-	timeMs         int64
-	isRestoring    bool
-	wasRestored    bool
-	recoveredCount int64
-
-	lastSequence uint64
-	pending      map[uint64]*Release
-	// usedKeys holds truncated digests of all release IDs and contents.
-	usedKeys   map[[16]byte]struct{}
-	visit      func(*Release)
-	signatures *signatureQueue
-}
-
-func newVerifier(visit func(*Release)) *verifier {
-	if visit == nil {
-		visit = func(*Release) {}
-	}
-	return &verifier{
-		sites: map[string]*SiteReport{}, tables: map[string]*tableState{}, lastRecall: new(protocol.Entry),
-		samples: map[string]*SampleReport{},
-		pending: map[uint64]*Release{}, usedKeys: map[[16]byte]struct{}{}, visit: visit, signatures: newSignatureQueue(),
-	}
-}
-
 func (v *verifier) checkEvent(event *protocol.Event) error {
-	v.timeMs = event.TimeMs
+	v.TimeMs = event.TimeMs
 	v.addAction(event)
 	if event.ClusterVersion >= protocol.ClusterVersion2 {
-		v.entryFormat = protocol.EntryFormat
+		v.EntryFormat = protocol.EntryFormat
 	}
 	switch {
 	case event.Restore != "":
@@ -79,24 +45,27 @@ func (v *verifier) checkEvent(event *protocol.Event) error {
 	case event.MemberSet != nil:
 		return v.setMemberSet(event.MemberSet)
 	case event.Tolerance != nil:
-		v.colluderCount = event.Tolerance.ColluderCount
+		v.ColluderCount = event.Tolerance.ColluderCount
 		v.invalidatePolicies()
 	}
 	return nil
 }
 
 func (v *verifier) findSite(name string) (*SiteReport, error) {
-	if v.sites[name] == nil {
+	if v.Sites[name] == nil {
 		return nil, fmt.Errorf("site %q has not joined", name)
 	}
-	return v.sites[name], nil
+	return v.Sites[name], nil
 }
 
 func (v *verifier) addSite(member *protocol.Member) error {
-	if v.sites[member.Name] != nil {
+	if v.Sites[member.Name] != nil {
 		return fmt.Errorf("site %q joined twice", member.Name)
 	}
-	v.sites[member.Name] = &SiteReport{Name: member.Name, signingKeys: []ed25519.PublicKey{member.SigningKey}, artifacts: map[digest.Digest]*ArtifactReport{}}
+	v.Sites[member.Name] = &SiteReport{
+		Name: member.Name, SigningKeys: []ed25519.PublicKey{member.SigningKey},
+		artifactsByID: map[digest.Digest]*ArtifactReport{},
+	}
 	v.invalidatePolicies()
 	return nil
 }
@@ -104,7 +73,7 @@ func (v *verifier) addSite(member *protocol.Member) error {
 func (v *verifier) addSigningKey(member *protocol.Member) error {
 	site, err := v.findSite(member.Name)
 	if err == nil {
-		site.signingKeys = append(site.signingKeys, member.SigningKey)
+		site.SigningKeys = append(site.SigningKeys, member.SigningKey)
 	}
 	return err
 }
@@ -135,23 +104,25 @@ func (v *verifier) addCharge(event *protocol.Event) error {
 	if err != nil {
 		return err
 	}
-	if site.artifacts[charge.ArtifactID] != nil || charge.Cost.Validate() != nil {
+	if site.artifactsByID[charge.ArtifactID] != nil || charge.Cost.Validate() != nil {
 		return fmt.Errorf("artifact %s is charged twice or at an invalid cost", charge.ArtifactID)
 	}
-	if !table.MemberSet.HasMember(site.Name) && !v.wasRestored {
+	if !table.MemberSet.HasMember(site.Name) && !v.WasRestored {
 		return fmt.Errorf("site %q is charged for table %q, of which it is no member", site.Name, table.Name)
 	}
 	artifact := &ArtifactReport{Charge: *charge, TimeMs: event.TimeMs}
-	site.artifacts[charge.ArtifactID], site.Artifacts = artifact, append(site.Artifacts, artifact)
+	site.artifactsByID[charge.ArtifactID] = artifact
+	site.Artifacts = append(site.Artifacts, artifact)
 	site.Spent = site.Spent.Add(charge.Cost)
 	if charge.Kind == protocol.ArtifactReference {
-		table.validators[site.Name], table.isPolicyChecked = site, false
+		table.Validators[site.Name] = true
+		table.isPolicyChecked = false
 	}
 	return site.checkBalance()
 }
 
 func (v *verifier) setSuspension(suspension *protocol.Suspension) {
-	site := v.sites[suspension.Name]
+	site := v.Sites[suspension.Name]
 	if site == nil {
 		return
 	}
@@ -172,13 +143,13 @@ func (v *verifier) addEntry(entry *protocol.Entry) error {
 		if err != nil {
 			return err
 		}
-		if generator := site.artifacts[entry.GeneratorID]; generator != nil && entry.ReleaseID == "" {
+		if generator := site.artifactsByID[entry.GeneratorID]; generator != nil && entry.ReleaseID == "" {
 			generator.IsRecalled = true
 		}
-		v.lastRecall = entry
+		v.LastRecall = *entry
 	}
 	if err := v.checkModelCounts(entry); err != nil {
 		return err
 	}
-	return v.pool.appendEntry(*entry)
+	return v.Pool.appendEntry(*entry)
 }

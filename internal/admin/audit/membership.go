@@ -48,7 +48,7 @@ func (v *verifier) checkModelCounts(entry *protocol.Entry) error {
 	if err != nil {
 		return err
 	}
-	membership := table.MemberSet.ResolveMembership(v.colluderCount)
+	membership := table.MemberSet.ResolveMembership(v.ColluderCount)
 	hasListCounts := entry.MemberCount == len(membership.Members) &&
 		(membership.IsOpen() || entry.AllianceColluderCount == membership.AllianceColluderCount)
 	if entry.ColluderCount != membership.ColluderCount || !hasListCounts {
@@ -58,8 +58,8 @@ func (v *verifier) checkModelCounts(entry *protocol.Entry) error {
 }
 
 func (v *verifier) listTables() (reports []TableReport) {
-	for _, name := range slices.Sorted(maps.Keys(v.tables)) {
-		reports = append(reports, TableReport{name, v.tables[name].MemberSet.ResolveMembership(v.colluderCount)})
+	for _, name := range slices.Sorted(maps.Keys(v.Tables)) {
+		reports = append(reports, TableReport{name, v.Tables[name].MemberSet.ResolveMembership(v.ColluderCount)})
 	}
 	return reports
 }

@@ -12,30 +12,30 @@ import (
 
 // merkleRange computes the root hash of the pool log in logarithmic memory.
 type merkleRange struct {
-	version int64
-	// roots holds the hash of each maximal complete subtree, largest first.
-	roots []tlog.Hash
+	Version int64
+	// Roots holds the hash of each maximal complete subtree, largest first.
+	Roots []tlog.Hash
 }
 
 func (m *merkleRange) appendEntry(entry protocol.Entry) error {
-	entry.Index = m.version
+	entry.Index = m.Version
 	leaf, err := json.Marshal(entry)
 	hash := tlog.RecordHash(leaf)
-	for carry := m.version; carry&1 == 1; carry >>= 1 {
-		last := len(m.roots) - 1
-		hash, m.roots = tlog.NodeHash(m.roots[last], hash), m.roots[:last]
+	for carry := m.Version; carry&1 == 1; carry >>= 1 {
+		last := len(m.Roots) - 1
+		hash, m.Roots = tlog.NodeHash(m.Roots[last], hash), m.Roots[:last]
 	}
-	m.roots = append(m.roots, hash)
-	m.version++
+	m.Roots = append(m.Roots, hash)
+	m.Version++
 	return err
 }
 
 func (m *merkleRange) computeRoot() tlog.Hash {
-	if m.version == 0 {
+	if m.Version == 0 {
 		return tlog.Hash(digest.Sum(nil))
 	}
-	root := m.roots[len(m.roots)-1]
-	for _, left := range slices.Backward(m.roots[:len(m.roots)-1]) {
+	root := m.Roots[len(m.Roots)-1]
+	for _, left := range slices.Backward(m.Roots[:len(m.Roots)-1]) {
 		root = tlog.NodeHash(left, root)
 	}
 	return root

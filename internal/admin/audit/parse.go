@@ -26,9 +26,9 @@ type parsedEvent struct {
 	encoding []byte
 }
 
-func readChunks(scanner *bufio.Scanner) iter.Seq[chunk] {
+func readChunks(scanner *bufio.Scanner, firstIndex uint64) iter.Seq[chunk] {
 	return func(yield func(chunk) bool) {
-		current, size := chunk{}, 0
+		current, size := chunk{firstIndex: firstIndex}, 0
 		for scanner.Scan() {
 			current.lines = append(current.lines, bytes.Clone(scanner.Bytes()))
 			if size += len(scanner.Bytes()) + 1; size < chunkSize {

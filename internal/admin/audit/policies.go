@@ -12,32 +12,35 @@ import (
 
 type tableState struct {
 	protocol.Table
-	validators map[string]*SiteReport
-	// calibrations holds each site's newest calibration release.
-	calibrations map[string]calibration
-	policyEvent  *protocol.Event
+	// Validators holds the sites that have charged a reference.
+	Validators map[string]bool
+	// Calibrations holds each site's newest calibration release.
+	Calibrations map[string]calibration
+	PolicyEvent  *protocol.Event
 	// isPolicyChecked is cleared by every event that may change the expected policy.
 	isPolicyChecked bool
 }
 
 type calibration struct {
-	sequence              uint64
-	reference, inspection check.Statistics
-	isIgnored             bool
+	Sequence              uint64
+	Reference, Inspection check.Statistics
+	IsIgnored             bool
 }
 
 func (v *verifier) findTable(name string) (*tableState, error) {
-	if v.tables[name] == nil {
+	if v.Tables[name] == nil {
 		return nil, fmt.Errorf("table %q is not registered", name)
 	}
-	return v.tables[name], nil
+	return v.Tables[name], nil
 }
 
 func (v *verifier) addTable(table *protocol.Table) error {
-	if v.tables[table.Name] != nil {
+	if v.Tables[table.Name] != nil {
 		return fmt.Errorf("table %q is registered twice", table.Name)
 	}
-	v.tables[table.Name] = &tableState{Table: *table, validators: map[string]*SiteReport{}, calibrations: map[string]calibration{}}
+	v.Tables[table.Name] = &tableState{
+		Table: *table, Validators: map[string]bool{}, Calibrations: map[string]calibration{},
+	}
 	return v.setMemberSet(&protocol.MemberSetChange{Table: table.Name, MemberSet: table.MemberSet})
 }
 
@@ -59,28 +62,31 @@ func (v *verifier) updateChecks(updated *protocol.Table) error {
 func (v *verifier) addPolicy(event *protocol.Event) error {
 	table, err := v.findTable(event.Policy.Table)
 	if err == nil {
-		table.policyEvent, table.isPolicyChecked = event, false
+		table.PolicyEvent, table.isPolicyChecked = event, false
 	}
 	return err
 }
 
 func (v *verifier) invalidatePolicies() {
-	for _, table := range v.tables {
+	for _, table := range v.Tables {
 		table.isPolicyChecked = false
 	}
 }
 
 func (t *tableState) addCalibration(release *Release) {
-	if site := release.Manifest.Site; release.Sequence > t.calibrations[site].sequence {
-		t.calibrations[site], t.isPolicyChecked = calibration{release.Sequence, panel.ComputeMedians(release.Scores), release.Inspection, false}, false
+	if site := release.Manifest.Site; release.Sequence > t.Calibrations[site].Sequence {
+		t.Calibrations[site] = calibration{
+			Sequence: release.Sequence, Reference: panel.ComputeMedians(release.Scores), Inspection: release.Inspection,
+		}
+		t.isPolicyChecked = false
 	}
 }
 
 func (v *verifier) setCalibrationsIgnored(site string, isIgnored bool) {
-	for _, table := range v.tables {
-		if calibrated, exists := table.calibrations[site]; exists {
-			calibrated.isIgnored = isIgnored
-			table.calibrations[site] = calibrated
+	for _, table := range v.Tables {
+		if calibrated, exists := table.Calibrations[site]; exists {
+			calibrated.IsIgnored = isIgnored
+			table.Calibrations[site] = calibrated
 		}
 	}
 }
@@ -88,38 +94,40 @@ func (v *verifier) setCalibrationsIgnored(site string, isIgnored bool) {
 // checkPolicy checks that a new release froze the roster, colluder count and thresholds that
 // the earlier events imply.
 func (v *verifier) checkPolicy(table *tableState, policyIndex uint64) error {
-	if table.policyEvent == nil || table.policyEvent.Index != policyIndex {
+	if table.PolicyEvent == nil || table.PolicyEvent.Index != policyIndex {
 		return fmt.Errorf("event %d is not the current policy of table %q", policyIndex, table.Name)
 	}
 	if table.isPolicyChecked {
 		return nil
 	}
-	policy := table.policyEvent.Policy
-	minCount := panel.GetDefaultColluderCount(len(listActiveSites(v.sites)))
-	if v.colluderCount < minCount || v.colluderCount > len(v.sites) {
+	policy := table.PolicyEvent.Policy
+	activeSites := v.listActiveSites()
+	minCount := panel.GetDefaultColluderCount(len(activeSites))
+	if v.ColluderCount < minCount || v.ColluderCount > len(v.Sites) {
 		return fmt.Errorf("the alliance tolerates %d colluders; expected %d to %d",
-			v.colluderCount, minCount, len(v.sites))
+			v.ColluderCount, minCount, len(v.Sites))
 	}
-	membership := table.MemberSet.ResolveMembership(v.colluderCount)
+	membership := table.MemberSet.ResolveMembership(v.ColluderCount)
 	if policy.ColluderCount != membership.ColluderCount {
 		return fmt.Errorf("the policy tolerates %d colluders; expected %d",
 			policy.ColluderCount, membership.ColluderCount)
 	}
-	roster := slices.DeleteFunc(listActiveSites(table.validators), func(site string) bool {
-		return !membership.HasMember(site)
+	roster := slices.DeleteFunc(activeSites, func(site string) bool {
+		return !table.Validators[site] || !membership.HasMember(site)
 	})
 	if !slices.Equal(policy.Validators, roster) {
 		return fmt.Errorf("the policy has the roster %q; expected %q", policy.Validators, roster)
 	}
 	var reference, inspection []check.Statistics
-	for site, calibrated := range table.calibrations {
+	for site, calibrated := range table.Calibrations {
 		if !membership.HasMember(site) {
 			continue
 		}
-		if calibrated.isIgnored {
-			calibrated.reference, calibrated.inspection = calibrated.reference.MakeZeros(), calibrated.inspection.MakeZeros()
+		if calibrated.IsIgnored {
+			calibrated.Reference = calibrated.Reference.MakeZeros()
+			calibrated.Inspection = calibrated.Inspection.MakeZeros()
 		}
-		reference, inspection = append(reference, calibrated.reference), append(inspection, calibrated.inspection)
+		reference, inspection = append(reference, calibrated.Reference), append(inspection, calibrated.Inspection)
 	}
 	table.CalibrateThresholds(reference, inspection, membership.ColluderCount)
 	if !slices.Equal(policy.ReferenceThresholds, table.ReferenceThresholds) || !slices.Equal(policy.InspectionThresholds, table.InspectionThresholds) {
@@ -129,6 +137,7 @@ func (v *verifier) checkPolicy(table *tableState, policyIndex uint64) error {
 	return nil
 }
 
-func listActiveSites(sites map[string]*SiteReport) []string {
-	return slices.DeleteFunc(slices.Sorted(maps.Keys(sites)), func(name string) bool { return sites[name].IsSuspended })
+func (v *verifier) listActiveSites() []string {
+	isSuspended := func(name string) bool { return v.Sites[name].IsSuspended }
+	return slices.DeleteFunc(slices.Sorted(maps.Keys(v.Sites)), isSuspended)
 }

@@ -16,7 +16,7 @@ func queueSignature[T protocol.Statement](v *verifier, event *protocol.Event, na
 	if err != nil {
 		return err
 	}
-	keys := site.signingKeys
+	keys := site.SigningKeys
 	v.signatures.addCheck(func() error {
 		for _, key := range keys {
 			if statement.VerifySignature(key) == nil {
@@ -43,7 +43,7 @@ func (v *verifier) checkSubmission(event *protocol.Event) error {
 		submission.Inspection.Validate(table.InspectionChecks), queueSignature(v, event, manifest.Site, signed)); err != nil {
 		return err
 	}
-	release := &Release{panel.NewState(event, table.policyEvent.Policy), protocol.Verdict{Sequence: submission.Sequence, State: protocol.StatePending}}
+	release := newPendingRelease(panel.NewState(event, table.PolicyEvent.Policy))
 	if rules := release.GetRules(); rules.ValidatorCount < rules.GetMinValidatorCount() || (!table.IsCalibrated && !manifest.IsCalibration) {
 		return fmt.Errorf("table %q lacked the validators or the calibration for a release", table.Name)
 	}
@@ -69,7 +69,7 @@ func (v *verifier) findGenerator(manifest *protocol.Manifest) (*ArtifactReport, 
 	if site.IsSuspended {
 		return nil, fmt.Errorf("site %q published while suspended", site.Name)
 	}
-	generator := site.artifacts[manifest.GeneratorID]
+	generator := site.artifactsByID[manifest.GeneratorID]
 	if generator == nil || generator.Kind != protocol.ArtifactGenerator || generator.Table != manifest.Table {
 		return nil, fmt.Errorf("generator %s of %q was not charged", manifest.GeneratorID, site.Name)
 	}
@@ -77,17 +77,14 @@ func (v *verifier) findGenerator(manifest *protocol.Manifest) (*ArtifactReport, 
 }
 
 func (v *verifier) checkUniqueness(submission *protocol.Submission) error {
-	if v.lastSequence++; submission.Sequence != v.lastSequence {
-		return fmt.Errorf("the release has sequence %d; expected %d", submission.Sequence, v.lastSequence)
+	if v.LastSequence++; submission.Sequence != v.LastSequence {
+		return fmt.Errorf("the release has sequence %d; expected %d", submission.Sequence, v.LastSequence)
 	}
 	manifest := &submission.Manifest
-	for _, key := range []digest.Digest{digest.Sum([]byte(manifest.Site + "/" + manifest.ReleaseID)), manifest.ContentDigest} {
-		if _, isUsed := v.usedKeys[[16]byte(key[:])]; isUsed {
-			return fmt.Errorf("the ID or the content of release %q of %q is registered twice", manifest.ReleaseID, manifest.Site)
-		}
-		v.usedKeys[[16]byte(key[:])] = struct{}{}
+	if err := v.checkpoint.addKey(manifest.ContentDigest, submission.Sequence); err != nil {
+		return err
 	}
-	return nil
+	return v.checkpoint.addKey(digest.Sum([]byte(manifest.Site+"/"+manifest.ReleaseID)), submission.Sequence)
 }
 
 func (v *verifier) checkScores(event *protocol.Event) error {
@@ -104,7 +101,7 @@ func (v *verifier) checkScores(event *protocol.Event) error {
 	state := release.DecideState()
 	if state == protocol.StateAccepted || state == protocol.StateRejected {
 		for _, score := range release.Scores {
-			v.sites[score.Validator].AddScore(release.IsPassing(score), state)
+			v.Sites[score.Validator].AddScore(release.IsPassing(score), state)
 		}
 	}
 	if state == protocol.StateAccepted {
@@ -119,8 +116,8 @@ func (v *verifier) checkSanction(event *protocol.Event) error {
 	if release == nil {
 		return fmt.Errorf("release %d gets a verdict but is not pending", event.Verdict.Sequence)
 	}
-	isMember := v.tables[release.Manifest.Table].MemberSet.HasMember(release.Manifest.Site)
-	if isMember && !v.sites[release.Manifest.Site].IsSuspended && !release.IsSelectedBy(v.lastRecall) {
+	isMember := v.Tables[release.Manifest.Table].MemberSet.HasMember(release.Manifest.Site)
+	if isMember && !v.Sites[release.Manifest.Site].IsSuspended && !release.IsSelectedBy(&v.LastRecall) {
 		return fmt.Errorf("release %d gets a verdict without scores, a suspension, a removal or a recall",
 			release.Sequence)
 	}
@@ -136,21 +133,25 @@ func (v *verifier) checkVerdict(event *protocol.Event, release *Release, expecte
 		return fmt.Errorf("release %d is recorded as %q, but the rules make it %q", release.Sequence, release.Verdict.State, expected)
 	}
 	manifest := &release.Manifest
-	site := v.sites[manifest.Site]
-	generator := site.artifacts[manifest.GeneratorID]
+	site := v.Sites[manifest.Site]
+	generator := site.artifactsByID[manifest.GeneratorID]
 	switch expected {
 	case protocol.StatePending:
 		return nil
 	case protocol.StateCalibrated:
-		v.tables[manifest.Table].addCalibration(release)
+		v.Tables[manifest.Table].addCalibration(release)
 	case protocol.StateAccepted:
-		if !v.tables[manifest.Table].MemberSet.HasMember(manifest.Site) {
+		if !v.Tables[manifest.Table].MemberSet.HasMember(manifest.Site) {
 			return fmt.Errorf("release %d is accepted after its publisher was removed from the table", release.Sequence)
 		}
 		entry := release.NewEntry(generator.Cost, event.TimeMs)
-		entry.Format = v.entryFormat
-		if err := v.pool.appendEntry(*entry); err != nil || release.Verdict.Version != v.pool.version {
-			return cmp.Or(err, fmt.Errorf("release %d has version %d; expected %d", release.Sequence, release.Verdict.Version, v.pool.version))
+		entry.Format = v.EntryFormat
+		if err := v.Pool.appendEntry(*entry); err != nil {
+			return err
+		}
+		if release.Verdict.Version != v.Pool.Version {
+			return fmt.Errorf("release %d has version %d; expected %d",
+				release.Sequence, release.Verdict.Version, v.Pool.Version)
 		}
 	}
 	v.closeRelease(release)
@@ -159,9 +160,9 @@ func (v *verifier) checkVerdict(event *protocol.Event, release *Release, expecte
 
 func (v *verifier) closeRelease(release *Release) {
 	manifest := &release.Manifest
-	site := v.sites[manifest.Site]
+	site := v.Sites[manifest.Site]
 	site.AddVerdict(manifest, release.Verdict.State)
-	site.artifacts[manifest.GeneratorID].AddVerdict(manifest, release.Verdict.State)
+	site.artifactsByID[manifest.GeneratorID].AddVerdict(manifest, release.Verdict.State)
 	delete(v.pending, release.Sequence)
 	v.visit(release)
 }

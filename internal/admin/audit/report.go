@@ -13,6 +13,8 @@ import (
 type Report struct {
 	PoolID string `json:"pool_id"`
 	Head
+	// ResumedEventCount counts the events that a checkpoint covered, and that were not read again.
+	ResumedEventCount uint64 `json:"resumed_event_count,omitempty"`
 	// TimeMs is the time of the last event. An older export of the same pool also verifies.
 	TimeMs       int64  `json:"time_ms"`
 	ReleaseCount uint64 `json:"release_count"`
@@ -39,8 +41,9 @@ type SiteReport struct {
 	// Artifacts lists the site's charges, oldest first.
 	Artifacts []*ArtifactReport `json:"artifacts"`
 
-	signingKeys []ed25519.PublicKey
-	artifacts   map[digest.Digest]*ArtifactReport
+	// SigningKeys is saved in a checkpoint, and is no part of the report.
+	SigningKeys   []ed25519.PublicKey `json:"-" cbor:"signing_keys"`
+	artifactsByID map[digest.Digest]*ArtifactReport
 }
 
 // ArtifactReport is one charge and, for a generator, the batches sampled from it.
@@ -69,13 +72,13 @@ func (v *verifier) addSamples(release *Release) {
 	if len(samples) == 0 || 2*len(samples) > len(release.Scores) {
 		return
 	}
-	if v.samples[release.Source] == nil {
-		v.samples[release.Source] = new(SampleReport)
+	if v.Samples[release.Source] == nil {
+		v.Samples[release.Source] = new(SampleReport)
 	}
 	for _, score := range samples {
-		v.samples[release.Source].ScoreCount++
+		v.Samples[release.Source].ScoreCount++
 		if !release.IsPassing(score) {
-			v.samples[release.Source].FailingCount++
+			v.Samples[release.Source].FailingCount++
 		}
 	}
 }
@@ -110,27 +113,29 @@ func (v *verifier) addAction(event *protocol.Event) {
 	case event.Entry != nil:
 		action.Subject = event.Entry.Site
 	}
-	v.actions = append(v.actions, action)
+	v.Actions = append(v.Actions, action)
 }
 
 // addDeviations skips a generator whose charge a restore has lost.
 func (v *verifier) addDeviations(deviations []protocol.GeneratorDeviation) {
 	for _, deviation := range deviations {
-		if site := v.sites[deviation.Site]; site != nil && site.artifacts[deviation.GeneratorID] != nil {
-			site.artifacts[deviation.GeneratorID].Deviation = &deviation
+		if site := v.Sites[deviation.Site]; site != nil && site.artifactsByID[deviation.GeneratorID] != nil {
+			site.artifactsByID[deviation.GeneratorID].Deviation = &deviation
 		}
 	}
 }
 
-func (v *verifier) finishReport(poolID string, head Head) *Report {
+func (v *verifier) finishReport() *Report {
 	for _, sequence := range slices.Sorted(maps.Keys(v.pending)) {
 		v.visit(v.pending[sequence])
 	}
-	report := &Report{PoolID: poolID, Head: head, TimeMs: v.timeMs, ReleaseCount: v.lastSequence, PendingCount: len(v.pending), RecoveredCount: v.recoveredCount, Actions: v.actions}
-	report.Samples = v.samples
-	report.Tables = v.listTables()
-	for _, name := range slices.Sorted(maps.Keys(v.sites)) {
-		report.Sites = append(report.Sites, v.sites[name])
+	report := &Report{
+		PoolID: v.poolVerifier.Name(), Head: v.computeHead(), TimeMs: v.TimeMs,
+		ReleaseCount: v.LastSequence, PendingCount: len(v.pending), RecoveredCount: v.RecoveredCount,
+		Tables: v.listTables(), Samples: v.Samples, Actions: v.Actions,
+	}
+	for _, name := range slices.Sorted(maps.Keys(v.Sites)) {
+		report.Sites = append(report.Sites, v.Sites[name])
 	}
 	return report
 }

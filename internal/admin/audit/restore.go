@@ -11,11 +11,11 @@ import (
 // and counts the batches so that the report can say what was not verified.
 func (v *verifier) checkRestore(event *protocol.Event) error {
 	if event.Restore != protocol.RestoreRecovered {
-		v.isRestoring = event.Restore == protocol.RestoreStarted
-		v.wasRestored = true
+		v.IsRestoring = event.Restore == protocol.RestoreStarted
+		v.WasRestored = true
 		return nil
 	}
-	if !v.isRestoring {
+	if !v.IsRestoring {
 		return errors.New("an event is marked as recovered outside a restore")
 	}
 	expected := protocol.StateRejected
@@ -39,9 +39,9 @@ func (v *verifier) checkRestore(event *protocol.Event) error {
 
 func (v *verifier) addRecoveredEntry(entry *protocol.Entry) error {
 	if entry.Kind == protocol.EntryBatch {
-		v.recoveredCount++
-	} else if v.sites[entry.Site] != nil {
+		v.RecoveredCount++
+	} else if v.Sites[entry.Site] != nil {
 		return v.addEntry(entry)
 	}
-	return v.pool.appendEntry(*entry)
+	return v.Pool.appendEntry(*entry)
 }

@@ -3,10 +3,10 @@ package audit
 import (
 	"bufio"
 	"cmp"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
+	"path/filepath"
 	"runtime"
 
 	"golang.org/x/mod/sumdb/note"
@@ -16,8 +16,6 @@ import (
 	"cirrus.example/cirrus/internal/protocol"
 )
 
-const maxLineSize = 16 << 20
-
 // Release is a verified release with its frozen policy and its committed scores.
 type Release struct {
 	panel.State
@@ -25,50 +23,138 @@ type Release struct {
 	Verdict protocol.Verdict
 }
 
-// Verify checks an export against the pool's public key and summarizes it. It recomputes every
+func newPendingRelease(state panel.State) *Release {
+	return &Release{state, protocol.Verdict{Sequence: state.Sequence, State: protocol.StatePending}}
+}
+
+// verifier checks consecutive events. It is unusable after an error.
+type verifier struct {
+	verifierState
+	poolVerifier note.Verifier
+	checkpoint   *checkpoint
+	visit        func(*Release)
+	signatures   *signatureQueue
+}
+
+// runVerifier calls check with a verifier that starts from the checkpoint in checkpointDirectory, if any.
+func runVerifier(
+	poolVerifier note.Verifier, checkpointDirectory string, visit func(*Release), check func(*verifier) error,
+) (*Report, error) {
+	opened, state, err := openCheckpoint(checkpointDirectory)
+	if err != nil {
+		return nil, err
+	}
+	if visit == nil {
+		visit = func(*Release) {}
+	}
+	v := &verifier{state, poolVerifier, opened, visit, newSignatureQueue()}
+	if err := errors.Join(check(v), opened.close()); err != nil {
+		return nil, err
+	}
+	report := v.finishReport()
+	report.ResumedEventCount = state.EventCount
+	return report, nil
+}
+
+// Verify checks a complete export against the pool's public key and summarizes it. It recomputes every
 // budget, roster, threshold, signature and verdict, and the pool's root hash.
 //
 // If visit is not nil, it receives each release at its verdict, and then the pending ones.
 func Verify(export io.Reader, poolVerifier note.Verifier, visit func(*Release)) (*Report, error) {
-	lines := bufio.NewScanner(export)
-	lines.Buffer(nil, maxLineSize)
-	var first header
-	if !lines.Scan() || json.Unmarshal(lines.Bytes(), &first) != nil || first.Format != exportFormat {
-		return nil, cmp.Or(lines.Err(), fmt.Errorf("the first line is not a header of format %q; create the file with 'cirrus audit export'", exportFormat))
-	}
-	signed, err := OpenHead(first.SignedTrailHead, poolVerifier)
+	return runVerifier(poolVerifier, "", visit, func(v *verifier) error { return v.checkFile(export) })
+}
+
+// VerifyParts is Verify for the parts in directory. It copies what it verifies to progress, and ends at
+// an error of that writer.
+//
+// If checkpointDirectory is not empty, it skips the parts that an earlier call verified, and saves its
+// state there after each further part. That state is trusted, so only the auditor may write to it.
+func VerifyParts(
+	directory, checkpointDirectory string, poolVerifier note.Verifier, progress io.Writer,
+) (*Report, error) {
+	parts, err := listParts(directory, poolVerifier)
 	if err != nil {
 		return nil, err
 	}
-	v := newVerifier(visit)
-	computed, err := v.checkLines(lines)
-	if err = cmp.Or(v.signatures.finishChecks(), err, compareHeads(computed, signed)); err != nil {
-		return nil, err
+	if len(parts) == 0 {
+		return nil, fmt.Errorf("part %s is missing; create it with 'cirrus audit export --dir'", getPartName(0))
 	}
-	return v.finishReport(poolVerifier.Name(), signed), nil
+	return runVerifier(poolVerifier, checkpointDirectory, nil, func(v *verifier) error {
+		if len(parts) < len(v.Parts) {
+			return fmt.Errorf("part %s is missing: the checkpoint has verified %d events",
+				getPartName(parts[len(parts)-1].head.EventCount), v.EventCount)
+		}
+		for index, next := range parts {
+			if err := v.checkPart(index, next, progress); err != nil {
+				return fmt.Errorf("part %s: %w", filepath.Base(next.path), err)
+			}
+		}
+		// This keeps the new time of a part that was copied, so that it is hashed only once.
+		return v.checkpoint.saveState(&v.verifierState)
+	})
 }
 
-func (v *verifier) checkLines(lines *bufio.Scanner) (head Head, err error) {
-	for events, parseError := range parallel.MapInOrder(readChunks(lines), runtime.GOMAXPROCS(0), parseChunk) {
+func (v *verifier) checkPart(index int, next part, progress io.Writer) error {
+	if index < len(v.Parts) {
+		return v.Parts[index].checkUnchanged(next)
+	}
+	verified, err := next.readFile(func(input io.Reader) error { return v.checkFile(io.TeeReader(input, progress)) })
+	if err != nil {
+		return err
+	}
+	verified.AttemptID = v.checkpoint.attemptID
+	v.Parts = append(v.Parts, verified)
+	return v.checkpoint.saveState(&v.verifierState)
+}
+
+// checkFile checks that the events of one file lead from the verifier's state to the file's signed head.
+func (v *verifier) checkFile(input io.Reader) error {
+	lines := newLineScanner(input)
+	firstIndex, signed, err := readHeader(lines, v.poolVerifier)
+	if err != nil {
+		return err
+	}
+	if firstIndex != v.EventCount {
+		return fmt.Errorf("the file starts at event %d, not %d; pass the directory with all parts",
+			firstIndex, v.EventCount)
+	}
+	v.checkpoint.startAttempt()
+	err = v.checkLines(lines)
+	// A failed read also truncates the last line, and is the better explanation.
+	if err = cmp.Or(v.signatures.finishChecks(), lines.Err(), err); err != nil {
+		return err
+	}
+	return cmp.Or(v.checkpoint.checkKeys(), compareHeads(v.computeHead(), signed))
+}
+
+func (v *verifier) checkLines(lines *bufio.Scanner) error {
+	chunks := readChunks(lines, v.EventCount)
+	for events, parseError := range parallel.MapInOrder(chunks, runtime.GOMAXPROCS(0), parseChunk) {
 		for _, event := range events {
 			if err := v.checkEvent(event.Event); err != nil {
-				return head, fmt.Errorf("event %d: %w", head.EventCount, err)
+				return fmt.Errorf("event %d: %w", v.EventCount, err)
 			}
-			head.TrailHash = protocol.ExtendTrailHash(head.TrailHash, event.encoding)
-			head.EventCount++
+			v.TrailHash = protocol.ExtendTrailHash(v.TrailHash, event.encoding)
+			v.EventCount++
 		}
 		if parseError != nil {
-			return head, fmt.Errorf("event %d: %w", head.EventCount, parseError)
+			return fmt.Errorf("event %d: %w", v.EventCount, parseError)
 		}
 	}
-	head.Version, head.RootHash = v.pool.version, v.pool.computeRoot()
-	return head, lines.Err()
+	return nil
+}
+
+func (s *verifierState) computeHead() Head {
+	return Head{
+		EventCount: s.EventCount, TrailHash: s.TrailHash, Version: s.Pool.Version, RootHash: s.Pool.computeRoot(),
+	}
 }
 
 func compareHeads(computed, signed Head) error {
 	switch {
 	case computed.EventCount != signed.EventCount:
-		return fmt.Errorf("the export has %d events, but its signed head has %d; it was truncated or extended", computed.EventCount, signed.EventCount)
+		return fmt.Errorf("the export has %d events, but its signed head has %d; it was truncated or extended",
+			computed.EventCount, signed.EventCount)
 	case computed.TrailHash != signed.TrailHash:
 		return errors.New("the events do not match the signed trail hash; the export was modified")
 	case computed != signed:

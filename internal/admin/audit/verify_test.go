@@ -52,6 +52,13 @@ func listEvents(store kv.Reader) []protocol.Event { return ledger.ListEvents(sto
 
 // signExport signs whatever events it is given, as a faulty exchange would.
 func (k poolKey) signExport(t testing.TB, store kv.Reader, events []protocol.Event) []byte {
+	var export bytes.Buffer
+	_, err := k.signTrail(t, store, events).WriteExport(&export)
+	require.NoError(t, err)
+	return export.Bytes()
+}
+
+func (k poolKey) signTrail(t testing.TB, store kv.Reader, events []protocol.Event) audit.Trail {
 	tree, err := poollog.GetTree(store, poollog.GetVersion(store))
 	require.NoError(t, err)
 	head := audit.Head{EventCount: uint64(len(events)), Version: tree.N, RootHash: tree.Hash}
@@ -60,11 +67,10 @@ func (k poolKey) signExport(t testing.TB, store kv.Reader, events []protocol.Eve
 	}
 	signed, err := audit.SignHead(head, k.signer)
 	require.NoError(t, err)
-	var export bytes.Buffer
-	require.NoError(t, audit.WriteExport(&export, signed, head.EventCount, func(selection protocol.EventRange) ([]protocol.Event, error) {
+	listPage := func(selection protocol.EventRange) ([]protocol.Event, error) {
 		return events[selection.Start:min(selection.End, selection.Start+7)], nil
-	}))
-	return export.Bytes()
+	}
+	return audit.Trail{SignedHead: signed, PoolVerifier: k.verifier, ListEvents: listPage}
 }
 
 func (k poolKey) verifyExport(export []byte) error {

@@ -8,7 +8,13 @@ import (
 	"os"
 	"path/filepath"
 	"runtime"
+	"strings"
 )
+
+const temporaryPrefix = ".tmp-"
+
+// IsTemporaryName reports whether name is that of a file that WriteStream has not finished.
+func IsTemporaryName(name string) bool { return strings.HasPrefix(name, temporaryPrefix) }
 
 // WriteFile atomically replaces path with data, readable by the owner only. After an error,
 // path holds either its old or its new content.
@@ -22,7 +28,7 @@ func WriteFile(path string, data []byte) error {
 // WriteStream is WriteFile for content that write produces.
 func WriteStream(path string, write func(io.Writer) error) error {
 	directory := filepath.Dir(path)
-	file, err := os.CreateTemp(directory, ".tmp-*")
+	file, err := os.CreateTemp(directory, temporaryPrefix+"*")
 	if err != nil {
 		return err
 	}

@@ -1,0 +1,143 @@
+package audit
+
+import (
+	"bufio"
+	"cmp"
+	"crypto/sha256"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"path/filepath"
+
+	"golang.org/x/mod/sumdb/note"
+
+	"cirrus.example/cirrus/internal/format/digest"
+	"cirrus.example/cirrus/internal/protocol"
+)
+
+const (
+	exportFormat = "cirrus audit export v1"
+	partSuffix   = ".jsonl"
+	maxLineSize  = 16 << 20
+)
+
+// header is the first line of an export, or of a part. Each further line is one protocol.Event.
+type header struct {
+	Format string `json:"format"`
+	protocol.SignedTrailHead
+	// FirstIndex is the EventCount of the previous part. A complete export is thus a valid first part.
+	FirstIndex uint64 `json:"first_index,omitempty"`
+}
+
+// part is one file of an export directory.
+type part struct {
+	path       string
+	firstIndex uint64
+	head       Head
+}
+
+// verifiedPart identifies the file that a checkpoint covers.
+type verifiedPart struct {
+	Head           Head
+	Size           int64
+	ModifiedTimeNs int64
+	FileDigest     digest.Digest
+	AttemptID      uint64
+}
+
+func getPartName(firstIndex uint64) string { return fmt.Sprintf("%012d%s", firstIndex, partSuffix) }
+
+func newLineScanner(input io.Reader) *bufio.Scanner {
+	lines := bufio.NewScanner(input)
+	lines.Buffer(nil, maxLineSize)
+	return lines
+}
+
+// readHeader returns the index of the first event, and the verified head.
+func readHeader(lines *bufio.Scanner, poolVerifier note.Verifier) (uint64, Head, error) {
+	var first header
+	if !lines.Scan() || json.Unmarshal(lines.Bytes(), &first) != nil || first.Format != exportFormat {
+		return 0, Head{}, cmp.Or(lines.Err(), fmt.Errorf(
+			"the first line is not a header of format %q; create the file with 'cirrus audit export'", exportFormat))
+	}
+	head, err := OpenHead(first.SignedTrailHead, poolVerifier)
+	return first.FirstIndex, head, err
+}
+
+// listParts reads only the headers. It fails unless each part starts where the previous one ends.
+func listParts(directory string, poolVerifier note.Verifier) (parts []part, _ error) {
+	files, err := os.ReadDir(directory)
+	if err != nil {
+		return nil, err
+	}
+	var nextIndex uint64
+	for _, file := range files {
+		if filepath.Ext(file.Name()) != partSuffix {
+			continue
+		}
+		next, err := readPart(filepath.Join(directory, file.Name()), poolVerifier)
+		if err != nil {
+			return nil, fmt.Errorf("part %s: %w", file.Name(), err)
+		}
+		if expected := getPartName(next.firstIndex); file.Name() != expected {
+			return nil, fmt.Errorf("part %s was renamed or reordered; it starts at event %d, so its name must be %s",
+				file.Name(), next.firstIndex, expected)
+		}
+		if next.firstIndex != nextIndex {
+			return nil, fmt.Errorf("part %s is missing, or %s belongs to another export",
+				getPartName(nextIndex), file.Name())
+		}
+		parts = append(parts, next)
+		nextIndex = next.head.EventCount
+	}
+	return parts, nil
+}
+
+func readPart(path string, poolVerifier note.Verifier) (part, error) {
+	file, err := os.Open(path)
+	if err != nil {
+		return part{}, err
+	}
+	firstIndex, head, err := readHeader(newLineScanner(file), poolVerifier)
+	return part{path, firstIndex, head}, errors.Join(err, file.Close())
+}
+
+// readFile passes the file of p to consume, which must read all of it, and returns the file's identity.
+func (p part) readFile(consume func(io.Reader) error) (verifiedPart, error) {
+	file, err := os.Open(p.path)
+	if err != nil {
+		return verifiedPart{}, err
+	}
+	info, err := file.Stat()
+	if err != nil {
+		return verifiedPart{}, errors.Join(err, file.Close())
+	}
+	hash := sha256.New()
+	err = consume(io.TeeReader(file, hash))
+	return verifiedPart{
+		Head: p.head, Size: info.Size(), ModifiedTimeNs: info.ModTime().UnixNano(),
+		FileDigest: digest.Digest(hash.Sum(nil)),
+	}, errors.Join(err, file.Close())
+}
+
+// checkUnchanged hashes the file again only if its size or its time has changed, as after a copy.
+func (v *verifiedPart) checkUnchanged(p part) error {
+	info, err := os.Stat(p.path)
+	if err != nil || p.head == v.Head && info.Size() == v.Size && info.ModTime().UnixNano() == v.ModifiedTimeNs {
+		return err
+	}
+	current, err := p.readFile(func(input io.Reader) error {
+		_, err := io.Copy(io.Discard, input)
+		return err
+	})
+	if err != nil {
+		return err
+	}
+	if current.FileDigest != v.FileDigest {
+		return errors.New("it was modified after it was verified, or the checkpoint belongs to another export")
+	}
+	v.ModifiedTimeNs = current.ModifiedTimeNs
+	return nil
+}

@@ -1,0 +1,90 @@
+package audit
+
+import (
+	"cirrus.example/cirrus/internal/coordinator/panel"
+	"cirrus.example/cirrus/internal/format/codec"
+	"cirrus.example/cirrus/internal/format/digest"
+	"cirrus.example/cirrus/internal/protocol"
+)
+
+// stateFormat needs a new version after any change of verifierState, or of a rule that the verifier
+// checks. An older checkpoint is then refused, because it vouches for less.
+var stateFormat = codec.Format{Name: "cirrus audit checkpoint", Version: 1}
+
+// verifierState is what the events so far imply. A checkpoint saves its exported fields, at any depth,
+// so decodeState must rebuild every other one.
+type verifierState struct {
+	EventCount uint64
+	TrailHash  digest.Digest
+	// Parts lists the files that were verified, in order.
+	Parts []verifiedPart
+
+	Sites          map[string]*SiteReport
+	Tables         map[string]*tableState
+	ColluderCount  int
+	Pool           merkleRange
+	EntryFormat    int
+	LastRecall     protocol.Entry
+	Actions        []Action
+	Samples        map[string]*SampleReport
+	TimeMs         int64
+	IsRestoring    bool
+	WasRestored    bool
+	RecoveredCount int64
+	LastSequence   uint64
+
+	pending map[uint64]*Release
+}
+
+func newVerifierState() verifierState {
+	return verifierState{
+		Sites: map[string]*SiteReport{}, Tables: map[string]*tableState{}, Samples: map[string]*SampleReport{},
+		pending: map[uint64]*Release{},
+	}
+}
+
+// savedState holds each policy once, because thousands of pending releases may share a long roster.
+type savedState struct {
+	State    verifierState
+	Pending  []savedRelease
+	Policies map[uint64]*protocol.Policy
+}
+
+type savedRelease struct {
+	Submission   *protocol.Submission
+	Source       string
+	TimeMs       int64
+	InvitedCount int
+	Scores       []protocol.ScoreRecord
+}
+
+func encodeState(state *verifierState) []byte {
+	saved := savedState{State: *state, Policies: map[uint64]*protocol.Policy{}}
+	for _, release := range state.pending {
+		saved.Policies[release.PolicyIndex] = release.Policy
+		saved.Pending = append(saved.Pending, savedRelease{
+			release.Submission, release.Source, release.TimeMs, release.InvitedCount, release.Scores,
+		})
+	}
+	return stateFormat.Marshal(saved)
+}
+
+func decodeState(encoded []byte) (verifierState, error) {
+	saved := savedState{State: newVerifierState()}
+	if err := stateFormat.Unmarshal(encoded, &saved); err != nil {
+		return saved.State, err
+	}
+	for _, site := range saved.State.Sites {
+		site.artifactsByID = map[digest.Digest]*ArtifactReport{}
+		for _, artifact := range site.Artifacts {
+			site.artifactsByID[artifact.ArtifactID] = artifact
+		}
+	}
+	for _, release := range saved.Pending {
+		saved.State.pending[release.Submission.Sequence] = newPendingRelease(panel.State{
+			Submission: release.Submission, Policy: saved.Policies[release.Submission.PolicyIndex],
+			Source: release.Source, TimeMs: release.TimeMs, InvitedCount: release.InvitedCount, Scores: release.Scores,
+		})
+	}
+	return saved.State, nil
+}
