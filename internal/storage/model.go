@@ -13,7 +13,7 @@ import (
 type fitterNode struct{ node *Node }
 
 // ReadFile does not queue behind readers, who may be waiting for the model. A fit reads each file
-// once, and one at a time on each of its processors.
+// once, and a few at a time on each of its processors.
 func (f fitterNode) ReadFile(ctx context.Context, fileDigest digest.Digest, consume func([]byte) error) error {
 	file, err := f.node.loadFile(ctx, fileDigest)
 	if err != nil {

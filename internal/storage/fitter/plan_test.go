@@ -169,6 +169,18 @@ func TestRevotesAreSpreadOverFits(t *testing.T) {
 	}
 }
 
+func TestRevotesNeitherDelayNewGeneratorsNorStarve(t *testing.T) {
+	p := newTestPool(t, 5)
+	var lastIndex int64
+	for range 3 {
+		lastIndex = p.publishBatch(0, 0)
+	}
+	p.publishBatch(1, 1)
+	require.Len(t, p.fitIfDue(generatorPause), 6)
+	p.publishBatch(2, 1)
+	require.Contains(t, p.fitIfDue(maxRevoteDelay), lastIndex)
+}
+
 func TestSavedHistoryGivesTheSamePlan(t *testing.T) {
 	p := newTestPool(t, 5)
 	p.publishBatch(0, 1)

@@ -2,6 +2,7 @@ package fitter
 
 import (
 	"math"
+	"slices"
 	"time"
 
 	"golang.org/x/time/rate"
@@ -20,6 +21,9 @@ const (
 	// A fit only for more rows waits longer, and for rowPauseFactor times the preceding fit.
 	minRowPause    = 10 * time.Second
 	rowPauseFactor = 4
+	// A vote on more rows takes up to eight times as long as a new generator's first. So a fit for new
+	// generators takes up such votes only if no fit has for this long.
+	maxRevoteDelay = time.Minute
 	// One fit repeats the votes of at most this share of the publishers, or of minRevoteCount.
 	revoteDivisor  = 16
 	minRevoteCount = 8
@@ -35,6 +39,8 @@ type schedule struct {
 	generatorChanges map[string]*rate.Limiter
 	lastFitEnd       time.Time
 	lastFitDuration  time.Duration
+	// lastRevoteTime is the end of the last fit that repeated votes, or of the first fit.
+	lastRevoteTime time.Time
 
 	failureCount int
 	retryTime    time.Time
@@ -59,17 +65,27 @@ func (s *schedule) getLimiter(site string) *rate.Limiter {
 	return s.generatorChanges[site]
 }
 
+func (s *schedule) canChangeGenerators(publisher publisherPlan, now time.Time) bool {
+	return publisher.change == changeGenerators && s.getLimiter(publisher.site).TokensAt(now) >= 1
+}
+
 // selectSources leaves every avoidable vote to a later fit while readers wait for this one.
 func (s *schedule) selectSources(p *plan, now time.Time) selection {
 	selected := selection{plan: p}
 	maxRevoteCount := max(minRevoteCount, len(p.publishers)/revoteDivisor)
+	hasNewGenerator := slices.ContainsFunc(p.publishers, func(publisher publisherPlan) bool {
+		return s.canChangeGenerators(publisher, now)
+	})
+	if hasNewGenerator && now.Sub(s.lastRevoteTime) < maxRevoteDelay {
+		maxRevoteCount = 0
+	}
 	for _, publisher := range p.publishers {
 		generators := publisher.target
 		switch {
 		case len(publisher.current) == 0:
 		case p.isUnsafe:
 			generators = publisher.current
-		case publisher.change == changeGenerators && s.getLimiter(publisher.site).TokensAt(now) >= 1:
+		case s.canChangeGenerators(publisher, now):
 			selected.changedSites = append(selected.changedSites, publisher.site)
 		case publisher.change == changeRows && selected.revoteCount < maxRevoteCount:
 			selected.revoteCount++
@@ -99,6 +115,9 @@ func (s *schedule) isDue(selected selection, isOutdated bool, now time.Time) boo
 func (s *schedule) recordFit(selected selection, start, end time.Time) {
 	for _, site := range selected.changedSites {
 		s.getLimiter(site).AllowN(end, 1)
+	}
+	if selected.revoteCount > 0 || s.lastRevoteTime.IsZero() {
+		s.lastRevoteTime = end
 	}
 	s.lastFitEnd = end
 	s.lastFitDuration = end.Sub(start)

@@ -102,14 +102,10 @@ func mapGenerators[Value any](
 	})
 }
 
-// readBatches decodes the first files of generator, until they have rowCount rows.
-func (f *fit) readBatches(generator Generator, rowCount int) (batches []*batch.Batch, _ error) {
-	for _, fileDigest := range generator.FileDigests {
-		content, err := f.readFile(fileDigest)
-		if err != nil {
-			return nil, err
-		}
-		rows, err := batchfile.Decode(f.schema, content)
+// readBatches decodes the first files of generator, until they have rowCount rows. It reads up to
+// windowSize files at once.
+func (f *fit) readBatches(generator Generator, rowCount, windowSize int) (batches []*batch.Batch, _ error) {
+	for rows, err := range parallel.MapInOrder(slices.Values(generator.FileDigests), windowSize, f.readBatch) {
 		if err != nil {
 			return nil, err
 		}
@@ -120,6 +116,14 @@ func (f *fit) readBatches(generator Generator, rowCount int) (batches []*batch.B
 		}
 	}
 	return batches, nil
+}
+
+func (f *fit) readBatch(fileDigest digest.Digest) (*batch.Batch, error) {
+	content, err := f.readFile(fileDigest)
+	if err != nil {
+		return nil, err
+	}
+	return batchfile.Decode(f.schema, content)
 }
 
 // abridgeDeviations keeps the audit trail small: it records each score that changes.

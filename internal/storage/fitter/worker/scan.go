@@ -51,7 +51,8 @@ func (f *fit) loadSample(publisher Publisher, generator Generator) (*batch.Batch
 	cachedRowCount := min(rowCount+rowCount/4, generator.RowCount, batch.DefaultRowCount)
 	cached, err := batch.Parse(f.schema, f.cache.load(generator))
 	if err != nil || cached.RowCount < rowCount {
-		batches, err := f.readBatches(generator, cachedRowCount)
+		// The first file usually has enough rows.
+		batches, err := f.readBatches(generator, cachedRowCount, 1)
 		if err != nil {
 			return nil, err
 		}

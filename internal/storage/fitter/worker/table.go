@@ -5,6 +5,9 @@ import (
 	"cirrus.example/cirrus/internal/protocol"
 )
 
+// voteReadWindowSize keeps a slow peer from adding its round trips once for each of a vote's ten files.
+const voteReadWindowSize = 5
+
 func (f *fit) fitTable() (*Result, error) {
 	votes, err := mapGenerators(f.Publishers, f.loadVote)
 	if err != nil {
@@ -39,7 +42,7 @@ func (f *fit) loadVote(_ Publisher, generator Generator) (*table.Vote, error) {
 	if vote, err := table.LoadVote(f.schema, f.cache.load(generator)); err == nil {
 		return vote, nil
 	}
-	batches, err := f.readBatches(generator, generator.RowCount)
+	batches, err := f.readBatches(generator, generator.RowCount, voteReadWindowSize)
 	if err != nil {
 		return nil, err
 	}
