@@ -9,3 +9,14 @@ package codesum
 //
 //go:noescape
 func sumEntriesAVX2(sums [][64]byte, entries [][256][8]uint64, codes [][256]byte)
+
+// lookUpLaneAVX2 is lookUpLanePortable for a positive multiple of 32 rows of one Block.
+//
+//go:noescape
+func lookUpLaneAVX2(codes []byte, firstSum *byte, table *[8192]byte, keptCode uint32)
+
+// sumSquaresAVX2 adds the squares of the lanes in masks[0], and subtracts those in masks[1].
+// output must not be empty.
+//
+//go:noescape
+func sumSquaresAVX2(output []int64, rows [][64]byte, masks *[2][32]int16)

@@ -65,3 +65,214 @@ next_column:
 	JG      rows
 	VZEROUPPER
 	RET
+
+// func lookUpLaneAVX2(codes []byte, firstSum *byte, table *[8192]byte, keptCode uint32)
+// Requires: AVX, AVX2
+TEXT ·lookUpLaneAVX2(SB), NOSPLIT, $256-44
+	MOVQ codes_base+0(FP), AX
+	MOVQ codes_len+8(FP), CX
+	MOVQ firstSum+24(FP), DX
+	MOVQ table+32(FP), BX
+	LEAQ (SP), SI
+	XORQ DI, DI
+
+lookups:
+	MOVWLZX      (DX), R8
+	SHRL         $0x03, R8
+	MOVBLZX      (BX)(R8*1), R8
+	MOVB         R8, (SI)(DI*1)
+	MOVWLZX      64(DX), R8
+	SHRL         $0x03, R8
+	MOVBLZX      (BX)(R8*1), R8
+	MOVB         R8, 1(SI)(DI*1)
+	MOVWLZX      128(DX), R8
+	SHRL         $0x03, R8
+	MOVBLZX      (BX)(R8*1), R8
+	MOVB         R8, 2(SI)(DI*1)
+	MOVWLZX      192(DX), R8
+	SHRL         $0x03, R8
+	MOVBLZX      (BX)(R8*1), R8
+	MOVB         R8, 3(SI)(DI*1)
+	MOVWLZX      256(DX), R8
+	SHRL         $0x03, R8
+	MOVBLZX      (BX)(R8*1), R8
+	MOVB         R8, 4(SI)(DI*1)
+	MOVWLZX      320(DX), R8
+	SHRL         $0x03, R8
+	MOVBLZX      (BX)(R8*1), R8
+	MOVB         R8, 5(SI)(DI*1)
+	MOVWLZX      384(DX), R8
+	SHRL         $0x03, R8
+	MOVBLZX      (BX)(R8*1), R8
+	MOVB         R8, 6(SI)(DI*1)
+	MOVWLZX      448(DX), R8
+	SHRL         $0x03, R8
+	MOVBLZX      (BX)(R8*1), R8
+	MOVB         R8, 7(SI)(DI*1)
+	MOVWLZX      512(DX), R8
+	SHRL         $0x03, R8
+	MOVBLZX      (BX)(R8*1), R8
+	MOVB         R8, 8(SI)(DI*1)
+	MOVWLZX      576(DX), R8
+	SHRL         $0x03, R8
+	MOVBLZX      (BX)(R8*1), R8
+	MOVB         R8, 9(SI)(DI*1)
+	MOVWLZX      640(DX), R8
+	SHRL         $0x03, R8
+	MOVBLZX      (BX)(R8*1), R8
+	MOVB         R8, 10(SI)(DI*1)
+	MOVWLZX      704(DX), R8
+	SHRL         $0x03, R8
+	MOVBLZX      (BX)(R8*1), R8
+	MOVB         R8, 11(SI)(DI*1)
+	MOVWLZX      768(DX), R8
+	SHRL         $0x03, R8
+	MOVBLZX      (BX)(R8*1), R8
+	MOVB         R8, 12(SI)(DI*1)
+	MOVWLZX      832(DX), R8
+	SHRL         $0x03, R8
+	MOVBLZX      (BX)(R8*1), R8
+	MOVB         R8, 13(SI)(DI*1)
+	MOVWLZX      896(DX), R8
+	SHRL         $0x03, R8
+	MOVBLZX      (BX)(R8*1), R8
+	MOVB         R8, 14(SI)(DI*1)
+	MOVWLZX      960(DX), R8
+	SHRL         $0x03, R8
+	MOVBLZX      (BX)(R8*1), R8
+	MOVB         R8, 15(SI)(DI*1)
+	MOVWLZX      1024(DX), R8
+	SHRL         $0x03, R8
+	MOVBLZX      (BX)(R8*1), R8
+	MOVB         R8, 16(SI)(DI*1)
+	MOVWLZX      1088(DX), R8
+	SHRL         $0x03, R8
+	MOVBLZX      (BX)(R8*1), R8
+	MOVB         R8, 17(SI)(DI*1)
+	MOVWLZX      1152(DX), R8
+	SHRL         $0x03, R8
+	MOVBLZX      (BX)(R8*1), R8
+	MOVB         R8, 18(SI)(DI*1)
+	MOVWLZX      1216(DX), R8
+	SHRL         $0x03, R8
+	MOVBLZX      (BX)(R8*1), R8
+	MOVB         R8, 19(SI)(DI*1)
+	MOVWLZX      1280(DX), R8
+	SHRL         $0x03, R8
+	MOVBLZX      (BX)(R8*1), R8
+	MOVB         R8, 20(SI)(DI*1)
+	MOVWLZX      1344(DX), R8
+	SHRL         $0x03, R8
+	MOVBLZX      (BX)(R8*1), R8
+	MOVB         R8, 21(SI)(DI*1)
+	MOVWLZX      1408(DX), R8
+	SHRL         $0x03, R8
+	MOVBLZX      (BX)(R8*1), R8
+	MOVB         R8, 22(SI)(DI*1)
+	MOVWLZX      1472(DX), R8
+	SHRL         $0x03, R8
+	MOVBLZX      (BX)(R8*1), R8
+	MOVB         R8, 23(SI)(DI*1)
+	MOVWLZX      1536(DX), R8
+	SHRL         $0x03, R8
+	MOVBLZX      (BX)(R8*1), R8
+	MOVB         R8, 24(SI)(DI*1)
+	MOVWLZX      1600(DX), R8
+	SHRL         $0x03, R8
+	MOVBLZX      (BX)(R8*1), R8
+	MOVB         R8, 25(SI)(DI*1)
+	MOVWLZX      1664(DX), R8
+	SHRL         $0x03, R8
+	MOVBLZX      (BX)(R8*1), R8
+	MOVB         R8, 26(SI)(DI*1)
+	MOVWLZX      1728(DX), R8
+	SHRL         $0x03, R8
+	MOVBLZX      (BX)(R8*1), R8
+	MOVB         R8, 27(SI)(DI*1)
+	MOVWLZX      1792(DX), R8
+	SHRL         $0x03, R8
+	MOVBLZX      (BX)(R8*1), R8
+	MOVB         R8, 28(SI)(DI*1)
+	MOVWLZX      1856(DX), R8
+	SHRL         $0x03, R8
+	MOVBLZX      (BX)(R8*1), R8
+	MOVB         R8, 29(SI)(DI*1)
+	MOVWLZX      1920(DX), R8
+	SHRL         $0x03, R8
+	MOVBLZX      (BX)(R8*1), R8
+	MOVB         R8, 30(SI)(DI*1)
+	MOVWLZX      1984(DX), R8
+	SHRL         $0x03, R8
+	MOVBLZX      (BX)(R8*1), R8
+	MOVB         R8, 31(SI)(DI*1)
+	ADDQ         $0x00000800, DX
+	ADDQ         $0x20, DI
+	CMPQ         DI, CX
+	JL           lookups
+	MOVL         keptCode+40(FP), DX
+	VMOVD        DX, X0
+	VPBROADCASTB X0, Y0
+	XORQ         DI, DI
+
+blends:
+	VPCMPEQB  (AX)(DI*1), Y0, Y1
+	VMOVDQU   (SI)(DI*1), Y2
+	VPBLENDVB Y1, Y0, Y2, Y2
+	VMOVDQU   Y2, (AX)(DI*1)
+	ADDQ      $0x20, DI
+	CMPQ      DI, CX
+	JL        blends
+	VZEROUPPER
+	RET
+
+// func sumSquaresAVX2(output []int64, rows [][64]byte, masks *[2][32]int16)
+// Requires: AVX, AVX2
+TEXT ·sumSquaresAVX2(SB), NOSPLIT, $0-56
+	MOVQ         output_base+0(FP), AX
+	MOVQ         output_len+8(FP), CX
+	MOVQ         rows_base+24(FP), DX
+	MOVQ         masks+48(FP), BX
+	MOVL         $0x80008000, SI
+	VMOVD        SI, X0
+	VPBROADCASTD X0, Y0
+	VPXOR        Y1, Y1, Y1
+
+rows:
+	VPXOR        Y2, Y2, Y2
+	VPXOR        (DX), Y0, Y3
+	VPAND        (BX), Y3, Y4
+	VPMADDWD     Y3, Y4, Y4
+	VPUNPCKLDQ   Y1, Y4, Y5
+	VPUNPCKHDQ   Y1, Y4, Y4
+	VPADDQ       Y5, Y4, Y4
+	VPADDQ       Y4, Y2, Y2
+	VPAND        64(BX), Y3, Y4
+	VPMADDWD     Y3, Y4, Y4
+	VPUNPCKLDQ   Y1, Y4, Y3
+	VPUNPCKHDQ   Y1, Y4, Y4
+	VPADDQ       Y3, Y4, Y4
+	VPSUBQ       Y4, Y2, Y2
+	VPXOR        32(DX), Y0, Y3
+	VPAND        32(BX), Y3, Y4
+	VPMADDWD     Y3, Y4, Y4
+	VPUNPCKLDQ   Y1, Y4, Y5
+	VPUNPCKHDQ   Y1, Y4, Y4
+	VPADDQ       Y5, Y4, Y4
+	VPADDQ       Y4, Y2, Y2
+	VPAND        96(BX), Y3, Y4
+	VPMADDWD     Y3, Y4, Y4
+	VPUNPCKLDQ   Y1, Y4, Y3
+	VPUNPCKHDQ   Y1, Y4, Y4
+	VPADDQ       Y3, Y4, Y4
+	VPSUBQ       Y4, Y2, Y2
+	VEXTRACTI128 $0x01, Y2, X3
+	VPADDQ       X2, X3, X3
+	VPUNPCKHQDQ  X3, X3, X2
+	VPADDQ       X2, X3, X3
+	VMOVQ        X3, (AX)
+	ADDQ         $0x08, AX
+	ADDQ         $0x40, DX
+	DECQ         CX
+	JG           rows
+	VZEROUPPER
+	RET

@@ -1,4 +1,4 @@
-// Command codesum generates the AVX2 kernel of internal/numeric/codesum.
+// Command codesum generates the AVX2 kernels of internal/numeric/codesum.
 package main
 
 import (
@@ -20,6 +20,13 @@ const (
 
 func main() {
 	ConstraintExpr("!purego")
+	emitSumEntries()
+	emitLookUpLane()
+	emitSumSquares()
+	Generate()
+}
+
+func emitSumEntries() {
 	TEXT("sumEntriesAVX2", NOSPLIT, "func(sums [][64]byte, entries [][256][8]uint64, codes [][256]byte)")
 	Pragma("noescape")
 	Doc("sumEntriesAVX2 is sumEntriesPortable without bounds checks. It rounds the rows up to a multiple of 4,",
@@ -68,7 +75,6 @@ func main() {
 	JG(LabelRef("rows"))
 	VZEROUPPER()
 	RET()
-	Generate()
 }
 
 // broadcastBias returns 2^15 in every lane.

@@ -149,32 +149,21 @@ func (m *Model) ComputeLogits(columns [][]byte) []int32 {
 	classCount := len(m.Intercepts)
 	logits := slices.Repeat(m.Intercepts, len(columns[0]))
 	firstClass := classCount - labelmodel.CountLogits(classCount)
+	squareSums := make([]int64, codesum.SliceSize)
 	m.Table.VisitSums(columns, func(start, end int, sums codesum.Sums) {
 		for index := range classCount - firstClass {
+			block, lane := &sums[index/codesum.BlockWidth], index
+			if len(m.PositiveCounts) > 0 {
+				block, lane = &sums[index], 0
+				block.SumSquares(squareSums[:end-start], m.PositiveCounts[index])
+			}
 			classLogits := logits[start*classCount+firstClass+index:]
-			for row := range end - start {
-				if len(m.PositiveCounts) == 0 {
-					classLogits[row*classCount] += sums[index/codesum.BlockWidth].GetSum(row, index)
-				} else {
-					classLogits[row*classCount] += sumComponents(&sums[index], row, m.PositiveCounts[index])
-				}
+			for row, squareSum := range squareSums[:end-start] {
+				classLogits[row*classCount] += block.GetSum(row, lane) + int32(squareSum>>squareShift)
 			}
 		}
 	})
 	return logits
-}
-
-func sumComponents(block *codesum.Block, row, positiveCount int) int32 {
-	squareSum := int64(0)
-	for lane := 1; lane <= positiveCount; lane++ {
-		component := int64(block.GetSum(row, lane))
-		squareSum += component * component
-	}
-	for lane := positiveCount + 1; lane < codesum.BlockWidth; lane++ {
-		component := int64(block.GetSum(row, lane))
-		squareSum -= component * component
-	}
-	return block.GetSum(row, 0) + int32(squareSum>>squareShift)
 }
 
 // MatchPrevalences changes the intercepts so that the mean class probabilities of the given rows are

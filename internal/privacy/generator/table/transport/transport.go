@@ -18,7 +18,7 @@ const (
 	// positionUnit is the fixed-point value of a normal score of 1.
 	positionUnit = 4096
 	// The range of int16 positions is divided into cellCount cells.
-	cellShift = 3
+	cellShift = codesum.CellShift
 	cellCount = 1 << (16 - cellShift)
 )
 
@@ -31,7 +31,7 @@ type Map struct {
 
 	prepareOnce sync.Once
 	// levels holds each number's level in each cell.
-	levels [][cellCount]byte
+	levels []codesum.CellTable
 }
 
 // Number gets the first level whose threshold exceeds the cell of its position, or else its last
@@ -59,7 +59,7 @@ func (m *Map) Validate(tableSchema *schema.Schema) error {
 }
 
 func (m *Map) prepareLevels() {
-	m.levels = make([][cellCount]byte, len(m.Numbers))
+	m.levels = make([]codesum.CellTable, len(m.Numbers))
 	for index, number := range m.Numbers {
 		level := 0
 		for cell := range cellCount {
@@ -78,25 +78,9 @@ func (m *Map) MoveRows(columns [][]byte) {
 	m.prepareOnce.Do(m.prepareLevels)
 	m.Positions.VisitSums(columns, func(start, end int, sums codesum.Sums) {
 		for lane, number := range m.Numbers {
-			missingCode := uint32(len(number.Thresholds) + 1)
-			moveCodes(
-				columns[number.Column][start:end],
-				missingCode,
-				&m.levels[lane],
-				&sums[lane/codesum.BlockWidth],
-				lane,
-			)
+			missingCode := byte(len(number.Thresholds) + 1)
+			block := &sums[lane/codesum.BlockWidth]
+			block.LookUpLane(columns[number.Column][start:end], lane, &m.levels[lane], missingCode)
 		}
 	})
-}
-
-func moveCodes(codes []byte, missingCode uint32, levels *[cellCount]byte, positions *codesum.Block, lane int) {
-	for row, code := range codes {
-		level := uint32(levels[findCell(positions.GetSum(row, lane))])
-		// This compiles to a conditional move, which matters because missing cells are unpredictable.
-		if uint32(code) == missingCode {
-			level = missingCode
-		}
-		codes[row] = byte(level)
-	}
 }
