@@ -22,6 +22,40 @@ var (
 	drawValues = drawValuesPortable
 )
 
+// combineParents is a vector kernel, or nil. It writes whole groups of 160 rows, which divide blockRowCount.
+var combineParents func(output, values []byte, parents []parentColumn)
+
+// maxDigitCount is the number of columns that follow the variables' in the scratch memory of Sample.
+const maxDigitCount = 4
+
+// listParentColumns appends the terms of the index of variable's first table entry to columns. Where it can, it
+// first joins consecutive parents into a digit of one byte, which costs a fifth of a term for each.
+func (n Network) listParentColumns(columns []parentColumn, variable *Variable, values []byte, rowCount int) []parentColumn {
+	stride, digitCount := variable.Width, 0
+	for remaining := variable.Parents; len(remaining) > 0; {
+		groupStart, radix := len(columns), 1
+		for len(remaining) > 0 {
+			parent := remaining[len(remaining)-1]
+			canJoin := combineParents != nil && digitCount < maxDigitCount && radix*n[parent].ValueCount <= 256
+			if len(columns) > groupStart && !canJoin {
+				break
+			}
+			columns = append(columns, parentColumn{uint32(parent * blockRowCount), uint32(radix)})
+			radix *= n[parent].ValueCount
+			remaining = remaining[:len(remaining)-1]
+		}
+		offset := columns[groupStart][0]
+		if len(columns) > groupStart+1 {
+			offset = uint32((len(n) + digitCount) * blockRowCount)
+			digitCount++
+			combineParents(values[offset:][:rowCount], values, columns[groupStart:])
+		}
+		columns = append(columns[:groupStart], parentColumn{offset, uint32(stride)})
+		stride *= radix
+	}
+	return columns
+}
+
 // drawValuesPortable draws one variable for every row of output.
 //
 // The product of 24 random bits and width selects an entry with its integer part. The top 16

@@ -2,12 +2,18 @@
 
 package sampler
 
-// drawValuesAVX2 is drawValuesPortable without bounds checks. output must not be empty.
+// combineParentsAVX2 writes the sum of the parents' terms, which must fit in a byte, in whole groups
+// of 160 rows. Neither output nor parents may be empty.
+//
+//go:noescape
+func combineParentsAVX2(output []byte, values []byte, parents [][2]uint32)
+
+// drawValuesAVX2 is drawValuesPortable without bounds checks, for a positive multiple of 32 rows.
 //
 //go:noescape
 func drawValuesAVX2(output []byte, values []byte, parents [][2]uint32, table []byte, width uint32, state *[4][8]uint32)
 
-// drawValuesAVX512 is drawValuesAVX2 for a positive multiple of 64 rows.
+// drawValuesAVX512 is drawValuesPortable without bounds checks, for a positive multiple of 32 rows.
 //
 //go:noescape
 func drawValuesAVX512(output []byte, values []byte, parents [][2]uint32, table []byte, width uint32, state *[4][8]uint32)

@@ -2,484 +2,554 @@
 
 #include "textflag.h"
 
-// func drawValuesAVX2(output []byte, values []byte, parents [][2]uint32, table []byte, width uint32, state *[4][8]uint32)
-// Requires: AVX, AVX2, CMOV
-TEXT ·drawValuesAVX2(SB), NOSPLIT, $0-112
-	MOVQ         output_base+0(FP), AX
-	MOVQ         output_len+8(FP), CX
-	MOVQ         values_base+24(FP), DX
-	MOVQ         table_base+72(FP), BX
-	MOVQ         parents_base+48(FP), SI
-	MOVQ         parents_len+56(FP), DI
-	MOVL         width+96(FP), R8
-	VMOVD        R8, X0
-	VPBROADCASTD X0, Y0
-	MOVQ         state+104(FP), R8
-	VMOVDQU      (R8), Y1
-	VMOVDQU      32(R8), Y2
-	VMOVDQU      64(R8), Y3
-	VMOVDQU      96(R8), Y4
-	MOVL         $0x0c080400, R9
-	VMOVD        R9, X5
-	VPBROADCASTD X5, Y5
-	MOVQ         table_len+80(FP), R10
-	IMUL3Q       $0x40, CX, R9
-	CMPQ         R10, R9
-	CMOVQLT      R10, R9
-	XORQ         R10, R10
-
-lines:
-	CMPB (BX)(R10*1), $0x00
-	ADDQ $0x40, R10
-	CMPQ R10, R9
-	JL   lines
+// func combineParentsAVX2(output []byte, values []byte, parents [][2]uint32)
+// Requires: AVX, AVX2
+TEXT ·combineParentsAVX2(SB), NOSPLIT, $0-72
+	MOVQ output_base+0(FP), AX
+	MOVQ output_len+8(FP), CX
+	MOVQ values_base+24(FP), DX
 
 rows:
-	VPXOR Y6, Y6, Y6
-	MOVQ  DI, R9
+	VPXOR Y0, Y0, Y0
+	VPXOR Y1, Y1, Y1
+	VPXOR Y2, Y2, Y2
+	VPXOR Y3, Y3, Y3
+	VPXOR Y4, Y4, Y4
+	MOVQ  parents_base+48(FP), BX
+	MOVQ  parents_len+56(FP), SI
 	JMP   next_parent
 
 parents:
-	MOVL         (SI)(R9*8), R10
-	VPMOVZXBD    (DX)(R10*1), Y7
-	VPBROADCASTD 4(SI)(R9*8), Y8
-	VPMULLD      Y8, Y7, Y7
-	VPADDD       Y7, Y6, Y6
+	MOVL         (BX)(SI*8), DI
+	VPBROADCASTW 4(BX)(SI*8), Y5
+	VPMULLW      (DX)(DI*1), Y5, Y6
+	VPADDB       Y6, Y0, Y0
+	VPMULLW      32(DX)(DI*1), Y5, Y6
+	VPADDB       Y6, Y1, Y1
+	VPMULLW      64(DX)(DI*1), Y5, Y6
+	VPADDB       Y6, Y2, Y2
+	VPMULLW      96(DX)(DI*1), Y5, Y6
+	VPADDB       Y6, Y3, Y3
+	VPMULLW      128(DX)(DI*1), Y5, Y5
+	VPADDB       Y5, Y4, Y4
 
 next_parent:
-	DECQ       R9
-	JGE        parents
-	VPADDD     Y1, Y4, Y7
-	VPSRLD     $0x19, Y7, Y8
-	VPSLLD     $0x07, Y7, Y7
-	VPOR       Y8, Y7, Y7
-	VPADDD     Y1, Y7, Y7
-	VPSLLD     $0x09, Y2, Y8
-	VPXOR      Y1, Y3, Y3
-	VPXOR      Y2, Y4, Y4
-	VPXOR      Y3, Y2, Y2
-	VPXOR      Y4, Y1, Y1
-	VPXOR      Y8, Y3, Y3
-	VPSRLD     $0x15, Y4, Y8
-	VPSLLD     $0x0b, Y4, Y4
-	VPOR       Y8, Y4, Y4
-	VPSRLD     $0x08, Y7, Y7
-	VPMULLD    Y0, Y7, Y7
-	VPSRLD     $0x18, Y7, Y8
-	VPADDD     Y8, Y6, Y6
-	VPXOR      Y9, Y9, Y9
-	VPCMPEQD   Y8, Y8, Y8
-	VPGATHERDD Y8, (BX)(Y6*4), Y9
+	DECQ    SI
+	JGE     parents
+	VMOVDQU Y0, (AX)
+	VMOVDQU Y1, 32(AX)
+	VMOVDQU Y2, 64(AX)
+	VMOVDQU Y3, 96(AX)
+	VMOVDQU Y4, 128(AX)
+	ADDQ    $0x000000a0, AX
+	ADDQ    $0x000000a0, DX
+	SUBQ    $0x000000a0, CX
+	JG      rows
+	VZEROUPPER
+	RET
 
-	// Select each entry's value if the fraction is below its threshold, else its alias.
-	VPSLLD       $0x08, Y7, Y7
-	VPSRLD       $0x10, Y7, Y7
-	VPSRLD       $0x10, Y9, Y8
-	VPCMPGTD     Y7, Y8, Y6
-	VPSRLD       $0x08, Y9, Y8
-	VPBLENDVB    Y6, Y9, Y8, Y9
-	VPSHUFB      Y5, Y9, Y9
-	VEXTRACTI128 $0x01, Y9, X6
-	VPUNPCKLDQ   X6, X9, X6
-	VMOVQ        X6, (AX)
-	ADDQ         $0x08, AX
-	ADDQ         $0x08, DX
-	SUBQ         $0x08, CX
-	JG           rows
-	VMOVDQU      Y1, (R8)
-	VMOVDQU      Y2, 32(R8)
-	VMOVDQU      Y3, 64(R8)
-	VMOVDQU      Y4, 96(R8)
+// func drawValuesAVX2(output []byte, values []byte, parents [][2]uint32, table []byte, width uint32, state *[4][8]uint32)
+// Requires: AVX, AVX2, CMOV
+TEXT ·drawValuesAVX2(SB), $2112-112
+	MOVQ    output_base+0(FP), AX
+	MOVQ    output_len+8(FP), CX
+	MOVQ    values_base+24(FP), DX
+	MOVQ    table_base+72(FP), BX
+	MOVQ    state+104(FP), SI
+	VMOVDQU (SI), Y0
+	VMOVDQU 32(SI), Y1
+	VMOVDQU 64(SI), Y2
+	VMOVDQU 96(SI), Y3
+	LEAQ    64(SP), DI
+	ANDQ    $-64, DI
+	MOVQ    table_len+80(FP), R9
+	IMUL3Q  $0x40, CX, R8
+	CMPQ    R9, R8
+	CMOVQLT R9, R8
+	XORQ    R9, R9
+
+lines:
+	CMPB (BX)(R9*1), $0x00
+	ADDQ $0x40, R9
+	CMPQ R9, R8
+	JL   lines
+
+chunks:
+	MOVQ         $0x00000100, R8
+	CMPQ         CX, R8
+	CMOVQLT      CX, R8
+	LEAQ         (DI)(R8*4), R8
+	MOVL         width+96(FP), R9
+	VMOVD        R9, X4
+	VPBROADCASTD X4, Y4
+	MOVQ         DI, R9
+
+indexes:
+	VPADDD  Y0, Y3, Y5
+	VPSRLD  $0x19, Y5, Y6
+	VPSLLD  $0x07, Y5, Y5
+	VPOR    Y6, Y5, Y5
+	VPADDD  Y0, Y5, Y5
+	VPSLLD  $0x09, Y1, Y6
+	VPXOR   Y0, Y2, Y2
+	VPXOR   Y1, Y3, Y3
+	VPXOR   Y2, Y1, Y1
+	VPXOR   Y3, Y0, Y0
+	VPXOR   Y6, Y2, Y2
+	VPSRLD  $0x15, Y3, Y6
+	VPSLLD  $0x0b, Y3, Y3
+	VPOR    Y6, Y3, Y3
+	VPSRLD  $0x08, Y5, Y5
+	VPMULLD Y4, Y5, Y5
+	VMOVDQU Y5, 1024(R9)
+	VPSRLD  $0x18, Y5, Y5
+	VPADDD  Y0, Y3, Y6
+	VPSRLD  $0x19, Y6, Y11
+	VPSLLD  $0x07, Y6, Y6
+	VPOR    Y11, Y6, Y6
+	VPADDD  Y0, Y6, Y6
+	VPSLLD  $0x09, Y1, Y11
+	VPXOR   Y0, Y2, Y2
+	VPXOR   Y1, Y3, Y3
+	VPXOR   Y2, Y1, Y1
+	VPXOR   Y3, Y0, Y0
+	VPXOR   Y11, Y2, Y2
+	VPSRLD  $0x15, Y3, Y11
+	VPSLLD  $0x0b, Y3, Y3
+	VPOR    Y11, Y3, Y3
+	VPSRLD  $0x08, Y6, Y6
+	VPMULLD Y4, Y6, Y6
+	VMOVDQU Y6, 1056(R9)
+	VPSRLD  $0x18, Y6, Y6
+	VPADDD  Y0, Y3, Y11
+	VPSRLD  $0x19, Y11, Y12
+	VPSLLD  $0x07, Y11, Y11
+	VPOR    Y12, Y11, Y11
+	VPADDD  Y0, Y11, Y11
+	VPSLLD  $0x09, Y1, Y12
+	VPXOR   Y0, Y2, Y2
+	VPXOR   Y1, Y3, Y3
+	VPXOR   Y2, Y1, Y1
+	VPXOR   Y3, Y0, Y0
+	VPXOR   Y12, Y2, Y2
+	VPSRLD  $0x15, Y3, Y12
+	VPSLLD  $0x0b, Y3, Y3
+	VPOR    Y12, Y3, Y3
+	VPSRLD  $0x08, Y11, Y11
+	VPMULLD Y4, Y11, Y11
+	VMOVDQU Y11, 1088(R9)
+	VPSRLD  $0x18, Y11, Y11
+	VPADDD  Y0, Y3, Y12
+	VPSRLD  $0x19, Y12, Y13
+	VPSLLD  $0x07, Y12, Y12
+	VPOR    Y13, Y12, Y12
+	VPADDD  Y0, Y12, Y12
+	VPSLLD  $0x09, Y1, Y13
+	VPXOR   Y0, Y2, Y2
+	VPXOR   Y1, Y3, Y3
+	VPXOR   Y2, Y1, Y1
+	VPXOR   Y3, Y0, Y0
+	VPXOR   Y13, Y2, Y2
+	VPSRLD  $0x15, Y3, Y13
+	VPSLLD  $0x0b, Y3, Y3
+	VPOR    Y13, Y3, Y3
+	VPSRLD  $0x08, Y12, Y12
+	VPMULLD Y4, Y12, Y12
+	VMOVDQU Y12, 1120(R9)
+	VPSRLD  $0x18, Y12, Y12
+	MOVQ    parents_base+48(FP), R10
+	MOVQ    parents_len+56(FP), R11
+	JMP     next_parent
+
+parents:
+	MOVL         (R10)(R11*8), R12
+	VPBROADCASTD 4(R10)(R11*8), Y13
+	VPMOVZXBD    (DX)(R12*1), Y14
+	VPMULLD      Y13, Y14, Y14
+	VPADDD       Y14, Y5, Y5
+	VPMOVZXBD    8(DX)(R12*1), Y14
+	VPMULLD      Y13, Y14, Y14
+	VPADDD       Y14, Y6, Y6
+	VPMOVZXBD    16(DX)(R12*1), Y14
+	VPMULLD      Y13, Y14, Y14
+	VPADDD       Y14, Y11, Y11
+	VPMOVZXBD    24(DX)(R12*1), Y14
+	VPMULLD      Y13, Y14, Y14
+	VPADDD       Y14, Y12, Y12
+
+next_parent:
+	DECQ         R11
+	JGE          parents
+	VMOVDQU      Y5, (R9)
+	VMOVDQU      Y6, 32(R9)
+	VMOVDQU      Y11, 64(R9)
+	VMOVDQU      Y12, 96(R9)
+	ADDQ         $0x20, DX
+	ADDQ         $0x00000080, R9
+	CMPQ         R9, R8
+	JB           indexes
+	MOVQ         $0x0703060205010400, R9
+	VMOVQ        R9, X4
+	VPMOVZXBD    X4, Y4
+	VPXOR        Y5, Y5, Y5
+	MOVL         $0x00080000, R9
+	VMOVD        R9, X6
+	VPBROADCASTD X6, Y6
+	MOVL         $0x000000ff, R9
+	VMOVD        R9, X7
+	VPBROADCASTD X7, Y11
+	MOVQ         DI, R9
+
+selections:
+	MOVL        (R9), R10
+	VMOVD       (BX)(R10*4), X7
+	MOVL        4(R9), R10
+	VPINSRD     $0x01, (BX)(R10*4), X7, X7
+	MOVL        8(R9), R10
+	VPINSRD     $0x02, (BX)(R10*4), X7, X7
+	MOVL        12(R9), R10
+	VPINSRD     $0x03, (BX)(R10*4), X7, X7
+	MOVL        16(R9), R10
+	VMOVD       (BX)(R10*4), X8
+	MOVL        20(R9), R10
+	VPINSRD     $0x01, (BX)(R10*4), X8, X8
+	MOVL        24(R9), R10
+	VPINSRD     $0x02, (BX)(R10*4), X8, X8
+	MOVL        28(R9), R10
+	VPINSRD     $0x03, (BX)(R10*4), X8, X8
+	VINSERTI128 $0x01, X8, Y7, Y7
+	VPSUBUSW    1023(R9), Y7, Y12
+	VPCMPEQW    Y5, Y12, Y12
+	VPAND       Y6, Y12, Y12
+	VPSRLD      $0x10, Y12, Y12
+	VPSRLVD     Y12, Y7, Y7
+	VPAND       Y11, Y7, Y7
+	MOVL        32(R9), R10
+	VMOVD       (BX)(R10*4), X8
+	MOVL        36(R9), R10
+	VPINSRD     $0x01, (BX)(R10*4), X8, X8
+	MOVL        40(R9), R10
+	VPINSRD     $0x02, (BX)(R10*4), X8, X8
+	MOVL        44(R9), R10
+	VPINSRD     $0x03, (BX)(R10*4), X8, X8
+	MOVL        48(R9), R10
+	VMOVD       (BX)(R10*4), X9
+	MOVL        52(R9), R10
+	VPINSRD     $0x01, (BX)(R10*4), X9, X9
+	MOVL        56(R9), R10
+	VPINSRD     $0x02, (BX)(R10*4), X9, X9
+	MOVL        60(R9), R10
+	VPINSRD     $0x03, (BX)(R10*4), X9, X9
+	VINSERTI128 $0x01, X9, Y8, Y8
+	VPSUBUSW    1055(R9), Y8, Y12
+	VPCMPEQW    Y5, Y12, Y12
+	VPAND       Y6, Y12, Y12
+	VPSRLD      $0x10, Y12, Y12
+	VPSRLVD     Y12, Y8, Y8
+	VPAND       Y11, Y8, Y8
+	MOVL        64(R9), R10
+	VMOVD       (BX)(R10*4), X9
+	MOVL        68(R9), R10
+	VPINSRD     $0x01, (BX)(R10*4), X9, X9
+	MOVL        72(R9), R10
+	VPINSRD     $0x02, (BX)(R10*4), X9, X9
+	MOVL        76(R9), R10
+	VPINSRD     $0x03, (BX)(R10*4), X9, X9
+	MOVL        80(R9), R10
+	VMOVD       (BX)(R10*4), X10
+	MOVL        84(R9), R10
+	VPINSRD     $0x01, (BX)(R10*4), X10, X10
+	MOVL        88(R9), R10
+	VPINSRD     $0x02, (BX)(R10*4), X10, X10
+	MOVL        92(R9), R10
+	VPINSRD     $0x03, (BX)(R10*4), X10, X10
+	VINSERTI128 $0x01, X10, Y9, Y9
+	VPSUBUSW    1087(R9), Y9, Y12
+	VPCMPEQW    Y5, Y12, Y12
+	VPAND       Y6, Y12, Y12
+	VPSRLD      $0x10, Y12, Y12
+	VPSRLVD     Y12, Y9, Y9
+	VPAND       Y11, Y9, Y9
+	MOVL        96(R9), R10
+	VMOVD       (BX)(R10*4), X10
+	MOVL        100(R9), R10
+	VPINSRD     $0x01, (BX)(R10*4), X10, X10
+	MOVL        104(R9), R10
+	VPINSRD     $0x02, (BX)(R10*4), X10, X10
+	MOVL        108(R9), R10
+	VPINSRD     $0x03, (BX)(R10*4), X10, X10
+	MOVL        112(R9), R10
+	VMOVD       (BX)(R10*4), X12
+	MOVL        116(R9), R10
+	VPINSRD     $0x01, (BX)(R10*4), X12, X12
+	MOVL        120(R9), R10
+	VPINSRD     $0x02, (BX)(R10*4), X12, X12
+	MOVL        124(R9), R10
+	VPINSRD     $0x03, (BX)(R10*4), X12, X12
+	VINSERTI128 $0x01, X12, Y10, Y10
+	VPSUBUSW    1119(R9), Y10, Y12
+	VPCMPEQW    Y5, Y12, Y12
+	VPAND       Y6, Y12, Y12
+	VPSRLD      $0x10, Y12, Y12
+	VPSRLVD     Y12, Y10, Y10
+	VPAND       Y11, Y10, Y10
+	VPACKUSDW   Y8, Y7, Y7
+	VPACKUSDW   Y10, Y9, Y9
+	VPACKUSWB   Y9, Y7, Y7
+	VPERMD      Y7, Y4, Y7
+	VMOVDQU     Y7, (AX)
+	ADDQ        $0x20, AX
+	ADDQ        $0x00000080, R9
+	CMPQ        R9, R8
+	JB          selections
+	SUBQ        $0x00000100, CX
+	JG          chunks
+	VMOVDQU     Y0, (SI)
+	VMOVDQU     Y1, 32(SI)
+	VMOVDQU     Y2, 64(SI)
+	VMOVDQU     Y3, 96(SI)
 	VZEROUPPER
 	RET
 
 // func drawValuesAVX512(output []byte, values []byte, parents [][2]uint32, table []byte, width uint32, state *[4][8]uint32)
 // Requires: AVX, AVX2, AVX512F, AVX512VL, CMOV
-TEXT ·drawValuesAVX512(SB), NOSPLIT, $256-112
-	MOVQ         output_base+0(FP), AX
-	MOVQ         output_len+8(FP), CX
-	MOVQ         values_base+24(FP), DX
-	MOVQ         table_base+72(FP), BX
-	MOVL         width+96(FP), SI
-	VPBROADCASTD SI, Z0
-	MOVQ         state+104(FP), SI
-	VMOVDQU32    (SI), Y1
-	VMOVDQU32    32(SI), Y2
-	VMOVDQU32    64(SI), Y3
-	VMOVDQU32    96(SI), Y4
-	MOVQ         table_len+80(FP), R8
-	IMUL3Q       $0x40, CX, DI
-	CMPQ         R8, DI
-	CMOVQLT      R8, DI
-	XORQ         R8, R8
+TEXT ·drawValuesAVX512(SB), $2112-112
+	MOVQ    output_base+0(FP), AX
+	MOVQ    output_len+8(FP), CX
+	MOVQ    values_base+24(FP), DX
+	MOVQ    table_base+72(FP), BX
+	MOVQ    state+104(FP), SI
+	VMOVDQU (SI), Y0
+	VMOVDQU 32(SI), Y1
+	VMOVDQU 64(SI), Y2
+	VMOVDQU 96(SI), Y3
+	LEAQ    64(SP), DI
+	ANDQ    $-64, DI
+	MOVQ    table_len+80(FP), R9
+	IMUL3Q  $0x40, CX, R8
+	CMPQ    R9, R8
+	CMOVQLT R9, R8
+	XORQ    R9, R9
 
 lines:
-	CMPB (BX)(R8*1), $0x00
-	ADDQ $0x40, R8
-	CMPQ R8, DI
+	CMPB (BX)(R9*1), $0x00
+	ADDQ $0x40, R9
+	CMPQ R9, R8
 	JL   lines
 
-rows:
-	VPXORD Z5, Z5, Z5
-	VPXORD Z6, Z6, Z6
-	VPXORD Z7, Z7, Z7
-	VPXORD Z8, Z8, Z8
-	MOVQ   parents_base+48(FP), DI
-	MOVQ   parents_len+56(FP), R8
-	JMP    next_parent
+chunks:
+	MOVQ         $0x00000100, R8
+	CMPQ         CX, R8
+	CMOVQLT      CX, R8
+	LEAQ         (DI)(R8*4), R8
+	MOVL         width+96(FP), R9
+	VMOVD        R9, X4
+	VPBROADCASTD X4, Y4
+	MOVQ         DI, R9
+
+indexes:
+	VPADDD     Y0, Y3, Y5
+	VPROLD     $0x07, Y5, Y5
+	VPADDD     Y0, Y5, Y5
+	VPSLLD     $0x09, Y1, Y6
+	VPXOR      Y1, Y3, Y3
+	VPTERNLOGD $0x96, Y0, Y2, Y1
+	VPTERNLOGD $0x96, Y0, Y6, Y2
+	VPXOR      Y3, Y0, Y0
+	VPROLD     $0x0b, Y3, Y3
+	VPSRLD     $0x08, Y5, Y5
+	VPMULLD    Y4, Y5, Y5
+	VMOVDQU    Y5, 1024(R9)
+	VPSRLD     $0x18, Y5, Y5
+	VPADDD     Y0, Y3, Y6
+	VPROLD     $0x07, Y6, Y6
+	VPADDD     Y0, Y6, Y6
+	VPSLLD     $0x09, Y1, Y11
+	VPXOR      Y1, Y3, Y3
+	VPTERNLOGD $0x96, Y0, Y2, Y1
+	VPTERNLOGD $0x96, Y0, Y11, Y2
+	VPXOR      Y3, Y0, Y0
+	VPROLD     $0x0b, Y3, Y3
+	VPSRLD     $0x08, Y6, Y6
+	VPMULLD    Y4, Y6, Y6
+	VMOVDQU    Y6, 1056(R9)
+	VPSRLD     $0x18, Y6, Y6
+	VPADDD     Y0, Y3, Y11
+	VPROLD     $0x07, Y11, Y11
+	VPADDD     Y0, Y11, Y11
+	VPSLLD     $0x09, Y1, Y12
+	VPXOR      Y1, Y3, Y3
+	VPTERNLOGD $0x96, Y0, Y2, Y1
+	VPTERNLOGD $0x96, Y0, Y12, Y2
+	VPXOR      Y3, Y0, Y0
+	VPROLD     $0x0b, Y3, Y3
+	VPSRLD     $0x08, Y11, Y11
+	VPMULLD    Y4, Y11, Y11
+	VMOVDQU    Y11, 1088(R9)
+	VPSRLD     $0x18, Y11, Y11
+	VPADDD     Y0, Y3, Y12
+	VPROLD     $0x07, Y12, Y12
+	VPADDD     Y0, Y12, Y12
+	VPSLLD     $0x09, Y1, Y13
+	VPXOR      Y1, Y3, Y3
+	VPTERNLOGD $0x96, Y0, Y2, Y1
+	VPTERNLOGD $0x96, Y0, Y13, Y2
+	VPXOR      Y3, Y0, Y0
+	VPROLD     $0x0b, Y3, Y3
+	VPSRLD     $0x08, Y12, Y12
+	VPMULLD    Y4, Y12, Y12
+	VMOVDQU    Y12, 1120(R9)
+	VPSRLD     $0x18, Y12, Y12
+	MOVQ       parents_base+48(FP), R10
+	MOVQ       parents_len+56(FP), R11
+	JMP        next_parent
 
 parents:
-	MOVL         (DI)(R8*8), R9
-	VPBROADCASTD 4(DI)(R8*8), Z9
-	VPMOVZXBD    (DX)(R9*1), Z10
-	VPMULLD      Z9, Z10, Z10
-	VPADDD       Z10, Z5, Z5
-	VPMOVZXBD    16(DX)(R9*1), Z10
-	VPMULLD      Z9, Z10, Z10
-	VPADDD       Z10, Z6, Z6
-	VPMOVZXBD    32(DX)(R9*1), Z10
-	VPMULLD      Z9, Z10, Z10
-	VPADDD       Z10, Z7, Z7
-	VPMOVZXBD    48(DX)(R9*1), Z10
-	VPMULLD      Z9, Z10, Z10
-	VPADDD       Z10, Z8, Z8
+	MOVL         (R10)(R11*8), R12
+	VPBROADCASTD 4(R10)(R11*8), Y13
+	VPMOVZXBD    (DX)(R12*1), Y14
+	VPMULLD      Y13, Y14, Y14
+	VPADDD       Y14, Y5, Y5
+	VPMOVZXBD    8(DX)(R12*1), Y14
+	VPMULLD      Y13, Y14, Y14
+	VPADDD       Y14, Y6, Y6
+	VPMOVZXBD    16(DX)(R12*1), Y14
+	VPMULLD      Y13, Y14, Y14
+	VPADDD       Y14, Y11, Y11
+	VPMOVZXBD    24(DX)(R12*1), Y14
+	VPMULLD      Y13, Y14, Y14
+	VPADDD       Y14, Y12, Y12
 
 next_parent:
-	DECQ         R8
+	DECQ         R11
 	JGE          parents
-	VPADDD       Y1, Y4, Y11
-	VPROLD       $0x07, Y11, Y11
-	VPADDD       Y1, Y11, Y11
-	VPSLLD       $0x09, Y2, Y9
-	VPXORD       Y1, Y3, Y3
-	VPXORD       Y2, Y4, Y4
-	VPXORD       Y3, Y2, Y2
-	VPXORD       Y4, Y1, Y1
-	VPXORD       Y9, Y3, Y3
-	VPROLD       $0x0b, Y4, Y4
-	VPADDD       Y1, Y4, Y9
-	VPROLD       $0x07, Y9, Y9
-	VPADDD       Y1, Y9, Y9
-	VPSLLD       $0x09, Y2, Y10
-	VPXORD       Y1, Y3, Y3
-	VPXORD       Y2, Y4, Y4
-	VPXORD       Y3, Y2, Y2
-	VPXORD       Y4, Y1, Y1
-	VPXORD       Y10, Y3, Y3
-	VPROLD       $0x0b, Y4, Y4
-	VINSERTI64X4 $0x01, Y9, Z11, Z9
-	VPSRLD       $0x08, Z9, Z9
-	VPMULLD      Z0, Z9, Z9
-	VPSRLD       $0x18, Z9, Z10
-	VPADDD       Z10, Z5, Z5
-	VMOVDQU32    Z5, (SP)
-	VPADDD       Y1, Y4, Y11
-	VPROLD       $0x07, Y11, Y11
-	VPADDD       Y1, Y11, Y11
-	VPSLLD       $0x09, Y2, Y10
-	VPXORD       Y1, Y3, Y3
-	VPXORD       Y2, Y4, Y4
-	VPXORD       Y3, Y2, Y2
-	VPXORD       Y4, Y1, Y1
-	VPXORD       Y10, Y3, Y3
-	VPROLD       $0x0b, Y4, Y4
-	VPADDD       Y1, Y4, Y10
-	VPROLD       $0x07, Y10, Y10
-	VPADDD       Y1, Y10, Y10
-	VPSLLD       $0x09, Y2, Y12
-	VPXORD       Y1, Y3, Y3
-	VPXORD       Y2, Y4, Y4
-	VPXORD       Y3, Y2, Y2
-	VPXORD       Y4, Y1, Y1
-	VPXORD       Y12, Y3, Y3
-	VPROLD       $0x0b, Y4, Y4
-	VINSERTI64X4 $0x01, Y10, Z11, Z10
-	VPSRLD       $0x08, Z10, Z10
-	VPMULLD      Z0, Z10, Z10
-	VPSRLD       $0x18, Z10, Z12
-	VPADDD       Z12, Z6, Z6
-	VMOVDQU32    Z6, 64(SP)
-	VPADDD       Y1, Y4, Y11
-	VPROLD       $0x07, Y11, Y11
-	VPADDD       Y1, Y11, Y11
-	VPSLLD       $0x09, Y2, Y12
-	VPXORD       Y1, Y3, Y3
-	VPXORD       Y2, Y4, Y4
-	VPXORD       Y3, Y2, Y2
-	VPXORD       Y4, Y1, Y1
-	VPXORD       Y12, Y3, Y3
-	VPROLD       $0x0b, Y4, Y4
-	VPADDD       Y1, Y4, Y12
-	VPROLD       $0x07, Y12, Y12
-	VPADDD       Y1, Y12, Y12
-	VPSLLD       $0x09, Y2, Y13
-	VPXORD       Y1, Y3, Y3
-	VPXORD       Y2, Y4, Y4
-	VPXORD       Y3, Y2, Y2
-	VPXORD       Y4, Y1, Y1
-	VPXORD       Y13, Y3, Y3
-	VPROLD       $0x0b, Y4, Y4
-	VINSERTI64X4 $0x01, Y12, Z11, Z12
-	VPSRLD       $0x08, Z12, Z12
-	VPMULLD      Z0, Z12, Z12
-	VPSRLD       $0x18, Z12, Z13
-	VPADDD       Z13, Z7, Z7
-	VMOVDQU32    Z7, 128(SP)
-	VPADDD       Y1, Y4, Y11
-	VPROLD       $0x07, Y11, Y11
-	VPADDD       Y1, Y11, Y11
-	VPSLLD       $0x09, Y2, Y13
-	VPXORD       Y1, Y3, Y3
-	VPXORD       Y2, Y4, Y4
-	VPXORD       Y3, Y2, Y2
-	VPXORD       Y4, Y1, Y1
-	VPXORD       Y13, Y3, Y3
-	VPROLD       $0x0b, Y4, Y4
-	VPADDD       Y1, Y4, Y13
-	VPROLD       $0x07, Y13, Y13
-	VPADDD       Y1, Y13, Y13
-	VPSLLD       $0x09, Y2, Y14
-	VPXORD       Y1, Y3, Y3
-	VPXORD       Y2, Y4, Y4
-	VPXORD       Y3, Y2, Y2
-	VPXORD       Y4, Y1, Y1
-	VPXORD       Y14, Y3, Y3
-	VPROLD       $0x0b, Y4, Y4
-	VINSERTI64X4 $0x01, Y13, Z11, Z13
-	VPSRLD       $0x08, Z13, Z13
-	VPMULLD      Z0, Z13, Z13
-	VPSRLD       $0x18, Z13, Z14
-	VPADDD       Z14, Z8, Z8
-	VMOVDQU32    Z8, 192(SP)
+	VMOVDQU      Y5, (R9)
+	VMOVDQU      Y6, 32(R9)
+	VMOVDQU      Y11, 64(R9)
+	VMOVDQU      Y12, 96(R9)
+	ADDQ         $0x20, DX
+	ADDQ         $0x00000080, R9
+	CMPQ         R9, R8
+	JB           indexes
+	MOVQ         $0x0703060205010400, R9
+	VMOVQ        R9, X4
+	VPMOVZXBD    X4, Y4
+	VPXOR        Y5, Y5, Y5
+	MOVL         $0x00080000, R9
+	VMOVD        R9, X6
+	VPBROADCASTD X6, Y6
+	MOVL         $0x000000ff, R9
+	VMOVD        R9, X7
+	VPBROADCASTD X7, Y11
+	MOVQ         DI, R9
 
-	// Scalar loads replace each staged index by its entry. A gather instruction is slower.
-	MOVL      (SP), DI
-	MOVL      (BX)(DI*4), DI
-	MOVL      DI, (SP)
-	MOVL      4(SP), DI
-	MOVL      (BX)(DI*4), DI
-	MOVL      DI, 4(SP)
-	MOVL      8(SP), DI
-	MOVL      (BX)(DI*4), DI
-	MOVL      DI, 8(SP)
-	MOVL      12(SP), DI
-	MOVL      (BX)(DI*4), DI
-	MOVL      DI, 12(SP)
-	MOVL      16(SP), DI
-	MOVL      (BX)(DI*4), DI
-	MOVL      DI, 16(SP)
-	MOVL      20(SP), DI
-	MOVL      (BX)(DI*4), DI
-	MOVL      DI, 20(SP)
-	MOVL      24(SP), DI
-	MOVL      (BX)(DI*4), DI
-	MOVL      DI, 24(SP)
-	MOVL      28(SP), DI
-	MOVL      (BX)(DI*4), DI
-	MOVL      DI, 28(SP)
-	MOVL      32(SP), DI
-	MOVL      (BX)(DI*4), DI
-	MOVL      DI, 32(SP)
-	MOVL      36(SP), DI
-	MOVL      (BX)(DI*4), DI
-	MOVL      DI, 36(SP)
-	MOVL      40(SP), DI
-	MOVL      (BX)(DI*4), DI
-	MOVL      DI, 40(SP)
-	MOVL      44(SP), DI
-	MOVL      (BX)(DI*4), DI
-	MOVL      DI, 44(SP)
-	MOVL      48(SP), DI
-	MOVL      (BX)(DI*4), DI
-	MOVL      DI, 48(SP)
-	MOVL      52(SP), DI
-	MOVL      (BX)(DI*4), DI
-	MOVL      DI, 52(SP)
-	MOVL      56(SP), DI
-	MOVL      (BX)(DI*4), DI
-	MOVL      DI, 56(SP)
-	MOVL      60(SP), DI
-	MOVL      (BX)(DI*4), DI
-	MOVL      DI, 60(SP)
-	MOVL      64(SP), DI
-	MOVL      (BX)(DI*4), DI
-	MOVL      DI, 64(SP)
-	MOVL      68(SP), DI
-	MOVL      (BX)(DI*4), DI
-	MOVL      DI, 68(SP)
-	MOVL      72(SP), DI
-	MOVL      (BX)(DI*4), DI
-	MOVL      DI, 72(SP)
-	MOVL      76(SP), DI
-	MOVL      (BX)(DI*4), DI
-	MOVL      DI, 76(SP)
-	MOVL      80(SP), DI
-	MOVL      (BX)(DI*4), DI
-	MOVL      DI, 80(SP)
-	MOVL      84(SP), DI
-	MOVL      (BX)(DI*4), DI
-	MOVL      DI, 84(SP)
-	MOVL      88(SP), DI
-	MOVL      (BX)(DI*4), DI
-	MOVL      DI, 88(SP)
-	MOVL      92(SP), DI
-	MOVL      (BX)(DI*4), DI
-	MOVL      DI, 92(SP)
-	MOVL      96(SP), DI
-	MOVL      (BX)(DI*4), DI
-	MOVL      DI, 96(SP)
-	MOVL      100(SP), DI
-	MOVL      (BX)(DI*4), DI
-	MOVL      DI, 100(SP)
-	MOVL      104(SP), DI
-	MOVL      (BX)(DI*4), DI
-	MOVL      DI, 104(SP)
-	MOVL      108(SP), DI
-	MOVL      (BX)(DI*4), DI
-	MOVL      DI, 108(SP)
-	MOVL      112(SP), DI
-	MOVL      (BX)(DI*4), DI
-	MOVL      DI, 112(SP)
-	MOVL      116(SP), DI
-	MOVL      (BX)(DI*4), DI
-	MOVL      DI, 116(SP)
-	MOVL      120(SP), DI
-	MOVL      (BX)(DI*4), DI
-	MOVL      DI, 120(SP)
-	MOVL      124(SP), DI
-	MOVL      (BX)(DI*4), DI
-	MOVL      DI, 124(SP)
-	MOVL      128(SP), DI
-	MOVL      (BX)(DI*4), DI
-	MOVL      DI, 128(SP)
-	MOVL      132(SP), DI
-	MOVL      (BX)(DI*4), DI
-	MOVL      DI, 132(SP)
-	MOVL      136(SP), DI
-	MOVL      (BX)(DI*4), DI
-	MOVL      DI, 136(SP)
-	MOVL      140(SP), DI
-	MOVL      (BX)(DI*4), DI
-	MOVL      DI, 140(SP)
-	MOVL      144(SP), DI
-	MOVL      (BX)(DI*4), DI
-	MOVL      DI, 144(SP)
-	MOVL      148(SP), DI
-	MOVL      (BX)(DI*4), DI
-	MOVL      DI, 148(SP)
-	MOVL      152(SP), DI
-	MOVL      (BX)(DI*4), DI
-	MOVL      DI, 152(SP)
-	MOVL      156(SP), DI
-	MOVL      (BX)(DI*4), DI
-	MOVL      DI, 156(SP)
-	MOVL      160(SP), DI
-	MOVL      (BX)(DI*4), DI
-	MOVL      DI, 160(SP)
-	MOVL      164(SP), DI
-	MOVL      (BX)(DI*4), DI
-	MOVL      DI, 164(SP)
-	MOVL      168(SP), DI
-	MOVL      (BX)(DI*4), DI
-	MOVL      DI, 168(SP)
-	MOVL      172(SP), DI
-	MOVL      (BX)(DI*4), DI
-	MOVL      DI, 172(SP)
-	MOVL      176(SP), DI
-	MOVL      (BX)(DI*4), DI
-	MOVL      DI, 176(SP)
-	MOVL      180(SP), DI
-	MOVL      (BX)(DI*4), DI
-	MOVL      DI, 180(SP)
-	MOVL      184(SP), DI
-	MOVL      (BX)(DI*4), DI
-	MOVL      DI, 184(SP)
-	MOVL      188(SP), DI
-	MOVL      (BX)(DI*4), DI
-	MOVL      DI, 188(SP)
-	MOVL      192(SP), DI
-	MOVL      (BX)(DI*4), DI
-	MOVL      DI, 192(SP)
-	MOVL      196(SP), DI
-	MOVL      (BX)(DI*4), DI
-	MOVL      DI, 196(SP)
-	MOVL      200(SP), DI
-	MOVL      (BX)(DI*4), DI
-	MOVL      DI, 200(SP)
-	MOVL      204(SP), DI
-	MOVL      (BX)(DI*4), DI
-	MOVL      DI, 204(SP)
-	MOVL      208(SP), DI
-	MOVL      (BX)(DI*4), DI
-	MOVL      DI, 208(SP)
-	MOVL      212(SP), DI
-	MOVL      (BX)(DI*4), DI
-	MOVL      DI, 212(SP)
-	MOVL      216(SP), DI
-	MOVL      (BX)(DI*4), DI
-	MOVL      DI, 216(SP)
-	MOVL      220(SP), DI
-	MOVL      (BX)(DI*4), DI
-	MOVL      DI, 220(SP)
-	MOVL      224(SP), DI
-	MOVL      (BX)(DI*4), DI
-	MOVL      DI, 224(SP)
-	MOVL      228(SP), DI
-	MOVL      (BX)(DI*4), DI
-	MOVL      DI, 228(SP)
-	MOVL      232(SP), DI
-	MOVL      (BX)(DI*4), DI
-	MOVL      DI, 232(SP)
-	MOVL      236(SP), DI
-	MOVL      (BX)(DI*4), DI
-	MOVL      DI, 236(SP)
-	MOVL      240(SP), DI
-	MOVL      (BX)(DI*4), DI
-	MOVL      DI, 240(SP)
-	MOVL      244(SP), DI
-	MOVL      (BX)(DI*4), DI
-	MOVL      DI, 244(SP)
-	MOVL      248(SP), DI
-	MOVL      (BX)(DI*4), DI
-	MOVL      DI, 248(SP)
-	MOVL      252(SP), DI
-	MOVL      (BX)(DI*4), DI
-	MOVL      DI, 252(SP)
-	VMOVDQU32 (SP), Z14
-	VPSLLD    $0x08, Z9, Z9
-	VPSRLD    $0x10, Z9, Z9
-	VPSRLD    $0x10, Z14, Z15
-	VPCMPD    $0x05, Z15, Z9, K1
-	VPSRLD    $0x08, Z14, K1, Z14
-	VPMOVDB   Z14, (AX)
-	VMOVDQU32 64(SP), Z9
-	VPSLLD    $0x08, Z10, Z10
-	VPSRLD    $0x10, Z10, Z10
-	VPSRLD    $0x10, Z9, Z14
-	VPCMPD    $0x05, Z14, Z10, K1
-	VPSRLD    $0x08, Z9, K1, Z9
-	VPMOVDB   Z9, 16(AX)
-	VMOVDQU32 128(SP), Z9
-	VPSLLD    $0x08, Z12, Z12
-	VPSRLD    $0x10, Z12, Z12
-	VPSRLD    $0x10, Z9, Z10
-	VPCMPD    $0x05, Z10, Z12, K1
-	VPSRLD    $0x08, Z9, K1, Z9
-	VPMOVDB   Z9, 32(AX)
-	VMOVDQU32 192(SP), Z9
-	VPSLLD    $0x08, Z13, Z13
-	VPSRLD    $0x10, Z13, Z13
-	VPSRLD    $0x10, Z9, Z10
-	VPCMPD    $0x05, Z10, Z13, K1
-	VPSRLD    $0x08, Z9, K1, Z9
-	VPMOVDB   Z9, 48(AX)
-	ADDQ      $0x40, AX
-	ADDQ      $0x40, DX
-	SUBQ      $0x40, CX
-	JG        rows
-	VMOVDQU32 Y1, (SI)
-	VMOVDQU32 Y2, 32(SI)
-	VMOVDQU32 Y3, 64(SI)
-	VMOVDQU32 Y4, 96(SI)
+selections:
+	MOVL        (R9), R10
+	VMOVD       (BX)(R10*4), X7
+	MOVL        4(R9), R10
+	VPINSRD     $0x01, (BX)(R10*4), X7, X7
+	MOVL        8(R9), R10
+	VPINSRD     $0x02, (BX)(R10*4), X7, X7
+	MOVL        12(R9), R10
+	VPINSRD     $0x03, (BX)(R10*4), X7, X7
+	MOVL        16(R9), R10
+	VMOVD       (BX)(R10*4), X8
+	MOVL        20(R9), R10
+	VPINSRD     $0x01, (BX)(R10*4), X8, X8
+	MOVL        24(R9), R10
+	VPINSRD     $0x02, (BX)(R10*4), X8, X8
+	MOVL        28(R9), R10
+	VPINSRD     $0x03, (BX)(R10*4), X8, X8
+	VINSERTI128 $0x01, X8, Y7, Y7
+	VPSUBUSW    1023(R9), Y7, Y12
+	VPCMPEQW    Y5, Y12, Y12
+	VPAND       Y6, Y12, Y12
+	VPSRLD      $0x10, Y12, Y12
+	VPSRLVD     Y12, Y7, Y7
+	VPAND       Y11, Y7, Y7
+	MOVL        32(R9), R10
+	VMOVD       (BX)(R10*4), X8
+	MOVL        36(R9), R10
+	VPINSRD     $0x01, (BX)(R10*4), X8, X8
+	MOVL        40(R9), R10
+	VPINSRD     $0x02, (BX)(R10*4), X8, X8
+	MOVL        44(R9), R10
+	VPINSRD     $0x03, (BX)(R10*4), X8, X8
+	MOVL        48(R9), R10
+	VMOVD       (BX)(R10*4), X9
+	MOVL        52(R9), R10
+	VPINSRD     $0x01, (BX)(R10*4), X9, X9
+	MOVL        56(R9), R10
+	VPINSRD     $0x02, (BX)(R10*4), X9, X9
+	MOVL        60(R9), R10
+	VPINSRD     $0x03, (BX)(R10*4), X9, X9
+	VINSERTI128 $0x01, X9, Y8, Y8
+	VPSUBUSW    1055(R9), Y8, Y12
+	VPCMPEQW    Y5, Y12, Y12
+	VPAND       Y6, Y12, Y12
+	VPSRLD      $0x10, Y12, Y12
+	VPSRLVD     Y12, Y8, Y8
+	VPAND       Y11, Y8, Y8
+	MOVL        64(R9), R10
+	VMOVD       (BX)(R10*4), X9
+	MOVL        68(R9), R10
+	VPINSRD     $0x01, (BX)(R10*4), X9, X9
+	MOVL        72(R9), R10
+	VPINSRD     $0x02, (BX)(R10*4), X9, X9
+	MOVL        76(R9), R10
+	VPINSRD     $0x03, (BX)(R10*4), X9, X9
+	MOVL        80(R9), R10
+	VMOVD       (BX)(R10*4), X10
+	MOVL        84(R9), R10
+	VPINSRD     $0x01, (BX)(R10*4), X10, X10
+	MOVL        88(R9), R10
+	VPINSRD     $0x02, (BX)(R10*4), X10, X10
+	MOVL        92(R9), R10
+	VPINSRD     $0x03, (BX)(R10*4), X10, X10
+	VINSERTI128 $0x01, X10, Y9, Y9
+	VPSUBUSW    1087(R9), Y9, Y12
+	VPCMPEQW    Y5, Y12, Y12
+	VPAND       Y6, Y12, Y12
+	VPSRLD      $0x10, Y12, Y12
+	VPSRLVD     Y12, Y9, Y9
+	VPAND       Y11, Y9, Y9
+	MOVL        96(R9), R10
+	VMOVD       (BX)(R10*4), X10
+	MOVL        100(R9), R10
+	VPINSRD     $0x01, (BX)(R10*4), X10, X10
+	MOVL        104(R9), R10
+	VPINSRD     $0x02, (BX)(R10*4), X10, X10
+	MOVL        108(R9), R10
+	VPINSRD     $0x03, (BX)(R10*4), X10, X10
+	MOVL        112(R9), R10
+	VMOVD       (BX)(R10*4), X12
+	MOVL        116(R9), R10
+	VPINSRD     $0x01, (BX)(R10*4), X12, X12
+	MOVL        120(R9), R10
+	VPINSRD     $0x02, (BX)(R10*4), X12, X12
+	MOVL        124(R9), R10
+	VPINSRD     $0x03, (BX)(R10*4), X12, X12
+	VINSERTI128 $0x01, X12, Y10, Y10
+	VPSUBUSW    1119(R9), Y10, Y12
+	VPCMPEQW    Y5, Y12, Y12
+	VPAND       Y6, Y12, Y12
+	VPSRLD      $0x10, Y12, Y12
+	VPSRLVD     Y12, Y10, Y10
+	VPAND       Y11, Y10, Y10
+	VPACKUSDW   Y8, Y7, Y7
+	VPACKUSDW   Y10, Y9, Y9
+	VPACKUSWB   Y9, Y7, Y7
+	VPERMD      Y7, Y4, Y7
+	VMOVDQU     Y7, (AX)
+	ADDQ        $0x20, AX
+	ADDQ        $0x00000080, R9
+	CMPQ        R9, R8
+	JB          selections
+	SUBQ        $0x00000100, CX
+	JG          chunks
+	VMOVDQU     Y0, (SI)
+	VMOVDQU     Y1, 32(SI)
+	VMOVDQU     Y2, 64(SI)
+	VMOVDQU     Y3, 96(SI)
 	VZEROUPPER
 	RET

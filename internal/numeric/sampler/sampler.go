@@ -73,7 +73,7 @@ var scratchPool bufferpool.Scratch[[]byte]
 func (n Network) Sample(seed [32]byte, variables []int, outputs [][]byte) {
 	scratch := scratchPool.Get()
 	defer scratchPool.Put(scratch)
-	if size := len(n) * blockRowCount; len(*scratch) < size {
+	if size := (len(n) + maxDigitCount) * blockRowCount; len(*scratch) < size {
 		*scratch = make([]byte, size)
 	}
 	state := newRandomState(seed)
@@ -89,12 +89,7 @@ func (n Network) Sample(seed [32]byte, variables []int, outputs [][]byte) {
 				}
 				continue
 			}
-			parents = parents[:0]
-			stride := len(variable.Table) / entrySize
-			for _, parent := range variable.Parents {
-				stride /= n[parent].ValueCount
-				parents = append(parents, parentColumn{uint32(parent * blockRowCount), uint32(stride)})
-			}
+			parents = n.listParentColumns(parents[:0], &variable, *scratch, paddedRowCount)
 			drawValues(getValues(index), *scratch, parents, variable.Table, uint32(variable.Width), &state)
 		}
 		for index, variable := range variables {

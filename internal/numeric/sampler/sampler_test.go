@@ -67,11 +67,11 @@ func TestEveryKernelMatchesPortableKernel(t *testing.T) {
 		network = append(network, variable)
 	}
 	require.NoError(t, network.Validate())
-	fastest := drawValues
-	defer func() { drawValues = fastest }()
-	for _, rowCount := range []int{0, 1, 9, 64, 129, blockRowCount + 3} {
-		drawValues = drawValuesPortable
+	fastestCombination := combineParents
+	for _, rowCount := range []int{0, 1, 9, 64, 129, 300, blockRowCount + 3} {
+		drawValues, combineParents = drawValuesPortable, nil
 		expected := sampleColumns(network, 2, rowCount)
+		combineParents = fastestCombination
 		for _, drawValues = range kernels {
 			require.Equal(t, expected, sampleColumns(network, 2, rowCount))
 		}
