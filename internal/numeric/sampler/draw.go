@@ -13,14 +13,8 @@ type randomState = [4][laneCount]uint32
 // row's first table entry.
 type parentColumn = [2]uint32
 
-type kernel = func(output, values []byte, parents []parentColumn, table []byte, width uint32, state *randomState)
-
-// kernels lists those that the processor supports, and drawValues is the last and fastest. All give
-// identical output.
-var (
-	kernels    = []kernel{drawValuesPortable}
-	drawValues = drawValuesPortable
-)
+// drawValues is the fastest kernel that the processor supports. All give identical output.
+var drawValues = drawValuesPortable
 
 // combineParents is a vector kernel, or nil. It writes whole groups of 160 rows, which divide blockRowCount.
 var combineParents func(output, values []byte, parents []parentColumn)
@@ -30,7 +24,9 @@ const maxDigitCount = 4
 
 // listParentColumns appends the terms of the index of variable's first table entry to columns. Where it can, it
 // first joins consecutive parents into a digit of one byte, which costs a fifth of a term for each.
-func (n Network) listParentColumns(columns []parentColumn, variable *Variable, values []byte, rowCount int) []parentColumn {
+func (n Network) listParentColumns(
+	columns []parentColumn, variable *Variable, values []byte, rowCount int,
+) []parentColumn {
 	stride, digitCount := variable.Width, 0
 	for remaining := variable.Parents; len(remaining) > 0; {
 		groupStart, radix := len(columns), 1

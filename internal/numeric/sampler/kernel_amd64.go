@@ -12,8 +12,3 @@ func combineParentsAVX2(output []byte, values []byte, parents [][2]uint32)
 //
 //go:noescape
 func drawValuesAVX2(output []byte, values []byte, parents [][2]uint32, table []byte, width uint32, state *[4][8]uint32)
-
-// drawValuesAVX512 is drawValuesPortable without bounds checks, for a positive multiple of 32 rows.
-//
-//go:noescape
-func drawValuesAVX512(output []byte, values []byte, parents [][2]uint32, table []byte, width uint32, state *[4][8]uint32)

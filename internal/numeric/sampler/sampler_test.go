@@ -67,14 +67,12 @@ func TestEveryKernelMatchesPortableKernel(t *testing.T) {
 		network = append(network, variable)
 	}
 	require.NoError(t, network.Validate())
-	fastestCombination := combineParents
+	fastestDraw, fastestCombination := drawValues, combineParents
 	for _, rowCount := range []int{0, 1, 9, 64, 129, 300, blockRowCount + 3} {
 		drawValues, combineParents = drawValuesPortable, nil
 		expected := sampleColumns(network, 2, rowCount)
-		combineParents = fastestCombination
-		for _, drawValues = range kernels {
-			require.Equal(t, expected, sampleColumns(network, 2, rowCount))
-		}
+		drawValues, combineParents = fastestDraw, fastestCombination
+		require.Equal(t, expected, sampleColumns(network, 2, rowCount))
 	}
 }
 

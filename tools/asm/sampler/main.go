@@ -1,4 +1,4 @@
-// Command sampler generates the vector kernels of internal/numeric/sampler.
+// Command sampler generates the AVX2 kernels of internal/numeric/sampler.
 package main
 
 import (
@@ -25,8 +25,7 @@ const (
 
 func main() {
 	emitCombineParents()
-	emitDrawValues("drawValuesAVX2", drawRandomAVX2)
-	emitDrawValues("drawValuesAVX512", drawRandomAVX512)
+	emitDrawValues()
 	Generate()
 }
 
@@ -62,11 +61,11 @@ func emitCombineParents() {
 }
 
 // emitDrawValues makes two passes over each chunk, so that no scalar load waits for the store of its index.
-func emitDrawValues(name string, drawRandom randomEmitter) {
-	TEXT(name, 0,
+func emitDrawValues() {
+	TEXT("drawValuesAVX2", 0,
 		"func(output []byte, values []byte, parents [][2]uint32, table []byte, width uint32, state *[4][8]uint32)")
 	Pragma("noescape")
-	Doc(name + " is drawValuesPortable without bounds checks, for a positive multiple of 32 rows.")
+	Doc("drawValuesAVX2 is drawValuesPortable without bounds checks, for a positive multiple of 32 rows.")
 	output := Load(Param("output").Base(), GP64())
 	rowCount := Load(Param("output").Len(), GP64())
 	values := Load(Param("values").Base(), GP64())
@@ -98,9 +97,7 @@ func emitDrawValues(name string, drawRandom randomEmitter) {
 		JB(LabelRef(label))
 	}
 	width := broadcastRegister(Load(Param("width"), GP32()))
-	emitPass("indexes", func(indexes, products Mem) {
-		computeIndexes(indexes, products, values, width, func() reg.VecVirtual { return drawRandom(state) })
-	})
+	emitPass("indexes", func(indexes, products Mem) { computeIndexes(indexes, products, values, width, state) })
 	constants := loadSelectionConstants()
 	emitPass("selections", func(indexes, products Mem) { selectValues(output, table, indexes, products, constants) })
 	SUBQ(U32(chunkSize), rowCount)
@@ -114,10 +111,10 @@ func emitDrawValues(name string, drawRandom randomEmitter) {
 }
 
 // computeIndexes stores the index of each row's table entry, and the product of its random bits and width.
-func computeIndexes(indexes, products Mem, values reg.Register, width reg.VecVirtual, draw func() reg.VecVirtual) {
+func computeIndexes(indexes, products Mem, values reg.Register, width reg.VecVirtual, state [4]reg.VecVirtual) {
 	sums := make([]reg.VecVirtual, vectorCount)
 	for vector := range sums {
-		sums[vector] = draw()
+		sums[vector] = drawRandom(state)
 		VPSRLD(Imm(8), sums[vector], sums[vector])
 		VPMULLD(width, sums[vector], sums[vector])
 		VMOVDQU(sums[vector], products.Offset(vector*vectorSize))
@@ -237,4 +234,27 @@ func loadTable(table, rowCount reg.Register) {
 	ADDQ(Imm(cacheLineSize), offset)
 	CMPQ(offset, limit)
 	JL(LabelRef("lines"))
+}
+
+// drawRandom advances eight xoshiro128++ generators and returns their outputs.
+func drawRandom(state [4]reg.VecVirtual) reg.VecVirtual {
+	result, shifted := YMM(), YMM()
+	VPADDD(state[0], state[3], result)
+	rotateLeft(result, 7)
+	VPADDD(state[0], result, result)
+	VPSLLD(Imm(9), state[1], shifted)
+	VPXOR(state[0], state[2], state[2])
+	VPXOR(state[1], state[3], state[3])
+	VPXOR(state[2], state[1], state[1])
+	VPXOR(state[3], state[0], state[0])
+	VPXOR(shifted, state[2], state[2])
+	rotateLeft(state[3], 11)
+	return result
+}
+
+func rotateLeft(vector reg.VecVirtual, bitCount uint64) {
+	wrapped := YMM()
+	VPSRLD(Imm(32-bitCount), vector, wrapped)
+	VPSLLD(Imm(bitCount), vector, vector)
+	VPOR(wrapped, vector, vector)
 }
