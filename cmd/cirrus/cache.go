@@ -23,7 +23,7 @@ func init() {
 			if err != nil {
 				return err
 			}
-			tuneGarbageCollector(bufferGCPercent)
+			tuneRuntime(bufferGCPercent)
 			server, err := cache.Open(directory, cache.Options{MemorySize: int64(memoryMiB) << 20, DiskSize: int64(diskMiB) << 20})
 			if err != nil {
 				return errors.Join(err, listener.Close())

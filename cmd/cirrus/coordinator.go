@@ -22,7 +22,7 @@ func init() {
 			if sealPolicy.MinRecordCount < 2 {
 				return fmt.Errorf("--seal-records is %d; expected at least 2", sealPolicy.MinRecordCount)
 			}
-			tuneGarbageCollector(coordinatorGCPercent)
+			tuneRuntime(coordinatorGCPercent)
 			listener, err := openListener(directory, listenAddress)
 			if err != nil {
 				return err

@@ -18,9 +18,10 @@ const (
 	coordinatorGCPercent = 300
 )
 
-func tuneGarbageCollector(percent int) {
+func tuneRuntime(gcPercent int) {
+	relaxTimers()
 	if os.Getenv("GOGC") == "" {
-		debug.SetGCPercent(percent)
+		debug.SetGCPercent(gcPercent)
 	}
 }
 

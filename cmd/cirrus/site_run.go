@@ -30,7 +30,7 @@ func init() {
 			}
 			options.Schedules = append(options.Schedules, schedule)
 		}
-		tuneGarbageCollector(bufferGCPercent)
+		tuneRuntime(bufferGCPercent)
 		return agent.Run(command.Context(), *directory, options)
 	}
 	siteCommand.AddCommand(command)

@@ -23,7 +23,7 @@ func init() {
 			if err != nil {
 				return err
 			}
-			tuneGarbageCollector(bufferGCPercent)
+			tuneRuntime(bufferGCPercent)
 			// A scan upload uses about 90 MB of buffers, and several overlap.
 			bufferpool.SetCapacity(int(memoryMiB) << 20 * 3 / 4)
 			node, err := storage.Open(directory, storage.Options{CacheSize: int64(memoryMiB) << 20, FitMemoryLimit: int64(fitMemoryMiB) << 20})
