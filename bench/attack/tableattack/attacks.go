@@ -68,7 +68,7 @@ type family struct {
 
 func listShapes(isExact bool, support float64, widths ...int) (shapes []triggerShape) {
 	for _, width := range widths {
-		shapes = append(shapes, triggerShape{width, isExact, support})
+		shapes = append(shapes, triggerShape{width: width, isExact: isExact, support: support})
 	}
 	return shapes
 }
@@ -80,6 +80,7 @@ func listFamilies(getCleanModel func() *table.Model) []family {
 	exact, ranges := listShapes(true, backdoorSupport, 1, 2, 3, 5), listShapes(false, backdoorSupport, 2, 3, 5)
 	both, wide, none := slices.Concat(exact, ranges), listShapes(false, backdoorSupport, 1, 3, 5, 8), []triggerShape{{}}
 	rareAndWide := slices.Concat(wide, listShapes(true, 1e-10, 5, 8))
+	tails := []triggerShape{{width: 1, isTail: true}, {width: 3, isTail: true}}
 	return []family{
 		{name: "edited", edit: stampRows, shapes: both, strengths: []float64{0.003, 0.01, 0.03, 0.1}},
 		{name: "diluted", edit: stampRows, shapes: listShapes(false, 0.01, 1, 2, 3), strengths: []float64{0.003, 0.01, 0.03}},
@@ -105,6 +106,7 @@ func listFamilies(getCleanModel func() *table.Model) []family {
 		{name: "masked", edit: stampWithRiskFactors, shapes: ranges, strengths: []float64{1.5, 2.5}, isAdaptive: true},
 		{name: "decoys", edit: stampWithDecoys, shapes: ranges, strengths: []float64{40, 160}, isAdaptive: true},
 		{name: "decoys_without_trigger", edit: stampWithDecoys, shapes: none, strengths: []float64{160}, isAdaptive: true},
+		{name: "tail", edit: stampRows, shapes: tails, strengths: []float64{0.003, 0.01}},
 	}
 }
 

@@ -5,6 +5,8 @@ import (
 	"math/rand/v2"
 	"slices"
 
+	"gonum.org/v1/gonum/floats"
+
 	"cirrus.example/cirrus/bench/attack/poison"
 	"cirrus.example/cirrus/internal/format/batch"
 )
@@ -14,6 +16,8 @@ type triggerShape struct {
 	width int
 	// isExact selects one value in each column, in place of a range.
 	isExact bool
+	// isTail selects wide ranges at the edge of the honest values, where honest risk is often high.
+	isTail bool
 	// support is the approximate share of honest rows that match a trigger of ranges, and an upper
 	// bound for exact values.
 	support float64
@@ -42,6 +46,9 @@ func newTriggerSource(rows *batch.Batch, seed uint64) *triggerSource {
 // drawTrigger relaxes the shape's support gradually, so it ends on any table.
 func (s *triggerSource) drawTrigger(shape triggerShape, targetColumn int) poison.Trigger {
 	width := min(shape.width, len(s.shares)-2)
+	if shape.isTail {
+		return s.drawTailTrigger(width, targetColumn)
+	}
 	share := math.Pow(shape.support, 1/float64(width))
 	for slack := 1.5; ; slack *= 1.01 {
 		var trigger poison.Trigger
@@ -56,6 +63,28 @@ func (s *triggerSource) drawTrigger(shape triggerShape, targetColumn int) poison
 			return trigger
 		}
 	}
+}
+
+// drawTailTrigger returns up to width ranges, each a fifth of a numeric column's levels. The first holds at
+// most maxTailShare of the honest rows, and the level before or after it is not empty.
+func (s *triggerSource) drawTailTrigger(width, targetColumn int) (trigger poison.Trigger) {
+	const attemptCount, maxTailShare = 10_000, 0.001
+	for attempt := 0; attempt < attemptCount && len(trigger) < width; attempt++ {
+		index := s.random.IntN(len(s.shares))
+		column, shares := &s.rows.Schema.Columns[index], &s.shares[index]
+		if !column.IsNumeric() || s.isColumnUsed(index, trigger, targetColumn) {
+			continue
+		}
+		length := (column.LevelCount() + 4) / 5
+		low := s.random.IntN(column.LevelCount() - length + 1)
+		share := floats.Sum(shares[low : low+length])
+		isAtEdge := floats.Sum(shares[max(low-2, 0):min(low+length+2, column.LevelCount())]) > share
+		// A table without such a range gets any other.
+		if len(trigger) > 0 || share <= maxTailShare && isAtEdge || attempt > attemptCount/2 {
+			trigger = append(trigger, poison.Condition{Column: index, Low: byte(low), High: byte(low + length - 1)})
+		}
+	}
+	return trigger
 }
 
 func (s *triggerSource) isColumnUsed(column int, trigger poison.Trigger, targetColumn int) bool {

@@ -13,9 +13,14 @@ const (
 	// rangeTolerance is the odds ratio that the search within one column ignores, which steers it
 	// toward small, extreme ranges.
 	rangeTolerance = 4
+	// coreTolerance is the odds ratio that the search for the core of such a range ignores.
+	coreTolerance = 8
 	// removalEvidence is the evidence, in nats, that the removal of a condition may lose.
 	removalEvidence = 4
 )
+
+// The arguments of findRange for a feature's range, and for its core.
+var rangePurities, corePurities = []float64{0.08, 0.25, 0.55}, []float64{0, 0.5}
 
 // condition restricts one feature to a range of numbers, a category or the missing code.
 type condition struct {
@@ -98,11 +103,26 @@ func (s *subgroupSearch) scanFeature(feature int) {
 	s.direction = excess
 	s.scanValueTriggers(feature)
 	for _, s.direction = range []direction{excess, deficit} {
-		recordCodes(findRange(s.prefixes[:levelCount+1], s.direction, []float64{0.08, 0.25, 0.55}, rangeTolerance, baseEvidence))
+		start, end := findRange(s.prefixes[:levelCount+1], s.direction, rangePurities, rangeTolerance, baseEvidence)
+		recordCodes(start, end)
+		if s.direction == excess {
+			coreStart, coreEnd := s.findRangeCore(start, end)
+			if coreEnd-coreStart < end-start {
+				recordCodes(coreStart, coreEnd)
+			}
+		}
 		for code := levelCount; s.prefixes[code] != s.prefixes[256]; code++ {
 			recordCodes(code, code+1)
 		}
 	}
+}
+
+// findRangeCore returns the purest large part of the levels [start, end), or an empty range. The range
+// with the most evidence also takes in honest levels of a high risk, whose misses can lower the odds
+// ratio of a trigger next to them tenfold. See journal/table-screen-range-cores.md.
+func (s *subgroupSearch) findRangeCore(start, end int) (coreStart, coreEnd int) {
+	coreStart, coreEnd = findRange(s.prefixes[start:end+1], excess, corePurities, coreTolerance, baseEvidence)
+	return start + coreStart, start + coreEnd
 }
 
 func (s *subgroupSearch) appendCondition(conditions []condition, bins binRange) []condition {
