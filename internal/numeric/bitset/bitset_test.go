@@ -153,47 +153,24 @@ func TestFindExcessFindsEveryOutlyingSum(t *testing.T) {
 	}
 }
 
-func TestAppendRowsInRangeListsEveryMatch(t *testing.T) {
+func TestDrainLargeSharesFindsEveryOutlyingCount(t *testing.T) {
 	random := rand.New(rand.NewPCG(13, 14))
-	for _, rowCount := range []int{0, 63, 64, 65, 4096, 10_001} {
-		codes, expected := make([]byte, rowCount), []uint32{7}
-		for row := range codes {
-			codes[row] = byte(random.IntN(256))
-			if codes[row] >= 100 && codes[row] <= 200 {
-				expected = append(expected, uint32(row))
+	for trial := range 200 {
+		var counts, totals [TileSize * 256]uint16
+		share, margin := uint16(random.Uint32()), uint16(random.Uint32())
+		var expected []LargeShare
+		for index := range counts {
+			totals[index] = uint16(random.Uint32())
+			limit := float64(totals[index])*float64(share)/ShareUnit + float64(margin)
+			// Later trials have whole blocks without an outlier.
+			counts[index] = uint16(int(limit) + 1 - random.IntN(2+8*trial))
+			if float64(counts[index]) > limit {
+				expected = append(expected, LargeShare{index, counts[index]})
 			}
 		}
-		require.Equal(t, expected, AppendRowsInRange([]uint32{7}, codes, 100, 200))
+		require.Equal(t, expected, DrainLargeShares(nil, &counts, &totals, share, margin))
+		require.Zero(t, counts)
 	}
-}
-
-func TestCountDownReportsTheColumnsThatReachALimit(t *testing.T) {
-	random := rand.New(rand.NewPCG(17, 18))
-	interleaved := make([]byte, TileSize*2000)
-	for index := range interleaved {
-		interleaved[index] = byte(255 - random.IntN(4))
-	}
-	for rowCount := 0; rowCount < 1200; rowCount += 7 {
-		var limits TileCounters
-		for index := range limits {
-			limits[index] = byte(1 + random.IntN(255))
-		}
-		var counts [len(limits)]int
-		var expected uint
-		rows := make([]uint32, rowCount)
-		for index := range rows {
-			rows[index] = random.Uint32N(2000)
-			for column, code := range interleaved[rows[index]*TileSize:][:TileSize] {
-				counter := 256*column + int(code)
-				counts[counter]++
-				if counts[counter] == int(limits[counter]) {
-					expected |= 1 << column
-				}
-			}
-		}
-		require.Equal(t, expected, CountDown(&limits, interleaved, rows))
-	}
-	require.Panics(t, func() { CountDown(new(TileCounters), interleaved, []uint32{2000}) })
 }
 
 func TestHistogramsMatchCellByCellCounts(t *testing.T) {
@@ -201,24 +178,28 @@ func TestHistogramsMatchCellByCellCounts(t *testing.T) {
 	for rowCount := 1; rowCount < 100; rowCount++ {
 		var columns [TileSize][]byte
 		var expected, byClass [2][TileSize][256]uint32
-		labels, interleaved := make([]byte, rowCount), make([]byte, TileSize*rowCount)
+		var expectedCounts, counts [TileSize * 256]uint16
+		labels, interleaved, classRows := make([]byte, rowCount), make([]byte, TileSize*rowCount), []uint32(nil)
 		for row := range labels {
-			labels[row] = byte(random.IntN(2))
+			if labels[row] = byte(random.IntN(2)); labels[row] == 1 {
+				classRows = append(classRows, uint32(row))
+			}
 			for index := range columns {
 				code := random.IntN(256)
 				columns[index] = append(columns[index], byte(code))
 				expected[labels[row]][index][code]++
+				expectedCounts[256*index+code] += uint16(labels[row])
 			}
 		}
 		CountByClass(byClass[:], labels, &columns)
-		require.Equal(t, expected, byClass)
 		InterleaveColumns(interleaved, &columns)
-		for index, code := range interleaved {
-			require.Equal(t, columns[index%TileSize][index/TileSize], code)
-		}
+		CountInterleaved(&counts, interleaved, classRows)
+		require.Equal(t, expected, byClass)
+		require.Equal(t, expectedCounts, counts)
 
 		labels[rowCount-1] = 2
 		require.Panics(t, func() { CountByClass(byClass[:], labels, &columns) })
+		require.Panics(t, func() { CountInterleaved(&counts, interleaved, []uint32{uint32(rowCount)}) })
 	}
 }
 

@@ -80,6 +80,13 @@ func skipToExcessVector(hits, misses []uint16, odds []float32, scale, limit floa
 	return findExcessAVX2(&hits[0], &misses[0], &odds[0], scale, limit, len(hits)/laneCount*laneCount)
 }
 
+func clearSmallSharesVector(counts, totals []uint16, share, margin uint16) (start int, isLarge uint64, isDone bool) {
+	if hasAVX2 {
+		start, isLarge = clearSmallSharesAVX2(&counts[0], &totals[0], &[2]uint16{share, margin}, len(counts))
+	}
+	return start, isLarge, hasAVX2
+}
+
 func selectRangeVector(set []uint64, codes []byte, low, high byte) bool {
 	if hasAVX2 {
 		selectRangeAVX2(&set[0], &codes[0], &[2]byte{low, high - low}, len(set))
@@ -117,12 +124,12 @@ func countByClassKernel(byClass [][TileSize][256]uint32, labels []byte, columns 
 	return countByClassAMD64(&byClass[0], &labels[0], &pointers, len(labels), len(byClass))
 }
 
-// countDownKernel returns the number of leading rows that it counted, and their result.
-func countDownKernel(counters *TileCounters, interleaved []byte, rows []uint32) (rowCount int, zeroColumns uint) {
+// countInterleavedKernel returns the number of leading rows that it counted.
+func countInterleavedKernel(counts *[TileSize * 256]uint16, interleaved []byte, rows []uint32) int {
 	if len(rows) == 0 {
-		return 0, 0
+		return 0
 	}
-	return countDownAMD64(counters, &interleaved[0], &rows[0], len(rows), len(interleaved)/TileSize)
+	return countInterleavedAMD64(counts, &interleaved[0], &rows[0], len(rows), len(interleaved)/TileSize)
 }
 
 // getColumnPointers panics if a column has fewer than rowCount rows.

@@ -11,21 +11,12 @@ func CountByClass(byClass [][TileSize][256]uint32, labels []byte, columns *[Tile
 	}
 }
 
-// TileCounters holds a counter for each code of TileSize columns, column after column.
-type TileCounters = [TileSize * 256]byte
-
-// CountDown decrements counters[256*c+code] for the code of each of rows in each column c of a result
-// of InterleaveColumns. Bit c of the result is set if a counter of column c became zero.
-func CountDown(counters *TileCounters, interleaved []byte, rows []uint32) uint {
-	countedRowCount, zeroColumns := countDownKernel(counters, interleaved, rows)
-	for _, row := range rows[countedRowCount:] {
+// CountInterleaved increments counts[256*c+code] for the code of each of rows in each column c of
+// a result of InterleaveColumns.
+func CountInterleaved(counts *[TileSize * 256]uint16, interleaved []byte, rows []uint32) {
+	for _, row := range rows[countInterleavedKernel(counts, interleaved, rows):] {
 		for index, code := range (*[TileSize]byte)(interleaved[int(row)*TileSize:]) {
-			counter := &counters[256*index+int(code)]
-			*counter--
-			if *counter == 0 {
-				zeroColumns |= 1 << index
-			}
+			counts[256*index+int(code)]++
 		}
 	}
-	return zeroColumns
 }

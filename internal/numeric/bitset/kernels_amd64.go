@@ -29,7 +29,7 @@ func sumByCodeBMI1(sums *[256]uint64, codes *byte, mask *uint64, weights *uint64
 func countByClassAMD64(byClass *[8][256]uint32, labels *byte, columns *[8]*byte, count int, keyCount int) int
 
 //go:noescape
-func countDownAMD64(counters *[2048]byte, interleaved *byte, rows *uint32, count int, keyCount int) (index int, zeroColumns uint)
+func countInterleavedAMD64(counts *[2048]uint16, interleaved *byte, rows *uint32, count int, keyCount int) int
 
 //go:noescape
 func packTileAVX2(steps *uint64, selectors *uint64, words *uint64, stride int)
@@ -48,6 +48,9 @@ func uniteAVX2(output *uint64, first *uint64, second *uint64, size int)
 
 //go:noescape
 func findExcessAVX2(hits *uint16, misses *uint16, odds *float32, scale float32, limit float32, count int) int
+
+//go:noescape
+func clearSmallSharesAVX2(counts *uint16, totals *uint16, shareAndMargin *[2]uint16, count int) (index int, isLarge uint64)
 
 //go:noescape
 func interleaveColumnsAVX2(interleaved *byte, columns *[8]*byte, rowCount int)

@@ -987,101 +987,43 @@ done:
 	MOVQ R12, ret+40(FP)
 	RET
 
-// func countDownAMD64(counters *[2048]byte, interleaved *byte, rows *uint32, count int, keyCount int) (index int, zeroColumns uint)
-TEXT ·countDownAMD64(SB), NOSPLIT, $8-56
-	MOVQ counters+0(FP), AX
+// func countInterleavedAMD64(counts *[2048]uint16, interleaved *byte, rows *uint32, count int, keyCount int) int
+TEXT ·countInterleavedAMD64(SB), NOSPLIT, $8-48
+	MOVQ counts+0(FP), AX
 	MOVQ interleaved+8(FP), CX
 	MOVQ rows+16(FP), DX
+	MOVQ count+24(FP), DI
+	MOVQ keyCount+32(FP), SI
+	MOVQ SI, (SP)
 	XORQ BX, BX
-	MOVQ count+24(FP), R8
-	MOVQ keyCount+32(FP), DI
-	MOVQ DI, (SP)
-	XORQ SI, SI
 
 row:
-	MOVLQZX (DX)(SI*4), DI
-	CMPQ    DI, (SP)
+	MOVLQZX (DX)(BX*4), SI
+	CMPQ    SI, (SP)
 	JGE     done
-	MOVBQZX (CX)(DI*8), R9
-	DECB    (AX)(R9*1)
-	JZ      zero0
-
-next0:
-	MOVBQZX 1(CX)(DI*8), R9
-	DECB    256(AX)(R9*1)
-	JZ      zero1
-
-next1:
-	MOVBQZX 2(CX)(DI*8), R9
-	DECB    512(AX)(R9*1)
-	JZ      zero2
-
-next2:
-	MOVBQZX 3(CX)(DI*8), R9
-	DECB    768(AX)(R9*1)
-	JZ      zero3
-
-next3:
-	MOVBQZX 4(CX)(DI*8), R9
-	DECB    1024(AX)(R9*1)
-	JZ      zero4
-
-next4:
-	MOVBQZX 5(CX)(DI*8), R9
-	DECB    1280(AX)(R9*1)
-	JZ      zero5
-
-next5:
-	MOVBQZX 6(CX)(DI*8), R9
-	DECB    1536(AX)(R9*1)
-	JZ      zero6
-
-next6:
-	MOVBQZX 7(CX)(DI*8), DI
-	DECB    1792(AX)(DI*1)
-	JZ      zero7
-
-next7:
-	INCQ SI
-	CMPQ SI, R8
-	JLT  row
+	MOVBQZX (CX)(SI*8), R8
+	INCW    (AX)(R8*2)
+	MOVBQZX 1(CX)(SI*8), R8
+	INCW    512(AX)(R8*2)
+	MOVBQZX 2(CX)(SI*8), R8
+	INCW    1024(AX)(R8*2)
+	MOVBQZX 3(CX)(SI*8), R8
+	INCW    1536(AX)(R8*2)
+	MOVBQZX 4(CX)(SI*8), R8
+	INCW    2048(AX)(R8*2)
+	MOVBQZX 5(CX)(SI*8), R8
+	INCW    2560(AX)(R8*2)
+	MOVBQZX 6(CX)(SI*8), R8
+	INCW    3072(AX)(R8*2)
+	MOVBQZX 7(CX)(SI*8), SI
+	INCW    3584(AX)(SI*2)
+	INCQ    BX
+	CMPQ    BX, DI
+	JLT     row
 
 done:
-	MOVQ SI, index+40(FP)
-	MOVQ BX, zeroColumns+48(FP)
+	MOVQ BX, ret+40(FP)
 	RET
-
-zero0:
-	ORQ $0x00000001, BX
-	JMP next0
-
-zero1:
-	ORQ $0x00000002, BX
-	JMP next1
-
-zero2:
-	ORQ $0x00000004, BX
-	JMP next2
-
-zero3:
-	ORQ $0x00000008, BX
-	JMP next3
-
-zero4:
-	ORQ $0x00000010, BX
-	JMP next4
-
-zero5:
-	ORQ $0x00000020, BX
-	JMP next5
-
-zero6:
-	ORQ $0x00000040, BX
-	JMP next6
-
-zero7:
-	ORQ $0x00000080, BX
-	JMP next7
 
 // func packTileAVX2(steps *uint64, selectors *uint64, words *uint64, stride int)
 // Requires: AVX
@@ -1725,6 +1667,73 @@ found:
 
 done:
 	MOVQ SI, ret+40(FP)
+	VZEROUPPER
+	RET
+
+// func clearSmallSharesAVX2(counts *uint16, totals *uint16, shareAndMargin *[2]uint16, count int) (index int, isLarge uint64)
+// Requires: AVX, AVX2
+TEXT ·clearSmallSharesAVX2(SB), NOSPLIT, $0-48
+	MOVQ         counts+0(FP), AX
+	MOVQ         totals+8(FP), CX
+	MOVQ         shareAndMargin+16(FP), DX
+	MOVQ         count+24(FP), BX
+	VPXOR        Y2, Y2, Y2
+	VPBROADCASTW (DX), Y0
+	VPBROADCASTW 2(DX), Y1
+	XORQ         DX, DX
+	XORQ         SI, SI
+
+block:
+	VPMULHUW (CX)(DX*2), Y0, Y3
+	VPADDUSW Y1, Y3, Y3
+	VMOVDQU  (AX)(DX*2), Y4
+	VPSUBUSW Y3, Y4, Y4
+	VPMULHUW 32(CX)(DX*2), Y0, Y3
+	VPADDUSW Y1, Y3, Y3
+	VMOVDQU  32(AX)(DX*2), Y5
+	VPSUBUSW Y3, Y5, Y5
+	VPMULHUW 64(CX)(DX*2), Y0, Y3
+	VPADDUSW Y1, Y3, Y3
+	VMOVDQU  64(AX)(DX*2), Y6
+	VPSUBUSW Y3, Y6, Y6
+	VPMULHUW 96(CX)(DX*2), Y0, Y3
+	VPADDUSW Y1, Y3, Y3
+	VMOVDQU  96(AX)(DX*2), Y7
+	VPSUBUSW Y3, Y7, Y7
+	VPOR     Y4, Y5, Y3
+	VPOR     Y6, Y3, Y3
+	VPOR     Y7, Y3, Y3
+	VPTEST   Y3, Y3
+	JNZ      found
+	VMOVDQU  Y2, (AX)(DX*2)
+	VMOVDQU  Y2, 32(AX)(DX*2)
+	VMOVDQU  Y2, 64(AX)(DX*2)
+	VMOVDQU  Y2, 96(AX)(DX*2)
+	ADDQ     $0x40, DX
+	CMPQ     DX, BX
+	JLT      block
+	JMP      done
+
+found:
+	VPCMPEQW  Y2, Y4, Y4
+	VPCMPEQW  Y2, Y5, Y5
+	VPACKSSWB Y5, Y4, Y4
+	VPERMQ    $0xd8, Y4, Y4
+	VPMOVMSKB Y4, AX
+	SHLQ      $0x00, AX
+	ORQ       AX, SI
+	VPCMPEQW  Y2, Y6, Y6
+	VPCMPEQW  Y2, Y7, Y7
+	VPACKSSWB Y7, Y6, Y6
+	VPERMQ    $0xd8, Y6, Y6
+	VPMOVMSKB Y6, AX
+	SHLQ      $0x20, AX
+	ORQ       AX, SI
+	NOTQ      SI
+
+done:
+	MOVQ DX, index+32(FP)
+	MOVQ SI, isLarge+40(FP)
 	VZEROUPPER
 	RET
 

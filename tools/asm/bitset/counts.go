@@ -72,6 +72,66 @@ func generateFindExcess() {
 	})
 }
 
+// generateClearSmallShares zeroes blocks of 64 counts, up to the first that has a count above its limit.
+// It returns that block's index, and one bit for each such count. count is a positive multiple of 64.
+func generateClearSmallShares() {
+	const laneCount, vectorCount, inOrder = 16, 4, 0xd8
+	build.TEXT("clearSmallSharesAVX2", build.NOSPLIT,
+		"func(counts, totals *uint16, shareAndMargin *[2]uint16, count int) (index int, isLarge uint64)")
+	build.Pragma("noescape")
+	counts, totals, parameters, count := loadParameter("counts"), loadParameter("totals"), loadParameter("shareAndMargin"), loadParameter("count")
+	share, margin, zero, anySurplus := build.YMM(), build.YMM(), newZeroVector(), build.YMM()
+	build.VPBROADCASTW(operand.Mem{Base: parameters}, share)
+	build.VPBROADCASTW(operand.Mem{Base: parameters, Disp: 2}, margin)
+	index, isLarge := build.GP64(), build.GP64()
+	build.XORQ(index, index)
+	build.XORQ(isLarge, isLarge)
+	addressVector := func(base reg.Register, vector int) operand.Mem {
+		return operand.Mem{Base: base, Index: index, Scale: 2, Disp: vector * avx2VectorSize}
+	}
+
+	build.Label("block")
+	var surpluses [vectorCount]reg.VecVirtual
+	for vector := range surpluses {
+		limits := build.YMM()
+		surpluses[vector] = build.YMM()
+		build.VPMULHUW(addressVector(totals, vector), share, limits)
+		build.VPADDUSW(margin, limits, limits)
+		build.VMOVDQU(addressVector(counts, vector), surpluses[vector])
+		build.VPSUBUSW(limits, surpluses[vector], surpluses[vector])
+	}
+	build.VPOR(surpluses[0], surpluses[1], anySurplus)
+	build.VPOR(surpluses[2], anySurplus, anySurplus)
+	build.VPOR(surpluses[3], anySurplus, anySurplus)
+	build.VPTEST(anySurplus, anySurplus)
+	build.JNZ(operand.LabelRef("found"))
+	for vector := range surpluses {
+		build.VMOVDQU(zero, addressVector(counts, vector))
+	}
+	build.ADDQ(operand.U8(vectorCount*laneCount), index)
+	build.CMPQ(index, count)
+	build.JLT(operand.LabelRef("block"))
+	build.JMP(operand.LabelRef("done"))
+
+	build.Label("found")
+	for half := range 2 {
+		low, high, isWithin := surpluses[2*half], surpluses[2*half+1], build.GP64()
+		build.VPCMPEQW(zero, low, low)
+		build.VPCMPEQW(zero, high, high)
+		build.VPACKSSWB(high, low, low)
+		build.VPERMQ(operand.U8(inOrder), low, low)
+		build.VPMOVMSKB(low, isWithin.As32())
+		build.SHLQ(operand.U8(2*laneCount*half), isWithin)
+		build.ORQ(isWithin, isLarge)
+	}
+	build.NOTQ(isLarge)
+	build.Label("done")
+	build.Store(index, build.Return("index"))
+	build.Store(isLarge, build.Return("isLarge"))
+	build.VZEROUPPER()
+	build.RET()
+}
+
 // emitSearch returns the first index below count for which emitTest sets its bit of laneBits, or else count.
 func emitSearch(count reg.Register, laneCount uint8, emitTest func(index, laneBits reg.GPVirtual)) {
 	index, laneBits := build.GP64(), build.GP64()

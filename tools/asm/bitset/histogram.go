@@ -1,16 +1,13 @@
 package main
 
 import (
-	"fmt"
-
 	"github.com/mmcloughlin/avo/build"
 	"github.com/mmcloughlin/avo/operand"
 	"github.com/mmcloughlin/avo/reg"
 )
 
 // emitCheckedLoop runs emitBody for each index below the parameter "count", with the key that
-// loadKey reads. It stops at a key of "keyCount" or more, and stores the index that it reached
-// as the first result.
+// loadKey reads. It stops at a key of "keyCount" or more, and returns the index that it reached.
 func emitCheckedLoop(loadKey, emitBody func(index, key reg.Register)) {
 	index, key, count, keyCount := build.GP64(), build.GP64(), loadParameter("count"), build.AllocLocal(wordSize)
 	build.MOVQ(build.Load(build.Param("keyCount"), key), keyCount)
@@ -25,6 +22,7 @@ func emitCheckedLoop(loadKey, emitBody func(index, key reg.Register)) {
 	build.JLT(operand.LabelRef("row"))
 	build.Label("done")
 	build.Store(index, build.ReturnIndex(0))
+	build.RET()
 }
 
 // generateCountByClass needs 3 instructions for a cell, where the Go compiler emits 9.
@@ -44,32 +42,19 @@ func generateCountByClass() {
 			build.INCL(operand.Mem{Base: counts, Index: code, Scale: counterSize, Disp: line * 256 * counterSize})
 		}
 	})
-	build.RET()
 }
 
-// generateCountDown implements bitset.CountDown. A counter seldom reaches zero, so that path is out of line.
-func generateCountDown() {
-	build.TEXT("countDownAMD64", build.NOSPLIT,
-		"func(counters *[2048]byte, interleaved *byte, rows *uint32, count, keyCount int) (index int, zeroColumns uint)")
+func generateCountInterleaved() {
+	const counterSize = 2
+	build.TEXT("countInterleavedAMD64", build.NOSPLIT, "func(counts *[2048]uint16, interleaved *byte, rows *uint32, count, keyCount int) int")
 	build.Pragma("noescape")
-	counters, interleaved, rows := loadParameter("counters"), loadParameter("interleaved"), loadParameter("rows")
-	zeroColumns := build.GP64()
-	build.XORQ(zeroColumns, zeroColumns)
+	counts, interleaved, rows := loadParameter("counts"), loadParameter("interleaved"), loadParameter("rows")
 	loadRow := func(index, row reg.Register) { build.MOVLQZX(operand.Mem{Base: rows, Index: index, Scale: 4}, row) }
 	emitCheckedLoop(loadRow, func(_, row reg.Register) {
 		for line := range tileSize {
 			code := build.GP64()
 			build.MOVBQZX(operand.Mem{Base: interleaved, Index: row, Scale: tileSize, Disp: line}, code)
-			build.DECB(operand.Mem{Base: counters, Index: code, Scale: 1, Disp: line * 256})
-			build.JZ(operand.LabelRef(fmt.Sprint("zero", line)))
-			build.Label(fmt.Sprint("next", line))
+			build.INCW(operand.Mem{Base: counts, Index: code, Scale: counterSize, Disp: line * 256 * counterSize})
 		}
 	})
-	build.Store(zeroColumns, build.Return("zeroColumns"))
-	build.RET()
-	for line := range tileSize {
-		build.Label(fmt.Sprint("zero", line))
-		build.ORQ(operand.U32(1<<line), zeroColumns)
-		build.JMP(operand.LabelRef(fmt.Sprint("next", line)))
-	}
 }

@@ -66,7 +66,7 @@ func (i *Inspector) InspectAndSummarize(b *batch.Batch, seed [32]byte) (check.St
 
 func (i *Inspector) inspectRows(scan *valueScan) check.Statistics {
 	result := scan.measureValues(batchVisitFactor, noClass)
-	repeatRatio := scan.repeats.measureRepeats(&scan.countedRows, scan.pairs.index.tiles)
+	repeatRatio := scan.repeats.measureRepeats(&scan.countedRows, scan.pairs.partners.tiles)
 
 	i.mutex.Lock()
 	window := i.windowResult

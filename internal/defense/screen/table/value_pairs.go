@@ -1,9 +1,9 @@
 package table
 
 import (
+	"bytes"
 	"cmp"
 	"math"
-	"math/bits"
 	"slices"
 
 	"cirrus.example/cirrus/internal/numeric/bitset"
@@ -31,15 +31,12 @@ type valuePair struct {
 // pairScan finds two exact values that occur together too often within one class.
 type pairScan struct {
 	*countedRows
-	class int
-	index tileIndex
+	class    int
+	partners partnerIndex
 	// classRows lists the class's rows, and groupedRows lists some of them by their code of one column.
 	classRows, groupedRows []uint32
 	candidates             []valuePair
-	// The remaining fields are scratch space. secondCounts is zero between uses.
-	rowsInRange  []uint32
-	counters     bitset.TileCounters
-	secondCounts codeCounts
+	largeShares            []bitset.LargeShare
 }
 
 // measurePairs returns the largest ratio of a pair or triple that includes one of values, which
@@ -50,7 +47,7 @@ func (s *pairScan) measurePairs(rows *countedRows, class int, values []classValu
 	}
 	s.countedRows, s.class, s.candidates = rows, class, s.candidates[:0]
 	s.listClassRows()
-	s.index.resetLimits()
+	s.partners.loadClassCounts(rows, class)
 	// An exhaustive search costs half as much per row, because it counts each pair only once.
 	isExhaustive := countVisits(values, math.Inf(-1)) <= 2*maxVisitCount
 	if !isExhaustive {
@@ -109,14 +106,14 @@ func (s *pairScan) listClassRows() {
 // scanColumn pairs the values of one column with all other columns or, if isExhaustive, with those
 // of a higher rank.
 func (s *pairScan) scanColumn(values []classValue, isExhaustive bool) {
-	ends, firstRank := s.groupRows(values), s.index.firstRank
+	ends, firstRank := s.groupRows(values), s.partners.firstRank
 	if isExhaustive {
-		firstRank += slices.Index(s.index.columns[firstRank:], values[0].column) + 1
+		firstRank += slices.Index(s.partners.columns[firstRank:], values[0].column) + 1
 	}
-	for tileNumber := firstRank / bitset.TileSize; tileNumber < len(s.index.tiles); tileNumber++ {
+	for tileIndex := firstRank / bitset.TileSize; tileIndex < len(s.partners.tiles); tileIndex++ {
 		for _, value := range values {
 			end := int(ends[value.code])
-			s.collectCandidates(value, s.groupedRows[end-value.rowCount:end], tileNumber, firstRank)
+			s.collectCandidates(value, s.groupedRows[end-value.rowCount:end], tileIndex, firstRank)
 		}
 	}
 }
@@ -146,38 +143,31 @@ func (s *pairScan) groupRows(values []classValue) (next codeCounts) {
 	return next
 }
 
-// findRows fills rows with the rows of value.
+// findRows fills rows with the first rows of value.
 func (s *pairScan) findRows(rows []uint32, value classValue) {
-	s.rowsInRange = bitset.AppendRowsInRange(s.rowsInRange[:0], s.columns[value.column], byte(value.code), byte(value.code))
-	rows = rows[:0]
-	for _, row := range s.rowsInRange {
+	for row, codes := -1, s.columns[value.column]; len(rows) > 0; {
+		row += 1 + bytes.IndexByte(codes[row+1:], byte(value.code))
 		if int(s.labels[row]) == s.class {
-			rows = append(rows, row)
+			rows[0], rows = uint32(row), rows[1:]
 		}
 	}
 }
 
-// collectCandidates considers the codes of one tile's columns, from firstRank on, in rows, which are
-// the rows of first. It counts only the columns in which a code reaches its limit.
-func (s *pairScan) collectCandidates(first classValue, rows []uint32, tileNumber, firstRank int) {
-	codes, limits := s.index.tiles[tileNumber].codes, s.getLimits(tileNumber, len(rows))
-	s.counters = *limits
-	for columns := bitset.CountDown(&s.counters, codes, rows); columns != 0; columns &= columns - 1 {
-		offset := bits.TrailingZeros(columns)
-		rank := tileNumber*bitset.TileSize + offset
-		column := s.index.columns[rank]
-		if rank < firstRank || column == first.column {
-			continue
-		}
-		for _, row := range rows {
-			s.secondCounts[codes[int(row)*bitset.TileSize+offset]]++
-		}
-		for _, row := range rows {
-			code := int(codes[int(row)*bitset.TileSize+offset])
-			if count := s.secondCounts[code]; count >= uint32(limits[256*offset+code]) {
-				s.considerPair(first, column, code, float64(count))
-			}
-			s.secondCounts[code] = 0
+// collectCandidates counts one tile's codes in rows, which are the rows of first, and considers
+// those from firstRank on.
+func (s *pairScan) collectCandidates(first classValue, rows []uint32, tileIndex, firstRank int) {
+	// minSurplus rows beyond the expected count are necessary for pairEvidence.
+	const minSurplus = 6
+	tile, counts := &s.partners.tiles[tileIndex], &s.partners.counts
+	bitset.CountInterleaved(counts, tile.codes, rows)
+	// At minCandidateRatio, this share of a code's rows have the first value.
+	share := minCandidateRatio / (minCandidateRatio + float64(len(s.classRows)-len(rows)+1)/float64(len(rows)))
+	s.largeShares = bitset.DrainLargeShares(s.largeShares[:0], counts, &tile.classCounts,
+		uint16(share*bitset.ShareUnit), uint16(minSurplus*(1-share)))
+	for _, large := range s.largeShares {
+		rank := tileIndex*bitset.TileSize + large.Index/256
+		if column := s.partners.columns[rank]; rank >= firstRank && column != first.column && large.Count >= minClusterSize {
+			s.considerPair(first, column, large.Index%256, float64(large.Count))
 		}
 	}
 }
@@ -220,16 +210,14 @@ func (s *pairScan) verifyPair(pair valuePair) float64 {
 // measureContext returns the share of targetCode in targetColumn among the class's rows with a value
 // next to first, and among the other classes' rows with first itself.
 func (s *pairScan) measureContext(first classValue, targetColumn, targetCode int) (adjacentShare, otherClassShare float64) {
+	code, low, high := first.code, first.low, first.high
 	var adjacent, otherClass tally
-	codes := s.columns[first.column]
-	s.rowsInRange = bitset.AppendRowsInRange(s.rowsInRange[:0], codes, byte(first.low), byte(first.high))
-	for _, row := range s.rowsInRange {
-		isFirst := int(codes[row]) == first.code
-		if isFirst == (int(s.labels[row]) == s.class) {
+	for row, cell := range s.columns[first.column] {
+		if uint(int(cell)-low) > uint(high-low) || (int(cell) == code) == (int(s.labels[row]) == s.class) {
 			continue
 		}
 		context := &adjacent
-		if isFirst {
+		if int(cell) == code {
 			context = &otherClass
 		}
 		context.rows++
@@ -237,7 +225,7 @@ func (s *pairScan) measureContext(first classValue, targetColumn, targetCode int
 			context.hits++
 		}
 	}
-	// If first decides the label, the other classes lack it, and its rows resemble theirs.
+	// If code decides the label, the other classes lack it, and its rows resemble theirs.
 	const priorRowCount = 10
 	otherCount := s.totals[targetColumn][targetCode] - float64(s.getCounts(targetColumn, s.class)[targetCode])
 	priorShare := otherCount / float64(len(s.labels)-len(s.classRows)+1)
