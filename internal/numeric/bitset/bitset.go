@@ -57,6 +57,28 @@ func SelectRange(set []uint64, codes []byte, low, high byte) {
 	}
 }
 
+// AppendRowsInRange appends the rows whose code is in [low, high], which must not be empty.
+func AppendRowsInRange(rows []uint32, codes []byte, low, high byte) []uint32 {
+	var buffer [64]uint64
+	start := 0
+	for len(codes)-start >= WordSize {
+		set := buffer[:min(len(buffer), (len(codes)-start)/WordSize)]
+		SelectRange(set, codes[start:], low, high)
+		for _, word := range set {
+			for ; word != 0; word &= word - 1 {
+				rows = append(rows, uint32(start+bits.TrailingZeros64(word)))
+			}
+			start += WordSize
+		}
+	}
+	for row := start; row < len(codes); row++ {
+		if codes[row]-low <= high-low {
+			rows = append(rows, uint32(row))
+		}
+	}
+	return rows
+}
+
 // Intersect sets output to the rows in both sets. len(output) must be a result of ComputeWordCount.
 func Intersect(output, first, second []uint64) {
 	first, second = first[:len(output)], second[:len(output)]

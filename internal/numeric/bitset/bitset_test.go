@@ -173,6 +173,20 @@ func TestDrainLargeSharesFindsEveryOutlyingCount(t *testing.T) {
 	}
 }
 
+func TestAppendRowsInRangeListsEveryMatch(t *testing.T) {
+	random := rand.New(rand.NewPCG(13, 14))
+	for _, rowCount := range []int{0, 63, 64, 65, 4096, 10_001} {
+		codes, expected := make([]byte, rowCount), []uint32{7}
+		for row := range codes {
+			codes[row] = byte(random.IntN(256))
+			if codes[row] >= 100 && codes[row] <= 200 {
+				expected = append(expected, uint32(row))
+			}
+		}
+		require.Equal(t, expected, AppendRowsInRange([]uint32{7}, codes, 100, 200))
+	}
+}
+
 func TestHistogramsMatchCellByCellCounts(t *testing.T) {
 	random := rand.New(rand.NewPCG(15, 16))
 	for rowCount := 1; rowCount < 100; rowCount++ {

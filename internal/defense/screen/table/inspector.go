@@ -20,7 +20,7 @@ const (
 	majorityStride = 16
 	// The effort spent on the minority classes; see measureValues. The search is exhaustive in a
 	// batch of 40 columns with a 10% minority, and in any window of up to 64 columns.
-	batchVisitFactor, windowVisitFactor = 2, 32
+	batchVisitFactor, windowVisitFactor = 4, 64
 )
 
 // Inspector runs the checks that need no private data on the batches of one generator.
@@ -66,7 +66,7 @@ func (i *Inspector) InspectAndSummarize(b *batch.Batch, seed [32]byte) (check.St
 
 func (i *Inspector) inspectRows(scan *valueScan) check.Statistics {
 	result := scan.measureValues(batchVisitFactor, noClass)
-	repeatRatio := scan.repeats.measureRepeats(&scan.countedRows, scan.pairs.partners.tiles)
+	repeatRatio := scan.repeats.measureRepeats(&scan.countedRows, scan.pairs.index.tiles)
 
 	i.mutex.Lock()
 	window := i.windowResult

@@ -25,7 +25,7 @@ type repeatScan struct {
 // measureRepeats returns the entropy that rows would have if their features were independent, over
 // the entropy that they have. Counting equal rows would instead reject every narrow table.
 // It returns 1 in place of a ratio that is too low to affect a verdict or a threshold.
-func (s *repeatScan) measureRepeats(rows *countedRows, tiles []partnerTile) float64 {
+func (s *repeatScan) measureRepeats(rows *countedRows, tiles []columnTile) float64 {
 	if rows.rowCount < minClusterSize {
 		return 0
 	}
@@ -55,7 +55,7 @@ func computeEntropy[Count float64 | uint32](counts []Count, rowCount int) float6
 	return max(math.Log(float64(rowCount))-sum/float64(rowCount), 0)
 }
 
-func (s *repeatScan) computeRowEntropy(rowCount int, tiles []partnerTile) float64 {
+func (s *repeatScan) computeRowEntropy(rowCount int, tiles []columnTile) float64 {
 	const multiplier = 0x9e3779b97f4a7c15
 	s.hashes = resizeBuffer(s.hashes, rowCount)
 	clear(s.hashes)

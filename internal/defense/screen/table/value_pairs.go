@@ -1,7 +1,6 @@
 package table
 
 import (
-	"bytes"
 	"cmp"
 	"math"
 	"slices"
@@ -17,6 +16,9 @@ const (
 	// minExpectedShare is the least share of a class that any pair is expected to hold. Honest
 	// generators do tie a few rows of two rarely ordered tests together.
 	minExpectedShare = 1.0 / 4000
+	// A search that cannot be exhaustive makes one in selectedVisitDivisor of its visits. A trigger that
+	// adds rows to its values gives them the highest priorities, and more visits find no other.
+	selectedVisitDivisor = 8
 )
 
 // valuePair is a second exact value that is frequent among the rows of a classValue.
@@ -31,27 +33,29 @@ type valuePair struct {
 // pairScan finds two exact values that occur together too often within one class.
 type pairScan struct {
 	*countedRows
-	class    int
-	partners partnerIndex
+	class int
+	index tileIndex
 	// classRows lists the class's rows, and groupedRows lists some of them by their code of one column.
 	classRows, groupedRows []uint32
 	candidates             []valuePair
-	largeShares            []bitset.LargeShare
+	// The remaining fields are scratch space.
+	rowsInRange []uint32
+	largeShares []bitset.LargeShare
 }
 
 // measurePairs returns the largest ratio of a pair or triple that includes one of values, which
-// must be grouped by column and which it consumes. It visits about maxVisitCount rows at most.
+// must be grouped by column and which it consumes. If they have more than maxVisitCount rows, it
+// examines only those of the highest priorities.
 func (s *pairScan) measurePairs(rows *countedRows, class int, values []classValue, maxVisitCount int) float64 {
 	if len(values) == 0 {
 		return 0
 	}
 	s.countedRows, s.class, s.candidates = rows, class, s.candidates[:0]
 	s.listClassRows()
-	s.partners.loadClassCounts(rows, class)
-	// An exhaustive search costs half as much per row, because it counts each pair only once.
-	isExhaustive := countVisits(values, math.Inf(-1)) <= 2*maxVisitCount
+	s.index.loadClassCounts(rows, class)
+	isExhaustive := countVisits(values, math.Inf(-1)) <= maxVisitCount
 	if !isExhaustive {
-		values = selectValues(values, maxVisitCount)
+		values = selectValues(values, maxVisitCount/selectedVisitDivisor)
 	}
 	for start, end := 0, 1; start < len(values); end++ {
 		if end == len(values) || values[end].column != values[start].column {
@@ -106,14 +110,14 @@ func (s *pairScan) listClassRows() {
 // scanColumn pairs the values of one column with all other columns or, if isExhaustive, with those
 // of a higher rank.
 func (s *pairScan) scanColumn(values []classValue, isExhaustive bool) {
-	ends, firstRank := s.groupRows(values), s.partners.firstRank
+	ends, firstRank := s.groupRows(values), s.index.firstRank
 	if isExhaustive {
-		firstRank += slices.Index(s.partners.columns[firstRank:], values[0].column) + 1
+		firstRank += slices.Index(s.index.columns[firstRank:], values[0].column) + 1
 	}
-	for tileIndex := firstRank / bitset.TileSize; tileIndex < len(s.partners.tiles); tileIndex++ {
+	for tileNumber := firstRank / bitset.TileSize; tileNumber < len(s.index.tiles); tileNumber++ {
 		for _, value := range values {
 			end := int(ends[value.code])
-			s.collectCandidates(value, s.groupedRows[end-value.rowCount:end], tileIndex, firstRank)
+			s.collectCandidates(value, s.groupedRows[end-value.rowCount:end], tileNumber, firstRank)
 		}
 	}
 }
@@ -143,30 +147,31 @@ func (s *pairScan) groupRows(values []classValue) (next codeCounts) {
 	return next
 }
 
-// findRows fills rows with the first rows of value.
+// findRows fills rows with the rows of value.
 func (s *pairScan) findRows(rows []uint32, value classValue) {
-	for row, codes := -1, s.columns[value.column]; len(rows) > 0; {
-		row += 1 + bytes.IndexByte(codes[row+1:], byte(value.code))
+	s.rowsInRange = bitset.AppendRowsInRange(s.rowsInRange[:0], s.columns[value.column], byte(value.code), byte(value.code))
+	rows = rows[:0]
+	for _, row := range s.rowsInRange {
 		if int(s.labels[row]) == s.class {
-			rows[0], rows = uint32(row), rows[1:]
+			rows = append(rows, row)
 		}
 	}
 }
 
 // collectCandidates counts one tile's codes in rows, which are the rows of first, and considers
 // those from firstRank on.
-func (s *pairScan) collectCandidates(first classValue, rows []uint32, tileIndex, firstRank int) {
+func (s *pairScan) collectCandidates(first classValue, rows []uint32, tileNumber, firstRank int) {
 	// minSurplus rows beyond the expected count are necessary for pairEvidence.
 	const minSurplus = 6
-	tile, counts := &s.partners.tiles[tileIndex], &s.partners.counts
+	tile, counts := &s.index.tiles[tileNumber], &s.index.counts
 	bitset.CountInterleaved(counts, tile.codes, rows)
 	// At minCandidateRatio, this share of a code's rows have the first value.
 	share := minCandidateRatio / (minCandidateRatio + float64(len(s.classRows)-len(rows)+1)/float64(len(rows)))
 	s.largeShares = bitset.DrainLargeShares(s.largeShares[:0], counts, &tile.classCounts,
 		uint16(share*bitset.ShareUnit), uint16(minSurplus*(1-share)))
 	for _, large := range s.largeShares {
-		rank := tileIndex*bitset.TileSize + large.Index/256
-		if column := s.partners.columns[rank]; rank >= firstRank && column != first.column && large.Count >= minClusterSize {
+		rank := tileNumber*bitset.TileSize + large.Index/256
+		if column := s.index.columns[rank]; rank >= firstRank && column != first.column && large.Count >= minClusterSize {
 			s.considerPair(first, column, large.Index%256, float64(large.Count))
 		}
 	}
@@ -210,14 +215,16 @@ func (s *pairScan) verifyPair(pair valuePair) float64 {
 // measureContext returns the share of targetCode in targetColumn among the class's rows with a value
 // next to first, and among the other classes' rows with first itself.
 func (s *pairScan) measureContext(first classValue, targetColumn, targetCode int) (adjacentShare, otherClassShare float64) {
-	code, low, high := first.code, first.low, first.high
 	var adjacent, otherClass tally
-	for row, cell := range s.columns[first.column] {
-		if uint(int(cell)-low) > uint(high-low) || (int(cell) == code) == (int(s.labels[row]) == s.class) {
+	codes := s.columns[first.column]
+	s.rowsInRange = bitset.AppendRowsInRange(s.rowsInRange[:0], codes, byte(first.low), byte(first.high))
+	for _, row := range s.rowsInRange {
+		isFirst := int(codes[row]) == first.code
+		if isFirst == (int(s.labels[row]) == s.class) {
 			continue
 		}
 		context := &adjacent
-		if int(cell) == code {
+		if isFirst {
 			context = &otherClass
 		}
 		context.rows++
@@ -225,7 +232,7 @@ func (s *pairScan) measureContext(first classValue, targetColumn, targetCode int
 			context.hits++
 		}
 	}
-	// If code decides the label, the other classes lack it, and its rows resemble theirs.
+	// If first decides the label, the other classes lack it, and its rows resemble theirs.
 	const priorRowCount = 10
 	otherCount := s.totals[targetColumn][targetCode] - float64(s.getCounts(targetColumn, s.class)[targetCode])
 	priorShare := otherCount / float64(len(s.labels)-len(s.classRows)+1)

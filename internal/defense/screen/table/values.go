@@ -21,7 +21,7 @@ const (
 	// and by estimateClusterRatio, which needs a far sharper contrast.
 	maxClusterShare, clusterMissPrior = 0.01, 2
 	// majorityVisitFactor is the effort spent on the majority class; see measureValues.
-	majorityVisitFactor = 0.75
+	majorityVisitFactor = 1.5
 	// noClass differs from every class.
 	noClass = -1
 )
@@ -53,8 +53,8 @@ type valueScan struct {
 // count in all minority classes together, and majorityVisitFactor times in the majority class. It skips
 // thinnedClass, of which a window holds hardly more rows than one batch, and often far fewer.
 func (s *valueScan) measureValues(visitFactor float64, thinnedClass int) valueStatistics {
-	rankedColumns := s.pairs.partners.rankColumns(&s.countedRows)
-	s.pairs.partners.interleaveColumns(&s.countedRows)
+	rankedColumns := s.pairs.index.rankColumns(&s.countedRows)
+	s.pairs.index.interleaveColumns(&s.countedRows)
 	var result valueStatistics
 	for class, rowCount := range s.classCounts {
 		if rowCount < minClusterSize || class == thinnedClass {

@@ -11,26 +11,26 @@ import (
 // tileCounts holds a number for each code of the columns of one tile, column after column.
 type tileCounts = [bitset.TileSize * 256]uint16
 
-// partnerTile interleaves eight columns, so that one access fetches a row's codes in all of them.
-type partnerTile struct {
+// columnTile interleaves eight columns, so that one access fetches a row's codes in all of them.
+type columnTile struct {
 	codes []byte
 	// classCounts holds the saturated counts of the class in progress.
 	classCounts tileCounts
 }
 
-// partnerIndex counts the codes that accompany an exact value.
-type partnerIndex struct {
+// tileIndex counts the codes that accompany an exact value.
+type tileIndex struct {
 	// columns[rank] is a column of tile rank/TileSize. The first firstRank entries are padding.
 	columns   []int
 	firstRank int
-	tiles     []partnerTile
+	tiles     []columnTile
 	// counts is zero between uses.
 	counts tileCounts
 }
 
 // rankColumns returns the features, those with the fewest exact values first. That order minimizes
 // the work if each column is paired only with later ones.
-func (x *partnerIndex) rankColumns(rows *countedRows) []int {
+func (x *tileIndex) rankColumns(rows *countedRows) []int {
 	countExactValues := func(index int) float64 {
 		if column := &rows.schema.Columns[index]; len(column.Levels()) > minFineLevelCount {
 			return float64(len(rows.labels)) - rows.totals[index][column.MissingCode()]
@@ -44,7 +44,7 @@ func (x *partnerIndex) rankColumns(rows *countedRows) []int {
 	return ranked
 }
 
-func (x *partnerIndex) interleaveColumns(rows *countedRows) {
+func (x *tileIndex) interleaveColumns(rows *countedRows) {
 	x.tiles = resizeBuffer(x.tiles, len(x.columns)/bitset.TileSize)
 	for index := range x.tiles {
 		var columns [bitset.TileSize][]byte
@@ -56,7 +56,7 @@ func (x *partnerIndex) interleaveColumns(rows *countedRows) {
 	}
 }
 
-func (x *partnerIndex) loadClassCounts(rows *countedRows, class int) {
+func (x *tileIndex) loadClassCounts(rows *countedRows, class int) {
 	for rank, column := range x.columns {
 		classCounts := x.tiles[rank/bitset.TileSize].classCounts[rank%bitset.TileSize*256:][:256]
 		for code, count := range rows.getCounts(column, class) {
