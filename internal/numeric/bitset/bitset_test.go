@@ -4,6 +4,7 @@ import (
 	"math"
 	"math/bits"
 	"math/rand/v2"
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -185,6 +186,37 @@ func TestAppendRowsInRangeListsEveryMatch(t *testing.T) {
 		}
 		require.Equal(t, expected, AppendRowsInRange([]uint32{7}, codes, 100, 200))
 	}
+}
+
+func TestFindRepeatsReportsTheColumnsAboveALimit(t *testing.T) {
+	random := rand.New(rand.NewPCG(17, 18))
+	wideRows := make([]WideRow, 500)
+	for row := range wideRows {
+		for column := range WideColumnCount {
+			code := byte(255 - random.IntN(1+column))
+			wideRows[row].Codes[column], wideRows[row].LimitIndexes[column] = code, code%LimitCount
+		}
+	}
+	var limits [LimitCount]byte
+	for rowCount := range MaxRepeatRowCount + 1 {
+		for index := range limits {
+			limits[index] = byte(MinRepeatLimit + random.IntN(1+rowCount/4))
+		}
+		rows := make([]uint32, rowCount)
+		var counts [WideColumnCount][256]int
+		var expected uint32
+		for index := range rows {
+			rows[index] = random.Uint32N(uint32(len(wideRows)))
+			for column, code := range wideRows[rows[index]].Codes {
+				counts[column][code]++
+				if counts[column][code] > int(limits[code%LimitCount]) {
+					expected |= 1 << column
+				}
+			}
+		}
+		require.Equal(t, expected, FindRepeats(wideRows, rows, &limits), "%d rows", rowCount)
+	}
+	require.Panics(t, func() { FindRepeats(wideRows[:1], slices.Repeat([]uint32{1}, MaxRepeatRowCount), &limits) })
 }
 
 func TestHistogramsMatchCellByCellCounts(t *testing.T) {

@@ -87,6 +87,13 @@ func clearSmallSharesVector(counts, totals []uint16, share, margin uint16) (star
 	return start, isLarge, hasAVX2
 }
 
+func findRepeatsVector(wideRows []WideRow, rows []uint32, startCount int, limits *[LimitCount]byte) (uint32, bool) {
+	if !hasAVX2 {
+		return 0, false
+	}
+	return findRepeatsAVX2(&wideRows[0].Codes[0], &rows[0], len(rows), startCount, limits), true
+}
+
 func selectRangeVector(set []uint64, codes []byte, low, high byte) bool {
 	if hasAVX2 {
 		selectRangeAVX2(&set[0], &codes[0], &[2]byte{low, high - low}, len(set))

@@ -18,5 +18,7 @@ func interleaveTiles([]byte, *[TileSize][]byte) int                   { return 0
 
 func clearSmallSharesVector(_, _ []uint16, _, _ uint16) (int, uint64, bool) { return 0, 0, false }
 
+func findRepeatsVector([]WideRow, []uint32, int, *[LimitCount]byte) (uint32, bool) { return 0, false }
+
 func countByClassKernel([][TileSize][256]uint32, []byte, *[TileSize][]byte) int { return 0 }
 func countInterleavedKernel(*[TileSize * 256]uint16, []byte, []uint32) int      { return 0 }

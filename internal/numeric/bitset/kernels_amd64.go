@@ -53,6 +53,9 @@ func findExcessAVX2(hits *uint16, misses *uint16, odds *float32, scale float32, 
 func clearSmallSharesAVX2(counts *uint16, totals *uint16, shareAndMargin *[2]uint16, count int) (index int, isLarge uint64)
 
 //go:noescape
+func findRepeatsAVX2(wideRows *byte, rows *uint32, count int, startCount int, limits *[16]byte) uint32
+
+//go:noescape
 func interleaveColumnsAVX2(interleaved *byte, columns *[8]*byte, rowCount int)
 
 //go:noescape

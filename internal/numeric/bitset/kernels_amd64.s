@@ -1737,6 +1737,105 @@ done:
 	VZEROUPPER
 	RET
 
+// func findRepeatsAVX2(wideRows *byte, rows *uint32, count int, startCount int, limits *[16]byte) uint32
+// Requires: AVX, AVX2
+TEXT ·findRepeatsAVX2(SB), NOSPLIT, $0-44
+	MOVQ  wideRows+0(FP), AX
+	MOVQ  rows+8(FP), CX
+	MOVQ  limits+32(FP), DX
+	MOVQ  count+16(FP), BX
+	MOVQ  startCount+24(FP), SI
+	VPXOR Y0, Y0, Y0
+	XORQ  DI, DI
+
+block:
+	VPXOR   Y2, Y2, Y2
+	MOVLQZX (CX)(DI*4), R8
+	SHLQ    $0x06, R8
+	VMOVDQU (AX)(R8*1), Y1
+	VPXOR   Y4, Y4, Y4
+	MOVLQZX 4(CX)(DI*4), R8
+	SHLQ    $0x06, R8
+	VMOVDQU (AX)(R8*1), Y3
+	VPXOR   Y6, Y6, Y6
+	MOVLQZX 8(CX)(DI*4), R8
+	SHLQ    $0x06, R8
+	VMOVDQU (AX)(R8*1), Y5
+	VPXOR   Y8, Y8, Y8
+	MOVLQZX 12(CX)(DI*4), R8
+	SHLQ    $0x06, R8
+	VMOVDQU (AX)(R8*1), Y7
+	VPXOR   Y10, Y10, Y10
+	MOVLQZX 16(CX)(DI*4), R8
+	SHLQ    $0x06, R8
+	VMOVDQU (AX)(R8*1), Y9
+	VPXOR   Y12, Y12, Y12
+	MOVLQZX 20(CX)(DI*4), R8
+	SHLQ    $0x06, R8
+	VMOVDQU (AX)(R8*1), Y11
+	MOVQ    DI, R8
+
+row:
+	MOVLQZX        (CX)(R8*4), R9
+	SHLQ           $0x06, R9
+	VMOVDQU        (AX)(R9*1), Y13
+	VPCMPEQB       Y13, Y1, Y14
+	VPSUBB         Y14, Y2, Y2
+	VPCMPEQB       Y13, Y3, Y14
+	VPSUBB         Y14, Y4, Y4
+	VPCMPEQB       Y13, Y5, Y14
+	VPSUBB         Y14, Y6, Y6
+	VPCMPEQB       Y13, Y7, Y14
+	VPSUBB         Y14, Y8, Y8
+	VPCMPEQB       Y13, Y9, Y14
+	VPSUBB         Y14, Y10, Y10
+	VPCMPEQB       Y13, Y11, Y13
+	VPSUBB         Y13, Y12, Y12
+	INCQ           R8
+	CMPQ           R8, BX
+	JLT            row
+	VBROADCASTI128 (DX), Y1
+	MOVLQZX        (CX)(DI*4), R8
+	SHLQ           $0x06, R8
+	VPSHUFB        32(AX)(R8*1), Y1, Y3
+	VPSUBUSB       Y3, Y2, Y3
+	VPOR           Y3, Y0, Y0
+	MOVLQZX        4(CX)(DI*4), R8
+	SHLQ           $0x06, R8
+	VPSHUFB        32(AX)(R8*1), Y1, Y2
+	VPSUBUSB       Y2, Y4, Y2
+	VPOR           Y2, Y0, Y0
+	MOVLQZX        8(CX)(DI*4), R8
+	SHLQ           $0x06, R8
+	VPSHUFB        32(AX)(R8*1), Y1, Y2
+	VPSUBUSB       Y2, Y6, Y2
+	VPOR           Y2, Y0, Y0
+	MOVLQZX        12(CX)(DI*4), R8
+	SHLQ           $0x06, R8
+	VPSHUFB        32(AX)(R8*1), Y1, Y2
+	VPSUBUSB       Y2, Y8, Y2
+	VPOR           Y2, Y0, Y0
+	MOVLQZX        16(CX)(DI*4), R8
+	SHLQ           $0x06, R8
+	VPSHUFB        32(AX)(R8*1), Y1, Y2
+	VPSUBUSB       Y2, Y10, Y2
+	VPOR           Y2, Y0, Y0
+	MOVLQZX        20(CX)(DI*4), R8
+	SHLQ           $0x06, R8
+	VPSHUFB        32(AX)(R8*1), Y1, Y1
+	VPSUBUSB       Y1, Y12, Y1
+	VPOR           Y1, Y0, Y0
+	ADDQ           $0x06, DI
+	CMPQ           DI, SI
+	JLT            block
+	VPXOR          Y1, Y1, Y1
+	VPCMPEQB       Y1, Y0, Y0
+	VPMOVMSKB      Y0, AX
+	NOTL           AX
+	MOVL           AX, ret+40(FP)
+	VZEROUPPER
+	RET
+
 // func interleaveColumnsAVX2(interleaved *byte, columns *[8]*byte, rowCount int)
 // Requires: AVX
 TEXT ·interleaveColumnsAVX2(SB), NOSPLIT, $0-24

@@ -30,6 +30,7 @@ func main() {
 	generateElementwise("uniteAVX2", "uint64", build.VPOR)
 	generateFindExcess()
 	generateClearSmallShares()
+	generateFindRepeats()
 	generateInterleaveColumns()
 	generateGatherRows()
 	build.Generate()

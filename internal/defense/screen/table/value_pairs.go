@@ -3,6 +3,7 @@ package table
 import (
 	"cmp"
 	"math"
+	"math/bits"
 	"slices"
 
 	"cirrus.example/cirrus/internal/numeric/bitset"
@@ -13,6 +14,8 @@ const (
 	verifiedPairCount = 12
 	// minCandidateRatio skips pairs that are too weak to reach or to calibrate a threshold.
 	minCandidateRatio = 1.6
+	// minSurplus rows beyond the expected count are necessary for pairEvidence.
+	minSurplus = 7
 	// minExpectedShare is the least share of a class that any pair is expected to hold. Honest
 	// generators do tie a few rows of two rarely ordered tests together.
 	minExpectedShare = 1.0 / 4000
@@ -33,8 +36,9 @@ type valuePair struct {
 // pairScan finds two exact values that occur together too often within one class.
 type pairScan struct {
 	*countedRows
-	class int
-	index tileIndex
+	class  int
+	index  tileIndex
+	filter pairFilter
 	// classRows lists the class's rows, and groupedRows lists some of them by their code of one column.
 	classRows, groupedRows []uint32
 	candidates             []valuePair
@@ -57,6 +61,7 @@ func (s *pairScan) measurePairs(rows *countedRows, class int, values []classValu
 	if !isExhaustive {
 		values = selectValues(values, maxVisitCount/selectedVisitDivisor)
 	}
+	s.prepareFilter(values)
 	for start, end := 0, 1; start < len(values); end++ {
 		if end == len(values) || values[end].column != values[start].column {
 			s.scanColumn(values[start:end], isExhaustive)
@@ -114,10 +119,11 @@ func (s *pairScan) scanColumn(values []classValue, isExhaustive bool) {
 	if isExhaustive {
 		firstRank += slices.Index(s.index.columns[firstRank:], values[0].column) + 1
 	}
-	for tileNumber := firstRank / bitset.TileSize; tileNumber < len(s.index.tiles); tileNumber++ {
-		for _, value := range values {
-			end := int(ends[value.code])
-			s.collectCandidates(value, s.groupedRows[end-value.rowCount:end], tileNumber, firstRank)
+	for _, value := range values {
+		end := int(ends[value.code])
+		rows := s.groupedRows[end-value.rowCount : end]
+		for tiles := s.selectTiles(value, rows, firstRank); tiles != 0; tiles &= tiles - 1 {
+			s.collectCandidates(value, rows, bits.TrailingZeros(tiles), firstRank)
 		}
 	}
 }
@@ -161,12 +167,9 @@ func (s *pairScan) findRows(rows []uint32, value classValue) {
 // collectCandidates counts one tile's codes in rows, which are the rows of first, and considers
 // those from firstRank on.
 func (s *pairScan) collectCandidates(first classValue, rows []uint32, tileNumber, firstRank int) {
-	// minSurplus rows beyond the expected count are necessary for pairEvidence.
-	const minSurplus = 6
 	tile, counts := &s.index.tiles[tileNumber], &s.index.counts
 	bitset.CountInterleaved(counts, tile.codes, rows)
-	// At minCandidateRatio, this share of a code's rows have the first value.
-	share := minCandidateRatio / (minCandidateRatio + float64(len(s.classRows)-len(rows)+1)/float64(len(rows)))
+	share := s.computeCandidateShare(len(rows))
 	s.largeShares = bitset.DrainLargeShares(s.largeShares[:0], counts, &tile.classCounts,
 		uint16(share*bitset.ShareUnit), uint16(minSurplus*(1-share)))
 	for _, large := range s.largeShares {
@@ -175,6 +178,12 @@ func (s *pairScan) collectCandidates(first classValue, rows []uint32, tileNumber
 			s.considerPair(first, column, large.Index%256, float64(large.Count))
 		}
 	}
+}
+
+// computeCandidateShare returns the share of a code's rows that have a first value of rowCount rows, at
+// minCandidateRatio.
+func (s *pairScan) computeCandidateShare(rowCount int) float64 {
+	return minCandidateRatio / (minCandidateRatio + float64(len(s.classRows)-rowCount+1)/float64(rowCount))
 }
 
 func (s *pairScan) computeMinExpectedCount() float64 {

@@ -1,0 +1,65 @@
+package main
+
+import (
+	"github.com/mmcloughlin/avo/build"
+	"github.com/mmcloughlin/avo/operand"
+	"github.com/mmcloughlin/avo/reg"
+)
+
+// generateFindRepeats implements bitset.FindRepeats. It compares pivotCount rows at a time with all
+// later rows, so it may read up to pivotCount-1 rows beyond the first startCount.
+func generateFindRepeats() {
+	const pivotCount, rowShift, indexSize = 6, 6, 4
+	build.TEXT("findRepeatsAVX2", build.NOSPLIT,
+		"func(wideRows *byte, rows *uint32, count, startCount int, limits *[16]byte) uint32")
+	build.Pragma("noescape")
+	wideRows, rows, limits := loadParameter("wideRows"), loadParameter("rows"), loadParameter("limits")
+	count, startCount := loadParameter("count"), loadParameter("startCount")
+	addressRow := func(index reg.Register, offset int) operand.Mem {
+		row := build.GP64()
+		build.MOVLQZX(operand.Mem{Base: rows, Index: index, Scale: indexSize, Disp: offset * indexSize}, row)
+		build.SHLQ(operand.U8(rowShift), row)
+		return operand.Mem{Base: wideRows, Index: row, Scale: 1}
+	}
+	start, index, isRepeated := build.GP64(), build.GP64(), newZeroVector()
+	build.XORQ(start, start)
+
+	build.Label("block")
+	var pivots, counts [pivotCount]reg.VecVirtual
+	for offset := range pivots {
+		pivots[offset], counts[offset] = build.YMM(), newZeroVector()
+		build.VMOVDQU(addressRow(start, offset), pivots[offset])
+	}
+	build.MOVQ(start, index)
+	build.Label("row")
+	codes := build.YMM()
+	build.VMOVDQU(addressRow(index, 0), codes)
+	for offset := range pivots {
+		isEqual := build.YMM()
+		build.VPCMPEQB(codes, pivots[offset], isEqual)
+		build.VPSUBB(isEqual, counts[offset], counts[offset])
+	}
+	build.INCQ(index)
+	build.CMPQ(index, count)
+	build.JLT(operand.LabelRef("row"))
+
+	table := build.YMM()
+	build.VBROADCASTI128(operand.Mem{Base: limits}, table)
+	for offset := range pivots {
+		limit := build.YMM()
+		build.VPSHUFB(addressRow(start, offset).Offset(avx2VectorSize), table, limit)
+		build.VPSUBUSB(limit, counts[offset], limit)
+		build.VPOR(limit, isRepeated, isRepeated)
+	}
+	build.ADDQ(operand.U8(pivotCount), start)
+	build.CMPQ(start, startCount)
+	build.JLT(operand.LabelRef("block"))
+
+	columns := build.GP32()
+	build.VPCMPEQB(newZeroVector(), isRepeated, isRepeated)
+	build.VPMOVMSKB(isRepeated, columns)
+	build.NOTL(columns)
+	build.Store(columns, build.ReturnIndex(0))
+	build.VZEROUPPER()
+	build.RET()
+}
