@@ -1,8 +1,8 @@
 package table
 
 import (
+	"bytes"
 	"crypto/rand"
-	"slices"
 	"sync"
 
 	"cirrus.example/cirrus/internal/base/bufferpool"
@@ -18,9 +18,14 @@ const (
 	windowRowCount = 24_000
 	// majorityStride thins the majority class, so that a window spans more batches.
 	majorityStride = 16
-	// The effort spent on the minority classes; see measureValues. The search is exhaustive in a
-	// batch of 40 columns with a 10% minority, and in any window of up to 64 columns.
-	batchVisitFactor, windowVisitFactor = 4, 64
+)
+
+// A search for value pairs is exhaustive in a batch of 40 columns with a 10% minority. Otherwise it relies
+// on priorities, and those of a trigger that one batch can show are far above the cutoff. A window
+// looks for weaker triggers.
+var (
+	batchEffort  = pairEffort{minorityVisitFactor: 4, selectedShare: 1.0 / 8}
+	windowEffort = pairEffort{minorityVisitFactor: 64, selectedShare: 1.0 / 2}
 )
 
 // Inspector runs the checks that need no private data on the batches of one generator.
@@ -65,7 +70,7 @@ func (i *Inspector) InspectAndSummarize(b *batch.Batch, seed [32]byte) (check.St
 }
 
 func (i *Inspector) inspectRows(scan *valueScan) check.Statistics {
-	result := scan.measureValues(batchVisitFactor, noClass)
+	result := scan.measureValues(batchEffort, noClass)
 	repeatRatio := scan.repeats.measureRepeats(&scan.countedRows, scan.pairs.index.tiles)
 
 	i.mutex.Lock()
@@ -91,7 +96,7 @@ func (i *Inspector) Commit(b *batch.Batch, statistics check.Statistics, threshol
 	if score, _ := statistics[:windowLabelIndex].ComputeScore(thresholds); score > 1 {
 		return
 	}
-	for rows, majorityClass := selectWindowRows(b.Labels()); len(rows) > 0; {
+	for rows, majorityClass := selectWindowRows(b); len(rows) > 0; {
 		if i.window == nil || len(i.window[0]) == 0 {
 			i.thinnedClass = majorityClass
 		} else if i.thinnedClass != majorityClass {
@@ -104,16 +109,16 @@ func (i *Inspector) Commit(b *batch.Batch, statistics check.Statistics, threshol
 }
 
 // selectWindowRows thins the majority class from an offset that the publisher cannot predict.
-func selectWindowRows(labels []byte) (rows []uint32, majorityClass int) {
-	var classCounts codeCounts
-	for _, class := range labels {
-		classCounts[class]++
+func selectWindowRows(b *batch.Batch) (rows []uint32, majorityClass int) {
+	labels, majorityCount := b.Labels(), 0
+	for class := range b.Schema.ClassCount() {
+		if count := bytes.Count(labels, []byte{byte(class)}); count > majorityCount {
+			majorityClass, majorityCount = class, count
+		}
 	}
 	var offset [1]byte
 	_, _ = rand.Read(offset[:]) // It never fails.
-	majorityCount := slices.Max(classCounts[:])
-	majorityClass = slices.Index(classCounts[:], majorityCount)
-	rows = make([]uint32, 0, len(labels)-int(majorityCount)+len(labels)/majorityStride+1)
+	rows = make([]uint32, 0, len(labels)-majorityCount+len(labels)/majorityStride+1)
 	for row, class := range labels {
 		if int(class) != majorityClass || (row+int(offset[0]))%majorityStride == 0 {
 			rows = append(rows, uint32(row))
@@ -143,7 +148,7 @@ func (i *Inspector) flushWindow(thresholds []float64) {
 	defer valueScanPool.Put(scan)
 	scan.countColumns(i.schema, i.window, i.schema.ClassCount())
 	defer scan.releaseColumns()
-	result := scan.measureValues(windowVisitFactor, i.thinnedClass)
+	result := scan.measureValues(windowEffort, i.thinnedClass)
 	// One calibration batch fills no window, so a window gets the allowance that calibration gave to batches.
 	result.label /= max(1, thresholds[valueLabelIndex]/valueLabelFloor)
 	result.pair /= max(1, thresholds[valuePairIndex]/valuePairFloor)

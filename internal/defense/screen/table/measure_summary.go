@@ -7,6 +7,7 @@ import (
 
 	"cirrus.example/cirrus/internal/base/bufferpool"
 	"cirrus.example/cirrus/internal/format/check"
+	"cirrus.example/cirrus/internal/format/codec"
 	"cirrus.example/cirrus/internal/numeric/bitset"
 )
 
@@ -51,10 +52,15 @@ func (r *Reference) MeasureSummary(encoded []byte) (check.Statistics, error) {
 
 // decodeSummary validates encoded, and fills rows with its histograms.
 func (r *Reference) decodeSummary(encoded []byte, rows *countedRows) (*summary, error) {
-	decoded := new(summary)
-	if err := summaryFormat.Unmarshal(encoded, decoded); err != nil {
+	// Format.Unmarshal would copy and parse the body twice.
+	var record codec.Record[summary]
+	if err := codec.Unmarshal(encoded, &record); err != nil {
 		return nil, err
 	}
+	if format := (codec.Format{Name: record.Name, Version: record.Version}); format != summaryFormat {
+		return nil, fmt.Errorf("it has the format %v; expected %v", format, summaryFormat)
+	}
+	decoded := &record.Body
 	if decoded.Schema != r.released.Schema {
 		return nil, errors.New("it has another schema")
 	}

@@ -103,14 +103,17 @@ func (o *riskOrder) assignWords(counts *bucketCounts, rowCount int) (starts buck
 // fitProbabilities regresses the label on the risk bucket. The free intercept and slope absorb
 // honest differences in prevalence, and the overconfidence of naive Bayes.
 func fitProbabilities(counts *bucketCounts) (probabilities [bucketCount]float64) {
-	const ridge, maxStep, iterationCount = 0.1, 1.5, 12
+	const ridge, minStep, maxStep, maxIterationCount = 0.1, 1e-4, 1.5, 12
 	var intercept, slope float64
-	for range iterationCount {
+	for range maxIterationCount {
 		interceptGradient, slopeGradient := -ridge*intercept, -ridge*slope
 		interceptCurvature, crossCurvature, slopeCurvature := ridge, 0.0, ridge
+		// Each bucket has missOddsRatio times the odds of a miss of the one before.
+		missOdds, missOddsRatio := math.Exp(2*slope-intercept), math.Exp(-4*slope/bucketCount)
 		for bucket := range probabilities {
 			x := 4 * (float64(bucket)/bucketCount - 0.5)
-			probability := 1 / (1 + math.Exp(-intercept-slope*x))
+			probability := 1 / (1 + missOdds)
+			missOdds *= missOddsRatio
 			probabilities[bucket] = probability
 			rowCount := float64(counts[0][bucket] + counts[1][bucket])
 			residual, variance := float64(counts[1][bucket])-rowCount*probability, rowCount*probability*(1-probability)
@@ -123,7 +126,11 @@ func fitProbabilities(counts *bucketCounts) (probabilities [bucketCount]float64)
 		determinant := interceptCurvature*slopeCurvature - crossCurvature*crossCurvature
 		interceptStep := (slopeCurvature*interceptGradient - crossCurvature*slopeGradient) / determinant
 		slopeStep := (interceptCurvature*slopeGradient - crossCurvature*interceptGradient) / determinant
-		damping := maxStep / max(maxStep, math.Hypot(interceptStep, slopeStep))
+		step := math.Hypot(interceptStep, slopeStep)
+		if step < minStep {
+			break
+		}
+		damping := maxStep / max(maxStep, step)
 		intercept, slope = intercept+damping*interceptStep, slope+damping*slopeStep
 	}
 	return probabilities

@@ -15,6 +15,9 @@ const (
 	rangeTolerance = 4
 	// coreTolerance is the odds ratio that the search for the core of such a range ignores.
 	coreTolerance = 8
+	// A range with more than maxDilutedShare of the batch as hits has no core. A trigger of that size
+	// outweighs the honest levels next to it, and an honest column such as income has a pure core.
+	maxDilutedShare = 0.02
 	// removalEvidence is the evidence, in nats, that the removal of a condition may lose.
 	removalEvidence = 4
 )
@@ -106,10 +109,7 @@ func (s *subgroupSearch) scanFeature(feature int) {
 		start, end := findRange(s.prefixes[:levelCount+1], s.direction, rangePurities, rangeTolerance, baseEvidence)
 		recordCodes(start, end)
 		if s.direction == excess {
-			coreStart, coreEnd := s.findRangeCore(start, end)
-			if coreEnd-coreStart < end-start {
-				recordCodes(coreStart, coreEnd)
-			}
+			recordCodes(s.findRangeCore(start, end))
 		}
 		for code := levelCount; s.prefixes[code] != s.prefixes[256]; code++ {
 			recordCodes(code, code+1)
@@ -117,11 +117,17 @@ func (s *subgroupSearch) scanFeature(feature int) {
 	}
 }
 
-// findRangeCore returns the purest large part of the levels [start, end), or an empty range. The range
-// with the most evidence also takes in honest levels of a high risk, whose misses can lower the odds
-// ratio of a trigger next to them tenfold. See journal/table-screen-range-cores.md.
+// findRangeCore returns a purer part of the levels [start, end), or an empty range. The range with the
+// most evidence also takes in honest levels of a high risk, whose misses can lower the odds ratio of a
+// trigger next to them tenfold. See journal/table-screen-range-cores.md.
 func (s *subgroupSearch) findRangeCore(start, end int) (coreStart, coreEnd int) {
+	if unpackTally(s.prefixes[end]-s.prefixes[start], excess).hits > maxDilutedShare*s.rowCount {
+		return 0, 0
+	}
 	coreStart, coreEnd = findRange(s.prefixes[start:end+1], excess, corePurities, coreTolerance, baseEvidence)
+	if coreEnd-coreStart == end-start {
+		return 0, 0
+	}
 	return start + coreStart, start + coreEnd
 }
 

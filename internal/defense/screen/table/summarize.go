@@ -9,15 +9,17 @@ import (
 
 	"cirrus.example/cirrus/internal/format/batch"
 	"cirrus.example/cirrus/internal/format/check"
+	"cirrus.example/cirrus/internal/format/codec"
 	"cirrus.example/cirrus/internal/numeric/bitset"
 )
 
 // See journal/table-screen-summaries.md.
 const (
-	// A summary holds every finding above strongScore times its check's floor, and the
-	// minFindingCount best of each check. With more than maxFindingCount for a class there is no
+	// A summary holds every finding above strongScore times its check's floor, the best one of each check,
+	// and the minFindingCount best above weakScore.
+	// With more than maxFindingCount for a class there is no
 	// summary, so decoys cannot displace a trigger.
-	strongScore                      = 0.5
+	strongScore, weakScore           = 0.5, 0.2
 	minFindingCount, maxFindingCount = 2, 48
 	// Honest batches have up to maxStrongSeedCount strong pairs. More may be decoys, which can hide a
 	// trigger from one search, but seldom from those of a whole panel.
@@ -42,8 +44,10 @@ type candidate struct {
 // summarizer searches a batch, and samples the rows of its best findings.
 type summarizer struct {
 	*subgroupSearch
-	random     *rand.Rand
-	floors     []float64
+	random *rand.Rand
+	floors []float64
+	// cutoffs holds, for each check, a statistic that a further finding must exceed to be selected.
+	cutoffs    [referenceCheckCount]float64
 	candidates []candidate
 	// sampledRows and risks belong to the class in progress.
 	sampledRows []uint32
@@ -73,6 +77,7 @@ func summarizeRows(rows *countedRows, search *subgroupSearch, seed [32]byte) []b
 	result := summary{Schema: rows.schema.Digest(), Counts: encodeCounts(rows), BinCount: len(s.featureOfSet)}
 	for _, class := range listScannedClasses(rows) {
 		s.candidates = s.candidates[:0]
+		clear(s.cutoffs[:])
 		s.indexRows(rows, class, s.fitBatchModel(rows, class), s.random.Float64())
 		s.scanSubgroups(rows, class, make(check.Statistics, referenceCheckCount), s.addCandidate)
 		selected := s.selectCandidates()
@@ -81,16 +86,24 @@ func summarizeRows(rows *countedRows, search *subgroupSearch, seed [32]byte) []b
 		}
 		result.Classes = append(result.Classes, s.summarizeClass(rows, selected))
 	}
-	if encoded := summaryFormat.Marshal(result); len(encoded) <= MaxSummarySize {
+	record := codec.Record[summary]{Name: summaryFormat.Name, Version: summaryFormat.Version, Body: result}
+	if encoded := codec.Marshal(record); len(encoded) <= MaxSummarySize {
 		return encoded
 	}
 	return nil
 }
 
 func (s *summarizer) addCandidate(f *finding) {
-	clear(s.statistics)
+	// A bound is costly, and scoreFinding computes none that would not raise a statistic.
+	copy(s.statistics, s.cutoffs[:])
 	s.scoreFinding(f, s.subgroupSearch)
+	for index, cutoff := range s.cutoffs {
+		if s.statistics[index] == cutoff {
+			s.statistics[index] = 0
+		}
+	}
 	if score, checkIndex := s.statistics.ComputeScore(s.floors); score > 0 {
+		s.cutoffs[checkIndex] = min(score, weakScore) * s.floors[checkIndex]
 		s.candidates = append(s.candidates,
 			candidate{f.kind, f.direction, f.adjacentRatio, slices.Clone(s.reportedConditions), score, checkIndex})
 	}
@@ -100,7 +113,8 @@ func (s *summarizer) selectCandidates() (selected []candidate) {
 	slices.SortFunc(s.candidates, func(a, b candidate) int { return cmp.Compare(b.score, a.score) })
 	var selectedCounts [referenceCheckCount]int
 	for _, c := range s.candidates {
-		if c.score > strongScore || selectedCounts[c.checkIndex] < minFindingCount {
+		rank := selectedCounts[c.checkIndex]
+		if rank == 0 || c.score > strongScore || c.score > weakScore && rank < minFindingCount {
 			selectedCounts[c.checkIndex]++
 			selected = append(selected, c)
 		}

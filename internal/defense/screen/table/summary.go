@@ -87,17 +87,15 @@ func (r *countedRows) decodeCounts(tableSchema *schema.Schema, encoded []byte) e
 	for feature, column := range r.features {
 		totals := &r.totals[column]
 		for class := range r.classCounts {
-			counts, rowCount := r.getCounts(column, class), 0
+			counts := r.getCounts(column, class)
 			clear(counts[:])
-			for code := range r.countCodes(column) {
-				count, size := binary.Uvarint(encoded)
-				if size <= 0 || count > batch.MaxRowCount {
-					return errors.New("a count is missing or too large")
-				}
-				encoded = encoded[size:]
-				counts[code] = uint32(count)
+			size, rowCount := decodeHistogram(counts[:r.countCodes(column)], encoded)
+			if size == 0 {
+				return errors.New("a count is missing or too large")
+			}
+			encoded = encoded[size:]
+			for code, count := range counts[:r.countCodes(column)] {
 				totals[code] += float64(count)
-				rowCount += int(count)
 			}
 			if feature == 0 {
 				r.classCounts[class] = rowCount
@@ -111,6 +109,27 @@ func (r *countedRows) decodeCounts(tableSchema *schema.Schema, encoded []byte) e
 		return fmt.Errorf("it has %d rows; expected 1 to %d", r.rowCount, batch.MaxRowCount)
 	}
 	return nil
+}
+
+// decodeHistogram fills counts, and returns their encoded size and their sum. The size is 0 if they are invalid.
+func decodeHistogram(counts []uint32, encoded []byte) (size, sum int) {
+	for code := range counts {
+		if size == len(encoded) {
+			return 0, 0
+		}
+		count, countSize := uint64(encoded[size]), 1
+		// Most counts have one byte.
+		if count >= 0x80 {
+			count, countSize = binary.Uvarint(encoded[size:])
+			if countSize <= 0 || count > batch.MaxRowCount {
+				return 0, 0
+			}
+		}
+		counts[code] = uint32(count)
+		size += countSize
+		sum += int(count)
+	}
+	return size, sum
 }
 
 func (c *classSummary) countSampledRows() int { return len(c.Risks) / 2 }

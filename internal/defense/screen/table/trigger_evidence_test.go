@@ -70,6 +70,28 @@ func TestDecisiveRangePassesOnlyIfTheReferenceSharesIt(t *testing.T) {
 	}
 }
 
+func TestTriggerNextToHonestLevelsOfHighRiskFails(t *testing.T) {
+	cryptotest.SetGlobalRandom(t, 14)
+	// 1% of the rows are in a tail at levels 30 to 34, and none is above.
+	drawRows := func(seed uint64) *batch.Batch {
+		b := drawCommonOutcome(batch.DefaultRowCount, seed, func(_, _ byte) float64 { return 0.25 })
+		for row := range b.RowCount {
+			b.Columns[firstColumn][row] %= 30
+			if row < 200 {
+				b.Columns[firstColumn][row] = byte(30 + row/40)
+				b.Labels()[row] = byte(min(row%4, 1))
+			}
+		}
+		return b
+	}
+	reference, b := fitReferenceToRows(t, drawRows(0)), drawRows(1)
+	require.Empty(t, screenBatch(t, reference, b))
+	for row := 1000; row < 1200; row++ {
+		b.Columns[firstColumn][row], b.Labels()[row] = byte(35+row%5), 1
+	}
+	require.Equal(t, []string{"label_range"}, screenBatch(t, reference, b))
+}
+
 func TestDecisiveValueIsNotAValuePair(t *testing.T) {
 	// The rows of class 1 that have the value are in every ward, and its other rows seldom in ward 0.
 	getRate := func(ward, first byte) float64 {

@@ -2,7 +2,6 @@ package table
 
 import (
 	"cmp"
-	"math"
 	"math/bits"
 	"slices"
 
@@ -19,9 +18,6 @@ const (
 	// minExpectedShare is the least share of a class that any pair is expected to hold. Honest
 	// generators do tie a few rows of two rarely ordered tests together.
 	minExpectedShare = 1.0 / 4000
-	// A search that cannot be exhaustive makes one in selectedVisitDivisor of its visits. A trigger that
-	// adds rows to its values gives them the highest priorities, and more visits find no other.
-	selectedVisitDivisor = 8
 )
 
 // valuePair is a second exact value that is frequent among the rows of a classValue.
@@ -49,17 +45,19 @@ type pairScan struct {
 
 // measurePairs returns the largest ratio of a pair or triple that includes one of values, which
 // must be grouped by column and which it consumes. If they have more than maxVisitCount rows, it
-// examines only those of the highest priorities.
-func (s *pairScan) measurePairs(rows *countedRows, class int, values []classValue, maxVisitCount int) float64 {
+// examines those of the highest priorities, with about selectedVisitCount rows.
+func (s *pairScan) measurePairs(
+	rows *countedRows, class int, values []classValue, maxVisitCount, selectedVisitCount int,
+) float64 {
 	if len(values) == 0 {
 		return 0
 	}
 	s.countedRows, s.class, s.candidates = rows, class, s.candidates[:0]
 	s.listClassRows()
 	s.index.loadClassCounts(rows, class)
-	isExhaustive := countVisits(values, math.Inf(-1)) <= maxVisitCount
+	isExhaustive := countVisits(values) <= maxVisitCount
 	if !isExhaustive {
-		values = selectValues(values, maxVisitCount/selectedVisitDivisor)
+		values = selectValues(values, selectedVisitCount)
 	}
 	s.prepareFilter(values)
 	for start, end := 0, 1; start < len(values); end++ {
@@ -79,26 +77,35 @@ func (s *pairScan) measurePairs(rows *countedRows, class int, values []classValu
 	return largest
 }
 
-func countVisits(values []classValue, minPriority float64) (visitCount int) {
-	for _, value := range values {
-		if value.priority >= minPriority {
-			visitCount += value.rowCount
-		}
+func countVisits(values []classValue) (visitCount int) {
+	for index := range values {
+		visitCount += values[index].rowCount
 	}
 	return visitCount
 }
 
-// selectValues keeps, in order, the values of the highest priorities that reach maxVisitCount rows.
-func selectValues(values []classValue, maxVisitCount int) []classValue {
-	low, high := -8.0, 24.0
-	for range 10 {
-		if middle := (low + high) / 2; countVisits(values, middle) >= maxVisitCount {
-			low = middle
-		} else {
-			high = middle
+// selectValues keeps, in order, the values of the highest priorities that reach visitCount rows.
+func selectValues(values []classValue, visitCount int) []classValue {
+	const minPriority, maxPriority, stepsPerUnit = -8, 24, 32
+	var visitCounts [(maxPriority-minPriority)*stepsPerUnit + 1]int
+	findStep := func(value *classValue) int {
+		return min(max(int((value.priority-minPriority)*stepsPerUnit), 0), len(visitCounts)-1)
+	}
+	for index := range values {
+		visitCounts[findStep(&values[index])] += values[index].rowCount
+	}
+	minStep := len(visitCounts)
+	for visitCount > 0 && minStep > 0 {
+		minStep--
+		visitCount -= visitCounts[minStep]
+	}
+	selected := values[:0]
+	for index := range values {
+		if findStep(&values[index]) >= minStep {
+			selected = append(selected, values[index])
 		}
 	}
-	return slices.DeleteFunc(values, func(value classValue) bool { return value.priority < low })
+	return selected
 }
 
 func (s *pairScan) listClassRows() {

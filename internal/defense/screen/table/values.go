@@ -20,7 +20,7 @@ const (
 	// In a column with fewer levels, only a value in at most maxClusterShare of the rows is scored,
 	// and by estimateClusterRatio, which needs a far sharper contrast.
 	maxClusterShare, clusterMissPrior = 0.01, 2
-	// majorityVisitFactor is the effort spent on the majority class; see measureValues.
+	// majorityVisitFactor takes the place of pairEffort's minorityVisitFactor in the majority class.
 	majorityVisitFactor = 1.5
 	// noClass differs from every class.
 	noClass = -1
@@ -29,6 +29,15 @@ const (
 // valueStatistics holds the results of the exact-value checks on one set of rows.
 type valueStatistics struct{ label, cluster, pair float64 }
 
+// pairEffort limits the search for value pairs. A visit is one row of one first value.
+type pairEffort struct {
+	// The search of the minority classes is exhaustive if that takes at most minorityVisitFactor visits
+	// for each row of the batch.
+	minorityVisitFactor float64
+	// Any other search makes selectedShare of the visits that an exhaustive one may.
+	selectedShare float64
+}
+
 // classValue identifies the rows of one class that have one exact value.
 type classValue struct {
 	column, code int
@@ -36,7 +45,7 @@ type classValue struct {
 	// The levels [low, high] are the value and its neighbors.
 	low, high int
 	// priority is a z-score of rowCount against the adjacent values.
-	priority float64
+	priority float32
 }
 
 // valueScan finds exact values that behave unlike their neighbors. A generator draws a value
@@ -49,10 +58,9 @@ type valueScan struct {
 	repeats repeatScan
 }
 
-// measureValues requires countColumns. It limits the search for pairs to visitFactor times the row
-// count in all minority classes together, and majorityVisitFactor times in the majority class. It skips
-// thinnedClass, of which a window holds hardly more rows than one batch, and often far fewer.
-func (s *valueScan) measureValues(visitFactor float64, thinnedClass int) valueStatistics {
+// measureValues requires countColumns. It skips thinnedClass, of which a window holds hardly more rows
+// than one batch, and often far fewer.
+func (s *valueScan) measureValues(effort pairEffort, thinnedClass int) valueStatistics {
 	rankedColumns := s.pairs.index.rankColumns(&s.countedRows)
 	s.pairs.index.interleaveColumns(&s.countedRows)
 	var result valueStatistics
@@ -66,10 +74,11 @@ func (s *valueScan) measureValues(visitFactor float64, thinnedClass int) valueSt
 		}
 		classFactor := majorityVisitFactor
 		if majorityClass := s.findMajorityClass(); class != majorityClass {
-			classFactor = visitFactor * float64(rowCount) / float64(len(s.labels)-s.classCounts[majorityClass])
+			classFactor = effort.minorityVisitFactor * float64(rowCount) / float64(len(s.labels)-s.classCounts[majorityClass])
 		}
-		maxVisitCount := int(classFactor * float64(len(s.labels)))
-		result.pair = max(result.pair, s.pairs.measurePairs(&s.countedRows, class, s.values, maxVisitCount))
+		maxVisitCount := classFactor * float64(len(s.labels))
+		ratio := s.pairs.measurePairs(&s.countedRows, class, s.values, int(maxVisitCount), int(effort.selectedShare*maxVisitCount))
+		result.pair = max(result.pair, ratio)
 	}
 	return result
 }
@@ -81,57 +90,69 @@ func (s *valueScan) measureLabelRates(column, class int, result *valueStatistics
 	prevalence := float64(s.classCounts[class]) / float64(len(s.labels)+1)
 	levelCount := len(s.schema.Columns[column].Levels())
 	// hitSums[i] and rowSums[i] are the sums of the levels below i.
-	var hitSums, rowSums [257]float64
+	var hitSums, rowSums [257]int32
+	var hitSum, rowSum int32
 	for code := range levelCount {
-		hitSums[code+1] = hitSums[code] + float64(counts[code])
-		rowSums[code+1] = rowSums[code] + totals[code]
+		hitSum, rowSum = hitSum+int32(counts[code]), rowSum+int32(totals[code])
+		hitSums[code+1], rowSums[code+1] = hitSum, rowSum
 	}
-	neighbors := neighborRange{minMass: neighborFraction * float64(s.rowCount)}
+	rowCount := float64(s.rowCount)
+	neighbors := neighborRange{minRowCount: int32(math.Ceil(neighborFraction * rowCount))}
+	estimateRate := func(start, end int) float64 {
+		// The prior leaves a side with few rows at the prevalence.
+		const priorRowCount = 10
+		return (float64(hitSums[end]-hitSums[start]) + priorRowCount*prevalence) /
+			float64(rowSums[end]-rowSums[start]+priorRowCount)
+	}
 	for code := range levelCount {
-		if counts[code] < minClusterSize || totals[code] > maxValueShare*float64(len(s.labels)) {
+		if counts[code] < minClusterSize || totals[code] > maxValueShare*rowCount {
 			continue
 		}
-		hitCount, rate := float64(counts[code]), minRateShare*prevalence
 		low, high := neighbors.advanceToCode(rowSums[:levelCount+1], code)
-		for _, side := range [2][2]int{{low, code}, {code + 1, high + 1}} {
-			sideHits := hitSums[side[1]] - hitSums[side[0]]
-			sideRows := rowSums[side[1]] - rowSums[side[0]]
-			// The prior leaves a side with few rows at the prevalence.
-			const priorRowCount = 10
-			rate = max(rate, (sideHits+priorRowCount*prevalence)/(sideRows+priorRowCount))
-		}
+		hitCount, total := float64(counts[code]), totals[code]
+		rate := max(minRateShare*prevalence, estimateRate(low, code), estimateRate(code+1, high+1))
 		if levelCount <= minFineLevelCount {
-			if totals[code] <= maxClusterShare*float64(len(s.labels)) {
-				result.cluster = max(result.cluster, estimateClusterRatio(hitCount, totals[code], rate/(1-rate), clusterMissPrior, float64(len(s.labels))))
+			if total <= maxClusterShare*rowCount {
+				ratio := estimateClusterRatio(hitCount, total, rate/(1-rate), clusterMissPrior, rowCount)
+				result.cluster = max(result.cluster, ratio)
 			}
 			continue
 		}
-		result.label = raiseOddsRatio(result.label, hitCount, totals[code], rate/(1-rate), valueEvidence)
-		adjacent := float64(counts[max(code-1, 0)]+counts[min(code+1, high)]) / 2
+		// Few values have even the point estimate that could raise the bound.
+		if hitCount*(1-rate) > result.label*rate*(total-hitCount) {
+			result.label = raiseOddsRatio(result.label, hitCount, total, rate/(1-rate), valueEvidence)
+		}
+		adjacent := float32(counts[max(code-1, 0)]+counts[min(code+1, high)]) / 2
 		// Privacy noise makes honest histograms spiky, so a spike counts less than a label rate.
 		// Without maxSpikePriority, a few large spikes would take all the visits of a large class.
 		const spikeWeight, maxSpikePriority = 0.2, 2
-		priority := (hitCount-rate*totals[code])/math.Sqrt(rate*(1-rate)*totals[code]+4) +
-			min(spikeWeight*(hitCount-adjacent)/math.Sqrt(adjacent+4), maxSpikePriority)
+		priority := standardizeSurplus(float32(hitCount-rate*total), float32(rate*(1-rate)*total)) +
+			min(spikeWeight*standardizeSurplus(float32(hitCount)-adjacent, adjacent), maxSpikePriority)
 		s.values = append(s.values, classValue{column, code, int(counts[code]), low, high, priority})
 	}
 }
 
-// neighborRange is the range [low, high] of levels around a code that holds minMass rows on each
+// standardizeSurplus returns a z-score that a small variance cannot inflate.
+func standardizeSurplus(surplus, variance float32) float32 {
+	const priorVariance = 4
+	return surplus / float32(math.Sqrt(float64(variance+priorVariance)))
+}
+
+// neighborRange is the range [low, high] of levels around a code that holds minRowCount rows on each
 // side, or else reaches the end of the grid.
 type neighborRange struct {
-	minMass   float64
-	low, high int
+	minRowCount int32
+	low, high   int
 }
 
 // advanceToCode moves the range to code, which must not decrease. rowSums[i] is the number of rows
 // below level i.
-func (r *neighborRange) advanceToCode(rowSums []float64, code int) (low, high int) {
-	for r.low+1 < code && rowSums[code]-rowSums[r.low+1] >= r.minMass {
+func (r *neighborRange) advanceToCode(rowSums []int32, code int) (low, high int) {
+	for r.low+1 < code && rowSums[code]-rowSums[r.low+1] >= r.minRowCount {
 		r.low++
 	}
 	r.high = max(r.high, code)
-	for r.high+2 < len(rowSums) && rowSums[r.high+1]-rowSums[code+1] < r.minMass {
+	for r.high+2 < len(rowSums) && rowSums[r.high+1]-rowSums[code+1] < r.minRowCount {
 		r.high++
 	}
 	return r.low, r.high
