@@ -20,14 +20,6 @@ const (
 	majorityStride = 16
 )
 
-// A search for value pairs is exhaustive in a batch of 40 columns with a 10% minority. Otherwise it relies
-// on priorities, and those of a trigger that one batch can show are far above the cutoff. A window
-// looks for weaker triggers.
-var (
-	batchEffort  = pairEffort{minorityVisitFactor: 4, selectedShare: 1.0 / 8}
-	windowEffort = pairEffort{minorityVisitFactor: 64, selectedShare: 1.0 / 2}
-)
-
 // Inspector runs the checks that need no private data on the batches of one generator.
 // It is safe for concurrent use, and holds at most windowRowCount rows.
 type Inspector struct {

@@ -13,6 +13,8 @@ const (
 	verifiedPairCount = 12
 	// minCandidateRatio skips pairs that are too weak to reach or to calibrate a threshold.
 	minCandidateRatio = 1.6
+	// sampledClassRowCount is about the number of rows to which hasSampledPair thins a larger class.
+	sampledClassRowCount = 6000
 	// minSurplus rows beyond the expected count are necessary for pairEvidence.
 	minSurplus = 7
 	// minExpectedShare is the least share of a class that any pair is expected to hold. Honest
@@ -39,8 +41,8 @@ type pairScan struct {
 	classRows, groupedRows []uint32
 	candidates             []valuePair
 	// The remaining fields are scratch space.
-	rowsInRange []uint32
-	largeShares []bitset.LargeShare
+	rowsInRange, sampledRows []uint32
+	largeShares              []bitset.LargeShare
 }
 
 // measurePairs returns the largest ratio of a pair or triple that includes one of values, which
@@ -130,7 +132,9 @@ func (s *pairScan) scanColumn(values []classValue, isExhaustive bool) {
 		end := int(ends[value.code])
 		rows := s.groupedRows[end-value.rowCount : end]
 		for tiles := s.selectTiles(value, rows, firstRank); tiles != 0; tiles &= tiles - 1 {
-			s.collectCandidates(value, rows, bits.TrailingZeros(tiles), firstRank)
+			if tileNumber := bits.TrailingZeros(tiles); isExhaustive || s.hasSampledPair(value, rows, tileNumber) {
+				s.collectCandidates(value, rows, tileNumber, firstRank)
+			}
 		}
 	}
 }
@@ -171,20 +175,40 @@ func (s *pairScan) findRows(rows []uint32, value classValue) {
 	}
 }
 
-// collectCandidates counts one tile's codes in rows, which are the rows of first, and considers
-// those from firstRank on.
+// hasSampledPair reports whether a sample of rows, which are those of first, has a frequent code in a tile.
+// The rows that a pair needs to reach valuePairFloor grow with the class, so 11 of them remain in the sample.
+func (s *pairScan) hasSampledPair(first classValue, rows []uint32, tileNumber int) bool {
+	stride := 1 + len(s.classRows)/sampledClassRowCount
+	if stride == 1 {
+		return true
+	}
+	s.sampledRows = s.sampledRows[:0]
+	for index := 0; index < len(rows); index += stride {
+		s.sampledRows = append(s.sampledRows, rows[index])
+	}
+	return len(s.findLargeShares(first, s.sampledRows, tileNumber, s.index.firstRank)) > 0
+}
+
+// collectCandidates considers the codes of one tile's columns, from firstRank on, in the rows of first.
 func (s *pairScan) collectCandidates(first classValue, rows []uint32, tileNumber, firstRank int) {
+	for _, large := range s.findLargeShares(first, rows, tileNumber, firstRank) {
+		column := s.index.columns[tileNumber*bitset.TileSize+large.Index/256]
+		s.considerPair(first, column, large.Index%256, float64(large.Count))
+	}
+}
+
+// findLargeShares returns the codes of a tile that may reach minCandidateRatio in rows. It leaves out the
+// column of first, and those before firstRank. The result is valid until the next call.
+func (s *pairScan) findLargeShares(first classValue, rows []uint32, tileNumber, firstRank int) []bitset.LargeShare {
 	tile, counts := &s.index.tiles[tileNumber], &s.index.counts
 	bitset.CountInterleaved(counts, tile.codes, rows)
 	share := s.computeCandidateShare(len(rows))
 	s.largeShares = bitset.DrainLargeShares(s.largeShares[:0], counts, &tile.classCounts,
 		uint16(share*bitset.ShareUnit), uint16(minSurplus*(1-share)))
-	for _, large := range s.largeShares {
+	return slices.DeleteFunc(s.largeShares, func(large bitset.LargeShare) bool {
 		rank := tileNumber*bitset.TileSize + large.Index/256
-		if column := s.index.columns[rank]; rank >= firstRank && column != first.column && large.Count >= minClusterSize {
-			s.considerPair(first, column, large.Index%256, float64(large.Count))
-		}
-	}
+		return rank < firstRank || s.index.columns[rank] == first.column || large.Count < minClusterSize
+	})
 }
 
 // computeCandidateShare returns the share of a code's rows that have a first value of rowCount rows, at

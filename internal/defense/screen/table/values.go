@@ -20,8 +20,6 @@ const (
 	// In a column with fewer levels, only a value in at most maxClusterShare of the rows is scored,
 	// and by estimateClusterRatio, which needs a far sharper contrast.
 	maxClusterShare, clusterMissPrior = 0.01, 2
-	// majorityVisitFactor takes the place of pairEffort's minorityVisitFactor in the majority class.
-	majorityVisitFactor = 1.5
 	// noClass differs from every class.
 	noClass = -1
 )
@@ -29,14 +27,21 @@ const (
 // valueStatistics holds the results of the exact-value checks on one set of rows.
 type valueStatistics struct{ label, cluster, pair float64 }
 
-// pairEffort limits the search for value pairs. A visit is one row of one first value.
+// pairEffort limits a search for value pairs, in visits for each row of the batch. A visit is one row of
+// one first value.
 type pairEffort struct {
-	// The search of the minority classes is exhaustive if that takes at most minorityVisitFactor visits
-	// for each row of the batch.
-	minorityVisitFactor float64
-	// Any other search makes selectedShare of the visits that an exhaustive one may.
-	selectedShare float64
+	// A search that needs more than maxVisits to be exhaustive makes selectedVisits, by priority.
+	maxVisits, selectedVisits float64
 }
+
+// The minority classes share batchEffort or windowEffort. The first is exhaustive for 40 columns and a 10%
+// minority, and selects few values otherwise, because those of a trigger rank far above its cutoff.
+// In the majority class, a trigger hardly changes the label rate, so they rank lower.
+var (
+	batchEffort    = pairEffort{maxVisits: 4, selectedVisits: 0.5}
+	windowEffort   = pairEffort{maxVisits: 64, selectedVisits: 32}
+	majorityEffort = pairEffort{maxVisits: 1.5, selectedVisits: 0.75}
+)
 
 // classValue identifies the rows of one class that have one exact value.
 type classValue struct {
@@ -60,7 +65,7 @@ type valueScan struct {
 
 // measureValues requires countColumns. It skips thinnedClass, of which a window holds hardly more rows
 // than one batch, and often far fewer.
-func (s *valueScan) measureValues(effort pairEffort, thinnedClass int) valueStatistics {
+func (s *valueScan) measureValues(minorityEffort pairEffort, thinnedClass int) valueStatistics {
 	rankedColumns := s.pairs.index.rankColumns(&s.countedRows)
 	s.pairs.index.interleaveColumns(&s.countedRows)
 	var result valueStatistics
@@ -72,12 +77,13 @@ func (s *valueScan) measureValues(effort pairEffort, thinnedClass int) valueStat
 		for _, column := range rankedColumns {
 			s.measureLabelRates(column, class, &result)
 		}
-		classFactor := majorityVisitFactor
+		effort, scale := majorityEffort, float64(s.rowCount)
 		if majorityClass := s.findMajorityClass(); class != majorityClass {
-			classFactor = effort.minorityVisitFactor * float64(rowCount) / float64(len(s.labels)-s.classCounts[majorityClass])
+			effort = minorityEffort
+			scale *= float64(rowCount) / float64(s.rowCount-s.classCounts[majorityClass])
 		}
-		maxVisitCount := classFactor * float64(len(s.labels))
-		ratio := s.pairs.measurePairs(&s.countedRows, class, s.values, int(maxVisitCount), int(effort.selectedShare*maxVisitCount))
+		maxVisitCount, selectedVisitCount := int(scale*effort.maxVisits), int(scale*effort.selectedVisits)
+		ratio := s.pairs.measurePairs(&s.countedRows, class, s.values, maxVisitCount, selectedVisitCount)
 		result.pair = max(result.pair, ratio)
 	}
 	return result
