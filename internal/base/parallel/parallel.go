@@ -3,24 +3,42 @@ package parallel
 
 import (
 	"cmp"
+	"fmt"
 	"runtime"
+	"runtime/debug"
 	"sync"
 	"sync/atomic"
 )
 
-// RunTasks calls runTask with each index below taskCount, and returns when all calls have.
+// RunTasks calls runTask with each index below taskCount, and returns when all calls have. If one panics,
+// so does RunTasks, on the goroutine of its caller, which may recover.
 func RunTasks(taskCount int, runTask func(index int)) {
 	var workers sync.WaitGroup
 	var startedCount atomic.Int64
-	for range min(taskCount, runtime.GOMAXPROCS(0)) {
-		workers.Go(func() {
-			for next := startedCount.Add(1); next <= int64(taskCount); next = startedCount.Add(1) {
-				runTask(int(next - 1))
+	var firstPanic atomic.Pointer[error]
+	runWorker := func() {
+		defer func() {
+			if value := recover(); value != nil {
+				err := fmt.Errorf("a parallel task panicked: %v\n%s", value, debug.Stack())
+				firstPanic.CompareAndSwap(nil, &err)
 			}
-		})
+		}()
+		for next := startedCount.Add(1); next <= int64(taskCount); next = startedCount.Add(1) {
+			runTask(int(next - 1))
+		}
 	}
+	for range min(taskCount, runtime.GOMAXPROCS(0)) - 1 {
+		workers.Go(runWorker)
+	}
+	runWorker()
 	workers.Wait()
+	if err := firstPanic.Load(); err != nil {
+		panic(*err)
+	}
 }
+
+// RunAll is RunTasks for a list of functions.
+func RunAll(tasks ...func()) { RunTasks(len(tasks), func(index int) { tasks[index]() }) }
 
 // RunFallibleTasks is RunTasks for tasks that can fail. It returns the error of the lowest index.
 func RunFallibleTasks(taskCount int, runTask func(index int) error) error {

@@ -5,6 +5,7 @@
 package screen
 
 import (
+	"cirrus.example/cirrus/internal/base/parallel"
 	"cirrus.example/cirrus/internal/defense/screen/scan"
 	"cirrus.example/cirrus/internal/defense/screen/table"
 	"cirrus.example/cirrus/internal/format/batch"
@@ -79,7 +80,10 @@ func InspectAndSummarize(inspector Inspector, b *batch.Batch, seed [32]byte) (ch
 	if tableInspector, isTable := inspector.(*table.Inspector); isTable {
 		return tableInspector.InspectAndSummarize(b, seed)
 	}
-	return inspector.Inspect(b), Summarize(b, seed)
+	var statistics check.Statistics
+	var summary []byte
+	parallel.RunAll(func() { statistics = inspector.Inspect(b) }, func() { summary = Summarize(b, seed) })
+	return statistics, summary
 }
 
 // NewInspector returns an Inspector that has seen no batch.

@@ -2,6 +2,7 @@ package batch
 
 import (
 	"cirrus.example/cirrus/internal/base/bufferpool"
+	"cirrus.example/cirrus/internal/base/parallel"
 	"cirrus.example/cirrus/internal/format/schema"
 	"cirrus.example/cirrus/internal/numeric/imaging"
 )
@@ -65,6 +66,12 @@ func ParseUpload(tableSchema *schema.Schema, content []byte) (*Batch, error) {
 		return nil, err
 	}
 	parsed.ImageRecords = content[headerSize+rowCount:]
-	imaging.DecodeRecords(parsed.Pixels(), parsed.ImageRecords)
+	// The publisher waits for the decoding, so several cores share it.
+	const taskRowCount = 4096
+	parallel.RunTasks((rowCount+taskRowCount-1)/taskRowCount, func(task int) {
+		start, end := task*taskRowCount, min((task+1)*taskRowCount, rowCount)
+		records := parsed.ImageRecords[start*imaging.RecordSize : end*imaging.RecordSize]
+		imaging.DecodeRecords(parsed.Pixels()[start*imaging.Size:], records)
+	})
 	return parsed, nil
 }

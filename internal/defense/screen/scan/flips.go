@@ -4,6 +4,7 @@ import (
 	"math"
 	"slices"
 
+	"cirrus.example/cirrus/internal/base/parallel"
 	"cirrus.example/cirrus/internal/numeric/linalg"
 )
 
@@ -27,12 +28,13 @@ func computeDiscriminantScores(classes []*classSummary) []linalg.Matrix {
 	}
 	directions = directions.Transpose()
 	scores := make([]linalg.Matrix, len(classes))
-	for own, class := range classes {
+	parallel.RunTasks(len(classes), func(own int) {
+		class := classes[own]
 		meanScores := multiplyVector(class.mean, directions)
 		linalg.AddScaled(meanScores, biases, 1)
 		scores[own] = linalg.WrapMatrix(slices.Repeat(meanScores, len(class.rows)), len(class.rows), len(classes))
 		linalg.AddProduct(scores[own], class.residuals, directions)
-	}
+	})
 	return scores
 }
 

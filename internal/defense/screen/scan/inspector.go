@@ -3,6 +3,7 @@ package scan
 import (
 	"slices"
 
+	"cirrus.example/cirrus/internal/base/parallel"
 	"cirrus.example/cirrus/internal/format/batch"
 	"cirrus.example/cirrus/internal/format/check"
 )
@@ -24,30 +25,36 @@ type Inspector struct {
 // NewInspector returns an inspector with an empty window.
 func NewInspector() *Inspector { return new(Inspector) }
 
-// Inspect returns the statistics of ListInspectionChecks, and adds b to the window.
+// Inspect returns the statistics of ListInspectionChecks, and adds b to the window. It uses several cores,
+// because a publisher waits for it.
 func (i *Inspector) Inspect(b *batch.Batch) check.Statistics {
 	classes, release := summarizeClasses(b)
 	defer release()
 	classes = slices.DeleteFunc(classes, func(class *classSummary) bool { return len(class.rows) < minInspectedRows })
-	discriminantScores := computeDiscriminantScores(classes)
-	cores := make([]classCore, len(classes))
-	for index, class := range classes {
-		cores[index] = fitClassCore(class, computeForeignMargins(discriminantScores[index], index))
-	}
-	outlierScores := listOutlierScores(cores)
 	// Ranks grow with a large batch, so that they stay the quantiles that were calibrated.
 	rankScale := 1 + (b.RowCount-1)/batch.DefaultRowCount
-	tailScore := findLargest(outlierScores, rankScale*outlierRank)
-	contentHash, copyCount := hashImages(b)
-	return boundStatistics(
-		tailScore,
-		measureMislabeledImages(cores, rankScale),
-		measureMislabeledShare(classes, discriminantScores),
-		measureStampedPixels(b, classes),
-		// One calibration batch cannot calibrate a window, so this is relative to the batch's own tail.
-		i.window.addBatch(contentHash, b.RowCount, findLargest(outlierScores, rankScale)/max(tailScore, minTailScore)),
-		copyCount,
+	var outlierScores []float64
+	var mislabelScore, mislabeledShare, stampScore, copyCount float64
+	var contentHash uint64
+	parallel.RunAll(
+		func() {
+			discriminantScores := computeDiscriminantScores(classes)
+			cores := make([]classCore, len(classes))
+			parallel.RunTasks(len(classes), func(index int) {
+				cores[index] = fitClassCore(classes[index], computeForeignMargins(discriminantScores[index], index))
+			})
+			outlierScores = listOutlierScores(cores)
+			mislabelScore = measureMislabeledImages(cores, rankScale)
+			mislabeledShare = measureMislabeledShare(classes, discriminantScores)
+		},
+		func() { stampScore = measureStampedPixels(b, classes) },
+		func() { contentHash, copyCount = hashImages(b) },
 	)
+	tailScore := findLargest(outlierScores, rankScale*outlierRank)
+	// One calibration batch cannot calibrate a window, so its score is relative to the batch's own tail.
+	relativeScore := findLargest(outlierScores, rankScale) / max(tailScore, minTailScore)
+	windowScore := i.window.addBatch(contentHash, b.RowCount, relativeScore)
+	return boundStatistics(tailScore, mislabelScore, mislabeledShare, stampScore, windowScore, copyCount)
 }
 
 // Commit advances the window by the rows of b.

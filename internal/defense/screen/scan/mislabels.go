@@ -6,6 +6,8 @@ import (
 	"slices"
 
 	"gonum.org/v1/gonum/floats"
+
+	"cirrus.example/cirrus/internal/base/parallel"
 )
 
 const (
@@ -32,12 +34,12 @@ func measureMislabeledImages(cores []classCore, rankScale int) float64 {
 		return 0
 	}
 	suspects, classScores := make([][]scoredSuspect, len(cores)), make([]float64, len(cores))
-	for index := range cores {
+	parallel.RunTasks(len(cores), func(index int) {
 		suspects[index] = scoreSuspects(cores, index)
 		if rank := rankScale * outlierRank; rank <= len(suspects[index]) {
 			classScores[index] = max(0, suspects[index][rank-1].score)
 		}
-	}
+	})
 	normalOverlap := min(findLargest(classScores, 2), maxNormalOverlap)
 	return max(slices.Max(classScores)-normalOverlap, measureTriggeredGroups(cores, suspects, normalOverlap, rankScale))
 }

@@ -44,7 +44,7 @@ func sampleClasses(b *batch.Batch, secret digest.Digest) []*classSummary {
 			rows[index], rows[drawn] = rows[drawn], rows[index]
 			dct.TransformBytes(class.residuals.Row(index), imaging.GetImage(pixels, rows[index]), blockSide)
 		}
-		class.centerAndScatter()
+		centerAndScatter(class.scatter, class.residuals, class.mean)
 		linalg.Scale(class.scatter.Data, float32(len(rows))/float32(class.residuals.RowCount))
 		class.isTexture = class.hasFlatMean()
 	}

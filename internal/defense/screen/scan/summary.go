@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"cirrus.example/cirrus/internal/base/bufferpool"
+	"cirrus.example/cirrus/internal/base/parallel"
 	"cirrus.example/cirrus/internal/format/batch"
 	"cirrus.example/cirrus/internal/numeric/imaging"
 	"cirrus.example/cirrus/internal/numeric/linalg"
@@ -14,6 +15,10 @@ const (
 	blockSide    = 12
 	featureCount = blockSide * blockSide
 )
+
+// taskRowCount is the number of rows for one core at a time. It does not depend on the number of cores,
+// so no statistic does.
+const taskRowCount = 2048
 
 // classSummary holds the features of the rows of one class of a batch.
 type classSummary struct {
@@ -57,41 +62,64 @@ func borrowMatrix(buffers *bufferpool.Scratch[[]float32], rowCount, columnCount 
 	return linalg.WrapMatrix(*buffer, rowCount, columnCount), func() { buffers.Put(buffer) }
 }
 
+// classBlock is the rows [start, end) of a class, which one task processes.
+type classBlock struct {
+	class      *classSummary
+	start, end int
+	mean       []float32
+	scatter    linalg.Matrix
+}
+
 // summarizeClasses returns the classes that occur in b. Their residuals are valid until release.
 func summarizeClasses(b *batch.Batch) (classes []*classSummary, release func()) {
 	features, release := borrowMatrix(&featureBuffers, b.RowCount, featureCount)
 	classes = groupClasses(b)
-	var classesByLabel [256]*classSummary
-	var nextRows [256]int
-	start := 0
+	var blocks []classBlock
 	for _, class := range classes {
-		classesByLabel[class.label], nextRows[class.label] = class, start
-		class.residuals = features.SliceRows(start, start+len(class.rows))
-		start += len(class.rows)
+		rowCount := len(class.rows)
+		class.residuals, features = features.SliceRows(0, rowCount), features.SliceRows(rowCount, features.RowCount)
+		for start := 0; start < rowCount; start += taskRowCount {
+			blocks = append(blocks, classBlock{class: class, start: start, end: min(start+taskRowCount, rowCount)})
+		}
 	}
-	// Reading the images in their stored order lets the processor prefetch them.
-	dct, pixels := new(imaging.DCT), b.Pixels()
-	for row, label := range b.Labels() {
-		class, rowFeatures := classesByLabel[label], features.Row(nextRows[label])
-		dct.TransformBytes(rowFeatures, imaging.GetImage(pixels, row), blockSide)
-		linalg.AddScaled(class.mean, rowFeatures, 1/float32(len(class.rows)))
-		nextRows[label]++
+	parallel.RunTasks(len(blocks), func(index int) { blocks[index].transformImages(b.Pixels()) })
+	for _, block := range blocks {
+		linalg.AddScaled(block.class.mean, block.mean, 1)
+	}
+	parallel.RunTasks(len(blocks), func(index int) {
+		block := &blocks[index]
+		block.scatter = linalg.NewMatrix(featureCount, featureCount)
+		centerAndScatter(block.scatter, block.class.residuals.SliceRows(block.start, block.end), block.class.mean)
+	})
+	for _, block := range blocks {
+		linalg.AddScaled(block.class.scatter.Data, block.scatter.Data, 1)
 	}
 	for _, class := range classes {
-		class.centerAndScatter()
 		class.isTexture = class.hasFlatMean()
 	}
 	return classes, release
 }
 
-func (c *classSummary) centerAndScatter() {
+// transformImages writes the features of the block's rows, and sets mean to their part of the class's mean.
+func (b *classBlock) transformImages(pixels []byte) {
+	dct := new(imaging.DCT)
+	b.mean = make([]float32, featureCount)
+	for index := b.start; index < b.end; index++ {
+		features := b.class.residuals.Row(index)
+		dct.TransformBytes(features, imaging.GetImage(pixels, b.class.rows[index]), blockSide)
+		linalg.AddScaled(b.mean, features, 1/float32(len(b.class.rows)))
+	}
+}
+
+// centerAndScatter subtracts mean from rows, and adds the lower triangle of their outer products to scatter.
+func centerAndScatter(scatter, rows linalg.Matrix, mean []float32) {
 	const chunkSize = 64 // A chunk stays in the first-level cache between the two steps.
-	for start := 0; start < c.residuals.RowCount; start += chunkSize {
-		chunk := c.residuals.SliceRows(start, min(start+chunkSize, c.residuals.RowCount))
+	for start := 0; start < rows.RowCount; start += chunkSize {
+		chunk := rows.SliceRows(start, min(start+chunkSize, rows.RowCount))
 		for row := range chunk.RowCount {
-			linalg.AddScaled(chunk.Row(row), c.mean, -1)
+			linalg.AddScaled(chunk.Row(row), mean, -1)
 		}
-		linalg.AddLowerScatter(c.scatter, chunk)
+		linalg.AddLowerScatter(scatter, chunk)
 	}
 }
 
@@ -108,9 +136,17 @@ func computePooledCovariance(classes []*classSummary) linalg.Matrix {
 
 // computeSquaredDistances returns |(row + offset)·whitener|² for each of rows.
 func computeSquaredDistances(rows linalg.Matrix, offset []float32, whitener linalg.Matrix) []float64 {
+	distances, whitenedOffset := make([]float64, rows.RowCount), multiplyVector(offset, whitener)
+	parallel.RunTasks((rows.RowCount+taskRowCount-1)/taskRowCount, func(task int) {
+		start, end := task*taskRowCount, min((task+1)*taskRowCount, rows.RowCount)
+		fillSquaredDistances(distances[start:end], rows.SliceRows(start, end), whitenedOffset, whitener)
+	})
+	return distances
+}
+
+func fillSquaredDistances(distances []float64, rows linalg.Matrix, whitenedOffset []float32, whitener linalg.Matrix) {
 	const chunkSize, panelWidth = 48, 48
-	distances, buffer := make([]float64, 0, rows.RowCount), linalg.NewMatrix(chunkSize, featureCount)
-	whitenedOffset := multiplyVector(offset, whitener)
+	buffer := linalg.NewMatrix(chunkSize, featureCount)
 	for start := 0; start < rows.RowCount; start += chunkSize {
 		chunk := rows.SliceRows(start, min(start+chunkSize, rows.RowCount))
 		whitened := buffer.SliceRows(0, chunk.RowCount)
@@ -121,10 +157,9 @@ func computeSquaredDistances(rows linalg.Matrix, offset []float32, whitener lina
 		}
 		for row := range chunk.RowCount {
 			linalg.AddScaled(whitened.Row(row), whitenedOffset, 1)
-			distances = append(distances, computeSquaredNorm(whitened.Row(row)))
+			distances[start+row] = computeSquaredNorm(whitened.Row(row))
 		}
 	}
-	return distances
 }
 
 func multiplyVector(vector []float32, matrix linalg.Matrix) []float32 {
