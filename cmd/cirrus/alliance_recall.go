@@ -13,7 +13,7 @@ import (
 func init() {
 	command := &cobra.Command{
 		Use:   "recall",
-		Short: "Permanently flag accepted batches as recalled",
+		Short: "Permanently withdraw accepted batches from later versions",
 		Long: "Append a recall to the pool log. Earlier versions do not change, but their readers are warned.\n" +
 			"Matching pending releases are rejected, and a recalled generator can publish no more. A recall cannot be undone.",
 		Example: "  cirrus alliance recall --profile operator --site st-marys --release-id monday-7 --reason 'backdoor found'",
