@@ -10,9 +10,11 @@ import (
 func init() {
 	var options preload.Options
 	command := &cobra.Command{
-		Use:     "preload COORDINATOR_DIRECTORY...",
-		Short:   "Write a history of accepted releases into the stopped coordinators of a test alliance",
-		Example: "  cirrus-bench preload --releases 11000000 alliance/coordinator-*",
+		Use:     "preload NODE_DIRECTORY...",
+		Short:   "Write a history of accepted releases into the stopped nodes of a test alliance",
+		Long: "List every coordinator. With every storage node too, the history is sealed into tiles;\n" +
+			"with none, the coordinators hold all of it, as after an upgrade.",
+		Example: "  cirrus-bench preload --releases 11000000 alliance/coordinator-* alliance/storage-*",
 		Args:    cobra.MinimumNArgs(1),
 		RunE: func(command *cobra.Command, directories []string) error {
 			defer cli.StartProgress("preloading", -1).Finish()
@@ -21,7 +23,7 @@ func init() {
 	}
 	command.Flags().IntVar(&options.ReleaseCount, "releases", 0, "number of releases")
 	command.Flags().BoolVar(&options.IsSigned, "signed", false, "use real signatures, so that 'cirrus audit verify' passes")
-	command.Flags().BoolVar(&options.HasLayouts, "layouts", false, "also store file layouts; only for runs without storage nodes")
+	command.Flags().BoolVar(&options.HasLayouts, "layouts", false, "also store file layouts, as a sealed history does")
 	cli.RequireFlags(command, "releases")
 	rootCommand.AddCommand(command)
 }

@@ -16,6 +16,8 @@ import (
 	"cirrus.example/cirrus/internal/base/cli"
 )
 
+const defaultDrainTimeout = 30 * time.Second
+
 func init() { rootCommand.AddCommand(newRunCommand()) }
 
 type runFlags struct {
@@ -40,7 +42,7 @@ func newRunCommand() *cobra.Command {
 	flags := command.Flags()
 	flags.IntVar(&options.CacheCount, "reader-caches", 0, "number of hospital caches through which this runner's readers read")
 	flags.StringVar(&options.CacheDirectory, "cache", "", "directory of trained models (default: cirrus-bench in the user's cache directory)")
-	flags.DurationVar(&options.DrainTimeout, "drain-timeout", 30*time.Second, "time after the load in which publishes may still finish")
+	flags.DurationVar(&options.DrainTimeout, "drain-timeout", defaultDrainTimeout, "time after the load in which publishes may still finish")
 	flags.BoolVar(&options.shouldKeepCluster, "keep-cluster", false, "keep the cluster's data even if the run has no violation")
 	flags.StringVar(&options.OperatorProfile, "profile", "", "operator profile of a running test cluster, to which the run adds its sites")
 	flags.IntVar(&options.RunnerIndex, "runner-index", 0, "with --profile: index of this runner, from 0")
@@ -99,6 +101,10 @@ func runWorkload(command *cobra.Command, options runFlags) error {
 	if err := options.resolveOptions(command); err != nil {
 		return err
 	}
+	return playWorkload(command, options)
+}
+
+func playWorkload(command *cobra.Command, options runFlags) error {
 	if err := runner.RunWorkload(command.Context(), options.Options); err != nil {
 		return err
 	}

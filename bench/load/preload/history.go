@@ -2,130 +2,180 @@ package preload
 
 import (
 	"context"
-	"crypto/ed25519"
+	"errors"
 	"fmt"
-	"math"
-	"math/rand/v2"
-	"strings"
+	"runtime"
+	"slices"
+	"sync"
 	"time"
 
-	"cirrus.example/cirrus/internal/admin/simulator"
+	"cirrus.example/cirrus/internal/base/kv"
 	"cirrus.example/cirrus/internal/coordinator/ledger"
 	"cirrus.example/cirrus/internal/coordinator/ledger/ledgertest"
-	"cirrus.example/cirrus/internal/coordinator/panel"
-	"cirrus.example/cirrus/internal/defense/screen"
-	"cirrus.example/cirrus/internal/format/check"
+	"cirrus.example/cirrus/internal/coordinator/replication/core"
+	"cirrus.example/cirrus/internal/format/codec"
+	"cirrus.example/cirrus/internal/format/layoutlog"
+	"cirrus.example/cirrus/internal/format/poollog"
 	"cirrus.example/cirrus/internal/protocol"
 )
 
 const (
-	// With one publisher, storage nodes fit no consensus model to the missing files.
-	publisher = TableName + "-000"
-	// minScoreCount gives releases the size that they have in an alliance of 60 sites.
-	minScoreCount = 6
-	chunkSize     = 4096
-	encoderCount  = 3
+	chunkSize = 4096
+	// sealsPerTransaction bounds the memory of one update.
+	sealsPerTransaction = 256
 )
 
-// history encodes the commands of releases. It is safe for concurrent use.
-type history struct {
-	Options
-	directory     *protocol.Directory
-	policy        *protocol.Policy
-	firstSequence uint64
-	timeMs        int64
+// preloader holds the state of one call of AddReleases.
+type preloader struct {
+	*history
+	stores []core.Store
+	// state lacks the records of the chunks.
+	state  *recorder
+	output *pairWriter
+	// tiles and catalogs are nil for a history that is not sealed.
+	tiles    *tileWriter
+	catalogs *catalogWriter
+	seals    []storedSeal
 }
 
-func writeHistory(ctx context.Context, buffer *writeBuffer, options Options) error {
-	defer buffer.flushWrites()
-	l := &ledgertest.Ledger{ReadWriter: buffer, TimeMs: time.Now().UnixMilli(), IsSigned: true}
+func writeHistory(
+	ctx context.Context, stores []core.Store, storageDirectories map[string]string, options Options,
+) (err error) {
+	p := &preloader{stores: stores, state: newRecorder(kv.NewMemory(), options.HasLayouts)}
+	for key, value := range core.NewStateReader(stores[0]).Scan(nil, nil) {
+		p.state.Memory.Set(key, value)
+	}
+	l := &ledgertest.Ledger{ReadWriter: p.state, TimeMs: time.Now().UnixMilli(), IsSigned: true}
 	if _, err := ledger.GetDirectory(l).FindTable(TableName); err == nil {
 		return fmt.Errorf("the ledger already has the table %s; preload a new alliance", TableName)
 	}
 	colluderCount := ledger.GetDirectory(l).ColluderCount
 	policy := prepareTable(l)
-	h := &history{options, ledger.GetDirectory(l), policy, ledger.GetLastSequence(l) + 1, l.TimeMs}
-	var chunks []chan [][]byte
-	for start := 0; (start < options.ReleaseCount || len(chunks) > 0) && ctx.Err() == nil; chunks = chunks[1:] {
-		for ; start < options.ReleaseCount && len(chunks) < encoderCount; start += chunkSize {
-			chunks = append(chunks, h.startEncoding(start))
+	p.history = &history{options, ledger.GetDirectory(l), policy, l.TimeMs}
+	if err := p.applyReleases(p.state, 1); err != nil {
+		return err
+	}
+	if len(storageDirectories) > 0 {
+		if p.tiles, err = openTileWriter(p.state, storageDirectories); err != nil {
+			return err
 		}
-		for _, command := range <-chunks[0] {
-			if err := ledger.ApplyUnsigned(buffer, command).Err; err != nil {
-				return err
-			}
+		defer func() { err = errors.Join(err, p.tiles.close()) }()
+		if p.catalogs, err = openCatalogWriter(p.state, storageDirectories); err != nil {
+			return err
 		}
-		buffer.startFlush(maxDeferredCount)
+		defer func() { err = errors.Join(err, p.catalogs.close()) }()
+	}
+	p.output = newPairWriter(p.commitPairs)
+	defer func() { err = errors.Join(err, p.output.close()) }()
+	p.output.addPairs(p.state.takeWrites())
+	firstChunkStarts := getRecordEnds(p.state)
+	if err := p.writeChunks(ctx, options.ReleaseCount-minReleaseCount); err != nil {
+		return err
+	}
+	if p.tiles != nil {
+		if err := p.tiles.markChecked(layoutlog.GetTotals(p.state).Revision); err != nil {
+			return err
+		}
+	}
+	if err := p.applyReleases(p.state, 1); err != nil {
+		return err
 	}
 	for _, site := range policy.Validators {
-		ledgertest.MustExecute(l, ledgertest.Operator, ledger.SetSuspension{Name: site, IsSuspended: true, Reason: "generated history"})
+		suspension := ledger.SetSuspension{Name: site, IsSuspended: true, Reason: "generated history"}
+		ledgertest.MustExecute(l, ledgertest.Operator, suspension)
 	}
 	ledgertest.MustExecute(l, ledgertest.Operator, ledger.SetColluderCount{ColluderCount: colluderCount})
-	return ctx.Err()
+	p.output.addPairs(p.state.takeWrites())
+	if err := p.output.close(); err != nil || p.tiles == nil {
+		return err
+	}
+	return p.applySeals(firstChunkStarts)
 }
 
-// prepareTable registers and calibrates the table, with as few sites as it needs.
-func prepareTable(l *ledgertest.Ledger) (policy *protocol.Policy) {
-	labs := simulator.LabSchema()
-	ledgertest.MustExecute(l, ledgertest.Operator, ledger.AddTable{
-		Name: TableName, Schema: strings.Replace(labs.Document(), labs.Name, TableName, 1),
-		ReferenceChecks: screen.ListReferenceChecks(labs), InspectionChecks: screen.ListInspectionChecks(labs),
-	})
-	var sites []string
-	for len(sites) <= max(minScoreCount, 2*ledger.GetDirectory(l).ColluderCount+1) {
-		sites = append(sites, fmt.Sprintf("%s-%03d", TableName, len(sites)))
-		l.AddSite(sites[len(sites)-1], TableName)
-	}
-	ledgertest.MustExecute(l, ledgertest.Operator, ledger.SetLimits{Site: publisher, QuotaBytes: math.MaxInt64})
-	for _, site := range sites {
-		policy = l.CalibrateSite(site, TableName)
-	}
-	return policy
-}
-
-func (h *history) startEncoding(start int) chan [][]byte {
-	result := make(chan [][]byte, 1)
-	go func() {
-		var commands [][]byte
-		for index := start; index < min(start+chunkSize, h.ReleaseCount); index++ {
-			commands = append(commands, h.encodeRelease(h.firstSequence+uint64(index))...)
+// writeChunks leaves in p.state the counters and hashes that follow releaseCount more releases.
+func (p *preloader) writeChunks(ctx context.Context, releaseCount int) error {
+	var workers sync.WaitGroup
+	defer workers.Wait()
+	chain := newHashChain(p.state)
+	var queue []chan *chunk
+	for start := 0; start < releaseCount || len(queue) > 0; queue = queue[1:] {
+		for ; start < releaseCount && len(queue) < runtime.GOMAXPROCS(0); start += chunkSize {
+			result, state, skippedCount := make(chan *chunk, 1), p.state.Clone(), start
+			workers.Go(func() {
+				result <- p.buildChunk(state, skippedCount, min(chunkSize, releaseCount-skippedCount), p.tiles)
+			})
+			queue = append(queue, result)
 		}
-		result <- commands
-	}()
-	return result
+		c := <-queue[0]
+		if err := errors.Join(c.err, ctx.Err()); err != nil {
+			return err
+		}
+		chain.addChunk(c)
+		p.output.addPairs(c.others)
+		if p.tiles == nil {
+			p.output.addPairs(c.records)
+			continue
+		}
+		if c.sealRecords(p.tiles, protocol.TileHashes); c.err != nil {
+			return c.err
+		}
+		p.seals = append(p.seals, c.seals...)
+		p.catalogs.addChunk(c)
+	}
+	skipReleases(p.state.Memory, uint64(releaseCount), ledgertest.FileSize)
+	trail := ledger.GetTrailHead(p.state)
+	trail.Hash = chain.trailHash
+	p.state.Memory.Set([]byte(trailKey), codec.Marshal(trail))
+	for index, hash := range chain.hashes {
+		p.state.Memory.Set(makeKey(poollog.HashPrefix, uint64(index)), hash[:])
+	}
+	return nil
 }
 
-func (h *history) encodeRelease(sequence uint64) [][]byte {
-	manifest, seed := ledgertest.NewManifest(publisher, TableName, fmt.Sprintf("release-%010d", sequence)), ledgertest.MakeDigest(sequence)
-	random := rand.NewChaCha8(seed)
-	register := ledger.RegisterRelease{ReleaseRegistration: ledgertest.NewRegistration(h.directory, signStatement(h, random, publisher, manifest)), Seed: seed}
-	register.Inspection = drawStatistics(random, h.policy.InspectionThresholds)
-
-	rules, scores := panel.NewRules(h.policy, &manifest), ledger.RecordScores{Sequence: sequence, InvitedCount: minScoreCount}
-	for scores.InvitedCount < rules.GetQuorum(scores.InvitedCount) {
-		scores.InvitedCount++
+// updateLedgers applies the same update to every coordinator.
+func (p *preloader) updateLedgers(update func(kv.ReadWriter) error) error {
+	failures := make([]error, len(p.stores))
+	var group sync.WaitGroup
+	for index, store := range p.stores {
+		group.Go(func() {
+			store.Update(true, func(transaction core.Transaction) {
+				failures[index] = update(core.NewStateWriter(transaction))
+			})
+		})
 	}
-	for _, validator := range panel.DrawValidators(seed, h.policy.Validators, publisher, scores.InvitedCount) {
-		score := protocol.Score{Sequence: sequence, ContentDigest: manifest.ContentDigest, Validator: validator, Statistics: drawStatistics(random, h.policy.ReferenceThresholds)}
-		scores.Scores = append(scores.Scores, protocol.NewScoreRecord(signStatement(h, random, validator, score)))
-	}
-	return [][]byte{ledger.EncodeCommand(ledgertest.StorageNode, h.timeMs, register), ledger.EncodeCommand(ledgertest.Coordinator, h.timeMs, scores)}
+	group.Wait()
+	return errors.Join(failures...)
 }
 
-// drawStatistics returns passing statistics that compress no better than real ones.
-func drawStatistics(random *rand.ChaCha8, thresholds []float64) check.Statistics {
-	statistics := make(check.Statistics, len(thresholds))
-	for index, threshold := range thresholds {
-		statistics[index] = threshold * rand.New(random).Float64()
-	}
-	return statistics
+func (p *preloader) commitPairs(pairs []pair) error {
+	return p.updateLedgers(func(state kv.ReadWriter) error { return setPairs(state, pairs) })
 }
 
-func signStatement[T protocol.Statement](h *history, random *rand.ChaCha8, site string, statement T) protocol.Signed[T] {
-	if h.IsSigned {
-		return protocol.Sign(ledgertest.GetSigningKey(site), statement)
+// applySeals seals the records before the first chunk, and then commits the tiles of the chunks.
+func (p *preloader) applySeals(firstChunkStarts map[protocol.TileKind]uint64) error {
+	var firstSeals []storedSeal
+	for _, kind := range protocol.TileKinds {
+		seals, err := p.tiles.storeRange(p.state.Memory, kind, 0, firstChunkStarts[kind])
+		if err != nil {
+			return err
+		}
+		firstSeals = append(firstSeals, seals...)
 	}
-	signature := make([]byte, ed25519.SignatureSize)
-	_, _ = random.Read(signature) // ChaCha8 never fails.
-	return protocol.Signed[T]{Statement: statement, Signature: signature}
+	// The ledgers never held the records of the chunks, and the checksum of no records is zero.
+	for index := range p.seals {
+		p.seals[index].command.Checksum = 0
+	}
+	for seals := range slices.Chunk(append(firstSeals, p.seals...), sealsPerTransaction) {
+		err := p.updateLedgers(func(state kv.ReadWriter) (err error) {
+			for _, seal := range seals {
+				command := ledger.EncodeCommand(ledgertest.Coordinator, p.timeMs, seal.command)
+				err = errors.Join(err, ledger.Apply(state, command).Err, setPairs(state, seal.retained))
+			}
+			return err
+		})
+		if err != nil {
+			return err
+		}
+	}
+	return nil
 }

@@ -1,23 +1,31 @@
-// Package preload writes a long history of accepted releases into stopped coordinators.
+// Package preload writes a long history of accepted releases into the stopped nodes of an alliance.
 //
-// It runs the ledger's own commands, without replication. The releases belong to the table
-// TableName and to sites that end up suspended. Their files do not exist.
+// It runs the ledger's own commands, without replication, for many chunks of releases in parallel.
+// The releases belong to the table TableName and to sites that end up suspended. Their files do not
+// exist, and the counts in the status of those sites and of the table omit most of them.
 package preload
 
 import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
+	"log/slog"
 	"path/filepath"
 
+	"cirrus.example/cirrus/internal/admin/localcluster"
 	"cirrus.example/cirrus/internal/coordinator/ledger"
 	"cirrus.example/cirrus/internal/coordinator/replication/core"
 	"cirrus.example/cirrus/internal/coordinator/replication/pebblestore"
+	"cirrus.example/cirrus/internal/protocol"
 	"cirrus.example/cirrus/internal/transport/pki"
 )
 
 // TableName is the table of the preloaded releases, and the prefix of their sites' names.
 const TableName = "history"
+
+// minReleaseCount covers the first and the last release, which belong to no chunk.
+const minReleaseCount = 2
 
 // Options describe a history.
 type Options struct {
@@ -25,25 +33,62 @@ type Options struct {
 	// IsSigned makes the history pass audit.Verify, for about 0.2 ms of CPU per release.
 	// Otherwise the signatures are random bytes.
 	IsSigned bool
-	// HasLayouts also stores each file's layout, as a real release does. Storage nodes would try
-	// to repair those files forever, so set it only to measure coordinators alone.
+	// HasLayouts also stores each file's layout, as a real release does. The layouts name no existing
+	// node, so that none repairs them. The storage membership can then no longer change.
 	HasLayouts bool
 }
 
-// AddReleases appends the same history to the coordinators with the given profile directories.
-// All coordinators of the alliance must be listed and stopped, and must have caught up.
+// AddReleases appends the same history to the nodes with the given profile directories, which must
+// be stopped. All coordinators must be listed, and must have caught up.
+//
+// If all storage nodes are listed too, the history has layouts, is sealed into tiles on those nodes, and
+// is in their catalogs. If none is, the coordinators hold all of it, as after an upgrade.
 func AddReleases(ctx context.Context, profileDirectories []string, options Options) (err error) {
+	if options.ReleaseCount < minReleaseCount {
+		return fmt.Errorf("the release count is %d; expected at least %d", options.ReleaseCount, minReleaseCount)
+	}
 	var stores []core.Store
+	storageDirectories := map[string]string{}
 	for _, directory := range profileDirectories {
-		store, openError := pebblestore.Open(filepath.Join(directory, pki.DataDirectory), func(err error) { panic(err) })
+		profile, loadError := pki.LoadProfile(directory)
+		if loadError != nil {
+			return loadError
+		}
+		dataDirectory := filepath.Join(directory, pki.DataDirectory)
+		if profile.Role == protocol.RoleStorage {
+			storageDirectories[profile.Name] = dataDirectory
+			continue
+		}
+		store, openError := pebblestore.Open(dataDirectory, func(err error) { panic(err) })
 		if openError != nil {
 			return openError
 		}
 		defer func() { err = cmp.Or(err, store.Close()) }()
 		stores = append(stores, store)
-		if head := ledger.GetTrailHead(core.NewStateReader(store)); head.EventCount == 0 || head != ledger.GetTrailHead(core.NewStateReader(stores[0])) {
-			return errors.New("the ledger in " + directory + " is empty or differs from the first; let the coordinators catch up before stopping them")
+		head := ledger.GetTrailHead(core.NewStateReader(store))
+		if head.EventCount == 0 || head != ledger.GetTrailHead(core.NewStateReader(stores[0])) {
+			return fmt.Errorf("the ledger in %s is empty or differs from the first; "+
+				"let the coordinators catch up before stopping them", directory)
 		}
 	}
-	return writeHistory(ctx, newWriteBuffer(stores, options.HasLayouts), options)
+	if len(stores) == 0 {
+		return errors.New("no directory holds the profile of a coordinator")
+	}
+	options.HasLayouts = options.HasLayouts || len(storageDirectories) > 0
+	return writeHistory(ctx, stores, storageDirectories, options)
+}
+
+// FillCluster gives a new, stopped cluster a sealed history. It starts the coordinators once, so that
+// each holds the founding state to extend.
+func FillCluster(ctx context.Context, cluster *localcluster.Cluster, releaseCount int) error {
+	slog.Info("preloading the ledger", "batches", releaseCount)
+	err := cluster.StartProcesses(ctx, cluster.ListProcesses(protocol.RoleCoordinator))
+	if err := errors.Join(err, cluster.Stop()); err != nil {
+		return err
+	}
+	var directories []string
+	for _, process := range cluster.ListProcesses(protocol.NodeRoles...) {
+		directories = append(directories, process.Directory)
+	}
+	return AddReleases(ctx, directories, Options{ReleaseCount: releaseCount})
 }

@@ -4,13 +4,16 @@ import (
 	"bytes"
 	"context"
 	"testing"
+	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"cirrus.example/cirrus/bench/load/preload"
 	"cirrus.example/cirrus/internal/admin/audit"
 	"cirrus.example/cirrus/internal/coordinator/coordinatortest"
 	"cirrus.example/cirrus/internal/protocol"
+	"cirrus.example/cirrus/internal/storage"
 	"cirrus.example/cirrus/internal/transport/rpc"
 )
 
@@ -26,9 +29,8 @@ func listCheckpoints(t testing.TB, cluster *coordinatortest.Cluster, version int
 	return notes
 }
 
-func preloadCluster(t testing.TB, cluster *coordinatortest.Cluster, options preload.Options) {
+func preloadCluster(t testing.TB, cluster *coordinatortest.Cluster, options preload.Options, directories ...string) {
 	listCheckpoints(t, cluster, 0)
-	var directories []string
 	for index, node := range cluster.Coordinators {
 		cluster.StopCoordinator(index)
 		directories = append(directories, cluster.GetProfileDirectory(node.Name))
@@ -47,13 +49,49 @@ func TestSignedHistoryIsReplicatedAndPassesTheAudit(t *testing.T) {
 	require.Equal(t, []string{notes[0], notes[0], notes[0]}, notes)
 	require.Zero(t, cluster.GetDirectory().ColluderCount)
 	require.Empty(t, coordinatortest.Call(t, cluster.NewRegistrar().Client, protocol.GetCatalogChanges, protocol.CatalogRequest{}).Layouts)
+	requireAudit(t, cluster, releaseCount)
+}
 
+func requireAudit(t *testing.T, cluster *coordinatortest.Cluster, releaseCount int) *rpc.Client {
 	auditor, export := cluster.JoinMember("auditor", protocol.RoleAuditor), new(bytes.Buffer)
 	_, err := audit.Export(t.Context(), auditor, export)
 	require.NoError(t, err)
 	report, err := audit.Verify(export, auditor.Identity.PoolVerifier, nil)
 	require.NoError(t, err)
 	require.EqualValues(t, releaseCount, report.Version)
+	return auditor
+}
+
+// The history spans two chunks, and the storage nodes index and serve it like one that they copied.
+func TestSealedHistoryPassesTheAuditAndIsInTheCatalogs(t *testing.T) {
+	const releaseCount = 4200
+	cluster := coordinatortest.Start(t, 1, 3)
+	var directories []string
+	for _, node := range cluster.StorageNodes {
+		directories = append(directories, cluster.GetProfileDirectory(node.Name))
+	}
+	preloadCluster(t, cluster, preload.Options{ReleaseCount: releaseCount, IsSigned: true}, directories...)
+	for index, directory := range directories {
+		node, err := storage.Open(directory, storage.Options{})
+		require.NoError(t, err)
+		runError := make(chan error)
+		go func() { runError <- node.Run(t.Context(), cluster.StorageListeners[index]) }()
+		t.Cleanup(func() { require.NoError(t, <-runError) })
+	}
+	auditor := requireAudit(t, cluster, releaseCount)
+	expected := listCheckpoints(t, cluster, releaseCount/2)[0]
+	for _, node := range cluster.StorageNodes {
+		require.EventuallyWithT(t, func(collector *assert.CollectT) {
+			status, err := rpc.Call(t.Context(), auditor, node.Address, protocol.GetStorageStatus, protocol.Empty{})
+			require.NoError(collector, err)
+			require.True(collector, status.IsFullyRedundant && status.Version == releaseCount)
+			require.Greater(collector, status.FileCount, int64(releaseCount))
+		}, time.Minute, 50*time.Millisecond)
+		request := protocol.CheckpointRequest{Version: releaseCount / 2}
+		actual, err := rpc.Call(t.Context(), auditor, node.Address, protocol.GetCheckpoint, request)
+		require.NoError(t, err)
+		require.Equal(t, expected, actual.Note)
+	}
 }
 
 func BenchmarkAddReleases(b *testing.B) {

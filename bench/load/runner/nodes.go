@@ -31,9 +31,6 @@ func (r *runner) connectToNodes(ctx context.Context) (err error) {
 	}
 	r.injector = fault.NewInjector(w, r.cluster.Directory)
 	operatorProfile := r.OperatorProfile
-	if w.Cluster.PreloadedBatchCount > 0 && r.isExternal() {
-		return errors.New("cluster.preloaded_batches writes to the coordinators' disks, so it excludes --profile")
-	}
 	if !r.isExternal() {
 		operatorProfile = r.cluster.GetProfileDirectory(pki.OperatorName)
 		if err := r.startNodes(ctx, operatorProfile); err != nil {
@@ -49,6 +46,9 @@ func (r *runner) connectToNodes(ctx context.Context) (err error) {
 	}
 	if err != nil || w.Cluster.PreloadedBatchCount == 0 {
 		return err
+	}
+	if _, err := directory.FindTable(preload.TableName); err != nil {
+		return errors.New("cluster.preloaded_batches needs a cluster that was preloaded; use 'cirrus-bench history'")
 	}
 	slog.Info("waiting for the storage nodes to copy the pool log")
 	return localcluster.WaitUntil(ctx, catalogTimeout, "the storage nodes' catalogs", func() (bool, error) {
@@ -74,25 +74,11 @@ func (r *runner) startNodes(ctx context.Context, operatorProfile string) error {
 		return err
 	}
 	if size.PreloadedBatchCount > 0 {
-		if err := r.preloadLedger(ctx, size.PreloadedBatchCount); err != nil {
+		if err := preload.FillCluster(ctx, r.cluster, size.PreloadedBatchCount); err != nil {
 			return fmt.Errorf("preload the ledger: %w", err)
 		}
 	}
 	return r.startProcesses(ctx, r.cluster.ListProcesses(protocol.NodeRoles...))
-}
-
-// preloadLedger starts the coordinators once, so that each holds the founding state to extend.
-func (r *runner) preloadLedger(ctx context.Context, releaseCount int) error {
-	slog.Info("preloading the ledger", "batches", releaseCount)
-	coordinators := r.cluster.ListProcesses(protocol.RoleCoordinator)
-	if err := errors.Join(r.cluster.StartProcesses(ctx, coordinators), r.cluster.Stop()); err != nil {
-		return err
-	}
-	var directories []string
-	for _, process := range coordinators {
-		directories = append(directories, process.Directory)
-	}
-	return preload.AddReleases(ctx, directories, preload.Options{ReleaseCount: releaseCount})
 }
 
 func (r *runner) startProcesses(ctx context.Context, processes []*localcluster.Process) error {

@@ -46,9 +46,12 @@ type Catalog struct {
 // Open opens or creates the catalog in directory. It calls onReplaced for each layout that a
 // newer one replaces.
 func Open(directory string, client *rpc.Client, members *membership.Tracker, onReplaced func(protocol.Attempt)) (*Catalog, error) {
-	store, err := index.Open(directory, formatLabel)
+	store, err := OpenIndex(directory)
 	return &Catalog{index: store, client: client, members: members, onReplaced: onReplaced}, err
 }
+
+// OpenIndex opens the store of a catalog, for Open and for a generated history.
+func OpenIndex(directory string) (*index.Index, error) { return index.Open(directory, formatLabel) }
 
 // Close saves and closes the catalog.
 func (c *Catalog) Close() error { return c.index.Close() }
@@ -142,7 +145,8 @@ func readCurrent[Result any](ctx context.Context, c *Catalog, query func(kv.Read
 	return result, err
 }
 
-func indexEntry(store kv.ReadWriter, entry *protocol.Entry) {
+// IndexEntry lets FindEntry find entry.
+func IndexEntry(store kv.ReadWriter, entry *protocol.Entry) {
 	if !entry.FileDigest.IsZero() {
 		store.Set(append([]byte(filePrefix), entry.FileDigest[:]...),
 			binary.BigEndian.AppendUint64(nil, uint64(entry.Index)))

@@ -138,7 +138,7 @@ func appendLeaves(store kv.ReadWriter, leaves []string, expected tlog.Tree) erro
 		if err != nil {
 			return err
 		}
-		indexEntry(store, entry)
+		IndexEntry(store, entry)
 	}
 	if actual, err := poollog.GetTree(store, expected.N); err != nil || actual != expected {
 		return fmt.Errorf("version %d of the ledger does not extend this node's pool log", expected.N)
