@@ -12,6 +12,7 @@ import (
 	"fmt"
 	"log/slog"
 	"path/filepath"
+	"runtime/debug"
 
 	"cirrus.example/cirrus/internal/admin/localcluster"
 	"cirrus.example/cirrus/internal/coordinator/ledger"
@@ -24,8 +25,11 @@ import (
 // TableName is the table of the preloaded releases, and the prefix of their sites' names.
 const TableName = "history"
 
-// minReleaseCount covers the first and the last release, which belong to no chunk.
-const minReleaseCount = 2
+const (
+	// minReleaseCount covers the first and the last release, which belong to no chunk.
+	minReleaseCount = 2
+	gcPercent       = 300
+)
 
 // Options describe a history.
 type Options struct {
@@ -75,7 +79,13 @@ func AddReleases(ctx context.Context, profileDirectories []string, options Optio
 		return errors.New("no directory holds the profile of a coordinator")
 	}
 	options.HasLayouts = options.HasLayouts || len(storageDirectories) > 0
-	return writeHistory(ctx, stores, storageDirectories, options)
+	// The chunks allocate far more than they keep.
+	defer debug.SetGCPercent(debug.SetGCPercent(gcPercent))
+	err = writeHistory(ctx, stores, storageDirectories, options)
+	for _, store := range stores {
+		err = errors.Join(err, core.DiscardAppliedEntries(store))
+	}
+	return err
 }
 
 // FillCluster gives a new, stopped cluster a sealed history. It starts the coordinators once, so that

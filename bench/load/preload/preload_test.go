@@ -62,14 +62,18 @@ func requireAudit(t *testing.T, cluster *coordinatortest.Cluster, releaseCount i
 	return auditor
 }
 
+func listStorageDirectories(cluster *coordinatortest.Cluster) (directories []string) {
+	for _, node := range cluster.StorageNodes {
+		directories = append(directories, cluster.GetProfileDirectory(node.Name))
+	}
+	return directories
+}
+
 // The history spans two chunks, and the storage nodes index and serve it like one that they copied.
 func TestSealedHistoryPassesTheAuditAndIsInTheCatalogs(t *testing.T) {
 	const releaseCount = 4200
 	cluster := coordinatortest.Start(t, 1, 3)
-	var directories []string
-	for _, node := range cluster.StorageNodes {
-		directories = append(directories, cluster.GetProfileDirectory(node.Name))
-	}
+	directories := listStorageDirectories(cluster)
 	preloadCluster(t, cluster, preload.Options{ReleaseCount: releaseCount, IsSigned: true}, directories...)
 	for index, directory := range directories {
 		node, err := storage.Open(directory, storage.Options{})
@@ -95,5 +99,6 @@ func TestSealedHistoryPassesTheAuditAndIsInTheCatalogs(t *testing.T) {
 }
 
 func BenchmarkAddReleases(b *testing.B) {
-	preloadCluster(b, coordinatortest.Start(b, 1, 5), preload.Options{ReleaseCount: b.N, HasLayouts: true})
+	cluster := coordinatortest.Start(b, 1, 5)
+	preloadCluster(b, cluster, preload.Options{ReleaseCount: b.N + 1}, listStorageDirectories(cluster)...)
 }

@@ -152,3 +152,14 @@ func (l *raftLog) Snapshot() (*raftpb.Snapshot, error) {
 	compacted := l.metadata.Compacted
 	return &raftpb.Snapshot{Metadata: &raftpb.SnapshotMetadata{Index: &compacted.Index, Term: &compacted.Term}}, nil
 }
+
+// DiscardAppliedEntries must follow writes through NewStateWriter. An empty replica then copies the
+// state, which the log no longer produces.
+func DiscardAppliedEntries(store Store) error {
+	stored, _, err := readMetadata(store)
+	if err == nil {
+		log := raftLog{store: store, metadata: stored}
+		log.update(true, func(transaction Transaction) { log.compactThrough(transaction, stored.Applied) })
+	}
+	return err
+}
