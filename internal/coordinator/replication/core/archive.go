@@ -119,7 +119,7 @@ func (n *Node) stageArchive(chunks iter.Seq2[*ArchiveChunk, error]) (protocol.Ar
 	var end protocol.ArchivePosition
 	var members []protocol.Node
 	store := n.log.store
-	store.Update(false, func(transaction Transaction) { stagePairs(transaction, nil, true) })
+	stagePairs(store, nil, true)
 	for chunk, err := range chunks {
 		if err != nil {
 			return end, err
@@ -127,8 +127,8 @@ func (n *Node) stageArchive(chunks iter.Seq2[*ArchiveChunk, error]) (protocol.Ar
 		if chunk.Membership != nil {
 			members = chunk.Membership.Members
 		}
+		stagePairs(store, chunk.Pairs, false)
 		store.Update(false, func(transaction Transaction) {
-			stagePairs(transaction, chunk.Pairs, false)
 			state := newStateWriter(transaction, 1-getGeneration(transaction))
 			for _, encoded := range chunk.Entries {
 				members = n.replayEntry(state, encoded, members)

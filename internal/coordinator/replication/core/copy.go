@@ -52,7 +52,7 @@ func (n *Node) tickCopy() {
 
 func (n *Node) abortCopy() {
 	n.config.Logger.Warn("the copy was interrupted", "source", n.copier.source.Name)
-	n.log.store.Update(false, func(transaction Transaction) { stagePairs(transaction, nil, true) })
+	stagePairs(n.log.store, nil, true)
 	if n.isRecovered {
 		n.startRaft(n.copier.term)
 	} else {
@@ -89,7 +89,7 @@ func (n *Node) receiveState(chunk *CopyChunk) {
 		request.NextKey = GetKeyAfter(state.Pairs)
 	}
 	n.sendCopyRequest() // The source reads the next chunk while this one is written.
-	n.log.store.Update(false, func(transaction Transaction) { stagePairs(transaction, state.Pairs, chunk.Sequence == 0) })
+	stagePairs(n.log.store, state.Pairs, chunk.Sequence == 0)
 	if !state.IsLast {
 		return
 	}

@@ -2,6 +2,7 @@ package core
 
 import (
 	"bytes"
+	"slices"
 
 	"cirrus.example/cirrus/internal/base/kv"
 	"cirrus.example/cirrus/internal/protocol"
@@ -56,11 +57,20 @@ func (e *export) readChunk(request *CopyRequest, chunkSize int) *CopyChunk {
 // ReadPairs returns about chunkSize bytes of a NewStateReader, from the key start on. Unless
 // isLast, it returns at least one pair.
 func ReadPairs(state kv.Reader, start []byte, chunkSize int) (pairs []Pair, isLast bool) {
+	// Most pairs of a long history are small, so they share one allocation.
+	buffer := make([]byte, 0, chunkSize)
+	copyBytes := func(data []byte) []byte {
+		if len(data) > cap(buffer)-len(buffer) {
+			return bytes.Clone(data)
+		}
+		buffer = append(buffer, data...)
+		return slices.Clip(buffer[len(buffer)-len(data):])
+	}
 	for key, value := range state.Scan(start, nil) {
 		if chunkSize <= 0 {
 			return pairs, false
 		}
-		pairs = append(pairs, Pair{Key: bytes.Clone(key), Value: bytes.Clone(value)})
+		pairs = append(pairs, Pair{Key: copyBytes(key), Value: copyBytes(value)})
 		chunkSize -= len(key) + len(value)
 	}
 	return pairs, true

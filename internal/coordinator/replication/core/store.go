@@ -16,6 +16,8 @@ type Store interface {
 	// Update commits the writes of update atomically. A crash may lose a suffix of the updates
 	// that followed the last one with isSynced.
 	Update(isSynced bool, update func(Transaction))
+	// SetPairs is a faster Update without a sync, which sets each key after prefix.
+	SetPairs(prefix byte, pairs []Pair)
 	NewSnapshot() Snapshot
 }
 
@@ -96,14 +98,13 @@ func activateStagedState(transaction Transaction) {
 }
 
 // stagePairs writes pairs to the inactive generation, after emptying it if isFirst.
-func stagePairs(transaction Transaction, pairs []Pair, isFirst bool) {
-	generation := 1 - getGeneration(transaction)
+func stagePairs(store Store, pairs []Pair, isFirst bool) {
+	generation := 1 - getGeneration(store)
 	if isFirst {
-		deleteGeneration(transaction, generation)
+		store.Update(false, func(transaction Transaction) { deleteGeneration(transaction, generation) })
 	}
-	staged := newStateWriter(transaction, generation)
-	for _, pair := range pairs {
-		staged.Set(pair.Key, pair.Value)
+	if len(pairs) > 0 {
+		store.SetPairs(statePrefix+generation, pairs)
 	}
 }
 

@@ -35,6 +35,24 @@ func (s *Store) Update(isSynced bool, update func(core.Transaction)) {
 	s.monitor.checkError(batch.Commit(&pebble.WriteOptions{Sync: isSynced}))
 }
 
+// SetPairs implements core.Store. It builds no index of the batch, and empties the caches instead of
+// updating them.
+func (s *Store) SetPairs(prefix byte, pairs []core.Pair) {
+	batch := s.database.NewBatch()
+	transaction := pebblekv.NewWriter(batch, s.monitor.checkError)
+	defer transaction.Close()
+	key := []byte{prefix}
+	for _, pair := range pairs {
+		key = append(key[:1], pair.Key...)
+		transaction.Set(key, pair.Value)
+	}
+	s.continuity.RecordUpdate(transaction)
+	s.cache = valueMap{}
+	s.readCache.startCommit(&writeSet{hasRange: true})
+	defer s.readCache.finishCommit()
+	s.monitor.checkError(batch.Commit(pebble.NoSync))
+}
+
 // NewSnapshot implements core.Store.
 func (s *Store) NewSnapshot() core.Snapshot {
 	commitCount := s.readCache.getCommitCount()

@@ -34,6 +34,14 @@ func (d *disk) Update(isSynced bool, update func(core.Transaction)) {
 	}
 }
 
+func (d *disk) SetPairs(prefix byte, pairs []core.Pair) {
+	d.Update(false, func(transaction core.Transaction) {
+		for _, pair := range pairs {
+			transaction.Set(append([]byte{prefix}, pair.Key...), pair.Value)
+		}
+	})
+}
+
 // loseUnsyncedUpdates keeps a random prefix of the unsynced updates, as the replay of a
 // write-ahead log does when it meets a torn record. A failed write may thus have landed.
 func (d *disk) loseUnsyncedUpdates(random *rand.Rand) (lostCount int) {
