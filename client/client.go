@@ -20,6 +20,7 @@ package client
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"log/slog"
 	"slices"
@@ -27,6 +28,7 @@ import (
 	"time"
 
 	lru "github.com/hashicorp/golang-lru/v2"
+	"golang.org/x/mod/sumdb/note"
 	"golang.org/x/mod/sumdb/tlog"
 	"golang.org/x/sync/singleflight"
 
@@ -124,6 +126,10 @@ func Open(profileDirectory string, options ...Option) (*Client, error) {
 func (c *Client) Close() {
 	c.stop()
 	c.background.Wait()
+	// A short job may end before its background renewal. The next job repeats one that fails.
+	ctx, cancel := context.WithTimeout(context.Background(), optionalCallTimeout)
+	defer cancel()
+	_ = c.rpc.FollowRotation(ctx)
 	c.SaveState()
 	c.nodes.Close()
 	c.rpc.Close()
@@ -229,17 +235,15 @@ func (c *Client) waitForModel(ctx context.Context, table string, deadline time.T
 // WaitForVersion pins the newest version, once its number is at least minNumber.
 func (c *Client) WaitForVersion(ctx context.Context, minNumber int64) (*Version, error) {
 	for {
-		trusted := c.getTrustedTree()
-		response, err := callStorage(
-			ctx,
-			c,
-			protocol.GetLatest,
-			protocol.LatestRequest{KnownVersion: trusted.N, MinVersion: minNumber},
-		)
-		if err != nil {
-			return nil, fmt.Errorf("get the latest version: %w", err)
-		}
-		if version, err := c.verifyCheckpoint(response, trusted); err != nil || version.Number >= minNumber {
+		version, err := c.fetchVersion(ctx, func(knownVersion int64) (protocol.CheckpointResponse, error) {
+			request := protocol.LatestRequest{KnownVersion: knownVersion, MinVersion: minNumber}
+			response, err := callStorage(ctx, c, protocol.GetLatest, request)
+			if err != nil {
+				return response, fmt.Errorf("get the latest version: %w", err)
+			}
+			return response, nil
+		})
+		if err != nil || version.Number >= minNumber {
 			return version, err
 		}
 	}
@@ -266,21 +270,39 @@ func (c *Client) OpenVersion(ctx context.Context, number int64) (*Version, error
 
 // openKnownVersion pins a version of which the caller knows that it exists.
 func (c *Client) openKnownVersion(ctx context.Context, number int64) (*Version, error) {
-	trusted := c.getTrustedTree()
-	response, err := callStorage(
-		ctx,
-		c,
-		protocol.GetCheckpoint,
-		protocol.CheckpointRequest{Version: number, KnownVersion: trusted.N},
-	)
-	if err != nil {
-		return nil, fmt.Errorf("open version %d: %w", number, err)
-	}
-	version, err := c.verifyCheckpoint(response, trusted)
+	version, err := c.fetchVersion(ctx, func(knownVersion int64) (protocol.CheckpointResponse, error) {
+		request := protocol.CheckpointRequest{Version: number, KnownVersion: knownVersion}
+		response, err := callStorage(ctx, c, protocol.GetCheckpoint, request)
+		if err != nil {
+			return response, fmt.Errorf("open version %d: %w", number, err)
+		}
+		return response, nil
+	})
 	if err == nil && version.Number != number {
 		return nil, newVerificationError(fmt.Errorf("received version %d; expected %d", version.Number, number))
 	}
 	return version, err
+}
+
+// fetchVersion verifies the answer of fetch. It asks once more if the signature's key is unknown, because
+// a rotation can pass between a node's answer and its verification.
+func (c *Client) fetchVersion(
+	ctx context.Context, fetch func(knownVersion int64) (protocol.CheckpointResponse, error),
+) (*Version, error) {
+	for isRepeat := false; ; isRepeat = true {
+		trusted := c.getTrustedTree()
+		response, err := fetch(trusted.N)
+		if err != nil {
+			return nil, err
+		}
+		version, err := c.verifyCheckpoint(response, trusted)
+		if isRepeat || !errors.As(err, new(*note.UnverifiedNoteError)) {
+			return version, err
+		}
+		if c.refreshDirectory(ctx, protocol.ReaderDirectoryRequest{}) != nil {
+			return nil, err
+		}
+	}
 }
 
 func (c *Client) getTrustedTree() tlog.Tree {
@@ -290,7 +312,7 @@ func (c *Client) getTrustedTree() tlog.Tree {
 }
 
 func (c *Client) verifyCheckpoint(response protocol.CheckpointResponse, trusted tlog.Tree) (*Version, error) {
-	tree, err := poollog.OpenCheckpoint(response.Note, c.rpc.Identity.PoolVerifier)
+	tree, err := poollog.OpenVersion(response.Note, response.Prefix, c.rpc.Identity.PoolVerifier)
 	if err == nil {
 		err = poollog.VerifyConsistency(trusted, tree, response.Proof)
 	}
@@ -303,7 +325,11 @@ func (c *Client) verifyCheckpoint(response protocol.CheckpointResponse, trusted 
 		c.trusted = tree
 		c.saved.Checkpoint = response.Note
 	}
-	return &Version{Number: tree.N, RootHash: tree.Hash.String(), Checkpoint: response.Note, client: c, tree: tree}, nil
+	version := &Version{Number: tree.N, RootHash: tree.Hash.String(), Checkpoint: response.Note, client: c, tree: tree}
+	if response.Prefix != nil {
+		version.CheckpointProof = response.Prefix.Proof
+	}
+	return version, nil
 }
 
 // ReadFile returns the file of a batch or model entry, byte for byte as it was stored. To query

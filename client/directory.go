@@ -134,6 +134,8 @@ func (c *Client) refreshDirectory(ctx context.Context, request protocol.ReaderDi
 
 // installDirectory ignores the older copy of a node that lags, or was removed.
 func (c *Client) installDirectory(directory protocol.Directory) {
+	c.rpc.RecordKeyHistory(directory.KeyHistory)
+	directory.KeyHistory = nil // The profile holds it.
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	if directory.Revision > c.saved.Directory.Revision {

@@ -10,6 +10,8 @@ import (
 	"os"
 	"path/filepath"
 
+	"golang.org/x/mod/sumdb/tlog"
+
 	"cirrus.example/cirrus/internal/base/durable"
 	"cirrus.example/cirrus/internal/format/poollog"
 	"cirrus.example/cirrus/internal/protocol"
@@ -43,13 +45,18 @@ func (c *Client) loadState() error {
 		err = fmt.Errorf("format_version is %d; expected %d", c.saved.FormatVersion, stateFormatVersion)
 	}
 	if err == nil && c.saved.Checkpoint != "" {
-		c.trusted, err = poollog.OpenCheckpoint(c.saved.Checkpoint, c.rpc.Identity.PoolVerifier)
+		c.trusted, err = c.openSavedCheckpoint(c.saved.Checkpoint)
 	}
 	if err != nil {
 		return fmt.Errorf("load %s: %w", c.getStatePath(), err)
 	}
 	c.nodes.SetAddresses(rpc.ListAddresses(c.saved.Directory.StorageNodes))
 	return nil
+}
+
+// openSavedCheckpoint accepts a key that was retired after this profile had verified the checkpoint.
+func (c *Client) openSavedCheckpoint(signedNote string) (tlog.Tree, error) {
+	return poollog.OpenCheckpoint(signedNote, c.rpc.Identity.PoolVerifier.WithRetiredKeys())
 }
 
 // SaveState records the newest verified version and the nodes' addresses in the profile. It tolerates
@@ -62,7 +69,7 @@ func (c *Client) SaveState() {
 	stored, _ := os.ReadFile(c.getStatePath())
 	var storedState savedState
 	if json.Unmarshal(stored, &storedState) == nil {
-		tree, err := poollog.OpenCheckpoint(storedState.Checkpoint, c.rpc.Identity.PoolVerifier)
+		tree, err := c.openSavedCheckpoint(storedState.Checkpoint)
 		if err == nil && tree.N > trusted.N {
 			state.Checkpoint = storedState.Checkpoint
 		}

@@ -14,8 +14,7 @@ import (
 
 func TestCloseKeepsANewerCheckpointOfAnotherClient(t *testing.T) {
 	cluster := coordinatortest.Start(t, 1, 1)
-	key, err := pki.LoadExchangeKey(cluster.GetProfileDirectory(cluster.StorageNodes[0].Name))
-	require.NoError(t, err)
+	key := cluster.OperatorClient.Identity.GetExchangeKey()
 	openClient := func() *Client {
 		pool, err := Open(cluster.GetProfileDirectory(pki.OperatorName))
 		require.NoError(t, err)

@@ -21,8 +21,10 @@ type Version struct {
 	Number int64 `json:"version"`
 	// RootHash is the base64 Merkle root. With the pool ID and Number, it cites the version.
 	RootHash string `json:"root_hash"`
-	// Checkpoint is the exchange's signed statement of the above.
+	// Checkpoint is the exchange's signed statement of the above or, if CheckpointProof is set, of a later version.
 	Checkpoint string `json:"checkpoint"`
+	// CheckpointProof is the RFC 6962 proof that the version of Checkpoint extends this one.
+	CheckpointProof tlog.TreeProof `json:"checkpoint_proof,omitempty"`
 
 	client *Client
 	tree   tlog.Tree

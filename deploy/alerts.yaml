@@ -68,3 +68,17 @@ groups:
         expr: cirrus_certificate_expiry_timestamp_seconds - time() < 90 * 86400
         labels: {severity: warning}
         annotations: {summary: "The certificate of {{ $labels.instance }} is overdue for renewal. Check its log."}
+      - alert: CirrusAuthorityExpiring
+        expr: min(cirrus_authority_expiry_timestamp_seconds > 0) - time() < 365 * 86400
+        labels: {severity: warning}
+        annotations: {summary: "The certificate authority expires within a year. Run 'cirrus alliance rotate-keys', then 'retire-keys'."}
+      - alert: CirrusRotationUnfinished
+        expr: max(cirrus_newest_key_generation) > max(cirrus_oldest_trusted_key_generation)
+        for: 7d
+        labels: {severity: warning}
+        annotations: {summary: "The previous keys are still trusted. 'cirrus alliance keys' names who has not moved."}
+      - alert: CirrusRetiredKeysTrusted
+        expr: cirrus_oldest_trusted_key_generation < scalar(max(cirrus_oldest_trusted_key_generation))
+        for: 5m
+        labels: {severity: critical}
+        annotations: {summary: "{{ $labels.instance }} has not learned of a retirement. Reconnect or stop it."}

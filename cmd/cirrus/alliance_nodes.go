@@ -53,13 +53,14 @@ func newAddNodeCommand() *cobra.Command {
 
 // addNode reuses the profile of an interrupted call.
 func addNode(ctx context.Context, operator *rpc.Client, profile pki.Profile, outputDirectory string) error {
-	issuer, err := pki.LoadIssuer(operator.Identity.Directory)
-	if err != nil {
-		return fmt.Errorf("only the founding operator's profile can add nodes: %w", err)
-	}
+	// This also saves the newest key history, which the issuer reads.
 	directory, err := operator.GetDirectory(ctx, 0)
 	if err != nil {
 		return err
+	}
+	issuer, err := pki.LoadIssuer(operator.Identity.Directory)
+	if err != nil {
+		return fmt.Errorf("only the founding operator's profile can add nodes: %w", err)
 	}
 	profile.PoolKey, profile.Coordinators = operator.Identity.PoolKey, rpc.ListAddresses(directory.Coordinators)
 	existing, err := pki.LoadProfile(outputDirectory)

@@ -8,7 +8,6 @@ import (
 	"os"
 
 	"github.com/spf13/cobra"
-	"golang.org/x/mod/sumdb/note"
 
 	"cirrus.example/cirrus/internal/admin/audit"
 	"cirrus.example/cirrus/internal/base/cli"
@@ -47,6 +46,7 @@ func runWithVerifiedExport(command *cobra.Command, run func(*cobra.Command, *aud
 	poolKey := command.Flags().String("pool-key", "", "the pool's public key, in place of --profile")
 	checkpointDirectory := command.Flags().String("checkpoint", "",
 		"directory of your own that records what is verified, so that the next run reads only new parts")
+	newerPath := command.Flags().String("confirm-with", "", "a later export, which authenticates one whose key is retired")
 	cli.AddJSONFlag(command)
 	command.Args = cobra.ExactArgs(1)
 	command.RunE = func(command *cobra.Command, arguments []string) error {
@@ -54,16 +54,25 @@ func runWithVerifiedExport(command *cobra.Command, run func(*cobra.Command, *aud
 		if err != nil {
 			return err
 		}
-		report, err := verifyExport(command.Context(), arguments[0], *checkpointDirectory, verifier)
+		exportVerifier := verifier
+		if *newerPath != "" {
+			exportVerifier = verifier.WithRetiredKeys()
+		}
+		report, err := verifyExport(command.Context(), arguments[0], *checkpointDirectory, exportVerifier)
 		if err != nil {
 			return err
+		}
+		if *newerPath != "" {
+			if err := audit.ConfirmPrefix(report.Head, *newerPath, verifier); err != nil {
+				return fmt.Errorf("%s does not confirm %s: %w", *newerPath, arguments[0], err)
+			}
 		}
 		return run(command, report)
 	}
 }
 
 func verifyExport(
-	ctx context.Context, path, checkpointDirectory string, verifier note.Verifier,
+	ctx context.Context, path, checkpointDirectory string, verifier *pki.PoolVerifier,
 ) (report *audit.Report, err error) {
 	export, err := os.Open(path)
 	if err != nil {
@@ -104,17 +113,13 @@ func (w cancelableWriter) Write(data []byte) (int, error) {
 }
 
 // loadPoolVerifier never takes the key from the export, because a forger could replace both.
-func loadPoolVerifier(profileDirectory, poolKey string) (note.Verifier, error) {
+func loadPoolVerifier(profileDirectory, poolKey string) (*pki.PoolVerifier, error) {
 	if poolKey == "" && profileDirectory != "" {
-		profile, err := pki.LoadProfile(profileDirectory)
-		if err != nil {
-			return nil, err
-		}
-		poolKey = profile.PoolKey
+		return pki.LoadPoolVerifier(profileDirectory)
 	}
-	verifier, err := note.NewVerifier(poolKey)
+	verifier, err := pki.NewPoolVerifier(poolKey)
 	if err != nil {
-		return nil, cli.NewUsageError("set --profile, or set --pool-key to the pool_key in any member's profile.json")
+		return nil, cli.NewUsageError("set --profile, or set --pool-key to the key that 'cirrus alliance keys' shows")
 	}
 	return verifier, nil
 }

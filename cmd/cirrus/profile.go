@@ -41,18 +41,20 @@ func runWithProfile(command *cobra.Command, run func(*cobra.Command, *rpc.Client
 		}
 		err = run(command, member)
 		if protocol.GetCode(err) != protocol.CodeUnavailable {
-			saveCoordinators(command.Context(), member)
+			followDirectory(command.Context(), member)
 		}
 		return explainUnavailable(err)
 	}
 }
 
-// saveCoordinators lets a profile that only runs short commands outlive the coordinators it started with.
-func saveCoordinators(ctx context.Context, member *rpc.Client) {
+// followDirectory lets a profile that only runs short commands outlive its coordinators and its authority.
+func followDirectory(ctx context.Context, member *rpc.Client) {
 	ctx, cancel := context.WithTimeout(ctx, directoryTimeout)
 	defer cancel()
 	// The next command tries again after a failure.
-	_, _ = member.GetDirectory(ctx, 0)
+	if _, err := member.GetDirectory(ctx, 0); err == nil {
+		_ = member.FollowRotation(ctx)
+	}
 }
 
 // runWithVersion adds --profile and --version to command, and makes it call run on that version.

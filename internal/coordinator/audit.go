@@ -30,7 +30,12 @@ func (s *Server) getTrailHead(ctx context.Context, _ protocol.Peer, _ protocol.E
 			return protocol.SignedTrailHead{}, err
 		}
 		trail := ledger.GetTrailHead(store)
-		return audit.SignHead(audit.Head{EventCount: trail.EventCount, TrailHash: trail.Hash, Version: tree.N, RootHash: tree.Hash}, poollog.SelectSigner(store, s.exchangeKey))
+		signers, err := poollog.SelectSigners(store, s.exchangeKey)
+		if err != nil {
+			return protocol.SignedTrailHead{}, err
+		}
+		head := audit.Head{EventCount: trail.EventCount, TrailHash: trail.Hash, Version: tree.N, RootHash: tree.Hash}
+		return audit.SignHead(head, signers...)
 	})
 }
 

@@ -38,12 +38,12 @@ func listOpenRoutes(t *testing.T, client *rpc.Client) (names []string) {
 func TestEachRoleReachesOnlyItsRoutes(t *testing.T) {
 	t.Parallel()
 	cluster := coordinatortest.Start(t, 1, 1)
-	memberRoutes := []string{"watch-leader", "get-directory", "get-reader-directory", "renew-certificate", "get-latest", "get-checkpoint", "get-page", "get-log-index"}
+	memberRoutes := []string{"watch-leader", "get-directory", "get-reader-directory", "renew-certificate", "confirm-generation", "get-latest", "get-checkpoint", "get-page", "get-log-index"}
 	roleRoutes := map[protocol.Role][]string{
 		protocol.RoleReader:  nil,
 		protocol.RoleCache:   {"copy-directory"},
 		protocol.RoleSite:    {"charge-artifact", "charge-artifact-within-cap", "get-account", "get-publishing-problems", "get-account-page", "get-release", "list-releases", "poll-assignments", "confirm-charges"},
-		protocol.RoleAuditor: {"get-status", "list-members", "get-trail-head", "list-events"},
+		protocol.RoleAuditor: {"get-status", "list-members", "get-key-status", "get-trail-head", "list-events"},
 	}
 	for role, routes := range roleRoutes {
 		member := cluster.JoinMember(string(role), role)
@@ -63,7 +63,7 @@ func TestEachRoleReachesOnlyItsRoutes(t *testing.T) {
 	identity.Role = protocol.RoleAnonymous
 	anonymous := rpc.NewClient(identity)
 	defer anonymous.Close()
-	require.ElementsMatch(t, []string{"watch-leader", "join"}, listOpenRoutes(t, anonymous))
+	require.ElementsMatch(t, []string{"watch-leader", "join", "exchange-key-history", "reissue-certificate"}, listOpenRoutes(t, anonymous))
 }
 
 func TestCertificateWithoutMembershipIsRefused(t *testing.T) {

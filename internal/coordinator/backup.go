@@ -26,7 +26,7 @@ func (s *Server) serveBackup(writer http.ResponseWriter, request *http.Request, 
 	if err := s.replica.WaitForReadIndex(request.Context()); err != nil {
 		return err
 	}
-	if err := s.replica.WriteBackup(rpc.NewStreamWriter(writer), s.exchangeKey.Name()); err != nil {
+	if err := s.replica.WriteBackup(rpc.NewStreamWriter(writer), s.exchangeKey.GetFoundingPoolID()); err != nil {
 		slog.Warn("a backup was interrupted", "error", err)
 	}
 	return nil
@@ -61,7 +61,7 @@ func RestoreLedger(ctx context.Context, directory string, backup io.Reader) erro
 		source = "the disk of " + s.client.Identity.Name
 	}
 	if err = s.refuseRunningCoordinators(ctx); err == nil {
-		err = s.replica.ForceQuorum(backup, s.exchangeKey.Name(), prepareRestore(source))
+		err = s.replica.ForceQuorum(backup, s.exchangeKey.GetFoundingPoolID(), prepareRestore(source))
 	}
 	if errors.Is(err, replication.ErrNoState) {
 		// The state of a founding coordinator that has not run lists the founding storage nodes.

@@ -32,6 +32,7 @@ var (
 	// historyIndependentPaths answer nothing from the ledger.
 	historyIndependentPaths = []string{
 		protocol.ReplicationStream.Path, protocol.WatchLeader.Path, protocol.GetCoordinators.Path,
+		protocol.ExchangeKeyHistory.Path,
 	}
 	// restorePaths let an operator finish a restore, also without a storage node that is lost.
 	restorePaths = []string{

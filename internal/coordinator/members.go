@@ -2,6 +2,7 @@ package coordinator
 
 import (
 	"context"
+	"crypto/x509"
 	"slices"
 
 	"cirrus.example/cirrus/internal/base/kv"
@@ -15,7 +16,7 @@ import (
 func init() {
 	addRoutes(func(s *Server) {
 		rpc.Handle(s.router, protocol.Join, s.joinAlliance)
-		rpc.Handle(s.router, protocol.RenewCertificate, s.renewCertificate)
+		handleWithCertificate(s, protocol.RenewCertificate, s.renewCertificate)
 	})
 }
 
@@ -32,28 +33,39 @@ func (s *Server) joinAlliance(ctx context.Context, caller protocol.Peer, request
 	if err != nil {
 		return protocol.Certificate{}, err
 	}
-	return s.authority.IssueCertificate(member, "", certificateRequest.PublicKey)
+	if err := s.adoptKeyHistory(ctx); err != nil {
+		return protocol.Certificate{}, err
+	}
+	generation := s.client.Identity.GetKeyHistory().GetNewestGeneration()
+	return s.client.Identity.IssueCertificate(generation, member, "", certificateRequest.PublicKey)
 }
 
-func (s *Server) renewCertificate(ctx context.Context, peer protocol.Peer, request protocol.RenewRequest) (protocol.Certificate, error) {
+// renewCertificate keeps the generation, because a thief of its authority's key can pose as any member.
+func (s *Server) renewCertificate(
+	ctx context.Context, peer protocol.Peer, certificate *x509.Certificate, request protocol.RenewRequest,
+) (protocol.Certificate, error) {
 	certificateRequest, err := pki.ParseCertificateRequest(request.CertificateRequest)
 	if err != nil {
 		return protocol.Certificate{}, err
 	}
-	directory, err := readLinearizable(ctx, s, func(store kv.Reader) (*protocol.Directory, error) {
-		return ledger.GetDirectory(store), ledger.Authorize(store, peer)
-	})
+	address, err := readLinearizable(ctx, s, func(store kv.Reader) (string, error) { return findNodeAddress(store, peer) })
 	if err != nil {
 		return protocol.Certificate{}, err
 	}
-	address := ""
+	generation := s.client.Identity.FindGeneration(certificate)
+	return s.client.Identity.IssueCertificate(generation, peer, address, certificateRequest.PublicKey)
+}
+
+// findNodeAddress authorizes peer, and returns its address if it is a node.
+func findNodeAddress(store kv.Reader, peer protocol.Peer) (string, error) {
+	if err := ledger.Authorize(store, peer); err != nil || !slices.Contains(protocol.NodeRoles, peer.Role) {
+		return "", err
+	}
+	directory := ledger.GetDirectory(store)
 	for _, node := range slices.Concat(directory.Coordinators, directory.StorageNodes, directory.NextStorageNodes) {
 		if node.Name == peer.Name {
-			address = node.Address
+			return node.Address, nil
 		}
 	}
-	if address == "" && slices.Contains(protocol.NodeRoles, peer.Role) {
-		return protocol.Certificate{}, protocol.NewError(protocol.CodeForbidden, "node %s was removed from the alliance", peer.Name)
-	}
-	return s.authority.IssueCertificate(peer, address, certificateRequest.PublicKey)
+	return "", protocol.NewError(protocol.CodeForbidden, "node %s was removed from the alliance", peer.Name)
 }

@@ -7,6 +7,7 @@ import (
 	"cirrus.example/cirrus/internal/coordinator/ledger"
 	"cirrus.example/cirrus/internal/format/poollog"
 	"cirrus.example/cirrus/internal/protocol"
+	"cirrus.example/cirrus/internal/transport/pki"
 	"cirrus.example/cirrus/internal/transport/rpc"
 )
 
@@ -54,6 +55,7 @@ func (s *Server) getLatest(ctx context.Context, peer protocol.Peer, request prot
 type checkpointKey struct {
 	protocol.CheckpointRequest
 	newPoolID string
+	signers   pki.SignerSet
 }
 
 // getCheckpoint caches its answers, because readers that follow the log all ask the same.
@@ -62,7 +64,7 @@ func (s *Server) getCheckpoint(ctx context.Context, _ protocol.Peer, request pro
 	if err := s.checkFounding(); err != nil && request.Version != 0 {
 		return response, err
 	}
-	key := checkpointKey{request, readLocal(s, poollog.GetNewPoolID)}
+	key := checkpointKey{request, readLocal(s, poollog.GetNewPoolID), s.exchangeKey.GetSignerSet()}
 	if cached, isCached := s.checkpoints.Get(key); isCached {
 		return cached, nil
 	}

@@ -12,7 +12,6 @@ import (
 
 	"github.com/klauspost/compress/zstd"
 	"github.com/stretchr/testify/require"
-	"golang.org/x/mod/sumdb/note"
 
 	"cirrus.example/cirrus/internal/coordinator"
 	"cirrus.example/cirrus/internal/coordinator/coordinatortest"
@@ -146,7 +145,7 @@ func TestLostVersionsRequireANewPoolID(t *testing.T) {
 	require.Equal(t, protocol.CodeInvalid, getRefusal(t, e.OperatorClient, protocol.Resume, forged))
 
 	request.AllowsNewPoolID = true
-	verifier, err := note.NewVerifier(coordinatortest.Call(t, e.OperatorClient, protocol.Resume, request).NewPoolKey)
+	verifier, err := pki.NewPoolVerifier(coordinatortest.Call(t, e.OperatorClient, protocol.Resume, request).NewPoolKey)
 	require.NoError(t, err)
 	e.getStorageCheckpoint(kept.Version + 1)
 	for _, checkpoint := range []string{getPinnedCheckpoint(), e.getStorageCheckpoint(kept.Version)} {

@@ -7,8 +7,6 @@ import (
 	"slices"
 	"sync"
 
-	"golang.org/x/mod/sumdb/note"
-
 	"cirrus.example/cirrus/internal/base/kv"
 	"cirrus.example/cirrus/internal/coordinator/ledger"
 	"cirrus.example/cirrus/internal/format/layoutlog"
@@ -134,36 +132,43 @@ func (s *Server) resumeExchange(ctx context.Context, operator protocol.Peer, req
 	}
 	s.replica.View(func(store kv.Reader) {
 		response.Version, response.UnconfirmedSites = poollog.GetVersion(store), ledger.ListUnconfirmedSites(store)
-		response.NewPoolKey = s.getNewPoolKey(store)
+		response.NewPoolKey, err = s.getNewPoolKey(store)
 	})
-	return response, nil
+	return response, err
 }
 
 // getNewPoolKey returns "" while the pool has its founding ID.
-func (s *Server) getNewPoolKey(store kv.Reader) (poolKey string) {
+func (s *Server) getNewPoolKey(store kv.Reader) (string, error) {
 	if poolID := poollog.GetNewPoolID(store); poolID != "" {
-		_, poolKey = s.exchangeKey.DerivePoolKey(poolID)
+		return s.exchangeKey.GetPoolKey(poolID)
 	}
-	return poolKey
+	return "", nil
 }
 
 // checkCheckpoints describes the checkpoints that the pool log does not contain. An invalid
 // signature is an error instead, so that no member can force a new pool ID.
 func (s *Server) checkCheckpoints(store kv.Reader, checkpoints []string) (problems []string, err error) {
 	verifier := s.client.Identity.PoolVerifier
-	if poolKey := s.getNewPoolKey(store); poolKey != "" {
-		if verifier, err = note.NewVerifier(poolKey); err != nil {
-			return nil, err
-		}
+	poolKey, err := s.getNewPoolKey(store)
+	if poolKey != "" {
+		verifier, err = verifier.WithPoolKey(poolKey)
+	}
+	if err != nil {
+		return nil, err
 	}
 	for _, checkpoint := range checkpoints {
-		expected, err := poollog.OpenCheckpoint(checkpoint, verifier)
+		expected, err := poollog.OpenCheckpoint(checkpoint, verifier.WithRetiredKeys())
 		if err != nil {
 			return nil, protocol.NewError(protocol.CodeInvalid, "%v", err)
 		}
-		if actual, err := poollog.GetTree(store, expected.N); err != nil || actual != expected {
-			problems = append(problems, fmt.Sprintf("a member holds a checkpoint of version %d that the pool log lacks", expected.N))
+		if actual, err := poollog.GetTree(store, expected.N); err == nil && actual == expected {
+			continue
 		}
+		if _, err := poollog.OpenCheckpoint(checkpoint, verifier); err != nil {
+			return nil, protocol.NewError(protocol.CodeInvalid, "the pool log lacks a checkpoint of version %d, but "+
+				"only a retired key signed that, so it may be forged; start every storage node, or omit it", expected.N)
+		}
+		problems = append(problems, fmt.Sprintf("a member holds a checkpoint of version %d that the pool log lacks", expected.N))
 	}
 	return problems, nil
 }

@@ -34,8 +34,7 @@ type Server struct {
 	SealPolicy SealPolicy
 
 	client      *rpc.Client
-	authority   *pki.Authority
-	exchangeKey *pki.ExchangeKey
+	exchangeKey pki.ExchangeKey
 	replica     *replication.Replica
 	router      *rpc.Router
 	// background holds the goroutines that must end before the replica closes.
@@ -90,10 +89,9 @@ func Open(directory string, onFatal func(error)) (*Server, error) {
 	s.SealPolicy = DefaultSealPolicy
 	s.tiles = newTileStore(s)
 	s.blocks = s.newBlockBatcher()
-	if s.authority, err = pki.LoadAuthority(directory); err != nil {
-		return nil, err
-	}
-	if s.exchangeKey, err = pki.LoadExchangeKey(directory); err != nil {
+	s.exchangeKey = client.Identity.GetExchangeKey()
+	// During a rotation, the operator can still deliver the missing keys.
+	if err := client.Identity.CheckSecrets(); err != nil && !client.Identity.GetKeyHistory().IsRotating() {
 		return nil, err
 	}
 	if s.checkpoints, err = lru.New[checkpointKey, protocol.CheckpointResponse](checkpointCacheSize); err != nil {
@@ -155,6 +153,7 @@ func (s *Server) Run(ctx context.Context, listener net.Listener) error {
 	s.background.Go(func() { s.blocks.Run(serveContext) })
 	s.background.Go(func() { s.followLeadership(serveContext) })
 	s.background.Go(func() { s.rollForward(ctx) })
+	s.background.Go(func() { s.followKeyHistory(ctx) })
 	s.background.Go(func() { s.client.MaintainCertificate(serveContext) })
 	err := group.Wait()
 	s.background.Wait()

@@ -68,7 +68,8 @@ type Directory struct {
 	Members          []Member `json:"members"`
 	Tables           []Table  `json:"tables"`
 	// RestoreID identifies the last restore of the ledger, or is zero.
-	RestoreID int64 `json:"restore_id,omitempty"`
+	RestoreID  int64      `json:"restore_id,omitempty"`
+	KeyHistory KeyHistory `json:"key_history,omitempty"`
 	// ClusterVersion is zero if the sender's release predates cluster versions; see HasClusterVersion.
 	ClusterVersion ClusterVersion `json:"cluster_version,omitempty"`
 }
@@ -212,4 +213,6 @@ type RenewRequest struct {
 // Certificate is a PEM-encoded X.509 certificate.
 type Certificate struct {
 	PEM string `json:"pem"`
+	// KeyHistory lets the member verify a certificate of a generation that it has not heard of.
+	KeyHistory KeyHistory `json:"key_history,omitempty"`
 }

@@ -150,11 +150,21 @@ type CheckpointRequest struct {
 type CheckpointResponse struct {
 	// Note is a signed note with three lines: pool ID, version and base64 root hash.
 	Note string `json:"note"`
+	// Prefix is set if Note is of a later version than the requested one. A storage node without a
+	// signing key relays its newest note from the coordinators.
+	Prefix *PrefixProof `json:"prefix,omitempty"`
 	// Proof is the RFC 6962 consistency proof, empty if either version is zero.
 	Proof tlog.TreeProof `json:"proof"`
 	// DirectoryRevision is set in the leader's answer to GetLatest, so that a storage node can tell
 	// whether it knows of every suspension and revocation.
 	DirectoryRevision uint64 `json:"directory_revision,omitempty"`
+}
+
+// PrefixProof shows that a version is a prefix of a signed one.
+type PrefixProof struct {
+	Version  int64          `json:"version"`
+	RootHash tlog.Hash      `json:"root_hash"`
+	Proof    tlog.TreeProof `json:"proof"`
 }
 
 // PageRequest asks for the entries of Version from Start to the end of Start's page.

@@ -40,6 +40,7 @@ type ReaderDirectoryRequest struct {
 // SelectReaderFields answers GetReaderDirectory.
 func (d *Directory) SelectReaderFields() Directory {
 	selected := Directory{Revision: d.Revision, Coordinators: d.Coordinators, StorageNodes: d.StorageNodes}
+	selected.KeyHistory = d.KeyHistory
 	selected.ColluderCount = d.ColluderCount
 	for _, table := range d.Tables {
 		selected.Tables = append(selected.Tables, Table{
@@ -70,6 +71,8 @@ type FileRequest struct {
 type FoundEntry struct {
 	ProvenEntry
 	Note string `json:"note"`
+	// Prefix is as in CheckpointResponse.
+	Prefix *PrefixProof `json:"prefix,omitempty"`
 }
 
 // BatchSelection is a sequence of batches, in log order.

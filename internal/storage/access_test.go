@@ -127,8 +127,7 @@ func TestFilesOutsideThePoolNeedATicket(t *testing.T) {
 	pending, err := c.sendUpload(c.nodes[0], c.newUpload(c.sites[0]))
 	require.NoError(t, err)
 
-	key, err := pki.LoadExchangeKey(c.GetProfileDirectory(c.Operator))
-	require.NoError(t, err)
+	key := c.OperatorClient.Identity.GetExchangeKey()
 	validator, expiry := c.sites[2], time.Now().Add(time.Hour)
 	for _, file := range []digest.Digest{pending.FileDigest, rejected.FileDigest, c.acknowledged[0]} {
 		ticket := key.IssueTicket(validator.Name, file.String(), expiry)

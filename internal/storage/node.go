@@ -54,7 +54,7 @@ type Options struct {
 type Node struct {
 	name        string
 	client      *rpc.Client
-	exchangeKey *pki.ExchangeKey
+	exchangeKey pki.ExchangeKey
 	lock        *flock.Flock
 	router      *rpc.Router
 
@@ -94,6 +94,7 @@ func Open(directory string, options Options) (*Node, error) {
 	n := &Node{
 		name:        client.Identity.Name,
 		client:      client,
+		exchangeKey: client.Identity.GetExchangeKey(),
 		lock:        flock.New(filepath.Join(dataDirectory, "lock")),
 		members:     membership.NewTracker(client, filepath.Join(dataDirectory, "directory")),
 		files:       filecache.New(cmp.Or(options.CacheSize, DefaultCacheSize)),
@@ -105,14 +106,11 @@ func Open(directory string, options Options) (*Node, error) {
 		lostFiles:   &lostFileSet{files: map[protocol.Attempt]lostFile{}},
 		garbage:     &garbageQueue{delay: cmp.Or(options.CollectionDelay, defaultCollectionDelay)},
 	}
-	if n.exchangeKey, err = pki.LoadExchangeKey(directory); err != nil {
-		return nil, err
-	}
 	if err := n.openData(dataDirectory, options.DiskCapacity); err != nil {
 		return nil, errors.Join(err, n.lock.Close())
 	}
 	n.archive = archive.New(filepath.Join(dataDirectory, "archive"), client, n.catalog.GetPosition)
-	n.panels = panels.NewRunner(client, n.members, n.exchangeKey.TicketKey)
+	n.panels = panels.NewRunner(client, n.members, n.exchangeKey)
 	n.peers = newPeerSet(client, n.members, n.disk)
 	n.fitter = fitter.New(fitter.Config{
 		Node: fitterNode{n}, Client: client, Members: n.members, Catalog: n.catalog,
@@ -163,7 +161,8 @@ func (n *Node) registerRoutes() {
 	rpc.Handle(n.router, protocol.ListLostSuspensions, n.members.ListLostSuspensions)
 	rpc.Handle(n.router, protocol.CopyDirectory, n.members.CopyDirectory)
 	n.archive.RegisterRoutes(n.router)
-	n.catalog.RegisterRoutes(n.router, n.exchangeKey)
+	n.catalog.RegisterRoutes(n.router)
+	rpc.ServeKeyHistory(n.router, n.client.Identity)
 }
 
 // GetAddress returns the address at which other members reach this node.

@@ -46,8 +46,14 @@ func TestConnectionThatOutlivesItsCertificateIsReplaced(t *testing.T) {
 	require.NoError(t, err)
 }
 
-func TestCertificatesRenewWhileAReleaseIsPending(t *testing.T) {
+// The subtests share an alliance, because its training takes longer than both.
+func TestCredentialsChangeWhileTheExchangeRuns(t *testing.T) {
 	a := startTrainedAlliance(t)
+	t.Run("certificates renew while a release is pending", a.testRenewal)
+	t.Run("key rotation", a.testKeyRotation)
+}
+
+func (a alliance) testRenewal(t *testing.T) {
 	validators := localcluster.ListSiteNames(siteCount)[1:]
 	for _, site := range validators {
 		a.runAtSite(site, "pause").requireExitStatus(t, 0)

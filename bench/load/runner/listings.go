@@ -76,7 +76,7 @@ func (v *verifier) listVersion(ctx context.Context, address string, latest tlog.
 	if err != nil {
 		return tree, err
 	}
-	if tree, err = poollog.OpenCheckpoint(response.Note, v.auditor.Identity.PoolVerifier); err != nil {
+	if tree, err = poollog.OpenVersion(response.Note, response.Prefix, v.auditor.Identity.PoolVerifier); err != nil {
 		return tree, err
 	} else if tree.N != version {
 		return tree, fmt.Errorf("received the checkpoint of version %d", tree.N)

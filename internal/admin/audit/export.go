@@ -15,12 +15,12 @@ import (
 	"path/filepath"
 
 	"github.com/gofrs/flock"
-	"golang.org/x/mod/sumdb/note"
 
 	"cirrus.example/cirrus/internal/base/durable"
 	"cirrus.example/cirrus/internal/base/parallel"
 	"cirrus.example/cirrus/internal/format/codec"
 	"cirrus.example/cirrus/internal/protocol"
+	"cirrus.example/cirrus/internal/transport/pki"
 	"cirrus.example/cirrus/internal/transport/rpc"
 )
 
@@ -37,7 +37,7 @@ var errForkedTrail = errors.New("the exchange's trail does not continue the expo
 // Trail is the exchange's audit trail up to one signed head.
 type Trail struct {
 	SignedHead   protocol.SignedTrailHead
-	PoolVerifier note.Verifier
+	PoolVerifier *pki.PoolVerifier
 	// ListEvents returns a non-empty prefix of the range. It is called concurrently.
 	ListEvents func(protocol.EventRange) ([]protocol.Event, error)
 }
@@ -87,7 +87,7 @@ func (t Trail) WritePart(directory string, progress io.Writer) (result ExportRes
 		return result, err
 	}
 	defer func() { err = errors.Join(err, lock.Close()) }()
-	parts, err := listParts(directory, t.PoolVerifier)
+	parts, err := listParts(directory, t.PoolVerifier.WithRetiredKeys())
 	if err != nil {
 		return result, err
 	}

@@ -11,10 +11,9 @@ import (
 	"os"
 	"path/filepath"
 
-	"golang.org/x/mod/sumdb/note"
-
 	"cirrus.example/cirrus/internal/format/digest"
 	"cirrus.example/cirrus/internal/protocol"
+	"cirrus.example/cirrus/internal/transport/pki"
 )
 
 const (
@@ -56,7 +55,7 @@ func newLineScanner(input io.Reader) *bufio.Scanner {
 }
 
 // readHeader returns the index of the first event, and the verified head.
-func readHeader(lines *bufio.Scanner, poolVerifier note.Verifier) (uint64, Head, error) {
+func readHeader(lines *bufio.Scanner, poolVerifier *pki.PoolVerifier) (uint64, Head, error) {
 	var first header
 	if !lines.Scan() || json.Unmarshal(lines.Bytes(), &first) != nil || first.Format != exportFormat {
 		return 0, Head{}, cmp.Or(lines.Err(), fmt.Errorf(
@@ -67,7 +66,7 @@ func readHeader(lines *bufio.Scanner, poolVerifier note.Verifier) (uint64, Head,
 }
 
 // listParts reads only the headers. It fails unless each part starts where the previous one ends.
-func listParts(directory string, poolVerifier note.Verifier) (parts []part, _ error) {
+func listParts(directory string, poolVerifier *pki.PoolVerifier) (parts []part, _ error) {
 	files, err := os.ReadDir(directory)
 	if err != nil {
 		return nil, err
@@ -95,7 +94,7 @@ func listParts(directory string, poolVerifier note.Verifier) (parts []part, _ er
 	return parts, nil
 }
 
-func readPart(path string, poolVerifier note.Verifier) (part, error) {
+func readPart(path string, poolVerifier *pki.PoolVerifier) (part, error) {
 	file, err := os.Open(path)
 	if err != nil {
 		return part{}, err

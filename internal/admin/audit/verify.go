@@ -9,11 +9,10 @@ import (
 	"path/filepath"
 	"runtime"
 
-	"golang.org/x/mod/sumdb/note"
-
 	"cirrus.example/cirrus/internal/base/parallel"
 	"cirrus.example/cirrus/internal/coordinator/panel"
 	"cirrus.example/cirrus/internal/protocol"
+	"cirrus.example/cirrus/internal/transport/pki"
 )
 
 // Release is a verified release with its frozen policy and its committed scores.
@@ -30,7 +29,7 @@ func newPendingRelease(state panel.State) *Release {
 // verifier checks consecutive events. It is unusable after an error.
 type verifier struct {
 	verifierState
-	poolVerifier note.Verifier
+	poolVerifier *pki.PoolVerifier
 	checkpoint   *checkpoint
 	visit        func(*Release)
 	signatures   *signatureQueue
@@ -38,7 +37,7 @@ type verifier struct {
 
 // runVerifier calls check with a verifier that starts from the checkpoint in checkpointDirectory, if any.
 func runVerifier(
-	poolVerifier note.Verifier, checkpointDirectory string, visit func(*Release), check func(*verifier) error,
+	poolVerifier *pki.PoolVerifier, checkpointDirectory string, visit func(*Release), check func(*verifier) error,
 ) (*Report, error) {
 	opened, state, err := openCheckpoint(checkpointDirectory)
 	if err != nil {
@@ -60,7 +59,7 @@ func runVerifier(
 // budget, roster, threshold, signature and verdict, and the pool's root hash.
 //
 // If visit is not nil, it receives each release at its verdict, and then the pending ones.
-func Verify(export io.Reader, poolVerifier note.Verifier, visit func(*Release)) (*Report, error) {
+func Verify(export io.Reader, poolVerifier *pki.PoolVerifier, visit func(*Release)) (*Report, error) {
 	return runVerifier(poolVerifier, "", visit, func(v *verifier) error { return v.checkFile(export) })
 }
 
@@ -70,16 +69,13 @@ func Verify(export io.Reader, poolVerifier note.Verifier, visit func(*Release)) 
 // If checkpointDirectory is not empty, it skips the parts that an earlier call verified, and saves its
 // state there after each further part. That state is trusted, so only the auditor may write to it.
 func VerifyParts(
-	directory, checkpointDirectory string, poolVerifier note.Verifier, progress io.Writer,
+	directory, checkpointDirectory string, poolVerifier *pki.PoolVerifier, progress io.Writer,
 ) (*Report, error) {
-	parts, err := listParts(directory, poolVerifier)
+	parts, err := listAuthenticParts(directory, poolVerifier)
 	if err != nil {
 		return nil, err
 	}
-	if len(parts) == 0 {
-		return nil, fmt.Errorf("part %s is missing; create it with 'cirrus audit export --dir'", getPartName(0))
-	}
-	return runVerifier(poolVerifier, checkpointDirectory, nil, func(v *verifier) error {
+	return runVerifier(poolVerifier.WithRetiredKeys(), checkpointDirectory, nil, func(v *verifier) error {
 		if len(parts) < len(v.Parts) {
 			return fmt.Errorf("part %s is missing: the checkpoint has verified %d events",
 				getPartName(parts[len(parts)-1].head.EventCount), v.EventCount)

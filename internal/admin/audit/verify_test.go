@@ -20,6 +20,7 @@ import (
 	"cirrus.example/cirrus/internal/format/codec"
 	"cirrus.example/cirrus/internal/format/poollog"
 	"cirrus.example/cirrus/internal/protocol"
+	"cirrus.example/cirrus/internal/transport/pki"
 )
 
 func runWorkload(seed uint64, commandCount int) kv.Reader {
@@ -35,7 +36,7 @@ var getSmallHistory = sync.OnceValue(func() kv.Reader { return runWorkload(1, 60
 
 type poolKey struct {
 	signer   note.Signer
-	verifier note.Verifier
+	verifier *pki.PoolVerifier
 }
 
 func newPoolKey(t testing.TB) (key poolKey) {
@@ -43,7 +44,7 @@ func newPoolKey(t testing.TB) (key poolKey) {
 	require.NoError(t, err)
 	key.signer, err = note.NewSigner(private)
 	require.NoError(t, err)
-	key.verifier, err = note.NewVerifier(public)
+	key.verifier, err = pki.NewPoolVerifier(public)
 	require.NoError(t, err)
 	return key
 }

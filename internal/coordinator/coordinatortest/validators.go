@@ -8,14 +8,12 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/assert"
-	"github.com/stretchr/testify/require"
 
 	"cirrus.example/cirrus/internal/coordinator/ledger/ledgertest"
 	"cirrus.example/cirrus/internal/protocol"
 	"cirrus.example/cirrus/internal/site/scoring"
 	"cirrus.example/cirrus/internal/storage/panels"
 	"cirrus.example/cirrus/internal/transport/membership"
-	"cirrus.example/cirrus/internal/transport/pki"
 	"cirrus.example/cirrus/internal/transport/rpc"
 )
 
@@ -31,12 +29,10 @@ type PanelNode struct {
 // StartPanelNode runs panels as the storage node at index.
 func (c *Cluster) StartPanelNode(index int) *PanelNode {
 	client := c.OpenClient(c.StorageNodes[index].Name)
-	exchangeKey, err := pki.LoadExchangeKey(client.Identity.Directory)
-	require.NoError(c.t, err)
 	members := membership.NewTracker(client, filepath.Join(c.t.TempDir(), "directory"))
 	listener := c.openListener("127.0.0.1:0")
 	node := &PanelNode{
-		Runner:  panels.NewRunner(client, members, exchangeKey.TicketKey),
+		Runner:  panels.NewRunner(client, members, client.Identity.GetExchangeKey()),
 		Address: listener.Addr().String(),
 	}
 	router := rpc.NewRouter(members.Authorize)

@@ -75,7 +75,7 @@ func GetDirectory(store kv.Reader) *protocol.Directory {
 	directory := &protocol.Directory{
 		Revision: record.Revision, Coordinators: record.Coordinators, ColluderCount: record.ColluderCount, RestoreID: record.RestoreID,
 		StorageNodes: record.StorageNodes, NextStorageNodes: record.NextStorageNodes, StorageEpoch: record.StorageEpoch,
-		ClusterVersion: record.FormatVersion,
+		ClusterVersion: record.FormatVersion, KeyHistory: GetKeyHistory(store),
 	}
 	for _, member := range members.scan(store, "") {
 		directory.Members = append(directory.Members, member)

@@ -16,6 +16,7 @@ var commandsDuringRestore = []string{
 	"invite", "join", "add-table", "set-limits", "set-suspension", "set-colluder-count", "change-storage-nodes",
 	"set-table-membership",
 	"with-sealed-records", "restore-tile",
+	"recover-key-change", "confirm-generation",
 }
 
 // ErrRestoring is the refusal of a restored ledger that has not been resumed.

@@ -22,14 +22,18 @@ func buildLog(site string, entryCount int) *kv.Memory {
 	return store
 }
 
-func generateKeys(t *testing.T) (note.Signer, note.Verifier) {
+type fixedKey []note.Signer
+
+func (k fixedKey) ListSigners(string) ([]note.Signer, error) { return k, nil }
+
+func generateKeys(t *testing.T) (Key, Verifier) {
 	privateKey, publicKey, err := note.GenerateKey(rand.Reader, "pool")
 	require.NoError(t, err)
 	signer, err := note.NewSigner(privateKey)
 	require.NoError(t, err)
-	verifier, err := note.NewVerifier(publicKey)
+	verifier, err := pki.NewPoolVerifier(publicKey)
 	require.NoError(t, err)
-	return signer, verifier
+	return fixedKey{signer}, verifier
 }
 
 func TestEveryPageOfEveryVersionVerifiesUntilItIsAltered(t *testing.T) {
@@ -54,8 +58,7 @@ func TestEveryPageOfEveryVersionVerifiesUntilItIsAltered(t *testing.T) {
 }
 
 func TestCheckpointsExposeForksAndForgeries(t *testing.T) {
-	foundingSigner, verifier := generateKeys(t)
-	signer := &pki.ExchangeKey{Signer: foundingSigner}
+	signer, verifier := generateKeys(t)
 	store, fork := buildLog("a", 9), buildLog("b", 9)
 	trusted, err := GetTree(store, 5)
 	require.NoError(t, err)
@@ -96,4 +99,37 @@ func TestLogIndexFindsTheLastModelOfTheVersion(t *testing.T) {
 		require.Equal(t, expected < 0, logIndex.Refusal != "")
 		require.Equal(t, protocol.LogIndex{ModelIndex: expected, Refusal: logIndex.Refusal, RecallIndexes: []int64{2}}, logIndex)
 	}
+}
+
+func TestRelayedCheckpointProvesOnlyItsPrefixes(t *testing.T) {
+	signer, verifier := generateKeys(t)
+	store, fork := buildLog("a", 9), buildLog("b", 9)
+	signed, err := GetCheckpoint(store, signer, protocol.CheckpointRequest{Version: 8})
+	require.NoError(t, err)
+	for version := range int64(8) {
+		request := protocol.CheckpointRequest{Version: version}
+		response, err := RelayCheckpoint(store, signed.Note, request)
+		require.NoError(t, err)
+		actual, err := OpenVersion(response.Note, response.Prefix, verifier)
+		require.NoError(t, err)
+		expected, err := GetTree(store, version)
+		require.NoError(t, err)
+		require.Equal(t, expected, actual)
+
+		response, err = RelayCheckpoint(fork, signed.Note, request)
+		require.NoError(t, err)
+		_, err = OpenVersion(response.Note, response.Prefix, verifier)
+		require.Equal(t, version > 0, err != nil)
+	}
+	_, err = RelayCheckpoint(store, signed.Note, protocol.CheckpointRequest{Version: 9})
+	require.Equal(t, protocol.CodeUnavailable, protocol.GetCode(err))
+	_, err = OpenVersion(signed.Note, &protocol.PrefixProof{Version: 9}, verifier)
+	require.ErrorContains(t, err, "prefix has version 9")
+
+	// The right key signs the text of another pool ID.
+	signers, _ := signer.ListSigners("")
+	relabeled, err := note.Sign(&note.Note{Text: "other\n0\n" + tlog.Hash{}.String() + "\n"}, signers...)
+	require.NoError(t, err)
+	_, err = OpenCheckpoint(string(relabeled), verifier)
+	require.ErrorContains(t, err, `pool ID "other"`)
 }

@@ -88,6 +88,7 @@ func (s *Server) Run(ctx context.Context, listener net.Listener) error {
 	router := rpc.NewRouter(s.members.Authorize)
 	router.HandleRoute(http.MethodGet, protocol.FileRoute, s.serveFile)
 	router.HandleRoute(http.MethodGet, protocol.ViewRoute, s.serveView)
+	rpc.ServeKeyHistory(router, s.client.Identity)
 	forwardImmutable(s, router, protocol.GetPage)
 	forwardImmutable(s, router, protocol.DescribeModel)
 	// These change: the signing key after a restore, the pending models, the directory and the recalls.

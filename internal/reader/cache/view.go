@@ -66,7 +66,7 @@ func (s *Server) findEntry(ctx context.Context, fileDigest digest.Digest) (*prot
 	if err != nil {
 		return nil, err
 	}
-	tree, err := poollog.OpenCheckpoint(found.Note, s.client.Identity.PoolVerifier)
+	tree, err := poollog.OpenVersion(found.Note, found.Prefix, s.client.Identity.PoolVerifier)
 	if err != nil {
 		return nil, err
 	}

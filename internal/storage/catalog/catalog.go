@@ -32,10 +32,11 @@ const (
 
 // Catalog is safe for concurrent use.
 type Catalog struct {
-	index      *index.Index
-	client     *rpc.Client
-	members    *membership.Tracker
-	onReplaced func(protocol.Attempt)
+	index       *index.Index
+	client      *rpc.Client
+	members     *membership.Tracker
+	onReplaced  func(protocol.Attempt)
+	checkpoints *checkpointRelay
 
 	changed       coalesce.Signal
 	leaderBarrier coalesce.Barrier
@@ -47,7 +48,9 @@ type Catalog struct {
 // newer one replaces.
 func Open(directory string, client *rpc.Client, members *membership.Tracker, onReplaced func(protocol.Attempt)) (*Catalog, error) {
 	store, err := OpenIndex(directory)
-	return &Catalog{index: store, client: client, members: members, onReplaced: onReplaced}, err
+	catalog := &Catalog{index: store, client: client, members: members, onReplaced: onReplaced}
+	catalog.checkpoints = &checkpointRelay{catalog: catalog}
+	return catalog, err
 }
 
 // OpenIndex opens the store of a catalog, for Open and for a generated history.
@@ -154,13 +157,11 @@ func IndexEntry(store kv.ReadWriter, entry *protocol.Entry) {
 }
 
 // RegisterRoutes serves the pinned reads, and the catalog's changes for other storage nodes.
-func (c *Catalog) RegisterRoutes(router *rpc.Router, signer poollog.Key) {
-	registerReaderRoutes(c, router, signer)
+func (c *Catalog) RegisterRoutes(router *rpc.Router) {
+	registerReaderRoutes(c, router)
 	handleQuery(c, router, protocol.GetPage, poollog.GetPage)
 	handleQuery(c, router, protocol.GetLogIndex, poollog.GetLogIndex)
-	handleQuery(c, router, protocol.GetCheckpoint, func(store kv.Reader, request protocol.CheckpointRequest) (protocol.CheckpointResponse, error) {
-		return poollog.GetCheckpoint(store, signer, request)
-	})
+	rpc.Handle(router, protocol.GetCheckpoint, c.checkpoints.getCheckpoint)
 	handleQuery(c, router, protocol.GetCatalogChanges, func(store kv.Reader, request protocol.CatalogRequest) (protocol.CatalogChanges, error) {
 		return layoutlog.GetChanges(store, request.CatalogPosition)
 	})

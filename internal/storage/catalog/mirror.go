@@ -29,6 +29,7 @@ func (c *Catalog) Run(ctx context.Context) {
 	var background sync.WaitGroup
 	defer background.Wait()
 	background.Go(func() { c.maintainPoolIndex(ctx) })
+	background.Go(func() { c.checkpoints.followLeader(ctx) })
 	isFailing := false
 	for delay := time.Duration(0); rpc.Sleep(ctx, delay) == nil; {
 		err := c.copyFromLeader(ctx, protocol.PollTimeout+syncTimeout, true)

@@ -32,19 +32,17 @@ const (
 // readerService answers the calls with which readers open versions and views.
 type readerService struct {
 	catalog *Catalog
-	key     poollog.Key
 	queries *poolindex.Queries
 
 	latestBarrier coalesce.Barrier
 	leaderLimit   *rate.Limiter
-	// leaderTree is the result of the last successful run of latestBarrier.
-	leaderTree atomic.Pointer[tlog.Tree]
+	// leaderNote is the result of the last successful run of latestBarrier.
+	leaderNote atomic.Pointer[string]
 }
 
-func registerReaderRoutes(catalog *Catalog, router *rpc.Router, key poollog.Key) {
+func registerReaderRoutes(catalog *Catalog, router *rpc.Router) {
 	s := &readerService{
 		catalog:     catalog,
-		key:         key,
 		queries:     poolindex.NewQueries(),
 		leaderLimit: rate.NewLimiter(rate.Every(minLeaderInterval), 1),
 	}
@@ -97,7 +95,7 @@ func handleIndexQuery[Request interface{ GetVersion() int64 }, Response any](
 		router,
 		endpoint,
 		func(ctx context.Context, _ protocol.Peer, request Request) (response Response, _ error) {
-			if _, err := s.readTree(ctx, request.GetVersion()); err != nil {
+			if _, err := s.catalog.readTree(ctx, request.GetVersion()); err != nil {
 				return response, err
 			}
 			if _, err := s.catalog.extendPoolIndex(); err != nil {
@@ -109,12 +107,8 @@ func handleIndexQuery[Request interface{ GetVersion() int64 }, Response any](
 }
 
 // readTree catches up with the ledger if the catalog lacks version.
-func (s *readerService) readTree(ctx context.Context, version int64) (tlog.Tree, error) {
-	return readCurrent(
-		ctx,
-		s.catalog,
-		func(store kv.Reader) (tlog.Tree, error) { return poollog.GetTree(store, version) },
-	)
+func (c *Catalog) readTree(ctx context.Context, version int64) (tlog.Tree, error) {
+	return readCurrent(ctx, c, func(store kv.Reader) (tlog.Tree, error) { return poollog.GetTree(store, version) })
 }
 
 func (s *readerService) serveLatest(writer http.ResponseWriter, request *http.Request, peer protocol.Peer) error {
@@ -147,8 +141,12 @@ func (s *readerService) getLatest(
 	if err := s.catalog.members.Authorize(ctx, caller); err != nil {
 		return response, err
 	}
-	latest := *s.leaderTree.Load()
-	local, err := s.readTree(ctx, latest.N)
+	leaderNote := *s.leaderNote.Load()
+	latest, err := poollog.ParseCheckpoint(leaderNote)
+	if err != nil {
+		return response, err
+	}
+	local, err := s.catalog.readTree(ctx, latest.N)
 	if err != nil {
 		return response, err
 	}
@@ -159,13 +157,8 @@ func (s *readerService) getLatest(
 			latest.N,
 		)
 	}
-	return readCurrent(ctx, s.catalog, func(store kv.Reader) (protocol.CheckpointResponse, error) {
-		return poollog.GetCheckpoint(
-			store,
-			s.key,
-			protocol.CheckpointRequest{Version: latest.N, KnownVersion: request.KnownVersion},
-		)
-	})
+	checkpointRequest := protocol.CheckpointRequest{Version: latest.N, KnownVersion: request.KnownVersion}
+	return s.catalog.checkpoints.getLatest(ctx, leaderNote, checkpointRequest)
 }
 
 // waitForVersion returns after protocol.PollTimeout at most.
@@ -209,11 +202,8 @@ func (s *readerService) askLeader(ctx context.Context) error {
 			return err
 		}
 	}
-	tree, err := poollog.ParseCheckpoint(response.Note)
-	if err == nil {
-		s.leaderTree.Store(&tree)
-	}
-	return err
+	s.leaderNote.Store(&response.Note)
+	return nil
 }
 
 func (s *readerService) getDirectory(
@@ -231,15 +221,19 @@ func (s *readerService) getDirectory(
 
 func (s *readerService) findEntry(
 	ctx context.Context,
-	_ protocol.Peer,
+	caller protocol.Peer,
 	request protocol.FileRequest,
 ) (protocol.FoundEntry, error) {
 	entry, err := s.catalog.FindEntry(ctx, request.FileDigest)
 	if err != nil {
 		return protocol.FoundEntry{}, err
 	}
+	version := entry.Index + 1
+	checkpoint, err := s.catalog.checkpoints.getCheckpoint(ctx, caller, protocol.CheckpointRequest{Version: version})
+	if err != nil {
+		return protocol.FoundEntry{}, err
+	}
 	return Read(s.catalog, func(store kv.Reader) (protocol.FoundEntry, error) {
-		version := entry.Index + 1
 		proven, err := poollog.ProveEntries(
 			store,
 			protocol.EntriesRequest{Version: version, Indexes: []int64{entry.Index}},
@@ -247,7 +241,6 @@ func (s *readerService) findEntry(
 		if err != nil {
 			return protocol.FoundEntry{}, err
 		}
-		checkpoint, err := poollog.GetCheckpoint(store, s.key, protocol.CheckpointRequest{Version: version})
-		return protocol.FoundEntry{ProvenEntry: proven[0], Note: checkpoint.Note}, err
+		return protocol.FoundEntry{ProvenEntry: proven[0], Note: checkpoint.Note, Prefix: checkpoint.Prefix}, nil
 	})
 }

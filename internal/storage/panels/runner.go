@@ -52,7 +52,7 @@ const cachedPolicyCount = 64
 type Runner struct {
 	client  *rpc.Client
 	members *membership.Tracker
-	tickets pki.TicketKey
+	tickets pki.ExchangeKey
 
 	submissions *batcher.Batcher[*submission]
 	policies    *lru.Cache[policyKey, *protocol.Policy]
@@ -71,7 +71,7 @@ type policyKey struct {
 
 // NewRunner returns a runner that calls the leader through client. The caller must call Run, and
 // serve protocol.ScoreStream with ServeStream.
-func NewRunner(client *rpc.Client, members *membership.Tracker, tickets pki.TicketKey) *Runner {
+func NewRunner(client *rpc.Client, members *membership.Tracker, tickets pki.ExchangeKey) *Runner {
 	r := &Runner{
 		client: client, members: members, tickets: tickets,
 		failureLog: rate.Sometimes{Interval: 10 * time.Second}, streams: map[string][]*scoreStream{},

@@ -90,6 +90,7 @@ func newSnapshot(directory *protocol.Directory, lostSuspensions []string) *Snaps
 }
 
 func (t *Tracker) installDirectory(directory *protocol.Directory) {
+	t.client.RecordKeyHistory(directory.KeyHistory)
 	t.installMutex.Lock()
 	defer t.installMutex.Unlock()
 	if directory.Revision > t.liveRevision {

@@ -15,25 +15,6 @@ import (
 // OperatorName is the name and the directory of the founding operator.
 const OperatorName = "operator"
 
-// Issuer creates the profile directories of nodes, from the founding operator's keys.
-type Issuer struct {
-	authority   *Authority
-	exchangeKey string
-}
-
-// LoadIssuer reads the founding operator's profile directory.
-func LoadIssuer(directory string) (*Issuer, error) {
-	authority, err := LoadAuthority(directory)
-	if err != nil {
-		return nil, err
-	}
-	exchangeKey, err := LoadExchangeKey(directory)
-	if err != nil {
-		return nil, err
-	}
-	return &Issuer{authority, string(exchangeKey.TicketKey)}, nil
-}
-
 // GeneratePoolID returns a random pool ID.
 func GeneratePoolID() string { return "cirrus-" + strings.ToLower(rand.Text()[:12]) }
 
@@ -67,7 +48,7 @@ func CreateAlliance(directory string, coordinatorAddresses, storageAddresses []s
 	genesis.Coordinators = addNodes(protocol.RoleCoordinator, coordinatorAddresses, genesis)
 	genesis.StorageNodes = addNodes(protocol.RoleStorage, storageAddresses, nil)
 
-	issuer := Issuer{authority, exchangeKey}
+	issuer := newFoundingIssuer(authority, exchangeKey)
 	for _, profile := range profiles {
 		profile.PoolKey, profile.Coordinators = poolKey, coordinatorAddresses
 		if err := issuer.CreateProfile(filepath.Join(directory, profile.Name), profile); err != nil {
@@ -75,33 +56,4 @@ func CreateAlliance(directory string, coordinatorAddresses, storageAddresses []s
 		}
 	}
 	return genesis, nil
-}
-
-// CreateProfile writes the complete profile directory of a node or the founding operator.
-func (i *Issuer) CreateProfile(directory string, profile Profile) error {
-	if err := refuseExistingProfile(directory); err != nil {
-		return err
-	}
-	key, err := createKey(directory, keyFile)
-	if err != nil {
-		return err
-	}
-	certificate, err := i.authority.IssueCertificate(profile.Peer, profile.Address, key.Public())
-	if err != nil {
-		return err
-	}
-	files := map[string][]byte{
-		authorityFile:   encodeCertificate(i.authority.certificate.Raw),
-		certificateFile: []byte(certificate.PEM),
-		exchangeKeyFile: []byte(i.exchangeKey),
-	}
-	if profile.Role != protocol.RoleStorage {
-		if files[authorityKeyFile], err = encodeKey(i.authority.key); err != nil {
-			return err
-		}
-	}
-	if err := writeFiles(directory, files); err != nil {
-		return err
-	}
-	return SaveProfile(directory, profile)
 }

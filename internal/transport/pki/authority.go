@@ -6,13 +6,12 @@ import (
 	"crypto/ecdsa"
 	"crypto/elliptic"
 	"crypto/rand"
-	"crypto/tls"
 	"crypto/x509"
 	"crypto/x509/pkix"
 	"encoding/pem"
+	"errors"
 	"fmt"
 	"net"
-	"path/filepath"
 	"slices"
 	"time"
 
@@ -43,13 +42,13 @@ type Authority struct {
 	key         crypto.PrivateKey
 }
 
-func createAuthority(poolID string) (*Authority, error) {
+func createAuthority(name string) (*Authority, error) {
 	key, err := generateKey()
 	if err != nil {
 		return nil, err
 	}
 	template := &x509.Certificate{
-		Subject:               pkix.Name{CommonName: poolID},
+		Subject:               pkix.Name{CommonName: name},
 		NotBefore:             time.Now().Add(-maxClockSkew),
 		NotAfter:              time.Now().Add(authorityLifetime),
 		KeyUsage:              x509.KeyUsageCertSign,
@@ -65,13 +64,13 @@ func createAuthority(poolID string) (*Authority, error) {
 	return &Authority{CertificateLifetime, certificate, key}, err
 }
 
-// LoadAuthority reads the authority from an operator's or coordinator's profile directory.
+// LoadAuthority reads the newest authority from an operator's or coordinator's profile directory.
 func LoadAuthority(directory string) (*Authority, error) {
-	pair, err := tls.LoadX509KeyPair(filepath.Join(directory, authorityFile), filepath.Join(directory, authorityKeyFile))
+	issuer, err := LoadIssuer(directory)
 	if err != nil {
-		return nil, fmt.Errorf("load the certificate authority: %w", err)
+		return nil, err
 	}
-	return &Authority{CertificateLifetime, pair.Leaf, pair.PrivateKey}, nil
+	return issuer.secrets[issuer.history.GetNewestGeneration()].authority, nil
 }
 
 // ParseCertificateRequest decodes a DER request and checks that its author holds the key.
@@ -123,6 +122,15 @@ func generateKey() (*ecdsa.PrivateKey, error) { return ecdsa.GenerateKey(ellipti
 
 func encodeCertificate(encoded []byte) []byte {
 	return pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: encoded})
+}
+
+// parseCertificate returns the first certificate of a PEM document.
+func parseCertificate(document []byte) (*x509.Certificate, error) {
+	block, _ := pem.Decode(document)
+	if block == nil {
+		return nil, errors.New("the file is not valid PEM")
+	}
+	return x509.ParseCertificate(block.Bytes)
 }
 
 func encodeKey(key crypto.PrivateKey) ([]byte, error) {

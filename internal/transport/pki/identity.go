@@ -1,122 +1,197 @@
 package pki
 
 import (
+	"context"
 	"crypto"
 	"crypto/rand"
 	"crypto/tls"
 	"crypto/x509"
 	"errors"
 	"fmt"
-	"io/fs"
+	"log/slog"
 	"os"
-	"path/filepath"
+	"sync"
 	"sync/atomic"
 	"time"
 
-	"golang.org/x/mod/sumdb/note"
-
+	"cirrus.example/cirrus/internal/base/coalesce"
 	"cirrus.example/cirrus/internal/protocol"
 )
 
-// Identity is a loaded profile directory. Its certificate can be replaced while it is in use.
+// Identity is a loaded profile directory. Its certificate, and the keys that it trusts, can be
+// replaced while it is in use.
 type Identity struct {
 	Profile
 	Directory    string
-	PoolVerifier note.Verifier
+	PoolVerifier *PoolVerifier
 
-	authorityPEM []byte
-	roots        *x509.CertPool
-	certificate  atomic.Pointer[tls.Certificate]
+	current     atomic.Pointer[credentials]
+	updateMutex sync.Mutex
+	changed     coalesce.Signal
 	// pendingKeyPath holds a replacement key until its first certificate is installed.
 	pendingKeyPath string
 }
 
-// LoadIdentity reads a profile directory. It replaces an expired certificate if the directory
-// holds the authority's key.
+// LoadIdentity reads a profile directory. It replaces an expired or outdated certificate if the
+// directory holds the authority's key.
 func LoadIdentity(directory string) (*Identity, error) {
 	profile, err := LoadProfile(directory)
 	if err != nil {
 		return nil, err
 	}
-	authorityPEM, err := os.ReadFile(filepath.Join(directory, authorityFile))
+	loaded, err := loadCredentials(directory)
 	if err != nil {
 		return nil, err
 	}
-	certificate, err := tls.LoadX509KeyPair(filepath.Join(directory, certificateFile), filepath.Join(directory, keyFile))
-	if err != nil {
-		return nil, fmt.Errorf("load the certificate in %s: %w", directory, err)
-	}
-	identity, err := newIdentity(directory, profile, authorityPEM, &certificate)
+	identity, err := newIdentity(directory, profile, loaded)
 	if err != nil {
 		return nil, err
 	}
-	return identity, identity.replaceExpiredCertificate()
+	// This also finishes the writes of a process that crashed during a rotation.
+	return identity, identity.updateCredentials(func(*credentials) error { return nil })
 }
 
-// replaceExpiredCertificate lets a holder of the authority's key start from an old copy of its
-// profile. Renewal cannot, because it needs a valid certificate and a running coordinator.
-func (i *Identity) replaceExpiredCertificate() error {
-	if time.Now().Before(i.GetExpiry()) {
-		return nil
-	}
-	authority, err := LoadAuthority(i.Directory)
-	if errors.Is(err, fs.ErrNotExist) {
-		return nil
-	} else if err != nil {
+func newIdentity(directory string, profile Profile, initial *credentials) (*Identity, error) {
+	identity := &Identity{Profile: profile, Directory: directory}
+	initial.trustPeriod, initial.endTrustPeriod = context.WithCancel(context.Background())
+	identity.current.Store(initial)
+	var err error
+	identity.PoolVerifier, err = newPoolVerifier(profile.PoolKey, identity.GetKeyHistory)
+	return identity, err
+}
+
+// updateCredentials applies change to a copy of the credentials, and installs and saves the result.
+// A member with a read-only profile follows a rotation in memory, at each start.
+func (i *Identity) updateCredentials(change func(*credentials) error) (err error) {
+	i.updateMutex.Lock()
+	defer i.updateMutex.Unlock()
+	previous := i.current.Load()
+	next := *previous
+	if err := change(&next); err != nil {
 		return err
 	}
-	issued, err := authority.IssueCertificate(i.Peer, i.Address, i.certificate.Load().Leaf.PublicKey)
+	if next.secrets, err = loadSecrets(i.Directory, next.trustStore); err != nil {
+		return err
+	}
+	if next.certificate.generation == 0 {
+		next.setCertificate(next.certificate.Certificate)
+	}
+	if err := i.issueOwnCertificate(&next); err != nil {
+		return err
+	}
+	if err := i.saveCredentials(&next, next.certificate.Certificate != previous.certificate.Certificate); err != nil {
+		if len(next.history) == 0 || i.pendingKeyPath != "" || previous.certificate.Leaf == nil {
+			return err
+		}
+		slog.Warn("the alliance's new keys were not saved; use this profile once from a writable directory", "error", err)
+	}
+	hasRetirement := !next.isTrusted(previous.history.GetOldestTrustedGeneration())
+	if hasRetirement {
+		next.trustPeriod, next.endTrustPeriod = context.WithCancel(context.Background())
+	}
+	i.current.Store(&next)
+	if hasRetirement {
+		previous.endTrustPeriod()
+	}
+	i.changed.Broadcast()
+	return nil
+}
+
+// issueOwnCertificate lets a holder of an authority's key start from an old copy of its profile, and
+// follow a rotation, without a leader.
+func (i *Identity) issueOwnCertificate(next *credentials) error {
+	authority, generation := next.findNewestAuthority()
+	leaf := next.certificate.Leaf
+	if authority == nil || next.certificate.generation == 0 {
+		return nil
+	}
+	if next.certificate.generation >= generation && time.Now().Before(leaf.NotAfter) {
+		return nil
+	}
+	issued, err := authority.IssueCertificate(i.Peer, i.Address, leaf.PublicKey)
 	if err != nil {
 		return err
 	}
-	return i.InstallCertificate(issued)
+	return next.parseCertificate(issued)
 }
 
-func newIdentity(directory string, profile Profile, authorityPEM []byte, certificate *tls.Certificate) (*Identity, error) {
-	verifier, err := note.NewVerifier(profile.PoolKey)
+// findNewestAuthority returns nil unless the member holds the key of a trusted authority.
+func (c *credentials) findNewestAuthority() (*Authority, int) {
+	for generation := c.history.GetNewestGeneration(); c.isTrusted(generation); generation-- {
+		if held := c.secrets[generation]; held != nil && held.authority != nil {
+			return held.authority, generation
+		}
+	}
+	return nil, 0
+}
+
+// parseCertificate makes issued the current certificate.
+func (c *credentials) parseCertificate(issued protocol.Certificate) error {
+	keyPEM, err := encodeKey(c.certificate.PrivateKey)
 	if err != nil {
-		return nil, fmt.Errorf("pool_key %q: %w", profile.PoolKey, err)
+		return err
 	}
-	roots := x509.NewCertPool()
-	if !roots.AppendCertsFromPEM(authorityPEM) {
-		return nil, fmt.Errorf("the authority certificate of %s is not valid PEM", profile.Name)
+	certificate, err := tls.X509KeyPair([]byte(issued.PEM), keyPEM)
+	if err != nil {
+		return fmt.Errorf("the issued certificate is unusable: %w", err)
 	}
-	identity := &Identity{Profile: profile, Directory: directory, PoolVerifier: verifier, authorityPEM: authorityPEM, roots: roots}
-	identity.certificate.Store(certificate)
-	return identity, nil
+	c.setCertificate(&certificate)
+	return nil
 }
 
-// NewClientTLSConfig returns the configuration for calling a server with the given server name.
-func (i *Identity) NewClientTLSConfig(serverName string) *tls.Config {
-	return &tls.Config{
-		MinVersion: tls.VersionTLS13,
-		RootCAs:    i.roots,
-		ServerName: serverName,
-		GetClientCertificate: func(*tls.CertificateRequestInfo) (*tls.Certificate, error) {
-			return i.certificate.Load(), nil
-		},
+// saveCredentials writes the history before anything that depends on it.
+func (i *Identity) saveCredentials(next *credentials, hasNewCertificate bool) error {
+	// Another process with this profile may have saved a longer history.
+	saved, _ := loadKeyHistory(i.Directory)
+	if len(next.history) > 0 && len(next.history) >= len(saved.Changes) {
+		if err := saveTrustStore(i.Directory, next.trustStore, next.confirmedGeneration); err != nil {
+			return err
+		}
 	}
+	if hasNewCertificate {
+		if err := i.saveCertificates(next); err != nil {
+			return err
+		}
+	}
+	return deleteRetiredSecrets(i.Directory, next.history)
 }
 
-// NewServerTLSConfig returns the configuration for serving. It refuses foreign certificates,
-// and admits callers without one as protocol.RoleAnonymous so that they can join.
-func (i *Identity) NewServerTLSConfig() *tls.Config {
-	return &tls.Config{
-		MinVersion: tls.VersionTLS13,
-		ClientCAs:  i.roots,
-		ClientAuth: tls.VerifyClientCertIfGiven,
-		GetCertificate: func(*tls.ClientHelloInfo) (*tls.Certificate, error) {
-			return i.certificate.Load(), nil
-		},
+func (i *Identity) saveCertificates(next *credentials) (err error) {
+	if next.canPresentPrevious() {
+		previousPEM := encodeCertificate(next.previousCertificate.Leaf.Raw)
+		if err := writeChangedFile(i.Directory, previousCertificateFile, previousPEM); err != nil {
+			return err
+		}
 	}
+	files := map[string][]byte{certificateFile: encodeCertificate(next.certificate.Leaf.Raw)}
+	if i.pendingKeyPath == "" {
+		return writeFiles(i.Directory, files)
+	}
+	if files[keyFile], err = encodeKey(next.certificate.PrivateKey); err != nil {
+		return err
+	}
+	if err := writeFiles(i.Directory, files); err != nil {
+		return err
+	}
+	path := i.pendingKeyPath
+	i.pendingKeyPath = ""
+	return os.Remove(path)
 }
+
+// Subscribe returns a channel that is closed at the next change of the identity's keys or certificate.
+func (i *Identity) Subscribe() <-chan struct{} { return i.changed.Subscribe() }
 
 // GetExpiry returns the end of the certificate's validity.
-func (i *Identity) GetExpiry() time.Time { return i.certificate.Load().Leaf.NotAfter }
+func (i *Identity) GetExpiry() time.Time { return i.current.Load().certificate.Leaf.NotAfter }
+
+// GetAuthorityExpiry returns the end of the validity of the oldest authority that is not retired.
+func (i *Identity) GetAuthorityExpiry() time.Time {
+	return i.current.Load().listTrustedAuthorities()[0].NotAfter
+}
 
 // IsRenewalDue reports whether half of the certificate's validity has passed.
 func (i *Identity) IsRenewalDue() bool {
-	leaf := i.certificate.Load().Leaf
+	leaf := i.current.Load().certificate.Leaf
 	return time.Until(leaf.NotAfter) < time.Since(leaf.NotBefore)
 }
 
@@ -125,28 +200,48 @@ func (i *Identity) CreateCertificateRequest() ([]byte, error) {
 	return x509.CreateCertificateRequest(rand.Reader, &x509.CertificateRequest{}, i.getKey())
 }
 
-func (i *Identity) getKey() crypto.PrivateKey { return i.certificate.Load().PrivateKey }
+func (i *Identity) getKey() crypto.PrivateKey { return i.current.Load().certificate.PrivateKey }
 
 // InstallCertificate saves a certificate for the identity's key and uses it for new connections.
 func (i *Identity) InstallCertificate(issued protocol.Certificate) error {
-	keyPEM, err := encodeKey(i.getKey())
-	if err != nil {
-		return err
+	return i.updateCredentials(func(next *credentials) (err error) {
+		if next.trustStore, err = next.appendChanges(issued.KeyHistory); err != nil {
+			return err
+		}
+		return next.parseCertificate(issued)
+	})
+}
+
+// IssueCertificate issues under the authority of generation. See Authority.IssueCertificate.
+func (i *Identity) IssueCertificate(
+	generation int, peer protocol.Peer, address string, publicKey crypto.PublicKey,
+) (protocol.Certificate, error) {
+	current := i.current.Load()
+	held := current.secrets[generation]
+	if held == nil || held.authority == nil {
+		return protocol.Certificate{}, i.newMissingSecretsError(current)
 	}
-	certificate, err := tls.X509KeyPair([]byte(issued.PEM), keyPEM)
-	if err != nil {
-		return fmt.Errorf("the certificate issued to %s is unusable: %w", i.Name, err)
-	}
-	files := map[string][]byte{certificateFile: []byte(issued.PEM)}
-	if i.pendingKeyPath != "" {
-		files[keyFile] = keyPEM
-	}
-	if err := writeFiles(i.Directory, files); err != nil {
-		return err
-	}
-	i.certificate.Store(&certificate)
-	if i.pendingKeyPath != "" {
-		return os.Remove(i.pendingKeyPath)
+	issued, err := held.authority.IssueCertificate(peer, address, publicKey)
+	issued.KeyHistory = current.history
+	return issued, err
+}
+
+// CheckSecrets returns an error unless the identity holds the key of the newest authority.
+func (i *Identity) CheckSecrets() error {
+	current := i.current.Load()
+	if _, generation := current.findNewestAuthority(); generation != current.history.GetNewestGeneration() {
+		return i.newMissingSecretsError(current)
 	}
 	return nil
+}
+
+func (i *Identity) newMissingSecretsError(current *credentials) error {
+	if len(current.history) == 0 {
+		return errors.New(i.Directory + " lacks " + authorityKeyFile + " or " + exchangeKeyFile)
+	}
+	generation := current.history.GetNewestGeneration()
+	return protocol.NewError(protocol.CodeUnavailable,
+		"%s lacks the private keys of generation %d; copy %s from the profile of a coordinator or of the founding "+
+			"operator into its profile, and restart it",
+		i.Name, generation, formatFileName(secretsFileFormat, current.history.GetIntroduction(generation)))
 }

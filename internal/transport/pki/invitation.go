@@ -3,9 +3,9 @@ package pki
 import (
 	"cmp"
 	"crypto"
+	"crypto/ecdsa"
 	"crypto/rand"
 	"crypto/tls"
-	"crypto/x509"
 	"encoding/json"
 	"encoding/pem"
 	"errors"
@@ -24,7 +24,9 @@ import (
 type Invitation struct {
 	Profile   Profile `json:"profile"`
 	Authority string  `json:"authority"`
-	Token     string  `json:"token"`
+	// KeyHistory is empty until the alliance's first rotation.
+	KeyHistory protocol.KeyHistory `json:"key_history,omitempty"`
+	Token      string              `json:"token"`
 	// IsRenewal marks an invitation with which an existing member replaces an expired certificate.
 	IsRenewal bool `json:"is_renewal,omitempty"`
 	// ReplacesKey marks a renewal whose member must not keep its revoked key.
@@ -33,10 +35,12 @@ type Invitation struct {
 
 // NewInvitation returns an invitation for peer, with a new token.
 func (i *Identity) NewInvitation(peer protocol.Peer, coordinators []string) Invitation {
+	current := i.current.Load()
 	return Invitation{
-		Profile:   Profile{FormatVersion: profileFormatVersion, Peer: peer, PoolKey: i.PoolKey, Coordinators: coordinators},
-		Authority: string(i.authorityPEM),
-		Token:     rand.Text(),
+		Profile:    Profile{FormatVersion: profileFormatVersion, Peer: peer, PoolKey: i.PoolKey, Coordinators: coordinators},
+		Authority:  string(current.encodeRoots()),
+		KeyHistory: current.history,
+		Token:      rand.Text(),
 	}
 }
 
@@ -71,7 +75,14 @@ func LoadInvitation(path string) (Invitation, error) {
 // has no certificate yet. It reuses the key of an interrupted join, to which the exchange may
 // already have bound the invitation.
 func PrepareIdentity(directory string, invitation Invitation) (*Identity, error) {
-	if existing, err := LoadProfile(directory); err == nil && invitation.renewsProfile(directory, existing) {
+	trust, err := newTrustStore([]byte(invitation.Authority), invitation.KeyHistory)
+	if err != nil {
+		return nil, fmt.Errorf("the invitation is damaged: %w", err)
+	}
+	stored, _, err := loadTrustStore(directory)
+	isSameAlliance := err == nil && stored.authorities[0].Equal(trust.authorities[0])
+	existing, err := LoadProfile(directory)
+	if err == nil && isSameAlliance && invitation.IsRenewal && existing.Peer == invitation.Profile.Peer {
 		invitation.Profile.Proxy = cmp.Or(invitation.Profile.Proxy, existing.Proxy)
 		invitation.Profile.Cache = cmp.Or(invitation.Profile.Cache, existing.Cache)
 	} else if err := refuseExistingProfile(directory); err != nil {
@@ -89,22 +100,23 @@ func PrepareIdentity(directory string, invitation Invitation) (*Identity, error)
 	if err != nil {
 		return nil, err
 	}
-	if err := writeFiles(directory, map[string][]byte{authorityFile: []byte(invitation.Authority)}); err != nil {
+	if isSameAlliance && (len(trust.history) == 0 || stored.history.Contains(trust.history[len(trust.history)-1])) {
+		// An old invitation must not make a retired authority trusted again. One with another history
+		// overrides the stored one, which a thief may have signed.
+		trust = stored
+	}
+	if err := saveTrustStore(directory, trust, 0); err != nil {
 		return nil, err
 	}
-	identity, err := newIdentity(directory, invitation.Profile, []byte(invitation.Authority), &tls.Certificate{PrivateKey: key})
+	initial := &credentials{trustStore: trust, certificate: issuedCertificate{Certificate: &tls.Certificate{PrivateKey: key}}}
+	identity, err := newIdentity(directory, invitation.Profile, initial)
 	if err == nil && invitation.ReplacesKey {
 		identity.pendingKeyPath = filepath.Join(directory, keyName)
 	}
 	return identity, err
 }
 
-func (i Invitation) renewsProfile(directory string, existing Profile) bool {
-	authorityPEM, err := os.ReadFile(filepath.Join(directory, authorityFile))
-	return err == nil && i.IsRenewal && existing.Peer == i.Profile.Peer && string(authorityPEM) == i.Authority
-}
-
-func loadKey(path string) (crypto.PrivateKey, error) {
+func loadKey(path string) (*ecdsa.PrivateKey, error) {
 	keyPEM, err := os.ReadFile(path)
 	if err != nil {
 		return nil, err
@@ -113,17 +125,21 @@ func loadKey(path string) (crypto.PrivateKey, error) {
 	if block == nil {
 		return nil, fmt.Errorf("%s is not valid PEM", path)
 	}
-	return x509.ParsePKCS8PrivateKey(block.Bytes)
+	return parseKey(block.Bytes)
 }
 
-func createKey(directory, name string) (crypto.Signer, error) {
+func createKey(directory, name string) (*ecdsa.PrivateKey, error) {
 	key, err := generateKey()
 	if err != nil {
 		return nil, err
 	}
+	return key, saveKey(directory, name, key)
+}
+
+func saveKey(directory, name string, key crypto.PrivateKey) error {
 	keyPEM, err := encodeKey(key)
 	if err != nil {
-		return nil, err
+		return err
 	}
-	return key, writeFiles(directory, map[string][]byte{name: keyPEM})
+	return writeFiles(directory, map[string][]byte{name: keyPEM})
 }

@@ -13,12 +13,18 @@ import (
 
 // The files of a profile directory.
 const (
-	profileFile      = "profile.json"
-	authorityFile    = "ca.pem"
-	certificateFile  = "certificate.pem"
-	keyFile          = "key.pem"
+	profileFile     = "profile.json"
+	authorityFile   = "ca.pem"
+	certificateFile = "certificate.pem"
+	keyFile         = "key.pem"
+
+	// The secrets of the founding generation. secrets.go names those of later ones.
 	authorityKeyFile = "ca-key.pem"   // Operator and coordinators only.
 	exchangeKeyFile  = "exchange.key" // Operator and nodes only.
+
+	// These exist from the first rotation on.
+	keyHistoryFile          = "key-history.json"
+	previousCertificateFile = "certificate-previous.pem"
 
 	// DataDirectory is the subdirectory in which a node keeps its replaceable state.
 	DataDirectory = "data"
@@ -30,7 +36,7 @@ const (
 type Profile struct {
 	FormatVersion int `json:"format_version"`
 	protocol.Peer
-	// PoolKey verifies checkpoints. Its name is the pool ID.
+	// PoolKey verifies checkpoints until a rotation retires it. Its name is the pool ID.
 	PoolKey      string   `json:"pool_key"`
 	Coordinators []string `json:"coordinators"`
 	// Proxy is the URL of an HTTP CONNECT proxy for all outbound connections.

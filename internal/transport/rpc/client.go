@@ -15,6 +15,8 @@ import (
 	"strings"
 	"time"
 
+	"golang.org/x/sync/singleflight"
+
 	"cirrus.example/cirrus/internal/format/codec"
 	"cirrus.example/cirrus/internal/protocol"
 	"cirrus.example/cirrus/internal/transport/pki"
@@ -26,6 +28,8 @@ const (
 	// maxIdleConnections is per server. HTTP/1.1 needs one connection for each concurrent call.
 	maxIdleConnections = 512
 	maxResponseSize    = 64 << 20
+	// maxHandshakeCount allows for a retirement that follows an introduction between two attempts.
+	maxHandshakeCount = 3
 )
 
 // Client calls servers as one member. It is safe for concurrent use.
@@ -34,13 +38,20 @@ type Client struct {
 
 	transport *http.Transport
 	leaders   *leaderTracker
+	// followsRotations makes a refused handshake start an exchange of key histories.
+	followsRotations bool
+	keyCalls         singleflight.Group
 }
 
 // NewClient returns a client for calling coordinators and storage nodes.
-func NewClient(identity *pki.Identity) *Client { return newClient(identity, pki.NodeServerName) }
+func NewClient(identity *pki.Identity) *Client {
+	return newClient(identity, identity.NewClientTLSConfig(pki.NodeServerName))
+}
 
 // NewCacheClient returns a client for calling a cache.
-func NewCacheClient(identity *pki.Identity) *Client { return newClient(identity, pki.CacheServerName) }
+func NewCacheClient(identity *pki.Identity) *Client {
+	return newClient(identity, identity.NewClientTLSConfig(pki.CacheServerName))
+}
 
 // OpenClient loads a profile directory and returns its client.
 func OpenClient(directory string) (*Client, error) {
@@ -51,17 +62,20 @@ func OpenClient(directory string) (*Client, error) {
 	return NewClient(identity), nil
 }
 
-func newClient(identity *pki.Identity, serverName string) *Client {
-	client := &Client{Identity: identity, transport: &http.Transport{
-		DialContext:           dialCoalescing,
-		TLSClientConfig:       identity.NewClientTLSConfig(serverName),
+func newClient(identity *pki.Identity, config *tls.Config) *Client {
+	dial := func(ctx context.Context, network, address string) (net.Conn, error) {
+		return dialCoalescing(ctx, network, address, identity)
+	}
+	client := &Client{Identity: identity, followsRotations: true, transport: &http.Transport{
+		DialContext:           dial,
+		TLSClientConfig:       config,
 		TLSHandshakeTimeout:   dialTimeout,
 		MaxIdleConnsPerHost:   maxIdleConnections,
 		IdleConnTimeout:       clientIdleTimeout,
 		DisableCompression:    true,
 		ExpectContinueTimeout: transferTimeout,
 	}}
-	if identity.Proxy != "" && serverName == pki.NodeServerName {
+	if identity.Proxy != "" && config.ServerName == pki.NodeServerName {
 		client.transport.Proxy = func(*http.Request) (*url.URL, error) { return url.Parse(identity.Proxy) }
 		client.transport.OnProxyConnectResponse = checkProxyResponse
 	}
@@ -98,14 +112,62 @@ func (c *Client) Send(ctx context.Context, method, address, path string, header 
 		request.ContentLength = section.Size()
 		request.GetBody = func() (io.ReadCloser, error) { return io.NopCloser(io.NewSectionReader(section.Outer())), nil }
 	}
-	response, err := c.transport.RoundTrip(request)
+	response, err := c.sendRequest(request)
 	if err != nil {
-		return nil, classifyTransportError(address, err)
+		return nil, err
 	}
 	if err := readFailure(response); err != nil {
 		return nil, err
 	}
 	return response, nil
+}
+
+// sendRequest repeats a request whose handshake failed because one side had missed a rotation.
+func (c *Client) sendRequest(request *http.Request) (*http.Response, error) {
+	ctx, address := request.Context(), request.URL.Host
+	for attemptCount := 1; ; attemptCount++ {
+		if err := c.replaceRetiredCertificate(ctx); err != nil {
+			if request.Body != nil {
+				_ = request.Body.Close() // The transport would have closed it.
+			}
+			return nil, err
+		}
+		response, err := c.transport.RoundTrip(request)
+		if err == nil {
+			return response, nil
+		}
+		failure := classifyTransportError(address, err)
+		if !c.followsRotations || !isHandshakeRefusal(err) || attemptCount == maxHandshakeCount {
+			return nil, failure
+		}
+		if err := c.ExchangeKeyHistory(ctx, address); errors.Is(err, pki.ErrForkedHistory) {
+			// Either side may be the deceived one, so another server is worth a try.
+			return nil, protocol.NewError(protocol.CodeUnavailable, "%s: %s", address, pki.ErrForkedHistory.Message)
+		}
+		if len(c.Identity.GetKeyHistory()) == 0 {
+			return nil, failure
+		}
+		if request = rewindRequest(request); request == nil {
+			return nil, protocol.NewError(protocol.CodeUnavailable, "%s", protocol.ConvertError(failure).Message)
+		}
+	}
+}
+
+// rewindRequest returns nil if the body cannot be read again.
+func rewindRequest(request *http.Request) *http.Request {
+	if request.Body == nil || request.Body == http.NoBody {
+		return request
+	}
+	if request.GetBody == nil {
+		return nil
+	}
+	body, err := request.GetBody()
+	if err != nil {
+		return nil
+	}
+	request = request.Clone(request.Context())
+	request.Body = body
+	return request
 }
 
 // readFailure returns the error that response reports, if any, and then closes its body.
@@ -125,16 +187,22 @@ func classifyTransportError(address string, err error) error {
 	if errors.As(err, new(*tls.CertificateVerificationError)) {
 		return protocol.NewError(protocol.CodeUnavailable, "%s has no valid certificate of this alliance: %v", address, err)
 	}
-	if operation, isFound := errors.AsType[*net.OpError](err); isFound {
-		switch {
-		case operation.Op == "dial" || operation.Op == "proxyconnect":
-			return protocol.NewError(protocol.CodeUnavailable, "connect to %s: %v", address, operation.Err)
-		case operation.Op == "remote error" && strings.Contains(operation.Err.Error(), "certificate"):
-			// crypto/tls does not export the type of the alerts that it receives.
-			return protocol.NewError(protocol.CodeForbidden, "%s refused this member's certificate: %v", address, operation.Err)
-		}
+	operation, isFound := errors.AsType[*net.OpError](err)
+	switch {
+	case isFound && (operation.Op == "dial" || operation.Op == "proxyconnect"):
+		return protocol.NewError(protocol.CodeUnavailable, "connect to %s: %v", address, operation.Err)
+	case isHandshakeRefusal(err):
+		return protocol.NewError(protocol.CodeForbidden, "%s refused this member's certificate: %v", address, operation.Err)
 	}
 	return fmt.Errorf("call %s: %w", address, err)
+}
+
+// isHandshakeRefusal reports whether either side refused the other's certificate.
+func isHandshakeRefusal(err error) bool {
+	// crypto/tls does not export the type of the alerts that it receives.
+	operation, isFound := errors.AsType[*net.OpError](err)
+	isAlert := isFound && operation.Op == "remote error" && strings.Contains(operation.Err.Error(), "certificate")
+	return isAlert || errors.As(err, new(*tls.CertificateVerificationError))
 }
 
 func decodeResponse(response *http.Response, unmarshal func([]byte, any) error, target any) error {

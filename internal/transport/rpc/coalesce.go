@@ -4,7 +4,10 @@ import (
 	"context"
 	"net"
 	"sync"
+	"sync/atomic"
 	"time"
+
+	"cirrus.example/cirrus/internal/transport/pki"
 )
 
 const (
@@ -21,6 +24,7 @@ var coalescingBuffers = sync.Pool{New: func() any { return new(make([]byte, 0, c
 // alone makes one for each. A shorter record is sent at once. An idle connection holds no buffer.
 type coalescingConnection struct {
 	net.Conn
+	stopClosing atomic.Pointer[func() bool]
 
 	mutex      sync.Mutex
 	pending    *[]byte
@@ -62,17 +66,36 @@ func (c *coalescingConnection) flushPending() {
 	c.pending = nil
 }
 
-type coalescingListener struct{ net.Listener }
-
-func (l coalescingListener) Accept() (net.Conn, error) { return wrapConnection(l.Listener.Accept()) }
-
-func dialCoalescing(ctx context.Context, network, address string) (net.Conn, error) {
-	return wrapConnection((&net.Dialer{Timeout: dialTimeout}).DialContext(ctx, network, address))
+// CloseAfter implements pki.BoundConnection. It is called at most once.
+func (c *coalescingConnection) CloseAfter(period context.Context) {
+	// Whoever uses the connection gets the error, and reconnects.
+	c.stopClosing.Store(new(context.AfterFunc(period, func() { _ = c.Conn.Close() })))
 }
 
-func wrapConnection(connection net.Conn, err error) (net.Conn, error) {
+func (c *coalescingConnection) Close() error {
+	if stop := c.stopClosing.Load(); stop != nil {
+		(*stop)()
+	}
+	return c.Conn.Close()
+}
+
+type coalescingListener struct{ net.Listener }
+
+func (l coalescingListener) Accept() (net.Conn, error) {
+	connection, err := l.Listener.Accept()
 	if err != nil {
 		return nil, err
 	}
 	return &coalescingConnection{Conn: connection}, nil
+}
+
+// dialCoalescing returns a connection that is closed when the trust period of identity ends.
+func dialCoalescing(ctx context.Context, network, address string, identity *pki.Identity) (net.Conn, error) {
+	connection, err := (&net.Dialer{Timeout: dialTimeout}).DialContext(ctx, network, address)
+	if err != nil {
+		return nil, err
+	}
+	coalescing := &coalescingConnection{Conn: connection}
+	coalescing.CloseAfter(identity.GetTrustPeriod())
+	return coalescing, nil
 }

@@ -7,12 +7,17 @@ import (
 	"slices"
 	"time"
 
+	"golang.org/x/time/rate"
+
 	"cirrus.example/cirrus/internal/format/budget"
 	"cirrus.example/cirrus/internal/protocol"
 	"cirrus.example/cirrus/internal/transport/pki"
 )
 
-const renewalCheckInterval = time.Minute
+const (
+	renewalCheckInterval  = time.Minute
+	rotationRetryInterval = 500 * time.Millisecond
+)
 
 // InviteMember records a one-time invitation for peer. The cap applies to sites only.
 func (c *Client) InviteMember(ctx context.Context, peer protocol.Peer, budgetCap budget.Budget) (pki.Invitation, error) {
@@ -41,13 +46,19 @@ func JoinAlliance(ctx context.Context, directory string, invitation pki.Invitati
 	if err := identity.InstallCertificate(certificate); err != nil {
 		return err
 	}
-	return pki.SaveProfile(directory, identity.Profile)
+	if err := pki.SaveProfile(directory, identity.Profile); err != nil {
+		return err
+	}
+	// The member has joined, and repeats a failed confirmation at its next start.
+	_ = client.FollowRotation(ctx)
+	return nil
 }
 
-// RenewCertificateIfDue replaces the member's certificate once half of its validity has passed.
+// RenewCertificateIfDue replaces the member's certificate once half of its validity has passed, or a
+// rotation has introduced another authority.
 func (c *Client) RenewCertificateIfDue(ctx context.Context) error {
-	if !c.Identity.IsRenewalDue() {
-		return nil
+	if err := c.FollowRotation(ctx); err != nil || !c.Identity.IsRenewalDue() {
+		return err
 	}
 	request, err := c.Identity.CreateCertificateRequest()
 	if err != nil {
@@ -63,23 +74,31 @@ func (c *Client) RenewCertificateIfDue(ctx context.Context) error {
 // MaintainCertificate renews the certificate whenever that is due, until ctx ends.
 // Every long-running process runs it.
 func (c *Client) MaintainCertificate(ctx context.Context) {
-	for {
+	logLimit := rate.Sometimes{Interval: renewalCheckInterval}
+	for ctx.Err() == nil {
+		changed, delay := c.Identity.Subscribe(), renewalCheckInterval
 		if err := c.RenewCertificateIfDue(ctx); err != nil && ctx.Err() == nil {
-			slog.Warn("certificate renewal failed", "expiry", c.Identity.GetExpiry(), "error", err)
+			logLimit.Do(func() { slog.Warn("certificate renewal failed", "expiry", c.Identity.GetExpiry(), "error", err) })
+			if protocol.IsTransient(err) && c.isRotationPending() {
+				delay = rotationRetryInterval
+			}
 		}
-		if Sleep(ctx, renewalCheckInterval) != nil {
-			return
+		select {
+		case <-changed:
+		case <-time.After(delay):
+		case <-ctx.Done():
 		}
 	}
 }
 
-// GetDirectory calls protocol.GetDirectory, and then RecordCoordinators.
+// GetDirectory calls protocol.GetDirectory, and then RecordCoordinators and RecordKeyHistory.
 func (c *Client) GetDirectory(ctx context.Context, knownRevision uint64) (*protocol.Directory, error) {
 	directory, err := CallLeader(ctx, c, protocol.GetDirectory, protocol.DirectoryRequest{KnownRevision: knownRevision})
 	if err != nil {
 		return nil, err
 	}
 	c.RecordCoordinators(directory.Coordinators)
+	c.RecordKeyHistory(directory.KeyHistory)
 	return &directory, nil
 }
 

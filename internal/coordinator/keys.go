@@ -1,0 +1,176 @@
+package coordinator
+
+import (
+	"context"
+	"crypto/x509"
+	"log/slog"
+	"net/http"
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"cirrus.example/cirrus/internal/base/kv"
+	"cirrus.example/cirrus/internal/coordinator/ledger"
+	"cirrus.example/cirrus/internal/format/digest"
+	"cirrus.example/cirrus/internal/protocol"
+	"cirrus.example/cirrus/internal/transport/rpc"
+)
+
+const keyHistoryPollInterval = 100 * time.Millisecond
+
+func init() {
+	addRoutes(func(s *Server) {
+		rpc.ServeKeyHistory(s.router, s.client.Identity)
+		rpc.Handle(s.router, protocol.StoreSecrets, s.storeSecrets)
+		rpc.Handle(s.router, protocol.ChangeKeys, s.changeKeys)
+		rpc.Handle(s.router, protocol.ReissueCertificate, s.reissueCertificate)
+		rpc.Handle(s.router, protocol.GetKeyStatus, s.getKeyStatus)
+		handleWithCertificate(s, protocol.ConfirmGeneration, s.confirmGeneration)
+	})
+}
+
+// handleWithCertificate is rpc.Handle for a handler that needs the caller's verified certificate.
+func handleWithCertificate[Request, Response any](
+	s *Server, endpoint protocol.Endpoint[Request, Response],
+	handler func(context.Context, protocol.Peer, *x509.Certificate, Request) (Response, error),
+) {
+	serve := func(writer http.ResponseWriter, request *http.Request, peer protocol.Peer) error {
+		call := func(ctx context.Context, peer protocol.Peer, message Request) (Response, error) {
+			return handler(ctx, peer, request.TLS.PeerCertificates[0], message)
+		}
+		return rpc.NewCallHandler(call)(writer, request, peer)
+	}
+	s.router.HandleRoute(http.MethodPost, endpoint.Route, serve)
+}
+
+// followKeyHistory keeps the ledger's history and the profile's equal, until ctx ends. The profile's
+// is the longer one after a restore, which must not make a retired key valid again.
+func (s *Server) followKeyHistory(ctx context.Context) {
+	logLimit := rate.Sometimes{Interval: time.Minute}
+	for ; ctx.Err() == nil; _ = rpc.Sleep(ctx, keyHistoryPollInterval) {
+		recorded := s.loadDirectory().KeyHistory
+		err := s.client.Identity.AppendKeyChanges(recorded)
+		if known := s.client.Identity.GetKeyHistory(); err == nil && len(known) > len(recorded) && s.canRecoverKeys() {
+			_, err = proposeCommand(ctx, s, s.client.Identity.Peer, ledger.RecoverKeyChange(known[len(recorded)]))
+		}
+		if err != nil && ctx.Err() == nil {
+			logLimit.Do(func() { slog.Warn("the key histories of the ledger and the profile differ", "error", err) })
+		}
+	}
+}
+
+// canRecoverKeys is false while an archive may still replace the ledger.
+func (s *Server) canRecoverKeys() bool {
+	status, _ := s.replica.GetStatus()
+	return status.IsLeader && status.Origin == nil && s.history.loss.Load() == nil
+}
+
+func (s *Server) storeSecrets(
+	_ context.Context, _ protocol.Peer, request protocol.StoreSecretsRequest,
+) (protocol.Empty, error) {
+	return protocol.Empty{}, s.client.Identity.StoreSecrets(request)
+}
+
+// adoptKeyHistory makes the profile's history include every change committed before the call.
+func (s *Server) adoptKeyHistory(ctx context.Context) error {
+	history, err := readLinearizable(ctx, s, func(store kv.Reader) (protocol.KeyHistory, error) {
+		return ledger.GetKeyHistory(store), nil
+	})
+	if err != nil {
+		return err
+	}
+	return s.client.Identity.AppendKeyChanges(history)
+}
+
+func (s *Server) changeKeys(
+	ctx context.Context, operator protocol.Peer, request protocol.ChangeKeysRequest,
+) (empty protocol.Empty, _ error) {
+	if err := s.adoptKeyHistory(ctx); err != nil {
+		return empty, err
+	}
+	if err := s.client.Identity.CheckKeyChange(request.Change); err != nil {
+		return empty, err
+	}
+	if _, err := proposeCommand(ctx, s, operator, ledger.ChangeKeys(request)); err != nil {
+		return empty, err
+	}
+	// A retirement closes this connection too. The operator's retry then finds the change in the ledger.
+	return empty, s.client.Identity.AppendKeyChanges([]protocol.KeyChange{request.Change})
+}
+
+func (s *Server) getKeyStatus(ctx context.Context, _ protocol.Peer, _ protocol.Empty) (protocol.KeyStatus, error) {
+	return readLinearizable(ctx, s, func(store kv.Reader) (protocol.KeyStatus, error) {
+		return ledger.GetKeyStatus(store), nil
+	})
+}
+
+// reissueCertificate is the only way from one generation to the next. It trusts the ledger's record of
+// the member's key, and not the earlier authority, so a thief of that authority's key gains nothing.
+func (s *Server) reissueCertificate(
+	ctx context.Context, _ protocol.Peer, request protocol.ReissueRequest,
+) (issued protocol.Certificate, _ error) {
+	if err := s.adoptKeyHistory(ctx); err != nil {
+		return issued, err
+	}
+	identity := s.client.Identity
+	peer, certificateRequest, err := identity.ParseReissueRequest(request)
+	if err != nil {
+		return issued, err
+	}
+	if peer.Role == protocol.RoleCoordinator || peer.Role == protocol.RoleAnonymous {
+		return issued, protocol.NewError(protocol.CodeForbidden, "role %s cannot request a certificate", peer.Role)
+	}
+	var expectedKey digest.Digest
+	address, err := readLinearizable(ctx, s, func(store kv.Reader) (string, error) {
+		expectedKey = ledger.GetCertificateKeyDigest(store, peer.Name)
+		return findNodeAddress(store, peer)
+	})
+	if err != nil {
+		return issued, err
+	}
+	if peer.Role == protocol.RoleStorage && expectedKey.IsZero() {
+		// The ledger knows no key of this node yet, so the node proves that it serves at its address.
+		if expectedKey, err = s.client.GetServerKeyDigest(ctx, address); err != nil {
+			return issued, protocol.NewError(protocol.CodeUnavailable,
+				"%s must answer at %s to get its certificate: %v", peer.Name, address, err)
+		}
+	}
+	if expectedKey != digest.Sum(certificateRequest.RawSubjectPublicKeyInfo) {
+		return issued, newUnknownKeyError(peer, expectedKey)
+	}
+	generation := identity.GetKeyHistory().GetNewestGeneration()
+	return identity.IssueCertificate(generation, peer, address, certificateRequest.PublicKey)
+}
+
+func newUnknownKeyError(peer protocol.Peer, expectedKey digest.Digest) error {
+	remedy := "ask the operator for an invitation with --renew, and join again in the same directory"
+	switch {
+	case peer.Role == protocol.RoleStorage:
+		remedy = "replace the node"
+	case peer.Role == protocol.RoleOperator && expectedKey.IsZero():
+		remedy = "for the founding operator, use the profile that rotated the keys, or copy key-history.json and " +
+			"secrets-*.json from a coordinator's profile"
+	}
+	return protocol.NewError(protocol.CodeForbidden, "the ledger does not list this key for %s; %s", peer.Name, remedy)
+}
+
+func (s *Server) confirmGeneration(
+	ctx context.Context, peer protocol.Peer, certificate *x509.Certificate, _ protocol.Empty,
+) (confirmation protocol.GenerationConfirmation, _ error) {
+	identity := s.client.Identity
+	generation := identity.FindGeneration(certificate)
+	command := ledger.ConfirmGeneration{Generation: generation, KeyDigest: digest.Sum(certificate.RawSubjectPublicKeyInfo)}
+	if generation == protocol.FoundingGeneration {
+		return confirmation, protocol.NewError(protocol.CodeUnavailable, "the certificate predates every rotation")
+	}
+	if _, err := proposeCommand(ctx, s, peer, command); err != nil {
+		return confirmation, err
+	}
+	confirmation.Generation = generation
+	if peer.Role != protocol.RoleStorage {
+		return confirmation, nil
+	}
+	var err error
+	confirmation.TicketKey, err = identity.GetTicketKey(generation)
+	return confirmation, err
+}

@@ -1,0 +1,239 @@
+package coordinator_test
+
+import (
+	"bytes"
+	"context"
+	"io"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"cirrus.example/cirrus/internal/base/kv"
+	"cirrus.example/cirrus/internal/coordinator"
+	"cirrus.example/cirrus/internal/coordinator/coordinatortest"
+	"cirrus.example/cirrus/internal/coordinator/ledger/ledgertest"
+	"cirrus.example/cirrus/internal/format/poollog"
+	"cirrus.example/cirrus/internal/protocol"
+	"cirrus.example/cirrus/internal/transport/pki"
+	"cirrus.example/cirrus/internal/transport/rpc"
+)
+
+// copyProfile copies the files of a profile directory, without its data, under copyName.
+func copyProfile(t *testing.T, cluster *coordinatortest.Cluster, name, copyName string) {
+	entries, err := os.ReadDir(cluster.GetProfileDirectory(name))
+	require.NoError(t, err)
+	require.NoError(t, os.MkdirAll(cluster.GetProfileDirectory(copyName), 0o700))
+	for _, entry := range entries {
+		if entry.IsDir() {
+			continue
+		}
+		content, err := os.ReadFile(filepath.Join(cluster.GetProfileDirectory(name), entry.Name()))
+		require.NoError(t, err)
+		require.NoError(t, os.WriteFile(filepath.Join(cluster.GetProfileDirectory(copyName), entry.Name()), content, 0o600))
+	}
+}
+
+// openImpostor returns a client for peer with a new key, certified by issuer.
+func openImpostor(t *testing.T, cluster *coordinatortest.Cluster, issuer *pki.Issuer, peer protocol.Peer) *rpc.Client {
+	profile := cluster.OperatorClient.Identity.Profile
+	profile.Peer, profile.Address = peer, "127.0.0.1:1"
+	require.NoError(t, issuer.CreateProfile(cluster.GetProfileDirectory("second-"+peer.Name), profile))
+	return cluster.OpenClient("second-" + peer.Name)
+}
+
+func callOnce(t *testing.T, cluster *coordinatortest.Cluster, caller *rpc.Client) error {
+	_, err := rpc.Call(t.Context(), caller, cluster.Coordinators[0].Address, protocol.GetCheckpoint, protocol.CheckpointRequest{})
+	return err
+}
+
+func rotateAndRetire(t *testing.T, operator *rpc.Client) {
+	require.NoError(t, operator.RotateKeys(t.Context()))
+	require.NoError(t, operator.RetireKeys(t.Context(), true))
+}
+
+func TestOldAuthorityKeyGainsNoCertificateOfTheNewOne(t *testing.T) {
+	e := startExchange(t, 1, 7)
+	e.runStorageNode()
+	issuer, err := pki.LoadIssuer(e.GetProfileDirectory(e.Operator))
+	require.NoError(t, err)
+	var impostors []*rpc.Client
+	for _, member := range e.GetDirectory().Members {
+		if member.Role != protocol.RoleSite || member.Name == e.sites[0].Name {
+			impostors = append(impostors, openImpostor(t, e.Cluster, issuer, member.Peer))
+		}
+	}
+	require.Len(t, impostors, 5)
+	require.NoError(t, e.OperatorClient.RotateKeys(t.Context()))
+
+	for _, impostor := range impostors {
+		identity := impostor.Identity
+		_, err := impostor.GetDirectory(t.Context(), 0)
+		require.NoError(t, err, "the old authority is valid until its retirement")
+		request, err := identity.CreateReissueRequest()
+		require.NoError(t, err)
+		anonymous := openAnonymousClient(t, e.Cluster)
+		require.Equal(t, protocol.CodeForbidden, getRefusal(t, anonymous, protocol.ReissueCertificate, request), identity.Name)
+
+		renewal := protocol.RenewRequest{CertificateRequest: request.CertificateRequest}
+		require.NoError(t, identity.InstallCertificate(coordinatortest.Call(t, impostor, protocol.RenewCertificate, renewal)))
+		require.True(t, identity.HasOutdatedCertificate(), identity.Name)
+		_, err = rpc.Call(t.Context(), impostor, e.Coordinators[0].Address, protocol.ConfirmGeneration, protocol.Empty{})
+		require.ErrorContains(t, err, "predates every rotation")
+	}
+
+	require.NoError(t, e.OperatorClient.RetireKeys(t.Context(), true))
+	for _, impostor := range impostors {
+		// The first call may fail on the connection that the retirement closed.
+		require.Error(t, callOnce(t, e.Cluster, impostor))
+		require.Regexp(t, "does not list this key|lacks the private keys", callOnce(t, e.Cluster, impostor))
+	}
+	coordinatortest.Call(t, e.sites[0].Client, protocol.GetAccount, protocol.Empty{})
+}
+
+func openAnonymousClient(t *testing.T, cluster *coordinatortest.Cluster) *rpc.Client {
+	invitation := cluster.OperatorClient.Identity.NewInvitation(protocol.Peer{}, cluster.OperatorClient.GetCoordinators())
+	identity, err := pki.PrepareIdentity(t.TempDir(), invitation)
+	require.NoError(t, err)
+	anonymous := rpc.NewClient(identity)
+	t.Cleanup(anonymous.Close)
+	return anonymous
+}
+
+func TestRetiredPoolKeyIsRefused(t *testing.T) {
+	e := startExchange(t, 1, 7)
+	copyProfile(t, e.Cluster, e.StorageNodes[0].Name, "copy")
+	oldKey := e.OpenClient("copy").Identity.GetExchangeKey()
+	signed, err := poollog.GetCheckpoint(kv.NewMemory(), oldKey, protocol.CheckpointRequest{})
+	require.NoError(t, err)
+	ticket := oldKey.IssueTicket("holder", "file", time.Now().Add(time.Hour))
+	operator := e.OperatorClient.Identity
+	foundingVerifier, err := pki.NewPoolVerifier(operator.PoolKey)
+	require.NoError(t, err)
+
+	require.NoError(t, e.OperatorClient.RotateKeys(t.Context()))
+	_, err = poollog.OpenCheckpoint(signed.Note, operator.PoolVerifier)
+	require.NoError(t, err)
+	require.NoError(t, operator.GetExchangeKey().VerifyTicket("holder", "file", ticket))
+	cosigned := coordinatortest.Call(t, e.auditor, protocol.GetCheckpoint, protocol.CheckpointRequest{}).Note
+	_, err = poollog.OpenCheckpoint(cosigned, foundingVerifier)
+	require.NoError(t, err)
+
+	require.NoError(t, e.OperatorClient.RetireKeys(t.Context(), true))
+	_, err = poollog.OpenCheckpoint(signed.Note, operator.PoolVerifier)
+	require.ErrorContains(t, err, "still trusted")
+	require.Error(t, operator.GetExchangeKey().VerifyTicket("holder", "file", ticket))
+	_, err = poollog.OpenCheckpoint(cosigned, operator.PoolVerifier)
+	require.NoError(t, err)
+	_, err = poollog.OpenCheckpoint(coordinatortest.Call(t, e.auditor, protocol.GetCheckpoint, protocol.CheckpointRequest{}).Note, foundingVerifier)
+	require.Error(t, err)
+}
+
+func TestOnlyTheOperatorCanRotateAfterTheFirstRotation(t *testing.T) {
+	t.Parallel()
+	cluster := coordinatortest.Start(t, 1, 1)
+	copyProfile(t, cluster, cluster.Operator, "earlier")
+	rotateAndRetire(t, cluster.OperatorClient)
+	copyProfile(t, cluster, cluster.Coordinators[0].Name, "copy")
+	_, err := cluster.OpenClient("copy").Identity.CreateGeneration()
+	require.ErrorContains(t, err, "only the founding operator's current profile")
+
+	fork, err := cluster.OpenClient("earlier").Identity.CreateGeneration()
+	require.NoError(t, err)
+	change := protocol.ChangeKeysRequest{Change: fork.Introduction, Coordinators: protocol.ListNames(cluster.Coordinators)}
+	require.Equal(t, protocol.CodeConflict, getRefusal(t, cluster.OperatorClient, protocol.ChangeKeys, change))
+	require.Equal(t, protocol.CodeConflict, getRefusal(t, cluster.OperatorClient, protocol.StoreSecrets, fork))
+	change.Change.Index, change.Change.PreviousDigest = 2, cluster.GetDirectory().KeyHistory.ComputeDigest()
+	require.Equal(t, protocol.CodeInvalid, getRefusal(t, cluster.OperatorClient, protocol.ChangeKeys, change))
+	require.Len(t, cluster.GetDirectory().KeyHistory, 2)
+	require.ErrorContains(t, callOnce(t, cluster, cluster.OpenClient("earlier")), "use the profile that rotated the keys")
+}
+
+func TestMemberWithAForkedHistoryIsRepairedByAnInvitation(t *testing.T) {
+	t.Parallel()
+	cluster := coordinatortest.Start(t, 1, 1)
+	reader := cluster.JoinMember("reader", protocol.RoleReader)
+	copyProfile(t, cluster, cluster.Operator, "earlier")
+	fork, err := cluster.OpenClient("earlier").Identity.CreateGeneration()
+	require.NoError(t, err)
+	require.NoError(t, reader.Identity.AppendKeyChanges([]protocol.KeyChange{fork.Introduction}))
+	rotateAndRetire(t, cluster.OperatorClient)
+	require.ErrorContains(t, callOnce(t, cluster, cluster.OpenClient("reader")), "invite --renew")
+
+	invitation := cluster.OperatorClient.Identity.NewInvitation(reader.Identity.Peer, reader.GetCoordinators())
+	invitation.IsRenewal = true
+	coordinatortest.Call(t, cluster.OperatorClient, protocol.Invite, invitation.NewRequest(ledgertest.SiteCap))
+	require.NoError(t, rpc.JoinAlliance(t.Context(), cluster.GetProfileDirectory("reader"), invitation, nil))
+	require.NoError(t, callOnce(t, cluster, cluster.OpenClient("reader")))
+}
+
+func TestSuspendedAndRevokedMembersDoNotMove(t *testing.T) {
+	t.Parallel()
+	cluster := coordinatortest.Start(t, 1, 1)
+	cluster.JoinMember("suspended", protocol.RoleReader)
+	revoked := cluster.JoinMember("revoked", protocol.RoleReader).Identity
+	suspension := protocol.Suspension{Name: "suspended", IsSuspended: true, Reason: "test"}
+	coordinatortest.Call(t, cluster.OperatorClient, protocol.SetSuspension, suspension)
+	invitation := cluster.OperatorClient.Identity.NewInvitation(revoked.Peer, nil)
+	coordinatortest.Call(t, cluster.OperatorClient, protocol.ReplaceKey, invitation.NewRequest(ledgertest.SiteCap))
+	// More changes than one request carries.
+	for range 5 {
+		rotateAndRetire(t, cluster.OperatorClient)
+	}
+	require.ErrorContains(t, callOnce(t, cluster, cluster.OpenClient("suspended")), "is suspended")
+	require.ErrorContains(t, callOnce(t, cluster, cluster.OpenClient("revoked")), "does not list this key")
+	suspension.IsSuspended = false
+	coordinatortest.Call(t, cluster.OperatorClient, protocol.SetSuspension, suspension)
+	require.NoError(t, callOnce(t, cluster, cluster.OpenClient("suspended")))
+}
+
+func TestRestoreWithoutArchivesKeepsTheRetirement(t *testing.T) {
+	e := startExchange(t, 1, 7)
+	e.StartValidators(e.sites, nil)
+	kept := e.publishRelease(e.sites[0], "kept")
+	checkpoint, backup := e.getLatestCheckpoint(), e.downloadBackup()
+	copyProfile(t, e.Cluster, e.Coordinators[0].Name, "earlier")
+	rotateAndRetire(t, e.OperatorClient)
+
+	// A coordinator's earlier profile has the retired keys only, and says what it needs.
+	earlier := e.OpenClient("earlier")
+	require.ErrorContains(t, callOnce(t, e.Cluster, earlier), "copy secrets-2-")
+	_, err := coordinator.Open(e.GetProfileDirectory("earlier"), nil)
+	require.ErrorContains(t, err, "copy secrets-2-")
+
+	secretPaths, err := filepath.Glob(filepath.Join(e.GetProfileDirectory(e.Operator), "secrets-*"))
+	require.NoError(t, err)
+	require.Len(t, secretPaths, 1)
+	secrets, err := e.OperatorClient.Identity.GetNewestSecrets()
+	require.NoError(t, err)
+	ledgerBytes, err := io.ReadAll(e.downloadBackup())
+	require.NoError(t, err)
+	require.True(t, bytes.Contains(ledgerBytes, secrets.Introduction.PoolKey), "the backup is not compressed")
+	for _, secret := range [][]byte{secrets.Secrets.AuthorityKey, secrets.Secrets.PoolKeySeed, secrets.Secrets.TicketKey} {
+		require.False(t, bytes.Contains(ledgerBytes, secret))
+	}
+
+	e.loseAndRestore(backup)
+	request := protocol.ResumeRequest{Checkpoints: []string{checkpoint}, AllowsNewPoolID: true}
+	poolKey := coordinatortest.Call(t, e.OperatorClient, protocol.Resume, request).NewPoolKey
+	_, err = rpc.RetryTransient(t.Context(), func(context.Context) (protocol.Empty, error) {
+		if len(e.GetDirectory().KeyHistory) < 2 {
+			return protocol.Empty{}, protocol.NewError(protocol.CodeUnavailable, "the ledger lacks the rotation")
+		}
+		return protocol.Empty{}, nil
+	})
+	require.NoError(t, err)
+
+	// The same key now signs for another pool ID, and a checkpoint cannot be passed off under the first.
+	signed := coordinatortest.Call(t, e.auditor, protocol.GetCheckpoint, protocol.CheckpointRequest{Version: kept.Version}).Note
+	verifier, err := e.auditor.Identity.PoolVerifier.WithPoolKey(poolKey)
+	require.NoError(t, err)
+	_, err = poollog.OpenCheckpoint(signed, verifier)
+	require.NoError(t, err)
+	_, err = poollog.OpenCheckpoint(signed, e.auditor.Identity.PoolVerifier)
+	require.ErrorContains(t, err, "new pool ID")
+	require.True(t, strings.HasPrefix(signed, verifier.Name()))
+}

@@ -1,0 +1,133 @@
+package ledger
+
+import (
+	"slices"
+	"strings"
+
+	"cirrus.example/cirrus/internal/base/kv"
+	"cirrus.example/cirrus/internal/format/digest"
+	"cirrus.example/cirrus/internal/protocol"
+)
+
+// maxListedMemberCount keeps a refusal short.
+const maxListedMemberCount = 10
+
+// The ledger holds public keys only, because storage nodes archive it.
+var (
+	keyHistory    = newSingleton[protocol.KeyHistory]("key-history")
+	confirmations = newCollection[ConfirmGeneration]("key-confirmation")
+)
+
+func init() {
+	declareCommandSince[ChangeKeys](protocol.ClusterVersion3, "change-keys", protocol.RoleOperator)
+	declareCommandSince[RecoverKeyChange](protocol.ClusterVersion3, "recover-key-change", protocol.RoleCoordinator)
+	declareCommandSince[ConfirmGeneration](protocol.ClusterVersion3, "confirm-generation", protocol.MemberRoles...)
+}
+
+// ChangeKeys introduces or retires a generation. The leader has verified the change's signature.
+type ChangeKeys protocol.ChangeKeysRequest
+
+func (c ChangeKeys) apply(tx *transaction) (empty protocol.Empty, _ error) {
+	history := keyHistory.get(tx)
+	if history.Contains(c.Change) {
+		return empty, nil
+	}
+	if history.IsRotating() {
+		if outdated := GetKeyStatus(tx).ListOutdatedMembers(); len(outdated) > 0 && !c.IsForced {
+			return empty, protocol.NewError(protocol.CodeNotReady,
+				"%d members have not moved to the new keys, among them %s; wait for them, or use --force",
+				len(outdated), strings.Join(outdated[:min(len(outdated), maxListedMemberCount)], ", "))
+		}
+		return empty, tx.appendKeyChange(c.Change)
+	}
+	for _, node := range alliance.get(tx).Coordinators {
+		if !slices.Contains(c.Coordinators, node.Name) {
+			return empty, protocol.NewError(protocol.CodeConflict,
+				"coordinator %s has not received the new keys; repeat the command", node.Name)
+		}
+	}
+	return empty, tx.appendKeyChange(c.Change)
+}
+
+// RecoverKeyChange records a change that the leader's profile holds, and that a restored ledger lacks.
+type RecoverKeyChange protocol.KeyChange
+
+func (c RecoverKeyChange) apply(tx *transaction) (empty protocol.Empty, _ error) {
+	if keyHistory.get(tx).Contains(protocol.KeyChange(c)) {
+		return empty, nil
+	}
+	return empty, tx.appendKeyChange(protocol.KeyChange(c))
+}
+
+func (tx *transaction) appendKeyChange(change protocol.KeyChange) error {
+	history := keyHistory.get(tx)
+	if change.Index != len(history) || change.PreviousDigest != history.ComputeDigest() {
+		return protocol.NewError(protocol.CodeConflict,
+			"key change %d does not follow the ledger's %d changes; repeat the command", change.Index, len(history))
+	}
+	history = append(slices.Clip(history), change)
+	keyHistory.set(tx, history)
+	tx.incrementRevision()
+	if generation := history.GetNewestGeneration(); history.IsRotating() {
+		tx.recordAction(protocol.Event{}, "introduced the authority and pool key of generation %d, with fingerprint %s",
+			generation, change.GetFingerprint())
+	} else {
+		tx.recordAction(protocol.Event{}, "retired the authority and pool key of generation %d", generation-1)
+	}
+	return nil
+}
+
+// ConfirmGeneration records the generation and the key of the certificate that the actor presented.
+type ConfirmGeneration struct {
+	Generation int
+	KeyDigest  digest.Digest
+}
+
+func (c ConfirmGeneration) apply(tx *transaction) (empty protocol.Empty, _ error) {
+	if newest := keyHistory.get(tx).GetNewestGeneration(); c.Generation != newest {
+		return empty, protocol.NewError(protocol.CodeUnavailable,
+			"the certificate has generation %d; expected %d", c.Generation, newest)
+	}
+	// A member could otherwise fill the log with certificates for ever new keys.
+	existing, _ := confirmations.get(tx, tx.actor.Name)
+	if existing != c && (existing.Generation != c.Generation || slices.Contains(protocol.NodeRoles, tx.actor.Role)) {
+		confirmations.set(tx, tx.actor.Name, c)
+	}
+	return empty, nil
+}
+
+// GetKeyHistory returns the record of every rotation.
+func GetKeyHistory(store kv.Reader) protocol.KeyHistory { return keyHistory.get(store) }
+
+// GetKeyStatus returns the key history and each member's generation.
+func GetKeyStatus(store kv.Reader) protocol.KeyStatus {
+	status := protocol.KeyStatus{History: keyHistory.get(store)}
+	for _, member := range members.scan(store, "") {
+		confirmation, _ := confirmations.get(store, member.Name)
+		status.Members = append(status.Members, protocol.MemberGeneration{
+			Peer:        member.Peer,
+			Generation:  max(confirmation.Generation, protocol.FoundingGeneration),
+			IsSuspended: member.IsSuspended,
+		})
+	}
+	return status
+}
+
+// GetCertificateKeyDigest identifies the key of a member independently of any certificate. It is zero
+// for the founding operator and for a node before its first confirmation.
+func GetCertificateKeyDigest(store kv.Reader, name string) digest.Digest {
+	member := GetMember(store, name)
+	if !member.KeyDigest.IsZero() {
+		return member.KeyDigest
+	}
+	// A node's name may have been on an invitation that was never redeemed, which has no digest.
+	if invitation, _ := invitations.get(store, name); !invitation.KeyDigest.IsZero() {
+		return invitation.KeyDigest
+	}
+	if member.Role == protocol.RoleOperator {
+		// The founding operator issues its own certificate. A stolen copy of its key must get none.
+		return digest.Digest{}
+	}
+	confirmation, _ := confirmations.get(store, name)
+	return confirmation.KeyDigest
+}

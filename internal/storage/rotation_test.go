@@ -1,0 +1,68 @@
+package storage_test
+
+import (
+	"os"
+	"path/filepath"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"cirrus.example/cirrus/client"
+	"cirrus.example/cirrus/internal/coordinator/coordinatortest"
+	"cirrus.example/cirrus/internal/format/poollog"
+	"cirrus.example/cirrus/internal/protocol"
+	"cirrus.example/cirrus/internal/transport/pki"
+	"cirrus.example/cirrus/internal/transport/rpc"
+)
+
+func TestNodesWithoutAPoolKeyServePinnedVersionsWithoutCoordinators(t *testing.T) {
+	c := startCluster(t, 3)
+	early := c.publishBatches(c.nodes[0], 2)
+	require.NoError(t, c.OperatorClient.RotateKeys(t.Context()))
+	c.waitUntil(func(collect *assert.CollectT) {
+		outdated := coordinatortest.Call(t, c.OperatorClient, protocol.GetKeyStatus, protocol.Empty{}).ListOutdatedMembers()
+		for _, node := range c.nodes {
+			require.NotContains(collect, outdated, node.Name)
+		}
+	})
+	require.NoError(t, c.OperatorClient.RetireKeys(t.Context(), true))
+	late := c.publishBatches(c.nodes[0], 2)
+	pool, err := client.Open(c.GetProfileDirectory("reader"))
+	require.NoError(t, err)
+	defer pool.Close()
+	latest, err := pool.GetLatest(t.Context())
+	require.NoError(t, err)
+	require.Empty(t, latest.CheckpointProof)
+	reader := c.OpenClient("reader")
+	requireVersion := func(t *assert.CollectT, node *testNode, version int64) {
+		request := protocol.CheckpointRequest{Version: version}
+		response, err := rpc.Call(c.t.Context(), reader, node.Address, protocol.GetCheckpoint, request)
+		require.NoError(t, err)
+		tree, err := poollog.OpenVersion(response.Note, response.Prefix, reader.Identity.PoolVerifier)
+		require.NoError(t, err)
+		require.Equal(t, version, tree.N)
+	}
+	c.waitUntil(func(t *assert.CollectT) { requireVersion(t, c.nodes[1], late.Version) })
+
+	c.StopCoordinator(0)
+	c.nodes[0].stop()
+	require.NoError(t, os.RemoveAll(filepath.Join(c.nodes[0].dataDirectory, "catalog")))
+	for _, node := range c.nodes {
+		c.restartNode(node)
+		identity, err := pki.LoadIdentity(c.GetProfileDirectory(node.Name))
+		require.NoError(t, err)
+		require.False(t, identity.GetExchangeKey().CanSign())
+	}
+	for _, node := range c.nodes {
+		for _, version := range []int64{0, early.Version, late.Version} {
+			c.waitUntil(func(t *assert.CollectT) { requireVersion(t, node, version) })
+		}
+	}
+	pinned, err := pool.OpenVersion(t.Context(), early.Version)
+	require.NoError(t, err)
+	require.NotEmpty(t, pinned.CheckpointProof)
+	entry, err := pinned.GetEntry(t.Context(), early.Version-1)
+	require.NoError(t, err)
+	require.Equal(t, early.FileDigest, entry.FileDigest)
+}

@@ -1,0 +1,78 @@
+package pki
+
+import (
+	"crypto/x509"
+
+	"cirrus.example/cirrus/internal/protocol"
+)
+
+// Issuer creates the profile directories of nodes, from the founding operator's keys.
+type Issuer struct {
+	*trustStore
+	secrets map[int]*secrets
+}
+
+// LoadIssuer reads the founding operator's profile directory.
+func LoadIssuer(directory string) (*Issuer, error) {
+	identity, err := LoadIdentity(directory)
+	if err != nil {
+		return nil, err
+	}
+	current := identity.current.Load()
+	return &Issuer{current.trustStore, current.secrets}, identity.CheckSecrets()
+}
+
+func newFoundingIssuer(authority *Authority, exchangeKey string) *Issuer {
+	return &Issuer{
+		&trustStore{authorities: []*x509.Certificate{authority.certificate}},
+		map[int]*secrets{protocol.FoundingGeneration: {ticketKey: TicketKey(exchangeKey), authority: authority}},
+	}
+}
+
+// CreateProfile writes the complete profile directory of a node or the founding operator.
+func (i *Issuer) CreateProfile(directory string, profile Profile) error {
+	if err := refuseExistingProfile(directory); err != nil {
+		return err
+	}
+	key, err := createKey(directory, keyFile)
+	if err != nil {
+		return err
+	}
+	if err := saveTrustStore(directory, i.trustStore, 0); err != nil {
+		return err
+	}
+	for generation, held := range i.secrets {
+		certificate, err := held.authority.IssueCertificate(profile.Peer, profile.Address, key.Public())
+		if err != nil {
+			return err
+		}
+		name := certificateFile
+		if generation < i.history.GetNewestGeneration() {
+			name = previousCertificateFile
+		}
+		if err := writeFiles(directory, map[string][]byte{name: []byte(certificate.PEM)}); err != nil {
+			return err
+		}
+		if err := i.writeSecrets(directory, profile.Role, generation); err != nil {
+			return err
+		}
+	}
+	return SaveProfile(directory, profile)
+}
+
+func (i *Issuer) writeSecrets(directory string, role protocol.Role, generation int) error {
+	held := i.secrets[generation]
+	if generation > protocol.FoundingGeneration {
+		stored := *held.stored
+		if role == protocol.RoleStorage {
+			stored = protocol.GenerationSecrets{TicketKey: stored.TicketKey}
+		}
+		return saveSecrets(directory, i.history.GetIntroduction(generation), stored)
+	}
+	if role != protocol.RoleStorage {
+		if err := saveKey(directory, authorityKeyFile, held.authority.key); err != nil {
+			return err
+		}
+	}
+	return writeFiles(directory, map[string][]byte{exchangeKeyFile: held.ticketKey})
+}

@@ -1,0 +1,95 @@
+package pki
+
+import (
+	"cmp"
+	"fmt"
+
+	"golang.org/x/mod/sumdb/note"
+
+	"cirrus.example/cirrus/internal/protocol"
+)
+
+// PoolVerifier is a note.Verifiers with the pool keys that a member trusts at the moment.
+type PoolVerifier struct {
+	poolID string
+	// profileKey is the key of the founding generation.
+	profileKey note.Verifier
+	getHistory func() protocol.KeyHistory
+	// getFirstGeneration selects the oldest generation that verifies.
+	getFirstGeneration func(protocol.KeyHistory) int
+}
+
+// NewPoolVerifier returns a verifier that trusts only poolKey.
+func NewPoolVerifier(poolKey string) (*PoolVerifier, error) {
+	return newPoolVerifier(poolKey, func() protocol.KeyHistory { return nil })
+}
+
+// LoadPoolVerifier reads only the public files of a profile directory, and writes nothing.
+func LoadPoolVerifier(directory string) (*PoolVerifier, error) {
+	profile, err := LoadProfile(directory)
+	if err != nil {
+		return nil, err
+	}
+	saved, err := loadKeyHistory(directory)
+	if err == nil && len(saved.Changes) > 0 {
+		_, err = newTrustStore(nil, saved.Changes)
+	}
+	if err != nil {
+		return nil, err
+	}
+	return newPoolVerifier(profile.PoolKey, func() protocol.KeyHistory { return saved.Changes })
+}
+
+func newPoolVerifier(poolKey string, getHistory func() protocol.KeyHistory) (*PoolVerifier, error) {
+	profileKey, err := note.NewVerifier(poolKey)
+	if err != nil {
+		return nil, fmt.Errorf("pool_key %q: %w", poolKey, err)
+	}
+	return &PoolVerifier{profileKey.Name(), profileKey, getHistory, protocol.KeyHistory.GetOldestTrustedGeneration}, nil
+}
+
+// Name returns the pool ID.
+func (v *PoolVerifier) Name() string { return v.poolID }
+
+// WithRetiredKeys returns a verifier for a note that is known to predate a retirement. It proves
+// nothing about any other note, because a retired key may have been stolen.
+func (v *PoolVerifier) WithRetiredKeys() *PoolVerifier {
+	extended := *v
+	extended.getFirstGeneration = func(protocol.KeyHistory) int { return protocol.FoundingGeneration }
+	return &extended
+}
+
+// SelectNewestKey returns a verifier of the newest generation alone, for newPoolID unless that is empty.
+func (v *PoolVerifier) SelectNewestKey(newPoolID string) *PoolVerifier {
+	selected := *v
+	selected.poolID = cmp.Or(newPoolID, v.poolID)
+	selected.getFirstGeneration = protocol.KeyHistory.GetNewestGeneration
+	return &selected
+}
+
+// WithPoolKey returns the verifier of a member whose profile has poolKey.
+func (v *PoolVerifier) WithPoolKey(poolKey string) (*PoolVerifier, error) {
+	return newPoolVerifier(poolKey, v.getHistory)
+}
+
+// Verifier implements note.Verifiers.
+func (v *PoolVerifier) Verifier(name string, keyHash uint32) (note.Verifier, error) {
+	history := v.getHistory()
+	newest := history.GetNewestGeneration()
+	for generation := v.getFirstGeneration(history); generation <= newest && name == v.poolID; generation++ {
+		verifier, err := v.profileKey, error(nil)
+		if generation > protocol.FoundingGeneration {
+			verifier, err = note.NewVerifier(FormatPoolKey(name, history.GetIntroduction(generation)))
+		}
+		if err != nil || verifier.KeyHash() == keyHash {
+			return verifier, err
+		}
+	}
+	return nil, &note.UnknownVerifierError{Name: name, KeyHash: keyHash}
+}
+
+// FormatPoolKey returns the pool key of a verified introduction in the form of a profile's pool_key.
+func FormatPoolKey(poolID string, introduction protocol.KeyChange) string {
+	poolKey, _ := note.NewEd25519VerifierKey(poolID, introduction.PoolKey) // Only a wrong key size fails.
+	return poolKey
+}

@@ -1,0 +1,256 @@
+package rpc
+
+import (
+	"context"
+	"crypto/tls"
+	"crypto/x509"
+	"errors"
+	"fmt"
+	"log/slog"
+	"time"
+
+	"cirrus.example/cirrus/internal/format/digest"
+	"cirrus.example/cirrus/internal/protocol"
+	"cirrus.example/cirrus/internal/transport/pki"
+)
+
+const (
+	// keyCallTimeout bounds the calls with which a member follows a rotation.
+	keyCallTimeout = 3 * time.Second
+	// maxSentChangeCount keeps a request below the coordinators' limit for anonymous callers.
+	maxSentChangeCount = 8
+)
+
+// ServeKeyHistory registers protocol.ExchangeKeyHistory for the server that has identity.
+func ServeKeyHistory(router *Router, identity *pki.Identity) {
+	handler := func(_ context.Context, _ protocol.Peer, request protocol.KeyChanges) (protocol.KeyChanges, error) {
+		err := identity.AppendKeyChanges(request.Changes)
+		history := identity.GetKeyHistory()
+		// The last change that both have lets the caller notice a fork.
+		start := max(0, min(request.ChangeCount, len(history))-1)
+		return protocol.KeyChanges{ChangeCount: len(history), Changes: history[start:]}, err
+	}
+	Handle(router, protocol.ExchangeKeyHistory, handler)
+}
+
+// newSibling returns a client with its own connections, which the caller must close.
+func (c *Client) newSibling(config *tls.Config, followsRotations bool) *Client {
+	sibling := newClient(c.Identity, config)
+	sibling.followsRotations = followsRotations
+	sibling.SetCoordinators(c.GetCoordinators())
+	return sibling
+}
+
+// newUnverifiedClient neither presents nor verifies a certificate.
+func (c *Client) newUnverifiedClient(verify func(tls.ConnectionState) error) *Client {
+	return c.newSibling(&tls.Config{
+		MinVersion: tls.VersionTLS13, ServerName: c.transport.TLSClientConfig.ServerName,
+		InsecureSkipVerify: true, VerifyConnection: verify,
+	}, false)
+}
+
+// ExchangeKeyHistory gives this member and the server at address the longer of their histories. It
+// works when neither accepts the other's certificate.
+func (c *Client) ExchangeKeyHistory(ctx context.Context, address string) error {
+	return c.runShared(ctx, "history at "+address, func(ctx context.Context) error {
+		unverified := c.newUnverifiedClient(nil)
+		defer unverified.Close()
+		history := c.Identity.GetKeyHistory()
+		request := protocol.KeyChanges{ChangeCount: len(history)}
+		for {
+			response, err := Call(ctx, unverified, address, protocol.ExchangeKeyHistory, request)
+			if err != nil {
+				return err
+			}
+			if err := c.Identity.AppendKeyChanges(response.Changes); err != nil {
+				return err
+			}
+			if response.ChangeCount < 0 || response.ChangeCount >= len(history) {
+				return nil
+			}
+			missing := history[response.ChangeCount:]
+			if len(request.Changes) > 0 && request.Changes[0].Index >= missing[0].Index {
+				return fmt.Errorf("%s did not adopt key change %d", address, missing[0].Index)
+			}
+			request.Changes = missing[:min(len(missing), maxSentChangeCount)]
+		}
+	})
+}
+
+// runShared lets concurrent callers share one run of call, which outlives a caller that gives up.
+func (c *Client) runShared(ctx context.Context, key string, call func(context.Context) error) error {
+	results := c.keyCalls.DoChan(key, func() (any, error) {
+		ctx, cancel := context.WithTimeout(c.leaders.ctx, keyCallTimeout)
+		defer cancel()
+		return nil, call(ctx)
+	})
+	select {
+	case result := <-results:
+		return result.Err
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+}
+
+// GetServerKeyDigest identifies the key with which the server at address completes a handshake.
+func (c *Client) GetServerKeyDigest(ctx context.Context, address string) (digest.Digest, error) {
+	certificates := make(chan *x509.Certificate, 1)
+	unverified := c.newUnverifiedClient(func(connection tls.ConnectionState) error {
+		select {
+		case certificates <- connection.PeerCertificates[0]:
+			return nil
+		default:
+			return errors.New("the server required a second handshake")
+		}
+	})
+	defer unverified.Close()
+	// A response shows that the server holds the certificate's key.
+	request := protocol.KeyChanges{ChangeCount: len(c.Identity.GetKeyHistory())}
+	if _, err := Call(ctx, unverified, address, protocol.ExchangeKeyHistory, request); err != nil {
+		return digest.Digest{}, err
+	}
+	return digest.Sum((<-certificates).RawSubjectPublicKeyInfo), nil
+}
+
+// RecordKeyHistory adopts the history that a directory holds.
+func (c *Client) RecordKeyHistory(history protocol.KeyHistory) {
+	if err := c.Identity.AppendKeyChanges(history); err != nil {
+		slog.Error("the alliance's key history was refused", "error", err)
+	}
+}
+
+// reissueCertificate replaces a certificate of an earlier generation.
+func (c *Client) reissueCertificate(ctx context.Context) error {
+	return c.runShared(ctx, "reissue", func(ctx context.Context) error {
+		if !c.Identity.HasOutdatedCertificate() {
+			return nil
+		}
+		if c.Identity.Role == protocol.RoleCoordinator {
+			// It would have issued its own.
+			return c.Identity.CheckSecrets()
+		}
+		request, err := c.Identity.CreateReissueRequest()
+		if err != nil {
+			return err
+		}
+		config := c.Identity.NewClientTLSConfig(pki.NodeServerName)
+		config.GetClientCertificate = nil
+		anonymous := c.newSibling(config, true)
+		defer anonymous.Close()
+		certificate, err := CallLeader(ctx, anonymous, protocol.ReissueCertificate, request)
+		if err != nil {
+			return err
+		}
+		return c.Identity.InstallCertificate(certificate)
+	})
+}
+
+// replaceRetiredCertificate precedes each request. Its errors are refusals, since nothing was sent.
+func (c *Client) replaceRetiredCertificate(ctx context.Context) error {
+	if c.transport.TLSClientConfig.GetClientCertificate == nil || !c.Identity.HasRetiredCertificate() {
+		return nil
+	}
+	err := c.reissueCertificate(ctx)
+	if err == nil {
+		return nil
+	}
+	failure := protocol.ConvertError(err)
+	code := failure.Code
+	if protocol.IsTransient(err) {
+		code = protocol.CodeUnavailable
+	}
+	return protocol.NewError(code, "the authority of %s's certificate is retired, and it got no new certificate: %s",
+		c.Identity.Name, failure.Message)
+}
+
+// isRotationPending reports whether FollowRotation has work.
+func (c *Client) isRotationPending() bool {
+	return c.Identity.HasOutdatedCertificate() || c.Identity.IsConfirmationDue()
+}
+
+// FollowRotation gets a certificate of the newest generation, and tells the ledger. It makes no call
+// unless a rotation requires one.
+func (c *Client) FollowRotation(ctx context.Context) error {
+	if !c.isRotationPending() {
+		return nil
+	}
+	if err := c.reissueCertificate(ctx); err != nil {
+		return err
+	}
+	ctx, cancel := context.WithTimeout(ctx, keyCallTimeout)
+	defer cancel()
+	// An open connection would still show the previous certificate.
+	confirmer := c.newSibling(c.Identity.NewClientTLSConfig(pki.NodeServerName), true)
+	defer confirmer.Close()
+	confirmation, err := CallLeader(ctx, confirmer, protocol.ConfirmGeneration, protocol.Empty{})
+	if err != nil {
+		return err
+	}
+	return c.Identity.RecordConfirmation(confirmation)
+}
+
+// RotateKeys introduces a new generation, as the founding operator. During a rotation it only repeats
+// the delivery of the secrets, which repairs a coordinator that was rebuilt from an earlier profile.
+func (c *Client) RotateKeys(ctx context.Context) error {
+	directory, err := c.GetDirectory(ctx, 0)
+	if err != nil {
+		return err
+	}
+	if !directory.HasClusterVersion(protocol.ClusterVersion3) {
+		return protocol.NewUpgradeError("a key rotation", protocol.ClusterVersion3)
+	}
+	// An interrupted attempt's keys are never reused, because they may have been stolen since.
+	getSecrets := c.Identity.CreateGeneration
+	if c.Identity.GetKeyHistory().IsRotating() {
+		getSecrets = c.Identity.GetNewestSecrets
+	}
+	secrets, err := getSecrets()
+	if err != nil {
+		return err
+	}
+	for _, node := range directory.Coordinators {
+		if err := c.deliverSecrets(ctx, node, secrets); err != nil {
+			return fmt.Errorf("every coordinator must take the new keys, but %s did not; start or remove it, "+
+				"and repeat this command: %w", node.Name, err)
+		}
+	}
+	names := protocol.ListNames(directory.Coordinators)
+	return c.commitKeyChange(ctx, protocol.ChangeKeysRequest{Change: secrets.Introduction, Coordinators: names})
+}
+
+func (c *Client) deliverSecrets(ctx context.Context, node protocol.Node, secrets protocol.StoreSecretsRequest) error {
+	ctx, cancel := context.WithTimeout(ctx, keyCallTimeout)
+	defer cancel()
+	expected := protocol.Peer{Name: node.Name, Role: protocol.RoleCoordinator}
+	courier := c.newSibling(c.Identity.NewPeerTLSConfig(expected), true)
+	defer courier.Close()
+	_, err := RetryTransient(ctx, func(ctx context.Context) (protocol.Empty, error) {
+		return Call(ctx, courier, node.Address, protocol.StoreSecrets, secrets)
+	})
+	return err
+}
+
+// RetireKeys ends the rotation in progress, if any, as the founding operator.
+func (c *Client) RetireKeys(ctx context.Context, isForced bool) error {
+	if _, err := c.GetDirectory(ctx, 0); err != nil || !c.Identity.GetKeyHistory().IsRotating() {
+		return err
+	}
+	if err := c.FollowRotation(ctx); err != nil {
+		return err
+	}
+	retirement, err := c.Identity.CreateRetirement()
+	if err != nil {
+		return err
+	}
+	return c.commitKeyChange(ctx, protocol.ChangeKeysRequest{Change: retirement, IsForced: isForced})
+}
+
+func (c *Client) commitKeyChange(ctx context.Context, request protocol.ChangeKeysRequest) error {
+	if _, err := CallLeader(ctx, c, protocol.ChangeKeys, request); err != nil {
+		return err
+	}
+	if err := c.Identity.AppendKeyChanges([]protocol.KeyChange{request.Change}); err != nil {
+		return err
+	}
+	return c.FollowRotation(ctx)
+}
