@@ -3,6 +3,7 @@ package scan
 import (
 	"fmt"
 	"math"
+	"runtime"
 	"slices"
 	"testing"
 	"testing/cryptotest"
@@ -163,4 +164,15 @@ func TestUploadEncodesTheSampledRows(t *testing.T) {
 	upload := generator.SampleUpload([32]byte{1}, 500)
 	require.Less(t, len(upload.Content), 500*120)
 	require.True(t, slices.Equal(generator.Sample([32]byte{1}, 500).EncodeUpload().Content, upload.Content))
+}
+
+func TestRowsDoNotDependOnTheNumberOfCores(t *testing.T) {
+	cryptotest.SetGlobalRandom(t, 1)
+	compactSchema := simulator.ScanSchema().ResolveEncoding(schema.EncodingCompact)
+	generator, _ := fitGenerator(t, simulator.Simulate(compactSchema, 1, 0, 500), 1e6)
+	const rowCount = 3 * minTaskChunkCount * renderChunkSize
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1))
+	expected := generator.SampleUpload([32]byte{1}, rowCount)
+	runtime.GOMAXPROCS(3)
+	require.True(t, slices.Equal(expected.Content, generator.SampleUpload([32]byte{1}, rowCount).Content))
 }

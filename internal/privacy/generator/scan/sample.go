@@ -3,8 +3,10 @@ package scan
 import (
 	"math"
 	"math/rand/v2"
+	"runtime"
 	"slices"
 
+	"cirrus.example/cirrus/internal/base/parallel"
 	"cirrus.example/cirrus/internal/format/batch"
 	"cirrus.example/cirrus/internal/numeric/imaging"
 	"cirrus.example/cirrus/internal/numeric/linalg"
@@ -13,6 +15,10 @@ import (
 const (
 	// renderChunkSize is a multiple of the height of every matrix kernel.
 	renderChunkSize = 24
+	// minTaskChunkCount chunks are worth the scratch memory of another core.
+	minTaskChunkCount = 64
+	// randomWordsPerRow counts a row's calls of drawUniform and drawNormals.
+	randomWordsPerRow = 5
 	// noisePoolSize normals replace the 860 that each image would draw: a vector mixes two windows
 	// of the pool, at one of 2^28 pairs of offsets.
 	noisePoolSize = 1 << 14
@@ -43,7 +49,7 @@ func (g *Generator) Sample(seed [32]byte, rowCount int) *batch.Batch {
 		imaging.PrefetchImage(image)
 		return image
 	}
-	g.renderRows(seed, output.Labels(), imageSink{getImage, func(int) {}})
+	g.renderRows(seed, output.Labels(), func() imageSink { return imageSink{getImage, func(int) {}} })
 	return output
 }
 
@@ -54,10 +60,12 @@ func (g *Generator) SampleUpload(seed [32]byte, rowCount int) batch.Upload {
 		return g.Sample(seed, rowCount).EncodeUpload()
 	}
 	upload, labels, records := batch.NewCompactUpload(g.schema, rowCount)
-	codec, image := new(imaging.RecordCodec), make([]byte, imaging.Size)
-	g.renderRows(seed, labels, imageSink{
-		getImage:    func(int) []byte { return image },
-		finishImage: func(row int) { codec.Encode(records[row*imaging.RecordSize:], image) },
+	g.renderRows(seed, labels, func() imageSink {
+		codec, image := new(imaging.RecordCodec), make([]byte, imaging.Size)
+		return imageSink{
+			getImage:    func(int) []byte { return image },
+			finishImage: func(row int) { codec.Encode(records[row*imaging.RecordSize:], image) },
+		}
 	})
 	return upload
 }
@@ -68,7 +76,8 @@ type imageSink struct {
 	finishImage func(row int)
 }
 
-func (g *Generator) renderRows(seed [32]byte, labels []byte, sink imageSink) {
+// renderRows divides the rows among the cores, each with its own sink. The result does not depend on their number.
+func (g *Generator) renderRows(seed [32]byte, labels []byte, newSink func() imageSink) {
 	random := rand.New(rand.NewChaCha8(seed))
 	componentRows, totalWeight := make([][]int, len(g.components)), g.cumulativeWeights[len(g.components)-1]
 	for row := range labels {
@@ -80,16 +89,58 @@ func (g *Generator) renderRows(seed [32]byte, labels []byte, sink imageSink) {
 	if g.schema.HasCompactImages() {
 		textureSide = imaging.RecordBlockSide // The encoding would drop the higher frequencies.
 	}
-	renderer := newRenderer(random, textureSide)
-	for index, rows := range componentRows {
-		renderer.selectSpectrum(&g.components[index])
-		for chunk := range slices.Chunk(rows, renderChunkSize) {
-			renderer.renderChunk(&g.components[index], chunk, sink)
+	noisePool := drawNoisePool(random)
+	chunks := g.planChunks(componentRows, random)
+	taskSize := max(minTaskChunkCount, len(chunks)/runtime.GOMAXPROCS(0)+1)
+	tasks := slices.Collect(slices.Chunk(chunks, taskSize))
+	parallel.RunTasks(len(tasks), func(index int) {
+		renderer, sink := newRenderer(noisePool, textureSide), newSink()
+		for _, chunk := range tasks[index] {
+			renderer.random = rand.New(&chunk.randomWords)
+			renderer.selectSpectrum(chunk.component)
+			renderer.renderChunk(chunk.component, chunk.rows, sink)
 		}
-	}
+	})
 }
 
-// renderer holds the random state and scratch memory of one call of Sample.
+// rowChunk is up to renderChunkSize rows of one component.
+type rowChunk struct {
+	component   *component
+	rows        []int
+	randomWords recordedSource
+}
+
+// recordedSource repeats words that were drawn in advance.
+type recordedSource []uint64
+
+func (s *recordedSource) Uint64() uint64 {
+	word := (*s)[0]
+	*s = (*s)[1:]
+	return word
+}
+
+func (g *Generator) planChunks(componentRows [][]int, random *rand.Rand) (chunks []rowChunk) {
+	for index, allRows := range componentRows {
+		for rows := range slices.Chunk(allRows, renderChunkSize) {
+			words := make(recordedSource, randomWordsPerRow*len(rows))
+			for word := range words {
+				words[word] = random.Uint64()
+			}
+			chunks = append(chunks, rowChunk{&g.components[index], rows, words})
+		}
+	}
+	return chunks
+}
+
+func drawNoisePool(random *rand.Rand) []float32 {
+	noisePool := make([]float32, noisePoolSize+imaging.Size)
+	for index := range noisePool {
+		noisePool[index] = float32(random.NormFloat64() / math.Sqrt2)
+	}
+	return noisePool
+}
+
+// renderer holds the scratch memory of one core, and the random state of its current chunk.
 type renderer struct {
 	random               *rand.Rand
 	noisePool, latents   []float32
@@ -102,18 +153,13 @@ type renderer struct {
 	unwarped    [imaging.Size]byte
 }
 
-func newRenderer(random *rand.Rand, textureSide int) *renderer {
-	r := &renderer{
-		random:      random,
+func newRenderer(noisePool []float32, textureSide int) *renderer {
+	return &renderer{
 		textureSide: textureSide,
-		noisePool:   make([]float32, noisePoolSize+imaging.Size),
+		noisePool:   noisePool,
 		decoded:     linalg.NewMatrix(renderChunkSize, featureCount),
 		coordinates: linalg.NewMatrix(renderChunkSize, 2*imaging.Size),
 	}
-	for index := range r.noisePool {
-		r.noisePool[index] = float32(random.NormFloat64() / math.Sqrt2)
-	}
-	return r
 }
 
 func (r *renderer) selectSpectrum(c *component) {
