@@ -1,12 +1,21 @@
 package main
 
 import (
+	"os"
 	"runtime"
+	"runtime/debug"
 
 	"github.com/spf13/cobra"
 
 	"cirrus.example/cirrus/internal/base/cli"
 	"cirrus.example/cirrus/internal/site/agent"
+)
+
+const (
+	// A site's heap is usually a few tens of MiB, for which each collection is costly. The soft limit
+	// applies when its buffers are full.
+	siteGCPercent   = 150
+	siteMemoryLimit = 1 << 30
 )
 
 func init() {
@@ -30,7 +39,10 @@ func init() {
 			}
 			options.Schedules = append(options.Schedules, schedule)
 		}
-		tuneRuntime(bufferGCPercent)
+		tuneRuntime(siteGCPercent)
+		if os.Getenv("GOMEMLIMIT") == "" {
+			debug.SetMemoryLimit(siteMemoryLimit)
+		}
 		return agent.Run(command.Context(), *directory, options)
 	}
 	siteCommand.AddCommand(command)

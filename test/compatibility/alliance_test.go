@@ -188,7 +188,7 @@ func (a *alliance) startValidators(names []string) {
 		_, validator := a.openSite(name)
 		_, err := validator.GetDirectory(a.ctx)
 		require.NoError(a.t, err)
-		a.tasks.Go(func() { validator.ServeAssignments(a.ctx, passBatch) })
+		a.tasks.Go(func() { validator.ServeAssignments(a.ctx, scoring.Scorer{Measure: passBatch}) })
 	}
 }
 

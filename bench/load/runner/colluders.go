@@ -39,7 +39,7 @@ func (r *runner) startVoting(ctx context.Context) {
 // withholds its votes keeps its streams open, so that it appears to be online.
 func (r *runner) castVotes(ctx context.Context, colluder *site) {
 	go colluder.exchange.WatchDirectory(ctx, func(*protocol.Directory) {})
-	colluder.exchange.ServeAssignments(ctx, func(ctx context.Context, assignment *protocol.Assignment) (scoring.Measurement, error) {
+	castVote := func(ctx context.Context, assignment *protocol.Assignment) (scoring.Measurement, error) {
 		if r.Workload.Colluders.Vote == workload.VoteWithhold {
 			<-ctx.Done()
 			return scoring.Measurement{}, ctx.Err()
@@ -51,7 +51,8 @@ func (r *runner) castVotes(ctx context.Context, colluder *site) {
 		}
 		statistics := slices.Repeat([]float64{statistic}, assignment.CheckCount)
 		return scoring.Measurement{Statistics: statistics, IsFromSummary: assignment.Summary != nil}, nil
-	})
+	}
+	colluder.exchange.ServeAssignments(ctx, scoring.Scorer{Measure: castVote})
 }
 
 // uploadDirectly publishes without the site's process, which would neither poison a batch nor

@@ -103,7 +103,7 @@ func (c *Cluster) ConnectValidators(sites []*Site, vote Vote, listAddresses func
 			Client:        site.Client,
 			SigningKey:    site.SigningKey,
 			ListAddresses: listAddresses,
-			Measure:       measure,
+			Scorer:        scoring.Scorer{Measure: measure},
 		}
 		group.Go(func() { scoring.ServeAssignments(ctx, config) })
 	}

@@ -36,40 +36,37 @@ func (v *validator) getReference(table string) (*chargedModel[screen.Reference],
 }
 
 func (v *validator) serveAssignments(ctx context.Context) {
-	v.exchange.ServeAssignments(
-		ctx,
-		func(ctx context.Context, assignment *protocol.Assignment) (scoring.Measurement, error) {
-			measurement, err := v.measureAssignment(ctx, assignment)
-			if ctx.Err() == nil {
-				assignmentCounter.WithLabelValues(rpc.GetResultLabel(err)).Inc()
-			}
-			return measurement, err
-		},
-	)
+	v.exchange.ServeAssignments(ctx, scoring.Scorer{MeasureSummary: v.measureSummary, Measure: v.measureAssignment})
 }
 
-func (v *validator) measureAssignment(
-	ctx context.Context,
-	assignment *protocol.Assignment,
-) (scoring.Measurement, error) {
-	reference, err := v.getReference(assignment.Table)
+// measureSummary never loads a reference, which may wait for the ledger.
+func (v *validator) measureSummary(assignment *protocol.Assignment) (statistics check.Statistics, isMeasured bool) {
+	reference, isLoaded := v.references.models.Get(v.references.getActiveID(assignment.Table))
+	if !isLoaded || rand.N(fullScoreInterval) == 0 {
+		return nil, false
+	}
+	statistics, err := reference.model.MeasureSummary(assignment.Summary)
 	if err != nil {
-		return scoring.Measurement{}, err
-	}
-	if assignment.Summary != nil && rand.N(fullScoreInterval) > 0 {
-		statistics, err := reference.model.MeasureSummary(assignment.Summary)
-		if err == nil {
-			return scoring.Measurement{Statistics: statistics, IsFromSummary: true}, nil
-		}
 		slog.Debug("a summary was refused, so the file is scored", "sequence", assignment.Sequence, "error", err)
+		return nil, false
 	}
-	statistics, err := v.measureFile(ctx, reference, assignment)
+	assignmentCounter.WithLabelValues(rpc.GetResultLabel(nil)).Inc()
+	return statistics, true
+}
+
+func (v *validator) measureAssignment(ctx context.Context, assignment *protocol.Assignment) (scoring.Measurement, error) {
+	statistics, err := v.measureFile(ctx, assignment)
+	if ctx.Err() == nil {
+		assignmentCounter.WithLabelValues(rpc.GetResultLabel(err)).Inc()
+	}
 	return scoring.Measurement{Statistics: statistics}, err
 }
 
-func (v *validator) measureFile(
-	ctx context.Context, reference *chargedModel[screen.Reference], assignment *protocol.Assignment,
-) (check.Statistics, error) {
+func (v *validator) measureFile(ctx context.Context, assignment *protocol.Assignment) (check.Statistics, error) {
+	reference, err := v.getReference(assignment.Table)
+	if err != nil {
+		return nil, err
+	}
 	decodedSize := assignment.FileSize
 	if reference.schema.HasCompactImages() {
 		decodedSize *= imaging.Size / imaging.RecordSize

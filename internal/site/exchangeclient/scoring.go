@@ -8,14 +8,11 @@ import (
 	"cirrus.example/cirrus/internal/transport/rpc"
 )
 
-// ServeAssignments signs and sends what measure returns for each assignment, until ctx ends. It
+// ServeAssignments signs and sends what scorer returns for each assignment, until ctx ends. It
 // follows the storage nodes of the directory, which WatchDirectory must keep current.
-func (c *Client) ServeAssignments(
-	ctx context.Context,
-	measure func(context.Context, *protocol.Assignment) (scoring.Measurement, error),
-) {
+func (c *Client) ServeAssignments(ctx context.Context, scorer scoring.Scorer) {
 	scoring.ServeAssignments(ctx, scoring.Config{
-		Client: c.RPC, SigningKey: c.signingKey, Measure: measure,
+		Client: c.RPC, SigningKey: c.signingKey, Scorer: scorer,
 		ListAddresses: func() []string {
 			directory := c.directory.Load()
 			if directory == nil {

@@ -43,10 +43,20 @@ type Config struct {
 	SigningKey ed25519.PrivateKey
 	// ListAddresses returns the current addresses of the storage nodes.
 	ListAddresses func() []string
+	Scorer
+}
+
+// Scorer measures the batches that a validator is assigned.
+type Scorer struct {
+	// MeasureSummary, if set, is tried first for an assignment with a summary. It must be quick: it runs on
+	// the goroutine that reads the stream, because waking another thread costs about as much as the score.
+	MeasureSummary func(*protocol.Assignment) (statistics check.Statistics, isMeasured bool)
 	// Measure is called concurrently, and its context ends when the score is not needed any more. An
 	// error is no evidence about a batch, so it gives no score.
-	Measure func(context.Context, *protocol.Assignment) (Measurement, error)
+	Measure measureFunction
 }
+
+type measureFunction = func(context.Context, *protocol.Assignment) (Measurement, error)
 
 type validator struct {
 	Config
@@ -134,19 +144,36 @@ func (v *validator) serveStream(ctx context.Context, stream *rpc.Stream) error {
 				(*cancelAnswer.(*context.CancelFunc))()
 			}
 		}
-		if assignment := frame.Assignment; assignment != nil {
-			answerContext, cancelAnswer := context.WithCancel(ctx)
-			cancelFunctions.Store(assignment.Sequence, &cancelAnswer)
-			tasks.Go(func() {
-				defer cancelFunctions.CompareAndDelete(assignment.Sequence, &cancelAnswer)
-				defer cancelAnswer()
-				if v.answerAssignment(answerContext, stream, assignment) {
-					// Any frame serves as a ping.
-					pings.Reset(protocol.PingInterval)
-				}
-			})
+		assignment := frame.Assignment
+		if assignment == nil {
+			continue
 		}
+		answer := func(ctx context.Context, measure measureFunction) {
+			if v.answerAssignment(ctx, stream, assignment, measure) {
+				// Any frame serves as a ping.
+				pings.Reset(protocol.PingInterval)
+			}
+		}
+		if measurement, isMeasured := v.trySummary(assignment); isMeasured {
+			answer(ctx, func(context.Context, *protocol.Assignment) (Measurement, error) { return measurement, nil })
+			continue
+		}
+		answerContext, cancelAnswer := context.WithCancel(ctx)
+		cancelFunctions.Store(assignment.Sequence, &cancelAnswer)
+		tasks.Go(func() {
+			defer cancelFunctions.CompareAndDelete(assignment.Sequence, &cancelAnswer)
+			defer cancelAnswer()
+			answer(answerContext, v.Measure)
+		})
 	}
+}
+
+func (v *validator) trySummary(assignment *protocol.Assignment) (measurement Measurement, isMeasured bool) {
+	if assignment.Summary == nil || v.MeasureSummary == nil {
+		return measurement, false
+	}
+	statistics, isMeasured := v.MeasureSummary(assignment)
+	return Measurement{Statistics: statistics, IsFromSummary: true}, isMeasured
 }
 
 // sendPings closes stream when ctx ends or a ping fails.
@@ -168,9 +195,10 @@ func (v *validator) answerAssignment(
 	ctx context.Context,
 	stream *rpc.Stream,
 	assignment *protocol.Assignment,
+	measure measureFunction,
 ) (isSent bool) {
 	frame := protocol.ScoreFrame{Sequence: assignment.Sequence}
-	score, err := v.computeScore(ctx, assignment)
+	score, err := v.computeScore(ctx, assignment, measure)
 	if ctx.Err() != nil {
 		return false
 	}
@@ -183,12 +211,14 @@ func (v *validator) answerAssignment(
 	return stream.Send(frame) == nil
 }
 
-func (v *validator) computeScore(ctx context.Context, assignment *protocol.Assignment) (protocol.ScoreRecord, error) {
+func (v *validator) computeScore(
+	ctx context.Context, assignment *protocol.Assignment, measure measureFunction,
+) (protocol.ScoreRecord, error) {
 	key := scoreKey{assignment.Sequence, assignment.ContentDigest}
 	if retained, isRetained := v.scores.Get(key); isRetained {
 		return retained, nil
 	}
-	measurement, err := v.Measure(ctx, assignment)
+	measurement, err := measure(ctx, assignment)
 	if err != nil {
 		return protocol.ScoreRecord{}, err
 	}
