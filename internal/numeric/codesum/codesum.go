@@ -7,6 +7,7 @@ import (
 	"encoding/binary"
 	"fmt"
 	"math"
+	"runtime"
 	"sync"
 
 	"cirrus.example/cirrus/internal/format/schema"
@@ -105,6 +106,7 @@ func (b *Block) GetSum(row, lane int) int32 {
 // those rows. VisitSums is safe for concurrent use.
 func (t *Table) VisitSums(columns [][]byte, visit func(start, end int, sums Sums)) {
 	t.prepareOnce.Do(t.prepareEntries)
+	t.prefetchEntries()
 	sums := make(Sums, len(t.entries))
 	codes := make([][SliceSize]byte, len(t.columns))
 	for start := 0; start < len(columns[0]); start += SliceSize {
@@ -117,6 +119,19 @@ func (t *Table) VisitSums(columns [][]byte, visit func(start, end int, sums Sums
 		}
 		visit(start, end, sums)
 	}
+}
+
+// prefetchEntries reads the entries in order, which fills the cache faster than the lookups' misses would.
+func (t *Table) prefetchEntries() {
+	var checksum uint64
+	for _, entries := range t.entries {
+		for index, column := range t.columns {
+			for code := range len(t.Values[column]) / t.Width {
+				checksum += entries[index][code][0]
+			}
+		}
+	}
+	runtime.KeepAlive(checksum)
 }
 
 // sumEntries is the fastest kernel that the processor supports. All give identical output.

@@ -42,6 +42,10 @@ func ComputeProbabilities(logits []int32, classCount int) []float32 {
 // DrawLabels samples each element of labels from the softmax of its row of classCount logits.
 func DrawLabels(labels []byte, logits []int32, classCount int, seed [32]byte) {
 	random, weights := rand.NewChaCha8(sha256.Sum256(append(seed[:], "consensus labels"...))), make([]uint32, classCount)
+	if classCount == 2 {
+		drawBinaryLabels(labels, logits, random)
+		return
+	}
 	for row := range labels {
 		sum := exponentiate(weights, logits[row*classCount:][:classCount])
 		draw, class := uint32(random.Uint64()>>32*uint64(sum)>>32), 0
@@ -49,6 +53,21 @@ func DrawLabels(labels []byte, logits []int32, classCount int, seed [32]byte) {
 			draw -= weights[class]
 		}
 		labels[row] = byte(class)
+	}
+}
+
+// drawBinaryLabels gives the labels of DrawLabels' general case, without its unpredictable branches.
+func drawBinaryLabels(labels []byte, logits []int32, random *rand.ChaCha8) {
+	for row := range labels {
+		first, second := logits[2*row], logits[2*row+1]
+		largest := max(first, second)
+		firstWeight := exponentials[min(largest-first, maxLogitGap)]
+		sum := firstWeight + exponentials[min(largest-second, maxLogitGap)]
+		var label byte
+		if uint32(random.Uint64()>>32*uint64(sum)>>32) >= firstWeight {
+			label = 1
+		}
+		labels[row] = label
 	}
 }
 
