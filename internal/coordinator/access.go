@@ -34,7 +34,8 @@ func proposeCommand[Value any](
 		}
 		result, hasChanges := ledger.TryCommand(store, encoded)
 		if errors.Is(result.Err, ledger.ErrSealed) {
-			encoded, err = ledger.AttachSealedRecords(store, s.tiles.newLoader(ctx), s.client.Identity.Peer, encoded)
+			loadTile := s.tiles.newCommandLoader(ctx)
+			encoded, err = ledger.AttachSealedRecords(store, loadTile, s.client.Identity.Peer, encoded)
 			if err != nil {
 				return commandTrial{result: &ledger.Result{Err: err}}, nil
 			}

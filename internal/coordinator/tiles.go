@@ -99,7 +99,7 @@ func (t *tileStore) writeFile(ctx context.Context, file []byte) (layout protocol
 // newLoader returns a loader that waits until ctx ends. A load that has started continues, so that a
 // caller with a short timeout finds the tile in the cache when it retries.
 func (t *tileStore) newLoader(ctx context.Context) ledger.TileLoader {
-	return func(layout *protocol.Layout) (*tile.Tile, error) {
+	return func(_ protocol.TileDescriptor, layout *protocol.Layout) (*tile.Tile, error) {
 		if cached, isCached := t.cache.Get(layout.FileDigest); isCached {
 			return cached, nil
 		}

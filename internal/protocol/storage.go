@@ -189,6 +189,8 @@ type StorageStatus struct {
 	OutdatedLayoutCount int64 `json:"outdated_layout_count"`
 	// LostBatches describes unrecalled batches of the pool that have too few intact shards.
 	LostBatches []string `json:"lost_batches,omitempty"`
+	// LostTileCount is the number of tiles that the node has found to have too few intact shards.
+	LostTileCount int `json:"lost_tile_count,omitempty"`
 	// IsFullyRedundant reports that the node has caught up with the ledger and has no repair
 	// backlog. The exchange has full redundancy when every node reports it.
 	IsFullyRedundant bool `json:"is_fully_redundant"`

@@ -10,8 +10,10 @@ var (
 	ReadTile = newEndpoint[Layout, []byte]("read-tile", RoleCoordinator)
 )
 
-// Tile endpoints of the leading coordinator, for backups.
+// Tile endpoints of the leading coordinator.
 var (
+	// CountTiles returns how many of the files are tiles.
+	CountTiles = newEndpoint[[]digest.Digest, int]("count-tiles", RoleStorage)
 	// ListTiles returns a page of the tiles of one kind, in order. The page after the last is empty.
 	ListTiles = newEndpoint[TileRequest, []TileDescriptor]("list-tiles", RoleOperator)
 	// GetTile returns the file of the tile with a digest.

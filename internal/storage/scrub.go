@@ -76,7 +76,8 @@ func (n *Node) scrubRange(ctx context.Context, limiter *rate.Limiter, afterRevis
 				return nil
 			}
 			shardIndex := slices.Index(layout.Nodes, n.name)
-			if shardIndex < 0 || (!n.verifyLocalShard(layout, shardIndex) && ctx.Err() == nil) {
+			// A layout without a local shard is paced too, so that a long run of them occupies no core.
+			if shardIndex >= 0 && !n.verifyLocalShard(layout, shardIndex) && ctx.Err() == nil {
 				continue
 			}
 			limiter.SetLimit(computeScrubRate(n.disk.GetStoredBytes(), n.admission.IsBusy()))

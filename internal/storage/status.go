@@ -45,6 +45,7 @@ func (n *Node) getStatus(ctx context.Context, _ protocol.Peer, _ protocol.Empty)
 		FileCount: totals.FileCount, FileBytes: totals.FileBytes, StoredBytes: n.disk.GetStoredBytes(),
 		MissingShardCount:   n.repairs.countTasksExcept(n.lostFiles.isDispensable),
 		LostBatches:         n.lostFiles.describeLostBatches(),
+		LostTileCount:       n.countLostTiles(ctx),
 		OutdatedLayoutCount: totals.CountOutdated(n.members.GetSnapshot().StorageEpoch),
 		ScrubPassCount:      scrubPassCount,
 		CorruptShardCount:   n.counters.corruptShards.Load(),

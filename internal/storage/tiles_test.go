@@ -253,3 +253,26 @@ func TestBackupCopiesOnlyNewTilesAndRestoresLostOnes(t *testing.T) {
 	c.requireHistory()
 	c.requireCatalog(c.nodes[0])
 }
+
+func TestLostTilesAreReportedAndBlockNoRecallOrMigration(t *testing.T) {
+	c := startSealedCluster(t, 5)
+	c.waitForFullRedundancy(c.nodes...)
+	remaining, removed := c.nodes[:4], c.nodes[4]
+	removed.stop()
+	c.StopCoordinator(0)
+	c.deleteData("", remaining[1:]...)
+	c.RestartCoordinator(0)
+	c.waitUntil(func(t *assert.CollectT) { require.NotZero(t, c.getStatus(t, remaining[1]).Version) })
+	for _, release := range c.releases {
+		recall := protocol.RecallRequest{RequestID: release.ReleaseID, Site: release.Site, ReleaseID: release.ReleaseID, Reason: "lost"}
+		coordinatortest.Call(t, c.OperatorClient, protocol.Recall, recall)
+	}
+	c.changeNodes(protocol.StorageChange{Remove: []string{removed.Name}})
+	c.waitUntil(func(t *assert.CollectT) { require.Positive(t, c.getStatus(t, remaining[1]).LostTileCount) })
+
+	// A repeat whose outcome is unreadable must not be admitted.
+	node := c.OpenClient(remaining[0].Name)
+	_, err := rpc.Call(t.Context(), node, c.Coordinators[0].Address, protocol.CheckUpload, c.uploads[0].Manifest)
+	requireCode(t, protocol.CodeUnavailable, err)
+	c.publishBatches(remaining[0], 1)
+}

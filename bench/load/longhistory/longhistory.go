@@ -13,6 +13,8 @@ import (
 	"path/filepath"
 	"time"
 
+	"github.com/prometheus/procfs"
+
 	"cirrus.example/cirrus/bench/load/preload"
 	"cirrus.example/cirrus/bench/load/workload"
 	"cirrus.example/cirrus/internal/admin/localcluster"
@@ -72,7 +74,8 @@ func PrepareTemplate(ctx context.Context, options Options) (err error) {
 	return os.Rename(directory, options.getTemplateDirectory())
 }
 
-// startNodes returns once each coordinator has caught up, and each storage node has all its shards.
+// startNodes returns once each coordinator has caught up, and each storage node has all its shards and
+// has planned its fits.
 func startNodes(ctx context.Context, cluster *localcluster.Cluster, processes []*localcluster.Process) error {
 	operator, err := cluster.OpenOperator()
 	if err != nil {
@@ -88,7 +91,7 @@ func startNodes(ctx context.Context, cluster *localcluster.Cluster, processes []
 				return process.IsServing(ctx), process.RequireRunning()
 			}
 			status, err := rpc.Call(ctx, operator, process.Address, protocol.GetStorageStatus, protocol.Empty{})
-			return err == nil && status.IsFullyRedundant, process.RequireRunning()
+			return err == nil && status.IsFullyRedundant && !status.IsLagging, process.RequireRunning()
 		})
 	})
 }
@@ -131,6 +134,7 @@ func Measure(ctx context.Context, options Options, applyLoad func(operatorProfil
 	})
 	if m.err == nil {
 		m.err = errors.Join(waitForArchives(ctx, cluster), applyLoad(cluster.GetProfileDirectory(pki.OperatorName)))
+		m.addProcessorTimes()
 	}
 	m.addOperations(ctx)
 	_, err = io.WriteString(options.Output, m.report)
@@ -152,6 +156,23 @@ func (m *measurement) addTime(name string, action func() error) {
 	startTime := time.Now()
 	if m.err = action(); m.err == nil {
 		m.report += fmt.Sprintf("%-22s %.2f s\n", name, time.Since(startTime).Seconds())
+	}
+}
+
+// addProcessorTimes adds nothing on a system without /proc.
+func (m *measurement) addProcessorTimes() {
+	for _, role := range protocol.NodeRoles {
+		var seconds float64
+		for _, process := range m.cluster.ListProcesses(role) {
+			handle, err := procfs.NewProc(process.GetPID())
+			if err != nil {
+				return
+			}
+			stat, err := handle.Stat()
+			m.err = errors.Join(m.err, err)
+			seconds += stat.CPUTime()
+		}
+		m.report += fmt.Sprintf("%-22s %.1f s\n", "CPU, "+role, seconds)
 	}
 }
 

@@ -20,15 +20,21 @@ func (o *observation) listReadingProblems() (problems []string) {
 	if len(problems) == 0 && o.status == nil {
 		problems = append(problems, "pinned versions are readable, but the latest is not, because no leader answers")
 	}
+	lostTileCount := 0
 	for _, node := range o.nodes {
 		if node.Storage == nil {
 			continue
 		}
+		lostTileCount = max(lostTileCount, node.Storage.LostTileCount)
 		for _, lost := range node.Storage.LostBatches {
 			if !slices.Contains(problems, lost) {
 				problems = append(problems, lost)
 			}
 		}
+	}
+	if lostTileCount > 0 {
+		problems = append(problems, fmt.Sprintf("%d tiles of the audit trail and other history have too few intact "+
+			"shards; bring back a lost disk, or run 'cirrus alliance restore-tiles'", lostTileCount))
 	}
 	return problems
 }

@@ -158,6 +158,11 @@ func validateSelector(store kv.Reader, selector *protocol.Entry) error {
 	if selector.ReleaseID == "" {
 		return nil
 	}
+	// The recall of a lost batch must not depend on its tiles, which may be lost with it.
+	_, isRegistered := releasesByID.selectGroup(selector.Site).get(store, selector.ReleaseID)
+	if isRegistered && selector.Table == "" && selector.GeneratorID.IsZero() {
+		return nil
+	}
 	release, err := FindRelease(store, selector.Site, selector.ReleaseID)
 	if submission := (protocol.Submission{Manifest: release.Manifest}); err == nil && !submission.IsSelectedBy(selector) {
 		return protocol.NewError(protocol.CodeInvalid, "release %s has table %s and generator %s", release.ReleaseID, release.Table, release.GeneratorID)

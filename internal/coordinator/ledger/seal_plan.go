@@ -114,7 +114,7 @@ func (p *sealPlanner) chooseRetention(kind protocol.TileKind, index uint64, valu
 	case protocol.TileHashes:
 		return retainIf(poollog.IsHashNeeded(index, p.version))
 	default:
-		return retainIf(isTile(p.store, mustDecode[protocol.Layout](value).FileDigest))
+		return retainIf(IsTile(p.store, mustDecode[protocol.Layout](value).FileDigest))
 	}
 }
 

@@ -58,8 +58,8 @@ func (g sealGuard) refuseSealed(key []byte) {
 	}
 }
 
-// TileLoader returns the tile that has the given committed layout.
-type TileLoader func(*protocol.Layout) (*tile.Tile, error)
+// TileLoader returns a tile, given its committed layout.
+type TileLoader func(protocol.TileDescriptor, *protocol.Layout) (*tile.Tile, error)
 
 // historyReader is a store with its sealed records. A scan may yield a layout that has been replaced
 // since it was sealed; the replacement follows later.
@@ -84,7 +84,7 @@ func (r historyReader) getTile(s *sequence, index uint64) *tile.Tile {
 	layout, err := FindTileLayout(r.store, descriptor.Digest)
 	var loaded *tile.Tile
 	if err == nil {
-		loaded, err = r.loadTile(layout)
+		loaded, err = r.loadTile(descriptor, layout)
 	}
 	if err != nil {
 		panic(readFailure{protocol.NewError(protocol.CodeUnavailable,

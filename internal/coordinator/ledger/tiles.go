@@ -108,13 +108,14 @@ func ListTiles(store kv.Reader, request protocol.TileRequest, maxCount int) []pr
 
 // FindTileLayout returns the committed layout of the tile with fileDigest.
 func FindTileLayout(store kv.Reader, fileDigest digest.Digest) (*protocol.Layout, error) {
-	if !isTile(store, fileDigest) {
+	if !IsTile(store, fileDigest) {
 		return nil, protocol.NewError(protocol.CodeNotFound, "the ledger has no tile %s", fileDigest)
 	}
 	return layoutlog.FindLayout(store, fileDigest), nil
 }
 
-func isTile(store kv.Reader, fileDigest digest.Digest) bool {
+// IsTile reports whether a seal has committed the file.
+func IsTile(store kv.Reader, fileDigest digest.Digest) bool {
 	_, isFound := tileFiles.get(store, string(fileDigest[:]))
 	return isFound
 }

@@ -14,14 +14,14 @@ var plantsBugs = flag.Bool("planted-bugs", false, "compile each planted sealing 
 
 var plantedSealingBugs = []struct{ name, file, original, replacement string }{
 	{"sealed record taken for absent", "sealed_reads.go", "\t\tg.refuseSealed(key)\n", ""},
-	{"unreadable tile taken for empty", "sealed_reads.go", "loaded, err = r.loadTile(layout)",
-		"if loaded, _ = r.loadTile(layout); loaded == nil { loaded = new(tile.Tile) }"},
+	{"unreadable tile taken for empty", "sealed_reads.go", "loaded, err = r.loadTile(descriptor, layout)",
+		"if loaded, _ = r.loadTile(descriptor, layout); loaded == nil { loaded = new(tile.Tile) }"},
 	{"scan skips a record", "sealed_reads.go", "s.makeKey(loaded.End)", "s.makeKey(loaded.End + 1)"},
 	{"deleted records not compared", "tiles.go", "checksum != c.Checksum", "false"},
 	{"seal repeated or out of order", "tiles.go", " || c.Start != GetSealedEnd(tx, c.Kind)", ""},
 	{"collected tile committed", "tiles.go", "err != nil {\n\t\treturn empty, err\n\t}\n\ttx.ReadWriter",
 		"err != nil {\n\t}\n\ttx.ReadWriter"},
-	{"layout of a tile deleted", "seal_plan.go", "retainIf(isTile(", "retainIf(false && isTile("},
+	{"layout of a tile deleted", "seal_plan.go", "retainIf(IsTile(", "retainIf(false && IsTile("},
 	{"policy deleted", "seal_plan.go", "retainIf(event.Policy != nil)", "recordDeleted"},
 	{"pending release deleted", "seal_plan.go", "\t}\n\treturn recordRetained", "\t}\n\treturn recordDeleted"},
 	{"recent rejection deleted", "seal_plan.go", "retainIf(p.recentRejections[sequence])", "recordDeleted"},

@@ -47,11 +47,9 @@ func encodeTestCommand[Value any](actor protocol.Peer, command ledger.Command[Va
 }
 
 // loadForCommand fails the test if a verdict, model or recall waits for a tile of the pool log.
-func (p *ledgerPair) loadForCommand(layout *protocol.Layout) (*tile.Tile, error) {
-	loaded, err := p.tiles.LoadTile(layout)
-	require.NoError(p.t, err)
-	require.NotContains(p.t, []protocol.TileKind{protocol.TileLeaves, protocol.TileHashes}, loaded.Kind)
-	return loaded, nil
+func (p *ledgerPair) loadForCommand(descriptor protocol.TileDescriptor, layout *protocol.Layout) (*tile.Tile, error) {
+	require.NotContains(p.t, []protocol.TileKind{protocol.TileLeaves, protocol.TileHashes}, descriptor.Kind)
+	return p.tiles.LoadTile(descriptor, layout)
 }
 
 // applyToSealed does what the leader does for a command that needs sealed records.
@@ -144,6 +142,7 @@ func (p *ledgerPair) drawCommand() []byte {
 	case 2:
 		return encodeTestCommand(ledgertest.Operator, ledger.Recall{
 			RequestID: fmt.Sprint("r", p.random.Uint64()), Site: release.Site, ReleaseID: release.ReleaseID, Reason: "test",
+			Table: []string{"", release.Table}[p.random.IntN(2)],
 		})
 	case 3:
 		return encodeTestCommand(ledgertest.StorageNode, ledger.AbortAttempts{committed.Attempt, other.Attempt})
@@ -252,7 +251,9 @@ func TestSealedRecordIsNeverTakenForAbsent(t *testing.T) {
 	before := computeStateDigest(p.sealed)
 	repeat := encodeTestCommand(ledgertest.StorageNode, commands[0])
 	abort := encodeTestCommand(ledgertest.StorageNode, ledger.AbortAttempts{{}, commands[0].Layout.Attempt})
-	loadNothing := func(*protocol.Layout) (*tile.Tile, error) { return nil, errors.New("no node answers") }
+	loadNothing := func(protocol.TileDescriptor, *protocol.Layout) (*tile.Tile, error) {
+		return nil, errors.New("no node answers")
+	}
 	for _, command := range [][]byte{repeat, abort} {
 		require.ErrorIs(t, ledger.ApplyUnsigned(p.sealed, command).Err, ledger.ErrSealed)
 		_, err := ledger.AttachSealedRecords(p.sealed, loadNothing, ledgertest.Coordinator, command)

@@ -16,7 +16,7 @@ import (
 type Tiles map[digest.Digest]*tile.Tile
 
 // LoadTile is a ledger.TileLoader.
-func (t Tiles) LoadTile(layout *protocol.Layout) (*tile.Tile, error) {
+func (t Tiles) LoadTile(_ protocol.TileDescriptor, layout *protocol.Layout) (*tile.Tile, error) {
 	if loaded := t[layout.FileDigest]; loaded != nil {
 		return loaded, nil
 	}
