@@ -116,7 +116,12 @@ func (q *repairQueue) startDueTasks() (layouts []*protocol.Layout) {
 // reportUnreadableShard schedules the repair of a local shard. If the queue is full, the next
 // scrub reports it again.
 func (n *Node) reportUnreadableShard(layout *protocol.Layout, err error) {
-	if n.repairs.countTasks() < maxQueuedRepairCount && n.repairs.addTask(layout) && !errors.Is(err, fs.ErrNotExist) {
+	// The layout of a tile comes from the leader, and may be outdated or never be committed.
+	known, _ := n.catalog.GetLocalLayout(layout.FileDigest)
+	if known == nil || known.Attempt != layout.Attempt || !slices.Contains(known.Nodes, n.name) {
+		return
+	}
+	if n.repairs.countTasks() < maxQueuedRepairCount && n.repairs.addTask(known) && !errors.Is(err, fs.ErrNotExist) {
 		n.counters.corruptShards.Add(1)
 		slog.Warn("a shard is corrupt and will be repaired", "error", err)
 	}

@@ -188,6 +188,8 @@ func TestUncommittedTileIsCollected(t *testing.T) {
 		_, err := rpc.Call(c.t.Context(), leader, c.nodes[0].Address, protocol.ReadTile, layout)
 		requireCode(t, protocol.CodeUnavailable, err)
 	})
+	// The failed read must not have queued a repair, which could never finish.
+	c.waitForFullRedundancy(c.nodes...)
 	c.publishAndSeal()
 	c.requireHistory()
 }

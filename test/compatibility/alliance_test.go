@@ -52,9 +52,10 @@ var (
 // alliance runs the members in a directory inside the test. The ledger records the nodes'
 // addresses, so those are unresolvable names, which a proxy maps to the test's listeners.
 type alliance struct {
-	t         *testing.T
-	directory string
-	proxyURL  string
+	t          *testing.T
+	directory  string
+	proxyURL   string
+	sealPolicy coordinator.SealPolicy
 	// listenAddresses maps a node's recorded address to the one that it listens on.
 	listenAddresses sync.Map
 
@@ -65,7 +66,7 @@ type alliance struct {
 
 func openAlliance(t *testing.T, directory string) *alliance {
 	ctx, cancel := context.WithTimeout(t.Context(), waitTimeout)
-	a := &alliance{t: t, directory: directory, ctx: ctx}
+	a := &alliance{t: t, directory: directory, ctx: ctx, sealPolicy: coordinator.DefaultSealPolicy}
 	proxy := httptest.NewServer(http.HandlerFunc(a.serveTunnel))
 	a.proxyURL, a.stop = proxy.URL, func() {
 		cancel()
@@ -142,6 +143,7 @@ func (a *alliance) startServer(address string, run func(context.Context, net.Lis
 func (a *alliance) startNodes(storageNames []string) {
 	server, err := coordinator.Open(a.getPath(coordinatorName), nil)
 	require.NoError(a.t, err)
+	server.SealPolicy = a.sealPolicy
 	a.startServer(server.GetAddress(), server.Run)
 	a.startStorageNodes(storageNames)
 }

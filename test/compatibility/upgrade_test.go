@@ -1,11 +1,16 @@
 package compatibility
 
 import (
+	"bytes"
+	"os"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"cirrus.example/cirrus/internal/admin/audit"
+	"cirrus.example/cirrus/internal/admin/localcluster"
+	"cirrus.example/cirrus/internal/coordinator"
 	"cirrus.example/cirrus/internal/coordinator/coordinatortest"
 	"cirrus.example/cirrus/internal/defense/screen"
 	"cirrus.example/cirrus/internal/format/schema"
@@ -33,5 +38,40 @@ func TestStoredAllianceGetsTheLatestClusterVersionAndChecks(t *testing.T) {
 				require.Equal(t, screen.ListInspectionChecks(parsed), table.InspectionChecks)
 			}
 		})
+	})
+}
+
+func TestStoredHistoryIsSealedAndStaysReadable(t *testing.T) {
+	runOnEachRelease(t, func(t *testing.T, a *alliance, expected storedContent) {
+		a.sealPolicy = coordinator.SealPolicy{MinRecordCount: 4, Delay: pollInterval}
+		a.startNodes(storageNames)
+		operator := a.openClient(pki.OperatorName)
+		a.waitUntil(func(t *assert.CollectT) {
+			descriptors, err := coordinator.ListAllTiles(a.ctx, operator)
+			require.NoError(t, err)
+			ends := map[protocol.TileKind]int64{}
+			for _, descriptor := range descriptors {
+				ends[descriptor.Kind] = int64(descriptor.End)
+			}
+			require.Len(t, ends, len(protocol.TileKinds))
+			require.GreaterOrEqual(t, ends[protocol.TileLeaves], expected.Pool.Version-4)
+		})
+		a.stop()
+
+		// Without catalogs, the pool is readable only if the tiles are.
+		for _, path := range a.listPaths("storage-*/data/catalog") {
+			require.NoError(t, os.RemoveAll(path))
+		}
+		a = openAlliance(t, a.directory)
+		a.startNodes(storageNames)
+		actual := storedContent{Pool: a.readPool(expected.Pool.Version), AuditHead: expected.AuditHead}
+		a.readSite(&actual)
+		require.Equal(t, expected, actual)
+		var export bytes.Buffer
+		auditor := a.openClient(localcluster.AuditorName)
+		_, err := audit.Export(a.ctx, auditor, &export)
+		require.NoError(t, err)
+		_, err = audit.Verify(&export, auditor.Identity.PoolVerifier, nil)
+		require.NoError(t, err)
 	})
 }
