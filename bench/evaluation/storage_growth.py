@@ -16,11 +16,31 @@ FILL_SECONDS = 25
 FILL_RATE = 3600
 PEAK_RATE = 500
 PEAK_SCAN_FRACTION = 0.1
-PHASE_SECONDS = 30
+PHASE_SECONDS = 25
 # The last change of a phase ends in the gap before the next.
-GAP_SECONDS = 8
+GAP_SECONDS = 6
 # The shards of a replaced layout are deleted 20 s later.
 COLLECTION_SECONDS = 25
+MAX_PENDING_SHARDS = 20
+
+Status = dict[str, int]
+
+
+def is_redundant(statuses: list[Status]) -> bool:
+    return all(status["is_fully_redundant"] for status in statuses)
+
+
+def is_change_complete(statuses: list[Status]) -> bool:
+    """Unlike is_redundant, ignore the shards of publishes that are in progress."""
+    file_count = max(status["file_count"] for status in statuses)
+    return all(
+        file_count
+        - status["file_count"]
+        + status["missing_shard_count"]
+        + status["outdated_layout_count"]
+        <= MAX_PENDING_SHARDS
+        for status in statuses
+    )
 
 
 def choose_addresses(count: int) -> list[str]:
@@ -65,14 +85,14 @@ class Exchange:
         result = subprocess.run(command, check=False, capture_output=True, text=True)
         return result.stdout
 
-    def wait_until_redundant(self) -> list[dict[str, int]]:
-        """Return the status of each storage node, once all are fully redundant."""
+    def wait_until(self, is_done: Callable[[list[Status]], bool]) -> list[Status]:
+        """Return the status of each storage node, once all answer and is_done holds."""
         while True:
             nodes = json.loads(self.run_as_operator("status", "--json"))["nodes"]
             statuses = [
                 node.get("storage") for node in nodes if node["role"] == "storage"
             ]
-            if all(status and status["is_fully_redundant"] for status in statuses):
+            if all(statuses) and is_done(statuses):
                 return statuses
             time.sleep(0.5)
 
@@ -158,12 +178,12 @@ def measure_written_bytes(exchange: Exchange, bench: Path, output: Path) -> None
     start_load(exchange, bench, output, [(FILL_SECONDS, FILL_RATE)]).communicate()
     for name, change in exchange.list_changes().items():
         time.sleep(COLLECTION_SECONDS)
-        statuses = exchange.wait_until_redundant()
+        statuses = exchange.wait_until(is_redundant)
         share = sum(status["stored_bytes"] for status in statuses) / len(statuses)
         before = exchange.count_written_bytes()
         start_time = time.monotonic()
         change()
-        exchange.wait_until_redundant()
+        exchange.wait_until(is_redundant)
         after = exchange.count_written_bytes()
         written = sum(count - before.get(pid, 0) for pid, count in after.items())
         print(
@@ -193,7 +213,7 @@ def measure_latency(exchange: Exchange, bench: Path, output: Path) -> None:
             if len(exchange.list_storage_nodes()) > node_count:
                 exchange.remove_node()
             change()
-            exchange.wait_until_redundant()
+            exchange.wait_until(is_change_complete)
             change_counts[name] += 1
     process.communicate()
     report = json.loads((output / "report.json").read_text())
