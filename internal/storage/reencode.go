@@ -17,8 +17,9 @@ import (
 const (
 	reencodeInterval = 500 * time.Millisecond
 	overloadBackoff  = 5 * time.Second
-	// reencodePageSize keeps the time from a write to its commit far below the collection delay.
-	reencodePageSize = 64
+	// reencodeGroupSize is the number of files in one ledger command. It keeps the time from a write to
+	// its commit far below the collection delay.
+	reencodeGroupSize = 32
 )
 
 // reencodeFiles gives degraded files, and those of an earlier epoch, a normal layout. The new
@@ -37,15 +38,16 @@ func (n *Node) reencodeFiles(ctx context.Context) {
 	}
 	var compactedRevision uint64
 	runPeriodically(ctx, "re-encoding", reencodeInterval, func(ctx context.Context) error {
-		_, err := n.reencodeRange(ctx, 0, shouldYield, func(afterRevision, epoch uint64) ([]*protocol.Layout, error) {
-			return n.catalog.ListOutdatedLayouts(afterRevision, epoch, reencodePageSize)
-		})
+		listOutdated := func(afterRevision uint64, plan writePlan) ([]*protocol.Layout, error) {
+			return n.catalog.ListOutdatedLayouts(afterRevision, plan.epoch, plan.getPageSize())
+		}
+		_, err := n.reencodeRange(ctx, 0, shouldYield, listOutdated)
 		// A file whose shards were moved keeps its larger shards until their space is needed. A
 		// later migration gives it a new revision, so no file is examined twice.
 		var compactionError error
 		shouldStop := func() bool { return !n.isSpaceLow() || len(n.members.GetSnapshot().NextStorageNodes) > 0 }
-		listAll := func(afterRevision, _ uint64) ([]*protocol.Layout, error) {
-			return n.catalog.ListLayouts(afterRevision, reencodePageSize)
+		listAll := func(afterRevision uint64, plan writePlan) ([]*protocol.Layout, error) {
+			return n.catalog.ListLayouts(afterRevision, plan.getPageSize())
 		}
 		compactedRevision, compactionError = n.reencodeRange(ctx, compactedRevision, shouldStop, listAll)
 		return errors.Join(err, compactionError)
@@ -55,7 +57,7 @@ func (n *Node) reencodeFiles(ctx context.Context) {
 // reencodeRange returns the last revision up to which it has had no failure.
 func (n *Node) reencodeRange(
 	ctx context.Context, afterRevision uint64, shouldStop func() bool,
-	listLayouts func(afterRevision, epoch uint64) ([]*protocol.Layout, error),
+	listLayouts func(afterRevision uint64, plan writePlan) ([]*protocol.Layout, error),
 ) (doneRevision uint64, failure error) {
 	doneRevision = afterRevision
 	for ctx.Err() == nil && !shouldStop() {
@@ -63,7 +65,7 @@ func (n *Node) reencodeRange(
 		if !plan.allowsReencoding() {
 			break
 		}
-		layouts, err := listLayouts(afterRevision, plan.epoch)
+		layouts, err := listLayouts(afterRevision, plan)
 		if err != nil || len(layouts) == 0 {
 			return doneRevision, errors.Join(failure, err)
 		}
@@ -73,6 +75,10 @@ func (n *Node) reencodeRange(
 				(layout.Epoch == plan.epoch && layout.DataShardCount < plan.dataShardCount)
 			return !isImprovement || !n.isResponsible(layout.FileDigest, plan.getMinReencodingCount())
 		})
+		if len(layouts) > reencodeGroupSize {
+			layouts = layouts[:reencodeGroupSize]
+			afterRevision = layouts[len(layouts)-1].Revision
+		}
 		// An unreadable file must not block the files after it.
 		if err := n.replaceLayouts(ctx, plan, layouts); err != nil {
 			failure = err
@@ -83,6 +89,9 @@ func (n *Node) reencodeRange(
 	}
 	return doneRevision, failure
 }
+
+// getPageSize returns the number of layouts of which about one group falls to each node.
+func (p writePlan) getPageSize() int { return reencodeGroupSize * len(p.nodes) }
 
 // getMinReencodingCount returns the fewest writable nodes that take a normal layout.
 func (p writePlan) getMinReencodingCount() int { return max(len(p.nodes)-1, p.faultCount+1) }
@@ -102,7 +111,7 @@ func (n *Node) replaceLayouts(ctx context.Context, plan writePlan, layouts []*pr
 	}))
 	var mutex sync.Mutex
 	var replacements []protocol.LayoutReplacement
-	writeError := n.processLayouts(ctx, layouts, func(ctx context.Context, previous *protocol.Layout) (err error) {
+	replace := func(ctx context.Context, previous *protocol.Layout) (err error) {
 		var layout *protocol.Layout
 		if names := holders[previous.Attempt]; len(names) > 0 {
 			layout, err = n.moveShards(ctx, plan, previous, names)
@@ -116,7 +125,9 @@ func (n *Node) replaceLayouts(ctx context.Context, plan writePlan, layouts []*pr
 			replacements = append(replacements, protocol.LayoutReplacement{PreviousAttemptID: previous.AttemptID, Layout: *layout})
 		}
 		return err
-	})
+	}
+	// All nodes re-encode at once, so they yield to any upload, and not only to a queue of them.
+	writeError := processLayouts(ctx, layouts, n.admission.HasRecentUpload, replace)
 	if len(replacements) == 0 {
 		return writeError
 	}

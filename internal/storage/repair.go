@@ -129,17 +129,22 @@ func (n *Node) reportUnreadableShard(layout *protocol.Layout, err error) {
 
 func (n *Node) repairShards(ctx context.Context) {
 	runPeriodically(ctx, "shard repair", repairInterval, func(ctx context.Context) error {
-		return errors.Join(n.checkPresence(ctx), n.processLayouts(ctx, n.repairs.startDueTasks(), n.repairShard))
+		presenceError := n.checkPresence(ctx)
+		repairError := processLayouts(ctx, n.repairs.startDueTasks(), n.admission.IsBusy, n.repairShard)
+		return errors.Join(presenceError, repairError)
 	})
 }
 
 // processLayouts calls process concurrently for each layout, and returns the first error.
-func (n *Node) processLayouts(ctx context.Context, layouts []*protocol.Layout, process func(context.Context, *protocol.Layout) error) error {
+func processLayouts(
+	ctx context.Context, layouts []*protocol.Layout, isBusy func() bool,
+	process func(context.Context, *protocol.Layout) error,
+) error {
 	var group errgroup.Group
 	memory := semaphore.NewWeighted(maxBackgroundBytes)
 	for _, layout := range layouts {
 		fileCount := int64(maxBackgroundFileCount)
-		if n.admission.IsBusy() {
+		if isBusy() {
 			fileCount = busyBackgroundFileCount
 		}
 		weight := min(maxBackgroundBytes, max(layout.FileSize, maxBackgroundBytes/fileCount))

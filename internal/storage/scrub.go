@@ -80,7 +80,7 @@ func (n *Node) scrubRange(ctx context.Context, limiter *rate.Limiter, afterRevis
 			if shardIndex >= 0 && !n.verifyLocalShard(layout, shardIndex) && ctx.Err() == nil {
 				continue
 			}
-			limiter.SetLimit(computeScrubRate(n.disk.GetStoredBytes(), n.admission.IsBusy()))
+			limiter.SetLimit(computeScrubRate(n.disk.GetStoredBytes(), n.admission.HasRecentUpload()))
 			if err := limiter.WaitN(ctx, erasure.GetShardSize(layout)); err != nil {
 				return err
 			}

@@ -23,15 +23,18 @@ const (
 	// minUploadMemory makes the limits bound the length of the queue too.
 	minUploadMemory = 1 << 20
 	// busyMemory is the usage from which background work yields.
-	busyMemory    = 4 * minUploadMemory
-	minRetryAfter = 250 * time.Millisecond
+	busyMemory = 4 * minUploadMemory
+	// recentUploadPeriod spans the gaps between the uploads at one of many nodes.
+	recentUploadPeriod = 10 * time.Second
+	minRetryAfter      = 250 * time.Millisecond
 )
 
 // Controller is safe for concurrent use.
 type Controller struct {
-	mutex      sync.Mutex
-	totalUsage int64
-	usages     map[string]int64
+	mutex         sync.Mutex
+	totalUsage    int64
+	usages        map[string]int64
+	lastAdmitTime time.Time
 	window
 }
 
@@ -61,6 +64,7 @@ func (c *Controller) Admit(ctx context.Context, site string, size int64) (*Uploa
 		return nil, protocol.NewOverloadError(retryAfter, "this storage node has no capacity for another upload of %s",
 			site)
 	}
+	c.lastAdmitTime = time.Now()
 	c.totalUsage += upload.size
 	c.usages[site] += upload.size
 	return upload, nil
@@ -71,4 +75,11 @@ func (c *Controller) IsBusy() bool {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	return c.totalUsage >= busyMemory
+}
+
+// HasRecentUpload reports whether sites are publishing, at any rate.
+func (c *Controller) HasRecentUpload() bool {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return time.Since(c.lastAdmitTime) < recentUploadPeriod
 }
