@@ -35,7 +35,7 @@ func (f fitterNode) CanStore() bool {
 }
 
 func (f fitterNode) selectNode(table string) string {
-	return f.node.findResponsibleNode(digest.Sum([]byte(table)), f.node.planWrite().faultCount+1)
+	return f.node.findNodeForTable(table, f.node.planWrite().faultCount+1)
 }
 
 func (f fitterNode) IsResponsible(table string) bool { return f.selectNode(table) == f.node.name }

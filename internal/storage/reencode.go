@@ -73,7 +73,7 @@ func (n *Node) reencodeRange(
 		layouts = slices.DeleteFunc(layouts, func(layout *protocol.Layout) bool {
 			isImprovement := layout.Epoch < plan.epoch ||
 				(layout.Epoch == plan.epoch && layout.DataShardCount < plan.dataShardCount)
-			return !isImprovement || !n.isResponsible(layout.FileDigest, plan.getMinReencodingCount())
+			return !isImprovement || !n.isResponsibleForFile(layout.FileDigest, plan.getMinReencodingCount())
 		})
 		if len(layouts) > reencodeGroupSize {
 			layouts = layouts[:reencodeGroupSize]

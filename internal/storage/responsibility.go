@@ -9,15 +9,46 @@ import (
 	"cirrus.example/cirrus/internal/protocol"
 )
 
-// findResponsibleNode returns the node to which the background work for key falls, or "". The work
-// needs a node that reaches the ledger and minWritableCount writable nodes.
-func (n *Node) findResponsibleNode(key digest.Digest, minWritableCount int) string {
+// Background work on a file or a table falls to the first capable node, in an order that depends on it. A
+// capable node reaches the ledger and minWritableCount writable nodes.
+
+func (n *Node) isResponsibleForFile(fileDigest digest.Digest, minWritableCount int) bool {
 	names := protocol.ListNames(n.members.GetSnapshot().GetTargetNodes())
-	return selectNode(names, key, minWritableCount, n.findHealth)
+	return selectNode(orderByRing(names, fileDigest), minWritableCount, n.findHealth) == n.name
 }
 
-func (n *Node) isResponsible(key digest.Digest, minWritableCount int) bool {
-	return n.findResponsibleNode(key, minWritableCount) == n.name
+// findNodeForTable returns "" if no node is capable.
+func (n *Node) findNodeForTable(table string, minWritableCount int) string {
+	directory := n.members.GetSnapshot()
+	order := orderByRendezvous
+	if !directory.HasClusterVersion(protocol.ClusterVersion3) {
+		// If two releases disagreed on the order, each node could leave the work to another.
+		order = orderByRing
+	}
+	names := order(protocol.ListNames(directory.GetTargetNodes()), digest.Sum([]byte(table)))
+	return selectNode(names, minWritableCount, n.findHealth)
+}
+
+// orderByRing rotates names to the position of key.
+func orderByRing(names []string, key digest.Digest) []string {
+	if len(names) == 0 {
+		return nil
+	}
+	start := binary.BigEndian.Uint64(key[:]) % uint64(len(names))
+	return slices.Concat(names[start:], names[:start])
+}
+
+// orderByRendezvous keeps the order of the other names when one is added or removed. A node that
+// takes over a table has no cached votes, so its first fit takes many times as long.
+func orderByRendezvous(names []string, key digest.Digest) []string {
+	scores := make(map[string]uint64, len(names))
+	for _, name := range names {
+		hash := digest.Sum(append(key[:], name...))
+		scores[name] = binary.BigEndian.Uint64(hash[:])
+	}
+	return slices.SortedStableFunc(slices.Values(names), func(a, b string) int {
+		return cmp.Compare(scores[a], scores[b])
+	})
 }
 
 // findHealth returns nil for a node that does not take this node's shards.
@@ -33,19 +64,13 @@ func (n *Node) findHealth(name string) *protocol.StorageHealth {
 	return cmp.Or(target.health.Load(), new(protocol.StorageHealth))
 }
 
-// selectNode returns the first capable node on the ring of names, from the position of key, or "".
+// selectNode returns the first capable node of names, or "".
 //
 // The order does not depend on which nodes the caller reaches, and each node reports its own
 // capability. The first capable node therefore selects itself, whatever links are broken. A node
 // that cannot reach it may select itself too; the ledger then commits only one result.
-func selectNode(
-	names []string, key digest.Digest, minWritableCount int, findHealth func(name string) *protocol.StorageHealth,
-) string {
-	if len(names) == 0 {
-		return ""
-	}
-	start := binary.BigEndian.Uint64(key[:]) % uint64(len(names))
-	for _, name := range slices.Concat(names[start:], names[:start]) {
+func selectNode(names []string, minWritableCount int, findHealth func(name string) *protocol.StorageHealth) string {
+	for _, name := range names {
 		health := findHealth(name)
 		if health != nil && !health.IsLagging && len(names)-len(health.UnwritableNodes) >= minWritableCount {
 			return name

@@ -1,6 +1,7 @@
 package storage
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 
@@ -21,7 +22,7 @@ func listResponsibleNodes(healths map[string]*protocol.StorageHealth, key digest
 			}
 			return healths[name]
 		}
-		if selectNode(ringNames, key, minCount, findHealth) == caller {
+		if selectNode(orderByRing(ringNames, key), minCount, findHealth) == caller {
 			names = append(names, caller)
 		}
 	}
@@ -56,4 +57,16 @@ func TestACapableNodeIsResponsibleUnderEverySetOfBrokenLinks(t *testing.T) {
 			require.Len(t, responsibleNodes, 1)
 		}
 	}
+}
+
+func TestMembershipChangeKeepsTheOrderOfTheOtherNodes(t *testing.T) {
+	firstNames := map[string]bool{}
+	for index := range 50 {
+		key := digest.Sum(fmt.Append(nil, index))
+		before := orderByRendezvous(ringNames, key)
+		after := orderByRendezvous(append([]string{"added"}, ringNames...), key)
+		require.Equal(t, before, slices.DeleteFunc(after, func(name string) bool { return name == "added" }))
+		firstNames[before[0]] = true
+	}
+	require.Len(t, firstNames, len(ringNames))
 }
