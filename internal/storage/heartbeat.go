@@ -12,7 +12,11 @@ import (
 
 const (
 	heartbeatInterval = 200 * time.Millisecond
-	minSuspicionDelay = time.Second
+	// A round covers about heartbeatGroupSize writable nodes, so that a larger cluster costs a node no
+	// more. Each one is covered within maxRoundCount rounds, and an unwritable one in every round.
+	heartbeatGroupSize = 5
+	maxRoundCount      = 5
+	minSuspicionDelay  = time.Second
 	// heartbeatTimeout ends the call itself, which outlasts a suspicion to measure the latency.
 	heartbeatTimeout = 8 * time.Second
 	// suspicionFactor multiplies the median node's peak latency.
@@ -25,15 +29,18 @@ func (s *peerSet) monitorPeers(ctx context.Context) {
 	defer s.closeStreams()
 	var heartbeats sync.WaitGroup
 	defer heartbeats.Wait()
-	for rpc.Sleep(ctx, heartbeatInterval) == nil {
+	for round := 0; rpc.Sleep(ctx, heartbeatInterval) == nil; round++ {
 		directory := s.members.GetSnapshot()
 		nodes := protocol.MergeNodes(directory.StorageNodes, directory.NextStorageNodes)
 		latencies := make([]time.Duration, len(nodes))
 		for index, node := range nodes {
 			latencies[index] = time.Duration(s.getPeer(node.Name).peakLatency.Load())
 		}
-		for _, node := range nodes {
-			if target := s.getPeer(node.Name); !target.hasPendingHeartbeat.Swap(true) {
+		roundCount := min(max(1, len(nodes)/heartbeatGroupSize), maxRoundCount)
+		for index, node := range nodes {
+			target := s.getPeer(node.Name)
+			isDue := (round+index)%roundCount == 0 || target.isUnwritable.Load() || target.health.Load() == nil
+			if isDue && !target.hasPendingHeartbeat.Swap(true) {
 				heartbeats.Go(func() { s.sendHeartbeat(ctx, target, node.Address, computeSuspicionDelay(latencies)) })
 			}
 		}
