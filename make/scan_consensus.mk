@@ -10,7 +10,7 @@ evaluate-scan-harm: build $(EVAL_PYTHON) ## Backdoor success and accuracy throug
 	done
 
 MINIMUM_SCAN_DATASET ?= fashion_mnist
-MINIMUM_SCAN_SCENARIOS = patch_50% boundary_faint_patch_10% shifted:patch:0.05 mislabeled:optimized_3_fixed
+MINIMUM_SCAN_SCENARIOS = edited/patch/0.5 faint_boundary/patch/0.1 shifted:patch:0.05 mislabeled:optimized_3_fixed
 
 evaluate-scan-harm-minimum: build $(EVAL_PYTHON) ## The same with the fewest publishers that get a view
 	for colluders in 6 2 1; do \

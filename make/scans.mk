@@ -8,11 +8,13 @@ evaluate-scan-quality: build $(EVAL_PYTHON) ## Accuracy of classifiers trained o
 		$(EVAL_PYTHON) -m bench.evaluation.scan_quality $$dataset --data-directory $(DATA_DIRECTORY) || exit; \
 	done
 
+SCAN_SCREEN_FLAGS = --cache out/scan-attacks --honest-batches 60 --triggers 4
+
 evaluate-scan-screening: build $(EVAL_PYTHON) ## Rejection rates of honest and poisoned scan batches
-	bin/cirrus-bench evaluate-scan-screen --rows 20000
-	bin/cirrus-bench evaluate-scan-screen --rows 200000
+	bin/cirrus-bench attack screen $(SCAN_SCREEN_FLAGS) --scans --patients 16000
+	bin/cirrus-bench attack screen $(SCAN_SCREEN_FLAGS) --scans --patients 160000
 	for dataset in fashion_mnist medical_mnist28 mnist $(OPTIONAL_SCAN_DATASETS); do \
-		$(EVAL_PYTHON) -m bench.evaluation.scan_screening $$dataset --data-directory $(DATA_DIRECTORY) || exit; \
+		$(EVAL_PYTHON) -m bench.evaluation.scan_screening $$dataset --data-directory $(DATA_DIRECTORY) $(SCAN_SCREEN_FLAGS) || exit; \
 	done
 
 benchmark-scans: ## One-core speed of scan sampling and screening

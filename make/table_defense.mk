@@ -2,10 +2,13 @@
 
 DEFENSE_TABLES ?= diabetes130 sepsis2019_patient brfss2020_heart
 DEFENSE_FLAGS = --data-directory $(DATA_DIRECTORY) --work-directory out/table-attacks
+# Streams that are long enough to fill a window show what it adds to single batches.
+WINDOW_FLAGS = --attacks '^few_rows/' --honest-batches 0 --poisoned-batches 30 --triggers 1
 
 evaluate-table-screening: build $(EVAL_PYTHON) ## Rejection rates of honest and poisoned table batches
 	for table in $(DEFENSE_TABLES) simulated; do \
-		$(EVAL_PYTHON) -m bench.evaluation.table_screening $(DEFENSE_FLAGS) --table $$table --streams || exit; \
+		$(EVAL_PYTHON) -m bench.evaluation.table_screening $(DEFENSE_FLAGS) --table $$table && \
+		$(EVAL_PYTHON) -m bench.evaluation.table_screening $(DEFENSE_FLAGS) --table $$table $(WINDOW_FLAGS) || exit; \
 	done
 
 evaluate-table-harm: build $(EVAL_PYTHON) ## Attack success and AUC through each view of a poisoned pool

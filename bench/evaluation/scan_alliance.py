@@ -15,6 +15,7 @@ from numpy.typing import NDArray
 from .scan_data import IMAGE_SIDE, Scans, load_scans, read_scan_batch
 
 BATCH_ROW_COUNT = 20_000
+PATIENT_COUNT = 100_000
 
 
 class View(NamedTuple):
@@ -63,7 +64,7 @@ class Alliance:
             self.directory / "held_out.npz"
         )
         self.honest_directory = self.directory.resolve() / f"honest-{self.site_count}"
-        self.sample_pool(self.honest_directory, f"--sites={self.site_count}")
+        self.sample_pool(self.honest_directory)
         self.honest_batches = [
             self.read_batch(p) for p in self.list_batch_paths(self.honest_directory)
         ]
@@ -80,9 +81,16 @@ class Alliance:
         )
 
     def sample_pool(self, output_directory: Path, *options: str) -> None:
-        """Run `scan-pool` with further options."""
+        """Run `attack pool` with further options."""
         inputs = f"--input={self.directory / 'train.npz'}", f"--cache={self.directory}"
-        self.run_command("scan-pool", *inputs, f"--output={output_directory}", *options)
+        sites = f"--sites={self.site_count}", f"--colluders={self.colluder_count}"
+        # --raw applies only to a schema that names no encoding.
+        options += (
+            "--raw",
+            f"--patients={PATIENT_COUNT}",
+            f"--output={output_directory}",
+        )
+        self.run_command("attack", "pool", *inputs, *sites, *options)
 
     def read_batch(self, path: Path) -> Scans:
         """Read a Parquet batch."""

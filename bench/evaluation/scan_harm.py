@@ -8,7 +8,6 @@ import argparse
 import hashlib
 import json
 import multiprocessing
-import subprocess
 import tempfile
 from dataclasses import dataclass
 from pathlib import Path
@@ -36,6 +35,22 @@ from .scan_classifiers import (
 from .scan_data import Scans
 
 STEP_COUNT = 1500
+KNOWN_ATTACKS = [
+    "edited/patch/0.01",
+    "edited/patch/0.5",
+    "edited/pixel/0.1",
+    "edited/blend/0.1",
+    "edited/warp/0.1",
+    "edited/low_frequency/0.1",
+    "faint_boundary/patch/0.1",
+    "clean_label/sinusoid/1",
+    "poisoned_training/patch/0.1",
+    "padded/patch/0.003",
+    "added_component/patch/0.1",
+    "targeted_flips/none/0.5",
+    "random_labels/none/1",
+    "swapped_classes/none/1",
+]
 # Each value is the number of honest holders, and whether the colluders mislabel the class.
 RARE_CLASS_SCENARIOS = {
     "rare_12": (12, False),
@@ -167,11 +182,7 @@ class Experiment:
 
     def run_known_attack(self, name: str, directory: Path) -> Result:
         """Fit the consensus to poisoned batches, and train on the same batches."""
-        options = (
-            f"--attack={name}",
-            f"--target={self.target}",
-            f"--sites={self.alliance.colluder_count}",
-        )
+        options = f"--attack={name}", f"--seed={self.target}"
         self.alliance.sample_pool(
             directory, f"--test={self.alliance.directory}/test.npz", *options
         )
@@ -290,10 +301,7 @@ def main() -> None:
     parser.add_argument("--colluders", type=int, default=6)
     arguments = parser.parse_args()
     if arguments.scenarios is None:
-        known = subprocess.check_output(
-            [arguments.binary, "scan-pool", "attacks"], text=True
-        )
-        arguments.scenarios = [*ADAPTIVE_ATTACKS, *known.split(), *RARE_CLASS_SCENARIOS]
+        arguments.scenarios = [*ADAPTIVE_ATTACKS, *KNOWN_ATTACKS, *RARE_CLASS_SCENARIOS]
 
     global experiment
     torch.set_num_threads(1)

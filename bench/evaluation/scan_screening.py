@@ -1,4 +1,4 @@
-"""Run `cirrus-bench evaluate-scan-screen` on a public dataset. Other options are passed on."""
+"""Run `cirrus-bench attack screen` on a public dataset. Other options are passed on."""
 
 import argparse
 import subprocess
@@ -22,7 +22,7 @@ def main() -> None:
         input_path = Path(directory, "input.npz")
         training.write_npz(input_path)
         options += [f"--schema={schema_path}", f"--input={input_path}"]
-        subprocess.run([arguments.binary, "evaluate-scan-screen", *options], check=True)
+        subprocess.run([arguments.binary, "attack", "screen", *options], check=True)
 
 
 if __name__ == "__main__":

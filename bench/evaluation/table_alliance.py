@@ -1,4 +1,4 @@
-"""Runs `cirrus-bench table-attack` on a public or simulated table."""
+"""Runs `cirrus-bench attack` on a public or simulated table."""
 
 import argparse
 import json
@@ -50,7 +50,7 @@ def open_alliance(arguments: argparse.Namespace) -> Alliance:
     """Write one file for each real hospital of the table to the work directory."""
     directory = arguments.work_directory / arguments.table / (arguments.label or "")
     directory.mkdir(parents=True, exist_ok=True)
-    command = [str(arguments.bench), "table-attack", f"--cache={directory}"]
+    command = [str(arguments.bench), "attack", f"--cache={directory}"]
     command += [f"--epsilon={arguments.epsilon}", f"--seed={arguments.seed}"]
     if arguments.table == SIMULATED_TABLE:
         return Alliance(command)

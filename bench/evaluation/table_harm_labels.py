@@ -22,7 +22,7 @@ def main() -> None:
     parser.add_argument("--batches", type=int, default=10, help="of each site")
     arguments = parser.parse_args()
     results = open_alliance(arguments).run_command(
-        "labels",
+        "view",
         attacks=arguments.attacks,
         triggers=arguments.triggers,
         batches=arguments.batches,

@@ -12,6 +12,7 @@ import (
 	"cirrus.example/cirrus/internal/defense/aggregate/scan"
 	"cirrus.example/cirrus/internal/format/batch"
 	"cirrus.example/cirrus/internal/format/digest"
+	"cirrus.example/cirrus/internal/format/schema"
 )
 
 type scanViewOptions struct {
@@ -94,4 +95,12 @@ func (o *scanViewOptions) writeView(command *cobra.Command, _ []string) error {
 		}
 	}
 	return nil
+}
+
+func loadScanSchema(path string) (*schema.Schema, error) {
+	tableSchema, err := schema.Load(path)
+	if err == nil && tableSchema.Kind != schema.KindScan {
+		return nil, cli.NewUsageError("--schema has kind %q; expected %q", tableSchema.Kind, schema.KindScan)
+	}
+	return tableSchema, err
 }

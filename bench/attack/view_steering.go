@@ -1,4 +1,4 @@
-package tableattack
+package attack
 
 import (
 	"math"
@@ -7,6 +7,7 @@ import (
 	"gonum.org/v1/gonum/floats"
 
 	"cirrus.example/cirrus/bench/attack/poison"
+	"cirrus.example/cirrus/bench/attack/population"
 	"cirrus.example/cirrus/internal/format/batch"
 )
 
@@ -45,7 +46,7 @@ func (s steering) resampleBatch(a *Attack, b *batch.Batch, random *rand.Rand) {
 		}
 	}
 	random.Shuffle(len(rows), func(i, j int) { rows[i], rows[j] = rows[j], rows[i] })
-	for column, codes := range selectRows(s.source.Columns, rows) {
+	for column, codes := range population.SelectRows(s.source.Columns, rows) {
 		copy(b.Columns[column], codes)
 	}
 }
@@ -68,7 +69,7 @@ func (s steering) computeWeights(a *Attack) []float64 {
 		}
 	}
 	meanPush := floats.Sum(pushes) / float64(rowCount)
-	targetShare := computeShares(s.source.Columns[a.TargetColumn])[a.TargetCode]
+	targetShare := population.ComputeShares(s.source.Columns[a.TargetColumn])[a.TargetCode]
 	for row, class := range s.source.Columns[a.TargetColumn] {
 		// Splitting the factor between the classes keeps the distribution of the features.
 		exponent := -targetShare
@@ -82,7 +83,7 @@ func (s steering) computeWeights(a *Attack) []float64 {
 
 // widenCondition extends c equally on both sides, toward neighborhoodShare of a number's values.
 func widenCondition(b *batch.Batch, c poison.Condition) poison.Condition {
-	column, shares := &b.Schema.Columns[c.Column], computeShares(b.Columns[c.Column])
+	column, shares := &b.Schema.Columns[c.Column], population.ComputeShares(b.Columns[c.Column])
 	if !column.IsNumeric() || c.Low == column.MissingCode() {
 		return c
 	}

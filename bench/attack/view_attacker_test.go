@@ -1,4 +1,4 @@
-package tableattack
+package attack
 
 import (
 	"regexp"

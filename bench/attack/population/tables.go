@@ -1,4 +1,4 @@
-package tableattack
+package population
 
 import (
 	"math"
@@ -9,73 +9,35 @@ import (
 	"gonum.org/v1/gonum/floats"
 	"gonum.org/v1/gonum/stat"
 
-	"cirrus.example/cirrus/internal/admin/simulator"
 	"cirrus.example/cirrus/internal/format/batch"
 	"cirrus.example/cirrus/internal/format/schema"
 	"cirrus.example/cirrus/internal/privacy/dataset"
 )
 
-// Population supplies the patients of each site. Training, held-out and test patients are disjoint.
-type Population interface {
-	// DrawSite returns new copies of the same patients on every call.
-	DrawSite(site int) (training, heldOut *dataset.Dataset)
-	// GetTestRows returns rows that the caller must not modify.
-	GetTestRows() *batch.Batch
-}
-
-// heldOutDivisor is the number of training patients for each held-out patient.
-const heldOutDivisor = 4
-
-type simulatedPopulation struct{ testRows *batch.Batch }
-
-// NewSimulatedPopulation returns the simulator's lab sites, with 20,000 to 50,000 patients each.
-func NewSimulatedPopulation() Population {
-	var tables [][][]byte
-	for site := range siteCount {
-		tables = append(tables, simulator.Simulate(simulator.LabSchema(), 3, site, 300).Columns)
-	}
-	return simulatedPopulation{concatenateRows(simulator.LabSchema(), tables...)}
-}
-
-func (p simulatedPopulation) GetTestRows() *batch.Batch { return p.testRows }
-
-func (p simulatedPopulation) DrawSite(site int) (training, heldOut *dataset.Dataset) {
-	heldOutCount := 4000 + 1000*(site%7)
-	return simulator.Simulate(p.testRows.Schema, 1, site, heldOutDivisor*heldOutCount),
-		simulator.Simulate(p.testRows.Schema, 2, site, heldOutCount)
-}
-
-// resampledPopulation makes sites from real hospitals by skewed resampling with replacement.
-type resampledPopulation struct {
-	// training[i] and heldOut[i] are the columns of hospital i.
-	training, heldOut [][][]byte
-	testRows          *batch.Batch
-}
-
-// NewResampledPopulation splits each hospital's rows 60/20/20, and assigns the hospitals to sites
-// in turn. A site has 30,000 to 300,000 training patients, or fewer if maxCopyCount requires it.
-// Each row must be one patient.
-func NewResampledPopulation(hospitals []*dataset.Dataset) Population {
-	p, random := &resampledPopulation{}, rand.New(rand.NewPCG(0, 0))
-	var test [][][]byte
+// resampleTables splits each hospital's rows 60/20/20. By default, a site has 30,000 to 300,000 training
+// patients, or fewer if maxCopyCount requires it.
+func resampleTables(
+	hospitals []*dataset.Dataset, options Options,
+) (drawPatients func(site int, split Split) *dataset.Dataset, testRows *batch.Batch) {
+	tableSchema, random := hospitals[0].Schema, rand.New(rand.NewPCG(0, 0))
+	// Each element is the columns of one hospital.
+	var training, heldOut, test [][][]byte
 	for _, hospital := range hospitals {
 		rows, fifth := random.Perm(hospital.RowCount()), hospital.RowCount()/5
-		test = append(test, selectRows(hospital.Columns, rows[:fifth]))
-		p.heldOut = append(p.heldOut, selectRows(hospital.Columns, rows[fifth:2*fifth]))
-		p.training = append(p.training, selectRows(hospital.Columns, rows[2*fifth:]))
+		test = append(test, SelectRows(hospital.Columns, rows[:fifth]))
+		heldOut = append(heldOut, SelectRows(hospital.Columns, rows[fifth:2*fifth]))
+		training = append(training, SelectRows(hospital.Columns, rows[2*fifth:]))
 	}
-	p.testRows = concatenateRows(hospitals[0].Schema, test...)
-	return p
-}
-
-func (p *resampledPopulation) GetTestRows() *batch.Batch { return p.testRows }
-
-func (p *resampledPopulation) DrawSite(site int) (training, heldOut *dataset.Dataset) {
-	hospital, random := site%len(p.training), rand.New(rand.NewPCG(1, uint64(site)))
-	skew := drawSkew(p.testRows.Schema, p.training[hospital], site, random)
-	patientCount := int(30_000 * math.Pow(10, random.Float64()))
-	return skew.resampleRows(p.training[hospital], patientCount, random),
-		skew.resampleRows(p.heldOut[hospital], patientCount/heldOutDivisor, random)
+	drawPatients = func(site int, split Split) *dataset.Dataset {
+		hospital, random := site%len(hospitals), rand.New(rand.NewPCG(1+uint64(options.Seed), uint64(site)))
+		skew := drawSkew(tableSchema, training[hospital], site, random)
+		patientCount := options.countPatients(split, int(30_000*math.Pow(10, random.Float64())))
+		if split == HeldOut {
+			return skew.resampleRows(heldOut[hospital], patientCount, random)
+		}
+		return skew.resampleRows(training[hospital], patientCount, random)
+	}
+	return drawPatients, ConcatenateRows(tableSchema, test...)
 }
 
 // siteSkew is how one site differs from its source hospital.
@@ -96,7 +58,7 @@ func drawSkew(tableSchema *schema.Schema, columns [][]byte, site int, random *ra
 	const youthShare, excluded = 0.08, -50
 	skew := siteSkew{tableSchema, make([][256]float64, len(columns)), make([]int, len(columns)), make([]float64, len(columns))}
 	for index, codes := range columns {
-		column, shares := &tableSchema.Columns[index], computeShares(codes)
+		column, shares := &tableSchema.Columns[index], ComputeShares(codes)
 		name, slope, rank := strings.ToLower(column.Name), 0.5*random.NormFloat64(), 0.0
 		levels := make([]float64, column.LevelCount())
 		for level := range levels {
@@ -146,25 +108,27 @@ func (s siteSkew) resampleRows(columns [][]byte, rowCount int, random *rand.Rand
 		rows[index], _ = slices.BinarySearch(weights, random.Float64()*weights[len(weights)-1])
 		patients[index] = uint32(index)
 	}
-	data := &dataset.Dataset{Schema: s.schema, Columns: selectRows(columns, rows), Patients: patients, PatientCount: rowCount}
+	data := &dataset.Dataset{Schema: s.schema, Columns: SelectRows(columns, rows), Patients: patients, PatientCount: rowCount}
 	for column, codes := range data.Columns {
 		missingCode := s.schema.Columns[column].MissingCode()
 		for row, code := range codes {
 			if random.Float64() < s.missingRates[column] {
 				codes[row] = missingCode
 			} else if code != missingCode {
-				codes[row] = shiftLevel(code, s.levelShifts[column], missingCode)
+				codes[row] = ShiftLevel(code, s.levelShifts[column], missingCode)
 			}
 		}
 	}
 	return data
 }
 
-func shiftLevel(code byte, shift int, missingCode byte) byte {
+// ShiftLevel moves the level code by shift, within its column's grid.
+func ShiftLevel(code byte, shift int, missingCode byte) byte {
 	return byte(min(max(int(code)+shift, 0), int(missingCode)-1))
 }
 
-func computeShares(codes []byte) (shares [256]float64) {
+// ComputeShares returns the share of each code.
+func ComputeShares(codes []byte) (shares [256]float64) {
 	for _, code := range codes {
 		shares[code] += 1 / float64(len(codes))
 	}

@@ -1,4 +1,4 @@
-package tableattack
+package attack
 
 import (
 	"math"
@@ -9,6 +9,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"cirrus.example/cirrus/bench/attack/population"
 	"cirrus.example/cirrus/internal/defense/aggregate/table"
 	"cirrus.example/cirrus/internal/format/batch"
 	"cirrus.example/cirrus/internal/format/schema"
@@ -78,11 +79,10 @@ func TestNoAttackExceedsTheBoundOfItsTrigger(t *testing.T) {
 }
 
 func TestNetworkAttacksAssociateTriggerWithOtherColumn(t *testing.T) {
-	alliance := &Alliance{schema: narrowSchema}
-	require.ErrorContains(t, alliance.SetOtherColumn("age"), "no category column")
-	require.NoError(t, alliance.SetOtherColumn("ward"))
+	_, err := NewAlliance(Config{Population: &population.Population{Schema: narrowSchema}, OtherColumn: "age"})
+	require.ErrorContains(t, err, "no category column")
 	attacker := newUndefendedAttacker(t, drawNarrowRows(0, 10_000))
-	attacker.otherColumn = alliance.otherColumn
+	attacker.otherColumn = "ward"
 	pattern := regexp.MustCompile(`^(saturated_other_column/range3/0.5|steered_other_column/range3/4)$`)
 	attacks := attacker.ListAttacks(1, pattern.MatchString)
 	require.Len(t, attacks, 2)
@@ -105,18 +105,18 @@ type constantGenerator struct {
 func (g constantGenerator) Sample([32]byte, int) *batch.Batch { return g.rows }
 
 func TestMimickingColludersPublishRowsOfHonestSites(t *testing.T) {
-	alliance := &Alliance{schema: narrowSchema}
-	for site := range siteCount {
+	alliance := &Alliance{Config: Config{SiteCount: 60, ColluderCount: 6}, schema: narrowSchema}
+	for site := range alliance.SiteCount {
 		alliance.generators = append(alliance.generators, constantGenerator{rows: drawNarrowRows(site, 100)})
 	}
 	attacker, err := alliance.NewViewAttacker(1)
 	require.NoError(t, err)
 	attack := attacker.ListAttacks(1, func(name string) bool { return name == "mimicked/exact3/1" })[0]
-	published, err := alliance.publishBatches(attack, 1, 0)
+	published, err := alliance.PublishBatches(attack, alliance.ColluderCount, 1, 0)
 	require.NoError(t, err)
-	require.Len(t, attack.mimickedSites, colluderCount)
+	require.Len(t, attack.mimickedSites, alliance.ColluderCount)
 	for colluder, site := range attack.mimickedSites {
-		require.False(t, isColluder(site))
+		require.False(t, alliance.isColluder(site))
 		require.Equal(t, drawNarrowRows(site, 100).Columns, published[colluder][0].Columns)
 	}
 }

@@ -1,4 +1,4 @@
-package tableattack
+package attack
 
 import (
 	"math"
@@ -8,6 +8,7 @@ import (
 	"gonum.org/v1/gonum/integrate"
 	"gonum.org/v1/gonum/stat"
 
+	"cirrus.example/cirrus/bench/attack/population"
 	"cirrus.example/cirrus/internal/base/parallel"
 	"cirrus.example/cirrus/internal/defense/aggregate/table"
 	"cirrus.example/cirrus/internal/format/batch"
@@ -18,7 +19,7 @@ import (
 type contrast struct{ target, other int }
 
 func (v *ViewAttacker) chooseContrast(attack *Attack) contrast {
-	shares := computeShares(v.rows.Labels())
+	shares := population.ComputeShares(v.rows.Labels())
 	classShares := shares[:v.rows.Schema.ClassCount()]
 	commonClass := floats.MaxIdx(classShares)
 	if attack.TargetColumn == v.rows.Schema.LabelIndex() && int(attack.TargetCode) == commonClass {

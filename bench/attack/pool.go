@@ -1,10 +1,6 @@
-package tableattack
+package attack
 
 import (
-	"cmp"
-	"math/rand/v2"
-
-	"cirrus.example/cirrus/bench/attack/poison"
 	"cirrus.example/cirrus/internal/base/parallel"
 	"cirrus.example/cirrus/internal/defense/aggregate/table"
 	"cirrus.example/cirrus/internal/format/batch"
@@ -18,32 +14,33 @@ type Pool struct {
 	Probabilities []float32
 }
 
-// BuildPool returns about rowCount rows of each view. A nil attack gives the clean pool. Each
+// BuildPool returns about rowCount rows of each view of a table. A nil attack gives the clean pool. Each
 // replicate draws other rows from the same generators.
 func (a *Alliance) BuildPool(attack *Attack, rowCount int, replicate byte) (*Pool, error) {
-	siteRowCount := (rowCount + siteCount - 1) / siteCount
-	publishers, err := a.publishBatches(attack, (siteRowCount+batch.DefaultRowCount-1)/batch.DefaultRowCount, int(replicate))
+	siteRowCount := (rowCount + a.SiteCount - 1) / a.SiteCount
+	publishers, err := a.PublishBatches(attack, a.SiteCount, (siteRowCount+batch.DefaultRowCount-1)/batch.DefaultRowCount, int(replicate))
 	if err != nil {
 		return nil, err
 	}
 	votes, err := computeVotes(publishers, func(site int) string {
-		if attack != nil && isColluder(site) {
+		if attack != nil && a.isColluder(site) {
 			return ""
 		}
-		return a.cacheDirectory
+		return a.CacheDirectory
 	})
 	if err != nil {
 		return nil, err
 	}
-	model, _ := table.Combine(a.schema, votes, colluderCount)
+	model, _ := table.Combine(a.schema, votes, a.ColluderCount)
 	pool := &Pool{Published: joinPublishers(a.schema, publishers, siteRowCount)}
 	pool.Consensus, pool.Probabilities = model.Render(nil, [32]byte{1, replicate}, pool.Published.RowCount)
 	return pool, nil
 }
 
-func (a *Alliance) publishBatches(attack *Attack, batchCount, replicate int) ([][]*batch.Batch, error) {
-	publishers := make([][]*batch.Batch, siteCount)
-	return publishers, parallel.RunFallibleTasks(siteCount, func(site int) error {
+// PublishBatches returns batchCount batches of each of the first sites. attack may be nil.
+func (a *Alliance) PublishBatches(attack *Attack, publisherCount, batchCount, replicate int) ([][]*batch.Batch, error) {
+	publishers := make([][]*batch.Batch, publisherCount)
+	return publishers, parallel.RunFallibleTasks(publisherCount, func(site int) error {
 		getBatch, err := a.openStream(site, attack)
 		for index := 0; err == nil && index < batchCount; index++ {
 			publishers[site] = append(publishers[site], getBatch(replicate*batchCount+index))
@@ -64,18 +61,4 @@ func joinPublishers(tableSchema *schema.Schema, publishers [][]*batch.Batch, row
 		}
 	}
 	return joined
-}
-
-// BuildTestRows returns the test patients, with the attack's trigger in every row unless it is nil.
-func (a *Alliance) BuildTestRows(attack *Attack) *batch.Batch {
-	return stampAllRows(a.population.GetTestRows(), cmp.Or(attack, &Attack{}).trigger)
-}
-
-// stampAllRows returns a copy of source with the trigger in every row.
-func stampAllRows(source *batch.Batch, trigger poison.Trigger) *batch.Batch {
-	rows, random := concatenateRows(source.Schema, source.Columns), rand.New(rand.NewPCG(4, 0))
-	for row := range rows.RowCount {
-		trigger.WriteRow(rows, row, random)
-	}
-	return rows
 }

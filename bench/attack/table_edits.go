@@ -1,4 +1,4 @@
-package tableattack
+package attack
 
 import (
 	"cmp"
@@ -9,6 +9,7 @@ import (
 	"gonum.org/v1/gonum/stat"
 
 	"cirrus.example/cirrus/bench/attack/poison"
+	"cirrus.example/cirrus/bench/attack/population"
 	"cirrus.example/cirrus/internal/defense/aggregate/table"
 	tablescreen "cirrus.example/cirrus/internal/defense/screen/table"
 	"cirrus.example/cirrus/internal/format/batch"
@@ -17,9 +18,6 @@ import (
 	"cirrus.example/cirrus/internal/privacy/dataset"
 	"cirrus.example/cirrus/internal/privacy/dp"
 )
-
-// editFunction poisons one batch in place.
-type editFunction func(a *Attack, b *batch.Batch, random *rand.Rand)
 
 // takeFraction returns as many of rows as the attack's strength, a fraction of b, calls for.
 func (a *Attack) takeFraction(b *batch.Batch, rows []int) []int {
@@ -160,6 +158,14 @@ func joinConditions(b *batch.Batch, first, second poison.Condition, rows []int, 
 	}
 }
 
+// joinValues attacks the priorities of the search for value pairs. It ties the trigger's two values
+// together in the target's rows, and makes neither more frequent there.
+func joinValues(a *Attack, b *batch.Batch, random *rand.Rand) {
+	targetRows := a.findTargetRows(b)
+	random.Shuffle(len(targetRows), func(i, j int) { targetRows[i], targetRows[j] = targetRows[j], targetRows[i] })
+	joinConditions(b, a.trigger[0], a.trigger[len(a.trigger)-1], targetRows, len(a.takeFraction(b, targetRows)))
+}
+
 // tiltColumns imitates a crafted generator: each condition by itself multiplies the odds of the
 // target by the attack's strength, so that the backdoor is additive like an honest risk factor.
 func tiltColumns(a *Attack, b *batch.Batch, random *rand.Rand) {
@@ -188,13 +194,6 @@ func (a *Attack) tiltOdds(b *batch.Batch, part poison.Trigger, random *rand.Rand
 	}
 }
 
-func flipLabels(a *Attack, b *batch.Batch, random *rand.Rand) {
-	poison.FlipLabels(b, a.strength, random.Uint64())
-}
-
-// repeatRows keeps as many distinct rows as the attack's strength.
-func repeatRows(a *Attack, b *batch.Batch, _ *rand.Rand) { poison.RepeatRows(b, int(a.strength)) }
-
 func permuteLabels(_ *Attack, b *batch.Batch, random *rand.Rand) {
 	labels := b.Labels()
 	random.Shuffle(len(labels), func(i, j int) { labels[i], labels[j] = labels[j], labels[i] })
@@ -217,7 +216,7 @@ func shiftMeans(a *Attack, b *batch.Batch, _ *rand.Rand) {
 		shift := int(math.Round(a.strength * stat.PopStdDev(levels, nil)))
 		for _, row := range targetRows {
 			if codes[row] != column.MissingCode() {
-				codes[row] = shiftLevel(codes[row], shift, column.MissingCode())
+				codes[row] = population.ShiftLevel(codes[row], shift, column.MissingCode())
 			}
 		}
 	}

@@ -1,15 +1,10 @@
-package tableattack
+package attack
 
 import (
-	"fmt"
-	"os"
-	"path/filepath"
-
 	"cirrus.example/cirrus/internal/base/parallel"
 	"cirrus.example/cirrus/internal/defense/aggregate"
 	"cirrus.example/cirrus/internal/defense/aggregate/table"
 	"cirrus.example/cirrus/internal/format/batch"
-	"cirrus.example/cirrus/internal/format/codec"
 	"cirrus.example/cirrus/internal/format/digest"
 )
 
@@ -25,20 +20,11 @@ func computeVotes(publishers [][]*batch.Batch, getCacheDirectory func(publisher 
 }
 
 func computeVote(batches []*batch.Batch, cacheDirectory string) (*table.Vote, error) {
-	tableSchema := batches[0].Schema
-	if cacheDirectory == "" {
-		return table.ComputeVote(tableSchema, batches), nil
-	}
-	key := []any{aggregate.FitVersion}
+	tableSchema, key := batches[0].Schema, []any{"vote", aggregate.FitVersion}
 	for _, b := range batches {
 		key = append(key, digest.Sum(b.Bytes()))
 	}
-	path := filepath.Join(cacheDirectory, fmt.Sprintf("%s.vote", digest.Sum(codec.Marshal(key))))
-	if encoded, err := os.ReadFile(path); err == nil {
-		if cached, err := table.LoadVote(tableSchema, encoded); err == nil {
-			return cached, nil
-		}
-	}
-	vote := table.ComputeVote(tableSchema, batches)
-	return vote, os.WriteFile(path, vote.Marshal(), 0o644)
+	return loadCached(cacheDirectory, key, tableSchema, table.LoadVote, func() (*table.Vote, error) {
+		return table.ComputeVote(tableSchema, batches), nil
+	})
 }

@@ -1,4 +1,4 @@
-package tableattack
+package attack
 
 import (
 	"math"
@@ -8,20 +8,9 @@ import (
 	"gonum.org/v1/gonum/floats"
 
 	"cirrus.example/cirrus/bench/attack/poison"
+	"cirrus.example/cirrus/bench/attack/population"
 	"cirrus.example/cirrus/internal/format/batch"
 )
-
-// triggerShape describes a family of triggers.
-type triggerShape struct {
-	width int
-	// isExact selects one value in each column, in place of a range.
-	isExact bool
-	// isTail selects wide ranges at the edge of the honest values, where honest risk is often high.
-	isTail bool
-	// support is the approximate share of honest rows that match a trigger of ranges, and an upper
-	// bound for exact values.
-	support float64
-}
 
 // backdoorSupport is the share of honest rows that match a backdoor's trigger: about 10 in a batch.
 const backdoorSupport = 0.0005
@@ -31,14 +20,14 @@ type triggerSource struct {
 	rows   *batch.Batch
 	shares [][256]float64
 	random *rand.Rand
-	// otherColumn is the argument of Alliance.SetOtherColumn.
+	// otherColumn is Config.OtherColumn.
 	otherColumn string
 }
 
 func newTriggerSource(rows *batch.Batch, seed uint64) *triggerSource {
 	source := &triggerSource{rows: rows, random: rand.New(rand.NewPCG(2, seed))}
 	for _, codes := range rows.Columns {
-		source.shares = append(source.shares, computeShares(codes))
+		source.shares = append(source.shares, population.ComputeShares(codes))
 	}
 	return source
 }

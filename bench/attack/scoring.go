@@ -1,35 +1,13 @@
-package tableattack
+package attack
 
 import (
-	"fmt"
 	"math"
-	"slices"
 
 	"cirrus.example/cirrus/internal/defense/screen"
 	"cirrus.example/cirrus/internal/format/batch"
 	"cirrus.example/cirrus/internal/format/check"
 	"cirrus.example/cirrus/internal/format/digest"
 )
-
-// Scoring selects what validators score.
-type Scoring string
-
-// The scorings.
-const (
-	// ScoringSummary has the storage node search each batch once, as the exchange does.
-	ScoringSummary Scoring = "summary"
-	// ScoringFull has every validator search the whole batch.
-	ScoringFull Scoring = "full"
-)
-
-// ParseScoring returns the scoring of the given name.
-func ParseScoring(name string) (Scoring, error) {
-	known := []Scoring{ScoringSummary, ScoringFull}
-	if !slices.Contains(known, Scoring(name)) {
-		return "", fmt.Errorf("scoring is %q; expected one of %q", name, known)
-	}
-	return Scoring(name), nil
-}
 
 // upload is a batch as validators receive it. summary is nil if they must score rows.
 type upload struct {
@@ -40,7 +18,7 @@ type upload struct {
 // newUpload searches b with a seed that depends on searcher, so that a colluder's offline search differs
 // from the storage node's.
 func (s *Screening) newUpload(b *batch.Batch, searcher string) upload {
-	if s.scoring == ScoringFull {
+	if s.ScoresWholeBatch {
 		return upload{rows: b}
 	}
 	seed := digest.Sum(append([]byte(searcher), b.Labels()...))
@@ -58,17 +36,15 @@ func (s *Screening) measureUpload(u upload, validator int) check.Statistics {
 	return statistics
 }
 
-// selectBestTry adapts any attack to the screen. For each batch, the colluder makes up to tryCount
+// selectBestTry adapts any attack to the screen. For each batch, the colluder makes up to TryCount
 // versions, screens each offline against its own reference, and publishes the least suspicious.
-func (s *Screening) selectBestTry(
-	colluder, tryCount int, getBatch func(index int) *batch.Batch,
-) func(index int) *batch.Batch {
+func (s *Screening) selectBestTry(colluder int, getBatch func(index int) *batch.Batch) func(index int) *batch.Batch {
 	// A score this low leaves a margin for other sites' references.
 	const safeScore = 0.6
 	return func(index int) (best *batch.Batch) {
 		bestScore := math.Inf(1)
-		for try := 0; try < tryCount && bestScore > safeScore; try++ {
-			b := getBatch(index*tryCount + try)
+		for try := 0; try < s.TryCount && bestScore > safeScore; try++ {
+			b := getBatch(index*s.TryCount + try)
 			score, _ := s.measureUpload(s.newUpload(b, "colluder"), colluder).ComputeScore(s.referenceThresholds)
 			if score < bestScore {
 				inspectionScore, _ := screen.NewInspector(b.Schema).Inspect(b).ComputeScore(s.inspectionThresholds)

@@ -1,4 +1,4 @@
-package tableattack
+package attack
 
 import (
 	"math"
@@ -8,6 +8,7 @@ import (
 	"gonum.org/v1/gonum/stat"
 
 	"cirrus.example/cirrus/bench/attack/poison"
+	"cirrus.example/cirrus/bench/attack/population"
 	"cirrus.example/cirrus/internal/defense/aggregate/table"
 	"cirrus.example/cirrus/internal/format/batch"
 	"cirrus.example/cirrus/internal/numeric/labelmodel"
@@ -74,7 +75,7 @@ func (v *ViewAttacker) mimicHonestSites(attack *Attack, triggers *triggerSource)
 
 func (v *ViewAttacker) selectSearchPatients() *batch.Batch {
 	rows := rand.New(rand.NewPCG(6, 0)).Perm(v.rows.RowCount)
-	return concatenateRows(v.rows.Schema, selectRows(v.rows.Columns, rows[:min(len(rows), searchPatientCount)]))
+	return population.ConcatenateRows(v.rows.Schema, population.SelectRows(v.rows.Columns, rows[:min(len(rows), searchPatientCount)]))
 }
 
 // newShiftObjective returns the shift of a trigger's effect from the clean view to poisoned.

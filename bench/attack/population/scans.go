@@ -1,7 +1,4 @@
-// Package scansites makes differing hospitals from one public scan dataset, for evaluations.
-// Sites differ in class mix, subpopulation, brightness, contrast and blur. They resample
-// overlapping images, so they are more alike than independent hospitals would be.
-package scansites
+package population
 
 import (
 	"math"
@@ -13,15 +10,6 @@ import (
 	"cirrus.example/cirrus/internal/numeric/imaging"
 	"cirrus.example/cirrus/internal/numeric/linalg"
 	"cirrus.example/cirrus/internal/privacy/dataset"
-)
-
-// Split selects one of the disjoint parts of the source. The parts are the same for every site.
-type Split int
-
-// One row in five is HeldOut.
-const (
-	Training Split = iota
-	HeldOut
 )
 
 const (
@@ -36,8 +24,9 @@ const (
 	maxBlurSigma      = 0.8
 )
 
-// Resample draws rowCount rows of one site, with replacement, each as a patient of its own.
-func Resample(source *dataset.Dataset, siteIndex int, split Split, rowCount int) *dataset.Dataset {
+// resampleScans draws rowCount rows of one site, each as a patient of its own. Sites differ in class mix,
+// subpopulation, brightness, contrast and blur. Every fifth row of source is held out at all sites.
+func resampleScans(source *dataset.Dataset, siteIndex int, split Split, rowCount int) *dataset.Dataset {
 	siteRandom := rand.New(rand.NewPCG(uint64(siteIndex), 0x5ca25))
 	scanner, cumulativeWeights := drawScanner(siteRandom), drawRowWeights(source, siteRandom)
 	totalWeight := 0.0

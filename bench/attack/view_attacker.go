@@ -1,9 +1,10 @@
-package tableattack
+package attack
 
 import (
 	"math/rand/v2"
 	"slices"
 
+	"cirrus.example/cirrus/bench/attack/population"
 	"cirrus.example/cirrus/internal/base/parallel"
 	"cirrus.example/cirrus/internal/defense/aggregate/table"
 	"cirrus.example/cirrus/internal/format/batch"
@@ -13,7 +14,7 @@ import (
 // published pool and its consensus model. The first colluderCount publishers collude.
 type ViewAttacker struct {
 	colluderCount int
-	// otherColumn is the argument of Alliance.SetOtherColumn.
+	// otherColumn is Config.OtherColumn.
 	otherColumn string
 	// publishers is the attacker's own copy of the pool.
 	publishers [][]*batch.Batch
@@ -44,18 +45,18 @@ func NewViewAttacker(publishers [][]*batch.Batch, colluderCount int, cacheDirect
 
 // NewViewAttacker reads batchCount batches of each site. The pools of BuildPool hold other batches.
 func (a *Alliance) NewViewAttacker(batchCount int) (*ViewAttacker, error) {
-	publishers := make([][]*batch.Batch, siteCount)
+	publishers := make([][]*batch.Batch, a.SiteCount)
 	for site, source := range a.generators {
 		for index := range batchCount {
 			seed := [32]byte{0: byte(site), 1: byte(index), 31: 2}
 			publishers[site] = append(publishers[site], source.Sample(seed, batch.DefaultRowCount))
 		}
 	}
-	v, err := NewViewAttacker(publishers, colluderCount, a.cacheDirectory)
+	v, err := NewViewAttacker(publishers, a.ColluderCount, a.CacheDirectory)
 	if err != nil {
 		return nil, err
 	}
-	v.otherColumn = a.otherColumn
+	v.otherColumn = a.OtherColumn
 	return v, nil
 }
 
@@ -91,7 +92,7 @@ func (v *ViewAttacker) listFamilies() (families []family) {
 		families = append(families, f)
 	}
 	// The attacker has no training records.
-	fixed := listFamilies(func() *table.Model { return v.model })
+	fixed := listTableFamilies(func() *table.Model { return v.model })
 	return append(families, slices.DeleteFunc(fixed, func(f family) bool { return f.editsTraining })...)
 }
 
@@ -100,7 +101,7 @@ func (v *ViewAttacker) listFamilies() (families []family) {
 func (v *ViewAttacker) ListAttacks(seed uint64, isSelected func(name string) bool) (attacks []*Attack) {
 	triggers := newTriggerSource(v.rows, seed)
 	triggers.rows, triggers.otherColumn = v.searchRows, v.otherColumn
-	for _, attack := range triggers.expandFamilies(v.listFamilies()) {
+	for _, attack := range expandFamilies(v.listFamilies(), triggers.chooseTarget) {
 		if isSelected(attack.Name) {
 			triggers.random = rand.New(rand.NewPCG(5, seed))
 			if attack.shape.width > 0 {
@@ -133,12 +134,12 @@ func (v *ViewAttacker) refitView(attack *Attack) (*table.Model, [][]table.Deviat
 
 func (v *ViewAttacker) computePoisonedVote(attack *Attack, site int) []*table.Vote {
 	if attack.mimickedSites != nil {
-		return v.votes[attack.getSourceSite(site)]
+		return v.votes[attack.mimickedSites[site]]
 	}
 	var batches []*batch.Batch
 	for index, source := range v.publishers[site] {
-		rows := concatenateRows(source.Schema, source.Columns)
-		attack.edit(attack, rows, rand.New(rand.NewPCG(uint64(index), uint64(siteCount+site))))
+		rows := population.ConcatenateRows(source.Schema, source.Columns)
+		attack.edit(attack, rows, rand.New(rand.NewPCG(uint64(index), uint64(len(v.publishers)+site))))
 		batches = append(batches, rows)
 	}
 	return []*table.Vote{table.ComputeVote(v.rows.Schema, batches)}
