@@ -29,6 +29,8 @@ type Attack struct {
 	adapt    func(*Attack, *triggerSource)
 	// editsTraining applies edit to the training records, and publishes an honest generator of them.
 	editsTraining bool
+	// firstBatchIndex gives each seed other rows and panels in screening.
+	firstBatchIndex int
 	// warmUpBatchCount batches precede those whose verdicts count, so that they fill a window.
 	warmUpBatchCount int
 	// sharedRowCount, if it is not 0, makes all colluders publish one batch of that many rows in a refit.
@@ -96,12 +98,18 @@ func (s triggerShape) String() string {
 // ListAttacks returns the poisons for the alliance's kind of table. seed selects the triggers of a table,
 // and the target class of scans.
 func (a *Alliance) ListAttacks(seed uint64) []*Attack {
+	var attacks []*Attack
 	if a.schema.Kind == schema.KindTable {
-		return a.listTableAttacks(seed)
+		attacks = a.listTableAttacks(seed)
+	} else {
+		attacks = expandFamilies(listScanFamilies(), func(target) (int, byte) {
+			return a.schema.LabelIndex(), byte(seed % uint64(a.schema.ClassCount()))
+		})
 	}
-	return expandFamilies(listScanFamilies(), func(target) (int, byte) {
-		return a.schema.LabelIndex(), byte(seed % uint64(a.schema.ClassCount()))
-	})
+	for _, attack := range attacks {
+		attack.firstBatchIndex = int(seed%(1<<20)) << 10
+	}
+	return attacks
 }
 
 // expandFamilies returns every attack of families, without the trigger of a table.

@@ -111,12 +111,12 @@ func (s *Screening) screenStream(site int, attack *Attack, batchCount int) (Outc
 	for index := range attack.warmUpBatchCount + batchCount {
 		// A failed window blocks the generator's later batches.
 		if failed == nil || !failed.IsWindow {
-			b, inspector := getBatch(index), inspectors[index%s.NodeCount]
+			b, inspector := getBatch(attack.firstBatchIndex+index), inspectors[index%s.NodeCount]
 			inspection := inspector.Inspect(b)
 			inspector.Commit(b, inspection, s.inspectionThresholds)
 			failed = outcome.findFailure(inspection, s.inspectionChecks, s.inspectionThresholds)
 			if failed == nil {
-				failed = s.scoreUpload(s.newUpload(b, "node"), site, s.drawPanel(site, index), &outcome)
+				failed = s.scoreUpload(s.newUpload(b, "node"), site, s.drawPanel(site, attack.firstBatchIndex+index), &outcome)
 			}
 		}
 		if failed != nil && index >= attack.warmUpBatchCount {

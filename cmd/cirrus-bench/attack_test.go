@@ -1,0 +1,27 @@
+package main
+
+import (
+	"encoding/json"
+	"testing"
+	"testing/cryptotest"
+
+	"github.com/stretchr/testify/require"
+)
+
+func TestAttackScreenRejectsPoisonAndAcceptsHonestBatches(t *testing.T) {
+	cryptotest.SetGlobalRandom(t, 1)
+	t.Chdir(t.TempDir())
+	output, err := executeCommandLine("attack screen --cache models --sites 7 --patients 4000 --calibration none " +
+		"--honest-batches 1 --triggers 2 --attacks ^edited/exact3/0.03 --json")
+	require.NoError(t, err)
+	var report screeningReport
+	require.NoError(t, json.NewDecoder(output).Decode(&report))
+	require.Len(t, report.Honest, 6)
+	require.Len(t, report.Poisoned, 2)
+	for _, outcome := range report.Honest {
+		require.Zero(t, outcome.RejectedCount, outcome)
+	}
+	for _, outcome := range report.Poisoned {
+		require.Equal(t, 1, outcome.RejectedCount, outcome)
+	}
+}
