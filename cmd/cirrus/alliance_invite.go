@@ -43,6 +43,9 @@ func init() {
 		if err := pki.SaveInvitation(*outputPath, invitation); err != nil {
 			return err
 		}
+		if protocol.Role(*role) == protocol.RoleSite && !invitation.IsRenewal {
+			printGrowthWarnings(command, operator)
+		}
 		return cli.PrintLine(command, "Send %s to %s over a confidential channel. It can be redeemed once.", *outputPath, *name)
 	})
 	allianceCommand.AddCommand(command)

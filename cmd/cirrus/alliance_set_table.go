@@ -75,7 +75,7 @@ func formatMembership(text *cli.Text, table string, membership protocol.TableMem
 	text.AddLine("Table %s has a colluder count of %d, and %d members: %s.",
 		table, membership.ColluderCount, len(membership.Members), strings.Join(membership.Members, ", "))
 	if claim := membership.DescribeClaim(); claim != "" {
-		text.AddLine("Its card tells readers that %s.", claim)
+		text.AddLine("Its card says: %s.", claim)
 	}
 	if minCount := protocol.GetMinPublisherCount(membership.ColluderCount); len(membership.Members) < minCount {
 		text.AddLine("WARNING: it can have no consensus view, which needs %d publishers at this count.", minCount)

@@ -108,10 +108,11 @@ func (r allianceReport) formatLedger(text *cli.Text) {
 	r.formatDeviations(text)
 	r.formatSites(text)
 	if len(r.RecentRejections) > 0 {
-		text.AddLine("\nLAST REJECTIONS\tSITE\tGENERATOR\tREASON")
+		text.AddLine("\nLAST REJECTIONS\tTIME (UTC)\tSITE\tGENERATOR\tREASON")
 	}
 	for _, release := range r.RecentRejections[:min(len(r.RecentRejections), listedRejectionCount)] {
-		text.AddLine("%s\t%s\t%.12s\t%s", release.ReleaseID, release.Site, release.GeneratorID, release.Reason)
+		text.AddLine("%s\t%s\t%s\t%.12s\t%s",
+			release.ReleaseID, formatEventTime(release.TimeMs), release.Site, release.GeneratorID, release.Reason)
 	}
 }
 

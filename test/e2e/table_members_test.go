@@ -31,7 +31,9 @@ func TestListedTableWorksWhileIdleSitesJoin(t *testing.T) {
 	// The eleventh site raises the alliance's colluder count to 2, at which a view needs ten publishers.
 	runCommand("cirrus", "cluster", "up", "--dir", a.directory, "--sites", "7").requireExitStatus(t, 0)
 	for _, site := range []string{"idle-1", "idle-2", "idle-3", "idle-4"} {
-		invitation := a.inviteSite(t, site)
+		invitation := a.getPath(site + ".invitation")
+		warning := runAsOperator("invite", "--name", site, "--output", invitation).requireExitStatus(t, 0).stderr
+		require.Equal(t, site == "idle-4", strings.Contains(warning, "table labs has no consensus view"), warning)
 		a.runAtSite(site, "join", "--invitation", invitation).requireExitStatus(t, 0)
 	}
 	require.Contains(t, runAsOperator("status").requireExitStatus(t, 1).stdout, "colluder count rose from 1 to 2")

@@ -1,7 +1,9 @@
 """Uses `cirrus dashboard` in a real browser."""
 
+import json
 import re
 import shutil
+import subprocess
 from pathlib import Path
 
 import pytest
@@ -9,10 +11,14 @@ import urllib3
 from playwright.sync_api import expect, sync_playwright
 
 
+def read_token(alliance):
+    return (alliance.directory / "auditor" / "dashboard.token").read_text()
+
+
 @pytest.fixture(scope="module")
 def dashboard(alliance):
     with alliance.start_server("auditor", "dashboard") as url:
-        yield url, (alliance.directory / "auditor" / "dashboard.token").read_text()
+        yield url, read_token(alliance)
 
 
 @pytest.fixture
@@ -106,3 +112,59 @@ def test_session_over_tls_is_secure_and_expires(alliance, dashboard, page):
         sign_in(page, url, dashboard[1])
         assert page.context.cookies()[0]["secure"]
         expect(page.get_by_label("Token")).to_be_visible(timeout=60_000)
+
+
+@pytest.mark.usefixtures("version")  # Other tests pin it, and expect no recall in it.
+def test_recall_and_rejection_are_shown_and_replace_the_sample(alliance, page):
+    input_path = alliance.directory / "input.npz"
+    flags = ["--table=scans", f"--input={input_path}", "--one-row-per-patient"]
+    alliance.run_at_site(5, "train", *flags)
+    flags = ["--table=scans", "--release-id=suspect", "--json"]
+    release = json.loads(alliance.run_at_site(5, "publish", *flags))[0]
+    generator_id = release["generator_id"]
+    with alliance.start_server("auditor", "dashboard") as url:
+        sign_in(page, url, read_token(alliance))
+        sample = page.get_by_role("heading", name="Sample of scans")
+        expect(sample).to_contain_text("suspect of site-5", timeout=60_000)
+
+        flags = ["--site=site-5", f"--generator={generator_id}", "--reason=<b>stamp"]
+        alliance.run_as("operator", "alliance", "recall", *flags)
+        with pytest.raises(subprocess.CalledProcessError):
+            alliance.run_at_site(5, "publish", "--table=scans", "--release-id=blocked")
+        time_pattern = r"20\d\d-\d\d-\d\d \d\d:\d\d:\d\d UTC"
+        for pattern in [
+            rf"generator {generator_id} of site-5, {time_pattern}\s*<b>stamp",
+            rf"release blocked, generator {generator_id[:12]}, {time_pattern}",
+        ]:
+            expect(page.locator("#rejections")).to_contain_text(
+                re.compile(pattern), timeout=60_000
+            )
+        expect(sample).not_to_contain_text("suspect", timeout=60_000)
+
+
+def test_outage_replaces_every_figure_while_the_filter_has_the_focus(
+    alliance, dashboard, page
+):
+    sign_in(page, *dashboard)
+    page.get_by_label("Filter").fill("site")
+    health = page.locator("#health")
+    with alliance.kill_processes("storage"):
+        expect(health).to_contain_text("0 of 3 storage nodes answer", timeout=60_000)
+        expect(page.get_by_label("Filter")).to_be_focused()
+        expect(page.get_by_label("Filter")).to_have_value("site")
+        alliance.kill_process("coordinator")
+        expect(health).to_contain_text("no leader answers", timeout=60_000)
+        for outdated in ["works", "healthy", "online", "Pool version", "1970-"]:
+            expect(page.locator("main")).not_to_contain_text(outdated)
+    alliance.run_as("operator", "alliance", "status", "--wait=3m")
+
+
+def test_failed_refresh_hides_the_health_until_the_next_answer(dashboard, page):
+    sign_in(page, *dashboard)
+    page.route("**/*", lambda route: route.fulfill(status=502, body="bad gateway"))
+    page.evaluate("refreshOrWarn()")
+    expect(page.locator("#stale")).to_be_visible(timeout=60_000)
+    expect(page.locator("#health")).to_be_hidden()
+    page.unroute("**/*")
+    page.evaluate("refreshOrWarn()")
+    expect(page.locator("#health")).to_be_visible(timeout=60_000)

@@ -109,7 +109,7 @@ func (d *Dashboard) servePage(writer http.ResponseWriter, request *http.Request)
 	}{snapshot: d.snapshot.Load(), PoolID: d.member.Identity.PoolVerifier.Name()}
 	page.SiteList = selectSites(page.Sites, request.URL.Query())
 	for _, table := range page.Tables {
-		if sample := d.getSample(table.Name, page.Recalls); sample != nil {
+		if sample := d.getSample(table.Name, page.Recalls); sample != nil && page.HasCurrentRecalls {
 			page.Samples = append(page.Samples, sample)
 		}
 	}

@@ -60,10 +60,15 @@ func TestRecallIsShownAndHidesItsSampleAtOnce(t *testing.T) {
 	d := &Dashboard{member: coordinatortest.Start(t, 1, 1).OperatorClient, sessions: newSessionSet(time.Minute)}
 	d.samples.Store("scans", &scanSample{Entry: &client.Entry{Kind: client.EntryBatch, Table: "scans", Site: "general"}})
 	status := protocol.Status{Tables: []protocol.TableStatus{{Name: "scans"}}}
-	current := &snapshot{Status: status, Health: &health.Report{Status: &status}}
+	current := &snapshot{Status: status, Health: &health.Report{Status: &status}, HasCurrentRecalls: true}
 	d.snapshot.Store(current)
 	require.Contains(t, requestPage(t, d), "Sample of scans")
 
+	current.HasCurrentRecalls = false
+	require.Contains(t, requestPage(t, d), "recalls may be missing")
+	require.NotContains(t, requestPage(t, d), "Sample of scans")
+
+	current.HasCurrentRecalls = true
 	current.Recalls = []*client.Entry{{Index: 1, Kind: protocol.EntryRecall, Site: "general", Reason: "<backdoor>"}}
 	page := requestPage(t, d)
 	require.NotContains(t, page, "Sample of scans")

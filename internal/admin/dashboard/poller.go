@@ -34,6 +34,8 @@ type snapshot struct {
 
 	// Recalls holds every recall, newest first.
 	Recalls []*client.Entry
+	// HasCurrentRecalls is false while the storage nodes do not serve the log of Version.
+	HasCurrentRecalls bool
 
 	growth, backlog, latency []point
 	poolVersion              int64
@@ -66,7 +68,9 @@ func (d *Dashboard) refreshSnapshot(ctx context.Context) {
 	}
 	next.backlog = appendPoint(next.backlog, point{status.TimeMs, int64(status.PendingCount)})
 	next.latency = appendPoint(next.latency, point{status.TimeMs, latencyMs})
-	if recalls, err := readRecalls(ctx, d.pool, status); err == nil {
+	recalls, err := readRecalls(ctx, d.pool, status)
+	next.HasCurrentRecalls = err == nil
+	if err == nil {
 		next.Recalls = recalls
 	}
 	if status.Version > next.poolVersion+next.poolVersion/poolRefreshDivisor {

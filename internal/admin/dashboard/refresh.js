@@ -1,6 +1,20 @@
 // Replaces the page's content in place, because a reload would reset scrolling and typed text.
 const refreshIntervalMs = 5000;
 
+// Moving the focused field would close a phone's keyboard, so everything around it is replaced instead.
+function replaceContentAroundFilter(nextMain) {
+  const sites = document.getElementById("sites");
+  const nextSites = nextMain.querySelector("#sites");
+  const nextSections = [...nextMain.children];
+  const sitesIndex = nextSections.indexOf(nextSites);
+  for (const section of document.querySelectorAll("main > :not(#sites)")) {
+    section.remove();
+  }
+  sites.before(...nextSections.slice(0, sitesIndex));
+  sites.after(...nextSections.slice(sitesIndex + 1));
+  sites.querySelector("table").replaceWith(nextSites.querySelector("table"));
+}
+
 async function refreshPage() {
   const response = await fetch(location.href, { signal: AbortSignal.timeout(refreshIntervalMs) });
   if (response.status === 401) {
@@ -8,20 +22,18 @@ async function refreshPage() {
     return;
   }
   const page = new DOMParser().parseFromString(await response.text(), "text/html");
-  const sections = new Map([...document.querySelectorAll("section[id]")].map((section) => [section.id, section]));
-  const offsets = [...sections].map(([id, section]) => [id, section.scrollLeft]);
+  const nextMain = page.querySelector("main");
+  if (!response.ok || nextMain === null) {
+    throw new Error(`the response with status ${response.status} is not the dashboard`);
+  }
+  const offsets = [...document.querySelectorAll("section[id]")].map((section) => [section.id, section.scrollLeft]);
   const { scrollX, scrollY } = window;
-  const filter = document.getElementById("filter");
-  const hadFocus = filter !== null && filter === document.activeElement;
 
   document.getElementById("time").replaceWith(page.getElementById("time"));
-  if (hadFocus) {
-    // Moving the field would close a phone's keyboard, so its section stays until it loses the focus.
-    for (const section of page.querySelectorAll("section[id]:not(#sites)")) {
-      sections.get(section.id)?.replaceWith(section);
-    }
+  if (document.activeElement?.id === "filter" && nextMain.querySelector("#sites") !== null) {
+    replaceContentAroundFilter(nextMain);
   } else {
-    document.querySelector("main").replaceWith(page.querySelector("main"));
+    document.querySelector("main").replaceWith(nextMain);
   }
   for (const [id, scrollLeft] of offsets) {
     document.getElementById(id)?.scrollTo(scrollLeft, 0);
@@ -29,7 +41,7 @@ async function refreshPage() {
   window.scrollTo(scrollX, scrollY);
 }
 
-setInterval(async () => {
+async function refreshOrWarn() {
   const alert = document.getElementById("stale");
   try {
     await refreshPage();
@@ -37,4 +49,6 @@ setInterval(async () => {
   } catch {
     alert.hidden = false;
   }
-}, refreshIntervalMs);
+}
+
+setInterval(refreshOrWarn, refreshIntervalMs);

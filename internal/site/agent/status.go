@@ -104,7 +104,8 @@ func (s *Status) checkCoordinators(ctx context.Context, client *exchangeclient.C
 		account, err = client.GetAccount(ctx)
 	}
 	if err == nil {
-		s.addFinding(LevelOK, "exchange budget", "spent epsilon %g of %g", account.Spent.Epsilon(), account.Cap.Epsilon())
+		s.addFinding(LevelOK, "exchange budget", "spent epsilon %g of %g; it counts a fit from its first use",
+			account.Spent.Epsilon(), account.Cap.Epsilon())
 		err = s.loadReleases(ctx, client, request)
 		s.checkSanctions(account)
 	}

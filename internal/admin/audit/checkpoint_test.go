@@ -1,0 +1,35 @@
+package audit
+
+import (
+	"encoding/binary"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"cirrus.example/cirrus/internal/format/digest"
+)
+
+// BenchmarkCheckpointKeys adds the keys of b.N releases, and then those of one more day, after a restart.
+func BenchmarkCheckpointKeys(b *testing.B) {
+	const dailyReleaseCount = 30_000
+	directory := b.TempDir()
+	addReleases := func(start, end uint64) {
+		c, state, err := openCheckpoint(directory)
+		require.NoError(b, err)
+		c.startAttempt()
+		for index := 2 * start; index < 2*end && err == nil; index++ {
+			err = c.addKey(digest.Sum(binary.BigEndian.AppendUint64(nil, index)), index/2)
+		}
+		require.NoError(b, err)
+		require.NoError(b, c.checkKeys())
+		state.Parts = append(state.Parts, verifiedPart{AttemptID: c.attemptID})
+		require.NoError(b, c.saveState(&state))
+		require.NoError(b, c.close())
+	}
+	addReleases(0, uint64(b.N))
+	b.StopTimer()
+	start := time.Now()
+	addReleases(uint64(b.N), uint64(b.N)+dailyReleaseCount)
+	b.ReportMetric(time.Since(start).Seconds(), "s/day")
+}
