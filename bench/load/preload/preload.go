@@ -35,7 +35,7 @@ const (
 type Options struct {
 	ReleaseCount int
 	// IsSigned makes the history pass audit.Verify, for about 0.2 ms of CPU per release.
-	// Otherwise the signatures are random bytes.
+	// Otherwise signatures and statistics are zero, which gives the tiles a quarter of their real size.
 	IsSigned bool
 	// HasLayouts also stores each file's layout, as a real release does. The layouts name no existing
 	// node, so that none repairs them. The storage membership can then no longer change.

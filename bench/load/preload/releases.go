@@ -69,34 +69,35 @@ func (h *history) encodeRelease(sequence uint64) [][]byte {
 	releaseID := strings.ToLower(base32.StdEncoding.EncodeToString(seed[:10]))
 	manifest := ledgertest.NewManifest(publisher, TableName, releaseID)
 	random := rand.NewChaCha8(seed)
-	register := ledger.RegisterRelease{ReleaseRegistration: ledgertest.NewRegistration(h.directory, signStatement(h, random, publisher, manifest)), Seed: seed}
-	register.Inspection = drawStatistics(random, h.policy.InspectionThresholds)
+	register := ledger.RegisterRelease{ReleaseRegistration: ledgertest.NewRegistration(h.directory, signStatement(h, publisher, manifest)), Seed: seed}
+	register.Inspection = h.drawStatistics(random, h.policy.InspectionThresholds)
 
 	rules, scores := panel.NewRules(h.policy, &manifest), ledger.RecordScores{Sequence: sequence, InvitedCount: minScoreCount}
 	for scores.InvitedCount < rules.GetQuorum(scores.InvitedCount) {
 		scores.InvitedCount++
 	}
 	for _, validator := range panel.DrawValidators(seed, h.policy.Validators, publisher, scores.InvitedCount) {
-		score := protocol.Score{Sequence: sequence, ContentDigest: manifest.ContentDigest, Validator: validator, Statistics: drawStatistics(random, h.policy.ReferenceThresholds)}
-		scores.Scores = append(scores.Scores, protocol.NewScoreRecord(signStatement(h, random, validator, score)))
+		score := protocol.Score{Sequence: sequence, ContentDigest: manifest.ContentDigest, Validator: validator, Statistics: h.drawStatistics(random, h.policy.ReferenceThresholds)}
+		scores.Scores = append(scores.Scores, protocol.NewScoreRecord(signStatement(h, validator, score)))
 	}
 	return [][]byte{ledger.EncodeCommand(ledgertest.StorageNode, h.timeMs, register), ledger.EncodeCommand(ledgertest.Coordinator, h.timeMs, scores)}
 }
 
-// drawStatistics returns passing statistics that compress no better than real ones.
-func drawStatistics(random *rand.ChaCha8, thresholds []float64) check.Statistics {
+// drawStatistics returns passing statistics. In a signed history they compress no better than real ones.
+func (h *history) drawStatistics(random *rand.ChaCha8, thresholds []float64) check.Statistics {
 	statistics := make(check.Statistics, len(thresholds))
+	if !h.IsSigned {
+		return statistics
+	}
 	for index, threshold := range thresholds {
 		statistics[index] = threshold * rand.New(random).Float64()
 	}
 	return statistics
 }
 
-func signStatement[T protocol.Statement](h *history, random *rand.ChaCha8, site string, statement T) protocol.Signed[T] {
+func signStatement[T protocol.Statement](h *history, site string, statement T) protocol.Signed[T] {
 	if h.IsSigned {
 		return protocol.Sign(ledgertest.GetSigningKey(site), statement)
 	}
-	signature := make([]byte, ed25519.SignatureSize)
-	_, _ = random.Read(signature) // ChaCha8 never fails.
-	return protocol.Signed[T]{Statement: statement, Signature: signature}
+	return protocol.Signed[T]{Statement: statement, Signature: make([]byte, ed25519.SignatureSize)}
 }
