@@ -6,6 +6,7 @@ import (
 	"path/filepath"
 	"strconv"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
@@ -30,8 +31,15 @@ func startTrainedAlliance(t *testing.T) alliance {
 	schemaPath := filepath.Join(t.TempDir(), "labs.json")
 	require.NoError(t, os.WriteFile(schemaPath, []byte(simulator.LabSchema().Document()), 0o600))
 	a := alliance{startCluster(t, "--sites", strconv.Itoa(siteCount), "--schema", schemaPath)}
-	for _, site := range localcluster.ListSiteNames(siteCount) {
-		a.runAtSite(site, "train", "--table", "labs", "--input", a.simulateRecords(t, site)).requireExitStatus(t, 0)
+	results := make([]commandResult, siteCount)
+	var fits sync.WaitGroup
+	for index, site := range localcluster.ListSiteNames(siteCount) {
+		inputPath := a.simulateRecords(t, site)
+		fits.Go(func() { results[index] = a.runAtSite(site, "train", "--table", "labs", "--input", inputPath) })
+	}
+	fits.Wait()
+	for _, result := range results {
+		result.requireExitStatus(t, 0)
 	}
 	require.Eventually(t, func() bool {
 		return strings.Contains(a.runAtSite("site-1", "status").stdout, "ready to publish")
