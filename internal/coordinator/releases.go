@@ -25,6 +25,7 @@ func init() {
 		)
 		rpc.Handle(s.router, protocol.RegisterRelease, s.registerRelease)
 		rpc.Handle(s.router, protocol.CheckUpload, s.checkUpload)
+		rpc.Handle(s.router, protocol.AdmitUploads, s.admitUploads)
 		handleLimited(s, protocol.GetAccount, s.getAccount)
 		handleLimited(s, protocol.GetAccountPage, s.getAccountPage)
 		rpc.Handle(s.router, protocol.GetSiteAccount, s.getSiteAccount)
@@ -71,6 +72,23 @@ func (s *Server) checkUpload(
 		return protocol.UploadCheck{}, err
 	}
 	return driver.checkManifest(ctx, &manifest)
+}
+
+// admitUploads promises nothing, so it needs no read index. Nor does it wait for a sealed record.
+func (s *Server) admitUploads(_ context.Context, _ protocol.Peer, manifests []protocol.Manifest) ([]bool, error) {
+	driver, err := s.getDriver()
+	if err != nil {
+		return nil, err
+	}
+	admitted := make([]bool, len(manifests))
+	timeMs := time.Now().UnixMilli()
+	s.replica.View(func(store kv.Reader) {
+		for index := range manifests {
+			manifest := &manifests[index]
+			admitted[index] = ledger.IsAdmissible(store, manifest, timeMs) && driver.checkBacklog(manifest.Site) == nil
+		}
+	})
+	return admitted, nil
 }
 
 func (d *driver) checkManifest(

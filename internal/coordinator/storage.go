@@ -2,6 +2,7 @@ package coordinator
 
 import (
 	"context"
+	"net/http"
 
 	"cirrus.example/cirrus/internal/base/kv"
 	"cirrus.example/cirrus/internal/coordinator/ledger"
@@ -19,12 +20,12 @@ func init() {
 		handleCommand(s, protocol.ChangeStorageNodes, func(change protocol.StorageChange) ledger.ChangeStorageNodes {
 			return ledger.ChangeStorageNodes(change)
 		})
-		rpc.Handle(s.router, protocol.GetCatalogChanges, s.getCatalogChanges)
+		s.router.HandleRoute(http.MethodPost, protocol.GetCatalogChanges.Route, rpc.NewCallHandler(s.getCatalogChanges))
 	})
 }
 
-func (s *Server) getCatalogChanges(ctx context.Context, peer protocol.Peer, request protocol.CatalogRequest) (changes protocol.CatalogChanges, err error) {
-	readChanges := withHistory(ctx, s, func(store kv.Reader) (protocol.CatalogChanges, error) {
+func (s *Server) getCatalogChanges(ctx context.Context, peer protocol.Peer, request protocol.CatalogRequest) (changes layoutlog.Changes, err error) {
+	readChanges := withHistory(ctx, s, func(store kv.Reader) (layoutlog.Changes, error) {
 		return readCatalogChanges(store, request.CatalogPosition)
 	})
 	if request.WaitForChange {
@@ -50,9 +51,9 @@ func (s *Server) waitForCatalogChange(ctx context.Context, known protocol.Catalo
 	return s.changes.waitUntil(ctx, driver, topicVersion, func() bool { return readLocal(s, layoutlog.GetPosition) != known })
 }
 
-func readCatalogChanges(store kv.Reader, known protocol.CatalogPosition) (protocol.CatalogChanges, error) {
+func readCatalogChanges(store kv.Reader, known protocol.CatalogPosition) (layoutlog.Changes, error) {
 	if position := layoutlog.GetPosition(store); position.Version < known.Version || position.LayoutRevision < known.LayoutRevision {
-		return protocol.CatalogChanges{}, protocol.NewError(protocol.CodeConflict, "the ledger is at %+v, behind the caller's %+v", position, known)
+		return layoutlog.Changes{}, protocol.NewError(protocol.CodeConflict, "the ledger is at %+v, behind the caller's %+v", position, known)
 	}
 	return layoutlog.GetChanges(store, known)
 }

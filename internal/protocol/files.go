@@ -22,6 +22,9 @@ var (
 const (
 	// ManifestHeader holds a Signed[Manifest], encoded by rpc.EncodeHeader.
 	ManifestHeader = "Cirrus-Manifest"
+	// QueuedHeader marks the acknowledgement of an upload that waited for its node. The site then prefers
+	// other nodes for a while.
+	QueuedHeader = "Cirrus-Queued"
 	// TicketHeader holds Assignment.Ticket.
 	TicketHeader = "Cirrus-Ticket"
 	// DigestHeader holds the hexadecimal SHA-256 digest of the response body.

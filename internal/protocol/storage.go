@@ -15,6 +15,9 @@ var (
 	// CheckUpload is RegisterRelease without its effects: it returns the refusal that the manifest
 	// would get, or the first outcome of a repeat. A storage node calls it before it reads a body.
 	CheckUpload = newEndpoint[Manifest, UploadCheck]("check-upload", RoleStorage)
+	// AdmitUploads reports for each manifest whether CheckUpload would return neither a refusal nor a release.
+	// It needs ClusterVersion3.
+	AdmitUploads = newEndpoint[[]Manifest, []bool]("admit-uploads", RoleStorage)
 	// RegisterRelease records a release whose file is durable. A repeat returns the first outcome.
 	// Nodes call it in place of SubmitBlock while a rolling upgrade from ClusterVersion1 lasts.
 	RegisterRelease = newEndpoint[ReleaseRegistration, Release]("register-release", RoleStorage)

@@ -67,6 +67,7 @@ type Node struct {
 	files   *filecache.Cache
 
 	admission   *admission.Controller
+	checker     *uploadChecker
 	progress    uploadProgress
 	inspections *inspectionCache
 	compressors *lru.Cache[compressorKey, *batchfile.Compressor]
@@ -111,6 +112,7 @@ func Open(directory string, options Options) (*Node, error) {
 	}
 	n.archive = archive.New(filepath.Join(dataDirectory, "archive"), client, n.catalog.GetPosition)
 	n.panels = panels.NewRunner(client, n.members, n.exchangeKey)
+	n.checker = newUploadChecker(client, n.members)
 	n.peers = newPeerSet(client, n.members, n.disk)
 	n.fitter = fitter.New(fitter.Config{
 		Node: fitterNode{n}, Client: client, Members: n.members, Catalog: n.catalog,
@@ -176,7 +178,7 @@ func (n *Node) Run(ctx context.Context, listener net.Listener) error {
 	ctx, cancel := context.WithCancel(ctx)
 	var background sync.WaitGroup
 	for _, task := range []func(context.Context){
-		n.panels.Run,
+		n.panels.Run, n.checker.queue.Run,
 		n.client.MaintainCertificate, n.members.Run, n.catalog.Run, n.archive.Run, n.peers.monitorPeers, n.disk.monitorDisk,
 		n.disk.monitorSegments, n.monitorLostFiles, n.savePresenceCursor,
 		n.repairShards, n.scrubShards, n.reencodeFiles, n.collectGarbage, n.fitter.Run,

@@ -46,7 +46,7 @@ func (n *Node) serveFile(writer http.ResponseWriter, request *http.Request, call
 	ticket := request.Header.Get(protocol.TicketHeader)
 	hasTicket := ticket != "" && n.exchangeKey.VerifyTicket(caller.Name, fileDigest.String(), ticket) == nil
 	mayReadAnyFile := caller.Role == protocol.RoleAuditor || slices.Contains(protocol.NodeRoles, caller.Role)
-	size, err := n.findFileSize(request.Context(), fileDigest, hasTicket || mayReadAnyFile)
+	size, class, err := n.findFile(request.Context(), fileDigest, hasTicket || mayReadAnyFile)
 	if err != nil {
 		return err
 	}
@@ -55,17 +55,16 @@ func (n *Node) serveFile(writer http.ResponseWriter, request *http.Request, call
 		slots := n.reads.getPrioritySlots(caller.Name)
 		if hasPriority = slots.TryAcquire(1); hasPriority {
 			defer slots.Release(1)
+			class = admission.ClassValidator
 		}
 	}
-	return n.sendFile(writer, request, caller, n.describeFile(fileDigest, size, hasPriority))
+	return n.sendFile(writer, request, caller, class, n.describeFile(fileDigest, size, hasPriority))
 }
 
 // sendFile serves file as soon as its priority allows.
-func (n *Node) sendFile(writer http.ResponseWriter, request *http.Request, caller protocol.Peer, file filecache.Request) error {
-	class := admission.ClassReader
-	if file.HasPriority {
-		class = admission.ClassValidator
-	}
+func (n *Node) sendFile(
+	writer http.ResponseWriter, request *http.Request, caller protocol.Peer, class admission.Class, file filecache.Request,
+) error {
 	response, err := n.admission.StartResponse(request.Context(), writer, rpc.GetSocket(request.Context()), class,
 		caller.Name)
 	if err != nil {
@@ -75,23 +74,30 @@ func (n *Node) sendFile(writer http.ResponseWriter, request *http.Request, calle
 	return n.files.ServeFile(response, request, file)
 }
 
-// findFileSize refuses a file outside the pool log, unless includesUnpooled is set.
-func (n *Node) findFileSize(ctx context.Context, fileDigest digest.Digest, includesUnpooled bool) (int64, error) {
+// findFile returns the size of a file and the class of its download. It refuses a file outside the pool log,
+// unless includesUnpooled is set.
+func (n *Node) findFile(
+	ctx context.Context, fileDigest digest.Digest, includesUnpooled bool,
+) (size int64, class admission.Class, _ error) {
+	class = admission.ClassReader
 	if !includesUnpooled {
 		entry, err := n.catalog.FindEntry(ctx, fileDigest)
 		if err != nil {
-			return 0, err
+			return 0, class, err
 		}
-		return entry.FileSize, nil
+		if entry.Kind == protocol.EntryModel {
+			class = admission.ClassModel
+		}
+		return entry.FileSize, class, nil
 	}
 	if size, isCached := n.files.GetSize(fileDigest); isCached {
-		return size, nil
+		return size, class, nil
 	}
 	layout, err := n.catalog.FindLayout(ctx, fileDigest)
 	if err != nil {
-		return 0, err
+		return 0, class, err
 	}
-	return layout.FileSize, nil
+	return layout.FileSize, class, nil
 }
 
 func (n *Node) describeFile(fileDigest digest.Digest, size int64, hasPriority bool) filecache.Request {

@@ -40,7 +40,7 @@ func (n *Node) handleUpload(writer http.ResponseWriter, request *http.Request, c
 	defer upload.Release()
 
 	stopReports := n.progress.startReports(writer)
-	outcome, err := rpc.CallLeader(ctx, n.client, protocol.CheckUpload, manifest.Statement)
+	outcome, err := n.checker.checkUpload(ctx, manifest.Statement)
 	stopReports()
 	if protocol.IsTransient(err) {
 		return protocol.NewError(protocol.CodeUnavailable, "%s cannot reach the ledger: %v", n.name, err)
@@ -57,6 +57,9 @@ func (n *Node) handleUpload(writer http.ResponseWriter, request *http.Request, c
 	}
 	if err != nil {
 		return n.translateRefusal(ctx, caller, err)
+	}
+	if upload.WasQueued() {
+		writer.Header().Set(protocol.QueuedHeader, "1")
 	}
 	rpc.WriteResponse(writer, request, outcome.Release)
 	return nil

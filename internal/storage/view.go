@@ -14,6 +14,7 @@ import (
 	"cirrus.example/cirrus/internal/format/batchfile"
 	"cirrus.example/cirrus/internal/protocol"
 	"cirrus.example/cirrus/internal/reader/viewrender"
+	"cirrus.example/cirrus/internal/storage/admission"
 	"cirrus.example/cirrus/internal/storage/filecache"
 	"cirrus.example/cirrus/internal/transport/rpc"
 )
@@ -103,7 +104,7 @@ func (n *Node) serveView(writer http.ResponseWriter, request *http.Request, call
 		}
 		return filecache.NewFile(batchfile.EncodeView(rows, probabilities)), nil
 	}
-	return n.sendFile(writer, request, caller, file)
+	return n.sendFile(writer, request, caller, admission.ClassReader, file)
 }
 
 func (n *Node) findPathEntry(request *http.Request, name string) (*protocol.Entry, error) {

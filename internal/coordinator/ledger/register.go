@@ -7,6 +7,7 @@ import (
 	"cirrus.example/cirrus/internal/coordinator/panel"
 	"cirrus.example/cirrus/internal/format/batch"
 	"cirrus.example/cirrus/internal/format/digest"
+	"cirrus.example/cirrus/internal/format/tile"
 	"cirrus.example/cirrus/internal/protocol"
 )
 
@@ -35,6 +36,15 @@ func CheckManifest(store kv.Reader, manifest *protocol.Manifest, timeMs int64) (
 	const minFileSize = 1
 	admitted, err := admitManifest(store, manifest, minFileSize, timeMs)
 	return admitted.existing, err
+}
+
+// IsAdmissible reports whether CheckManifest would return neither a release nor a refusal. It needs no tile.
+func IsAdmissible(store kv.Reader, manifest *protocol.Manifest, timeMs int64) bool {
+	refuseTile := func(protocol.TileDescriptor, *protocol.Layout) (*tile.Tile, error) { return nil, ErrSealed }
+	existing, err := ReadHistory(store, refuseTile, func(history kv.Reader) (*protocol.Release, error) {
+		return CheckManifest(history, manifest, timeMs)
+	})
+	return existing == nil && err == nil
 }
 
 func admitManifest(store kv.Reader, manifest *protocol.Manifest, fileSize, timeMs int64) (a admission, err error) {

@@ -4,10 +4,14 @@
 package layoutlog
 
 import (
+	"bytes"
 	"encoding/binary"
 	"fmt"
 	"iter"
 	"math"
+
+	"github.com/fxamacker/cbor/v2"
+	"golang.org/x/mod/sumdb/tlog"
 
 	"cirrus.example/cirrus/internal/base/kv"
 	"cirrus.example/cirrus/internal/format/codec"
@@ -158,13 +162,23 @@ func ScanOutdated(store kv.Reader, afterRevision, epoch uint64) iter.Seq[*protoc
 	}
 }
 
+// Changes has the encoding of protocol.CatalogChanges. A leader sends each layout to every storage node, so
+// it does not decode them.
+type Changes struct {
+	Layouts []cbor.RawMessage `json:"layouts"`
+	Leaves  []string          `json:"leaves"`
+	Tree    tlog.Tree         `json:"tree"`
+	HasMore bool              `json:"has_more,omitempty"`
+}
+
 // GetChanges answers protocol.GetCatalogChanges.
-func GetChanges(store kv.Reader, position protocol.CatalogPosition) (changes protocol.CatalogChanges, err error) {
-	for layout := range ScanLayouts(store, position.LayoutRevision) {
+func GetChanges(store kv.Reader, position protocol.CatalogPosition) (changes Changes, err error) {
+	start := makeKey(LayoutPrefix, position.LayoutRevision+1)
+	for _, encoded := range store.Scan(start, makeKey(LayoutPrefix, math.MaxUint64)) {
 		if changes.HasMore = len(changes.Layouts) == maxChangeCount; changes.HasMore {
 			return changes, nil
 		}
-		changes.Layouts = append(changes.Layouts, *layout)
+		changes.Layouts = append(changes.Layouts, bytes.Clone(encoded))
 	}
 	version := poollog.GetVersion(store)
 	if position.Version < 0 || position.Version >= version {

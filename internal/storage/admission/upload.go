@@ -2,6 +2,7 @@ package admission
 
 import (
 	"context"
+	"time"
 
 	"cirrus.example/cirrus/internal/protocol"
 )
@@ -9,6 +10,9 @@ import (
 // An upload weighs as much as minUploadLoad downloads and one more for each further MiB, up to
 // maxUploadLoad. That covers its shards.
 const minUploadLoad, maxUploadLoad = 2, 12
+
+// minQueueTime is the wait for the window from which another node would probably have been quicker.
+const minQueueTime = 50 * time.Millisecond
 
 // Stage is what an upload is waiting for, once its body has arrived. Until then it is outside the
 // window, which a slow or dishonest site could otherwise occupy.
@@ -28,6 +32,7 @@ type Upload struct {
 	site       string
 	size       int64
 	transfer   *Transfer
+	queueTime  time.Duration
 }
 
 // EnterStage records the upload's progress. StageProcessing waits for the site's turn in the
@@ -39,11 +44,16 @@ func (u *Upload) EnterStage(stage Stage) error {
 	}
 	weight := int(min(minUploadLoad+(u.size-1)/(1<<20), maxUploadLoad)) * unitWeight
 	u.transfer = u.controller.addTransfer(&Transfer{class: classUpload, member: u.site, weight: weight})
+	startTime := time.Now()
 	if err := u.transfer.waitForStart(u.ctx, func() {}); err != nil {
 		return protocol.NewError(protocol.CodeUnavailable, "the upload ended before it was processed: %v", err)
 	}
+	u.queueTime = time.Since(startTime)
 	return nil
 }
+
+// WasQueued reports whether the upload had a noticeable wait for its turn in the window.
+func (u *Upload) WasQueued() bool { return u.queueTime >= minQueueTime }
 
 func (u *Upload) leaveWindow() {
 	if u.transfer != nil {

@@ -15,6 +15,8 @@ const (
 	// ClassValidator never waits: its release is admitted already, and the caller limits each member.
 	ClassValidator Class = iota
 	classUpload
+	// ClassModel is the download of a consensus model, without which a job cannot start.
+	ClassModel
 	ClassReader
 	// classBackground covers repair, re-encoding and the sources of consensus fits.
 	classBackground
@@ -28,6 +30,8 @@ const (
 	windowSize = 16 * unitWeight
 	// reservedWeight is available to each of those classes even if the window is full.
 	reservedWeight = unitWeight
+	// reservedModelWeight lets many jobs start while uploads fill the window. Each downloads one model.
+	reservedModelWeight = 8 * unitWeight
 	// uploadWindowSize is the weight of uploads up to which another one starts. Most of them wait
 	// for disks, so it exceeds windowSize.
 	uploadWindowSize = 4 * windowSize
@@ -133,9 +137,10 @@ func (w *window) findOpenClasses() (isOpen [classCount]bool) {
 	if screeningWeight == 0 && time.Since(w.lastScreeningTime) >= idleTimeout {
 		size = idleWindowSize
 	}
-	hasRoom := screeningWeight+weights[ClassReader]+weights[classBackground] < size
+	hasRoom := screeningWeight+weights[ClassModel]+weights[ClassReader]+weights[classBackground] < size
 	isOpen[ClassValidator] = true
 	isOpen[classUpload] = weights[classUpload] < uploadWindowSize
+	isOpen[ClassModel] = hasRoom || weights[ClassModel] < reservedModelWeight
 	isOpen[ClassReader] = hasRoom || weights[ClassReader] < reservedWeight
 	isOpen[classBackground] = hasRoom || weights[classBackground] < reservedWeight
 	return isOpen

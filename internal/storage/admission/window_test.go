@@ -2,6 +2,7 @@ package admission
 
 import (
 	"context"
+	"fmt"
 	"net/http"
 	"sync/atomic"
 	"testing"
@@ -89,6 +90,40 @@ func TestEachClassGetsWhatTheHigherOnesLeave(t *testing.T) {
 
 		acknowledgeAll(validators[4:])
 		require.Equal(t, []int{windowCount - 5, 1}, []int{countStarted(readers), countStarted(background)})
+	})
+}
+
+func TestModelsHaveTheirOwnShareOfAFullWindow(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		ctx, cancel := context.WithCancel(t.Context())
+		defer cancel()
+		c := NewController()
+		requestDownloads(ctx, c, ClassValidator, "site", windowCount, 0)
+		batches := requestDownloads(ctx, c, ClassReader, "reader", windowCount, 0)
+		models := requestDownloads(ctx, c, ClassModel, "reader", windowCount, 0)
+		require.Equal(t, 1, countStarted(batches))
+		require.Equal(t, reservedModelWeight/unitWeight, countStarted(models))
+		cancel()
+		countStarted(models)
+	})
+}
+
+func TestOnlyAnUploadThatWaitedForTheWindowWasQueued(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := NewController()
+		var upload *Upload
+		for index := range 1 + uploadWindowSize/(minUploadLoad*unitWeight) {
+			if upload != nil {
+				require.False(t, upload.WasQueued())
+				time.AfterFunc(minQueueTime, upload.Release)
+			}
+			var err error
+			upload, err = c.Admit(t.Context(), fmt.Sprint("site-", index), 1)
+			require.NoError(t, err)
+			require.NoError(t, upload.EnterStage(StageProcessing))
+		}
+		require.True(t, upload.WasQueued())
+		upload.Release()
 	})
 }
 

@@ -6,6 +6,7 @@ import (
 	"context"
 	"encoding/binary"
 	"iter"
+	"net/http"
 	"sync/atomic"
 	"time"
 
@@ -162,7 +163,13 @@ func (c *Catalog) RegisterRoutes(router *rpc.Router) {
 	handleQuery(c, router, protocol.GetPage, poollog.GetPage)
 	handleQuery(c, router, protocol.GetLogIndex, poollog.GetLogIndex)
 	rpc.Handle(router, protocol.GetCheckpoint, c.checkpoints.getCheckpoint)
-	handleQuery(c, router, protocol.GetCatalogChanges, func(store kv.Reader, request protocol.CatalogRequest) (protocol.CatalogChanges, error) {
+	router.HandleRoute(http.MethodPost, protocol.GetCatalogChanges.Route, rpc.NewCallHandler(c.getChanges))
+}
+
+func (c *Catalog) getChanges(
+	ctx context.Context, _ protocol.Peer, request protocol.CatalogRequest,
+) (layoutlog.Changes, error) {
+	return readCurrent(ctx, c, func(store kv.Reader) (layoutlog.Changes, error) {
 		return layoutlog.GetChanges(store, request.CatalogPosition)
 	})
 }

@@ -15,7 +15,7 @@ import (
 	"cirrus.example/cirrus/internal/transport/rpc"
 )
 
-// demotionPeriod is how long a node that failed, or was overtaken, is tried last.
+// demotionPeriod is how long a node that failed, was overtaken or has a queue is tried last.
 const demotionPeriod = 5 * time.Second
 
 // The least hedge delays. An acknowledgement's exceeds the node's own hedge of its shard writes.

@@ -68,6 +68,9 @@ func (u *upload) send(ctx context.Context, current *attempt) (release protocol.R
 		ctx, http.MethodPost, current.address, protocol.UploadRoute.Path, u.header.Clone(), io.NewSectionReader(body, 0, u.size),
 	)
 	if err == nil {
+		if response.Header.Get(protocol.QueuedHeader) != "" {
+			current.race.nodes.demoteNode(current.address)
+		}
 		err = rpc.ReadResponse(response, &release)
 	}
 	if protocol.GetCode(err) != protocol.CodeOutcomeUnknown {

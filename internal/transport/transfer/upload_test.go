@@ -51,6 +51,22 @@ func TestRefusalAfterALostAcknowledgementLeavesTheOutcomeUnknown(t *testing.T) {
 	}
 }
 
+func TestNodeThatQueuedAnUploadIsDemoted(t *testing.T) {
+	route := protocol.Route{Path: protocol.UploadRoute.Path, Roles: []protocol.Role{protocol.RoleOperator}}
+	for expectedCount, value := range []string{"", "1"} {
+		acknowledge := func(writer http.ResponseWriter, request *http.Request, _ protocol.Peer) error {
+			_, err := io.Copy(io.Discard, request.Body)
+			writer.Header().Set(protocol.QueuedHeader, value)
+			rpc.WriteResponse(writer, request, protocol.Release{Sequence: 1})
+			return err
+		}
+		nodes := startScriptedNode(t, http.MethodPost, route, acknowledge)
+		_, err := nodes.UploadBatch(t.Context(), protocol.Signed[protocol.Manifest]{}, []byte("content"))
+		require.NoError(t, err)
+		require.Len(t, nodes.demotedUntil, expectedCount)
+	}
+}
+
 // startStallingNodes returns a client of five nodes. The first two in the order of the test's upload
 // never answer, after they have read readSize bytes of the body. stalledNodes holds the addresses
 // of those that have come that far.
