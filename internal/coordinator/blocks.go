@@ -16,6 +16,8 @@ import (
 
 const (
 	blockInterval = 20 * time.Millisecond
+	// blockBurstCount lets a release's scores follow its registration at once, unless the leader is busy.
+	blockBurstCount = 4
 	// maxBlockSize is about 100 releases, which a replica applies within a heartbeat interval.
 	maxBlockSize = 256 << 10
 	// maxPendingBlockCount lets later blocks be replicated and verified while earlier ones are applied.
@@ -39,6 +41,7 @@ func init() {
 func (s *Server) newBlockBatcher() *batcher.Batcher[*blockPart] {
 	return batcher.New(batcher.Config[*blockPart]{
 		Interval: blockInterval, MaxSize: maxBlockSize, MaxFlushCount: maxPendingBlockCount, Flush: s.commitBlock,
+		BurstCount: blockBurstCount,
 	})
 }
 

@@ -12,6 +12,9 @@ type Config[Item any] struct {
 	// Interval is the least time between two batches that are not full. An item that arrives after a
 	// longer pause is flushed at once.
 	Interval time.Duration
+	// BurstCount is the number of unused intervals that a pause saves for later batches. The steps of one
+	// operation then need not wait for each other's intervals.
+	BurstCount int
 	// MaxSize limits the sum of the sizes in a batch of more than one item.
 	MaxSize int
 	// MaxFlushCount limits the concurrent calls of Flush.
@@ -71,6 +74,7 @@ func (b *Batcher[Item]) Run(ctx context.Context) {
 	var flushes sync.WaitGroup
 	defer flushes.Wait()
 	slots := make(chan struct{}, b.config.MaxFlushCount)
+	var nextTime time.Time
 	for receive(ctx, b.hasItems) {
 		select {
 		case slots <- struct{}{}:
@@ -86,8 +90,15 @@ func (b *Batcher[Item]) Run(ctx context.Context) {
 			defer func() { <-slots }()
 			b.config.Flush(ctx, batch)
 		})
-		if !isFull {
-			receive(ctx, time.After(b.config.Interval))
+		if isFull {
+			continue
+		}
+		if earliest := time.Now().Add(-time.Duration(b.config.BurstCount) * b.config.Interval); nextTime.Before(earliest) {
+			nextTime = earliest
+		}
+		nextTime = nextTime.Add(b.config.Interval)
+		if delay := time.Until(nextTime); delay > 0 {
+			receive(ctx, time.After(delay))
 		}
 	}
 }

@@ -44,3 +44,23 @@ func TestItemsShareATickWithinTheLimits(t *testing.T) {
 		require.Equal(t, []int{4, 5}, <-batches)
 	})
 }
+
+func TestAPauseAllowsABurst(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const interval = 20 * time.Millisecond
+		flushTimes := make(chan time.Time)
+		b := New(Config[int]{
+			Interval: interval, BurstCount: 2, MaxSize: 10, MaxFlushCount: 1,
+			Flush: func(context.Context, []int) { flushTimes <- time.Now() },
+		})
+		go b.Run(t.Context())
+		for range 2 {
+			start := time.Now()
+			for _, expected := range []time.Duration{0, 0, 0, interval, 2 * interval} {
+				b.Add(1, 1)
+				require.Equal(t, expected, (<-flushTimes).Sub(start))
+			}
+			time.Sleep(time.Minute)
+		}
+	})
+}

@@ -12,9 +12,10 @@ import (
 
 const (
 	// submitInterval is half the leader's tick, so an item rarely misses a block.
-	submitInterval = 10 * time.Millisecond
-	maxSubmitSize  = 128 << 10
-	maxSubmitCount = 8
+	submitInterval   = 10 * time.Millisecond
+	submitBurstCount = 2
+	maxSubmitSize    = 128 << 10
+	maxSubmitCount   = 8
 )
 
 // submission is an item on its way to the ledger.
@@ -34,6 +35,7 @@ type registrationOutcome struct {
 func (r *Runner) newBatcher() *batcher.Batcher[*submission] {
 	return batcher.New(batcher.Config[*submission]{
 		Interval: submitInterval, MaxSize: maxSubmitSize, MaxFlushCount: maxSubmitCount, Flush: r.submitBlock,
+		BurstCount: submitBurstCount,
 	})
 }
 

@@ -20,7 +20,11 @@ const (
 	timeoutFactor         = 3
 	timeoutUpdateInterval = 16
 	minScoreTimeout       = 100 * time.Millisecond
-	initialScoreTimeout   = 300 * time.Millisecond
+	// A summary is scored in a few milliseconds, and a hedge for it costs as little.
+	minSummaryTimeout   = 30 * time.Millisecond
+	initialScoreTimeout = 300 * time.Millisecond
+	// initialSampleCount answers, which the first panel gives, replace initialScoreTimeout.
+	initialSampleCount = 4
 
 	// A hedge for an online validator adds load, so it costs a token. When every validator is
 	// slow, hedges thus add at most tokensPerScore to the work.
@@ -34,9 +38,11 @@ const (
 
 // hedgePolicy decides which invited validators are hedged with the next one. See journal/panel-spares.md.
 type hedgePolicy struct {
-	workloads  map[workloadKey]*workload
-	tokenCount float64
-	lastTick   time.Time
+	workloads map[workloadKey]*workload
+	// isSlowOnSummaries is shared by all tables, because such a delay is the link's or the machine's.
+	isSlowOnSummaries map[*validator]bool
+	tokenCount        float64
+	lastTick          time.Time
 	// listenTime is the time since which the node has been able to receive frames.
 	listenTime time.Time
 }
@@ -50,24 +56,29 @@ type workloadKey struct {
 
 // workload is the recent behavior of validators on one kind of release.
 type workload struct {
-	latencies LatencyWindow
-	timeout   time.Duration
+	latencies           LatencyWindow
+	timeout, minTimeout time.Duration
 	// isSlow marks the validators that missed their last timeout.
 	isSlow map[*validator]bool
 }
 
 func newHedgePolicy(now time.Time) hedgePolicy {
 	return hedgePolicy{
-		workloads:  map[workloadKey]*workload{},
-		tokenCount: maxTokenCount,
-		lastTick:   now,
-		listenTime: now,
+		workloads:         map[workloadKey]*workload{},
+		isSlowOnSummaries: map[*validator]bool{},
+		tokenCount:        maxTokenCount,
+		lastTick:          now,
+		listenTime:        now,
 	}
 }
 
 func (s *hedgePolicy) getWorkload(key workloadKey) *workload {
 	if s.workloads[key] == nil {
-		s.workloads[key] = &workload{timeout: initialScoreTimeout, isSlow: map[*validator]bool{}}
+		added := &workload{timeout: initialScoreTimeout, minTimeout: minScoreTimeout, isSlow: map[*validator]bool{}}
+		if key.hasSummary && !key.isCalibration {
+			added.minTimeout, added.isSlow = minSummaryTimeout, s.isSlowOnSummaries
+		}
+		s.workloads[key] = added
 	}
 	return s.workloads[key]
 }
@@ -93,8 +104,9 @@ func (s *hedgePolicy) recordAnswer(w *workload, invited *invitation, now time.Ti
 	latency := invited.getWaitTime(now)
 	invited.validator.lastAnswer = now
 	w.isSlow[invited.validator] = latency > w.timeout
-	if w.latencies.AddSample(latency); w.latencies.totalCount%timeoutUpdateInterval == 0 {
-		w.timeout = max(minScoreTimeout, timeoutFactor*w.latencies.GetQuantile(timeoutQuantile))
+	w.latencies.AddSample(latency)
+	if count := w.latencies.totalCount; count == initialSampleCount || count%timeoutUpdateInterval == 0 {
+		w.timeout = max(w.minTimeout, timeoutFactor*w.latencies.GetQuantile(timeoutQuantile))
 	}
 	s.tokenCount = min(maxTokenCount, s.tokenCount+tokensPerScore)
 }

@@ -180,3 +180,25 @@ func makeValidators(siteCount int) []string {
 	}
 	return validators
 }
+
+func TestValidatorThatIsSlowOnOneTableIsHedgedOnAnother(t *testing.T) {
+	s, summary := newRecordingScheduler(startTime), []byte{1}
+	state := newTestState(newPolicy(60), "site-000", 1)
+	s.UpdatePanel(state, summary, startTime)
+	order := state.ListValidators(7)
+	for _, name := range order[:6] {
+		s.TakeAssignment(name, func(uint64) bool { return false }, startTime)
+	}
+	for _, name := range order[1:6] {
+		s.AddScore(1, newScore(name, true), startTime.Add(time.Millisecond))
+	}
+	now := startTime.Add(minSummaryTimeout + time.Millisecond)
+	s.CheckTimeouts(now)
+	require.Equal(t, order, s.invited)
+
+	other := newTestState(state.Policy, "site-000", 1)
+	other.Sequence, other.Manifest.Table = 2, "other"
+	s.invited = nil
+	s.UpdatePanel(other, summary, now)
+	require.Equal(t, order, s.invited)
+}
