@@ -95,6 +95,7 @@ experiments that preceded this code. Add a line here for each new entry.
 | [restoring-the-ledger](restoring-the-ledger.md) | A restore from the storage nodes' catalogs | By [ledger-archive](ledger-archive.md) |
 | [ledger-archive](ledger-archive.md) | A restore that undoes nothing | |
 | [key-revocation](key-revocation.md) | Revoking a stolen key | |
+| [key-rotation](key-rotation.md) | Rotating the authority and the pool key | |
 | [member-limits](member-limits.md) | What one member can cost the coordinators | |
 
 ## Storage

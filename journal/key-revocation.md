@@ -27,8 +27,7 @@ never refunded. The only safe course was a new name, with a new cap.
 - A ledger backup may predate the revocation. Storage nodes notice the changed key, and `resume` suspends
   the member, as it does for a lost suspension.
 
-The authority's own key still cannot be rotated. Its holders also hold the pool's signing key, so after its
-theft every member needs both new keys over a trusted channel.
+The authority's own key could not be rotated then; [now it can](key-rotation.md).
 
 ## A node that reaches no leader
 

@@ -141,6 +141,9 @@ func TestOnlyTheOperatorCanRotateAfterTheFirstRotation(t *testing.T) {
 	_, err := cluster.OpenClient("copy").Identity.CreateGeneration()
 	require.ErrorContains(t, err, "only the founding operator's current profile")
 
+	auditor := cluster.JoinMember("auditor", protocol.RoleAuditor)
+	require.ErrorContains(t, auditor.RotateKeys(t.Context()), "only the founding operator's current profile")
+
 	fork, err := cluster.OpenClient("earlier").Identity.CreateGeneration()
 	require.NoError(t, err)
 	change := protocol.ChangeKeysRequest{Change: fork.Introduction, Coordinators: protocol.ListNames(cluster.Coordinators)}
@@ -204,9 +207,16 @@ func TestRestoreWithoutArchivesKeepsTheRetirement(t *testing.T) {
 	_, err := coordinator.Open(e.GetProfileDirectory("earlier"), nil)
 	require.ErrorContains(t, err, "copy secrets-2-")
 
-	secretPaths, err := filepath.Glob(filepath.Join(e.GetProfileDirectory(e.Operator), "secrets-*"))
-	require.NoError(t, err)
-	require.Len(t, secretPaths, 1)
+	for _, pattern := range []string{"key-history.json", "secrets-*.json"} {
+		paths, err := filepath.Glob(filepath.Join(e.GetProfileDirectory(e.Operator), pattern))
+		require.NoError(t, err)
+		require.Len(t, paths, 1)
+		content, err := os.ReadFile(paths[0])
+		require.NoError(t, err)
+		require.NoError(t, os.WriteFile(filepath.Join(earlier.Identity.Directory, filepath.Base(paths[0])), content, 0o600))
+	}
+	require.NoError(t, callOnce(t, e.Cluster, e.OpenClient("earlier")))
+
 	secrets, err := e.OperatorClient.Identity.GetNewestSecrets()
 	require.NoError(t, err)
 	ledgerBytes, err := io.ReadAll(e.downloadBackup())
@@ -227,7 +237,7 @@ func TestRestoreWithoutArchivesKeepsTheRetirement(t *testing.T) {
 	})
 	require.NoError(t, err)
 
-	// The same key now signs for another pool ID, and a checkpoint cannot be passed off under the first.
+	// The same key now signs for another pool ID.
 	signed := coordinatortest.Call(t, e.auditor, protocol.GetCheckpoint, protocol.CheckpointRequest{Version: kept.Version}).Note
 	verifier, err := e.auditor.Identity.PoolVerifier.WithPoolKey(poolKey)
 	require.NoError(t, err)

@@ -59,6 +59,13 @@ func TestNodesWithoutAPoolKeyServePinnedVersionsWithoutCoordinators(t *testing.T
 			c.waitUntil(func(t *assert.CollectT) { requireVersion(t, node, version) })
 		}
 	}
+	// The stored checkpoint stays usable at the next introduction, although only the previous key signed it.
+	next, err := c.OperatorClient.Identity.CreateGeneration()
+	require.NoError(t, err)
+	require.NoError(t, c.OperatorClient.Identity.AppendKeyChanges([]protocol.KeyChange{next.Introduction}))
+	for _, node := range c.nodes {
+		require.NoError(t, c.OperatorClient.ExchangeKeyHistory(t.Context(), node.Address))
+	}
 	pinned, err := pool.OpenVersion(t.Context(), early.Version)
 	require.NoError(t, err)
 	require.NotEmpty(t, pinned.CheckpointProof)

@@ -99,3 +99,14 @@ def test_both_clients_list_a_log_of_several_pages(readme_directory):
     ]
     assert [entry["index"] for entry in entries] == list(range(version.number))
     assert list(version.list_entries()) == entries
+
+
+def test_python_reader_follows_a_key_rotation(readme_directory):
+    alliance = Alliance(readme_directory / "alliance")
+    alliance.run_cluster_command("up")
+    before = alliance.open_version()
+    alliance.run_as("operator", "alliance", "rotate-keys")
+    alliance.run_as("operator", "alliance", "retire-keys", "--force")
+    assert alliance.open_version(before.number).citation == before.citation
+    outdated = json.loads(alliance.run_as("operator", "alliance", "keys", "--json"))
+    assert "reader" not in [member["name"] for member in outdated["outdated_members"]]

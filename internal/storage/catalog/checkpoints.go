@@ -3,6 +3,7 @@ package catalog
 import (
 	"context"
 	"log/slog"
+	"slices"
 	"sync"
 	"time"
 
@@ -44,6 +45,7 @@ func (r *checkpointRelay) followLeader(ctx context.Context) {
 			}
 			continue
 		}
+		// A poll that times out returns the same version, with the signatures of the current generations.
 		delay := checkpointInterval
 		if version, err := r.copyFromLeader(ctx, minVersion, protocol.PollTimeout+syncTimeout); err == nil {
 			minVersion = version + 1
@@ -93,8 +95,8 @@ func (r *checkpointRelay) copyFromPeers(ctx context.Context) {
 		}
 	}
 	directory := r.catalog.members.GetSnapshot()
-	askNodes(directory.Coordinators, position.Version)
-	// A storage node answers with its newest checkpoint.
+	askNodes(slices.Concat(directory.Coordinators, directory.StorageNodes), position.Version)
+	// A storage node whose checkpoint is older than that may still have a newer one than this node.
 	askNodes(directory.StorageNodes, signedVersion+1)
 }
 
@@ -107,9 +109,9 @@ func (r *checkpointRelay) getSignedVersion(store kv.Reader) int64 {
 	return tree.N
 }
 
-// getVerifier omits a generation that is about to be retired, and follows a change of the pool ID.
+// getVerifier follows a change of the pool ID, which a node's profile does not record.
 func (r *checkpointRelay) getVerifier(store kv.Reader) poollog.Verifier {
-	return r.catalog.client.Identity.PoolVerifier.SelectNewestKey(poollog.GetNewPoolID(store))
+	return r.catalog.client.Identity.PoolVerifier.WithPoolID(poollog.GetNewPoolID(store))
 }
 
 // saveCheckpoint stores signedNote if it matches the pool log and is not older than the stored one.
@@ -156,12 +158,9 @@ func (r *checkpointRelay) getLatest(
 
 // getCheckpoint answers protocol.GetCheckpoint.
 func (r *checkpointRelay) getCheckpoint(
-	ctx context.Context, caller protocol.Peer, request protocol.CheckpointRequest,
+	ctx context.Context, _ protocol.Peer, request protocol.CheckpointRequest,
 ) (response protocol.CheckpointResponse, _ error) {
-	identity := r.catalog.client.Identity
-	// Another node wants the coordinators' signature, which outlasts the founding key.
-	isCopy := caller.Role == protocol.RoleStorage && len(identity.GetKeyHistory()) > 0
-	if key := identity.GetExchangeKey(); key.CanSign() && !isCopy {
+	if key := r.catalog.client.Identity.GetExchangeKey(); key.CanSign() {
 		response, err := readCurrent(ctx, r.catalog, func(store kv.Reader) (protocol.CheckpointResponse, error) {
 			return poollog.GetCheckpoint(store, key, request)
 		})

@@ -13,10 +13,9 @@ import (
 type PoolVerifier struct {
 	poolID string
 	// profileKey is the key of the founding generation.
-	profileKey note.Verifier
-	getHistory func() protocol.KeyHistory
-	// getFirstGeneration selects the oldest generation that verifies.
-	getFirstGeneration func(protocol.KeyHistory) int
+	profileKey      note.Verifier
+	getHistory      func() protocol.KeyHistory
+	includesRetired bool
 }
 
 // NewPoolVerifier returns a verifier that trusts only poolKey.
@@ -45,7 +44,7 @@ func newPoolVerifier(poolKey string, getHistory func() protocol.KeyHistory) (*Po
 	if err != nil {
 		return nil, fmt.Errorf("pool_key %q: %w", poolKey, err)
 	}
-	return &PoolVerifier{profileKey.Name(), profileKey, getHistory, protocol.KeyHistory.GetOldestTrustedGeneration}, nil
+	return &PoolVerifier{poolID: profileKey.Name(), profileKey: profileKey, getHistory: getHistory}, nil
 }
 
 // Name returns the pool ID.
@@ -55,16 +54,15 @@ func (v *PoolVerifier) Name() string { return v.poolID }
 // nothing about any other note, because a retired key may have been stolen.
 func (v *PoolVerifier) WithRetiredKeys() *PoolVerifier {
 	extended := *v
-	extended.getFirstGeneration = func(protocol.KeyHistory) int { return protocol.FoundingGeneration }
+	extended.includesRetired = true
 	return &extended
 }
 
-// SelectNewestKey returns a verifier of the newest generation alone, for newPoolID unless that is empty.
-func (v *PoolVerifier) SelectNewestKey(newPoolID string) *PoolVerifier {
-	selected := *v
-	selected.poolID = cmp.Or(newPoolID, v.poolID)
-	selected.getFirstGeneration = protocol.KeyHistory.GetNewestGeneration
-	return &selected
+// WithPoolID returns a verifier for newPoolID unless that is empty. The founding key signs for one ID only.
+func (v *PoolVerifier) WithPoolID(newPoolID string) *PoolVerifier {
+	renamed := *v
+	renamed.poolID = cmp.Or(newPoolID, v.poolID)
+	return &renamed
 }
 
 // WithPoolKey returns the verifier of a member whose profile has poolKey.
@@ -75,9 +73,13 @@ func (v *PoolVerifier) WithPoolKey(poolKey string) (*PoolVerifier, error) {
 // Verifier implements note.Verifiers.
 func (v *PoolVerifier) Verifier(name string, keyHash uint32) (note.Verifier, error) {
 	history := v.getHistory()
-	newest := history.GetNewestGeneration()
-	for generation := v.getFirstGeneration(history); generation <= newest && name == v.poolID; generation++ {
-		verifier, err := v.profileKey, error(nil)
+	oldest, newest := history.GetOldestTrustedGeneration(), history.GetNewestGeneration()
+	if v.includesRetired {
+		oldest = protocol.FoundingGeneration
+	}
+	for generation := oldest; generation <= newest && name == v.poolID; generation++ {
+		var err error
+		verifier := v.profileKey
 		if generation > protocol.FoundingGeneration {
 			verifier, err = note.NewVerifier(FormatPoolKey(name, history.GetIntroduction(generation)))
 		}

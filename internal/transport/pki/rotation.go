@@ -206,6 +206,12 @@ func (i *Identity) CreateRetirement() (protocol.KeyChange, error) {
 	return signChange(current.history, protocol.KeyChange{}, signerKey)
 }
 
+// CheckRotationKey returns an error unless the identity can sign the next change.
+func (i *Identity) CheckRotationKey() error {
+	_, err := i.loadRotationKey(i.current.Load())
+	return err
+}
+
 // loadRotationKey returns the key that signs the next change.
 func (i *Identity) loadRotationKey(current *credentials) (*ecdsa.PrivateKey, error) {
 	name := authorityKeyFile

@@ -40,6 +40,15 @@ func (i *Identity) NewClientTLSConfig(serverName string) *tls.Config {
 	}
 }
 
+// NewConfirmationTLSConfig is NewClientTLSConfig for a node, but never presents the previous certificate.
+func (i *Identity) NewConfirmationTLSConfig() *tls.Config {
+	config := i.NewClientTLSConfig(NodeServerName)
+	config.GetClientCertificate = func(*tls.CertificateRequestInfo) (*tls.Certificate, error) {
+		return i.current.Load().certificate.Certificate, nil
+	}
+	return config
+}
+
 // NewPeerTLSConfig is NewClientTLSConfig for a call that only the node expected may receive.
 func (i *Identity) NewPeerTLSConfig(expected protocol.Peer) *tls.Config {
 	config := i.NewClientTLSConfig(NodeServerName)

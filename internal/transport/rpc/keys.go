@@ -180,7 +180,7 @@ func (c *Client) FollowRotation(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, keyCallTimeout)
 	defer cancel()
 	// An open connection would still show the previous certificate.
-	confirmer := c.newSibling(c.Identity.NewClientTLSConfig(pki.NodeServerName), true)
+	confirmer := c.newSibling(c.Identity.NewConfirmationTLSConfig(), true)
 	defer confirmer.Close()
 	confirmation, err := CallLeader(ctx, confirmer, protocol.ConfirmGeneration, protocol.Empty{})
 	if err != nil {
@@ -198,6 +198,9 @@ func (c *Client) RotateKeys(ctx context.Context) error {
 	}
 	if !directory.HasClusterVersion(protocol.ClusterVersion3) {
 		return protocol.NewUpgradeError("a key rotation", protocol.ClusterVersion3)
+	}
+	if err := c.Identity.CheckRotationKey(); err != nil {
+		return err
 	}
 	// An interrupted attempt's keys are never reused, because they may have been stolen since.
 	getSecrets := c.Identity.CreateGeneration
@@ -222,10 +225,10 @@ func (c *Client) deliverSecrets(ctx context.Context, node protocol.Node, secrets
 	ctx, cancel := context.WithTimeout(ctx, keyCallTimeout)
 	defer cancel()
 	expected := protocol.Peer{Name: node.Name, Role: protocol.RoleCoordinator}
-	courier := c.newSibling(c.Identity.NewPeerTLSConfig(expected), true)
-	defer courier.Close()
+	sender := c.newSibling(c.Identity.NewPeerTLSConfig(expected), true)
+	defer sender.Close()
 	_, err := RetryTransient(ctx, func(ctx context.Context) (protocol.Empty, error) {
-		return Call(ctx, courier, node.Address, protocol.StoreSecrets, secrets)
+		return Call(ctx, sender, node.Address, protocol.StoreSecrets, secrets)
 	})
 	return err
 }
