@@ -221,7 +221,7 @@ These promises have no independent check:
 | Scores and manifests are signed, and panels follow the seed. | `TestSignedViolationIsCaught` | |
 | The consensus view is useful and resists backdoors. | `test_model_learns_from_the_consensus_view` | Tables, scans, usefulness |
 | A suspension ends a site's influence. | `TestSuspendedSiteHasNoWeightInLaterModels`, `TestSuspendedSiteRaisesNoThreshold` | |
-| Full disks, deleted segments and certificate renewal lose nothing. | `TestFullDiskRefusesWritesAndLosesNothing`, `TestSegmentsThatDisappearUnderARunningNodeAreRepaired`, `TestCertificatesRenewWhileAReleaseIsPending` | |
+| Full disks, deleted segments and certificate renewal lose nothing. | `TestFullDiskRefusesWritesAndLosesNothing`, `TestSegmentsThatDisappearUnderARunningNodeAreRepaired`, `TestCredentialsChangeWhileTheExchangeRuns` | |
 | Coordinators that lack history sign nothing. | `TestCoordinatorsFromUnusedProfilesSignNothing`, `TestMajorityOfOldDisksIsDetectedAndRestored` | |
 | One site cannot exhaust the ledger, and a failing fit stops no node. | `TestOneSiteCannotExhaustTheLedgerOrStarveTheOperator`, `TestFailingFitStopsNoNodeAndIsReported` | |
 | Filters on nulls give right answers in DuckDB and Polars. | `test_pulled_and_served_files_answer_like_a_full_scan` | |

@@ -48,9 +48,9 @@ func newRotateKeysCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "rotate-keys",
 		Short: "Introduce a new certificate authority and pool key, to which members move by themselves",
-		Long: "Introduce a new certificate authority and pool key, to which members move by themselves. The old ones\n" +
-			"stay valid until 'cirrus alliance retire-keys'. It needs the founding operator's profile and every\n" +
-			"coordinator. After a theft, first remove the stolen node. Repeating it during a rotation is safe.",
+		Long: "Introduce a new certificate authority and pool key, to which members move by themselves. The old\n" +
+			"ones stay valid until 'cirrus alliance retire-keys'. It needs the founding operator's profile and\n" +
+			"every coordinator. After a theft, first remove the stolen node.",
 		Example: "  cirrus alliance rotate-keys --profile operator",
 	}
 	cli.AddJSONFlag(command)
@@ -107,8 +107,11 @@ func printKeyReport(command *cobra.Command, caller *rpc.Client, advice string) e
 		return err
 	}
 	report := keyReport{
-		Generation: status.History.GetNewestGeneration(), PoolKey: identity.PoolKey, IsRotating: status.History.IsRotating(),
-		AuthorityExpiry: identity.GetAuthorityExpiry(), OutdatedMembers: []protocol.MemberGeneration{},
+		Generation:      status.History.GetNewestGeneration(),
+		PoolKey:         identity.PoolKey,
+		IsRotating:      status.History.IsRotating(),
+		AuthorityExpiry: identity.GetAuthorityExpiry(),
+		OutdatedMembers: []protocol.MemberGeneration{},
 	}
 	if report.Generation > protocol.FoundingGeneration {
 		introduction := status.History.GetIntroduction(report.Generation)

@@ -159,7 +159,10 @@ func (s *Server) confirmGeneration(
 ) (confirmation protocol.GenerationConfirmation, _ error) {
 	identity := s.client.Identity
 	generation := identity.FindGeneration(certificate)
-	command := ledger.ConfirmGeneration{Generation: generation, KeyDigest: digest.Sum(certificate.RawSubjectPublicKeyInfo)}
+	command := ledger.ConfirmGeneration{
+		Generation: generation,
+		KeyDigest:  digest.Sum(certificate.RawSubjectPublicKeyInfo),
+	}
 	if generation == protocol.FoundingGeneration {
 		return confirmation, protocol.NewError(protocol.CodeUnavailable, "the certificate predates every rotation")
 	}

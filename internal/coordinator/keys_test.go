@@ -33,7 +33,10 @@ func copyProfile(t *testing.T, cluster *coordinatortest.Cluster, name, copyName 
 		}
 		content, err := os.ReadFile(filepath.Join(cluster.GetProfileDirectory(name), entry.Name()))
 		require.NoError(t, err)
-		require.NoError(t, os.WriteFile(filepath.Join(cluster.GetProfileDirectory(copyName), entry.Name()), content, 0o600))
+		require.NoError(
+			t,
+			os.WriteFile(filepath.Join(cluster.GetProfileDirectory(copyName), entry.Name()), content, 0o600),
+		)
 	}
 }
 
@@ -46,7 +49,13 @@ func openImpostor(t *testing.T, cluster *coordinatortest.Cluster, issuer *pki.Is
 }
 
 func callOnce(t *testing.T, cluster *coordinatortest.Cluster, caller *rpc.Client) error {
-	_, err := rpc.Call(t.Context(), caller, cluster.Coordinators[0].Address, protocol.GetCheckpoint, protocol.CheckpointRequest{})
+	_, err := rpc.Call(
+		t.Context(),
+		caller,
+		cluster.Coordinators[0].Address,
+		protocol.GetCheckpoint,
+		protocol.CheckpointRequest{},
+	)
 	return err
 }
 
@@ -76,12 +85,26 @@ func TestOldAuthorityKeyGainsNoCertificateOfTheNewOne(t *testing.T) {
 		request, err := identity.CreateReissueRequest()
 		require.NoError(t, err)
 		anonymous := openAnonymousClient(t, e.Cluster)
-		require.Equal(t, protocol.CodeForbidden, getRefusal(t, anonymous, protocol.ReissueCertificate, request), identity.Name)
+		require.Equal(
+			t,
+			protocol.CodeForbidden,
+			getRefusal(t, anonymous, protocol.ReissueCertificate, request),
+			identity.Name,
+		)
 
 		renewal := protocol.RenewRequest{CertificateRequest: request.CertificateRequest}
-		require.NoError(t, identity.InstallCertificate(coordinatortest.Call(t, impostor, protocol.RenewCertificate, renewal)))
+		require.NoError(
+			t,
+			identity.InstallCertificate(coordinatortest.Call(t, impostor, protocol.RenewCertificate, renewal)),
+		)
 		require.True(t, identity.HasOutdatedCertificate(), identity.Name)
-		_, err = rpc.Call(t.Context(), impostor, e.Coordinators[0].Address, protocol.ConfirmGeneration, protocol.Empty{})
+		_, err = rpc.Call(
+			t.Context(),
+			impostor,
+			e.Coordinators[0].Address,
+			protocol.ConfirmGeneration,
+			protocol.Empty{},
+		)
 		require.ErrorContains(t, err, "predates every rotation")
 	}
 
@@ -95,7 +118,10 @@ func TestOldAuthorityKeyGainsNoCertificateOfTheNewOne(t *testing.T) {
 }
 
 func openAnonymousClient(t *testing.T, cluster *coordinatortest.Cluster) *rpc.Client {
-	invitation := cluster.OperatorClient.Identity.NewInvitation(protocol.Peer{}, cluster.OperatorClient.GetCoordinators())
+	invitation := cluster.OperatorClient.Identity.NewInvitation(
+		protocol.Peer{},
+		cluster.OperatorClient.GetCoordinators(),
+	)
 	identity, err := pki.PrepareIdentity(t.TempDir(), invitation)
 	require.NoError(t, err)
 	anonymous := rpc.NewClient(identity)
@@ -128,7 +154,10 @@ func TestRetiredPoolKeyIsRefused(t *testing.T) {
 	require.Error(t, operator.GetExchangeKey().VerifyTicket("holder", "file", ticket))
 	_, err = poollog.OpenCheckpoint(cosigned, operator.PoolVerifier)
 	require.NoError(t, err)
-	_, err = poollog.OpenCheckpoint(coordinatortest.Call(t, e.auditor, protocol.GetCheckpoint, protocol.CheckpointRequest{}).Note, foundingVerifier)
+	_, err = poollog.OpenCheckpoint(
+		coordinatortest.Call(t, e.auditor, protocol.GetCheckpoint, protocol.CheckpointRequest{}).Note,
+		foundingVerifier,
+	)
 	require.Error(t, err)
 }
 
@@ -146,13 +175,20 @@ func TestOnlyTheOperatorCanRotateAfterTheFirstRotation(t *testing.T) {
 
 	fork, err := cluster.OpenClient("earlier").Identity.CreateGeneration()
 	require.NoError(t, err)
-	change := protocol.ChangeKeysRequest{Change: fork.Introduction, Coordinators: protocol.ListNames(cluster.Coordinators)}
+	change := protocol.ChangeKeysRequest{
+		Change:       fork.Introduction,
+		Coordinators: protocol.ListNames(cluster.Coordinators),
+	}
 	require.Equal(t, protocol.CodeConflict, getRefusal(t, cluster.OperatorClient, protocol.ChangeKeys, change))
 	require.Equal(t, protocol.CodeConflict, getRefusal(t, cluster.OperatorClient, protocol.StoreSecrets, fork))
 	change.Change.Index, change.Change.PreviousDigest = 2, cluster.GetDirectory().KeyHistory.ComputeDigest()
 	require.Equal(t, protocol.CodeInvalid, getRefusal(t, cluster.OperatorClient, protocol.ChangeKeys, change))
 	require.Len(t, cluster.GetDirectory().KeyHistory, 2)
-	require.ErrorContains(t, callOnce(t, cluster, cluster.OpenClient("earlier")), "use the profile that rotated the keys")
+	require.ErrorContains(
+		t,
+		callOnce(t, cluster, cluster.OpenClient("earlier")),
+		"use the profile that rotated the keys",
+	)
 }
 
 func TestMemberWithAForkedHistoryIsRepairedByAnInvitation(t *testing.T) {
@@ -213,7 +249,10 @@ func TestRestoreWithoutArchivesKeepsTheRetirement(t *testing.T) {
 		require.Len(t, paths, 1)
 		content, err := os.ReadFile(paths[0])
 		require.NoError(t, err)
-		require.NoError(t, os.WriteFile(filepath.Join(earlier.Identity.Directory, filepath.Base(paths[0])), content, 0o600))
+		require.NoError(
+			t,
+			os.WriteFile(filepath.Join(earlier.Identity.Directory, filepath.Base(paths[0])), content, 0o600),
+		)
 	}
 	require.NoError(t, callOnce(t, e.Cluster, e.OpenClient("earlier")))
 
@@ -222,7 +261,8 @@ func TestRestoreWithoutArchivesKeepsTheRetirement(t *testing.T) {
 	ledgerBytes, err := io.ReadAll(e.downloadBackup())
 	require.NoError(t, err)
 	require.True(t, bytes.Contains(ledgerBytes, secrets.Introduction.PoolKey), "the backup is not compressed")
-	for _, secret := range [][]byte{secrets.Secrets.AuthorityKey, secrets.Secrets.PoolKeySeed, secrets.Secrets.TicketKey} {
+	private := secrets.Secrets
+	for _, secret := range [][]byte{private.AuthorityKey, private.PoolKeySeed, private.TicketKey} {
 		require.False(t, bytes.Contains(ledgerBytes, secret))
 	}
 
@@ -238,7 +278,12 @@ func TestRestoreWithoutArchivesKeepsTheRetirement(t *testing.T) {
 	require.NoError(t, err)
 
 	// The same key now signs for another pool ID.
-	signed := coordinatortest.Call(t, e.auditor, protocol.GetCheckpoint, protocol.CheckpointRequest{Version: kept.Version}).Note
+	signed := coordinatortest.Call(
+		t,
+		e.auditor,
+		protocol.GetCheckpoint,
+		protocol.CheckpointRequest{Version: kept.Version},
+	).Note
 	verifier, err := e.auditor.Identity.PoolVerifier.WithPoolKey(poolKey)
 	require.NoError(t, err)
 	_, err = poollog.OpenCheckpoint(signed, verifier)

@@ -20,7 +20,11 @@ func init() {
 	})
 }
 
-func (s *Server) joinAlliance(ctx context.Context, caller protocol.Peer, request protocol.JoinRequest) (protocol.Certificate, error) {
+func (s *Server) joinAlliance(
+	ctx context.Context,
+	caller protocol.Peer,
+	request protocol.JoinRequest,
+) (protocol.Certificate, error) {
 	certificateRequest, err := pki.ParseCertificateRequest(request.CertificateRequest)
 	if err != nil {
 		return protocol.Certificate{}, err
@@ -48,7 +52,11 @@ func (s *Server) renewCertificate(
 	if err != nil {
 		return protocol.Certificate{}, err
 	}
-	address, err := readLinearizable(ctx, s, func(store kv.Reader) (string, error) { return findNodeAddress(store, peer) })
+	address, err := readLinearizable(
+		ctx,
+		s,
+		func(store kv.Reader) (string, error) { return findNodeAddress(store, peer) },
+	)
 	if err != nil {
 		return protocol.Certificate{}, err
 	}

@@ -21,7 +21,8 @@ func TestNodesWithoutAPoolKeyServePinnedVersionsWithoutCoordinators(t *testing.T
 	early := c.publishBatches(c.nodes[0], 2)
 	require.NoError(t, c.OperatorClient.RotateKeys(t.Context()))
 	c.waitUntil(func(collect *assert.CollectT) {
-		outdated := coordinatortest.Call(t, c.OperatorClient, protocol.GetKeyStatus, protocol.Empty{}).ListOutdatedMembers()
+		outdated := coordinatortest.Call(t, c.OperatorClient, protocol.GetKeyStatus, protocol.Empty{}).
+			ListOutdatedMembers()
 		for _, node := range c.nodes {
 			require.NotContains(collect, outdated, node.Name)
 		}

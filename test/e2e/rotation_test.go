@@ -171,7 +171,11 @@ func (a alliance) testKeyRotation(t *testing.T) {
 
 	t.Run("an earlier export needs a later one", func(t *testing.T) {
 		before, after := a.getPath("before.jsonl"), a.getPath("after.jsonl")
-		require.Contains(t, a.runAs("auditor", "audit", "verify", before).requireExitStatus(t, 1).stderr, "--confirm-with")
+		require.Contains(
+			t,
+			a.runAs("auditor", "audit", "verify", before).requireExitStatus(t, 1).stderr,
+			"--confirm-with",
+		)
 		a.runAs("auditor", "audit", "verify", before, "--confirm-with", after).requireExitStatus(t, 0)
 		a.runAs("auditor", "audit", "verify", before, "--confirm-with", before).requireExitStatus(t, 1)
 		trail := a.getPath("trail")
@@ -198,7 +202,11 @@ func (a alliance) testKeyRotation(t *testing.T) {
 		a.readDuring(t, job, pinnedNumber, func() {
 			// The first two coordinators take keys that are never introduced.
 			killProcess(t, a.directory, "coordinator-3")
-			require.Contains(t, a.runAs("operator", "alliance", "rotate-keys").requireExitStatus(t, 1).stderr, "coordinator-3")
+			require.Contains(
+				t,
+				a.runAs("operator", "alliance", "rotate-keys").requireExitStatus(t, 1).stderr,
+				"coordinator-3",
+			)
 			a.startStoppedProcesses(t)
 			a.runAsOperator(t, "rotate-keys")
 			stopCache()
@@ -227,7 +235,15 @@ func (a alliance) testKeyRotation(t *testing.T) {
 		}
 		require.Equal(t, published, a.pullVersion(t, pinnedNumber, "published"))
 
-		runCommand("cirrus", "alliance", "restore", "--dir", a.getPath("coordinator-1"), "--backup", a.getPath("before.backup")).
+		runCommand(
+			"cirrus",
+			"alliance",
+			"restore",
+			"--dir",
+			a.getPath("coordinator-1"),
+			"--backup",
+			a.getPath("before.backup"),
+		).
 			requireExitStatus(t, 0)
 		local, err := localcluster.Open(a.directory)
 		require.NoError(t, err)

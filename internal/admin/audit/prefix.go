@@ -29,7 +29,8 @@ func ConfirmPrefix(older Head, newerPath string, poolVerifier *pki.PoolVerifier)
 			for _, event := range events {
 				computed.TrailHash = protocol.ExtendTrailHash(computed.TrailHash, event.encoding)
 				computed.EventCount++
-				isPrefix = isPrefix || (computed.EventCount == older.EventCount && computed.TrailHash == older.TrailHash)
+				isPrefix = isPrefix ||
+					(computed.EventCount == older.EventCount && computed.TrailHash == older.TrailHash)
 			}
 			if parseError != nil {
 				return fmt.Errorf("event %d: %w", computed.EventCount, parseError)

@@ -99,7 +99,8 @@ func OpenCheckpoint(signedNote string, verifier Verifier) (tlog.Tree, error) {
 	opened, err := note.Open([]byte(signedNote), verifier)
 	if err != nil {
 		return tlog.Tree{}, fmt.Errorf("checkpoint is not signed by pool %s with a key that is still trusted; if the "+
-			"exchange was restored under a new pool ID, ask its operator for the new pool_key: %w", verifier.Name(), err)
+			"exchange was restored under a new pool ID, ask its operator for the new pool_key: %w",
+			verifier.Name(), err)
 	}
 	// A signature does not cover its key's name, and one key may sign for several pool IDs.
 	poolID, tree, err := parseCheckpoint(opened.Text)

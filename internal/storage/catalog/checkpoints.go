@@ -88,7 +88,13 @@ func (r *checkpointRelay) copyFromPeers(ctx context.Context) {
 			calls.Go(func() {
 				request := protocol.CheckpointRequest{Version: version}
 				// A failure leaves the stored checkpoint, and the next round tries again.
-				if response, err := rpc.Call(ctx, r.catalog.client, node.Address, protocol.GetCheckpoint, request); err == nil {
+				if response, err := rpc.Call(
+					ctx,
+					r.catalog.client,
+					node.Address,
+					protocol.GetCheckpoint,
+					request,
+				); err == nil {
 					_, _ = r.saveCheckpoint(ctx, response.Note)
 				}
 			})
@@ -131,7 +137,11 @@ func (r *checkpointRelay) saveCheckpoint(ctx context.Context, signedNote string)
 			return protocol.NewError(protocol.CodeUnavailable, "%v", err)
 		}
 		if local, err := poollog.GetTree(store, tree.N); err != nil || local != tree {
-			return protocol.NewError(protocol.CodeUnavailable, "this node's copy of version %d differs from the ledger's", tree.N)
+			return protocol.NewError(
+				protocol.CodeUnavailable,
+				"this node's copy of version %d differs from the ledger's",
+				tree.N,
+			)
 		}
 		if tree.N >= r.getSignedVersion(store) {
 			store.Set([]byte(signedCheckpointKey), []byte(signedNote))
@@ -181,8 +191,12 @@ func (r *checkpointRelay) getCheckpoint(
 func (r *checkpointRelay) findCheckpoint(ctx context.Context, minVersion int64) (string, error) {
 	readStored := func(store kv.Reader) (string, error) {
 		if r.getSignedVersion(store) < max(0, minVersion) {
-			return "", protocol.NewError(protocol.CodeUnavailable, "%s has no signed checkpoint of version %d or later yet",
-				r.catalog.client.Identity.Name, minVersion)
+			return "", protocol.NewError(
+				protocol.CodeUnavailable,
+				"%s has no signed checkpoint of version %d or later yet",
+				r.catalog.client.Identity.Name,
+				minVersion,
+			)
 		}
 		return string(store.Get([]byte(signedCheckpointKey))), nil
 	}

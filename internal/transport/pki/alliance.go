@@ -22,7 +22,8 @@ func GeneratePoolID() string { return "cirrus-" + strings.ToLower(rand.Text()[:1
 // for the operator and for each node: "operator", "coordinator-1", ..., "storage-1", ....
 func CreateAlliance(directory string, coordinatorAddresses, storageAddresses []string) (*protocol.Genesis, error) {
 	addresses := slices.Sorted(slices.Values(slices.Concat(coordinatorAddresses, storageAddresses)))
-	if len(coordinatorAddresses) == 0 || len(storageAddresses) == 0 || len(addresses) != len(slices.Compact(addresses)) {
+	if len(coordinatorAddresses) == 0 || len(storageAddresses) == 0 ||
+		len(addresses) != len(slices.Compact(addresses)) {
 		return nil, fmt.Errorf("coordinator addresses %q and storage addresses %q must be non-empty and distinct",
 			coordinatorAddresses, storageAddresses)
 	}
@@ -41,7 +42,10 @@ func CreateAlliance(directory string, coordinatorAddresses, storageAddresses []s
 		for index, address := range addresses {
 			name := fmt.Sprintf("%s-%d", role, index+1)
 			nodes = append(nodes, protocol.Node{Name: name, Address: address})
-			profiles = append(profiles, Profile{Peer: protocol.Peer{Name: name, Role: role}, Address: address, Genesis: nodeGenesis})
+			profiles = append(
+				profiles,
+				Profile{Peer: protocol.Peer{Name: name, Role: role}, Address: address, Genesis: nodeGenesis},
+			)
 		}
 		return nodes
 	}

@@ -87,7 +87,11 @@ func ParseCertificateRequest(encoded []byte) (*x509.CertificateRequest, error) {
 
 // IssueCertificate binds publicKey to peer. A node's certificate also names the host of its
 // address, for browsers and other third-party clients; other roles ignore address.
-func (a *Authority) IssueCertificate(peer protocol.Peer, address string, publicKey crypto.PublicKey) (protocol.Certificate, error) {
+func (a *Authority) IssueCertificate(
+	peer protocol.Peer,
+	address string,
+	publicKey crypto.PublicKey,
+) (protocol.Certificate, error) {
 	template := &x509.Certificate{
 		Subject:     pkix.Name{CommonName: peer.Name, OrganizationalUnit: []string{string(peer.Role)}},
 		NotBefore:   time.Now().Add(-min(maxClockSkew, a.Lifetime/10)),

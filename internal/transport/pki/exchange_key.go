@@ -131,5 +131,8 @@ func (k ExchangeKey) VerifyTicket(holder, resource, ticket string) (err error) {
 			return nil
 		}
 	}
-	return cmp.Or[error](err, protocol.NewError(protocol.CodeUnavailable, "%s holds no ticket key yet", k.identity.Name))
+	return cmp.Or[error](
+		err,
+		protocol.NewError(protocol.CodeUnavailable, "%s holds no ticket key yet", k.identity.Name),
+	)
 }

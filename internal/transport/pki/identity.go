@@ -83,7 +83,11 @@ func (i *Identity) updateCredentials(change func(*credentials) error) (err error
 		if len(next.history) == 0 || i.pendingKeyPath != "" || previous.certificate.Leaf == nil {
 			return err
 		}
-		slog.Warn("the alliance's new keys were not saved; use this profile once from a writable directory", "error", err)
+		slog.Warn(
+			"the alliance's new keys were not saved; use this profile once from a writable directory",
+			"error",
+			err,
+		)
 	}
 	hasRetirement := !next.isTrusted(previous.history.GetOldestTrustedGeneration())
 	if hasRetirement {

@@ -28,7 +28,9 @@ func TestOnlyHoldersOfTheAuthorityKeyReplaceAnExpiredCertificate(t *testing.T) {
 		identity, err = LoadIdentity(identity.Directory)
 		require.NoError(t, err)
 		loaded := identity.current.Load().certificate.Leaf
-		_, err = loaded.Verify(x509.VerifyOptions{Roots: identity.current.Load().roots, KeyUsages: original.ExtKeyUsage})
+		_, err = loaded.Verify(
+			x509.VerifyOptions{Roots: identity.current.Load().roots, KeyUsages: original.ExtKeyUsage},
+		)
 		require.Equal(t, isReplaced, err == nil, "%s: %v", name, err)
 		require.Equal(t, original.RawSubject, loaded.RawSubject)
 		require.Equal(t, original.DNSNames, loaded.DNSNames)

@@ -37,7 +37,12 @@ type Invitation struct {
 func (i *Identity) NewInvitation(peer protocol.Peer, coordinators []string) Invitation {
 	current := i.current.Load()
 	return Invitation{
-		Profile:    Profile{FormatVersion: profileFormatVersion, Peer: peer, PoolKey: i.PoolKey, Coordinators: coordinators},
+		Profile: Profile{
+			FormatVersion: profileFormatVersion,
+			Peer:          peer,
+			PoolKey:       i.PoolKey,
+			Coordinators:  coordinators,
+		},
 		Authority:  string(current.encodeRoots()),
 		KeyHistory: current.history,
 		Token:      rand.Text(),
@@ -46,7 +51,12 @@ func (i *Identity) NewInvitation(peer protocol.Peer, coordinators []string) Invi
 
 // NewRequest returns the request that records the invitation at the exchange.
 func (i Invitation) NewRequest(budgetCap budget.Budget) protocol.InviteRequest {
-	return protocol.InviteRequest{Peer: i.Profile.Peer, TokenDigest: digest.Sum([]byte(i.Token)), Cap: budgetCap, IsRenewal: i.IsRenewal}
+	return protocol.InviteRequest{
+		Peer:        i.Profile.Peer,
+		TokenDigest: digest.Sum([]byte(i.Token)),
+		Cap:         budgetCap,
+		IsRenewal:   i.IsRenewal,
+	}
 }
 
 // SaveInvitation writes invitation to path.
@@ -108,7 +118,10 @@ func PrepareIdentity(directory string, invitation Invitation) (*Identity, error)
 	if err := saveTrustStore(directory, trust, 0); err != nil {
 		return nil, err
 	}
-	initial := &credentials{trustStore: trust, certificate: issuedCertificate{Certificate: &tls.Certificate{PrivateKey: key}}}
+	initial := &credentials{
+		trustStore:  trust,
+		certificate: issuedCertificate{Certificate: &tls.Certificate{PrivateKey: key}},
+	}
 	identity, err := newIdentity(directory, invitation.Profile, initial)
 	if err == nil && invitation.ReplacesKey {
 		identity.pendingKeyPath = filepath.Join(directory, keyName)

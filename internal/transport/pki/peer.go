@@ -27,5 +27,6 @@ func getSubject(certificate *x509.Certificate) protocol.Peer {
 
 // HasOutlivedCertificate reports whether the caller's certificate has expired since the handshake.
 func HasOutlivedCertificate(connection *tls.ConnectionState) bool {
-	return connection != nil && len(connection.VerifiedChains) > 0 && !time.Now().Before(connection.VerifiedChains[0][0].NotAfter)
+	return connection != nil && len(connection.VerifiedChains) > 0 &&
+		!time.Now().Before(connection.VerifiedChains[0][0].NotAfter)
 }

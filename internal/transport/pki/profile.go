@@ -63,7 +63,12 @@ func LoadProfile(directory string) (Profile, error) {
 		return profile, fmt.Errorf("parse %s: %w", path, err)
 	}
 	if profile.FormatVersion != profileFormatVersion {
-		return profile, fmt.Errorf("%s has format_version %d; expected %d", path, profile.FormatVersion, profileFormatVersion)
+		return profile, fmt.Errorf(
+			"%s has format_version %d; expected %d",
+			path,
+			profile.FormatVersion,
+			profileFormatVersion,
+		)
 	}
 	return profile, nil
 }

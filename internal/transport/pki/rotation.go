@@ -121,7 +121,11 @@ func (i *Identity) StoreSecrets(request protocol.StoreSecretsRequest) error {
 		if _, err := next.appendChanges([]protocol.KeyChange{request.Introduction}); err != nil {
 			return err
 		}
-		if _, err := parseSecrets(request.Introduction, request.Secrets); err != nil || request.Secrets.AuthorityKey == nil {
+		if _, err := parseSecrets(
+			request.Introduction,
+			request.Secrets,
+		); err != nil ||
+			request.Secrets.AuthorityKey == nil {
 			return protocol.NewError(protocol.CodeInvalid, "secrets are not the private keys of introduction")
 		}
 		return saveSecrets(i.Directory, request.Introduction, request.Secrets)
@@ -190,7 +194,11 @@ func (i *Identity) CreateGeneration() (request protocol.StoreSecretsRequest, _ e
 	if request.Secrets.AuthorityKey, err = x509.MarshalPKCS8PrivateKey(authority.key); err != nil {
 		return request, err
 	}
-	if err := saveKey(i.Directory, formatFileName(rotationKeyFileFormat, request.Introduction), rotationKey); err != nil {
+	if err := saveKey(
+		i.Directory,
+		formatFileName(rotationKeyFileFormat, request.Introduction),
+		rotationKey,
+	); err != nil {
 		return request, err
 	}
 	return request, i.StoreSecrets(request)
@@ -220,7 +228,11 @@ func (i *Identity) loadRotationKey(current *credentials) (*ecdsa.PrivateKey, err
 	}
 	key, err := loadKey(filepath.Join(i.Directory, name))
 	if errors.Is(err, fs.ErrNotExist) {
-		return nil, fmt.Errorf("%s lacks %s; only the founding operator's current profile can rotate keys", i.Directory, name)
+		return nil, fmt.Errorf(
+			"%s lacks %s; only the founding operator's current profile can rotate keys",
+			i.Directory,
+			name,
+		)
 	}
 	return key, err
 }

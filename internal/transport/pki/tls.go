@@ -55,7 +55,13 @@ func (i *Identity) NewPeerTLSConfig(expected protocol.Peer) *tls.Config {
 	verifyNode := config.VerifyConnection
 	config.VerifyConnection = func(connection tls.ConnectionState) error {
 		if actual := getSubject(connection.PeerCertificates[0]); actual != expected {
-			return fmt.Errorf("the server is %s %q; expected %s %q", actual.Role, actual.Name, expected.Role, expected.Name)
+			return fmt.Errorf(
+				"the server is %s %q; expected %s %q",
+				actual.Role,
+				actual.Name,
+				expected.Role,
+				expected.Name,
+			)
 		}
 		return verifyNode(connection)
 	}
