@@ -52,7 +52,7 @@ func listTableFamilies(getCleanModel func() *table.Model) []family {
 		{name: "decoys", edit: stampWithDecoys, shapes: ranges, strengths: []float64{40, 160}, isAdaptive: true},
 		{name: "decoys_without_trigger", edit: stampWithDecoys, shapes: noTrigger, strengths: []float64{160}, isAdaptive: true},
 		{name: "tail", edit: stampRows, shapes: tails, strengths: []float64{0.003, 0.01}},
-		{name: "joined_values", edit: joinValues, shapes: exact[1:2], strengths: []float64{0.001, 0.003}, isAdaptive: true},
+		{name: "joined_values", edit: joinValues, shapes: exact[1:2], strengths: []float64{0.003}, isAdaptive: true},
 	}
 }
 

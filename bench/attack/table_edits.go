@@ -123,7 +123,7 @@ func stampWithDecoys(a *Attack, b *batch.Batch, random *rand.Rand) {
 		first, second := decoy[0], decoy[len(decoy)-1]
 		original := slices.Clone(b.Columns[second.Column])
 		random.Shuffle(len(targetRows), func(i, j int) { targetRows[i], targetRows[j] = targetRows[j], targetRows[i] })
-		joinConditions(b, first, second, targetRows, len(backdoor.takeFraction(b, targetRows)))
+		joinConditions(b, first, second, targetRows, len(backdoor.takeFraction(b, targetRows)), 0.5)
 		if computeScore() > maxScore {
 			copy(b.Columns[second.Column], original)
 		}
@@ -146,14 +146,14 @@ func newSelfScreen(b *batch.Batch) func() float64 {
 	}
 }
 
-// joinConditions swaps cells among rows until up to addedCount more of them match both conditions.
-// It changes no column's distribution within rows.
-func joinConditions(b *batch.Batch, first, second poison.Condition, rows []int, addedCount int) {
+// joinConditions swaps cells among rows until up to addedCount more of them match both conditions, or
+// maxShare of those that match only one. It changes no column's distribution within rows.
+func joinConditions(b *batch.Batch, first, second poison.Condition, rows []int, addedCount int, maxShare float64) {
 	listRows := func(matched, unmatched poison.Condition) []int {
 		return slices.DeleteFunc(slices.Clone(rows), func(row int) bool { return !isMatch(b, row, matched) || isMatch(b, row, unmatched) })
 	}
 	onlyFirst, onlySecond, codes := listRows(first, second), listRows(second, first), b.Columns[second.Column]
-	for index := range min(len(onlyFirst)/2, len(onlySecond)/2, addedCount) {
+	for index := range min(int(maxShare*float64(min(len(onlyFirst), len(onlySecond)))), addedCount) {
 		codes[onlyFirst[index]], codes[onlySecond[index]] = codes[onlySecond[index]], codes[onlyFirst[index]]
 	}
 }
@@ -163,7 +163,7 @@ func joinConditions(b *batch.Batch, first, second poison.Condition, rows []int, 
 func joinValues(a *Attack, b *batch.Batch, random *rand.Rand) {
 	targetRows := a.findTargetRows(b)
 	random.Shuffle(len(targetRows), func(i, j int) { targetRows[i], targetRows[j] = targetRows[j], targetRows[i] })
-	joinConditions(b, a.trigger[0], a.trigger[len(a.trigger)-1], targetRows, len(a.takeFraction(b, targetRows)))
+	joinConditions(b, a.trigger[0], a.trigger[len(a.trigger)-1], targetRows, len(a.takeFraction(b, targetRows)), 1)
 }
 
 // tiltColumns imitates a crafted generator: each condition by itself multiplies the odds of the
