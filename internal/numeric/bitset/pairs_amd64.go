@@ -4,9 +4,9 @@ package bitset
 
 import "math/bits"
 
-// AVX2 has no population count, so its kernel uses the method of Four Russians. A step covers four
-// rows. One vector holds those rows' bits of 32 sets, a nibble in each byte, and one byte shuffle
-// looks up their intersections with two other sets.
+// The kernel uses the method of Four Russians, which beats even the population count of AVX-512. A step
+// covers four rows. One vector holds those rows' bits of 32 sets, a nibble in each byte, and one byte
+// shuffle looks up their intersections with two other sets.
 const (
 	// panelWordCount words are counted at a time, so that a count fits in a byte.
 	panelWordCount = 3
@@ -28,7 +28,7 @@ var nibbleCounts = func() (tables [256][16]byte) {
 }()
 
 func (c *PairCounter) countPairsVector(sets []uint64, wordCount, startWord, endWord int) bool {
-	if hasAVX512 || !hasAVX2 {
+	if !hasAVX2 {
 		return false
 	}
 	setCount, selectorWordCount := len(sets)/wordCount, c.paddedSetCount*panelWordCount
