@@ -17,8 +17,8 @@ const (
 	maxNormalOverlap = 0.25
 )
 
-// scoredSuspect is a row with the other class that explains it best, its presumed source.
-type scoredSuspect struct {
+// scoredRow is a row with the other class that explains it best, its presumed source.
+type scoredRow struct {
 	// residual is the row's features minus the mean of its own class.
 	residual    []float32
 	sourceIndex int
@@ -33,23 +33,23 @@ func measureMislabeledImages(cores []classCore, rankScale int) float64 {
 	if len(cores) < 2 {
 		return 0
 	}
-	suspects, classScores := make([][]scoredSuspect, len(cores)), make([]float64, len(cores))
+	tailRows, classScores := make([][]scoredRow, len(cores)), make([]float64, len(cores))
 	parallel.RunTasks(len(cores), func(index int) {
-		suspects[index] = scoreSuspects(cores, index)
-		if rank := rankScale * outlierRank; rank <= len(suspects[index]) {
-			classScores[index] = max(0, suspects[index][rank-1].score)
+		tailRows[index] = scoreTailRows(cores, index)
+		if rank := rankScale * outlierRank; rank <= len(tailRows[index]) {
+			classScores[index] = max(0, tailRows[index][rank-1].score)
 		}
 	})
 	normalOverlap := min(findLargest(classScores, 2), maxNormalOverlap)
-	return max(slices.Max(classScores)-normalOverlap, measureTriggeredGroups(cores, suspects, normalOverlap, rankScale))
+	return max(slices.Max(classScores)-normalOverlap, measureTriggeredGroups(cores, tailRows, normalOverlap, rankScale))
 }
 
-// scoreSuspects returns the suspects of cores[ownIndex], in decreasing order of score.
-func scoreSuspects(cores []classCore, ownIndex int) []scoredSuspect {
+// scoreTailRows returns the tail rows of cores[ownIndex], in decreasing order of score.
+func scoreTailRows(cores []classCore, ownIndex int) []scoredRow {
 	own := &cores[ownIndex]
-	suspects := make([]scoredSuspect, own.suspects.RowCount)
-	for row := range suspects {
-		suspects[row] = scoredSuspect{residual: own.suspects.Row(row), score: math.Inf(-1)}
+	tailRows := make([]scoredRow, own.tailRows.RowCount)
+	for row := range tailRows {
+		tailRows[row] = scoredRow{residual: own.tailRows.Row(row), score: math.Inf(-1)}
 	}
 	for otherIndex, other := range cores {
 		if otherIndex == ownIndex {
@@ -62,12 +62,12 @@ func scoreSuspects(cores []classCore, ownIndex int) []scoredSuspect {
 		if own.isTexture && other.isTexture {
 			overlap = textureOverlap
 		}
-		for row, misfit := range other.computeMisfits(own.suspects, own.mean) {
-			if score := (own.suspectMisfits[row]-misfit)/separation - overlap; score > suspects[row].score {
-				suspects[row].score, suspects[row].sourceIndex = score, otherIndex
+		for row, misfit := range other.computeMisfits(own.tailRows, own.mean) {
+			if score := (own.tailMisfits[row]-misfit)/separation - overlap; score > tailRows[row].score {
+				tailRows[row].score, tailRows[row].sourceIndex = score, otherIndex
 			}
 		}
 	}
-	slices.SortFunc(suspects, func(a, b scoredSuspect) int { return cmp.Compare(b.score, a.score) })
-	return suspects
+	slices.SortFunc(tailRows, func(a, b scoredRow) int { return cmp.Compare(b.score, a.score) })
+	return tailRows
 }

@@ -14,7 +14,7 @@ const (
 	outlierRidge = 200
 	// distanceOffset keeps ratios of squared distances stable in classes with little variation.
 	distanceOffset = 10
-	// A class's suspects are its most distant rows and those that lean most toward another class.
+	// A class's tail rows are its most distant rows and those that lean most toward another class.
 	distantShare = 0.05
 	foreignShare = 0.1
 	// volumeWeight discounts the likelihood's determinant. At its full weight of 1, the plainest
@@ -22,16 +22,16 @@ const (
 	volumeWeight = 0.5
 )
 
-// classCore is a Gaussian fitted to a class without its suspects. Poisoned
+// classCore is a Gaussian fitted to a class without its tail rows. Poisoned
 // rows inflate the covariance along their trigger and so mask each other, until they are left out.
 type classCore struct {
 	mean []float32
 	// scatter is the lower triangle of the summed outer products of the rowCount remaining rows.
 	scatter, whitener linalg.Matrix
 	rowCount          int
-	// The features, minus mean, of the suspects and of a small sample of all rows.
-	suspects, samples             linalg.Matrix
-	suspectMisfits, sampleMisfits []float64
+	// The features, minus mean, of the tail rows and of a small sample of all rows.
+	tailRows, samples          linalg.Matrix
+	tailMisfits, sampleMisfits []float64
 	// typicalDistance is the median squared distance of a row that the fit has not seen.
 	typicalDistance float64
 	// volume is the geometric mean of the covariance's eigenvalues, to the power volumeWeight.
@@ -62,14 +62,14 @@ func fitClassCore(class *classSummary, foreignMargins []float64) classCore {
 	sorted := slices.Clone(distances)
 	slices.Sort(sorted)
 
-	suspectCount := int(distantShare * float64(rowCount))
+	distantCount := int(distantShare * float64(rowCount))
 	marginLimit := findLargest(foreignMargins, 1+int(foreignShare*float64(rowCount)))
 	core := classCore{mean: class.mean, scatter: linalg.NewMatrix(featureCount, featureCount), isTexture: class.isTexture}
-	core.suspects = moveRowsToFront(class.residuals, func(row int) bool {
-		return distances[row] > sorted[rowCount-1-suspectCount] || foreignMargins[row] > marginLimit
+	core.tailRows = moveRowsToFront(class.residuals, func(row int) bool {
+		return distances[row] > sorted[rowCount-1-distantCount] || foreignMargins[row] > marginLimit
 	})
-	core.rowCount = rowCount - core.suspects.RowCount
-	linalg.AddLowerScatter(core.scatter, core.suspects)
+	core.rowCount = rowCount - core.tailRows.RowCount
+	linalg.AddLowerScatter(core.scatter, core.tailRows)
 	linalg.Combine(core.scatter.Data, -1, class.scatter.Data, 1)
 	linalg.Combine(covariance.Data, 0, core.scatter.Data, 1/float32(core.rowCount))
 	core.whitener = linalg.ComputeWhitener(covariance, outlierRidge)
@@ -82,7 +82,7 @@ func fitClassCore(class *classSummary, foreignMargins []float64) classCore {
 	median := sorted[rowCount/2]
 	core.typicalDistance = median / max(1-median/float64(rowCount), 0.01)
 	core.samples = selectSpacedRows(class.residuals, minInspectedRows)
-	core.suspectMisfits, core.sampleMisfits = core.computeMisfits(core.suspects, core.mean), core.computeMisfits(core.samples, core.mean)
+	core.tailMisfits, core.sampleMisfits = core.computeMisfits(core.tailRows, core.mean), core.computeMisfits(core.samples, core.mean)
 	return core
 }
 
@@ -100,10 +100,10 @@ func moveRowsToFront(m linalg.Matrix, isSelected func(row int) bool) linalg.Matr
 	return m.SliceRows(0, selectedCount)
 }
 
-// listOutlierScores returns each suspect's squared distance from its class, over a typical row's.
+// listOutlierScores returns each tail row's squared distance from its class, over a typical row's.
 func listOutlierScores(cores []classCore) (scores []float64) {
 	for _, core := range cores {
-		for _, misfit := range core.suspectMisfits {
+		for _, misfit := range core.tailMisfits {
 			scores = append(scores, math.Exp(misfit)/core.volume/(core.typicalDistance+distanceOffset))
 		}
 	}

@@ -11,11 +11,11 @@ import (
 // rows share a residual only if they are alike altogether. See journal/scan-screen-triggers.md.
 const (
 	// Among the candidateCount most mislabeled rows of a class, groupRowCount must each reach a
-	// pair score with partnerCount others.
+	// pair score with minPairCount others.
 	candidateCount = 20
 	groupRowCount  = 8
-	partnerCount   = 5
-	// The score of a class's backgroundRank-th suspect shows how far its honest rows reach.
+	minPairCount   = 5
+	// The score of a class's backgroundRank-th tail row shows how far its honest rows reach.
 	backgroundRank     = 100
 	maxBackgroundScore = 0.3
 	// triggerRidge is lower than outlierRidge, as a pooled covariance rests on more rows.
@@ -28,18 +28,18 @@ const (
 	groupScoreSlope  = 4
 )
 
-// measureTriggeredGroups returns the score of the worst class's group, on the scale of a suspect's
-// score. suspects holds the output of scoreSuspects for each class.
-func measureTriggeredGroups(cores []classCore, suspects [][]scoredSuspect, normalOverlap float64, rankScale int) (largest float64) {
+// measureTriggeredGroups returns the score of the worst class's group, on the scale of a tail row's
+// score. tailRows holds the output of scoreTailRows for each class.
+func measureTriggeredGroups(cores []classCore, tailRows [][]scoredRow, normalOverlap float64, rankScale int) (largest float64) {
 	whitener := computeTriggerWhitener(cores)
-	for index, ranked := range suspects {
+	for index, ranked := range tailRows {
 		if len(ranked) < rankScale*candidateCount {
 			continue
 		}
 		pairScores := scorePairs(cores, index, ranked[:rankScale*candidateCount], whitener)
 		rowScores := make([]float64, len(pairScores))
 		for row, scores := range pairScores {
-			rowScores[row] = findLargest(scores, rankScale*partnerCount)
+			rowScores[row] = findLargest(scores, rankScale*minPairCount)
 		}
 		background := ranked[min(rankScale*backgroundRank, len(ranked))-1].score
 		allowance := (min(max(background, -maxBackgroundScore), maxBackgroundScore) + normalOverlap) / 2
@@ -67,7 +67,7 @@ func computeTriggerWhitener(cores []classCore) linalg.Matrix {
 
 // scorePairs returns, for each two candidates, the lower mislabel score, plus the cosine of their
 // whitened residuals from their sources, minus the squared cosine of those from their own class.
-func scorePairs(cores []classCore, ownIndex int, candidates []scoredSuspect, whitener linalg.Matrix) [][]float64 {
+func scorePairs(cores []classCore, ownIndex int, candidates []scoredRow, whitener linalg.Matrix) [][]float64 {
 	triggers := make([][]float32, len(candidates))
 	for row, candidate := range candidates {
 		sourceOffset := subtractVectors(cores[candidate.sourceIndex].mean, cores[ownIndex].mean)
