@@ -26,7 +26,7 @@ const (
 	maxStrongSeedCount = 4
 	// The numbers of rows that are sampled from the batch, from a weak finding and from a strong one.
 	// Each set of neighbors gets a quarter of its finding's.
-	batchSampleSize, weakSampleSize, strongSampleSize = 384, 24, 128
+	batchSampleSize, weakSampleSize, strongSampleSize = 192, 24, 128
 )
 
 // candidate is a finding that a summary may hold.
