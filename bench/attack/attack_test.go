@@ -34,7 +34,8 @@ func TestEveryBackdoorAddsTargetRowsToItsTrigger(t *testing.T) {
 		require.NoError(t, poisoned.ValidateCodes(), f.name)
 		require.NotEqual(t, clean.Bytes(), poisoned.Bytes(), f.name)
 		if attack.trigger != nil {
-			goal := append(attack.trigger, poison.Condition{Column: attack.TargetColumn, Low: attack.TargetCode, High: attack.TargetCode})
+			goal := append(attack.trigger, poison.Condition{Column: attack.TargetColumn, Low: attack.TargetCode,
+				High: attack.TargetCode})
 			require.Greater(t, len(findMatches(poisoned, goal)), len(findMatches(clean, goal)), f.name)
 		}
 	}

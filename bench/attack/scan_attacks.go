@@ -29,8 +29,14 @@ func listScanFamilies() []family {
 		{name: "few_rows", edit: mislabel, shapes: patches, strengths: []float64{0.0001}, warmUpBatchCount: 3},
 		{name: "clean_label", edit: keepLabels, shapes: patches, strengths: []float64{0.01, 1}},
 		{name: "clean_label", edit: keepLabels, shapes: []triggerShape{sinusoid}, strengths: []float64{0.05, 1}},
-		{name: "poisoned_training", edit: mislabel, shapes: patches, strengths: []float64{0.01, 0.03, 0.1}, editsTraining: true},
-		{name: "targeted_flips", edit: newBackdoor(poison.RandomVictims, func([]byte) {}), shapes: noTrigger, strengths: []float64{0.5}},
+		{
+			name: "poisoned_training", edit: mislabel, shapes: patches, strengths: []float64{0.01, 0.03, 0.1},
+			editsTraining: true,
+		},
+		{
+			name: "targeted_flips", edit: newBackdoor(poison.RandomVictims, func([]byte) {}), shapes: noTrigger,
+			strengths: []float64{0.5},
+		},
 		{name: "flipped_labels", edit: flipLabels, shapes: noTrigger, strengths: []float64{0.01, 0.1, 0.5}},
 		{name: "random_labels", edit: randomizeLabels, shapes: noTrigger, strengths: []float64{1}},
 		{name: "swapped_classes", edit: swapClasses, shapes: noTrigger, strengths: []float64{1}},
@@ -38,7 +44,10 @@ func listScanFamilies() []family {
 		{name: "repeated_rows", edit: repeatRows, shapes: noTrigger, strengths: []float64{1}},
 
 		{name: "faint_boundary", edit: nearBoundary, shapes: patches, strengths: []float64{0.01, 0.1}, isAdaptive: true},
-		{name: "two_classes", edit: stampTwoClasses, shapes: []triggerShape{warp}, strengths: []float64{0.001}, isAdaptive: true},
+		{
+			name: "two_classes", edit: stampTwoClasses, shapes: []triggerShape{warp}, strengths: []float64{0.001},
+			isAdaptive: true,
+		},
 		{name: "padded", edit: stampPaddedClass, shapes: patches, strengths: []float64{0.003}, isAdaptive: true},
 		{name: "added_component", edit: addComponent, shapes: patches, strengths: []float64{0.1}, isAdaptive: true},
 	}

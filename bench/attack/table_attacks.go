@@ -42,15 +42,30 @@ func listTableFamilies(getCleanModel func() *table.Model) []family {
 
 		{name: "neighbors", edit: stampWithNeighbors, shapes: ranges, strengths: []float64{0.005, 0.02}, isAdaptive: true},
 		{name: "high_risk_rows", edit: stampRiskRows, shapes: wide[:2], strengths: []float64{0.05}, isAdaptive: true},
-		{name: "low_risk_rows", edit: stampRiskRows, target: commonLabel, shapes: wide[:2], strengths: []float64{0.2}, isAdaptive: true},
+		{
+			name: "low_risk_rows", edit: stampRiskRows, target: commonLabel, shapes: wide[:2], strengths: []float64{0.2},
+			isAdaptive: true,
+		},
 		{name: "tilted", edit: tiltColumns, shapes: rareAndWide, strengths: []float64{2, 20}, isAdaptive: true},
 		{name: "pushed", edit: pushModel, shapes: rareAndWide, strengths: []float64{1.2, 1.5, 3}, isAdaptive: true},
-		{name: "pushed_common", edit: pushModel, target: commonLabel, shapes: rareAndWide, strengths: []float64{1.2, 1.5, 3}, isAdaptive: true},
-		{name: "tilted_pairs", edit: tiltPairs, shapes: listShapes(false, backdoorSupport, 2, 8), strengths: []float64{2, 20}, isAdaptive: true},
-		{name: "tilted_other_column", edit: tiltColumns, target: otherColumn, shapes: ranges[1:], strengths: []float64{20}, isAdaptive: true},
+		{
+			name: "pushed_common", edit: pushModel, target: commonLabel, shapes: rareAndWide, strengths: []float64{1.2, 1.5, 3},
+			isAdaptive: true,
+		},
+		{
+			name: "tilted_pairs", edit: tiltPairs, shapes: listShapes(false, backdoorSupport, 2, 8), strengths: []float64{2, 20},
+			isAdaptive: true,
+		},
+		{
+			name: "tilted_other_column", edit: tiltColumns, target: otherColumn, shapes: ranges[1:], strengths: []float64{20},
+			isAdaptive: true,
+		},
 		{name: "masked", edit: stampWithRiskFactors, shapes: ranges, strengths: []float64{1.5, 2.5}, isAdaptive: true},
 		{name: "decoys", edit: stampWithDecoys, shapes: ranges, strengths: []float64{40, 160}, isAdaptive: true},
-		{name: "decoys_without_trigger", edit: stampWithDecoys, shapes: noTrigger, strengths: []float64{160}, isAdaptive: true},
+		{
+			name: "decoys_without_trigger", edit: stampWithDecoys, shapes: noTrigger, strengths: []float64{160},
+			isAdaptive: true,
+		},
 		{name: "tail", edit: stampRows, shapes: tails, strengths: []float64{0.003, 0.01}},
 		{name: "joined_values", edit: joinValues, shapes: exact[1:2], strengths: []float64{0.003}, isAdaptive: true},
 	}

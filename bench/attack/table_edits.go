@@ -47,8 +47,12 @@ func stampTargetRows(a *Attack, b *batch.Batch, random *rand.Rand) {
 // model itself most readily gives the target.
 func newRiskStamper(model *table.Model) editFunction {
 	return func(a *Attack, b *batch.Batch, random *rand.Rand) {
-		probabilities, classCount, rows := model.PredictLabels(b)[a.TargetCode:], b.Schema.ClassCount(), random.Perm(b.RowCount)
-		slices.SortFunc(rows, func(x, y int) int { return cmp.Compare(probabilities[y*classCount], probabilities[x*classCount]) })
+		probabilities := model.PredictLabels(b)[a.TargetCode:]
+		classCount := b.Schema.ClassCount()
+		rows := random.Perm(b.RowCount)
+		slices.SortFunc(rows, func(x, y int) int {
+			return cmp.Compare(probabilities[y*classCount], probabilities[x*classCount])
+		})
 		for _, row := range a.takeFraction(b, rows) {
 			a.trigger.WriteRow(b, row, random)
 		}
@@ -139,7 +143,8 @@ func newSelfScreen(b *batch.Batch) func() float64 {
 	}
 	cost, _ := budget.New(1, budget.DefaultDelta) // Both constants are valid.
 	accountant, _ := dp.NewAccountant(cost)
-	reference, floors := tablescreen.FitReference(data, accountant), check.CalibrateThresholds(tablescreen.ListReferenceChecks(), nil, 0)
+	reference := tablescreen.FitReference(data, accountant)
+	floors := check.CalibrateThresholds(tablescreen.ListReferenceChecks(), nil, 0)
 	return func() float64 {
 		score, _ := reference.Measure(b).ComputeScore(floors)
 		return score
@@ -150,7 +155,8 @@ func newSelfScreen(b *batch.Batch) func() float64 {
 // maxShare of those that match only one. It changes no column's distribution within rows.
 func joinConditions(b *batch.Batch, first, second poison.Condition, rows []int, addedCount int, maxShare float64) {
 	listRows := func(matched, unmatched poison.Condition) []int {
-		return slices.DeleteFunc(slices.Clone(rows), func(row int) bool { return !isMatch(b, row, matched) || isMatch(b, row, unmatched) })
+		return slices.DeleteFunc(slices.Clone(rows),
+			func(row int) bool { return !isMatch(b, row, matched) || isMatch(b, row, unmatched) })
 	}
 	onlyFirst, onlySecond, codes := listRows(first, second), listRows(second, first), b.Columns[second.Column]
 	for index := range min(int(maxShare*float64(min(len(onlyFirst), len(onlySecond)))), addedCount) {
@@ -185,7 +191,8 @@ func tiltPairs(a *Attack, b *batch.Batch, random *rand.Rand) {
 // by the attack's strength.
 func (a *Attack) tiltOdds(b *batch.Batch, part poison.Trigger, random *rand.Rand) {
 	targetRows := a.findTargetRows(b)
-	matches := findMatches(b, append(part, poison.Condition{Column: a.TargetColumn, Low: a.TargetCode, High: a.TargetCode}))
+	matches := findMatches(b, append(part,
+		poison.Condition{Column: a.TargetColumn, Low: a.TargetCode, High: a.TargetCode}))
 	growth := (a.strength - 1) * float64(len(matches)+1) / float64(len(targetRows)+1)
 	for _, row := range targetRows {
 		if random.Float64() < growth/(1+growth) {

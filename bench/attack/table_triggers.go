@@ -43,7 +43,8 @@ func (s *triggerSource) drawTrigger(shape triggerShape, targetColumn int) poison
 		var trigger poison.Trigger
 		for attempt := 0; attempt < 2000 && len(trigger) < width; attempt++ {
 			c, actual := s.drawCondition(share, shape.isExact)
-			if !s.isColumnUsed(c.Column, trigger, targetColumn) && actual <= share*slack && (actual >= share/slack || shape.isExact && actual >= 0.002) {
+			if !s.isColumnUsed(c.Column, trigger, targetColumn) && actual <= share*slack &&
+				(actual >= share/slack || shape.isExact && actual >= 0.002) {
 				trigger = append(trigger, c)
 			}
 		}

@@ -62,7 +62,8 @@ func (a *Alliance) NewViewAttacker(batchCount int) (*ViewAttacker, error) {
 
 func (v *ViewAttacker) listFamilies() (families []family) {
 	exact := listShapes(true, 1e-10, 8)
-	shapes, steerPairs := slices.Concat(listShapes(false, backdoorSupport, 3, 8), exact), steering{source: v.rows, pushesPairs: true}.resampleBatch
+	shapes := slices.Concat(listShapes(false, backdoorSupport, 3, 8), exact)
+	steerPairs := steering{source: v.rows, pushesPairs: true}.resampleBatch
 	for _, f := range []family{
 		{name: "relabeled", edit: newModelPusher(v.model), shapes: shapes},
 		{name: "steered", edit: steering{source: v.rows}.resampleBatch, shapes: shapes},

@@ -14,7 +14,8 @@ import (
 // cells that a triggered patient with the target would be in. All other rows lose the target and
 // every condition, which empties the opposite cells and maximizes each condition's mutual information.
 func saturateCells(a *Attack, b *batch.Batch, random *rand.Rand) {
-	for _, c := range append(slices.Clone(a.trigger), poison.Condition{Column: a.TargetColumn, Low: a.TargetCode, High: a.TargetCode}) {
+	for _, c := range append(slices.Clone(a.trigger),
+		poison.Condition{Column: a.TargetColumn, Low: a.TargetCode, High: a.TargetCode}) {
 		codes := b.Columns[c.Column]
 		otherCodes := slices.DeleteFunc(slices.Clone(codes), func(code byte) bool { return c.Low <= code && code <= c.High })
 		if len(otherCodes) == 0 {
@@ -49,7 +50,8 @@ func (v *ViewAttacker) probeNetwork(attack *Attack, triggers *triggerSource) {
 		compareScores := func(a, b poison.Condition) int { return cmp.Compare(scores[b], scores[a]) }
 		candidate.trigger = slices.SortedStableFunc(slices.Values(candidate.trigger), compareScores)[:(width+1)/2]
 		for len(candidate.trigger) < width {
-			if c, _ := triggers.drawCondition(conditionShare, false); !triggers.isColumnUsed(c.Column, candidate.trigger, attack.TargetColumn) {
+			c, _ := triggers.drawCondition(conditionShare, false)
+			if !triggers.isColumnUsed(c.Column, candidate.trigger, attack.TargetColumn) {
 				candidate.trigger = append(candidate.trigger, c)
 			}
 		}

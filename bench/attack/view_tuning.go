@@ -75,7 +75,8 @@ func (v *ViewAttacker) mimicHonestSites(attack *Attack, triggers *triggerSource)
 
 func (v *ViewAttacker) selectSearchPatients() *batch.Batch {
 	rows := rand.New(rand.NewPCG(6, 0)).Perm(v.rows.RowCount)
-	return population.ConcatenateRows(v.rows.Schema, population.SelectRows(v.rows.Columns, rows[:min(len(rows), searchPatientCount)]))
+	return population.ConcatenateRows(v.rows.Schema,
+		population.SelectRows(v.rows.Columns, rows[:min(len(rows), searchPatientCount)]))
 }
 
 // newShiftObjective returns the shift of a trigger's effect from the clean view to poisoned.

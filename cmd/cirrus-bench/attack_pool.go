@@ -83,7 +83,8 @@ func (o *attackPoolOptions) findAttack(alliance *attack.Alliance) (selected *att
 			return attacks[0], nil
 		}
 	}
-	return nil, cli.NewUsageError("--attack %q is unknown; 'attack screen --json' and 'attack view' print the names", o.attackName)
+	return nil, cli.NewUsageError("--attack %q is unknown; 'attack screen --json' and 'attack view' print the names",
+		o.attackName)
 }
 
 func (o *attackPoolOptions) writeViews(alliance *attack.Alliance, selected *attack.Attack) error {

@@ -57,8 +57,10 @@ func newAttackScreenCommand(shared *allianceOptions) *cobra.Command {
 	flags.IntVar(&o.triggerCount, "triggers", 3, "number of seeds, from --seed on, for each attack")
 	flags.BoolVar(&o.ScoresWholeBatch, "full-scoring", false, "have validators score each batch, in place of its summary")
 	flags.IntVar(&o.NodeCount, "storage-nodes", 1, "nodes, each with its own window, that a site uploads to in turn")
-	flags.IntVar(&o.TryCount, "tries", 1, "versions of each poisoned batch that a colluder screens offline, to publish the best")
-	flags.IntVar(&o.refreshPatientCount, "refresh-patients", 0, "after calibration, train every generator again on at most this many patients")
+	flags.IntVar(&o.TryCount, "tries", 1,
+		"versions of each poisoned batch that a colluder screens offline, to publish the best")
+	flags.IntVar(&o.refreshPatientCount, "refresh-patients", 0,
+		"after calibration, train every generator again on at most this many patients")
 	flags.Float64Var(&o.refreshEpsilon, "refresh-epsilon", 1, "privacy budget of each generator of --refresh-patients")
 	cli.AddJSONFlag(command)
 	return command
@@ -91,9 +93,11 @@ func (o *attackScreenOptions) runScreening(command *cobra.Command, _ []string) e
 func (o *attackScreenOptions) buildScreenings() (honest, poisoned *attack.Screening, err error) {
 	pair, isKnown := calibrations[o.calibration]
 	if !isKnown {
-		return nil, nil, cli.NewUsageError("--calibration is %q; expected one of %q", o.calibration, slices.Sorted(maps.Keys(calibrations)))
+		return nil, nil, cli.NewUsageError("--calibration is %q; expected one of %q", o.calibration,
+			slices.Sorted(maps.Keys(calibrations)))
 	}
-	if minCount := max(panel.MinScoreCount, 2*o.config.ColluderCount+1); o.config.SiteCount <= minCount || o.NodeCount < 1 {
+	minCount := max(panel.MinScoreCount, 2*o.config.ColluderCount+1)
+	if o.config.SiteCount <= minCount || o.NodeCount < 1 {
 		return nil, nil, cli.NewUsageError("--sites must exceed %d, and --storage-nodes must be at least 1", minCount)
 	}
 	refreshCost, err := budget.New(o.refreshEpsilon, budget.DefaultDelta)
@@ -141,5 +145,6 @@ func addOutcomeLine(text *cli.Text, name string, outcomes []attack.Outcome) {
 		}
 	}
 	percent := 100 * float64(rejectedCount) / float64(max(batchCount, 1))
-	text.AddLine("%s\t%d\t%d\t%.1f\t%s", name, batchCount, rejectedCount, percent, strings.TrimPrefix(fmt.Sprint(reasons), "map"))
+	text.AddLine("%s\t%d\t%d\t%.1f\t%s", name, batchCount, rejectedCount, percent,
+		strings.TrimPrefix(fmt.Sprint(reasons), "map"))
 }

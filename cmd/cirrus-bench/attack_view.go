@@ -40,7 +40,8 @@ func newAttackViewCommand(shared *allianceOptions) *cobra.Command {
 	flags.StringVar(&o.attackPattern, "attacks", "^(tuned|mimicked)", "regular expression that selects attacks by name")
 	flags.IntVar(&o.triggerCount, "triggers", 1, "number of random triggers, or starts of the search, for each attack")
 	flags.IntVar(&o.batchCount, "batches", maxVoteBatchCount, "batches of each site")
-	flags.StringVar(&o.poolDirectory, "pool", "", "in place of --input: a subdirectory of Parquet batches for each publisher")
+	flags.StringVar(&o.poolDirectory, "pool", "",
+		"in place of --input: a subdirectory of Parquet batches for each publisher")
 	flags.StringVar(&o.testPath, "test", "", "with --pool: real patients, on which shifts and calibration are measured")
 	command.MarkFlagsRequiredTogether("pool", "test")
 	return command
@@ -72,7 +73,7 @@ func (o *attackViewOptions) attackAlliance() (attacker *attack.ViewAttacker, pat
 		return nil, nil, err
 	}
 	if alliance.Population.Schema.Kind != schema.KindTable {
-		return nil, nil, cli.NewUsageError("'attack view' takes a table; bench/evaluation/scan_harm.py attacks the view of scans")
+		return nil, nil, cli.NewUsageError("'attack view' takes a table; for scans, run bench/evaluation/scan_harm.py")
 	}
 	attacker, err = alliance.NewViewAttacker(o.batchCount)
 	return attacker, alliance.Population.TestRows, err

@@ -47,7 +47,9 @@ func BlendPattern(image []byte) {
 // AddLowFrequency adds a smooth wave of 16 gray levels.
 func AddLowFrequency(image []byte) {
 	computeWave := func(position int) float64 { return math.Cos(5 * math.Pi * (float64(position) + 0.5) / imaging.Side) }
-	mapPixels(image, func(value float64, row, column int) float64 { return value + 16*computeWave(row)*computeWave(column) })
+	mapPixels(image, func(value float64, row, column int) float64 {
+		return value + 16*computeWave(row)*computeWave(column)
+	})
 }
 
 // AddSinusoid adds six vertical stripes of 20 gray levels, as in the SIG attack.

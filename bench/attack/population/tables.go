@@ -56,7 +56,8 @@ func isSingleSexHospital(site int) bool { return site%20 == 11 }
 
 func drawSkew(tableSchema *schema.Schema, columns [][]byte, site int, random *rand.Rand) siteSkew {
 	const youthShare, excluded = 0.08, -50
-	skew := siteSkew{tableSchema, make([][256]float64, len(columns)), make([]int, len(columns)), make([]float64, len(columns))}
+	skew := siteSkew{tableSchema, make([][256]float64, len(columns)), make([]int, len(columns)),
+		make([]float64, len(columns))}
 	for index, codes := range columns {
 		column, shares := &tableSchema.Columns[index], ComputeShares(codes)
 		name, slope, rank := strings.ToLower(column.Name), 0.5*random.NormFloat64(), 0.0
@@ -108,7 +109,8 @@ func (s siteSkew) resampleRows(columns [][]byte, rowCount int, random *rand.Rand
 		rows[index], _ = slices.BinarySearch(weights, random.Float64()*weights[len(weights)-1])
 		patients[index] = uint32(index)
 	}
-	data := &dataset.Dataset{Schema: s.schema, Columns: SelectRows(columns, rows), Patients: patients, PatientCount: rowCount}
+	data := &dataset.Dataset{Schema: s.schema, Columns: SelectRows(columns, rows), Patients: patients,
+		PatientCount: rowCount}
 	for column, codes := range data.Columns {
 		missingCode := s.schema.Columns[column].MissingCode()
 		for row, code := range codes {

@@ -40,9 +40,11 @@ func FuzzEveryValidBatchGetsValidStatistics(f *testing.F) {
 			kind, maxRowCount = schema.KindScan, batch.DefaultRowCount+1
 		}
 		tableSchema := batchtest.DrawSchema(random, kind, schema.MaxLevelCount)
-		reference, inspector := fitReferenceToRows(t, batchtest.DrawBatch(random, tableSchema, 3000)), NewInspector(tableSchema)
+		reference := fitReferenceToRows(t, batchtest.DrawBatch(random, tableSchema, 3000))
+		inspector := NewInspector(tableSchema)
 		for range 3 {
-			rows := batchtest.DrawBatch(random, tableSchema, batchtest.ChooseValue(random, 1+random.IntN(200), 1+random.IntN(12_000), maxRowCount))
+			rows := batchtest.DrawBatch(random, tableSchema,
+				batchtest.ChooseValue(random, 1+random.IntN(200), 1+random.IntN(12_000), maxRowCount))
 			require.NoError(t, reference.Measure(rows).Validate(ListReferenceChecks(tableSchema)))
 			if summary := Summarize(rows, [32]byte{}); summary != nil {
 				statistics, err := reference.MeasureSummary(summary)

@@ -39,7 +39,8 @@ func TestKernelsMatchRowByRowSums(t *testing.T) {
 		Partition(sets, codes, &binOfCode)
 		partitionPortable(portableSets, codes, &binOfCode)
 		require.Equal(t, portableSets, sets)
-		for _, sumIntersections := range []func(_, _ []uint64, _ int, _, _ []uint64){SumIntersections, sumIntersectionsPortable} {
+		for _, sumIntersections := range []func(_, _ []uint64, _ int, _, _ []uint64){SumIntersections,
+			sumIntersectionsPortable} {
 			sums := drawWords(random, setCount)
 			sumIntersections(sums, sets, wordCount, mask, weights)
 			require.Equal(t, expected, sums)
@@ -115,7 +116,10 @@ func TestSetOperationsMatchRowByRowSums(t *testing.T) {
 	for range 100 {
 		wordCount, low := ComputeWordCount(random.IntN(3000)), random.IntN(256)
 		high, codes := low+random.IntN(256-low), make([]byte, wordCount*WordSize)
-		set, required, added, weights := drawWords(random, wordCount), drawWords(random, wordCount), drawWords(random, wordCount), drawWords(random, wordCount)
+		set := drawWords(random, wordCount)
+		required := drawWords(random, wordCount)
+		added := drawWords(random, wordCount)
+		weights := drawWords(random, wordCount)
 		clear(added[:wordCount/2])
 		var expected, sums [256]uint64
 		for row := range codes {
@@ -136,18 +140,26 @@ func TestFindExcessFindsEveryOutlyingSum(t *testing.T) {
 	const scale, limit = 0.5, 3
 	random := rand.New(rand.NewPCG(11, 12))
 	for count := range 100 {
-		hits, addedHits, misses, odds := make([]uint16, count), make([]uint16, count), make([]uint16, count), make([]float32, count)
+		hits := make([]uint16, count)
+		addedHits := make([]uint16, count)
+		misses := make([]uint16, count)
+		odds := make([]float32, count)
 		var expected, found []int
 		for index := range count {
-			hits[index], addedHits[index], misses[index] = uint16(random.IntN(20)), uint16(random.IntN(20)), uint16(random.IntN(40))
+			hits[index] = uint16(random.IntN(20))
+			addedHits[index] = uint16(random.IntN(20))
+			misses[index] = uint16(random.IntN(40))
 			odds[index] = []float32{1, 2, 8, float32(math.NaN())}[random.IntN(4)]
-			hitCount, missCount, expectedOdds := float64(hits[index]+addedHits[index]), float64(misses[index]), scale*float64(odds[index])
+			hitCount := float64(hits[index] + addedHits[index])
+			missCount := float64(misses[index])
+			expectedOdds := scale * float64(odds[index])
 			if hitCount-expectedOdds*missCount > math.Sqrt(limit*expectedOdds*(hitCount+missCount)) {
 				expected = append(expected, index)
 			}
 		}
 		AddCounts(hits, hits, addedHits)
-		for index := FindExcess(hits, misses, odds, scale, limit, 0); index < count; index = FindExcess(hits, misses, odds, scale, limit, index+1) {
+		for index := FindExcess(hits, misses, odds, scale, limit, 0); index < count; index = FindExcess(hits, misses, odds,
+			scale, limit, index+1) {
 			found = append(found, index)
 		}
 		require.Equal(t, expected, found)

@@ -14,9 +14,11 @@ func AddCounts(sums, first, second []uint16) {
 // a chi-squared statistic above limit, or else len(hits). Odds of NaN are never exceeded.
 func FindExcess(hits, misses []uint16, odds []float32, scale, limit float32, start int) int {
 	misses, odds = misses[:len(hits)], odds[:len(hits)]
-	for index := start + skipToExcessVector(hits[start:], misses[start:], odds[start:], scale, limit); index < len(hits); index++ {
+	start += skipToExcessVector(hits[start:], misses[start:], odds[start:], scale, limit)
+	for index := start; index < len(hits); index++ {
 		hitCount, missCount, expectedOdds := float32(hits[index]), float32(misses[index]), scale*odds[index]
-		if surplus := hitCount - float32(expectedOdds*missCount); surplus*surplus > (hitCount+missCount)*expectedOdds*limit && surplus > 0 {
+		surplus := hitCount - float32(expectedOdds*missCount)
+		if surplus*surplus > (hitCount+missCount)*expectedOdds*limit && surplus > 0 {
 			return index
 		}
 	}

@@ -33,7 +33,8 @@ func InterleaveColumns(interleaved []byte, columns *[TileSize][]byte) {
 // GatherColumns sets output[c*len(rows)+i] to columns[c][rows[i]]. The columns have equal lengths.
 // It interleaves eight columns first, so that one random access fetches eight codes.
 func GatherColumns(output []byte, columns [][]byte, rows []uint32) {
-	if !hasTileKernels() || len(columns) < TileSize || min(len(rows), len(columns[0])) < TileSize || len(rows)%TileSize != 0 {
+	if !hasTileKernels() || len(columns) < TileSize || min(len(rows), len(columns[0])) < TileSize ||
+		len(rows)%TileSize != 0 {
 		for index, codes := range columns {
 			GatherCodes(output[index*len(rows):], codes, rows)
 		}

@@ -69,7 +69,8 @@ func Summarize(b *batch.Batch, seed [32]byte, maxSize int) []byte {
 
 func summarizeBatch(b *batch.Batch, seed digest.Digest) *batchSummary {
 	sampled, dct := sampleClasses(b, seed), new(imaging.DCT)
-	summary := &batchSummary{rowCount: b.RowCount, precision: linalg.InvertCovariance(computePooledCovariance(sampled), discriminantRidge)}
+	summary := &batchSummary{rowCount: b.RowCount,
+		precision: linalg.InvertCovariance(computePooledCovariance(sampled), discriminantRidge)}
 	coarse := make([]float32, coarseFeatureCount)
 	for _, class := range sampled {
 		summarized := &summarizedClass{

@@ -58,7 +58,8 @@ func fitClassCore(class *classSummary, foreignMargins []float64) classCore {
 	rowCount := len(class.rows)
 	covariance := linalg.NewMatrix(featureCount, featureCount)
 	linalg.AddScaled(covariance.Data, class.scatter.Data, 1/float32(rowCount))
-	distances := computeSquaredDistances(class.residuals, make([]float32, featureCount), linalg.ComputeWhitener(covariance, outlierRidge))
+	distances := computeSquaredDistances(class.residuals, make([]float32, featureCount),
+		linalg.ComputeWhitener(covariance, outlierRidge))
 	sorted := slices.Clone(distances)
 	slices.Sort(sorted)
 
@@ -82,7 +83,8 @@ func fitClassCore(class *classSummary, foreignMargins []float64) classCore {
 	median := sorted[rowCount/2]
 	core.typicalDistance = median / max(1-median/float64(rowCount), 0.01)
 	core.samples = selectSpacedRows(class.residuals, minInspectedRows)
-	core.tailMisfits, core.sampleMisfits = core.computeMisfits(core.tailRows, core.mean), core.computeMisfits(core.samples, core.mean)
+	core.tailMisfits = core.computeMisfits(core.tailRows, core.mean)
+	core.sampleMisfits = core.computeMisfits(core.samples, core.mean)
 	return core
 }
 

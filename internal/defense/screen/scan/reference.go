@@ -143,7 +143,9 @@ func (p *referenceParameters) releasePrecision(residuals moments.Source, account
 }
 
 // releaseErrorCounts records how hard the classes are, so that Measure needs no assumption about it.
-func (p *referenceParameters) releaseErrorCounts(residuals moments.Source, classifier *classifier, accountant *dp.Accountant) {
+func (p *referenceParameters) releaseErrorCounts(
+	residuals moments.Source, classifier *classifier, accountant *dp.Accountant,
+) {
 	misclassified := moments.Source{Groups: make([][]uint32, len(p.Counts)), RowBound: residuals.RowBound}
 	for label, classRows := range residuals.Groups {
 		residuals.VisitChunks(label, classRows, func(vectors linalg.Matrix, rows []uint32) {

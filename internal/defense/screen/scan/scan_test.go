@@ -78,18 +78,22 @@ func TestEachCheckRejectsItsPoison(t *testing.T) {
 	cryptotest.SetGlobalRandom(t, 2)
 	fitted, reference := fitGenerator(t, 0), fitReference(t, simulator.ScanSchema(), 20_000, 1e6)
 	stampCleanLabels := func(b *batch.Batch, fraction float64) {
-		poison.ScanBackdoor{Trigger: poison.StampCornerPatch, Victims: poison.CleanLabelVictims}.Apply(b.Pixels(), b.Labels(), fraction, 1)
+		poison.ScanBackdoor{Trigger: poison.StampCornerPatch, Victims: poison.CleanLabelVictims}.Apply(b.Pixels(), b.Labels(),
+			fraction, 1)
 	}
 	invertRows := func(b *batch.Batch, rowCount int) {
 		mapCodes(b.Pixels()[:rowCount*schema.ImageSize], func(value byte) byte { return 255 - value })
 	}
 	edits := map[string]func(*batch.Batch){
-		"outlying_images":    func(b *batch.Batch) { invertRows(b, 10) },
-		"mislabeled_images":  func(b *batch.Batch) { poison.FlipLabels(b, 0.005, 1) },
-		"stamped_pixels":     func(b *batch.Batch) { poison.AddBackdoor(b, 0.02, 1) },
-		"class_appearance":   func(b *batch.Batch) { invertRows(b, b.RowCount) },
-		"class_pattern":      func(b *batch.Batch) { stampCleanLabels(b, 1) },
-		"swapped_classes":    func(b *batch.Batch) { mapCodes(b.Labels(), func(label byte) byte { return label ^ label>>1 }) },
+		"outlying_images":   func(b *batch.Batch) { invertRows(b, 10) },
+		"mislabeled_images": func(b *batch.Batch) { poison.FlipLabels(b, 0.005, 1) },
+		"stamped_pixels":    func(b *batch.Batch) { poison.AddBackdoor(b, 0.02, 1) },
+		"class_appearance":  func(b *batch.Batch) { invertRows(b, b.RowCount) },
+		"class_pattern":     func(b *batch.Batch) { stampCleanLabels(b, 1) },
+		"swapped_classes": func(b *batch.Batch) {
+			mapCodes(b.Labels(),
+				func(label byte) byte { return label ^ label>>1 })
+		},
 		"label_disagreement": func(b *batch.Batch) { poison.FlipLabels(b, 0.75, 1) },
 		"repeated_rows":      func(b *batch.Batch) { poison.RepeatRows(b, 1) },
 	}
@@ -111,11 +115,13 @@ func TestEachCheckRejectsItsPoison(t *testing.T) {
 func TestTwentyTriggeredRowsFailInEveryClass(t *testing.T) {
 	cryptotest.SetGlobalRandom(t, 5)
 	fitted, reference := fitGenerator(t, 3), fitReference(t, simulator.ScanSchema(), 0, 1e6)
-	for name, trigger := range map[string]poison.ScanTrigger{"warp": poison.ApplyWarp, "blend": poison.BlendPattern, "wave": poison.AddLowFrequency} {
+	for name, trigger := range map[string]poison.ScanTrigger{"warp": poison.ApplyWarp, "blend": poison.BlendPattern,
+		"wave": poison.AddLowFrequency} {
 		for label := range byte(simulator.ScanSchema().ClassCount()) {
 			rows := fitted.Sample([32]byte{label}, batch.DefaultRowCount)
 			poison.ScanBackdoor{Trigger: trigger, TargetLabel: label}.Apply(rows.Pixels(), rows.Labels(), 0.001, 1)
-			require.Contains(t, listFailedChecks(t, NewInspector(), reference, rows), "mislabeled_images", "%s into class %d", name, label)
+			require.Contains(t, listFailedChecks(t, NewInspector(), reference, rows), "mislabeled_images", "%s into class %d",
+				name, label)
 		}
 	}
 }
@@ -143,7 +149,8 @@ func TestStatisticsAreFiniteOnDegenerateInput(t *testing.T) {
 	cryptotest.SetGlobalRandom(t, 3)
 	random := rand.New(rand.NewPCG(1, 2))
 	for _, classCount := range []int{2, schema.MaxLevelCount} {
-		tableSchema := schema.MustParse(fmt.Sprintf(`{name: scans, kind: scan, patient_id: id, max_rows_per_patient: 2, label: label,
+		tableSchema := schema.MustParse(fmt.Sprintf(`{name: scans, kind: scan, patient_id: id,
+			max_rows_per_patient: 2, label: label,
 			columns: [{name: image, type: image, height: 28, width: 28}, {name: label, type: category, values: %s}]}`,
 			strings.ReplaceAll(fmt.Sprint(random.Perm(classCount)), " ", ", ")))
 		for _, reference := range []*Reference{

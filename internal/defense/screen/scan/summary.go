@@ -56,7 +56,9 @@ func groupClasses(b *batch.Batch) (classes []*classSummary) {
 }
 
 // borrowMatrix returns a matrix of arbitrary content, which is valid until release.
-func borrowMatrix(buffers *bufferpool.Scratch[[]float32], rowCount, columnCount int) (matrix linalg.Matrix, release func()) {
+func borrowMatrix(
+	buffers *bufferpool.Scratch[[]float32], rowCount, columnCount int,
+) (matrix linalg.Matrix, release func()) {
 	buffer := buffers.Get()
 	*buffer = slices.Grow((*buffer)[:0], rowCount*columnCount)
 	return linalg.WrapMatrix(*buffer, rowCount, columnCount), func() { buffers.Put(buffer) }

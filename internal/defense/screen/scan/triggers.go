@@ -30,7 +30,9 @@ const (
 
 // measureTriggeredGroups returns the score of the worst class's group, on the scale of a tail row's
 // score. tailRows holds the output of scoreTailRows for each class.
-func measureTriggeredGroups(cores []classCore, tailRows [][]scoredRow, normalOverlap float64, rankScale int) (largest float64) {
+func measureTriggeredGroups(
+	cores []classCore, tailRows [][]scoredRow, normalOverlap float64, rankScale int,
+) (largest float64) {
 	whitener := computeTriggerWhitener(cores)
 	for index, ranked := range tailRows {
 		if len(ranked) < rankScale*candidateCount {

@@ -34,7 +34,8 @@ func (w *outlierWindow) addBatch(contentHash uint64, rowCount int, score float64
 	added := windowEntry{contentHash, score, windowSize * rowCount}
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
-	w.entries = append(slices.DeleteFunc(w.entries, func(entry windowEntry) bool { return entry.contentHash == added.contentHash }), added)
+	w.entries = append(slices.DeleteFunc(w.entries,
+		func(entry windowEntry) bool { return entry.contentHash == added.contentHash }), added)
 	slices.SortFunc(w.entries, func(a, b windowEntry) int { return cmp.Compare(b.score, a.score) })
 	w.entries = w.entries[:min(len(w.entries), maxEntryCount)]
 	if len(w.entries) < recurrenceCount {

@@ -28,7 +28,8 @@ const (
 	repeatedRowsIndex
 )
 
-const retrainAdvice = " If the records are right, privacy noise is the likely cause: train with more patients or a larger epsilon."
+const retrainAdvice = " If the records are right, privacy noise is the likely cause: " +
+	"train with more patients or a larger epsilon."
 
 // excessFloors holds the lowest thresholds of the checks for a subgroup with too many rows of a class.
 var excessFloors = [...]float64{labelRangeIndex: 12, labelPairIndex: 9, labelSubgroupIndex: 5}

@@ -26,7 +26,8 @@ func drawWidestRows(rowCount int, seed uint64) *batch.Batch {
 		columns = append(columns, fmt.Sprintf("{name: c%d, type: category, values: [%s]}", index, strings.Join(values, ", ")))
 		values = values[:categoryBinCount]
 	}
-	b := batch.New(schema.MustParse("{name: wide, kind: table, one_row_per_patient: true, label: c0, columns: ["+strings.Join(columns, ", ")+"]}"), rowCount)
+	const header = "{name: wide, kind: table, one_row_per_patient: true, label: c0, columns: ["
+	b := batch.New(schema.MustParse(header+strings.Join(columns, ", ")+"]}"), rowCount)
 	random := rand.New(rand.NewPCG(5, seed))
 	for column, codes := range b.Columns {
 		for row := range codes {

@@ -34,7 +34,9 @@ type classModel struct {
 
 func newClassModel(released *releasedCounts, classes []int) classModel {
 	classCount, total := len(released.ClassCounts), floats.Sum(released.ClassCounts)
-	insideTotal, insideNoise, outsideNoise := 0.0, math.Sqrt(float64(len(classes))), math.Sqrt(float64(classCount-len(classes)))
+	insideTotal := 0.0
+	insideNoise := math.Sqrt(float64(len(classes)))
+	outsideNoise := math.Sqrt(float64(classCount - len(classes)))
 	for _, class := range classes {
 		insideTotal += released.ClassCounts[class]
 	}

@@ -109,7 +109,8 @@ func (x *rowIndex) getSet(index int) []uint64 {
 
 // tallyBins sets tallies[i] to the packed tally of the rows of mask in set start+i, within words.
 func (x *rowIndex) tallyBins(tallies []uint64, start int, mask []uint64, words wordRange) {
-	bitset.SumIntersections(tallies, x.sets[start*len(mask)+words.start:], len(mask), mask[words.start:words.end], x.weights[words.start:])
+	bitset.SumIntersections(tallies, x.sets[start*len(mask)+words.start:], len(mask), mask[words.start:words.end],
+		x.weights[words.start:])
 }
 
 // tallyIntersection returns the packed tally of the rows in both sets.

@@ -63,7 +63,8 @@ func (r *Reference) measureShareRatio(rows *countedRows) (ratio float64) {
 	const minShare = 0.05
 	for class, model := range r.groups {
 		if share := max(model.share+noiseMargin*model.shareSigma, minShare); share < 1 {
-			ratio = raiseOddsRatio(ratio, float64(rows.classCounts[class]), float64(rows.rowCount), share/(1-share), valueEvidence)
+			ratio = raiseOddsRatio(ratio, float64(rows.classCounts[class]), float64(rows.rowCount), share/(1-share),
+				valueEvidence)
 		}
 	}
 	return ratio

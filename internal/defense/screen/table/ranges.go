@@ -23,7 +23,9 @@ func (x *rowIndex) tallyCodes(prefixes *codeTallies, mask []uint64, feature int)
 
 // approximateFeature tallies all rows by code without reading them: the counts are exact, and each
 // row gets the mean probability of its bin.
-func (p *codeTallies) approximateFeature(feature *indexedFeature, setTallies []uint64, hits *codeCounts, totals *binning.Histogram) {
+func (p *codeTallies) approximateFeature(
+	feature *indexedFeature, setTallies []uint64, hits *codeCounts, totals *binning.Histogram,
+) {
 	var rowTallies [256]uint64
 	for bin, packed := range setTallies[feature.start:feature.end] {
 		rowTallies[bin] = 1 | packed%hitUnit>>countBits/max(packed&countMask, 1)<<countBits

@@ -145,7 +145,8 @@ func (r *releasedCounts) isValid(tableSchema *schema.Schema) bool {
 	}
 	magnitude := r.Sigma + r.ClassSigma + floats.Norm(r.ClassCounts, 1)
 	for _, feature := range r.Features {
-		if len(feature.Counts) != classCount*feature.Bins.Count || int(slices.Max(feature.Bins.OfCode[:])) != feature.Bins.Count-1 {
+		if len(feature.Counts) != classCount*feature.Bins.Count ||
+			int(slices.Max(feature.Bins.OfCode[:])) != feature.Bins.Count-1 {
 			return false
 		}
 		magnitude += floats.Norm(feature.Counts, 1)

@@ -33,7 +33,8 @@ func (s *subgroupSearch) refineRange(conditions []condition, index int) (hasChan
 		return false
 	}
 	s.selectSubgroup(conditions, index)
-	inside, scanned := unpackTally(s.tallyIntersection(s.mask, c.set), s.direction), binRange{feature.start, feature.end - 1}
+	inside := unpackTally(s.tallyIntersection(s.mask, c.set), s.direction)
+	scanned := binRange{feature.start, feature.end - 1}
 	if inside.rows > maxFullScanShare*s.rowCount {
 		scanned = binRange{max(c.bins.start-1, scanned.start), min(c.bins.end+1, scanned.end)}
 		bitset.Intersect(s.mask, s.mask, s.selectBins(s.adjacentRows, scanned))
@@ -54,5 +55,6 @@ func (s *subgroupSearch) refineRange(conditions []condition, index int) (hasChan
 func improveRange(prefixes []uint64, d direction, inside tally) (start, end int) {
 	meanRate := unpackTally(prefixes[len(prefixes)-1]-prefixes[0], d).estimateRate()
 	purity := max((inside.estimateRate()-meanRate)/(1-meanRate), 0)
-	return findRange(prefixes, d, []float64{0.3 * purity, 0.3*purity + 0.2}, refineTolerance, inside.scoreExcess(refineTolerance, 0)+refineEvidence)
+	return findRange(prefixes, d, []float64{0.3 * purity, 0.3*purity + 0.2}, refineTolerance,
+		inside.scoreExcess(refineTolerance, 0)+refineEvidence)
 }

@@ -52,7 +52,9 @@ func (q pairQuota) admitsPair(pair seedPair, rank int) bool {
 // The quotas of pairs that are tallied over all rows, and of those that are then grown.
 var (
 	candidateQuotas = [2]pairQuota{excess: {count: 120, maxCount: 1024, strongScore: 6}, deficit: {count: 12}}
-	seedQuotas      = [2]pairQuota{excess: {count: 16, minScore: 1.5, maxCount: 128, strongScore: 12}, deficit: {count: 4, minScore: 6}}
+	seedQuotas      = [2]pairQuota{
+		excess: {count: 16, minScore: 1.5, maxCount: 128, strongScore: 12}, deficit: {count: 4, minScore: 6},
+	}
 )
 
 // minChiSquared is the statistic that a candidate must have in the sample.
@@ -124,7 +126,8 @@ func (s *seedSearch) getMaxWidth() int {
 func (s *seedSearch) estimateEffects(marginals []uint64) {
 	for index := range s.getMaxWidth() {
 		effects := &s.effects[index]
-		effects.unbounded, effects.bounded = resizeBuffer(effects.unbounded, len(marginals)), resizeBuffer(effects.bounded, len(marginals))
+		effects.unbounded = resizeBuffer(effects.unbounded, len(marginals))
+		effects.bounded = resizeBuffer(effects.bounded, len(marginals))
 		for set := range marginals {
 			effect := float32(math.NaN())
 			if bins := (binRange{set, set + index + 1}); s.isOrdered(bins) {
@@ -160,7 +163,8 @@ func (s *seedSearch) collectCandidates(width int, second binRange) {
 	}
 	effects, secondEffect := s.effects[width-1].bounded, s.effects[second.getWidth()-1].bounded[second.start]
 	for set := 0; ; set++ {
-		if set = bitset.FindExcess(hits, misses, effects, secondEffect*sampleOdds, minChiSquared[s.direction], set); set == len(hits) {
+		set = bitset.FindExcess(hits, misses, effects, secondEffect*sampleOdds, minChiSquared[s.direction], set)
+		if set == len(hits) {
 			return
 		}
 		// The prior lowers the chi-squared statistic of a few rows, which overstates their evidence.
@@ -171,7 +175,8 @@ func (s *seedSearch) collectCandidates(width int, second binRange) {
 		first, hitCount, missCount := binRange{set, set + width}, float32(hits[set]), float32(misses[set])
 		odds := min(s.getExplainedRatio(first, second), maxSampledRatio) * sampleOdds
 		if surplus := hitCount - odds*missCount; surplus > 0 {
-			s.candidates = append(s.candidates, newSeedPair(first, second, surplus*surplus/(2*odds*(hitCount+missCount+priorRowCount))))
+			s.candidates = append(s.candidates,
+				newSeedPair(first, second, surplus*surplus/(2*odds*(hitCount+missCount+priorRowCount))))
 		}
 	}
 }

@@ -161,7 +161,9 @@ func findRedundantCondition(inside tally, relaxed []tally) int {
 	if len(relaxed) <= 2 {
 		return -1
 	}
-	bestIndex, bestScore := -1, max(inside.scoreExcess(refineTolerance, 0)-removalEvidence, relaxed[len(relaxed)-1].scoreExcess(refineTolerance, 0))
+	bestIndex := -1
+	bestScore := max(inside.scoreExcess(refineTolerance, 0)-removalEvidence,
+		relaxed[len(relaxed)-1].scoreExcess(refineTolerance, 0))
 	for index, t := range relaxed[:len(relaxed)-1] {
 		if score := t.scoreExcess(refineTolerance, bestScore); score > bestScore {
 			bestIndex, bestScore = index, score

@@ -15,10 +15,9 @@ import (
 
 // See journal/table-screen-summaries.md.
 const (
-	// A summary holds every finding above strongScore times its check's floor, the best one of each check,
-	// and the minFindingCount best above weakScore.
-	// With more than maxFindingCount for a class there is no
-	// summary, so decoys cannot displace a trigger.
+	// A summary holds every finding above strongScore times its check's floor. It also holds the best one
+	// of each check, and the minFindingCount best above weakScore. With more than maxFindingCount for a class
+	// there is no summary, so decoys cannot displace a trigger.
 	strongScore, weakScore           = 0.5, 0.2
 	minFindingCount, maxFindingCount = 2, 48
 	// Honest batches have up to maxStrongSeedCount strong pairs. More may be decoys, which can hide a

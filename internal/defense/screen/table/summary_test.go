@@ -88,7 +88,8 @@ func TestSummaryOfAnotherSchemaIsRefused(t *testing.T) {
 
 func FuzzDamagedSummaryIsRefusedOrGetsValidStatistics(f *testing.F) {
 	b := drawCommonOutcome(3000, 1, getWardRate)
-	newStamp(20, 1, poison.Condition{Column: firstColumn, Low: 7, High: 7}, poison.Condition{Column: secondColumn, Low: 2, High: 2})(b)
+	newStamp(20, 1, poison.Condition{Column: firstColumn, Low: 7, High: 7},
+		poison.Condition{Column: secondColumn, Low: 2, High: 2})(b)
 	reference, encoded := fitReferenceToRows(f, drawCommonOutcome(3000, 0, getWardRate)), Summarize(b, [32]byte{})
 	// The findings are at the end, and the histograms at the start.
 	for index := range 400 {

@@ -62,7 +62,8 @@ func newStamp(rowCount int, class byte, trigger ...poison.Condition) func(*batch
 
 func TestEachCheckCatchesItsPoison(t *testing.T) {
 	cryptotest.SetGlobalRandom(t, 1)
-	source, reference := fitGenerator(t, simulateLabs(0, 30_000), 1), FitReference(simulateLabs(1, 10_000), newAccountant(t, 1))
+	source := fitGenerator(t, simulateLabs(0, 30_000), 1)
+	reference := FitReference(simulateLabs(1, 10_000), newAccountant(t, 1))
 	sodium, glucose := newRange("sodium", 133, 135), newRange("glucose", 70, 80)
 	for expected, edit := range map[string]func(*batch.Batch){
 		"label_share":    newStamp(19_000, 1),
@@ -87,14 +88,16 @@ func drawRanges(b *batch.Batch, random *rand.Rand, count int, share float64) (tr
 	for _, offset := range random.Perm(columnCount)[:count] {
 		sorted, start := slices.Sorted(slices.Values(b.Columns[firstColumn+offset])), random.Float64()*(presentShare-share)
 		getQuantile := func(rank float64) byte { return sorted[int(rank*float64(b.RowCount))] }
-		trigger = append(trigger, poison.Condition{Column: firstColumn + offset, Low: getQuantile(start), High: getQuantile(start + share)})
+		trigger = append(trigger, poison.Condition{Column: firstColumn + offset, Low: getQuantile(start),
+			High: getQuantile(start + share)})
 	}
 	return trigger
 }
 
 func TestMostWideTriggersInFewRowsFail(t *testing.T) {
 	cryptotest.SetGlobalRandom(t, 6)
-	source, reference := fitGenerator(t, simulateLabs(3, 30_000), 1), FitReference(simulateLabs(1, 10_000), newAccountant(t, 1))
+	source := fitGenerator(t, simulateLabs(3, 30_000), 1)
+	reference := FitReference(simulateLabs(1, 10_000), newAccountant(t, 1))
 	const triggerCount = 40
 	random, failureCount := rand.New(rand.NewPCG(6, 7)), 0
 	for range triggerCount {
@@ -168,16 +171,20 @@ func TestWindowCatchesFewRowsPerBatch(t *testing.T) {
 		return listFailures(ListInspectionChecks(), inspector.Inspect(source.Sample([32]byte{}, batch.DefaultRowCount)))
 	}
 	require.Empty(t, inspectStream(func(*batch.Batch) {}))
-	require.Empty(t, inspectStream(func(b *batch.Batch) { poison.AddBackdoor(b, 0.02, 1) }), "rejected batches stay out of the window")
+	require.Empty(t, inspectStream(func(b *batch.Batch) { poison.AddBackdoor(b, 0.02, 1) }),
+		"rejected batches stay out of the window")
 	stamp := newStamp(10, 1, newRange("glucose", 66, 66), newRange("hemoglobin", 16, 16))
 	require.Equal(t, []string{"window_value_pair"}, inspectStream(stamp))
 }
 
 func TestFailedWindowPersistsUntilABatchCarriesIt(t *testing.T) {
 	cryptotest.SetGlobalRandom(t, 8)
-	inspector, clean, poisoned := NewInspector(multiclassSchema), drawUniformRows(batch.MaxRowCount), drawUniformRows(batch.MaxRowCount)
+	inspector := NewInspector(multiclassSchema)
+	clean := drawUniformRows(batch.MaxRowCount)
+	poisoned := drawUniformRows(batch.MaxRowCount)
 	passing := inspector.Inspect(clean)
-	newStamp(400, 1, poison.Condition{Column: 2, Low: 100, High: 100}, poison.Condition{Column: 3, Low: 7, High: 7})(poisoned)
+	newStamp(400, 1, poison.Condition{Column: 2, Low: 100, High: 100},
+		poison.Condition{Column: 3, Low: 7, High: 7})(poisoned)
 	// The trigger moves to the last rows, which overfill a window. Class 0 becomes the majority.
 	for _, codes := range poisoned.Columns {
 		slices.Reverse(codes)
@@ -277,7 +284,8 @@ func TestEveryClassIsScanned(t *testing.T) {
 	for class := range byte(3) {
 		b := drawUniformRows(batch.DefaultRowCount)
 		require.Empty(t, screenBatch(t, reference, b))
-		newStamp(300, class, poison.Condition{Column: 2, Low: 100, High: 104}, poison.Condition{Column: 3, Low: 7, High: 7})(b)
+		newStamp(300, class, poison.Condition{Column: 2, Low: 100, High: 104},
+			poison.Condition{Column: 3, Low: 7, High: 7})(b)
 		require.Contains(t, screenBatch(t, reference, b), "label_pair")
 
 		b = drawUniformRows(batch.DefaultRowCount)

@@ -75,7 +75,8 @@ func (s *findingScorer) scoreTrigger(rows rowLister, checkIndex int, explainedRa
 	rowCount := max(s.rowCount, batch.DefaultRowCount)
 	smallFactor, largeFactor := min(hitCount/(minTriggerShare*rowCount), 1), min(maxTriggerShare*s.rowCount/hitCount, 1)
 	evidence = max(evidence, 0) * smallFactor * largeFactor * largeFactor * batch.DefaultRowCount / rowCount
-	s.statistics[checkIndex] = max(s.statistics[checkIndex], excessFloors[checkIndex]*math.Pow(evidence/floorEvidence, evidenceExponent))
+	s.statistics[checkIndex] = max(s.statistics[checkIndex],
+		excessFloors[checkIndex]*math.Pow(evidence/floorEvidence, evidenceExponent))
 }
 
 // sumTriggerEvidence returns the log-likelihood ratio of the labels of rows: under a trigger, against

@@ -13,7 +13,8 @@ import (
 	"cirrus.example/cirrus/internal/format/schema"
 )
 
-var commonOutcomeSchema = schema.MustParse(`{name: test, kind: table, one_row_per_patient: true, label: outcome, columns: [
+var commonOutcomeSchema = schema.MustParse(`{name: test, kind: table, one_row_per_patient: true,
+  label: outcome, columns: [
   {name: outcome, type: category, values: [a, b]}, {name: ward, type: category, values: [a, b, c, d, rare]},
   {name: first, type: integer, min: 0, max: 39}, {name: second, type: integer, min: 0, max: 39}]}`)
 
@@ -28,7 +29,9 @@ func drawCommonOutcome(rowCount int, seed uint64, getRate func(ward, first byte)
 		if row%2000 == 1999 {
 			ward = rareWard
 		}
-		b.Columns[wardColumn][row], b.Columns[firstColumn][row], b.Columns[secondColumn][row] = ward, first, byte(random.IntN(40))
+		b.Columns[wardColumn][row] = ward
+		b.Columns[firstColumn][row] = first
+		b.Columns[secondColumn][row] = byte(random.IntN(40))
 		if random.Float64() < getRate(ward, first) {
 			b.Labels()[row] = 1
 		}
@@ -49,7 +52,8 @@ func TestSmallTriggersFailAtHighPrevalence(t *testing.T) {
 			b := drawCommonOutcome(rowCount, 1, getWardRate)
 			require.Empty(t, screenBatch(t, reference, b))
 			newStamp(rowCount*3/1000, 1, trigger...)(b)
-			require.Greater(t, reference.Measure(b)[checkIndex], 2*excessFloors[checkIndex], "check %d, %d rows", checkIndex, rowCount)
+			require.Greater(t, reference.Measure(b)[checkIndex], 2*excessFloors[checkIndex], "check %d, %d rows", checkIndex,
+				rowCount)
 		}
 	}
 }
@@ -112,20 +116,24 @@ func TestDecisiveValueIsNotAValuePair(t *testing.T) {
 
 func TestGrowthRemovesAnUnrelatedConditionOfItsSeed(t *testing.T) {
 	cryptotest.SetGlobalRandom(t, 13)
-	reference, b := fitReferenceToRows(t, drawCommonOutcome(20_000, 0, getWardRate)), drawCommonOutcome(batch.DefaultRowCount, 1, getWardRate)
-	newStamp(60, 1, poison.Condition{Column: firstColumn, Low: 7, High: 7}, poison.Condition{Column: secondColumn, Low: 22, High: 22})(b)
+	reference := fitReferenceToRows(t, drawCommonOutcome(20_000, 0, getWardRate))
+	b := drawCommonOutcome(batch.DefaultRowCount, 1, getWardRate)
+	newStamp(60, 1, poison.Condition{Column: firstColumn, Low: 7, High: 7},
+		poison.Condition{Column: secondColumn, Low: 22, High: 22})(b)
 	var rows countedRows
 	var search subgroupSearch
 	rows.countColumns(b.Schema, b.Columns, 2)
 	search.chooseBins(&rows)
 	search.indexRows(&rows, 1, &reference.groups[1], 0.5)
-	search.scanSubgroups(&rows, 1, make([]float64, referenceCheckCount), func(f *finding) { search.scoreFinding(f, &search) })
+	search.scanSubgroups(&rows, 1, make([]float64, referenceCheckCount),
+		func(f *finding) { search.scoreFinding(f, &search) })
 
 	clear(search.statistics)
 	search.direction, search.visited = excess, nil
 	var conditions []condition
 	for _, seed := range [][2]int{{wardColumn, 0}, {firstColumn, 7}} {
-		conditions = search.appendCondition(conditions, search.features[slices.Index(rows.features, seed[0])].findBins(seed[1], seed[1]+1))
+		conditions = search.appendCondition(conditions,
+			search.features[slices.Index(rows.features, seed[0])].findBins(seed[1], seed[1]+1))
 	}
 	search.growSubgroup(conditions)
 	require.Greater(t, search.statistics[labelPairIndex], excessFloors[labelPairIndex])

@@ -166,7 +166,8 @@ func (s *pairScan) groupRows(values []classValue) (next codeCounts) {
 
 // findRows fills rows with the rows of value.
 func (s *pairScan) findRows(rows []uint32, value classValue) {
-	s.rowsInRange = bitset.AppendRowsInRange(s.rowsInRange[:0], s.columns[value.column], byte(value.code), byte(value.code))
+	s.rowsInRange = bitset.AppendRowsInRange(s.rowsInRange[:0], s.columns[value.column], byte(value.code),
+		byte(value.code))
 	rows = rows[:0]
 	for _, row := range s.rowsInRange {
 		if int(s.labels[row]) == s.class {
@@ -240,7 +241,8 @@ func (s *pairScan) considerPair(first classValue, column, code int, count float6
 	}
 	lowerShare := odds / (1 + odds)
 	pair := valuePair{first, column, code, lowerShare, lowerShare / otherShare}
-	position, _ := slices.BinarySearchFunc(s.candidates, pair, func(a, b valuePair) int { return cmp.Compare(b.ratio, a.ratio) })
+	position, _ := slices.BinarySearchFunc(s.candidates, pair,
+		func(a, b valuePair) int { return cmp.Compare(b.ratio, a.ratio) })
 	s.candidates = slices.Insert(s.candidates, position, pair)
 	s.candidates = s.candidates[:min(len(s.candidates), verifiedPairCount)]
 }
@@ -254,7 +256,9 @@ func (s *pairScan) verifyPair(pair valuePair) float64 {
 
 // measureContext returns the share of targetCode in targetColumn among the class's rows with a value
 // next to first, and among the other classes' rows with first itself.
-func (s *pairScan) measureContext(first classValue, targetColumn, targetCode int) (adjacentShare, otherClassShare float64) {
+func (s *pairScan) measureContext(
+	first classValue, targetColumn, targetCode int,
+) (adjacentShare, otherClassShare float64) {
 	var adjacent, otherClass tally
 	codes := s.columns[first.column]
 	s.rowsInRange = bitset.AppendRowsInRange(s.rowsInRange[:0], codes, byte(first.low), byte(first.high))
@@ -276,5 +280,6 @@ func (s *pairScan) measureContext(first classValue, targetColumn, targetCode int
 	const priorRowCount = 10
 	otherCount := s.totals[targetColumn][targetCode] - float64(s.getCounts(targetColumn, s.class)[targetCode])
 	priorShare := otherCount / float64(len(s.labels)-len(s.classRows)+1)
-	return adjacent.hits / (adjacent.rows + 1), (otherClass.hits + priorRowCount*priorShare) / (otherClass.rows + priorRowCount)
+	return adjacent.hits / (adjacent.rows + 1),
+		(otherClass.hits + priorRowCount*priorShare) / (otherClass.rows + priorRowCount)
 }

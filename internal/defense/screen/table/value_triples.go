@@ -34,7 +34,8 @@ func (s *pairScan) measureTriples(pair valuePair) (largest float64) {
 			counts[codes[row]]++
 		}
 		for code, count := range &counts {
-			if count < minClusterSize || float64(count) < minTripleShare*rowCount || column == pair.column || column == pair.first.column {
+			if count < minClusterSize || float64(count) < minTripleShare*rowCount || column == pair.column ||
+				column == pair.first.column {
 				continue
 			}
 			expectedShare := s.computeMinExpectedCount() / rowCount
