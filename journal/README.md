@@ -106,7 +106,8 @@ experiments that preceded this code. Add a line here for each new entry.
 | [storage-growth](storage-growth.md) | Changing the membership without rewriting the pool | |
 | [shard-store](shard-store.md) | Packed segments with a disposable index | |
 | [lost-shards](lost-shards.md) | Deleted segments, and files that cannot be rebuilt | |
-| [shard-compression](shard-compression.md) | Bytes, syncs and calls of a write | |
+| [shard-compression](shard-compression.md) | Bytes, syncs and calls of a write | Its coder and sync interval, by [storage-cpu](storage-cpu.md) |
+| [storage-cpu](storage-cpu.md) | The profile and roofline of a batch at the storage nodes | |
 | [storage-transfers](storage-transfers.md) | The CPU cost of moving bytes | |
 | [parquet-writer](parquet-writer.md) | Parquet from dictionary indexes | Its rejection of a compact scan encoding, by [compact-scans](compact-scans.md) |
 | [parquet-null-counts](parquet-null-counts.md) | False null counts in files that cannot be rewritten | |

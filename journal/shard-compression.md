@@ -1,5 +1,7 @@
 # The storage write path: bytes, syncs and calls
 
+Partly superseded: its coder and sync interval, by [storage-cpu](storage-cpu.md).
+
 ## Roofline
 
 A lab file has 618 kB, and five nodes store 2.5 times that. At 30,000 batches a minute, that is 773 MB/s
