@@ -72,11 +72,19 @@ func (a *attempt) start() error {
 	if a.isStarted || a.ctx.Err() != nil {
 		return context.Cause(a.ctx)
 	}
-	r.route.startLatencies.addSample(time.Since(a.progressTime))
+	a.recordStartLatency()
 	a.isStarted = true
 	a.progressTime = time.Now()
 	r.supersedeAttempts(a, false)
 	return nil
+}
+
+// recordStartLatency leaves out the retry of a stalled attempt, as TCP's round-trip estimate does. It has waited
+// for the end of an outage, which would keep a quiet site from hedging long after that.
+func (a *attempt) recordStartLatency() {
+	if a.stallTimeout == initialStallTimeout {
+		a.race.route.startLatencies.addSample(time.Since(a.progressTime))
+	}
 }
 
 // race is one transfer. It adds an attempt at the next server whenever those in progress have been
@@ -227,7 +235,7 @@ func (r *race) finishAttempt(ctx context.Context, finished *attempt, err error) 
 		if finished.isStarted {
 			r.route.finishLatencies.addSample(time.Since(finished.progressTime))
 		} else {
-			r.route.startLatencies.addSample(time.Since(finished.progressTime))
+			finished.recordStartLatency()
 		}
 		r.supersedeAttempts(finished, true)
 	case isFinalRefusal(err):

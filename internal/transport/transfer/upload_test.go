@@ -210,3 +210,22 @@ func TestUploadIsHedgedOnlyOnceItsNodeStopsReportingThatItIsBusy(t *testing.T) {
 	require.EqualValues(t, 1, release.Sequence)
 	require.EqualValues(t, 2, requestCount.Load())
 }
+
+func TestTheWaitOfAnOutageDoesNotDelayLaterHedges(t *testing.T) {
+	route := protocol.Route{Path: protocol.UploadRoute.Path, Roles: []protocol.Role{protocol.RoleOperator}}
+	stall := func(http.ResponseWriter, *http.Request, protocol.Peer) error {
+		time.Sleep(initialStallTimeout + initialStallTimeout/2)
+		return protocol.NewError(protocol.CodeUnavailable, "scripted stall")
+	}
+	acknowledge := func(writer http.ResponseWriter, request *http.Request, _ protocol.Peer) error {
+		_, err := io.Copy(io.Discard, request.Body)
+		rpc.WriteResponse(writer, request, protocol.Release{Sequence: 1})
+		return err
+	}
+	nodes := startScriptedNode(t, http.MethodPost, route, stall, acknowledge)
+	for expectedSampleCount := range 2 {
+		_, err := nodes.UploadBatch(t.Context(), protocol.Signed[protocol.Manifest]{}, []byte("content"))
+		require.NoError(t, err)
+		require.Len(t, nodes.uploadStarts.samples, expectedSampleCount)
+	}
+}
