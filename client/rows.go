@@ -70,6 +70,7 @@ func (v *View) renderFile(ctx context.Context, source Batch, buffer []byte) ([]b
 		return nil, err
 	}
 	file := batchfile.EncodeView(rows, probabilities)
+	bufferpool.Put(rows.Bytes())
 	if cap(buffer) < len(file) {
 		return file, nil
 	}

@@ -3,28 +3,22 @@ package labelmodel
 import (
 	"math"
 
-	"cirrus.example/cirrus/internal/numeric/linalg"
 	"cirrus.example/cirrus/internal/numeric/softlabel"
 )
 
-const (
-	// panelWidth divides the triangular matrix of pair weights, so that most of its zeros are skipped.
-	panelWidth = 32
-	// maxPairLogit keeps a sum of logits within int32.
-	maxPairLogit = 1 << 24
-)
+// maxPairLogit keeps a sum of logits within int32.
+const maxPairLogit = 1 << 24
 
-// evaluator computes a Model's logits. It uses the float32 kernels of linalg on integers whose
-// partial sums stay within maxExactInteger, so no operation rounds except RoundScaled.
+// evaluator computes a Model's logits in integers, whose partial sums stay within maxExactInteger.
 type evaluator struct {
-	inputs inputTable
+	inputs integerInputs
 	logits []logitTables
 }
 
 type logitTables struct {
 	codes [][256]int16
-	// pairs is strictly upper triangular. It has no rows if all weights are zero.
-	pairs linalg.Matrix
+	// panels is empty if all pair weights are zero.
+	panels []pairPanel
 	// productScale is the power of two that makes inputs·pairs small enough for an exact dot product
 	// with the inputs. logitScale converts that dot product to units of 1/softlabel.LogitUnit.
 	productScale float32
@@ -32,20 +26,14 @@ type logitTables struct {
 }
 
 func (m *Model) prepareEvaluator() {
-	m.evaluator = &evaluator{inputs: newInputTable(m.Inputs)}
+	m.evaluator = &evaluator{inputs: newIntegerInputs(m.Inputs)}
 	for _, logit := range m.Logits {
 		tables := logitTables{codes: make([][256]int16, len(logit.Codes))}
 		for column, codes := range logit.Codes {
 			copy(tables.codes[column][:], codes)
 		}
 		if len(logit.Pairs) > 0 {
-			width := padToVector(m.evaluator.inputs.inputCount)
-			tables.pairs = linalg.NewMatrix(width, width)
-			index := 0
-			for first, second := range iteratePairs(m.countInputs()) {
-				tables.pairs.Row(first)[second] = float32(logit.Pairs[index])
-				index++
-			}
+			tables.panels = m.evaluator.inputs.buildPanels(logit.Pairs, m.countInputs())
 			shift := chooseProductShift(m.boundInputs(), m.boundProducts(logit.Pairs))
 			tables.productScale = float32(math.Ldexp(1, -shift))
 			tables.logitScale = math.Ldexp(float64(softlabel.LogitUnit)/(InputUnit*InputUnit), shift-logit.PairExponent)
@@ -78,17 +66,17 @@ func (m *Model) ComputeLogits(columns [][]byte) []int32 {
 	}
 	firstClass := classCount - len(m.Logits)
 	logits := make([]int32, rowCount*classCount)
-	inputBuffer := m.evaluator.inputs.newBuffer()
-	productBuffer := linalg.NewMatrix(ChunkSize, inputBuffer.ColumnCount)
-	var sumBuffer [ChunkSize]int32
-	for start := 0; start < rowCount; start += ChunkSize {
-		end := min(start+ChunkSize, rowCount)
-		inputs := m.evaluator.inputs.gatherInputs(inputBuffer, columns, start, end)
+	inputs := make([]int16, evaluationChunkSize*m.evaluator.inputs.getStride())
+	pairSums := make([]partialSums, evaluationChunkSize)
+	var sumBuffer [evaluationChunkSize]int32
+	for start := 0; start < rowCount; start += evaluationChunkSize {
+		end := min(start+evaluationChunkSize, rowCount)
+		m.evaluator.inputs.gatherInputs(inputs, columns, start, end)
 		for index := range m.Logits {
 			tables := &m.evaluator.logits[index]
 			sums := sumBuffer[:end-start]
 			tables.sumCodes(sums, columns, start)
-			tables.addPairs(sums, inputs, productBuffer.SliceRows(0, len(sums)))
+			tables.addPairs(sums, &m.evaluator.inputs, inputs, pairSums)
 			for row, sum := range sums {
 				logits[(start+row)*classCount+firstClass+index] = sum + int32(m.Logits[index].Intercept)
 			}
@@ -119,20 +107,19 @@ func (t *logitTables) sumCodes(sums []int32, columns [][]byte, start int) {
 	}
 }
 
-// addPairs adds each row's quadratic form to sums. products is scratch memory of the shape of inputs.
-func (t *logitTables) addPairs(sums []int32, inputs, products linalg.Matrix) {
-	width := t.pairs.RowCount
-	if width == 0 {
+// addPairs adds each row's quadratic form to sums. inputs and the scratch memory pairSums hold a whole chunk.
+func (t *logitTables) addPairs(sums []int32, layout *integerInputs, inputs []int16, pairSums []partialSums) {
+	if len(t.panels) == 0 {
 		return
 	}
-	for end := width; end > 0; end -= panelWidth {
-		start := max(end-panelWidth, 0)
-		panel := t.pairs.SliceRows(0, end).SliceColumns(start, end)
-		linalg.Multiply(products.SliceColumns(start, end), inputs.SliceColumns(0, end), panel)
+	clear(pairSums)
+	for _, panel := range t.panels {
+		addPanel(pairSums[:len(sums)], inputs, layout.getStride(), panel, layout.getFirstInput(), t.productScale)
 	}
-	linalg.RoundScaled(products.Data[:len(sums)*width], t.productScale)
 	for row := range sums {
-		logit := float64(linalg.Dot(products.Row(row), inputs.Row(row))) * t.logitScale
+		lanes := &pairSums[row]
+		total := lanes[0] + lanes[1] + lanes[2] + lanes[3] + lanes[4] + lanes[5] + lanes[6] + lanes[7]
+		logit := float64(total) * t.logitScale
 		sums[row] += int32(min(max(int64(logit), -maxPairLogit), maxPairLogit))
 	}
 }

@@ -130,8 +130,14 @@ func TestStoredModelMatchesCoefficients(t *testing.T) {
 }
 
 // Equality with int64 arithmetic shows that no float32 operation rounds, whatever its order.
+// The numbers of columns give rows an odd and an even padding, and one or several panels.
 func TestPairTermEqualsIntegerArithmetic(t *testing.T) {
-	rows := drawTestRows(newTestSchema(2, 30), 300)
+	for _, numberCount := range []int{3, 4, 5, 30, 31} {
+		checkPairTerm(t, drawTestRows(newTestSchema(2, numberCount), 301))
+	}
+}
+
+func checkPairTerm(t *testing.T, rows *batch.Batch) {
 	basis := NewBasis(rows.Schema, CountShares(rows.Schema, rows.Columns), 1)
 	random := rand.New(rand.NewPCG(2, 2))
 	coefficients := Coefficients{Cells: make([]float64, basis.CellCount)}
