@@ -140,7 +140,7 @@ func (m *Model) Render(source *batch.Batch, seed [32]byte, rowCount int) (*batch
 		copy(rows.Pixels(), source.Pixels())
 		logits = m.computeLogits(rows.Pixels())
 	} else {
-		rows = batch.New(m.schema, rowCount)
+		rows = batch.NewPooled(m.schema, rowCount)
 		logits = m.drawLabeledImages(rows.Pixels(), rand.NewChaCha8(seed))
 	}
 	softlabel.DrawLabels(rows.Labels(), logits, m.schema.ClassCount(), seed)

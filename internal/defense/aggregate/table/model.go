@@ -111,7 +111,7 @@ func (m *Model) ComputeLogits(rows *batch.Batch) []int32 {
 // drawFeatures returns rows whose labels are provisional: the network's counts are easier to bias
 // than the label model.
 func (m *Model) drawFeatures(seed [32]byte, rowCount int) *batch.Batch {
-	rows := batch.New(m.schema, rowCount)
+	rows := batch.NewPooled(m.schema, rowCount)
 	m.stored.Network.Sample(seed, m.stored.Outputs, rows.Columns)
 	return rows
 }
