@@ -55,6 +55,8 @@ and sync one file. Three alternating runs at a load average near 100; each row i
 - **The sync interval and the goroutines are within this benchmark's noise.** In the profiles, commits fell from 1.1 to 0.6 ms, partly
   through the higher rate, and stack growth from 0.43 to 0.11. A shard waits 2.5 ms longer on average, on a loaded node only.
 - **The kernel** took the compression of a cached file from 1.0 to 0.77 ms, together with the headers.
+- **Frames** are encoded into a pooled buffer. Each validator's copy of a summary had been allocated and then copied twice more,
+  which took 0.28 ms in the profile. The gain was not measured alone.
 - **Validation** skips a column in which every byte is a code: 0.21 to 0.12 ms.
 - **The scrub** reads with direct I/O, and slows down after any recent upload, not only under a queue of them: 1.0 to 0.6 ms.
 

@@ -5,6 +5,7 @@
 package codec
 
 import (
+	"bytes"
 	"fmt"
 
 	"github.com/fxamacker/cbor/v2"
@@ -14,7 +15,7 @@ import (
 const maxArrayLength = 1 << 24
 
 var (
-	encoder       = must(cbor.CoreDetEncOptions().EncMode())
+	encoder       = must(cbor.CoreDetEncOptions().UserBufferEncMode())
 	decoder       = must(cbor.DecOptions{MaxArrayElements: maxArrayLength}.DecMode())
 	strictDecoder = must(cbor.DecOptions{
 		MaxArrayElements: maxArrayLength, ExtraReturnErrors: cbor.ExtraDecErrorUnknownField,
@@ -30,6 +31,13 @@ func must[T any](value T, err error) T {
 
 // Marshal encodes value. It panics if the type has no encoding, which is a programming error.
 func Marshal(value any) []byte { return must(encoder.Marshal(value)) }
+
+// MarshalTo is Marshal, but appends to buffer.
+func MarshalTo(buffer *bytes.Buffer, value any) {
+	if err := encoder.MarshalToBuffer(value, buffer); err != nil {
+		panic(err)
+	}
+}
 
 // Unmarshal decodes data into the value that target points to.
 func Unmarshal(data []byte, target any) error { return decoder.Unmarshal(data, target) }

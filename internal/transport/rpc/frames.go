@@ -2,6 +2,7 @@ package rpc
 
 import (
 	"bufio"
+	"bytes"
 	"context"
 	"encoding/binary"
 	"fmt"
@@ -22,6 +23,9 @@ const (
 	frameHeaderSize = 4
 )
 
+// frameBuffers is shared, because a node has a stream to every site, and each one is idle most of the time.
+var frameBuffers = sync.Pool{New: func() any { return new(bytes.Buffer) }}
+
 // Stream carries frames both ways over an upgraded HTTP connection. A frame is a 32-bit size and a
 // CBOR message. Each side must send one every protocol.PingInterval.
 type Stream struct {
@@ -30,8 +34,7 @@ type Stream struct {
 	silence    *time.Timer
 	readBuffer []byte
 
-	writeMutex  sync.Mutex
-	writeBuffer []byte
+	writeMutex sync.Mutex
 }
 
 func newStream(reader io.Reader, connection io.WriteCloser) *Stream {
@@ -94,14 +97,19 @@ func (s *Stream) Send(message any) error { return s.SendWithPayload(message, nil
 
 // SendWithPayload is Send, followed by payload without a copy. The message must give its size.
 func (s *Stream) SendWithPayload(message any, payload []byte) error {
-	encoded := codec.Marshal(message)
+	frame := frameBuffers.Get().(*bytes.Buffer)
+	defer frameBuffers.Put(frame)
+	frame.Reset()
+	frame.Write(make([]byte, frameHeaderSize))
+	codec.MarshalTo(frame, message)
+	binary.BigEndian.PutUint32(frame.Bytes(), uint32(frame.Len()-frameHeaderSize))
+	// Filling the first TLS record lets the connection coalesce it with the others.
+	headSize := min(len(payload), max(0, fullRecordSize-frame.Len()))
+	frame.Write(payload[:headSize])
+
 	s.writeMutex.Lock()
 	defer s.writeMutex.Unlock()
-	// Filling the first TLS record lets the connection coalesce it with the others.
-	s.writeBuffer = append(binary.BigEndian.AppendUint32(s.writeBuffer[:0], uint32(len(encoded))), encoded...)
-	headSize := min(len(payload), max(0, fullRecordSize-len(s.writeBuffer)))
-	s.writeBuffer = append(s.writeBuffer, payload[:headSize]...)
-	_, err := s.connection.Write(s.writeBuffer)
+	_, err := s.connection.Write(frame.Bytes())
 	if err == nil && headSize < len(payload) {
 		_, err = s.connection.Write(payload[headSize:])
 	}
