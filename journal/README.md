@@ -34,6 +34,7 @@ experiments that preceded this code. Add a line here for each new entry.
 | [scan-generator](scan-generator.md) | Deformable templates | |
 | [scan-kernels](scan-kernels.md) | Vector kernels for scans | |
 | [compact-scans](compact-scans.md) | An image in 112 bytes | |
+| [dashboard-trial](dashboard-trial.md) | The dashboard in outages, and the reports | |
 | [quality-verdict](quality-verdict.md) | The baseline of `pool evaluate`, and the quality report's warnings | |
 
 ## Screening
@@ -81,6 +82,7 @@ experiments that preceded this code. Add a line here for each new entry.
 | [scan-fit-speed](scan-fit-speed.md) | The wall time of a scan fit | |
 | [consensus-refits](consensus-refits.md) | When a model is refitted | Its first sections, by [its last](consensus-refits.md#incremental-refits) |
 | [view-conditions](view-conditions.md) | When a version has a consensus view | |
+| [table-members](table-members.md) | A table's own members and colluder count, and their safe default | |
 | [fit-isolation](fit-isolation.md) | Fits in a child process | |
 
 ## Ledger and replication
@@ -89,6 +91,7 @@ experiments that preceded this code. Add a line here for each new entry.
 |---|---|---|
 | [control-protocol](control-protocol.md) | CBOR over HTTP/1.1; refused versus unknown | |
 | [audit-trail](audit-trail.md) | The trail as the ledger's storage | |
+| [incremental-audit](incremental-audit.md) | Exports in parts, and a checkpoint with bounded memory | |
 | [coordinator-recovery](coordinator-recovery.md) | A replica whose disk may be old | |
 | [leader-failover](leader-failover.md) | Failover in under a second | |
 | [cluster-version](cluster-version.md) | Replicas of different releases; state hashes | |

@@ -78,7 +78,7 @@ def readme_directory(tmp_path_factory):
         ("reading", "training/*.parquet"),
         ("hospital", "st-marys/private-reports/*.html"),
         ("input", "labs.csv"),
-        ("audit", "ledger.jsonl"),
+        ("audit", "trail/*.jsonl"),
         ("operations", "ledger.backup"),
     ],
 )
