@@ -21,7 +21,7 @@ const (
 	// memoryLimit bounds the batches that are being published, and those being scored, in bytes.
 	memoryLimit = 256 << 20
 	// minBatchWeight makes memoryLimit bound the number of small batches too.
-	minBatchWeight = 8 << 20
+	minBatchWeight = 4 << 20
 )
 
 // PublishRequest asks for one release. Repeating it returns the first outcome.
