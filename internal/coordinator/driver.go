@@ -23,8 +23,9 @@ type driver struct {
 
 	mutex sync.Mutex
 	// pending is keyed by sequence.
-	pending map[uint64]*pendingRelease
-	backlog *scheduler.Backlog
+	pending      map[uint64]*pendingRelease
+	verdictWaits map[releaseKey]*verdictWait
+	backlog      *scheduler.Backlog
 	// siteContacts holds the last time at which a storage node reported each site's stream.
 	siteContacts map[string]time.Time
 	// claims is keyed by storage node.
@@ -60,7 +61,7 @@ func (s *Server) followLeadership(ctx context.Context) {
 func (s *Server) startDriver(ctx context.Context, term uint64) {
 	d := &driver{
 		server: s, term: term, pending: map[uint64]*pendingRelease{}, backlog: scheduler.NewBacklog(),
-		claims:       map[string]claimHistory{},
+		claims: map[string]claimHistory{}, verdictWaits: map[releaseKey]*verdictWait{},
 		siteContacts: map[string]time.Time{}, latencies: map[string]*scheduler.LatencyWindow{},
 	}
 	d.ctx, d.stop = context.WithCancel(ctx)
@@ -102,6 +103,7 @@ func (d *driver) addPending(state *panel.State, leaseEnd time.Time) {
 			holder: state.Source, leaseEnd: leaseEnd,
 		}
 		d.backlog.AddRelease(site)
+		d.addVerdictWait(state)
 	}
 }
 
@@ -124,6 +126,7 @@ func (d *driver) handleResult(result *ledger.Result) {
 		if d.pending[release.Sequence] != nil {
 			delete(d.pending, release.Sequence)
 			d.backlog.RemoveRelease(release.Site, latency)
+			d.finishVerdictWait(release)
 		}
 		if !release.IsCalibration {
 			d.getLatencies(release.Table).AddSample(latency)

@@ -8,13 +8,13 @@ import (
 	"cirrus.example/cirrus/internal/protocol"
 )
 
-// notifier wakes only the long polls that wait on a given key. The zero value is ready for use.
-type notifier[Key comparable] struct {
+// notifier wakes only the long polls that wait on a given topic. The zero value is ready for use.
+type notifier struct {
 	mutex   sync.Mutex
-	waiters map[Key]map[chan struct{}]bool
+	waiters map[topic]map[chan struct{}]bool
 }
 
-func (n *notifier[Key]) notify(key Key) {
+func (n *notifier) notify(key topic) {
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
 	for waiter := range n.waiters[key] {
@@ -25,11 +25,11 @@ func (n *notifier[Key]) notify(key Key) {
 	}
 }
 
-func (n *notifier[Key]) addWaiter(key Key) chan struct{} {
+func (n *notifier) addWaiter(key topic) chan struct{} {
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
 	if n.waiters == nil {
-		n.waiters = map[Key]map[chan struct{}]bool{}
+		n.waiters = map[topic]map[chan struct{}]bool{}
 	}
 	if n.waiters[key] == nil {
 		n.waiters[key] = map[chan struct{}]bool{}
@@ -39,7 +39,7 @@ func (n *notifier[Key]) addWaiter(key Key) chan struct{} {
 	return waiter
 }
 
-func (n *notifier[Key]) removeWaiter(key Key, waiter chan struct{}) {
+func (n *notifier) removeWaiter(key topic, waiter chan struct{}) {
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
 	if delete(n.waiters[key], waiter); len(n.waiters[key]) == 0 {
@@ -49,14 +49,14 @@ func (n *notifier[Key]) removeWaiter(key Key, waiter chan struct{}) {
 
 // waitUntil calls isReady at once and after each notification of key, until it returns true or
 // protocol.PollTimeout has passed. It fails if the request or the leadership of d ends first.
-func (n *notifier[Key]) waitUntil(ctx context.Context, d *driver, key Key, isReady func() bool) error {
+func (n *notifier) waitUntil(ctx context.Context, d *driver, key topic, isReady func() bool) error {
 	return n.waitUntilTimeout(ctx, d, key, protocol.PollTimeout, isReady)
 }
 
-func (n *notifier[Key]) waitUntilTimeout(
+func (n *notifier) waitUntilTimeout(
 	ctx context.Context,
 	d *driver,
-	key Key,
+	key topic,
 	duration time.Duration,
 	isReady func() bool,
 ) error {

@@ -139,33 +139,25 @@ func (s *Server) getRelease(
 	if err != nil {
 		return release, err
 	}
+	if wait := driver.findVerdictWait(peer.Name, request.ReleaseID); wait != nil && request.WaitForVerdict {
+		return driver.waitForVerdict(ctx, wait)
+	}
 	findRelease := func(store kv.Reader) (protocol.Release, error) {
 		return ledger.FindRelease(store, peer.Name, request.ReleaseID)
 	}
 	release, err = readLocalHistory(ctx, s, findRelease)
-	// A verdict is final, and a poll claims nothing about freshness, so neither needs a read index.
-	if err != nil || (release.State == protocol.StatePending && !request.WaitForVerdict) {
+	// A verdict is final, so it needs no read index.
+	if err != nil || release.State == protocol.StatePending {
 		if driver, err = s.confirmLeadership(ctx); err != nil {
 			return protocol.Release{}, err
 		}
+		// The release may have been registered since the first lookup.
+		if wait := driver.findVerdictWait(peer.Name, request.ReleaseID); wait != nil && request.WaitForVerdict {
+			return driver.waitForVerdict(ctx, wait)
+		}
 		release, err = readLocalHistory(ctx, s, findRelease)
 	}
-	if err != nil || !request.WaitForVerdict || release.State != protocol.StatePending {
-		return release, cmp.Or(s.waitForAgreement(ctx), err)
-	}
-	err = s.verdicts.waitUntil(ctx, driver, release.Sequence, func() bool {
-		verdict, err := readLocalHistory(ctx, s, func(store kv.Reader) (protocol.Verdict, error) {
-			return ledger.GetVerdict(store, release.Sequence), nil
-		})
-		if err != nil {
-			return false
-		}
-		release.State = verdict.State
-		release.Reason = verdict.Reason
-		release.Version = verdict.Version
-		return release.State != protocol.StatePending
-	})
-	return release, cmp.Or(err, s.waitForAgreement(ctx))
+	return release, cmp.Or(s.waitForAgreement(ctx), err)
 }
 
 func (s *Server) listReleases(

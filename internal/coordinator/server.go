@@ -42,9 +42,8 @@ type Server struct {
 
 	// driver is set while this coordinator leads.
 	driver atomic.Pointer[driver]
-	// changes wakes the long polls on a topic, and verdicts those on a release's sequence.
-	changes  notifier[topic]
-	verdicts notifier[uint64]
+	// changes wakes the long polls on a topic.
+	changes notifier
 
 	blocks *batcher.Batcher[*blockPart]
 
@@ -174,9 +173,6 @@ func (s *Server) handleResults(results []any) {
 		}
 		if driver := s.driver.Load(); driver != nil && len(result.Panels)+len(result.Decided) > 0 {
 			driver.handleResult(result)
-		}
-		for _, release := range result.Decided {
-			s.verdicts.notify(release.Sequence)
 		}
 		hasNewVersion = hasNewVersion || result.HasNewVersion
 	}

@@ -22,6 +22,9 @@ var (
 const (
 	// ManifestHeader holds a Signed[Manifest], encoded by rpc.EncodeHeader.
 	ManifestHeader = "Cirrus-Manifest"
+	// ModelEncoding, as the whole Accept-Encoding of FileRoute, lets a server compress a consensus model,
+	// and answer 102 Processing while the download waits for its turn.
+	ModelEncoding = "zstd"
 	// QueuedHeader marks the acknowledgement of an upload that waited for its node. The site then prefers
 	// other nodes for a while.
 	QueuedHeader = "Cirrus-Queued"

@@ -3,6 +3,7 @@ package storage_test
 import (
 	"bytes"
 	"context"
+	"net/http"
 	"testing"
 	"time"
 
@@ -54,6 +55,23 @@ func TestOnlyModelsOfEarlierReleasesAreRefitted(t *testing.T) {
 	c.registerModelCopy(refitted, aggregate.FitVersion+1)
 	time.Sleep(2 * time.Second) // Every node checks its models several times.
 	require.Equal(t, refitted.Index+1, c.waitForModel(minPublisherCount).Index)
+}
+
+func TestModelIsCompressedOnlyForAClientThatAsks(t *testing.T) {
+	c := startCluster(t, 3)
+	c.publishBatches(c.nodes[0], minPublisherCount)
+	model := c.waitForModel(minPublisherCount)
+	path := rpc.ExpandPath(protocol.FileRoute, model.FileDigest)
+	getSize := func(header http.Header) int64 {
+		response, err := c.reader.Send(t.Context(), http.MethodGet, c.nodes[1].Address, path, header, nil)
+		require.NoError(t, err)
+		require.NoError(t, response.Body.Close())
+		require.Equal(t, header.Get("Accept-Encoding"), response.Header.Get("Content-Encoding"))
+		return response.ContentLength
+	}
+	require.Equal(t, model.FileSize, getSize(nil))
+	require.Less(t, getSize(http.Header{"Accept-Encoding": {protocol.ModelEncoding}}), model.FileSize)
+	require.NoError(t, c.openLatestView())
 }
 
 func TestWaitingReaderGetsAModelOfTheCurrentPublishers(t *testing.T) {

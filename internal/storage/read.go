@@ -46,10 +46,11 @@ func (n *Node) serveFile(writer http.ResponseWriter, request *http.Request, call
 	ticket := request.Header.Get(protocol.TicketHeader)
 	hasTicket := ticket != "" && n.exchangeKey.VerifyTicket(caller.Name, fileDigest.String(), ticket) == nil
 	mayReadAnyFile := caller.Role == protocol.RoleAuditor || slices.Contains(protocol.NodeRoles, caller.Role)
-	size, class, err := n.findFile(request.Context(), fileDigest, hasTicket || mayReadAnyFile)
+	size, isModel, err := n.findFile(request.Context(), fileDigest, hasTicket || mayReadAnyFile)
 	if err != nil {
 		return err
 	}
+	class := admission.ClassReader
 	hasPriority := false
 	if hasTicket {
 		slots := n.reads.getPrioritySlots(caller.Name)
@@ -58,7 +59,11 @@ func (n *Node) serveFile(writer http.ResponseWriter, request *http.Request, call
 			class = admission.ClassValidator
 		}
 	}
-	return n.sendFile(writer, request, caller, class, n.describeFile(fileDigest, size, hasPriority))
+	file := n.describeFile(fileDigest, size, hasPriority)
+	if isModel && request.Header.Get("Accept-Encoding") == protocol.ModelEncoding {
+		return n.sendCompressedModel(writer, request, caller, file)
+	}
+	return n.sendFile(writer, request, caller, class, file)
 }
 
 // sendFile serves file as soon as its priority allows.
@@ -74,30 +79,25 @@ func (n *Node) sendFile(
 	return n.files.ServeFile(response, request, file)
 }
 
-// findFile returns the size of a file and the class of its download. It refuses a file outside the pool log,
-// unless includesUnpooled is set.
+// findFile refuses a file outside the pool log, unless includesUnpooled is set. It then reports no model.
 func (n *Node) findFile(
 	ctx context.Context, fileDigest digest.Digest, includesUnpooled bool,
-) (size int64, class admission.Class, _ error) {
-	class = admission.ClassReader
+) (size int64, isModel bool, _ error) {
 	if !includesUnpooled {
 		entry, err := n.catalog.FindEntry(ctx, fileDigest)
 		if err != nil {
-			return 0, class, err
+			return 0, false, err
 		}
-		if entry.Kind == protocol.EntryModel {
-			class = admission.ClassModel
-		}
-		return entry.FileSize, class, nil
+		return entry.FileSize, entry.Kind == protocol.EntryModel, nil
 	}
 	if size, isCached := n.files.GetSize(fileDigest); isCached {
-		return size, class, nil
+		return size, false, nil
 	}
 	layout, err := n.catalog.FindLayout(ctx, fileDigest)
 	if err != nil {
-		return 0, class, err
+		return 0, false, err
 	}
-	return layout.FileSize, class, nil
+	return layout.FileSize, false, nil
 }
 
 func (n *Node) describeFile(fileDigest digest.Digest, size int64, hasPriority bool) filecache.Request {

@@ -59,7 +59,7 @@ func getAccountRecord(store kv.Reader, site string) (accountRecord, error) {
 }
 
 func getArtifact(store kv.Reader, site string, id digest.Digest) (artifactRecord, bool) {
-	return artifacts.selectGroup(site).get(store, string(id[:]))
+	return artifacts.selectGroup(site).getShared(store, string(id[:]))
 }
 
 func (tx *transaction) setArtifact(site string, artifact artifactRecord) {

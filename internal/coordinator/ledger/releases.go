@@ -49,10 +49,9 @@ func GetRelease(store kv.Reader, sequence uint64) protocol.Release {
 	return newRelease(event.Submission, event.TimeMs, record.Verdict)
 }
 
-// GetVerdict is cheaper than GetRelease, whose other fields never change.
-func GetVerdict(store kv.Reader, sequence uint64) protocol.Verdict {
-	record, _ := releases.get(store, encodeAscending(sequence))
-	return record.Verdict
+// DescribePendingRelease returns what GetRelease would while state is pending.
+func DescribePendingRelease(state *panel.State) protocol.Release {
+	return newRelease(state.Submission, state.TimeMs, protocol.Verdict{State: protocol.StatePending})
 }
 
 // FindRelease returns the release that site registered under releaseID.

@@ -59,16 +59,23 @@ type Record[Body any] struct {
 	Body    Body
 }
 
-type envelope = Record[cbor.RawMessage]
+// borrowedMessage is cbor.RawMessage without the copy, for a value that is used while its input is.
+type borrowedMessage []byte
+
+// UnmarshalCBOR implements cbor.Unmarshaler.
+func (m *borrowedMessage) UnmarshalCBOR(data []byte) error {
+	*m = data
+	return nil
+}
 
 // Marshal encodes value together with the format's name and version.
 func (f Format) Marshal(value any) []byte {
-	return Marshal(envelope{Name: f.Name, Version: f.Version, Body: Marshal(value)})
+	return Marshal(Record[any]{Name: f.Name, Version: f.Version, Body: value})
 }
 
 // Unmarshal decodes the output of Marshal, and refuses any other name or version.
 func (f Format) Unmarshal(data []byte, target any) error {
-	var stored envelope
+	var stored Record[borrowedMessage]
 	if err := Unmarshal(data, &stored); err != nil {
 		return fmt.Errorf("decode %s: %w", f.Name, err)
 	}

@@ -23,7 +23,12 @@ func (c *Controller) StartResponse(
 ) (Response, error) {
 	weight := max(1, int(unitWeight*shortRoundTrip/max(shortRoundTrip, socket.GetState().MinRoundTrip)))
 	transfer := c.addTransfer(&Transfer{class: class, member: member, weight: weight, socket: socket})
-	return Response{writer, transfer}, transfer.waitForStart(ctx, func() { writer.WriteHeader(http.StatusContinue) })
+	status := http.StatusContinue
+	if class == ClassModel {
+		// Jobs that start together queue at every node, so this status tells them not to hedge.
+		status = http.StatusProcessing
+	}
+	return Response{writer, transfer}, transfer.waitForStart(ctx, func() { writer.WriteHeader(status) })
 }
 
 // Write counts as progress, so a caller should pass at most 1 MiB at a time.

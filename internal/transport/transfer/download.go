@@ -13,6 +13,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/klauspost/compress/zstd"
+
 	"cirrus.example/cirrus/internal/format/digest"
 	"cirrus.example/cirrus/internal/protocol"
 	"cirrus.example/cirrus/internal/transport/rpc"
@@ -27,6 +29,9 @@ const (
 	minQueueTime  = 12 * time.Second
 	maxRoundCount = 3
 )
+
+// The constructor fails only for an invalid option.
+var modelDecompressor, _ = zstd.NewReader(nil, zstd.WithDecoderMaxMemory(maxFileSize))
 
 // CallAny makes a pinned read at whichever server answers.
 func CallAny[Request, Response any](
@@ -68,7 +73,11 @@ func (n *Nodes) DownloadFile(ctx context.Context, fileDigest digest.Digest, buff
 func (n *Nodes) DownloadEntry(ctx context.Context, entry *protocol.Entry, buffer []byte) ([]byte, error) {
 	if entry.Kind != protocol.EntryBatch {
 		// Every reader needs a new model at the same time, so all nodes serve it.
-		return n.downloadFile(ctx, n.clientKey, entry.FileDigest, buffer)
+		request := download{
+			path: rpc.ExpandPath(protocol.FileRoute, entry.FileDigest), digest: entry.FileDigest, buffer: buffer,
+			header: http.Header{"Accept-Encoding": {protocol.ModelEncoding}},
+		}
+		return request.fetchFile(ctx, n, n.routeRead(n.clientKey))
 	}
 	return n.downloadFile(ctx, computeReleaseKey(entry.Site, entry.ReleaseID), entry.FileDigest, buffer)
 }
@@ -110,8 +119,11 @@ type download struct {
 
 // traceProgress keeps the attempt alive while the server reports that the file is queued or loading.
 func (a *attempt) traceProgress(ctx context.Context) context.Context {
-	return httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{Got1xxResponse: func(int, textproto.MIMEHeader) error {
+	return httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{Got1xxResponse: func(status int, _ textproto.MIMEHeader) error {
 		a.reportProgress()
+		if status == http.StatusProcessing {
+			a.recordBusyReport()
+		}
 		return nil
 	}})
 }
@@ -167,15 +179,38 @@ func (d *download) readBody(response *http.Response, current *attempt) (err erro
 		}
 	}
 	d.buffer = slices.Grow(d.buffer[:0], int(size))[:size]
+	if response.Header.Get("Content-Encoding") == protocol.ModelEncoding {
+		return d.readCompressedBody(response, current, expected)
+	}
 	hash := sha256.New()
+	if err := d.fillBuffer(io.TeeReader(response.Body, hash), current); err != nil {
+		return err
+	}
+	return compareDigests(digest.Digest(hash.Sum(nil)), expected)
+}
+
+func (d *download) readCompressedBody(response *http.Response, current *attempt, expected digest.Digest) (err error) {
+	if err := d.fillBuffer(response.Body, current); err != nil {
+		return err
+	}
+	if d.buffer, err = modelDecompressor.DecodeAll(d.buffer, nil); err != nil {
+		return fmt.Errorf("decompress the content: %w", err)
+	}
+	return compareDigests(digest.Sum(d.buffer), expected)
+}
+
+func (d *download) fillBuffer(body io.Reader, current *attempt) error {
 	for chunk := range slices.Chunk(d.buffer, chunkSize) {
 		current.reportProgress()
-		if _, err := io.ReadFull(response.Body, chunk); err != nil {
+		if _, err := io.ReadFull(body, chunk); err != nil {
 			return err
 		}
-		hash.Write(chunk)
 	}
-	if actual := digest.Digest(hash.Sum(nil)); actual != expected {
+	return nil
+}
+
+func compareDigests(actual, expected digest.Digest) error {
+	if actual != expected {
 		return fmt.Errorf("the content has digest %s; expected %s", actual, expected)
 	}
 	return nil

@@ -1,6 +1,7 @@
 package transfer
 
 import (
+	"bytes"
 	"context"
 	"net/http"
 	"slices"
@@ -8,6 +9,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/klauspost/compress/zstd"
 	"github.com/stretchr/testify/require"
 
 	"cirrus.example/cirrus/internal/format/digest"
@@ -127,4 +129,24 @@ func TestLateHedgeDoesNotOverwriteAVerifiedFile(t *testing.T) {
 	_, err = request.send(t.Context(), r.addAttempt(t.Context()))
 	require.Error(t, err)
 	require.Equal(t, "correct", string(file))
+}
+
+func TestCompressedModelIsVerifiedAfterDecompression(t *testing.T) {
+	content := bytes.Repeat([]byte("model"), 100)
+	compressor, err := zstd.NewWriter(nil)
+	require.NoError(t, err)
+	newHandler := func(body []byte) rpc.RouteHandler {
+		return func(writer http.ResponseWriter, _ *http.Request, _ protocol.Peer) error {
+			writer.Header().Set("Content-Encoding", protocol.ModelEncoding)
+			_, err := writer.Write(body)
+			return err
+		}
+	}
+	route := protocol.Route{Path: protocol.FileRoute.Path, Roles: []protocol.Role{protocol.RoleOperator}}
+	nodes := startScriptedNode(t, http.MethodGet, route, newHandler([]byte("no frame")),
+		newHandler(compressor.EncodeAll(content[1:], nil)), newHandler(compressor.EncodeAll(content, nil)))
+	entry := &protocol.Entry{Kind: protocol.EntryModel, FileDigest: digest.Sum(content)}
+	file, err := nodes.DownloadEntry(t.Context(), entry, nil)
+	require.NoError(t, err)
+	require.Equal(t, content, file)
 }
