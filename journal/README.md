@@ -110,6 +110,7 @@ experiments that preceded this code. Add a line here for each new entry.
 | [shard-store](shard-store.md) | Packed segments with a disposable index | |
 | [lost-shards](lost-shards.md) | Deleted segments, and files that cannot be rebuilt | |
 | [shard-compression](shard-compression.md) | Bytes, syncs and calls of a write | Its coder and sync interval, by [storage-cpu](storage-cpu.md) |
+| [site-cost](site-cost.md) | The profile of a batch at sites and readers, and the stages of its latency | |
 | [storage-cpu](storage-cpu.md) | The profile and roofline of a batch at the storage nodes | |
 | [storage-transfers](storage-transfers.md) | The CPU cost of moving bytes | |
 | [parquet-writer](parquet-writer.md) | Parquet from dictionary indexes | Its rejection of a compact scan encoding, by [compact-scans](compact-scans.md) |
@@ -127,7 +128,7 @@ experiments that preceded this code. Add a line here for each new entry.
 | [large-alliance-bottlenecks](large-alliance-bottlenecks.md) | The stalls at 600 sites | Its site queue, by [load-control](load-control.md) |
 | [transfer-priority](transfer-priority.md) | Screening before readers | Declining and the processor rule, by [load-control](load-control.md) |
 | [overload-admission](overload-admission.md) | Admission under sustained overload | By [load-control](load-control.md) and [panels-at-storage-nodes](panels-at-storage-nodes.md) |
-| [load-control](load-control.md) | From ten mechanisms to three | |
+| [load-control](load-control.md) | From ten mechanisms to three, and the delay bounds that this lost | |
 | [hedged-transfers](hedged-transfers.md) | No transfer waits for one bad node | |
 | [thousand-sites](thousand-sites.md) | What limits 1,000 sites | |
 | [command-speed](command-speed.md) | The time and memory of each command | Its listings, by [constant-time-views](constant-time-views.md) |

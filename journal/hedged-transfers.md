@@ -71,3 +71,9 @@ a follower can still wait 4 s for such a node.
 | The last shards of a write's quorum | 4 times the majority's time, and at least 250 ms | A second layout with a smaller k |
 
 A node that fails or is overtaken is tried last for 5 s.
+
+## After an outage
+
+A site that had been cut off for 40 s later waited a full second at a slow node, without a hedge. Its retries had each measured
+the rest of the outage, and for a quiet site those samples were the median. The retry of a stalled attempt is no longer
+sampled, which is Karn's rule for TCP.

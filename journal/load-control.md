@@ -60,3 +60,47 @@ Each class may always have one transfer. A response counts until the receiver ha
 stalled for 1 s. Over a round trip above 10 ms a download counts proportionally less, so 64 fit at 40 ms.
 A waiting reader gets an interim response every 250 ms, so it slows down but does not fail.
 Acknowledgements and round trips are known only on Linux.
+
+## The delay bounds of 0.5.0
+
+Deleting the site's adaptive limit and the leader's capacity controller was a mistake, and their tests should not have gone
+with them. Memory bounds no delay: a busy site's request could wait two minutes, and with validators on shared processors a
+quiet site's median verdict took 3.5 s. Both bounds are back, inside the mechanisms that remained.
+
+The difficulty is the same in both places. An outage must queue and an overload must refuse, and both show a long delay. They
+differ in whether answers keep coming.
+
+### The site
+
+| Option | Outcome |
+|---|---|
+| Lower the limit at each refusal, as 0.3.0 did | Not built. Nodes now queue, so there are no refusals to count. |
+| Nodes refuse a site whose uploads wait | Not built. Each refusal closes a connection, and wastes a sampled batch. |
+| Start nothing while an upload waits out a refusal | Not built. One busy node would idle the site. |
+| **As many in progress as were acknowledged in the last second, and at least 8** | Kept. By Little's law the delay is then a second, and below that the window doubles with each round trip. |
+
+Waiting requests start newest first, and the oldest is refused. That replaces 0.3.0's timestamps and backlog slots: a paused
+agent reads its old requests before a new one, which therefore overtakes them. Waiting counts only while the exchange answers.
+
+Wrong guess: that timeouts alone reveal an overload. At 150 requests a second the queue overflowed before any had waited 3 s, so
+the median refusal took 1.9 s. An overflow now starts the short timeout too, unless it follows an outage.
+
+### The leader
+
+From `BenchmarkSimulatedLoad`, at twice the validators' capacity, three or four seeds. The tests require over 2,070 verdicts a
+minute on separate processors, and on shared ones over 7,200 with a quiet median under 1 s.
+
+| Limit in an overload | Separate: verdicts, quiet refusals | Shared: verdicts, quiet refusals | Shared: quiet p50, ms |
+|---|---|---|---|
+| 2,048, as in 0.4.0 | 2,180, 0 | 7,174 | 3,500 |
+| 64, with a reserve of 1 for every site | 1,822, 85 | 7,535, 291 | 507 |
+| 160, the same | 2,107, 14 | 7,524, 167 | 1,192 |
+| 96; only sites with more requests than the mean lose their reserve | 1,972, 0 | 7,573, 6 | 756 |
+| 160, the same | 2,105, 0 | 7,558, 7 | 1,240 |
+| **The verdicts of 15 times the shortest latency, or of 0.5 s; at least 96** | 2,157, 0.25 | 7,564, 5 | 810 |
+
+No constant serves both: random panels need a deep queue to keep slow validators busy. A factor of 10 gave 2,052 in the test.
+Steering by the mean latency of verdicts failed too, because the releases that wait longest get none and so are not counted.
+
+Left: on separate processors, the busiest site's admitted releases wait up to a minute, since each pending one defers the next
+by 4 s. Capping that at 16 s gave a p99 of 23 s, but raised the median of all sites from 1.6 to 8.3 s and refused quiet ones.
