@@ -7,6 +7,7 @@ import (
 
 	"filippo.io/edwards25519"
 	"filippo.io/edwards25519/field"
+	"golang.org/x/sys/cpu"
 )
 
 const (
@@ -36,18 +37,16 @@ type (
 	pointVector   [4]elementVector
 )
 
-// term is a point or its negation.
-type term struct {
-	point *packedPoint
-	// signMask has all bits set for the negation.
-	signMask uint64
-}
+var hasVectorKernels = cpu.X86.HasAVX512F && cpu.X86.HasAVX512IFMA
 
-var (
-	identity = packPoint(edwards25519.NewIdentityPoint())
-	// doubledD holds twice the curve's constant d = -121665/121666 in every lane.
-	doubledD = computeDoubledD()
-)
+// doubledD holds twice the curve's constant d = -121665/121666 in every lane.
+var doubledD = computeDoubledD()
+
+func init() {
+	if hasVectorKernels {
+		verifyWithTables = newVerifier(packPoint, sumTermsVectorized).verifySignature
+	}
+}
 
 func computeDoubledD() (vector elementVector) {
 	one := new(field.Element).One()
@@ -101,7 +100,7 @@ func unpackPoint(packed *packedPoint) (_ *edwards25519.Point, err error) {
 	return new(edwards25519.Point).SetExtendedCoordinates(coordinates[0], coordinates[1], coordinates[2], coordinates[3])
 }
 
-func (v *pointVector) setLane(lane int, value term) {
+func (v *pointVector) setLane(lane int, value term[packedPoint]) {
 	copyElement(&v[coordinateX], lane, &value.point[coordinateX], value.signMask)
 	copyElement(&v[coordinateY], lane, &value.point[coordinateY], 0)
 	copyElement(&v[coordinateZ], lane, &value.point[coordinateZ], 0)
@@ -153,7 +152,7 @@ func (v *pointVector) addPoints(other *pointVector) {
 	multiplyElements(&v[coordinateZ], &f, &g)
 }
 
-func sumTerms(terms *[termCount]term) (*edwards25519.Point, error) {
+func sumTermsVectorized(terms [termCount]term[packedPoint]) (*edwards25519.Point, error) {
 	// The tables of a large alliance do not fit into the processor's cache.
 	for _, value := range terms {
 		prefetchPoint(value.point)
@@ -170,7 +169,7 @@ func sumTerms(terms *[termCount]term) (*edwards25519.Point, error) {
 	for width := laneCount / 2; width > 0; width /= 2 {
 		for lane := range width {
 			point := sum.getLane(width + lane)
-			upperHalf.setLane(lane, term{point: &point})
+			upperHalf.setLane(lane, term[packedPoint]{point: &point})
 		}
 		sum.addPoints(upperHalf)
 	}

@@ -3,13 +3,11 @@
 package signature
 
 import (
-	"bytes"
 	"math/big"
 	"math/rand/v2"
 	"slices"
 	"testing"
 
-	"filippo.io/edwards25519"
 	"github.com/stretchr/testify/require"
 )
 
@@ -62,20 +60,7 @@ func TestKernelsEqualIntegerArithmeticAtTheBoundsOfTheirLimbs(t *testing.T) {
 	}
 }
 
-func TestTablesCarryThroughEveryDigit(t *testing.T) {
+func TestVectorizedTablesCarryThroughEveryDigit(t *testing.T) {
 	requireKernels(t)
-	keyTable := newMultipleTable(edwards25519.NewGeneratorPoint(), keyDigitBits)
-	for value := range 256 {
-		uniformBytes := make([]byte, 64)
-		copy(uniformBytes, bytes.Repeat([]byte{byte(value)}, 31))
-		uniformBytes[31] = 0x0f
-		scalar := makeScalar(t, uniformBytes)
-		var terms [termCount]term
-		keyTable.selectTerms(terms[:keyTermCount], scalar)
-		getBaseTable().selectTerms(terms[keyTermCount:], scalar)
-		actual, err := sumTerms(&terms)
-		require.NoError(t, err)
-		expected := new(edwards25519.Point).ScalarBaseMult(scalar.Add(scalar, scalar))
-		require.Equal(t, expected.Bytes(), actual.Bytes())
-	}
+	checkEveryCarry(t, newVerifier(packPoint, sumTermsVectorized))
 }

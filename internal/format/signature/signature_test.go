@@ -25,15 +25,14 @@ func makeScalar(t *testing.T, uniformBytes []byte) *edwards25519.Scalar {
 	return scalar
 }
 
-func verifyIfSupported(key, message, signature []byte) bool {
-	return hasVectorKernels && verifyWithTables(key, message, signature)
-}
+var portableVerifier = newPortableVerifier()
 
 // compareVerifiers returns the result on which Verify and the standard library agree.
 func compareVerifiers(t *testing.T, key, message, signature []byte) bool {
 	expected := ed25519.Verify(key, message, signature)
 	require.Equal(t, expected, Verify(key, message, signature), "key %x, message %x, signature %x", key, message, signature)
-	require.Equal(t, expected && hasVectorKernels, verifyIfSupported(key, message, signature))
+	require.Equal(t, expected, verifyWithTables(key, message, signature))
+	require.Equal(t, expected, portableVerifier.verifySignature(key, message, signature))
 	return expected
 }
 
@@ -116,6 +115,25 @@ func TestNonCanonicalEncodingsAreTreatedAsByTheStandardLibrary(t *testing.T) {
 	require.Positive(t, counts[true])
 	require.Positive(t, counts[false])
 }
+
+func checkEveryCarry[Point any](t *testing.T, v *verifier[Point]) {
+	keyTable := v.buildTable(edwards25519.NewGeneratorPoint(), keyDigitBits)
+	for value := range 256 {
+		uniformBytes := make([]byte, 64)
+		copy(uniformBytes, bytes.Repeat([]byte{byte(value)}, 31))
+		uniformBytes[31] = 0x0f
+		scalar := makeScalar(t, uniformBytes)
+		var terms [termCount]term[Point]
+		keyTable.selectTerms(terms[:keyTermCount], scalar)
+		v.getBaseTable().selectTerms(terms[keyTermCount:], scalar)
+		actual, err := v.sumTerms(terms)
+		require.NoError(t, err)
+		expected := new(edwards25519.Point).ScalarBaseMult(scalar.Add(scalar, scalar))
+		require.Equal(t, expected.Bytes(), actual.Bytes())
+	}
+}
+
+func TestTablesCarryThroughEveryDigit(t *testing.T) { checkEveryCarry(t, portableVerifier) }
 
 func TestWrongSizesFail(t *testing.T) {
 	require.False(t, Verify(nil, nil, make([]byte, ed25519.SignatureSize)))

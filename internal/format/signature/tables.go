@@ -1,0 +1,129 @@
+package signature
+
+import (
+	"bytes"
+	"crypto/ed25519"
+	"crypto/sha512"
+	"slices"
+	"sync"
+
+	"filippo.io/edwards25519"
+	lru "github.com/hashicorp/golang-lru/v2"
+)
+
+const (
+	pointSize  = 32
+	scalarBits = 256
+	// The table of a key has 80 KiB, and that of the base point 640 KiB.
+	keyDigitBits, baseDigitBits = 4, 8
+	keyTermCount                = scalarBits / keyDigitBits
+	termCount                   = keyTermCount + scalarBits/baseDigitBits
+	cachedKeyCount              = 4096
+)
+
+// term is a point or its negation.
+type term[Point any] struct {
+	point *Point
+	// signMask has all bits set for the negation.
+	signMask uint64
+}
+
+// verifier keeps its tables in the representation of points that sumTerms takes.
+type verifier[Point any] struct {
+	convertPoint func(*edwards25519.Point) Point
+	sumTerms     func([termCount]term[Point]) (*edwards25519.Point, error)
+	getBaseTable func() *multipleTable[Point]
+	// keyTables holds the multiples of each negated key.
+	keyTables *lru.Cache[[ed25519.PublicKeySize]byte, *multipleTable[Point]]
+}
+
+func newVerifier[Point any](
+	convertPoint func(*edwards25519.Point) Point,
+	sumTerms func([termCount]term[Point]) (*edwards25519.Point, error),
+) *verifier[Point] {
+	v := &verifier[Point]{convertPoint: convertPoint, sumTerms: sumTerms}
+	v.getBaseTable = sync.OnceValue(func() *multipleTable[Point] {
+		return v.buildTable(edwards25519.NewGeneratorPoint(), baseDigitBits)
+	})
+	// The constructor fails only for a size below 1.
+	v.keyTables, _ = lru.New[[ed25519.PublicKeySize]byte, *multipleTable[Point]](cachedKeyCount)
+	return v
+}
+
+// verifySignature checks that response * base - challenge * key has the encoding of the commitment.
+func (v *verifier[Point]) verifySignature(key, message, signature []byte) bool {
+	commitment := signature[:pointSize]
+	response, err := edwards25519.NewScalar().SetCanonicalBytes(signature[pointSize:])
+	if err != nil {
+		return false
+	}
+	keyTable, err := v.loadKeyTable(key)
+	if err != nil {
+		return false
+	}
+	hash := sha512.Sum512(slices.Concat(commitment, key, message))
+	challenge, err := edwards25519.NewScalar().SetUniformBytes(hash[:])
+	if err != nil {
+		return false
+	}
+	var terms [termCount]term[Point]
+	keyTable.selectTerms(terms[:keyTermCount], challenge)
+	v.getBaseTable().selectTerms(terms[keyTermCount:], response)
+	expected, err := v.sumTerms(terms)
+	return err == nil && bytes.Equal(commitment, expected.Bytes())
+}
+
+func (v *verifier[Point]) loadKeyTable(key []byte) (*multipleTable[Point], error) {
+	if table, isCached := v.keyTables.Get([ed25519.PublicKeySize]byte(key)); isCached {
+		return table, nil
+	}
+	point, err := new(edwards25519.Point).SetBytes(key)
+	if err != nil {
+		return nil, err
+	}
+	table := v.buildTable(point.Negate(point), keyDigitBits)
+	v.keyTables.Add([ed25519.PublicKeySize]byte(key), table)
+	return table, nil
+}
+
+// multipleTable turns the multiplication of a fixed point into a sum, with one term for each signed digit.
+type multipleTable[Point any] struct {
+	identity  Point
+	digitBits int
+	// rows[r][m-1] is the point times m * 2^(r * digitBits).
+	rows [][]Point
+}
+
+// buildTable requires that digitBits divides 8.
+func (v *verifier[Point]) buildTable(point *edwards25519.Point, digitBits int) *multipleTable[Point] {
+	table := &multipleTable[Point]{identity: v.convertPoint(edwards25519.NewIdentityPoint()), digitBits: digitBits}
+	rowPoint := new(edwards25519.Point).Set(point)
+	for range scalarBits / digitBits {
+		row := make([]Point, 1<<(digitBits-1))
+		multiple := edwards25519.NewIdentityPoint()
+		for index := range row {
+			row[index] = v.convertPoint(multiple.Add(multiple, rowPoint))
+		}
+		table.rows = append(table.rows, row)
+		rowPoint.Double(multiple)
+	}
+	return table
+}
+
+// selectTerms sets one term for each row. A digit above half the radix becomes negative, and carries. A scalar
+// is below 2^253, so its last digit does not.
+func (t *multipleTable[Point]) selectTerms(terms []term[Point], scalar *edwards25519.Scalar) {
+	encoded := scalar.Bytes()
+	radix := 1 << t.digitBits
+	carry := 0
+	for index, row := range t.rows {
+		offset := index * t.digitBits
+		digit := int(encoded[offset/8]>>(offset%8))&(radix-1) + carry
+		carry = (digit + radix/2 - 1) >> t.digitBits
+		digit -= carry * radix
+		terms[index] = term[Point]{point: &t.identity, signMask: uint64(-carry)}
+		if digit != 0 {
+			terms[index].point = &row[max(digit, -digit)-1]
+		}
+	}
+}
