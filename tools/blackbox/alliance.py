@@ -10,7 +10,7 @@ from functools import partial
 from pathlib import Path
 
 from .accounting import read_rho
-from .api import Client, load_client_context, read_profile, retry_call
+from .api import Client, get_client_context, read_profile, retry_call
 from .history import Json, Recorder
 from .processes import Binary, Server
 from .proxy import Capture, Network, Proxy
@@ -24,6 +24,8 @@ CANARY = "Zq7CanaryXv"
 DEFAULT_CAP, LOW_CAP = 10.0, 4.5
 # Four scan files fill this node's memory, so that a burst of reads overloads it.
 SMALL_NODE, SMALL_NODE_MEMORY_MIB = "storage-1", 64
+# Far below the default, so that most of a run has sealed history of every kind.
+SEAL_RECORD_COUNT = 32
 
 
 @dataclass
@@ -109,7 +111,6 @@ class Alliance:
         self.reader = self.directory / "blackbox-reader"
         self.auditor = self.directory / "blackbox-auditor"
         self.revoked = self.directory / "revoked-key"
-        self.backup_path = self.directory / "ledger.backup"
         self.sites = plan_sites(self.directory, site_count, self.is_local)
         self.servers: dict[str, Server] = {}
         # Node addresses by name.
@@ -117,6 +118,7 @@ class Alliance:
         self.storage_nodes: dict[str, str] = {}
         self._spare_nodes: dict[str, str] = {}
         self.network: Network
+        self.founding_pool_key: str
 
     def create_client(self, profile: Path, timeout_s: float = 10) -> Client:
         return Client(profile, read_profile(self.operator)["coordinators"], timeout_s)
@@ -141,7 +143,7 @@ class Alliance:
         with ThreadPoolExecutor(16) as executor:
             list(executor.map(self._join_site, self.sites))
             if not self.previous_binary_path:
-                self._list_scan_members()
+                self.list_scan_members()
             list(executor.map(self._start_site, self.sites))
 
     def wait_until_healthy(self) -> None:
@@ -213,16 +215,21 @@ class Alliance:
         file_name = "labs.csv" if table == "labs" else "scans.npz"
         return self.directory / "records" / site.name / file_name
 
+    def get_backup_path(self, name: str) -> Path:
+        return self.directory / f"{name}.backup"
+
     def get_capture_directory(self, site: Site) -> Path:
         return self.directory / "captures" / site.name
 
     def _record_setup(self) -> None:
+        self.founding_pool_key = read_profile(self.operator)["pool_key"]
         self.recorder.record_event(
             "setup",
             seed=self.seed,
             is_local=self.is_local,
             is_upgrade=self.previous_binary_path is not None,
-            pool_key=read_profile(self.operator)["pool_key"],
+            pool_key=self.founding_pool_key,
+            coordinators=list(self.coordinators.values()),
             caps={s.name: min(s.local_cap, s.exchange_cap) for s in self.sites},
             mislabeled_sites=[s.name for s in self.sites if s.is_mislabeled],
         )
@@ -252,13 +259,18 @@ class Alliance:
     def _start_node(self, name: str) -> None:
         profile = self.node_profiles / name
         set_proxy(profile, Proxy(self.network, name).start_process())
-        command = partial(
-            self.binary.build_command, read_profile(profile)["role"], dir=profile
-        )
-        if name == SMALL_NODE:
-            command = partial(command, memory_mib=SMALL_NODE_MEMORY_MIB)
+        command = partial(self._build_node_command, profile)
         self.servers[name] = Server(name, command, profile / "data", self.recorder)
         self.servers[name].start_process()
+
+    def _build_node_command(self, profile: Path) -> list[str]:
+        role = read_profile(profile)["role"]
+        flags: dict[str, object] = {"dir": profile}
+        if profile.name == SMALL_NODE:
+            flags["memory_mib"] = SMALL_NODE_MEMORY_MIB
+        if role == "coordinator" and self.binary.path == self.current_binary_path:
+            flags["seal_records"] = SEAL_RECORD_COUNT
+        return self.binary.build_command(role, **flags)
 
     def _add_tables(self) -> None:
         for table in PATIENT_COUNTS:
@@ -269,15 +281,18 @@ class Alliance:
                 "alliance add-table", profile=self.operator, schema=schema
             )
 
-    def _list_scan_members(self) -> None:
-        """With 60 sites, scans then tolerate four colluders, and labs six."""
+    def get_scan_colluder_count(self) -> int:
+        """With 60 sites, scans tolerate four colluders, and labs six."""
+        return math.ceil(sum("scans" in site.tables for site in self.sites) / 10)
+
+    def list_scan_members(self) -> None:
         names = [site.name for site in self.sites if "scans" in site.tables]
         self.binary.run_command(
             "alliance set-table",
             profile=self.operator,
             table="scans",
             members=",".join(names),
-            colluders=math.ceil(len(names) / 10),
+            colluders=self.get_scan_colluder_count(),
         )
 
     def _join_member(self, profile: Path, role: str, **limits: float) -> None:
@@ -292,7 +307,7 @@ class Alliance:
         )
         command = "site join" if role == "site" else "join"
         self.binary.run_command(command, invitation=invitation, dir=profile)
-        load_client_context(profile)  # Cached now, since a rollback removes the files.
+        get_client_context(profile)  # Cached now, since a rollback removes the files.
 
     def _join_site(self, site: Site) -> None:
         self._join_member(site.directory, "site", epsilon_cap=site.exchange_cap)

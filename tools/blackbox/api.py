@@ -8,13 +8,15 @@ import ssl
 import time
 from collections.abc import Callable
 from pathlib import Path
-from typing import TypeVar
+from typing import Any, TypeVar
 
 from .history import Json
 
 NODE_NAME = "node.cirrus.internal"
 Result = TypeVar("Result")
-_client_contexts: dict[Path, ssl.SSLContext] = {}
+CREDENTIAL_FILES = ("ca.pem", "certificate.pem", "key.pem")
+# By profile: the modification times of its CREDENTIAL_FILES, and their context.
+_client_contexts: dict[Path, tuple[list[int], ssl.SSLContext]] = {}
 
 
 class CallError(Exception):
@@ -44,17 +46,30 @@ def read_profile(directory: Path) -> Json:
 
 
 def get_client_context(profile: Path) -> ssl.SSLContext:
-    return _client_contexts.get(profile) or load_client_context(profile)
+    """Return the context of the profile's files, or the last one while they are being replaced."""
+    loaded_times, context = _client_contexts.get(profile, ([], None))
+    try:
+        times = [(profile / name).stat().st_mtime_ns for name in CREDENTIAL_FILES]
+        if times != loaded_times:
+            context = load_client_context(profile)
+            _client_contexts[profile] = times, context
+    except OSError:
+        if context is None:
+            raise
+    assert context is not None
+    return context
 
 
 def load_client_context(profile: Path) -> ssl.SSLContext:
-    """Read the profile's keys, and cache them for get_client_context."""
     context = ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)
     context.minimum_version = ssl.TLSVersion.TLSv1_3
     context.load_verify_locations(profile / "ca.pem")
-    context.load_cert_chain(profile / "certificate.pem", profile / "key.pem")
-    _client_contexts[profile] = context
+    load_certificate(context, profile)
     return context
+
+
+def load_certificate(context: ssl.SSLContext, profile: Path) -> None:
+    context.load_cert_chain(profile / "certificate.pem", profile / "key.pem")
 
 
 def open_socket(address: str, timeout_s: float) -> socket.socket:
@@ -70,7 +85,7 @@ class Client:
     def __init__(
         self, profile: Path, coordinators: list[str], timeout_s: float = 10
     ) -> None:
-        self._context = get_client_context(profile)
+        self._profile = profile
         self._coordinators = coordinators
         self._timeout_s = timeout_s
         self._connections: dict[str, http.client.HTTPConnection] = {}
@@ -85,7 +100,7 @@ class Client:
         )
         try:
             if connection.sock is None:
-                connection.sock = self._context.wrap_socket(
+                connection.sock = get_client_context(self._profile).wrap_socket(
                     open_socket(address, self._timeout_s), server_hostname=NODE_NAME
                 )
             if request is None:
@@ -102,10 +117,10 @@ class Client:
             raise parse_failure(body)
         return body, response.headers
 
-    def call_node(self, address: str, name: str, request: Json) -> Json:
+    def call_node(self, address: str, name: str, request: Json) -> Any:
         return json.loads(self.send_request(address, f"/v1/{name}", request)[0])
 
-    def call_leader(self, name: str, request: Json) -> Json:
+    def call_leader(self, name: str, request: Json) -> Any:
         """Call the presumed leader, and try at most two others after a failure."""
         remaining_attempts = 3
         while True:

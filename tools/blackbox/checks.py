@@ -10,6 +10,13 @@ from .accounting import convert_rho
 from .history import History, Json, get_release_key
 from .merkle import PAGE_SIZE
 from .notes import parse_checkpoint, verify_note
+from .operation_checks import (
+    check_backups,
+    check_recalls,
+    check_rotation,
+    check_sealed_reads,
+    check_table_removals,
+)
 
 MIN_SCORE_COUNT = 5
 PUBLISHERS_PER_COLLUDER = 5
@@ -18,7 +25,14 @@ DEFAULT_DELTA = 1e-9
 INPUT_CHECK_NOISE_FACTOR = 1.006
 # Smaller than the smallest model file, which has about 11 KB.
 MAX_METADATA_SIZE = 4096
-PERMANENT_REFUSALS = ("conflict", "invalid", "over_budget", "over_quota", "uncharged")
+PERMANENT_REFUSALS = (
+    "conflict",
+    "forbidden",
+    "invalid",
+    "over_budget",
+    "over_quota",
+    "uncharged",
+)
 CONTENT_FIELDS = ("table", "generator_id", "file_digest", "file_size", "row_count")
 
 
@@ -162,7 +176,12 @@ def check_release_ids(history: History) -> Iterator[str]:
             and first["end"] < event["start"]
             and first["release"]["row_count"] == event["rows"]
         )
-        if is_repeat and event["code"] in PERMANENT_REFUSALS:
+        # The scenario revokes one site's key, and that site is refused until it has joined again.
+        is_revoked = event["code"] == "forbidden" and any(
+            event["site"] == revocation["site"]
+            for revocation in history.events["revocation"]
+        )
+        if is_repeat and event["code"] in PERMANENT_REFUSALS and not is_revoked:
             yield f"a repeat of {key} got {event['code']}, not its first outcome"
     for batch in history.batches:
         if batch["row_count"] not in requested_rows[get_release_key(batch)]:
@@ -188,9 +207,12 @@ def check_checkpoints(history: History) -> Iterator[str]:
     for event in history.events["checkpoint"] + history.events["audit"]:
         version, root = parse_checkpoint(event["note"])
         request = event.get("request", {})
-        sizes = sorted([version, request.get("known_version", 0)])
-        if not verify_note(event["note"], history.setup["pool_key"]):
+        if not any(verify_note(event["note"], key) for key in history.pool_keys):
             yield f"the note of version {version} has an invalid signature"
+        if prefix := event.get("prefix"):
+            yield from check_prefix(history, prefix, version, root)
+            version, root = prefix["version"], base64.b64decode(prefix["root_hash"])
+        sizes = sorted([version, request.get("known_version", 0)])
         if request.get("version", version) != version:
             yield f"a request for version {request['version']} returned {version}"
         if sizes[1] > len(history.leaves):
@@ -199,6 +221,19 @@ def check_checkpoints(history: History) -> Iterator[str]:
             yield f"the root of version {version} differs from the final log"
         elif request and decode_proof(event) != history.tree.prove_consistency(*sizes):
             yield f"the consistency proof between versions {sizes} is invalid"
+
+
+def check_prefix(
+    history: History, prefix: Json, signed_version: int, signed_root: bytes
+) -> Iterator[str]:
+    """A storage node without a pool key proves that the requested version precedes a signed one."""
+    tree, version = history.tree, prefix["version"]
+    if not version < signed_version <= len(history.leaves):
+        yield f"version {version} is no prefix of a version {signed_version} of the final log"
+    elif signed_root != tree.compute_root(0, signed_version):
+        yield f"the relayed root of version {signed_version} differs from the final log"
+    elif decode_proof(prefix) != tree.prove_consistency(version, signed_version):
+        yield f"the prefix proof of version {version} is invalid"
 
 
 def check_pinned_reads(history: History) -> Iterator[str]:
@@ -521,6 +556,11 @@ CHECKS: dict[str, Callable[[History], Iterator[str]]] = {
     "P7 quorums": check_quorums,
     "P7 validator outage": check_validator_outage,
     "table members": check_table_members,
+    "table removals": check_table_removals,
+    "sealed reads": check_sealed_reads,
+    "backups": check_backups,
+    "recalls": check_recalls,
+    "key rotation": check_rotation,
     "screening": check_screening,
     "scan views": check_scan_views,
     "served models": check_served_models,

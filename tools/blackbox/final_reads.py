@@ -9,6 +9,8 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 from functools import partial
+from pathlib import Path
+from subprocess import CompletedProcess
 
 from .alliance import Alliance
 from .api import CallError, retry_call
@@ -196,23 +198,58 @@ def request_unpooled_files(alliance: Alliance, state: str) -> None:
 
 
 def export_audit_trail(alliance: Alliance) -> None:
+    """Extend the incremental export, and then make a complete one."""
+    export_new_events(alliance)
+    start = time.monotonic()
     path = alliance.recorder.path.parent / "ledger.jsonl"
     path.unlink(missing_ok=True)
     binary, profile = alliance.binary, alliance.auditor
     retry_call(lambda: binary.run_command("audit export", profile=profile, output=path))
     result = binary.try_command("audit verify", path, profile=profile)
-    header, *trail = map(json.loads, path.read_text().splitlines())
+    record_export(alliance, start, [path], result)
+
+
+def export_new_events(alliance: Alliance, delay_s: float = 0) -> None:
+    time.sleep(delay_s)
+    start = time.monotonic()
+    directory = alliance.directory / "trail"
+    binary, profile = alliance.binary, alliance.auditor
+    retry_call(
+        lambda: binary.run_command("audit export", profile=profile, dir=directory)
+    )
+    result = binary.try_command(
+        "audit verify",
+        directory,
+        profile=profile,
+        checkpoint=alliance.directory / "verified",
+    )
+    record_export(alliance, start, sorted(directory.glob("*.jsonl")), result)
+
+
+def record_export(
+    alliance: Alliance,
+    start: float,
+    paths: list[Path],
+    verification: CompletedProcess[str],
+) -> None:
+    trail = []
+    for path in paths:
+        header, *events = map(json.loads, path.read_text().splitlines())
+        trail += events
     alliance.recorder.record_event(
         "audit",
+        start=start,
         note=header["note"],
         trail=trail,
-        status=result.returncode,
-        error=result.stderr,
+        part_count=len(paths),
+        status=verification.returncode,
+        error=verification.stderr,
     )
 
 
-def pull_version(alliance: Alliance, binary: Binary, version: int) -> None:
-    """Record what the product's own client returns for version."""
+def pull_version(alliance: Alliance, binary: Binary, entries: list[Json]) -> None:
+    """Record what the product's own client returns for the version that consists of entries."""
+    version = len(entries)
     output_directory = alliance.directory / f"pull-{version}"
     retry_call(
         lambda: binary.run_command(
@@ -224,7 +261,6 @@ def pull_version(alliance: Alliance, binary: Binary, version: int) -> None:
             output=output_directory,
         )
     )
-    entries = download_entries(alliance)
     digests = [
         find_stored_digest(alliance, path.read_bytes(), entries[int(path.name[:10])])
         for path in output_directory.rglob("*.parquet")

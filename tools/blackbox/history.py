@@ -46,6 +46,11 @@ class History:
         return self.events["setup"][0]
 
     @cached_property
+    def pool_keys(self) -> list[str]:
+        """The pool key of each generation."""
+        return [e["pool_key"] for e in [self.setup, *self.events["rotation"]]]
+
+    @cached_property
     def leaves(self) -> list[str]:
         """The pool log as read after the last fault."""
         return [leaf for log in self.events["log"][-1:] for leaf in log["leaves"]]
@@ -76,6 +81,9 @@ class History:
             if event.get("release"):
                 grouped[get_release_key(event)].append(event)
         return dict(grouped)
+
+    def is_under_load(self, time_s: float) -> bool:
+        return any(e["start"] <= time_s <= e["end"] for e in self.events["load"])
 
     def list_trail_items(self, field: str) -> list[Json]:
         return [event[field] for event in self.trail if field in event]

@@ -9,6 +9,7 @@ from contextlib import contextmanager
 from . import final_reads, publishers
 from .alliance import SMALL_NODE, Alliance
 from .api import retry_call
+from .backups import back_up_incrementally
 from .faults import FaultInjector
 
 LINK_OUTAGE_S = 6
@@ -23,15 +24,7 @@ LINK_KINDS = (
     ("site", "storage"),
     ("site", "leader"),
 )
-PROCEDURES = ("replace_nodes", "declare_lost", "restore")
-
-
-def back_up_ledger(alliance: Alliance) -> None:
-    retry_call(
-        lambda: alliance.binary.run_command(
-            "alliance backup", profile=alliance.operator, output=alliance.backup_path
-        )
-    )
+PROCEDURES = ("replace_nodes", "declare_lost", "restore_first", "restore_incremental")
 
 
 def run_maintenance(alliance: Alliance) -> None:
@@ -40,8 +33,10 @@ def run_maintenance(alliance: Alliance) -> None:
         replace_nodes(alliance)
     with record_procedure(alliance, "declare_lost"):
         declare_coordinator_lost(alliance)
-    with record_procedure(alliance, "restore"):
-        restore_ledger(alliance)
+    back_up_incrementally(alliance, "incremental")
+    for backup_name in ("first", "incremental"):
+        with record_procedure(alliance, f"restore_{backup_name}"):
+            restore_ledger(alliance, backup_name)
 
 
 @contextmanager
@@ -116,8 +111,8 @@ def declare_coordinator_lost(alliance: Alliance) -> None:
     alliance.add_node("coordinator-7")
 
 
-def restore_ledger(alliance: Alliance) -> None:
-    """Destroy every coordinator's disk, and restore the backup from before all the load."""
+def restore_ledger(alliance: Alliance, backup_name: str) -> None:
+    """Destroy every coordinator's disk, and restore. The first backup precedes the load and any upgrade."""
     sites = [alliance.servers[site.name] for site in alliance.sites]
     for site in sites:
         site.send_signal(signal.SIGSTOP)
@@ -131,7 +126,7 @@ def restore_ledger(alliance: Alliance) -> None:
     alliance.binary.run_command(
         "alliance restore",
         dir=alliance.node_profiles / RESTORED_COORDINATOR,
-        backup=alliance.backup_path,
+        backup=alliance.get_backup_path(backup_name),
     )
     for name in alliance.coordinators:
         alliance.servers[name].start_process()

@@ -82,6 +82,14 @@ def verify_note(note: str, pool_key: str) -> bool:
     return False
 
 
+def replace_public_key(pool_key: str, encoded_public_key: str) -> str:
+    """Return the pool key (NAME+KEY_ID+KEY) that has pool_key's name and another public key."""
+    name = pool_key.partition("+")[0]
+    key = b"\1" + base64.b64decode(encoded_public_key)
+    key_id = hashlib.sha256(f"{name}\n".encode() + key).digest()[:4]
+    return f"{name}+{key_id.hex()}+{base64.b64encode(key).decode()}"
+
+
 def parse_checkpoint(note: str) -> tuple[int, bytes]:
     """Return the version and root hash, the last two lines of the text of note."""
     *_, version, root = note.rpartition("\n\n")[0].split("\n")

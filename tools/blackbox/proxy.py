@@ -13,7 +13,7 @@ from collections.abc import Callable
 from dataclasses import dataclass
 from pathlib import Path
 
-from .api import NODE_NAME, get_client_context
+from .api import NODE_NAME, load_certificate
 from .history import Recorder
 
 BUFFER_SIZE = 1 << 20
@@ -132,14 +132,15 @@ class Proxy:
             )
             stack.callback(to_node.close)
             observe_request = observe_response = None
-            if self.capture:
-                context = get_client_context(self.capture.site_profile)
-                await to_node.start_tls(context, server_hostname=NODE_NAME)
             to_client.write(b"HTTP/1.1 200 OK\r\n\r\n")
             if self.capture:
-                await to_client.start_tls(
-                    load_server_context(self.capture.node_profiles / node)
-                )
+                node_profile = self.capture.node_profiles / node
+                await to_client.start_tls(load_server_context(node_profile))
+                context = ssl.create_default_context(cafile=node_profile / "ca.pem")
+                # A site follows a key rotation with anonymous calls.
+                if to_client.get_extra_info("peercert"):
+                    load_certificate(context, self.capture.site_profile)
+                await to_node.start_tls(context, server_hostname=NODE_NAME)
                 path = self.capture.output_directory / uuid.uuid4().hex
                 output = stack.enter_context(path.open("wb", buffering=0))
                 observe_request = output.write
@@ -170,5 +171,7 @@ class Proxy:
 
 def load_server_context(node_profile: Path) -> ssl.SSLContext:
     context = ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER)
-    context.load_cert_chain(node_profile / "certificate.pem", node_profile / "key.pem")
+    context.verify_mode = ssl.CERT_OPTIONAL
+    context.load_verify_locations(node_profile / "ca.pem")
+    load_certificate(context, node_profile)
     return context

@@ -209,13 +209,14 @@ def train_on_misread_input(alliance: Alliance, site: Site) -> None:
 def recall_release(alliance: Alliance, release_id: str, delay_s: float) -> None:
     """Recall one batch of the first site, which must not change earlier versions."""
     time.sleep(delay_s)
-    result = alliance.binary.try_command(
-        "alliance recall",
-        profile=alliance.operator,
-        site=alliance.sites[0].name,
-        release_id=release_id,
-        reason="verification",
+    start = time.monotonic()
+    release = {"site": alliance.sites[0].name, "release_id": release_id}
+    retry_call(
+        lambda: alliance.binary.run_command(
+            "alliance recall",
+            profile=alliance.operator,
+            reason="verification",
+            **release,
+        )
     )
-    alliance.recorder.record_event(
-        "recall", status=result.returncode, error=result.stderr
-    )
+    alliance.recorder.record_event("recall", start=start, **release)

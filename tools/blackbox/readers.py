@@ -186,6 +186,7 @@ class Reader:
             request=request,
             note=response["note"],
             proof=response["proof"],
+            prefix=response.get("prefix"),
         )
         return parse_checkpoint(response["note"])[0]
 

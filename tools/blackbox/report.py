@@ -7,6 +7,11 @@ from .egress import SCORE_FRAME_CALL
 from .faults import NODE_ACTIONS, SITE_ACTIONS
 from .history import History, Json
 from .maintenance import LINK_KINDS, PROCEDURES
+from .operation_evidence import (
+    REQUIRED_LOCAL_OPERATION_EVIDENCE,
+    REQUIRED_OPERATION_EVIDENCE,
+    count_operation_evidence,
+)
 from .readers import READER
 
 REQUIRED_EVIDENCE = [
@@ -44,6 +49,7 @@ REQUIRED_EVIDENCE = [
     "sites.at_cap",
     "sites.trained_past_cap",
     *(f"faults.site.{action}" for action in SITE_ACTIONS),
+    *REQUIRED_OPERATION_EVIDENCE,
 ]
 REQUIRED_LOCAL_EVIDENCE = [
     "egress.requests",
@@ -58,18 +64,13 @@ REQUIRED_LOCAL_EVIDENCE = [
         for role in ("coordinator", "storage")
         for action in NODE_ACTIONS
     ),
+    *REQUIRED_LOCAL_OPERATION_EVIDENCE,
 ]
 REQUIRED_UPGRADE_EVIDENCE = [
     "upgrade.under_load",
     "upgrade.earlier_views.labs",
     "upgrade.earlier_views.scans",
 ]
-
-
-def is_under_load(history: History, time_s: float) -> bool:
-    return any(
-        load["start"] <= time_s <= load["end"] for load in history.events["load"]
-    )
 
 
 def count_evidence(history: History) -> Counter[str]:
@@ -94,15 +95,15 @@ def count_evidence(history: History) -> Counter[str]:
             sum(e["kind"] == "publish" for e in events) > 1
         )
     for event in history.events["fault"]:
-        if event["role"] != "site" and not is_under_load(history, event["start"]):
+        if event["role"] != "site" and not history.is_under_load(event["start"]):
             counts["faults.after_load"] += 1
         if event.get("blocked_count") != 0:
             counts[f"faults.{event['role']}.{event['action']}"] += 1
     for event in history.events["cut_link"]:
         counts[f"cut_links.{event['link']}"] += event["blocked_count"] > 0
     for event in history.events["procedure"]:
-        counts[f"procedures_under_load.{event['name']}"] += is_under_load(
-            history, event["start"]
+        counts[f"procedures_under_load.{event['name']}"] += history.is_under_load(
+            event["start"]
         )
     for event in history.events["full_read"]:
         counts[f"full_read.{event['condition']}"] += event["count"]
@@ -131,7 +132,7 @@ def count_evidence(history: History) -> Counter[str]:
     for event in history.events["site_refusal"]:
         code = event["code"]
         counts[f"site_refusals.{code}"] += 1
-    counts += count_panel_evidence(history)
+    counts += count_panel_evidence(history) + count_operation_evidence(history)
     return counts + count_exhausted_sites(history) + count_upgrade_evidence(history)
 
 
@@ -156,7 +157,7 @@ def count_panel_evidence(history: History) -> Counter[str]:
 def count_upgrade_evidence(history: History) -> Counter[str]:
     counts: Counter[str] = Counter()
     for upgrade in history.events["upgrade"]:
-        counts["upgrade.under_load"] += is_under_load(history, upgrade["end"])
+        counts["upgrade.under_load"] += history.is_under_load(upgrade["end"])
         for view in history.events["view"]:
             counts[f"upgrade.earlier_views.{view['table']}"] += (
                 view["end"] < upgrade["start"]

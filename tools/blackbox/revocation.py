@@ -3,17 +3,22 @@
 import shutil
 import time
 from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
 
 from .alliance import Alliance
-from .api import CallError, load_client_context, retry_call
+from .api import CREDENTIAL_FILES, CallError, retry_call
+
+
+def copy_credentials(profile: Path, output_directory: Path) -> None:
+    output_directory.mkdir(mode=0o700)
+    for name in (*CREDENTIAL_FILES, "profile.json"):
+        shutil.copy(profile / name, output_directory)
 
 
 def replace_key(alliance: Alliance, delay_s: float, deadline: float) -> None:
     """Follow docs/guide/hospital.md after delay_s, and use the old key until deadline."""
     site = alliance.sites[0]
-    alliance.revoked.mkdir()
-    for path in site.directory.glob("*.pem"):
-        shutil.copy(path, alliance.revoked)
+    copy_credentials(site.directory, alliance.revoked)
     call_with_old_key(alliance, "before")
     time.sleep(delay_s)
     invitation = site.directory.with_suffix(".invitation")
@@ -36,7 +41,6 @@ def replace_key(alliance: Alliance, delay_s: float, deadline: float) -> None:
             "site join", invitation=invitation, dir=site.directory
         )
     )
-    load_client_context(site.directory)
     alliance.servers[site.name].restart_process()
     while time.monotonic() < deadline:
         call_with_old_key(alliance, "propagating")

@@ -11,20 +11,24 @@ from concurrent.futures import ProcessPoolExecutor, ThreadPoolExecutor, wait
 from contextlib import contextmanager
 from functools import partial
 
-from . import final_reads, publishers
+from . import backups, final_reads, publishers, sealing
 from .alliance import PATIENT_COUNTS, Alliance
 from .api import CallError, retry_call
 from .egress import record_egress
 from .faults import FaultInjector
-from .maintenance import back_up_ledger, run_maintenance
+from .maintenance import run_maintenance
 from .overload import run_overload
 from .processes import Binary
 from .readers import ReaderGroup, run_readers
 from .revocation import call_with_old_key, replace_key
-from .upgrade import upgrade_members
+from .rotation import run_rotations
+from .table_members import change_scan_members
+from .upgrade import upgrade_members, upgrade_remaining_sites
 
 READER_PROCESS_COUNT = 4
 LOAD_EXTENSION_S = 20
+ROTATION_LOAD_S = 40
+PULLED_VERSION = 150
 logger = logging.getLogger(__name__)
 
 
@@ -34,18 +38,21 @@ def run_scenario(
     logger.info("training %d sites with seed %d", len(alliance.sites), alliance.seed)
     alliance.start_members()
     publish_first_batches(alliance)
+    backups.back_up_ledger(alliance, "first")
     if alliance.is_local:
-        back_up_ledger(alliance)
         back_up_nodes(alliance)
-    run_phase = partial(run_load, alliance, duration_s, per_minute, reader_count)
+    run_phase = partial(run_load, alliance, per_minute, reader_count)
     if alliance.previous_binary_path:
         logger.info("upgrading under load, for %g s", duration_s)
-        run_phase("upgrade", [partial(upgrade_members, alliance, duration_s)])
+        run_phase(
+            "upgrade", duration_s, [partial(upgrade_members, alliance, duration_s)]
+        )
+        alliance.list_scan_members()
     publishers.train_on_misread_input(alliance, alliance.sites[0])
     # A new generator causes a refit, by the current binary.
     alliance.train_site(alliance.sites[0], "scans")
     logger.info("load started, for %g s", duration_s)
-    run_phase("faults", plan_faults(alliance, duration_s))
+    run_phase("faults", duration_s, plan_faults(alliance, duration_s))
     logger.info("load ended")
     publishers.publish_until_decided(alliance, "labs", "after-load")
     # A conflicting publish that times out must not report the first one's release.
@@ -61,12 +68,24 @@ def run_scenario(
     run_overload(alliance)
     call_with_old_key(alliance, "propagated")
     final_reads.export_audit_trail(alliance)
+    backups.back_up_incrementally(alliance, "second")
+    if alliance.previous_binary_path:
+        entries = final_reads.download_entries(alliance)[:PULLED_VERSION]
+        final_reads.pull_version(
+            alliance, Binary(alliance.previous_binary_path), entries
+        )
+        upgrade_remaining_sites(alliance)
+    logger.info("rotating keys, under load")
+    run_phase("rotation", ROTATION_LOAD_S, [partial(run_rotations, alliance)])
+    logger.info("keys rotated")
     if alliance.is_local:
         logger.info("cutting links, replacing nodes and restoring, under load")
-        run_phase("maintenance", [partial(run_maintenance, alliance)])
+        run_phase("maintenance", duration_s, [partial(run_maintenance, alliance)])
     run_validator_outage(alliance)
     if alliance.is_local:
         run_coordinator_outage(alliance)
+        logger.info("killing all storage nodes")
+        sealing.run_storage_outage(alliance)
     logger.info("reading the final state")
     read_final_state(alliance)
 
@@ -76,7 +95,8 @@ def publish_first_batches(alliance: Alliance) -> None:
     publisher_count = 5 * math.ceil(len(alliance.sites) / 10)
     for table in PATIENT_COUNTS:
         sites = [s for s in alliance.sites if table in s.tables and not s.is_mislabeled]
-        for site in sites[:publisher_count]:
+        # The scan view must outlast the removal of one member.
+        for site in sites[: publisher_count + 1]:
             publishers.publish_until_decided(
                 alliance, table, f"first-{table}", site.index
             )
@@ -123,6 +143,9 @@ def plan_faults(alliance: Alliance, duration_s: float) -> list[Callable[[], None
         partial(replace_key, alliance, duration_s / 4, deadline),
         partial(publishers.recall_release, alliance, "first-labs", duration_s / 2),
         partial(recall_model_source, alliance, duration_s * 3 / 4),
+        partial(change_scan_members, alliance, duration_s / 3),
+        partial(final_reads.export_new_events, alliance, duration_s / 2),
+        partial(sealing.repeat_first_releases, alliance, duration_s * 2 / 3),
         partial(FaultInjector(alliance, "site").fail_sites, deadline),
     ]
     operations += [
@@ -140,10 +163,10 @@ def plan_faults(alliance: Alliance, duration_s: float) -> list[Callable[[], None
 
 def run_load(
     alliance: Alliance,
-    duration_s: float,
     per_minute: float,
     reader_count: int,
     phase: str,
+    duration_s: float,
     operations: list[Callable[[], None]],
 ) -> None:
     """Publish and read for duration_s, and for longer while any of operations runs."""
@@ -170,6 +193,7 @@ def generate_load(
     deadline = start + duration_s
     alliance.recorder.record_event("load", start=start, end=deadline, phase=phase)
     schedule = publishers.plan_publishes(alliance, phase, duration_s, per_minute)
+    schedule.insert(0, (0, partial(sealing.poll_tiles, alliance, deadline)))
     groups = [
         ReaderGroup(
             alliance.recorder,
@@ -236,13 +260,16 @@ def run_coordinator_outage(alliance: Alliance) -> None:
     for name in alliance.coordinators:
         alliance.servers[name].kill_process()
     with stop_storage_minority(alliance, "coordinators") as nodes:
-        entries = map(json.loads, final_reads.download_log(alliance, nodes, version))
+        entries = list(
+            map(json.loads, final_reads.download_log(alliance, nodes, version))
+        )
         digests = {
             entry["file_digest"] for entry in entries if entry["kind"] == "batch"
         }
         final_reads.download_files(
             alliance, "coordinators down", nodes, digests, "reader"
         )
+        final_reads.pull_version(alliance, alliance.binary, entries[:PULLED_VERSION])
         call_with_old_key(alliance, "propagated")
     for name in alliance.coordinators:
         alliance.servers[name].start_process()
@@ -255,15 +282,15 @@ def read_final_state(alliance: Alliance) -> None:
     digests = final_reads.list_acknowledged_digests(alliance)
     final_reads.download_files(alliance, "final", nodes, digests, "auditor")
     final_reads.request_unpooled_files(alliance, "rejected")
-    version = min(150, final_reads.get_latest_version(alliance))
-    final_reads.pull_version(alliance, alliance.binary, version)
-    if alliance.previous_binary_path:
-        final_reads.pull_version(
-            alliance, Binary(alliance.previous_binary_path), version
-        )
+    entries = final_reads.download_entries(alliance)[:PULLED_VERSION]
+    final_reads.pull_version(alliance, alliance.binary, entries)
     final_reads.render_views(alliance)
     final_reads.download_earlier_views(alliance)
     final_reads.download_latest_views(alliance)
+    backups.back_up_incrementally(alliance, "third")
+    if alliance.is_local:
+        logger.info("deleting the storage nodes' disks, and restoring the tiles")
+        backups.restore_lost_tiles(alliance)
     final_reads.export_audit_trail(alliance)
     leaves = final_reads.download_log(
         alliance, nodes, final_reads.get_latest_version(alliance)

@@ -10,6 +10,12 @@ def sleep_until(deadline: float) -> None:
     time.sleep(max(0, deadline - time.monotonic()))
 
 
+def upgrade_remaining_sites(alliance: Alliance) -> None:
+    """An earlier release cannot follow a key rotation."""
+    for site in alliance.sites[-(len(alliance.sites) // 10) :]:
+        alliance.servers[site.name].restart_process()
+
+
 def upgrade_members(alliance: Alliance, duration_s: float) -> None:
     """Restart each node and all but a tenth of the sites, within about duration_s."""
     time.sleep(duration_s / 4)

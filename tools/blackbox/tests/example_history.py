@@ -7,7 +7,7 @@ import json
 from .. import notes
 from ..merkle import Tree
 
-SECRET_SCALAR = 123456789
+SECRET_SCALAR, ROTATED_SCALAR = 123456789, 987654321
 VALIDATORS = [f"site-{index}" for index in range(8)]
 COST = {"micro_epsilon": 1_000_000}
 
@@ -20,17 +20,22 @@ def derive_point(scalar):
     return notes.encode_point(notes.multiply_point(scalar, notes.BASE_POINT))
 
 
-PUBLIC_KEY = derive_point(SECRET_SCALAR)
-POOL_KEY = "pool+00000000+" + encode_base64(b"\1" + PUBLIC_KEY)
+def derive_pool_key(secret_scalar):
+    return "pool+00000000+" + encode_base64(b"\1" + derive_point(secret_scalar))
 
 
-def sign_checkpoint(leaves):
+POOL_KEY = derive_pool_key(SECRET_SCALAR)
+
+
+def sign_checkpoint(leaves, secret_scalar=SECRET_SCALAR):
     root = Tree(leaves).compute_root(0, len(leaves))
     text = f"pool\n{len(leaves)}\n{encode_base64(root)}\n"
     nonce = int.from_bytes(hashlib.sha256(text.encode()).digest())
     commitment = derive_point(nonce)
-    challenge = notes.hash_to_scalar(commitment + PUBLIC_KEY + text.encode())
-    scalar = (nonce + challenge * SECRET_SCALAR) % notes.ORDER
+    challenge = notes.hash_to_scalar(
+        commitment + derive_point(secret_scalar) + text.encode()
+    )
+    scalar = (nonce + challenge * secret_scalar) % notes.ORDER
     signature = bytes(4) + commitment + scalar.to_bytes(32, "little")
     return f"{text}\n— pool {encode_base64(signature)}\n"
 
@@ -45,6 +50,7 @@ def build_release(release_id, **fields):
         "file_digest": f"file-{release_id}",
         "file_size": 1,
         "row_count": 10,
+        "sequence": 1,
     } | fields
 
 
@@ -59,6 +65,7 @@ def build_publish(start, release_id, **fields):
         "start": start,
         "site": "site-0",
         "release_id": release_id,
+        "table": "labs",
         "rows": 10,
         "code": "",
         "has_full_timeout": True,
@@ -130,6 +137,7 @@ def build_events():
             "pool_key": POOL_KEY,
             "caps": {"site-0": 1},
             "mislabeled_sites": [],
+            "coordinators": ["node"],
             "is_local": True,
             "is_upgrade": True,
         },
@@ -155,7 +163,7 @@ def build_events():
             "copied_count": 50,
         },
         "scan_view": {"model_index": 2, "fragment_count": 50, "copied_count": 0},
-        "revocation": {"start": 10},
+        "revocation": {"start": 10, "site": "site-1"},
         "old_key": {"call": "get-latest", "phase": "propagating", "code": "forbidden"},
         "old_key_at_storage": {
             "kind": "old_key",
@@ -176,7 +184,42 @@ def build_events():
             "request": {"known_version": 1},
             "note": NOTE,
             "proof": [encode_base64(Tree(LEAVES).compute_root(1, 2))],
+            "prefix": None,
         },
+        "rotation": {"start": 22, "pool_key": derive_pool_key(ROTATED_SCALAR)},
+        "retirement": {"start": 24},
+        "relayed": {
+            "kind": "checkpoint",
+            "start": 26,
+            "call": "get-checkpoint",
+            "request": {"version": 1, "known_version": 0},
+            "note": sign_checkpoint(LEAVES, ROTATED_SCALAR),
+            "proof": None,
+            "prefix": {
+                "version": 1,
+                "root_hash": encode_base64(Tree(LEAVES).compute_root(0, 1)),
+                "proof": [encode_base64(Tree(LEAVES).compute_root(1, 2))],
+            },
+        },
+        "retired_certificate": {"code": "unknown_authority"},
+        "revoked_follower": {"status": 1},
+        "tiles": {
+            "start": 3,
+            "sealed_ends": {"releases": 2, "leaves": 1, "hashes": 0, "events": 4},
+        },
+        "read_without_tiles": {
+            "condition": "storage down",
+            "tile_kind": "releases",
+            "code": "unavailable",
+        },
+        "backup": {
+            "name": "second",
+            "expected_digests": ["t"],
+            "digests_by_file": {"t": "t", "u": "u"},
+            "earlier_count": 1,
+            "rewritten_files": [],
+        },
+        "table_removal": {"start": 4, "end": 6.5, "site": "site-0", "table": "labs"},
         "page": {
             "index": 0,
             "version": 2,
@@ -203,8 +246,15 @@ def build_events():
             "note": NOTE,
             "trail": build_trail()[:6],
             "status": 0,
+            "part_count": 2,
         },
-        "audit": {"note": NOTE, "trail": build_trail(), "status": 0, "error": ""},
+        "audit": {
+            "note": NOTE,
+            "trail": build_trail(),
+            "status": 0,
+            "error": "",
+            "part_count": 1,
+        },
         "log": {"leaves": LEAVES},
     }
     for name, event in events.items():

@@ -6,6 +6,7 @@ from ..report import build_report
 from .example_history import (
     LEAVES,
     NOTE,
+    ROTATED_SCALAR,
     VALIDATORS,
     build_events,
     build_leaf,
@@ -63,6 +64,7 @@ MUTATIONS = {
         ("repeat.release.state", "pending", "pending again"),
         ("repeat.rows", 11, "conflicting publish"),
         ("repeat.code", "over_budget", "not its first outcome"),
+        ("repeat.code", "forbidden", "got forbidden"),
         ("repeat.code", "conflict", "identical repeat"),
     ],
     "P5 version order": [
@@ -74,6 +76,12 @@ MUTATIONS = {
         ("checkpoint.request.version", 1, "returned 2"),
         ("checkpoint.proof", None, "consistency proof"),
         ("log.leaves", LEAVES[:1], "beyond the final log"),
+        ("rotation.kind", "ignored", "invalid signature"),
+        ("relayed.prefix", None, "request for version 1 returned 2"),
+        ("relayed.prefix.version", 2, "no prefix"),
+        ("relayed.prefix.root_hash", "AAAA", "root of version 1 differs"),
+        ("relayed.prefix.proof", None, "prefix proof"),
+        ("relayed.note", sign_checkpoint(LEAVES[::-1], ROTATED_SCALAR), "relayed root"),
     ],
     "P5 pinned reads": [
         ("page.version", 3, "beyond the final log"),
@@ -114,6 +122,26 @@ MUTATIONS = {
         ("audit.trail.0.member_set.members", VALIDATORS[:-1], "non-members"),
         ("audit.trail.2.submission.manifest.site", "outsider", "['outsider']"),
         ("audit.trail.0.member_set.colluder_count", 2, "colluder count of 2"),
+    ],
+    "table removals": [("table_removal.end", 8, "its site was removed")],
+    "sealed reads": [("read_without_tiles.code", "not_found", "gave not_found")],
+    "backups": [
+        ("backup.expected_digests", ["t", "v"], "lacks tile v"),
+        ("backup.digests_by_file.u", "other", "wrong bytes"),
+        ("backup.rewritten_files", ["t"], "rewrote"),
+    ],
+    "recalls": [
+        (
+            "recall",
+            {"kind": "recall", "site": "site-0", "release_id": "a"},
+            "not in the log",
+        )
+    ],
+    "key rotation": [
+        ("relayed.note", NOTE, "only a retired signature"),
+        ("audit.start", 30, "only a retired signature"),
+        ("retired_certificate.code", "answered", "retired authority"),
+        ("revoked_follower.status", 0, "followed the rotation"),
     ],
     "screening": [("setup.mislabeled_sites", ["site-0"], "mislabeled release")],
     "scan views": [
@@ -194,3 +222,17 @@ def test_read_concurrent_with_a_verdict_may_be_older():
 def test_history_without_faults_lacks_evidence():
     report = build_report(History(build_events().values()))
     assert "faults.storage.wipe" in report["missing_evidence"]
+
+
+@pytest.mark.parametrize(
+    ("listing_end", "sealed_end", "expected_count"), [(4, 2, 1), (30, 2, 0), (4, 1, 0)]
+)
+def test_repeat_is_evidence_only_after_its_release_was_sealed(
+    listing_end, sealed_end, expected_count
+):
+    events = build_events()
+    del events["pending"]
+    events["tiles"]["end"] = listing_end
+    events["tiles"]["sealed_ends"]["releases"] = sealed_end
+    evidence = build_report(History(events.values()))["evidence"]
+    assert evidence.get("sealed.repeats", 0) == expected_count

@@ -1,0 +1,62 @@
+"""Checks of sealing, backups, recalls, key rotation and member lists. See checks.py."""
+
+from collections.abc import Iterator
+
+from .history import History, get_release_key
+from .notes import parse_checkpoint, verify_note
+
+
+def check_sealed_reads(history: History) -> Iterator[str]:
+    """A record in an unreadable tile must not look absent."""
+    for event in history.events["read_without_tiles"]:
+        if event["code"] not in ("answered", "unavailable", "not_leader", "transport"):
+            yield f"sealed {event['tile_kind']} gave {event['code']} ({event['condition']})"
+
+
+def check_backups(history: History) -> Iterator[str]:
+    for event in history.events["backup"]:
+        name, digests_by_file = event["name"], event["digests_by_file"]
+        for digest in set(event["expected_digests"]) - digests_by_file.keys():
+            yield f"backup {name} lacks tile {digest}"
+        for file_name, digest in digests_by_file.items():
+            if file_name != digest:
+                yield f"backup {name} has wrong bytes for tile {file_name}"
+        for file_name in event["rewritten_files"]:
+            yield f"backup {name} rewrote or deleted tile {file_name}"
+
+
+def check_recalls(history: History) -> Iterator[str]:
+    recalled = {get_release_key(e) for e in history.entries if e["kind"] == "recall"}
+    for event in history.events["recall"]:
+        if get_release_key(event) not in recalled:
+            yield f"the acknowledged recall of {get_release_key(event)} is not in the log"
+
+
+def check_rotation(history: History) -> Iterator[str]:
+    for retirement in history.events["retirement"]:
+        for event in history.events["checkpoint"] + history.events["audit"]:
+            is_later = event["start"] > retirement["end"]
+            if is_later and not verify_note(event["note"], history.pool_keys[-1]):
+                version = parse_checkpoint(event["note"])[0]
+                yield f"the note of version {version} has only a retired signature"
+    for event in history.events["retired_certificate"]:
+        if event["code"] == "answered":
+            yield f"{event['node']} accepted a certificate of a retired authority"
+    for event in history.events["revoked_follower"]:
+        if event["status"] == 0:
+            yield "a revoked key followed the rotation"
+
+
+def check_table_removals(history: History) -> Iterator[str]:
+    """This check of a member list does not depend on the audit trail."""
+    for removal in history.events["table_removal"]:
+        publishes = [
+            event
+            for event in history.events["publish"]
+            if (event["site"], event["table"]) == (removal["site"], removal["table"])
+        ]
+        earlier = {e["release_id"] for e in publishes if e["start"] < removal["start"]}
+        for event in publishes:
+            is_new = event["release_id"] not in earlier
+            if is_new and event["release"] and event["end"] < removal["end"]:
+                yield f"{get_release_key(event)} was acknowledged although its site was removed"

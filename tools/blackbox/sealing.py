@@ -1,0 +1,103 @@
+"""Exercises sealed history: the records that the ledger has moved into tiles on the storage nodes."""
+
+import random
+import time
+from contextlib import suppress
+from pathlib import Path
+
+from . import final_reads, publishers
+from .alliance import Alliance
+from .api import CallError, retry_call
+from .history import Json
+
+TILE_KINDS = ("events", "releases", "leaves", "hashes", "layouts")
+POLL_INTERVAL_S = 3
+REPEATING_SITE_COUNT = 3
+
+
+def list_tiles(alliance: Alliance) -> list[Json]:
+    """Return every tile, and record the index up to which each kind is sealed."""
+    client = alliance.create_client(alliance.operator, timeout_s=3)
+    tiles: list[Json] = []
+    sealed_ends = dict.fromkeys(TILE_KINDS, 0)
+    for kind in TILE_KINDS:
+        while page := client.call_leader(
+            "list-tiles", {"kind": kind, "start": sealed_ends[kind]}
+        ):
+            tiles += page
+            sealed_ends[kind] = tiles[-1]["end"]
+    alliance.recorder.record_event("tiles", sealed_ends=sealed_ends)
+    return tiles
+
+
+def poll_tiles(alliance: Alliance, deadline: float) -> None:
+    while time.monotonic() < deadline:
+        with suppress(CallError):
+            list_tiles(alliance)
+        time.sleep(POLL_INTERVAL_S)
+
+
+def repeat_first_releases(alliance: Alliance, delay_s: float) -> None:
+    """Publish the oldest release IDs again, with the same and with other content."""
+    time.sleep(delay_s)
+    for site in alliance.sites[:REPEATING_SITE_COUNT]:
+        for table in site.tables:
+            for row_count in (publishers.ROW_COUNT, publishers.ROW_COUNT + 1):
+                publishers.publish_batch(
+                    alliance, site, table, f"first-{table}", row_count
+                )
+
+
+def restart_coordinators(alliance: Alliance) -> None:
+    """Empty the coordinators' caches of tiles, and wait for a leader."""
+    for name in alliance.coordinators:
+        alliance.servers[name].kill_process()
+    for name in alliance.coordinators:
+        alliance.servers[name].start_process()
+    final_reads.get_latest_version(alliance)
+
+
+def read_without_tiles(alliance: Alliance, condition: str) -> None:
+    """Request sealed records while no tile is readable. A refusal shows that only tiles hold them."""
+    client = alliance.create_client(alliance.reader)
+    retry_call(lambda: client.call_leader("get-latest", {}))
+    reads: dict[str, tuple[Path, str, Json]] = {
+        "releases": (
+            alliance.sites[0].directory,
+            "get-release",
+            {"release_id": "first-labs"},
+        ),
+        "leaves": (alliance.reader, "get-page", {"version": 1, "start": 0}),
+        "events": (alliance.auditor, "list-events", {"start": 0, "end": 1}),
+    }
+    for kind, (profile, call, request) in reads.items():
+        code = "answered"
+        try:
+            alliance.create_client(profile, timeout_s=30).call_node(
+                client.leader, call, request
+            )
+        except CallError as error:
+            code = error.code
+        alliance.recorder.record_event(
+            "read_without_tiles", condition=condition, tile_kind=kind, code=code
+        )
+
+
+def run_storage_outage(alliance: Alliance) -> None:
+    """Read sealed history through restarted coordinators: with no storage node, then with a majority."""
+    names = sorted(alliance.storage_nodes)
+    random.Random(f"{alliance.seed}/tiles").shuffle(names)
+    for name in names:
+        alliance.servers[name].kill_process()
+    restart_coordinators(alliance)
+    read_without_tiles(alliance, "storage down")
+    for name in names[len(names) // 2 :]:
+        alliance.servers[name].start_process()
+    final_reads.export_audit_trail(alliance)
+    coordinators = list(alliance.coordinators.values())
+    final_reads.download_log(
+        alliance, coordinators, final_reads.get_latest_version(alliance)
+    )
+    repeat_first_releases(alliance, 0)
+    for name in names[: len(names) // 2]:
+        alliance.servers[name].start_process()
