@@ -113,12 +113,19 @@ func (c *sealedCluster) deleteData(part string, nodes ...*testNode) {
 	}
 }
 
-func (c *sealedCluster) restoreLedger(backup io.Reader) {
+// restoreLedger also deletes the named parts of every storage node's data directory.
+func (c *sealedCluster) restoreLedger(backup io.Reader, lostParts ...string) {
 	c.StopCoordinator(0)
+	for _, part := range lostParts {
+		c.deleteData(part, c.nodes...)
+	}
 	directory := c.GetProfileDirectory(c.Coordinators[0].Name)
 	require.NoError(c.t, os.RemoveAll(filepath.Join(directory, pki.DataDirectory)))
 	require.NoError(c.t, coordinator.RestoreLedger(c.t.Context(), directory, backup))
 	c.RestartCoordinator(0)
+	for hasMore := true; hasMore; {
+		hasMore = coordinatortest.Call(c.t, c.OperatorClient, protocol.CatchUp, protocol.Empty{}).HasMore
+	}
 	require.Empty(c.t, coordinatortest.Call(c.t, c.OperatorClient, protocol.Resume, protocol.ResumeRequest{}).NewPoolKey)
 	for _, site := range c.sites {
 		account := coordinatortest.Call(c.t, site.Client, protocol.GetAccount, protocol.Empty{})
@@ -216,6 +223,40 @@ func TestRestoreKeepsSealedHistory(t *testing.T) {
 		c.publishAndSeal()
 		c.requireHistory()
 	}
+	c.requireAllFiles(c.nodes[0])
+}
+
+func TestBackupAloneRestoresSealedHistory(t *testing.T) {
+	c := startSealedCluster(t, 3)
+	var backup bytes.Buffer
+	require.NoError(t, coordinator.DownloadBackup(t.Context(), c.OperatorClient, &backup))
+	directory := filepath.Join(t.TempDir(), "tiles")
+	_, err := coordinator.DownloadTiles(t.Context(), c.OperatorClient, directory)
+	require.NoError(t, err)
+
+	c.restoreLedger(&backup, "")
+	counts, err := coordinator.RestoreTiles(t.Context(), c.OperatorClient, directory)
+	require.NoError(t, err)
+	require.Positive(t, counts.CopiedCount)
+	c.requireHistory()
+	c.requireCatalog(c.nodes[0])
+	c.publishAndSeal()
+}
+
+// Only the catalogs then know the layouts that replaced the sealed ones of the backup.
+func TestRestoreWithoutArchivesFollowsReplacedLayouts(t *testing.T) {
+	c := startSealedCluster(t, 3)
+	c.nodes[2].stop()
+	c.publishAndSeal()
+	var backup bytes.Buffer
+	require.NoError(t, coordinator.DownloadBackup(t.Context(), c.OperatorClient, &backup))
+	c.restartNode(c.nodes[2])
+	c.waitForFullRedundancy(c.nodes...)
+
+	c.restoreLedger(&backup, "archive")
+	c.requireHistory()
+	c.deleteData("catalog", c.nodes...)
+	c.waitForFullRedundancy(c.nodes...)
 	c.requireAllFiles(c.nodes[0])
 }
 
