@@ -80,16 +80,21 @@ func openAlliance(t *testing.T, directory string) *alliance {
 
 func (a *alliance) getPath(name string) string { return filepath.Join(a.directory, name) }
 
-// issueCredentials gives every profile the proxy, a certificate of a new authority, and the
-// exchange key of a fixed seed. An archive therefore needs no certificate, and never expires.
+// issueCredentials gives every profile the proxy and a new certificate, so an archive needs none.
 func (a *alliance) issueCredentials() {
-	t, founderDirectory := a.t, a.t.TempDir()
-	_, err := pki.CreateAlliance(founderDirectory, []string{"unused.invalid:1"}, []string{"unused.invalid:2"})
-	require.NoError(t, err)
+	t := a.t
 	exchangeKey, poolKey, err := note.GenerateKey(bytes.NewReader(make([]byte, ed25519.SeedSize)), "cirrus-compatibility")
 	require.NoError(t, err)
-	operatorDirectory := filepath.Join(founderDirectory, pki.OperatorName)
-	require.NoError(t, os.WriteFile(filepath.Join(operatorDirectory, "exchange.key"), []byte(exchangeKey), 0o600))
+	// A ledger that has rotated its keys names the authority. Any other gets a new one, and the exchange key
+	// of a fixed seed.
+	operatorDirectory := a.getPath(pki.OperatorName)
+	if len(a.listPaths(pki.OperatorName+"/key-history.json")) == 0 {
+		founderDirectory := t.TempDir()
+		_, err := pki.CreateAlliance(founderDirectory, []string{"unused.invalid:1"}, []string{"unused.invalid:2"})
+		require.NoError(t, err)
+		operatorDirectory = filepath.Join(founderDirectory, pki.OperatorName)
+		require.NoError(t, os.WriteFile(filepath.Join(operatorDirectory, "exchange.key"), []byte(exchangeKey), 0o600))
+	}
 	issuer, err := pki.LoadIssuer(operatorDirectory)
 	require.NoError(t, err)
 

@@ -16,6 +16,7 @@ import (
 	"cirrus.example/cirrus/internal/format/schema"
 	"cirrus.example/cirrus/internal/protocol"
 	"cirrus.example/cirrus/internal/transport/pki"
+	"cirrus.example/cirrus/internal/transport/rpc"
 )
 
 func TestStoredAllianceGetsTheLatestClusterVersionAndChecks(t *testing.T) {
@@ -41,21 +42,27 @@ func TestStoredAllianceGetsTheLatestClusterVersionAndChecks(t *testing.T) {
 	})
 }
 
+var smallSealPolicy = coordinator.SealPolicy{MinRecordCount: 4, Delay: pollInterval}
+
+// waitForTiles returns once every kind has a tile, and at least minLeafCount leaves are sealed.
+func (a *alliance) waitForTiles(operator *rpc.Client, minLeafCount int64) {
+	a.waitUntil(func(t *assert.CollectT) {
+		descriptors, err := coordinator.ListAllTiles(a.ctx, operator)
+		require.NoError(t, err)
+		ends := map[protocol.TileKind]int64{}
+		for _, descriptor := range descriptors {
+			ends[descriptor.Kind] = int64(descriptor.End)
+		}
+		require.Len(t, ends, len(protocol.TileKinds))
+		require.GreaterOrEqual(t, ends[protocol.TileLeaves], minLeafCount)
+	})
+}
+
 func TestStoredHistoryIsSealedAndStaysReadable(t *testing.T) {
 	runOnEachRelease(t, func(t *testing.T, a *alliance, expected storedContent) {
-		a.sealPolicy = coordinator.SealPolicy{MinRecordCount: 4, Delay: pollInterval}
+		a.sealPolicy = smallSealPolicy
 		a.startNodes(storageNames)
-		operator := a.openClient(pki.OperatorName)
-		a.waitUntil(func(t *assert.CollectT) {
-			descriptors, err := coordinator.ListAllTiles(a.ctx, operator)
-			require.NoError(t, err)
-			ends := map[protocol.TileKind]int64{}
-			for _, descriptor := range descriptors {
-				ends[descriptor.Kind] = int64(descriptor.End)
-			}
-			require.Len(t, ends, len(protocol.TileKinds))
-			require.GreaterOrEqual(t, ends[protocol.TileLeaves], expected.Pool.Version-4)
-		})
+		a.waitForTiles(a.openClient(pki.OperatorName), expected.Pool.Version-4)
 		a.stop()
 
 		// Without catalogs, the pool is readable only if the tiles are.

@@ -8,6 +8,7 @@ import (
 	"flag"
 	"io"
 	"os"
+	"path/filepath"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
@@ -38,11 +39,16 @@ func TestWriteRelease(t *testing.T) {
 	}
 	a := foundAlliance(t)
 	a.publishTable(simulateLabs())
-	a.publishTable(simulateScans())
 	operator := a.openClient(pki.OperatorName)
+	require.NoError(t, operator.RotateKeys(a.ctx))
+	require.NoError(t, operator.RetireKeys(a.ctx, true))
+	members := protocol.TableMembershipRequest{Table: scanSchema.Name, Members: siteNames}
+	coordinatortest.Call(t, operator, protocol.SetTableMembership, members)
+	a.publishTable(simulateScans())
 	coordinatortest.Call(t, operator, protocol.Recall, protocol.RecallRequest{RequestID: "recall", Site: siteNames[3], ReleaseID: "labs", Reason: "example"})
 	a.startAgent() // It writes the charge receipts.
 	a.waitForStorageNodes(operator)
+	a.waitForTiles(operator, 1)
 
 	var content storedContent
 	require.NoError(t, durable.WriteStream(a.getPath(auditFile), func(output io.Writer) (err error) {
@@ -67,6 +73,7 @@ func foundAlliance(t *testing.T) *alliance {
 	_, err := pki.CreateAlliance(directory, addresses[:1], addresses[1:])
 	require.NoError(t, err)
 	a := openAlliance(t, directory)
+	a.sealPolicy = smallSealPolicy
 	a.startNodes(storageNames)
 	operator := a.openClient(pki.OperatorName)
 	for _, tableSchema := range []*schema.Schema{labSchema, scanSchema} {
@@ -135,8 +142,11 @@ func (a *alliance) waitForStorageNodes(operator *rpc.Client) {
 }
 
 func (a *alliance) writeArchive(pathPrefix string, content storedContent) {
-	for _, path := range append(a.listPaths("*/*.pem"), a.listPaths("*/exchange.key")...) {
-		require.NoError(a.t, os.Remove(path))
+	// The operator's keys issue the others again.
+	for _, path := range a.listPaths("*/*.pem") {
+		if filepath.Dir(path) != a.getPath(pki.OperatorName) {
+			require.NoError(a.t, os.Remove(path))
+		}
 	}
 	var archive bytes.Buffer
 	writer := zip.NewWriter(&archive)

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 	"testing"
 
 	"github.com/klauspost/compress/zstd"
@@ -80,6 +81,18 @@ func TestCommandLogOfEachReleaseReplaysToTheSameState(t *testing.T) {
 type logRecorder struct {
 	*kv.Memory
 	commandLog
+	tiles ledgertest.Tiles
+}
+
+// readHistory passes read the recorder's store, with its sealed records.
+func (r *logRecorder) readHistory(read func(history kv.Reader)) {
+	_, err := ledger.ReadHistory(r, r.tiles.LoadTile, func(history kv.Reader) (any, error) {
+		read(history)
+		return nil, nil
+	})
+	if err != nil {
+		panic(err)
+	}
 }
 
 func (r *logRecorder) applyEncoded(command []byte) {
@@ -106,7 +119,8 @@ func (r *logRecorder) recordModel() {
 	recalls, _ := poollog.GetEntries(r, poollog.ListRecallIndexes(r))
 	sources := map[string]int64{}
 	for index := range poollog.GetVersion(r) {
-		entry, _ := poollog.GetEntry(r, index)
+		var entry *protocol.Entry
+		r.readHistory(func(history kv.Reader) { entry, _ = poollog.GetEntry(history, index) })
 		isUsable := entry.Kind == protocol.EntryBatch
 		for _, recall := range recalls {
 			isUsable = isUsable && !entry.IsRecalledBy(recall)
@@ -165,6 +179,12 @@ func (r *logRecorder) recordAdministration() {
 	table := ledger.GetDirectory(r).Tables[0]
 	recordCommand(r, operator, ledger.AddTable{Name: "other", Schema: "{}", ReferenceChecks: table.ReferenceChecks})
 	recordCommand(r, operator, ledger.AddTable{Name: table.Name, Schema: "{ }", ReferenceChecks: table.ReferenceChecks})
+	members := protocol.TableMembershipRequest{Table: table.Name, ColluderCount: 2}
+	for index := 1; index < 9; index++ {
+		members.Members = append(members.Members, ledgertest.GetSiteName(index))
+	}
+	recordCommand(r, operator, ledger.SetTableMembership(members))
+	r.recordModel()
 	recordCommand(r, operator, ledger.Resume{})
 	recordCommand(r, ledgertest.StorageNode, ledger.AbortAttempts{r.makeLayout("aborted").Attempt})
 
@@ -173,8 +193,10 @@ func (r *logRecorder) recordAdministration() {
 		operator,
 		ledger.ChangeStorageNodes{Add: []protocol.Node{{Name: "storage-2", Address: "storage.invalid:7201"}}},
 	)
+	var layouts []*protocol.Layout
+	r.readHistory(func(history kv.Reader) { layouts = slices.Collect(layoutlog.ScanLayouts(history, 0)) })
 	var replacements ledger.ReplaceLayouts
-	for old := range layoutlog.ScanLayouts(r, 0) {
+	for _, old := range layouts {
 		layout := r.makeLayout(old.FileDigest.String())
 		layout.FileDigest = old.FileDigest
 		replacements = append(
@@ -183,6 +205,13 @@ func (r *logRecorder) recordAdministration() {
 		)
 	}
 	recordCommand(r, ledgertest.StorageNode, replacements)
+	// That command is refused, because most of its layouts are sealed.
+	refused := r.Steps[len(r.Steps)-1].Command
+	attached, err := ledger.AttachSealedRecords(r, r.tiles.LoadTile, ledgertest.Coordinator, refused)
+	if err != nil {
+		panic(err)
+	}
+	r.applyEncoded(attached)
 }
 
 func TestWriteCommandLog(t *testing.T) {
@@ -190,10 +219,10 @@ func TestWriteCommandLog(t *testing.T) {
 		t.Skip("run with -write-release")
 	}
 	workload := ledgertest.NewWorkload(1)
-	recorder := &logRecorder{Memory: kv.NewMemory()}
+	recorder := &logRecorder{Memory: kv.NewMemory(), tiles: workload.EnableSealing(1)}
 	workload.Initialize(recorder)
 	recorder.InitialPairs = listPairs(recorder)
-	for step := 1; step <= 1000; step++ {
+	for step := 1; step <= 1400; step++ {
 		recorder.applyEncoded(workload.NextCommand(recorder))
 		if step%50 == 0 {
 			recorder.recordModel()

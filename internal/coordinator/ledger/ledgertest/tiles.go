@@ -51,9 +51,11 @@ func NewLayout(directory *protocol.Directory, fileDigest, attempt digest.Digest)
 }
 
 // EnableSealing mixes seals of small tiles into the commands, and attaches sealed records to some others.
-func (w *Workload) EnableSealing(seed uint64) {
+// It returns the store of those tiles.
+func (w *Workload) EnableSealing(seed uint64) Tiles {
 	w.tiles = Tiles{}
 	w.sealRandom = rand.New(rand.NewPCG(seed, 2))
+	return w.tiles
 }
 
 // NextCommand returns a command that a leader with the given store might propose.
