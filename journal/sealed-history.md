@@ -1,0 +1,65 @@
+# Sealing history into tiles
+
+## Problem
+
+Coordinators kept 1.5 kB for a release with 6 scores, and 2.8 kB with 16. At 11 million releases that is 16 to 29 GiB on
+each coordinator, in each backup, and in each storage node's archive; a new coordinator needed 7 to 13 minutes. Nearly all
+of it is in five sequences of numbered records: events, release records, leaves, Merkle hashes and layouts.
+
+The hard part is not to write tiles. It is that the state machine has no network, and still reads old records: a repeated
+release ID, a recall, a model's sources, and every replacement or abort of a layout.
+
+## Options
+
+Weighed by argument; only the chosen ones were built.
+
+| Where a tile lives | |
+|---|---|
+| A copy on every storage node | Survives more, but is the archive's cost again, and needs its own repair, scrub and migration. |
+| **An erasure-coded file outside the pool log** | Chosen. Storage needed two endpoints. The audit trail is now as durable as the batches, and no more. |
+
+| How a command reads an old record | |
+|---|---|
+| Fetch the tile while applying | A replica would stall, or diverge, whenever storage is down. |
+| A short stub of each record | A release's outcome has two digests, and a layout's checks need 30 bytes more, so it misses 150 bytes. Each kind needs a second code path, and a forgotten one reads "absent". |
+| **Refuse the command, and let the leader attach the records that it reads** | Chosen. No command changed. A guard on the store turns any read of a sealed key into a refusal, so forgetting a case costs availability, not data. |
+| The same for a model's sources | A model names the first 16 to 32 batches of every generator: 30,000 leaves and 12 MB at 1,000 sites. **So leaves alone have a stub**, of 16 bytes. |
+
+Queries use a `kv.Reader` that falls through to tiles, so listing events, proofs and catalog changes have no new code.
+
+The four indexes (release ID, content, recency, file) stay as they are. Shorter keys would save about 30 bytes, but a seal
+would then write scattered keys, and a registration would look in two places. As it is, a seal deletes one contiguous range.
+
+## Details that mattered
+
+- **Tiles hold layouts, and a tile is found through its layout.** The layouts of tiles therefore stay in the ledger, and the
+  leader sends one with each read. A test deletes every catalog at once.
+- **A sealed layout may have been replaced since.** Filtering those out would make a catalog's call scan millions of stale
+  records after a migration, and time out for good. They are sent, as they were to a node that followed the ledger.
+- **The leader plans a tile from a snapshot, and the state moves on.** Each replica compares a checksum of the records that
+  it is about to delete with the tile's. The leader also reads the tile back first.
+- **A pending release only postpones sealing,** for 10 minutes. After that its two records stay in the ledger.
+- **Records are 5 s old when sealed.** At 100,000 a minute a tile fills in under a second, and late scores, retries and
+  catalogs would otherwise all need tiles.
+
+## What went wrong
+
+- **Three of 15 planted bugs survived at first.** The test compares a sealing ledger with one that keeps everything, and
+  attached whatever a command lacked. So deleting a recall, the last model or a hash of the frontier changed no outcome: it
+  only made every verdict wait for a tile. The test now forbids tiles of the pool log to commands.
+- **Reading an uncommitted tile queued a repair** of its shard, which could never finish once the tile was collected. Found
+  by reading the code. A node now repairs only layouts that its catalog has.
+- **The way out of a lost majority of storage disks depended on tiles.** The operator recalls the lost batches and removes
+  the dead nodes, but the recall read the release, and the migration read the layouts. A recall by ID now needs only the
+  index, and layouts come from a node's catalog if their tile is lost.
+- **Wrong guess: the copy to a new coordinator is bound by bytes.** It is bound by keys, four for each release. Writing
+  them without a batch index or caches took 500,000 releases from 3.4 s to 2.0 s (one run each, on a busy machine).
+- **A preloaded coordinator could not be copied.** An empty one replayed the Raft log, which lacked the preload, and stopped
+  at the first state hash. The preload now discards the log.
+
+## The preload
+
+Applying the commands one after another took 280 µs a release on the busy machine, or 50 minutes for 11 million. Each chunk
+of 4,096 releases now runs the real commands on a fork whose counters are advanced, and only the two hash chains are
+computed in order. A signed history built this way passes `audit verify`.
+
