@@ -19,9 +19,9 @@ import (
 const (
 	// maxPendingDelay is how long a pending release postpones the sealing of later records.
 	maxPendingDelay = 10 * time.Minute
-	// After each tile, a sealer sleeps sealPauseFactor times as long as it computed. The history of an
-	// earlier release thus takes at most a quarter of a core for each kind.
-	sealPauseFactor = 3
+	// maxSealRate, in records a second, keeps the history of an earlier release from delaying new
+	// commands. A release has 7 records, so sealing keeps up with 170,000 a minute.
+	maxSealRate = 20_000
 )
 
 // SealPolicy says when the leader seals records into tiles.
@@ -41,12 +41,13 @@ var unsealedRecords = promauto.NewGaugeVec(prometheus.GaugeOpts{
 
 // startSealers seals each kind of record until ctx, which belongs to a leadership, ends.
 func (s *Server) startSealers(ctx context.Context) {
+	limiter := rate.NewLimiter(maxSealRate, ledger.MaxTileRecordCount)
 	for _, kind := range protocol.TileKinds {
-		s.background.Go(func() { s.sealRecords(ctx, kind) })
+		s.background.Go(func() { s.sealRecords(ctx, kind, limiter) })
 	}
 }
 
-func (s *Server) sealRecords(ctx context.Context, kind protocol.TileKind) {
+func (s *Server) sealRecords(ctx context.Context, kind protocol.TileKind, limiter *rate.Limiter) {
 	defer unsealedRecords.DeleteLabelValues(string(kind))
 	logLimit := rate.Sometimes{Interval: time.Minute}
 	for {
@@ -56,8 +57,8 @@ func (s *Server) sealRecords(ctx context.Context, kind protocol.TileKind) {
 		}
 		for isSealed := true; isSealed; {
 			var err error
-			if isSealed, err = s.sealTile(ctx, kind, end); err != nil && ctx.Err() == nil {
-				logLimit.Do(func() { slog.Warn("a tile was not sealed, and will be retried", "kind", kind, "error", err) })
+			if isSealed, err = s.sealTile(ctx, kind, end, limiter); err != nil && ctx.Err() == nil {
+				logLimit.Do(func() { slog.Warn("a seal failed and will be retried", "kind", kind, "error", err) })
 			}
 		}
 	}
@@ -65,11 +66,12 @@ func (s *Server) sealRecords(ctx context.Context, kind protocol.TileKind) {
 
 // sealTile seals the next tile before end, if one is due. After a failure at any step the ledger has
 // its records, and the storage nodes collect the shards.
-func (s *Server) sealTile(ctx context.Context, kind protocol.TileKind, end uint64) (isSealed bool, _ error) {
-	startTime := time.Now()
+func (s *Server) sealTile(
+	ctx context.Context, kind protocol.TileKind, end uint64, limiter *rate.Limiter,
+) (isSealed bool, err error) {
 	limits := ledger.SealLimits{
 		End: end, MinRecordCount: s.SealPolicy.MinRecordCount,
-		MinPendingTimeMs: startTime.Add(-maxPendingDelay).UnixMilli(),
+		MinPendingTimeMs: time.Now().Add(-maxPendingDelay).UnixMilli(),
 	}
 	var planned *tile.Tile
 	var command ledger.SealTile
@@ -83,14 +85,13 @@ func (s *Server) sealTile(ctx context.Context, kind protocol.TileKind, end uint6
 	if planned == nil {
 		return false, nil
 	}
-	file := planned.Encode()
-	pause := sealPauseFactor * time.Since(startTime)
-	var err error
-	if command.Layout, err = s.tiles.writeFile(ctx, file); err != nil {
+	if command.Layout, err = s.tiles.writeFile(ctx, planned.Encode()); err != nil {
 		return false, err
 	}
-	if _, err := proposeCommand(ctx, s, s.client.Identity.Peer, command); err != nil {
+	// The wait comes last, so that the seals of different kinds reach the log apart.
+	if err := limiter.WaitN(ctx, len(planned.Records)); err != nil {
 		return false, err
 	}
-	return rpc.Sleep(ctx, pause) == nil, nil
+	_, err = proposeCommand(ctx, s, s.client.Identity.Peer, command)
+	return err == nil, err
 }

@@ -16,7 +16,7 @@ import (
 // A tile ends at either limit, so that its seal delays the commands after it by a few milliseconds, and
 // its file fits in one request.
 const (
-	maxTileRecordCount = 4096
+	MaxTileRecordCount = 2048
 	maxTileSize        = 3 << 19
 )
 
@@ -79,11 +79,11 @@ func PlanSeal(store kv.Reader, kind protocol.TileKind, limits SealLimits) (*tile
 		planned.Records = append(planned.Records, tile.Record{Index: index, Value: bytes.Clone(value)})
 		planned.End = index + 1
 		command.Checksum = addChecksum(command.Checksum, index, value)
-		if len(planned.Records) == maxTileRecordCount {
+		if len(planned.Records) == MaxTileRecordCount {
 			break
 		}
 	}
-	if size <= maxTileSize && len(planned.Records) < min(limits.MinRecordCount, maxTileRecordCount) {
+	if size <= maxTileSize && len(planned.Records) < min(limits.MinRecordCount, MaxTileRecordCount) {
 		return nil, command
 	}
 	command.End = planned.End
