@@ -19,9 +19,11 @@ import (
 const (
 	// maxPendingDelay is how long a pending release postpones the sealing of later records.
 	maxPendingDelay = 10 * time.Minute
-	// maxSealRate, in records a second, keeps the history of an earlier release from delaying new
-	// commands. A release has 7 records, so sealing keeps up with 170,000 a minute.
-	maxSealRate = 20_000
+	// The leader seals minSealRate records a second, or sealRateFactor times as many as are added. The
+	// history of an earlier release thus delays new commands little more than their own sealing does.
+	minSealRate      = 4000
+	sealRateFactor   = 1.5
+	sealRateInterval = 2 * time.Second
 )
 
 // SealPolicy says when the leader seals records into tiles.
@@ -41,9 +43,25 @@ var unsealedRecords = promauto.NewGaugeVec(prometheus.GaugeOpts{
 
 // startSealers seals each kind of record until ctx, which belongs to a leadership, ends.
 func (s *Server) startSealers(ctx context.Context) {
-	limiter := rate.NewLimiter(maxSealRate, ledger.MaxTileRecordCount)
+	limiter := rate.NewLimiter(minSealRate, ledger.MaxTileRecordCount)
+	s.background.Go(func() { s.adjustSealRate(ctx, limiter) })
 	for _, kind := range protocol.TileKinds {
 		s.background.Go(func() { s.sealRecords(ctx, kind, limiter) })
+	}
+}
+
+func (s *Server) adjustSealRate(ctx context.Context, limiter *rate.Limiter) {
+	countRecords := func(store kv.Reader) (count uint64) {
+		for _, kind := range protocol.TileKinds {
+			count += ledger.GetSealableEnd(store, kind)
+		}
+		return count
+	}
+	for previous := readLocal(s, countRecords); rpc.Sleep(ctx, sealRateInterval) == nil; {
+		current := readLocal(s, countRecords)
+		addedRate := (float64(current) - float64(previous)) / sealRateInterval.Seconds()
+		limiter.SetLimit(rate.Limit(max(minSealRate, sealRateFactor*addedRate)))
+		previous = current
 	}
 }
 
