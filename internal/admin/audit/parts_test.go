@@ -8,9 +8,11 @@ import (
 	"io"
 	"os"
 	"path/filepath"
+	"sync"
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"cirrus.example/cirrus/internal/admin/audit"
@@ -175,6 +177,33 @@ func TestFailedAttemptLeavesNothingInTheCheckpoint(t *testing.T) {
 	report, err := audit.VerifyParts(a.directory, a.checkpointDirectory, a.key.verifier, io.Discard)
 	require.NoError(t, err)
 	require.Equal(t, fmt.Sprintf("%012d.jsonl", report.ResumedEventCount), filepath.Base(a.partPaths[1]))
+}
+
+// callbackWriter is called at each write.
+type callbackWriter func()
+
+func (w callbackWriter) Write(data []byte) (int, error) {
+	w()
+	return len(data), nil
+}
+
+// Only the listed head of the last part is known to have the signature of a key that is not retired.
+func TestPartThatIsReplacedAfterTheListingIsRefused(t *testing.T) {
+	a := newAuditor(t, 1)
+	a.addParts(2)
+	listed := a.readPart(1)
+	a.removePart(1)
+	a.addParts(1)
+	replacement := a.readPart(1)
+	a.replacePart(1, listed)
+
+	progress := callbackWriter(sync.OnceFunc(func() {
+		assert.NoError(t, os.WriteFile(a.partPaths[1], replacement, 0o600))
+	}))
+	_, err := audit.VerifyParts(a.directory, a.checkpointDirectory, a.key.verifier, progress)
+	require.ErrorContains(t, err, "replaced during the verification")
+	a.replacePart(1, listed)
+	require.NoError(t, a.verifyParts())
 }
 
 func TestReleaseIDOfAnEarlierPartCannotBeUsedAgain(t *testing.T) {

@@ -98,6 +98,10 @@ func (v *verifier) checkPart(index int, next part, progress io.Writer) error {
 	if err != nil {
 		return err
 	}
+	// checkFile has read the header again, and accepts retired keys. Only the listed head is authenticated.
+	if v.computeHead() != next.head {
+		return errors.New("it was replaced during the verification")
+	}
 	verified.AttemptID = v.checkpoint.attemptID
 	v.Parts = append(v.Parts, verified)
 	return v.checkpoint.saveState(&v.verifierState)
