@@ -73,12 +73,23 @@ func (r allianceReport) formatText(text *cli.Text) {
 		text.AddLine("Leader: %s. Pool version: %d. Pending releases: %d. Tolerated colluders: %d.",
 			r.Leader, r.Version, r.PendingCount, r.ColluderCount)
 	}
+	if r.KeyRotation != nil {
+		formatKeyRotation(text, r.KeyRotation)
+	}
 	text.AddLine("\nNODE\tADDRESS\tSTATE\tFREE SPACE")
 	for _, node := range r.Nodes {
 		text.AddLine("%s\t%s\t%s\t%s", node.Name, node.Address, node.State, describeFreeSpace(node.Storage))
 	}
 	if r.Status != nil {
 		r.formatLedger(text)
+	}
+}
+
+func formatKeyRotation(text *cli.Text, rotation *health.KeyRotation) {
+	text.AddLine("Key rotation to generation %d in progress: the old keys are trusted until 'cirrus alliance retire-keys'.",
+		rotation.Generation)
+	if count := len(rotation.OutdatedMembers); count > 0 {
+		text.AddLine("Members that have not moved to the new keys: %d; 'cirrus alliance keys' names them.", count)
 	}
 }
 

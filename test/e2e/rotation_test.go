@@ -143,6 +143,10 @@ func (a alliance) testKeyRotation(t *testing.T) {
 					a.runAs(profile, "pool", "show").requireExitStatus(t, 0)
 				}
 				a.waitForOutdatedMembers(t, "auditor", "offline-site", "reader", "storage-3")
+				// storage-3 is stopped, so the exit status is 1.
+				status := a.runAs("operator", "alliance", "status").stdout
+				require.Contains(t, status, "Key rotation to generation 2 in progress")
+				require.Contains(t, status, "have not moved to the new keys: 4;")
 				retired := decodeOutput[keyReport](t, a.runAsOperator(t, "retire-keys", "--force", "--json"), 0)
 				require.False(t, retired.IsRotating)
 				// Two of the three nodes serve, so both must have followed.
@@ -159,6 +163,9 @@ func (a alliance) testKeyRotation(t *testing.T) {
 		startServer(t, "site", "run", "--dir", a.getPath(offlineSite))
 		a.runAs("auditor", "audit", "export", "--output", a.getPath("after.jsonl")).requireExitStatus(t, 0)
 		a.waitForOutdatedMembers(t)
+		status := a.runAs("operator", "alliance", "status").stdout
+		require.Contains(t, status, "Leader: ")
+		require.NotContains(t, status, "Key rotation")
 		url := a.runAs(gateway, "pool", "urls", "--table", "labs", "--view", "published", "--max-batches", "1",
 			"--gateway", "http://"+gatewayAddress).requireExitStatus(t, 0).stdout
 		statusCode, _ := fetchPage(strings.TrimSpace(url))

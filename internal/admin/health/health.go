@@ -41,6 +41,8 @@ type Report struct {
 	View       Function  `json:"default_view"`
 	Tolerance  Tolerance `json:"tolerated_failures"`
 	Nodes      []Node    `json:"nodes"`
+	// KeyRotation is nil unless the leader reports one in progress.
+	KeyRotation *KeyRotation `json:"key_rotation,omitempty"`
 }
 
 // observation is the input of the assessment.
@@ -50,6 +52,7 @@ type observation struct {
 	leaderError error
 	membership  membership
 	nodes       []Node
+	keyRotation *KeyRotation
 	// viewProblems is unknown if viewError is not nil.
 	viewProblems map[string]string
 	viewError    error
@@ -82,13 +85,16 @@ func observeExchange(ctx context.Context, caller *rpc.Client) (*observation, err
 	var probes sync.WaitGroup
 	probes.Go(func() { o.nodes = probeNodes(ctx, caller, o.membership, o.status) })
 	probes.Go(func() { o.viewProblems, o.viewError = FindViewProblems(ctx, caller, o.membership.StorageNodes, 0) })
+	if o.status != nil {
+		probes.Go(func() { o.keyRotation = queryKeyRotation(ctx, caller) })
+	}
 	probes.Wait()
 	return o, ctx.Err()
 }
 
 func (o *observation) assess() *Report {
 	return &Report{
-		Status: o.status, Nodes: o.nodes, Tolerance: o.computeTolerance(),
+		Status: o.status, Nodes: o.nodes, Tolerance: o.computeTolerance(), KeyRotation: o.keyRotation,
 		Reading:    newFunction("reading", o.listReadingProblems()),
 		Publishing: newFunction("publishing", o.listPublishingProblems()),
 		View:       newFunction("default view", o.listViewProblems()),
