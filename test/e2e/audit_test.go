@@ -12,6 +12,7 @@ import (
 )
 
 func TestPrivacyOfficerSeesEverySanction(t *testing.T) {
+	t.Parallel()
 	a := startTrainedAlliance(t)
 	a.publishBatch(t, "site-1", "monday")
 	runOperator := func(expectedExitStatus int, arguments ...string) {

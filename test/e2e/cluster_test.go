@@ -54,6 +54,7 @@ func TestFailedStartLeavesNoProcess(t *testing.T) {
 }
 
 func TestDemoRejectsPoisonAndTrainsAUsefulModel(t *testing.T) {
+	t.Parallel()
 	result := decodeOutput[demo.Result](t, runCommand("cirrus", "demo", "--json"), 0)
 	require.Equal(t, protocol.StateRejected, result.PoisonedRelease.State)
 	require.Greater(t, result.AcceptedCount, 10)

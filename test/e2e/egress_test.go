@@ -114,6 +114,7 @@ func listSiteSecrets(t *testing.T, directory string) [][]byte {
 }
 
 func TestNothingThatASiteSendsOrLogsHoldsARecordOrModel(t *testing.T) {
+	t.Parallel()
 	const site = "observed-0"
 	a := startTrainedAlliance(t)
 	capture := new(captureBuffer)

@@ -28,6 +28,7 @@ func countOpenSockets(t *testing.T, processID int) (socketCount int) {
 
 // The input is a named pipe, so the command stops at its first open of the records.
 func TestEvaluateHasNoSocketWhenItOpensRecords(t *testing.T) {
+	t.Parallel()
 	a := startTrainedAlliance(t)
 	a.publishBatch(t, "site-1", "first")
 	inputPath := filepath.Join(t.TempDir(), "records.csv")

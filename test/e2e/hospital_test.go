@@ -17,6 +17,7 @@ import (
 )
 
 func TestHospitalCommands(t *testing.T) {
+	t.Parallel()
 	a := startTrainedAlliance(t)
 	retrainSite := func(t *testing.T, site string) {
 		a.runAtSite(site, "train", "--table", "labs", "--input", a.getPath(site+".csv")).requireExitStatus(t, 0)

@@ -10,6 +10,7 @@ import (
 )
 
 func TestLostFileBlocksNoPullAfterItsRecall(t *testing.T) {
+	t.Parallel()
 	a := startTrainedAlliance(t)
 	a.publishBatch(t, "site-1", "lost")
 	for _, name := range []string{"storage-1", "storage-2", "storage-3"} {

@@ -4,10 +4,13 @@ package e2e
 import (
 	"encoding/json"
 	"errors"
+	"flag"
 	"log"
 	"os"
 	"os/exec"
 	"path/filepath"
+	"runtime"
+	"strconv"
 	"strings"
 	"testing"
 
@@ -22,7 +25,11 @@ const repositoryRoot = "../.."
 var binaryDirectory string
 
 func TestMain(m *testing.M) {
-	var err error
+	// Each test runs a whole alliance. A -parallel argument is parsed later, and overrides this.
+	err := flag.Set("test.parallel", strconv.Itoa(1+runtime.GOMAXPROCS(0)/16))
+	if err != nil {
+		log.Fatal(err)
+	}
 	if binaryDirectory, err = os.MkdirTemp("", "cirrus-e2e-"); err != nil {
 		log.Fatal(err)
 	}

@@ -56,6 +56,7 @@ func (a alliance) countSharedFiles(t *testing.T, schemaName string) int {
 }
 
 func TestPinnedVersionSurvivesGrowthRecallAndOutage(t *testing.T) {
+	t.Parallel()
 	a := startTrainedAlliance(t)
 	outputDirectory := t.TempDir()
 	pullLatest := func(arguments ...string) commandResult {

@@ -11,6 +11,7 @@ import (
 )
 
 func TestOperatorAndPublisherSeeEachSanction(t *testing.T) {
+	t.Parallel()
 	a := startTrainedAlliance(t)
 	runAsOperator := func(arguments ...string) commandResult {
 		return a.runAs("operator", append([]string{"alliance"}, arguments...)...)

@@ -11,6 +11,7 @@ import (
 )
 
 func TestScheduledPublishesContinueAfterRetrainingPastTheCap(t *testing.T) {
+	t.Parallel()
 	a := startTrainedAlliance(t)
 	startSchedule := func() (stop func()) {
 		process := newCommand("cirrus", "site", "run", "--dir", a.getPath("site-1"), "--publish", "labs=1s")

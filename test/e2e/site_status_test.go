@@ -10,6 +10,7 @@ import (
 )
 
 func TestSiteStatusFailsWheneverPublishingOrTheViewCannotWork(t *testing.T) {
+	t.Parallel()
 	a := startTrainedAlliance(t)
 	waitForStatus := func(expectedExitStatus int, expectedText string) {
 		t.Helper()

@@ -14,6 +14,7 @@ import (
 )
 
 func TestListedTableWorksWhileIdleSitesJoin(t *testing.T) {
+	t.Parallel()
 	a := startTrainedAlliance(t)
 	runAsOperator := func(arguments ...string) commandResult {
 		return a.runAs("operator", append([]string{"alliance"}, arguments...)...)
