@@ -81,7 +81,7 @@ func (w *catalogWriter) writeChunk(c *chunk) error {
 
 func (w *catalogWriter) close() error {
 	close(w.chunks)
-	err := errors.Join(<-w.result, w.output.close(), w.index.Close())
+	err := errors.Join(<-w.result, w.output.close(), w.index.WaitForCompactions(), w.index.Close())
 	for _, directory := range w.directories[1:] {
 		if err == nil {
 			err = CloneDirectory(w.directories[0], directory)

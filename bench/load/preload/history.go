@@ -4,10 +4,13 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"log/slog"
 	"runtime"
 	"slices"
 	"sync"
 	"time"
+
+	"golang.org/x/time/rate"
 
 	"cirrus.example/cirrus/internal/base/kv"
 	"cirrus.example/cirrus/internal/coordinator/ledger"
@@ -97,6 +100,7 @@ func (p *preloader) writeChunks(ctx context.Context, releaseCount int) error {
 	var workers sync.WaitGroup
 	defer workers.Wait()
 	chain := newHashChain(p.state)
+	progressLimit := rate.Sometimes{Interval: time.Minute}
 	var queue []chan *chunk
 	for start := 0; start < releaseCount || len(queue) > 0; queue = queue[1:] {
 		for ; start < releaseCount && len(queue) < runtime.GOMAXPROCS(0); start += chunkSize {
@@ -110,6 +114,7 @@ func (p *preloader) writeChunks(ctx context.Context, releaseCount int) error {
 		if err := errors.Join(c.err, ctx.Err()); err != nil {
 			return err
 		}
+		progressLimit.Do(func() { slog.Info("preloading", "version", c.ends[protocol.TileLeaves]) })
 		chain.addChunk(c)
 		p.output.addPairs(c.others)
 		if p.tiles == nil {

@@ -48,14 +48,16 @@ type Catalog struct {
 // Open opens or creates the catalog in directory. It calls onReplaced for each layout that a
 // newer one replaces.
 func Open(directory string, client *rpc.Client, members *membership.Tracker, onReplaced func(protocol.Attempt)) (*Catalog, error) {
-	store, err := OpenIndex(directory)
+	store, err := index.Open(directory, formatLabel)
 	catalog := &Catalog{index: store, client: client, members: members, onReplaced: onReplaced}
 	catalog.checkpoints = &checkpointRelay{catalog: catalog}
 	return catalog, err
 }
 
-// OpenIndex opens the store of a catalog, for Open and for a generated history.
-func OpenIndex(directory string) (*index.Index, error) { return index.Open(directory, formatLabel) }
+// OpenIndex opens the store of a catalog, for a generated history.
+func OpenIndex(directory string) (*index.Index, error) {
+	return index.OpenForBulkLoad(directory, formatLabel)
+}
 
 // Close saves and closes the catalog.
 func (c *Catalog) Close() error { return c.index.Close() }

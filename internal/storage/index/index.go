@@ -30,6 +30,7 @@ const (
 // Index is safe for concurrent use.
 type Index struct {
 	directory       string
+	adjustOptions   func(*pebble.Options)
 	fileSystem      *pebblekv.RetryingFS
 	isCorrupt       atomic.Bool
 	isSyncScheduled atomic.Bool
@@ -46,7 +47,12 @@ type Index struct {
 // Open opens or creates the index in directory, which the caller must have locked. label names
 // the format and the source of the content; content with another label is discarded.
 func Open(directory, label string) (*Index, error) {
+	return openWithOptions(directory, label, func(*pebble.Options) {})
+}
+
+func openWithOptions(directory, label string, adjustOptions func(*pebble.Options)) (*Index, error) {
 	index := &Index{directory: directory, continuity: pebblekv.Continuity{Label: label}, fileSystem: &pebblekv.RetryingFS{FS: vfs.Default}}
+	index.adjustOptions = adjustOptions
 	if err := index.openDatabase(); err != nil {
 		slog.Warn("the index is unusable and will be rebuilt", "directory", directory, "error", err)
 		return index, index.recreateDatabase()
@@ -61,6 +67,7 @@ func (i *Index) openDatabase() (err error) {
 		EventListener:      &pebble.EventListener{DataCorruption: func(pebble.DataCorruptionInfo) { i.isCorrupt.Store(true) }},
 	}
 	options.Levels[0].FilterPolicy = bloom.FilterPolicy(10)
+	i.adjustOptions(options)
 	if i.database, err = pebble.Open(i.directory, options); err != nil {
 		return err
 	}
