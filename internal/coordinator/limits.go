@@ -20,9 +20,8 @@ import (
 )
 
 const (
-	// maxMemberRequestSize applies to every caller but nodes and operators. A certificate request, the
-	// largest message of such a caller, has under 2 kB.
-	maxMemberRequestSize = 16 << 10
+	// maxMemberRequestSize applies to every caller but nodes and operators.
+	maxMemberRequestSize = rpc.MaxUntrustedRequestSize
 	// A member's commands and ledger scans occupy at most maxMemberWorkCount cores and log entries at
 	// a time, so they cannot fill a queue that the operator needs.
 	maxMemberWorkCount   = 4

@@ -38,9 +38,10 @@ type Client struct {
 
 	transport *http.Transport
 	leaders   *leaderTracker
-	// followsRotations makes a refused handshake start an exchange of key histories.
-	followsRotations bool
-	keyCalls         singleflight.Group
+	// isUnverified marks a client that accepts any server. It limits the size of each response, and starts
+	// no exchange of key histories after a refused handshake.
+	isUnverified bool
+	keyCalls     singleflight.Group
 }
 
 // NewClient returns a client for calling coordinators and storage nodes.
@@ -66,7 +67,7 @@ func newClient(identity *pki.Identity, config *tls.Config) *Client {
 	dial := func(ctx context.Context, network, address string) (net.Conn, error) {
 		return dialCoalescing(ctx, network, address, identity)
 	}
-	client := &Client{Identity: identity, followsRotations: true, transport: &http.Transport{
+	client := &Client{Identity: identity, transport: &http.Transport{
 		DialContext:           dial,
 		TLSClientConfig:       config,
 		TLSHandshakeTimeout:   dialTimeout,
@@ -116,6 +117,9 @@ func (c *Client) Send(ctx context.Context, method, address, path string, header 
 	if err != nil {
 		return nil, err
 	}
+	if c.isUnverified {
+		response.Body = http.MaxBytesReader(nil, response.Body, maxUnverifiedResponseSize)
+	}
 	if err := readFailure(response); err != nil {
 		return nil, err
 	}
@@ -137,7 +141,7 @@ func (c *Client) sendRequest(request *http.Request) (*http.Response, error) {
 			return response, nil
 		}
 		failure := classifyTransportError(address, err)
-		if !c.followsRotations || !isHandshakeRefusal(err) || attemptCount == maxHandshakeCount {
+		if c.isUnverified || !isHandshakeRefusal(err) || attemptCount == maxHandshakeCount {
 			return nil, failure
 		}
 		if err := c.ExchangeKeyHistory(ctx, address); errors.Is(err, pki.ErrForkedHistory) {

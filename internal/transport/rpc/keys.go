@@ -17,8 +17,10 @@ import (
 const (
 	// keyCallTimeout bounds the calls with which a member follows a rotation.
 	keyCallTimeout = 3 * time.Second
-	// maxSentChangeCount keeps a request below the coordinators' limit for anonymous callers.
+	// maxSentChangeCount keeps a request below MaxUntrustedRequestSize.
 	maxSentChangeCount = 8
+	// maxUnverifiedResponseSize holds the history of over 200 rotations.
+	maxUnverifiedResponseSize = 256 << 10
 )
 
 // ServeKeyHistory registers protocol.ExchangeKeyHistory for the server that has identity.
@@ -34,19 +36,20 @@ func ServeKeyHistory(router *Router, identity *pki.Identity) {
 }
 
 // newSibling returns a client with its own connections, which the caller must close.
-func (c *Client) newSibling(config *tls.Config, followsRotations bool) *Client {
+func (c *Client) newSibling(config *tls.Config) *Client {
 	sibling := newClient(c.Identity, config)
-	sibling.followsRotations = followsRotations
 	sibling.SetCoordinators(c.GetCoordinators())
 	return sibling
 }
 
 // newUnverifiedClient neither presents nor verifies a certificate.
 func (c *Client) newUnverifiedClient(verify func(tls.ConnectionState) error) *Client {
-	return c.newSibling(&tls.Config{
+	unverified := c.newSibling(&tls.Config{
 		MinVersion: tls.VersionTLS13, ServerName: c.transport.TLSClientConfig.ServerName,
 		InsecureSkipVerify: true, VerifyConnection: verify,
-	}, false)
+	})
+	unverified.isUnverified = true
+	return unverified
 }
 
 // ExchangeKeyHistory gives this member and the server at address the longer of their histories. It
@@ -135,7 +138,7 @@ func (c *Client) reissueCertificate(ctx context.Context) error {
 		}
 		config := c.Identity.NewClientTLSConfig(pki.NodeServerName)
 		config.GetClientCertificate = nil
-		anonymous := c.newSibling(config, true)
+		anonymous := c.newSibling(config)
 		defer anonymous.Close()
 		certificate, err := CallLeader(ctx, anonymous, protocol.ReissueCertificate, request)
 		if err != nil {
@@ -180,7 +183,7 @@ func (c *Client) FollowRotation(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, keyCallTimeout)
 	defer cancel()
 	// An open connection would still show the previous certificate.
-	confirmer := c.newSibling(c.Identity.NewConfirmationTLSConfig(), true)
+	confirmer := c.newSibling(c.Identity.NewConfirmationTLSConfig())
 	defer confirmer.Close()
 	confirmation, err := CallLeader(ctx, confirmer, protocol.ConfirmGeneration, protocol.Empty{})
 	if err != nil {
@@ -225,7 +228,7 @@ func (c *Client) deliverSecrets(ctx context.Context, node protocol.Node, secrets
 	ctx, cancel := context.WithTimeout(ctx, keyCallTimeout)
 	defer cancel()
 	expected := protocol.Peer{Name: node.Name, Role: protocol.RoleCoordinator}
-	sender := c.newSibling(c.Identity.NewPeerTLSConfig(expected), true)
+	sender := c.newSibling(c.Identity.NewPeerTLSConfig(expected))
 	defer sender.Close()
 	_, err := RetryTransient(ctx, func(ctx context.Context) (protocol.Empty, error) {
 		return Call(ctx, sender, node.Address, protocol.StoreSecrets, secrets)

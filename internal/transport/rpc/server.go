@@ -31,6 +31,9 @@ const (
 
 	// MaxRequestSize limits the body of a control call.
 	MaxRequestSize = 2 << 20
+	// MaxUntrustedRequestSize replaces it for a caller without a certificate, because a message can decode to
+	// a hundred times its size. A certificate request has under 2 kB.
+	MaxUntrustedRequestSize = 16 << 10
 
 	maxHeaderSize = 64 << 10
 	headerTimeout = 10 * time.Second
@@ -109,7 +112,7 @@ func Handle[Request, Response any](
 func NewCallHandler[Request, Response any](handler func(context.Context, protocol.Peer, Request) (Response, error)) RouteHandler {
 	return func(writer http.ResponseWriter, request *http.Request, peer protocol.Peer) error {
 		var message Request
-		if err := readRequest(writer, request, &message); err != nil {
+		if err := readRequest(writer, request, peer, &message); err != nil {
 			return err
 		}
 		response, err := handler(request.Context(), peer, message)
@@ -131,10 +134,14 @@ func ParsePathDigest(request *http.Request, name string) (digest.Digest, error) 
 
 func isJSON(request *http.Request) bool { return request.Header.Get("Content-Type") == contentTypeJSON }
 
-func readRequest(writer http.ResponseWriter, request *http.Request, message any) error {
-	body, err := io.ReadAll(http.MaxBytesReader(writer, request.Body, MaxRequestSize))
-	if errors.As(err, new(*http.MaxBytesError)) {
-		return protocol.NewError(protocol.CodeTooLarge, "the request exceeds %d bytes", MaxRequestSize)
+func readRequest(writer http.ResponseWriter, request *http.Request, peer protocol.Peer, message any) error {
+	maxSize := int64(MaxRequestSize)
+	if peer.Role == protocol.RoleAnonymous {
+		maxSize = MaxUntrustedRequestSize
+	}
+	body, err := io.ReadAll(http.MaxBytesReader(writer, request.Body, maxSize))
+	if tooLarge, isTooLarge := errors.AsType[*http.MaxBytesError](err); isTooLarge {
+		return protocol.NewError(protocol.CodeTooLarge, "the request exceeds %d bytes", tooLarge.Limit)
 	} else if err != nil {
 		return protocol.NewError(protocol.CodeUnavailable, "read request: %v", err)
 	}
