@@ -66,11 +66,6 @@ func (tx *transaction) setArtifact(site string, artifact artifactRecord) {
 	artifacts.selectGroup(site).set(tx, string(artifact.ArtifactID[:]), artifact)
 }
 
-// GetAccount returns the first page of the account of site.
-func GetAccount(store kv.Reader, site string) (protocol.Account, error) {
-	return GetAccountPage(store, protocol.AccountPageRequest{Site: site})
-}
-
 // GetAccountPage returns the balance of a site, its sanctions, and a page of its charges ordered by
 // artifact ID.
 func GetAccountPage(store kv.Reader, request protocol.AccountPageRequest) (protocol.Account, error) {

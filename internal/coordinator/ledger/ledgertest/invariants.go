@@ -38,7 +38,7 @@ func (w *Workload) checkBudgets(store kv.Reader, releases []protocol.Release) er
 	payers := map[digest.Digest]string{}
 	for index := range w.siteCount {
 		site := GetSiteName(index)
-		account, err := ledger.GetAccount(store, site)
+		account, err := ledger.GetAccountPage(store, protocol.AccountPageRequest{Site: site})
 		var total budget.Budget
 		for _, charge := range account.Charges {
 			total, payers[charge.ArtifactID] = total.Add(charge.Cost), site
