@@ -129,6 +129,14 @@ func TestOnlyMembersChargePublishAndScore(t *testing.T) {
 	ledgertest.MustExecute(l, ledgertest.Operator, ledger.Resume{})
 	requireNoChange(t, l, protocol.CodeForbidden, outsider, cappedCharge)
 	ledgertest.MustExecute(l, outsider, ledger.ChargeArtifact(charge))
+
+	// Such a charge only records spent budget: the site neither publishes nor becomes a validator.
+	charge.ArtifactID[0]++
+	charge.Kind = protocol.ArtifactReference
+	ledgertest.MustExecute(l, outsider, ledger.ChargeArtifact(charge))
+	ledgertest.MustExecute(l, outsider, ledger.ConfirmCharges{RestoreID: ledger.GetDirectory(l).RestoreID})
+	requireRefusedManifest(t, l, protocol.CodeForbidden, newSiteManifest(6, "second"))
+	require.Equal(t, listSiteNames(0, 6), ledger.GetStatus(l).Tables[0].Validators)
 }
 
 func TestRemovalRejectsOwnReleasesAndKeepsOtherPanels(t *testing.T) {
