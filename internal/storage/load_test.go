@@ -68,7 +68,7 @@ func TestUploadsAndReadsWaitForAFullWindow(t *testing.T) {
 	fileDigest := c.publishBatches(node, 1).FileDigest
 	controller := node.server.GetAdmission()
 	var occupants []*admission.Upload
-	for range 32 {
+	for range 48 {
 		upload, err := controller.Admit(t.Context(), "other", 1)
 		require.NoError(t, err)
 		require.NoError(t, upload.EnterStage(admission.StageProcessing))

@@ -22,7 +22,6 @@ import (
 
 const (
 	concurrentReadCount = 16
-	concurrentSiteCount = 4
 	// nodeTimeout is the time that a lagging or restarting node gets to answer one read.
 	nodeTimeout = 5 * time.Second
 )
@@ -122,17 +121,23 @@ func (v *verifier) recordFinalReads(ctx context.Context, size history.StorageSiz
 // readLedger reads undecided releases again after the log, and the audit trail last, so that each
 // read accounts for the verdicts that the previous one saw.
 func (v *verifier) readLedger(ctx context.Context) error {
-	releaseIDs := map[string]map[string]bool{}
+	// In the order of their publishes, consecutive reads find their sealed records in the same tiles.
+	var releases []history.ReleaseKey
+	isListed := map[history.ReleaseKey]bool{}
 	for _, publish := range v.recorded.Publishes {
-		if releaseIDs[publish.Site] == nil {
-			releaseIDs[publish.Site] = map[string]bool{}
+		if !isListed[publish.ReleaseKey] {
+			isListed[publish.ReleaseKey] = true
+			releases = append(releases, publish.ReleaseKey)
 		}
-		releaseIDs[publish.Site][publish.ReleaseID] = true
 	}
-	readSites := func(ctx context.Context) error {
-		return applyConcurrently(ctx, v.recorded.Sites, concurrentSiteCount, func(ctx context.Context, recorded history.Site) error {
-			return v.readSite(ctx, recorded.Name, releaseIDs[recorded.Name])
-		})
+	readSites := func(ctx context.Context) (err error) {
+		if releases, err = v.readReleases(ctx, releases); err != nil {
+			return err
+		}
+		readAccount := func(ctx context.Context, site history.Site) error {
+			return v.readAccount(ctx, v.siteClients[site.Name])
+		}
+		return applyConcurrently(ctx, v.recorded.Sites, concurrentReadCount, readAccount)
 	}
 	for _, step := range []func(context.Context) error{readSites, v.readVersions, readSites, v.readAuditTrail, v.runOfflineAudit} {
 		if err := step(ctx); err != nil {
@@ -142,26 +147,24 @@ func (v *verifier) readLedger(ctx context.Context) error {
 	return nil
 }
 
-// readSite removes from releaseIDs those whose state is final.
-func (v *verifier) readSite(ctx context.Context, name string, releaseIDs map[string]bool) error {
-	siteClient := v.siteClients[name]
+// readReleases returns the releases whose state is not final.
+func (v *verifier) readReleases(
+	ctx context.Context, releases []history.ReleaseKey,
+) (unfinished []history.ReleaseKey, _ error) {
 	var mutex sync.Mutex
-	err := applyConcurrently(ctx, slices.Collect(maps.Keys(releaseIDs)), concurrentReadCount, func(ctx context.Context, releaseID string) error {
-		release, err := v.readStatus(ctx, siteClient, protocol.ReleaseRequest{ReleaseID: releaseID})
+	err := applyConcurrently(ctx, releases, concurrentReadCount, func(ctx context.Context, key history.ReleaseKey) error {
+		release, err := v.readStatus(ctx, v.siteClients[key.Site], protocol.ReleaseRequest{ReleaseID: key.ReleaseID})
 		if err != nil {
-			return fmt.Errorf("read release %s of %s: %w", releaseID, name, err)
+			return fmt.Errorf("read release %s of %s: %w", key.ReleaseID, key.Site, err)
 		}
-		if release != nil && release.State != protocol.StatePending {
+		if release == nil || release.State == protocol.StatePending {
 			mutex.Lock()
 			defer mutex.Unlock()
-			delete(releaseIDs, releaseID)
+			unfinished = append(unfinished, key)
 		}
 		return nil
 	})
-	if err != nil {
-		return err
-	}
-	return v.readAccount(ctx, siteClient)
+	return unfinished, err
 }
 
 // fetchBatches downloads every acknowledged batch, rejected ones too, and stops at the first

@@ -31,10 +31,10 @@ const (
 	// reservedWeight is available to each of those classes even if the window is full.
 	reservedWeight = unitWeight
 	// reservedModelWeight lets many jobs start while uploads fill the window. Each downloads one model.
-	reservedModelWeight = 8 * unitWeight
+	reservedModelWeight = 32 * unitWeight
 	// uploadWindowSize is the weight of uploads up to which another one starts. Most of them wait
-	// for disks, so it exceeds windowSize.
-	uploadWindowSize = 4 * windowSize
+	// for the slowest node's disk, so it exceeds windowSize.
+	uploadWindowSize = 6 * windowSize
 	// idleWindowSize replaces windowSize from idleTimeout after the last upload or validator.
 	idleWindowSize = 8 * windowSize
 	idleTimeout    = 2 * time.Second

@@ -100,7 +100,7 @@ func TestModelsHaveTheirOwnShareOfAFullWindow(t *testing.T) {
 		c := NewController()
 		requestDownloads(ctx, c, ClassValidator, "site", windowCount, 0)
 		batches := requestDownloads(ctx, c, ClassReader, "reader", windowCount, 0)
-		models := requestDownloads(ctx, c, ClassModel, "reader", windowCount, 0)
+		models := requestDownloads(ctx, c, ClassModel, "reader", 3*windowCount, 0)
 		require.Equal(t, 1, countStarted(batches))
 		require.Equal(t, reservedModelWeight/unitWeight, countStarted(models))
 		cancel()

@@ -84,8 +84,8 @@ type leaderTracker struct {
 	current    string
 	callCount  int
 	isWatching bool
-	// nextWitness is the coordinator that last named the leader, and so has an open connection.
-	nextWitness string
+	// nextWatchAddress is the coordinator that last named the leader, and so has an open connection.
+	nextWatchAddress string
 }
 
 func newLeaderTracker(client *Client) *leaderTracker {
@@ -105,12 +105,12 @@ func (t *leaderTracker) chooseOtherAddress() string {
 	return t.current
 }
 
-func (t *leaderTracker) chooseWitness() string {
-	witness := t.nextWitness
-	if t.nextWitness = ""; witness == "" || witness == t.current {
+func (t *leaderTracker) chooseWatchAddress() string {
+	watchAddress := t.nextWatchAddress
+	if t.nextWatchAddress = ""; watchAddress == "" || watchAddress == t.current {
 		return t.chooseOtherAddress()
 	}
-	return witness
+	return watchAddress
 }
 
 func (t *leaderTracker) startCall() *leaderTarget {
@@ -144,7 +144,7 @@ func (t *leaderTracker) reportFailure(target *leaderTarget, leaderHint string) {
 	case t.current != target.address:
 	case leaderHint != "":
 		t.adoptLeader(leaderHint)
-		t.nextWitness = target.address
+		t.nextWatchAddress = target.address
 	default:
 		t.current = t.chooseOtherAddress()
 	}
@@ -164,9 +164,9 @@ func (t *leaderTracker) watchElections() {
 	for Sleep(t.ctx, watchInterval) == nil {
 		t.mutex.Lock()
 		t.isWatching = t.callCount > 0
-		isWatching, presumed, witness := t.isWatching, t.current, t.chooseWitness()
+		isWatching, presumed, watchAddress := t.isWatching, t.current, t.chooseWatchAddress()
 		if len(t.targets) > 1 {
-			// Calls may be waiting on several coordinators, so any known leader is news.
+			// Calls may be waiting on several coordinators, so the poll must return any leader that is known.
 			presumed = ""
 		}
 		t.mutex.Unlock()
@@ -174,7 +174,7 @@ func (t *leaderTracker) watchElections() {
 			return
 		}
 		ctx, cancel := context.WithTimeout(t.ctx, watchTimeout)
-		leader, err := Call(ctx, t.client, witness, protocol.WatchLeader, protocol.Leader{Address: presumed})
+		leader, err := Call(ctx, t.client, watchAddress, protocol.WatchLeader, protocol.Leader{Address: presumed})
 		cancel()
 		if err == nil && leader.Address != "" && leader.Address != presumed {
 			t.mutex.Lock()
