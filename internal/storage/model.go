@@ -15,7 +15,7 @@ type fitterNode struct{ node *Node }
 // ReadFile does not queue behind readers, who may be waiting for the model. A fit reads each file
 // once, and a few at a time on each of its processors.
 func (f fitterNode) ReadFile(ctx context.Context, fileDigest digest.Digest, consume func([]byte) error) error {
-	file, err := f.node.loadFile(ctx, fileDigest)
+	file, err := f.node.store.LoadFile(ctx, fileDigest)
 	if err != nil {
 		return err
 	}
@@ -30,12 +30,12 @@ func (f fitterNode) StoreFile(
 }
 
 func (f fitterNode) CanStore() bool {
-	plan := f.node.planWrite()
-	return plan.writableCount > plan.faultCount
+	plan := f.node.store.PlanWrite()
+	return plan.WritableCount > plan.FaultCount
 }
 
 func (f fitterNode) selectNode(table string) string {
-	return f.node.findNodeForTable(table, f.node.planWrite().faultCount+1)
+	return f.node.findNodeForTable(table, f.node.store.PlanWrite().FaultCount+1)
 }
 
 func (f fitterNode) IsResponsible(table string) bool { return f.selectNode(table) == f.node.name }

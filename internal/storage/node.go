@@ -3,6 +3,9 @@
 // Any node takes an upload, codes it over all nodes and registers it in the ledger, and any node
 // serves any file. The ledger alone says which files exist and where their shards belong; a node
 // never concludes anything from what its own disk lacks.
+//
+// This package only connects the jobs of a node, and reports their state. Packages ingest, download, view,
+// repair, panels and fitter do those jobs, on top of filestore, catalog and admission.
 package storage
 
 import (
@@ -18,18 +21,21 @@ import (
 	"time"
 
 	"github.com/gofrs/flock"
-	lru "github.com/hashicorp/golang-lru/v2"
-	"golang.org/x/time/rate"
 
 	"cirrus.example/cirrus/internal/base/durable"
 	"cirrus.example/cirrus/internal/coordinator/replication/archive"
-	"cirrus.example/cirrus/internal/format/batchfile"
 	"cirrus.example/cirrus/internal/protocol"
 	"cirrus.example/cirrus/internal/storage/admission"
 	"cirrus.example/cirrus/internal/storage/catalog"
+	"cirrus.example/cirrus/internal/storage/download"
 	"cirrus.example/cirrus/internal/storage/filecache"
+	"cirrus.example/cirrus/internal/storage/filestore"
 	"cirrus.example/cirrus/internal/storage/fitter"
+	"cirrus.example/cirrus/internal/storage/ingest"
 	"cirrus.example/cirrus/internal/storage/panels"
+	"cirrus.example/cirrus/internal/storage/periodic"
+	"cirrus.example/cirrus/internal/storage/repair"
+	"cirrus.example/cirrus/internal/storage/view"
 	"cirrus.example/cirrus/internal/transport/membership"
 	"cirrus.example/cirrus/internal/transport/pki"
 	"cirrus.example/cirrus/internal/transport/rpc"
@@ -52,33 +58,21 @@ type Options struct {
 
 // Node is one storage node.
 type Node struct {
-	name        string
-	client      *rpc.Client
-	exchangeKey pki.ExchangeKey
-	lock        *flock.Flock
-	router      *rpc.Router
+	name   string
+	client *rpc.Client
+	lock   *flock.Flock
+	router *rpc.Router
 
-	members *membership.Tracker
-	catalog *catalog.Catalog
-	archive *archive.Archive
-	disk    *disk
-	panels  *panels.Runner
-	peers   *peerSet
-	files   *filecache.Cache
+	members   *membership.Tracker
+	catalog   *catalog.Catalog
+	archive   *archive.Archive
+	disk      *filestore.Disk
+	store     *filestore.Store
+	admission *admission.Controller
 
-	admission   *admission.Controller
-	checker     *uploadChecker
-	progress    uploadProgress
-	inspections *inspectionCache
-	compressors *lru.Cache[compressorKey, *batchfile.Compressor]
-	reads       readLimits
-	views       *viewRenderer
-	repairs     *repairQueue
-	presence    presenceCursor
-	lostFiles   *lostFileSet
-	garbage     *garbageQueue
-	counters    counters
-
+	ingest *ingest.Service
+	panels *panels.Runner
+	repair *repair.Service
 	fitter *fitter.Fitter
 }
 
@@ -93,78 +87,90 @@ func Open(directory string, options Options) (*Node, error) {
 	}
 	dataDirectory := filepath.Join(directory, pki.DataDirectory)
 	n := &Node{
-		name:        client.Identity.Name,
-		client:      client,
-		exchangeKey: client.Identity.GetExchangeKey(),
-		lock:        flock.New(filepath.Join(dataDirectory, "lock")),
-		members:     membership.NewTracker(client, filepath.Join(dataDirectory, "directory")),
-		files:       filecache.New(cmp.Or(options.CacheSize, DefaultCacheSize)),
-		admission:   admission.NewController(),
-		inspections: newInspectionCache(),
-		compressors: newLRU[compressorKey, *batchfile.Compressor](maxCompressorCount),
-		reads:       newReadLimits(),
-		repairs:     newRepairQueue(),
-		lostFiles:   &lostFileSet{files: map[protocol.Attempt]lostFile{}},
-		garbage:     &garbageQueue{delay: cmp.Or(options.CollectionDelay, defaultCollectionDelay)},
+		name:      client.Identity.Name,
+		client:    client,
+		lock:      flock.New(filepath.Join(dataDirectory, "lock")),
+		members:   membership.NewTracker(client, filepath.Join(dataDirectory, "directory")),
+		admission: admission.NewController(),
 	}
-	if err := n.openData(dataDirectory, options.DiskCapacity); err != nil {
+	if err := n.openData(dataDirectory, options); err != nil {
 		return nil, errors.Join(err, n.lock.Close())
 	}
 	n.archive = archive.New(filepath.Join(dataDirectory, "archive"), client, n.catalog.GetPosition)
-	n.panels = panels.NewRunner(client, n.members, n.exchangeKey)
-	n.checker = newUploadChecker(client, n.members)
-	n.peers = newPeerSet(client, n.members, n.disk)
+	n.panels = panels.NewRunner(client, n.members, client.Identity.GetExchangeKey())
 	n.fitter = fitter.New(fitter.Config{
 		Node: fitterNode{n}, Client: client, Members: n.members, Catalog: n.catalog,
 		MemoryLimit: cmp.Or(options.FitMemoryLimit, fitter.DefaultMemoryLimit),
 	})
-	n.views = n.newViewRenderer()
-	n.registerRoutes()
+	files := filecache.New(cmp.Or(options.CacheSize, DefaultCacheSize))
+	n.ingest = ingest.New(ingest.Config{
+		Client: client, Members: n.members, Admission: n.admission, Store: n.store, Files: files, Panels: n.panels,
+	})
+	n.registerRoutes(files)
 	return n, nil
 }
 
-func (n *Node) openData(directory string, diskCapacity int64) (err error) {
+// openData locks directory, and opens the disk, the catalog and what maintains them.
+func (n *Node) openData(directory string, options Options) (err error) {
 	if err := durable.MakeDirectory(directory); err != nil {
 		return err
 	}
 	if isLocked, err := n.lock.TryLock(); !isLocked {
 		return cmp.Or(err, fmt.Errorf("another storage node is using %s; stop it first", directory))
 	}
-	if n.disk, err = openDisk(filepath.Join(directory, "shards"), diskCapacity, n.garbage.addCandidate); err != nil {
+	garbage := repair.NewGarbageQueue(options.CollectionDelay)
+	n.disk, err = filestore.OpenDisk(filepath.Join(directory, "shards"), options.DiskCapacity, garbage.AddCandidate)
+	if err != nil {
 		return err
 	}
-	if n.catalog, err = catalog.Open(filepath.Join(directory, "catalog"), n.client, n.members, n.garbage.addCandidate); err != nil {
+	n.catalog, err = catalog.Open(filepath.Join(directory, "catalog"), n.client, n.members, garbage.AddCandidate)
+	if err != nil {
 		return errors.Join(err, n.disk.Close())
 	}
-	if err := n.loadPresenceCursor(); err != nil {
+	n.store = filestore.New(filestore.Config{
+		Client: n.client, Members: n.members, Catalog: n.catalog, Disk: n.disk,
+		OnUnreadable: func(layout *protocol.Layout, err error) { n.repair.ReportUnreadableShard(layout, err) },
+	})
+	n.repair, err = repair.New(repair.Config{
+		Client: n.client, Members: n.members, Catalog: n.catalog, Admission: n.admission,
+		Store: n.store, Disk: n.disk, Garbage: garbage, IsResponsible: n.isResponsibleForFile,
+	})
+	if err != nil {
 		return errors.Join(err, n.catalog.Close(), n.disk.Close())
 	}
 	return nil
 }
 
-func (n *Node) registerRoutes() {
+func (n *Node) registerRoutes(files *filecache.Cache) {
+	downloads := download.New(download.Config{
+		Catalog: n.catalog, Admission: n.admission, Store: n.store, Files: files,
+		ExchangeKey: n.client.Identity.GetExchangeKey(),
+	})
+	views := view.New(view.Config{
+		Members: n.members, Catalog: n.catalog, Store: n.store, Files: files, Downloads: downloads,
+	})
 	n.router = rpc.NewRouter(n.members.Authorize)
-	n.router.HandleRoute(http.MethodPost, protocol.UploadRoute, n.handleUpload)
+	n.ingest.RegisterRoutes(n.router)
+	downloads.RegisterRoutes(n.router)
+	views.RegisterRoutes(n.router)
+	n.store.RegisterRoutes(n.router)
+	n.repair.RegisterRoutes(n.router)
 	n.router.HandleRoute(http.MethodGet, protocol.ScoreStream, n.panels.ServeStream)
-	n.router.HandleRoute(http.MethodGet, protocol.FileRoute, n.serveFile)
-	n.router.HandleRoute(http.MethodGet, protocol.ViewRoute, n.serveView)
-	n.router.HandleRoute(http.MethodGet, protocol.ShardRoute, n.serveShard)
-	n.router.HandleRoute(http.MethodPut, protocol.ShardRoute, n.receiveShard)
-	n.router.HandleRoute(http.MethodGet, protocol.ShardStreamRoute, n.serveShardStream)
-	n.router.HandleRoute(http.MethodGet, protocol.RebuiltShardRoute, n.serveRebuiltShard)
-	rpc.Handle(n.router, protocol.GetWriteProblem, n.getWriteProblem)
-	rpc.Handle(n.router, protocol.StoreTile, n.storeTile)
-	rpc.Handle(n.router, protocol.ReadTile, n.readTile)
-	rpc.Handle(n.router, protocol.ListPresentShards, n.listPresentShards)
 	rpc.Handle(n.router, protocol.GetStorageHealth, n.getHealth)
 	rpc.Handle(n.router, protocol.ListPendingModels, n.fitter.ListPendingModels)
-	rpc.Handle(n.router, protocol.DescribeModel, n.describeModel)
 	rpc.Handle(n.router, protocol.GetStorageStatus, n.getStatus)
 	rpc.Handle(n.router, protocol.ListLostSuspensions, n.members.ListLostSuspensions)
 	rpc.Handle(n.router, protocol.CopyDirectory, n.members.CopyDirectory)
 	n.archive.RegisterRoutes(n.router)
 	n.catalog.RegisterRoutes(n.router)
 	rpc.ServeKeyHistory(n.router, n.client.Identity)
+}
+
+// StoreFile makes file durable and passes its layout to register, without any screening.
+func (n *Node) StoreFile(
+	ctx context.Context, file filecache.File, register func(context.Context, protocol.Layout) error,
+) error {
+	return n.store.StoreFile(ctx, file, register)
 }
 
 // GetAddress returns the address at which other members reach this node.
@@ -177,28 +183,13 @@ func (n *Node) Run(ctx context.Context, listener net.Listener) error {
 
 	ctx, cancel := context.WithCancel(ctx)
 	var background sync.WaitGroup
-	for _, task := range []func(context.Context){
-		n.panels.Run, n.checker.queue.Run,
-		n.client.MaintainCertificate, n.members.Run, n.catalog.Run, n.archive.Run, n.peers.monitorPeers, n.disk.monitorDisk,
-		n.disk.monitorSegments, n.monitorLostFiles, n.savePresenceCursor,
-		n.repairShards, n.scrubShards, n.reencodeFiles, n.collectGarbage, n.fitter.Run,
-	} {
-		background.Go(func() { task(ctx) })
-	}
+	background.Go(func() {
+		periodic.RunAll(ctx, n.client.MaintainCertificate, n.members.Run, n.catalog.Run, n.archive.Run,
+			n.store.Run, n.repair.Run, n.ingest.Run, n.panels.Run, n.fitter.Run)
+	})
 	err := rpc.Serve(ctx, listener, n.client.Identity.NewServerTLSConfig(), n.router)
 	cancel()
 	background.Wait()
 	n.client.Close()
 	return errors.Join(err, n.catalog.Close(), n.disk.Close(), n.lock.Close())
-}
-
-// runPeriodically calls step after each interval, until ctx ends. It logs a failure at most
-// every ten seconds.
-func runPeriodically(ctx context.Context, taskName string, interval time.Duration, step func(context.Context) error) {
-	logLimit := rate.Sometimes{Interval: 10 * time.Second}
-	for rpc.Sleep(ctx, interval) == nil {
-		if err := step(ctx); err != nil && ctx.Err() == nil {
-			logLimit.Do(func() { slog.Warn(taskName+" failed and will be retried", "error", err) })
-		}
-	}
 }

@@ -53,15 +53,15 @@ func orderByRendezvous(names []string, key digest.Digest) []string {
 
 // findHealth returns nil for a node that does not take this node's shards.
 func (n *Node) findHealth(name string) *protocol.StorageHealth {
-	target := n.peers.getPeer(name)
-	if target.isUnwritable.Load() {
+	target := n.store.GetPeer(name)
+	if target.IsUnwritable() {
 		return nil
 	}
 	if name == n.name {
 		return new(n.describeHealth())
 	}
 	// A node is presumed healthy until its first heartbeat.
-	return cmp.Or(target.health.Load(), new(protocol.StorageHealth))
+	return cmp.Or(target.GetHealth(), new(protocol.StorageHealth))
 }
 
 // selectNode returns the first capable node of names, or "".

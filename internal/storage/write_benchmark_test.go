@@ -75,7 +75,7 @@ func BenchmarkStoreFile(b *testing.B) {
 		writers.Go(func() {
 			for index := startedCount.Add(1); index <= int64(b.N); index = startedCount.Add(1) {
 				node := nodes[int(index)%len(nodes)]
-				assert.NoError(b, node.StoreCompressed(b.Context(), file, &compressor, countBytes))
+				assert.NoError(b, node.GetStore().StoreCompressed(b.Context(), file, &compressor, countBytes))
 			}
 		})
 	}

@@ -24,9 +24,9 @@ type mutation struct {
 }
 
 var mutations = []mutation{
-	{checker.PromiseDurability, "write quorum without the tolerated faults", "storage/write.go",
-		"plan.faultCount = erasure.", "plan.faultCount = 0 * erasure."},
-	{checker.PromiseDurability, "repair that writes nothing", "storage/repair.go",
+	{checker.PromiseDurability, "write quorum without the tolerated faults", "storage/filestore/write.go",
+		"plan.FaultCount = erasure.", "plan.FaultCount = 0 * erasure."},
+	{checker.PromiseDurability, "repair that writes nothing", "storage/repair/repair.go",
 		"if !isReplaced && ", "if isReplaced && "},
 	{checker.PromiseBudget, "cap checked without the new cost", "coordinator/ledger/accounts.go",
 		"balance.Spent.Add(c.Cost).Exceeds(", "balance.Spent.Exceeds("},

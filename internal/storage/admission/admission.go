@@ -35,6 +35,7 @@ type Controller struct {
 	totalUsage    int64
 	usages        map[string]int64
 	lastAdmitTime time.Time
+	refusalCount  int64
 	window
 }
 
@@ -60,6 +61,7 @@ func (c *Controller) Admit(ctx context.Context, site string, size int64) (*Uploa
 		limit = (totalMemory - c.totalUsage) / 2
 	}
 	if c.usages[site]+upload.size > limit {
+		c.refusalCount++
 		retryAfter := minRetryAfter + rand.N(3*minRetryAfter)
 		return nil, protocol.NewOverloadError(retryAfter, "this storage node has no capacity for another upload of %s",
 			site)
@@ -82,4 +84,11 @@ func (c *Controller) HasRecentUpload() bool {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	return time.Since(c.lastAdmitTime) < recentUploadPeriod
+}
+
+// GetRefusalCount returns the number of uploads that Admit has refused.
+func (c *Controller) GetRefusalCount() int64 {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return c.refusalCount
 }

@@ -1,4 +1,5 @@
-package storage
+// Package download serves files to readers and validators, in the order of their priority.
+package download
 
 import (
 	"context"
@@ -11,7 +12,10 @@ import (
 	"cirrus.example/cirrus/internal/format/digest"
 	"cirrus.example/cirrus/internal/protocol"
 	"cirrus.example/cirrus/internal/storage/admission"
+	"cirrus.example/cirrus/internal/storage/catalog"
 	"cirrus.example/cirrus/internal/storage/filecache"
+	"cirrus.example/cirrus/internal/storage/filestore"
+	"cirrus.example/cirrus/internal/transport/pki"
 	"cirrus.example/cirrus/internal/transport/rpc"
 )
 
@@ -38,76 +42,112 @@ func (l readLimits) getPrioritySlots(validator string) *semaphore.Weighted {
 	return slots.(*semaphore.Weighted)
 }
 
-func (n *Node) serveFile(writer http.ResponseWriter, request *http.Request, caller protocol.Peer) error {
+// Config holds what a Service uses.
+type Config struct {
+	Catalog     *catalog.Catalog
+	Admission   *admission.Controller
+	Store       *filestore.Store
+	Files       *filecache.Cache
+	ExchangeKey pki.ExchangeKey
+}
+
+// Service is safe for concurrent use.
+type Service struct {
+	catalog     *catalog.Catalog
+	admission   *admission.Controller
+	store       *filestore.Store
+	files       *filecache.Cache
+	exchangeKey pki.ExchangeKey
+	reads       readLimits
+}
+
+// New returns a service with no download in progress.
+func New(config Config) *Service {
+	return &Service{
+		catalog:     config.Catalog,
+		admission:   config.Admission,
+		store:       config.Store,
+		files:       config.Files,
+		exchangeKey: config.ExchangeKey,
+		reads:       newReadLimits(),
+	}
+}
+
+// RegisterRoutes serves files.
+func (s *Service) RegisterRoutes(router *rpc.Router) {
+	router.HandleRoute(http.MethodGet, protocol.FileRoute, s.serveFile)
+}
+
+func (s *Service) serveFile(writer http.ResponseWriter, request *http.Request, caller protocol.Peer) error {
 	fileDigest, err := rpc.ParsePathDigest(request, "digest")
 	if err != nil {
 		return err
 	}
 	ticket := request.Header.Get(protocol.TicketHeader)
-	hasTicket := ticket != "" && n.exchangeKey.VerifyTicket(caller.Name, fileDigest.String(), ticket) == nil
+	hasTicket := ticket != "" && s.exchangeKey.VerifyTicket(caller.Name, fileDigest.String(), ticket) == nil
 	mayReadAnyFile := caller.Role == protocol.RoleAuditor || slices.Contains(protocol.NodeRoles, caller.Role)
-	size, isModel, err := n.findFile(request.Context(), fileDigest, hasTicket || mayReadAnyFile)
+	size, isModel, err := s.findFile(request.Context(), fileDigest, hasTicket || mayReadAnyFile)
 	if err != nil {
 		return err
 	}
 	class := admission.ClassReader
 	hasPriority := false
 	if hasTicket {
-		slots := n.reads.getPrioritySlots(caller.Name)
+		slots := s.reads.getPrioritySlots(caller.Name)
 		if hasPriority = slots.TryAcquire(1); hasPriority {
 			defer slots.Release(1)
 			class = admission.ClassValidator
 		}
 	}
-	file := n.describeFile(fileDigest, size, hasPriority)
+	file := s.describeFile(fileDigest, size, hasPriority)
 	if isModel && request.Header.Get("Accept-Encoding") == protocol.ModelEncoding {
-		return n.sendCompressedModel(writer, request, caller, file)
+		return s.sendCompressedModel(writer, request, caller, file)
 	}
-	return n.sendFile(writer, request, caller, class, file)
+	return s.SendFile(writer, request, caller, class, file)
 }
 
-// sendFile serves file as soon as its priority allows.
-func (n *Node) sendFile(
+// SendFile serves file as soon as its priority allows.
+func (s *Service) SendFile(
 	writer http.ResponseWriter, request *http.Request, caller protocol.Peer, class admission.Class, file filecache.Request,
 ) error {
-	response, err := n.admission.StartResponse(request.Context(), writer, rpc.GetSocket(request.Context()), class,
+	response, err := s.admission.StartResponse(request.Context(), writer, rpc.GetSocket(request.Context()), class,
 		caller.Name)
 	if err != nil {
 		return err
 	}
 	defer response.Finish()
-	return n.files.ServeFile(response, request, file)
+	return s.files.ServeFile(response, request, file)
 }
 
 // findFile refuses a file outside the pool log, unless includesUnpooled is set. It then reports no model.
-func (n *Node) findFile(
+func (s *Service) findFile(
 	ctx context.Context, fileDigest digest.Digest, includesUnpooled bool,
 ) (size int64, isModel bool, _ error) {
 	if !includesUnpooled {
-		entry, err := n.catalog.FindEntry(ctx, fileDigest)
+		entry, err := s.catalog.FindEntry(ctx, fileDigest)
 		if err != nil {
 			return 0, false, err
 		}
 		return entry.FileSize, entry.Kind == protocol.EntryModel, nil
 	}
-	if size, isCached := n.files.GetSize(fileDigest); isCached {
+	if size, isCached := s.files.GetSize(fileDigest); isCached {
 		return size, false, nil
 	}
-	layout, err := n.catalog.FindLayout(ctx, fileDigest)
+	layout, err := s.catalog.FindLayout(ctx, fileDigest)
 	if err != nil {
 		return 0, false, err
 	}
 	return layout.FileSize, false, nil
 }
 
-func (n *Node) describeFile(fileDigest digest.Digest, size int64, hasPriority bool) filecache.Request {
+func (s *Service) describeFile(fileDigest digest.Digest, size int64, hasPriority bool) filecache.Request {
 	return filecache.Request{Key: fileDigest, Size: size, HasPriority: hasPriority, Load: func(ctx context.Context) (filecache.File, error) {
 		if !hasPriority {
-			if err := n.reads.readerAssemblies.Acquire(ctx, 1); err != nil {
+			if err := s.reads.readerAssemblies.Acquire(ctx, 1); err != nil {
 				return filecache.File{}, err
 			}
-			defer n.reads.readerAssemblies.Release(1)
+			defer s.reads.readerAssemblies.Release(1)
 		}
-		return n.loadFile(ctx, fileDigest)
+		return s.store.LoadFile(ctx, fileDigest)
 	}}
 }

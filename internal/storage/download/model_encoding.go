@@ -1,4 +1,4 @@
-package storage
+package download
 
 import (
 	"context"
@@ -16,9 +16,9 @@ import (
 // The constructor fails only for an invalid option.
 var modelCompressor, _ = zstd.NewWriter(nil, zstd.WithEncoderConcurrency(1))
 
-// sendCompressedModel is sendFile with protocol.ModelEncoding, which leaves a third of a table's model. Every
+// sendCompressedModel is SendFile with protocol.ModelEncoding, which leaves a third of a table's model. Every
 // training job downloads one when it starts.
-func (n *Node) sendCompressedModel(
+func (s *Service) sendCompressedModel(
 	writer http.ResponseWriter, request *http.Request, caller protocol.Peer, plain filecache.Request,
 ) error {
 	compressed := filecache.Request{Key: digest.Sum(append(plain.Key[:], protocol.ModelEncoding...)), Size: plain.Size}
@@ -31,7 +31,7 @@ func (n *Node) sendCompressedModel(
 		return filecache.NewFile(modelCompressor.EncodeAll(file.Content, bufferpool.Get(len(file.Content))[:0])), nil
 	}
 	writer.Header().Set("Content-Encoding", protocol.ModelEncoding)
-	err := n.sendFile(writer, request, caller, admission.ClassModel, compressed)
+	err := s.SendFile(writer, request, caller, admission.ClassModel, compressed)
 	if err != nil {
 		writer.Header().Del("Content-Encoding")
 	}

@@ -1,4 +1,4 @@
-package storage
+package filestore
 
 import (
 	"context"
@@ -20,31 +20,32 @@ const (
 	hedgeDelayPerByte = 50 * time.Nanosecond
 )
 
-// loadFile assembles a committed file, bypassing the cache.
-func (n *Node) loadFile(ctx context.Context, fileDigest digest.Digest) (filecache.File, error) {
-	layout, err := n.catalog.FindLayout(ctx, fileDigest)
+// LoadFile assembles a committed file, bypassing the cache.
+func (s *Store) LoadFile(ctx context.Context, fileDigest digest.Digest) (filecache.File, error) {
+	layout, err := s.catalog.FindLayout(ctx, fileDigest)
 	if err != nil {
 		return filecache.File{}, err
 	}
-	file, err := n.assembleFile(ctx, layout)
-	if err != nil && n.catalog.Synchronize(ctx) == nil {
+	file, err := s.AssembleFile(ctx, layout)
+	if err != nil && s.catalog.Synchronize(ctx) == nil {
 		// The file may have been re-encoded, and its old shards deleted.
-		if current, _ := n.catalog.GetLocalLayout(fileDigest); current != nil && current.Attempt != layout.Attempt {
-			file, err = n.assembleFile(ctx, current)
+		if current, _ := s.catalog.GetLocalLayout(fileDigest); current != nil && current.Attempt != layout.Attempt {
+			file, err = s.AssembleFile(ctx, current)
 		}
 	}
 	if err != nil {
 		return filecache.File{}, err
 	}
-	return file.decompress()
+	return file.Decompress()
 }
 
-func (n *Node) assembleFile(ctx context.Context, layout *protocol.Layout) (file storedFile, err error) {
-	shards, err := n.fetchShards(ctx, layout)
+// AssembleFile returns the file of layout as it is stored, which the caller must release.
+func (s *Store) AssembleFile(ctx context.Context, layout *protocol.Layout) (file StoredFile, err error) {
+	shards, err := s.fetchShards(ctx, layout)
 	if err == nil {
 		file.Digest = layout.FileDigest
 		file.size = layout.FileSize
-		file.isCompressed = layout.Options.CompressedSize != 0
+		file.IsCompressed = layout.Options.CompressedSize != 0
 		file.Content, err = erasure.RestoreFile(layout, shards)
 		file.ReferenceCount = bufferpool.Share(file.Content)
 	}
@@ -59,14 +60,14 @@ func (n *Node) assembleFile(ctx context.Context, layout *protocol.Layout) (file 
 
 // rankShards orders the shards by cost: the local one, data shards, parity shards, and last
 // those on unreachable nodes.
-func (n *Node) rankShards(layout *protocol.Layout) []int {
+func (s *Store) rankShards(layout *protocol.Layout) []int {
 	var local, reachable, unreachable []int
 	for shardIndex, name := range layout.Nodes {
 		switch {
 		case name == protocol.VacantSlot:
-		case name == n.name:
+		case name == s.name:
 			local = append(local, shardIndex)
-		case n.peers.getPeer(name).isUnreachable.Load():
+		case s.peers.getPeer(name).isUnreachable.Load():
 			unreachable = append(unreachable, shardIndex)
 		default:
 			reachable = append(reachable, shardIndex)
@@ -76,14 +77,14 @@ func (n *Node) rankShards(layout *protocol.Layout) []int {
 }
 
 // fetchShards returns DataShardCount verified shards at their indexes, and nil for the others.
-func (n *Node) fetchShards(ctx context.Context, layout *protocol.Layout) ([][]byte, error) {
-	ctx, cancel := context.WithTimeout(ctx, shardTimeout)
+func (s *Store) fetchShards(ctx context.Context, layout *protocol.Layout) ([][]byte, error) {
+	ctx, cancel := context.WithTimeout(ctx, ShardTimeout)
 	defer cancel()
-	order, requestedCount := n.rankShards(layout), 0
+	order, requestedCount := s.rankShards(layout), 0
 	results := make(chan shardResult, len(order))
 	requestNext := func() {
 		if requestedCount < len(order) {
-			go func(shardIndex int) { results <- n.fetchShard(ctx, layout, shardIndex) }(order[requestedCount])
+			go func(shardIndex int) { results <- s.fetchShard(ctx, layout, shardIndex) }(order[requestedCount])
 			requestedCount++
 		}
 	}
@@ -113,23 +114,23 @@ func (n *Node) fetchShards(ctx context.Context, layout *protocol.Layout) ([][]by
 	return shards, nil
 }
 
-// verifyLocalShard reports whether this node's shard is intact, and schedules its repair if not.
-func (n *Node) verifyLocalShard(layout *protocol.Layout, shardIndex int) bool {
-	shard, err := n.disk.GetFromDisk(layout.Attempt)
+// VerifyLocalShard reports whether this node's shard is intact, and schedules its repair if not.
+func (s *Store) VerifyLocalShard(layout *protocol.Layout, shardIndex int) bool {
+	shard, err := s.disk.GetFromDisk(layout.Attempt)
 	defer bufferpool.Put(shard)
 	if err == nil {
 		err = erasure.VerifyShard(layout, shardIndex, shard)
 	}
 	if err != nil {
-		n.reportUnreadableShard(layout, err)
+		s.onUnreadable(layout, err)
 	}
 	return err == nil
 }
 
-func (n *Node) fetchShard(ctx context.Context, layout *protocol.Layout, shardIndex int) shardResult {
-	shard, err := n.peers.getPeer(layout.Nodes[shardIndex]).getShard(ctx, layout, shardIndex)
-	if err != nil && layout.Nodes[shardIndex] == n.name {
-		n.reportUnreadableShard(layout, err)
+func (s *Store) fetchShard(ctx context.Context, layout *protocol.Layout, shardIndex int) shardResult {
+	shard, err := s.peers.getPeer(layout.Nodes[shardIndex]).GetShard(ctx, layout, shardIndex)
+	if err != nil && layout.Nodes[shardIndex] == s.name {
+		s.onUnreadable(layout, err)
 	}
 	return shardResult{shardIndex, shard, err}
 }

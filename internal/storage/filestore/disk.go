@@ -1,4 +1,4 @@
-package storage
+package filestore
 
 import (
 	"context"
@@ -14,13 +14,14 @@ import (
 	"cirrus.example/cirrus/internal/base/durable"
 	"cirrus.example/cirrus/internal/format/erasure"
 	"cirrus.example/cirrus/internal/protocol"
+	"cirrus.example/cirrus/internal/storage/periodic"
 	"cirrus.example/cirrus/internal/storage/shardstore"
 )
 
 const (
-	// reservedSpace stays free of new files. Re-encoding may use it down to minFreeSpace, because
+	// ReservedSpace stays free of new files. Re-encoding may use it down to minFreeSpace, because
 	// it needs space before it frees more. The rest is for the indexes.
-	reservedSpace = 256 << 20
+	ReservedSpace = 256 << 20
 	minFreeSpace  = 64 << 20
 	// Free space is low below this fraction of the shards' size, which on a dedicated disk is 80% use.
 	lowSpaceDivisor   = 4
@@ -34,8 +35,8 @@ const (
 // errSlotConflict means that a node already holds another shard of the same attempt.
 var errSlotConflict = errors.New("the node holds another shard of this attempt")
 
-// disk is the node's shard store, with its health.
-type disk struct {
+// Disk is the node's shard store, with its health.
+type Disk struct {
 	*shardstore.Store
 	directory string
 	// capacity, if not zero, replaces the size of the file system.
@@ -58,12 +59,13 @@ type shardWrite struct {
 	count       int
 }
 
-func openDisk(directory string, capacity int64, onWritten func(protocol.Attempt)) (*disk, error) {
+// OpenDisk opens the shard store in directory, and calls onWritten after each write.
+func OpenDisk(directory string, capacity int64, onWritten func(protocol.Attempt)) (*Disk, error) {
 	store, err := shardstore.Open(directory)
 	if err != nil {
 		return nil, err
 	}
-	opened := &disk{
+	opened := &Disk{
 		Store: store, directory: directory, capacity: capacity, onWritten: onWritten,
 		writes: map[protocol.Attempt]*shardWrite{},
 	}
@@ -72,7 +74,7 @@ func openDisk(directory string, capacity int64, onWritten func(protocol.Attempt)
 }
 
 // Close waits for the shard streams, whose context must have ended, and closes the store.
-func (d *disk) Close() error {
+func (d *Disk) Close() error {
 	d.streams.Lock()
 	defer d.streams.Unlock()
 	return d.Store.Close()
@@ -80,16 +82,16 @@ func (d *disk) Close() error {
 
 // writeShard returns nil once shard is durable. It never replaces another shard of attempt, so a
 // delayed write for an outdated membership cannot destroy one that a layout relies on.
-func (d *disk) writeShard(attempt protocol.Attempt, shard []byte, shardDigest uint64) error {
+func (d *Disk) writeShard(attempt protocol.Attempt, shard []byte, shardDigest uint64) error {
 	return d.putShard(attempt, shard, shardDigest, false)
 }
 
-// replaceShard is writeShard for a shard that was verified against the committed layout.
-func (d *disk) replaceShard(attempt protocol.Attempt, shard []byte, shardDigest uint64) error {
+// ReplaceShard is writeShard for a shard that was verified against the committed layout.
+func (d *Disk) ReplaceShard(attempt protocol.Attempt, shard []byte, shardDigest uint64) error {
 	return d.putShard(attempt, shard, shardDigest, true)
 }
 
-func (d *disk) putShard(attempt protocol.Attempt, shard []byte, shardDigest uint64, mayReplace bool) error {
+func (d *Disk) putShard(attempt protocol.Attempt, shard []byte, shardDigest uint64, mayReplace bool) error {
 	if err := d.checkReserve(); err != nil {
 		return err
 	}
@@ -110,13 +112,13 @@ func (d *disk) putShard(attempt protocol.Attempt, shard []byte, shardDigest uint
 	return err
 }
 
-func (d *disk) holdsOtherShard(attempt protocol.Attempt, shardDigest uint64) bool {
+func (d *Disk) holdsOtherShard(attempt protocol.Attempt, shardDigest uint64) bool {
 	existing, err := d.Get(attempt)
 	defer bufferpool.Put(existing)
 	return err == nil && erasure.ComputeShardDigest(existing) != shardDigest
 }
 
-func (d *disk) startWrite(attempt protocol.Attempt, shardDigest uint64) error {
+func (d *Disk) startWrite(attempt protocol.Attempt, shardDigest uint64) error {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
 	if d.writes[attempt] == nil {
@@ -129,7 +131,7 @@ func (d *disk) startWrite(attempt protocol.Attempt, shardDigest uint64) error {
 	return nil
 }
 
-func (d *disk) finishWrite(attempt protocol.Attempt) {
+func (d *Disk) finishWrite(attempt protocol.Attempt) {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
 	d.writes[attempt].count--
@@ -138,28 +140,29 @@ func (d *disk) finishWrite(attempt protocol.Attempt) {
 	}
 }
 
-func (d *disk) isWriting(attempt protocol.Attempt) bool {
+// IsWriting reports whether a write of the shard of attempt is in progress.
+func (d *Disk) IsWriting(attempt protocol.Attempt) bool {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
 	return d.writes[attempt] != nil
 }
 
-func (d *disk) getSpace() protocol.DiskSpace {
+func (d *Disk) getSpace() protocol.DiskSpace {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
 	return d.space
 }
 
-// checkWritable fails unless the disk takes the shards of new files.
-func (d *disk) checkWritable() error {
+// CheckWritable fails unless the disk takes the shards of new files.
+func (d *Disk) CheckWritable() error {
 	if d.getSpace().IsFull {
-		return fmt.Errorf("%s has under %d MiB free; enlarge it or add storage nodes", d.directory, reservedSpace>>20)
+		return fmt.Errorf("%s has under %d MiB free; enlarge it or add storage nodes", d.directory, ReservedSpace>>20)
 	}
 	return d.checkReserve()
 }
 
 // checkReserve fails unless the disk takes the shards of re-encoded files.
-func (d *disk) checkReserve() error {
+func (d *Disk) checkReserve() error {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
 	for _, write := range d.writes {
@@ -171,29 +174,29 @@ func (d *disk) checkReserve() error {
 }
 
 // getHealth fills in the fields that describe the disk.
-func (d *disk) getHealth(name string) protocol.StorageHealth {
+func (d *Disk) getHealth(name string) protocol.StorageHealth {
 	return protocol.StorageHealth{
-		Name: name, IsWritable: d.checkWritable() == nil, HasReserve: d.checkReserve() == nil, Disk: d.getSpace(),
+		Name: name, IsWritable: d.CheckWritable() == nil, HasReserve: d.checkReserve() == nil, Disk: d.getSpace(),
 	}
 }
 
-func (d *disk) monitorDisk(ctx context.Context) {
-	runPeriodically(ctx, "the disk check", diskCheckInterval, func(context.Context) error {
+func (d *Disk) monitorDisk(ctx context.Context) {
+	periodic.Run(ctx, "the disk check", diskCheckInterval, func(context.Context) error {
 		if err := d.checkDisk(); err != nil {
 			return err
 		}
-		return d.checkWritable()
+		return d.CheckWritable()
 	})
 }
 
-func (d *disk) monitorSegments(ctx context.Context) {
-	runPeriodically(ctx, "the segment check", segmentCheckInterval, func(context.Context) error {
+func (d *Disk) monitorSegments(ctx context.Context) {
+	periodic.Run(ctx, "the segment check", segmentCheckInterval, func(context.Context) error {
 		return d.VerifySegments()
 	})
 }
 
 // checkDisk measures the free space, and probes a disk whose last write failed.
-func (d *disk) checkDisk() error {
+func (d *Disk) checkDisk() error {
 	space, err := d.measureSpace()
 	if err == nil && space.FreeBytes < minFreeSpace {
 		err = fmt.Errorf("%s has under %d MiB free; enlarge it, or delete other files", d.directory, minFreeSpace>>20)
@@ -208,7 +211,7 @@ func (d *disk) checkDisk() error {
 	return err
 }
 
-func (d *disk) measureSpace() (space protocol.DiskSpace, err error) {
+func (d *Disk) measureSpace() (space protocol.DiskSpace, err error) {
 	usage, err := vfs.Default.GetDiskUsage(d.directory)
 	if err != nil {
 		return space, err
@@ -219,7 +222,7 @@ func (d *disk) measureSpace() (space protocol.DiskSpace, err error) {
 		space.TotalBytes = d.capacity
 		space.FreeBytes = min(space.FreeBytes, d.capacity-d.GetStoredBytes())
 	}
-	space.IsFull = space.FreeBytes < reservedSpace
+	space.IsFull = space.FreeBytes < ReservedSpace
 	space.IsLow = space.IsFull || space.FreeBytes < d.GetStoredBytes()/lowSpaceDivisor
 	return space, nil
 }

@@ -1,4 +1,4 @@
-package storage
+package filestore
 
 import (
 	"context"
@@ -55,7 +55,7 @@ func computeSuspicionDelay(peakLatencies []time.Duration) time.Duration {
 	return max(minSuspicionDelay, suspicionFactor*median)
 }
 
-func (s *peerSet) sendHeartbeat(ctx context.Context, target *peer, address string, suspicionDelay time.Duration) {
+func (s *peerSet) sendHeartbeat(ctx context.Context, target *Peer, address string, suspicionDelay time.Duration) {
 	defer target.hasPendingHeartbeat.Store(false)
 	if target.disk != nil {
 		s.recordHealth(target, s.disk.getHealth(target.name))
@@ -86,7 +86,7 @@ func (s *peerSet) sendHeartbeat(ctx context.Context, target *peer, address strin
 	}
 }
 
-func (s *peerSet) recordHealth(target *peer, health protocol.StorageHealth) {
+func (s *peerSet) recordHealth(target *Peer, health protocol.StorageHealth) {
 	target.health.Store(&health)
 	target.isUnreachable.Store(health.Name != target.name)
 	target.isUnwritable.Store(health.Name != target.name || (!health.IsWritable && !health.HasReserve))

@@ -1,4 +1,4 @@
-package storage
+package filestore
 
 import (
 	"context"
@@ -27,13 +27,13 @@ const (
 	latePeriod = 2 * time.Second
 )
 
-// peer is one storage node, possibly this one, as this node sees it. It is presumed healthy
+// Peer is one storage node, possibly this one, as this node sees it. It is presumed healthy
 // until a call fails. Health only steers requests; no guarantee depends on it.
-type peer struct {
+type Peer struct {
 	name   string
 	client *rpc.Client
 	// disk is set only for this node.
-	disk    *disk
+	disk    *Disk
 	members *membership.Tracker
 
 	isUnreachable, isUnwritable atomic.Bool
@@ -53,12 +53,25 @@ type peer struct {
 	stream     *shardStream
 }
 
-func (p *peer) isLate() bool {
+// IsUnreachable reports that the last heartbeat failed.
+func (p *Peer) IsUnreachable() bool { return p.isUnreachable.Load() }
+
+// IsUnwritable reports that the node is presumed to take no shards.
+func (p *Peer) IsUnwritable() bool { return p.isUnwritable.Load() }
+
+// GetHealth returns the answer to the last heartbeat, or nil before the first.
+func (p *Peer) GetHealth() *protocol.StorageHealth { return p.health.Load() }
+
+// WasLate reports whether a write has hedged against the node, which has not been prompt since.
+func (p *Peer) WasLate() bool { return p.lateTime.Load() != nil }
+
+func (p *Peer) isLate() bool {
 	lateTime := p.lateTime.Load()
 	return lateTime != nil && time.Since(*lateTime) < latePeriod
 }
 
-func (p *peer) getAddress() (string, error) {
+// GetAddress returns the address in the current directory.
+func (p *Peer) GetAddress() (string, error) {
 	directory := p.members.GetSnapshot()
 	for _, nodes := range [][]protocol.Node{directory.NextStorageNodes, directory.StorageNodes} {
 		if index := slices.IndexFunc(nodes, func(node protocol.Node) bool { return node.Name == p.name }); index >= 0 {
@@ -71,27 +84,27 @@ func (p *peer) getAddress() (string, error) {
 type peerSet struct {
 	client  *rpc.Client
 	members *membership.Tracker
-	disk    *disk
+	disk    *Disk
 	// heartbeatFailed is broadcast whenever a heartbeat finds a node unwritable.
 	heartbeatFailed coalesce.Signal
 	lifetime        context.Context
 	closeStreams    context.CancelFunc
 
 	mutex sync.Mutex
-	peers map[string]*peer
+	peers map[string]*Peer
 }
 
-func newPeerSet(client *rpc.Client, members *membership.Tracker, disk *disk) *peerSet {
-	set := &peerSet{client: client, members: members, disk: disk, peers: map[string]*peer{}}
+func newPeerSet(client *rpc.Client, members *membership.Tracker, disk *Disk) *peerSet {
+	set := &peerSet{client: client, members: members, disk: disk, peers: map[string]*Peer{}}
 	set.lifetime, set.closeStreams = context.WithCancel(context.Background())
 	return set
 }
 
-func (s *peerSet) getPeer(name string) *peer {
+func (s *peerSet) getPeer(name string) *Peer {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if s.peers[name] == nil {
-		s.peers[name] = &peer{
+		s.peers[name] = &Peer{
 			name: name, client: s.client, members: s.members,
 			lifetime: s.lifetime, streamLock: semaphore.NewWeighted(1),
 			pendingBytes: semaphore.NewWeighted(maxPendingBytes), sendWindow: semaphore.NewWeighted(sendWindowBytes),

@@ -1,4 +1,4 @@
-package storage
+package filestore
 
 import (
 	"context"
@@ -41,7 +41,7 @@ type shardStream struct {
 }
 
 // getShardStream returns the peer's stream, and opens one if it has failed or is too old.
-func (p *peer) getShardStream(ctx context.Context) (*shardStream, error) {
+func (p *Peer) getShardStream(ctx context.Context) (*shardStream, error) {
 	if err := p.streamLock.Acquire(ctx, 1); err != nil {
 		return nil, err
 	}
@@ -49,7 +49,7 @@ func (p *peer) getShardStream(ctx context.Context) (*shardStream, error) {
 	if p.stream != nil && p.stream.ctx.Err() == nil && time.Since(p.stream.openTime) < shardStreamLifetime {
 		return p.stream, nil
 	}
-	address, err := p.getAddress()
+	address, err := p.GetAddress()
 	if err != nil {
 		return nil, err
 	}
@@ -79,7 +79,7 @@ func (s *shardStream) receiveReceipts() error {
 }
 
 func (s *shardStream) sendPings() error {
-	for time.Since(s.openTime) < shardStreamLifetime+shardTimeout {
+	for time.Since(s.openTime) < shardStreamLifetime+ShardTimeout {
 		if err := rpc.Sleep(s.ctx, protocol.PingInterval); err != nil {
 			return err
 		}
@@ -120,10 +120,10 @@ func (s *shardStream) putShard(ctx context.Context, frame protocol.ShardFrame, s
 
 // serveShardStream writes the shards concurrently, so that they share syncs. The sender's window
 // bounds their memory.
-func (n *Node) serveShardStream(writer http.ResponseWriter, request *http.Request, _ protocol.Peer) error {
+func (s *Store) serveShardStream(writer http.ResponseWriter, request *http.Request, _ protocol.Peer) error {
 	// The HTTP server does not wait for an upgraded connection before the node closes its disk.
-	n.disk.streams.RLock()
-	defer n.disk.streams.RUnlock()
+	s.disk.streams.RLock()
+	defer s.disk.streams.RUnlock()
 	if err := request.Context().Err(); err != nil {
 		return err
 	}
@@ -153,8 +153,8 @@ func (n *Node) serveShardStream(writer http.ResponseWriter, request *http.Reques
 			defer bufferpool.Put(shard)
 			receipt := protocol.ShardReceipt{ID: frame.ID}
 			if frame.ID != 0 {
-				if err := n.storeReceivedShard(frame.Attempt, frame.Header, shard); err != nil {
-					receipt.Failure = fmt.Sprintf("%s: %.1000s", n.name, err.Error())
+				if err := s.storeReceivedShard(frame.Attempt, frame.Header, shard); err != nil {
+					receipt.Failure = fmt.Sprintf("%s: %.1000s", s.name, err.Error())
 				}
 			}
 			_ = stream.Send(receipt) // A failure ends the next Receive too.

@@ -1,4 +1,4 @@
-package storage
+package filestore
 
 import (
 	"bytes"
@@ -22,9 +22,10 @@ import (
 // This file holds both ends of protocol.ShardRoute.
 
 const (
-	// maxShardSize is above the file of the largest batch.
-	maxShardSize = 128 << 20
-	shardTimeout = 10 * time.Second
+	// MaxShardSize is above the file of the largest batch.
+	MaxShardSize = 128 << 20
+	// ShardTimeout bounds one transfer of a shard.
+	ShardTimeout = 10 * time.Second
 )
 
 // formatShardHeader names the receiver, so that one node reached at two addresses cannot count
@@ -33,16 +34,16 @@ func formatShardHeader(nodeName string, shardDigest uint64) string {
 	return fmt.Sprintf("%s %016x", nodeName, shardDigest)
 }
 
-func (p *peer) sendShardRequest(ctx context.Context, method string, attempt protocol.Attempt, header http.Header, body io.Reader) (*http.Response, error) {
-	address, err := p.getAddress()
+func (p *Peer) sendShardRequest(ctx context.Context, method string, attempt protocol.Attempt, header http.Header, body io.Reader) (*http.Response, error) {
+	address, err := p.GetAddress()
 	if err != nil {
 		return nil, err
 	}
 	return p.client.Send(ctx, method, address, rpc.ExpandPath(protocol.ShardRoute, attempt.FileDigest, attempt.AttemptID), header, body)
 }
 
-// putShard returns nil once the shard is durable on the peer.
-func (p *peer) putShard(ctx context.Context, layout *protocol.Layout, shardIndex int, shard []byte) error {
+// PutShard returns nil once the shard is durable on the peer.
+func (p *Peer) PutShard(ctx context.Context, layout *protocol.Layout, shardIndex int, shard []byte) error {
 	if !p.pendingBytes.TryAcquire(int64(len(shard))) {
 		return fmt.Errorf("%s has over %d MiB of unacknowledged shards", p.name, maxPendingBytes>>20)
 	}
@@ -50,7 +51,7 @@ func (p *peer) putShard(ctx context.Context, layout *protocol.Layout, shardIndex
 	if p.disk != nil {
 		return p.disk.writeShard(layout.Attempt, shard, layout.ShardDigests[shardIndex])
 	}
-	ctx, cancel := context.WithTimeout(ctx, shardTimeout)
+	ctx, cancel := context.WithTimeout(ctx, ShardTimeout)
 	defer cancel()
 	isStreamed := len(shard) <= protocol.MaxStreamedShardSize &&
 		p.members.GetSnapshot().HasClusterVersion(protocol.ClusterVersion2)
@@ -73,7 +74,7 @@ func (p *peer) putShard(ctx context.Context, layout *protocol.Layout, shardIndex
 	return nil
 }
 
-func (p *peer) putShardOnStream(ctx context.Context, attempt protocol.Attempt, shardHeader string, shard []byte) error {
+func (p *Peer) putShardOnStream(ctx context.Context, attempt protocol.Attempt, shardHeader string, shard []byte) error {
 	stream, err := p.getShardStream(ctx)
 	if err != nil {
 		return err
@@ -81,7 +82,7 @@ func (p *peer) putShardOnStream(ctx context.Context, attempt protocol.Attempt, s
 	return stream.putShard(ctx, protocol.ShardFrame{Attempt: attempt, Header: shardHeader}, shard)
 }
 
-func (p *peer) putShardByRequest(
+func (p *Peer) putShardByRequest(
 	ctx context.Context, attempt protocol.Attempt, shardHeader string, shard []byte,
 ) error {
 	// The empty Idempotency-Key lets net/http retry on a connection that a restart has closed.
@@ -93,8 +94,8 @@ func (p *peer) putShardByRequest(
 	return response.Body.Close()
 }
 
-// getShard returns the peer's shard, verified against layout, in a buffer from package bufferpool.
-func (p *peer) getShard(ctx context.Context, layout *protocol.Layout, shardIndex int) (shard []byte, err error) {
+// GetShard returns the peer's shard, verified against layout, in a buffer from package bufferpool.
+func (p *Peer) GetShard(ctx context.Context, layout *protocol.Layout, shardIndex int) (shard []byte, err error) {
 	if p.disk != nil {
 		shard, err = p.disk.Get(layout.Attempt)
 	} else {
@@ -109,7 +110,7 @@ func (p *peer) getShard(ctx context.Context, layout *protocol.Layout, shardIndex
 	return shard, nil
 }
 
-func (p *peer) downloadShard(ctx context.Context, layout *protocol.Layout) ([]byte, error) {
+func (p *Peer) downloadShard(ctx context.Context, layout *protocol.Layout) ([]byte, error) {
 	response, err := p.sendShardRequest(ctx, http.MethodGet, layout.Attempt, nil, nil)
 	if err != nil {
 		return nil, err
@@ -119,7 +120,8 @@ func (p *peer) downloadShard(ctx context.Context, layout *protocol.Layout) ([]by
 	return shard, errors.Join(err, response.Body.Close())
 }
 
-func parseAttempt(request *http.Request) (attempt protocol.Attempt, err error) {
+// ParseAttempt returns the attempt in the path of a request for a shard.
+func ParseAttempt(request *http.Request) (attempt protocol.Attempt, err error) {
 	attemptID, err := hex.DecodeString(request.PathValue("attempt"))
 	if err != nil || len(attemptID) != len(attempt.AttemptID) {
 		return attempt, protocol.NewError(protocol.CodeInvalid, "the attempt ID is not %d hexadecimal digits", 2*len(attempt.AttemptID))
@@ -129,36 +131,36 @@ func parseAttempt(request *http.Request) (attempt protocol.Attempt, err error) {
 	return attempt, err
 }
 
-func (n *Node) receiveShard(writer http.ResponseWriter, request *http.Request, _ protocol.Peer) error {
-	attempt, err := parseAttempt(request)
+func (s *Store) receiveShard(writer http.ResponseWriter, request *http.Request, _ protocol.Peer) error {
+	attempt, err := ParseAttempt(request)
 	if err != nil {
 		return err
 	}
-	if request.ContentLength < 1 || request.ContentLength > maxShardSize {
-		return protocol.NewError(protocol.CodeInvalid, "Content-Length is %d; expected 1 to %d", request.ContentLength, maxShardSize)
+	if request.ContentLength < 1 || request.ContentLength > MaxShardSize {
+		return protocol.NewError(protocol.CodeInvalid, "Content-Length is %d; expected 1 to %d", request.ContentLength, MaxShardSize)
 	}
 	shard := bufferpool.Get(int(request.ContentLength))
 	defer bufferpool.Put(shard)
 	if err := filecache.ReadBody(writer, request.Body, shard); err != nil {
 		return err
 	}
-	return n.storeReceivedShard(attempt, request.Header.Get(protocol.ShardHeader), shard)
+	return s.storeReceivedShard(attempt, request.Header.Get(protocol.ShardHeader), shard)
 }
 
-func (n *Node) storeReceivedShard(attempt protocol.Attempt, shardHeader string, shard []byte) error {
+func (s *Store) storeReceivedShard(attempt protocol.Attempt, shardHeader string, shard []byte) error {
 	shardDigest := erasure.ComputeShardDigest(shard)
-	if expected := formatShardHeader(n.name, shardDigest); shardHeader != expected || len(shard) == 0 {
+	if expected := formatShardHeader(s.name, shardDigest); shardHeader != expected || len(shard) == 0 {
 		return protocol.NewError(protocol.CodeInvalid, "header %s does not match this node and body, %q", protocol.ShardHeader, expected)
 	}
-	return n.disk.writeShard(attempt, shard, shardDigest)
+	return s.disk.writeShard(attempt, shard, shardDigest)
 }
 
-func (n *Node) serveShard(writer http.ResponseWriter, request *http.Request, _ protocol.Peer) error {
-	attempt, err := parseAttempt(request)
+func (s *Store) serveShard(writer http.ResponseWriter, request *http.Request, _ protocol.Peer) error {
+	attempt, err := ParseAttempt(request)
 	if err != nil {
 		return err
 	}
-	shard, err := n.disk.Get(attempt)
+	shard, err := s.disk.Get(attempt)
 	if err != nil {
 		refusal := protocol.NewError(protocol.CodeUnavailable, "read shard: %v", err)
 		refusal.IsShardMissing = errors.Is(err, fs.ErrNotExist)

@@ -1,4 +1,4 @@
-package storage
+package filestore
 
 import (
 	"context"
@@ -14,115 +14,121 @@ import (
 )
 
 const (
-	// storeTimeout bounds writing and registering one file.
-	storeTimeout    = 15 * time.Second
+	// StoreTimeout bounds writing and registering one file.
+	StoreTimeout    = 15 * time.Second
 	maxAttemptCount = 3
 )
 
-// writePlan is the shape of a layout that the nodes can take now.
-type writePlan struct {
-	epoch uint64
-	nodes []string
+// WritePlan is the shape of a layout that the nodes can take now.
+type WritePlan struct {
+	Epoch uint64
+	Nodes []string
 	// fullNodes take no shard of this write.
 	fullNodes      []string
-	writableCount  int
-	dataShardCount int
-	// faultCount is the number of nodes whose loss the file must survive.
-	faultCount int
+	WritableCount  int
+	DataShardCount int
+	// FaultCount is the number of nodes whose loss the file must survive.
+	FaultCount int
 }
 
-// planWrite plans a new file.
-func (n *Node) planWrite() writePlan { return n.planWithout(n.listFullNodes()) }
+// PlanWrite plans a new file.
+func (s *Store) PlanWrite() WritePlan { return s.planWithout(s.listFullNodes()) }
 
-// planReencoding also uses the reserve of full disks.
-func (n *Node) planReencoding() writePlan { return n.planWithout(nil) }
+// PlanReencoding also uses the reserve of full disks.
+func (s *Store) PlanReencoding() WritePlan { return s.planWithout(nil) }
 
 // planWithout shrinks the data shard count until the other writable nodes make up a quorum.
-func (n *Node) planWithout(fullNodes []string) writePlan {
-	directory := n.members.GetSnapshot()
+func (s *Store) planWithout(fullNodes []string) WritePlan {
+	directory := s.members.GetSnapshot()
 	nodes := directory.GetTargetNodes()
-	plan := writePlan{epoch: directory.StorageEpoch, nodes: protocol.ListNames(nodes), fullNodes: fullNodes}
-	for _, name := range n.peers.listWritable(nodes) {
+	plan := WritePlan{Epoch: directory.StorageEpoch, Nodes: protocol.ListNames(nodes), fullNodes: fullNodes}
+	for _, name := range s.peers.listWritable(nodes) {
 		if !slices.Contains(fullNodes, name) {
-			plan.writableCount++
+			plan.WritableCount++
 		}
 	}
-	plan.faultCount = erasure.GetWriteFaultCount(len(nodes), len(directory.StorageNodes))
-	plan.dataShardCount = max(1, min(erasure.GetNormalDataShardCount(len(nodes)), plan.writableCount-plan.faultCount))
+	plan.FaultCount = erasure.GetWriteFaultCount(len(nodes), len(directory.StorageNodes))
+	plan.DataShardCount = max(1, min(erasure.GetNormalDataShardCount(len(nodes)), plan.WritableCount-plan.FaultCount))
 	return plan
 }
 
-func (p writePlan) getQuorum() int { return p.dataShardCount + p.faultCount }
+func (p WritePlan) getQuorum() int { return p.DataShardCount + p.FaultCount }
+
+// GetMinReencodingCount returns the fewest writable nodes that take a normal layout.
+func (p WritePlan) GetMinReencodingCount() int { return max(len(p.Nodes)-1, p.FaultCount+1) }
+
+// AllowsReencoding reports whether enough nodes are writable for a normal layout.
+func (p WritePlan) AllowsReencoding() bool { return p.WritableCount >= p.GetMinReencodingCount() }
 
 // excludeLateNodes shrinks the data shard count until the quorum needs no node that was recently
 // late. Such a node still gets its shard.
-func (n *Node) excludeLateNodes(plan writePlan) writePlan {
+func (s *Store) excludeLateNodes(plan WritePlan) WritePlan {
 	promptCount := 0
-	for _, name := range plan.nodes {
-		target := n.peers.getPeer(name)
+	for _, name := range plan.Nodes {
+		target := s.peers.getPeer(name)
 		if !target.isUnwritable.Load() && !target.isLate() && !slices.Contains(plan.fullNodes, name) {
 			promptCount++
 		}
 	}
-	if promptCount > plan.faultCount {
-		plan.dataShardCount = min(plan.dataShardCount, promptCount-plan.faultCount)
+	if promptCount > plan.FaultCount {
+		plan.DataShardCount = min(plan.DataShardCount, promptCount-plan.FaultCount)
 	}
 	return plan
 }
 
 // StoreFile makes file durable and passes its layout to register. It writes the file again if
 // nodes fail meanwhile, or if the ledger finds the layout outdated.
-func (n *Node) StoreFile(
+func (s *Store) StoreFile(
 	ctx context.Context, file filecache.File, register func(context.Context, protocol.Layout) error,
 ) error {
-	return n.StoreCompressed(ctx, file, nil, register)
+	return s.StoreCompressed(ctx, file, nil, register)
 }
 
 // StoreCompressed is StoreFile for a batch file. compressor may be nil.
-func (n *Node) StoreCompressed(
+func (s *Store) StoreCompressed(
 	ctx context.Context, file filecache.File, compressor *batchfile.Compressor,
 	register func(context.Context, protocol.Layout) error,
 ) (err error) {
-	if err := n.checkSpace(); err != nil {
+	if err := s.checkSpace(); err != nil {
 		return err
 	}
-	stored := n.compressFile(file, compressor)
+	stored := s.CompressFile(file, compressor)
 	defer stored.Release()
-	ctx, cancel := context.WithTimeout(ctx, storeTimeout)
+	ctx, cancel := context.WithTimeout(ctx, StoreTimeout)
 	defer cancel()
 	for attemptIndex := 0; attemptIndex < maxAttemptCount && ctx.Err() == nil; attemptIndex++ {
 		var layout *protocol.Layout
-		plan := n.excludeLateNodes(n.planWrite())
-		if layout, err = n.writeWithHedge(ctx, plan, stored); err == nil {
+		plan := s.excludeLateNodes(s.PlanWrite())
+		if layout, err = s.writeWithHedge(ctx, plan, stored); err == nil {
 			if err = register(ctx, *layout); protocol.GetCode(err) != protocol.CodeOutdatedLayout {
 				return err
 			}
-			err = errors.Join(err, n.members.Refresh(ctx))
-		} else if plan.dataShardCount == 1 {
+			err = errors.Join(err, s.members.Refresh(ctx))
+		} else if plan.DataShardCount == 1 {
 			break
 		}
 	}
 	return protocol.NewError(protocol.CodeUnavailable, "store file: %v", errors.Join(err, ctx.Err()))
 }
 
-// writeWithHedge is writeAttempt, but if the quorum waits for late nodes, a second attempt that
+// writeWithHedge is WriteAttempt, but if the quorum waits for late nodes, a second attempt that
 // does not need them runs beside the first. Its shards are larger until the file is re-encoded.
 // See journal/hedged-transfers.md.
-func (n *Node) writeWithHedge(ctx context.Context, plan writePlan, file storedFile) (*protocol.Layout, error) {
+func (s *Store) writeWithHedge(ctx context.Context, plan WritePlan, file StoredFile) (*protocol.Layout, error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	var hedge sync.WaitGroup
 	var hedgeLayout *protocol.Layout
-	layout, err := n.writeAttempt(ctx, plan, file, func(lateNodes []*peer) {
+	layout, err := s.WriteAttempt(ctx, plan, file, func(lateNodes []*Peer) {
 		for _, target := range lateNodes {
 			target.lateTime.Store(new(time.Now()))
 		}
-		hedgePlan := n.excludeLateNodes(n.planWrite())
-		if hedgePlan.dataShardCount >= plan.dataShardCount {
+		hedgePlan := s.excludeLateNodes(s.PlanWrite())
+		if hedgePlan.DataShardCount >= plan.DataShardCount {
 			return
 		}
 		hedge.Go(func() {
-			written, err := n.writeAttempt(ctx, hedgePlan, file, nil)
+			written, err := s.WriteAttempt(ctx, hedgePlan, file, nil)
 			if err == nil {
 				hedgeLayout = written
 				cancel()

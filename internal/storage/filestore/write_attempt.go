@@ -1,4 +1,4 @@
-package storage
+package filestore
 
 import (
 	"context"
@@ -28,20 +28,20 @@ type shardResult struct {
 	err        error
 }
 
-// writeAttempt returns a new layout of file once dataShardCount + faultCount nodes have synced
+// WriteAttempt returns a new layout of file once dataShardCount + faultCount nodes have synced
 // their shards. The other writes continue, and a node that misses its shard repairs it.
 // onLate, which may be nil, is called at most once, if the quorum waits for late nodes.
-func (n *Node) writeAttempt(
-	ctx context.Context, plan writePlan, file storedFile, onLate func([]*peer),
+func (s *Store) WriteAttempt(
+	ctx context.Context, plan WritePlan, file StoredFile, onLate func([]*Peer),
 ) (*protocol.Layout, error) {
 	// Readers prefer data shards, so the rotation spreads their load over all nodes.
-	firstIndex := int(file.Digest[0]) * len(plan.nodes) / 256
+	firstIndex := int(file.Digest[0]) * len(plan.Nodes) / 256
 	layout := &protocol.Layout{
 		Attempt:  protocol.Attempt{FileDigest: file.Digest},
-		FileSize: file.size, Epoch: plan.epoch, DataShardCount: plan.dataShardCount,
-		Nodes: slices.Concat(plan.nodes[firstIndex:], plan.nodes[:firstIndex]),
+		FileSize: file.size, Epoch: plan.Epoch, DataShardCount: plan.DataShardCount,
+		Nodes: slices.Concat(plan.Nodes[firstIndex:], plan.Nodes[:firstIndex]),
 	}
-	if file.isCompressed {
+	if file.IsCompressed {
 		layout.Options.CompressedSize = int64(len(file.Content))
 	}
 	rand.Read(layout.AttemptID[:])
@@ -49,17 +49,17 @@ func (n *Node) writeAttempt(
 	if err != nil {
 		return nil, err
 	}
-	pending := map[int]*peer{}
+	pending := map[int]*Peer{}
 	for shardIndex, shard := range shards {
 		layout.ShardDigests = append(layout.ShardDigests, erasure.ComputeShardDigest(shard))
-		target := n.peers.getPeer(layout.Nodes[shardIndex])
+		target := s.peers.getPeer(layout.Nodes[shardIndex])
 		if !target.isUnwritable.Load() && !slices.Contains(plan.fullNodes, target.name) {
 			pending[shardIndex] = target
 		}
 	}
 	if len(pending) < plan.getQuorum() {
 		return nil, fmt.Errorf("%d of %d storage nodes are writable, and a write needs %d",
-			len(pending), len(plan.nodes), plan.getQuorum())
+			len(pending), len(plan.Nodes), plan.getQuorum())
 	}
 	file.Retain()
 	sendContext, cancelSends := context.WithCancel(context.WithoutCancel(ctx))
@@ -68,7 +68,7 @@ func (n *Node) writeAttempt(
 		releaseShards()
 		file.Release()
 	})
-	if err = n.waitForQuorum(ctx, plan, pending, results, onLate); err != nil {
+	if err = s.waitForQuorum(ctx, plan, pending, results, onLate); err != nil {
 		cancelSends()
 	}
 	return layout, err
@@ -77,14 +77,14 @@ func (n *Node) writeAttempt(
 // sendShards starts one write for each target, and calls recycle if all of them succeed. After a
 // failure, net/http may still be reading the shard.
 func sendShards(
-	ctx context.Context, layout *protocol.Layout, shards [][]byte, targets map[int]*peer, recycle func(),
+	ctx context.Context, layout *protocol.Layout, shards [][]byte, targets map[int]*Peer, recycle func(),
 ) <-chan shardResult {
 	results := make(chan shardResult, len(targets))
 	var successCount atomic.Int32
 	startTime := time.Now()
 	for shardIndex, target := range targets {
 		parallel.Go(func() {
-			err := target.putShard(ctx, layout, shardIndex, shards[shardIndex])
+			err := target.PutShard(ctx, layout, shardIndex, shards[shardIndex])
 			if err != nil && ctx.Err() == nil {
 				target.isUnwritable.Store(true)
 			}
@@ -101,15 +101,15 @@ func sendShards(
 }
 
 // waitForQuorum fails as soon as the nodes that are still writable cannot complete the quorum.
-func (n *Node) waitForQuorum(
-	ctx context.Context, plan writePlan, pending map[int]*peer, results <-chan shardResult, onLate func([]*peer),
+func (s *Store) waitForQuorum(
+	ctx context.Context, plan WritePlan, pending map[int]*Peer, results <-chan shardResult, onLate func([]*Peer),
 ) error {
 	var failures error
 	var lateDeadline <-chan time.Time
 	startTime := time.Now()
 	for durableCount := 0; durableCount < plan.getQuorum(); {
-		heartbeatFailed := n.peers.heartbeatFailed.Subscribe()
-		var awaited []*peer
+		heartbeatFailed := s.peers.heartbeatFailed.Subscribe()
+		var awaited []*Peer
 		for _, target := range pending {
 			if !target.isUnwritable.Load() {
 				awaited = append(awaited, target)
@@ -128,7 +128,7 @@ func (n *Node) waitForQuorum(
 				continue
 			}
 			durableCount++
-			if durableCount == plan.faultCount+1 && onLate != nil {
+			if durableCount == plan.FaultCount+1 && onLate != nil {
 				elapsed := time.Since(startTime)
 				lateDeadline = time.After(max(minLateDelay, lateFactor*elapsed) - elapsed)
 			}

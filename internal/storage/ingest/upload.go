@@ -1,4 +1,4 @@
-package storage
+package ingest
 
 import (
 	"bytes"
@@ -20,43 +20,42 @@ import (
 
 // handleUpload makes every check that needs no body before it reads one, and every other check
 // before it writes anything.
-func (n *Node) handleUpload(writer http.ResponseWriter, request *http.Request, caller protocol.Peer) error {
+func (s *Service) handleUpload(writer http.ResponseWriter, request *http.Request, caller protocol.Peer) error {
 	ctx := request.Context()
 	var manifest protocol.Signed[protocol.Manifest]
 	if err := rpc.DecodeHeader(request.Header, protocol.ManifestHeader, &manifest); err != nil {
 		return err
 	}
-	tableSchema, err := n.validateManifest(ctx, caller, manifest, request.ContentLength)
+	tableSchema, err := s.validateManifest(ctx, caller, manifest, request.ContentLength)
 	if err != nil {
 		return err
 	}
 	// A compact scan batch takes seven times its body once it is decoded.
 	decodedSize := batch.ComputeSize(tableSchema, manifest.Statement.RowCount)
-	upload, err := n.admission.Admit(ctx, caller.Name, int64(decodedSize))
+	upload, err := s.admission.Admit(ctx, caller.Name, int64(decodedSize))
 	if err != nil {
-		n.counters.refusedUploads.Add(1)
 		return err
 	}
 	defer upload.Release()
 
-	stopReports := n.progress.startReports(writer)
-	outcome, err := n.checker.checkUpload(ctx, manifest.Statement)
+	stopReports := s.progress.startReports(writer)
+	outcome, err := s.checker.checkUpload(ctx, manifest.Statement)
 	stopReports()
 	if protocol.IsTransient(err) {
-		return protocol.NewError(protocol.CodeUnavailable, "%s cannot reach the ledger: %v", n.name, err)
+		return protocol.NewError(protocol.CodeUnavailable, "%s cannot reach the ledger: %v", s.name, err)
 	}
 	if err == nil && outcome.Release == nil {
 		var rows *batch.Batch
 		if rows, err = readBatch(writer, request, tableSchema, manifest.Statement.ContentDigest); err == nil {
 			defer bufferpool.Put(rows.Bytes())
-			stopReports = n.progress.startReports(writer)
+			stopReports = s.progress.startReports(writer)
 			defer stopReports() // A panic must not leave it running.
-			outcome.Release, err = n.publishBatch(ctx, upload, manifest, rows)
+			outcome.Release, err = s.publishBatch(ctx, upload, manifest, rows)
 			stopReports()
 		}
 	}
 	if err != nil {
-		return n.translateRefusal(ctx, caller, err)
+		return s.translateRefusal(ctx, caller, err)
 	}
 	if upload.WasQueued() {
 		writer.Header().Set(protocol.QueuedHeader, "1")
@@ -67,26 +66,26 @@ func (n *Node) handleUpload(writer http.ResponseWriter, request *http.Request, c
 
 // translateRefusal sends the site to another node if the ledger refused this node, which has
 // been removed, and not the site.
-func (n *Node) translateRefusal(ctx context.Context, caller protocol.Peer, refusal error) error {
-	if protocol.GetCode(refusal) == protocol.CodeForbidden && n.members.Refresh(ctx) != nil {
-		return protocol.NewError(protocol.CodeUnavailable, "%s cannot register a release of %s: %v", n.name, caller.Name, refusal)
+func (s *Service) translateRefusal(ctx context.Context, caller protocol.Peer, refusal error) error {
+	if protocol.GetCode(refusal) == protocol.CodeForbidden && s.members.Refresh(ctx) != nil {
+		return protocol.NewError(protocol.CodeUnavailable, "%s cannot register a release of %s: %v", s.name, caller.Name, refusal)
 	}
 	return refusal
 }
 
-func (n *Node) validateManifest(ctx context.Context, caller protocol.Peer, signed protocol.Signed[protocol.Manifest], bodySize int64) (*schema.Schema, error) {
+func (s *Service) validateManifest(ctx context.Context, caller protocol.Peer, signed protocol.Signed[protocol.Manifest], bodySize int64) (*schema.Schema, error) {
 	manifest := &signed.Statement
 	if manifest.Site != caller.Name {
 		return nil, protocol.NewError(protocol.CodeForbidden, "%s cannot publish a manifest of site %.80q", caller.Name, manifest.Site)
 	}
-	member, err := n.members.FindMember(ctx, caller)
+	member, err := s.members.FindMember(ctx, caller)
 	if err == nil {
 		err = signed.VerifySignature(member.SigningKey)
 	}
 	if err != nil {
 		return nil, err
 	}
-	tableSchema, err := n.members.FindSchema(ctx, manifest.Table)
+	tableSchema, err := s.members.FindSchema(ctx, manifest.Table)
 	if err != nil {
 		return nil, err
 	}
@@ -123,8 +122,8 @@ func readBatch(writer http.ResponseWriter, request *http.Request, tableSchema *s
 }
 
 // publishBatch inspects rows while it encodes and writes them. It does not retain rows.
-func (n *Node) publishBatch(ctx context.Context, upload *admission.Upload, manifest protocol.Signed[protocol.Manifest], rows *batch.Batch) (*protocol.Release, error) {
-	table, err := n.members.GetSnapshot().FindTable(manifest.Statement.Table)
+func (s *Service) publishBatch(ctx context.Context, upload *admission.Upload, manifest protocol.Signed[protocol.Manifest], rows *batch.Batch) (*protocol.Release, error) {
+	table, err := s.members.GetSnapshot().FindTable(manifest.Statement.Table)
 	if err != nil {
 		return nil, err
 	}
@@ -133,7 +132,7 @@ func (n *Node) publishBatch(ctx context.Context, upload *admission.Upload, manif
 	}
 	var inspected inspection
 	waitForInspection := startInspection(&manifest.Statement, func() {
-		inspected = n.inspections.inspectBatch(&manifest.Statement, rows)
+		inspected = s.inspections.inspectBatch(&manifest.Statement, rows)
 	})
 	defer func() { _ = waitForInspection() }() // The caller recycles rows.
 
@@ -144,10 +143,10 @@ func (n *Node) publishBatch(ctx context.Context, upload *admission.Upload, manif
 	file := filecache.NewFile(batchfile.Encode(rows))
 	defer file.Release()
 	// Validators ask this node for the file as soon as the release is registered.
-	n.files.Add(file)
+	s.files.Add(file)
 	var release protocol.Release
-	compressor := n.getCompressor(&manifest.Statement)
-	return &release, n.StoreCompressed(ctx, file, compressor, func(ctx context.Context, layout protocol.Layout) (err error) {
+	compressor := s.getCompressor(&manifest.Statement)
+	return &release, s.store.StoreCompressed(ctx, file, compressor, func(ctx context.Context, layout protocol.Layout) (err error) {
 		if err := waitForInspection(); err != nil {
 			return err
 		}
@@ -156,9 +155,9 @@ func (n *Node) publishBatch(ctx context.Context, upload *admission.Upload, manif
 		}
 		registration.Layout, registration.Inspection = layout, inspected.statistics
 		_ = upload.EnterStage(admission.StageRegistering) // This stage does not wait.
-		release, err = n.panels.RegisterRelease(ctx, registration, inspected.summary)
+		release, err = s.panels.RegisterRelease(ctx, registration, inspected.summary)
 		if err == nil {
-			n.progress.recordRegistration()
+			s.progress.recordRegistration()
 		}
 		if err == nil || protocol.IsTransient(err) {
 			inspected.commit(table.InspectionThresholds)

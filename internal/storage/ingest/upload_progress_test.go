@@ -1,4 +1,4 @@
-package storage
+package ingest
 
 import (
 	"net/http"

@@ -1,6 +1,7 @@
-package storage
+package repair
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"sync"
@@ -9,12 +10,14 @@ import (
 	"golang.org/x/time/rate"
 
 	"cirrus.example/cirrus/internal/protocol"
+	"cirrus.example/cirrus/internal/storage/filestore"
+	"cirrus.example/cirrus/internal/storage/periodic"
 	"cirrus.example/cirrus/internal/transport/rpc"
 )
 
 const (
 	// defaultCollectionDelay is only for efficiency: an upload whose attempt is aborted writes again.
-	defaultCollectionDelay = storeTimeout + 5*time.Second
+	defaultCollectionDelay = filestore.StoreTimeout + 5*time.Second
 	collectionInterval     = 500 * time.Millisecond
 )
 
@@ -23,21 +26,27 @@ type garbageCandidate struct {
 	dueTime time.Time
 }
 
-// garbageQueue holds the attempts that were recently written or replaced, oldest first.
-type garbageQueue struct {
+// GarbageQueue holds the attempts that were recently written or replaced, oldest first.
+type GarbageQueue struct {
 	delay time.Duration
 
 	mutex      sync.Mutex
 	candidates []garbageCandidate
 }
 
-func (q *garbageQueue) addCandidate(attempt protocol.Attempt) {
+// NewGarbageQueue returns a queue whose candidates are examined after delay, or after the default if it is zero.
+func NewGarbageQueue(delay time.Duration) *GarbageQueue {
+	return &GarbageQueue{delay: cmp.Or(delay, defaultCollectionDelay)}
+}
+
+// AddCandidate schedules a check of whether the ledger refers to attempt.
+func (q *GarbageQueue) AddCandidate(attempt protocol.Attempt) {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
 	q.candidates = append(q.candidates, garbageCandidate{attempt, time.Now().Add(q.delay)})
 }
 
-func (q *garbageQueue) removeDueCandidates() (attempts []protocol.Attempt) {
+func (q *GarbageQueue) removeDueCandidates() (attempts []protocol.Attempt) {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
 	for now := time.Now(); len(q.candidates) > 0 && q.candidates[0].dueTime.Before(now); q.candidates = q.candidates[1:] {
@@ -47,14 +56,14 @@ func (q *garbageQueue) removeDueCandidates() (attempts []protocol.Attempt) {
 }
 
 // collectGarbage deletes the shards of attempts that the ledger has aborted, and no others.
-func (n *Node) collectGarbage(ctx context.Context) {
-	runPeriodically(ctx, "garbage collection", collectionInterval, func(ctx context.Context) (err error) {
-		for attempts := range slices.Chunk(n.garbage.removeDueCandidates(), layoutPageSize) {
+func (s *Service) collectGarbage(ctx context.Context) {
+	periodic.Run(ctx, "garbage collection", collectionInterval, func(ctx context.Context) (err error) {
+		for attempts := range slices.Chunk(s.garbage.removeDueCandidates(), layoutPageSize) {
 			if err == nil {
-				err = n.collectAttempts(ctx, attempts)
+				err = s.collectAttempts(ctx, attempts)
 			}
 			for index := 0; err != nil && index < len(attempts); index++ {
-				n.garbage.addCandidate(attempts[index])
+				s.garbage.AddCandidate(attempts[index])
 			}
 		}
 		return err
@@ -62,42 +71,42 @@ func (n *Node) collectGarbage(ctx context.Context) {
 }
 
 // listOrphans finds the garbage that an earlier process left. It is part of the scrub.
-func (n *Node) listOrphans(ctx context.Context) error {
+func (s *Service) listOrphans(ctx context.Context) error {
 	limiter := rate.NewLimiter(orphanCheckRate, orphanCheckRate)
-	return n.disk.VisitAttempts(func(attempt protocol.Attempt) error {
-		if n.isUnreferenced(attempt) {
-			n.garbage.addCandidate(attempt)
+	return s.disk.VisitAttempts(func(attempt protocol.Attempt) error {
+		if s.isUnreferenced(attempt) {
+			s.garbage.AddCandidate(attempt)
 		}
 		return limiter.Wait(ctx)
 	})
 }
 
 // isUnreferenced consults only the catalog, so true means that the ledger must be asked.
-func (n *Node) isUnreferenced(attempt protocol.Attempt) bool {
-	layout, err := n.catalog.GetLocalLayout(attempt.FileDigest)
+func (s *Service) isUnreferenced(attempt protocol.Attempt) bool {
+	layout, err := s.catalog.GetLocalLayout(attempt.FileDigest)
 	return err != nil || layout == nil || layout.Attempt != attempt
 }
 
-func (n *Node) collectAttempts(ctx context.Context, attempts []protocol.Attempt) error {
+func (s *Service) collectAttempts(ctx context.Context, attempts []protocol.Attempt) error {
 	orphans := slices.DeleteFunc(slices.Clone(attempts), func(attempt protocol.Attempt) bool {
-		return !n.isUnreferenced(attempt) || !n.disk.Contains(attempt)
+		return !s.isUnreferenced(attempt) || !s.disk.Contains(attempt)
 	})
 	if len(orphans) == 0 {
 		return nil
 	}
 	// This fails if the ledger is behind the catalog, as after a restore from a backup.
-	if err := n.catalog.Synchronize(ctx); err != nil {
+	if err := s.catalog.Synchronize(ctx); err != nil {
 		return err
 	}
-	response, err := rpc.CallLeader(ctx, n.client, protocol.AbortAttempts, orphans)
+	response, err := rpc.CallLeader(ctx, s.client, protocol.AbortAttempts, orphans)
 	if err != nil {
 		return err
 	}
 	for _, attempt := range response.Aborted {
-		if err := n.disk.Delete(attempt); err != nil {
+		if err := s.disk.Delete(attempt); err != nil {
 			return err
 		}
-		n.counters.collectedShards.Add(1)
+		s.counters.collectedShards.Add(1)
 	}
 	return nil
 }

@@ -1,4 +1,4 @@
-package storage
+package repair
 
 import (
 	"context"
@@ -14,10 +14,13 @@ import (
 
 	"cirrus.example/cirrus/internal/base/bufferpool"
 	"cirrus.example/cirrus/internal/base/kv"
+	"cirrus.example/cirrus/internal/format/digest"
 	"cirrus.example/cirrus/internal/format/erasure"
 	"cirrus.example/cirrus/internal/format/poollog"
 	"cirrus.example/cirrus/internal/protocol"
 	"cirrus.example/cirrus/internal/storage/catalog"
+	"cirrus.example/cirrus/internal/storage/filestore"
+	"cirrus.example/cirrus/internal/storage/periodic"
 	"cirrus.example/cirrus/internal/transport/rpc"
 )
 
@@ -27,6 +30,8 @@ const (
 	lostFileCheckRate = 200
 	// maxReportedLostFileCount bounds a status response.
 	maxReportedLostFileCount = 10
+	// maxCountedFileCount fits in one request.
+	maxCountedFileCount = 50_000
 )
 
 // lostFile is a file that repair or re-encoding could not assemble.
@@ -94,14 +99,14 @@ func (s *lostFileSet) describeLostBatches() (descriptions []string) {
 	return descriptions[:min(len(descriptions), maxReportedLostFileCount)]
 }
 
-func (n *Node) monitorLostFiles(ctx context.Context) {
+func (s *Service) monitorLostFiles(ctx context.Context) {
 	limiter := rate.NewLimiter(lostFileCheckRate, lostFileCheckRate)
-	runPeriodically(ctx, "the check of lost files", lostFileCheckInterval, func(ctx context.Context) error {
-		files := n.lostFiles.listFiles()
+	periodic.Run(ctx, "the check of lost files", lostFileCheckInterval, func(ctx context.Context) error {
+		files := s.lostFiles.listFiles()
 		if len(files) == 0 {
 			return nil
 		}
-		if err := n.catalog.Synchronize(ctx); err != nil {
+		if err := s.catalog.Synchronize(ctx); err != nil {
 			return err
 		}
 		var blocking []protocol.Attempt
@@ -109,16 +114,16 @@ func (n *Node) monitorLostFiles(ctx context.Context) {
 			if err := limiter.Wait(ctx); err != nil {
 				return err
 			}
-			checked, err := n.checkLostFile(ctx, file.layout.Attempt)
+			checked, err := s.checkLostFile(ctx, file.layout.Attempt)
 			if err != nil {
 				return err
 			}
 			if !checked.isConfirmed {
-				n.lostFiles.removeFile(file.layout.Attempt)
+				s.lostFiles.removeFile(file.layout.Attempt)
 				continue
 			}
-			n.lostFiles.setFile(checked)
-			if checked.isDispensable() && checked.layout.Epoch < n.members.GetSnapshot().StorageEpoch {
+			s.lostFiles.setFile(checked)
+			if checked.isDispensable() && checked.layout.Epoch < s.members.GetSnapshot().StorageEpoch {
 				blocking = append(blocking, checked.layout.Attempt)
 			}
 		}
@@ -126,29 +131,29 @@ func (n *Node) monitorLostFiles(ctx context.Context) {
 			return nil
 		}
 		// The next check sends the rest.
-		_, err := rpc.CallLeader(ctx, n.client, protocol.SkipLostFiles, blocking[:min(len(blocking), layoutPageSize)])
+		_, err := rpc.CallLeader(ctx, s.client, protocol.SkipLostFiles, blocking[:min(len(blocking), layoutPageSize)])
 		return err
 	})
 }
 
-func (n *Node) checkLostFile(ctx context.Context, attempt protocol.Attempt) (file lostFile, err error) {
-	file.layout, err = n.catalog.GetLocalLayout(attempt.FileDigest)
+func (s *Service) checkLostFile(ctx context.Context, attempt protocol.Attempt) (file lostFile, err error) {
+	file.layout, err = s.catalog.GetLocalLayout(attempt.FileDigest)
 	if err != nil || file.layout == nil || file.layout.Attempt != attempt {
 		return file, err
 	}
-	file.isConfirmed = n.isUnrecoverable(ctx, file.layout)
+	file.isConfirmed = s.isUnrecoverable(ctx, file.layout)
 	if file.isConfirmed {
-		file.batch, err = n.findUnrecalledBatch(ctx, file.layout)
+		file.batch, err = s.findUnrecalledBatch(ctx, file.layout)
 	}
 	return file, err
 }
 
 // isUnrecoverable requires an answer from a majority of the layout's nodes, and from each one that
 // is not being removed.
-func (n *Node) isUnrecoverable(ctx context.Context, layout *protocol.Layout) bool {
-	ctx, cancel := context.WithTimeout(ctx, shardTimeout)
+func (s *Service) isUnrecoverable(ctx context.Context, layout *protocol.Layout) bool {
+	ctx, cancel := context.WithTimeout(ctx, filestore.ShardTimeout)
 	defer cancel()
-	remainingNodes := protocol.ListNames(n.members.GetSnapshot().GetTargetNodes())
+	remainingNodes := protocol.ListNames(s.members.GetSnapshot().GetTargetNodes())
 	var nodeCount, intactCount, answerCount int
 	for shardIndex, name := range layout.Nodes {
 		if name == protocol.VacantSlot {
@@ -156,10 +161,10 @@ func (n *Node) isUnrecoverable(ctx context.Context, layout *protocol.Layout) boo
 		}
 		nodeCount++
 		isRemaining := slices.Contains(remainingNodes, name)
-		if !isRemaining && n.peers.getPeer(name).isUnreachable.Load() {
+		if !isRemaining && s.store.GetPeer(name).IsUnreachable() {
 			continue
 		}
-		shard, err := n.peers.getPeer(name).getShard(ctx, layout, shardIndex)
+		shard, err := s.store.GetPeer(name).GetShard(ctx, layout, shardIndex)
 		bufferpool.Put(shard)
 		if err == nil {
 			intactCount++
@@ -178,19 +183,35 @@ func isShardLost(err error) bool {
 		protocol.ConvertError(err).IsShardMissing
 }
 
-func (n *Node) findUnrecalledBatch(ctx context.Context, layout *protocol.Layout) (*protocol.Entry, error) {
-	entry, err := n.catalog.FindEntry(ctx, layout.FileDigest)
+func (s *Service) findUnrecalledBatch(ctx context.Context, layout *protocol.Layout) (*protocol.Entry, error) {
+	entry, err := s.catalog.FindEntry(ctx, layout.FileDigest)
 	if protocol.GetCode(err) == protocol.CodeForbidden {
 		return nil, nil
 	}
 	if err != nil || entry.Kind != protocol.EntryBatch {
 		return nil, err
 	}
-	recalls, err := catalog.Read(n.catalog, func(store kv.Reader) ([]*protocol.Entry, error) {
+	recalls, err := catalog.Read(s.catalog, func(store kv.Reader) ([]*protocol.Entry, error) {
 		return poollog.GetEntries(store, poollog.ListRecallIndexes(store))
 	})
 	if err != nil || slices.ContainsFunc(recalls, entry.IsRecalledBy) {
 		return nil, err
 	}
 	return entry, nil
+}
+
+// countLostTiles asks the ledger which of the lost files are tiles, which a catalog cannot tell.
+func (s *Service) countLostTiles(ctx context.Context) int {
+	var fileDigests []digest.Digest
+	for _, file := range s.lostFiles.listFiles() {
+		if file.isDispensable() && len(fileDigests) < maxCountedFileCount {
+			fileDigests = append(fileDigests, file.layout.FileDigest)
+		}
+	}
+	if len(fileDigests) == 0 || !s.members.GetSnapshot().HasClusterVersion(protocol.ClusterVersion3) {
+		return 0
+	}
+	// Without a leader, the node does not report full redundancy either.
+	count, _ := rpc.CallLeader(ctx, s.client, protocol.CountTiles, fileDigests)
+	return count
 }

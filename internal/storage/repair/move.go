@@ -1,4 +1,4 @@
-package storage
+package repair
 
 import (
 	"context"
@@ -8,6 +8,7 @@ import (
 
 	"cirrus.example/cirrus/internal/format/erasure"
 	"cirrus.example/cirrus/internal/protocol"
+	"cirrus.example/cirrus/internal/storage/filestore"
 	"cirrus.example/cirrus/internal/transport/rpc"
 )
 
@@ -20,15 +21,15 @@ const maxSpaceFactor = 1.5
 
 // canMoveShards reports whether layout may keep its data shard count under plan. When space is
 // low, a larger count is worth rewriting the file, since it shrinks the shard on every node.
-func (n *Node) canMoveShards(plan writePlan, layout *protocol.Layout) bool {
-	if layout.Epoch == plan.epoch || erasure.IsDegraded(layout) || layout.DataShardCount > plan.dataShardCount {
+func (s *Service) canMoveShards(plan filestore.WritePlan, layout *protocol.Layout) bool {
+	if layout.Epoch == plan.Epoch || erasure.IsDegraded(layout) || layout.DataShardCount > plan.DataShardCount {
 		return false
 	}
-	isWasteful := float64(plan.dataShardCount) > maxSpaceFactor*float64(layout.DataShardCount)
-	if isWasteful || (layout.DataShardCount < plan.dataShardCount && n.isSpaceLow()) {
+	isWasteful := float64(plan.DataShardCount) > maxSpaceFactor*float64(layout.DataShardCount)
+	if isWasteful || (layout.DataShardCount < plan.DataShardCount && s.store.IsSpaceLow()) {
 		return false
 	}
-	return n.members.GetSnapshot().HasClusterVersion(protocol.ClusterVersion2)
+	return s.members.GetSnapshot().HasClusterVersion(protocol.ClusterVersion2)
 }
 
 // assignSlots keeps each remaining node at its index, and gives the added ones the first free indexes.
@@ -53,20 +54,20 @@ func assignSlots(previous, targets []string) []string {
 }
 
 // listPresentShards serves protocol.ListPresentShards.
-func (n *Node) listPresentShards(
+func (s *Service) listPresentShards(
 	_ context.Context, _ protocol.Peer, attempts []protocol.Attempt,
 ) ([]protocol.Attempt, error) {
-	return slices.DeleteFunc(attempts, func(attempt protocol.Attempt) bool { return !n.disk.Contains(attempt) }), nil
+	return slices.DeleteFunc(attempts, func(attempt protocol.Attempt) bool { return !s.disk.Contains(attempt) }), nil
 }
 
 // findHolders returns, for each attempt, the nodes of plan that hold a shard of it.
-func (n *Node) findHolders(
-	ctx context.Context, plan writePlan, layouts []*protocol.Layout,
+func (s *Service) findHolders(
+	ctx context.Context, plan filestore.WritePlan, layouts []*protocol.Layout,
 ) map[protocol.Attempt][]string {
 	if len(layouts) == 0 {
 		return nil
 	}
-	ctx, cancel := context.WithTimeout(ctx, shardTimeout)
+	ctx, cancel := context.WithTimeout(ctx, filestore.ShardTimeout)
 	defer cancel()
 	attempts := make([]protocol.Attempt, len(layouts))
 	for index, layout := range layouts {
@@ -75,15 +76,15 @@ func (n *Node) findHolders(
 	var mutex sync.Mutex
 	var calls sync.WaitGroup
 	holders := map[protocol.Attempt][]string{}
-	for _, name := range plan.nodes {
-		target := n.peers.getPeer(name)
-		address, err := target.getAddress()
-		if err != nil || target.isUnreachable.Load() {
+	for _, name := range plan.Nodes {
+		target := s.store.GetPeer(name)
+		address, err := target.GetAddress()
+		if err != nil || target.IsUnreachable() {
 			continue
 		}
 		calls.Go(func() {
 			// A node that does not answer counts as holding nothing.
-			present, _ := rpc.Call(ctx, n.client, address, protocol.ListPresentShards, attempts)
+			present, _ := rpc.Call(ctx, s.client, address, protocol.ListPresentShards, attempts)
 			mutex.Lock()
 			defer mutex.Unlock()
 			for _, attempt := range present {
@@ -98,12 +99,12 @@ func (n *Node) findHolders(
 // moveShards returns the layout of previous under plan, or nil if too few of its shards are durable
 // on the nodes of plan to survive their minority. It also returns nil unless every added node has
 // confirmed its shard: one that holds another from an abandoned move would count as a holder ever after.
-func (n *Node) moveShards(
-	ctx context.Context, plan writePlan, previous *protocol.Layout, holders []string,
+func (s *Service) moveShards(
+	ctx context.Context, plan filestore.WritePlan, previous *protocol.Layout, holders []string,
 ) (*protocol.Layout, error) {
 	layout := *previous
-	layout.Epoch = plan.epoch
-	layout.Nodes = assignSlots(previous.Nodes, plan.nodes)
+	layout.Epoch = plan.Epoch
+	layout.Nodes = assignSlots(previous.Nodes, plan.Nodes)
 	layout.Options.WrittenNodeCount = previous.GetWrittenNodeCount()
 	var durableCount int
 	var addedIndexes []int
@@ -116,12 +117,12 @@ func (n *Node) moveShards(
 			durableCount++
 		}
 	}
-	quorum := layout.DataShardCount + plan.faultCount
+	quorum := layout.DataShardCount + plan.FaultCount
 	if durableCount+len(addedIndexes) < quorum {
 		return nil, nil
 	}
 	if len(addedIndexes) > 0 {
-		writtenCount, err := n.writeAddedShards(ctx, previous, &layout, addedIndexes)
+		writtenCount, err := s.writeAddedShards(ctx, previous, &layout, addedIndexes)
 		if err != nil || writtenCount < len(addedIndexes) {
 			return nil, err
 		}
@@ -130,10 +131,10 @@ func (n *Node) moveShards(
 }
 
 // writeAddedShards sets the shard digests of layout, and returns the number of shards that it made durable.
-func (n *Node) writeAddedShards(
+func (s *Service) writeAddedShards(
 	ctx context.Context, previous, layout *protocol.Layout, addedIndexes []int,
 ) (writtenCount int, err error) {
-	file, finishTransfer, err := n.assembleInBackground(ctx, previous)
+	file, finishTransfer, err := s.assembleInBackground(ctx, previous)
 	if err != nil {
 		return 0, err
 	}
@@ -152,8 +153,8 @@ func (n *Node) writeAddedShards(
 			layout.FileDigest, len(shards))
 	}
 	for _, index := range addedIndexes {
-		target := n.peers.getPeer(layout.Nodes[index])
-		if !target.isUnreachable.Load() && target.putShard(ctx, layout, index, shards[index]) == nil {
+		target := s.store.GetPeer(layout.Nodes[index])
+		if !target.IsUnreachable() && target.PutShard(ctx, layout, index, shards[index]) == nil {
 			writtenCount++
 		}
 	}

@@ -1,10 +1,12 @@
-package storage
+package repair
 
 import (
 	"context"
 	"slices"
 	"sync"
 	"time"
+
+	"cirrus.example/cirrus/internal/storage/periodic"
 )
 
 const checkpointInterval = 2 * time.Second
@@ -18,68 +20,68 @@ type presenceCursor struct {
 }
 
 // loadPresenceCursor lets a restart check only the newest layouts, whatever the size of the pool.
-func (n *Node) loadPresenceCursor() error {
-	n.presence.lossCount = n.disk.GetLossCount()
-	saved, err := n.disk.GetCheckedRevision()
+func (s *Service) loadPresenceCursor() error {
+	s.presence.lossCount = s.disk.GetLossCount()
+	saved, err := s.disk.GetCheckedRevision()
 	if err != nil {
 		return err
 	}
-	position, err := n.catalog.GetPosition()
+	position, err := s.catalog.GetPosition()
 	if err == nil && position.LayoutRevision >= saved {
-		n.presence.revision = saved
+		s.presence.revision = saved
 		return nil
 	}
 	// The catalog was deleted, and after a restore its revisions may name other layouts.
-	return n.disk.SetCheckedRevision(0, n.presence.lossCount)
+	return s.disk.SetCheckedRevision(0, s.presence.lossCount)
 }
 
 // savePresenceCursor saves each value one interval late, by when the catalog has synced its layouts.
-func (n *Node) savePresenceCursor(ctx context.Context) {
+func (s *Service) savePresenceCursor(ctx context.Context) {
 	var saved uint64
-	revision, lossCount := n.getCompleteRevision()
-	runPeriodically(ctx, "saving the presence check", checkpointInterval, func(context.Context) error {
+	revision, lossCount := s.getCompleteRevision()
+	periodic.Run(ctx, "saving the presence check", checkpointInterval, func(context.Context) error {
 		if revision != saved {
-			if err := n.disk.SetCheckedRevision(revision, lossCount); err != nil {
+			if err := s.disk.SetCheckedRevision(revision, lossCount); err != nil {
 				return err
 			}
 			saved = revision
 		}
-		revision, lossCount = n.getCompleteRevision()
+		revision, lossCount = s.getCompleteRevision()
 		return nil
 	})
 }
 
 // getCompleteRevision returns the last revision up to which no shard awaits repair.
-func (n *Node) getCompleteRevision() (revision uint64, lossCount int64) {
-	n.presence.mutex.Lock()
-	defer n.presence.mutex.Unlock()
-	return min(n.presence.revision, n.repairs.getFirstRevision()-1), n.presence.lossCount
+func (s *Service) getCompleteRevision() (revision uint64, lossCount int64) {
+	s.presence.mutex.Lock()
+	defer s.presence.mutex.Unlock()
+	return min(s.presence.revision, s.repairs.getFirstRevision()-1), s.presence.lossCount
 }
 
 // checkPresence schedules the repair of every shard that new layouts assign to this node and
 // that it lacks. It stops early if ctx ends or the queue is full.
-func (n *Node) checkPresence(ctx context.Context) error {
-	for ctx.Err() == nil && n.repairs.countTasks() < maxQueuedRepairCount {
-		if hasMore, err := n.checkNextPage(); err != nil || !hasMore {
+func (s *Service) checkPresence(ctx context.Context) error {
+	for ctx.Err() == nil && s.repairs.countTasks() < maxQueuedRepairCount {
+		if hasMore, err := s.checkNextPage(); err != nil || !hasMore {
 			return err
 		}
 	}
 	return ctx.Err()
 }
 
-func (n *Node) checkNextPage() (hasMore bool, err error) {
-	n.presence.mutex.Lock()
-	defer n.presence.mutex.Unlock()
-	if lossCount := n.disk.GetLossCount(); lossCount != n.presence.lossCount {
-		n.presence.lossCount = lossCount
-		n.presence.revision = 0
+func (s *Service) checkNextPage() (hasMore bool, err error) {
+	s.presence.mutex.Lock()
+	defer s.presence.mutex.Unlock()
+	if lossCount := s.disk.GetLossCount(); lossCount != s.presence.lossCount {
+		s.presence.lossCount = lossCount
+		s.presence.revision = 0
 	}
-	layouts, err := n.catalog.ListLayouts(n.presence.revision, layoutPageSize)
+	layouts, err := s.catalog.ListLayouts(s.presence.revision, layoutPageSize)
 	for _, layout := range layouts {
-		if slices.Contains(layout.Nodes, n.name) && !n.disk.Contains(layout.Attempt) {
-			n.repairs.addTask(layout)
+		if slices.Contains(layout.Nodes, s.name) && !s.disk.Contains(layout.Attempt) {
+			s.repairs.addTask(layout)
 		}
-		n.presence.revision = layout.Revision
+		s.presence.revision = layout.Revision
 	}
 	return len(layouts) == layoutPageSize, err
 }

@@ -1,4 +1,4 @@
-package storage
+package repair
 
 import (
 	"context"
@@ -12,42 +12,43 @@ import (
 	"cirrus.example/cirrus/internal/base/bufferpool"
 	"cirrus.example/cirrus/internal/format/erasure"
 	"cirrus.example/cirrus/internal/protocol"
+	"cirrus.example/cirrus/internal/storage/filestore"
 	"cirrus.example/cirrus/internal/transport/rpc"
 )
 
 // rebuildShard asks another node to compute the shard. That takes a whole file's bytes, which an
 // empty node would otherwise have to receive for every file of the pool.
-func (n *Node) rebuildShard(ctx context.Context, layout *protocol.Layout, shardIndex int) error {
-	if err := n.disk.checkWritable(); err != nil {
+func (s *Service) rebuildShard(ctx context.Context, layout *protocol.Layout, shardIndex int) error {
+	if err := s.disk.CheckWritable(); err != nil {
 		return err
 	}
 	storeShard := func(shard []byte) error {
 		if err := erasure.VerifyShard(layout, shardIndex, shard); err != nil {
 			return err
 		}
-		return n.disk.replaceShard(layout.Attempt, shard, layout.ShardDigests[shardIndex])
+		return s.disk.ReplaceShard(layout.Attempt, shard, layout.ShardDigests[shardIndex])
 	}
-	if layout.DataShardCount > 1 && n.downloadRebuiltShard(ctx, layout, storeShard) == nil {
+	if layout.DataShardCount > 1 && s.downloadRebuiltShard(ctx, layout, storeShard) == nil {
 		return nil
 	}
-	return n.computeShard(ctx, layout, shardIndex, storeShard)
+	return s.computeShard(ctx, layout, shardIndex, storeShard)
 }
 
-func (n *Node) downloadRebuiltShard(ctx context.Context, layout *protocol.Layout, useShard func([]byte) error) error {
+func (s *Service) downloadRebuiltShard(ctx context.Context, layout *protocol.Layout, useShard func([]byte) error) error {
 	helpers := slices.DeleteFunc(slices.Clone(layout.Nodes), func(name string) bool {
-		return name == protocol.VacantSlot || name == n.name || n.peers.getPeer(name).isUnreachable.Load()
+		return name == protocol.VacantSlot || name == s.name || s.store.GetPeer(name).IsUnreachable()
 	})
 	if len(helpers) == 0 {
 		return errors.New("no other node is reachable")
 	}
-	address, err := n.peers.getPeer(helpers[rand.IntN(len(helpers))]).getAddress()
+	address, err := s.store.GetPeer(helpers[rand.IntN(len(helpers))]).GetAddress()
 	if err != nil {
 		return err
 	}
-	ctx, cancel := context.WithTimeout(ctx, shardTimeout)
+	ctx, cancel := context.WithTimeout(ctx, filestore.ShardTimeout)
 	defer cancel()
 	path := rpc.ExpandPath(protocol.RebuiltShardRoute, layout.FileDigest, layout.AttemptID)
-	response, err := n.client.Send(ctx, http.MethodGet, address, path, nil, nil)
+	response, err := s.client.Send(ctx, http.MethodGet, address, path, nil, nil)
 	if err != nil {
 		return err
 	}
@@ -61,17 +62,17 @@ func (n *Node) downloadRebuiltShard(ctx context.Context, layout *protocol.Layout
 }
 
 // serveRebuiltShard answers with the caller's shard of a file.
-func (n *Node) serveRebuiltShard(writer http.ResponseWriter, request *http.Request, caller protocol.Peer) error {
-	attempt, err := parseAttempt(request)
+func (s *Service) serveRebuiltShard(writer http.ResponseWriter, request *http.Request, caller protocol.Peer) error {
+	attempt, err := filestore.ParseAttempt(request)
 	if err != nil {
 		return err
 	}
-	layout, err := n.catalog.GetLocalLayout(attempt.FileDigest)
+	layout, err := s.catalog.GetLocalLayout(attempt.FileDigest)
 	if err != nil || layout == nil || layout.Attempt != attempt || !slices.Contains(layout.Nodes, caller.Name) {
 		return protocol.NewError(protocol.CodeUnavailable, "this node knows no shard of attempt %s for %s",
 			attempt.AttemptID, caller.Name)
 	}
-	return n.computeShard(request.Context(), layout, slices.Index(layout.Nodes, caller.Name), func(shard []byte) error {
+	return s.computeShard(request.Context(), layout, slices.Index(layout.Nodes, caller.Name), func(shard []byte) error {
 		writer.Header().Set("Content-Type", "application/octet-stream")
 		writer.Header().Set("Content-Length", strconv.Itoa(len(shard)))
 		_, _ = writer.Write(shard) // The caller detects an incomplete response.
@@ -80,10 +81,10 @@ func (n *Node) serveRebuiltShard(writer http.ResponseWriter, request *http.Reque
 }
 
 // computeShard passes useShard a shard that is valid only during the call.
-func (n *Node) computeShard(
+func (s *Service) computeShard(
 	ctx context.Context, layout *protocol.Layout, shardIndex int, useShard func([]byte) error,
 ) error {
-	file, finishTransfer, err := n.assembleInBackground(ctx, layout)
+	file, finishTransfer, err := s.assembleInBackground(ctx, layout)
 	if err != nil {
 		return err
 	}
@@ -99,17 +100,17 @@ func (n *Node) computeShard(
 
 // assembleInBackground yields to uploads and readers. The caller calls finishTransfer once it has
 // sent what it made of the file.
-func (n *Node) assembleInBackground(
+func (s *Service) assembleInBackground(
 	ctx context.Context, layout *protocol.Layout,
-) (file storedFile, finishTransfer func(), err error) {
-	transfer, err := n.admission.StartBackground(ctx)
+) (file filestore.StoredFile, finishTransfer func(), err error) {
+	transfer, err := s.admission.StartBackground(ctx)
 	if err != nil {
 		return file, nil, err
 	}
-	file, err = n.assembleFile(ctx, layout)
+	file, err = s.store.AssembleFile(ctx, layout)
 	if err != nil {
 		transfer.Finish()
-		n.lostFiles.addCandidate(layout)
+		s.lostFiles.addCandidate(layout)
 		return file, nil, err
 	}
 	return file, transfer.Finish, nil

@@ -1,4 +1,4 @@
-package storage
+package repair
 
 import (
 	"context"
@@ -15,6 +15,7 @@ import (
 
 	"cirrus.example/cirrus/internal/format/erasure"
 	"cirrus.example/cirrus/internal/protocol"
+	"cirrus.example/cirrus/internal/storage/periodic"
 )
 
 const (
@@ -113,24 +114,24 @@ func (q *repairQueue) startDueTasks() (layouts []*protocol.Layout) {
 	return layouts
 }
 
-// reportUnreadableShard schedules the repair of a local shard. If the queue is full, the next
+// ReportUnreadableShard schedules the repair of a local shard. If the queue is full, the next
 // scrub reports it again.
-func (n *Node) reportUnreadableShard(layout *protocol.Layout, err error) {
+func (s *Service) ReportUnreadableShard(layout *protocol.Layout, err error) {
 	// The layout of a tile comes from the leader, and may be outdated or never be committed.
-	known, _ := n.catalog.GetLocalLayout(layout.FileDigest)
-	if known == nil || known.Attempt != layout.Attempt || !slices.Contains(known.Nodes, n.name) {
+	known, _ := s.catalog.GetLocalLayout(layout.FileDigest)
+	if known == nil || known.Attempt != layout.Attempt || !slices.Contains(known.Nodes, s.name) {
 		return
 	}
-	if n.repairs.countTasks() < maxQueuedRepairCount && n.repairs.addTask(known) && !errors.Is(err, fs.ErrNotExist) {
-		n.counters.corruptShards.Add(1)
+	if s.repairs.countTasks() < maxQueuedRepairCount && s.repairs.addTask(known) && !errors.Is(err, fs.ErrNotExist) {
+		s.counters.corruptShards.Add(1)
 		slog.Warn("a shard is corrupt and will be repaired", "error", err)
 	}
 }
 
-func (n *Node) repairShards(ctx context.Context) {
-	runPeriodically(ctx, "shard repair", repairInterval, func(ctx context.Context) error {
-		presenceError := n.checkPresence(ctx)
-		repairError := processLayouts(ctx, n.repairs.startDueTasks(), n.admission.IsBusy, n.repairShard)
+func (s *Service) repairShards(ctx context.Context) {
+	periodic.Run(ctx, "shard repair", repairInterval, func(ctx context.Context) error {
+		presenceError := s.checkPresence(ctx)
+		repairError := processLayouts(ctx, s.repairs.startDueTasks(), s.admission.IsBusy, s.repairShard)
 		return errors.Join(presenceError, repairError)
 	})
 }
@@ -159,37 +160,37 @@ func processLayouts(
 	return group.Wait()
 }
 
-func (n *Node) repairShard(ctx context.Context, layout *protocol.Layout) error {
-	current, err := n.catalog.GetLocalLayout(layout.FileDigest)
-	if err != nil || n.disk.isWriting(layout.Attempt) {
+func (s *Service) repairShard(ctx context.Context, layout *protocol.Layout) error {
+	current, err := s.catalog.GetLocalLayout(layout.FileDigest)
+	if err != nil || s.disk.IsWriting(layout.Attempt) {
 		return err
 	}
 	isOutdated := current != nil && current.Revision > layout.Revision
-	isReplaced := isOutdated && (current.Attempt != layout.Attempt || !slices.Contains(current.Nodes, n.name))
+	isReplaced := isOutdated && (current.Attempt != layout.Attempt || !slices.Contains(current.Nodes, s.name))
 	if isOutdated && !isReplaced {
 		// A move keeps the attempt, and a repair for an earlier slot would overwrite the current shard.
 		layout = current
 	}
-	shardIndex := slices.Index(layout.Nodes, n.name)
-	if n.awaitsReencoding(layout) && !isReplaced {
+	shardIndex := slices.Index(layout.Nodes, s.name)
+	if s.awaitsReencoding(layout) && !isReplaced {
 		return nil
 	}
-	if !isReplaced && !n.verifyLocalShard(layout, shardIndex) {
-		if err := n.rebuildShard(ctx, layout, shardIndex); err != nil {
+	if !isReplaced && !s.store.VerifyLocalShard(layout, shardIndex) {
+		if err := s.rebuildShard(ctx, layout, shardIndex); err != nil {
 			return err
 		}
-		n.counters.repairedShards.Add(1)
+		s.counters.repairedShards.Add(1)
 	}
-	n.repairs.removeTask(layout.Attempt)
+	s.repairs.removeTask(layout.Attempt)
 	return nil
 }
 
 // awaitsReencoding reports whether a repair of layout would probably be discarded. A degraded file
 // was written to survive any minority without the nodes that were down.
-func (n *Node) awaitsReencoding(layout *protocol.Layout) bool {
-	if !erasure.IsDegraded(layout) || n.repairs.getTaskAge(layout.Attempt) > maxRepairDeferral {
+func (s *Service) awaitsReencoding(layout *protocol.Layout) bool {
+	if !erasure.IsDegraded(layout) || s.repairs.getTaskAge(layout.Attempt) > maxRepairDeferral {
 		return false
 	}
-	plan := n.planReencoding()
-	return plan.allowsReencoding() && layout.DataShardCount < plan.dataShardCount
+	plan := s.store.PlanReencoding()
+	return plan.AllowsReencoding() && layout.DataShardCount < plan.DataShardCount
 }

@@ -1,4 +1,4 @@
-package storage
+package repair
 
 import (
 	"context"
@@ -9,6 +9,8 @@ import (
 	"golang.org/x/time/rate"
 
 	"cirrus.example/cirrus/internal/format/erasure"
+	"cirrus.example/cirrus/internal/storage/filestore"
+	"cirrus.example/cirrus/internal/storage/periodic"
 	"cirrus.example/cirrus/internal/transport/rpc"
 )
 
@@ -20,36 +22,36 @@ const (
 	minScrubPause    = 20 * time.Second
 	scrubPauseFactor = 9
 	// scrubDeadline bounds the time between two checks of a shard. It overrides the limits above.
-	scrubDeadline = 7 * day
+	scrubDeadline = 7 * 24 * time.Hour
 	// orphanCheckRate is the number of stored shards a second that are compared with the catalog.
 	orphanCheckRate = 5000
 )
 
 // scrubShards repeatedly verifies every local shard, so that corruption is repaired before it
 // accumulates on several nodes.
-func (n *Node) scrubShards(ctx context.Context) {
-	limiter := rate.NewLimiter(scrubBytesPerSecond, maxShardSize)
-	runPeriodically(ctx, "the scrub", repairInterval, func(ctx context.Context) error {
+func (s *Service) scrubShards(ctx context.Context) {
+	limiter := rate.NewLimiter(scrubBytesPerSecond, filestore.MaxShardSize)
+	periodic.Run(ctx, "the scrub", repairInterval, func(ctx context.Context) error {
 		// After a loss of the catalog, an early pass would cover nothing.
-		if err := n.catalog.Synchronize(ctx); err != nil {
+		if err := s.catalog.Synchronize(ctx); err != nil {
 			return err
 		}
 		startTime := time.Now()
-		totals, err := n.catalog.GetTotals()
+		totals, err := s.catalog.GetTotals()
 		if err != nil {
 			return err
 		}
-		if err := n.listOrphans(ctx); err != nil {
+		if err := s.listOrphans(ctx); err != nil {
 			return err
 		}
 		// With a random start, frequent restarts cannot keep the same shards unverified.
 		split := rand.Uint64N(totals.Revision + 1)
 		for _, bounds := range [][2]uint64{{split, totals.Revision}, {0, split}} {
-			if err := n.scrubRange(ctx, limiter, bounds[0], bounds[1]); err != nil {
+			if err := s.scrubRange(ctx, limiter, bounds[0], bounds[1]); err != nil {
 				return err
 			}
 		}
-		n.counters.scrubPasses.Add(1)
+		s.counters.scrubPasses.Add(1)
 		duration := time.Since(startTime)
 		return rpc.Sleep(ctx, max(minScrubPause, min(scrubPauseFactor*duration, scrubDeadline/2-duration)))
 	})
@@ -65,9 +67,9 @@ func computeScrubRate(storedBytes int64, isBusy bool) rate.Limit {
 }
 
 // scrubRange verifies the shards of the layouts with afterRevision < revision <= lastRevision.
-func (n *Node) scrubRange(ctx context.Context, limiter *rate.Limiter, afterRevision, lastRevision uint64) error {
+func (s *Service) scrubRange(ctx context.Context, limiter *rate.Limiter, afterRevision, lastRevision uint64) error {
 	for {
-		layouts, err := n.catalog.ListLayouts(afterRevision, layoutPageSize)
+		layouts, err := s.catalog.ListLayouts(afterRevision, layoutPageSize)
 		if err != nil || len(layouts) == 0 {
 			return err
 		}
@@ -75,12 +77,12 @@ func (n *Node) scrubRange(ctx context.Context, limiter *rate.Limiter, afterRevis
 			if afterRevision = layout.Revision; afterRevision > lastRevision {
 				return nil
 			}
-			shardIndex := slices.Index(layout.Nodes, n.name)
+			shardIndex := slices.Index(layout.Nodes, s.name)
 			// A layout without a local shard is paced too, so that a long run of them occupies no core.
-			if shardIndex >= 0 && !n.verifyLocalShard(layout, shardIndex) && ctx.Err() == nil {
+			if shardIndex >= 0 && !s.store.VerifyLocalShard(layout, shardIndex) && ctx.Err() == nil {
 				continue
 			}
-			limiter.SetLimit(computeScrubRate(n.disk.GetStoredBytes(), n.admission.HasRecentUpload()))
+			limiter.SetLimit(computeScrubRate(s.disk.GetStoredBytes(), s.admission.HasRecentUpload()))
 			if err := limiter.WaitN(ctx, erasure.GetShardSize(layout)); err != nil {
 				return err
 			}

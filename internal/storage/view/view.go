@@ -1,4 +1,6 @@
-package storage
+// Package view renders the consensus view for the clients that do not render it themselves: those of
+// release 0.3.0, those in other languages, and those that do not know a model's format.
+package view
 
 import (
 	"context"
@@ -15,7 +17,11 @@ import (
 	"cirrus.example/cirrus/internal/protocol"
 	"cirrus.example/cirrus/internal/reader/viewrender"
 	"cirrus.example/cirrus/internal/storage/admission"
+	"cirrus.example/cirrus/internal/storage/catalog"
+	"cirrus.example/cirrus/internal/storage/download"
 	"cirrus.example/cirrus/internal/storage/filecache"
+	"cirrus.example/cirrus/internal/storage/filestore"
+	"cirrus.example/cirrus/internal/transport/membership"
 	"cirrus.example/cirrus/internal/transport/rpc"
 )
 
@@ -27,30 +33,54 @@ const (
 	maxRenderDelay = 5 * time.Second
 )
 
-// viewRenderer serves the clients that do not render for themselves: those of release 0.3.0, those in
-// other languages, and those that do not know a model's format.
-type viewRenderer struct {
-	*viewrender.Renderer
+// Config holds what a Service uses.
+type Config struct {
+	Members   *membership.Tracker
+	Catalog   *catalog.Catalog
+	Store     *filestore.Store
+	Files     *filecache.Cache
+	Downloads *download.Service
+}
+
+// Service is safe for concurrent use.
+type Service struct {
+	members   *membership.Tracker
+	catalog   *catalog.Catalog
+	files     *filecache.Cache
+	downloads *download.Service
+
+	renderer *viewrender.Renderer
 	// slots leaves most processors to uploads.
 	slots *semaphore.Weighted
 	// limiters maps a member's name to a *rate.Limiter.
 	limiters sync.Map
 }
 
-func (n *Node) newViewRenderer() *viewRenderer {
+// New returns a service that has loaded no model.
+func New(config Config) *Service {
 	readFile := func(ctx context.Context, entry *protocol.Entry) ([]byte, error) {
-		file, err := n.loadFile(ctx, entry.FileDigest)
+		file, err := config.Store.LoadFile(ctx, entry.FileDigest)
 		return file.Content, err
 	}
-	return &viewRenderer{
-		Renderer: viewrender.New(readFile),
-		slots:    semaphore.NewWeighted(int64(1 + runtime.GOMAXPROCS(0)/4)),
+	return &Service{
+		members:   config.Members,
+		catalog:   config.Catalog,
+		files:     config.Files,
+		downloads: config.Downloads,
+		renderer:  viewrender.New(readFile),
+		slots:     semaphore.NewWeighted(int64(1 + runtime.GOMAXPROCS(0)/4)),
 	}
 }
 
+// RegisterRoutes serves the files of the view, and the descriptions of models.
+func (s *Service) RegisterRoutes(router *rpc.Router) {
+	router.HandleRoute(http.MethodGet, protocol.ViewRoute, s.serveView)
+	rpc.Handle(router, protocol.DescribeModel, s.describeModel)
+}
+
 // reserveRendering returns the time for which member's request of size bytes must wait.
-func (v *viewRenderer) reserveRendering(member string, size int64, now time.Time) (time.Duration, error) {
-	limiter, _ := v.limiters.LoadOrStore(member, rate.NewLimiter(renderBytesPerSecond, renderBurstBytes))
+func (s *Service) reserveRendering(member string, size int64, now time.Time) (time.Duration, error) {
+	limiter, _ := s.limiters.LoadOrStore(member, rate.NewLimiter(renderBytesPerSecond, renderBurstBytes))
 	reservation := limiter.(*rate.Limiter).ReserveN(now, int(min(size, renderBurstBytes)))
 	delay := reservation.DelayFrom(now)
 	if delay > maxRenderDelay {
@@ -64,19 +94,19 @@ func (v *viewRenderer) reserveRendering(member string, size int64, now time.Time
 	return delay, nil
 }
 
-func (n *Node) serveView(writer http.ResponseWriter, request *http.Request, caller protocol.Peer) error {
-	model, err := n.findPathEntry(request, "model")
+func (s *Service) serveView(writer http.ResponseWriter, request *http.Request, caller protocol.Peer) error {
+	model, err := s.findPathEntry(request, "model")
 	if err != nil {
 		return err
 	}
-	source, err := n.findPathEntry(request, "digest")
+	source, err := s.findPathEntry(request, "digest")
 	if err != nil {
 		return err
 	}
 	if err := viewrender.CheckEntries(model, source); err != nil {
 		return err
 	}
-	tableSchema, err := n.members.FindSchema(request.Context(), source.Table)
+	tableSchema, err := s.members.FindSchema(request.Context(), source.Table)
 	if err != nil {
 		return err
 	}
@@ -85,8 +115,8 @@ func (n *Node) serveView(writer http.ResponseWriter, request *http.Request, call
 		Size: int64(batchfile.ComputeMaxViewSize(tableSchema, source.RowCount)),
 	}
 	var delay time.Duration
-	if _, isCached := n.files.GetSize(file.Key); !isCached {
-		if delay, err = n.views.reserveRendering(caller.Name, file.Size, time.Now()); err != nil {
+	if _, isCached := s.files.GetSize(file.Key); !isCached {
+		if delay, err = s.reserveRendering(caller.Name, file.Size, time.Now()); err != nil {
 			return err
 		}
 	}
@@ -94,33 +124,33 @@ func (n *Node) serveView(writer http.ResponseWriter, request *http.Request, call
 		if err := rpc.Sleep(ctx, delay); err != nil {
 			return filecache.File{}, err
 		}
-		if err := n.views.slots.Acquire(ctx, 1); err != nil {
+		if err := s.slots.Acquire(ctx, 1); err != nil {
 			return filecache.File{}, err
 		}
-		defer n.views.slots.Release(1)
-		rows, probabilities, err := n.views.RenderRows(ctx, tableSchema, model, source)
+		defer s.slots.Release(1)
+		rows, probabilities, err := s.renderer.RenderRows(ctx, tableSchema, model, source)
 		if err != nil {
 			return filecache.File{}, err
 		}
 		return filecache.NewFile(batchfile.EncodeView(rows, probabilities)), nil
 	}
-	return n.sendFile(writer, request, caller, admission.ClassReader, file)
+	return s.downloads.SendFile(writer, request, caller, admission.ClassReader, file)
 }
 
-func (n *Node) findPathEntry(request *http.Request, name string) (*protocol.Entry, error) {
+func (s *Service) findPathEntry(request *http.Request, name string) (*protocol.Entry, error) {
 	fileDigest, err := rpc.ParsePathDigest(request, name)
 	if err != nil {
 		return nil, err
 	}
-	return n.catalog.FindEntry(request.Context(), fileDigest)
+	return s.catalog.FindEntry(request.Context(), fileDigest)
 }
 
-func (n *Node) describeModel(
+func (s *Service) describeModel(
 	ctx context.Context,
 	_ protocol.Peer,
 	request protocol.ModelRequest,
 ) (description protocol.ModelDescription, _ error) {
-	entry, err := n.catalog.FindEntry(ctx, request.FileDigest)
+	entry, err := s.catalog.FindEntry(ctx, request.FileDigest)
 	if err != nil {
 		return description, err
 	}
@@ -131,10 +161,10 @@ func (n *Node) describeModel(
 			entry.Kind,
 		)
 	}
-	tableSchema, err := n.members.FindSchema(ctx, entry.Table)
+	tableSchema, err := s.members.FindSchema(ctx, entry.Table)
 	if err != nil {
 		return description, err
 	}
-	model, err := n.views.LoadModel(ctx, tableSchema, entry)
+	model, err := s.renderer.LoadModel(ctx, tableSchema, entry)
 	return protocol.ModelDescription{HasSiteRows: err == nil && aggregate.NeedsSource(model)}, err
 }

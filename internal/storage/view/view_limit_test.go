@@ -1,4 +1,4 @@
-package storage
+package view
 
 import (
 	"testing"
@@ -10,7 +10,7 @@ import (
 )
 
 func TestRenderingIsLimitedForEachMember(t *testing.T) {
-	renderer, start := new(viewRenderer), time.Now()
+	renderer, start := new(Service), time.Now()
 	reserve := func(member string, size int64, elapsed time.Duration) time.Duration {
 		delay, err := renderer.reserveRendering(member, size, start.Add(elapsed))
 		require.NoError(t, err)

@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
-	"golang.org/x/time/rate"
 
 	"cirrus.example/cirrus/internal/base/kv"
 	"cirrus.example/cirrus/internal/format/poollog"
@@ -25,10 +24,4 @@ func TestGrowthIsThatOfTheLastWeek(t *testing.T) {
 	growth, err = measureDailyGrowth(store, now.Add(growthPeriod))
 	require.NoError(t, err)
 	require.Zero(t, growth)
-}
-
-func TestScrubOfALargeDiskMeetsItsDeadlineUnderLoad(t *testing.T) {
-	const storedBytes = 15 << 40
-	require.LessOrEqual(t, storedBytes/float64(computeScrubRate(storedBytes, true)), scrubDeadline.Seconds()/2+1)
-	require.Equal(t, rate.Limit(16<<20), computeScrubRate(1<<30, true))
 }

@@ -1,0 +1,71 @@
+// Package filestore codes files over all storage nodes, and assembles them again. It holds this node's
+// disk, its view of the other nodes, and both ends of the routes that carry shards.
+package filestore
+
+import (
+	"context"
+	"net/http"
+
+	"cirrus.example/cirrus/internal/protocol"
+	"cirrus.example/cirrus/internal/storage/catalog"
+	"cirrus.example/cirrus/internal/storage/periodic"
+	"cirrus.example/cirrus/internal/transport/membership"
+	"cirrus.example/cirrus/internal/transport/rpc"
+)
+
+// Config holds what a Store uses.
+type Config struct {
+	Client  *rpc.Client
+	Members *membership.Tracker
+	Catalog *catalog.Catalog
+	Disk    *Disk
+	// OnUnreadable is called when this node's shard of a layout is absent or corrupt.
+	OnUnreadable func(*protocol.Layout, error)
+}
+
+// Store is safe for concurrent use.
+type Store struct {
+	name         string
+	members      *membership.Tracker
+	catalog      *catalog.Catalog
+	disk         *Disk
+	peers        *peerSet
+	onUnreadable func(*protocol.Layout, error)
+}
+
+// New returns a store. The caller must then call Run.
+func New(config Config) *Store {
+	return &Store{
+		name:         config.Client.Identity.Name,
+		members:      config.Members,
+		catalog:      config.Catalog,
+		disk:         config.Disk,
+		peers:        newPeerSet(config.Client, config.Members, config.Disk),
+		onUnreadable: config.OnUnreadable,
+	}
+}
+
+// RegisterRoutes serves shards, tiles and the reason why a write would fail.
+func (s *Store) RegisterRoutes(router *rpc.Router) {
+	router.HandleRoute(http.MethodGet, protocol.ShardRoute, s.serveShard)
+	router.HandleRoute(http.MethodPut, protocol.ShardRoute, s.receiveShard)
+	router.HandleRoute(http.MethodGet, protocol.ShardStreamRoute, s.serveShardStream)
+	rpc.Handle(router, protocol.GetWriteProblem, s.getWriteProblem)
+	rpc.Handle(router, protocol.StoreTile, s.storeTile)
+	rpc.Handle(router, protocol.ReadTile, s.readTile)
+}
+
+// Run monitors the disk and the other nodes until ctx ends.
+func (s *Store) Run(ctx context.Context) {
+	periodic.RunAll(ctx, s.peers.monitorPeers, s.disk.monitorDisk, s.disk.monitorSegments)
+}
+
+// GetPeer returns the named storage node, which may be this one.
+func (s *Store) GetPeer(name string) *Peer { return s.peers.getPeer(name) }
+
+// GetHealth fills in the fields that describe the disk and the other nodes.
+func (s *Store) GetHealth() protocol.StorageHealth {
+	health := s.disk.getHealth(s.name)
+	health.UnwritableNodes = s.peers.listUnwritable(s.members.GetSnapshot().GetTargetNodes())
+	return health
+}

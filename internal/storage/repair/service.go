@@ -1,0 +1,103 @@
+// Package repair keeps a storage node's shards equal to what the ledger assigns to it. It rebuilds absent
+// and corrupt shards, scrubs, re-encodes files after a membership change, and deletes garbage.
+package repair
+
+import (
+	"context"
+	"net/http"
+	"sync/atomic"
+
+	"cirrus.example/cirrus/internal/format/digest"
+	"cirrus.example/cirrus/internal/protocol"
+	"cirrus.example/cirrus/internal/storage/admission"
+	"cirrus.example/cirrus/internal/storage/catalog"
+	"cirrus.example/cirrus/internal/storage/filestore"
+	"cirrus.example/cirrus/internal/storage/periodic"
+	"cirrus.example/cirrus/internal/transport/membership"
+	"cirrus.example/cirrus/internal/transport/rpc"
+)
+
+// Config holds what a Service uses.
+type Config struct {
+	Client    *rpc.Client
+	Members   *membership.Tracker
+	Catalog   *catalog.Catalog
+	Admission *admission.Controller
+	Store     *filestore.Store
+	Disk      *filestore.Disk
+	Garbage   *GarbageQueue
+	// IsResponsible reports whether this node re-encodes a file, which needs minWritableCount writable nodes.
+	IsResponsible func(fileDigest digest.Digest, minWritableCount int) bool
+}
+
+// Service is safe for concurrent use.
+type Service struct {
+	name          string
+	client        *rpc.Client
+	members       *membership.Tracker
+	catalog       *catalog.Catalog
+	admission     *admission.Controller
+	store         *filestore.Store
+	disk          *filestore.Disk
+	garbage       *GarbageQueue
+	isResponsible func(fileDigest digest.Digest, minWritableCount int) bool
+
+	repairs   *repairQueue
+	presence  presenceCursor
+	lostFiles *lostFileSet
+	counters  counters
+}
+
+type counters struct {
+	scrubPasses, corruptShards, repairedShards, collectedShards atomic.Int64
+}
+
+// New returns a service. The caller must then call Run.
+func New(config Config) (*Service, error) {
+	s := &Service{
+		name:          config.Client.Identity.Name,
+		client:        config.Client,
+		members:       config.Members,
+		catalog:       config.Catalog,
+		admission:     config.Admission,
+		store:         config.Store,
+		disk:          config.Disk,
+		garbage:       config.Garbage,
+		isResponsible: config.IsResponsible,
+		repairs:       newRepairQueue(),
+		lostFiles:     &lostFileSet{files: map[protocol.Attempt]lostFile{}},
+	}
+	return s, s.loadPresenceCursor()
+}
+
+// RegisterRoutes serves the repairs and moves of other nodes.
+func (s *Service) RegisterRoutes(router *rpc.Router) {
+	router.HandleRoute(http.MethodGet, protocol.RebuiltShardRoute, s.serveRebuiltShard)
+	rpc.Handle(router, protocol.ListPresentShards, s.listPresentShards)
+}
+
+// Run does the background work until ctx ends.
+func (s *Service) Run(ctx context.Context) {
+	periodic.RunAll(ctx,
+		s.monitorLostFiles, s.savePresenceCursor, s.repairShards, s.scrubShards, s.reencodeFiles, s.collectGarbage)
+}
+
+// FindMissingShards adds every shard that the catalog assigns to this node, and that it lacks, to the backlog.
+func (s *Service) FindMissingShards(ctx context.Context) error {
+	if err := s.disk.VerifySegments(); err != nil {
+		return err
+	}
+	return s.checkPresence(ctx)
+}
+
+// FillStatus sets the backlog and the counters of status.
+func (s *Service) FillStatus(ctx context.Context, status *protocol.StorageStatus) {
+	// Read first, so that the backlog includes what the counted passes found.
+	status.ScrubPassCount = s.counters.scrubPasses.Load()
+	status.MissingShardCount = s.repairs.countTasksExcept(s.lostFiles.isDispensable)
+	status.LostBatches = s.lostFiles.describeLostBatches()
+	status.LostTileCount = s.countLostTiles(ctx)
+	status.CorruptShardCount = s.counters.corruptShards.Load()
+	status.RepairedShardCount = s.counters.repairedShards.Load()
+	status.CollectedShardCount = s.counters.collectedShards.Load()
+}
