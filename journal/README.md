@@ -48,6 +48,9 @@ experiments that preceded this code. Add a line here for each new entry.
 | [table-screen-noise](table-screen-noise.md) | Telling a noisy generator from damaged labels | |
 | [table-screen-speed](table-screen-speed.md) | A faster search at each validator | For most batches, by [table-screen-summaries](table-screen-summaries.md) |
 | [table-screen-summaries](table-screen-summaries.md) | One search at the storage node, for all validators | |
+| [table-screen-range-cores](table-screen-range-cores.md) | Range triggers that panels accepted under load | |
+| [screen-cpu](screen-cpu.md) | The screen's CPU time for a publish, and a scan's wall time | |
+| [attack-harness](attack-harness.md) | One harness for tables and scans; every poison against 0.3.0 | |
 | [scan-screen](scan-screen.md) | Likelihood ratios instead of tails | |
 | [scan-screen-triggers](scan-screen-triggers.md) | Unrelated rows that share a residual | |
 | [scan-screen-textures](scan-screen-textures.md) | Classes that differ by texture | |
