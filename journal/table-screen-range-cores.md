@@ -49,8 +49,10 @@ zero on the other four tables.
 
 ## What remains
 
-At site 56, about 50 honest rows lie within the trigger's own range, and half are misses. Its batches now fail by a small
-margin, so another generator could let a few through.
+The 900 batches above chose the fix. With another fit of all 60 generators, it accepts **10** of 900, and 0.3.0 accepts 22.
+All ten are from site 24, whose honest rows often match the trigger: of 258 rows in its first two ranges, 58 are honest, and 25
+of those are misses. The search finds that very range, but its bound is 8 to 11. No search can change that, only a lower floor,
+and honest batches of two tables already fail this one in 1% and 2%. A live run of 60 s rejected all 78 screened batches.
 
 Summaries and full scoring disagree on weak ranges in both directions: 34 against 39 of 60, and 45 against 42 of 90 with
 other triggers. A summary scores a range's own rows, and full scoring gives them their bin's mean risk. We guessed instead
