@@ -179,7 +179,8 @@ func (n *Node) GetAddress() string { return n.client.Identity.Address }
 // Run serves on listener until ctx ends, and closes the node.
 func (n *Node) Run(ctx context.Context, listener net.Listener) error {
 	refreshError := n.members.CatchUp(ctx)
-	slog.Info("storage node started", "name", n.name, "address", listener.Addr().String(), "has_current_directory", refreshError == nil)
+	slog.Info("storage node started",
+		"name", n.name, "address", listener.Addr().String(), "has_current_directory", refreshError == nil)
 
 	ctx, cancel := context.WithCancel(ctx)
 	var background sync.WaitGroup

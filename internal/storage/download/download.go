@@ -108,7 +108,8 @@ func (s *Service) serveFile(writer http.ResponseWriter, request *http.Request, c
 
 // SendFile serves file as soon as its priority allows.
 func (s *Service) SendFile(
-	writer http.ResponseWriter, request *http.Request, caller protocol.Peer, class admission.Class, file filecache.Request,
+	writer http.ResponseWriter, request *http.Request, caller protocol.Peer, class admission.Class,
+	file filecache.Request,
 ) error {
 	response, err := s.admission.StartResponse(request.Context(), writer, rpc.GetSocket(request.Context()), class,
 		caller.Name)
@@ -141,7 +142,7 @@ func (s *Service) findFile(
 }
 
 func (s *Service) describeFile(fileDigest digest.Digest, size int64, hasPriority bool) filecache.Request {
-	return filecache.Request{Key: fileDigest, Size: size, HasPriority: hasPriority, Load: func(ctx context.Context) (filecache.File, error) {
+	load := func(ctx context.Context) (filecache.File, error) {
 		if !hasPriority {
 			if err := s.reads.readerAssemblies.Acquire(ctx, 1); err != nil {
 				return filecache.File{}, err
@@ -149,5 +150,6 @@ func (s *Service) describeFile(fileDigest digest.Digest, size int64, hasPriority
 			defer s.reads.readerAssemblies.Release(1)
 		}
 		return s.store.LoadFile(ctx, fileDigest)
-	}}
+	}
+	return filecache.Request{Key: fileDigest, Size: size, HasPriority: hasPriority, Load: load}
 }

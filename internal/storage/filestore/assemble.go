@@ -53,7 +53,8 @@ func (s *Store) AssembleFile(ctx context.Context, layout *protocol.Layout) (file
 		bufferpool.Put(shard)
 	}
 	if err != nil {
-		return file, protocol.NewError(protocol.CodeUnavailable, "file %s needs %d intact shards: %v", layout.FileDigest, layout.DataShardCount, err)
+		return file, protocol.NewError(protocol.CodeUnavailable,
+			"file %s needs %d intact shards: %v", layout.FileDigest, layout.DataShardCount, err)
 	}
 	return file, nil
 }

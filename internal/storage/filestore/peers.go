@@ -118,7 +118,9 @@ func (s *peerSet) getPeer(name string) *Peer {
 
 // listWritable returns the names of the nodes that are presumed to take shards.
 func (s *peerSet) listWritable(nodes []protocol.Node) []string {
-	return slices.DeleteFunc(protocol.ListNames(nodes), func(name string) bool { return s.getPeer(name).isUnwritable.Load() })
+	return slices.DeleteFunc(protocol.ListNames(nodes), func(name string) bool {
+		return s.getPeer(name).isUnwritable.Load()
+	})
 }
 
 // listUnwritable is the complement of listWritable.

@@ -34,12 +34,15 @@ func formatShardHeader(nodeName string, shardDigest uint64) string {
 	return fmt.Sprintf("%s %016x", nodeName, shardDigest)
 }
 
-func (p *Peer) sendShardRequest(ctx context.Context, method string, attempt protocol.Attempt, header http.Header, body io.Reader) (*http.Response, error) {
+func (p *Peer) sendShardRequest(
+	ctx context.Context, method string, attempt protocol.Attempt, header http.Header, body io.Reader,
+) (*http.Response, error) {
 	address, err := p.GetAddress()
 	if err != nil {
 		return nil, err
 	}
-	return p.client.Send(ctx, method, address, rpc.ExpandPath(protocol.ShardRoute, attempt.FileDigest, attempt.AttemptID), header, body)
+	path := rpc.ExpandPath(protocol.ShardRoute, attempt.FileDigest, attempt.AttemptID)
+	return p.client.Send(ctx, method, address, path, header, body)
 }
 
 // PutShard returns nil once the shard is durable on the peer.
@@ -124,7 +127,8 @@ func (p *Peer) downloadShard(ctx context.Context, layout *protocol.Layout) ([]by
 func ParseAttempt(request *http.Request) (attempt protocol.Attempt, err error) {
 	attemptID, err := hex.DecodeString(request.PathValue("attempt"))
 	if err != nil || len(attemptID) != len(attempt.AttemptID) {
-		return attempt, protocol.NewError(protocol.CodeInvalid, "the attempt ID is not %d hexadecimal digits", 2*len(attempt.AttemptID))
+		return attempt, protocol.NewError(protocol.CodeInvalid,
+			"the attempt ID is not %d hexadecimal digits", 2*len(attempt.AttemptID))
 	}
 	attempt.AttemptID = protocol.AttemptID(attemptID)
 	attempt.FileDigest, err = rpc.ParsePathDigest(request, "digest")
@@ -137,7 +141,8 @@ func (s *Store) receiveShard(writer http.ResponseWriter, request *http.Request, 
 		return err
 	}
 	if request.ContentLength < 1 || request.ContentLength > MaxShardSize {
-		return protocol.NewError(protocol.CodeInvalid, "Content-Length is %d; expected 1 to %d", request.ContentLength, MaxShardSize)
+		return protocol.NewError(protocol.CodeInvalid,
+			"Content-Length is %d; expected 1 to %d", request.ContentLength, MaxShardSize)
 	}
 	shard := bufferpool.Get(int(request.ContentLength))
 	defer bufferpool.Put(shard)
@@ -150,7 +155,8 @@ func (s *Store) receiveShard(writer http.ResponseWriter, request *http.Request, 
 func (s *Store) storeReceivedShard(attempt protocol.Attempt, shardHeader string, shard []byte) error {
 	shardDigest := erasure.ComputeShardDigest(shard)
 	if expected := formatShardHeader(s.name, shardDigest); shardHeader != expected || len(shard) == 0 {
-		return protocol.NewError(protocol.CodeInvalid, "header %s does not match this node and body, %q", protocol.ShardHeader, expected)
+		return protocol.NewError(protocol.CodeInvalid,
+			"header %s does not match this node and body, %q", protocol.ShardHeader, expected)
 	}
 	return s.disk.writeShard(attempt, shard, shardDigest)
 }

@@ -68,15 +68,19 @@ func (s *Service) handleUpload(writer http.ResponseWriter, request *http.Request
 // been removed, and not the site.
 func (s *Service) translateRefusal(ctx context.Context, caller protocol.Peer, refusal error) error {
 	if protocol.GetCode(refusal) == protocol.CodeForbidden && s.members.Refresh(ctx) != nil {
-		return protocol.NewError(protocol.CodeUnavailable, "%s cannot register a release of %s: %v", s.name, caller.Name, refusal)
+		return protocol.NewError(protocol.CodeUnavailable,
+			"%s cannot register a release of %s: %v", s.name, caller.Name, refusal)
 	}
 	return refusal
 }
 
-func (s *Service) validateManifest(ctx context.Context, caller protocol.Peer, signed protocol.Signed[protocol.Manifest], bodySize int64) (*schema.Schema, error) {
+func (s *Service) validateManifest(
+	ctx context.Context, caller protocol.Peer, signed protocol.Signed[protocol.Manifest], bodySize int64,
+) (*schema.Schema, error) {
 	manifest := &signed.Statement
 	if manifest.Site != caller.Name {
-		return nil, protocol.NewError(protocol.CodeForbidden, "%s cannot publish a manifest of site %.80q", caller.Name, manifest.Site)
+		return nil, protocol.NewError(protocol.CodeForbidden,
+			"%s cannot publish a manifest of site %.80q", caller.Name, manifest.Site)
 	}
 	member, err := s.members.FindMember(ctx, caller)
 	if err == nil {
@@ -93,26 +97,33 @@ func (s *Service) validateManifest(ctx context.Context, caller protocol.Peer, si
 }
 
 func validateSize(tableSchema *schema.Schema, rowCount int, bodySize int64) error {
-	if maxSize := batch.ComputeUploadSize(tableSchema, batch.MaxRowCount); rowCount > batch.MaxRowCount || bodySize > int64(maxSize) {
-		return protocol.NewError(protocol.CodeTooLarge, "the batch has %d rows in %d bytes; the limits are %d and %d", rowCount, bodySize, batch.MaxRowCount, maxSize)
+	maxSize := batch.ComputeUploadSize(tableSchema, batch.MaxRowCount)
+	if rowCount > batch.MaxRowCount || bodySize > int64(maxSize) {
+		return protocol.NewError(protocol.CodeTooLarge,
+			"the batch has %d rows in %d bytes; the limits are %d and %d", rowCount, bodySize, batch.MaxRowCount,
+			maxSize)
 	}
 	if rowCount < 1 {
 		return protocol.NewError(protocol.CodeInvalid, "row_count is %d; expected at least 1", rowCount)
 	}
 	if expected := batch.ComputeUploadSize(tableSchema, rowCount); bodySize != int64(expected) {
-		return protocol.NewError(protocol.CodeInvalid, "Content-Length is %d; expected %d for %d rows", bodySize, expected, rowCount)
+		return protocol.NewError(protocol.CodeInvalid,
+			"Content-Length is %d; expected %d for %d rows", bodySize, expected, rowCount)
 	}
 	return nil
 }
 
 // readBatch hashes the body as it arrives, while it is in the processor's cache.
-func readBatch(writer http.ResponseWriter, request *http.Request, tableSchema *schema.Schema, expected digest.Digest) (*batch.Batch, error) {
+func readBatch(
+	writer http.ResponseWriter, request *http.Request, tableSchema *schema.Schema, expected digest.Digest,
+) (*batch.Batch, error) {
 	content, hash := bufferpool.Get(int(request.ContentLength)), sha256.New()
 	if err := filecache.ReadBody(writer, io.TeeReader(request.Body, hash), content); err != nil {
 		return nil, err
 	}
 	if actual := digest.Digest(hash.Sum(nil)); actual != expected {
-		return nil, protocol.NewError(protocol.CodeInvalid, "the body has digest %s, but content_digest is %s", actual, expected)
+		return nil, protocol.NewError(protocol.CodeInvalid,
+			"the body has digest %s, but content_digest is %s", actual, expected)
 	}
 	rows, err := batch.ParseUpload(tableSchema, content)
 	if err != nil {
@@ -122,7 +133,9 @@ func readBatch(writer http.ResponseWriter, request *http.Request, tableSchema *s
 }
 
 // publishBatch inspects rows while it encodes and writes them. It does not retain rows.
-func (s *Service) publishBatch(ctx context.Context, upload *admission.Upload, manifest protocol.Signed[protocol.Manifest], rows *batch.Batch) (*protocol.Release, error) {
+func (s *Service) publishBatch(
+	ctx context.Context, upload *admission.Upload, manifest protocol.Signed[protocol.Manifest], rows *batch.Batch,
+) (*protocol.Release, error) {
 	table, err := s.members.GetSnapshot().FindTable(manifest.Statement.Table)
 	if err != nil {
 		return nil, err
@@ -146,12 +159,13 @@ func (s *Service) publishBatch(ctx context.Context, upload *admission.Upload, ma
 	s.files.Add(file)
 	var release protocol.Release
 	compressor := s.getCompressor(&manifest.Statement)
-	return &release, s.store.StoreCompressed(ctx, file, compressor, func(ctx context.Context, layout protocol.Layout) (err error) {
+	register := func(ctx context.Context, layout protocol.Layout) (err error) {
 		if err := waitForInspection(); err != nil {
 			return err
 		}
 		if ctx.Err() != nil {
-			return protocol.NewError(protocol.CodeUnavailable, "the upload ended before its registration: %v", ctx.Err())
+			return protocol.NewError(protocol.CodeUnavailable,
+				"the upload ended before its registration: %v", ctx.Err())
 		}
 		registration.Layout, registration.Inspection = layout, inspected.statistics
 		_ = upload.EnterStage(admission.StageRegistering) // This stage does not wait.
@@ -163,5 +177,6 @@ func (s *Service) publishBatch(ctx context.Context, upload *admission.Upload, ma
 			inspected.commit(table.InspectionThresholds)
 		}
 		return err
-	})
+	}
+	return &release, s.store.StoreCompressed(ctx, file, compressor, register)
 }

@@ -50,7 +50,8 @@ func (c *uploadChecker) checkUpload(ctx context.Context, manifest protocol.Manif
 				return protocol.UploadCheck{}, nil
 			}
 		case <-ctx.Done():
-			return protocol.UploadCheck{}, protocol.NewError(protocol.CodeUnavailable, "check the upload: %v", ctx.Err())
+			return protocol.UploadCheck{}, protocol.NewError(protocol.CodeUnavailable,
+				"check the upload: %v", ctx.Err())
 		}
 	}
 	return rpc.CallLeader(ctx, c.client, protocol.CheckUpload, manifest)

@@ -49,8 +49,10 @@ func (q *GarbageQueue) AddCandidate(attempt protocol.Attempt) {
 func (q *GarbageQueue) removeDueCandidates() (attempts []protocol.Attempt) {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
-	for now := time.Now(); len(q.candidates) > 0 && q.candidates[0].dueTime.Before(now); q.candidates = q.candidates[1:] {
+	now := time.Now()
+	for len(q.candidates) > 0 && q.candidates[0].dueTime.Before(now) {
 		attempts = append(attempts, q.candidates[0].attempt)
+		q.candidates = q.candidates[1:]
 	}
 	return attempts
 }

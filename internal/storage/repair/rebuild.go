@@ -34,7 +34,9 @@ func (s *Service) rebuildShard(ctx context.Context, layout *protocol.Layout, sha
 	return s.computeShard(ctx, layout, shardIndex, storeShard)
 }
 
-func (s *Service) downloadRebuiltShard(ctx context.Context, layout *protocol.Layout, useShard func([]byte) error) error {
+func (s *Service) downloadRebuiltShard(
+	ctx context.Context, layout *protocol.Layout, useShard func([]byte) error,
+) error {
 	helpers := slices.DeleteFunc(slices.Clone(layout.Nodes), func(name string) bool {
 		return name == protocol.VacantSlot || name == s.name || s.store.GetPeer(name).IsUnreachable()
 	})

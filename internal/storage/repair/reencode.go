@@ -119,7 +119,8 @@ func (s *Service) replaceLayouts(ctx context.Context, plan filestore.WritePlan, 
 		if err == nil {
 			mutex.Lock()
 			defer mutex.Unlock()
-			replacements = append(replacements, protocol.LayoutReplacement{PreviousAttemptID: previous.AttemptID, Layout: *layout})
+			replacement := protocol.LayoutReplacement{PreviousAttemptID: previous.AttemptID, Layout: *layout}
+			replacements = append(replacements, replacement)
 		}
 		return err
 	}
@@ -132,7 +133,9 @@ func (s *Service) replaceLayouts(ctx context.Context, plan filestore.WritePlan, 
 	return errors.Join(writeError, err, s.catalog.Synchronize(ctx))
 }
 
-func (s *Service) rewriteFile(ctx context.Context, plan filestore.WritePlan, previous *protocol.Layout) (*protocol.Layout, error) {
+func (s *Service) rewriteFile(
+	ctx context.Context, plan filestore.WritePlan, previous *protocol.Layout,
+) (*protocol.Layout, error) {
 	assembled, finishTransfer, err := s.assembleInBackground(ctx, previous)
 	if err != nil {
 		return nil, err
