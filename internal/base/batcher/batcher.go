@@ -93,7 +93,8 @@ func (b *Batcher[Item]) Run(ctx context.Context) {
 		if isFull {
 			continue
 		}
-		if earliest := time.Now().Add(-time.Duration(b.config.BurstCount) * b.config.Interval); nextTime.Before(earliest) {
+		earliest := time.Now().Add(-time.Duration(b.config.BurstCount) * b.config.Interval)
+		if nextTime.Before(earliest) {
 			nextTime = earliest
 		}
 		nextTime = nextTime.Add(b.config.Interval)

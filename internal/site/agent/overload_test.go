@@ -79,7 +79,8 @@ func (s *simulatedSite) requestPublishes(t *testing.T, count int, interval time.
 				s.acknowledged = append(s.acknowledged, time.Since(startTime))
 				return
 			}
-			if refusal := protocol.ConvertError(err); refusal.Code != protocol.CodeOverloaded || refusal.RetryAfterMs == 0 {
+			refusal := protocol.ConvertError(err)
+			if refusal.Code != protocol.CodeOverloaded || refusal.RetryAfterMs == 0 {
 				t.Errorf("the refusal is %v; expected an overload with a retry time", err)
 			}
 			s.refusals = append(s.refusals, time.Since(startTime))

@@ -54,7 +54,9 @@ func (v *validator) measureSummary(assignment *protocol.Assignment) (statistics 
 	return statistics, true
 }
 
-func (v *validator) measureAssignment(ctx context.Context, assignment *protocol.Assignment) (scoring.Measurement, error) {
+func (v *validator) measureAssignment(
+	ctx context.Context, assignment *protocol.Assignment,
+) (scoring.Measurement, error) {
 	statistics, err := v.measureFile(ctx, assignment)
 	if ctx.Err() == nil {
 		assignmentCounter.WithLabelValues(rpc.GetResultLabel(err)).Inc()
