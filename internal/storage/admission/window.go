@@ -35,6 +35,9 @@ const (
 	// uploadWindowSize is the weight of uploads up to which another one starts. Most of them wait
 	// for the slowest node's disk, so it exceeds windowSize.
 	uploadWindowSize = 6 * windowSize
+	// extraUploadWindowSize is the part of it for sites that already have a transfer. A few busy sites
+	// would otherwise put that many more uploads ahead of a quiet site's.
+	extraUploadWindowSize = 4 * windowSize
 	// idleWindowSize replaces windowSize from idleTimeout after the last upload or validator.
 	idleWindowSize = 8 * windowSize
 	idleTimeout    = 2 * time.Second
@@ -48,9 +51,10 @@ const (
 
 // window holds the transfers of a Controller, whose mutex guards it.
 type window struct {
-	active, waiting []*Transfer
-	classWeights    [classCount]int
-	memberWeights   map[string]int
+	active, waiting   []*Transfer
+	classWeights      [classCount]int
+	memberWeights     map[string]int
+	extraUploadWeight int
 	// startIndexes holds the startCount at each member's latest transfer.
 	startIndexes      map[string]uint64
 	startCount        uint64
@@ -84,13 +88,21 @@ func (c *Controller) addTransfer(transfer *Transfer) *Transfer {
 func (w *window) startTransfer(transfer *Transfer) {
 	w.active = append(w.active, transfer)
 	transfer.progressTime = time.Now()
+	transfer.isExtraUpload = w.isExtraUpload(transfer)
 	w.addWeight(transfer, transfer.weight)
 	w.startCount++
 	w.startIndexes[transfer.member] = w.startCount
 	close(transfer.started)
 }
 
+func (w *window) isExtraUpload(waiting *Transfer) bool {
+	return waiting.class == classUpload && w.memberWeights[waiting.member] > 0
+}
+
 func (w *window) addWeight(transfer *Transfer, weight int) {
+	if transfer.isExtraUpload {
+		w.extraUploadWeight += weight
+	}
 	w.classWeights[transfer.class] += weight
 	w.memberWeights[transfer.member] += weight
 	if transfer.class <= classUpload {
@@ -151,6 +163,9 @@ func (w *window) chooseNext() int {
 	isOpen := w.findOpenClasses()
 	bestIndex := -1
 	for index, transfer := range w.waiting {
+		if w.extraUploadWeight >= extraUploadWindowSize && w.isExtraUpload(transfer) {
+			continue
+		}
 		if isOpen[transfer.class] && (bestIndex < 0 || w.compareTransfers(transfer, w.waiting[bestIndex]) < 0) {
 			bestIndex = index
 		}
