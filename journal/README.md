@@ -134,7 +134,9 @@ experiments that preceded this code. Add a line here for each new entry.
 | [overload-admission](overload-admission.md) | Admission under sustained overload | By [load-control](load-control.md) and [panels-at-storage-nodes](panels-at-storage-nodes.md) |
 | [load-control](load-control.md) | From ten mechanisms to three, and the delay bounds that this lost | |
 | [hedged-transfers](hedged-transfers.md) | No transfer waits for one bad node | |
-| [thousand-sites](thousand-sites.md) | What limits 1,000 sites | |
+| [thousand-sites](thousand-sites.md) | What limits 1,000 sites | Its results, by [leader-cost](leader-cost.md) |
+| [leader-cost](leader-cost.md) | Applying blocks, signatures and calls at the coordinators | |
+| [thousand-sites-latency](thousand-sites-latency.md) | The queues that remained with 1,000 sites | |
 | [command-speed](command-speed.md) | The time and memory of each command | Its listings, by [constant-time-views](constant-time-views.md) |
 
 ## Reading
