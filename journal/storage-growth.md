@@ -47,3 +47,31 @@ is over 1.5 times theirs. Growing from 5 to 15 nodes by parity shards alone woul
 
 Days until full come from the times in the pool log. Sampling free space would need state, and a repair
 or a restart would distort it.
+
+## Publish latency during a change
+
+The target is a p99 at peak that at most doubles. `bench/evaluation/storage_growth.py latency` publishes 500 batches a minute, a tenth
+of them scans, to 15 nodes on one machine of 32 cores and one disk. The pool has 1,500 files, so a change takes 3 s, and is repeated
+for a whole phase of 25 s. That counts each change's one-time costs far more often than a real pool would. A phase has about 185 lab
+publishes, so its p99 is the second slowest.
+
+Lab p50 and p99 in ms, one run a row on an otherwise idle machine:
+
+| Version | No change | Replace | Add | Rebuild |
+|---|---|---|---|---|
+| Before | 55, 78 | 123, 409 | 99, 244 | 61, 104 |
+| 32 files for each ledger command, not 4; two at a time while sites publish (`6cea781`) | 55, 80 | 100, 321 | 109, 264 | 57, 115 |
+| Fits stay on their node (`33604e9`); fewer heartbeats (`ed0b97c`); other work on latency | 34, 58 | 54, 253 | 56, 3,916 | 37, 111 |
+| The same, while the processors waited 949 s for the host | 31, 46 | 58, 284 | 181, 444 | 133, 1,680 |
+
+**The target is missed** for a replacement and an addition. The median now rises by 1.6 times.
+
+- **Wrong guess: that moving shards was the load.** Pacing it changed little. A profile showed about 3 cores for the moves, and 10 to 16 for
+  consensus fits. A table's node was its position on a ring, modulo the node count, so every change moved every table to a node without
+  cached votes. Rendezvous hashing moves a table only if its node leaves or the new one ranks first.
+- **A fit on a new node still misses the target while it runs.** In the third row, all 16 lab publishes over 140 ms of the replacements
+  fell within 4 s, while two fits ran and the machine was 77% busy. A lower priority for fits would cost view lag, and was not tried here.
+- **The 3.9 s are probably the evaluation's.** Acknowledgements stayed at 30 ms, and the stall began when the last of the 15 original nodes
+  was removed. A reader looks up the addresses again after 3 to 4 s without an answer. One other publish of that phase took over 140 ms. The
+  evaluation now keeps some original nodes, but has not run on an idle machine since.
+- **Heartbeats** between all pairs were 1,050 calls a second, and are 350. Their gain was not measured alone.
