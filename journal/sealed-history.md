@@ -63,3 +63,40 @@ Applying the commands one after another took 280 µs a release on the busy machi
 of 4,096 releases now runs the real commands on a fork whose counters are advanced, and only the two hash chains are
 computed in order. A signed history built this way passes `audit verify`.
 
+The first attempt at 11 million ran out of its 11 minutes. The catalog's database had a 4 MB memtable and one compaction at a
+time, which we suspected but did not confirm. With options for a bulk load, everything was ready in under 11 minutes.
+
+## The pace after an upgrade
+
+A cluster that sealed a signed backlog ran beside one that did not, at 3,000 publishes a minute. The machine had a load average
+of 70 to 170, so only each pair compares, and each is one run.
+
+| Pace | Median latency, sealing | Not sealing | p99, sealing | Not sealing |
+|---|---|---|---|---|
+| Sleep three times the computing time; about 55,000 records a second | 207 ms | 137 ms | 0.66 s | 0.37 s |
+| 20,000 records a second, in tiles of 2,048 | 217 ms | 133 ms | 3.2 s | 1.7 s |
+| **4,000 a second, or 1.5 times the new records** | 856 ms | 541 ms | 2.6 s | 1.8 s |
+
+The ratio did not follow the pace. Either the saturated machine hides the gain, or the cost is not in the rate: a seal of
+2,048 records is one command, and a starved core takes long over it. We kept the slowest pace, since an upgrade has no
+deadline. It has not been measured on an idle machine. In steady state, `SealTile.apply` was under 0.2% of a coordinator's
+samples, and the sealers under 0.8%.
+
+Pebble returns the space without a manual compaction: after 2.7 GB of consecutive records were deleted, 0.5 GB remained 10 s
+later. A ledger of 300,000 releases, in contrast, had not shrunk a minute after it was sealed.
+
+## Results
+
+[The manual](../docs/results/components.md#long-histories) has the table. The median rate at 11 million was 31,490 a minute,
+against 29,800 at 1 million, but one of three runs reached only 14,880. Its nodes used less CPU time than in the others, and its
+coordinator restarted three times slower, which suggests a stalled disk. Its logs were not kept, so that is a guess.
+
+In the other two runs the storage nodes used 17 to 23% more CPU time from start to end than at 1 million, and the coordinators 27
+to 41% more. That includes verifying the archives and the start of the daily scrub, which we did not separate. A profile at 4
+million against 100,000 had the scrub at 8% of a coordinator, and applying commands within 8% of the smaller ledger's time.
+
+## What still grows
+
+- A coordinator's 130 bytes a release, and so the copy to a new one: 3.4 s for each million.
+- Each storage node's catalog. An empty one is filled from tiles through the leader, and its fitter then reads the whole log once.
+- A listing of a site's old releases reads up to two tiles for each.
