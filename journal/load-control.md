@@ -104,3 +104,9 @@ Steering by the mean latency of verdicts failed too, because the releases that w
 
 Left: on separate processors, the busiest site's admitted releases wait up to a minute, since each pending one defers the next
 by 4 s. Capping that at 16 s gave a p99 of 23 s, but raised the median of all sites from 1.6 to 8.3 s and refused quiet ones.
+
+### The node
+
+For 1,000 sites the window of uploads grew from 32 to 48 lab batches, and the site's overload test then failed: a quiet site waited
+530 ms against its bound of 500. A site's second and later uploads are now limited to 32, and first uploads may use all 48. The
+effect of that on 40 machines was not measured.

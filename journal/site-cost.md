@@ -65,3 +65,23 @@ The history gives three stages. For labs in `peak`, p50 and p99 were 43 and 95 m
   idle batcher now saves a few intervals.
 - Its p99 was the first panel of each table at each node with each slow validator, which waited 100 ms, or 300 at first. A summary's
   least timeout is now 30 ms, and tables share what they learn.
+
+## Runs
+
+Seed 5, on which we tuned. Only the first row had an idle machine, without AVX-512, and it precedes the changes to readers, hedges
+and batchers. The others shared 32 Zen 4 processors with other work, at load averages of 10 to 190, so they are no comparison.
+
+| Workload | Accepted a minute | Refused | CPU ms: all, sites | Lab p50, p99 in ms | Scan p99 |
+|---|---|---|---|---|---|
+| `overload_labs`, 60,000 offered for 15 s | 37,544 | 31%, no quiet site | 39.2, 12.8 | Quiet sites: 749, 1,459 | |
+| `main_job_labs`, 20 and 25 s | 28,818; 25,387 | 2.5%; 7% | 37.2, 12.9; 36.2, 12.4 | 409, ∞; 642, ∞ | |
+| `main_job_labs`, five whole runs | 17,416 to 29,319 | 38% to none | 58, 20.3 to 41.5, 14.0 | At best 322, 1,462 | |
+| `peak`, 50 s | 354 | None | | 48, 104 | 261 |
+| `main_job_peak`, first 85 s | 714 | None | | 70, 384 | 683 |
+
+On a dedicated machine whose host was contended, the code of the first row gave 16,692 a minute in `main_job_labs`, and a p99 of 213 and
+615 ms in `peak` and of 868 and 1,279 ms in `main_job_peak`.
+
+Both targets of `main_job_labs` are missed: 12 ms at sites, and a p99 of 0.5 s. In the two best whole runs, a calm second had a p90 of
+100 to 300 ms. But the 300 readers start together, each with a schema to parse (5 ms), a model to decode (8 ms) and new memory to touch.
+They take up to 10 cores for 2 s, and the p90 of the next 3 s is 0.9 to 1.6 s, which alone exceeds the slowest 1%.
