@@ -30,6 +30,9 @@ minute, and after at 18,000, which also spreads the fixed costs more thinly.
 About 0.8 ms of each column is a start-up cost in so short a window: page faults while the file cache fills, and the scrub's
 first burst. No job is now more than 1.6 ms above its floor.
 
+**The target is missed.** A last profile, later in a run at 16,000 a minute and at a load average near 70, had 18.5 ms, of which 7.4
+were the inspection. The run's own figure, which has its start-up and the fits too, was 21.2 ms, against 36.2 in the first.
+
 ## Each change by itself
 
 `go test ./internal/storage -run '^$' -bench StoreFile -benchtime 1200x -writers 10` on four cores: CPU ms to compress, code, send
@@ -77,3 +80,6 @@ for 2.3 MB of upload, 4.5 MB of shards and the fixed costs.
 The decoder made two small float products for each image, through the general routine. Its sums are integers, so one AVX2 kernel
 now multiplies 16-bit pairs, and computes each half of a row and column once, by the basis's symmetry (`ddad3df`). The pixels are the
 same. An image takes 0.85 µs in place of 2.0, on a busy core.
+
+No gain shows in the whole batch yet. A second profile had 194 ms, with the decoder at 18 and the inspection at 118. HTTP, which had not
+changed, also rose by half, so other load on the machine is the likely cause. The two runs were not alternated.
