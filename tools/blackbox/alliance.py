@@ -24,8 +24,8 @@ CANARY = "Zq7CanaryXv"
 DEFAULT_CAP, LOW_CAP = 10.0, 4.5
 # Four scan files fill this node's memory, so that a burst of reads overloads it.
 SMALL_NODE, SMALL_NODE_MEMORY_MIB = "storage-1", 64
-# Far below the default, so that most of a run has sealed history of every kind.
-SEAL_RECORD_COUNT = 32
+# Far below the default, so that the first batches fill a tile of every kind.
+SEAL_RECORD_COUNT = 16
 
 
 @dataclass
@@ -61,10 +61,10 @@ def plan_sites(directory: Path, site_count: int, is_local: bool) -> list[Site]:
 
 
 def allocate_addresses(count: int) -> list[str]:
-    """Return free loopback addresses with ports below the ephemeral range."""
+    """Return free loopback addresses with ports below the usual ephemeral ranges."""
     addresses: set[str] = set()
     while len(addresses) < count:
-        port = random.randrange(10_000, 32_768)
+        port = random.randrange(10_000, 16_384)
         try:
             socket.create_server(("127.0.0.1", port)).close()
         except OSError:

@@ -51,6 +51,7 @@ def run_scenario(
     publishers.train_on_misread_input(alliance, alliance.sites[0])
     # A new generator causes a refit, by the current binary.
     alliance.train_site(alliance.sites[0], "scans")
+    sealing.wait_for_tiles(alliance)
     logger.info("load started, for %g s", duration_s)
     run_phase("faults", duration_s, plan_faults(alliance, duration_s))
     logger.info("load ended")

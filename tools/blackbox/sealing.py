@@ -30,6 +30,14 @@ def list_tiles(alliance: Alliance) -> list[Json]:
     return tiles
 
 
+def wait_for_tiles(alliance: Alliance) -> None:
+    def require_every_kind() -> None:
+        if kinds := set(TILE_KINDS) - {tile["kind"] for tile in list_tiles(alliance)}:
+            raise CallError("not_ready", f"no tile of {kinds}; lower --seal-records")
+
+    retry_call(require_every_kind)
+
+
 def poll_tiles(alliance: Alliance, deadline: float) -> None:
     while time.monotonic() < deadline:
         with suppress(CallError):
