@@ -68,8 +68,9 @@ func TestUploadsAndReadsWaitForAFullWindow(t *testing.T) {
 	fileDigest := c.publishBatches(node, 1).FileDigest
 	controller := node.server.GetAdmission()
 	var occupants []*admission.Upload
-	for range 48 {
-		upload, err := controller.Admit(t.Context(), "other", 1)
+	// One site alone cannot fill the window.
+	for index := range 48 {
+		upload, err := controller.Admit(t.Context(), fmt.Sprint("other-", index), 1)
 		require.NoError(t, err)
 		require.NoError(t, upload.EnterStage(admission.StageProcessing))
 		occupants = append(occupants, upload)
