@@ -28,7 +28,7 @@ type allianceOptions struct {
 	seed       uint64
 }
 
-func init() {
+func newAttackCommand() *cobra.Command {
 	options := new(allianceOptions)
 	group := &cobra.Command{
 		Use:   "attack",
@@ -54,7 +54,7 @@ func init() {
 	flags.StringVar(&options.config.CacheDirectory, "cache", "", "directory that keeps fitted models between runs")
 	cobra.CheckErr(group.MarkPersistentFlagRequired("cache"))
 	group.AddCommand(newAttackScreenCommand(options), newAttackPoolCommand(options), newAttackViewCommand(options))
-	rootCommand.AddCommand(group)
+	return group
 }
 
 func (o *allianceOptions) buildAlliance() (*attack.Alliance, error) {

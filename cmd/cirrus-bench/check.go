@@ -16,8 +16,6 @@ import (
 	"cirrus.example/cirrus/internal/base/cli"
 )
 
-func init() { rootCommand.AddCommand(newCheckCommand(), newVerifyCommand()) }
-
 func newCheckCommand() *cobra.Command {
 	var outputDirectory string
 	var clockSkew time.Duration

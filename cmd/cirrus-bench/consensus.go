@@ -26,7 +26,7 @@ type consensusOptions struct {
 	colluderCount, rowCount                int
 }
 
-func init() {
+func newConsensusCommand() *cobra.Command {
 	var options consensusOptions
 	command := &cobra.Command{
 		Use:   "consensus",
@@ -44,7 +44,7 @@ func init() {
 	flags.IntVar(&options.rowCount, "rows", 0, "number of rows to write")
 	flags.StringVar(&options.outputPath, "output", "", "Parquet file to write")
 	cli.RequireFlags(command, "schema", "input", "colluders", "rows", "output")
-	rootCommand.AddCommand(command)
+	return command
 }
 
 func (o *consensusOptions) runConsensus() error {

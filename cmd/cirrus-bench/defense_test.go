@@ -40,6 +40,7 @@ func writeLabFiles(t *testing.T) (lastBatch *batch.Batch) {
 
 func executeCommandLine(line string) (*bytes.Buffer, error) {
 	var output bytes.Buffer
+	rootCommand := newRootCommand()
 	rootCommand.SetOut(&output)
 	rootCommand.SetArgs(strings.Fields(line))
 	return &output, rootCommand.Execute()

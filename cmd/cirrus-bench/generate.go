@@ -37,7 +37,7 @@ type generateReport struct {
 	GeneratorBytes int     `json:"generator_bytes"`
 }
 
-func init() {
+func newGenerateCommand() *cobra.Command {
 	var options generateOptions
 	command := &cobra.Command{
 		Use:     "generate",
@@ -57,7 +57,7 @@ func init() {
 	flags.StringVar(&options.noiseLogPath, "noise-log", "", "write the noise parameters of every release to this JSON file")
 	cli.RequireFlags(command, "schema", "input", "epsilon", "rows", "output")
 	cli.AddJSONFlag(command)
-	rootCommand.AddCommand(command)
+	return command
 }
 
 func (o *generateOptions) generateFiles(command *cobra.Command) error {

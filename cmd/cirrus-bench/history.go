@@ -10,7 +10,7 @@ import (
 	"cirrus.example/cirrus/internal/base/cli"
 )
 
-func init() {
+func newHistoryCommand() *cobra.Command {
 	var flags runFlags
 	var releaseCount int
 	var preparesOnly, skipsLoad bool
@@ -51,5 +51,5 @@ func init() {
 	command.Flags().BoolVar(&preparesOnly, "prepare-only", false, "stop once the template exists")
 	command.Flags().BoolVar(&skipsLoad, "no-load", false, "time the operations without playing the workload")
 	cli.AddJSONFlag(command)
-	rootCommand.AddCommand(command)
+	return command
 }

@@ -7,7 +7,7 @@ import (
 	"cirrus.example/cirrus/internal/base/cli"
 )
 
-func init() {
+func newHostCommand() *cobra.Command {
 	var options runFlags
 	var allianceDirectory, name string
 	command := &cobra.Command{
@@ -27,5 +27,5 @@ func init() {
 	command.Flags().StringVar(&allianceDirectory, "dir", "", "output of 'cirrus alliance init', with every node's profile")
 	command.Flags().StringVar(&name, "name", "", "node to run")
 	cli.RequireFlags(command, "dir", "name")
-	rootCommand.AddCommand(command)
+	return command
 }

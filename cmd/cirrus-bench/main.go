@@ -10,11 +10,27 @@ import (
 	"cirrus.example/cirrus/internal/base/cli"
 )
 
-// Each command's file adds it to rootCommand.
-var rootCommand = &cobra.Command{
-	Use:     "cirrus-bench",
-	Short:   "Measure Cirrus under load, faults and dishonest sites",
-	Example: "  cirrus-bench run --workload workloads/smoke.json --output out/smoke",
-}
+func main() { os.Exit(cli.Execute(newRootCommand())) }
 
-func main() { os.Exit(cli.Execute(rootCommand)) }
+func newRootCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:     "cirrus-bench",
+		Short:   "Measure Cirrus under load, faults and dishonest sites",
+		Example: "  cirrus-bench run --workload workloads/smoke.json --output out/smoke",
+	}
+	command.AddCommand(
+		newAttackCommand(),
+		newCheckCommand(),
+		newVerifyCommand(),
+		newConsensusCommand(),
+		newGenerateCommand(),
+		newHistoryCommand(),
+		newHostCommand(),
+		newPreloadCommand(),
+		newRunCommand(),
+		newRunReadersCommand(),
+		newScanViewCommand(),
+		newScreenCommand(),
+	)
+	return command
+}

@@ -7,11 +7,11 @@ import (
 	"cirrus.example/cirrus/internal/base/cli"
 )
 
-func init() {
+func newPreloadCommand() *cobra.Command {
 	var options preload.Options
 	command := &cobra.Command{
-		Use:     "preload NODE_DIRECTORY...",
-		Short:   "Write a history of accepted releases into the stopped nodes of a test alliance",
+		Use:   "preload NODE_DIRECTORY...",
+		Short: "Write a history of accepted releases into the stopped nodes of a test alliance",
 		Long: "List every coordinator. With every storage node too, the history is sealed into tiles;\n" +
 			"with none, the coordinators hold all of it, as after an upgrade.",
 		Example: "  cirrus-bench preload --releases 11000000 alliance/coordinator-* alliance/storage-*",
@@ -25,5 +25,5 @@ func init() {
 	command.Flags().BoolVar(&options.IsSigned, "signed", false, "use real signatures, so that 'cirrus audit verify' passes")
 	command.Flags().BoolVar(&options.HasLayouts, "layouts", false, "also store file layouts, as a sealed history does")
 	cli.RequireFlags(command, "releases")
-	rootCommand.AddCommand(command)
+	return command
 }

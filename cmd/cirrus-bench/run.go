@@ -18,8 +18,6 @@ import (
 
 const defaultDrainTimeout = 30 * time.Second
 
-func init() { rootCommand.AddCommand(newRunCommand()) }
-
 type runFlags struct {
 	runner.Options
 	workloadPath      string

@@ -8,8 +8,8 @@ import (
 	"cirrus.example/cirrus/bench/load/runner"
 )
 
-func init() {
-	rootCommand.AddCommand(&cobra.Command{
+func newRunReadersCommand() *cobra.Command {
+	return &cobra.Command{
 		Use:    runner.ReaderCommand,
 		Hidden: true,
 		RunE: func(command *cobra.Command, _ []string) error {
@@ -19,5 +19,5 @@ func init() {
 			}
 			return runner.RunReaders(command.Context(), task)
 		},
-	})
+	}
 }

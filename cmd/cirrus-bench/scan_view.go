@@ -20,7 +20,7 @@ type scanViewOptions struct {
 	colluderCount, batchCount             int
 }
 
-func init() {
+func newScanViewCommand() *cobra.Command {
 	var options scanViewOptions
 	fit := &cobra.Command{
 		Use:     "fit",
@@ -51,7 +51,7 @@ func init() {
 		cli.RequireFlags(command, "schema", "model")
 		group.AddCommand(command)
 	}
-	rootCommand.AddCommand(group)
+	return group
 }
 
 func (o *scanViewOptions) fitModel() error {

@@ -37,7 +37,7 @@ type screenResult struct {
 	Statistics map[string]float64 `json:"statistics,omitempty"`
 }
 
-func init() {
+func newScreenCommand() *cobra.Command {
 	var options screenOptions
 	command := &cobra.Command{
 		Use:   "screen BATCH.parquet...",
@@ -53,7 +53,7 @@ func init() {
 	command.Flags().StringVar(&options.heldOutPath, "held-out", "", "the validator's held-out records")
 	command.Flags().Float64Var(&options.epsilon, "epsilon", 0, "privacy budget of the reference")
 	cli.RequireFlags(command, "schema", "held-out", "epsilon")
-	rootCommand.AddCommand(command)
+	return command
 }
 
 func (o *screenOptions) runScreen(command *cobra.Command, paths []string) error {

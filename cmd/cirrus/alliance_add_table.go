@@ -11,7 +11,7 @@ import (
 	"cirrus.example/cirrus/internal/transport/rpc"
 )
 
-func init() {
+func newAllianceAddTableCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:     "add-table",
 		Short:   "Register a public table schema, for all sites or for listed members",
@@ -42,7 +42,7 @@ func init() {
 			formatMembership(text, tableSchema.Name, membership)
 		})
 	})
-	allianceCommand.AddCommand(command)
+	return command
 }
 
 func addTable(

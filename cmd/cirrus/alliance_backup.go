@@ -14,7 +14,7 @@ import (
 	"cirrus.example/cirrus/internal/transport/rpc"
 )
 
-func init() {
+func newAllianceBackupCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:     "backup",
 		Short:   "Download a consistent backup of the ledger while the exchange runs",
@@ -46,5 +46,5 @@ func init() {
 		}
 		return cli.PrintLine(command, "%s", message)
 	})
-	allianceCommand.AddCommand(command)
+	return command
 }

@@ -10,7 +10,7 @@ import (
 	"cirrus.example/cirrus/internal/transport/rpc"
 )
 
-func init() {
+func newAllianceDeclareLostCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "declare-lost",
 		Short: "Let the coordinators recover from a power loss without one that is gone for good",
@@ -30,5 +30,5 @@ func init() {
 			"The exchange runs again, without %s. Add a replacement with 'cirrus alliance add-node'.",
 			strings.Join(*names, " and "))
 	})
-	allianceCommand.AddCommand(command)
+	return command
 }

@@ -12,7 +12,7 @@ import (
 	"cirrus.example/cirrus/internal/transport/pki"
 )
 
-func init() {
+func newAllianceInitCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "init",
 		Short: "Create a new alliance's keys and the profile directory of each node",
@@ -42,7 +42,7 @@ func init() {
 			text.AddLine("%s holds the alliance's private keys; back it up.", filepath.Join(*directory, genesis.Operator))
 		})
 	}
-	allianceCommand.AddCommand(command)
+	return command
 }
 
 // validateAddresses runs before any profile is written, so that a corrected command can be repeated.

@@ -10,7 +10,7 @@ import (
 	"cirrus.example/cirrus/internal/transport/rpc"
 )
 
-func init() {
+func newAllianceInviteCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:     "invite",
 		Short:   "Write a one-time invitation for a new member",
@@ -48,5 +48,5 @@ func init() {
 		}
 		return cli.PrintLine(command, "Send %s to %s over a confidential channel. It can be redeemed once.", *outputPath, *name)
 	})
-	allianceCommand.AddCommand(command)
+	return command
 }

@@ -14,10 +14,6 @@ import (
 	"cirrus.example/cirrus/internal/transport/rpc"
 )
 
-func init() {
-	allianceCommand.AddCommand(newKeysCommand(), newRotateKeysCommand(), newRetireKeysCommand())
-}
-
 // keyReport is the output of every command in this file.
 type keyReport struct {
 	Generation int `json:"generation"`

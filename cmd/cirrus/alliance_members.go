@@ -8,8 +8,6 @@ import (
 	"cirrus.example/cirrus/internal/transport/rpc"
 )
 
-func init() { allianceCommand.AddCommand(newMembersCommand(), newCancelInvitationCommand()) }
-
 func newMembersCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:     "members",

@@ -21,8 +21,6 @@ const (
 	drainStatusTimeout = 2 * time.Second
 )
 
-func init() { allianceCommand.AddCommand(newAddNodeCommand(), newRemoveNodeCommand()) }
-
 func newAddNodeCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:     "add-node",

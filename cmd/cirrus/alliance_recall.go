@@ -10,7 +10,7 @@ import (
 	"cirrus.example/cirrus/internal/transport/rpc"
 )
 
-func init() {
+func newAllianceRecallCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "recall",
 		Short: "Permanently withdraw accepted batches from later versions",
@@ -54,5 +54,5 @@ func init() {
 			}
 		})
 	})
-	allianceCommand.AddCommand(command)
+	return command
 }

@@ -16,7 +16,7 @@ const restoreInstructions = `%s now holds the only ledger, which is read-only. N
   2. Start the other coordinators with empty data directories, or remove them.
   3. Run 'cirrus alliance resume'.`
 
-func init() {
+func newAllianceRestoreCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "restore",
 		Short: "Rebuild the ledger after a majority of the coordinators is lost for good",
@@ -44,7 +44,7 @@ func init() {
 		}
 		return cli.PrintLine(command, restoreInstructions, *directory)
 	}
-	allianceCommand.AddCommand(command)
+	return command
 }
 
 func restoreBackup(command *cobra.Command, directory, backupPath string) error {

@@ -8,7 +8,7 @@ import (
 	"cirrus.example/cirrus/internal/transport/rpc"
 )
 
-func init() {
+func newAllianceRestoreTilesCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:     "restore-tiles",
 		Short:   "Store sealed history from a backup again, after a majority of the storage nodes' disks was lost",
@@ -25,5 +25,5 @@ func init() {
 		return cli.PrintLine(command, "Restored %d of %d tiles. %d were not checked, because %s has no intact copy of them.",
 			counts.CopiedCount, counts.TotalCount, counts.MissingCount, *tileDirectory)
 	})
-	allianceCommand.AddCommand(command)
+	return command
 }

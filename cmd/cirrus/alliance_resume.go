@@ -12,7 +12,7 @@ import (
 	"cirrus.example/cirrus/internal/transport/rpc"
 )
 
-func init() {
+func newAllianceResumeCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:     "resume",
 		Short:   "Bring a restored ledger up to date from the storage nodes, and make it writable",
@@ -39,7 +39,7 @@ func init() {
 		}
 		return cli.PrintReport(command, response, func(text *cli.Text) { formatResumeResponse(text, response) })
 	})
-	allianceCommand.AddCommand(command)
+	return command
 }
 
 func loadCheckpoints(statePaths []string) (checkpoints []string, err error) {

@@ -13,7 +13,7 @@ import (
 
 const bytesPerGibibyte = 1 << 30
 
-func init() {
+func newAllianceSetCapCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "set-cap",
 		Short: "Change a site's privacy cap or storage quota",
@@ -48,7 +48,7 @@ func init() {
 			text.AddLine("%s has a cap of %s, and a quota of %d GiB.", limits.Site, limits.Cap, limits.QuotaBytes/bytesPerGibibyte)
 		})
 	})
-	allianceCommand.AddCommand(command)
+	return command
 }
 
 // newPartialBudget is budget.New, except that a component may be zero.

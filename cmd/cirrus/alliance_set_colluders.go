@@ -8,7 +8,7 @@ import (
 	"cirrus.example/cirrus/internal/transport/rpc"
 )
 
-func init() {
+func newAllianceSetColludersCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:     "set-colluders",
 		Short:   "Change how many dishonest sites panels and thresholds withstand",
@@ -35,5 +35,5 @@ func init() {
 			}
 		})
 	})
-	allianceCommand.AddCommand(command)
+	return command
 }

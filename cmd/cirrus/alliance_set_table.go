@@ -10,7 +10,7 @@ import (
 	"cirrus.example/cirrus/internal/transport/rpc"
 )
 
-func init() {
+func newAllianceSetTableCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "set-table",
 		Short: "Change the members or the colluder count of a table",
@@ -45,7 +45,7 @@ func init() {
 			formatMembership(text, request.Table, membership)
 		})
 	})
-	allianceCommand.AddCommand(command)
+	return command
 }
 
 func addMemberSetFlags(command *cobra.Command, members *[]string, colluderCount *int) {

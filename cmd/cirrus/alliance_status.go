@@ -18,7 +18,7 @@ const listedRejectionCount = 5
 
 type allianceReport struct{ *health.Report }
 
-func init() {
+func newAllianceStatusCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "status",
 		Short: "Show whether reading, publishing and the default view work, and each node, table and site",
@@ -55,7 +55,7 @@ func init() {
 		}
 		return errors.Join(err, cli.PrintReport(command, report, allianceReport{report}.formatText))
 	})
-	allianceCommand.AddCommand(command)
+	return command
 }
 
 func (r allianceReport) formatText(text *cli.Text) {

@@ -8,7 +8,7 @@ import (
 	"cirrus.example/cirrus/internal/transport/rpc"
 )
 
-func init() {
+func newAllianceSuspendCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "suspend",
 		Short: "Lock a member out, or reinstate it",
@@ -32,5 +32,5 @@ func init() {
 		}
 		return cli.PrintLine(command, "%s is suspended.", *name)
 	})
-	allianceCommand.AddCommand(command)
+	return command
 }

@@ -11,7 +11,7 @@ import (
 	"cirrus.example/cirrus/internal/transport/rpc"
 )
 
-func init() {
+func newAuditExportCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:     "export",
 		Short:   "Download the signed audit trail, or its new events",
@@ -40,7 +40,7 @@ func init() {
 				result.EventCount-result.FirstIndex, result.Version, result.Path)
 		})
 	})
-	auditCommand.AddCommand(command)
+	return command
 }
 
 func writeTrail(trail audit.Trail, directory, outputPath string) (audit.ExportResult, error) {

@@ -14,7 +14,7 @@ import (
 	"cirrus.example/cirrus/internal/protocol"
 )
 
-func init() {
+func newAuditReportCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:     "report EXPORT",
 		Short:   "Verify an export, and show what each hospital spent and released",
@@ -45,7 +45,7 @@ func init() {
 			}
 		})
 	})
-	auditCommand.AddCommand(command)
+	return command
 }
 
 func formatSiteAudit(text *cli.Text, site *audit.SiteReport) {

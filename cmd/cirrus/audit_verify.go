@@ -14,7 +14,7 @@ import (
 	"cirrus.example/cirrus/internal/transport/pki"
 )
 
-func init() {
+func newAuditVerifyCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:     "verify EXPORT",
 		Short:   "Recompute every budget, panel and verdict of an export, offline",
@@ -37,7 +37,7 @@ func init() {
 			text.AddLine("Pool log\tversion %d, with root %s", report.Version, report.RootHash)
 		})
 	})
-	auditCommand.AddCommand(command)
+	return command
 }
 
 // runWithVerifiedExport makes command verify the export in its argument, and then call run.

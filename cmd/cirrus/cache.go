@@ -9,7 +9,7 @@ import (
 	"cirrus.example/cirrus/internal/reader/cache"
 )
 
-func init() {
+func newCacheCommand() *cobra.Command {
 	var directory, listenAddress string
 	var memoryMiB, diskMiB uint32
 	command := &cobra.Command{
@@ -36,5 +36,5 @@ func init() {
 	command.Flags().Uint32Var(&memoryMiB, "memory-mib", 1<<10, "memory for cached files")
 	command.Flags().Uint32Var(&diskMiB, "disk-mib", 20<<10, "disk space for cached files")
 	cli.RequireFlags(command, "dir", "listen")
-	rootCommand.AddCommand(command)
+	return command
 }

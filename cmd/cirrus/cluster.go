@@ -18,10 +18,6 @@ import (
 	"cirrus.example/cirrus/internal/transport/pki"
 )
 
-func init() {
-	clusterCommand.AddCommand(newClusterUpCommand(), newClusterStatusCommand(), newClusterDownCommand())
-}
-
 func addClusterFlags(command *cobra.Command) *cobra.Command {
 	command.Flags().String("dir", "", "directory of the cluster's profiles, data and logs")
 	cli.RequireFlags(command, "dir")

@@ -11,7 +11,7 @@ import (
 	"cirrus.example/cirrus/internal/coordinator/replication"
 )
 
-func init() {
+func newCoordinatorCommand() *cobra.Command {
 	var directory, listenAddress string
 	sealPolicy := coordinator.DefaultSealPolicy
 	command := &cobra.Command{
@@ -40,5 +40,5 @@ func init() {
 	command.Flags().IntVar(&sealPolicy.MinRecordCount, "seal-records", sealPolicy.MinRecordCount,
 		"number of old records of one kind at which the leader moves them to a tile on the storage nodes")
 	cli.RequireFlags(command, "dir")
-	rootCommand.AddCommand(command)
+	return command
 }

@@ -12,7 +12,7 @@ import (
 	"cirrus.example/cirrus/internal/transport/webserver"
 )
 
-func init() {
+func newDashboardCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:     "dashboard",
 		Short:   "Serve a read-only dashboard and the exchange's metrics, as an operator or auditor",
@@ -39,5 +39,5 @@ func init() {
 		}
 		return dashboard.Run(command.Context(), member, token, *sessionLifetime, listener)
 	})
-	rootCommand.AddCommand(command)
+	return command
 }

@@ -10,7 +10,7 @@ import (
 	"cirrus.example/cirrus/internal/base/cli"
 )
 
-func init() {
+func newDemoCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "demo",
 		Short: "Publish, screen and train on a temporary cluster of simulated hospitals",
@@ -20,7 +20,7 @@ func init() {
 		RunE:    runDemo,
 	}
 	cli.AddJSONFlag(command)
-	rootCommand.AddCommand(command)
+	return command
 }
 
 func runDemo(command *cobra.Command, _ []string) error {

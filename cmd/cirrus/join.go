@@ -13,11 +13,6 @@ import (
 	"cirrus.example/cirrus/internal/transport/rpc"
 )
 
-func init() {
-	rootCommand.AddCommand(newJoinCommand("  cirrus join --invitation researcher.invitation --dir reader"))
-	siteCommand.AddCommand(newJoinCommand("  cirrus site join --invitation st-marys.invitation --dir site"))
-}
-
 func newJoinCommand(example string) *cobra.Command {
 	command := &cobra.Command{Use: "join", Short: "Redeem an invitation; the private key is created here and stays here", Example: example}
 	invitationPath := command.Flags().String("invitation", "", "file from 'cirrus alliance invite'")

@@ -3,55 +3,139 @@ package main
 
 import (
 	"os"
-	"sync"
 
 	"github.com/spf13/cobra"
 
 	"cirrus.example/cirrus/internal/base/cli"
+	"cirrus.example/cirrus/internal/site/exchangeclient"
 )
 
 // releaseVersion is set by the linker for a release archive.
 var releaseVersion = "development"
 
-// Each command's file adds it to one of these groups.
-var (
-	rootCommand = &cobra.Command{
+func main() { os.Exit(cli.Execute(newRootCommand())) }
+
+func newRootCommand() *cobra.Command {
+	command := &cobra.Command{
 		Use:     "cirrus",
 		Version: releaseVersion,
 		Short:   "Exchange differentially private synthetic data between hospitals",
 		Example: "  cirrus demo",
 	}
-	clusterCommand = &cobra.Command{
+	command.AddCommand(
+		newCacheCommand(),
+		newCoordinatorCommand(),
+		newDashboardCommand(),
+		newDemoCommand(),
+		newJoinCommand("  cirrus join --invitation researcher.invitation --dir reader"),
+		newSimulateCommand(),
+		newStorageCommand(),
+		newClusterCommand(),
+		newAllianceCommand(),
+		newSiteCommand(),
+		newPoolCommand(),
+		newAuditCommand(),
+	)
+	addMonitoring(command)
+	return command
+}
+
+func newClusterCommand() *cobra.Command {
+	command := &cobra.Command{
 		Use:     "cluster",
 		Short:   "Run a whole alliance on this machine",
 		Example: "  cirrus cluster up --dir alliance --sites 16",
 	}
-	allianceCommand = &cobra.Command{
+	command.AddCommand(
+		newClusterUpCommand(),
+		newClusterStatusCommand(),
+		newClusterDownCommand(),
+	)
+	return command
+}
+
+func newAllianceCommand() *cobra.Command {
+	command := &cobra.Command{
 		Use:     "alliance",
 		Short:   "Operate the exchange: members, tables, caps and nodes",
 		Example: "  cirrus alliance add-table --profile operator --schema labs.yaml",
 	}
-	siteCommand = &cobra.Command{
+	command.AddCommand(
+		newAllianceAddTableCommand(),
+		newAllianceBackupCommand(),
+		newAllianceDeclareLostCommand(),
+		newAllianceInitCommand(),
+		newAllianceInviteCommand(),
+		newKeysCommand(),
+		newRotateKeysCommand(),
+		newRetireKeysCommand(),
+		newMembersCommand(),
+		newCancelInvitationCommand(),
+		newAddNodeCommand(),
+		newRemoveNodeCommand(),
+		newAllianceRecallCommand(),
+		newAllianceRestoreCommand(),
+		newAllianceRestoreTilesCommand(),
+		newAllianceResumeCommand(),
+		newAllianceSetCapCommand(),
+		newAllianceSetColludersCommand(),
+		newAllianceSetTableCommand(),
+		newAllianceStatusCommand(),
+		newAllianceSuspendCommand(),
+	)
+	return command
+}
+
+func newSiteCommand() *cobra.Command {
+	command := &cobra.Command{
 		Use:     "site",
 		Short:   "Train, publish and validate at a hospital",
 		Example: "  cirrus site publish --dir site --table labs",
 	}
-	poolCommand = &cobra.Command{
+	command.AddCommand(
+		newJoinCommand("  cirrus site join --invitation st-marys.invitation --dir site"),
+		newSiteBudgetCommand(),
+		newSiteCheckCommand(),
+		newSiteConfigureCommand(),
+		newModeCommand("pause", "Suspend publishing and scoring for maintenance", exchangeclient.ModePaused),
+		newModeCommand("stop-egress", "Close every connection and allow no new one, across restarts", exchangeclient.ModeEgressStopped),
+		newModeCommand("resume", "Undo pause or stop-egress", exchangeclient.ModeActive),
+		newSitePublishCommand(),
+		newSiteRunCommand(),
+		newSiteScoreCommand(),
+		newSiteStatusCommand(),
+		newSiteTrainCommand(),
+	)
+	return command
+}
+
+func newPoolCommand() *cobra.Command {
+	command := &cobra.Command{
 		Use:     "pool",
 		Short:   "Browse and download versions of the pool",
 		Example: "  cirrus pool pull --profile reader --table labs --output labs",
 	}
-	auditCommand = &cobra.Command{
+	command.AddCommand(
+		newPoolEvaluateCommand(),
+		newServeCommand(),
+		newURLsCommand(),
+		newPoolPullCommand(),
+		newPoolShowCommand(),
+		newPoolVersionsCommand(),
+	)
+	return command
+}
+
+func newAuditCommand() *cobra.Command {
+	command := &cobra.Command{
 		Use:     "audit",
 		Short:   "Export and verify the ledger",
 		Example: "  cirrus audit export --profile auditor --output ledger.jsonl",
 	}
-)
-
-var assembleCommands = sync.OnceValue(func() *cobra.Command {
-	rootCommand.AddCommand(clusterCommand, allianceCommand, siteCommand, poolCommand, auditCommand)
-	addMonitoring(rootCommand)
-	return rootCommand
-})
-
-func main() { os.Exit(cli.Execute(assembleCommands())) }
+	command.AddCommand(
+		newAuditExportCommand(),
+		newAuditReportCommand(),
+		newAuditVerifyCommand(),
+	)
+	return command
+}

@@ -18,11 +18,11 @@ func listCommands(root *cobra.Command) []*cobra.Command {
 }
 
 func TestEveryCommandHasAnExampleThatParses(t *testing.T) {
-	for _, command := range listCommands(assembleCommands()) {
+	for _, command := range listCommands(newRootCommand()) {
 		require.NotEmpty(t, command.Short, command.CommandPath())
 		require.Contains(t, command.Example, command.CommandPath())
 		for line := range strings.Lines(strings.ReplaceAll(command.Example, "\\\n", "")) {
-			target, arguments, err := rootCommand.Find(strings.Fields(line)[1:])
+			target, arguments, err := command.Root().Find(strings.Fields(line)[1:])
 			require.NoError(t, err, line)
 			require.NoError(t, target.ParseFlags(arguments), line)
 			require.NoError(t, target.ValidateRequiredFlags(), line)
@@ -32,7 +32,7 @@ func TestEveryCommandHasAnExampleThatParses(t *testing.T) {
 
 func TestReportsTakeJSON(t *testing.T) {
 	reports := []string{"status", "budget", "check", "score", "train", "publish", "versions", "show", "pull", "evaluate", "urls", "export", "verify", "report"}
-	for _, command := range listCommands(assembleCommands()) {
+	for _, command := range listCommands(newRootCommand()) {
 		if slices.Contains(reports, command.Name()) {
 			require.NotNil(t, command.Flag("json"), command.CommandPath())
 		}

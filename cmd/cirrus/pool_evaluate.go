@@ -42,7 +42,7 @@ type evaluation struct {
 	report   evaluationReport
 }
 
-func init() {
+func newPoolEvaluateCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "evaluate",
 		Short: "Test whether a version helps to predict the label of local records",
@@ -66,7 +66,7 @@ func init() {
 		// The client and its background requests have ended, so nothing that is sent can depend on the records.
 		return e.evaluateRecords(command)
 	}
-	poolCommand.AddCommand(command)
+	return command
 }
 
 func (e *evaluation) downloadView(

@@ -20,8 +20,6 @@ import (
 
 const defaultGatewayAddress = "127.0.0.1:7490"
 
-func init() { poolCommand.AddCommand(newServeCommand(), newURLsCommand()) }
-
 func newServeCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:     "serve",

@@ -32,7 +32,7 @@ type pullReport struct {
 	RowCount  int64           `json:"row_count"`
 }
 
-func init() {
+func newPoolPullCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "pull",
 		Short: "Write one table of a version as Parquet files",
@@ -67,7 +67,7 @@ func init() {
 			}
 		})
 	})
-	poolCommand.AddCommand(command)
+	return command
 }
 
 // prepareOutputDirectory refuses a directory with other Parquet files, which a job would read as

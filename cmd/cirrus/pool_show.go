@@ -10,7 +10,7 @@ import (
 	"cirrus.example/cirrus/internal/format/schema"
 )
 
-func init() {
+func newPoolShowCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:     "show",
 		Short:   "Print a version's card: schema, sites, rows, epsilon, class balance and recalls",
@@ -35,7 +35,7 @@ func init() {
 			}
 		})
 	})
-	poolCommand.AddCommand(command)
+	return command
 }
 
 func formatCard(text *cli.Text, card *client.Card) {

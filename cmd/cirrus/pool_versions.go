@@ -10,7 +10,7 @@ import (
 	"cirrus.example/cirrus/internal/base/cli"
 )
 
-func init() {
+func newPoolVersionsCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:     "versions",
 		Short:   "List the newest versions and the entry that each one added",
@@ -42,5 +42,5 @@ func init() {
 			text.AddLine("Cite version %d as %s", version.Number, version.GetCitation())
 		})
 	})
-	poolCommand.AddCommand(command)
+	return command
 }

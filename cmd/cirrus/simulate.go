@@ -16,7 +16,7 @@ import (
 
 const maxSimulatedPatientCount = 10_000_000
 
-func init() {
+func newSimulateCommand() *cobra.Command {
 	var extract simulator.Extract
 	var table, outputPath string
 	command := &cobra.Command{
@@ -54,7 +54,7 @@ func init() {
 	flags.Uint64Var(&extract.Seed, "seed", 1, "seed that selects the patients")
 	cli.RequireFlags(command, "output")
 	cli.AddJSONFlag(command)
-	rootCommand.AddCommand(command)
+	return command
 }
 
 func writeExtract(extract simulator.Extract, outputPath string) error {

@@ -20,7 +20,7 @@ type budgetReport struct {
 	receipts   []protocol.Charge
 }
 
-func init() {
+func newSiteBudgetCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:     "budget",
 		Short:   "Print the local privacy ledger: the cap and every charge",
@@ -39,7 +39,7 @@ func init() {
 		}
 		return cli.PrintReport(command, report, report.formatText)
 	})
-	siteCommand.AddCommand(command)
+	return command
 }
 
 func (r *budgetReport) formatText(text *cli.Text) {

@@ -27,7 +27,7 @@ type checkResult struct {
 	Cap   *budget.Budget `json:"cap,omitempty"`
 }
 
-func init() {
+func newSiteCheckCommand() *cobra.Command {
 	var flags fitFlags
 	var schemaPath string
 	command := &cobra.Command{
@@ -59,7 +59,7 @@ func init() {
 	command.MarkFlagsOneRequired("dir", "schema")
 	command.MarkFlagsMutuallyExclusive("dir", "schema")
 	command.MarkFlagsRequiredTogether("dir", "table")
-	siteCommand.AddCommand(command)
+	return command
 }
 
 func (f *fitFlags) checkInput(command *cobra.Command, site *state.Site, tableSchema *schema.Schema) (err error) {

@@ -15,7 +15,7 @@ type configureFlags struct {
 	epsilonCap, deltaCap  float64
 }
 
-func init() {
+func newSiteConfigureCommand() *cobra.Command {
 	var flags configureFlags
 	command := &cobra.Command{
 		Use:   "configure",
@@ -32,7 +32,7 @@ func init() {
 	command.Flags().StringVar(&flags.mirrorPath, "mirror", "", `file for a second copy of the ledger, or "" for none (default unchanged)`)
 	cli.RequireFlags(command, "dir")
 	cli.AddJSONFlag(command)
-	siteCommand.AddCommand(command)
+	return command
 }
 
 func (f configureFlags) configureSite(command *cobra.Command) error {

@@ -9,13 +9,7 @@ import (
 	"cirrus.example/cirrus/internal/site/state"
 )
 
-func init() {
-	addModeCommand("pause", "Suspend publishing and scoring for maintenance", exchangeclient.ModePaused)
-	addModeCommand("stop-egress", "Close every connection and allow no new one, across restarts", exchangeclient.ModeEgressStopped)
-	addModeCommand("resume", "Undo pause or stop-egress", exchangeclient.ModeActive)
-}
-
-func addModeCommand(name, description string, mode exchangeclient.Mode) {
+func newModeCommand(name, description string, mode exchangeclient.Mode) *cobra.Command {
 	command := &cobra.Command{Use: name, Short: description, Example: "  cirrus site " + name + " --dir site"}
 	runWithSite(command, func(command *cobra.Command, site *state.Site) error {
 		if current, _ := exchangeclient.LoadMode(site.Directory()); current == exchangeclient.ModeEgressStopped && mode == exchangeclient.ModePaused {
@@ -26,5 +20,5 @@ func addModeCommand(name, description string, mode exchangeclient.Mode) {
 		}
 		return cli.PrintLine(command, "The site's mode is %s.", mode)
 	})
-	siteCommand.AddCommand(command)
+	return command
 }

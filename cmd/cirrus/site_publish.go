@@ -29,7 +29,7 @@ const (
 	calibrationTimeout = 15 * time.Second
 )
 
-func init() {
+func newSitePublishCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "publish",
 		Short: "Publish batches from a trained generator and wait for their verdicts",
@@ -64,7 +64,7 @@ func init() {
 		}
 		return errors.Join(err, cli.PrintReport(command, releases, func(text *cli.Text) { formatReleases(text, releases) }))
 	})
-	siteCommand.AddCommand(command)
+	return command
 }
 
 func formatReleaseID(firstID string, batchIndex int) string {

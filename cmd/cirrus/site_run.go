@@ -18,7 +18,7 @@ const (
 	siteMemoryLimit = 1 << 30
 )
 
-func init() {
+func newSiteRunCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:     "run",
 		Short:   "Connect to the exchange, score other sites' batches and publish this site's",
@@ -45,5 +45,5 @@ func init() {
 		}
 		return agent.Run(command.Context(), *directory, options)
 	}
-	siteCommand.AddCommand(command)
+	return command
 }

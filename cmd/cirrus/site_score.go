@@ -12,7 +12,7 @@ import (
 	"cirrus.example/cirrus/internal/site/state"
 )
 
-func init() {
+func newSiteScoreCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "score",
 		Short: "Screen a sample against this site's own reference, without publishing it",
@@ -45,7 +45,7 @@ func init() {
 		}
 		return err
 	})
-	siteCommand.AddCommand(command)
+	return command
 }
 
 func formatCheckResults(text *cli.Text, results []agent.CheckResult) {

@@ -10,7 +10,7 @@ import (
 	"cirrus.example/cirrus/internal/site/state"
 )
 
-func init() {
+func newSiteStatusCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:     "status",
 		Short:   "Check that the site can publish, suggest fixes, and list its releases",
@@ -37,5 +37,5 @@ func init() {
 		}
 		return err
 	})
-	siteCommand.AddCommand(command)
+	return command
 }

@@ -28,7 +28,7 @@ type trainResult struct {
 	verdict quality.Verdict
 }
 
-func init() {
+func newSiteTrainCommand() *cobra.Command {
 	var flags fitFlags
 	command := &cobra.Command{
 		Use:   "train",
@@ -42,7 +42,7 @@ func init() {
 	}
 	flags.addFlags(command)
 	cli.RequireFlags(command, "dir", "table")
-	siteCommand.AddCommand(command)
+	return command
 }
 
 func (f *fitFlags) trainSite(command *cobra.Command) error {

@@ -11,7 +11,7 @@ import (
 	"cirrus.example/cirrus/internal/storage/fitter"
 )
 
-func init() {
+func newStorageCommand() *cobra.Command {
 	var directory, listenAddress string
 	var memoryMiB, fitMemoryMiB uint32
 	command := &cobra.Command{
@@ -39,5 +39,5 @@ func init() {
 	command.Flags().Uint32Var(&fitMemoryMiB, "fit-memory-mib", fitter.DefaultMemoryLimit>>20,
 		"memory limit of the process that fits a consensus model; up to two run at once")
 	cli.RequireFlags(command, "dir")
-	rootCommand.AddCommand(command)
+	return command
 }

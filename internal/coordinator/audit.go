@@ -8,17 +8,9 @@ import (
 	"cirrus.example/cirrus/internal/coordinator/ledger"
 	"cirrus.example/cirrus/internal/format/poollog"
 	"cirrus.example/cirrus/internal/protocol"
-	"cirrus.example/cirrus/internal/transport/rpc"
 )
 
 const maxEventPageSize = 1000
-
-func init() {
-	addRoutes(func(s *Server) {
-		rpc.Handle(s.router, protocol.GetTrailHead, s.getTrailHead)
-		rpc.Handle(s.router, protocol.ListEvents, s.listEvents)
-	})
-}
 
 func (s *Server) getTrailHead(ctx context.Context, _ protocol.Peer, _ protocol.Empty) (protocol.SignedTrailHead, error) {
 	return readLinearizable(ctx, s, func(store kv.Reader) (protocol.SignedTrailHead, error) {

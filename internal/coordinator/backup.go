@@ -18,10 +18,6 @@ import (
 	"cirrus.example/cirrus/internal/transport/rpc"
 )
 
-func init() {
-	addRoutes(func(s *Server) { s.router.HandleRoute(http.MethodGet, protocol.BackupRoute, s.serveBackup) })
-}
-
 func (s *Server) serveBackup(writer http.ResponseWriter, request *http.Request, _ protocol.Peer) error {
 	if err := s.replica.WaitForReadIndex(request.Context()); err != nil {
 		return err

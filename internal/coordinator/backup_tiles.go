@@ -24,14 +24,6 @@ import (
 
 const tilePageSize = 4096
 
-func init() {
-	addRoutes(func(s *Server) {
-		rpc.Handle(s.router, protocol.ListTiles, s.listTiles)
-		rpc.Handle(s.router, protocol.GetTile, s.getTile)
-		rpc.Handle(s.router, protocol.RestoreTile, s.restoreTile)
-	})
-}
-
 func (s *Server) listTiles(
 	ctx context.Context, _ protocol.Peer, request protocol.TileRequest,
 ) ([]protocol.TileDescriptor, error) {

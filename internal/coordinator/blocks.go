@@ -11,7 +11,6 @@ import (
 	"cirrus.example/cirrus/internal/coordinator/ledger"
 	"cirrus.example/cirrus/internal/coordinator/panel"
 	"cirrus.example/cirrus/internal/protocol"
-	"cirrus.example/cirrus/internal/transport/rpc"
 )
 
 const (
@@ -32,10 +31,6 @@ type blockPart struct {
 	results []ledger.BlockResult
 	err     error
 	done    chan struct{}
-}
-
-func init() {
-	addRoutes(func(s *Server) { rpc.Handle(s.router, protocol.SubmitBlock, s.submitBlock) })
 }
 
 func (s *Server) newBlockBatcher() *batcher.Batcher[*blockPart] {

@@ -19,10 +19,6 @@ const (
 	storageAbsenceTimeout = 5 * time.Second
 )
 
-func init() {
-	addRoutes(func(s *Server) { rpc.Handle(s.router, protocol.GetReplicaReport, s.getReplicaReport) })
-}
-
 func (s *Server) getReplicaReport(context.Context, protocol.Peer, protocol.Empty) (protocol.ReplicaReport, error) {
 	return protocol.ReplicaReport{Name: s.client.Identity.Name, LatestVersion: protocol.LatestClusterVersion}, nil
 }

@@ -31,14 +31,6 @@ type directoryCache struct {
 	view       *directoryView
 }
 
-func init() {
-	addRoutes(func(s *Server) {
-		rpc.Handle(s.router, protocol.WatchLeader, s.watchLeader)
-		rpc.Handle(s.router, protocol.GetDirectory, s.getDirectory)
-		rpc.Handle(s.router, protocol.CopyDirectory, s.copyDirectory)
-	})
-}
-
 func (s *Server) invalidateDirectory() {
 	s.directory.generation.Add(1)
 	s.changes.notify(topicDirectory)

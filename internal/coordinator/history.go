@@ -40,13 +40,6 @@ var (
 	}
 )
 
-func init() {
-	addRoutes(func(s *Server) {
-		rpc.Handle(s.router, protocol.PollArchive, s.pollArchive)
-		s.router.HandleRoute(http.MethodGet, protocol.ArchiveSnapshotRoute, s.serveArchiveSnapshot)
-	})
-}
-
 // serveGuarded refuses a request whose answer could come from a ledger that lacks history.
 func (s *Server) serveGuarded(writer http.ResponseWriter, request *http.Request) {
 	if err := s.checkHistory(request.URL.Path, pki.GetPeer(request.TLS).Role); err != nil {

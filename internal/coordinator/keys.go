@@ -18,17 +18,6 @@ import (
 
 const keyHistoryPollInterval = 100 * time.Millisecond
 
-func init() {
-	addRoutes(func(s *Server) {
-		rpc.ServeKeyHistory(s.router, s.client.Identity)
-		rpc.Handle(s.router, protocol.StoreSecrets, s.storeSecrets)
-		rpc.Handle(s.router, protocol.ChangeKeys, s.changeKeys)
-		rpc.Handle(s.router, protocol.ReissueCertificate, s.reissueCertificate)
-		rpc.Handle(s.router, protocol.GetKeyStatus, s.getKeyStatus)
-		handleWithCertificate(s, protocol.ConfirmGeneration, s.confirmGeneration)
-	})
-}
-
 // handleWithCertificate is rpc.Handle for a handler that needs the caller's verified certificate.
 func handleWithCertificate[Request, Response any](
 	s *Server, endpoint protocol.Endpoint[Request, Response],

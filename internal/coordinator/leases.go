@@ -9,7 +9,6 @@ import (
 	"cirrus.example/cirrus/internal/coordinator/ledger"
 	"cirrus.example/cirrus/internal/format/digest"
 	"cirrus.example/cirrus/internal/protocol"
-	"cirrus.example/cirrus/internal/transport/rpc"
 )
 
 const (
@@ -37,14 +36,6 @@ type pendingRelease struct {
 type claimHistory struct {
 	time     time.Time
 	interval time.Duration
-}
-
-func init() {
-	addRoutes(func(s *Server) {
-		rpc.Handle(s.router, protocol.ClaimPanels, s.claimPanels)
-		rpc.Handle(s.router, protocol.GetPolicy, s.getPolicy)
-		rpc.Handle(s.router, protocol.PollAssignments, refuseOldValidator)
-	})
 }
 
 func refuseOldValidator(_ context.Context, site protocol.Peer, _ protocol.Empty) (protocol.Empty, error) {

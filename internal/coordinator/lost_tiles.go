@@ -15,10 +15,6 @@ import (
 
 // The code in this file matters only after more failures than the storage tolerates.
 
-func init() {
-	addRoutes(func(s *Server) { rpc.Handle(s.router, protocol.CountTiles, s.countTiles) })
-}
-
 func (s *Server) countTiles(ctx context.Context, _ protocol.Peer, fileDigests []digest.Digest) (int, error) {
 	return readLinearizable(ctx, s, func(store kv.Reader) (count int, _ error) {
 		for _, fileDigest := range fileDigests {

@@ -11,17 +11,6 @@ import (
 	"cirrus.example/cirrus/internal/transport/rpc"
 )
 
-func init() {
-	addRoutes(func(s *Server) {
-		// No linearizable read is possible while recovery is blocked, so the local ledger decides.
-		routes := rpc.NewRouter(func(_ context.Context, caller protocol.Caller) error {
-			return s.loadDirectory().members[caller.Name].CheckCaller(caller)
-		})
-		rpc.Handle(routes, protocol.DeclareLost, s.declareLost)
-		s.router.Handle(protocol.DeclareLost.Path, routes)
-	})
-}
-
 func (s *Server) declareLost(_ context.Context, _ protocol.Peer, names []string) (protocol.Empty, error) {
 	return protocol.Empty{}, s.replica.DeclareLost(names)
 }

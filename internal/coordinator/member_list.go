@@ -9,13 +9,6 @@ import (
 	"cirrus.example/cirrus/internal/protocol"
 )
 
-func init() {
-	addRoutes(func(s *Server) {
-		handleLimited(s, protocol.ListMembers, s.listMembers)
-		handleCommand(s, protocol.CancelInvitation, func(name string) ledger.CancelInvitation { return ledger.CancelInvitation(name) })
-	})
-}
-
 func (s *Server) listMembers(ctx context.Context, _ protocol.Peer, _ protocol.Empty) (protocol.MemberList, error) {
 	return readLinearizable(ctx, s, func(store kv.Reader) (protocol.MemberList, error) {
 		return ledger.ListMembers(store, time.Now().UnixMilli()), nil

@@ -10,15 +10,7 @@ import (
 	"cirrus.example/cirrus/internal/format/digest"
 	"cirrus.example/cirrus/internal/protocol"
 	"cirrus.example/cirrus/internal/transport/pki"
-	"cirrus.example/cirrus/internal/transport/rpc"
 )
-
-func init() {
-	addRoutes(func(s *Server) {
-		rpc.Handle(s.router, protocol.Join, s.joinAlliance)
-		handleWithCertificate(s, protocol.RenewCertificate, s.renewCertificate)
-	})
-}
 
 func (s *Server) joinAlliance(
 	ctx context.Context,

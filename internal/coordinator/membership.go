@@ -11,14 +11,6 @@ import (
 	"cirrus.example/cirrus/internal/transport/rpc"
 )
 
-func init() {
-	addRoutes(func(s *Server) {
-		rpc.Handle(s.router, protocol.AddCoordinator, s.addCoordinator)
-		rpc.Handle(s.router, protocol.RemoveCoordinator, s.removeCoordinator)
-		rpc.Handle(s.router, protocol.GetCoordinators, s.getCoordinators)
-	})
-}
-
 func (s *Server) addCoordinator(ctx context.Context, _ protocol.Peer, node protocol.Node) (empty protocol.Empty, err error) {
 	if _, err := readLinearizable(ctx, s, func(store kv.Reader) (protocol.Empty, error) {
 		return empty, validateCoordinator(ledger.GetDirectory(store), node)

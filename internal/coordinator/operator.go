@@ -10,26 +10,7 @@ import (
 	"cirrus.example/cirrus/internal/format/batch"
 	"cirrus.example/cirrus/internal/format/schema"
 	"cirrus.example/cirrus/internal/protocol"
-	"cirrus.example/cirrus/internal/transport/rpc"
 )
-
-func init() {
-	addRoutes(func(s *Server) {
-		handleCommand(s, protocol.Invite, func(request protocol.InviteRequest) ledger.Invite { return ledger.Invite(request) })
-		handleCommand(s, protocol.ReplaceKey, func(request protocol.InviteRequest) ledger.ReplaceKey { return ledger.ReplaceKey(request) })
-		handleCommand(s, protocol.SetLimits, func(request protocol.Limits) ledger.SetLimits { return ledger.SetLimits(request) })
-		handleCommand(s, protocol.SetSuspension, func(request protocol.Suspension) ledger.SetSuspension {
-			request.IgnoresCalibrations = request.IsSuspended
-			return ledger.SetSuspension(request)
-		})
-		handleCommand(s, protocol.SetColluderCount, func(request protocol.Tolerance) ledger.SetColluderCount { return ledger.SetColluderCount(request) })
-		handleCommand(s, protocol.Recall, func(request protocol.RecallRequest) ledger.Recall { return ledger.Recall(request) })
-		handleCommand(s, protocol.SetTableMembership, func(r protocol.TableMembershipRequest) ledger.SetTableMembership {
-			return ledger.SetTableMembership(r)
-		})
-		rpc.Handle(s.router, protocol.AddTable, s.addTable)
-	})
-}
 
 func (s *Server) addTable(ctx context.Context, peer protocol.Peer, request protocol.AddTableRequest) (protocol.Empty, error) {
 	parsed, err := schema.Parse([]byte(request.Schema))

@@ -8,17 +8,7 @@ import (
 	"cirrus.example/cirrus/internal/format/poollog"
 	"cirrus.example/cirrus/internal/protocol"
 	"cirrus.example/cirrus/internal/transport/pki"
-	"cirrus.example/cirrus/internal/transport/rpc"
 )
-
-func init() {
-	addRoutes(func(s *Server) {
-		rpc.Handle(s.router, protocol.GetLatest, s.getLatest)
-		rpc.Handle(s.router, protocol.GetCheckpoint, s.getCheckpoint)
-		handlePinnedRead(s, protocol.GetPage, poollog.GetPage)
-		handlePinnedRead(s, protocol.GetLogIndex, poollog.GetLogIndex)
-	})
-}
 
 // handlePinnedRead serves a read of an immutable version from the local replica.
 func handlePinnedRead[Request, Response any](s *Server, endpoint protocol.Endpoint[Request, Response], read func(kv.Reader, Request) (Response, error)) {

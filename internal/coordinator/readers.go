@@ -4,12 +4,7 @@ import (
 	"context"
 
 	"cirrus.example/cirrus/internal/protocol"
-	"cirrus.example/cirrus/internal/transport/rpc"
 )
-
-func init() {
-	addRoutes(func(s *Server) { rpc.Handle(s.router, protocol.GetReaderDirectory, s.getReaderDirectory) })
-}
 
 // getReaderDirectory answers from this replica, so that a reader finds the storage nodes without a leader.
 func (s *Server) getReaderDirectory(context.Context, protocol.Peer, protocol.ReaderDirectoryRequest) (protocol.Directory, error) {

@@ -10,29 +10,10 @@ import (
 	"cirrus.example/cirrus/internal/coordinator/ledger"
 	"cirrus.example/cirrus/internal/format/digest"
 	"cirrus.example/cirrus/internal/protocol"
-	"cirrus.example/cirrus/internal/transport/rpc"
 )
 
 // maxReleasePageSize also applies to a request without a max_count.
 const maxReleasePageSize = 1000
-
-func init() {
-	addRoutes(func(s *Server) {
-		handleCommand(
-			s,
-			protocol.ChargeArtifact,
-			func(charge protocol.Charge) ledger.ChargeArtifact { return ledger.ChargeArtifact(charge) },
-		)
-		rpc.Handle(s.router, protocol.RegisterRelease, s.registerRelease)
-		rpc.Handle(s.router, protocol.CheckUpload, s.checkUpload)
-		rpc.Handle(s.router, protocol.AdmitUploads, s.admitUploads)
-		handleLimited(s, protocol.GetAccount, s.getAccount)
-		handleLimited(s, protocol.GetAccountPage, s.getAccountPage)
-		rpc.Handle(s.router, protocol.GetSiteAccount, s.getSiteAccount)
-		rpc.Handle(s.router, protocol.GetRelease, s.getRelease)
-		handleLimited(s, protocol.ListReleases, s.listReleases)
-	})
-}
 
 // drawSeed runs after the file is durable, and nobody learns the seed unless it is committed,
 // so a publisher cannot fit a batch to its panel.

@@ -16,14 +16,6 @@ import (
 	"cirrus.example/cirrus/internal/transport/rpc"
 )
 
-func init() {
-	addRoutes(func(s *Server) {
-		rpc.Handle(s.router, protocol.CatchUp, s.catchUp)
-		rpc.Handle(s.router, protocol.Resume, s.resumeExchange)
-		handleCommand(s, protocol.ConfirmCharges, func(request protocol.ChargeConfirmation) ledger.ConfirmCharges { return ledger.ConfirmCharges(request) })
-	})
-}
-
 // catchUp waits for the replay of the archives. A catalog can be a moment ahead of them, or stem
 // from a release without archives, so it then asks every storage node for what follows the
 // ledger, and commits one answer.

@@ -1,6 +1,6 @@
 // Package coordinator is the server that replicates the ledger and serves it to members.
 //
-// To add an endpoint, call addRoutes from an init function.
+// routes.go lists its endpoints.
 package coordinator
 
 import (
@@ -69,11 +69,6 @@ const (
 	topicPanels
 )
 
-var routeRegistrars []func(*Server)
-
-// addRoutes makes every server call register, which adds handlers to the server's router.
-func addRoutes(register func(*Server)) { routeRegistrars = append(routeRegistrars, register) }
-
 // Open loads the coordinator whose profile is in directory. The caller must then call Run.
 // For onFatal, which may be nil, see replication.Config.
 func Open(directory string, onFatal func(error)) (*Server, error) {
@@ -101,9 +96,7 @@ func Open(directory string, onFatal func(error)) (*Server, error) {
 	}
 	s.router = rpc.NewRouter(s.authorizeCaller)
 	s.replica.RegisterRoutes(s.router)
-	for _, register := range routeRegistrars {
-		register(s)
-	}
+	s.registerRoutes()
 	return s, nil
 }
 

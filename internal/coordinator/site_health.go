@@ -7,10 +7,6 @@ import (
 	"cirrus.example/cirrus/internal/protocol"
 )
 
-func init() {
-	addRoutes(func(s *Server) { handleLimited(s, protocol.GetPublishingProblems, s.getPublishingProblems) })
-}
-
 func (s *Server) getPublishingProblems(ctx context.Context, _ protocol.Peer, _ protocol.Empty) (protocol.PublishingProblems, error) {
 	status, err := s.getLedgerStatus(ctx)
 	return health.FindPublishingProblems(&status), err

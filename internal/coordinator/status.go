@@ -15,8 +15,6 @@ import (
 
 const probeTimeout = time.Second
 
-func init() { addRoutes(func(s *Server) { rpc.Handle(s.router, protocol.GetStatus, s.getStatus) }) }
-
 func (s *Server) getStatus(ctx context.Context, _ protocol.Peer, _ protocol.Empty) (protocol.Status, error) {
 	status, err := s.getLedgerStatus(ctx)
 	if err != nil {

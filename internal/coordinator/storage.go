@@ -2,27 +2,11 @@ package coordinator
 
 import (
 	"context"
-	"net/http"
 
 	"cirrus.example/cirrus/internal/base/kv"
-	"cirrus.example/cirrus/internal/coordinator/ledger"
 	"cirrus.example/cirrus/internal/format/layoutlog"
 	"cirrus.example/cirrus/internal/protocol"
-	"cirrus.example/cirrus/internal/transport/rpc"
 )
-
-func init() {
-	addRoutes(func(s *Server) {
-		handleCommand(s, protocol.RegisterModel, func(model protocol.ModelRegistration) ledger.RegisterModel { return ledger.RegisterModel(model) })
-		handleCommand(s, protocol.ReplaceLayouts, func(replacements []protocol.LayoutReplacement) ledger.ReplaceLayouts { return replacements })
-		handleCommand(s, protocol.SkipLostFiles, func(attempts []protocol.Attempt) ledger.SkipLostFiles { return attempts })
-		handleCommand(s, protocol.AbortAttempts, func(attempts []protocol.Attempt) ledger.AbortAttempts { return attempts })
-		handleCommand(s, protocol.ChangeStorageNodes, func(change protocol.StorageChange) ledger.ChangeStorageNodes {
-			return ledger.ChangeStorageNodes(change)
-		})
-		s.router.HandleRoute(http.MethodPost, protocol.GetCatalogChanges.Route, rpc.NewCallHandler(s.getCatalogChanges))
-	})
-}
 
 func (s *Server) getCatalogChanges(ctx context.Context, peer protocol.Peer, request protocol.CatalogRequest) (changes layoutlog.Changes, err error) {
 	readChanges := withHistory(ctx, s, func(store kv.Reader) (layoutlog.Changes, error) {

@@ -45,11 +45,6 @@ type artifactRecord struct {
 	IsRecalled  bool
 }
 
-func init() {
-	declareCommand[ChargeArtifact]("charge-artifact", protocol.RoleSite)
-	declareCommand[SetLimits]("set-limits", protocol.RoleOperator)
-}
-
 func getAccountRecord(store kv.Reader, site string) (accountRecord, error) {
 	account, isFound := accounts.get(store, site)
 	if !isFound {

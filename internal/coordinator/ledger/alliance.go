@@ -20,8 +20,6 @@ type allianceRecord struct {
 	RestoreID        int64
 }
 
-func init() { declareCommand[SetColluderCount]("set-colluder-count", protocol.RoleOperator) }
-
 // Initialize writes the state of a new alliance to an empty store.
 func Initialize(store kv.ReadWriter, genesis *protocol.Genesis) {
 	operator := protocol.Peer{Name: genesis.Operator, Role: protocol.RoleOperator}

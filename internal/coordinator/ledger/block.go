@@ -6,8 +6,6 @@ import (
 	"cirrus.example/cirrus/internal/protocol"
 )
 
-func init() { declareCommandSince[Block](protocol.ClusterVersion2, "block", protocol.RoleCoordinator) }
-
 // Block applies, in order, what the storage nodes submitted during one tick. Each entry has the effect
 // and the outcome that it would have as a command of its own, so a refused one affects no other.
 type Block []BlockEntry

@@ -7,10 +7,6 @@ import (
 	"cirrus.example/cirrus/internal/protocol"
 )
 
-func init() {
-	declareCommandSince[UpdateChecks](protocol.ClusterVersion2, "update-checks", protocol.RoleCoordinator)
-}
-
 // UpdateChecks gives an existing table the screening checks of a newer release. Checks can be
 // appended and their parameters changed, but each keeps its name and index. Statistics for an
 // earlier list are thus a prefix of those for a later one, and pending releases keep theirs.

@@ -13,7 +13,7 @@ import (
 // Replicas of different releases must apply every command alike. So each change belongs to a
 // cluster version, and is inactive until the ledger has that version:
 //
-//   - Declare a new command with declareCommandSince.
+//   - Add a new command to commandTable, with that version.
 //   - Tag a new field of a command, at any depth, with `since:"N"` and omitempty. A command in which
 //     the field is set is refused below version N.
 //   - Guard any other change of behavior, the text of events and reasons included, with
@@ -23,8 +23,6 @@ import (
 // clusterVersion repeats the FormatVersion of the alliance record, because every command reads it.
 // It is absent in version 1.
 var clusterVersion = newSingleton[protocol.ClusterVersion]("cluster-version")
-
-func init() { declareCommand[RaiseClusterVersion]("raise-cluster-version", protocol.RoleCoordinator) }
 
 // GetClusterVersion returns the cluster version.
 func GetClusterVersion(store kv.Reader) protocol.ClusterVersion {

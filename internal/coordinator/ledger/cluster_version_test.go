@@ -20,7 +20,10 @@ type gatedCommand struct{ Items []gatedItem }
 
 func (gatedCommand) apply(*transaction) (protocol.Empty, error) { return protocol.Empty{}, nil }
 
-func init() { declareCommand[gatedCommand]("test-gated", protocol.RoleCoordinator) }
+func init() {
+	gated := declareCommand[gatedCommand]("test-gated", protocol.ClusterVersion1, protocol.RoleCoordinator)
+	commandTypes, commandNames = indexCommands(append(commandTable, gated))
+}
 
 var testCoordinator = protocol.Peer{Name: "a", Role: protocol.RoleCoordinator}
 

@@ -9,8 +9,6 @@ import (
 	"cirrus.example/cirrus/internal/protocol"
 )
 
-func init() { declareCommand[ChangeStorageNodes]("change-storage-nodes", protocol.RoleOperator) }
-
 // getTargetNodes returns the storage nodes of the current epoch.
 func (r *allianceRecord) getTargetNodes() []protocol.Node {
 	directory := protocol.Directory{StorageNodes: r.StorageNodes, NextStorageNodes: r.NextStorageNodes}

@@ -31,12 +31,6 @@ type invitationRecord struct {
 	KeyDigest digest.Digest
 }
 
-func init() {
-	declareCommand[Invite]("invite", protocol.RoleOperator)
-	declareCommand[ReplaceKey]("replace-key", protocol.RoleOperator)
-	declareCommand[Join]("join", protocol.RoleAnonymous)
-}
-
 // Invite records a one-time invitation. It replaces an unredeemed one for the same name.
 type Invite protocol.InviteRequest
 

@@ -18,12 +18,6 @@ var (
 	confirmations = newCollection[ConfirmGeneration]("key-confirmation")
 )
 
-func init() {
-	declareCommandSince[ChangeKeys](protocol.ClusterVersion3, "change-keys", protocol.RoleOperator)
-	declareCommandSince[RecoverKeyChange](protocol.ClusterVersion3, "recover-key-change", protocol.RoleCoordinator)
-	declareCommandSince[ConfirmGeneration](protocol.ClusterVersion3, "confirm-generation", protocol.MemberRoles...)
-}
-
 // ChangeKeys introduces or retires a generation. The leader has verified the change's signature.
 type ChangeKeys protocol.ChangeKeysRequest
 

@@ -12,11 +12,6 @@ import (
 // none of them can be committed, so garbage collection cannot race with a delayed registration.
 var abortedAttempts = newCollection[bool]("aborted")
 
-func init() {
-	declareCommand[ReplaceLayouts]("replace-layouts", protocol.RoleStorage)
-	declareCommand[AbortAttempts]("abort-attempts", protocol.RoleStorage)
-}
-
 func isCommitted(store kv.Reader, attempt protocol.Attempt) bool {
 	layout := layoutlog.FindLayout(store, attempt.FileDigest)
 	return layout != nil && layout.Attempt == attempt

@@ -5,7 +5,7 @@
 // and it keeps nothing in memory between commands. Times and random seeds arrive inside
 // commands. Every command is idempotent, and a refused command writes nothing.
 //
-// To add a command, declare a type with an apply method and pass it to declareCommandSince.
+// To add a command, declare a type with an apply method and list it in commands.go.
 // cluster_version.go has the rules for every change.
 package ledger
 
@@ -67,43 +67,9 @@ type envelope struct {
 	Body   cbor.RawMessage
 }
 
-type commandType struct {
-	since  protocol.ClusterVersion
-	roles  []protocol.Role
-	decode func(body []byte) (decodedCommand, error)
-}
-
 type decodedCommand struct {
 	value any
 	apply func(tx *transaction) (any, error)
-}
-
-var (
-	commandTypes = map[string]commandType{}
-	commandNames = map[reflect.Type]string{}
-)
-
-// declareCommand registers a command of cluster version 1.
-func declareCommand[C Command[Value], Value any](name string, roles ...protocol.Role) {
-	declareCommandSince[C](protocol.ClusterVersion1, name, roles...)
-}
-
-// declareCommandSince registers the stored name of a command, the cluster version that introduces
-// it, and the roles that may cause it.
-func declareCommandSince[C Command[Value], Value any](
-	since protocol.ClusterVersion,
-	name string,
-	roles ...protocol.Role,
-) {
-	if _, exists := commandTypes[name]; exists {
-		panic("command " + name + " is declared twice")
-	}
-	commandNames[reflect.TypeFor[C]()] = name
-	commandTypes[name] = commandType{since, roles, func(body []byte) (decodedCommand, error) {
-		var command C
-		err := codec.UnmarshalStrict(body, &command)
-		return decodedCommand{command, func(tx *transaction) (any, error) { return command.apply(tx) }}, err
-	}}
 }
 
 func getCommandName(command any) string {

@@ -2,10 +2,6 @@ package ledger
 
 import "cirrus.example/cirrus/internal/protocol"
 
-func init() {
-	declareCommandSince[ChargeArtifactWithinCap](protocol.ClusterVersion2, "charge-artifact-within-cap", protocol.RoleSite)
-}
-
 // ChargeArtifactWithinCap is ChargeArtifact under the site's own cap as well. Two running copies
 // of one site can each see room under that cap, and only the ledger orders their charges.
 type ChargeArtifactWithinCap protocol.CappedCharge

@@ -5,10 +5,6 @@ import (
 	"cirrus.example/cirrus/internal/protocol"
 )
 
-func init() {
-	declareCommandSince[SkipLostFiles](protocol.ClusterVersion2, "skip-lost-files", protocol.RoleStorage)
-}
-
 // SkipLostFiles lets a migration finish without files that cannot be re-encoded. Each keeps its
 // shards, so it is readable again if a lost disk returns.
 type SkipLostFiles []protocol.Attempt

@@ -5,10 +5,6 @@ import (
 	"cirrus.example/cirrus/internal/protocol"
 )
 
-func init() {
-	declareCommandSince[CancelInvitation](protocol.ClusterVersion2, "cancel-invitation", protocol.RoleOperator)
-}
-
 // ListMembers returns the members, and the invitations that can be redeemed at timeMs.
 func ListMembers(store kv.Reader, timeMs int64) protocol.MemberList {
 	list := protocol.MemberList{Members: []protocol.Member{}, Invitations: []protocol.OpenInvitation{}}

@@ -8,8 +8,6 @@ import (
 	"cirrus.example/cirrus/internal/protocol"
 )
 
-func init() { declareCommand[RegisterModel]("register-model", protocol.RoleStorage) }
-
 // RegisterModel appends a durable consensus model to the pool log. It refuses a model that a
 // recall, a suspension, a removal, another model, new publishers or a new colluder count made obsolete during
 // its fit.

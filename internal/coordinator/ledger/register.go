@@ -11,8 +11,6 @@ import (
 	"cirrus.example/cirrus/internal/protocol"
 )
 
-func init() { declareCommand[RegisterRelease]("register-release", protocol.RoleStorage) }
-
 // RegisterRelease acknowledges a durable upload and fixes its panel. A repeat of the manifest
 // returns the first release, with its first seed and file.
 type RegisterRelease struct {

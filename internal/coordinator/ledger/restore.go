@@ -22,11 +22,6 @@ var commandsDuringRestore = []string{
 // ErrRestoring is the refusal of a restored ledger that has not been resumed.
 var ErrRestoring = protocol.NewError(protocol.CodeNotReady, "the exchange was restored, and is read-only until its operator runs 'cirrus alliance resume'")
 
-func init() {
-	declareCommand[ConfirmCharges]("confirm-charges", protocol.RoleSite)
-	declareCommand[Resume]("resume", protocol.RoleOperator)
-}
-
 // isRestoring is apart from the alliance record because every command reads it.
 var isRestoring = newSingleton[bool]("restoring")
 

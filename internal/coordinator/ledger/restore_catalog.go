@@ -17,8 +17,6 @@ var (
 	recoveredFiles = newCollection[bool]("recovered-file")
 )
 
-func init() { declareCommand[RecoverCatalog]("recover-catalog", protocol.RoleOperator) }
-
 // RecoverCatalog appends to a restored ledger what a storage node's catalog holds after Start.
 // It does nothing unless the ledger is at Start.
 type RecoverCatalog struct {

@@ -20,11 +20,6 @@ type recallRecord struct {
 	Entry   protocol.Entry
 }
 
-func init() {
-	declareCommand[SetSuspension]("set-suspension", protocol.RoleOperator)
-	declareCommand[Recall]("recall", protocol.RoleOperator)
-}
-
 func validateReason(reason string) error {
 	if strings.TrimSpace(reason) == "" || len(reason) > maxReasonLength || strings.ContainsFunc(reason, unicode.IsControl) {
 		return protocol.NewError(protocol.CodeInvalid, "reason must be one line of 1 to %d bytes", maxReasonLength)

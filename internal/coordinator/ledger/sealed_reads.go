@@ -124,10 +124,6 @@ func (r historyReader) Scan(start, end []byte) iter.Seq2[[]byte, []byte] {
 	}
 }
 
-func init() {
-	declareCommandSince[withSealedRecords](protocol.ClusterVersion3, "with-sealed-records", protocol.RoleCoordinator)
-}
-
 // withSealedRecords has the effect and the outcome of Command. A deleted record never changes in its
 // tile, so the records are valid whenever the command is applied.
 type withSealedRecords struct {

@@ -15,10 +15,6 @@ import (
 // every rule filters them by getMembership. A site that is added again thus resumes at no cost.
 // journal/table-members.md explains the defaults.
 
-func init() {
-	declareCommandSince[SetTableMembership](protocol.ClusterVersion3, "set-table-membership", protocol.RoleOperator)
-}
-
 // getMembership returns the members and the colluder count that apply to table.
 func getMembership(store kv.Reader, table string) protocol.TableMembership {
 	registered, _ := tables.getShared(store, table)

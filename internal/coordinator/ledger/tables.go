@@ -41,8 +41,6 @@ type calibrationRecord struct {
 	IsIgnored bool `cbor:",omitempty"`
 }
 
-func init() { declareCommand[AddTable]("add-table", protocol.RoleOperator) }
-
 func getTableState(store kv.Reader, name string) (tableState, error) {
 	state, isFound := tableStates.get(store, name)
 	if !isFound {

@@ -27,11 +27,6 @@ var (
 	sealedEnds = newCollection[uint64]("sealed")
 )
 
-func init() {
-	declareCommandSince[SealTile](protocol.ClusterVersion3, "seal-tile", protocol.RoleCoordinator)
-	declareCommandSince[RestoreTile](protocol.ClusterVersion3, "restore-tile", protocol.RoleOperator)
-}
-
 // sequence describes records whose keys are a prefix and an 8-byte index.
 type sequence struct {
 	kind   protocol.TileKind

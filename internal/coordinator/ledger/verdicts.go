@@ -9,8 +9,6 @@ import (
 	"cirrus.example/cirrus/internal/protocol"
 )
 
-func init() { declareCommand[RecordScores]("record-scores", protocol.RoleCoordinator) }
-
 // RecordScores adds signed scores to a pending release and returns its state. The command
 // carries no verdict: every replica derives it from the scores.
 type RecordScores protocol.ScoreSet

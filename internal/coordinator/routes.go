@@ -1,0 +1,144 @@
+package coordinator
+
+import (
+	"context"
+	"net/http"
+
+	"cirrus.example/cirrus/internal/coordinator/ledger"
+	"cirrus.example/cirrus/internal/format/poollog"
+	"cirrus.example/cirrus/internal/protocol"
+	"cirrus.example/cirrus/internal/transport/rpc"
+)
+
+// registerRoutes adds every endpoint, grouped by the file that holds its handler. Package protocol
+// declares which roles may call each.
+func (s *Server) registerRoutes() {
+	// audit.go
+	rpc.Handle(s.router, protocol.GetTrailHead, s.getTrailHead)
+	rpc.Handle(s.router, protocol.ListEvents, s.listEvents)
+
+	// backup.go
+	s.router.HandleRoute(http.MethodGet, protocol.BackupRoute, s.serveBackup)
+
+	// backup_tiles.go
+	rpc.Handle(s.router, protocol.ListTiles, s.listTiles)
+	rpc.Handle(s.router, protocol.GetTile, s.getTile)
+	rpc.Handle(s.router, protocol.RestoreTile, s.restoreTile)
+
+	// blocks.go
+	rpc.Handle(s.router, protocol.SubmitBlock, s.submitBlock)
+
+	// charges.go
+	handleCommand(s, protocol.ChargeArtifactWithinCap, func(charge protocol.CappedCharge) ledger.ChargeArtifactWithinCap {
+		return ledger.ChargeArtifactWithinCap(charge)
+	})
+
+	// cluster_version.go
+	rpc.Handle(s.router, protocol.GetReplicaReport, s.getReplicaReport)
+
+	// directory.go
+	rpc.Handle(s.router, protocol.WatchLeader, s.watchLeader)
+	rpc.Handle(s.router, protocol.GetDirectory, s.getDirectory)
+	rpc.Handle(s.router, protocol.CopyDirectory, s.copyDirectory)
+
+	// history.go
+	rpc.Handle(s.router, protocol.PollArchive, s.pollArchive)
+	s.router.HandleRoute(http.MethodGet, protocol.ArchiveSnapshotRoute, s.serveArchiveSnapshot)
+
+	// keys.go
+	rpc.ServeKeyHistory(s.router, s.client.Identity)
+	rpc.Handle(s.router, protocol.StoreSecrets, s.storeSecrets)
+	rpc.Handle(s.router, protocol.ChangeKeys, s.changeKeys)
+	rpc.Handle(s.router, protocol.ReissueCertificate, s.reissueCertificate)
+	rpc.Handle(s.router, protocol.GetKeyStatus, s.getKeyStatus)
+	handleWithCertificate(s, protocol.ConfirmGeneration, s.confirmGeneration)
+
+	// leases.go
+	rpc.Handle(s.router, protocol.ClaimPanels, s.claimPanels)
+	rpc.Handle(s.router, protocol.GetPolicy, s.getPolicy)
+	rpc.Handle(s.router, protocol.PollAssignments, refuseOldValidator)
+
+	// lost_tiles.go
+	rpc.Handle(s.router, protocol.CountTiles, s.countTiles)
+
+	// lost_voter.go
+	// No linearizable read is possible while recovery is blocked, so the local ledger decides.
+	routes := rpc.NewRouter(func(_ context.Context, caller protocol.Caller) error {
+		return s.loadDirectory().members[caller.Name].CheckCaller(caller)
+	})
+	rpc.Handle(routes, protocol.DeclareLost, s.declareLost)
+	s.router.Handle(protocol.DeclareLost.Path, routes)
+
+	// member_list.go
+	handleLimited(s, protocol.ListMembers, s.listMembers)
+	handleCommand(s, protocol.CancelInvitation, func(name string) ledger.CancelInvitation { return ledger.CancelInvitation(name) })
+
+	// members.go
+	rpc.Handle(s.router, protocol.Join, s.joinAlliance)
+	handleWithCertificate(s, protocol.RenewCertificate, s.renewCertificate)
+
+	// membership.go
+	rpc.Handle(s.router, protocol.AddCoordinator, s.addCoordinator)
+	rpc.Handle(s.router, protocol.RemoveCoordinator, s.removeCoordinator)
+	rpc.Handle(s.router, protocol.GetCoordinators, s.getCoordinators)
+
+	// operator.go
+	handleCommand(s, protocol.Invite, func(request protocol.InviteRequest) ledger.Invite { return ledger.Invite(request) })
+	handleCommand(s, protocol.ReplaceKey, func(request protocol.InviteRequest) ledger.ReplaceKey { return ledger.ReplaceKey(request) })
+	handleCommand(s, protocol.SetLimits, func(request protocol.Limits) ledger.SetLimits { return ledger.SetLimits(request) })
+	handleCommand(s, protocol.SetSuspension, func(request protocol.Suspension) ledger.SetSuspension {
+		request.IgnoresCalibrations = request.IsSuspended
+		return ledger.SetSuspension(request)
+	})
+	handleCommand(s, protocol.SetColluderCount, func(request protocol.Tolerance) ledger.SetColluderCount { return ledger.SetColluderCount(request) })
+	handleCommand(s, protocol.Recall, func(request protocol.RecallRequest) ledger.Recall { return ledger.Recall(request) })
+	handleCommand(s, protocol.SetTableMembership, func(r protocol.TableMembershipRequest) ledger.SetTableMembership {
+		return ledger.SetTableMembership(r)
+	})
+	rpc.Handle(s.router, protocol.AddTable, s.addTable)
+
+	// pool.go
+	rpc.Handle(s.router, protocol.GetLatest, s.getLatest)
+	rpc.Handle(s.router, protocol.GetCheckpoint, s.getCheckpoint)
+	handlePinnedRead(s, protocol.GetPage, poollog.GetPage)
+	handlePinnedRead(s, protocol.GetLogIndex, poollog.GetLogIndex)
+
+	// readers.go
+	rpc.Handle(s.router, protocol.GetReaderDirectory, s.getReaderDirectory)
+
+	// releases.go
+	handleCommand(
+		s,
+		protocol.ChargeArtifact,
+		func(charge protocol.Charge) ledger.ChargeArtifact { return ledger.ChargeArtifact(charge) },
+	)
+	rpc.Handle(s.router, protocol.RegisterRelease, s.registerRelease)
+	rpc.Handle(s.router, protocol.CheckUpload, s.checkUpload)
+	rpc.Handle(s.router, protocol.AdmitUploads, s.admitUploads)
+	handleLimited(s, protocol.GetAccount, s.getAccount)
+	handleLimited(s, protocol.GetAccountPage, s.getAccountPage)
+	rpc.Handle(s.router, protocol.GetSiteAccount, s.getSiteAccount)
+	rpc.Handle(s.router, protocol.GetRelease, s.getRelease)
+	handleLimited(s, protocol.ListReleases, s.listReleases)
+
+	// resume.go
+	rpc.Handle(s.router, protocol.CatchUp, s.catchUp)
+	rpc.Handle(s.router, protocol.Resume, s.resumeExchange)
+	handleCommand(s, protocol.ConfirmCharges, func(request protocol.ChargeConfirmation) ledger.ConfirmCharges { return ledger.ConfirmCharges(request) })
+
+	// site_health.go
+	handleLimited(s, protocol.GetPublishingProblems, s.getPublishingProblems)
+
+	// status.go
+	rpc.Handle(s.router, protocol.GetStatus, s.getStatus)
+
+	// storage.go
+	handleCommand(s, protocol.RegisterModel, func(model protocol.ModelRegistration) ledger.RegisterModel { return ledger.RegisterModel(model) })
+	handleCommand(s, protocol.ReplaceLayouts, func(replacements []protocol.LayoutReplacement) ledger.ReplaceLayouts { return replacements })
+	handleCommand(s, protocol.SkipLostFiles, func(attempts []protocol.Attempt) ledger.SkipLostFiles { return attempts })
+	handleCommand(s, protocol.AbortAttempts, func(attempts []protocol.Attempt) ledger.AbortAttempts { return attempts })
+	handleCommand(s, protocol.ChangeStorageNodes, func(change protocol.StorageChange) ledger.ChangeStorageNodes {
+		return ledger.ChangeStorageNodes(change)
+	})
+	s.router.HandleRoute(http.MethodPost, protocol.GetCatalogChanges.Route, rpc.NewCallHandler(s.getCatalogChanges))
+}
