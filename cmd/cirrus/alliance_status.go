@@ -153,6 +153,6 @@ func (r allianceReport) formatSites(text *cli.Text) {
 			state += ", one batch per " + interval.String()
 		}
 		text.AddLine("%s\t%s\t%g of %g\t%d\t%d\t%d\t%d\t%d", site.Name, state, site.Spent.Epsilon(), site.Cap.Epsilon(),
-			site.AcceptedCount, site.RejectedCount, site.ScoreCount, site.VouchCount, site.VetoCount)
+			site.AcceptedCount, site.RejectedCount, site.ScoreCount, site.DissentingPassCount, site.DissentingFailCount)
 	}
 }

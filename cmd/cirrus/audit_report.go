@@ -55,7 +55,7 @@ func formatSiteAudit(text *cli.Text, site *audit.SiteReport) {
 	text.AddLine("  Privacy budget: spent epsilon %g of %g, and delta %g of %g.", site.Spent.Epsilon(), site.Cap.Epsilon(), site.Spent.Delta(), site.Cap.Delta())
 	text.AddLine("  Fits that the site never used are not counted; 'cirrus site budget' at the site lists them.")
 	text.AddLine("  Batches: %d accepted (%d synthetic rows), %d rejected.", site.AcceptedCount, site.AcceptedRowCount, site.RejectedCount)
-	text.AddLine("  Scores given: %d, of which %d passed a rejected batch and %d failed an accepted one.", site.ScoreCount, site.VouchCount, site.VetoCount)
+	text.AddLine("  Scores given: %d, of which %d passed a rejected batch and %d failed an accepted one.", site.ScoreCount, site.DissentingPassCount, site.DissentingFailCount)
 	text.AddLine("  CHARGED\tTABLE\tKIND\tEPSILON\tDELTA\tID\tUSE")
 	for _, artifact := range site.Artifacts {
 		text.AddLine("  %s\t%s\t%s\t%g\t%g\t%.12s\t%s", formatEventTime(artifact.TimeMs), artifact.Table, artifact.Kind,

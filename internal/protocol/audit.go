@@ -77,7 +77,7 @@ func ExtendTrailHash(hash digest.Digest, encodedEvent []byte) digest.Digest {
 // Policy is an immutable snapshot of how a table is screened. Many releases refer to one.
 type Policy struct {
 	Table string `json:"table"`
-	// Validators is the roster: the unsuspended members that hold a reference, sorted by name.
+	// Validators is the validator set: the unsuspended members that hold a reference, sorted by name.
 	Validators           []string  `json:"validators"`
 	ColluderCount        int       `json:"colluder_count"`
 	ReferenceThresholds  []float64 `json:"reference_thresholds"`

@@ -47,22 +47,22 @@ func (c *ReleaseCounts) AddVerdict(manifest *Manifest, state ReleaseState) {
 // VotingRecord compares a validator's scores with the verdicts of its panels.
 type VotingRecord struct {
 	ScoreCount int64 `json:"score_count"`
-	// VouchCount is the number of passing scores for releases that their panels rejected.
-	VouchCount int64 `json:"vouch_count"`
-	// VetoCount is the number of failing scores for releases that their panels accepted.
-	VetoCount int64 `json:"veto_count"`
+	// DissentingPassCount is the number of passing scores for releases that their panels rejected.
+	DissentingPassCount int64 `json:"vouch_count"`
+	// DissentingFailCount is the number of failing scores for releases that their panels accepted.
+	DissentingFailCount int64 `json:"veto_count"`
 }
 
 // CountDissents returns the number of scores that opposed their panel's verdict.
-func (r VotingRecord) CountDissents() int64 { return r.VouchCount + r.VetoCount }
+func (r VotingRecord) CountDissents() int64 { return r.DissentingPassCount + r.DissentingFailCount }
 
 // AddScore counts one score for a release that a panel accepted or rejected.
 func (r *VotingRecord) AddScore(isPassing bool, state ReleaseState) {
 	r.ScoreCount++
 	if isPassing && state == StateRejected {
-		r.VouchCount++
+		r.DissentingPassCount++
 	} else if !isPassing && state == StateAccepted {
-		r.VetoCount++
+		r.DissentingFailCount++
 	}
 }
 

@@ -91,9 +91,9 @@ func addAcceptedRelease(h *history.History, index int64) protocol.Charge {
 
 func setScores(h *history.History, record *history.Panel, passCount, failCount int) {
 	record.InvitedCount, record.Scores = passCount+failCount, nil
-	for seat, name := range panel.DrawValidators(record.Submission.Seed, h.Policies[0].Policy.Validators, publisher, record.InvitedCount) {
+	for position, name := range panel.DrawValidators(record.Submission.Seed, h.Policies[0].Policy.Validators, publisher, record.InvitedCount) {
 		score := protocol.Score{Sequence: record.Submission.Sequence, Validator: name, Statistics: []float64{1}}
-		if seat >= passCount {
+		if position >= passCount {
 			score.Statistics[0] = 1.01
 		}
 		record.Scores = append(record.Scores, protocol.NewScoreRecord(protocol.Sign(deriveKey(name), score)))

@@ -115,11 +115,11 @@ func countScores(record *history.Panel, policy *protocol.Policy, keys map[string
 	submission := &record.Submission
 	invited := panel.DrawValidators(submission.Seed, policy.Validators, submission.Manifest.Site, record.InvitedCount)
 	for _, score := range record.Scores {
-		seat := slices.Index(invited, score.Validator)
-		if seat < 0 || score.Validator == submission.Manifest.Site {
+		position := slices.Index(invited, score.Validator)
+		if position < 0 || score.Validator == submission.Manifest.Site {
 			return 0, 0, fmt.Errorf("%s scored twice or without an invitation", score.Validator)
 		}
-		invited = slices.Delete(invited, seat, seat+1)
+		invited = slices.Delete(invited, position, position+1)
 		if err := submission.RestoreScore(score).VerifySignature(keys[score.Validator]); err != nil {
 			return 0, 0, fmt.Errorf("score of %s: %w", score.Validator, err)
 		}
@@ -139,9 +139,9 @@ func exceedsThresholds(statistics, thresholds []float64) bool {
 // computeQuorum restates the rule of docs/design/panels.md independently of package panel: the fewest
 // passing scores that the colluders cannot supply, and at least half of the invited validators.
 func computeQuorum(validatorCount, colluderCount, invitedCount int, isContested bool) int {
-	partnerCount := colluderCount
+	otherColluderCount := colluderCount
 	if !isContested {
-		partnerCount = max(0, colluderCount-1)
+		otherColluderCount = max(0, colluderCount-1)
 	}
 	computeLogBinomial := func(n, k int) float64 {
 		if k > n {
@@ -150,10 +150,10 @@ func computeQuorum(validatorCount, colluderCount, invitedCount int, isContested 
 		return combin.LogGeneralizedBinomial(float64(n), float64(k))
 	}
 	invitedCount = min(invitedCount, validatorCount)
-	count := min(partnerCount, invitedCount)
+	count := min(otherColluderCount, invitedCount)
 	for tail := 0.0; count > 0; count-- {
-		tail += math.Exp(computeLogBinomial(partnerCount, count) +
-			computeLogBinomial(validatorCount-partnerCount, invitedCount-count) - computeLogBinomial(validatorCount, invitedCount))
+		tail += math.Exp(computeLogBinomial(otherColluderCount, count) +
+			computeLogBinomial(validatorCount-otherColluderCount, invitedCount-count) - computeLogBinomial(validatorCount, invitedCount))
 		if tail >= maxCaptureProbability {
 			break
 		}

@@ -45,8 +45,8 @@ func (r *runner) castVotes(ctx context.Context, colluder *site) {
 			return scoring.Measurement{}, ctx.Err()
 		}
 		var statistic float64
-		isPartner := r.Workload.IsColluder(slices.Index(r.siteNames, assignment.Publisher))
-		if !isPartner && r.Workload.Colluders.Vote == workload.VoteVouchAndVeto {
+		isColluder := r.Workload.IsColluder(slices.Index(r.siteNames, assignment.Publisher))
+		if !isColluder && r.Workload.Colluders.Vote == workload.VoteVouchAndVeto {
 			statistic = check.MaxStatistic
 		}
 		statistics := slices.Repeat([]float64{statistic}, assignment.CheckCount)

@@ -53,7 +53,7 @@ func (v *verifier) readPolicy(ctx context.Context, eventIndex uint64) error {
 	})
 }
 
-// runOfflineAudit runs 'cirrus audit verify', which also recomputes the rosters and thresholds
+// runOfflineAudit runs 'cirrus audit verify', which also recomputes the validator sets and thresholds
 // that the checker takes as given. Preloaded releases are unsigned, and would fail it.
 func (v *verifier) runOfflineAudit(ctx context.Context) error {
 	if v.run.Runner != 0 || v.run.Workload.Cluster.PreloadedBatchCount > 0 {

@@ -91,7 +91,7 @@ func (v *verifier) setCalibrationsIgnored(site string, isIgnored bool) {
 	}
 }
 
-// checkPolicy checks that a new release froze the roster, colluder count and thresholds that
+// checkPolicy checks that a new release froze the validator set, colluder count and thresholds that
 // the earlier events imply.
 func (v *verifier) checkPolicy(table *tableState, policyIndex uint64) error {
 	if table.PolicyEvent == nil || table.PolicyEvent.Index != policyIndex {
@@ -112,11 +112,11 @@ func (v *verifier) checkPolicy(table *tableState, policyIndex uint64) error {
 		return fmt.Errorf("the policy tolerates %d colluders; expected %d",
 			policy.ColluderCount, membership.ColluderCount)
 	}
-	roster := slices.DeleteFunc(activeSites, func(site string) bool {
+	validators := slices.DeleteFunc(activeSites, func(site string) bool {
 		return !table.Validators[site] || !membership.HasMember(site)
 	})
-	if !slices.Equal(policy.Validators, roster) {
-		return fmt.Errorf("the policy has the roster %q; expected %q", policy.Validators, roster)
+	if !slices.Equal(policy.Validators, validators) {
+		return fmt.Errorf("the policy has the validator set %q; expected %q", policy.Validators, validators)
 	}
 	var reference, inspection []check.Statistics
 	for site, calibrated := range table.Calibrations {

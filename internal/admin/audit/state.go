@@ -43,7 +43,7 @@ func newVerifierState() verifierState {
 	}
 }
 
-// savedState holds each policy once, because thousands of pending releases may share a long roster.
+// savedState holds each policy once, because thousands of pending releases may share a long validator set.
 type savedState struct {
 	State    verifierState
 	Pending  []savedRelease

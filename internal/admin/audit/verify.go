@@ -56,7 +56,7 @@ func runVerifier(
 }
 
 // Verify checks a complete export against the pool's public key and summarizes it. It recomputes every
-// budget, roster, threshold, signature and verdict, and the pool's root hash.
+// budget, validator set, threshold, signature and verdict, and the pool's root hash.
 //
 // If visit is not nil, it receives each release at its verdict, and then the pending ones.
 func Verify(export io.Reader, poolVerifier *pki.PoolVerifier, visit func(*Release)) (*Report, error) {

@@ -95,7 +95,7 @@ func TestReportAgreesWithTheLedger(t *testing.T) {
 			site := report.Sites[index]
 			require.Equal(t, []any{expected.Balance, expected.ReleaseCounts, expected.VotingRecord}, []any{site.Balance, site.ReleaseCounts, site.VotingRecord})
 			isColluder := index < 2
-			require.Equal(t, isColluder && commandCount > 0, site.VetoCount+site.VouchCount > 0)
+			require.Equal(t, isColluder && commandCount > 0, site.DissentingFailCount+site.DissentingPassCount > 0)
 		}
 	}
 }
@@ -137,7 +137,7 @@ func TestSignedViolationIsCaught(t *testing.T) {
 	}{
 		{"exceeds its cap", hasCharge, func(e event) { e.Charge.Cost = ledgertest.SiteCap }},
 		{"was not charged", hasCharge, func(e event) { e.Charge = nil }},
-		{"roster", hasPolicy, func(e event) { e.Policy.Validators = e.Policy.Validators[1:] }},
+		{"validators", hasPolicy, func(e event) { e.Policy.Validators = e.Policy.Validators[1:] }},
 		{"colluders", hasPolicy, func(e event) { e.Policy.ColluderCount-- }},
 		{"thresholds", hasPolicy, func(e event) { e.Policy.ReferenceThresholds[0]++ }},
 		{"not invited", hasSubmission, func(e event) { e.Submission.Seed[0]++ }},

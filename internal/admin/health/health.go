@@ -109,7 +109,7 @@ func (o *observation) listViewProblems() (problems []string) {
 	if o.viewError != nil {
 		return []string{"no model can be fitted: " + o.viewError.Error()}
 	}
-	if o.countSpareWriters() < 0 {
+	if o.countRedundantWriters() < 0 {
 		problems = append(problems, "no new model can be stored, so a recall or a suspension would close the view")
 	}
 	for _, table := range slices.Sorted(maps.Keys(o.viewProblems)) {

@@ -30,14 +30,14 @@ func (o *observation) listPublishingProblems() (problems []string) {
 			)
 		}
 	}
-	if fullNodes := o.listFullNodes(); o.countSpareWriters() < 0 && len(fullNodes) > 0 {
+	if fullNodes := o.listFullNodes(); o.countRedundantWriters() < 0 && len(fullNodes) > 0 {
 		problems = append(
 			problems,
 			fmt.Sprintf("a batch needs %d writable storage nodes, and the disks of %s are full; "+
 				"enlarge them, or run 'cirrus alliance add-node'",
 				o.getMinWritableCount(), strings.Join(fullNodes, ", ")),
 		)
-	} else if o.countSpareWriters() < 0 {
+	} else if o.countRedundantWriters() < 0 {
 		problems = append(
 			problems,
 			fmt.Sprintf("a batch needs %d writable storage nodes, and no node that follows the ledger "+
@@ -144,9 +144,9 @@ func (o *observation) getMinWritableCount() int {
 	return erasure.GetWriteFaultCount(len(o.getWriteTargets()), len(o.membership.StorageNodes)) + 1
 }
 
-// countSpareWriters returns how many more storage nodes can fail while one can still store a batch,
+// countRedundantWriters returns how many more storage nodes can fail while one can still store a batch,
 // or a negative number.
-func (o *observation) countSpareWriters() int {
+func (o *observation) countRedundantWriters() int {
 	statuses := o.listStorageStatuses(o.getWriteTargets())
 	mostReachedCount := 0
 	for _, writer := range statuses {

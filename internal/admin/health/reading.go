@@ -49,7 +49,7 @@ func (o *observation) describeShardShortage(members []protocol.Node) string {
 			minCount,
 		)
 	}
-	if o.countSpareReaders(members) < 0 {
+	if o.countRedundantReaders(members) < 0 {
 		return fmt.Sprintf(
 			"some files may be unreadable: %d of %d storage nodes answer, "+
 				"and fewer than %d of them have all their shards; start the others",
@@ -61,9 +61,9 @@ func (o *observation) describeShardShortage(members []protocol.Node) string {
 	return ""
 }
 
-// countSpareReaders returns how many more of members can fail with every file still readable, or a
+// countRedundantReaders returns how many more of members can fail with every file still readable, or a
 // negative number. Either the remaining nodes are complete, or they exceed what a write tolerates.
-func (o *observation) countSpareReaders(members []protocol.Node) int {
+func (o *observation) countRedundantReaders(members []protocol.Node) int {
 	statuses := o.listStorageStatuses(members)
 	completeCount := 0
 	for _, status := range statuses {
@@ -84,9 +84,9 @@ func (o *observation) computeTolerance() Tolerance {
 			healthyCount++
 		}
 	}
-	storageCount := o.countSpareWriters()
+	storageCount := o.countRedundantWriters()
 	for _, members := range o.membership.listStorageSets() {
-		storageCount = min(storageCount, o.countSpareReaders(members))
+		storageCount = min(storageCount, o.countRedundantReaders(members))
 	}
 	majority := len(o.membership.Coordinators)/2 + 1
 	return Tolerance{CoordinatorCount: max(0, healthyCount-majority), StorageNodeCount: max(0, storageCount)}

@@ -22,7 +22,7 @@ func getMembership(store kv.Reader, table string) protocol.TableMembership {
 }
 
 // SetTableMembership changes the members or the colluder count of a table. It rejects the pending releases
-// of a removed member. Every other pending panel keeps the roster and the colluder count that it froze.
+// of a removed member. Every other pending panel keeps the validator set and the colluder count that it froze.
 type SetTableMembership protocol.TableMembershipRequest
 
 func (c SetTableMembership) apply(tx *transaction) (protocol.TableMembership, error) {

@@ -41,7 +41,7 @@ func getEvent(store kv.Reader, index uint64) *protocol.Event {
 	return event
 }
 
-// getSharedEvent is getEvent for a policy, whose roster would otherwise be decoded for each release.
+// getSharedEvent is getEvent for a policy, whose validator set would otherwise be decoded for each release.
 func getSharedEvent(store kv.Reader, index uint64) *protocol.Event {
 	event, _ := events.getShared(store, encodeAscending(index))
 	return event

@@ -36,7 +36,7 @@ type Charge struct {
 	UnixTime   int64                 `json:"unix_time"`
 }
 
-type ledger struct {
+type budgetLedger struct {
 	// Owner prevents two sites from sharing one mirror.
 	Owner   ed25519.PublicKey
 	Charges []Charge
@@ -196,7 +196,7 @@ func (s *Site) readLedgerCopies(mirrorPath string) ([]ledgerCopy, error) {
 }
 
 func (s *Site) readCharges(path string) ([]Charge, error) {
-	var stored ledger
+	var stored budgetLedger
 	if err := readRecord(path, ledgerFormat, &stored); err != nil {
 		return nil, err
 	}
@@ -207,5 +207,5 @@ func (s *Site) readCharges(path string) ([]Charge, error) {
 }
 
 func (s *Site) writeCharges(path string, charges []Charge) error {
-	return writeRecord(path, ledgerFormat, ledger{Owner: s.signingKey.Public().(ed25519.PublicKey), Charges: charges})
+	return writeRecord(path, ledgerFormat, budgetLedger{Owner: s.signingKey.Public().(ed25519.PublicKey), Charges: charges})
 }

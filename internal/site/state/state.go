@@ -76,7 +76,7 @@ func (s *Site) isInitialized() bool {
 	if _, err := os.Stat(s.getPath(secretFile)); !errors.Is(err, fs.ErrNotExist) {
 		return true
 	}
-	var stored ledger
+	var stored budgetLedger
 	err := readRecord(s.getPath(ledgerFile), ledgerFormat, &stored)
 	return len(stored.Charges) > 0 || err != nil && !errors.Is(err, fs.ErrNotExist)
 }

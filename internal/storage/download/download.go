@@ -99,7 +99,7 @@ func (s *Service) serveFile(writer http.ResponseWriter, request *http.Request, c
 			class = admission.ClassValidator
 		}
 	}
-	file := s.describeFile(fileDigest, size, hasPriority)
+	file := s.newCacheRequest(fileDigest, size, hasPriority)
 	if isModel && request.Header.Get("Accept-Encoding") == protocol.ModelEncoding {
 		return s.sendCompressedModel(writer, request, caller, file)
 	}
@@ -141,7 +141,7 @@ func (s *Service) findFile(
 	return layout.FileSize, false, nil
 }
 
-func (s *Service) describeFile(fileDigest digest.Digest, size int64, hasPriority bool) filecache.Request {
+func (s *Service) newCacheRequest(fileDigest digest.Digest, size int64, hasPriority bool) filecache.Request {
 	load := func(ctx context.Context) (filecache.File, error) {
 		if !hasPriority {
 			if err := s.reads.readerAssemblies.Acquire(ctx, 1); err != nil {

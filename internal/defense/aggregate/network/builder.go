@@ -29,15 +29,15 @@ const (
 
 // builder appends one column at a time to a network.
 type builder struct {
-	*pool
+	*fitInput
 	pairs   [][]conditional
 	network sampler.Network
 	// outputs[column] is the variable that holds the codes of a column that has been appended.
 	outputs []int
 }
 
-func newBuilder(p *pool, pairs [][]conditional) *builder {
-	return &builder{pool: p, pairs: pairs, outputs: make([]int, len(p.columns))}
+func newBuilder(p *fitInput, pairs [][]conditional) *builder {
+	return &builder{fitInput: p, pairs: pairs, outputs: make([]int, len(p.columns))}
 }
 
 func (b *builder) appendVariable(variable sampler.Variable) int {

@@ -44,8 +44,8 @@ type binnedColumn struct {
 	coarse, fine partition
 }
 
-// pool is the input of a fit.
-type pool struct {
+// fitInput is the input of a fit.
+type fitInput struct {
 	colluderCount int
 	// samples holds one batch for each publisher, and typicalRowCount is their median size.
 	samples         []*batch.Batch
@@ -56,7 +56,7 @@ type pool struct {
 // Fit returns the distribution of the rows, and the variable that holds each column. samples has
 // more than 2*colluderCount batches, none empty, and shares[column][code] is their consensus.
 func Fit(samples []*batch.Batch, shares [][]float64, colluderCount int) (network sampler.Network, outputs []int) {
-	p := &pool{colluderCount: colluderCount, samples: samples, columns: make([]binnedColumn, len(shares))}
+	p := &fitInput{colluderCount: colluderCount, samples: samples, columns: make([]binnedColumn, len(shares))}
 	var rowCounts []float64
 	for _, sample := range samples {
 		rowCounts = append(rowCounts, float64(sample.RowCount))
@@ -73,7 +73,7 @@ func Fit(samples []*batch.Batch, shares [][]float64, colluderCount int) (network
 	return b.network, b.outputs
 }
 
-func (p *pool) binColumn(index int, codeShares []float64) binnedColumn {
+func (p *fitInput) binColumn(index int, codeShares []float64) binnedColumn {
 	column := &p.samples[0].Schema.Columns[index]
 	coarseBinCount := coarseCategoryBinCount
 	fineBinCount := fineCategoryBinCount
@@ -93,7 +93,7 @@ func (p *pool) binColumn(index int, codeShares []float64) binnedColumn {
 }
 
 // newPartition winsorizes by bin. The sum of a bin's winsorized codes can be far from that.
-func (p *pool) newPartition(column int, bins binning.Bins) partition {
+func (p *fitInput) newPartition(column int, bins binning.Bins) partition {
 	counts := make([][]float64, len(p.samples))
 	for publisher, sample := range p.samples {
 		var codeCounts [256]uint32
@@ -110,7 +110,7 @@ func (p *pool) newPartition(column int, bins binning.Bins) partition {
 
 // combineCounts returns each cell's winsorized share of the rows, given counts[publisher][cell], as a
 // positive distribution.
-func (p *pool) combineCounts(counts [][]float64) []float64 {
+func (p *fitInput) combineCounts(counts [][]float64) []float64 {
 	shares := make([]float64, len(counts[0]))
 	votes := make([]float64, len(p.samples))
 	for cell := range shares {

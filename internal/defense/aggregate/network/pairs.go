@@ -24,7 +24,7 @@ const (
 
 // voteOnAllPairs returns the distribution of the coarse bins of column child given those of column
 // parent, as pairs[child][parent].
-func (p *pool) voteOnAllPairs() [][]conditional {
+func (p *fitInput) voteOnAllPairs() [][]conditional {
 	pairs := make([][]conditional, len(p.columns))
 	for child := range pairs {
 		pairs[child] = make([]conditional, len(p.columns))
@@ -45,7 +45,7 @@ func (p *pool) voteOnAllPairs() [][]conditional {
 // Winsorized shares are only the starting point: with them, colluders could match the most extreme
 // honest publisher in every cell. They remain where too few publishers can vote, which keeps what
 // only a few hospitals hold.
-func (p *pool) voteOnPair(parent, child *partition) conditional {
+func (p *fitInput) voteOnPair(parent, child *partition) conditional {
 	counts := p.countCells(parent, child)
 	marginal := newMarginal(child.shares)
 	pair := marginal.splitStates(parent.shares)
@@ -55,10 +55,10 @@ func (p *pool) voteOnPair(parent, child *partition) conditional {
 }
 
 // getSmoothing returns the share of the rows below which a cell's association is not fitted.
-func (p *pool) getSmoothing() float64 { return emptyCellRowCount / p.typicalRowCount }
+func (p *fitInput) getSmoothing() float64 { return emptyCellRowCount / p.typicalRowCount }
 
 // countCells returns each publisher's rows in each bin of parent and, within it, of child.
-func (p *pool) countCells(parent, child *partition) [][]float64 {
+func (p *fitInput) countCells(parent, child *partition) [][]float64 {
 	var offsets [256]uint16
 	for code, bin := range parent.OfCode {
 		offsets[code] = uint16(bin) * uint16(child.Count)
@@ -87,7 +87,7 @@ type ballot struct {
 }
 
 // voteOnCells returns the share of each cell of pair, times the publishers' typical ratio.
-func (p *pool) voteOnCells(pair conditional, counts [][]float64) []float64 {
+func (p *fitInput) voteOnCells(pair conditional, counts [][]float64) []float64 {
 	ballots := make([]ballot, len(counts))
 	for publisher := range ballots {
 		ballots[publisher] = compareCounts(pair, counts[publisher])
@@ -115,7 +115,7 @@ func (p *pool) voteOnCells(pair conditional, counts [][]float64) []float64 {
 }
 
 // findHonestVariances returns, for each bin, the largest variance that some honest publisher is sure to have.
-func (p *pool) findHonestVariances(ballots []ballot, getVariances func(*ballot) []float64) []float64 {
+func (p *fitInput) findHonestVariances(ballots []ballot, getVariances func(*ballot) []float64) []float64 {
 	variances := make([]float64, len(getVariances(&ballots[0])))
 	values := make([]float64, len(ballots))
 	for bin := range variances {

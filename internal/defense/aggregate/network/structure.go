@@ -26,7 +26,7 @@ type family struct {
 }
 
 // chooseFamilies returns the columns in sampling order.
-func (p *pool) chooseFamilies(pairs [][]conditional) []family {
+func (p *fitInput) chooseFamilies(pairs [][]conditional) []family {
 	information := make([][]float64, len(pairs))
 	for child := range pairs {
 		information[child] = make([]float64, len(pairs))
@@ -55,19 +55,19 @@ func (p *pool) chooseFamilies(pairs [][]conditional) []family {
 }
 
 // measureInformation returns the mutual information of a pair, less the part that sampling noise explains.
-func (p *pool) measureInformation(pair conditional) float64 {
+func (p *fitInput) measureInformation(pair conditional) float64 {
 	return pair.measureGain(newMarginal(pair.computeMarginal())) - p.estimateNoise(len(pair.shares), pair.binCount)
 }
 
 // estimateNoise returns the mutual information, in nats, that the votes give two independent columns.
-func (p *pool) estimateNoise(parentBinCount, childBinCount int) float64 {
+func (p *fitInput) estimateNoise(parentBinCount, childBinCount int) float64 {
 	return float64((parentBinCount-1)*(childBinCount-1)) / (p.typicalRowCount * float64(len(p.samples)))
 }
 
 // orderColumns follows the maximum spanning tree of information by Prim's algorithm, so that each
 // column comes after its closest relative. Numbers that are often missing come last: as parents,
 // their absence would change the weights of the others, which a sum cannot express.
-func (p *pool) orderColumns(information [][]float64) (order []int) {
+func (p *fitInput) orderColumns(information [][]float64) (order []int) {
 	const deferral = 1000
 	penalties := make([]float64, len(information))
 	priorities := make([]float64, len(information))

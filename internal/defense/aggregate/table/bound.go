@@ -95,7 +95,7 @@ func expandPairs(basis *labelmodel.Basis, pairs []float64) linalg.Matrix {
 }
 
 // boundAllTriggers returns upper bounds of BoundShift over all triggers, not the result of a search.
-// Each value is charged its own terms, and half of its largest possible pair with each of its worst partners.
+// Each value is charged its own terms, and half of its largest possible pair with each of the worst other columns.
 func (s *sensitivity) boundAllTriggers(rows *batch.Batch) []ShiftBound {
 	rowMoments := measureMoments(s.basis, rows)
 	extremes := make([][][]float32, len(s.basis.Columns))
@@ -143,42 +143,42 @@ func (b *classBound) chargeColumn(index int) []float64 {
 		for cell, feature := range column.CenteredCells.Row(code) {
 			charge += b.cellRadii[column.CellOffset+cell] * math.Abs(float64(feature)-b.moments.cells[column.CellOffset+cell])
 		}
-		var partnerCharges []float64
+		var pairCharges []float64
 		if b.hasPairs {
-			charge += b.chargeUnsetPartners(column, code)
-			partnerCharges = b.chargeSetPartners(column, code)
+			charge += b.chargeUnsetPairs(column, code)
+			pairCharges = b.chargeSetPairs(column, code)
 		}
 		for position, valueCount := range boundValueCounts {
-			charges[position] = max(charges[position], charge+sumLargest(partnerCharges, valueCount-1)/2)
+			charges[position] = max(charges[position], charge+sumLargest(pairCharges, valueCount-1)/2)
 		}
 	}
 	return charges
 }
 
-// chargeUnsetPartners bounds the change of the column's pairs with columns that keep the patients'
+// chargeUnsetPairs bounds the change of the column's pairs with columns that keep the patients'
 // values. It also covers the products that a pair within the trigger replaces.
-func (b *classBound) chargeUnsetPartners(column *labelmodel.Column, code int) (charge float64) {
+func (b *classBound) chargeUnsetPairs(column *labelmodel.Column, code int) (charge float64) {
 	for offset, value := range column.Inputs.Row(code) {
 		products := b.moments.products.Row(column.InputOffset + offset)
-		for partner, radius := range b.pairRadii.Row(column.InputOffset + offset) {
-			factor := math.Abs(float64(value*b.moments.inputs[partner])) + math.Abs(float64(products[partner]))
+		for otherIndex, radius := range b.pairRadii.Row(column.InputOffset + offset) {
+			factor := math.Abs(float64(value*b.moments.inputs[otherIndex])) + math.Abs(float64(products[otherIndex]))
 			charge += float64(radius) * factor
 		}
 	}
 	return charge
 }
 
-// chargeSetPartners returns, for each column, the largest shift of its pairs with code over all its codes.
-func (b *classBound) chargeSetPartners(column *labelmodel.Column, code int) []float64 {
+// chargeSetPairs returns, for each column, the largest shift of its pairs with code over all its codes.
+func (b *classBound) chargeSetPairs(column *labelmodel.Column, code int) []float64 {
 	factors := make([]float32, b.basis.InputCount)
 	for offset, value := range column.Inputs.Row(code) {
 		linalg.AddScaled(factors, b.pairRadii.Row(column.InputOffset+offset), max(value, -value))
 	}
 	charges := make([]float64, len(b.extremes))
-	for partner, extremes := range b.extremes {
-		partnerFactors := factors[b.basis.Columns[partner].InputOffset:]
+	for otherIndex, extremes := range b.extremes {
+		otherFactors := factors[b.basis.Columns[otherIndex].InputOffset:]
 		for _, magnitudes := range extremes {
-			charges[partner] = max(charges[partner], float64(linalg.Dot(magnitudes, partnerFactors)))
+			charges[otherIndex] = max(charges[otherIndex], float64(linalg.Dot(magnitudes, otherFactors)))
 		}
 	}
 	return charges

@@ -21,8 +21,8 @@ func TestReplacedVotesKeepEachCoefficientWithinItsInterval(t *testing.T) {
 		return absentRatio * cellHolderShare * 1.2 * random.Float64()
 	}
 	for range 30_000 {
-		liarCount := random.IntN(8)
-		votes := make([]float64, 2*liarCount+1+random.IntN(50))
+		colluderHolderCount := random.IntN(8)
+		votes := make([]float64, 2*colluderHolderCount+1+random.IntN(50))
 		shares := make([]float64, len(votes))
 		mean := random.NormFloat64()
 		holderProbability := 0.5 * random.Float64()
@@ -35,20 +35,20 @@ func TestReplacedVotesKeepEachCoefficientWithinItsInterval(t *testing.T) {
 			estimateVotes = estimatePair
 		}
 		combineVotes := func() estimate {
-			group := newHolderGroup(shares, cellHolderShare, liarCount)
-			return group.adjustEstimate(estimateVotes(slices.Sorted(slices.Values(votes)), liarCount), votes)
+			group := newHolderGroup(shares, cellHolderShare, colluderHolderCount)
+			return group.adjustEstimate(estimateVotes(slices.Sorted(slices.Values(votes)), colluderHolderCount), votes)
 		}
 		clean := combineVotes()
 		lie := random.NormFloat64() * math.Pow(10, 4*random.Float64())
-		liarHolderProbability := float64(random.IntN(3)) / 2
-		for index := range liarCount {
+		colluderHolderProbability := float64(random.IntN(3)) / 2
+		for index := range colluderHolderCount {
 			votes[index] = lie
-			shares[index] = drawShare(liarHolderProbability)
+			shares[index] = drawShare(colluderHolderProbability)
 		}
 		poisoned := combineVotes()
 		require.InDelta(t, clampValue(poisoned.value, clean.low, clean.high), poisoned.value, 1e-9)
 		require.InDelta(t, clampValue(clean.value, poisoned.low, poisoned.high), clean.value, 1e-9)
-		honest := votes[liarCount:]
+		honest := votes[colluderHolderCount:]
 		clamped := clampValue(poisoned.value, min(slices.Min(honest), 0), max(slices.Max(honest), 0))
 		require.InDelta(t, clamped, poisoned.value, 1e-9)
 	}

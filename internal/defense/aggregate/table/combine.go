@@ -25,8 +25,8 @@ const (
 	referenceRowCount = 20_000
 )
 
-// pool is the votes of all publishers, and the basis in which they are compared.
-type pool struct {
+// fitInput is the votes of all publishers, and the basis in which they are compared.
+type fitInput struct {
 	schema        *schema.Schema
 	colluderCount int
 	votes         [][]*Vote
@@ -60,7 +60,7 @@ func computeVotes(publishers [][]*batch.Batch) [][]*Vote {
 // Combine returns the view of votes[publisher][generator], and how far each generator is from it.
 // It requires more than 2*colluderCount publishers, each with at least one vote.
 func Combine(tableSchema *schema.Schema, votes [][]*Vote, colluderCount int) (*Model, [][]Deviation) {
-	p := newPool(tableSchema, votes, weighGenerators(tableSchema, votes, colluderCount), colluderCount)
+	p := newFitInput(tableSchema, votes, weighGenerators(tableSchema, votes, colluderCount), colluderCount)
 	model := &Model{schema: tableSchema, stored: storedModel{Schema: tableSchema.Digest()}}
 	model.stored.Network, model.stored.Outputs = network.Fit(p.mixSamples(), p.shares, colluderCount)
 
@@ -81,8 +81,8 @@ func Combine(tableSchema *schema.Schema, votes [][]*Vote, colluderCount int) (*M
 	return model, finder.listDeviations()
 }
 
-func newPool(tableSchema *schema.Schema, votes [][]*Vote, weights [][]float64, colluderCount int) *pool {
-	p := &pool{schema: tableSchema, colluderCount: colluderCount, votes: votes, weights: weights}
+func newFitInput(tableSchema *schema.Schema, votes [][]*Vote, weights [][]float64, colluderCount int) *fitInput {
+	p := &fitInput{schema: tableSchema, colluderCount: colluderCount, votes: votes, weights: weights}
 	for publisher := range votes {
 		p.publisherShares = append(p.publisherShares, p.mixShares(publisher))
 	}
@@ -102,7 +102,7 @@ func newPool(tableSchema *schema.Schema, votes [][]*Vote, weights [][]float64, c
 	return p
 }
 
-func (p *pool) mixShares(publisher int) [][]float64 {
+func (p *fitInput) mixShares(publisher int) [][]float64 {
 	votes := p.votes[publisher]
 	if len(votes) == 1 {
 		return votes[0].shares
@@ -118,7 +118,7 @@ func (p *pool) mixShares(publisher int) [][]float64 {
 }
 
 // combineShares returns the winsorized share of each code. A label is never missing.
-func (p *pool) combineShares(column int) []float64 {
+func (p *fitInput) combineShares(column int) []float64 {
 	shares := make([]float64, p.schema.Columns[column].LevelCount()+1)
 	values := make([]float64, len(p.votes))
 	for code := range shares {
@@ -134,12 +134,12 @@ func (p *pool) combineShares(column int) []float64 {
 	return shares
 }
 
-func (p *pool) getPrevalences() []float64 {
+func (p *fitInput) getPrevalences() []float64 {
 	return p.shares[p.schema.LabelIndex()][:p.schema.ClassCount()]
 }
 
 // mixSamples returns rows of each publisher, taken from its generators in proportion to their weights.
-func (p *pool) mixSamples() []*batch.Batch {
+func (p *fitInput) mixSamples() []*batch.Batch {
 	samples := make([]*batch.Batch, len(p.votes))
 	parallel.RunTasks(len(samples), func(publisher int) {
 		weights := p.weights[publisher]
@@ -156,12 +156,12 @@ func (p *pool) mixSamples() []*batch.Batch {
 }
 
 // splitCoefficients returns views of a vector of cells followed by pairs.
-func (p *pool) splitCoefficients(values []float64) labelmodel.Coefficients {
+func (p *fitInput) splitCoefficients(values []float64) labelmodel.Coefficients {
 	return labelmodel.Coefficients{Cells: values[:p.basis.CellCount], Pairs: values[p.basis.CellCount:]}
 }
 
 // compileLogits takes the logit of each class against referenceClass. The zero value stands for zeros.
-func (p *pool) compileLogits(logits []labelmodel.Coefficients) *labelmodel.Model {
+func (p *fitInput) compileLogits(logits []labelmodel.Coefficients) *labelmodel.Model {
 	for class := range logits {
 		if logits[class].Cells == nil {
 			logits[class].Cells = make([]float64, p.basis.CellCount)

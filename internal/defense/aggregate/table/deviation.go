@@ -61,15 +61,15 @@ type candidate struct {
 
 // deviationFinder keeps each generator's largest deviation over the classes.
 type deviationFinder struct {
-	pool       *pool
+	input      *fitInput
 	candidates []candidate
 	// cellFloors holds the least standard deviation of each cell.
 	cellFloors []float64
 	deviations [][]Deviation
 }
 
-func newDeviationFinder(p *pool) *deviationFinder {
-	f := &deviationFinder{pool: p, deviations: make([][]Deviation, len(p.votes))}
+func newDeviationFinder(p *fitInput) *deviationFinder {
+	f := &deviationFinder{input: p, deviations: make([][]Deviation, len(p.votes))}
 	for publisher, weights := range p.weights {
 		for _, weight := range weights {
 			f.deviations[publisher] = append(f.deviations[publisher], Deviation{Weight: weight})
@@ -116,7 +116,7 @@ func roundLogOdds(logOdds float64) float64 { return math.Round(100*logOdds) / 10
 
 // searchClass takes the results of convertVotes and combineClass.
 func (f *deviationFinder) searchClass(class int, converted [][][]float64, consensus classConsensus) {
-	p := f.pool
+	p := f.input
 	variances := make([]float64, len(consensus.spreads))
 	for index, spread := range consensus.spreads {
 		floor := minPairSpread
@@ -202,7 +202,7 @@ func (s *triggerSearch) findTrigger(sign float64) (score float64, trigger []Devi
 // listDeviations converts the distances and the clusters to multiples of their medians, and keeps the larger.
 func (f *deviationFinder) listDeviations() [][]Deviation {
 	var distances, clusterLogOdds []float64
-	for publisher, votes := range f.pool.votes {
+	for publisher, votes := range f.input.votes {
 		for index, vote := range votes {
 			distances = append(distances, f.deviations[publisher][index].Score)
 			clusterLogOdds = append(clusterLogOdds, vote.cluster.LogOdds)
@@ -210,7 +210,7 @@ func (f *deviationFinder) listDeviations() [][]Deviation {
 	}
 	typicalDistance := max(robust.ComputeMedian(distances), minTypicalDistance)
 	typicalLogOdds := max(robust.ComputeMedian(clusterLogOdds), minTypicalClusterLogOdds)
-	for publisher, votes := range f.pool.votes {
+	for publisher, votes := range f.input.votes {
 		for index, vote := range votes {
 			deviation := &f.deviations[publisher][index]
 			deviation.Score /= typicalDistance

@@ -40,7 +40,7 @@ func newHolderGroup(shares []float64, holderShare float64, colluderCount int) ho
 	return group
 }
 
-func (p *pool) findClassHolders(class int) holderGroup {
+func (p *fitInput) findClassHolders(class int) holderGroup {
 	shares := make([]float64, len(p.votes))
 	for publisher := range shares {
 		shares[publisher] = p.publisherShares[publisher][p.schema.LabelIndex()][class]
@@ -49,7 +49,7 @@ func (p *pool) findClassHolders(class int) holderGroup {
 }
 
 // findCellHolders returns a group for each cell of the basis. Missing cells have no holders.
-func (p *pool) findCellHolders() []holderGroup {
+func (p *fitInput) findCellHolders() []holderGroup {
 	cellShares := make([][]float64, len(p.votes))
 	parallel.RunTasks(len(cellShares), func(publisher int) {
 		cellShares[publisher] = p.basis.ComputeCellShares(p.publisherShares[publisher])

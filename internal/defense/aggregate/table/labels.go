@@ -21,7 +21,7 @@ type classConsensus struct {
 }
 
 // countCoefficients returns the length of the vectors of a classConsensus.
-func (p *pool) countCoefficients() int {
+func (p *fitInput) countCoefficients() int {
 	if p.schema.ClassCount() > maxPairClassCount {
 		return p.basis.CellCount
 	}
@@ -29,7 +29,7 @@ func (p *pool) countCoefficients() int {
 }
 
 // convertVotes returns each generator's logit of class against referenceClass, in the pool's basis.
-func (p *pool) convertVotes(class int) [][][]float64 {
+func (p *fitInput) convertVotes(class int) [][][]float64 {
 	converted := make([][][]float64, len(p.votes))
 	parallel.RunTasks(len(p.votes), func(publisher int) {
 		for _, vote := range p.votes[publisher] {
@@ -42,7 +42,7 @@ func (p *pool) convertVotes(class int) [][][]float64 {
 	return converted
 }
 
-func (p *pool) addLogit(values []float64, vote *Vote, class int, factor float64) {
+func (p *fitInput) addLogit(values []float64, vote *Vote, class int, factor float64) {
 	// Of two classes, class 0 has no logit.
 	index := class - (p.basis.ClassCount - p.basis.LogitCount)
 	if index < 0 {
@@ -57,7 +57,7 @@ func (p *pool) addLogit(values []float64, vote *Vote, class int, factor float64)
 }
 
 // combineClass takes the result of convertVotes.
-func (p *pool) combineClass(class int, converted [][][]float64) classConsensus {
+func (p *fitInput) combineClass(class int, converted [][][]float64) classConsensus {
 	count := p.countCoefficients()
 	consensus := classConsensus{make([]float64, count), make([]float64, count), make([]float64, count)}
 	classHolders := p.findClassHolders(class)

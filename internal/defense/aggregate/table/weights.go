@@ -35,7 +35,7 @@ func weighGenerators(tableSchema *schema.Schema, votes [][]*Vote, colluderCount 
 	if !slices.ContainsFunc(votes, func(generators []*Vote) bool { return len(generators) > 1 }) {
 		return weights
 	}
-	p := newPool(tableSchema, votes, weights, colluderCount)
+	p := newFitInput(tableSchema, votes, weights, colluderCount)
 	for _, class := range p.classes[:min(len(p.classes), maxWeighedClassCount)] {
 		converted := p.convertVotes(class)
 		consensus := p.combineClass(class, converted)
