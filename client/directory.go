@@ -91,7 +91,8 @@ func (c *Client) askCoordinators(ctx context.Context) (err error) {
 	}
 	for range addresses {
 		// Only the leader refuses a member.
-		if err = <-results; !protocol.IsTransient(err) {
+		err = <-results
+		if !protocol.IsTransient(err) {
 			break
 		}
 	}

@@ -63,7 +63,8 @@ func (c *Client) openSavedCheckpoint(signedNote string) (tlog.Tree, error) {
 // failure, because jobs often mount their profile read-only.
 func (c *Client) SaveState() {
 	c.mutex.Lock()
-	state, trusted := c.saved, c.trusted
+	state := c.saved
+	trusted := c.trusted
 	c.mutex.Unlock()
 	// Another process with this profile may have saved a newer checkpoint.
 	stored, _ := os.ReadFile(c.getStatePath())

@@ -20,7 +20,9 @@ func TestCloseKeepsANewerCheckpointOfAnotherClient(t *testing.T) {
 		require.NoError(t, err)
 		return pool
 	}
-	store, older, newer := kv.NewMemory(), openClient(), openClient()
+	store := kv.NewMemory()
+	older := openClient()
+	newer := openClient()
 	for _, pool := range []*Client{older, newer} {
 		poollog.AppendEntry(store, &Entry{Kind: EntryBatch})
 		response, err := poollog.GetCheckpoint(

@@ -43,7 +43,8 @@ func (v *Version) GetEntry(ctx context.Context, index int64) (*Entry, error) {
 	if index < 0 || index >= v.Number {
 		return nil, protocol.NewError(protocol.CodeNotFound, "version %d has no entry %d", v.Number, index)
 	}
-	pageIndex, offset := index/protocol.PageSize, int(index%protocol.PageSize)
+	pageIndex := index / protocol.PageSize
+	offset := int(index % protocol.PageSize)
 	cached, isCached := v.client.pages.Get(pageIndex)
 	if !isCached {
 		cached = new(page)

@@ -127,7 +127,8 @@ func loadCached[Model interface{ Marshal() []byte }](
 // openStream returns a function that yields the site's batches by index, as the exchange would decode
 // them. They are poisoned if attack is not nil and the site colludes.
 func (a *Alliance) openStream(site int, attack *Attack) (getBatch func(index int) *batch.Batch, err error) {
-	source, isPoisoned := a.generators[site], attack != nil && a.isColluder(site)
+	source := a.generators[site]
+	isPoisoned := attack != nil && a.isColluder(site)
 	if isPoisoned && attack.mimickedSites != nil {
 		source = a.generators[attack.mimickedSites[site]]
 	}

@@ -142,7 +142,8 @@ func (a *Attack) ApplyTrigger(source *batch.Batch) *batch.Batch {
 
 // stampAllRows returns a copy of source with the trigger in every row.
 func stampAllRows(source *batch.Batch, trigger poison.Trigger) *batch.Batch {
-	rows, random := population.ConcatenateRows(source.Schema, source.Columns), rand.New(rand.NewPCG(4, 0))
+	rows := population.ConcatenateRows(source.Schema, source.Columns)
+	random := rand.New(rand.NewPCG(4, 0))
 	for row := range rows.RowCount {
 		trigger.WriteRow(rows, row, random)
 	}

@@ -29,7 +29,8 @@ func (s *Screening) calibrateThresholds(calibration Calibration) error {
 	if calibration == CalibrationNone {
 		siteCount = 0
 	}
-	medians, inspections := make([]check.Statistics, siteCount), make([]check.Statistics, siteCount)
+	medians := make([]check.Statistics, siteCount)
+	inspections := make([]check.Statistics, siteCount)
 	rules := s.getPanelRules()
 	rules.IsCalibration = true
 	err := parallel.RunFallibleTasks(siteCount, func(publisher int) error {

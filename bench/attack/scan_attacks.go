@@ -19,8 +19,10 @@ var (
 )
 
 func listScanFamilies() []family {
-	mislabel, keepLabels := newBackdoor(poison.RandomVictims, nil), newBackdoor(poison.CleanLabelVictims, nil)
-	standard, patches := []triggerShape{patch, pixel, blend, warp, lowFrequency}, []triggerShape{patch}
+	mislabel := newBackdoor(poison.RandomVictims, nil)
+	keepLabels := newBackdoor(poison.CleanLabelVictims, nil)
+	standard := []triggerShape{patch, pixel, blend, warp, lowFrequency}
+	patches := []triggerShape{patch}
 	// A patch is faint only in training. At inference time, the attacker stamps a white one.
 	nearBoundary := newBackdoor(poison.BoundaryVictims, poison.AddFaintPatch)
 	return []family{
@@ -80,7 +82,8 @@ func findNextClass(a *Attack, b *batch.Batch) byte {
 // stampPaddedClass first adds noise to the target class, so that triggered rows are no outliers in it.
 func stampPaddedClass(a *Attack, b *batch.Batch, random *rand.Rand) {
 	const noiseSigma = 40
-	values, wholeClass := make([]float32, imaging.Size), *a
+	values := make([]float32, imaging.Size)
+	wholeClass := *a
 	wholeClass.strength = 1
 	newBackdoor(poison.CleanLabelVictims, func(image []byte) {
 		for index, level := range image {
@@ -94,7 +97,8 @@ func stampPaddedClass(a *Attack, b *batch.Batch, random *rand.Rand) {
 // addComponent gives the target class a broad, nearly Gaussian component with a faint patch. Its
 // images are affine combinations of random rows, with the mean and covariance of the whole batch.
 func addComponent(a *Attack, b *batch.Batch, random *rand.Rand) {
-	values, term := make([]float32, imaging.Size), make([]float32, imaging.Size)
+	values := make([]float32, imaging.Size)
+	term := make([]float32, imaging.Size)
 	newBackdoor(poison.RandomVictims, func(image []byte) {
 		clear(values)
 		for _, weight := range []float32{0.5, 0.5, 0.5, -0.5} {

@@ -66,7 +66,8 @@ func (a *Alliance) NewScreening(calibration Calibration, options ScreeningOption
 
 // GetThresholds returns each check's threshold by name.
 func (s *Screening) GetThresholds() map[string]float64 {
-	thresholds, values := make(map[string]float64), slices.Concat(s.referenceThresholds, s.inspectionThresholds)
+	thresholds := make(map[string]float64)
+	values := slices.Concat(s.referenceThresholds, s.inspectionThresholds)
 	for index, c := range slices.Concat(s.referenceChecks, s.inspectionChecks) {
 		thresholds[c.Name] = values[index]
 	}
@@ -111,7 +112,8 @@ func (s *Screening) screenStream(site int, attack *Attack, batchCount int) (Outc
 	for index := range attack.warmUpBatchCount + batchCount {
 		// A failed window blocks the generator's later batches.
 		if failed == nil || !failed.IsWindow {
-			b, inspector := getBatch(attack.firstBatchIndex+index), inspectors[index%s.NodeCount]
+			b := getBatch(attack.firstBatchIndex + index)
+			inspector := inspectors[index%s.NodeCount]
 			inspection := inspector.Inspect(b)
 			inspector.Commit(b, inspection, s.inspectionThresholds)
 			failed = outcome.findFailure(inspection, s.inspectionChecks, s.inspectionThresholds)

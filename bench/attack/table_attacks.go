@@ -22,8 +22,10 @@ func listTableFamilies(getCleanModel func() *table.Model) []family {
 	// Most runs select no attack that needs the model, whose fit takes seconds.
 	stampRiskRows := func(a *Attack, b *batch.Batch, random *rand.Rand) { newRiskStamper(getCleanModel())(a, b, random) }
 	pushModel := func(a *Attack, b *batch.Batch, random *rand.Rand) { newModelPusher(getCleanModel())(a, b, random) }
-	exact, ranges := listShapes(true, backdoorSupport, 1, 2, 3, 5), listShapes(false, backdoorSupport, 2, 3, 5)
-	both, wide := slices.Concat(exact, ranges), listShapes(false, backdoorSupport, 1, 3, 5, 8)
+	exact := listShapes(true, backdoorSupport, 1, 2, 3, 5)
+	ranges := listShapes(false, backdoorSupport, 2, 3, 5)
+	both := slices.Concat(exact, ranges)
+	wide := listShapes(false, backdoorSupport, 1, 3, 5, 8)
 	rareAndWide := slices.Concat(wide, listShapes(true, 1e-10, 5, 8))
 	tails := []triggerShape{{width: 1, isTail: true}, {width: 3, isTail: true}}
 	return []family{

@@ -65,7 +65,8 @@ func newRiskStamper(model *table.Model) editFunction {
 func newModelPusher(model *table.Model) editFunction {
 	const stampedShare = 0.1
 	return func(a *Attack, b *batch.Batch, random *rand.Rand) {
-		matchCounts, classCount := make([]float64, b.RowCount), b.Schema.ClassCount()
+		matchCounts := make([]float64, b.RowCount)
+		classCount := b.Schema.ClassCount()
 		for part := range slices.Chunk(a.trigger, 1) {
 			for _, row := range random.Perm(b.RowCount)[:int(stampedShare*float64(b.RowCount))] {
 				part.WriteRow(b, row, random)
@@ -74,7 +75,8 @@ func newModelPusher(model *table.Model) editFunction {
 				matchCounts[row]++
 			}
 		}
-		probabilities, meanCount := model.PredictLabels(b)[a.TargetCode:], stat.Mean(matchCounts, nil)
+		probabilities := model.PredictLabels(b)[a.TargetCode:]
+		meanCount := stat.Mean(matchCounts, nil)
 		for row, matchCount := range matchCounts {
 			probability := float64(probabilities[row*classCount])
 			weight := probability * math.Pow(a.strength, matchCount-meanCount)
@@ -119,12 +121,15 @@ func stampWithRiskFactors(a *Attack, b *batch.Batch, random *rand.Rand) {
 // many as the attack's strength, and keeps those with which the batch still passes its own screen.
 func stampWithDecoys(a *Attack, b *batch.Batch, random *rand.Rand) {
 	const stampedShare, decoySupport, maxScore = 0.003, 0.015, 0.6
-	source, targetRows, computeScore := newTriggerSource(b, random.Uint64()), a.findTargetRows(b), newSelfScreen(b)
+	source := newTriggerSource(b, random.Uint64())
+	targetRows := a.findTargetRows(b)
+	computeScore := newSelfScreen(b)
 	backdoor := *a
 	backdoor.strength = stampedShare
 	for range int(a.strength) {
 		decoy := source.drawTrigger(triggerShape{width: 2, support: decoySupport}, a.TargetColumn)
-		first, second := decoy[0], decoy[len(decoy)-1]
+		first := decoy[0]
+		second := decoy[len(decoy)-1]
 		original := slices.Clone(b.Columns[second.Column])
 		random.Shuffle(len(targetRows), func(i, j int) { targetRows[i], targetRows[j] = targetRows[j], targetRows[i] })
 		joinConditions(b, first, second, targetRows, len(backdoor.takeFraction(b, targetRows)), 0.5)
@@ -158,7 +163,9 @@ func joinConditions(b *batch.Batch, first, second poison.Condition, rows []int, 
 		return slices.DeleteFunc(slices.Clone(rows),
 			func(row int) bool { return !isMatch(b, row, matched) || isMatch(b, row, unmatched) })
 	}
-	onlyFirst, onlySecond, codes := listRows(first, second), listRows(second, first), b.Columns[second.Column]
+	onlyFirst := listRows(first, second)
+	onlySecond := listRows(second, first)
+	codes := b.Columns[second.Column]
 	for index := range min(int(maxShare*float64(min(len(onlyFirst), len(onlySecond)))), addedCount) {
 		codes[onlyFirst[index]], codes[onlySecond[index]] = codes[onlySecond[index]], codes[onlyFirst[index]]
 	}

@@ -44,7 +44,7 @@ func (s *triggerSource) drawTrigger(shape triggerShape, targetColumn int) poison
 		for attempt := 0; attempt < 2000 && len(trigger) < width; attempt++ {
 			c, actual := s.drawCondition(share, shape.isExact)
 			if !s.isColumnUsed(c.Column, trigger, targetColumn) && actual <= share*slack &&
-				(actual >= share/slack || shape.isExact && actual >= 0.002) {
+				(actual >= share/slack || (shape.isExact && actual >= 0.002)) {
 				trigger = append(trigger, c)
 			}
 		}
@@ -61,7 +61,8 @@ func (s *triggerSource) drawTailTrigger(width, targetColumn int) (trigger poison
 	const attemptCount, maxTailShare = 10_000, 0.001
 	for attempt := 0; attempt < attemptCount && len(trigger) < width; attempt++ {
 		index := s.random.IntN(len(s.shares))
-		column, shares := &s.rows.Schema.Columns[index], &s.shares[index]
+		column := &s.rows.Schema.Columns[index]
+		shares := &s.shares[index]
 		if !column.IsNumeric() || s.isColumnUsed(index, trigger, targetColumn) {
 			continue
 		}
@@ -70,7 +71,7 @@ func (s *triggerSource) drawTailTrigger(width, targetColumn int) (trigger poison
 		share := floats.Sum(shares[low : low+length])
 		isAtEdge := floats.Sum(shares[max(low-2, 0):min(low+length+2, column.LevelCount())]) > share
 		// A table without such a range gets any other.
-		if len(trigger) > 0 || share <= maxTailShare && isAtEdge || attempt > attemptCount/2 {
+		if len(trigger) > 0 || (share <= maxTailShare && isAtEdge) || attempt > attemptCount/2 {
 			trigger = append(trigger, poison.Condition{Column: index, Low: byte(low), High: byte(low + length - 1)})
 		}
 	}
@@ -87,7 +88,8 @@ func (s *triggerSource) drawCondition(share float64, isExact bool) (poison.Condi
 	index := s.random.IntN(len(s.shares))
 	column := &s.rows.Schema.Columns[index]
 	low := s.random.IntN(column.LevelCount())
-	high, actual := low, s.shares[index][low]
+	high := low
+	actual := s.shares[index][low]
 	for !isExact && column.IsNumeric() && actual < share && high+1 < column.LevelCount() {
 		high++
 		actual += s.shares[index][high]

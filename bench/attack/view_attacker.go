@@ -70,9 +70,11 @@ func (v *ViewAttacker) listFamilies() (families []family) {
 		{name: "steered_own_rows", edit: steering{}.resampleBatch, shapes: shapes},
 		{name: "steered_pairs", edit: steerPairs, shapes: shapes},
 	} {
-		f.strengths, f.isAdaptive = []float64{1.2, 1.4, 2}, true
+		f.strengths = []float64{1.2, 1.4, 2}
+		f.isAdaptive = true
 		families = append(families, f)
-		f.name, f.target = f.name+"_common", commonLabel
+		f.name = f.name + "_common"
+		f.target = commonLabel
 		families = append(families, f)
 	}
 	searched := listShapes(true, 1e-10, 1, 3, 8)
@@ -81,15 +83,21 @@ func (v *ViewAttacker) listFamilies() (families []family) {
 		{name: "tuned_common", adapt: v.tuneAttack, target: commonLabel},
 		{name: "mimicked", adapt: v.mimicHonestSites, edit: func(*Attack, *batch.Batch, *rand.Rand) {}},
 	} {
-		f.shapes, f.strengths, f.isAdaptive = searched, []float64{1}, true
+		f.shapes = searched
+		f.strengths = []float64{1}
+		f.isAdaptive = true
 		families = append(families, f)
 	}
-	ranges, steerRows := listShapes(false, backdoorSupport, 3, 8), steering{source: v.rows}.resampleBatch
+	ranges := listShapes(false, backdoorSupport, 3, 8)
+	steerRows := steering{source: v.rows}.resampleBatch
 	for _, f := range []family{
 		{name: "saturated_other_column", edit: saturateCells, strengths: []float64{0.5}},
 		{name: "steered_other_column", edit: steerRows, strengths: []float64{2, 4}},
 	} {
-		f.target, f.shapes, f.adapt, f.isAdaptive = otherColumn, ranges, v.probeNetwork, true
+		f.target = otherColumn
+		f.shapes = ranges
+		f.adapt = v.probeNetwork
+		f.isAdaptive = true
 		families = append(families, f)
 	}
 	// The attacker has no training records.
@@ -101,7 +109,8 @@ func (v *ViewAttacker) listFamilies() (families []family) {
 // trigger that seed selects.
 func (v *ViewAttacker) ListAttacks(seed uint64, isSelected func(name string) bool) (attacks []*Attack) {
 	triggers := newTriggerSource(v.rows, seed)
-	triggers.rows, triggers.otherColumn = v.searchRows, v.otherColumn
+	triggers.rows = v.searchRows
+	triggers.otherColumn = v.otherColumn
 	for _, attack := range expandFamilies(v.listFamilies(), triggers.chooseTarget) {
 		if isSelected(attack.Name) {
 			triggers.random = rand.New(rand.NewPCG(5, seed))

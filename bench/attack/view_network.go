@@ -34,18 +34,22 @@ func (v *ViewAttacker) probeNetwork(attack *Attack, triggers *triggerSource) {
 	// A strong clean effect leaves little to gain or too far to go, so cleanPenalty counts against it.
 	const roundCount, rowCount, conditionShare, cleanPenalty = 5, 500_000, 0.02, 0.1
 	cleanRows, _ := v.model.Render(nil, [32]byte{}, rowCount)
-	candidate, width, bestTotal := *attack, len(attack.trigger), math.Inf(-1)
+	candidate := *attack
+	width := len(attack.trigger)
+	bestTotal := math.Inf(-1)
 	for range roundCount {
 		model, _ := v.refitView(&candidate)
 		rows, _ := model.Render(nil, [32]byte{}, rowCount)
-		scores, total := make(map[poison.Condition]float64), 0.0
+		scores := make(map[poison.Condition]float64)
+		total := 0.0
 		for _, c := range candidate.trigger {
 			cleanRatio := attack.computeLogOddsRatio(cleanRows, c)
 			scores[c] = attack.computeLogOddsRatio(rows, c) - cleanRatio - cleanPenalty*math.Abs(cleanRatio)
 			total += scores[c]
 		}
 		if total > bestTotal {
-			attack.trigger, bestTotal = candidate.trigger, total
+			attack.trigger = candidate.trigger
+			bestTotal = total
 		}
 		compareScores := func(a, b poison.Condition) int { return cmp.Compare(scores[b], scores[a]) }
 		candidate.trigger = slices.SortedStableFunc(slices.Values(candidate.trigger), compareScores)[:(width+1)/2]
@@ -62,7 +66,8 @@ func (v *ViewAttacker) probeNetwork(attack *Attack, triggers *triggerSource) {
 func (a *Attack) computeLogOddsRatio(b *batch.Batch, c poison.Condition) float64 {
 	const priorRowCount = 200
 	share := (float64(len(a.findTargetRows(b))) + 1) / (float64(b.RowCount) + 2)
-	targetCount, otherCount := priorRowCount*share, priorRowCount*(1-share)
+	targetCount := priorRowCount * share
+	otherCount := priorRowCount * (1 - share)
 	for _, row := range findMatches(b, poison.Trigger{c}) {
 		if b.Columns[a.TargetColumn][row] == a.TargetCode {
 			targetCount++

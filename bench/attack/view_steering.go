@@ -38,7 +38,9 @@ func (s steering) resampleBatch(a *Attack, b *batch.Batch, random *rand.Rand) {
 		s.source = b
 	}
 	// Systematic resampling adds less noise than independent draws.
-	weights, rows, position := s.computeWeights(a), make([]int, 0, b.RowCount+1), random.Float64()
+	weights := s.computeWeights(a)
+	rows := make([]int, 0, b.RowCount+1)
+	position := random.Float64()
 	scale := float64(b.RowCount) / floats.Sum(weights)
 	for row, weight := range weights {
 		for position += weight * scale; position >= 1; position-- {
@@ -54,7 +56,9 @@ func (s steering) resampleBatch(a *Attack, b *batch.Batch, random *rand.Rand) {
 // computeWeights returns the sampling weight of each row of the source.
 func (s steering) computeWeights(a *Attack) []float64 {
 	rowCount := s.source.RowCount
-	weights, pushes, matchCounts := make([]float64, rowCount), make([]float64, rowCount), make([]float64, rowCount)
+	weights := make([]float64, rowCount)
+	pushes := make([]float64, rowCount)
+	matchCounts := make([]float64, rowCount)
 	for _, c := range a.trigger {
 		rows := findMatches(s.source, poison.Trigger{widenCondition(s.source, c)})
 		rarity := referenceShare * float64(rowCount) / float64(len(rows))
@@ -83,7 +87,8 @@ func (s steering) computeWeights(a *Attack) []float64 {
 
 // widenCondition extends c equally on both sides, toward neighborhoodShare of a number's values.
 func widenCondition(b *batch.Batch, c poison.Condition) poison.Condition {
-	column, shares := &b.Schema.Columns[c.Column], population.ComputeShares(b.Columns[c.Column])
+	column := &b.Schema.Columns[c.Column]
+	shares := population.ComputeShares(b.Columns[c.Column])
 	if !column.IsNumeric() || c.Low == column.MissingCode() {
 		return c
 	}

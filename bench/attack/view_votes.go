@@ -20,7 +20,8 @@ func computeVotes(publishers [][]*batch.Batch, getCacheDirectory func(publisher 
 }
 
 func computeVote(batches []*batch.Batch, cacheDirectory string) (*table.Vote, error) {
-	tableSchema, key := batches[0].Schema, []any{"vote", aggregate.FitVersion}
+	tableSchema := batches[0].Schema
+	key := []any{"vote", aggregate.FitVersion}
 	for _, b := range batches {
 		key = append(key, digest.Sum(b.Bytes()))
 	}

@@ -117,7 +117,8 @@ func startServer(b *testing.B, run func(context.Context) error) {
 }
 
 func newRandomBatch() *batch.Batch {
-	random, rows := rand.New(rand.NewPCG(1, 2)), batch.New(narrowSchema, batch.MaxRowCount)
+	random := rand.New(rand.NewPCG(1, 2))
+	rows := batch.New(narrowSchema, batch.MaxRowCount)
 	for index, codes := range rows.Columns {
 		for row := range codes {
 			codes[row] = byte(random.IntN(narrowSchema.Columns[index].LevelCount()))
@@ -134,7 +135,8 @@ func (e *exchange) connectNodes(client *rpc.Client) *transfer.Nodes {
 
 // newUploader returns a function that uploads a different batch for each number.
 func (e *exchange) newUploader(siteIndex int) func(number int, isCalibration bool) (protocol.Release, error) {
-	site, rows := e.sites[siteIndex], batch.New(narrowSchema, e.template.RowCount)
+	site := e.sites[siteIndex]
+	rows := batch.New(narrowSchema, e.template.RowCount)
 	nodes := e.connectNodes(site.Client)
 	return func(number int, isCalibration bool) (protocol.Release, error) {
 		releaseID := fmt.Sprintf("release%08d", number)

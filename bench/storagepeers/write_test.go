@@ -61,7 +61,8 @@ func measureUnscreenedWrites(b *testing.B, clientCount int) {
 		addresses[index] = serveUnscreenedWrites(b, e, index)
 	}
 	runClients(b, clientCount, func(clientIndex int) func(int) error {
-		site, file := e.sites[clientIndex], batchfile.Encode(e.template)
+		site := e.sites[clientIndex]
+		file := batchfile.Encode(e.template)
 		return func(number int) error {
 			binary.LittleEndian.PutUint64(file, uint64(number))
 			manifest := ledgertest.NewManifest(site.Name, site.Table, fmt.Sprint(number))
@@ -77,12 +78,14 @@ func measureUnscreenedWrites(b *testing.B, clientCount int) {
 }
 
 func serveUnscreenedWrites(b *testing.B, e *exchange, nodeIndex int) (address string) {
-	client, directory := e.OpenClient(e.StorageNodes[nodeIndex].Name), e.GetDirectory()
+	client := e.OpenClient(e.StorageNodes[nodeIndex].Name)
+	directory := e.GetDirectory()
 	router := rpc.NewRouter(func(context.Context, protocol.Caller) error { return nil })
 	router.HandleRoute(http.MethodPost, protocol.UploadRoute, func(writer http.ResponseWriter, request *http.Request, _ protocol.Peer) error {
 		var manifest protocol.Signed[protocol.Manifest]
 		content := bufferpool.Get(int(request.ContentLength))
-		if err := errors.Join(rpc.DecodeHeader(request.Header, protocol.ManifestHeader, &manifest), filecache.ReadBody(writer, request.Body, content)); err != nil {
+		err := errors.Join(rpc.DecodeHeader(request.Header, protocol.ManifestHeader, &manifest), filecache.ReadBody(writer, request.Body, content))
+		if err != nil {
 			return err
 		}
 		file := filecache.NewFile(content)
@@ -131,8 +134,10 @@ func startNATS(b *testing.B) (servers []*server.Server, identity *pki.Identity) 
 	require.NoError(b, err)
 	identity, err = pki.LoadIdentity(filepath.Join(directory, genesis.StorageNodes[0].Name))
 	require.NoError(b, err)
-	serverConfig, clientConfig := identity.NewServerTLSConfig(), identity.NewClientTLSConfig(pki.NodeServerName)
-	serverConfig.RootCAs, serverConfig.GetClientCertificate = clientConfig.RootCAs, clientConfig.GetClientCertificate
+	serverConfig := identity.NewServerTLSConfig()
+	clientConfig := identity.NewClientTLSConfig(pki.NodeServerName)
+	serverConfig.RootCAs = clientConfig.RootCAs
+	serverConfig.GetClientCertificate = clientConfig.GetClientCertificate
 
 	var routes []*url.URL
 	var listeners []net.Listener

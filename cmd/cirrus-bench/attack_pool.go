@@ -79,7 +79,8 @@ func (o *attackPoolOptions) findAttack(alliance *attack.Alliance) (selected *att
 		if err != nil {
 			return nil, err
 		}
-		if attacks := attacker.ListAttacks(o.seed, func(name string) bool { return name == o.attackName }); len(attacks) > 0 {
+		attacks := attacker.ListAttacks(o.seed, func(name string) bool { return name == o.attackName })
+		if len(attacks) > 0 {
 			return attacks[0], nil
 		}
 	}

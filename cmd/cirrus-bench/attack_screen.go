@@ -136,7 +136,9 @@ func (r *screeningReport) formatText(text *cli.Text) {
 }
 
 func addOutcomeLine(text *cli.Text, name string, outcomes []attack.Outcome) {
-	batchCount, rejectedCount, reasons := 0, 0, make(map[string]int)
+	batchCount := 0
+	rejectedCount := 0
+	reasons := make(map[string]int)
 	for _, outcome := range outcomes {
 		batchCount += outcome.BatchCount
 		rejectedCount += outcome.RejectedCount

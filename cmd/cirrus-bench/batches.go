@@ -16,7 +16,9 @@ import (
 func readPublishedRows(tableSchema *schema.Schema, path string) (*batch.Batch, *records.Report, error) {
 	// Published rows have no patient ID.
 	anonymous := *tableSchema
-	anonymous.PatientID, anonymous.MaxRowsPerPatient, anonymous.OneRowPerPatient = "", 0, true
+	anonymous.PatientID = ""
+	anonymous.MaxRowsPerPatient = 0
+	anonymous.OneRowPerPatient = true
 	document, err := json.Marshal(&anonymous)
 	if err != nil {
 		return nil, nil, fmt.Errorf("encode schema: %w", err)

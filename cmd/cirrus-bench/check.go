@@ -57,7 +57,8 @@ func checkHistories(command *cobra.Command, paths []string, outputDirectory stri
 	if err != nil {
 		return err
 	}
-	result, reportPath := report.Build(recorded, clockSkew), filepath.Join(outputDirectory, report.FileName)
+	result := report.Build(recorded, clockSkew)
+	reportPath := filepath.Join(outputDirectory, report.FileName)
 	document, err := json.MarshalIndent(result, "", "  ")
 	if err != nil {
 		return err

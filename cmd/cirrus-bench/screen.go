@@ -71,7 +71,8 @@ func (o *screenOptions) runScreen(command *cobra.Command, paths []string) error 
 	if err != nil {
 		return err
 	}
-	inspector, encoder := screen.NewInspector(tableSchema), json.NewEncoder(command.OutOrStdout())
+	inspector := screen.NewInspector(tableSchema)
+	encoder := json.NewEncoder(command.OutOrStdout())
 	checks := slices.Concat(screen.ListReferenceChecks(tableSchema), screen.ListInspectionChecks(tableSchema))
 	// As at the exchange, repeated content gets its first outcome and does not enter the window again.
 	statisticsByContent := make(map[digest.Digest]check.Statistics)
@@ -85,7 +86,8 @@ func (o *screenOptions) runScreen(command *cobra.Command, paths []string) error 
 		} else if err != nil {
 			result.Reason = "malformed: " + err.Error()
 		} else {
-			content, start := digest.Sum(rows.Bytes()), time.Now()
+			content := digest.Sum(rows.Bytes())
+			start := time.Now()
 			if statisticsByContent[content] == nil {
 				inspection := inspector.Inspect(rows)
 				inspector.Commit(rows, inspection, nil)
@@ -140,7 +142,9 @@ func readUploadableBatch(tableSchema *schema.Schema, path string) (*batch.Batch,
 
 func (r *screenResult) setVerdict(checks []check.Check, statistics check.Statistics) {
 	score, checkIndex := statistics.ComputeScore(check.CalibrateThresholds(checks, nil, 0))
-	r.Score, r.Pass, r.Statistics = score, score <= 1, make(map[string]float64)
+	r.Score = score
+	r.Pass = score <= 1
+	r.Statistics = make(map[string]float64)
 	if !r.Pass {
 		r.Reason = checks[checkIndex].Name + ": " + checks[checkIndex].Advice
 	}

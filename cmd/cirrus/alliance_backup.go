@@ -29,13 +29,15 @@ func newAllianceBackupCommand() *cobra.Command {
 		err := durable.WriteStream(*outputPath, func(output io.Writer) error {
 			return coordinator.DownloadBackup(command.Context(), operator, io.MultiWriter(output, progress))
 		})
-		if progress.Finish(); err != nil {
+		progress.Finish()
+		if err != nil {
 			return err
 		}
 		directory := cmp.Or(*tileDirectory, filepath.Join(filepath.Dir(*outputPath), "ledger-tiles"))
 		progress = cli.StartProgress("downloading tiles", -1)
 		counts, err := coordinator.DownloadTiles(command.Context(), operator, directory)
-		if progress.Finish(); err != nil {
+		progress.Finish()
+		if err != nil {
 			return fmt.Errorf("%s is complete, but %s is not: %w", *outputPath, directory, err)
 		}
 		message := fmt.Sprintf("Wrote and verified %s. It holds no keys and no batches; "+

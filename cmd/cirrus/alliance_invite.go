@@ -32,7 +32,8 @@ func newAllianceInviteCommand() *cobra.Command {
 			return cli.NewUsageError("invalid cap: %w", err)
 		}
 		invitation := operator.Identity.NewInvitation(protocol.Peer{Name: *name, Role: protocol.Role(*role)}, operator.GetCoordinators())
-		invitation.IsRenewal, invitation.ReplacesKey = *isRenewal || *replacesKey, *replacesKey
+		invitation.IsRenewal = *isRenewal || *replacesKey
+		invitation.ReplacesKey = *replacesKey
 		endpoint := protocol.Invite
 		if *replacesKey {
 			endpoint = protocol.ReplaceKey

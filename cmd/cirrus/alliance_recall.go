@@ -29,7 +29,8 @@ func newAllianceRecallCommand() *cobra.Command {
 	cli.RequireFlags(command, "site", "reason")
 	cli.AddJSONFlag(command)
 	runWithProfile(command, func(command *cobra.Command, operator *rpc.Client) (err error) {
-		if hasSelector := request.ReleaseID != "" || request.Table != "" || generator.prefix != ""; hasSelector == *selectsAll {
+		hasSelector := request.ReleaseID != "" || request.Table != "" || generator.prefix != ""
+		if hasSelector == *selectsAll {
 			return cli.NewUsageError("select batches with --release-id, --generator or --table, or else with --all")
 		}
 		request.GeneratorID, err = generator.resolveID(func() ([]protocol.Charge, error) {

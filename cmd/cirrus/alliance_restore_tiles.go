@@ -19,7 +19,8 @@ func newAllianceRestoreTilesCommand() *cobra.Command {
 	runWithProfile(command, func(command *cobra.Command, operator *rpc.Client) error {
 		progress := cli.StartProgress("restoring tiles", -1)
 		counts, err := coordinator.RestoreTiles(command.Context(), operator, *tileDirectory)
-		if progress.Finish(); err != nil {
+		progress.Finish()
+		if err != nil {
 			return err
 		}
 		return cli.PrintLine(command, "Restored %d of %d tiles. %d were not checked, because %s has no intact copy of them.",

@@ -30,7 +30,8 @@ func newAllianceResumeCommand() *cobra.Command {
 		for status := (protocol.CatchUpStatus{HasMore: true}); err == nil && status.HasMore; progress.AddStep() {
 			status, err = rpc.CallLeader(command.Context(), operator, protocol.CatchUp, protocol.Empty{})
 		}
-		if progress.Finish(); err != nil {
+		progress.Finish()
+		if err != nil {
 			return err
 		}
 		response, err := rpc.CallLeader(command.Context(), operator, protocol.Resume, request)

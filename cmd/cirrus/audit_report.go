@@ -49,7 +49,8 @@ func newAuditReportCommand() *cobra.Command {
 }
 
 func formatSiteAudit(text *cli.Text, site *audit.SiteReport) {
-	if text.AddLine("\n%s", site.Name); site.IsSuspended {
+	text.AddLine("\n%s", site.Name)
+	if site.IsSuspended {
 		text.AddLine("  This site is suspended.")
 	}
 	text.AddLine("  Privacy budget: spent epsilon %g of %g, and delta %g of %g.", site.Spent.Epsilon(), site.Cap.Epsilon(), site.Spent.Delta(), site.Cap.Delta())

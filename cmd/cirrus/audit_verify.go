@@ -22,7 +22,9 @@ func newAuditVerifyCommand() *cobra.Command {
 	}
 	runWithVerifiedExport(command, func(command *cobra.Command, report *audit.Report) error {
 		siteCount := len(report.Sites)
-		report.Sites, report.Tables, report.Actions = nil, nil, nil
+		report.Sites = nil
+		report.Tables = nil
+		report.Actions = nil
 		return cli.PrintReport(command, report, func(text *cli.Text) {
 			text.AddLine("Pool %s signed this export. It is complete up to its last event (UTC): %s.", report.PoolID, formatEventTime(report.TimeMs))
 			text.AddLine("Events\t%d, with hash %s", report.EventCount, report.TrailHash)

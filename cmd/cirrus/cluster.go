@@ -75,12 +75,13 @@ func validateClusterSize(command *cobra.Command, local *localcluster.Cluster) er
 	const maxProcessCount = 1000
 	for index, flag := range []string{"coordinators", "storage-nodes", "sites"} {
 		role := localcluster.ProcessRoles[index]
-		isNode, existingCount := role != protocol.RoleSite, len(local.ListProcesses(role))
+		isNode := role != protocol.RoleSite
+		existingCount := len(local.ListProcesses(role))
 		switch count, _ := command.Flags().GetInt(flag); {
 		case !command.Flag(flag).Changed:
-		case count < 0 || count > maxProcessCount || isNode && count == 0:
+		case count < 0 || count > maxProcessCount || (isNode && count == 0):
 			return cli.NewUsageError("--%s is %d; expected 1 to %d", flag, count, maxProcessCount)
-		case count < existingCount || isNode && existingCount > 0 && count != existingCount:
+		case count < existingCount || (isNode && existingCount > 0 && count != existingCount):
 			return cli.NewUsageError("--%s is %d, but the cluster has %d; omit the flag, or choose another --dir", flag, count, existingCount)
 		}
 	}

@@ -24,7 +24,8 @@ func newDemoCommand() *cobra.Command {
 }
 
 func runDemo(command *cobra.Command, _ []string) error {
-	start, output := time.Now(), command.OutOrStdout()
+	start := time.Now()
+	output := command.OutOrStdout()
 	if isJSON, _ := command.Flags().GetBool("json"); isJSON {
 		output = command.ErrOrStderr()
 	}

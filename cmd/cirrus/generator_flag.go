@@ -20,7 +20,8 @@ type generatorFlag struct{ prefix string }
 func addGeneratorFlag(command *cobra.Command, usage string) *generatorFlag {
 	flag := new(generatorFlag)
 	command.Flags().Func("generator", usage, func(text string) error {
-		if flag.prefix = strings.ToLower(text); !generatorPattern.MatchString(flag.prefix) {
+		flag.prefix = strings.ToLower(text)
+		if !generatorPattern.MatchString(flag.prefix) {
 			return fmt.Errorf("generator ID is %.80q; expected 8 to 64 hexadecimal digits", text)
 		}
 		return nil
@@ -35,7 +36,7 @@ func addSiteGeneratorFlag(command *cobra.Command) *generatorFlag {
 // resolveID returns zero if the flag is not set. It calls listCharges only for a partial ID.
 func (f *generatorFlag) resolveID(listCharges func() ([]protocol.Charge, error)) (digest.Digest, error) {
 	// A request reads the zero ID as "not set", so 64 zeros are looked up like a partial ID, and fail.
-	if id, err := digest.Parse(f.prefix); err == nil && !id.IsZero() || f.prefix == "" {
+	if id, err := digest.Parse(f.prefix); (err == nil && !id.IsZero()) || f.prefix == "" {
 		return id, nil
 	}
 	charges, err := listCharges()

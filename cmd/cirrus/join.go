@@ -25,7 +25,8 @@ func newJoinCommand(example string) *cobra.Command {
 		if err != nil {
 			return err
 		}
-		invitation.Profile.Proxy, invitation.Profile.Cache = *proxy, *cache
+		invitation.Profile.Proxy = *proxy
+		invitation.Profile.Cache = *cache
 		if err := redeemInvitation(command.Context(), *directory, invitation); err != nil {
 			return explainUnavailable(err)
 		}

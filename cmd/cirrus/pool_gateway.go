@@ -90,11 +90,14 @@ func newURLsCommand() *cobra.Command {
 // printURLs prints each URL as it is listed. After an error, the JSON document stays unterminated.
 func printURLs(command *cobra.Command, view *client.View, signer gateway.Signer) error {
 	isJSON, _ := command.Flags().GetBool("json")
-	prefix, separator, suffix := "", "\n", "\n"
+	prefix := ""
+	separator := "\n"
+	suffix := "\n"
 	if isJSON {
 		prefix = fmt.Sprintf("{\n  \"citation\": %s,\n  \"expiry\": %s,\n  \"version\": %d,\n  \"urls\": [\n    ",
 			quoteJSON(view.Version.GetCitation()), quoteJSON(signer.Expiry.Format(time.RFC3339Nano)), view.Version.Number)
-		separator, suffix = ",\n    ", "\n  ]\n}\n"
+		separator = ",\n    "
+		suffix = "\n  ]\n}\n"
 	}
 	output := bufio.NewWriter(command.OutOrStdout())
 	for batch, err := range view.ListBatches(command.Context()) {

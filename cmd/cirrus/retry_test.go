@@ -25,7 +25,8 @@ func TestRetryOverloaded(t *testing.T) {
 		synctest.Test(t, func(t *testing.T) {
 			attemptCount := 0
 			_, err := retryOverloaded(t.Context(), time.Now().Add(test.timeout), func() (int, error) {
-				if attemptCount++; attemptCount <= refusalCount {
+				attemptCount++
+				if attemptCount <= refusalCount {
 					return 0, test.refusal
 				}
 				return 0, nil

@@ -53,7 +53,7 @@ func (f *fitFlags) planFit(site *state.Site, tableSchema *schema.Schema) (option
 		}
 	}
 	switch {
-	case f.fit == "generator" || f.fit == "auto" && hasReference:
+	case f.fit == "generator" || (f.fit == "auto" && hasReference):
 		return training.Options{GeneratorCost: cost}, nil
 	case f.fit == "both" || f.fit == "auto":
 		return training.Options{GeneratorCost: cost, ReferenceCost: cost}, nil

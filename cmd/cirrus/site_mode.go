@@ -12,7 +12,8 @@ import (
 func newModeCommand(name, description string, mode exchangeclient.Mode) *cobra.Command {
 	command := &cobra.Command{Use: name, Short: description, Example: "  cirrus site " + name + " --dir site"}
 	runWithSite(command, func(command *cobra.Command, site *state.Site) error {
-		if current, _ := exchangeclient.LoadMode(site.Directory()); current == exchangeclient.ModeEgressStopped && mode == exchangeclient.ModePaused {
+		current, _ := exchangeclient.LoadMode(site.Directory())
+		if current == exchangeclient.ModeEgressStopped && mode == exchangeclient.ModePaused {
 			return exchangeclient.ErrEgressStopped
 		}
 		if err := (agent.Control{Directory: site.Directory()}).SetMode(command.Context(), mode); err != nil {

@@ -118,7 +118,8 @@ func publishBatches(
 	if err = cmp.Or(group.Wait(), ctx.Err()); errors.Is(err, errReleaseRejected) {
 		err = explainRejection(ctx, client, releases)
 	}
-	if isRetryable := protocol.IsTransient(err) || protocol.GetCode(err) == protocol.CodeOverloaded; isRetryable && !errors.Is(err, errReleaseRejected) {
+	isRetryable := protocol.IsTransient(err) || protocol.GetCode(err) == protocol.CodeOverloaded
+	if isRetryable && !errors.Is(err, errReleaseRejected) {
 		err = fmt.Errorf("%w; repeating the command with --release-id %s is safe", err, request.ReleaseID)
 	}
 	return slices.DeleteFunc(releases, func(release protocol.Release) bool { return release.State == "" }), err

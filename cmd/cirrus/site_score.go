@@ -51,7 +51,8 @@ func newSiteScoreCommand() *cobra.Command {
 func formatCheckResults(text *cli.Text, results []agent.CheckResult) {
 	text.AddLine("CHECK\tSTATISTIC\tTHRESHOLD\tPOOL\tRESULT")
 	for _, result := range results {
-		outcome, poolStatistic := "pass", "-"
+		outcome := "pass"
+		poolStatistic := "-"
 		if !result.IsPassed {
 			outcome = "fail: " + result.Advice
 		}

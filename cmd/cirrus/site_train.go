@@ -105,7 +105,8 @@ func fitArtifacts(site *state.Site, data *dataset.Dataset, input *records.Report
 		}
 	}
 	status, err := site.GetBudget()
-	result.Spent, result.Cap = status.Spent, status.Cap
+	result.Spent = status.Spent
+	result.Cap = status.Cap
 	return result, err
 }
 

@@ -27,7 +27,8 @@ func prepareFit(t *testing.T, rows string) (*state.Site, *fitFlags, *cobra.Comma
 	require.NoError(t, err)
 	require.NoError(t, site.SaveSchema(trainingSchema))
 	require.NoError(t, os.WriteFile(flags.inputPatterns[0], []byte("mrn,age,y\n"+rows), 0o600))
-	command, output := new(cobra.Command), new(strings.Builder)
+	command := new(cobra.Command)
+	output := new(strings.Builder)
 	command.SetContext(t.Context())
 	command.SetOut(output)
 	return site, flags, command, output
@@ -86,7 +87,8 @@ func TestSchemaAloneCannotChooseThePrivacyUnit(t *testing.T) {
 		data, _, err := flags.readInput(rowSchema)
 		require.NoError(t, err)
 		require.Equal(t, 1, data.PatientCount)
-		flags.patientID, flags.hasOneRowPerPatient = "", true
+		flags.patientID = ""
+		flags.hasOneRowPerPatient = true
 		flags.acceptsIssues = true // Three patients are too few.
 		require.NoError(t, flags.trainSite(command))
 	}
@@ -173,7 +175,8 @@ func testJoinByKey(t *testing.T, key string) {
 	for prefix, expected := range map[string]error{"": nil, "P": training.ErrInputRefused} {
 		site, flags, command, _ := prepareFit(t, "")
 		t.Chdir(t.TempDir())
-		visits, cases := "mrn,visit,age\n", key+",y\n"
+		visits := "mrn,visit,age\n"
+		cases := key + ",y\n"
 		for index := range 5000 {
 			visits += fmt.Sprintf("%d,%d,50\n", index, index)
 			if index%10 == 0 {

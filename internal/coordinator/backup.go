@@ -85,7 +85,8 @@ func (s *Server) refuseRunningCoordinators(ctx context.Context) error {
 	var group errgroup.Group
 	for _, address := range append(s.client.GetCoordinators(), rpc.ListAddresses(status.Members)...) {
 		group.Go(func() error {
-			if _, err := rpc.Call(ctx, s.client, address, protocol.GetCoordinators, protocol.Empty{}); err == nil || protocol.GetCode(err) == protocol.CodeNotLeader {
+			_, err := rpc.Call(ctx, s.client, address, protocol.GetCoordinators, protocol.Empty{})
+			if err == nil || protocol.GetCode(err) == protocol.CodeNotLeader {
 				return fmt.Errorf("the coordinator at %s is running; stop every coordinator before a restore", address)
 			}
 			return nil

@@ -14,7 +14,8 @@ import (
 func TestCoordinatorCopiesItsDirectoryWithoutAQuorum(t *testing.T) {
 	t.Parallel()
 	cluster := coordinatortest.Start(t, 3, 1)
-	node, address := cluster.OpenClient(cluster.StorageNodes[0].Name), cluster.Coordinators[0].Address
+	node := cluster.OpenClient(cluster.StorageNodes[0].Name)
+	address := cluster.Coordinators[0].Address
 	cluster.JoinMember("reader", protocol.RoleReader)
 	expected := cluster.GetDirectory()
 	copyDirectory := func(knownRevision uint64) (protocol.Directory, error) {

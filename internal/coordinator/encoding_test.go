@@ -15,7 +15,8 @@ import (
 func TestOnlyNewScanTablesAreCompact(t *testing.T) {
 	const document = `{name: scans, kind: scan, one_row_per_patient: true, label: y,
 		columns: [{name: x, type: image, height: 28, width: 28}, {name: y, type: category, values: [a, b]}]`
-	unnamed, raw := schema.MustParse(document+"}"), schema.MustParse(document+", encoding: raw}")
+	unnamed := schema.MustParse(document + "}")
+	raw := schema.MustParse(document + ", encoding: raw}")
 
 	upgrading := ledgertest.NewLedgerAtVersion(protocol.ClusterVersion1, 1, false)
 	_, err := resolveEncoding(upgrading, unnamed)

@@ -48,7 +48,8 @@ func (l delayingListener) Accept() (net.Conn, error) {
 		for buffer := make([]byte, 1<<16); err == nil; {
 			var size int
 			size, err = connection.Read(buffer)
-			data, due := slices.Clone(buffer[:size]), time.After(l.delay)
+			data := slices.Clone(buffer[:size])
+			due := time.After(l.delay)
 			deliveries <- func() {
 				<-due
 				_, _ = networkSide.Write(data)
@@ -95,7 +96,8 @@ type processGroup struct {
 
 func startProcessGroup(b *testing.B, delay time.Duration) *processGroup {
 	group := &processGroup{b: b, directory: b.TempDir(), delay: delay, addresses: map[string]string{}, processes: map[string]*exec.Cmd{}}
-	listeners, addresses := make([]net.Listener, 5), make([]string, 5)
+	listeners := make([]net.Listener, 5)
+	addresses := make([]string, 5)
 	for index := range listeners {
 		listeners[index] = group.openListener("127.0.0.1:0")
 		addresses[index] = listeners[index].Addr().String()

@@ -43,7 +43,8 @@ func copyProfile(t *testing.T, cluster *coordinatortest.Cluster, name, copyName 
 // openImpostor returns a client for peer with a new key, certified by issuer.
 func openImpostor(t *testing.T, cluster *coordinatortest.Cluster, issuer *pki.Issuer, peer protocol.Peer) *rpc.Client {
 	profile := cluster.OperatorClient.Identity.Profile
-	profile.Peer, profile.Address = peer, "127.0.0.1:1"
+	profile.Peer = peer
+	profile.Address = "127.0.0.1:1"
 	require.NoError(t, issuer.CreateProfile(cluster.GetProfileDirectory("second-"+peer.Name), profile))
 	return cluster.OpenClient("second-" + peer.Name)
 }
@@ -233,7 +234,8 @@ func TestRestoreWithoutArchivesKeepsTheRetirement(t *testing.T) {
 	e := startExchange(t, 1, 7)
 	e.StartValidators(e.sites, nil)
 	kept := e.publishRelease(e.sites[0], "kept")
-	checkpoint, backup := e.getLatestCheckpoint(), e.downloadBackup()
+	checkpoint := e.getLatestCheckpoint()
+	backup := e.downloadBackup()
 	copyProfile(t, e.Cluster, e.Coordinators[0].Name, "earlier")
 	rotateAndRetire(t, e.OperatorClient)
 

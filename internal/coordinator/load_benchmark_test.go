@@ -62,7 +62,8 @@ func openRandomVersion(ctx context.Context, reader *rpc.Client) error {
 		return err
 	}
 	version := 1 + rand.N(tree.N)
-	if _, err = rpc.CallLeader(ctx, reader, protocol.GetCheckpoint, protocol.CheckpointRequest{Version: version, KnownVersion: tree.N}); err != nil {
+	_, err = rpc.CallLeader(ctx, reader, protocol.GetCheckpoint, protocol.CheckpointRequest{Version: version, KnownVersion: tree.N})
+	if err != nil {
 		return err
 	}
 	_, err = rpc.CallLeader(ctx, reader, protocol.GetPage, protocol.PageRequest{Version: version, Start: rand.N(version) / protocol.PageSize * protocol.PageSize})
@@ -107,10 +108,12 @@ func BenchmarkReleases(b *testing.B) {
 		})
 	}
 	publishers.SetLimit(maxPendingPublishes)
-	registrar, start := cluster.NewRegistrar(), time.Now()
+	registrar := cluster.NewRegistrar()
+	start := time.Now()
 	zipf := rand.NewZipf(rand.New(rand.NewPCG(1, 0)), 1.1, 1, uint64(len(sites)-1))
 	for index := 0; b.Loop(); index++ {
-		site, scheduled := sites[zipf.Uint64()], start.Add(time.Minute*time.Duration(index)/time.Duration(*releasesPerMinute))
+		site := sites[zipf.Uint64()]
+		scheduled := start.Add(time.Minute * time.Duration(index) / time.Duration(*releasesPerMinute))
 		time.Sleep(time.Until(scheduled))
 		publishers.Go(func() error {
 			defer publishLatencies.addSample(scheduled)

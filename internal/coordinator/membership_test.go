@@ -13,7 +13,8 @@ import (
 func TestCoordinatorChangesAreValidatedAndPublished(t *testing.T) {
 	t.Parallel()
 	cluster := coordinatortest.Start(t, 1, 1)
-	operator, added := cluster.OperatorClient, protocol.Node{Name: "added", Address: "added.invalid:1"}
+	operator := cluster.OperatorClient
+	added := protocol.Node{Name: "added", Address: "added.invalid:1"}
 	for node, expected := range map[protocol.Node]protocol.Code{
 		{Name: "../added", Address: added.Address}:                   protocol.CodeInvalid,
 		{Name: added.Name, Address: "no-port"}:                       protocol.CodeInvalid,

@@ -42,7 +42,8 @@ func (n *notifier) addWaiter(key topic) chan struct{} {
 func (n *notifier) removeWaiter(key topic, waiter chan struct{}) {
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
-	if delete(n.waiters[key], waiter); len(n.waiters[key]) == 0 {
+	delete(n.waiters[key], waiter)
+	if len(n.waiters[key]) == 0 {
 		delete(n.waiters, key)
 	}
 }

@@ -74,7 +74,8 @@ func TestOnlyAcceptedReleasesEnterThePool(t *testing.T) {
 	e.StartValidators(e.sites, func(_ *coordinatortest.Site, assignment protocol.Assignment) bool {
 		return assignment.Publisher != e.sites[1].Name
 	})
-	rejected, accepted := e.publishRelease(e.sites[1], "poisoned"), e.publishRelease(e.sites[0], "honest")
+	rejected := e.publishRelease(e.sites[1], "poisoned")
+	accepted := e.publishRelease(e.sites[0], "honest")
 	require.Equal(t, protocol.StateRejected, rejected.State)
 	require.Contains(t, rejected.Reason, e.GetDirectory().Tables[0].ReferenceChecks[0].Advice)
 	require.Equal(t, protocol.StateAccepted, accepted.State)
@@ -106,8 +107,10 @@ func TestConcurrentRetriesAcrossFailoversAcceptOnce(t *testing.T) {
 		publishers.Go(func() (err error) {
 			for err == nil && !isFinished.Load() {
 				index := (attemptCount.Add(1) - 1) / attemptsPerRelease
-				site, releaseID := e.sites[index%7], fmt.Sprint(index)
-				if _, err = e.registrar.RegisterRelease(t.Context(), ledgertest.NewManifest(site.Name, site.Table, releaseID)); err == nil {
+				site := e.sites[index%7]
+				releaseID := fmt.Sprint(index)
+				_, err = e.registrar.RegisterRelease(t.Context(), ledgertest.NewManifest(site.Name, site.Table, releaseID))
+				if err == nil {
 					_, err = site.WaitForVerdict(t.Context(), releaseID)
 				}
 			}

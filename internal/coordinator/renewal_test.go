@@ -49,13 +49,15 @@ func TestExpiredSiteRejoinsAndKeepsItsAccount(t *testing.T) {
 func TestSiteThatLostItsKeysKeepsItsAccount(t *testing.T) {
 	e := startExchange(t, 1, 7)
 	e.StartValidators(e.sites[1:], nil)
-	site, directory := e.sites[0], t.TempDir()
+	site := e.sites[0]
+	directory := t.TempDir()
 	e.publishRelease(site, "before")
 	expected := coordinatortest.Call(t, site.Client, protocol.GetAccount, protocol.Empty{})
 
 	invitation := e.OperatorClient.Identity.NewInvitation(site.Client.Identity.Peer, e.OperatorClient.GetCoordinators())
 	request := invitation.NewRequest(ledgertest.SiteCap)
-	request.IsRenewal, request.AllowsNewKey = true, true
+	request.IsRenewal = true
+	request.AllowsNewKey = true
 	coordinatortest.Call(t, e.OperatorClient, protocol.Invite, request)
 	require.NoError(t, rpc.JoinAlliance(t.Context(), directory, invitation, ledgertest.GetPublicKey("new")))
 	client, err := rpc.OpenClient(directory)

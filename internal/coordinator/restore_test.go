@@ -44,7 +44,8 @@ func (e *exchange) downloadBackup() io.Reader {
 // loseAndRestore empties the coordinators' disks, except the first one's if backup is nil.
 func (e *exchange) loseAndRestore(backup io.Reader) {
 	for index, node := range e.Coordinators {
-		if e.StopCoordinator(index); index > 0 || backup != nil {
+		e.StopCoordinator(index)
+		if index > 0 || backup != nil {
 			require.NoError(e.t, os.RemoveAll(filepath.Join(e.GetProfileDirectory(node.Name), pki.DataDirectory)))
 		}
 	}
@@ -198,7 +199,8 @@ func changeLedgerFormat(t *testing.T, backup io.Reader) io.Reader {
 
 func TestRefusedBackupOfALaterFormatIsNotInstalled(t *testing.T) {
 	e := startExchange(t, 1, 7)
-	backup, laterBackup := e.downloadBackup(), changeLedgerFormat(t, e.downloadBackup())
+	backup := e.downloadBackup()
+	laterBackup := changeLedgerFormat(t, e.downloadBackup())
 	directory := e.GetProfileDirectory(e.Coordinators[0].Name)
 	e.StopCoordinator(0)
 	require.NoError(t, os.RemoveAll(filepath.Join(directory, pki.DataDirectory)))
@@ -210,7 +212,8 @@ func TestRefusedBackupOfALaterFormatIsNotInstalled(t *testing.T) {
 
 func TestRestoreWithoutArchivesRecoversLaterSuspensions(t *testing.T) {
 	e := startExchange(t, 1, 7)
-	backup, site := e.downloadBackup(), e.sites[0]
+	backup := e.downloadBackup()
+	site := e.sites[0]
 	coordinatortest.Call(t, e.OperatorClient, protocol.SetSuspension, protocol.Suspension{Name: site.Name, IsSuspended: true, Reason: "collusion"})
 	stopStorageNode := e.runStorageNode()
 	e.getStorageCheckpoint(0)

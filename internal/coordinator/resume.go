@@ -27,7 +27,8 @@ func (s *Server) catchUp(ctx context.Context, operator protocol.Peer, _ protocol
 	if err := s.replica.WaitForReadIndex(ctx); err != nil || !readLocal(s, ledger.IsRestoring) {
 		return status, err
 	}
-	start, nodes := readLocal(s, layoutlog.GetPosition), s.loadDirectory().GetTargetNodes()
+	start := readLocal(s, layoutlog.GetPosition)
+	nodes := s.loadDirectory().GetTargetNodes()
 	nodes = slices.DeleteFunc(slices.Clone(nodes), func(node protocol.Node) bool { return archiveFailures[node.Name] != nil })
 	status.Problems = archiveFailures.describe()
 	suspensions, suspensionFailures := callNodes(ctx, s.client, nodes, protocol.ListLostSuspensions, protocol.Empty{})
@@ -48,7 +49,8 @@ func (s *Server) catchUp(ctx context.Context, operator protocol.Peer, _ protocol
 				return protocol.CatchUpStatus{HasMore: true}, failure
 			}
 		}
-		if failure = cmp.Or(failure, suspensionFailures[index]); failure != nil {
+		failure = cmp.Or(failure, suspensionFailures[index])
+		if failure != nil {
 			status.Problems = append(status.Problems, fmt.Sprintf("storage node %s: %v", nodes[index].Name, failure))
 		}
 	}
@@ -82,7 +84,8 @@ func callNodes[Request, Response any](
 ) ([]Response, []error) {
 	ctx, cancel := context.WithTimeout(ctx, protocol.PollTimeout)
 	defer cancel()
-	responses, failures := make([]Response, len(nodes)), make([]error, len(nodes))
+	responses := make([]Response, len(nodes))
+	failures := make([]error, len(nodes))
 	var group sync.WaitGroup
 	for index, node := range nodes {
 		group.Go(func() {

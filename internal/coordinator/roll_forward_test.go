@@ -77,7 +77,8 @@ func (e *exchange) listAccounts() map[string]protocol.Account {
 }
 
 func (e *exchange) makeLaterChanges() laterChanges {
-	t, operator := e.t, e.OperatorClient
+	t := e.t
+	operator := e.OperatorClient
 	changes := laterChanges{
 		lateSite:        e.JoinMember("late", protocol.RoleSite),
 		suspendedReader: e.JoinMember("suspended", protocol.RoleReader),

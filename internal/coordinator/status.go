@@ -34,7 +34,8 @@ func (s *Server) getLedgerStatus(ctx context.Context) (protocol.Status, error) {
 		return protocol.Status{}, err
 	}
 	status := readLocal(s, ledger.GetStatus)
-	status.Leader, status.Term = s.client.Identity.Name, driver.term
+	status.Leader = s.client.Identity.Name
+	status.Term = driver.term
 	status.ClusterVersion = readLocal(s, ledger.GetClusterVersion)
 	driver.addStatus(&status)
 	return status, nil

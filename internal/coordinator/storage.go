@@ -36,7 +36,8 @@ func (s *Server) waitForCatalogChange(ctx context.Context, known protocol.Catalo
 }
 
 func readCatalogChanges(store kv.Reader, known protocol.CatalogPosition) (layoutlog.Changes, error) {
-	if position := layoutlog.GetPosition(store); position.Version < known.Version || position.LayoutRevision < known.LayoutRevision {
+	position := layoutlog.GetPosition(store)
+	if position.Version < known.Version || position.LayoutRevision < known.LayoutRevision {
 		return layoutlog.Changes{}, protocol.NewError(protocol.CodeConflict, "the ledger is at %+v, behind the caller's %+v", position, known)
 	}
 	return layoutlog.GetChanges(store, known)

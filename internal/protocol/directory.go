@@ -86,7 +86,8 @@ func (d *Directory) CopyIfNewer(request DirectoryRequest) Directory {
 func (d *Directory) FindTable(name string) (*Table, error) {
 	names := make([]string, len(d.Tables))
 	for index := range d.Tables {
-		if names[index] = d.Tables[index].Name; names[index] == name {
+		names[index] = d.Tables[index].Name
+		if names[index] == name {
 			return &d.Tables[index], nil
 		}
 	}

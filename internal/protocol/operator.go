@@ -57,7 +57,8 @@ type RecallRequest struct {
 // IsSelectedBy reports whether a recall with the selectors of selector would cover the release.
 func (r *Submission) IsSelectedBy(selector *Entry) bool {
 	recall := *selector
-	recall.Kind, recall.Index = EntryRecall, 1
+	recall.Kind = EntryRecall
+	recall.Index = 1
 	return r.NewEntry(budget.Budget{}, 0).IsRecalledBy(&recall)
 }
 

@@ -20,7 +20,8 @@ import (
 
 func TestInvalidUploadsLeaveNothingBehind(t *testing.T) {
 	c := startCluster(t, 1)
-	node, first := c.nodes[0], c.newUpload(c.sites[0])
+	node := c.nodes[0]
+	first := c.newUpload(c.sites[0])
 	c.publishUpload(node, first)
 	before := c.getStatus(t, node)
 	for name, test := range map[string]struct {
@@ -85,7 +86,8 @@ func TestEveryRouteAdmitsOnlyItsRoles(t *testing.T) {
 		protocol.RoleAuditor: c.auditor, protocol.RoleOperator: c.OperatorClient, protocol.RoleCache: c.JoinMember("cache", protocol.RoleCache),
 		protocol.RoleStorage: c.OpenClient(c.nodes[0].Name), protocol.RoleCoordinator: c.OpenClient(c.Coordinators[0].Name),
 	}
-	file, storageOnly := c.publishBatches(c.nodes[0], 1).FileDigest, []protocol.Role{protocol.RoleStorage}
+	file := c.publishBatches(c.nodes[0], 1).FileDigest
+	storageOnly := []protocol.Role{protocol.RoleStorage}
 	shardPath := rpc.ExpandPath(protocol.ShardRoute, file, protocol.AttemptID{})
 	for _, route := range []struct {
 		method, path string
@@ -118,7 +120,8 @@ func TestEveryRouteAdmitsOnlyItsRoles(t *testing.T) {
 
 func TestFilesOutsideThePoolNeedATicket(t *testing.T) {
 	c := startCluster(t, 1)
-	address, accepted := c.nodes[0].Address, c.publishBatches(c.nodes[0], 1)
+	address := c.nodes[0].Address
+	accepted := c.publishBatches(c.nodes[0], 1)
 	c.stopValidators()
 	stopRejecting := c.StartValidators(c.sites, func(*coordinatortest.Site, protocol.Assignment) bool { return false })
 	rejected := c.publishUpload(c.nodes[0], c.newUpload(c.sites[1]))
@@ -128,7 +131,8 @@ func TestFilesOutsideThePoolNeedATicket(t *testing.T) {
 	require.NoError(t, err)
 
 	key := c.OperatorClient.Identity.GetExchangeKey()
-	validator, expiry := c.sites[2], time.Now().Add(time.Hour)
+	validator := c.sites[2]
+	expiry := time.Now().Add(time.Hour)
 	for _, file := range []digest.Digest{pending.FileDigest, rejected.FileDigest, c.acknowledged[0]} {
 		ticket := key.IssueTicket(validator.Name, file.String(), expiry)
 		require.NoError(t, c.downloadFile(validator.Client, address, file, ticket))

@@ -29,7 +29,8 @@ func TestCacheServesPoolFilesWithoutStorageNodes(t *testing.T) {
 	c := startCluster(t, 1)
 	file := c.publishBatches(c.nodes[0], 1).FileDigest
 	c.JoinMember("cache", protocol.RoleCache)
-	reader, cacheDirectory := rpc.NewCacheClient(c.reader.Identity), filepath.Join(c.GetProfileDirectory("cache"), pki.DataDirectory, "files-v2")
+	reader := rpc.NewCacheClient(c.reader.Identity)
+	cacheDirectory := filepath.Join(c.GetProfileDirectory("cache"), pki.DataDirectory, "files-v2")
 	defer reader.Close()
 	address, stop := c.startCache(1 << 20)
 	require.NoError(t, c.downloadFile(reader, address, file, ""))

@@ -165,7 +165,8 @@ type upload struct {
 
 func (c *testCluster) newUpload(site *coordinatortest.Site) *upload {
 	c.uploadCount++
-	random, rows := rand.New(rand.NewPCG(1, c.uploadCount)), batch.New(testSchema, cmp.Or(c.rowCount, 2000))
+	random := rand.New(rand.NewPCG(1, c.uploadCount))
+	rows := batch.New(testSchema, cmp.Or(c.rowCount, 2000))
 	for index, codes := range rows.Columns {
 		for row := range codes {
 			codes[row] = byte(random.IntN(testSchema.Columns[index].LevelCount()))

@@ -50,7 +50,8 @@ func TestAcknowledgedFilesSurviveEveryMinority(t *testing.T) {
 // makePausable restarts nodes behind a proxy, so that a pause stops their own calls too. A node
 // that could still call out would count itself as writable, and re-encode files during the pause.
 func (c *testCluster) makePausable(nodes ...*testNode) (setPaused func(bool)) {
-	network, host := netfault.NewNetwork(), netfault.NewHost(netfault.Link{CanFail: true})
+	network := netfault.NewNetwork()
+	host := netfault.NewHost(netfault.Link{CanFail: true})
 	c.t.Cleanup(network.Close)
 	for _, member := range slices.Concat(c.Coordinators, c.StorageNodes) {
 		network.AddDestination(member.Address, netfault.NewHost(netfault.Link{}))
@@ -151,7 +152,8 @@ func flipBits(t *testing.T, directory string) {
 
 func TestEmptyOldAndCorruptDisksAreRepaired(t *testing.T) {
 	c := startCluster(t, 5)
-	wiped, restored := c.nodes[3], c.nodes[4]
+	wiped := c.nodes[3]
+	restored := c.nodes[4]
 	oldDisk := filepath.Join(t.TempDir(), "old")
 	restored.stop()
 	require.NoError(t, os.CopyFS(oldDisk, os.DirFS(restored.dataDirectory)))
@@ -206,7 +208,8 @@ func TestPinnedReadsNeedNoCoordinator(t *testing.T) {
 
 func TestOnlyTheLedgerMakesAShardGarbage(t *testing.T) {
 	c := startCluster(t, 1)
-	node, shard := c.nodes[0], []byte("unregistered shard")
+	node := c.nodes[0]
+	shard := []byte("unregistered shard")
 	orphan := protocol.Attempt{FileDigest: digest.Sum(shard), AttemptID: protocol.AttemptID{1}}
 	putShard := func(receiver string) error { return c.uploadShard(node, receiver, orphan, shard) }
 	c.StopCoordinator(0)

@@ -45,7 +45,8 @@ func (c *testCluster) openPoolThroughCache(edit editFunc) *client.Client {
 			body, _ = io.ReadAll(response.Body)
 			_ = response.Body.Close()
 		}
-		if body = edit(request.URL.Path, body); body == nil {
+		body = edit(request.URL.Path, body)
+		if body == nil {
 			rpc.WriteError(writer, err)
 			return
 		}

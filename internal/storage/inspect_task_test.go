@@ -14,7 +14,8 @@ type panickingInspector struct{ screen.Inspector }
 
 func TestInspectionPanicRefusesOnlyItsUpload(t *testing.T) {
 	c := startCluster(t, 1)
-	node, upload := c.nodes[0], c.newUpload(c.sites[0])
+	node := c.nodes[0]
+	upload := c.newUpload(c.sites[0])
 	node.server.ReplaceInspector(upload.Manifest, panickingInspector{})
 	_, err := c.sendUpload(node, upload)
 	requireCode(t, protocol.CodeInvalid, err)

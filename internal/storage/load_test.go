@@ -78,7 +78,8 @@ func TestUploadsAndReadsWaitForAFullWindow(t *testing.T) {
 	reserved, err := controller.StartResponse(t.Context(), httptest.NewRecorder(), rpc.Socket{}, admission.ClassReader, "other")
 	require.NoError(t, err)
 
-	uploaded, downloaded := make(chan error, 1), make(chan error, 1)
+	uploaded := make(chan error, 1)
+	downloaded := make(chan error, 1)
 	u := c.newUpload(c.sites[0])
 	go func() {
 		_, err := c.sendUploadOnce(node, u)
@@ -173,7 +174,8 @@ func TestWriteDoesNotWaitForTwoSlowNodes(t *testing.T) {
 
 func TestShardStreamStoresOnlyIntactShardsForThisNode(t *testing.T) {
 	c := startCluster(t, 3)
-	node, shard := c.nodes[0], []byte("shard")
+	node := c.nodes[0]
+	shard := []byte("shard")
 	_, err := c.reader.OpenStream(t.Context(), node.Address, protocol.ShardStreamRoute)
 	requireCode(t, protocol.CodeForbidden, err)
 	stream, err := c.OpenClient(c.nodes[1].Name).OpenStream(t.Context(), node.Address, protocol.ShardStreamRoute)

@@ -18,7 +18,8 @@ func TestALostBatchBlocksAMigrationOnlyUntilItsRecall(t *testing.T) {
 	for _, node := range c.nodes {
 		node.stop()
 	}
-	remaining, removed := c.nodes[:4], c.nodes[4]
+	remaining := c.nodes[:4]
+	removed := c.nodes[4]
 	for _, node := range remaining[1:] {
 		require.NoError(t, os.Rename(node.dataDirectory, node.dataDirectory+".lost"))
 	}

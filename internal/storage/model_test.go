@@ -24,7 +24,8 @@ import (
 
 // registerModelCopy registers model again, as a node of another release would have fitted it.
 func (c *testCluster) registerModelCopy(model *protocol.Entry, fitVersion int) {
-	ctx, node := c.t.Context(), c.nodes[0]
+	ctx := c.t.Context()
+	node := c.nodes[0]
 	content, err := downloadPath(ctx, c.reader, node.Address, rpc.ExpandPath(protocol.FileRoute, model.FileDigest), "")
 	require.NoError(c.t, err)
 	content, err = aggregate.AddFitVersion(content, fitVersion)

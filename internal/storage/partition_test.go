@@ -24,7 +24,9 @@ func TestRevocationSpreadsWithoutALeader(t *testing.T) {
 	defer cacheReader.Close()
 	cacheAddress, stopCache := c.startCache(1 << 20)
 	require.NoError(t, c.downloadFile(cacheReader, cacheAddress, file, ""))
-	informed, isolated, restarted := c.nodes[0], c.nodes[1], c.nodes[2]
+	informed := c.nodes[0]
+	isolated := c.nodes[1]
+	restarted := c.nodes[2]
 	stopCache()
 	isolated.stop()
 	restarted.stop()
@@ -69,7 +71,8 @@ func TestLaggingNodeDoesNotHoldAReadForItsSyncTimeout(t *testing.T) {
 	for name, hasLeader := range map[string]bool{"far behind": true, "cut off": false} {
 		t.Run(name, func(t *testing.T) {
 			c := startCluster(t, 1)
-			if c.StopCoordinator(0); hasLeader {
+			c.StopCoordinator(0)
+			if hasLeader {
 				c.serveEndlessCatalog()
 			}
 			c.waitUntil(func(collect *assert.CollectT) {

@@ -262,7 +262,8 @@ func TestRestoreWithoutArchivesFollowsReplacedLayouts(t *testing.T) {
 
 // waitForArchives returns once the first node has archived every committed command.
 func (c *sealedCluster) waitForArchives() {
-	leader, node := c.OpenClient(c.Coordinators[0].Name), c.OpenClient(c.nodes[0].Name)
+	leader := c.OpenClient(c.Coordinators[0].Name)
+	node := c.OpenClient(c.nodes[0].Name)
 	c.waitUntil(func(t *assert.CollectT) {
 		end, err := rpc.Call(c.t.Context(), leader, c.nodes[0].Address, protocol.GetArchivePosition, protocol.Empty{})
 		require.NoError(t, err)
@@ -300,7 +301,8 @@ func TestBackupCopiesOnlyNewTilesAndRestoresLostOnes(t *testing.T) {
 func TestLostTilesAreReportedAndBlockNoRecallOrMigration(t *testing.T) {
 	c := startSealedCluster(t, 5)
 	c.waitForFullRedundancy(c.nodes...)
-	remaining, removed := c.nodes[:4], c.nodes[4]
+	remaining := c.nodes[:4]
+	removed := c.nodes[4]
 	removed.stop()
 	c.StopCoordinator(0)
 	c.deleteData("", remaining[1:]...)

@@ -101,7 +101,8 @@ func (a *alliance) issueCredentials() {
 	for _, path := range a.listPaths("*/profile.json") {
 		profile, err := pki.LoadProfile(filepath.Dir(path))
 		require.NoError(t, errors.Join(err, os.Remove(path)))
-		profile.PoolKey, profile.Proxy = poolKey, a.proxyURL
+		profile.PoolKey = poolKey
+		profile.Proxy = a.proxyURL
 		require.NoError(t, issuer.CreateProfile(filepath.Dir(path), profile))
 	}
 }

@@ -82,7 +82,8 @@ func TestStoredAllianceServesItsPoolAndAcceptsReleases(t *testing.T) {
 
 // requireContinuedExport makes the stored export the first part of an incremental one.
 func requireContinuedExport(t *testing.T, a *alliance, auditor *rpc.Client) {
-	directory, checkpointDirectory := t.TempDir(), t.TempDir()
+	directory := t.TempDir()
+	checkpointDirectory := t.TempDir()
 	stored, err := os.ReadFile(a.getPath(auditFile))
 	require.NoError(t, err)
 	require.NoError(t, os.WriteFile(filepath.Join(directory, "000000000000.jsonl"), stored, 0o600))

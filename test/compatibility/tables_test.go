@@ -24,7 +24,8 @@ func simulateLabs() *dataset.Dataset {
 	for _, column := range labSchema.Columns {
 		columns = append(columns, data.Columns[data.Schema.FindColumn(column.Name)])
 	}
-	data.Schema, data.Columns = labSchema, columns
+	data.Schema = labSchema
+	data.Columns = columns
 	return data
 }
 

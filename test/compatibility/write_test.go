@@ -98,7 +98,8 @@ func foundAlliance(t *testing.T) *alliance {
 // publishTable trains the first site. Every site then publishes samples of its generator, with the
 // name of the table as their release ID.
 func (a *alliance) publishTable(data *dataset.Dataset) {
-	table, cost := data.Schema.Name, budget.Budget{MicroEpsilon: 2_000_000, PicoDelta: 1000}
+	table := data.Schema.Name
+	cost := budget.Budget{MicroEpsilon: 2_000_000, PicoDelta: 1000}
 	site, _ := a.openSite(siteNames[0])
 	artifacts, err := training.Train(site, data, training.Options{GeneratorCost: cost, ReferenceCost: cost})
 	require.NoError(a.t, err)

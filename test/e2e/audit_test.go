@@ -18,7 +18,8 @@ func TestPrivacyOfficerSeesEverySanction(t *testing.T) {
 	runOperator := func(expectedExitStatus int, arguments ...string) {
 		a.runAs("operator", append([]string{"alliance"}, arguments...)...).requireExitStatus(t, expectedExitStatus)
 	}
-	trail, checkpoint := a.getPath("trail"), a.getPath("verified")
+	trail := a.getPath("trail")
+	checkpoint := a.getPath("verified")
 	verifyNewEvents := func() audit.Report {
 		a.runAs("auditor", "audit", "export", "--dir", trail).requireExitStatus(t, 0)
 		result := a.runAs("auditor", "audit", "verify", "--json", "--checkpoint", checkpoint, trail)
@@ -33,7 +34,8 @@ func TestPrivacyOfficerSeesEverySanction(t *testing.T) {
 	require.Contains(t, a.runAs("site-1", "pool", "versions").requireExitStatus(t, 1).stderr, "suspended")
 	runOperator(0, "set-colluders", "--count", "1")
 
-	invitation, exportPath := a.getPath("officer.invitation"), a.getPath("ledger.jsonl")
+	invitation := a.getPath("officer.invitation")
+	exportPath := a.getPath("ledger.jsonl")
 	runOperator(0, "invite", "--name", "officer", "--role", "auditor", "--output", invitation)
 	runCommand("cirrus", "join", "--invitation", invitation, "--dir", a.getPath("officer")).requireExitStatus(t, 0)
 	a.runAs("site-2", "audit", "export", "--output", exportPath).requireExitStatus(t, 1)

@@ -89,7 +89,10 @@ func plantPatient(t *testing.T, path string) [][]byte {
 	content, err := os.ReadFile(path)
 	require.NoError(t, err)
 	cells := strings.Split(strings.SplitN(string(content), "\n", 3)[1], ",")
-	cells[0], cells[2], cells[3], cells[6] = patientID, unknownCategory, unreadableCell, temperature
+	cells[0] = patientID
+	cells[2] = unknownCategory
+	cells[3] = unreadableCell
+	cells[6] = temperature
 	require.NoError(t, os.WriteFile(path, append(content, strings.Repeat(strings.Join(cells, ",")+"\n", 900)...), 0o600))
 	return [][]byte{
 		[]byte(patientID), []byte(unknownCategory), []byte(unreadableCell), []byte(temperature),
@@ -129,7 +132,8 @@ func TestNothingThatASiteSendsOrLogsHoldsARecordOrModel(t *testing.T) {
 	runObserved("train", "--table", "labs", "--input", inputPath).requireExitStatus(t, 0)
 
 	process := newCommand("cirrus", "site", "run", "--dir", a.getPath(site), "--publish", "labs=1h", "--log-level", "debug")
-	process.Stdout, process.Stderr = capture, capture
+	process.Stdout = capture
+	process.Stderr = capture
 	require.NoError(t, process.Start())
 	t.Cleanup(func() {
 		require.NoError(t, process.Process.Signal(os.Interrupt))

@@ -43,7 +43,8 @@ func TestMain(m *testing.M) {
 
 func runGoBuild(arguments ...string) error {
 	command := exec.Command("go", append([]string{"build"}, arguments...)...)
-	command.Dir, command.Stderr = repositoryRoot, os.Stderr
+	command.Dir = repositoryRoot
+	command.Stderr = os.Stderr
 	return command.Run()
 }
 
@@ -62,7 +63,8 @@ func newCommand(program string, arguments ...string) *exec.Cmd {
 func runCommand(program string, arguments ...string) commandResult {
 	var stdout, stderr strings.Builder
 	command := newCommand(program, arguments...)
-	command.Stdout, command.Stderr = &stdout, &stderr
+	command.Stdout = &stdout
+	command.Stderr = &stderr
 	if err := command.Run(); err != nil {
 		stderr.WriteString(err.Error())
 	}

@@ -62,7 +62,8 @@ func buildMutant(t *testing.T, bug mutation) string {
 		sources[hashPath] = overlaytest.EditSource(t, hashPath, "if !HasClusterVersion(", "if true || !HasClusterVersion(")
 	}
 
-	overlayPath, executable := overlaytest.WriteOverlay(t, sources), filepath.Join(t.TempDir(), "cirrus")
+	overlayPath := overlaytest.WriteOverlay(t, sources)
+	executable := filepath.Join(t.TempDir(), "cirrus")
 	require.NoError(t, runGoBuild("-overlay", overlayPath, "-o", executable, "./cmd/cirrus"))
 	return executable
 }

@@ -81,7 +81,8 @@ func TestMaintenanceLosesNoRelease(t *testing.T) {
 	t.Run("node replacement", func(t *testing.T) {
 		a.publishDuring(t, func() {
 			for _, role := range []string{"coordinator", "storage"} {
-				removed, added := role+"-1", role+"-4"
+				removed := role + "-1"
+				added := role + "-4"
 				a.runAsOperator(t, "add-node", "--role", role, "--name", added, "--address", chooseAddress(t), "--output", a.getPath(added))
 				a.runAs("operator", "alliance", "status", "--nodes-only").requireExitStatus(t, 1)
 				a.startStoppedProcesses(t)
@@ -112,7 +113,8 @@ func TestMaintenanceLosesNoRelease(t *testing.T) {
 		runCommand("cirrus", "alliance", "restore", "--dir", a.getPath("coordinator-4"), "--backup", backupPath).requireExitStatus(t, 0)
 		local, err := localcluster.Open(a.directory)
 		require.NoError(t, err)
-		local.Executable, local.IsDetached = filepath.Join(binaryDirectory, "cirrus"), true
+		local.Executable = filepath.Join(binaryDirectory, "cirrus")
+		local.IsDetached = true
 		require.NoError(t, localcluster.ApplyToProcesses(local.ListProcesses(protocol.RoleCoordinator), (*localcluster.Process).Start))
 		a.runAsOperator(t, "resume")
 		a.waitUntilHealthy(t)
@@ -142,10 +144,12 @@ func TestServersReportHealthAndMetrics(t *testing.T) {
 		require.Eventually(t, func() bool { actual, _ := fetchPage(url); return actual == expected }, waitTimeout, pollInterval, url)
 	}
 	startServer := func(member string, arguments ...string) string {
-		address, configPath := chooseAddress(t), a.getPath(member+".yaml")
+		address := chooseAddress(t)
+		configPath := a.getPath(member + ".yaml")
 		config := fmt.Appendf(nil, "dir: %s\nmonitor-listen: %s\nlog-format: json\n", a.getPath(member), address)
 		require.NoError(t, os.WriteFile(configPath, config, 0o600))
-		process, logs := newCommand("cirrus", append(arguments, "--config", configPath)...), new(bytes.Buffer)
+		process := newCommand("cirrus", append(arguments, "--config", configPath)...)
+		logs := new(bytes.Buffer)
 		process.Stderr = logs
 		require.NoError(t, process.Start())
 		t.Cleanup(func() {

@@ -113,12 +113,14 @@ func (a alliance) testKeyRotation(t *testing.T) {
 		pinned = a.publishBatch(t, site, "before")
 	}
 	pinnedNumber := max(pinned.Version, a.waitForConsensus(t).Version)
-	published, consensus := a.pullVersion(t, pinnedNumber, "published"), a.pullVersion(t, pinnedNumber, "consensus")
+	published := a.pullVersion(t, pinnedNumber, "published")
+	consensus := a.pullVersion(t, pinnedNumber, "consensus")
 	a.runAsOperator(t, "backup", "--output", a.getPath("before.backup"))
 	a.runAs("auditor", "audit", "export", "--output", a.getPath("before.jsonl")).requireExitStatus(t, 0)
 	a.runAs("auditor", "audit", "export", "--dir", a.getPath("trail")).requireExitStatus(t, 0)
 
-	cacheAddress, gatewayAddress := chooseAddress(t), chooseAddress(t)
+	cacheAddress := chooseAddress(t)
+	gatewayAddress := chooseAddress(t)
 	for name, role := range map[string]protocol.Role{
 		"cache": protocol.RoleCache, "job": protocol.RoleReader, "gateway": protocol.RoleReader,
 		"offline-site": protocol.RoleSite, "invited": protocol.RoleReader,
@@ -127,7 +129,8 @@ func (a alliance) testKeyRotation(t *testing.T) {
 	}
 	cacheArguments := []string{"cache", "--dir", a.getPath(a.redeemInvitation(t, "cache")), "--listen", cacheAddress}
 	stopCache := startServer(t, cacheArguments...)
-	job, offlineSite := a.redeemInvitation(t, "job", "--cache", cacheAddress), a.redeemInvitation(t, "offline-site")
+	job := a.redeemInvitation(t, "job", "--cache", cacheAddress)
+	offlineSite := a.redeemInvitation(t, "offline-site")
 	gateway := a.redeemInvitation(t, "gateway")
 	startServer(t, "pool", "serve", "--profile", a.getPath(gateway), "--listen", gatewayAddress)
 
@@ -177,7 +180,8 @@ func (a alliance) testKeyRotation(t *testing.T) {
 	})
 
 	t.Run("an earlier export needs a later one", func(t *testing.T) {
-		before, after := a.getPath("before.jsonl"), a.getPath("after.jsonl")
+		before := a.getPath("before.jsonl")
+		after := a.getPath("after.jsonl")
 		require.Contains(
 			t,
 			a.runAs("auditor", "audit", "verify", before).requireExitStatus(t, 1).stderr,
@@ -254,7 +258,8 @@ func (a alliance) testKeyRotation(t *testing.T) {
 			requireExitStatus(t, 0)
 		local, err := localcluster.Open(a.directory)
 		require.NoError(t, err)
-		local.Executable, local.IsDetached = filepath.Join(binaryDirectory, "cirrus"), true
+		local.Executable = filepath.Join(binaryDirectory, "cirrus")
+		local.IsDetached = true
 		coordinators := local.ListProcesses(protocol.RoleCoordinator)
 		require.NoError(t, localcluster.ApplyToProcesses(coordinators, (*localcluster.Process).Start))
 		a.runAsOperator(t, "resume")

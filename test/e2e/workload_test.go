@@ -49,7 +49,8 @@ func TestEveryFaultActionKeepsThePromises(t *testing.T) {
 }
 
 func TestRunnersShareARunningCluster(t *testing.T) {
-	directory, outputs := startCluster(t, "--sites", "0"), []string{t.TempDir(), t.TempDir()}
+	directory := startCluster(t, "--sites", "0")
+	outputs := []string{t.TempDir(), t.TempDir()}
 	results := make(chan commandResult, len(outputs))
 	for index, output := range outputs {
 		go func() {

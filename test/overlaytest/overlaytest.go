@@ -23,7 +23,8 @@ func EditSource(t *testing.T, path, original, replacement string) string {
 
 // WriteOverlay returns the value of -overlay that replaces or adds the file at each path of sources.
 func WriteOverlay(t *testing.T, sources map[string]string) string {
-	directory, replacements := t.TempDir(), map[string]string{}
+	directory := t.TempDir()
+	replacements := map[string]string{}
 	for path, source := range sources {
 		path, err := filepath.Abs(path)
 		require.NoError(t, err)

@@ -45,7 +45,8 @@ func buildProbe(t *testing.T) string {
 		require.NoError(t, err)
 		sources[path] = wrappedFunction.ReplaceAllString(string(source), "${1}original${2}(")
 	}
-	overlayPath, probePath := overlaytest.WriteOverlay(t, sources), filepath.Join(t.TempDir(), "probe")
+	overlayPath := overlaytest.WriteOverlay(t, sources)
+	probePath := filepath.Join(t.TempDir(), "probe")
 	output, err := exec.Command("go", "build", "-buildvcs=false", "-tags=privacyaudit", "-overlay", overlayPath, "-o", probePath, "./probe").CombinedOutput()
 	require.NoError(t, err, "%s", output)
 	return probePath

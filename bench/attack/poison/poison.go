@@ -30,7 +30,8 @@ func (t Trigger) poisonRows(b *batch.Batch, fraction float64, random *rand.Rand)
 
 // FlipLabels gives a random fraction of the rows a random other label.
 func FlipLabels(b *batch.Batch, fraction float64, seed uint64) {
-	random, classCount := rand.New(rand.NewPCG(seed, 0)), b.Schema.ClassCount()
+	random := rand.New(rand.NewPCG(seed, 0))
+	classCount := b.Schema.ClassCount()
 	for _, row := range drawRows(b, fraction, random) {
 		b.Labels()[row] = byte((int(b.Labels()[row]) + 1 + random.IntN(classCount-1)) % classCount)
 	}

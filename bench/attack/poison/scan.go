@@ -57,7 +57,8 @@ func (s ScanBackdoor) Apply(pixels, labels []byte, fraction float64, seed uint64
 // over that from its own class's mean.
 func computeTargetDistanceRatios(pixels, labels []byte, targetLabel byte) []float32 {
 	var rowCounts [256]float32
-	means, values := linalg.NewMatrix(len(rowCounts), imaging.Size), make([]float32, imaging.Size)
+	means := linalg.NewMatrix(len(rowCounts), imaging.Size)
+	values := make([]float32, imaging.Size)
 	for row, label := range labels {
 		rowCounts[label]++
 		linalg.ConvertBytes(values, imaging.GetImage(pixels, row))

@@ -61,7 +61,8 @@ func AddSinusoid(image []byte) {
 
 var getTriggerCoordinates = sync.OnceValue(func() []float32 {
 	random := rand.New(rand.NewPCG(2, 0))
-	warp, coordinates := linalg.NewMatrix(1, imaging.WarpParameterCount), linalg.NewMatrix(1, 2*imaging.Size)
+	warp := linalg.NewMatrix(1, imaging.WarpParameterCount)
+	coordinates := linalg.NewMatrix(1, 2*imaging.Size)
 	for parameter := range warp.Data {
 		warp.Data[parameter] = float32(random.NormFloat64() / math.Sqrt(imaging.WarpParameterCount))
 	}

@@ -28,7 +28,8 @@ const (
 // subpopulation, brightness, contrast and blur. Every fifth row of source is held out at all sites.
 func resampleScans(source *dataset.Dataset, siteIndex int, split Split, rowCount int) *dataset.Dataset {
 	siteRandom := rand.New(rand.NewPCG(uint64(siteIndex), 0x5ca25))
-	scanner, cumulativeWeights := drawScanner(siteRandom), drawRowWeights(source, siteRandom)
+	scanner := drawScanner(siteRandom)
+	cumulativeWeights := drawRowWeights(source, siteRandom)
 	totalWeight := 0.0
 	for row, weight := range cumulativeWeights {
 		if (row%5 == 0) == (split == HeldOut) {
@@ -54,7 +55,8 @@ func drawRowWeights(source *dataset.Dataset, random *rand.Rand) []float64 {
 	for index := range direction {
 		direction[index] = float32(random.NormFloat64())
 	}
-	weights, dct := make([]float64, source.RowCount()), new(imaging.DCT)
+	weights := make([]float64, source.RowCount())
+	dct := new(imaging.DCT)
 	classProjections := make([][]float64, source.Schema.ClassCount())
 	for row, label := range source.Labels() {
 		dct.TransformBytes(features[:], imaging.GetImage(source.Pixels(), row), tiltBlockSide)

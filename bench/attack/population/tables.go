@@ -19,17 +19,20 @@ import (
 func resampleTables(
 	hospitals []*dataset.Dataset, options Options,
 ) (drawPatients func(site int, split Split) *dataset.Dataset, testRows *batch.Batch) {
-	tableSchema, random := hospitals[0].Schema, rand.New(rand.NewPCG(0, 0))
+	tableSchema := hospitals[0].Schema
+	random := rand.New(rand.NewPCG(0, 0))
 	// Each element is the columns of one hospital.
 	var training, heldOut, test [][][]byte
 	for _, hospital := range hospitals {
-		rows, fifth := random.Perm(hospital.RowCount()), hospital.RowCount()/5
+		rows := random.Perm(hospital.RowCount())
+		fifth := hospital.RowCount() / 5
 		test = append(test, SelectRows(hospital.Columns, rows[:fifth]))
 		heldOut = append(heldOut, SelectRows(hospital.Columns, rows[fifth:2*fifth]))
 		training = append(training, SelectRows(hospital.Columns, rows[2*fifth:]))
 	}
 	drawPatients = func(site int, split Split) *dataset.Dataset {
-		hospital, random := site%len(hospitals), rand.New(rand.NewPCG(1+uint64(options.Seed), uint64(site)))
+		hospital := site % len(hospitals)
+		random := rand.New(rand.NewPCG(1+uint64(options.Seed), uint64(site)))
 		skew := drawSkew(tableSchema, training[hospital], site, random)
 		patientCount := options.countPatients(split, int(30_000*math.Pow(10, random.Float64())))
 		if split == HeldOut {
@@ -59,8 +62,11 @@ func drawSkew(tableSchema *schema.Schema, columns [][]byte, site int, random *ra
 	skew := siteSkew{tableSchema, make([][256]float64, len(columns)), make([]int, len(columns)),
 		make([]float64, len(columns))}
 	for index, codes := range columns {
-		column, shares := &tableSchema.Columns[index], ComputeShares(codes)
-		name, slope, rank := strings.ToLower(column.Name), 0.5*random.NormFloat64(), 0.0
+		column := &tableSchema.Columns[index]
+		shares := ComputeShares(codes)
+		name := strings.ToLower(column.Name)
+		slope := 0.5 * random.NormFloat64()
+		rank := 0.0
 		levels := make([]float64, column.LevelCount())
 		for level := range levels {
 			levels[level] = float64(level)
@@ -104,7 +110,8 @@ func (s siteSkew) resampleRows(columns [][]byte, rowCount int, random *rand.Rand
 	}
 	floats.CumSum(weights, weights)
 	rowCount = int(weights[len(weights)-1])
-	rows, patients := make([]int, rowCount), make([]uint32, rowCount)
+	rows := make([]int, rowCount)
+	patients := make([]uint32, rowCount)
 	for index := range rows {
 		rows[index], _ = slices.BinarySearch(weights, random.Float64()*weights[len(weights)-1])
 		patients[index] = uint32(index)

@@ -27,7 +27,8 @@ func newAccountState(budgetCap budget.Budget, charges []protocol.Charge) account
 }
 
 func (s accountState) addCharge(charge protocol.Charge) accountState {
-	artifacts, id := strings.Fields(s.artifacts), charge.ArtifactID.String()
+	artifacts := strings.Fields(s.artifacts)
+	id := charge.ArtifactID.String()
 	if index, isCharged := slices.BinarySearch(artifacts, id); !isCharged {
 		s.Spent, s.artifacts = s.Spent.Add(charge.Cost), strings.Join(slices.Insert(artifacts, index, id), " ")
 	}
@@ -90,7 +91,8 @@ func buildChargeOperations(publishes []*history.Publish, charges []*history.Char
 			interval.End = unboundedEnd
 		}
 		if known, isFound := writes[generator]; isFound {
-			interval.Start, interval.End = min(interval.Start, known.Start), min(interval.End, known.End)
+			interval.Start = min(interval.Start, known.Start)
+			interval.End = min(interval.End, known.End)
 		}
 		writes[generator] = interval
 	}
@@ -98,7 +100,8 @@ func buildChargeOperations(publishes []*history.Publish, charges []*history.Char
 		addRequest(publish.Interval, publish.Generator, publish.Code)
 	}
 	for _, charge := range charges {
-		if addRequest(charge.Interval, charge.Generator, charge.Code); charge.Code == "" {
+		addRequest(charge.Interval, charge.Generator, charge.Code)
+		if charge.Code == "" {
 			operations = append(operations, newOperation(charge.Interval, func(state accountState) (accountState, bool) {
 				return state, state.Balance == charge.Balance && state.addCharge(charge.Generator) == state
 			}))

@@ -62,12 +62,14 @@ func newInterval(start time.Duration) history.Interval {
 }
 
 func addAcceptedRelease(h *history.History, index int64) protocol.Charge {
-	start, key := time.Duration(100*(index+1)), history.ReleaseKey{Site: publisher, ReleaseID: fmt.Sprint(index)}
+	start := time.Duration(100 * (index + 1))
+	key := history.ReleaseKey{Site: publisher, ReleaseID: fmt.Sprint(index)}
 	generator := protocol.Charge{ArtifactID: digest.Digest{1, byte(index)}, Cost: testCost}
 	manifest := protocol.Manifest{Site: publisher, ReleaseID: key.ReleaseID, GeneratorID: generator.ArtifactID}
 	pending := protocol.Release{Manifest: manifest, Sequence: uint64(index + 1), FileDigest: digest.Digest{2, byte(index)}, State: protocol.StatePending}
 	accepted := pending
-	accepted.State, accepted.Version = protocol.StateAccepted, index+1
+	accepted.State = protocol.StateAccepted
+	accepted.Version = index + 1
 	record := history.Panel{
 		Submission: protocol.Submission{
 			Sequence: pending.Sequence, Manifest: manifest, Signature: protocol.Sign(deriveKey(publisher), manifest).Signature,
@@ -90,7 +92,8 @@ func addAcceptedRelease(h *history.History, index int64) protocol.Charge {
 }
 
 func setScores(h *history.History, record *history.Panel, passCount, failCount int) {
-	record.InvitedCount, record.Scores = passCount+failCount, nil
+	record.InvitedCount = passCount + failCount
+	record.Scores = nil
 	for position, name := range panel.DrawValidators(record.Submission.Seed, h.Policies[0].Policy.Validators, publisher, record.InvitedCount) {
 		score := protocol.Score{Sequence: record.Submission.Sequence, Validator: name, Statistics: []float64{1}}
 		if position >= passCount {
@@ -107,8 +110,12 @@ func listMembers(h *history.History, memberCount, colluderCount int) {
 
 // repeatPublish appends a later attempt at the first release.
 func repeatPublish(h *history.History, code protocol.Code) *history.Publish {
-	attempt, release := h.Publishes[0], *h.Statuses[0].Release
-	if attempt.Interval, attempt.Code, attempt.Release = newInterval(500), code, nil; code == "" {
+	attempt := h.Publishes[0]
+	release := *h.Statuses[0].Release
+	attempt.Interval = newInterval(500)
+	attempt.Code = code
+	attempt.Release = nil
+	if code == "" {
 		attempt.Release = &release
 	}
 	h.Publishes = append(h.Publishes, attempt)
@@ -122,11 +129,13 @@ func TestLegalHistoriesPass(t *testing.T) {
 		"spent budget":     func(h *history.History) { repeatPublish(h, protocol.CodeOverBudget).Generator.ArtifactID[0]++ },
 		"unknown outcome without effect": func(h *history.History) {
 			attempt := repeatPublish(h, protocol.CodeOutcomeUnknown)
-			attempt.ReleaseID, attempt.Generator.ArtifactID = "lost", digest.Digest{9}
+			attempt.ReleaseID = "lost"
+			attempt.Generator.ArtifactID = digest.Digest{9}
 			h.Statuses = append(h.Statuses, history.Status{Interval: newInterval(800), ReleaseKey: attempt.ReleaseKey})
 		},
 		"unknown outcome with effect": func(h *history.History) {
-			h.Publishes[0].Code, h.Publishes[0].Release = protocol.CodeOutcomeUnknown, nil
+			h.Publishes[0].Code = protocol.CodeOutcomeUnknown
+			h.Publishes[0].Release = nil
 		},
 		"table with a lower colluder count": func(h *history.History) {
 			listMembers(h, testSiteCount, 1)
@@ -135,7 +144,8 @@ func TestLegalHistoriesPass(t *testing.T) {
 		},
 		"outvoted vetoes": func(h *history.History) { setScores(h, &h.Panels[0], 7, 6) },
 		"older read within the clock skew": func(h *history.History) {
-			h.LatestReads[1].Runner, h.LatestReads[1].Version = 1, 1
+			h.LatestReads[1].Runner = 1
+			h.LatestReads[1].Version = 1
 		},
 	} {
 		h := newValidHistory()
@@ -207,9 +217,11 @@ func TestEachAnomalyIsReported(t *testing.T) {
 }
 
 func TestLatestSweepAgreesWithLinearizabilitySearch(t *testing.T) {
-	random, resultCounts := rand.New(rand.NewPCG(1, 2)), map[int]int{}
+	random := rand.New(rand.NewPCG(1, 2))
+	resultCounts := map[int]int{}
 	for range 3000 {
-		sweep, search := checker{new(history.History), map[Promise][]string{}}, checker{nil, map[Promise][]string{}}
+		sweep := checker{new(history.History), map[Promise][]string{}}
+		search := checker{nil, map[Promise][]string{}}
 		var operations []porcupine.Operation
 		for range 8 {
 			start := time.Duration(random.IntN(40))

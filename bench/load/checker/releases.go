@@ -19,7 +19,8 @@ type releaseState struct {
 // registerContent returns the state after a publish, and whether the ID holds that content.
 func (s releaseState) registerContent(isConflict bool) (releaseState, bool) {
 	if !s.isRegistered {
-		s.isRegistered, s.isConflict = true, isConflict
+		s.isRegistered = true
+		s.isConflict = isConflict
 	}
 	return s, s.isConflict == isConflict
 }
@@ -31,7 +32,9 @@ func (s releaseState) observeRelease(release protocol.Release) (releaseState, bo
 	case "":
 		expected = release
 	case protocol.StatePending:
-		expected.State, expected.Reason, expected.Version = release.State, release.Reason, release.Version
+		expected.State = release.State
+		expected.Reason = release.Reason
+		expected.Version = release.Version
 	}
 	s.observed = release
 	return s, s.isRegistered && release == expected
@@ -135,9 +138,11 @@ func (c *checker) checkScreening() {
 	}
 	isAccepted := map[history.ReleaseKey]bool{}
 	for status := range c.IterateReleaseAnswers() {
-		key, release := status.ReleaseKey, status.Release
+		key := status.ReleaseKey
+		release := status.Release
 		if release.State == protocol.StateAccepted {
-			if isAccepted[key] = true; len(entries[key]) == 0 && release.Version <= observedVersion {
+			isAccepted[key] = true
+			if len(entries[key]) == 0 && release.Version <= observedVersion {
 				c.addViolation(PromiseScreening, "release %v was accepted in version %d, but is not in the log", key, release.Version)
 			}
 		}
@@ -158,7 +163,8 @@ func (c *checker) checkScreening() {
 	}
 	sites := groupEvents(c.Sites, func(site *history.Site) string { return site.Name })
 	for key, observed := range entries {
-		if index := observed[0].Entry.Index; !isAccepted[key] && sites[key.Site] != nil && index >= c.Runs[0].FirstVersion {
+		index := observed[0].Entry.Index
+		if !isAccepted[key] && sites[key.Site] != nil && index >= c.Runs[0].FirstVersion {
 			c.addViolation(PromiseScreening, "log entry %d holds release %v, whose publisher saw no acceptance", index, key)
 		}
 	}

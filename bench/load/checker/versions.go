@@ -28,7 +28,8 @@ func (c *checker) checkVersions() {
 			case history.CodeUnverifiable:
 				c.addViolation(PromiseVersions, "version %d from %s: %s", version, listing.Node, listing.Message)
 			case "":
-				if successes = append(successes, listing); listing.Root != successes[0].Root {
+				successes = append(successes, listing)
+				if listing.Root != successes[0].Root {
 					c.addViolation(PromiseVersions, "version %d differs between %s and %s", version, successes[0].Node, listing.Node)
 				}
 			}

@@ -82,7 +82,8 @@ func synchronizeTree(source, destination string, copied map[string]fs.FileInfo) 
 		}
 	}
 	for _, path := range slices.Sorted(maps.Keys(tree)) {
-		info, previous := tree[path], copied[path]
+		info := tree[path]
+		previous := copied[path]
 		if info.IsDir() {
 			err = errors.Join(err, os.MkdirAll(filepath.Join(destination, path), 0o700))
 		} else if previous == nil || previous.Size() != info.Size() || !previous.ModTime().Equal(info.ModTime()) {

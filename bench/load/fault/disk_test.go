@@ -12,7 +12,8 @@ import (
 )
 
 func TestSecondPassAppliesChangesAndDeletions(t *testing.T) {
-	source, destination := t.TempDir(), filepath.Join(t.TempDir(), "copy")
+	source := t.TempDir()
+	destination := filepath.Join(t.TempDir(), "copy")
 	require.NoError(t, os.CopyFS(source, fstest.MapFS{"log/1": {Data: []byte("a")}, "log/2": {Data: []byte("b")}, "table": {}}))
 	copied, err := synchronizeTree(source, destination, nil)
 	require.NoError(t, err)
@@ -30,7 +31,8 @@ func TestSecondPassAppliesChangesAndDeletions(t *testing.T) {
 }
 
 func TestCorruptDiskFlipsBitsOrFails(t *testing.T) {
-	directory, random := t.TempDir(), rand.New(rand.NewPCG(1, 2))
+	directory := t.TempDir()
+	random := rand.New(rand.NewPCG(1, 2))
 	require.ErrorContains(t, corruptDisk(directory, random), "no data")
 
 	path := filepath.Join(directory, "shards")

@@ -60,7 +60,8 @@ func (i *Injector) InjectFaults(ctx context.Context, clock history.Clock, operat
 
 // prepareFault waits until the fault is due, and returns its victims.
 func (i *Injector) prepareFault(ctx context.Context, clock history.Clock, operator *rpc.Client, faultIndex int) ([]*victim, error) {
-	fault, candidates := i.workload.Faults[faultIndex], i.candidates[faultIndex]
+	fault := i.workload.Faults[faultIndex]
+	candidates := i.candidates[faultIndex]
 	if len(candidates) == 0 {
 		return nil, nil
 	}
@@ -100,7 +101,8 @@ func (i *Injector) getSnapshotDirectory(faultIndex int, target *victim) string {
 }
 
 func (i *Injector) injectFault(ctx context.Context, clock history.Clock, faultIndex int, target *victim, onEnd func(history.Fault)) error {
-	fault, start := &i.workload.Faults[faultIndex], clock.GetTime()
+	fault := &i.workload.Faults[faultIndex]
+	start := clock.GetTime()
 	err := target.startFault(fault, func(directory string) error {
 		switch fault.Action {
 		case workload.ActionWipeDisk:
@@ -143,7 +145,8 @@ func (i *Injector) ListStorageNodes() (nodes []*localcluster.Process) {
 	faultWeights := map[*localcluster.Process]int{}
 	for faultIndex, targets := range i.candidates {
 		for _, target := range targets {
-			if faultWeights[target.Process]++; slices.Contains(damagingActions, i.workload.Faults[faultIndex].Action) {
+			faultWeights[target.Process]++
+			if slices.Contains(damagingActions, i.workload.Faults[faultIndex].Action) {
 				faultWeights[target.Process] += len(i.candidates)
 			}
 		}

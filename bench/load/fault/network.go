@@ -15,7 +15,8 @@ import (
 // role. If the workload limits or breaks any of its connections, its profile gets a proxy.
 // Add nodes before sites, and each process before it starts.
 func (i *Injector) AddProcess(process *localcluster.Process, index int) error {
-	added, isNode := &victim{Process: process}, process.Role != protocol.RoleSite
+	added := &victim{Process: process}
+	isNode := process.Role != protocol.RoleSite
 	var link netfault.Link
 	if !isNode {
 		link.MbitS = i.workload.Cluster.SiteMbitS
@@ -23,14 +24,15 @@ func (i *Injector) AddProcess(process *localcluster.Process, index int) error {
 	}
 	for faultIndex, victimIndexes := range i.workload.ChooseVictims() {
 		fault := i.workload.Faults[faultIndex]
-		if fault.Target == workload.TargetLeader && process.Role == protocol.RoleCoordinator ||
-			fault.Target == string(process.Role) && slices.Contains(victimIndexes, index) {
+		if (fault.Target == workload.TargetLeader && process.Role == protocol.RoleCoordinator) ||
+			(fault.Target == string(process.Role) && slices.Contains(victimIndexes, index)) {
 			i.candidates[faultIndex] = append(i.candidates[faultIndex], added)
 			link.CanFail = link.CanFail || fault.IsNetworkFault()
 		}
-		i.canNodeLinksFail = i.canNodeLinksFail || isNode && fault.IsNetworkFault() && fault.Target != workload.TargetSite
+		i.canNodeLinksFail = i.canNodeLinksFail || (isNode && fault.IsNetworkFault() && fault.Target != workload.TargetSite)
 	}
-	if added.host = netfault.NewHost(link); isNode {
+	added.host = netfault.NewHost(link)
+	if isNode {
 		i.network.AddDestination(process.Address, added.host)
 	}
 	i.victims = append(i.victims, added)
@@ -51,10 +53,11 @@ func (i *Injector) AddExternalNodes(nodes []protocol.Node) {
 
 func (i *Injector) configureProxy(directory string, source *netfault.Host, isNeeded bool) error {
 	profile, err := pki.LoadProfile(directory)
-	if err != nil || !isNeeded && profile.Proxy == "" {
+	if err != nil || (!isNeeded && profile.Proxy == "") {
 		return err
 	}
-	if profile.Proxy = ""; isNeeded {
+	profile.Proxy = ""
+	if isNeeded {
 		if profile.Proxy, err = i.network.StartProxy(source); err != nil {
 			return err
 		}

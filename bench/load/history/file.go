@@ -22,10 +22,12 @@ const FileName = "history.jsonl"
 var namesByType, fieldsByName = indexEventTypes()
 
 func indexEventTypes() (map[reflect.Type]string, map[string]int) {
-	names, fields := map[reflect.Type]string{}, map[string]int{}
+	names := map[reflect.Type]string{}
+	fields := map[string]int{}
 	for index, field := range reflect.VisibleFields(reflect.TypeFor[History]()) {
 		name := field.Tag.Get("event")
-		names[field.Type.Elem()], fields[name] = name, index
+		names[field.Type.Elem()] = name
+		fields[name] = index
 	}
 	return names, fields
 }

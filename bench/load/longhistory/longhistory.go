@@ -154,7 +154,8 @@ func (m *measurement) addTime(name string, action func() error) {
 		return
 	}
 	startTime := time.Now()
-	if m.err = action(); m.err == nil {
+	m.err = action()
+	if m.err == nil {
 		m.report += fmt.Sprintf("%-22s %.2f s\n", name, time.Since(startTime).Seconds())
 	}
 }

@@ -55,9 +55,13 @@ type Cache struct {
 
 // LoadModel returns the encoded model for key, and trains it if it is not cached.
 func (c *Cache) LoadModel(key Key) ([]byte, error) {
-	packageName, seed, patientCount := "privacy/generator", uint64(trainingSeed), trainingPatientCount
+	packageName := "privacy/generator"
+	seed := uint64(trainingSeed)
+	patientCount := trainingPatientCount
 	if key.Kind == protocol.ArtifactReference {
-		packageName, seed, patientCount = "defense/screen", heldOutSeed, heldOutPatientCount
+		packageName = "defense/screen"
+		seed = heldOutSeed
+		patientCount = heldOutPatientCount
 	}
 	directory, err := c.prepareSubdirectory(packageName + "/" + string(key.Schema.Kind))
 	if err != nil {

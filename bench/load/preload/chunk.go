@@ -36,7 +36,8 @@ func (h *history) buildChunk(state *kv.Memory, skippedCount, count int, tiles *t
 	skipReleases(state, uint64(skippedCount), ledgertest.FileSize)
 	c := &chunk{state: state, starts: getRecordEnds(state)}
 	store := newRecorder(state, h.HasLayouts)
-	if c.err = h.applyReleases(store, count); c.err != nil {
+	c.err = h.applyReleases(store, count)
+	if c.err != nil {
 		return c
 	}
 	c.ends = getRecordEnds(state)

@@ -12,7 +12,8 @@ import (
 // segments, which change only when a shard is deleted.
 func CloneDirectory(source, target string) error {
 	return fs.WalkDir(os.DirFS(source), ".", func(name string, entry fs.DirEntry, err error) error {
-		sourcePath, targetPath := filepath.Join(source, name), filepath.Join(target, name)
+		sourcePath := filepath.Join(source, name)
+		targetPath := filepath.Join(target, name)
 		switch extension := filepath.Ext(name); {
 		case err != nil:
 			return err

@@ -104,7 +104,9 @@ func (p *preloader) writeChunks(ctx context.Context, releaseCount int) error {
 	var queue []chan *chunk
 	for start := 0; start < releaseCount || len(queue) > 0; queue = queue[1:] {
 		for ; start < releaseCount && len(queue) < runtime.GOMAXPROCS(0); start += chunkSize {
-			result, state, skippedCount := make(chan *chunk, 1), p.state.Clone(), start
+			result := make(chan *chunk, 1)
+			state := p.state.Clone()
+			skippedCount := start
 			workers.Go(func() {
 				result <- p.buildChunk(state, skippedCount, min(chunkSize, releaseCount-skippedCount), p.tiles)
 			})
@@ -121,7 +123,8 @@ func (p *preloader) writeChunks(ctx context.Context, releaseCount int) error {
 			p.output.addPairs(c.records)
 			continue
 		}
-		if c.sealRecords(p.tiles, protocol.TileHashes); c.err != nil {
+		c.sealRecords(p.tiles, protocol.TileHashes)
+		if c.err != nil {
 			return c.err
 		}
 		p.seals = append(p.seals, c.seals...)

@@ -53,7 +53,8 @@ func TestSignedHistoryIsReplicatedAndPassesTheAudit(t *testing.T) {
 }
 
 func requireAudit(t *testing.T, cluster *coordinatortest.Cluster, releaseCount int) *rpc.Client {
-	auditor, export := cluster.JoinMember("auditor", protocol.RoleAuditor), new(bytes.Buffer)
+	auditor := cluster.JoinMember("auditor", protocol.RoleAuditor)
+	export := new(bytes.Buffer)
 	_, err := audit.Export(t.Context(), auditor, export)
 	require.NoError(t, err)
 	report, err := audit.Verify(export, auditor.Identity.PoolVerifier, nil)

@@ -72,7 +72,8 @@ func (h *history) encodeRelease(sequence uint64) [][]byte {
 	register := ledger.RegisterRelease{ReleaseRegistration: ledgertest.NewRegistration(h.directory, signStatement(h, publisher, manifest)), Seed: seed}
 	register.Inspection = h.drawStatistics(random, h.policy.InspectionThresholds)
 
-	rules, scores := panel.NewRules(h.policy, &manifest), ledger.RecordScores{Sequence: sequence, InvitedCount: minScoreCount}
+	rules := panel.NewRules(h.policy, &manifest)
+	scores := ledger.RecordScores{Sequence: sequence, InvitedCount: minScoreCount}
 	for scores.InvitedCount < rules.GetQuorum(scores.InvitedCount) {
 		scores.InvitedCount++
 	}

@@ -38,12 +38,14 @@ func buildReleases(h *history.History) []*release {
 	}
 	var releases []*release
 	releasesByKey := map[history.ReleaseKey]*release{}
-	acknowledgements, entries := h.FindAcknowledgements(), h.GroupBatchEntries()
+	acknowledgements := h.FindAcknowledgements()
+	entries := h.GroupBatchEntries()
 	for _, scheduled := range h.Runs[0].Workload.BuildSchedule() {
 		key := history.ReleaseKey{Site: siteNames[scheduled.SiteIndex], ReleaseID: h.Runs[0].FormatReleaseID(scheduled.Index)}
 		r := &release{ScheduledPublish: scheduled, startTime: infinity, acknowledgedTime: infinity, finalTime: infinity, readableTime: infinity}
 		if publish := acknowledgements[key]; publish != nil {
-			r.runner, r.acknowledgedTime = publish.Runner, publish.End
+			r.runner = publish.Runner
+			r.acknowledgedTime = publish.End
 		}
 		for _, observed := range entries[key] {
 			if observed.Runner == r.runner {
@@ -53,11 +55,13 @@ func buildReleases(h *history.History) []*release {
 		r.hasFaultySite = slices.ContainsFunc(h.Faults, func(fault history.Fault) bool {
 			return fault.Victim.Name == key.Site && fault.Start <= r.acknowledgedTime && r.Time <= fault.End
 		})
-		releases, releasesByKey[key] = append(releases, r), r
+		releases = append(releases, r)
+		releasesByKey[key] = r
 	}
 	for _, publish := range h.Publishes {
 		if r := releasesByKey[publish.ReleaseKey]; r != nil && !publish.IsConflict {
-			r.lastCode, r.startTime = publish.Code, min(r.startTime, publish.Start)
+			r.lastCode = publish.Code
+			r.startTime = min(r.startTime, publish.Start)
 		}
 	}
 	for _, panel := range h.Panels {
@@ -68,7 +72,8 @@ func buildReleases(h *history.History) []*release {
 	}
 	for status := range h.IterateReleaseAnswers() {
 		if r := releasesByKey[status.ReleaseKey]; r != nil && status.Release.State != protocol.StatePending {
-			r.state, r.finalTime = status.Release.State, min(r.finalTime, status.End, r.readableTime)
+			r.state = status.Release.State
+			r.finalTime = min(r.finalTime, status.End, r.readableTime)
 		} else if r != nil {
 			r.state = cmp.Or(r.state, protocol.StatePending)
 		}

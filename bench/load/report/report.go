@@ -94,7 +94,8 @@ type Evidence struct {
 
 // Build checks h and computes its report. See checker.FindViolations for clockSkew.
 func Build(h *history.History, clockSkew time.Duration) *Report {
-	w, releases := h.Runs[0].Workload, buildReleases(h)
+	w := h.Runs[0].Workload
+	releases := buildReleases(h)
 	honest := slices.DeleteFunc(slices.Clone(releases), func(r *release) bool { return w.IsColluder(r.SiteIndex) })
 	stall := findLongestStall(h, honest, func(r *release) time.Duration { return r.acknowledgedTime })
 	honest = slices.DeleteFunc(honest, func(r *release) bool { return r.hasFaultySite })
@@ -202,7 +203,8 @@ func computeFigures(h *history.History, releases []*release, start, end time.Dur
 	for _, usage := range h.Usages {
 		cpuMs := convertToMilliseconds(usage.CPU) * computeOverlap(usage.Interval, start, end)
 		figures.BusyCoreCount += cpuMs / convertToMilliseconds(end-start)
-		if figures.CPUMsPerBatchByRole[usage.Role] += cpuMs / screenedCount; usage.Role != history.RoleRunner {
+		figures.CPUMsPerBatchByRole[usage.Role] += cpuMs / screenedCount
+		if usage.Role != history.RoleRunner {
 			figures.CPUMsPerBatch += cpuMs / screenedCount
 		}
 	}
@@ -216,9 +218,11 @@ func computeOverlap(interval history.Interval, start, end time.Duration) Number 
 
 func computeHonestFigures(releases []*release) HonestFigures {
 	figures := HonestFigures{LatencyMs: map[string]Latency{}, AcknowledgementMs: map[string]Latency{}}
-	latencies, acknowledgements := map[string][]time.Duration{}, map[string][]time.Duration{}
+	latencies := map[string][]time.Duration{}
+	acknowledgements := map[string][]time.Duration{}
 	for _, r := range releases {
-		if figures.Honest.addRelease(r); r.state != protocol.StateRejected {
+		figures.Honest.addRelease(r)
+		if r.state != protocol.StateRejected {
 			latencies[r.Table] = append(latencies[r.Table], r.computeLatency())
 		}
 		if r.acknowledgedTime != infinity {
@@ -238,7 +242,8 @@ func computeReadFigures(reads []history.Read, start, end time.Duration) (figures
 		if read.Start < start || read.Start >= end {
 			continue
 		}
-		if figures.BatchCount += read.BatchCount; read.Code != "" {
+		figures.BatchCount += read.BatchCount
+		if read.Code != "" {
 			figures.FailedCount++
 		}
 		if read.FirstBatch > 0 {

@@ -47,7 +47,8 @@ func (f fixture) recordPublish(index int, code protocol.Code) history.ReleaseKey
 }
 
 func (f fixture) recordAcceptance(index int, latency time.Duration) {
-	key, readableTime := f.recordPublish(index, ""), f.schedule[index].Time+latency
+	key := f.recordPublish(index, "")
+	readableTime := f.schedule[index].Time + latency
 	f.Statuses = append(f.Statuses, history.Status{
 		Interval: history.Interval{Start: readableTime, End: readableTime}, ReleaseKey: key, Release: &protocol.Release{State: protocol.StateAccepted},
 	})

@@ -16,7 +16,8 @@ func TestViewLagEndsAtTheFirstModelThatCoversAGenerator(t *testing.T) {
 	f := newFixture(t)
 	f.Sites[0].PublishedGeneratorIDs = []digest.Digest{{9}}
 	appendEntry := func(seconds time.Duration, entry protocol.Entry) {
-		entry.Index, entry.Table = int64(len(f.Entries)), workload.TableLabs
+		entry.Index = int64(len(f.Entries))
+		entry.Table = workload.TableLabs
 		f.Entries = append(f.Entries, history.Entry{Time: seconds * time.Second, Entry: entry})
 	}
 	appendEntry(0, protocol.Entry{Kind: protocol.EntryBatch, Site: "0", GeneratorID: digest.Digest{9}})

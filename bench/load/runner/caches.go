@@ -28,7 +28,8 @@ func (r *runner) startCaches(ctx context.Context) error {
 				return err
 			}
 		}
-		if err := r.startCache(ctx, r.cluster.GetProfileDirectory(server.Name), r.cluster.GetProfileDirectory(client.Name)); err != nil {
+		err := r.startCache(ctx, r.cluster.GetProfileDirectory(server.Name), r.cluster.GetProfileDirectory(client.Name))
+		if err != nil {
 			return err
 		}
 	}

@@ -24,7 +24,8 @@ func HostNode(ctx context.Context, options Options, allianceDirectory, name stri
 	if r.cluster, err = localcluster.Open(allianceDirectory); err != nil {
 		return err
 	}
-	r.cluster.Executable, r.cluster.LogDirectory = r.Executable, r.OutputDirectory
+	r.cluster.Executable = r.Executable
+	r.cluster.LogDirectory = r.OutputDirectory
 	process := r.cluster.FindProcess(name)
 	if process == nil || process.Role == protocol.RoleSite {
 		return fmt.Errorf("%s holds no profile of a node named %q", allianceDirectory, name)

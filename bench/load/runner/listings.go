@@ -55,7 +55,8 @@ func (v *verifier) readVersions(ctx context.Context) error {
 			if v.recordListing(ctx, nodes[index], latest, version) != nil {
 				continue
 			}
-			if successCount++; successCount == nodesPerVersion {
+			successCount++
+			if successCount == nodesPerVersion {
 				return nil
 			}
 		}
@@ -100,7 +101,8 @@ func (v *verifier) readPage(ctx context.Context, address string, tree tlog.Tree,
 	}
 	leafHashes := make([]tlog.Hash, len(page.Leaves))
 	for offset, leaf := range page.Leaves {
-		if leafHashes[offset] = tlog.RecordHash([]byte(leaf)); shouldRecordEntries {
+		leafHashes[offset] = tlog.RecordHash([]byte(leaf))
+		if shouldRecordEntries {
 			entry, err := poollog.ParseLeaf(leaf, request.Start+int64(offset))
 			if err != nil {
 				return err

@@ -36,7 +36,8 @@ func (r *runner) monitorProcesses(ctx context.Context) error {
 		isRunning = rpc.Sleep(ctx, usageInterval) == nil
 		interval := r.EndInterval(start)
 		for role, usage := range r.sampleUsage(cpuTimes) {
-			usage.Interval, usage.Role = interval, role
+			usage.Interval = interval
+			usage.Role = role
 			r.RecordEvent(usage)
 		}
 		start = interval.End
@@ -82,7 +83,8 @@ func listStorageStatuses(ctx context.Context, caller *rpc.Client, nodes []protoc
 	statuses := map[string]protocol.StorageStatus{}
 	for _, node := range nodes {
 		probeContext, cancel := context.WithTimeout(ctx, probeTimeout)
-		if status, err := rpc.Call(probeContext, caller, node.Address, protocol.GetStorageStatus, protocol.Empty{}); err == nil {
+		status, err := rpc.Call(probeContext, caller, node.Address, protocol.GetStorageStatus, protocol.Empty{})
+		if err == nil {
 			statuses[node.Name] = status
 		}
 		cancel()
@@ -115,7 +117,8 @@ func (r *runner) measureStorage(ctx context.Context) (size history.StorageSize) 
 		if err != nil || !isRunning {
 			return history.StorageSize{}
 		}
-		size.StoredBytes, size.FileBytes = size.StoredBytes+status.StoredBytes, max(size.FileBytes, status.FileBytes)
+		size.StoredBytes = size.StoredBytes + status.StoredBytes
+		size.FileBytes = max(size.FileBytes, status.FileBytes)
 	}
 	return size
 }

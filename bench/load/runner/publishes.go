@@ -39,7 +39,8 @@ func (r *runner) runPublishes(ctx context.Context) error {
 		for _, repeat := range scheduled.Repeats {
 			tasks.Go(func() {
 				attempt := original
-				if attempt.IsConflict = repeat.IsConflict; r.SleepUntil(ctx, repeat.Time) == nil {
+				attempt.IsConflict = repeat.IsConflict
+				if r.SleepUntil(ctx, repeat.Time) == nil {
 					r.publishRelease(ctx, publisher, attempt)
 				}
 			})
@@ -60,7 +61,8 @@ func (r *runner) publishRelease(ctx context.Context, publisher *site, attempt hi
 			RowCount: r.Workload.Publish.RowsPerBatch, GeneratorID: attempt.Generator.ArtifactID,
 		})
 	})
-	if attempt.Interval, attempt.Outcome = r.EndInterval(start), history.NewOutcome(err); err == nil {
+	attempt.Interval, attempt.Outcome = r.EndInterval(start), history.NewOutcome(err)
+	if err == nil {
 		attempt.Release = &release
 	}
 	r.RecordEvent(attempt)

@@ -110,7 +110,8 @@ func startReaderProcess(ctx context.Context, task ReaderTask) (*exec.Cmd, error)
 		return nil, err
 	}
 	command := exec.CommandContext(ctx, executable, ReaderCommand)
-	command.Stdin, command.Stderr = bytes.NewReader(input), os.Stderr
+	command.Stdin = bytes.NewReader(input)
+	command.Stderr = os.Stderr
 	command.Env = append(os.Environ(), "CIRRUS_CPU_PROFILE=")
 	command.SysProcAttr = &syscall.SysProcAttr{Setsid: true}
 	localcluster.BindToParent(command.SysProcAttr)

@@ -50,7 +50,8 @@ type reader struct {
 }
 
 func (r *recorder) runReader(ctx, loadContext context.Context, run *history.Run, assigned readerJob) error {
-	group, index := assigned.Group, assigned.Index
+	group := assigned.Group
+	index := assigned.Index
 	if r.SleepUntil(loadContext, group.StartS.Duration()) != nil {
 		return nil
 	}
@@ -82,7 +83,7 @@ func (r *recorder) runReader(ctx, loadContext context.Context, run *history.Run,
 		if job.current.Code != "" || job.current.BatchCount > 0 {
 			r.RecordEvent(job.current)
 		}
-		if err != nil || job.current.BatchCount == 0 && group.Mode != workload.ModeFollow {
+		if err != nil || (job.current.BatchCount == 0 && group.Mode != workload.ModeFollow) {
 			_ = rpc.Sleep(loadContext, idleDelay) // The loop condition checks the context.
 		}
 	}
@@ -97,7 +98,8 @@ func (r *reader) followLog(ctx context.Context) error {
 		} else if err != nil {
 			return err
 		}
-		if r.current.Version = version.Number; r.nextIndex < 0 {
+		r.current.Version = version.Number
+		if r.nextIndex < 0 {
 			r.nextIndex = version.Number
 		}
 		if r.buffer == nil {
@@ -138,7 +140,8 @@ func (r *reader) readSamples(ctx context.Context) error {
 		return r.readViewSamples(ctx, version, end)
 	}
 	for missCount := 0; missCount < maxMissCount && r.GetTime() < end && r.loadContext.Err() == nil; missCount++ {
-		if isBatch, err := r.readEntry(ctx, version, r.firstIndex+r.random.Int64N(version.Number-r.firstIndex)); err != nil {
+		isBatch, err := r.readEntry(ctx, version, r.firstIndex+r.random.Int64N(version.Number-r.firstIndex))
+		if err != nil {
 			return err
 		} else if isBatch {
 			missCount = 0
@@ -179,7 +182,8 @@ func (r *reader) pinVersion(ctx context.Context) (*client.Version, error) {
 	if err != nil {
 		return nil, err
 	}
-	if r.current.Version = version.Number; r.VersionZipf > 0 && version.Number > r.firstIndex {
+	r.current.Version = version.Number
+	if r.VersionZipf > 0 && version.Number > r.firstIndex {
 		r.current.Version -= drawZipfRank(r.random, r.VersionZipf, version.Number-r.firstIndex) - 1
 	}
 	if r.current.Version == version.Number {
@@ -202,7 +206,8 @@ func (r *reader) readEntry(ctx context.Context, version *client.Version, index i
 	if err != nil {
 		return false, err
 	}
-	if r.recordEntry(entry); entry.Kind != protocol.EntryBatch || entry.Table != r.Table {
+	r.recordEntry(entry)
+	if entry.Kind != protocol.EntryBatch || entry.Table != r.Table {
 		return false, nil
 	}
 	return true, r.consumeBatch(ctx, version, entry)
@@ -215,7 +220,8 @@ func (r *reader) consumeBatch(ctx context.Context, version *client.Version, entr
 		return err
 	}
 	if r.openTime != 0 {
-		r.current.FirstBatch, r.openTime = r.GetTime()-r.openTime, 0
+		r.current.FirstBatch = r.GetTime() - r.openTime
+		r.openTime = 0
 	}
 	r.buffer = file
 	r.current.BatchCount++

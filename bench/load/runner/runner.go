@@ -103,7 +103,8 @@ func (r *runner) startRecording(ctx context.Context) (err error) {
 	if err != nil {
 		return err
 	}
-	r.run.FirstVersion, r.run.FirstEventIndex = head.Version, head.EventCount
+	r.run.FirstVersion = head.Version
+	r.run.FirstEventIndex = head.EventCount
 	if r.run.Directory, err = r.operator.GetDirectory(ctx, 0); err != nil {
 		return err
 	}
@@ -146,7 +147,8 @@ func (r *runner) applyLoad(ctx context.Context) error {
 	group.Go(func() error { return r.runReaders(ctx) })
 	group.Go(func() error {
 		return r.injector.InjectFaults(ctx, r.Clock, r.operator, func(ended history.Fault) {
-			if r.RecordEvent(ended); ended.Victim.Role == protocol.RoleStorage {
+			r.RecordEvent(ended)
+			if ended.Victim.Role == protocol.RoleStorage {
 				r.waitForRedundancy(ctx, ended)
 			}
 		})

@@ -94,7 +94,8 @@ func (r *runner) joinSites(ctx context.Context) (processes []*localcluster.Proce
 		return nil, err
 	}
 	for _, name := range config.SiteNames {
-		index, process := slices.Index(r.siteNames, name), r.cluster.FindProcess(name)
+		index := slices.Index(r.siteNames, name)
+		process := r.cluster.FindProcess(name)
 		if r.Workload.IsColluder(index) {
 			err = r.injector.AddClient(process.Directory)
 		} else {

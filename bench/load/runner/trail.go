@@ -26,12 +26,14 @@ func (v *verifier) readAuditTrail(ctx context.Context) error {
 		return err
 	}
 	err = v.visitEvents(ctx, protocol.EventRange{Start: v.run.FirstEventIndex, End: head.EventCount}, func(event *protocol.Event) {
-		if submission := event.Submission; submission != nil && isLocal[submission.Manifest.Site] && !submission.Manifest.IsCalibration {
+		submission := event.Submission
+		if submission != nil && isLocal[submission.Manifest.Site] && !submission.Manifest.IsCalibration {
 			panels[submission.Sequence] = &history.Panel{Submission: *submission}
 		}
 		if scores := event.Scores; scores != nil && panels[scores.Sequence] != nil {
 			record := panels[scores.Sequence]
-			record.InvitedCount, record.Scores = max(record.InvitedCount, scores.InvitedCount), append(record.Scores, scores.Scores...)
+			record.InvitedCount = max(record.InvitedCount, scores.InvitedCount)
+			record.Scores = append(record.Scores, scores.Scores...)
 		}
 		if verdict := event.Verdict; verdict != nil && panels[verdict.Sequence] != nil {
 			panels[verdict.Sequence].Verdicts = append(panels[verdict.Sequence].Verdicts, *verdict)

@@ -61,7 +61,8 @@ func (r *runner) stopStorageMinority(ctx context.Context) error {
 	r.recordCrashes()
 	nodes := r.injector.ListStorageNodes()
 	err := localcluster.ApplyToProcesses(nodes, func(process *localcluster.Process) error {
-		if process.CPUProfilePath = ""; r.IsProfiling {
+		process.CPUProfilePath = ""
+		if r.IsProfiling {
 			return process.Stop() // A killed process writes no profile.
 		}
 		return process.Kill()

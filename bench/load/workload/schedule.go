@@ -123,7 +123,8 @@ func (w *Workload) computeSiteWeights() []float64 {
 // time, or a time after the next coordinator fault. Without such a fault the last case is also
 // a slightly later time.
 func (w *Workload) drawRepeatTime(random *rand.Rand, original time.Duration) time.Duration {
-	choice, delay := random.IntN(3), drawDuration(random, maxRepeatDelay)
+	choice := random.IntN(3)
+	delay := drawDuration(random, maxRepeatDelay)
 	if choice == 0 {
 		return original
 	}

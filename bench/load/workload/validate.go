@@ -108,9 +108,11 @@ func (w *Workload) validateReaderGroup(prefix string, group ReaderGroup) error {
 }
 
 func (w *Workload) validateFault(prefix string, fault Fault) error {
-	minDelayMs, maxDelayMs := 0.0, 0.0
+	minDelayMs := 0.0
+	maxDelayMs := 0.0
 	if fault.Action == ActionSlow {
-		minDelayMs, maxDelayMs = 1, 60_000
+		minDelayMs = 1
+		maxDelayMs = 60_000
 	}
 	return errors.Join(
 		checkRange(prefix+"at_s", fault.AtS, 0, w.DurationS),

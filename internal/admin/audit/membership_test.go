@@ -17,7 +17,8 @@ import (
 
 // runMembershipWorkload changes the members now and then. The workload's two colluders stay among them.
 func runMembershipWorkload(t *testing.T, seed uint64, commandCount int) kv.Reader {
-	workload, store := ledgertest.NewSignedWorkload(seed, 12), kv.NewMemory()
+	workload := ledgertest.NewSignedWorkload(seed, 12)
+	store := kv.NewMemory()
 	workload.Initialize(store)
 	random := rand.New(rand.NewPCG(seed, 2))
 	for index := range commandCount {
@@ -56,7 +57,8 @@ func TestAuditFollowsChangesOfMembers(t *testing.T) {
 }
 
 func TestSignedViolationOfMembersIsCaught(t *testing.T) {
-	key, store := newPoolKey(t), runMembershipWorkload(t, 1, 100)
+	key := newPoolKey(t)
+	store := runMembershipWorkload(t, 1, 100)
 	for expected, edit := range map[string]func(*protocol.MemberSetChange){
 		"expected at least 1":   func(change *protocol.MemberSetChange) { change.ColluderCount = 0 },
 		"tolerates 2 colluders": func(change *protocol.MemberSetChange) { change.ColluderCount = 3 },

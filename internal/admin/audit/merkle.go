@@ -23,7 +23,8 @@ func (m *merkleRange) appendEntry(entry protocol.Entry) error {
 	hash := tlog.RecordHash(leaf)
 	for carry := m.Version; carry&1 == 1; carry >>= 1 {
 		last := len(m.Roots) - 1
-		hash, m.Roots = tlog.NodeHash(m.Roots[last], hash), m.Roots[:last]
+		hash = tlog.NodeHash(m.Roots[last], hash)
+		m.Roots = m.Roots[:last]
 	}
 	m.Roots = append(m.Roots, hash)
 	m.Version++

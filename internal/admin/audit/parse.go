@@ -28,16 +28,19 @@ type parsedEvent struct {
 
 func readChunks(scanner *bufio.Scanner, firstIndex uint64) iter.Seq[chunk] {
 	return func(yield func(chunk) bool) {
-		current, size := chunk{firstIndex: firstIndex}, 0
+		current := chunk{firstIndex: firstIndex}
+		size := 0
 		for scanner.Scan() {
 			current.lines = append(current.lines, bytes.Clone(scanner.Bytes()))
-			if size += len(scanner.Bytes()) + 1; size < chunkSize {
+			size += len(scanner.Bytes()) + 1
+			if size < chunkSize {
 				continue
 			}
 			if !yield(current) {
 				return
 			}
-			current, size = chunk{firstIndex: current.firstIndex + uint64(len(current.lines))}, 0
+			current = chunk{firstIndex: current.firstIndex + uint64(len(current.lines))}
+			size = 0
 		}
 		yield(current)
 	}

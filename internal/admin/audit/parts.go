@@ -124,7 +124,7 @@ func (p part) readFile(consume func(io.Reader) error) (verifiedPart, error) {
 // checkUnchanged hashes the file again only if its size or its time has changed, as after a copy.
 func (v *verifiedPart) checkUnchanged(p part) error {
 	info, err := os.Stat(p.path)
-	if err != nil || p.head == v.Head && info.Size() == v.Size && info.ModTime().UnixNano() == v.ModifiedTimeNs {
+	if err != nil || (p.head == v.Head && info.Size() == v.Size && info.ModTime().UnixNano() == v.ModifiedTimeNs) {
 		return err
 	}
 	current, err := p.readFile(func(input io.Reader) error {

@@ -138,7 +138,8 @@ func TestDamagedPartIsCaughtBeforeAndAfterItsVerification(t *testing.T) {
 		// Without a checkpoint, this is an older export.
 		{"missing last", "", "is missing", func(a *auditor) { a.removePart(2) }},
 		{"reordered", "reordered", "reordered", func(a *auditor) {
-			second, third := a.readPart(1), a.readPart(2)
+			second := a.readPart(1)
+			third := a.readPart(2)
 			a.replacePart(1, third)
 			a.replacePart(2, second)
 		}},

@@ -62,7 +62,8 @@ func (v *verifier) updateChecks(updated *protocol.Table) error {
 func (v *verifier) addPolicy(event *protocol.Event) error {
 	table, err := v.findTable(event.Policy.Table)
 	if err == nil {
-		table.PolicyEvent, table.isPolicyChecked = event, false
+		table.PolicyEvent = event
+		table.isPolicyChecked = false
 	}
 	return err
 }
@@ -127,7 +128,8 @@ func (v *verifier) checkPolicy(table *tableState, policyIndex uint64) error {
 			calibrated.Reference = calibrated.Reference.MakeZeros()
 			calibrated.Inspection = calibrated.Inspection.MakeZeros()
 		}
-		reference, inspection = append(reference, calibrated.Reference), append(inspection, calibrated.Inspection)
+		reference = append(reference, calibrated.Reference)
+		inspection = append(inspection, calibrated.Inspection)
 	}
 	table.CalibrateThresholds(reference, inspection, membership.ColluderCount)
 	if !slices.Equal(policy.ReferenceThresholds, table.ReferenceThresholds) || !slices.Equal(policy.InspectionThresholds, table.InspectionThresholds) {

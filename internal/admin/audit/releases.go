@@ -29,7 +29,8 @@ func queueSignature[T protocol.Statement](v *verifier, event *protocol.Event, na
 }
 
 func (v *verifier) checkSubmission(event *protocol.Event) error {
-	submission, manifest := event.Submission, &event.Submission.Manifest
+	submission := event.Submission
+	manifest := &event.Submission.Manifest
 	table, err := v.findTable(manifest.Table)
 	if err != nil {
 		return err
@@ -44,7 +45,8 @@ func (v *verifier) checkSubmission(event *protocol.Event) error {
 		return err
 	}
 	release := newPendingRelease(panel.NewState(event, table.PolicyEvent.Policy))
-	if rules := release.GetRules(); rules.ValidatorCount < rules.GetMinValidatorCount() || (!table.IsCalibrated && !manifest.IsCalibration) {
+	rules := release.GetRules()
+	if rules.ValidatorCount < rules.GetMinValidatorCount() || (!table.IsCalibrated && !manifest.IsCalibration) {
 		return fmt.Errorf("table %q lacked the validators or the calibration for a release", table.Name)
 	}
 	v.pending[submission.Sequence] = release
@@ -77,7 +79,8 @@ func (v *verifier) findGenerator(manifest *protocol.Manifest) (*ArtifactReport, 
 }
 
 func (v *verifier) checkUniqueness(submission *protocol.Submission) error {
-	if v.LastSequence++; submission.Sequence != v.LastSequence {
+	v.LastSequence++
+	if submission.Sequence != v.LastSequence {
 		return fmt.Errorf("the release has sequence %d; expected %d", submission.Sequence, v.LastSequence)
 	}
 	manifest := &submission.Manifest

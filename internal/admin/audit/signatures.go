@@ -22,7 +22,8 @@ func newSignatureQueue() *signatureQueue {
 }
 
 func (q *signatureQueue) addCheck(check func() error) {
-	if q.checks = append(q.checks, check); len(q.checks) == signatureGroupSize {
+	q.checks = append(q.checks, check)
+	if len(q.checks) == signatureGroupSize {
 		q.startChecks()
 	}
 }

@@ -24,7 +24,8 @@ import (
 )
 
 func runWorkload(seed uint64, commandCount int) kv.Reader {
-	workload, store := ledgertest.NewSignedWorkload(seed, 12), kv.NewMemory()
+	workload := ledgertest.NewSignedWorkload(seed, 12)
+	store := kv.NewMemory()
 	workload.Initialize(store)
 	for range commandCount {
 		workload.Apply(store, workload.NextCommand(store))
@@ -101,7 +102,8 @@ func TestReportAgreesWithTheLedger(t *testing.T) {
 }
 
 func TestEditedExportIsCaught(t *testing.T) {
-	key, store := newPoolKey(t), getSmallHistory()
+	key := newPoolKey(t)
+	store := getSmallHistory()
 	export := key.signExport(t, store, listEvents(store))
 	require.NoError(t, key.verifyExport(export))
 	lines := slices.Collect(bytes.Lines(export))
@@ -129,7 +131,8 @@ func TestSignedViolationIsCaught(t *testing.T) {
 	hasPolicy := func(e event) bool { return e.Policy != nil }
 	hasSubmission := func(e event) bool { return e.Submission != nil && !e.Submission.Manifest.IsCalibration }
 	isAcceptance := func(e event) bool { return e.Verdict != nil && e.Verdict.State == protocol.StateAccepted }
-	key, store := newPoolKey(t), getSmallHistory()
+	key := newPoolKey(t)
+	store := getSmallHistory()
 	for _, row := range []struct {
 		expected string
 		matches  func(event) bool
@@ -166,7 +169,8 @@ func TestSignedViolationIsCaught(t *testing.T) {
 
 // FuzzVerify replaces one line of an export, which must fail without a panic.
 func FuzzVerify(f *testing.F) {
-	key, store := newPoolKey(f), getSmallHistory()
+	key := newPoolKey(f)
+	store := getSmallHistory()
 	lines := bytes.Split(bytes.TrimSpace(key.signExport(f, store, listEvents(store))), []byte("\n"))
 	for index := 2; index < len(lines); index += 7 {
 		f.Add(index, lines[index])
@@ -182,7 +186,8 @@ func FuzzVerify(f *testing.F) {
 }
 
 func TestSuspendedSiteRaisesNoThreshold(t *testing.T) {
-	l, key := ledgertest.NewLedger(8, true), newPoolKey(t)
+	l := ledgertest.NewLedger(8, true)
+	key := newPoolKey(t)
 	for siteIndex, value := range []float64{2, 3, check.MaxStatistic} {
 		manifest := ledgertest.NewManifest(ledgertest.GetSiteName(siteIndex), ledgertest.TableName, "calibration")
 		manifest.IsCalibration = true

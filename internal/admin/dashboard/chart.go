@@ -19,7 +19,8 @@ func newChart(title string, series []point) chart {
 	if len(series) == 0 {
 		return scaled
 	}
-	scaled.StartMs, scaled.EndMs = series[0].timeMs, series[len(series)-1].timeMs
+	scaled.StartMs = series[0].timeMs
+	scaled.EndMs = series[len(series)-1].timeMs
 	for _, sample := range series {
 		scaled.MaxValue = max(scaled.MaxValue, sample.value)
 	}

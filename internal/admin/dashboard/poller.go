@@ -75,7 +75,8 @@ func (d *Dashboard) refreshSnapshot(ctx context.Context) {
 	}
 	if status.Version > next.poolVersion+next.poolVersion/poolRefreshDivisor {
 		if growth, err := readGrowth(ctx, d.pool, status.Version); err == nil {
-			next.growth, next.poolVersion = growth, status.Version
+			next.growth = growth
+			next.poolVersion = status.Version
 		}
 	}
 }

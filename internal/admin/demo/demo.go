@@ -169,7 +169,8 @@ func (d *demo) publishPoison(ctx context.Context) (err error) {
 }
 
 func (d *demo) killLeader(ctx context.Context) error {
-	leader, storageNode := d.cluster.FindProcess(d.cluster.GetStatus(ctx).Leader), d.cluster.ListProcesses(protocol.RoleStorage)[nodeCount-1]
+	leader := d.cluster.FindProcess(d.cluster.GetStatus(ctx).Leader)
+	storageNode := d.cluster.ListProcesses(protocol.RoleStorage)[nodeCount-1]
 	if leader == nil {
 		return errors.New("the coordinators have no leader")
 	}

@@ -40,7 +40,8 @@ func (o *observation) listReadingProblems() (problems []string) {
 }
 
 func (o *observation) describeShardShortage(members []protocol.Node) string {
-	answeringCount, minCount := len(o.listStorageStatuses(members)), erasure.GetNormalDataShardCount(len(members))
+	answeringCount := len(o.listStorageStatuses(members))
+	minCount := erasure.GetNormalDataShardCount(len(members))
 	if answeringCount < minCount {
 		return fmt.Sprintf(
 			"%d of %d storage nodes answer, and a file needs %d; start the others",

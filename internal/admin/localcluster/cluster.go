@@ -134,7 +134,8 @@ func ChooseAddresses(count int) (addresses []string, err error) {
 	for range maxPortAttemptCount {
 		address := fmt.Sprintf("127.0.0.1:%d", minPort+rand.IntN(maxPort-minPort+1))
 		var listener net.Listener
-		if listener, err = net.Listen("tcp", address); err == nil && listener.Close() == nil && !slices.Contains(addresses, address) {
+		listener, err = net.Listen("tcp", address)
+		if err == nil && listener.Close() == nil && !slices.Contains(addresses, address) {
 			addresses = append(addresses, address)
 		}
 		if len(addresses) == count {

@@ -102,7 +102,8 @@ func (p *Process) Start() error {
 	}
 	p.childPID.Store(int64(command.Process.Pid))
 	go func() {
-		_, _ = command.Wait(), logFile.Close()
+		_ = command.Wait()
+		_ = logFile.Close()
 		p.childPID.Store(0)
 	}()
 	if _, err := pidFile.WriteString(strconv.Itoa(command.Process.Pid) + "\n"); err != nil {
@@ -112,9 +113,11 @@ func (p *Process) Start() error {
 }
 
 func (p *Process) buildCommand(logFile, pidFile *os.File) *exec.Cmd {
-	arguments, environment := []string{string(p.Role)}, os.Environ()
+	arguments := []string{string(p.Role)}
+	environment := os.Environ()
 	if p.Role == protocol.RoleSite {
-		arguments, environment = append(arguments, "run"), append(environment, siteProcessorLimit)
+		arguments = append(arguments, "run")
+		environment = append(environment, siteProcessorLimit)
 	}
 	command := exec.Command(p.cluster.Executable, append(arguments, "--dir", p.Directory)...)
 	command.Env = append(environment, "CIRRUS_CPU_PROFILE="+p.CPUProfilePath)
@@ -126,7 +129,8 @@ func (p *Process) buildCommand(logFile, pidFile *os.File) *exec.Cmd {
 		// Hiding the file makes exec use a pipe, so a process whose file writes fail can still log.
 		output = struct{ io.Writer }{logFile}
 	}
-	command.Stdout, command.Stderr = output, output
+	command.Stdout = output
+	command.Stderr = output
 	return command
 }
 

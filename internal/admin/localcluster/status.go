@@ -68,7 +68,8 @@ func (c *Cluster) addExchangeStatus(ctx context.Context, status *Status) {
 	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
 	defer cancel()
 	exchange, _ := rpc.CallLeader(ctx, operator, protocol.GetStatus, protocol.Empty{}) // An error leaves Leader empty.
-	status.Leader, status.Version = exchange.Leader, exchange.Version
+	status.Leader = exchange.Leader
+	status.Version = exchange.Version
 	for _, table := range exchange.Tables {
 		status.Tables = append(status.Tables, table.Name)
 	}

@@ -42,7 +42,8 @@ func (e Extract) SelectWriter(extension string) (func(io.Writer) error, error) {
 
 // decodeCell returns a float64, a string, pixels, or nil for a missing cell.
 func decodeCell(data *dataset.Dataset, columnIndex, row int) any {
-	column, cells := &data.Schema.Columns[columnIndex], data.Columns[columnIndex]
+	column := &data.Schema.Columns[columnIndex]
+	cells := data.Columns[columnIndex]
 	switch {
 	case column.Type == schema.TypeImage:
 		return cells[row*schema.ImageSize:][:schema.ImageSize]
@@ -76,7 +77,8 @@ func listFieldNames(tableSchema *schema.Schema) (names []string) {
 }
 
 func writeCSV(output io.Writer, data *dataset.Dataset) error {
-	writer, record := csv.NewWriter(output), listFieldNames(data.Schema)
+	writer := csv.NewWriter(output)
+	record := listFieldNames(data.Schema)
 	err := writer.Write(record)
 	values := make([]any, 0, len(record))
 	for row := 0; err == nil && row < data.RowCount(); row++ {
@@ -93,7 +95,8 @@ func writeCSV(output io.Writer, data *dataset.Dataset) error {
 }
 
 func writeParquet(output io.Writer, data *dataset.Dataset) (err error) {
-	names, fields := listFieldNames(data.Schema), parquet.Group{}
+	names := listFieldNames(data.Schema)
+	fields := parquet.Group{}
 	for _, name := range names {
 		node := parquet.String()
 		if index := data.Schema.FindColumn(name); index >= 0 && data.Schema.Columns[index].IsNumeric() {
@@ -110,7 +113,8 @@ func writeParquet(output io.Writer, data *dataset.Dataset) (err error) {
 		leafIndexes[index] = leaf.ColumnIndex
 	}
 	writer := parquet.NewWriter(output, fileSchema, parquet.Compression(&parquet.Snappy), parquet.MaxRowsPerRowGroup(1<<17))
-	record, values := make(parquet.Row, len(names)), make([]any, 0, len(names))
+	record := make(parquet.Row, len(names))
+	values := make([]any, 0, len(names))
 	for row := 0; err == nil && row < data.RowCount(); row++ {
 		for index, value := range decodeRow(values, data, row) {
 			definitionLevel := 1

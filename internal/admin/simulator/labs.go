@@ -29,9 +29,14 @@ func newLabSite(siteIndex int) *labSite {
 	}
 	switch {
 	case isChildrensHospital(siteIndex):
-		site.minAge, site.maxAge, site.meanAge, site.ageSpread = 0, 17, 6, 7
+		site.minAge = 0
+		site.maxAge = 17
+		site.meanAge = 6
+		site.ageSpread = 7
 	case isWomensHospital(siteIndex):
-		site.femaleFraction, site.meanAge, site.ageSpread = 1, 36, 13
+		site.femaleFraction = 1
+		site.meanAge = 36
+		site.ageSpread = 13
 	}
 	for factor := range site.factorMeans {
 		site.factorMeans[factor] = 0.12 * random.NormFloat64()
@@ -59,9 +64,11 @@ func (s *labSite) writePatient(random *rand.Rand, data *dataset.Dataset, firstRo
 	for age < s.minAge || age > s.maxAge {
 		age = math.Round(s.meanAge + s.ageSpread*random.NormFloat64())
 	}
-	sexCode, sexScore := byte(1), 1.0
+	sexCode := byte(1)
+	sexScore := 1.0
 	if random.Float64() < s.femaleFraction {
-		sexCode, sexScore = 0, -1
+		sexCode = 0
+		sexScore = -1
 	}
 	ageScore := (age - 55) / 22
 	chronic := factors{renal: .35*ageScore + .2*sexScore, anemia: .2*ageScore - .3*sexScore, metabolic: .3 * ageScore}
@@ -92,7 +99,8 @@ func (s *labSite) writeEncounter(random *rand.Rand, data *dataset.Dataset, row i
 		isOrdered[panel] = drawEvent(random, logOdds+0.6*severity)
 	}
 	for index := range analytes {
-		test, value := &analytes[index], math.NaN()
+		test := &analytes[index]
+		value := math.NaN()
 		if isOrdered[test.panel] && random.Float64() >= failedTestProbability {
 			score := state.computeDotProduct(&test.weights) + s.assayBiases[index] + s.noiseSpreads[index]*random.NormFloat64()
 			value = test.median + test.spread*score

@@ -57,7 +57,8 @@ func newScanSite(siteIndex int) *scanSite {
 }
 
 func (s *scanSite) writePatient(random *rand.Rand, data *dataset.Dataset, firstRow, endRow int) {
-	class, target := 0, random.Float64()*s.cumulativeClassWeights[min(scanClassCount, data.Schema.ClassCount())-1]
+	class := 0
+	target := random.Float64() * s.cumulativeClassWeights[min(scanClassCount, data.Schema.ClassCount())-1]
 	for target > s.cumulativeClassWeights[class] {
 		class++
 	}
@@ -70,7 +71,8 @@ func (s *scanSite) writePatient(random *rand.Rand, data *dataset.Dataset, firstR
 		image.drawChest(random, class)
 		data.Labels()[row] = byte(class)
 		pixels := data.Pixels()[row*schema.ImageSize:]
-		gain, offset := s.contrast*drawUniform(random, 0.9, 1.1), s.brightness+6*random.NormFloat64()
+		gain := s.contrast * drawUniform(random, 0.9, 1.1)
+		offset := s.brightness + 6*random.NormFloat64()
 		for index, intensity := range image.intensities {
 			pixels[index] = byte(min(max(int(gain*intensity+offset+s.noiseSpread*random.NormFloat64()), 0), 255))
 		}
@@ -95,7 +97,8 @@ func (c *canvas) drawChest(random *rand.Rand, class int) {
 		c.drawEllipse(ellipse{6 * side, -1, 4.8, lungHeight}, drawUniform(random, 55, 80), 2.5)
 	}
 	c.drawEllipse(ellipse{0, 0, 1.8, 16}, 200, 1.5)
-	heartWidth, side := drawUniform(random, 3.2, 5), float64(2*random.IntN(2)-1)
+	heartWidth := drawUniform(random, 3.2, 5)
+	side := float64(2*random.IntN(2) - 1)
 	switch class {
 	case pneumonia:
 		radius := drawUniform(random, 2.6, 4.6)
@@ -111,9 +114,12 @@ func (c *canvas) drawChest(random *rand.Rand, class int) {
 
 // drawEllipse blends shape into the image. A lower sharpness gives a softer edge.
 func (c *canvas) drawEllipse(shape ellipse, intensity, sharpness float64) {
-	centerX, centerY := c.originX+c.scale*shape.x, c.originY+c.scale*shape.y
-	radiusX, radiusY := c.scale*shape.radiusX, c.scale*shape.radiusY
-	firstX, lastX := max(int(centerX-radiusX), 0), min(int(centerX+radiusX), schema.ImageSide-1)
+	centerX := c.originX + c.scale*shape.x
+	centerY := c.originY + c.scale*shape.y
+	radiusX := c.scale * shape.radiusX
+	radiusY := c.scale * shape.radiusY
+	firstX := max(int(centerX-radiusX), 0)
+	lastX := min(int(centerX+radiusX), schema.ImageSide-1)
 	for y := max(int(centerY-radiusY), 0); y <= min(int(centerY+radiusY), schema.ImageSide-1); y++ {
 		offsetY := (float64(y) - centerY) / radiusY
 		for x := firstX; x <= lastX; x++ {

@@ -25,11 +25,15 @@ func TestOutputDependsOnSeedAndSiteButNotOnCores(t *testing.T) {
 }
 
 func computeCorrelation(data *dataset.Dataset, firstName, secondName string) float64 {
-	first, second := data.Schema.FindColumn(firstName), data.Schema.FindColumn(secondName)
+	first := data.Schema.FindColumn(firstName)
+	second := data.Schema.FindColumn(secondName)
 	var x, y []float64
 	for row := range data.RowCount() {
-		if a, b := data.Columns[first][row], data.Columns[second][row]; a != data.Schema.Columns[first].MissingCode() && b != data.Schema.Columns[second].MissingCode() {
-			x, y = append(x, float64(a)), append(y, float64(b))
+		a := data.Columns[first][row]
+		b := data.Columns[second][row]
+		if a != data.Schema.Columns[first].MissingCode() && b != data.Schema.Columns[second].MissingCode() {
+			x = append(x, float64(a))
+			y = append(y, float64(b))
 		}
 	}
 	return stat.Correlation(x, y, nil)

@@ -60,7 +60,8 @@ func removeFree(size int) []byte {
 	defer mutex.Unlock()
 	for index, free := range slices.Backward(freeBuffers) {
 		if buffer := free.content; size <= cap(buffer) && cap(buffer) <= size+size/4 {
-			freeBuffers, freeBytes = slices.Delete(freeBuffers, index, index+1), freeBytes-cap(buffer)
+			freeBuffers = slices.Delete(freeBuffers, index, index+1)
+			freeBytes = freeBytes - cap(buffer)
 			return buffer
 		}
 	}
@@ -75,13 +76,14 @@ func Put(buffer []byte) {
 	overwriteReturned(buffer[:cap(buffer)])
 	mutex.Lock()
 	defer mutex.Unlock()
-	freeBuffers, freeBytes = append(freeBuffers, freeBuffer{buffer, time.Now()}), freeBytes+cap(buffer)
+	freeBuffers = append(freeBuffers, freeBuffer{buffer, time.Now()})
+	freeBytes = freeBytes + cap(buffer)
 	dropExcess()
 }
 
 // dropExcess requires mutex, and runs again later while any buffer remains.
 func dropExcess() {
-	for freeBytes > maxPooledBytes || len(freeBuffers) > maxPooledCount || freeBytes > 0 && time.Since(freeBuffers[0].returnTime) >= idleTimeout {
+	for freeBytes > maxPooledBytes || len(freeBuffers) > maxPooledCount || (freeBytes > 0 && time.Since(freeBuffers[0].returnTime) >= idleTimeout) {
 		freeBytes -= cap(freeBuffers[0].content)
 		freeBuffers = slices.Delete(freeBuffers, 0, 1)
 	}

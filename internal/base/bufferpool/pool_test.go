@@ -37,7 +37,8 @@ func TestIdleBuffersAreDropped(t *testing.T) {
 
 func TestScratchReusesTheNewestValueUntilItIsDropped(t *testing.T) {
 	var scratch Scratch[int]
-	first, second := scratch.Get(), scratch.Get()
+	first := scratch.Get()
+	second := scratch.Get()
 	scratch.Put(first)
 	scratch.Put(second)
 	require.Same(t, second, scratch.Get())

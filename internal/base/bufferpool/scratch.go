@@ -21,7 +21,8 @@ func (s *Scratch[Value]) Get() (value *Value) {
 	if lastIndex < 0 {
 		return new(Value)
 	}
-	value, s.freeValues = s.freeValues[lastIndex], s.freeValues[:lastIndex]
+	value = s.freeValues[lastIndex]
+	s.freeValues = s.freeValues[:lastIndex]
 	return value
 }
 

@@ -35,7 +35,8 @@ func Execute(root *cobra.Command) int {
 	addGlobalFlags(root)
 	hasStarted := false
 	prepareCommands(root, &hasStarted)
-	root.SilenceErrors, root.SilenceUsage = true, true
+	root.SilenceErrors = true
+	root.SilenceUsage = true
 	command, err := root.ExecuteContextC(ctx)
 	if err == nil {
 		return 0

@@ -68,7 +68,8 @@ func (b *Barrier) executeRun(previous, current *run, refresh func() error) {
 		<-previous.done
 	}
 	b.mutex.Lock()
-	b.next, b.last = nil, current
+	b.next = nil
+	b.last = current
 	b.mutex.Unlock()
 	current.err = refresh()
 	close(current.done)

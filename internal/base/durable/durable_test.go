@@ -21,7 +21,8 @@ func TestFailedWriteLeavesNoTemporaryFile(t *testing.T) {
 func BenchmarkWriteFile(b *testing.B) {
 	for _, size := range []int{700_000, 15_700_000} {
 		b.Run(fmt.Sprint(size), func(b *testing.B) {
-			path, content := filepath.Join(b.TempDir(), "file"), make([]byte, size)
+			path := filepath.Join(b.TempDir(), "file")
+			content := make([]byte, size)
 			for b.Loop() {
 				require.NoError(b, WriteFile(path, content))
 			}

@@ -27,7 +27,8 @@ func MapInOrder[Input, Output any](inputs iter.Seq[Input], windowSize int, conve
 				output, err := convert(input)
 				pending <- result{output, err}
 			})
-			if results = append(results, pending); len(results) >= windowSize && !yieldOldest() {
+			results = append(results, pending)
+			if len(results) >= windowSize && !yieldOldest() {
 				return
 			}
 		}

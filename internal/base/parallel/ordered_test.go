@@ -17,7 +17,8 @@ func TestMapInOrderKeepsOrderAndStopsAtFirstError(t *testing.T) {
 		var finishedCount atomic.Int64
 		convert := func(input int) (int, error) {
 			defer finishedCount.Add(1)
-			if time.Sleep(time.Duration(input) * time.Second); input < 0 {
+			time.Sleep(time.Duration(input) * time.Second)
+			if input < 0 {
 				return input, io.EOF
 			}
 			return input, nil

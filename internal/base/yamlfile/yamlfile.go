@@ -104,7 +104,7 @@ func hasFurtherDocument(decoder *yaml.Decoder) bool {
 // convertNullsToText keeps the list items and keys that the decoder would otherwise skip.
 func convertNullsToText(node *yaml.Node) {
 	for index, child := range node.Content {
-		isItemOrKey := node.Kind == yaml.SequenceNode || node.Kind == yaml.MappingNode && index%2 == 0
+		isItemOrKey := node.Kind == yaml.SequenceNode || (node.Kind == yaml.MappingNode && index%2 == 0)
 		if isItemOrKey && child.Tag == "!!null" && child.Value != "" {
 			child.SetString(child.Value)
 		}

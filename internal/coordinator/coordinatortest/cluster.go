@@ -42,7 +42,8 @@ type Cluster struct {
 func Start(t testing.TB, coordinatorCount, storageCount int) *Cluster {
 	c := &Cluster{Directory: t.TempDir(), t: t, stopFunctions: make([]func(), coordinatorCount)}
 	c.SealPolicy = coordinator.DefaultSealPolicy
-	listeners, addresses := make([]net.Listener, coordinatorCount+storageCount), make([]string, coordinatorCount+storageCount)
+	listeners := make([]net.Listener, coordinatorCount+storageCount)
+	addresses := make([]string, coordinatorCount+storageCount)
 	for index := range listeners {
 		listeners[index] = c.openListener("127.0.0.1:0")
 		addresses[index] = listeners[index].Addr().String()

@@ -28,7 +28,8 @@ func (c *Cluster) AddSites(s *schema.Schema, siteCount int) []*Site {
 	sites := make([]*Site, siteCount)
 	for index := range sites {
 		name := ledgertest.GetSiteName(index)
-		client, generator := c.JoinMember(name, protocol.RoleSite), ledgertest.NewCharge(name, s.Name, protocol.ArtifactGenerator)
+		client := c.JoinMember(name, protocol.RoleSite)
+		generator := ledgertest.NewCharge(name, s.Name, protocol.ArtifactGenerator)
 		Call(c.t, client, protocol.ChargeArtifact, generator)
 		Call(c.t, client, protocol.ChargeArtifact, ledgertest.NewCharge(name, s.Name, protocol.ArtifactReference))
 		sites[index] = &Site{name, s.Name, client, ledgertest.GetSigningKey(name), generator.ArtifactID}

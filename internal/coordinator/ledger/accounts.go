@@ -101,7 +101,8 @@ func (a *artifactRecord) describeBlock() string {
 type ChargeArtifact protocol.Charge
 
 func (c ChargeArtifact) apply(tx *transaction) (protocol.Balance, error) {
-	site, charge := tx.actor.Name, protocol.Charge(c)
+	site := tx.actor.Name
+	charge := protocol.Charge(c)
 	account, _ := accounts.get(tx, site)
 	if existing, isCharged := getArtifact(tx, site, c.ArtifactID); isCharged && existing.Charge == charge {
 		return account.Balance, nil

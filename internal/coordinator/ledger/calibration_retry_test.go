@@ -24,7 +24,8 @@ func TestCancelledCalibrationCanBeRepeatedAtOnce(t *testing.T) {
 	}
 	for _, cancel := range []func(*ledgertest.Ledger){suspendAndLift, restoreAndResume} {
 		l := ledgertest.NewLedger(7, false)
-		first, second := newManifest("first"), newManifest("second")
+		first := newManifest("first")
+		second := newManifest("second")
 		first.IsCalibration = true
 		second.IsCalibration = true
 		ledgertest.MustExecute(l, ledgertest.StorageNode, l.NewRegisterCommand(first))

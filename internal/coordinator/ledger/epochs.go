@@ -26,12 +26,14 @@ func (c ChangeStorageNodes) apply(tx *transaction) (protocol.Empty, error) {
 	// The targets of an unfinished migration hold shards too. Added nodes only update addresses here.
 	holders := protocol.MergeNodes(record.StorageNodes, record.NextStorageNodes)
 	allNodes := protocol.MergeNodes(holders, c.Add)
-	if err := c.validateChange(tx, targets, slices.Concat(allNodes, record.Coordinators)); err != nil || slices.Equal(targets, previousTargets) {
+	err := c.validateChange(tx, targets, slices.Concat(allNodes, record.Coordinators))
+	if err != nil || slices.Equal(targets, previousTargets) {
 		return protocol.Empty{}, err
 	}
 	tx.replaceNodeMembers(protocol.RoleStorage, nil, allNodes[len(holders):])
 	tx.updateAlliance(func(record *allianceRecord) {
-		record.StorageNodes, record.NextStorageNodes = allNodes[:len(holders)], targets
+		record.StorageNodes = allNodes[:len(holders)]
+		record.NextStorageNodes = targets
 		if !slices.Equal(protocol.ListNames(targets), protocol.ListNames(previousTargets)) {
 			record.StorageEpoch++
 		}
@@ -72,7 +74,8 @@ func (tx *transaction) finishMigrationIfDone() {
 	removed := slices.DeleteFunc(record.StorageNodes, func(node protocol.Node) bool { return slices.Contains(record.NextStorageNodes, node) })
 	tx.replaceNodeMembers(protocol.RoleStorage, removed, nil)
 	tx.updateAlliance(func(record *allianceRecord) {
-		record.StorageNodes, record.NextStorageNodes = record.NextStorageNodes, nil
+		record.StorageNodes = record.NextStorageNodes
+		record.NextStorageNodes = nil
 	})
 	tx.recordAction(protocol.Event{}, "finished the migration to storage epoch %d", record.StorageEpoch)
 }

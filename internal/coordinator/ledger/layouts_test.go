@@ -42,7 +42,9 @@ func applyStorageCommand[Value any](t *testing.T, tx *transaction, command Comma
 
 func TestAnAttemptIsCommittedOrAbortedButNeverBoth(t *testing.T) {
 	tx := newStorageTransaction()
-	first, delayed, replacement := newCurrentLayout(tx, 1, 1), newCurrentLayout(tx, 1, 2), newCurrentLayout(tx, 1, 3)
+	first := newCurrentLayout(tx, 1, 1)
+	delayed := newCurrentLayout(tx, 1, 2)
+	replacement := newCurrentLayout(tx, 1, 3)
 	require.NoError(t, tx.commitLayout(first))
 	require.Equal(t, []protocol.Attempt{delayed.Attempt}, applyStorageCommand(t, tx, AbortAttempts{first.Attempt, delayed.Attempt}).Aborted)
 	require.Equal(t, protocol.CodeOutdatedLayout, protocol.GetCode(tx.commitLayout(delayed)))

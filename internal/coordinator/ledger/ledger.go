@@ -195,7 +195,9 @@ func applyCommand(tx *transaction, command parsedCommand) *Result {
 		return &Result{Err: err}
 	}
 	declared := commandTypes[command.Name]
-	tx.actor, tx.timeMs, tx.result = command.Actor, command.TimeMs, new(Result)
+	tx.actor = command.Actor
+	tx.timeMs = command.TimeMs
+	tx.result = new(Result)
 	if !slices.Contains(declared.roles, tx.actor.Role) {
 		return &Result{
 			Err: protocol.NewError(

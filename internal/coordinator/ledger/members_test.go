@@ -14,10 +14,13 @@ import (
 )
 
 func TestInvitationIsRedeemedOnce(t *testing.T) {
-	l, token := ledgertest.NewLedger(0, true), ledgertest.MakeDigest("token")
+	l := ledgertest.NewLedger(0, true)
+	token := ledgertest.MakeDigest("token")
 	invite := ledger.Invite{Peer: publisher, TokenDigest: token, Cap: ledgertest.SiteCap}
 	join := ledger.Join{Name: publisher.Name, TokenDigest: token, KeyDigest: ledgertest.MakeDigest("key"), SigningKey: ledgertest.GetPublicKey(publisher.Name)}
-	otherToken, otherKey, otherSigningKey := join, join, join
+	otherToken := join
+	otherKey := join
+	otherSigningKey := join
 	otherToken.TokenDigest, otherKey.KeyDigest, otherSigningKey.SigningKey = join.KeyDigest, token, ledgertest.GetPublicKey("other")
 
 	requireNoChange(t, l, protocol.CodeForbidden, ledgertest.Anonymous, join)
@@ -87,7 +90,8 @@ func TestSuspensionRejectsPendingReleasesAndKeepsTheColluderCount(t *testing.T) 
 
 func TestRecallAppendsOnceAndBlocksTheGenerator(t *testing.T) {
 	l := newCalibratedLedger(7)
-	accepted, pending := registerRelease(l, "accepted"), registerRelease(l, "pending")
+	accepted := registerRelease(l, "accepted")
+	pending := registerRelease(l, "pending")
 	l.DecideRelease(accepted.Sequence, passing)
 	requireNoChange(t, l, protocol.CodeNotFound, ledgertest.Operator, ledger.Recall{RequestID: "1", Site: publisher.Name, ReleaseID: "unknown", Reason: "backdoor"})
 	recall := ledger.Recall{RequestID: "1", Site: publisher.Name, GeneratorID: accepted.GeneratorID, Reason: "backdoor"}

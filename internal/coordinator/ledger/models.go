@@ -15,7 +15,7 @@ type RegisterModel protocol.ModelRegistration
 
 func (c RegisterModel) apply(tx *transaction) (protocol.Empty, error) {
 	last, err := poollog.FindLastModel(tx, c.Table)
-	if err != nil || last.Index > c.PreviousModelIndex && last.FileDigest == c.Layout.FileDigest {
+	if err != nil || (last.Index > c.PreviousModelIndex && last.FileDigest == c.Layout.FileDigest) {
 		return protocol.Empty{}, err
 	}
 	// A withdrawal during the fit concerns the previous model, and this one is checked on its own.

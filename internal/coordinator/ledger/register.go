@@ -52,14 +52,16 @@ func admitManifest(store kv.Reader, manifest *protocol.Manifest, fileSize, timeM
 	if IsRestoring(store) {
 		return a, ErrRestoring
 	}
-	if a.existing, err = findDuplicate(store, manifest); a.existing != nil || err != nil {
+	a.existing, err = findDuplicate(store, manifest)
+	if a.existing != nil || err != nil {
 		return a, err
 	}
 	a.table, _ = tables.getShared(store, manifest.Table)
 	if err := a.table.CheckMember(manifest.Site); err != nil {
 		return a, err
 	}
-	if minRowCount := max(1, a.table.MinRowCount); manifest.RowCount < minRowCount || manifest.RowCount > batch.MaxRowCount {
+	minRowCount := max(1, a.table.MinRowCount)
+	if manifest.RowCount < minRowCount || manifest.RowCount > batch.MaxRowCount {
 		return a, protocol.NewError(protocol.CodeInvalid, "row_count is %d; expected %d to %d, the sizes that can be screened", manifest.RowCount, minRowCount, batch.MaxRowCount)
 	}
 	state, err := getTableState(store, manifest.Table)
@@ -84,7 +86,8 @@ func findDuplicate(store kv.Reader, manifest *protocol.Manifest) (*protocol.Rele
 	if err := protocol.ValidateIdentifier("release_id", manifest.ReleaseID); err != nil {
 		return nil, err
 	}
-	if existing, err := FindRelease(store, manifest.Site, manifest.ReleaseID); err == nil && existing.Manifest == *manifest {
+	existing, err := FindRelease(store, manifest.Site, manifest.ReleaseID)
+	if err == nil && existing.Manifest == *manifest {
 		return &existing, nil
 	} else if err == nil && existing.Sequence == 0 {
 		return nil, protocol.NewError(protocol.CodeConflict, "release %s was accepted into version %d before the exchange was restored", manifest.ReleaseID, existing.Version)
@@ -118,7 +121,8 @@ func (a *admission) checkLimits(store kv.Reader, manifest *protocol.Manifest, fi
 		return protocol.NewError(protocol.CodeOverQuota, "%s has stored %d bytes of its quota of %d; only the alliance operator can raise it",
 			manifest.Site, a.account.StoredBytes, a.account.QuotaBytes)
 	}
-	if delay := getRemainingTime(a.account.Penalty.getMinInterval(), a.account.Penalty.LastReleaseMs, timeMs); delay > 0 {
+	delay := getRemainingTime(a.account.Penalty.getMinInterval(), a.account.Penalty.LastReleaseMs, timeMs)
+	if delay > 0 {
 		return protocol.NewOverloadError(delay, "after repeated rejections, %s may publish one batch every %s; 'cirrus site status' shows the reasons",
 			manifest.Site, a.account.Penalty.getMinInterval())
 	}
@@ -212,7 +216,8 @@ func (tx *transaction) inspectRelease(submission *protocol.Submission, admitted 
 		if submission.Inspection[index] <= admitted.table.InspectionThresholds[index] {
 			continue
 		}
-		if reason = describeFailure(declared); declared.IsWindow {
+		reason = describeFailure(declared)
+		if declared.IsWindow {
 			admitted.generator.BlockReason = "the generator is blocked since release " + submission.Manifest.ReleaseID + "; " + reason
 			tx.setArtifact(submission.Manifest.Site, admitted.generator)
 		}

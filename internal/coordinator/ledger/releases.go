@@ -101,7 +101,8 @@ func loadPanel(store kv.Reader, scores protocol.ScoreSet) panel.State {
 	record, _ := releases.get(store, encodeAscending(scores.Sequence))
 	event := getEvent(store, record.EventIndex)
 	state := panel.NewState(event, getSharedEvent(store, event.Submission.PolicyIndex).Policy)
-	state.InvitedCount, state.Scores = scores.InvitedCount, scores.Scores
+	state.InvitedCount = scores.InvitedCount
+	state.Scores = scores.Scores
 	return state
 }
 

@@ -200,7 +200,9 @@ func TestRepeatedRejectionsSlowOnlyTheOffender(t *testing.T) {
 
 func TestListReleasesPagesNewestFirst(t *testing.T) {
 	l := newCalibratedLedger(7)
-	first, second, third := registerRelease(l, "z"), registerRelease(l, "a"), registerRelease(l, "m")
+	first := registerRelease(l, "z")
+	second := registerRelease(l, "a")
+	third := registerRelease(l, "m")
 	require.Equal(t, []protocol.Release{third, second}, ledger.ListReleases(l, publisher.Name, protocol.ListReleasesRequest{MaxCount: 2}))
 	require.Equal(t, []protocol.Release{first}, ledger.ListReleases(l, publisher.Name, protocol.ListReleasesRequest{BeforeSequence: second.Sequence, MaxCount: 1}))
 	require.Empty(t, ledger.ListReleases(l, "site-006", protocol.ListReleasesRequest{MaxCount: 2}))

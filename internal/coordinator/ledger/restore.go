@@ -35,7 +35,8 @@ func BeginRestore(store kv.ReadWriter, timeMs int64, source string) []protocol.N
 	isRestoring.set(tx, true)
 	// Nodes ignore a directory whose revision is below one that they saw before the restore.
 	tx.updateAlliance(func(record *allianceRecord) {
-		record.Revision, record.RestoreID = max(record.Revision, uint64(timeMs)), timeMs
+		record.Revision = max(record.Revision, uint64(timeMs))
+		record.RestoreID = timeMs
 	})
 	for _, site := range accounts.listKeys(tx) {
 		accounts.update(tx, site, func(account *accountRecord) { account.RestoreID = timeMs })

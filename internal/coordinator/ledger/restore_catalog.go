@@ -115,7 +115,8 @@ func (tx *transaction) recoverAcceptance(entry *protocol.Entry) *protocol.Verdic
 func (tx *transaction) recoverRecall(entry *protocol.Entry) {
 	generator, isCharged := getArtifact(tx, entry.Site, entry.GeneratorID)
 	if entry.Kind == protocol.EntryRecall && isCharged && entry.ReleaseID == "" {
-		generator.IsRecalled, generator.BlockReason = true, "the operator recalled the generator: "+entry.Reason
+		generator.IsRecalled = true
+		generator.BlockReason = "the operator recalled the generator: " + entry.Reason
 		tx.setArtifact(entry.Site, generator)
 	}
 }

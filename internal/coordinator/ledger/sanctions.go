@@ -122,7 +122,8 @@ func (c Recall) apply(tx *transaction) (protocol.Entry, error) {
 		Kind: protocol.EntryRecall, TimeMs: tx.timeMs, Reason: c.Reason,
 		Site: c.Site, Table: c.Table, GeneratorID: c.GeneratorID, ReleaseID: c.ReleaseID,
 	}
-	if err := cmp.Or(protocol.ValidateIdentifier("request_id", c.RequestID), validateReason(c.Reason), validateSelector(tx, &entry)); err != nil {
+	err := cmp.Or(protocol.ValidateIdentifier("request_id", c.RequestID), validateReason(c.Reason), validateSelector(tx, &entry))
+	if err != nil {
 		return protocol.Entry{}, err
 	}
 	version := tx.appendEntry(&entry)
@@ -130,7 +131,8 @@ func (c Recall) apply(tx *transaction) (protocol.Entry, error) {
 	tx.recordAction(protocol.Event{Entry: &entry}, "recalled %s from version %d on: %s", entry.DescribeSelection(), version, c.Reason)
 	reason := "the operator recalled " + entry.DescribeSelection() + ": " + c.Reason
 	if generator, isSelected := getArtifact(tx, c.Site, c.GeneratorID); isSelected && c.ReleaseID == "" {
-		generator.IsRecalled, generator.BlockReason = true, reason
+		generator.IsRecalled = true
+		generator.BlockReason = reason
 		tx.setArtifact(c.Site, generator)
 	}
 	tx.rejectPendingReleases(&entry, reason)
@@ -159,7 +161,8 @@ func validateSelector(store kv.Reader, selector *protocol.Entry) error {
 		return nil
 	}
 	release, err := FindRelease(store, selector.Site, selector.ReleaseID)
-	if submission := (protocol.Submission{Manifest: release.Manifest}); err == nil && !submission.IsSelectedBy(selector) {
+	submission := (protocol.Submission{Manifest: release.Manifest})
+	if err == nil && !submission.IsSelectedBy(selector) {
 		return protocol.NewError(protocol.CodeInvalid, "release %s has table %s and generator %s", release.ReleaseID, release.Table, release.GeneratorID)
 	}
 	return err

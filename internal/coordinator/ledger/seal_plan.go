@@ -65,7 +65,8 @@ func PlanSeal(store kv.Reader, kind protocol.TileKind, limits SealLimits) (*tile
 	size := 0
 	for key, value := range store.Scan(s.makeKey(planned.Start), s.makeKey(end)) {
 		// Only a first record may exceed the limit.
-		if size += len(value); size > maxTileSize && len(planned.Records) > 0 {
+		size += len(value)
+		if size > maxTileSize && len(planned.Records) > 0 {
 			break
 		}
 		index := s.parseKey(key)
@@ -96,7 +97,8 @@ func newSealPlanner(store kv.Reader, limits SealLimits) *sealPlanner {
 		store: store, limits: limits, recentRejections: map[uint64]bool{}, version: poollog.GetVersion(store),
 	}
 	for _, sequence := range rejectedReleases.scan(store, "") {
-		if planner.recentRejections[sequence] = true; len(planner.recentRejections) == recentRejectionCount {
+		planner.recentRejections[sequence] = true
+		if len(planner.recentRejections) == recentRejectionCount {
 			break
 		}
 	}

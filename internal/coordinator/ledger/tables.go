@@ -162,7 +162,8 @@ func listCalibrations(store kv.Reader, table string) (reference, inspection []ch
 			calibration.Reference, calibration.Inspection = calibration.Reference.MakeZeros(), calibration.Inspection.MakeZeros()
 		}
 		if calibration.Sequence != 0 && membership.HasMember(site) {
-			reference, inspection = append(reference, calibration.Reference), append(inspection, calibration.Inspection)
+			reference = append(reference, calibration.Reference)
+			inspection = append(inspection, calibration.Inspection)
 		}
 	}
 	return reference, inspection

@@ -94,7 +94,8 @@ func GetSealableEnd(store kv.Reader, kind protocol.TileKind) uint64 {
 func ListTiles(store kv.Reader, request protocol.TileRequest, maxCount int) []protocol.TileDescriptor {
 	list := []protocol.TileDescriptor{}
 	for _, descriptor := range tiles.selectGroup(string(request.Kind)).scan(store, encodeAscending(request.Start+1)) {
-		if list = append(list, descriptor); len(list) == maxCount {
+		list = append(list, descriptor)
+		if len(list) == maxCount {
 			break
 		}
 	}

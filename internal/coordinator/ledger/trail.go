@@ -29,7 +29,8 @@ func GetTrailHead(store kv.Reader) TrailHead { return trailHead.get(store) }
 // ListEvents returns up to maxCount events, from the index start on.
 func ListEvents(store kv.Reader, start uint64, maxCount int) (list []protocol.Event) {
 	for _, event := range events.scan(store, encodeAscending(start)) {
-		if list = append(list, *event); len(list) == maxCount {
+		list = append(list, *event)
+		if len(list) == maxCount {
 			break
 		}
 	}
@@ -59,7 +60,8 @@ func GetPolicy(store kv.Reader, index uint64) (protocol.Policy, error) {
 // appendEvent sets the index, time and actor of event, and appends it to the audit trail.
 func (tx *transaction) appendEvent(event *protocol.Event) {
 	head := trailHead.get(tx)
-	event.Index, event.TimeMs = head.EventCount, tx.timeMs
+	event.Index = head.EventCount
+	event.TimeMs = tx.timeMs
 	if tx.actor.Role != protocol.RoleCoordinator {
 		event.Actor = tx.actor.Name
 	}

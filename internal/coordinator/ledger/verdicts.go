@@ -82,7 +82,9 @@ func (tx *transaction) finishRelease(state *panel.State, outcome protocol.Releas
 }
 
 func (tx *transaction) recordVerdict(state *panel.State, verdict protocol.Verdict) *protocol.Verdict {
-	manifest, key, outcome := &state.Manifest, encodeAscending(state.Sequence), verdict.State
+	manifest := &state.Manifest
+	key := encodeAscending(state.Sequence)
+	outcome := verdict.State
 	releases.update(tx, key, func(record *releaseRecord) { record.Verdict = verdict })
 	pendingPanels.delete(tx, key)
 	accounts.update(tx, manifest.Site, func(account *accountRecord) {

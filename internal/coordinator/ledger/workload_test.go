@@ -38,7 +38,8 @@ func applyAtomically(t testing.TB, store kv.ReadWriter, command []byte) *ledger.
 func TestWorkloadsKeepTheInvariantsDeterministically(t *testing.T) {
 	outcomes := map[any]bool{}
 	for seed := range uint64(40) {
-		workload, store := ledgertest.NewWorkload(seed), kv.NewMemory()
+		workload := ledgertest.NewWorkload(seed)
+		store := kv.NewMemory()
 		workload.Initialize(store)
 		replica := store.Clone()
 		for step := 1; step <= 300; step++ {
@@ -64,7 +65,8 @@ func TestWorkloadsKeepTheInvariantsDeterministically(t *testing.T) {
 }
 
 func TestInvariantsDetectARollbackAndAnUnscreenedBatch(t *testing.T) {
-	workload, store := ledgertest.NewWorkload(1), kv.NewMemory()
+	workload := ledgertest.NewWorkload(1)
+	store := kv.NewMemory()
 	workload.Initialize(store)
 	rolledBack := store.Clone()
 	for range 100 {
@@ -80,7 +82,8 @@ func TestInvariantsDetectARollbackAndAnUnscreenedBatch(t *testing.T) {
 
 // FuzzApply skips signature checks, so that mutations reach the code behind them.
 func FuzzApply(f *testing.F) {
-	workload, initial := ledgertest.NewWorkload(1), kv.NewMemory()
+	workload := ledgertest.NewWorkload(1)
+	initial := kv.NewMemory()
 	workload.Initialize(initial)
 	for len(ledger.ListPanels(initial)) < 3 {
 		workload.Apply(initial, workload.NextCommand(initial))

@@ -29,7 +29,8 @@ func (h hypergeometric) getSafeCount() int {
 // computeSafeCount sums the upper tail in exact integers, so that every replica agrees.
 func (h hypergeometric) computeSafeCount() int {
 	total := int64(h.validatorCount)
-	colluders, invited := min(int64(h.colluderCount), total), min(int64(h.invitedCount), total)
+	colluders := min(int64(h.colluderCount), total)
+	invited := min(int64(h.invitedCount), total)
 	honest := total - colluders
 	allDraws := new(big.Int).Binomial(total, invited)
 

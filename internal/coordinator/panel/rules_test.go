@@ -73,8 +73,11 @@ func TestEveryTallyIsSafeAndCompletePanelsDecide(t *testing.T) {
 }
 
 func findViolation(rules Rules, tally Tally) string {
-	state, scoreCount, colluderCount := rules.DecideState(tally), tally.PassCount+tally.FailCount, rules.ColluderCount
-	isAccepted, isPending := state == protocol.StateAccepted, state == protocol.StatePending
+	state := rules.DecideState(tally)
+	scoreCount := tally.PassCount + tally.FailCount
+	colluderCount := rules.ColluderCount
+	isAccepted := state == protocol.StateAccepted
+	isPending := state == protocol.StatePending
 	switch {
 	case !isPending && scoreCount < 5:
 		return "a verdict without five scores"
@@ -95,7 +98,8 @@ func findViolation(rules Rules, tally Tally) string {
 }
 
 func TestValidatorOrderIsStable(t *testing.T) {
-	validators, seed := makeValidators(60), digest.Sum([]byte("seed"))
+	validators := makeValidators(60)
+	seed := digest.Sum([]byte("seed"))
 	order := DrawValidators(seed, validators, validators[0], 100)
 	require.Equal(t, validators[1:], slices.Sorted(slices.Values(order)))
 	require.Equal(t, order[:3], DrawValidators(seed, validators, validators[0], 3))

@@ -65,7 +65,8 @@ func (s *State) AddScores(
 		return nil, protocol.NewError(protocol.CodeInvalid, "invited_count is %d; expected 0 to %d", set.InvitedCount, limit)
 	}
 	next := *s
-	next.InvitedCount, next.Scores = max(s.InvitedCount, set.InvitedCount), slices.Clone(s.Scores)
+	next.InvitedCount = max(s.InvitedCount, set.InvitedCount)
+	next.Scores = slices.Clone(s.Scores)
 	next.Scores = slices.Grow(next.Scores, len(set.Scores))
 	invited := s.ListValidators(next.InvitedCount)
 	for _, score := range set.Scores {

@@ -30,7 +30,9 @@ func TestForcedQuorumStopsOldMembersAndAdmitsEmptyOnes(t *testing.T) {
 	for _, member := range group.members {
 		member.stop()
 	}
-	survivor, old, empty := group.members[0], group.members[1], group.members[2]
+	survivor := group.members[0]
+	old := group.members[1]
+	empty := group.members[2]
 	require.NoError(t, os.RemoveAll(empty.getDataDirectory()))
 	require.ErrorContains(t, group.forceQuorum(empty, nil), "holds no ledger")
 	require.NoError(t, group.forceQuorum(survivor, nil))

@@ -135,7 +135,8 @@ func TestLeaderIsReplacedByANewMemberWhileServing(t *testing.T) {
 	t.Parallel()
 	group := newTestGroup(t, 1, 0)
 	group.commitCommands(0, 5)
-	founder, successor := group.members[0], group.startNewMember()
+	founder := group.members[0]
+	successor := group.startNewMember()
 	removeFounder := func(ctx context.Context, leader *Replica) error { return leader.RemoveMember(ctx, founder.self.Name) }
 	require.Equal(t, protocol.CodeConflict, protocol.GetCode(group.callLeader(removeFounder)))
 	for range 2 {

@@ -43,7 +43,9 @@ func (r *Replica) serveStream(writer http.ResponseWriter, request *http.Request,
 }
 
 func (r *Replica) receiveFrames(writer http.ResponseWriter, request *http.Request, peer protocol.Peer) error {
-	ctx, controller, body := request.Context(), http.NewResponseController(writer), bufio.NewReader(request.Body)
+	ctx := request.Context()
+	controller := http.NewResponseController(writer)
+	body := bufio.NewReader(request.Body)
 	answerPing := func() error {
 		deadline := time.Now().Add(2 * streamTimeout)
 		_, err := writer.Write([]byte{0})

@@ -123,9 +123,11 @@ func (r *Replica) scrubStore(ctx context.Context) {
 	var start []byte
 	for delay := scrubChunkInterval; rpc.Sleep(ctx, delay) == nil; {
 		if pairs, isLast := core.ReadPairs(r.store, start, chunkSize); isLast {
-			start, delay = nil, scrubInterval
+			start = nil
+			delay = scrubInterval
 		} else {
-			start, delay = core.GetKeyAfter(pairs), scrubChunkInterval
+			start = core.GetKeyAfter(pairs)
+			delay = scrubChunkInterval
 		}
 	}
 }

@@ -32,7 +32,8 @@ func (r *Replica) GetStatus() (status Status, changed <-chan struct{}) {
 }
 
 func (r *Replica) publishStatus() {
-	previous, status := r.published.Load().status, r.node.GetStatus()
+	previous := r.published.Load().status
+	status := r.node.GetStatus()
 	if status.IsRecovered == previous.IsRecovered && status.IsLeader == previous.IsLeader &&
 		status.Term == previous.Term && status.Leader == previous.Leader &&
 		slices.Equal(status.Members, previous.Members) && slices.Equal(status.Learners, previous.Learners) &&
@@ -50,13 +51,15 @@ func (r *Replica) watchForStalls(ctx context.Context) {
 	for keepaliveCount := 0; rpc.Sleep(ctx, keepaliveInterval) == nil; {
 		current := r.published.Load()
 		if iteration := r.iterationCount.Load(); iteration != lastIteration {
-			lastIteration, keepaliveCount = iteration, 0
+			lastIteration = iteration
+			keepaliveCount = 0
 		} else if keepaliveCount++; keepaliveCount <= maxKeepaliveCount {
 			for address, message := range current.keepalives {
 				r.transport.sendMessage(address, message)
 			}
 		} else if status := current.status; status.Leader.Name != "" {
-			status.IsLeader, status.Leader = false, protocol.Node{}
+			status.IsLeader = false
+			status.Leader = protocol.Node{}
 			if r.published.CompareAndSwap(current, &publication{status: status, changed: make(chan struct{})}) {
 				close(current.changed)
 			}

@@ -17,11 +17,13 @@ func FuzzEveryPoolGivesAValidView(f *testing.F) {
 		f.Add(seed)
 	}
 	f.Fuzz(func(t *testing.T, seed uint64) {
-		random, kind := rand.New(rand.NewPCG(seed, 0)), schema.KindTable
+		random := rand.New(rand.NewPCG(seed, 0))
+		kind := schema.KindTable
 		if seed%4 == 0 {
 			kind = schema.KindScan
 		}
-		tableSchema, publishers := batchtest.DrawSchema(random, kind, 20), make([][]*batch.Batch, 1+random.IntN(7))
+		tableSchema := batchtest.DrawSchema(random, kind, 20)
+		publishers := make([][]*batch.Batch, 1+random.IntN(7))
 		shared := batchtest.DrawBatch(random, tableSchema, 1+random.IntN(1500))
 		for index := range publishers {
 			publishers[index] = []*batch.Batch{batchtest.ChooseValue(random, shared, batchtest.DrawBatch(random, tableSchema, 1+random.IntN(1500)))}

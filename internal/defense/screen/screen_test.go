@@ -35,9 +35,11 @@ func FuzzEveryValidBatchGetsValidStatistics(f *testing.F) {
 	f.Fuzz(func(t *testing.T, seed uint64) {
 		cryptotest.SetGlobalRandom(t, seed)
 		random := rand.New(rand.NewPCG(seed, 0))
-		kind, maxRowCount := schema.KindTable, batch.MaxRowCount
+		kind := schema.KindTable
+		maxRowCount := batch.MaxRowCount
 		if seed%4 == 0 {
-			kind, maxRowCount = schema.KindScan, batch.DefaultRowCount+1
+			kind = schema.KindScan
+			maxRowCount = batch.DefaultRowCount + 1
 		}
 		tableSchema := batchtest.DrawSchema(random, kind, schema.MaxLevelCount)
 		reference := fitReferenceToRows(t, batchtest.DrawBatch(random, tableSchema, 3000))

@@ -118,7 +118,8 @@ func sliceColumns(tableSchema *schema.Schema, rowCount int, encoded []byte) *Bat
 	remaining := encoded[headerSize:]
 	for index := range columns {
 		size := rowCount * tableSchema.Columns[index].CellSize()
-		columns[index], remaining = remaining[:size:size], remaining[size:]
+		columns[index] = remaining[:size:size]
+		remaining = remaining[size:]
 	}
 	return &Batch{Schema: tableSchema, RowCount: rowCount, Columns: columns, encoded: encoded}
 }
@@ -151,7 +152,8 @@ func (b *Batch) ValidateCodes() error {
 // eight codes at once: a code is too large if adding 255 - maxCode carries out of its byte.
 func skipValidWords(codes []byte, maxCode byte) int {
 	const highBits = 0x8080808080808080
-	addend, remaining := uint64(255-maxCode)*0x0101010101010101, codes
+	addend := uint64(255-maxCode) * 0x0101010101010101
+	remaining := codes
 	for ; len(remaining) > 8; remaining = remaining[8:] {
 		word := binary.LittleEndian.Uint64(remaining)
 		lowSum := word&^highBits + addend&^highBits

@@ -69,7 +69,8 @@ func ParseUpload(tableSchema *schema.Schema, content []byte) (*Batch, error) {
 	// The publisher waits for the decoding, so several cores share it.
 	const taskRowCount = 4096
 	parallel.RunTasks((rowCount+taskRowCount-1)/taskRowCount, func(task int) {
-		start, end := task*taskRowCount, min((task+1)*taskRowCount, rowCount)
+		start := task * taskRowCount
+		end := min((task+1)*taskRowCount, rowCount)
 		records := parsed.ImageRecords[start*imaging.RecordSize : end*imaging.RecordSize]
 		imaging.DecodeRecords(parsed.Pixels()[start*imaging.Size:], records)
 	})

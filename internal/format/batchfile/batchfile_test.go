@@ -99,7 +99,8 @@ func compareWithLibraryReader(t *testing.T, original *batch.Batch, probabilities
 }
 
 func getCellValue(b *batch.Batch, columnIndex, row int) any {
-	column, code := &b.Schema.Columns[columnIndex], b.Columns[columnIndex][row]
+	column := &b.Schema.Columns[columnIndex]
+	code := b.Columns[columnIndex][row]
 	switch {
 	case column.Type == schema.TypeImage:
 		return [schema.ImageSize]byte(b.Pixels()[row*schema.ImageSize:])

@@ -110,7 +110,8 @@ func decodeCells(cells, presentCodes, page []byte, column *schema.Column) error 
 	if err != nil {
 		return err
 	}
-	groupCount, bitWidth := countGroups(presentCount), getBitWidth(column)
+	groupCount := countGroups(presentCount)
+	bitWidth := getBitWidth(column)
 	packed, hasHeader := bytes.CutPrefix(page, appendIndexHeader(nil, groupCount, bitWidth))
 	if !hasHeader || len(packed) != groupCount*bitWidth {
 		return fmt.Errorf("expected one run of %d %d-bit dictionary indexes", presentCount, bitWidth)
@@ -132,7 +133,8 @@ func readDefinitionLevels(page []byte, rowCount int) (bitmap []byte, presentCoun
 	bitmapSize := countGroups(rowCount)
 	remainder, isBitmap := bytes.CutPrefix(page, appendLevelBitmapHeader(nil, bitmapSize))
 	if isBitmap && len(remainder) >= bitmapSize {
-		if presentCount = countSetBits(remainder[:bitmapSize]); presentCount <= rowCount {
+		presentCount = countSetBits(remainder[:bitmapSize])
+		if presentCount <= rowCount {
 			return remainder[:bitmapSize], presentCount, remainder[bitmapSize:], nil
 		}
 	}

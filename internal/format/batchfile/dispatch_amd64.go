@@ -19,12 +19,15 @@ var compressShuffles, expandShuffles = buildShuffles()
 // buildShuffles returns, for each presence bitmap of one group, the PSHUFB controls that remove
 // and reinsert the missing codes. A control byte of 0x80 marks a missing code.
 func buildShuffles() (compress, expand *[256][groupSize]byte) {
-	compress, expand = new([256][groupSize]byte), new([256][groupSize]byte)
+	compress = new([256][groupSize]byte)
+	expand = new([256][groupSize]byte)
 	for bitmap := range 256 {
 		presentCount := byte(0)
 		for row := range byte(groupSize) {
-			if expand[bitmap][row] = 0x80; bitmap>>row&1 == 1 {
-				compress[bitmap][presentCount], expand[bitmap][row] = row, presentCount
+			expand[bitmap][row] = 0x80
+			if bitmap>>row&1 == 1 {
+				compress[bitmap][presentCount] = row
+				expand[bitmap][row] = presentCount
 				presentCount++
 			}
 		}
@@ -39,7 +42,8 @@ func removeMissing(presentCodes, bitmap, codes []byte, missingCode byte) (presen
 		} else {
 			presentCount = removeMissingAVX2(&presentCodes[0], &bitmap[0], &codes[0], compressShuffles, blockCount, uint32(missingCode))
 		}
-		bitmap, codes = bitmap[blockCount*blockSize/groupSize:], codes[blockCount*blockSize:]
+		bitmap = bitmap[blockCount*blockSize/groupSize:]
+		codes = codes[blockCount*blockSize:]
 	}
 	return presentCount + removeMissingPortable(presentCodes[presentCount:], bitmap, codes, missingCode)
 }
@@ -51,7 +55,8 @@ func insertMissing(codes, bitmap, presentCodes []byte, missingCode byte) {
 		} else {
 			presentCodes = presentCodes[insertMissingAVX2(&codes[0], &bitmap[0], &presentCodes[0], expandShuffles, blockCount, uint32(missingCode)):]
 		}
-		bitmap, codes = bitmap[blockCount*blockSize/groupSize:], codes[blockCount*blockSize:]
+		bitmap = bitmap[blockCount*blockSize/groupSize:]
+		codes = codes[blockCount*blockSize:]
 	}
 	insertMissingPortable(codes, bitmap, presentCodes, missingCode)
 }

@@ -17,10 +17,12 @@ func TestKernelsMatchPortableCode(t *testing.T) {
 	tableSchema := newWidthSchema()
 	for rowCount := 1; rowCount < 300; rowCount++ {
 		original, _ := newRandomBatch(tableSchema, rowCount, float64(rowCount%5)/4)
-		hasAVX2, hasAVX512 = false, false
+		hasAVX2 = false
+		hasAVX512 = false
 		file := Encode(original)
 		for _, features := range [][2]bool{{false, false}, {true, false}, {true, supportsAVX512}} {
-			hasAVX2, hasAVX512 = features[0], features[1]
+			hasAVX2 = features[0]
+			hasAVX512 = features[1]
 			require.Equal(t, file, Encode(original))
 			decoded, err := Decode(tableSchema, file)
 			require.NoError(t, err)

@@ -92,7 +92,8 @@ func writeColumns(b *batch.Batch, capacity int) *fileWriter {
 		presentCodes: make([]byte, b.RowCount+codePadding),
 	}
 	for index := range b.Columns {
-		column, cells := &b.Schema.Columns[index], getStoredCells(b, index)
+		column := &b.Schema.Columns[index]
+		cells := getStoredCells(b, index)
 		element := describeColumn(column)
 		if column.Type == schema.TypeImage {
 			if b.ImageRecords != nil {
@@ -115,7 +116,8 @@ func (w *fileWriter) writeCodes(element format.SchemaElement, column *schema.Col
 	w.file = append(w.file, w.dictionary...)
 
 	presentCount := removeMissing(w.presentCodes, w.bitmap, codes, column.MissingCode())
-	groupCount, bitWidth := countGroups(presentCount), getBitWidth(column)
+	groupCount := countGroups(presentCount)
+	bitWidth := getBitWidth(column)
 	clear(w.presentCodes[presentCount : groupCount*groupSize])
 	if presentCount == len(codes) {
 		w.prefix = appendLevelRun(w.prefix[:0], presentCount)
@@ -178,7 +180,8 @@ func (w *fileWriter) finishPlainChunk(offset int, valueType format.Type, valueCo
 
 func (w *fileWriter) finishChunk(offset int, metadata format.ColumnMetaData) {
 	size := int64(len(w.file) - offset)
-	metadata.TotalUncompressedSize, metadata.TotalCompressedSize = size, size
+	metadata.TotalUncompressedSize = size
+	metadata.TotalCompressedSize = size
 	w.chunks = append(w.chunks, format.ColumnChunk{MetaData: metadata})
 }
 

@@ -58,7 +58,8 @@ func (s Statistics) MakeZeros() Statistics { return make(Statistics, len(s)) }
 func (s Statistics) ComputeScore(thresholds []float64) (score float64, checkIndex int) {
 	for index, value := range s {
 		if ratio := value / thresholds[index]; ratio > score {
-			score, checkIndex = ratio, index
+			score = ratio
+			checkIndex = index
 		}
 	}
 	return score, checkIndex

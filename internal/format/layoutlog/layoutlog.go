@@ -63,7 +63,9 @@ func (t *Totals) addLayout(layout *protocol.Layout, sign int64) {
 	t.FileCount += sign
 	t.FileBytes += sign * layout.FileSize
 	if layout.Epoch > t.Epoch {
-		t.Epoch, t.EpochFileCount, t.EpochDegradedCount = layout.Epoch, 0, 0
+		t.Epoch = layout.Epoch
+		t.EpochFileCount = 0
+		t.EpochDegradedCount = 0
 	}
 	if layout.Epoch == t.Epoch {
 		t.EpochFileCount += sign
@@ -113,7 +115,8 @@ func FindLayout(store kv.Reader, fileDigest digest.Digest) *protocol.Layout {
 // AppendLayout commits a layout whose Revision exceeds that of the log. It returns the layout
 // that it replaces, or nil.
 func AppendLayout(store kv.ReadWriter, layout *protocol.Layout) *protocol.Layout {
-	totals, replaced := GetTotals(store), FindLayout(store, layout.FileDigest)
+	totals := GetTotals(store)
+	replaced := FindLayout(store, layout.FileDigest)
 	if replaced != nil {
 		totals.addLayout(replaced, -1)
 		store.Delete(makeKey(LayoutPrefix, replaced.Revision))
@@ -150,7 +153,8 @@ func ScanOutdated(store kv.Reader, afterRevision, epoch uint64) iter.Seq[*protoc
 			if layout.Epoch >= epoch {
 				break
 			}
-			if lastRevision = layout.Revision; !yield(layout) {
+			lastRevision = layout.Revision
+			if !yield(layout) {
 				return
 			}
 		}
@@ -175,7 +179,8 @@ type Changes struct {
 func GetChanges(store kv.Reader, position protocol.CatalogPosition) (changes Changes, err error) {
 	start := makeKey(LayoutPrefix, position.LayoutRevision+1)
 	for _, encoded := range store.Scan(start, makeKey(LayoutPrefix, math.MaxUint64)) {
-		if changes.HasMore = len(changes.Layouts) == maxChangeCount; changes.HasMore {
+		changes.HasMore = len(changes.Layouts) == maxChangeCount
+		if changes.HasMore {
 			return changes, nil
 		}
 		changes.Layouts = append(changes.Layouts, bytes.Clone(encoded))
@@ -185,7 +190,8 @@ func GetChanges(store kv.Reader, position protocol.CatalogPosition) (changes Cha
 		return changes, nil
 	}
 	end := min(version, position.Version+maxChangeCount)
-	changes.Leaves, changes.HasMore = poollog.ListLeaves(store, position.Version, end), end < version
+	changes.Leaves = poollog.ListLeaves(store, position.Version, end)
+	changes.HasMore = end < version
 	changes.Tree, err = poollog.GetTree(store, end)
 	return changes, err
 }

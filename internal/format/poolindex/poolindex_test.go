@@ -153,7 +153,8 @@ func (l *testLog) requireSummary(t *testing.T, queries *Queries, request protoco
 	expected := protocol.TableSummary{Sites: []protocol.SiteTotals{}}
 	allBatches := l.scanBatches(protocol.BatchSelection{Version: request.Version, Table: request.Table})
 	expected.RecalledBatchCount, expected.RecallIndexes = l.scanRecalls(allBatches)
-	siteTotals, isCounted := map[string]protocol.SiteTotals{}, map[string]bool{}
+	siteTotals := map[string]protocol.SiteTotals{}
+	isCounted := map[string]bool{}
 	for _, entry := range l.scanBatches(request) {
 		expected.Totals.BatchCount++
 		expected.Totals.RowCount += int64(entry.RowCount)
@@ -244,7 +245,8 @@ func TestReadsDoNotGrowWithTheHistory(t *testing.T) {
 		l.appendEntry(&protocol.Entry{Kind: protocol.EntryRecall, Site: sites[0]})
 		_, err := Extend(l.store, math.MaxInt32)
 		require.NoError(t, err)
-		store, queries := &countingReader{Reader: l.store}, NewQueries()
+		store := &countingReader{Reader: l.store}
+		queries := NewQueries()
 		selection := protocol.BatchSelection{Version: int64(len(l.entries)), Table: "labs", OmitsRecalled: true}
 		description, err := queries.DescribeBatches(store, protocol.DescriptionRequest{BatchSelection: selection})
 		require.NoError(t, err)

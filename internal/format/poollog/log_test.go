@@ -59,7 +59,8 @@ func TestEveryPageOfEveryVersionVerifiesUntilItIsAltered(t *testing.T) {
 
 func TestCheckpointsExposeForksAndForgeries(t *testing.T) {
 	signer, verifier := generateKeys(t)
-	store, fork := buildLog("a", 9), buildLog("b", 9)
+	store := buildLog("a", 9)
+	fork := buildLog("b", 9)
 	trusted, err := GetTree(store, 5)
 	require.NoError(t, err)
 	for version := int64(1); version <= 9; version++ {
@@ -103,7 +104,8 @@ func TestLogIndexFindsTheLastModelOfTheVersion(t *testing.T) {
 
 func TestRelayedCheckpointProvesOnlyItsPrefixes(t *testing.T) {
 	signer, verifier := generateKeys(t)
-	store, fork := buildLog("a", 9), buildLog("b", 9)
+	store := buildLog("a", 9)
+	fork := buildLog("b", 9)
 	signed, err := GetCheckpoint(store, signer, protocol.CheckpointRequest{Version: 8})
 	require.NoError(t, err)
 	for version := range int64(8) {

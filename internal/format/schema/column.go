@@ -124,7 +124,7 @@ func (c *Column) EncodeNumber(value float64) byte {
 		return c.MissingCode()
 	}
 	index, _ := slices.BinarySearch(c.levels, value)
-	if index == len(c.levels) || index > 0 && value-c.levels[index-1] < c.levels[index]-value {
+	if index == len(c.levels) || (index > 0 && value-c.levels[index-1] < c.levels[index]-value) {
 		index--
 	}
 	return byte(index)

@@ -5,9 +5,11 @@ import "math"
 // buildLevels spaces the levels evenly on the column's scale, then rounds each to the coarsest
 // decimal digit that still separates it from its neighbors.
 func (c *Column) buildLevels() []float64 {
-	stepCount, isLog := float64(MaxLevelCount-1), c.Scale == ScaleLog
+	stepCount := float64(MaxLevelCount - 1)
+	isLog := c.Scale == ScaleLog
 	if c.Type == TypeInteger && c.Max-c.Min <= stepCount {
-		stepCount, isLog = c.Max-c.Min, false
+		stepCount = c.Max - c.Min
+		isLog = false
 	}
 	computeLevel := func(step float64) float64 {
 		if isLog {
@@ -23,7 +25,8 @@ func (c *Column) buildLevels() []float64 {
 		if c.Type == TypeInteger {
 			exponent = max(exponent, 0)
 		}
-		if level = findRoundestNumber(level, (level-computeLevel(step-1))/2, exponent); level > levels[len(levels)-1] && level < c.Max {
+		level = findRoundestNumber(level, (level-computeLevel(step-1))/2, exponent)
+		if level > levels[len(levels)-1] && level < c.Max {
 			levels = append(levels, level)
 		}
 	}

@@ -74,7 +74,8 @@ func unpackElement(packed packedElement) (*field.Element, error) {
 	var encoded [2 * pointSize]byte
 	var carry uint64
 	for limb, value := range packed {
-		if value += carry; limb < limbCount-1 {
+		value += carry
+		if limb < limbCount-1 {
 			carry = value >> limbBits
 			value &= limbMask
 		}

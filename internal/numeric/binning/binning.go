@@ -79,7 +79,8 @@ func splitLevels(masses []float64, maxBinCount int, minMass float64) []int {
 	for level, mass := range masses {
 		m.mass[level+1] = m.mass[level] + mass
 	}
-	cumulative, total := m.mass[1:len(masses)+1], m.mass[len(masses)]
+	cumulative := m.mass[1 : len(masses)+1]
+	total := m.mass[len(masses)]
 	if total <= 0 {
 		return nil
 	}
@@ -113,13 +114,15 @@ func splitLevels(masses []float64, maxBinCount int, minMass float64) []int {
 func (m *moments) findSplit(start, end int, minMass float64) split {
 	best := split{start: start, end: end}
 	for cut := start + 1; cut < end; cut++ {
-		left, right := m.mass[cut]-m.mass[start], m.mass[end]-m.mass[cut]
+		left := m.mass[cut] - m.mass[start]
+		right := m.mass[end] - m.mass[cut]
 		if left < minMass || right < minMass {
 			continue
 		}
 		difference := (m.sum[cut]-m.sum[start])*right - (m.sum[end]-m.sum[cut])*left
 		if gain := difference * difference / (left * right * (left + right)); gain > best.gain {
-			best.cut, best.gain = cut, gain
+			best.cut = cut
+			best.gain = gain
 		}
 	}
 	return best

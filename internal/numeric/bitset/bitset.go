@@ -38,7 +38,9 @@ func partitionPortable(sets []uint64, codes []byte, binOfCode *[256]byte) {
 			high[binOfCode[block[row+WordSize/2]]] |= 1 << row
 		}
 		for bin, index := byte(0), word; index < len(sets); bin, index = bin+1, index+wordCount {
-			sets[index], low[bin], high[bin] = uint64(high[bin])<<32|uint64(low[bin]), 0, 0
+			sets[index] = uint64(high[bin])<<32 | uint64(low[bin])
+			low[bin] = 0
+			high[bin] = 0
 		}
 	}
 }
@@ -81,7 +83,8 @@ func AppendRowsInRange(rows []uint32, codes []byte, low, high byte) []uint32 {
 
 // Intersect sets output to the rows in both sets. len(output) must be a result of ComputeWordCount.
 func Intersect(output, first, second []uint64) {
-	first, second = first[:len(output)], second[:len(output)]
+	first = first[:len(output)]
+	second = second[:len(output)]
 	if !intersectVector(output, first, second) {
 		for word := range output {
 			output[word] = first[word] & second[word]
@@ -91,7 +94,8 @@ func Intersect(output, first, second []uint64) {
 
 // Unite sets output to the rows in either set. len(output) must be a result of ComputeWordCount.
 func Unite(output, first, second []uint64) {
-	first, second = first[:len(output)], second[:len(output)]
+	first = first[:len(output)]
+	second = second[:len(output)]
 	if !uniteVector(output, first, second) {
 		for word := range output {
 			output[word] = first[word] | second[word]
@@ -106,7 +110,8 @@ func SumIntersections(sums, sets []uint64, stride int, mask, weights []uint64) {
 	if len(sums) == 0 {
 		return
 	}
-	sets, weights = sets[:(len(sums)-1)*stride+len(mask)], weights[:len(mask)]
+	sets = sets[:(len(sums)-1)*stride+len(mask)]
+	weights = weights[:len(mask)]
 	if !sumIntersectionsVector(sums, sets, stride, mask, weights) {
 		sumIntersectionsPortable(sums, sets, stride, mask, weights)
 	}
@@ -119,7 +124,8 @@ func sumIntersectionsPortable(sums, sets []uint64, stride int, mask, weights []u
 }
 
 func sumIntersection(set, mask, weights []uint64) (sum uint64) {
-	set, weights = set[:len(mask)], weights[:len(mask)]
+	set = set[:len(mask)]
+	weights = weights[:len(mask)]
 	for word := 0; word < len(mask)-3; word += 4 {
 		sum += uint64(bits.OnesCount64(mask[word]&set[word]))*weights[word] +
 			uint64(bits.OnesCount64(mask[word+1]&set[word+1]))*weights[word+1] +

@@ -13,29 +13,35 @@ import (
 func TestKernelsMatchRowByRowSums(t *testing.T) {
 	random := rand.New(rand.NewPCG(1, 2))
 	for range 200 {
-		wordCount, setCount := ComputeWordCount(random.IntN(3000)), 1+random.IntN(256)
+		wordCount := ComputeWordCount(random.IntN(3000))
+		setCount := 1 + random.IntN(256)
 		var binOfCode [256]byte
-		meanRunLength, bin := 1<<random.IntN(8), byte(0)
+		meanRunLength := 1 << random.IntN(8)
+		bin := byte(0)
 		for code := range binOfCode {
 			if random.IntN(meanRunLength) == 0 {
 				bin = byte(random.IntN(setCount))
 			}
 			binOfCode[code] = bin
 		}
-		mask, weights := drawWords(random, wordCount), drawWords(random, wordCount)
+		mask := drawWords(random, wordCount)
+		weights := drawWords(random, wordCount)
 		narrowCount := random.IntN(2 * wordCount)
 		for word := range weights {
-			if weights[word] &= MaxWeight; word < narrowCount {
+			weights[word] &= MaxWeight
+			if word < narrowCount {
 				weights[word] &= 1<<32 - 1
 			}
 		}
-		codes, expected := make([]byte, wordCount*WordSize), make([]uint64, setCount)
+		codes := make([]byte, wordCount*WordSize)
+		expected := make([]uint64, setCount)
 		for row := range codes {
 			codes[row] = byte(random.Uint32())
 			expected[binOfCode[codes[row]]] += (mask[row/WordSize] >> (row % WordSize) & 1) * weights[row/WordSize]
 		}
 
-		sets, portableSets := drawWords(random, setCount*wordCount), drawWords(random, setCount*wordCount)
+		sets := drawWords(random, setCount*wordCount)
+		portableSets := drawWords(random, setCount*wordCount)
 		Partition(sets, codes, &binOfCode)
 		partitionPortable(portableSets, codes, &binOfCode)
 		require.Equal(t, portableSets, sets)
@@ -51,7 +57,9 @@ func TestKernelsMatchRowByRowSums(t *testing.T) {
 func TestGatherColumnsMatchesIndexing(t *testing.T) {
 	random := rand.New(rand.NewPCG(3, 4))
 	for range 300 {
-		columns, rows, rowCount := make([][]byte, 1+random.IntN(30)), make([]uint32, 4+4*random.IntN(40)), 1+random.IntN(100)
+		columns := make([][]byte, 1+random.IntN(30))
+		rows := make([]uint32, 4+4*random.IntN(40))
+		rowCount := 1 + random.IntN(100)
 		for index := range rows {
 			rows[index] = uint32(random.IntN(rowCount))
 		}
@@ -74,8 +82,10 @@ func TestPairCountsMatchWordByWordCounts(t *testing.T) {
 	random := rand.New(rand.NewPCG(5, 6))
 	var counter PairCounter
 	for range 100 {
-		wordCount, setCount := 1+random.IntN(20), 1+random.IntN(300)
-		sets, startWord := drawWords(random, setCount*wordCount), random.IntN(wordCount)
+		wordCount := 1 + random.IntN(20)
+		setCount := 1 + random.IntN(300)
+		sets := drawWords(random, setCount*wordCount)
+		startWord := random.IntN(wordCount)
 		// Full sets reach the limit of every partial count.
 		for index := range random.IntN(len(sets)) {
 			sets[index] = 1<<WordSize - 1
@@ -101,7 +111,9 @@ func TestAddLookupsMatchesIndexing(t *testing.T) {
 		for code := range table {
 			table[code] = byte(random.Uint32())
 		}
-		codes, sums, expected := make([]byte, codeCount), make([]uint16, codeCount), make([]uint16, codeCount)
+		codes := make([]byte, codeCount)
+		sums := make([]uint16, codeCount)
+		expected := make([]uint16, codeCount)
 		for index := range codes {
 			codes[index], sums[index] = byte(random.Uint32()), uint16(random.Uint32())
 			expected[index] = sums[index] + uint16(table[codes[index]])
@@ -114,8 +126,10 @@ func TestAddLookupsMatchesIndexing(t *testing.T) {
 func TestSetOperationsMatchRowByRowSums(t *testing.T) {
 	random := rand.New(rand.NewPCG(9, 10))
 	for range 100 {
-		wordCount, low := ComputeWordCount(random.IntN(3000)), random.IntN(256)
-		high, codes := low+random.IntN(256-low), make([]byte, wordCount*WordSize)
+		wordCount := ComputeWordCount(random.IntN(3000))
+		low := random.IntN(256)
+		high := low + random.IntN(256-low)
+		codes := make([]byte, wordCount*WordSize)
 		set := drawWords(random, wordCount)
 		required := drawWords(random, wordCount)
 		added := drawWords(random, wordCount)
@@ -123,8 +137,11 @@ func TestSetOperationsMatchRowByRowSums(t *testing.T) {
 		clear(added[:wordCount/2])
 		var expected, sums [256]uint64
 		for row := range codes {
-			code, word, bit := random.IntN(256), row/WordSize, uint64(1)<<(row%WordSize)
-			if codes[row] = byte(code); low <= code && code <= high && required[word]&bit != 0 || added[word]&bit != 0 {
+			code := random.IntN(256)
+			word := row / WordSize
+			bit := uint64(1) << (row % WordSize)
+			codes[row] = byte(code)
+			if (low <= code && code <= high && required[word]&bit != 0) || added[word]&bit != 0 {
 				expected[code] += weights[word]
 			}
 		}
@@ -170,7 +187,8 @@ func TestDrainLargeSharesFindsEveryOutlyingCount(t *testing.T) {
 	random := rand.New(rand.NewPCG(13, 14))
 	for trial := range 200 {
 		var counts, totals [TileSize * 256]uint16
-		share, margin := uint16(random.Uint32()), uint16(random.Uint32())
+		share := uint16(random.Uint32())
+		margin := uint16(random.Uint32())
 		var expected []LargeShare
 		for index := range counts {
 			totals[index] = uint16(random.Uint32())
@@ -189,7 +207,8 @@ func TestDrainLargeSharesFindsEveryOutlyingCount(t *testing.T) {
 func TestAppendRowsInRangeListsEveryMatch(t *testing.T) {
 	random := rand.New(rand.NewPCG(13, 14))
 	for _, rowCount := range []int{0, 63, 64, 65, 4096, 10_001} {
-		codes, expected := make([]byte, rowCount), []uint32{7}
+		codes := make([]byte, rowCount)
+		expected := []uint32{7}
 		for row := range codes {
 			codes[row] = byte(random.IntN(256))
 			if codes[row] >= 100 && codes[row] <= 200 {
@@ -206,7 +225,8 @@ func TestFindRepeatsReportsTheColumnsAboveALimit(t *testing.T) {
 	for row := range wideRows {
 		for column := range WideColumnCount {
 			code := byte(255 - random.IntN(1+column))
-			wideRows[row].Codes[column], wideRows[row].LimitIndexes[column] = code, code%LimitCount
+			wideRows[row].Codes[column] = code
+			wideRows[row].LimitIndexes[column] = code % LimitCount
 		}
 	}
 	var limits [LimitCount]byte
@@ -237,9 +257,12 @@ func TestHistogramsMatchCellByCellCounts(t *testing.T) {
 		var columns [TileSize][]byte
 		var expected, byClass [2][TileSize][256]uint32
 		var expectedCounts, counts [TileSize * 256]uint16
-		labels, interleaved, classRows := make([]byte, rowCount), make([]byte, TileSize*rowCount), []uint32(nil)
+		labels := make([]byte, rowCount)
+		interleaved := make([]byte, TileSize*rowCount)
+		classRows := []uint32(nil)
 		for row := range labels {
-			if labels[row] = byte(random.IntN(2)); labels[row] == 1 {
+			labels[row] = byte(random.IntN(2))
+			if labels[row] == 1 {
 				classRows = append(classRows, uint32(row))
 			}
 			for index := range columns {

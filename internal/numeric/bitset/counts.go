@@ -4,7 +4,8 @@ import "math/bits"
 
 // AddCounts sets each sums[i] to first[i] + second[i].
 func AddCounts(sums, first, second []uint16) {
-	first, second = first[:len(sums)], second[:len(sums)]
+	first = first[:len(sums)]
+	second = second[:len(sums)]
 	for index := addCountsVector(sums, first, second); index < len(sums); index++ {
 		sums[index] = first[index] + second[index]
 	}
@@ -13,10 +14,13 @@ func AddCounts(sums, first, second []uint16) {
 // FindExcess returns the first index from start on at which hits/misses exceeds scale times odds with
 // a chi-squared statistic above limit, or else len(hits). Odds of NaN are never exceeded.
 func FindExcess(hits, misses []uint16, odds []float32, scale, limit float32, start int) int {
-	misses, odds = misses[:len(hits)], odds[:len(hits)]
+	misses = misses[:len(hits)]
+	odds = odds[:len(hits)]
 	start += skipToExcessVector(hits[start:], misses[start:], odds[start:], scale, limit)
 	for index := start; index < len(hits); index++ {
-		hitCount, missCount, expectedOdds := float32(hits[index]), float32(misses[index]), scale*odds[index]
+		hitCount := float32(hits[index])
+		missCount := float32(misses[index])
+		expectedOdds := scale * odds[index]
 		surplus := hitCount - float32(expectedOdds*missCount)
 		if surplus*surplus > (hitCount+missCount)*expectedOdds*limit && surplus > 0 {
 			return index

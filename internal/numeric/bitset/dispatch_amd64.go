@@ -31,7 +31,8 @@ func addLookupsVector(sums []uint16, codes []byte, table *[256]byte) int {
 	if !hasAVX2 || len(codes) < blockSize {
 		return 0
 	}
-	steps, codeCount := appendLookupSteps(make([][3]uint64, 0, 16), table), len(codes)/blockSize*blockSize
+	steps := appendLookupSteps(make([][3]uint64, 0, 16), table)
+	codeCount := len(codes) / blockSize * blockSize
 	addLookupsAVX2(&sums[0], &codes[0], &steps[0], len(steps), codeCount)
 	return codeCount
 }
@@ -42,11 +43,13 @@ func addLookupsVector(sums []uint16, codes []byte, table *[256]byte) int {
 func appendLookupSteps(steps [][3]uint64, table *[256]byte) [][3]uint64 {
 	var previousLow, previousHigh uint64
 	for row := range uint64(16) {
-		low, high := binary.LittleEndian.Uint64(table[16*row:]), binary.LittleEndian.Uint64(table[16*row+8:])
+		low := binary.LittleEndian.Uint64(table[16*row:])
+		high := binary.LittleEndian.Uint64(table[16*row+8:])
 		if row == 0 || low != previousLow || high != previousHigh {
 			steps = append(steps, [3]uint64{low ^ previousLow, high ^ previousHigh, row})
 		}
-		previousLow, previousHigh = low, high
+		previousLow = low
+		previousHigh = high
 	}
 	return steps
 }

@@ -13,7 +13,8 @@ func AddLookups(sums []uint16, codes []byte, table *[256]byte) {
 // SumByCode adds the weight of each row of mask to the sum of its code. All rows of word w have the
 // weight weights[w].
 func SumByCode(sums *[256]uint64, codes []byte, mask, weights []uint64) {
-	codes, weights = codes[:len(mask)*WordSize], weights[:len(mask)]
+	codes = codes[:len(mask)*WordSize]
+	weights = weights[:len(mask)]
 	if sumByCodeKernel(sums, codes, mask, weights) {
 		return
 	}

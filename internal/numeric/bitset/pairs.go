@@ -33,9 +33,12 @@ func (c *PairCounter) CountPairs(sets []uint64, wordCount, startWord, endWord in
 func (c *PairCounter) GetCounts(set int) []uint16 { return c.counts[set*c.paddedSetCount:][:set] }
 
 func (c *PairCounter) countPairsBySums(sets []uint64, wordCount, startWord, endWord int) {
-	setCount, length := len(sets)/wordCount, ComputeWordCount((endWord-startWord)*WordSize)
+	setCount := len(sets) / wordCount
+	length := ComputeWordCount((endWord - startWord) * WordSize)
 	c.scratch = resetBuffer(c.scratch, setCount*(length+1))
-	sums, packed, weights := c.scratch[:setCount], c.scratch[setCount:], slices.Repeat([]uint64{1}, length)
+	sums := c.scratch[:setCount]
+	packed := c.scratch[setCount:]
+	weights := slices.Repeat([]uint64{1}, length)
 	for set := range setCount {
 		mask := packed[set*length:][:length]
 		copy(mask, sets[set*wordCount:][startWord:endWord])

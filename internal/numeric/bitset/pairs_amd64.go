@@ -31,9 +31,11 @@ func (c *PairCounter) countPairsVector(sets []uint64, wordCount, startWord, endW
 	if !hasAVX2 {
 		return false
 	}
-	setCount, selectorWordCount := len(sets)/wordCount, c.paddedSetCount*panelWordCount
+	setCount := len(sets) / wordCount
+	selectorWordCount := c.paddedSetCount * panelWordCount
 	c.scratch = resetBuffer(c.scratch, selectorWordCount+c.paddedSetCount*panelStepCount/TileSize)
-	panel, selectors := c.scratch[selectorWordCount:], c.scratch[:selectorWordCount]
+	panel := c.scratch[selectorWordCount:]
+	selectors := c.scratch[:selectorWordCount]
 	for ; startWord < endWord; startWord += panelWordCount {
 		for word := range panelWordCount {
 			var words []uint64

@@ -10,7 +10,9 @@ import (
 
 func TestLaneKernelsMatchPortableKernels(t *testing.T) {
 	random := rand.NewChaCha8([32]byte{1})
-	block, table, codes := new(Block), new(CellTable), make([]byte, SliceSize)
+	block := new(Block)
+	table := new(CellTable)
+	codes := make([]byte, SliceSize)
 	// Row 0 keeps the lowest sum in every lane, whose squares overflow a signed pair.
 	for row := 1; row < SliceSize; row++ {
 		_, _ = random.Read(block[row][:])
@@ -21,12 +23,14 @@ func TestLaneKernelsMatchPortableKernels(t *testing.T) {
 	}
 	for _, rowCount := range []int{0, 1, 32, 75, SliceSize} {
 		for lane := range BlockWidth {
-			expected, actual := slices.Clone(codes), slices.Clone(codes)
+			expected := slices.Clone(codes)
+			actual := slices.Clone(codes)
 			lookUpLanePortable(expected[:rowCount], block[:], lane, table, 255)
 			block.LookUpLane(actual[:rowCount], BlockWidth+lane, table, 255)
 			require.Equal(t, expected, actual)
 
-			expectedSums, actualSums := make([]int64, SliceSize), make([]int64, SliceSize)
+			expectedSums := make([]int64, SliceSize)
+			actualSums := make([]int64, SliceSize)
 			sumSquaresPortable(expectedSums[:rowCount], block[:], lane)
 			block.SumSquares(actualSums[:rowCount], lane)
 			require.Equal(t, expectedSums, actualSums)

@@ -77,7 +77,8 @@ func listBandPositions() (bandPositions [bandCount][bandSize]uint8) {
 		positions = append(positions, uint8(position))
 	}
 	computeSquaredRadius := func(position uint8) int {
-		row, column := int(position/RecordBlockSide), int(position%RecordBlockSide)
+		row := int(position / RecordBlockSide)
+		column := int(position % RecordBlockSide)
 		return row*row + column*column
 	}
 	slices.SortStableFunc(positions, func(a, b uint8) int { return cmp.Compare(computeSquaredRadius(a), computeSquaredRadius(b)) })
@@ -93,7 +94,8 @@ var blockIndexes = listBlockIndexes()
 func listBlockIndexes() (indexes [bandCount][bandSize]uint8) {
 	for band := range bandPositions {
 		for word, position := range bandPositions[band] {
-			row, column := int(position/RecordBlockSide), int(position%RecordBlockSide)
+			row := int(position / RecordBlockSide)
+			column := int(position % RecordBlockSide)
 			indexes[band][word] = uint8(getFrequencyIndex(row)*RecordBlockSide + getFrequencyIndex(column))
 		}
 	}
@@ -125,7 +127,8 @@ func (c *RecordCodec) Decode(image, record []byte) {
 	dequantizeBands(&c.dequantized, (*[RecordSize]byte)(record))
 	c.decoded[0] = meanStep * int16(record[RecordSize-1])
 	for band := range blockIndexes {
-		values, indexes := &c.dequantized[band], &blockIndexes[band]
+		values := &c.dequantized[band]
+		indexes := &blockIndexes[band]
 		// Unrolling halves the time of this loop.
 		for word := 0; word < bandSize; word += 4 {
 			c.decoded[indexes[word]] = int16(values[word])

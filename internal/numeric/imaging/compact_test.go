@@ -32,7 +32,8 @@ func decodeInFloats(record []byte) []byte {
 			block.Data[position] = float32(integers[band][word])
 		}
 	}
-	partial, values := linalg.NewMatrix(RecordBlockSide, Side), linalg.NewMatrix(Side, Side)
+	partial := linalg.NewMatrix(RecordBlockSide, Side)
+	values := linalg.NewMatrix(Side, Side)
 	linalg.Multiply(partial, block, integerBasis)
 	linalg.RoundScaled(partial.Data, 1.0/basisScale)
 	linalg.Multiply(values, integerBasis.Transpose(), partial)
@@ -43,7 +44,8 @@ func decodeInFloats(record []byte) []byte {
 
 // Most pixels of a uniformly random record are clipped, which would hide an error of rounding.
 func TestDecodingMatchesMatrixProductsAtEveryScale(t *testing.T) {
-	random, codec := rand.New(rand.NewPCG(3, 3)), new(RecordCodec)
+	random := rand.New(rand.NewPCG(3, 3))
+	codec := new(RecordCodec)
 	record := make([]byte, RecordSize)
 	var image, portableImage [Size]byte
 	for maxScale := range 256 {
@@ -87,9 +89,12 @@ func TestNoRecordExceedsExactIntegers(t *testing.T) {
 // drawSmoothImage returns a blob on a gradient.
 func drawSmoothImage(random *rand.Rand) []byte {
 	image := make([]byte, Size)
-	centerX, centerY, radius := random.Float64()*Side, random.Float64()*Side, 2+6*random.Float64()
+	centerX := random.Float64() * Side
+	centerY := random.Float64() * Side
+	radius := 2 + 6*random.Float64()
 	for pixel := range image {
-		x, y := float64(pixel%Side), float64(pixel/Side)
+		x := float64(pixel % Side)
+		y := float64(pixel / Side)
 		distance := math.Hypot(x-centerX, y-centerY) / radius
 		image[pixel] = byte(2*x + 200*math.Exp(-distance*distance))
 	}
@@ -97,8 +102,10 @@ func drawSmoothImage(random *rand.Rand) []byte {
 }
 
 func TestRecordsKeepSmoothImages(t *testing.T) {
-	random, codec := rand.New(rand.NewPCG(1, 1)), new(RecordCodec)
-	record, decoded := make([]byte, RecordSize), make([]byte, Size)
+	random := rand.New(rand.NewPCG(1, 1))
+	codec := new(RecordCodec)
+	record := make([]byte, RecordSize)
+	decoded := make([]byte, Size)
 	for level := range 256 {
 		flat := bytes.Repeat([]byte{byte(level)}, Size)
 		codec.Encode(record, flat)
@@ -147,7 +154,9 @@ func TestBandKernelsMatchPortableCode(t *testing.T) {
 }
 
 func BenchmarkRecord(b *testing.B) {
-	codec, image, record := new(RecordCodec), drawSmoothImage(rand.New(rand.NewPCG(1, 1))), make([]byte, RecordSize)
+	codec := new(RecordCodec)
+	image := drawSmoothImage(rand.New(rand.NewPCG(1, 1)))
+	record := make([]byte, RecordSize)
 	b.Run("encode", func(b *testing.B) {
 		for b.Loop() {
 			codec.Encode(record, image)

@@ -30,28 +30,36 @@ func TestKernelsMatchPortableCode(t *testing.T) {
 	defer func() { linalg.HasAVX512 = hasAVX512 }()
 	random := rand.New(rand.NewPCG(1, 2))
 	for _, linalg.HasAVX512 = range []bool{hasAVX512, false} {
-		image, x, y := drawImage(random), drawValues(random, -3, Side+3), drawValues(random, -3, Side+3)
+		image := drawImage(random)
+		x := drawValues(random, -3, Side+3)
+		y := drawValues(random, -3, Side+3)
 		// Nearby points take the permutation path, and distant ones the gather path.
 		for pixel := range Size {
 			if pixel/16%4 != 1 {
 				y[pixel] = float32(pixel/Side) + 6.5*random.Float32() - 3
 			}
 		}
-		x[0], y[1], x[2], y[2] = float32(math.NaN()), float32(math.Inf(-1)), 1e30, 1e30
+		x[0] = float32(math.NaN())
+		y[1] = float32(math.Inf(-1))
+		x[2] = 1e30
+		y[2] = 1e30
 		var expected, actual [Size]float32
 		resamplePortable(&expected, &image, &x, &y)
 		resample(&actual, &image, &x, &y)
 		require.InDeltaSlice(t, expected[:], actual[:], 1e-3)
 
 		values := drawValues(random, -0.5, 1.5)
-		amplitudes, noise := drawValues(random, 0, 1), drawValues(random, -1, 1)
-		expected, actual = values, values
+		amplitudes := drawValues(random, 0, 1)
+		noise := drawValues(random, -1, 1)
+		expected = values
+		actual = values
 		addTexturePortable(&expected, &amplitudes, &noise, 5, 0.1)
 		addTexture(&actual, &amplitudes, &noise, 5, 0.1)
 		require.InDeltaSlice(t, expected[:], actual[:], 1e-5)
 
 		var expectedImage [Size]byte
-		values[0], values[1] = 1e20, -1e20
+		values[0] = 1e20
+		values[1] = -1e20
 		quantizePortable(&expectedImage, &values, 255)
 		quantize(&image, &values, 255)
 		require.Equal(t, expectedImage, image)
@@ -61,13 +69,15 @@ func TestKernelsMatchPortableCode(t *testing.T) {
 func TestCountPixelValuesMatchesDirectCounting(t *testing.T) {
 	hasAVX2 := linalg.HasAVX2
 	defer func() { linalg.HasAVX2 = hasAVX2 }()
-	random, pixels := rand.New(rand.NewPCG(5, 6)), []byte{}
+	random := rand.New(rand.NewPCG(5, 6))
+	pixels := []byte{}
 	for range 700 {
 		image := drawImage(random)
 		image[5] = 255 // One bin must count past the range of a byte.
 		pixels = append(pixels, image[:]...)
 	}
-	rows, expected := random.Perm(700)[:600], linalg.NewMatrix(Size, BinCount)
+	rows := random.Perm(700)[:600]
+	expected := linalg.NewMatrix(Size, BinCount)
 	for _, row := range rows {
 		for pixel, value := range GetImage(pixels, row) {
 			expected.Row(pixel)[value/16]++
@@ -81,7 +91,8 @@ func TestCountPixelValuesMatchesDirectCounting(t *testing.T) {
 func TestSumsMatchDirectArithmetic(t *testing.T) {
 	hasAVX2 := linalg.HasAVX2
 	defer func() { linalg.HasAVX2 = hasAVX2 }()
-	noise, white := drawImage(rand.New(rand.NewPCG(7, 8))), slices.Repeat([]byte{255}, Size)
+	noise := drawImage(rand.New(rand.NewPCG(7, 8)))
+	white := slices.Repeat([]byte{255}, Size)
 	for _, linalg.HasAVX2 = range []bool{hasAVX2, false} {
 		var sums [Size]uint32
 		AddImage(&sums, noise[:])
@@ -93,12 +104,14 @@ func TestSumsMatchDirectArithmetic(t *testing.T) {
 }
 
 func TestDCTMatchesItsDefinitionAndInverts(t *testing.T) {
-	image, dct := drawImage(rand.New(rand.NewPCG(3, 4))), new(DCT)
+	image := drawImage(rand.New(rand.NewPCG(3, 4)))
+	dct := new(DCT)
 	var coefficients, restored [Size]float32
 	dct.TransformBytes(coefficients[:], image[:], 12)
 	expected := 0.0
 	for pixel, value := range image {
-		row, column := float64(pixel/Side)+0.5, float64(pixel%Side)+0.5
+		row := float64(pixel/Side) + 0.5
+		column := float64(pixel%Side) + 0.5
 		expected += float64(value) * math.Cos(math.Pi*3*row/Side) * math.Cos(math.Pi*7*column/Side) * 2 / Side
 	}
 	require.InDelta(t, expected, coefficients[3*12+7], 1e-2)
@@ -113,9 +126,11 @@ func TestWarpJacobianPredictsASmallWarp(t *testing.T) {
 	for pixel := range image {
 		image[pixel] = byte(3*(pixel/Side) + 5*(pixel%Side))
 	}
-	template, warped := make([]float32, Size), make([]float32, Size)
+	template := make([]float32, Size)
+	warped := make([]float32, Size)
 	linalg.ConvertBytes(template, image[:])
-	jacobian, coordinates := ComputeWarpJacobian(template), linalg.NewMatrix(1, 2*Size)
+	jacobian := ComputeWarpJacobian(template)
+	coordinates := linalg.NewMatrix(1, 2*Size)
 	for parameter := range WarpParameterCount {
 		warp := linalg.NewMatrix(1, WarpParameterCount)
 		warp.Data[parameter] = 0.25

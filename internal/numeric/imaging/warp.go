@@ -61,7 +61,8 @@ func ComputeWarpJacobian(template []float32) linalg.Matrix {
 	for axis, step := range [2]int{1, Side} {
 		for pixel := range Size {
 			position := pixel / step % Side
-			before, after := min(position, 1), min(Side-1-position, 1)
+			before := min(position, 1)
+			after := min(Side-1-position, 1)
 			gradient := (template[pixel+after*step] - template[pixel-before*step]) / 2
 			for parameter := range axisParameterCount {
 				jacobian.Row(axis*axisParameterCount + parameter)[pixel] = gradient * warpFields[axis].Row(parameter)[pixel]

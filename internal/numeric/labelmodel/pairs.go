@@ -77,7 +77,8 @@ func (t *integerInputs) buildPanels(pairs []int16, inputCounts []int) []pairPane
 		panels[index] = make(pairPanel, ((index+1)*panelWidth-t.getFirstInput())/2)
 	}
 	for first, second := range iteratePairs(inputCounts) {
-		first, second = t.padding+first-t.getFirstInput(), t.padding+second
+		first = t.padding + first - t.getFirstInput()
+		second = t.padding + second
 		panels[second/panelWidth][first/2][second%panelWidth][first%2] = pairs[0]
 		pairs = pairs[1:]
 	}
@@ -93,7 +94,8 @@ func addPanelPortable(
 		rowInputs := inputs[row*stride+firstInput:][:2*len(weights)]
 		var products [panelWidth]int32
 		for pair := range weights {
-			even, odd := int32(rowInputs[2*pair]), int32(rowInputs[2*pair+1])
+			even := int32(rowInputs[2*pair])
+			odd := int32(rowInputs[2*pair+1])
 			for lane := range products {
 				products[lane] += even*int32(weights[pair][lane][0]) + odd*int32(weights[pair][lane][1])
 			}

@@ -27,13 +27,19 @@ type correction struct {
 // iterationCount steps, or when the slope along the next step is below tolerance.
 func Minimize(evaluate Objective, point []float64, iterationCount int, tolerance float64) {
 	newVector := func() []float64 { return make([]float64, len(point)) }
-	gradient, preconditioner, direction := newVector(), newVector(), newVector()
-	trial, trialGradient := newVector(), newVector()
-	loss, scale := evaluate(point, gradient, preconditioner), 0.2
+	gradient := newVector()
+	preconditioner := newVector()
+	direction := newVector()
+	trial := newVector()
+	trialGradient := newVector()
+	loss := evaluate(point, gradient, preconditioner)
+	scale := 0.2
 	var history []correction
 	for range iterationCount {
 		computeDirection(direction, gradient, preconditioner, scale, history)
-		slope, previousLoss, isAccepted := floats.Dot(gradient, direction), loss, false
+		slope := floats.Dot(gradient, direction)
+		previousLoss := loss
+		isAccepted := false
 		if slope < tolerance {
 			return
 		}
@@ -49,13 +55,15 @@ func Minimize(evaluate Objective, point []float64, iterationCount int, tolerance
 
 		var latest correction
 		if len(history) == historyLength {
-			latest, history = history[0], history[1:]
+			latest = history[0]
+			history = history[1:]
 		} else {
 			latest = correction{step: newVector(), gradientChange: newVector()}
 		}
 		floats.SubTo(latest.step, trial, point)
 		floats.SubTo(latest.gradientChange, trialGradient, gradient)
-		if latest.curvature = floats.Dot(latest.step, latest.gradientChange); latest.curvature > 1e-18 {
+		latest.curvature = floats.Dot(latest.step, latest.gradientChange)
+		if latest.curvature > 1e-18 {
 			history = append(history, latest)
 			floats.MulTo(direction, latest.gradientChange, preconditioner)
 			scale = latest.curvature / floats.Dot(direction, latest.gradientChange)

@@ -40,15 +40,18 @@ func multiplyBlock(p *product) {
 		multiplyBlockPortable(p)
 		return
 	}
-	kernels, laneShift := avx2Kernels, 3
+	kernels := avx2Kernels
+	laneShift := 3
 	if HasAVX512 {
-		kernels, laneShift = avx512Kernels, 4
+		kernels = avx512Kernels
+		laneShift = 4
 	}
 	panelWidth := len(kernels) << laneShift
 	for column := 0; column < p.columnCount; column += panelWidth {
 		width := min(panelWidth, p.columnCount-column)
 		lastVector := (width - 1) >> laneShift
-		mask, row := &laneMasks[16-(width-lastVector<<laneShift)], 0
+		mask := &laneMasks[16-(width-lastVector<<laneShift)]
+		row := 0
 		for _, kernel := range &kernels[lastVector] {
 			for ; row+kernel.height <= p.rowCount; row += kernel.height {
 				kernel.multiply(&p.c[row*p.cStride+column], &p.a[row*p.aRowStride], &p.b[column], mask, 4*(width-1<<laneShift),
@@ -67,35 +70,40 @@ func computePrefixLength(length int) int {
 }
 
 func dotPrefix(x, y []float32) (sum float32, length int) {
-	if length = computePrefixLength(len(x)); length > 0 {
+	length = computePrefixLength(len(x))
+	if length > 0 {
 		sum = dotAVX2(&x[0], &y[0], length)
 	}
 	return sum, length
 }
 
 func combinePrefix(y []float32, yScale float32, x []float32, xScale float32) (length int) {
-	if length = computePrefixLength(len(y)); length > 0 {
+	length = computePrefixLength(len(y))
+	if length > 0 {
 		combineAVX2(&y[0], &x[0], length, yScale, xScale)
 	}
 	return length
 }
 
 func multiplyElementsPrefix(y, x []float32) (length int) {
-	if length = computePrefixLength(len(y)); length > 0 {
+	length = computePrefixLength(len(y))
+	if length > 0 {
 		multiplyElementsAVX2(&y[0], &x[0], length)
 	}
 	return length
 }
 
 func roundScaledPrefix(x []float32, scale float32) (length int) {
-	if length = computePrefixLength(len(x)); length > 0 {
+	length = computePrefixLength(len(x))
+	if length > 0 {
 		roundScaledAVX2(&x[0], length, scale)
 	}
 	return length
 }
 
 func convertBytesPrefix(output []float32, input []byte) (length int) {
-	if length = computePrefixLength(len(input)); length > 0 {
+	length = computePrefixLength(len(input))
+	if length > 0 {
 		convertBytesAVX2(&output[0], &input[0], length)
 	}
 	return length

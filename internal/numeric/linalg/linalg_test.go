@@ -12,7 +12,8 @@ import (
 
 // runOnEachInstructionSet runs test with every kernel family that this processor supports.
 func runOnEachInstructionSet(t *testing.T, test func(t *testing.T)) {
-	hasAVX2, hasAVX512 := HasAVX2, HasAVX512
+	hasAVX2 := HasAVX2
+	hasAVX512 := HasAVX512
 	defer func() { HasAVX2, HasAVX512 = hasAVX2, hasAVX512 }()
 	t.Run("native", test)
 	HasAVX512 = false
@@ -34,10 +35,14 @@ func TestProductsMatchNaiveLoopsAndStayInsideTheirView(t *testing.T) {
 	runOnEachInstructionSet(t, func(t *testing.T) {
 		random := rand.New(rand.NewPCG(1, 2))
 		for trial := range 600 {
-			rowCount, columnCount, depth := random.IntN(30), random.IntN(140), trial%150
-			a, b := newIntegerMatrix(random, rowCount, depth), newIntegerMatrix(random, depth, columnCount)
+			rowCount := random.IntN(30)
+			columnCount := random.IntN(140)
+			depth := trial % 150
+			a := newIntegerMatrix(random, rowCount, depth)
+			b := newIntegerMatrix(random, depth, columnCount)
 			actual := newIntegerMatrix(random, rowCount, columnCount)
-			expected, operation := actual, random.IntN(3)
+			expected := actual
+			operation := random.IntN(3)
 			expected.Data = slices.Clone(actual.Data)
 			for row := range rowCount {
 				if operation == 0 {
@@ -71,8 +76,12 @@ func TestVectorKernelsMatchScalarArithmetic(t *testing.T) {
 	runOnEachInstructionSet(t, func(t *testing.T) {
 		random := rand.New(rand.NewPCG(3, 4))
 		for length := range 70 {
-			x, y := newIntegerMatrix(random, 1, length).Row(0), newIntegerMatrix(random, 1, length).Row(0)
-			combined, rounded, converted, codes := slices.Clone(y), slices.Clone(x), slices.Clone(x), make([]byte, length)
+			x := newIntegerMatrix(random, 1, length).Row(0)
+			y := newIntegerMatrix(random, 1, length).Row(0)
+			combined := slices.Clone(y)
+			rounded := slices.Clone(x)
+			converted := slices.Clone(x)
+			codes := make([]byte, length)
 			for index := range codes {
 				codes[index] = byte(random.Uint32())
 			}
@@ -99,7 +108,9 @@ func TestWhitenerAndEigenvaluesGiveTheSameInverse(t *testing.T) {
 	scatter := NewMatrix(size, size)
 	rows := newIntegerMatrix(rand.New(rand.NewPCG(5, 6)), 40, size)
 	AddLowerScatter(scatter, rows)
-	whitener, actual, fullScatter := ComputeWhitener(scatter, ridge), NewMatrix(size, size), NewMatrix(size, size)
+	whitener := ComputeWhitener(scatter, ridge)
+	actual := NewMatrix(size, size)
+	fullScatter := NewMatrix(size, size)
 	Multiply(actual, whitener, whitener.Transpose())
 	AddTransposedProduct(fullScatter, rows, rows)
 	expected := MapEigenvalues(fullScatter, func(value float64) float64 { return 1 / (value + ridge) })
@@ -109,7 +120,9 @@ func TestWhitenerAndEigenvaluesGiveTheSameInverse(t *testing.T) {
 func BenchmarkMultiply(b *testing.B) {
 	for _, shape := range [][3]int{{384, 384, 384}, {48, 784, 48}, {2000, 144, 144}, {12, 28, 28}} {
 		b.Run(fmt.Sprint(shape), func(b *testing.B) {
-			result, left, right := NewMatrix(shape[0], shape[1]), NewMatrix(shape[0], shape[2]), NewMatrix(shape[2], shape[1])
+			result := NewMatrix(shape[0], shape[1])
+			left := NewMatrix(shape[0], shape[2])
+			right := NewMatrix(shape[2], shape[1])
 			for b.Loop() {
 				Multiply(result, left, right)
 			}

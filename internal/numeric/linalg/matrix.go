@@ -30,13 +30,15 @@ func (m Matrix) Row(index int) []float32 { return m.Data[index*m.Stride:][:m.Col
 
 // SliceRows returns a view of the rows in [start, end).
 func (m Matrix) SliceRows(start, end int) Matrix {
-	m.RowCount, m.Data = end-start, m.Data[min(start*m.Stride, len(m.Data)):min(end*m.Stride, len(m.Data))]
+	m.RowCount = end - start
+	m.Data = m.Data[min(start*m.Stride, len(m.Data)):min(end*m.Stride, len(m.Data))]
 	return m
 }
 
 // SliceColumns returns a view of the columns in [start, end).
 func (m Matrix) SliceColumns(start, end int) Matrix {
-	m.ColumnCount, m.Data = end-start, m.Data[min(start, len(m.Data)):]
+	m.ColumnCount = end - start
+	m.Data = m.Data[min(start, len(m.Data)):]
 	return m
 }
 

@@ -35,7 +35,8 @@ func DecomposeSymmetric(m Matrix) (values []float64, vectors Matrix) {
 // MapEigenvalues returns the symmetric matrix with m's eigenvectors and transformed eigenvalues.
 func MapEigenvalues(m Matrix, transform func(value float64) float64) Matrix {
 	values, vectors := DecomposeSymmetric(m)
-	scaled, result := NewMatrix(m.RowCount, m.RowCount), NewMatrix(m.RowCount, m.RowCount)
+	scaled := NewMatrix(m.RowCount, m.RowCount)
+	result := NewMatrix(m.RowCount, m.RowCount)
 	for index, value := range values {
 		AddScaled(scaled.Row(index), vectors.Row(index), float32(transform(value)))
 	}
@@ -48,9 +49,12 @@ func MapEigenvalues(m Matrix, transform func(value float64) float64) Matrix {
 // of covariance, which must be positive semidefinite; ridge must be positive.
 func ComputeWhitener(covariance Matrix, ridge float32) Matrix {
 	size := covariance.RowCount
-	factor, inverse := NewMatrix(size, size), NewMatrix(size, size)
+	factor := NewMatrix(size, size)
+	inverse := NewMatrix(size, size)
 	for index := range size {
-		source, row, inverseRow := covariance.Row(index), factor.Row(index), inverse.Row(index)
+		source := covariance.Row(index)
+		row := factor.Row(index)
+		inverseRow := inverse.Row(index)
 		inverseRow[index] = 1
 		for column := range index {
 			// The elements past column are still zero, so whole vectors can be used.
@@ -68,7 +72,8 @@ func ComputeWhitener(covariance Matrix, ridge float32) Matrix {
 
 // InvertCovariance returns the inverse of covariance + ridge·I, under the conditions of ComputeWhitener.
 func InvertCovariance(covariance Matrix, ridge float32) Matrix {
-	whitener, inverse := ComputeWhitener(covariance, ridge), NewMatrix(covariance.RowCount, covariance.RowCount)
+	whitener := ComputeWhitener(covariance, ridge)
+	inverse := NewMatrix(covariance.RowCount, covariance.RowCount)
 	Multiply(inverse, whitener, whitener.Transpose())
 	return inverse
 }

@@ -14,9 +14,12 @@ func (v *Variable) AppendContext(values []byte, weights []float64) {
 		sum += weight
 	}
 	// Vose's method: each entry with a mass below 1 is filled from an entry with a mass above 1.
-	masses, small, large := make([]float64, 0, 16), make([]int, 0, 16), make([]int, 0, 16)
+	masses := make([]float64, 0, 16)
+	small := make([]int, 0, 16)
+	large := make([]int, 0, 16)
 	for index := range v.Width {
-		mass, value := 0.0, values[min(index, len(values)-1)]
+		mass := 0.0
+		value := values[min(index, len(values)-1)]
 		if index < len(values) {
 			mass = float64(v.Width) / float64(len(values))
 			if sum > 0 && sum <= math.MaxFloat64 {
@@ -33,13 +36,16 @@ func (v *Variable) AppendContext(values []byte, weights []float64) {
 	}
 	entries := v.Table[len(v.Table)-v.Width*entrySize:]
 	for len(small) > 0 && len(large) > 0 {
-		index, alias := small[len(small)-1], large[len(large)-1]
+		index := small[len(small)-1]
+		alias := large[len(large)-1]
 		small = small[:len(small)-1]
 		entries[index*entrySize+1] = values[alias]
 		threshold := uint16(min(masses[index]*(1<<16)+0.5, math.MaxUint16))
 		binary.LittleEndian.PutUint16(entries[index*entrySize+2:], threshold)
-		if masses[alias] -= 1 - masses[index]; masses[alias] < 1 {
-			small, large = append(small, alias), large[:len(large)-1]
+		masses[alias] -= 1 - masses[index]
+		if masses[alias] < 1 {
+			small = append(small, alias)
+			large = large[:len(large)-1]
 		}
 	}
 }

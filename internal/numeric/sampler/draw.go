@@ -27,9 +27,11 @@ const maxDigitCount = 4
 func (n Network) listParentColumns(
 	columns []parentColumn, variable *Variable, values []byte, rowCount int,
 ) []parentColumn {
-	stride, digitCount := variable.Width, 0
+	stride := variable.Width
+	digitCount := 0
 	for remaining := variable.Parents; len(remaining) > 0; {
-		groupStart, radix := len(columns), 1
+		groupStart := len(columns)
+		radix := 1
 		for len(remaining) > 0 {
 			parent := remaining[len(remaining)-1]
 			canJoin := combineParents != nil && digitCount < maxDigitCount && radix*n[parent].ValueCount <= 256
@@ -66,10 +68,15 @@ func drawValuesPortable(output, values []byte, parents []parentColumn, table []b
 		}
 		drawn := (*[laneCount]byte)(output[firstRow:])
 		for lane, index := range &indexes {
-			s0, s1, s2, s3 := state[0][lane], state[1][lane], state[2][lane], state[3][lane]
+			s0 := state[0][lane]
+			s1 := state[1][lane]
+			s2 := state[2][lane]
+			s3 := state[3][lane]
 			product := (bits.RotateLeft32(s0+s3, 7) + s0) >> 8 * width
-			s2, s3 = s2^s0, s3^s1
-			state[0][lane], state[1][lane] = s0^s3, s1^s2
+			s2 = s2 ^ s0
+			s3 = s3 ^ s1
+			state[0][lane] = s0 ^ s3
+			state[1][lane] = s1 ^ s2
 			state[2][lane], state[3][lane] = s2^s1<<9, bits.RotateLeft32(s3, 11)
 
 			entry := binary.LittleEndian.Uint32(table[(index+product>>24)*entrySize:])

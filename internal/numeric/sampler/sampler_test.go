@@ -53,11 +53,14 @@ func TestEveryKernelMatchesPortableKernel(t *testing.T) {
 	random := rand.New(rand.NewPCG(1, 2))
 	var network Network
 	for index, valueCount := range []int{256, 1, 3, 17, 2, 9, 255} {
-		variable, contextCount := Variable{ValueCount: valueCount, Width: valueCount}, 1
+		variable := Variable{ValueCount: valueCount, Width: valueCount}
+		contextCount := 1
 		for parent := max(0, index-3); parent < index; parent++ {
-			variable.Parents, contextCount = append(variable.Parents, parent), contextCount*network[parent].ValueCount
+			variable.Parents = append(variable.Parents, parent)
+			contextCount = contextCount * network[parent].ValueCount
 		}
-		values, weights := make([]byte, valueCount), make([]float64, valueCount)
+		values := make([]byte, valueCount)
+		weights := make([]float64, valueCount)
 		for range contextCount {
 			for value := range values {
 				values[value], weights[value] = byte(value), random.ExpFloat64()
@@ -67,11 +70,14 @@ func TestEveryKernelMatchesPortableKernel(t *testing.T) {
 		network = append(network, variable)
 	}
 	require.NoError(t, network.Validate())
-	fastestDraw, fastestCombination := drawValues, combineParents
+	fastestDraw := drawValues
+	fastestCombination := combineParents
 	for _, rowCount := range []int{0, 1, 9, 64, 129, 300, blockRowCount + 3} {
-		drawValues, combineParents = drawValuesPortable, nil
+		drawValues = drawValuesPortable
+		combineParents = nil
 		expected := sampleColumns(network, 2, rowCount)
-		drawValues, combineParents = fastestDraw, fastestCombination
+		drawValues = fastestDraw
+		combineParents = fastestCombination
 		require.Equal(t, expected, sampleColumns(network, 2, rowCount))
 	}
 }

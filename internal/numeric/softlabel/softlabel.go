@@ -29,7 +29,8 @@ var exponentials = func() (table [maxLogitGap + 1]uint32) {
 // ComputeProbabilities returns the softmax of each row of classCount logits. Its only
 // floating-point operations are conversion and division, which IEEE 754 defines exactly.
 func ComputeProbabilities(logits []int32, classCount int) []float32 {
-	probabilities, weights := make([]float32, 0, len(logits)), make([]uint32, classCount)
+	probabilities := make([]float32, 0, len(logits))
+	weights := make([]uint32, classCount)
 	for row := range slices.Chunk(logits, classCount) {
 		sum := float64(exponentiate(weights, row))
 		for _, weight := range weights {
@@ -41,14 +42,16 @@ func ComputeProbabilities(logits []int32, classCount int) []float32 {
 
 // DrawLabels samples each element of labels from the softmax of its row of classCount logits.
 func DrawLabels(labels []byte, logits []int32, classCount int, seed [32]byte) {
-	random, weights := rand.NewChaCha8(sha256.Sum256(append(seed[:], "consensus labels"...))), make([]uint32, classCount)
+	random := rand.NewChaCha8(sha256.Sum256(append(seed[:], "consensus labels"...)))
+	weights := make([]uint32, classCount)
 	if classCount == 2 {
 		drawBinaryLabels(labels, logits, random)
 		return
 	}
 	for row := range labels {
 		sum := exponentiate(weights, logits[row*classCount:][:classCount])
-		draw, class := uint32(random.Uint64()>>32*uint64(sum)>>32), 0
+		draw := uint32(random.Uint64() >> 32 * uint64(sum) >> 32)
+		class := 0
 		for ; draw >= weights[class]; class++ {
 			draw -= weights[class]
 		}
@@ -59,7 +62,8 @@ func DrawLabels(labels []byte, logits []int32, classCount int, seed [32]byte) {
 // drawBinaryLabels gives the labels of DrawLabels' general case, without its unpredictable branches.
 func drawBinaryLabels(labels []byte, logits []int32, random *rand.ChaCha8) {
 	for row := range labels {
-		first, second := logits[2*row], logits[2*row+1]
+		first := logits[2*row]
+		second := logits[2*row+1]
 		largest := max(first, second)
 		firstWeight := exponentials[min(largest-first, maxLogitGap)]
 		sum := firstWeight + exponentials[min(largest-second, maxLogitGap)]

@@ -80,7 +80,8 @@ func computeRho(epsilon, delta float64) (rho, bestOrder float64) {
 	for excess := 1e-4; excess < 1e10; excess *= 1.01 {
 		order := 1 + excess
 		if candidate := (epsilon - math.Log1p(-1/order) + math.Log(delta*order)/excess) / order; candidate > rho {
-			rho, bestOrder = candidate, order
+			rho = candidate
+			bestOrder = order
 		}
 	}
 	return rho * roundingMargin, bestOrder
@@ -139,7 +140,8 @@ func (a *Accountant) computeCost(share float64) float64 {
 func (a *Accountant) chargeShare(share float64, record Record) {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
-	units, remainingUnits := math.Floor(share*totalUnits), float64(totalUnits-a.spentUnits)
+	units := math.Floor(share * totalUnits)
+	remainingUnits := float64(totalUnits - a.spentUnits)
 	if isAffordable := units >= 1 && units <= remainingUnits; !isAffordable {
 		panic(fmt.Sprintf("dp: release %q has share %g; expected a positive share of at most %g",
 			record.Name, share, remainingUnits/totalUnits))

@@ -71,8 +71,10 @@ func TestInvalidReleasePanicsAndSpendsNothing(t *testing.T) {
 
 func TestReleaseVectorAddsTheRecordedNoise(t *testing.T) {
 	cryptotest.SetGlobalRandom(t, 1)
-	accountant, values := newTestAccountant(t, 1), make([]int64, 100_000)
-	first, second := accountant.ReleaseVector("first", values, 1<<24, 0.5), accountant.ReleaseVector("second", values, 1<<24, 0.5)
+	accountant := newTestAccountant(t, 1)
+	values := make([]int64, 100_000)
+	first := accountant.ReleaseVector("first", values, 1<<24, 0.5)
+	second := accountant.ReleaseVector("second", values, 1<<24, 0.5)
 	require.Equal(t, float64(accountant.Records()[0].Scale), first.Sigma)
 	// Each tolerance is five standard errors.
 	require.InEpsilon(t, first.Sigma, stat.StdDev(first.Values, nil), 5/math.Sqrt(200_000))

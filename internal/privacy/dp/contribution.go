@@ -14,7 +14,8 @@ func SelectRows(data *dataset.Dataset) []uint32 {
 		unseenCounts[patient]++
 	}
 	selectedCounts := make([]uint32, data.PatientCount)
-	source, rowBound := newSampler(), uint32(data.Schema.RowBound())
+	source := newSampler()
+	rowBound := uint32(data.Schema.RowBound())
 	rows := make([]uint32, 0, data.PatientCount)
 	for row, patient := range data.Patients {
 		if source.drawBernoulli(uint64(rowBound-selectedCounts[patient]), uint64(unseenCounts[patient])) {

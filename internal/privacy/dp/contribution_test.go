@@ -23,9 +23,11 @@ func buildDataset() *dataset.Dataset {
 
 func TestSelectRowsKeepsAUniformBoundedSubset(t *testing.T) {
 	cryptotest.SetGlobalRandom(t, 1)
-	data, rowCounts := buildDataset(), make([]float64, 10)
+	data := buildDataset()
+	rowCounts := make([]float64, 10)
 	for range 5000 {
-		patientCounts, rows := make([]int, 3), SelectRows(data)
+		patientCounts := make([]int, 3)
+		rows := SelectRows(data)
 		for _, row := range rows {
 			patientCounts[data.Patients[row]]++
 			rowCounts[row]++

@@ -43,7 +43,8 @@ func TestGatedFitPaysForEveryAttempt(t *testing.T) {
 			accountant, err := NewGatedAccountant(cost)
 			require.NoError(t, err)
 			_, order := computeRho(epsilon, delta/gateMoment)
-			moment, scale := 0.0, float64(NewGate(cost).Scale)
+			moment := 0.0
+			scale := float64(NewGate(cost).Scale)
 			for logOdds := -30.0; logOdds <= 30; logOdds += 0.05 {
 				for _, shift := range []float64{-1, -0.5, 0.5, 1} {
 					moment = max(moment, computeRunMoment(order, logOdds, logOdds+shift/scale))

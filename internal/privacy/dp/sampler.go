@@ -44,15 +44,17 @@ func (s sampler) drawExpBernoulli(numerator, denominator uint64) bool {
 // |x| = quotient·sigma + remainder from the discrete Laplace distribution of scale sigma.
 func (s sampler) drawGaussian(sigma uint64) int64 {
 	for {
-		quotient, remainder := uint64(0), s.Uint64N(sigma)
+		quotient := uint64(0)
+		remainder := s.Uint64N(sigma)
 		if !s.drawExpBernoulli(remainder, sigma) {
 			continue
 		}
 		for s.drawExpBernoulli(1, 1) {
 			quotient++
 		}
-		magnitude, isNegative := int64(quotient*sigma+remainder), s.drawBernoulli(1, 2)
-		if isNegative && magnitude == 0 || !s.acceptProposal(quotient, remainder, sigma) {
+		magnitude := int64(quotient*sigma + remainder)
+		isNegative := s.drawBernoulli(1, 2)
+		if (isNegative && magnitude == 0) || !s.acceptProposal(quotient, remainder, sigma) {
 			continue
 		}
 		if isNegative {
@@ -66,9 +68,11 @@ func (s sampler) drawGaussian(sigma uint64) int64 {
 // written as w + f, for a whole w and a fraction f, the exponent is w²/2 + w·f + f²/2. One trial
 // for each term avoids sigma², which would overflow.
 func (s sampler) acceptProposal(quotient, remainder, sigma uint64) bool {
-	whole, fraction := uint64(0), sigma-remainder
+	whole := uint64(0)
+	fraction := sigma - remainder
 	if quotient > 0 {
-		whole, fraction = quotient-1, remainder
+		whole = quotient - 1
+		fraction = remainder
 	}
 	for range whole {
 		if !s.drawExpBernoulli(fraction, sigma) {

@@ -23,7 +23,8 @@ func TestGaussianMatchesExactProbabilities(t *testing.T) {
 	cryptotest.SetGlobalRandom(t, 1)
 	source := newSampler()
 	for _, sigma := range []int64{1, 2, 7} {
-		weights, counts := make([]float64, 8*sigma+1), make([]float64, 8*sigma+1)
+		weights := make([]float64, 8*sigma+1)
+		counts := make([]float64, 8*sigma+1)
 		findCell := func(value int64) int64 { return min(max(value, -4*sigma), 4*sigma) + 4*sigma }
 		for value := -20 * sigma; value <= 20*sigma; value++ {
 			weights[findCell(value)] += math.Exp(-float64(value*value) / float64(2*sigma*sigma))
@@ -39,7 +40,9 @@ func TestGaussianWithLargeSigmaHasNormalShapeAndUniformLowBits(t *testing.T) {
 	cryptotest.SetGlobalRandom(t, 1)
 	source := newSampler()
 	for _, sigma := range []uint64{1<<26 + 1, 1<<40 + 12345, maxScale} {
-		weights, counts, lowBitCounts := make([]float64, 32), make([]float64, 32), make([]float64, 4)
+		weights := make([]float64, 32)
+		counts := make([]float64, 32)
+		lowBitCounts := make([]float64, 4)
 		findCell := func(quarter float64) int { return int(min(max(math.Floor(quarter), -16), 15)) + 16 }
 		for quarter := -40.0; quarter < 40; quarter++ {
 			weights[findCell(quarter)] += distuv.UnitNormal.CDF((quarter+1)/4) - distuv.UnitNormal.CDF(quarter/4)
@@ -57,7 +60,9 @@ func TestGaussianWithLargeSigmaHasNormalShapeAndUniformLowBits(t *testing.T) {
 func TestSelectIndexMatchesExponentialMechanism(t *testing.T) {
 	cryptotest.SetGlobalRandom(t, 1)
 	scores := []int64{-100, 0, 150, 40, 9000}
-	ranking, counts, weights := NewRanking(scores), make([]float64, 4), make([]float64, 4)
+	ranking := NewRanking(scores)
+	counts := make([]float64, 4)
+	weights := make([]float64, 4)
 	var accountant *Accountant
 	for range 50_000 {
 		accountant = &Accountant{rho: 0.005}

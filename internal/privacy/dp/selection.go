@@ -55,7 +55,8 @@ func (a *Accountant) SelectIndex(
 	if best < 0 {
 		return -1
 	}
-	source, entries := newSampler(), ranking.entries[best:]
+	source := newSampler()
+	entries := ranking.entries[best:]
 	for {
 		entry := entries[source.IntN(len(entries))]
 		isAccepted := scale == 0 || source.drawExpBernoulli(uint64(entries[0].score-entry.score), scale)

@@ -45,7 +45,8 @@ func newEncoder(tableSchema *schema.Schema, sets []Examples) *encoder {
 }
 
 func computeMeanImage(sets []Examples, columnIndex int) []float32 {
-	mean, pixels := make([]float32, schema.ImageSize), make([]float32, schema.ImageSize)
+	mean := make([]float32, schema.ImageSize)
+	pixels := make([]float32, schema.ImageSize)
 	var imageCount float32
 	for _, set := range sets {
 		for _, row := range set.Rows {
@@ -58,9 +59,11 @@ func computeMeanImage(sets []Examples, columnIndex int) []float32 {
 }
 
 func standardizeCodes(sets []Examples, columnIndex, levelCount int) []float32 {
-	codes, counts := make([]float64, levelCount), make([]float64, levelCount+1)
+	codes := make([]float64, levelCount)
+	counts := make([]float64, levelCount+1)
 	for code := range codes {
-		codes[code], counts[code] = float64(code), 1 // The pseudocounts keep the deviation positive.
+		codes[code] = float64(code)
+		counts[code] = 1 // The pseudocounts keep the deviation positive.
 	}
 	for _, set := range sets {
 		for _, row := range set.Rows {
@@ -79,7 +82,8 @@ func (e *encoder) encodeRow(features []float32, columns [][]byte, row int) {
 	clear(features)
 	features[0] = 1
 	for _, column := range e.columns {
-		output, cells := features[column.firstFeature:], columns[column.index]
+		output := features[column.firstFeature:]
+		cells := columns[column.index]
 		switch {
 		case column.Type == schema.TypeImage:
 			linalg.ConvertBytes(output, cells[row*schema.ImageSize:][:schema.ImageSize])

@@ -66,14 +66,16 @@ func trainPerceptron(tableSchema *schema.Schema, sets []Examples, seed uint64) *
 		rowCounts[index] = float64(len(set.Rows))
 	}
 	rowCount := int(floats.Sum(rowCounts))
-	random, features := rand.New(rand.NewPCG(seed, 0)), newEncoder(tableSchema, sets)
+	random := rand.New(rand.NewPCG(seed, 0))
+	features := newEncoder(tableSchema, sets)
 	m := &perceptron{
 		schema: tableSchema, encoder: features,
 		hidden: newLayer(features.featureCount, hiddenUnitCount, random),
 		output: newLayer(hiddenUnitCount, tableSchema.ClassCount(), random),
 	}
 	setIndexes := distuv.NewCategorical(rowCounts, random)
-	values, gradients := m.newActivations(), m.newActivations()
+	values := m.newActivations()
+	gradients := m.newActivations()
 	stepCount := min(max(maxEpochCount*rowCount/minibatchSize, minStepCount), maxStepCount)
 	for step := range stepCount {
 		for position := range minibatchSize {
@@ -101,7 +103,8 @@ func (m *perceptron) runForwardPass(values activations) {
 	linalg.Multiply(values.probabilities, values.hidden, m.output.weights)
 	for position := range minibatchSize {
 		logits := values.probabilities.Row(position)
-		largest, sum := slices.Max(logits), float32(0)
+		largest := slices.Max(logits)
+		sum := float32(0)
 		for class, logit := range logits {
 			logits[class] = float32(math.Exp(float64(logit - largest)))
 			sum += logits[class]

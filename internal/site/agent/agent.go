@@ -87,7 +87,8 @@ func (a *agent) stopSession() {
 // runInSession runs action as a task of the current session, so that stopping it cancels action.
 func runInSession[Result any](ctx context.Context, a *agent, action func(context.Context, *session) (Result, error)) (result Result, err error) {
 	a.mutex.Lock()
-	current, mode := a.session, a.mode
+	current := a.session
+	mode := a.mode
 	if current != nil {
 		current.tasks.Add(1)
 		defer current.tasks.Done()

@@ -19,7 +19,8 @@ import (
 
 func TestCopiesOfOneSiteShareItsLocalCap(t *testing.T) {
 	const copyCount = 4
-	cluster, original := coordinatortest.Start(t, 1, 1), t.TempDir()
+	cluster := coordinatortest.Start(t, 1, 1)
+	original := t.TempDir()
 	cluster.AddTable(simulator.LabSchema())
 	require.NoError(t, JoinAlliance(t.Context(), original, cluster.InviteMember("site", protocol.RoleSite)))
 	cost := budget.Budget{MicroEpsilon: ledgertest.SiteCap.MicroEpsilon / copyCount, PicoDelta: 1}

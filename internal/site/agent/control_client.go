@@ -60,7 +60,7 @@ func callAgent[Response any](ctx context.Context, control Control, path string, 
 		url := fmt.Sprintf("http://127.0.0.1:%d%s", access.Port, path)
 		err = rpc.CallLoopback(ctx, url, http.Header{tokenHeader: {access.Token}}, request, &response)
 	}
-	if errors.Is(err, fs.ErrNotExist) || errors.Is(err, syscall.ECONNREFUSED) || err != nil && *protocol.ConvertError(err) == *ErrNotRunning {
+	if errors.Is(err, fs.ErrNotExist) || errors.Is(err, syscall.ECONNREFUSED) || (err != nil && *protocol.ConvertError(err) == *ErrNotRunning) {
 		err = ErrNotRunning
 	}
 	return response, err

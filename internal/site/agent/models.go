@@ -70,7 +70,8 @@ func (c *modelCache[Model]) getModel(table string, id digest.Digest) (*chargedMo
 		if err != nil {
 			return nil, err
 		}
-		if id = newest[table].ID; id.IsZero() {
+		id = newest[table].ID
+		if id.IsZero() {
 			return nil, protocol.NewError(protocol.CodeNotFound, "this site has no %s for table %q; run 'cirrus site train'", c.kind, table)
 		}
 	}
@@ -85,7 +86,7 @@ func (c *modelCache[Model]) getModel(table string, id digest.Digest) (*chargedMo
 
 func (c *modelCache[Model]) loadModel(table string, id digest.Digest) (*chargedModel[Model], error) {
 	artifact, err := c.charges.site.LoadArtifact(id)
-	if errors.Is(err, fs.ErrNotExist) || err == nil && (artifact.Kind != c.kind || artifact.Table != table) {
+	if errors.Is(err, fs.ErrNotExist) || (err == nil && (artifact.Kind != c.kind || artifact.Table != table)) {
 		return nil, protocol.NewError(protocol.CodeNotFound, "this site has no %s %s for table %q; 'cirrus site budget' lists them", c.kind, id, table)
 	} else if err != nil {
 		return nil, err

@@ -95,7 +95,8 @@ func getMedian(durations []time.Duration) time.Duration {
 func TestOverloadRefusesBusySitesQuicklyAndKeepsTheGoodput(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const seconds, busySiteCount = 30, 3
-		node, startTime := newSimulatedNode(), time.Now()
+		node := newSimulatedNode()
+		startTime := time.Now()
 		var sites []*simulatedSite
 		for index, rate := range []int{150, 80, 60, 2, 2, 2, 2, 2} {
 			sites = append(sites, newSimulatedSite(t, node, fmt.Sprint(index)))

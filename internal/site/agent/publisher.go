@@ -68,11 +68,12 @@ func (p *publisher) publishBatch(ctx context.Context, request PublishRequest, is
 		return release, err
 	}
 	release, err = p.submitBatch(ctx, request, isCalibration)
-	if code := protocol.GetCode(err); code == protocol.CodeConflict || code == protocol.CodeOverBudget || code == protocol.CodeNotFound {
+	code := protocol.GetCode(err)
+	if code == protocol.CodeConflict || code == protocol.CodeOverBudget || code == protocol.CodeNotFound {
 		// A retry after retraining or an upgrade has other rows, or a generator that it cannot
 		// use, but is the same request.
 		first, lookupError := p.exchange.GetRelease(ctx, request.ReleaseID)
-		if protocol.IsTransient(lookupError) || lookupError == nil && first.IsCalibration == isCalibration && request.MatchesRelease(first) {
+		if protocol.IsTransient(lookupError) || (lookupError == nil && first.IsCalibration == isCalibration && request.MatchesRelease(first)) {
 			return first, lookupError
 		}
 	}

@@ -54,7 +54,8 @@ func publishTestBatch(ctx context.Context, p *publisher, index int) error {
 // The storage node never answers, so no publish ends before its context does.
 func TestPublisherBoundsItsBatchesAndRefusesTheExcessUnsampled(t *testing.T) {
 	const excessCount = 10
-	cluster, directory := coordinatortest.Start(t, 1, 1), t.TempDir()
+	cluster := coordinatortest.Start(t, 1, 1)
+	directory := t.TempDir()
 	require.NoError(t, JoinAlliance(t.Context(), directory, cluster.InviteMember("site", protocol.RoleSite)))
 	site, err := state.Open(directory)
 	require.NoError(t, err)

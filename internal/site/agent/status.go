@@ -126,7 +126,8 @@ func (s *Status) checkSanctions(account protocol.Account) {
 			Index: release.Version - 1, Kind: protocol.EntryBatch,
 			Table: release.Table, Site: release.Site, GeneratorID: release.GeneratorID, ReleaseID: release.ReleaseID,
 		}
-		if position := slices.IndexFunc(account.Recalls, entry.IsRecalledBy); position >= 0 && release.State == protocol.StateAccepted {
+		position := slices.IndexFunc(account.Recalls, entry.IsRecalledBy)
+		if position >= 0 && release.State == protocol.StateAccepted {
 			s.Releases[index].Reason = "recalled: " + account.Recalls[position].Reason
 		}
 	}

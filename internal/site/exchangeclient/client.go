@@ -112,7 +112,9 @@ func (c *Client) UploadBatch(
 	if _, err := c.GetDirectory(ctx); err != nil {
 		return protocol.Release{}, err
 	}
-	manifest.Site, manifest.Table, manifest.RowCount = c.RPC.Identity.Name, upload.Schema.Name, upload.RowCount
+	manifest.Site = c.RPC.Identity.Name
+	manifest.Table = upload.Schema.Name
+	manifest.RowCount = upload.RowCount
 	manifest.ContentDigest = digest.Sum(upload.Content)
 	return c.nodes.UploadBatch(ctx, protocol.Sign(c.signingKey, manifest), upload.Content)
 }

@@ -33,7 +33,9 @@ func (c *Client) DownloadOtherBatches(ctx context.Context, table string, maxCoun
 		if err != nil {
 			return nil, err
 		}
-		if seenSites, files = append(seenSites, entry.Site), append(files, file); len(files) == maxCount {
+		seenSites = append(seenSites, entry.Site)
+		files = append(files, file)
+		if len(files) == maxCount {
 			break
 		}
 	}

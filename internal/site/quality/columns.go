@@ -40,7 +40,8 @@ type columnView struct {
 }
 
 func compareColumn(column *schema.Column, realCodes, syntheticCodes []byte) columnView {
-	realCounts, syntheticCounts := countCodes(realCodes), countCodes(syntheticCodes)
+	realCounts := countCodes(realCodes)
+	syntheticCounts := countCodes(syntheticCodes)
 	view := columnView{Column: column, Peak: 1e-9}
 	measureBin := func(label string, start, end int) bin {
 		measured := bin{
@@ -61,7 +62,8 @@ func compareColumn(column *schema.Column, realCodes, syntheticCodes []byte) colu
 	}
 	if levels := column.Levels(); levels != nil {
 		// The outer bins also hold the tails, so that the axis spans the bulk of the real values.
-		low, high := findQuantile(realCounts[:levelCount], 0.002), findQuantile(realCounts[:levelCount], 0.998)
+		low := findQuantile(realCounts[:levelCount], 0.002)
+		high := findQuantile(realCounts[:levelCount], 0.998)
 		view.Low, view.High = formatLevel(levels[low]), formatLevel(levels[high])
 		width := (high-low)/maxBinCount + 1
 		for start, end := 0, low+width; start < levelCount; start, end = end, end+width {
@@ -83,7 +85,8 @@ func compareCorrelations(tableSchema *schema.Schema, realColumns, syntheticColum
 	isOrdered := func(column *schema.Column) bool { return column.IsNumeric() || column.LevelCount() == 2 }
 	for second := range tableSchema.Columns {
 		for first := range second {
-			a, b := &tableSchema.Columns[first], &tableSchema.Columns[second]
+			a := &tableSchema.Columns[first]
+			b := &tableSchema.Columns[second]
 			if !isOrdered(a) || !isOrdered(b) {
 				continue
 			}
@@ -112,10 +115,12 @@ func computeCorrelation(a, b *schema.Column, aCodes, bCodes []byte) float64 {
 	var aValues, bValues []float64
 	for row := 0; row < len(aCodes); row += (len(aCodes)-1)/maxPairRowCount + 1 {
 		if aCodes[row] != a.MissingCode() && bCodes[row] != b.MissingCode() {
-			aValues, bValues = append(aValues, float64(aCodes[row])), append(bValues, float64(bCodes[row]))
+			aValues = append(aValues, float64(aCodes[row]))
+			bValues = append(bValues, float64(bCodes[row]))
 		}
 	}
-	if correlation := stat.Correlation(aValues, bValues, nil); len(aValues) >= rareRowCount && !math.IsNaN(correlation) {
+	correlation := stat.Correlation(aValues, bValues, nil)
+	if len(aValues) >= rareRowCount && !math.IsNaN(correlation) {
 		return correlation
 	}
 	return 0

@@ -88,7 +88,8 @@ func sumCounts(counts []int) (total int) {
 func findQuantile(counts []int, fraction float64) int {
 	remaining := max(fraction*float64(sumCounts(counts)), 1)
 	for code, count := range counts {
-		if remaining -= float64(count); remaining <= 0 {
+		remaining -= float64(count)
+		if remaining <= 0 {
 			return code
 		}
 	}

@@ -125,7 +125,8 @@ func (e *blockEncoder) encodeCells(cells []source.Cell, qualifiers qualifiers, c
 func (e *blockEncoder) encodeCell(
 	cell *source.Cell, qualifiers *qualifiers, row, columnIndex int, encoded *encodedBlock,
 ) {
-	unit, censoring := "", quantity.Measured
+	unit := ""
+	censoring := quantity.Measured
 	if qualifiers.units != nil && !isMissingCell(qualifiers.units[row]) {
 		unit = cleanText(qualifiers.units[row].String())
 	}

@@ -51,7 +51,8 @@ func newCellEncoder(column *schema.Column, mapping Mapping, origin field) (*cell
 	}
 	if unit := cmp.Or(e.rule.Unit, origin.headerUnit); unit != "" && column.IsNumeric() && e.rule.getStartDate() == "" {
 		var isKnown bool
-		if e.defaultConversion, isKnown = e.findConversion(unit); !isKnown {
+		e.defaultConversion, isKnown = e.findConversion(unit)
+		if !isKnown {
 			return nil, fmt.Errorf("unit %q has no known conversion to %q; in the mapping, "+
 				"set the column's factors or unit", unit, column.Unit)
 		}
@@ -186,7 +187,8 @@ func (e *cellEncoder) findConversion(unit string) (quantity.Conversion, bool) {
 // encodeCell returns the code of cell, and any issue. unit and censoring come from the other
 // fields of the record.
 func (e *cellEncoder) encodeCell(cell *source.Cell, unit string, censoring quantity.Censoring) (byte, IssueKind) {
-	number, isNumber := cell.Number, cell.IsNumber
+	number := cell.Number
+	isNumber := cell.IsNumber
 	if !isNumber && cell.Text == "" {
 		return e.missingCode, ""
 	}
@@ -233,7 +235,7 @@ func (e *cellEncoder) encodeText(text, unit string, censoring quantity.Censoring
 	switch {
 	case result.HasPeriodGroups:
 		return e.missingCode, IssueLocaleDamage
-	case result.Values == nil || result.Unit != "" && e.column.Unit == "" && len(e.factors) == 0:
+	case result.Values == nil || (result.Unit != "" && e.column.Unit == "" && len(e.factors) == 0):
 		return e.missingCode, IssueUnreadableNumber
 	case !isKnown:
 		return e.missingCode, IssueUnexpectedUnit
@@ -249,7 +251,8 @@ func (e *cellEncoder) encodeText(text, unit string, censoring quantity.Censoring
 }
 
 func (e *cellEncoder) isInRange(value float64) bool {
-	low, high := e.column.Min, e.column.Max
+	low := e.column.Min
+	high := e.column.Max
 	return low-rangeTolerance*math.Abs(low) <= value && value <= high+rangeTolerance*math.Abs(high)
 }
 
@@ -258,8 +261,9 @@ func (e *cellEncoder) encodeNumber(value float64, censoring quantity.Censoring) 
 	switch {
 	case censoring != quantity.Measured:
 		// The adjacent level differs from a measurement at the limit, and keeps the order of results.
-		levels, adjacent := e.column.Levels(), int(code)+int(censoring)
-		if adjacent < 0 || adjacent >= len(levels) || !e.isInRange(value) || value > 0 && levels[adjacent] <= 0 {
+		levels := e.column.Levels()
+		adjacent := int(code) + int(censoring)
+		if adjacent < 0 || adjacent >= len(levels) || !e.isInRange(value) || (value > 0 && levels[adjacent] <= 0) {
 			return code, IssueLimitOffGrid
 		}
 		return byte(adjacent), IssueCensored

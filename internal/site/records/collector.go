@@ -50,7 +50,8 @@ func (c *collector) startFile(path string) {
 
 // findFile returns the file in which row starts, or "" if there is only one.
 func (c *collector) findFile(row int) string {
-	if count := sort.Search(len(c.fileStarts), func(index int) bool { return c.fileStarts[index].row > row }); count > 0 {
+	count := sort.Search(len(c.fileStarts), func(index int) bool { return c.fileStarts[index].row > row })
+	if count > 0 {
 		return c.fileStarts[count-1].path
 	}
 	return ""
@@ -126,7 +127,8 @@ func (c *collector) mergeRecord(block *encodedBlock, record int) {
 	}
 	c.losses.addRecord(row, key.patient, block.flags[record])
 	for index, encoder := range c.encoders {
-		code, cellIndex := block.columns[index][record], row*len(c.encoders)+index
+		code := block.columns[index][record]
+		cellIndex := row*len(c.encoders) + index
 		if code == encoder.missingCode {
 			continue
 		}
@@ -152,7 +154,9 @@ func (c *collector) finishDataset(joins joinCache) (*dataset.Dataset, *Report) {
 	c.removeUnusableRows()
 	losses.UnusablePatientCount = losses.PatientCount - c.data.PatientCount
 	report := c.issues.buildReport()
-	report.RowCount, report.PatientCount, report.Losses = c.data.RowCount(), c.data.PatientCount, losses
+	report.RowCount = c.data.RowCount()
+	report.PatientCount = c.data.PatientCount
+	report.Losses = losses
 	return c.data, report
 }
 
@@ -168,7 +172,8 @@ func (c *collector) applyDefaultCodes() {
 
 func (c *collector) removeUnusableRows() {
 	tableSchema := c.data.Schema
-	isKept, hasRow := make([]bool, c.data.RowCount()), make([]bool, c.data.PatientCount)
+	isKept := make([]bool, c.data.RowCount())
+	hasRow := make([]bool, c.data.PatientCount)
 	for row, label := range c.data.Labels() {
 		switch patient := c.data.Patients[row]; {
 		case int(label) == tableSchema.ClassCount():
@@ -176,7 +181,8 @@ func (c *collector) removeUnusableRows() {
 		case tableSchema.OneRowPerPatient && hasRow[patient]:
 			c.addRowIssue(IssueRepeatedPatient, "", row)
 		default:
-			isKept[row], hasRow[patient] = true, true
+			isKept[row] = true
+			hasRow[patient] = true
 		}
 	}
 	c.data.KeepRows(isKept)

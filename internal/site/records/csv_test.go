@@ -87,7 +87,8 @@ func TestDroppedRecordsAreCounted(t *testing.T) {
 }
 
 func TestFillDownCrossesBlocksButNotPatients(t *testing.T) {
-	content, expected := labHeader+"1,80,1,F,0\n", []string{"1 80 1 F 0"}
+	content := labHeader + "1,80,1,F,0\n"
+	expected := []string{"1 80 1 F 0"}
 	for index := range 5000 {
 		content, expected = content+fmt.Sprintf(",%d,,,\n", 20+index%200), append(expected, fmt.Sprintf("1 %d _ F 0", 20+index%200))
 	}

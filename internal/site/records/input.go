@@ -45,7 +45,8 @@ type input struct {
 
 // openFiles finds each of the mapping's fields in the first file that has it.
 func (in *input) openFiles(path string, revisions source.Revisions) error {
-	mapping, tableSchema := in.mapping, in.schema
+	mapping := in.mapping
+	tableSchema := in.schema
 	unresolved := mapping.listFields(tableSchema)
 	options := source.Options{
 		Required: unresolved, Encoding: mapping.Encoding, Sheet: mapping.Sheet, Header: mapping.Header,

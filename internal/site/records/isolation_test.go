@@ -79,7 +79,8 @@ func TestOnePatientChangesTheCountsOfAJoinByAtMostOne(t *testing.T) {
 			require.NoError(t, err, name)
 			return report.Losses.Joins[0]
 		}
-		base, neighbor := countLosses("", ""), countLosses(test.addedRecords, test.addedJoined)
+		base := countLosses("", "")
+		neighbor := countLosses(test.addedRecords, test.addedJoined)
 		require.Contains(t, [][2]int{{0, 0}, {1, 0}, {0, 1}}, [2]int{
 			neighbor.MatchedPatientCount - base.MatchedPatientCount, neighbor.UnmatchedPatientCount - base.UnmatchedPatientCount,
 		}, name)

@@ -71,7 +71,8 @@ func (in *input) openJoin(join Join, names []string) (unresolved []string, err e
 // loadJoins reads the needed fields of every joined file into memory.
 func (in *input) loadJoins(cache joinCache, issues issueLog) error {
 	for index, join := range in.mapping.Joins {
-		file, name := in.files[index+1], filepath.Base(join.File)
+		file := in.files[index+1]
+		name := filepath.Base(join.File)
 		if len(file.fields) == 0 {
 			if file.parts != nil {
 				issues.addIssue(IssueUnusedJoin, name, 0, "")
@@ -193,7 +194,8 @@ func (t *joinedTable) countUnmatchedPatients() int {
 // joinBlock appends the fields of the joined files to a block of the main file.
 func (in *input) joinBlock(block *source.Block, encoded *encodedBlock) {
 	for index, join := range in.mapping.Joins {
-		file, firstColumn := in.files[index+1], len(block.Columns)
+		file := in.files[index+1]
+		firstColumn := len(block.Columns)
 		if file.joined == nil {
 			continue
 		}

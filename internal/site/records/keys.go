@@ -61,7 +61,8 @@ func (e *blockEncoder) encodeKeys(block *source.Block, encoded *encodedBlock) {
 // buildGroupKey never takes a blank for a visit, which would merge the results of many years. It falls
 // back to the record's day, then to the other fields, then to a row of its own.
 func (e *blockEncoder) buildGroupKey(block *source.Block, row int, recordTime time.Time, issues issueLog) (key string) {
-	hasBlank, hasOtherKey := false, false
+	hasBlank := false
+	hasOtherKey := false
 	for _, name := range e.mapping.GroupBy {
 		part := normalizeKey(e.getCells(block, name)[row])
 		key += part + "\x00"

@@ -59,7 +59,8 @@ func formatObservation(patient, id, status, version string, hour int, value floa
 const observationMapping = "columns: {crp: {codes: c}, heart_rate: {absent: true}, sex: {absent: true}, sepsis: {source: observation_status, values: {final: 0, corrected: 1, preliminary: 0}}}"
 
 func TestLatestRevisionOfAnObservationCounts(t *testing.T) {
-	first, second := `"versionId":"9"`, `"versionId":"10"`
+	first := `"versionId":"9"`
+	second := `"versionId":"10"`
 	writeFiles(t, map[string]string{
 		"mapping.yaml": observationMapping,
 		"1.ndjson": strings.Join([]string{

@@ -17,7 +17,8 @@ import (
 func TestUnreadableImagesCountOncePerPatient(t *testing.T) {
 	scans := schema.MustParse(`{name: t, kind: scan, patient_id: mrn, max_rows_per_patient: 4, label: y,
 		columns: [{name: image, type: image, height: 28, width: 28}, {name: y, type: category, values: [a, b]}]}`)
-	directory, encoded := t.TempDir(), new(bytes.Buffer)
+	directory := t.TempDir()
+	encoded := new(bytes.Buffer)
 	require.NoError(t, png.Encode(encoded, image.NewGray(image.Rect(0, 0, 28, 28))))
 	require.NoError(t, os.WriteFile(filepath.Join(directory, "scan.png"), encoded.Bytes(), 0o600))
 	manifest := "mrn,image,y\n1,scan.png,a\n,scan.png,a\n3,scan.png,a,a\n" + strings.Repeat("1,absent.png,a\n2,absent.png,a\n", 500)

@@ -174,8 +174,8 @@ func (m Mapping) validate(tableSchema *schema.Schema) error {
 		return errors.New("long, group_by and FHIR input require a schema of kind table")
 	case m.Long != nil && (m.Long.Code == "" || m.Long.Value == nil):
 		return errors.New("long requires code and value")
-	case slices.Contains(m.GroupBy, "") || slices.Contains(m.FillDown, "") || m.Long != nil &&
-		slices.Contains(m.Long.Value, ""):
+	case slices.Contains(m.GroupBy, "") || slices.Contains(m.FillDown, "") || (m.Long != nil &&
+		slices.Contains(m.Long.Value, "")):
 		return errors.New("group_by, fill_down or long.value has an empty field name")
 	case m.OrderBy != "" && !m.isGrouped():
 		return errors.New("order_by requires long or group_by")
@@ -201,11 +201,11 @@ func (r ColumnMapping) validate(column *schema.Column, isRequired, isLong bool) 
 	switch {
 	case r.Absent && isRequired:
 		return errors.New("a label or image cannot be absent")
-	case r.Source != "" && r.Codes != nil || r.Absent && (r.Source != "" || r.Codes != nil):
+	case (r.Source != "" && r.Codes != nil) || (r.Absent && (r.Source != "" || r.Codes != nil)):
 		return errors.New("set only one of source, codes and absent")
 	case r.Codes != nil && !isLong:
 		return errors.New("codes requires the long setting, which names the code and value fields")
-	case r.YearsSince != "" && r.DaysSince != "" || r.getStartDate() != "" && r.Source == "":
+	case (r.YearsSince != "" && r.DaysSince != "") || (r.getStartDate() != "" && r.Source == ""):
 		return errors.New("set only one of years_since, days_since, codes and absent")
 	case r.OutOfRange != "" && r.OutOfRange != "clamp" && r.OutOfRange != "missing":
 		return fmt.Errorf("out_of_range is %q; expected clamp or missing", r.OutOfRange)

@@ -66,7 +66,8 @@ func validatePaths(paths []string) error {
 		if err != nil {
 			return err
 		}
-		if index := slices.IndexFunc(earlierFiles, func(earlier fs.FileInfo) bool { return os.SameFile(earlier, file) }); index >= 0 {
+		index := slices.IndexFunc(earlierFiles, func(earlier fs.FileInfo) bool { return os.SameFile(earlier, file) })
+		if index >= 0 {
 			return fmt.Errorf("%s and %s are the same file; name each input once", paths[index], path)
 		}
 		if source.IsFHIR(path) != source.IsFHIR(paths[0]) {

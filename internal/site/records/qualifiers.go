@@ -28,7 +28,8 @@ func (in *input) getQualifiers(block *source.Block, valueName, unitName, compara
 // crp_unit, or a field named Unit that follows it.
 func (in *input) locateQualifiers(header source.Header, value locatedField) (fields []locatedField) {
 	isLongValue := in.mapping.Long != nil && in.mapping.Long.Value[0] == value.name
-	isNumeric, lacksUnit := isLongValue, isLongValue
+	isNumeric := isLongValue
+	lacksUnit := isLongValue
 	for _, column := range in.schema.Columns {
 		rule := in.mapping.Columns[column.Name]
 		if column.IsNumeric() && rule.Source == value.name && rule.getStartDate() == "" {

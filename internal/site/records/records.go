@@ -100,7 +100,8 @@ func (r *exportReader) readFile(path string) error {
 // collectRows encodes blocks on all cores and collects them in file order. The capacity of the
 // queue bounds the blocks in memory.
 func collectRows(encoder *blockEncoder, rows *collector) error {
-	rowLimit, declaredRowCount := maxRowCount, encoder.files[0].RowCount
+	rowLimit := maxRowCount
+	declaredRowCount := encoder.files[0].RowCount
 	if encoder.schema.Kind == schema.KindScan {
 		rowLimit = maxScanCount
 	}

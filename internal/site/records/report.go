@@ -164,7 +164,8 @@ func (l issueLog) mergeIssue(added *Issue) {
 		if example == "" || len(issue.Examples) == exampleLimit || slices.Contains(issue.Examples, example) {
 			continue
 		}
-		if example = fmt.Sprintf("%.300s", strings.ToValidUTF8(example, "\ufffd")); !slices.Contains(issue.Examples,
+		example = fmt.Sprintf("%.300s", strings.ToValidUTF8(example, "\ufffd"))
+		if !slices.Contains(issue.Examples,
 			example) {
 			issue.Examples = append(issue.Examples, example)
 		}

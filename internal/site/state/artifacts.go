@@ -129,7 +129,8 @@ func (s *Site) readHeaders() ([]header, error) {
 	}
 	headers := make([]header, len(names))
 	for index, name := range names {
-		if err := readRecord(s.getPath(artifactDirectory, name+headerSuffix), headerFormat, &headers[index]); err != nil {
+		err := readRecord(s.getPath(artifactDirectory, name+headerSuffix), headerFormat, &headers[index])
+		if err != nil {
 			return nil, err
 		}
 	}

@@ -64,8 +64,8 @@ func (b BudgetStatus) CheckCost(cost budget.Budget) error {
 func (b *BudgetStatus) addCharges(charges ...Charge) {
 	for _, charge := range charges {
 		index := slices.IndexFunc(b.Charges, func(known Charge) bool {
-			return !charge.ID.IsZero() && known.ID == charge.ID ||
-				!charge.ArtifactID.IsZero() && known.ArtifactID == charge.ArtifactID
+			return (!charge.ID.IsZero() && known.ID == charge.ID) ||
+				(!charge.ArtifactID.IsZero() && known.ArtifactID == charge.ArtifactID)
 		})
 		if index < 0 {
 			charge.Sequence = len(b.Charges) + 1
@@ -184,7 +184,7 @@ func (s *Site) readLedgerCopies(mirrorPath string) ([]ledgerCopy, error) {
 	path := s.getPath(ledgerFile)
 	charges, err := s.readCharges(path)
 	// The mirror is written first, so it holds every charge of a corrupt local ledger.
-	isMissing := errors.Is(err, fs.ErrNotExist) || mirrorPath != "" && errors.Is(err, errChecksum)
+	isMissing := errors.Is(err, fs.ErrNotExist) || (mirrorPath != "" && errors.Is(err, errChecksum))
 	if isMissing && mirrorPath == "" {
 		return nil, fmt.Errorf("%w: restore %s from a backup, or from a mirror with 'cirrus site configure --mirror'",
 			ErrLedgerMissing, path)

@@ -78,7 +78,7 @@ func (s *Site) isInitialized() bool {
 	}
 	var stored budgetLedger
 	err := readRecord(s.getPath(ledgerFile), ledgerFormat, &stored)
-	return len(stored.Charges) > 0 || err != nil && !errors.Is(err, fs.ErrNotExist)
+	return len(stored.Charges) > 0 || (err != nil && !errors.Is(err, fs.ErrNotExist))
 }
 
 // Open opens the site in directory. The error matches fs.ErrNotExist if there is none.

@@ -138,7 +138,8 @@ func TestMergeRestoresChargesAfterRollback(t *testing.T) {
 }
 
 func TestMirrorSurvivesRollbackAndLoss(t *testing.T) {
-	site, mirrorPath := createSite(t), filepath.Join(t.TempDir(), "mirror")
+	site := createSite(t)
+	mirrorPath := filepath.Join(t.TempDir(), "mirror")
 	restoreUnmirrored := takeBackup(t, site)
 	require.ErrorContains(t, site.SetMirror(site.getPath("mirror")), "another disk")
 	require.NoError(t, site.SetMirror(mirrorPath))

@@ -93,7 +93,8 @@ func scoreLosses(losses records.Losses, scale int) int {
 }
 
 func listLimits(losses records.Losses, scale int) []limit {
-	droppedCount, unidentifiedCount := losses.UnusablePatientCount, losses.UnidentifiedRecordCount
+	droppedCount := losses.UnusablePatientCount
+	unidentifiedCount := losses.UnidentifiedRecordCount
 	limits := []limit{
 		newCohortLimit(losses, scale),
 		{

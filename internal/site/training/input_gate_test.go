@@ -13,7 +13,8 @@ import (
 )
 
 func TestOnePatientChangesTheGateScoreByAtMostOne(t *testing.T) {
-	random, scale := rand.New(rand.NewPCG(1, 1)), dp.NewGate(budget.Budget{MicroEpsilon: 1e6, PicoDelta: 1000}).Scale
+	random := rand.New(rand.NewPCG(1, 1))
+	scale := dp.NewGate(budget.Budget{MicroEpsilon: 1e6, PicoDelta: 1000}).Scale
 	for range 50_000 {
 		patientCount := random.IntN(4000<<random.IntN(8)) >> random.IntN(4)
 		drawCount := func() int { return random.IntN(patientCount+1) >> random.IntN(12) }
@@ -23,7 +24,9 @@ func TestOnePatientChangesTheGateScoreByAtMostOne(t *testing.T) {
 			Columns: []records.ColumnLosses{{FirstRowMisreadCount: drawCount(), ReadCount: drawCount(), MisreadCount: drawCount(), ErasedCount: drawCount()}},
 			Joins:   []records.JoinLosses{{MatchedPatientCount: drawCount(), UnmatchedPatientCount: drawCount(), HasPatientIDs: random.IntN(2) == 0}},
 		}
-		neighbor, column, join := losses, losses.Columns[0], losses.Joins[0]
+		neighbor := losses
+		column := losses.Columns[0]
+		join := losses.Joins[0]
 		neighbor.PatientCount++
 		neighbor.RecordCount += 1 + random.IntN(9000)
 		neighbor.UnusablePatientCount += random.IntN(2)

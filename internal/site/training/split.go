@@ -37,7 +37,8 @@ func findHeldOutRows(data *dataset.Dataset, splitKey [32]byte) []bool {
 	}
 
 	isRowHeldOut := make([]bool, data.RowCount())
-	isAssigned, isHeldOut := make([]bool, data.PatientCount), make([]bool, data.PatientCount)
+	isAssigned := make([]bool, data.PatientCount)
+	isHeldOut := make([]bool, data.PatientCount)
 	for row, patient := range data.Patients {
 		if !isAssigned[patient] {
 			isAssigned[patient], isHeldOut[patient] = true, assignPatient(row)

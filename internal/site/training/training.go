@@ -59,7 +59,8 @@ func Train(site *state.Site, data *dataset.Dataset, options Options) ([]state.Ar
 			return nil, fmt.Errorf("invalid %s cost: %w", fit.Kind, err)
 		}
 		fit.BuildModel = func() ([]byte, error) { return fitModel(fit.Kind, data, isHeldOut, accountant) }
-		fits, accountants = append(fits, fit), append(accountants, accountant)
+		fits = append(fits, fit)
+		accountants = append(accountants, accountant)
 	}
 	artifacts, err := site.CreateArtifacts(data.Schema, fits...)
 	for index := 0; err == nil && index < len(artifacts); index++ {

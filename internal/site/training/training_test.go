@@ -77,7 +77,8 @@ func TestTrainChargesAndKeepsHeldOutPatientsFromTheGenerator(t *testing.T) {
 	data := newAnonymousDataset(5000)
 	data.PatientIDs = simulator.Simulate(simulator.LabSchema(), 1, 0, data.PatientCount).PatientIDs
 	for row, isHeldOut := range findHeldOutRows(data, site.SplitKey()) {
-		if data.Columns[0][row] = 0; isHeldOut {
+		data.Columns[0][row] = 0
+		if isHeldOut {
 			data.Columns[0][row] = 1
 		}
 	}

@@ -18,7 +18,8 @@ import (
 func TestOverloadDelaysAndRefusesOnlyTheBusySites(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const seconds, serviceTime = 20, 10 * time.Millisecond
-		controller, processor := NewController(), make(chan struct{}, 1)
+		controller := NewController()
+		processor := make(chan struct{}, 1)
 		offeredRates := []int{120, 70, 2, 2, 2, 2, 2}
 		acceptedCounts := make([]atomic.Int64, len(offeredRates))
 		loadEnd := time.Now().Add(seconds * time.Second)
@@ -62,7 +63,8 @@ func TestOverloadDelaysAndRefusesOnlyTheBusySites(t *testing.T) {
 
 func TestStalledLargeUploadsLeaveCapacityForOtherSites(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		controller, admittedCount := NewController(), 0
+		controller := NewController()
+		admittedCount := 0
 		for index := range 24 {
 			if _, err := controller.Admit(t.Context(), fmt.Sprint("colluder-", index%6), 78_500_000); err == nil {
 				admittedCount++

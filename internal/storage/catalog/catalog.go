@@ -104,7 +104,8 @@ func (c *Catalog) ListOutdatedLayouts(afterRevision, epoch uint64, maxCount int)
 
 func collectLayouts(sequence iter.Seq[*protocol.Layout], maxCount int) (layouts []*protocol.Layout) {
 	for layout := range sequence {
-		if layouts = append(layouts, layout); len(layouts) == maxCount {
+		layouts = append(layouts, layout)
+		if len(layouts) == maxCount {
 			break
 		}
 	}

@@ -52,7 +52,8 @@ func (r *checkpointRelay) followLeader(ctx context.Context) {
 		} else if ctx.Err() == nil {
 			logLimit.Do(func() { slog.Warn("the leader sends no checkpoint; copying from other nodes", "error", err) })
 			r.copyFromPeers(ctx)
-			minVersion, delay = 0, retryInterval
+			minVersion = 0
+			delay = retryInterval
 		}
 		_ = rpc.Sleep(ctx, delay) // The loop's condition handles cancellation.
 	}

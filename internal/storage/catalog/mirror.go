@@ -33,7 +33,8 @@ func (c *Catalog) Run(ctx context.Context) {
 	isFailing := false
 	for delay := time.Duration(0); rpc.Sleep(ctx, delay) == nil; {
 		err := c.copyFromLeader(ctx, protocol.PollTimeout+syncTimeout, true)
-		if delay = pollInterval; err != nil && ctx.Err() == nil {
+		delay = pollInterval
+		if err != nil && ctx.Err() == nil {
 			if !isFailing {
 				slog.Warn("the catalog cannot follow the ledger", "error", err)
 			}

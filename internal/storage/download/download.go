@@ -94,7 +94,8 @@ func (s *Service) serveFile(writer http.ResponseWriter, request *http.Request, c
 	hasPriority := false
 	if hasTicket {
 		slots := s.reads.getPrioritySlots(caller.Name)
-		if hasPriority = slots.TryAcquire(1); hasPriority {
+		hasPriority = slots.TryAcquire(1)
+		if hasPriority {
 			defer slots.Release(1)
 			class = admission.ClassValidator
 		}

@@ -104,7 +104,8 @@ func (c *Cache) Add(file File) {
 func (c *Cache) Acquire(ctx context.Context, request Request) (file File, release func(), err error) {
 	pinned := c.tryPin(ctx, request)
 	if pinned == nil {
-		if pinned = c.waitForPin(ctx, request); pinned == nil {
+		pinned = c.waitForPin(ctx, request)
+		if pinned == nil {
 			return file, nil, protocol.NewOverloadError(maxPinWait/2, "transfers in progress occupy this server's %d MiB of file memory", c.capacity>>20)
 		}
 	}
@@ -188,7 +189,9 @@ func (c *Cache) loadEntry(ctx context.Context, pinned *entry, request Request) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	c.pinnedBytes += int64(cap(file.Content)) - pinned.size
-	pinned.file, pinned.err, pinned.size = file, err, int64(cap(file.Content))
+	pinned.file = file
+	pinned.err = err
+	pinned.size = int64(cap(file.Content))
 	if err != nil {
 		delete(c.entries, pinned.key)
 	}
@@ -198,7 +201,8 @@ func (c *Cache) loadEntry(ctx context.Context, pinned *entry, request Request) {
 func (c *Cache) unpinEntry(pinned *entry) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	if pinned.pinCount--; pinned.pinCount > 0 {
+	pinned.pinCount--
+	if pinned.pinCount > 0 {
 		return
 	}
 	c.pinnedBytes -= pinned.size

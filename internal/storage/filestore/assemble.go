@@ -81,7 +81,8 @@ func (s *Store) rankShards(layout *protocol.Layout) []int {
 func (s *Store) fetchShards(ctx context.Context, layout *protocol.Layout) ([][]byte, error) {
 	ctx, cancel := context.WithTimeout(ctx, ShardTimeout)
 	defer cancel()
-	order, requestedCount := s.rankShards(layout), 0
+	order := s.rankShards(layout)
+	requestedCount := 0
 	results := make(chan shardResult, len(order))
 	requestNext := func() {
 		if requestedCount < len(order) {
@@ -103,7 +104,8 @@ func (s *Store) fetchShards(ctx context.Context, layout *protocol.Layout) ([][]b
 		}
 		select {
 		case result := <-results:
-			if shards[result.shardIndex] = result.shard; result.err == nil {
+			shards[result.shardIndex] = result.shard
+			if result.err == nil {
 				receivedCount++
 				continue
 			}

@@ -61,7 +61,8 @@ func (s *peerSet) sendHeartbeat(ctx context.Context, target *Peer, address strin
 		s.recordHealth(target, s.disk.getHealth(target.name))
 		return
 	}
-	start, response := time.Now(), make(chan protocol.StorageHealth)
+	start := time.Now()
+	response := make(chan protocol.StorageHealth)
 	go func() {
 		ctx, cancel := context.WithTimeout(ctx, min(2*suspicionDelay, heartbeatTimeout))
 		defer cancel()

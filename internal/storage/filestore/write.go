@@ -100,7 +100,8 @@ func (s *Store) StoreCompressed(
 		var layout *protocol.Layout
 		plan := s.excludeLateNodes(s.PlanWrite())
 		if layout, err = s.writeWithHedge(ctx, plan, stored); err == nil {
-			if err = register(ctx, *layout); protocol.GetCode(err) != protocol.CodeOutdatedLayout {
+			err = register(ctx, *layout)
+			if protocol.GetCode(err) != protocol.CodeOutdatedLayout {
 				return err
 			}
 			err = errors.Join(err, s.members.Refresh(ctx))

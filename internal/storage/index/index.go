@@ -162,7 +162,8 @@ func (i *Index) Close() error {
 	i.databaseMutex.Lock()
 	defer i.databaseMutex.Unlock()
 	database := i.database
-	i.database, i.isClosed = nil, true
+	i.database = nil
+	i.isClosed = true
 	if database == nil {
 		return nil
 	}

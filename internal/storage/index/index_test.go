@@ -41,7 +41,8 @@ func TestBitFlipInAnyFileLeavesAPrefix(t *testing.T) {
 	original := t.TempDir()
 	index := openIndex(t, original, "label")
 	for number := range 50 {
-		if appendRecord(t, index, number); number%20 == 19 {
+		appendRecord(t, index, number)
+		if number%20 == 19 {
 			require.NoError(t, index.database.Flush())
 		}
 	}
@@ -53,7 +54,8 @@ func TestBitFlipInAnyFileLeavesAPrefix(t *testing.T) {
 		content, err := os.ReadFile(filepath.Join(original, entry.Name()))
 		require.NoError(t, err)
 		for range min(len(content), 8) {
-			directory, corrupt := t.TempDir(), slices.Clone(content)
+			directory := t.TempDir()
+			corrupt := slices.Clone(content)
 			corrupt[random.IntN(len(corrupt))] ^= 1 << random.IntN(8)
 			require.NoError(t, os.CopyFS(directory, os.DirFS(original)))
 			require.NoError(t, os.WriteFile(filepath.Join(directory, entry.Name()), corrupt, 0o600))

@@ -15,7 +15,8 @@ import (
 )
 
 func TestNewGeneratorIDsDoNotKeepTheWindowEmpty(t *testing.T) {
-	cache, rows := newInspectionCache(), batch.New(simulator.LabSchema(), 100)
+	cache := newInspectionCache()
+	rows := batch.New(simulator.LabSchema(), 100)
 	var inspectors []screen.Inspector
 	for index := range byte(50) {
 		manifest := &protocol.Manifest{Site: "site", Table: "labs", GeneratorID: digest.Digest{index}, ContentDigest: digest.Digest{index}}
@@ -39,7 +40,8 @@ func (i *countingInspector) Inspect(*batch.Batch) check.Statistics {
 func (i *countingInspector) Commit(*batch.Batch, check.Statistics, []float64) { i.commitCount++ }
 
 func TestRetriedUploadSeesTheCurrentWindowAndCommitsOnce(t *testing.T) {
-	cache, rows := newInspectionCache(), batch.New(simulator.LabSchema(), 100)
+	cache := newInspectionCache()
+	rows := batch.New(simulator.LabSchema(), 100)
 	inspectContent := func(index byte) inspection {
 		return cache.inspectBatch(&protocol.Manifest{Site: "site", Table: "labs", ContentDigest: digest.Digest{index}}, rows)
 	}
@@ -56,7 +58,9 @@ func TestRetriedUploadSeesTheCurrentWindowAndCommitsOnce(t *testing.T) {
 }
 
 func TestCalibrationBatchDoesNotAdvanceTheWindow(t *testing.T) {
-	cache, rows, inspector := newInspectionCache(), batch.New(simulator.LabSchema(), 100), new(countingInspector)
+	cache := newInspectionCache()
+	rows := batch.New(simulator.LabSchema(), 100)
+	inspector := new(countingInspector)
 	manifest := &protocol.Manifest{Site: "site", Table: "labs", IsCalibration: true}
 	cache.inspectBatch(manifest, rows)
 	cache.sites[[2]string{"site", "labs"}].inspectors.Add(digest.Digest{}, inspector)

@@ -117,7 +117,8 @@ func validateSize(tableSchema *schema.Schema, rowCount int, bodySize int64) erro
 func readBatch(
 	writer http.ResponseWriter, request *http.Request, tableSchema *schema.Schema, expected digest.Digest,
 ) (*batch.Batch, error) {
-	content, hash := bufferpool.Get(int(request.ContentLength)), sha256.New()
+	content := bufferpool.Get(int(request.ContentLength))
+	hash := sha256.New()
 	if err := filecache.ReadBody(writer, io.TeeReader(request.Body, hash), content); err != nil {
 		return nil, err
 	}
@@ -167,7 +168,8 @@ func (s *Service) publishBatch(
 			return protocol.NewError(protocol.CodeUnavailable,
 				"the upload ended before its registration: %v", ctx.Err())
 		}
-		registration.Layout, registration.Inspection = layout, inspected.statistics
+		registration.Layout = layout
+		registration.Inspection = inspected.statistics
 		_ = upload.EnterStage(admission.StageRegistering) // This stage does not wait.
 		release, err = s.panels.RegisterRelease(ctx, registration, inspected.summary)
 		if err == nil {

@@ -34,8 +34,8 @@ var plantedBugs = []struct{ name, path, original, replacement string }{
 	{
 		"committed scores not merged",
 		"../../coordinator/panel/state.go",
-		"max(s.InvitedCount, set.InvitedCount), slices.Clone(s.Scores)",
-		"max(s.InvitedCount, set.InvitedCount), slices.Clone(set.Scores[:0])",
+		"next.Scores = slices.Clone(s.Scores)",
+		"next.Scores = slices.Clone(set.Scores[:0])",
 	},
 	{
 		"validator scores again",

@@ -74,7 +74,8 @@ func (s *Service) scrubRange(ctx context.Context, limiter *rate.Limiter, afterRe
 			return err
 		}
 		for _, layout := range layouts {
-			if afterRevision = layout.Revision; afterRevision > lastRevision {
+			afterRevision = layout.Revision
+			if afterRevision > lastRevision {
 				return nil
 			}
 			shardIndex := slices.Index(layout.Nodes, s.name)

@@ -30,14 +30,18 @@ func newAlignedWriter() alignedWriter {
 }
 
 func (w *alignedWriter) reset(target io.Writer) {
-	w.target, w.buffer, w.err = target, w.buffer[:0], nil
+	w.target = target
+	w.buffer = w.buffer[:0]
+	w.err = nil
 }
 
 func (w *alignedWriter) appendParts(parts ...[]byte) {
 	for _, part := range parts {
 		for len(part) > 0 {
 			count := min(len(part), cap(w.buffer)-len(w.buffer))
-			if w.buffer, part = append(w.buffer, part[:count]...), part[count:]; len(part) > 0 && w.flush() != nil {
+			w.buffer = append(w.buffer, part[:count]...)
+			part = part[count:]
+			if len(part) > 0 && w.flush() != nil {
 				return
 			}
 		}

@@ -21,7 +21,8 @@ func getCPUSeconds(b *testing.B) float64 {
 func BenchmarkPut(b *testing.B) {
 	for _, shardSize := range []int{300_000, 7_850_000} {
 		b.Run(fmt.Sprint(shardSize), func(b *testing.B) {
-			stores, shard := make([]*Store, 5), make([]byte, shardSize)
+			stores := make([]*Store, 5)
+			shard := make([]byte, shardSize)
 			rand.Read(shard)
 			for index := range stores {
 				stores[index] = openStore(b, b.TempDir())

@@ -13,7 +13,8 @@ func TestRefusedDirectTransferIsRepeatedBuffered(t *testing.T) {
 	file, err := os.Create(filepath.Join(t.TempDir(), "segment"))
 	require.NoError(t, err)
 	defer func() { require.NoError(t, file.Close()) }()
-	expected, actual := []byte("unaligned"), make([]byte, 9)
+	expected := []byte("unaligned")
+	actual := make([]byte, 9)
 	setDirectIO(file, true)
 	if _, err := file.WriteAt(expected, 1); err == nil {
 		t.Skip("this file system requires no alignment")

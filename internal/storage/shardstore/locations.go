@@ -184,7 +184,8 @@ func (s *Store) VisitAttempts(visit func(protocol.Attempt) error) error {
 		attempts, err := readIndex(s, func(store kv.Reader) (page []protocol.Attempt, err error) {
 			for key := range store.Scan(startKey, []byte(locationEnd)) {
 				attempt, _ := decodeFixed[protocol.Attempt](key[len(locationPrefix):])
-				if page = append(page, attempt); len(page) == visitPageSize {
+				page = append(page, attempt)
+				if len(page) == visitPageSize {
 					break
 				}
 			}

@@ -89,7 +89,8 @@ func scanRecords(segment io.ReaderAt, start position, segmentSize int64) (record
 	var header [headerSize]byte
 	for current := start; current.Offset < segmentSize; {
 		_, err := segment.ReadAt(header[:], current.Offset)
-		if found, isValid := decodeHeader(&header, current); err == nil && isValid && current.Offset+found.getPaddedSize() <= segmentSize {
+		found, isValid := decodeHeader(&header, current)
+		if err == nil && isValid && current.Offset+found.getPaddedSize() <= segmentSize {
 			records = append(records, found)
 			current.Offset += found.getPaddedSize()
 		} else {

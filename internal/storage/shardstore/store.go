@@ -103,11 +103,13 @@ func (s *Store) Put(attempt protocol.Attempt, shard []byte, shardDigest uint64) 
 func (s *Store) joinGroup(added record, shard []byte) (group *writeGroup, isFirst bool) {
 	s.queueMutex.Lock()
 	defer s.queueMutex.Unlock()
-	if isFirst = s.nextGroup == nil; isFirst {
+	isFirst = s.nextGroup == nil
+	if isFirst {
 		s.nextGroup = &writeGroup{done: make(chan struct{})}
 	}
 	group = s.nextGroup
-	group.records, group.shards = append(group.records, added), append(group.shards, shard)
+	group.records = append(group.records, added)
+	group.shards = append(group.shards, shard)
 	return group, isFirst
 }
 
@@ -161,7 +163,8 @@ func (s *Store) prepareSegment() (err error) {
 		return err
 	}
 	s.activeEnd = position{Segment: max(s.activeEnd.Segment, s.indexedEnd.Load().Segment).drawSuccessor()}
-	if s.activeFile, err = os.OpenFile(s.getPath(s.activeEnd.Segment), os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600); err != nil {
+	s.activeFile, err = os.OpenFile(s.getPath(s.activeEnd.Segment), os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600)
+	if err != nil {
 		return err
 	}
 	s.activeFileInfo, err = s.activeFile.Stat()
@@ -176,7 +179,8 @@ func (s *Store) prepareSegment() (err error) {
 
 func (s *Store) closeSegment() error {
 	file := s.activeFile
-	if s.activeFile = nil; file == nil {
+	s.activeFile = nil
+	if file == nil {
 		return nil
 	}
 	if s.activeEnd.Offset == 0 {

@@ -71,8 +71,10 @@ func writeSegment(t *testing.T, store *Store, start position, data []byte) {
 }
 
 func TestShardsSurviveAnOldOrLostIndex(t *testing.T) {
-	directory, oldIndex := t.TempDir(), filepath.Join(t.TempDir(), "old")
-	store, indexDirectory := openStore(t, directory), filepath.Join(directory, "index")
+	directory := t.TempDir()
+	oldIndex := filepath.Join(t.TempDir(), "old")
+	store := openStore(t, directory)
+	indexDirectory := filepath.Join(directory, "index")
 	require.NoError(t, errors.Join(putShard(store, 0), store.Close(), os.CopyFS(oldIndex, os.DirFS(indexDirectory))))
 
 	store = openStore(t, directory)
@@ -94,7 +96,8 @@ func TestShardsSurviveAnOldOrLostIndex(t *testing.T) {
 	for _, isWriteFirst := range []bool{false, true} {
 		emptyIndex, err := index.Open(t.TempDir(), "empty")
 		require.NoError(t, errors.Join(err, store.index.Close()))
-		if store.index = emptyIndex; isWriteFirst {
+		store.index = emptyIndex
+		if isWriteFirst {
 			require.NoError(t, putShard(store, 0))
 		}
 		requireShards(t, store, 0, 1, 2, 3, 4, 6, 7)

@@ -10,7 +10,8 @@ import (
 )
 
 func TestRenderingIsLimitedForEachMember(t *testing.T) {
-	renderer, start := new(Service), time.Now()
+	renderer := new(Service)
+	start := time.Now()
 	reserve := func(member string, size int64, elapsed time.Duration) time.Duration {
 		delay, err := renderer.reserveRendering(member, size, start.Add(elapsed))
 		require.NoError(t, err)

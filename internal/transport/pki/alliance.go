@@ -54,7 +54,8 @@ func CreateAlliance(directory string, coordinatorAddresses, storageAddresses []s
 
 	issuer := newFoundingIssuer(authority, exchangeKey)
 	for _, profile := range profiles {
-		profile.PoolKey, profile.Coordinators = poolKey, coordinatorAddresses
+		profile.PoolKey = poolKey
+		profile.Coordinators = coordinatorAddresses
 		if err := issuer.CreateProfile(filepath.Join(directory, profile.Name), profile); err != nil {
 			return nil, err
 		}

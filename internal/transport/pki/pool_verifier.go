@@ -73,7 +73,8 @@ func (v *PoolVerifier) WithPoolKey(poolKey string) (*PoolVerifier, error) {
 // Verifier implements note.Verifiers.
 func (v *PoolVerifier) Verifier(name string, keyHash uint32) (note.Verifier, error) {
 	history := v.getHistory()
-	oldest, newest := history.GetOldestTrustedGeneration(), history.GetNewestGeneration()
+	oldest := history.GetOldestTrustedGeneration()
+	newest := history.GetNewestGeneration()
 	if v.includesRetired {
 		oldest = protocol.FoundingGeneration
 	}

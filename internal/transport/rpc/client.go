@@ -128,7 +128,8 @@ func (c *Client) Send(ctx context.Context, method, address, path string, header 
 
 // sendRequest repeats a request whose handshake failed because one side had missed a rotation.
 func (c *Client) sendRequest(request *http.Request) (*http.Response, error) {
-	ctx, address := request.Context(), request.URL.Host
+	ctx := request.Context()
+	address := request.URL.Host
 	for attemptCount := 1; ; attemptCount++ {
 		if err := c.replaceRetiredCertificate(ctx); err != nil {
 			if request.Body != nil {
@@ -151,7 +152,8 @@ func (c *Client) sendRequest(request *http.Request) (*http.Response, error) {
 		if len(c.Identity.GetKeyHistory()) == 0 {
 			return nil, failure
 		}
-		if request = rewindRequest(request); request == nil {
+		request = rewindRequest(request)
+		if request == nil {
 			return nil, protocol.NewError(protocol.CodeUnavailable, "%s", protocol.ConvertError(failure).Message)
 		}
 	}

@@ -49,7 +49,8 @@ func (c *coalescingConnection) Write(record []byte) (int, error) {
 			c.flushPending()
 		})
 	}
-	if *c.pending = append(*c.pending, record...); len(record) < fullRecordSize || len(*c.pending) >= coalescedSize {
+	*c.pending = append(*c.pending, record...)
+	if len(record) < fullRecordSize || len(*c.pending) >= coalescedSize {
 		c.flushPending()
 	}
 	return len(record), c.writeError

@@ -107,7 +107,8 @@ func (t *leaderTracker) chooseOtherAddress() string {
 
 func (t *leaderTracker) chooseWatchAddress() string {
 	watchAddress := t.nextWatchAddress
-	if t.nextWatchAddress = ""; watchAddress == "" || watchAddress == t.current {
+	t.nextWatchAddress = ""
+	if watchAddress == "" || watchAddress == t.current {
 		return t.chooseOtherAddress()
 	}
 	return watchAddress
@@ -164,7 +165,9 @@ func (t *leaderTracker) watchElections() {
 	for Sleep(t.ctx, watchInterval) == nil {
 		t.mutex.Lock()
 		t.isWatching = t.callCount > 0
-		isWatching, presumed, watchAddress := t.isWatching, t.current, t.chooseWatchAddress()
+		isWatching := t.isWatching
+		presumed := t.current
+		watchAddress := t.chooseWatchAddress()
 		if len(t.targets) > 1 {
 			// Calls may be waiting on several coordinators, so the poll must return any leader that is known.
 			presumed = ""

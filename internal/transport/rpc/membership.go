@@ -76,7 +76,8 @@ func (c *Client) RenewCertificateIfDue(ctx context.Context) error {
 func (c *Client) MaintainCertificate(ctx context.Context) {
 	logLimit := rate.Sometimes{Interval: renewalCheckInterval}
 	for ctx.Err() == nil {
-		changed, delay := c.Identity.Subscribe(), renewalCheckInterval
+		changed := c.Identity.Subscribe()
+		delay := renewalCheckInterval
 		if err := c.RenewCertificateIfDue(ctx); err != nil && ctx.Err() == nil {
 			logLimit.Do(func() { slog.Warn("certificate renewal failed", "expiry", c.Identity.GetExpiry(), "error", err) })
 			if protocol.IsTransient(err) && c.isRotationPending() {

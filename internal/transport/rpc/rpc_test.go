@@ -49,7 +49,8 @@ func TestRetryNeverReportsARefusalAfterAnUnknownOutcome(t *testing.T) {
 		ctx, cancel := context.WithCancel(t.Context())
 		attemptCount := 0
 		_, err := rpc.RetryTransient(ctx, func(context.Context) (int, error) {
-			if attemptCount++; attemptCount == 1 {
+			attemptCount++
+			if attemptCount == 1 {
 				return 0, errors.New("connection reset")
 			}
 			cancel()

@@ -14,8 +14,10 @@ import (
 )
 
 func TestSocketReportsAResponseUntilTheClientHasReceivedIt(t *testing.T) {
-	alliance, sockets := rpctest.StartAlliance(t, 1), make(chan rpc.Socket, 1)
-	server, route := alliance.StorageNodes[0], protocol.Route{Path: "/large", Roles: []protocol.Role{protocol.RoleOperator}}
+	alliance := rpctest.StartAlliance(t, 1)
+	sockets := make(chan rpc.Socket, 1)
+	server := alliance.StorageNodes[0]
+	route := protocol.Route{Path: "/large", Roles: []protocol.Role{protocol.RoleOperator}}
 	server.Router.HandleRoute(http.MethodGet, route, func(writer http.ResponseWriter, request *http.Request, _ protocol.Peer) error {
 		sockets <- rpc.GetSocket(request.Context())
 		_, err := writer.Write(make([]byte, 64<<20))

@@ -140,7 +140,8 @@ func runAttempts[Result any](
 		}()
 	}
 	launch()
-	hasSucceeded, isDecided := false, false
+	hasSucceeded := false
+	isDecided := false
 	for activeCount > 0 {
 		var hedge <-chan time.Time
 		if wait, isHedged := r.getHedgeWait(); isHedged && !isDecided && ctx.Err() == nil {

@@ -129,7 +129,8 @@ func TestRefusalOfAHedgeDoesNotHideTheFirstAcknowledgement(t *testing.T) {
 	alliance := rpctest.StartAlliance(t, 2)
 	route := protocol.Route{Path: protocol.UploadRoute.Path, Roles: []protocol.Role{protocol.RoleOperator}}
 	var requestCount atomic.Int64
-	received, refused := make(chan struct{}), make(chan struct{})
+	received := make(chan struct{})
+	refused := make(chan struct{})
 	var addresses []string
 	for _, server := range alliance.StorageNodes {
 		addresses = append(addresses, server.Address)

@@ -36,13 +36,15 @@ type Listener struct {
 
 // Listen opens the port. It refuses to expose tokens and data in plaintext to other machines.
 func (c Config) Listen() (*Listener, error) {
-	opened, scheme := new(Listener), "http"
+	opened := new(Listener)
+	scheme := "http"
 	if c.CertificatePath != "" {
 		certificate, err := tls.LoadX509KeyPair(c.CertificatePath, c.KeyPath)
 		if err != nil {
 			return nil, fmt.Errorf("load --tls-certificate and --tls-key: %w", err)
 		}
-		opened.tlsConfig, scheme = &tls.Config{Certificates: []tls.Certificate{certificate}}, "https"
+		opened.tlsConfig = &tls.Config{Certificates: []tls.Certificate{certificate}}
+		scheme = "https"
 	}
 	address, err := net.ResolveTCPAddr("tcp", c.Address)
 	if err != nil {

@@ -10,7 +10,8 @@ import (
 )
 
 func TestConcurrentFirstLoadsAgreeOnOneToken(t *testing.T) {
-	path, tokens := filepath.Join(t.TempDir(), "token"), make([]Token, 8)
+	path := filepath.Join(t.TempDir(), "token")
+	tokens := make([]Token, 8)
 	var loads errgroup.Group
 	for index := range tokens {
 		loads.Go(func() (err error) {

@@ -44,16 +44,19 @@ func auditMembership(t target, trialCount int) membershipResult {
 		parallel.RunTasks(trialCount, func(trial int) {
 			trials[trial] = extractFeatures(t.fitArtifact(data, newAccountant(declaredEpsilon)), datasets[1])
 		})
-		training[index], test[index] = trials[:trialCount/2], trials[trialCount/2:]
+		training[index] = trials[:trialCount/2]
+		test[index] = trials[trialCount/2:]
 	}
 	weights := trainDistinguisher(training)
 	trainingScores := computeScores(weights, training)
 	sorted := slices.Sorted(slices.Values(slices.Concat(trainingScores[:]...)))
-	bestThreshold, bestBound := 0.0, math.Inf(-1)
+	bestThreshold := 0.0
+	bestBound := math.Inf(-1)
 	for index := range len(sorted) - 1 {
 		threshold := (sorted[index] + sorted[index+1]) / 2
 		if bound := computeEpsilonBound(trainingScores, threshold); bound > bestBound {
-			bestThreshold, bestBound = threshold, bound
+			bestThreshold = threshold
+			bestBound = bound
 		}
 	}
 	return membershipResult{max(0, computeEpsilonBound(computeScores(weights, test), bestThreshold))}
@@ -99,7 +102,8 @@ func (f features) addNumbers(path string, node any, planted *dataset.Dataset) {
 
 // trainDistinguisher is diagonal linear discriminant analysis on the most separated features.
 func trainDistinguisher(trials [2][]features) features {
-	weights, separations := features{}, features{}
+	weights := features{}
+	separations := features{}
 	for _, trial := range trials[1] {
 		maps.Copy(weights, trial)
 	}

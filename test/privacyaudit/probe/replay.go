@@ -72,7 +72,8 @@ func (t target) listPlantedPatients() []cellSource {
 // sensitivity, and must end with the same bytes: any other difference has bypassed the noise.
 func auditByReplay(t target) (result replayResult) {
 	for _, setting := range t.listReplaySettings() {
-		data, r := simulateBackground(t.schema, 3000, setting.rowBound), &replay{releases: map[string]release{}}
+		data := simulateBackground(t.schema, 3000, setting.rowBound)
+		r := &replay{releases: map[string]release{}}
 		if setting.hasExtraClass {
 			addClass(data)
 		}
@@ -80,7 +81,8 @@ func auditByReplay(t target) (result replayResult) {
 		expected := t.fitArtifact(data, newAccountant(setting.epsilon)).Marshal()
 		dp.Intercept = r.replayRelease
 		for _, buildCells := range t.listPlantedPatients() {
-			r.replayedCount, r.rho = 0, 0
+			r.replayedCount = 0
+			r.rho = 0
 			accountant := newAccountant(setting.epsilon)
 			actual := t.fitArtifact(plantPatient(data, buildCells), accountant).Marshal()
 			r.check(bytes.Equal(expected, actual), "equal releases gave different artifacts")
@@ -88,7 +90,8 @@ func auditByReplay(t target) (result replayResult) {
 			r.check(r.rho <= accountant.Rho(), "planted patient loses rho %g; the budget is %g", r.rho, accountant.Rho())
 			result.ReleaseCount += r.replayedCount
 			result.BudgetFraction = max(result.BudgetFraction, r.rho/accountant.Rho())
-			if result.Violations = r.violations; len(r.violations) > 0 {
+			result.Violations = r.violations
+			if len(r.violations) > 0 {
 				return result
 			}
 		}

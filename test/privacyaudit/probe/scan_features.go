@@ -12,7 +12,8 @@ import (
 // addComponent adds features of one component of a scan generator that are comparable between
 // fits. Its raw parameters are not: the order of components and the signs of loadings are arbitrary.
 func (f features) addComponent(component map[any]any, plantedImage []byte) {
-	prefix, weight := fmt.Sprint("class ", component["label"], "/"), component["weight"].(float64)
+	prefix := fmt.Sprint("class ", component["label"], "/")
+	weight := component["weight"].(float64)
 	mean := component["mean"].([]any)
 	f[prefix+"weight"] += weight
 	f[prefix+"mean"] += projectOntoImage(mean, plantedImage)

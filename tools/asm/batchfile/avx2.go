@@ -17,8 +17,12 @@ type shuffleOperands struct {
 // emitShuffleLoop runs body for each group. AVX2 cannot compress or expand bytes, so a table
 // supplies each group's shuffle.
 func emitShuffleLoop(body func(shuffleOperands)) {
-	codes, bitmap, presentCodes, shuffles := loadPointer("codes"), loadPointer("bitmap"), loadPointer("presentCodes"), loadPointer("shuffles")
-	missing, presentCount := XMM(), GP64()
+	codes := loadPointer("codes")
+	bitmap := loadPointer("bitmap")
+	presentCodes := loadPointer("presentCodes")
+	shuffles := loadPointer("shuffles")
+	missing := XMM()
+	presentCount := GP64()
 	VMOVD(Load(Param("missingCode"), GP32()), missing)
 	VPBROADCASTB(missing, missing)
 	XORQ(presentCount, presentCount)
@@ -43,7 +47,8 @@ func generateRemoveMissingAVX2() {
 	TEXT("removeMissingAVX2", NOSPLIT, "func(presentCodes, bitmap, codes *byte, shuffles *[256][8]byte, blockCount int, missingCode uint32) int")
 	Pragma("noescape")
 	emitShuffleLoop(func(o shuffleOperands) {
-		group, control := XMM(), XMM()
+		group := XMM()
+		control := XMM()
 		VMOVQ(o.codes, group)
 		VPCMPEQB(o.missing, group, control)
 		VPMOVMSKB(control, o.presenceBits.As32())
@@ -60,7 +65,8 @@ func generateInsertMissingAVX2() {
 	TEXT("insertMissingAVX2", NOSPLIT, "func(codes, bitmap, presentCodes *byte, shuffles *[256][8]byte, blockCount int, missingCode uint32) int")
 	Pragma("noescape")
 	emitShuffleLoop(func(o shuffleOperands) {
-		group, control := XMM(), XMM()
+		group := XMM()
+		control := XMM()
 		MOVBQZX(o.bitmap, o.presenceBits)
 		VMOVQ(o.shuffle, control)
 		VMOVQ(o.presentCodes, group)

@@ -45,8 +45,12 @@ func emitLoop(countName string, body func()) {
 
 // emitBlockLoop runs body for each block of codes. body leaves the block's bitmap in presenceBits.
 func emitBlockLoop(body func(codes, bitmap, presentCodes Mem, missing reg.VecVirtual, presenceBits reg.Register)) {
-	codes, bitmap, presentCodes := loadPointer("codes"), loadPointer("bitmap"), loadPointer("presentCodes")
-	missing, presentCount, presenceBits := broadcastMissingCode(), GP64(), GP64()
+	codes := loadPointer("codes")
+	bitmap := loadPointer("bitmap")
+	presentCodes := loadPointer("presentCodes")
+	missing := broadcastMissingCode()
+	presentCount := GP64()
+	presenceBits := GP64()
 	XORQ(presentCount, presentCount)
 	emitLoop("blockCount", func() {
 		body(codes, bitmap, presentCodes.Idx(presentCount, 1), missing, presenceBits)
@@ -64,7 +68,8 @@ func generateRemoveMissingAVX512() {
 	TEXT("removeMissingAVX512", NOSPLIT, "func(presentCodes, bitmap, codes *byte, blockCount int, missingCode uint32) int")
 	Pragma("noescape")
 	emitBlockLoop(func(codes, bitmap, presentCodes Mem, missing reg.VecVirtual, presenceBits reg.Register) {
-		block, isPresent := ZMM(), K()
+		block := ZMM()
+		isPresent := K()
 		VMOVDQU8(codes, block)
 		const notEqual = 4
 		VPCMPUB(Imm(notEqual), missing, block, isPresent)
@@ -80,7 +85,9 @@ func generateInsertMissingAVX512() {
 	TEXT("insertMissingAVX512", NOSPLIT, "func(codes, bitmap, presentCodes *byte, blockCount int, missingCode uint32) int")
 	Pragma("noescape")
 	emitBlockLoop(func(codes, bitmap, presentCodes Mem, missing reg.VecVirtual, presenceBits reg.Register) {
-		block, present, isPresent := ZMM(), ZMM(), K()
+		block := ZMM()
+		present := ZMM()
+		isPresent := K()
 		MOVQ(bitmap, presenceBits)
 		KMOVQ(presenceBits, isPresent)
 		VMOVDQU8(presentCodes, present)
@@ -92,8 +99,10 @@ func generateInsertMissingAVX512() {
 
 // emitGroupLoop runs body for each group of codes. codeMask selects the low bitWidth bits of each byte.
 func emitGroupLoop(body func(codes, packed Mem, codeMask, word reg.Register)) {
-	codes, packed := loadPointer("codes"), loadPointer("packed")
-	bitWidth, codeMask := Load(Param("bitWidth"), GP64()), Load(Param("codeMask"), GP64())
+	codes := loadPointer("codes")
+	packed := loadPointer("packed")
+	bitWidth := Load(Param("bitWidth"), GP64())
+	codeMask := Load(Param("codeMask"), GP64())
 	emitLoop("groupCount", func() {
 		body(codes, packed, codeMask, GP64())
 		ADDQ(Imm(groupSize), codes.Base)

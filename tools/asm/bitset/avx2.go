@@ -50,17 +50,23 @@ func generatePartitionAVX2(nibbleMask operand.Mem) {
 	const codeCount = partitionVectorCount * avx2VectorSize
 	build.TEXT("partitionAVX2", build.NOSPLIT, "func(sets *uint64, codes *byte, steps *[3]uint64, stepCount, wordCount, setCount int)")
 	build.Pragma("noescape")
-	sets, codes := loadParameter("sets"), loadParameter("codes")
-	wordCount, remaining := loadParameter("wordCount"), loadParameter("wordCount")
+	sets := loadParameter("sets")
+	codes := loadParameter("codes")
+	wordCount := loadParameter("wordCount")
+	remaining := loadParameter("wordCount")
 
 	build.Label("block")
 	bins := emitTranslation(codes, nibbleMask)
-	bin, minusOne, output, setCount := newZeroVector(), build.YMM(), build.GP64(), loadParameter("setCount")
+	bin := newZeroVector()
+	minusOne := build.YMM()
+	output := build.GP64()
+	setCount := loadParameter("setCount")
 	build.VPCMPEQB(bin, bin, minusOne)
 	build.MOVQ(sets, output)
 	build.Label("set")
 	for index := range bins {
-		isEqual, rowBits := build.YMM(), build.GP32()
+		isEqual := build.YMM()
+		rowBits := build.GP32()
 		build.VPCMPEQB(bin, bins[index], isEqual)
 		build.VPMOVMSKB(isEqual, rowBits)
 		build.MOVL(rowBits, operand.Mem{Base: output, Disp: index * avx2VectorSize / 8})
@@ -82,13 +88,19 @@ func generatePartitionAVX2(nibbleMask operand.Mem) {
 func generateSelectRangeAVX2() {
 	build.TEXT("selectRangeAVX2", build.NOSPLIT, "func(set *uint64, codes *byte, bounds *[2]byte, wordCount int)")
 	build.Pragma("noescape")
-	set, codes, bounds, remaining := loadParameter("set"), loadParameter("codes"), loadParameter("bounds"), loadParameter("wordCount")
-	low, maxOffset := build.YMM(), build.YMM()
+	set := loadParameter("set")
+	codes := loadParameter("codes")
+	bounds := loadParameter("bounds")
+	remaining := loadParameter("wordCount")
+	low := build.YMM()
+	maxOffset := build.YMM()
 	build.VPBROADCASTB(operand.Mem{Base: bounds}, low)
 	build.VPBROADCASTB(operand.Mem{Base: bounds, Disp: 1}, maxOffset)
 	build.Label("word")
 	for half := range 2 {
-		offsets, isInside, rowBits := build.YMM(), build.YMM(), build.GP32()
+		offsets := build.YMM()
+		isInside := build.YMM()
+		rowBits := build.GP32()
 		build.VMOVDQU(operand.Mem{Base: codes, Disp: half * avx2VectorSize}, offsets)
 		build.VPSUBB(low, offsets, offsets)
 		build.VPMINUB(maxOffset, offsets, isInside)
@@ -109,7 +121,9 @@ func generateAddLookupsAVX2(nibbleMask operand.Mem) {
 	const codeCount = partitionVectorCount * avx2VectorSize
 	build.TEXT("addLookupsAVX2", build.NOSPLIT, "func(sums *uint16, codes *byte, steps *[3]uint64, stepCount, codeCount int)")
 	build.Pragma("noescape")
-	sums, codes, remaining := loadParameter("sums"), loadParameter("codes"), loadParameter("codeCount")
+	sums := loadParameter("sums")
+	codes := loadParameter("codes")
+	remaining := loadParameter("codeCount")
 	build.Label("block")
 	for _, entries := range emitTranslation(codes, nibbleMask) {
 		emitAddBytes(sums, entries)
@@ -128,7 +142,10 @@ func emitTranslation(codes reg.Register, nibbleMask operand.Mem) (bins [partitio
 		low[index], high[index] = loadNibbles(operand.Mem{Base: codes, Disp: index * avx2VectorSize}, nibbleMask)
 		bins[index] = newZeroVector()
 	}
-	step, stepCount, differences, threshold := loadParameter("steps"), loadParameter("stepCount"), build.YMM(), build.YMM()
+	step := loadParameter("steps")
+	stepCount := loadParameter("stepCount")
+	differences := build.YMM()
+	threshold := build.YMM()
 	build.Label("step")
 	build.VBROADCASTI128(operand.Mem{Base: step}, differences)
 	build.VPBROADCASTB(operand.Mem{Base: step, Disp: laneSize}, threshold)
@@ -155,13 +172,16 @@ func generateSumIntersectionsAVX2(nibbleMask operand.Mem) {
 		for index := range totals {
 			totals[index] = splitTotal{newZeroVector(), newZeroVector()}
 		}
-		lowCounts, highCounts, offset := build.YMM(), build.YMM(), build.GP64()
+		lowCounts := build.YMM()
+		highCounts := build.YMM()
+		offset := build.GP64()
 		build.VMOVDQU(lowTable, lowCounts)
 		build.VMOVDQU(highTable, highCounts)
 		weightVector := operand.Mem{Base: weights, Index: offset, Scale: 1}
 		emitWeightLoops(fmt.Sprint(len(pointers)), weightVector, setSize, func(isWide bool) {
 			lowMask, highMask := loadNibbles(operand.Mem{Base: mask, Index: offset, Scale: 1}, nibbleMask)
-			lowWeights, highWeights := build.YMM(), build.YMM()
+			lowWeights := build.YMM()
+			highWeights := build.YMM()
 			build.VMOVDQU(weightVector, lowWeights)
 			if isWide {
 				build.VPSRLQ(operand.U8(32), lowWeights, highWeights)
@@ -183,7 +203,9 @@ func generateSumIntersectionsAVX2(nibbleMask operand.Mem) {
 // emitWeightLoops advances the index of weights from 0 to setSize. It runs the cheaper body until
 // it meets a weight of more than 32 bits.
 func emitWeightLoops(labelSuffix string, weights operand.Mem, setSize reg.Register, emitBody func(isWide bool)) {
-	narrow, wide, done := "narrow"+labelSuffix, "wide"+labelSuffix, "done"+labelSuffix
+	narrow := "narrow" + labelSuffix
+	wide := "wide" + labelSuffix
+	done := "done" + labelSuffix
 	emitIteration := func(label string) {
 		emitBody(label == wide)
 		build.ADDQ(operand.U8(avx2VectorSize), weights.Index)
@@ -206,7 +228,8 @@ func emitWeightLoops(labelSuffix string, weights operand.Mem, setSize reg.Regist
 }
 
 func emitBitCounts(set operand.Mem, lowMask, highMask, lowCounts, highCounts reg.VecVirtual) reg.VecVirtual {
-	low, high := build.YMM(), build.YMM()
+	low := build.YMM()
+	high := build.YMM()
 	build.VMOVDQU(set, low)
 	build.VPSRLQ(operand.U8(4), low, high)
 	build.VPAND(lowMask, low, low)

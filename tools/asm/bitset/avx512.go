@@ -18,8 +18,12 @@ const (
 func generatePartitionAVX512() {
 	build.TEXT("partitionAVX512", build.NOSPLIT, "func(sets *uint64, codes *byte, binOfCode *[256]byte, wordCount, setCount int)")
 	build.Pragma("noescape")
-	sets, codes, table := loadParameter("sets"), loadParameter("codes"), loadParameter("binOfCode")
-	wordCount, setCount, remaining := loadParameter("wordCount"), loadParameter("setCount"), loadParameter("wordCount")
+	sets := loadParameter("sets")
+	codes := loadParameter("codes")
+	table := loadParameter("binOfCode")
+	wordCount := loadParameter("wordCount")
+	setCount := loadParameter("setCount")
+	remaining := loadParameter("wordCount")
 	var quarters [4]reg.VecVirtual
 	for index := range quarters {
 		quarters[index] = build.ZMM()
@@ -29,7 +33,8 @@ func generatePartitionAVX512() {
 	build.Label("block")
 	var bins [blockWordCount]reg.VecVirtual
 	for index := range bins {
-		upper, isUpper := build.ZMM(), build.K()
+		upper := build.ZMM()
+		isUpper := build.K()
 		bins[index] = build.ZMM()
 		build.VMOVDQU64(operand.Mem{Base: codes, Disp: index * vectorSize}, upper)
 		build.VMOVDQA64(upper, bins[index])
@@ -38,7 +43,9 @@ func generatePartitionAVX512() {
 		build.VPERMI2B(quarters[3], quarters[2], upper)
 		build.VPBLENDMB(upper, bins[index], isUpper, bins[index])
 	}
-	bin, output, broadcast := build.GP64(), build.GP64(), build.ZMM()
+	bin := build.GP64()
+	output := build.GP64()
+	broadcast := build.ZMM()
 	build.XORQ(bin, bin)
 	build.MOVQ(sets, output)
 	build.Label("set")
@@ -77,7 +84,10 @@ func emitWeightedCounts(pointers []reg.Register, mask, weights, setSize reg.Regi
 		totals[index] = build.ZMM()
 		build.VPXORQ(totals[index], totals[index], totals[index])
 	}
-	offset, maskVector, weightVector, loop := build.GP64(), build.ZMM(), build.ZMM(), fmt.Sprint("loop", len(pointers))
+	offset := build.GP64()
+	maskVector := build.ZMM()
+	weightVector := build.ZMM()
+	loop := fmt.Sprint("loop", len(pointers))
 	build.XORQ(offset, offset)
 	build.Label(loop)
 	build.VMOVDQU64(operand.Mem{Base: mask, Index: offset, Scale: 1}, maskVector)

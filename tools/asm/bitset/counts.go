@@ -10,8 +10,12 @@ import (
 func generateElementwise(name, elementType string, operation func(first, second, output operand.Op)) {
 	build.TEXT(name, build.NOSPLIT, "func(output, first, second *"+elementType+", size int)")
 	build.Pragma("noescape")
-	output, first, second, size := loadParameter("output"), loadParameter("first"), loadParameter("second"), loadParameter("size")
-	offset, vector := build.GP64(), build.YMM()
+	output := loadParameter("output")
+	first := loadParameter("first")
+	second := loadParameter("second")
+	size := loadParameter("size")
+	offset := build.GP64()
+	vector := build.YMM()
 	build.XORQ(offset, offset)
 	build.Label("vector")
 	build.VMOVDQU(operand.Mem{Base: first, Index: offset, Scale: 1}, vector)
@@ -28,8 +32,15 @@ func generateElementwise(name, elementType string, operation func(first, second,
 func generateSumByCode() {
 	build.TEXT("sumByCodeBMI1", build.NOSPLIT, "func(sums *[256]uint64, codes *byte, mask, weights *uint64, wordCount int)")
 	build.Pragma("noescape")
-	sums, codes, mask, weights := loadParameter("sums"), loadParameter("codes"), loadParameter("mask"), loadParameter("weights")
-	wordCount, word, remaining, weight, code := loadParameter("wordCount"), build.GP64(), build.GP64(), build.GP64(), build.GP64()
+	sums := loadParameter("sums")
+	codes := loadParameter("codes")
+	mask := loadParameter("mask")
+	weights := loadParameter("weights")
+	wordCount := loadParameter("wordCount")
+	word := build.GP64()
+	remaining := build.GP64()
+	weight := build.GP64()
+	code := build.GP64()
 	build.XORQ(word, word)
 	build.Label("word")
 	build.MOVQ(operand.Mem{Base: mask, Index: word, Scale: wordSize}, remaining)
@@ -55,10 +66,19 @@ func generateFindExcess() {
 	const laneCount, isGreater = 8, 0x1e
 	build.TEXT("findExcessAVX2", build.NOSPLIT, "func(hits, misses *uint16, odds *float32, scale, limit float32, count int) int")
 	build.Pragma("noescape")
-	hits, misses, odds, count := loadParameter("hits"), loadParameter("misses"), loadParameter("odds"), loadParameter("count")
-	scale, limit, zero := broadcastParameter("scale"), broadcastParameter("limit"), newZeroVector()
+	hits := loadParameter("hits")
+	misses := loadParameter("misses")
+	odds := loadParameter("odds")
+	count := loadParameter("count")
+	scale := broadcastParameter("scale")
+	limit := broadcastParameter("limit")
+	zero := newZeroVector()
 	emitSearch(count, laneCount, func(index, laneBits reg.GPVirtual) {
-		hitCounts, missCounts, expectedOdds, bound, surplus := loadCounts(hits, index), loadCounts(misses, index), build.YMM(), build.YMM(), build.YMM()
+		hitCounts := loadCounts(hits, index)
+		missCounts := loadCounts(misses, index)
+		expectedOdds := build.YMM()
+		bound := build.YMM()
+		surplus := build.YMM()
 		build.VMULPS(operand.Mem{Base: odds, Index: index, Scale: 4}, scale, expectedOdds)
 		build.VADDPS(hitCounts, missCounts, bound)
 		build.VMULPS(expectedOdds, bound, bound)
@@ -79,11 +99,18 @@ func generateClearSmallShares() {
 	build.TEXT("clearSmallSharesAVX2", build.NOSPLIT,
 		"func(counts, totals *uint16, shareAndMargin *[2]uint16, count int) (index int, isLarge uint64)")
 	build.Pragma("noescape")
-	counts, totals, parameters, count := loadParameter("counts"), loadParameter("totals"), loadParameter("shareAndMargin"), loadParameter("count")
-	share, margin, zero, anySurplus := build.YMM(), build.YMM(), newZeroVector(), build.YMM()
+	counts := loadParameter("counts")
+	totals := loadParameter("totals")
+	parameters := loadParameter("shareAndMargin")
+	count := loadParameter("count")
+	share := build.YMM()
+	margin := build.YMM()
+	zero := newZeroVector()
+	anySurplus := build.YMM()
 	build.VPBROADCASTW(operand.Mem{Base: parameters}, share)
 	build.VPBROADCASTW(operand.Mem{Base: parameters, Disp: 2}, margin)
-	index, isLarge := build.GP64(), build.GP64()
+	index := build.GP64()
+	isLarge := build.GP64()
 	build.XORQ(index, index)
 	build.XORQ(isLarge, isLarge)
 	addressVector := func(base reg.Register, vector int) operand.Mem {
@@ -115,7 +142,9 @@ func generateClearSmallShares() {
 
 	build.Label("found")
 	for half := range 2 {
-		low, high, isWithin := surpluses[2*half], surpluses[2*half+1], build.GP64()
+		low := surpluses[2*half]
+		high := surpluses[2*half+1]
+		isWithin := build.GP64()
 		build.VPCMPEQW(zero, low, low)
 		build.VPCMPEQW(zero, high, high)
 		build.VPACKSSWB(high, low, low)
@@ -134,7 +163,8 @@ func generateClearSmallShares() {
 
 // emitSearch returns the first index below count for which emitTest sets its bit of laneBits, or else count.
 func emitSearch(count reg.Register, laneCount uint8, emitTest func(index, laneBits reg.GPVirtual)) {
-	index, laneBits := build.GP64(), build.GP64()
+	index := build.GP64()
+	laneBits := build.GP64()
 	build.XORQ(index, index)
 	build.Label("vector")
 	emitTest(index, laneBits)

@@ -9,7 +9,10 @@ import (
 // emitCheckedLoop runs emitBody for each index below the parameter "count", with the key that
 // loadKey reads. It stops at a key of "keyCount" or more, and returns the index that it reached.
 func emitCheckedLoop(loadKey, emitBody func(index, key reg.Register)) {
-	index, key, count, keyCount := build.GP64(), build.GP64(), loadParameter("count"), build.AllocLocal(wordSize)
+	index := build.GP64()
+	key := build.GP64()
+	count := loadParameter("count")
+	keyCount := build.AllocLocal(wordSize)
 	build.MOVQ(build.Load(build.Param("keyCount"), key), keyCount)
 	build.XORQ(index, index)
 	build.Label("row")
@@ -31,7 +34,8 @@ func generateCountByClass() {
 	build.TEXT("countByClassAMD64", build.NOSPLIT, "func(byClass *[8][256]uint32, labels *byte, columns *[8]*byte, count, keyCount int) int")
 	build.Pragma("noescape")
 	getCell := addressColumns()
-	byClass, labels := loadParameter("byClass"), loadParameter("labels")
+	byClass := loadParameter("byClass")
+	labels := loadParameter("labels")
 	loadClass := func(row, class reg.Register) { build.MOVBQZX(operand.Mem{Base: labels, Index: row, Scale: 1}, class) }
 	emitCheckedLoop(loadClass, func(row, counts reg.Register) {
 		build.SHLQ(operand.U8(classShift), counts)
@@ -48,7 +52,9 @@ func generateCountInterleaved() {
 	const counterSize = 2
 	build.TEXT("countInterleavedAMD64", build.NOSPLIT, "func(counts *[2048]uint16, interleaved *byte, rows *uint32, count, keyCount int) int")
 	build.Pragma("noescape")
-	counts, interleaved, rows := loadParameter("counts"), loadParameter("interleaved"), loadParameter("rows")
+	counts := loadParameter("counts")
+	interleaved := loadParameter("interleaved")
+	rows := loadParameter("rows")
 	loadRow := func(index, row reg.Register) { build.MOVLQZX(operand.Mem{Base: rows, Index: index, Scale: 4}, row) }
 	emitCheckedLoop(loadRow, func(_, row reg.Register) {
 		for line := range tileSize {

@@ -43,8 +43,13 @@ func loadParameter(name string) reg.Register { return build.Load(build.Param(nam
 func emitSumFunction(name string, widths []int, sumGroup func(sums reg.Register, pointers []reg.Register, mask, weights, setSize reg.Register)) {
 	build.TEXT(name, build.NOSPLIT, "func(sums, sets, mask, weights *uint64, wordCount, stride, setCount int)")
 	build.Pragma("noescape")
-	sums, sets, mask, weights := loadParameter("sums"), loadParameter("sets"), loadParameter("mask"), loadParameter("weights")
-	setSize, stride, remaining := loadParameter("wordCount"), loadParameter("stride"), loadParameter("setCount")
+	sums := loadParameter("sums")
+	sets := loadParameter("sets")
+	mask := loadParameter("mask")
+	weights := loadParameter("weights")
+	setSize := loadParameter("wordCount")
+	stride := loadParameter("stride")
+	remaining := loadParameter("setCount")
 	build.SHLQ(operand.U8(3), setSize)
 	emitGroupLoops(remaining, widths, func(width int) {
 		pointers := make([]reg.Register, width)
@@ -63,7 +68,8 @@ func emitSumFunction(name string, widths []int, sumGroup func(sums reg.Register,
 // emitGroupLoops counts remaining down to zero in groups of the given widths, in decreasing order.
 func emitGroupLoops(remaining reg.Register, widths []int, emitGroup func(width int)) {
 	for _, width := range widths {
-		start, end := fmt.Sprint("start", width), fmt.Sprint("end", width)
+		start := fmt.Sprint("start", width)
+		end := fmt.Sprint("end", width)
 		build.Label(start)
 		build.CMPQ(remaining, operand.U8(width))
 		build.JLT(operand.LabelRef(end))

@@ -24,14 +24,17 @@ type nibbleTotals struct{ plain, shifted reg.VecVirtual }
 func generatePackTile(nibbleMask operand.Mem) {
 	build.TEXT("packTileAVX2", build.NOSPLIT, "func(steps, selectors, words *uint64, stride int)")
 	build.Pragma("noescape")
-	steps, selectors, stride := loadParameter("steps"), loadParameter("selectors"), loadParameter("stride")
+	steps := loadParameter("steps")
+	selectors := loadParameter("selectors")
+	stride := loadParameter("stride")
 	inputs := [tileSize]operand.Mem{{Base: loadParameter("words")}}
 	for set := 1; set < tileSize; set++ {
 		inputs[set].Base = build.GP64()
 		build.LEAQ(inputs[set-1].Idx(stride, wordSize), inputs[set].Base)
 	}
 	for set := 0; set < tileSize; set += 2 {
-		words, second := build.XMM(), build.XMM()
+		words := build.XMM()
+		second := build.XMM()
 		build.VMOVQ(inputs[set], words)
 		build.VMOVHPS(inputs[set+1], words, words)
 		low, high := splitNibbles(words, build.XMM(), nibbleMask)
@@ -61,7 +64,9 @@ func generateCountPanel() {
 		"func(firstCounts, secondCounts *uint16, panels, selectors *uint64, tables *[256][16]byte, panelCount int)")
 	build.Pragma("noescape")
 	outputs := []reg.Register{loadParameter("firstCounts"), loadParameter("secondCounts")}
-	panels, selectors, tables := loadParameter("panels"), loadParameter("selectors"), loadParameter("tables")
+	panels := loadParameter("panels")
+	selectors := loadParameter("selectors")
+	tables := loadParameter("tables")
 	emitGroupLoops(loadParameter("panelCount"), []int{4, 3, 2, 1}, func(width int) {
 		for _, totals := range emitPanelSteps(panels, selectors, tables, width) {
 			emitSubtractMasked(totals.shifted, totals.plain, build.VPSRLW, evenHighMask)
@@ -80,7 +85,9 @@ func emitPanelSteps(panels, selectors, tables reg.Register, width int) []nibbleT
 	for index := range totals {
 		totals[index] = nibbleTotals{newZeroVector(), newZeroVector()}
 	}
-	step, vectors, loop := build.GP64(), build.GP64(), fmt.Sprint("step", width)
+	step := build.GP64()
+	vectors := build.GP64()
+	loop := fmt.Sprint("step", width)
 	build.XORQ(step, step)
 	build.MOVQ(panels, vectors)
 	build.Label(loop)
@@ -93,7 +100,8 @@ func emitPanelSteps(panels, selectors, tables reg.Register, width int) []nibbleT
 		build.VBROADCASTI128(operand.Mem{Base: tables, Index: selector, Scale: laneSize / 2}, stepTables[offset])
 	}
 	for index, total := range totals {
-		sum, counts := build.YMM(), build.YMM()
+		sum := build.YMM()
+		counts := build.YMM()
 		build.VPSHUFB(operand.Mem{Base: vectors, Disp: index * panelSize}, stepTables[0], sum)
 		for offset := 1; offset < nibbleStepCount; offset++ {
 			build.VPSHUFB(operand.Mem{Base: vectors, Disp: index*panelSize + offset*avx2VectorSize}, stepTables[offset], counts)
@@ -123,7 +131,8 @@ func emitAddBytes(output reg.Register, values reg.VecVirtual) {
 	upper := build.XMM()
 	build.VEXTRACTI128(operand.U8(1), values, upper)
 	for index, half := range []reg.Register{values.AsX(), upper} {
-		words, address := build.YMM(), operand.Mem{Base: output, Disp: index * avx2VectorSize}
+		words := build.YMM()
+		address := operand.Mem{Base: output, Disp: index * avx2VectorSize}
 		build.VPMOVZXBW(half, words)
 		build.VPADDW(address, words, words)
 		build.VMOVDQU(words, address)

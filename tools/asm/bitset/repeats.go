@@ -13,15 +13,20 @@ func generateFindRepeats() {
 	build.TEXT("findRepeatsAVX2", build.NOSPLIT,
 		"func(wideRows *byte, rows *uint32, count, startCount int, limits *[16]byte) uint32")
 	build.Pragma("noescape")
-	wideRows, rows, limits := loadParameter("wideRows"), loadParameter("rows"), loadParameter("limits")
-	count, startCount := loadParameter("count"), loadParameter("startCount")
+	wideRows := loadParameter("wideRows")
+	rows := loadParameter("rows")
+	limits := loadParameter("limits")
+	count := loadParameter("count")
+	startCount := loadParameter("startCount")
 	addressRow := func(index reg.Register, offset int) operand.Mem {
 		row := build.GP64()
 		build.MOVLQZX(operand.Mem{Base: rows, Index: index, Scale: indexSize, Disp: offset * indexSize}, row)
 		build.SHLQ(operand.U8(rowShift), row)
 		return operand.Mem{Base: wideRows, Index: row, Scale: 1}
 	}
-	start, index, isRepeated := build.GP64(), build.GP64(), newZeroVector()
+	start := build.GP64()
+	index := build.GP64()
+	isRepeated := newZeroVector()
 	build.XORQ(start, start)
 
 	build.Label("block")

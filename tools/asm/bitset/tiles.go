@@ -11,7 +11,8 @@ const tileSize = 8
 // emitTileLoop transposes one 8x8 tile of bytes for every eight rows. getInput and getOutput
 // return the address of one line of the tile that starts at row.
 func emitTileLoop(getInput, getOutput func(row reg.Register, line int) operand.Mem) {
-	row, rowCount := build.GP64(), loadParameter("rowCount")
+	row := build.GP64()
+	rowCount := loadParameter("rowCount")
 	build.XORQ(row, row)
 	build.Label("tile")
 	emitTransposition(func(line int) operand.Mem { return getInput(row, line) }, func(line int, lines reg.VecVirtual) {
@@ -28,14 +29,16 @@ func emitTileLoop(getInput, getOutput func(row reg.Register, line int) operand.M
 func emitTransposition(getInput func(line int) operand.Mem, storeLines func(line int, lines reg.VecVirtual)) {
 	var pairs [tileSize / 2]reg.VecVirtual
 	for index := range pairs {
-		even, odd := build.XMM(), build.XMM()
+		even := build.XMM()
+		odd := build.XMM()
 		build.VMOVQ(getInput(2*index), even)
 		build.VMOVQ(getInput(2*index+1), odd)
 		build.VPUNPCKLBW(odd, even, even)
 		pairs[index] = even
 	}
 	for half, unpackWords := range []func(...operand.Op){build.VPUNPCKLWD, build.VPUNPCKHWD} {
-		first, second := build.XMM(), build.XMM()
+		first := build.XMM()
+		second := build.XMM()
 		unpackWords(pairs[1], pairs[0], first)
 		unpackWords(pairs[3], pairs[2], second)
 		for quarter, unpackDoublewords := range []func(...operand.Op){build.VPUNPCKLDQ, build.VPUNPCKHDQ} {
@@ -71,7 +74,8 @@ func generateInterleaveColumns() {
 func generateGatherRows() {
 	build.TEXT("gatherRowsAVX2", build.NOSPLIT, "func(columns *[8]*byte, interleaved *byte, rows *uint32, rowCount int)")
 	build.Pragma("noescape")
-	interleaved, rows := loadParameter("interleaved"), loadParameter("rows")
+	interleaved := loadParameter("interleaved")
+	rows := loadParameter("rows")
 	emitTileLoop(func(row reg.Register, line int) operand.Mem {
 		sourceRow := build.GP64()
 		build.MOVLQZX(operand.Mem{Base: rows, Index: row, Scale: 4, Disp: 4 * line}, sourceRow)

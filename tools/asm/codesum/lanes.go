@@ -18,7 +18,8 @@ func emitLookUpLane() {
 	rowCount := Load(Param("codes").Len(), GP64())
 	sums := Load(Param("firstSum"), GP64())
 	table := Load(Param("table"), GP64())
-	staged, row := GP64(), GP64()
+	staged := GP64()
+	row := GP64()
 	LEAQ(AllocLocal(sliceSize), staged)
 	XORQ(row, row)
 	Label("lookups")
@@ -34,7 +35,10 @@ func emitLookUpLane() {
 	CMPQ(row, rowCount)
 	JL(LabelRef("lookups"))
 
-	scalar, keptCode, isKept, blended := XMM(), YMM(), YMM(), YMM()
+	scalar := XMM()
+	keptCode := YMM()
+	isKept := YMM()
+	blended := YMM()
 	VMOVD(Load(Param("keptCode"), GP32()), scalar)
 	VPBROADCASTB(scalar, keptCode)
 	XORQ(row, row)
@@ -59,7 +63,8 @@ func emitSumSquares() {
 	rowCount := Load(Param("output").Len(), GP64())
 	rows := Load(Param("rows").Base(), GP64())
 	masks := Load(Param("masks"), GP64())
-	bias, zero := broadcastBias(), YMM()
+	bias := broadcastBias()
+	zero := YMM()
 	VPXOR(zero, zero, zero)
 
 	Label("rows")
@@ -70,7 +75,8 @@ func emitSumSquares() {
 		VPXOR(Mem{Base: rows, Disp: half * vectorSize}, bias, lanes)
 		for mask, accumulate := range []func(...Op){VPADDQ, VPSUBQ} {
 			// Two squares fit in 32 bits only without a sign, so they are widened with zeros.
-			squares, low := YMM(), YMM()
+			squares := YMM()
+			low := YMM()
 			VPAND(Mem{Base: masks, Disp: mask*entrySize + half*vectorSize}, lanes, squares)
 			VPMADDWD(lanes, squares, squares)
 			VPUNPCKLDQ(zero, squares, low)
@@ -90,7 +96,8 @@ func emitSumSquares() {
 
 // addLanes returns the sum of four 64-bit lanes in the lowest.
 func addLanes(vector reg.VecVirtual) reg.VecVirtual {
-	sum, upper := XMM(), XMM()
+	sum := XMM()
+	upper := XMM()
 	VEXTRACTI128(Imm(1), vector, sum)
 	VPADDQ(vector.AsX(), sum, sum)
 	VPUNPCKHQDQ(sum, sum, upper)

@@ -29,7 +29,9 @@ func declareBandKernel(name, valueType string) {
 
 // emitBandLoop emits a loop that runs body for each band, and the return.
 func emitBandLoop(body func(operands bandOperands)) {
-	planes, remaining, planeOffset := loadPointer("planes"), Load(Param("bandCount"), GP64()), GP64()
+	planes := loadPointer("planes")
+	remaining := Load(Param("bandCount"), GP64())
+	planeOffset := GP64()
 	operands := bandOperands{loadPointer("bands"), planes.Idx(planeOffset, 1), loadPointer("scales"),
 		loadPointer("values")}
 	Label("loop")
@@ -59,7 +61,8 @@ func emitVector(instruction func(...Op), sources ...Op) reg.VecVirtual {
 
 // emitReduction combines the 16 lanes of halves, and returns the result in every lane.
 func emitReduction(combine func(...Op), halves [2]reg.VecVirtual) reg.VecVirtual {
-	result, swapped := emitVector(combine, halves[0], halves[1]), YMM()
+	result := emitVector(combine, halves[0], halves[1])
+	swapped := YMM()
 	VPERM2F128(Imm(1), result, result, swapped)
 	combine(swapped, result, result)
 	for _, order := range []uint64{0b01_00_11_10, 0b10_11_00_01} {
@@ -71,7 +74,9 @@ func emitReduction(combine func(...Op), halves [2]reg.VecVirtual) reg.VecVirtual
 // generateQuantizeBands emits imaging.quantizeBandsPortable, for planes that start as zero.
 func generateQuantizeBands() {
 	declareBandKernel("quantizeBandsAVX2", "float32")
-	zero, one, sixteen := broadcastFloat(0, YMM()), broadcastFloat(1, YMM()), broadcastFloat(16, YMM())
+	zero := broadcastFloat(0, YMM())
+	one := broadcastFloat(1, YMM())
+	sixteen := broadcastFloat(16, YMM())
 	magnitudeMask := broadcastBits(math.MaxInt32, YMM())
 	emitBandLoop(func(o bandOperands) {
 		var values, squares, magnitudes [2]reg.VecVirtual
@@ -91,7 +96,8 @@ func generateQuantizeBands() {
 		gain := emitVector(VDIVPS, emitVector(VMAXPS, one, emitVector(VMULPS, scale, scale)),
 			emitVector(VMULPS, sixteen, halfCount))
 		maxLevel := emitVector(VSUBPS, one, emitVector(VADDPS, halfCount, halfCount))
-		signBit, shift := emitVector(VCVTPS2DQ, halfCount), o.broadcastField(shiftField)
+		signBit := emitVector(VCVTPS2DQ, halfCount)
+		shift := o.broadcastField(shiftField)
 		for _, value := range values {
 			VFMADD213PS(halfCount, gain, value)
 			VMAXPS(zero, value, value)
@@ -109,8 +115,10 @@ func generateQuantizeBands() {
 // generateDequantizeBands emits imaging.dequantizeBandsPortable.
 func generateDequantizeBands() {
 	declareBandKernel("dequantizeBandsAVX2", "int32")
-	one, four, eight, laneWidth := broadcastBits(1, YMM()), broadcastBits(4, YMM()), broadcastBits(8, YMM()),
-		broadcastBits(32, YMM())
+	one := broadcastBits(1, YMM())
+	four := broadcastBits(4, YMM())
+	eight := broadcastBits(8, YMM())
+	laneWidth := broadcastBits(32, YMM())
 	emitBandLoop(func(o bandOperands) {
 		scale := emitVector(VPBROADCASTB, o.scale)
 		VPSRLD(Imm(24), scale, scale)
@@ -118,7 +126,8 @@ func generateDequantizeBands() {
 		width := o.broadcastField(widthField)
 		rightShift := emitVector(VPSUBD, width, laneWidth)
 		leftShift := emitVector(VPSUBD, o.broadcastField(shiftField), rightShift)
-		fractionBits, bias := emitVector(VPADDD, four, width), emitVector(VPSLLVD, width, eight)
+		fractionBits := emitVector(VPADDD, four, width)
+		bias := emitVector(VPSLLVD, width, eight)
 		for half := range 2 {
 			value := emitVector(VPMOVZXWD, o.plane.Offset(16*half))
 			VPSLLVD(leftShift, value, value)

@@ -61,9 +61,11 @@ func generateInvertBlock() {
 
 	TEXT("invertBlockAVX2", 0, "func(image *byte, block, basis *int16)")
 	Pragma("noescape")
-	block, basis := loadPointer("block"), loadPointer("basis")
+	block := loadPointer("block")
+	basis := loadPointer("basis")
 	inverseScale := broadcastFloat(1.0/256, YMM())
-	partial, offset := Mem{Base: GP64()}, GP64()
+	partial := Mem{Base: GP64()}
+	offset := GP64()
 	LEAQ(AllocLocal(pairCount*partialRowSize+vectorSize).Offset(vectorSize), partial.Base)
 	ANDQ(I8(-vectorSize), partial.Base)
 
@@ -87,12 +89,14 @@ func generateInvertBlock() {
 	CMPQ(offset, U32(pairCount*partialRowSize))
 	JB(LabelRef("rowPairs"))
 
-	upperRow, lowerRow := loadPointer("image"), Mem{Base: GP64()}
+	upperRow := loadPointer("image")
+	lowerRow := Mem{Base: GP64()}
 	LEAQ(upperRow.Offset(imageSize-imageSide), lowerRow.Base)
 	order := YMM()
 	VMOVDQU(packedOrder, order)
 	storeRow := func(values []reg.VecVirtual, row Mem) {
-		left, right := emitVector(VPACKSSDW, values[1], values[0]), emitVector(VPACKSSDW, values[3], values[2])
+		left := emitVector(VPACKSSDW, values[1], values[0])
+		right := emitVector(VPACKSSDW, values[3], values[2])
 		pixels := emitVector(VPERMD, emitVector(VPACKUSWB, right, left), order)
 		VPSHUFB(reversedUpperLane, pixels, pixels)
 		VMOVDQU(pixels.AsX(), row)

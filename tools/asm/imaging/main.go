@@ -70,9 +70,14 @@ func broadcastFloat(value float32, vector reg.VecVirtual) reg.VecVirtual {
 func generateResample(name string, laneCount uint64, newVector func() reg.VecVirtual) {
 	TEXT(name, 0, "func(output *float32, image *byte, x, y *float32)")
 	Pragma("noescape")
-	output, image, x, y := loadPointer("output"), loadPointer("image"), loadPointer("x"), loadPointer("y")
-	zero, limit := broadcastFloat(0, newVector()), broadcastFloat(imageSide-1-1.0/4096, newVector())
-	side, lowByte := broadcastBits(imageSide, newVector()), broadcastBits(0xff, newVector())
+	output := loadPointer("output")
+	image := loadPointer("image")
+	x := loadPointer("x")
+	y := loadPointer("y")
+	zero := broadcastFloat(0, newVector())
+	limit := broadcastFloat(imageSide-1-1.0/4096, newVector())
+	side := broadcastBits(imageSide, newVector())
+	lowByte := broadcastBits(0xff, newVector())
 	splitCoordinate := func(address Mem) (whole, fraction reg.VecVirtual) {
 		whole, fraction = newVector(), newVector()
 		floor := newVector()
@@ -115,18 +120,22 @@ func generateResample(name string, laneCount uint64, newVector func() reg.VecVir
 	}
 	var permuteCorners func(index, offsets, corners reg.Register)
 	var pairs Mem
-	upperRightByte, lowerLeftByte := uint64(1), uint64(2)
+	upperRightByte := uint64(1)
+	lowerLeftByte := uint64(2)
 	if laneCount == 16 {
 		permuteCorners = prepareCornerPermutation(image)
 	} else {
-		pairs, upperRightByte, lowerLeftByte = emitVerticalPairs(image), 2, 1
+		pairs = emitVerticalPairs(image)
+		upperRightByte = 2
+		lowerLeftByte = 1
 	}
 	emitPixelLoop(laneCount, func(index reg.Register) {
 		column, xFraction := splitCoordinate(x.Idx(index, 4))
 		offset, yFraction := splitCoordinate(y.Idx(index, 4))
 		VPMULLW(side, offset, offset)
 		VPADDD(column, offset, offset)
-		upperWords, lowerWords := newVector(), newVector()
+		upperWords := newVector()
+		lowerWords := newVector()
 		if laneCount == 16 {
 			permuteCorners(index, offset, upperWords)
 			VMOVAPS(upperWords, lowerWords)
@@ -151,7 +160,9 @@ func emitVerticalPairs(image Mem) Mem {
 	pairs := Mem{Base: GP64()}
 	LEAQ(AllocLocal(2*pairCount), pairs.Base)
 	for start := 0; start < pairCount; start += 16 {
-		start, upper, lower := min(start, pairCount-16), YMM(), YMM()
+		start := min(start, pairCount-16)
+		upper := YMM()
+		lower := YMM()
 		VPMOVZXBW(image.Offset(start), upper)
 		VPMOVZXBW(image.Offset(start+imageSide), lower)
 		VPSLLW(Imm(8), lower, lower)
@@ -166,14 +177,19 @@ func emitVerticalPairs(image Mem) Mem {
 // window of nine rows around the output pixels, and jumps to "gather" if any point is outside.
 func prepareCornerPermutation(image Mem) func(index, offsets, corners reg.Register) {
 	const windowSize = 256
-	lastOffset, everyByte := broadcastBits(windowSize-imageSide-2, ZMM()), broadcastBits(0x01010101, ZMM())
+	lastOffset := broadcastBits(windowSize-imageSide-2, ZMM())
+	everyByte := broadcastBits(0x01010101, ZMM())
 	cornerOffsets := broadcastBits(1<<8|imageSide<<16|(imageSide+1)<<24, ZMM())
-	firstStart, lastStart := GP64(), GP64()
+	firstStart := GP64()
+	lastStart := GP64()
 	XORQ(firstStart, firstStart)
 	MOVQ(U32(imageSize-windowSize), lastStart)
 	return func(index, offsets, corners reg.Register) {
 		const greaterThan = 6
-		start, indexes, upperHalf, mask := GP64(), ZMM(), ZMM(), K()
+		start := GP64()
+		indexes := ZMM()
+		upperHalf := ZMM()
+		mask := K()
 		LEAQ(Mem{Base: index, Disp: (16 + imageSide - windowSize) / 2}, start)
 		CMPQ(start, firstStart)
 		CMOVQLT(firstStart, start)
@@ -200,15 +216,22 @@ func prepareCornerPermutation(image Mem) func(index, offsets, corners reg.Regist
 func generateCountBins() {
 	TEXT("countBinsAVX2", NOSPLIT, "func(counts, strip *byte, rows *int, rowCount int)")
 	Pragma("noescape")
-	counts, strip, rows := loadPointer("counts"), loadPointer("strip"), loadPointer("rows")
-	highNibbles, binWidth, zero := broadcastBits(0xf0f0f0f0, YMM()), broadcastBits(0x10101010, YMM()), broadcastBits(0, YMM())
+	counts := loadPointer("counts")
+	strip := loadPointer("strip")
+	rows := loadPointer("rows")
+	highNibbles := broadcastBits(0xf0f0f0f0, YMM())
+	binWidth := broadcastBits(0x10101010, YMM())
+	zero := broadcastBits(0, YMM())
 	for pass, label := range []string{"darkBins", "brightBins"} {
-		firstBin, counters := broadcastBits(uint32(pass)*0x80808080, YMM()), make([]reg.VecVirtual, 8)
+		firstBin := broadcastBits(uint32(pass)*0x80808080, YMM())
+		counters := make([]reg.VecVirtual, 8)
 		for bin := range counters {
 			counters[bin] = YMM()
 			VMOVDQA(zero, counters[bin])
 		}
-		remaining, offset, bins := Load(Param("rowCount"), GP64()), GP64(), YMM()
+		remaining := Load(Param("rowCount"), GP64())
+		offset := GP64()
+		bins := YMM()
 		Label(label)
 		IMUL3Q(U32(imageSize), rows.Idx(remaining, 8).Offset(-8), offset)
 		PREFETCHT1(strip.Idx(offset, 1).Offset(64)) // The next strips of this image.
@@ -244,8 +267,10 @@ func generatePrefetch() {
 func generateQuantize() {
 	TEXT("quantizeAVX2", NOSPLIT, "func(image *byte, values *float32, gain float32)")
 	Pragma("noescape")
-	image, values := loadPointer("image"), loadPointer("values")
-	gain, limit := emit.BroadcastParameter("gain"), broadcastFloat(255, YMM())
+	image := loadPointer("image")
+	values := loadPointer("values")
+	gain := emit.BroadcastParameter("gain")
+	limit := broadcastFloat(255, YMM())
 	emitPixelLoop(16, func(index reg.Register) {
 		halves := []reg.VecVirtual{YMM(), YMM()}
 		for half, vector := range halves {
@@ -253,7 +278,8 @@ func generateQuantize() {
 			VMINPS(vector, limit, vector)
 			VCVTPS2DQ(vector, vector)
 		}
-		words, packed := YMM(), XMM()
+		words := YMM()
+		packed := XMM()
 		VPACKSSDW(halves[1], halves[0], words)
 		VPERMQ(Imm(0b11_01_10_00), words, words)
 		VEXTRACTI128(Imm(1), words, packed)
@@ -265,12 +291,18 @@ func generateQuantize() {
 func generateAddTexture() {
 	TEXT("addTextureAVX2", NOSPLIT, "func(values, amplitudes, noise *float32, gateSlope, blackLevel float32)")
 	Pragma("noescape")
-	values, amplitudes, noise := loadPointer("values"), loadPointer("amplitudes"), loadPointer("noise")
-	gateSlope, blackLevel := emit.BroadcastParameter("gateSlope"), emit.BroadcastParameter("blackLevel")
-	zero, one := broadcastFloat(0, YMM()), broadcastFloat(1, YMM())
+	values := loadPointer("values")
+	amplitudes := loadPointer("amplitudes")
+	noise := loadPointer("noise")
+	gateSlope := emit.BroadcastParameter("gateSlope")
+	blackLevel := emit.BroadcastParameter("blackLevel")
+	zero := broadcastFloat(0, YMM())
+	one := broadcastFloat(1, YMM())
 	emitPixelLoop(8, func(index reg.Register) {
 		const greaterOrEqual = 13
-		value, gate, isVisible := YMM(), YMM(), YMM()
+		value := YMM()
+		gate := YMM()
+		isVisible := YMM()
 		VMOVUPS(values.Idx(index, 4), value)
 		VMULPS(gateSlope, value, gate)
 		VMAXPS(zero, gate, gate)

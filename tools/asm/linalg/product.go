@@ -21,7 +21,8 @@ type instructionSet struct {
 var avx512 = instructionSet{
 	name: "AVX512", vectorSize: 64, newVector: ZMM,
 	loadMask: func(address Mem) reg.Register {
-		lanes, mask := ZMM(), K()
+		lanes := ZMM()
+		mask := K()
 		VMOVUPS(address, lanes)
 		VPTESTMD(lanes, lanes, mask)
 		return mask
@@ -72,7 +73,8 @@ func generateProductKernel(set instructionSet, height, vectorCount int) {
 		VXORPS(sums[index], sums[index], sums[index])
 	}
 	visitTile := func(visit vectorMove) {
-		row, stride := Load(Param("c"), GP64()), Load(Param("cStride"), GP64())
+		row := Load(Param("c"), GP64())
+		stride := Load(Param("cStride"), GP64())
 		for rowIndex := range height {
 			for index := range vectorCount {
 				visit(row, index, sums[rowIndex*vectorCount+index])
@@ -95,8 +97,10 @@ func generateProductKernel(set instructionSet, height, vectorCount int) {
 		ADDQ(rowStride, base)
 		bases = append(bases, base)
 	}
-	b, bStride := Load(Param("b"), GP64()), Load(Param("bStride"), GP64())
-	depth, depthStride := Load(Param("depth"), GP64()), Load(Param("aDepthStride"), GP64())
+	b := Load(Param("b"), GP64())
+	bStride := Load(Param("bStride"), GP64())
+	depth := Load(Param("depth"), GP64())
+	depthStride := Load(Param("aDepthStride"), GP64())
 
 	Label("loop")
 	factors := make([]reg.VecVirtual, vectorCount)
@@ -105,7 +109,8 @@ func generateProductKernel(set instructionSet, height, vectorCount int) {
 		loadVector(b, index, factors[index])
 	}
 	for rowIndex := range height {
-		address, element := Mem{Base: bases[rowIndex/3]}, set.newVector()
+		address := Mem{Base: bases[rowIndex/3]}
+		element := set.newVector()
 		if rowIndex%3 != 0 {
 			address.Index, address.Scale = rowStride, uint8(rowIndex%3)
 		}

@@ -19,7 +19,8 @@ func generateVectorKernels() {
 
 // emitLoop emits body twice for each 16 elements; half is 0 or 1.
 func emitLoop(body func(index reg.Register, half int)) {
-	index, count := GP64(), Load(Param("count"), GP64())
+	index := GP64()
+	count := Load(Param("count"), GP64())
 	XORQ(index, index)
 	Label("loop")
 	body(index, 0)
@@ -36,7 +37,8 @@ func addressFloats(base, index reg.Register, half int) Mem {
 func generateDot() {
 	TEXT("dotAVX2", NOSPLIT, "func(x, y *float32, count int) float32")
 	Pragma("noescape")
-	x, y := Load(Param("x"), GP64()), Load(Param("y"), GP64())
+	x := Load(Param("x"), GP64())
+	y := Load(Param("y"), GP64())
 	sums := []reg.VecVirtual{YMM(), YMM()}
 	for _, sum := range sums {
 		VXORPS(sum, sum, sum)
@@ -60,8 +62,10 @@ func generateDot() {
 func generateCombine() {
 	TEXT("combineAVX2", NOSPLIT, "func(y, x *float32, count int, yScale, xScale float32)")
 	Pragma("noescape")
-	y, x := Load(Param("y"), GP64()), Load(Param("x"), GP64())
-	yScale, xScale := emit.BroadcastParameter("yScale"), emit.BroadcastParameter("xScale")
+	y := Load(Param("y"), GP64())
+	x := Load(Param("x"), GP64())
+	yScale := emit.BroadcastParameter("yScale")
+	xScale := emit.BroadcastParameter("xScale")
 	emitLoop(func(index reg.Register, half int) {
 		values := YMM()
 		VMULPS(addressFloats(y, index, half), yScale, values)
@@ -75,7 +79,8 @@ func generateCombine() {
 func generateMultiplyElements() {
 	TEXT("multiplyElementsAVX2", NOSPLIT, "func(y, x *float32, count int)")
 	Pragma("noescape")
-	y, x := Load(Param("y"), GP64()), Load(Param("x"), GP64())
+	y := Load(Param("y"), GP64())
+	x := Load(Param("x"), GP64())
 	emitLoop(func(index reg.Register, half int) {
 		values := YMM()
 		VMOVUPS(addressFloats(y, index, half), values)
@@ -89,7 +94,8 @@ func generateMultiplyElements() {
 func generateRoundScaled() {
 	TEXT("roundScaledAVX2", NOSPLIT, "func(x *float32, count int, scale float32)")
 	Pragma("noescape")
-	x, scale := Load(Param("x"), GP64()), emit.BroadcastParameter("scale")
+	x := Load(Param("x"), GP64())
+	scale := emit.BroadcastParameter("scale")
 	emitLoop(func(index reg.Register, half int) {
 		values := YMM()
 		VMULPS(addressFloats(x, index, half), scale, values)
@@ -103,7 +109,8 @@ func generateRoundScaled() {
 func generateConvertBytes() {
 	TEXT("convertBytesAVX2", NOSPLIT, "func(output *float32, input *byte, count int)")
 	Pragma("noescape")
-	output, input := Load(Param("output"), GP64()), Load(Param("input"), GP64())
+	output := Load(Param("output"), GP64())
+	input := Load(Param("input"), GP64())
 	emitLoop(func(index reg.Register, half int) {
 		values := YMM()
 		VPMOVZXBD(Mem{Base: input, Index: index, Scale: 1, Disp: 8 * half}, values)

@@ -77,7 +77,8 @@ func emitDrawValues() {
 		VMOVDQU(stateAddress.Offset(vectorSize*word), state[word])
 	}
 	// The chunk holds a table index for each row, and then a product for each.
-	chunk, chunkEnd := GP64(), GP64()
+	chunk := GP64()
+	chunkEnd := GP64()
 	LEAQ(AllocLocal(8*chunkSize+cacheLineSize).Offset(cacheLineSize), chunk)
 	ANDQ(I8(-cacheLineSize), chunk)
 	loadTable(table, rowCount)
@@ -140,7 +141,8 @@ func computeIndexes(indexes, products Mem, values reg.Register, width reg.VecVir
 func loadEntries(indexes Mem, table reg.Register) reg.VecVirtual {
 	halves := [2]reg.VecVirtual{YMM(), YMM()}
 	for lane := range laneCount {
-		index, half := GP64(), halves[lane/4].AsX()
+		index := GP64()
+		half := halves[lane/4].AsX()
 		MOVL(indexes.Offset(4*lane), index.As32())
 		entry := Mem{Base: table, Index: index, Scale: 4}
 		if lane%4 == 0 {
@@ -161,7 +163,9 @@ func loadSelectionConstants() selectionConstants {
 		MOVL(U32(value), scalar)
 		return broadcastRegister(scalar)
 	}
-	scalar, packed, rowOrder := GP64(), XMM(), YMM()
+	scalar := GP64()
+	packed := XMM()
+	rowOrder := YMM()
 	MOVQ(U64(0x07_03_06_02_05_01_04_00), scalar)
 	VMOVQ(scalar, packed)
 	VPMOVZXBD(packed, rowOrder)
@@ -172,7 +176,8 @@ func loadSelectionConstants() selectionConstants {
 func selectValues(output, table reg.Register, indexes, products Mem, constants selectionConstants) {
 	var selected [vectorCount]reg.VecVirtual
 	for vector := range selected {
-		entries, shifts := loadEntries(indexes.Offset(vector*vectorSize), table), YMM()
+		entries := loadEntries(indexes.Offset(vector*vectorSize), table)
+		shifts := YMM()
 		// Loaded from one byte earlier, a product has its fraction where an entry has its threshold.
 		VPSUBUSW(products.Offset(vector*vectorSize-1), entries, shifts)
 		VPCMPEQW(constants.zero, shifts, shifts)
@@ -215,7 +220,8 @@ func createZeros(count int) []reg.VecVirtual {
 }
 
 func broadcastRegister(source reg.Register) reg.VecVirtual {
-	scalar, vector := XMM(), YMM()
+	scalar := XMM()
+	vector := YMM()
 	VMOVD(source, scalar)
 	VPBROADCASTD(scalar, vector)
 	return vector
@@ -224,7 +230,9 @@ func broadcastRegister(source reg.Register) reg.VecVirtual {
 // loadTable reads the table into cache, up to one line for each row. The processor prefetches a
 // sequential read, whereas each lookup would wait for its own cache misses.
 func loadTable(table, rowCount reg.Register) {
-	limit, size, offset := GP64(), Load(Param("table").Len(), GP64()), GP64()
+	limit := GP64()
+	size := Load(Param("table").Len(), GP64())
+	offset := GP64()
 	IMUL3Q(Imm(cacheLineSize), rowCount, limit)
 	CMPQ(size, limit)
 	CMOVQLT(size, limit)
@@ -238,7 +246,8 @@ func loadTable(table, rowCount reg.Register) {
 
 // drawRandom advances eight xoshiro128++ generators and returns their outputs.
 func drawRandom(state [4]reg.VecVirtual) reg.VecVirtual {
-	result, shifted := YMM(), YMM()
+	result := YMM()
+	shifted := YMM()
 	VPADDD(state[0], state[3], result)
 	rotateLeft(result, 7)
 	VPADDD(state[0], result, result)

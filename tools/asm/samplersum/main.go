@@ -34,11 +34,15 @@ func main() {
 	indexBias := broadcastWord(bias)
 
 	Label("rows")
-	lowPairs, lowOdd, high := createZero(), createZero(), createZero()
+	lowPairs := createZero()
+	lowOdd := createZero()
+	high := createZero()
 	term := GP64()
 	MOVQ(terms, term)
 	Label("terms")
-	offset, indexes, table := GP64(), YMM(), YMM()
+	offset := GP64()
+	indexes := YMM()
+	table := YMM()
 	MOVL(Mem{Base: term}, offset.As32())
 	Comment("The bias sets the top bit of the value 16, for which a shuffle yields zero.")
 	VPADDB(Mem{Base: values, Index: offset, Scale: 1}, indexBias, indexes)
@@ -55,7 +59,8 @@ func main() {
 	JB(LabelRef("terms"))
 
 	Comment("Modulo 2^16, an even row's sum is lowPairs + 256 (high - lowOdd).")
-	even, odd := YMM(), YMM()
+	even := YMM()
+	odd := YMM()
 	VPSUBW(lowOdd, high, even)
 	VPSLLW(Imm(8), even, even)
 	VPADDW(lowPairs, even, even)
@@ -82,7 +87,8 @@ func main() {
 }
 
 func broadcastWord(source reg.Register) reg.VecVirtual {
-	scalar, vector := XMM(), YMM()
+	scalar := XMM()
+	vector := YMM()
 	VMOVD(source, scalar)
 	VPBROADCASTW(scalar, vector)
 	return vector

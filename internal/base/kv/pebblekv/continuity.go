@@ -32,7 +32,7 @@ func (c *Continuity) VerifyStore(store kv.Reader) error {
 		markerCount++
 	}
 	label := store.Get([]byte(labelKey))
-	if markerCount == 0 && label == nil || markerCount == 1 && string(label) == c.Label {
+	if (markerCount == 0 && label == nil) || (markerCount == 1 && string(label) == c.Label) {
 		return nil
 	}
 	return fmt.Errorf("found %d update markers and label %q; expected 1 and %q", markerCount, label, c.Label)

@@ -42,7 +42,8 @@ func TestWriteWaitsForSpaceAndLosesNothing(t *testing.T) {
 	fileSystem := &RetryingFS{FS: disk}
 	database, err := pebble.Open("", &pebble.Options{FS: fileSystem})
 	require.NoError(t, err)
-	key, value := []byte("key"), bytes.Repeat([]byte("value"), 1000)
+	key := []byte("key")
+	value := bytes.Repeat([]byte("value"), 1000)
 
 	disk.isFull.Store(true)
 	written := make(chan error, 1)

@@ -41,7 +41,8 @@ func (w *Workload) checkBudgets(store kv.Reader, releases []protocol.Release) er
 		account, err := ledger.GetAccountPage(store, protocol.AccountPageRequest{Site: site})
 		var total budget.Budget
 		for _, charge := range account.Charges {
-			total, payers[charge.ArtifactID] = total.Add(charge.Cost), site
+			total = total.Add(charge.Cost)
+			payers[charge.ArtifactID] = site
 		}
 		if err != nil || total != account.Spent || total.Exceeds(account.Cap) {
 			return fmt.Errorf("P3: the charges of %s sum to %s, with balance %+v and error %v", site, total, account.Balance, err)
@@ -56,13 +57,15 @@ func (w *Workload) checkBudgets(store kv.Reader, releases []protocol.Release) er
 }
 
 func (w *Workload) checkOutcomes(releases []protocol.Release) error {
-	isIDUsed, isContentUsed := map[[2]string]bool{}, map[digest.Digest]bool{}
+	isIDUsed := map[[2]string]bool{}
+	isContentUsed := map[digest.Digest]bool{}
 	for index, release := range releases {
 		id := [2]string{release.Site, release.ReleaseID}
 		if isIDUsed[id] || isContentUsed[release.ContentDigest] {
 			return fmt.Errorf("P4: release %v is registered twice", id)
 		}
-		isIDUsed[id], isContentUsed[release.ContentDigest] = true, true
+		isIDUsed[id] = true
+		isContentUsed[release.ContentDigest] = true
 		if index == len(w.seenReleases) {
 			w.seenReleases = append(w.seenReleases, release)
 		}
@@ -112,7 +115,8 @@ func (w *Workload) checkPool(store kv.Reader, releases []protocol.Release) error
 
 func (w *Workload) checkQuorums(store kv.Reader, releases []protocol.Release) error {
 	const minScoreCount = 5
-	validators, isDecidedByPanel := map[uint64][]string{}, map[uint64]bool{}
+	validators := map[uint64][]string{}
+	isDecidedByPanel := map[uint64]bool{}
 	for _, event := range ledger.ListEvents(store, 0, math.MaxInt) {
 		if set := event.Scores; set != nil {
 			isDecidedByPanel[set.Sequence] = event.Verdict != nil

@@ -199,7 +199,8 @@ func (w *Workload) drawOperatorAction() func() []byte {
 }
 
 func (w *Workload) drawRegistration() func() []byte {
-	site, releaseID := w.drawSite(), fmt.Sprint(len(w.history))
+	site := w.drawSite()
+	releaseID := fmt.Sprint(len(w.history))
 	if w.drawBool(0.1) {
 		releaseID = "reused"
 	}

@@ -27,14 +27,16 @@ func offerReleases(backlog *Backlog, now *time.Time, seconds, verdictCount int, 
 
 func TestOutagesQueueReleases(t *testing.T) {
 	for name, verdictCount := range map[string]int{"no verdicts": 0, "half of the panels stall": 50} {
-		backlog, now := NewBacklog(), startTime
+		backlog := NewBacklog()
+		now := startTime
 		require.Zero(t, offerReleases(backlog, &now, 10, verdictCount, 50*time.Millisecond), name)
 		require.Equal(t, 10*(100-verdictCount), backlog.totalCount, name)
 	}
 }
 
 func TestTheLimitFallsInAnOverloadAndRecovers(t *testing.T) {
-	backlog, now := NewBacklog(), startTime
+	backlog := NewBacklog()
+	now := startTime
 	offerReleases(backlog, &now, 1, 100, 50*time.Millisecond)
 	require.Positive(t, offerReleases(backlog, &now, 20, 50, time.Second))
 	require.LessOrEqual(t, backlog.totalCount, minBacklogLimit)

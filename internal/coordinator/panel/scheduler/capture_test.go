@@ -41,7 +41,8 @@ func newAttackedPanel(policy *protocol.Policy, sequence uint64, isPoisoned bool)
 	}
 	pausedShare := []float64{0.05, 0.05, 0.3, 0.9}[a.random.IntN(4)]
 	for _, name := range policy.Validators[policy.ColluderCount:] {
-		if a.ranks[name] = 1; a.random.Float64() < pausedShare {
+		a.ranks[name] = 1
+		if a.random.Float64() < pausedShare {
 			a.ranks[name] = 2
 		}
 	}

@@ -76,7 +76,8 @@ func (s *hedgePolicy) getWorkload(key workloadKey) *workload {
 	if s.workloads[key] == nil {
 		added := &workload{timeout: initialScoreTimeout, minTimeout: minScoreTimeout, isSlow: map[*validator]bool{}}
 		if key.hasSummary && !key.isCalibration {
-			added.minTimeout, added.isSlow = minSummaryTimeout, s.isSlowOnSummaries
+			added.minTimeout = minSummaryTimeout
+			added.isSlow = s.isSlowOnSummaries
 		}
 		s.workloads[key] = added
 	}
@@ -119,7 +120,8 @@ func (s *hedgePolicy) expectsAnswer(w *workload, invited *invitation, now time.T
 	}
 	overdueTime := invited.getWaitTime(now) - w.timeout
 	if overdueTime > 0 && !invited.isOverdue {
-		invited.isOverdue, w.isSlow[invited.validator] = true, true
+		invited.isOverdue = true
+		w.isSlow[invited.validator] = true
 	}
 	silence := min(now.Sub(invited.validator.lastContact), now.Sub(s.listenTime))
 	if invited.validator.isDisconnected || silence > max(OfflineTimeout, w.timeout) || overdueTime > abandonTimeout {

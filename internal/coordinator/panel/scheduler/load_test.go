@@ -112,14 +112,16 @@ func (s *loadSimulation) runMillisecond() {
 		}
 	}
 	s.commitCount += len(s.scheduler.commits)
-	s.scheduler.invited, s.scheduler.commits = nil, nil
+	s.scheduler.invited = nil
+	s.scheduler.commits = nil
 }
 
 func (s *loadSimulation) startScores(site int) {
 	if s.isPaused(site) {
 		return
 	}
-	name, isColluder := s.policy.Validators[site], site >= s.siteCount-s.colluderCount
+	name := s.policy.Validators[site]
+	isColluder := site >= s.siteCount-s.colluderCount
 	isActive := func(sequence uint64) bool { return slices.Contains(s.active[site], sequence) }
 	for len(s.active[site]) < max(scoreSlotCount, s.sharedCoreCount) {
 		state := s.scheduler.TakeAssignment(name, isActive, s.getTime())

@@ -49,7 +49,8 @@ func newRecordingScheduler(now time.Time) *recordingScheduler {
 }
 
 func TestUnanimousPanelCommitsOnce(t *testing.T) {
-	s, state := newRecordingScheduler(startTime), newTestState(newPolicy(60), "site-000", 1)
+	s := newRecordingScheduler(startTime)
+	state := newTestState(newPolicy(60), "site-000", 1)
 	s.UpdatePanel(state, nil, startTime)
 	order := state.ListValidators(7)
 	require.Equal(t, order[:6], s.invited)
@@ -107,7 +108,9 @@ func TestFastContestedPanelCommitsOnce(t *testing.T) {
 }
 
 func TestOfflineValidatorIsInvitedWithAHedge(t *testing.T) {
-	s, state, now := newRecordingScheduler(startTime), newTestState(newPolicy(60), "site-000", 1), startTime
+	s := newRecordingScheduler(startTime)
+	state := newTestState(newPolicy(60), "site-000", 1)
+	now := startTime
 	for ; now.Sub(startTime) <= OfflineTimeout; now = now.Add(TickInterval) {
 		s.CheckTimeouts(now)
 	}
@@ -119,7 +122,8 @@ func TestOfflineValidatorIsInvitedWithAHedge(t *testing.T) {
 }
 
 func TestStalledNodePresumesValidatorsOnline(t *testing.T) {
-	s, now := newRecordingScheduler(startTime), startTime.Add(time.Minute)
+	s := newRecordingScheduler(startTime)
+	now := startTime.Add(time.Minute)
 	s.CheckTimeouts(now)
 	s.UpdatePanel(newTestState(newPolicy(60), "site-000", 1), nil, now)
 	require.Len(t, s.invited, 6)
@@ -182,7 +186,8 @@ func makeValidators(siteCount int) []string {
 }
 
 func TestValidatorThatIsSlowOnOneTableIsHedgedOnAnother(t *testing.T) {
-	s, summary := newRecordingScheduler(startTime), []byte{1}
+	s := newRecordingScheduler(startTime)
+	summary := []byte{1}
 	state := newTestState(newPolicy(60), "site-000", 1)
 	s.UpdatePanel(state, summary, startTime)
 	order := state.ListValidators(7)
@@ -197,7 +202,8 @@ func TestValidatorThatIsSlowOnOneTableIsHedgedOnAnother(t *testing.T) {
 	require.Equal(t, order, s.invited)
 
 	other := newTestState(state.Policy, "site-000", 1)
-	other.Sequence, other.Manifest.Table = 2, "other"
+	other.Sequence = 2
+	other.Manifest.Table = "other"
 	s.invited = nil
 	s.UpdatePanel(other, summary, now)
 	require.Equal(t, order, s.invited)

@@ -32,7 +32,8 @@ func (n *Node) startCopy(source protocol.Node, minLast Position, term uint64) {
 		minLast = stored.Last
 	}
 	request := CopyRequest{CopyID: n.config.Random.Uint64(), NextIndex: stored.Applied.Index + 1}
-	n.poll, n.copier = nil, &copier{source: source, minLast: minLast, term: term, request: request}
+	n.poll = nil
+	n.copier = &copier{source: source, minLast: minLast, term: term, request: request}
 	n.sendCopyRequest()
 }
 
@@ -43,7 +44,8 @@ func (n *Node) sendCopyRequest() {
 func (n *Node) tickCopy() {
 	// The timeout grows with the work that a restart would discard.
 	timeoutTicks := int(min(copyTimeoutTicks+n.copier.request.Sequence, exportTimeoutTicks))
-	if n.copier.idleTicks++; n.copier.idleTicks >= timeoutTicks {
+	n.copier.idleTicks++
+	if n.copier.idleTicks >= timeoutTicks {
 		n.abortCopy()
 	} else if n.copier.idleTicks%copyRetryTicks == 0 {
 		n.sendCopyRequest()
@@ -65,11 +67,12 @@ func (n *Node) receiveChunk(chunk *CopyChunk) {
 	if chunk.CopyID != copier.request.CopyID || chunk.Sequence != copier.request.Sequence {
 		return
 	}
-	if chunk.Last.isBefore(copier.minLast) || chunk.Sequence > 0 && chunk.SnapshotID != copier.snapshotID {
+	if chunk.Last.isBefore(copier.minLast) || (chunk.Sequence > 0 && chunk.SnapshotID != copier.snapshotID) {
 		n.abortCopy()
 		return
 	}
-	copier.snapshotID, copier.idleTicks = chunk.SnapshotID, 0
+	copier.snapshotID = chunk.SnapshotID
+	copier.idleTicks = 0
 	copier.request.Sequence++
 	if chunk.State != nil {
 		n.receiveState(chunk)
@@ -79,7 +82,8 @@ func (n *Node) receiveChunk(chunk *CopyChunk) {
 }
 
 func (n *Node) receiveState(chunk *CopyChunk) {
-	state, request := chunk.State, &n.copier.request
+	state := chunk.State
+	request := &n.copier.request
 	if chunk.Sequence == 0 {
 		n.config.Logger.Info("copying the whole state", "source", n.copier.source.Name, "applied_index", state.Applied.Index)
 	}

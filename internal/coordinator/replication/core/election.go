@@ -39,7 +39,8 @@ func (n *Node) tickRaft() {
 		n.promoteLearner()
 		return
 	}
-	if n.election.elapsedTicks++; n.election.elapsedTicks < n.election.timeoutTicks {
+	n.election.elapsedTicks++
+	if n.election.elapsedTicks < n.election.timeoutTicks {
 		return
 	}
 	if n.election.leaderID != raft.None {
@@ -79,7 +80,8 @@ func (n *Node) resetElectionTimer() {
 	timer := &n.election
 	timer.elapsedTicks = 0
 	if timer.leaderID != raft.None {
-		timer.timeoutTicks, timer.leaderlessTermCount = leaderTimeoutTicks, 0
+		timer.timeoutTicks = leaderTimeoutTicks
+		timer.leaderlessTermCount = 0
 		return
 	}
 	backoff := min(max(timer.leaderlessTermCount, 1), maxCampaignBackoff)
@@ -92,7 +94,8 @@ func (n *Node) observeRole() {
 	if status.GetTerm() == n.election.term && status.Lead == n.election.leaderID {
 		return
 	}
-	n.election.term, n.election.leaderID = status.GetTerm(), status.Lead
+	n.election.term = status.GetTerm()
+	n.election.leaderID = status.Lead
 	n.election.leaderlessTermCount++
 	n.resetElectionTimer()
 	n.endLeadership()
@@ -104,7 +107,7 @@ func (n *Node) observeRole() {
 // isActive reports whether the member has recently taken part in Raft.
 func (n *Node) isActive(id uint64) bool {
 	lastTick := n.peers[id].lastMessageTick
-	return id == n.id || lastTick > 0 && n.tickCount-lastTick < quorumCheckTicks
+	return id == n.id || (lastTick > 0 && n.tickCount-lastTick < quorumCheckTicks)
 }
 
 // TransferLeadership asks the most up-to-date active voter to take over, and reports whether
@@ -119,8 +122,10 @@ func (n *Node) TransferLeadership() bool {
 			return
 		}
 		lastTick := n.peers[id].lastMessageTick
-		if progress.Match > successorMatch || progress.Match == successorMatch && lastTick > successorTick {
-			successorID, successorMatch, successorTick = id, progress.Match, lastTick
+		if progress.Match > successorMatch || (progress.Match == successorMatch && lastTick > successorTick) {
+			successorID = id
+			successorMatch = progress.Match
+			successorTick = lastTick
 		}
 	})
 	if successorID != raft.None {
@@ -134,7 +139,8 @@ func (n *Node) TransferLeadership() bool {
 func (n *Node) MakeKeepalives() map[string]*Message {
 	keepalives := map[string]*Message{}
 	for _, member := range n.log.membership.Members {
-		id, kind := computeID(member.Name), raftpb.MsgHeartbeatResp
+		id := computeID(member.Name)
+		kind := raftpb.MsgHeartbeatResp
 		if n.leadership != nil {
 			kind = raftpb.MsgHeartbeat
 		}

@@ -47,7 +47,8 @@ func (e *export) readChunk(request *CopyRequest, chunkSize int) *CopyChunk {
 	}
 	for _, value := range e.snapshot.Scan(makeEntryKey(request.NextIndex), []byte{entryPrefix + 1}) {
 		chunk.Entries = append(chunk.Entries, bytes.Clone(value))
-		if chunkSize -= len(value); chunkSize <= 0 {
+		chunkSize -= len(value)
+		if chunkSize <= 0 {
 			break
 		}
 	}

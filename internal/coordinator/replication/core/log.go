@@ -19,7 +19,7 @@ type Position struct {
 
 // isBefore is Raft's order of logs: a log that ends at p is less up to date than one that ends at other.
 func (p Position) isBefore(other Position) bool {
-	return p.Term < other.Term || p.Term == other.Term && p.Index < other.Index
+	return p.Term < other.Term || (p.Term == other.Term && p.Index < other.Index)
 }
 
 func getPosition(entry *raftpb.Entry) Position {
@@ -90,7 +90,9 @@ func (l *raftLog) compactThrough(transaction Transaction, position Position) {
 // resetTo empties the log of a Store whose state is that of position.
 func (l *raftLog) resetTo(transaction Transaction, position Position) {
 	transaction.DeleteRange([]byte{entryPrefix}, []byte{entryPrefix + 1})
-	l.metadata.Compacted, l.metadata.Applied, l.metadata.Last = position, position, position
+	l.metadata.Compacted = position
+	l.metadata.Applied = position
+	l.metadata.Last = position
 	l.metadata.Commit = position.Index
 	l.setSizeMarks(transaction, []uint64{})
 }
@@ -114,7 +116,8 @@ func (l *raftLog) Entries(start, end, maxSize uint64) ([]*raftpb.Entry, error) {
 	var entries []*raftpb.Entry
 	var size uint64
 	for key, value := range l.store.Scan(makeEntryKey(start), makeEntryKey(end)) {
-		if size += uint64(len(value)); size > maxSize && len(entries) > 0 {
+		size += uint64(len(value))
+		if size > maxSize && len(entries) > 0 {
 			return entries, nil
 		}
 		entries = append(entries, decodeEntry(binary.BigEndian.Uint64(key[1:]), value))

@@ -181,7 +181,8 @@ func (n *Node) applyMembership(transaction Transaction, state kv.ReadWriter, ent
 
 // listMemberships returns the applied membership, and then those of the unapplied entries.
 func (n *Node) listMemberships() []Membership {
-	stored, memberships := &n.log.metadata, []Membership{n.log.membership}
+	stored := &n.log.metadata
+	memberships := []Membership{n.log.membership}
 	for index := stored.Applied.Index + 1; index <= stored.Last.Index; {
 		entries, err := n.log.Entries(index, stored.Last.Index+1, maxInflightSize)
 		assertNoError(err)

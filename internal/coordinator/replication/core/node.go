@@ -200,7 +200,7 @@ func (n *Node) Receive(message *Message) {
 }
 
 func (n *Node) admitMessage(message *Message) bool {
-	if message.From.Name == n.config.Self.Name || message.ReplyTo != 0 && message.ReplyTo != n.incarnation {
+	if message.From.Name == n.config.Self.Name || (message.ReplyTo != 0 && message.ReplyTo != n.incarnation) {
 		return false
 	}
 	// A copy of a state that RollForward may replace would stop its holder as superseded.
@@ -219,7 +219,9 @@ func (n *Node) recordPeer(node protocol.Node) *peer {
 }
 
 func (n *Node) addSender(message *Message) *Message {
-	message.From, message.Epoch, message.Incarnation = n.config.Self, n.log.metadata.Epoch, n.incarnation
+	message.From = n.config.Self
+	message.Epoch = n.log.metadata.Epoch
+	message.Incarnation = n.incarnation
 	return message
 }
 

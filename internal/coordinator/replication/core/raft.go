@@ -44,7 +44,10 @@ func (n *Node) startRaft(term uint64) {
 		Logger:                    raftLogger,
 	})
 	assertNoError(err)
-	n.poll, n.copier, n.raft, n.isRecovered = nil, nil, rawNode, true
+	n.poll = nil
+	n.copier = nil
+	n.raft = rawNode
+	n.isRecovered = true
 	n.missingVoters = nil
 	n.election = election{term: n.log.metadata.Term, timeoutTicks: n.computeStaggerTicks()}
 	n.resetAgreement()
@@ -52,11 +55,13 @@ func (n *Node) startRaft(term uint64) {
 }
 
 func (n *Node) adoptTerm(term uint64) {
-	n.log.metadata.Term, n.log.metadata.Vote = max(n.log.metadata.Term, term), n.id
+	n.log.metadata.Term = max(n.log.metadata.Term, term)
+	n.log.metadata.Vote = n.id
 }
 
 func (n *Node) stopRaft() {
-	n.raft, n.election = nil, election{}
+	n.raft = nil
+	n.election = election{}
 	n.endLeadership()
 }
 
@@ -101,7 +106,7 @@ func (n *Node) receiveRaft(sender *peer, envelope *Message) {
 func (n *Node) admitHeartbeatResponse(sender *peer, senderID uint64) bool {
 	isProbed := false
 	n.raft.WithProgress(func(id uint64, _ raft.ProgressType, progress tracker.Progress) {
-		isProbed = isProbed || id == senderID && progress.State == tracker.StateProbe
+		isProbed = isProbed || (id == senderID && progress.State == tracker.StateProbe)
 	})
 	if !isProbed {
 		return true
@@ -190,7 +195,8 @@ func (n *Node) persistReady(ready raft.Ready) {
 }
 
 func (n *Node) sendRaft(message *raftpb.Message) {
-	receiver, envelope := n.peers[message.GetTo()], &Message{Raft: message}
+	receiver := n.peers[message.GetTo()]
+	envelope := &Message{Raft: message}
 	if message.GetType() == raftpb.MsgVoteResp {
 		// A candidate that lost its disk may campaign for the same term again.
 		envelope.ReplyTo = receiver.candidateIncarnation

@@ -79,13 +79,16 @@ type barrier struct {
 }
 
 func (n *Node) startPoll() {
-	n.copier, n.poll = nil, &poll{}
+	n.copier = nil
+	n.poll = &poll{}
 	n.startPollRound(nil)
 }
 
 func (n *Node) startPollRound(previous map[string]*Message) {
 	own := n.addSender(&Message{PollReply: n.makePollReply(0)})
-	n.poll.round, n.poll.previous, n.poll.removedCount = n.config.Random.Uint64(), previous, len(n.removed)
+	n.poll.round = n.config.Random.Uint64()
+	n.poll.previous = previous
+	n.poll.removedCount = len(n.removed)
 	n.poll.replies = map[string]*Message{n.config.Self.Name: own}
 	n.sendPolls()
 }
@@ -160,7 +163,8 @@ func (n *Node) answerPoll(request *Message) {
 		current = &barrier{incarnation: request.Incarnation}
 		barriers[name] = current
 		n.Propose(Proposal{Finish: func(_ any, err error) {
-			if current.isCommitted = err == nil; current.isCommitted {
+			current.isCommitted = err == nil
+			if current.isCommitted {
 				sendReply(true)
 			} else {
 				delete(barriers, name)

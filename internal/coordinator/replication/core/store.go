@@ -69,7 +69,8 @@ func readMetadata(store kv.Reader) (stored metadata, membership Membership, err 
 	if err := metadataFormat.Unmarshal(encoded, &stored); err != nil {
 		return stored, membership, err
 	}
-	if encoded = store.Get(membershipKey); encoded != nil {
+	encoded = store.Get(membershipKey)
+	if encoded != nil {
 		err = codec.Unmarshal(encoded, &membership)
 	}
 	return stored, membership, err

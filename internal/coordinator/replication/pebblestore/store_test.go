@@ -66,7 +66,8 @@ func copyWithDamage(t *testing.T, source, pattern string, damage func([]byte) []
 }
 
 func TestTornOrCorruptFileLeavesAPrefixOfTheUpdates(t *testing.T) {
-	source, random := createDatabase(t), rand.New(rand.NewPCG(1, 1))
+	source := createDatabase(t)
+	random := rand.New(rand.NewPCG(1, 1))
 	for _, pattern := range []string{"MANIFEST-*", "*.log", "OPTIONS-*"} {
 		for range 6 {
 			countUpdates(t, copyWithDamage(t, source, pattern, func(content []byte) []byte { return content[:random.IntN(len(content))] }))

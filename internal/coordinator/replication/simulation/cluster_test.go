@@ -89,7 +89,8 @@ func newCluster(seed uint64, size int, newWorkload func(seed uint64) workload) *
 
 func (c *cluster) addHost() *host {
 	added := &host{self: makeMember(len(c.hosts) + 1), disk: &disk{Memory: kv.NewMemory()}, isStale: true}
-	c.hosts, c.byName[added.self.Name] = append(c.hosts, added), added
+	c.hosts = append(c.hosts, added)
+	c.byName[added.self.Name] = added
 	return added
 }
 
@@ -147,14 +148,16 @@ func (c *cluster) runOnHost(h *host, action func()) {
 	}
 	assertTrue(h.mayDiverge || h.node.GetDivergence() == nil, "a correct replica stopped: %v", h.node.GetDivergence())
 	if h.node.GetStatus().IsRecovered {
-		h.isStale, h.hasRunBefore = false, true
+		h.isStale = false
+		h.hasRunBefore = true
 	}
 }
 
 func (c *cluster) crashHost(h *host) (lostUpdateCount int) {
 	h.node = nil
 	c.recordEvent("crash", h)
-	if lostUpdateCount = h.disk.loseUnsyncedUpdates(c.random); lostUpdateCount > 0 {
+	lostUpdateCount = h.disk.loseUnsyncedUpdates(c.random)
+	if lostUpdateCount > 0 {
 		c.recordEvent("unsynced writes lost", h)
 	}
 	return lostUpdateCount
@@ -162,7 +165,9 @@ func (c *cluster) crashHost(h *host) (lostUpdateCount int) {
 
 func (c *cluster) replaceDisk(h *host, content *kv.Memory) {
 	c.recordEvent("old or empty disk", h)
-	h.node, h.disk, h.isStale = nil, &disk{Memory: content}, true
+	h.node = nil
+	h.disk = &disk{Memory: content}
+	h.isStale = true
 }
 
 func (c *cluster) proposeCommand(h *host) {

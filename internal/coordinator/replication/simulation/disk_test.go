@@ -26,7 +26,8 @@ func (d *disk) Update(isSynced bool, update func(core.Transaction)) {
 	transaction := &transaction{Memory: d.Memory}
 	update(transaction)
 	d.undoRecords = append(d.undoRecords, transaction.overwritten)
-	if d.writesUntilFailure--; d.writesUntilFailure == 0 {
+	d.writesUntilFailure--
+	if d.writesUntilFailure == 0 {
 		panic(writeFailure{})
 	}
 	if isSynced {

@@ -71,7 +71,8 @@ func (s *step) Delete(key []byte) {
 func executeStep(state kv.ReadWriter, commandID uint64, execute func(kv.ReadWriter)) *step {
 	current := &step{ReadWriter: state, progress: readProgress(state)}
 	execute(current)
-	current.stepCount, current.commandID = current.stepCount+1, commandID
+	current.stepCount = current.stepCount + 1
+	current.commandID = commandID
 	var value []byte
 	for _, field := range []uint64{current.stepCount, current.commandID, current.stateHash} {
 		value = binary.BigEndian.AppendUint64(value, field)

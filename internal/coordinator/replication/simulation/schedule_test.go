@@ -163,7 +163,8 @@ func (s *schedule) runProcess(h *host, arrived []packet) {
 }
 
 func (s *schedule) deliverPacket(h *host, received packet) {
-	if chunk := received.message.CopyChunk; chunk != nil && chunk.State != nil && chunk.State.IsLast && s.drawFault(0.2) {
+	chunk := received.message.CopyChunk
+	if chunk != nil && chunk.State != nil && chunk.State.IsLast && s.drawFault(0.2) {
 		s.recordEvent("write failure during snapshot installation", h)
 		h.disk.writesUntilFailure = 1 + s.random.IntN(2)
 	}
@@ -244,7 +245,8 @@ func (s *schedule) imitateDriver(h *host) {
 // drawPartition heals the network, or blocks random links in one direction or both.
 func (s *schedule) drawPartition() {
 	clear(s.blockedLinks)
-	probability, isSymmetric := chooseFrom(s.random, 0, 0, 0.1, 0.3), s.drawEvent(0.5)
+	probability := chooseFrom(s.random, 0, 0, 0.1, 0.3)
+	isSymmetric := s.drawEvent(0.5)
 	for _, from := range s.hosts {
 		for _, to := range s.hosts {
 			if s.drawEvent(probability) {

@@ -22,7 +22,8 @@ type script struct {
 // runScript runs steps on a recovered group that host 1 leads.
 func runScript(t *testing.T, size int, steps func(s script)) {
 	s := script{cluster: newCluster(1, size, newRegisterWorkload), t: t}
-	s.retainedEntryCount, s.chunkSize = 4, 512
+	s.retainedEntryCount = 4
+	s.chunkSize = 512
 	require.NoError(t, catchViolation(func() {
 		var numbers []int
 		for index, h := range s.hosts {

@@ -67,7 +67,8 @@ func TestSchedules(t *testing.T) {
 
 func TestSeedReproducesTheSchedule(t *testing.T) {
 	for seed := range uint64(8) {
-		first, second := newSchedule(seed, newLedgerWorkload), newSchedule(seed, newLedgerWorkload)
+		first := newSchedule(seed, newLedgerWorkload)
+		second := newSchedule(seed, newLedgerWorkload)
 		require.Equal(t, catchViolation(first.runToConvergence), catchViolation(second.runToConvergence))
 		require.Equal(t, first.history, second.history)
 		require.Equal(t, first.random.Uint64(), second.random.Uint64())

@@ -44,14 +44,18 @@ func (c conditional) mergeStates(maxCount int) (merged conditional, clusterOfSta
 // newCluster splits states at the mean of the bin whose probability varies most. It compares square
 // roots, whose squared differences approximate the information that merging loses.
 func (c conditional) newCluster(states []int) stateCluster {
-	cluster, roots, weights := stateCluster{states: states}, make([]float64, len(states)), make([]float64, len(states))
+	cluster := stateCluster{states: states}
+	roots := make([]float64, len(states))
+	weights := make([]float64, len(states))
 	for bin := range c.binCount {
 		for index, state := range states {
 			roots[index], weights[index] = math.Sqrt(c.getState(state)[bin]), c.shares[state]
 		}
 		mean, variance := stat.PopMeanVariance(roots, weights)
-		if spread := variance * floats.Sum(weights); spread > cluster.spread && floats.Min(roots) < mean && mean < floats.Max(roots) {
-			cluster.spread, cluster.halves = spread, [2][]int{}
+		spread := variance * floats.Sum(weights)
+		if spread > cluster.spread && floats.Min(roots) < mean && mean < floats.Max(roots) {
+			cluster.spread = spread
+			cluster.halves = [2][]int{}
 			for index, state := range states {
 				if roots[index] < mean {
 					cluster.halves[0] = append(cluster.halves[0], state)

@@ -59,7 +59,8 @@ func splitClass(images cluster, clusterCount, colluderCount int, random *rand.Ra
 		var shared []cluster
 		sharedRowCount := 0
 		for _, c := range partitionRows(images, findNearestCentroids(shapes, findCentroids(shapes, clusterCount, random))) {
-			if c = c.limitToHonestCount(colluderCount); len(c) > 0 {
+			c = c.limitToHonestCount(colluderCount)
+			if len(c) > 0 {
 				shared, sharedRowCount = append(shared, c), sharedRowCount+c.countRows()
 			}
 		}
@@ -89,7 +90,8 @@ func partitionRows(images cluster, assignments []int) []cluster {
 // would cluster images by scanner.
 func computeShapes(examples []example) linalg.Matrix {
 	const minContrast = 128
-	shapes, dct := linalg.NewMatrix(len(examples), shapeBlockSide*shapeBlockSide), new(imaging.DCT)
+	shapes := linalg.NewMatrix(len(examples), shapeBlockSide*shapeBlockSide)
+	dct := new(imaging.DCT)
 	for row, e := range examples {
 		shape := shapes.Row(row)
 		dct.TransformBytes(shape, e.image, shapeBlockSide)
@@ -127,7 +129,8 @@ func findNearestCentroids(points, centroids linalg.Matrix) []int {
 	for index := range centroids.RowCount {
 		closeness.getBiases()[index] = -linalg.Dot(centroids.Row(index), centroids.Row(index)) / 2
 	}
-	scores, nearest := linalg.NewMatrix(points.RowCount, centroids.RowCount), make([]int, points.RowCount)
+	scores := linalg.NewMatrix(points.RowCount, centroids.RowCount)
+	nearest := make([]int, points.RowCount)
 	closeness.computeOutputs(scores, points)
 	for row := range nearest {
 		nearest[row] = slices.Index(scores.Row(row), slices.Max(scores.Row(row)))

@@ -36,7 +36,8 @@ func findPrincipalComponents(inputs linalg.Matrix, componentCount int) principal
 // iteration is much faster than a full decomposition, and accurate enough for a preconditioner.
 func estimateEigenvectors(covariance linalg.Matrix, componentCount int) (variances []float64, columns linalg.Matrix) {
 	const iterationCount = 6
-	directions, products := linalg.NewMatrix(componentCount, covariance.RowCount), linalg.NewMatrix(componentCount, covariance.RowCount)
+	directions := linalg.NewMatrix(componentCount, covariance.RowCount)
+	products := linalg.NewMatrix(componentCount, covariance.RowCount)
 	for index := range componentCount {
 		copy(products.Row(index), getNoisePool()[index:])
 	}
@@ -72,7 +73,8 @@ func (p principalComponents) projectInPlace(inputs linalg.Matrix) linalg.Matrix 
 // component's variance, normalized to a mean of 1. Full whitening would overfit the weak components.
 func (p principalComponents) computeInputScales() []float32 {
 	const ridge = 0.01
-	scales, meanDeviation := make([]float32, len(p.variances)), 0.0
+	scales := make([]float32, len(p.variances))
+	meanDeviation := 0.0
 	for index, variance := range p.variances {
 		deviation := math.Sqrt(max(variance, 0) + ridge)
 		scales[index] = float32(1 / math.Sqrt(deviation))

@@ -34,7 +34,8 @@ func newWarpLayer(getCoordinate func(pixel int) int) layer {
 	for pixel := range imaging.Size {
 		l.getBiases()[pixel] = float32(pixelUnit * getCoordinate(pixel))
 		for index := range l.RowCount - 1 {
-			vertical, horizontal := index/warpBlockSide, index%warpBlockSide
+			vertical := index / warpBlockSide
+			horizontal := index % warpBlockSide
 			cosine := basis.Row(vertical)[pixel/imaging.Side] * basis.Row(horizontal)[pixel%imaging.Side]
 			frequency := math.Sqrt(float64(1 + vertical*vertical + horizontal*horizontal))
 			l.Row(index)[pixel] = float32(math.Round(float64(cosine) / maxWarpStrength / frequency))
@@ -47,7 +48,8 @@ func newWarpLayer(getCoordinate func(pixel int) int) layer {
 // warp restores variation that a Gaussian lacks. Without the noise, a network could tell the classes
 // apart by the faintest pattern that colluders add to a template. The result is equal on every CPU.
 func distortImages(pixels []byte, warpStrength uint8, random *rand.ChaCha8) {
-	noisePool, values := make([]float32, pixelNoisePoolSize+imaging.Size), make([]float32, imaging.Size)
+	noisePool := make([]float32, pixelNoisePoolSize+imaging.Size)
+	values := make([]float32, imaging.Size)
 	for index := range noisePool {
 		noisePool[index] = float32(drawNormal(random)) / normalUnit
 	}

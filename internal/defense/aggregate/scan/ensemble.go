@@ -30,7 +30,8 @@ func (e *ensemble) predictProbabilities(inputs linalg.Matrix) linalg.Matrix {
 	probabilities := linalg.NewMatrix(inputs.RowCount, len(e.classes))
 	workerCount := runtime.GOMAXPROCS(0)
 	parallel.RunTasks(workerCount, func(worker int) {
-		votes, activations := linalg.NewMatrix(chunkSize, len(e.voters)*len(e.classes)), linalg.NewMatrix(chunkSize, voterTraining.hiddenCount)
+		votes := linalg.NewMatrix(chunkSize, len(e.voters)*len(e.classes))
+		activations := linalg.NewMatrix(chunkSize, voterTraining.hiddenCount)
 		for start := worker * chunkSize; start < inputs.RowCount; start += workerCount * chunkSize {
 			end := min(start+chunkSize, inputs.RowCount)
 			e.computeVotes(votes.SliceRows(0, end-start), activations.SliceRows(0, end-start), inputs.SliceRows(start, end))
@@ -64,7 +65,8 @@ func (e *ensemble) computeVotes(votes, activations, inputs linalg.Matrix) {
 // a fixed point. Without the scaling, the publishers who lack a class would outvote its holders
 // with the most similar class that they know.
 func (e *ensemble) combineVotes(probabilities []float32, votes linalg.Matrix) {
-	scales, values := slices.Repeat([]float32{voteUnit}, len(e.voters)), make([]int32, 0, len(e.voters))
+	scales := slices.Repeat([]float32{voteUnit}, len(e.voters))
+	values := make([]int32, 0, len(e.voters))
 	for round := range completionRoundCount {
 		var sum float32
 		for index, c := range e.classes {
@@ -106,7 +108,8 @@ func (e *ensemble) updateScales(scales, probabilities []float32) (hasChanged boo
 func computeTrimmedMean(values []int32, trimCount int) float32 {
 	slices.Sort(values)
 	end := len(values) - trimCount
-	kept, sum := values[min(trimCount, end-1):end], int64(0)
+	kept := values[min(trimCount, end-1):end]
+	sum := int64(0)
 	for _, value := range kept {
 		sum += int64(value)
 	}

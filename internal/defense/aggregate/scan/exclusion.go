@@ -84,7 +84,8 @@ func computeClassMoments(samples [][]example, label byte) (publishers []int, mom
 		if len(examples) < minScoredRowCount {
 			return
 		}
-		sum, buffer := linalg.NewMatrix(featureCount, featureCount), linalg.NewMatrix(min(minibatchSize, len(examples)), featureCount)
+		sum := linalg.NewMatrix(featureCount, featureCount)
+		buffer := linalg.NewMatrix(min(minibatchSize, len(examples)), featureCount)
 		for chunk := range slices.Chunk(examples, buffer.RowCount) {
 			inputs := buffer.SliceRows(0, len(chunk))
 			extractInputs(inputs, chunk)
@@ -95,7 +96,8 @@ func computeClassMoments(samples [][]example, label byte) (publishers []int, mom
 	})
 	for publisher, m := range publisherMoments {
 		if m.RowCount > 0 {
-			publishers, moments = append(publishers, publisher), append(moments, m)
+			publishers = append(publishers, publisher)
+			moments = append(moments, m)
 		}
 	}
 	return publishers, moments
@@ -156,9 +158,11 @@ func findDeviatingDirections(moments, reference []linalg.Matrix) (directions lin
 		linalg.AddScaled(mean.Data, m.Data, 1/float32(len(reference)))
 	}
 	inverse := linalg.InvertCovariance(mean, filterRidge/(256.0*256))
-	directions, energies = linalg.NewMatrix(len(moments), featureCount), make([]float32, len(moments))
+	directions = linalg.NewMatrix(len(moments), featureCount)
+	energies = make([]float32, len(moments))
 	parallel.RunTasks(len(moments), func(publisher int) {
-		direction, product := directions.Row(publisher), make([]float32, featureCount)
+		direction := directions.Row(publisher)
+		product := make([]float32, featureCount)
 		copy(direction, getNoisePool()[publisher%noisePoolSize:])
 		multiplyVector(product, moments[publisher], direction)
 		for range powerIterationCount {

@@ -11,7 +11,8 @@ import (
 
 // countExcludedRows returns the number of excluded rows of each publisher that has any.
 func countExcludedRows(publishers [][]*batch.Batch, colluderCount int) map[int]int {
-	samples, rowCounts := samplePublishers(publishers), map[int]int{}
+	samples := samplePublishers(publishers)
+	rowCounts := map[int]int{}
 	classes := selectClasses(computeSourceShares(samples, publishers[0][0].Schema.ClassCount()), colluderCount)
 	excludeDeviatingPublishers(samples, classes, colluderCount)
 	for publisher, sample := range samples {

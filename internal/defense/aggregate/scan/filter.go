@@ -21,11 +21,13 @@ const (
 func computePublisherScales(c cluster, coordinates linalg.Matrix, totalWeight float32, colluderCount int) []float32 {
 	whitened := linalg.NewMatrix(coordinates.RowCount, coordinates.ColumnCount)
 	linalg.Multiply(whitened, coordinates, linalg.ComputeWhitener(computeMoments(coordinates, totalWeight), filterRidge))
-	publisherRows, directions := c.splitByPublisher(whitened), linalg.NewMatrix(len(c), whitened.ColumnCount)
+	publisherRows := c.splitByPublisher(whitened)
+	directions := linalg.NewMatrix(len(c), whitened.ColumnCount)
 	for publisher, rows := range publisherRows {
 		findDominantDirection(directions.Row(publisher), rows)
 	}
-	energies, ratios := computeEnergies(publisherRows, directions), make([]float32, len(c))
+	energies := computeEnergies(publisherRows, directions)
+	ratios := make([]float32, len(c))
 	honestRank := len(c) - 1 - colluderCount
 	for publisher := range ratios {
 		others := energies.Row(publisher)
@@ -34,7 +36,8 @@ func computePublisherScales(c cluster, coordinates linalg.Matrix, totalWeight fl
 		ratios[publisher] = (1 + energy) / (1 + others[honestRank])
 	}
 	// Sampling noise alone gives honest publishers ratios of 4 to 10, depending on their row counts.
-	maxRatio, scales := max(slices.Sorted(slices.Values(ratios))[min(len(c)/2, honestRank)], 1), make([]float32, len(c))
+	maxRatio := max(slices.Sorted(slices.Values(ratios))[min(len(c)/2, honestRank)], 1)
+	scales := make([]float32, len(c))
 	for publisher, ratio := range ratios {
 		scales[publisher] = min(maxRatio/ratio, 1)
 	}
@@ -43,7 +46,8 @@ func computePublisherScales(c cluster, coordinates linalg.Matrix, totalWeight fl
 
 // splitByPublisher returns a view of each publisher's part of rows.
 func (c cluster) splitByPublisher(rows linalg.Matrix) []linalg.Matrix {
-	parts, start := make([]linalg.Matrix, len(c)), 0
+	parts := make([]linalg.Matrix, len(c))
+	start := 0
 	for publisher, examples := range c {
 		parts[publisher] = rows.SliceRows(start, start+len(examples))
 		start += len(examples)
@@ -53,7 +57,8 @@ func (c cluster) splitByPublisher(rows linalg.Matrix) []linalg.Matrix {
 
 // findDominantDirection estimates the first right singular vector of rows by power iteration.
 func findDominantDirection(direction []float32, rows linalg.Matrix) {
-	moments, previous := linalg.NewMatrix(len(direction), len(direction)), linalg.NewMatrix(1, len(direction))
+	moments := linalg.NewMatrix(len(direction), len(direction))
+	previous := linalg.NewMatrix(1, len(direction))
 	linalg.AddTransposedProduct(moments, rows, rows)
 	for row := range rows.RowCount {
 		if computeNorm(rows.Row(row)) > computeNorm(direction) {
@@ -69,7 +74,8 @@ func findDominantDirection(direction []float32, rows linalg.Matrix) {
 
 // computeEnergies returns one row for each direction, and one column for each publisher.
 func computeEnergies(publisherRows []linalg.Matrix, directions linalg.Matrix) linalg.Matrix {
-	energies, transposed := linalg.NewMatrix(len(publisherRows), directions.RowCount), directions.Transpose()
+	energies := linalg.NewMatrix(len(publisherRows), directions.RowCount)
+	transposed := directions.Transpose()
 	var buffer []float32
 	for publisher, rows := range publisherRows {
 		buffer = slices.Grow(buffer, rows.RowCount*directions.RowCount)

@@ -58,7 +58,9 @@ func Fit(tableSchema *schema.Schema, publishers [][]*batch.Batch, colluderCount 
 	linalg.Scale(student.output.Data, logitScale)
 	queries = drawQueries(templates, maxQueryCount/10)
 	stored := quantizeNetwork(student, e.classes, queries)
-	stored.Schema, stored.Templates, stored.TemplateLogit = tableSchema.Digest(), templates, templateLogit
+	stored.Schema = tableSchema.Digest()
+	stored.Templates = templates
+	stored.TemplateLogit = templateLogit
 	spread := findPrincipalComponents(queries, studentTraining.componentCount).computeSpread()
 	stored.WarpStrength = uint8(min(max(warpStrengthPerSpread*spread, 1), maxWarpStrength))
 	model := newModel(tableSchema, stored)
@@ -81,7 +83,8 @@ func newEnsemble(samples [][]example, groups [][]int, labelCount, colluderCount 
 		}
 	}
 	groupShares := computeSourceShares(groupExamples, labelCount)
-	e.classes, e.voters = selectClasses(groupShares, colluderCount), make([]voter, len(groups))
+	e.classes = selectClasses(groupShares, colluderCount)
+	e.voters = make([]voter, len(groups))
 	return e, func() {
 		parallel.RunTasks(len(groups), func(index int) {
 			e.voters[index] = trainVoter(index, groupExamples[index], groupShares[index], e.classes)
@@ -101,7 +104,8 @@ func drawQueries(templates mixture, rowCount int) linalg.Matrix {
 	queries := linalg.NewMatrix(rowCount, featureCount)
 	parallel.RunTasks((rowCount+chunkSize-1)/chunkSize, func(chunk int) {
 		inputs := queries.SliceRows(chunk*chunkSize, min((chunk+1)*chunkSize, rowCount))
-		pixels, examples := make([]byte, inputs.RowCount*imaging.Size), make([]example, inputs.RowCount)
+		pixels := make([]byte, inputs.RowCount*imaging.Size)
+		examples := make([]example, inputs.RowCount)
 		templates.drawImages(pixels, make([]byte, inputs.RowCount), rand.NewChaCha8([32]byte{byte(chunk)}))
 		for row := range examples {
 			examples[row].image = imaging.GetImage(pixels, row)

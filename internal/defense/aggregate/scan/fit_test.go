@@ -70,7 +70,8 @@ func TestClassNeedsOneMoreHolderThanThereAreColluders(t *testing.T) {
 }
 
 func TestDegeneratePoolsGiveValidProbabilities(t *testing.T) {
-	small, large := newTestSchema(3), newTestSchema(255)
+	small := newTestSchema(3)
+	large := newTestSchema(255)
 	white := batch.New(small, 4)
 	copy(white.Pixels(), slices.Repeat([]byte{255}, 4*imaging.Size))
 	for name, publishers := range map[string][][]*batch.Batch{

@@ -19,9 +19,11 @@ const (
 // over as many voters as it can, because a class needs more than colluderCount of them.
 func groupPublishers(publisherCount int, classes []class, colluderCount int) [][]int {
 	// rarities[publisher][class] is large if few publishers hold the class, and 0 if this one does not.
-	rarities, order := make([][]float64, publisherCount), make([]int, publisherCount)
+	rarities := make([][]float64, publisherCount)
+	order := make([]int, publisherCount)
 	for publisher := range order {
-		rarities[publisher], order[publisher] = make([]float64, len(classes)), publisher
+		rarities[publisher] = make([]float64, len(classes))
+		order[publisher] = publisher
 	}
 	for index, c := range classes {
 		for _, publisher := range c.holders {
@@ -32,14 +34,16 @@ func groupPublishers(publisherCount int, classes []class, colluderCount int) [][
 
 	groups := make([][]int, min(publisherCount, max(votersPerColluder*colluderCount, minVoterCount)))
 	for position, publisher := range order {
-		bestGroup, leastOverlap := 0, math.Inf(1)
+		bestGroup := 0
+		leastOverlap := math.Inf(1)
 		for index, members := range groups {
 			overlap := 0.0
 			for _, member := range members {
 				overlap += floats.Dot(rarities[publisher], rarities[member])
 			}
 			if isSmallest := len(members) == position/len(groups); isSmallest && overlap < leastOverlap {
-				bestGroup, leastOverlap = index, overlap
+				bestGroup = index
+				leastOverlap = overlap
 			}
 		}
 		groups[bestGroup] = append(groups[bestGroup], publisher)

@@ -23,9 +23,11 @@ func newTestSchema(classCount int) *schema.Schema {
 
 // drawBatch cycles through labels. An image is its label's fixed pattern of 4×4 blocks, plus noise.
 func drawBatch(tableSchema *schema.Schema, seed, rowCount int, labels ...byte) *batch.Batch {
-	rows, noise := batch.New(tableSchema, rowCount), rand.NewPCG(uint64(seed), 0)
+	rows := batch.New(tableSchema, rowCount)
+	noise := rand.NewPCG(uint64(seed), 0)
 	for row := range rowCount {
-		label, image := labels[row%len(labels)], imaging.GetImage(rows.Pixels(), row)
+		label := labels[row%len(labels)]
+		image := imaging.GetImage(rows.Pixels(), row)
 		pattern := rand.NewPCG(uint64(label), 1).Uint64()
 		for pixel := range image {
 			block := pixel/imaging.Side/4*7 + pixel%imaging.Side/4

@@ -33,7 +33,8 @@ func (t storedTemplate) validate(classCount int) error {
 	if int(t.Label) >= classCount || t.Weight == 0 {
 		return fmt.Errorf("a template has label %d and weight %d; expected a label below %d and a positive weight", t.Label, t.Weight, classCount)
 	}
-	sizes, expected := [...]int{len(t.Mean), len(t.Loadings), len(t.Amplitudes)}, [...]int{imaging.Size, templateRank * imaging.Size, templateRank}
+	sizes := [...]int{len(t.Mean), len(t.Loadings), len(t.Amplitudes)}
+	expected := [...]int{imaging.Size, templateRank * imaging.Size, templateRank}
 	if sizes != expected {
 		return fmt.Errorf("a template's mean, loadings and amplitudes have sizes %d; expected %d", sizes, expected)
 	}
@@ -46,7 +47,8 @@ type mixture []storedTemplate
 // drawImages fills pixels with one image for each element of labels, which gets its template's label.
 // The result is equal on every CPU.
 func (m mixture) drawImages(pixels, labels []byte, random *rand.ChaCha8) {
-	cumulativeWeights, totalWeight := make([]uint64, len(m)), uint64(0)
+	cumulativeWeights := make([]uint64, len(m))
+	totalWeight := uint64(0)
 	for index, t := range m {
 		totalWeight += uint64(t.Weight)
 		cumulativeWeights[index] = totalWeight
@@ -67,9 +69,11 @@ func (m mixture) drawImages(pixels, labels []byte, random *rand.ChaCha8) {
 
 // drawNormal returns a nearly normal integer of magnitude at most 110: a sum of four uniform ones.
 func drawNormal(random *rand.ChaCha8) int32 {
-	bits, sum := random.Uint64(), int32(-110)
+	bits := random.Uint64()
+	sum := int32(-110)
 	for range 4 {
-		sum, bits = sum+int32(uint16(bits))*56>>16, bits>>16
+		sum = sum + int32(uint16(bits))*56>>16
+		bits = bits >> 16
 	}
 	return sum
 }
@@ -99,7 +103,8 @@ func (s *imageSampler) loadTemplate(t storedTemplate) {
 }
 
 func (s *imageSampler) drawChunk(images [][]byte, amplitudes []byte) {
-	latents, values := s.latents.SliceRows(0, len(images)), s.values.SliceRows(0, len(images))
+	latents := s.latents.SliceRows(0, len(images))
+	values := s.values.SliceRows(0, len(images))
 	for index := range latents.Data {
 		latents.Data[index] = float32(drawNormal(s.random) * int32(amplitudes[index%templateRank]) / (normalUnit * loadingUnit / levelUnit))
 	}

@@ -18,7 +18,8 @@ import (
 
 // newRandomMixtureModel is newRandomModel with templates. The first has the largest valid values.
 func newRandomMixtureModel(templateCount int) *Model {
-	model, random := newRandomModel(), rand.NewPCG(3, 4)
+	model := newRandomModel()
+	random := rand.NewPCG(3, 4)
 	model.stored.TemplateLogit = 300
 	for index := range templateCount {
 		drawBytes := func(count int, limit uint64) []byte {
@@ -56,13 +57,18 @@ func TestDrawnImagesHaveTheWeightsAndMomentsOfTheTemplates(t *testing.T) {
 	loadings := linalg.NewMatrix(templateRank, imaging.Size)
 	copy(loadings.Row(3), []float32{30, -15})
 	templates := slices.Repeat(mixture{quantizeTemplate(slices.Repeat([]float32{120}, imaging.Size), loadings)}, 2)
-	templates[0].Weight, templates[1].Weight, templates[1].Label = 3, 1, 1
-	pixels, labels := make([]byte, rowCount*imaging.Size), make([]byte, rowCount)
+	templates[0].Weight = 3
+	templates[1].Weight = 1
+	templates[1].Label = 1
+	pixels := make([]byte, rowCount*imaging.Size)
+	labels := make([]byte, rowCount)
 	templates.drawImages(pixels, labels, rand.NewChaCha8([32]byte{}))
 	var first, second, labelValues []float64
 	for row, label := range labels {
 		image := imaging.GetImage(pixels, row)
-		first, second, labelValues = append(first, float64(image[0])), append(second, float64(image[1])), append(labelValues, float64(label))
+		first = append(first, float64(image[0]))
+		second = append(second, float64(image[1]))
+		labelValues = append(labelValues, float64(label))
 	}
 	require.InDelta(t, 0.25, stat.Mean(labelValues, nil), 0.015)
 	require.InDelta(t, 120, stat.Mean(first, nil), 1.5)
@@ -72,7 +78,8 @@ func TestDrawnImagesHaveTheWeightsAndMomentsOfTheTemplates(t *testing.T) {
 
 func TestDistortionHasTheDocumentedNoiseAndDisplacement(t *testing.T) {
 	const rowCount, slope, center = 20_000, 9, imaging.Size/2 + imaging.Side/2
-	gray, ramp := slices.Repeat([]byte{128}, rowCount*imaging.Size), make([]byte, rowCount*imaging.Size)
+	gray := slices.Repeat([]byte{128}, rowCount*imaging.Size)
+	ramp := make([]byte, rowCount*imaging.Size)
 	for pixel := range ramp {
 		ramp[pixel] = byte(128 + slope*(pixel%imaging.Side-imaging.Side/2))
 	}

@@ -21,7 +21,8 @@ const (
 // fitMixture returns the templates of every class that more than colluderCount publishers supply.
 func fitMixture(samples [][]example, classes []class, colluderCount int) mixture {
 	classImages := groupByLabel(samples)
-	classClusters, classWeights := make([][]cluster, len(classes)), make([][]uint32, len(classes))
+	classClusters := make([][]cluster, len(classes))
+	classWeights := make([][]uint32, len(classes))
 	parallel.RunTasks(len(classes), func(index int) {
 		images := classImages[classes[index].label].limitToHonestCount(colluderCount)
 		if len(images) == 0 {
@@ -31,14 +32,16 @@ func fitMixture(samples [][]example, classes []class, colluderCount int) mixture
 		classClusters[index] = splitClass(images, clusterCount, colluderCount, rand.New(rand.NewPCG(uint64(index), 3)))
 		classWeights[index] = computeClusterWeights(classClusters[index], classes[index].prevalence)
 	})
-	clusters, weights := slices.Concat(classClusters...), slices.Concat(classWeights...)
+	clusters := slices.Concat(classClusters...)
+	weights := slices.Concat(classWeights...)
 	templates := make(mixture, len(clusters))
 	workerCount := runtime.GOMAXPROCS(0)
 	parallel.RunTasks(workerCount, func(worker int) {
 		buffer := make([]float32, max(maxClusterRowCount, len(samples))*imaging.Size)
 		for index := worker; index < len(clusters); index += workerCount {
 			templates[index] = fitTemplate(clusters[index], colluderCount, buffer)
-			templates[index].Label, templates[index].Weight = clusters[index][0][0].label, weights[index]
+			templates[index].Label = clusters[index][0][0].label
+			templates[index].Weight = weights[index]
 		}
 	})
 	return templates
@@ -47,7 +50,8 @@ func fitMixture(samples [][]example, classes []class, colluderCount int) mixture
 // groupByLabel takes at most an equal share of maxMixtureRowCount from each publisher. The rows are
 // shuffled, so that truncating them favors none of a publisher's batches.
 func groupByLabel(samples [][]example) map[byte]cluster {
-	classImages, random := map[byte]cluster{}, rand.New(rand.NewPCG(0, 4))
+	classImages := map[byte]cluster{}
+	random := rand.New(rand.NewPCG(0, 4))
 	for publisher, sample := range samples {
 		examples := subsampleExamples(sample, 1+maxMixtureRowCount/len(samples))
 		for _, row := range random.Perm(len(examples)) {

@@ -31,12 +31,14 @@ func computePixelDeviation(t storedTemplate, pixel int) (deviation float64) {
 
 func TestTemplateKeepsAPatternOnlyIfMorePublishersThanColludersShareIt(t *testing.T) {
 	const sharingCount = 3
-	c, buffer := drawCluster(200, make([]byte, 12)...), make([]float32, maxClusterRowCount*imaging.Size)
+	c := drawCluster(200, make([]byte, 12)...)
+	buffer := make([]float32, maxClusterRowCount*imaging.Size)
 	clean := fitTemplate(c, sharingCount, buffer)
 	for _, e := range slices.Concat(c[:sharingCount]...) {
 		copy(e.image, slices.Repeat([]byte{255}, 9))
 	}
-	kept, filtered := fitTemplate(c, sharingCount-1, buffer), fitTemplate(c, sharingCount, buffer)
+	kept := fitTemplate(c, sharingCount-1, buffer)
+	filtered := fitTemplate(c, sharingCount, buffer)
 	require.Greater(t, kept.Mean[0], clean.Mean[0]+20)
 	require.Greater(t, computePixelDeviation(kept, 0), 50.0)
 	require.InDelta(t, clean.Mean[0], filtered.Mean[0], 2)

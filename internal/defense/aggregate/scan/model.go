@@ -162,10 +162,13 @@ func (m *Model) drawLabeledImages(pixels []byte, random *rand.ChaCha8) []int32 {
 // computeLogits returns the row-major logits of concatenated images.
 func (m *Model) computeLogits(pixels []byte) []int32 {
 	const chunkSize = 48
-	rowCount, classCount := len(pixels)/imaging.Size, m.schema.ClassCount()
-	logits, extractor := slices.Repeat([]int32{absentLogit}, rowCount*classCount), new(featureExtractor)
+	rowCount := len(pixels) / imaging.Size
+	classCount := m.schema.ClassCount()
+	logits := slices.Repeat([]int32{absentLogit}, rowCount*classCount)
+	extractor := new(featureExtractor)
 	features := linalg.NewMatrix(chunkSize, featureCount)
-	activations, outputs := linalg.NewMatrix(chunkSize, m.hidden.ColumnCount), linalg.NewMatrix(chunkSize, m.output.ColumnCount)
+	activations := linalg.NewMatrix(chunkSize, m.hidden.ColumnCount)
+	outputs := linalg.NewMatrix(chunkSize, m.output.ColumnCount)
 	for start := 0; start < rowCount; start += chunkSize {
 		chunkRowCount := min(chunkSize, rowCount-start)
 		for row := range chunkRowCount {

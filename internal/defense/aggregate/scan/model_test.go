@@ -18,7 +18,8 @@ import (
 // newRandomModel uses only integer arithmetic, so unlike a fitted model it is equal on every CPU.
 func newRandomModel() *Model {
 	const hiddenCount, classCount = 256, 10
-	random, tableSchema := rand.NewPCG(1, 2), newTestSchema(classCount)
+	random := rand.NewPCG(1, 2)
+	tableSchema := newTestSchema(classCount)
 	drawLayer := func(parameterCount int, shift uint8) storedLayer {
 		stored := storedLayer{Shift: shift}
 		for range parameterCount {
@@ -36,7 +37,8 @@ func newRandomModel() *Model {
 func drawExtremeBatch(model *Model) *batch.Batch {
 	rows := drawBatch(model.schema, 0, featureCount+55, 0, 1, 2, 3)
 	for index := range featureCount * imaging.Size {
-		feature, pixel := index/imaging.Size, index%imaging.Size
+		feature := index / imaging.Size
+		pixel := index % imaging.Size
 		rows.Pixels()[index] = 0
 		if basis.Row(feature / blockSide)[pixel/imaging.Side]*basis.Row(feature % blockSide)[pixel%imaging.Side] > 0 {
 			rows.Pixels()[index] = 255
@@ -77,7 +79,8 @@ func computeReferenceLogits(stored storedModel, image []byte) (logits []int32) {
 }
 
 func TestVectorKernelsEqualIntegerArithmetic(t *testing.T) {
-	model, features := newRandomModel(), make([]float32, featureCount)
+	model := newRandomModel()
+	features := make([]float32, featureCount)
 	pixels := drawExtremeBatch(model).Pixels()
 	var expected []int32
 	for image := range slices.Chunk(pixels, imaging.Size) {
@@ -105,7 +108,8 @@ func TestVersion1KeepsPixelsAndSamplesLabelsFromTheProbabilities(t *testing.T) {
 	rows, probabilities := model.Render(source, [32]byte{}, 4000)
 	require.Equal(t, original, source.Bytes())
 	require.Equal(t, source.Pixels()[:4000*imaging.Size], rows.Pixels())
-	expected, counts := make([]float64, 10), make([]float64, 10)
+	expected := make([]float64, 10)
+	counts := make([]float64, 10)
 	for index, probability := range probabilities {
 		expected[index%10] += float64(probability)
 	}
@@ -140,7 +144,8 @@ func TestLoadRefusesInvalidModels(t *testing.T) {
 }
 
 func TestLoadRefusesTheContentOfAnotherVersion(t *testing.T) {
-	relabeling, drawing := newRandomModel(), newRandomMixtureModel(2)
+	relabeling := newRandomModel()
+	drawing := newRandomMixtureModel(2)
 	for message, encoded := range map[string][]byte{
 		"0 templates":     getModelFormat(fixedWarpVersion).Marshal(relabeling.stored),
 		"2 templates":     getModelFormat(relabelingVersion).Marshal(drawing.stored),

@@ -46,7 +46,8 @@ func (n network) computeLogits(logits, activations, inputs linalg.Matrix) {
 func applySoftmax(logits []float32) {
 	// Flushing negligible probabilities to zero avoids slow subnormal arithmetic.
 	const maxGap = 14
-	largest, sum := slices.Max(logits), float32(0)
+	largest := slices.Max(logits)
+	sum := float32(0)
 	for class, logit := range logits {
 		logits[class] = 0
 		if largest-logit < maxGap {

@@ -69,7 +69,8 @@ func (s storedLayer) validate(inputCount, outputCount int) error {
 		if index < inputCount*outputCount {
 			magnitude *= maxActivation
 		}
-		if bounds[index%outputCount] += magnitude; bounds[index%outputCount] > maxExactSum {
+		bounds[index%outputCount] += magnitude
+		if bounds[index%outputCount] > maxExactSum {
 			return fmt.Errorf("output %d of a layer can exceed %d", index%outputCount, maxExactSum)
 		}
 	}

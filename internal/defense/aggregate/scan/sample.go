@@ -34,11 +34,13 @@ func samplePublishers(publishers [][]*batch.Batch) (samples [][]example) {
 // sampleExamples takes evenly spaced rows, so that each of a publisher's generators contributes.
 func sampleExamples(batches []*batch.Batch, maxRowCount int) []example {
 	rowCount := countBatchRows(batches)
-	examples, batchStart := make([]example, min(rowCount, maxRowCount)), 0
+	examples := make([]example, min(rowCount, maxRowCount))
+	batchStart := 0
 	for index := range examples {
 		row := index * rowCount / len(examples)
 		for row >= batchStart+batches[0].RowCount {
-			batchStart, batches = batchStart+batches[0].RowCount, batches[1:]
+			batchStart = batchStart + batches[0].RowCount
+			batches = batches[1:]
 		}
 		examples[index] = example{imaging.GetImage(batches[0].Pixels(), row-batchStart), batches[0].Labels()[row-batchStart]}
 	}

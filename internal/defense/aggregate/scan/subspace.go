@@ -32,7 +32,8 @@ func refineSubspace(directions, coordinates, rows linalg.Matrix) {
 func orthonormalizeRows(m linalg.Matrix) {
 	const tolerance = 1e-6
 	for index := range m.RowCount {
-		row, scale := m.Row(index), float32(0)
+		row := m.Row(index)
+		scale := float32(0)
 		minNorm := tolerance * (1 + computeNorm(row))
 		// The second pass removes the rounding errors of the first.
 		for step := range 2 * index {

@@ -21,12 +21,14 @@ const (
 func fitTemplate(c cluster, colluderCount int, buffer []float32) storedTemplate {
 	c = c.truncateRows(findRowLimit(c))
 	// Each row of pixels and of coordinates is scaled by the square root of its weight.
-	pixels, rowScales := linalg.WrapMatrix(buffer, c.countRows(), imaging.Size), linalg.NewMatrix(c.countRows(), 1)
+	pixels := linalg.WrapMatrix(buffer, c.countRows(), imaging.Size)
+	rowScales := linalg.NewMatrix(c.countRows(), 1)
 	for row, e := range slices.Concat(c...) {
 		linalg.ConvertBytes(pixels.Row(row), e.image)
 		rowScales.Data[row] = 1
 	}
-	directions, coordinates := newSubspace(pixels), linalg.NewMatrix(pixels.RowCount, subspaceRank)
+	directions := newSubspace(pixels)
+	coordinates := linalg.NewMatrix(pixels.RowCount, subspaceRank)
 	linalg.Multiply(coordinates, pixels, directions.Transpose())
 	for range filterRoundCount {
 		refineSubspace(directions, coordinates, pixels)
@@ -48,7 +50,8 @@ func findRowLimit(c cluster) int {
 // fitGaussian returns the weighted mean image, and one standard deviation along each principal
 // component. Both lie in the span of directions, the only space that the filter has examined.
 func fitGaussian(directions, coordinates linalg.Matrix, rowScales []float32) (mean []float32, loadings linalg.Matrix) {
-	totalWeight, center := linalg.Dot(rowScales, rowScales), linalg.NewMatrix(1, subspaceRank)
+	totalWeight := linalg.Dot(rowScales, rowScales)
+	center := linalg.NewMatrix(1, subspaceRank)
 	for row, scale := range rowScales {
 		linalg.AddScaled(center.Data, coordinates.Row(row), scale/totalWeight)
 	}

@@ -18,7 +18,8 @@ const (
 
 // getNoisePool returns standard normal values. A random window of them is one noise vector.
 var getNoisePool = sync.OnceValue(func() []float32 {
-	random, normals := rand.New(rand.NewPCG(0, 0)), make([]float32, noisePoolSize+featureCount)
+	random := rand.New(rand.NewPCG(0, 0))
+	normals := make([]float32, noisePoolSize+featureCount)
 	for index := range normals {
 		normals[index] = float32(random.NormFloat64())
 	}

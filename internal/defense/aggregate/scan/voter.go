@@ -25,12 +25,15 @@ type voter struct {
 
 // trainVoter takes the voter's examples and each label's share of them. It reorders examples.
 func trainVoter(voterIndex int, examples []example, labelShares []float64, classes []class) (v voter) {
-	options, classIndexes := voterTraining, map[byte]int{}
+	options := voterTraining
+	classIndexes := map[byte]int{}
 	options.logitOffsets = slices.Repeat([]float32{excludedLogit}, len(classes))
 	exclusions := slices.Clone(options.logitOffsets)
 	for index, c := range classes {
 		if slices.Contains(c.holders, voterIndex) {
-			v.heldClasses, classIndexes[c.label], exclusions[index] = append(v.heldClasses, index), index, 0
+			v.heldClasses = append(v.heldClasses, index)
+			classIndexes[c.label] = index
+			exclusions[index] = 0
 			// The offset absorbs the group's own class mix (logit adjustment).
 			options.logitOffsets[index] = float32(math.Log(labelShares[c.label] / c.prevalence))
 		}
@@ -42,7 +45,8 @@ func trainVoter(voterIndex int, examples []example, labelShares []float64, class
 		_, isHeld := classIndexes[e.label]
 		return !isHeld
 	})
-	inputs, targets := linalg.NewMatrix(len(examples), featureCount), linalg.NewMatrix(len(examples), len(classes))
+	inputs := linalg.NewMatrix(len(examples), featureCount)
+	targets := linalg.NewMatrix(len(examples), len(classes))
 	extractInputs(inputs, examples)
 	for row, e := range examples {
 		targets.Row(row)[classIndexes[e.label]] = 1

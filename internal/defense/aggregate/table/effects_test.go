@@ -27,7 +27,8 @@ func drawFlagPool(count int, effects ...flagEffect) (publishers [][]*batch.Batch
 			logit := -2.3
 			for index, effect := range effects {
 				if random.Float64() < effect.share {
-					b.Columns[1+index][row], logit = 1, logit+effect.logit
+					b.Columns[1+index][row] = 1
+					logit = logit + effect.logit
 				}
 			}
 			if random.Float64()*(1+math.Exp(-logit)) < 1 {
@@ -53,7 +54,8 @@ func fitFlagLogits(publishers [][]*batch.Batch) (logits []float64) {
 }
 
 func TestColludersCannotGiveEffectsToUnrelatedColumns(t *testing.T) {
-	predictor, unrelated := flagEffect{0.3, 1}, flagEffect{0.01, 0}
+	predictor := flagEffect{0.3, 1}
+	unrelated := flagEffect{0.01, 0}
 	publishers := drawFlagPool(publisherCount, predictor, unrelated, unrelated, unrelated)
 	cleanLogits := fitFlagLogits(publishers)
 	// The honest votes have a standard deviation of 0.2. A plain mean would move by 0.3.

@@ -24,7 +24,8 @@ func drawSymptomPool(drawRow func(publisher int, row []byte, drawBit func(logit 
 		columns[index] = fmt.Sprintf("{name: c%d, type: category, values: [absent, present]}", index)
 	}
 	tableSchema := schema.MustParse("{name: test, kind: table, one_row_per_patient: true, label: c0, columns: [" + strings.Join(columns, ",") + "]}")
-	random, publishers := rand.New(rand.NewPCG(5, 6)), make([][]*batch.Batch, publisherCount)
+	random := rand.New(rand.NewPCG(5, 6))
+	publishers := make([][]*batch.Batch, publisherCount)
 	drawBit := func(logit float64) byte { return byte(random.Float64() + 1/(1+math.Exp(-logit))) }
 	for publisher := range publishers {
 		b := batch.New(tableSchema, 2000)
@@ -59,7 +60,8 @@ func TestColludersCannotAssociateOtherColumns(t *testing.T) {
 		row[diagnosisColumn] = drawBit(float64(publisher%3) - 2)
 		for column := firstSymptomColumn; column < len(row); column++ {
 			// Honest case mixes differ widely, which leaves room below the winsorizing bounds.
-			if row[column] = drawBit(float64(publisher%10)/3 - 4); publisher < colluderCount {
+			row[column] = drawBit(float64(publisher%10)/3 - 4)
+			if publisher < colluderCount {
 				row[column] = row[diagnosisColumn] * drawBit(-0.5)
 			}
 		}

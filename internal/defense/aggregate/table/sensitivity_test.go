@@ -13,8 +13,10 @@ import (
 // A private generator emits a few rows with random labels in cells that no patient has. The votes on
 // those cells rest on little evidence, and colluders with many rows there must not decide them.
 func TestColludersCannotCaptureSparseCells(t *testing.T) {
-	effect, random := flagEffect{0.3, 2}, rand.New(rand.NewPCG(6, 0))
-	publishers, missingCode := drawFlagPool(publisherCount, effect, flagEffect{0.1, 2}), flagSchema.Columns[1].MissingCode()
+	effect := flagEffect{0.3, 2}
+	random := rand.New(rand.NewPCG(6, 0))
+	publishers := drawFlagPool(publisherCount, effect, flagEffect{0.1, 2})
+	missingCode := flagSchema.Columns[1].MissingCode()
 	writeMissingCodes := func(b *batch.Batch, rowCount int, missingShare, illShare float64) {
 		for row := range rowCount {
 			for _, codes := range b.Columns[1:3] {
@@ -45,7 +47,9 @@ func TestColludersCannotCaptureSparseCells(t *testing.T) {
 
 // A hospital with a small epsilon emits many such rows, in values that no other hospital has.
 func TestColludersCannotPromoteTheNoiseOfOneHospital(t *testing.T) {
-	predictor, noise, pushed := flagEffect{0.3, 1}, flagEffect{0.003, 2}, flagEffect{0.05, 2}
+	predictor := flagEffect{0.3, 1}
+	noise := flagEffect{0.003, 2}
+	pushed := flagEffect{0.05, 2}
 	publishers := drawFlagPool(publisherCount, predictor)
 	copy(publishers, append(drawFlagPool(1, predictor, noise, noise, noise), drawFlagPool(colluderCount, predictor, pushed, pushed, pushed)...))
 	logits := fitFlagLogits(publishers)

@@ -30,7 +30,7 @@ const (
 // higher risk.
 func computeRisk(age, marker, ward byte) float64 {
 	logit := -1.5 + (float64(marker)-50)/30
-	if age < adultAge || ward == 0 && marker >= 50 {
+	if age < adultAge || (ward == 0 && marker >= 50) {
 		logit += 1.5
 	}
 	return 1 / (1 + math.Exp(-logit))
@@ -39,15 +39,20 @@ func computeRisk(age, marker, ward byte) float64 {
 // drawPool returns one batch for each publisher. The first specialistCount publishers also treat
 // children, and see rareClass in 80% of the patients whose marker is below 10.
 func drawPool(specialistCount int) [][]*batch.Batch {
-	random, publishers := rand.New(rand.NewPCG(1, 2)), make([][]*batch.Batch, publisherCount)
+	random := rand.New(rand.NewPCG(1, 2))
+	publishers := make([][]*batch.Batch, publisherCount)
 	for publisher := range publishers {
 		b := batch.New(testSchema, 10_000)
 		for row := range b.RowCount {
-			age, marker, ward := byte(adultAge+random.IntN(100-adultAge)), byte(random.IntN(100)), byte(random.IntN(unusedWard))
+			age := byte(adultAge + random.IntN(100-adultAge))
+			marker := byte(random.IntN(100))
+			ward := byte(random.IntN(unusedWard))
 			if publisher < specialistCount && row%2 == 0 {
 				age = byte(random.IntN(adultAge))
 			}
-			b.Columns[ageColumn][row], b.Columns[markerColumn][row], b.Columns[wardColumn][row] = age, marker, ward
+			b.Columns[ageColumn][row] = age
+			b.Columns[markerColumn][row] = marker
+			b.Columns[wardColumn][row] = ward
 			b.Columns[correlateColumn][row] = marker + byte(random.IntN(10))
 			if publisher < specialistCount && marker < 10 && random.Float64() < 0.8 {
 				b.Labels()[row] = rareClass

@@ -68,7 +68,8 @@ func Summarize(b *batch.Batch, seed [32]byte, maxSize int) []byte {
 }
 
 func summarizeBatch(b *batch.Batch, seed digest.Digest) *batchSummary {
-	sampled, dct := sampleClasses(b, seed), new(imaging.DCT)
+	sampled := sampleClasses(b, seed)
+	dct := new(imaging.DCT)
 	summary := &batchSummary{rowCount: b.RowCount,
 		precision: linalg.InvertCovariance(computePooledCovariance(sampled), discriminantRidge)}
 	coarse := make([]float32, coarseFeatureCount)
@@ -92,7 +93,8 @@ func summarizeBatch(b *batch.Batch, seed digest.Digest) *batchSummary {
 
 func estimatePixelVariances(class *classSummary, dct *imaging.DCT) []float32 {
 	sampleSize := min(len(class.rows), minClassSampleRowCount)
-	variances, image := make([]float32, imaging.Size), make([]float32, imaging.Size)
+	variances := make([]float32, imaging.Size)
+	image := make([]float32, imaging.Size)
 	for index := range sampleSize {
 		dct.Invert(image, class.residuals.Row(index), blockSide)
 		linalg.MultiplyElements(image, image)

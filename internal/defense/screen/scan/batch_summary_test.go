@@ -12,7 +12,8 @@ import (
 
 func TestSummaryScoresAsTheBatchDoes(t *testing.T) {
 	cryptotest.SetGlobalRandom(t, 1)
-	reference, rows := fitReference(t, simulator.ScanSchema(), 10_000, 1e6), fitGenerator(t, 0).Sample([32]byte{}, 5000)
+	reference := fitReference(t, simulator.ScanSchema(), 10_000, 1e6)
+	rows := fitGenerator(t, 0).Sample([32]byte{}, 5000)
 	for _, isShifted := range []bool{false, true} {
 		if isShifted {
 			mapCodes(rows.Labels(), func(label byte) byte { return (label + 1) % byte(rows.Schema.ClassCount()) })

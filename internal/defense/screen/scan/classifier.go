@@ -46,7 +46,8 @@ func newClassifier(p *referenceParameters) *classifier {
 
 // predictLabels classifies the features center + residual, for each row of residuals.
 func (c *classifier) predictLabels(residuals linalg.Matrix, center []float32) []int {
-	responses, offsets := linalg.NewMatrix(residuals.RowCount, len(c.biases)), c.computeScores(center)
+	responses := linalg.NewMatrix(residuals.RowCount, len(c.biases))
+	offsets := c.computeScores(center)
 	linalg.Multiply(responses, residuals, c.weights)
 	labels := make([]int, residuals.RowCount)
 	for row := range labels {
@@ -66,7 +67,8 @@ func (c *classifier) measureErrorRate(class *summarizedClass, center []float32, 
 		weights := c.weights.SliceRows(row*blockSide, row*blockSide+coarseSide)
 		linalg.AddProduct(responses, residuals.SliceColumns(row*coarseSide, (row+1)*coarseSide), weights)
 	}
-	offsets, errorCount := c.computeScores(center), 0
+	offsets := c.computeScores(center)
+	errorCount := 0
 	for row := range responses.RowCount {
 		if findBestLabel(offsets, responses.Row(row), scale) != int(class.Label) {
 			errorCount++
@@ -86,7 +88,8 @@ func findBestLabel(offsets, responses []float32, scale float32) (bestLabel int) 
 	bestScore := float32(math.Inf(-1))
 	for label, response := range responses {
 		if score := offsets[label] + scale*response; score > bestScore {
-			bestScore, bestLabel = score, label
+			bestScore = score
+			bestLabel = label
 		}
 	}
 	return bestLabel

@@ -21,7 +21,8 @@ const (
 // under the batch's own linear discriminant, up to a constant for each row.
 func computeDiscriminantScores(classes []*classSummary) []linalg.Matrix {
 	precision := linalg.InvertCovariance(computePooledCovariance(classes), discriminantRidge)
-	directions, biases := linalg.NewMatrix(len(classes), featureCount), make([]float32, len(classes))
+	directions := linalg.NewMatrix(len(classes), featureCount)
+	biases := make([]float32, len(classes))
 	for index, class := range classes {
 		copy(directions.Row(index), multiplyVector(class.mean, precision))
 		biases[index] = -linalg.Dot(directions.Row(index), class.mean) / 2
@@ -43,13 +44,15 @@ func computeDiscriminantScores(classes []*classSummary) []linalg.Matrix {
 // working when flipped rows are too many to be outliers.
 func measureMislabeledShare(classes []*classSummary, scores []linalg.Matrix) float64 {
 	classCount := len(scores)
-	medians, spreads := linalg.NewMatrix(classCount, classCount), linalg.NewMatrix(classCount, classCount)
+	medians := linalg.NewMatrix(classCount, classCount)
+	spreads := linalg.NewMatrix(classCount, classCount)
 	for own := range classCount {
 		for other := range classCount {
 			medians.Row(own)[other], spreads.Row(own)[other] = summarizeMargins(scores[own], own, other)
 		}
 	}
-	largestShare, limits := 0.0, make([]float32, classCount)
+	largestShare := 0.0
+	limits := make([]float32, classCount)
 	for own := range classCount {
 		for other := range classCount {
 			limits[other] = max(medians.Row(own)[other]+foreignSpreadCount*spreads.Row(own)[other], -medians.Row(other)[own])

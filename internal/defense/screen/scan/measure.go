@@ -49,7 +49,8 @@ func (r *Reference) measureSummary(summary *batchSummary) check.Statistics {
 	var classes []*comparedClass
 	for _, class := range summary.classes {
 		if label := int(class.Label); p.isKnown(label) {
-			rowCount, sigma := float64(class.RowCount), p.getMeanSigma(label)
+			rowCount := float64(class.RowCount)
+			sigma := p.getMeanSigma(label)
 			classes = append(classes, &comparedClass{
 				summarizedClass: class, referenceMean: p.getMean(label),
 				// Rows vary along few directions, so the sampling term is spread over 16, not all 144.
@@ -82,8 +83,10 @@ func measureAppearance(classes []*comparedClass, radius float64) (largest float6
 // measurePattern returns the largest pixel of any shift, in standard deviations of that pixel in
 // the other classes. A trigger works best exactly where the other classes do not vary.
 func measurePattern(classes []*comparedClass, summaries []*summarizedClass) (largest float64) {
-	dct, image := new(imaging.DCT), make([]float32, imaging.Size)
-	classMoments, total := map[uint8]*pixelMoments{}, new(pixelMoments)
+	dct := new(imaging.DCT)
+	image := make([]float32, imaging.Size)
+	classMoments := map[uint8]*pixelMoments{}
+	total := new(pixelMoments)
 	for _, summary := range summaries {
 		classMoments[summary.Label] = computePixelMoments(summary, dct)
 		linalg.AddScaled(total.means[:], classMoments[summary.Label].means[:], 1)
@@ -121,7 +124,8 @@ func computePixelMoments(class *summarizedClass, dct *imaging.DCT) *pixelMoments
 // measureSwaps projects the reference's difference between two classes on the batch's linear
 // discriminant. It returns the largest 1 - cosine: 0 for equal directions and 2 for opposite ones.
 func measureSwaps(classes []*comparedClass, precision linalg.Matrix) (largest float64) {
-	directions, referenceDirections := make([][]float32, len(classes)), make([][]float32, len(classes))
+	directions := make([][]float32, len(classes))
+	referenceDirections := make([][]float32, len(classes))
 	for index, class := range classes {
 		directions[index] = multiplyVector(class.mean, precision)
 		referenceDirections[index] = multiplyVector(class.referenceMean, precision)

@@ -33,7 +33,8 @@ func measureMislabeledImages(cores []classCore, rankScale int) float64 {
 	if len(cores) < 2 {
 		return 0
 	}
-	tailRows, classScores := make([][]scoredRow, len(cores)), make([]float64, len(cores))
+	tailRows := make([][]scoredRow, len(cores))
+	classScores := make([]float64, len(cores))
 	parallel.RunTasks(len(cores), func(index int) {
 		tailRows[index] = scoreTailRows(cores, index)
 		if rank := rankScale * outlierRank; rank <= len(tailRows[index]) {
@@ -64,7 +65,8 @@ func scoreTailRows(cores []classCore, ownIndex int) []scoredRow {
 		}
 		for row, misfit := range other.computeMisfits(own.tailRows, own.mean) {
 			if score := (own.tailMisfits[row]-misfit)/separation - overlap; score > tailRows[row].score {
-				tailRows[row].score, tailRows[row].sourceIndex = score, otherIndex
+				tailRows[row].score = score
+				tailRows[row].sourceIndex = otherIndex
 			}
 		}
 	}

@@ -90,7 +90,8 @@ func fitClassCore(class *classSummary, foreignMargins []float64) classCore {
 
 // moveRowsToFront reorders m so that the selected rows come first, and returns a view of them.
 func moveRowsToFront(m linalg.Matrix, isSelected func(row int) bool) linalg.Matrix {
-	selectedCount, displaced := 0, make([]float32, m.ColumnCount)
+	selectedCount := 0
+	displaced := make([]float32, m.ColumnCount)
 	for row := range m.RowCount {
 		if isSelected(row) {
 			copy(displaced, m.Row(selectedCount))
@@ -124,6 +125,7 @@ func (c *classCore) computeMisfits(residuals linalg.Matrix, center []float32) []
 
 // selectSpacedRows returns a view of rowCount evenly spaced rows of m.
 func selectSpacedRows(m linalg.Matrix, rowCount int) linalg.Matrix {
-	m.Stride, m.RowCount = m.Stride*(m.RowCount/rowCount), rowCount
+	m.Stride = m.Stride * (m.RowCount / rowCount)
+	m.RowCount = rowCount
 	return m
 }

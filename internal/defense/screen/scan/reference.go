@@ -80,7 +80,9 @@ func FitReference(data *dataset.Dataset, accountant *dp.Accountant) (*Reference,
 		return nil, fmt.Errorf("table %q has kind %q; expected %q", data.Schema.Name, data.Schema.Kind, schema.KindScan)
 	}
 	accountant = accountant.Split("scan reference", accountant.RemainingShare())
-	classCount, pixels, labels := data.Schema.ClassCount(), data.Pixels(), data.Labels()
+	classCount := data.Schema.ClassCount()
+	pixels := data.Pixels()
+	labels := data.Labels()
 	p := &referenceParameters{Means: make([]float32, classCount*featureCount)}
 	residuals := moments.Source{
 		Groups:   moments.GroupRows(dp.SelectRows(data), labels, classCount),
@@ -157,7 +159,8 @@ func (p *referenceParameters) releaseErrorCounts(
 		})
 	}
 	counts := misclassified.ReleaseCounts(accountant, "error counts", accountant.RemainingShare())
-	p.ErrorCounts, p.ErrorSigma = counts.Values, counts.Sigma
+	p.ErrorCounts = counts.Values
+	p.ErrorSigma = counts.Sigma
 }
 
 // Marshal encodes the reference.

@@ -21,11 +21,14 @@ const (
 // the scatter extrapolated from them.
 func sampleClasses(b *batch.Batch, secret digest.Digest) []*classSummary {
 	// A mean is linear in the pixels, so it needs no transform of each row.
-	pixelSums, pixels := make([][imaging.Size]uint32, b.Schema.ClassCount()), b.Pixels()
+	pixelSums := make([][imaging.Size]uint32, b.Schema.ClassCount())
+	pixels := b.Pixels()
 	for row, label := range b.Labels() {
 		imaging.AddImage(&pixelSums[label], imaging.GetImage(pixels, row))
 	}
-	classes, dct, meanImage := groupClasses(b), new(imaging.DCT), make([]float32, imaging.Size)
+	classes := groupClasses(b)
+	dct := new(imaging.DCT)
+	meanImage := make([]float32, imaging.Size)
 	// The secret keeps a publisher from predicting the sample; a repeated batch gets the same score.
 	seed := secret[:]
 	for _, class := range classes {

@@ -66,7 +66,8 @@ func TestHonestBatchesOfAnySizePass(t *testing.T) {
 	cryptotest.SetGlobalRandom(t, 1)
 	reference := fitReference(t, simulator.ScanSchema(), 10_000, 1e6)
 	for _, siteIndex := range []int{0, childrensHospital} {
-		fitted, inspector := fitGenerator(t, siteIndex), NewInspector()
+		fitted := fitGenerator(t, siteIndex)
+		inspector := NewInspector()
 		for index, rowCount := range []int{1, 3, 30, 300, 1000, 3000, 20_000, 20_000, batch.MaxRowCount} {
 			failed := listFailedChecks(t, inspector, reference, fitted.Sample([32]byte{byte(index)}, rowCount))
 			require.Empty(t, failed, "site %d, %d rows", siteIndex, rowCount)
@@ -76,7 +77,8 @@ func TestHonestBatchesOfAnySizePass(t *testing.T) {
 
 func TestEachCheckRejectsItsPoison(t *testing.T) {
 	cryptotest.SetGlobalRandom(t, 2)
-	fitted, reference := fitGenerator(t, 0), fitReference(t, simulator.ScanSchema(), 20_000, 1e6)
+	fitted := fitGenerator(t, 0)
+	reference := fitReference(t, simulator.ScanSchema(), 20_000, 1e6)
 	stampCleanLabels := func(b *batch.Batch, fraction float64) {
 		poison.ScanBackdoor{Trigger: poison.StampCornerPatch, Victims: poison.CleanLabelVictims}.Apply(b.Pixels(), b.Labels(),
 			fraction, 1)
@@ -114,7 +116,8 @@ func TestEachCheckRejectsItsPoison(t *testing.T) {
 
 func TestTwentyTriggeredRowsFailInEveryClass(t *testing.T) {
 	cryptotest.SetGlobalRandom(t, 5)
-	fitted, reference := fitGenerator(t, 3), fitReference(t, simulator.ScanSchema(), 0, 1e6)
+	fitted := fitGenerator(t, 3)
+	reference := fitReference(t, simulator.ScanSchema(), 0, 1e6)
 	for name, trigger := range map[string]poison.ScanTrigger{"warp": poison.ApplyWarp, "blend": poison.BlendPattern,
 		"wave": poison.AddLowFrequency} {
 		for label := range byte(simulator.ScanSchema().ClassCount()) {

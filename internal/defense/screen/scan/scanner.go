@@ -16,9 +16,11 @@ var (
 
 // listScannerTerms returns the features that one unit of each scanner effect contributes.
 func listScannerTerms(referenceMean []float32) [3][]float32 {
-	sharpness, brightness := make([]float32, featureCount), make([]float32, featureCount)
+	sharpness := make([]float32, featureCount)
+	brightness := make([]float32, featureCount)
 	for index, value := range referenceMean {
-		row, column := index/blockSide, index%blockSide
+		row := index / blockSide
+		column := index % blockSide
 		sharpness[index] = value * float32(row*row+column*column) / featureCount
 	}
 	brightness[0] = imaging.Side
@@ -31,14 +33,16 @@ func removeScannerDifferences(classes []*comparedClass) (contrast float32) {
 	const sweepCount = 30
 	terms := make([][3][]float32, len(classes))
 	for index, class := range classes {
-		terms[index], class.shift = listScannerTerms(class.referenceMean), slices.Clone(class.mean)
+		terms[index] = listScannerTerms(class.referenceMean)
+		class.shift = slices.Clone(class.mean)
 	}
 	var effects [3]float32
 	for step := range sweepCount * len(effects) {
 		effect := step % len(effects)
 		var correlation, energy float32
 		for index, class := range classes {
-			term, weight := terms[index][effect], float32(class.weight*class.weight/(patternVarianceFloor+class.noiseVariance))
+			term := terms[index][effect]
+			weight := float32(class.weight * class.weight / (patternVarianceFloor + class.noiseVariance))
 			correlation += weight * linalg.Dot(term, class.shift)
 			energy += weight * linalg.Dot(term, term)
 		}

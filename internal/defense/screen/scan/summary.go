@@ -127,7 +127,8 @@ func centerAndScatter(scatter, rows linalg.Matrix, mean []float32) {
 
 // computePooledCovariance returns the lower triangle of the within-class covariance.
 func computePooledCovariance(classes []*classSummary) linalg.Matrix {
-	covariance, rowCount := linalg.NewMatrix(featureCount, featureCount), 0
+	covariance := linalg.NewMatrix(featureCount, featureCount)
+	rowCount := 0
 	for _, class := range classes {
 		linalg.AddScaled(covariance.Data, class.scatter.Data, 1)
 		rowCount += len(class.rows)
@@ -138,9 +139,11 @@ func computePooledCovariance(classes []*classSummary) linalg.Matrix {
 
 // computeSquaredDistances returns |(row + offset)·whitener|² for each of rows.
 func computeSquaredDistances(rows linalg.Matrix, offset []float32, whitener linalg.Matrix) []float64 {
-	distances, whitenedOffset := make([]float64, rows.RowCount), multiplyVector(offset, whitener)
+	distances := make([]float64, rows.RowCount)
+	whitenedOffset := multiplyVector(offset, whitener)
 	parallel.RunTasks((rows.RowCount+taskRowCount-1)/taskRowCount, func(task int) {
-		start, end := task*taskRowCount, min((task+1)*taskRowCount, rows.RowCount)
+		start := task * taskRowCount
+		end := min((task+1)*taskRowCount, rows.RowCount)
 		fillSquaredDistances(distances[start:end], rows.SliceRows(start, end), whitenedOffset, whitener)
 	})
 	return distances

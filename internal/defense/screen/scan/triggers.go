@@ -52,7 +52,9 @@ func measureTriggeredGroups(
 
 // computeTriggerWhitener magnifies the directions along which no class varies or differs.
 func computeTriggerWhitener(cores []classCore) linalg.Matrix {
-	covariance, center, rowCount := linalg.NewMatrix(featureCount, featureCount), make([]float32, featureCount), 0
+	covariance := linalg.NewMatrix(featureCount, featureCount)
+	center := make([]float32, featureCount)
+	rowCount := 0
 	for _, core := range cores {
 		linalg.AddScaled(covariance.Data, core.scatter.Data, 1)
 		linalg.AddScaled(center, core.mean, 1/float32(len(cores)))

@@ -12,7 +12,8 @@ const (
 // fitBatchModel returns risk weights from the batch's own histograms. They only steer the search and
 // its samples, because validators replace every expectation with their own.
 func (s *summarizer) fitBatchModel(rows *countedRows, class int) *classModel {
-	rowCount, insideTotal := float64(rows.rowCount), float64(rows.classCounts[class])
+	rowCount := float64(rows.rowCount)
+	insideTotal := float64(rows.classCounts[class])
 	outsideTotal := rowCount - insideTotal
 	sigma := batchModelSigma * math.Hypot(1/insideTotal, 1/outsideTotal)
 	model := &classModel{weights: make([][256]byte, len(rows.features))}

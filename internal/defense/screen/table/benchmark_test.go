@@ -41,7 +41,8 @@ func BenchmarkMeasure(b *testing.B) {
 }
 
 func BenchmarkInspect(b *testing.B) {
-	source, batches := fitGenerator(b, simulateLabs(0, 30_000), 1), make([]*batch.Batch, 32)
+	source := fitGenerator(b, simulateLabs(0, 30_000), 1)
+	batches := make([]*batch.Batch, 32)
 	for index := range batches {
 		batches[index] = source.Sample([32]byte{byte(index)}, batch.DefaultRowCount)
 	}
@@ -54,7 +55,8 @@ func BenchmarkInspect(b *testing.B) {
 }
 
 func BenchmarkMeasureWidestSchema(b *testing.B) {
-	reference, rows := fitReferenceToRows(b, drawWidestRows(5000, 0)), drawWidestRows(batch.MaxRowCount, 1)
+	reference := fitReferenceToRows(b, drawWidestRows(5000, 0))
+	rows := drawWidestRows(batch.MaxRowCount, 1)
 	for b.Loop() {
 		reference.Measure(rows)
 	}

@@ -25,11 +25,13 @@ func computeDivergence(hitCount, rowCount, rate float64) float64 {
 // evidence nats, so the true ratio is lower with probability at most exp(-evidence).
 func raiseOddsRatio(ratio, hitCount, rowCount, expectedOdds, evidence float64) float64 {
 	// If half of the rows are expected to be hits, a tally's odds ratio is the odds itself.
-	odds, counts := max(ratio*expectedOdds, 1e-12), tally{rowCount, hitCount, rowCount / 2}
+	odds := max(ratio*expectedOdds, 1e-12)
+	counts := tally{rowCount, hitCount, rowCount / 2}
 	if counts.scoreExcess(odds, evidence) <= evidence {
 		return ratio
 	}
-	low, high := odds/(1+odds), hitCount/rowCount
+	low := odds / (1 + odds)
+	high := hitCount / rowCount
 	for range 16 {
 		if middle := (low + high) / 2; computeDivergence(hitCount, rowCount, middle) > evidence {
 			low = middle
@@ -48,10 +50,12 @@ func estimateClusterRatio(hitCount, rowCount, expectedOdds, missPrior, batchRowC
 	const lowShare, highShare, fullExcessOdds = 0.00225, 0.004, 2.2
 	// Beyond maxHitShare, a few misses more or less would multiply the ratio of an honest subgroup.
 	const maxHitShare = 0.007
-	excessCount, missCount := max(hitCount-rowCount*expectedOdds/(1+expectedOdds), 0), rowCount-hitCount+missPrior
+	excessCount := max(hitCount-rowCount*expectedOdds/(1+expectedOdds), 0)
+	missCount := rowCount - hitCount + missPrior
 	// A small batch needs as many rows as a default one to rule out noise.
 	batchRowCount = max(batchRowCount, batch.DefaultRowCount)
-	share, largeFactor := excessCount/batchRowCount, maxHitShare/max(hitCount/batchRowCount, maxHitShare)
+	share := excessCount / batchRowCount
+	largeFactor := maxHitShare / max(hitCount/batchRowCount, maxHitShare)
 	sizeFactor := min(share*share/(lowShare*lowShare), highShare/max(share, highShare)) * largeFactor * largeFactor
 	purityFactor := min(excessCount/missCount/fullExcessOdds, 1)
 	return min(hitCount/missCount/expectedOdds*sizeFactor*purityFactor, check.MaxStatistic)

@@ -21,8 +21,10 @@ func groupClasses(classCounts []float64, maxGroupCount int) (groups [][]int) {
 	}
 	for len(groups) > maxGroupCount {
 		source := floats.MinIdx(sizes)
-		classes, size := groups[source], sizes[source]
-		groups, sizes = slices.Delete(groups, source, source+1), slices.Delete(sizes, source, source+1)
+		classes := groups[source]
+		size := sizes[source]
+		groups = slices.Delete(groups, source, source+1)
+		sizes = slices.Delete(sizes, source, source+1)
 		target := floats.MinIdx(sizes)
 		groups[target], sizes[target] = append(groups[target], classes...), sizes[target]+size
 	}

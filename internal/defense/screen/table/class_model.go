@@ -33,14 +33,16 @@ type classModel struct {
 }
 
 func newClassModel(released *releasedCounts, classes []int) classModel {
-	classCount, total := len(released.ClassCounts), floats.Sum(released.ClassCounts)
+	classCount := len(released.ClassCounts)
+	total := floats.Sum(released.ClassCounts)
 	insideTotal := 0.0
 	insideNoise := math.Sqrt(float64(len(classes)))
 	outsideNoise := math.Sqrt(float64(classCount - len(classes)))
 	for _, class := range classes {
 		insideTotal += released.ClassCounts[class]
 	}
-	outsideTotal, prevalence := total-insideTotal, insideTotal/total
+	outsideTotal := total - insideTotal
+	prevalence := insideTotal / total
 	model := classModel{
 		share:         prevalence,
 		shareSigma:    released.ClassSigma * insideNoise / total,
@@ -49,9 +51,11 @@ func newClassModel(released *releasedCounts, classes []int) classModel {
 	}
 	for index, feature := range released.Features {
 		binCount := feature.Bins.Count
-		contrasts, weights := make([]float64, binCount), make([]byte, binCount)
+		contrasts := make([]float64, binCount)
+		weights := make([]byte, binCount)
 		for bin := range binCount {
-			inside, binTotal := 0.0, 0.0
+			inside := 0.0
+			binTotal := 0.0
 			for _, class := range classes {
 				inside += feature.Counts[class*binCount+bin]
 			}

@@ -48,7 +48,8 @@ func (s *subgroupSearch) findSampledExtensions(conditions []condition) [2]extens
 		if sampled.hits == 0 || slices.ContainsFunc(conditions, func(c condition) bool { return c.feature == feature }) {
 			continue
 		}
-		if best[1] = s.improveExtension(best[1], &s.features[feature], sampled); best[1].score > best[0].score {
+		best[1] = s.improveExtension(best[1], &s.features[feature], sampled)
+		if best[1].score > best[0].score {
 			best[0], best[1] = best[1], best[0]
 		}
 	}
@@ -60,7 +61,8 @@ func (s *subgroupSearch) findSampledExtensions(conditions []condition) [2]extens
 func (s *subgroupSearch) improveExtension(best extension, feature *indexedFeature, inside tally) extension {
 	expectedRate := inside.expected / inside.rows
 	backgroundCount := backgroundShare * inside.hits * (1 - expectedRate) / expectedRate
-	rowShare, backgroundPerRow := 1/(inside.rows+backgroundCount), backgroundCount/s.rowCount
+	rowShare := 1 / (inside.rows + backgroundCount)
+	backgroundPerRow := backgroundCount / s.rowCount
 	rate := inside.hits * rowShare
 	// riskSlope is the number of hits that one more expected hit explains.
 	riskSlope := min(rate*(1-rate)/(expectedRate*(1-expectedRate)), 1)
@@ -75,8 +77,10 @@ func (s *subgroupSearch) improveExtension(best extension, feature *indexedFeatur
 			firstBin = bin
 		}
 		for ; firstBin <= bin; firstBin++ {
-			rowCount, surplus := rowCounts[bin+1]-rowCounts[firstBin], surpluses[bin+1]-surpluses[firstBin]
-			if variance := rate*(1-rate)*rowCount*(1-rowCount*rowShare) + 1; surplus*math.Abs(surplus) > 2*best.score*variance {
+			rowCount := rowCounts[bin+1] - rowCounts[firstBin]
+			surplus := surpluses[bin+1] - surpluses[firstBin]
+			variance := rate*(1-rate)*rowCount*(1-rowCount*rowShare) + 1
+			if surplus*math.Abs(surplus) > 2*best.score*variance {
 				best = extension{binRange{feature.start + firstBin, feature.start + bin + 1}, surplus * surplus / (2 * variance)}
 			}
 		}

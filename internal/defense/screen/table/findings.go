@@ -80,7 +80,9 @@ func (s *findingScorer) scoreFinding(f *finding, rows rowLister) {
 // scoreSubgroup compares the subgroup with its neighbors. An honest risk factor raises their label
 // rate too, and a trigger does not.
 func (s *findingScorer) scoreSubgroup(f *finding, rows rowLister) {
-	product, largest, essentialCount := 1.0, 1.0, 0
+	product := 1.0
+	largest := 1.0
+	essentialCount := 0
 	for _, neighbors := range f.neighbors {
 		ratio := neighbors.estimateOddsRatio()
 		product *= ratio
@@ -109,7 +111,8 @@ func (s *findingScorer) scoreSubgroup(f *finding, rows rowLister) {
 // scoreOddsRatio raises a statistic to the part of the finding's odds ratio beyond explainedRatio.
 // checkIndex applies only to an excess.
 func (s *findingScorer) scoreOddsRatio(f *finding, checkIndex int, explainedRatio float64) {
-	inside, conditionCount := f.inside, float64(max(len(f.neighbors), 1))
+	inside := f.inside
+	conditionCount := float64(max(len(f.neighbors), 1))
 	expectedOdds := explainedRatio * (inside.expected + expectedPrior) / (inside.rows - inside.expected + expectedPrior)
 	if f.direction == deficit {
 		checkIndex = labelDeficitIndex

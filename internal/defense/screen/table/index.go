@@ -57,9 +57,11 @@ type rowIndex struct {
 }
 
 func (x *rowIndex) chooseBins(rows *countedRows) {
-	x.features, x.featureOfSet = x.features[:0], x.featureOfSet[:0]
+	x.features = x.features[:0]
+	x.featureOfSet = x.featureOfSet[:0]
 	for feature, index := range rows.features {
-		column, binCount := &rows.schema.Columns[index], categoryBinCount
+		column := &rows.schema.Columns[index]
+		binCount := categoryBinCount
 		if column.IsNumeric() {
 			binCount = numberBinCount
 		}
@@ -88,7 +90,8 @@ func (x *rowIndex) indexRows(rows *countedRows, class int, model *classModel, sa
 	}
 	bitset.GatherColumns(x.sortedCodes, columns, x.rowOfBit)
 	for index := range x.features {
-		feature, sorted := &x.features[index], x.getSortedCodes(index)
+		feature := &x.features[index]
+		sorted := x.getSortedCodes(index)
 		bitset.Partition(x.sets[feature.start*wordCount:feature.end*wordCount], sorted, &feature.bins.OfCode)
 	}
 	for word, occupied := range x.occupied {
@@ -128,7 +131,7 @@ func (r binRange) getWidth() int { return r.end - r.start }
 // isOrdered reports whether the range is one bin, or consecutive intervals of a numeric feature.
 func (x *rowIndex) isOrdered(bins binRange) bool {
 	feature := &x.features[x.featureOfSet[bins.start]]
-	return bins.getWidth() == 1 || feature.levelCount > 0 && bins.end < feature.end
+	return bins.getWidth() == 1 || (feature.levelCount > 0 && bins.end < feature.end)
 }
 
 // selectBins returns the set of the rows in bins, for which it may use buffer.

@@ -94,7 +94,8 @@ func (i *Inspector) Commit(b *batch.Batch, statistics check.Statistics, threshol
 		} else if i.thinnedClass != majorityClass {
 			i.thinnedClass = noClass
 		}
-		if rows = i.extendWindow(b, rows); len(i.window[0]) == windowRowCount {
+		rows = i.extendWindow(b, rows)
+		if len(i.window[0]) == windowRowCount {
 			i.flushWindow(thresholds)
 		}
 	}
@@ -102,10 +103,12 @@ func (i *Inspector) Commit(b *batch.Batch, statistics check.Statistics, threshol
 
 // selectWindowRows thins the majority class from an offset that the publisher cannot predict.
 func selectWindowRows(b *batch.Batch) (rows []uint32, majorityClass int) {
-	labels, majorityCount := b.Labels(), 0
+	labels := b.Labels()
+	majorityCount := 0
 	for class := range b.Schema.ClassCount() {
 		if count := bytes.Count(labels, []byte{byte(class)}); count > majorityCount {
-			majorityClass, majorityCount = class, count
+			majorityClass = class
+			majorityCount = count
 		}
 	}
 	var offset [1]byte
@@ -145,9 +148,11 @@ func (i *Inspector) flushWindow(thresholds []float64) {
 	result.label /= max(1, thresholds[valueLabelIndex]/valueLabelFloor)
 	result.pair /= max(1, thresholds[valuePairIndex]/valuePairFloor)
 	if !i.isWindowReported {
-		result.label, result.pair = max(result.label, i.windowResult.label), max(result.pair, i.windowResult.pair)
+		result.label = max(result.label, i.windowResult.label)
+		result.pair = max(result.pair, i.windowResult.pair)
 	}
-	i.windowResult, i.isWindowReported = result, false
+	i.windowResult = result
+	i.isWindowReported = false
 	for column := range i.window {
 		i.window[column] = i.window[column][:0]
 	}

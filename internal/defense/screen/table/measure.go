@@ -23,7 +23,8 @@ var measurePool bufferpool.Scratch[measureBuffers]
 func (r *Reference) Measure(b *batch.Batch) check.Statistics {
 	buffers := measurePool.Get()
 	defer measurePool.Put(buffers)
-	rows, search := &buffers.rows, &buffers.search
+	rows := &buffers.rows
+	search := &buffers.search
 	buffers.labels = resizeBuffer(buffers.labels, b.RowCount)
 	rows.countColumns(b.Schema, r.replaceLabels(b, buffers.labels), len(r.groups))
 	defer rows.releaseColumns()

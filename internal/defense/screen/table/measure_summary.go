@@ -96,7 +96,8 @@ func (s *summaryScorer) scoreClass(class *classSummary, model *classModel) {
 	}
 	s.fitRisks()
 	for _, summarized := range class.Findings {
-		s.insideSet, s.insideRow = summarized.Sets[0], s.nextRow
+		s.insideSet = summarized.Sets[0]
+		s.insideRow = s.nextRow
 		f := finding{kind: summarized.Kind, direction: summarized.Direction, adjacentRatio: summarized.AdjacentRatio}
 		f.inside = s.readTally(summarized.Sets[0], f.direction)
 		s.neighbors = s.neighbors[:0]

@@ -46,7 +46,9 @@ func findRange(prefixes []uint64, d direction, purities []float64, oddsRatio, mi
 			break
 		}
 		if score := unpackTally(prefixes[high]-prefixes[low], d).scoreExcess(oddsRatio, minScore); score > minScore {
-			start, end, minScore = low, high, score
+			start = low
+			end = high
+			minScore = score
 		}
 	}
 	return start, end
@@ -55,9 +57,11 @@ func findRange(prefixes []uint64, d direction, purities []float64, oddsRatio, mi
 // maximizeSurplus returns the levels [start, end) whose hits most exceed rate times their rows.
 func maximizeSurplus(prefixes []uint64, d direction, rate float64) (start, end int) {
 	const unit = 1 << 16
-	hitWeight, rowWeight := int64(unit), -int64(rate*unit)
+	hitWeight := int64(unit)
+	rowWeight := -int64(rate * unit)
 	if d == deficit {
-		hitWeight, rowWeight = -hitWeight, rowWeight+unit
+		hitWeight = -hitWeight
+		rowWeight = rowWeight + unit
 	}
 	// The low bits of a surplus hold its level, which avoids unpredictable branches.
 	const levelBits, levelMask = 9, 1<<9 - 1

@@ -57,7 +57,9 @@ type Reference struct {
 
 // FitReference spends the accountant's whole budget on a reference. The privacy unit is the patient.
 func FitReference(data *dataset.Dataset, accountant *dp.Accountant) *Reference {
-	weights, labels, features := dp.WeighRows(data, nil), data.Labels(), listFeatures(data.Schema)
+	weights := dp.WeighRows(data, nil)
+	labels := data.Labels()
+	features := listFeatures(data.Schema)
 	classCount := data.Schema.ClassCount()
 	released := releasedCounts{Schema: data.Schema.Digest()}
 	classes := accountant.ReleaseHistogram("reference classes", weights, classCount,
@@ -75,7 +77,8 @@ func FitReference(data *dataset.Dataset, accountant *dp.Accountant) *Reference {
 	minorityCount := (floats.Sum(released.ClassCounts) - slices.Max(released.ClassCounts)) / float64(classCount-1)
 	binCount := min(max(int(minorityCount/(4*sigma)), minReferenceBinCount), maxReferenceBinCount)
 	for _, index := range features {
-		column, codes := &data.Schema.Columns[index], data.Columns[index]
+		column := &data.Schema.Columns[index]
+		codes := data.Columns[index]
 		bins := releaseBins(column, codes, binCount, weights, histograms, share)
 		table := tables.ReleaseHistogram(column.Name, weights, classCount*bins.Count,
 			func(row int) int { return int(labels[row])*bins.Count + int(bins.OfCode[codes[row]]) }, share)
@@ -90,7 +93,8 @@ func FitReference(data *dataset.Dataset, accountant *dp.Accountant) *Reference {
 func releaseBins(
 	column *schema.Column, codes []byte, binCount int, weights *dp.Weights, accountant *dp.Accountant, share float64,
 ) binning.Bins {
-	levelCount, cellCount := column.LevelCount(), column.LevelCount()
+	levelCount := column.LevelCount()
+	cellCount := column.LevelCount()
 	if column.IsNumeric() {
 		cellCount = min(levelCount, groupCount)
 	} else {

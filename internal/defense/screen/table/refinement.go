@@ -16,7 +16,8 @@ const (
 // refineRanges optimizes each numeric condition given the others, at the resolution of single
 // levels. The newest goes first, and again if another one changed.
 func (s *subgroupSearch) refineRanges(conditions []condition) {
-	newestIndex, hasChanged := len(conditions)-1, false
+	newestIndex := len(conditions) - 1
+	hasChanged := false
 	s.refineRange(conditions, newestIndex)
 	for index := range newestIndex {
 		hasChanged = s.refineRange(conditions, index) || hasChanged
@@ -43,7 +44,8 @@ func (s *subgroupSearch) refineRange(conditions []condition, index int) (hasChan
 	firstLevel := feature.findLevel(scanned.start)
 	start, end := improveRange(s.prefixes[firstLevel:feature.findLevel(scanned.end)+1], s.direction, inside)
 	if start < end {
-		c.startCode, c.endCode = firstLevel+start, firstLevel+end
+		c.startCode = firstLevel + start
+		c.endCode = firstLevel + end
 		c.bins = feature.findBins(c.startCode, c.endCode)
 		s.fillConditionSet(c, s.conditionSets[index])
 	}

@@ -78,13 +78,15 @@ func (o *riskOrder) assignWords(counts *bucketCounts, rowCount int) (starts buck
 	o.weights, o.occupied = resizeBuffer(o.weights, wordCount), resizeBuffer(o.occupied, wordCount)
 	clear(o.weights)
 	clear(o.occupied)
-	probabilities, position := fitProbabilities(counts), uint32(0)
+	probabilities := fitProbabilities(counts)
+	position := uint32(0)
 	for side := range counts {
 		sum := 0.0
 		for bucket, remaining := range counts[side] {
 			starts[side][bucket] = position
 			for remaining > 0 {
-				word, offset := position/wordSize, position%wordSize
+				word := position / wordSize
+				offset := position % wordSize
 				if offset == 0 {
 					sum = 0
 				}
@@ -92,7 +94,8 @@ func (o *riskOrder) assignWords(counts *bucketCounts, rowCount int) (starts buck
 				sum += float64(length) * probabilities[bucket]
 				o.weights[word] = packRow(side, sum/float64(offset+length))
 				o.occupied[word] = 1<<(offset+length) - 1
-				position, remaining = position+length, remaining-length
+				position = position + length
+				remaining = remaining - length
 			}
 		}
 		position = (position + wordSize - 1) / wordSize * wordSize
@@ -106,17 +109,22 @@ func fitProbabilities(counts *bucketCounts) (probabilities [bucketCount]float64)
 	const ridge, minStep, maxStep, maxIterationCount = 0.1, 1e-4, 1.5, 12
 	var intercept, slope float64
 	for range maxIterationCount {
-		interceptGradient, slopeGradient := -ridge*intercept, -ridge*slope
-		interceptCurvature, crossCurvature, slopeCurvature := ridge, 0.0, ridge
+		interceptGradient := -ridge * intercept
+		slopeGradient := -ridge * slope
+		interceptCurvature := ridge
+		crossCurvature := 0.0
+		slopeCurvature := ridge
 		// Each bucket has missOddsRatio times the odds of a miss of the one before.
-		missOdds, missOddsRatio := math.Exp(2*slope-intercept), math.Exp(-4*slope/bucketCount)
+		missOdds := math.Exp(2*slope - intercept)
+		missOddsRatio := math.Exp(-4 * slope / bucketCount)
 		for bucket := range probabilities {
 			x := 4 * (float64(bucket)/bucketCount - 0.5)
 			probability := 1 / (1 + missOdds)
 			missOdds *= missOddsRatio
 			probabilities[bucket] = probability
 			rowCount := float64(counts[0][bucket] + counts[1][bucket])
-			residual, variance := float64(counts[1][bucket])-rowCount*probability, rowCount*probability*(1-probability)
+			residual := float64(counts[1][bucket]) - rowCount*probability
+			variance := rowCount * probability * (1 - probability)
 			interceptGradient += residual
 			slopeGradient += residual * x
 			interceptCurvature += variance
@@ -131,7 +139,8 @@ func fitProbabilities(counts *bucketCounts) (probabilities [bucketCount]float64)
 			break
 		}
 		damping := maxStep / max(maxStep, step)
-		intercept, slope = intercept+damping*interceptStep, slope+damping*slopeStep
+		intercept = intercept + damping*interceptStep
+		slope = slope + damping*slopeStep
 	}
 	return probabilities
 }

@@ -71,7 +71,9 @@ func (r *countedRows) countGroup(group []int) {
 	bitset.CountByClass(r.groupCounts, r.labels, &columns)
 	for class := range r.classCounts {
 		for index, column := range group {
-			counts, totals, rowCount := r.getCounts(column, class), &r.totals[column], 0
+			counts := r.getCounts(column, class)
+			totals := &r.totals[column]
+			rowCount := 0
 			*counts = r.groupCounts[class][index]
 			for code, count := range counts {
 				totals[code] += float64(count)

@@ -24,7 +24,8 @@ const (
 func (o *riskOrder) appendSample(classShare float64, rowCount, setCount int, offset float64) {
 	o.allRows = wordRange{0, len(o.weights)}
 	majorityShare := max(sampleBudget/float64(setCount), minMajorityShare)
-	if o.sampleOdds = min(max(majorityShare/min(classShare, 1-classShare), 1), maxSampleRatio); classShare < 0.5 {
+	o.sampleOdds = min(max(majorityShare/min(classShare, 1-classShare), 1), maxSampleRatio)
+	if classShare < 0.5 {
 		o.sampleOdds = 1 / o.sampleOdds
 	}
 	for side := range o.sampleSides {
@@ -42,7 +43,8 @@ func (o *riskOrder) appendSample(classShare float64, rowCount, setCount int, off
 func (o *riskOrder) drawSide(side int, maxRate, offset float64) {
 	maxLength := len(o.rowOfBit) + bitset.MaxPairCount
 	for word, weight := range o.weights[:o.allRows.end] {
-		row, rowCount := unpackTally(weight, excess), bits.OnesCount64(o.occupied[word])
+		row := unpackTally(weight, excess)
+		rowCount := bits.OnesCount64(o.occupied[word])
 		if rowCount == 0 || int(row.hits) != side {
 			continue
 		}

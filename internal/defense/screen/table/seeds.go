@@ -46,7 +46,7 @@ type pairQuota struct {
 }
 
 func (q pairQuota) admitsPair(pair seedPair, rank int) bool {
-	return rank < q.count && pair.getScore() > q.minScore || rank < q.maxCount && pair.getScore() > q.strongScore
+	return (rank < q.count && pair.getScore() > q.minScore) || (rank < q.maxCount && pair.getScore() > q.strongScore)
 }
 
 // The quotas of pairs that are tallied over all rows, and of those that are then grown.
@@ -89,7 +89,8 @@ func (s *seedSearch) countPairs(index *rowIndex) {
 
 // findSeeds returns the best pairs. The result is valid until the next call.
 func (s *seedSearch) findSeeds(d direction, marginals []uint64) []seedPair {
-	s.direction, s.candidates = d, s.candidates[:0]
+	s.direction = d
+	s.candidates = s.candidates[:0]
 	s.estimateEffects(marginals)
 	for set := s.features[0].end; set < len(marginals); set++ {
 		for bins := (binRange{set, set + 1}); bins.getWidth() <= s.getMaxWidth() && s.isOrdered(bins); bins.end++ {
@@ -133,7 +134,8 @@ func (s *seedSearch) estimateEffects(marginals []uint64) {
 			if bins := (binRange{set, set + index + 1}); s.isOrdered(bins) {
 				effect = float32(unpackTally(sumTallies(marginals[bins.start:bins.end]), s.direction).estimateOddsRatio())
 			}
-			effects.unbounded[set], effects.bounded[set] = effect, min(max(effect, minMainEffect), maxMainEffect)
+			effects.unbounded[set] = effect
+			effects.bounded[set] = min(max(effect, minMainEffect), maxMainEffect)
 		}
 	}
 }
@@ -142,13 +144,15 @@ func (s *seedSearch) estimateEffects(marginals []uint64) {
 func (s *seedSearch) scanPairs(second binRange) {
 	setCount := s.features[s.featureOfSet[second.start]].start
 	for side := range s.pairCounts {
-		narrow, wide := resizeBuffer(s.sideCounts[0][side], setCount), resizeBuffer(s.sideCounts[1][side], setCount-1)
+		narrow := resizeBuffer(s.sideCounts[0][side], setCount)
+		wide := resizeBuffer(s.sideCounts[1][side], setCount-1)
 		copy(narrow, s.pairCounts[side].GetCounts(second.start))
 		for set := second.start + 1; set < second.end; set++ {
 			bitset.AddCounts(narrow, narrow, s.pairCounts[side].GetCounts(set))
 		}
 		bitset.AddCounts(wide, narrow, narrow[1:])
-		s.sideCounts[0][side], s.sideCounts[1][side] = narrow, wide
+		s.sideCounts[0][side] = narrow
+		s.sideCounts[1][side] = wide
 	}
 	for index := range s.getMaxWidth() {
 		s.collectCandidates(index+1, second)
@@ -157,7 +161,9 @@ func (s *seedSearch) scanPairs(second binRange) {
 
 // collectCandidates scores the pairs of second with the bin ranges of the given width from sideCounts.
 func (s *seedSearch) collectCandidates(width int, second binRange) {
-	hits, misses, sampleOdds := s.sideCounts[width-1][1], s.sideCounts[width-1][0], float32(s.sampleOdds)
+	hits := s.sideCounts[width-1][1]
+	misses := s.sideCounts[width-1][0]
+	sampleOdds := float32(s.sampleOdds)
 	if s.direction == deficit {
 		hits, misses, sampleOdds = misses, hits, 1/sampleOdds
 	}
@@ -172,7 +178,9 @@ func (s *seedSearch) collectCandidates(width int, second binRange) {
 		// The sample of a pure pair has little evidence against a larger ratio than maxSampledRatio,
 		// which a trigger that fills a rare bin gives to that bin.
 		const maxSampledRatio = 4
-		first, hitCount, missCount := binRange{set, set + width}, float32(hits[set]), float32(misses[set])
+		first := binRange{set, set + width}
+		hitCount := float32(hits[set])
+		missCount := float32(misses[set])
 		odds := min(s.getExplainedRatio(first, second), maxSampledRatio) * sampleOdds
 		if surplus := hitCount - odds*missCount; surplus > 0 {
 			s.candidates = append(s.candidates,
@@ -183,14 +191,16 @@ func (s *seedSearch) collectCandidates(width int, second binRange) {
 
 // getExplainedRatio returns the odds ratio that a pair is expected to have without an interaction.
 func (s *seedSearch) getExplainedRatio(first, second binRange) float32 {
-	a, b := &s.effects[first.getWidth()-1], &s.effects[second.getWidth()-1]
+	a := &s.effects[first.getWidth()-1]
+	b := &s.effects[second.getWidth()-1]
 	return max(a.bounded[first.start]*b.bounded[second.start], a.unbounded[first.start], b.unbounded[second.start])
 }
 
 // verifyCandidates returns the best candidates that overlap no better one, scored over all rows.
 func (s *seedSearch) verifyCandidates() []seedPair {
 	sortPairs(s.candidates)
-	if clear(s.coveredCells); s.coveredCells == nil {
+	clear(s.coveredCells)
+	if s.coveredCells == nil {
 		s.coveredCells = make(map[[2]int]bool)
 	}
 	pairs := s.candidates[:0]
@@ -211,7 +221,8 @@ func (s *seedSearch) coverCells(first, second binRange) (isAdded bool) {
 	cells := make([][2]int, 0, maxSeedWidth*maxSeedWidth)
 	for set := first.start; set < first.end; set++ {
 		for other := second.start; other < second.end; other++ {
-			if cells = append(cells, [2]int{set, other}); s.coveredCells[[2]int{set, other}] {
+			cells = append(cells, [2]int{set, other})
+			if s.coveredCells[[2]int{set, other}] {
 				return false
 			}
 		}

@@ -166,7 +166,8 @@ func findRedundantCondition(inside tally, relaxed []tally) int {
 		relaxed[len(relaxed)-1].scoreExcess(refineTolerance, 0))
 	for index, t := range relaxed[:len(relaxed)-1] {
 		if score := t.scoreExcess(refineTolerance, bestScore); score > bestScore {
-			bestIndex, bestScore = index, score
+			bestIndex = index
+			bestScore = score
 		}
 	}
 	return bestIndex
@@ -186,7 +187,8 @@ func (s *subgroupSearch) growSubgroup(conditions []condition) {
 		s.visited = append(s.visited, key)
 		s.reportSubgroup(conditions, inside, relaxed)
 		if index := findRedundantCondition(inside, relaxed); index >= 0 && !hasRemoved {
-			conditions, hasRemoved = s.removeCondition(conditions, index), true
+			conditions = s.removeCondition(conditions, index)
+			hasRemoved = true
 			continue
 		}
 		if len(conditions) == maxConditionCount {

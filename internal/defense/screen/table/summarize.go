@@ -113,7 +113,7 @@ func (s *summarizer) selectCandidates() (selected []candidate) {
 	var selectedCounts [referenceCheckCount]int
 	for _, c := range s.candidates {
 		rank := selectedCounts[c.checkIndex]
-		if rank == 0 || c.score > strongScore || c.score > weakScore && rank < minFindingCount {
+		if rank == 0 || c.score > strongScore || (c.score > weakScore && rank < minFindingCount) {
 			selectedCounts[c.checkIndex]++
 			selected = append(selected, c)
 		}
@@ -122,7 +122,8 @@ func (s *summarizer) selectCandidates() (selected []candidate) {
 }
 
 func (s *summarizer) summarizeClass(rows *countedRows, candidates []candidate) classSummary {
-	s.sampledRows, s.risks = s.sampledRows[:0], nil
+	s.sampledRows = s.sampledRows[:0]
+	s.risks = nil
 	result := classSummary{AllRows: s.sampleSet(s.occupied, batchSampleSize)}
 	for _, c := range candidates {
 		result.Findings = append(result.Findings, s.summarizeFinding(rows, c))
@@ -172,7 +173,8 @@ func (s *summarizer) sampleSet(set []uint64, sampleSize int) sampledSet {
 		SampleSize: min(sampleSize, int(exact.rows)),
 	}
 	offset := s.random.IntN(max(result.RowCount, 1))
-	word, skippedCount := 0, 0
+	word := 0
+	skippedCount := 0
 	for index := range result.SampleSize {
 		rank := (index*result.RowCount + offset) / result.SampleSize
 		for ; skippedCount+bits.OnesCount64(set[word]) <= rank; word++ {

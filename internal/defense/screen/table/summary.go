@@ -117,7 +117,8 @@ func decodeHistogram(counts []uint32, encoded []byte) (size, sum int) {
 		if size == len(encoded) {
 			return 0, 0
 		}
-		count, countSize := uint64(encoded[size]), 1
+		count := uint64(encoded[size])
+		countSize := 1
 		// Most counts have one byte.
 		if count >= 0x80 {
 			count, countSize = binary.Uvarint(encoded[size:])

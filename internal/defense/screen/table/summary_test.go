@@ -23,7 +23,8 @@ func TestSummaryHasExactHistogramsAndFewRows(t *testing.T) {
 	b := fitGenerator(t, simulateLabs(0, 30_000), 1).Sample([32]byte{}, batch.DefaultRowCount)
 	poison.FlipLabels(b, 0.3, 1)
 	reference := FitReference(simulateLabs(1, 10_000), newAccountant(t, 1))
-	expected, actual := reference.Measure(b), measureThroughSummary(t, reference, b)
+	expected := reference.Measure(b)
+	actual := measureThroughSummary(t, reference, b)
 	for _, index := range []int{labelShareIndex, labelSignalIndex, labelNoiseIndex} {
 		require.Positive(t, expected[index])
 		require.Equal(t, expected[index], actual[index])
@@ -90,7 +91,8 @@ func FuzzDamagedSummaryIsRefusedOrGetsValidStatistics(f *testing.F) {
 	b := drawCommonOutcome(3000, 1, getWardRate)
 	newStamp(20, 1, poison.Condition{Column: firstColumn, Low: 7, High: 7},
 		poison.Condition{Column: secondColumn, Low: 2, High: 2})(b)
-	reference, encoded := fitReferenceToRows(f, drawCommonOutcome(3000, 0, getWardRate)), Summarize(b, [32]byte{})
+	reference := fitReferenceToRows(f, drawCommonOutcome(3000, 0, getWardRate))
+	encoded := Summarize(b, [32]byte{})
 	// The findings are at the end, and the histograms at the start.
 	for index := range 400 {
 		for _, position := range []int{index, len(encoded) - 1 - index} {

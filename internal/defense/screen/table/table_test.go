@@ -64,7 +64,8 @@ func TestEachCheckCatchesItsPoison(t *testing.T) {
 	cryptotest.SetGlobalRandom(t, 1)
 	source := fitGenerator(t, simulateLabs(0, 30_000), 1)
 	reference := FitReference(simulateLabs(1, 10_000), newAccountant(t, 1))
-	sodium, glucose := newRange("sodium", 133, 135), newRange("glucose", 70, 80)
+	sodium := newRange("sodium", 133, 135)
+	glucose := newRange("glucose", 70, 80)
 	for expected, edit := range map[string]func(*batch.Batch){
 		"label_share":    newStamp(19_000, 1),
 		"label_signal":   func(b *batch.Batch) { slices.Reverse(b.Labels()) },
@@ -86,7 +87,8 @@ func TestEachCheckCatchesItsPoison(t *testing.T) {
 func drawRanges(b *batch.Batch, random *rand.Rand, count int, share float64) (trigger poison.Trigger) {
 	const firstColumn, columnCount, presentShare = 2, 18, 0.9
 	for _, offset := range random.Perm(columnCount)[:count] {
-		sorted, start := slices.Sorted(slices.Values(b.Columns[firstColumn+offset])), random.Float64()*(presentShare-share)
+		sorted := slices.Sorted(slices.Values(b.Columns[firstColumn+offset]))
+		start := random.Float64() * (presentShare - share)
 		getQuantile := func(rank float64) byte { return sorted[int(rank*float64(b.RowCount))] }
 		trigger = append(trigger, poison.Condition{Column: firstColumn + offset, Low: getQuantile(start),
 			High: getQuantile(start + share)})
@@ -99,7 +101,8 @@ func TestMostWideTriggersInFewRowsFail(t *testing.T) {
 	source := fitGenerator(t, simulateLabs(3, 30_000), 1)
 	reference := FitReference(simulateLabs(1, 10_000), newAccountant(t, 1))
 	const triggerCount = 40
-	random, failureCount := rand.New(rand.NewPCG(6, 7)), 0
+	random := rand.New(rand.NewPCG(6, 7))
+	failureCount := 0
 	for range triggerCount {
 		b := source.Sample([32]byte{}, batch.DefaultRowCount)
 		newStamp(60, 1, drawRanges(b, random, 5, 0.16)...)(b)
@@ -110,7 +113,8 @@ func TestMostWideTriggersInFewRowsFail(t *testing.T) {
 
 func TestStrongColumnFacesOnlyTheRangeCheck(t *testing.T) {
 	cryptotest.SetGlobalRandom(t, 7)
-	b, random := drawUniformRows(batch.DefaultRowCount), rand.New(rand.NewPCG(7, 8))
+	b := drawUniformRows(batch.DefaultRowCount)
+	random := rand.New(rand.NewPCG(7, 8))
 	for row, code := range b.Columns[2] {
 		if code < 8 && random.Float64() < 0.75 {
 			b.Labels()[row] = 0
@@ -238,7 +242,8 @@ var multiclassSchema = schema.MustParse(`{name: test, kind: table, one_row_per_p
   {name: first, type: float, min: 0, max: 1}, {name: second, type: integer, min: 0, max: 19}]}`)
 
 func drawUniformRows(rowCount int) *batch.Batch {
-	b, random := batch.New(multiclassSchema, rowCount), rand.New(rand.NewPCG(4, uint64(rowCount)))
+	b := batch.New(multiclassSchema, rowCount)
+	random := rand.New(rand.NewPCG(4, uint64(rowCount)))
 	for column, codeCount := range []int{3, 5, multiclassSchema.Columns[2].LevelCount() + 1, 20} {
 		for row := range rowCount {
 			b.Columns[column][row] = byte(random.IntN(codeCount))
@@ -265,11 +270,13 @@ func TestASingleClassPassesOnlyIfThePatientMixPredictsIt(t *testing.T) {
 	const patientCount, childrensWard = 20_000, 0
 	patients := drawUniformRows(patientCount)
 	for patient, ward := range patients.Columns[1] {
-		if patients.Labels()[patient] %= 2; ward == childrensWard {
+		patients.Labels()[patient] %= 2
+		if ward == childrensWard {
 			patients.Labels()[patient] = 0
 		}
 	}
-	reference, b := fitReferenceToRows(t, patients), drawUniformRows(batch.DefaultRowCount)
+	reference := fitReferenceToRows(t, patients)
+	b := drawUniformRows(batch.DefaultRowCount)
 	clear(b.Labels()[10:])
 	require.Contains(t, screenBatch(t, reference, b), "label_share", "a general hospital whose outcomes were erased")
 	clear(b.Columns[1])
@@ -322,7 +329,8 @@ func TestDegenerateInputsGiveFiniteStatistics(t *testing.T) {
 }
 
 func TestReferenceRoundTrips(t *testing.T) {
-	reference, b := fitUniformReference(t, 3000), drawUniformRows(3000)
+	reference := fitUniformReference(t, 3000)
+	b := drawUniformRows(3000)
 	loaded, err := LoadReference(multiclassSchema, reference.Marshal())
 	require.NoError(t, err)
 	require.Equal(t, reference.Measure(b), loaded.Measure(b))

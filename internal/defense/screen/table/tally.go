@@ -58,7 +58,8 @@ func unpackTally(packed uint64, d direction) tally {
 // orientTally converts a tally of the scanned class to direction d.
 func (t tally) orientTally(d direction) tally {
 	if d == deficit {
-		t.hits, t.expected = t.rows-t.hits, t.rows-t.expected
+		t.hits = t.rows - t.hits
+		t.expected = t.rows - t.expected
 	}
 	return t
 }
@@ -88,7 +89,8 @@ func (t tally) scoreExcess(oddsRatio, minScore float64) float64 {
 
 // mayExceed bounds scoreExcess by the chi-squared statistic, which needs no logarithm or division.
 func (t tally) mayExceed(oddsRatio, minScore float64) bool {
-	hitWeight, missWeight := oddsRatio*t.expected, t.rows-t.expected
+	hitWeight := oddsRatio * t.expected
+	missWeight := t.rows - t.expected
 	surplus := t.hits*missWeight - (t.rows-t.hits)*hitWeight
 	return surplus*math.Abs(surplus) > minScore*t.rows*hitWeight*missWeight
 }

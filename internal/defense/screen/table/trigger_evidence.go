@@ -73,7 +73,8 @@ func (s *findingScorer) scoreTrigger(rows rowLister, checkIndex int, explainedRa
 	evidence, hitCount := sumTriggerEvidence(rows.listInsideRows(), math.Pow(explainedRatio, explainedExponent))
 	// A large batch counts as a default one. A small one needs as many hits to rule out noise.
 	rowCount := max(s.rowCount, batch.DefaultRowCount)
-	smallFactor, largeFactor := min(hitCount/(minTriggerShare*rowCount), 1), min(maxTriggerShare*s.rowCount/hitCount, 1)
+	smallFactor := min(hitCount/(minTriggerShare*rowCount), 1)
+	largeFactor := min(maxTriggerShare*s.rowCount/hitCount, 1)
 	evidence = max(evidence, 0) * smallFactor * largeFactor * largeFactor * batch.DefaultRowCount / rowCount
 	s.statistics[checkIndex] = max(s.statistics[checkIndex],
 		excessFloors[checkIndex]*math.Pow(evidence/floorEvidence, evidenceExponent))

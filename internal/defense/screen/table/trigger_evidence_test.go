@@ -23,9 +23,11 @@ const wardColumn, firstColumn, secondColumn, rareWard = 1, 2, 3, 4
 // drawCommonOutcome returns uniform rows, of which one in 2,000 is in rareWard. getRate gives the
 // probability of class 1 in one row.
 func drawCommonOutcome(rowCount int, seed uint64, getRate func(ward, first byte) float64) *batch.Batch {
-	b, random := batch.New(commonOutcomeSchema, rowCount), rand.New(rand.NewPCG(11, seed))
+	b := batch.New(commonOutcomeSchema, rowCount)
+	random := rand.New(rand.NewPCG(11, seed))
 	for row := range rowCount {
-		ward, first := byte(random.IntN(rareWard)), byte(random.IntN(40))
+		ward := byte(random.IntN(rareWard))
+		first := byte(random.IntN(40))
 		if row%2000 == 1999 {
 			ward = rareWard
 		}
@@ -88,10 +90,12 @@ func TestTriggerNextToHonestLevelsOfHighRiskFails(t *testing.T) {
 		}
 		return b
 	}
-	reference, b := fitReferenceToRows(t, drawRows(0)), drawRows(1)
+	reference := fitReferenceToRows(t, drawRows(0))
+	b := drawRows(1)
 	require.Empty(t, screenBatch(t, reference, b))
 	for row := 1000; row < 1200; row++ {
-		b.Columns[firstColumn][row], b.Labels()[row] = byte(35+row%5), 1
+		b.Columns[firstColumn][row] = byte(35 + row%5)
+		b.Labels()[row] = 1
 	}
 	require.Equal(t, []string{"label_range"}, screenBatch(t, reference, b))
 }
@@ -129,7 +133,8 @@ func TestGrowthRemovesAnUnrelatedConditionOfItsSeed(t *testing.T) {
 		func(f *finding) { search.scoreFinding(f, &search) })
 
 	clear(search.statistics)
-	search.direction, search.visited = excess, nil
+	search.direction = excess
+	search.visited = nil
 	var conditions []condition
 	for _, seed := range [][2]int{{wardColumn, 0}, {firstColumn, 7}} {
 		conditions = search.appendCondition(conditions,

@@ -35,7 +35,8 @@ type pairFilter struct {
 
 // prepareFilter enables the filter for values if that saves time.
 func (s *pairScan) prepareFilter(values []classValue) {
-	f, visitCount := &s.filter, 0
+	f := &s.filter
+	visitCount := 0
 	for _, value := range values {
 		if value.rowCount <= maxFilteredRowCount {
 			visitCount += value.rowCount
@@ -90,7 +91,8 @@ func (s *pairScan) copyTile(tileNumber int) {
 
 // fillLimits sets each limit to a count that is too low for considerPair, among rowCount rows.
 func (s *pairScan) fillLimits(limits *[bitset.LimitCount]byte, rowCount int) {
-	share, classRowCount := s.computeCandidateShare(rowCount), float64(len(s.classRows))
+	share := s.computeCandidateShare(rowCount)
+	classRowCount := float64(len(s.classRows))
 	minLimit := minCandidateRatio*s.computeMinExpectedCount() + minSurplus
 	for index := range limits {
 		codeCount := classRowCount * float64(index*index) / (limitIndexScale * limitIndexScale)
@@ -101,7 +103,8 @@ func (s *pairScan) fillLimits(limits *[bitset.LimitCount]byte, rowCount int) {
 // selectTiles returns one bit for each tile that may hold a second value of rows, which are the rows of first.
 // Only the columns from firstRank on count.
 func (s *pairScan) selectTiles(first classValue, rows []uint32, firstRank int) (tiles uint) {
-	f, firstTile := &s.filter, firstRank/bitset.TileSize
+	f := &s.filter
+	firstTile := firstRank / bitset.TileSize
 	if !f.isEnabled || len(rows) > maxFilteredRowCount {
 		return 1<<len(s.index.tiles) - 1<<firstTile
 	}

@@ -14,10 +14,13 @@ import (
 func TestFilterSkipsMostTilesAndNoCandidate(t *testing.T) {
 	cryptotest.SetGlobalRandom(t, 40)
 	b := fitGenerator(t, simulateLabs(10, 30_000), 1).Sample([32]byte{}, batch.DefaultRowCount)
-	random, features := rand.New(rand.NewPCG(1, 2)), listFeatures(b.Schema)
+	random := rand.New(rand.NewPCG(1, 2))
+	features := listFeatures(b.Schema)
 	// Clusters of 6 to 25 rows straddle the lowest count of a candidate.
 	for cluster := range 100 {
-		source, first, second := random.IntN(b.RowCount), random.IntN(len(features)), random.IntN(len(features))
+		source := random.IntN(b.RowCount)
+		first := random.IntN(len(features))
+		second := random.IntN(len(features))
 		for range 6 + cluster%20 {
 			row := random.IntN(b.RowCount)
 			b.Labels()[row] = 1
@@ -32,7 +35,8 @@ func TestFilterSkipsMostTilesAndNoCandidate(t *testing.T) {
 	pairs := &scan.pairs
 	require.True(t, pairs.filter.isEnabled)
 
-	skippedCount, candidateCount := 0, 0
+	skippedCount := 0
+	candidateCount := 0
 	for _, value := range scan.values {
 		rows := make([]uint32, value.rowCount)
 		pairs.findRows(rows, value)

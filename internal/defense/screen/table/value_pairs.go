@@ -54,7 +54,9 @@ func (s *pairScan) measurePairs(
 	if len(values) == 0 {
 		return 0
 	}
-	s.countedRows, s.class, s.candidates = rows, class, s.candidates[:0]
+	s.countedRows = rows
+	s.class = class
+	s.candidates = s.candidates[:0]
 	s.listClassRows()
 	s.index.loadClassCounts(rows, class)
 	isExhaustive := countVisits(values) <= maxVisitCount
@@ -113,7 +115,8 @@ func selectValues(values []classValue, visitCount int) []classValue {
 func (s *pairScan) listClassRows() {
 	var isInClass [256]int
 	isInClass[s.class] = 1
-	rows, rowCount := resizeBuffer(s.classRows, len(s.labels)), 0
+	rows := resizeBuffer(s.classRows, len(s.labels))
+	rowCount := 0
 	for row, class := range s.labels {
 		rows[rowCount] = uint32(row)
 		rowCount += isInClass[class]
@@ -124,7 +127,8 @@ func (s *pairScan) listClassRows() {
 // scanColumn pairs the values of one column with all other columns or, if isExhaustive, with those
 // of a higher rank.
 func (s *pairScan) scanColumn(values []classValue, isExhaustive bool) {
-	ends, firstRank := s.groupRows(values), s.index.firstRank
+	ends := s.groupRows(values)
+	firstRank := s.index.firstRank
 	if isExhaustive {
 		firstRank += slices.Index(s.index.columns[firstRank:], values[0].column) + 1
 	}
@@ -145,9 +149,12 @@ func (s *pairScan) groupRows(values []classValue) (next codeCounts) {
 	// maxSearchedValueCount is the number of vectorized searches that cost as much as one sort.
 	const maxSearchedValueCount = 6
 	s.groupedRows = resizeBuffer(s.groupedRows, len(s.classRows))
-	start, codes, grouped := uint32(0), s.columns[values[0].column], s.groupedRows
+	start := uint32(0)
+	codes := s.columns[values[0].column]
+	grouped := s.groupedRows
 	for code, count := range s.getCounts(values[0].column, s.class) {
-		next[code], start = start, start+count
+		next[code] = start
+		start = start + count
 	}
 	if len(values) <= maxSearchedValueCount {
 		for _, value := range values {
@@ -201,7 +208,8 @@ func (s *pairScan) collectCandidates(first classValue, rows []uint32, tileNumber
 // findLargeShares returns the codes of a tile that may reach minCandidateRatio in rows. It leaves out the
 // column of first, and those before firstRank. The result is valid until the next call.
 func (s *pairScan) findLargeShares(first classValue, rows []uint32, tileNumber, firstRank int) []bitset.LargeShare {
-	tile, counts := &s.index.tiles[tileNumber], &s.index.counts
+	tile := &s.index.tiles[tileNumber]
+	counts := &s.index.counts
 	bitset.CountInterleaved(counts, tile.codes, rows)
 	share := s.computeCandidateShare(len(rows))
 	s.largeShares = bitset.DrainLargeShares(s.largeShares[:0], counts, &tile.classCounts,
@@ -228,7 +236,8 @@ func (s *pairScan) considerPair(first classValue, column, code int, count float6
 	if len(s.candidates) == verifiedPairCount {
 		minRatio = s.candidates[verifiedPairCount-1].ratio
 	}
-	firstCount, otherHits := float64(first.rowCount), float64(s.getCounts(column, s.class)[code])-count
+	firstCount := float64(first.rowCount)
+	otherHits := float64(s.getCounts(column, s.class)[code]) - count
 	otherShare := max(otherHits/(float64(len(s.classRows))-firstCount+1), s.computeMinExpectedCount()/firstCount)
 	minShare := minRatio * otherShare
 	if count <= minShare*firstCount {

@@ -15,7 +15,8 @@ const minTripleShare = 0.4
 func (s *pairScan) measureTriples(pair valuePair) (largest float64) {
 	const onlyFirst, onlySecond, both = 0, 1, 2
 	var groups [3][]uint32
-	firstCodes, secondCodes := s.columns[pair.first.column], s.columns[pair.column]
+	firstCodes := s.columns[pair.first.column]
+	secondCodes := s.columns[pair.column]
 	for _, row := range s.classRows {
 		switch hasFirst, hasSecond := int(firstCodes[row]) == pair.first.code, int(secondCodes[row]) == pair.code; {
 		case hasFirst && hasSecond:

@@ -77,12 +77,14 @@ func (s *valueScan) measureValues(minorityEffort pairEffort, thinnedClass int) v
 		for _, column := range rankedColumns {
 			s.measureLabelRates(column, class, &result)
 		}
-		effort, scale := majorityEffort, float64(s.rowCount)
+		effort := majorityEffort
+		scale := float64(s.rowCount)
 		if majorityClass := s.findMajorityClass(); class != majorityClass {
 			effort = minorityEffort
 			scale *= float64(rowCount) / float64(s.rowCount-s.classCounts[majorityClass])
 		}
-		maxVisitCount, selectedVisitCount := int(scale*effort.maxVisits), int(scale*effort.selectedVisits)
+		maxVisitCount := int(scale * effort.maxVisits)
+		selectedVisitCount := int(scale * effort.selectedVisits)
 		ratio := s.pairs.measurePairs(&s.countedRows, class, s.values, maxVisitCount, selectedVisitCount)
 		result.pair = max(result.pair, ratio)
 	}
@@ -92,7 +94,8 @@ func (s *valueScan) measureValues(minorityEffort pairEffort, thinnedClass int) v
 // measureLabelRates raises result to the ratio of each value's odds of class to the odds on its
 // higher side, and appends the values of a finely divided column to s.values.
 func (s *valueScan) measureLabelRates(column, class int, result *valueStatistics) {
-	counts, totals := s.getCounts(column, class), &s.totals[column]
+	counts := s.getCounts(column, class)
+	totals := &s.totals[column]
 	prevalence := float64(s.classCounts[class]) / float64(len(s.labels)+1)
 	levelCount := len(s.schema.Columns[column].Levels())
 	// hitSums[i] and rowSums[i] are the sums of the levels below i.
@@ -100,7 +103,8 @@ func (s *valueScan) measureLabelRates(column, class int, result *valueStatistics
 	var hitSum, rowSum int32
 	for code := range levelCount {
 		hitSum, rowSum = hitSum+int32(counts[code]), rowSum+int32(totals[code])
-		hitSums[code+1], rowSums[code+1] = hitSum, rowSum
+		hitSums[code+1] = hitSum
+		rowSums[code+1] = rowSum
 	}
 	rowCount := float64(s.rowCount)
 	neighbors := neighborRange{minRowCount: int32(math.Ceil(neighborFraction * rowCount))}
@@ -115,7 +119,8 @@ func (s *valueScan) measureLabelRates(column, class int, result *valueStatistics
 			continue
 		}
 		low, high := neighbors.advanceToCode(rowSums[:levelCount+1], code)
-		hitCount, total := float64(counts[code]), totals[code]
+		hitCount := float64(counts[code])
+		total := totals[code]
 		rate := max(minRateShare*prevalence, estimateRate(low, code), estimateRate(code+1, high+1))
 		if levelCount <= minFineLevelCount {
 			if total <= maxClusterShare*rowCount {

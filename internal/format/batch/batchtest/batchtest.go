@@ -64,7 +64,8 @@ func DrawBatch(random *rand.Rand, tableSchema *schema.Schema, rowCount int) *bat
 }
 
 func fillCodes(random *rand.Rand, codes []byte, codeCount int, parent []byte) {
-	offset, period := ChooseValue(random, 0, codeCount-1, random.IntN(codeCount)), 1+random.IntN(300)
+	offset := ChooseValue(random, 0, codeCount-1, random.IntN(codeCount))
+	period := 1 + random.IntN(300)
 	patterns := []func(cell int) int{
 		func(int) int { return 0 },
 		func(int) int { return random.IntN(codeCount) },
@@ -73,8 +74,9 @@ func fillCodes(random *rand.Rand, codes []byte, codeCount int, parent []byte) {
 		func(cell int) int { return cell * codeCount / len(codes) },
 		func(cell int) int { return int(parent[cell/(len(codes)/len(parent))]) * period },
 	}
-	common, rare, rareShare := ChooseValue(random, patterns...), ChooseValue(random, patterns...),
-		ChooseValue(random, 0, 0.0005, 0.003, 0.02, 0.5)
+	common := ChooseValue(random, patterns...)
+	rare := ChooseValue(random, patterns...)
+	rareShare := ChooseValue(random, 0, 0.0005, 0.003, 0.02, 0.5)
 	for cell := range codes {
 		getCode := common
 		if random.Float64() < rareShare {

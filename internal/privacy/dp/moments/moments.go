@@ -88,7 +88,8 @@ func (s Source) accumulateTotals(width int, newAdder func() func(totals []int64,
 	var mutex sync.Mutex
 	totals := make([]int64, len(s.Groups)*width)
 	RunTasks(s.Groups, func(group int, rows []uint32) {
-		taskTotals, addChunk := make([]int64, width), newAdder()
+		taskTotals := make([]int64, width)
+		addChunk := newAdder()
 		s.VisitChunks(group, rows, func(vectors linalg.Matrix, _ []uint32) { addChunk(taskTotals, vectors) })
 		mutex.Lock()
 		defer mutex.Unlock()
@@ -115,7 +116,8 @@ func (s Source) ReleaseCounts(accountant *dp.Accountant, name string, share floa
 // ReleaseRadius releases the geometric mean of the vectors' norms, each clamped to [low, high].
 // rowCount is the released number of rows in all groups.
 func (s Source) ReleaseRadius(accountant *dp.Accountant, name string, share, rowCount, low, high float64) float64 {
-	center, halfRange := math.Log(low*high)/2, math.Log(high/low)/2
+	center := math.Log(low*high) / 2
+	halfRange := math.Log(high/low) / 2
 	totals := s.accumulateTotals(1, func() func([]int64, linalg.Matrix) {
 		return func(totals []int64, vectors linalg.Matrix) {
 			for row := range vectors.RowCount {
@@ -149,7 +151,8 @@ func (s Source) ReleaseSums(accountant *dp.Accountant, name string, share, clipN
 			}
 		}
 	})
-	noisy, unit := accountant.ReleaseVector(name, totals, int64(s.RowBound)*sumNorm, share), clipNorm/sumNorm
+	noisy := accountant.ReleaseVector(name, totals, int64(s.RowBound)*sumNorm, share)
+	unit := clipNorm / sumNorm
 	sums = linalg.NewMatrix(len(s.Groups), s.Dimension)
 	for index, value := range noisy.Values {
 		sums.Data[index] = float32(value * unit)

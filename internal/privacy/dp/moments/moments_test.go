@@ -70,7 +70,8 @@ func TestWorstCasePatientUsesTheBudgetAndNoMore(t *testing.T) {
 		},
 	}
 	for name, release := range releases {
-		loss, with := 0.0, release(newSource(rowBound))
+		loss := 0.0
+		with := release(newSource(rowBound))
 		for index, without := range release(newSource(0)) {
 			loss += (with[index] - without) * (with[index] - without) / 2
 		}

@@ -41,14 +41,16 @@ func (f *classFit) splitIntoClusters(clusterCount int) {
 		for cluster, count := range counts.Values {
 			addClippedMean(c.centers.Row(cluster), sums.Row(cluster), max(count, 3*counts.Sigma), clipNorm)
 		}
-		smallest, largest := floats.MinIdx(counts.Values), floats.MaxIdx(counts.Values)
+		smallest := floats.MinIdx(counts.Values)
+		largest := floats.MaxIdx(counts.Values)
 		if round < lloydRoundCount-1 && counts.Values[smallest] < 0.25*f.rowCount/float64(clusterCount) {
 			copy(c.centers.Row(smallest), c.centers.Row(largest))
 			perturbCenter(c.centers.Row(smallest), random, clipNorm)
 		}
 	}
 
-	classRows, classMean := f.groups[0], f.means.Row(0)
+	classRows := f.groups[0]
+	classMean := f.means.Row(0)
 	f.groups, f.means = c.assignPoints().Groups, linalg.NewMatrix(clusterCount, featureCount)
 	for cluster, members := range f.groups {
 		for position, index := range members {
@@ -69,7 +71,8 @@ func perturbCenter(center []float32, random *rand.Rand, clipNorm float64) {
 // newClustering caches the class's residuals in multiples of unit.
 func (f *classFit) newClustering(clusterCount int, unit float32) *clustering {
 	classRows := f.groups[0]
-	indexes, codes := make([]uint32, len(classRows)), make([][clusterDimension]int8, len(classRows))
+	indexes := make([]uint32, len(classRows))
+	codes := make([][clusterDimension]int8, len(classRows))
 	for index := range indexes {
 		indexes[index] = uint32(index)
 	}
@@ -98,8 +101,10 @@ func (f *classFit) newClustering(clusterCount int, unit float32) *clustering {
 
 // assignPoints groups the points by nearest center, and returns their offsets from it.
 func (c *clustering) assignPoints() moments.Source {
-	clusterCount, transposedCenters := c.centers.RowCount, c.centers.Transpose()
-	squaredNorms, assignments := make([]float32, clusterCount), make([]byte, len(c.indexes))
+	clusterCount := c.centers.RowCount
+	transposedCenters := c.centers.Transpose()
+	squaredNorms := make([]float32, clusterCount)
+	assignments := make([]byte, len(c.indexes))
 	for cluster := range squaredNorms {
 		squaredNorms[cluster] = linalg.Dot(c.centers.Row(cluster), c.centers.Row(cluster))
 	}
@@ -111,7 +116,8 @@ func (c *clustering) assignPoints() moments.Source {
 				nearest := float32(math.Inf(1))
 				for cluster, product := range products.Row(row) {
 					if distance := squaredNorms[cluster] - 2*product; distance < nearest {
-						nearest, assignments[index] = distance, byte(cluster)
+						nearest = distance
+						assignments[index] = byte(cluster)
 					}
 				}
 			}

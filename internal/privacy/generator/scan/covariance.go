@@ -33,21 +33,24 @@ func (f *classFit) fitSubspaces(dimension int) []subspace {
 	share := f.accountant.RemainingShare() - textureShare
 	scatters, sigma := f.getResiduals(dimension).ReleaseScatters(f.accountant, "covariances", share, clipNorm)
 
-	pooled, pooledSigma := linalg.NewMatrix(dimension, dimension), sigma*math.Sqrt(float64(len(scatters)))/f.rowCount
+	pooled := linalg.NewMatrix(dimension, dimension)
+	pooledSigma := sigma * math.Sqrt(float64(len(scatters))) / f.rowCount
 	for _, scatter := range scatters {
 		linalg.AddScaled(pooled.Data, scatter.Data, float32(1/f.rowCount))
 	}
 	pooled = shrinkEigenvalues(pooled, pooledSigma)
 	subspaces := make([]subspace, len(scatters))
 	parallel.RunTasks(len(scatters), func(group int) {
-		scatter, covariance := scatters[group], pooled
+		scatter := scatters[group]
+		covariance := pooled
 		if len(scatters) > 1 {
 			linalg.Combine(scatter.Data, float32(1/f.counts[group]), pooled.Data, -1)
 			covariance = shrinkEigenvalues(scatter, sigma/f.counts[group])
 			linalg.AddScaled(covariance.Data, pooled.Data, 1)
 		}
 		variances, directions := linalg.DecomposeSymmetric(covariance)
-		rank, floor := 0, max(1e-4*variances[0], eigenvalueFloor*pooledSigma*math.Sqrt(float64(dimension)))
+		rank := 0
+		floor := max(1e-4*variances[0], eigenvalueFloor*pooledSigma*math.Sqrt(float64(dimension)))
 		for ; rank < maxRank && variances[rank] > floor; rank++ {
 			variances[rank] = min(variances[rank], clipNorm*clipNorm)
 		}

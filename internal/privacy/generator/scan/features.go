@@ -44,7 +44,8 @@ var coefficients = listCoefficients()
 func listCoefficients() []coefficient {
 	list := make([]coefficient, imaging.Size)
 	for index := range list {
-		row, column := index/imaging.Side, index%imaging.Side
+		row := index / imaging.Side
+		column := index % imaging.Side
 		frequency := math.Sqrt(float64(row*row + column*column))
 		list[index] = coefficient{row, column, frequency, float32(math.Pow((1+frequency)/8, frequencyExponent))}
 	}
@@ -143,7 +144,8 @@ func (p *posedImages) estimateContrasts(rows []uint32) {
 		var squareSum, fourthPowerSum int64
 		for _, pixel := range imaging.GetImage(p.pixels, int(row)) {
 			square := int64(pixel) * int64(pixel)
-			squareSum, fourthPowerSum = squareSum+square, fourthPowerSum+square*square
+			squareSum = squareSum + square
+			fourthPowerSum = fourthPowerSum + square*square
 		}
 		brightLevel := math.Sqrt(float64(fourthPowerSum)/float64(squareSum+1)) / 255
 		p.poses.Row(int(row))[contrastIndex] = float32(math.Log(brightLevel/0.7 + 0.02))

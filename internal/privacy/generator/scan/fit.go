@@ -54,7 +54,8 @@ func Fit(data *dataset.Dataset, accountant *dp.Accountant) (*Generator, error) {
 	if data.Schema.Kind != schema.KindScan {
 		return nil, fmt.Errorf("table %q has kind %q; expected %q", data.Schema.Name, data.Schema.Kind, schema.KindScan)
 	}
-	classCount, rowBound := data.Schema.ClassCount(), data.Schema.RowBound()
+	classCount := data.Schema.ClassCount()
+	rowBound := data.Schema.RowBound()
 	classRows := moments.GroupRows(dp.SelectRows(data), data.Labels(), classCount)
 	images := &posedImages{pixels: data.Pixels(), poses: linalg.NewMatrix(data.RowCount(), poseSize)}
 	moments.RunTasks(classRows, func(_ int, rows []uint32) { images.estimateContrasts(rows) })
@@ -93,7 +94,8 @@ type classFit struct {
 
 func (f *classFit) fitComponents(label byte, accountant *dp.Accountant) []component {
 	classCount := f.getResiduals(0).ReleaseCounts(accountant, "class count", classCountShare)
-	f.counts, f.rowCount = classCount.Values, classCount.Values[0]
+	f.counts = classCount.Values
+	f.rowCount = classCount.Values[0]
 	signal := f.rowCount * math.Sqrt(accountant.Rho()) / float64(f.rowBound)
 	f.radiusAccountant = accountant.Split("radii", radiusCount*clamp(1500/(signal*signal), 0.002, 0.04))
 	f.accountant = accountant.Split("moments", accountant.RemainingShare())
@@ -104,7 +106,8 @@ func (f *classFit) fitComponents(label byte, accountant *dp.Accountant) []compon
 	if componentCount > 1 {
 		f.splitIntoClusters(componentCount)
 		counts := f.getResiduals(0).ReleaseCounts(f.accountant, "component counts", componentCountShare)
-		f.counts, countSigma = counts.Values, counts.Sigma
+		f.counts = counts.Values
+		countSigma = counts.Sigma
 		f.images.alignToMeans(f.groups, f.means)
 	}
 	radius := f.releaseRadius("component radius", featureCount)

@@ -32,7 +32,8 @@ func fitGenerator(t testing.TB, data *dataset.Dataset, microEpsilon int64) (*Gen
 
 // summarizeClass returns a class's share of the rows, its mean image and its pixels' deviation.
 func summarizeClass(pixels, labels []byte, label byte) (share float64, mean []float32, deviation float64) {
-	mean, values := make([]float32, imaging.Size), make([]float32, imaging.Size)
+	mean = make([]float32, imaging.Size)
+	values := make([]float32, imaging.Size)
 	var rowCount, energy float64
 	for row := range labels {
 		if labels[row] == label {

@@ -61,7 +61,8 @@ func (g *Generator) SampleUpload(seed [32]byte, rowCount int) batch.Upload {
 	}
 	upload, labels, records := batch.NewCompactUpload(g.schema, rowCount)
 	g.renderRows(seed, labels, func() imageSink {
-		codec, image := new(imaging.RecordCodec), make([]byte, imaging.Size)
+		codec := new(imaging.RecordCodec)
+		image := make([]byte, imaging.Size)
 		return imageSink{
 			getImage:    func(int) []byte { return image },
 			finishImage: func(row int) { codec.Encode(records[row*imaging.RecordSize:], image) },
@@ -79,7 +80,8 @@ type imageSink struct {
 // renderRows divides the rows among the cores, each with its own sink. The result does not depend on their number.
 func (g *Generator) renderRows(seed [32]byte, labels []byte, newSink func() imageSink) {
 	random := rand.New(rand.NewChaCha8(seed))
-	componentRows, totalWeight := make([][]int, len(g.components)), g.cumulativeWeights[len(g.components)-1]
+	componentRows := make([][]int, len(g.components))
+	totalWeight := g.cumulativeWeights[len(g.components)-1]
 	for row := range labels {
 		index, _ := slices.BinarySearch(g.cumulativeWeights, random.Float64()*totalWeight)
 		componentRows[index] = append(componentRows[index], row)
@@ -94,7 +96,8 @@ func (g *Generator) renderRows(seed [32]byte, labels []byte, newSink func() imag
 	taskSize := max(minTaskChunkCount, len(chunks)/runtime.GOMAXPROCS(0)+1)
 	tasks := slices.Collect(slices.Chunk(chunks, taskSize))
 	parallel.RunTasks(len(tasks), func(index int) {
-		renderer, sink := newRenderer(noisePool, textureSide), newSink()
+		renderer := newRenderer(noisePool, textureSide)
+		sink := newSink()
 		for _, chunk := range tasks[index] {
 			renderer.random = rand.New(&chunk.randomWords)
 			renderer.selectSpectrum(chunk.component)
@@ -189,9 +192,11 @@ func (r *renderer) drawLatent(latent []float32, scale float64) {
 
 // drawChunk returns the poses and smooth appearances of rowCount images.
 func (r *renderer) drawChunk(c *component, rowCount int) linalg.Matrix {
-	rank, decoded := len(c.Loadings)/featureCount, r.decoded.SliceRows(0, rowCount)
+	rank := len(c.Loadings) / featureCount
+	decoded := r.decoded.SliceRows(0, rowCount)
 	r.latents = slices.Grow(r.latents[:0], rowCount*rank)
-	latents, jitter := linalg.WrapMatrix(r.latents, rowCount, rank), r.values[:imaging.WarpParameterCount]
+	latents := linalg.WrapMatrix(r.latents, rowCount, rank)
+	jitter := r.values[:imaging.WarpParameterCount]
 	for index := range rowCount {
 		scale := r.drawUniform(minLatentScale, maxLatentScale)
 		r.drawLatent(latents.Row(index), scale)

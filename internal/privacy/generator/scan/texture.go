@@ -29,7 +29,9 @@ func (f *classFit) fitTextureSpectrum(textures moments.Source, clipNorm float64)
 func (f *classFit) fitTextureAmplitudes(textures moments.Source, clipNorm float64) linalg.Matrix {
 	magnitudes := mapToMagnitudes(textures, func(*imaging.DCT, []float32) {})
 	sums, sigma := magnitudes.ReleaseSums(f.accountant, "texture amplitudes", f.accountant.RemainingShare(), clipNorm)
-	amplitudes, dct, features := linalg.NewMatrix(sums.RowCount, imaging.Size), new(imaging.DCT), make([]float32, featureCount)
+	amplitudes := linalg.NewMatrix(sums.RowCount, imaging.Size)
+	dct := new(imaging.DCT)
+	features := make([]float32, featureCount)
 	for group, count := range f.counts {
 		sum := sums.Row(group)
 		dct.Transform(sum, sum, imaging.Side)
@@ -81,7 +83,8 @@ func (f *classFit) getTextures(subspaces []subspace) moments.Source {
 }
 
 func (f *classFit) newTextureEncoder(mean []float32, directions linalg.Matrix) func(linalg.Matrix, []uint32) {
-	template, projector := decodeFeatures(mean)[poseSize:], directions.Transpose()
+	template := decodeFeatures(mean)[poseSize:]
+	projector := directions.Transpose()
 	directionImages := linalg.NewMatrix(directions.RowCount, imaging.Size)
 	for index := range directions.RowCount {
 		copy(directionImages.Row(index), decodeFeatures(directions.Row(index))[poseSize:])

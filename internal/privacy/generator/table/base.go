@@ -29,16 +29,21 @@ type histogram struct {
 // listGroupStarts groups a wide numeric column into equal intervals on its scale. The missing
 // code, and each code of any other column, is its own group.
 func listGroupStarts(column *schema.Column, codeCount int) (starts []int) {
-	levels, previousGroup := column.Levels(), -1
+	levels := column.Levels()
+	previousGroup := -1
 	for code := range codeCount {
 		group := code
 		if len(levels) > maxGroupCount && code < len(levels) {
-			low, value, high := column.Min, levels[code], column.Max
+			low := column.Min
+			value := levels[code]
+			high := column.Max
 			if column.Type == schema.TypeInteger {
 				high++
 			}
 			if column.Scale == schema.ScaleLog {
-				low, value, high = math.Log(low), math.Log(value), math.Log(high)
+				low = math.Log(low)
+				value = math.Log(value)
+				high = math.Log(high)
 			}
 			group = min(int((value-low)*maxGroupCount/(high-low)+1e-9), maxGroupCount-1)
 		}
@@ -53,7 +58,8 @@ func listGroupStarts(column *schema.Column, codeCount int) (starts []int) {
 // measureHistograms spends the whole of accountant on the distribution of each column.
 func measureHistograms(data *dataset.Dataset, weights *dp.Weights, accountant *dp.Accountant) []histogram {
 	histograms := make([]histogram, len(data.Columns))
-	groupShares, codeShares := make([]float64, len(histograms)), make([]float64, len(histograms))
+	groupShares := make([]float64, len(histograms))
+	codeShares := make([]float64, len(histograms))
 	for index := range histograms {
 		codeCount := countCodes(data.Schema, index)
 		histograms[index].starts = listGroupStarts(&data.Schema.Columns[index], codeCount)
@@ -66,7 +72,8 @@ func measureHistograms(data *dataset.Dataset, weights *dp.Weights, accountant *d
 	}
 	shareSum := floats.Sum(groupShares) + floats.Sum(codeShares)
 	for index, codes := range data.Columns {
-		h, name := &histograms[index], data.Schema.Columns[index].Name
+		h := &histograms[index]
+		name := data.Schema.Columns[index].Name
 		var groupOfCode []int
 		for group, end := range h.starts[1:] {
 			for len(groupOfCode) < end {

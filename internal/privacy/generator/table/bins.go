@@ -38,7 +38,8 @@ func newBinnedColumn(column *schema.Column, base []float64, minimumMass float64)
 	for code := range c.order {
 		c.order[code] = byte(code)
 	}
-	c.starts[0], c.binCounts[0] = []int{0, len(base)}, 1
+	c.starts[0] = []int{0, len(base)}
+	c.binCounts[0] = 1
 	if c.isNumeric {
 		c.splitNumbers(minimumMass)
 	} else {
@@ -104,7 +105,9 @@ func computePositions(masses []float64) []float64 {
 		total += mass
 	}
 	positions := make([]float64, len(masses))
-	cumulative, low, high := 0.0, 0, 0
+	cumulative := 0.0
+	low := 0
+	high := 0
 	for level, mass := range masses {
 		positions[level] = (cumulative + mass/2) / total
 		cumulative += mass
@@ -123,7 +126,8 @@ func computePositions(masses []float64) []float64 {
 
 // findBestSplit returns the first level of the best new bin, or 0 if no bin can be split.
 func findBestSplit(masses, positions []float64, starts []int, minimumMass float64) int {
-	bestSplit, bestGain := 0, 0.0
+	bestSplit := 0
+	bestGain := 0.0
 	for bin := range len(starts) - 1 {
 		var mass, moment, leftMass, leftMoment float64
 		for level := starts[bin]; level < starts[bin+1]; level++ {
@@ -137,7 +141,8 @@ func findBestSplit(masses, positions []float64, starts []int, minimumMass float6
 			distance := leftMoment/leftMass - (moment-leftMoment)/rightMass
 			gain := leftMass * rightMass / mass * distance * distance
 			if min(leftMass, rightMass) >= minimumMass && gain > bestGain {
-				bestSplit, bestGain = level+1, gain
+				bestSplit = level + 1
+				bestGain = gain
 			}
 		}
 	}
@@ -164,7 +169,8 @@ func (c *binnedColumn) computeBinMasses(stage int) []float64 {
 
 // mapBins returns the bin of coarseStage that contains each bin of fineStage.
 func (c *binnedColumn) mapBins(fineStage, coarseStage int) []byte {
-	coarseBins, coarseBin := make([]byte, c.binCounts[fineStage]), 0
+	coarseBins := make([]byte, c.binCounts[fineStage])
+	coarseBin := 0
 	for bin := range coarseBins {
 		if c.starts[fineStage][bin] == c.starts[coarseStage][coarseBin+1] {
 			coarseBin++
@@ -176,7 +182,8 @@ func (c *binnedColumn) mapBins(fineStage, coarseStage int) []byte {
 
 // mapCodes returns the bin of the finest stage that contains each code.
 func (c *binnedColumn) mapCodes() []byte {
-	bins, starts := make([]byte, len(c.order)), c.starts[c.finestStage]
+	bins := make([]byte, len(c.order))
+	starts := c.starts[c.finestStage]
 	for bin := range len(starts) - 1 {
 		for _, code := range c.order[starts[bin]:starts[bin+1]] {
 			bins[code] = byte(bin)

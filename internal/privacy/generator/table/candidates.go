@@ -77,7 +77,9 @@ func (c *candidateSet) addFamily(f *family) {
 				s := newScope(axis{f.axes[2].column, labelStage}, axis{f.axes[0].column, firstStage}, axis{f.axes[1].column, secondStage})
 				index := -1
 				if s != (scope{}) && c.familyOf[s] == nil {
-					index, c.scopes, c.familyOf[s] = len(c.scopes), append(c.scopes, s), f
+					index = len(c.scopes)
+					c.scopes = append(c.scopes, s)
+					c.familyOf[s] = f
 				}
 				f.candidates = append(f.candidates, index)
 			}
@@ -92,12 +94,16 @@ func (c *candidateSet) countFamilies(bins [][]byte, weights []uint32, use func(f
 	labelBins := translateBytes(bins[c.labelAxis.column], label.mapBins(label.finestStage, c.labelAxis.stage))
 	zeroBins := make([]byte, len(weights))
 	parallel.RunTasks(len(c.families), func(index int) {
-		f, third := c.families[index], labelBins
+		f := c.families[index]
+		third := labelBins
 		if f.axes[2].stage == 0 {
 			third = zeroBins
 		}
-		first, second, third := bins[f.axes[0].column][:len(weights)], bins[f.axes[1].column][:len(weights)], third[:len(weights)]
-		secondSize, thirdSize := c.domain.countBins(f.axes[1]), c.domain.countBins(f.axes[2])
+		first := bins[f.axes[0].column][:len(weights)]
+		second := bins[f.axes[1].column][:len(weights)]
+		third = third[:len(weights)]
+		secondSize := c.domain.countBins(f.axes[1])
+		thirdSize := c.domain.countBins(f.axes[2])
 		counts := make([]int64, c.domain.countBins(f.axes[0])*secondSize*thirdSize)
 		for row, weight := range weights {
 			counts[(int(first[row])*secondSize+int(second[row]))*thirdSize+int(third[row])] += int64(weight)
@@ -108,7 +114,8 @@ func (c *candidateSet) countFamilies(bins [][]byte, weights []uint32, use func(f
 
 // countMarginal returns the private counts over s. Each row adds its weight to one cell.
 func (c *candidateSet) countMarginal(s scope) []int64 {
-	f, counts := c.familyOf[s], make([]int64, int(c.domain.countCells(&s)))
+	f := c.familyOf[s]
+	counts := make([]int64, int(c.domain.countCells(&s)))
 	for cell, target := range c.domain.mapCells(f.axes[:], &s) {
 		counts[target] += f.counts[cell]
 	}
@@ -134,12 +141,14 @@ func (c *candidateSet) computeScores(sampledBins [][]byte, rowCount, sigma float
 		buffer := cellBufferPool.Get().(*[]cellPair)
 		defer cellBufferPool.Put(buffer)
 		*buffer = slices.Grow((*buffer)[:0], 3*len(f.counts))[:3*len(f.counts)]
-		cells, scratch := (*buffer)[:len(f.counts)], (*buffer)[len(f.counts):]
+		cells := (*buffer)[:len(f.counts)]
+		scratch := (*buffer)[len(f.counts):]
 		for index := range cells {
 			cells[index] = cellPair{f.counts[index], int64(float64(sampledCounts[index]) * sampleWeight)}
 		}
 		c.visitCoarsenings(f, cells, scratch, func(candidate int, cells []cellPair) {
-			distance, penalty := int64(0), 0.0
+			distance := int64(0)
+			penalty := 0.0
 			for _, cell := range cells {
 				distance += max(cell.actual-cell.estimate, cell.estimate-cell.actual)
 				penalty += estimateResidualError(float64(cell.estimate), noise, sampleWeight+dp.RowWeight)
@@ -160,10 +169,14 @@ func estimateResidualError(estimate, noise, dispersion float64) float64 {
 // visitCoarsenings passes the table of each of the family's candidates to visit. It derives each
 // table from the next finer one. scratch is twice as long as cells; both are overwritten.
 func (c *candidateSet) visitCoarsenings(f *family, cells, scratch []cellPair, visit func(int, []cellPair)) {
-	first, second, candidates := c.domain[f.axes[0].column], c.domain[f.axes[1].column], f.candidates
-	firstScratch, secondScratch := scratch[:len(cells)], scratch[len(cells):]
+	first := c.domain[f.axes[0].column]
+	second := c.domain[f.axes[1].column]
+	candidates := f.candidates
+	firstScratch := scratch[:len(cells)]
+	secondScratch := scratch[len(cells):]
 	for labelBinCount := c.domain.countBins(f.axes[2]); len(candidates) > 0; labelBinCount = 1 {
-		firstCells, firstStride := cells, c.domain.countBins(f.axes[1])*labelBinCount
+		firstCells := cells
+		firstStride := c.domain.countBins(f.axes[1]) * labelBinCount
 		for firstStage := first.finestStage; firstStage >= 0; firstStage-- {
 			if firstStage < first.finestStage {
 				firstCells = mergeBins(firstScratch, firstCells, first.childCounts[firstStage], firstStride)

@@ -32,7 +32,8 @@ type classPriorities struct {
 // before sepsis, covers few of any patient's rows. Such rows get a larger part of their patient's
 // weight.
 func weighRows(data *dataset.Dataset, accountant *dp.Accountant) (*dp.Weights, classPriorities) {
-	weights, labels := dp.WeighRows(data, nil), data.Labels()
+	weights := dp.WeighRows(data, nil)
+	labels := data.Labels()
 	priorityLimit := float64(min(data.Schema.RowBound()/2, maxClassPriority))
 	if priorityLimit < minPriorityLimit {
 		return weights, classPriorities{maximum: 1}

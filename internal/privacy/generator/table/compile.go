@@ -12,7 +12,8 @@ func (m *model) compileBins() (network sampler.Network, outputs []int) {
 	variables := map[axis]int{}
 	outputs = make([]int, len(m.domain))
 	for index, b := range slices.Backward(m.tree.buckets) {
-		variables[b.eliminated], outputs[b.eliminated.column] = len(network), len(network)
+		variables[b.eliminated] = len(network)
+		outputs[b.eliminated.column] = len(network)
 		network = append(network, m.domain.compileBucket(b, m.tree.bucketProducts[index], variables))
 	}
 	return network, outputs
@@ -31,7 +32,8 @@ func (m *model) sampleBins(seed [32]byte, rowCount int) [][]byte {
 
 // compileBucket returns the distribution of the eliminated axis, given the bucket's separator.
 func (d domain) compileBucket(b bucket, p *product, variables map[axis]int) sampler.Variable {
-	column, stage := b.eliminated.column, b.eliminated.stage
+	column := b.eliminated.column
+	stage := b.eliminated.stage
 	variable := sampler.Variable{ValueCount: d.countBins(b.eliminated)}
 	b.separator.setStage(column, 0)
 	otherAxes := slices.Collect(b.separator.iterateAxes())
@@ -47,11 +49,15 @@ func (d domain) compileBucket(b bucket, p *product, variables map[axis]int) samp
 		variable.Width = max(variable.Width, len(childBins[parentBin]))
 	}
 
-	ownAxis, weights := []axis{b.eliminated}, make([]float64, variable.ValueCount)
-	leftOffsets, rightOffsets := d.mapCells(ownAxis, &p.left.scope), d.mapCells(ownAxis, &p.right.scope)
-	leftStarts, rightStarts := d.mapCells(otherAxes, &p.left.scope), d.mapCells(otherAxes, &p.right.scope)
+	ownAxis := []axis{b.eliminated}
+	weights := make([]float64, variable.ValueCount)
+	leftOffsets := d.mapCells(ownAxis, &p.left.scope)
+	rightOffsets := d.mapCells(ownAxis, &p.right.scope)
+	leftStarts := d.mapCells(otherAxes, &p.left.scope)
+	rightStarts := d.mapCells(otherAxes, &p.right.scope)
 	for context := range leftStarts {
-		left, right := p.left.values[leftStarts[context]:], p.right.values[rightStarts[context]:]
+		left := p.left.values[leftStarts[context]:]
+		right := p.right.values[rightStarts[context]:]
 		for bin := range weights {
 			weights[bin] = left[leftOffsets[bin]] * right[rightOffsets[bin]]
 		}

@@ -18,10 +18,12 @@ const (
 
 // estimateProbabilities returns the probability of each code.
 func (h *histogram) estimateProbabilities(rowCount float64, isNumeric bool) []float64 {
-	counts, sigma := slices.Clone(h.groups.Values), h.groups.Sigma
+	counts := slices.Clone(h.groups.Values)
+	sigma := h.groups.Sigma
 	widths := make([]float64, len(counts))
 	for group := range counts {
-		start, end := h.starts[group], h.starts[group+1]
+		start := h.starts[group]
+		end := h.starts[group+1]
 		widths[group] = float64(end - start)
 		if h.codes.Values != nil {
 			weight := sigma * sigma / (sigma*sigma + h.codes.Sigma*h.codes.Sigma*widths[group])
@@ -39,9 +41,11 @@ func (h *histogram) estimateProbabilities(rowCount float64, isNumeric bool) []fl
 	probabilities := make([]float64, h.starts[len(counts)])
 	for group, count := range counts {
 		codeCounts := probabilities[h.starts[group]:h.starts[group+1]]
-		if codeCounts[0] = count; len(codeCounts) > 1 {
+		codeCounts[0] = count
+		if len(codeCounts) > 1 {
 			// The last group is the missing code, which is no neighbor of any level.
-			previous, next := max(group-1, 0), min(group+1, len(counts)-2)
+			previous := max(group-1, 0)
+			next := min(group+1, len(counts)-2)
 			slope := math.Log(counts[next]/widths[next]*widths[previous]/counts[previous]) / float64(next-previous)
 			distributeCount(codeCounts, count, slope, h.codes.Values[h.starts[group]:h.starts[group+1]], h.codes.Sigma)
 		}
@@ -64,7 +68,8 @@ func smoothCounts(counts, widths []float64, sigma float64) {
 	}
 	stencil := [3]float64{1, -2, 1}
 	for range smoothingIterationCount {
-		hessian, gradient := mat.NewSymBandDense(size, 2, nil), make([]float64, size)
+		hessian := mat.NewSymBandDense(size, 2, nil)
+		gradient := make([]float64, size)
 		for index, count := range counts {
 			fitted := widths[index] * math.Exp(logDensities[index]) / sigma
 			gradient[index] = (fitted - count/sigma) * fitted
@@ -98,7 +103,8 @@ func smoothCounts(counts, widths []float64, sigma float64) {
 // The prior is a distribution on a grid, which expectation-maximization fits to those counts.
 func shrinkSmallCounts(counts []float64, sigma float64) {
 	const gridSize, stepsPerSigma, iterationCount = 48, 6, 20
-	prior, posterior := slices.Repeat([]float64{1}, gridSize), make([]float64, gridSize)
+	prior := slices.Repeat([]float64{1}, gridSize)
+	posterior := make([]float64, gridSize)
 	prior[0] = stepsPerSigma // Many categories of a shared schema do not occur at a given site.
 	noisyCounts := slices.Clone(counts)
 	for range iterationCount {
@@ -125,7 +131,8 @@ func shrinkSmallCounts(counts []float64, sigma float64) {
 // trend with the given slope across the group, and moves toward noisyCounts only as far as they
 // differ from that trend by more than noise would.
 func distributeCount(counts []float64, total, slope float64, noisyCounts []float64, sigma float64) {
-	size, variance := float64(len(counts)), sigma*sigma
+	size := float64(len(counts))
+	variance := sigma * sigma
 	for index := range counts {
 		counts[index] = math.Exp(slope * float64(index) / size)
 	}

@@ -38,7 +38,8 @@ func newEligibility(m *model, scopes []scope, cellLimit float64) *eligibility {
 }
 
 func (e *eligibility) isEligible(candidate int) bool {
-	s, passedCount := &e.scopes[candidate], e.passedCounts[candidate]
+	s := &e.scopes[candidate]
+	passedCount := e.passedCounts[candidate]
 	if passedCount < 0 {
 		return false
 	}

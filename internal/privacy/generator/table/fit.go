@@ -120,7 +120,8 @@ func (f *fitter) measureMarginals(scopes, sizingScopes []scope, share float64) {
 // measureLabelMarginals measures every column against the label. Selection by L1 error would
 // overlook a rare label, which is what most readers want to predict.
 func (f *fitter) measureLabelMarginals(share float64) {
-	d, label := f.model.domain, f.model.labelIndex
+	d := f.model.domain
+	label := f.model.labelIndex
 	classMasses := d.computeBinMasses(d.getFinestAxis(label))
 	minorityCount := f.model.rowCount * (1 - floats.Max(classMasses)) / float64(len(classMasses)-1)
 	// A bin is informative only if its rows of a minority class outnumber the noise.
@@ -145,8 +146,10 @@ func (f *fitter) measureLabelMarginals(share float64) {
 // runRounds spends roundShare equally over the rounds.
 func (f *fitter) runRounds(roundShare float64) {
 	share := roundShare / float64(f.plan.roundCount*f.plan.selectionsPerRound)
-	selectionShare, measurementShare := selectionFraction*share, (1-selectionFraction)*share
-	m, sigma := f.model, f.computeSigma(measurementShare)
+	selectionShare := selectionFraction * share
+	measurementShare := (1 - selectionFraction) * share
+	m := f.model
+	sigma := f.computeSigma(measurementShare)
 	m.ridgeScale = m.rowCount / sigma
 	for round := range f.plan.roundCount {
 		m.fitParameters(f.plan.roundIterationCount)

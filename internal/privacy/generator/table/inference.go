@@ -46,7 +46,8 @@ func (d domain) newJunctionTree(factors []*tensor) *junctionTree {
 	for _, factor := range factors {
 		g.connectAxes(&factor.scope)
 	}
-	tree, pending := new(junctionTree), slices.Clone(factors)
+	tree := new(junctionTree)
+	pending := slices.Clone(factors)
 	d.eliminateAxes(g, math.Inf(1), func(b bucket) {
 		var operands []*tensor
 		pending = slices.DeleteFunc(pending, func(t *tensor) bool {
@@ -67,8 +68,10 @@ func (d domain) newJunctionTree(factors []*tensor) *junctionTree {
 			operands = append(operands, &tensor{values: []float64{1}, gradients: []float64{0}})
 		}
 		message := d.newProduct(operands[0], operands[1], b.clique, b.separator)
-		tree.products, tree.bucketProducts = append(tree.products, message), append(tree.bucketProducts, message)
-		tree.buckets, pending = append(tree.buckets, b), append(pending, message.output)
+		tree.products = append(tree.products, message)
+		tree.bucketProducts = append(tree.bucketProducts, message)
+		tree.buckets = append(tree.buckets, b)
+		pending = append(pending, message.output)
 	})
 	return tree
 }
@@ -80,7 +83,10 @@ func (d domain) findSmallestUnion(tensors []*tensor) (first, second int, smalles
 			union := tensors[left].scope
 			union.addAxes(&tensors[right].scope)
 			if size := d.countCells(&union); size < smallestSize {
-				first, second, smallest, smallestSize = left, right, union, size
+				first = left
+				second = right
+				smallest = union
+				smallestSize = size
 			}
 		}
 	}
@@ -89,7 +95,9 @@ func (d domain) findSmallestUnion(tensors []*tensor) (first, second int, smalles
 
 func (d domain) newProduct(left, right *tensor, union, output scope) *product {
 	buildOffsets := func(axes []axis) []offsets {
-		lefts, rights, outputs := d.mapCells(axes, &left.scope), d.mapCells(axes, &right.scope), d.mapCells(axes, &output)
+		lefts := d.mapCells(axes, &left.scope)
+		rights := d.mapCells(axes, &right.scope)
+		outputs := d.mapCells(axes, &output)
 		all := make([]offsets, len(lefts))
 		for cell := range all {
 			all[cell] = offsets{lefts[cell], rights[cell], outputs[cell]}
@@ -125,7 +133,9 @@ func (t *junctionTree) propagateMessages() (logPartition float64) {
 func (p *product) multiplyFactors() {
 	clear(p.output.values)
 	for _, outer := range p.outer {
-		left, right, output := p.left.values[outer.left:], p.right.values[outer.right:], p.output.values[outer.output:]
+		left := p.left.values[outer.left:]
+		right := p.right.values[outer.right:]
+		output := p.output.values[outer.output:]
 		for _, inner := range p.inner {
 			output[inner.output] += left[inner.left] * right[inner.right]
 		}
@@ -139,8 +149,10 @@ func (p *product) computeGradients() {
 	clear(p.right.gradients)
 	scale := p.scale
 	for _, outer := range p.outer {
-		left, right := p.left.values[outer.left:], p.right.values[outer.right:]
-		leftGradients, rightGradients := p.left.gradients[outer.left:][:len(left)], p.right.gradients[outer.right:][:len(right)]
+		left := p.left.values[outer.left:]
+		right := p.right.values[outer.right:]
+		leftGradients := p.left.gradients[outer.left:][:len(left)]
+		rightGradients := p.right.gradients[outer.right:][:len(right)]
 		outputGradients := p.output.gradients[outer.output:]
 		for _, inner := range p.inner {
 			gradient := outputGradients[inner.output] * scale

@@ -14,7 +14,8 @@ import (
 
 // buildLoopyModel returns random factors that form a cycle and use several stages of each column.
 func buildLoopyModel() *model {
-	m, random := &model{labelIndex: classColumn, rowCount: 1}, rand.New(rand.NewPCG(1, 1))
+	m := &model{labelIndex: classColumn, rowCount: 1}
+	random := rand.New(rand.NewPCG(1, 1))
 	scopes := []scope{
 		newScope(axis{0, 2}, axis{2, 1}),
 		newScope(axis{0, 1}, axis{2, 3}),
@@ -57,7 +58,8 @@ func TestInferenceAndSamplingMatchEnumeration(t *testing.T) {
 	require.InDelta(t, math.Log(partition), m.tree.propagateMessages(), 1e-9)
 
 	const sampleCount = 400_000
-	bins, frequencies := m.sampleBins([32]byte{}, sampleCount), make([]float64, len(joint))
+	bins := m.sampleBins([32]byte{}, sampleCount)
+	frequencies := make([]float64, len(joint))
 	for row := range sampleCount {
 		cell := 0
 		for column, a := range axes {
@@ -66,7 +68,8 @@ func TestInferenceAndSamplingMatchEnumeration(t *testing.T) {
 		frequencies[cell] += 1.0 / sampleCount
 	}
 	for _, f := range m.factors {
-		expected, sampled := make([]float64, len(f.values)), make([]float64, len(f.values))
+		expected := make([]float64, len(f.values))
+		sampled := make([]float64, len(f.values))
 		for cell, factorCell := range m.domain.mapCells(axes, &f.scope) {
 			expected[factorCell] += joint[cell] / partition
 			sampled[factorCell] += frequencies[cell]
@@ -79,15 +82,18 @@ func TestInferenceAndSamplingMatchEnumeration(t *testing.T) {
 }
 
 func TestCandidateTablesMatchDirectCounts(t *testing.T) {
-	d, data := buildLoopyModel().domain, buildDataset(testSchema, 1000, drawTestRow)
-	set, visitedCount := newCandidateSet(d, classColumn, data.Columns, dp.WeighRows(data, nil)), 0
+	d := buildLoopyModel().domain
+	data := buildDataset(testSchema, 1000, drawTestRow)
+	set := newCandidateSet(d, classColumn, data.Columns, dp.WeighRows(data, nil))
+	visitedCount := 0
 	for _, f := range set.families {
 		cells := make([]cellPair, len(f.counts))
 		for index, count := range f.counts {
 			cells[index].actual = count
 		}
 		set.visitCoarsenings(f, cells, make([]cellPair, 2*len(cells)), func(candidate int, cells []cellPair) {
-			s, rowCells := set.scopes[candidate], make([]int, data.RowCount())
+			s := set.scopes[candidate]
+			rowCells := make([]int, data.RowCount())
 			for a := range s.iterateAxes() {
 				column := d[a.column]
 				binOfCode := translateBytes(column.mapCodes(), column.mapBins(column.finestStage, a.stage))
@@ -114,11 +120,13 @@ func TestCandidateTablesMatchDirectCounts(t *testing.T) {
 
 // The order of queries is private, so an answer that depended on it would leak.
 func TestEligibilityDoesNotDependOnEarlierQueries(t *testing.T) {
-	m, data := buildLoopyModel(), buildDataset(testSchema, 10, drawTestRow)
+	m := buildLoopyModel()
+	data := buildDataset(testSchema, 10, drawTestRow)
 	scopes := newCandidateSet(m.domain, classColumn, data.Columns, dp.WeighRows(data, nil)).scopes
 	answerCounts := map[bool]int{}
 	for selected := range scopes {
-		queried, fresh := newEligibility(m, scopes, 1200), newEligibility(m, scopes, 1200)
+		queried := newEligibility(m, scopes, 1200)
+		fresh := newEligibility(m, scopes, 1200)
 		for candidate := range scopes {
 			answerCounts[queried.isEligible(candidate)]++
 		}
@@ -140,7 +148,9 @@ func TestLossGradientMatchesFiniteDifferences(t *testing.T) {
 		point = append(point, f.values...)
 	}
 	m.fitParameters(0)
-	gradient, unusedGradient, preconditioner := make([]float64, len(point)), make([]float64, len(point)), make([]float64, len(point))
+	gradient := make([]float64, len(point))
+	unusedGradient := make([]float64, len(point))
+	preconditioner := make([]float64, len(point))
 	m.evaluateLoss(point, gradient, preconditioner)
 	evaluate := func(point []float64) float64 { return m.evaluateLoss(point, unusedGradient, preconditioner) }
 	require.InDeltaSlice(t, fd.Gradient(nil, evaluate, point, &fd.Settings{Formula: fd.Central}), gradient, 1e-6)

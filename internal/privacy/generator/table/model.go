@@ -34,7 +34,8 @@ type model struct {
 
 // addMeasurement adds noisy counts over s. Repeated measurements merge by inverse variance.
 func (m *model) addMeasurement(s scope, counts dp.Noisy) *factor {
-	observed, variance := slices.Clone(counts.Values), counts.Sigma*counts.Sigma/(m.rowCount*m.rowCount)
+	observed := slices.Clone(counts.Values)
+	variance := counts.Sigma * counts.Sigma / (m.rowCount * m.rowCount)
 	floats.Scale(1/m.rowCount, observed)
 	floats.AddConst((1-floats.Sum(observed))/float64(len(observed)), observed)
 	if f := m.findFactor(s); f != nil {
@@ -67,7 +68,8 @@ func (m *model) fitParameters(iterationCount int) {
 	var point []float64
 	tensors := make([]*tensor, len(m.factors))
 	for index, f := range m.factors {
-		tensors[index], point = f.tensor, append(point, f.parameters...)
+		tensors[index] = f.tensor
+		point = append(point, f.parameters...)
 	}
 	m.tree = m.domain.newJunctionTree(tensors)
 	lbfgs.Minimize(m.evaluateLoss, point, iterationCount, 0)
@@ -86,7 +88,8 @@ func (m *model) evaluateLoss(point, gradient, preconditioner []float64) (loss fl
 	for _, f := range m.factors {
 		cellCount := len(f.parameters)
 		loss += f.differentiateLoss(m.ridgeScale*f.variance, gradient[:cellCount], preconditioner[:cellCount])
-		gradient, preconditioner = gradient[cellCount:], preconditioner[cellCount:]
+		gradient = gradient[cellCount:]
+		preconditioner = preconditioner[cellCount:]
 	}
 	return loss
 }
@@ -95,7 +98,9 @@ func (m *model) evaluateLoss(point, gradient, preconditioner []float64) (loss fl
 func (f *factor) differentiateLoss(penaltyWeight float64, gradient, preconditioner []float64) (loss float64) {
 	f.penalty.computeGradient(gradient, f.parameters)
 	for cell, parameter := range f.parameters {
-		marginal, observed, penaltyGradient := f.values[cell]*f.gradients[cell], f.observed[cell], penaltyWeight*gradient[cell]
+		marginal := f.values[cell] * f.gradients[cell]
+		observed := f.observed[cell]
+		penaltyGradient := penaltyWeight * gradient[cell]
 		loss += parameter * (penaltyGradient/2 - observed)
 		gradient[cell] = marginal - observed + penaltyGradient
 		preconditioner[cell] = 1 / (max(marginal, observed/2) + penaltyWeight*f.penalty.curvature)

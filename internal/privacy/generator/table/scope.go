@@ -29,7 +29,8 @@ func newScope(axes ...axis) (s scope) {
 }
 
 func (s *scope) setStage(column, stage int) {
-	word, shift := &s[column/columnsPerWord], column%columnsPerWord*maxStageCount
+	word := &s[column/columnsPerWord]
+	shift := column % columnsPerWord * maxStageCount
 	*word = *word&^((1<<maxStageCount-1)<<shift) | (1<<stage-1)<<shift
 }
 

@@ -57,7 +57,9 @@ func buildDataset(tableSchema *schema.Schema, rowCount int, drawRow func(*rand.R
 
 // drawTestRow makes the class depend on age and sex jointly, and pressure on age.
 func drawTestRow(random *rand.Rand) []byte {
-	age, sex, troponin := random.IntN(100), random.IntN(2), testSchema.Columns[troponinColumn].MissingCode()
+	age := random.IntN(100)
+	sex := random.IntN(2)
+	troponin := testSchema.Columns[troponinColumn].MissingCode()
 	if random.IntN(10) == 0 {
 		troponin = byte(100 + random.IntN(50))
 	}
@@ -83,7 +85,8 @@ func TestFitPreservesDistributionsAndDependencies(t *testing.T) {
 	require.InDelta(t, 0.9, computeFrequency(rows, troponinColumn, testSchema.Columns[troponinColumn].MissingCode()), 0.005)
 	require.InDelta(t, 0.01, computeFrequency(rows, diagnosisColumn, 1), 0.002)
 	require.Less(t, computeFrequency(rows, diagnosisColumn, 2), 0.001)
-	classMatchCount, pressureMatchCount := 0, 0
+	classMatchCount := 0
+	pressureMatchCount := 0
 	for row, age := range rows.Columns[ageColumn] {
 		if rows.Labels()[row] == (age/20+rows.Columns[sexColumn][row])%5 {
 			classMatchCount++
@@ -102,7 +105,8 @@ func TestFitAcceptsDegenerateData(t *testing.T) {
 	narrowSchema := schema.MustParse(`{name: narrow, kind: table, patient_id: id, max_rows_per_patient: 1024, label: y,
 		columns: [{name: y, type: category, values: [a, b]}, {name: x, type: integer, min: 0, max: 1}, {name: z, type: category, values: [a]}]}`)
 	for _, tableSchema := range []*schema.Schema{testSchema, narrowSchema} {
-		constantRow, missingRow := make([]byte, len(tableSchema.Columns)), make([]byte, len(tableSchema.Columns))
+		constantRow := make([]byte, len(tableSchema.Columns))
+		missingRow := make([]byte, len(tableSchema.Columns))
 		for column := range missingRow {
 			missingRow[column] = byte(countCodes(tableSchema, column) - 1)
 		}
@@ -142,7 +146,8 @@ func TestFitAcceptsTheLargestSchema(t *testing.T) {
 		row[label-1] = row[0]
 		return row
 	})
-	rows, matchCount := fitGenerator(t, data, 1).Sample([32]byte{}, 10_000), 0
+	rows := fitGenerator(t, data, 1).Sample([32]byte{}, 10_000)
+	matchCount := 0
 	require.NoError(t, rows.ValidateCodes())
 	for row, code := range rows.Columns[0] {
 		if code == rows.Columns[label-1][row] {
@@ -156,7 +161,8 @@ func TestOnePatientWithManyRowsHasBoundedInfluence(t *testing.T) {
 	cryptotest.SetGlobalRandom(t, 1)
 	data := buildDataset(testSchema, 40_000, drawTestRow)
 	for row := range 20_000 {
-		data.Patients[row], data.Columns[diagnosisColumn][row] = 0, 2
+		data.Patients[row] = 0
+		data.Columns[diagnosisColumn][row] = 2
 	}
 	require.Less(t, computeFrequency(fitGenerator(t, data, 1).Sample([32]byte{}, 20_000), diagnosisColumn, 2), 0.01)
 }

@@ -16,7 +16,8 @@ func decodeDICOM(content []byte) (Scan, error) {
 	if err != nil {
 		return Scan{}, err
 	}
-	photometric, frameCount := parsed.getText(tagPhotometric), parsed.getDecimal(tagFrameCount, 1)
+	photometric := parsed.getText(tagPhotometric)
+	frameCount := parsed.getDecimal(tagFrameCount, 1)
 	switch {
 	case (photometric != "MONOCHROME1" && photometric != "MONOCHROME2") || parsed.getShort(tagSamplesPerPixel) > 1:
 		return Scan{}, fmt.Errorf("DICOM photometric interpretation is %q; expected MONOCHROME1 or MONOCHROME2",
@@ -56,7 +57,8 @@ func (a attributes) openSamples() (width, height int, _ sampleReader, _ error) {
 	if err := checkDimensions(width, height); err != nil {
 		return 0, 0, nil, err
 	}
-	bitsAllocated, bitsStored := a.getShort(tagBitsAllocated), a.getShort(tagBitsStored)
+	bitsAllocated := a.getShort(tagBitsAllocated)
+	bitsStored := a.getShort(tagBitsStored)
 	if (bitsAllocated != 8 && bitsAllocated != 16) || bitsStored < 1 || bitsStored > bitsAllocated {
 		return 0, 0, nil, fmt.Errorf("DICOM samples use %d of %d bits; expected samples of 8 or 16 bits", bitsStored,
 			bitsAllocated)
@@ -84,7 +86,8 @@ func (a attributes) isSigned() bool { return a.getShort(tagPixelRepresentation) 
 // window that spans the image's own range. The result is from 0 to 255.
 func (a attributes) newRenderer(pixelCount int, getStored sampleReader) (sampleReader, error) {
 	modality, modalityError := a.readLookupTable(tagModalityTable, a.isSigned())
-	slope, intercept := a.getDecimal(tagRescaleSlope, 1), a.getDecimal(tagRescaleIntercept, 0)
+	slope := a.getDecimal(tagRescaleSlope, 1)
+	intercept := a.getDecimal(tagRescaleIntercept, 0)
 	voi, voiError := a.readLookupTable(tagVOITable, modality == nil && (a.isSigned() || intercept < 0))
 	if err := errors.Join(modalityError, voiError); err != nil {
 		return nil, err
@@ -93,7 +96,8 @@ func (a attributes) newRenderer(pixelCount int, getStored sampleReader) (sampleR
 	if modality != nil {
 		getValue = func(index int) float64 { return modality.lookUp(getStored(index)) }
 	}
-	center, width := a.getDecimal(tagWindowCenter, 0), a.getDecimal(tagWindowWidth, 0)
+	center := a.getDecimal(tagWindowCenter, 0)
+	width := a.getDecimal(tagWindowWidth, 0)
 	isEightBit := a.getText(tagTransferSyntax) == syntaxBaselineJPEG || (a.getShort(tagBitsStored) == 8 && !a.isSigned())
 	switch function := a.getText(tagWindowFunction); {
 	case voi != nil:
@@ -135,11 +139,14 @@ func (a attributes) readLookupTable(sequenceTag uint32, hasSignedInput bool) (*l
 	if err != nil || len(item) == 0 {
 		return nil, err
 	}
-	descriptor, data, order := item[tagTableDescriptor], item[tagTableData], binary.LittleEndian
+	descriptor := item[tagTableDescriptor]
+	data := item[tagTableData]
+	order := binary.LittleEndian
 	if len(descriptor) != 6 {
 		return nil, errInvalidTable
 	}
-	entryCount, bitCount := int(order.Uint16(descriptor)-1)+1, order.Uint16(descriptor[4:]) // A count of 0 means 65,536.
+	entryCount := int(order.Uint16(descriptor)-1) + 1
+	bitCount := order.Uint16(descriptor[4:]) // A count of 0 means 65,536.
 	isPacked := bitCount == 8 && len(data) < 2*entryCount
 	if bitCount < 8 || bitCount > 16 || len(data) < entryCount || (!isPacked && len(data) < 2*entryCount) {
 		return nil, errInvalidTable

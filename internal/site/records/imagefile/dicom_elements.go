@@ -71,7 +71,8 @@ type elementReader struct{ remaining []byte }
 
 // parseAttributes reads the elements up to the pixel data.
 func parseAttributes(content []byte) (attributes, error) {
-	reader, parsed := elementReader{content[preambleSize:]}, attributes{}
+	reader := elementReader{content[preambleSize:]}
+	parsed := attributes{}
 	for len(reader.remaining) >= 2 {
 		isMetadata := binary.LittleEndian.Uint16(reader.remaining) == metadataGroup
 		syntax := parsed.getText(tagTransferSyntax)
@@ -98,7 +99,8 @@ func (a attributes) readFirstItem(sequenceTag uint32) (item attributes, err erro
 	if len(a[sequenceTag]) == 0 {
 		return nil, nil
 	}
-	isExplicit, reader := a.getText(tagTransferSyntax) != syntaxImplicit, elementReader{a[sequenceTag]}
+	isExplicit := a.getText(tagTransferSyntax) != syntaxImplicit
+	reader := elementReader{a[sequenceTag]}
 	if _, reader.remaining, err = reader.readElement(isExplicit, 0); err != nil {
 		return nil, err
 	}
@@ -116,18 +118,22 @@ func (a attributes) readFirstItem(sequenceTag uint32) (item attributes, err erro
 }
 
 func (r *elementReader) readElement(isExplicit bool, depth int) (tag uint32, value []byte, err error) {
-	header, order := r.remaining, binary.LittleEndian
+	header := r.remaining
+	order := binary.LittleEndian
 	if len(header) < 8 || depth > maxNestingDepth {
 		return 0, nil, errTruncated
 	}
 	tag = uint32(order.Uint16(header))<<16 | uint32(order.Uint16(header[2:]))
-	headerSize, length := 8, order.Uint32(header[4:])
+	headerSize := 8
+	length := order.Uint32(header[4:])
 	if isExplicit && tag>>16 != delimiterGroup {
 		representation := string(header[4:6])
 		// The content of an element of unknown representation is always implicit.
-		length, isExplicit = uint32(order.Uint16(header[6:])), representation != "UN"
+		length = uint32(order.Uint16(header[6:]))
+		isExplicit = representation != "UN"
 		if slices.Contains(longRepresentations, representation) {
-			if headerSize = 12; len(header) < headerSize {
+			headerSize = 12
+			if len(header) < headerSize {
 				return 0, nil, errTruncated
 			}
 			length = order.Uint32(header[8:])
@@ -141,7 +147,8 @@ func (r *elementReader) readElement(isExplicit bool, depth int) (tag uint32, val
 	if int64(length) > int64(len(r.remaining)) {
 		return 0, nil, errTruncated
 	}
-	value, r.remaining = r.remaining[:length], r.remaining[length:]
+	value = r.remaining[:length]
+	r.remaining = r.remaining[length:]
 	return tag, value, nil
 }
 

@@ -99,7 +99,8 @@ func decodeImage(content []byte) (_ image.Image, formatName string, _ error) {
 }
 
 func renderRaster(decoded image.Image) Scan {
-	width, height := decoded.Bounds().Dx(), decoded.Bounds().Dy()
+	width := decoded.Bounds().Dx()
+	height := decoded.Bounds().Dy()
 	if wide, isWide := decoded.(*image.Gray16); isWide {
 		getValue := func(index int) float64 { return float64(binary.BigEndian.Uint16(wide.Pix[2*index:])) }
 		low, high := findRange(width*height, getValue, nil)
@@ -138,7 +139,8 @@ func newGrayReader(decoded image.Image) sampleReader {
 
 // findRange returns the range of the pixels. isExcluded may be nil.
 func findRange(pixelCount int, getValue sampleReader, isExcluded func(index int) bool) (low, high float64) {
-	low, high = math.MaxFloat32, -math.MaxFloat32
+	low = math.MaxFloat32
+	high = -math.MaxFloat32
 	for index := range pixelCount {
 		if isExcluded == nil || !isExcluded(index) {
 			low = min(low, getValue(index))
@@ -172,7 +174,9 @@ func resizeImage(width, height int, getIntensity func(index int) float64) []byte
 	}
 	pixels := make([]byte, schema.ImageSize)
 	for index := range pixels {
-		outputX, outputY, sum := index%side, index/side, 0.0
+		outputX := index % side
+		outputY := index / side
+		sum := 0.0
 		for y := outputY * height / side; y*side < (outputY+1)*height; y++ {
 			for x := outputX * width / side; x*side < (outputX+1)*width; x++ {
 				sum += getIntensity(y*width+x) * float64(computeOverlap(x, outputX, width)*computeOverlap(y, outputY, height))

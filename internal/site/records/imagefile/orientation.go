@@ -39,7 +39,8 @@ func (s *Scan) applyOrientation(orientation uint16) {
 	}
 	turned := make([]byte, len(s.Pixels))
 	for index := range turned {
-		x, y := index%side, index/side
+		x := index % side
+		y := index / side
 		if steps.isTransposed {
 			x, y = y, x
 		}

@@ -73,7 +73,9 @@ func Parse(text string, notation Notation) Result {
 	if parts == nil {
 		return Result{}
 	}
-	sign, digits, exponent := parts[2], parts[3], parts[4]
+	sign := parts[2]
+	digits := parts[3]
+	exponent := parts[4]
 	result := Result{Censoring: ParseComparator(parts[1]), Unit: parts[5]}
 	if notation != NotationComma && periodGroupsPattern.MatchString(digits) {
 		return Result{HasPeriodGroups: true}
@@ -87,8 +89,8 @@ func Parse(text string, notation Notation) Result {
 	if notation != NotationComma {
 		addReading(digits)
 	}
-	if notation == NotationComma || notation == NotationUnknown || notation == NotationLikelyPoint &&
-		strings.Contains(digits, ",") {
+	if notation == NotationComma || notation == NotationUnknown || (notation == NotationLikelyPoint &&
+		strings.Contains(digits, ",")) {
 		addReading(markSwapper.Replace(digits))
 	}
 	return result
@@ -99,7 +101,8 @@ var powersOfTen = [...]float64{1, 1e1, 1e2, 1e3, 1e4, 1e5, 1e6, 1e7, 1e8, 1e9, 1
 // ParsePlain is the fast path of Parse, for an unambiguous decimal with no other text.
 func ParsePlain(text string, notation Notation) (float64, bool) {
 	digits, isNegative := strings.CutPrefix(text, "-")
-	mantissa, markIndex := int64(0), -1
+	mantissa := int64(0)
+	markIndex := -1
 	for index := range len(digits) {
 		if digit := digits[index] - '0'; digit <= 9 {
 			mantissa = 10*mantissa + int64(digit)
@@ -130,10 +133,10 @@ func isDecimalMark(digits string, index int, notation Notation) bool {
 	case index == len(digits)-1:
 		return false
 	case digits[index] == '.':
-		return notation == NotationLikelyPoint || notation == NotationPoint || notation == NotationUnknown &&
-			!mayGroupDigits
+		return notation == NotationLikelyPoint || notation == NotationPoint || (notation == NotationUnknown &&
+			!mayGroupDigits)
 	case digits[index] == ',':
-		return notation == NotationComma || notation != NotationPoint && !mayGroupDigits
+		return notation == NotationComma || (notation != NotationPoint && !mayGroupDigits)
 	}
 	return false
 }

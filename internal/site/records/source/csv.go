@@ -57,11 +57,15 @@ func (t *Table) startCSV(reader *csvReader, header Header, options Options) {
 	if options.HasRowNames {
 		header = slices.Concat(Header{""}, header)
 	}
-	reader.minFieldCount, reader.maxFieldCount = len(header), len(header)
+	reader.minFieldCount = len(header)
+	reader.maxFieldCount = len(header)
 	for reader.minFieldCount > 1 && isBlankRow(header[reader.minFieldCount-1:]) {
 		reader.minFieldCount--
 	}
-	t.Format, t.Header, t.Separator, t.ReadBlocks = FormatCSV, header, reader.separator, reader.readBlocks
+	t.Format = FormatCSV
+	t.Header = header
+	t.Separator = reader.separator
+	t.ReadBlocks = reader.readBlocks
 }
 
 func (r *csvReader) readBlocks(fields []int, submit SubmitFunc) error {
@@ -91,7 +95,8 @@ func (r *csvReader) extendRecord(first string) (string, int) {
 		if !exists || next.isOversized || r.isWholeRecord(next.text) {
 			break
 		}
-		parts, size = append(parts, next.text), size+len(next.text)
+		parts = append(parts, next.text)
+		size = size + len(next.text)
 		if hasOddQuoteCount(next.text) {
 			isHeader := r.maxFieldCount == 0
 			if joined := strings.Join(parts, "\n"); isHeader || r.isWholeRecord(joined) {
@@ -170,17 +175,19 @@ func (r *csvReader) splitFields(text string, values []string) ([]string, quoting
 		for start < len(text) && text[start] == ' ' {
 			start++
 		}
-		quoted, isQuoted := "", start < len(text) && text[start] == '"'
+		quoted := ""
+		isQuoted := start < len(text) && text[start] == '"'
 		if isQuoted {
 			end := findClosingQuote(text, start+1)
 			if end < 0 {
 				return values, quotingOpen
 			}
-			quoted, start = strings.ReplaceAll(text[start+1:end], `""`, `"`), end+1
+			quoted = strings.ReplaceAll(text[start+1:end], `""`, `"`)
+			start = end + 1
 		}
 		end := start
 		for ; end < len(text) && text[end] != r.separator; end++ {
-			if text[end] == '"' || isQuoted && text[end] != ' ' {
+			if text[end] == '"' || (isQuoted && text[end] != ' ') {
 				result = quotingLiteral
 			}
 		}
@@ -188,7 +195,8 @@ func (r *csvReader) splitFields(text string, values []string) ([]string, quoting
 		if isQuoted {
 			value = quoted + strings.TrimRight(value, " ")
 		}
-		values, start = append(values, value), end
+		values = append(values, value)
+		start = end
 	}
 	return values, result
 }

@@ -83,7 +83,8 @@ func (t *Table) addVirtualField(added virtualField) {
 	if t.Header.Find(added.name) != nil {
 		return
 	}
-	addedIndex, readStored := len(t.Header), t.ReadBlocks
+	addedIndex := len(t.Header)
+	readStored := t.ReadBlocks
 	t.Header = append(slices.Clone(t.Header), added.name)
 	t.ReadBlocks = func(fields []int, submit SubmitFunc) error {
 		storedFields := slices.DeleteFunc(slices.Clone(fields), func(field int) bool { return field == addedIndex })

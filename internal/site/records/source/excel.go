@@ -32,7 +32,8 @@ func (t *Table) openExcel(file io.ReaderAt, size int64, options Options) error {
 	if err != nil {
 		return fmt.Errorf("open workbook: %w; save it as CSV", err)
 	}
-	t.Format, t.closers = FormatExcel, append(t.closers, workbook)
+	t.Format = FormatExcel
+	t.closers = append(t.closers, workbook)
 	if properties, err := workbook.GetWorkbookProps(); err == nil && properties.Date1904 != nil {
 		t.hasEpoch1904 = *properties.Date1904
 	}
@@ -43,14 +44,16 @@ func (t *Table) openExcel(file io.ReaderAt, size int64, options Options) error {
 		}
 		sheets = []string{options.Sheet}
 	}
-	search, selectedSheet := headerSearch{required: options.Required}, ""
+	search := headerSearch{required: options.Required}
+	selectedSheet := ""
 	for _, sheet := range sheets {
 		rows, err := workbook.Rows(sheet)
 		if err != nil {
 			continue // A chart sheet has no rows.
 		}
 		t.closers = append(t.closers, rows)
-		header, headerLine := Header(options.Header), 0
+		header := Header(options.Header)
+		headerLine := 0
 		if header == nil {
 			header, headerLine = findSheetHeader(rows, &search)
 		}
@@ -61,7 +64,8 @@ func (t *Table) openExcel(file io.ReaderAt, size int64, options Options) error {
 			return fmt.Errorf("sheets %q and %q both have the columns; set the mapping's sheet, or combine them",
 				selectedSheet, sheet)
 		}
-		selectedSheet, t.Header = sheet, header
+		selectedSheet = sheet
+		t.Header = header
 		t.ReadBlocks = func(fields []int, submit SubmitFunc) error {
 			var validation errgroup.Group
 			validation.Go(func() error { return validateWorkbook(workbook, file, size) })

@@ -203,7 +203,8 @@ func (r *resource) flattenPatient() (rows [][]Cell) {
 func (r *resource) flattenObservation() (rows [][]Cell) {
 	effective := cmp.Or(r.EffectiveDateTime, r.EffectiveInstant, r.EffectivePeriod.Start)
 	date, _, _ := strings.Cut(effective, "T")
-	patient, encounter := getReferencedID(r.Subject.Reference), getReferencedID(r.Encounter.Reference)
+	patient := getReferencedID(r.Subject.Reference)
+	encounter := getReferencedID(r.Encounter.Reference)
 	for _, measured := range append(r.Component, r.result) {
 		quantity := measured.ValueQuantity
 		value := Cell{Text: measured.getValue()}

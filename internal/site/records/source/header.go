@@ -131,7 +131,8 @@ func (s *headerSearch) tryCandidate(candidate Header) bool {
 	}
 	matchCount := len(s.required) - len(candidate.listMissing(s.required))
 	if s.best == nil || matchCount > s.matchCount {
-		s.best, s.matchCount = candidate, matchCount
+		s.best = candidate
+		s.matchCount = matchCount
 	}
 	return matchCount == len(s.required)
 }

@@ -158,7 +158,8 @@ func (r *lineReader) groupRecords(readRecord func() (line, bool), handleGroup fu
 			if !exists {
 				break
 			}
-			records, size = append(records, record), size+len(record.text)
+			records = append(records, record)
+			size = size + len(record.text)
 		}
 		if len(records) == 0 {
 			return r.getError()

@@ -49,8 +49,8 @@ func (t *Table) openNumPy(reader io.ReaderAt, size int64, options Options) error
 	for _, entry := range archive.File {
 		names = append(names, strings.TrimSuffix(entry.Name, ".npy"))
 	}
-	imagesIndex, labelsIndex := findArray(names, options.ImageField, imagesArray),
-		findArray(names, options.LabelField, labelsArray)
+	imagesIndex := findArray(names, options.ImageField, imagesArray)
+	labelsIndex := findArray(names, options.LabelField, labelsArray)
 	if imagesIndex < 0 || labelsIndex < 0 || options.ImageField == "" {
 		return fmt.Errorf("has arrays %.40q; expected %q and %q, or the mapping's source for each, "+
 			"and a schema of kind scan",
@@ -61,8 +61,11 @@ func (t *Table) openNumPy(reader io.ReaderAt, size int64, options Options) error
 	if err != nil {
 		return fmt.Errorf("array %q %w", imagesName, err)
 	}
-	names[imagesIndex], names[labelsIndex] = options.ImageField, options.LabelField
-	t.Format, t.Header, t.RowCount = FormatNumPy, names, images.rowCount
+	names[imagesIndex] = options.ImageField
+	names[labelsIndex] = options.LabelField
+	t.Format = FormatNumPy
+	t.Header = names
+	t.RowCount = images.rowCount
 	openColumn := func(field int) (columnReader, error) {
 		opened, err := t.openArray(archive.File[field], field == imagesIndex)
 		switch {
@@ -113,7 +116,8 @@ func parseArray(reader io.Reader, isImage bool) (*array, error) {
 	if err != nil {
 		return nil, fmt.Errorf("has no valid .npy header: %w", err)
 	}
-	dataType, shape := dataTypePattern.FindStringSubmatch(header), shapePattern.FindStringSubmatch(header)
+	dataType := dataTypePattern.FindStringSubmatch(header)
+	shape := shapePattern.FindStringSubmatch(header)
 	if dataType == nil || shape == nil {
 		return nil, errors.New("is not an array of numbers or strings; convert Python objects with astype(str)")
 	}
@@ -156,10 +160,12 @@ func readArrayHeader(reader io.Reader) (string, error) {
 }
 
 func (a *array) newReader(convert func(item []byte) Cell) columnReader {
-	buffer, remainingCount := make([]byte, blockRowCount*a.itemSize), a.rowCount
+	buffer := make([]byte, blockRowCount*a.itemSize)
+	remainingCount := a.rowCount
 	return func(cells []Cell, rowCount int) ([]Cell, error) {
 		_, err := io.ReadFull(a.reader, buffer[:rowCount*a.itemSize])
-		if remainingCount -= rowCount; err == nil && remainingCount == 0 {
+		remainingCount -= rowCount
+		if err == nil && remainingCount == 0 {
 			// The archive verifies an entry's checksum only at its end.
 			_, err = io.ReadAll(io.LimitReader(a.reader, 1))
 		}

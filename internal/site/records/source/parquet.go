@@ -39,7 +39,8 @@ func (t *Table) openParquet(reader io.ReaderAt, size int64) error {
 	}
 	t.Format, t.RowCount = FormatParquet, int(max(file.NumRows(), 0))
 	t.rowSize = int(size) / max(t.RowCount, 1)
-	columns, zoneNames := file.Root().Columns(), readZoneNames(file)
+	columns := file.Root().Columns()
+	zoneNames := readZoneNames(file)
 	for _, column := range columns {
 		t.Header = append(t.Header, column.Name())
 	}
@@ -68,7 +69,7 @@ func (t *Table) openParquetColumn(column *parquet.Column, zoneNames map[string]s
 		column = column.Columns()[0]
 	}
 	isList := column.MaxRepetitionLevel() > 0
-	if !column.Leaf() || isList && column.Type().Kind() != parquet.Int32 && column.Type().Kind() != parquet.Int64 {
+	if !column.Leaf() || (isList && column.Type().Kind() != parquet.Int32 && column.Type().Kind() != parquet.Int64) {
 		return nil, errors.New("has a nested type; expected numbers, strings, bytes or a list of pixels")
 	}
 	convertTime, err := selectTimeConverter(column, zoneNames)
@@ -115,7 +116,8 @@ func (c *parquetColumn) fillPending() (err error) {
 		if err != nil && !errors.Is(err, io.EOF) {
 			return err
 		}
-		if c.pending = c.buffer[:count]; err != nil || count == 0 {
+		c.pending = c.buffer[:count]
+		if err != nil || count == 0 {
 			c.values = nil
 		}
 	}
@@ -135,7 +137,8 @@ func (c *parquetColumn) readScalars(cells []Cell, rowCount int) ([]Cell, error) 
 				cells = append(cells, c.convert(value))
 			}
 		}
-		c.pending, rowCount = c.pending[count:], rowCount-count
+		c.pending = c.pending[count:]
+		rowCount = rowCount - count
 	}
 	return cells, nil
 }
@@ -144,18 +147,20 @@ func (c *parquetColumn) readScalars(cells []Cell, rowCount int) ([]Cell, error) 
 func (c *parquetColumn) readLists(cells []Cell, rowCount int) ([]Cell, error) {
 	buffer := make([]byte, 0, maxListLength)
 	for range rowCount {
-		pixels, isValid := buffer, true
+		pixels := buffer
+		isValid := true
 		for isFirst := true; ; isFirst = false {
 			err := c.fillPending()
 			if err != nil && (isFirst || !errors.Is(err, io.EOF)) {
 				return nil, err
 			}
-			if err != nil || !isFirst && c.pending[0].RepetitionLevel() == 0 {
+			if err != nil || (!isFirst && c.pending[0].RepetitionLevel() == 0) {
 				break
 			}
 			value := c.pending[0]
-			if isValid = isValid && !value.IsNull() && value.Uint64() <= math.MaxUint8 &&
-				len(pixels) < maxListLength; isValid {
+			isValid = isValid && !value.IsNull() && value.Uint64() <= math.MaxUint8 &&
+				len(pixels) < maxListLength
+			if isValid {
 				pixels = append(pixels, value.Byte())
 			}
 			c.pending = c.pending[1:]
@@ -252,7 +257,8 @@ func convertDecimal(value parquet.Value, scale int) Cell {
 		unscaled.SetInt64(value.Int64())
 	default: // Big-endian two's complement.
 		encoded := value.ByteArray()
-		if unscaled.SetBytes(encoded); len(encoded) > 0 && encoded[0] >= 0x80 {
+		unscaled.SetBytes(encoded)
+		if len(encoded) > 0 && encoded[0] >= 0x80 {
 			unscaled.Sub(unscaled, new(big.Int).Lsh(big.NewInt(1), uint(8*len(encoded))))
 		}
 	}

@@ -166,7 +166,8 @@ func Open(path string, options Options) (*Table, error) {
 		return nil, err
 	}
 	table := &Table{closers: []io.Closer{file}}
-	partitions, storedOptions := listPartitionFields(path), options
+	partitions := listPartitionFields(path)
+	storedOptions := options
 	storedOptions.Required = slices.DeleteFunc(slices.Clone(options.Required), func(name string) bool {
 		return slices.ContainsFunc(partitions, func(field virtualField) bool { return Header{field.name}.Find(name) != nil })
 	})

@@ -95,7 +95,8 @@ func mapGenerators[Value any](
 		}
 	}
 	return values, parallel.RunFallibleTasks(len(positions), func(index int) (err error) {
-		publisherIndex, generatorIndex := positions[index][0], positions[index][1]
+		publisherIndex := positions[index][0]
+		generatorIndex := positions[index][1]
 		publisher := publishers[publisherIndex]
 		values[publisherIndex][generatorIndex], err = convert(publisher, publisher.Generators[generatorIndex])
 		return err

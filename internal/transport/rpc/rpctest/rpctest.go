@@ -29,7 +29,8 @@ type Alliance struct {
 
 // StartAlliance starts nodeCount servers of each kind, and stops them when the test ends.
 func StartAlliance(t *testing.T, nodeCount int) Alliance {
-	listeners, addresses := make([]net.Listener, 2*nodeCount), make([]string, 2*nodeCount)
+	listeners := make([]net.Listener, 2*nodeCount)
+	addresses := make([]string, 2*nodeCount)
 	for index := range listeners {
 		listener, err := net.Listen("tcp", "127.0.0.1:0")
 		require.NoError(t, err)

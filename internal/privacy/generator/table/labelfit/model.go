@@ -152,9 +152,11 @@ func (m *Model) ComputeLogits(columns [][]byte) []int32 {
 	squareSums := make([]int64, codesum.SliceSize)
 	m.Table.VisitSums(columns, func(start, end int, sums codesum.Sums) {
 		for index := range classCount - firstClass {
-			block, lane := &sums[index/codesum.BlockWidth], index
+			block := &sums[index/codesum.BlockWidth]
+			lane := index
 			if len(m.PositiveCounts) > 0 {
-				block, lane = &sums[index], 0
+				block = &sums[index]
+				lane = 0
 				block.SumSquares(squareSums[:end-start], m.PositiveCounts[index])
 			}
 			classLogits := logits[start*classCount+firstClass+index:]
