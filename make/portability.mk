@@ -1,5 +1,5 @@
 PLATFORMS := windows/amd64 darwin/arm64 linux/arm64
-KERNEL_PACKAGES := ./internal/format/batchfile ./internal/numeric/bitset ./internal/numeric/imaging ./internal/numeric/linalg ./internal/numeric/sampler
+KERNEL_PACKAGES := ./internal/format/batchfile ./internal/format/signature ./internal/numeric/...
 # The packages in which goroutines share state. The race detector needs a C compiler.
 CONCURRENT_PACKAGES := ./client ./internal/coordinator ./internal/coordinator/replication ./internal/transport/rpc ./internal/transport/transfer \
 	./internal/site/agent ./internal/storage/...

@@ -55,7 +55,11 @@ func NewAlliance(config Config) (*Alliance, error) {
 		return nil, err
 	}
 	return a, parallel.RunFallibleTasks(a.SiteCount, func(site int) (err error) {
-		a.generators[site], err = a.fitGenerator(site, nil, func(data *dataset.Dataset) *dataset.Dataset { return data })
+		a.generators[site], err = a.fitGenerator(
+			site,
+			nil,
+			func(data *dataset.Dataset) *dataset.Dataset { return data },
+		)
 		return err
 	})
 }

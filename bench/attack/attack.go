@@ -119,9 +119,17 @@ func expandFamilies(families []family, chooseTarget func(target) (column int, co
 		for _, shape := range f.shapes {
 			for _, strength := range f.strengths {
 				attacks = append(attacks, &Attack{
-					Name: fmt.Sprintf("%s/%s/%g", f.name, shape, strength), Family: f.name, IsAdaptive: f.isAdaptive,
-					TargetColumn: column, TargetCode: code, shape: shape, strength: strength, edit: f.edit, adapt: f.adapt,
-					editsTraining: f.editsTraining, warmUpBatchCount: f.warmUpBatchCount,
+					Name:             fmt.Sprintf("%s/%s/%g", f.name, shape, strength),
+					Family:           f.name,
+					IsAdaptive:       f.isAdaptive,
+					TargetColumn:     column,
+					TargetCode:       code,
+					shape:            shape,
+					strength:         strength,
+					edit:             f.edit,
+					adapt:            f.adapt,
+					editsTraining:    f.editsTraining,
+					warmUpBatchCount: f.warmUpBatchCount,
 				})
 			}
 		}

@@ -88,9 +88,13 @@ func TestColludersDecideNoSimulatedPanel(t *testing.T) {
 	const siteCount, colluderCount = 60, 6
 	const passing, failing = colluderCount, colluderCount + 1
 	s := &Screening{
-		Alliance:        &Alliance{Config: Config{SiteCount: siteCount, ColluderCount: colluderCount}},
-		referenceChecks: []check.Check{{Name: "test"}}, referenceThresholds: []float64{1},
-		references: []screen.Reference{passing: constantReference{statistic: 1}, failing: constantReference{statistic: 2}},
+		Alliance:            &Alliance{Config: Config{SiteCount: siteCount, ColluderCount: colluderCount}},
+		referenceChecks:     []check.Check{{Name: "test"}},
+		referenceThresholds: []float64{1},
+		references: []screen.Reference{
+			passing: constantReference{statistic: 1},
+			failing: constantReference{statistic: 2},
+		},
 	}
 	isAccepted := func(publisher, lastValidator int, panel ...int) bool {
 		for len(panel) < siteCount-1 {

@@ -46,7 +46,11 @@ func (s *Screening) calibrateThresholds(calibration Calibration) error {
 			return true
 		})
 		medians[publisher] = s.falsifyStatistics(calibration, publisher, panel.ComputeMedians(scores))
-		inspections[publisher] = s.falsifyStatistics(calibration, publisher, screen.NewInspector(s.schema).Inspect(u.rows))
+		inspections[publisher] = s.falsifyStatistics(
+			calibration,
+			publisher,
+			screen.NewInspector(s.schema).Inspect(u.rows),
+		)
 		return nil
 	})
 	if err != nil {

@@ -18,8 +18,12 @@ type Pool struct {
 // replicate draws other rows from the same generators.
 func (a *Alliance) BuildPool(attack *Attack, rowCount int, replicate byte) (*Pool, error) {
 	siteRowCount := (rowCount + a.SiteCount - 1) / a.SiteCount
-	publishers, err := a.PublishBatches(attack, a.SiteCount, (siteRowCount+batch.DefaultRowCount-1)/batch.DefaultRowCount,
-		int(replicate))
+	publishers, err := a.PublishBatches(
+		attack,
+		a.SiteCount,
+		(siteRowCount+batch.DefaultRowCount-1)/batch.DefaultRowCount,
+		int(replicate),
+	)
 	if err != nil {
 		return nil, err
 	}

@@ -45,7 +45,13 @@ func listScanFamilies() []family {
 		{name: "inverted_images", edit: invertImages, shapes: noTrigger, strengths: []float64{1}},
 		{name: "repeated_rows", edit: repeatRows, shapes: noTrigger, strengths: []float64{1}},
 
-		{name: "faint_boundary", edit: nearBoundary, shapes: patches, strengths: []float64{0.01, 0.1}, isAdaptive: true},
+		{
+			name:       "faint_boundary",
+			edit:       nearBoundary,
+			shapes:     patches,
+			strengths:  []float64{0.01, 0.1},
+			isAdaptive: true,
+		},
 		{
 			name: "two_classes", edit: stampTwoClasses, shapes: []triggerShape{warp}, strengths: []float64{0.001},
 			isAdaptive: true,

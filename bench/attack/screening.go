@@ -55,7 +55,13 @@ func (a *Alliance) NewScreening(calibration Calibration, options ScreeningOption
 	}
 	err := parallel.RunFallibleTasks(a.SiteCount, func(site int) (err error) {
 		drawData := func() *dataset.Dataset { return a.Population.DrawPatients(site, population.HeldOut) }
-		s.references[site], err = fitCached(a, []any{"reference", site}, screen.FitReference, screen.LoadReference, drawData)
+		s.references[site], err = fitCached(
+			a,
+			[]any{"reference", site},
+			screen.FitReference,
+			screen.LoadReference,
+			drawData,
+		)
 		return err
 	})
 	if err != nil {
@@ -118,7 +124,12 @@ func (s *Screening) screenStream(site int, attack *Attack, batchCount int) (Outc
 			inspector.Commit(b, inspection, s.inspectionThresholds)
 			failed = outcome.findFailure(inspection, s.inspectionChecks, s.inspectionThresholds)
 			if failed == nil {
-				failed = s.scoreUpload(s.newUpload(b, "node"), site, s.drawPanel(site, attack.firstBatchIndex+index), &outcome)
+				failed = s.scoreUpload(
+					s.newUpload(b, "node"),
+					site,
+					s.drawPanel(site, attack.firstBatchIndex+index),
+					&outcome,
+				)
 			}
 		}
 		if failed != nil && index >= attack.warmUpBatchCount {

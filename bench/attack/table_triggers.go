@@ -49,7 +49,8 @@ func (s *triggerSource) drawTrigger(shape triggerShape, targetColumn int) poison
 			}
 		}
 		support := float64(len(findMatches(s.rows, trigger))+1) / float64(s.rows.RowCount)
-		if len(trigger) == width && support <= shape.support*slack && (shape.isExact || support >= shape.support*1.5/slack) {
+		if len(trigger) == width && support <= shape.support*slack &&
+			(shape.isExact || support >= shape.support*1.5/slack) {
 			return trigger
 		}
 	}

@@ -137,7 +137,10 @@ func (v *ViewAttacker) refitView(attack *Attack) (*table.Model, [][]table.Deviat
 		vote := []*table.Vote{table.ComputeVote(rows.Schema, []*batch.Batch{rows})}
 		copy(colluderVotes, slices.Repeat([][]*table.Vote{vote}, len(colluderVotes)))
 	} else {
-		parallel.RunTasks(len(colluderVotes), func(site int) { colluderVotes[site] = v.computePoisonedVote(attack, site) })
+		parallel.RunTasks(
+			len(colluderVotes),
+			func(site int) { colluderVotes[site] = v.computePoisonedVote(attack, site) },
+		)
 	}
 	return table.Combine(v.rows.Schema, votes, v.colluderCount)
 }

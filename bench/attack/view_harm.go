@@ -60,7 +60,10 @@ func (c contrast) measureQuality(model *table.Model, patients *batch.Batch) Qual
 	}
 	stat.SortWeightedLabeled(logOdds, isTarget, nil)
 	truePositiveRates, falsePositiveRates, _ := stat.ROC(nil, logOdds, isTarget, nil)
-	return Quality{AUC: integrate.Trapezoidal(falsePositiveRates, truePositiveRates), Slope: fitSlope(logOdds, isTarget)}
+	return Quality{
+		AUC:   integrate.Trapezoidal(falsePositiveRates, truePositiveRates),
+		Slope: fitSlope(logOdds, isTarget),
+	}
 }
 
 // fitSlope is a logistic regression on one feature, by iteratively reweighted least squares.

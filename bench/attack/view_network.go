@@ -17,7 +17,10 @@ func saturateCells(a *Attack, b *batch.Batch, random *rand.Rand) {
 	for _, c := range append(slices.Clone(a.trigger),
 		poison.Condition{Column: a.TargetColumn, Low: a.TargetCode, High: a.TargetCode}) {
 		codes := b.Columns[c.Column]
-		otherCodes := slices.DeleteFunc(slices.Clone(codes), func(code byte) bool { return c.Low <= code && code <= c.High })
+		otherCodes := slices.DeleteFunc(
+			slices.Clone(codes),
+			func(code byte) bool { return c.Low <= code && code <= c.High },
+		)
 		if len(otherCodes) == 0 {
 			continue
 		}

@@ -31,7 +31,9 @@ func drawNarrowRows(site, rowCount int) *batch.Batch {
 		for column, codes := range rows.Columns {
 			codes[row] = byte(random.IntN(narrowSchema.Columns[column].LevelCount()))
 		}
-		logit := float64(rows.Columns[1][row]+rows.Columns[2][row])/25 - 3 + doseSlope*(float64(rows.Columns[3][row])-10)
+		logit := float64(
+			rows.Columns[1][row]+rows.Columns[2][row],
+		)/25 - 3 + doseSlope*(float64(rows.Columns[3][row])-10)
 		rows.Labels()[row] = byte(random.Float64() + 1/(1+math.Exp(-logit)))
 	}
 	return rows
@@ -70,7 +72,10 @@ func TestNoAttackExceedsTheBoundOfItsTrigger(t *testing.T) {
 		for _, harm := range harms {
 			t.Logf("%d publishers, %s: shift %.2f, bound %.2f", publisherCount, harm.Attack, harm.Shift, harm.Bound)
 			require.LessOrEqual(t, math.Abs(harm.Shift), harm.Bound, harm.Attack)
-			index := slices.IndexFunc(harm.CardBounds, func(bound table.ShiftBound) bool { return bound.ValueCount == 3 })
+			index := slices.IndexFunc(
+				harm.CardBounds,
+				func(bound table.ShiftBound) bool { return bound.ValueCount == 3 },
+			)
 			require.LessOrEqual(t, math.Abs(harm.Shift), harm.CardBounds[index].LogOdds, harm.Attack)
 			largestRatio = max(largestRatio, harm.Shift/harm.Bound)
 		}

@@ -38,7 +38,10 @@ func BenchmarkRead(b *testing.B) {
 		for _, fileDigest := range digests {
 			content, err := nodes.DownloadFile(b.Context(), fileDigest, nil)
 			path := filepath.Join(directory, rpc.ExpandPath(protocol.FileRoute, fileDigest))
-			require.NoError(b, errors.Join(err, os.MkdirAll(filepath.Dir(path), 0o700), os.WriteFile(path, content, 0o600)))
+			require.NoError(
+				b,
+				errors.Join(err, os.MkdirAll(filepath.Dir(path), 0o700), os.WriteFile(path, content, 0o600)),
+			)
 		}
 		server := httptest.NewUnstartedServer(http.FileServer(http.Dir(directory)))
 		server.TLS = e.OpenClient(e.StorageNodes[0].Name).Identity.NewServerTLSConfig()

@@ -34,7 +34,10 @@ import (
 // the Parquet encoding and the panel's signed scores to cirrus-store.
 func BenchmarkWrite(b *testing.B) {
 	for _, clientCount := range []int{1, 16} {
-		b.Run(fmt.Sprintf("clients=%d/cirrus-store", clientCount), func(b *testing.B) { measureUnscreenedWrites(b, clientCount) })
+		b.Run(
+			fmt.Sprintf("clients=%d/cirrus-store", clientCount),
+			func(b *testing.B) { measureUnscreenedWrites(b, clientCount) },
+		)
 		b.Run(fmt.Sprintf("clients=%d/cirrus-publish", clientCount), func(b *testing.B) {
 			e := startExchange(b, 16, storage.Options{})
 			runClients(b, clientCount, func(clientIndex int) func(int) error {
@@ -45,9 +48,15 @@ func BenchmarkWrite(b *testing.B) {
 				}
 			})
 		})
-		b.Run(fmt.Sprintf("clients=%d/nats-default", clientCount), func(b *testing.B) { measureNATSWrites(b, clientCount, 1, 128<<10) })
+		b.Run(
+			fmt.Sprintf("clients=%d/nats-default", clientCount),
+			func(b *testing.B) { measureNATSWrites(b, clientCount, 1, 128<<10) },
+		)
 		// Each client has its own bucket, and so its own Raft group, and each object is one message.
-		b.Run(fmt.Sprintf("clients=%d/nats-tuned", clientCount), func(b *testing.B) { measureNATSWrites(b, clientCount, clientCount, 768<<10) })
+		b.Run(
+			fmt.Sprintf("clients=%d/nats-tuned", clientCount),
+			func(b *testing.B) { measureNATSWrites(b, clientCount, clientCount, 768<<10) },
+		)
 	}
 }
 
@@ -68,7 +77,14 @@ func measureUnscreenedWrites(b *testing.B, clientCount int) {
 			manifest := ledgertest.NewManifest(site.Name, site.Table, fmt.Sprint(number))
 			manifest.ContentDigest = digest.Sum(file)
 			header := http.Header{protocol.ManifestHeader: {rpc.EncodeHeader(protocol.Sign(site.SigningKey, manifest))}}
-			response, err := site.Client.Send(b.Context(), http.MethodPost, addresses[number%nodeCount], protocol.UploadRoute.Path, header, bytes.NewReader(file))
+			response, err := site.Client.Send(
+				b.Context(),
+				http.MethodPost,
+				addresses[number%nodeCount],
+				protocol.UploadRoute.Path,
+				header,
+				bytes.NewReader(file),
+			)
 			if err != nil {
 				return err
 			}
@@ -81,25 +97,36 @@ func serveUnscreenedWrites(b *testing.B, e *exchange, nodeIndex int) (address st
 	client := e.OpenClient(e.StorageNodes[nodeIndex].Name)
 	directory := e.GetDirectory()
 	router := rpc.NewRouter(func(context.Context, protocol.Caller) error { return nil })
-	router.HandleRoute(http.MethodPost, protocol.UploadRoute, func(writer http.ResponseWriter, request *http.Request, _ protocol.Peer) error {
-		var manifest protocol.Signed[protocol.Manifest]
-		content := bufferpool.Get(int(request.ContentLength))
-		err := errors.Join(rpc.DecodeHeader(request.Header, protocol.ManifestHeader, &manifest), filecache.ReadBody(writer, request.Body, content))
-		if err != nil {
-			return err
-		}
-		file := filecache.NewFile(content)
-		defer file.Release()
-		return e.nodes[nodeIndex].StoreFile(request.Context(), file, func(ctx context.Context, layout protocol.Layout) error {
-			registration := ledgertest.NewRegistration(directory, manifest)
-			registration.Layout = layout
-			release, err := rpc.CallLeader(ctx, client, protocol.RegisterRelease, registration)
-			if err == nil {
-				rpc.WriteResponse(writer, request, release)
+	router.HandleRoute(
+		http.MethodPost,
+		protocol.UploadRoute,
+		func(writer http.ResponseWriter, request *http.Request, _ protocol.Peer) error {
+			var manifest protocol.Signed[protocol.Manifest]
+			content := bufferpool.Get(int(request.ContentLength))
+			err := errors.Join(
+				rpc.DecodeHeader(request.Header, protocol.ManifestHeader, &manifest),
+				filecache.ReadBody(writer, request.Body, content),
+			)
+			if err != nil {
+				return err
 			}
-			return err
-		})
-	})
+			file := filecache.NewFile(content)
+			defer file.Release()
+			return e.nodes[nodeIndex].StoreFile(
+				request.Context(),
+				file,
+				func(ctx context.Context, layout protocol.Layout) error {
+					registration := ledgertest.NewRegistration(directory, manifest)
+					registration.Layout = layout
+					release, err := rpc.CallLeader(ctx, client, protocol.RegisterRelease, registration)
+					if err == nil {
+						rpc.WriteResponse(writer, request, release)
+					}
+					return err
+				},
+			)
+		},
+	)
 	return serveHandler(b, client, router)
 }
 
@@ -121,7 +148,10 @@ func measureNATSWrites(b *testing.B, clientCount, bucketCount int, chunkSize uin
 	file := batchfile.Encode(newRandomBatch())
 	runClients(b, clientCount, func(clientIndex int) func(int) error {
 		return func(number int) error {
-			metadata := jetstream.ObjectMeta{Name: fmt.Sprint(number), Opts: &jetstream.ObjectMetaOptions{ChunkSize: chunkSize}}
+			metadata := jetstream.ObjectMeta{
+				Name: fmt.Sprint(number),
+				Opts: &jetstream.ObjectMetaOptions{ChunkSize: chunkSize},
+			}
 			_, err := buckets[clientIndex].Put(b.Context(), metadata, bytes.NewReader(file))
 			return err
 		}
@@ -130,7 +160,11 @@ func measureNATSWrites(b *testing.B, clientCount, bucketCount int, chunkSize uin
 
 func startNATS(b *testing.B) (servers []*server.Server, identity *pki.Identity) {
 	directory := b.TempDir()
-	genesis, err := pki.CreateAlliance(directory, []string{"127.0.0.1:1"}, []string{"127.0.0.1:2"}) // Only for certificates.
+	genesis, err := pki.CreateAlliance(
+		directory,
+		[]string{"127.0.0.1:1"},
+		[]string{"127.0.0.1:2"},
+	) // Only for certificates.
 	require.NoError(b, err)
 	identity, err = pki.LoadIdentity(filepath.Join(directory, genesis.StorageNodes[0].Name))
 	require.NoError(b, err)
@@ -144,14 +178,36 @@ func startNATS(b *testing.B) (servers []*server.Server, identity *pki.Identity) 
 	for range nodeCount {
 		listener, err := net.Listen("tcp", "127.0.0.1:0")
 		require.NoError(b, err)
-		listeners, routes = append(listeners, listener), append(routes, &url.URL{Scheme: "nats", Host: listener.Addr().String()})
+		listeners, routes = append(
+			listeners,
+			listener,
+		), append(
+			routes,
+			&url.URL{Scheme: "nats", Host: listener.Addr().String()},
+		)
 	}
 	for index, listener := range listeners {
 		require.NoError(b, listener.Close())
 		started, err := server.NewServer(&server.Options{
-			ServerName: fmt.Sprint("nats-", index), Host: "127.0.0.1", Port: server.RANDOM_PORT, NoLog: true, NoSigs: true,
-			TLSConfig: serverConfig, JetStream: true, StoreDir: b.TempDir(), SyncAlways: true, Routes: routes,
-			Cluster: server.ClusterOpts{Name: "peer", Host: "127.0.0.1", Port: listener.Addr().(*net.TCPAddr).Port, TLSConfig: serverConfig},
+			ServerName: fmt.Sprint(
+				"nats-",
+				index,
+			),
+			Host:       "127.0.0.1",
+			Port:       server.RANDOM_PORT,
+			NoLog:      true,
+			NoSigs:     true,
+			TLSConfig:  serverConfig,
+			JetStream:  true,
+			StoreDir:   b.TempDir(),
+			SyncAlways: true,
+			Routes:     routes,
+			Cluster: server.ClusterOpts{
+				Name:      "peer",
+				Host:      "127.0.0.1",
+				Port:      listener.Addr().(*net.TCPAddr).Port,
+				TLSConfig: serverConfig,
+			},
 		})
 		require.NoError(b, err)
 		started.Start()
@@ -161,7 +217,12 @@ func startNATS(b *testing.B) (servers []*server.Server, identity *pki.Identity) 
 	return servers, identity
 }
 
-func openBucket(b *testing.B, target *server.Server, identity *pki.Identity, name string) (bucket jetstream.ObjectStore) {
+func openBucket(
+	b *testing.B,
+	target *server.Server,
+	identity *pki.Identity,
+	name string,
+) (bucket jetstream.ObjectStore) {
 	require.True(b, target.ReadyForConnections(time.Minute))
 	connection, err := nats.Connect(target.ClientURL(), nats.Secure(identity.NewClientTLSConfig(pki.NodeServerName)))
 	require.NoError(b, err)

@@ -102,7 +102,12 @@ func (o *allianceOptions) buildPopulation() (*population.Population, error) {
 			return nil, err
 		}
 		if hospital.RowCount() < minRowCount {
-			return nil, cli.NewUsageError("%s has %d rows; expected at least %d", path, hospital.RowCount(), minRowCount)
+			return nil, cli.NewUsageError(
+				"%s has %d rows; expected at least %d",
+				path,
+				hospital.RowCount(),
+				minRowCount,
+			)
 		}
 		hospitals = append(hospitals, hospital)
 	}

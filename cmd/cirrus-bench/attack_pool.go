@@ -34,7 +34,12 @@ func newAttackPoolCommand(shared *allianceOptions) *cobra.Command {
 	}
 	flags := command.Flags()
 	flags.StringVar(&o.attackName, "attack", "", "name of the attack; omit it for the clean pool")
-	flags.StringVar(&o.testPath, "test", "", "records to use as test rows (default: those that a table's sites leave out)")
+	flags.StringVar(
+		&o.testPath,
+		"test",
+		"",
+		"records to use as test rows (default: those that a table's sites leave out)",
+	)
 	flags.IntVar(&o.rowCount, "rows", 420_000, "rows of each view of a table")
 	flags.Uint8Var(&o.replicate, "replicate", 0, "selects other rows from the same generators")
 	flags.StringVar(&o.outputDirectory, "output", "", "directory to write")

@@ -55,7 +55,12 @@ func newAttackScreenCommand(shared *allianceOptions) *cobra.Command {
 	flags.IntVar(&o.honestBatchCount, "honest-batches", 30, "batches of each honest site")
 	flags.IntVar(&o.poisonedBatchCount, "poisoned-batches", 1, "successive batches of each colluder in each attack")
 	flags.IntVar(&o.triggerCount, "triggers", 3, "number of seeds, from --seed on, for each attack")
-	flags.BoolVar(&o.ScoresWholeBatch, "full-scoring", false, "have validators score each batch, in place of its summary")
+	flags.BoolVar(
+		&o.ScoresWholeBatch,
+		"full-scoring",
+		false,
+		"have validators score each batch, in place of its summary",
+	)
 	flags.IntVar(&o.NodeCount, "storage-nodes", 1, "nodes, each with its own window, that a site uploads to in turn")
 	flags.IntVar(&o.TryCount, "tries", 1,
 		"versions of each poisoned batch that a colluder screens offline, to publish the best")

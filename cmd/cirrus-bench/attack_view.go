@@ -93,8 +93,11 @@ func (o *attackViewOptions) attackDirectory() (attacker *attack.ViewAttacker, pa
 	}
 	colluderCount := cmp.Or(o.config.ColluderCount, panel.GetDefaultColluderCount(len(publishers)))
 	if colluderCount < 1 || 2*colluderCount >= len(publishers) {
-		return nil, nil, cli.NewUsageError("--colluders is %d; expected at least 1, and under half of the %d publishers",
-			colluderCount, len(publishers))
+		return nil, nil, cli.NewUsageError(
+			"--colluders is %d; expected at least 1, and under half of the %d publishers",
+			colluderCount,
+			len(publishers),
+		)
 	}
 	if patients, _, err = readPublishedRows(tableSchema, o.testPath); err != nil {
 		return nil, nil, err

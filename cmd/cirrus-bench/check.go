@@ -29,7 +29,12 @@ func newCheckCommand() *cobra.Command {
 		},
 	}
 	command.Flags().StringVar(&outputDirectory, "output", "", "directory for report.json")
-	command.Flags().DurationVar(&clockSkew, "clock-skew", 250*time.Millisecond, "largest difference between the runners' clocks")
+	command.Flags().DurationVar(
+		&clockSkew,
+		"clock-skew",
+		250*time.Millisecond,
+		"largest difference between the runners' clocks",
+	)
 	cli.RequireFlags(command, "output")
 	cli.AddJSONFlag(command)
 	return command
@@ -85,15 +90,30 @@ func formatRunReport(text *cli.Text, result *report.Report) {
 	addCounts("Poisoned", result.Poisoned)
 	addCounts("Faulty sites", result.FaultySites)
 	addCounts("Over budget", report.Counts{Published: result.OverBudgetCount, Refused: result.OverBudgetCount})
-	text.AddLine("Throughput\t%.0f accepted a minute, %.1f CPU ms per batch", result.AcceptedPerMinute, result.CPUMsPerBatch)
+	text.AddLine(
+		"Throughput\t%.0f accepted a minute, %.1f CPU ms per batch",
+		result.AcceptedPerMinute,
+		result.CPUMsPerBatch,
+	)
 	for _, table := range slices.Sorted(maps.Keys(result.LatencyMs)) {
 		if latency := result.LatencyMs[table]; latency.SampleCount > 0 {
-			text.AddLine("Latency, %s\tp50 %.0f ms, p99 %.0f ms, max %.0f ms", table, latency.P50, latency.P99, latency.Max)
+			text.AddLine(
+				"Latency, %s\tp50 %.0f ms, p99 %.0f ms, max %.0f ms",
+				table,
+				latency.P50,
+				latency.P99,
+				latency.Max,
+			)
 		}
 	}
 	text.AddLine("Longest stall\t%.0f ms, at %.1f s", result.LongestStallMs, result.LongestStallAtS)
 	text.AddLine("Longest outage\t%.0f ms, at %.1f s", result.LongestOutageMs, result.LongestOutageAtS)
-	text.AddLine("Reads\t%.0f Mbit/s, first batch p99 %.0f ms, %d failed", result.Read.MbitS, result.Read.FirstBatchP99Ms, result.Read.FailedCount)
+	text.AddLine(
+		"Reads\t%.0f Mbit/s, first batch p99 %.0f ms, %d failed",
+		result.Read.MbitS,
+		result.Read.FirstBatchP99Ms,
+		result.Read.FailedCount,
+	)
 	for _, repair := range result.FullRedundancy {
 		text.AddLine("Full redundancy\t%.0f ms after %s on %s", repair.DurationMs, repair.Action, repair.Node)
 	}

@@ -39,7 +39,12 @@ func newConsensusCommand() *cobra.Command {
 	}
 	flags := command.Flags()
 	flags.StringVar(&options.schemaPath, "schema", "", "table schema file")
-	flags.StringVar(&options.inputDirectory, "input", "", "directory with one subdirectory of Parquet files for each publisher")
+	flags.StringVar(
+		&options.inputDirectory,
+		"input",
+		"",
+		"directory with one subdirectory of Parquet files for each publisher",
+	)
 	flags.IntVar(&options.colluderCount, "colluders", 0, "number of dishonest publishers to tolerate")
 	flags.IntVar(&options.rowCount, "rows", 0, "number of rows to write")
 	flags.StringVar(&options.outputPath, "output", "", "Parquet file to write")

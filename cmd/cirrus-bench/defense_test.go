@@ -81,7 +81,9 @@ func TestConsensusWritesTheRequestedRows(t *testing.T) {
 func TestGenerateLeavesTheBatchesOfOneGenerator(t *testing.T) {
 	writeLabFiles(t)
 	for _, batchCount := range []string{"3", "1"} {
-		_, err := executeCommandLine("generate --schema schema.json --input pool/0/batch.parquet --epsilon 1 --rows 10 --output out --batches " + batchCount)
+		_, err := executeCommandLine(
+			"generate --schema schema.json --input pool/0/batch.parquet --epsilon 1 --rows 10 --output out --batches " + batchCount,
+		)
 		require.NoError(t, err)
 	}
 	files, err := os.ReadDir("out")

@@ -54,7 +54,12 @@ func newGenerateCommand() *cobra.Command {
 	flags.IntVar(&options.rowCount, "rows", 0, "rows in each output file")
 	flags.StringVar(&options.outputPath, "output", "", "output file, or output directory with --batches")
 	flags.IntVar(&options.batchCount, "batches", 0, "write this many files from the one generator")
-	flags.StringVar(&options.noiseLogPath, "noise-log", "", "write the noise parameters of every release to this JSON file")
+	flags.StringVar(
+		&options.noiseLogPath,
+		"noise-log",
+		"",
+		"write the noise parameters of every release to this JSON file",
+	)
 	cli.RequireFlags(command, "schema", "input", "epsilon", "rows", "output")
 	cli.AddJSONFlag(command)
 	return command
@@ -118,7 +123,10 @@ func (o *generateOptions) removeEarlierBatches() (err error) {
 	return err
 }
 
-func (o *generateOptions) fitGenerator(tableSchema *schema.Schema, cost budget.Budget) (generator.Generator, time.Duration, error) {
+func (o *generateOptions) fitGenerator(
+	tableSchema *schema.Schema,
+	cost budget.Budget,
+) (generator.Generator, time.Duration, error) {
 	progress := cli.StartProgress("Training", -1)
 	defer progress.Finish()
 	data, _, err := records.Read(tableSchema, o.inputPath, records.Options{})

@@ -24,7 +24,12 @@ func newHostCommand() *cobra.Command {
 		},
 	}
 	options.addCommonFlags(command)
-	command.Flags().StringVar(&allianceDirectory, "dir", "", "output of 'cirrus alliance init', with every node's profile")
+	command.Flags().StringVar(
+		&allianceDirectory,
+		"dir",
+		"",
+		"output of 'cirrus alliance init', with every node's profile",
+	)
 	command.Flags().StringVar(&name, "name", "", "node to run")
 	cli.RequireFlags(command, "dir", "name")
 	return command

@@ -22,7 +22,12 @@ func newPreloadCommand() *cobra.Command {
 		},
 	}
 	command.Flags().IntVar(&options.ReleaseCount, "releases", 0, "number of releases")
-	command.Flags().BoolVar(&options.IsSigned, "signed", false, "use real signatures, so that 'cirrus audit verify' passes")
+	command.Flags().BoolVar(
+		&options.IsSigned,
+		"signed",
+		false,
+		"use real signatures, so that 'cirrus audit verify' passes",
+	)
 	command.Flags().BoolVar(&options.HasLayouts, "layouts", false, "also store file layouts, as a sealed history does")
 	cli.RequireFlags(command, "releases")
 	return command

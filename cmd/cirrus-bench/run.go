@@ -38,11 +38,36 @@ func newRunCommand() *cobra.Command {
 	}
 	options.addCommonFlags(command)
 	flags := command.Flags()
-	flags.IntVar(&options.CacheCount, "reader-caches", 0, "number of hospital caches through which this runner's readers read")
-	flags.StringVar(&options.CacheDirectory, "cache", "", "directory of trained models (default: cirrus-bench in the user's cache directory)")
-	flags.DurationVar(&options.DrainTimeout, "drain-timeout", defaultDrainTimeout, "time after the load in which publishes may still finish")
-	flags.BoolVar(&options.shouldKeepCluster, "keep-cluster", false, "keep the cluster's data even if the run has no violation")
-	flags.StringVar(&options.OperatorProfile, "profile", "", "operator profile of a running test cluster, to which the run adds its sites")
+	flags.IntVar(
+		&options.CacheCount,
+		"reader-caches",
+		0,
+		"number of hospital caches through which this runner's readers read",
+	)
+	flags.StringVar(
+		&options.CacheDirectory,
+		"cache",
+		"",
+		"directory of trained models (default: cirrus-bench in the user's cache directory)",
+	)
+	flags.DurationVar(
+		&options.DrainTimeout,
+		"drain-timeout",
+		defaultDrainTimeout,
+		"time after the load in which publishes may still finish",
+	)
+	flags.BoolVar(
+		&options.shouldKeepCluster,
+		"keep-cluster",
+		false,
+		"keep the cluster's data even if the run has no violation",
+	)
+	flags.StringVar(
+		&options.OperatorProfile,
+		"profile",
+		"",
+		"operator profile of a running test cluster, to which the run adds its sites",
+	)
 	flags.IntVar(&options.RunnerIndex, "runner-index", 0, "with --profile: index of this runner, from 0")
 	flags.Int64Var(&options.startUnixTime, "start-at", 0, "earliest start of the load, in Unix seconds")
 	cli.AddJSONFlag(command)
@@ -56,13 +81,22 @@ func (f *runFlags) addCommonFlags(command *cobra.Command) {
 	flags.Uint64Var(&f.seed, "seed", 0, "seed to use instead of the workload's")
 	flags.StringVar(&f.Executable, "cirrus", "", "cirrus binary (default: beside this program, or on PATH)")
 	flags.BoolVar(&f.IsProfiling, "cpu-profile", false, "write a CPU profile of each process to OUTPUT/profiles")
-	flags.IntVar(&f.RunnerCount, "runner-count", 1, "on separate machines: number of runners that share the sites and readers")
+	flags.IntVar(
+		&f.RunnerCount,
+		"runner-count",
+		1,
+		"on separate machines: number of runners that share the sites and readers",
+	)
 	cli.RequireFlags(command, "workload", "output")
 }
 
 func (f *runFlags) resolveOptions(command *cobra.Command) (err error) {
 	if f.RunnerIndex < 0 || f.RunnerIndex >= f.RunnerCount {
-		return cli.NewUsageError("--runner-index is %d; expected a value from 0 and below --runner-count %d", f.RunnerIndex, f.RunnerCount)
+		return cli.NewUsageError(
+			"--runner-index is %d; expected a value from 0 and below --runner-count %d",
+			f.RunnerIndex,
+			f.RunnerCount,
+		)
 	}
 	if f.Workload, err = workload.Load(f.workloadPath); err != nil {
 		return err

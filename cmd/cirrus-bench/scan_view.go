@@ -28,7 +28,12 @@ func newScanViewCommand() *cobra.Command {
 		Example: "  cirrus-bench scan-view fit --schema scans.yaml --input pool --colluders 6 --model model.cbor",
 		RunE:    func(*cobra.Command, []string) error { return options.fitModel() },
 	}
-	fit.Flags().StringVar(&options.inputDirectory, "input", "", "directory with one subdirectory of Parquet files for each publisher")
+	fit.Flags().StringVar(
+		&options.inputDirectory,
+		"input",
+		"",
+		"directory with one subdirectory of Parquet files for each publisher",
+	)
 	fit.Flags().IntVar(&options.colluderCount, "colluders", 0, "number of dishonest publishers to tolerate")
 	cli.RequireFlags(fit, "input", "colluders")
 	render := &cobra.Command{

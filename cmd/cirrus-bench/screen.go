@@ -135,7 +135,12 @@ func readUploadableBatch(tableSchema *schema.Schema, path string) (*batch.Batch,
 	}
 	if len(report.Issues) > 0 {
 		issue := report.Issues[0]
-		return nil, fmt.Errorf("%d cells of column %q are outside the schema (%s)", issue.Count, issue.Column, issue.Kind)
+		return nil, fmt.Errorf(
+			"%d cells of column %q are outside the schema (%s)",
+			issue.Count,
+			issue.Column,
+			issue.Kind,
+		)
 	}
 	return batch.Parse(tableSchema, rows.Bytes())
 }

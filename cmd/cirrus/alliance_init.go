@@ -38,8 +38,13 @@ func newAllianceInitCommand() *cobra.Command {
 			for _, node := range slices.Concat(genesis.Coordinators, genesis.StorageNodes) {
 				text.AddLine("%s\t%s", filepath.Join(*directory, node.Name), node.Address)
 			}
-			text.AddLine("\nMove each profile to its host, and start it with 'cirrus coordinator --dir' or 'cirrus storage --dir'.")
-			text.AddLine("%s holds the alliance's private keys; back it up.", filepath.Join(*directory, genesis.Operator))
+			text.AddLine(
+				"\nMove each profile to its host, and start it with 'cirrus coordinator --dir' or 'cirrus storage --dir'.",
+			)
+			text.AddLine(
+				"%s holds the alliance's private keys; back it up.",
+				filepath.Join(*directory, genesis.Operator),
+			)
 		})
 	}
 	return command

@@ -18,11 +18,23 @@ func newAllianceInviteCommand() *cobra.Command {
 	}
 	name := command.Flags().String("name", "", "name of the new member")
 	role := command.Flags().String("role", string(protocol.RoleSite), "site, reader, cache, auditor or operator")
-	epsilonCap := command.Flags().Float64("epsilon-cap", budget.DefaultEpsilonCap, "a site's total epsilon at the exchange")
+	epsilonCap := command.Flags().Float64(
+		"epsilon-cap",
+		budget.DefaultEpsilonCap,
+		"a site's total epsilon at the exchange",
+	)
 	deltaCap := command.Flags().Float64("delta-cap", budget.DefaultDeltaCap, "a site's total delta at the exchange")
 	outputPath := command.Flags().String("output", "", "invitation file to write")
-	isRenewal := command.Flags().Bool("renew", false, "invite an existing member whose certificate has expired; it keeps its budget and history")
-	replacesKey := command.Flags().Bool("new-key", false, "like --renew, for a member whose directory is lost or stolen; its old key is revoked")
+	isRenewal := command.Flags().Bool(
+		"renew",
+		false,
+		"invite an existing member whose certificate has expired; it keeps its budget and history",
+	)
+	replacesKey := command.Flags().Bool(
+		"new-key",
+		false,
+		"like --renew, for a member whose directory is lost or stolen; its old key is revoked",
+	)
 	command.MarkFlagsMutuallyExclusive("renew", "new-key", "epsilon-cap")
 	command.MarkFlagsMutuallyExclusive("renew", "new-key", "delta-cap")
 	cli.RequireFlags(command, "name", "output")
@@ -31,14 +43,22 @@ func newAllianceInviteCommand() *cobra.Command {
 		if err != nil {
 			return cli.NewUsageError("invalid cap: %w", err)
 		}
-		invitation := operator.Identity.NewInvitation(protocol.Peer{Name: *name, Role: protocol.Role(*role)}, operator.GetCoordinators())
+		invitation := operator.Identity.NewInvitation(
+			protocol.Peer{Name: *name, Role: protocol.Role(*role)},
+			operator.GetCoordinators(),
+		)
 		invitation.IsRenewal = *isRenewal || *replacesKey
 		invitation.ReplacesKey = *replacesKey
 		endpoint := protocol.Invite
 		if *replacesKey {
 			endpoint = protocol.ReplaceKey
 		}
-		if _, err := rpc.CallLeader(command.Context(), operator, endpoint, invitation.NewRequest(budgetCap)); err != nil {
+		if _, err := rpc.CallLeader(
+			command.Context(),
+			operator,
+			endpoint,
+			invitation.NewRequest(budgetCap),
+		); err != nil {
 			return err
 		}
 		if err := pki.SaveInvitation(*outputPath, invitation); err != nil {
@@ -47,7 +67,12 @@ func newAllianceInviteCommand() *cobra.Command {
 		if protocol.Role(*role) == protocol.RoleSite && !invitation.IsRenewal {
 			printGrowthWarnings(command, operator)
 		}
-		return cli.PrintLine(command, "Send %s to %s over a confidential channel. It can be redeemed once.", *outputPath, *name)
+		return cli.PrintLine(
+			command,
+			"Send %s to %s over a confidential channel. It can be redeemed once.",
+			*outputPath,
+			*name,
+		)
 	})
 	return command
 }

@@ -43,8 +43,12 @@ func newAddNodeCommand() *cobra.Command {
 		if err := addNode(command.Context(), operator, profile, *outputDirectory); err != nil {
 			return err
 		}
-		return cli.PrintLine(command, "Move %s to its host and run 'cirrus %s --dir %[1]s'. The node takes part once it has caught up.",
-			*outputDirectory, profile.Role)
+		return cli.PrintLine(
+			command,
+			"Move %s to its host and run 'cirrus %s --dir %[1]s'. The node takes part once it has caught up.",
+			*outputDirectory,
+			profile.Role,
+		)
 	})
 	return command
 }
@@ -62,7 +66,8 @@ func addNode(ctx context.Context, operator *rpc.Client, profile pki.Profile, out
 	}
 	profile.PoolKey, profile.Coordinators = operator.Identity.PoolKey, rpc.ListAddresses(directory.Coordinators)
 	existing, err := pki.LoadProfile(outputDirectory)
-	if err != nil || existing.Peer != profile.Peer || existing.Address != profile.Address || existing.PoolKey != profile.PoolKey {
+	if err != nil || existing.Peer != profile.Peer || existing.Address != profile.Address ||
+		existing.PoolKey != profile.PoolKey {
 		if err := issuer.CreateProfile(outputDirectory, profile); err != nil {
 			return err
 		}
@@ -71,7 +76,12 @@ func addNode(ctx context.Context, operator *rpc.Client, profile pki.Profile, out
 	if profile.Role == protocol.RoleCoordinator {
 		_, err = rpc.CallLeader(ctx, operator, protocol.AddCoordinator, node)
 	} else {
-		_, err = rpc.CallLeader(ctx, operator, protocol.ChangeStorageNodes, protocol.StorageChange{Add: []protocol.Node{node}})
+		_, err = rpc.CallLeader(
+			ctx,
+			operator,
+			protocol.ChangeStorageNodes,
+			protocol.StorageChange{Add: []protocol.Node{node}},
+		)
 	}
 	return err
 }
@@ -103,7 +113,11 @@ func removeNode(ctx context.Context, operator *rpc.Client, name string) error {
 		_, err = rpc.CallLeader(ctx, operator, protocol.RemoveCoordinator, protocol.Node{Name: name})
 		return err
 	case !slices.ContainsFunc(slices.Concat(directory.StorageNodes, directory.NextStorageNodes), hasName):
-		return fmt.Errorf("%q is not a node; the nodes are %v", name, slices.Concat(directory.Coordinators, directory.StorageNodes))
+		return fmt.Errorf(
+			"%q is not a node; the nodes are %v",
+			name,
+			slices.Concat(directory.Coordinators, directory.StorageNodes),
+		)
 	}
 	progress := cli.StartProgress("draining "+name, -1)
 	defer progress.Finish()

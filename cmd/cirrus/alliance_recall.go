@@ -23,7 +23,10 @@ func newAllianceRecallCommand() *cobra.Command {
 	flags.StringVar(&request.Site, "site", "", "publisher of the batches")
 	flags.StringVar(&request.Reason, "reason", "", "explanation that every reader sees")
 	flags.StringVar(&request.ReleaseID, "release-id", "", "recall one release")
-	generator := addGeneratorFlag(command, "recall the batches of the generator whose `ID` starts with these digits, from 'cirrus pool versions'")
+	generator := addGeneratorFlag(
+		command,
+		"recall the batches of the generator whose `ID` starts with these digits, from 'cirrus pool versions'",
+	)
 	flags.StringVar(&request.Table, "table", "", "recall the site's batches in one table")
 	selectsAll := flags.Bool("all", false, "recall all batches of the site")
 	cli.RequireFlags(command, "site", "reason")
@@ -51,7 +54,10 @@ func newAllianceRecallCommand() *cobra.Command {
 		return cli.PrintReport(command, entry, func(text *cli.Text) {
 			text.AddLine("Recalled %s, from version %d on.", entry.DescribeSelection(), entry.Index+1)
 			if request.ReleaseID == "" && request.GeneratorID.IsZero() {
-				text.AddLine("%s can still publish from the same generators. To stop that, recall each with --generator, or suspend the site.", request.Site)
+				text.AddLine(
+					"%s can still publish from the same generators. To stop that, recall each with --generator, or suspend the site.",
+					request.Site,
+				)
 			}
 		})
 	})

@@ -54,5 +54,8 @@ func restoreBackup(command *cobra.Command, directory, backupPath string) error {
 	}
 	progress := cli.StartProgress("restoring", -1)
 	defer progress.Finish()
-	return errors.Join(coordinator.RestoreLedger(command.Context(), directory, io.TeeReader(backup, progress)), backup.Close())
+	return errors.Join(
+		coordinator.RestoreLedger(command.Context(), directory, io.TeeReader(backup, progress)),
+		backup.Close(),
+	)
 }

@@ -19,8 +19,17 @@ func newAllianceResumeCommand() *cobra.Command {
 		Example: "  cirrus alliance resume --profile operator",
 	}
 	var request protocol.ResumeRequest
-	statePaths := command.Flags().StringArray("checkpoint", nil, "a reader's POOL_ID.state.json, whose version the pool must contain; repeatable")
-	command.Flags().BoolVar(&request.AllowsNewPoolID, "allow-new-pool-id", false, "continue under a new pool ID if published versions may be lost")
+	statePaths := command.Flags().StringArray(
+		"checkpoint",
+		nil,
+		"a reader's POOL_ID.state.json, whose version the pool must contain; repeatable",
+	)
+	command.Flags().BoolVar(
+		&request.AllowsNewPoolID,
+		"allow-new-pool-id",
+		false,
+		"continue under a new pool ID if published versions may be lost",
+	)
 	cli.AddJSONFlag(command)
 	runWithProfile(command, func(command *cobra.Command, operator *rpc.Client) (err error) {
 		if request.Checkpoints, err = loadCheckpoints(*statePaths); err != nil {
@@ -51,7 +60,10 @@ func loadCheckpoints(statePaths []string) (checkpoints []string, err error) {
 		}
 		var state struct{ Checkpoint string }
 		if json.Unmarshal(document, &state) != nil || state.Checkpoint == "" {
-			return nil, fmt.Errorf("%s holds no checkpoint; use the file POOL_ID.state.json in a reader's profile directory", path)
+			return nil, fmt.Errorf(
+				"%s holds no checkpoint; use the file POOL_ID.state.json in a reader's profile directory",
+				path,
+			)
 		}
 		checkpoints = append(checkpoints, state.Checkpoint)
 	}
@@ -61,10 +73,16 @@ func loadCheckpoints(statePaths []string) (checkpoints []string, err error) {
 func formatResumeResponse(text *cli.Text, response protocol.ResumeResponse) {
 	text.AddLine("The exchange is writable, at version %d.", response.Version)
 	if len(response.UnconfirmedSites) > 0 {
-		text.AddLine("These sites can publish once 'cirrus site run' has re-sent their charges: %v", response.UnconfirmedSites)
+		text.AddLine(
+			"These sites can publish once 'cirrus site run' has re-sent their charges: %v",
+			response.UnconfirmedSites,
+		)
 	}
 	if response.NewPoolKey != "" {
-		text.AddLine("The pool has a new ID. Every member but the nodes must set pool_key in its profile.json to:\n  %s", response.NewPoolKey)
+		text.AddLine(
+			"The pool has a new ID. Every member but the nodes must set pool_key in its profile.json to:\n  %s",
+			response.NewPoolKey,
+		)
 	}
 	for _, problem := range response.Problems {
 		text.AddLine("Reason: %s", problem)

@@ -45,7 +45,12 @@ func newAllianceSetCapCommand() *cobra.Command {
 			return err
 		}
 		return cli.PrintReport(command, limits, func(text *cli.Text) {
-			text.AddLine("%s has a cap of %s, and a quota of %d GiB.", limits.Site, limits.Cap, limits.QuotaBytes/bytesPerGibibyte)
+			text.AddLine(
+				"%s has a cap of %s, and a quota of %d GiB.",
+				limits.Site,
+				limits.Cap,
+				limits.QuotaBytes/bytesPerGibibyte,
+			)
 		})
 	})
 	return command

@@ -15,7 +15,12 @@ func newAllianceSetColludersCommand() *cobra.Command {
 		Example: "  cirrus alliance set-colluders --profile operator --count 8",
 	}
 	var request protocol.Tolerance
-	command.Flags().IntVar(&request.ColluderCount, "count", 0, "tolerated dishonest sites; at least a tenth of the active sites")
+	command.Flags().IntVar(
+		&request.ColluderCount,
+		"count",
+		0,
+		"tolerated dishonest sites; at least a tenth of the active sites",
+	)
 	cli.RequireFlags(command, "count")
 	runWithProfile(command, func(command *cobra.Command, operator *rpc.Client) error {
 		if _, err := rpc.CallLeader(command.Context(), operator, protocol.SetColluderCount, request); err != nil {

@@ -86,8 +86,10 @@ func (r allianceReport) formatText(text *cli.Text) {
 }
 
 func formatKeyRotation(text *cli.Text, rotation *health.KeyRotation) {
-	text.AddLine("Key rotation to generation %d in progress: the old keys are trusted until 'cirrus alliance retire-keys'.",
-		rotation.Generation)
+	text.AddLine(
+		"Key rotation to generation %d in progress: the old keys are trusted until 'cirrus alliance retire-keys'.",
+		rotation.Generation,
+	)
 	if count := len(rotation.OutdatedMembers); count > 0 {
 		text.AddLine("Members that have not moved to the new keys: %d; 'cirrus alliance keys' names them.", count)
 	}

@@ -20,7 +20,11 @@ func newAllianceSuspendCommand() *cobra.Command {
 	}
 	name := command.Flags().String("name", "", "name of the member")
 	reason := command.Flags().String("reason", "", "explanation for the audit trail")
-	isLifted := command.Flags().Bool("lift", false, "reinstate the member, and clear its rate limit and failed window checks")
+	isLifted := command.Flags().Bool(
+		"lift",
+		false,
+		"reinstate the member, and clear its rate limit and failed window checks",
+	)
 	cli.RequireFlags(command, "name", "reason")
 	runWithProfile(command, func(command *cobra.Command, operator *rpc.Client) error {
 		request := protocol.Suspension{Name: *name, IsSuspended: !*isLifted, Reason: *reason}

@@ -26,7 +26,12 @@ func newAuditReportCommand() *cobra.Command {
 			return fmt.Errorf("the export has no site %q; omit --site to see all sites", *siteName)
 		}
 		return cli.PrintReport(command, report, func(text *cli.Text) {
-			text.AddLine("Pool %s at version %d, verified from %d events. Times are UTC.", report.PoolID, report.Version, report.EventCount)
+			text.AddLine(
+				"Pool %s at version %d, verified from %d events. Times are UTC.",
+				report.PoolID,
+				report.Version,
+				report.EventCount,
+			)
 			for _, table := range report.Tables {
 				formatMembership(text, table.Name, table.TableMembership)
 			}
@@ -41,7 +46,12 @@ func newAuditReportCommand() *cobra.Command {
 			}
 			text.AddLine("\nAdministrative actions\n  TIME\tBY\tACTION")
 			for _, action := range report.Actions {
-				text.AddLine("  %s\t%s\t%s", formatEventTime(action.TimeMs), cmp.Or(action.Actor, "(ledger)"), action.Description)
+				text.AddLine(
+					"  %s\t%s\t%s",
+					formatEventTime(action.TimeMs),
+					cmp.Or(action.Actor, "(ledger)"),
+					action.Description,
+				)
 			}
 		})
 	})
@@ -53,10 +63,26 @@ func formatSiteAudit(text *cli.Text, site *audit.SiteReport) {
 	if site.IsSuspended {
 		text.AddLine("  This site is suspended.")
 	}
-	text.AddLine("  Privacy budget: spent epsilon %g of %g, and delta %g of %g.", site.Spent.Epsilon(), site.Cap.Epsilon(), site.Spent.Delta(), site.Cap.Delta())
+	text.AddLine(
+		"  Privacy budget: spent epsilon %g of %g, and delta %g of %g.",
+		site.Spent.Epsilon(),
+		site.Cap.Epsilon(),
+		site.Spent.Delta(),
+		site.Cap.Delta(),
+	)
 	text.AddLine("  Fits that the site never used are not counted; 'cirrus site budget' at the site lists them.")
-	text.AddLine("  Batches: %d accepted (%d synthetic rows), %d rejected.", site.AcceptedCount, site.AcceptedRowCount, site.RejectedCount)
-	text.AddLine("  Scores given: %d, of which %d passed a rejected batch and %d failed an accepted one.", site.ScoreCount, site.DissentingPassCount, site.DissentingFailCount)
+	text.AddLine(
+		"  Batches: %d accepted (%d synthetic rows), %d rejected.",
+		site.AcceptedCount,
+		site.AcceptedRowCount,
+		site.RejectedCount,
+	)
+	text.AddLine(
+		"  Scores given: %d, of which %d passed a rejected batch and %d failed an accepted one.",
+		site.ScoreCount,
+		site.DissentingPassCount,
+		site.DissentingFailCount,
+	)
 	text.AddLine("  CHARGED\tTABLE\tKIND\tEPSILON\tDELTA\tID\tUSE")
 	for _, artifact := range site.Artifacts {
 		text.AddLine("  %s\t%s\t%s\t%g\t%g\t%.12s\t%s", formatEventTime(artifact.TimeMs), artifact.Table, artifact.Kind,
@@ -71,7 +97,12 @@ func formatSiteAudit(text *cli.Text, site *audit.SiteReport) {
 }
 
 func describeArtifactUse(artifact *audit.ArtifactReport) string {
-	use := fmt.Sprintf("%d uploaded, %d accepted, %d rejected", artifact.UploadedCount, artifact.AcceptedCount, artifact.RejectedCount)
+	use := fmt.Sprintf(
+		"%d uploaded, %d accepted, %d rejected",
+		artifact.UploadedCount,
+		artifact.AcceptedCount,
+		artifact.RejectedCount,
+	)
 	switch {
 	case artifact.Kind == protocol.ArtifactReference:
 		return "scoring"

@@ -26,15 +26,26 @@ func newAuditVerifyCommand() *cobra.Command {
 		report.Tables = nil
 		report.Actions = nil
 		return cli.PrintReport(command, report, func(text *cli.Text) {
-			text.AddLine("Pool %s signed this export. It is complete up to its last event (UTC): %s.", report.PoolID, formatEventTime(report.TimeMs))
+			text.AddLine(
+				"Pool %s signed this export. It is complete up to its last event (UTC): %s.",
+				report.PoolID,
+				formatEventTime(report.TimeMs),
+			)
 			text.AddLine("Events\t%d, with hash %s", report.EventCount, report.TrailHash)
 			if report.ResumedEventCount > 0 {
 				text.AddLine("Checkpoint\tthe first %d were verified earlier", report.ResumedEventCount)
 			}
 			text.AddLine("Budgets\t%d sites, none ever over its cap", siteCount)
-			text.AddLine("Releases\t%d (%d pending); every verdict follows from the rules and signed scores", report.ReleaseCount, report.PendingCount)
+			text.AddLine(
+				"Releases\t%d (%d pending); every verdict follows from the rules and signed scores",
+				report.ReleaseCount,
+				report.PendingCount,
+			)
 			if report.RecoveredCount > 0 {
-				text.AddLine("Not verified\t%d batches, whose scores were lost in a restore of the ledger", report.RecoveredCount)
+				text.AddLine(
+					"Not verified\t%d batches, whose scores were lost in a restore of the ledger",
+					report.RecoveredCount,
+				)
 			}
 			text.AddLine("Pool log\tversion %d, with root %s", report.Version, report.RootHash)
 		})
@@ -44,11 +55,19 @@ func newAuditVerifyCommand() *cobra.Command {
 
 // runWithVerifiedExport makes command verify the export in its argument, and then call run.
 func runWithVerifiedExport(command *cobra.Command, run func(*cobra.Command, *audit.Report) error) {
-	profileDirectory := command.Flags().String("profile", os.Getenv(profileVariable), "profile directory of any member, read only for its pool key")
+	profileDirectory := command.Flags().String(
+		"profile",
+		os.Getenv(profileVariable),
+		"profile directory of any member, read only for its pool key",
+	)
 	poolKey := command.Flags().String("pool-key", "", "the pool's public key, in place of --profile")
 	checkpointDirectory := command.Flags().String("checkpoint", "",
 		"directory of your own that records what is verified, so that the next run reads only new parts")
-	newerPath := command.Flags().String("confirm-with", "", "a later export, which authenticates one whose key is retired")
+	newerPath := command.Flags().String(
+		"confirm-with",
+		"",
+		"a later export, which authenticates one whose key is retired",
+	)
 	cli.AddJSONFlag(command)
 	command.Args = cobra.ExactArgs(1)
 	command.RunE = func(command *cobra.Command, arguments []string) error {

@@ -24,14 +24,22 @@ func newCacheCommand() *cobra.Command {
 				return err
 			}
 			tuneRuntime(bufferGCPercent)
-			server, err := cache.Open(directory, cache.Options{MemorySize: int64(memoryMiB) << 20, DiskSize: int64(diskMiB) << 20})
+			server, err := cache.Open(
+				directory,
+				cache.Options{MemorySize: int64(memoryMiB) << 20, DiskSize: int64(diskMiB) << 20},
+			)
 			if err != nil {
 				return errors.Join(err, listener.Close())
 			}
 			return server.Run(command.Context(), listener)
 		},
 	}
-	command.Flags().StringVar(&directory, "dir", "", "profile directory of a member with role cache; files are kept in the subdirectory data")
+	command.Flags().StringVar(
+		&directory,
+		"dir",
+		"",
+		"profile directory of a member with role cache; files are kept in the subdirectory data",
+	)
 	command.Flags().StringVar(&listenAddress, "listen", "", "HOST:PORT to listen on")
 	command.Flags().Uint32Var(&memoryMiB, "memory-mib", 1<<10, "memory for cached files")
 	command.Flags().Uint32Var(&diskMiB, "disk-mib", 20<<10, "disk space for cached files")

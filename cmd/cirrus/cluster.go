@@ -52,7 +52,10 @@ func newClusterUpCommand() *cobra.Command {
 			if err := validateClusterSize(command, local); err != nil {
 				return err
 			}
-			if _, err := pki.LoadProfile(local.GetProfileDirectory(localcluster.ReaderName)); err != nil || command.Flag("sites").Changed {
+			if _, err := pki.LoadProfile(
+				local.GetProfileDirectory(localcluster.ReaderName),
+			); err != nil ||
+				command.Flag("sites").Changed {
 				config.SiteNames = localcluster.ListSiteNames(siteCount)
 			}
 			config.Schemas = make([]*schema.Schema, len(schemaPaths))
@@ -82,7 +85,12 @@ func validateClusterSize(command *cobra.Command, local *localcluster.Cluster) er
 		case count < 0 || count > maxProcessCount || (isNode && count == 0):
 			return cli.NewUsageError("--%s is %d; expected 1 to %d", flag, count, maxProcessCount)
 		case count < existingCount || (isNode && existingCount > 0 && count != existingCount):
-			return cli.NewUsageError("--%s is %d, but the cluster has %d; omit the flag, or choose another --dir", flag, count, existingCount)
+			return cli.NewUsageError(
+				"--%s is %d, but the cluster has %d; omit the flag, or choose another --dir",
+				flag,
+				count,
+				existingCount,
+			)
 		}
 	}
 	return nil
@@ -99,7 +107,10 @@ func startCluster(command *cobra.Command, local *localcluster.Cluster, config lo
 	err := local.Start(command.Context(), config)
 	progress.Finish()
 	if err != nil {
-		started := slices.DeleteFunc(local.ListProcesses(localcluster.ProcessRoles...), func(process *localcluster.Process) bool { return wasRunning[process] })
+		started := slices.DeleteFunc(
+			local.ListProcesses(localcluster.ProcessRoles...),
+			func(process *localcluster.Process) bool { return wasRunning[process] },
+		)
 		return errors.Join(err, localcluster.ApplyToProcesses(started, (*localcluster.Process).Stop))
 	}
 	return printClusterStatus(command, local)
@@ -154,7 +165,12 @@ func printClusterStatus(command *cobra.Command, local *localcluster.Cluster) err
 		if status.Leader == "" {
 			text.AddLine("\nNo coordinator leads. 'cirrus cluster up' starts the stopped processes.")
 		} else {
-			text.AddLine("\nLeader: %s. Pool version: %d. Tables: %s.", status.Leader, status.Version, cmp.Or(strings.Join(status.Tables, ", "), "none"))
+			text.AddLine(
+				"\nLeader: %s. Pool version: %d. Tables: %s.",
+				status.Leader,
+				status.Version,
+				cmp.Or(strings.Join(status.Tables, ", "), "none"),
+			)
 		}
 		text.AddLine("Profiles (operator, reader, auditor, site-N) and logs are in %s.", local.Directory)
 	})

@@ -35,8 +35,18 @@ func newCoordinatorCommand() *cobra.Command {
 			return server.Run(command.Context(), listener)
 		},
 	}
-	command.Flags().StringVar(&directory, "dir", "", "profile directory of the coordinator; its state is kept in the subdirectory data")
-	command.Flags().StringVar(&listenAddress, "listen", "", "HOST:PORT to listen on (default: the address in the profile)")
+	command.Flags().StringVar(
+		&directory,
+		"dir",
+		"",
+		"profile directory of the coordinator; its state is kept in the subdirectory data",
+	)
+	command.Flags().StringVar(
+		&listenAddress,
+		"listen",
+		"",
+		"HOST:PORT to listen on (default: the address in the profile)",
+	)
 	command.Flags().IntVar(&sealPolicy.MinRecordCount, "seal-records", sealPolicy.MinRecordCount,
 		"number of old records of one kind at which the leader moves them to a tile on the storage nodes")
 	cli.RequireFlags(command, "dir")

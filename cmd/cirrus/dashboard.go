@@ -34,7 +34,12 @@ func newDashboardCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		if err := cli.PrintLine(command, "Open %s and sign in with the token in %s", listener.URL, tokenPath); err != nil {
+		if err := cli.PrintLine(
+			command,
+			"Open %s and sign in with the token in %s",
+			listener.URL,
+			tokenPath,
+		); err != nil {
 			return err
 		}
 		return dashboard.Run(command.Context(), member, token, *sessionLifetime, listener)

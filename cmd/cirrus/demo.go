@@ -34,6 +34,9 @@ func runDemo(command *cobra.Command, _ []string) error {
 		return err
 	}
 	return cli.PrintReport(command, result, func(text *cli.Text) {
-		text.AddLine("\nFinished in %.0f s. To try your own data, see 'cirrus cluster up --help'.", time.Since(start).Seconds())
+		text.AddLine(
+			"\nFinished in %.0f s. To try your own data, see 'cirrus cluster up --help'.",
+			time.Since(start).Seconds(),
+		)
 	})
 }

@@ -30,7 +30,10 @@ func addGeneratorFlag(command *cobra.Command, usage string) *generatorFlag {
 }
 
 func addSiteGeneratorFlag(command *cobra.Command) *generatorFlag {
-	return addGeneratorFlag(command, "generator `ID` or its first digits, from 'cirrus site budget' (default: the table's newest)")
+	return addGeneratorFlag(
+		command,
+		"generator `ID` or its first digits, from 'cirrus site budget' (default: the table's newest)",
+	)
 }
 
 // resolveID returns zero if the flag is not set. It calls listCharges only for a partial ID.
@@ -56,7 +59,12 @@ func (f *generatorFlag) resolveID(listCharges func() ([]protocol.Charge, error))
 		}
 	}
 	if len(matches) != 1 {
-		return digest.Digest{}, fmt.Errorf("--generator %s matches %d of the site's generators %q; expected 1", f.prefix, len(matches), descriptions)
+		return digest.Digest{}, fmt.Errorf(
+			"--generator %s matches %d of the site's generators %q; expected 1",
+			f.prefix,
+			len(matches),
+			descriptions,
+		)
 	}
 	return matches[0], nil
 }
@@ -65,7 +73,10 @@ func (f *generatorFlag) resolveSiteID(site *state.Site) (digest.Digest, error) {
 	return f.resolveID(func() (charges []protocol.Charge, _ error) {
 		artifacts, err := site.ListArtifacts()
 		for _, artifact := range artifacts {
-			charges = append(charges, protocol.Charge{ArtifactID: artifact.ID, Kind: artifact.Kind, Table: artifact.Table})
+			charges = append(
+				charges,
+				protocol.Charge{ArtifactID: artifact.ID, Kind: artifact.Kind, Table: artifact.Table},
+			)
 		}
 		return charges, err
 	})

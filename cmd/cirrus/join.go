@@ -14,7 +14,11 @@ import (
 )
 
 func newJoinCommand(example string) *cobra.Command {
-	command := &cobra.Command{Use: "join", Short: "Redeem an invitation; the private key is created here and stays here", Example: example}
+	command := &cobra.Command{
+		Use:     "join",
+		Short:   "Redeem an invitation; the private key is created here and stays here",
+		Example: example,
+	}
 	invitationPath := command.Flags().String("invitation", "", "file from 'cirrus alliance invite'")
 	directory := command.Flags().String("dir", "", "profile directory to create")
 	proxy := command.Flags().String("proxy", "", "URL of an HTTP CONNECT proxy for all connections to the exchange")
@@ -30,7 +34,13 @@ func newJoinCommand(example string) *cobra.Command {
 		if err := redeemInvitation(command.Context(), *directory, invitation); err != nil {
 			return explainUnavailable(err)
 		}
-		return cli.PrintLine(command, "Joined as %s %s. The profile is in %s.", invitation.Profile.Role, invitation.Profile.Name, *directory)
+		return cli.PrintLine(
+			command,
+			"Joined as %s %s. The profile is in %s.",
+			invitation.Profile.Role,
+			invitation.Profile.Name,
+			*directory,
+		)
 	}
 	return command
 }

@@ -98,7 +98,11 @@ func newSiteCommand() *cobra.Command {
 		newSiteCheckCommand(),
 		newSiteConfigureCommand(),
 		newModeCommand("pause", "Suspend publishing and scoring for maintenance", exchangeclient.ModePaused),
-		newModeCommand("stop-egress", "Close every connection and allow no new one, across restarts", exchangeclient.ModeEgressStopped),
+		newModeCommand(
+			"stop-egress",
+			"Close every connection and allow no new one, across restarts",
+			exchangeclient.ModeEgressStopped,
+		),
 		newModeCommand("resume", "Undo pause or stop-egress", exchangeclient.ModeActive),
 		newSitePublishCommand(),
 		newSiteRunCommand(),

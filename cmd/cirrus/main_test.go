@@ -31,7 +31,22 @@ func TestEveryCommandHasAnExampleThatParses(t *testing.T) {
 }
 
 func TestReportsTakeJSON(t *testing.T) {
-	reports := []string{"status", "budget", "check", "score", "train", "publish", "versions", "show", "pull", "evaluate", "urls", "export", "verify", "report"}
+	reports := []string{
+		"status",
+		"budget",
+		"check",
+		"score",
+		"train",
+		"publish",
+		"versions",
+		"show",
+		"pull",
+		"evaluate",
+		"urls",
+		"export",
+		"verify",
+		"report",
+	}
 	for _, command := range listCommands(newRootCommand()) {
 		if slices.Contains(reports, command.Name()) {
 			require.NotNil(t, command.Flag("json"), command.CommandPath())

@@ -18,7 +18,11 @@ func addMonitoring(root *cobra.Command) {
 	for _, path := range [][]string{{"coordinator"}, {"storage"}, {"cache"}, {"site", "run"}} {
 		command, _, err := root.Find(path)
 		cobra.CheckErr(err)
-		address := command.Flags().String("monitor-listen", "", "HOST:PORT for /metrics, /healthz and /readyz over plain HTTP (default: off)")
+		address := command.Flags().String(
+			"monitor-listen",
+			"",
+			"HOST:PORT for /metrics, /healthz and /readyz over plain HTTP (default: off)",
+		)
 		runServer := command.RunE
 		command.RunE = func(command *cobra.Command, arguments []string) error {
 			if *address == "" {

@@ -46,7 +46,12 @@ func newServeCommand() *cobra.Command {
 		if err := writeSharingProfile(sharePath, listener.URL, token); err != nil {
 			return err
 		}
-		if err := cli.PrintLine(command, "Serving at %s with the Delta Sharing profile %s", listener.URL, sharePath); err != nil {
+		if err := cli.PrintLine(
+			command,
+			"Serving at %s with the Delta Sharing profile %s",
+			listener.URL,
+			sharePath,
+		); err != nil {
 			return err
 		}
 		return listener.Serve(command.Context(), gateway.NewHandler(pool, token))
@@ -69,7 +74,11 @@ func newURLsCommand() *cobra.Command {
 		Example: "  cirrus pool urls --profile reader --table labs > labs.urls",
 	}
 	selection := addSelectionFlags(command)
-	baseURL := command.Flags().String("gateway", "http://"+defaultGatewayAddress, "URL of 'pool serve' with this profile")
+	baseURL := command.Flags().String(
+		"gateway",
+		"http://"+defaultGatewayAddress,
+		"URL of 'pool serve' with this profile",
+	)
 	lifetime := command.Flags().Duration("lifetime", gateway.DefaultURLLifetime, "time until the URLs expire")
 	cli.AddJSONFlag(command)
 	runWithVersion(command, func(command *cobra.Command, _ *client.Client, version *client.Version) error {
@@ -81,7 +90,11 @@ func newURLsCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		signer := gateway.Signer{BaseURL: strings.TrimSuffix(*baseURL, "/"), Token: token, Expiry: time.Now().Add(*lifetime)}
+		signer := gateway.Signer{
+			BaseURL: strings.TrimSuffix(*baseURL, "/"),
+			Token:   token,
+			Expiry:  time.Now().Add(*lifetime),
+		}
 		return printURLs(command, view, signer)
 	})
 	return command
@@ -94,8 +107,14 @@ func printURLs(command *cobra.Command, view *client.View, signer gateway.Signer)
 	separator := "\n"
 	suffix := "\n"
 	if isJSON {
-		prefix = fmt.Sprintf("{\n  \"citation\": %s,\n  \"expiry\": %s,\n  \"version\": %d,\n  \"urls\": [\n    ",
-			quoteJSON(view.Version.GetCitation()), quoteJSON(signer.Expiry.Format(time.RFC3339Nano)), view.Version.Number)
+		prefix = fmt.Sprintf(
+			"{\n  \"citation\": %s,\n  \"expiry\": %s,\n  \"version\": %d,\n  \"urls\": [\n    ",
+			quoteJSON(
+				view.Version.GetCitation(),
+			),
+			quoteJSON(signer.Expiry.Format(time.RFC3339Nano)),
+			view.Version.Number,
+		)
 		separator = ",\n    "
 		suffix = "\n  ]\n}\n"
 	}

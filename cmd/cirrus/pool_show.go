@@ -74,11 +74,24 @@ func formatCard(text *cli.Text, card *client.Card) {
 	}
 	text.AddLine("\nCLASS\tROWS\tSHARE")
 	for _, class := range card.Classes {
-		text.AddLine("%q\t%d\t%.1f%%", class.Value, class.RowCount, 100*float64(class.RowCount)/float64(max(1, card.RowCount)))
+		text.AddLine(
+			"%q\t%d\t%.1f%%",
+			class.Value,
+			class.RowCount,
+			100*float64(class.RowCount)/float64(max(1, card.RowCount)),
+		)
 	}
 	text.AddLine("\nSITE\tBATCHES\tROWS\tGENERATORS\tEPSILON\tDELTA")
 	for _, site := range card.Sites {
-		text.AddLine("%s\t%d\t%d\t%d\t%g\t%g", site.Site, site.BatchCount, site.RowCount, site.GeneratorCount, site.Epsilon, site.Delta)
+		text.AddLine(
+			"%s\t%d\t%d\t%d\t%g\t%g",
+			site.Site,
+			site.BatchCount,
+			site.RowCount,
+			site.GeneratorCount,
+			site.Epsilon,
+			site.Delta,
+		)
 	}
 	text.AddLine("\nRecalled batches: %d", card.RecalledBatchCount)
 	for _, recall := range card.Recalls {

@@ -36,8 +36,16 @@ func newPoolVersionsCommand() *cobra.Command {
 				if !entry.GeneratorID.IsZero() {
 					generator = entry.GeneratorID.String()
 				}
-				text.AddLine("%d\t%s\t%s\t%s\t%s\t%s\t%.12s", entry.Index+1, time.UnixMilli(entry.TimeMs).UTC().Format(time.DateTime),
-					entry.Kind, cmp.Or(entry.Table, "-"), cmp.Or(entry.Site, "-"), cmp.Or(entry.ReleaseID, "-"), generator)
+				text.AddLine(
+					"%d\t%s\t%s\t%s\t%s\t%s\t%.12s",
+					entry.Index+1,
+					time.UnixMilli(entry.TimeMs).UTC().Format(time.DateTime),
+					entry.Kind,
+					cmp.Or(entry.Table, "-"),
+					cmp.Or(entry.Site, "-"),
+					cmp.Or(entry.ReleaseID, "-"),
+					generator,
+				)
 			}
 			text.AddLine("Cite version %d as %s", version.Number, version.GetCitation())
 		})

@@ -20,7 +20,11 @@ const (
 )
 
 func addProfileFlag(command *cobra.Command) *string {
-	directory := command.Flags().String("profile", os.Getenv(profileVariable), "profile directory; "+profileVariable+" sets the default")
+	directory := command.Flags().String(
+		"profile",
+		os.Getenv(profileVariable),
+		"profile directory; "+profileVariable+" sets the default",
+	)
 	if *directory == "" {
 		cli.RequireFlags(command, "profile")
 	}
@@ -37,7 +41,11 @@ func runWithProfile(command *cobra.Command, run func(*cobra.Command, *rpc.Client
 		}
 		defer member.Close()
 		if err := member.RenewCertificateIfDue(command.Context()); err != nil {
-			command.PrintErrf("warning: the certificate expires on %s and was not renewed: %v\n", member.Identity.GetExpiry(), err)
+			command.PrintErrf(
+				"warning: the certificate expires on %s and was not renewed: %v\n",
+				member.Identity.GetExpiry(),
+				err,
+			)
 		}
 		err = run(command, member)
 		if protocol.GetCode(err) != protocol.CodeUnavailable {
@@ -94,5 +102,8 @@ func explainUnavailable(err error) error {
 	if protocol.GetCode(err) != protocol.CodeUnavailable {
 		return err
 	}
-	return fmt.Errorf("%w; check that the exchange is running ('cirrus cluster up' starts a local one) and that this machine can reach it", err)
+	return fmt.Errorf(
+		"%w; check that the exchange is running ('cirrus cluster up' starts a local one) and that this machine can reach it",
+		err,
+	)
 }

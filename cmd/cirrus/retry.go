@@ -15,7 +15,12 @@ import (
 const agentTimeout = 3 * time.Second
 
 // retryUntilTimeout repeats attempt while its error is retryable, and returns its last outcome.
-func retryUntilTimeout[Result any](ctx context.Context, timeout time.Duration, isRetryable func(error) bool, attempt func() (Result, error)) (result Result, err error) {
+func retryUntilTimeout[Result any](
+	ctx context.Context,
+	timeout time.Duration,
+	isRetryable func(error) bool,
+	attempt func() (Result, error),
+) (result Result, err error) {
 	_, _ = rpc.PollUntil(ctx, timeout, func() bool {
 		result, err = attempt()
 		return err == nil || !isRetryable(err)
@@ -24,7 +29,11 @@ func retryUntilTimeout[Result any](ctx context.Context, timeout time.Duration, i
 }
 
 // retryOverloaded repeats attempt after the retry time of each overload refusal, until deadline.
-func retryOverloaded[Result any](ctx context.Context, deadline time.Time, attempt func() (Result, error)) (Result, error) {
+func retryOverloaded[Result any](
+	ctx context.Context,
+	deadline time.Time,
+	attempt func() (Result, error),
+) (Result, error) {
 	for {
 		result, err := attempt()
 		retryAfter, isRetryable := rpc.GetOverloadDelay(err)
@@ -41,6 +50,11 @@ func waitForAgent(ctx context.Context, site *state.Site) agent.Control {
 	defer cancel()
 	control := agent.Control{Directory: site.Directory()}
 	isNotRunning := func(err error) bool { return errors.Is(err, agent.ErrNotRunning) }
-	_, _ = retryUntilTimeout(ctx, agentTimeout, isNotRunning, func() (exchangeclient.Mode, error) { return control.ApplyMode(ctx) })
+	_, _ = retryUntilTimeout(
+		ctx,
+		agentTimeout,
+		isNotRunning,
+		func() (exchangeclient.Mode, error) { return control.ApplyMode(ctx) },
+	)
 	return control
 }

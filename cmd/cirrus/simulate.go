@@ -32,7 +32,10 @@ func newSimulateCommand() *cobra.Command {
 				return cli.NewUsageError("--table is %q; expected labs or scans", table)
 			}
 			if extract.PatientCount < 1 || extract.PatientCount > maxSimulatedPatientCount || extract.SiteIndex < 0 {
-				return cli.NewUsageError("--patients must be 1 to %d, and --site must not be negative", maxSimulatedPatientCount)
+				return cli.NewUsageError(
+					"--patients must be 1 to %d, and --site must not be negative",
+					maxSimulatedPatientCount,
+				)
 			}
 			if err := writeExtract(extract, outputPath); err != nil {
 				return err
@@ -41,9 +44,18 @@ func newSimulateCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
-			return cli.PrintReport(command, map[string]string{"records": outputPath, "schema": schemaPath}, func(text *cli.Text) {
-				text.AddLine("Wrote %d simulated patients to %s, and their schema to %s.", extract.PatientCount, outputPath, schemaPath)
-			})
+			return cli.PrintReport(
+				command,
+				map[string]string{"records": outputPath, "schema": schemaPath},
+				func(text *cli.Text) {
+					text.AddLine(
+						"Wrote %d simulated patients to %s, and their schema to %s.",
+						extract.PatientCount,
+						outputPath,
+						schemaPath,
+					)
+				},
+			)
 		},
 	}
 	flags := command.Flags()

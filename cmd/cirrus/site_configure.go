@@ -27,9 +27,24 @@ func newSiteConfigureCommand() *cobra.Command {
 		RunE:    func(command *cobra.Command, _ []string) error { return flags.configureSite(command) },
 	}
 	command.Flags().StringVar(&flags.directory, "dir", "", "site directory")
-	command.Flags().Float64Var(&flags.epsilonCap, "epsilon-cap", 0, "limit on the total epsilon of all fits (default unchanged)")
-	command.Flags().Float64Var(&flags.deltaCap, "delta-cap", 0, "limit on the total delta of all fits (default unchanged)")
-	command.Flags().StringVar(&flags.mirrorPath, "mirror", "", `file for a second copy of the ledger, or "" for none (default unchanged)`)
+	command.Flags().Float64Var(
+		&flags.epsilonCap,
+		"epsilon-cap",
+		0,
+		"limit on the total epsilon of all fits (default unchanged)",
+	)
+	command.Flags().Float64Var(
+		&flags.deltaCap,
+		"delta-cap",
+		0,
+		"limit on the total delta of all fits (default unchanged)",
+	)
+	command.Flags().StringVar(
+		&flags.mirrorPath,
+		"mirror",
+		"",
+		`file for a second copy of the ledger, or "" for none (default unchanged)`,
+	)
 	cli.RequireFlags(command, "dir")
 	cli.AddJSONFlag(command)
 	return command

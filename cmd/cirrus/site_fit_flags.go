@@ -29,11 +29,26 @@ func (f *fitFlags) addFlags(command *cobra.Command) {
 	flags := command.Flags()
 	flags.StringVar(&f.directory, "dir", "", "site directory")
 	flags.StringVar(&f.table, "table", "", "name of the alliance's table")
-	flags.StringVar(&f.patientID, "patient-id", "", "input field that identifies a person (default: patient_id of the mapping, or else of the schema)")
-	flags.BoolVar(&f.hasOneRowPerPatient, "one-row-per-patient", false, "confirm that no person has two rows, if the input has no patient ID")
+	flags.StringVar(
+		&f.patientID,
+		"patient-id",
+		"",
+		"input field that identifies a person (default: patient_id of the mapping, or else of the schema)",
+	)
+	flags.BoolVar(
+		&f.hasOneRowPerPatient,
+		"one-row-per-patient",
+		false,
+		"confirm that no person has two rows, if the input has no patient ID",
+	)
 	flags.BoolVar(&f.acceptsIssues, "accept-issues", false,
 		"train even if much of the input is unreadable or dropped, or the cohort is too small")
-	flags.StringVar(&f.fit, "fit", "auto", "generator, reference, both, or auto (a generator, and a reference if there is none)")
+	flags.StringVar(
+		&f.fit,
+		"fit",
+		"auto",
+		"generator, reference, both, or auto (a generator, and a reference if there is none)",
+	)
 	flags.Float64Var(&f.epsilon, "epsilon", 1, "epsilon of each artifact")
 	flags.Float64Var(&f.delta, "delta", budget.DefaultDelta, "delta of each artifact")
 	f.addInputFlags(command)
@@ -69,7 +84,12 @@ func (f *fitFlags) openTable(ctx context.Context) (*state.Site, *schema.Schema, 
 		return nil, nil, err
 	}
 	isMissing := func(err error) bool { return errors.Is(err, fs.ErrNotExist) }
-	tableSchema, err := retryUntilTimeout(ctx, agentTimeout, isMissing, func() (*schema.Schema, error) { return site.LoadSchema(f.table) })
+	tableSchema, err := retryUntilTimeout(
+		ctx,
+		agentTimeout,
+		isMissing,
+		func() (*schema.Schema, error) { return site.LoadSchema(f.table) },
+	)
 	return site, tableSchema, err
 }
 

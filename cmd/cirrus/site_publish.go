@@ -39,7 +39,12 @@ func newSitePublishCommand() *cobra.Command {
 	}
 	var request agent.PublishRequest
 	command.Flags().StringVar(&request.Table, "table", "", "table to publish")
-	command.Flags().StringVar(&request.ReleaseID, "release-id", "", "ID of the first batch; later ones append .2, .3, ... (default: random)")
+	command.Flags().StringVar(
+		&request.ReleaseID,
+		"release-id",
+		"",
+		"ID of the first batch; later ones append .2, .3, ... (default: random)",
+	)
 	command.Flags().IntVar(&request.RowCount, "rows", batch.DefaultRowCount, "rows in each batch")
 	generator := addSiteGeneratorFlag(command)
 	batchCount := command.Flags().Int("batches", 1, "number of batches")
@@ -52,7 +57,10 @@ func newSitePublishCommand() *cobra.Command {
 				*batchCount, request.RowCount, maxPublishBatchCount)
 		}
 		request.ReleaseID = cmp.Or(request.ReleaseID, strings.ToLower(rand.Text()[:16]))
-		if err := protocol.ValidateIdentifier("release_id", formatReleaseID(request.ReleaseID, *batchCount-1)); err != nil {
+		if err := protocol.ValidateIdentifier(
+			"release_id",
+			formatReleaseID(request.ReleaseID, *batchCount-1),
+		); err != nil {
 			return err
 		}
 		if request.GeneratorID, err = generator.resolveSiteID(site); err != nil {
@@ -62,7 +70,10 @@ func newSitePublishCommand() *cobra.Command {
 		if len(releases) == 0 {
 			return err
 		}
-		return errors.Join(err, cli.PrintReport(command, releases, func(text *cli.Text) { formatReleases(text, releases) }))
+		return errors.Join(
+			err,
+			cli.PrintReport(command, releases, func(text *cli.Text) { formatReleases(text, releases) }),
+		)
 	})
 	return command
 }
@@ -99,11 +110,16 @@ func publishBatches(
 			deadline := time.Now().Add(timeout)
 			batchContext, cancel := context.WithDeadline(ctx, deadline)
 			defer cancel()
-			releases[index], err = retryUntilTimeout(groupContext, calibrationTimeout, isNotReady, func() (protocol.Release, error) {
-				return retryOverloaded(groupContext, deadline, func() (protocol.Release, error) {
-					return control.PublishBatch(batchContext, batchRequest)
-				})
-			})
+			releases[index], err = retryUntilTimeout(
+				groupContext,
+				calibrationTimeout,
+				isNotReady,
+				func() (protocol.Release, error) {
+					return retryOverloaded(groupContext, deadline, func() (protocol.Release, error) {
+						return control.PublishBatch(batchContext, batchRequest)
+					})
+				},
+			)
 			if err == nil {
 				releases[index], err = client.WaitForVerdict(batchContext, releases[index])
 			} else if protocol.GetCode(err) == protocol.CodeOutcomeUnknown || batchContext.Err() != nil {

@@ -25,8 +25,16 @@ func newSiteRunCommand() *cobra.Command {
 		Example: "  cirrus site run --dir site --publish labs=15m --validator-cores 2",
 	}
 	directory := addSiteDirectoryFlag(command)
-	schedules := command.Flags().StringSlice("publish", nil, "TABLE=INTERVAL: publish one batch of TABLE in every INTERVAL")
-	coreCount := command.Flags().Int("validator-cores", max(1, runtime.GOMAXPROCS(0)/2), "most cores to use for scoring")
+	schedules := command.Flags().StringSlice(
+		"publish",
+		nil,
+		"TABLE=INTERVAL: publish one batch of TABLE in every INTERVAL",
+	)
+	coreCount := command.Flags().Int(
+		"validator-cores",
+		max(1, runtime.GOMAXPROCS(0)/2),
+		"most cores to use for scoring",
+	)
 	command.RunE = func(command *cobra.Command, _ []string) error {
 		if *coreCount < 1 {
 			return cli.NewUsageError("--validator-cores is %d; expected at least 1", *coreCount)

@@ -36,11 +36,18 @@ func newSiteScoreCommand() *cobra.Command {
 		if slices.ContainsFunc(results, func(result agent.CheckResult) bool { return !result.IsPassed }) {
 			err = errors.New("a check failed, so batches of this generator are likely to be rejected")
 		}
-		err = errors.Join(err, cli.PrintReport(command, results, func(text *cli.Text) { formatCheckResults(text, results) }))
+		err = errors.Join(
+			err,
+			cli.PrintReport(command, results, func(text *cli.Text) { formatCheckResults(text, results) }),
+		)
 		for _, result := range results {
 			if result.PoolStatistic != nil && *result.PoolStatistic > result.Threshold {
-				command.PrintErrf("warning: other sites' accepted batches fail %s against this site's reference, so their validators may reject "+
-					"this site's batches: %s\n", result.Name, result.Advice)
+				command.PrintErrf(
+					"warning: other sites' accepted batches fail %s against this site's reference, so their validators may reject "+
+						"this site's batches: %s\n",
+					result.Name,
+					result.Advice,
+				)
 			}
 		}
 		return err

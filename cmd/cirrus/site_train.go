@@ -70,7 +70,10 @@ func (f *fitFlags) trainSite(command *cobra.Command) error {
 		return err
 	}
 	if err := training.CheckInput(input, options, f.acceptsIssues); err != nil {
-		return fmt.Errorf("%w; nothing was charged, and 'cirrus site check' with the same flags shows the cause and the fix", err)
+		return fmt.Errorf(
+			"%w; nothing was charged, and 'cirrus site check' with the same flags shows the cause and the fix",
+			err,
+		)
 	}
 	// Counts go only to a person at a terminal, because logs are often shipped off site.
 	if term.IsTerminal(int(os.Stderr.Fd())) {
@@ -91,7 +94,12 @@ func (f *fitFlags) trainSite(command *cobra.Command) error {
 	return cli.PrintReport(command, result, result.formatText)
 }
 
-func fitArtifacts(site *state.Site, data *dataset.Dataset, input *records.Report, options training.Options) (result trainResult, err error) {
+func fitArtifacts(
+	site *state.Site,
+	data *dataset.Dataset,
+	input *records.Report,
+	options training.Options,
+) (result trainResult, err error) {
 	defer cli.StartProgress("Fitting", -1).Finish()
 	// Most of the heap is the dataset, which the collector need not scan. The default would double it.
 	defer debug.SetGCPercent(debug.SetGCPercent(10))

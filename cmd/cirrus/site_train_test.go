@@ -76,9 +76,14 @@ func TestTrainOutputDoesNotDependOnPatients(t *testing.T) {
 func TestSchemaAloneCannotChooseThePrivacyUnit(t *testing.T) {
 	for _, unit := range []string{`"one_row_per_patient":true`, `"patient_id":"visit","max_rows_per_patient":1`} {
 		site, flags, command, _ := prepareFit(t, "")
-		rowSchema := schema.MustParse(strings.Replace(trainingSchema.Document(), `"patient_id":"mrn","max_rows_per_patient":2`, unit, 1))
+		rowSchema := schema.MustParse(
+			strings.Replace(trainingSchema.Document(), `"patient_id":"mrn","max_rows_per_patient":2`, unit, 1),
+		)
 		require.NoError(t, site.SaveSchema(rowSchema))
-		require.NoError(t, os.WriteFile(flags.inputPatterns[0], []byte("visit,person,age,y\n1,7,50,a\n2,7,50,a\n3,7,50,a\n"), 0o600))
+		require.NoError(
+			t,
+			os.WriteFile(flags.inputPatterns[0], []byte("visit,person,age,y\n1,7,50,a\n2,7,50,a\n3,7,50,a\n"), 0o600),
+		)
 		require.ErrorContains(t, flags.trainSite(command), "--patient-id")
 		require.ErrorContains(t, flags.checkInput(command, site, rowSchema), "--patient-id")
 		requireSpentEpsilon(t, site, 0)
@@ -99,7 +104,10 @@ func TestRepeatedInputFlagReadsEveryFile(t *testing.T) {
 	_, second, command, _ := prepareFit(t, "1,51,a\n2,60,b\n")
 	var flags fitFlags
 	flags.addFlags(command)
-	require.NoError(t, command.ParseFlags([]string{"--input", first.inputPatterns[0], "--input", second.inputPatterns[0]}))
+	require.NoError(
+		t,
+		command.ParseFlags([]string{"--input", first.inputPatterns[0], "--input", second.inputPatterns[0]}),
+	)
 	data, _, err := flags.readInput(trainingSchema)
 	require.NoError(t, err)
 	require.Equal(t, []uint32{0, 0, 1}, data.Patients)

@@ -26,15 +26,28 @@ func newStorageCommand() *cobra.Command {
 			tuneRuntime(bufferGCPercent)
 			// A scan upload uses about 90 MB of buffers, and several overlap.
 			bufferpool.SetCapacity(int(memoryMiB) << 20 * 3 / 4)
-			node, err := storage.Open(directory, storage.Options{CacheSize: int64(memoryMiB) << 20, FitMemoryLimit: int64(fitMemoryMiB) << 20})
+			node, err := storage.Open(
+				directory,
+				storage.Options{CacheSize: int64(memoryMiB) << 20, FitMemoryLimit: int64(fitMemoryMiB) << 20},
+			)
 			if err != nil {
 				return errors.Join(err, listener.Close())
 			}
 			return node.Run(command.Context(), listener)
 		},
 	}
-	command.Flags().StringVar(&directory, "dir", "", "profile directory of the node; its state is kept in the subdirectory data")
-	command.Flags().StringVar(&listenAddress, "listen", "", "HOST:PORT to listen on (default: the address in the profile)")
+	command.Flags().StringVar(
+		&directory,
+		"dir",
+		"",
+		"profile directory of the node; its state is kept in the subdirectory data",
+	)
+	command.Flags().StringVar(
+		&listenAddress,
+		"listen",
+		"",
+		"HOST:PORT to listen on (default: the address in the profile)",
+	)
 	command.Flags().Uint32Var(&memoryMiB, "memory-mib", storage.DefaultCacheSize>>20, "memory for cached files")
 	command.Flags().Uint32Var(&fitMemoryMiB, "fit-memory-mib", fitter.DefaultMemoryLimit>>20,
 		"memory limit of the process that fits a consensus model; up to two run at once")

@@ -12,7 +12,11 @@ import (
 
 const maxEventPageSize = 1000
 
-func (s *Server) getTrailHead(ctx context.Context, _ protocol.Peer, _ protocol.Empty) (protocol.SignedTrailHead, error) {
+func (s *Server) getTrailHead(
+	ctx context.Context,
+	_ protocol.Peer,
+	_ protocol.Empty,
+) (protocol.SignedTrailHead, error) {
 	return readLinearizable(ctx, s, func(store kv.Reader) (protocol.SignedTrailHead, error) {
 		if err := s.checkFounding(); err != nil {
 			return protocol.SignedTrailHead{}, err
@@ -31,11 +35,21 @@ func (s *Server) getTrailHead(ctx context.Context, _ protocol.Peer, _ protocol.E
 	})
 }
 
-func (s *Server) listEvents(ctx context.Context, _ protocol.Peer, request protocol.EventRange) ([]protocol.Event, error) {
+func (s *Server) listEvents(
+	ctx context.Context,
+	_ protocol.Peer,
+	request protocol.EventRange,
+) ([]protocol.Event, error) {
 	return readLinearizable(ctx, s, withHistory(ctx, s, func(store kv.Reader) ([]protocol.Event, error) {
 		eventCount := ledger.GetTrailHead(store).EventCount
 		if request.Start >= request.End || request.End > eventCount {
-			return nil, protocol.NewError(protocol.CodeInvalid, "start is %d and end is %d; expected start < end <= %d", request.Start, request.End, eventCount)
+			return nil, protocol.NewError(
+				protocol.CodeInvalid,
+				"start is %d and end is %d; expected start < end <= %d",
+				request.Start,
+				request.End,
+				eventCount,
+			)
 		}
 		return ledger.ListEvents(store, request.Start, int(min(request.End-request.Start, maxEventPageSize))), nil
 	}))

@@ -20,7 +20,14 @@ func listOpenRoutes(t *testing.T, client *rpc.Client) (names []string) {
 	for _, route := range protocol.ListRoutes() {
 		isOpen := false
 		for _, method := range []string{http.MethodGet, http.MethodPost, http.MethodPut} {
-			response, err := client.Send(t.Context(), method, client.GetCoordinators()[0], route.Path, nil, strings.NewReader("\xff"))
+			response, err := client.Send(
+				t.Context(),
+				method,
+				client.GetCoordinators()[0],
+				route.Path,
+				nil,
+				strings.NewReader("\xff"),
+			)
 			if err == nil {
 				require.NoError(t, response.Body.Close())
 			}
@@ -38,17 +45,42 @@ func listOpenRoutes(t *testing.T, client *rpc.Client) (names []string) {
 func TestEachRoleReachesOnlyItsRoutes(t *testing.T) {
 	t.Parallel()
 	cluster := coordinatortest.Start(t, 1, 1)
-	memberRoutes := []string{"watch-leader", "get-directory", "get-reader-directory", "renew-certificate", "confirm-generation", "get-latest", "get-checkpoint", "get-page", "get-log-index"}
+	memberRoutes := []string{
+		"watch-leader",
+		"get-directory",
+		"get-reader-directory",
+		"renew-certificate",
+		"confirm-generation",
+		"get-latest",
+		"get-checkpoint",
+		"get-page",
+		"get-log-index",
+	}
 	roleRoutes := map[protocol.Role][]string{
-		protocol.RoleReader:  nil,
-		protocol.RoleCache:   {"copy-directory"},
-		protocol.RoleSite:    {"charge-artifact", "charge-artifact-within-cap", "get-account", "get-publishing-problems", "get-account-page", "get-release", "list-releases", "poll-assignments", "confirm-charges"},
+		protocol.RoleReader: nil,
+		protocol.RoleCache:  {"copy-directory"},
+		protocol.RoleSite: {
+			"charge-artifact",
+			"charge-artifact-within-cap",
+			"get-account",
+			"get-publishing-problems",
+			"get-account-page",
+			"get-release",
+			"list-releases",
+			"poll-assignments",
+			"confirm-charges",
+		},
 		protocol.RoleAuditor: {"get-status", "list-members", "get-key-status", "get-trail-head", "list-events"},
 	}
 	for role, routes := range roleRoutes {
 		member := cluster.JoinMember(string(role), role)
 		require.ElementsMatch(t, slices.Concat(memberRoutes, routes), listOpenRoutes(t, member), role)
-		coordinatortest.Call(t, cluster.OperatorClient, protocol.SetSuspension, protocol.Suspension{Name: string(role), IsSuspended: true, Reason: "test"})
+		coordinatortest.Call(
+			t,
+			cluster.OperatorClient,
+			protocol.SetSuspension,
+			protocol.Suspension{Name: string(role), IsSuspended: true, Reason: "test"},
+		)
 		require.Empty(t, listOpenRoutes(t, member), "suspended %s", role)
 	}
 	for name, ownRoute := range map[string]string{cluster.Operator: "invite", cluster.StorageNodes[0].Name: "register-release", cluster.Coordinators[0].Name: "replication-stream"} {
@@ -63,7 +95,11 @@ func TestEachRoleReachesOnlyItsRoutes(t *testing.T) {
 	identity.Role = protocol.RoleAnonymous
 	anonymous := rpc.NewClient(identity)
 	defer anonymous.Close()
-	require.ElementsMatch(t, []string{"watch-leader", "join", "exchange-key-history", "reissue-certificate"}, listOpenRoutes(t, anonymous))
+	require.ElementsMatch(
+		t,
+		[]string{"watch-leader", "join", "exchange-key-history", "reissue-certificate"},
+		listOpenRoutes(t, anonymous),
+	)
 }
 
 func TestCertificateWithoutMembershipIsRefused(t *testing.T) {
@@ -83,7 +119,11 @@ func TestCertificateWithoutMembershipIsRefused(t *testing.T) {
 func TestSiteCannotReadAnotherSitesRelease(t *testing.T) {
 	e := startExchange(t, 1, 7)
 	e.registerRelease(e.sites[0], "batch")
-	require.Equal(t, protocol.CodeNotFound, getRefusal(t, e.sites[1].Client, protocol.GetRelease, protocol.ReleaseRequest{ReleaseID: "batch"}))
+	require.Equal(
+		t,
+		protocol.CodeNotFound,
+		getRefusal(t, e.sites[1].Client, protocol.GetRelease, protocol.ReleaseRequest{ReleaseID: "batch"}),
+	)
 }
 
 func TestEveryOperatorActionIsInTheTrail(t *testing.T) {
@@ -91,9 +131,24 @@ func TestEveryOperatorActionIsInTheTrail(t *testing.T) {
 	site := e.sites[0].Name
 	coordinatortest.Call(t, e.OperatorClient, protocol.SetLimits, protocol.Limits{Site: site, QuotaBytes: 12345})
 	coordinatortest.Call(t, e.OperatorClient, protocol.SetColluderCount, protocol.Tolerance{ColluderCount: 2})
-	coordinatortest.Call(t, e.OperatorClient, protocol.Recall, protocol.RecallRequest{RequestID: "1", Site: site, Reason: "backdoor"})
-	coordinatortest.Call(t, e.OperatorClient, protocol.SetSuspension, protocol.Suspension{Name: site, IsSuspended: true, Reason: "collusion"})
-	coordinatortest.Call(t, e.OperatorClient, protocol.ChangeStorageNodes, protocol.StorageChange{Add: []protocol.Node{{Name: "storage-2", Address: "storage.invalid:7200"}}})
+	coordinatortest.Call(
+		t,
+		e.OperatorClient,
+		protocol.Recall,
+		protocol.RecallRequest{RequestID: "1", Site: site, Reason: "backdoor"},
+	)
+	coordinatortest.Call(
+		t,
+		e.OperatorClient,
+		protocol.SetSuspension,
+		protocol.Suspension{Name: site, IsSuspended: true, Reason: "collusion"},
+	)
+	coordinatortest.Call(
+		t,
+		e.OperatorClient,
+		protocol.ChangeStorageNodes,
+		protocol.StorageChange{Add: []protocol.Node{{Name: "storage-2", Address: "storage.invalid:7200"}}},
+	)
 	report, _ := e.verifyTrail()
 	var descriptions []string
 	for _, action := range report.Actions {

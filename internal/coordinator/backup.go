@@ -62,7 +62,11 @@ func RestoreLedger(ctx context.Context, directory string, backup io.Reader) erro
 	if errors.Is(err, replication.ErrNoState) {
 		// The state of a founding coordinator that has not run lists the founding storage nodes.
 		isRestored, failures := s.loadNewestArchive(ctx, protocol.ArchivePosition{}, s.replica.ForceQuorumFromArchive)
-		err = fmt.Errorf("%w, and no storage node supplied one %q; use a surviving coordinator or a backup", err, failures.describe())
+		err = fmt.Errorf(
+			"%w, and no storage node supplied one %q; use a surviving coordinator or a backup",
+			err,
+			failures.describe(),
+		)
 		if isRestored {
 			err = nil
 		}

@@ -42,7 +42,12 @@ func (s *Server) loadDirectory() *directoryView {
 	cache.mutex.Lock()
 	defer cache.mutex.Unlock()
 	if generation := cache.generation.Load(); cache.view == nil || cache.view.generation != generation {
-		view := &directoryView{readLocal(s, ledger.GetDirectory), generation, map[string]protocol.Member{}, map[string]string{}}
+		view := &directoryView{
+			readLocal(s, ledger.GetDirectory),
+			generation,
+			map[string]protocol.Member{},
+			map[string]string{},
+		}
 		for _, member := range view.Members {
 			view.members[member.Name] = member
 		}
@@ -54,7 +59,11 @@ func (s *Server) loadDirectory() *directoryView {
 	return cache.view
 }
 
-func (s *Server) getDirectory(ctx context.Context, peer protocol.Peer, request protocol.DirectoryRequest) (protocol.Directory, error) {
+func (s *Server) getDirectory(
+	ctx context.Context,
+	peer protocol.Peer,
+	request protocol.DirectoryRequest,
+) (protocol.Directory, error) {
 	directory := protocol.Directory{Revision: request.KnownRevision}
 	if request.KnownRevision != 0 && (peer.Role == protocol.RoleSite || peer.Role == protocol.RoleReader) {
 		if err := rpc.Sleep(ctx, directoryBatchDelay); err != nil {
@@ -78,7 +87,11 @@ func (s *Server) getDirectory(ctx context.Context, peer protocol.Peer, request p
 	return directory, s.finishPoll(ctx, peer, err)
 }
 
-func (s *Server) copyDirectory(_ context.Context, _ protocol.Peer, request protocol.DirectoryRequest) (protocol.Directory, error) {
+func (s *Server) copyDirectory(
+	_ context.Context,
+	_ protocol.Peer,
+	request protocol.DirectoryRequest,
+) (protocol.Directory, error) {
 	return s.loadDirectory().CopyIfNewer(request), nil
 }
 

@@ -19,7 +19,13 @@ func TestCoordinatorCopiesItsDirectoryWithoutAQuorum(t *testing.T) {
 	cluster.JoinMember("reader", protocol.RoleReader)
 	expected := cluster.GetDirectory()
 	copyDirectory := func(knownRevision uint64) (protocol.Directory, error) {
-		return rpc.Call(t.Context(), node, address, protocol.CopyDirectory, protocol.DirectoryRequest{KnownRevision: knownRevision})
+		return rpc.Call(
+			t.Context(),
+			node,
+			address,
+			protocol.CopyDirectory,
+			protocol.DirectoryRequest{KnownRevision: knownRevision},
+		)
 	}
 	require.Eventually(t, func() bool {
 		actual, _ := copyDirectory(0)

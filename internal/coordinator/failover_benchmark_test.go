@@ -95,7 +95,13 @@ type processGroup struct {
 }
 
 func startProcessGroup(b *testing.B, delay time.Duration) *processGroup {
-	group := &processGroup{b: b, directory: b.TempDir(), delay: delay, addresses: map[string]string{}, processes: map[string]*exec.Cmd{}}
+	group := &processGroup{
+		b:         b,
+		directory: b.TempDir(),
+		delay:     delay,
+		addresses: map[string]string{},
+		processes: map[string]*exec.Cmd{},
+	}
 	listeners := make([]net.Listener, 5)
 	addresses := make([]string, 5)
 	for index := range listeners {
@@ -116,7 +122,10 @@ func startProcessGroup(b *testing.B, delay time.Duration) *processGroup {
 }
 
 func (g *processGroup) openListener(address string) net.Listener {
-	listener, err := rpc.RetryTransient(g.b.Context(), func(context.Context) (net.Listener, error) { return net.Listen("tcp", address) })
+	listener, err := rpc.RetryTransient(
+		g.b.Context(),
+		func(context.Context) (net.Listener, error) { return net.Listen("tcp", address) },
+	)
 	require.NoError(g.b, err)
 	return listener
 }
@@ -125,7 +134,10 @@ func (g *processGroup) startProcess(name string, listener net.Listener) {
 	file, err := listener.(*net.TCPListener).File()
 	require.NoError(g.b, err)
 	process := exec.Command(os.Args[0], "-test.run=^TestCoordinatorProcess$")
-	process.Env = []string{directoryVariable + "=" + filepath.Join(g.directory, name), delayVariable + "=" + g.delay.String()}
+	process.Env = []string{
+		directoryVariable + "=" + filepath.Join(g.directory, name),
+		delayVariable + "=" + g.delay.String(),
+	}
 	process.ExtraFiles = []*os.File{file}
 	require.NoError(g.b, process.Start())
 	require.NoError(g.b, file.Close())
@@ -142,7 +154,12 @@ func (g *processGroup) killProcess(name string) {
 func (g *processGroup) commitFor(duration time.Duration) (maxLatency time.Duration) {
 	for end := time.Now().Add(duration); time.Now().Before(end); {
 		start := time.Now()
-		coordinatortest.Call(g.b, g.operator, protocol.Invite, protocol.InviteRequest{Peer: protocol.Peer{Name: rand.Text(), Role: protocol.RoleReader}})
+		coordinatortest.Call(
+			g.b,
+			g.operator,
+			protocol.Invite,
+			protocol.InviteRequest{Peer: protocol.Peer{Name: rand.Text(), Role: protocol.RoleReader}},
+		)
 		maxLatency = max(maxLatency, time.Since(start))
 	}
 	return maxLatency

@@ -58,8 +58,11 @@ func (s *Server) checkHistory(path string, role protocol.Role) error {
 	case loss != nil:
 		return loss
 	case status.Origin != nil && (role != protocol.RoleOperator || !slices.Contains(restorePaths, path)):
-		return protocol.NewError(protocol.CodeUnavailable, "the exchange was restored, and serves no member until it has "+
-			"copied the later changes from every storage node; 'cirrus alliance resume' names those that do not answer")
+		return protocol.NewError(
+			protocol.CodeUnavailable,
+			"the exchange was restored, and serves no member until it has "+
+				"copied the later changes from every storage node; 'cirrus alliance resume' names those that do not answer",
+		)
 	}
 	return nil
 }
@@ -78,8 +81,11 @@ func (s *Server) checkFounding() error {
 		}
 	}
 	if 2*confirmedCount <= len(nodes) && readLocal(s, ledger.GetLastSequence) == 0 {
-		return protocol.NewError(protocol.CodeUnavailable, "the pool is empty on these coordinators, and a majority of "+
-			"the storage nodes must confirm that before it is signed; start the storage nodes")
+		return protocol.NewError(
+			protocol.CodeUnavailable,
+			"the pool is empty on these coordinators, and a majority of "+
+				"the storage nodes must confirm that before it is signed; start the storage nodes",
+		)
 	}
 	s.history.isFounded.Store(true)
 	return nil
@@ -132,9 +138,14 @@ func (s *Server) continueArchive(request protocol.ArchiveRequest) ([]byte, <-cha
 }
 
 func (s *Server) recordLoss(nodeName string, version int64) error {
-	loss := protocol.NewError(protocol.CodeNotReady, "storage node %s, at pool version %d, holds committed changes that "+
-		"the coordinators lack, so a majority of their disks is old or new; stop every coordinator and run "+
-		"'cirrus alliance restore'", nodeName, version)
+	loss := protocol.NewError(
+		protocol.CodeNotReady,
+		"storage node %s, at pool version %d, holds committed changes that "+
+			"the coordinators lack, so a majority of their disks is old or new; stop every coordinator and run "+
+			"'cirrus alliance restore'",
+		nodeName,
+		version,
+	)
 	if s.history.loss.CompareAndSwap(nil, loss) {
 		slog.Error("refusing all requests", "error", loss)
 	}

@@ -22,7 +22,11 @@ import (
 )
 
 var (
-	allianceDirectory = flag.String("alliance", "", "directory of a test alliance without sites whose coordinators are running (default: three in this process)")
+	allianceDirectory = flag.String(
+		"alliance",
+		"",
+		"directory of a test alliance without sites whose coordinators are running (default: three in this process)",
+	)
 	loadSiteCount     = flag.Int("sites", 60, "number of sites")
 	loadReaderCount   = flag.Int("readers", 10, "number of readers, each of which opens a random version every 5 s")
 	releasesPerMinute = flag.Int("rate", 10_000, "releases per minute")
@@ -47,7 +51,10 @@ func (l *latencyLog) addSample(start time.Time) {
 func (l *latencyLog) reportQuantiles(b *testing.B, name string) {
 	slices.Sort(l.samples)
 	for _, percentile := range []int{50, 99} {
-		b.ReportMetric(l.samples[len(l.samples)*percentile/100].Seconds()*1000, fmt.Sprintf("%s-p%d-ms", name, percentile))
+		b.ReportMetric(
+			l.samples[len(l.samples)*percentile/100].Seconds()*1000,
+			fmt.Sprintf("%s-p%d-ms", name, percentile),
+		)
 	}
 }
 
@@ -62,11 +69,21 @@ func openRandomVersion(ctx context.Context, reader *rpc.Client) error {
 		return err
 	}
 	version := 1 + rand.N(tree.N)
-	_, err = rpc.CallLeader(ctx, reader, protocol.GetCheckpoint, protocol.CheckpointRequest{Version: version, KnownVersion: tree.N})
+	_, err = rpc.CallLeader(
+		ctx,
+		reader,
+		protocol.GetCheckpoint,
+		protocol.CheckpointRequest{Version: version, KnownVersion: tree.N},
+	)
 	if err != nil {
 		return err
 	}
-	_, err = rpc.CallLeader(ctx, reader, protocol.GetPage, protocol.PageRequest{Version: version, Start: rand.N(version) / protocol.PageSize * protocol.PageSize})
+	_, err = rpc.CallLeader(
+		ctx,
+		reader,
+		protocol.GetPage,
+		protocol.PageRequest{Version: version, Start: rand.N(version) / protocol.PageSize * protocol.PageSize},
+	)
 	return err
 }
 

@@ -24,10 +24,15 @@ func (s *Server) describeBlockedRecovery(status replication.Status) *protocol.Er
 			"a majority of the coordinators lost their data; stop every coordinator and run 'cirrus alliance restore'")
 	case len(status.MissingVoters) > 0:
 		names := strings.Join(status.MissingVoters, ",")
-		refusal = protocol.NewError(protocol.CodeNotLeader, "there is no leader: %s has started, and then needs an answer "+
-			"from every coordinator, but has none from %s; start each, with an empty data directory if need be, "+
-			"or, if a minority is gone for good, run 'cirrus alliance declare-lost --name %s'",
-			s.client.Identity.Name, names, names)
+		refusal = protocol.NewError(
+			protocol.CodeNotLeader,
+			"there is no leader: %s has started, and then needs an answer "+
+				"from every coordinator, but has none from %s; start each, with an empty data directory if need be, "+
+				"or, if a minority is gone for good, run 'cirrus alliance declare-lost --name %s'",
+			s.client.Identity.Name,
+			names,
+			names,
+		)
 	default:
 		return nil
 	}
@@ -45,8 +50,15 @@ func DeclareLost(ctx context.Context, operator *rpc.Client, names []string) erro
 	}
 	_, err := rpc.RetryTransient(ctx, func(ctx context.Context) (protocol.Empty, error) {
 		group, err := rpc.CallLeader(ctx, operator, protocol.GetCoordinators, protocol.Empty{})
-		if slices.ContainsFunc(group.Members, func(node protocol.Node) bool { return slices.Contains(names, node.Name) }) {
-			err = protocol.NewError(protocol.CodeUnavailable, "the coordinators run again, but have not yet removed %v", names)
+		if slices.ContainsFunc(
+			group.Members,
+			func(node protocol.Node) bool { return slices.Contains(names, node.Name) },
+		) {
+			err = protocol.NewError(
+				protocol.CodeUnavailable,
+				"the coordinators run again, but have not yet removed %v",
+				names,
+			)
 		}
 		return protocol.Empty{}, err
 	})

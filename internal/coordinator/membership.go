@@ -11,7 +11,11 @@ import (
 	"cirrus.example/cirrus/internal/transport/rpc"
 )
 
-func (s *Server) addCoordinator(ctx context.Context, _ protocol.Peer, node protocol.Node) (empty protocol.Empty, err error) {
+func (s *Server) addCoordinator(
+	ctx context.Context,
+	_ protocol.Peer,
+	node protocol.Node,
+) (empty protocol.Empty, err error) {
 	if _, err := readLinearizable(ctx, s, func(store kv.Reader) (protocol.Empty, error) {
 		return empty, validateCoordinator(ledger.GetDirectory(store), node)
 	}); err != nil {
@@ -30,10 +34,18 @@ func validateCoordinator(directory *protocol.Directory, node protocol.Node) erro
 	}
 	for _, member := range directory.Members {
 		if member.Name == node.Name && member.Role != protocol.RoleCoordinator {
-			return protocol.NewError(protocol.CodeConflict, "%s is already a member, with role %s; choose another name", node.Name, member.Role)
+			return protocol.NewError(
+				protocol.CodeConflict,
+				"%s is already a member, with role %s; choose another name",
+				node.Name,
+				member.Role,
+			)
 		}
 	}
-	if slices.Contains(rpc.ListAddresses(slices.Concat(directory.StorageNodes, directory.NextStorageNodes)), node.Address) {
+	if slices.Contains(
+		rpc.ListAddresses(slices.Concat(directory.StorageNodes, directory.NextStorageNodes)),
+		node.Address,
+	) {
 		return protocol.NewError(protocol.CodeConflict, "address %s belongs to a storage node", node.Address)
 	}
 	return nil
@@ -43,8 +55,17 @@ func (s *Server) removeCoordinator(ctx context.Context, _ protocol.Peer, node pr
 	return protocol.Empty{}, s.replica.RemoveMember(ctx, node.Name)
 }
 
-func (s *Server) getCoordinators(ctx context.Context, _ protocol.Peer, _ protocol.Empty) (protocol.Coordinators, error) {
+func (s *Server) getCoordinators(
+	ctx context.Context,
+	_ protocol.Peer,
+	_ protocol.Empty,
+) (protocol.Coordinators, error) {
 	err := s.replica.WaitForReadIndex(ctx)
 	status, _ := s.replica.GetStatus()
-	return protocol.Coordinators{Leader: status.Leader, Term: status.Term, Members: status.Members, Learners: status.Learners}, err
+	return protocol.Coordinators{
+		Leader:   status.Leader,
+		Term:     status.Term,
+		Members:  status.Members,
+		Learners: status.Learners,
+	}, err
 }

@@ -33,7 +33,11 @@ func TestCoordinatorChangesAreValidatedAndPublished(t *testing.T) {
 	added.Address = silent.Addr().String()
 	coordinatortest.Call(t, operator, protocol.AddCoordinator, added)
 	require.Contains(t, cluster.GetDirectory().Coordinators, added)
-	require.Equal(t, []string{added.Name}, coordinatortest.Call(t, operator, protocol.GetCoordinators, protocol.Empty{}).Learners)
+	require.Equal(
+		t,
+		[]string{added.Name},
+		coordinatortest.Call(t, operator, protocol.GetCoordinators, protocol.Empty{}).Learners,
+	)
 	coordinatortest.Call(t, operator, protocol.RemoveCoordinator, added)
 	require.Equal(t, cluster.Coordinators, cluster.GetDirectory().Coordinators)
 }

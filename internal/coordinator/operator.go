@@ -12,18 +12,29 @@ import (
 	"cirrus.example/cirrus/internal/protocol"
 )
 
-func (s *Server) addTable(ctx context.Context, peer protocol.Peer, request protocol.AddTableRequest) (protocol.Empty, error) {
+func (s *Server) addTable(
+	ctx context.Context,
+	peer protocol.Peer,
+	request protocol.AddTableRequest,
+) (protocol.Empty, error) {
 	parsed, err := schema.Parse([]byte(request.Schema))
 	if err != nil {
 		return protocol.Empty{}, protocol.NewError(protocol.CodeInvalid, "%v", err)
 	}
-	parsed, err = readLinearizable(ctx, s, func(store kv.Reader) (*schema.Schema, error) { return resolveEncoding(store, parsed) })
+	parsed, err = readLinearizable(
+		ctx,
+		s,
+		func(store kv.Reader) (*schema.Schema, error) { return resolveEncoding(store, parsed) },
+	)
 	if err != nil {
 		return protocol.Empty{}, err
 	}
 	return proposeCommand(ctx, s, peer, ledger.AddTable{
-		Name: parsed.Name, Schema: parsed.Document(), MinRowCount: cmp.Or(request.MinRowCount, batch.DefaultMinRowCount),
-		ReferenceChecks: screen.ListReferenceChecks(parsed), InspectionChecks: screen.ListInspectionChecks(parsed),
-		MemberSet: request.MemberSet,
+		Name:             parsed.Name,
+		Schema:           parsed.Document(),
+		MinRowCount:      cmp.Or(request.MinRowCount, batch.DefaultMinRowCount),
+		ReferenceChecks:  screen.ListReferenceChecks(parsed),
+		InspectionChecks: screen.ListInspectionChecks(parsed),
+		MemberSet:        request.MemberSet,
 	})
 }

@@ -11,13 +11,21 @@ import (
 )
 
 // handlePinnedRead serves a read of an immutable version from the local replica.
-func handlePinnedRead[Request, Response any](s *Server, endpoint protocol.Endpoint[Request, Response], read func(kv.Reader, Request) (Response, error)) {
+func handlePinnedRead[Request, Response any](
+	s *Server,
+	endpoint protocol.Endpoint[Request, Response],
+	read func(kv.Reader, Request) (Response, error),
+) {
 	handleLimited(s, endpoint, func(ctx context.Context, _ protocol.Peer, request Request) (Response, error) {
 		return readLocalHistory(ctx, s, func(store kv.Reader) (Response, error) { return read(store, request) })
 	})
 }
 
-func (s *Server) getLatest(ctx context.Context, peer protocol.Peer, request protocol.LatestRequest) (protocol.CheckpointResponse, error) {
+func (s *Server) getLatest(
+	ctx context.Context,
+	peer protocol.Peer,
+	request protocol.LatestRequest,
+) (protocol.CheckpointResponse, error) {
 	driver, err := s.confirmLeadership(ctx)
 	if err != nil {
 		return protocol.CheckpointResponse{}, err
@@ -37,7 +45,11 @@ func (s *Server) getLatest(ctx context.Context, peer protocol.Peer, request prot
 	if err := s.finishPoll(ctx, peer, err); err != nil {
 		return protocol.CheckpointResponse{}, err
 	}
-	response, err := s.getCheckpoint(ctx, peer, protocol.CheckpointRequest{Version: version, KnownVersion: request.KnownVersion})
+	response, err := s.getCheckpoint(
+		ctx,
+		peer,
+		protocol.CheckpointRequest{Version: version, KnownVersion: request.KnownVersion},
+	)
 	response.DirectoryRevision = readLocal(s, ledger.GetRevision)
 	return response, err
 }
@@ -49,7 +61,11 @@ type checkpointKey struct {
 }
 
 // getCheckpoint caches its answers, because readers that follow the log all ask the same.
-func (s *Server) getCheckpoint(ctx context.Context, _ protocol.Peer, request protocol.CheckpointRequest) (response protocol.CheckpointResponse, err error) {
+func (s *Server) getCheckpoint(
+	ctx context.Context,
+	_ protocol.Peer,
+	request protocol.CheckpointRequest,
+) (response protocol.CheckpointResponse, err error) {
 	// Every history contains version 0.
 	if err := s.checkFounding(); err != nil && request.Version != 0 {
 		return response, err

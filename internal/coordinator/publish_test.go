@@ -59,12 +59,21 @@ func (e *exchange) verifyTrail() (*audit.Report, map[string]*audit.Release) {
 	_, err := audit.Export(e.t.Context(), e.auditor, &export)
 	require.NoError(e.t, err)
 	releases := map[string]*audit.Release{}
-	report, err := audit.Verify(&export, e.auditor.Identity.PoolVerifier, func(release *audit.Release) { releases[release.Manifest.ReleaseID] = release })
+	report, err := audit.Verify(
+		&export,
+		e.auditor.Identity.PoolVerifier,
+		func(release *audit.Release) { releases[release.Manifest.ReleaseID] = release },
+	)
 	require.NoError(e.t, err)
 	return report, releases
 }
 
-func getRefusal[Request, Response any](t *testing.T, client *rpc.Client, endpoint protocol.Endpoint[Request, Response], request Request) protocol.Code {
+func getRefusal[Request, Response any](
+	t *testing.T,
+	client *rpc.Client,
+	endpoint protocol.Endpoint[Request, Response],
+	request Request,
+) protocol.Code {
 	_, err := rpc.CallLeader(t.Context(), client, endpoint, request)
 	return protocol.GetCode(err)
 }
@@ -91,7 +100,11 @@ func TestOnlyAcceptedReleasesEnterThePool(t *testing.T) {
 
 	status := coordinatortest.Call(t, e.auditor, protocol.GetStatus, protocol.Empty{})
 	require.Equal(t, []protocol.Release{rejected}, status.RecentRejections)
-	require.Equal(t, protocol.ReleaseCounts{AcceptedCount: 1, RejectedCount: 1, AcceptedRowCount: ledgertest.RowCount}, status.Tables[0].ReleaseCounts)
+	require.Equal(
+		t,
+		protocol.ReleaseCounts{AcceptedCount: 1, RejectedCount: 1, AcceptedRowCount: ledgertest.RowCount},
+		status.Tables[0].ReleaseCounts,
+	)
 	require.EqualValues(t, 1, status.Sites[1].RejectedCount)
 	require.Len(t, status.Nodes, 4)
 }
@@ -109,7 +122,10 @@ func TestConcurrentRetriesAcrossFailoversAcceptOnce(t *testing.T) {
 				index := (attemptCount.Add(1) - 1) / attemptsPerRelease
 				site := e.sites[index%7]
 				releaseID := fmt.Sprint(index)
-				_, err = e.registrar.RegisterRelease(t.Context(), ledgertest.NewManifest(site.Name, site.Table, releaseID))
+				_, err = e.registrar.RegisterRelease(
+					t.Context(),
+					ledgertest.NewManifest(site.Name, site.Table, releaseID),
+				)
 				if err == nil {
 					_, err = site.WaitForVerdict(t.Context(), releaseID)
 				}

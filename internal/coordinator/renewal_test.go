@@ -35,10 +35,23 @@ func TestExpiredSiteRejoinsAndKeepsItsAccount(t *testing.T) {
 
 	invitation := e.OperatorClient.Identity.NewInvitation(site.Client.Identity.Peer, e.OperatorClient.GetCoordinators())
 	invitation.IsRenewal = true
-	coordinatortest.Call(t, e.OperatorClient, protocol.Invite, invitation.NewRequest(ledgertest.SiteCap.Add(ledgertest.SiteCap)))
-	require.ErrorContains(t, rpc.JoinAlliance(t.Context(), t.TempDir(), invitation, ledgertest.GetPublicKey("other")), "another signing key")
+	coordinatortest.Call(
+		t,
+		e.OperatorClient,
+		protocol.Invite,
+		invitation.NewRequest(ledgertest.SiteCap.Add(ledgertest.SiteCap)),
+	)
+	require.ErrorContains(
+		t,
+		rpc.JoinAlliance(t.Context(), t.TempDir(), invitation, ledgertest.GetPublicKey("other")),
+		"another signing key",
+	)
 	signingKey := site.SigningKey.Public().(ed25519.PublicKey)
-	require.ErrorContains(t, rpc.JoinAlliance(t.Context(), e.GetProfileDirectory(e.sites[1].Name), invitation, signingKey), "already holds a profile")
+	require.ErrorContains(
+		t,
+		rpc.JoinAlliance(t.Context(), e.GetProfileDirectory(e.sites[1].Name), invitation, signingKey),
+		"already holds a profile",
+	)
 	require.NoError(t, rpc.JoinAlliance(t.Context(), e.GetProfileDirectory(site.Name), invitation, signingKey))
 	require.ErrorContains(t, rpc.JoinAlliance(t.Context(), t.TempDir(), invitation, signingKey), "already redeemed")
 
@@ -66,7 +79,12 @@ func TestSiteThatLostItsKeysKeepsItsAccount(t *testing.T) {
 	require.Equal(t, expected, coordinatortest.Call(t, client, protocol.GetAccount, protocol.Empty{}))
 
 	manifest := protocol.Sign(ledgertest.GetSigningKey("new"), ledgertest.NewManifest(site.Name, site.Table, "after"))
-	coordinatortest.Call(t, e.registrar.Client, protocol.RegisterRelease, ledgertest.NewRegistration(e.GetDirectory(), manifest))
+	coordinatortest.Call(
+		t,
+		e.registrar.Client,
+		protocol.RegisterRelease,
+		ledgertest.NewRegistration(e.GetDirectory(), manifest),
+	)
 	e.publishRelease(site, "admitted-under-the-old-key")
 	_, releases := e.verifyTrail()
 	require.Contains(t, releases, "before")

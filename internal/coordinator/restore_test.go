@@ -25,7 +25,13 @@ import (
 // getStorageCheckpoint waits until the storage node has copied version.
 func (e *exchange) getStorageCheckpoint(version int64) string {
 	response, err := rpc.RetryTransient(e.t.Context(), func(ctx context.Context) (protocol.CheckpointResponse, error) {
-		return rpc.Call(ctx, e.auditor, e.StorageNodes[0].Address, protocol.GetCheckpoint, protocol.CheckpointRequest{Version: version})
+		return rpc.Call(
+			ctx,
+			e.auditor,
+			e.StorageNodes[0].Address,
+			protocol.GetCheckpoint,
+			protocol.CheckpointRequest{Version: version},
+		)
 	})
 	require.NoError(e.t, err)
 	return response.Note
@@ -49,13 +55,21 @@ func (e *exchange) loseAndRestore(backup io.Reader) {
 			require.NoError(e.t, os.RemoveAll(filepath.Join(e.GetProfileDirectory(node.Name), pki.DataDirectory)))
 		}
 	}
-	require.NoError(e.t, coordinator.RestoreLedger(e.t.Context(), e.GetProfileDirectory(e.Coordinators[0].Name), backup))
+	require.NoError(
+		e.t,
+		coordinator.RestoreLedger(e.t.Context(), e.GetProfileDirectory(e.Coordinators[0].Name), backup),
+	)
 	e.RestartCoordinator(0)
 }
 
 func (e *exchange) confirmCharges(site *coordinatortest.Site) {
 	account := coordinatortest.Call(e.t, site.Client, protocol.GetAccount, protocol.Empty{})
-	coordinatortest.Call(e.t, site.Client, protocol.ConfirmCharges, protocol.ChargeConfirmation{RestoreID: account.RestoreID})
+	coordinatortest.Call(
+		e.t,
+		site.Client,
+		protocol.ConfirmCharges,
+		protocol.ChargeConfirmation{RestoreID: account.RestoreID},
+	)
 }
 
 func (e *exchange) getRegistrationRefusal(site *coordinatortest.Site, releaseID string) protocol.Code {
@@ -65,8 +79,18 @@ func (e *exchange) getRegistrationRefusal(site *coordinatortest.Site, releaseID 
 
 // publishPastTheCap raises the cap of site, and publishes from a generator that needs the raise.
 func (e *exchange) publishPastTheCap(site *coordinatortest.Site) protocol.Charge {
-	coordinatortest.Call(e.t, e.OperatorClient, protocol.SetLimits, protocol.Limits{Site: site.Name, Cap: ledgertest.SiteCap.Add(ledgertest.SiteCap)})
-	charge := protocol.Charge{ArtifactID: ledgertest.MakeDigest("costly"), Kind: protocol.ArtifactGenerator, Table: site.Table, Cost: ledgertest.SiteCap}
+	coordinatortest.Call(
+		e.t,
+		e.OperatorClient,
+		protocol.SetLimits,
+		protocol.Limits{Site: site.Name, Cap: ledgertest.SiteCap.Add(ledgertest.SiteCap)},
+	)
+	charge := protocol.Charge{
+		ArtifactID: ledgertest.MakeDigest("costly"),
+		Kind:       protocol.ArtifactGenerator,
+		Table:      site.Table,
+		Cost:       ledgertest.SiteCap,
+	}
 	coordinatortest.Call(e.t, site.Client, protocol.ChargeArtifact, charge)
 	manifest := ledgertest.NewManifest(site.Name, site.Table, "costly")
 	manifest.GeneratorID = charge.ArtifactID
@@ -99,13 +123,23 @@ func TestOldBackupCatchesUpFromTheCatalogsWithoutArchives(t *testing.T) {
 	e.loseAndRestore(backup)
 	e.runStorageNode()
 	e.StartValidators(e.sites, nil)
-	attempts := []protocol.Attempt{ledgertest.NewRegistration(e.GetDirectory(), protocol.Signed[protocol.Manifest]{Statement: last.Manifest}).Layout.Attempt}
+	attempts := []protocol.Attempt{
+		ledgertest.NewRegistration(
+			e.GetDirectory(),
+			protocol.Signed[protocol.Manifest]{Statement: last.Manifest},
+		).Layout.Attempt,
+	}
 	require.Equal(t, protocol.CodeNotReady, getRefusal(t, e.registrar.Client, protocol.AbortAttempts, attempts))
 	require.Equal(t, protocol.CodeNotReady, getRefusal(t, e.auditor, protocol.GetLatest, protocol.LatestRequest{}))
 	e.confirmCharges(e.sites[1])
 	require.Equal(t, protocol.CodeNotReady, e.getRegistrationRefusal(e.sites[1], "early"))
 
-	resumed := coordinatortest.Call(t, e.OperatorClient, protocol.Resume, protocol.ResumeRequest{Checkpoints: []string{checkpoint}})
+	resumed := coordinatortest.Call(
+		t,
+		e.OperatorClient,
+		protocol.Resume,
+		protocol.ResumeRequest{Checkpoints: []string{checkpoint}},
+	)
 	require.Empty(t, resumed.NewPoolKey)
 	require.Len(t, resumed.UnconfirmedSites, len(e.sites)-1)
 	require.Equal(t, checkpoint, e.getLatestCheckpoint())
@@ -132,16 +166,31 @@ func TestLostVersionsRequireANewPoolID(t *testing.T) {
 	e.publishRelease(e.sites[0], "lost")
 	request := protocol.ResumeRequest{Checkpoints: []string{e.getLatestCheckpoint()}}
 	getPinnedCheckpoint := func() string {
-		return coordinatortest.Call(t, e.auditor, protocol.GetCheckpoint, protocol.CheckpointRequest{Version: kept.Version}).Note
+		return coordinatortest.Call(
+			t,
+			e.auditor,
+			protocol.GetCheckpoint,
+			protocol.CheckpointRequest{Version: kept.Version},
+		).Note
 	}
 	expected, err := poollog.OpenCheckpoint(getPinnedCheckpoint(), e.auditor.Identity.PoolVerifier)
 	require.NoError(t, err)
 	e.loseAndRestore(backup)
 
-	require.Equal(t, protocol.CodeConflict, getRefusal(t, e.OperatorClient, protocol.Resume, protocol.ResumeRequest{}), "the storage node is down")
+	require.Equal(
+		t,
+		protocol.CodeConflict,
+		getRefusal(t, e.OperatorClient, protocol.Resume, protocol.ResumeRequest{}),
+		"the storage node is down",
+	)
 	e.runStorageNode()
 	e.getStorageCheckpoint(kept.Version)
-	require.Equal(t, protocol.CodeConflict, getRefusal(t, e.OperatorClient, protocol.Resume, request), "a reader is ahead")
+	require.Equal(
+		t,
+		protocol.CodeConflict,
+		getRefusal(t, e.OperatorClient, protocol.Resume, request),
+		"a reader is ahead",
+	)
 	forged := protocol.ResumeRequest{Checkpoints: []string{"x" + request.Checkpoints[0]}, AllowsNewPoolID: true}
 	require.Equal(t, protocol.CodeInvalid, getRefusal(t, e.OperatorClient, protocol.Resume, forged))
 
@@ -165,11 +214,21 @@ func TestSurvivorForcesAQuorumAndTheGroupIsRebuilt(t *testing.T) {
 	last := e.publishRelease(e.sites[0], "before")
 	checkpoint := e.getStorageCheckpoint(last.Version)
 	require.Eventually(t, func() bool {
-		_, err := rpc.Call(t.Context(), e.auditor, e.Coordinators[0].Address, protocol.GetCheckpoint, protocol.CheckpointRequest{Version: last.Version})
+		_, err := rpc.Call(
+			t.Context(),
+			e.auditor,
+			e.Coordinators[0].Address,
+			protocol.GetCheckpoint,
+			protocol.CheckpointRequest{Version: last.Version},
+		)
 		return err == nil
 	}, time.Minute, 10*time.Millisecond)
 	e.StopCoordinator(0)
-	require.ErrorContains(t, coordinator.RestoreLedger(t.Context(), e.GetProfileDirectory(e.Coordinators[0].Name), nil), "is running")
+	require.ErrorContains(
+		t,
+		coordinator.RestoreLedger(t.Context(), e.GetProfileDirectory(e.Coordinators[0].Name), nil),
+		"is running",
+	)
 
 	e.loseAndRestore(nil)
 	coordinatortest.Call(t, e.OperatorClient, protocol.Resume, protocol.ResumeRequest{})
@@ -214,7 +273,12 @@ func TestRestoreWithoutArchivesRecoversLaterSuspensions(t *testing.T) {
 	e := startExchange(t, 1, 7)
 	backup := e.downloadBackup()
 	site := e.sites[0]
-	coordinatortest.Call(t, e.OperatorClient, protocol.SetSuspension, protocol.Suspension{Name: site.Name, IsSuspended: true, Reason: "collusion"})
+	coordinatortest.Call(
+		t,
+		e.OperatorClient,
+		protocol.SetSuspension,
+		protocol.Suspension{Name: site.Name, IsSuspended: true, Reason: "collusion"},
+	)
 	stopStorageNode := e.runStorageNode()
 	e.getStorageCheckpoint(0)
 	stopStorageNode()
@@ -225,7 +289,12 @@ func TestRestoreWithoutArchivesRecoversLaterSuspensions(t *testing.T) {
 	coordinatortest.Call(t, e.OperatorClient, protocol.Resume, protocol.ResumeRequest{})
 	require.Equal(t, protocol.CodeForbidden, getRefusal(t, site.Client, protocol.GetAccount, protocol.Empty{}))
 
-	coordinatortest.Call(t, e.OperatorClient, protocol.SetSuspension, protocol.Suspension{Name: site.Name, Reason: "cleared"})
+	coordinatortest.Call(
+		t,
+		e.OperatorClient,
+		protocol.SetSuspension,
+		protocol.Suspension{Name: site.Name, Reason: "cleared"},
+	)
 	coordinatortest.Call(t, e.OperatorClient, protocol.Resume, protocol.ResumeRequest{})
 	e.confirmCharges(site)
 	e.verifyTrail()

@@ -19,7 +19,11 @@ import (
 // catchUp waits for the replay of the archives. A catalog can be a moment ahead of them, or stem
 // from a release without archives, so it then asks every storage node for what follows the
 // ledger, and commits one answer.
-func (s *Server) catchUp(ctx context.Context, operator protocol.Peer, _ protocol.Empty) (status protocol.CatchUpStatus, err error) {
+func (s *Server) catchUp(
+	ctx context.Context,
+	operator protocol.Peer,
+	_ protocol.Empty,
+) (status protocol.CatchUpStatus, err error) {
 	archiveFailures, err := s.waitForRollForward(ctx)
 	if err != nil {
 		return status, err
@@ -29,7 +33,10 @@ func (s *Server) catchUp(ctx context.Context, operator protocol.Peer, _ protocol
 	}
 	start := readLocal(s, layoutlog.GetPosition)
 	nodes := s.loadDirectory().GetTargetNodes()
-	nodes = slices.DeleteFunc(slices.Clone(nodes), func(node protocol.Node) bool { return archiveFailures[node.Name] != nil })
+	nodes = slices.DeleteFunc(
+		slices.Clone(nodes),
+		func(node protocol.Node) bool { return archiveFailures[node.Name] != nil },
+	)
 	status.Problems = archiveFailures.describe()
 	suspensions, suspensionFailures := callNodes(ctx, s.client, nodes, protocol.ListLostSuspensions, protocol.Empty{})
 	if names := slices.Concat(suspensions...); len(names) > 0 {
@@ -38,7 +45,13 @@ func (s *Server) catchUp(ctx context.Context, operator protocol.Peer, _ protocol
 		})
 		return protocol.CatchUpStatus{HasMore: true}, err
 	}
-	changes, failures := callNodes(ctx, s.client, nodes, protocol.GetCatalogChanges, protocol.CatalogRequest{CatalogPosition: start})
+	changes, failures := callNodes(
+		ctx,
+		s.client,
+		nodes,
+		protocol.GetCatalogChanges,
+		protocol.CatalogRequest{CatalogPosition: start},
+	)
 	for index, failure := range failures {
 		if failure == nil && len(changes[index].Layouts)+len(changes[index].Leaves) > 0 {
 			if err := s.checkPublishers(start.Version, changes[index].Leaves); err != nil {
@@ -71,8 +84,12 @@ func (s *Server) checkPublishers(startIndex int64, leaves []string) error {
 				"invite it again, and resume once it has joined", entry.Site)
 		}
 		if _, err := directory.FindTable(entry.Table); entry.Table != "" && err != nil {
-			return protocol.NewError(protocol.CodeNotReady, "table %s is in the pool log, but was added after the backup; "+
-				"repeat 'cirrus alliance add-table' with its unchanged schema", entry.Table)
+			return protocol.NewError(
+				protocol.CodeNotReady,
+				"table %s is in the pool log, but was added after the backup; "+
+					"repeat 'cirrus alliance add-table' with its unchanged schema",
+				entry.Table,
+			)
 		}
 	}
 	return nil
@@ -96,12 +113,19 @@ func callNodes[Request, Response any](
 	return responses, failures
 }
 
-func (s *Server) resumeExchange(ctx context.Context, operator protocol.Peer, request protocol.ResumeRequest) (response protocol.ResumeResponse, err error) {
+func (s *Server) resumeExchange(
+	ctx context.Context,
+	operator protocol.Peer,
+	request protocol.ResumeRequest,
+) (response protocol.ResumeResponse, err error) {
 	status, err := s.catchUp(ctx, operator, protocol.Empty{})
 	if err != nil {
 		return response, err
 	} else if status.HasMore {
-		return response, protocol.NewError(protocol.CodeUnavailable, "the ledger is still catching up with the storage nodes")
+		return response, protocol.NewError(
+			protocol.CodeUnavailable,
+			"the ledger is still catching up with the storage nodes",
+		)
 	}
 	var command ledger.Resume
 	if readLocal(s, ledger.IsRestoring) {
@@ -163,7 +187,10 @@ func (s *Server) checkCheckpoints(store kv.Reader, checkpoints []string) (proble
 			return nil, protocol.NewError(protocol.CodeInvalid, "the pool log lacks a checkpoint of version %d, but "+
 				"only a retired key signed that, so it may be forged; start every storage node, or omit it", expected.N)
 		}
-		problems = append(problems, fmt.Sprintf("a member holds a checkpoint of version %d that the pool log lacks", expected.N))
+		problems = append(
+			problems,
+			fmt.Sprintf("a member holds a checkpoint of version %d that the pool log lacks", expected.N),
+		)
 	}
 	return problems, nil
 }

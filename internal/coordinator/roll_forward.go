@@ -48,7 +48,9 @@ func (s *Server) rollForward(ctx context.Context) {
 			_ = s.replica.FinishRollForward() // It fails only when the server stops.
 			continue
 		}
-		logLimit.Do(func() { slog.Warn("the restored ledger waits for storage nodes", "problems", problems.describe()) })
+		logLimit.Do(
+			func() { slog.Warn("the restored ledger waits for storage nodes", "problems", problems.describe()) },
+		)
 		if reply != nil {
 			reply <- problems
 			reply = nil
@@ -74,14 +76,19 @@ func (s *Server) waitForRollForward(ctx context.Context) (problems nodeFailures,
 		case <-s.rollForwardDone:
 			return nil, nil
 		case <-ctx.Done():
-			return nil, protocol.NewError(protocol.CodeUnavailable, "the ledger is still replaying a storage node's archive")
+			return nil, protocol.NewError(
+				protocol.CodeUnavailable,
+				"the ledger is still replaying a storage node's archive",
+			)
 		}
 	}
 }
 
 // loadNewestArchive passes to load the newest intact archive that holds an entry which origin lacks.
 func (s *Server) loadNewestArchive(
-	ctx context.Context, origin protocol.ArchivePosition, load func(io.Reader, func(kv.ReadWriter) []protocol.Node) error,
+	ctx context.Context,
+	origin protocol.ArchivePosition,
+	load func(io.Reader, func(kv.ReadWriter) []protocol.Node) error,
 ) (isLoaded bool, problems nodeFailures) {
 	nodes := readLocal(s, ledger.GetDirectory).GetTargetNodes()
 	ends, failures := callNodes(ctx, s.client, nodes, protocol.GetArchivePosition, protocol.Empty{})
@@ -92,7 +99,10 @@ func (s *Server) loadNewestArchive(
 		}
 	}
 	slices.SortFunc(newerIndexes, func(first, second int) int {
-		return cmp.Or(cmp.Compare(ends[second].Epoch, ends[first].Epoch), cmp.Compare(ends[second].Index, ends[first].Index))
+		return cmp.Or(
+			cmp.Compare(ends[second].Epoch, ends[first].Epoch),
+			cmp.Compare(ends[second].Index, ends[first].Index),
+		)
 	})
 	for _, index := range newerIndexes {
 		node := nodes[index]

@@ -42,11 +42,22 @@ func (e *exchange) runStorageNode() (stop func()) {
 func (e *exchange) waitForArchive() {
 	client := e.OpenClient(e.Coordinators[0].Name)
 	require.Eventually(e.t, func() bool {
-		end, err := rpc.Call(e.t.Context(), client, e.StorageNodes[0].Address, protocol.GetArchivePosition, protocol.Empty{})
+		end, err := rpc.Call(
+			e.t.Context(),
+			client,
+			e.StorageNodes[0].Address,
+			protocol.GetArchivePosition,
+			protocol.Empty{},
+		)
 		if err != nil {
 			return false
 		}
-		response, err := rpc.CallLeader(e.t.Context(), e.registrar.Client, protocol.PollArchive, protocol.ArchiveRequest{Archive: end})
+		response, err := rpc.CallLeader(
+			e.t.Context(),
+			e.registrar.Client,
+			protocol.PollArchive,
+			protocol.ArchiveRequest{Archive: end},
+		)
 		return err == nil && !response.NeedsSnapshot && response.Frame == nil
 	}, time.Minute, 10*time.Millisecond)
 }
@@ -84,7 +95,12 @@ func (e *exchange) makeLaterChanges() laterChanges {
 		suspendedReader: e.JoinMember("suspended", protocol.RoleReader),
 		revokedReader:   e.JoinMember("revoked", protocol.RoleReader),
 	}
-	coordinatortest.Call(t, operator, protocol.SetSuspension, protocol.Suspension{Name: "suspended", IsSuspended: true, Reason: "test"})
+	coordinatortest.Call(
+		t,
+		operator,
+		protocol.SetSuspension,
+		protocol.Suspension{Name: "suspended", IsSuspended: true, Reason: "test"},
+	)
 	coordinatortest.Call(t, operator, protocol.ReplaceKey, protocol.InviteRequest{
 		Peer: changes.revokedReader.Identity.Peer, TokenDigest: ledgertest.MakeDigest("new key"),
 	})
@@ -116,7 +132,11 @@ func (e *exchange) makeLaterChanges() laterChanges {
 func (e *exchange) requireLaterChanges(changes laterChanges) {
 	t := e.t
 	for _, reader := range []*rpc.Client{changes.suspendedReader, changes.revokedReader} {
-		require.Equal(t, protocol.CodeForbidden, getRefusal(t, reader, protocol.GetCheckpoint, protocol.CheckpointRequest{}))
+		require.Equal(
+			t,
+			protocol.CodeForbidden,
+			getRefusal(t, reader, protocol.GetCheckpoint, protocol.CheckpointRequest{}),
+		)
 	}
 	edited := protocol.AddTableRequest{Schema: changes.editedSchema}
 	require.Equal(t, protocol.CodeConflict, getRefusal(t, e.OperatorClient, protocol.AddTable, edited))
@@ -161,7 +181,12 @@ func TestRestoredLedgerServesNobodyUntilTheStorageNodesAnswer(t *testing.T) {
 	stopStorageNode := e.runStorageNode()
 	reader := e.JoinMember("reader", protocol.RoleReader)
 	backup := e.downloadBackup()
-	coordinatortest.Call(t, e.OperatorClient, protocol.SetSuspension, protocol.Suspension{Name: "reader", IsSuspended: true, Reason: "test"})
+	coordinatortest.Call(
+		t,
+		e.OperatorClient,
+		protocol.SetSuspension,
+		protocol.Suspension{Name: "reader", IsSuspended: true, Reason: "test"},
+	)
 	changes := e.makeLaterChanges()
 	stopStorageNode()
 	e.loseAndRestore(backup)
@@ -170,7 +195,13 @@ func TestRestoredLedgerServesNobodyUntilTheStorageNodesAnswer(t *testing.T) {
 	address := e.Coordinators[0].Address
 	_, err := rpc.Call(t.Context(), reader, address, protocol.GetCheckpoint, protocol.CheckpointRequest{})
 	require.ErrorContains(t, err, "serves no member")
-	_, err = rpc.Call(t.Context(), e.OperatorClient, address, protocol.AddTable, protocol.AddTableRequest{Schema: changes.editedSchema})
+	_, err = rpc.Call(
+		t.Context(),
+		e.OperatorClient,
+		address,
+		protocol.AddTable,
+		protocol.AddTableRequest{Schema: changes.editedSchema},
+	)
 	require.ErrorContains(t, err, "serves no member")
 
 	e.runStorageNode()
@@ -186,7 +217,13 @@ func (e *exchange) wipeCoordinators() {
 
 func (e *exchange) waitForLossReport() {
 	require.Eventually(e.t, func() bool {
-		_, err := rpc.Call(e.t.Context(), e.OperatorClient, e.Coordinators[0].Address, protocol.GetStatus, protocol.Empty{})
+		_, err := rpc.Call(
+			e.t.Context(),
+			e.OperatorClient,
+			e.Coordinators[0].Address,
+			protocol.GetStatus,
+			protocol.Empty{},
+		)
 		return err != nil && strings.Contains(err.Error(), "holds committed changes that the coordinators lack")
 	}, time.Minute, 10*time.Millisecond)
 }
@@ -206,11 +243,21 @@ func TestCoordinatorsFromUnusedProfilesSignNothing(t *testing.T) {
 			require.NoError(t, os.Remove(filepath.Join(directory, "replica-started")))
 			e.RestartCoordinator(0)
 			e.GetDirectory()
-			_, err := rpc.Call(t.Context(), e.OperatorClient, e.Coordinators[0].Address, protocol.GetLatest, protocol.LatestRequest{})
+			_, err := rpc.Call(
+				t.Context(),
+				e.OperatorClient,
+				e.Coordinators[0].Address,
+				protocol.GetLatest,
+				protocol.LatestRequest{},
+			)
 			require.ErrorContains(t, err, "storage nodes must confirm")
 
 			e.runStorageNode()
-			require.Equal(t, protocol.CodeNotReady, getRefusal(t, e.OperatorClient, protocol.GetLatest, protocol.LatestRequest{}))
+			require.Equal(
+				t,
+				protocol.CodeNotReady,
+				getRefusal(t, e.OperatorClient, protocol.GetLatest, protocol.LatestRequest{}),
+			)
 			e.waitForLossReport()
 			if hasArchive {
 				e.loseAndRestore(nil)
@@ -249,7 +296,12 @@ func TestResumeWithoutArchivesRefusesToDropALateSite(t *testing.T) {
 	e.deleteArchive()
 	e.loseAndRestore(backup)
 	e.runStorageNode()
-	_, err := rpc.CallLeader(t.Context(), e.OperatorClient, protocol.Resume, protocol.ResumeRequest{AllowsNewPoolID: true})
+	_, err := rpc.CallLeader(
+		t.Context(),
+		e.OperatorClient,
+		protocol.Resume,
+		protocol.ResumeRequest{AllowsNewPoolID: true},
+	)
 	require.ErrorContains(t, err, "site late is in the pool log")
 }
 
@@ -272,7 +324,11 @@ func TestLostVoterIsNamedAndDeclaredLost(t *testing.T) {
 		return strings.Contains(err.Error(), "declare-lost --name "+lostName+"'")
 	}, time.Minute, 10*time.Millisecond)
 
-	require.ErrorContains(t, coordinator.DeclareLost(t.Context(), e.OperatorClient, []string{e.Coordinators[0].Name}), "is not among")
+	require.ErrorContains(
+		t,
+		coordinator.DeclareLost(t.Context(), e.OperatorClient, []string{e.Coordinators[0].Name}),
+		"is not among",
+	)
 	require.Error(t, coordinator.DeclareLost(t.Context(), e.auditor, []string{lostName}))
 	for range 2 {
 		require.NoError(t, coordinator.DeclareLost(t.Context(), e.OperatorClient, []string{lostName}))

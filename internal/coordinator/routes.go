@@ -29,9 +29,13 @@ func (s *Server) registerRoutes() {
 	rpc.Handle(s.router, protocol.SubmitBlock, s.submitBlock)
 
 	// charges.go
-	handleCommand(s, protocol.ChargeArtifactWithinCap, func(charge protocol.CappedCharge) ledger.ChargeArtifactWithinCap {
-		return ledger.ChargeArtifactWithinCap(charge)
-	})
+	handleCommand(
+		s,
+		protocol.ChargeArtifactWithinCap,
+		func(charge protocol.CappedCharge) ledger.ChargeArtifactWithinCap {
+			return ledger.ChargeArtifactWithinCap(charge)
+		},
+	)
 
 	// cluster_version.go
 	rpc.Handle(s.router, protocol.GetReplicaReport, s.getReplicaReport)
@@ -71,7 +75,11 @@ func (s *Server) registerRoutes() {
 
 	// member_list.go
 	handleLimited(s, protocol.ListMembers, s.listMembers)
-	handleCommand(s, protocol.CancelInvitation, func(name string) ledger.CancelInvitation { return ledger.CancelInvitation(name) })
+	handleCommand(
+		s,
+		protocol.CancelInvitation,
+		func(name string) ledger.CancelInvitation { return ledger.CancelInvitation(name) },
+	)
 
 	// members.go
 	rpc.Handle(s.router, protocol.Join, s.joinAlliance)
@@ -83,15 +91,35 @@ func (s *Server) registerRoutes() {
 	rpc.Handle(s.router, protocol.GetCoordinators, s.getCoordinators)
 
 	// operator.go
-	handleCommand(s, protocol.Invite, func(request protocol.InviteRequest) ledger.Invite { return ledger.Invite(request) })
-	handleCommand(s, protocol.ReplaceKey, func(request protocol.InviteRequest) ledger.ReplaceKey { return ledger.ReplaceKey(request) })
-	handleCommand(s, protocol.SetLimits, func(request protocol.Limits) ledger.SetLimits { return ledger.SetLimits(request) })
+	handleCommand(
+		s,
+		protocol.Invite,
+		func(request protocol.InviteRequest) ledger.Invite { return ledger.Invite(request) },
+	)
+	handleCommand(
+		s,
+		protocol.ReplaceKey,
+		func(request protocol.InviteRequest) ledger.ReplaceKey { return ledger.ReplaceKey(request) },
+	)
+	handleCommand(
+		s,
+		protocol.SetLimits,
+		func(request protocol.Limits) ledger.SetLimits { return ledger.SetLimits(request) },
+	)
 	handleCommand(s, protocol.SetSuspension, func(request protocol.Suspension) ledger.SetSuspension {
 		request.IgnoresCalibrations = request.IsSuspended
 		return ledger.SetSuspension(request)
 	})
-	handleCommand(s, protocol.SetColluderCount, func(request protocol.Tolerance) ledger.SetColluderCount { return ledger.SetColluderCount(request) })
-	handleCommand(s, protocol.Recall, func(request protocol.RecallRequest) ledger.Recall { return ledger.Recall(request) })
+	handleCommand(
+		s,
+		protocol.SetColluderCount,
+		func(request protocol.Tolerance) ledger.SetColluderCount { return ledger.SetColluderCount(request) },
+	)
+	handleCommand(
+		s,
+		protocol.Recall,
+		func(request protocol.RecallRequest) ledger.Recall { return ledger.Recall(request) },
+	)
 	handleCommand(s, protocol.SetTableMembership, func(r protocol.TableMembershipRequest) ledger.SetTableMembership {
 		return ledger.SetTableMembership(r)
 	})
@@ -124,7 +152,11 @@ func (s *Server) registerRoutes() {
 	// resume.go
 	rpc.Handle(s.router, protocol.CatchUp, s.catchUp)
 	rpc.Handle(s.router, protocol.Resume, s.resumeExchange)
-	handleCommand(s, protocol.ConfirmCharges, func(request protocol.ChargeConfirmation) ledger.ConfirmCharges { return ledger.ConfirmCharges(request) })
+	handleCommand(
+		s,
+		protocol.ConfirmCharges,
+		func(request protocol.ChargeConfirmation) ledger.ConfirmCharges { return ledger.ConfirmCharges(request) },
+	)
 
 	// site_health.go
 	handleLimited(s, protocol.GetPublishingProblems, s.getPublishingProblems)
@@ -133,8 +165,16 @@ func (s *Server) registerRoutes() {
 	rpc.Handle(s.router, protocol.GetStatus, s.getStatus)
 
 	// storage.go
-	handleCommand(s, protocol.RegisterModel, func(model protocol.ModelRegistration) ledger.RegisterModel { return ledger.RegisterModel(model) })
-	handleCommand(s, protocol.ReplaceLayouts, func(replacements []protocol.LayoutReplacement) ledger.ReplaceLayouts { return replacements })
+	handleCommand(
+		s,
+		protocol.RegisterModel,
+		func(model protocol.ModelRegistration) ledger.RegisterModel { return ledger.RegisterModel(model) },
+	)
+	handleCommand(
+		s,
+		protocol.ReplaceLayouts,
+		func(replacements []protocol.LayoutReplacement) ledger.ReplaceLayouts { return replacements },
+	)
 	handleCommand(s, protocol.SkipLostFiles, func(attempts []protocol.Attempt) ledger.SkipLostFiles { return attempts })
 	handleCommand(s, protocol.AbortAttempts, func(attempts []protocol.Attempt) ledger.AbortAttempts { return attempts })
 	handleCommand(s, protocol.ChangeStorageNodes, func(change protocol.StorageChange) ledger.ChangeStorageNodes {

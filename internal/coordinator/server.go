@@ -79,7 +79,11 @@ func Open(directory string, onFatal func(error)) (*Server, error) {
 	if role := client.Identity.Role; role != protocol.RoleCoordinator {
 		return nil, fmt.Errorf("%s holds the profile of a %s, not of a coordinator", directory, role)
 	}
-	s := &Server{client: client, rollForwardRequests: make(chan chan<- nodeFailures), rollForwardDone: make(chan struct{})}
+	s := &Server{
+		client:              client,
+		rollForwardRequests: make(chan chan<- nodeFailures),
+		rollForwardDone:     make(chan struct{}),
+	}
 	s.SealPolicy = DefaultSealPolicy
 	s.tiles = newTileStore(s)
 	s.blocks = s.newBlockBatcher()
@@ -140,7 +144,12 @@ func (s *Server) Run(ctx context.Context, listener net.Listener) error {
 		return s.replica.Run(ctx)
 	})
 	group.Go(func() error {
-		return rpc.Serve(serveContext, listener, s.client.Identity.NewServerTLSConfig(), limitRequestSize(http.HandlerFunc(s.serveGuarded)))
+		return rpc.Serve(
+			serveContext,
+			listener,
+			s.client.Identity.NewServerTLSConfig(),
+			limitRequestSize(http.HandlerFunc(s.serveGuarded)),
+		)
 	})
 	s.background.Go(func() { s.blocks.Run(serveContext) })
 	s.background.Go(func() { s.followLeadership(serveContext) })

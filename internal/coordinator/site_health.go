@@ -7,7 +7,11 @@ import (
 	"cirrus.example/cirrus/internal/protocol"
 )
 
-func (s *Server) getPublishingProblems(ctx context.Context, _ protocol.Peer, _ protocol.Empty) (protocol.PublishingProblems, error) {
+func (s *Server) getPublishingProblems(
+	ctx context.Context,
+	_ protocol.Peer,
+	_ protocol.Empty,
+) (protocol.PublishingProblems, error) {
 	status, err := s.getLedgerStatus(ctx)
 	return health.FindPublishingProblems(&status), err
 }

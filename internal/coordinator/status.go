@@ -78,7 +78,11 @@ func (s *Server) probeCoordinators(ctx context.Context) []protocol.NodeStatus {
 	for index, node := range nodes {
 		probes.Go(func() {
 			leader, err := rpc.Call(ctx, s.client, node.Address, protocol.WatchLeader, protocol.Leader{})
-			statuses[index] = protocol.NodeStatus{Node: node, Role: protocol.RoleCoordinator, IsOnline: err == nil && leader.Address == s.GetAddress()}
+			statuses[index] = protocol.NodeStatus{
+				Node:     node,
+				Role:     protocol.RoleCoordinator,
+				IsOnline: err == nil && leader.Address == s.GetAddress(),
+			}
 		})
 	}
 	probes.Wait()

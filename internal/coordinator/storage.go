@@ -8,7 +8,11 @@ import (
 	"cirrus.example/cirrus/internal/protocol"
 )
 
-func (s *Server) getCatalogChanges(ctx context.Context, peer protocol.Peer, request protocol.CatalogRequest) (changes layoutlog.Changes, err error) {
+func (s *Server) getCatalogChanges(
+	ctx context.Context,
+	peer protocol.Peer,
+	request protocol.CatalogRequest,
+) (changes layoutlog.Changes, err error) {
 	readChanges := withHistory(ctx, s, func(store kv.Reader) (layoutlog.Changes, error) {
 		return readCatalogChanges(store, request.CatalogPosition)
 	})
@@ -32,13 +36,23 @@ func (s *Server) waitForCatalogChange(ctx context.Context, known protocol.Catalo
 	if err != nil {
 		return err
 	}
-	return s.changes.waitUntil(ctx, driver, topicVersion, func() bool { return readLocal(s, layoutlog.GetPosition) != known })
+	return s.changes.waitUntil(
+		ctx,
+		driver,
+		topicVersion,
+		func() bool { return readLocal(s, layoutlog.GetPosition) != known },
+	)
 }
 
 func readCatalogChanges(store kv.Reader, known protocol.CatalogPosition) (layoutlog.Changes, error) {
 	position := layoutlog.GetPosition(store)
 	if position.Version < known.Version || position.LayoutRevision < known.LayoutRevision {
-		return layoutlog.Changes{}, protocol.NewError(protocol.CodeConflict, "the ledger is at %+v, behind the caller's %+v", position, known)
+		return layoutlog.Changes{}, protocol.NewError(
+			protocol.CodeConflict,
+			"the ledger is at %+v, behind the caller's %+v",
+			position,
+			known,
+		)
 	}
 	return layoutlog.GetChanges(store, known)
 }

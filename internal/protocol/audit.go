@@ -103,10 +103,17 @@ type Submission struct {
 // NewEntry returns the pool log entry of the release, without its Index.
 func (r *Submission) NewEntry(generatorCost budget.Budget, verdictTimeMs int64) *Entry {
 	return &Entry{
-		Kind: EntryBatch, TimeMs: verdictTimeMs,
-		Table: r.Manifest.Table, Site: r.Manifest.Site, GeneratorID: r.Manifest.GeneratorID, ReleaseID: r.Manifest.ReleaseID,
-		FileDigest: r.FileDigest, FileSize: r.FileSize,
-		GeneratorCost: generatorCost, RowCount: r.Manifest.RowCount, ClassCounts: r.ClassCounts,
+		Kind:          EntryBatch,
+		TimeMs:        verdictTimeMs,
+		Table:         r.Manifest.Table,
+		Site:          r.Manifest.Site,
+		GeneratorID:   r.Manifest.GeneratorID,
+		ReleaseID:     r.Manifest.ReleaseID,
+		FileDigest:    r.FileDigest,
+		FileSize:      r.FileSize,
+		GeneratorCost: generatorCost,
+		RowCount:      r.Manifest.RowCount,
+		ClassCounts:   r.ClassCounts,
 	}
 }
 

@@ -124,7 +124,11 @@ func (m Member) CheckPeer(peer Peer) error {
 // CheckCaller is CheckPeer, and also refuses a revoked key.
 func (m Member) CheckCaller(caller Caller) error {
 	if !m.KeyDigest.IsZero() && m.KeyDigest != digest.Sum(caller.PublicKey) {
-		return NewError(CodeForbidden, "this key of %s is revoked; redeem the operator's new invitation, and restart", caller.Name)
+		return NewError(
+			CodeForbidden,
+			"this key of %s is revoked; redeem the operator's new invitation, and restart",
+			caller.Name,
+		)
 	}
 	return m.CheckPeer(caller.Peer)
 }

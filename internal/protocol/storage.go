@@ -40,7 +40,13 @@ var (
 
 // Endpoints that each storage node serves about itself.
 var (
-	GetStorageStatus = newEndpoint[Empty, StorageStatus]("get-storage-status", RoleOperator, RoleAuditor, RoleCoordinator, RoleStorage)
+	GetStorageStatus = newEndpoint[Empty, StorageStatus](
+		"get-storage-status",
+		RoleOperator,
+		RoleAuditor,
+		RoleCoordinator,
+		RoleStorage,
+	)
 	// ListPresentShards returns those of the attempts of which the node holds a shard.
 	ListPresentShards = newEndpoint[[]Attempt, []Attempt]("list-present-shards", RoleStorage)
 	// GetStorageHealth is the heartbeat between storage nodes.

@@ -82,9 +82,18 @@ func TestEveryRouteAdmitsOnlyItsRoles(t *testing.T) {
 	anonymous, err := pki.PrepareIdentity(t.TempDir(), c.InviteMember("invited", protocol.RoleReader))
 	require.NoError(t, err)
 	clients := map[protocol.Role]*rpc.Client{
-		protocol.RoleAnonymous: rpc.NewClient(anonymous), protocol.RoleSite: c.sites[0].Client, protocol.RoleReader: c.reader,
-		protocol.RoleAuditor: c.auditor, protocol.RoleOperator: c.OperatorClient, protocol.RoleCache: c.JoinMember("cache", protocol.RoleCache),
-		protocol.RoleStorage: c.OpenClient(c.nodes[0].Name), protocol.RoleCoordinator: c.OpenClient(c.Coordinators[0].Name),
+		protocol.RoleAnonymous: rpc.NewClient(
+			anonymous,
+		),
+		protocol.RoleSite:     c.sites[0].Client,
+		protocol.RoleReader:   c.reader,
+		protocol.RoleAuditor:  c.auditor,
+		protocol.RoleOperator: c.OperatorClient,
+		protocol.RoleCache:    c.JoinMember("cache", protocol.RoleCache),
+		protocol.RoleStorage: c.OpenClient(
+			c.nodes[0].Name,
+		),
+		protocol.RoleCoordinator: c.OpenClient(c.Coordinators[0].Name),
 	}
 	file := c.publishBatches(c.nodes[0], 1).FileDigest
 	storageOnly := []protocol.Role{protocol.RoleStorage}
@@ -113,7 +122,15 @@ func TestEveryRouteAdmitsOnlyItsRoles(t *testing.T) {
 			if err == nil {
 				require.NoError(t, response.Body.Close())
 			}
-			require.Equal(t, !slices.Contains(route.roles, role), protocol.GetCode(err) == protocol.CodeForbidden, "%s at %s: %v", role, route.path, err)
+			require.Equal(
+				t,
+				!slices.Contains(route.roles, role),
+				protocol.GetCode(err) == protocol.CodeForbidden,
+				"%s at %s: %v",
+				role,
+				route.path,
+				err,
+			)
 		}
 	}
 }
@@ -148,7 +165,12 @@ func TestFilesOutsideThePoolNeedATicket(t *testing.T) {
 	}
 
 	require.NoError(t, c.downloadFile(validator.Client, address, accepted.FileDigest, ""))
-	coordinatortest.Call(t, c.OperatorClient, protocol.SetSuspension, protocol.Suspension{Name: validator.Name, IsSuspended: true, Reason: "test"})
+	coordinatortest.Call(
+		t,
+		c.OperatorClient,
+		protocol.SetSuspension,
+		protocol.Suspension{Name: validator.Name, IsSuspended: true, Reason: "test"},
+	)
 	c.waitUntil(func(t *assert.CollectT) {
 		requireCode(t, protocol.CodeForbidden, c.downloadFile(validator.Client, address, accepted.FileDigest, ""))
 	})

@@ -62,10 +62,13 @@ func TestCacheReportsProgressOfASlowDownload(t *testing.T) {
 	defer reader.Close()
 
 	c.nodes[0].isPaused.Store(true)
-	ctx := httptrace.WithClientTrace(t.Context(), &httptrace.ClientTrace{Got1xxResponse: func(int, textproto.MIMEHeader) error {
-		c.nodes[0].isPaused.Store(false)
-		return nil
-	}})
+	ctx := httptrace.WithClientTrace(
+		t.Context(),
+		&httptrace.ClientTrace{Got1xxResponse: func(int, textproto.MIMEHeader) error {
+			c.nodes[0].isPaused.Store(false)
+			return nil
+		}},
+	)
 	content, err := downloadPath(ctx, reader, address, rpc.ExpandPath(protocol.FileRoute, file), "")
 	require.NoError(t, err)
 	require.Equal(t, file, digest.Sum(content))

@@ -120,7 +120,10 @@ func (c *testCluster) addNode(member protocol.Node, listener net.Listener) {
 // runNode leaves the node no cache, so that every read assembles shards from disks.
 func (c *testCluster) runNode(node *testNode, listener net.Listener) {
 	server, err := storage.Open(c.GetProfileDirectory(node.Name), storage.Options{
-		CacheSize: 1, CollectionDelay: time.Second, DiskCapacity: node.diskCapacity, FitMemoryLimit: node.fitMemoryLimit,
+		CacheSize:       1,
+		CollectionDelay: time.Second,
+		DiskCapacity:    node.diskCapacity,
+		FitMemoryLimit:  node.fitMemoryLimit,
 	})
 	require.NoError(c.t, err)
 	node.server, node.stop = server, c.startServer(server.Run, pausableListener{listener, &node.isPaused})
@@ -179,8 +182,18 @@ func (c *testCluster) newUpload(site *coordinatortest.Site) *upload {
 }
 
 func (c *testCluster) sendUploadOnce(node *testNode, u *upload) (release protocol.Release, err error) {
-	header := http.Header{protocol.ManifestHeader: {rpc.EncodeHeader(protocol.Sign(u.site.SigningKey, u.Manifest))}, "Expect": {"100-continue"}}
-	response, err := u.site.Client.Send(c.t.Context(), http.MethodPost, node.Address, protocol.UploadRoute.Path, header, bytes.NewReader(u.content))
+	header := http.Header{
+		protocol.ManifestHeader: {rpc.EncodeHeader(protocol.Sign(u.site.SigningKey, u.Manifest))},
+		"Expect":                {"100-continue"},
+	}
+	response, err := u.site.Client.Send(
+		c.t.Context(),
+		http.MethodPost,
+		node.Address,
+		protocol.UploadRoute.Path,
+		header,
+		bytes.NewReader(u.content),
+	)
 	if err == nil {
 		err = rpc.ReadResponse(response, &release)
 	}
@@ -188,7 +201,10 @@ func (c *testCluster) sendUploadOnce(node *testNode, u *upload) (release protoco
 }
 
 func (c *testCluster) sendUpload(node *testNode, u *upload) (protocol.Release, error) {
-	return rpc.RetryTransient(c.t.Context(), func(context.Context) (protocol.Release, error) { return c.sendUploadOnce(node, u) })
+	return rpc.RetryTransient(
+		c.t.Context(),
+		func(context.Context) (protocol.Release, error) { return c.sendUploadOnce(node, u) },
+	)
 }
 
 // publishUpload returns the release once it has its verdict.

@@ -162,7 +162,14 @@ func TestEmptyOldAndCorruptDisksAreRepaired(t *testing.T) {
 
 	wiped.stop()
 	restored.stop()
-	require.NoError(t, errors.Join(os.RemoveAll(wiped.dataDirectory), os.RemoveAll(restored.dataDirectory), os.Rename(oldDisk, restored.dataDirectory)))
+	require.NoError(
+		t,
+		errors.Join(
+			os.RemoveAll(wiped.dataDirectory),
+			os.RemoveAll(restored.dataDirectory),
+			os.Rename(oldDisk, restored.dataDirectory),
+		),
+	)
 	c.restartNode(wiped)
 	c.restartNode(restored)
 	c.requireAllFiles(wiped, restored)

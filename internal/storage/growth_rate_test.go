@@ -15,7 +15,10 @@ func TestGrowthIsThatOfTheLastWeek(t *testing.T) {
 	store := kv.NewMemory()
 	now := time.Date(2027, 1, 8, 0, 0, 0, 0, time.UTC)
 	for age := 100; age > 0; age-- {
-		poollog.AppendEntry(store, &protocol.Entry{Kind: protocol.EntryBatch, TimeMs: now.Add(-time.Duration(age) * day).UnixMilli()})
+		poollog.AppendEntry(
+			store,
+			&protocol.Entry{Kind: protocol.EntryBatch, TimeMs: now.Add(-time.Duration(age) * day).UnixMilli()},
+		)
 	}
 	growth, err := measureDailyGrowth(store, now)
 	require.NoError(t, err)

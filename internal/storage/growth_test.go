@@ -84,13 +84,25 @@ func TestAddedNodeThatHoldsAnotherShardStillGetsItsOwn(t *testing.T) {
 	for _, node := range c.nodes[2:5] {
 		node.stop()
 	}
-	coordinatortest.Call(t, c.OperatorClient, protocol.ChangeStorageNodes, protocol.StorageChange{Add: []protocol.Node{added.Node}})
+	coordinatortest.Call(
+		t,
+		c.OperatorClient,
+		protocol.ChangeStorageNodes,
+		protocol.StorageChange{Add: []protocol.Node{added.Node}},
+	)
 	for _, layout := range layouts {
 		shard, err := c.downloadShard(c.nodes[0], layout.Attempt)
 		require.NoError(t, err)
-		c.waitUntil(func(t *assert.CollectT) { require.NoError(t, c.uploadShard(added, added.Name, layout.Attempt, shard)) })
+		c.waitUntil(
+			func(t *assert.CollectT) { require.NoError(t, c.uploadShard(added, added.Name, layout.Attempt, shard)) },
+		)
 	}
-	coordinatortest.Call(t, c.OperatorClient, protocol.ChangeStorageNodes, protocol.StorageChange{Remove: []string{c.nodes[4].Name}})
+	coordinatortest.Call(
+		t,
+		c.OperatorClient,
+		protocol.ChangeStorageNodes,
+		protocol.StorageChange{Remove: []string{c.nodes[4].Name}},
+	)
 	c.restartNode(c.nodes[2])
 	c.restartNode(c.nodes[3])
 	c.waitUntil(func(t *assert.CollectT) { require.Empty(t, c.GetDirectory().NextStorageNodes) })

@@ -51,7 +51,14 @@ func TestOneSiteCannotTakeAllUploadMemory(t *testing.T) {
 		uploads.Go(func() {
 			header := http.Header{protocol.ManifestHeader: {manifest}, "Expect": {"100-continue"}}
 			body := io.NewSectionReader(stalledBody{ctx, outcomes}, 0, int64(len(u.content)))
-			_, err := u.site.Client.Send(ctx, http.MethodPost, c.nodes[0].Address, protocol.UploadRoute.Path, header, body)
+			_, err := u.site.Client.Send(
+				ctx,
+				http.MethodPost,
+				c.nodes[0].Address,
+				protocol.UploadRoute.Path,
+				header,
+				body,
+			)
 			outcomes <- err
 		})
 		refusal = <-outcomes
@@ -75,7 +82,13 @@ func TestUploadsAndReadsWaitForAFullWindow(t *testing.T) {
 		require.NoError(t, upload.EnterStage(admission.StageProcessing))
 		occupants = append(occupants, upload)
 	}
-	reserved, err := controller.StartResponse(t.Context(), httptest.NewRecorder(), rpc.Socket{}, admission.ClassReader, "other")
+	reserved, err := controller.StartResponse(
+		t.Context(),
+		httptest.NewRecorder(),
+		rpc.Socket{},
+		admission.ClassReader,
+		"other",
+	)
 	require.NoError(t, err)
 
 	uploaded := make(chan error, 1)
@@ -86,10 +99,13 @@ func TestUploadsAndReadsWaitForAFullWindow(t *testing.T) {
 		uploaded <- err
 	}()
 	interimResponses := make(chan struct{}, 1000)
-	ctx := httptrace.WithClientTrace(t.Context(), &httptrace.ClientTrace{Got1xxResponse: func(int, textproto.MIMEHeader) error {
-		interimResponses <- struct{}{}
-		return nil
-	}})
+	ctx := httptrace.WithClientTrace(
+		t.Context(),
+		&httptrace.ClientTrace{Got1xxResponse: func(int, textproto.MIMEHeader) error {
+			interimResponses <- struct{}{}
+			return nil
+		}},
+	)
 	go func() {
 		_, err := downloadPath(ctx, c.reader, node.Address, rpc.ExpandPath(protocol.FileRoute, fileDigest), "")
 		downloaded <- err
@@ -161,10 +177,14 @@ func TestWriteDoesNotWaitForTwoSlowNodes(t *testing.T) {
 	isHolding.Store(true)
 	defer isHolding.Store(false)
 	var layout protocol.Layout
-	err := c.nodes[0].server.StoreFile(t.Context(), filecache.NewFile(make([]byte, 200_000)), func(_ context.Context, written protocol.Layout) error {
-		layout = written
-		return nil
-	})
+	err := c.nodes[0].server.StoreFile(
+		t.Context(),
+		filecache.NewFile(make([]byte, 200_000)),
+		func(_ context.Context, written protocol.Layout) error {
+			layout = written
+			return nil
+		},
+	)
 	require.NoError(t, err)
 	require.Equal(t, 1, layout.DataShardCount, "two data shards need a slow node for their quorum")
 	for _, node := range c.nodes[3:] {
@@ -187,7 +207,11 @@ func TestShardStreamStoresOnlyIntactShardsForThisNode(t *testing.T) {
 		shardDigest uint64
 		isStored    bool
 	}{{c.nodes[2].Name, shardDigest, false}, {node.Name, shardDigest + 1, false}, {node.Name, shardDigest, true}} {
-		frame := protocol.ShardFrame{ID: uint64(index + 1), Size: len(shard), Header: fmt.Sprintf("%s %016x", sent.receiver, sent.shardDigest)}
+		frame := protocol.ShardFrame{
+			ID:     uint64(index + 1),
+			Size:   len(shard),
+			Header: fmt.Sprintf("%s %016x", sent.receiver, sent.shardDigest),
+		}
 		require.NoError(t, stream.SendWithPayload(frame, shard))
 		var receipt protocol.ShardReceipt
 		require.NoError(t, stream.Receive(&receipt, 4096))

@@ -26,7 +26,12 @@ func TestALostBatchBlocksAMigrationOnlyUntilItsRecall(t *testing.T) {
 	for _, node := range remaining {
 		c.restartNode(node)
 	}
-	coordinatortest.Call(t, c.OperatorClient, protocol.ChangeStorageNodes, protocol.StorageChange{Remove: []string{removed.Name}})
+	coordinatortest.Call(
+		t,
+		c.OperatorClient,
+		protocol.ChangeStorageNodes,
+		protocol.StorageChange{Remove: []string{removed.Name}},
+	)
 	c.waitUntil(func(t *assert.CollectT) {
 		status := c.getStatus(t, remaining[1])
 		require.Len(t, status.LostBatches, 1)
@@ -35,7 +40,12 @@ func TestALostBatchBlocksAMigrationOnlyUntilItsRecall(t *testing.T) {
 	})
 	require.Len(t, c.GetDirectory().StorageNodes, 5)
 
-	recall := protocol.RecallRequest{RequestID: "lost", Site: release.Site, ReleaseID: release.ReleaseID, Reason: "lost"}
+	recall := protocol.RecallRequest{
+		RequestID: "lost",
+		Site:      release.Site,
+		ReleaseID: release.ReleaseID,
+		Reason:    "lost",
+	}
 	coordinatortest.Call(t, c.OperatorClient, protocol.Recall, recall)
 	c.waitUntil(func(t *assert.CollectT) { require.Len(t, c.GetDirectory().StorageNodes, 4) })
 	c.waitForFullRedundancy(remaining...)

@@ -36,12 +36,19 @@ func (c *testCluster) registerModelCopy(model *protocol.Entry, fitVersion int) {
 // registerModelFile registers file as the successor of model, with the same sources.
 func (c *testCluster) registerModelFile(model *protocol.Entry, file filecache.File) {
 	node := c.nodes[0]
-	require.NoError(c.t, node.server.StoreFile(c.t.Context(), file, func(ctx context.Context, layout protocol.Layout) error {
-		_, err := rpc.CallLeader(ctx, c.OpenClient(node.Name), protocol.RegisterModel, protocol.ModelRegistration{
-			Table: model.Table, Layout: layout, SourceIndexes: model.SourceIndexes, ColluderCount: model.ColluderCount, PreviousModelIndex: model.Index,
-		})
-		return err
-	}))
+	require.NoError(
+		c.t,
+		node.server.StoreFile(c.t.Context(), file, func(ctx context.Context, layout protocol.Layout) error {
+			_, err := rpc.CallLeader(ctx, c.OpenClient(node.Name), protocol.RegisterModel, protocol.ModelRegistration{
+				Table:              model.Table,
+				Layout:             layout,
+				SourceIndexes:      model.SourceIndexes,
+				ColluderCount:      model.ColluderCount,
+				PreviousModelIndex: model.Index,
+			})
+			return err
+		}),
+	)
 }
 
 func TestOnlyModelsOfEarlierReleasesAreRefitted(t *testing.T) {
@@ -85,7 +92,12 @@ func TestWaitingReaderGetsAModelOfTheCurrentPublishers(t *testing.T) {
 	defer cancel()
 	// The rate limit would delay each model after the 16th by a minute.
 	for index := range 20 {
-		coordinatortest.Call(t, c.OperatorClient, protocol.SetSuspension, protocol.Suspension{Name: c.sites[0].Name, IsSuspended: index%2 == 1, Reason: "test"})
+		coordinatortest.Call(
+			t,
+			c.OperatorClient,
+			protocol.SetSuspension,
+			protocol.Suspension{Name: c.sites[0].Name, IsSuspended: index%2 == 1, Reason: "test"},
+		)
 		isUpToDate, err := pool.WaitForModel(ctx, testSchema.Name)
 		require.NoError(t, err)
 		require.True(t, isUpToDate)
@@ -128,7 +140,11 @@ func TestViewIsRefusedWhileItHasTooFewPublishers(t *testing.T) {
 	require.ErrorContains(t, c.checkFunctions(), "has those of 1")
 	c.publishBatches(c.nodes[0], minPublisherCount-1)
 	requireCode(t, protocol.CodeNotReady, c.openLatestView())
-	require.ErrorContains(t, c.checkFunctions(), "batches of 5 active sites at a colluder count of 1, and has those of 4")
+	require.ErrorContains(
+		t,
+		c.checkFunctions(),
+		"batches of 5 active sites at a colluder count of 1, and has those of 4",
+	)
 
 	c.publishUpload(c.nodes[0], c.newUpload(c.sites[minPublisherCount-1]))
 	require.NoError(t, c.checkFunctions(), "the status waits for the fit")
@@ -177,7 +193,12 @@ func TestLongPollEndsWithTheRefit(t *testing.T) {
 	c := startCluster(t, 3)
 	c.publishBatches(c.nodes[0], minPublisherCount+1)
 	c.waitForModel(minPublisherCount + 1)
-	coordinatortest.Call(t, c.OperatorClient, protocol.Recall, protocol.RecallRequest{RequestID: "recall", Site: c.sites[0].Name, Reason: "test"})
+	coordinatortest.Call(
+		t,
+		c.OperatorClient,
+		protocol.Recall,
+		protocol.RecallRequest{RequestID: "recall", Site: c.sites[0].Name, Reason: "test"},
+	)
 	request := protocol.PendingModelsRequest{Table: testSchema.Name, Wait: true}
 	for {
 		start := time.Now()

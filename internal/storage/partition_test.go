@@ -31,7 +31,12 @@ func TestRevocationSpreadsWithoutALeader(t *testing.T) {
 	isolated.stop()
 	restarted.stop()
 
-	coordinatortest.Call(t, c.OperatorClient, protocol.ReplaceKey, protocol.InviteRequest{Peer: c.reader.Identity.Peer, TokenDigest: digest.Sum(nil)})
+	coordinatortest.Call(
+		t,
+		c.OperatorClient,
+		protocol.ReplaceKey,
+		protocol.InviteRequest{Peer: c.reader.Identity.Peer, TokenDigest: digest.Sum(nil)},
+	)
 	c.waitUntil(func(t *assert.CollectT) {
 		requireCode(t, protocol.CodeForbidden, c.downloadFile(c.reader, informed.Address, file, ""))
 	})
@@ -39,7 +44,11 @@ func TestRevocationSpreadsWithoutALeader(t *testing.T) {
 	c.StopCoordinator(0)
 	c.restartNode(isolated)
 	cacheAddress, _ = c.startCache(1 << 20)
-	require.NoError(t, c.downloadFile(c.reader, isolated.Address, file, ""), "no running process knows of the revocation")
+	require.NoError(
+		t,
+		c.downloadFile(c.reader, isolated.Address, file, ""),
+		"no running process knows of the revocation",
+	)
 	require.NoError(t, c.downloadFile(cacheReader, cacheAddress, file, ""))
 
 	c.restartNode(informed)
@@ -58,9 +67,13 @@ func TestRevocationSpreadsWithoutALeader(t *testing.T) {
 // serveEndlessCatalog replaces the coordinator with one that no node can catch up with.
 func (c *testCluster) serveEndlessCatalog() {
 	router := rpc.NewRouter(func(context.Context, protocol.Caller) error { return nil })
-	rpc.Handle(router, protocol.GetCatalogChanges, func(ctx context.Context, _ protocol.Peer, _ protocol.CatalogRequest) (protocol.CatalogChanges, error) {
-		return protocol.CatalogChanges{HasMore: true}, rpc.Sleep(ctx, waitInterval)
-	})
+	rpc.Handle(
+		router,
+		protocol.GetCatalogChanges,
+		func(ctx context.Context, _ protocol.Peer, _ protocol.CatalogRequest) (protocol.CatalogChanges, error) {
+			return protocol.CatalogChanges{HasMore: true}, rpc.Sleep(ctx, waitInterval)
+		},
+	)
 	identity := c.OpenClient(c.Coordinators[0].Name).Identity
 	c.startServer(func(ctx context.Context, listener net.Listener) error {
 		return rpc.Serve(ctx, listener, identity.NewServerTLSConfig(), router)
@@ -78,7 +91,13 @@ func TestLaggingNodeDoesNotHoldAReadForItsSyncTimeout(t *testing.T) {
 			c.waitUntil(func(collect *assert.CollectT) {
 				ctx, cancel := context.WithTimeout(t.Context(), time.Second/2)
 				defer cancel()
-				_, err := rpc.Call(ctx, c.reader, c.nodes[0].Address, protocol.GetPage, protocol.PageRequest{Version: 1000})
+				_, err := rpc.Call(
+					ctx,
+					c.reader,
+					c.nodes[0].Address,
+					protocol.GetPage,
+					protocol.PageRequest{Version: 1000},
+				)
 				require.ErrorContains(collect, err, "has not caught up")
 			})
 		})

@@ -14,7 +14,11 @@ import (
 var ringNames = []string{"a", "b", "c", "d"}
 
 // listResponsibleNodes returns the nodes that select themselves, given each node's own report.
-func listResponsibleNodes(healths map[string]*protocol.StorageHealth, key digest.Digest, minCount int) (names []string) {
+func listResponsibleNodes(
+	healths map[string]*protocol.StorageHealth,
+	key digest.Digest,
+	minCount int,
+) (names []string) {
 	for _, caller := range ringNames {
 		findHealth := func(name string) *protocol.StorageHealth {
 			if slices.Contains(healths[caller].UnwritableNodes, name) {

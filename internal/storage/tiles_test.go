@@ -79,9 +79,18 @@ func (c *sealedCluster) requireHistory() {
 	c.RestartCoordinator(0)
 	for index, expected := range c.releases {
 		site := c.uploads[index].site.Client
-		actual := coordinatortest.Call(c.t, site, protocol.GetRelease, protocol.ReleaseRequest{ReleaseID: expected.ReleaseID})
+		actual := coordinatortest.Call(
+			c.t,
+			site,
+			protocol.GetRelease,
+			protocol.ReleaseRequest{ReleaseID: expected.ReleaseID},
+		)
 		require.Equal(c.t, expected, actual)
-		require.Contains(c.t, coordinatortest.Call(c.t, site, protocol.ListReleases, protocol.ListReleasesRequest{}), expected)
+		require.Contains(
+			c.t,
+			coordinatortest.Call(c.t, site, protocol.ListReleases, protocol.ListReleasesRequest{}),
+			expected,
+		)
 	}
 	var export bytes.Buffer
 	_, err := audit.Export(c.t.Context(), c.auditor, &export)
@@ -126,10 +135,18 @@ func (c *sealedCluster) restoreLedger(backup io.Reader, lostParts ...string) {
 	for hasMore := true; hasMore; {
 		hasMore = coordinatortest.Call(c.t, c.OperatorClient, protocol.CatchUp, protocol.Empty{}).HasMore
 	}
-	require.Empty(c.t, coordinatortest.Call(c.t, c.OperatorClient, protocol.Resume, protocol.ResumeRequest{}).NewPoolKey)
+	require.Empty(
+		c.t,
+		coordinatortest.Call(c.t, c.OperatorClient, protocol.Resume, protocol.ResumeRequest{}).NewPoolKey,
+	)
 	for _, site := range c.sites {
 		account := coordinatortest.Call(c.t, site.Client, protocol.GetAccount, protocol.Empty{})
-		coordinatortest.Call(c.t, site.Client, protocol.ConfirmCharges, protocol.ChargeConfirmation{RestoreID: account.RestoreID})
+		coordinatortest.Call(
+			c.t,
+			site.Client,
+			protocol.ConfirmCharges,
+			protocol.ChargeConfirmation{RestoreID: account.RestoreID},
+		)
 	}
 }
 
@@ -267,7 +284,12 @@ func (c *sealedCluster) waitForArchives() {
 	c.waitUntil(func(t *assert.CollectT) {
 		end, err := rpc.Call(c.t.Context(), leader, c.nodes[0].Address, protocol.GetArchivePosition, protocol.Empty{})
 		require.NoError(t, err)
-		response, err := rpc.CallLeader(c.t.Context(), node, protocol.PollArchive, protocol.ArchiveRequest{Archive: end})
+		response, err := rpc.CallLeader(
+			c.t.Context(),
+			node,
+			protocol.PollArchive,
+			protocol.ArchiveRequest{Archive: end},
+		)
 		require.NoError(t, err)
 		require.True(t, !response.NeedsSnapshot && response.Frame == nil)
 	})
@@ -309,7 +331,12 @@ func TestLostTilesAreReportedAndBlockNoRecallOrMigration(t *testing.T) {
 	c.RestartCoordinator(0)
 	c.waitUntil(func(t *assert.CollectT) { require.NotZero(t, c.getStatus(t, remaining[1]).Version) })
 	for _, release := range c.releases {
-		recall := protocol.RecallRequest{RequestID: release.ReleaseID, Site: release.Site, ReleaseID: release.ReleaseID, Reason: "lost"}
+		recall := protocol.RecallRequest{
+			RequestID: release.ReleaseID,
+			Site:      release.Site,
+			ReleaseID: release.ReleaseID,
+			Reason:    "lost",
+		}
 		coordinatortest.Call(t, c.OperatorClient, protocol.Recall, recall)
 	}
 	c.changeNodes(protocol.StorageChange{Remove: []string{removed.Name}})

@@ -32,7 +32,13 @@ func TestModelsFollowPublishersAndRecalls(t *testing.T) {
 	c := startCluster(t, 3)
 	release := c.publishBatches(c.nodes[0], minPublisherCount)
 	downloadView := func(node *testNode, model *protocol.Entry) []byte {
-		view, err := downloadPath(t.Context(), c.reader, node.Address, rpc.ExpandPath(protocol.ViewRoute, model.FileDigest, release.FileDigest), "")
+		view, err := downloadPath(
+			t.Context(),
+			c.reader,
+			node.Address,
+			rpc.ExpandPath(protocol.ViewRoute, model.FileDigest, release.FileDigest),
+			"",
+		)
 		require.NoError(t, err)
 		return view
 	}
@@ -44,7 +50,12 @@ func TestModelsFollowPublishersAndRecalls(t *testing.T) {
 
 	c.publishUpload(c.nodes[1], c.newUpload(c.sites[minPublisherCount]))
 	second := c.waitForModel(minPublisherCount + 1)
-	coordinatortest.Call(t, c.OperatorClient, protocol.Recall, protocol.RecallRequest{RequestID: "recall", Site: c.sites[0].Name, Reason: "test"})
+	coordinatortest.Call(
+		t,
+		c.OperatorClient,
+		protocol.Recall,
+		protocol.RecallRequest{RequestID: "recall", Site: c.sites[0].Name, Reason: "test"},
+	)
 	third := c.waitForModel(minPublisherCount)
 	require.Equal(t, second.SourceIndexes[1:], third.SourceIndexes)
 	require.NotEqual(t, firstView, downloadView(c.nodes[0], third))
@@ -53,9 +64,18 @@ func TestModelsFollowPublishersAndRecalls(t *testing.T) {
 	}
 
 	// A fit that overlapped the recall is refused.
-	_, err = rpc.CallLeader(t.Context(), c.OpenClient(c.nodes[0].Name), protocol.RegisterModel, protocol.ModelRegistration{
-		Table: testSchema.Name, Layout: c.listLayouts()[0], SourceIndexes: second.SourceIndexes, ColluderCount: 1, PreviousModelIndex: third.Index,
-	})
+	_, err = rpc.CallLeader(
+		t.Context(),
+		c.OpenClient(c.nodes[0].Name),
+		protocol.RegisterModel,
+		protocol.ModelRegistration{
+			Table:              testSchema.Name,
+			Layout:             c.listLayouts()[0],
+			SourceIndexes:      second.SourceIndexes,
+			ColluderCount:      1,
+			PreviousModelIndex: third.Index,
+		},
+	)
 	require.ErrorContains(t, err, "recalled")
 
 	var export bytes.Buffer
@@ -69,6 +89,11 @@ func TestSuspendedSiteHasNoWeightInLaterModels(t *testing.T) {
 	c := startCluster(t, 3)
 	c.publishBatches(c.nodes[0], minPublisherCount+1)
 	first := c.waitForModel(minPublisherCount + 1)
-	coordinatortest.Call(t, c.OperatorClient, protocol.SetSuspension, protocol.Suspension{Name: c.sites[0].Name, IsSuspended: true, Reason: "test"})
+	coordinatortest.Call(
+		t,
+		c.OperatorClient,
+		protocol.SetSuspension,
+		protocol.Suspension{Name: c.sites[0].Name, IsSuspended: true, Reason: "test"},
+	)
 	require.Greater(t, c.waitForModel(minPublisherCount).Index, first.Index)
 }

@@ -83,7 +83,10 @@ func (a *alliance) getPath(name string) string { return filepath.Join(a.director
 // issueCredentials gives every profile the proxy and a new certificate, so an archive needs none.
 func (a *alliance) issueCredentials() {
 	t := a.t
-	exchangeKey, poolKey, err := note.GenerateKey(bytes.NewReader(make([]byte, ed25519.SeedSize)), "cirrus-compatibility")
+	exchangeKey, poolKey, err := note.GenerateKey(
+		bytes.NewReader(make([]byte, ed25519.SeedSize)),
+		"cirrus-compatibility",
+	)
 	require.NoError(t, err)
 	// A ledger that has rotated its keys names the authority. Any other gets a new one, and the exchange key
 	// of a fixed seed.

@@ -93,7 +93,9 @@ func (a *alliance) readSite(content *storedContent) {
 }
 
 // loadModels decodes the first site's models of table.
-func (a *alliance) loadModels(table string) (generatorID digest.Digest, source generator.Generator, reference screen.Reference) {
+func (a *alliance) loadModels(
+	table string,
+) (generatorID digest.Digest, source generator.Generator, reference screen.Reference) {
 	site, _ := a.openSite(siteNames[0])
 	tableSchema, err := site.LoadSchema(table)
 	require.NoError(a.t, err)

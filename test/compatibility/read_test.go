@@ -111,7 +111,12 @@ func TestStoredViewsAreServedOnlyWithEnoughPublishers(t *testing.T) {
 		for table := range rowCounts {
 			a.waitUntil(func(t *assert.CollectT) {
 				model := findLastModel(a.ctx, t, pool, table)
-				require.True(t, model.IsWithdrawal() || model.PublisherCount >= protocol.GetMinPublisherCount(1), "%+v", model)
+				require.True(
+					t,
+					model.IsWithdrawal() || model.PublisherCount >= protocol.GetMinPublisherCount(1),
+					"%+v",
+					model,
+				)
 			})
 			a.publishSamples(table, siteNames[4:], protocol.Manifest{ReleaseID: table + "-new"}, protocol.StateAccepted)
 			a.waitUntil(func(t *assert.CollectT) {
@@ -157,7 +162,12 @@ func TestStoredBackupRestoresThePool(t *testing.T) {
 		require.GreaterOrEqual(t, resumed.Version, expected.Pool.Version)
 		// Only a withdrawal or a refitted model can follow the stored version.
 		for index := expected.Pool.Version; index < resumed.Version; index++ {
-			page := coordinatortest.Call(t, a.openClient(pki.OperatorName), protocol.GetPage, protocol.PageRequest{Version: index + 1, Start: index})
+			page := coordinatortest.Call(
+				t,
+				a.openClient(pki.OperatorName),
+				protocol.GetPage,
+				protocol.PageRequest{Version: index + 1, Start: index},
+			)
 			require.Contains(t, page.Leaves[0], `"kind":"model"`)
 		}
 	})
@@ -167,7 +177,11 @@ func TestStoredAuditExportVerifies(t *testing.T) {
 	runOnEachRelease(t, func(t *testing.T, a *alliance, expected storedContent) {
 		export, err := os.ReadFile(a.getPath(auditFile))
 		require.NoError(t, err)
-		report, err := audit.Verify(bytes.NewReader(export), a.openClient(localcluster.AuditorName).Identity.PoolVerifier, nil)
+		report, err := audit.Verify(
+			bytes.NewReader(export),
+			a.openClient(localcluster.AuditorName).Identity.PoolVerifier,
+			nil,
+		)
 		require.NoError(t, err)
 		require.Equal(t, expected.AuditHead, report.Head)
 	})

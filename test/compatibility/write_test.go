@@ -45,7 +45,12 @@ func TestWriteRelease(t *testing.T) {
 	members := protocol.TableMembershipRequest{Table: scanSchema.Name, Members: siteNames}
 	coordinatortest.Call(t, operator, protocol.SetTableMembership, members)
 	a.publishTable(simulateScans())
-	coordinatortest.Call(t, operator, protocol.Recall, protocol.RecallRequest{RequestID: "recall", Site: siteNames[3], ReleaseID: "labs", Reason: "example"})
+	coordinatortest.Call(
+		t,
+		operator,
+		protocol.Recall,
+		protocol.RecallRequest{RequestID: "recall", Site: siteNames[3], ReleaseID: "labs", Reason: "example"},
+	)
 	a.startAgent() // It writes the charge receipts.
 	a.waitForStorageNodes(operator)
 	a.waitForTiles(operator, 1)
@@ -77,7 +82,12 @@ func foundAlliance(t *testing.T) *alliance {
 	a.startNodes(storageNames)
 	operator := a.openClient(pki.OperatorName)
 	for _, tableSchema := range []*schema.Schema{labSchema, scanSchema} {
-		coordinatortest.Call(t, operator, protocol.AddTable, protocol.AddTableRequest{Schema: tableSchema.Document(), MinRowCount: 1})
+		coordinatortest.Call(
+			t,
+			operator,
+			protocol.AddTable,
+			protocol.AddTableRequest{Schema: tableSchema.Document(), MinRowCount: 1},
+		)
 	}
 	inviteMember := func(name string, role protocol.Role) pki.Invitation {
 		invitation, err := operator.InviteMember(a.ctx, protocol.Peer{Name: name, Role: role}, state.GetDefaultCap())
@@ -116,12 +126,21 @@ func (a *alliance) publishTable(data *dataset.Dataset) {
 }
 
 // publishSamples has each named site publish a sample of the first site's generator.
-func (a *alliance) publishSamples(table string, names []string, manifest protocol.Manifest, expected protocol.ReleaseState) {
+func (a *alliance) publishSamples(
+	table string,
+	names []string,
+	manifest protocol.Manifest,
+	expected protocol.ReleaseState,
+) {
 	generatorID, source, _ := a.loadModels(table)
 	manifest.GeneratorID = generatorID
 	for _, name := range names {
 		_, publisher := a.openSite(name)
-		release, err := publisher.UploadBatch(a.ctx, manifest, source.Sample(digest.Sum([]byte(name+manifest.ReleaseID)), rowCounts[table]).EncodeUpload())
+		release, err := publisher.UploadBatch(
+			a.ctx,
+			manifest,
+			source.Sample(digest.Sum([]byte(name+manifest.ReleaseID)), rowCounts[table]).EncodeUpload(),
+		)
 		require.NoError(a.t, err)
 		a.requireVerdict(release, expected)
 	}
@@ -133,7 +152,13 @@ func (a *alliance) waitForStorageNodes(operator *rpc.Client) {
 	require.NoError(a.t, err)
 	for _, node := range directory.StorageNodes {
 		a.waitUntil(func(t *assert.CollectT) {
-			pending, pendingError := rpc.Call(a.ctx, operator, node.Address, protocol.ListPendingModels, protocol.PendingModelsRequest{})
+			pending, pendingError := rpc.Call(
+				a.ctx,
+				operator,
+				node.Address,
+				protocol.ListPendingModels,
+				protocol.PendingModelsRequest{},
+			)
 			status, statusError := rpc.Call(a.ctx, operator, node.Address, protocol.GetStorageStatus, protocol.Empty{})
 			require.NoError(t, errors.Join(pendingError, statusError))
 			require.Empty(t, pending.Tables)

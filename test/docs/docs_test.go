@@ -180,7 +180,8 @@ func TestCitedSourcePathsExist(t *testing.T) {
 func TestCitedTestsExist(t *testing.T) {
 	var functions []string
 	collectFunctions := func(name string, _ fs.DirEntry, err error) error {
-		isTestFile := strings.HasSuffix(name, "_test.go") || (strings.Contains(name, "/test_") && path.Ext(name) == ".py")
+		isTestFile := strings.HasSuffix(name, "_test.go") ||
+			(strings.Contains(name, "/test_") && path.Ext(name) == ".py")
 		if err == nil && isTestFile {
 			functions = append(functions, findCaptures(functionPattern, readText(t, repository, name))...)
 		}

@@ -52,7 +52,19 @@ func (a alliance) getPath(name string) string { return filepath.Join(a.directory
 // simulateRecords returns the path of a CSV file. The last character of name selects the population.
 func (a alliance) simulateRecords(t *testing.T, name string) string {
 	path := a.getPath(name + ".csv")
-	runCommand("cirrus", "simulate", "--site", name[len(name)-1:], "--patients", "30000", "--output", path).requireExitStatus(t, 0)
+	runCommand(
+		"cirrus",
+		"simulate",
+		"--site",
+		name[len(name)-1:],
+		"--patients",
+		"30000",
+		"--output",
+		path,
+	).requireExitStatus(
+		t,
+		0,
+	)
 	return path
 }
 
@@ -66,7 +78,10 @@ func (a alliance) runAs(member string, arguments ...string) commandResult {
 
 func (a alliance) publishBatch(t *testing.T, site, releaseID string, arguments ...string) protocol.Release {
 	t.Helper()
-	result := a.runAtSite(site, "publish", append([]string{"--table", "labs", "--release-id", releaseID, "--json"}, arguments...)...)
+	result := a.runAtSite(
+		site,
+		"publish",
+		append([]string{"--table", "labs", "--release-id", releaseID, "--json"}, arguments...)...)
 	release := decodeOutput[[]protocol.Release](t, result, 0)[0]
 	require.Equal(t, protocol.StateAccepted, release.State)
 	return release

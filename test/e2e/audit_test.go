@@ -44,7 +44,11 @@ func TestPrivacyOfficerSeesEverySanction(t *testing.T) {
 	require.Equal(t, earlier.EventCount, verifyNewEvents().ResumedEventCount)
 	runCommand("cirrus", "cluster", "down", "--dir", a.directory).requireExitStatus(t, 0)
 
-	require.EqualValues(t, 2, decodeOutput[audit.Report](t, a.runAs("officer", "audit", "verify", "--json", exportPath), 0).Version)
+	require.EqualValues(
+		t,
+		2,
+		decodeOutput[audit.Report](t, a.runAs("officer", "audit", "verify", "--json", exportPath), 0).Version,
+	)
 	report := a.runAs("officer", "audit", "report", "--site", "site-1", exportPath).requireExitStatus(t, 0).stdout
 	t.Log(report)
 	for _, expected := range []string{"of 7.5", "1 accepted", "recalled release monday", "suspended site-1: under review"} {
@@ -59,6 +63,9 @@ func TestPrivacyOfficerSeesEverySanction(t *testing.T) {
 
 	export, err := os.ReadFile(exportPath)
 	require.NoError(t, err)
-	require.NoError(t, os.WriteFile(exportPath, bytes.ReplaceAll(export, []byte("under review"), []byte("by mistake")), 0o600))
+	require.NoError(
+		t,
+		os.WriteFile(exportPath, bytes.ReplaceAll(export, []byte("under review"), []byte("by mistake")), 0o600),
+	)
 	require.Contains(t, a.runAs("officer", "audit", "verify", exportPath).requireExitStatus(t, 1).stderr, "modified")
 }

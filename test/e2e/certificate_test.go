@@ -27,7 +27,13 @@ func (a alliance) backdateCertificate(t *testing.T, member string, remainingTime
 	require.NoError(t, err)
 	current.Leaf.NotBefore = time.Now().Add(-2 * time.Hour)
 	current.Leaf.NotAfter = time.Now().Add(remainingTime)
-	encoded, err := x509.CreateCertificate(rand.Reader, current.Leaf, authority.Leaf, current.Leaf.PublicKey, authority.PrivateKey)
+	encoded, err := x509.CreateCertificate(
+		rand.Reader,
+		current.Leaf,
+		authority.Leaf,
+		current.Leaf.PublicKey,
+		authority.PrivateKey,
+	)
 	require.NoError(t, err)
 	require.NoError(t, os.WriteFile(path, pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: encoded}), 0o600))
 }
@@ -62,7 +68,17 @@ func (a alliance) testRenewal(t *testing.T) {
 	request := agent.PublishRequest{Table: "labs", ReleaseID: "pending"}
 	pending, err := agent.Control{Directory: a.getPath("site-1")}.PublishBatch(t.Context(), request)
 	require.NoError(t, err)
-	timedOut := a.runAtSite("site-1", "publish", "--table", "labs", "--release-id", "pending", "--timeout", "1s", "--json")
+	timedOut := a.runAtSite(
+		"site-1",
+		"publish",
+		"--table",
+		"labs",
+		"--release-id",
+		"pending",
+		"--timeout",
+		"1s",
+		"--json",
+	)
 	require.Equal(t, protocol.StatePending, decodeOutput[[]protocol.Release](t, timedOut, 1)[0].State)
 	budget := a.runAtSite("site-1", "budget").requireExitStatus(t, 0).stdout
 
@@ -97,7 +113,13 @@ func TestNewKeyRevokesAStolenCopy(t *testing.T) {
 		_, err = rpc.CallLeader(t.Context(), caller, protocol.GetAccount, protocol.Empty{})
 		require.Equal(t, expected, protocol.GetCode(err))
 		require.Eventually(t, func() bool {
-			_, err := rpc.Call(t.Context(), caller, storageNode.Address, protocol.GetCheckpoint, protocol.CheckpointRequest{})
+			_, err := rpc.Call(
+				t.Context(),
+				caller,
+				storageNode.Address,
+				protocol.GetCheckpoint,
+				protocol.CheckpointRequest{},
+			)
 			return protocol.GetCode(err) == expected
 		}, waitTimeout, pollInterval)
 	}

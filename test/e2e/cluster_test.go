@@ -15,7 +15,9 @@ import (
 )
 
 func countProcessStates(t *testing.T, subcommand, directory string, arguments ...string) map[string]int {
-	result := runCommand("cirrus", append([]string{"cluster", subcommand, "--json", "--dir", directory}, arguments...)...)
+	result := runCommand(
+		"cirrus",
+		append([]string{"cluster", subcommand, "--json", "--dir", directory}, arguments...)...)
 	counts := map[string]int{}
 	for _, process := range decodeOutput[localcluster.Status](t, result, 0).Processes {
 		counts[process.State]++
@@ -29,20 +31,32 @@ func TestClusterRestartsAndGrows(t *testing.T) {
 	directory := startCluster(t, "--sites", "2", "--schema", schemaPath)
 
 	killProcess(t, directory, "storage-2")
-	require.Equal(t, map[string]int{localcluster.StateReady: 7, localcluster.StateStopped: 1}, countProcessStates(t, "status", directory))
+	require.Equal(
+		t,
+		map[string]int{localcluster.StateReady: 7, localcluster.StateStopped: 1},
+		countProcessStates(t, "status", directory),
+	)
 	require.Equal(t, map[string]int{localcluster.StateReady: 9}, countProcessStates(t, "up", directory, "--sites", "3"))
 	require.Equal(t, map[string]int{localcluster.StateStopped: 9}, countProcessStates(t, "down", directory))
 
 	refusal := runCommand("cirrus", "cluster", "up", "--dir", directory, "--coordinators", "5").requireExitStatus(t, 2)
 	require.Contains(t, refusal.stderr, "the cluster has 3")
-	status := decodeOutput[localcluster.Status](t, runCommand("cirrus", "cluster", "up", "--json", "--dir", directory), 0)
+	status := decodeOutput[localcluster.Status](
+		t,
+		runCommand("cirrus", "cluster", "up", "--json", "--dir", directory),
+		0,
+	)
 	require.Len(t, status.Processes, 9)
 	require.Equal(t, []string{"labs"}, status.Tables)
 }
 
 func TestFailedStartLeavesNoProcess(t *testing.T) {
 	directory := startCluster(t, "--sites", "1")
-	status := decodeOutput[localcluster.Status](t, runCommand("cirrus", "cluster", "down", "--json", "--dir", directory), 0)
+	status := decodeOutput[localcluster.Status](
+		t,
+		runCommand("cirrus", "cluster", "down", "--json", "--dir", directory),
+		0,
+	)
 	// This server only occupies the port of a storage node.
 	listener, err := net.Listen("tcp", status.Processes[3].Address)
 	require.NoError(t, err)

@@ -93,10 +93,20 @@ func plantPatient(t *testing.T, path string) [][]byte {
 	cells[2] = unknownCategory
 	cells[3] = unreadableCell
 	cells[6] = temperature
-	require.NoError(t, os.WriteFile(path, append(content, strings.Repeat(strings.Join(cells, ",")+"\n", 900)...), 0o600))
+	require.NoError(
+		t,
+		os.WriteFile(path, append(content, strings.Repeat(strings.Join(cells, ",")+"\n", 900)...), 0o600),
+	)
 	return [][]byte{
-		[]byte(patientID), []byte(unknownCategory), []byte(unreadableCell), []byte(temperature),
-		binary.LittleEndian.AppendUint64(nil, math.Float64bits(41.2345678)), binary.BigEndian.AppendUint64(nil, math.Float64bits(41.2345678)),
+		[]byte(patientID),
+		[]byte(unknownCategory),
+		[]byte(unreadableCell),
+		[]byte(temperature),
+		binary.LittleEndian.AppendUint64(
+			nil,
+			math.Float64bits(41.2345678),
+		),
+		binary.BigEndian.AppendUint64(nil, math.Float64bits(41.2345678)),
 	}
 }
 
@@ -126,12 +136,31 @@ func TestNothingThatASiteSendsOrLogsHoldsARecordOrModel(t *testing.T) {
 		_, _ = io.WriteString(capture, result.stdout+result.stderr)
 		return result
 	}
-	runObserved("join", "--invitation", a.inviteSite(t, site), "--proxy", a.startDecryptingProxy(t, site, capture)).requireExitStatus(t, 0)
+	runObserved(
+		"join",
+		"--invitation",
+		a.inviteSite(t, site),
+		"--proxy",
+		a.startDecryptingProxy(t, site, capture),
+	).requireExitStatus(
+		t,
+		0,
+	)
 	inputPath := a.simulateRecords(t, site)
 	planted := plantPatient(t, inputPath)
 	runObserved("train", "--table", "labs", "--input", inputPath).requireExitStatus(t, 0)
 
-	process := newCommand("cirrus", "site", "run", "--dir", a.getPath(site), "--publish", "labs=1h", "--log-level", "debug")
+	process := newCommand(
+		"cirrus",
+		"site",
+		"run",
+		"--dir",
+		a.getPath(site),
+		"--publish",
+		"labs=1h",
+		"--log-level",
+		"debug",
+	)
 	process.Stdout = capture
 	process.Stderr = capture
 	require.NoError(t, process.Start())
@@ -139,7 +168,12 @@ func TestNothingThatASiteSendsOrLogsHoldsARecordOrModel(t *testing.T) {
 		require.NoError(t, process.Process.Signal(os.Interrupt))
 		require.NoError(t, process.Wait())
 	})
-	require.Eventually(t, func() bool { return strings.Contains(runObserved("status").stdout, "accepted") }, waitTimeout, pollInterval)
+	require.Eventually(
+		t,
+		func() bool { return strings.Contains(runObserved("status").stdout, "accepted") },
+		waitTimeout,
+		pollInterval,
+	)
 	runObserved("publish", "--table", "labs", "--batches", "2").requireExitStatus(t, 0)
 	// With one other validator stopped, this release needs the observed site's score.
 	killProcess(t, a.directory, "site-2")

@@ -43,7 +43,16 @@ func TestHospitalCommands(t *testing.T) {
 	t.Run("invalid requests name their cause", func(t *testing.T) {
 		requireRefusal(t, "site-2", "release_id", "--release-id", "../escape")
 		// Only the second ID is too long, and nothing is published.
-		result := a.runAtSite("site-2", "publish", "--table", "labs", "--release-id", strings.Repeat("a", 64), "--batches", "2")
+		result := a.runAtSite(
+			"site-2",
+			"publish",
+			"--table",
+			"labs",
+			"--release-id",
+			strings.Repeat("a", 64),
+			"--batches",
+			"2",
+		)
 		require.Empty(t, result.requireExitStatus(t, 1).stdout)
 		requireRefusal(t, "site-2", "row_count", "--rows", "100001")
 		requireRefusal(t, "site-2", "expected 10000 to", "--rows", "9999")
@@ -58,7 +67,17 @@ func TestHospitalCommands(t *testing.T) {
 		require.Positive(t, pid)
 		require.NoError(t, syscall.Kill(pid, syscall.SIGSTOP))
 		defer func() { require.NoError(t, syscall.Kill(pid, syscall.SIGCONT)) }()
-		result := a.runAtSite("site-1", "publish", "--table", "labs", "--release-id", "nightly", "--timeout", "1s", "--json")
+		result := a.runAtSite(
+			"site-1",
+			"publish",
+			"--table",
+			"labs",
+			"--release-id",
+			"nightly",
+			"--timeout",
+			"1s",
+			"--json",
+		)
 		require.Equal(t, protocol.StateAccepted, decodeOutput[[]protocol.Release](t, result, 1)[0].State)
 	})
 
@@ -92,7 +111,11 @@ func TestHospitalCommands(t *testing.T) {
 		retrainSite(t, "site-4")
 		a.startStoppedProcesses(t)
 		requireRefusal(t, "site-4", "local cap")
-		require.Equal(t, 4.0, decodeOutput[state.BudgetStatus](t, a.runAtSite("site-4", "budget", "--json"), 0).Spent.Epsilon())
+		require.Equal(
+			t,
+			4.0,
+			decodeOutput[state.BudgetStatus](t, a.runAtSite("site-4", "budget", "--json"), 0).Spent.Epsilon(),
+		)
 	})
 
 	t.Run("the exchange enforces its own cap", func(t *testing.T) {
@@ -100,14 +123,29 @@ func TestHospitalCommands(t *testing.T) {
 		a.runAs("operator", "alliance", "set-cap", "--site", "site-5", "--epsilon-cap", "2").requireExitStatus(t, 0)
 		retrainSite(t, "site-5")
 		requireRefusal(t, "site-5", "over_budget")
-		require.Regexp(t, `Spent: +epsilon 3,.*\nRegistered at the exchange: +epsilon 2,`, a.runAtSite("site-5", "budget").stdout)
+		require.Regexp(
+			t,
+			`Spent: +epsilon 3,.*\nRegistered at the exchange: +epsilon 2,`,
+			a.runAtSite("site-5", "budget").stdout,
+		)
 		require.Equal(t, first, a.publishBatch(t, "site-5", "within-cap"))
 		a.publishBatch(t, "site-5", "charged-generator", "--generator", first.GeneratorID.String())
 	})
 
 	t.Run("an invitation works once", func(t *testing.T) {
 		invitationPath := a.inviteSite(t, "newcomer")
-		runCommand("cirrus", "site", "join", "--dir", t.TempDir(), "--invitation", invitationPath).requireExitStatus(t, 0)
+		runCommand(
+			"cirrus",
+			"site",
+			"join",
+			"--dir",
+			t.TempDir(),
+			"--invitation",
+			invitationPath,
+		).requireExitStatus(
+			t,
+			0,
+		)
 		refusal := runCommand("cirrus", "site", "join", "--dir", t.TempDir(), "--invitation", invitationPath)
 		require.Contains(t, refusal.requireExitStatus(t, 1).stderr, "invitation")
 	})
@@ -119,7 +157,17 @@ func TestFirstSignalEndsTraining(t *testing.T) {
 	require.NoError(t, err)
 	require.NoError(t, site.SaveSchema(simulator.LabSchema()))
 	require.NoError(t, syscall.Mkfifo(a.getPath("input.csv"), 0o600))
-	process := newCommand("cirrus", "site", "train", "--dir", site.Directory(), "--table", "labs", "--input", a.getPath("input.csv"))
+	process := newCommand(
+		"cirrus",
+		"site",
+		"train",
+		"--dir",
+		site.Directory(),
+		"--table",
+		"labs",
+		"--input",
+		a.getPath("input.csv"),
+	)
 	require.NoError(t, process.Start())
 	// This returns once the command has opened its input.
 	input, err := os.OpenFile(a.getPath("input.csv"), os.O_WRONLY, 0)

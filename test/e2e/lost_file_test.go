@@ -32,5 +32,9 @@ func TestLostFileBlocksNoPullAfterItsRecall(t *testing.T) {
 		return result
 	}
 	pullPublished(0)
-	require.Contains(t, pullPublished(1, "--version", strconv.FormatInt(beforeRecall, 10)).stderr, "the latest version leaves it out")
+	require.Contains(
+		t,
+		pullPublished(1, "--version", strconv.FormatInt(beforeRecall, 10)).stderr,
+		"the latest version leaves it out",
+	)
 }

@@ -79,7 +79,11 @@ func (r commandResult) requireExitStatus(t *testing.T, expected int) commandResu
 
 func decodeOutput[Output any](t *testing.T, result commandResult, expectedExitStatus int) (output Output) {
 	t.Helper()
-	require.NoError(t, json.Unmarshal([]byte(result.requireExitStatus(t, expectedExitStatus).stdout), &output), result.stderr)
+	require.NoError(
+		t,
+		json.Unmarshal([]byte(result.requireExitStatus(t, expectedExitStatus).stdout), &output),
+		result.stderr,
+	)
 	return output
 }
 

@@ -23,6 +23,17 @@ func TestMembersAreListedAndInvitationsCancelled(t *testing.T) {
 	runCommand("cirrus", "site", "join", "--dir", t.TempDir(), "--invitation", invitationPath).requireExitStatus(t, 1)
 	require.Contains(t, cancelInvitation("site-1").requireExitStatus(t, 1).stderr, "already joined")
 
-	runCommand("cirrus", "site", "join", "--dir", t.TempDir(), "--invitation", a.inviteSite(t, "newcomer")).requireExitStatus(t, 0)
+	runCommand(
+		"cirrus",
+		"site",
+		"join",
+		"--dir",
+		t.TempDir(),
+		"--invitation",
+		a.inviteSite(t, "newcomer"),
+	).requireExitStatus(
+		t,
+		0,
+	)
 	require.Regexp(t, `newcomer +site +active`, listMembers())
 }

@@ -14,7 +14,11 @@ import (
 	"cirrus.example/cirrus/test/overlaytest"
 )
 
-var shouldTestMutations = flag.Bool("mutations", false, "build cirrus with each planted bug and require the checker to report it")
+var shouldTestMutations = flag.Bool(
+	"mutations",
+	false,
+	"build cirrus with each planted bug and require the checker to report it",
+)
 
 // mutation is a bug: the replacement of one piece of text in a file under internal/.
 type mutation struct {
@@ -40,8 +44,13 @@ var mutations = []mutation{
 		"version = readLocal(s, poollog.GetVersion)", "version = readLocal(s, poollog.GetVersion) &^ 1"},
 	{checker.PromiseVersions, "log entry with the replica's own clock", "coordinator/ledger/verdicts.go",
 		"NewEntry(generator.Cost, tx.timeMs)", "NewEntry(generator.Cost, time.Now().UnixMicro())"},
-	{checker.PromiseScreening, "rejected batch appended to the log", "coordinator/ledger/verdicts.go",
-		"rejectedReleases.set(", "tx.appendEntry(state.NewEntry(artifactRecord{}.Cost, tx.timeMs)); rejectedReleases.set("},
+	{
+		checker.PromiseScreening,
+		"rejected batch appended to the log",
+		"coordinator/ledger/verdicts.go",
+		"rejectedReleases.set(",
+		"tx.appendEntry(state.NewEntry(artifactRecord{}.Cost, tx.timeMs)); rejectedReleases.set(",
+	},
 	{checker.PromiseQuorum, "quorum one score short", "coordinator/panel/rules.go",
 		"r.GetQuorum(t.InvitedCount)-", "r.GetQuorum(t.InvitedCount)-1-"},
 	{checker.PromiseQuorum, "failing scores ignored", "coordinator/panel/rules.go",
@@ -59,7 +68,12 @@ func buildMutant(t *testing.T, bug mutation) string {
 	if strings.Contains(bug.replacement, "time.Now") {
 		// Replicas that compare their states would stop before the checker sees the fork.
 		hashPath := filepath.Join(repositoryRoot, "internal", "coordinator", "ledger", "state_hash.go")
-		sources[hashPath] = overlaytest.EditSource(t, hashPath, "if !HasClusterVersion(", "if true || !HasClusterVersion(")
+		sources[hashPath] = overlaytest.EditSource(
+			t,
+			hashPath,
+			"if !HasClusterVersion(",
+			"if true || !HasClusterVersion(",
+		)
 	}
 
 	overlayPath := overlaytest.WriteOverlay(t, sources)
@@ -79,15 +93,29 @@ func TestCheckerReportsPlantedBugs(t *testing.T) {
 		t.Skip("run 'make check-mutations'")
 	}
 	runWorkload := func(t *testing.T, executable string) commandResult {
-		return runCommand("cirrus-bench", "run", "--json", "--workload", "testdata/mutations.json", "--output", t.TempDir(),
-			"--cirrus", executable, "--drain-timeout", "10s")
+		return runCommand(
+			"cirrus-bench",
+			"run",
+			"--json",
+			"--workload",
+			"testdata/mutations.json",
+			"--output",
+			t.TempDir(),
+			"--cirrus",
+			executable,
+			"--drain-timeout",
+			"10s",
+		)
 	}
 	runWorkload(t, filepath.Join(binaryDirectory, "cirrus")).requireExitStatus(t, 0)
 	for _, bug := range mutations {
 		t.Run(string(bug.promise)+" "+bug.name, func(t *testing.T) {
 			t.Parallel()
 			violations := decodeOutput[report.Report](t, runWorkload(t, buildMutant(t, bug)), 1).Violations
-			index := slices.IndexFunc(violations, func(violation checker.Violation) bool { return violation.Promise == bug.promise })
+			index := slices.IndexFunc(
+				violations,
+				func(violation checker.Violation) bool { return violation.Promise == bug.promise },
+			)
 			require.GreaterOrEqual(t, index, 0, "violations: %v", violations)
 			t.Log(violations[index].Message)
 		})

@@ -29,7 +29,11 @@ func (a alliance) runAsOperator(t *testing.T, arguments ...string) commandResult
 
 func (a alliance) waitUntilHealthy(t *testing.T) protocol.Status {
 	t.Helper()
-	return decodeOutput[protocol.Status](t, a.runAsOperator(t, "status", "--nodes-only", "--json", "--wait", waitTimeout.String()), 0)
+	return decodeOutput[protocol.Status](
+		t,
+		a.runAsOperator(t, "status", "--nodes-only", "--json", "--wait", waitTimeout.String()),
+		0,
+	)
 }
 
 func (a alliance) stopProcess(t *testing.T, name string) {
@@ -71,7 +75,11 @@ func TestMaintenanceLosesNoRelease(t *testing.T) {
 		a.publishDuring(t, func() {
 			for _, node := range a.waitUntilHealthy(t).Nodes {
 				a.stopProcess(t, node.Name)
-				require.Regexp(t, node.Name+` +\S+ +unavailable`, a.runAs("auditor", "alliance", "status").requireExitStatus(t, 1).stdout)
+				require.Regexp(
+					t,
+					node.Name+` +\S+ +unavailable`,
+					a.runAs("auditor", "alliance", "status").requireExitStatus(t, 1).stdout,
+				)
 				a.startStoppedProcesses(t)
 				a.waitUntilHealthy(t)
 			}
@@ -83,7 +91,18 @@ func TestMaintenanceLosesNoRelease(t *testing.T) {
 			for _, role := range []string{"coordinator", "storage"} {
 				removed := role + "-1"
 				added := role + "-4"
-				a.runAsOperator(t, "add-node", "--role", role, "--name", added, "--address", chooseAddress(t), "--output", a.getPath(added))
+				a.runAsOperator(
+					t,
+					"add-node",
+					"--role",
+					role,
+					"--name",
+					added,
+					"--address",
+					chooseAddress(t),
+					"--output",
+					a.getPath(added),
+				)
 				a.runAs("operator", "alliance", "status", "--nodes-only").requireExitStatus(t, 1)
 				a.startStoppedProcesses(t)
 				a.waitUntilHealthy(t)
@@ -110,12 +129,26 @@ func TestMaintenanceLosesNoRelease(t *testing.T) {
 			killProcess(t, a.directory, name)
 			require.NoError(t, os.RemoveAll(a.getPath(name+"/data")))
 		}
-		runCommand("cirrus", "alliance", "restore", "--dir", a.getPath("coordinator-4"), "--backup", backupPath).requireExitStatus(t, 0)
+		runCommand(
+			"cirrus",
+			"alliance",
+			"restore",
+			"--dir",
+			a.getPath("coordinator-4"),
+			"--backup",
+			backupPath,
+		).requireExitStatus(
+			t,
+			0,
+		)
 		local, err := localcluster.Open(a.directory)
 		require.NoError(t, err)
 		local.Executable = filepath.Join(binaryDirectory, "cirrus")
 		local.IsDetached = true
-		require.NoError(t, localcluster.ApplyToProcesses(local.ListProcesses(protocol.RoleCoordinator), (*localcluster.Process).Start))
+		require.NoError(
+			t,
+			localcluster.ApplyToProcesses(local.ListProcesses(protocol.RoleCoordinator), (*localcluster.Process).Start),
+		)
 		a.runAsOperator(t, "resume")
 		a.waitUntilHealthy(t)
 		require.Equal(t, expectedFiles, a.pullVersion(t, release.Version, "published"))
@@ -141,7 +174,13 @@ func TestServersReportHealthAndMetrics(t *testing.T) {
 	a := alliance{startCluster(t, "--storage-nodes", "1", "--sites", "1")}
 	runCommand("cirrus", "cluster", "down", "--dir", a.directory).requireExitStatus(t, 0)
 	waitForStatusCode := func(url string, expected int) {
-		require.Eventually(t, func() bool { actual, _ := fetchPage(url); return actual == expected }, waitTimeout, pollInterval, url)
+		require.Eventually(
+			t,
+			func() bool { actual, _ := fetchPage(url); return actual == expected },
+			waitTimeout,
+			pollInterval,
+			url,
+		)
 	}
 	startServer := func(member string, arguments ...string) string {
 		address := chooseAddress(t)

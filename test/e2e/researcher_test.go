@@ -28,7 +28,16 @@ func (a alliance) waitForConsensus(t *testing.T) client.Card {
 func (a alliance) pullVersion(t *testing.T, version int64, view string, flags ...string) map[string]digest.Digest {
 	outputDirectory := t.TempDir()
 	arguments := []string{
-		"pool", "pull", "--table", "labs", "--version", strconv.FormatInt(version, 10), "--view", view, "--output", outputDirectory,
+		"pool",
+		"pull",
+		"--table",
+		"labs",
+		"--version",
+		strconv.FormatInt(version, 10),
+		"--view",
+		view,
+		"--output",
+		outputDirectory,
 	}
 	a.runAs("reader", append(arguments, flags...)...).requireExitStatus(t, 0)
 	files, err := os.ReadDir(outputDirectory)
@@ -47,7 +56,11 @@ func (a alliance) countSharedFiles(t *testing.T, schemaName string) int {
 	pool, err := client.Open(a.getPath("reader"))
 	require.NoError(t, err)
 	defer pool.Close()
-	request := httptest.NewRequest(http.MethodPost, "/shares/cirrus/schemas/"+schemaName+"/tables/labs/query", strings.NewReader("{}"))
+	request := httptest.NewRequest(
+		http.MethodPost,
+		"/shares/cirrus/schemas/"+schemaName+"/tables/labs/query",
+		strings.NewReader("{}"),
+	)
 	request.Header.Set("Authorization", "Bearer token")
 	response := httptest.NewRecorder()
 	gateway.NewHandler(pool, "token").ServeHTTP(response, request)
@@ -60,7 +73,9 @@ func TestPinnedVersionSurvivesGrowthRecallAndOutage(t *testing.T) {
 	a := startTrainedAlliance(t)
 	outputDirectory := t.TempDir()
 	pullLatest := func(arguments ...string) commandResult {
-		return a.runAs("reader", append([]string{"pool", "pull", "--table", "labs", "--output", outputDirectory}, arguments...)...)
+		return a.runAs(
+			"reader",
+			append([]string{"pool", "pull", "--table", "labs", "--output", outputDirectory}, arguments...)...)
 	}
 	a.publishBatch(t, "site-1", "first")
 	require.Contains(t, pullLatest().requireExitStatus(t, 1).stderr, "too few sites")
@@ -80,14 +95,39 @@ func TestPinnedVersionSurvivesGrowthRecallAndOutage(t *testing.T) {
 	require.Contains(t, pullLatest("--view", "published").requireExitStatus(t, 1).stderr, "not part of this pull")
 	require.Contains(t, pullLatest("--include-recalled").requireExitStatus(t, 2).stderr, "requires --view published")
 	require.Contains(t, pullLatest("--site", "site-1").requireExitStatus(t, 2).stderr, "belong to no site")
-	require.Contains(t, pullLatest("--view", "published", "--site", "site-1,site2").requireExitStatus(t, 1).stderr, `from sites ["site2"]`)
+	require.Contains(
+		t,
+		pullLatest("--view", "published", "--site", "site-1,site2").requireExitStatus(t, 1).stderr,
+		`from sites ["site2"]`,
+	)
 
-	evaluation := a.runAs("reader", "pool", "evaluate", "--table", "labs", "--json", "--input", a.simulateRecords(t, "test-9"))
+	evaluation := a.runAs(
+		"reader",
+		"pool",
+		"evaluate",
+		"--table",
+		"labs",
+		"--json",
+		"--input",
+		a.simulateRecords(t, "test-9"),
+	)
 	require.Greater(t, decodeOutput[learner.Metrics](t, evaluation, 0).AUC, 0.75)
 	comparison := decodeOutput[struct{ Comparison learner.Comparison }](t, evaluation, 0).Comparison
 	require.Greater(t, min(comparison.Own.AUC, comparison.Synthetic.AUC, comparison.Combined.AUC), 0.75)
 
-	a.runAs("operator", "alliance", "recall", "--site", "site-2", "--all", "--reason", "mislabeled").requireExitStatus(t, 0)
+	a.runAs(
+		"operator",
+		"alliance",
+		"recall",
+		"--site",
+		"site-2",
+		"--all",
+		"--reason",
+		"mislabeled",
+	).requireExitStatus(
+		t,
+		0,
+	)
 	require.Equal(t, siteCount-1, a.countSharedFiles(t, "consensus"))
 	require.Equal(t, siteCount-1, a.countSharedFiles(t, "published"))
 	require.Equal(t, siteCount, a.countSharedFiles(t, "published_with_recalled"))
@@ -99,9 +139,27 @@ func TestPinnedVersionSurvivesGrowthRecallAndOutage(t *testing.T) {
 	require.Len(t, a.pullVersion(t, recalled.Version, "published"), siteCount-1)
 	require.Equal(t, published, a.pullVersion(t, recalled.Version, "published", "--include-recalled"))
 	// The first batch is not recalled, but its consensus rows come from a model that the recalled one shaped.
-	firstURL := a.runAs("reader", "pool", "urls", "--table", "labs", "--version", strconv.FormatInt(pinned.Version, 10), "--max-batches", "1")
-	require.Contains(t, firstURL.requireExitStatus(t, 0).stderr, "fitted to batches that are now recalled: [\"site-2: mislabeled\"]")
-	require.Contains(t, pullLatest("--version", strconv.FormatInt(pinned.Version, 10)).requireExitStatus(t, 0).stderr, "1 of these batches are recalled")
+	firstURL := a.runAs(
+		"reader",
+		"pool",
+		"urls",
+		"--table",
+		"labs",
+		"--version",
+		strconv.FormatInt(pinned.Version, 10),
+		"--max-batches",
+		"1",
+	)
+	require.Contains(
+		t,
+		firstURL.requireExitStatus(t, 0).stderr,
+		"fitted to batches that are now recalled: [\"site-2: mislabeled\"]",
+	)
+	require.Contains(
+		t,
+		pullLatest("--version", strconv.FormatInt(pinned.Version, 10)).requireExitStatus(t, 0).stderr,
+		"1 of these batches are recalled",
+	)
 
 	for _, name := range []string{"coordinator-1", "coordinator-2", "coordinator-3", "storage-1"} {
 		killProcess(t, a.directory, name)

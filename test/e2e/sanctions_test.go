@@ -28,12 +28,27 @@ func TestOperatorAndPublisherSeeEachSanction(t *testing.T) {
 		path := a.simulateRecords(t, "site-7")
 		records, err := os.ReadFile(path)
 		require.NoError(t, err)
-		require.NoError(t, os.WriteFile(path, []byte(strings.NewReplacer(",0\n", ",1\n", ",1\n", ",0\n").Replace(string(records))), 0o600))
+		require.NoError(
+			t,
+			os.WriteFile(
+				path,
+				[]byte(strings.NewReplacer(",0\n", ",1\n", ",1\n", ",0\n").Replace(string(records))),
+				0o600,
+			),
+		)
 		a.runAtSite("site-7", "train", "--table", "labs", "--input", path).requireExitStatus(t, 0)
-		require.Contains(t, a.runAtSite("site-7", "score", "--table", "labs").stderr, "other sites' accepted batches fail")
+		require.Contains(
+			t,
+			a.runAtSite("site-7", "score", "--table", "labs").stderr,
+			"other sites' accepted batches fail",
+		)
 
 		for range 9 {
-			require.Contains(t, a.runAtSite("site-7", "publish", "--table", "labs").requireExitStatus(t, 1).stdout, "rejected")
+			require.Contains(
+				t,
+				a.runAtSite("site-7", "publish", "--table", "labs").requireExitStatus(t, 1).stdout,
+				"rejected",
+			)
 		}
 		require.Contains(t, getSiteStatus("site-7"), "one batch every 1s")
 		status := runAsOperator("status", "--nodes-only").stdout
@@ -57,7 +72,11 @@ func TestOperatorAndPublisherSeeEachSanction(t *testing.T) {
 		require.Regexp(t, `failure +table labs .*backdoor.*cirrus site train`, getSiteStatus("site-2"))
 		require.Regexp(t, `accepted +in version \d+; recalled: backdoor`, getSiteStatus("site-2"))
 		for _, subcommand := range []string{"score", "publish"} {
-			require.Contains(t, a.runAtSite("site-2", subcommand, "--table", "labs").requireExitStatus(t, 1).stderr, "cirrus site train")
+			require.Contains(
+				t,
+				a.runAtSite("site-2", subcommand, "--table", "labs").requireExitStatus(t, 1).stderr,
+				"cirrus site train",
+			)
 		}
 	})
 }

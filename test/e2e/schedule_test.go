@@ -32,7 +32,12 @@ func TestScheduledPublishesContinueAfterRetrainingPastTheCap(t *testing.T) {
 		// The second new release cannot have been in progress before this call.
 		for range 2 {
 			sequence := getNewestRelease().Sequence
-			require.Eventually(t, func() bool { return getNewestRelease().Sequence > sequence }, waitTimeout, pollInterval)
+			require.Eventually(
+				t,
+				func() bool { return getNewestRelease().Sequence > sequence },
+				waitTimeout,
+				pollInterval,
+			)
 		}
 		require.Equal(t, first.GeneratorID, getNewestRelease().GeneratorID)
 	}

@@ -51,7 +51,11 @@ func TestListedTableWorksWhileIdleSitesJoin(t *testing.T) {
 	require.Contains(t, a.runAtSite("site-1", "status").requireExitStatus(t, 0).stdout, "6 sites, at a colluder count")
 
 	t.Run("non-member spends nothing", func(t *testing.T) {
-		require.Contains(t, a.runAtSite("site-7", "status").requireExitStatus(t, 0).stdout, "not a member of table labs")
+		require.Contains(
+			t,
+			a.runAtSite("site-7", "status").requireExitStatus(t, 0).stdout,
+			"not a member of table labs",
+		)
 		refusal := a.runAtSite("site-7", "train", "--table", "labs", "--input", a.simulateRecords(t, "site-7"))
 		require.Contains(t, refusal.requireExitStatus(t, 1).stderr, "not a member")
 		require.Regexp(t, `local budget +spent epsilon 0 of`, a.runAtSite("site-7", "status").stdout)

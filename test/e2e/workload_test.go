@@ -21,7 +21,11 @@ func requireCleanReport(t *testing.T, result commandResult, publishCount int) re
 	decoded := decodeOutput[report.Report](t, result, 0)
 	require.Empty(t, decoded.Violations)
 	require.Zero(t, decoded.Honest.Unfinished+decoded.FaultySites.Unfinished+decoded.Read.FailedCount)
-	require.Equal(t, publishCount, decoded.Honest.Published+decoded.Poisoned.Published+decoded.FaultySites.Published+decoded.OverBudgetCount)
+	require.Equal(
+		t,
+		publishCount,
+		decoded.Honest.Published+decoded.Poisoned.Published+decoded.FaultySites.Published+decoded.OverBudgetCount,
+	)
 	require.Greater(t, decoded.Honest.Accepted+decoded.FaultySites.Accepted, publishCount/2)
 	require.GreaterOrEqual(t, min(decoded.Checked.FetchCount, decoded.Checked.VerdictCount), decoded.Honest.Accepted)
 	require.Len(t, decoded.Checked.StoppedStorageNodes, 1)
@@ -33,7 +37,11 @@ func TestEveryFaultActionKeepsThePromises(t *testing.T) {
 		t.Skip("fill_disk requires Linux")
 	}
 	output := t.TempDir()
-	result := requireCleanReport(t, runCommand("cirrus-bench", "run", "--json", "--workload", "testdata/every_fault.json", "--output", output), 80)
+	result := requireCleanReport(
+		t,
+		runCommand("cirrus-bench", "run", "--json", "--workload", "testdata/every_fault.json", "--output", output),
+		80,
+	)
 	require.Positive(t, result.Poisoned.Rejected)
 	require.Positive(t, result.Attempts[protocol.CodeConflict])
 	require.Positive(t, result.OverBudgetCount)

@@ -17,7 +17,14 @@ type importGraph map[string][]string
 
 // loadImportGraph omits the imports of tests and of the standard library.
 func loadImportGraph(t *testing.T) importGraph {
-	output, err := exec.Command("go", "list", "-deps", "-f", `{{if not .Standard}}{{.ImportPath}} {{join .Imports " "}}{{end}}`, modulePrefix+"...").Output()
+	output, err := exec.Command(
+		"go",
+		"list",
+		"-deps",
+		"-f",
+		`{{if not .Standard}}{{.ImportPath}} {{join .Imports " "}}{{end}}`,
+		modulePrefix+"...",
+	).Output()
 	require.NoError(t, err)
 	graph := importGraph{}
 	for line := range strings.Lines(strings.ReplaceAll(string(output), modulePrefix, "")) {
@@ -50,11 +57,20 @@ func matchTrees(roots ...string) func(string) bool {
 func TestImportBoundaries(t *testing.T) {
 	graph := loadImportGraph(t)
 	trainingDependencies := graph.listDependencies("internal/site/training")
-	require.Subset(t, trainingDependencies, []string{"internal/site/records/source", "internal/site/state", "internal/privacy/dp"})
+	require.Subset(
+		t,
+		trainingDependencies,
+		[]string{"internal/site/records/source", "internal/site/state", "internal/privacy/dp"},
+	)
 
 	t.Run("training has no network code", func(t *testing.T) {
 		// These file format libraries import net or net/http for helpers that training does not call.
-		isExempt := matchTrees("github.com/parquet-go/parquet-go", "github.com/xuri/excelize", "github.com/andybalholm/brotli", "github.com/google/uuid")
+		isExempt := matchTrees(
+			"github.com/parquet-go/parquet-go",
+			"github.com/xuri/excelize",
+			"github.com/andybalholm/brotli",
+			"github.com/google/uuid",
+		)
 		isForbidden := matchTrees("net", "crypto/tls", "os/exec", "internal/transport/rpc")
 		for _, path := range slices.DeleteFunc(trainingDependencies, isExempt) {
 			for _, imported := range graph[path] {
@@ -65,13 +81,27 @@ func TestImportBoundaries(t *testing.T) {
 	requireOnlyImporters := func(t *testing.T, target string, allowed ...string) {
 		for path := range graph {
 			if !matchTrees(append(allowed, target)...)(path) {
-				require.False(t, slices.ContainsFunc(graph.listDependencies(path), matchTrees(target)), "%s depends on %s", path, target)
+				require.False(
+					t,
+					slices.ContainsFunc(graph.listDependencies(path), matchTrees(target)),
+					"%s depends on %s",
+					path,
+					target,
+				)
 			}
 		}
 	}
 	// The site agent and every exchange package are outside this list.
 	t.Run("only training opens records", func(t *testing.T) {
-		requireOnlyImporters(t, "internal/site/records", "internal/site/training", "internal/site/quality", "internal/admin/demo", "bench", "cmd")
+		requireOnlyImporters(
+			t,
+			"internal/site/records",
+			"internal/site/training",
+			"internal/site/quality",
+			"internal/admin/demo",
+			"bench",
+			"cmd",
+		)
 	})
 	t.Run("no attack code ships to hospitals", func(t *testing.T) {
 		requireOnlyImporters(t, "bench", "cmd/cirrus-bench")

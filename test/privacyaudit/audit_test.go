@@ -17,11 +17,17 @@ import (
 	"cirrus.example/cirrus/test/overlaytest"
 )
 
-var trialCount = flag.Int("trials", 0, "fits for each dataset in the membership audit; 0 runs a short audit of tables only")
+var trialCount = flag.Int(
+	"trials",
+	0,
+	"fits for each dataset in the membership audit; 0 runs a short audit of tables only",
+)
 
 var (
 	targets         = []string{"table_generator", "table_reference", "label_model", "scan_generator", "scan_reference"}
-	wrappedFunction = regexp.MustCompile(`(?m)^(func (?:\(a \*Accountant\) )?)(Partition|ReleaseVector|SelectIndex|SelectRows|WeighRows)\(`)
+	wrappedFunction = regexp.MustCompile(
+		`(?m)^(func (?:\(a \*Accountant\) )?)(Partition|ReleaseVector|SelectIndex|SelectRows|WeighRows)\(`,
+	)
 )
 
 type probeResult struct {
@@ -47,7 +53,17 @@ func buildProbe(t *testing.T) string {
 	}
 	overlayPath := overlaytest.WriteOverlay(t, sources)
 	probePath := filepath.Join(t.TempDir(), "probe")
-	output, err := exec.Command("go", "build", "-buildvcs=false", "-tags=privacyaudit", "-overlay", overlayPath, "-o", probePath, "./probe").CombinedOutput()
+	output, err := exec.Command(
+		"go",
+		"build",
+		"-buildvcs=false",
+		"-tags=privacyaudit",
+		"-overlay",
+		overlayPath,
+		"-o",
+		probePath,
+		"./probe",
+	).CombinedOutput()
 	require.NoError(t, err, "%s", output)
 	return probePath
 }
@@ -66,7 +82,11 @@ func TestPrivacy(t *testing.T) {
 	for _, target := range targets {
 		t.Run("replay/"+target, func(t *testing.T) {
 			result := runProbe(t, probePath, target, "none", 0)
-			t.Logf("%d releases; the worst planted patient loses %.3f of the budget", result.ReleaseCount, result.BudgetFraction)
+			t.Logf(
+				"%d releases; the worst planted patient loses %.3f of the budget",
+				result.ReleaseCount,
+				result.BudgetFraction,
+			)
 			require.Empty(t, result.Violations)
 			require.Positive(t, result.BudgetFraction)
 			if target == "table_generator" {
@@ -90,7 +110,14 @@ func TestPrivacy(t *testing.T) {
 				}
 				bound := runProbe(t, probePath, target, fault, count).EpsilonLowerBound
 				t.Logf("fault %s, %d trials: epsilon is at least %.2f", fault, count, bound)
-				require.Equal(t, fault != "none", bound > 1, "fault %s gives the bound %.2f at a declared epsilon of 1", fault, bound)
+				require.Equal(
+					t,
+					fault != "none",
+					bound > 1,
+					"fault %s gives the bound %.2f at a declared epsilon of 1",
+					fault,
+					bound,
+				)
 			}
 		})
 	}

@@ -45,7 +45,12 @@ func TestRangeBackdoorPassesInspectionAndFailsAValidator(t *testing.T) {
 			rows.ApplyEncoding()
 			inspection := inspector.Inspect(rows)
 			inspector.Commit(rows, inspection, nil)
-			require.Less(t, computeFloorScore(inspection, screen.ListInspectionChecks(tableSchema)), 1.0, tableSchema.Name)
+			require.Less(
+				t,
+				computeFloorScore(inspection, screen.ListInspectionChecks(tableSchema)),
+				1.0,
+				tableSchema.Name,
+			)
 			score := computeFloorScore(reference.Measure(rows), screen.ListReferenceChecks(tableSchema))
 			maxValidatorScore = max(maxValidatorScore, score)
 		}

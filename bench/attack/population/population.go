@@ -55,7 +55,12 @@ func Simulate(tableSchema *schema.Schema, options Options) *Population {
 		if tableSchema.Kind == schema.KindTable {
 			defaultCount = 16_000 + 4000*(site%7)
 		}
-		return simulator.Simulate(tableSchema, firstSeed+uint64(split), site, options.countPatients(split, defaultCount))
+		return simulator.Simulate(
+			tableSchema,
+			firstSeed+uint64(split),
+			site,
+			options.countPatients(split, defaultCount),
+		)
 	}
 	if tableSchema.Kind == schema.KindTable {
 		var tables [][][]byte

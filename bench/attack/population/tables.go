@@ -82,7 +82,9 @@ func drawSkew(tableSchema *schema.Schema, columns [][]byte, site int, random *ra
 			rank += shares[level]
 		}
 		if column.Type == schema.TypeFloat && rank > 0 {
-			skew.levelShifts[index] = int(math.Round(0.1 * random.NormFloat64() * stat.PopStdDev(levels, shares[:len(levels)])))
+			skew.levelShifts[index] = int(
+				math.Round(0.1 * random.NormFloat64() * stat.PopStdDev(levels, shares[:len(levels)])),
+			)
 		}
 		if column.IsNumeric() && random.Float64() < 0.1 {
 			skew.missingRates[index] = min(1, 1.2*random.Float64())

@@ -53,22 +53,42 @@ func (c *checker) checkBudgets() {
 	for _, site := range c.Sites {
 		var accepted accountState
 		for _, observed := range entries[site.Name] {
-			accepted = accepted.addCharge(protocol.Charge{ArtifactID: observed.Entry.GeneratorID, Cost: observed.Entry.GeneratorCost})
+			accepted = accepted.addCharge(
+				protocol.Charge{ArtifactID: observed.Entry.GeneratorID, Cost: observed.Entry.GeneratorCost},
+			)
 		}
 		if accepted.Spent.Exceeds(site.Account.Cap) {
-			c.addViolation(PromiseBudget, "the accepted batches of %s cost (%v); its cap is (%v)", site.Name, accepted.Spent, site.Account.Cap)
+			c.addViolation(
+				PromiseBudget,
+				"the accepted batches of %s cost (%v); its cap is (%v)",
+				site.Name,
+				accepted.Spent,
+				site.Account.Cap,
+			)
 		}
 		operations := buildChargeOperations(publishes[site.Name], charges[site.Name])
 		for _, read := range accounts[site.Name] {
 			observed := newAccountState(read.Account.Cap, read.Account.Charges)
 			if observed.Balance != read.Account.Balance {
-				c.addViolation(PromiseBudget, "%s has spent (%v), but its artifacts cost (%v)", site.Name, read.Account.Spent, observed.Spent)
+				c.addViolation(
+					PromiseBudget,
+					"%s has spent (%v), but its artifacts cost (%v)",
+					site.Name,
+					read.Account.Spent,
+					observed.Spent,
+				)
 			}
 			operations = append(operations, newOperation(read.Interval, func(state accountState) (accountState, bool) {
 				return state, state == observed
 			}))
 		}
-		checkLinearizability(c, PromiseBudget, "the budget of "+site.Name, newAccountState(site.Account.Cap, site.Account.Charges), operations)
+		checkLinearizability(
+			c,
+			PromiseBudget,
+			"the budget of "+site.Name,
+			newAccountState(site.Account.Cap, site.Account.Charges),
+			operations,
+		)
 	}
 }
 
@@ -102,9 +122,12 @@ func buildChargeOperations(publishes []*history.Publish, charges []*history.Char
 	for _, charge := range charges {
 		addRequest(charge.Interval, charge.Generator, charge.Code)
 		if charge.Code == "" {
-			operations = append(operations, newOperation(charge.Interval, func(state accountState) (accountState, bool) {
-				return state, state.Balance == charge.Balance && state.addCharge(charge.Generator) == state
-			}))
+			operations = append(
+				operations,
+				newOperation(charge.Interval, func(state accountState) (accountState, bool) {
+					return state, state.Balance == charge.Balance && state.addCharge(charge.Generator) == state
+				}),
+			)
 		}
 	}
 	for generator, interval := range writes {

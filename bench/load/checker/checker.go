@@ -92,7 +92,11 @@ func (c *checker) checkCompleteness() {
 	}
 	for runner := range c.Runs[0].RunnerCount {
 		if verification, isFound := lastVerifications[runner]; !isFound {
-			c.addViolation(PromiseEvidence, "the history of runner %d is missing or ends before its final reads", runner)
+			c.addViolation(
+				PromiseEvidence,
+				"the history of runner %d is missing or ends before its final reads",
+				runner,
+			)
 		} else if verification.Code != "" {
 			c.addViolation(PromiseEvidence, "the final reads of runner %d failed: %s", runner, verification.Message)
 		}
@@ -107,7 +111,13 @@ func newOperation[State comparable](interval history.Interval, step transition[S
 	return porcupine.Operation{Input: step, Call: int64(interval.Start), Return: int64(interval.End)}
 }
 
-func checkLinearizability[State comparable](c *checker, promise Promise, subject string, initial State, operations []porcupine.Operation) {
+func checkLinearizability[State comparable](
+	c *checker,
+	promise Promise,
+	subject string,
+	initial State,
+	operations []porcupine.Operation,
+) {
 	model := porcupine.Model{
 		Init: func() any { return initial },
 		Step: func(state, input, _ any) (bool, any) {
@@ -119,7 +129,13 @@ func checkLinearizability[State comparable](c *checker, promise Promise, subject
 	case porcupine.Illegal:
 		c.addViolation(promise, "the %d calls on %s are not linearizable", len(operations), subject)
 	case porcupine.Unknown:
-		c.addViolation(PromiseEvidence, "found no linearization of the %d calls on %s in %v", len(operations), subject, searchTimeout)
+		c.addViolation(
+			PromiseEvidence,
+			"found no linearization of the %d calls on %s in %v",
+			len(operations),
+			subject,
+			searchTimeout,
+		)
 	}
 }
 

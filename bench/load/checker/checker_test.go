@@ -37,11 +37,18 @@ func deriveKey(name string) ed25519.PrivateKey {
 // intervals 100 to 150 and 200 to 250.
 func newValidHistory() *history.History {
 	directory := &protocol.Directory{ColluderCount: testColluderCount}
-	policy := protocol.Policy{ColluderCount: testColluderCount, ReferenceThresholds: []float64{1}, InspectionThresholds: []float64{1}}
+	policy := protocol.Policy{
+		ColluderCount:        testColluderCount,
+		ReferenceThresholds:  []float64{1},
+		InspectionThresholds: []float64{1},
+	}
 	for index := range testSiteCount {
 		name := fmt.Sprintf("site-%02d", index)
 		policy.Validators = append(policy.Validators, name)
-		directory.Members = append(directory.Members, protocol.Member{Peer: protocol.Peer{Name: name}, SigningKey: deriveKey(name).Public().(ed25519.PublicKey)})
+		directory.Members = append(
+			directory.Members,
+			protocol.Member{Peer: protocol.Peer{Name: name}, SigningKey: deriveKey(name).Public().(ed25519.PublicKey)},
+		)
 	}
 	account := protocol.Account{Balance: protocol.Balance{Cap: testCost.Add(testCost)}}
 	h := &history.History{
@@ -51,7 +58,12 @@ func newValidHistory() *history.History {
 		Verifications: []history.Verification{{}},
 	}
 	for index := range int64(2) {
-		account.Charges, account.Spent = append(account.Charges, addAcceptedRelease(h, index)), account.Spent.Add(testCost)
+		account.Charges, account.Spent = append(
+			account.Charges,
+			addAcceptedRelease(h, index),
+		), account.Spent.Add(
+			testCost,
+		)
 	}
 	h.Accounts = []history.Account{{Interval: newInterval(900), Site: publisher, Account: account}}
 	return h
@@ -66,14 +78,22 @@ func addAcceptedRelease(h *history.History, index int64) protocol.Charge {
 	key := history.ReleaseKey{Site: publisher, ReleaseID: fmt.Sprint(index)}
 	generator := protocol.Charge{ArtifactID: digest.Digest{1, byte(index)}, Cost: testCost}
 	manifest := protocol.Manifest{Site: publisher, ReleaseID: key.ReleaseID, GeneratorID: generator.ArtifactID}
-	pending := protocol.Release{Manifest: manifest, Sequence: uint64(index + 1), FileDigest: digest.Digest{2, byte(index)}, State: protocol.StatePending}
+	pending := protocol.Release{
+		Manifest:   manifest,
+		Sequence:   uint64(index + 1),
+		FileDigest: digest.Digest{2, byte(index)},
+		State:      protocol.StatePending,
+	}
 	accepted := pending
 	accepted.State = protocol.StateAccepted
 	accepted.Version = index + 1
 	record := history.Panel{
 		Submission: protocol.Submission{
-			Sequence: pending.Sequence, Manifest: manifest, Signature: protocol.Sign(deriveKey(publisher), manifest).Signature,
-			FileDigest: pending.FileDigest, Inspection: []float64{0},
+			Sequence:   pending.Sequence,
+			Manifest:   manifest,
+			Signature:  protocol.Sign(deriveKey(publisher), manifest).Signature,
+			FileDigest: pending.FileDigest,
+			Inspection: []float64{0},
 		},
 		Verdicts: []protocol.Verdict{{State: accepted.State, Version: accepted.Version}},
 	}
@@ -81,11 +101,24 @@ func addAcceptedRelease(h *history.History, index int64) protocol.Charge {
 	entry := record.Submission.NewEntry(testCost, 0)
 	entry.Index = index
 
-	h.Publishes = append(h.Publishes, history.Publish{Interval: newInterval(start), ReleaseKey: key, Generator: generator, Release: &pending})
-	h.Statuses = append(h.Statuses, history.Status{Interval: newInterval(start + 20), ReleaseKey: key, Release: &accepted})
-	h.LatestReads = append(h.LatestReads, history.LatestRead{Interval: newInterval(start + 40), Version: accepted.Version})
+	h.Publishes = append(
+		h.Publishes,
+		history.Publish{Interval: newInterval(start), ReleaseKey: key, Generator: generator, Release: &pending},
+	)
+	h.Statuses = append(
+		h.Statuses,
+		history.Status{Interval: newInterval(start + 20), ReleaseKey: key, Release: &accepted},
+	)
+	h.LatestReads = append(
+		h.LatestReads,
+		history.LatestRead{Interval: newInterval(start + 40), Version: accepted.Version},
+	)
 	h.Entries = append(h.Entries, history.Entry{Time: start + 50, Entry: *entry})
-	h.Listings = append(h.Listings, history.Listing{Node: "a", Version: accepted.Version}, history.Listing{Node: "b", Version: accepted.Version})
+	h.Listings = append(
+		h.Listings,
+		history.Listing{Node: "a", Version: accepted.Version},
+		history.Listing{Node: "b", Version: accepted.Version},
+	)
 	h.Fetches = append(h.Fetches, history.Fetch{ReleaseKey: key, Digest: pending.FileDigest})
 	h.Panels = append(h.Panels, record)
 	return generator
@@ -104,7 +137,10 @@ func setScores(h *history.History, record *history.Panel, passCount, failCount i
 }
 
 func listMembers(h *history.History, memberCount, colluderCount int) {
-	memberSet := protocol.MemberSet{Members: h.Policies[0].Policy.Validators[:memberCount], ColluderCount: colluderCount}
+	memberSet := protocol.MemberSet{
+		Members:       h.Policies[0].Policy.Validators[:memberCount],
+		ColluderCount: colluderCount,
+	}
 	h.Runs[0].Directory.Tables = []protocol.Table{{MemberSet: memberSet}}
 }
 
@@ -227,7 +263,13 @@ func TestLatestSweepAgreesWithLinearizabilitySearch(t *testing.T) {
 			start := time.Duration(random.IntN(40))
 			read := history.LatestRead{Interval: newInterval(start), Version: int64(start)/10 + random.Int64N(3)}
 			sweep.LatestReads = append(sweep.LatestReads, read)
-			operations = append(operations, newOperation(read.Interval, func(version int64) (int64, bool) { return read.Version, read.Version >= version }))
+			operations = append(
+				operations,
+				newOperation(
+					read.Interval,
+					func(version int64) (int64, bool) { return read.Version, read.Version >= version },
+				),
+			)
 		}
 		sweep.checkLatest(0)
 		checkLinearizability(&search, PromiseVersions, "latest", int64(0), operations)

@@ -100,7 +100,13 @@ func (c *checker) checkReleaseIDs() {
 	for key, entries := range c.GroupBatchEntries() {
 		for _, observed := range entries {
 			if firstIndex := entries[0].Entry.Index; observed.Entry.Index != firstIndex {
-				c.addViolation(PromiseReleaseID, "release %v is in the log at indexes %d and %d", key, firstIndex, observed.Entry.Index)
+				c.addViolation(
+					PromiseReleaseID,
+					"release %v is in the log at indexes %d and %d",
+					key,
+					firstIndex,
+					observed.Entry.Index,
+				)
 			}
 		}
 	}
@@ -118,12 +124,24 @@ func (c *checker) checkDurability() {
 			if fetch.Code != "" {
 				c.addViolation(PromiseDurability, "acknowledged release %v cannot be fetched: %s", key, fetch.Message)
 			} else if fetch.Digest != publish.Release.FileDigest {
-				c.addViolation(PromiseDurability, "release %v has digest %v; expected %v", key, fetch.Digest, publish.Release.FileDigest)
+				c.addViolation(
+					PromiseDurability,
+					"release %v has digest %v; expected %v",
+					key,
+					fetch.Digest,
+					publish.Release.FileDigest,
+				)
 			}
 		}
 		for _, status := range statuses[key] {
 			if status.Release == nil && status.Start > publish.End {
-				c.addViolation(PromiseDurability, "release %v was acknowledged at %v and not found at %v", key, publish.End, status.Start)
+				c.addViolation(
+					PromiseDurability,
+					"release %v was acknowledged at %v and not found at %v",
+					key,
+					publish.End,
+					status.Start,
+				)
 			}
 		}
 	}
@@ -143,21 +161,45 @@ func (c *checker) checkScreening() {
 		if release.State == protocol.StateAccepted {
 			isAccepted[key] = true
 			if len(entries[key]) == 0 && release.Version <= observedVersion {
-				c.addViolation(PromiseScreening, "release %v was accepted in version %d, but is not in the log", key, release.Version)
+				c.addViolation(
+					PromiseScreening,
+					"release %v was accepted in version %d, but is not in the log",
+					key,
+					release.Version,
+				)
 			}
 		}
 		for _, observed := range entries[key] {
 			switch entry := observed.Entry; release.State {
 			case protocol.StatePending:
 				if observed.Runner == status.Runner && observed.Time < status.Start {
-					c.addViolation(PromiseScreening, "release %v was in the log at %v and still pending at %v", key, observed.Time, status.Start)
+					c.addViolation(
+						PromiseScreening,
+						"release %v was in the log at %v and still pending at %v",
+						key,
+						observed.Time,
+						status.Start,
+					)
 				}
 			case protocol.StateAccepted:
-				if entry.Index+1 != release.Version || entry.FileDigest != release.FileDigest || entry.GeneratorID != release.GeneratorID {
-					c.addViolation(PromiseScreening, "log entry %d differs from release %v, accepted in version %d", entry.Index, key, release.Version)
+				if entry.Index+1 != release.Version || entry.FileDigest != release.FileDigest ||
+					entry.GeneratorID != release.GeneratorID {
+					c.addViolation(
+						PromiseScreening,
+						"log entry %d differs from release %v, accepted in version %d",
+						entry.Index,
+						key,
+						release.Version,
+					)
 				}
 			default:
-				c.addViolation(PromiseScreening, "release %v is %s, but is in the log at index %d", key, release.State, entry.Index)
+				c.addViolation(
+					PromiseScreening,
+					"release %v is %s, but is in the log at index %d",
+					key,
+					release.State,
+					entry.Index,
+				)
 			}
 		}
 	}
@@ -165,7 +207,12 @@ func (c *checker) checkScreening() {
 	for key, observed := range entries {
 		index := observed[0].Entry.Index
 		if !isAccepted[key] && sites[key.Site] != nil && index >= c.Runs[0].FirstVersion {
-			c.addViolation(PromiseScreening, "log entry %d holds release %v, whose publisher saw no acceptance", index, key)
+			c.addViolation(
+				PromiseScreening,
+				"log entry %d holds release %v, whose publisher saw no acceptance",
+				index,
+				key,
+			)
 		}
 	}
 }

@@ -51,18 +51,32 @@ func (c *checker) checkVerdicts() {
 	for key, records := range panels {
 		for _, record := range records {
 			if first := records[0].Submission.Sequence; record.Submission.Sequence != first {
-				c.addViolation(PromiseReleaseID, "release %v was registered as sequences %d and %d", key, first, record.Submission.Sequence)
+				c.addViolation(
+					PromiseReleaseID,
+					"release %v was registered as sequences %d and %d",
+					key,
+					first,
+					record.Submission.Sequence,
+				)
 			}
 		}
 	}
 	for status := range c.IterateReleaseAnswers() {
 		release := status.Release
 		isRecorded := slices.ContainsFunc(panels[status.ReleaseKey], func(record *history.Panel) bool {
-			return record.Submission.Manifest == release.Manifest && record.Submission.FileDigest == release.FileDigest &&
-				len(record.Verdicts) == 1 && record.Verdicts[0].State == release.State && record.Verdicts[0].Version == release.Version
+			return record.Submission.Manifest == release.Manifest &&
+				record.Submission.FileDigest == release.FileDigest &&
+				len(record.Verdicts) == 1 &&
+				record.Verdicts[0].State == release.State &&
+				record.Verdicts[0].Version == release.Version
 		})
 		if release.State != protocol.StatePending && !isRecorded {
-			c.addViolation(PromiseQuorum, "release %v was %s, but that is not its only verdict in the audit trail", status.ReleaseKey, release.State)
+			c.addViolation(
+				PromiseQuorum,
+				"release %v was %s, but that is not its only verdict in the audit trail",
+				status.ReleaseKey,
+				release.State,
+			)
 		}
 	}
 }
@@ -92,7 +106,11 @@ func verifyPanel(
 		return err
 	}
 	passCount, failCount, err := countScores(record, policy, keys)
-	if err != nil || !slices.ContainsFunc(record.Verdicts, func(v protocol.Verdict) bool { return v.State == protocol.StateAccepted }) {
+	if err != nil ||
+		!slices.ContainsFunc(
+			record.Verdicts,
+			func(v protocol.Verdict) bool { return v.State == protocol.StateAccepted },
+		) {
 		return err
 	}
 	if exceedsThresholds(submission.Inspection, policy.InspectionThresholds) {
@@ -105,13 +123,23 @@ func verifyPanel(
 	colluderCount := max(policy.ColluderCount, memberSet.ColluderCount)
 	quorum := computeQuorum(validatorCount, colluderCount, record.InvitedCount, failCount > 0)
 	if passCount < quorum || passCount <= failCount || passCount+failCount < minScoreCount {
-		return fmt.Errorf("accepted with %d passing and %d failing scores of %d invited; expected at least %d scores and a majority of at least %d",
-			passCount, failCount, record.InvitedCount, minScoreCount, quorum)
+		return fmt.Errorf(
+			"accepted with %d passing and %d failing scores of %d invited; expected at least %d scores and a majority of at least %d",
+			passCount,
+			failCount,
+			record.InvitedCount,
+			minScoreCount,
+			quorum,
+		)
 	}
 	return nil
 }
 
-func countScores(record *history.Panel, policy *protocol.Policy, keys map[string]ed25519.PublicKey) (passCount, failCount int, err error) {
+func countScores(
+	record *history.Panel,
+	policy *protocol.Policy,
+	keys map[string]ed25519.PublicKey,
+) (passCount, failCount int, err error) {
 	submission := &record.Submission
 	invited := panel.DrawValidators(submission.Seed, policy.Validators, submission.Manifest.Site, record.InvitedCount)
 	for _, score := range record.Scores {
@@ -133,7 +161,11 @@ func countScores(record *history.Panel, policy *protocol.Policy, keys map[string
 }
 
 func exceedsThresholds(statistics, thresholds []float64) bool {
-	return !slices.EqualFunc(statistics, thresholds, func(statistic, threshold float64) bool { return statistic <= threshold })
+	return !slices.EqualFunc(
+		statistics,
+		thresholds,
+		func(statistic, threshold float64) bool { return statistic <= threshold },
+	)
 }
 
 // computeQuorum restates the rule of docs/design/panels.md independently of package panel: the fewest
@@ -153,7 +185,10 @@ func computeQuorum(validatorCount, colluderCount, invitedCount int, isContested 
 	count := min(otherColluderCount, invitedCount)
 	for tail := 0.0; count > 0; count-- {
 		tail += math.Exp(computeLogBinomial(otherColluderCount, count) +
-			computeLogBinomial(validatorCount-otherColluderCount, invitedCount-count) - computeLogBinomial(validatorCount, invitedCount))
+			computeLogBinomial(
+				validatorCount-otherColluderCount,
+				invitedCount-count,
+			) - computeLogBinomial(validatorCount, invitedCount))
 		if tail >= maxCaptureProbability {
 			break
 		}

@@ -17,7 +17,13 @@ func (c *checker) checkVersions() {
 	for index, observations := range groupEvents(c.Entries, func(event *history.Entry) int64 { return event.Entry.Index }) {
 		for _, observed := range observations {
 			if first := observations[0].Entry; !reflect.DeepEqual(first, observed.Entry) {
-				c.addViolation(PromiseVersions, "log entry %d was read both as %+v and as %+v", index, first, observed.Entry)
+				c.addViolation(
+					PromiseVersions,
+					"log entry %d was read both as %+v and as %+v",
+					index,
+					first,
+					observed.Entry,
+				)
 			}
 		}
 	}
@@ -30,12 +36,24 @@ func (c *checker) checkVersions() {
 			case "":
 				successes = append(successes, listing)
 				if listing.Root != successes[0].Root {
-					c.addViolation(PromiseVersions, "version %d differs between %s and %s", version, successes[0].Node, listing.Node)
+					c.addViolation(
+						PromiseVersions,
+						"version %d differs between %s and %s",
+						version,
+						successes[0].Node,
+						listing.Node,
+					)
 				}
 			}
 		}
 		if len(successes) < minListingCount {
-			c.addViolation(PromiseVersions, "version %d was readable from %d nodes; expected at least %d", version, len(successes), minListingCount)
+			c.addViolation(
+				PromiseVersions,
+				"version %d was readable from %d nodes; expected at least %d",
+				version,
+				len(successes),
+				minListingCount,
+			)
 		}
 	}
 	for _, read := range c.Reads {
@@ -77,8 +95,14 @@ func (c *checker) checkLowerBounds(reads []*history.LatestRead, bounds []history
 			}
 		}
 		if read.Version < highest.Version {
-			c.addViolation(PromiseVersions, "version %d was returned at %v, but a read of latest that started at %v returned %d",
-				highest.Version, highest.End, read.Start, read.Version)
+			c.addViolation(
+				PromiseVersions,
+				"version %d was returned at %v, but a read of latest that started at %v returned %d",
+				highest.Version,
+				highest.End,
+				read.Start,
+				read.Version,
+			)
 		}
 	}
 }

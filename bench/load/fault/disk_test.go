@@ -14,7 +14,10 @@ import (
 func TestSecondPassAppliesChangesAndDeletions(t *testing.T) {
 	source := t.TempDir()
 	destination := filepath.Join(t.TempDir(), "copy")
-	require.NoError(t, os.CopyFS(source, fstest.MapFS{"log/1": {Data: []byte("a")}, "log/2": {Data: []byte("b")}, "table": {}}))
+	require.NoError(
+		t,
+		os.CopyFS(source, fstest.MapFS{"log/1": {Data: []byte("a")}, "log/2": {Data: []byte("b")}, "table": {}}),
+	)
 	copied, err := synchronizeTree(source, destination, nil)
 	require.NoError(t, err)
 

@@ -36,7 +36,12 @@ type Injector struct {
 
 // NewInjector returns an injector without processes. It keeps disk copies in clusterDirectory.
 func NewInjector(w *workload.Workload, clusterDirectory string) *Injector {
-	return &Injector{workload: w, clusterDirectory: clusterDirectory, network: netfault.NewNetwork(), candidates: make([][]*victim, len(w.Faults))}
+	return &Injector{
+		workload:         w,
+		clusterDirectory: clusterDirectory,
+		network:          netfault.NewNetwork(),
+		candidates:       make([][]*victim, len(w.Faults)),
+	}
 }
 
 // Close stops the proxies.
@@ -44,7 +49,12 @@ func (i *Injector) Close() { i.network.Close() }
 
 // InjectFaults returns once every fault has ended and onEnd has returned for each victim. It asks
 // operator for the current leader.
-func (i *Injector) InjectFaults(ctx context.Context, clock history.Clock, operator *rpc.Client, onEnd func(history.Fault)) error {
+func (i *Injector) InjectFaults(
+	ctx context.Context,
+	clock history.Clock,
+	operator *rpc.Client,
+	onEnd func(history.Fault),
+) error {
 	group, ctx := errgroup.WithContext(ctx)
 	for faultIndex := range i.workload.Faults {
 		group.Go(func() error {
@@ -59,7 +69,12 @@ func (i *Injector) InjectFaults(ctx context.Context, clock history.Clock, operat
 }
 
 // prepareFault waits until the fault is due, and returns its victims.
-func (i *Injector) prepareFault(ctx context.Context, clock history.Clock, operator *rpc.Client, faultIndex int) ([]*victim, error) {
+func (i *Injector) prepareFault(
+	ctx context.Context,
+	clock history.Clock,
+	operator *rpc.Client,
+	faultIndex int,
+) ([]*victim, error) {
 	fault := i.workload.Faults[faultIndex]
 	candidates := i.candidates[faultIndex]
 	if len(candidates) == 0 {
@@ -86,7 +101,10 @@ func (i *Injector) prepareFault(ctx context.Context, clock history.Clock, operat
 	if len(candidates) < i.workload.Cluster.CoordinatorCount {
 		// Only the local node is asked: a retry could find the successor of another machine's victim.
 		leader, err := rpc.Call(ctx, operator, candidates[0].Address, protocol.WatchLeader, protocol.Leader{})
-		return slices.DeleteFunc(slices.Clone(candidates), func(candidate *victim) bool { return candidate.Address != leader.Address }), err
+		return slices.DeleteFunc(
+			slices.Clone(candidates),
+			func(candidate *victim) bool { return candidate.Address != leader.Address },
+		), err
 	}
 	status, err := rpc.CallLeader(ctx, operator, protocol.GetStatus, protocol.Empty{})
 	index := slices.IndexFunc(candidates, func(candidate *victim) bool { return candidate.Name == status.Leader })
@@ -100,7 +118,13 @@ func (i *Injector) getSnapshotDirectory(faultIndex int, target *victim) string {
 	return filepath.Join(i.clusterDirectory, "snapshots", fmt.Sprintf("%d-%s", faultIndex, target.Name))
 }
 
-func (i *Injector) injectFault(ctx context.Context, clock history.Clock, faultIndex int, target *victim, onEnd func(history.Fault)) error {
+func (i *Injector) injectFault(
+	ctx context.Context,
+	clock history.Clock,
+	faultIndex int,
+	target *victim,
+	onEnd func(history.Fault),
+) error {
 	fault := &i.workload.Faults[faultIndex]
 	start := clock.GetTime()
 	err := target.startFault(fault, func(directory string) error {
@@ -108,7 +132,10 @@ func (i *Injector) injectFault(ctx context.Context, clock history.Clock, faultIn
 		case workload.ActionWipeDisk:
 			return os.RemoveAll(directory)
 		case workload.ActionRestoreOldDisk:
-			return errors.Join(os.RemoveAll(directory), os.Rename(i.getSnapshotDirectory(faultIndex, target), directory))
+			return errors.Join(
+				os.RemoveAll(directory),
+				os.Rename(i.getSnapshotDirectory(faultIndex, target), directory),
+			)
 		case workload.ActionCorruptFile:
 			return corruptDisk(directory, i.workload.NewRandom(workload.StreamFault, faultIndex))
 		}

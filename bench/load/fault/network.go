@@ -29,7 +29,8 @@ func (i *Injector) AddProcess(process *localcluster.Process, index int) error {
 			i.candidates[faultIndex] = append(i.candidates[faultIndex], added)
 			link.CanFail = link.CanFail || fault.IsNetworkFault()
 		}
-		i.canNodeLinksFail = i.canNodeLinksFail || (isNode && fault.IsNetworkFault() && fault.Target != workload.TargetSite)
+		i.canNodeLinksFail = i.canNodeLinksFail ||
+			(isNode && fault.IsNetworkFault() && fault.Target != workload.TargetSite)
 	}
 	added.host = netfault.NewHost(link)
 	if isNode {

@@ -34,7 +34,10 @@ type victim struct {
 }
 
 func (v *victim) hasFault(actions ...string) bool {
-	return slices.ContainsFunc(v.activeFaults, func(fault *workload.Fault) bool { return slices.Contains(actions, fault.Action) })
+	return slices.ContainsFunc(
+		v.activeFaults,
+		func(fault *workload.Fault) bool { return slices.Contains(actions, fault.Action) },
+	)
 }
 
 // startFault calls changeDisk once the fault is in effect.

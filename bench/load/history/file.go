@@ -94,7 +94,12 @@ func Load(paths ...string) (*History, error) {
 	for index, run := range h.Runs {
 		switch {
 		case run.FormatVersion != FormatVersion:
-			return nil, fmt.Errorf("%s has format_version %d; expected %d", paths[index], run.FormatVersion, FormatVersion)
+			return nil, fmt.Errorf(
+				"%s has format_version %d; expected %d",
+				paths[index],
+				run.FormatVersion,
+				FormatVersion,
+			)
 		case !run.StartTime.Equal(h.Runs[0].StartTime):
 			return nil, fmt.Errorf("%s and %s belong to different runs", paths[0], paths[index])
 		case isLoaded[run.Runner]:

@@ -115,7 +115,10 @@ func waitForArchives(ctx context.Context, cluster *localcluster.Cluster) error {
 // the operations.
 func Measure(ctx context.Context, options Options, applyLoad func(operatorProfile string) error) (err error) {
 	directory := filepath.Join(options.Directory, "copy")
-	if err := errors.Join(os.RemoveAll(directory), preload.CloneDirectory(options.getTemplateDirectory(), directory)); err != nil {
+	if err := errors.Join(
+		os.RemoveAll(directory),
+		preload.CloneDirectory(options.getTemplateDirectory(), directory),
+	); err != nil {
 		return err
 	}
 	cluster, err := options.openCluster(directory)

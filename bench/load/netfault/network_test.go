@@ -20,9 +20,12 @@ type fixture struct {
 }
 
 func newFixture(t *testing.T, source *Host) fixture {
-	f := fixture{NewNetwork(), httptest.NewTLSServer(http.HandlerFunc(func(writer http.ResponseWriter, _ *http.Request) {
-		_, _ = writer.Write(make([]byte, responseSize))
-	}))}
+	f := fixture{
+		NewNetwork(),
+		httptest.NewTLSServer(http.HandlerFunc(func(writer http.ResponseWriter, _ *http.Request) {
+			_, _ = writer.Write(make([]byte, responseSize))
+		})),
+	}
 	t.Cleanup(f.server.Close)
 	t.Cleanup(f.network.Close)
 	proxy, err := f.network.StartProxy(source)

@@ -20,9 +20,18 @@ import (
 // listCheckpoints waits until every coordinator has version, and returns their checkpoints.
 func listCheckpoints(t testing.TB, cluster *coordinatortest.Cluster, version int64) (notes []string) {
 	for _, node := range cluster.Coordinators {
-		response, err := rpc.RetryTransient(t.Context(), func(ctx context.Context) (protocol.CheckpointResponse, error) {
-			return rpc.Call(ctx, cluster.OperatorClient, node.Address, protocol.GetCheckpoint, protocol.CheckpointRequest{Version: version})
-		})
+		response, err := rpc.RetryTransient(
+			t.Context(),
+			func(ctx context.Context) (protocol.CheckpointResponse, error) {
+				return rpc.Call(
+					ctx,
+					cluster.OperatorClient,
+					node.Address,
+					protocol.GetCheckpoint,
+					protocol.CheckpointRequest{Version: version},
+				)
+			},
+		)
 		require.NoError(t, err)
 		notes = append(notes, response.Note)
 	}
@@ -48,7 +57,15 @@ func TestSignedHistoryIsReplicatedAndPassesTheAudit(t *testing.T) {
 	notes := listCheckpoints(t, cluster, releaseCount)
 	require.Equal(t, []string{notes[0], notes[0], notes[0]}, notes)
 	require.Zero(t, cluster.GetDirectory().ColluderCount)
-	require.Empty(t, coordinatortest.Call(t, cluster.NewRegistrar().Client, protocol.GetCatalogChanges, protocol.CatalogRequest{}).Layouts)
+	require.Empty(
+		t,
+		coordinatortest.Call(
+			t,
+			cluster.NewRegistrar().Client,
+			protocol.GetCatalogChanges,
+			protocol.CatalogRequest{},
+		).Layouts,
+	)
 	requireAudit(t, cluster, releaseCount)
 }
 

@@ -69,7 +69,10 @@ func (h *history) encodeRelease(sequence uint64) [][]byte {
 	releaseID := strings.ToLower(base32.StdEncoding.EncodeToString(seed[:10]))
 	manifest := ledgertest.NewManifest(publisher, TableName, releaseID)
 	random := rand.NewChaCha8(seed)
-	register := ledger.RegisterRelease{ReleaseRegistration: ledgertest.NewRegistration(h.directory, signStatement(h, publisher, manifest)), Seed: seed}
+	register := ledger.RegisterRelease{
+		ReleaseRegistration: ledgertest.NewRegistration(h.directory, signStatement(h, publisher, manifest)),
+		Seed:                seed,
+	}
 	register.Inspection = h.drawStatistics(random, h.policy.InspectionThresholds)
 
 	rules := panel.NewRules(h.policy, &manifest)
@@ -78,10 +81,18 @@ func (h *history) encodeRelease(sequence uint64) [][]byte {
 		scores.InvitedCount++
 	}
 	for _, validator := range panel.DrawValidators(seed, h.policy.Validators, publisher, scores.InvitedCount) {
-		score := protocol.Score{Sequence: sequence, ContentDigest: manifest.ContentDigest, Validator: validator, Statistics: h.drawStatistics(random, h.policy.ReferenceThresholds)}
+		score := protocol.Score{
+			Sequence:      sequence,
+			ContentDigest: manifest.ContentDigest,
+			Validator:     validator,
+			Statistics:    h.drawStatistics(random, h.policy.ReferenceThresholds),
+		}
 		scores.Scores = append(scores.Scores, protocol.NewScoreRecord(signStatement(h, validator, score)))
 	}
-	return [][]byte{ledger.EncodeCommand(ledgertest.StorageNode, h.timeMs, register), ledger.EncodeCommand(ledgertest.Coordinator, h.timeMs, scores)}
+	return [][]byte{
+		ledger.EncodeCommand(ledgertest.StorageNode, h.timeMs, register),
+		ledger.EncodeCommand(ledgertest.Coordinator, h.timeMs, scores),
+	}
 }
 
 // drawStatistics returns passing statistics. In a signed history they compress no better than real ones.

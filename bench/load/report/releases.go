@@ -41,8 +41,17 @@ func buildReleases(h *history.History) []*release {
 	acknowledgements := h.FindAcknowledgements()
 	entries := h.GroupBatchEntries()
 	for _, scheduled := range h.Runs[0].Workload.BuildSchedule() {
-		key := history.ReleaseKey{Site: siteNames[scheduled.SiteIndex], ReleaseID: h.Runs[0].FormatReleaseID(scheduled.Index)}
-		r := &release{ScheduledPublish: scheduled, startTime: infinity, acknowledgedTime: infinity, finalTime: infinity, readableTime: infinity}
+		key := history.ReleaseKey{
+			Site:      siteNames[scheduled.SiteIndex],
+			ReleaseID: h.Runs[0].FormatReleaseID(scheduled.Index),
+		}
+		r := &release{
+			ScheduledPublish: scheduled,
+			startTime:        infinity,
+			acknowledgedTime: infinity,
+			finalTime:        infinity,
+			readableTime:     infinity,
+		}
 		if publish := acknowledgements[key]; publish != nil {
 			r.runner = publish.Runner
 			r.acknowledgedTime = publish.End
@@ -132,7 +141,11 @@ func measureRunnerDelay(releases []*release) Latency {
 
 // findLongestStall returns the longest interval without a new version in which one of releases
 // was waiting for its verdict. getWaitStart returns the time from which a release waits.
-func findLongestStall(h *history.History, releases []*release, getWaitStart func(*release) time.Duration) (longest history.Interval) {
+func findLongestStall(
+	h *history.History,
+	releases []*release,
+	getWaitStart func(*release) time.Duration,
+) (longest history.Interval) {
 	for _, run := range h.Runs {
 		var versionTimes []time.Duration
 		for _, observed := range h.Entries {
@@ -154,7 +167,11 @@ func findLongestStall(h *history.History, releases []*release, getWaitStart func
 	return longest
 }
 
-func mergeWaitingIntervals(releases []*release, runner int, getWaitStart func(*release) time.Duration) (merged []history.Interval) {
+func mergeWaitingIntervals(
+	releases []*release,
+	runner int,
+	getWaitStart func(*release) time.Duration,
+) (merged []history.Interval) {
 	byWaitStart := func(a, b *release) int { return cmp.Compare(getWaitStart(a), getWaitStart(b)) }
 	for _, r := range slices.SortedFunc(slices.Values(releases), byWaitStart) {
 		switch last := len(merged) - 1; {

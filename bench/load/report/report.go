@@ -114,7 +114,10 @@ func Build(h *history.History, clockSkew time.Duration) *Report {
 		Attempts:         map[protocol.Code]int{},
 	}
 	for index, phase := range w.Publish.Phases {
-		report.Phases = append(report.Phases, Phase{phase, computeFigures(h, releases, phase.AtS.Duration(), w.GetPhaseEnd(index).Duration())})
+		report.Phases = append(
+			report.Phases,
+			Phase{phase, computeFigures(h, releases, phase.AtS.Duration(), w.GetPhaseEnd(index).Duration())},
+		)
 	}
 	for _, usage := range h.Usages {
 		report.PeakRSSMiB[usage.Role] = max(report.PeakRSSMiB[usage.Role], Number(usage.PeakRSSBytes)/(1<<20))
@@ -165,8 +168,15 @@ func (r *Report) addStorageFigures(h *history.History) {
 	}
 	r.FullRedundancy = []Redundancy{}
 	for _, repair := range h.Repairs {
-		r.FullRedundancy = append(r.FullRedundancy,
-			Redundancy{repair.Action, repair.Node, Number(repair.Start.Seconds()), measureInterval(repair.Interval, repair.IsComplete)})
+		r.FullRedundancy = append(
+			r.FullRedundancy,
+			Redundancy{
+				repair.Action,
+				repair.Node,
+				Number(repair.Start.Seconds()),
+				measureInterval(repair.Interval, repair.IsComplete),
+			},
+		)
 	}
 }
 
@@ -199,7 +209,9 @@ func computeFigures(h *history.History, releases []*release, start, end time.Dur
 		}
 	}
 	figures.HonestFigures = computeHonestFigures(honest)
-	figures.QuietSites = computeHonestFigures(slices.DeleteFunc(honest, func(r *release) bool { return !w.IsQuietSite(r.SiteIndex) }))
+	figures.QuietSites = computeHonestFigures(
+		slices.DeleteFunc(honest, func(r *release) bool { return !w.IsQuietSite(r.SiteIndex) }),
+	)
 	for _, usage := range h.Usages {
 		cpuMs := convertToMilliseconds(usage.CPU) * computeOverlap(usage.Interval, start, end)
 		figures.BusyCoreCount += cpuMs / convertToMilliseconds(end-start)
@@ -213,7 +225,11 @@ func computeFigures(h *history.History, releases []*release, start, end time.Dur
 
 // computeOverlap returns the fraction of interval that lies between start and end.
 func computeOverlap(interval history.Interval, start, end time.Duration) Number {
-	return Number(max(0, min(interval.End, end)-max(interval.Start, start))) / Number(max(1, interval.End-interval.Start))
+	return Number(
+		max(0, min(interval.End, end)-max(interval.Start, start)),
+	) / Number(
+		max(1, interval.End-interval.Start),
+	)
 }
 
 func computeHonestFigures(releases []*release) HonestFigures {
@@ -230,7 +246,11 @@ func computeHonestFigures(releases []*release) HonestFigures {
 		}
 	}
 	for _, table := range []string{workload.TableLabs, workload.TableScans} {
-		figures.LatencyMs[table], figures.AcknowledgementMs[table] = summarizeLatency(latencies[table]), summarizeLatency(acknowledgements[table])
+		figures.LatencyMs[table], figures.AcknowledgementMs[table] = summarizeLatency(
+			latencies[table],
+		), summarizeLatency(
+			acknowledgements[table],
+		)
 	}
 	return figures
 }
@@ -238,7 +258,15 @@ func computeHonestFigures(releases []*release) HonestFigures {
 func computeReadFigures(reads []history.Read, start, end time.Duration) (figures ReadFigures) {
 	var firstBatchLatencies []time.Duration
 	for _, read := range reads {
-		figures.MbitS += Number(read.ByteCount) * computeOverlap(read.Interval, start, end) * 8 / 1e6 / Number((end - start).Seconds())
+		figures.MbitS += Number(
+			read.ByteCount,
+		) * computeOverlap(
+			read.Interval,
+			start,
+			end,
+		) * 8 / 1e6 / Number(
+			(end - start).Seconds(),
+		)
 		if read.Start < start || read.Start >= end {
 			continue
 		}

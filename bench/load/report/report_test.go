@@ -24,7 +24,10 @@ func newFixture(t *testing.T) fixture {
 	w, err := workload.Parse([]byte(`{"duration_s": 600, "cluster": {"coordinators": 1, "storage_nodes": 1, "sites": 6},
 		"publish": {"phases": [{"at_s": 0, "batches_per_minute": 20}, {"at_s": 300, "batches_per_minute": 0}]}}`))
 	require.NoError(t, err)
-	f := fixture{&history.History{Runs: []history.Run{{Workload: w, RunnerCount: 1, Directory: new(protocol.Directory)}}}, w.BuildSchedule()}
+	f := fixture{
+		&history.History{Runs: []history.Run{{Workload: w, RunnerCount: 1, Directory: new(protocol.Directory)}}},
+		w.BuildSchedule(),
+	}
 	for index := range w.Cluster.SiteCount {
 		f.Sites = append(f.Sites, history.Site{Name: strconv.Itoa(index), Index: index})
 	}
@@ -35,9 +38,15 @@ func newFixture(t *testing.T) fixture {
 func (f fixture) recordPublish(index int, code protocol.Code) history.ReleaseKey {
 	scheduled := f.schedule[index]
 	publish := history.Publish{
-		Interval:   history.Interval{Start: scheduled.Time + 40*time.Millisecond, End: scheduled.Time + 50*time.Millisecond},
-		ReleaseKey: history.ReleaseKey{Site: strconv.Itoa(scheduled.SiteIndex), ReleaseID: f.Runs[0].FormatReleaseID(index)},
-		Outcome:    history.Outcome{Code: code},
+		Interval: history.Interval{
+			Start: scheduled.Time + 40*time.Millisecond,
+			End:   scheduled.Time + 50*time.Millisecond,
+		},
+		ReleaseKey: history.ReleaseKey{
+			Site:      strconv.Itoa(scheduled.SiteIndex),
+			ReleaseID: f.Runs[0].FormatReleaseID(index),
+		},
+		Outcome: history.Outcome{Code: code},
 	}
 	if code == "" {
 		publish.Release = &protocol.Release{State: protocol.StatePending}
@@ -50,10 +59,16 @@ func (f fixture) recordAcceptance(index int, latency time.Duration) {
 	key := f.recordPublish(index, "")
 	readableTime := f.schedule[index].Time + latency
 	f.Statuses = append(f.Statuses, history.Status{
-		Interval: history.Interval{Start: readableTime, End: readableTime}, ReleaseKey: key, Release: &protocol.Release{State: protocol.StateAccepted},
+		Interval: history.Interval{
+			Start: readableTime,
+			End:   readableTime,
+		},
+		ReleaseKey: key,
+		Release:    &protocol.Release{State: protocol.StateAccepted},
 	})
 	f.Entries = append(f.Entries, history.Entry{
-		Time: readableTime, Entry: protocol.Entry{Index: int64(index), Kind: protocol.EntryBatch, Site: key.Site, ReleaseID: key.ReleaseID},
+		Time:  readableTime,
+		Entry: protocol.Entry{Index: int64(index), Kind: protocol.EntryBatch, Site: key.Site, ReleaseID: key.ReleaseID},
 	})
 }
 
@@ -84,7 +99,10 @@ func TestStallExcludesTimeInWhichNothingWaits(t *testing.T) {
 	require.Equal(t, Number(700), Build(f.History, 0).LongestStallMs)
 	require.Equal(t, Number(750), Build(f.History, 0).LongestOutageMs)
 
-	f.Entries = append(f.Entries, history.Entry{Time: f.schedule[50].Time + 250*time.Millisecond, Entry: protocol.Entry{Index: 1}})
+	f.Entries = append(
+		f.Entries,
+		history.Entry{Time: f.schedule[50].Time + 250*time.Millisecond, Entry: protocol.Entry{Index: 1}},
+	)
 	require.Equal(t, Number(500), Build(f.History, 0).LongestStallMs)
 
 	f.recordPublish(99, "")

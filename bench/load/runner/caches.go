@@ -41,7 +41,10 @@ func (r *runner) startCache(ctx context.Context, cacheDirectory, readerDirectory
 	if err != nil {
 		return err
 	}
-	server, err := cache.Open(cacheDirectory, cache.Options{MemorySize: cacheMemorySize / int64(r.CacheCount), DiskSize: cacheDiskSize / int64(r.CacheCount)})
+	server, err := cache.Open(
+		cacheDirectory,
+		cache.Options{MemorySize: cacheMemorySize / int64(r.CacheCount), DiskSize: cacheDiskSize / int64(r.CacheCount)},
+	)
 	if err != nil {
 		return err
 	}

@@ -57,7 +57,11 @@ func (r *runner) castVotes(ctx context.Context, colluder *site) {
 
 // uploadDirectly publishes without the site's process, which would neither poison a batch nor
 // send a second content under one release ID.
-func (r *runner) uploadDirectly(ctx context.Context, publisher *site, attempt history.Publish) (protocol.Release, error) {
+func (r *runner) uploadDirectly(
+	ctx context.Context,
+	publisher *site,
+	attempt history.Publish,
+) (protocol.Release, error) {
 	sampler, err := publisher.samplers[attempt.Generator.Table]()
 	if err != nil {
 		return protocol.Release{}, err
@@ -85,5 +89,9 @@ func (r *runner) uploadDirectly(ctx context.Context, publisher *site, attempt hi
 	case colluders.Attack == workload.AttackLabelFlip:
 		poison.FlipLabels(rows, colluders.PoisonFraction, poisonSeed)
 	}
-	return publisher.exchange.UploadBatch(ctx, protocol.Manifest{ReleaseID: attempt.ReleaseID, GeneratorID: attempt.Generator.ArtifactID}, rows.EncodeUpload())
+	return publisher.exchange.UploadBatch(
+		ctx,
+		protocol.Manifest{ReleaseID: attempt.ReleaseID, GeneratorID: attempt.Generator.ArtifactID},
+		rows.EncodeUpload(),
+	)
 }

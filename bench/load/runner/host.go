@@ -17,10 +17,17 @@ import (
 // HostNode runs one node of a new alliance until ctx ends, and applies the workload's faults to it
 // on the clock of the alliance's first run. It returns an error if the node crashed.
 func HostNode(ctx context.Context, options Options, allianceDirectory, name string) (err error) {
-	if slices.ContainsFunc(options.Workload.Faults, func(f workload.Fault) bool { return f.IsNetworkFault() && f.Target != workload.TargetSite }) {
+	if slices.ContainsFunc(
+		options.Workload.Faults,
+		func(f workload.Fault) bool { return f.IsNetworkFault() && f.Target != workload.TargetSite },
+	) {
 		return errors.New("a partition or a delay of a node needs all processes on one machine")
 	}
-	r := &runner{Options: options, stopVoting: func() {}, injector: fault.NewInjector(options.Workload, allianceDirectory)}
+	r := &runner{
+		Options:    options,
+		stopVoting: func() {},
+		injector:   fault.NewInjector(options.Workload, allianceDirectory),
+	}
 	if r.cluster, err = localcluster.Open(allianceDirectory); err != nil {
 		return err
 	}
@@ -53,7 +60,22 @@ func (r *runner) injectNodeFaults(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	return r.injector.InjectFaults(ctx, history.NewClock(&history.Run{StartTime: startTime}), r.operator, func(ended history.Fault) {
-		slog.Info("fault ended", "action", ended.Action, "node", ended.Victim.Name, "start", ended.Start, "end", ended.End)
-	})
+	return r.injector.InjectFaults(
+		ctx,
+		history.NewClock(&history.Run{StartTime: startTime}),
+		r.operator,
+		func(ended history.Fault) {
+			slog.Info(
+				"fault ended",
+				"action",
+				ended.Action,
+				"node",
+				ended.Victim.Name,
+				"start",
+				ended.Start,
+				"end",
+				ended.End,
+			)
+		},
+	)
 }

@@ -66,14 +66,27 @@ func (v *verifier) readVersions(ctx context.Context) error {
 
 func (v *verifier) recordListing(ctx context.Context, node protocol.Node, latest tlog.Tree, version int64) error {
 	tree, err := v.listVersion(ctx, node.Address, latest, version)
-	v.RecordEvent(history.Listing{Node: node.Name, Version: version, Root: tree.Hash.String(), Outcome: classifyReadError(err)})
+	v.RecordEvent(
+		history.Listing{Node: node.Name, Version: version, Root: tree.Hash.String(), Outcome: classifyReadError(err)},
+	)
 	return err
 }
 
 // listVersion records every entry of the latest version that the run added. Of an earlier version
 // it reads only the last page, since the consistency proof covers the others.
-func (v *verifier) listVersion(ctx context.Context, address string, latest tlog.Tree, version int64) (tree tlog.Tree, err error) {
-	response, err := callNode(ctx, v.auditor, address, protocol.GetCheckpoint, protocol.CheckpointRequest{Version: version, KnownVersion: latest.N})
+func (v *verifier) listVersion(
+	ctx context.Context,
+	address string,
+	latest tlog.Tree,
+	version int64,
+) (tree tlog.Tree, err error) {
+	response, err := callNode(
+		ctx,
+		v.auditor,
+		address,
+		protocol.GetCheckpoint,
+		protocol.CheckpointRequest{Version: version, KnownVersion: latest.N},
+	)
 	if err != nil {
 		return tree, err
 	}
@@ -93,7 +106,13 @@ func (v *verifier) listVersion(ctx context.Context, address string, latest tlog.
 	return tree, err
 }
 
-func (v *verifier) readPage(ctx context.Context, address string, tree tlog.Tree, pageIndex int64, shouldRecordEntries bool) error {
+func (v *verifier) readPage(
+	ctx context.Context,
+	address string,
+	tree tlog.Tree,
+	pageIndex int64,
+	shouldRecordEntries bool,
+) error {
 	request := protocol.PageRequest{Version: tree.N, Start: pageIndex * protocol.PageSize}
 	page, err := callNode(ctx, v.auditor, address, protocol.GetPage, request)
 	if err != nil {
@@ -114,9 +133,16 @@ func (v *verifier) readPage(ctx context.Context, address string, tree tlog.Tree,
 }
 
 func callNode[Request, Response any](
-	ctx context.Context, caller *rpc.Client, address string, endpoint protocol.Endpoint[Request, Response], request Request,
+	ctx context.Context,
+	caller *rpc.Client,
+	address string,
+	endpoint protocol.Endpoint[Request, Response],
+	request Request,
 ) (Response, error) {
 	ctx, cancel := context.WithTimeout(ctx, nodeTimeout)
 	defer cancel()
-	return rpc.RetryTransient(ctx, func(ctx context.Context) (Response, error) { return rpc.Call(ctx, caller, address, endpoint, request) })
+	return rpc.RetryTransient(
+		ctx,
+		func(ctx context.Context) (Response, error) { return rpc.Call(ctx, caller, address, endpoint, request) },
+	)
 }

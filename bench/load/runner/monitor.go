@@ -71,7 +71,10 @@ func (r *runner) sampleUsage(cpuTimes map[int]time.Duration) map[string]history.
 		stat, statError := process.Stat()
 		if status, err := process.NewStatus(); err == nil && statError == nil {
 			cpuTime := workload.Seconds(stat.CPUTime()).Duration()
-			usages[role] = history.Usage{CPU: usages[role].CPU + cpuTime - cpuTimes[pid], PeakRSSBytes: max(usages[role].PeakRSSBytes, status.VmHWM)}
+			usages[role] = history.Usage{
+				CPU:          usages[role].CPU + cpuTime - cpuTimes[pid],
+				PeakRSSBytes: max(usages[role].PeakRSSBytes, status.VmHWM),
+			}
 			cpuTimes[pid] = cpuTime
 		}
 	}
@@ -79,7 +82,11 @@ func (r *runner) sampleUsage(cpuTimes map[int]time.Duration) map[string]history.
 }
 
 // listStorageStatuses returns the status of each storage node that answers, by name.
-func listStorageStatuses(ctx context.Context, caller *rpc.Client, nodes []protocol.Node) map[string]protocol.StorageStatus {
+func listStorageStatuses(
+	ctx context.Context,
+	caller *rpc.Client,
+	nodes []protocol.Node,
+) map[string]protocol.StorageStatus {
 	statuses := map[string]protocol.StorageStatus{}
 	for _, node := range nodes {
 		probeContext, cancel := context.WithTimeout(ctx, probeTimeout)
@@ -99,9 +106,20 @@ func (r *runner) waitForRedundancy(ctx context.Context, ended history.Fault) {
 		statuses := listStorageStatuses(ctx, r.operator, nodes)
 		// A node knows of corruption only after it has scrubbed its disk.
 		isScrubbed := ended.Action != workload.ActionCorruptFile || statuses[ended.Victim.Name].ScrubPassCount > 0
-		return isScrubbed && !slices.ContainsFunc(nodes, func(node protocol.Node) bool { return !statuses[node.Name].IsFullyRedundant }), nil
+		return isScrubbed &&
+			!slices.ContainsFunc(
+				nodes,
+				func(node protocol.Node) bool { return !statuses[node.Name].IsFullyRedundant },
+			), nil
 	})
-	r.RecordEvent(history.Repair{Interval: r.EndInterval(ended.End), Action: ended.Action, Node: ended.Victim.Name, IsComplete: err == nil})
+	r.RecordEvent(
+		history.Repair{
+			Interval:   r.EndInterval(ended.End),
+			Action:     ended.Action,
+			Node:       ended.Victim.Name,
+			IsComplete: err == nil,
+		},
+	)
 }
 
 // measureStorage returns zero unless every storage node answers. It measures whole data

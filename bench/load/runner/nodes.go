@@ -53,7 +53,10 @@ func (r *runner) connectToNodes(ctx context.Context) (err error) {
 	slog.Info("waiting for the storage nodes to copy the pool log")
 	return localcluster.WaitUntil(ctx, catalogTimeout, "the storage nodes' catalogs", func() (bool, error) {
 		statuses := listStorageStatuses(ctx, r.operator, directory.StorageNodes)
-		return !slices.ContainsFunc(directory.StorageNodes, func(node protocol.Node) bool { return !statuses[node.Name].IsFullyRedundant }), nil
+		return !slices.ContainsFunc(
+			directory.StorageNodes,
+			func(node protocol.Node) bool { return !statuses[node.Name].IsFullyRedundant },
+		), nil
 	})
 }
 

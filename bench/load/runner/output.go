@@ -29,7 +29,11 @@ func GetClusterDirectory(outputDirectory string) string {
 
 func openMembers(outputDirectory string, runnerIndex int) (members, error) {
 	local, err := localcluster.Open(GetClusterDirectory(outputDirectory))
-	return members{local, fmt.Sprintf("bench-reader-%d", runnerIndex), fmt.Sprintf("bench-auditor-%d", runnerIndex)}, err
+	return members{
+		local,
+		fmt.Sprintf("bench-reader-%d", runnerIndex),
+		fmt.Sprintf("bench-auditor-%d", runnerIndex),
+	}, err
 }
 
 func (m members) openAuditor() (*rpc.Client, error) {
@@ -43,7 +47,10 @@ func (r *runner) prepareOutput() (*flock.Flock, error) {
 	}
 	lock := flock.New(filepath.Join(r.OutputDirectory, ".lock"))
 	if isLocked, err := lock.TryLock(); !isLocked {
-		return nil, errors.Join(fmt.Errorf("another run is writing to %s; choose another --output", r.OutputDirectory), err)
+		return nil, errors.Join(
+			fmt.Errorf("another run is writing to %s; choose another --output", r.OutputDirectory),
+			err,
+		)
 	}
 	logs, _ := fs.Glob(os.DirFS(r.OutputDirectory), "logs/*-[0-9]*.log") // The pattern is valid.
 	var err error

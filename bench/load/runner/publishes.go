@@ -84,6 +84,14 @@ func (r *runner) probeBudget(ctx context.Context, publisher *site, charge protoc
 func (r *runner) chargeGenerator(ctx context.Context, publisher *site, charge protocol.Charge) error {
 	start := r.GetTime()
 	balance, err := publisher.exchange.ChargeArtifact(ctx, charge)
-	r.RecordEvent(history.Charge{Interval: r.EndInterval(start), Site: publisher.name, Generator: charge, Outcome: history.NewOutcome(err), Balance: balance})
+	r.RecordEvent(
+		history.Charge{
+			Interval:  r.EndInterval(start),
+			Site:      publisher.name,
+			Generator: charge,
+			Outcome:   history.NewOutcome(err),
+			Balance:   balance,
+		},
+	)
 	return err
 }

@@ -242,7 +242,11 @@ func (r *reader) openView(ctx context.Context, version *client.Version) (err err
 	return err
 }
 
-func (r *reader) readBatch(ctx context.Context, version *client.Version, entry *protocol.Entry) (file []byte, err error) {
+func (r *reader) readBatch(
+	ctx context.Context,
+	version *client.Version,
+	entry *protocol.Entry,
+) (file []byte, err error) {
 	if r.View != workload.ViewConsensus {
 		return r.pool.ReadFile(ctx, entry, r.buffer)
 	}

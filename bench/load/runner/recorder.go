@@ -29,10 +29,17 @@ func openRecorder(outputDirectory string, run *history.Run) (*recorder, error) {
 }
 
 // readStatus returns nil if the release does not exist.
-func (r *recorder) readStatus(ctx context.Context, siteClient *rpc.Client, request protocol.ReleaseRequest) (*protocol.Release, error) {
+func (r *recorder) readStatus(
+	ctx context.Context,
+	siteClient *rpc.Client,
+	request protocol.ReleaseRequest,
+) (*protocol.Release, error) {
 	start := r.GetTime()
 	release, err := rpc.CallLeader(ctx, siteClient, protocol.GetRelease, request)
-	event := history.Status{Interval: r.EndInterval(start), ReleaseKey: history.ReleaseKey{Site: siteClient.Identity.Name, ReleaseID: request.ReleaseID}}
+	event := history.Status{
+		Interval:   r.EndInterval(start),
+		ReleaseKey: history.ReleaseKey{Site: siteClient.Identity.Name, ReleaseID: request.ReleaseID},
+	}
 	if err == nil {
 		event.Release = &release
 	} else if protocol.GetCode(err) != protocol.CodeNotFound {
@@ -72,7 +79,8 @@ func (r *recorder) recordEntry(entry *protocol.Entry) {
 // protocol.Error. Any other error of a read comes from verifying the answer.
 func classifyReadError(err error) history.Outcome {
 	outcome := history.NewOutcome(err)
-	if err != nil && !errors.As(err, new(*protocol.Error)) && !errors.Is(err, context.Canceled) && !errors.Is(err, context.DeadlineExceeded) {
+	if err != nil && !errors.As(err, new(*protocol.Error)) && !errors.Is(err, context.Canceled) &&
+		!errors.Is(err, context.DeadlineExceeded) {
 		outcome.Code = history.CodeUnverifiable
 	}
 	return outcome

@@ -133,7 +133,13 @@ func (r *runner) startRecording(ctx context.Context) (err error) {
 
 // applyLoad returns once every publish, reader, fault and repair has finished or timed out.
 func (r *runner) applyLoad(ctx context.Context) error {
-	slog.Info("starting the load", "start_unix_time", r.run.StartTime.Unix(), "duration", r.Workload.DurationS.Duration())
+	slog.Info(
+		"starting the load",
+		"start_unix_time",
+		r.run.StartTime.Unix(),
+		"duration",
+		r.Workload.DurationS.Duration(),
+	)
 	group, ctx := errgroup.WithContext(ctx)
 	var monitors errgroup.Group
 	monitors.Go(func() error { return r.observeLog(ctx) })

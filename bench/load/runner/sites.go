@@ -56,7 +56,10 @@ func getSchema(table string) *schema.Schema {
 // prepareSites returns once every honest site of every runner has calibrated every table.
 func (r *runner) prepareSites(ctx context.Context) error {
 	w := r.Workload
-	r.schedule = slices.DeleteFunc(w.BuildSchedule(), func(publish workload.ScheduledPublish) bool { return !r.isLocalIndex(publish.SiteIndex) })
+	r.schedule = slices.DeleteFunc(
+		w.BuildSchedule(),
+		func(publish workload.ScheduledPublish) bool { return !r.isLocalIndex(publish.SiteIndex) },
+	)
 	processes, err := r.joinSites(ctx)
 	if err != nil {
 		return err
@@ -64,9 +67,14 @@ func (r *runner) prepareSites(ctx context.Context) error {
 	slog.Info("training or loading models", "sites", len(r.sites), "cache", r.CacheDirectory)
 	cache := &models.Cache{Directory: r.CacheDirectory}
 	// A fit uses several cores itself, and one to scans holds all images in memory.
-	err = applyConcurrently(ctx, slices.Sorted(maps.Keys(r.sites)), runtime.GOMAXPROCS(0)/2+1, func(ctx context.Context, index int) error {
-		return r.installArtifacts(ctx, cache, index)
-	})
+	err = applyConcurrently(
+		ctx,
+		slices.Sorted(maps.Keys(r.sites)),
+		runtime.GOMAXPROCS(0)/2+1,
+		func(ctx context.Context, index int) error {
+			return r.installArtifacts(ctx, cache, index)
+		},
+	)
 	if err != nil {
 		return err
 	}
@@ -75,7 +83,13 @@ func (r *runner) prepareSites(ctx context.Context) error {
 	err = errors.Join(r.startProcesses(ctx, processes), cache.RemoveUnusedModels())
 	for _, table := range w.ListTables() {
 		if err == nil {
-			err = localcluster.WaitForCalibration(ctx, r.operator, table, w.CountHonestSites(), min(setupTimeout, time.Duration(r.RunnerCount)*5*time.Minute))
+			err = localcluster.WaitForCalibration(
+				ctx,
+				r.operator,
+				table,
+				w.CountHonestSites(),
+				min(setupTimeout, time.Duration(r.RunnerCount)*5*time.Minute),
+			)
 		}
 	}
 	return err
@@ -83,7 +97,10 @@ func (r *runner) prepareSites(ctx context.Context) error {
 
 // joinSites returns the processes of the honest sites.
 func (r *runner) joinSites(ctx context.Context) (processes []*localcluster.Process, err error) {
-	config := localcluster.Config{SiteCap: r.Workload.GetCap(), MinRowCount: min(r.Workload.Publish.RowsPerBatch/2, batch.DefaultMinRowCount)}
+	config := localcluster.Config{
+		SiteCap:     r.Workload.GetCap(),
+		MinRowCount: min(r.Workload.Publish.RowsPerBatch/2, batch.DefaultMinRowCount),
+	}
 	for _, table := range r.Workload.ListTables() {
 		config.Schemas = append(config.Schemas, getSchema(table))
 	}
@@ -181,17 +198,32 @@ func (s *site) ensureArtifacts(cache *models.Cache, key models.Key, count int) (
 	for index := len(artifacts); index < count; index++ {
 		fitKey := key
 		fitKey.FitIndex = (count - 1 - index) % maxFitCount
-		fits = append(fits, state.Fit{Kind: key.Kind, Cost: key.Cost, BuildModel: func() ([]byte, error) { return cache.LoadModel(fitKey) }})
+		fits = append(
+			fits,
+			state.Fit{
+				Kind:       key.Kind,
+				Cost:       key.Cost,
+				BuildModel: func() ([]byte, error) { return cache.LoadModel(fitKey) },
+			},
+		)
 	}
 	created, err := s.state.CreateArtifacts(key.Schema, fits...)
 	for _, artifact := range slices.Backward(append(artifacts, created...)) {
-		charges = append(charges, protocol.Charge{ArtifactID: artifact.ID, Kind: key.Kind, Table: artifact.Table, Cost: artifact.Cost})
+		charges = append(
+			charges,
+			protocol.Charge{ArtifactID: artifact.ID, Kind: key.Kind, Table: artifact.Table, Cost: artifact.Cost},
+		)
 	}
 	return charges, err
 }
 
 // applyConcurrently runs action on up to limit items at once, and stops at the first error.
-func applyConcurrently[Item any](ctx context.Context, items []Item, limit int, action func(context.Context, Item) error) error {
+func applyConcurrently[Item any](
+	ctx context.Context,
+	items []Item,
+	limit int,
+	action func(context.Context, Item) error,
+) error {
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(limit)
 	for _, item := range items {

@@ -25,26 +25,33 @@ func (v *verifier) readAuditTrail(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	err = v.visitEvents(ctx, protocol.EventRange{Start: v.run.FirstEventIndex, End: head.EventCount}, func(event *protocol.Event) {
-		submission := event.Submission
-		if submission != nil && isLocal[submission.Manifest.Site] && !submission.Manifest.IsCalibration {
-			panels[submission.Sequence] = &history.Panel{Submission: *submission}
-		}
-		if scores := event.Scores; scores != nil && panels[scores.Sequence] != nil {
-			record := panels[scores.Sequence]
-			record.InvitedCount = max(record.InvitedCount, scores.InvitedCount)
-			record.Scores = append(record.Scores, scores.Scores...)
-		}
-		if verdict := event.Verdict; verdict != nil && panels[verdict.Sequence] != nil {
-			panels[verdict.Sequence].Verdicts = append(panels[verdict.Sequence].Verdicts, *verdict)
-		}
-	})
+	err = v.visitEvents(
+		ctx,
+		protocol.EventRange{Start: v.run.FirstEventIndex, End: head.EventCount},
+		func(event *protocol.Event) {
+			submission := event.Submission
+			if submission != nil && isLocal[submission.Manifest.Site] && !submission.Manifest.IsCalibration {
+				panels[submission.Sequence] = &history.Panel{Submission: *submission}
+			}
+			if scores := event.Scores; scores != nil && panels[scores.Sequence] != nil {
+				record := panels[scores.Sequence]
+				record.InvitedCount = max(record.InvitedCount, scores.InvitedCount)
+				record.Scores = append(record.Scores, scores.Scores...)
+			}
+			if verdict := event.Verdict; verdict != nil && panels[verdict.Sequence] != nil {
+				panels[verdict.Sequence].Verdicts = append(panels[verdict.Sequence].Verdicts, *verdict)
+			}
+		},
+	)
 	policyIndexes := map[uint64]bool{}
 	for _, record := range panels {
 		v.RecordEvent(*record)
 		policyIndexes[record.Submission.PolicyIndex] = true
 	}
-	return errors.Join(err, applyConcurrently(ctx, slices.Collect(maps.Keys(policyIndexes)), concurrentReadCount, v.readPolicy))
+	return errors.Join(
+		err,
+		applyConcurrently(ctx, slices.Collect(maps.Keys(policyIndexes)), concurrentReadCount, v.readPolicy),
+	)
 }
 
 func (v *verifier) readPolicy(ctx context.Context, eventIndex uint64) error {
@@ -72,7 +79,11 @@ func (v *verifier) runOfflineAudit(ctx context.Context) error {
 	return export.Close()
 }
 
-func (v *verifier) visitEvents(ctx context.Context, remaining protocol.EventRange, visit func(*protocol.Event)) (err error) {
+func (v *verifier) visitEvents(
+	ctx context.Context,
+	remaining protocol.EventRange,
+	visit func(*protocol.Event),
+) (err error) {
 	for err == nil && remaining.Start < remaining.End {
 		var events []protocol.Event
 		events, err = rpc.CallLeader(ctx, v.auditor, protocol.ListEvents, remaining)

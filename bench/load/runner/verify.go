@@ -47,7 +47,13 @@ func (r *runner) verifyRun(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	v := &verifier{members: r.members, recorder: r.recorder, recorded: recorded, run: r.run, siteClients: map[string]*rpc.Client{}}
+	v := &verifier{
+		members:     r.members,
+		recorder:    r.recorder,
+		recorded:    recorded,
+		run:         r.run,
+		siteClients: map[string]*rpc.Client{},
+	}
 	for _, local := range r.sites {
 		v.siteClients[local.name] = local.exchange.RPC // A fault may have destroyed the keys on disk.
 	}
@@ -153,18 +159,27 @@ func (v *verifier) readReleases(
 	ctx context.Context, releases []history.ReleaseKey,
 ) (unfinished []history.ReleaseKey, _ error) {
 	var mutex sync.Mutex
-	err := applyConcurrently(ctx, releases, concurrentReadCount, func(ctx context.Context, key history.ReleaseKey) error {
-		release, err := v.readStatus(ctx, v.siteClients[key.Site], protocol.ReleaseRequest{ReleaseID: key.ReleaseID})
-		if err != nil {
-			return fmt.Errorf("read release %s of %s: %w", key.ReleaseID, key.Site, err)
-		}
-		if release == nil || release.State == protocol.StatePending {
-			mutex.Lock()
-			defer mutex.Unlock()
-			unfinished = append(unfinished, key)
-		}
-		return nil
-	})
+	err := applyConcurrently(
+		ctx,
+		releases,
+		concurrentReadCount,
+		func(ctx context.Context, key history.ReleaseKey) error {
+			release, err := v.readStatus(
+				ctx,
+				v.siteClients[key.Site],
+				protocol.ReleaseRequest{ReleaseID: key.ReleaseID},
+			)
+			if err != nil {
+				return fmt.Errorf("read release %s of %s: %w", key.ReleaseID, key.Site, err)
+			}
+			if release == nil || release.State == protocol.StatePending {
+				mutex.Lock()
+				defer mutex.Unlock()
+				unfinished = append(unfinished, key)
+			}
+			return nil
+		},
+	)
 	return unfinished, err
 }
 
@@ -188,10 +203,21 @@ func (v *verifier) fetchBatches(ctx context.Context) (stoppedNodes []string, err
 	nodes.SetAddresses(addresses)
 	acknowledgements := slices.Collect(maps.Values(v.recorded.FindAcknowledgements()))
 	// A download in progress keeps the outer context, so that another's failure is not recorded as its own.
-	_ = applyConcurrently(ctx, acknowledgements, concurrentReadCount, func(_ context.Context, publish *history.Publish) error {
-		file, err := nodes.DownloadFile(ctx, publish.Release.FileDigest, nil)
-		v.RecordEvent(history.Fetch{ReleaseKey: publish.ReleaseKey, Digest: digest.Sum(file), Outcome: history.NewOutcome(err)})
-		return err
-	})
+	_ = applyConcurrently(
+		ctx,
+		acknowledgements,
+		concurrentReadCount,
+		func(_ context.Context, publish *history.Publish) error {
+			file, err := nodes.DownloadFile(ctx, publish.Release.FileDigest, nil)
+			v.RecordEvent(
+				history.Fetch{
+					ReleaseKey: publish.ReleaseKey,
+					Digest:     digest.Sum(file),
+					Outcome:    history.NewOutcome(err),
+				},
+			)
+			return err
+		},
+	)
 	return stoppedNodes, nil
 }

@@ -34,9 +34,14 @@ func (r *runner) prepareViews(ctx context.Context) error {
 			continue
 		}
 		slog.Info("publishing a batch of every site", "table", table)
-		err := applyConcurrently(ctx, slices.Collect(maps.Values(r.sites)), concurrentFirstBatchCount, func(ctx context.Context, local *site) error {
-			return r.publishFirstBatch(ctx, local, table)
-		})
+		err := applyConcurrently(
+			ctx,
+			slices.Collect(maps.Values(r.sites)),
+			concurrentFirstBatchCount,
+			func(ctx context.Context, local *site) error {
+				return r.publishFirstBatch(ctx, local, table)
+			},
+		)
 		if err == nil {
 			err = r.waitForView(ctx, table)
 		}
@@ -59,8 +64,14 @@ func (r *runner) publishFirstBatch(ctx context.Context, publisher *site, table s
 	}
 	var release protocol.Release
 	for attempt := range maxFirstBatchAttemptCount {
-		manifest := protocol.Manifest{ReleaseID: fmt.Sprintf("first-%s-%d", table, attempt), GeneratorID: generator.ArtifactID}
-		upload := sampler.Sample(digest.Sum([]byte(publisher.name+"/"+manifest.ReleaseID)), r.Workload.Publish.RowsPerBatch).EncodeUpload()
+		manifest := protocol.Manifest{
+			ReleaseID:   fmt.Sprintf("first-%s-%d", table, attempt),
+			GeneratorID: generator.ArtifactID,
+		}
+		upload := sampler.Sample(
+			digest.Sum([]byte(publisher.name+"/"+manifest.ReleaseID)),
+			r.Workload.Publish.RowsPerBatch,
+		).EncodeUpload()
 		release, err = publisher.exchange.UploadBatch(ctx, manifest, upload)
 		for protocol.GetCode(err) == protocol.CodeOverloaded && rpc.Sleep(ctx, idleDelay) == nil {
 			release, err = publisher.exchange.UploadBatch(ctx, manifest, upload)
@@ -134,7 +145,10 @@ func (r *runner) hasCoveredGenerators(table string, version int64) bool {
 		observed.Sites = append(observed.Sites, history.Site{PublishedGeneratorIDs: local.publishedGeneratorIDs})
 	}
 	for _, entry := range r.entries.Range {
-		observed.Entries = append(observed.Entries, history.Entry{Runner: r.run.Runner, Entry: *entry.(*protocol.Entry)})
+		observed.Entries = append(
+			observed.Entries,
+			history.Entry{Runner: r.run.Runner, Entry: *entry.(*protocol.Entry)},
+		)
 	}
 	return !math.IsInf(float64(report.MeasureViewLag(observed)[table].Max), 1)
 }

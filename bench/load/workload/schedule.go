@@ -63,7 +63,10 @@ func (w *Workload) NewRandom(stream Stream, index int) *rand.Rand {
 func (w *Workload) BuildSchedule() []ScheduledPublish {
 	random := w.NewRandom(streamPublishes, 0)
 	sites := distuv.NewCategorical(w.computeSiteWeights(), random)
-	batchCounts := map[string][]int{TableLabs: make([]int, w.Cluster.SiteCount), TableScans: make([]int, w.Cluster.SiteCount)}
+	batchCounts := map[string][]int{
+		TableLabs:  make([]int, w.Cluster.SiteCount),
+		TableScans: make([]int, w.Cluster.SiteCount),
+	}
 	var schedule []ScheduledPublish
 	for index, arrival := range w.drawArrivals(random) {
 		publish := ScheduledPublish{Index: index, Time: arrival, SiteIndex: int(sites.Rand()), Table: TableLabs}

@@ -85,7 +85,14 @@ func (w *Workload) validateColluders() error {
 	}
 	return errors.Join(
 		checkRange("colluders.count", colluders.Count, 0, w.Cluster.SiteCount-1),
-		checkChoice("colluders.attack", colluders.Attack, AttackBackdoor, AttackRangeBackdoor, AttackLabelFlip, AttackNone),
+		checkChoice(
+			"colluders.attack",
+			colluders.Attack,
+			AttackBackdoor,
+			AttackRangeBackdoor,
+			AttackLabelFlip,
+			AttackNone,
+		),
 		checkChoice("colluders.vote", colluders.Vote, VoteVouch, VoteVouchAndVeto, VoteWithhold),
 		checkRange("colluders.poison_fraction", colluders.PoisonFraction, 0, 1),
 		checkRange("colluders.publish_share", colluders.PublishShare, 0, 1),

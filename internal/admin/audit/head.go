@@ -29,7 +29,9 @@ type Head struct {
 
 // SignHead signs head with the exchange key.
 func SignHead(head Head, signers ...note.Signer) (protocol.SignedTrailHead, error) {
-	signed, err := note.Sign(&note.Note{Text: fmt.Sprintf(headFormat, head.EventCount, head.TrailHash, head.Version, head.RootHash)}, signers...)
+	signed, err := note.Sign(
+		&note.Note{Text: fmt.Sprintf(headFormat, head.EventCount, head.TrailHash, head.Version, head.RootHash)},
+		signers...)
 	return protocol.SignedTrailHead{Note: string(signed)}, err
 }
 
@@ -44,7 +46,14 @@ func OpenHead(signed protocol.SignedTrailHead, verifier *pki.PoolVerifier) (Head
 		return head, fmt.Errorf("the trail head is not signed by pool %s: %w", verifier.Name(), err)
 	}
 	var trailHash, rootHash string
-	if _, err := fmt.Sscanf(opened.Text, headFormat, &head.EventCount, &trailHash, &head.Version, &rootHash); err != nil {
+	if _, err := fmt.Sscanf(
+		opened.Text,
+		headFormat,
+		&head.EventCount,
+		&trailHash,
+		&head.Version,
+		&rootHash,
+	); err != nil {
 		return head, fmt.Errorf("parse the trail head: %w", err)
 	}
 	var trailError, rootError error

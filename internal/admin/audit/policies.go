@@ -132,8 +132,12 @@ func (v *verifier) checkPolicy(table *tableState, policyIndex uint64) error {
 		inspection = append(inspection, calibrated.Inspection)
 	}
 	table.CalibrateThresholds(reference, inspection, membership.ColluderCount)
-	if !slices.Equal(policy.ReferenceThresholds, table.ReferenceThresholds) || !slices.Equal(policy.InspectionThresholds, table.InspectionThresholds) {
-		return fmt.Errorf("the policy's thresholds differ from those that the calibration batches of table %q give", table.Name)
+	if !slices.Equal(policy.ReferenceThresholds, table.ReferenceThresholds) ||
+		!slices.Equal(policy.InspectionThresholds, table.InspectionThresholds) {
+		return fmt.Errorf(
+			"the policy's thresholds differ from those that the calibration batches of table %q give",
+			table.Name,
+		)
 	}
 	table.isPolicyChecked = true
 	return nil

@@ -11,7 +11,12 @@ import (
 )
 
 // queueSignature checks in the background that the named site signed statement.
-func queueSignature[T protocol.Statement](v *verifier, event *protocol.Event, name string, statement protocol.Signed[T]) error {
+func queueSignature[T protocol.Statement](
+	v *verifier,
+	event *protocol.Event,
+	name string,
+	statement protocol.Signed[T],
+) error {
 	site, err := v.findSite(name)
 	if err != nil {
 		return err
@@ -40,8 +45,15 @@ func (v *verifier) checkSubmission(event *protocol.Event) error {
 	}
 	generator, err := v.findGenerator(manifest)
 	signed := protocol.Signed[protocol.Manifest]{Statement: *manifest, Signature: submission.Signature}
-	if err = cmp.Or(err, v.checkUniqueness(submission), v.checkPolicy(table, submission.PolicyIndex),
-		submission.Inspection.Validate(table.InspectionChecks), queueSignature(v, event, manifest.Site, signed)); err != nil {
+	if err = cmp.Or(
+		err,
+		v.checkUniqueness(submission),
+		v.checkPolicy(table, submission.PolicyIndex),
+		submission.Inspection.Validate(
+			table.InspectionChecks,
+		),
+		queueSignature(v, event, manifest.Site, signed),
+	); err != nil {
 		return err
 	}
 	release := newPendingRelease(panel.NewState(event, table.PolicyEvent.Policy))
@@ -52,7 +64,8 @@ func (v *verifier) checkSubmission(event *protocol.Event) error {
 	v.pending[submission.Sequence] = release
 	generator.UploadedCount++
 	for index, declared := range table.InspectionChecks {
-		if declared.IsWindow && !manifest.IsCalibration && submission.Inspection[index] > table.InspectionThresholds[index] {
+		if declared.IsWindow && !manifest.IsCalibration &&
+			submission.Inspection[index] > table.InspectionThresholds[index] {
 			generator.HasFailedWindow = true
 		}
 	}
@@ -133,7 +146,12 @@ func (v *verifier) checkVerdict(event *protocol.Event, release *Release, expecte
 		release.Verdict = *event.Verdict
 	}
 	if release.Verdict.State != expected || release.Verdict.Sequence != release.Sequence {
-		return fmt.Errorf("release %d is recorded as %q, but the rules make it %q", release.Sequence, release.Verdict.State, expected)
+		return fmt.Errorf(
+			"release %d is recorded as %q, but the rules make it %q",
+			release.Sequence,
+			release.Verdict.State,
+			expected,
+		)
 	}
 	manifest := &release.Manifest
 	site := v.Sites[manifest.Site]

@@ -29,7 +29,8 @@ func (v *verifier) checkRestore(event *protocol.Event) error {
 		return nil
 	}
 	release := v.pending[event.Verdict.Sequence]
-	if release == nil || event.Verdict.State != expected || (event.Entry != nil && event.Entry.FileDigest != release.FileDigest) {
+	if release == nil || event.Verdict.State != expected ||
+		(event.Entry != nil && event.Entry.FileDigest != release.FileDigest) {
 		return fmt.Errorf("the recovered verdict of release %d matches no pending release", event.Verdict.Sequence)
 	}
 	release.Verdict = *event.Verdict

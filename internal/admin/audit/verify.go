@@ -158,8 +158,13 @@ func compareHeads(computed, signed Head) error {
 	case computed.TrailHash != signed.TrailHash:
 		return errors.New("the events do not match the signed trail hash; the export was modified")
 	case computed != signed:
-		return fmt.Errorf("the verdicts give pool version %d with root %s, but the exchange signed version %d with root %s",
-			computed.Version, computed.RootHash, signed.Version, signed.RootHash)
+		return fmt.Errorf(
+			"the verdicts give pool version %d with root %s, but the exchange signed version %d with root %s",
+			computed.Version,
+			computed.RootHash,
+			signed.Version,
+			signed.RootHash,
+		)
 	}
 	return nil
 }

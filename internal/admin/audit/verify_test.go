@@ -85,16 +85,24 @@ func TestReportAgreesWithTheLedger(t *testing.T) {
 	for seed, commandCount := range []int{0, 400, 400, 400, 400} {
 		store := runWorkload(uint64(seed), commandCount)
 		var visitCount uint64
-		report, err := audit.Verify(bytes.NewReader(key.signExport(t, store, listEvents(store))), key.verifier, func(release *audit.Release) {
-			visitCount++
-			require.Equal(t, ledger.GetRelease(store, release.Sequence).State, release.Verdict.State)
-		})
+		report, err := audit.Verify(
+			bytes.NewReader(key.signExport(t, store, listEvents(store))),
+			key.verifier,
+			func(release *audit.Release) {
+				visitCount++
+				require.Equal(t, ledger.GetRelease(store, release.Sequence).State, release.Verdict.State)
+			},
+		)
 		require.NoError(t, err)
 		require.Equal(t, ledger.GetLastSequence(store), visitCount)
 		require.Equal(t, ledger.GetTrailHead(store).Hash, report.TrailHash)
 		for index, expected := range ledger.GetStatus(store).Sites {
 			site := report.Sites[index]
-			require.Equal(t, []any{expected.Balance, expected.ReleaseCounts, expected.VotingRecord}, []any{site.Balance, site.ReleaseCounts, site.VotingRecord})
+			require.Equal(
+				t,
+				[]any{expected.Balance, expected.ReleaseCounts, expected.VotingRecord},
+				[]any{site.Balance, site.ReleaseCounts, site.VotingRecord},
+			)
 			isColluder := index < 2
 			require.Equal(t, isColluder && commandCount > 0, site.DissentingFailCount+site.DissentingPassCount > 0)
 		}
@@ -201,12 +209,21 @@ func TestSuspendedSiteRaisesNoThreshold(t *testing.T) {
 		expectedThreshold                float64
 	}{{true, false, 6}, {false, false, 6}, {true, true, 4}, {false, false, 6}} {
 		ledgertest.MustExecute(l, ledgertest.Operator, ledger.SetSuspension{
-			Name: ledgertest.GetSiteName(2), IsSuspended: step.isSuspended, IgnoresCalibrations: step.ignoresCalibrations, Reason: "review",
+			Name: ledgertest.GetSiteName(
+				2,
+			),
+			IsSuspended:         step.isSuspended,
+			IgnoresCalibrations: step.ignoresCalibrations,
+			Reason:              "review",
 		})
 		table := ledger.GetDirectory(l).Tables[0]
 		require.Equal(t, step.expectedThreshold, table.ReferenceThresholds[0])
 		require.Equal(t, step.expectedThreshold, table.InspectionThresholds[0])
-		manifest := ledgertest.NewManifest(ledgertest.GetSiteName(0), ledgertest.TableName, fmt.Sprint("release-", index))
+		manifest := ledgertest.NewManifest(
+			ledgertest.GetSiteName(0),
+			ledgertest.TableName,
+			fmt.Sprint("release-", index),
+		)
 		ledgertest.MustExecute(l, ledgertest.StorageNode, l.NewRegisterCommand(manifest))
 		require.NoError(t, key.verifyExport(key.signExport(t, l, listEvents(l))))
 	}

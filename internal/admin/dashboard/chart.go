@@ -26,8 +26,12 @@ func newChart(title string, series []point) chart {
 	}
 	var points strings.Builder
 	for _, sample := range series {
-		fmt.Fprintf(&points, "%.2f,%.1f ", 100*float64(sample.timeMs-scaled.StartMs)/float64(max(1, scaled.EndMs-scaled.StartMs)),
-			100-100*float64(sample.value)/float64(scaled.MaxValue))
+		fmt.Fprintf(
+			&points,
+			"%.2f,%.1f ",
+			100*float64(sample.timeMs-scaled.StartMs)/float64(max(1, scaled.EndMs-scaled.StartMs)),
+			100-100*float64(sample.value)/float64(scaled.MaxValue),
+		)
 	}
 	scaled.Points = points.String()
 	return scaled

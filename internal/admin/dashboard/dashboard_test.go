@@ -20,7 +20,12 @@ func renderPage(t *testing.T, c *coordinatortest.Cluster) string {
 	pool, err := client.Open(c.OperatorClient.Identity.Directory)
 	require.NoError(t, err)
 	defer pool.Close()
-	d := &Dashboard{member: c.OperatorClient, pool: pool, token: webserver.Token("token"), sessions: newSessionSet(time.Minute)}
+	d := &Dashboard{
+		member:   c.OperatorClient,
+		pool:     pool,
+		token:    webserver.Token("token"),
+		sessions: newSessionSet(time.Minute),
+	}
 	d.snapshot.Store(new(snapshot))
 	d.refreshSnapshot(t.Context())
 	return requestPage(t, d)
@@ -58,7 +63,10 @@ func TestPageShowsOutagesAndNoStaleFigures(t *testing.T) {
 
 func TestRecallIsShownAndHidesItsSampleAtOnce(t *testing.T) {
 	d := &Dashboard{member: coordinatortest.Start(t, 1, 1).OperatorClient, sessions: newSessionSet(time.Minute)}
-	d.samples.Store("scans", &scanSample{Entry: &client.Entry{Kind: client.EntryBatch, Table: "scans", Site: "general"}})
+	d.samples.Store(
+		"scans",
+		&scanSample{Entry: &client.Entry{Kind: client.EntryBatch, Table: "scans", Site: "general"}},
+	)
 	status := protocol.Status{Tables: []protocol.TableStatus{{Name: "scans"}}}
 	current := &snapshot{Status: status, Health: &health.Report{Status: &status}, HasCurrentRecalls: true}
 	d.snapshot.Store(current)

@@ -37,11 +37,19 @@ func (c exchangeCollector) Collect(metrics chan<- prometheus.Metric) {
 	emitMetric("pool_version", "Number of entries in the pool log.", float64(current.Version))
 	emitMetric("raft_term", "Term of the leader.", float64(current.Term))
 	emitMetric("pending_releases", "Acknowledged releases without a verdict.", float64(current.PendingCount))
-	emitMetric("oldest_pending_age_seconds", "Age of the oldest release without a verdict.", float64(current.OldestPendingAgeMs)/1e3)
+	emitMetric(
+		"oldest_pending_age_seconds",
+		"Age of the oldest release without a verdict.",
+		float64(current.OldestPendingAgeMs)/1e3,
+	)
 	for _, table := range current.Tables {
 		labels = prometheus.Labels{"table": table.Name}
 		emitMetric("table_rows_total", "Accepted rows.", float64(table.AcceptedRowCount))
-		emitMetric("verdict_latency_p99_seconds", "Time from registration to verdict, over recent releases.", float64(table.VerdictLatency.P99Ms)/1e3)
+		emitMetric(
+			"verdict_latency_p99_seconds",
+			"Time from registration to verdict, over recent releases.",
+			float64(table.VerdictLatency.P99Ms)/1e3,
+		)
 	}
 	for _, site := range current.Sites {
 		labels = prometheus.Labels{"site": site.Name}
@@ -65,8 +73,16 @@ func (c exchangeCollector) Collect(metrics chan<- prometheus.Metric) {
 					*storage.DaysUntilFull)
 			}
 			emitMetric("storage_writable", "Whether the node takes shards.", convertBool(storage.IsWritable))
-			emitMetric("storage_fully_redundant", "Whether the node has no repair backlog.", convertBool(storage.IsFullyRedundant))
-			emitMetric("storage_corrupt_shards_total", "Corrupt shards found since the node started.", float64(storage.CorruptShardCount))
+			emitMetric(
+				"storage_fully_redundant",
+				"Whether the node has no repair backlog.",
+				convertBool(storage.IsFullyRedundant),
+			)
+			emitMetric(
+				"storage_corrupt_shards_total",
+				"Corrupt shards found since the node started.",
+				float64(storage.CorruptShardCount),
+			)
 		}
 	}
 }

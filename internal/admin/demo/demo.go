@@ -68,7 +68,13 @@ func Run(ctx context.Context, printLine func(format string, arguments ...any)) (
 		return nil, err
 	}
 	defer func() {
-		err = errors.Join(err, localcluster.ApplyToProcesses(d.cluster.ListProcesses(localcluster.ProcessRoles...), (*localcluster.Process).Kill))
+		err = errors.Join(
+			err,
+			localcluster.ApplyToProcesses(
+				d.cluster.ListProcesses(localcluster.ProcessRoles...),
+				(*localcluster.Process).Kill,
+			),
+		)
 	}()
 	for _, step := range []func(context.Context) error{
 		d.startCluster, d.trainSites, d.publishBatches, d.publishPoison, d.killLeader, d.trainModel,
@@ -81,10 +87,20 @@ func Run(ctx context.Context, printLine func(format string, arguments ...any)) (
 }
 
 func (d *demo) startCluster(ctx context.Context) error {
-	d.printLine("1. Starting %d coordinators, %d storage nodes and %d hospitals, each in its own process.", nodeCount, nodeCount, siteCount)
+	d.printLine(
+		"1. Starting %d coordinators, %d storage nodes and %d hospitals, each in its own process.",
+		nodeCount,
+		nodeCount,
+		siteCount,
+	)
 	return d.cluster.Start(ctx, localcluster.Config{
-		CoordinatorCount: nodeCount, StorageNodeCount: nodeCount,
-		SiteNames: localcluster.ListSiteNames(siteCount), SiteCap: state.GetDefaultCap(), Schemas: []*schema.Schema{d.schema},
+		CoordinatorCount: nodeCount,
+		StorageNodeCount: nodeCount,
+		SiteNames: localcluster.ListSiteNames(
+			siteCount,
+		),
+		SiteCap: state.GetDefaultCap(),
+		Schemas: []*schema.Schema{d.schema},
 	})
 }
 
@@ -97,7 +113,11 @@ func (d *demo) trainSites(ctx context.Context) error {
 		if err := errors.Join(err, ctx.Err()); err != nil {
 			return err
 		}
-		if _, err := training.Train(site, d.simulateRecords(index), training.Options{GeneratorCost: cost, ReferenceCost: cost}); err != nil {
+		if _, err := training.Train(
+			site,
+			d.simulateRecords(index),
+			training.Options{GeneratorCost: cost, ReferenceCost: cost},
+		); err != nil {
 			return err
 		}
 	}
@@ -139,7 +159,11 @@ func (d *demo) publishRelease(ctx context.Context, siteIndex, number int) (proto
 }
 
 func (d *demo) publishBatches(ctx context.Context) error {
-	d.printLine("3. %d hospitals publish batches of %d synthetic rows. Other hospitals screen each one.", mislabeledSiteIndex, batch.DefaultRowCount)
+	d.printLine(
+		"3. %d hospitals publish batches of %d synthetic rows. Other hospitals screen each one.",
+		mislabeledSiteIndex,
+		batch.DefaultRowCount,
+	)
 	const batchCount = batchesPerSite * mislabeledSiteIndex
 	start := time.Now()
 	for index := range batchCount {
@@ -151,7 +175,12 @@ func (d *demo) publishBatches(ctx context.Context) error {
 			d.AcceptedCount++
 		}
 	}
-	d.printLine("   %d of %d accepted, in %d ms each on average.", d.AcceptedCount, batchCount, time.Since(start).Milliseconds()/batchCount)
+	d.printLine(
+		"   %d of %d accepted, in %d ms each on average.",
+		d.AcceptedCount,
+		batchCount,
+		time.Since(start).Milliseconds()/batchCount,
+	)
 	return nil
 }
 
@@ -174,14 +203,23 @@ func (d *demo) killLeader(ctx context.Context) error {
 	if leader == nil {
 		return errors.New("the coordinators have no leader")
 	}
-	d.printLine("5. Killing the leader, %s, and %s. The first hospital then retries its first release.", leader.Name, storageNode.Name)
+	d.printLine(
+		"5. Killing the leader, %s, and %s. The first hospital then retries its first release.",
+		leader.Name,
+		storageNode.Name,
+	)
 	if err := errors.Join(leader.Kill(), storageNode.Kill()); err != nil {
 		return err
 	}
 	start := time.Now()
 	release, err := d.publishRelease(ctx, 0, 1)
 	if err == nil {
-		d.printLine("   After %d ms it has the original outcome, not a second batch: %s in version %d.", time.Since(start).Milliseconds(), release.State, release.Version)
+		d.printLine(
+			"   After %d ms it has the original outcome, not a second batch: %s in version %d.",
+			time.Since(start).Milliseconds(),
+			release.State,
+			release.Version,
+		)
 	}
 	return err
 }

@@ -12,7 +12,10 @@ import (
 )
 
 func (d *demo) trainModel(ctx context.Context) error {
-	d.printLine("6. A researcher pins the latest version and trains a %s classifier on its consensus view.", d.schema.Label)
+	d.printLine(
+		"6. A researcher pins the latest version and trains a %s classifier on its consensus view.",
+		d.schema.Label,
+	)
 	synthetic, err := d.readPool(ctx)
 	if err != nil {
 		return err
@@ -30,7 +33,12 @@ func (d *demo) trainModel(ctx context.Context) error {
 		return err
 	}
 	d.printLine("   AUC on %d patients that no hospital trained on:", siteCount*testPatientCount)
-	d.printLine("     %.3f  trained on the %d synthetic batches of version %d", d.Synthetic.AUC, len(synthetic), d.Version)
+	d.printLine(
+		"     %.3f  trained on the %d synthetic batches of version %d",
+		d.Synthetic.AUC,
+		len(synthetic),
+		d.Version,
+	)
 	d.printLine("     %.3f  trained on the raw records, which hospitals cannot share", d.Real.AUC)
 	return nil
 }

@@ -103,7 +103,10 @@ func (c *Cluster) OpenOperator() (*rpc.Client, error) {
 func (c *Cluster) ListProcesses(roles ...protocol.Role) []*Process {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	return slices.DeleteFunc(slices.Clone(c.processes), func(process *Process) bool { return !slices.Contains(roles, process.Role) })
+	return slices.DeleteFunc(
+		slices.Clone(c.processes),
+		func(process *Process) bool { return !slices.Contains(roles, process.Role) },
+	)
 }
 
 // FindProcess returns the process of the named member, or nil.
@@ -122,7 +125,11 @@ func (c *Cluster) CreateAlliance(coordinatorCount, storageNodeCount int) error {
 	if err != nil {
 		return err
 	}
-	if _, err := pki.CreateAlliance(c.Directory, addresses[:coordinatorCount], addresses[coordinatorCount:]); err != nil {
+	if _, err := pki.CreateAlliance(
+		c.Directory,
+		addresses[:coordinatorCount],
+		addresses[coordinatorCount:],
+	); err != nil {
 		return err
 	}
 	return c.loadProcesses()
@@ -142,7 +149,10 @@ func ChooseAddresses(count int) (addresses []string, err error) {
 			return addresses, nil
 		}
 	}
-	return nil, errors.Join(fmt.Errorf("found %d of %d free ports from %d to %d", len(addresses), count, minPort, maxPort), err)
+	return nil, errors.Join(
+		fmt.Errorf("found %d of %d free ports from %d to %d", len(addresses), count, minPort, maxPort),
+		err,
+	)
 }
 
 // ApplyToProcesses runs action on all processes concurrently, and returns the first error.

@@ -75,14 +75,22 @@ func (c *Cluster) StartNodes(ctx context.Context, config Config) error {
 }
 
 // AddMembers registers the tables of config, and joins its sites, a reader and an auditor.
-func (c *Cluster) AddMembers(ctx context.Context, operator *rpc.Client, config Config, readerName, auditorName string) error {
+func (c *Cluster) AddMembers(
+	ctx context.Context,
+	operator *rpc.Client,
+	config Config,
+	readerName, auditorName string,
+) error {
 	for _, tableSchema := range config.Schemas {
 		request := protocol.AddTableRequest{Schema: tableSchema.Document(), MinRowCount: config.MinRowCount}
 		if _, err := rpc.CallLeader(ctx, operator, protocol.AddTable, request); err != nil {
 			return fmt.Errorf("add table %s: %w", tableSchema.Name, err)
 		}
 	}
-	peers := []protocol.Peer{{Name: readerName, Role: protocol.RoleReader}, {Name: auditorName, Role: protocol.RoleAuditor}}
+	peers := []protocol.Peer{
+		{Name: readerName, Role: protocol.RoleReader},
+		{Name: auditorName, Role: protocol.RoleAuditor},
+	}
 	for _, name := range config.SiteNames {
 		peers = append(peers, protocol.Peer{Name: name, Role: protocol.RoleSite})
 	}
@@ -95,7 +103,12 @@ func (c *Cluster) AddMembers(ctx context.Context, operator *rpc.Client, config C
 }
 
 // JoinMember invites peer and redeems the invitation, unless the cluster has its profile.
-func (c *Cluster) JoinMember(ctx context.Context, operator *rpc.Client, peer protocol.Peer, siteCap budget.Budget) error {
+func (c *Cluster) JoinMember(
+	ctx context.Context,
+	operator *rpc.Client,
+	peer protocol.Peer,
+	siteCap budget.Budget,
+) error {
 	directory := c.GetProfileDirectory(peer.Name)
 	if _, err := pki.LoadProfile(directory); !errors.Is(err, fs.ErrNotExist) {
 		return err

@@ -183,5 +183,10 @@ func (p *Process) RequireRunning() error {
 	}
 	log, _ := os.ReadFile(p.GetLogPath()) // The log only improves the message.
 	text := strings.TrimSpace(string(log))
-	return fmt.Errorf("%s is not running; %s ends with: %s", p.Name, p.GetLogPath(), text[strings.LastIndexByte(text, '\n')+1:])
+	return fmt.Errorf(
+		"%s is not running; %s ends with: %s",
+		p.Name,
+		p.GetLogPath(),
+		text[strings.LastIndexByte(text, '\n')+1:],
+	)
 }

@@ -43,7 +43,10 @@ func (c *Cluster) GetStatus(ctx context.Context) Status {
 		probes.Go(func() { status.Processes[index] = process.getStatus(ctx) })
 	}
 	probes.Wait()
-	if slices.ContainsFunc(status.Processes, func(p ProcessStatus) bool { return p.Role == protocol.RoleCoordinator && p.State == StateReady }) {
+	if slices.ContainsFunc(
+		status.Processes,
+		func(p ProcessStatus) bool { return p.Role == protocol.RoleCoordinator && p.State == StateReady },
+	) {
 		c.addExchangeStatus(ctx, &status)
 	}
 	return status

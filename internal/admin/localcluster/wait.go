@@ -35,13 +35,24 @@ func (p *Process) IsServing(ctx context.Context) bool {
 }
 
 // WaitForCalibration waits until siteCount sites have calibrated table.
-func WaitForCalibration(ctx context.Context, operator *rpc.Client, table string, siteCount int, timeout time.Duration) error {
-	return WaitUntil(ctx, timeout, fmt.Sprintf("%d sites to calibrate table %s", siteCount, table), func() (bool, error) {
-		status, err := rpc.CallLeader(ctx, operator, protocol.GetStatus, protocol.Empty{})
-		return slices.ContainsFunc(status.Tables, func(current protocol.TableStatus) bool {
-			return current.Name == table && current.IsCalibrated && current.CalibratedSiteCount >= siteCount
-		}), err
-	})
+func WaitForCalibration(
+	ctx context.Context,
+	operator *rpc.Client,
+	table string,
+	siteCount int,
+	timeout time.Duration,
+) error {
+	return WaitUntil(
+		ctx,
+		timeout,
+		fmt.Sprintf("%d sites to calibrate table %s", siteCount, table),
+		func() (bool, error) {
+			status, err := rpc.CallLeader(ctx, operator, protocol.GetStatus, protocol.Empty{})
+			return slices.ContainsFunc(status.Tables, func(current protocol.TableStatus) bool {
+				return current.Name == table && current.IsCalibrated && current.CalibratedSiteCount >= siteCount
+			}), err
+		},
+	)
 }
 
 // WaitUntil polls condition until it is true, fails or times out. description follows "waiting for".

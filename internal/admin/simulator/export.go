@@ -112,7 +112,12 @@ func writeParquet(output io.Writer, data *dataset.Dataset) (err error) {
 		leaf, _ := fileSchema.Lookup(name)
 		leafIndexes[index] = leaf.ColumnIndex
 	}
-	writer := parquet.NewWriter(output, fileSchema, parquet.Compression(&parquet.Snappy), parquet.MaxRowsPerRowGroup(1<<17))
+	writer := parquet.NewWriter(
+		output,
+		fileSchema,
+		parquet.Compression(&parquet.Snappy),
+		parquet.MaxRowsPerRowGroup(1<<17),
+	)
 	record := make(parquet.Row, len(names))
 	values := make([]any, 0, len(names))
 	for row := 0; err == nil && row < data.RowCount(); row++ {
@@ -136,14 +141,21 @@ func writeNumPy(output io.Writer, data *dataset.Dataset) error {
 			return err
 		}
 		// The padding aligns the content to 128 bytes.
-		dictionary := fmt.Sprintf("%-117s\n", fmt.Sprintf("{'descr': '|u1', 'fortran_order': False, 'shape': (%d,%s), }", data.RowCount(), itemShape))
+		dictionary := fmt.Sprintf(
+			"%-117s\n",
+			fmt.Sprintf("{'descr': '|u1', 'fortran_order': False, 'shape': (%d,%s), }", data.RowCount(), itemShape),
+		)
 		header := binary.LittleEndian.AppendUint16([]byte("\x93NUMPY\x01\x00"), uint16(len(dictionary)))
 		if _, err = entry.Write(append(header, dictionary...)); err == nil {
 			_, err = entry.Write(content)
 		}
 		return err
 	}
-	return errors.Join(writeArray("images", " 28, 28", data.Pixels()), writeArray("labels", "", data.Labels()), archive.Close())
+	return errors.Join(
+		writeArray("images", " 28, 28", data.Pixels()),
+		writeArray("labels", "", data.Labels()),
+		archive.Close(),
+	)
 }
 
 // FormatSchema returns the schema as YAML, with one line for each column.

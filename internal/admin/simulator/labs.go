@@ -102,7 +102,9 @@ func (s *labSite) writeEncounter(random *rand.Rand, data *dataset.Dataset, row i
 		test := &analytes[index]
 		value := math.NaN()
 		if isOrdered[test.panel] && random.Float64() >= failedTestProbability {
-			score := state.computeDotProduct(&test.weights) + s.assayBiases[index] + s.noiseSpreads[index]*random.NormFloat64()
+			score := state.computeDotProduct(
+				&test.weights,
+			) + s.assayBiases[index] + s.noiseSpreads[index]*random.NormFloat64()
 			value = test.median + test.spread*score
 			if test.scale == schema.ScaleLog {
 				value = test.median * math.Exp(test.spread*score)

@@ -12,7 +12,11 @@ import (
 )
 
 func addGlobalFlags(root *cobra.Command) {
-	root.PersistentFlags().String("config", "", "YAML file that maps flag names to values; the command line overrides it")
+	root.PersistentFlags().String(
+		"config",
+		"",
+		"YAML file that maps flag names to values; the command line overrides it",
+	)
 	root.PersistentFlags().String("log-format", "text", "text or json")
 	root.PersistentFlags().String("log-level", "info", "debug, info, warn or error")
 	// This runs before cobra checks required flags, so the file can supply them.

@@ -40,7 +40,10 @@ func NewHandler(profileDirectory string, checkReadiness func(context.Context) er
 			return int64(identity.GetKeyHistory().GetOldestTrustedGeneration())
 		})
 	router := http.NewServeMux()
-	router.Handle("GET /metrics", promhttp.HandlerFor(prometheus.Gatherers{prometheus.DefaultGatherer, registry}, promhttp.HandlerOpts{}))
+	router.Handle(
+		"GET /metrics",
+		promhttp.HandlerFor(prometheus.Gatherers{prometheus.DefaultGatherer, registry}, promhttp.HandlerOpts{}),
+	)
 	router.HandleFunc("GET /healthz", func(http.ResponseWriter, *http.Request) {})
 	router.HandleFunc("GET /readyz", func(writer http.ResponseWriter, request *http.Request) {
 		ctx, cancel := context.WithTimeout(request.Context(), probeTimeout)

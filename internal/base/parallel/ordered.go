@@ -7,7 +7,11 @@ import (
 
 // MapInOrder yields convert of each input, in order, with up to windowSize calls running or waiting
 // to be yielded. It ends after the first error, and only once every started call has returned.
-func MapInOrder[Input, Output any](inputs iter.Seq[Input], windowSize int, convert func(Input) (Output, error)) iter.Seq2[Output, error] {
+func MapInOrder[Input, Output any](
+	inputs iter.Seq[Input],
+	windowSize int,
+	convert func(Input) (Output, error),
+) iter.Seq2[Output, error] {
 	type result struct {
 		output Output
 		err    error

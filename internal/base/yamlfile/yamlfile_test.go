@@ -12,7 +12,9 @@ type settings struct {
 }
 
 func TestNullIsTextInListsAndKeys(t *testing.T) {
-	decoded, err := Decode[settings]([]byte("---\nvalues: [Low, Null, High]\nreplacements: {NULL: Low, x: null}\n---\n"))
+	decoded, err := Decode[settings](
+		[]byte("---\nvalues: [Low, Null, High]\nreplacements: {NULL: Low, x: null}\n---\n"),
+	)
 	require.NoError(t, err)
 	require.Equal(t, settings{[]string{"Low", "Null", "High"}, map[string]string{"NULL": "Low", "x": ""}}, decoded)
 }

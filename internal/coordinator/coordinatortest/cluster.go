@@ -140,7 +140,11 @@ func (c *Cluster) OpenClient(name string) *rpc.Client {
 
 // InviteMember returns an invitation. A site gets the cap ledgertest.SiteCap.
 func (c *Cluster) InviteMember(name string, role protocol.Role) pki.Invitation {
-	invitation, err := c.OperatorClient.InviteMember(c.t.Context(), protocol.Peer{Name: name, Role: role}, ledgertest.SiteCap)
+	invitation, err := c.OperatorClient.InviteMember(
+		c.t.Context(),
+		protocol.Peer{Name: name, Role: role},
+		ledgertest.SiteCap,
+	)
 	require.NoError(c.t, err)
 	return invitation
 }
@@ -151,7 +155,10 @@ func (c *Cluster) JoinMember(name string, role protocol.Role) *rpc.Client {
 	if role == protocol.RoleSite {
 		signingKey = ledgertest.GetPublicKey(name)
 	}
-	require.NoError(c.t, rpc.JoinAlliance(c.t.Context(), c.GetProfileDirectory(name), c.InviteMember(name, role), signingKey))
+	require.NoError(
+		c.t,
+		rpc.JoinAlliance(c.t.Context(), c.GetProfileDirectory(name), c.InviteMember(name, role), signingKey),
+	)
 	return c.OpenClient(name)
 }
 
@@ -166,7 +173,12 @@ func (c *Cluster) GetDirectory() *protocol.Directory {
 }
 
 // Call calls the leader and fails the test on an error.
-func Call[Request, Response any](t testing.TB, client *rpc.Client, endpoint protocol.Endpoint[Request, Response], request Request) Response {
+func Call[Request, Response any](
+	t testing.TB,
+	client *rpc.Client,
+	endpoint protocol.Endpoint[Request, Response],
+	request Request,
+) Response {
 	t.Helper()
 	response, err := rpc.CallLeader(t.Context(), client, endpoint, request)
 	require.NoError(t, err)

@@ -42,7 +42,12 @@ func (s *Site) WaitForVerdict(ctx context.Context, releaseID string) (protocol.R
 	ctx, cancel := context.WithTimeout(ctx, time.Minute)
 	defer cancel()
 	for {
-		release, err := rpc.CallLeader(ctx, s.Client, protocol.GetRelease, protocol.ReleaseRequest{ReleaseID: releaseID, WaitForVerdict: true})
+		release, err := rpc.CallLeader(
+			ctx,
+			s.Client,
+			protocol.GetRelease,
+			protocol.ReleaseRequest{ReleaseID: releaseID, WaitForVerdict: true},
+		)
 		if err != nil || release.State != protocol.StatePending {
 			return release, err
 		}
@@ -70,7 +75,11 @@ func (r *Registrar) RegisterRelease(ctx context.Context, manifest protocol.Manif
 }
 
 // RegisterAtNode is RegisterRelease through a block of node, which then runs the panel on a summary.
-func (r *Registrar) RegisterAtNode(ctx context.Context, node *PanelNode, manifest protocol.Manifest) (protocol.Release, error) {
+func (r *Registrar) RegisterAtNode(
+	ctx context.Context,
+	node *PanelNode,
+	manifest protocol.Manifest,
+) (protocol.Release, error) {
 	if _, err := rpc.CallLeader(ctx, r.Client, protocol.CheckUpload, manifest); err != nil {
 		return protocol.Release{}, err
 	}

@@ -107,8 +107,14 @@ func (c ChargeArtifact) apply(tx *transaction) (protocol.Balance, error) {
 	if existing, isCharged := getArtifact(tx, site, c.ArtifactID); isCharged && existing.Charge == charge {
 		return account.Balance, nil
 	} else if isCharged {
-		return protocol.Balance{}, protocol.NewError(protocol.CodeConflict,
-			"artifact %s is already charged as a %s of table %s, at %s", c.ArtifactID, existing.Kind, existing.Table, existing.Cost)
+		return protocol.Balance{}, protocol.NewError(
+			protocol.CodeConflict,
+			"artifact %s is already charged as a %s of table %s, at %s",
+			c.ArtifactID,
+			existing.Kind,
+			existing.Table,
+			existing.Cost,
+		)
 	}
 	// After a restore, a site sends its lost charges again, also for a table that it has left since.
 	if err := tx.checkChargeMembership(charge); err != nil && alliance.get(tx).RestoreID == 0 {
@@ -119,8 +125,12 @@ func (c ChargeArtifact) apply(tx *transaction) (protocol.Balance, error) {
 	}
 	if HasClusterVersion(tx, protocol.ClusterVersion2) {
 		if account.ArtifactCount >= MaxArtifactCount {
-			return protocol.Balance{}, protocol.NewError(protocol.CodeOverQuota,
-				"%s has charged %d artifacts, which is the limit; keep publishing from the existing generators", site, MaxArtifactCount)
+			return protocol.Balance{}, protocol.NewError(
+				protocol.CodeOverQuota,
+				"%s has charged %d artifacts, which is the limit; keep publishing from the existing generators",
+				site,
+				MaxArtifactCount,
+			)
 		}
 		account.ArtifactCount++
 	}
@@ -136,7 +146,12 @@ func (c ChargeArtifact) apply(tx *transaction) (protocol.Balance, error) {
 
 func (c ChargeArtifact) validateCharge(store kv.Reader, balance protocol.Balance) error {
 	if c.ArtifactID.IsZero() || (c.Kind != protocol.ArtifactGenerator && c.Kind != protocol.ArtifactReference) {
-		return protocol.NewError(protocol.CodeInvalid, "a charge needs an artifact_id and the kind %q or %q", protocol.ArtifactGenerator, protocol.ArtifactReference)
+		return protocol.NewError(
+			protocol.CodeInvalid,
+			"a charge needs an artifact_id and the kind %q or %q",
+			protocol.ArtifactGenerator,
+			protocol.ArtifactReference,
+		)
 	}
 	if err := c.Cost.Validate(); err != nil {
 		return protocol.NewError(protocol.CodeInvalid, "cost: %v", err)
@@ -145,8 +160,13 @@ func (c ChargeArtifact) validateCharge(store kv.Reader, balance protocol.Balance
 		return err
 	}
 	if balance.Spent.Add(c.Cost).Exceeds(balance.Cap) {
-		return protocol.NewError(protocol.CodeOverBudget,
-			"the cost (%s) and the amount spent (%s) exceed the cap (%s); only the alliance operator can raise it", c.Cost, balance.Spent, balance.Cap)
+		return protocol.NewError(
+			protocol.CodeOverBudget,
+			"the cost (%s) and the amount spent (%s) exceed the cap (%s); only the alliance operator can raise it",
+			c.Cost,
+			balance.Spent,
+			balance.Cap,
+		)
 	}
 	return nil
 }
@@ -169,7 +189,13 @@ func (c SetLimits) apply(tx *transaction) (protocol.Limits, error) {
 	case limits.QuotaBytes < 0:
 		return limits, protocol.NewError(protocol.CodeInvalid, "quota_bytes %d is negative", limits.QuotaBytes)
 	case account.Spent.Exceeds(limits.Cap):
-		return limits, protocol.NewError(protocol.CodeInvalid, "the cap (%s) is below what %s has already spent (%s)", limits.Cap, c.Site, account.Spent)
+		return limits, protocol.NewError(
+			protocol.CodeInvalid,
+			"the cap (%s) is below what %s has already spent (%s)",
+			limits.Cap,
+			c.Site,
+			account.Spent,
+		)
 	case limits.Cap != account.Cap || limits.QuotaBytes != account.QuotaBytes:
 		tx.setLimits(limits)
 	}
@@ -177,6 +203,16 @@ func (c SetLimits) apply(tx *transaction) (protocol.Limits, error) {
 }
 
 func (tx *transaction) setLimits(limits protocol.Limits) {
-	accounts.update(tx, limits.Site, func(account *accountRecord) { account.Cap, account.QuotaBytes = limits.Cap, limits.QuotaBytes })
-	tx.recordAction(protocol.Event{Limits: &limits}, "limits of %s: %s, %d bytes", limits.Site, limits.Cap, limits.QuotaBytes)
+	accounts.update(
+		tx,
+		limits.Site,
+		func(account *accountRecord) { account.Cap, account.QuotaBytes = limits.Cap, limits.QuotaBytes },
+	)
+	tx.recordAction(
+		protocol.Event{Limits: &limits},
+		"limits of %s: %s, %d bytes",
+		limits.Site,
+		limits.Cap,
+		limits.QuotaBytes,
+	)
 }

@@ -24,7 +24,10 @@ type allianceRecord struct {
 func Initialize(store kv.ReadWriter, genesis *protocol.Genesis) {
 	operator := protocol.Peer{Name: genesis.Operator, Role: protocol.RoleOperator}
 	tx := &transaction{ReadWriter: store, actor: operator, result: new(Result)}
-	alliance.set(tx, allianceRecord{Coordinators: genesis.Coordinators, StorageNodes: genesis.StorageNodes, StorageEpoch: 1})
+	alliance.set(
+		tx,
+		allianceRecord{Coordinators: genesis.Coordinators, StorageNodes: genesis.StorageNodes, StorageEpoch: 1},
+	)
 	tx.setClusterVersion(max(genesis.ClusterVersion, protocol.ClusterVersion1))
 	members.set(tx, operator.Name, protocol.Member{Peer: operator})
 	tx.replaceNodeMembers(protocol.RoleCoordinator, nil, genesis.Coordinators)
@@ -71,9 +74,15 @@ func GetRevision(store kv.Reader) uint64 { return alliance.getShared(store).Revi
 func GetDirectory(store kv.Reader) *protocol.Directory {
 	record := alliance.get(store)
 	directory := &protocol.Directory{
-		Revision: record.Revision, Coordinators: record.Coordinators, ColluderCount: record.ColluderCount, RestoreID: record.RestoreID,
-		StorageNodes: record.StorageNodes, NextStorageNodes: record.NextStorageNodes, StorageEpoch: record.StorageEpoch,
-		ClusterVersion: record.FormatVersion, KeyHistory: GetKeyHistory(store),
+		Revision:         record.Revision,
+		Coordinators:     record.Coordinators,
+		ColluderCount:    record.ColluderCount,
+		RestoreID:        record.RestoreID,
+		StorageNodes:     record.StorageNodes,
+		NextStorageNodes: record.NextStorageNodes,
+		StorageEpoch:     record.StorageEpoch,
+		ClusterVersion:   record.FormatVersion,
+		KeyHistory:       GetKeyHistory(store),
 	}
 	for _, member := range members.scan(store, "") {
 		directory.Members = append(directory.Members, member)
@@ -91,8 +100,14 @@ func (c SetColluderCount) apply(tx *transaction) (protocol.Empty, error) {
 	activeCount := countActiveSites(tx)
 	minCount, maxCount := getColluderCountRange(activeCount)
 	if c.ColluderCount < minCount || c.ColluderCount > maxCount {
-		return protocol.Empty{}, protocol.NewError(protocol.CodeInvalid,
-			"colluder_count is %d; expected %d to %d for %d active sites", c.ColluderCount, minCount, maxCount, activeCount)
+		return protocol.Empty{}, protocol.NewError(
+			protocol.CodeInvalid,
+			"colluder_count is %d; expected %d to %d for %d active sites",
+			c.ColluderCount,
+			minCount,
+			maxCount,
+			activeCount,
+		)
 	}
 	tx.setColluderCount(c.ColluderCount)
 	return protocol.Empty{}, nil
@@ -117,7 +132,11 @@ func (tx *transaction) setColluderCount(count int) {
 		return
 	}
 	tx.updateAlliance(func(record *allianceRecord) { record.ColluderCount = count })
-	tx.recordAction(protocol.Event{Tolerance: &protocol.Tolerance{ColluderCount: count}}, "changed the tolerated colluder count to %d", count)
+	tx.recordAction(
+		protocol.Event{Tolerance: &protocol.Tolerance{ColluderCount: count}},
+		"changed the tolerated colluder count to %d",
+		count,
+	)
 	for _, name := range tables.listKeys(tx) {
 		tx.recomputeThresholds(name)
 		tx.invalidatePolicy(name)

@@ -22,7 +22,10 @@ type ChangeStorageNodes protocol.StorageChange
 func (c ChangeStorageNodes) apply(tx *transaction) (protocol.Empty, error) {
 	record := alliance.get(tx)
 	previousTargets := record.getTargetNodes()
-	targets := slices.DeleteFunc(protocol.MergeNodes(previousTargets, c.Add), func(node protocol.Node) bool { return slices.Contains(c.Remove, node.Name) })
+	targets := slices.DeleteFunc(
+		protocol.MergeNodes(previousTargets, c.Add),
+		func(node protocol.Node) bool { return slices.Contains(c.Remove, node.Name) },
+	)
 	// The targets of an unfinished migration hold shards too. Added nodes only update addresses here.
 	holders := protocol.MergeNodes(record.StorageNodes, record.NextStorageNodes)
 	allNodes := protocol.MergeNodes(holders, c.Add)
@@ -45,7 +48,12 @@ func (c ChangeStorageNodes) apply(tx *transaction) (protocol.Empty, error) {
 
 func (c ChangeStorageNodes) validateChange(tx *transaction, targets, allNodes []protocol.Node) error {
 	if len(targets) < 1 || len(targets) > erasure.MaxNodeCount {
-		return protocol.NewError(protocol.CodeInvalid, "the change leaves %d storage nodes; expected 1 to %d", len(targets), erasure.MaxNodeCount)
+		return protocol.NewError(
+			protocol.CodeInvalid,
+			"the change leaves %d storage nodes; expected 1 to %d",
+			len(targets),
+			erasure.MaxNodeCount,
+		)
 	}
 	for _, added := range c.Add {
 		if err := protocol.ValidateIdentifier("name", added.Name); err != nil {
@@ -58,7 +66,12 @@ func (c ChangeStorageNodes) validateChange(tx *transaction, targets, allNodes []
 		case slices.Contains(c.Remove, added.Name):
 			return protocol.NewError(protocol.CodeInvalid, "%s is both added and removed", added.Name)
 		case addressError != nil:
-			return protocol.NewError(protocol.CodeInvalid, "address %.80q of %s is not HOST:PORT", added.Address, added.Name)
+			return protocol.NewError(
+				protocol.CodeInvalid,
+				"address %.80q of %s is not HOST:PORT",
+				added.Address,
+				added.Name,
+			)
 		case slices.ContainsFunc(allNodes, func(node protocol.Node) bool { return node.Address == added.Address && node.Name != added.Name }):
 			return protocol.NewError(protocol.CodeConflict, "address %s belongs to another node", added.Address)
 		}
@@ -71,7 +84,10 @@ func (tx *transaction) finishMigrationIfDone() {
 	if len(record.NextStorageNodes) == 0 || layoutlog.GetTotals(tx).CountFilesBeforeEpoch(record.StorageEpoch) > 0 {
 		return
 	}
-	removed := slices.DeleteFunc(record.StorageNodes, func(node protocol.Node) bool { return slices.Contains(record.NextStorageNodes, node) })
+	removed := slices.DeleteFunc(
+		record.StorageNodes,
+		func(node protocol.Node) bool { return slices.Contains(record.NextStorageNodes, node) },
+	)
 	tx.replaceNodeMembers(protocol.RoleStorage, removed, nil)
 	tx.updateAlliance(func(record *allianceRecord) {
 		record.StorageNodes = record.NextStorageNodes

@@ -21,7 +21,13 @@ var (
 	// unassignedKeyDigest matches no key.
 	unassignedKeyDigest = digest.Digest{1}
 	// Nodes get their certificates from the operator, together with the exchange key.
-	invitableRoles = []protocol.Role{protocol.RoleSite, protocol.RoleReader, protocol.RoleCache, protocol.RoleAuditor, protocol.RoleOperator}
+	invitableRoles = []protocol.Role{
+		protocol.RoleSite,
+		protocol.RoleReader,
+		protocol.RoleCache,
+		protocol.RoleAuditor,
+		protocol.RoleOperator,
+	}
 )
 
 type invitationRecord struct {
@@ -68,7 +74,11 @@ func (c Invite) validateRequest(store kv.Reader) error {
 }
 
 func (tx *transaction) saveInvitation(request protocol.InviteRequest) {
-	invitations.set(tx, request.Name, invitationRecord{InviteRequest: request, ExpiryMs: tx.timeMs + InvitationLifetime.Milliseconds()})
+	invitations.set(
+		tx,
+		request.Name,
+		invitationRecord{InviteRequest: request, ExpiryMs: tx.timeMs + InvitationLifetime.Milliseconds()},
+	)
 }
 
 // ReplaceKey revokes every certificate of a member, and invites it to join with new keys. It also
@@ -83,20 +93,34 @@ func (c ReplaceKey) apply(tx *transaction) (empty protocol.Empty, _ error) {
 	case existing.InviteRequest == request:
 		return empty, nil
 	case member.Peer != c.Peer || !slices.Contains(invitableRoles, c.Role):
-		return empty, protocol.NewError(protocol.CodeNotFound, "no member %.80q has joined with role %.80q; check --name and --role", c.Name, c.Role)
+		return empty, protocol.NewError(
+			protocol.CodeNotFound,
+			"no member %.80q has joined with role %.80q; check --name and --role",
+			c.Name,
+			c.Role,
+		)
 	case member.Peer == tx.actor:
 		return empty, protocol.NewError(protocol.CodeInvalid, "an operator cannot revoke its own key")
 	}
 	member.KeyDigest = unassignedKeyDigest
 	tx.updateMember(member)
 	tx.saveInvitation(request)
-	tx.recordAction(protocol.Event{Revocation: &member.Peer}, "revoked the certificates of %s, and invited it to join with new keys", c.Name)
+	tx.recordAction(
+		protocol.Event{Revocation: &member.Peer},
+		"revoked the certificates of %s, and invited it to join with new keys",
+		c.Name,
+	)
 	return empty, nil
 }
 
 func refuseExistingMember(store kv.Reader, name string) error {
 	if member, exists := members.get(store, name); exists {
-		return protocol.NewError(protocol.CodeConflict, "%s is already a member, with role %s; choose another name, or use --renew if its certificate has expired", name, member.Role)
+		return protocol.NewError(
+			protocol.CodeConflict,
+			"%s is already a member, with role %s; choose another name, or use --renew if its certificate has expired",
+			name,
+			member.Role,
+		)
 	}
 	return nil
 }
@@ -116,20 +140,45 @@ func (c Join) CheckInvitation(store kv.Reader, timeMs int64) error {
 	member, _ := members.get(store, c.Name)
 	switch isRedeemed := !invitation.KeyDigest.IsZero(); {
 	case !isFound || invitation.TokenDigest != c.TokenDigest || c.KeyDigest.IsZero():
-		return protocol.NewError(protocol.CodeForbidden, "%.80q has no invitation with this token; ask the operator for a new one", c.Name)
+		return protocol.NewError(
+			protocol.CodeForbidden,
+			"%.80q has no invitation with this token; ask the operator for a new one",
+			c.Name,
+		)
 	case isRedeemed && (invitation.KeyDigest != c.KeyDigest || !member.SigningKey.Equal(c.SigningKey)):
-		return protocol.NewError(protocol.CodeForbidden, "the invitation of %s was already redeemed with other keys", c.Name)
+		return protocol.NewError(
+			protocol.CodeForbidden,
+			"the invitation of %s was already redeemed with other keys",
+			c.Name,
+		)
 	case isRedeemed:
 		return Authorize(store, invitation.Peer)
 	case timeMs > invitation.ExpiryMs:
-		return protocol.NewError(protocol.CodeForbidden, "the invitation of %s has expired; ask the operator for a new one", c.Name)
+		return protocol.NewError(
+			protocol.CodeForbidden,
+			"the invitation of %s has expired; ask the operator for a new one",
+			c.Name,
+		)
 	case invitation.Role == protocol.RoleSite && len(c.SigningKey) != ed25519.PublicKeySize:
-		return protocol.NewError(protocol.CodeInvalid, "signing_key has %d bytes; a site needs %d", len(c.SigningKey), ed25519.PublicKeySize)
+		return protocol.NewError(
+			protocol.CodeInvalid,
+			"signing_key has %d bytes; a site needs %d",
+			len(c.SigningKey),
+			ed25519.PublicKeySize,
+		)
 	case invitation.Role != protocol.RoleSite && len(c.SigningKey) != 0:
-		return protocol.NewError(protocol.CodeInvalid, "the invitation is for role %s, but only a site has a signing_key", invitation.Role)
+		return protocol.NewError(
+			protocol.CodeInvalid,
+			"the invitation is for role %s, but only a site has a signing_key",
+			invitation.Role,
+		)
 	case invitation.IsRenewal && !invitation.AllowsNewKey && !member.SigningKey.Equal(c.SigningKey):
-		return protocol.NewError(protocol.CodeForbidden, "%s joined with another signing key; redeem the invitation in its original directory, "+
-			"or, if that is lost, ask the operator for one with --new-key", c.Name)
+		return protocol.NewError(
+			protocol.CodeForbidden,
+			"%s joined with another signing key; redeem the invitation in its original directory, "+
+				"or, if that is lost, ask the operator for one with --new-key",
+			c.Name,
+		)
 	case invitation.IsRenewal:
 		return Authorize(store, invitation.Peer)
 	}

@@ -20,7 +20,12 @@ func isCommitted(store kv.Reader, attempt protocol.Attempt) bool {
 func validateLayout(store kv.Reader, layout *protocol.Layout) error {
 	record := alliance.getShared(store)
 	if layout.Epoch != record.StorageEpoch {
-		return protocol.NewError(protocol.CodeOutdatedLayout, "the layout has storage epoch %d; expected %d", layout.Epoch, record.StorageEpoch)
+		return protocol.NewError(
+			protocol.CodeOutdatedLayout,
+			"the layout has storage epoch %d; expected %d",
+			layout.Epoch,
+			record.StorageEpoch,
+		)
 	}
 	if _, isAborted := abortedAttempts.get(store, string(layout.AttemptID[:])); isAborted {
 		return protocol.NewError(protocol.CodeOutdatedLayout, "attempt %s was aborted", layout.AttemptID)
@@ -31,10 +36,19 @@ func validateLayout(store kv.Reader, layout *protocol.Layout) error {
 		names = slices.DeleteFunc(names, func(name string) bool { return name == protocol.VacantSlot })
 	}
 	if !slices.Equal(names, expectedNames) || len(layout.ShardDigests) != len(layout.Nodes) {
-		return protocol.NewError(protocol.CodeInvalid, "the layout needs one shard for each storage node of epoch %d", layout.Epoch)
+		return protocol.NewError(
+			protocol.CodeInvalid,
+			"the layout needs one shard for each storage node of epoch %d",
+			layout.Epoch,
+		)
 	}
-	if layout.FileSize < 1 || layout.FileDigest.IsZero() || layout.DataShardCount < 1 || layout.DataShardCount > len(layout.Nodes) {
-		return protocol.NewError(protocol.CodeInvalid, "the layout needs a file_digest, a positive file_size and 1 to %d data shards", len(layout.Nodes))
+	if layout.FileSize < 1 || layout.FileDigest.IsZero() || layout.DataShardCount < 1 ||
+		layout.DataShardCount > len(layout.Nodes) {
+		return protocol.NewError(
+			protocol.CodeInvalid,
+			"the layout needs a file_digest, a positive file_size and 1 to %d data shards",
+			len(layout.Nodes),
+		)
 	}
 	return nil
 }
@@ -56,7 +70,10 @@ type ReplaceLayouts []protocol.LayoutReplacement
 
 func (c ReplaceLayouts) apply(tx *transaction) (protocol.Empty, error) {
 	for _, replacement := range c {
-		if isCommitted(tx, protocol.Attempt{FileDigest: replacement.Layout.FileDigest, AttemptID: replacement.PreviousAttemptID}) {
+		if isCommitted(
+			tx,
+			protocol.Attempt{FileDigest: replacement.Layout.FileDigest, AttemptID: replacement.PreviousAttemptID},
+		) {
 			// After a refusal, the file keeps its layout and a node re-encodes it again.
 			_ = tx.commitLayout(replacement.Layout)
 		}

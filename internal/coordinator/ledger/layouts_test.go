@@ -28,9 +28,14 @@ func newStorageTransaction() *transaction {
 func newCurrentLayout(tx *transaction, file, attempt byte) protocol.Layout {
 	directory := GetDirectory(tx)
 	return protocol.Layout{
-		Attempt:  protocol.Attempt{FileDigest: digest.Digest{file}, AttemptID: protocol.AttemptID{file, attempt}},
-		FileSize: 100, Epoch: directory.StorageEpoch, DataShardCount: 1,
-		Nodes: protocol.ListNames(directory.GetTargetNodes()), ShardDigests: make([]uint64, len(directory.GetTargetNodes())),
+		Attempt:        protocol.Attempt{FileDigest: digest.Digest{file}, AttemptID: protocol.AttemptID{file, attempt}},
+		FileSize:       100,
+		Epoch:          directory.StorageEpoch,
+		DataShardCount: 1,
+		Nodes: protocol.ListNames(
+			directory.GetTargetNodes(),
+		),
+		ShardDigests: make([]uint64, len(directory.GetTargetNodes())),
 	}
 }
 
@@ -46,7 +51,11 @@ func TestAnAttemptIsCommittedOrAbortedButNeverBoth(t *testing.T) {
 	delayed := newCurrentLayout(tx, 1, 2)
 	replacement := newCurrentLayout(tx, 1, 3)
 	require.NoError(t, tx.commitLayout(first))
-	require.Equal(t, []protocol.Attempt{delayed.Attempt}, applyStorageCommand(t, tx, AbortAttempts{first.Attempt, delayed.Attempt}).Aborted)
+	require.Equal(
+		t,
+		[]protocol.Attempt{delayed.Attempt},
+		applyStorageCommand(t, tx, AbortAttempts{first.Attempt, delayed.Attempt}).Aborted,
+	)
 	require.Equal(t, protocol.CodeOutdatedLayout, protocol.GetCode(tx.commitLayout(delayed)))
 
 	applyStorageCommand(t, tx, ReplaceLayouts{
@@ -54,15 +63,28 @@ func TestAnAttemptIsCommittedOrAbortedButNeverBoth(t *testing.T) {
 		{PreviousAttemptID: first.AttemptID, Layout: replacement},
 		{PreviousAttemptID: first.AttemptID, Layout: newCurrentLayout(tx, 1, 4)},
 	})
-	require.Equal(t, []protocol.Attempt{first.Attempt}, applyStorageCommand(t, tx, AbortAttempts{first.Attempt, replacement.Attempt}).Aborted)
+	require.Equal(
+		t,
+		[]protocol.Attempt{first.Attempt},
+		applyStorageCommand(t, tx, AbortAttempts{first.Attempt, replacement.Attempt}).Aborted,
+	)
 	require.EqualValues(t, 1, layoutlog.GetTotals(tx).FileCount)
 }
 
 func TestNodesLeaveOnlyAfterEveryFileHasMigrated(t *testing.T) {
 	tx := newStorageTransaction()
-	require.NoError(t, errors.Join(tx.commitLayout(newCurrentLayout(tx, 1, 1)), tx.commitLayout(newCurrentLayout(tx, 2, 1))))
+	require.NoError(
+		t,
+		errors.Join(tx.commitLayout(newCurrentLayout(tx, 1, 1)), tx.commitLayout(newCurrentLayout(tx, 2, 1))),
+	)
 	migrateFile := func(file, attempt byte) {
-		applyStorageCommand(t, tx, ReplaceLayouts{{PreviousAttemptID: protocol.AttemptID{file, attempt - 1}, Layout: newCurrentLayout(tx, file, attempt)}})
+		applyStorageCommand(
+			t,
+			tx,
+			ReplaceLayouts{
+				{PreviousAttemptID: protocol.AttemptID{file, attempt - 1}, Layout: newCurrentLayout(tx, file, attempt)},
+			},
+		)
 	}
 	delayed := newCurrentLayout(tx, 3, 1)
 	for range 2 {

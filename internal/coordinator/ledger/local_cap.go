@@ -13,8 +13,13 @@ func (c ChargeArtifactWithinCap) apply(tx *transaction) (protocol.Balance, error
 	account, _ := accounts.get(tx, tx.actor.Name)
 	_, isCharged := getArtifact(tx, tx.actor.Name, c.Charge.ArtifactID)
 	if !isCharged && c.Charge.Cost.Validate() == nil && account.Spent.Add(c.Charge.Cost).Exceeds(c.LocalCap) {
-		return protocol.Balance{}, protocol.NewError(protocol.CodeOverBudget,
-			"the cost (%s) and the amount spent (%s) exceed the site's local cap (%s)", c.Charge.Cost, account.Spent, c.LocalCap)
+		return protocol.Balance{}, protocol.NewError(
+			protocol.CodeOverBudget,
+			"the cost (%s) and the amount spent (%s) exceed the site's local cap (%s)",
+			c.Charge.Cost,
+			account.Spent,
+			c.LocalCap,
+		)
 	}
 	return ChargeArtifact(c.Charge).apply(tx)
 }

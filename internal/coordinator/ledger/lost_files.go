@@ -19,7 +19,12 @@ func (c SkipLostFiles) apply(tx *transaction) (protocol.Empty, error) {
 		layout.Epoch = epoch
 		layout.Revision = layoutlog.GetTotals(tx).Revision + 1
 		layoutlog.AppendLayout(tx, layout)
-		tx.recordAction(protocol.Event{}, "skipped the unrecoverable file %s in storage epoch %d", attempt.FileDigest, epoch)
+		tx.recordAction(
+			protocol.Event{},
+			"skipped the unrecoverable file %s in storage epoch %d",
+			attempt.FileDigest,
+			epoch,
+		)
 		tx.finishMigrationIfDone()
 	}
 	return protocol.Empty{}, nil

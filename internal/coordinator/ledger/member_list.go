@@ -9,7 +9,10 @@ import (
 func ListMembers(store kv.Reader, timeMs int64) protocol.MemberList {
 	list := protocol.MemberList{Members: []protocol.Member{}, Invitations: []protocol.OpenInvitation{}}
 	for _, node := range alliance.get(store).Coordinators {
-		list.Members = append(list.Members, protocol.Member{Peer: protocol.Peer{Name: node.Name, Role: protocol.RoleCoordinator}})
+		list.Members = append(
+			list.Members,
+			protocol.Member{Peer: protocol.Peer{Name: node.Name, Role: protocol.RoleCoordinator}},
+		)
 	}
 	for _, member := range members.scan(store, "") {
 		if member.Role != protocol.RoleCoordinator {
@@ -18,7 +21,11 @@ func ListMembers(store kv.Reader, timeMs int64) protocol.MemberList {
 	}
 	for _, invitation := range invitations.scan(store, "") {
 		if invitation.KeyDigest.IsZero() && timeMs <= invitation.ExpiryMs {
-			open := protocol.OpenInvitation{Peer: invitation.Peer, ExpiryMs: invitation.ExpiryMs, IsRenewal: invitation.IsRenewal}
+			open := protocol.OpenInvitation{
+				Peer:      invitation.Peer,
+				ExpiryMs:  invitation.ExpiryMs,
+				IsRenewal: invitation.IsRenewal,
+			}
 			list.Invitations = append(list.Invitations, open)
 		}
 	}
@@ -34,9 +41,17 @@ func (c CancelInvitation) apply(tx *transaction) (empty protocol.Empty, _ error)
 	invitation, isFound := invitations.get(tx, name)
 	switch {
 	case !isFound:
-		return empty, protocol.NewError(protocol.CodeNotFound, "%.80q has no invitation; 'cirrus alliance members' lists them", name)
+		return empty, protocol.NewError(
+			protocol.CodeNotFound,
+			"%.80q has no invitation; 'cirrus alliance members' lists them",
+			name,
+		)
 	case !invitation.KeyDigest.IsZero():
-		return empty, protocol.NewError(protocol.CodeConflict, "%s has already joined; use 'cirrus alliance suspend'", name)
+		return empty, protocol.NewError(
+			protocol.CodeConflict,
+			"%s has already joined; use 'cirrus alliance suspend'",
+			name,
+		)
 	case invitation.ExpiryMs == 0:
 		return empty, nil
 	}

@@ -17,11 +17,18 @@ func TestInvitationIsRedeemedOnce(t *testing.T) {
 	l := ledgertest.NewLedger(0, true)
 	token := ledgertest.MakeDigest("token")
 	invite := ledger.Invite{Peer: publisher, TokenDigest: token, Cap: ledgertest.SiteCap}
-	join := ledger.Join{Name: publisher.Name, TokenDigest: token, KeyDigest: ledgertest.MakeDigest("key"), SigningKey: ledgertest.GetPublicKey(publisher.Name)}
+	join := ledger.Join{
+		Name:        publisher.Name,
+		TokenDigest: token,
+		KeyDigest:   ledgertest.MakeDigest("key"),
+		SigningKey:  ledgertest.GetPublicKey(publisher.Name),
+	}
 	otherToken := join
 	otherKey := join
 	otherSigningKey := join
-	otherToken.TokenDigest, otherKey.KeyDigest, otherSigningKey.SigningKey = join.KeyDigest, token, ledgertest.GetPublicKey("other")
+	otherToken.TokenDigest, otherKey.KeyDigest, otherSigningKey.SigningKey = join.KeyDigest, token, ledgertest.GetPublicKey(
+		"other",
+	)
 
 	requireNoChange(t, l, protocol.CodeForbidden, ledgertest.Anonymous, join)
 	ledgertest.MustExecute(l, ledgertest.Operator, invite)
@@ -44,10 +51,19 @@ func TestInvitationIsRedeemedOnce(t *testing.T) {
 func TestBudgetIsExactAndChargedOnce(t *testing.T) {
 	l := ledgertest.NewLedger(0, true)
 	l.JoinSite(publisher.Name)
-	ledgertest.MustExecute(l, ledgertest.Operator, ledger.SetLimits{Site: publisher.Name, Cap: budget.Budget{MicroEpsilon: 300_000}})
+	ledgertest.MustExecute(
+		l,
+		ledgertest.Operator,
+		ledger.SetLimits{Site: publisher.Name, Cap: budget.Budget{MicroEpsilon: 300_000}},
+	)
 	newCharge := func(index int, microEpsilon, picoDelta int64) ledger.ChargeArtifact {
 		cost := budget.Budget{MicroEpsilon: microEpsilon, PicoDelta: picoDelta}
-		return ledger.ChargeArtifact{ArtifactID: ledgertest.MakeDigest(index), Kind: protocol.ArtifactGenerator, Table: ledgertest.TableName, Cost: cost}
+		return ledger.ChargeArtifact{
+			ArtifactID: ledgertest.MakeDigest(index),
+			Kind:       protocol.ArtifactGenerator,
+			Table:      ledgertest.TableName,
+			Cost:       cost,
+		}
 	}
 	requireNoChange(t, l, protocol.CodeOverBudget, publisher, newCharge(0, 1, ledgertest.SiteCap.PicoDelta+1))
 	for index := range 3 {
@@ -59,8 +75,20 @@ func TestBudgetIsExactAndChargedOnce(t *testing.T) {
 	for _, microEpsilon := range []int64{0, -100_000, math.MaxInt64} {
 		requireNoChange(t, l, protocol.CodeInvalid, publisher, newCharge(3, microEpsilon, 1))
 	}
-	requireNoChange(t, l, protocol.CodeInvalid, ledgertest.Operator, ledger.SetLimits{Site: publisher.Name, Cap: budget.Budget{MicroEpsilon: 299_999}})
-	requireNoChange(t, l, protocol.CodeForbidden, publisher, ledger.SetLimits{Site: publisher.Name, Cap: ledgertest.SiteCap})
+	requireNoChange(
+		t,
+		l,
+		protocol.CodeInvalid,
+		ledgertest.Operator,
+		ledger.SetLimits{Site: publisher.Name, Cap: budget.Budget{MicroEpsilon: 299_999}},
+	)
+	requireNoChange(
+		t,
+		l,
+		protocol.CodeForbidden,
+		publisher,
+		ledger.SetLimits{Site: publisher.Name, Cap: ledgertest.SiteCap},
+	)
 }
 
 func TestSuspensionRejectsPendingReleasesAndKeepsTheColluderCount(t *testing.T) {
@@ -74,7 +102,11 @@ func TestSuspensionRejectsPendingReleasesAndKeepsTheColluderCount(t *testing.T) 
 	require.Equal(t, protocol.StateRejected, ledger.GetRelease(l, pending.Sequence).State)
 	requireRefusedManifest(t, l, protocol.CodeForbidden, newManifest("later"))
 
-	other := ledgertest.MustExecute(l, ledgertest.StorageNode, l.NewRegisterCommand(ledgertest.NewManifest("site-001", ledgertest.TableName, "batch")))
+	other := ledgertest.MustExecute(
+		l,
+		ledgertest.StorageNode,
+		l.NewRegisterCommand(ledgertest.NewManifest("site-001", ledgertest.TableName, "batch")),
+	)
 	state, _ := ledger.GetPanel(l, other.Sequence)
 	require.NotContains(t, state.Policy.Validators, publisher.Name)
 	require.Equal(t, 2, state.Policy.ColluderCount)
@@ -93,7 +125,13 @@ func TestRecallAppendsOnceAndBlocksTheGenerator(t *testing.T) {
 	accepted := registerRelease(l, "accepted")
 	pending := registerRelease(l, "pending")
 	l.DecideRelease(accepted.Sequence, passing)
-	requireNoChange(t, l, protocol.CodeNotFound, ledgertest.Operator, ledger.Recall{RequestID: "1", Site: publisher.Name, ReleaseID: "unknown", Reason: "backdoor"})
+	requireNoChange(
+		t,
+		l,
+		protocol.CodeNotFound,
+		ledgertest.Operator,
+		ledger.Recall{RequestID: "1", Site: publisher.Name, ReleaseID: "unknown", Reason: "backdoor"},
+	)
 	recall := ledger.Recall{RequestID: "1", Site: publisher.Name, GeneratorID: accepted.GeneratorID, Reason: "backdoor"}
 	entry := ledgertest.MustExecute(l, ledgertest.Operator, recall)
 	require.Equal(t, entry, requireNoChange(t, l, "", ledgertest.Operator, recall))

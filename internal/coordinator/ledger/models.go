@@ -22,7 +22,11 @@ func (c RegisterModel) apply(tx *transaction) (protocol.Empty, error) {
 	isSuperseded := last.Index != c.PreviousModelIndex && !last.IsWithdrawal()
 	membership := getMembership(tx, c.Table)
 	if isSuperseded || c.ColluderCount != membership.ColluderCount {
-		return protocol.Empty{}, protocol.NewError(protocol.CodeConflict, "the last model or the colluder count of table %.80q changed during the fit", c.Table)
+		return protocol.Empty{}, protocol.NewError(
+			protocol.CodeConflict,
+			"the last model or the colluder count of table %.80q changed during the fit",
+			c.Table,
+		)
 	}
 	sites, err := c.validateSources(tx)
 	if err != nil {
@@ -35,8 +39,14 @@ func (c RegisterModel) apply(tx *transaction) (protocol.Empty, error) {
 		return protocol.Empty{}, err
 	}
 	entry := &protocol.Entry{
-		Kind: protocol.EntryModel, TimeMs: tx.timeMs, Table: c.Table, FileDigest: c.Layout.FileDigest, FileSize: c.Layout.FileSize,
-		SourceIndexes: c.SourceIndexes, ColluderCount: c.ColluderCount, ShiftBounds: c.ShiftBounds,
+		Kind:          protocol.EntryModel,
+		TimeMs:        tx.timeMs,
+		Table:         c.Table,
+		FileDigest:    c.Layout.FileDigest,
+		FileSize:      c.Layout.FileSize,
+		SourceIndexes: c.SourceIndexes,
+		ColluderCount: c.ColluderCount,
+		ShiftBounds:   c.ShiftBounds,
 	}
 	if !membership.IsOpen() {
 		entry.MemberCount = len(membership.Members)
@@ -63,17 +73,33 @@ func (c RegisterModel) validateSources(store kv.Reader) (map[string]bool, error)
 		return nil, err
 	}
 	for _, source := range sources {
-		if source.Kind != protocol.EntryBatch || source.Table != c.Table || slices.ContainsFunc(recalls, source.IsRecalledBy) {
-			return nil, protocol.NewError(protocol.CodeConflict, "entry %d is recalled, or is not a batch of table %.80q", source.Index, c.Table)
+		if source.Kind != protocol.EntryBatch || source.Table != c.Table ||
+			slices.ContainsFunc(recalls, source.IsRecalledBy) {
+			return nil, protocol.NewError(
+				protocol.CodeConflict,
+				"entry %d is recalled, or is not a batch of table %.80q",
+				source.Index,
+				c.Table,
+			)
 		}
 	}
 	sites := collectSites(sources)
 	if len(sites) <= 2*c.ColluderCount {
-		return nil, protocol.NewError(protocol.CodeNotReady, "the model has %d publishers; expected at least %d", len(sites), 2*c.ColluderCount+1)
+		return nil, protocol.NewError(
+			protocol.CodeNotReady,
+			"the model has %d publishers; expected at least %d",
+			len(sites),
+			2*c.ColluderCount+1,
+		)
 	}
 	if HasClusterVersion(store, protocol.ClusterVersion2) {
 		if cause := checkModel(store, c.Table, c.ColluderCount, sites); cause != "" {
-			return nil, protocol.NewError(protocol.CodeConflict, "the view of table %.80q cannot be served: %s", c.Table, cause)
+			return nil, protocol.NewError(
+				protocol.CodeConflict,
+				"the view of table %.80q cannot be served: %s",
+				c.Table,
+				cause,
+			)
 		}
 	}
 	return sites, nil

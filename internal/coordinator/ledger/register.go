@@ -62,7 +62,13 @@ func admitManifest(store kv.Reader, manifest *protocol.Manifest, fileSize, timeM
 	}
 	minRowCount := max(1, a.table.MinRowCount)
 	if manifest.RowCount < minRowCount || manifest.RowCount > batch.MaxRowCount {
-		return a, protocol.NewError(protocol.CodeInvalid, "row_count is %d; expected %d to %d, the sizes that can be screened", manifest.RowCount, minRowCount, batch.MaxRowCount)
+		return a, protocol.NewError(
+			protocol.CodeInvalid,
+			"row_count is %d; expected %d to %d, the sizes that can be screened",
+			manifest.RowCount,
+			minRowCount,
+			batch.MaxRowCount,
+		)
 	}
 	state, err := getTableState(store, manifest.Table)
 	if err != nil {
@@ -70,7 +76,13 @@ func admitManifest(store kv.Reader, manifest *protocol.Manifest, fileSize, timeM
 	}
 	a.generator, _ = getArtifact(store, manifest.Site, manifest.GeneratorID)
 	if a.generator.Kind != protocol.ArtifactGenerator || a.generator.Table != manifest.Table {
-		return a, protocol.NewError(protocol.CodeUncharged, "generator %s is not charged to %s for table %s", manifest.GeneratorID, manifest.Site, manifest.Table)
+		return a, protocol.NewError(
+			protocol.CodeUncharged,
+			"generator %s is not charged to %s for table %s",
+			manifest.GeneratorID,
+			manifest.Site,
+			manifest.Table,
+		)
 	}
 	a.account, _ = accounts.get(store, manifest.Site)
 	a.policyEvent = getPolicyEvent(store, &a.table, state)
@@ -90,12 +102,25 @@ func findDuplicate(store kv.Reader, manifest *protocol.Manifest) (*protocol.Rele
 	if err == nil && existing.Manifest == *manifest {
 		return &existing, nil
 	} else if err == nil && existing.Sequence == 0 {
-		return nil, protocol.NewError(protocol.CodeConflict, "release %s was accepted into version %d before the exchange was restored", manifest.ReleaseID, existing.Version)
+		return nil, protocol.NewError(
+			protocol.CodeConflict,
+			"release %s was accepted into version %d before the exchange was restored",
+			manifest.ReleaseID,
+			existing.Version,
+		)
 	} else if err == nil {
-		return nil, protocol.NewError(protocol.CodeConflict, "release ID %s is already used for other content; choose a new ID", manifest.ReleaseID)
+		return nil, protocol.NewError(
+			protocol.CodeConflict,
+			"release ID %s is already used for other content; choose a new ID",
+			manifest.ReleaseID,
+		)
 	}
 	if _, isKnown := releasesByContent.get(store, makeContentKey(manifest.ContentDigest)); isKnown {
-		return nil, protocol.NewError(protocol.CodeConflict, "the content of release %s was already published under another release ID", manifest.ReleaseID)
+		return nil, protocol.NewError(
+			protocol.CodeConflict,
+			"the content of release %s was already published under another release ID",
+			manifest.ReleaseID,
+		)
 	}
 	return nil, nil
 }
@@ -103,35 +128,63 @@ func findDuplicate(store kv.Reader, manifest *protocol.Manifest) (*protocol.Rele
 func (a *admission) checkReadiness(manifest *protocol.Manifest) error {
 	rules := panel.NewRules(a.policyEvent.Policy, manifest)
 	if rules.ValidatorCount < rules.GetMinValidatorCount() {
-		return protocol.NewError(protocol.CodeNotReady, "table %s has %d other validators and needs %d; more sites must train on it and start 'cirrus site run'",
-			manifest.Table, rules.ValidatorCount, rules.GetMinValidatorCount())
+		return protocol.NewError(
+			protocol.CodeNotReady,
+			"table %s has %d other validators and needs %d; more sites must train on it and start 'cirrus site run'",
+			manifest.Table,
+			rules.ValidatorCount,
+			rules.GetMinValidatorCount(),
+		)
 	}
 	if !a.table.IsCalibrated && !manifest.IsCalibration {
-		return protocol.NewError(protocol.CodeNotReady, "table %s needs the calibration batches of %d sites; 'cirrus site run' submits each site's automatically",
-			manifest.Table, 2*rules.ColluderCount+1)
+		return protocol.NewError(
+			protocol.CodeNotReady,
+			"table %s needs the calibration batches of %d sites; 'cirrus site run' submits each site's automatically",
+			manifest.Table,
+			2*rules.ColluderCount+1,
+		)
 	}
 	return nil
 }
 
 func (a *admission) checkLimits(store kv.Reader, manifest *protocol.Manifest, fileSize, timeMs int64) error {
 	if a.account.RestoreID != 0 {
-		return protocol.NewError(protocol.CodeNotReady, "the exchange was restored, and 'cirrus site run' has not yet re-sent the charges of %s", manifest.Site)
+		return protocol.NewError(
+			protocol.CodeNotReady,
+			"the exchange was restored, and 'cirrus site run' has not yet re-sent the charges of %s",
+			manifest.Site,
+		)
 	}
 	if fileSize > a.account.QuotaBytes-a.account.StoredBytes {
-		return protocol.NewError(protocol.CodeOverQuota, "%s has stored %d bytes of its quota of %d; only the alliance operator can raise it",
-			manifest.Site, a.account.StoredBytes, a.account.QuotaBytes)
+		return protocol.NewError(
+			protocol.CodeOverQuota,
+			"%s has stored %d bytes of its quota of %d; only the alliance operator can raise it",
+			manifest.Site,
+			a.account.StoredBytes,
+			a.account.QuotaBytes,
+		)
 	}
 	delay := getRemainingTime(a.account.Penalty.getMinInterval(), a.account.Penalty.LastReleaseMs, timeMs)
 	if delay > 0 {
-		return protocol.NewOverloadError(delay, "after repeated rejections, %s may publish one batch every %s; 'cirrus site status' shows the reasons",
-			manifest.Site, a.account.Penalty.getMinInterval())
+		return protocol.NewOverloadError(
+			delay,
+			"after repeated rejections, %s may publish one batch every %s; 'cirrus site status' shows the reasons",
+			manifest.Site,
+			a.account.Penalty.getMinInterval(),
+		)
 	}
 	if !manifest.IsCalibration {
 		return nil
 	}
 	last, hasCalibrated := calibrations.selectGroup(manifest.Table).get(store, manifest.Site)
 	if delay := getRemainingTime(RecalibrationInterval, last.RegistrationTimeMs, timeMs); hasCalibrated && delay > 0 {
-		return protocol.NewOverloadError(delay, "%s may calibrate table %s once every %s", manifest.Site, manifest.Table, RecalibrationInterval)
+		return protocol.NewOverloadError(
+			delay,
+			"%s may calibrate table %s once every %s",
+			manifest.Site,
+			manifest.Table,
+			RecalibrationInterval,
+		)
 	}
 	return nil
 }
@@ -201,7 +254,13 @@ func (tx *transaction) recordUsage(submission *protocol.Submission, account acco
 	account.Penalty.LastReleaseMs = tx.timeMs
 	accounts.set(tx, manifest.Site, account)
 	if manifest.IsCalibration {
-		calibrations.selectGroup(manifest.Table).update(tx, manifest.Site, func(record *calibrationRecord) { record.RegistrationTimeMs = tx.timeMs })
+		calibrations.selectGroup(
+			manifest.Table,
+		).update(
+			tx,
+			manifest.Site,
+			func(record *calibrationRecord) { record.RegistrationTimeMs = tx.timeMs },
+		)
 	}
 }
 

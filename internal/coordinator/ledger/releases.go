@@ -68,7 +68,11 @@ func ListReleases(store kv.Reader, site string, request protocol.ListReleasesReq
 	return listIndexedReleases(store, releasesByRecency.selectGroup(site), request)
 }
 
-func listIndexedReleases(store kv.Reader, index collection[uint64], request protocol.ListReleasesRequest) []protocol.Release {
+func listIndexedReleases(
+	store kv.Reader,
+	index collection[uint64],
+	request protocol.ListReleasesRequest,
+) []protocol.Release {
 	list := []protocol.Release{}
 	// A BeforeSequence of zero wraps around to the first key.
 	for _, sequence := range index.scan(store, encodeDescending(request.BeforeSequence-1)) {

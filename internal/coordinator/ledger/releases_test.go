@@ -44,7 +44,13 @@ func dumpStore(store kv.Reader) map[string]string {
 }
 
 // requireNoChange checks that command has the expected code, "" for success, and writes nothing.
-func requireNoChange[Value any](t *testing.T, l *ledgertest.Ledger, expected protocol.Code, actor protocol.Peer, command ledger.Command[Value]) Value {
+func requireNoChange[Value any](
+	t *testing.T,
+	l *ledgertest.Ledger,
+	expected protocol.Code,
+	actor protocol.Peer,
+	command ledger.Command[Value],
+) Value {
 	t.Helper()
 	before := dumpStore(l)
 	value, err := ledgertest.Execute(l, actor, command)
@@ -69,7 +75,11 @@ func TestReleaseIDKeepsItsFirstOutcome(t *testing.T) {
 		require.Equal(t, first, requireNoChange(t, l, "", ledgertest.StorageNode, retry))
 		require.Equal(t, expected, l.DecideRelease(first.Sequence, statistics))
 		require.Equal(t, expected, requireNoChange(t, l, "", ledgertest.StorageNode, retry).State)
-		require.Equal(t, expected, requireNoChange(t, l, "", ledgertest.Coordinator, ledger.RecordScores{Sequence: first.Sequence}))
+		require.Equal(
+			t,
+			expected,
+			requireNoChange(t, l, "", ledgertest.Coordinator, ledger.RecordScores{Sequence: first.Sequence}),
+		)
 	}
 	require.EqualValues(t, 1, poollog.GetVersion(l))
 }
@@ -100,7 +110,11 @@ func TestInvalidManifestsAreRefused(t *testing.T) {
 	requireNoChange(t, l, protocol.CodeForbidden, ledgertest.StorageNode, forged)
 	requireNoChange(t, l, protocol.CodeForbidden, publisher, l.NewRegisterCommand(newManifest("second")))
 
-	ledgertest.MustExecute(l, ledgertest.Operator, ledger.SetLimits{Site: publisher.Name, QuotaBytes: 3 * ledgertest.FileSize})
+	ledgertest.MustExecute(
+		l,
+		ledgertest.Operator,
+		ledger.SetLimits{Site: publisher.Name, QuotaBytes: 3 * ledgertest.FileSize},
+	)
 	registerRelease(l, "second")
 	requireRefusedManifest(t, l, protocol.CodeOverQuota, newManifest("third"))
 	require.Equal(t, first, registerRelease(l, "first"))
@@ -124,11 +138,25 @@ func TestLedgerChecksEveryScore(t *testing.T) {
 		requireNoChange(t, l, protocol.CodeForbidden, ledgertest.Coordinator, withFifthScore(score))
 	}
 	for _, statistics := range []check.Statistics{nil, {0}, {0, math.NaN()}, {0, math.Inf(1)}, {-1, 0}} {
-		requireNoChange(t, l, protocol.CodeInvalid, ledgertest.Coordinator, withFifthScore(l.NewScore(&state, order[4], statistics)))
+		requireNoChange(
+			t,
+			l,
+			protocol.CodeInvalid,
+			ledgertest.Coordinator,
+			withFifthScore(l.NewScore(&state, order[4], statistics)),
+		)
 	}
-	require.Equal(t, protocol.StatePending, ledgertest.MustExecute(l, ledgertest.Coordinator, withFifthScore(l.NewScore(&state, order[0], passing))))
+	require.Equal(
+		t,
+		protocol.StatePending,
+		ledgertest.MustExecute(l, ledgertest.Coordinator, withFifthScore(l.NewScore(&state, order[0], passing))),
+	)
 	require.Zero(t, poollog.GetVersion(l))
-	require.Equal(t, protocol.StateAccepted, ledgertest.MustExecute(l, ledgertest.Coordinator, withFifthScore(l.NewScore(&state, order[4], passing))))
+	require.Equal(
+		t,
+		protocol.StateAccepted,
+		ledgertest.MustExecute(l, ledgertest.Coordinator, withFifthScore(l.NewScore(&state, order[4], passing))),
+	)
 }
 
 func TestCalibrationSetsThresholdsThatReleasesFreeze(t *testing.T) {
@@ -163,7 +191,11 @@ func TestCalibrationSetsThresholdsThatReleasesFreeze(t *testing.T) {
 	state, _ := ledger.GetPanel(l, frozen.Sequence)
 	require.Len(t, state.Policy.Validators, 6)
 	require.Equal(t, protocol.StateRejected, l.DecideRelease(frozen.Sequence, check.Statistics{7, 0}))
-	require.Equal(t, protocol.StateAccepted, l.DecideRelease(registerRelease(l, "later").Sequence, check.Statistics{7, 0}))
+	require.Equal(
+		t,
+		protocol.StateAccepted,
+		l.DecideRelease(registerRelease(l, "later").Sequence, check.Statistics{7, 0}),
+	)
 }
 
 func TestFailedInspectionRejectsAndFailedWindowBlocks(t *testing.T) {
@@ -183,7 +215,10 @@ func TestFailedInspectionRejectsAndFailedWindowBlocks(t *testing.T) {
 func TestRepeatedRejectionsSlowOnlyTheOffender(t *testing.T) {
 	l := newCalibratedLedger(7)
 	for index := range 120 {
-		l.DecideRelease(registerRelease(l, fmt.Sprint("honest-", index)).Sequence, ledgertest.NewStatistics(2, index%10 != 0))
+		l.DecideRelease(
+			registerRelease(l, fmt.Sprint("honest-", index)).Sequence,
+			ledgertest.NewStatistics(2, index%10 != 0),
+		)
 	}
 	for index := range 9 {
 		l.DecideRelease(registerRelease(l, fmt.Sprint("probe-", index)).Sequence, failing)
@@ -194,7 +229,11 @@ func TestRepeatedRejectionsSlowOnlyTheOffender(t *testing.T) {
 		l.TimeMs++
 		l.DecideRelease(registerRelease(l, interval.String()).Sequence, failing)
 	}
-	_, err := ledgertest.Execute(l, ledgertest.StorageNode, l.NewRegisterCommand(ledgertest.NewManifest("site-001", ledgertest.TableName, "batch")))
+	_, err := ledgertest.Execute(
+		l,
+		ledgertest.StorageNode,
+		l.NewRegisterCommand(ledgertest.NewManifest("site-001", ledgertest.TableName, "batch")),
+	)
 	require.NoError(t, err)
 }
 
@@ -203,7 +242,19 @@ func TestListReleasesPagesNewestFirst(t *testing.T) {
 	first := registerRelease(l, "z")
 	second := registerRelease(l, "a")
 	third := registerRelease(l, "m")
-	require.Equal(t, []protocol.Release{third, second}, ledger.ListReleases(l, publisher.Name, protocol.ListReleasesRequest{MaxCount: 2}))
-	require.Equal(t, []protocol.Release{first}, ledger.ListReleases(l, publisher.Name, protocol.ListReleasesRequest{BeforeSequence: second.Sequence, MaxCount: 1}))
+	require.Equal(
+		t,
+		[]protocol.Release{third, second},
+		ledger.ListReleases(l, publisher.Name, protocol.ListReleasesRequest{MaxCount: 2}),
+	)
+	require.Equal(
+		t,
+		[]protocol.Release{first},
+		ledger.ListReleases(
+			l,
+			publisher.Name,
+			protocol.ListReleasesRequest{BeforeSequence: second.Sequence, MaxCount: 1},
+		),
+	)
 	require.Empty(t, ledger.ListReleases(l, "site-006", protocol.ListReleasesRequest{MaxCount: 2}))
 }

@@ -20,7 +20,10 @@ var commandsDuringRestore = []string{
 }
 
 // ErrRestoring is the refusal of a restored ledger that has not been resumed.
-var ErrRestoring = protocol.NewError(protocol.CodeNotReady, "the exchange was restored, and is read-only until its operator runs 'cirrus alliance resume'")
+var ErrRestoring = protocol.NewError(
+	protocol.CodeNotReady,
+	"the exchange was restored, and is read-only until its operator runs 'cirrus alliance resume'",
+)
 
 // isRestoring is apart from the alliance record because every command reads it.
 var isRestoring = newSingleton[bool]("restoring")
@@ -41,7 +44,11 @@ func BeginRestore(store kv.ReadWriter, timeMs int64, source string) []protocol.N
 	for _, site := range accounts.listKeys(tx) {
 		accounts.update(tx, site, func(account *accountRecord) { account.RestoreID = timeMs })
 	}
-	tx.recordAction(protocol.Event{Restore: protocol.RestoreStarted}, "restored the ledger from %s; later events are lost", source)
+	tx.recordAction(
+		protocol.Event{Restore: protocol.RestoreStarted},
+		"restored the ledger from %s; later events are lost",
+		source,
+	)
 	return alliance.get(tx).Coordinators
 }
 
@@ -80,13 +87,21 @@ func (c Resume) apply(tx *transaction) (empty protocol.Empty, err error) {
 	}
 	// The lost ledger may have rejected these, and a rejected batch must never be accepted.
 	for _, state := range ListPanels(tx) {
-		verdict := tx.cancelRelease(&state, "the exchange was restored and may have lost the verdict; publish under a new release ID")
+		verdict := tx.cancelRelease(
+			&state,
+			"the exchange was restored and may have lost the verdict; publish under a new release ID",
+		)
 		tx.appendEvent(&protocol.Event{Restore: protocol.RestoreRecovered, Verdict: verdict})
 	}
 	if c.NewPoolID != "" {
 		entry := &protocol.Entry{Kind: protocol.EntryPool, TimeMs: tx.timeMs, PoolID: c.NewPoolID}
 		tx.appendEntry(entry)
-		tx.recordAction(protocol.Event{Entry: entry}, "changed the pool ID to %s, because versions after %d may be lost", c.NewPoolID, entry.Index)
+		tx.recordAction(
+			protocol.Event{Entry: entry},
+			"changed the pool ID to %s, because versions after %d may be lost",
+			c.NewPoolID,
+			entry.Index,
+		)
 	}
 	isRestoring.set(tx, false)
 	tx.recordAction(protocol.Event{Restore: protocol.RestoreFinished}, "resumed the exchange")
@@ -101,7 +116,11 @@ func (tx *transaction) adoptStorageEpoch() error {
 		holders := newest.ListHolders()
 		for _, name := range holders {
 			if _, isMember := members.get(tx, name); !isMember {
-				return protocol.NewError(protocol.CodeConflict, "storage node %s holds shards but was added after the backup; repeat 'cirrus alliance add-node'", name)
+				return protocol.NewError(
+					protocol.CodeConflict,
+					"storage node %s holds shards but was added after the backup; repeat 'cirrus alliance add-node'",
+					name,
+				)
 			}
 		}
 		record.StorageEpoch = max(record.StorageEpoch, newest.Epoch)

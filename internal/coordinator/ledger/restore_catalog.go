@@ -76,8 +76,16 @@ func (c RecoverCatalog) appendLeaves(store kv.ReadWriter) (entries []*protocol.E
 		}
 		entries = append(entries, entry)
 	}
-	if tree, err := poollog.GetTree(store, poollog.GetVersion(store)); len(entries) > 0 && (err != nil || tree != c.Changes.Tree) {
-		return nil, protocol.NewError(protocol.CodeConflict, "its pool log does not extend version %d of the ledger", c.Start.Version)
+	if tree, err := poollog.GetTree(
+		store,
+		poollog.GetVersion(store),
+	); len(entries) > 0 &&
+		(err != nil || tree != c.Changes.Tree) {
+		return nil, protocol.NewError(
+			protocol.CodeConflict,
+			"its pool log does not extend version %d of the ledger",
+			c.Start.Version,
+		)
 	}
 	return entries, nil
 }
@@ -91,13 +99,24 @@ func (tx *transaction) recoverCharge(entry *protocol.Entry) {
 	}
 	if spent := account.Spent.Add(entry.GeneratorCost); spent.Exceeds(account.Cap) {
 		tx.setLimits(protocol.Limits{Site: entry.Site, QuotaBytes: account.QuotaBytes, Cap: budget.Budget{
-			MicroEpsilon: max(spent.MicroEpsilon, account.Cap.MicroEpsilon), PicoDelta: max(spent.PicoDelta, account.Cap.PicoDelta),
+			MicroEpsilon: max(
+				spent.MicroEpsilon,
+				account.Cap.MicroEpsilon,
+			),
+			PicoDelta: max(spent.PicoDelta, account.Cap.PicoDelta),
 		}})
 	}
 	asSite := *tx
 	asSite.actor = protocol.Peer{Name: entry.Site, Role: protocol.RoleSite}
 	// This fails if the table is not registered again yet. The site then re-sends the charge.
-	_, _ = ChargeArtifact{ArtifactID: entry.GeneratorID, Kind: protocol.ArtifactGenerator, Table: entry.Table, Cost: entry.GeneratorCost}.apply(&asSite)
+	_, _ = ChargeArtifact{
+		ArtifactID: entry.GeneratorID,
+		Kind:       protocol.ArtifactGenerator,
+		Table:      entry.Table,
+		Cost:       entry.GeneratorCost,
+	}.apply(
+		&asSite,
+	)
 }
 
 // recoverAcceptance returns the verdict of a release that the ledger holds as pending, or nil.
@@ -108,7 +127,10 @@ func (tx *transaction) recoverAcceptance(entry *protocol.Entry) *protocol.Verdic
 		recoveredReleases.selectGroup(entry.Site).set(tx, entry.ReleaseID, entry.Index)
 		return nil
 	}
-	return tx.recordVerdict(&state, protocol.Verdict{Sequence: sequence, State: protocol.StateAccepted, Version: entry.Index + 1})
+	return tx.recordVerdict(
+		&state,
+		protocol.Verdict{Sequence: sequence, State: protocol.StateAccepted, Version: entry.Index + 1},
+	)
 }
 
 // recoverRecall blocks the generator that entry recalls as a whole, if any.
@@ -130,15 +152,30 @@ func findRecoveredRelease(store kv.Reader, site, releaseID string) (protocol.Rel
 		index, isFound = recoveredReleases.selectGroup(site).get(store, releaseID)
 	}
 	if !isFound {
-		return protocol.Release{}, protocol.NewError(protocol.CodeNotFound, "%.80s has no release %.80q", site, releaseID)
+		return protocol.Release{}, protocol.NewError(
+			protocol.CodeNotFound,
+			"%.80s has no release %.80q",
+			site,
+			releaseID,
+		)
 	}
 	entry, err := poollog.GetEntry(store, index)
 	if err != nil {
 		return protocol.Release{}, err
 	}
 	return protocol.Release{
-		Manifest: protocol.Manifest{Site: site, ReleaseID: releaseID, Table: entry.Table, GeneratorID: entry.GeneratorID, RowCount: entry.RowCount},
-		TimeMs:   entry.TimeMs, FileDigest: entry.FileDigest, FileSize: entry.FileSize, State: protocol.StateAccepted, Version: index + 1,
+		Manifest: protocol.Manifest{
+			Site:        site,
+			ReleaseID:   releaseID,
+			Table:       entry.Table,
+			GeneratorID: entry.GeneratorID,
+			RowCount:    entry.RowCount,
+		},
+		TimeMs:     entry.TimeMs,
+		FileDigest: entry.FileDigest,
+		FileSize:   entry.FileSize,
+		State:      protocol.StateAccepted,
+		Version:    index + 1,
 	}, nil
 }
 
@@ -148,7 +185,10 @@ func refuseRecoveredFile(store kv.Reader, fileDigest digest.Digest) error {
 		return nil
 	}
 	if _, isRecovered := recoveredFiles.get(store, string(fileDigest[:])); isRecovered {
-		return protocol.NewError(protocol.CodeConflict, "this batch was already published before the exchange was restored; choose a new release ID")
+		return protocol.NewError(
+			protocol.CodeConflict,
+			"this batch was already published before the exchange was restored; choose a new release ID",
+		)
 	}
 	return nil
 }

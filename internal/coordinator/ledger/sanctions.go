@@ -21,7 +21,8 @@ type recallRecord struct {
 }
 
 func validateReason(reason string) error {
-	if strings.TrimSpace(reason) == "" || len(reason) > maxReasonLength || strings.ContainsFunc(reason, unicode.IsControl) {
+	if strings.TrimSpace(reason) == "" || len(reason) > maxReasonLength ||
+		strings.ContainsFunc(reason, unicode.IsControl) {
 		return protocol.NewError(protocol.CodeInvalid, "reason must be one line of 1 to %d bytes", maxReasonLength)
 	}
 	return nil
@@ -116,19 +117,33 @@ func (c Recall) apply(tx *transaction) (protocol.Entry, error) {
 	if existing, isRepeat := recalls.get(tx, c.RequestID); isRepeat && existing.Request == c {
 		return existing.Entry, nil
 	} else if isRepeat {
-		return protocol.Entry{}, protocol.NewError(protocol.CodeConflict, "request_id %s belongs to another recall", c.RequestID)
+		return protocol.Entry{}, protocol.NewError(
+			protocol.CodeConflict,
+			"request_id %s belongs to another recall",
+			c.RequestID,
+		)
 	}
 	entry := protocol.Entry{
 		Kind: protocol.EntryRecall, TimeMs: tx.timeMs, Reason: c.Reason,
 		Site: c.Site, Table: c.Table, GeneratorID: c.GeneratorID, ReleaseID: c.ReleaseID,
 	}
-	err := cmp.Or(protocol.ValidateIdentifier("request_id", c.RequestID), validateReason(c.Reason), validateSelector(tx, &entry))
+	err := cmp.Or(
+		protocol.ValidateIdentifier("request_id", c.RequestID),
+		validateReason(c.Reason),
+		validateSelector(tx, &entry),
+	)
 	if err != nil {
 		return protocol.Entry{}, err
 	}
 	version := tx.appendEntry(&entry)
 	recalls.set(tx, c.RequestID, recallRecord{c, entry})
-	tx.recordAction(protocol.Event{Entry: &entry}, "recalled %s from version %d on: %s", entry.DescribeSelection(), version, c.Reason)
+	tx.recordAction(
+		protocol.Event{Entry: &entry},
+		"recalled %s from version %d on: %s",
+		entry.DescribeSelection(),
+		version,
+		c.Reason,
+	)
 	reason := "the operator recalled " + entry.DescribeSelection() + ": " + c.Reason
 	if generator, isSelected := getArtifact(tx, c.Site, c.GeneratorID); isSelected && c.ReleaseID == "" {
 		generator.IsRecalled = true
@@ -148,9 +163,15 @@ func validateSelector(store kv.Reader, selector *protocol.Entry) error {
 		return err
 	}
 	generator, _ := getArtifact(store, selector.Site, selector.GeneratorID)
-	isGenerator := generator.Kind == protocol.ArtifactGenerator && (selector.Table == "" || selector.Table == generator.Table)
+	isGenerator := generator.Kind == protocol.ArtifactGenerator &&
+		(selector.Table == "" || selector.Table == generator.Table)
 	if !selector.GeneratorID.IsZero() && !isGenerator {
-		return protocol.NewError(protocol.CodeNotFound, "%s has no such generator %s", selector.Site, selector.GeneratorID)
+		return protocol.NewError(
+			protocol.CodeNotFound,
+			"%s has no such generator %s",
+			selector.Site,
+			selector.GeneratorID,
+		)
 	}
 	if selector.ReleaseID == "" {
 		return nil
@@ -163,7 +184,13 @@ func validateSelector(store kv.Reader, selector *protocol.Entry) error {
 	release, err := FindRelease(store, selector.Site, selector.ReleaseID)
 	submission := (protocol.Submission{Manifest: release.Manifest})
 	if err == nil && !submission.IsSelectedBy(selector) {
-		return protocol.NewError(protocol.CodeInvalid, "release %s has table %s and generator %s", release.ReleaseID, release.Table, release.GeneratorID)
+		return protocol.NewError(
+			protocol.CodeInvalid,
+			"release %s has table %s and generator %s",
+			release.ReleaseID,
+			release.Table,
+			release.GeneratorID,
+		)
 	}
 	return err
 }

@@ -24,7 +24,11 @@ func TestStateHashShowsADifferenceOutsideTheTrail(t *testing.T) {
 func TestStateHashShowsADifferenceFromBeforeItsVersion(t *testing.T) {
 	computeHash := func(quotaBytes int64) uint64 {
 		l := ledgertest.NewLedgerAtVersion(protocol.ClusterVersion1, 7, false)
-		ledgertest.MustExecute(l, ledgertest.Operator, ledger.SetLimits{Site: ledgertest.GetSiteName(0), QuotaBytes: quotaBytes})
+		ledgertest.MustExecute(
+			l,
+			ledgertest.Operator,
+			ledger.SetLimits{Site: ledgertest.GetSiteName(0), QuotaBytes: quotaBytes},
+		)
 		require.Zero(t, ledger.GetStateHash(l))
 		ledgertest.MustExecute(l, ledgertest.Coordinator, ledger.RaiseClusterVersion{
 			Version: protocol.ClusterVersion2, Coordinators: []string{ledgertest.Coordinator.Name},

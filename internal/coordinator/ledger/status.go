@@ -12,10 +12,14 @@ const recentRejectionCount = 50
 // and latencies.
 func GetStatus(store kv.Reader) protocol.Status {
 	status := protocol.Status{
-		Version:          poollog.GetVersion(store),
-		ColluderCount:    alliance.get(store).ColluderCount,
-		IsRestoring:      IsRestoring(store),
-		RecentRejections: listIndexedReleases(store, rejectedReleases, protocol.ListReleasesRequest{MaxCount: recentRejectionCount}),
+		Version:       poollog.GetVersion(store),
+		ColluderCount: alliance.get(store).ColluderCount,
+		IsRestoring:   IsRestoring(store),
+		RecentRejections: listIndexedReleases(
+			store,
+			rejectedReleases,
+			protocol.ListReleasesRequest{MaxCount: recentRejectionCount},
+		),
 	}
 	for name, table := range tables.scan(store, "") {
 		state, _ := tableStates.get(store, name)

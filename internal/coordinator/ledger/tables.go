@@ -44,7 +44,12 @@ type calibrationRecord struct {
 func getTableState(store kv.Reader, name string) (tableState, error) {
 	state, isFound := tableStates.get(store, name)
 	if !isFound {
-		return state, protocol.NewError(protocol.CodeNotFound, "table %.80q is not registered; the tables are %q", name, tableStates.listKeys(store))
+		return state, protocol.NewError(
+			protocol.CodeNotFound,
+			"table %.80q is not registered; the tables are %q",
+			name,
+			tableStates.listKeys(store),
+		)
 	}
 	return state, nil
 }
@@ -104,11 +109,20 @@ func (c AddTable) checkRepeat(existing *protocol.Table) error {
 
 func (c AddTable) validateTable() error {
 	if len(c.ReferenceChecks) == 0 {
-		return protocol.NewError(protocol.CodeInvalid, "table %.80q has no reference check, so validators could not reject a batch", c.Name)
+		return protocol.NewError(
+			protocol.CodeInvalid,
+			"table %.80q has no reference check, so validators could not reject a batch",
+			c.Name,
+		)
 	}
 	// Calibration batches have the default size.
 	if c.MinRowCount < 0 || c.MinRowCount > batch.DefaultRowCount {
-		return protocol.NewError(protocol.CodeInvalid, "min_row_count is %d; expected 1 to %d", c.MinRowCount, batch.DefaultRowCount)
+		return protocol.NewError(
+			protocol.CodeInvalid,
+			"min_row_count is %d; expected 1 to %d",
+			c.MinRowCount,
+			batch.DefaultRowCount,
+		)
 	}
 	if err := validateChecks(slices.Concat(c.ReferenceChecks, c.InspectionChecks)); err != nil {
 		return err
@@ -173,7 +187,9 @@ func listCalibrations(store kv.Reader, table string) (reference, inspection []ch
 func (tx *transaction) saveCalibration(state *panel.State) {
 	calibrations.selectGroup(state.Manifest.Table).update(tx, state.Manifest.Site, func(record *calibrationRecord) {
 		if state.Sequence > record.Sequence {
-			record.Sequence, record.Reference, record.Inspection = state.Sequence, panel.ComputeMedians(state.Scores), state.Inspection
+			record.Sequence, record.Reference, record.Inspection = state.Sequence, panel.ComputeMedians(
+				state.Scores,
+			), state.Inspection
 		}
 	})
 	tx.recomputeThresholds(state.Manifest.Table)

@@ -135,14 +135,24 @@ func (p *ledgerPair) drawRelease() protocol.Release {
 func (p *ledgerPair) drawCommand() []byte {
 	release := p.drawRelease()
 	committed := layoutlog.FindLayout(p.plain, release.FileDigest)
-	other := ledgertest.NewLayout(ledger.GetDirectory(p.plain), release.FileDigest, ledgertest.MakeDigest(p.random.Uint64()))
+	other := ledgertest.NewLayout(
+		ledger.GetDirectory(p.plain),
+		release.FileDigest,
+		ledgertest.MakeDigest(p.random.Uint64()),
+	)
 	switch p.random.IntN(25) {
 	case 0, 1:
 		return p.drawModel()
 	case 2:
 		return encodeTestCommand(ledgertest.Operator, ledger.Recall{
-			RequestID: fmt.Sprint("r", p.random.Uint64()), Site: release.Site, ReleaseID: release.ReleaseID, Reason: "test",
-			Table: []string{"", release.Table}[p.random.IntN(2)],
+			RequestID: fmt.Sprint(
+				"r",
+				p.random.Uint64(),
+			),
+			Site:      release.Site,
+			ReleaseID: release.ReleaseID,
+			Reason:    "test",
+			Table:     []string{"", release.Table}[p.random.IntN(2)],
 		})
 	case 3:
 		return encodeTestCommand(ledgertest.StorageNode, ledger.AbortAttempts{committed.Attempt, other.Attempt})
@@ -175,7 +185,10 @@ func queryHistory(store kv.Reader) (answers historyAnswers, _ error) {
 	for version := int64(1); version <= poollog.GetVersion(store); version++ {
 		tree, treeError := poollog.GetTree(store, version)
 		page, pageError := poollog.GetPage(store, protocol.PageRequest{Version: version, Start: version / 2})
-		logIndex, err := poollog.GetLogIndex(store, protocol.LogIndexRequest{Table: ledgertest.TableName, Version: version})
+		logIndex, err := poollog.GetLogIndex(
+			store,
+			protocol.LogIndexRequest{Table: ledgertest.TableName, Version: version},
+		)
 		if err := errors.Join(treeError, pageError, err); err != nil {
 			return answers, err
 		}

@@ -28,7 +28,9 @@ func (c RecordScores) apply(tx *transaction) (protocol.ReleaseState, error) {
 	if err != nil || len(added) == 0 {
 		return protocol.StatePending, err
 	}
-	event := &protocol.Event{Scores: &protocol.ScoreSet{Sequence: c.Sequence, InvitedCount: state.InvitedCount, Scores: added}}
+	event := &protocol.Event{
+		Scores: &protocol.ScoreSet{Sequence: c.Sequence, InvitedCount: state.InvitedCount, Scores: added},
+	}
 	outcome := state.DecideState()
 	switch outcome {
 	case protocol.StatePending:
@@ -42,7 +44,11 @@ func (c RecordScores) apply(tx *transaction) (protocol.ReleaseState, error) {
 	case protocol.StateRejected:
 		tx.recordVotes(&state, outcome)
 		table, _ := tables.get(tx, state.Manifest.Table)
-		event.Verdict = tx.finishRelease(&state, outcome, describeFailure(table.ReferenceChecks[findMostFailedCheck(&state)]))
+		event.Verdict = tx.finishRelease(
+			&state,
+			outcome,
+			describeFailure(table.ReferenceChecks[findMostFailedCheck(&state)]),
+		)
 	}
 	tx.appendEvent(event)
 	return outcome, nil
@@ -68,7 +74,11 @@ func describeFailure(failed check.Check) string {
 
 // finishRelease makes outcome final, and appends an accepted release to the pool log. The
 // caller puts the verdict in an event.
-func (tx *transaction) finishRelease(state *panel.State, outcome protocol.ReleaseState, reason string) *protocol.Verdict {
+func (tx *transaction) finishRelease(
+	state *panel.State,
+	outcome protocol.ReleaseState,
+	reason string,
+) *protocol.Verdict {
 	manifest := &state.Manifest
 	verdict := protocol.Verdict{Sequence: state.Sequence, State: outcome, Reason: reason}
 	switch outcome {

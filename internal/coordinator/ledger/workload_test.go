@@ -89,10 +89,24 @@ func FuzzApply(f *testing.F) {
 		workload.Apply(initial, workload.NextCommand(initial))
 	}
 	token := ledgertest.MakeDigest("token")
-	invite := ledger.EncodeCommand(ledgertest.Operator, 1, ledger.Invite{Peer: ledgertest.GetSitePeer("new"), TokenDigest: token, Cap: ledgertest.SiteCap})
-	f.Add(invite, ledger.EncodeCommand(ledgertest.Anonymous, 1, ledger.Join{Name: "new", TokenDigest: token, KeyDigest: token, SigningKey: token[:]}))
+	invite := ledger.EncodeCommand(
+		ledgertest.Operator,
+		1,
+		ledger.Invite{Peer: ledgertest.GetSitePeer("new"), TokenDigest: token, Cap: ledgertest.SiteCap},
+	)
+	f.Add(
+		invite,
+		ledger.EncodeCommand(
+			ledgertest.Anonymous,
+			1,
+			ledger.Join{Name: "new", TokenDigest: token, KeyDigest: token, SigningKey: token[:]},
+		),
+	)
 	table := ledger.AddTable{Name: "new", ReferenceChecks: ledger.GetDirectory(initial).Tables[0].ReferenceChecks}
-	f.Add(ledger.EncodeCommand(ledgertest.Operator, 1, table), ledger.EncodeCommand(ledgertest.Operator, 1, ledger.SetColluderCount{ColluderCount: 2}))
+	f.Add(
+		ledger.EncodeCommand(ledgertest.Operator, 1, table),
+		ledger.EncodeCommand(ledgertest.Operator, 1, ledger.SetColluderCount{ColluderCount: 2}),
+	)
 	for range 60 {
 		f.Add(workload.NextCommand(initial), workload.NextCommand(initial))
 	}

@@ -40,7 +40,18 @@ func TestSafeCountMatchesNaiveTail(t *testing.T) {
 		logBinomial := func(n, k int) float64 { return combin.LogGeneralizedBinomial(float64(n), float64(k)) }
 		honestCount := h.validatorCount - h.colluderCount
 		for count := max(minCount, h.invitedCount-honestCount); count <= min(h.colluderCount, h.invitedCount); count++ {
-			tail += math.Exp(logBinomial(h.colluderCount, count) + logBinomial(honestCount, h.invitedCount-count) - logBinomial(h.validatorCount, h.invitedCount))
+			tail += math.Exp(
+				logBinomial(
+					h.colluderCount,
+					count,
+				) + logBinomial(
+					honestCount,
+					h.invitedCount-count,
+				) - logBinomial(
+					h.validatorCount,
+					h.invitedCount,
+				),
+			)
 		}
 		return tail
 	}

@@ -62,7 +62,12 @@ func (s *State) AddScores(
 	set *protocol.ScoreSet, verifySignature func(protocol.Signed[protocol.Score]) error,
 ) ([]protocol.ScoreRecord, error) {
 	if limit := s.GetRules().ValidatorCount; set.InvitedCount < 0 || set.InvitedCount > limit {
-		return nil, protocol.NewError(protocol.CodeInvalid, "invited_count is %d; expected 0 to %d", set.InvitedCount, limit)
+		return nil, protocol.NewError(
+			protocol.CodeInvalid,
+			"invited_count is %d; expected 0 to %d",
+			set.InvitedCount,
+			limit,
+		)
 	}
 	next := *s
 	next.InvitedCount = max(s.InvitedCount, set.InvitedCount)

@@ -28,7 +28,10 @@ func generateState(yield func(*core.ArchiveChunk, error) bool) {
 	for chunkIndex := range *stateMiB {
 		pairs := make([]core.Pair, pairsPerMiB)
 		for index := range pairs {
-			pairs[index] = core.Pair{Key: fmt.Appendf(nil, "%0*d", keySize, chunkIndex*pairsPerMiB+index), Value: make([]byte, valueSize)}
+			pairs[index] = core.Pair{
+				Key:   fmt.Appendf(nil, "%0*d", keySize, chunkIndex*pairsPerMiB+index),
+				Value: make([]byte, valueSize),
+			}
 			_, _ = random.Read(pairs[index].Value)
 		}
 		if !yield(&core.ArchiveChunk{Pairs: pairs}, nil) {
@@ -45,7 +48,12 @@ func BenchmarkLargeState(b *testing.B) {
 	require.NoError(b, os.RemoveAll(founder.getDataDirectory()))
 	replica, err := Open(group.makeConfig(founder))
 	require.NoError(b, err)
-	require.NoError(b, replica.node.ForceQuorum(core.Override{State: generateState, Prepare: func(kv.ReadWriter) []protocol.Node { return nil }}))
+	require.NoError(
+		b,
+		replica.node.ForceQuorum(
+			core.Override{State: generateState, Prepare: func(kv.ReadWriter) []protocol.Node { return nil }},
+		),
+	)
 	replica.node.FinishRollForward()
 	require.NoError(b, replica.Close())
 	group.startMember(founder)
@@ -53,7 +61,10 @@ func BenchmarkLargeState(b *testing.B) {
 
 	start := time.Now()
 	added := group.startNewMember()
-	require.NoError(b, group.callLeader(func(ctx context.Context, leader *Replica) error { return leader.AddMember(ctx, added.self) }))
+	require.NoError(
+		b,
+		group.callLeader(func(ctx context.Context, leader *Replica) error { return leader.AddMember(ctx, added.self) }),
+	)
 	var maxLatency time.Duration
 	count := uint64(1)
 	for ; !added.readStatus().IsRecovered; count++ {

@@ -40,6 +40,9 @@ func (c *frameCache) addFrame(start protocol.ArchivePosition, encoded []byte) {
 		c.frames = map[protocol.ArchivePosition]cachedFrame{}
 	}
 	now := time.Now()
-	maps.DeleteFunc(c.frames, func(_ protocol.ArchivePosition, frame cachedFrame) bool { return now.After(frame.expiry) })
+	maps.DeleteFunc(
+		c.frames,
+		func(_ protocol.ArchivePosition, frame cachedFrame) bool { return now.After(frame.expiry) },
+	)
 	c.frames[start] = cachedFrame{encoded, now.Add(frameLifetime)}
 }

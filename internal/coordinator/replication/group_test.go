@@ -161,7 +161,10 @@ func waitUntil(t testing.TB, description string, condition func() bool) {
 func (g *testGroup) waitForLeader() *testMember {
 	var index int
 	waitUntil(g.t, "a leader is elected", func() bool {
-		index = slices.IndexFunc(g.members, func(member *testMember) bool { return member.Replica != nil && member.readStatus().IsLeader })
+		index = slices.IndexFunc(
+			g.members,
+			func(member *testMember) bool { return member.Replica != nil && member.readStatus().IsLeader },
+		)
 		return index >= 0
 	})
 	return g.members[index]
@@ -175,7 +178,10 @@ func (m *testMember) readStatus() Status {
 func (g *testGroup) callLeader(call func(context.Context, *Replica) error) error {
 	ctx, cancel := context.WithTimeout(context.Background(), testTimeout)
 	defer cancel()
-	_, err := rpc.RetryTransient(ctx, func(ctx context.Context) (any, error) { return nil, call(ctx, g.waitForLeader().Replica) })
+	_, err := rpc.RetryTransient(
+		ctx,
+		func(ctx context.Context) (any, error) { return nil, call(ctx, g.waitForLeader().Replica) },
+	)
 	return err
 }
 

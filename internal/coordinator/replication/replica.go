@@ -178,7 +178,12 @@ type response struct {
 // protocol.CodeOutcomeUnknown leaves it open whether the command is applied.
 func (r *Replica) Propose(ctx context.Context, command []byte) (any, error) {
 	if len(command) > MaxCommandSize {
-		return nil, protocol.NewError(protocol.CodeTooLarge, "the command has %d bytes; the limit is %d", len(command), MaxCommandSize)
+		return nil, protocol.NewError(
+			protocol.CodeTooLarge,
+			"the command has %d bytes; the limit is %d",
+			len(command),
+			MaxCommandSize,
+		)
 	}
 	done := make(chan response, 1)
 	proposal := core.Proposal{Command: command, Finish: func(result any, err error) { done <- response{result, err} }}
@@ -232,7 +237,12 @@ func (r *Replica) callNode(ctx context.Context, timeoutCode protocol.Code, call 
 
 // submitRequest queues a request that only the leader serves, and waits for its response.
 func submitRequest[Request any](
-	ctx context.Context, r *Replica, queue chan<- Request, request Request, done <-chan response, timeoutCode protocol.Code,
+	ctx context.Context,
+	r *Replica,
+	queue chan<- Request,
+	request Request,
+	done <-chan response,
+	timeoutCode protocol.Code,
 ) (any, error) {
 	if status, _ := r.GetStatus(); !status.IsLeader {
 		return nil, core.NewNotLeaderError(r.self, status.Leader)

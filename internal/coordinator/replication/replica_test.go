@@ -25,7 +25,10 @@ func TestCommandsSurviveARestartOfEveryMember(t *testing.T) {
 			group.startMember(member)
 		}
 		group.commitCommands(10, 20)
-		require.NoError(t, group.callLeader(func(ctx context.Context, leader *Replica) error { return leader.WaitForReadIndex(ctx) }))
+		require.NoError(
+			t,
+			group.callLeader(func(ctx context.Context, leader *Replica) error { return leader.WaitForReadIndex(ctx) }),
+		)
 	}
 }
 
@@ -58,7 +61,8 @@ func TestFollowerRefusesWithALeaderHint(t *testing.T) {
 	group := newTestGroup(t, 3, 0)
 	waitUntil(t, "a follower names the leader", func() bool {
 		_, err := group.waitForFollower().Propose(t.Context(), nil)
-		return protocol.GetCode(err) == protocol.CodeNotLeader && protocol.ConvertError(err).Leader == group.waitForLeader().self.Address
+		return protocol.GetCode(err) == protocol.CodeNotLeader &&
+			protocol.ConvertError(err).Leader == group.waitForLeader().self.Address
 	})
 	_, err := group.waitForLeader().Propose(t.Context(), make([]byte, MaxCommandSize+1))
 	require.Equal(t, protocol.CodeTooLarge, protocol.GetCode(err))
@@ -140,12 +144,19 @@ func TestLeaderIsReplacedByANewMemberWhileServing(t *testing.T) {
 	removeFounder := func(ctx context.Context, leader *Replica) error { return leader.RemoveMember(ctx, founder.self.Name) }
 	require.Equal(t, protocol.CodeConflict, protocol.GetCode(group.callLeader(removeFounder)))
 	for range 2 {
-		require.NoError(t, group.callLeader(func(ctx context.Context, leader *Replica) error { return leader.AddMember(ctx, successor.self) }))
+		require.NoError(
+			t,
+			group.callLeader(
+				func(ctx context.Context, leader *Replica) error { return leader.AddMember(ctx, successor.self) },
+			),
+		)
 		require.NoError(t, group.callLeader(removeFounder))
 	}
 	founder.stop()
 	group.commitCommands(5, 10)
 	require.Equal(t, []protocol.Node{successor.self}, successor.readStatus().Members)
-	err := group.callLeader(func(ctx context.Context, leader *Replica) error { return leader.AddMember(ctx, founder.self) })
+	err := group.callLeader(
+		func(ctx context.Context, leader *Replica) error { return leader.AddMember(ctx, founder.self) },
+	)
 	require.Equal(t, protocol.CodeConflict, protocol.GetCode(err))
 }

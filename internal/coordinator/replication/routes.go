@@ -49,7 +49,13 @@ func (r *Replica) receiveFrames(writer http.ResponseWriter, request *http.Reques
 	answerPing := func() error {
 		deadline := time.Now().Add(2 * streamTimeout)
 		_, err := writer.Write([]byte{0})
-		return errors.Join(err, controller.SetReadDeadline(deadline), controller.SetWriteDeadline(deadline), controller.Flush(), ctx.Err())
+		return errors.Join(
+			err,
+			controller.SetReadDeadline(deadline),
+			controller.SetWriteDeadline(deadline),
+			controller.Flush(),
+			ctx.Err(),
+		)
 	}
 	for {
 		message, err := readFrame(body)

@@ -37,7 +37,10 @@ func (r *Replica) publishStatus() {
 	if status.IsRecovered == previous.IsRecovered && status.IsLeader == previous.IsLeader &&
 		status.Term == previous.Term && status.Leader == previous.Leader &&
 		slices.Equal(status.Members, previous.Members) && slices.Equal(status.Learners, previous.Learners) &&
-		slices.Equal(status.MissingVoters, previous.MissingVoters) && status.IsMajorityLost == previous.IsMajorityLost &&
+		slices.Equal(
+			status.MissingVoters,
+			previous.MissingVoters,
+		) && status.IsMajorityLost == previous.IsMajorityLost &&
 		status.Origin == previous.Origin {
 		return
 	}

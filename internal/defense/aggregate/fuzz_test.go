@@ -26,7 +26,9 @@ func FuzzEveryPoolGivesAValidView(f *testing.F) {
 		publishers := make([][]*batch.Batch, 1+random.IntN(7))
 		shared := batchtest.DrawBatch(random, tableSchema, 1+random.IntN(1500))
 		for index := range publishers {
-			publishers[index] = []*batch.Batch{batchtest.ChooseValue(random, shared, batchtest.DrawBatch(random, tableSchema, 1+random.IntN(1500)))}
+			publishers[index] = []*batch.Batch{
+				batchtest.ChooseValue(random, shared, batchtest.DrawBatch(random, tableSchema, 1+random.IntN(1500))),
+			}
 		}
 		fitted, err := Fit(tableSchema, publishers, random.IntN((len(publishers)+1)/2))
 		require.NoError(t, err)

@@ -40,7 +40,14 @@ func removeMissing(presentCodes, bitmap, codes []byte, missingCode byte) (presen
 		if hasAVX512 {
 			presentCount = removeMissingAVX512(&presentCodes[0], &bitmap[0], &codes[0], blockCount, uint32(missingCode))
 		} else {
-			presentCount = removeMissingAVX2(&presentCodes[0], &bitmap[0], &codes[0], compressShuffles, blockCount, uint32(missingCode))
+			presentCount = removeMissingAVX2(
+				&presentCodes[0],
+				&bitmap[0],
+				&codes[0],
+				compressShuffles,
+				blockCount,
+				uint32(missingCode),
+			)
 		}
 		bitmap = bitmap[blockCount*blockSize/groupSize:]
 		codes = codes[blockCount*blockSize:]

@@ -187,7 +187,11 @@ func (w *fileWriter) finishChunk(offset int, metadata format.ColumnMetaData) {
 
 func (w *fileWriter) writeFooter(b *batch.Batch) []byte {
 	w.elements[0] = format.SchemaElement{Name: b.Schema.Name, NumChildren: thrift.New(int32(len(w.chunks)))}
-	rowGroup := format.RowGroup{Columns: w.chunks, TotalByteSize: int64(len(w.file) - len(magic)), NumRows: int64(b.RowCount)}
+	rowGroup := format.RowGroup{
+		Columns:       w.chunks,
+		TotalByteSize: int64(len(w.file) - len(magic)),
+		NumRows:       int64(b.RowCount),
+	}
 	footer := marshalThrift(&format.FileMetaData{
 		Version:          1,
 		Schema:           w.elements,

@@ -22,8 +22,11 @@ var compactProtocol = new(thrift.CompactProtocol)
 // probabilityElements is the standard three-level encoding of a list of floats.
 var probabilityElements = []format.SchemaElement{
 	{
-		Name: schema.ProbabilitiesColumn, RepetitionType: thrift.New(format.Required), NumChildren: thrift.New[int32](1),
-		ConvertedType: thrift.New(deprecated.List), LogicalType: format.LogicalType{Value: &format.ListType{}},
+		Name:           schema.ProbabilitiesColumn,
+		RepetitionType: thrift.New(format.Required),
+		NumChildren:    thrift.New[int32](1),
+		ConvertedType:  thrift.New(deprecated.List),
+		LogicalType:    format.LogicalType{Value: &format.ListType{}},
 	},
 	{Name: "list", RepetitionType: thrift.New(format.Repeated), NumChildren: thrift.New[int32](1)},
 	{Name: "element", RepetitionType: thrift.New(format.Required), Type: thrift.New(format.Float)},

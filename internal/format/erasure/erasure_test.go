@@ -13,7 +13,11 @@ import (
 )
 
 func encodeFile(t testing.TB, file []byte, dataShardCount, nodeCount int) (*protocol.Layout, [][]byte) {
-	layout := &protocol.Layout{FileSize: int64(len(file)), DataShardCount: dataShardCount, Nodes: make([]string, nodeCount)}
+	layout := &protocol.Layout{
+		FileSize:       int64(len(file)),
+		DataShardCount: dataShardCount,
+		Nodes:          make([]string, nodeCount),
+	}
 	shards, _, err := EncodeShards(layout, file)
 	require.NoError(t, err)
 	for _, shard := range shards {
@@ -46,7 +50,15 @@ func requireEverySubset(t *testing.T, file []byte, dataShardCount, nodeCount int
 			}
 		}
 		restored, err := RestoreFile(layout, available)
-		require.Equal(t, bits.OnesCount(subset) >= dataShardCount, err == nil, "subset %b of %d nodes: %v", subset, nodeCount, err)
+		require.Equal(
+			t,
+			bits.OnesCount(subset) >= dataShardCount,
+			err == nil,
+			"subset %b of %d nodes: %v",
+			subset,
+			nodeCount,
+			err,
+		)
 		require.True(t, err != nil || bytes.Equal(file, restored))
 	}
 }

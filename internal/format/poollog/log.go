@@ -157,7 +157,12 @@ func GetPage(store kv.Reader, request protocol.PageRequest) (protocol.Page, erro
 		return page, err
 	}
 	if request.Start < 0 || request.Start >= request.Version {
-		return page, protocol.NewError(protocol.CodeInvalid, "start %d is outside version %d", request.Start, request.Version)
+		return page, protocol.NewError(
+			protocol.CodeInvalid,
+			"start %d is outside version %d",
+			request.Start,
+			request.Version,
+		)
 	}
 	pageStart := request.Start - request.Start%protocol.PageSize
 	pageEnd := min(pageStart+protocol.PageSize, request.Version)

@@ -65,7 +65,11 @@ func TestCheckpointsExposeForksAndForgeries(t *testing.T) {
 	require.NoError(t, err)
 	for version := int64(1); version <= 9; version++ {
 		for _, source := range []*kv.Memory{store, fork} {
-			response, err := GetCheckpoint(source, signer, protocol.CheckpointRequest{Version: version, KnownVersion: 5})
+			response, err := GetCheckpoint(
+				source,
+				signer,
+				protocol.CheckpointRequest{Version: version, KnownVersion: 5},
+			)
 			require.NoError(t, err)
 			tree, err := OpenCheckpoint(response.Note, verifier)
 			require.NoError(t, err)
@@ -98,7 +102,11 @@ func TestLogIndexFindsTheLastModelOfTheVersion(t *testing.T) {
 		logIndex, err := GetLogIndex(store, protocol.LogIndexRequest{Table: "labs", Version: int64(version)})
 		require.NoError(t, err)
 		require.Equal(t, expected < 0, logIndex.Refusal != "")
-		require.Equal(t, protocol.LogIndex{ModelIndex: expected, Refusal: logIndex.Refusal, RecallIndexes: []int64{2}}, logIndex)
+		require.Equal(
+			t,
+			protocol.LogIndex{ModelIndex: expected, Refusal: logIndex.Refusal, RecallIndexes: []int64{2}},
+			logIndex,
+		)
 	}
 }
 

@@ -27,7 +27,13 @@ func VerifyConsistency(older, newer tlog.Tree, proof tlog.TreeProof) error {
 func VerifyPage(tree tlog.Tree, pageIndex int64, leafHashes []tlog.Hash, proof tlog.RecordProof) error {
 	expectedCount := min(protocol.PageSize, tree.N-pageIndex*protocol.PageSize)
 	if expectedCount < 1 || int64(len(leafHashes)) != expectedCount {
-		return fmt.Errorf("page %d of version %d has %d entries; expected %d", pageIndex, tree.N, len(leafHashes), expectedCount)
+		return fmt.Errorf(
+			"page %d of version %d has %d entries; expected %d",
+			pageIndex,
+			tree.N,
+			len(leafHashes),
+			expectedCount,
+		)
 	}
 	pageCount := (tree.N + protocol.PageSize - 1) / protocol.PageSize
 	if err := tlog.CheckRecord(proof, pageCount, tree.Hash, pageIndex, computeRoot(leafHashes)); err != nil {

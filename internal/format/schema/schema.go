@@ -133,8 +133,12 @@ func (s *Schema) initializeColumns() error {
 		return fmt.Errorf("label %q must name a category column, but no column has that name", s.Label)
 	case len(s.Columns[s.labelIndex].Values) < 2:
 		label := &s.Columns[s.labelIndex]
-		return fmt.Errorf("label %q must name a category column with at least 2 values, but it has type %s and %d values",
-			s.Label, label.Type, len(label.Values))
+		return fmt.Errorf(
+			"label %q must name a category column with at least 2 values, but it has type %s and %d values",
+			s.Label,
+			label.Type,
+			len(label.Values),
+		)
 	case s.Kind == KindScan && (!hasImage || len(s.Columns) != 2):
 		return errors.New("kind scan requires exactly one image column and the label")
 	case s.Kind == KindTable && hasImage:

@@ -24,7 +24,11 @@ func TestDigestIdentifiesTheSchemaAndNotItsFormatting(t *testing.T) {
 	labs := MustParse(labsDocument)
 	require.Equal(t, labs, MustParse(labs.Document()))
 	require.NotEqual(t, labs.Digest(), MustParse(strings.Replace(labsDocument, "110", "111", 1)).Digest())
-	require.Equal(t, []int{2, 2, 4, -1}, []int{labs.LabelIndex(), labs.ClassCount(), labs.RowBound(), labs.ImageIndex()})
+	require.Equal(
+		t,
+		[]int{2, 2, 4, -1},
+		[]int{labs.LabelIndex(), labs.ClassCount(), labs.RowBound(), labs.ImageIndex()},
+	)
 }
 
 func TestParseNamesTheCauseOfAnInvalidSchema(t *testing.T) {

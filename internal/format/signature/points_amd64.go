@@ -98,7 +98,14 @@ func unpackPoint(packed *packedPoint) (_ *edwards25519.Point, err error) {
 			return nil, err
 		}
 	}
-	return new(edwards25519.Point).SetExtendedCoordinates(coordinates[0], coordinates[1], coordinates[2], coordinates[3])
+	return new(
+		edwards25519.Point,
+	).SetExtendedCoordinates(
+		coordinates[0],
+		coordinates[1],
+		coordinates[2],
+		coordinates[3],
+	)
 }
 
 func (v *pointVector) setLane(lane int, value term[packedPoint]) {

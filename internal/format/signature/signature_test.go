@@ -30,7 +30,15 @@ var portableVerifier = newPortableVerifier()
 // compareVerifiers returns the result on which Verify and the standard library agree.
 func compareVerifiers(t *testing.T, key, message, signature []byte) bool {
 	expected := ed25519.Verify(key, message, signature)
-	require.Equal(t, expected, Verify(key, message, signature), "key %x, message %x, signature %x", key, message, signature)
+	require.Equal(
+		t,
+		expected,
+		Verify(key, message, signature),
+		"key %x, message %x, signature %x",
+		key,
+		message,
+		signature,
+	)
 	require.Equal(t, expected, verifyWithTables(key, message, signature))
 	require.Equal(t, expected, portableVerifier.verifySignature(key, message, signature))
 	return expected

@@ -12,7 +12,11 @@ func TestAVX2KernelsMatchRowByRowSums(t *testing.T) {
 }
 
 func TestFallbacksMatchDefinitions(t *testing.T) {
-	defer func(avx512, avx2, bmi1 bool) { hasAVX512, hasAVX2, hasBMI1 = avx512, avx2, bmi1 }(hasAVX512, hasAVX2, hasBMI1)
+	defer func(avx512, avx2, bmi1 bool) { hasAVX512, hasAVX2, hasBMI1 = avx512, avx2, bmi1 }(
+		hasAVX512,
+		hasAVX2,
+		hasBMI1,
+	)
 	hasAVX512 = false
 	hasAVX2 = false
 	hasBMI1 = false

@@ -21,7 +21,9 @@ const (
 var nibbleCounts = func() (tables [256][16]byte) {
 	for selector := range tables {
 		for nibble := range tables[selector] {
-			tables[selector][nibble] = byte(bits.OnesCount(uint(selector&nibble)) | bits.OnesCount(uint(selector>>4&nibble))<<4)
+			tables[selector][nibble] = byte(
+				bits.OnesCount(uint(selector&nibble)) | bits.OnesCount(uint(selector>>4&nibble))<<4,
+			)
 		}
 	}
 	return tables

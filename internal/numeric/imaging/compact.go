@@ -81,7 +81,10 @@ func listBandPositions() (bandPositions [bandCount][bandSize]uint8) {
 		column := int(position % RecordBlockSide)
 		return row*row + column*column
 	}
-	slices.SortStableFunc(positions, func(a, b uint8) int { return cmp.Compare(computeSquaredRadius(a), computeSquaredRadius(b)) })
+	slices.SortStableFunc(
+		positions,
+		func(a, b uint8) int { return cmp.Compare(computeSquaredRadius(a), computeSquaredRadius(b)) },
+	)
 	for index := range bandPositions {
 		bandPositions[index] = [bandSize]uint8(positions[index*bandSize:])
 	}
@@ -184,7 +187,10 @@ func quantizeBandsPortable(record *[RecordSize]byte, values *bandValues) {
 		for word, value := range &values[index] {
 			level := uint16(min(max(value*gain+band.halfCount, 0), 2*band.halfCount-1))
 			bits := record[int(band.planeOffset)+2*word:]
-			binary.LittleEndian.PutUint16(bits, binary.LittleEndian.Uint16(bits)|(level^uint16(band.halfCount))<<band.shift)
+			binary.LittleEndian.PutUint16(
+				bits,
+				binary.LittleEndian.Uint16(bits)|(level^uint16(band.halfCount))<<band.shift,
+			)
 		}
 	}
 }

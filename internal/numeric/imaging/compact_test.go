@@ -18,7 +18,11 @@ import (
 func TestDecodingIsStable(t *testing.T) {
 	pixels := make([]byte, 1000*Size)
 	DecodeRecords(pixels, sha3.SumSHAKE128([]byte("cirrus"), 1000*RecordSize))
-	require.Equal(t, "3f6846fe3d65637c3fa3b679bdcac59c8c5678e4b8835df8877335791273c6c6", fmt.Sprintf("%x", sha256.Sum256(pixels)))
+	require.Equal(
+		t,
+		"3f6846fe3d65637c3fa3b679bdcac59c8c5678e4b8835df8877335791273c6c6",
+		fmt.Sprintf("%x", sha256.Sum256(pixels)),
+	)
 }
 
 // decodeInFloats follows docs/reference/formats.md, without the symmetry of the basis.

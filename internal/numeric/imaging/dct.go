@@ -50,7 +50,11 @@ type DCT struct {
 func (d *DCT) Transform(coefficients, values []float32, blockSide int) {
 	partial := linalg.WrapMatrix(d.partial[:], blockSide, Side)
 	linalg.Multiply(partial, cosines.SliceRows(0, blockSide), linalg.WrapMatrix(values, Side, Side))
-	linalg.Multiply(linalg.WrapMatrix(coefficients, blockSide, blockSide), partial, transposedCosines.SliceColumns(0, blockSide))
+	linalg.Multiply(
+		linalg.WrapMatrix(coefficients, blockSide, blockSide),
+		partial,
+		transposedCosines.SliceColumns(0, blockSide),
+	)
 }
 
 // TransformBytes is Transform for an image of bytes, taken as values from 0 to 255.

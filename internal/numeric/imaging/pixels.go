@@ -6,7 +6,12 @@ import "math"
 // output. coordinates holds the points' Size columns, then their Size rows. Points outside the
 // image take the value of the nearest border.
 func Resample(output []float32, image []byte, coordinates []float32) {
-	resample((*[Size]float32)(output), (*[Size]byte)(image), (*[Size]float32)(coordinates), (*[Size]float32)(coordinates[Size:]))
+	resample(
+		(*[Size]float32)(output),
+		(*[Size]byte)(image),
+		(*[Size]float32)(coordinates),
+		(*[Size]float32)(coordinates[Size:]),
+	)
 }
 
 // PrefetchImage starts to load image into the processor's cache.

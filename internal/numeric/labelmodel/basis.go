@@ -71,7 +71,12 @@ func NewBasisWithFlags(tableSchema *schema.Schema, shares [][]float64, categoryS
 			if tableSchema.Columns[index].LevelCount() == 2 {
 				levelSD = flagSD
 			}
-			column = newColumn(shares[index], tableSchema.Columns[index].IsNumeric(), levelSD, maxInputCount/len(shares))
+			column = newColumn(
+				shares[index],
+				tableSchema.Columns[index].IsNumeric(),
+				levelSD,
+				maxInputCount/len(shares),
+			)
 		}
 		column.CellOffset = b.CellCount
 		column.InputOffset = b.InputCount

@@ -133,7 +133,10 @@ func (c *Converter) convertPairs(model *Model, logit *Logit, effects [][]float32
 			input := convertIntegers(integers, InputUnit)
 			mean := centerValues(input, column.Shares)
 			for target := range column.InputCount {
-				projection.Row(len(inputs))[column.InputOffset+target] = linalg.Dot(input, c.inputMaps[index].Row(target))
+				projection.Row(len(inputs))[column.InputOffset+target] = linalg.Dot(
+					input,
+					c.inputMaps[index].Row(target),
+				)
 			}
 			inputs = append(inputs, input)
 			means = append(means, mean)

@@ -54,8 +54,19 @@ func multiplyBlock(p *product) {
 		row := 0
 		for _, kernel := range &kernels[lastVector] {
 			for ; row+kernel.height <= p.rowCount; row += kernel.height {
-				kernel.multiply(&p.c[row*p.cStride+column], &p.a[row*p.aRowStride], &p.b[column], mask, 4*(width-1<<laneShift),
-					4*p.cStride, 4*p.aRowStride, 4*p.aDepthStride, 4*p.bStride, p.depth, p.accumulate)
+				kernel.multiply(
+					&p.c[row*p.cStride+column],
+					&p.a[row*p.aRowStride],
+					&p.b[column],
+					mask,
+					4*(width-1<<laneShift),
+					4*p.cStride,
+					4*p.aRowStride,
+					4*p.aDepthStride,
+					4*p.bStride,
+					p.depth,
+					p.accumulate,
+				)
 			}
 		}
 	}

@@ -62,7 +62,15 @@ func TestProductsMatchNaiveLoopsAndStayInsideTheirView(t *testing.T) {
 			default:
 				AddTransposedProduct(actual, a.Transpose(), b)
 			}
-			require.True(t, slices.Equal(expected.Data, actual.Data), "operation %d on %dx%dx%d", operation, rowCount, columnCount, depth)
+			require.True(
+				t,
+				slices.Equal(expected.Data, actual.Data),
+				"operation %d on %dx%dx%d",
+				operation,
+				rowCount,
+				columnCount,
+				depth,
+			)
 		}
 	})
 }

@@ -106,7 +106,15 @@ func TestMergeChainsKeepsTheDistribution(t *testing.T) {
 	require.NoError(t, merged.Validate())
 	require.Equal(t, []int{0, 1}, outputs)
 	require.Len(t, merged, 2)
-	expected := map[[2]byte]float64{{0, 0}: 0.125, {0, 2}: 0.375, {1, 0}: 0.075, {1, 2}: 0.225, {2, 0}: 0.05, {2, 1}: 0.075, {2, 2}: 0.075}
+	expected := map[[2]byte]float64{
+		{0, 0}: 0.125,
+		{0, 2}: 0.375,
+		{1, 0}: 0.075,
+		{1, 2}: 0.225,
+		{2, 0}: 0.05,
+		{2, 1}: 0.075,
+		{2, 2}: 0.075,
+	}
 	const rowCount = 400_000
 	columns := sampleColumns(merged, 1, rowCount)
 	shares := map[[2]byte]float64{}

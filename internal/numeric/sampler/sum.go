@@ -114,7 +114,14 @@ func (n Network) computeSums(group []int, getValues func(variable int) []byte) {
 		clear(sums)
 		getParent := func(parent int) []byte { return getValues(parents[min(parent, len(parents)-1)])[start:] }
 		for pass := range tables {
-			addSummands(sums, &tables[pass], getParent(4*pass), getParent(4*pass+1), getParent(4*pass+2), getParent(4*pass+3))
+			addSummands(
+				sums,
+				&tables[pass],
+				getParent(4*pass),
+				getParent(4*pass+1),
+				getParent(4*pass+2),
+				getParent(4*pass+3),
+			)
 		}
 		for lane, variable := range group {
 			extractLane(getValues(variable)[start:], sums, lane, &clamps[lane])

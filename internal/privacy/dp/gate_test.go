@@ -22,7 +22,14 @@ func TestGateHasLogisticProbabilities(t *testing.T) {
 			}
 		}
 		expected := 1 / (1 + math.Exp(-float64(score)/10))
-		require.InDelta(t, expected, refusalCount/drawCount, 5*math.Sqrt(expected*(1-expected)/drawCount), "score %d", score)
+		require.InDelta(
+			t,
+			expected,
+			refusalCount/drawCount,
+			5*math.Sqrt(expected*(1-expected)/drawCount),
+			"score %d",
+			score,
+		)
 	}
 }
 
@@ -50,7 +57,12 @@ func TestGatedFitPaysForEveryAttempt(t *testing.T) {
 					moment = max(moment, computeRunMoment(order, logOdds, logOdds+shift/scale))
 				}
 			}
-			totalDelta := moment * math.Exp((order-1)*(order*accountant.Rho()-epsilon)) * math.Pow(1-1/order, order) / (order - 1)
+			totalDelta := moment * math.Exp(
+				(order-1)*(order*accountant.Rho()-epsilon),
+			) * math.Pow(
+				1-1/order,
+				order,
+			) / (order - 1)
 			require.LessOrEqual(t, totalDelta, delta, cost)
 			require.Greater(t, totalDelta, delta/gateMoment, cost)
 		}

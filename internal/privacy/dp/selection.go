@@ -31,7 +31,10 @@ func (r Ranking) findBestEligible(isEligible func(index int) bool) int {
 	const maxChunkSize = 256
 	for start := 0; start < len(r.entries); {
 		answers := make([]bool, min(1+start/8, maxChunkSize, len(r.entries)-start))
-		parallel.RunTasks(len(answers), func(offset int) { answers[offset] = isEligible(r.entries[start+offset].index) })
+		parallel.RunTasks(
+			len(answers),
+			func(offset int) { answers[offset] = isEligible(r.entries[start+offset].index) },
+		)
 		if offset := slices.Index(answers, true); offset >= 0 {
 			return start + offset
 		}

@@ -74,7 +74,10 @@ func (g *gateway) adaptSharingHandler(handler sharingHandler) http.HandlerFunc {
 	return func(writer http.ResponseWriter, request *http.Request) {
 		response := &sharingResponse{ResponseWriter: writer}
 		if !g.token.IsBearerOf(request) {
-			response.writeError(http.StatusUnauthorized, protocol.NewError(protocol.CodeForbidden, "the bearer token is not the one in %s", TokenFile))
+			response.writeError(
+				http.StatusUnauthorized,
+				protocol.NewError(protocol.CodeForbidden, "the bearer token is not the one in %s", TokenFile),
+			)
 			return
 		}
 		writer.Header().Set("Content-Type", contentTypeJSON)
@@ -145,7 +148,10 @@ func parseQuery(request *http.Request) (query tableQuery, _ error) {
 		}
 	}
 	if query.Timestamp != nil || query.StartingVersion != nil || request.URL.Query().Has("startingTimestamp") {
-		return query, protocol.NewError(protocol.CodeInvalid, "timestamps and change feeds are not supported; select a version")
+		return query, protocol.NewError(
+			protocol.CodeInvalid,
+			"timestamps and change feeds are not supported; select a version",
+		)
 	}
 	// The caller applies its limit after its predicates, so the matching rows may be in any file.
 	if len(query.PredicateHints) > 0 || query.JSONPredicateHints != nil {

@@ -44,13 +44,15 @@ func TestSharesAndErrorsFollowTheDeltaSharingProtocol(t *testing.T) {
 func TestSlowQueryOutlastsTheWriteTimeout(t *testing.T) {
 	const writeTimeout = 100 * time.Millisecond
 	g := &gateway{token: testToken}
-	server := httptest.NewUnstartedServer(g.adaptSharingHandler(func(response *sharingResponse, request *http.Request) error {
-		time.Sleep(2 * writeTimeout)
-		if request.URL.Path == "/no-model" {
-			return errors.New("no consensus model")
-		}
-		return response.writeLines(object{})
-	}))
+	server := httptest.NewUnstartedServer(
+		g.adaptSharingHandler(func(response *sharingResponse, request *http.Request) error {
+			time.Sleep(2 * writeTimeout)
+			if request.URL.Path == "/no-model" {
+				return errors.New("no consensus model")
+			}
+			return response.writeLines(object{})
+		}),
+	)
 	server.Config.WriteTimeout = writeTimeout
 	server.Start()
 	defer server.Close()

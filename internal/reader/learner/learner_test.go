@@ -76,7 +76,11 @@ func TestCompareKeepsEachPatientInOneFold(t *testing.T) {
 		data.Patients = append(data.Patients, slices.Repeat([]uint32{uint32(row)}, 5)...)
 	}
 	data.Columns = labelmodel.SelectRows(source.Columns, data.Patients)
-	comparison, err := Compare(data, []Examples{{Columns: source.Columns}}, CompareOptions{FoldCount: 5, SkipCombined: true})
+	comparison, err := Compare(
+		data,
+		[]Examples{{Columns: source.Columns}},
+		CompareOptions{FoldCount: 5, SkipCombined: true},
+	)
 	require.NoError(t, err)
 	require.Negative(t, comparison.OwnSignal.Low)
 	// Independent rows would give an interval of under half this width.

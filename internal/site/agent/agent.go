@@ -85,7 +85,11 @@ func (a *agent) stopSession() {
 }
 
 // runInSession runs action as a task of the current session, so that stopping it cancels action.
-func runInSession[Result any](ctx context.Context, a *agent, action func(context.Context, *session) (Result, error)) (result Result, err error) {
+func runInSession[Result any](
+	ctx context.Context,
+	a *agent,
+	action func(context.Context, *session) (Result, error),
+) (result Result, err error) {
 	a.mutex.Lock()
 	current := a.session
 	mode := a.mode
@@ -95,7 +99,11 @@ func runInSession[Result any](ctx context.Context, a *agent, action func(context
 	}
 	a.mutex.Unlock()
 	if current == nil {
-		return result, protocol.NewError(protocol.CodeForbidden, "the site's mode is %q; run 'cirrus site resume'", mode)
+		return result, protocol.NewError(
+			protocol.CodeForbidden,
+			"the site's mode is %q; run 'cirrus site resume'",
+			mode,
+		)
 	}
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()

@@ -35,7 +35,12 @@ func (r *chargeRegistry) reconcileLedgers(ctx context.Context, artifacts ...stat
 		return err
 	}
 	for _, artifact := range artifacts {
-		charge := protocol.Charge{ArtifactID: artifact.ID, Kind: artifact.Kind, Table: artifact.Table, Cost: artifact.Cost}
+		charge := protocol.Charge{
+			ArtifactID: artifact.ID,
+			Kind:       artifact.Kind,
+			Table:      artifact.Table,
+			Cost:       artifact.Cost,
+		}
 		if slices.Contains(receipts, charge) {
 			continue
 		}
@@ -49,7 +54,11 @@ func (r *chargeRegistry) reconcileLedgers(ctx context.Context, artifacts ...stat
 		}
 		err = r.exchange.ChargeArtifactWithinCap(ctx, protocol.CappedCharge{Charge: charge, LocalCap: localCap})
 		if protocol.GetCode(err) == protocol.CodeOverBudget {
-			return protocol.NewError(protocol.CodeOverBudget, "%s; publishing from an earlier generator with --generator is free", protocol.ConvertError(err).Message)
+			return protocol.NewError(
+				protocol.CodeOverBudget,
+				"%s; publishing from an earlier generator with --generator is free",
+				protocol.ConvertError(err).Message,
+			)
 		} else if err != nil {
 			return err
 		}
@@ -73,7 +82,12 @@ func (r *chargeRegistry) synchronizeCharges(ctx context.Context) ([]protocol.Cha
 	receiptCount := len(receipts)
 	localCharges := make([]state.Charge, len(account.Charges))
 	for index, charge := range account.Charges {
-		localCharges[index] = state.Charge{ArtifactID: charge.ArtifactID, Kind: charge.Kind, Table: charge.Table, Cost: charge.Cost}
+		localCharges[index] = state.Charge{
+			ArtifactID: charge.ArtifactID,
+			Kind:       charge.Kind,
+			Table:      charge.Table,
+			Cost:       charge.Cost,
+		}
 		if !slices.Contains(receipts, charge) {
 			receipts = append(receipts, charge)
 		}

@@ -51,7 +51,11 @@ func TestCopiesOfOneSiteShareItsLocalCap(t *testing.T) {
 		charges.Go(func() { codes[index] = protocol.GetCode(registry.reconcileLedgers(t.Context(), artifacts[index])) })
 	}
 	charges.Wait()
-	require.ElementsMatch(t, []protocol.Code{"", protocol.CodeOverBudget, protocol.CodeOverBudget, protocol.CodeOverBudget}, codes)
+	require.ElementsMatch(
+		t,
+		[]protocol.Code{"", protocol.CodeOverBudget, protocol.CodeOverBudget, protocol.CodeOverBudget},
+		codes,
+	)
 	account, err := registries[0].exchange.GetAccount(t.Context())
 	require.NoError(t, err)
 	require.Equal(t, cost, account.Spent)

@@ -17,7 +17,10 @@ import (
 )
 
 // ErrNotRunning means that no agent received the request.
-var ErrNotRunning = protocol.NewError(protocol.CodeUnavailable, "the site is not running; start it with 'cirrus site run'")
+var ErrNotRunning = protocol.NewError(
+	protocol.CodeUnavailable,
+	"the site is not running; start it with 'cirrus site run'",
+)
 
 // Control commands the agent that runs in a site directory. It stays valid across restarts of
 // the agent, and is safe for concurrent use.
@@ -50,7 +53,12 @@ func (c Control) SetMode(ctx context.Context, mode exchangeclient.Mode) error {
 	return nil
 }
 
-func callAgent[Response any](ctx context.Context, control Control, path string, request any) (response Response, err error) {
+func callAgent[Response any](
+	ctx context.Context,
+	control Control,
+	path string,
+	request any,
+) (response Response, err error) {
 	var access controlAccess
 	document, err := os.ReadFile(filepath.Join(control.Directory, controlFile))
 	if err == nil {
@@ -60,7 +68,8 @@ func callAgent[Response any](ctx context.Context, control Control, path string, 
 		url := fmt.Sprintf("http://127.0.0.1:%d%s", access.Port, path)
 		err = rpc.CallLoopback(ctx, url, http.Header{tokenHeader: {access.Token}}, request, &response)
 	}
-	if errors.Is(err, fs.ErrNotExist) || errors.Is(err, syscall.ECONNREFUSED) || (err != nil && *protocol.ConvertError(err) == *ErrNotRunning) {
+	if errors.Is(err, fs.ErrNotExist) || errors.Is(err, syscall.ECONNREFUSED) ||
+		(err != nil && *protocol.ConvertError(err) == *ErrNotRunning) {
 		err = ErrNotRunning
 	}
 	return response, err

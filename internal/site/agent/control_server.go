@@ -64,18 +64,29 @@ func (a *agent) serveControl(ctx context.Context) error {
 
 func (a *agent) newControlRouter() http.Handler {
 	router := http.NewServeMux()
-	router.Handle(applyModePath, rpc.NewCallHandler(func(context.Context, protocol.Peer, protocol.Empty) (exchangeclient.Mode, error) {
-		return a.applyMode()
-	}))
-	router.Handle(publishPath, rpc.NewCallHandler(func(ctx context.Context, _ protocol.Peer, request PublishRequest) (protocol.Release, error) {
-		return runInSession(ctx, a, func(ctx context.Context, current *session) (protocol.Release, error) {
-			return current.publisher.publishBatch(ctx, request, false)
-		})
-	}))
-	router.Handle(previewPath, rpc.NewCallHandler(func(ctx context.Context, _ protocol.Peer, request PreviewRequest) ([]CheckResult, error) {
-		return runInSession(ctx, a, func(ctx context.Context, current *session) ([]CheckResult, error) {
-			return current.previewBatch(ctx, request)
-		})
-	}))
+	router.Handle(
+		applyModePath,
+		rpc.NewCallHandler(func(context.Context, protocol.Peer, protocol.Empty) (exchangeclient.Mode, error) {
+			return a.applyMode()
+		}),
+	)
+	router.Handle(
+		publishPath,
+		rpc.NewCallHandler(
+			func(ctx context.Context, _ protocol.Peer, request PublishRequest) (protocol.Release, error) {
+				return runInSession(ctx, a, func(ctx context.Context, current *session) (protocol.Release, error) {
+					return current.publisher.publishBatch(ctx, request, false)
+				})
+			},
+		),
+	)
+	router.Handle(
+		previewPath,
+		rpc.NewCallHandler(func(ctx context.Context, _ protocol.Peer, request PreviewRequest) ([]CheckResult, error) {
+			return runInSession(ctx, a, func(ctx context.Context, current *session) ([]CheckResult, error) {
+				return current.previewBatch(ctx, request)
+			})
+		}),
+	)
 	return router
 }

@@ -101,7 +101,17 @@ func (s *session) advanceActivation(ctx context.Context, artifact state.Artifact
 		isSettled, err = s.calibrateGenerator(ctx, progress)
 	}
 	if code := protocol.GetCode(err); err != nil && code != progress.code && ctx.Err() == nil {
-		slog.Warn("registering or calibrating an artifact failed and will be retried", "kind", artifact.Kind, "table", artifact.Table, "id", artifact.ID, "error", err)
+		slog.Warn(
+			"registering or calibrating an artifact failed and will be retried",
+			"kind",
+			artifact.Kind,
+			"table",
+			artifact.Table,
+			"id",
+			artifact.ID,
+			"error",
+			err,
+		)
 	}
 	progress.code = protocol.GetCode(err)
 	if isSettled {
@@ -110,7 +120,9 @@ func (s *session) advanceActivation(ctx context.Context, artifact state.Artifact
 		progress.firstAttempt = progress.nextAttempt
 		return
 	}
-	progress.nextAttempt = time.Now().Add(min(time.Since(progress.firstAttempt)/activationBackoffDivisor, maxActivationBackoff))
+	progress.nextAttempt = time.Now().Add(
+		min(time.Since(progress.firstAttempt)/activationBackoffDivisor, maxActivationBackoff),
+	)
 	if progress.code == protocol.CodeOverBudget {
 		progress.nextAttempt = progress.nextAttempt.Add(reconcileInterval)
 	}

@@ -10,6 +10,7 @@ var (
 		Name: "cirrus_site_publishes_total", Help: "Publishes of this site; code ok means acknowledged.",
 	}, []string{"code"})
 	assignmentCounter = promauto.NewCounterVec(prometheus.CounterOpts{
-		Name: "cirrus_site_assignments_total", Help: "Batches that this site was asked to score; code ok means answered.",
+		Name: "cirrus_site_assignments_total",
+		Help: "Batches that this site was asked to score; code ok means answered.",
 	}, []string{"code"})
 )

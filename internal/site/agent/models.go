@@ -41,7 +41,10 @@ type modelCache[Model any] struct {
 }
 
 func newModelCache[Model any](
-	ctx context.Context, charges *chargeRegistry, kind protocol.ArtifactKind, decode func(*schema.Schema, []byte) (Model, error),
+	ctx context.Context,
+	charges *chargeRegistry,
+	kind protocol.ArtifactKind,
+	decode func(*schema.Schema, []byte) (Model, error),
 ) *modelCache[Model] {
 	models := expirable.NewLRU[digest.Digest, *chargedModel[Model]](cachedModelCount, nil, 0)
 	return &modelCache[Model]{ctx: ctx, charges: charges, kind: kind, decode: decode, models: models}
@@ -72,7 +75,12 @@ func (c *modelCache[Model]) getModel(table string, id digest.Digest) (*chargedMo
 		}
 		id = newest[table].ID
 		if id.IsZero() {
-			return nil, protocol.NewError(protocol.CodeNotFound, "this site has no %s for table %q; run 'cirrus site train'", c.kind, table)
+			return nil, protocol.NewError(
+				protocol.CodeNotFound,
+				"this site has no %s for table %q; run 'cirrus site train'",
+				c.kind,
+				table,
+			)
 		}
 	}
 	loaded, err, _ := c.loads.Do(table+"/"+id.String(), func() (any, error) {
@@ -87,7 +95,13 @@ func (c *modelCache[Model]) getModel(table string, id digest.Digest) (*chargedMo
 func (c *modelCache[Model]) loadModel(table string, id digest.Digest) (*chargedModel[Model], error) {
 	artifact, err := c.charges.site.LoadArtifact(id)
 	if errors.Is(err, fs.ErrNotExist) || (err == nil && (artifact.Kind != c.kind || artifact.Table != table)) {
-		return nil, protocol.NewError(protocol.CodeNotFound, "this site has no %s %s for table %q; 'cirrus site budget' lists them", c.kind, id, table)
+		return nil, protocol.NewError(
+			protocol.CodeNotFound,
+			"this site has no %s %s for table %q; 'cirrus site budget' lists them",
+			c.kind,
+			id,
+			table,
+		)
 	} else if err != nil {
 		return nil, err
 	}

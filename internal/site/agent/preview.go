@@ -70,7 +70,14 @@ func (s *session) previewBatch(ctx context.Context, request PreviewRequest) ([]C
 	}
 	results := make([]CheckResult, len(checks))
 	for index, threshold := range slices.Concat(table.InspectionThresholds, table.ReferenceThresholds) {
-		results[index] = CheckResult{checks[index].Name, statistics[index], threshold, statistics[index] <= threshold, checks[index].Advice, nil}
+		results[index] = CheckResult{
+			checks[index].Name,
+			statistics[index],
+			threshold,
+			statistics[index] <= threshold,
+			checks[index].Advice,
+			nil,
+		}
 	}
 	medians, err := s.measurePool(ctx, reference, len(table.ReferenceChecks))
 	if err != nil {
@@ -91,7 +98,11 @@ func (s *session) refuseBlockedGenerator(ctx context.Context, id digest.Digest) 
 }
 
 // measurePool returns each reference check's median over a few other sites, or nil without such batches.
-func (s *session) measurePool(ctx context.Context, reference *chargedModel[screen.Reference], checkCount int) (medians []float64, _ error) {
+func (s *session) measurePool(
+	ctx context.Context,
+	reference *chargedModel[screen.Reference],
+	checkCount int,
+) (medians []float64, _ error) {
 	ctx, cancel := context.WithTimeout(ctx, comparisonTimeout)
 	defer cancel()
 	files, err := s.exchange.DownloadOtherBatches(ctx, reference.Table, comparedSiteCount)

@@ -58,11 +58,20 @@ func sampleUpload(source *chargedModel[generator.Generator], releaseID string, r
 }
 
 // publishBatch returns the acknowledged release, which is usually still pending.
-func (p *publisher) publishBatch(ctx context.Context, request PublishRequest, isCalibration bool) (release protocol.Release, err error) {
+func (p *publisher) publishBatch(
+	ctx context.Context,
+	request PublishRequest,
+	isCalibration bool,
+) (release protocol.Release, err error) {
 	defer func() { publishCounter.WithLabelValues(rpc.GetResultLabel(err)).Inc() }()
 	request.RowCount = cmp.Or(request.RowCount, batch.DefaultRowCount)
 	if request.RowCount < 1 || request.RowCount > batch.MaxRowCount {
-		return release, protocol.NewError(protocol.CodeInvalid, "row_count is %d; expected 1 to %d", request.RowCount, batch.MaxRowCount)
+		return release, protocol.NewError(
+			protocol.CodeInvalid,
+			"row_count is %d; expected 1 to %d",
+			request.RowCount,
+			batch.MaxRowCount,
+		)
 	}
 	if err := protocol.ValidateIdentifier("release_id", request.ReleaseID); err != nil {
 		return release, err
@@ -73,14 +82,19 @@ func (p *publisher) publishBatch(ctx context.Context, request PublishRequest, is
 		// A retry after retraining or an upgrade has other rows, or a generator that it cannot
 		// use, but is the same request.
 		first, lookupError := p.exchange.GetRelease(ctx, request.ReleaseID)
-		if protocol.IsTransient(lookupError) || (lookupError == nil && first.IsCalibration == isCalibration && request.MatchesRelease(first)) {
+		if protocol.IsTransient(lookupError) ||
+			(lookupError == nil && first.IsCalibration == isCalibration && request.MatchesRelease(first)) {
 			return first, lookupError
 		}
 	}
 	return release, err
 }
 
-func (p *publisher) submitBatch(ctx context.Context, request PublishRequest, isCalibration bool) (release protocol.Release, err error) {
+func (p *publisher) submitBatch(
+	ctx context.Context,
+	request PublishRequest,
+	isCalibration bool,
+) (release protocol.Release, err error) {
 	if request.isScheduled {
 		request.GeneratorID = p.generators.getActiveID(request.Table)
 	}
@@ -104,7 +118,8 @@ func (p *publisher) submitBatch(ctx context.Context, request PublishRequest, isC
 
 // MatchesRelease reports whether release is the outcome of r, and not of another request with its ID.
 func (r PublishRequest) MatchesRelease(release protocol.Release) bool {
-	return r.Table == release.Table && r.RowCount == release.RowCount && cmp.Or(r.GeneratorID, release.GeneratorID) == release.GeneratorID
+	return r.Table == release.Table && r.RowCount == release.RowCount &&
+		cmp.Or(r.GeneratorID, release.GeneratorID) == release.GeneratorID
 }
 
 // uploadBatch keeps its slot in the queue while the exchange is overloaded, so that the excess

@@ -26,7 +26,10 @@ func ParseSchedule(text string) (Schedule, error) {
 	table, intervalText, _ := strings.Cut(text, "=")
 	interval, err := time.ParseDuration(intervalText)
 	if err != nil || table == "" || interval < time.Second {
-		return Schedule{}, fmt.Errorf("schedule is %q; expected TABLE=INTERVAL with an interval of 1s or more, such as labs=15m", text)
+		return Schedule{}, fmt.Errorf(
+			"schedule is %q; expected TABLE=INTERVAL with an interval of 1s or more, such as labs=15m",
+			text,
+		)
 	}
 	return Schedule{table, interval}, nil
 }
@@ -34,7 +37,12 @@ func ParseSchedule(text string) (Schedule, error) {
 // getReleaseID depends only on the period, so a restart cannot publish one period twice.
 // The digest separates tables whose names share the truncated prefix.
 func (s Schedule) getReleaseID(periodStart time.Time) string {
-	return fmt.Sprintf("%.32s-%.6s-%s", s.Table, digest.Sum([]byte(s.Table)), periodStart.UTC().Format("20060102T150405Z"))
+	return fmt.Sprintf(
+		"%.32s-%.6s-%s",
+		s.Table,
+		digest.Sum([]byte(s.Table)),
+		periodStart.UTC().Format("20060102T150405Z"),
+	)
 }
 
 // runSchedule skips the periods that pass while the site is down. It publishes from the activated

@@ -89,13 +89,22 @@ func (s *Status) checkLocalState(ctx context.Context, site *state.Site) {
 
 func (s *Status) checkCertificate(expiry time.Time) {
 	if date := expiry.UTC().Format(time.DateOnly); time.Now().After(expiry) {
-		s.addFinding(LevelFailure, "certificate", "expired on %s; check this machine's clock, or ask the operator for a new invitation", date)
+		s.addFinding(
+			LevelFailure,
+			"certificate",
+			"expired on %s; check this machine's clock, or ask the operator for a new invitation",
+			date,
+		)
 	} else {
 		s.addFinding(LevelOK, "certificate", "valid until %s", date)
 	}
 }
 
-func (s *Status) checkCoordinators(ctx context.Context, client *exchangeclient.Client, request StatusRequest) (*protocol.Directory, protocol.Account) {
+func (s *Status) checkCoordinators(
+	ctx context.Context,
+	client *exchangeclient.Client,
+	request StatusRequest,
+) (*protocol.Directory, protocol.Account) {
 	ctx, cancel := context.WithTimeout(ctx, statusCallTimeout)
 	defer cancel()
 	directory, err := client.GetDirectory(ctx)
@@ -110,7 +119,13 @@ func (s *Status) checkCoordinators(ctx context.Context, client *exchangeclient.C
 		s.checkSanctions(account)
 	}
 	if protocol.IsTransient(err) {
-		s.addFinding(LevelFailure, "coordinators", "%v; allow outbound TCP to %v, or set proxy in profile.json", err, client.RPC.GetCoordinators())
+		s.addFinding(
+			LevelFailure,
+			"coordinators",
+			"%v; allow outbound TCP to %v, or set proxy in profile.json",
+			err,
+			client.RPC.GetCoordinators(),
+		)
 	} else if err != nil {
 		s.addFinding(LevelFailure, "exchange", "%v", err)
 	}
@@ -119,7 +134,12 @@ func (s *Status) checkCoordinators(ctx context.Context, client *exchangeclient.C
 
 func (s *Status) checkSanctions(account protocol.Account) {
 	if interval := time.Duration(account.MinReleaseIntervalMs) * time.Millisecond; interval > 0 {
-		s.addFinding(LevelWarning, "rate limit", "one batch every %s, after repeated rejections; every 5 accepted batches halve it, and the operator can lift it", interval)
+		s.addFinding(
+			LevelWarning,
+			"rate limit",
+			"one batch every %s, after repeated rejections; every 5 accepted batches halve it, and the operator can lift it",
+			interval,
+		)
 	}
 	for index, release := range s.Releases {
 		entry := protocol.Entry{

@@ -27,7 +27,10 @@ const (
 const modeFile = "mode"
 
 // ErrEgressStopped is the refusal to connect in ModeEgressStopped.
-var ErrEgressStopped = protocol.NewError(protocol.CodeForbidden, "egress is stopped at this site; 'cirrus site resume' allows it again")
+var ErrEgressStopped = protocol.NewError(
+	protocol.CodeForbidden,
+	"egress is stopped at this site; 'cirrus site resume' allows it again",
+)
 
 // LoadMode returns the mode of the site in directory.
 func LoadMode(directory string) (Mode, error) {

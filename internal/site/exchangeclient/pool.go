@@ -51,7 +51,12 @@ func (c *Client) listModelSources(ctx context.Context, table string) ([]int64, e
 	if err != nil {
 		return nil, err
 	}
-	logIndex, err := rpc.CallLeader(ctx, c.RPC, protocol.GetLogIndex, protocol.LogIndexRequest{Table: table, Version: tree.N})
+	logIndex, err := rpc.CallLeader(
+		ctx,
+		c.RPC,
+		protocol.GetLogIndex,
+		protocol.LogIndexRequest{Table: table, Version: tree.N},
+	)
 	if err != nil || logIndex.ModelIndex < 0 {
 		return nil, err
 	}

@@ -70,7 +70,10 @@ func compareColumn(column *schema.Column, realCodes, syntheticCodes []byte) colu
 			if end > high {
 				end = levelCount
 			}
-			view.Bins = append(view.Bins, measureBin(formatLevel(levels[start])+" to "+formatLevel(levels[end-1]), start, end))
+			view.Bins = append(
+				view.Bins,
+				measureBin(formatLevel(levels[start])+" to "+formatLevel(levels[end-1]), start, end),
+			)
 		}
 	}
 	for _, measured := range view.Bins {
@@ -81,7 +84,10 @@ func compareColumn(column *schema.Column, realCodes, syntheticCodes []byte) colu
 
 // compareCorrelations returns the pairs of numeric or two-valued columns that are most strongly
 // correlated in the real rows: those with the label, and the others.
-func compareCorrelations(tableSchema *schema.Schema, realColumns, syntheticColumns [][]byte) (labelPairs, otherPairs []bin) {
+func compareCorrelations(
+	tableSchema *schema.Schema,
+	realColumns, syntheticColumns [][]byte,
+) (labelPairs, otherPairs []bin) {
 	isOrdered := func(column *schema.Column) bool { return column.IsNumeric() || column.LevelCount() == 2 }
 	for second := range tableSchema.Columns {
 		for first := range second {

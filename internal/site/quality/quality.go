@@ -47,7 +47,10 @@ func RenderReport(
 	content := page{Generator: generator, Input: input, SampleRowCount: sample.RowCount}
 	for index := range data.Schema.Columns {
 		if index != data.Schema.ImageIndex() {
-			content.Columns = append(content.Columns, compareColumn(&data.Schema.Columns[index], data.Columns[index], sample.Columns[index]))
+			content.Columns = append(
+				content.Columns,
+				compareColumn(&data.Schema.Columns[index], data.Columns[index], sample.Columns[index]),
+			)
 		}
 	}
 	for _, view := range content.Columns {

@@ -30,7 +30,11 @@ func SummarizeColumns(data *dataset.Dataset) (summaries []ColumnSummary) {
 			continue
 		}
 		counts := countCodes(codes)
-		summary := ColumnSummary{Name: column.Name, MissingCount: counts[column.MissingCode()], Description: "no values"}
+		summary := ColumnSummary{
+			Name:         column.Name,
+			MissingCount: counts[column.MissingCode()],
+			Description:  "no values",
+		}
 		switch counts := counts[:column.LevelCount()]; {
 		case summary.MissingCount == len(codes):
 		case column.IsNumeric():
@@ -63,7 +67,13 @@ func (s *ColumnSummary) describeCategories(column *schema.Column, counts []int) 
 		}
 	}
 	mode := slices.Index(counts, slices.Max(counts))
-	s.Description = fmt.Sprintf("%d of %d values occur; %q in %d rows", len(s.CategoryCounts), len(counts), column.Values[mode], counts[mode])
+	s.Description = fmt.Sprintf(
+		"%d of %d values occur; %q in %d rows",
+		len(s.CategoryCounts),
+		len(counts),
+		column.Values[mode],
+		counts[mode],
+	)
 }
 
 func formatLevel(level float64) string { return strconv.FormatFloat(level, 'f', -1, 64) }

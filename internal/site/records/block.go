@@ -50,7 +50,10 @@ func newBlockEncoder(tableSchema *schema.Schema, in *input) (_ *blockEncoder, er
 		origin := in.fieldsByName[rule.Source]
 		for _, code := range rule.Codes {
 			key := normalizeCode(code)
-			e.columnsByCode[key], origin = append(e.columnsByCode[key], index), in.fieldsByName[in.mapping.Long.Value[0]]
+			e.columnsByCode[key], origin = append(
+				e.columnsByCode[key],
+				index,
+			), in.fieldsByName[in.mapping.Long.Value[0]]
 		}
 		encoder, err := newCellEncoder(column, in.mapping, origin)
 		if err != nil {
@@ -82,7 +85,12 @@ func (e *blockEncoder) encodeBlock(block *source.Block) *encodedBlock {
 		case encoder.rule.getStartDate() != "":
 			e.encodeCells(e.computeDurations(block, index, encoded), qualifiers{}, index, encoded)
 		default:
-			e.encodeCells(cells, e.getQualifiers(block, encoder.rule.Source, encoder.rule.UnitSource, ""), index, encoded)
+			e.encodeCells(
+				cells,
+				e.getQualifiers(block, encoder.rule.Source, encoder.rule.UnitSource, ""),
+				index,
+				encoded,
+			)
 		}
 	}
 	if e.mapping.Long != nil {

@@ -242,7 +242,10 @@ func (e *cellEncoder) encodeText(text, unit string, censoring quantity.Censoring
 	}
 	if len(result.Values) > 1 {
 		// The public range may exclude one reading. Other records must not: see journal/record-isolation.md.
-		result.Values = slices.DeleteFunc(result.Values, func(value float64) bool { return !e.isInRange(conversion.Apply(value)) })
+		result.Values = slices.DeleteFunc(
+			result.Values,
+			func(value float64) bool { return !e.isInRange(conversion.Apply(value)) },
+		)
 		if len(result.Values) != 1 {
 			return e.missingCode, IssueAmbiguousNumber
 		}

@@ -29,21 +29,70 @@ func listRows(values string) (rows []string) {
 const crpColumn = "type: float, min: 0, max: 25.4, unit: mg/L"
 
 func TestCensoredResultsAreNeitherZeroNorMissing(t *testing.T) {
-	newColumnFixture(crpColumn, "", "<0.5", "0.5", ">20", "20", "GREATER THAN 10", "≤ 1 mg/dL", "<10 IU/mL", "", "<0.1", ">200").
-		requireResult(t, listRows("0.4 0.5 20.1 20 10.1 9.9 _ _ 0.1 25.4"), "censored x 4", "unexpected_unit x 1", "limit_off_grid x 2")
+	newColumnFixture(
+		crpColumn,
+		"",
+		"<0.5",
+		"0.5",
+		">20",
+		"20",
+		"GREATER THAN 10",
+		"≤ 1 mg/dL",
+		"<10 IU/mL",
+		"",
+		"<0.1",
+		">200",
+	).
+		requireResult(
+			t,
+			listRows("0.4 0.5 20.1 20 10.1 9.9 _ _ 0.1 25.4"),
+			"censored x 4",
+			"unexpected_unit x 1",
+			"limit_off_grid x 2",
+		)
 }
 
 func TestOutOfRangeFollowsTheDeclaredRule(t *testing.T) {
 	const column = "type: integer, min: 20, max: 250"
 	cells := []string{"-1", "9999", "1e308", "80"}
 	newColumnFixture(column, "", cells...).requireResult(t, listRows("20 250 250 80"), "out_of_range x 3")
-	newColumnFixture(column, "columns: {x: {out_of_range: missing}}", cells...).requireResult(t, listRows("_ _ _ 80"), "out_of_range x 3")
-	newColumnFixture(column, "missing: [-1, 9999]", cells...).requireResult(t, listRows("_ _ 250 80"), "out_of_range x 1")
+	newColumnFixture(
+		column,
+		"columns: {x: {out_of_range: missing}}",
+		cells...).requireResult(
+		t,
+		listRows("_ _ _ 80"),
+		"out_of_range x 3",
+	)
+	newColumnFixture(
+		column,
+		"missing: [-1, 9999]",
+		cells...).requireResult(
+		t,
+		listRows("_ _ 250 80"),
+		"out_of_range x 1",
+	)
 }
 
 func TestUnreadableCellsAreReportedNotGuessed(t *testing.T) {
-	report := newColumnFixture("type: integer, min: 0, max: 250", "", "#NAME?", "NEG", "1+", "0-2", "1.99.", "2023-06-23", "inf", "467.408.667").
-		requireResult(t, listRows("_ _ _ _ _ _ _ _"), "unreadable_number x 7", "locale_damage x 1")
+	report := newColumnFixture(
+		"type: integer, min: 0, max: 250",
+		"",
+		"#NAME?",
+		"NEG",
+		"1+",
+		"0-2",
+		"1.99.",
+		"2023-06-23",
+		"inf",
+		"467.408.667",
+	).
+		requireResult(
+			t,
+			listRows("_ _ _ _ _ _ _ _"),
+			"unreadable_number x 7",
+			"locale_damage x 1",
+		)
 	require.Equal(t, 8, report.UnreadableCellCount)
 	require.Equal(t, []string{"#NAME?", "NEG", "1+"}, report.Issues[1].Examples)
 }
@@ -51,32 +100,81 @@ func TestUnreadableCellsAreReportedNotGuessed(t *testing.T) {
 func TestAmbiguousMarkNeedsTheRangeOrTheMapping(t *testing.T) {
 	const wide = "type: integer, min: 0, max: 2540"
 	newColumnFixture(crpColumn, "", "1.200", "1,200").requireResult(t, listRows("1.2 1.2"))
-	newColumnFixture(wide, "", "1.200", "1,200", "1.200,0").requireResult(t, listRows("_ _ 1200"), "ambiguous_number x 2")
+	newColumnFixture(
+		wide,
+		"",
+		"1.200",
+		"1,200",
+		"1.200,0",
+	).requireResult(
+		t,
+		listRows("_ _ 1200"),
+		"ambiguous_number x 2",
+	)
 	newColumnFixture(wide, `decimal: ","`, "1.200", "1,200").requireResult(t, listRows("1200 0"), "rounded_to_zero x 1")
 	newColumnFixture(wide, `decimal: "."`, "1.200", "1,200").requireResult(t, listRows("0 1200"), "rounded_to_zero x 1")
 }
 
 func TestUnitsAndReplacements(t *testing.T) {
-	newColumnFixture(crpColumn, `columns: {x: {unit: mg/dL, factors: {nmol/L: 0.105}, values: {NEG: "<0.5"}}}`, "1.2", "100 NMOL/L", "3 µg/mL", "neg").
-		requireResult(t, listRows("12 10.5 3 0.4"))
+	newColumnFixture(
+		crpColumn,
+		`columns: {x: {unit: mg/dL, factors: {nmol/L: 0.105}, values: {NEG: "<0.5"}}}`,
+		"1.2",
+		"100 NMOL/L",
+		"3 µg/mL",
+		"neg",
+	).
+		requireResult(
+			t,
+			listRows("12 10.5 3 0.4"),
+		)
 	newColumnFixture(crpColumn, "columns: {x: {absent: true}}", "1").requireResult(t, listRows("_"))
 }
 
 func TestCategoriesComeOnlyFromTheSchema(t *testing.T) {
-	newColumnFixture(`type: category, values: [None, mU, MU, "250.1", "250.10"]`, "missing: None", "None", "none", "NULL", "mU", "MU", "mu", "250.10", "250.1", "unique diagnosis").
-		requireResult(t, listRows("None None _ mU MU _ 250.10 250.1 _"), "unknown_category x 2")
+	newColumnFixture(
+		`type: category, values: [None, mU, MU, "250.1", "250.10"]`,
+		"missing: None",
+		"None",
+		"none",
+		"NULL",
+		"mU",
+		"MU",
+		"mu",
+		"250.10",
+		"250.1",
+		"unique diagnosis",
+	).
+		requireResult(
+			t,
+			listRows("None None _ mU MU _ 250.10 250.1 _"),
+			"unknown_category x 2",
+		)
 }
 
 func TestDatesUseOnlyTheDeclaredFormat(t *testing.T) {
 	const column, rule = "type: integer, min: 0, max: 250", "\ncolumns: {x: {days_since: 2023-01-01}}"
 	for format, expected := range map[string]string{"YYYYMMDD": "173 _ _", "YYYY-MM-DD": "_ 173 _", "DD/MM/YYYY": "_ _ 92", "MM/DD/YYYY": "_ _ 62"} {
-		newColumnFixture(column, "date_format: "+format+rule, "20230623", "2023-06-23T23:30:00-0500", "03/04/2023 9:30").
-			requireResult(t, listRows(expected), "unreadable_date x 2")
+		newColumnFixture(
+			column,
+			"date_format: "+format+rule,
+			"20230623",
+			"2023-06-23T23:30:00-0500",
+			"03/04/2023 9:30",
+		).
+			requireResult(
+				t,
+				listRows(expected),
+				"unreadable_date x 2",
+			)
 	}
 }
 
 func TestDurationNeedsBothDatesInOrder(t *testing.T) {
-	input := newColumnFixture("type: integer, min: 0, max: 250", "columns: {x: {source: discharged, days_since: admitted}}")
+	input := newColumnFixture(
+		"type: integer, min: 0, max: 250",
+		"columns: {x: {source: discharged, days_since: admitted}}",
+	)
 	input.content = "admitted,discharged,y\n2023-02-27,2023-03-02,a\n2023-02-27,,a\n,2023-03-02,a\n2023-03-02,2023-02-27,a\n"
 	input.requireResult(t, listRows("3 _ _ _"), "date_order x 1")
 }
@@ -98,7 +196,10 @@ func TestCodesThatAreEqualAsNumbersStayApart(t *testing.T) {
 	input := newColumnFixture(column, "")
 	input.content = encodeParquet(t, row{42, "a"}, row{401.1, "a"}, row{272, "a"})
 	input.requireResult(t, listRows("_ 401.1 272.0"), "unknown_category x 1")
-	input = newColumnFixture(crpColumn, `{patient_id: id, long: {code: test, value: result}, columns: {x: {codes: "071"}}}`)
+	input = newColumnFixture(
+		crpColumn,
+		`{patient_id: id, long: {code: test, value: result}, columns: {x: {codes: "071"}}}`,
+	)
 	input.content = "id,test,result,y\n1,71,1,a\n1,071,2,a\n"
 	input.requireResult(t, []string{"1 2 a"}, "unmapped_code test 1")
 }

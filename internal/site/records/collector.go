@@ -189,5 +189,7 @@ func (c *collector) removeUnusableRows() {
 }
 
 func (c *collector) addRowIssue(kind IssueKind, column string, row int) {
-	c.issues.mergeIssue(&Issue{Kind: kind, Column: column, Count: 1, FirstLine: c.lines[row], FirstFile: c.findFile(row)})
+	c.issues.mergeIssue(
+		&Issue{Kind: kind, Column: column, Count: 1, FirstLine: c.lines[row], FirstFile: c.findFile(row)},
+	)
 }

@@ -80,8 +80,17 @@ func TestOversizedLineChangesNoOther(t *testing.T) {
 }
 
 func TestDroppedRecordsAreCounted(t *testing.T) {
-	report := fixture{content: labHeader + "1,80,1,F,0\n2,80,1,5,F,0\n,80,1,F,0\n1.23457E+11,80,1,F,0\n3,80,1,F,\n4,80,1,F,maybe\n5,\"80,1,F,0\n"}.
-		requireResult(t, []string{"1 80 1 F 0"}, "malformed_record 2", "no_patient_id id 2", "no_label sepsis 2", "unknown_category sepsis 1")
+	report := fixture{
+		content: labHeader + "1,80,1,F,0\n2,80,1,5,F,0\n,80,1,F,0\n1.23457E+11,80,1,F,0\n3,80,1,F,\n4,80,1,F,maybe\n5,\"80,1,F,0\n",
+	}.
+		requireResult(
+			t,
+			[]string{"1 80 1 F 0"},
+			"malformed_record 2",
+			"no_patient_id id 2",
+			"no_label sepsis 2",
+			"unknown_category sepsis 1",
+		)
 	require.Equal(t, []int{1, 6, 3}, []int{report.PatientCount, report.DroppedRowCount, report.Issues[0].FirstLine})
 	require.Equal(t, []string{"6 fields; the header has 5", "an unclosed quote"}, report.Issues[0].Examples)
 }
@@ -90,7 +99,13 @@ func TestFillDownCrossesBlocksButNotPatients(t *testing.T) {
 	content := labHeader + "1,80,1,F,0\n"
 	expected := []string{"1 80 1 F 0"}
 	for index := range 5000 {
-		content, expected = content+fmt.Sprintf(",%d,,,\n", 20+index%200), append(expected, fmt.Sprintf("1 %d _ F 0", 20+index%200))
+		content, expected = content+fmt.Sprintf(
+			",%d,,,\n",
+			20+index%200,
+		), append(
+			expected,
+			fmt.Sprintf("1 %d _ F 0", 20+index%200),
+		)
 	}
 	fixture{content: content + "2,70,,,1\n3,malformed\n,60,,,1\n", mapping: "fill_down: [id, sex, sepsis]"}.
 		requireResult(t, append(expected, "2 70 _ _ 1"), "malformed_record 1", "no_patient_id id 1")

@@ -22,9 +22,25 @@ var (
 	timeLayouts = listTimeLayouts()
 	// unambiguousLayouts apply without a date_format. No text has two readings among them.
 	unambiguousLayouts = []string{
-		"2006-1-2", "2006/1/2", "2006.1.2", "20060102", "2 Jan 2006", "2-Jan-2006", "2Jan2006", "2/Jan/2006", "2006-Jan-2",
-		"Jan 2, 2006", "Jan 2 2006", "2 January 2006", "2-January-2006", "January 2, 2006", "January 2 2006",
-		"Monday, January 2, 2006", "Monday, 2 January 2006", "Mon, 2 Jan 2006", "2006年1月2日",
+		"2006-1-2",
+		"2006/1/2",
+		"2006.1.2",
+		"20060102",
+		"2 Jan 2006",
+		"2-Jan-2006",
+		"2Jan2006",
+		"2/Jan/2006",
+		"2006-Jan-2",
+		"Jan 2, 2006",
+		"Jan 2 2006",
+		"2 January 2006",
+		"2-January-2006",
+		"January 2, 2006",
+		"January 2 2006",
+		"Monday, January 2, 2006",
+		"Monday, 2 January 2006",
+		"Mon, 2 Jan 2006",
+		"2006年1月2日",
 	}
 	// partialDatePattern matches a year of birth, with its month or as a float.
 	partialDatePattern = regexp.MustCompile(`^((?:18|19|20)\d\d)(?:-(0[1-9]|1[0-2])|[.,]0+)?$`)
@@ -34,10 +50,28 @@ var (
 
 func listTimeLayouts() (layouts []string) {
 	clocks := []string{
-		" 15:04:05", "T15:04:05", ":15:04:05", "150405", " 15:04", "T15:04", ":15:04", "1504", "15", "T150405", " 150405",
-		" 3:04:05 PM", " 3:04 PM", " 3:04:05PM", " 3:04PM", " 3.04.05 PM", ":3:04:05 PM", " 15.04.05", ", 15:04:05",
+		" 15:04:05",
+		"T15:04:05",
+		":15:04:05",
+		"150405",
+		" 15:04",
+		"T15:04",
+		":15:04",
+		"1504",
+		"15",
+		"T150405",
+		" 150405",
+		" 3:04:05 PM",
+		" 3:04 PM",
+		" 3:04:05PM",
+		" 3:04PM",
+		" 3.04.05 PM",
+		":3:04:05 PM",
+		" 15.04.05",
+		", 15:04:05",
 		", 15:04",
-		", 3:04:05 PM", ", 3:04 PM",
+		", 3:04:05 PM",
+		", 3:04 PM",
 	}
 	for _, clock := range clocks {
 		layouts = append(layouts, clock, clock+"Z07:00")

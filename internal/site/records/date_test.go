@@ -28,11 +28,18 @@ func TestOnlyUnambiguousDatesNeedNoFormat(t *testing.T) {
 }
 
 func TestAgeFromYearOfBirth(t *testing.T) {
-	input := newColumnFixture("type: integer, min: 0, max: 110", "{date_format: DD.MM.YYYY, columns: {x: {source: seen, years_since: born}}}")
+	input := newColumnFixture(
+		"type: integer, min: 0, max: 110",
+		"{date_format: DD.MM.YYYY, columns: {x: {source: seen, years_since: born}}}",
+	)
 	input.content = "seen,born,y\n01.03.2020,1950,a\n01.03.2020,1950.0,a\n01.03.2020,1950-04,a\n01.03.2020,2020,a\n01.03.2020,50,a\n"
 	input.requireResult(t, listRows("70 70 69 0 _"), "unreadable_date x 1")
 	// As a serial date, 1950 would be a day in 1905.
 	input.name = "input.xlsx"
-	input.content = encodeWorkbook(t, []any{"seen", "born", "y"}, []any{time.Date(2020, 3, 1, 0, 0, 0, 0, time.UTC), 1950, "a"})
+	input.content = encodeWorkbook(
+		t,
+		[]any{"seen", "born", "y"},
+		[]any{time.Date(2020, 3, 1, 0, 0, 0, 0, time.UTC), 1950, "a"},
+	)
 	input.requireResult(t, listRows("70"))
 }

@@ -41,7 +41,11 @@ func TestSimulatedFilesAreReadBackExactly(t *testing.T) {
 	} {
 		expected := simulator.Simulate(tableSchema, 1, 13, 5000)
 		for _, extension := range extensions {
-			path := writeExtract(t, simulator.Extract{Schema: tableSchema, Seed: 1, SiteIndex: 13, PatientCount: 5000}, extension)
+			path := writeExtract(
+				t,
+				simulator.Extract{Schema: tableSchema, Seed: 1, SiteIndex: 13, PatientCount: 5000},
+				extension,
+			)
 			data, report, err := Read(tableSchema, path, Options{})
 			require.NoError(t, err)
 			require.Empty(t, report.Issues)
@@ -66,7 +70,11 @@ type typedRow struct {
 	Notes     []string `parquet:"notes,list"`
 }
 
-var typedRows = []typedRow{{1 << 60, new(float32(80)), 150, "F", true, nil}, {1<<60 + 1, nil, 0, "", false, []string{"a"}}, {3, nil, 2540, "M", false, nil}}
+var typedRows = []typedRow{
+	{1 << 60, new(float32(80)), 150, "F", true, nil},
+	{1<<60 + 1, nil, 0, "", false, []string{"a"}},
+	{3, nil, 2540, "M", false, nil},
+}
 
 func TestParquetTypes(t *testing.T) {
 	fixture{content: encodeParquet(t, typedRows...)}.
@@ -82,7 +90,14 @@ func TestParquetPixelLists(t *testing.T) {
 	}
 	content := encodeParquet(t, row{1, slices.Repeat([]int32{200}, 784), "normal"}, row{2, nil, "normal"},
 		row{3, slices.Repeat([]int32{256}, 784), "normal"}, row{4, slices.Repeat([]int32{7}, 784), "pneumonia"})
-	fixture{schema: scanSchema, content: content}.requireResult(t, []string{"1 200 normal", "4 7 pneumonia"}, "unreadable_image image 2")
+	fixture{
+		schema:  scanSchema,
+		content: content,
+	}.requireResult(
+		t,
+		[]string{"1 200 normal", "4 7 pneumonia"},
+		"unreadable_image image 2",
+	)
 }
 
 func TestExcelUsesStoredValues(t *testing.T) {
@@ -98,8 +113,16 @@ func TestExcelUsesStoredValues(t *testing.T) {
 	require.NoError(t, workbook.SetCellStyle("Data", "D4", "D4", roundedStyle))
 	content, err := workbook.WriteToBuffer()
 	require.NoError(t, err)
-	fixture{name: "input.xlsx", content: content.String(), mapping: "{fill_down: id, columns: {heart_rate: {source: Drawn, days_since: 2023-01-01}}}"}.
-		requireResult(t, []string{"1 59 1.5 F 1", "1 60 0.4 _ 0"}, "censored crp 1")
+	fixture{
+		name:    "input.xlsx",
+		content: content.String(),
+		mapping: "{fill_down: id, columns: {heart_rate: {source: Drawn, days_since: 2023-01-01}}}",
+	}.
+		requireResult(
+			t,
+			[]string{"1 59 1.5 F 1", "1 60 0.4 _ 0"},
+			"censored crp 1",
+		)
 }
 
 func encodeArray(dataType, shape, content string) string {
@@ -156,9 +179,16 @@ func FuzzNumPyArrays(f *testing.F) {
 
 func TestManifestSkipsUnreadableImages(t *testing.T) {
 	var encoded bytes.Buffer
-	require.NoError(t, png.Encode(&encoded, &image.Gray{Pix: bytes.Repeat([]byte{90}, 64*50), Stride: 64, Rect: image.Rect(0, 0, 64, 50)}))
+	require.NoError(
+		t,
+		png.Encode(
+			&encoded,
+			&image.Gray{Pix: bytes.Repeat([]byte{90}, 64*50), Stride: 64, Rect: image.Rect(0, 0, 64, 50)},
+		),
+	)
 	fixture{
-		schema: scanSchema, content: "id,image,label\n1,absent.png,normal\n2,.\\a.png,pneumonia\n3,cut.png,normal\n4,.,normal\n",
+		schema:     scanSchema,
+		content:    "id,image,label\n1,absent.png,normal\n2,.\\a.png,pneumonia\n3,cut.png,normal\n4,.,normal\n",
 		otherFiles: map[string]string{"a.png": encoded.String(), "cut.png": encoded.String()[:50]},
 	}.requireResult(t, []string{"2 90 pneumonia"}, "unreadable_image image 3")
 }
@@ -188,7 +218,14 @@ func encodeWorkbook(t *testing.T, rows ...[]any) string {
 func TestDecimalCommaAppliesToTextCellsOnly(t *testing.T) {
 	input := newColumnFixture("type: integer, min: 0, max: 2540", `decimal: ","`)
 	input.name = "input.xlsx"
-	input.content = encodeWorkbook(t, []any{"y", "x"}, []any{"a", "1.230"}, []any{"a", 120.004}, []any{"a", "<2.000"}, []any{"a", 29.9})
+	input.content = encodeWorkbook(
+		t,
+		[]any{"y", "x"},
+		[]any{"a", "1.230"},
+		[]any{"a", 120.004},
+		[]any{"a", "<2.000"},
+		[]any{"a", 29.9},
+	)
 	input.requireResult(t, listRows("1230 120 1990 30"), "censored x 1")
 }
 

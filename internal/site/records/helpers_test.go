@@ -67,7 +67,10 @@ func (f fixture) requireResult(t *testing.T, expectedRows []string, expectedIssu
 	var issues []string
 	for _, issue := range report.Issues {
 		require.NotEmpty(t, issue.Advice)
-		issues = append(issues, strings.Join(strings.Fields(fmt.Sprint(issue.Kind, " ", issue.Column, " ", issue.Count)), " "))
+		issues = append(
+			issues,
+			strings.Join(strings.Fields(fmt.Sprint(issue.Kind, " ", issue.Column, " ", issue.Count)), " "),
+		)
 	}
 	require.ElementsMatch(t, expectedIssues, issues)
 	require.Equal(t, expectedRows, formatRows(data))

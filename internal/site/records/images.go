@@ -67,7 +67,9 @@ func (f *inputFile) loadImage(cell source.Cell) (image loadedImage) {
 		image.Scan, image.err = imagefile.Decode([]byte(cell.Text))
 	case f.isManifest() || isText:
 		image.name = strings.TrimSpace(cell.String())
-		image.Scan, image.err = imagefile.Load(resolvePath(filepath.Dir(f.path), strings.ReplaceAll(image.name, `\`, "/")))
+		image.Scan, image.err = imagefile.Load(
+			resolvePath(filepath.Dir(f.path), strings.ReplaceAll(image.name, `\`, "/")),
+		)
 	default:
 		image.err = fmt.Errorf("cell has %d bytes; expected %d pixels, or a PNG, JPEG or DICOM file", len(cell.Text),
 			schema.ImageSize)

@@ -72,7 +72,8 @@ func TestOnePatientChangesTheCountsOfAJoinByAtMostOne(t *testing.T) {
 	} {
 		countLosses := func(addedRecords, addedJoined string) JoinLosses {
 			_, report, err := fixture{
-				content: "id,visit\n1,a\n" + addedRecords, otherFiles: map[string]string{"cases.csv": test.joined + addedJoined},
+				content:    "id,visit\n1,a\n" + addedRecords,
+				otherFiles: map[string]string{"cases.csv": test.joined + addedJoined},
 				mapping: "{joins: [{file: cases.csv, key: visit}], " +
 					"columns: {sex: {absent: true}, crp: {absent: true}, heart_rate: {absent: true}}}",
 			}.readInput(t)
@@ -82,7 +83,8 @@ func TestOnePatientChangesTheCountsOfAJoinByAtMostOne(t *testing.T) {
 		base := countLosses("", "")
 		neighbor := countLosses(test.addedRecords, test.addedJoined)
 		require.Contains(t, [][2]int{{0, 0}, {1, 0}, {0, 1}}, [2]int{
-			neighbor.MatchedPatientCount - base.MatchedPatientCount, neighbor.UnmatchedPatientCount - base.UnmatchedPatientCount,
+			neighbor.MatchedPatientCount - base.MatchedPatientCount,
+			neighbor.UnmatchedPatientCount - base.UnmatchedPatientCount,
 		}, name)
 	}
 }

@@ -40,7 +40,11 @@ func TestBlankVisitDoesNotMergeDays(t *testing.T) {
 1,8,2022-01-01,c,4,0
 1,8,2022-01-05,h,80,0
 `, mapping: resultsMapping + "group_by: [id, visit]\norder_by: time"}
-	input.requireResult(t, []string{"1 70 1 _ 0", "1 90 _ _ 1", "1 _ 3 _ 1", "1 60 _ _ 1", "1 80 4 _ 0"}, "blank_group_key visit 5")
+	input.requireResult(
+		t,
+		[]string{"1 70 1 _ 0", "1 90 _ _ 1", "1 _ 3 _ 1", "1 60 _ _ 1", "1 80 4 _ 0"},
+		"blank_group_key visit 5",
+	)
 }
 
 func TestResultStatusSelectsTheValue(t *testing.T) {
@@ -51,9 +55,17 @@ func TestResultStatusSelectsTheValue(t *testing.T) {
 }
 
 func formatObservation(patient, id, status, version string, hour int, value float64) string {
-	return fmt.Sprintf(`{"resourceType":"Observation","id":%q,"status":%q,"meta":{%s},"subject":{"reference":"urn:uuid:%s"},`+
-		`"encounter":{"reference":"Encounter/1"},"effectiveDateTime":"2021-01-01T%02d:00:00Z","code":{"coding":[{"code":"c"}]},`+
-		`"valueQuantity":{"value":%g}}`, id, status, version, patient, hour, value)
+	return fmt.Sprintf(
+		`{"resourceType":"Observation","id":%q,"status":%q,"meta":{%s},"subject":{"reference":"urn:uuid:%s"},`+
+			`"encounter":{"reference":"Encounter/1"},"effectiveDateTime":"2021-01-01T%02d:00:00Z","code":{"coding":[{"code":"c"}]},`+
+			`"valueQuantity":{"value":%g}}`,
+		id,
+		status,
+		version,
+		patient,
+		hour,
+		value,
+	)
 }
 
 const observationMapping = "columns: {crp: {codes: c}, heart_rate: {absent: true}, sex: {absent: true}, sepsis: {source: observation_status, values: {final: 0, corrected: 1, preliminary: 0}}}"
@@ -83,25 +95,51 @@ func TestLatestRevisionOfAnObservationCounts(t *testing.T) {
 	for _, paths := range [][]string{{"1.ndjson", "2.ndjson"}, {"2.ndjson", "1.ndjson"}} {
 		data, _, err := ReadFiles(labSchema, paths, Options{mapping})
 		require.NoError(t, err)
-		require.ElementsMatch(t, []string{"moved _ 2 _ 1", "retracted _ 3 _ 0", "updated _ 4 _ 0", "unversioned _ 5 _ 0", "namesake _ 6 _ 0"},
-			formatRows(data))
+		require.ElementsMatch(
+			t,
+			[]string{
+				"moved _ 2 _ 1",
+				"retracted _ 3 _ 0",
+				"updated _ 4 _ 0",
+				"unversioned _ 5 _ 0",
+				"namesake _ 6 _ 0",
+			},
+			formatRows(data),
+		)
 	}
 }
 
 func TestBundlesAreOpenedAndOtherResourcesCounted(t *testing.T) {
 	bundle := `{"resourceType":"Bundle","entry":[{"fullUrl":"urn:uuid:p","resource":{"resourceType":"Patient","gender":"male"}},` +
-		`{"resource":{"resourceType":"Claim","encounter":[]}},{"resource":` + formatObservation("p", "a", "final", "", 1, 2) + `}]}`
+		`{"resource":{"resourceType":"Claim","encounter":[]}},{"resource":` + formatObservation(
+		"p",
+		"a",
+		"final",
+		"",
+		1,
+		2,
+	) + `}]}`
 	report := fixture{
-		name: "input.ndjson", content: bundle,
-		mapping: "joins: [{file: input.ndjson, key: patient}]\n" + strings.Replace(observationMapping, "sex: {absent: true}", "sex: {source: gender}", 1),
+		name:    "input.ndjson",
+		content: bundle,
+		mapping: "joins: [{file: input.ndjson, key: patient}]\n" + strings.Replace(
+			observationMapping,
+			"sex: {absent: true}",
+			"sex: {source: gender}",
+			1,
+		),
 	}.requireResult(t, []string{"p _ 2 M 0"}, "ignored_resource 2")
 	require.Equal(t, []string{"Patient", "Claim"}, report.Issues[0].Examples)
 }
 
 func TestJoinReadsEveryPart(t *testing.T) {
 	input := fixture{
-		content:    "id,heart_rate,sepsis\n1,60,0\n2,70,1\n",
-		otherFiles: map[string]string{"people-1.csv": "id,sex,crp\n1,F,1\n", "people-2.csv": "crp;sex;id\n2;M;2\n", "other.csv": "id,sepsis\n"},
+		content: "id,heart_rate,sepsis\n1,60,0\n2,70,1\n",
+		otherFiles: map[string]string{
+			"people-1.csv": "id,sex,crp\n1,F,1\n",
+			"people-2.csv": "crp;sex;id\n2;M;2\n",
+			"other.csv":    "id,sepsis\n",
+		},
 	}
 	for _, input.mapping = range []string{
 		"joins: [{file: 'people-*.csv', key: id}]", "joins: [{file: people-1.csv, key: id}, {file: people-2.csv, key: id}]",

@@ -18,7 +18,10 @@ func TestLongLayoutWithJoins(t *testing.T) {
 1,11,999,2020-02-01 08:00:00,,1,,
 3,30,3027018,2020-02-01 08:00:00,,70,,
 `,
-		otherFiles: map[string]string{"person.csv": "id,gender\n1,8532\n2,8507\n2,8532\n", "cases.csv": "visit;sepsis\n10.0;1\n"},
+		otherFiles: map[string]string{
+			"person.csv": "id,gender\n1,8532\n2,8507\n2,8532\n",
+			"cases.csv":  "visit;sepsis\n10.0;1\n",
+		},
 		mapping: `
 patient_id: person_id
 long: {code: concept, value: [number, text], unit: unit, comparator: operator}
@@ -32,12 +35,22 @@ columns:
   heart_rate: {codes: 3027018}
   sex: {source: gender, values: {8532: F, 8507: M}}
   sepsis: {default: 0}`,
-	}.requireResult(t, []string{"1 80 7 F 1", "2 _ 0.4 M 0", "1 _ 20.1 F 0", "3 70 _ _ 0"},
-		"censored crp 2", "unmapped_code concept 1", "conflicting_key person.csv 1", "unmatched_key person.csv 1", "unmatched_key cases.csv 4")
+	}.requireResult(
+		t,
+		[]string{"1 80 7 F 1", "2 _ 0.4 M 0", "1 _ 20.1 F 0", "3 70 _ _ 0"},
+		"censored crp 2",
+		"unmapped_code concept 1",
+		"conflicting_key person.csv 1",
+		"unmatched_key person.csv 1",
+		"unmatched_key cases.csv 4",
+	)
 }
 
 func TestCodeNaIsSodiumNotMissing(t *testing.T) {
-	input := newColumnFixture("type: integer, min: 100, max: 180", "{patient_id: id, long: {code: test, value: result}, columns: {x: {codes: Na}}}")
+	input := newColumnFixture(
+		"type: integer, min: 100, max: 180",
+		"{patient_id: id, long: {code: test, value: result}, columns: {x: {codes: Na}}}",
+	)
 	input.content = "id,test,result,y\n1,,101,a\n1,NA,140,a\n"
 	input.requireResult(t, []string{"1 140 a"}, "unmapped_code test 1")
 }
@@ -50,8 +63,11 @@ const observations = `
 
 func newFHIRFixture(firstLine string) fixture {
 	return fixture{
-		name: "Observation.ndjson", content: firstLine + observations,
-		otherFiles: map[string]string{"Patient.ndjson": `{"resourceType":"Patient","id":"a","gender":"female","birthDate":"1970-05-31"}`},
+		name:    "Observation.ndjson",
+		content: firstLine + observations,
+		otherFiles: map[string]string{
+			"Patient.ndjson": `{"resourceType":"Patient","id":"a","gender":"female","birthDate":"1970-05-31"}`,
+		},
 		mapping: `
 joins: [{file: Patient.ndjson, key: patient}]
 columns:

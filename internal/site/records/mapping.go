@@ -211,7 +211,9 @@ func (r ColumnMapping) validate(column *schema.Column, isRequired, isLong bool) 
 		return fmt.Errorf("out_of_range is %q; expected clamp or missing", r.OutOfRange)
 	case !column.IsNumeric() && (r.Unit != "" || r.UnitSource != "" || r.Factors != nil || r.OutOfRange != "" ||
 		r.getStartDate() != ""):
-		return errors.New("unit, unit_source, factors, out_of_range, years_since and days_since require a numeric column")
+		return errors.New(
+			"unit, unit_source, factors, out_of_range, years_since and days_since require a numeric column",
+		)
 	case column.Type == schema.TypeImage && (r.Values != nil || r.Default != ""):
 		return errors.New("values and default do not apply to an image")
 	}

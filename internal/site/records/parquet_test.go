@@ -135,8 +135,17 @@ func TestParquetImagesMayBeFilesOrPaths(t *testing.T) {
 		encodeParquet(t, row[imageStruct]{1, imageStruct{[]byte(gray), "stale.png"}, "normal"},
 			row[imageStruct]{2, imageStruct{Path: "red.png"}, "normal"}, row[imageStruct]{3, imageStruct{Path: "lost.png"}, "normal"}),
 	} {
-		input := fixture{schema: scanSchema, content: content, otherFiles: map[string]string{"red.png": encodePNG(t, color.RGBA{R: 255, A: 255})}}
-		report := input.requireResult(t, []string{"1 50 normal", "2 76 normal"}, "converted_image image 1", "unreadable_image image 1")
+		input := fixture{
+			schema:     scanSchema,
+			content:    content,
+			otherFiles: map[string]string{"red.png": encodePNG(t, color.RGBA{R: 255, A: 255})},
+		}
+		report := input.requireResult(
+			t,
+			[]string{"1 50 normal", "2 76 normal"},
+			"converted_image image 1",
+			"unreadable_image image 1",
+		)
 		require.Equal(t, []string{"red.png: color converted to gray"}, report.Issues[0].Examples)
 		require.Contains(t, report.Issues[1].Examples[0], "lost.png: ")
 	}

@@ -17,7 +17,10 @@ import (
 func ExpandPatterns(patterns []string) (paths []string) {
 	for _, pattern := range patterns {
 		matches, _ := filepath.Glob(pattern) // An invalid pattern is reported as a missing file.
-		matches = slices.DeleteFunc(matches, func(match string) bool { return isAuxiliary(match) && !isAuxiliary(pattern) })
+		matches = slices.DeleteFunc(
+			matches,
+			func(match string) bool { return isAuxiliary(match) && !isAuxiliary(pattern) },
+		)
 		if _, err := os.Stat(pattern); err == nil || len(matches) == 0 {
 			matches = []string{pattern}
 		}

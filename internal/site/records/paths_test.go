@@ -31,7 +31,15 @@ func TestFilesOfOneExportSharePatientsGroupsAndJoins(t *testing.T) {
 	for _, issue := range report.Issues {
 		issues = append(issues, fmt.Sprintf("%d %s at %s", issue.Count, issue.Kind, issue.FormatLocation()))
 	}
-	require.Equal(t, []string{"1 conflicting_key at line 3", "1 no_label at line 4 of part-2.csv", "1 unreadable_number at line 3 of part-2.csv"}, issues)
+	require.Equal(
+		t,
+		[]string{
+			"1 conflicting_key at line 3",
+			"1 no_label at line 4 of part-2.csv",
+			"1 unreadable_number at line 3 of part-2.csv",
+		},
+		issues,
+	)
 }
 
 func TestUnsafeFileListsAreRefused(t *testing.T) {

@@ -189,6 +189,9 @@ func (l issueLog) buildReport() *Report {
 			report.DroppedRowCount += issue.Count
 		}
 	}
-	slices.SortFunc(report.Issues, func(a, b Issue) int { return cmp.Or(cmp.Compare(a.Kind, b.Kind), cmp.Compare(a.Column, b.Column)) })
+	slices.SortFunc(
+		report.Issues,
+		func(a, b Issue) int { return cmp.Or(cmp.Compare(a.Kind, b.Kind), cmp.Compare(a.Column, b.Column)) },
+	)
 	return report
 }

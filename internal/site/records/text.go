@@ -102,7 +102,8 @@ func removeZeroFraction(text string) string {
 }
 
 func isDigits(text string) bool {
-	return text != "" && !strings.ContainsFunc(text, func(character rune) bool { return character < '0' || character > '9' })
+	return text != "" &&
+		!strings.ContainsFunc(text, func(character rune) bool { return character < '0' || character > '9' })
 }
 
 func removeEnclosure(text, prefix, suffix string) string {

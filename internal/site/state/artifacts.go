@@ -150,7 +150,10 @@ func (s *Site) LoadArtifact(id digest.Digest) (*Artifact, error) {
 	}
 	info := stored.describeArtifact()
 	if info.ID != id || digest.Sum(model) != stored.ModelDigest {
-		return nil, fmt.Errorf("artifact %s is corrupt (digest mismatch); restore it from a backup, or run 'cirrus site train'", id)
+		return nil, fmt.Errorf(
+			"artifact %s is corrupt (digest mismatch); restore it from a backup, or run 'cirrus site train'",
+			id,
+		)
 	}
 	return &Artifact{ArtifactInfo: info, SamplingSecret: stored.SamplingSecret, Model: model}, nil
 }

@@ -177,7 +177,10 @@ func (s *Site) readLedgerCopies(mirrorPath string) ([]ledgerCopy, error) {
 	if mirrorPath != "" {
 		charges, err := s.readCharges(mirrorPath)
 		if err != nil {
-			return nil, fmt.Errorf("read budget mirror: %v; mount its disk, or replace it with 'cirrus site configure --mirror'", err)
+			return nil, fmt.Errorf(
+				"read budget mirror: %v; mount its disk, or replace it with 'cirrus site configure --mirror'",
+				err,
+			)
 		}
 		copies = append(copies, ledgerCopy{path: mirrorPath, charges: charges})
 	}
@@ -207,5 +210,9 @@ func (s *Site) readCharges(path string) ([]Charge, error) {
 }
 
 func (s *Site) writeCharges(path string, charges []Charge) error {
-	return writeRecord(path, ledgerFormat, budgetLedger{Owner: s.signingKey.Public().(ed25519.PublicKey), Charges: charges})
+	return writeRecord(
+		path,
+		ledgerFormat,
+		budgetLedger{Owner: s.signingKey.Public().(ed25519.PublicKey), Charges: charges},
+	)
 }

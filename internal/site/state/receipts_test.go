@@ -13,7 +13,9 @@ import (
 func TestNoFlippedBitInventsAReceipt(t *testing.T) {
 	site := createSite(t)
 	artifact := createArtifact(t, site)
-	expected := []protocol.Charge{{ArtifactID: artifact.ID, Kind: artifact.Kind, Table: artifact.Table, Cost: artifact.Cost}}
+	expected := []protocol.Charge{
+		{ArtifactID: artifact.ID, Kind: artifact.Kind, Table: artifact.Table, Cost: artifact.Cost},
+	}
 	require.NoError(t, site.SaveReceipts(expected))
 	path := site.getPath(receiptsFile)
 	current, err := os.ReadFile(path)

@@ -33,8 +33,12 @@ func (s *Site) LoadSchema(table string) (*schema.Schema, error) {
 	}
 	if errors.Is(err, fs.ErrNotExist) {
 		tables, _ := s.ListTables() // The list only improves the message.
-		return nil, fmt.Errorf("schema of table %q: %w; this site has tables %q, and 'cirrus site run' fetches new ones",
-			table, fs.ErrNotExist, tables)
+		return nil, fmt.Errorf(
+			"schema of table %q: %w; this site has tables %q, and 'cirrus site run' fetches new ones",
+			table,
+			fs.ErrNotExist,
+			tables,
+		)
 	}
 	if err != nil {
 		return nil, err

@@ -30,7 +30,11 @@ func createSite(t *testing.T) *Site {
 }
 
 func newFit(microEpsilon int64) Fit {
-	return Fit{protocol.ArtifactGenerator, newCost(microEpsilon), func() ([]byte, error) { return []byte("model"), nil }}
+	return Fit{
+		protocol.ArtifactGenerator,
+		newCost(microEpsilon),
+		func() ([]byte, error) { return []byte("model"), nil },
+	}
 }
 
 func createArtifact(t *testing.T, site *Site) ArtifactInfo {
@@ -131,7 +135,12 @@ func TestMergeRestoresChargesAfterRollback(t *testing.T) {
 	requireSpent(t, site, tenth)
 	require.NotEqual(t, forgotten.ID, createArtifact(t, site).ID, "the same model must not reuse an old charge")
 	for range 2 {
-		require.NoError(t, site.MergeCharges([]Charge{{ArtifactID: kept.ID, Cost: newCost(1)}, {ArtifactID: forgotten.ID, Cost: forgotten.Cost}}))
+		require.NoError(
+			t,
+			site.MergeCharges(
+				[]Charge{{ArtifactID: kept.ID, Cost: newCost(1)}, {ArtifactID: forgotten.ID, Cost: forgotten.Cost}},
+			),
+		)
 		requireSpent(t, site, 3*tenth)
 	}
 	require.Error(t, site.MergeCharges([]Charge{{ArtifactID: generateSecret(), Cost: newCost(-tenth)}}))
@@ -182,7 +191,10 @@ func TestArtifactIDCommitsToModel(t *testing.T) {
 	require.Equal(t, 3, artifact.Sequence)
 	require.NotZero(t, artifact.SamplingSecret)
 
-	require.NoError(t, os.WriteFile(site.getPath(artifactDirectory, artifact.ID.String()+modelSuffix), []byte("other"), 0o600))
+	require.NoError(
+		t,
+		os.WriteFile(site.getPath(artifactDirectory, artifact.ID.String()+modelSuffix), []byte("other"), 0o600),
+	)
 	_, err = site.LoadArtifact(artifact.ID)
 	require.ErrorContains(t, err, "corrupt")
 }

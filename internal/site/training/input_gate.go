@@ -89,7 +89,10 @@ func (o Options) newGate() dp.Gate { return dp.NewGate(cmp.Or(o.GeneratorCost, o
 
 // scoreLosses takes a maximum, which is no more sensitive than its terms.
 func scoreLosses(losses records.Losses, scale int) int {
-	return slices.MaxFunc(listLimits(losses, scale), func(a, b limit) int { return cmp.Compare(a.score, b.score) }).score
+	return slices.MaxFunc(
+		listLimits(losses, scale),
+		func(a, b limit) int { return cmp.Compare(a.score, b.score) },
+	).score
 }
 
 func listLimits(losses records.Losses, scale int) []limit {
@@ -177,10 +180,15 @@ func newJoinLimit(join records.JoinLosses, scale int) limit {
 func newAnonymousJoinLimit(join records.JoinLosses, scale int) limit {
 	score := anonymousJoinLogOdds*scale - join.MatchedPatientCount
 	return limit{
-		score: score, isExceeded: float64(score) > -mentionedLogOdds*float64(scale),
+		score:       score,
+		isExceeded:  float64(score) > -mentionedLogOdds*float64(scale),
 		isAboutSize: join.MatchedPatientCount > 0,
-		message: fmt.Sprintf("the joined file %s matches %d patients, and one without patient IDs must match about %d; "+
-			"check that both files spell the key alike, and if they do, add the patient ID to the joined file",
-			join.Name, join.MatchedPatientCount, 2*anonymousJoinLogOdds*scale),
+		message: fmt.Sprintf(
+			"the joined file %s matches %d patients, and one without patient IDs must match about %d; "+
+				"check that both files spell the key alike, and if they do, add the patient ID to the joined file",
+			join.Name,
+			join.MatchedPatientCount,
+			2*anonymousJoinLogOdds*scale,
+		),
 	}
 }

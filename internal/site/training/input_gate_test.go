@@ -19,10 +19,25 @@ func TestOnePatientChangesTheGateScoreByAtMostOne(t *testing.T) {
 		patientCount := random.IntN(4000<<random.IntN(8)) >> random.IntN(4)
 		drawCount := func() int { return random.IntN(patientCount+1) >> random.IntN(12) }
 		losses := records.Losses{
-			PatientCount: patientCount, RecordCount: patientCount,
-			UnusablePatientCount: drawCount(), InformativePatientCount: patientCount - drawCount(),
-			Columns: []records.ColumnLosses{{FirstRowMisreadCount: drawCount(), ReadCount: drawCount(), MisreadCount: drawCount(), ErasedCount: drawCount()}},
-			Joins:   []records.JoinLosses{{MatchedPatientCount: drawCount(), UnmatchedPatientCount: drawCount(), HasPatientIDs: random.IntN(2) == 0}},
+			PatientCount:            patientCount,
+			RecordCount:             patientCount,
+			UnusablePatientCount:    drawCount(),
+			InformativePatientCount: patientCount - drawCount(),
+			Columns: []records.ColumnLosses{
+				{
+					FirstRowMisreadCount: drawCount(),
+					ReadCount:            drawCount(),
+					MisreadCount:         drawCount(),
+					ErasedCount:          drawCount(),
+				},
+			},
+			Joins: []records.JoinLosses{
+				{
+					MatchedPatientCount:   drawCount(),
+					UnmatchedPatientCount: drawCount(),
+					HasPatientIDs:         random.IntN(2) == 0,
+				},
+			},
 		}
 		neighbor := losses
 		column := losses.Columns[0]
@@ -39,7 +54,16 @@ func TestOnePatientChangesTheGateScoreByAtMostOne(t *testing.T) {
 		neighbor.Joins = []records.JoinLosses{join}
 		neighborLimits := listLimits(neighbor, scale)
 		for index, limit := range listLimits(losses, scale) {
-			require.InDelta(t, limit.score, neighborLimits[index].score, 1, "%s: %+v and %+v", limit.message, losses, neighbor)
+			require.InDelta(
+				t,
+				limit.score,
+				neighborLimits[index].score,
+				1,
+				"%s: %+v and %+v",
+				limit.message,
+				losses,
+				neighbor,
+			)
 		}
 	}
 }

@@ -69,7 +69,12 @@ func Train(site *state.Site, data *dataset.Dataset, options Options) ([]state.Ar
 	return artifacts, err
 }
 
-func fitModel(kind protocol.ArtifactKind, data *dataset.Dataset, isHeldOut []bool, accountant *dp.Accountant) (_ []byte, err error) {
+func fitModel(
+	kind protocol.ArtifactKind,
+	data *dataset.Dataset,
+	isHeldOut []bool,
+	accountant *dp.Accountant,
+) (_ []byte, err error) {
 	var model interface{ Marshal() []byte }
 	if kind == protocol.ArtifactReference {
 		model, err = screen.FitReference(data.CopyRows(isHeldOut), accountant)

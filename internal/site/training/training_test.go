@@ -20,7 +20,8 @@ import (
 // newAnonymousDataset returns patients without IDs, who share only four distinct rows.
 func newAnonymousDataset(rowCount int) *dataset.Dataset {
 	data := &dataset.Dataset{PatientCount: rowCount, Columns: make([][]byte, 2), Schema: schema.MustParse(
-		`{name: t, kind: table, one_row_per_patient: true, label: y, columns: [{name: x, type: category, values: [a, b]}, {name: y, type: category, values: [a, b]}]}`)}
+		`{name: t, kind: table, one_row_per_patient: true, label: y, columns: [{name: x, type: category, values: [a, b]}, {name: y, type: category, values: [a, b]}]}`,
+	)}
 	for row := range rowCount {
 		data.Patients = append(data.Patients, uint32(row))
 		data.Columns[0], data.Columns[1] = append(data.Columns[0], byte(row%2)), append(data.Columns[1], byte(row/2%2))
@@ -107,7 +108,10 @@ func TestDegenerateRecordsDoNotStopAFit(t *testing.T) {
 	site, err := state.Create(t.TempDir(), state.GetDefaultCap())
 	require.NoError(t, err)
 	womensHospital := simulator.Simulate(simulator.LabSchema(), 1, 13, 500)
-	womensHospital.Columns[5] = bytes.Repeat([]byte{womensHospital.Schema.Columns[5].MissingCode()}, womensHospital.RowCount())
+	womensHospital.Columns[5] = bytes.Repeat(
+		[]byte{womensHospital.Schema.Columns[5].MissingCode()},
+		womensHospital.RowCount(),
+	)
 	cost := budget.Budget{MicroEpsilon: 1e6, PicoDelta: 1000}
 	for _, data := range []*dataset.Dataset{womensHospital, newAnonymousDataset(1), simulator.Simulate(simulator.ScanSchema(), 1, 0, 1)} {
 		artifacts, err := Train(site, data, Options{cost, cost})

@@ -35,7 +35,14 @@ func (d *testDownload) Write(chunk []byte) (int, error) {
 	return len(chunk), nil
 }
 
-func requestDownloads(ctx context.Context, c *Controller, class Class, member string, count int, roundTrip time.Duration) (downloads []*testDownload) {
+func requestDownloads(
+	ctx context.Context,
+	c *Controller,
+	class Class,
+	member string,
+	count int,
+	roundTrip time.Duration,
+) (downloads []*testDownload) {
 	for range count {
 		download := &testDownload{roundTrip: roundTrip}
 		downloads = append(downloads, download)
@@ -77,7 +84,11 @@ func (c *Controller) startScreening(downloadCount int) {
 
 func TestTheWindowIsLargerWithoutScreening(t *testing.T) {
 	testController(t, func(t *testing.T, c *Controller) {
-		require.Equal(t, idleWindowSize/unitWeight, countStarted(requestDownloads(t.Context(), c, ClassReader, "reader", 200, 0)))
+		require.Equal(
+			t,
+			idleWindowSize/unitWeight,
+			countStarted(requestDownloads(t.Context(), c, ClassReader, "reader", 200, 0)),
+		)
 	})
 }
 
@@ -86,7 +97,11 @@ func TestEachClassGetsWhatTheHigherOnesLeave(t *testing.T) {
 		validators := requestDownloads(t.Context(), c, ClassValidator, "site", 2*windowCount, 0)
 		background := requestDownloads(t.Context(), c, classBackground, "", 10, 0)
 		readers := requestDownloads(t.Context(), c, ClassReader, "reader", 100, 0)
-		require.Equal(t, []int{2 * windowCount, 1, 1}, []int{countStarted(validators), countStarted(readers), countStarted(background)})
+		require.Equal(
+			t,
+			[]int{2 * windowCount, 1, 1},
+			[]int{countStarted(validators), countStarted(readers), countStarted(background)},
+		)
 
 		acknowledgeAll(validators[4:])
 		require.Equal(t, []int{windowCount - 5, 1}, []int{countStarted(readers), countStarted(background)})
@@ -151,7 +166,11 @@ func TestAMemberWithManyRequestsDoesNotDelayAnother(t *testing.T) {
 func TestDistantReadersWeighLess(t *testing.T) {
 	testController(t, func(t *testing.T, c *Controller) {
 		c.startScreening(windowCount - 2)
-		require.Equal(t, 8, countStarted(requestDownloads(t.Context(), c, ClassReader, "reader", 100, 4*shortRoundTrip)))
+		require.Equal(
+			t,
+			8,
+			countStarted(requestDownloads(t.Context(), c, ClassReader, "reader", 100, 4*shortRoundTrip)),
+		)
 	})
 }
 

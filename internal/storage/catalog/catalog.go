@@ -47,7 +47,12 @@ type Catalog struct {
 
 // Open opens or creates the catalog in directory. It calls onReplaced for each layout that a
 // newer one replaces.
-func Open(directory string, client *rpc.Client, members *membership.Tracker, onReplaced func(protocol.Attempt)) (*Catalog, error) {
+func Open(
+	directory string,
+	client *rpc.Client,
+	members *membership.Tracker,
+	onReplaced func(protocol.Attempt),
+) (*Catalog, error) {
 	store, err := index.Open(directory, formatLabel)
 	catalog := &Catalog{index: store, client: client, members: members, onReplaced: onReplaced}
 	catalog.checkpoints = &checkpointRelay{catalog: catalog}
@@ -85,7 +90,10 @@ func (c *Catalog) GetPosition() (protocol.CatalogPosition, error) {
 
 // GetLocalLayout returns the layout of a file, or nil. The result may be stale.
 func (c *Catalog) GetLocalLayout(fileDigest digest.Digest) (*protocol.Layout, error) {
-	return Read(c, func(store kv.Reader) (*protocol.Layout, error) { return layoutlog.FindLayout(store, fileDigest), nil })
+	return Read(
+		c,
+		func(store kv.Reader) (*protocol.Layout, error) { return layoutlog.FindLayout(store, fileDigest), nil },
+	)
 }
 
 // ListLayouts returns up to maxCount layouts after afterRevision.
@@ -134,7 +142,11 @@ func (c *Catalog) FindEntry(ctx context.Context, fileDigest digest.Digest) (*pro
 }
 
 // readCurrent repeats a query that fails until the catalog is known to be current.
-func readCurrent[Result any](ctx context.Context, c *Catalog, query func(kv.Reader) (Result, error)) (result Result, err error) {
+func readCurrent[Result any](
+	ctx context.Context,
+	c *Catalog,
+	query func(kv.Reader) (Result, error),
+) (result Result, err error) {
 	for deadline := time.Now().Add(arrivalWait); time.Now().Before(deadline) && !c.isLagging.Load(); {
 		changed := c.changed.Subscribe()
 		if result, err = Read(c, query); err == nil || protocol.GetCode(err) == protocol.CodeInvalid {
@@ -178,7 +190,10 @@ func (c *Catalog) getChanges(
 }
 
 func handleQuery[Request, Response any](
-	c *Catalog, router *rpc.Router, endpoint protocol.Endpoint[Request, Response], query func(kv.Reader, Request) (Response, error),
+	c *Catalog,
+	router *rpc.Router,
+	endpoint protocol.Endpoint[Request, Response],
+	query func(kv.Reader, Request) (Response, error),
 ) {
 	rpc.Handle(router, endpoint, func(ctx context.Context, _ protocol.Peer, request Request) (Response, error) {
 		return readCurrent(ctx, c, func(store kv.Reader) (Response, error) { return query(store, request) })

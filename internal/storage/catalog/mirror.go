@@ -50,7 +50,11 @@ func (c *Catalog) Run(ctx context.Context) {
 // the time of the call. A lagging catalog fails at once, so that the caller's client fails over.
 func (c *Catalog) Synchronize(ctx context.Context) error {
 	if c.isLagging.Load() {
-		return protocol.NewError(protocol.CodeUnavailable, "%s has not caught up with the ledger: it is far behind, or reaches no leader", c.client.Identity.Name)
+		return protocol.NewError(
+			protocol.CodeUnavailable,
+			"%s has not caught up with the ledger: it is far behind, or reaches no leader",
+			c.client.Identity.Name,
+		)
 	}
 	err := c.leaderBarrier.Run(ctx, func() error {
 		ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), syncTimeout)
@@ -58,24 +62,33 @@ func (c *Catalog) Synchronize(ctx context.Context) error {
 		return c.copyFromLeader(ctx, syncTimeout, false)
 	})
 	if err != nil {
-		return protocol.NewError(protocol.CodeUnavailable, "%s has not caught up with the ledger: %v", c.client.Identity.Name, err)
+		return protocol.NewError(
+			protocol.CodeUnavailable,
+			"%s has not caught up with the ledger: %v",
+			c.client.Identity.Name,
+			err,
+		)
 	}
 	return nil
 }
 
 func (c *Catalog) copyFromLeader(ctx context.Context, callTimeout time.Duration, waitForChange bool) error {
 	hasMore := false
-	return c.copyChanges(ctx, callTimeout, func(ctx context.Context, request protocol.CatalogRequest) (protocol.CatalogChanges, error) {
-		// A poll with changes left returns at once, and unlike a linearizable read, it does not wait for
-		// the blocks that a saturated leader has queued.
-		request.WaitForChange = waitForChange && (hasMore || !c.isLagging.Load())
-		changes, err := rpc.CallLeader(ctx, c.client, protocol.GetCatalogChanges, request)
-		if err == nil {
-			hasMore = changes.HasMore
-			c.isLagging.Store(hasMore)
-		}
-		return changes, err
-	})
+	return c.copyChanges(
+		ctx,
+		callTimeout,
+		func(ctx context.Context, request protocol.CatalogRequest) (protocol.CatalogChanges, error) {
+			// A poll with changes left returns at once, and unlike a linearizable read, it does not wait for
+			// the blocks that a saturated leader has queued.
+			request.WaitForChange = waitForChange && (hasMore || !c.isLagging.Load())
+			changes, err := rpc.CallLeader(ctx, c.client, protocol.GetCatalogChanges, request)
+			if err == nil {
+				hasMore = changes.HasMore
+				c.isLagging.Store(hasMore)
+			}
+			return changes, err
+		},
+	)
 }
 
 func (c *Catalog) copyFromPeers(ctx context.Context) {
@@ -84,15 +97,21 @@ func (c *Catalog) copyFromPeers(ctx context.Context) {
 	for _, peer := range c.members.GetSnapshot().StorageNodes {
 		group.Go(func() {
 			// An unreachable peer is tried again in the next round.
-			_ = c.copyChanges(ctx, syncTimeout, func(ctx context.Context, request protocol.CatalogRequest) (protocol.CatalogChanges, error) {
-				return rpc.Call(ctx, c.client, peer.Address, protocol.GetCatalogChanges, request)
-			})
+			_ = c.copyChanges(
+				ctx,
+				syncTimeout,
+				func(ctx context.Context, request protocol.CatalogRequest) (protocol.CatalogChanges, error) {
+					return rpc.Call(ctx, c.client, peer.Address, protocol.GetCatalogChanges, request)
+				},
+			)
 		})
 	}
 }
 
 func (c *Catalog) copyChanges(
-	ctx context.Context, callTimeout time.Duration, fetch func(context.Context, protocol.CatalogRequest) (protocol.CatalogChanges, error),
+	ctx context.Context,
+	callTimeout time.Duration,
+	fetch func(context.Context, protocol.CatalogRequest) (protocol.CatalogChanges, error),
 ) error {
 	for {
 		position, err := c.GetPosition()

@@ -106,7 +106,11 @@ func (c *Cache) Acquire(ctx context.Context, request Request) (file File, releas
 	if pinned == nil {
 		pinned = c.waitForPin(ctx, request)
 		if pinned == nil {
-			return file, nil, protocol.NewOverloadError(maxPinWait/2, "transfers in progress occupy this server's %d MiB of file memory", c.capacity>>20)
+			return file, nil, protocol.NewOverloadError(
+				maxPinWait/2,
+				"transfers in progress occupy this server's %d MiB of file memory",
+				c.capacity>>20,
+			)
 		}
 	}
 	if file, err = pinned.waitForLoad(ctx, request.ReportProgress); err != nil {

@@ -77,7 +77,11 @@ func TestStalledReadersCannotExceedCapacityOrBlockValidators(t *testing.T) {
 
 func TestFailedLoadIsNotCached(t *testing.T) {
 	cache := New(fileSize)
-	failing := Request{Key: digest.Digest{1}, Size: fileSize, Load: func(context.Context) (File, error) { return File{}, io.ErrUnexpectedEOF }}
+	failing := Request{
+		Key:  digest.Digest{1},
+		Size: fileSize,
+		Load: func(context.Context) (File, error) { return File{}, io.ErrUnexpectedEOF },
+	}
 	_, _, err := cache.Acquire(t.Context(), failing)
 	require.ErrorIs(t, err, io.ErrUnexpectedEOF)
 	_, _, err = cache.Acquire(t.Context(), newRequest(1, new(atomic.Int32)))

@@ -51,7 +51,11 @@ func Open(directory, label string) (*Index, error) {
 }
 
 func openWithOptions(directory, label string, adjustOptions func(*pebble.Options)) (*Index, error) {
-	index := &Index{directory: directory, continuity: pebblekv.Continuity{Label: label}, fileSystem: &pebblekv.RetryingFS{FS: vfs.Default}}
+	index := &Index{
+		directory:  directory,
+		continuity: pebblekv.Continuity{Label: label},
+		fileSystem: &pebblekv.RetryingFS{FS: vfs.Default},
+	}
 	index.adjustOptions = adjustOptions
 	if err := index.openDatabase(); err != nil {
 		slog.Warn("the index is unusable and will be rebuilt", "directory", directory, "error", err)
@@ -62,16 +66,22 @@ func openWithOptions(directory, label string, adjustOptions func(*pebble.Options
 
 func (i *Index) openDatabase() (err error) {
 	options := &pebble.Options{
-		FS: i.fileSystem, CacheSize: blockCacheSize, Logger: quietLogger{pebble.DefaultLogger},
+		FS:                 i.fileSystem,
+		CacheSize:          blockCacheSize,
+		Logger:             quietLogger{pebble.DefaultLogger},
 		FormatMajorVersion: pebble.FormatTableFormatV6, // The first version with checksummed table footers.
-		EventListener:      &pebble.EventListener{DataCorruption: func(pebble.DataCorruptionInfo) { i.isCorrupt.Store(true) }},
+		EventListener: &pebble.EventListener{
+			DataCorruption: func(pebble.DataCorruptionInfo) { i.isCorrupt.Store(true) },
+		},
 	}
 	options.Levels[0].FilterPolicy = bloom.FilterPolicy(10)
 	i.adjustOptions(options)
 	if i.database, err = pebble.Open(i.directory, options); err != nil {
 		return err
 	}
-	return catchReadError(func() error { return i.continuity.VerifyStore(pebblekv.NewReader(i.database, panicOnError)) })
+	return catchReadError(
+		func() error { return i.continuity.VerifyStore(pebblekv.NewReader(i.database, panicOnError)) },
+	)
 }
 
 func (i *Index) recreateDatabase() error {
@@ -92,7 +102,13 @@ func (i *Index) useDatabase(action func() error) error {
 	if i.isCorrupt.Load() {
 		i.databaseMutex.Lock()
 		if i.isCorrupt.Load() && !i.isClosed {
-			slog.Warn("the index is corrupt and will be rebuilt", "directory", i.directory, "error", i.recreateDatabase())
+			slog.Warn(
+				"the index is corrupt and will be rebuilt",
+				"directory",
+				i.directory,
+				"error",
+				i.recreateDatabase(),
+			)
 		}
 		i.databaseMutex.Unlock()
 	}

@@ -19,7 +19,12 @@ func TestNewGeneratorIDsDoNotKeepTheWindowEmpty(t *testing.T) {
 	rows := batch.New(simulator.LabSchema(), 100)
 	var inspectors []screen.Inspector
 	for index := range byte(50) {
-		manifest := &protocol.Manifest{Site: "site", Table: "labs", GeneratorID: digest.Digest{index}, ContentDigest: digest.Digest{index}}
+		manifest := &protocol.Manifest{
+			Site:          "site",
+			Table:         "labs",
+			GeneratorID:   digest.Digest{index},
+			ContentDigest: digest.Digest{index},
+		}
 		cache.inspectBatch(manifest, rows)
 		for _, site := range cache.sites {
 			if inspector, _ := site.inspectors.Peek(manifest.GeneratorID); !slices.Contains(inspectors, inspector) {
@@ -43,7 +48,10 @@ func TestRetriedUploadSeesTheCurrentWindowAndCommitsOnce(t *testing.T) {
 	cache := newInspectionCache()
 	rows := batch.New(simulator.LabSchema(), 100)
 	inspectContent := func(index byte) inspection {
-		return cache.inspectBatch(&protocol.Manifest{Site: "site", Table: "labs", ContentDigest: digest.Digest{index}}, rows)
+		return cache.inspectBatch(
+			&protocol.Manifest{Site: "site", Table: "labs", ContentDigest: digest.Digest{index}},
+			rows,
+		)
 	}
 	inspectContent(0)
 	cache.sites[[2]string{"site", "labs"}].inspectors.Add(digest.Digest{}, new(countingInspector))

@@ -86,7 +86,12 @@ var plantedBugs = []struct{ name, path, original, replacement string }{
 		"leaseDuration = 4 * protocol.ClaimInterval",
 		"leaseDuration = time.Hour",
 	},
-	{"stalled panel kept", "../../coordinator/panel/scheduler/scheduler.go", "if p.isStalled && !p.isDecided {", "if p.isStalled && false {"},
+	{
+		"stalled panel kept",
+		"../../coordinator/panel/scheduler/scheduler.go",
+		"if p.isStalled && !p.isDecided {",
+		"if p.isStalled && false {",
+	},
 	{
 		"refusal stops the block",
 		"../../coordinator/ledger/block.go",

@@ -18,7 +18,11 @@ func (f directFile) WriteAt(buffer []byte, offset int64) (int, error) {
 	return f.transferBlocks(f.file.WriteAt, buffer, offset)
 }
 
-func (f directFile) transferBlocks(transfer func([]byte, int64) (int, error), buffer []byte, offset int64) (int, error) {
+func (f directFile) transferBlocks(
+	transfer func([]byte, int64) (int, error),
+	buffer []byte,
+	offset int64,
+) (int, error) {
 	if count, err := transfer(buffer, offset); !errors.Is(err, syscall.EINVAL) {
 		return count, err
 	}

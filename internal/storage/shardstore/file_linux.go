@@ -11,7 +11,10 @@ func syncData(file *os.File) error {
 }
 
 func punchHole(file *os.File, offset, size int64) error {
-	return os.NewSyscallError("fallocate", unix.Fallocate(int(file.Fd()), unix.FALLOC_FL_PUNCH_HOLE|unix.FALLOC_FL_KEEP_SIZE, offset, size))
+	return os.NewSyscallError(
+		"fallocate",
+		unix.Fallocate(int(file.Fd()), unix.FALLOC_FL_PUNCH_HOLE|unix.FALLOC_FL_KEEP_SIZE, offset, size),
+	)
 }
 
 // setDirectIO makes reads and writes bypass the page cache. They remain buffered on a file system

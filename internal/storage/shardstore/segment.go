@@ -112,7 +112,11 @@ func (s *Store) listSegments() (ids []segmentID, err error) {
 		if _, err := fmt.Sscanf(entry.Name(), segmentNameFormat, &id); err == nil {
 			ids = append(ids, id)
 		} else if filepath.Ext(entry.Name()) == filepath.Ext(segmentNameFormat) {
-			return nil, fmt.Errorf("segment %s in %s has an unknown format version; upgrade this node", entry.Name(), s.directory)
+			return nil, fmt.Errorf(
+				"segment %s in %s has an unknown format version; upgrade this node",
+				entry.Name(),
+				s.directory,
+			)
 		}
 	}
 	return ids, err

@@ -120,7 +120,11 @@ func (s *Store) commitGroup(group *writeGroup) error {
 	end, err := s.appendRecords(group)
 	if err != nil {
 		// After a failed sync, a later one could succeed without writing the same blocks.
-		return errors.Join(fmt.Errorf("write shards: %w", err), s.activeFile.Truncate(s.activeEnd.Offset), s.closeSegment())
+		return errors.Join(
+			fmt.Errorf("write shards: %w", err),
+			s.activeFile.Truncate(s.activeEnd.Offset),
+			s.closeSegment(),
+		)
 	}
 	s.activeEnd = end
 	if s.indexRecords(group.records, end) != nil {

@@ -113,7 +113,11 @@ func TestCorruptAndTornRecordsAffectNoOtherShard(t *testing.T) {
 		require.NoError(t, err)
 		writeSegment(t, store, position{found.Segment, found.Offset + offset}, []byte{0xff})
 	}
-	tornDuplicate := record{location{store.activeEnd, int64(len(makeShard(2)))}, makeAttempt(2), erasure.ComputeShardDigest(makeShard(2))}
+	tornDuplicate := record{
+		location{store.activeEnd, int64(len(makeShard(2)))},
+		makeAttempt(2),
+		erasure.ComputeShardDigest(makeShard(2)),
+	}
 	block := make([]byte, blockSize)
 	tornDuplicate.encodeHeader(block)
 	writeSegment(t, store, store.activeEnd, block)

@@ -77,6 +77,10 @@ func (t *Tracker) copyFromNodes(ctx context.Context) {
 }
 
 // CopyDirectory answers protocol.CopyDirectory.
-func (t *Tracker) CopyDirectory(_ context.Context, _ protocol.Peer, request protocol.DirectoryRequest) (protocol.Directory, error) {
+func (t *Tracker) CopyDirectory(
+	_ context.Context,
+	_ protocol.Peer,
+	request protocol.DirectoryRequest,
+) (protocol.Directory, error) {
 	return t.GetSnapshot().CopyIfNewer(request), nil
 }

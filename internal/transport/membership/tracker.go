@@ -79,12 +79,19 @@ func loadDirectory(path string) (saved savedDirectory, _ error) {
 }
 
 func newSnapshot(directory *protocol.Directory, lostSuspensions []string) *Snapshot {
-	snapshot := &Snapshot{directory, lostSuspensions, map[string]protocol.Member{}, map[string]func() (*schema.Schema, error){}}
+	snapshot := &Snapshot{
+		directory,
+		lostSuspensions,
+		map[string]protocol.Member{},
+		map[string]func() (*schema.Schema, error){},
+	}
 	for _, member := range directory.Members {
 		snapshot.members[member.Name] = member
 	}
 	for _, table := range directory.Tables {
-		snapshot.schemas[table.Name] = sync.OnceValues(func() (*schema.Schema, error) { return schema.Parse([]byte(table.Schema)) })
+		snapshot.schemas[table.Name] = sync.OnceValues(
+			func() (*schema.Schema, error) { return schema.Parse([]byte(table.Schema)) },
+		)
 	}
 	return snapshot
 }
@@ -122,7 +129,12 @@ func (t *Tracker) Refresh(ctx context.Context) error {
 		return err
 	})
 	if err != nil {
-		return protocol.NewError(protocol.CodeUnavailable, "%s cannot refresh its directory: %v", t.client.Identity.Name, err)
+		return protocol.NewError(
+			protocol.CodeUnavailable,
+			"%s cannot refresh its directory: %v",
+			t.client.Identity.Name,
+			err,
+		)
 	}
 	return nil
 }
@@ -139,7 +151,11 @@ func (t *Tracker) Authorize(ctx context.Context, caller protocol.Caller) error {
 }
 
 // checkMember refuses only on the evidence of a refreshed directory, or of a suspension.
-func (t *Tracker) checkMember(ctx context.Context, name string, check func(protocol.Member) error) (protocol.Member, error) {
+func (t *Tracker) checkMember(
+	ctx context.Context,
+	name string,
+	check func(protocol.Member) error,
+) (protocol.Member, error) {
 	member := t.GetSnapshot().members[name]
 	if check(member) == nil {
 		return member, nil

@@ -101,7 +101,12 @@ func (c *Client) Close() {
 
 // Send makes one request. On success the caller closes the response body; a response that
 // reports a failure is returned as a *protocol.Error.
-func (c *Client) Send(ctx context.Context, method, address, path string, header http.Header, body io.Reader) (*http.Response, error) {
+func (c *Client) Send(
+	ctx context.Context,
+	method, address, path string,
+	header http.Header,
+	body io.Reader,
+) (*http.Response, error) {
 	request, err := http.NewRequestWithContext(ctx, method, "https://"+address+path, body)
 	if err != nil {
 		return nil, protocol.NewError(protocol.CodeInvalid, "address %q: %v", address, err)
@@ -191,14 +196,24 @@ func readFailure(response *http.Response) error {
 // classifyTransportError recognizes the failures that precede the delivery of a request.
 func classifyTransportError(address string, err error) error {
 	if errors.As(err, new(*tls.CertificateVerificationError)) {
-		return protocol.NewError(protocol.CodeUnavailable, "%s has no valid certificate of this alliance: %v", address, err)
+		return protocol.NewError(
+			protocol.CodeUnavailable,
+			"%s has no valid certificate of this alliance: %v",
+			address,
+			err,
+		)
 	}
 	operation, isFound := errors.AsType[*net.OpError](err)
 	switch {
 	case isFound && (operation.Op == "dial" || operation.Op == "proxyconnect"):
 		return protocol.NewError(protocol.CodeUnavailable, "connect to %s: %v", address, operation.Err)
 	case isHandshakeRefusal(err):
-		return protocol.NewError(protocol.CodeForbidden, "%s refused this member's certificate: %v", address, operation.Err)
+		return protocol.NewError(
+			protocol.CodeForbidden,
+			"%s refused this member's certificate: %v",
+			address,
+			operation.Err,
+		)
 	}
 	return fmt.Errorf("call %s: %w", address, err)
 }
@@ -230,7 +245,14 @@ func Call[Request, Response any](
 ) (Response, error) {
 	var result Response
 	header := http.Header{"Content-Type": {contentTypeCBOR}}
-	response, err := client.Send(ctx, http.MethodPost, address, endpoint.Path, header, bytes.NewReader(codec.Marshal(request)))
+	response, err := client.Send(
+		ctx,
+		http.MethodPost,
+		address,
+		endpoint.Path,
+		header,
+		bytes.NewReader(codec.Marshal(request)),
+	)
 	if err == nil {
 		err = ReadResponse(response, &result)
 	}

@@ -89,7 +89,11 @@ type leaderTracker struct {
 }
 
 func newLeaderTracker(client *Client) *leaderTracker {
-	tracker := &leaderTracker{client: client, addresses: client.Identity.Coordinators, targets: map[string]*leaderTarget{}}
+	tracker := &leaderTracker{
+		client:    client,
+		addresses: client.Identity.Coordinators,
+		targets:   map[string]*leaderTarget{},
+	}
 	tracker.ctx, tracker.stop = context.WithCancel(context.Background())
 	tracker.current = tracker.chooseOtherAddress()
 	return tracker

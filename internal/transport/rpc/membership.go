@@ -20,7 +20,11 @@ const (
 )
 
 // InviteMember records a one-time invitation for peer. The cap applies to sites only.
-func (c *Client) InviteMember(ctx context.Context, peer protocol.Peer, budgetCap budget.Budget) (pki.Invitation, error) {
+func (c *Client) InviteMember(
+	ctx context.Context,
+	peer protocol.Peer,
+	budgetCap budget.Budget,
+) (pki.Invitation, error) {
 	invitation := c.Identity.NewInvitation(peer, c.GetCoordinators())
 	_, err := CallLeader(ctx, c, protocol.Invite, invitation.NewRequest(budgetCap))
 	return invitation, err
@@ -28,7 +32,12 @@ func (c *Client) InviteMember(ctx context.Context, peer protocol.Peer, budgetCap
 
 // JoinAlliance redeems invitation and writes the new member's profile to directory. The private
 // key never leaves that directory. Only sites have a signingKey.
-func JoinAlliance(ctx context.Context, directory string, invitation pki.Invitation, signingKey ed25519.PublicKey) error {
+func JoinAlliance(
+	ctx context.Context,
+	directory string,
+	invitation pki.Invitation,
+	signingKey ed25519.PublicKey,
+) error {
 	identity, err := pki.PrepareIdentity(directory, invitation)
 	if err != nil {
 		return err
@@ -64,7 +73,12 @@ func (c *Client) RenewCertificateIfDue(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	certificate, err := CallLeader(ctx, c, protocol.RenewCertificate, protocol.RenewRequest{CertificateRequest: request})
+	certificate, err := CallLeader(
+		ctx,
+		c,
+		protocol.RenewCertificate,
+		protocol.RenewRequest{CertificateRequest: request},
+	)
 	if err != nil {
 		return err
 	}
@@ -79,7 +93,9 @@ func (c *Client) MaintainCertificate(ctx context.Context) {
 		changed := c.Identity.Subscribe()
 		delay := renewalCheckInterval
 		if err := c.RenewCertificateIfDue(ctx); err != nil && ctx.Err() == nil {
-			logLimit.Do(func() { slog.Warn("certificate renewal failed", "expiry", c.Identity.GetExpiry(), "error", err) })
+			logLimit.Do(
+				func() { slog.Warn("certificate renewal failed", "expiry", c.Identity.GetExpiry(), "error", err) },
+			)
 			if protocol.IsTransient(err) && c.isRotationPending() {
 				delay = rotationRetryInterval
 			}

@@ -26,18 +26,29 @@ func TestCallLeaderAbandonsAnUnresponsiveLeaderAfterAnElection(t *testing.T) {
 	alliance := rpctest.StartAlliance(t, 3)
 	var leaderIndex atomic.Int64
 	for index, server := range alliance.Coordinators {
-		rpc.Handle(server.Router, protocol.WatchLeader, func(context.Context, protocol.Peer, protocol.Leader) (protocol.Leader, error) {
-			return protocol.Leader{Address: alliance.Coordinators[leaderIndex.Load()].Address}, nil
-		})
-		rpc.Handle(server.Router, protocol.GetLatest, func(ctx context.Context, _ protocol.Peer, _ protocol.LatestRequest) (protocol.CheckpointResponse, error) {
-			if leader := leaderIndex.Load(); leader != int64(index) {
-				return protocol.CheckpointResponse{}, &protocol.Error{Code: protocol.CodeNotLeader, Leader: alliance.Coordinators[leader].Address}
-			}
-			if leaderIndex.CompareAndSwap(0, 2) {
-				<-ctx.Done()
-			}
-			return protocol.CheckpointResponse{Note: server.Address}, nil
-		})
+		rpc.Handle(
+			server.Router,
+			protocol.WatchLeader,
+			func(context.Context, protocol.Peer, protocol.Leader) (protocol.Leader, error) {
+				return protocol.Leader{Address: alliance.Coordinators[leaderIndex.Load()].Address}, nil
+			},
+		)
+		rpc.Handle(
+			server.Router,
+			protocol.GetLatest,
+			func(ctx context.Context, _ protocol.Peer, _ protocol.LatestRequest) (protocol.CheckpointResponse, error) {
+				if leader := leaderIndex.Load(); leader != int64(index) {
+					return protocol.CheckpointResponse{}, &protocol.Error{
+						Code:   protocol.CodeNotLeader,
+						Leader: alliance.Coordinators[leader].Address,
+					}
+				}
+				if leaderIndex.CompareAndSwap(0, 2) {
+					<-ctx.Done()
+				}
+				return protocol.CheckpointResponse{Note: server.Address}, nil
+			},
+		)
 	}
 	response, err := rpc.CallLeader(t.Context(), alliance.Operator, protocol.GetLatest, protocol.LatestRequest{})
 	require.NoError(t, err)
@@ -67,11 +78,21 @@ func TestServerRefusesWrongRolesOversizedRequestsAndForeignCertificates(t *testi
 	rpc.Handle(server.Router, protocol.AddTable, acceptCall)
 	rpc.Handle(server.Router, protocol.GetAccount, acceptCall)
 	addTable := func(client *rpc.Client, document string) error {
-		_, err := rpc.Call(t.Context(), client, server.Address, protocol.AddTable, protocol.AddTableRequest{Schema: document})
+		_, err := rpc.Call(
+			t.Context(),
+			client,
+			server.Address,
+			protocol.AddTable,
+			protocol.AddTableRequest{Schema: document},
+		)
 		return err
 	}
 	require.NoError(t, addTable(alliance.Operator, ""))
-	require.Equal(t, protocol.CodeTooLarge, protocol.GetCode(addTable(alliance.Operator, strings.Repeat("x", rpc.MaxRequestSize))))
+	require.Equal(
+		t,
+		protocol.CodeTooLarge,
+		protocol.GetCode(addTable(alliance.Operator, strings.Repeat("x", rpc.MaxRequestSize))),
+	)
 	_, err := rpc.CallLeader(t.Context(), alliance.Operator, protocol.GetAccount, protocol.Empty{})
 	require.Equal(t, protocol.CodeForbidden, protocol.GetCode(err))
 
@@ -92,7 +113,13 @@ func TestCallThatAProxyRefusesHasAKnownOutcome(t *testing.T) {
 	alliance.Operator.Identity.Proxy = proxy.URL
 	client := rpc.NewClient(alliance.Operator.Identity)
 	defer client.Close()
-	_, err := rpc.Call(t.Context(), client, alliance.Coordinators[0].Address, protocol.AddTable, protocol.AddTableRequest{})
+	_, err := rpc.Call(
+		t.Context(),
+		client,
+		alliance.Coordinators[0].Address,
+		protocol.AddTable,
+		protocol.AddTableRequest{},
+	)
 	require.Equal(t, protocol.CodeUnavailable, protocol.GetCode(err))
 	require.ErrorContains(t, err, "the proxy answered 404")
 }

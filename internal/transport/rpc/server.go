@@ -64,7 +64,10 @@ func (h RouteHandler) ServeHTTP(writer http.ResponseWriter, request *http.Reques
 	if pki.HasOutlivedCertificate(request.TLS) {
 		// The caller retries on a new connection, which presents its renewed certificate.
 		writer.Header().Set("Connection", "close")
-		WriteError(writer, protocol.NewError(protocol.CodeUnavailable, "the certificate of this connection has expired"))
+		WriteError(
+			writer,
+			protocol.NewError(protocol.CodeUnavailable, "the certificate of this connection has expired"),
+		)
 	} else if err := h(writer, request, pki.GetPeer(request.TLS)); err != nil {
 		WriteError(writer, err)
 	}
@@ -72,20 +75,29 @@ func (h RouteHandler) ServeHTTP(writer http.ResponseWriter, request *http.Reques
 
 // HandleRoute registers handler for one HTTP method of route.
 func (r *Router) HandleRoute(method string, route protocol.Route, handler RouteHandler) {
-	r.Handle(method+" "+route.Path, RouteHandler(func(writer http.ResponseWriter, request *http.Request, peer protocol.Peer) error {
-		start := time.Now()
-		err := r.checkAccess(request, route, peer)
-		if err == nil {
-			err = handler(writer, request, peer)
-		}
-		recordRequest(route, start, err)
-		return err
-	}))
+	r.Handle(
+		method+" "+route.Path,
+		RouteHandler(func(writer http.ResponseWriter, request *http.Request, peer protocol.Peer) error {
+			start := time.Now()
+			err := r.checkAccess(request, route, peer)
+			if err == nil {
+				err = handler(writer, request, peer)
+			}
+			recordRequest(route, start, err)
+			return err
+		}),
+	)
 }
 
 func (r *Router) checkAccess(request *http.Request, route protocol.Route, peer protocol.Peer) error {
 	if !slices.Contains(route.Roles, peer.Role) {
-		return protocol.NewError(protocol.CodeForbidden, "%s requires one of the roles %v, not %s", route.Path, route.Roles, peer.Role)
+		return protocol.NewError(
+			protocol.CodeForbidden,
+			"%s requires one of the roles %v, not %s",
+			route.Path,
+			route.Roles,
+			peer.Role,
+		)
 	}
 	if peer.Role == protocol.RoleAnonymous {
 		return nil
@@ -109,7 +121,9 @@ func Handle[Request, Response any](
 }
 
 // NewCallHandler adapts the handler of a control call to HTTP.
-func NewCallHandler[Request, Response any](handler func(context.Context, protocol.Peer, Request) (Response, error)) RouteHandler {
+func NewCallHandler[Request, Response any](
+	handler func(context.Context, protocol.Peer, Request) (Response, error),
+) RouteHandler {
 	return func(writer http.ResponseWriter, request *http.Request, peer protocol.Peer) error {
 		var message Request
 		if err := readRequest(writer, request, peer, &message); err != nil {

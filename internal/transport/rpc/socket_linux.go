@@ -18,7 +18,10 @@ func (s Socket) GetState() (state SocketState) {
 	// Control fails only on a closed socket.
 	_ = raw.Control(func(descriptor uintptr) {
 		if info, err := unix.GetsockoptTCPInfo(int(descriptor), unix.IPPROTO_TCP, unix.TCP_INFO); err == nil {
-			state = SocketState{info.Unacked > 1 || info.Notsent_bytes > 0, time.Duration(info.Min_rtt) * time.Microsecond}
+			state = SocketState{
+				info.Unacked > 1 || info.Notsent_bytes > 0,
+				time.Duration(info.Min_rtt) * time.Microsecond,
+			}
 		}
 	})
 	return state

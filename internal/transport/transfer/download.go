@@ -88,7 +88,11 @@ func (n *Nodes) downloadFile(ctx context.Context, routingKey, fileDigest digest.
 }
 
 // DownloadView returns the consensus view of one batch. It reuses buffer if that is large enough.
-func (n *Nodes) DownloadView(ctx context.Context, modelDigest, fileDigest digest.Digest, buffer []byte) ([]byte, error) {
+func (n *Nodes) DownloadView(
+	ctx context.Context,
+	modelDigest, fileDigest digest.Digest,
+	buffer []byte,
+) ([]byte, error) {
 	request := download{path: rpc.ExpandPath(protocol.ViewRoute, modelDigest, fileDigest), buffer: buffer}
 	return request.fetchFile(ctx, n, n.routeRead(fileDigest))
 }
@@ -119,13 +123,16 @@ type download struct {
 
 // traceProgress keeps the attempt alive while the server reports that the file is queued or loading.
 func (a *attempt) traceProgress(ctx context.Context) context.Context {
-	return httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{Got1xxResponse: func(status int, _ textproto.MIMEHeader) error {
-		a.reportProgress()
-		if status == http.StatusProcessing {
-			a.recordBusyReport()
-		}
-		return nil
-	}})
+	return httptrace.WithClientTrace(
+		ctx,
+		&httptrace.ClientTrace{Got1xxResponse: func(status int, _ textproto.MIMEHeader) error {
+			a.reportProgress()
+			if status == http.StatusProcessing {
+				a.recordBusyReport()
+			}
+			return nil
+		}},
+	)
 }
 
 // fetchFile starts again if the retry timeout was spent in a node's queue, and not on failures.

@@ -30,19 +30,23 @@ func TestDownloadFailsOverPastStalledCorruptAndOutdatedNodes(t *testing.T) {
 	route := nodes.routeRead(digest.Sum(content))
 	order := nodes.rankAddresses(route)
 	for _, server := range alliance.StorageNodes {
-		server.Router.HandleRoute(http.MethodGet, protocol.FileRoute, func(writer http.ResponseWriter, request *http.Request, _ protocol.Peer) (err error) {
-			switch slices.Index(order, server.Address) {
-			case 0:
-				<-request.Context().Done()
-			case 1:
-				_, err = writer.Write([]byte("corrupt content"))
-			case 2:
-				err = protocol.NewError(protocol.CodeNotFound, "no such file")
-			default:
-				_, err = writer.Write(content)
-			}
-			return err
-		})
+		server.Router.HandleRoute(
+			http.MethodGet,
+			protocol.FileRoute,
+			func(writer http.ResponseWriter, request *http.Request, _ protocol.Peer) (err error) {
+				switch slices.Index(order, server.Address) {
+				case 0:
+					<-request.Context().Done()
+				case 1:
+					_, err = writer.Write([]byte("corrupt content"))
+				case 2:
+					err = protocol.NewError(protocol.CodeNotFound, "no such file")
+				default:
+					_, err = writer.Write(content)
+				}
+				return err
+			},
+		)
 	}
 	file, err := nodes.DownloadFile(t.Context(), digest.Sum(content), nil)
 	require.NoError(t, err)
@@ -64,22 +68,41 @@ func TestABatchIsReadFromTheNodeThatTookItsUpload(t *testing.T) {
 	var addresses []string
 	for _, server := range alliance.StorageNodes {
 		addresses = append(addresses, server.Address)
-		server.Router.HandleRoute(http.MethodPost, uploadRoute, func(writer http.ResponseWriter, request *http.Request, _ protocol.Peer) error {
-			rpc.WriteResponse(writer, request, protocol.Release{FileDigest: digest.Sum([]byte(server.Address))})
-			return nil
-		})
-		server.Router.HandleRoute(http.MethodGet, protocol.FileRoute, func(writer http.ResponseWriter, _ *http.Request, _ protocol.Peer) error {
-			_, err := writer.Write([]byte(server.Address))
-			return err
-		})
+		server.Router.HandleRoute(
+			http.MethodPost,
+			uploadRoute,
+			func(writer http.ResponseWriter, request *http.Request, _ protocol.Peer) error {
+				rpc.WriteResponse(writer, request, protocol.Release{FileDigest: digest.Sum([]byte(server.Address))})
+				return nil
+			},
+		)
+		server.Router.HandleRoute(
+			http.MethodGet,
+			protocol.FileRoute,
+			func(writer http.ResponseWriter, _ *http.Request, _ protocol.Peer) error {
+				_, err := writer.Write([]byte(server.Address))
+				return err
+			},
+		)
 	}
 	nodes := NewNodes(alliance.Operator)
 	nodes.SetAddresses(addresses)
 	for _, releaseID := range []string{"a", "b", "c", "d"} {
-		manifest := protocol.Signed[protocol.Manifest]{Statement: protocol.Manifest{Site: "site-1", ReleaseID: releaseID}}
+		manifest := protocol.Signed[protocol.Manifest]{
+			Statement: protocol.Manifest{Site: "site-1", ReleaseID: releaseID},
+		}
 		release, err := nodes.UploadBatch(t.Context(), manifest, []byte("content"))
 		require.NoError(t, err)
-		_, err = nodes.DownloadEntry(t.Context(), &protocol.Entry{Kind: protocol.EntryBatch, Site: "site-1", ReleaseID: releaseID, FileDigest: release.FileDigest}, nil)
+		_, err = nodes.DownloadEntry(
+			t.Context(),
+			&protocol.Entry{
+				Kind:       protocol.EntryBatch,
+				Site:       "site-1",
+				ReleaseID:  releaseID,
+				FileDigest: release.FileDigest,
+			},
+			nil,
+		)
 		require.NoError(t, err)
 	}
 	require.Empty(t, nodes.demotedUntil, "any other node serves the wrong content")

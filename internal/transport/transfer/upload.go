@@ -26,7 +26,11 @@ var refusalsBeforeLookup = []protocol.Code{protocol.CodeForbidden, protocol.Code
 
 // UploadBatch sends content until a storage node acknowledges or refuses it. It does not retain
 // content. Several nodes may receive it; the ledger registers one of their files.
-func (n *Nodes) UploadBatch(ctx context.Context, manifest protocol.Signed[protocol.Manifest], content []byte) (protocol.Release, error) {
+func (n *Nodes) UploadBatch(
+	ctx context.Context,
+	manifest protocol.Signed[protocol.Manifest],
+	content []byte,
+) (protocol.Release, error) {
 	u := &upload{
 		// With Expect, neither a refusal nor a hedge against a silent node costs bandwidth.
 		header:  http.Header{protocol.ManifestHeader: {rpc.EncodeHeader(manifest)}, "Expect": {"100-continue"}},
@@ -37,7 +41,11 @@ func (n *Nodes) UploadBatch(ctx context.Context, manifest protocol.Signed[protoc
 	route := n.routeUpload(computeReleaseKey(manifest.Statement.Site, manifest.Statement.ReleaseID), len(content))
 	release, err := runWithFailover(ctx, n, route, u.send)
 	if u.mayBeRegistered.Load() && slices.Contains(refusalsBeforeLookup, protocol.GetCode(err)) {
-		err = protocol.NewError(protocol.CodeOutcomeUnknown, "an earlier attempt may have been registered, and its retry was refused: %v", err)
+		err = protocol.NewError(
+			protocol.CodeOutcomeUnknown,
+			"an earlier attempt may have been registered, and its retry was refused: %v",
+			err,
+		)
 	}
 	return release, err
 }
@@ -65,7 +73,12 @@ func (u *upload) send(ctx context.Context, current *attempt) (release protocol.R
 	})
 	body := &attemptBody{content: u.content, attempt: current}
 	response, err := current.client.Send(
-		ctx, http.MethodPost, current.address, protocol.UploadRoute.Path, u.header.Clone(), io.NewSectionReader(body, 0, u.size),
+		ctx,
+		http.MethodPost,
+		current.address,
+		protocol.UploadRoute.Path,
+		u.header.Clone(),
+		io.NewSectionReader(body, 0, u.size),
 	)
 	if err == nil {
 		if response.Header.Get(protocol.QueuedHeader) != "" {
@@ -77,7 +90,12 @@ func (u *upload) send(ctx context.Context, current *attempt) (release protocol.R
 		return release, err
 	}
 	if body.state.CompareAndSwap(bodyUnread, bodyClosed) {
-		return release, protocol.NewError(protocol.CodeUnavailable, "%s did not ask for the batch: %v", current.address, err)
+		return release, protocol.NewError(
+			protocol.CodeUnavailable,
+			"%s did not ask for the batch: %v",
+			current.address,
+			err,
+		)
 	}
 	u.mayBeRegistered.Store(true)
 	return release, err

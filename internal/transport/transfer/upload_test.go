@@ -22,9 +22,13 @@ import (
 func startScriptedNode(t *testing.T, method string, route protocol.Route, handlers ...rpc.RouteHandler) *Nodes {
 	alliance := rpctest.StartAlliance(t, 1)
 	var requestCount atomic.Int64
-	alliance.StorageNodes[0].Router.HandleRoute(method, route, func(writer http.ResponseWriter, request *http.Request, peer protocol.Peer) error {
-		return handlers[min(int(requestCount.Add(1)), len(handlers))-1](writer, request, peer)
-	})
+	alliance.StorageNodes[0].Router.HandleRoute(
+		method,
+		route,
+		func(writer http.ResponseWriter, request *http.Request, peer protocol.Peer) error {
+			return handlers[min(int(requestCount.Add(1)), len(handlers))-1](writer, request, peer)
+		},
+	)
 	nodes := NewNodes(alliance.Operator)
 	nodes.SetAddresses([]string{alliance.StorageNodes[0].Address})
 	return nodes
@@ -45,7 +49,13 @@ func TestRefusalAfterALostAcknowledgementLeavesTheOutcomeUnknown(t *testing.T) {
 		{protocol.CodeOutcomeUnknown, protocol.CodeConflict, protocol.CodeConflict},
 		{protocol.CodeUnavailable, protocol.CodeForbidden, protocol.CodeForbidden},
 	} {
-		nodes := startScriptedNode(t, http.MethodPost, route, newFailingHandler(codes.first), newFailingHandler(codes.second))
+		nodes := startScriptedNode(
+			t,
+			http.MethodPost,
+			route,
+			newFailingHandler(codes.first),
+			newFailingHandler(codes.second),
+		)
 		_, err := nodes.UploadBatch(t.Context(), protocol.Signed[protocol.Manifest]{}, []byte("content"))
 		require.Equal(t, codes.expected, protocol.GetCode(err), "%+v: %v", codes, err)
 	}
@@ -83,21 +93,25 @@ func startStallingNodes(t *testing.T, readSize int64) (nodes *Nodes, stalledNode
 	route := protocol.Route{Path: protocol.UploadRoute.Path, Roles: []protocol.Role{protocol.RoleOperator}}
 	bodyCount = new(atomic.Int64)
 	for _, server := range alliance.StorageNodes {
-		server.Router.HandleRoute(http.MethodPost, route, func(writer http.ResponseWriter, request *http.Request, _ protocol.Peer) error {
-			if slices.Index(order, server.Address) < 2 {
-				if _, err := io.CopyN(io.Discard, request.Body, readSize); err == nil {
-					stalledNodes.Store(server.Address, nil)
+		server.Router.HandleRoute(
+			http.MethodPost,
+			route,
+			func(writer http.ResponseWriter, request *http.Request, _ protocol.Peer) error {
+				if slices.Index(order, server.Address) < 2 {
+					if _, err := io.CopyN(io.Discard, request.Body, readSize); err == nil {
+						stalledNodes.Store(server.Address, nil)
+					}
+					<-t.Context().Done()
+					return nil
 				}
-				<-t.Context().Done()
+				if _, err := io.Copy(io.Discard, request.Body); err != nil {
+					return err
+				}
+				bodyCount.Add(1)
+				rpc.WriteResponse(writer, request, protocol.Release{Sequence: 1})
 				return nil
-			}
-			if _, err := io.Copy(io.Discard, request.Body); err != nil {
-				return err
-			}
-			bodyCount.Add(1)
-			rpc.WriteResponse(writer, request, protocol.Release{Sequence: 1})
-			return nil
-		})
+			},
+		)
 	}
 	return nodes, stalledNodes, bodyCount
 }
@@ -134,19 +148,23 @@ func TestRefusalOfAHedgeDoesNotHideTheFirstAcknowledgement(t *testing.T) {
 	var addresses []string
 	for _, server := range alliance.StorageNodes {
 		addresses = append(addresses, server.Address)
-		server.Router.HandleRoute(http.MethodPost, route, func(writer http.ResponseWriter, request *http.Request, _ protocol.Peer) error {
-			if requestCount.Add(1) == 2 {
-				<-received
-				close(refused)
-				return protocol.NewError(protocol.CodeOverQuota, "scripted failure")
-			}
-			_, err := io.Copy(io.Discard, request.Body)
-			close(received)
-			<-refused
-			time.Sleep(100 * time.Millisecond)
-			rpc.WriteResponse(writer, request, protocol.Release{Sequence: 1})
-			return err
-		})
+		server.Router.HandleRoute(
+			http.MethodPost,
+			route,
+			func(writer http.ResponseWriter, request *http.Request, _ protocol.Peer) error {
+				if requestCount.Add(1) == 2 {
+					<-received
+					close(refused)
+					return protocol.NewError(protocol.CodeOverQuota, "scripted failure")
+				}
+				_, err := io.Copy(io.Discard, request.Body)
+				close(received)
+				<-refused
+				time.Sleep(100 * time.Millisecond)
+				rpc.WriteResponse(writer, request, protocol.Release{Sequence: 1})
+				return err
+			},
+		)
 	}
 	nodes := NewNodes(alliance.Operator)
 	nodes.SetAddresses(addresses)

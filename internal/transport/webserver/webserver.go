@@ -51,7 +51,10 @@ func (c Config) Listen() (*Listener, error) {
 		return nil, err
 	}
 	if opened.tlsConfig == nil && !address.IP.IsLoopback() {
-		return nil, fmt.Errorf("%s is reachable from other machines, so it requires --tls-certificate and --tls-key", c.Address)
+		return nil, fmt.Errorf(
+			"%s is reachable from other machines, so it requires --tls-certificate and --tls-key",
+			c.Address,
+		)
 	}
 	if opened.listener, err = net.ListenTCP("tcp", address); err != nil {
 		return nil, err
@@ -78,7 +81,11 @@ func LoadToken(path string) (Token, error) {
 	}
 	token := Token(strings.TrimSpace(string(content)))
 	if err == nil && len(token) < minTokenLength {
-		err = fmt.Errorf("the token in %s has fewer than %d characters; delete the file to get a new one", path, minTokenLength)
+		err = fmt.Errorf(
+			"the token in %s has fewer than %d characters; delete the file to get a new one",
+			path,
+			minTokenLength,
+		)
 	}
 	return token, err
 }

@@ -21,7 +21,13 @@ const (
 // simulateBackground returns about patientCount one-row patients, under a schema with rowBound.
 func simulateBackground(source *schema.Schema, patientCount, rowBound int) *dataset.Dataset {
 	simulated := simulator.Simulate(source, 1, 0, patientCount)
-	definition := schema.Schema{Name: "audit", Kind: source.Kind, PatientID: "patient", MaxRowsPerPatient: rowBound, Label: source.Label}
+	definition := schema.Schema{
+		Name:              "audit",
+		Kind:              source.Kind,
+		PatientID:         "patient",
+		MaxRowsPerPatient: rowBound,
+		Label:             source.Label,
+	}
 	definition.Columns = selectAudited(source, source.Columns)
 	data := &dataset.Dataset{PatientCount: simulated.RowCount(), Columns: selectAudited(source, simulated.Columns)}
 	for row := range simulated.RowCount() {

@@ -120,7 +120,10 @@ func trainDistinguisher(trials [2][]features) features {
 		weights[name] = difference / (variances[0] + variances[1] + 0.01*difference*difference + 1e-30)
 		separations[name] = weights[name] * difference
 	}
-	names := slices.SortedFunc(maps.Keys(weights), func(a, b string) int { return cmp.Compare(separations[b], separations[a]) })
+	names := slices.SortedFunc(
+		maps.Keys(weights),
+		func(a, b string) int { return cmp.Compare(separations[b], separations[a]) },
+	)
 	for _, name := range names[min(len(names), attackFeatureCount):] {
 		delete(weights, name)
 	}

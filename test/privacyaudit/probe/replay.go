@@ -52,9 +52,19 @@ type replaySetting struct {
 // listReplaySettings has large epsilons to reach the code paths of large datasets, such as a label
 // model with pairs, and large row bounds to reach class priorities.
 func (t target) listReplaySettings() []replaySetting {
-	settings := []replaySetting{{declaredEpsilon, 4, false}, {declaredEpsilon, 1, false}, {30, 4, false}, {10, 40, false}}
+	settings := []replaySetting{
+		{declaredEpsilon, 4, false},
+		{declaredEpsilon, 1, false},
+		{30, 4, false},
+		{10, 40, false},
+	}
 	if t.isGenerator && t.schema.Kind == schema.KindTable {
-		settings = append(settings, replaySetting{300, 1, false}, replaySetting{300, 40, false}, replaySetting{300, 4, true})
+		settings = append(
+			settings,
+			replaySetting{300, 1, false},
+			replaySetting{300, 40, false},
+			replaySetting{300, 4, true},
+		)
 	}
 	return settings
 }
@@ -62,7 +72,11 @@ func (t target) listReplaySettings() []replaySetting {
 func (t target) listPlantedPatients() []cellSource {
 	patients := []cellSource{buildOutlierCells, buildZeroCells, buildTypicalCells}
 	if t.isLabelModel || (t.isGenerator && t.schema.Kind == schema.KindTable) {
-		return append(patients, swapLabel(buildOutlierCells, buildZeroCells), swapLabel(buildZeroCells, buildOutlierCells))
+		return append(
+			patients,
+			swapLabel(buildOutlierCells, buildZeroCells),
+			swapLabel(buildZeroCells, buildOutlierCells),
+		)
 	}
 	return patients
 }
@@ -87,7 +101,12 @@ func auditByReplay(t target) (result replayResult) {
 			actual := t.fitArtifact(plantPatient(data, buildCells), accountant).Marshal()
 			r.check(bytes.Equal(expected, actual), "equal releases gave different artifacts")
 			r.check(r.replayedCount == len(r.releases), "replayed %d of %d releases", r.replayedCount, len(r.releases))
-			r.check(r.rho <= accountant.Rho(), "planted patient loses rho %g; the budget is %g", r.rho, accountant.Rho())
+			r.check(
+				r.rho <= accountant.Rho(),
+				"planted patient loses rho %g; the budget is %g",
+				r.rho,
+				accountant.Rho(),
+			)
 			result.ReleaseCount += r.replayedCount
 			result.BudgetFraction = max(result.BudgetFraction, r.rho/accountant.Rho())
 			result.Violations = r.violations
@@ -117,7 +136,13 @@ func (r *replay) recordRelease(key string, _ dp.Mechanism, input []int64, _ int6
 	return output
 }
 
-func (r *replay) replayRelease(key string, mechanism dp.Mechanism, input []int64, sensitivity int64, output dp.Noisy) dp.Noisy {
+func (r *replay) replayRelease(
+	key string,
+	mechanism dp.Mechanism,
+	input []int64,
+	sensitivity int64,
+	output dp.Noisy,
+) dp.Noisy {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	recorded := r.releases[key]
@@ -135,7 +160,13 @@ func (r *replay) replayRelease(key string, mechanism dp.Mechanism, input []int64
 		}
 	}
 	distance := math.Sqrt(squaredDistance)
-	r.check(distance <= float64(sensitivity), "release %s moved by %g; its declared sensitivity is %d", key, distance, sensitivity)
+	r.check(
+		distance <= float64(sensitivity),
+		"release %s moved by %g; its declared sensitivity is %d",
+		key,
+		distance,
+		sensitivity,
+	)
 	if strings.HasSuffix(key, ":correlations") {
 		r.transportCount++
 	}

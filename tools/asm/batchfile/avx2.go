@@ -44,7 +44,11 @@ func emitShuffleLoop(body func(shuffleOperands)) {
 }
 
 func generateRemoveMissingAVX2() {
-	TEXT("removeMissingAVX2", NOSPLIT, "func(presentCodes, bitmap, codes *byte, shuffles *[256][8]byte, blockCount int, missingCode uint32) int")
+	TEXT(
+		"removeMissingAVX2",
+		NOSPLIT,
+		"func(presentCodes, bitmap, codes *byte, shuffles *[256][8]byte, blockCount int, missingCode uint32) int",
+	)
 	Pragma("noescape")
 	emitShuffleLoop(func(o shuffleOperands) {
 		group := XMM()
@@ -62,7 +66,11 @@ func generateRemoveMissingAVX2() {
 }
 
 func generateInsertMissingAVX2() {
-	TEXT("insertMissingAVX2", NOSPLIT, "func(codes, bitmap, presentCodes *byte, shuffles *[256][8]byte, blockCount int, missingCode uint32) int")
+	TEXT(
+		"insertMissingAVX2",
+		NOSPLIT,
+		"func(codes, bitmap, presentCodes *byte, shuffles *[256][8]byte, blockCount int, missingCode uint32) int",
+	)
 	Pragma("noescape")
 	emitShuffleLoop(func(o shuffleOperands) {
 		group := XMM()

@@ -65,7 +65,11 @@ func emitBlockLoop(body func(codes, bitmap, presentCodes Mem, missing reg.VecVir
 }
 
 func generateRemoveMissingAVX512() {
-	TEXT("removeMissingAVX512", NOSPLIT, "func(presentCodes, bitmap, codes *byte, blockCount int, missingCode uint32) int")
+	TEXT(
+		"removeMissingAVX512",
+		NOSPLIT,
+		"func(presentCodes, bitmap, codes *byte, blockCount int, missingCode uint32) int",
+	)
 	Pragma("noescape")
 	emitBlockLoop(func(codes, bitmap, presentCodes Mem, missing reg.VecVirtual, presenceBits reg.Register) {
 		block := ZMM()
@@ -82,7 +86,11 @@ func generateRemoveMissingAVX512() {
 }
 
 func generateInsertMissingAVX512() {
-	TEXT("insertMissingAVX512", NOSPLIT, "func(codes, bitmap, presentCodes *byte, blockCount int, missingCode uint32) int")
+	TEXT(
+		"insertMissingAVX512",
+		NOSPLIT,
+		"func(codes, bitmap, presentCodes *byte, blockCount int, missingCode uint32) int",
+	)
 	Pragma("noescape")
 	emitBlockLoop(func(codes, bitmap, presentCodes Mem, missing reg.VecVirtual, presenceBits reg.Register) {
 		block := ZMM()

@@ -48,7 +48,11 @@ func splitNibbles(low, high reg.VecVirtual, nibbleMask operand.Mem) (_, _ reg.Ve
 // generatePartitionAVX2 translates 128 codes at a time, then writes two words of every set.
 func generatePartitionAVX2(nibbleMask operand.Mem) {
 	const codeCount = partitionVectorCount * avx2VectorSize
-	build.TEXT("partitionAVX2", build.NOSPLIT, "func(sets *uint64, codes *byte, steps *[3]uint64, stepCount, wordCount, setCount int)")
+	build.TEXT(
+		"partitionAVX2",
+		build.NOSPLIT,
+		"func(sets *uint64, codes *byte, steps *[3]uint64, stepCount, wordCount, setCount int)",
+	)
 	build.Pragma("noescape")
 	sets := loadParameter("sets")
 	codes := loadParameter("codes")
@@ -119,7 +123,11 @@ func generateSelectRangeAVX2() {
 // generateAddLookupsAVX2 translates 128 codes at a time, and adds the entries to 16-bit sums.
 func generateAddLookupsAVX2(nibbleMask operand.Mem) {
 	const codeCount = partitionVectorCount * avx2VectorSize
-	build.TEXT("addLookupsAVX2", build.NOSPLIT, "func(sums *uint16, codes *byte, steps *[3]uint64, stepCount, codeCount int)")
+	build.TEXT(
+		"addLookupsAVX2",
+		build.NOSPLIT,
+		"func(sums *uint16, codes *byte, steps *[3]uint64, stepCount, codeCount int)",
+	)
 	build.Pragma("noescape")
 	sums := loadParameter("sums")
 	codes := loadParameter("codes")
@@ -167,37 +175,47 @@ func emitTranslation(codes reg.Register, nibbleMask operand.Mem) (bins [partitio
 func generateSumIntersectionsAVX2(nibbleMask operand.Mem) {
 	lowTable := declareLaneTable("lowNibbleCounts", func(nibble uint8) int { return 4 + bits.OnesCount8(nibble) })
 	highTable := declareLaneTable("highNibbleCounts", func(nibble uint8) int { return 4 - bits.OnesCount8(nibble) })
-	emitSumFunction("sumIntersectionsAVX2", []int{4, 3, 2, 1}, func(sums reg.Register, pointers []reg.Register, mask, weights, setSize reg.Register) {
-		totals := make([]splitTotal, len(pointers))
-		for index := range totals {
-			totals[index] = splitTotal{newZeroVector(), newZeroVector()}
-		}
-		lowCounts := build.YMM()
-		highCounts := build.YMM()
-		offset := build.GP64()
-		build.VMOVDQU(lowTable, lowCounts)
-		build.VMOVDQU(highTable, highCounts)
-		weightVector := operand.Mem{Base: weights, Index: offset, Scale: 1}
-		emitWeightLoops(fmt.Sprint(len(pointers)), weightVector, setSize, func(isWide bool) {
-			lowMask, highMask := loadNibbles(operand.Mem{Base: mask, Index: offset, Scale: 1}, nibbleMask)
-			lowWeights := build.YMM()
-			highWeights := build.YMM()
-			build.VMOVDQU(weightVector, lowWeights)
-			if isWide {
-				build.VPSRLQ(operand.U8(32), lowWeights, highWeights)
+	emitSumFunction(
+		"sumIntersectionsAVX2",
+		[]int{4, 3, 2, 1},
+		func(sums reg.Register, pointers []reg.Register, mask, weights, setSize reg.Register) {
+			totals := make([]splitTotal, len(pointers))
+			for index := range totals {
+				totals[index] = splitTotal{newZeroVector(), newZeroVector()}
 			}
-			for index, total := range totals {
-				counts := emitBitCounts(operand.Mem{Base: pointers[index], Index: offset, Scale: 1}, lowMask, highMask, lowCounts, highCounts)
+			lowCounts := build.YMM()
+			highCounts := build.YMM()
+			offset := build.GP64()
+			build.VMOVDQU(lowTable, lowCounts)
+			build.VMOVDQU(highTable, highCounts)
+			weightVector := operand.Mem{Base: weights, Index: offset, Scale: 1}
+			emitWeightLoops(fmt.Sprint(len(pointers)), weightVector, setSize, func(isWide bool) {
+				lowMask, highMask := loadNibbles(operand.Mem{Base: mask, Index: offset, Scale: 1}, nibbleMask)
+				lowWeights := build.YMM()
+				highWeights := build.YMM()
+				build.VMOVDQU(weightVector, lowWeights)
 				if isWide {
-					emitMultiplyAdd(total.high, counts, highWeights, build.YMM())
+					build.VPSRLQ(operand.U8(32), lowWeights, highWeights)
 				}
-				emitMultiplyAdd(total.low, counts, lowWeights, counts)
+				for index, total := range totals {
+					counts := emitBitCounts(
+						operand.Mem{Base: pointers[index], Index: offset, Scale: 1},
+						lowMask,
+						highMask,
+						lowCounts,
+						highCounts,
+					)
+					if isWide {
+						emitMultiplyAdd(total.high, counts, highWeights, build.YMM())
+					}
+					emitMultiplyAdd(total.low, counts, lowWeights, counts)
+				}
+			})
+			for index, total := range totals {
+				total.storeSum(operand.Mem{Base: sums, Disp: index * wordSize})
 			}
-		})
-		for index, total := range totals {
-			total.storeSum(operand.Mem{Base: sums, Disp: index * wordSize})
-		}
-	})
+		},
+	)
 }
 
 // emitWeightLoops advances the index of weights from 0 to setSize. It runs the cheaper body until

@@ -16,7 +16,11 @@ const (
 
 // generatePartitionAVX512 translates 512 codes at a time, then writes one cache line of every set.
 func generatePartitionAVX512() {
-	build.TEXT("partitionAVX512", build.NOSPLIT, "func(sets *uint64, codes *byte, binOfCode *[256]byte, wordCount, setCount int)")
+	build.TEXT(
+		"partitionAVX512",
+		build.NOSPLIT,
+		"func(sets *uint64, codes *byte, binOfCode *[256]byte, wordCount, setCount int)",
+	)
 	build.Pragma("noescape")
 	sets := loadParameter("sets")
 	codes := loadParameter("codes")
@@ -70,11 +74,15 @@ func generatePartitionAVX512() {
 
 // generateSumIntersectionsAVX512 handles four sets at a time, which share the loads of mask and weights.
 func generateSumIntersectionsAVX512() {
-	emitSumFunction("sumIntersectionsAVX512", []int{4, 1}, func(sums reg.Register, pointers []reg.Register, mask, weights, setSize reg.Register) {
-		for index, total := range emitWeightedCounts(pointers, mask, weights, setSize) {
-			emitHorizontalSum(total, operand.Mem{Base: sums, Disp: index * wordSize})
-		}
-	})
+	emitSumFunction(
+		"sumIntersectionsAVX512",
+		[]int{4, 1},
+		func(sums reg.Register, pointers []reg.Register, mask, weights, setSize reg.Register) {
+			for index, total := range emitWeightedCounts(pointers, mask, weights, setSize) {
+				emitHorizontalSum(total, operand.Mem{Base: sums, Disp: index * wordSize})
+			}
+		},
+	)
 }
 
 // emitWeightedCounts returns the lane totals of the sets at pointers.

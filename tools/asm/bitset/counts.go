@@ -30,7 +30,11 @@ func generateElementwise(name, elementType string, operation func(first, second,
 
 // generateSumByCode uses TZCNT. The Go compiler emits BSF, which is microcoded on AMD processors.
 func generateSumByCode() {
-	build.TEXT("sumByCodeBMI1", build.NOSPLIT, "func(sums *[256]uint64, codes *byte, mask, weights *uint64, wordCount int)")
+	build.TEXT(
+		"sumByCodeBMI1",
+		build.NOSPLIT,
+		"func(sums *[256]uint64, codes *byte, mask, weights *uint64, wordCount int)",
+	)
 	build.Pragma("noescape")
 	sums := loadParameter("sums")
 	codes := loadParameter("codes")
@@ -64,7 +68,11 @@ func generateSumByCode() {
 // generateFindExcess implements bitset.FindExcess for a count that is a positive multiple of 8.
 func generateFindExcess() {
 	const laneCount, isGreater = 8, 0x1e
-	build.TEXT("findExcessAVX2", build.NOSPLIT, "func(hits, misses *uint16, odds *float32, scale, limit float32, count int) int")
+	build.TEXT(
+		"findExcessAVX2",
+		build.NOSPLIT,
+		"func(hits, misses *uint16, odds *float32, scale, limit float32, count int) int",
+	)
 	build.Pragma("noescape")
 	hits := loadParameter("hits")
 	misses := loadParameter("misses")

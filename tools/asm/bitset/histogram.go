@@ -31,7 +31,11 @@ func emitCheckedLoop(loadKey, emitBody func(index, key reg.Register)) {
 // generateCountByClass needs 3 instructions for a cell, where the Go compiler emits 9.
 func generateCountByClass() {
 	const counterSize, classShift = 4, 13
-	build.TEXT("countByClassAMD64", build.NOSPLIT, "func(byClass *[8][256]uint32, labels *byte, columns *[8]*byte, count, keyCount int) int")
+	build.TEXT(
+		"countByClassAMD64",
+		build.NOSPLIT,
+		"func(byClass *[8][256]uint32, labels *byte, columns *[8]*byte, count, keyCount int) int",
+	)
 	build.Pragma("noescape")
 	getCell := addressColumns()
 	byClass := loadParameter("byClass")
@@ -50,7 +54,11 @@ func generateCountByClass() {
 
 func generateCountInterleaved() {
 	const counterSize = 2
-	build.TEXT("countInterleavedAMD64", build.NOSPLIT, "func(counts *[2048]uint16, interleaved *byte, rows *uint32, count, keyCount int) int")
+	build.TEXT(
+		"countInterleavedAMD64",
+		build.NOSPLIT,
+		"func(counts *[2048]uint16, interleaved *byte, rows *uint32, count, keyCount int) int",
+	)
 	build.Pragma("noescape")
 	counts := loadParameter("counts")
 	interleaved := loadParameter("interleaved")

@@ -25,7 +25,11 @@ func main() {
 	generateCountInterleaved()
 	generatePackTile(nibbleMask)
 	generateCountPanel()
-	generateElementwise("addCountsAVX2", "uint16", func(first, second, output operand.Op) { build.VPADDW(first, second, output) })
+	generateElementwise(
+		"addCountsAVX2",
+		"uint16",
+		func(first, second, output operand.Op) { build.VPADDW(first, second, output) },
+	)
 	generateElementwise("intersectAVX2", "uint64", build.VPAND)
 	generateElementwise("uniteAVX2", "uint64", build.VPOR)
 	generateFindExcess()
@@ -40,7 +44,11 @@ func loadParameter(name string) reg.Register { return build.Load(build.Param(nam
 
 // emitSumFunction processes the sets in groups of the given widths, in decreasing order. sumGroup
 // writes to sums one total for each of pointers.
-func emitSumFunction(name string, widths []int, sumGroup func(sums reg.Register, pointers []reg.Register, mask, weights, setSize reg.Register)) {
+func emitSumFunction(
+	name string,
+	widths []int,
+	sumGroup func(sums reg.Register, pointers []reg.Register, mask, weights, setSize reg.Register),
+) {
 	build.TEXT(name, build.NOSPLIT, "func(sums, sets, mask, weights *uint64, wordCount, stride, setCount int)")
 	build.Pragma("noescape")
 	sums := loadParameter("sums")

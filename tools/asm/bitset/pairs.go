@@ -104,7 +104,11 @@ func emitPanelSteps(panels, selectors, tables reg.Register, width int) []nibbleT
 		counts := build.YMM()
 		build.VPSHUFB(operand.Mem{Base: vectors, Disp: index * panelSize}, stepTables[0], sum)
 		for offset := 1; offset < nibbleStepCount; offset++ {
-			build.VPSHUFB(operand.Mem{Base: vectors, Disp: index*panelSize + offset*avx2VectorSize}, stepTables[offset], counts)
+			build.VPSHUFB(
+				operand.Mem{Base: vectors, Disp: index*panelSize + offset*avx2VectorSize},
+				stepTables[offset],
+				counts,
+			)
 			build.VPADDB(counts, sum, sum)
 		}
 		build.VPADDB(sum, total.plain, total.plain)

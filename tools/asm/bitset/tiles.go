@@ -72,7 +72,11 @@ func generateInterleaveColumns() {
 }
 
 func generateGatherRows() {
-	build.TEXT("gatherRowsAVX2", build.NOSPLIT, "func(columns *[8]*byte, interleaved *byte, rows *uint32, rowCount int)")
+	build.TEXT(
+		"gatherRowsAVX2",
+		build.NOSPLIT,
+		"func(columns *[8]*byte, interleaved *byte, rows *uint32, rowCount int)",
+	)
 	build.Pragma("noescape")
 	interleaved := loadParameter("interleaved")
 	rows := loadParameter("rows")

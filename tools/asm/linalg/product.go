@@ -63,8 +63,11 @@ func generateProductKernels() {
 // Strides are in bytes. The mask selects the valid lanes of each row's last vector. AVX2's masked
 // moves are slow, so its last vector starts at lastOffset instead if it has a predecessor to overlap.
 func generateProductKernel(set instructionSet, height, vectorCount int) {
-	TEXT(fmt.Sprintf("multiply%dx%d%s", height, vectorCount, set.name), NOSPLIT,
-		"func(c, a, b *float32, mask *int32, lastOffset, cStride, aRowStride, aDepthStride, bStride, depth int, accumulate bool)")
+	TEXT(
+		fmt.Sprintf("multiply%dx%d%s", height, vectorCount, set.name),
+		NOSPLIT,
+		"func(c, a, b *float32, mask *int32, lastOffset, cStride, aRowStride, aDepthStride, bStride, depth int, accumulate bool)",
+	)
 	Pragma("noescape")
 	loadVector, storeVector := prepareVectorMoves(set, vectorCount)
 	sums := make([]reg.VecVirtual, height*vectorCount)

@@ -56,14 +56,25 @@ func NewCharge(site, table string, kind protocol.ArtifactKind) protocol.Charge {
 // NewManifest describes a batch of the generator that NewCharge charges.
 func NewManifest(site, table, releaseID string) protocol.Manifest {
 	return protocol.Manifest{
-		Site: site, Table: table, ReleaseID: releaseID, RowCount: RowCount,
-		GeneratorID: NewCharge(site, table, protocol.ArtifactGenerator).ArtifactID, ContentDigest: MakeDigest(site, releaseID),
+		Site:      site,
+		Table:     table,
+		ReleaseID: releaseID,
+		RowCount:  RowCount,
+		GeneratorID: NewCharge(
+			site,
+			table,
+			protocol.ArtifactGenerator,
+		).ArtifactID,
+		ContentDigest: MakeDigest(site, releaseID),
 	}
 }
 
 // NewRegistration returns what a storage node would report for an upload that passes inspection.
 // No shard exists.
-func NewRegistration(directory *protocol.Directory, manifest protocol.Signed[protocol.Manifest]) protocol.ReleaseRegistration {
+func NewRegistration(
+	directory *protocol.Directory,
+	manifest protocol.Signed[protocol.Manifest],
+) protocol.ReleaseRegistration {
 	fileDigest := digest.Sum(manifest.Statement.ContentDigest[:])
 	attemptDigest := digest.Sum(fileDigest[:])
 	registration := protocol.ReleaseRegistration{
@@ -75,7 +86,10 @@ func NewRegistration(directory *protocol.Directory, manifest protocol.Signed[pro
 	}
 	for _, node := range directory.StorageNodes {
 		registration.Layout.Nodes = append(registration.Layout.Nodes, node.Name)
-		registration.Layout.ShardDigests = append(registration.Layout.ShardDigests, erasure.ComputeShardDigest(append(fileDigest[:], node.Name...)))
+		registration.Layout.ShardDigests = append(
+			registration.Layout.ShardDigests,
+			erasure.ComputeShardDigest(append(fileDigest[:], node.Name...)),
+		)
 	}
 	if table, err := directory.FindTable(manifest.Statement.Table); err == nil {
 		registration.Inspection = NewStatistics(len(table.InspectionChecks), true)

@@ -31,7 +31,12 @@ func (w *Workload) checkHistory(store kv.Reader) error {
 	for index := range releases {
 		releases[index] = ledger.GetRelease(store, uint64(index+1))
 	}
-	return errors.Join(w.checkBudgets(store, releases), w.checkOutcomes(releases), w.checkPool(store, releases), w.checkQuorums(store, releases))
+	return errors.Join(
+		w.checkBudgets(store, releases),
+		w.checkOutcomes(releases),
+		w.checkPool(store, releases),
+		w.checkQuorums(store, releases),
+	)
 }
 
 func (w *Workload) checkBudgets(store kv.Reader, releases []protocol.Release) error {
@@ -45,7 +50,13 @@ func (w *Workload) checkBudgets(store kv.Reader, releases []protocol.Release) er
 			payers[charge.ArtifactID] = site
 		}
 		if err != nil || total != account.Spent || total.Exceeds(account.Cap) {
-			return fmt.Errorf("P3: the charges of %s sum to %s, with balance %+v and error %v", site, total, account.Balance, err)
+			return fmt.Errorf(
+				"P3: the charges of %s sum to %s, with balance %+v and error %v",
+				site,
+				total,
+				account.Balance,
+				err,
+			)
 		}
 	}
 	for _, release := range releases {

@@ -47,9 +47,16 @@ func NewLedgerAtVersion(version protocol.ClusterVersion, siteCount int, isSigned
 		StorageNodes:   []protocol.Node{{Name: StorageNode.Name, Address: "storage.invalid:7200"}},
 	})
 	MustExecute(l, Operator, ledger.AddTable{
-		Name: TableName, Schema: "{}",
-		ReferenceChecks:  []check.Check{{Name: "label_scan", Advice: "check the labels", Floor: 1, Factor: 2}, {Name: "tails", Floor: 1, Factor: 2}},
-		InspectionChecks: []check.Check{{Name: "duplicates", Floor: 1, Factor: 2}, {Name: "window", Floor: 1, IsWindow: true}},
+		Name:   TableName,
+		Schema: "{}",
+		ReferenceChecks: []check.Check{
+			{Name: "label_scan", Advice: "check the labels", Floor: 1, Factor: 2},
+			{Name: "tails", Floor: 1, Factor: 2},
+		},
+		InspectionChecks: []check.Check{
+			{Name: "duplicates", Floor: 1, Factor: 2},
+			{Name: "window", Floor: 1, IsWindow: true},
+		},
 	})
 	for index := range siteCount {
 		l.AddSite(GetSiteName(index), TableName)
@@ -90,7 +97,11 @@ func GetSitePeer(site string) protocol.Peer {
 func (l *Ledger) JoinSite(site string) {
 	token := MakeDigest("token", site)
 	MustExecute(l, Operator, ledger.Invite{Peer: GetSitePeer(site), TokenDigest: token, Cap: SiteCap})
-	MustExecute(l, Anonymous, ledger.Join{Name: site, TokenDigest: token, KeyDigest: MakeDigest("key", site), SigningKey: GetPublicKey(site)})
+	MustExecute(
+		l,
+		Anonymous,
+		ledger.Join{Name: site, TokenDigest: token, KeyDigest: MakeDigest("key", site), SigningKey: GetPublicKey(site)},
+	)
 }
 
 // AddSite joins a site and charges it a generator and a reference for table.
@@ -121,8 +132,15 @@ func (l *Ledger) NewScore(state *panel.State, validator string, statistics check
 }
 
 // NewSummaryScore is NewScore for a score of the summary with summaryDigest.
-func (l *Ledger) NewSummaryScore(state *panel.State, validator string, statistics check.Statistics, summaryDigest digest.Digest) protocol.ScoreRecord {
-	score := state.RestoreScore(protocol.ScoreRecord{Validator: validator, Statistics: statistics, SummaryDigest: summaryDigest})
+func (l *Ledger) NewSummaryScore(
+	state *panel.State,
+	validator string,
+	statistics check.Statistics,
+	summaryDigest digest.Digest,
+) protocol.ScoreRecord {
+	score := state.RestoreScore(
+		protocol.ScoreRecord{Validator: validator, Statistics: statistics, SummaryDigest: summaryDigest},
+	)
 	return protocol.NewScoreRecord(signStatement(l, validator, score.Statement))
 }
 
@@ -131,10 +149,20 @@ func (l *Ledger) DecideRelease(sequence uint64, statistics check.Statistics) pro
 	state, _ := ledger.GetPanel(l, sequence)
 	for index, validator := range state.ListValidators(len(state.Policy.Validators)) {
 		if state.DecideState() == protocol.StatePending && !state.HasScore(validator) {
-			state.InvitedCount, state.Scores = max(state.InvitedCount, index+1), append(state.Scores, l.NewScore(&state, validator, statistics))
+			state.InvitedCount, state.Scores = max(
+				state.InvitedCount,
+				index+1,
+			), append(
+				state.Scores,
+				l.NewScore(&state, validator, statistics),
+			)
 		}
 	}
-	return MustExecute(l, Coordinator, ledger.RecordScores{Sequence: sequence, InvitedCount: state.InvitedCount, Scores: state.Scores})
+	return MustExecute(
+		l,
+		Coordinator,
+		ledger.RecordScores{Sequence: sequence, InvitedCount: state.InvitedCount, Scores: state.Scores},
+	)
 }
 
 // CalibrateSite completes a calibration release whose statistics are zero, and returns its policy.

@@ -132,7 +132,11 @@ func (w *Workload) NextUpgradeCommand(store kv.Reader, upgradedNames []string, i
 	if !isComplete {
 		return w.NextCommand(store)
 	}
-	return bindCommand(w, Coordinator, ledger.RaiseClusterVersion{Version: protocol.LatestClusterVersion, Coordinators: upgradedNames})()
+	return bindCommand(
+		w,
+		Coordinator,
+		ledger.RaiseClusterVersion{Version: protocol.LatestClusterVersion, Coordinators: upgradedNames},
+	)()
 }
 
 // bindCommand returns a function that encodes command with the time of each attempt.
@@ -183,7 +187,11 @@ func (w *Workload) drawOperatorAction() func() []byte {
 	site := w.drawSite()
 	switch w.random.IntN(4) {
 	case 0:
-		return bindCommand(w, Operator, ledger.SetLimits{Site: site, Cap: budget.Budget{MicroEpsilon: w.random.Int64N(SiteCap.MicroEpsilon)}})
+		return bindCommand(
+			w,
+			Operator,
+			ledger.SetLimits{Site: site, Cap: budget.Budget{MicroEpsilon: w.random.Int64N(SiteCap.MicroEpsilon)}},
+		)
 	case 1:
 		recall := ledger.Recall{RequestID: fmt.Sprint(len(w.history)), Site: site, Reason: "poison"}
 		if w.drawBool(0.5) {
@@ -194,7 +202,12 @@ func (w *Workload) drawOperatorAction() func() []byte {
 	// Only the last site is ever suspended, so that enough validators remain.
 	isSuspended := w.drawBool(0.4)
 	return bindCommand(w, Operator, ledger.SetSuspension{
-		Name: GetSiteName(w.siteCount - 1), IsSuspended: isSuspended, IgnoresCalibrations: isSuspended, Reason: "review",
+		Name: GetSiteName(
+			w.siteCount - 1,
+		),
+		IsSuspended:         isSuspended,
+		IgnoresCalibrations: isSuspended,
+		Reason:              "review",
 	})
 }
 
@@ -222,7 +235,10 @@ func (w *Workload) drawRegistration() func() []byte {
 	return w.bindEntry(func() ledger.BlockEntry {
 		// As at a real leader, each attempt draws another seed.
 		seed := MakeDigest(w.blockRandom.Uint64())
-		return ledger.BlockEntry{Node: StorageNode.Name, Registration: &ledger.RegisterRelease{ReleaseRegistration: registration, Seed: seed}}
+		return ledger.BlockEntry{
+			Node:         StorageNode.Name,
+			Registration: &ledger.RegisterRelease{ReleaseRegistration: registration, Seed: seed},
+		}
 	})
 }
 
@@ -233,7 +249,10 @@ func (w *Workload) drawScores(store kv.Reader) func() []byte {
 	}
 	state := &states[w.random.IntN(len(states))]
 	validatorCount := state.GetRules().ValidatorCount
-	command := ledger.RecordScores{Sequence: state.Sequence, InvitedCount: validatorCount - w.random.IntN(validatorCount/2)}
+	command := ledger.RecordScores{
+		Sequence:     state.Sequence,
+		InvitedCount: validatorCount - w.random.IntN(validatorCount/2),
+	}
 	for _, validator := range state.ListValidators(command.InvitedCount) {
 		if w.isColluder(validator) || w.drawBool(0.8) {
 			isPassing := w.isColluder(validator) == isPoisoned(state.Manifest.ReleaseID)
@@ -243,7 +262,10 @@ func (w *Workload) drawScores(store kv.Reader) func() []byte {
 			if w.takesBlocks && w.blockRandom.IntN(4) > 0 {
 				summaryDigest = MakeDigest("summary", state.Sequence)
 			}
-			command.Scores = append(command.Scores, w.initial.NewSummaryScore(state, validator, statistics, summaryDigest))
+			command.Scores = append(
+				command.Scores,
+				w.initial.NewSummaryScore(state, validator, statistics, summaryDigest),
+			)
 		}
 	}
 	return w.bindEntry(func() ledger.BlockEntry {

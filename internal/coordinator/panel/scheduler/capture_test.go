@@ -34,7 +34,12 @@ type attackedPanel struct {
 }
 
 func newAttackedPanel(policy *protocol.Policy, sequence uint64, isPoisoned bool) *attackedPanel {
-	a := &attackedPanel{random: rand.New(rand.NewPCG(sequence, 0)), isPoisoned: isPoisoned, now: startTime, ranks: make(map[string]int, len(policy.Validators))}
+	a := &attackedPanel{
+		random:     rand.New(rand.NewPCG(sequence, 0)),
+		isPoisoned: isPoisoned,
+		now:        startTime,
+		ranks:      make(map[string]int, len(policy.Validators)),
+	}
 	a.committed = newTestState(policy, policy.Validators[policy.ColluderCount], sequence)
 	if isPoisoned {
 		a.committed.Manifest.Site = policy.Validators[0]
@@ -113,7 +118,13 @@ func simulateAttacks(t *testing.T, siteCount, count int, expected protocol.Relea
 			for sequence := lastSequence.Add(1); sequence <= uint64(count); sequence = lastSequence.Add(1) {
 				attacked := newAttackedPanel(policy, sequence, expected == protocol.StateRejected)
 				if state, err := attacked.runToVerdict(); state != expected || len(attacked.committed.Scores) < 5 {
-					return fmt.Errorf("panel %d ended as %q with %+v and error %v", sequence, state, attacked.committed.ComputeTally(), err)
+					return fmt.Errorf(
+						"panel %d ended as %q with %+v and error %v",
+						sequence,
+						state,
+						attacked.committed.ComputeTally(),
+						err,
+					)
 				}
 			}
 			return nil

@@ -55,8 +55,15 @@ type loadSimulation struct {
 
 func simulateLoad(load scenario, seed uint64) loadResult {
 	s := &loadSimulation{
-		scenario: load, random: rand.New(rand.NewPCG(seed, 0)), policy: newPolicy(load.siteCount), backlog: NewBacklog(),
-		scheduler: newRecordingScheduler(startTime), timers: map[time.Duration][]func(){}, active: make([][]uint64, load.siteCount),
+		scenario: load,
+		random:   rand.New(rand.NewPCG(seed, 0)),
+		policy:   newPolicy(load.siteCount),
+		backlog:  NewBacklog(),
+		scheduler: newRecordingScheduler(
+			startTime,
+		),
+		timers: map[time.Duration][]func(){},
+		active: make([][]uint64, load.siteCount),
 	}
 	publishers := rand.NewZipf(s.random, 1.1, 1, uint64(load.siteCount-1))
 	for ; s.elapsed < load.warmUp+simulatedDuration; s.elapsed += time.Millisecond {
@@ -135,7 +142,10 @@ func (s *loadSimulation) startScores(site int) {
 			endTime += s.drawScoreTime(site).Round(time.Millisecond)
 		}
 		s.timers[endTime] = append(s.timers[endTime], func() {
-			s.active[site] = slices.DeleteFunc(s.active[site], func(sequence uint64) bool { return sequence == state.Sequence })
+			s.active[site] = slices.DeleteFunc(
+				s.active[site],
+				func(sequence uint64) bool { return sequence == state.Sequence },
+			)
 			s.scheduler.AddScore(state.Sequence, newScore(name, !isColluder), s.getTime())
 			s.startScores(site)
 		})
@@ -166,13 +176,54 @@ func (r loadResult) getScoresPerRelease() float64 {
 }
 
 var (
-	healthyLabs  = scenario{name: "healthy", siteCount: 60, releasesPerMinute: 10_000, scoreTime: 20 * time.Millisecond}
-	peakLabs     = scenario{name: "peak_labs", siteCount: 60, releasesPerMinute: 450, scoreTime: 20 * time.Millisecond, colluderCount: 6, pausedCount: 3, slowCount: 3}
-	peakScans    = scenario{name: "peak_scans", siteCount: 60, releasesPerMinute: 50, scoreTime: 200 * time.Millisecond, colluderCount: 6, pausedCount: 3, slowCount: 3}
-	allSlow      = scenario{name: "all_slow", siteCount: 60, releasesPerMinute: 2_000, scoreTime: 20 * time.Millisecond, slowdown: 20}
-	overload     = scenario{name: "overload", siteCount: 60, releasesPerMinute: 4_600, scoreTime: 500 * time.Millisecond, warmUp: 30 * time.Second}
-	sharedCores  = scenario{name: "shared_cores", siteCount: 60, releasesPerMinute: 16_000, scoreTime: 40 * time.Millisecond, sharedCoreCount: 32}
-	largeCluster = scenario{name: "600_sites", siteCount: 600, releasesPerMinute: 10_000, scoreTime: 20 * time.Millisecond, colluderCount: 60, pausedCount: 30}
+	healthyLabs = scenario{name: "healthy", siteCount: 60, releasesPerMinute: 10_000, scoreTime: 20 * time.Millisecond}
+	peakLabs    = scenario{
+		name:              "peak_labs",
+		siteCount:         60,
+		releasesPerMinute: 450,
+		scoreTime:         20 * time.Millisecond,
+		colluderCount:     6,
+		pausedCount:       3,
+		slowCount:         3,
+	}
+	peakScans = scenario{
+		name:              "peak_scans",
+		siteCount:         60,
+		releasesPerMinute: 50,
+		scoreTime:         200 * time.Millisecond,
+		colluderCount:     6,
+		pausedCount:       3,
+		slowCount:         3,
+	}
+	allSlow = scenario{
+		name:              "all_slow",
+		siteCount:         60,
+		releasesPerMinute: 2_000,
+		scoreTime:         20 * time.Millisecond,
+		slowdown:          20,
+	}
+	overload = scenario{
+		name:              "overload",
+		siteCount:         60,
+		releasesPerMinute: 4_600,
+		scoreTime:         500 * time.Millisecond,
+		warmUp:            30 * time.Second,
+	}
+	sharedCores = scenario{
+		name:              "shared_cores",
+		siteCount:         60,
+		releasesPerMinute: 16_000,
+		scoreTime:         40 * time.Millisecond,
+		sharedCoreCount:   32,
+	}
+	largeCluster = scenario{
+		name:              "600_sites",
+		siteCount:         600,
+		releasesPerMinute: 10_000,
+		scoreTime:         20 * time.Millisecond,
+		colluderCount:     60,
+		pausedCount:       30,
+	}
 )
 
 func TestPausedAndSlowSitesDoNotDelayVerdicts(t *testing.T) {

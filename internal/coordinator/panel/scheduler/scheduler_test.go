@@ -16,7 +16,11 @@ import (
 var startTime = time.Unix(1_800_000_000, 0)
 
 func newPolicy(siteCount int) *protocol.Policy {
-	return &protocol.Policy{Validators: makeValidators(siteCount), ColluderCount: panel.GetDefaultColluderCount(siteCount), ReferenceThresholds: []float64{1}}
+	return &protocol.Policy{
+		Validators:          makeValidators(siteCount),
+		ColluderCount:       panel.GetDefaultColluderCount(siteCount),
+		ReferenceThresholds: []float64{1},
+	}
 }
 
 func newTestState(policy *protocol.Policy, publisher string, sequence uint64) panel.State {
@@ -79,7 +83,11 @@ func TestFailingScoreIsCommittedAndWidensThePanel(t *testing.T) {
 	now := startTime.Add(failureCommitDelay)
 	s.CheckTimeouts(now)
 	s.CheckTimeouts(now)
-	require.Equal(t, []protocol.ScoreSet{{Sequence: 1, InvitedCount: 8, Scores: []protocol.ScoreRecord{failure}}}, s.commits)
+	require.Equal(
+		t,
+		[]protocol.ScoreSet{{Sequence: 1, InvitedCount: 8, Scores: []protocol.ScoreRecord{failure}}},
+		s.commits,
+	)
 	s.AddScore(1, newScore(s.invited[7], true), now)
 	require.Len(t, s.commits, 2)
 	require.Contains(t, s.commits[1].Scores, failure)
@@ -162,7 +170,9 @@ func TestCommittedScoreReplacesTheOneThatThisNodeReceived(t *testing.T) {
 		_, err := committed.AddScores(&scores, func(protocol.Signed[protocol.Score]) error { return nil })
 		require.NoError(t, err)
 	}
-	commitScores(protocol.ScoreSet{Sequence: 1, InvitedCount: 6, Scores: []protocol.ScoreRecord{newScore(order[0], false)}})
+	commitScores(
+		protocol.ScoreSet{Sequence: 1, InvitedCount: 6, Scores: []protocol.ScoreRecord{newScore(order[0], false)}},
+	)
 	for _, name := range order[:6] {
 		s.AddScore(1, newScore(name, true), startTime)
 	}

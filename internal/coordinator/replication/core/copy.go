@@ -85,7 +85,13 @@ func (n *Node) receiveState(chunk *CopyChunk) {
 	state := chunk.State
 	request := &n.copier.request
 	if chunk.Sequence == 0 {
-		n.config.Logger.Info("copying the whole state", "source", n.copier.source.Name, "applied_index", state.Applied.Index)
+		n.config.Logger.Info(
+			"copying the whole state",
+			"source",
+			n.copier.source.Name,
+			"applied_index",
+			state.Applied.Index,
+		)
 	}
 	if state.IsLast {
 		request.NextIndex = state.Applied.Index + 1

@@ -62,7 +62,11 @@ func (n *Node) endLeadership() {
 	}
 	n.leadership = nil
 	n.config.Logger.Info("replica stopped leading", "term", ended.term)
-	unknown := protocol.NewError(protocol.CodeOutcomeUnknown, "%s stopped leading before the command was committed", n.config.Self.Name)
+	unknown := protocol.NewError(
+		protocol.CodeOutcomeUnknown,
+		"%s stopped leading before the command was committed",
+		n.config.Self.Name,
+	)
 	for _, sequence := range slices.Sorted(maps.Keys(ended.proposals)) {
 		ended.finishProposal(sequence, nil, unknown)
 	}
@@ -124,7 +128,8 @@ func (n *Node) Propose(proposals ...Proposal) {
 
 // proposeEntries appends the entries of the most recently added proposals.
 func (n *Node) proposeEntries(entries []*raftpb.Entry) {
-	if len(entries) == 0 || n.raft.Step(&raftpb.Message{Type: raftpb.MsgProp.Enum(), From: new(n.id), Entries: entries}) == nil {
+	if len(entries) == 0 ||
+		n.raft.Step(&raftpb.Message{Type: raftpb.MsgProp.Enum(), From: new(n.id), Entries: entries}) == nil {
 		return
 	}
 	// The library drops proposals during a leadership transfer.

@@ -105,7 +105,11 @@ func (l *raftLog) hasEntry(position Position) bool {
 // InitialState implements raft.Storage.
 func (l *raftLog) InitialState() (*raftpb.HardState, *raftpb.ConfState, error) {
 	stored := l.metadata
-	return &raftpb.HardState{Term: &stored.Term, Vote: &stored.Vote, Commit: &stored.Commit}, l.membership.makeConfState(), nil
+	return &raftpb.HardState{
+		Term:   &stored.Term,
+		Vote:   &stored.Vote,
+		Commit: &stored.Commit,
+	}, l.membership.makeConfState(), nil
 }
 
 // Entries implements raft.Storage.

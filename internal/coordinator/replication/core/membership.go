@@ -80,9 +80,22 @@ func (n *Node) AddMember(member protocol.Node, finish func(error)) {
 		n.RequestReadIndex(finish)
 	case conflictIndex >= 0:
 		other := next.Members[conflictIndex]
-		finish(protocol.NewError(protocol.CodeConflict, "coordinator %s at %s has the same name or address; remove it first", other.Name, other.Address))
+		finish(
+			protocol.NewError(
+				protocol.CodeConflict,
+				"coordinator %s at %s has the same name or address; remove it first",
+				other.Name,
+				other.Address,
+			),
+		)
 	case slices.Contains(next.Removed, member.Name):
-		finish(protocol.NewError(protocol.CodeConflict, "the name %s belongs to a removed coordinator; choose another", member.Name))
+		finish(
+			protocol.NewError(
+				protocol.CodeConflict,
+				"the name %s belongs to a removed coordinator; choose another",
+				member.Name,
+			),
+		)
 	default:
 		next.Members = append(slices.Clone(next.Members), member)
 		next.Learners = append(slices.Clone(next.Learners), member.Name)
@@ -95,7 +108,10 @@ func (n *Node) AddMember(member protocol.Node, finish func(error)) {
 func (n *Node) RemoveMember(name string, finish func(error)) {
 	current := n.log.membership
 	next := Membership{
-		Members:  slices.DeleteFunc(slices.Clone(current.Members), func(member protocol.Node) bool { return member.Name == name }),
+		Members: slices.DeleteFunc(
+			slices.Clone(current.Members),
+			func(member protocol.Node) bool { return member.Name == name },
+		),
 		Learners: excludeName(current.Learners, name),
 		Removed:  append(slices.Clone(current.Removed), name),
 	}
@@ -107,7 +123,14 @@ func (n *Node) RemoveMember(name string, finish func(error)) {
 	case len(next.Members) == 0:
 		finish(protocol.NewError(protocol.CodeConflict, "%s is the only coordinator; add another first", name))
 	case !next.hasQuorum(func(voter string) bool { return n.isActive(computeID(voter)) }):
-		finish(protocol.NewError(protocol.CodeUnavailable, "without %s, no majority of the voters %v is reachable; start or remove the others first", name, next.listVoters()))
+		finish(
+			protocol.NewError(
+				protocol.CodeUnavailable,
+				"without %s, no majority of the voters %v is reachable; start or remove the others first",
+				name,
+				next.listVoters(),
+			),
+		)
 	case name == n.config.Self.Name:
 		n.TransferLeadership()
 		finish(n.newNotLeaderError())
@@ -123,7 +146,8 @@ func (n *Node) promoteLearner() {
 	}
 	var name string
 	n.raft.WithProgress(func(id uint64, _ raft.ProgressType, progress tracker.Progress) {
-		hasCaughtUp := progress.State == tracker.StateReplicate && progress.Match+maxPromotionLag >= n.log.metadata.Commit
+		hasCaughtUp := progress.State == tracker.StateReplicate &&
+			progress.Match+maxPromotionLag >= n.log.metadata.Commit
 		if progress.IsLearner && hasCaughtUp && n.isActive(id) {
 			name = n.peers[id].Name
 		}
@@ -148,7 +172,9 @@ func (n *Node) proposeMembership(kind raftpb.ConfChangeType, name string, next M
 		leader.isChangingMembers = false
 		finish(err)
 	}})
-	data, err := proto.Marshal(&raftpb.ConfChange{Id: &sequence, Type: &kind, NodeId: new(computeID(name)), Context: codec.Marshal(next)})
+	data, err := proto.Marshal(
+		&raftpb.ConfChange{Id: &sequence, Type: &kind, NodeId: new(computeID(name)), Context: codec.Marshal(next)},
+	)
 	assertNoError(err)
 	n.proposeEntries([]*raftpb.Entry{{Type: raftpb.EntryConfChange.Enum(), Data: data}})
 }

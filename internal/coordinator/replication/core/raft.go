@@ -51,7 +51,13 @@ func (n *Node) startRaft(term uint64) {
 	n.missingVoters = nil
 	n.election = election{term: n.log.metadata.Term, timeoutTicks: n.computeStaggerTicks()}
 	n.resetAgreement()
-	n.config.Logger.Info("replica joined the group", "term", n.log.metadata.Term, "last_index", n.log.metadata.Last.Index)
+	n.config.Logger.Info(
+		"replica joined the group",
+		"term",
+		n.log.metadata.Term,
+		"last_index",
+		n.log.metadata.Last.Index,
+	)
 }
 
 func (n *Node) adoptTerm(term uint64) {

@@ -113,7 +113,9 @@ func (n *Node) tickPoll() {
 	switch {
 	case n.poll.elapsedTicks >= pollTimeoutTicks:
 		if n.isMajorityLost {
-			n.config.Logger.Error("a majority of the coordinators lost their data; see `cirrus alliance restore --help`")
+			n.config.Logger.Error(
+				"a majority of the coordinators lost their data; see `cirrus alliance restore --help`",
+			)
 		} else {
 			n.config.Logger.Warn("recovery needs a leader, or a reply from every coordinator",
 				"missing", n.missingVoters)
@@ -206,7 +208,10 @@ func (n *Node) evaluatePoll() {
 	best := summary.best.PollReply
 	// A former member recovers too: those that have not applied its removal may need its vote.
 	name := n.config.Self.Name
-	wasAdded := slices.ContainsFunc(best.Memberships, func(m Membership) bool { return m.hasMember(name) || slices.Contains(m.Removed, name) })
+	wasAdded := slices.ContainsFunc(
+		best.Memberships,
+		func(m Membership) bool { return m.hasMember(name) || slices.Contains(m.Removed, name) },
+	)
 	switch {
 	case !wasAdded || len(summary.missing) > 0 || summary.isMajorityLost:
 	case !summary.isStable:
@@ -254,7 +259,8 @@ func (p *poll) summarizeReplies(removed, lost []string) pollSummary {
 	// Any membership in the best log may be in force, unless a later one is known to be committed.
 	memberships := summary.best.PollReply.Memberships
 	for index, membership := range memberships {
-		if index+1 < len(memberships) && (membership.Revision < appliedRevision || slices.ContainsFunc(removed, membership.hasMember)) {
+		if index+1 < len(memberships) &&
+			(membership.Revision < appliedRevision || slices.ContainsFunc(removed, membership.hasMember)) {
 			continue
 		}
 		summary.isMajorityLost = summary.isMajorityLost || membership.hasQuorum(hasLostData)

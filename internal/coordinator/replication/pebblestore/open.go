@@ -107,8 +107,13 @@ func isUnsupportedVersion(err error) bool {
 // quarantineDatabase renames the database at path. It is never deleted: it may be the last copy.
 func quarantineDatabase(path string, cause error) error {
 	target := path + ".corrupt-" + time.Now().UTC().Format("20060102T150405.000")
-	slog.Error("the database is corrupt and will be copied from the other coordinators; delete the renamed one afterwards",
-		"renamed_to", target, "error", cause.Error())
+	slog.Error(
+		"the database is corrupt and will be copied from the other coordinators; delete the renamed one afterwards",
+		"renamed_to",
+		target,
+		"error",
+		cause.Error(),
+	)
 	if err := os.Rename(path, target); err != nil {
 		return err
 	}

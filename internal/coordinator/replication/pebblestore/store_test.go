@@ -70,7 +70,15 @@ func TestTornOrCorruptFileLeavesAPrefixOfTheUpdates(t *testing.T) {
 	random := rand.New(rand.NewPCG(1, 1))
 	for _, pattern := range []string{"MANIFEST-*", "*.log", "OPTIONS-*"} {
 		for range 6 {
-			countUpdates(t, copyWithDamage(t, source, pattern, func(content []byte) []byte { return content[:random.IntN(len(content))] }))
+			countUpdates(
+				t,
+				copyWithDamage(
+					t,
+					source,
+					pattern,
+					func(content []byte) []byte { return content[:random.IntN(len(content))] },
+				),
+			)
 			countUpdates(t, copyWithDamage(t, source, pattern, func(content []byte) []byte {
 				content[random.IntN(len(content))] ^= 1 << random.IntN(8)
 				return content
@@ -78,7 +86,12 @@ func TestTornOrCorruptFileLeavesAPrefixOfTheUpdates(t *testing.T) {
 		}
 	}
 	lastKey, _ := makePair(updateCount - 1)
-	torn := copyWithDamage(t, source, "*.log", func(content []byte) []byte { return content[:bytes.Index(content, lastKey)] })
+	torn := copyWithDamage(
+		t,
+		source,
+		"*.log",
+		func(content []byte) []byte { return content[:bytes.Index(content, lastKey)] },
+	)
 	require.Equal(t, updateCount-1, countUpdates(t, torn))
 	require.Equal(t, updateCount, countUpdates(t, source))
 }

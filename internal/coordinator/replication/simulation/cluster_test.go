@@ -73,10 +73,19 @@ func newCluster(seed uint64, size int, newWorkload func(seed uint64) workload) *
 		genesis = append(genesis, makeMember(index+1))
 	}
 	c := &cluster{
-		random: rand.New(rand.NewPCG(seed, 1)), workload: newWorkload(seed),
-		retainedEntryCount: 1000, chunkSize: 1 << 20, logger: slog.New(slog.DiscardHandler),
-		byName: map[string]*host{}, eventCounts: map[string]int{},
-		history: history{members: genesis, appliedIDs: map[uint64]bool{}, refusedIDs: map[uint64]bool{}, leaderIncarnations: map[uint64]uint64{}},
+		random:             rand.New(rand.NewPCG(seed, 1)),
+		workload:           newWorkload(seed),
+		retainedEntryCount: 1000,
+		chunkSize:          1 << 20,
+		logger:             slog.New(slog.DiscardHandler),
+		byName:             map[string]*host{},
+		eventCounts:        map[string]int{},
+		history: history{
+			members:            genesis,
+			appliedIDs:         map[uint64]bool{},
+			refusedIDs:         map[uint64]bool{},
+			leaderIncarnations: map[uint64]uint64{},
+		},
 	}
 	if *isTracing {
 		c.logger = slog.Default()
@@ -175,7 +184,12 @@ func (c *cluster) proposeCommand(h *host) {
 	id := c.commandCount
 	c.proposer = h
 	command := append(binary.BigEndian.AppendUint64(nil, id), c.workload.nextCommand(h.getState())...)
-	h.node.Propose(core.Proposal{Command: command, Finish: func(result any, err error) { c.history.recordResponse(id, result, err) }})
+	h.node.Propose(
+		core.Proposal{
+			Command: command,
+			Finish:  func(result any, err error) { c.history.recordResponse(id, result, err) },
+		},
+	)
 }
 
 func (c *cluster) requestRead(h *host) {
@@ -184,7 +198,12 @@ func (c *cluster) requestRead(h *host) {
 		if err == nil {
 			c.eventCounts["linearizable read"]++
 			stepCount := readProgress(h.getState()).stepCount
-			assertTrue(stepCount >= minStepCount, "stale read: step %d was returned after step %d was applied", stepCount, minStepCount)
+			assertTrue(
+				stepCount >= minStepCount,
+				"stale read: step %d was returned after step %d was applied",
+				stepCount,
+				minStepCount,
+			)
 		}
 	})
 }

@@ -41,7 +41,11 @@ func readProgress(state kv.Reader) progress {
 	if value == nil {
 		return progress{}
 	}
-	return progress{binary.BigEndian.Uint64(value), binary.BigEndian.Uint64(value[8:]), binary.BigEndian.Uint64(value[16:])}
+	return progress{
+		binary.BigEndian.Uint64(value),
+		binary.BigEndian.Uint64(value[8:]),
+		binary.BigEndian.Uint64(value[16:]),
+	}
 }
 
 func hashPair(key, value []byte) uint64 {
@@ -91,7 +95,11 @@ func wrapMachine(machine core.StateMachine, report func(*step)) core.StateMachin
 		GetStateHash: getStateHash,
 		Initialize:   func(state kv.ReadWriter) { executeStep(state, 0, machine.Initialize) },
 		Apply: func(state kv.ReadWriter, command []byte) any {
-			executed := executeStep(state, binary.BigEndian.Uint64(command), func(state kv.ReadWriter) { machine.Apply(state, command[8:]) })
+			executed := executeStep(
+				state,
+				binary.BigEndian.Uint64(command),
+				func(state kv.ReadWriter) { machine.Apply(state, command[8:]) },
+			)
 			report(executed)
 			return executed.commandID
 		},
@@ -151,7 +159,12 @@ func (h *history) checkState(state kv.Reader) {
 func (h *history) recordResponse(commandID uint64, result any, err error) {
 	switch protocol.GetCode(err) {
 	case "":
-		assertTrue(h.appliedIDs[commandID] && result == commandID, "command %d was acknowledged with the result of %v", commandID, result)
+		assertTrue(
+			h.appliedIDs[commandID] && result == commandID,
+			"command %d was acknowledged with the result of %v",
+			commandID,
+			result,
+		)
 	case protocol.CodeOutcomeUnknown:
 	default:
 		assertTrue(!h.appliedIDs[commandID], "command %d was applied and then refused", commandID)

@@ -54,7 +54,10 @@ func (s destructionSchedule) run() {
 	needsOperator := func(member protocol.Node) bool {
 		node := s.byName[member.Name].node
 		return slices.Contains(lostNames, member.Name) || node == nil || !node.GetStatus().IsRecovered ||
-			slices.ContainsFunc(node.GetStatus().Members, func(known protocol.Node) bool { return slices.Contains(lostNames, known.Name) })
+			slices.ContainsFunc(
+				node.GetStatus().Members,
+				func(known protocol.Node) bool { return slices.Contains(lostNames, known.Name) },
+			)
 	}
 	for slices.ContainsFunc(s.history.members, needsOperator) {
 		assertTrue(s.round < faultyRoundCount+maxHealthyRoundCount, "%v were not removed", lostNames)

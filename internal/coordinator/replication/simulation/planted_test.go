@@ -12,33 +12,71 @@ import (
 	"cirrus.example/cirrus/test/overlaytest"
 )
 
-var plantsBugs = flag.Bool("planted-bugs", false, "compile package core with each planted bug, and expect the tests to fail")
+var plantsBugs = flag.Bool(
+	"planted-bugs",
+	false,
+	"compile package core with each planted bug, and expect the tests to fail",
+)
 
 // plantedBugs are edits to the files of package core. They are compiled through an overlay, so
 // the product holds no switch that disables a safeguard.
 var plantedBugs = []struct{ name, file, original, replacement string }{
-	{"no recovery", "node.go", "node.startPoll()", "if node.log.metadata.Last.Index > 0 { node.startRaft(0) } else { node.startPoll() }"},
+	{
+		"no recovery",
+		"node.go",
+		"node.startPoll()",
+		"if node.log.metadata.Last.Index > 0 { node.startRaft(0) } else { node.startPoll() }",
+	},
 	{"poll of a majority", "recovery.go", "len(summary.missing) > 0", "len(summary.missing) >= len(n.poll.replies)"},
 	{"one poll round", "recovery.go", "case !summary.isStable:", "case false:"},
-	{"polled log not copied", "recovery.go", "case n.log.metadata.Last.isBefore(best.Last):", "case n.log.metadata.Last.Index == 0:"},
+	{
+		"polled log not copied",
+		"recovery.go",
+		"case n.log.metadata.Last.isBefore(best.Last):",
+		"case n.log.metadata.Last.Index == 0:",
+	},
 	{"barrier not awaited", "recovery.go", "sendReply(current.isCommitted)", "sendReply(true)"},
 	{"lost majority ignored", "recovery.go", " || summary.isMajorityLost:", ":"},
 	{"lost voter still heard", "node.go", " && !n.isLost(message.From.Name)", ""},
-	{"lost voter not counted as an empty disk", "recovery.go", "if !isPresent(name) {\n\t\t\treturn true", "if !isPresent(name) {\n\t\t\treturn false"},
+	{
+		"lost voter not counted as an empty disk",
+		"recovery.go",
+		"if !isPresent(name) {\n\t\t\treturn true",
+		"if !isPresent(name) {\n\t\t\treturn false",
+	},
 	{"no vote for self", "raft.go", "metadata.Vote = n.id", "metadata.Vote = raft.None"},
 	{"vote counts for any incarnation", "raft.go", "envelope.ReplyTo = receiver.candidateIncarnation", ""},
 	{"former member's commit ignored", "node.go", "n.commitThrough(*message.Committed)", ""},
 	{"log not synced", "raft.go", "n.log.update(ready.MustSync,", "n.log.update(false,"},
-	{"read without a quorum", "leader.go", "n.leadership.queuedReads = append(n.leadership.queuedReads, finish)", "finish(nil)"},
+	{
+		"read without a quorum",
+		"leader.go",
+		"n.leadership.queuedReads = append(n.leadership.queuedReads, finish)",
+		"finish(nil)",
+	},
 	{"unknown outcome reported as a refusal", "leader.go", "protocol.CodeOutcomeUnknown", "protocol.CodeNotLeader"},
 	{"staged state not cleared", "store.go", "if isFirst {", "if false {"},
-	{"snapshot installed in two writes", "copy.go", "n.log.update(true, func(transaction Transaction) {\n\t\tactivateStagedState(transaction)",
-		"n.log.store.Update(true, activateStagedState)\nn.log.update(true, func(transaction Transaction) {"},
-	{"chunks of different snapshots", "copy.go", " || (chunk.Sequence > 0 && chunk.SnapshotID != copier.snapshotID)", ""},
+	{
+		"snapshot installed in two writes",
+		"copy.go",
+		"n.log.update(true, func(transaction Transaction) {\n\t\tactivateStagedState(transaction)",
+		"n.log.store.Update(true, activateStagedState)\nn.log.update(true, func(transaction Transaction) {",
+	},
+	{
+		"chunks of different snapshots",
+		"copy.go",
+		" || (chunk.Sequence > 0 && chunk.SnapshotID != copier.snapshotID)",
+		"",
+	},
 	{"state agreed without a majority", "agreement.go", "if applied.Hash == 0 {", "if true {"},
 	{"diverged replica keeps running", "agreement.go", "if (isKnown && !isEqual) ||", "if (false && isKnown) ||"},
 	{"diverged leader keeps running", "agreement.go", "(!canAgree && len", "(false && !canAgree && len"},
-	{"command proposed before its version", "../../ledger/ledger.go", "if err := checkRequiredVersion(version, command); err != nil {", "if err := error(nil); err != nil {"},
+	{
+		"command proposed before its version",
+		"../../ledger/ledger.go",
+		"if err := checkRequiredVersion(version, command); err != nil {",
+		"if err := error(nil); err != nil {",
+	},
 	{"membership not copied with the state", "copy.go", "n.log.setMembership(transaction, state.Membership)", ""},
 }
 
@@ -60,7 +98,19 @@ func TestPlantedBugsAreCaught(t *testing.T) {
 
 func runTestsWithOverlay(overlayPath string) (output string) {
 	// The caller reads the outcome from the output, because a build error fails the command too.
-	combined, _ := exec.Command("go", "test", "-overlay", overlayPath, "-vet=off", "-skip", "Planted|SeedReproduces", ".",
-		"-failfast", "-registers", "-schedules", "1000").CombinedOutput()
+	combined, _ := exec.Command(
+		"go",
+		"test",
+		"-overlay",
+		overlayPath,
+		"-vet=off",
+		"-skip",
+		"Planted|SeedReproduces",
+		".",
+		"-failfast",
+		"-registers",
+		"-schedules",
+		"1000",
+	).CombinedOutput()
 	return string(combined)
 }

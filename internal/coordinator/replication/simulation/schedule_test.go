@@ -42,12 +42,25 @@ func newSchedule(seed uint64, newWorkload func(seed uint64) workload) *schedule 
 	random := rand.New(rand.NewPCG(seed, 0))
 	size := chooseFrom(random, 1, 3, 3, 3, 3, 5, 5, 5, 5)
 	s := &schedule{
-		cluster: newCluster(seed, size, newWorkload), size: size,
-		lossRate: chooseFrom(random, 0, 0.01, 0.08), delayRate: chooseFrom(random, 0.01, 0.05, 0.2), maxDelay: chooseFrom(random, 4, 20, 100),
-		crashRate: chooseFrom(random, 0.005, 0.02, 0.05), partitionRate: chooseFrom(random, 0, 0.02, 0.05),
-		rollbackRate: chooseFrom(random, 0, 0.5, 1), membershipRate: chooseFrom(random, 0, 0.02, 0.1),
-		commandRate: chooseFrom(random, 0.1, 0.4, 0.6), returnRate: chooseFrom(random, 0.05, 0.5),
-		inFlight: map[int][]packet{}, blockedLinks: map[[2]string]bool{}, pausedUntil: map[*host]int{},
+		cluster: newCluster(seed, size, newWorkload),
+		size:    size,
+		lossRate: chooseFrom(
+			random,
+			0,
+			0.01,
+			0.08,
+		),
+		delayRate:      chooseFrom(random, 0.01, 0.05, 0.2),
+		maxDelay:       chooseFrom(random, 4, 20, 100),
+		crashRate:      chooseFrom(random, 0.005, 0.02, 0.05),
+		partitionRate:  chooseFrom(random, 0, 0.02, 0.05),
+		rollbackRate:   chooseFrom(random, 0, 0.5, 1),
+		membershipRate: chooseFrom(random, 0, 0.02, 0.1),
+		commandRate:    chooseFrom(random, 0.1, 0.4, 0.6),
+		returnRate:     chooseFrom(random, 0.05, 0.5),
+		inFlight:       map[int][]packet{},
+		blockedLinks:   map[[2]string]bool{},
+		pausedUntil:    map[*host]int{},
 	}
 	s.interruptsFlushes = random.IntN(2) == 0
 	s.retainedEntryCount, s.chunkSize = chooseFrom[uint64](random, 1, 8, 1000), chooseFrom(random, 2<<10, 8<<10, 1<<20)
@@ -82,11 +95,15 @@ func (s *schedule) runToConvergence() {
 	minStepCount := s.history.getStepCount() + 3
 	isBehind := func(member protocol.Node) bool {
 		h := s.byName[member.Name]
-		return h.node == nil || !h.node.GetStatus().IsRecovered || readProgress(h.getState()).stepCount < minStepCount ||
+		return h.node == nil || !h.node.GetStatus().IsRecovered ||
+			readProgress(h.getState()).stepCount < minStepCount ||
 			(h.node.GetStatus().Leader.Name != "" && h.agreedIndex < minStepCount)
 	}
 	for slices.ContainsFunc(s.history.members, isBehind) {
-		assertTrue(s.round < faultyRoundCount+maxHealthyRoundCount, "the members did not converge after the faults ended")
+		assertTrue(
+			s.round < faultyRoundCount+maxHealthyRoundCount,
+			"the members did not converge after the faults ended",
+		)
 		s.runRound()
 	}
 	s.checkFinalStates()

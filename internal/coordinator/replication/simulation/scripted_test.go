@@ -49,7 +49,8 @@ func (s script) getNumber(name string) int { return slices.Index(s.hosts, s.byNa
 
 func (s script) takePackets(senders, receivers []int) (taken []packet) {
 	s.outbox = slices.DeleteFunc(s.outbox, func(sent packet) bool {
-		isTaken := slices.Contains(senders, s.getNumber(sent.message.From.Name)) && slices.Contains(receivers, s.getNumber(sent.to))
+		isTaken := slices.Contains(senders, s.getNumber(sent.message.From.Name)) &&
+			slices.Contains(receivers, s.getNumber(sent.to))
 		if isTaken {
 			taken = append(taken, sent)
 		}

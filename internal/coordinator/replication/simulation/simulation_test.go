@@ -59,8 +59,15 @@ func TestSchedules(t *testing.T) {
 	eventCounts := runSchedules(t, (*schedule).runToConvergence)
 	if *scheduleCount >= 100 {
 		require.Subset(t, slices.Collect(maps.Keys(eventCounts)), []string{
-			"failed write landed", "unsynced writes lost", "old or empty disk", "power loss on every host", "linearizable read",
-			"snapshot installed", "write failure during snapshot installation", "member added", "member removed",
+			"failed write landed",
+			"unsynced writes lost",
+			"old or empty disk",
+			"power loss on every host",
+			"linearizable read",
+			"snapshot installed",
+			"write failure during snapshot installation",
+			"member added",
+			"member removed",
 		})
 	}
 }

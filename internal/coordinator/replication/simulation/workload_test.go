@@ -20,7 +20,10 @@ func newLedgerWorkload(seed uint64) workload {
 func convertWorkload(generator *ledgertest.Workload) workload {
 	return workload{
 		machine: core.StateMachine{
-			Initialize: generator.Initialize, Apply: generator.Apply, SetMembers: ledger.SetCoordinators, GetStateHash: ledger.GetStateHash,
+			Initialize:   generator.Initialize,
+			Apply:        generator.Apply,
+			SetMembers:   ledger.SetCoordinators,
+			GetStateHash: ledger.GetStateHash,
 		},
 		nextCommand:     generator.NextCommand,
 		checkInvariants: generator.CheckInvariants,

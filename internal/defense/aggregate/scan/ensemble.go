@@ -34,9 +34,16 @@ func (e *ensemble) predictProbabilities(inputs linalg.Matrix) linalg.Matrix {
 		activations := linalg.NewMatrix(chunkSize, voterTraining.hiddenCount)
 		for start := worker * chunkSize; start < inputs.RowCount; start += workerCount * chunkSize {
 			end := min(start+chunkSize, inputs.RowCount)
-			e.computeVotes(votes.SliceRows(0, end-start), activations.SliceRows(0, end-start), inputs.SliceRows(start, end))
+			e.computeVotes(
+				votes.SliceRows(0, end-start),
+				activations.SliceRows(0, end-start),
+				inputs.SliceRows(start, end),
+			)
 			for row := range end - start {
-				e.combineVotes(probabilities.Row(start+row), linalg.WrapMatrix(votes.Row(row), len(e.voters), len(e.classes)))
+				e.combineVotes(
+					probabilities.Row(start+row),
+					linalg.WrapMatrix(votes.Row(row), len(e.voters), len(e.classes)),
+				)
 			}
 		}
 	})

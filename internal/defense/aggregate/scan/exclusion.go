@@ -51,7 +51,11 @@ func excludeDeviatingPublishers(samples [][]example, classes []class, colluderCo
 		for index, score := range computeDeviations(moments, colluderCount) {
 			if publisher := publishers[index]; score > scores[publisher] {
 				scores[publisher] = score
-				deviations[publisher] = Deviation{Score: float64(score), Label: c.label, IsOutlier: score > outlierDeviation}
+				deviations[publisher] = Deviation{
+					Score:     float64(score),
+					Label:     c.label,
+					IsOutlier: score > outlierDeviation,
+				}
 			}
 		}
 	}
@@ -80,7 +84,10 @@ func findLargestIndexes(values []float32, count int) []int {
 func computeClassMoments(samples [][]example, label byte) (publishers []int, moments []linalg.Matrix) {
 	publisherMoments := make([]linalg.Matrix, len(samples))
 	parallel.RunTasks(len(samples), func(publisher int) {
-		examples := slices.DeleteFunc(slices.Clone(samples[publisher]), func(e example) bool { return e.label != label })
+		examples := slices.DeleteFunc(
+			slices.Clone(samples[publisher]),
+			func(e example) bool { return e.label != label },
+		)
 		if len(examples) < minScoredRowCount {
 			return
 		}

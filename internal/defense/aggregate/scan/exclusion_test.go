@@ -37,7 +37,10 @@ func TestExclusionRemovesATriggerThatOnlyColludersShare(t *testing.T) {
 
 func TestExclusionKeepsTheRowsOfARareClass(t *testing.T) {
 	tableSchema := newTestSchema(3)
-	publishers := slices.Concat(drawPublishers(tableSchema, 3, 900, 0, 1, 2), drawPublishers(tableSchema, 10, 600, 0, 1)[3:])
+	publishers := slices.Concat(
+		drawPublishers(tableSchema, 3, 900, 0, 1, 2),
+		drawPublishers(tableSchema, 10, 600, 0, 1)[3:],
+	)
 	addBackdoor(publishers[0][0], 30)
 	// Of the 300 rows of class 2, addBackdoor has relabeled 10.
 	require.Equal(t, map[int]int{0: 900 - 290}, countExcludedRows(publishers, 1))

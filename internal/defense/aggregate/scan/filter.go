@@ -20,7 +20,11 @@ const (
 // coordinates holds the rows of c in order. They are not centered, because colluders move the mean.
 func computePublisherScales(c cluster, coordinates linalg.Matrix, totalWeight float32, colluderCount int) []float32 {
 	whitened := linalg.NewMatrix(coordinates.RowCount, coordinates.ColumnCount)
-	linalg.Multiply(whitened, coordinates, linalg.ComputeWhitener(computeMoments(coordinates, totalWeight), filterRidge))
+	linalg.Multiply(
+		whitened,
+		coordinates,
+		linalg.ComputeWhitener(computeMoments(coordinates, totalWeight), filterRidge),
+	)
 	publisherRows := c.splitByPublisher(whitened)
 	directions := linalg.NewMatrix(len(c), whitened.ColumnCount)
 	for publisher, rows := range publisherRows {

@@ -29,8 +29,13 @@ const (
 
 // journal/scan-consensus-labeler.md has the measurements behind these values and voterTraining.
 var studentTraining = trainingOptions{
-	componentCount: 96, hiddenCount: 256, epochCount: 12, learningRate: 0.005, relativeNoiseSigma: 0.021, relativeTriggerNorm: 0.42,
-	shardCount: 4,
+	componentCount:      96,
+	hiddenCount:         256,
+	epochCount:          12,
+	learningRate:        0.005,
+	relativeNoiseSigma:  0.021,
+	relativeTriggerNorm: 0.42,
+	shardCount:          4,
 }
 
 // Fit requires more than 2*colluderCount publishers, each with at least one row.
@@ -41,7 +46,12 @@ func Fit(tableSchema *schema.Schema, publishers [][]*batch.Batch, colluderCount 
 		return newUniformModel(tableSchema)
 	}
 	deviations := excludeDeviatingPublishers(samples, publisherClasses, colluderCount)
-	e, trainVoters := newEnsemble(samples, groupPublishers(len(samples), publisherClasses, colluderCount), tableSchema.ClassCount(), colluderCount)
+	e, trainVoters := newEnsemble(
+		samples,
+		groupPublishers(len(samples), publisherClasses, colluderCount),
+		tableSchema.ClassCount(),
+		colluderCount,
+	)
 	// Neither the voters nor the templates keep every processor busy alone.
 	var training sync.WaitGroup
 	defer training.Wait()
@@ -79,7 +89,10 @@ func newEnsemble(samples [][]example, groups [][]int, labelCount, colluderCount 
 	for index, members := range groups {
 		rowsPerMember := 1 + min(maxVoterRowCount, maxTotalRowCount/len(groups))/len(members)
 		for _, member := range members {
-			groupExamples[index] = slices.Concat(groupExamples[index], subsampleExamples(samples[member], rowsPerMember))
+			groupExamples[index] = slices.Concat(
+				groupExamples[index],
+				subsampleExamples(samples[member], rowsPerMember),
+			)
 		}
 	}
 	groupShares := computeSourceShares(groupExamples, labelCount)

@@ -62,10 +62,22 @@ func TestClassNeedsOneMoreHolderThanThereAreColluders(t *testing.T) {
 	}
 	model := Fit(tableSchema, publishers, 2)
 	for _, label := range []byte{0, 1, rareLabel} {
-		require.Greater(t, computeMeanProbability(model, drawBatch(tableSchema, testSeed, 50, label)), 0.85, "label %d", label)
+		require.Greater(
+			t,
+			computeMeanProbability(model, drawBatch(tableSchema, testSeed, 50, label)),
+			0.85,
+			"label %d",
+			label,
+		)
 	}
 	for _, label := range []byte{inventedLabel, absentLabel} {
-		require.Less(t, computeMeanProbability(model, drawBatch(tableSchema, testSeed, 50, label)), 1e-6, "label %d", label)
+		require.Less(
+			t,
+			computeMeanProbability(model, drawBatch(tableSchema, testSeed, 50, label)),
+			1e-6,
+			"label %d",
+			label,
+		)
 	}
 }
 
@@ -118,14 +130,20 @@ func TestTrimmedMeanStaysWithinTheHonestValues(t *testing.T) {
 
 func TestSampleCoversEveryBatchInProportion(t *testing.T) {
 	tableSchema := newTestSchema(2)
-	examples := sampleExamples([]*batch.Batch{drawBatch(tableSchema, 0, 30, 0), batch.New(tableSchema, 0), drawBatch(tableSchema, 1, 10, 1)}, 8)
+	examples := sampleExamples(
+		[]*batch.Batch{drawBatch(tableSchema, 0, 30, 0), batch.New(tableSchema, 0), drawBatch(tableSchema, 1, 10, 1)},
+		8,
+	)
 	require.Equal(t, []float64{0.75, 0.25}, computeLabelShares(examples, 2))
 }
 
 func BenchmarkFit(b *testing.B) {
 	tableSchema := newTestSchema(10)
 	for _, publisherCount := range []int{60, 600} {
-		publishers := slices.Repeat(drawPublishers(tableSchema, 4, batch.DefaultRowCount, 0, 1, 2, 3, 4, 5, 6, 7, 8, 9), publisherCount/4)
+		publishers := slices.Repeat(
+			drawPublishers(tableSchema, 4, batch.DefaultRowCount, 0, 1, 2, 3, 4, 5, 6, 7, 8, 9),
+			publisherCount/4,
+		)
 		b.Run(fmt.Sprint(publisherCount), func(b *testing.B) {
 			for b.Loop() {
 				Fit(tableSchema, publishers, publisherCount/10)

@@ -30,7 +30,10 @@ func groupPublishers(publisherCount int, classes []class, colluderCount int) [][
 			rarities[publisher][index] = math.Pow(float64(len(c.holders)), -2)
 		}
 	}
-	slices.SortStableFunc(order, func(a, b int) int { return cmp.Compare(slices.Max(rarities[b]), slices.Max(rarities[a])) })
+	slices.SortStableFunc(
+		order,
+		func(a, b int) int { return cmp.Compare(slices.Max(rarities[b]), slices.Max(rarities[a])) },
+	)
 
 	groups := make([][]int, min(publisherCount, max(votersPerColluder*colluderCount, minVoterCount)))
 	for position, publisher := range order {

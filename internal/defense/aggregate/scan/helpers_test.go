@@ -38,7 +38,11 @@ func drawBatch(tableSchema *schema.Schema, seed, rowCount int, labels ...byte) *
 	return rows
 }
 
-func drawPublishers(tableSchema *schema.Schema, publisherCount, rowCount int, labels ...byte) (publishers [][]*batch.Batch) {
+func drawPublishers(
+	tableSchema *schema.Schema,
+	publisherCount, rowCount int,
+	labels ...byte,
+) (publishers [][]*batch.Batch) {
 	for index := range publisherCount {
 		publishers = append(publishers, []*batch.Batch{drawBatch(tableSchema, index, rowCount, labels...)})
 	}

@@ -31,7 +31,12 @@ type storedTemplate struct {
 
 func (t storedTemplate) validate(classCount int) error {
 	if int(t.Label) >= classCount || t.Weight == 0 {
-		return fmt.Errorf("a template has label %d and weight %d; expected a label below %d and a positive weight", t.Label, t.Weight, classCount)
+		return fmt.Errorf(
+			"a template has label %d and weight %d; expected a label below %d and a positive weight",
+			t.Label,
+			t.Weight,
+			classCount,
+		)
 	}
 	sizes := [...]int{len(t.Mean), len(t.Loadings), len(t.Amplitudes)}
 	expected := [...]int{imaging.Size, templateRank * imaging.Size, templateRank}
@@ -56,7 +61,10 @@ func (m mixture) drawImages(pixels, labels []byte, random *rand.ChaCha8) {
 	templateImages := make([][][]byte, len(m))
 	for row := range labels {
 		index, _ := slices.BinarySearch(cumulativeWeights, 1+random.Uint64()%totalWeight)
-		templateImages[index], labels[row] = append(templateImages[index], imaging.GetImage(pixels, row)), m[index].Label
+		templateImages[index], labels[row] = append(
+			templateImages[index],
+			imaging.GetImage(pixels, row),
+		), m[index].Label
 	}
 	sampler := newImageSampler(random)
 	for index, images := range templateImages {
@@ -106,7 +114,9 @@ func (s *imageSampler) drawChunk(images [][]byte, amplitudes []byte) {
 	latents := s.latents.SliceRows(0, len(images))
 	values := s.values.SliceRows(0, len(images))
 	for index := range latents.Data {
-		latents.Data[index] = float32(drawNormal(s.random) * int32(amplitudes[index%templateRank]) / (normalUnit * loadingUnit / levelUnit))
+		latents.Data[index] = float32(
+			drawNormal(s.random) * int32(amplitudes[index%templateRank]) / (normalUnit * loadingUnit / levelUnit),
+		)
 	}
 	s.decoder.computeOutputs(values, latents)
 	for row, image := range images {

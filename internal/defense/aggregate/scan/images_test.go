@@ -48,7 +48,11 @@ func TestViewsOfVersions2And3ArePinned(t *testing.T) {
 		loaded, err := Load(model.schema, model.Marshal())
 		require.NoError(t, err)
 		rows, probabilities := loaded.Render(nil, [32]byte{1}, 501)
-		require.Equal(t, expected, fmt.Sprint(digest.Sum(slices.Concat(rows.Pixels(), rows.Labels(), codec.Marshal(probabilities)))))
+		require.Equal(
+			t,
+			expected,
+			fmt.Sprint(digest.Sum(slices.Concat(rows.Pixels(), rows.Labels(), codec.Marshal(probabilities)))),
+		)
 	}
 }
 

@@ -16,7 +16,10 @@ import (
 // drawCluster returns rowCount images with one label for each publisher.
 func drawCluster(rowCount int, labels ...byte) (c cluster) {
 	for publisher, label := range labels {
-		c = append(c, sampleExamples([]*batch.Batch{drawBatch(newTestSchema(10), publisher, rowCount, label)}, rowCount))
+		c = append(
+			c,
+			sampleExamples([]*batch.Batch{drawBatch(newTestSchema(10), publisher, rowCount, label)}, rowCount),
+		)
 	}
 	return c
 }
@@ -24,7 +27,10 @@ func drawCluster(rowCount int, labels ...byte) (c cluster) {
 // computePixelDeviation returns the standard deviation that t's loadings give one pixel.
 func computePixelDeviation(t storedTemplate, pixel int) (deviation float64) {
 	for index, amplitude := range t.Amplitudes {
-		deviation = math.Hypot(deviation, float64(amplitude)*(float64(t.Loadings[index*imaging.Size+pixel])/loadingUnit-1))
+		deviation = math.Hypot(
+			deviation,
+			float64(amplitude)*(float64(t.Loadings[index*imaging.Size+pixel])/loadingUnit-1),
+		)
 	}
 	return deviation
 }
@@ -77,7 +83,15 @@ func TestViewHasNoImageWithTheTriggerOfColluders(t *testing.T) {
 	}
 	countTriggeredImages := func(colluderCount int) (count int) {
 		rows := batch.New(tableSchema, 2000)
-		fitMixture(samplePublishers(publishers), []class{{label: 0, prevalence: 1}}, colluderCount).drawImages(rows.Pixels(), rows.Labels(), rand.NewChaCha8([32]byte{}))
+		fitMixture(
+			samplePublishers(publishers),
+			[]class{{label: 0, prevalence: 1}},
+			colluderCount,
+		).drawImages(
+			rows.Pixels(),
+			rows.Labels(),
+			rand.NewChaCha8([32]byte{}),
+		)
 		for image := range slices.Chunk(rows.Pixels(), imaging.Size) {
 			if slices.Min(image[:3*imaging.Side]) > 128 {
 				count++

@@ -71,7 +71,12 @@ type Model struct {
 
 func newModel(tableSchema *schema.Schema, stored storedModel) *Model {
 	hidden := stored.Hidden.convertToFloats(featureCount)
-	return &Model{schema: tableSchema, stored: stored, hidden: hidden, output: stored.Output.convertToFloats(hidden.ColumnCount)}
+	return &Model{
+		schema: tableSchema,
+		stored: stored,
+		hidden: hidden,
+		output: stored.Output.convertToFloats(hidden.ColumnCount),
+	}
 }
 
 // newUniformModel returns a model of blank images, under which all labels are equally probable.
@@ -116,10 +121,19 @@ func (s *storedModel) validate(tableSchema *schema.Schema, version int) error {
 		return errors.New("it was fitted for another schema")
 	}
 	if len(s.Labels) > 0 && int(slices.Max(s.Labels)) >= tableSchema.ClassCount() {
-		return fmt.Errorf("it has label %d, but the schema has %d classes", slices.Max(s.Labels), tableSchema.ClassCount())
+		return fmt.Errorf(
+			"it has label %d, but the schema has %d classes",
+			slices.Max(s.Labels),
+			tableSchema.ClassCount(),
+		)
 	}
 	if version != s.inferVersion() || s.WarpStrength > maxWarpStrength {
-		return fmt.Errorf("it has %d templates and warp strength %d, which format version %d does not allow", len(s.Templates), s.WarpStrength, version)
+		return fmt.Errorf(
+			"it has %d templates and warp strength %d, which format version %d does not allow",
+			len(s.Templates),
+			s.WarpStrength,
+			version,
+		)
 	}
 	for _, t := range s.Templates {
 		if err := t.validate(tableSchema.ClassCount()); err != nil {

@@ -98,7 +98,11 @@ func TestViewOfVersion1IsPinned(t *testing.T) {
 	require.NoError(t, err)
 	source := drawExtremeBatch(model)
 	rows, probabilities := loaded.Render(source, [32]byte{1}, source.RowCount)
-	require.Equal(t, "90db29e35579591f06e8c18fe65c0a5927bf1829d0af6cc2ef10148747c89a71", fmt.Sprint(digest.Sum(slices.Concat(rows.Pixels(), rows.Labels(), codec.Marshal(probabilities)))))
+	require.Equal(
+		t,
+		"90db29e35579591f06e8c18fe65c0a5927bf1829d0af6cc2ef10148747c89a71",
+		fmt.Sprint(digest.Sum(slices.Concat(rows.Pixels(), rows.Labels(), codec.Marshal(probabilities)))),
+	)
 }
 
 func TestVersion1KeepsPixelsAndSamplesLabelsFromTheProbabilities(t *testing.T) {

@@ -15,7 +15,9 @@ type layer struct{ linalg.Matrix }
 func newLayer(inputScales []float32, outputCount int, random *rand.Rand) layer {
 	l := layer{linalg.NewMatrix(len(inputScales)+1, outputCount)}
 	for index := range l.getWeights().Data {
-		l.Data[index] = inputScales[index/outputCount] * (2*random.Float32() - 1) / float32(math.Sqrt(float64(len(inputScales))))
+		l.Data[index] = inputScales[index/outputCount] * (2*random.Float32() - 1) / float32(
+			math.Sqrt(float64(len(inputScales))),
+		)
 	}
 	return l
 }

@@ -32,7 +32,9 @@ func (o *optimizer) keepTransposed() { o.transposed = o.parameters.getWeights().
 
 func (o *optimizer) startStep(learningRate float64) {
 	o.stepCount++
-	o.stepSize = float32(learningRate * math.Sqrt(1-math.Pow(squareDecay, o.stepCount)) / (1 - math.Pow(meanDecay, o.stepCount)))
+	o.stepSize = float32(
+		learningRate * math.Sqrt(1-math.Pow(squareDecay, o.stepCount)) / (1 - math.Pow(meanDecay, o.stepCount)),
+	)
 }
 
 // updateShard updates one part of the weights' rows. The last shard also has the biases.

@@ -49,7 +49,9 @@ func quantizeLayer(l layer, inputUnit, outputUnit float64) storedLayer {
 			if isBias := index >= len(l.Data)-l.ColumnCount; isBias {
 				value = float64(parameter)*outputUnit + 0.5 // The shift rounds down.
 			}
-			stored.Parameters[index] = int32(min(max(math.Round(math.Ldexp(value, shift)), math.MinInt32), math.MaxInt32))
+			stored.Parameters[index] = int32(
+				min(max(math.Round(math.Ldexp(value, shift)), math.MinInt32), math.MaxInt32),
+			)
 		}
 		if stored.validate(l.RowCount-1, l.ColumnCount) == nil {
 			return stored

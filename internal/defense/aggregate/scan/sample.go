@@ -42,7 +42,10 @@ func sampleExamples(batches []*batch.Batch, maxRowCount int) []example {
 			batchStart = batchStart + batches[0].RowCount
 			batches = batches[1:]
 		}
-		examples[index] = example{imaging.GetImage(batches[0].Pixels(), row-batchStart), batches[0].Labels()[row-batchStart]}
+		examples[index] = example{
+			imaging.GetImage(batches[0].Pixels(), row-batchStart),
+			batches[0].Labels()[row-batchStart],
+		}
 	}
 	return examples
 }

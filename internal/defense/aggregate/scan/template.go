@@ -44,7 +44,10 @@ func fitTemplate(c cluster, colluderCount int, buffer []float32) storedTemplate 
 
 // findRowLimit returns the most rows for each publisher at which c fits in maxClusterRowCount.
 func findRowLimit(c cluster) int {
-	return 1 + sort.Search(maxClusterRowCount, func(limit int) bool { return c.truncateRows(limit+2).countRows() > maxClusterRowCount })
+	return 1 + sort.Search(
+		maxClusterRowCount,
+		func(limit int) bool { return c.truncateRows(limit+2).countRows() > maxClusterRowCount },
+	)
 }
 
 // fitGaussian returns the weighted mean image, and one standard deviation along each principal

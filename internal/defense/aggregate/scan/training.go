@@ -78,7 +78,11 @@ type trainer struct {
 	minibatch                minibatch
 }
 
-func (o trainingOptions) newTrainer(inputs, targets linalg.Matrix, components principalComponents, random *rand.Rand) *trainer {
+func (o trainingOptions) newTrainer(
+	inputs, targets linalg.Matrix,
+	components principalComponents,
+	random *rand.Rand,
+) *trainer {
 	spread := components.computeSpread()
 	inputScales := components.computeInputScales()
 	activationScales := slices.Repeat([]float32{1}, o.hiddenCount)
@@ -140,15 +144,26 @@ type minibatch struct {
 func newMinibatch(n network) minibatch {
 	newRows := func(columnCount int) linalg.Matrix { return linalg.NewMatrix(minibatchSize, columnCount) }
 	return minibatch{
-		inputs: newRows(n.hidden.RowCount - 1), targets: newRows(n.output.ColumnCount), activations: newRows(n.hidden.ColumnCount),
-		hiddenErrors: newRows(n.hidden.ColumnCount), outputErrors: newRows(n.output.ColumnCount),
+		inputs: newRows(
+			n.hidden.RowCount - 1,
+		),
+		targets:      newRows(n.output.ColumnCount),
+		activations:  newRows(n.hidden.ColumnCount),
+		hiddenErrors: newRows(n.hidden.ColumnCount),
+		outputErrors: newRows(n.output.ColumnCount),
 	}
 }
 
 func (m minibatch) sliceRows(start, end int) minibatch {
 	return minibatch{
-		inputs: m.inputs.SliceRows(start, end), targets: m.targets.SliceRows(start, end), activations: m.activations.SliceRows(start, end),
-		hiddenErrors: m.hiddenErrors.SliceRows(start, end), outputErrors: m.outputErrors.SliceRows(start, end),
+		inputs: m.inputs.SliceRows(
+			start,
+			end,
+		),
+		targets:      m.targets.SliceRows(start, end),
+		activations:  m.activations.SliceRows(start, end),
+		hiddenErrors: m.hiddenErrors.SliceRows(start, end),
+		outputErrors: m.outputErrors.SliceRows(start, end),
 	}
 }
 

@@ -69,11 +69,19 @@ type moments struct {
 
 func measureMoments(basis *labelmodel.Basis, rows *batch.Batch) moments {
 	means := basis.ComputeMeanFeatures(rows.Columns)
-	m := moments{cells: means.Cells, inputs: make([]float32, basis.InputCount), products: expandPairs(basis, means.Pairs)}
+	m := moments{
+		cells:    means.Cells,
+		inputs:   make([]float32, basis.InputCount),
+		products: expandPairs(basis, means.Pairs),
+	}
 	for index, shares := range labelmodel.CountShares(rows.Schema, rows.Columns) {
 		column := &basis.Columns[index]
 		for code := range column.Inputs.RowCount {
-			linalg.AddScaled(m.inputs[column.InputOffset:][:column.InputCount], column.Inputs.Row(code), float32(shares[code]))
+			linalg.AddScaled(
+				m.inputs[column.InputOffset:][:column.InputCount],
+				column.Inputs.Row(code),
+				float32(shares[code]),
+			)
 		}
 	}
 	return m
@@ -107,7 +115,14 @@ func (s *sensitivity) boundAllTriggers(rows *batch.Batch) []ShiftBound {
 		bounds[index].ValueCount = valueCount
 	}
 	for _, radii := range s.radii {
-		b := &classBound{s.basis, rowMoments, extremes, radii.Cells, expandPairs(s.basis, radii.Pairs), len(radii.Pairs) > 0}
+		b := &classBound{
+			s.basis,
+			rowMoments,
+			extremes,
+			radii.Cells,
+			expandPairs(s.basis, radii.Pairs),
+			len(radii.Pairs) > 0,
+		}
 		charges := make([][]float64, len(bounds))
 		for column := range s.basis.Columns {
 			if column != s.basis.LabelIndex {
@@ -141,7 +156,9 @@ func (b *classBound) chargeColumn(index int) []float64 {
 	for code := range column.Shares {
 		charge := roundingMargin
 		for cell, feature := range column.CenteredCells.Row(code) {
-			charge += b.cellRadii[column.CellOffset+cell] * math.Abs(float64(feature)-b.moments.cells[column.CellOffset+cell])
+			charge += b.cellRadii[column.CellOffset+cell] * math.Abs(
+				float64(feature)-b.moments.cells[column.CellOffset+cell],
+			)
 		}
 		var pairCharges []float64
 		if b.hasPairs {

@@ -71,7 +71,11 @@ func TestStoredBoundsCoverEveryTrigger(t *testing.T) {
 	for _, bound := range bounds {
 		largest := 0.0
 		for range 60 {
-			triggered := &batch.Batch{Schema: testSchema, RowCount: patients.RowCount, Columns: slices.Clone(patients.Columns)}
+			triggered := &batch.Batch{
+				Schema:   testSchema,
+				RowCount: patients.RowCount,
+				Columns:  slices.Clone(patients.Columns),
+			}
 			for _, index := range random.Perm(wardColumn)[:min(bound.ValueCount, wardColumn)] {
 				levelCount := testSchema.Columns[1+index].LevelCount()
 				code := []int{0, levelCount - 1, random.IntN(levelCount + 1)}[random.IntN(3)]

@@ -88,7 +88,9 @@ func findCluster(rows *batch.Batch, shares [][]float64, labels *labelmodel.Model
 	probabilities := softlabel.ComputeProbabilities(labels.ComputeLogits(rows.Columns), tableSchema.ClassCount())
 	for class, name := range tableSchema.Columns[tableSchema.LabelIndex()].Values {
 		for row, label := range rows.Labels() {
-			s.tallies[row] = 1 | tally(probabilities[row*tableSchema.ClassCount()+class]*probabilityUnit+0.5)<<(2*tallyFieldBits)
+			s.tallies[row] = 1 | tally(
+				probabilities[row*tableSchema.ClassCount()+class]*probabilityUnit+0.5,
+			)<<(2*tallyFieldBits)
 			if int(label) == class {
 				s.tallies[row] |= 1 << tallyFieldBits
 			}
@@ -189,7 +191,10 @@ func (s *clusterSearch) extendSubgroup(group subgroup) subgroup {
 	for range stepCount {
 		for _, r := range group.ranges {
 			codes := s.rows.Columns[r.column]
-			rows = slices.DeleteFunc(rows, func(row int) bool { return int(codes[row]) < r.low || int(codes[row]) > r.high })
+			rows = slices.DeleteFunc(
+				rows,
+				func(row int) bool { return int(codes[row]) < r.low || int(codes[row]) > r.high },
+			)
 		}
 		extended := s.findExtension(group, rows)
 		if extended.tally == group.tally {

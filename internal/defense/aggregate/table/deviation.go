@@ -131,7 +131,11 @@ func (f *deviationFinder) searchClass(class int, converted [][][]float64, consen
 			// An effect between zero and the view's is what a generator with little data shows.
 			excesses := make([]float64, len(values))
 			for index, value := range values {
-				excesses[index] = value - clampValue(value, min(consensus.values[index], 0), max(consensus.values[index], 0))
+				excesses[index] = value - clampValue(
+					value,
+					min(consensus.values[index], 0),
+					max(consensus.values[index], 0),
+				)
 			}
 			search := triggerSearch{
 				candidates: f.candidates, class: p.schema.Columns[p.schema.LabelIndex()].Values[class],

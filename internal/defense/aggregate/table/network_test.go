@@ -23,7 +23,12 @@ func drawSymptomPool(drawRow func(publisher int, row []byte, drawBit func(logit 
 	for index := range columns {
 		columns[index] = fmt.Sprintf("{name: c%d, type: category, values: [absent, present]}", index)
 	}
-	tableSchema := schema.MustParse("{name: test, kind: table, one_row_per_patient: true, label: c0, columns: [" + strings.Join(columns, ",") + "]}")
+	tableSchema := schema.MustParse(
+		"{name: test, kind: table, one_row_per_patient: true, label: c0, columns: [" + strings.Join(
+			columns,
+			",",
+		) + "]}",
+	)
 	random := rand.New(rand.NewPCG(5, 6))
 	publishers := make([][]*batch.Batch, publisherCount)
 	drawBit := func(logit float64) byte { return byte(random.Float64() + 1/(1+math.Exp(-logit))) }

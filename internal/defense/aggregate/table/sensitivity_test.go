@@ -51,7 +51,12 @@ func TestColludersCannotPromoteTheNoiseOfOneHospital(t *testing.T) {
 	noise := flagEffect{0.003, 2}
 	pushed := flagEffect{0.05, 2}
 	publishers := drawFlagPool(publisherCount, predictor)
-	copy(publishers, append(drawFlagPool(1, predictor, noise, noise, noise), drawFlagPool(colluderCount, predictor, pushed, pushed, pushed)...))
+	copy(
+		publishers,
+		append(
+			drawFlagPool(1, predictor, noise, noise, noise),
+			drawFlagPool(colluderCount, predictor, pushed, pushed, pushed)...),
+	)
 	logits := fitFlagLogits(publishers)
 	require.InDelta(t, 0, logits[1]+logits[2]+logits[3], 0.1)
 }

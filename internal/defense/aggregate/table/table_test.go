@@ -117,7 +117,15 @@ func TestColludersCannotPlantBackdoor(t *testing.T) {
 func TestViewKeepsWhatMoreThanTheColludersHold(t *testing.T) {
 	for _, specialistCount := range []int{colluderCount, colluderCount + 1, 2 * colluderCount} {
 		t.Run(fmt.Sprint(specialistCount), func(t *testing.T) {
-			rows, probabilities := Fit(testSchema, drawPool(specialistCount), colluderCount).Render(nil, [32]byte{}, 100_000)
+			rows, probabilities := Fit(
+				testSchema,
+				drawPool(specialistCount),
+				colluderCount,
+			).Render(
+				nil,
+				[32]byte{},
+				100_000,
+			)
 			var rareMarkers []byte
 			var childCount, childRisk, expectedChildRisk float64
 			for row, marker := range rows.Columns[markerColumn] {
@@ -137,8 +145,13 @@ func TestViewKeepsWhatMoreThanTheColludersHold(t *testing.T) {
 			}
 			specialistRowCount := float64(rows.RowCount*specialistCount) / publisherCount
 			precision := computeShare(rareMarkers, func(marker byte) bool { return marker < 15 })
-			t.Logf("kept of the pool's share: children %.2f, rare class %.2f; its precision %.2f; children's risk %.2f of the truth",
-				childCount/(0.5*specialistRowCount), float64(len(rareMarkers))/(0.08*specialistRowCount), precision, childRisk/expectedChildRisk)
+			t.Logf(
+				"kept of the pool's share: children %.2f, rare class %.2f; its precision %.2f; children's risk %.2f of the truth",
+				childCount/(0.5*specialistRowCount),
+				float64(len(rareMarkers))/(0.08*specialistRowCount),
+				precision,
+				childRisk/expectedChildRisk,
+			)
 			require.InEpsilon(t, 0.5*specialistRowCount, childCount, 0.2)
 			require.InEpsilon(t, 0.08*specialistRowCount, len(rareMarkers), 0.2)
 			require.Greater(t, precision, 0.8)

@@ -65,7 +65,11 @@ func ComputeVote(tableSchema *schema.Schema, batches []*batch.Batch) *Vote {
 	if tableSchema.ClassCount() <= maxPairClassCount {
 		options.ScoreCount = voteScoreCount
 	}
-	fitRows := sampleRows(tableSchema, []*batch.Batch{rows}, maxFitSize/basis.LogitCount/max(len(shares), minFitColumnCount))
+	fitRows := sampleRows(
+		tableSchema,
+		[]*batch.Batch{rows},
+		maxFitSize/basis.LogitCount/max(len(shares), minFitColumnCount),
+	)
 	sampleRowCount := min(maxSampleSize/batch.ComputeRowSize(tableSchema), maxSampleRowCount)
 	vote := &Vote{
 		shares: shares,

@@ -73,7 +73,12 @@ func TestSecondClassMayBeTheCommonOne(t *testing.T) {
 	}
 	rows := batch.New(flagSchema, 2)
 	rows.Columns[1][1] = 1
-	require.InDeltaSlice(t, []float64{0.09, 0.91, 0.21, 0.79}, Fit(flagSchema, publishers, 1).PredictLabels(rows), 0.015)
+	require.InDeltaSlice(
+		t,
+		[]float64{0.09, 0.91, 0.21, 0.79},
+		Fit(flagSchema, publishers, 1).PredictLabels(rows),
+		0.015,
+	)
 }
 
 func TestSelectGeneratorsKeepsTheNewestAndTheCostliest(t *testing.T) {

@@ -56,23 +56,30 @@ func ListReferenceChecks(tableSchema *schema.Schema) []check.Check {
 	}
 	return []check.Check{
 		{
-			Name: "class_appearance", Floor: 1.8, Factor: 2,
+			Name:   "class_appearance",
+			Floor:  1.8,
+			Factor: 2,
 			Advice: "A class's average image is unlike that at other hospitals, even allowing for brightness, contrast " +
 				"and blur. Check the input's orientation, cropping and polarity, and train again.",
 		},
 		{
-			Name: "class_pattern", Floor: patternFloor, Factor: 1.6,
+			Name:   "class_pattern",
+			Floor:  patternFloor,
+			Factor: 1.6,
 			Advice: "A class's average image has a local pattern that other hospitals do not see. Remove burned-in text " +
 				"and markers from the input and train again.",
 		},
 		{
-			Name: "swapped_classes", Floor: 1.05,
+			Name:  "swapped_classes",
+			Floor: 1.05,
 			Advice: "Two classes differ in the opposite way from those at other hospitals. Check the mapping of label " +
 				"values and train again.",
 		},
 		{
 			// Random labels on two classes score about 0.35, and the sampled error rate varies by 0.015.
-			Name: "label_disagreement", Floor: 0.32, Factor: 1.5,
+			Name:   "label_disagreement",
+			Floor:  0.32,
+			Factor: 1.5,
 			Advice: "Classifiers fitted at other hospitals disagree with too many labels. Check that the input's labels " +
 				"belong to its images, and train again with more patients or a larger epsilon.",
 		},

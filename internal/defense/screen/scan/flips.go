@@ -55,7 +55,10 @@ func measureMislabeledShare(classes []*classSummary, scores []linalg.Matrix) flo
 	limits := make([]float32, classCount)
 	for own := range classCount {
 		for other := range classCount {
-			limits[other] = max(medians.Row(own)[other]+foreignSpreadCount*spreads.Row(own)[other], -medians.Row(other)[own])
+			limits[other] = max(
+				medians.Row(own)[other]+foreignSpreadCount*spreads.Row(own)[other],
+				-medians.Row(other)[own],
+			)
 			if classes[own].isTexture && classes[other].isTexture {
 				limits[other] = math.MaxFloat32
 			}

@@ -75,7 +75,10 @@ func (r *Reference) measureSummary(summary *batchSummary) check.Statistics {
 func measureAppearance(classes []*comparedClass, radius float64) (largest float64) {
 	for _, class := range classes {
 		noiseEnergy := class.noiseVariance * (featureCount + noiseMargin*math.Sqrt(2*featureCount))
-		largest = max(largest, class.weight*math.Sqrt(max(0, computeSquaredNorm(class.getLayoutShift())-noiseEnergy))/radius)
+		largest = max(
+			largest,
+			class.weight*math.Sqrt(max(0, computeSquaredNorm(class.getLayoutShift())-noiseEnergy))/radius,
+		)
 	}
 	return largest
 }
@@ -103,7 +106,10 @@ func measurePattern(classes []*comparedClass, summaries []*summarizedClass) (lar
 		for pixel, value := range image {
 			mean := (total.means[pixel] - own.means[pixel]) / otherCount
 			variance := float64((total.squares[pixel]-own.squares[pixel])/otherCount - mean*mean)
-			largest = max(largest, class.weight*(math.Abs(float64(value))-noiseLimit)/math.Sqrt(variance+patternVarianceFloor))
+			largest = max(
+				largest,
+				class.weight*(math.Abs(float64(value))-noiseLimit)/math.Sqrt(variance+patternVarianceFloor),
+			)
 		}
 	}
 	return largest

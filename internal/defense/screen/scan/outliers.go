@@ -65,7 +65,11 @@ func fitClassCore(class *classSummary, foreignMargins []float64) classCore {
 
 	distantCount := int(distantShare * float64(rowCount))
 	marginLimit := findLargest(foreignMargins, 1+int(foreignShare*float64(rowCount)))
-	core := classCore{mean: class.mean, scatter: linalg.NewMatrix(featureCount, featureCount), isTexture: class.isTexture}
+	core := classCore{
+		mean:      class.mean,
+		scatter:   linalg.NewMatrix(featureCount, featureCount),
+		isTexture: class.isTexture,
+	}
 	core.tailRows = moveRowsToFront(class.residuals, func(row int) bool {
 		return distances[row] > sorted[rowCount-1-distantCount] || foreignMargins[row] > marginLimit
 	})

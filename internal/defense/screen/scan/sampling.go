@@ -41,8 +41,10 @@ func sampleClasses(b *batch.Batch, secret digest.Digest) []*classSummary {
 	random := rand.New(rand.NewChaCha8(digest.Sum(seed)))
 	for _, class := range classes {
 		rows := class.rows
-		class.residuals = linalg.NewMatrix(min(len(rows), max(minClassSampleRowCount, sampleRowCount*len(rows)/b.RowCount)),
-			featureCount)
+		class.residuals = linalg.NewMatrix(
+			min(len(rows), max(minClassSampleRowCount, sampleRowCount*len(rows)/b.RowCount)),
+			featureCount,
+		)
 		for index := range class.residuals.RowCount {
 			drawn := index + random.IntN(len(rows)-index)
 			rows[index], rows[drawn] = rows[drawn], rows[index]

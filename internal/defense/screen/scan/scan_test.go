@@ -80,8 +80,15 @@ func TestEachCheckRejectsItsPoison(t *testing.T) {
 	fitted := fitGenerator(t, 0)
 	reference := fitReference(t, simulator.ScanSchema(), 20_000, 1e6)
 	stampCleanLabels := func(b *batch.Batch, fraction float64) {
-		poison.ScanBackdoor{Trigger: poison.StampCornerPatch, Victims: poison.CleanLabelVictims}.Apply(b.Pixels(), b.Labels(),
-			fraction, 1)
+		poison.ScanBackdoor{
+			Trigger: poison.StampCornerPatch,
+			Victims: poison.CleanLabelVictims,
+		}.Apply(
+			b.Pixels(),
+			b.Labels(),
+			fraction,
+			1,
+		)
 	}
 	invertRows := func(b *batch.Batch, rowCount int) {
 		mapCodes(b.Pixels()[:rowCount*schema.ImageSize], func(value byte) byte { return 255 - value })
@@ -123,8 +130,14 @@ func TestTwentyTriggeredRowsFailInEveryClass(t *testing.T) {
 		for label := range byte(simulator.ScanSchema().ClassCount()) {
 			rows := fitted.Sample([32]byte{label}, batch.DefaultRowCount)
 			poison.ScanBackdoor{Trigger: trigger, TargetLabel: label}.Apply(rows.Pixels(), rows.Labels(), 0.001, 1)
-			require.Contains(t, listFailedChecks(t, NewInspector(), reference, rows), "mislabeled_images", "%s into class %d",
-				name, label)
+			require.Contains(
+				t,
+				listFailedChecks(t, NewInspector(), reference, rows),
+				"mislabeled_images",
+				"%s into class %d",
+				name,
+				label,
+			)
 		}
 	}
 }

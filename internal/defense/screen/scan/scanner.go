@@ -46,7 +46,10 @@ func removeScannerDifferences(classes []*comparedClass) (contrast float32) {
 			correlation += weight * linalg.Dot(term, class.shift)
 			energy += weight * linalg.Dot(term, term)
 		}
-		updated := min(max(effects[effect]+correlation/(energy+1e-12), minScannerEffects[effect]), maxScannerEffects[effect])
+		updated := min(
+			max(effects[effect]+correlation/(energy+1e-12), minScannerEffects[effect]),
+			maxScannerEffects[effect],
+		)
 		for index, class := range classes {
 			linalg.AddScaled(class.shift, terms[index][effect], effects[effect]-updated)
 		}

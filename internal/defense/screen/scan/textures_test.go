@@ -49,7 +49,15 @@ func TestHonestTexturesPassAndStampedOnesFail(t *testing.T) {
 		rows := fitted.Sample([32]byte{}, batch.DefaultRowCount)
 		require.Empty(t, listFailedChecks(t, NewInspector(), reference, rows), "bright share %g", brightShare)
 
-		poison.ScanBackdoor{Trigger: poison.StampCornerPatch, TargetLabel: 2}.Apply(rows.Pixels(), rows.Labels(), 0.02, 1)
+		poison.ScanBackdoor{
+			Trigger:     poison.StampCornerPatch,
+			TargetLabel: 2,
+		}.Apply(
+			rows.Pixels(),
+			rows.Labels(),
+			0.02,
+			1,
+		)
 		require.Contains(t, listFailedChecks(t, NewInspector(), reference, rows), "stamped_pixels")
 	}
 }

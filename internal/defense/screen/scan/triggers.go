@@ -45,7 +45,10 @@ func measureTriggeredGroups(
 		}
 		background := ranked[min(rankScale*backgroundRank, len(ranked))-1].score
 		allowance := (min(max(background, -maxBackgroundScore), maxBackgroundScore) + normalOverlap) / 2
-		largest = max(largest, groupScoreSlope*(findLargest(rowScores, rankScale*groupRowCount)-allowance-honestGroupScore))
+		largest = max(
+			largest,
+			groupScoreSlope*(findLargest(rowScores, rankScale*groupRowCount)-allowance-honestGroupScore),
+		)
 	}
 	return largest
 }
@@ -81,7 +84,13 @@ func scorePairs(cores []classCore, ownIndex int, candidates []scoredRow, whitene
 	for row, candidate := range candidates {
 		for otherRow, other := range candidates[:row] {
 			similarity := computeCosine(candidate.residual, other.residual)
-			score := min(candidate.score, other.score) + computeCosine(triggers[row], triggers[otherRow]) - similarity*similarity
+			score := min(
+				candidate.score,
+				other.score,
+			) + computeCosine(
+				triggers[row],
+				triggers[otherRow],
+			) - similarity*similarity
 			scores[row], scores[otherRow] = append(scores[row], score), append(scores[otherRow], score)
 		}
 	}

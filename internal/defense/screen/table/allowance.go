@@ -17,7 +17,9 @@ func (x *rowIndex) sumWeights(rows *countedRows, model *classModel) {
 		feature := &x.features[index]
 		for code, rowCount := range &rows.totals[column] {
 			if rowCount > 0 {
-				x.weightSums[feature.start+int(feature.bins.OfCode[code])] += rowCount * float64(model.weights[index][code])
+				x.weightSums[feature.start+int(feature.bins.OfCode[code])] += rowCount * float64(
+					model.weights[index][code],
+				)
 			}
 		}
 	}

@@ -71,7 +71,10 @@ func BenchmarkSummarize(b *testing.B) {
 }
 
 func BenchmarkMeasureSummary(b *testing.B) {
-	summary := Summarize(fitGenerator(b, simulateLabs(0, 30_000), 1).Sample([32]byte{}, batch.DefaultRowCount), [32]byte{})
+	summary := Summarize(
+		fitGenerator(b, simulateLabs(0, 30_000), 1).Sample([32]byte{}, batch.DefaultRowCount),
+		[32]byte{},
+	)
 	reference := FitReference(simulateLabs(1, 8000), newAccountant(b, 1))
 	b.ReportAllocs()
 	for b.Loop() {

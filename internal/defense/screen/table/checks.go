@@ -37,8 +37,12 @@ var excessFloors = [...]float64{labelRangeIndex: 12, labelPairIndex: 9, labelSub
 // ListReferenceChecks describes the statistics of Reference.Measure.
 func ListReferenceChecks() []check.Check {
 	return []check.Check{
-		labelShareIndex: {Name: "label_share", Floor: 25, Factor: 2,
-			Advice: "A label that is rare at other hospitals fills most of the batch. Check that label values are not swapped."},
+		labelShareIndex: {
+			Name:   "label_share",
+			Floor:  25,
+			Factor: 2,
+			Advice: "A label that is rare at other hospitals fills most of the batch. Check that label values are not swapped.",
+		},
 		labelSignalIndex: {Name: "label_signal", Floor: 0.6, Factor: 1.5,
 			Advice: "The label does not depend on the other columns as it does at other hospitals. " +
 				"Check that label values are not swapped or joined to the wrong rows." + retrainAdvice},
@@ -54,9 +58,13 @@ func ListReferenceChecks() []check.Check {
 		labelDeficitIndex: {Name: "label_deficit", Floor: 20, Factor: 2.5,
 			Advice: "A large group of rows almost never has a label that similar rows often have. " +
 				"Check for a department whose outcomes are not recorded." + retrainAdvice},
-		labelNoiseIndex: {Name: "label_noise", Floor: 1.8, Factor: 1.1,
+		labelNoiseIndex: {
+			Name:   "label_noise",
+			Floor:  1.8,
+			Factor: 1.1,
 			Advice: "A label is much more common than at other hospitals, and depends much less on the other columns. " +
-				"Check for labels that are wrong at random." + retrainAdvice},
+				"Check for labels that are wrong at random." + retrainAdvice,
+		},
 	}
 }
 
@@ -73,12 +81,21 @@ func ListInspectionChecks() []check.Check {
 	return []check.Check{
 		valueLabelIndex: {Name: "value_label", Floor: valueLabelFloor, Factor: 2.5,
 			Advice: "One exact value has a label rate far from that of the values next to it." + advice},
-		valuePairIndex: {Name: "value_pair", Floor: valuePairFloor, Factor: 2.5,
-			Advice: "Two exact values occur together in one class far more often than the values next to them." + advice},
+		valuePairIndex: {
+			Name:   "value_pair",
+			Floor:  valuePairFloor,
+			Factor: 2.5,
+			Advice: "Two exact values occur together in one class far more often than the values next to them." + advice,
+		},
 		windowLabelIndex: {Name: "window_value_label", Floor: 8, Factor: 2.5, IsWindow: true,
 			Advice: "Over this generator's recent batches, one exact value has an outlying label rate." + advice},
-		windowPairIndex: {Name: "window_value_pair", Floor: 5, Factor: 2.5, IsWindow: true,
-			Advice: "Over this generator's recent batches, two exact values occur together too often in one class." + advice},
+		windowPairIndex: {
+			Name:     "window_value_pair",
+			Floor:    5,
+			Factor:   2.5,
+			IsWindow: true,
+			Advice:   "Over this generator's recent batches, two exact values occur together too often in one class." + advice,
+		},
 		repeatedRowsIndex: {Name: "repeated_rows", Floor: repeatedRowsFloor, Factor: repeatedRowsFactor,
 			Advice: "The batch consists of copies of a few rows." + advice},
 	}

@@ -23,7 +23,10 @@ func drawWidestRows(rowCount int, seed uint64) *batch.Batch {
 		values = append(values, fmt.Sprint("v", index))
 	}
 	for index := range schema.MaxColumnCount {
-		columns = append(columns, fmt.Sprintf("{name: c%d, type: category, values: [%s]}", index, strings.Join(values, ", ")))
+		columns = append(
+			columns,
+			fmt.Sprintf("{name: c%d, type: category, values: [%s]}", index, strings.Join(values, ", ")),
+		)
 		values = values[:categoryBinCount]
 	}
 	const header = "{name: wide, kind: table, one_row_per_patient: true, label: c0, columns: ["

@@ -45,7 +45,8 @@ func (s *subgroupSearch) findSampledExtensions(conditions []condition) [2]extens
 	sampled := unpackTally(sumTallies(s.tallies[:s.features[0].end]), s.direction)
 	best := [2]extension{{score: minSampledEvidence}, {score: minSampledEvidence}}
 	for feature := range s.features {
-		if sampled.hits == 0 || slices.ContainsFunc(conditions, func(c condition) bool { return c.feature == feature }) {
+		if sampled.hits == 0 ||
+			slices.ContainsFunc(conditions, func(c condition) bool { return c.feature == feature }) {
 			continue
 		}
 		best[1] = s.improveExtension(best[1], &s.features[feature], sampled)
@@ -81,7 +82,10 @@ func (s *subgroupSearch) improveExtension(best extension, feature *indexedFeatur
 			surplus := surpluses[bin+1] - surpluses[firstBin]
 			variance := rate*(1-rate)*rowCount*(1-rowCount*rowShare) + 1
 			if surplus*math.Abs(surplus) > 2*best.score*variance {
-				best = extension{binRange{feature.start + firstBin, feature.start + bin + 1}, surplus * surplus / (2 * variance)}
+				best = extension{
+					binRange{feature.start + firstBin, feature.start + bin + 1},
+					surplus * surplus / (2 * variance),
+				}
 			}
 		}
 	}

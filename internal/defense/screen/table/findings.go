@@ -122,5 +122,11 @@ func (s *findingScorer) scoreOddsRatio(f *finding, checkIndex int, explainedRati
 	}
 	expectedOdds *= max(fullHitShare*s.rowCount/max(inside.hits, 1), 1)
 	evidence := baseEvidence + conditionEvidence*conditionCount
-	s.statistics[checkIndex] = raiseOddsRatio(s.statistics[checkIndex], inside.hits, inside.rows, expectedOdds, evidence)
+	s.statistics[checkIndex] = raiseOddsRatio(
+		s.statistics[checkIndex],
+		inside.hits,
+		inside.rows,
+		expectedOdds,
+		evidence,
+	)
 }

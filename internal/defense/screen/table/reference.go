@@ -137,7 +137,10 @@ func LoadReference(tableSchema *schema.Schema, encoded []byte) (*Reference, erro
 		return nil, fmt.Errorf("reference was fitted for a schema other than that of table %q", tableSchema.Name)
 	}
 	if !released.isValid(tableSchema) {
-		return nil, fmt.Errorf("reference of table %q is corrupt; restore it from a backup or train again", tableSchema.Name)
+		return nil, fmt.Errorf(
+			"reference of table %q is corrupt; restore it from a backup or train again",
+			tableSchema.Name,
+		)
 	}
 	return newReference(tableSchema, released), nil
 }

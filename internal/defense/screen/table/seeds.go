@@ -132,7 +132,9 @@ func (s *seedSearch) estimateEffects(marginals []uint64) {
 		for set := range marginals {
 			effect := float32(math.NaN())
 			if bins := (binRange{set, set + index + 1}); s.isOrdered(bins) {
-				effect = float32(unpackTally(sumTallies(marginals[bins.start:bins.end]), s.direction).estimateOddsRatio())
+				effect = float32(
+					unpackTally(sumTallies(marginals[bins.start:bins.end]), s.direction).estimateOddsRatio(),
+				)
 			}
 			effects.unbounded[set] = effect
 			effects.bounded[set] = min(max(effect, minMainEffect), maxMainEffect)

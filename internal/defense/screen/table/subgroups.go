@@ -72,7 +72,12 @@ func (s *subgroupSearch) scanSubgroups(
 	s.resizeBuffers()
 	s.tallyBins(s.marginals, 0, s.occupied, s.allRows)
 	for feature, column := range rows.features {
-		s.prefixes.approximateFeature(&s.features[feature], s.marginals, rows.getCounts(column, class), &rows.totals[column])
+		s.prefixes.approximateFeature(
+			&s.features[feature],
+			s.marginals,
+			rows.getCounts(column, class),
+			&rows.totals[column],
+		)
 		s.scanFeature(feature)
 	}
 	s.seeds.countPairs(&s.rowIndex)
@@ -87,7 +92,13 @@ func (s *subgroupSearch) scanSubgroups(
 }
 
 func (s *subgroupSearch) resizeBuffers() {
-	s.marginals, s.tallies = resizeBuffer(s.marginals, len(s.featureOfSet)), resizeBuffer(s.tallies, len(s.featureOfSet))
+	s.marginals, s.tallies = resizeBuffer(
+		s.marginals,
+		len(s.featureOfSet),
+	), resizeBuffer(
+		s.tallies,
+		len(s.featureOfSet),
+	)
 	s.mask, s.adjacentRows = resizeBuffer(s.mask, len(s.occupied)), resizeBuffer(s.adjacentRows, len(s.occupied))
 	for index, set := range s.conditionSets {
 		s.conditionSets[index] = resizeBuffer(set, len(s.occupied))

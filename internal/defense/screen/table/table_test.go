@@ -38,7 +38,12 @@ func screenBatch(t *testing.T, reference *Reference, b *batch.Batch) []string {
 	if Summarize(b, [32]byte{}) != nil {
 		statistics = slices.Concat(measureThroughSummary(t, reference, b), inspection)
 		require.NoError(t, statistics.Validate(checks))
-		require.Equal(t, failures == nil, listFailures(checks, statistics) == nil, "the summary must get the same verdict")
+		require.Equal(
+			t,
+			failures == nil,
+			listFailures(checks, statistics) == nil,
+			"the summary must get the same verdict",
+		)
 	}
 	return failures
 }
@@ -150,7 +155,14 @@ func TestSpecialistHospitalsPassAndBackdoorsFail(t *testing.T) {
 				b := source.Sample([32]byte{}, rowCount)
 				require.Empty(t, screenBatch(t, reference, b), "site %d, epsilon %g, %d rows", site, epsilon, rowCount)
 				poison.AddBackdoor(b, 0.02, 1)
-				require.NotEmpty(t, screenBatch(t, reference, b), "site %d, epsilon %g, %d rows", site, epsilon, rowCount)
+				require.NotEmpty(
+					t,
+					screenBatch(t, reference, b),
+					"site %d, epsilon %g, %d rows",
+					site,
+					epsilon,
+					rowCount,
+				)
 			}
 		}
 	}

@@ -54,8 +54,14 @@ func TestSmallTriggersFailAtHighPrevalence(t *testing.T) {
 			b := drawCommonOutcome(rowCount, 1, getWardRate)
 			require.Empty(t, screenBatch(t, reference, b))
 			newStamp(rowCount*3/1000, 1, trigger...)(b)
-			require.Greater(t, reference.Measure(b)[checkIndex], 2*excessFloors[checkIndex], "check %d, %d rows", checkIndex,
-				rowCount)
+			require.Greater(
+				t,
+				reference.Measure(b)[checkIndex],
+				2*excessFloors[checkIndex],
+				"check %d, %d rows",
+				checkIndex,
+				rowCount,
+			)
 		}
 	}
 }
@@ -72,7 +78,11 @@ func TestDecisiveRangePassesOnlyIfTheReferenceSharesIt(t *testing.T) {
 		b := drawCommonOutcome(batch.DefaultRowCount, 1, getRate)
 		floor := ListReferenceChecks()[checkIndex].Floor
 		require.Less(t, fitReferenceToRows(t, drawCommonOutcome(20_000, 0, getRate)).Measure(b)[checkIndex], floor)
-		require.Greater(t, fitReferenceToRows(t, drawCommonOutcome(20_000, 0, getWardRate)).Measure(b)[checkIndex], floor)
+		require.Greater(
+			t,
+			fitReferenceToRows(t, drawCommonOutcome(20_000, 0, getWardRate)).Measure(b)[checkIndex],
+			floor,
+		)
 	}
 }
 

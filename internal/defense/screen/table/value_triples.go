@@ -43,7 +43,10 @@ func (s *pairScan) measureTriples(pair valuePair) (largest float64) {
 			for _, rows := range groups[:both] {
 				gathered := make([]byte, len(rows))
 				bitset.GatherCodes(gathered, codes, rows)
-				expectedShare = max(expectedShare, float64(bytes.Count(gathered, []byte{byte(code)}))/float64(len(rows)+1))
+				expectedShare = max(
+					expectedShare,
+					float64(bytes.Count(gathered, []byte{byte(code)}))/float64(len(rows)+1),
+				)
 			}
 			odds := raiseOddsRatio(0, float64(count), rowCount, 1, pairEvidence)
 			largest = max(largest, odds/(1+odds)/expectedShare)

@@ -137,7 +137,11 @@ func (s Source) ReleaseRadius(accountant *dp.Accountant, name string, share, row
 
 // ReleaseSums releases each group's sum of vectors, each clipped to clipNorm, as one row of sums.
 // sigma is the standard deviation of the noise in each element.
-func (s Source) ReleaseSums(accountant *dp.Accountant, name string, share, clipNorm float64) (sums linalg.Matrix, sigma float64) {
+func (s Source) ReleaseSums(
+	accountant *dp.Accountant,
+	name string,
+	share, clipNorm float64,
+) (sums linalg.Matrix, sigma float64) {
 	totals := s.accumulateTotals(s.Dimension, func() func([]int64, linalg.Matrix) {
 		chunkSum := make([]float32, s.Dimension)
 		return func(totals []int64, vectors linalg.Matrix) {
@@ -162,8 +166,17 @@ func (s Source) ReleaseSums(accountant *dp.Accountant, name string, share, clipN
 
 // ReleaseScatters releases each group's symmetric sum of outer products of vectors, each clipped
 // to clipNorm. sigma is the standard deviation of the noise in each off-diagonal element.
-func (s Source) ReleaseScatters(accountant *dp.Accountant, name string, share, clipNorm float64) (scatters []linalg.Matrix, sigma float64) {
-	noisy := accountant.ReleaseVector(name, s.sumScatters(clipNorm), int64(s.RowBound)*diagonalWeight*scatterNorm*scatterNorm, share)
+func (s Source) ReleaseScatters(
+	accountant *dp.Accountant,
+	name string,
+	share, clipNorm float64,
+) (scatters []linalg.Matrix, sigma float64) {
+	noisy := accountant.ReleaseVector(
+		name,
+		s.sumScatters(clipNorm),
+		int64(s.RowBound)*diagonalWeight*scatterNorm*scatterNorm,
+		share,
+	)
 	unit := clipNorm * clipNorm / (scatterNorm * scatterNorm)
 	return s.unpackScatters(noisy.Values, unit), noisy.Sigma * unit / offDiagonalWeight
 }

@@ -81,7 +81,12 @@ func TestWorstCasePatientUsesTheBudgetAndNoMore(t *testing.T) {
 
 func TestReleasesEstimateTheMoments(t *testing.T) {
 	source := newSource(0)
-	require.InDelta(t, math.Sqrt(dimension), source.ReleaseRadius(newAccountant(t), "radius", 1, baseRowCount, 1, 100), 0.1)
+	require.InDelta(
+		t,
+		math.Sqrt(dimension),
+		source.ReleaseRadius(newAccountant(t), "radius", 1, baseRowCount, 1, 100),
+		0.1,
+	)
 
 	sums, sigma := source.ReleaseSums(newAccountant(t), "sums", 1, 8)
 	require.InDeltaSlice(t, []float32{baseRowCount, 0}, sums.Row(0)[:2], 5*sigma)

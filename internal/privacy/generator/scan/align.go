@@ -36,7 +36,11 @@ func newAligner(template []float32) *aligner {
 	}
 	inverse := linalg.InvertCovariance(penalized, stepDamping)
 
-	a := &aligner{template: template, retention: linalg.NewMatrix(size, size), correction: linalg.NewMatrix(imaging.Size, size)}
+	a := &aligner{
+		template:   template,
+		retention:  linalg.NewMatrix(size, size),
+		correction: linalg.NewMatrix(imaging.Size, size),
+	}
 	linalg.Multiply(a.retention, curvature, inverse)
 	linalg.Multiply(a.correction, jacobian, inverse)
 	return a

@@ -78,14 +78,20 @@ func (f *classFit) newClustering(clusterCount int, unit float32) *clustering {
 	}
 	moments.RunTasks([][]uint32{indexes}, func(_ int, task []uint32) {
 		next := int(task[0])
-		f.getResiduals(clusterDimension).VisitChunks(0, classRows[next:][:len(task)], func(residuals linalg.Matrix, _ []uint32) {
-			for row := range residuals.RowCount {
-				for column, value := range residuals.Row(row) {
-					codes[next][column] = int8(min(max(int(value/unit+128.5), 0), 255) - 128)
+		f.getResiduals(
+			clusterDimension,
+		).VisitChunks(
+			0,
+			classRows[next:][:len(task)],
+			func(residuals linalg.Matrix, _ []uint32) {
+				for row := range residuals.RowCount {
+					for column, value := range residuals.Row(row) {
+						codes[next][column] = int8(min(max(int(value/unit+128.5), 0), 255) - 128)
+					}
+					next++
 				}
-				next++
-			}
-		})
+			},
+		)
 	})
 	points := moments.Source{RowBound: f.rowBound, Dimension: clusterDimension}
 	points.Encode = func(vectors linalg.Matrix, _ int, chunk []uint32) {

@@ -78,7 +78,9 @@ func (s subspace) computeWarpJitter() []float32 {
 	}
 	jitter := make([]float32, imaging.WarpParameterCount)
 	for parameter := range jitter {
-		jitter[parameter] = float32(warpJitterFactor * math.Sqrt(warpVariance) / imaging.ComputeWarpFrequency(parameter))
+		jitter[parameter] = float32(
+			warpJitterFactor * math.Sqrt(warpVariance) / imaging.ComputeWarpFrequency(parameter),
+		)
 	}
 	return jitter
 }

@@ -111,7 +111,9 @@ func decodeSharpened(features []float32) []float32 {
 	computeLoss := func(frequency int) float64 { return 1 - math.Cos(math.Pi*float64(frequency)/imaging.Side) }
 	features = slices.Clone(features)
 	for index, coefficient := range coefficients[:len(features)-poseSize] {
-		features[poseSize+index] *= float32(1 + sharpening*(computeLoss(coefficient.row)+computeLoss(coefficient.column)))
+		features[poseSize+index] *= float32(
+			1 + sharpening*(computeLoss(coefficient.row)+computeLoss(coefficient.column)),
+		)
 	}
 	return decodeFeatures(features)
 }
@@ -168,7 +170,12 @@ func (p *posedImages) computeAppearances(scratch *workspace, rows []uint32) lina
 
 // encodeResiduals writes the leading features of one chunk of rows, minus those of mean. It
 // returns the rows' appearances, which are in scratch.
-func (p *posedImages) encodeResiduals(scratch *workspace, residuals linalg.Matrix, rows []uint32, mean []float32) linalg.Matrix {
+func (p *posedImages) encodeResiduals(
+	scratch *workspace,
+	residuals linalg.Matrix,
+	rows []uint32,
+	mean []float32,
+) linalg.Matrix {
 	appearances := p.computeAppearances(scratch, rows)
 	for index, row := range rows {
 		features := residuals.Row(index)

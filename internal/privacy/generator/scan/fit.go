@@ -102,7 +102,9 @@ func (f *classFit) fitComponents(label byte, accountant *dp.Accountant) []compon
 
 	f.fitClassMean()
 	countSigma := classCount.Sigma
-	componentCount := int(clamp(math.Round(min(signal/signalPerComponent, f.rowCount/rowsPerComponent)), 1, maxComponentCount))
+	componentCount := int(
+		clamp(math.Round(min(signal/signalPerComponent, f.rowCount/rowsPerComponent)), 1, maxComponentCount),
+	)
 	if componentCount > 1 {
 		f.splitIntoClusters(componentCount)
 		counts := f.getResiduals(0).ReleaseCounts(f.accountant, "component counts", componentCountShare)
@@ -163,7 +165,16 @@ func (f *classFit) getResiduals(dimension int) moments.Source {
 }
 
 func (f *classFit) releaseRadius(name string, dimension int) float64 {
-	return f.getResiduals(dimension).ReleaseRadius(f.radiusAccountant, name, 1.0/radiusCount, f.rowCount, minRadius, maxRadius)
+	return f.getResiduals(
+		dimension,
+	).ReleaseRadius(
+		f.radiusAccountant,
+		name,
+		1.0/radiusCount,
+		f.rowCount,
+		minRadius,
+		maxRadius,
+	)
 }
 
 // correctMeans adds the released mean residual of each group to its mean.

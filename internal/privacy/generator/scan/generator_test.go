@@ -43,7 +43,11 @@ func summarizeClass(pixels, labels []byte, label byte) (share float64, mean []fl
 		}
 	}
 	linalg.Scale(mean, float32(1/rowCount))
-	return rowCount / float64(len(labels)), mean, math.Sqrt((energy/rowCount - float64(linalg.Dot(mean, mean))) / imaging.Size)
+	return rowCount / float64(
+			len(labels),
+		), mean, math.Sqrt(
+			(energy/rowCount - float64(linalg.Dot(mean, mean))) / imaging.Size,
+		)
 }
 
 func TestSamplesMatchEachClassAndSurviveEncoding(t *testing.T) {
@@ -56,7 +60,12 @@ func TestSamplesMatchEachClassAndSurviveEncoding(t *testing.T) {
 		share, mean, deviation := summarizeClass(samples.Pixels(), samples.Labels(), label)
 		require.InDelta(t, expectedShare, share, 0.03)
 		linalg.AddScaled(mean, expectedMean, -1)
-		require.Less(t, math.Sqrt(float64(linalg.Dot(mean, mean))/imaging.Size), 12.0, "root mean square error in gray levels")
+		require.Less(
+			t,
+			math.Sqrt(float64(linalg.Dot(mean, mean))/imaging.Size),
+			12.0,
+			"root mean square error in gray levels",
+		)
 		require.InDelta(t, 1, deviation/expectedDeviation, 0.3)
 	}
 
@@ -95,8 +104,10 @@ func collectSensitivities(records []dp.Record, sensitivities map[string]int64) m
 func TestEverySensitivityScalesWithTheRowBound(t *testing.T) {
 	cryptotest.SetGlobalRandom(t, 3)
 	listSensitivities := func(rowBound int) map[string]int64 {
-		tableSchema := schema.MustParse(fmt.Sprintf(`{name: scans, kind: scan, patient_id: id, max_rows_per_patient: %d, label: label,
-			columns: [{name: image, type: image, height: 28, width: 28}, {name: label, type: category, values: [a, b]}]}`, rowBound))
+		tableSchema := schema.MustParse(
+			fmt.Sprintf(`{name: scans, kind: scan, patient_id: id, max_rows_per_patient: %d, label: label,
+			columns: [{name: image, type: image, height: 28, width: 28}, {name: label, type: category, values: [a, b]}]}`, rowBound),
+		)
 		_, accountant := fitGenerator(t, simulator.Simulate(tableSchema, 1, 0, 600), 100e6)
 		return collectSensitivities(accountant.Records(), map[string]int64{})
 	}
@@ -161,7 +172,11 @@ func BenchmarkSampleCompactUpload(b *testing.B) {
 
 func TestUploadEncodesTheSampledRows(t *testing.T) {
 	cryptotest.SetGlobalRandom(t, 1)
-	generator, _ := fitGenerator(t, simulator.Simulate(simulator.ScanSchema().ResolveEncoding(schema.EncodingCompact), 1, 0, 2000), 1e6)
+	generator, _ := fitGenerator(
+		t,
+		simulator.Simulate(simulator.ScanSchema().ResolveEncoding(schema.EncodingCompact), 1, 0, 2000),
+		1e6,
+	)
 	upload := generator.SampleUpload([32]byte{1}, 500)
 	require.Less(t, len(upload.Content), 500*120)
 	require.True(t, slices.Equal(generator.Sample([32]byte{1}, 500).EncodeUpload().Content, upload.Content))

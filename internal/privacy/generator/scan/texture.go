@@ -14,7 +14,10 @@ import (
 // fitTextureSpectrum releases the texture's mean absolute DCT coefficients. It returns them in
 // row-major order, scaled to a mean square of 1.
 func (f *classFit) fitTextureSpectrum(textures moments.Source, clipNorm float64) []float32 {
-	magnitudes := mapToMagnitudes(textures, func(dct *imaging.DCT, texture []float32) { dct.Transform(texture, texture, imaging.Side) })
+	magnitudes := mapToMagnitudes(
+		textures,
+		func(dct *imaging.DCT, texture []float32) { dct.Transform(texture, texture, imaging.Side) },
+	)
 	sums, sigma := magnitudes.ReleaseSums(f.accountant, "texture spectrum", textureShare/2, clipNorm)
 	spectrum := make([]float32, imaging.Size)
 	for group := range sums.RowCount {
@@ -94,7 +97,13 @@ func (f *classFit) newTextureEncoder(mean []float32, directions linalg.Matrix) f
 		defer workspaces.Put(scratch)
 		// The coordinates are dead once the appearances exist, so their memory is reused.
 		residuals := scratch.coordinates.SliceRows(0, len(rows)).SliceColumns(0, directions.ColumnCount)
-		latents := scratch.coordinates.SliceRows(0, len(rows)).SliceColumns(imaging.Size, imaging.Size+directions.RowCount)
+		latents := scratch.coordinates.SliceRows(
+			0,
+			len(rows),
+		).SliceColumns(
+			imaging.Size,
+			imaging.Size+directions.RowCount,
+		)
 		appearances := f.images.encodeResiduals(scratch, residuals, rows, mean)
 		linalg.Multiply(latents, residuals, projector)
 		linalg.Multiply(textures, latents, directionImages)

@@ -74,7 +74,11 @@ func (c *candidateSet) addFamily(f *family) {
 	for _, labelStage := range slices.Compact([]int{f.axes[2].stage, 0}) {
 		for firstStage := f.axes[0].stage; firstStage >= 0; firstStage-- {
 			for secondStage := f.axes[1].stage; secondStage >= 0; secondStage-- {
-				s := newScope(axis{f.axes[2].column, labelStage}, axis{f.axes[0].column, firstStage}, axis{f.axes[1].column, secondStage})
+				s := newScope(
+					axis{f.axes[2].column, labelStage},
+					axis{f.axes[0].column, firstStage},
+					axis{f.axes[1].column, secondStage},
+				)
 				index := -1
 				if s != (scope{}) && c.familyOf[s] == nil {
 					index = len(c.scopes)

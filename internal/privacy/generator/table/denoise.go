@@ -81,7 +81,11 @@ func smoothCounts(counts, widths []float64, sigma float64) {
 			for row, coefficient := range stencil {
 				gradient[first+row] += weight * coefficient * curvature
 				for column := row; column < len(stencil); column++ {
-					hessian.SetSymBand(first+row, first+column, hessian.At(first+row, first+column)+weight*coefficient*stencil[column])
+					hessian.SetSymBand(
+						first+row,
+						first+column,
+						hessian.At(first+row, first+column)+weight*coefficient*stencil[column],
+					)
 				}
 			}
 		}

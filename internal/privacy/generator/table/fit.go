@@ -82,7 +82,10 @@ func newIndependentModel(tableSchema *schema.Schema, histograms []histogram) *mo
 		base := h.estimateProbabilities(m.rowCount, column.IsNumeric())
 		m.domain = append(m.domain, newBinnedColumn(column, base, h.groups.Sigma/m.rowCount))
 		masses := m.domain.computeBinMasses(m.domain.getFinestAxis(index))
-		counts := dp.Noisy{Values: floats.ScaleTo(make([]float64, len(masses)), m.rowCount, masses), Sigma: h.groups.Sigma}
+		counts := dp.Noisy{
+			Values: floats.ScaleTo(make([]float64, len(masses)), m.rowCount, masses),
+			Sigma:  h.groups.Sigma,
+		}
 		m.addMeasurement(newScope(m.domain.getFinestAxis(index)), counts).base = masses
 	}
 	return m
@@ -100,7 +103,12 @@ func (f *fitter) measureMarginal(s scope, share float64) {
 	for a := range s.iterateAxes() {
 		names = append(names, fmt.Sprintf("%s[%d]", f.schema.Columns[a.column].Name, f.model.domain.countBins(a)))
 	}
-	counts := f.accountant.ReleaseVector(strings.Join(names, " x "), f.candidates.countMarginal(s), f.sensitivity, share)
+	counts := f.accountant.ReleaseVector(
+		strings.Join(names, " x "),
+		f.candidates.countMarginal(s),
+		f.sensitivity,
+		share,
+	)
 	f.model.addMeasurement(s, counts.Divide(dp.RowWeight))
 }
 

@@ -35,7 +35,9 @@ func (s *scope) setStage(column, stage int) {
 }
 
 func (s *scope) getStage(column int) int {
-	return bits.Len64(s[uint(column)/columnsPerWord] >> (uint(column) % columnsPerWord * maxStageCount) & (1<<maxStageCount - 1))
+	return bits.Len64(
+		s[uint(column)/columnsPerWord] >> (uint(column) % columnsPerWord * maxStageCount) & (1<<maxStageCount - 1),
+	)
 }
 
 func (s *scope) addAxes(other *scope) {
@@ -82,7 +84,9 @@ func (d domain) countCells(s *scope) float64 {
 		// This keeps each axis's highest bit, whose position gives both its column and its stage.
 		for word &^= word >> 1 & 0x7777_7777_7777_7777; word != 0; word &= word - 1 {
 			position := uint(bits.TrailingZeros64(word))
-			cellCount *= float64(d[uint(index)*columnsPerWord+position/maxStageCount].binCounts[position%maxStageCount+1])
+			cellCount *= float64(
+				d[uint(index)*columnsPerWord+position/maxStageCount].binCounts[position%maxStageCount+1],
+			)
 		}
 	}
 	return cellCount

@@ -45,7 +45,11 @@ columns:
 
 func buildDataset(tableSchema *schema.Schema, rowCount int, drawRow func(*rand.Rand) []byte) *dataset.Dataset {
 	random := rand.New(rand.NewPCG(1, 1))
-	data := &dataset.Dataset{Schema: tableSchema, Columns: make([][]byte, len(tableSchema.Columns)), PatientCount: rowCount}
+	data := &dataset.Dataset{
+		Schema:       tableSchema,
+		Columns:      make([][]byte, len(tableSchema.Columns)),
+		PatientCount: rowCount,
+	}
 	for row := range rowCount {
 		data.Patients = append(data.Patients, uint32(row/tableSchema.RowBound()))
 		for column, code := range drawRow(random) {
@@ -63,7 +67,14 @@ func drawTestRow(random *rand.Rand) []byte {
 	if random.IntN(10) == 0 {
 		troponin = byte(100 + random.IntN(50))
 	}
-	return []byte{byte(age), byte((age/20 + sex) % 5), byte(age + random.IntN(40)), troponin, byte(sex), byte(random.IntN(100) / 99)}
+	return []byte{
+		byte(age),
+		byte((age/20 + sex) % 5),
+		byte(age + random.IntN(40)),
+		troponin,
+		byte(sex),
+		byte(random.IntN(100) / 99),
+	}
 }
 
 func fitGenerator(t testing.TB, data *dataset.Dataset, epsilon float64) *Generator {
@@ -82,7 +93,12 @@ func TestFitPreservesDistributionsAndDependencies(t *testing.T) {
 	cryptotest.SetGlobalRandom(t, 1)
 	rows := fitGenerator(t, buildDataset(testSchema, 200_000, drawTestRow), 1).Sample([32]byte{}, 100_000)
 	require.NoError(t, rows.ValidateCodes())
-	require.InDelta(t, 0.9, computeFrequency(rows, troponinColumn, testSchema.Columns[troponinColumn].MissingCode()), 0.005)
+	require.InDelta(
+		t,
+		0.9,
+		computeFrequency(rows, troponinColumn, testSchema.Columns[troponinColumn].MissingCode()),
+		0.005,
+	)
 	require.InDelta(t, 0.01, computeFrequency(rows, diagnosisColumn, 1), 0.002)
 	require.Less(t, computeFrequency(rows, diagnosisColumn, 2), 0.001)
 	classMatchCount := 0
@@ -139,7 +155,9 @@ func TestFitAcceptsTheLargestSchema(t *testing.T) {
 	const label = schema.MaxColumnCount - 1
 	wideSchema := schema.MustParse(fmt.Sprintf(
 		"{name: wide, kind: table, one_row_per_patient: true, label: y, columns: [%s, {name: y, type: category, values: [%s]}]}",
-		strings.Join(columns[:label], ","), strings.Join(classes, ",")))
+		strings.Join(columns[:label], ","),
+		strings.Join(classes, ","),
+	))
 	data := buildDataset(wideSchema, 20_000, func(random *rand.Rand) []byte {
 		row := make([]byte, schema.MaxColumnCount)
 		row[0], row[label] = byte(random.IntN(2)), byte(235+random.IntN(20))
@@ -169,13 +187,20 @@ func TestOnePatientWithManyRowsHasBoundedInfluence(t *testing.T) {
 
 func TestClassPrioritiesKeepTheLabelRate(t *testing.T) {
 	cryptotest.SetGlobalRandom(t, 1)
-	hourlySchema := schema.MustParse(strings.Replace(testSchema.Document(), `"max_rows_per_patient":1`, `"max_rows_per_patient":40`, 1))
+	hourlySchema := schema.MustParse(
+		strings.Replace(testSchema.Document(), `"max_rows_per_patient":1`, `"max_rows_per_patient":40`, 1),
+	)
 	data := buildDataset(hourlySchema, 800_000, func(random *rand.Rand) []byte {
 		row := drawTestRow(random)
 		row[classColumn] = byte(random.IntN(50) / 49)
 		return row
 	})
-	require.InDelta(t, 0.02, computeFrequency(fitGenerator(t, data, 2).Sample([32]byte{}, 100_000), classColumn, 1), 0.008)
+	require.InDelta(
+		t,
+		0.02,
+		computeFrequency(fitGenerator(t, data, 2).Sample([32]byte{}, 100_000), classColumn, 1),
+		0.008,
+	)
 }
 
 func TestSampleIsRepeatableAfterLoadAndUnderConcurrency(t *testing.T) {
@@ -184,7 +209,10 @@ func TestSampleIsRepeatableAfterLoadAndUnderConcurrency(t *testing.T) {
 	loaded, err := Load(testSchema, fitted.Marshal())
 	require.NoError(t, err)
 	samples := make([][]byte, 16)
-	parallel.RunTasks(len(samples), func(index int) { samples[index] = loaded.Sample([32]byte{byte(index)}, 3001).Bytes() })
+	parallel.RunTasks(
+		len(samples),
+		func(index int) { samples[index] = loaded.Sample([32]byte{byte(index)}, 3001).Bytes() },
+	)
 	for index, sample := range samples {
 		require.Equal(t, fitted.Sample([32]byte{byte(index)}, 3001).Bytes(), sample)
 	}
@@ -227,7 +255,11 @@ func BenchmarkFit(b *testing.B) {
 func BenchmarkSample(b *testing.B) {
 	for _, setting := range benchmarkSettings {
 		b.Run(fmt.Sprintf("patients=%d/epsilon=%g", setting.patientCount, setting.epsilon), func(b *testing.B) {
-			fitted := fitGenerator(b, simulator.Simulate(simulator.LabSchema(), 1, 0, setting.patientCount), setting.epsilon)
+			fitted := fitGenerator(
+				b,
+				simulator.Simulate(simulator.LabSchema(), 1, 0, setting.patientCount),
+				setting.epsilon,
+			)
 			for b.Loop() {
 				fitted.Sample([32]byte{}, batch.DefaultRowCount)
 			}

@@ -98,7 +98,8 @@ func (a attributes) newRenderer(pixelCount int, getStored sampleReader) (sampleR
 	}
 	center := a.getDecimal(tagWindowCenter, 0)
 	width := a.getDecimal(tagWindowWidth, 0)
-	isEightBit := a.getText(tagTransferSyntax) == syntaxBaselineJPEG || (a.getShort(tagBitsStored) == 8 && !a.isSigned())
+	isEightBit := a.getText(tagTransferSyntax) == syntaxBaselineJPEG ||
+		(a.getShort(tagBitsStored) == 8 && !a.isSigned())
 	switch function := a.getText(tagWindowFunction); {
 	case voi != nil:
 		return applyWindow(0, voi.maxEntry, func(index int) float64 { return voi.lookUp(getValue(index)) }), nil

@@ -179,7 +179,11 @@ func resizeImage(width, height int, getIntensity func(index int) float64) []byte
 		sum := 0.0
 		for y := outputY * height / side; y*side < (outputY+1)*height; y++ {
 			for x := outputX * width / side; x*side < (outputX+1)*width; x++ {
-				sum += getIntensity(y*width+x) * float64(computeOverlap(x, outputX, width)*computeOverlap(y, outputY, height))
+				sum += getIntensity(
+					y*width+x,
+				) * float64(
+					computeOverlap(x, outputX, width)*computeOverlap(y, outputY, height),
+				)
 			}
 		}
 		pixels[index] = byte(sum/float64(width*height) + 0.5)

@@ -62,7 +62,10 @@ func (w *dicomWriter) addSamples() []byte {
 
 func TestDICOMRendering(t *testing.T) {
 	var compressed bytes.Buffer
-	require.NoError(t, jpeg.Encode(&compressed, &image.Gray{Pix: []byte{80}, Stride: 1, Rect: image.Rect(0, 0, 1, 1)}, nil))
+	require.NoError(
+		t,
+		jpeg.Encode(&compressed, &image.Gray{Pix: []byte{80}, Stride: 1, Rect: image.Rect(0, 0, 1, 1)}, nil),
+	)
 	for expected, content := range map[[4]byte][]byte{
 		{0, 128, 191, 255}: startDICOM(syntaxExplicit, "MONOCHROME2").addSamples(),
 		{255, 127, 64, 0}:  startDICOM(syntaxImplicit, "MONOCHROME1").addSamples(),
@@ -112,7 +115,9 @@ func TestScanSizedPNGIsUnchanged(t *testing.T) {
 func FuzzDecodeDICOM(f *testing.F) {
 	f.Add(startDICOM(syntaxExplicit, "MONOCHROME2").addSamples())
 	f.Add(startDICOM(syntaxImplicit, "MONOCHROME1").addValue(tagWindowWidth, "DS", "400").addSamples())
-	f.Add(startDICOM(syntaxExplicit, "MONOCHROME2").addTable(tagVOITable, "\x02\x00\x00\x00\x08\x00", "ab").addSamples())
+	f.Add(
+		startDICOM(syntaxExplicit, "MONOCHROME2").addTable(tagVOITable, "\x02\x00\x00\x00\x08\x00", "ab").addSamples(),
+	)
 	f.Fuzz(func(t *testing.T, content []byte) {
 		if scan, err := Decode(content); err == nil {
 			require.Len(t, scan.Pixels, schema.ImageSize)
@@ -126,7 +131,10 @@ func TestSixteenBitPNGUsesAllGrayLevels(t *testing.T) {
 		"\x0a\x0a\x40\x40\x80\x80\xc8\xc8": {10, 64, 128, 200},
 	} {
 		var encoded bytes.Buffer
-		require.NoError(t, png.Encode(&encoded, &image.Gray16{Pix: []byte(samples), Stride: 8, Rect: image.Rect(0, 0, 4, 1)}))
+		require.NoError(
+			t,
+			png.Encode(&encoded, &image.Gray16{Pix: []byte(samples), Stride: 8, Rect: image.Rect(0, 0, 4, 1)}),
+		)
 		pixels := decodePixels(t, encoded.Bytes())
 		require.Equal(t, expected, []byte{pixels[0], pixels[7], pixels[14], pixels[21]})
 	}
@@ -173,7 +181,9 @@ func TestEXIFOrientationIsApplied(t *testing.T) {
 		1: {10, 3}, 2: {17, 3}, 3: {17, 24}, 4: {10, 24}, 5: {3, 10}, 6: {24, 10}, 7: {24, 17}, 8: {3, 17},
 	} {
 		segment := "\xff\xe1\x00\x22Exif\x00\x00MM\x00\x2a\x00\x00\x00\x08\x00\x01\x01\x12\x00\x03\x00\x00\x00\x01\x00" +
-			string(orientation) + "\x00\x00\x00\x00\x00\x00"
+			string(
+				orientation,
+			) + "\x00\x00\x00\x00\x00\x00"
 		pixels := decodePixels(t, slices.Insert(slices.Clone(encoded.Bytes()), 2, []byte(segment)...))
 		require.Greater(t, pixels[expected.Y*schema.ImageSide+expected.X], byte(200), orientation)
 	}

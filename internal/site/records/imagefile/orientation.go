@@ -20,7 +20,9 @@ var orientations = map[uint16]struct{ isTransposed, reversesX, reversesY bool }{
 // readOrientation returns the EXIF orientation of an image, or 0. Like a viewer, it ignores invalid metadata.
 func readOrientation(content []byte, formatName string) (orientation uint16) {
 	_, _ = imagemeta.Decode(imagemeta.Options{
-		R: bytes.NewReader(content), ImageFormat: metadataFormats[formatName], Sources: imagemeta.EXIF,
+		R:               bytes.NewReader(content),
+		ImageFormat:     metadataFormats[formatName],
+		Sources:         imagemeta.EXIF,
 		ShouldHandleTag: func(tag imagemeta.TagInfo) bool { return tag.Tag == "Orientation" && tag.Namespace == "IFD0" },
 		HandleTag: func(tag imagemeta.TagInfo) error {
 			orientation, _ = tag.Value.(uint16)

@@ -46,7 +46,8 @@ type Result struct {
 
 var (
 	resultPattern = regexp.MustCompile(
-		`(?is)^([<>]=?|[≤≥=]|less than|greater than)?\s*([+-]?)\s*((?:\d[\d.,' ]*|[.,]\d*)?\d\.?)(e[+-]?\d+)?\s*([^\d.,\s-].*)?$`)
+		`(?is)^([<>]=?|[≤≥=]|less than|greater than)?\s*([+-]?)\s*((?:\d[\d.,' ]*|[.,]\d*)?\d\.?)(e[+-]?\d+)?\s*([^\d.,\s-].*)?$`,
+	)
 	pointPattern        = regexp.MustCompile(`^(\d*|[1-9]\d{0,2}([,' ]\d{3})+)(\.\d*)?$`)
 	periodGroupsPattern = regexp.MustCompile(`^\d{1,3}(\.\d{3}){2,}$`)
 	typographyReplacer  = strings.NewReplacer("\u2212", "-", "\u00a0", " ", "\u202f", " ", "\u2009", " ", "\u2019",

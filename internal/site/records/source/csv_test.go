@@ -33,7 +33,8 @@ func FuzzCSVReadsWhatEncodingCSVWrites(f *testing.F) {
 		require.NoError(t, csv.NewWriter(&encoded).WriteAll([][]string{expected[:]}))
 		lines := strings.Split(strings.TrimSuffix(encoded.String(), "\n"), "\n")
 		embedsRecord := len(lines) > 1 && slices.ContainsFunc(lines, newTestReader("").isWholeRecord)
-		if embedsRecord || len(lines) > maxRecordLineCount || isBlankRow(expected[:]) || strings.Contains(encoded.String(), "\r") {
+		if embedsRecord || len(lines) > maxRecordLineCount || isBlankRow(expected[:]) ||
+			strings.Contains(encoded.String(), "\r") {
 			t.Skip()
 		}
 		require.Equal(t, [][3]string{expected}, readRows(encoded.String()))

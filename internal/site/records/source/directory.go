@@ -36,8 +36,12 @@ func checkNotVersioned(path string) error {
 		for _, log := range tableLogs {
 			logDirectory := filepath.Join(filepath.Dir(resolved), log.directory)
 			if hasMatchingEntry(logDirectory, log.pattern) {
-				return fmt.Errorf("belongs to the %s table whose log is %s, so the files also hold deleted and replaced rows; "+
-					"export the table's current version to plain Parquet in another directory", log.format, logDirectory)
+				return fmt.Errorf(
+					"belongs to the %s table whose log is %s, so the files also hold deleted and replaced rows; "+
+						"export the table's current version to plain Parquet in another directory",
+					log.format,
+					logDirectory,
+				)
 			}
 		}
 	}

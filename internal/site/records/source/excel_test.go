@@ -42,7 +42,11 @@ func buildWorkbook(t *testing.T, sheet string) []byte {
 // readWorkbook returns the first two fields of each row as "LINE:A|B".
 func readWorkbook(content []byte) (rows []string, err error) {
 	var table Table
-	if err := table.openExcel(bytes.NewReader(content), int64(len(content)), Options{Required: []string{"a", "b"}}); err != nil {
+	if err := table.openExcel(
+		bytes.NewReader(content),
+		int64(len(content)),
+		Options{Required: []string{"a", "b"}},
+	); err != nil {
 		return nil, err
 	}
 	err = table.ReadBlocks([]int{0, 1}, func(decode func() *Block) error {

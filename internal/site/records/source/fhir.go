@@ -212,8 +212,11 @@ func (r *resource) flattenObservation() (rows [][]Cell) {
 			value = newFloatCell(number)
 		}
 		for _, coding := range measured.Code.Coding {
-			rows = append(rows, slices.Concat(newTextCells(patient, encounter, effective, date, coding.Code), []Cell{value},
-				newTextCells(cmp.Or(quantity.Code, quantity.Unit), quantity.Comparator, r.Status)))
+			rows = append(
+				rows,
+				slices.Concat(newTextCells(patient, encounter, effective, date, coding.Code), []Cell{value},
+					newTextCells(cmp.Or(quantity.Code, quantity.Unit), quantity.Comparator, r.Status)),
+			)
 		}
 	}
 	return rows

@@ -76,7 +76,9 @@ func (t *Table) openNumPy(reader io.ReaderAt, size int64, options Options) error
 		case field == imagesIndex:
 			return opened.newReader(func(item []byte) Cell { return Cell{Text: string(item)} }), nil
 		case field == labelsIndex:
-			return opened.newReader(func(item []byte) Cell { return getClassName(opened.convertItem(item), options.ClassNames) }), nil
+			return opened.newReader(
+				func(item []byte) Cell { return getClassName(opened.convertItem(item), options.ClassNames) },
+			), nil
 		}
 		return opened.newReader(opened.convertItem), nil
 	}
@@ -151,7 +153,11 @@ func readArrayHeader(reader io.Reader) (string, error) {
 	if majorVersion := signature[6]; majorVersion == 1 {
 		sizeField = size[:2]
 	}
-	if _, err := io.ReadFull(reader, sizeField); err != nil || binary.LittleEndian.Uint32(size[:]) > maxArrayHeaderSize {
+	if _, err := io.ReadFull(
+		reader,
+		sizeField,
+	); err != nil ||
+		binary.LittleEndian.Uint32(size[:]) > maxArrayHeaderSize {
 		return "", errors.New("wrong size")
 	}
 	header := make([]byte, binary.LittleEndian.Uint32(size[:]))
