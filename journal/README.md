@@ -159,6 +159,7 @@ experiments that preceded this code. Add a line here for each new entry.
 | [fault-runs](fault-runs.md) | The runs of the fault workloads, failures included | |
 | [independent-check](independent-check.md) | A second checker, written from the documentation | |
 | [library-review](library-review.md) | The code read against its libraries | |
+| [source-tree](source-tree.md) | Package groups, tables for registries, and a line limit | |
 | [maintainer-review](maintainer-review.md) | What the defaults do on an ordinary mistake | |
 | [new-user-trials](new-user-trials.md) | The four jobs, tried from the documentation | |
 | [sanctions-trial](sanctions-trial.md) | Suspension, recall and rate limits, tried as an operator | |

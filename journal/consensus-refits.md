@@ -114,3 +114,20 @@ status called a table with one batch healthy; an end-to-end test found it. And t
 while any reader does, so busy readers could have delayed the model that other readers were waiting for.
 
 Not built: a second node with a warm cache. After a failover, the first fit computes every vote again.
+
+## View lag under faults
+
+`main_job_peak` had a lab view lag of 18 s at the median, against 4.5 s without load. We guessed that the fit's low priority
+was the cause. The logs of one run, on a machine with a load average above 100, showed two others. The fitting node was the one that
+the workload cuts off and later slows, and its fits then took 18 to 38 s, where its first ones took 4 to 6 s. The load is part of that.
+
+| Cost on a new generator's path | CPU time, one run | Change |
+|---|---|---|
+| Its own vote, on 20,000 rows | 0.4 s | |
+| Up to eight other votes, repeated on up to 200,000 rows | 3.3 s each, on one core each | Left to a later fit, for at most a minute |
+| The ten files of such a vote, read in turn from slow peers | | Five at a time |
+| Combining 60 publishers | 4.2 s; 1.5 s on 8 cores | |
+| A scan fit | 31 s, half of it in matrix kernels | None: the rest is spread over many small loops |
+
+Neither change was timed alone. [The main job's runs](main-job-throughput.md) have the resulting lag. A second node with a warm cache
+would remove the cold fit after a failover, at twice the cost of every vote; it is not built.
