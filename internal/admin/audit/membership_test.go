@@ -65,7 +65,7 @@ func TestSignedViolationOfMembersIsCaught(t *testing.T) {
 		"not sorted":            func(change *protocol.MemberSetChange) { slices.Reverse(change.Members) },
 		"has not joined":        func(change *protocol.MemberSetChange) { change.Members[0] = "unknown" },
 		"no member":             func(change *protocol.MemberSetChange) { change.Members = change.Members[:2] },
-		"validators":            func(change *protocol.MemberSetChange) { change.Members = change.Members[1:] },
+		"validator set":         func(change *protocol.MemberSetChange) { change.Members = change.Members[1:] },
 	} {
 		events := listEvents(store)
 		for _, event := range events {

@@ -148,7 +148,7 @@ func TestSignedViolationIsCaught(t *testing.T) {
 	}{
 		{"exceeds its cap", hasCharge, func(e event) { e.Charge.Cost = ledgertest.SiteCap }},
 		{"was not charged", hasCharge, func(e event) { e.Charge = nil }},
-		{"validators", hasPolicy, func(e event) { e.Policy.Validators = e.Policy.Validators[1:] }},
+		{"validator set", hasPolicy, func(e event) { e.Policy.Validators = e.Policy.Validators[1:] }},
 		{"colluders", hasPolicy, func(e event) { e.Policy.ColluderCount-- }},
 		{"thresholds", hasPolicy, func(e event) { e.Policy.ReferenceThresholds[0]++ }},
 		{"not invited", hasSubmission, func(e event) { e.Submission.Seed[0]++ }},
