@@ -17,12 +17,14 @@ build:
 demo: build
 	bin/cirrus demo
 
-test: lint test-go test-python
+# The two longest suites come first, so that parallel jobs start them at once.
+test: test-go test-python lint
 
 test-go:
 	go test -timeout 30m ./...
 
-test-python: build $(PYTHON)
+test-python: $(PYTHON)
+	$(MAKE) build
 	$(PYTHON) -m pytest --quiet clients/python
 
 lint: $(GOLANGCI_LINT) $(PYTHON)
