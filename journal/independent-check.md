@@ -4,7 +4,8 @@
 
 `cirrus-bench run` shares the product's client, Merkle code and assumptions, so both can be wrong in
 the same way. `tools/blackbox` was written from the promises, the docs and `--help`, without reading
-the implementation or this journal. [The last section](#figures-that-the-manual-gave-for-040) lists what it checks.
+the implementation or this journal. [The last section](#figures-that-the-manual-gave-for-040) lists what it checked in 0.4.0, and
+[Release 0.5.0](#release-050) what was added.
 
 ## Decisions
 
@@ -183,6 +184,76 @@ Two mutants of the recovery protocol ran for minutes and grew past 7 GB, after o
 - **Correlations.** The weighted triangle of a row q has squared norm 25·Σq⁴ + 49·Σ(i<j) qᵢ²qⱼ² ≤ (5·|q|²)².
 - **Input check.** Each score of counts of patients moves by at most 1, and so does their maximum. The score that counts records
   without an ID can move by more; [privacy](../docs/design/privacy.md#what-is-not-covered) says when.
+
+## Release 0.5.0
+
+### What was added
+
+| Question | Choice | Why |
+|---|---|---|
+| How does a run show that it read tiles? | It polls `list-tiles`, and counts an operation only if an earlier listing covered its record. It also reads from restarted coordinators without storage nodes. | The default threshold would seal little in a short run, and an answer could come from the ledger. `unavailable` proves that only a tile holds the record. |
+| When do the keys rotate? | In a phase of their own, before the maintenance | Sites of an earlier release stay in the fault phase, and every later procedure runs on rotated keys, with a backup from before them. |
+| How does the checker's client follow? | It runs `pool show`, and reloads the profile's files. | The protocol page tells other clients to do that. |
+| How are tiles lost? | Every storage disk is deleted, after the last read of a batch. | With three of five deleted, files with two data shards stayed readable. |
+
+The phases after the burst are now: two rotations under load; the broken links and replacements; restores from the first
+backup and from an incremental one; the validator, coordinator and storage outages; the final reads; and `restore-tiles`.
+During the faults, a site leaves the scan table for 15 s, the oldest release IDs are repeated, and the auditor adds a part.
+
+### Findings
+
+No run showed a lost batch or a wrong answer. Reading the code found none either; these were the suspects:
+
+| Suspect | Result |
+|---|---|
+| The faster apply path forks from 0.4.0, since its state hash assumes that some keys are new. | 60 more command logs, written by `9f7524e` with other seeds, replay to equal states. |
+| The compressor acknowledges a file that it has never decompressed. | 24,437 compressed files of random schemas, sizes and changing distributions round-trip, half of them without assembly. |
+| A catalog that is rebuilt from tiles sees replaced layouts, and deletes a current shard. | Only the ledger makes a shard garbage. |
+| A backup's tiles do not suffice when every disk is lost, or its sealed layouts are outdated. | Both work. Neither had a test; they are now `TestBackupAloneRestoresSealedHistory` and `TestRestoreWithoutArchivesFollowsReplacedLayouts`. |
+| The vectorized verifier refuses a signature that another replica accepts. | The standard library decides every refusal. |
+| A data race in the prefetcher, compressors or worker pool | Two runs with nodes built with `-race` reported none. |
+
+`TestUploadsAndReadsWaitForAFullWindow` hung after `a59c179`, because one site could no longer fill the window. Its setup
+now uses 48 sites. No fit changed, so the sensitivities above still hold.
+
+### Failures of the checker itself
+
+- The capturing proxy presented the site's certificate on anonymous calls, so two sites could not follow a rotation, and no
+  check noticed. It now mirrors the client, and every site must make a call after the rotations.
+- One run aborted on `address already in use`: that host's ephemeral ports began at 16384.
+- The first `-race` run, at a load average over 80, accepted nothing during three of the five cuts. Local reads on followers,
+  which cross no link, slowed from 0.04 s to over 1 s at the same time. The same seed
+  passed later, with `bf8d379` at a load average near 40.
+
+### Planted in the product
+
+One binary had six bugs. The run reported four: a sealed read that gives `not_found`, a backup that rewrites tiles, a node
+that trusts retired authorities, and a table that admits any publisher. A certificate that is reissued for any key was
+stopped by the separate check of revoked keys. A wrong prefix proof for one version was never requested. The recorded
+history in `tools/blackbox/tests` has a mutation for each check.
+
+### Changed fault tests
+
+| Test | Judgment |
+|---|---|
+| `TestOverloadOfSharedProcessorsKeepsQueuesShort` is back. | Its scenario, seed and both limits are those of 0.3.0, and it also bounds the busy sites' median. |
+| `TestAVerifiedScoreVouchesForNoOtherStatementOrKey` went with its cache. | As strict: three prefetch tests cover statements, keys and order, and planted bugs show it. |
+| `TestOnlyScoresThatALaterSetRepeatsAreDropped` | Its function was removed. |
+| The site queue, restore, certificate and window tests | Their constants follow the product's, and their assertions are unchanged. |
+| The simulation's workload also seals. | Stricter, but a quarter of its commands are now seals. |
+| `cirrus-bench run` reads the final states in publish order. | It checks the same releases. But the random order took over 90 s for 100,000 releases, because each read missed the leader's 64 cached tiles, and nothing tests that any more. |
+
+### Runs
+
+| Product | Run | Seed | Publishes | Violations |
+|---|---|---|---|---|
+| `ae6e7ef` | 60 sites | 5101 | 2,990 | 0 |
+| `ae6e7ef` | From 0.3.0 | 5103 | 2,239 | 0 |
+| `ae6e7ef` | From 0.4.0 | 5102 | 4,440 | Aborted on the port, as above |
+| `ae6e7ef` | Five hosts | 5104 | 2,271 | 0 |
+| `4b21db0` | The same four | 5201, 5203, 5102, 5204 | 11,474 | 0 |
+
+[Verification](../docs/results/verification.md) has the last four. "Polled log not copied" now fails within a minute.
 
 ## Figures that the manual gave for 0.4.0
 
