@@ -83,11 +83,12 @@ const (
 
 type tileTransfer func(ctx context.Context, descriptor protocol.TileDescriptor, path string) (transferOutcome, error)
 
-// DownloadTiles adds to directory the tiles that it lacks. Called after DownloadBackup, it covers
-// every tile that the backup refers to.
+// DownloadTiles adds to directory the tiles of which it has no intact copy. Called after DownloadBackup,
+// it covers every tile that the backup refers to.
 func DownloadTiles(ctx context.Context, operator *rpc.Client, directory string) (TileCounts, error) {
 	download := func(ctx context.Context, descriptor protocol.TileDescriptor, path string) (transferOutcome, error) {
-		if info, err := os.Stat(path); err == nil && info.Size() == descriptor.Size {
+		// A corrupt copy must be replaced while the storage nodes still have the tile.
+		if existing, err := os.ReadFile(path); err == nil && verifyTileFile(descriptor, existing) == nil {
 			return tileSkipped, nil
 		}
 		file, err := rpc.CallLeader(ctx, operator, protocol.GetTile, descriptor.Digest)

@@ -295,6 +295,25 @@ func (c *sealedCluster) waitForArchives() {
 	})
 }
 
+func TestBackupReplacesACorruptTile(t *testing.T) {
+	c := startSealedCluster(t, 1)
+	directory := t.TempDir()
+	_, err := coordinator.DownloadTiles(t.Context(), c.OperatorClient, directory)
+	require.NoError(t, err)
+	entries, err := os.ReadDir(directory)
+	require.NoError(t, err)
+	path := filepath.Join(directory, entries[0].Name())
+	expected, err := os.ReadFile(path)
+	require.NoError(t, err)
+	require.NoError(t, os.WriteFile(path, make([]byte, len(expected)), 0o600))
+
+	_, err = coordinator.DownloadTiles(t.Context(), c.OperatorClient, directory)
+	require.NoError(t, err)
+	actual, err := os.ReadFile(path)
+	require.NoError(t, err)
+	require.Equal(t, expected, actual)
+}
+
 func TestBackupCopiesOnlyNewTilesAndRestoresLostOnes(t *testing.T) {
 	c := startSealedCluster(t, 1)
 	directory := filepath.Join(t.TempDir(), "tiles")
