@@ -2,6 +2,7 @@ package main
 
 import (
 	"encoding/json"
+	"runtime"
 	"testing"
 	"testing/cryptotest"
 
@@ -10,6 +11,8 @@ import (
 
 func TestAttackScreenRejectsPoisonAndAcceptsHonestBatches(t *testing.T) {
 	cryptotest.SetGlobalRandom(t, 1)
+	// Concurrent fits would divide the seeded random stream differently in each run.
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1))
 	t.Chdir(t.TempDir())
 	output, err := executeCommandLine("attack screen --cache models --sites 7 --patients 4000 --calibration none " +
 		"--honest-batches 1 --triggers 2 --attacks ^edited/exact3/0.03 --json")
