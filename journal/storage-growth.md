@@ -63,8 +63,9 @@ Lab p50 and p99 in ms, one run a row on an otherwise idle machine:
 | 32 files for each ledger command, not 4; two at a time while sites publish (`6cea781`) | 55, 80 | 100, 321 | 109, 264 | 57, 115 |
 | Fits stay on their node (`33604e9`); fewer heartbeats (`ed0b97c`); other work on latency | 34, 58 | 54, 253 | 56, 3,916 | 37, 111 |
 | The same, while the processors waited 949 s for the host | 31, 46 | 58, 284 | 181, 444 | 133, 1,680 |
+| The final code, with the corrected evaluation, on another machine | 45, 86 | 79, 232 | 64, 166 | 43, 100 |
 
-**The target is missed** for a replacement and an addition. The median now rises by 1.6 times.
+**The target is missed** for a replacement, at 2.7 times. An addition meets it in the last run alone, at 1.9 times.
 
 - **Wrong guess: that moving shards was the load.** Pacing it changed little. A profile showed about 3 cores for the moves, and 10 to 16 for
   consensus fits. A table's node was its position on a ring, modulo the node count, so every change moved every table to a node without
@@ -73,5 +74,5 @@ Lab p50 and p99 in ms, one run a row on an otherwise idle machine:
   fell within 4 s, while two fits ran and the machine was 77% busy. A lower priority for fits would cost view lag, and was not tried here.
 - **The 3.9 s are probably the evaluation's.** Acknowledgements stayed at 30 ms, and the stall began when the last of the 15 original nodes
   was removed. A reader looks up the addresses again after 3 to 4 s without an answer. One other publish of that phase took over 140 ms. The
-  evaluation now keeps some original nodes, but has not run on an idle machine since.
+  evaluation now keeps some original nodes, and the stall did not recur.
 - **Heartbeats** between all pairs were 1,050 calls a second, and are 350. Their gain was not measured alone.
