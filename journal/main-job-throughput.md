@@ -4,6 +4,7 @@
 
 Release 0.3.0 saturated at 16,000 lab batches a minute. The targets were 2.5 times that, 40 CPU ms a batch, and the
 `main_job` workloads. Each change had been measured alone, on its own seed; these runs measure their sum.
+The first sections are about 0.4.0; [the runs of 0.5.0](#the-runs-of-050) follow them.
 
 ## Method
 
@@ -159,3 +160,70 @@ These figures of `make benchmark-storage` are two runs of commit `f15a633`, from
 |---|---|---|
 | Durable 0.5 MB writes a second, 16 clients | 641 and 716, against 260 and 290 for tuned NATS. One client: 1.4–1.8× NATS. | 2× NATS |
 | Cached reads a second | 9,644 and 11,763: 85% and 98% of a file server | 70% |
+
+## The runs of 0.5.0
+
+Seed 7321, which no tuning used, on two fresh virtual machines with 32 AMD EPYC processors (family 25, without AVX-512).
+Machine C alternated 0.3.0 (`d06344b`) with `3f6d675`; machine D ran `9b27132`, which differs by renames and
+formatting. The seed does not change the sites' generators, which are trained from a fixed seed.
+No run is left out, and none had a violation. Latencies are p50, p99 and maximum, in ms.
+
+### The ceiling (C, in order)
+
+Four phases of 12 s. "Host wait" is the time for which the processors waited for the host, over the whole run. A run of
+0.5.0 includes its `main_job_labs`, and each version's first run includes training.
+
+| Version | Host wait, s | Accepted a minute, of 10,000; 22,000; 45,000; 60,000 | CPU ms, the same phases | Sites, storage, coordinators at 60,000 | Disk MB/s and busy share: 45,000; 60,000 | At 22,000: refused of 4,400; latency |
+|---|---|---|---|---|---|---|
+| 0.3.0 | 440 | 9,790; 11,525; 12,940; 10,215 | 132; 125; 121; 131 | 79, 38, 14 | 327, 53%; 271, 40% | 1,793; 2,193, ∞ |
+| 0.5.0 | 777 | 9,935; 21,640; 8,925; 23,950 | 60; 47; 81; 54.9 | 18.8, 28.3, 7.8 | 306, 95%; 514, 75% | 0; 136, 463, 3,358 |
+| 0.3.0 | 200 | 9,920; 9,525; 10,940; 15,050 | 123; 124; 124; 107 | 67, 28, 12 | 284, 68%; 404, 41% | 2,136; 10,577, ∞ |
+| 0.5.0 | 2 | 9,945; 21,805; 27,350; 35,595 | 49; 40; 41; 37.5 | 12.6, 19.8, 5.1 | 526, 85%; 802, 71% | 0; 82, 154, 217 |
+| 0.3.0 | 0 | 9,975; 17,730; 15,210; 17,955 | 115; 94; 96; 94 | 57, 26, 12 | 411, 82%; 479, 43% | 557; 696, ∞ |
+| 0.5.0 | 3 | 9,950; 21,825; 37,310; 36,005 | 48; 38; 38; 37.1 | 12.5, 19.8, 4.7 | 693, 74%; 760, 77% | 0; 76, 114, 172 |
+
+The CPU target of 40 ms is met in the two runs without contention. The ceiling's 2.5 times is missed: the pairs give 1.85,
+2.37 and 2.08. The ratio of the medians, 2.37, compares a contended run of 0.3.0 with an uncontended one of 0.5.0, so 2.08 is
+the better estimate.
+
+A batch costs 2.5 times less in that last pair, but 0.5.0 keeps only 24 processors busy, against 29. In its first two runs, the phase of
+45,000 had a busier disk than that of 60,000, yet wrote less: 8,925 a minute at 95%, and 27,350 at 85%. That suggests a disk whose speed
+varies, but its maximum was not measured beside the runs. In the ceiling, the largest lab view lag was 39, 20 and 17 s.
+
+### `main_job_labs` (C, after each ceiling run of 0.5.0)
+
+| Accepted a minute | Of 20,000: refused, rejected | Latency | Quiet sites: refused of 3,577; latency | Readers served | CPU ms: sites, storage, coordinators, runner | Busy processors | Disk MB/s, busy |
+|---|---|---|---|---|---|---|---|
+| 19,064 | 6,722, 10 | 2,648, ∞ | 198; 2,177, ∞ | 90% | 16.0, 27.1, 7.0, 10.5 | 19.5 | 390, 83% |
+| 26,996 | 1,146, 10 | 181, ∞ | 0; 183, 3,176, 3,842 | 100% | 12.6, 21.6, 6.3, 7.0 | 21.7 | 517, 68% |
+| 28,167 | 385, 8 | 128, ∞ | 0; 127, 2,798, 3,422 | 100% | 12.5, 21.4, 6.4, 6.8 | 22.2 | 529, 54% |
+
+The rate, the refusals and the p99 miss in every run. In the two better runs the median is low and ten processors are idle on
+average, so the queue is intermittent. [The readers' start](site-cost.md#runs) is one known cause; these runs kept no time series.
+
+### The other workloads (D)
+
+The host wait was 114, 19 and 40 s in the three rounds, each of which played all four workloads. No honest batch was refused.
+
+| Workload | Accepted a minute | Honest rejected | Labs | Scans | View lag p50, largest in s: labs; scans | CPU ms: sites, storage, coordinators, runner | Disk MB/s, busy |
+|---|---|---|---|---|---|---|---|
+| `main_job_peak` | 715 | 2 of 1,486 | 65, 425, 1,860 | 176, 919, 1,316 | 8.5, 15.3; 9.4, 13.6 | 79, 205, 65, 849 | 36, 15% |
+| | 716 | 0 | 62, 305, 489 | 164, 471, 639 | 7.4, 10.8; 9.1, 11.2 | 73, 193, 61, 872 | 36, 12% |
+| | 716 | 1 | 57, 318, 442 | 166, 476, 614 | 6.9, 10.8; 7.8, 11.9 | 71, 187, 59, 839 | 35, 13% |
+| `peak` | 444 | 0 of 865 | 41, 87, 116 | 135, 201, 201 | 17.0, 27.8; ∞ | 52, 313, 69, 334 | 15, 8% |
+| | 444 | 0 | 40, 85, 112 | 129, 186, 186 | 15.5, 26.3; ∞ | 50, 304, 67, 327 | 15, 7% |
+| | 444 | 0 | 39, 91, 140 | 125, 181, 181 | 15.5, 26.3; ∞ | 48, 298, 64, 324 | 15, 7% |
+| `main_job_scans` | 2,989 | 0 of 2,250 | | 188, 681, 1,008 | | 183, 141, 21, 98 | 284, 27% |
+| | 2,989 | 0 | | 180, 574, 878 | | 179, 137, 21, 96 | 286, 24% |
+| | 2,991 | 0 | | 187, 662, 890 | | 182, 141, 21, 95 | 289, 27% |
+| `hospital_link` | 497 | 0 of 500 | 190, 388, 422 | 424, 706, 706 | 9.6, 18.8; ∞ | 51, 80, 49, 31 | 15, 7% |
+| | 497 | 0 | 188, 343, 418 | 418, 845, 845 | 9.5, 18.7; ∞ | 49, 77, 47, 30 | 15, 7% |
+| | 496 | 1 | 188, 312, 394 | 418, 597, 597 | 9.2, 18.4; ∞ | 49, 77, 48, 30 | 15, 7% |
+
+- Readers were served 100% of their demand in every run that had readers, and no read failed.
+- Each `main_job_peak` rejected 90 poisoned batches and refused 117; each `peak` rejected 81 and refused 29. None was accepted.
+  The three runs share a seed and their generators, so they are not independent tests of detection.
+- Sites under a fault had none of their batches refused: 307 in `main_job_peak`, of which the third run rejected one, and 25 in `peak`.
+- `main_job_peak`'s view lag has only 15 lab generators and 2 scan generators a run.
+- `peak` and `hospital_link` start with an empty pool, so their lab lag includes the wait for enough publishers for a first model.
+  Only 27 and 16 sites have a scan batch accepted in them, and a scan model for six colluders needs 30, so that lag is infinite.
