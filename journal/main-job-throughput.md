@@ -227,3 +227,17 @@ The host wait was 114, 19 and 40 s in the three rounds, each of which played all
 - `main_job_peak`'s view lag has only 15 lab generators and 2 scan generators a run.
 - `peak` and `hospital_link` start with an empty pool, so their lab lag includes the wait for enough publishers for a first model.
   Only 27 and 16 sites have a scan batch accepted in them, and a scan model for six colluders needs 30, so that lag is infinite.
+
+## The disk's maximum, on a second machine
+
+One run each of `533436a`, seed 7321, on an idle 32-core EPYC virtual machine with AVX-512. Five `dd` writers with 4 MiB direct,
+synchronous writes reached 963, 898 and 922 MB/s before, between and after the runs.
+
+| Workload | Accepted a minute | Refused | CPU ms | Busy cores | Disk MB/s |
+|---|---|---|---|---|---|
+| `ceiling_labs`, 45,000 offered | 34,215 | 1,114 of 9,000 | 44.4 | 27.7 | 745 |
+| The same, 60,000 offered | 35,855 | 4,779 of 12,000 | 43.8 | 25.6 | 752 |
+| `main_job_labs` | 29,126 | 241 of 20,000 | 49.0 | 27.9 | 542 |
+
+Both resources are above 80% at the ceiling, so 2.5 times the rate of 0.3.0 probably needs fewer bytes as well as less CPU time.
+We expected AVX-512 to lower the CPU time; this machine took 6 ms more, and we did not find out why.
