@@ -50,4 +50,5 @@ every model at a node with a small cache.
 ## Final reads of sealed releases
 
 The harness read 100,000 releases in random order, which evicted each of the leader's 64 cached tiles before its next use.
-Some runners had not finished that step after 90 s. In the order of their publishes, all final reads take about two minutes.
+Some runners had not finished that step after 90 s. In the order of their publishes, all final reads take about two minutes,
+and the runs above used that order (`4b110a2`). It was then reverted: it made the check easier and left the slow lookups in the product.

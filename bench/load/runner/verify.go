@@ -22,6 +22,7 @@ import (
 
 const (
 	concurrentReadCount = 16
+	concurrentSiteCount = 4
 	// nodeTimeout is the time that a lagging or restarting node gets to answer one read.
 	nodeTimeout = 5 * time.Second
 )
@@ -128,23 +129,22 @@ func (v *verifier) recordFinalReads(ctx context.Context, size history.StorageSiz
 // readLedger reads undecided releases again after the log, and the audit trail last, so that each
 // read accounts for the verdicts that the previous one saw.
 func (v *verifier) readLedger(ctx context.Context) error {
-	// In the order of their publishes, consecutive reads find their sealed records in the same tiles.
-	var releases []history.ReleaseKey
-	isListed := map[history.ReleaseKey]bool{}
+	releaseIDs := map[string]map[string]bool{}
 	for _, publish := range v.recorded.Publishes {
-		if !isListed[publish.ReleaseKey] {
-			isListed[publish.ReleaseKey] = true
-			releases = append(releases, publish.ReleaseKey)
+		if releaseIDs[publish.Site] == nil {
+			releaseIDs[publish.Site] = map[string]bool{}
 		}
+		releaseIDs[publish.Site][publish.ReleaseID] = true
 	}
-	readSites := func(ctx context.Context) (err error) {
-		if releases, err = v.readReleases(ctx, releases); err != nil {
-			return err
-		}
-		readAccount := func(ctx context.Context, site history.Site) error {
-			return v.readAccount(ctx, v.siteClients[site.Name])
-		}
-		return applyConcurrently(ctx, v.recorded.Sites, concurrentReadCount, readAccount)
+	readSites := func(ctx context.Context) error {
+		return applyConcurrently(
+			ctx,
+			v.recorded.Sites,
+			concurrentSiteCount,
+			func(ctx context.Context, recorded history.Site) error {
+				return v.readSite(ctx, recorded.Name, releaseIDs[recorded.Name])
+			},
+		)
 	}
 	for _, step := range []func(context.Context) error{readSites, v.readVersions, readSites, v.readAuditTrail, v.runOfflineAudit} {
 		if err := step(ctx); err != nil {
@@ -154,33 +154,31 @@ func (v *verifier) readLedger(ctx context.Context) error {
 	return nil
 }
 
-// readReleases returns the releases whose state is not final.
-func (v *verifier) readReleases(
-	ctx context.Context, releases []history.ReleaseKey,
-) (unfinished []history.ReleaseKey, _ error) {
+// readSite removes from releaseIDs those whose state is final.
+func (v *verifier) readSite(ctx context.Context, name string, releaseIDs map[string]bool) error {
+	siteClient := v.siteClients[name]
 	var mutex sync.Mutex
 	err := applyConcurrently(
 		ctx,
-		releases,
+		slices.Collect(maps.Keys(releaseIDs)),
 		concurrentReadCount,
-		func(ctx context.Context, key history.ReleaseKey) error {
-			release, err := v.readStatus(
-				ctx,
-				v.siteClients[key.Site],
-				protocol.ReleaseRequest{ReleaseID: key.ReleaseID},
-			)
+		func(ctx context.Context, releaseID string) error {
+			release, err := v.readStatus(ctx, siteClient, protocol.ReleaseRequest{ReleaseID: releaseID})
 			if err != nil {
-				return fmt.Errorf("read release %s of %s: %w", key.ReleaseID, key.Site, err)
+				return fmt.Errorf("read release %s of %s: %w", releaseID, name, err)
 			}
-			if release == nil || release.State == protocol.StatePending {
+			if release != nil && release.State != protocol.StatePending {
 				mutex.Lock()
 				defer mutex.Unlock()
-				unfinished = append(unfinished, key)
+				delete(releaseIDs, releaseID)
 			}
 			return nil
 		},
 	)
-	return unfinished, err
+	if err != nil {
+		return err
+	}
+	return v.readAccount(ctx, siteClient)
 }
 
 // fetchBatches downloads every acknowledged batch, rejected ones too, and stops at the first
