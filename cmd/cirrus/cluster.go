@@ -52,10 +52,8 @@ func newClusterUpCommand() *cobra.Command {
 			if err := validateClusterSize(command, local); err != nil {
 				return err
 			}
-			if _, err := pki.LoadProfile(
-				local.GetProfileDirectory(localcluster.ReaderName),
-			); err != nil ||
-				command.Flag("sites").Changed {
+			_, profileError := pki.LoadProfile(local.GetProfileDirectory(localcluster.ReaderName))
+			if profileError != nil || command.Flag("sites").Changed {
 				config.SiteNames = localcluster.ListSiteNames(siteCount)
 			}
 			config.Schemas = make([]*schema.Schema, len(schemaPaths))

@@ -11,6 +11,16 @@ import (
 	"cirrus.example/cirrus/internal/transport/rpc"
 )
 
+// newDeclareLostRouter authorizes from the local ledger, because no linearizable read is possible while
+// recovery is blocked.
+func (s *Server) newDeclareLostRouter() *rpc.Router {
+	router := rpc.NewRouter(func(_ context.Context, caller protocol.Caller) error {
+		return s.loadDirectory().members[caller.Name].CheckCaller(caller)
+	})
+	rpc.Handle(router, protocol.DeclareLost, s.declareLost)
+	return router
+}
+
 func (s *Server) declareLost(_ context.Context, _ protocol.Peer, names []string) (protocol.Empty, error) {
 	return protocol.Empty{}, s.replica.DeclareLost(names)
 }

@@ -1,7 +1,6 @@
 package coordinator
 
 import (
-	"context"
 	"net/http"
 
 	"cirrus.example/cirrus/internal/coordinator/ledger"
@@ -66,12 +65,7 @@ func (s *Server) registerRoutes() {
 	rpc.Handle(s.router, protocol.CountTiles, s.countTiles)
 
 	// lost_voter.go
-	// No linearizable read is possible while recovery is blocked, so the local ledger decides.
-	routes := rpc.NewRouter(func(_ context.Context, caller protocol.Caller) error {
-		return s.loadDirectory().members[caller.Name].CheckCaller(caller)
-	})
-	rpc.Handle(routes, protocol.DeclareLost, s.declareLost)
-	s.router.Handle(protocol.DeclareLost.Path, routes)
+	s.router.Handle(protocol.DeclareLost.Path, s.newDeclareLostRouter())
 
 	// member_list.go
 	handleLimited(s, protocol.ListMembers, s.listMembers)

@@ -76,11 +76,8 @@ func (c RecoverCatalog) appendLeaves(store kv.ReadWriter) (entries []*protocol.E
 		}
 		entries = append(entries, entry)
 	}
-	if tree, err := poollog.GetTree(
-		store,
-		poollog.GetVersion(store),
-	); len(entries) > 0 &&
-		(err != nil || tree != c.Changes.Tree) {
+	tree, err := poollog.GetTree(store, poollog.GetVersion(store))
+	if len(entries) > 0 && (err != nil || tree != c.Changes.Tree) {
 		return nil, protocol.NewError(
 			protocol.CodeConflict,
 			"its pool log does not extend version %d of the ledger",

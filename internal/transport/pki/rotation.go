@@ -121,11 +121,8 @@ func (i *Identity) StoreSecrets(request protocol.StoreSecretsRequest) error {
 		if _, err := next.appendChanges([]protocol.KeyChange{request.Introduction}); err != nil {
 			return err
 		}
-		if _, err := parseSecrets(
-			request.Introduction,
-			request.Secrets,
-		); err != nil ||
-			request.Secrets.AuthorityKey == nil {
+		_, err := parseSecrets(request.Introduction, request.Secrets)
+		if err != nil || request.Secrets.AuthorityKey == nil {
 			return protocol.NewError(protocol.CodeInvalid, "secrets are not the private keys of introduction")
 		}
 		return saveSecrets(i.Directory, request.Introduction, request.Secrets)

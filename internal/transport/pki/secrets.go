@@ -165,13 +165,8 @@ func deleteRetiredSecrets(directory string, history protocol.KeyHistory) error {
 		for _, format := range []string{secretsFileFormat, rotationKeyFileFormat} {
 			var generation int
 			// %s takes the rest of the name, so only the generation is checked.
-			if count, _ := fmt.Sscanf(
-				name,
-				format,
-				&generation,
-				new(string),
-			); count == 2 &&
-				generation <= oldestTrusted {
+			count, _ := fmt.Sscanf(name, format, &generation, new(string))
+			if count == 2 && generation <= oldestTrusted {
 				isRetired = name != formatFileName(format, history.GetIntroduction(oldestTrusted))
 			}
 		}

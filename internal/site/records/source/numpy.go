@@ -153,15 +153,12 @@ func readArrayHeader(reader io.Reader) (string, error) {
 	if majorVersion := signature[6]; majorVersion == 1 {
 		sizeField = size[:2]
 	}
-	if _, err := io.ReadFull(
-		reader,
-		sizeField,
-	); err != nil ||
-		binary.LittleEndian.Uint32(size[:]) > maxArrayHeaderSize {
+	_, err := io.ReadFull(reader, sizeField)
+	if err != nil || binary.LittleEndian.Uint32(size[:]) > maxArrayHeaderSize {
 		return "", errors.New("wrong size")
 	}
 	header := make([]byte, binary.LittleEndian.Uint32(size[:]))
-	_, err := io.ReadFull(reader, header)
+	_, err = io.ReadFull(reader, header)
 	return string(header), err
 }
 
