@@ -1,4 +1,4 @@
-VERSION ?= 0.5.0
+VERSION ?= 0.6.0
 ARCHIVE := cirrus-$(VERSION)-$(shell go env GOOS)-$(shell go env GOARCH)
 
 .PHONY: release

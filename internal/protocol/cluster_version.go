@@ -12,9 +12,11 @@ const (
 	ClusterVersion2 ClusterVersion = 2
 	// ClusterVersion3 is the behavior of release 0.5.0.
 	ClusterVersion3 ClusterVersion = 3
+	// ClusterVersion4 is the behavior of release 0.6.0.
+	ClusterVersion4 ClusterVersion = 4
 
 	// LatestClusterVersion is the highest version that this release supports.
-	LatestClusterVersion = ClusterVersion3
+	LatestClusterVersion = ClusterVersion4
 )
 
 // GetReplicaReport is answered by any coordinator, from its own state. Releases of ClusterVersion1
