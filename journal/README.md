@@ -163,3 +163,10 @@ experiments that preceded this code. Add a line here for each new entry.
 | [maintainer-review](maintainer-review.md) | What the defaults do on an ordinary mistake | |
 | [new-user-trials](new-user-trials.md) | The four jobs, tried from the documentation | |
 | [sanctions-trial](sanctions-trial.md) | Suspension, recall and rate limits, tried as an operator | |
+
+## Bugs
+
+Each entry says who found the bug, how it showed, its cause, the fix, and the test that shows it.
+
+| Entry | Subject |
+|---|---|
