@@ -170,3 +170,7 @@ Each entry says who found the bug, how it showed, its cause, the fix, and the te
 
 | Entry | Subject |
 |---|---|
+| [add-node-replaced-running-node](add-node-replaced-running-node.md) | `add-node` with a running storage node's name dropped that node |
+| [remove-node-before-drain](remove-node-before-drain.md) | `remove-node` returned before the node was drained |
+| [remove-node-without-majority](remove-node-without-majority.md) | `remove-node` could leave the storage nodes without a reachable majority |
+| [storage-name-reuse](storage-name-reuse.md) | A reused storage node name made the removed node's key valid again |

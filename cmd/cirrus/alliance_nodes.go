@@ -60,6 +60,11 @@ func addNode(ctx context.Context, operator *rpc.Client, profile pki.Profile, out
 	if err != nil {
 		return err
 	}
+	// The ledger refuses this too, but by then a second profile would carry the name.
+	node := protocol.Node{Name: profile.Name, Address: profile.Address}
+	if err := directory.CheckAddedStorageNode(node); err != nil {
+		return err
+	}
 	issuer, err := pki.LoadIssuer(operator.Identity.Directory)
 	if err != nil {
 		return fmt.Errorf("only the founding operator's profile can add nodes: %w", err)
@@ -72,7 +77,6 @@ func addNode(ctx context.Context, operator *rpc.Client, profile pki.Profile, out
 			return err
 		}
 	}
-	node := protocol.Node{Name: profile.Name, Address: profile.Address}
 	if profile.Role == protocol.RoleCoordinator {
 		_, err = rpc.CallLeader(ctx, operator, protocol.AddCoordinator, node)
 	} else {
@@ -112,7 +116,7 @@ func removeNode(ctx context.Context, operator *rpc.Client, name string) error {
 	case slices.ContainsFunc(directory.Coordinators, hasName):
 		_, err = rpc.CallLeader(ctx, operator, protocol.RemoveCoordinator, protocol.Node{Name: name})
 		return err
-	case !slices.ContainsFunc(slices.Concat(directory.StorageNodes, directory.NextStorageNodes), hasName):
+	case !directory.HasStorageNode(name):
 		return fmt.Errorf(
 			"%q is not a node; the nodes are %v",
 			name,
@@ -122,11 +126,12 @@ func removeNode(ctx context.Context, operator *rpc.Client, name string) error {
 	progress := cli.StartProgress("draining "+name, -1)
 	defer progress.Finish()
 	_, err = rpc.CallLeader(ctx, operator, protocol.ChangeStorageNodes, protocol.StorageChange{Remove: []string{name}})
-	for err == nil && slices.ContainsFunc(directory.StorageNodes, hasName) {
+	// The ledger lists the node until no layout counts on it.
+	for err == nil && directory.HasStorageNode(name) {
 		if err = rpc.Sleep(ctx, drainPollInterval); err == nil {
 			directory, err = operator.GetDirectory(ctx, 0)
 		}
-		if err == nil {
+		if err == nil && directory.HasStorageNode(name) {
 			err = checkLostBatches(ctx, operator, directory)
 		}
 		progress.AddStep()

@@ -1,6 +1,7 @@
 package coordinator
 
 import (
+	"cmp"
 	"context"
 	"net"
 	"slices"
@@ -17,7 +18,10 @@ func (s *Server) addCoordinator(
 	node protocol.Node,
 ) (empty protocol.Empty, err error) {
 	if _, err := readLinearizable(ctx, s, func(store kv.Reader) (protocol.Empty, error) {
-		return empty, validateCoordinator(ledger.GetDirectory(store), node)
+		return empty, cmp.Or(
+			validateCoordinator(ledger.GetDirectory(store), node),
+			ledger.CheckRemovedName(store, node.Name),
+		)
 	}); err != nil {
 		return empty, err
 	}

@@ -171,8 +171,8 @@ func (s *Server) registerRoutes() {
 	)
 	handleCommand(s, protocol.SkipLostFiles, func(attempts []protocol.Attempt) ledger.SkipLostFiles { return attempts })
 	handleCommand(s, protocol.AbortAttempts, func(attempts []protocol.Attempt) ledger.AbortAttempts { return attempts })
-	handleCommand(s, protocol.ChangeStorageNodes, func(change protocol.StorageChange) ledger.ChangeStorageNodes {
-		return ledger.ChangeStorageNodes(change)
-	})
 	s.router.HandleRoute(http.MethodPost, protocol.GetCatalogChanges.Route, rpc.NewCallHandler(s.getCatalogChanges))
+
+	// storage_membership.go
+	rpc.Handle(s.router, protocol.ChangeStorageNodes, s.changeStorageNodes)
 }

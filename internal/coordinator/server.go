@@ -52,6 +52,8 @@ type Server struct {
 	checkpoints *lru.Cache[checkpointKey, protocol.CheckpointResponse]
 	// storageContacts maps the name of a storage node to the time of its last call.
 	storageContacts sync.Map
+	// storageChangeMutex keeps two removals from each counting on the other's node.
+	storageChangeMutex sync.Mutex
 
 	tiles   *tileStore
 	history historyGuard

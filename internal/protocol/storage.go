@@ -147,7 +147,7 @@ type CatalogChanges struct {
 	HasMore bool      `json:"has_more,omitempty"`
 }
 
-// StorageChange adds and removes storage nodes. Adding a known name changes its address.
+// StorageChange adds and removes storage nodes.
 type StorageChange struct {
 	Add    []Node   `json:"add,omitempty"`
 	Remove []string `json:"remove,omitempty"`
@@ -218,6 +218,24 @@ func (d *Directory) GetTargetNodes() []Node {
 		return d.NextStorageNodes
 	}
 	return d.StorageNodes
+}
+
+// HasStorageNode reports whether the named node may hold shards that a layout counts on.
+func (d *Directory) HasStorageNode(name string) bool {
+	return slices.Contains(ListNames(slices.Concat(d.StorageNodes, d.NextStorageNodes)), name)
+}
+
+// CheckAddedStorageNode refuses a node that would take the name of another, whose shards it lacks.
+// It admits the repeat of an addition.
+func (d *Directory) CheckAddedStorageNode(added Node) error {
+	if d.HasStorageNode(added.Name) && !slices.Contains(d.GetTargetNodes(), added) {
+		return NewError(
+			CodeConflict,
+			"%s is already the name of a storage node; choose another name, and remove the old node afterwards",
+			added.Name,
+		)
+	}
+	return nil
 }
 
 // ListNames returns the name of each node.

@@ -1,13 +1,31 @@
 package ledger
 
 import (
+	"cmp"
 	"net"
 	"slices"
 
+	"cirrus.example/cirrus/internal/base/kv"
 	"cirrus.example/cirrus/internal/format/erasure"
 	"cirrus.example/cirrus/internal/format/layoutlog"
 	"cirrus.example/cirrus/internal/protocol"
 )
+
+// removedStorageNodes is keyed by name. Nodes are authorized by name, so a reused one would make the
+// removed node's certificate valid again.
+var removedStorageNodes = newCollection[bool]("removed-storage-node")
+
+// CheckRemovedName refuses the name of a storage node that has left.
+func CheckRemovedName(store kv.Reader, name string) error {
+	if _, isRemoved := removedStorageNodes.get(store, name); isRemoved {
+		return protocol.NewError(
+			protocol.CodeConflict,
+			"%s was removed from the storage nodes; choose another name",
+			name,
+		)
+	}
+	return nil
+}
 
 // getTargetNodes returns the storage nodes of the current epoch.
 func (r *allianceRecord) getTargetNodes() []protocol.Node {
@@ -26,7 +44,8 @@ func (c ChangeStorageNodes) apply(tx *transaction) (protocol.Empty, error) {
 		protocol.MergeNodes(previousTargets, c.Add),
 		func(node protocol.Node) bool { return slices.Contains(c.Remove, node.Name) },
 	)
-	// The targets of an unfinished migration hold shards too. Added nodes only update addresses here.
+	// The targets of an unfinished migration hold shards too. Below ClusterVersion4, an added node may
+	// update the address of one.
 	holders := protocol.MergeNodes(record.StorageNodes, record.NextStorageNodes)
 	allNodes := protocol.MergeNodes(holders, c.Add)
 	err := c.validateChange(tx, targets, slices.Concat(allNodes, record.Coordinators))
@@ -59,6 +78,14 @@ func (c ChangeStorageNodes) validateChange(tx *transaction, targets, allNodes []
 		if err := protocol.ValidateIdentifier("name", added.Name); err != nil {
 			return err
 		}
+		if HasClusterVersion(tx, protocol.ClusterVersion4) {
+			if err := cmp.Or(
+				GetDirectory(tx).CheckAddedStorageNode(added),
+				CheckRemovedName(tx, added.Name),
+			); err != nil {
+				return err
+			}
+		}
 		_, _, addressError := net.SplitHostPort(added.Address)
 		switch member, exists := members.get(tx, added.Name); {
 		case exists && member.Role != protocol.RoleStorage:
@@ -89,6 +116,11 @@ func (tx *transaction) finishMigrationIfDone() {
 		func(node protocol.Node) bool { return slices.Contains(record.NextStorageNodes, node) },
 	)
 	tx.replaceNodeMembers(protocol.RoleStorage, removed, nil)
+	if HasClusterVersion(tx, protocol.ClusterVersion4) {
+		for _, node := range removed {
+			removedStorageNodes.set(tx, node.Name, true)
+		}
+	}
 	tx.updateAlliance(func(record *allianceRecord) {
 		record.StorageNodes = record.NextStorageNodes
 		record.NextStorageNodes = nil

@@ -122,7 +122,7 @@ func refuseExistingMember(store kv.Reader, name string) error {
 			member.Role,
 		)
 	}
-	return nil
+	return CheckRemovedName(store, name)
 }
 
 // Join redeems an invitation and returns the new member. A repeat succeeds only with the same keys.

@@ -1,0 +1,56 @@
+package coordinator
+
+import (
+	"context"
+	"slices"
+
+	"cirrus.example/cirrus/internal/coordinator/ledger"
+	"cirrus.example/cirrus/internal/protocol"
+)
+
+func (s *Server) changeStorageNodes(
+	ctx context.Context, peer protocol.Peer, change protocol.StorageChange,
+) (protocol.Empty, error) {
+	s.storageChangeMutex.Lock()
+	defer s.storageChangeMutex.Unlock()
+	if err := s.checkRemainingMajority(ctx, change); err != nil {
+		return protocol.Empty{}, err
+	}
+	return proposeCommand(ctx, s, peer, ledger.ChangeStorageNodes(change))
+}
+
+// checkRemainingMajority refuses to remove a storage node that answers, unless most of the others do.
+// Removing a silent node never makes the rest worse off.
+func (s *Server) checkRemainingMajority(ctx context.Context, change protocol.StorageChange) error {
+	if len(change.Remove) == 0 {
+		return nil
+	}
+	if err := s.replica.WaitForReadIndex(ctx); err != nil {
+		return err
+	}
+	targets := protocol.MergeNodes(readLocal(s, ledger.GetDirectory).GetTargetNodes(), change.Add)
+	survey := s.surveyNodes(ctx)
+	var removesAnsweringNode bool
+	var remainingCount int
+	var silentNames []string
+	for _, node := range targets {
+		// A node that the same change adds is not surveyed, and counts as answering.
+		index := slices.Index(survey.storageNodes, node)
+		isSilent := index >= 0 && survey.storageVersions[index] == 0
+		if slices.Contains(change.Remove, node.Name) {
+			removesAnsweringNode = removesAnsweringNode || !isSilent
+			continue
+		}
+		remainingCount++
+		if isSilent {
+			silentNames = append(silentNames, node.Name)
+		}
+	}
+	if removesAnsweringNode && remainingCount > 0 && 2*len(silentNames) >= remainingCount {
+		return protocol.NewError(protocol.CodeConflict,
+			"the removal leaves no reachable majority of the %d other storage nodes; first start or remove %v",
+			remainingCount, silentNames)
+	}
+	// The survey also finds every node silent if the caller has gone.
+	return ctx.Err()
+}
