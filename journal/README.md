@@ -174,3 +174,7 @@ Each entry says who found the bug, how it showed, its cause, the fix, and the te
 | [remove-node-before-drain](remove-node-before-drain.md) | `remove-node` returned before the node was drained |
 | [remove-node-without-majority](remove-node-without-majority.md) | `remove-node` could leave the storage nodes without a reachable majority |
 | [storage-name-reuse](storage-name-reuse.md) | A reused storage node name made the removed node's key valid again |
+| [stop-egress-false-success](stop-egress-false-success.md) | `site stop-egress` reported success while the site published |
+| [stop-egress-full-disk](stop-egress-full-disk.md) | `site stop-egress` did not stop a site whose disk was full |
+| [stop-egress-hung-mirror](stop-egress-hung-mirror.md) | `site stop-egress` hung while the mirror's disk did not answer |
+| [stop-egress-running-publish](stop-egress-running-publish.md) | A running `site publish` ignored `site stop-egress` |

@@ -89,11 +89,13 @@ func formatReleaseID(firstID string, batchIndex int) string {
 func publishBatches(
 	ctx context.Context, site *state.Site, request agent.PublishRequest, batchCount int, timeout time.Duration,
 ) ([]protocol.Release, error) {
-	client, err := exchangeclient.Open(site)
+	client, err := exchangeclient.OpenActive(site)
 	if err != nil {
 		return nil, err
 	}
 	defer client.Close()
+	ctx, cancel := client.Guard.BindContext(ctx)
+	defer cancel()
 	progress := cli.StartProgress("publishing", batchCount)
 	defer progress.Finish()
 
@@ -133,6 +135,8 @@ func publishBatches(
 	}
 	if err = cmp.Or(group.Wait(), ctx.Err()); errors.Is(err, errReleaseRejected) {
 		err = explainRejection(ctx, client, releases)
+	} else if cause := context.Cause(ctx); protocol.GetCode(cause) == protocol.CodeForbidden {
+		err = fmt.Errorf("%w; repeating the command with --release-id %s is then safe", cause, request.ReleaseID)
 	}
 	isRetryable := protocol.IsTransient(err) || protocol.GetCode(err) == protocol.CodeOverloaded
 	if isRetryable && !errors.Is(err, errReleaseRejected) {

@@ -10,15 +10,21 @@ import (
 	"log/slog"
 	"path/filepath"
 	"sync"
+	"time"
 
 	"github.com/gofrs/flock"
+	"golang.org/x/sync/semaphore"
 
-	"cirrus.example/cirrus/internal/protocol"
 	"cirrus.example/cirrus/internal/site/exchangeclient"
 	"cirrus.example/cirrus/internal/site/state"
+	"cirrus.example/cirrus/internal/transport/rpc"
 )
 
-const lockFile = "run.lock"
+const (
+	lockFile = "run.lock"
+	// taskExitTimeout bounds the wait for tasks at exit, because a file operation cannot be canceled.
+	taskExitTimeout = 10 * time.Second
+)
 
 // Options configures Run.
 type Options struct {
@@ -31,9 +37,15 @@ type agent struct {
 	ctx     context.Context
 	site    *state.Site
 	options Options
+	// chargeLock is shared by all sessions, because a task can outlive its session.
+	chargeLock *semaphore.Weighted
+	// stoppedSessions counts the stopped sessions that still have tasks.
+	stoppedSessions sync.WaitGroup
 
 	mutex sync.Mutex
 	mode  exchangeclient.Mode
+	// unsavedMode, if not empty, overrides the saved mode, which a command failed to replace.
+	unsavedMode exchangeclient.Mode
 	// session is nil unless mode is exchangeclient.ModeActive.
 	session *session
 }
@@ -50,25 +62,58 @@ func Run(ctx context.Context, directory string, options Options) (err error) {
 	} else if !isLocked {
 		return fmt.Errorf("'cirrus site run' is already running in %s", directory)
 	}
-	running := &agent{ctx: ctx, site: site, options: options}
+	ctx, cancel := context.WithCancel(ctx)
+	running := &agent{ctx: ctx, site: site, options: options, chargeLock: semaphore.NewWeighted(1)}
 	defer func() {
-		running.mutex.Lock()
-		defer running.mutex.Unlock()
-		running.stopSession()
+		cancel()
+		running.waitForTasks()
 		err = errors.Join(err, lock.Unlock())
 	}()
 	return running.serveControl(ctx)
 }
 
-// applyMode starts or stops the session according to the saved mode.
-func (a *agent) applyMode() (exchangeclient.Mode, error) {
+func (a *agent) waitForTasks() {
+	a.mutex.Lock()
+	a.stopSession()
+	a.mutex.Unlock()
+	ctx, cancel := context.WithTimeout(context.Background(), taskExitTimeout)
+	go func() {
+		a.stoppedSessions.Wait()
+		cancel()
+	}()
+	<-ctx.Done()
+}
+
+// followMode applies the changes of commands that cannot reach the control port.
+func (a *agent) followMode(ctx context.Context) {
+	var lastError error
+	for rpc.Sleep(ctx, exchangeclient.ModePollInterval) == nil {
+		_, err := a.applyMode(modeChange{})
+		if err != nil && lastError == nil && ctx.Err() == nil {
+			slog.Warn("applying the site mode failed, so the site is disconnected", "error", err)
+		}
+		lastError = err
+	}
+}
+
+// applyMode starts or stops the session according to the saved mode, unless change overrides it.
+func (a *agent) applyMode(change modeChange) (exchangeclient.Mode, error) {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
-	mode, err := exchangeclient.LoadMode(a.site.Directory())
-	if mode != exchangeclient.ModeActive {
+	if err := a.ctx.Err(); err != nil {
+		return a.mode, err
+	}
+	if change.IsSaved {
+		a.unsavedMode = ""
+	} else if change.Mode != "" {
+		a.unsavedMode = change.Mode
+	}
+	mode, err := a.loadMode()
+	if mode != exchangeclient.ModeActive || (a.session != nil && a.session.ctx.Err() != nil) {
 		a.stopSession()
-	} else if a.session == nil {
-		a.session, err = startSession(a.ctx, a.site, a.options)
+	}
+	if mode == exchangeclient.ModeActive && a.session == nil {
+		a.session, err = startSession(a.ctx, a.site, a.options, a.chargeLock)
 	}
 	if mode != a.mode && err == nil {
 		slog.Info("site mode applied", "mode", mode)
@@ -77,9 +122,22 @@ func (a *agent) applyMode() (exchangeclient.Mode, error) {
 	return mode, err
 }
 
+func (a *agent) loadMode() (exchangeclient.Mode, error) {
+	if a.unsavedMode != "" {
+		return a.unsavedMode, nil
+	}
+	mode, err := exchangeclient.LoadMode(a.site.Directory())
+	// A restore that removes the mode file must not resume a running site.
+	if mode == exchangeclient.ModeActive && a.mode != "" && !exchangeclient.HasSavedMode(a.site.Directory()) {
+		return a.mode, nil
+	}
+	return mode, err
+}
+
 func (a *agent) stopSession() {
 	if a.session != nil {
 		a.session.stop()
+		a.stoppedSessions.Go(a.session.tasks.Wait)
 		a.session = nil
 	}
 }
@@ -99,11 +157,7 @@ func runInSession[Result any](
 	}
 	a.mutex.Unlock()
 	if current == nil {
-		return result, protocol.NewError(
-			protocol.CodeForbidden,
-			"the site's mode is %q; run 'cirrus site resume'",
-			mode,
-		)
+		return result, mode.NewRefusal()
 	}
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()

@@ -10,11 +10,15 @@ import (
 	"os"
 	"path/filepath"
 	"syscall"
+	"time"
 
 	"cirrus.example/cirrus/internal/protocol"
 	"cirrus.example/cirrus/internal/site/exchangeclient"
 	"cirrus.example/cirrus/internal/transport/rpc"
 )
+
+// modeChangeTimeout bounds the wait for running processes to obey a new mode.
+const modeChangeTimeout = 20 * time.Second
 
 // ErrNotRunning means that no agent received the request.
 var ErrNotRunning = protocol.NewError(
@@ -39,16 +43,36 @@ func (c Control) PreviewBatch(ctx context.Context, request PreviewRequest) ([]Ch
 
 // ApplyMode returns the saved mode once the agent operates in it.
 func (c Control) ApplyMode(ctx context.Context) (exchangeclient.Mode, error) {
-	return callAgent[exchangeclient.Mode](ctx, c, applyModePath, protocol.Empty{})
+	return callAgent[exchangeclient.Mode](ctx, c, applyModePath, modeChange{})
 }
 
-// SetMode saves mode, and waits until the agent has applied it if one is running.
+// SetMode saves mode. It succeeds only once no process has a connection that mode forbids.
 func (c Control) SetMode(ctx context.Context, mode exchangeclient.Mode) error {
-	if err := exchangeclient.SaveMode(c.Directory, mode); err != nil {
+	saveError := exchangeclient.SaveMode(c.Directory, mode)
+	if saveError != nil && mode == exchangeclient.ModeActive {
+		return saveError
+	}
+	ctx, cancel := context.WithTimeout(ctx, modeChangeTimeout)
+	defer cancel()
+	applied, err := callAgent[exchangeclient.Mode](ctx, c, applyModePath, modeChange{mode, saveError == nil})
+	if errors.Is(err, ErrNotRunning) && saveError == nil {
+		err = nil // An agent that is running but unreachable polls the saved mode.
+	} else if err == nil && applied != mode {
+		err = fmt.Errorf("'cirrus site run' reports the mode %q", applied)
+	}
+	if mode == exchangeclient.ModeActive {
 		return err
 	}
-	if _, err := c.ApplyMode(ctx); !errors.Is(err, ErrNotRunning) {
-		return err
+	if err == nil && saveError != nil {
+		return fmt.Errorf("'cirrus site run' is disconnected, but its restart and other site commands can still "+
+			"connect, because the mode is not saved; fix this and repeat the command: %w", saveError)
+	}
+	if err == nil {
+		err = exchangeclient.WaitForGuards(ctx, c.Directory, mode)
+	}
+	if err != nil {
+		return fmt.Errorf("the site may still be sending; stop 'cirrus site run' and every other site command: %w",
+			errors.Join(saveError, err))
 	}
 	return nil
 }

@@ -33,6 +33,12 @@ type controlAccess struct {
 	Token string `json:"token"`
 }
 
+// modeChange reports a command's attempt to save Mode. The zero value only applies the saved mode.
+type modeChange struct {
+	Mode    exchangeclient.Mode `json:"mode,omitempty"`
+	IsSaved bool                `json:"is_saved,omitempty"`
+}
+
 func (a *agent) serveControl(ctx context.Context) error {
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	if err != nil {
@@ -46,11 +52,12 @@ func (a *agent) serveControl(ctx context.Context) error {
 	}
 	if err == nil {
 		// The mode is read after the file is written, so that no concurrent change is missed.
-		_, err = a.applyMode()
+		_, err = a.applyMode(modeChange{})
 	}
 	if err != nil {
 		return errors.Join(err, listener.Close())
 	}
+	go a.followMode(ctx)
 	router := a.newControlRouter()
 	err = rpc.Serve(ctx, listener, nil, http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 		if subtle.ConstantTimeCompare([]byte(request.Header.Get(tokenHeader)), []byte(access.Token)) != 1 {
@@ -66,8 +73,8 @@ func (a *agent) newControlRouter() http.Handler {
 	router := http.NewServeMux()
 	router.Handle(
 		applyModePath,
-		rpc.NewCallHandler(func(context.Context, protocol.Peer, protocol.Empty) (exchangeclient.Mode, error) {
-			return a.applyMode()
+		rpc.NewCallHandler(func(_ context.Context, _ protocol.Peer, change modeChange) (exchangeclient.Mode, error) {
+			return a.applyMode(change)
 		}),
 	)
 	router.Handle(

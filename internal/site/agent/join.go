@@ -28,6 +28,13 @@ func JoinAlliance(ctx context.Context, directory string, invitation pki.Invitati
 	if err != nil {
 		return err
 	}
+	guard, err := exchangeclient.StartGuard(directory, exchangeclient.ModeEgressStopped)
+	if err != nil {
+		return err
+	}
+	defer guard.Close()
+	ctx, cancel := guard.BindContext(ctx)
+	defer cancel()
 	if err := rpc.JoinAlliance(ctx, directory, invitation, site.SigningKey().Public().(ed25519.PublicKey)); err != nil {
 		return err
 	}

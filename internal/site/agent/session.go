@@ -27,13 +27,15 @@ type session struct {
 	tasks  sync.WaitGroup
 }
 
-func startSession(ctx context.Context, site *state.Site, options Options) (*session, error) {
-	client, err := exchangeclient.Open(site)
+func startSession(
+	ctx context.Context, site *state.Site, options Options, chargeLock *semaphore.Weighted,
+) (*session, error) {
+	client, err := exchangeclient.OpenActive(site)
 	if err != nil {
 		return nil, err
 	}
-	s := &session{site: site, exchange: client, charges: &chargeRegistry{site, client, semaphore.NewWeighted(1)}}
-	s.ctx, s.cancel = context.WithCancel(ctx)
+	s := &session{site: site, exchange: client, charges: &chargeRegistry{site, client, chargeLock}}
+	s.ctx, s.cancel = client.Guard.BindContext(ctx)
 	s.publisher = &publisher{
 		exchange:   client,
 		generators: newModelCache(s.ctx, s.charges, protocol.ArtifactGenerator, generator.Load),
@@ -55,10 +57,9 @@ func startSession(ctx context.Context, site *state.Site, options Options) (*sess
 	return s, nil
 }
 
-// stop returns once no request is in progress.
+// stop closes every connection. It waits for no task, because one may be blocked on the mirror's disk.
 func (s *session) stop() {
 	s.cancel()
-	s.tasks.Wait()
 	s.exchange.Close()
 }
 

@@ -18,6 +18,8 @@ import (
 // Client makes a site's calls, and retries each across failovers. It is safe for concurrent use.
 type Client struct {
 	RPC *rpc.Client
+	// Guard disconnects the client when the mode of the site forbids it.
+	Guard *Guard
 
 	signingKey ed25519.PrivateKey
 	nodes      *transfer.Nodes
@@ -25,21 +27,30 @@ type Client struct {
 }
 
 // Open returns the client of a joined site, or ErrEgressStopped. It makes no connection.
-func Open(site *state.Site) (*Client, error) {
-	if mode, err := LoadMode(site.Directory()); err != nil {
-		return nil, err
-	} else if mode == ModeEgressStopped {
-		return nil, ErrEgressStopped
-	}
-	client, err := rpc.OpenClient(site.Directory())
+func Open(site *state.Site) (*Client, error) { return openGuarded(site, ModeEgressStopped) }
+
+// OpenActive is Open for publishing and scoring, which ModePaused forbids too.
+func OpenActive(site *state.Site) (*Client, error) {
+	return openGuarded(site, ModeEgressStopped, ModePaused)
+}
+
+func openGuarded(site *state.Site, forbiddenModes ...Mode) (*Client, error) {
+	guard, err := StartGuard(site.Directory(), forbiddenModes...)
 	if err != nil {
 		return nil, err
 	}
-	return &Client{RPC: client, signingKey: site.SigningKey(), nodes: transfer.NewNodes(client)}, nil
+	client, err := rpc.OpenClient(site.Directory())
+	if err != nil {
+		guard.Close()
+		return nil, err
+	}
+	client.Identity.DialConnection = guard.dialConnection
+	return &Client{RPC: client, Guard: guard, signingKey: site.SigningKey(), nodes: transfer.NewNodes(client)}, nil
 }
 
-// Close releases the connections.
+// Close closes every connection, including those in use.
 func (c *Client) Close() {
+	c.Guard.Close()
 	c.nodes.Close()
 	c.RPC.Close()
 }

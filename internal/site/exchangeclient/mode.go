@@ -32,6 +32,20 @@ var ErrEgressStopped = protocol.NewError(
 	"egress is stopped at this site; 'cirrus site resume' allows it again",
 )
 
+// NewRefusal returns the error of an action that m forbids.
+func (m Mode) NewRefusal() error {
+	if m == ModeEgressStopped {
+		return ErrEgressStopped
+	}
+	return protocol.NewError(protocol.CodeForbidden, "the site's mode is %q; run 'cirrus site resume'", m)
+}
+
+// HasSavedMode reports whether the result of LoadMode comes from a file, and is not the default.
+func HasSavedMode(directory string) bool {
+	_, err := os.Stat(filepath.Join(directory, modeFile))
+	return err == nil
+}
+
 // LoadMode returns the mode of the site in directory.
 func LoadMode(directory string) (Mode, error) {
 	path := filepath.Join(directory, modeFile)

@@ -9,6 +9,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"net"
 	"os"
 	"sync"
 	"sync/atomic"
@@ -24,6 +25,8 @@ type Identity struct {
 	Profile
 	Directory    string
 	PoolVerifier *PoolVerifier
+	// DialConnection, if not nil, opens every connection of this identity. Set it before the first call.
+	DialConnection func(ctx context.Context, network, address string) (net.Conn, error)
 
 	current     atomic.Pointer[credentials]
 	updateMutex sync.Mutex

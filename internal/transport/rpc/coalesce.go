@@ -90,9 +90,18 @@ func (l coalescingListener) Accept() (net.Conn, error) {
 	return &coalescingConnection{Conn: connection}, nil
 }
 
+// DialConnection is the default of pki.Identity.DialConnection.
+func DialConnection(ctx context.Context, network, address string) (net.Conn, error) {
+	return (&net.Dialer{Timeout: dialTimeout}).DialContext(ctx, network, address)
+}
+
 // dialCoalescing returns a connection that is closed when the trust period of identity ends.
 func dialCoalescing(ctx context.Context, network, address string, identity *pki.Identity) (net.Conn, error) {
-	connection, err := (&net.Dialer{Timeout: dialTimeout}).DialContext(ctx, network, address)
+	dial := DialConnection
+	if identity.DialConnection != nil {
+		dial = identity.DialConnection
+	}
+	connection, err := dial(ctx, network, address)
 	if err != nil {
 		return nil, err
 	}

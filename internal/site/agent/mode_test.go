@@ -1,0 +1,168 @@
+//go:build unix
+
+package agent
+
+import (
+	"context"
+	"io"
+	"net"
+	"net/http"
+	"net/http/httptest"
+	"os"
+	"path/filepath"
+	"sync/atomic"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"cirrus.example/cirrus/internal/coordinator/coordinatortest"
+	"cirrus.example/cirrus/internal/protocol"
+	"cirrus.example/cirrus/internal/site/exchangeclient"
+	"cirrus.example/cirrus/internal/site/state"
+)
+
+const (
+	conditionTimeout  = time.Minute
+	conditionInterval = 10 * time.Millisecond
+)
+
+// proxiedSite is a joined site whose connections go through a proxy that counts the open ones.
+type proxiedSite struct {
+	*state.Site
+	control         Control
+	connectionCount atomic.Int32
+}
+
+func joinProxiedSite(t *testing.T) *proxiedSite {
+	site := &proxiedSite{control: Control{t.TempDir()}}
+	proxy := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		upstream, err := net.Dial("tcp", request.Host)
+		if err != nil {
+			http.Error(writer, err.Error(), http.StatusBadGateway)
+			return
+		}
+		defer func() { _ = upstream.Close() }()
+		site.connectionCount.Add(1)
+		defer site.connectionCount.Add(-1)
+		writer.WriteHeader(http.StatusOK)
+		downstream, _, err := http.NewResponseController(writer).Hijack()
+		if err != nil {
+			return
+		}
+		go func() {
+			_, _ = io.Copy(downstream, upstream)
+			_ = downstream.Close()
+		}()
+		_, _ = io.Copy(upstream, downstream)
+	}))
+	t.Cleanup(proxy.Close)
+	invitation := coordinatortest.Start(t, 1, 1).InviteMember("site", protocol.RoleSite)
+	invitation.Profile.Proxy = proxy.URL
+	require.NoError(t, JoinAlliance(t.Context(), site.control.Directory, invitation))
+	var err error
+	site.Site, err = state.Open(site.control.Directory)
+	require.NoError(t, err)
+	site.waitForConnections(t, false)
+	return site
+}
+
+func (s *proxiedSite) waitForConnections(t *testing.T, isConnected bool) {
+	t.Helper()
+	require.Eventually(t, func() bool { return (s.connectionCount.Load() > 0) == isConnected },
+		conditionTimeout, conditionInterval)
+}
+
+func (s *proxiedSite) startAgent(t *testing.T) {
+	result := make(chan error, 1)
+	go func() { result <- Run(t.Context(), s.Directory(), Options{}) }()
+	t.Cleanup(func() { require.NoError(t, <-result) })
+	s.waitForConnections(t, true)
+}
+
+func TestModeAppliesToAnAgentWhoseControlPortIsUnreachable(t *testing.T) {
+	site := joinProxiedSite(t)
+	site.startAgent(t)
+	require.NoError(t, os.WriteFile(filepath.Join(site.Directory(), controlFile), []byte(`{"port":0}`), 0o600))
+	for _, mode := range []exchangeclient.Mode{exchangeclient.ModePaused, exchangeclient.ModeEgressStopped} {
+		require.NoError(t, site.control.SetMode(t.Context(), mode))
+		site.waitForConnections(t, false)
+		require.NoError(t, site.control.SetMode(t.Context(), exchangeclient.ModeActive))
+		site.waitForConnections(t, true)
+	}
+}
+
+func TestStopEgressDisconnectsRunningCommands(t *testing.T) {
+	site := joinProxiedSite(t)
+	client, err := exchangeclient.Open(site.Site)
+	require.NoError(t, err)
+	defer client.Close()
+	_, err = client.GetAccount(t.Context())
+	require.NoError(t, err)
+
+	require.NoError(t, site.control.SetMode(t.Context(), exchangeclient.ModeEgressStopped))
+	ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+	defer cancel()
+	_, err = client.GetAccount(ctx)
+	require.Error(t, err)
+	site.waitForConnections(t, false)
+}
+
+func TestStopEgressFailsWhileAProcessDoesNotConfirmIt(t *testing.T) {
+	directory := t.TempDir()
+	// A suspended process keeps its lock.
+	lock, err := os.Create(filepath.Join(directory, "egress-stopped.lock"))
+	require.NoError(t, err)
+	defer func() { require.NoError(t, lock.Close()) }()
+	require.NoError(t, syscall.Flock(int(lock.Fd()), syscall.LOCK_SH))
+	ctx, cancel := context.WithTimeout(t.Context(), 100*time.Millisecond)
+	defer cancel()
+	require.ErrorContains(t, Control{directory}.SetMode(ctx, exchangeclient.ModeEgressStopped), "may still be sending")
+}
+
+func TestStopEgressDisconnectsTheAgentIfTheModeCannotBeSaved(t *testing.T) {
+	site := joinProxiedSite(t)
+	site.startAgent(t)
+	// This directory reaches the same agent, but no rename can replace its mode file.
+	unwritable := Control{t.TempDir()}
+	require.NoError(t, os.Mkdir(filepath.Join(unwritable.Directory, "mode"), 0o700))
+	require.NoError(t, os.Symlink(
+		filepath.Join(site.Directory(), controlFile), filepath.Join(unwritable.Directory, controlFile)))
+
+	require.ErrorContains(t, unwritable.SetMode(t.Context(), exchangeclient.ModeEgressStopped), "not saved")
+	mode, err := site.control.ApplyMode(t.Context())
+	require.NoError(t, err)
+	require.Equal(t, exchangeclient.ModeEgressStopped, mode)
+	site.waitForConnections(t, false)
+	require.NoError(t, site.control.SetMode(t.Context(), exchangeclient.ModeActive))
+	site.waitForConnections(t, true)
+}
+
+func TestStopEgressDoesNotWaitForAHungMirror(t *testing.T) {
+	site := joinProxiedSite(t)
+	mirrorPath := filepath.Join(t.TempDir(), "mirror")
+	require.NoError(t, site.SetMirror(mirrorPath))
+	require.NoError(t, os.Remove(mirrorPath))
+	require.NoError(t, syscall.Mkfifo(mirrorPath, 0o600))
+	site.startAgent(t)
+	// This returns once the agent has opened the FIFO, whose read then blocks until the test ends.
+	writer, err := os.OpenFile(mirrorPath, os.O_WRONLY, 0)
+	require.NoError(t, err)
+	defer func() { require.NoError(t, writer.Close()) }()
+
+	ctx, cancel := context.WithTimeout(t.Context(), conditionTimeout)
+	defer cancel()
+	require.NoError(t, site.control.SetMode(ctx, exchangeclient.ModeEgressStopped))
+	site.waitForConnections(t, false)
+}
+
+func TestRemovalOfTheModeFileDoesNotResumeARunningSite(t *testing.T) {
+	site := joinProxiedSite(t)
+	site.startAgent(t)
+	require.NoError(t, site.control.SetMode(t.Context(), exchangeclient.ModeEgressStopped))
+	require.NoError(t, os.Remove(filepath.Join(site.Directory(), "mode")))
+	mode, err := site.control.ApplyMode(t.Context())
+	require.NoError(t, err)
+	require.Equal(t, exchangeclient.ModeEgressStopped, mode)
+}

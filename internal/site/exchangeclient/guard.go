@@ -1,0 +1,164 @@
+package exchangeclient
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net"
+	"os"
+	"path/filepath"
+	"sync"
+	"time"
+
+	"github.com/gofrs/flock"
+
+	"cirrus.example/cirrus/internal/transport/rpc"
+)
+
+const (
+	// ModePollInterval is the time between a process's reads of the saved mode.
+	ModePollInterval  = 250 * time.Millisecond
+	lockRetryInterval = 10 * time.Millisecond
+)
+
+// Guard closes a process's connections when the site enters a mode that forbids them. Until then it
+// holds a shared lock for each such mode, so that WaitForGuards needs no connection to the process.
+type Guard struct {
+	directory      string
+	forbiddenModes []Mode
+	ctx            context.Context
+	cancel         context.CancelCauseFunc
+
+	mutex       sync.Mutex
+	locks       []*flock.Flock
+	connections map[*guardedConnection]struct{}
+}
+
+// StartGuard fails if the site is already in one of forbiddenModes. The caller must call Close.
+func StartGuard(directory string, forbiddenModes ...Mode) (*Guard, error) {
+	guard := &Guard{
+		directory: directory, forbiddenModes: forbiddenModes, connections: map[*guardedConnection]struct{}{},
+	}
+	guard.ctx, guard.cancel = context.WithCancelCause(context.Background())
+	// The locks precede the read of the mode, so that no concurrent change is missed.
+	err := guard.acquireLocks()
+	if err == nil {
+		err = guard.checkMode()
+	}
+	if err != nil {
+		guard.Close()
+		return nil, err
+	}
+	go guard.watchMode()
+	return guard, nil
+}
+
+func newModeLock(directory string, mode Mode) *flock.Flock {
+	return flock.New(filepath.Join(directory, string(mode)+".lock"))
+}
+
+func (g *Guard) acquireLocks() error {
+	for _, mode := range g.forbiddenModes {
+		lock := newModeLock(g.directory, mode)
+		if err := lock.RLock(); err != nil {
+			return fmt.Errorf("lock site directory: %w", err)
+		}
+		g.mutex.Lock()
+		g.locks = append(g.locks, lock)
+		g.mutex.Unlock()
+	}
+	return nil
+}
+
+// checkMode also fails if a restore has replaced a lock file, whose old lock WaitForGuards cannot see.
+func (g *Guard) checkMode() error {
+	mode, err := LoadMode(g.directory)
+	if err != nil {
+		return err
+	}
+	for index, lock := range g.locks {
+		if mode == g.forbiddenModes[index] {
+			return mode.NewRefusal()
+		}
+		locked, lockedError := lock.Stat()
+		current, currentError := os.Stat(lock.Path())
+		if errors.Join(lockedError, currentError) != nil || !os.SameFile(locked, current) {
+			return fmt.Errorf("%s was replaced or removed while it was locked", lock.Path())
+		}
+	}
+	return nil
+}
+
+func (g *Guard) watchMode() {
+	for rpc.Sleep(g.ctx, ModePollInterval) == nil {
+		if err := g.checkMode(); err != nil {
+			g.cancel(err)
+			g.Close()
+		}
+	}
+}
+
+// Close closes every connection, refuses new ones, and then releases the locks.
+func (g *Guard) Close() {
+	g.cancel(net.ErrClosed)
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	for connection := range g.connections {
+		_ = connection.Conn.Close() // Its user gets the error.
+	}
+	for _, lock := range g.locks {
+		_ = lock.Unlock() // The lock also ends with the process.
+	}
+}
+
+// BindContext returns a context that is also canceled when the guard closes, with the reason as its cause.
+func (g *Guard) BindContext(parent context.Context) (context.Context, context.CancelFunc) {
+	ctx, cancel := context.WithCancelCause(parent)
+	stop := context.AfterFunc(g.ctx, func() { cancel(context.Cause(g.ctx)) })
+	return ctx, func() {
+		stop()
+		cancel(nil)
+	}
+}
+
+func (g *Guard) dialConnection(ctx context.Context, network, address string) (net.Conn, error) {
+	if err := context.Cause(g.ctx); err != nil {
+		return nil, err
+	}
+	ctx, cancel := g.BindContext(ctx)
+	defer cancel()
+	opened, err := rpc.DialConnection(ctx, network, address)
+	if err != nil {
+		return nil, err
+	}
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	if err := context.Cause(g.ctx); err != nil {
+		return nil, errors.Join(err, opened.Close())
+	}
+	connection := &guardedConnection{Conn: opened, guard: g}
+	g.connections[connection] = struct{}{}
+	return connection, nil
+}
+
+type guardedConnection struct {
+	net.Conn
+	guard *Guard
+}
+
+func (c *guardedConnection) Close() error {
+	err := c.Conn.Close()
+	c.guard.mutex.Lock()
+	defer c.guard.mutex.Unlock()
+	delete(c.guard.connections, c)
+	return err
+}
+
+// WaitForGuards returns once no process has a connection that the saved mode forbids.
+func WaitForGuards(ctx context.Context, directory string, mode Mode) error {
+	lock := newModeLock(directory, mode)
+	if _, err := lock.TryLockContext(ctx, lockRetryInterval); err != nil {
+		return fmt.Errorf("lock %s: %w", lock.Path(), err)
+	}
+	return lock.Unlock()
+}
