@@ -7,12 +7,13 @@ import (
 
 	"cirrus.example/cirrus/internal/base/kv"
 	"cirrus.example/cirrus/internal/coordinator/ledger"
+	"cirrus.example/cirrus/internal/format/digest"
 	"cirrus.example/cirrus/internal/protocol"
 	"cirrus.example/cirrus/internal/transport/rpc"
 )
 
 // proposeCommand replicates a command on behalf of actor and returns its outcome. It first tries the
-// command on this replica's state, and answers a refusal or a repeat without a log entry.
+// command on this replica's state, and answers without a log entry if nothing would change.
 func proposeCommand[Value any](
 	ctx context.Context,
 	s *Server,
@@ -29,6 +30,12 @@ func proposeCommand[Value any](
 	defer finish()
 	tryCommand := func(store kv.Reader) (commandTrial, error) {
 		encoded, err := ledger.PrepareCommand(store, actor, time.Now().UnixMilli(), command)
+		// A node's key is never replaced; its name is removed.
+		if authority := rpc.GetAuthority(ctx); err == nil && authority.Peer == actor &&
+			actor.Role != protocol.RoleStorage {
+			guard := ledger.Guard{KeyDigest: digest.Sum(authority.PublicKey), Order: authority.Order}
+			encoded, err = ledger.AttachGuard(store, guard, encoded)
+		}
 		if err != nil {
 			return commandTrial{result: &ledger.Result{Err: err}}, nil
 		}
@@ -60,6 +67,15 @@ func proposeCommand[Value any](
 		return value, trial.result.Err
 	}
 	return trial.result.Value.(Value), nil
+}
+
+// commitFence takes the place of proposeCommand in an ordered call whose change is no ledger command.
+func (s *Server) commitFence(ctx context.Context, operator protocol.Peer) error {
+	if !s.loadDirectory().HasClusterVersion(protocol.ClusterVersion4) {
+		return nil
+	}
+	_, err := proposeCommand(ctx, s, operator, ledger.Fence{})
+	return err
 }
 
 type commandTrial struct {
@@ -135,18 +151,18 @@ func readLinearizable[Value any](
 }
 
 func (s *Server) authorizeCaller(ctx context.Context, caller protocol.Caller) error {
+	if caller.Role == protocol.RoleStorage && !caller.IsReauthorization {
+		s.storageContacts.Store(caller.Name, time.Now())
+	}
 	return s.checkMember(ctx, caller.Peer, func(member protocol.Member) error { return member.CheckCaller(caller) })
 }
 
 // checkMember applies check to peer. Clients do not retry a refusal, so it must come from a
 // linearizable read: a follower that does not know the peer sends it to the leader.
 func (s *Server) checkMember(ctx context.Context, peer protocol.Peer, check func(protocol.Member) error) error {
-	switch peer.Role {
-	case protocol.RoleCoordinator:
+	if peer.Role == protocol.RoleCoordinator {
 		// Replication must work before this replica has any state.
 		return nil
-	case protocol.RoleStorage:
-		s.storageContacts.Store(peer.Name, time.Now())
 	}
 	// Until it has recovered, the replica may hold an old disk that predates a suspension.
 	if status, _ := s.replica.GetStatus(); !status.IsRecovered {

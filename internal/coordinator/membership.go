@@ -14,9 +14,12 @@ import (
 
 func (s *Server) addCoordinator(
 	ctx context.Context,
-	_ protocol.Peer,
+	operator protocol.Peer,
 	node protocol.Node,
 ) (empty protocol.Empty, err error) {
+	if err := s.commitFence(ctx, operator); err != nil {
+		return empty, err
+	}
 	if _, err := readLinearizable(ctx, s, func(store kv.Reader) (protocol.Empty, error) {
 		return empty, cmp.Or(
 			validateCoordinator(ledger.GetDirectory(store), node),
@@ -55,7 +58,12 @@ func validateCoordinator(directory *protocol.Directory, node protocol.Node) erro
 	return nil
 }
 
-func (s *Server) removeCoordinator(ctx context.Context, _ protocol.Peer, node protocol.Node) (protocol.Empty, error) {
+func (s *Server) removeCoordinator(
+	ctx context.Context, operator protocol.Peer, node protocol.Node,
+) (protocol.Empty, error) {
+	if err := s.commitFence(ctx, operator); err != nil {
+		return protocol.Empty{}, err
+	}
 	return protocol.Empty{}, s.replica.RemoveMember(ctx, node.Name)
 }
 

@@ -1,6 +1,7 @@
 package coordinator
 
 import (
+	"cmp"
 	"context"
 	"slices"
 
@@ -14,7 +15,8 @@ func (s *Server) changeStorageNodes(
 	s.storageChangeMutex.Lock()
 	defer s.storageChangeMutex.Unlock()
 	if err := s.checkRemainingMajority(ctx, change); err != nil {
-		return protocol.Empty{}, err
+		// The fence keeps a delayed copy of the refused request from being decided again.
+		return protocol.Empty{}, cmp.Or(s.commitFence(ctx, peer), err)
 	}
 	return proposeCommand(ctx, s, peer, ledger.ChangeStorageNodes(change))
 }

@@ -20,11 +20,11 @@ var (
 	// Directory is empty unless its revision is above KnownRevision.
 	CopyDirectory = newEndpoint[DirectoryRequest, Directory]("copy-directory", RoleStorage, RoleCache)
 	// Invite records a one-time invitation.
-	Invite = newEndpoint[InviteRequest, Empty]("invite", RoleOperator)
+	Invite = newOrderedEndpoint[InviteRequest, Empty]("invite")
 	// ReplaceKey revokes a member's certificates, and records an invitation for its new key.
-	ReplaceKey = newEndpoint[InviteRequest, Empty]("replace-key", RoleOperator)
+	ReplaceKey = newOrderedEndpoint[InviteRequest, Empty]("replace-key")
 	// AddTable registers a public schema.
-	AddTable = newEndpoint[AddTableRequest, Empty]("add-table", RoleOperator)
+	AddTable = newOrderedEndpoint[AddTableRequest, Empty]("add-table")
 	// Join redeems an invitation. A repeat succeeds only with the same keys.
 	Join = newEndpoint[JoinRequest, Certificate]("join", RoleAnonymous)
 	// RenewCertificate issues the caller a new certificate.
@@ -108,6 +108,8 @@ type Member struct {
 type Caller struct {
 	Peer
 	PublicKey []byte
+	// IsReauthorization marks the check of a request that is already open, which is no sign of life.
+	IsReauthorization bool
 }
 
 // CheckPeer refuses a peer that is suspended or is not this member.
@@ -123,14 +125,22 @@ func (m Member) CheckPeer(peer Peer) error {
 
 // CheckCaller is CheckPeer, and also refuses a revoked key.
 func (m Member) CheckCaller(caller Caller) error {
-	if !m.KeyDigest.IsZero() && m.KeyDigest != digest.Sum(caller.PublicKey) {
+	if err := m.CheckKey(digest.Sum(caller.PublicKey)); err != nil {
+		return err
+	}
+	return m.CheckPeer(caller.Peer)
+}
+
+// CheckKey refuses the digest of a revoked certificate key.
+func (m Member) CheckKey(keyDigest digest.Digest) error {
+	if !m.KeyDigest.IsZero() && m.KeyDigest != keyDigest {
 		return NewError(
 			CodeForbidden,
 			"this key of %s is revoked; redeem the operator's new invitation, and restart",
-			caller.Name,
+			m.Name,
 		)
 	}
-	return m.CheckPeer(caller.Peer)
+	return nil
 }
 
 // Table is a registered schema and its screening thresholds.

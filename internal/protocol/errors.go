@@ -27,6 +27,8 @@ const (
 	CodeNotReady Code = "not_ready"
 	// CodeOutdatedLayout: the attempt was aborted or its epoch has ended, so the file must be written again.
 	CodeOutdatedLayout Code = "outdated_layout"
+	// CodeOutdatedRequest: repeat the request with Error.OrderRevision in its RequestOrder.
+	CodeOutdatedRequest Code = "outdated_request"
 	// CodeOverloaded: retry after Error.RetryAfterMs.
 	CodeOverloaded Code = "overloaded"
 	// CodeNotLeader: retry at Error.Leader, or at any other coordinator if that is empty.
@@ -46,6 +48,8 @@ type Error struct {
 	IsRecoveryBlocked bool `json:"is_recovery_blocked,omitempty"`
 	// IsShardMissing accompanies CodeUnavailable if the node's present disk lacks the shard.
 	IsShardMissing bool `json:"is_shard_missing,omitempty"`
+	// OrderRevision accompanies CodeOutdatedRequest.
+	OrderRevision string `json:"order_revision,omitempty"`
 }
 
 // NewError returns an Error with a formatted message.
@@ -58,6 +62,11 @@ func NewOverloadError(retryAfter time.Duration, format string, arguments ...any)
 	refusal := NewError(CodeOverloaded, format, arguments...)
 	refusal.RetryAfterMs = max(1, retryAfter.Milliseconds())
 	return refusal
+}
+
+// NewRefusedRetryError replaces a refusal that says nothing about an earlier attempt with an unknown outcome.
+func NewRefusedRetryError(refusal error) *Error {
+	return NewError(CodeOutcomeUnknown, "an earlier attempt may take effect, and its retry was refused: %v", refusal)
 }
 
 func (e *Error) Error() string { return fmt.Sprintf("%s (%s)", e.Message, e.Code) }

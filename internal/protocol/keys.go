@@ -15,7 +15,7 @@ var (
 	// StoreSecrets gives one coordinator the private keys of a generation.
 	StoreSecrets = newEndpoint[StoreSecretsRequest, Empty]("store-secrets", RoleOperator)
 	// ChangeKeys commits a KeyChange. It needs ClusterVersion3.
-	ChangeKeys = newEndpoint[ChangeKeysRequest, Empty]("change-keys", RoleOperator)
+	ChangeKeys = newOrderedEndpoint[ChangeKeysRequest, Empty]("change-keys")
 	// ReissueCertificate replaces a certificate of an earlier generation. It relies on the member's own
 	// key, because anyone may hold the key of that certificate's authority.
 	ReissueCertificate = newEndpoint[ReissueRequest, Certificate]("reissue-certificate", RoleAnonymous)

@@ -4,7 +4,7 @@ package protocol
 var (
 	ListMembers = newEndpoint[Empty, MemberList]("list-members", RoleOperator, RoleAuditor)
 	// CancelInvitation takes the invited name. It needs ClusterVersion2.
-	CancelInvitation = newEndpoint[string, Empty]("cancel-invitation", RoleOperator)
+	CancelInvitation = newOrderedEndpoint[string, Empty]("cancel-invitation")
 )
 
 // MemberList names everyone who has access, or can gain it.

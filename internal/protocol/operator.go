@@ -8,13 +8,13 @@ import (
 // Operator endpoints, served by the leading coordinator. Each change enters the audit trail.
 var (
 	// SetLimits changes a site's cap or byte quota, and returns the resulting limits.
-	SetLimits = newEndpoint[Limits, Limits]("set-limits", RoleOperator)
+	SetLimits = newOrderedEndpoint[Limits, Limits]("set-limits")
 	// SetSuspension locks a member out or reinstates it.
-	SetSuspension = newEndpoint[Suspension, Empty]("set-suspension", RoleOperator)
+	SetSuspension = newOrderedEndpoint[Suspension, Empty]("set-suspension")
 	// SetColluderCount changes the number of dishonest sites that later releases tolerate.
-	SetColluderCount = newEndpoint[Tolerance, Empty]("set-colluder-count", RoleOperator)
+	SetColluderCount = newOrderedEndpoint[Tolerance, Empty]("set-colluder-count")
 	// Recall appends a recall to the pool log. A repeat returns the first entry.
-	Recall = newEndpoint[RecallRequest, Entry]("recall", RoleOperator)
+	Recall = newOrderedEndpoint[RecallRequest, Entry]("recall")
 )
 
 // GetSiteAccount is GetAccount for the site with the given name.

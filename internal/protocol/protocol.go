@@ -43,6 +43,8 @@ const PollTimeout = 2 * time.Second
 type Route struct {
 	Path  string
 	Roles []Role
+	// IsOrdered marks a call that has a RequestOrder.
+	IsOrdered bool
 }
 
 // Endpoint is a typed control call. Every call is idempotent, because clients retry it.

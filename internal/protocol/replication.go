@@ -7,9 +7,9 @@ var ReplicationStream = newRoute("/v1/replication-stream", RoleCoordinator)
 var (
 	// AddCoordinator adds a learner, which need not be running yet. It becomes a voter by itself
 	// once it has caught up. The name of a removed coordinator cannot be reused; its address can.
-	AddCoordinator = newEndpoint[Node, Empty]("add-coordinator", RoleOperator)
+	AddCoordinator = newOrderedEndpoint[Node, Empty]("add-coordinator")
 	// RemoveCoordinator removes the coordinator with the request's Name, running or not.
-	RemoveCoordinator = newEndpoint[Node, Empty]("remove-coordinator", RoleOperator)
+	RemoveCoordinator = newOrderedEndpoint[Node, Empty]("remove-coordinator")
 	// GetCoordinators returns the current coordinators.
 	GetCoordinators = newEndpoint[Empty, Coordinators]("get-coordinators", RoleOperator, RoleCoordinator)
 )

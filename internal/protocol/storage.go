@@ -35,7 +35,7 @@ var (
 	GetCatalogChanges = newEndpoint[CatalogRequest, CatalogChanges]("get-catalog-changes", NodeRoles...)
 	// ChangeStorageNodes starts a migration to a new membership. The migration has finished when
 	// Directory.NextStorageNodes is empty.
-	ChangeStorageNodes = newEndpoint[StorageChange, Empty]("change-storage-nodes", RoleOperator)
+	ChangeStorageNodes = newOrderedEndpoint[StorageChange, Empty]("change-storage-nodes")
 )
 
 // Endpoints that each storage node serves about itself.

@@ -8,7 +8,7 @@ import (
 
 // SetTableMembership changes the members or the colluder count of a table, and returns the result.
 // It needs ClusterVersion3.
-var SetTableMembership = newEndpoint[TableMembershipRequest, TableMembership]("set-table-membership", RoleOperator)
+var SetTableMembership = newOrderedEndpoint[TableMembershipRequest, TableMembership]("set-table-membership")
 
 // TableMembershipRequest sets at most one of IsOpen, Members, and AddedMembers with RemovedMembers.
 type TableMembershipRequest struct {

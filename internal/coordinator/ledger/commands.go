@@ -43,6 +43,9 @@ var commandTable = []commandType{
 	declareCommand[SealTile]("seal-tile", protocol.ClusterVersion3, protocol.RoleCoordinator),
 	declareCommand[SetTableMembership]("set-table-membership", protocol.ClusterVersion3, protocol.RoleOperator),
 	declareCommand[withSealedRecords]("with-sealed-records", protocol.ClusterVersion3, protocol.RoleCoordinator),
+
+	declareCommand[Fence]("fence", protocol.ClusterVersion4, protocol.RoleOperator),
+	declareCommand[withGuard]("with-guard", protocol.ClusterVersion4, protocol.MemberRoles...),
 }
 
 var commandTypes, commandNames = indexCommands(commandTable)
@@ -53,6 +56,8 @@ type commandType struct {
 	since     protocol.ClusterVersion
 	roles     []protocol.Role
 	decode    func(body []byte) (decodedCommand, error)
+	// decodeValue decodes a stored outcome.
+	decodeValue func(encoded []byte) (any, error)
 }
 
 func declareCommand[C Command[Value], Value any](
@@ -63,7 +68,19 @@ func declareCommand[C Command[Value], Value any](
 		err := codec.UnmarshalStrict(body, &command)
 		return decodedCommand{command, func(tx *transaction) (any, error) { return command.apply(tx) }}, err
 	}
-	return commandType{name: name, valueType: reflect.TypeFor[C](), since: since, roles: roles, decode: decode}
+	decodeValue := func(encoded []byte) (any, error) {
+		var value Value
+		err := codec.Unmarshal(encoded, &value)
+		return value, err
+	}
+	return commandType{
+		name:        name,
+		valueType:   reflect.TypeFor[C](),
+		since:       since,
+		roles:       roles,
+		decode:      decode,
+		decodeValue: decodeValue,
+	}
 }
 
 func indexCommands(table []commandType) (map[string]commandType, map[reflect.Type]string) {

@@ -3,7 +3,8 @@
 //
 // It is a deterministic state machine over a key-value store, with no clock, disk or network,
 // and it keeps nothing in memory between commands. Times and random seeds arrive inside
-// commands. Every command is idempotent, and a refused command writes nothing.
+// commands. A repeat of a command changes nothing, and a refused command writes nothing. An operator's
+// commands can undo each other, so guard.go also keeps them in order.
 //
 // To add a command, declare a type with an apply method and list it in commands.go.
 // cluster_version.go has the rules for every change.
@@ -220,6 +221,9 @@ func applyCommand(tx *transaction, command parsedCommand) *Result {
 }
 
 func isAllowedDuringRestore(name string) bool {
+	if name == getCommandName(withGuard{}) || name == getCommandName(Fence{}) {
+		return true // The command inside a guard has its own check.
+	}
 	// A restored backup may have an earlier cluster version than the commands that complete it.
 	return name == getCommandName(RaiseClusterVersion{}) || slices.Contains(commandsDuringRestore, name)
 }

@@ -15,6 +15,7 @@ import (
 	"strings"
 	"time"
 
+	"golang.org/x/sync/semaphore"
 	"golang.org/x/sync/singleflight"
 
 	"cirrus.example/cirrus/internal/format/codec"
@@ -42,6 +43,7 @@ type Client struct {
 	// no exchange of key histories after a refused handshake.
 	isUnverified bool
 	keyCalls     singleflight.Group
+	orderedCalls *semaphore.Weighted
 }
 
 // NewClient returns a client for calling coordinators and storage nodes.
@@ -81,6 +83,7 @@ func newClient(identity *pki.Identity, config *tls.Config) *Client {
 		client.transport.OnProxyConnectResponse = checkProxyResponse
 	}
 	client.leaders = newLeaderTracker(client)
+	client.orderedCalls = semaphore.NewWeighted(1)
 	return client
 }
 
@@ -243,8 +246,15 @@ func ReadResponse(response *http.Response, target any) error {
 func Call[Request, Response any](
 	ctx context.Context, client *Client, address string, endpoint protocol.Endpoint[Request, Response], request Request,
 ) (Response, error) {
+	return callWithHeader(ctx, client, address, endpoint, http.Header{}, request)
+}
+
+func callWithHeader[Request, Response any](
+	ctx context.Context, client *Client, address string, endpoint protocol.Endpoint[Request, Response],
+	header http.Header, request Request,
+) (Response, error) {
 	var result Response
-	header := http.Header{"Content-Type": {contentTypeCBOR}}
+	header.Set("Content-Type", contentTypeCBOR)
 	response, err := client.Send(
 		ctx,
 		http.MethodPost,

@@ -21,6 +21,18 @@ const (
 func CallLeader[Request, Response any](
 	ctx context.Context, client *Client, endpoint protocol.Endpoint[Request, Response], request Request,
 ) (Response, error) {
+	if endpoint.IsOrdered {
+		return callInOrder(ctx, client, endpoint, request)
+	}
+	return retryAtLeader(ctx, client, func(ctx context.Context, address string) (Response, error) {
+		return Call(ctx, client, address, endpoint, request)
+	})
+}
+
+// retryAtLeader repeats call at the presumed leader while it fails transiently.
+func retryAtLeader[Response any](
+	ctx context.Context, client *Client, call func(ctx context.Context, address string) (Response, error),
+) (Response, error) {
 	tracker := client.leaders
 	var blockedRecovery *protocol.Error
 	response, err := RetryTransient(ctx, func(ctx context.Context) (Response, error) {
@@ -30,7 +42,7 @@ func CallLeader[Request, Response any](
 		defer cancel()
 		defer context.AfterFunc(target.ctx, cancel)()
 
-		response, err := Call(attemptContext, client, target.address, endpoint, request)
+		response, err := call(attemptContext, target.address)
 		if protocol.IsTransient(err) && ctx.Err() == nil {
 			failure := protocol.ConvertError(err)
 			tracker.reportFailure(target, failure.Leader)

@@ -81,7 +81,7 @@ func (r *Router) HandleRoute(method string, route protocol.Route, handler RouteH
 			start := time.Now()
 			err := r.checkAccess(request, route, peer)
 			if err == nil {
-				err = handler(writer, request, peer)
+				err = r.serveWhileAuthorized(writer, request, route, peer, handler)
 			}
 			recordRequest(route, start, err)
 			return err
@@ -156,6 +156,8 @@ func readRequest(writer http.ResponseWriter, request *http.Request, peer protoco
 	body, err := io.ReadAll(http.MaxBytesReader(writer, request.Body, maxSize))
 	if tooLarge, isTooLarge := errors.AsType[*http.MaxBytesError](err); isTooLarge {
 		return protocol.NewError(protocol.CodeTooLarge, "the request exceeds %d bytes", tooLarge.Limit)
+	} else if refusal, isRefusal := errors.AsType[*protocol.Error](err); isRefusal {
+		return refusal
 	} else if err != nil {
 		return protocol.NewError(protocol.CodeUnavailable, "read request: %v", err)
 	}
