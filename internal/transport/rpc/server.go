@@ -125,6 +125,9 @@ func NewCallHandler[Request, Response any](
 	handler func(context.Context, protocol.Peer, Request) (Response, error),
 ) RouteHandler {
 	return func(writer http.ResponseWriter, request *http.Request, peer protocol.Peer) error {
+		body := &meteredBody{ReadCloser: request.Body, ctx: request.Context(), peer: peer}
+		request.Body = body
+		defer body.releaseSlot()
 		var message Request
 		if err := readRequest(writer, request, peer, &message); err != nil {
 			return err
@@ -226,6 +229,7 @@ func Serve(ctx context.Context, listener net.Listener, tlsConfig *tls.Config, ha
 		ErrorLog:          slog.NewLogLogger(slog.Default().Handler(), slog.LevelDebug),
 	}
 	closeUnusedConnectionsOnShutdown(server)
+	openConnections.trackServer(server)
 	serveError := make(chan error, 1)
 	if tlsConfig != nil {
 		listener = tls.NewListener(coalescingListener{listener}, tlsConfig)

@@ -1,0 +1,5 @@
+//go:build !unix
+
+package rpc
+
+func getDescriptorLimit() int { return maxDescriptorCount }
