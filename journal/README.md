@@ -178,3 +178,6 @@ Each entry says who found the bug, how it showed, its cause, the fix, and the te
 | [stop-egress-full-disk](stop-egress-full-disk.md) | `site stop-egress` did not stop a site whose disk was full |
 | [stop-egress-hung-mirror](stop-egress-hung-mirror.md) | `site stop-egress` hung while the mirror's disk did not answer |
 | [stop-egress-running-publish](stop-egress-running-publish.md) | A running `site publish` ignored `site stop-egress` |
+| [calibration-minimum](calibration-minimum.md) | With 2c + 1 calibrations, colluders and one faulty site disabled the checks |
+| [calibration-panel-majority](calibration-panel-majority.md) | Colluders and one faulty validator inflated every calibration |
+| [idle-connections](idle-connections.md) | One reader's idle connections crashed a majority of the coordinators |

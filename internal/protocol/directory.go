@@ -171,7 +171,7 @@ func (t *Table) CalibrateThresholds(reference, inspection []check.Statistics, co
 }
 
 // calibrateChecks takes each threshold from the sites whose calibration included the check. A check
-// that was added to a calibrated table passes everything until enough of them have.
+// that was added to a calibrated table has its highest threshold until enough of them have.
 func calibrateChecks(checks []check.Check, sites []check.Statistics, colluderCount int) []float64 {
 	thresholds := make([]float64, len(checks))
 	for index, declared := range checks {
@@ -183,7 +183,7 @@ func calibrateChecks(checks []check.Check, sites []check.Statistics, colluderCou
 		}
 		thresholds[index] = check.CalibrateThresholds(checks[index:index+1], measured, colluderCount)[0]
 		if declared.Factor > 0 && len(sites) > 2*colluderCount && len(measured) <= 2*colluderCount {
-			thresholds[index] = check.MaxStatistic
+			thresholds[index] = declared.GetMaxThreshold()
 		}
 	}
 	return thresholds

@@ -62,7 +62,7 @@ func isExtension(oldChecks, newChecks []check.Check) bool {
 func validateChecks(checks []check.Check) error {
 	for _, declared := range checks {
 		isValid := declared.Floor > 0 && declared.Factor >= 0 &&
-			max(declared.Floor, declared.Factor) <= check.MaxStatistic
+			max(declared.Floor, declared.Factor) <= check.MaxStatistic && declared.Floor <= declared.GetMaxThreshold()
 		if !isValid {
 			return protocol.NewError(protocol.CodeInvalid, "check %.80q has the invalid floor %g or factor %g",
 				declared.Name, declared.Floor, declared.Factor)

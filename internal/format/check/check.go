@@ -3,6 +3,7 @@
 package check
 
 import (
+	"cmp"
 	"fmt"
 	"math"
 	"slices"
@@ -21,10 +22,16 @@ type Check struct {
 	// Factor multiplies the (c+1)-th largest value among the sites' calibration batches to give
 	// the threshold. Zero fixes the threshold at Floor.
 	Factor float64 `json:"factor"`
+	// Ceiling is the highest threshold, which crude poison exceeds. It holds even if most of every
+	// calibration panel is wrong. Zero marks a fixed threshold, or a check from before cluster version 4.
+	Ceiling float64 `json:"ceiling,omitempty" since:"4"`
 	// IsWindow marks an inspection check over a generator's recent batches. Once it fails, the
 	// ledger rejects every later batch of that generator.
 	IsWindow bool `json:"is_window,omitempty"`
 }
+
+// GetMaxThreshold returns the threshold that no calibration exceeds.
+func (c Check) GetMaxThreshold() float64 { return cmp.Or(c.Ceiling, MaxStatistic) }
 
 // Statistics holds one value in [0, MaxStatistic] for each check, in the checks' order.
 type Statistics []float64
@@ -70,7 +77,8 @@ func (s Statistics) ComputeScore(thresholds []float64) (score float64, checkInde
 // With fewer, it returns the floors.
 //
 // An honest site with faulty records can extend that range without bound, and colluders can make
-// its value the order statistic. So no value counts as more than the median site's threshold.
+// its value the order statistic. So no value counts as more than the threshold of the median site,
+// or of the one below it if the colluders and a faulty site reach the median.
 func CalibrateThresholds(checks []Check, sites []Statistics, colluderCount int) []float64 {
 	thresholds := make([]float64, len(checks))
 	values := make([]float64, len(sites))
@@ -83,8 +91,14 @@ func CalibrateThresholds(checks []Check, sites []Statistics, colluderCount int) 
 			values[siteIndex] = statistics[index]
 		}
 		slices.Sort(values)
-		limit := max(check.Floor, check.Factor*values[(len(values)-1)/2])
-		thresholds[index] = max(check.Floor, check.Factor*min(values[len(values)-1-colluderCount], limit))
+		limitIndex, ceiling := (len(values)-1)/2, math.Inf(1)
+		// A check without a ceiling keeps the rule by which old logs replay and old trails verify.
+		if check.Ceiling > 0 {
+			limitIndex = max(0, min(limitIndex, len(values)-2-colluderCount))
+			ceiling = check.Ceiling
+		}
+		limit := max(check.Floor, check.Factor*values[limitIndex])
+		thresholds[index] = min(ceiling, max(check.Floor, check.Factor*min(values[len(values)-1-colluderCount], limit)))
 	}
 	return thresholds
 }

@@ -25,3 +25,10 @@ func TestThresholdFollowsHonestSites(t *testing.T) {
 func TestColludersAndOneFaultySiteCannotDisableACheck(t *testing.T) {
 	require.Equal(t, 2.0, calibrateThreshold(map[float64]int{0.1: 53, 1000: 1, MaxStatistic: 6}))
 }
+
+func TestColludersAndOneFaultySiteDoNotSetTheLimitWhenATableOpens(t *testing.T) {
+	sites := append(slices.Repeat([]Statistics{{0.1}}, 6), slices.Repeat([]Statistics{{1000}}, 7)...)
+	checks := []Check{{Floor: 1, Factor: 2, Ceiling: 100}, {Floor: 1, Factor: 2}}
+	require.Equal(t, []float64{2}, CalibrateThresholds(checks[:1], sites, 6))
+	require.Equal(t, []float64{2000}, CalibrateThresholds(checks[1:], sites, 6), "the rule of old logs")
+}

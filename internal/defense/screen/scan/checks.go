@@ -16,21 +16,21 @@ import (
 func ListInspectionChecks() []check.Check {
 	return []check.Check{
 		{
-			Name: "outlying_images", Floor: 32, Factor: 1.5,
+			Name: "outlying_images", Floor: 32, Factor: 1.5, Ceiling: 96,
 			Advice: "Some images are far from all others of their class. Publish unedited generator output. " +
 				"If it is unedited, remove corrupt images and other modalities from the input and train again.",
 		},
 		{
-			Name: "mislabeled_images", Floor: 0.42, Factor: 1.35,
+			Name: "mislabeled_images", Floor: 0.42, Factor: 1.35, Ceiling: 0.8,
 			Advice: "Some images fit another class far better than their own. Publish unedited generator output. " +
 				"If it is unedited, correct the input's labels and train again.",
 		},
 		{
-			Name: "mislabeled_share", Floor: 0.02, Factor: 2,
+			Name: "mislabeled_share", Floor: 0.02, Factor: 2, Ceiling: 0.1,
 			Advice: "A large share of one class looks like another class. Correct the input's labels and train again.",
 		},
 		{
-			Name: "stamped_pixels", Floor: 12, Factor: 2,
+			Name: "stamped_pixels", Floor: 12, Factor: 2, Ceiling: 36,
 			Advice: "Some images of one class share a small mark. Remove burned-in text and markers from the input " +
 				"and train again.",
 		},
@@ -40,7 +40,7 @@ func ListInspectionChecks() []check.Check {
 				"Train a new generator and publish its output unedited.",
 		},
 		{
-			Name: "repeated_rows", Floor: 2, Factor: 1.5,
+			Name: "repeated_rows", Floor: 2, Factor: 1.5, Ceiling: 8,
 			Advice: "Most images are copies of others. Publish unedited generator output. " +
 				"If it is unedited, remove blank images from the input and train again.",
 		},
@@ -56,16 +56,18 @@ func ListReferenceChecks(tableSchema *schema.Schema) []check.Check {
 	}
 	return []check.Check{
 		{
-			Name:   "class_appearance",
-			Floor:  1.8,
-			Factor: 2,
+			Name:    "class_appearance",
+			Floor:   1.8,
+			Factor:  2,
+			Ceiling: 3.6,
 			Advice: "A class's average image is unlike that at other hospitals, even allowing for brightness, contrast " +
 				"and blur. Check the input's orientation, cropping and polarity, and train again.",
 		},
 		{
-			Name:   "class_pattern",
-			Floor:  patternFloor,
-			Factor: 1.6,
+			Name:    "class_pattern",
+			Floor:   patternFloor,
+			Factor:  1.6,
+			Ceiling: 8,
 			Advice: "A class's average image has a local pattern that other hospitals do not see. Remove burned-in text " +
 				"and markers from the input and train again.",
 		},
@@ -77,9 +79,10 @@ func ListReferenceChecks(tableSchema *schema.Schema) []check.Check {
 		},
 		{
 			// Random labels on two classes score about 0.35, and the sampled error rate varies by 0.015.
-			Name:   "label_disagreement",
-			Floor:  0.32,
-			Factor: 1.5,
+			Name:    "label_disagreement",
+			Floor:   0.32,
+			Factor:  1.5,
+			Ceiling: 0.48,
 			Advice: "Classifiers fitted at other hospitals disagree with too many labels. Check that the input's labels " +
 				"belong to its images, and train again with more patients or a larger epsilon.",
 		},

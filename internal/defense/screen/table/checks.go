@@ -38,30 +38,32 @@ var excessFloors = [...]float64{labelRangeIndex: 12, labelPairIndex: 9, labelSub
 func ListReferenceChecks() []check.Check {
 	return []check.Check{
 		labelShareIndex: {
-			Name:   "label_share",
-			Floor:  25,
-			Factor: 2,
-			Advice: "A label that is rare at other hospitals fills most of the batch. Check that label values are not swapped.",
+			Name:    "label_share",
+			Floor:   25,
+			Factor:  2,
+			Ceiling: 50,
+			Advice:  "A label that is rare at other hospitals fills most of the batch. Check that label values are not swapped.",
 		},
-		labelSignalIndex: {Name: "label_signal", Floor: 0.6, Factor: 1.5,
+		labelSignalIndex: {Name: "label_signal", Floor: 0.6, Factor: 1.5, Ceiling: 0.9,
 			Advice: "The label does not depend on the other columns as it does at other hospitals. " +
 				"Check that label values are not swapped or joined to the wrong rows." + retrainAdvice},
-		labelRangeIndex: {Name: "label_range", Floor: excessFloors[labelRangeIndex], Factor: 2,
+		labelRangeIndex: {Name: "label_range", Floor: excessFloors[labelRangeIndex], Factor: 2, Ceiling: 48,
 			Advice: "One range or category of a column almost decides the label. " +
 				"Check for a code or default value that is recorded only after the outcome." + retrainAdvice},
-		labelPairIndex: {Name: "label_pair", Floor: excessFloors[labelPairIndex], Factor: 2,
+		labelPairIndex: {Name: "label_pair", Floor: excessFloors[labelPairIndex], Factor: 2, Ceiling: 36,
 			Advice: "A combination of two columns has a label rate that neither column explains. " +
 				"Check for merged cohorts or test records." + retrainAdvice},
-		labelSubgroupIndex: {Name: "label_subgroup", Floor: excessFloors[labelSubgroupIndex], Factor: 2,
+		labelSubgroupIndex: {Name: "label_subgroup", Floor: excessFloors[labelSubgroupIndex], Factor: 2, Ceiling: 20,
 			Advice: "A combination of three or more columns has a label rate that similar rows do not share. " +
 				"Check for merged cohorts or test records." + retrainAdvice},
-		labelDeficitIndex: {Name: "label_deficit", Floor: 20, Factor: 2.5,
+		labelDeficitIndex: {Name: "label_deficit", Floor: 20, Factor: 2.5, Ceiling: 80,
 			Advice: "A large group of rows almost never has a label that similar rows often have. " +
 				"Check for a department whose outcomes are not recorded." + retrainAdvice},
 		labelNoiseIndex: {
-			Name:   "label_noise",
-			Floor:  1.8,
-			Factor: 1.1,
+			Name:    "label_noise",
+			Floor:   1.8,
+			Factor:  1.1,
+			Ceiling: 2.4,
 			Advice: "A label is much more common than at other hospitals, and depends much less on the other columns. " +
 				"Check for labels that are wrong at random." + retrainAdvice,
 		},
@@ -79,24 +81,26 @@ const (
 func ListInspectionChecks() []check.Check {
 	const advice = " Check for placeholder values and duplicated records." + retrainAdvice
 	return []check.Check{
-		valueLabelIndex: {Name: "value_label", Floor: valueLabelFloor, Factor: 2.5,
+		valueLabelIndex: {Name: "value_label", Floor: valueLabelFloor, Factor: 2.5, Ceiling: 40,
 			Advice: "One exact value has a label rate far from that of the values next to it." + advice},
 		valuePairIndex: {
-			Name:   "value_pair",
-			Floor:  valuePairFloor,
-			Factor: 2.5,
-			Advice: "Two exact values occur together in one class far more often than the values next to them." + advice,
+			Name:    "value_pair",
+			Floor:   valuePairFloor,
+			Factor:  2.5,
+			Ceiling: 32,
+			Advice:  "Two exact values occur together in one class far more often than the values next to them." + advice,
 		},
-		windowLabelIndex: {Name: "window_value_label", Floor: 8, Factor: 2.5, IsWindow: true,
+		windowLabelIndex: {Name: "window_value_label", Floor: 8, Factor: 2.5, Ceiling: 64, IsWindow: true,
 			Advice: "Over this generator's recent batches, one exact value has an outlying label rate." + advice},
 		windowPairIndex: {
 			Name:     "window_value_pair",
 			Floor:    5,
 			Factor:   2.5,
+			Ceiling:  40,
 			IsWindow: true,
 			Advice:   "Over this generator's recent batches, two exact values occur together too often in one class." + advice,
 		},
-		repeatedRowsIndex: {Name: "repeated_rows", Floor: repeatedRowsFloor, Factor: repeatedRowsFactor,
+		repeatedRowsIndex: {Name: "repeated_rows", Floor: repeatedRowsFloor, Factor: repeatedRowsFactor, Ceiling: 8,
 			Advice: "The batch consists of copies of a few rows." + advice},
 	}
 }
