@@ -74,6 +74,9 @@ func (e *blockEncoder) encodeBlock(block *source.Block) *encodedBlock {
 	for _, record := range block.Ignored {
 		encoded.issues.addIssue(IssueIgnoredResource, "", record.Line, record.Cause)
 	}
+	for _, record := range block.QuotedRecords {
+		encoded.issues.addIssue(IssueQuotedRecords, "", record.Line, record.Cause)
+	}
 	e.joinBlock(block, encoded)
 	e.encodeKeys(block, encoded)
 	for index, encoder := range e.cellEncoders {

@@ -17,9 +17,11 @@ func (f *cellFiller) fillBlock(block *source.Block) {
 		for ; len(malformed) > 0 && malformed[0].Line < line; malformed = malformed[1:] {
 			clear(f.carried)
 		}
-		if cell := block.Columns[patientField.index][row]; !cell.IsBlank() && normalizeKey(cell) != f.patientID {
-			f.patientID = normalizeKey(cell)
-			clear(f.carried)
+		if cell := block.Columns[patientField.index][row]; !cell.IsBlank() {
+			if patientID := f.parsePatientID(cell, f.getPatientFile()); patientID != f.patientID {
+				f.patientID = patientID
+				clear(f.carried)
+			}
 		}
 		for index, name := range f.mapping.FillDown {
 			cell := &f.getCells(block, name)[row]

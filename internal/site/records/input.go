@@ -139,6 +139,11 @@ func (in *input) closeFiles() {
 	}
 }
 
+// getPatientFile returns the file that supplies the patient ID. The mapping must have one.
+func (in *input) getPatientFile() *source.Table {
+	return in.fieldsByName[in.mapping.PatientID].file.Table
+}
+
 // getCells returns the cells of the named field, or nil if name is not a field.
 func (in *input) getCells(block *source.Block, name string) []source.Cell {
 	if located, exists := in.fieldsByName[name]; exists {

@@ -21,15 +21,32 @@ type joinSet uint32
 type joinedTable struct {
 	joinIndex int
 	name      string
-	rowsByKey map[string]*joinedRow
+	rowsByKey map[joinKey]*joinedRow
 	// hasPatientIDs is true if every file has the patient ID.
 	hasPatientIDs bool
+}
+
+// joinKey has the patient, so that a row can neither match nor displace those of another patient. patientID
+// is empty if the row names none, or if the records get theirs from this join.
+type joinKey struct{ patientID, value string }
+
+// joinPart describes the blocks of one joined file, whose columns start with the key and fieldCount fields.
+type joinPart struct {
+	*input
+	table      *source.Table
+	name, key  string
+	fieldCount int
+	// patientColumn is the column of the patient ID, or -1.
+	patientColumn     int
+	suppliesPatientID bool
 }
 
 type joinedRow struct {
 	cells     []source.Cell
 	patientID string
 	isMatched atomic.Bool
+	// isAmbiguous marks a key that several patients have in the join that supplies the patient ID.
+	isAmbiguous bool
 }
 
 // joinCache holds the joined tables, so that several input files load each once. The key is the
@@ -82,7 +99,7 @@ func (in *input) loadJoins(cache joinCache, issues issueLog) error {
 		cacheKey := fmt.Sprint(index, file.fields)
 		if cache[cacheKey] == nil {
 			cache[cacheKey] = &joinedTable{
-				joinIndex: index, name: name, rowsByKey: map[string]*joinedRow{}, hasPatientIDs: true,
+				joinIndex: index, name: name, rowsByKey: map[joinKey]*joinedRow{}, hasPatientIDs: true,
 			}
 			for _, part := range file.parts {
 				if err := in.loadPart(part, file, cache[cacheKey], issues); err != nil {
@@ -120,9 +137,13 @@ func (in *input) loadPart(part Join, first *inputFile, joined *joinedTable, issu
 		patientColumn = slices.Index(headerIndexes, patientIndex)
 	}
 	joined.hasPatientIDs = joined.hasPatientIDs && patientColumn >= 0
+	layout := joinPart{
+		input: in, table: table, name: filepath.Base(part.File), key: part.Key, fieldCount: len(fields),
+		patientColumn: patientColumn, suppliesPatientID: slices.Contains(first.names, in.mapping.PatientID),
+	}
 	err = table.ReadBlocks(headerIndexes,
 		func(decode func() *source.Block) error {
-			joined.indexBlock(decode(), len(fields), patientColumn, filepath.Base(part.File), issues)
+			joined.indexBlock(decode(), layout, issues)
 			return checkRowCount(len(joined.rowsByKey), maxRowCount)
 		})
 	if err != nil {
@@ -140,34 +161,53 @@ func (in *input) findPatientField(table *source.Table, part Join, keyIndex int) 
 	if part.Key == in.mapping.PatientID {
 		return keyIndex
 	}
-	if matches := table.Header.Find(in.mapping.PatientID); len(matches) == 1 {
+	// A file_key that has the patient ID's name, such as id, holds the values of another field.
+	if matches := table.Header.Find(in.mapping.PatientID); len(matches) > 0 && matches[0] != keyIndex {
 		return matches[0]
 	}
 	return -1
 }
 
-// indexBlock adds the rows of a block whose columns start with the key and fieldCount fields.
-// patientColumn is the column of the patient ID, or -1.
-func (t *joinedTable) indexBlock(block *source.Block, fieldCount, patientColumn int, fileName string, issues issueLog) {
+// parseJoinKey returns the canonical form of a cell of file that is matched with the field name.
+func (in *input) parseJoinKey(name string, cell source.Cell, file *source.Table) string {
+	if name == in.mapping.PatientID {
+		return in.parsePatientID(cell, file)
+	}
+	return in.parseKey(cell)
+}
+
+func (t *joinedTable) indexBlock(block *source.Block, part joinPart, issues issueLog) {
 	for _, record := range block.Malformed {
-		issues.addIssue(IssueMalformedRecord, fileName, record.Line, record.Cause)
+		issues.addIssue(IssueMalformedRecord, part.name, record.Line, record.Cause)
+	}
+	for _, record := range block.QuotedRecords {
+		issues.addIssue(IssueQuotedRecords, part.name, record.Line, record.Cause)
 	}
 	for row, line := range block.Lines {
-		cells := make([]source.Cell, fieldCount)
-		for index := range cells {
-			cells[index] = block.Columns[index+1][row]
-			cells[index].Text = strings.Clone(cells[index].Text) // Releases the rest of the line.
+		added := &joinedRow{cells: make([]source.Cell, part.fieldCount)}
+		for index := range added.cells {
+			added.cells[index] = block.Columns[index+1][row]
+			added.cells[index].Text = strings.Clone(added.cells[index].Text) // Releases the rest of the line.
 		}
-		key := normalizeKey(block.Columns[0][row])
-		switch known := t.rowsByKey[key]; {
-		case known == nil && key != "":
-			added := &joinedRow{cells: cells}
-			if patientColumn >= 0 {
-				added.patientID = strings.Clone(normalizeKey(block.Columns[patientColumn][row]))
+		key := joinKey{value: strings.Clone(part.parseJoinKey(part.key, block.Columns[0][row], part.table))}
+		if part.patientColumn >= 0 {
+			cell := block.Columns[part.patientColumn][row]
+			added.patientID = strings.Clone(part.parsePatientID(cell, part.table))
+			if added.patientID == "" && !isMissingCell(cell) {
+				// The row belongs to one patient, so it must not match like a row that names none.
+				issues.addIssue(IssueMalformedRecord, part.name, line, "an unreadable patient ID")
+				continue
 			}
-			t.rowsByKey[strings.Clone(key)] = added
-		case known != nil && !slices.Equal(known.cells, cells):
-			issues.addIssue(IssueConflictingKey, fileName, line, "")
+		}
+		if !part.suppliesPatientID {
+			key.patientID = added.patientID
+		}
+		switch known := t.rowsByKey[key]; {
+		case known == nil && key.value != "":
+			t.rowsByKey[key] = added
+		case known != nil && !slices.Equal(known.cells, added.cells):
+			known.isAmbiguous = known.isAmbiguous || known.patientID != added.patientID
+			issues.addIssue(IssueConflictingKey, part.name, line, "")
 		}
 	}
 }
@@ -202,9 +242,18 @@ func (in *input) joinBlock(block *source.Block, encoded *encodedBlock) {
 		for range file.fields {
 			block.Columns = append(block.Columns, make([]source.Cell, len(block.Lines)))
 		}
+		var patientCells []source.Cell
+		if located, exists := in.fieldsByName[in.mapping.PatientID]; exists && located.index < firstColumn {
+			patientCells = block.Columns[located.index]
+		}
 		for row, key := range in.getCells(block, join.Key) {
-			match := file.joined.rowsByKey[normalizeKey(key)]
-			if match == nil {
+			value := in.parseJoinKey(join.Key, key, in.fieldsByName[join.Key].file.Table)
+			match := file.joined.rowsByKey[joinKey{value: value}]
+			if patientCells != nil {
+				patientID := in.parsePatientID(patientCells[row], in.getPatientFile())
+				match = cmp.Or(file.joined.rowsByKey[joinKey{patientID, value}], match)
+			}
+			if match == nil || match.isAmbiguous {
 				encoded.issues.addIssue(IssueUnmatchedKey, file.joined.name, block.Lines[row], key.String())
 				continue
 			}

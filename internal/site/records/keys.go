@@ -20,9 +20,13 @@ const (
 // encodeKeys finds the patient of each record and, if records merge, its group and its rank in it.
 func (e *blockEncoder) encodeKeys(block *source.Block, encoded *encodedBlock) {
 	for row, cell := range e.getCells(block, e.mapping.PatientID) {
-		encoded.patientIDs = append(encoded.patientIDs, normalizeKey(cell))
+		file := e.getPatientFile()
+		encoded.patientIDs = append(encoded.patientIDs, e.parsePatientID(cell, file))
 		if encoded.patientIDs[row] == "" {
 			encoded.skipRow(row, IssueNoPatientID, e.mapping.PatientID, "")
+		}
+		if isMisencoded(cell, file) {
+			encoded.issues.addIssue(IssueInvalidEncoding, e.mapping.PatientID, block.Lines[row], "")
 		}
 	}
 	if !e.mapping.isGrouped() {
@@ -64,11 +68,11 @@ func (e *blockEncoder) buildGroupKey(block *source.Block, row int, recordTime ti
 	hasBlank := false
 	hasOtherKey := false
 	for _, name := range e.mapping.GroupBy {
-		part := normalizeKey(e.getCells(block, name)[row])
-		key += part + "\x00"
 		if name == e.mapping.PatientID {
 			continue
 		}
+		part := e.parseKey(e.getCells(block, name)[row])
+		key += part + "\x00"
 		if part == "" {
 			hasBlank = true
 			issues.addIssue(IssueBlankGroupKey, name, block.Lines[row], "")

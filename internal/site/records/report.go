@@ -34,6 +34,7 @@ const (
 	IssueUnmatchedKey     IssueKind = "unmatched_key"
 	IssueConflictingKey   IssueKind = "conflicting_key"
 	IssueMalformedRecord  IssueKind = "malformed_record"
+	IssueQuotedRecords    IssueKind = "quoted_records"
 	IssueNoPatientID      IssueKind = "no_patient_id"
 	IssueNoLabel          IssueKind = "no_label"
 	IssueRepeatedPatient  IssueKind = "repeated_patient"
@@ -67,13 +68,17 @@ var adviceByKind = map[IssueKind]string{
 	IssueCensored: "A detection limit; read as the adjacent level beyond the limit. No action is needed.",
 	IssueLimitOffGrid: "A detection limit at the end of the schema's grid; read as the limit itself. " +
 		"A wider range or a log scale would keep it distinct.",
-	IssueUnmappedCode:   "No column lists this test code; the record is ignored.",
-	IssueUnmatchedKey:   "The joined file has no row with this key; its fields are blank.",
-	IssueConflictingKey: "The joined file repeats a key with other values; the first row is used.",
+	IssueUnmappedCode: "No column lists this test code; the record is ignored.",
+	IssueUnmatchedKey: "The joined file has no row with this key and, if it has the patient ID's field, this patient; " +
+		"its fields are blank.",
+	IssueConflictingKey: "The joined file repeats a key with other values; the first row is used, " +
+		"or none if that leaves the patient unknown.",
 	IssueMalformedRecord: "The record is dropped. With too many fields, quote the cells that hold the separator, " +
 		"or set the mapping's row_names: true if each record starts with R's row names.",
-	IssueNoPatientID: "The patient ID is blank or was rounded by a spreadsheet (1.2E+11); " +
-		"the record is dropped. If only a patient's first row has it, set fill_down.",
+	IssueQuotedRecords: "Lines of a quoted field have as many fields as a record; they are read as the field's text. " +
+		"If they are records, remove the stray quote.",
+	IssueNoPatientID: "The patient ID is blank, is not UTF-8, was rounded by a spreadsheet (1.2E+11) or a floating-point type, " +
+		"or needs the mapping's decimal (12.000); the record is dropped. If only a patient's first row has it, set fill_down.",
 	IssueNoLabel: "The label is missing or unknown; the row is dropped. Set the label's values or default.",
 	IssueRepeatedPatient: "The schema allows one row per patient; the later rows are dropped. To merge them, " +
 		"set group_by to the patient ID.",
@@ -90,7 +95,7 @@ var adviceByKind = map[IssueKind]string{
 		"the record merges only with those of the same day in order_by, or else of the same other keys.",
 	IssueUnusedJoin: "Every field of the joined file that the mapping names is taken from an earlier file; " +
 		"the join has no effect. Rename the field, and set source.",
-	IssueIgnoredResource: "Only Observations with a coded test are read from the input, " +
+	IssueIgnoredResource: "Only Observations with a coded test and a Patient as their subject are read from the input, " +
 		"and Patients from a joined file; the resource is ignored.",
 }
 

@@ -16,11 +16,10 @@ import (
 
 const quoteMarks = "\"'`‘’“”"
 
-// roundedKeyPattern matches a long identifier that a spreadsheet saved in scientific notation.
-var roundedKeyPattern = regexp.MustCompile(`^\d([.,]\d+)?e\+\d+$`)
-
 // groupedKeyPattern matches an identifier that was formatted as a number with thousands separators.
-var groupedKeyPattern = regexp.MustCompile(`^[1-9]\d{0,2}((,\d{3})+(\.0+)?|([ '’\x{a0}\x{202f}]\d{3})+|(\.\d{3}){2,})$`)
+var groupedKeyPattern = regexp.MustCompile(
+	`^[1-9]\d{0,2}((,\d{3})+(\.0+)?|([ '’\x{a0}\x{202f}]\d{3})+|(\.\d{3}){2,}|(\.\d{3})+,0+)$`,
+)
 
 // isMissingToken reports whether lowercase text is a common spelling of a missing value.
 func isMissingToken(text string) bool {
@@ -54,11 +53,11 @@ func normalizeNumber(text string) string {
 func normalizeKey(cell source.Cell) string {
 	key := cell.String()
 	if !utf8.ValidString(key) {
-		return key // A binary identifier, such as a UUID.
+		return source.FormatUUID(key) // A binary identifier.
 	}
-	key = strings.ToLower(cleanText(key))
+	key = strings.ToLower(expandExponent(cleanText(key)))
 	if !isDigits(key) {
-		if isMissingToken(key) || (strings.Contains(key, "e+") && roundedKeyPattern.MatchString(key)) {
+		if isMissingToken(key) {
 			return ""
 		}
 		key = removeKeyFormat(key)
@@ -71,9 +70,10 @@ func normalizeKey(cell source.Cell) string {
 
 // removeKeyFormat removes the type of a FHIR reference, the braces of a GUID, and a number's format.
 func removeKeyFormat(key string) string {
-	for _, prefix := range []string{"patient/", "encounter/", "urn:uuid:"} {
-		key = strings.TrimPrefix(key, prefix)
+	if resourceType, id := source.ParseReference(key); resourceType == "patient" || resourceType == "encounter" {
+		key = id
 	}
+	key = strings.TrimPrefix(key, "urn:uuid:")
 	key = removeEnclosure(key, "{", "}")
 	if !strings.ContainsAny(key, ",. '’\u00a0\u202f") {
 		return key
@@ -81,8 +81,8 @@ func removeKeyFormat(key string) string {
 	if !groupedKeyPattern.MatchString(key) {
 		return removeZeroFraction(key)
 	}
-	if strings.Contains(key, ",") {
-		key, _, _ = strings.Cut(key, ".")
+	if strings.Contains(key, ",") && strings.Contains(key, ".") {
+		key = key[:strings.LastIndexAny(key, ",.")]
 	}
 	return strings.Join(strings.FieldsFunc(key, func(character rune) bool { return !unicode.IsDigit(character) }), "")
 }

@@ -8,17 +8,18 @@ import (
 	"strings"
 )
 
-// maxRecordLineCount bounds the line breaks inside the quoted fields of one record.
-const maxRecordLineCount = 256
-
 // csvReader parses RFC 4180. It differs from encoding/csv in that a quote that is never closed
-// costs only its own record: a line that is a whole record is never part of another.
-// See journal/record-isolation.md.
+// costs only its own line. See journal/quoted-note-becomes-patients.md.
 type csvReader struct {
 	lines     *lineReader
 	separator byte
 	// A record may omit the fields under the unnamed columns at the end of the header.
 	minFieldCount, maxFieldCount int
+	// searchedLines holds the line at which the last search for a closing quote ended. A search from an
+	// earlier line would end there too, and repeating it would take quadratic time.
+	searchedLines [escapeStyleCount]int
+	// fieldBuffer is used by readRecord only, because blocks are decoded in parallel.
+	fieldBuffer []string
 }
 
 func (t *Table) openCSV(file io.Reader, options Options) error {
@@ -39,9 +40,12 @@ func (t *Table) openCSV(file io.Reader, options Options) error {
 	}
 	for range maxHeaderLine {
 		first, _ := lines.readLine()
+		if len(first.text) > maxLineSize {
+			continue
+		}
 		for _, separator := range separators {
 			reader := &csvReader{lines: lines, separator: separator}
-			text, continuationCount := reader.extendRecord(first.text)
+			text, continuationCount := reader.extendRecord(first)
 			header, _ := reader.splitFields(text, nil)
 			if search.tryCandidate(header) {
 				lines.skipLines(continuationCount)
@@ -78,45 +82,13 @@ func (r *csvReader) readBlocks(fields []int, submit SubmitFunc) error {
 
 func (r *csvReader) readRecord() (line, bool) {
 	record, exists := r.lines.readLine()
-	text, continuationCount := r.extendRecord(record.text)
+	text, continuationCount := r.extendRecord(record)
 	r.lines.skipLines(continuationCount)
 	record.text = text
+	if len(text) > maxLineSize {
+		record = line{number: record.number, isOversized: true}
+	}
 	return record, exists
-}
-
-// extendRecord appends the following lines to first if they close its quoted field and the
-// result is well formed. It returns the record and the number of lines appended.
-func (r *csvReader) extendRecord(first string) (string, int) {
-	if !hasOddQuoteCount(first) {
-		return first, 0
-	}
-	if _, quoting := r.parseRecord(first, nil); quoting != quotingOpen {
-		return first, 0
-	}
-	parts := []string{first}
-	for size := len(first); size < maxLineSize && len(parts) < maxRecordLineCount; {
-		next, exists := r.lines.peekLine(len(parts) - 1)
-		if !exists || next.isOversized || r.isWholeRecord(next.text) {
-			break
-		}
-		parts = append(parts, next.text)
-		size = size + len(next.text)
-		if hasOddQuoteCount(next.text) {
-			isHeader := r.maxFieldCount == 0
-			if joined := strings.Join(parts, "\n"); isHeader || r.isWholeRecord(joined) {
-				return joined, len(parts) - 1
-			}
-			break
-		}
-	}
-	return first, 0
-}
-
-func hasOddQuoteCount(text string) bool { return strings.Count(text, `"`)%2 == 1 }
-
-func (r *csvReader) isWholeRecord(text string) bool {
-	values, quoting := r.parseRecord(text, nil)
-	return quoting == quotingStrict && r.hasFieldCount(values)
 }
 
 func (r *csvReader) hasFieldCount(values []string) bool {
@@ -136,6 +108,12 @@ func (r *csvReader) decodeBlock(records []line, fields []int) *Block {
 		case isBlankRow(values):
 		case r.hasFieldCount(values):
 			block.appendRow(record.number, values, fields)
+			if count := r.countQuotedRecords(record.text); count > 0 {
+				block.QuotedRecords = append(
+					block.QuotedRecords,
+					SkippedRecord{record.number, fmt.Sprint(count, " lines")},
+				)
+			}
 		default:
 			cause := fmt.Sprintf("%d fields; the header has %d", len(values), r.maxFieldCount)
 			block.Malformed = append(block.Malformed, SkippedRecord{record.number, cause})

@@ -26,28 +26,26 @@ func readRows(text string) (rows [][3]string) {
 }
 
 func FuzzCSVReadsWhatEncodingCSVWrites(f *testing.F) {
+	f.Add("a", "\n1,2,3\n", "b")
 	f.Add("a,b", "line\n\"quoted\"\n", " 1")
 	f.Fuzz(func(t *testing.T, first, second, third string) {
 		expected := [3]string{first, second, third}
 		var encoded strings.Builder
 		require.NoError(t, csv.NewWriter(&encoded).WriteAll([][]string{expected[:]}))
-		lines := strings.Split(strings.TrimSuffix(encoded.String(), "\n"), "\n")
-		embedsRecord := len(lines) > 1 && slices.ContainsFunc(lines, newTestReader("").isWholeRecord)
-		if embedsRecord || len(lines) > maxRecordLineCount || isBlankRow(expected[:]) ||
-			strings.Contains(encoded.String(), "\r") {
+		if isBlankRow(expected[:]) || strings.Contains(encoded.String(), "\r") {
 			t.Skip()
 		}
 		require.Equal(t, [][3]string{expected}, readRows(encoded.String()))
 	})
 }
 
+// A record without quotes may be the text of a quoted field, but one with a quoted field may not.
 func FuzzWholeRecordSeparatesItsNeighbors(f *testing.F) {
 	f.Add(`1,"open`, `closed",3`)
 	f.Add("1,\"a\nb\",3", "\"\n\"")
 	f.Fuzz(func(t *testing.T, before, after string) {
-		for _, record := range []string{`a,b,c`, `"a","b,""",c`} {
-			expected := slices.Concat(readRows(before), readRows(record), readRows(after))
-			require.Equal(t, expected, readRows(before+"\n"+record+"\n"+after))
-		}
+		const record = `"a","b,""",c`
+		expected := slices.Concat(readRows(before), readRows(record), readRows(after))
+		require.Equal(t, expected, readRows(before+"\n"+record+"\n"+after))
 	})
 }

@@ -49,7 +49,9 @@ type result struct {
 type resource struct {
 	result
 	ResourceType, ID, Status            string
-	Subject, Encounter                  struct{ Reference string }
+	Subject                             reference
+	Encounter                           struct{ Reference string }
+	Contained, Identifier               json.RawMessage
 	EffectiveDateTime, EffectiveInstant string
 	EffectivePeriod                     struct{ Start string }
 	Component                           []result
@@ -66,6 +68,9 @@ type resource struct {
 	}
 	// entryID is the ID by which the other entries of a Bundle refer to this one.
 	entryID string
+	// patientID identifies the subject of an Observation, unless that is no patient.
+	patientID       string
+	hasOtherSubject bool
 }
 
 func newResourceReader(file io.Reader) (*lineReader, error) {
@@ -128,6 +133,10 @@ func (d resourceDecoder) appendResource(block *Block, line int, parsed *resource
 		block.Ignored = append(block.Ignored, SkippedRecord{line, parsed.ResourceType})
 		return
 	}
+	if parsed.hasOtherSubject {
+		block.Ignored = append(block.Ignored, SkippedRecord{line, parsed.ResourceType + " whose subject is no Patient"})
+		return
+	}
 	if d.revisions.isSuperseded(parsed) {
 		return
 	}
@@ -158,8 +167,10 @@ func parseResources(content []byte, depth int) (resources []*resource, _ error) 
 		// In a Bundle, err is an element of the wrong type, which leaves the other entries intact.
 		return nil, fmt.Errorf("not a valid %s", parsed.ResourceType)
 	case !parsed.hasType("Bundle"):
+		parsed.resolveSubject()
 		return []*resource{parsed}, nil
 	}
+	entriesByURN := map[string]*resource{}
 	for _, entry := range parsed.Entry {
 		if entry.Resource == nil {
 			continue
@@ -173,8 +184,12 @@ func parseResources(content []byte, depth int) (resources []*resource, _ error) 
 			(entries[0].ID == "" || strings.HasPrefix(entry.FullURL, "urn:")) {
 			entries[0].entryID = getReferencedID(entry.FullURL)
 		}
+		if err == nil && len(entries) == 1 && strings.HasPrefix(entry.FullURL, "urn:") {
+			entriesByURN[entry.FullURL] = entries[0]
+		}
 		resources = append(resources, entries...)
 	}
+	resolveEntries(resources, entriesByURN)
 	return resources, nil
 }
 
@@ -193,7 +208,7 @@ func newTextCells(texts ...string) []Cell {
 // flattenPatient returns a row for each ID by which an Observation may refer to the patient.
 func (r *resource) flattenPatient() (rows [][]Cell) {
 	isDeceased := strconv.FormatBool(r.DeceasedBoolean || r.DeceasedDateTime != "")
-	for _, id := range slices.Compact([]string{cmp.Or(r.ID, r.entryID), cmp.Or(r.entryID, r.ID)}) {
+	for _, id := range slices.Compact([]string{r.getEntryIdentity(), cmp.Or(r.entryID, r.getEntryIdentity())}) {
 		rows = append(rows, newTextCells(id, r.Gender, r.BirthDate, isDeceased))
 	}
 	return rows
@@ -203,7 +218,6 @@ func (r *resource) flattenPatient() (rows [][]Cell) {
 func (r *resource) flattenObservation() (rows [][]Cell) {
 	effective := cmp.Or(r.EffectiveDateTime, r.EffectiveInstant, r.EffectivePeriod.Start)
 	date, _, _ := strings.Cut(effective, "T")
-	patient := getReferencedID(r.Subject.Reference)
 	encounter := getReferencedID(r.Encounter.Reference)
 	for _, measured := range append(r.Component, r.result) {
 		quantity := measured.ValueQuantity
@@ -214,7 +228,7 @@ func (r *resource) flattenObservation() (rows [][]Cell) {
 		for _, coding := range measured.Code.Coding {
 			rows = append(
 				rows,
-				slices.Concat(newTextCells(patient, encounter, effective, date, coding.Code), []Cell{value},
+				slices.Concat(newTextCells(r.patientID, encounter, effective, date, coding.Code), []Cell{value},
 					newTextCells(cmp.Or(quantity.Code, quantity.Unit), quantity.Comparator, r.Status)),
 			)
 		}
@@ -230,10 +244,4 @@ func (r *result) getValue() string {
 		return r.ValueCodeableConcept.Coding[0].Code
 	}
 	return cmp.Or(r.ValueQuantity.Value.String(), r.ValueInteger.String(), r.ValueString, r.ValueCodeableConcept.Text)
-}
-
-// getReferencedID returns 7 for "Patient/7", "urn:uuid:7" and "https://host/Patient/7/_history/2".
-func getReferencedID(reference string) string {
-	reference, _, _ = strings.Cut(reference, "/_history/")
-	return reference[strings.LastIndexAny(reference, "/:")+1:]
 }

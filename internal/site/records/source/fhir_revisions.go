@@ -68,7 +68,7 @@ func (r *resource) getRevision() (revisionKey, revision) {
 	if updateTime, err := time.Parse(time.RFC3339, cmp.Or(r.Meta.LastUpdated, r.Issued)); err == nil {
 		current.updateTime = updateTime.UnixMicro()
 	}
-	return revisionKey{getReferencedID(r.Subject.Reference), r.ID}, current
+	return revisionKey{r.patientID, r.ID}, current
 }
 
 func (r Revisions) isSuperseded(observation *resource) bool {
@@ -133,7 +133,7 @@ func parseSuperseding(records []line) (observations []*resource) {
 func (r *resource) maySupersede() bool {
 	_, current := r.getRevision()
 	isFirst := current.version == 1 || (current.version == 0 && current.updateTime == 0)
-	return r.hasType("Observation") && r.ID != "" && (!isFirst || current.status > StatusFinal)
+	return r.hasType("Observation") && r.ID != "" && !r.hasOtherSubject && (!isFirst || current.status > StatusFinal)
 }
 
 func (r Revisions) addObservations(observations []*resource) {

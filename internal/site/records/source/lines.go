@@ -16,17 +16,15 @@ import (
 )
 
 const (
-	// maxLineSize bounds the memory that one line uses. A longer line is skipped as malformed.
+	// maxLineSize bounds a CSV record. A longer one is skipped as malformed.
 	maxLineSize = 1 << 20
-	// maxSharedLineSize bounds a line that may hold several patients. A longer one is an error, because
-	// skipping it would let one patient remove the others.
-	maxSharedLineSize = 256 << 20
+	// maxLookaheadSize bounds the memory that is used to find the end of a CSV record, in which each line
+	// takes lookaheadLineOverhead more bytes than its text.
+	maxLookaheadSize      = 1 << 30
+	lookaheadLineOverhead = 32
 )
 
-var (
-	errOversizedLine       = errors.New("a line over 1 MiB")
-	errOversizedSharedLine = errors.New("is over the limit of 256 MiB; write a Bundle's resources one to a line")
-)
+var errOversizedLine = errors.New("a record over 1 MiB")
 
 // line is a physical line without its terminator, or several that form one CSV record.
 type line struct {
@@ -41,7 +39,8 @@ type lineReader struct {
 	terminator byte
 	lineCount  int
 	lookahead  []line
-	// hasSharedLines replaces maxLineSize by maxSharedLineSize.
+	// hasSharedLines marks lines that may hold several patients. They have no size limit, by which one
+	// patient could remove the others or fail the read.
 	hasSharedLines bool
 	// err is io.EOF at the end of an intact file.
 	err error
@@ -81,31 +80,15 @@ func (r *lineReader) readPhysicalLine() (line, bool) {
 		return line{}, false
 	}
 	r.lineCount++
-	if r.hasSharedLines {
-		return r.readSharedLine()
-	}
-	content, err := r.reader.ReadSlice(r.terminator)
-	isOversized := errors.Is(err, bufio.ErrBufferFull)
-	for errors.Is(err, bufio.ErrBufferFull) {
-		content = nil
-		_, err = r.reader.ReadSlice(r.terminator)
-	}
-	r.err = err
-	return line{string(bytes.Trim(content, "\r\n")), r.lineCount, isOversized}, len(content) > 0 || isOversized
-}
-
-func (r *lineReader) readSharedLine() (line, bool) {
 	var text strings.Builder
-	for text.Len() <= maxSharedLineSize {
-		content, err := r.reader.ReadSlice(r.terminator)
-		text.Write(content)
-		if !errors.Is(err, bufio.ErrBufferFull) {
-			r.err = err
-			return line{text: strings.Trim(text.String(), "\r\n"), number: r.lineCount}, text.Len() > 0
+	for r.err = bufio.ErrBufferFull; errors.Is(r.err, bufio.ErrBufferFull); {
+		var content []byte
+		content, r.err = r.reader.ReadSlice(r.terminator)
+		if r.hasSharedLines || text.Len() < maxLookaheadSize {
+			text.Write(content)
 		}
 	}
-	r.err = errOversizedSharedLine
-	return line{}, false
+	return line{text: strings.Trim(text.String(), "\r\n"), number: r.lineCount}, text.Len() > 0
 }
 
 // readLine returns the next line, or false at the end of the file or on an error.
@@ -136,9 +119,6 @@ func (r *lineReader) skipLines(lineCount int) { r.lookahead = r.lookahead[lineCo
 func (r *lineReader) getError() error {
 	if r.err == nil || errors.Is(r.err, io.EOF) {
 		return nil
-	}
-	if errors.Is(r.err, errOversizedSharedLine) {
-		return fmt.Errorf("line %d %w", r.lineCount, r.err)
 	}
 	return fmt.Errorf("the file is truncated or corrupt (%w); export it again", r.err)
 }

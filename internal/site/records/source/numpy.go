@@ -190,7 +190,7 @@ func (a *array) convertItem(item []byte) Cell {
 		}
 		return Cell{Text: strings.TrimRight(string(characters), "\x00")}
 	case a.kind == 'f' && len(item) == 4:
-		return newFloatCell(float64(math.Float32frombits(uint32(a.decodeBits(item)))))
+		return newNarrowFloatCell(math.Float32frombits(uint32(a.decodeBits(item))), float32Precision)
 	case a.kind == 'f':
 		return newFloatCell(math.Float64frombits(a.decodeBits(item)))
 	case a.kind == 'i':

@@ -19,6 +19,9 @@ import (
 // maxListLength bounds the pixels that are kept from one list cell.
 const maxListLength = 1 << 12
 
+// maxDecimalScale is the scale of Arrow's widest decimal. It bounds the work that a corrupt scale causes.
+const maxDecimalScale = 76
+
 // emptyInputCodec accepts the empty values section that Spark writes in a version 2 page of nulls.
 type emptyInputCodec struct{ compress.Codec }
 
@@ -212,8 +215,13 @@ func selectConverter(columnType parquet.Type, convertTime func(unixSeconds int64
 		return func(value parquet.Value) Cell { return convertTime(value.Int64() / ticksPerSecond) }
 	case *format.Float16Type:
 		return func(value parquet.Value) Cell {
-			return newFloatCell(float64(float16.Frombits(binary.LittleEndian.Uint16(value.ByteArray())).Float32()))
+			return newNarrowFloatCell(
+				float16.Frombits(binary.LittleEndian.Uint16(value.ByteArray())).Float32(),
+				float16Precision,
+			)
 		}
+	case *format.UUIDType:
+		return func(value parquet.Value) Cell { return Cell{Text: FormatUUID(string(value.ByteArray()))} }
 	case *format.IntType:
 		if !logical.IsSigned {
 			mask := uint64(1)<<logical.BitWidth - 1
@@ -237,7 +245,7 @@ func convertPhysical(value parquet.Value) Cell {
 	case parquet.Double:
 		return newFloatCell(value.Double())
 	case parquet.Float:
-		return newFloatCell(float64(value.Float()))
+		return newNarrowFloatCell(value.Float(), float32Precision)
 	case parquet.Int32:
 		return newIntegerCell(int64(value.Int32()))
 	case parquet.Int64:
@@ -260,6 +268,13 @@ func convertDecimal(value parquet.Value, scale int) Cell {
 		unscaled.SetBytes(encoded)
 		if len(encoded) > 0 && encoded[0] >= 0x80 {
 			unscaled.Sub(unscaled, new(big.Int).Lsh(big.NewInt(1), uint(8*len(encoded))))
+		}
+	}
+	if unscaled.BitLen() > 53 && scale > 0 {
+		// Dividing as floats would alter an integer ID that is stored with a scale, as Spark does for Oracle.
+		divisor := new(big.Int).Exp(big.NewInt(10), big.NewInt(int64(min(scale, maxDecimalScale))), nil)
+		if quotient, remainder := new(big.Int).QuoRem(unscaled, divisor, new(big.Int)); remainder.Sign() == 0 {
+			unscaled, scale = quotient, scale-min(scale, maxDecimalScale)
 		}
 	}
 	number, _ := unscaled.Float64()

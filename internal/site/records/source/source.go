@@ -35,6 +35,9 @@ const (
 	blockSize     = 1 << 20
 	// maxColumnarBlockSize bounds a block of rows that hold whole image files.
 	maxColumnarBlockSize = 16 << 20
+	// The bits of a significand.
+	float16Precision = 11
+	float32Precision = 24
 )
 
 // unsupportedExtensions would otherwise be reported as CSV files with a wrong header or encoding.
@@ -50,6 +53,8 @@ type Cell struct {
 	IsTime bool
 	// IsZoneUnknown marks a timestamp that is in UTC because the file does not name its time zone.
 	IsZoneUnknown bool
+	// IsRounded marks a number so large that its narrow type cannot tell it from the next integer.
+	IsRounded bool
 }
 
 func (c Cell) String() string {
@@ -69,6 +74,21 @@ func newFloatCell(value float64) Cell {
 	return Cell{Number: value, IsNumber: true}
 }
 
+// newNarrowFloatCell is newFloatCell for a type whose significand has precision bits.
+func newNarrowFloatCell(value float32, precision int) Cell {
+	cell := newFloatCell(float64(value))
+	cell.IsRounded = math.Abs(cell.Number) >= math.Ldexp(1, precision)
+	return cell
+}
+
+// FormatUUID returns the text form of a UUID's bytes. Any other length is returned unchanged.
+func FormatUUID(encoded string) string {
+	if len(encoded) != 16 {
+		return encoded
+	}
+	return fmt.Sprintf("%x-%x-%x-%x-%x", encoded[:4], encoded[4:6], encoded[6:8], encoded[8:10], encoded[10:])
+}
+
 // newIntegerCell uses text where a float64 would merge neighboring identifiers.
 func newIntegerCell[T int64 | uint64](value T) Cell {
 	if number := float64(value); -1<<53 < number && number < 1<<53 {
@@ -85,6 +105,8 @@ type Block struct {
 	Lines []int
 	// Malformed holds the records that could not be parsed, and Ignored the FHIR resources that give no row.
 	Malformed, Ignored []SkippedRecord
+	// QuotedRecords holds the CSV records that have a quoted field whose lines look like records.
+	QuotedRecords []SkippedRecord
 }
 
 // SkippedRecord is a record that gives no row.
