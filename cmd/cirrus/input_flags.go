@@ -12,6 +12,8 @@ import (
 	"cirrus.example/cirrus/internal/site/records"
 )
 
+const readProgressLabel = "Reading the records"
+
 // inputFlags holds the flags of the commands that read patient records.
 type inputFlags struct {
 	inputPatterns []string
@@ -48,7 +50,7 @@ func (f *inputFlags) loadMapping() (records.Mapping, error) {
 func readRecords(
 	tableSchema *schema.Schema, paths []string, mapping records.Mapping,
 ) (*dataset.Dataset, *records.Report, error) {
-	defer cli.StartProgress("Reading the records", -1).Finish()
+	defer cli.StartProgress(readProgressLabel, -1).Finish()
 	return records.ReadFiles(tableSchema, paths, records.Options{Mapping: mapping})
 }
 

@@ -74,6 +74,7 @@ func (f *fitFlags) checkInput(command *cobra.Command, site *state.Site, tableSch
 			return err
 		}
 		result.Spent, result.Cap, refusal = &status.Spent, &status.Cap, status.CheckCost(result.ComputeTotalCost())
+		refusal = cmp.Or(refusal, training.CheckAttempts(site, result.Options))
 	}
 	data, input, err := f.readInput(tableSchema)
 	if err != nil {

@@ -106,5 +106,6 @@ func (f *fitFlags) readInput(tableSchema *schema.Schema) (*dataset.Dataset, *rec
 		return nil, nil, cli.NewUsageError("%w; name the field that identifies a person with --patient-id, "+
 			"or pass --one-row-per-patient if no person has two rows", err)
 	}
-	return readRecords(tableSchema, paths, mapping)
+	defer cli.StartProgress(readProgressLabel, -1).Finish()
+	return records.ReadUsableFiles(tableSchema, paths, records.Options{Mapping: mapping})
 }

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"fmt"
 	"os"
 	"runtime/debug"
@@ -60,7 +61,7 @@ func (f *fitFlags) trainSite(command *cobra.Command) error {
 	// Train checks again under the lock. This check only refuses before a long read.
 	status, err := site.GetBudget()
 	if err == nil {
-		err = status.CheckCost(options.ComputeTotalCost())
+		err = cmp.Or(status.CheckCost(options.ComputeTotalCost()), training.CheckAttempts(site, options))
 	}
 	if err != nil {
 		return err
@@ -68,6 +69,11 @@ func (f *fitFlags) trainSite(command *cobra.Command) error {
 	data, input, err := f.readInput(tableSchema)
 	if err != nil {
 		return err
+	}
+	if !f.acceptsIssues {
+		if err := training.RecordAttempt(site, options); err != nil {
+			return err
+		}
 	}
 	if err := training.CheckInput(input, options, f.acceptsIssues); err != nil {
 		return fmt.Errorf(

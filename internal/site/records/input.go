@@ -43,26 +43,31 @@ type input struct {
 	fieldsByName map[string]field
 }
 
+func (in *input) getMainOptions(required []string) source.Options {
+	mapping := in.mapping
+	options := source.Options{
+		Required: required, Encoding: mapping.Encoding, Sheet: mapping.Sheet, Header: mapping.Header,
+		Separator: mapping.Separator, HasRowNames: mapping.HasRowNames, HasDecimalComma: mapping.Decimal == ",",
+	}
+	if tableSchema := in.schema; tableSchema.Kind == schema.KindScan {
+		options.ImageField = mapping.Columns[tableSchema.Columns[tableSchema.ImageIndex()].Name].Source
+		options.LabelField = mapping.Columns[tableSchema.Label].Source
+		options.ClassNames = tableSchema.Columns[tableSchema.LabelIndex()].Values
+	}
+	return options
+}
+
 // openFiles finds each of the mapping's fields in the first file that has it.
 func (in *input) openFiles(path string, revisions source.Revisions) error {
 	mapping := in.mapping
-	tableSchema := in.schema
-	unresolved := mapping.listFields(tableSchema)
-	options := source.Options{
-		Required: unresolved, Encoding: mapping.Encoding, Sheet: mapping.Sheet, Header: mapping.Header,
-		Separator:   mapping.Separator,
-		HasRowNames: mapping.HasRowNames, HasDecimalComma: mapping.Decimal == ",", Revisions: revisions,
-	}
+	unresolved := mapping.listFields(in.schema)
+	options := in.getMainOptions(unresolved)
+	options.Revisions = revisions
 	if len(mapping.Joins) > 0 {
 		options.Required = []string{mapping.Joins[0].Key}
 		if mapping.FillDown != nil {
 			options.Required = append(append(options.Required, mapping.PatientID), mapping.FillDown...)
 		}
-	}
-	if tableSchema.Kind == schema.KindScan {
-		options.ImageField = mapping.Columns[tableSchema.Columns[tableSchema.ImageIndex()].Name].Source
-		options.LabelField = mapping.Columns[tableSchema.Label].Source
-		options.ClassNames = tableSchema.Columns[tableSchema.LabelIndex()].Values
 	}
 	unresolved, err := in.addFile(path, options, unresolved)
 	if missing, isMissing := errors.AsType[*source.MissingColumnsError](err); isMissing &&

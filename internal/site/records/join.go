@@ -213,22 +213,19 @@ func (t *joinedTable) indexBlock(block *source.Block, part joinPart, issues issu
 }
 
 // countUnmatchedPatients counts patients and not keys, of which one patient may have any number.
-func (t *joinedTable) countUnmatchedPatients() int {
-	if !t.hasPatientIDs {
-		return 0
-	}
-	unmatchedIDs := map[string]struct{}{}
-	for _, row := range t.rowsByKey {
-		if !row.isMatched.Load() && row.patientID != "" {
-			unmatchedIDs[row.patientID] = struct{}{}
+func countUnmatchedPatients(tables []*joinedTable) (count int) {
+	isMatchedByID := map[string]bool{}
+	for _, table := range tables {
+		for _, row := range table.rowsByKey {
+			isMatchedByID[row.patientID] = isMatchedByID[row.patientID] || row.isMatched.Load()
 		}
 	}
-	for _, row := range t.rowsByKey {
-		if row.isMatched.Load() {
-			delete(unmatchedIDs, row.patientID)
+	for id, isMatched := range isMatchedByID {
+		if id != "" && !isMatched {
+			count++
 		}
 	}
-	return len(unmatchedIDs)
+	return count
 }
 
 // joinBlock appends the fields of the joined files to a block of the main file.

@@ -1,7 +1,6 @@
 package records
 
 import (
-	"cmp"
 	"maps"
 	"slices"
 	"strings"
@@ -18,8 +17,10 @@ type Losses struct {
 	// InformativePatientCount is the number of patients who have a row with a label and another value.
 	InformativePatientCount int
 	// RecordCount includes the UnidentifiedRecordCount records that were malformed or lacked a patient
-	// ID. Neither count depends on the schema's columns.
+	// ID. One patient can add any number to both, so they must not decide whether a fit runs.
 	RecordCount, UnidentifiedRecordCount int
+	// SkippedPatientCount is the number of patients in the files that ReadUsableFiles skipped.
+	SkippedPatientCount int
 	// Columns omits the image, and the columns that the mapping declares absent.
 	Columns []ColumnLosses
 	Joins   []JoinLosses
@@ -192,14 +193,20 @@ func (c *lossCounter) countColumnLosses(data *dataset.Dataset, encoders []*cellE
 	return columns
 }
 
+// countJoinLosses describes each join once, although input files with different headers load it separately.
 func (c *lossCounter) countJoinLosses(joins joinCache) (losses []JoinLosses) {
-	compareTables := func(a, b *joinedTable) int { return cmp.Compare(a.joinIndex, b.joinIndex) }
-	for _, table := range slices.SortedFunc(maps.Values(joins), compareTables) {
-		join := JoinLosses{
-			Name: table.name, UnmatchedPatientCount: table.countUnmatchedPatients(), HasPatientIDs: table.hasPatientIDs,
+	tablesByJoin := map[int][]*joinedTable{}
+	for _, table := range joins {
+		tablesByJoin[table.joinIndex] = append(tablesByJoin[table.joinIndex], table)
+	}
+	for _, index := range slices.Sorted(maps.Keys(tablesByJoin)) {
+		tables := tablesByJoin[index]
+		join := JoinLosses{Name: tables[0].name, HasPatientIDs: tables[0].hasPatientIDs}
+		if join.HasPatientIDs {
+			join.UnmatchedPatientCount = countUnmatchedPatients(tables)
 		}
 		for _, matchedJoins := range c.joinsByPatient {
-			join.MatchedPatientCount += int(matchedJoins >> table.joinIndex & 1)
+			join.MatchedPatientCount += int(matchedJoins >> index & 1)
 		}
 		losses = append(losses, join)
 	}

@@ -39,6 +39,18 @@ func Read(tableSchema *schema.Schema, path string, options Options) (*dataset.Da
 // ReadFiles is Read for an export that is split into several files. Each has its own header, and a
 // patient may appear in any of them.
 func ReadFiles(tableSchema *schema.Schema, paths []string, options Options) (*dataset.Dataset, *Report, error) {
+	return readExport(tableSchema, paths, options, false)
+}
+
+// ReadUsableFiles is ReadFiles, except that it skips and reports the files whose header does not fit the
+// mapping, unless all are such. A file may hold one patient, who must not decide whether a fit runs.
+func ReadUsableFiles(tableSchema *schema.Schema, paths []string, options Options) (*dataset.Dataset, *Report, error) {
+	return readExport(tableSchema, paths, options, true)
+}
+
+func readExport(
+	tableSchema *schema.Schema, paths []string, options Options, skipsFiles bool,
+) (*dataset.Dataset, *Report, error) {
 	if err := validatePaths(paths); err != nil {
 		return nil, nil, err
 	}
@@ -56,8 +68,19 @@ func ReadFiles(tableSchema *schema.Schema, paths []string, options Options) (*da
 		if err := reader.readFile(path); err != nil {
 			return nil, nil, err
 		}
+		if len(reader.skipped) == len(paths) || (reader.skipped != nil && !skipsFiles) {
+			return nil, nil, reader.skipped[0].cause
+		}
+	}
+	skippedPatientCount, err := countSkippedPatients(reader.skipped)
+	if err != nil {
+		return nil, nil, err
+	}
+	for _, file := range reader.skipped {
+		reader.rows.issues.addIssue(IssueSkippedFile, "", 0, file.cause.Error())
 	}
 	data, report := reader.rows.finishDataset(reader.joins)
+	report.Losses.SkippedPatientCount = skippedPatientCount
 	report.Format = reader.format
 	return data, report, nil
 }
@@ -68,6 +91,7 @@ type exportReader struct {
 	joins     joinCache
 	revisions source.Revisions
 	rows      *collector
+	skipped   []skippedFile
 	// format is that of the first file.
 	format source.Format
 }
@@ -80,12 +104,10 @@ func (r *exportReader) readFile(path string) error {
 		return fmt.Errorf("invalid mapping: %w", err)
 	}
 	defer in.closeFiles()
-	if err := in.openFiles(path, r.revisions); err != nil {
-		return err
-	}
-	encoder, err := newBlockEncoder(tableSchema, in)
+	encoder, err := in.openEncoder(path, r.revisions)
 	if err != nil {
-		return fmt.Errorf("map %s to table %q: %w", path, tableSchema.Name, err)
+		r.skipped = append(r.skipped, skippedFile{&input{schema: tableSchema, mapping: in.mapping}, path, err})
+		return nil
 	}
 	if err := in.loadJoins(r.joins, r.rows.issues); err != nil {
 		return err
@@ -95,6 +117,18 @@ func (r *exportReader) readFile(path string) error {
 	}
 	r.format = cmp.Or(r.format, in.files[0].Format)
 	return nil
+}
+
+// openEncoder reads only headers.
+func (in *input) openEncoder(path string, revisions source.Revisions) (*blockEncoder, error) {
+	if err := in.openFiles(path, revisions); err != nil {
+		return nil, err
+	}
+	encoder, err := newBlockEncoder(in.schema, in)
+	if err != nil {
+		return nil, fmt.Errorf("map %s to table %q: %w", path, in.schema.Name, err)
+	}
+	return encoder, nil
 }
 
 // collectRows encodes blocks on all cores and collects them in file order. The capacity of the

@@ -45,6 +45,7 @@ const (
 	IssueUnknownTimeZone  IssueKind = "unknown_time_zone"
 	IssueEmptyColumn      IssueKind = "empty_column"
 	IssueBlankGroupKey    IssueKind = "blank_group_key"
+	IssueSkippedFile      IssueKind = "skipped_file"
 	IssueUnusedJoin       IssueKind = "unused_join"
 	IssueIgnoredResource  IssueKind = "ignored_resource"
 )
@@ -93,6 +94,7 @@ var adviceByKind = map[IssueKind]string{
 		"or set absent: true if this site does not record it.",
 	IssueBlankGroupKey: "The group_by field is blank; " +
 		"the record merges only with those of the same day in order_by, or else of the same other keys.",
+	IssueSkippedFile: "The file is empty, or its header does not fit the mapping; none of its records is read.",
 	IssueUnusedJoin: "Every field of the joined file that the mapping names is taken from an earlier file; " +
 		"the join has no effect. Rename the field, and set source.",
 	IssueIgnoredResource: "Only Observations with a coded test and a Patient as their subject are read from the input, " +
@@ -169,7 +171,10 @@ func (l issueLog) mergeIssue(added *Issue) {
 		if example == "" || len(issue.Examples) == exampleLimit || slices.Contains(issue.Examples, example) {
 			continue
 		}
-		example = fmt.Sprintf("%.300s", strings.ToValidUTF8(example, "\ufffd"))
+		example = strings.ToValidUTF8(example, "\ufffd")
+		if issue.Kind != IssueSkippedFile { // Its example is an error, which ends with the fix.
+			example = fmt.Sprintf("%.300s", example)
+		}
 		if !slices.Contains(issue.Examples,
 			example) {
 			issue.Examples = append(issue.Examples, example)

@@ -7,6 +7,7 @@ import (
 	"math"
 	"slices"
 
+	"cirrus.example/cirrus/internal/format/budget"
 	"cirrus.example/cirrus/internal/privacy/dp"
 	"cirrus.example/cirrus/internal/site/records"
 )
@@ -23,10 +24,8 @@ const (
 	joinLogOdds = 4
 	// anonymousJoinLogOdds is the number of patients that a joined file without patient IDs must match.
 	anonymousJoinLogOdds = 5
-	// Half of the records may be dropped, and baseDropLimit more. The log odds of a pass fall from
-	// dropSteepness to 0 on the way to that limit.
+	// A dry run fails if half of the records are dropped, and baseDropLimit more.
 	baseDropLimit = 100
-	dropSteepness = 30
 	// mentionedLogOdds is the margin within which a cohort is reported as small: a refusal has a chance of 1%.
 	mentionedLogOdds = 4.6
 )
@@ -56,17 +55,11 @@ type limit struct {
 
 // CheckInput refuses records on which a fit would waste its budget, as after a wrong unit, date
 // format or join key, or with too few patients. It also keeps a schema that only one patient fits
-// from revealing that patient through the site's charge. Train, with the same options, pays for what
-// the outcome reveals.
+// from revealing that patient through the site's charge. The next Train pays for what the outcome
+// reveals; see RecordAttempt. No input is refused for certain, not even one without a record.
 func CheckInput(input *records.Report, options Options, acceptsIssues bool) error {
 	gate := options.newGate()
-	// A schema can decide whether any row is usable, but not whether there is a record. So a file
-	// without a usable row must have the same small chance to pass as one with a single row.
-	isRefused := input.RowCount == 0
-	if !acceptsIssues && input.Losses.RecordCount > 0 {
-		isRefused = gate.DrawRefusal(scoreLosses(input.Losses, gate.Scale))
-	}
-	if isRefused {
+	if !acceptsIssues && gate.DrawRefusal(scoreLosses(input.Losses, gate.Scale)) {
 		return ErrInputRefused
 	}
 	return nil
@@ -82,10 +75,31 @@ func ListFindings(input *records.Report, options Options) (findings []Finding) {
 				limit.isAboutSize})
 		}
 	}
+	return append(findings, listLocalFindings(input)...)
+}
+
+// listLocalFindings returns the faults that one patient can cause alone, which CheckInput must ignore.
+func listLocalFindings(input *records.Report) (findings []Finding) {
+	if losses := input.Losses; 2*losses.UnidentifiedRecordCount > losses.RecordCount {
+		findings = append(findings, Finding{
+			Message: fmt.Sprintf("%d of %d records are malformed or have no patient ID", losses.UnidentifiedRecordCount,
+				losses.RecordCount),
+			IsFailure: 2*(losses.UnidentifiedRecordCount-baseDropLimit) > losses.RecordCount,
+		})
+	}
+	for _, issue := range input.Issues {
+		if issue.Kind == records.IssueSkippedFile {
+			message := fmt.Sprintf("%d of the input files cannot be read, first %s", issue.Count, issue.Examples[0])
+			findings = append(findings, Finding{Message: message, IsFailure: true})
+		}
+	}
 	return findings
 }
 
-func (o Options) newGate() dp.Gate { return dp.NewGate(cmp.Or(o.GeneratorCost, o.ReferenceCost)) }
+// getGatedCost returns the cost of the first fit, which pays for CheckInput.
+func (o Options) getGatedCost() budget.Budget { return cmp.Or(o.GeneratorCost, o.ReferenceCost) }
+
+func (o Options) newGate() dp.Gate { return dp.NewGate(o.getGatedCost()) }
 
 // scoreLosses takes a maximum, which is no more sensitive than its terms.
 func scoreLosses(losses records.Losses, scale int) int {
@@ -97,7 +111,6 @@ func scoreLosses(losses records.Losses, scale int) int {
 
 func listLimits(losses records.Losses, scale int) []limit {
 	droppedCount := losses.UnusablePatientCount
-	unidentifiedCount := losses.UnidentifiedRecordCount
 	limits := []limit{
 		newCohortLimit(losses, scale),
 		{
@@ -105,10 +118,8 @@ func listLimits(losses records.Losses, scale int) []limit {
 			message: fmt.Sprintf("%d of %d patients have no usable row", droppedCount, losses.PatientCount),
 		},
 		{
-			score:      dropSteepness*scale*2*unidentifiedCount/(2*baseDropLimit+losses.RecordCount) - dropSteepness*scale,
-			isExceeded: 2*unidentifiedCount > losses.RecordCount,
-			message: fmt.Sprintf("%d of %d records are malformed or have no patient ID", unidentifiedCount,
-				losses.RecordCount),
+			score: losses.SkippedPatientCount - cleanLogOdds*scale, isExceeded: losses.SkippedPatientCount > 0,
+			message: fmt.Sprintf("the skipped files hold %d patients", losses.SkippedPatientCount),
 		},
 	}
 	for _, column := range losses.Columns {

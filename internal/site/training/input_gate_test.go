@@ -44,6 +44,7 @@ func TestOnePatientChangesTheGateScoreByAtMostOne(t *testing.T) {
 		join := losses.Joins[0]
 		neighbor.PatientCount++
 		neighbor.RecordCount += 1 + random.IntN(9000)
+		neighbor.UnidentifiedRecordCount += neighbor.RecordCount - losses.RecordCount
 		neighbor.UnusablePatientCount += random.IntN(2)
 		neighbor.InformativePatientCount += random.IntN(2)
 		column.FirstRowMisreadCount += random.IntN(2)
@@ -87,5 +88,5 @@ func TestSmallFileWithoutAUsableRowPassesAsOftenAsItsNeighbor(t *testing.T) {
 	// About 15 passes are expected of each.
 	require.InDelta(t, 15, countPasses(1, 300), 12)
 	require.InDelta(t, 15, countPasses(0, 300), 12)
-	require.Zero(t, countPasses(0, 0))
+	require.InDelta(t, 18, countPasses(0, 0), 14)
 }

@@ -40,6 +40,10 @@ func HasReference(site *state.Site, tableSchema *schema.Schema) (bool, error) {
 // The two costs add up although the parts are disjoint, so the guarantee does not depend on
 // patient IDs staying the same from one extract to the next.
 func Train(site *state.Site, data *dataset.Dataset, options Options) ([]state.ArtifactInfo, error) {
+	attempts, err := loadAttempts(site)
+	if err != nil {
+		return nil, err
+	}
 	isHeldOut := findHeldOutRows(data, site.SplitKey())
 	var fits []state.Fit
 	var accountants []*dp.Accountant
@@ -50,11 +54,10 @@ func Train(site *state.Site, data *dataset.Dataset, options Options) ([]state.Ar
 		if fit.Cost == (budget.Budget{}) {
 			continue
 		}
-		newAccountant := dp.NewAccountant
+		accountant, err := dp.NewAccountant(fit.Cost)
 		if len(fits) == 0 {
-			newAccountant = dp.NewGatedAccountant // The first fit pays for CheckInput.
+			accountant, err = dp.NewGatedAccountant(fit.Cost, attempts.costs...) // The first fit pays for CheckInput.
 		}
-		accountant, err := newAccountant(fit.Cost)
 		if err != nil {
 			return nil, fmt.Errorf("invalid %s cost: %w", fit.Kind, err)
 		}
@@ -63,6 +66,9 @@ func Train(site *state.Site, data *dataset.Dataset, options Options) ([]state.Ar
 		accountants = append(accountants, accountant)
 	}
 	artifacts, err := site.CreateArtifacts(data.Schema, fits...)
+	if len(artifacts) > 0 {
+		attempts.removeFiles()
+	}
 	for index := 0; err == nil && index < len(artifacts); index++ {
 		err = saveNoiseRecords(site, artifacts[index], accountants[index])
 	}

@@ -65,7 +65,13 @@ func HasSignature(content string) bool {
 }
 
 // Decode decodes the content of an image file.
-func Decode(content []byte) (Scan, error) {
+func Decode(content []byte) (_ Scan, err error) {
+	// A decoder's panic on one patient's file must not end the fit.
+	defer func() {
+		if value := recover(); value != nil {
+			err = fmt.Errorf("the image is corrupt (%v)", value)
+		}
+	}()
 	if isDICOM(content) {
 		return decodeDICOM(content)
 	}

@@ -22,6 +22,9 @@ const (
 
 var unitSuffixPattern = regexp.MustCompile(`(?s)^(.+?)[(\[](.+)[)\]]\s*$`)
 
+// ErrEmptyFile is the error of a file that has only blank lines.
+var ErrEmptyFile = errors.New("the file is empty; expected a header and rows")
+
 // Header holds the field names of a file.
 type Header []string
 
@@ -101,7 +104,7 @@ func (h Header) requireNames(names []string) error {
 	case len(missing) == 0:
 		return nil
 	case len(h) == 0:
-		return errors.New("the file is empty; expected a header and rows")
+		return ErrEmptyFile
 	case !utf8.ValidString(strings.Join(h, ",")):
 		return fmt.Errorf("columns %q are missing, and the header is not UTF-8; set the mapping's encoding, "+
 			"such as windows-1252", missing)
@@ -141,7 +144,7 @@ func (s *headerSearch) explainFailure() error {
 	firstLine := strings.Join(s.best, "")
 	switch {
 	case s.best == nil || s.matchCount > 0 || !utf8.ValidString(firstLine):
-		return cmp.Or(s.best.requireNames(s.required), errors.New("the file is empty; expected a header and rows"))
+		return cmp.Or(s.best.requireNames(s.required), ErrEmptyFile)
 	case strings.Contains(firstLine, "\x00"):
 		return errors.New("no header line was found, and the text has NUL bytes; if it is UTF-16, " +
 			"set the mapping's encoding to utf-16le or utf-16be")
