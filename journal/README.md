@@ -181,3 +181,9 @@ Each entry says who found the bug, how it showed, its cause, the fix, and the te
 | [calibration-minimum](calibration-minimum.md) | With 2c + 1 calibrations, colluders and one faulty site disabled the checks |
 | [calibration-panel-majority](calibration-panel-majority.md) | Colluders and one faulty validator inflated every calibration |
 | [idle-connections](idle-connections.md) | One reader's idle connections crashed a majority of the coordinators |
+| [join-ignores-patient-id](join-ignores-patient-id.md) | A join gave one patient's label to others |
+| [one-patient-decides-input-check](one-patient-decides-input-check.md) | One patient's malformed records decided the input check |
+| [one-patient-exact-refusal](one-patient-exact-refusal.md) | One patient made training fail exactly |
+| [patient-identity](patient-identity.md) | One person counted as several patients |
+| [quoted-note-becomes-patients](quoted-note-becomes-patients.md) | Lines of a quoted note became patients |
+| [unpaid-input-checks](unpaid-input-checks.md) | Refusals at a higher epsilon were not paid for |

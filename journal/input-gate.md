@@ -120,11 +120,10 @@ of the 80% that it trains on). At 15 S, the margin of the older scores, a cohort
 
 ## What remains
 
-- Refusals at a higher epsilon than the fit that follows are not wholly paid for. Those that no fit has
-  followed yet are not in the ledger, but the cap is checked first, so they are within it.
-- A record without a readable ID cannot be attributed, so it counts as a patient. No schema moves that count.
+- [Refusals at a higher epsilon](unpaid-input-checks.md), [records without a readable ID](one-patient-decides-input-check.md)
+  and [the exact refusals](one-patient-exact-refusal.md) were fixed later.
 - The join score above counted keys, and a file without a usable row was refused exactly. Neither fitted the
-  accounting; [the review](privacy-review-label-model.md) replaced both. The exact refusal remains with `--accept-issues`.
+  accounting; [the review](privacy-review-label-model.md) replaced both.
 - A person who reads `site check` and then decides is outside any mechanism.
 - A test that under about 500/epsilon patients have, or a label file with under 280/epsilon keys, can be wholly misread
   without a refusal. `site check` warns of the first and fails on the second.

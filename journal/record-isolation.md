@@ -19,6 +19,8 @@ The cost is a parser of our own, about 150 lines, and one deviation from RFC 418
 
 A record with extra fields is dropped even if they are blank, because an unquoted decimal comma looks the same and shifts every later column.
 
+The deviation was a privacy leak, and [was later removed](quoted-note-becomes-patients.md).
+
 ## Decimal marks
 
 A vote over the column is the usual way to read `1,234`, and one record can tip a vote for all others. Instead, the separator comes from the header and each cell is read alone. Most cells have one valid reading. Where there are two, the schema's public range often excludes one. The rest are missing and reported until the mapping sets `decimal`. The same reasoning rules out detecting encodings, date formats and units from values, and scaling DICOM images by statistics of the whole set.
