@@ -21,7 +21,7 @@ func newSiteConfigureCommand() *cobra.Command {
 		Use:   "configure",
 		Short: "Set this site's own privacy cap and the mirror of its budget ledger",
 		Long: "Set this site's own privacy cap, which the exchange cannot raise, and the mirror of its budget ledger.\n" +
-			"A mirror on a second disk remembers charges when the site directory is restored from a backup.\n" +
+			"A mirror on a second disk remembers charges and the cap when the site directory is restored from a backup.\n" +
 			"Naming an existing mirror merges its charges, which also recovers a lost ledger.",
 		Example: "  cirrus site configure --dir site --epsilon-cap 6 --mirror /mnt/second-disk/cirrus.ledger",
 		RunE:    func(command *cobra.Command, _ []string) error { return flags.configureSite(command) },
@@ -50,33 +50,41 @@ func newSiteConfigureCommand() *cobra.Command {
 	return command
 }
 
+// parseLimits returns zero for each omitted limit, which SetCap then keeps under its lock.
+func (f configureFlags) parseLimits(isSet func(name string) bool) (limits budget.Budget, _ error) {
+	if isSet("epsilon-cap") {
+		parsed, err := budget.New(f.epsilonCap, budget.DefaultDeltaCap)
+		if err != nil {
+			return limits, err
+		}
+		limits.MicroEpsilon = parsed.MicroEpsilon
+	}
+	if isSet("delta-cap") {
+		parsed, err := budget.New(budget.DefaultEpsilonCap, f.deltaCap)
+		if err != nil {
+			return limits, err
+		}
+		limits.PicoDelta = parsed.PicoDelta
+	}
+	return limits, nil
+}
+
 func (f configureFlags) configureSite(command *cobra.Command) error {
 	site, err := state.Open(f.directory)
 	if err != nil {
 		return err
 	}
-	oldCap, err := site.GetCap()
-	if err != nil {
-		return err
-	}
-	isSet := command.Flags().Changed
-	if !isSet("epsilon-cap") {
-		f.epsilonCap = oldCap.Epsilon()
-	}
-	if !isSet("delta-cap") {
-		f.deltaCap = oldCap.Delta()
-	}
-	newCap, err := budget.New(f.epsilonCap, f.deltaCap)
+	limits, err := f.parseLimits(command.Flags().Changed)
 	if err != nil {
 		return cli.NewUsageError("invalid cap: %w", err)
 	}
-	if isSet("mirror") {
+	if command.Flags().Changed("mirror") {
 		if err := site.SetMirror(f.mirrorPath); err != nil {
 			return err
 		}
 	}
-	if newCap != oldCap {
-		if err := site.SetCap(newCap); err != nil {
+	if limits != (budget.Budget{}) {
+		if err := site.SetCap(limits); err != nil {
 			return err
 		}
 	}

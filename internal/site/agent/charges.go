@@ -30,7 +30,11 @@ func (r *chargeRegistry) reconcileLedgers(ctx context.Context, artifacts ...stat
 		return err
 	}
 	defer r.lock.Release(1)
-	receipts, err := r.synchronizeCharges(ctx)
+	account, err := r.exchange.GetAccount(ctx)
+	if err != nil {
+		return err
+	}
+	receipts, err := r.synchronizeCharges(ctx, account)
 	if err != nil {
 		return err
 	}
@@ -49,7 +53,7 @@ func (r *chargeRegistry) reconcileLedgers(ctx context.Context, artifacts ...stat
 		if err != nil {
 			return err
 		}
-		if err := checkLocalCap(receipts, localCap); err != nil {
+		if err := r.checkCaps(receipts, localCap, account.Cap); err != nil {
 			return err
 		}
 		err = r.exchange.ChargeArtifactWithinCap(ctx, protocol.CappedCharge{Charge: charge, LocalCap: localCap})
@@ -69,30 +73,31 @@ func (r *chargeRegistry) reconcileLedgers(ctx context.Context, artifacts ...stat
 	return nil
 }
 
-// synchronizeCharges returns every charge whose artifact may have been used.
-func (r *chargeRegistry) synchronizeCharges(ctx context.Context) ([]protocol.Charge, error) {
-	account, err := r.exchange.GetAccount(ctx)
+// synchronizeCharges returns the receipts, which are the charges whose artifacts may be used.
+func (r *chargeRegistry) synchronizeCharges(ctx context.Context, account protocol.Account) ([]protocol.Charge, error) {
+	recognized, err := r.site.MergeAccount(account)
 	if err != nil {
 		return nil, err
 	}
-	receipts, err := r.loadReceipts(account)
+	if count := len(account.Charges) - len(recognized); count > 0 {
+		slog.Warn("the exchange lists charges that this site did not make; tell the operator", "count", count)
+	}
+	receipts, err := r.loadReceipts(account, recognized)
 	if err != nil {
 		return nil, err
 	}
 	receiptCount := len(receipts)
-	localCharges := make([]state.Charge, len(account.Charges))
-	for index, charge := range account.Charges {
-		localCharges[index] = state.Charge{
-			ArtifactID: charge.ArtifactID,
-			Kind:       charge.Kind,
-			Table:      charge.Table,
-			Cost:       charge.Cost,
-		}
+	for _, charge := range recognized {
 		if !slices.Contains(receipts, charge) {
 			receipts = append(receipts, charge)
 		}
 	}
-	if err = r.site.MergeCharges(localCharges); err == nil && len(receipts) > receiptCount {
+	if account.RestoreID != 0 {
+		if receipts, err = r.addUnconfirmedCharges(receipts, account.Cap); err != nil {
+			return nil, err
+		}
+	}
+	if len(receipts) > receiptCount {
 		err = r.site.SaveReceipts(receipts)
 	}
 	for _, charge := range receipts {
@@ -106,13 +111,50 @@ func (r *chargeRegistry) synchronizeCharges(ctx context.Context) ([]protocol.Cha
 	return receipts, err
 }
 
-// checkLocalCap refuses an artifact that was trained while an old disk hid earlier charges.
-func checkLocalCap(charges []protocol.Charge, localCap budget.Budget) error {
-	total := charges[0].Cost
-	for _, charge := range charges[1:] {
+// addUnconfirmedCharges adds all of them to receipts if both caps cover all, and otherwise none,
+// because it is unknown which of their artifacts were used.
+func (r *chargeRegistry) addUnconfirmedCharges(
+	receipts []protocol.Charge, exchangeCap budget.Budget,
+) ([]protocol.Charge, error) {
+	unconfirmed, err := r.site.LoadUnconfirmedCharges(receipts)
+	if err != nil {
+		return nil, err
+	}
+	localCap, err := r.site.GetCap()
+	if all := slices.Concat(receipts, unconfirmed); !sumCosts(all).Exceeds(localCap.Min(exchangeCap)) {
+		return all, err
+	}
+	return receipts, err
+}
+
+// checkCaps counts the unconfirmed charges too. The exchange lacks those, so it cannot check its own cap.
+func (r *chargeRegistry) checkCaps(receipts []protocol.Charge, localCap, exchangeCap budget.Budget) error {
+	unconfirmed, err := r.site.LoadUnconfirmedCharges(receipts)
+	if err != nil {
+		return err
+	}
+	if err := checkLocalCap(receipts, localCap); err != nil {
+		return err
+	}
+	total, lowerCap := sumCosts(slices.Concat(receipts, unconfirmed)), localCap.Min(exchangeCap)
+	if len(unconfirmed) > 0 && total.Exceeds(lowerCap) {
+		return protocol.NewError(protocol.CodeOverBudget, "this artifact and those that may have been used before "+
+			"the receipts were lost total (%v), above the lower cap (%v); "+
+			"publish from an earlier generator with --generator", total, lowerCap)
+	}
+	return nil
+}
+
+func sumCosts(charges []protocol.Charge) (total budget.Budget) {
+	for _, charge := range charges {
 		total = total.Add(charge.Cost)
 	}
-	if total.Exceeds(localCap) {
+	return total
+}
+
+// checkLocalCap refuses an artifact that was trained while an old disk hid earlier charges.
+func checkLocalCap(charges []protocol.Charge, localCap budget.Budget) error {
+	if total := sumCosts(charges); total.Exceeds(localCap) {
 		return protocol.NewError(protocol.CodeOverBudget, "using this artifact would bring the site's total to (%v), "+
 			"above its local cap (%v); publish from an earlier generator with --generator", total, localCap)
 	}
@@ -121,23 +163,19 @@ func checkLocalCap(charges []protocol.Charge, localCap budget.Budget) error {
 
 // loadReceipts replaces corrupt receipts. The exchange's account then holds every used artifact,
 // unless it was restored too, in which case any artifact may have been used.
-func (r *chargeRegistry) loadReceipts(account protocol.Account) ([]protocol.Charge, error) {
+func (r *chargeRegistry) loadReceipts(
+	account protocol.Account,
+	recognized []protocol.Charge,
+) ([]protocol.Charge, error) {
 	receipts, err := r.site.LoadReceipts()
 	if !errors.Is(err, state.ErrReceiptsCorrupt) {
 		return receipts, err
 	}
 	slog.Warn("the charge receipts are corrupt and will be rebuilt", "error", err)
 	if account.RestoreID != 0 {
-		local, err := r.site.GetBudget()
-		if err != nil {
+		if err := r.site.SaveUnconfirmedCharges(); err != nil {
 			return nil, err
 		}
-		for _, charge := range local.Charges {
-			if !charge.ArtifactID.IsZero() {
-				receipts = append(receipts, charge.GetReceipt())
-			}
-		}
-		return receipts, r.site.SaveReceipts(receipts)
 	}
-	return account.Charges, r.site.SaveReceipts(account.Charges)
+	return recognized, r.site.SaveReceipts(recognized)
 }

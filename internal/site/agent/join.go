@@ -35,6 +35,9 @@ func JoinAlliance(ctx context.Context, directory string, invitation pki.Invitati
 	defer guard.Close()
 	ctx, cancel := guard.BindContext(ctx)
 	defer cancel()
+	if err := site.RecordJoin(); err != nil {
+		return err
+	}
 	if err := rpc.JoinAlliance(ctx, directory, invitation, site.SigningKey().Public().(ed25519.PublicKey)); err != nil {
 		return err
 	}

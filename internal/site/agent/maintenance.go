@@ -40,6 +40,8 @@ type activation struct {
 	calibration               *calibration
 	code                      protocol.Code
 	firstAttempt, nextAttempt time.Time
+	// announcementTime is the time before which the artifact must have no effect on any request.
+	announcementTime time.Time
 }
 
 // newActivation delays the replacement of an active artifact until the next full minute. The
@@ -51,7 +53,7 @@ func newActivation(artifact state.ArtifactInfo, earlier map[digest.Digest]*activ
 			start = now.Truncate(replacementInterval).Add(replacementInterval)
 		}
 	}
-	return &activation{artifact: artifact, firstAttempt: start, nextAttempt: start}
+	return &activation{artifact: artifact, firstAttempt: start, nextAttempt: start, announcementTime: start}
 }
 
 // maintainArtifacts activates the artifacts that 'cirrus site train' writes: for each table and
@@ -74,6 +76,9 @@ func (s *session) maintainArtifacts(ctx context.Context) {
 				}
 				if activations[artifact.ID] == nil {
 					activations[artifact.ID] = newActivation(artifact, activations, time.Now())
+				}
+				if time.Now().Before(activations[artifact.ID].announcementTime) {
+					continue
 				}
 				s.advanceActivation(ctx, artifact, activations[artifact.ID])
 				isTableServed[artifact.Table] = activations[artifact.ID].code != protocol.CodeOverBudget

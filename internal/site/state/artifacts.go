@@ -29,7 +29,7 @@ type ArtifactInfo struct {
 	Table        string                `json:"table"`
 	SchemaDigest digest.Digest         `json:"schema_digest"`
 	Cost         budget.Budget         `json:"cost"`
-	// Sequence is the one-based position of the artifact's charge in the site's ledger.
+	// Sequence is at least 1, and is greater for an artifact that was charged later.
 	Sequence int `json:"sequence"`
 }
 
@@ -46,11 +46,12 @@ type header struct {
 	Charge                    Charge
 	SchemaDigest, ModelDigest digest.Digest
 	Salt, SamplingSecret      [32]byte
+	IDSuffix                  []byte `cbor:",omitempty"`
 }
 
 func (h *header) describeArtifact() ArtifactInfo {
 	return ArtifactInfo{
-		ID: digest.Sum(headerFormat.Marshal(h)), SchemaDigest: h.SchemaDigest,
+		ID: h.computeID(), SchemaDigest: h.SchemaDigest,
 		Kind: h.Charge.Kind, Table: h.Charge.Table, Cost: h.Charge.Cost, Sequence: h.Charge.Sequence,
 	}
 }
@@ -101,6 +102,7 @@ func (s *Site) saveArtifact(charge Charge, tableSchema *schema.Schema, model []b
 		Charge: charge, SchemaDigest: tableSchema.Digest(), ModelDigest: digest.Sum(model),
 		Salt: generateSecret(), SamplingSecret: generateSecret(),
 	}
+	stored.IDSuffix = s.newIDSuffix(stored)
 	info := stored.describeArtifact()
 	if err := durable.WriteFile(s.getPath(artifactDirectory, info.ID.String()+modelSuffix), model); err != nil {
 		return info, err

@@ -37,9 +37,15 @@ type Charge struct {
 }
 
 type budgetLedger struct {
-	// Owner prevents two sites from sharing one mirror.
-	Owner   ed25519.PublicKey
-	Charges []Charge
+	// Owner and MemberID prevent two sites from sharing one mirror. Either identifies the site.
+	Owner    ed25519.PublicKey
+	MemberID string `cbor:",omitempty"`
+	Charges  []Charge
+	// Cap is set only in the mirror, so that a restore of the settings cannot raise the cap.
+	Cap budget.Budget `cbor:",omitzero"`
+	// ImportedJoinCount is set only in the local ledger, once it holds the exchange's charges from
+	// before the last join. It is then settings.JoinCount plus 1.
+	ImportedJoinCount int `cbor:",omitempty"`
 }
 
 // BudgetStatus is a snapshot of the local ledger.
@@ -48,6 +54,10 @@ type BudgetStatus struct {
 	Spent      budget.Budget `json:"spent"`
 	Charges    []Charge      `json:"charges"`
 	MirrorPath string        `json:"mirror_path,omitempty"`
+
+	// isImported means that every charge of this site without a valid MAC is in Charges.
+	isImported          bool
+	maxArtifactSequence int
 }
 
 // CheckCost returns an error that matches ErrOverBudget if cost does not fit under the cap.
@@ -68,7 +78,15 @@ func (b *BudgetStatus) addCharges(charges ...Charge) {
 				(!charge.ArtifactID.IsZero() && known.ArtifactID == charge.ArtifactID)
 		})
 		if index < 0 {
-			charge.Sequence = len(b.Charges) + 1
+			index = slices.IndexFunc(b.Charges, func(known Charge) bool {
+				return known.isCompletedBy(charge) || charge.isCompletedBy(known)
+			})
+		}
+		if index < 0 {
+			charge.Sequence = max(charge.Sequence, 1)
+			if len(b.Charges) > 0 {
+				charge.Sequence = max(charge.Sequence, b.Charges[len(b.Charges)-1].Sequence+1)
+			}
 			b.Charges, b.Spent = append(b.Charges, charge), b.Spent.Add(charge.Cost)
 		} else if b.Charges[index].ArtifactID.IsZero() {
 			b.Charges[index].ArtifactID = charge.ArtifactID
@@ -85,9 +103,19 @@ func (s *Site) GetBudget() (status BudgetStatus, err error) {
 	return status, err
 }
 
-// MergeCharges records the charges that the exchange knows and a rolled-back disk forgot, even
-// above the cap. Each needs an ArtifactID and a Cost. No known charge is lowered or repeated.
+// MergeCharges records charges even above the cap. Each needs an ArtifactID and a Cost. No known
+// charge is lowered or repeated.
 func (s *Site) MergeCharges(charges []Charge) error {
+	if err := validateCharges(charges); err != nil {
+		return err
+	}
+	return s.updateLedger(func(status *BudgetStatus) error {
+		status.addCharges(charges...)
+		return nil
+	})
+}
+
+func validateCharges(charges []Charge) error {
 	for _, charge := range charges {
 		if charge.ArtifactID.IsZero() {
 			return errors.New("merge charges: a charge has no artifact ID")
@@ -96,10 +124,41 @@ func (s *Site) MergeCharges(charges []Charge) error {
 			return fmt.Errorf("merge the charge of artifact %s: %w", charge.ArtifactID, err)
 		}
 	}
-	return s.updateLedger(func(status *BudgetStatus) error {
-		status.addCharges(charges...)
+	return nil
+}
+
+// MergeAccount records the charges that the exchange knows and a rolled-back disk forgot, and returns
+// those of account that are this site's. A charge from an earlier key or release has no valid MAC,
+// so the first complete account after a join or an upgrade is trusted. Later ones are not.
+func (s *Site) MergeAccount(account protocol.Account) (recognized []protocol.Charge, err error) {
+	charges := make([]Charge, len(account.Charges))
+	for index, charge := range account.Charges {
+		charges[index] = Charge{
+			ArtifactID: charge.ArtifactID,
+			Kind:       charge.Kind,
+			Table:      charge.Table,
+			Cost:       charge.Cost,
+		}
+	}
+	if err := validateCharges(charges); err != nil {
+		return nil, err
+	}
+	err = s.updateLedger(func(status *BudgetStatus) error {
+		for _, charge := range charges {
+			if !status.isImported || s.hasValidMAC(charge) {
+				status.addCharges(charge)
+			}
+			if slices.ContainsFunc(
+				status.Charges,
+				func(known Charge) bool { return known.GetReceipt() == charge.GetReceipt() },
+			) {
+				recognized = append(recognized, charge.GetReceipt())
+			}
+		}
+		status.isImported = status.isImported || account.RestoreID == 0
 		return nil
 	})
+	return recognized, err
 }
 
 func newCharge(kind protocol.ArtifactKind, table string, cost budget.Budget) Charge {
@@ -119,7 +178,10 @@ func (s *Site) chargeFits(table string, fits []Fit) (charges []Charge, err error
 			return err
 		}
 		for _, fit := range fits {
-			status.addCharges(newCharge(fit.Kind, table, fit.Cost))
+			charge := newCharge(fit.Kind, table, fit.Cost)
+			// A restored ledger can have fewer charges than the sequence of a stored artifact.
+			charge.Sequence = status.maxArtifactSequence + 1
+			status.addCharges(charge)
 		}
 		charges = status.Charges[len(status.Charges)-len(fits):]
 		return nil
@@ -127,7 +189,7 @@ func (s *Site) chargeFits(table string, fits []Fit) (charges []Charge, err error
 	return charges, err
 }
 
-// updateLedger applies update to the union of all copies of the ledger, under the lock, and then
+// updateLedger applies update to the union of all copies of the ledger, under their locks, and then
 // rewrites each copy that differs from the result.
 func (s *Site) updateLedger(update func(*BudgetStatus) error) error {
 	return s.runLocked(func() error {
@@ -135,39 +197,72 @@ func (s *Site) updateLedger(update func(*BudgetStatus) error) error {
 		if err != nil {
 			return err
 		}
-		copies, err := s.readLedgerCopies(configured.MirrorPath)
-		if err != nil {
-			return err
-		}
-		headers, err := s.readHeaders()
-		if err != nil {
-			return err
-		}
-		status := BudgetStatus{Cap: configured.Cap, MirrorPath: configured.MirrorPath, Charges: []Charge{}}
-		for _, stored := range copies {
-			status.addCharges(stored.charges...)
-		}
-		for _, stored := range headers {
-			charge := stored.Charge
-			charge.ArtifactID = stored.describeArtifact().ID
-			status.addCharges(charge)
-		}
-		updateError := update(&status)
-		for _, stored := range copies {
-			if stored.isMissing || !slices.Equal(stored.charges, status.Charges) {
-				if err := s.writeCharges(stored.path, status.Charges); err != nil {
-					return fmt.Errorf("write budget ledger: %w", err)
-				}
+		return runWithMirror(configured.MirrorPath, func(mirrorPath string) error {
+			copies, err := s.readLedgerCopies(mirrorPath)
+			if err != nil {
+				return err
 			}
-		}
-		return updateError
+			status, err := s.mergeLedgerCopies(configured, copies)
+			if err != nil {
+				return err
+			}
+			updateError := update(&status)
+			if err := s.writeLedgerCopies(configured, copies, status); err != nil {
+				return fmt.Errorf("write budget ledger: %w", err)
+			}
+			return updateError
+		})
 	})
 }
 
 type ledgerCopy struct {
-	path      string
-	charges   []Charge
-	isMissing bool
+	budgetLedger
+	path                string
+	isMirror, isMissing bool
+}
+
+// mergeLedgerCopies takes the lower cap, because either the settings or the mirror may be restored.
+func (s *Site) mergeLedgerCopies(configured settings, copies []ledgerCopy) (BudgetStatus, error) {
+	status := BudgetStatus{Cap: configured.Cap, MirrorPath: configured.MirrorPath, Charges: []Charge{}}
+	for _, stored := range copies {
+		status.addCharges(stored.Charges...)
+		if !stored.isMirror {
+			status.isImported = stored.ImportedJoinCount == configured.JoinCount+1
+		} else if stored.Cap != (budget.Budget{}) {
+			status.Cap = status.Cap.Min(stored.Cap)
+		}
+	}
+	headers, err := s.readHeaders()
+	for _, stored := range headers {
+		charge := stored.Charge
+		charge.ArtifactID = stored.computeID()
+		status.addCharges(charge)
+		status.maxArtifactSequence = max(status.maxArtifactSequence, charge.Sequence)
+	}
+	return status, err
+}
+
+func (s *Site) writeLedgerCopies(configured settings, copies []ledgerCopy, status BudgetStatus) error {
+	memberID := s.readMemberID()
+	for _, stored := range copies {
+		updated := budgetLedger{Charges: status.Charges}
+		if stored.isMirror {
+			updated.Cap = status.Cap
+		} else if status.isImported {
+			updated.ImportedJoinCount = configured.JoinCount + 1
+		}
+		if stored.isMissing || !slices.Equal(stored.Charges, updated.Charges) || stored.Cap != updated.Cap ||
+			stored.ImportedJoinCount != updated.ImportedJoinCount || stored.MemberID != memberID {
+			if err := s.writeLedger(stored.path, updated); err != nil {
+				return err
+			}
+		}
+	}
+	if status.Cap == configured.Cap {
+		return nil
+	}
+	configured.Cap = status.Cap
+	return s.writeSettings(configured)
 }
 
 // readLedgerCopies requires the mirror if one is set, because it alone survives a rollback of the
@@ -175,17 +270,14 @@ type ledgerCopy struct {
 func (s *Site) readLedgerCopies(mirrorPath string) ([]ledgerCopy, error) {
 	var copies []ledgerCopy
 	if mirrorPath != "" {
-		charges, err := s.readCharges(mirrorPath)
+		mirror, err := s.readLedger(mirrorPath)
 		if err != nil {
-			return nil, fmt.Errorf(
-				"read budget mirror: %v; mount its disk, or replace it with 'cirrus site configure --mirror'",
-				err,
-			)
+			return nil, newMirrorError(err)
 		}
-		copies = append(copies, ledgerCopy{path: mirrorPath, charges: charges})
+		copies = append(copies, ledgerCopy{budgetLedger: mirror, path: mirrorPath, isMirror: true})
 	}
 	path := s.getPath(ledgerFile)
-	charges, err := s.readCharges(path)
+	local, err := s.readLedger(path)
 	// The mirror is written first, so it holds every charge of a corrupt local ledger.
 	isMissing := errors.Is(err, fs.ErrNotExist) || (mirrorPath != "" && errors.Is(err, errChecksum))
 	if isMissing && mirrorPath == "" {
@@ -195,24 +287,26 @@ func (s *Site) readLedgerCopies(mirrorPath string) ([]ledgerCopy, error) {
 	if err != nil && !isMissing {
 		return nil, err
 	}
-	return append(copies, ledgerCopy{path: path, charges: charges, isMissing: isMissing}), nil
+	return append(copies, ledgerCopy{budgetLedger: local, path: path, isMissing: isMissing}), nil
 }
 
-func (s *Site) readCharges(path string) ([]Charge, error) {
-	var stored budgetLedger
-	if err := readRecord(path, ledgerFormat, &stored); err != nil {
-		return nil, err
+func (s *Site) readLedger(path string) (stored budgetLedger, err error) {
+	if err = readRecord(path, ledgerFormat, &stored); err == nil && !s.ownsLedger(stored) {
+		err = fmt.Errorf("%s is the budget ledger of another site", path)
 	}
-	if !stored.Owner.Equal(s.signingKey.Public()) {
-		return nil, fmt.Errorf("%s is the budget ledger of another site", path)
-	}
-	return stored.Charges, nil
+	return stored, err
+}
+
+func (s *Site) ownsLedger(stored budgetLedger) bool {
+	return stored.Owner.Equal(s.signingKey.Public()) || (stored.MemberID != "" && stored.MemberID == s.readMemberID())
 }
 
 func (s *Site) writeCharges(path string, charges []Charge) error {
-	return writeRecord(
-		path,
-		ledgerFormat,
-		budgetLedger{Owner: s.signingKey.Public().(ed25519.PublicKey), Charges: charges},
-	)
+	return s.writeLedger(path, budgetLedger{Charges: charges})
+}
+
+func (s *Site) writeLedger(path string, ledger budgetLedger) error {
+	ledger.Owner = s.signingKey.Public().(ed25519.PublicKey)
+	ledger.MemberID = s.readMemberID()
+	return writeRecord(path, ledgerFormat, ledger)
 }

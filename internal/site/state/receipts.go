@@ -12,13 +12,17 @@ import (
 	"cirrus.example/cirrus/internal/protocol"
 )
 
-const receiptsFile = "budget.receipts"
+const (
+	receiptsFile    = "budget.receipts"
+	unconfirmedFile = "budget.unconfirmed"
+)
 
 var (
 	// ErrReceiptsCorrupt means that the site does not know which of its artifacts it has used.
 	ErrReceiptsCorrupt = errors.New("the charge receipts are corrupt")
 
-	receiptsFormat = codec.Format{Name: "site charge receipts", Version: 2}
+	receiptsFormat    = codec.Format{Name: "site charge receipts", Version: 2}
+	unconfirmedFormat = codec.Format{Name: "site unconfirmed charges", Version: 1}
 	// uncheckedReceiptsFormat has no checksum.
 	uncheckedReceiptsFormat = codec.Format{Name: receiptsFormat.Name, Version: 1}
 )
@@ -43,6 +47,39 @@ func (s *Site) LoadReceipts() (receipts []protocol.Charge, err error) {
 		return nil, nil
 	}
 	return receipts, err
+}
+
+// SaveUnconfirmedCharges records that the artifact of every charge in the ledger may have been used.
+func (s *Site) SaveUnconfirmedCharges() error {
+	charges, err := s.listArtifactCharges()
+	if err != nil {
+		return err
+	}
+	return writeRecord(s.getPath(unconfirmedFile), unconfirmedFormat, charges)
+}
+
+// LoadUnconfirmedCharges returns the charges that SaveUnconfirmedCharges stored and receipts lacks.
+func (s *Site) LoadUnconfirmedCharges(receipts []protocol.Charge) (charges []protocol.Charge, err error) {
+	err = readRecord(s.getPath(unconfirmedFile), unconfirmedFormat, &charges)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil, nil
+	} else if errors.Is(err, errChecksum) {
+		charges, err = s.listArtifactCharges()
+	}
+	return slices.DeleteFunc(
+		charges,
+		func(charge protocol.Charge) bool { return slices.Contains(receipts, charge) },
+	), err
+}
+
+func (s *Site) listArtifactCharges() (charges []protocol.Charge, _ error) {
+	local, err := s.GetBudget()
+	for _, charge := range local.Charges {
+		if !charge.ArtifactID.IsZero() {
+			charges = append(charges, charge.GetReceipt())
+		}
+	}
+	return charges, err
 }
 
 // loadUncheckedReceipts verifies each receipt against the ledger, which is written first.

@@ -1,10 +1,8 @@
 package state
 
 import (
-	"errors"
+	"cmp"
 	"fmt"
-	"io/fs"
-	"path/filepath"
 
 	"cirrus.example/cirrus/internal/format/budget"
 	"cirrus.example/cirrus/internal/format/codec"
@@ -16,6 +14,7 @@ var settingsFormat = codec.Format{Name: "site budget settings", Version: 1}
 type settings struct {
 	Cap        budget.Budget
 	MirrorPath string
+	JoinCount  int `cbor:",omitempty"`
 }
 
 // GetDefaultCap returns the cap of a site whose operator has not chosen one.
@@ -30,13 +29,47 @@ func (s *Site) GetCap() (budget.Budget, error) {
 	return configured.Cap, err
 }
 
-// SetCap replaces the local cap. A cap below the spent total refuses every further fit.
-func (s *Site) SetCap(budgetCap budget.Budget) error {
-	if err := budgetCap.Validate(); err != nil {
-		return fmt.Errorf("invalid cap: %w", err)
+// SetCap replaces the limits of the local cap that are not zero in limits, here and in the mirror.
+// A cap below the spent total refuses every further fit.
+func (s *Site) SetCap(limits budget.Budget) error {
+	return s.runLocked(func() error {
+		configured, err := s.readSettings()
+		if err != nil {
+			return err
+		}
+		configured.Cap = replaceLimits(configured.Cap, limits)
+		if err := configured.Cap.Validate(); err != nil {
+			return fmt.Errorf("invalid cap: %w", err)
+		}
+		// The settings come first, so that a lower cap applies even if the mirror is unreachable.
+		if err := s.writeSettings(configured); err != nil || configured.MirrorPath == "" {
+			return err
+		}
+		return runWithMirror(configured.MirrorPath, func(path string) error {
+			mirror, err := s.readLedger(path)
+			if err != nil {
+				return newMirrorError(err)
+			}
+			mirror.Cap = replaceLimits(cmp.Or(mirror.Cap, configured.Cap), limits)
+			return s.writeLedger(path, mirror)
+		})
+	})
+}
+
+func replaceLimits(current, limits budget.Budget) budget.Budget {
+	return budget.Budget{
+		MicroEpsilon: cmp.Or(
+			limits.MicroEpsilon,
+			current.MicroEpsilon,
+		),
+		PicoDelta: cmp.Or(limits.PicoDelta, current.PicoDelta),
 	}
+}
+
+// RecordJoin makes MergeAccount trust the next account, which can hold charges made under another key.
+func (s *Site) RecordJoin() error {
 	return s.updateSettings(func(configured *settings) error {
-		configured.Cap = budgetCap
+		configured.JoinCount++
 		return nil
 	})
 }
@@ -55,31 +88,6 @@ func (s *Site) SetMirror(path string) error {
 		}
 		return err
 	})
-}
-
-// prepareMirror creates the mirror unless it exists, and returns its absolute path.
-func (s *Site) prepareMirror(path string) (string, error) {
-	path, pathError := filepath.Abs(path)
-	directory, directoryError := filepath.Abs(s.directory)
-	if err := errors.Join(pathError, directoryError); err != nil {
-		return "", err
-	}
-	if relativePath, err := filepath.Rel(directory, path); err == nil && filepath.IsLocal(relativePath) {
-		return "", fmt.Errorf("mirror %s is inside the site directory; choose a file on another disk", path)
-	}
-	if _, err := s.readCharges(path); err == nil {
-		return path, nil
-	} else if !errors.Is(err, fs.ErrNotExist) {
-		return "", fmt.Errorf("the mirror must be a new file or this site's existing mirror: %w", err)
-	}
-	copies, err := s.readLedgerCopies("")
-	if err != nil {
-		return "", err
-	}
-	if err := s.writeCharges(path, copies[0].charges); err != nil {
-		return "", fmt.Errorf("create mirror %s: %w", path, err)
-	}
-	return path, nil
 }
 
 func (s *Site) updateSettings(update func(*settings) error) error {
