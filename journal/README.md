@@ -187,3 +187,15 @@ Each entry says who found the bug, how it showed, its cause, the fix, and the te
 | [patient-identity](patient-identity.md) | One person counted as several patients |
 | [quoted-note-becomes-patients](quoted-note-becomes-patients.md) | Lines of a quoted note became patients |
 | [unpaid-input-checks](unpaid-input-checks.md) | Refusals at a higher epsilon were not paid for |
+| [backup-during-fit-double-charge](backup-during-fit-double-charge.md) | A backup taken during a fit made the restored site charge it twice |
+| [budget-says-not-left](budget-says-not-left.md) | `site budget` said that published artifacts had not left the site |
+| [concurrent-configure-raises-cap](concurrent-configure-raises-cap.md) | Concurrent `site configure` commands lost a confirmed limit |
+| [corrupt-receipts-bypass-cap](corrupt-receipts-bypass-cap.md) | Corrupt receipts let a generator above the cap be used |
+| [fit-end-visible](fit-end-visible.md) | The exchange saw the second at which a retraining ended |
+| [invented-charges](invented-charges.md) | An exchange could exhaust a site's local cap with invented charges |
+| [own-mirror-refused](own-mirror-refused.md) | A site in a new directory could not use its own mirror |
+| [restore-raises-cap](restore-raises-cap.md) | A restore raised the local cap, even with a mirror |
+| [retrained-generator-ignored](retrained-generator-ignored.md) | A retrained generator was ignored after a restore of the budget ledger |
+| [shared-mirror-race](shared-mirror-race.md) | Two copies of a site that shared a mirror both fitted beyond the cap |
+| [site-budget-rollback](site-budget-rollback.md) | Two limits of the budget that no code removes |
+| [symlinked-mirror-goes-stale](symlinked-mirror-goes-stale.md) | A mirror behind a symbolic link never reached the second disk |

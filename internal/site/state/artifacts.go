@@ -23,7 +23,7 @@ var headerFormat = codec.Format{Name: "site artifact", Version: 1}
 
 // ArtifactInfo describes an artifact. It holds nothing that depends on patients.
 type ArtifactInfo struct {
-	// ID is a salted hash of the model and all other fields. It is safe to publish.
+	// ID holds a salted hash of the model and all other fields. It is safe to publish.
 	ID           digest.Digest         `json:"id"`
 	Kind         protocol.ArtifactKind `json:"kind"`
 	Table        string                `json:"table"`

@@ -54,7 +54,11 @@ type BudgetStatus struct {
 	Spent      budget.Budget `json:"spent"`
 	Charges    []Charge      `json:"charges"`
 	MirrorPath string        `json:"mirror_path,omitempty"`
+}
 
+// mergedLedger is the union of all copies of the ledger.
+type mergedLedger struct {
+	BudgetStatus
 	// isImported means that every charge of this site without a valid MAC is in Charges.
 	isImported          bool
 	maxArtifactSequence int
@@ -96,8 +100,8 @@ func (b *BudgetStatus) addCharges(charges ...Charge) {
 
 // GetBudget returns the cap and every charge that the ledger, its mirror or an artifact records.
 func (s *Site) GetBudget() (status BudgetStatus, err error) {
-	err = s.updateLedger(func(current *BudgetStatus) error {
-		status = *current
+	err = s.updateLedger(func(current *mergedLedger) error {
+		status = current.BudgetStatus
 		return nil
 	})
 	return status, err
@@ -109,7 +113,7 @@ func (s *Site) MergeCharges(charges []Charge) error {
 	if err := validateCharges(charges); err != nil {
 		return err
 	}
-	return s.updateLedger(func(status *BudgetStatus) error {
+	return s.updateLedger(func(status *mergedLedger) error {
 		status.addCharges(charges...)
 		return nil
 	})
@@ -143,7 +147,7 @@ func (s *Site) MergeAccount(account protocol.Account) (recognized []protocol.Cha
 	if err := validateCharges(charges); err != nil {
 		return nil, err
 	}
-	err = s.updateLedger(func(status *BudgetStatus) error {
+	err = s.updateLedger(func(status *mergedLedger) error {
 		for _, charge := range charges {
 			if !status.isImported || s.hasValidMAC(charge) {
 				status.addCharges(charge)
@@ -173,7 +177,7 @@ func (s *Site) chargeFits(table string, fits []Fit) (charges []Charge, err error
 		}
 		total = total.Add(fit.Cost)
 	}
-	err = s.updateLedger(func(status *BudgetStatus) error {
+	err = s.updateLedger(func(status *mergedLedger) error {
 		if err := status.CheckCost(total); err != nil {
 			return err
 		}
@@ -191,7 +195,7 @@ func (s *Site) chargeFits(table string, fits []Fit) (charges []Charge, err error
 
 // updateLedger applies update to the union of all copies of the ledger, under their locks, and then
 // rewrites each copy that differs from the result.
-func (s *Site) updateLedger(update func(*BudgetStatus) error) error {
+func (s *Site) updateLedger(update func(*mergedLedger) error) error {
 	return s.runLocked(func() error {
 		configured, err := s.readSettings()
 		if err != nil {
@@ -222,8 +226,10 @@ type ledgerCopy struct {
 }
 
 // mergeLedgerCopies takes the lower cap, because either the settings or the mirror may be restored.
-func (s *Site) mergeLedgerCopies(configured settings, copies []ledgerCopy) (BudgetStatus, error) {
-	status := BudgetStatus{Cap: configured.Cap, MirrorPath: configured.MirrorPath, Charges: []Charge{}}
+func (s *Site) mergeLedgerCopies(configured settings, copies []ledgerCopy) (mergedLedger, error) {
+	status := mergedLedger{
+		BudgetStatus: BudgetStatus{Cap: configured.Cap, MirrorPath: configured.MirrorPath, Charges: []Charge{}},
+	}
 	for _, stored := range copies {
 		status.addCharges(stored.Charges...)
 		if !stored.isMirror {
@@ -242,7 +248,7 @@ func (s *Site) mergeLedgerCopies(configured settings, copies []ledgerCopy) (Budg
 	return status, err
 }
 
-func (s *Site) writeLedgerCopies(configured settings, copies []ledgerCopy, status BudgetStatus) error {
+func (s *Site) writeLedgerCopies(configured settings, copies []ledgerCopy, status mergedLedger) error {
 	memberID := s.readMemberID()
 	for _, stored := range copies {
 		updated := budgetLedger{Charges: status.Charges}
