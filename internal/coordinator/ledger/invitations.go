@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"cmp"
 	"crypto/ed25519"
 	"slices"
 	"time"
@@ -17,6 +18,9 @@ var (
 	invitations = newCollection[invitationRecord]("invitation")
 	// retiredKeys holds each site's earlier signing keys.
 	retiredKeys = newCollection[[]ed25519.PublicKey]("retired-key")
+
+	// revokedKeys holds the digests of each member's revoked certificate keys, since cluster version 4.
+	revokedKeys = newCollection[[]digest.Digest]("revoked-key")
 
 	// unassignedKeyDigest matches no key.
 	unassignedKeyDigest = digest.Digest{1}
@@ -35,6 +39,8 @@ type invitationRecord struct {
 	ExpiryMs int64
 	// KeyDigest identifies the key that redeemed the invitation, or is zero.
 	KeyDigest digest.Digest
+	// PreviousKeyDigest is the last KeyDigest of the invitations that this one replaced.
+	PreviousKeyDigest digest.Digest `cbor:",omitzero"`
 }
 
 // Invite records a one-time invitation. It replaces an unredeemed one for the same name.
@@ -65,7 +71,7 @@ func (c Invite) validateRequest(store kv.Reader) error {
 		return protocol.NewError(protocol.CodeInvalid, "role is %.80q; expected one of %v", c.Role, invitableRoles)
 	}
 	if c.IsRenewal {
-		return Authorize(store, c.Peer)
+		return cmp.Or(Authorize(store, c.Peer), refuseUnassignedKey(store, c.Name))
 	}
 	if err := c.Cap.Validate(); c.Role == protocol.RoleSite && err != nil {
 		return protocol.NewError(protocol.CodeInvalid, "cap: %v", err)
@@ -73,12 +79,28 @@ func (c Invite) validateRequest(store kv.Reader) error {
 	return refuseExistingMember(store, c.Name)
 }
 
+// refuseUnassignedKey refuses to act for a member whose key is revoked, and who has not joined with another.
+func refuseUnassignedKey(store kv.Reader, name string) error {
+	member, _ := members.getShared(store, name)
+	if member.KeyDigest == unassignedKeyDigest && HasClusterVersion(store, protocol.ClusterVersion4) {
+		return protocol.NewError(protocol.CodeForbidden,
+			"the key of %s is revoked; it must redeem an invitation that the operator writes with --new-key", name)
+	}
+	return nil
+}
+
 func (tx *transaction) saveInvitation(request protocol.InviteRequest) {
-	invitations.set(
-		tx,
-		request.Name,
-		invitationRecord{InviteRequest: request, ExpiryMs: tx.timeMs + InvitationLifetime.Milliseconds()},
-	)
+	record := invitationRecord{InviteRequest: request, ExpiryMs: tx.timeMs + InvitationLifetime.Milliseconds()}
+	if HasClusterVersion(tx, protocol.ClusterVersion4) {
+		previous, _ := invitations.get(tx, request.Name)
+		record.PreviousKeyDigest = previous.getJoinedKeyDigest()
+	}
+	invitations.set(tx, request.Name, record)
+}
+
+// getJoinedKeyDigest identifies the key with which the member last redeemed an invitation, or is zero.
+func (r invitationRecord) getJoinedKeyDigest() digest.Digest {
+	return cmp.Or(r.KeyDigest, r.PreviousKeyDigest)
 }
 
 // ReplaceKey revokes every certificate of a member, and invites it to join with new keys. It also
@@ -101,6 +123,10 @@ func (c ReplaceKey) apply(tx *transaction) (empty protocol.Empty, _ error) {
 		)
 	case member.Peer == tx.actor:
 		return empty, protocol.NewError(protocol.CodeInvalid, "an operator cannot revoke its own key")
+	}
+	if key := GetCertificateKeyDigest(tx, c.Name); key != unassignedKeyDigest && !key.IsZero() &&
+		HasClusterVersion(tx, protocol.ClusterVersion4) {
+		revokedKeys.update(tx, c.Name, func(keys *[]digest.Digest) { *keys = append(*keys, key) })
 	}
 	member.KeyDigest = unassignedKeyDigest
 	tx.updateMember(member)
@@ -180,9 +206,22 @@ func (c Join) CheckInvitation(store kv.Reader, timeMs int64) error {
 			c.Name,
 		)
 	case invitation.IsRenewal:
-		return Authorize(store, invitation.Peer)
+		return cmp.Or(Authorize(store, invitation.Peer), c.refuseRevokedKey(store, member, invitation.AllowsNewKey))
 	}
 	return refuseExistingMember(store, c.Name)
+}
+
+// refuseRevokedKey does not rely on revokedKeys alone, which lacks the keys that were revoked before cluster
+// version 4. After a revocation, only ReplaceKey lets a member change its key.
+func (c Join) refuseRevokedKey(store kv.Reader, member protocol.Member, allowsNewKey bool) error {
+	revoked, _ := revokedKeys.get(store, c.Name)
+	isRefused := slices.Contains(revoked, c.KeyDigest) || (!allowsNewKey && member.CheckKey(c.KeyDigest) != nil)
+	if isRefused && HasClusterVersion(store, protocol.ClusterVersion4) {
+		return protocol.NewError(protocol.CodeForbidden,
+			"this key of %s is revoked, or is not the one that replaced a revoked key; "+
+				"redeem the invitation in the newest directory, or ask the operator for one with --new-key", c.Name)
+	}
+	return nil
 }
 
 func (c Join) apply(tx *transaction) (protocol.Peer, error) {

@@ -115,8 +115,8 @@ func GetCertificateKeyDigest(store kv.Reader, name string) digest.Digest {
 		return member.KeyDigest
 	}
 	// A node's name may have been on an invitation that was never redeemed, which has no digest.
-	if invitation, _ := invitations.get(store, name); !invitation.KeyDigest.IsZero() {
-		return invitation.KeyDigest
+	if invitation, _ := invitations.get(store, name); !invitation.getJoinedKeyDigest().IsZero() {
+		return invitation.getJoinedKeyDigest()
 	}
 	if member.Role == protocol.RoleOperator {
 		// The founding operator issues its own certificate. A stolen copy of its key must get none.

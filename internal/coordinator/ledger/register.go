@@ -201,6 +201,9 @@ func (c RegisterRelease) apply(tx *transaction) (protocol.Release, error) {
 	if admitted.existing != nil {
 		return *admitted.existing, nil
 	}
+	if err := refuseRevokedSigner(tx, c.Manifest); err != nil {
+		return protocol.Release{}, err
+	}
 	if err := refuseRecoveredFile(tx, c.Layout.FileDigest); err != nil {
 		return protocol.Release{}, err
 	}

@@ -90,3 +90,17 @@ func hasRetiredSignature[T protocol.Statement](store kv.Reader, site string, sta
 	}
 	return false
 }
+
+// refuseRevokedSigner keeps an upload that a node admitted before a revocation from becoming a release after it.
+func refuseRevokedSigner(tx *transaction, manifest protocol.Signed[protocol.Manifest]) error {
+	site := manifest.Statement.Site
+	if member, _ := members.getShared(tx, site); member.KeyDigest.IsZero() {
+		return nil
+	}
+	if HasClusterVersion(tx, protocol.ClusterVersion4) && !tx.skipsSignatures &&
+		hasRetiredSignature(tx, site, manifest) &&
+		manifest.VerifySignature(getSigningKey(tx, site)) != nil {
+		return protocol.NewError(protocol.CodeForbidden, "the manifest is signed with a revoked key of %s", site)
+	}
+	return refuseUnassignedKey(tx, site)
+}
