@@ -25,15 +25,13 @@ func (t *Tracker) CatchUp(ctx context.Context) error {
 
 // Run follows the directory until ctx ends. While no leader answers, it copies from the other nodes.
 func (t *Tracker) Run(ctx context.Context) {
-	var saved *Snapshot
-	saveChanges := func() {
-		if snapshot := t.GetSnapshot(); snapshot != saved {
-			saved = snapshot
-			t.saveSnapshot(snapshot)
-		}
-	}
-	defer saveChanges()
-	for knownRevision, isFailing := uint64(0), false; ctx.Err() == nil; saveChanges() {
+	// A stalled disk must not delay the news of a revocation, so another goroutine saves.
+	changes := make(chan struct{}, 1)
+	var saver sync.WaitGroup
+	saver.Go(func() { t.saveChanges(changes) })
+	defer saver.Wait()
+	defer close(changes)
+	for knownRevision, isFailing := uint64(0), false; ctx.Err() == nil; {
 		var err error
 		if knownRevision, err = t.pollLeader(ctx, knownRevision); err != nil && rpc.Sleep(ctx, retryInterval) == nil {
 			if !isFailing {
@@ -42,6 +40,22 @@ func (t *Tracker) Run(ctx context.Context) {
 			t.copyFromNodes(ctx)
 		}
 		isFailing = err != nil
+		select {
+		case changes <- struct{}{}:
+		default:
+		}
+	}
+}
+
+// saveChanges saves the newest snapshot, if it is unsaved, after each element of changes and at their end.
+func (t *Tracker) saveChanges(changes <-chan struct{}) {
+	var saved *Snapshot
+	for isOpen := true; isOpen; {
+		_, isOpen = <-changes
+		if snapshot := t.GetSnapshot(); snapshot != saved {
+			saved = snapshot
+			t.saveSnapshot(snapshot)
+		}
 	}
 }
 
