@@ -123,7 +123,9 @@ func publishBatches(
 				},
 			)
 			if err == nil {
+				hasOtherContent := releases[index].HasOtherContent
 				releases[index], err = client.WaitForVerdict(batchContext, releases[index])
+				releases[index].HasOtherContent = hasOtherContent
 			} else if protocol.GetCode(err) == protocol.CodeOutcomeUnknown || batchContext.Err() != nil {
 				releases[index] = findRelease(ctx, client, batchRequest)
 			}
@@ -179,5 +181,9 @@ func formatReleases(text *cli.Text, releases []protocol.Release) {
 			detail = strings.TrimSuffix(fmt.Sprintf("in version %d; %s", release.Version, release.Reason), "; ")
 		}
 		text.AddLine("%s\t%s\t%d\t%s\t%s", release.ReleaseID, release.Table, release.RowCount, release.State, detail)
+	}
+	if slices.ContainsFunc(releases, func(release protocol.Release) bool { return release.HasOtherContent }) {
+		text.AddLine("An earlier command published other rows under this release ID, and its outcome is shown. " +
+			"To publish from the present generator, choose a new --release-id.")
 	}
 }

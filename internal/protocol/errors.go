@@ -66,7 +66,22 @@ func NewOverloadError(retryAfter time.Duration, format string, arguments ...any)
 
 // NewRefusedRetryError replaces a refusal that says nothing about an earlier attempt with an unknown outcome.
 func NewRefusedRetryError(refusal error) *Error {
-	return NewError(CodeOutcomeUnknown, "an earlier attempt may take effect, and its retry was refused: %v", refusal)
+	return NewError(
+		CodeOutcomeUnknown,
+		"an earlier attempt may have succeeded, or may still, and its retry was refused: %s",
+		ConvertError(refusal).Message,
+	)
+}
+
+// ConvertRetryRefusal returns what to report for err, the result of a registration whose earlier attempt has
+// an unknown outcome. Only a refusal that no later state lifts holds for that attempt too.
+func ConvertRetryRefusal(err error) error {
+	switch GetCode(err) {
+	case "", CodeOutcomeUnknown, CodeInvalid, CodeTooLarge, CodeConflict, CodeOutdatedLayout:
+		return err
+	default:
+		return NewRefusedRetryError(err)
+	}
 }
 
 func (e *Error) Error() string { return fmt.Sprintf("%s (%s)", e.Message, e.Code) }

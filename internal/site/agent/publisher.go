@@ -5,6 +5,7 @@ import (
 	"context"
 	"crypto/hmac"
 	"crypto/sha256"
+	"slices"
 	"time"
 
 	"cirrus.example/cirrus/internal/base/bufferpool"
@@ -23,6 +24,12 @@ const (
 	// minBatchWeight makes memoryLimit bound the number of small batches too.
 	minBatchWeight = 4 << 20
 )
+
+// generatorRefusals are the codes with which a generator, or its rows under a used release ID, are refused.
+var generatorRefusals = []protocol.Code{
+	protocol.CodeConflict, protocol.CodeNotFound,
+	protocol.CodeOverBudget, protocol.CodeOverQuota, protocol.CodeForbidden,
+}
 
 // PublishRequest asks for one release. Repeating it returns the first outcome.
 type PublishRequest struct {
@@ -77,14 +84,16 @@ func (p *publisher) publishBatch(
 		return release, err
 	}
 	release, err = p.submitBatch(ctx, request, isCalibration)
-	code := protocol.GetCode(err)
-	if code == protocol.CodeConflict || code == protocol.CodeOverBudget || code == protocol.CodeNotFound {
+	if slices.Contains(generatorRefusals, protocol.GetCode(err)) {
 		// A retry after retraining or an upgrade has other rows, or a generator that it cannot
 		// use, but is the same request.
 		first, lookupError := p.exchange.GetRelease(ctx, request.ReleaseID)
-		if protocol.IsTransient(lookupError) ||
-			(lookupError == nil && first.IsCalibration == isCalibration && request.MatchesRelease(first)) {
+		if protocol.IsTransient(lookupError) {
 			return first, lookupError
+		}
+		if lookupError == nil && first.IsCalibration == isCalibration && request.MatchesRelease(first) {
+			first.HasOtherContent = true
+			return first, nil
 		}
 	}
 	return release, err

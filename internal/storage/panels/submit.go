@@ -50,12 +50,20 @@ func (r *Runner) RegisterRelease(
 		return r.registerInBlock(ctx, registration, summary)
 	}
 	// The upgrade may end between two attempts.
-	return rpc.RetryTransient(ctx, func(ctx context.Context) (protocol.Release, error) {
+	hasUnknownOutcome := false
+	release, err := rpc.RetryTransient(ctx, func(ctx context.Context) (release protocol.Release, err error) {
 		if r.members.GetSnapshot().HasClusterVersion(protocol.ClusterVersion2) {
-			return r.registerInBlock(ctx, registration, summary)
+			release, err = r.registerInBlock(ctx, registration, summary)
+		} else {
+			release, err = r.registerDuringUpgrade(ctx, registration)
 		}
-		return r.registerDuringUpgrade(ctx, registration)
+		hasUnknownOutcome = hasUnknownOutcome || protocol.GetCode(err) == protocol.CodeOutcomeUnknown
+		return release, err
 	})
+	if hasUnknownOutcome {
+		err = protocol.ConvertRetryRefusal(err)
+	}
+	return release, err
 }
 
 func (r *Runner) registerInBlock(
@@ -92,7 +100,16 @@ func (r *Runner) registerDuringUpgrade(
 	registration.Inspection = registration.Inspection[:min(len(registration.Inspection), len(table.InspectionChecks))]
 	ctx, cancel := context.WithTimeout(ctx, protocol.PollTimeout)
 	defer cancel()
-	return rpc.CallLeader(ctx, r.client, protocol.RegisterRelease, registration)
+	release, hasUnknownOutcome, err := rpc.CallLeaderAndTrackAttempts(
+		ctx,
+		r.client,
+		protocol.RegisterRelease,
+		registration,
+	)
+	if hasUnknownOutcome {
+		err = protocol.ConvertRetryRefusal(err)
+	}
+	return release, err
 }
 
 // submitScores is called by the scheduler, with the mutex held.
@@ -113,24 +130,27 @@ func (r *Runner) submitBlock(ctx context.Context, submissions []*submission) {
 	for index, queued := range submissions {
 		items[index] = queued.item
 	}
-	outcomes, err := rpc.CallLeader(ctx, r.client, protocol.SubmitBlock, items)
+	outcomes, hasUnknownOutcome, err := rpc.CallLeaderAndTrackAttempts(ctx, r.client, protocol.SubmitBlock, items)
 	for index, queued := range submissions {
 		if err != nil {
-			r.failSubmission(queued, err)
+			r.failSubmission(queued, err, hasUnknownOutcome)
 		} else if refusal := outcomes[index].Refusal; refusal != nil {
-			r.failSubmission(queued, refusal)
+			r.failSubmission(queued, refusal, hasUnknownOutcome)
 		} else {
 			r.finishSubmission(ctx, queued, &outcomes[index])
 		}
 	}
 }
 
-func (r *Runner) failSubmission(failed *submission, err error) {
+func (r *Runner) failSubmission(failed *submission, err error, hasUnknownOutcome bool) {
 	if failed.item.Scores != nil {
 		r.abandonPanel(failed.item.Scores.Sequence, err)
-	} else {
-		failed.outcome <- registrationOutcome{err: err}
+		return
 	}
+	if hasUnknownOutcome {
+		err = protocol.ConvertRetryRefusal(err)
+	}
+	failed.outcome <- registrationOutcome{err: err}
 }
 
 func (r *Runner) finishSubmission(ctx context.Context, finished *submission, outcome *protocol.BlockOutcome) {

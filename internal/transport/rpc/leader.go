@@ -24,6 +24,15 @@ func CallLeader[Request, Response any](
 	if endpoint.IsOrdered {
 		return callInOrder(ctx, client, endpoint, request)
 	}
+	response, _, err := CallLeaderAndTrackAttempts(ctx, client, endpoint, request)
+	return response, err
+}
+
+// CallLeaderAndTrackAttempts is CallLeader for an unordered route. It also reports whether an attempt had an
+// unknown outcome: that one may have taken effect, or do so later, whatever the last one returned.
+func CallLeaderAndTrackAttempts[Request, Response any](
+	ctx context.Context, client *Client, endpoint protocol.Endpoint[Request, Response], request Request,
+) (_ Response, hasUnknownOutcome bool, _ error) {
 	return retryAtLeader(ctx, client, func(ctx context.Context, address string) (Response, error) {
 		return Call(ctx, client, address, endpoint, request)
 	})
@@ -32,7 +41,7 @@ func CallLeader[Request, Response any](
 // retryAtLeader repeats call at the presumed leader while it fails transiently.
 func retryAtLeader[Response any](
 	ctx context.Context, client *Client, call func(ctx context.Context, address string) (Response, error),
-) (Response, error) {
+) (_ Response, hasUnknownOutcome bool, _ error) {
 	tracker := client.leaders
 	var blockedRecovery *protocol.Error
 	response, err := RetryTransient(ctx, func(ctx context.Context) (Response, error) {
@@ -43,6 +52,7 @@ func retryAtLeader[Response any](
 		defer context.AfterFunc(target.ctx, cancel)()
 
 		response, err := call(attemptContext, target.address)
+		hasUnknownOutcome = hasUnknownOutcome || protocol.GetCode(err) == protocol.CodeOutcomeUnknown
 		if protocol.IsTransient(err) && ctx.Err() == nil {
 			failure := protocol.ConvertError(err)
 			tracker.reportFailure(target, failure.Leader)
@@ -56,9 +66,9 @@ func retryAtLeader[Response any](
 	})
 	if blockedRecovery != nil && protocol.IsTransient(err) {
 		// The last attempt may have gone to the missing coordinator, whose error names no cause.
-		return response, protocol.NewError(protocol.GetCode(err), "%s", blockedRecovery.Message)
+		err = protocol.NewError(protocol.GetCode(err), "%s", blockedRecovery.Message)
 	}
-	return response, err
+	return response, hasUnknownOutcome, err
 }
 
 // GetCoordinators returns the known coordinator addresses.

@@ -18,21 +18,17 @@ func callInOrder[Request, Response any](
 	}
 	defer client.orderedCalls.Release(1)
 	order := protocol.RequestOrder{RequestID: rand.Text()}
-	hasUnknownOutcome := false
-	response, err := retryAtLeader(ctx, client, func(ctx context.Context, address string) (Response, error) {
+	call := func(ctx context.Context, address string) (Response, error) {
 		header := http.Header{protocol.OrderHeader: {EncodeHeader(order)}}
 		response, err := callWithHeader(ctx, client, address, endpoint, header, request)
-		switch protocol.GetCode(err) {
-		case protocol.CodeOutdatedRequest:
+		if protocol.GetCode(err) == protocol.CodeOutdatedRequest {
 			refusal := protocol.ConvertError(err)
 			order.Revision = refusal.OrderRevision
 			err = &protocol.Error{Code: protocol.CodeUnavailable, Message: refusal.Message, Leader: address}
-		case protocol.CodeOutcomeUnknown:
-			hasUnknownOutcome = true
-		default:
 		}
 		return response, err
-	})
+	}
+	response, hasUnknownOutcome, err := retryAtLeader(ctx, client, call)
 	// These refusals can precede the lookup of the request ID.
 	if code := protocol.GetCode(err); hasUnknownOutcome &&
 		(code == protocol.CodeForbidden || code == protocol.CodeNotReady) {

@@ -6,7 +6,6 @@ import (
 	"net/http"
 	"net/http/httptrace"
 	"net/textproto"
-	"slices"
 	"sync/atomic"
 	"time"
 
@@ -20,9 +19,6 @@ const (
 	// minUploadRate is the slowest supported link, in bytes per second for each upload.
 	minUploadRate = 256 << 10
 )
-
-// refusalsBeforeLookup can refuse an upload before the node looks for an earlier attempt.
-var refusalsBeforeLookup = []protocol.Code{protocol.CodeForbidden, protocol.CodeNotReady, protocol.CodeStorageFull}
 
 // UploadBatch sends content until a storage node acknowledges or refuses it. It does not retain
 // content. Several nodes may receive it; the ledger registers one of their files.
@@ -40,12 +36,8 @@ func (n *Nodes) UploadBatch(
 	defer u.content.revokeAccess()
 	route := n.routeUpload(computeReleaseKey(manifest.Statement.Site, manifest.Statement.ReleaseID), len(content))
 	release, err := runWithFailover(ctx, n, route, u.send)
-	if u.mayBeRegistered.Load() && slices.Contains(refusalsBeforeLookup, protocol.GetCode(err)) {
-		err = protocol.NewError(
-			protocol.CodeOutcomeUnknown,
-			"an earlier attempt may have been registered, and its retry was refused: %v",
-			err,
-		)
+	if u.mayBeRegistered.Load() {
+		err = protocol.ConvertRetryRefusal(err)
 	}
 	return release, err
 }

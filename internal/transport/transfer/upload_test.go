@@ -46,6 +46,7 @@ func TestRefusalAfterALostAcknowledgementLeavesTheOutcomeUnknown(t *testing.T) {
 	for _, codes := range []struct{ first, second, expected protocol.Code }{
 		{protocol.CodeOutcomeUnknown, protocol.CodeForbidden, protocol.CodeOutcomeUnknown},
 		{protocol.CodeOutcomeUnknown, protocol.CodeNotReady, protocol.CodeOutcomeUnknown},
+		{protocol.CodeOutcomeUnknown, protocol.CodeOverQuota, protocol.CodeOutcomeUnknown},
 		{protocol.CodeOutcomeUnknown, protocol.CodeConflict, protocol.CodeConflict},
 		{protocol.CodeUnavailable, protocol.CodeForbidden, protocol.CodeForbidden},
 	} {
