@@ -27,6 +27,8 @@ const (
 // blockPart is one node's share of a block.
 type blockPart struct {
 	entries ledger.Block
+	// driver holds a reservation for each registration among entries.
+	driver *driver
 	// results and err are set before done is closed.
 	results []ledger.BlockResult
 	err     error
@@ -49,18 +51,30 @@ func (s *Server) submitBlock(
 	if err != nil {
 		return nil, err
 	}
-	part := &blockPart{done: make(chan struct{})}
-	size := 0
 	for _, item := range items {
 		if (item.Registration == nil) == (item.Scores == nil) {
 			return nil, protocol.NewError(protocol.CodeInvalid, "each item needs either a registration or scores")
 		}
+	}
+	part := &blockPart{driver: driver, done: make(chan struct{})}
+	outcomes := make([]protocol.BlockOutcome, len(items))
+	var itemIndexes []int
+	size := 0
+	for index, item := range items {
 		entry := ledger.BlockEntry{Node: node.Name, Scores: (*ledger.RecordScores)(item.Scores)}
 		if item.Registration != nil {
+			if err := driver.addReservation(item.Registration.Manifest.Statement.Site); err != nil {
+				outcomes[index].Refusal = protocol.ConvertError(err)
+				continue
+			}
 			entry.Registration = new(drawSeed(*item.Registration))
 		}
 		part.entries = append(part.entries, entry)
+		itemIndexes = append(itemIndexes, index)
 		size += item.EstimateSize()
+	}
+	if len(part.entries) == 0 {
+		return outcomes, nil
 	}
 	if s.loadDirectory().HasClusterVersion(protocol.ClusterVersion3) {
 		driver.addContentDigests(part.entries)
@@ -71,8 +85,8 @@ func (s *Server) submitBlock(
 	case <-ctx.Done():
 		return nil, protocol.NewError(protocol.CodeOutcomeUnknown, "wait for the block's commit: %v", ctx.Err())
 	}
-	outcomes := make([]protocol.BlockOutcome, len(part.results))
-	for index, result := range part.results {
+	for entryIndex, result := range part.results {
+		index := itemIndexes[entryIndex]
 		outcomes[index].Release = result.Release
 		if result.Err != nil {
 			outcomes[index].Refusal = protocol.ConvertError(result.Err)
@@ -81,6 +95,22 @@ func (s *Server) submitBlock(
 		}
 	}
 	return outcomes, part.err
+}
+
+func (d *driver) addReservation(site string) error {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	return d.backlog.AddReservation(site)
+}
+
+func (d *driver) removeReservations(entries ledger.Block) {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	for _, entry := range entries {
+		if entry.Registration != nil {
+			d.backlog.RemoveReservation(entry.Registration.Manifest.Statement.Site)
+		}
+	}
 }
 
 // addContentDigests sets the ContentDigest of each entry with scores for a pending release.
@@ -122,6 +152,7 @@ func (s *Server) commitBlock(ctx context.Context, parts []*blockPart) {
 		}
 		start += len(part.entries)
 		part.err = err
+		part.driver.removeReservations(part.entries)
 		close(part.done)
 	}
 }

@@ -40,6 +40,9 @@ type Backlog struct {
 	siteCounts map[string]int
 	totalCount int
 	limit      int
+	// reservationCounts holds each site's registrations that wait for their commit.
+	reservationCounts     map[string]int
+	totalReservationCount int
 	// requestCounts holds each site's recent requests, whether they were admitted or not.
 	requestCounts     map[string]float64
 	totalRequestCount float64
@@ -60,7 +63,10 @@ type backlogStatistics struct {
 
 // NewBacklog returns an empty backlog.
 func NewBacklog() *Backlog {
-	return &Backlog{siteCounts: map[string]int{}, requestCounts: map[string]float64{}, limit: maxBacklogLimit}
+	return &Backlog{
+		siteCounts: map[string]int{}, reservationCounts: map[string]int{}, requestCounts: map[string]float64{},
+		limit: maxBacklogLimit,
+	}
 }
 
 // AddRelease counts a pending release of site.
@@ -97,9 +103,31 @@ func (b *Backlog) CheckRelease(site string, now time.Time) error {
 	b.totalRequestCount++
 	if count := b.siteCounts[site]; count >= max(b.getReserve(site), b.limit-b.totalCount) {
 		b.interval.hasRefusal = true
-		return protocol.NewOverloadError(backlogRetryInterval, "%s has %d releases waiting for validators", site, count)
+		return newBacklogError(site, count)
 	}
 	return nil
+}
+
+func newBacklogError(site string, count int) error {
+	return protocol.NewOverloadError(backlogRetryInterval, "%s has %d releases waiting for validators", site, count)
+}
+
+// AddReservation counts a registration of site until RemoveReservation, or refuses it. Any number of uploads
+// can pass CheckRelease at once. They are already stored, so only maxBacklogLimit applies to them.
+func (b *Backlog) AddReservation(site string) error {
+	count := b.siteCounts[site] + b.reservationCounts[site]
+	if count >= max(reservedBacklog, maxBacklogLimit-b.totalCount-b.totalReservationCount) {
+		return newBacklogError(site, count)
+	}
+	b.reservationCounts[site]++
+	b.totalReservationCount++
+	return nil
+}
+
+// RemoveReservation ends a reservation of site, whatever the outcome of its registration.
+func (b *Backlog) RemoveReservation(site string) {
+	b.reservationCounts[site]--
+	b.totalReservationCount--
 }
 
 func (b *Backlog) getReserve(site string) int {
