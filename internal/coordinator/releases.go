@@ -46,7 +46,7 @@ func (s *Server) checkUpload(
 		return protocol.UploadCheck{}, err
 	}
 	// Admitting a manifest promises nothing, so only the other answers need a read index.
-	if check, err := driver.checkManifest(ctx, &manifest); check.Release == nil && err == nil {
+	if check, err := driver.checkManifest(ctx, &manifest); check == (protocol.UploadCheck{}) && err == nil {
 		return check, nil
 	}
 	if driver, err = s.confirmLeadership(ctx); err != nil {
@@ -66,7 +66,8 @@ func (s *Server) admitUploads(_ context.Context, _ protocol.Peer, manifests []pr
 	s.replica.View(func(store kv.Reader) {
 		for index := range manifests {
 			manifest := &manifests[index]
-			admitted[index] = ledger.IsAdmissible(store, manifest, timeMs) && driver.checkBacklog(manifest.Site) == nil
+			admitted[index] = ledger.IsAdmissible(store, manifest, timeMs) &&
+				ledger.FindMaxFileSize(store, manifest.Site) == 0 && driver.checkBacklog(manifest.Site) == nil
 		}
 	})
 	return admitted, nil
@@ -76,6 +77,7 @@ func (d *driver) checkManifest(
 	ctx context.Context, manifest *protocol.Manifest,
 ) (check protocol.UploadCheck, err error) {
 	check.Release, err = readLocalHistory(ctx, d.server, func(store kv.Reader) (*protocol.Release, error) {
+		check.MaxFileSize = ledger.FindMaxFileSize(store, manifest.Site)
 		return ledger.CheckManifest(store, manifest, time.Now().UnixMilli())
 	})
 	if check.Release == nil && err == nil {

@@ -86,6 +86,9 @@ type Layout struct {
 // UploadCheck holds the first outcome of a repeated manifest, or nil for a new one.
 type UploadCheck struct {
 	Release *Release `json:"release,omitempty"`
+	// MaxFileSize, if not zero, is the rest of a quota that is nearly used up. The node refuses a larger file
+	// before it writes shards, whose collection would leave a record in the ledger.
+	MaxFileSize int64 `json:"max_file_size,omitempty"`
 }
 
 // ReleaseRegistration reports a durable upload.

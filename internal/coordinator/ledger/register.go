@@ -36,6 +36,17 @@ func CheckManifest(store kv.Reader, manifest *protocol.Manifest, timeMs int64) (
 	return admitted.existing, err
 }
 
+// FindMaxFileSize returns the rest of the quota of site if a batch may exceed it, and otherwise zero.
+func FindMaxFileSize(store kv.Reader, site string) int64 {
+	// The registration still refuses a file above this size, but only after its shards are written.
+	const largeFileSize = 256 << 20
+	account, _ := accounts.get(store, site)
+	if freeBytes := account.QuotaBytes - account.StoredBytes; freeBytes < largeFileSize {
+		return freeBytes
+	}
+	return 0
+}
+
 // IsAdmissible reports whether CheckManifest would return neither a release nor a refusal. It needs no tile.
 func IsAdmissible(store kv.Reader, manifest *protocol.Manifest, timeMs int64) bool {
 	refuseTile := func(protocol.TileDescriptor, *protocol.Layout) (*tile.Tile, error) { return nil, ErrSealed }

@@ -50,7 +50,7 @@ func (s *Service) handleUpload(writer http.ResponseWriter, request *http.Request
 			defer bufferpool.Put(rows.Bytes())
 			stopReports = s.progress.startReports(writer)
 			defer stopReports() // A panic must not leave it running.
-			outcome.Release, err = s.publishBatch(ctx, upload, manifest, rows)
+			outcome.Release, err = s.publishBatch(ctx, upload, manifest, rows, outcome.MaxFileSize)
 			stopReports()
 		}
 	}
@@ -133,9 +133,11 @@ func readBatch(
 	return rows, nil
 }
 
-// publishBatch inspects rows while it encodes and writes them. It does not retain rows.
+// publishBatch inspects rows while it encodes and writes them. It does not retain rows. For
+// maxFileSize, see protocol.UploadCheck.
 func (s *Service) publishBatch(
 	ctx context.Context, upload *admission.Upload, manifest protocol.Signed[protocol.Manifest], rows *batch.Batch,
+	maxFileSize int64,
 ) (*protocol.Release, error) {
 	table, err := s.members.GetSnapshot().FindTable(manifest.Statement.Table)
 	if err != nil {
@@ -154,8 +156,14 @@ func (s *Service) publishBatch(
 	for class := range registration.ClassCounts {
 		registration.ClassCounts[class] = bytes.Count(rows.Labels(), []byte{byte(class)})
 	}
-	file := filecache.NewFile(batchfile.Encode(rows))
+	encoded := batchfile.Encode(rows)
+	file := filecache.NewFile(encoded)
 	defer file.Release()
+	if maxFileSize > 0 && int64(len(encoded)) > maxFileSize {
+		return nil, protocol.NewError(protocol.CodeOverQuota,
+			"the batch has %d bytes, and %s has %d left of its quota; only the alliance operator can raise it",
+			len(encoded), manifest.Statement.Site, maxFileSize)
+	}
 	// Validators ask this node for the file as soon as the release is registered.
 	s.files.Add(file)
 	var release protocol.Release
