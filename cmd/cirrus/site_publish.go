@@ -70,12 +70,24 @@ func newSitePublishCommand() *cobra.Command {
 		if len(releases) == 0 {
 			return err
 		}
+		warnOfOtherContent(command, releases)
 		return errors.Join(
 			err,
 			cli.PrintReport(command, releases, func(text *cli.Text) { formatReleases(text, releases) }),
 		)
 	})
 	return command
+}
+
+// warnOfOtherContent also clears HasOtherContent, so that the report of a repeat equals the first one.
+func warnOfOtherContent(command *cobra.Command, releases []protocol.Release) {
+	if slices.ContainsFunc(releases, func(release protocol.Release) bool { return release.HasOtherContent }) {
+		command.PrintErrln("Warning: an earlier command published other rows under this release ID, and its outcome " +
+			"follows. To publish from the present generator, choose a new --release-id.")
+	}
+	for index := range releases {
+		releases[index].HasOtherContent = false
+	}
 }
 
 func formatReleaseID(firstID string, batchIndex int) string {
@@ -181,9 +193,5 @@ func formatReleases(text *cli.Text, releases []protocol.Release) {
 			detail = strings.TrimSuffix(fmt.Sprintf("in version %d; %s", release.Version, release.Reason), "; ")
 		}
 		text.AddLine("%s\t%s\t%d\t%s\t%s", release.ReleaseID, release.Table, release.RowCount, release.State, detail)
-	}
-	if slices.ContainsFunc(releases, func(release protocol.Release) bool { return release.HasOtherContent }) {
-		text.AddLine("An earlier command published other rows under this release ID, and its outcome is shown. " +
-			"To publish from the present generator, choose a new --release-id.")
 	}
 }
