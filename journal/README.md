@@ -199,3 +199,12 @@ Each entry says who found the bug, how it showed, its cause, the fix, and the te
 | [shared-mirror-race](shared-mirror-race.md) | Two copies of a site that shared a mirror both fitted beyond the cap |
 | [site-budget-rollback](site-budget-rollback.md) | Two limits of the budget that no code removes |
 | [symlinked-mirror-goes-stale](symlinked-mirror-goes-stale.md) | A mirror behind a symbolic link never reached the second disk |
+| [delayed-operator-commands](delayed-operator-commands.md) | A delayed copy of an operator command undid a later one |
+| [pending-limit-bypass](pending-limit-bypass.md) | A site exceeded its limit of pending releases |
+| [refusal-after-unknown-outcome](refusal-after-unknown-outcome.md) | A publish was reported as refused, although it was registered before or afterwards |
+| [refused-uploads-grow-ledger](refused-uploads-grow-ledger.md) | Each publish that was refused for the quota added a record to the ledger |
+| [removed-site-repeat](removed-site-repeat.md) | A removed site's repeat of an accepted release was refused |
+| [renewal-blocks-rotation](renewal-blocks-rotation.md) | An unredeemed renewal invitation kept a member from following a key rotation |
+| [renewal-revives-key](renewal-revives-key.md) | A renewal invitation made a revoked key valid again |
+| [revoked-key-open-request](revoked-key-open-request.md) | A revoked key acted through a request that it had opened earlier |
+| [stalled-disk-suspension](stalled-disk-suspension.md) | A node with a stalled disk kept serving a suspended member |

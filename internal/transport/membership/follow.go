@@ -11,7 +11,10 @@ import (
 	"cirrus.example/cirrus/internal/transport/rpc"
 )
 
-const retryInterval = 200 * time.Millisecond
+const (
+	retryInterval        = 200 * time.Millisecond
+	profileUpdateTimeout = 2 * time.Second
+)
 
 // CatchUp is Refresh for a server that starts. The saved directory may predate a revocation, so
 // without a leader it takes the newest directory of the other nodes.
@@ -24,11 +27,13 @@ func (t *Tracker) CatchUp(ctx context.Context) error {
 }
 
 // Run follows the directory until ctx ends. While no leader answers, it copies from the other nodes.
-func (t *Tracker) Run(ctx context.Context) {
+func (t *Tracker) Run(ctx context.Context) { t.followDirectory(ctx, t.saveSnapshot) }
+
+func (t *Tracker) followDirectory(ctx context.Context, save func(*Snapshot)) {
 	// A stalled disk must not delay the news of a revocation, so another goroutine saves.
 	changes := make(chan struct{}, 1)
 	var saver sync.WaitGroup
-	saver.Go(func() { t.saveChanges(changes) })
+	saver.Go(func() { t.saveChanges(changes, save) })
 	defer saver.Wait()
 	defer close(changes)
 	for knownRevision, isFailing := uint64(0), false; ctx.Err() == nil; {
@@ -48,13 +53,13 @@ func (t *Tracker) Run(ctx context.Context) {
 }
 
 // saveChanges saves the newest snapshot, if it is unsaved, after each element of changes and at their end.
-func (t *Tracker) saveChanges(changes <-chan struct{}) {
+func (t *Tracker) saveChanges(changes <-chan struct{}, save func(*Snapshot)) {
 	var saved *Snapshot
 	for isOpen := true; isOpen; {
 		_, isOpen = <-changes
 		if snapshot := t.GetSnapshot(); snapshot != saved {
 			saved = snapshot
-			t.saveSnapshot(snapshot)
+			save(snapshot)
 		}
 	}
 }
@@ -62,12 +67,35 @@ func (t *Tracker) saveChanges(changes <-chan struct{}) {
 func (t *Tracker) pollLeader(ctx context.Context, knownRevision uint64) (revision uint64, _ error) {
 	ctx, cancel := context.WithTimeout(ctx, protocol.PollTimeout+refreshTimeout)
 	defer cancel()
-	directory, err := t.client.GetDirectory(ctx, knownRevision)
+	directory, err := t.fetchDirectory(ctx, knownRevision)
 	if err != nil || directory.Revision == knownRevision {
 		return knownRevision, err
 	}
 	t.installDirectory(directory)
 	return directory.Revision, nil
+}
+
+// fetchDirectory is rpc.Client.GetDirectory, except that installDirectory records the key history.
+func (t *Tracker) fetchDirectory(ctx context.Context, knownRevision uint64) (*protocol.Directory, error) {
+	request := protocol.DirectoryRequest{KnownRevision: knownRevision}
+	directory, err := rpc.CallLeader(ctx, t.client, protocol.GetDirectory, request)
+	if err == nil {
+		updateProfile(func() { t.client.RecordCoordinators(directory.Coordinators) })
+	}
+	return &directory, err
+}
+
+// updateProfile leaves an update that a stalled disk blocks to finish in the background.
+func updateProfile(update func()) {
+	done := make(chan struct{})
+	go func() {
+		update()
+		close(done)
+	}()
+	select {
+	case <-done:
+	case <-time.After(profileUpdateTimeout):
+	}
 }
 
 // copyFromNodes needs no quorum, because every node holds a committed revision.
