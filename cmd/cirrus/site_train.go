@@ -54,9 +54,18 @@ func (f *fitFlags) trainSite(command *cobra.Command) error {
 	if err := site.CheckMembership(tableSchema.Name); err != nil {
 		return err
 	}
+	// A run that fits a reference keeps the lock, so that an overlapping run does not pay for another.
+	unlock, err := site.LockTraining(tableSchema.Name)
+	if err != nil {
+		return err
+	}
+	defer unlock()
 	options, err := f.planFit(site, tableSchema)
 	if err != nil {
 		return err
+	}
+	if options.ReferenceCost == (budget.Budget{}) {
+		unlock()
 	}
 	// Train checks again under the lock. This check only refuses before a long read.
 	status, err := site.GetBudget()

@@ -103,14 +103,14 @@ func (c *modelCache[Model]) loadModel(table string, id digest.Digest) (*chargedM
 			table,
 		)
 	} else if err != nil {
-		return nil, err
+		return nil, newUnreadableError(err)
 	}
 	loaded := &chargedModel[Model]{ArtifactInfo: artifact.ArtifactInfo, samplingSecret: artifact.SamplingSecret}
 	if loaded.schema, err = c.charges.site.LoadSchema(table); err != nil {
-		return nil, err
+		return nil, newUnreadableError(err)
 	}
 	if loaded.model, err = c.decode(loaded.schema, artifact.Model); err != nil {
-		return nil, err
+		return nil, newUnreadableError(err)
 	}
 	if err := c.charges.reconcileLedgers(c.ctx, artifact.ArtifactInfo); err != nil {
 		return nil, err
@@ -118,6 +118,9 @@ func (c *modelCache[Model]) loadModel(table string, id digest.Digest) (*chargedM
 	c.models.Add(id, loaded)
 	return loaded, nil
 }
+
+// newUnreadableError marks the failure to read a local file as a refusal, which a retry does not fix.
+func newUnreadableError(cause error) error { return protocol.NewError(protocol.CodeNotFound, "%v", cause) }
 
 // listNewestArtifacts returns each table's newest artifact of the given kind.
 func listNewestArtifacts(site *state.Site, kind protocol.ArtifactKind) (map[string]state.ArtifactInfo, error) {

@@ -76,7 +76,7 @@ func (s *Status) checkLocalState(ctx context.Context, site *state.Site) {
 	case err != nil:
 		s.addFinding(LevelFailure, "process", "%v", err)
 	case mode != exchangeclient.ModeActive:
-		s.addFinding(LevelWarning, "process", "the mode is %s; run 'cirrus site resume'", mode)
+		s.addFinding(LevelFailure, "process", "the mode is %s; run 'cirrus site resume'", mode)
 	default:
 		s.addFinding(LevelOK, "process", "running")
 	}

@@ -6,6 +6,7 @@ import (
 	"sync"
 
 	"cirrus.example/cirrus/internal/admin/health"
+	"cirrus.example/cirrus/internal/format/budget"
 	"cirrus.example/cirrus/internal/protocol"
 	"cirrus.example/cirrus/internal/site/state"
 	"cirrus.example/cirrus/internal/transport/rpc"
@@ -83,7 +84,7 @@ func (s *Status) checkTables(
 
 func (s *Status) checkTable(site *state.Site, table string, account protocol.Account, tableProblem string) {
 	subject := "table " + table
-	generators, err := site.ListArtifacts()
+	artifacts, err := site.ListArtifacts()
 	if err != nil {
 		s.addFinding(LevelFailure, subject, "%v", err)
 		return
@@ -93,20 +94,18 @@ func (s *Status) checkTable(site *state.Site, table string, account protocol.Acc
 		s.addFinding(LevelFailure, subject, "%v", err)
 		return
 	}
-	generators = slices.DeleteFunc(generators, func(artifact state.ArtifactInfo) bool {
-		return artifact.Kind != protocol.ArtifactGenerator || artifact.Table != table
-	})
+	_, references := selectArtifacts(site, artifacts, table, protocol.ArtifactReference, account, localCap)
+	if len(references) > 0 {
+		if _, err := site.LoadArtifact(references[len(references)-1].ID); err != nil {
+			s.addFinding(LevelFailure, subject, "this site scores no batch without its reference: %v", err)
+		}
+	}
+	generators, usable := selectArtifacts(site, artifacts, table, protocol.ArtifactGenerator, account, localCap)
 	if len(generators) == 0 {
 		s.addFinding(LevelWarning, subject, "no generator; run 'cirrus site check', then 'cirrus site train'")
 		return
 	}
 	newest := generators[len(generators)-1]
-	usable := slices.DeleteFunc(generators, func(generator state.ArtifactInfo) bool {
-		isCharged := slices.ContainsFunc(account.Charges, func(charge protocol.Charge) bool {
-			return charge.ArtifactID == generator.ID
-		})
-		return !isCharged && account.Spent.Add(generator.Cost).Exceeds(account.Cap.Min(localCap))
-	})
 	if len(usable) == 0 {
 		s.addFinding(LevelFailure, subject,
 			"no generator fits under the caps (%v); ask the operator to raise the exchange's, "+
@@ -114,7 +113,13 @@ func (s *Status) checkTable(site *state.Site, table string, account protocol.Acc
 		return
 	}
 	active := usable[len(usable)-1]
+	_, err = site.LoadSchema(table)
+	if err == nil {
+		_, err = site.LoadArtifact(active.ID)
+	}
 	switch blockReason := account.BlockedGenerators[active.ID.String()]; {
+	case err != nil:
+		s.addFinding(LevelFailure, subject, "%v", err)
 	case blockReason != "":
 		s.addFinding(LevelFailure, subject, "%s", blockReason)
 	case tableProblem != "":
@@ -125,4 +130,28 @@ func (s *Status) checkTable(site *state.Site, table string, account protocol.Acc
 	default:
 		s.addFinding(LevelOK, subject, "ready to publish")
 	}
+}
+
+// selectArtifacts returns the artifacts of one table and kind, and those of them that both caps cover.
+func selectArtifacts(
+	site *state.Site, artifacts []state.ArtifactInfo, table string, kind protocol.ArtifactKind,
+	account protocol.Account, localCap budget.Budget,
+) (selected, usable []state.ArtifactInfo) {
+	// An unreadable file fails the agent's reconciliation too, which reports it.
+	unconfirmed, _ := site.LoadUnconfirmedCharges(account.Charges)
+	for _, artifact := range artifacts {
+		if artifact.Kind != kind || artifact.Table != table {
+			continue
+		}
+		selected = append(selected, artifact)
+		isOwnCharge := func(charge protocol.Charge) bool { return charge.ArtifactID == artifact.ID }
+		total := account.Spent.Add(sumCosts(unconfirmed))
+		if !slices.ContainsFunc(unconfirmed, isOwnCharge) {
+			total = total.Add(artifact.Cost)
+		}
+		if slices.ContainsFunc(account.Charges, isOwnCharge) || !total.Exceeds(account.Cap.Min(localCap)) {
+			usable = append(usable, artifact)
+		}
+	}
+	return selected, usable
 }

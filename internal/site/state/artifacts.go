@@ -2,7 +2,9 @@ package state
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
+	"io/fs"
 	"os"
 	"slices"
 
@@ -18,6 +20,9 @@ const (
 	headerSuffix = ".header"
 	modelSuffix  = ".model"
 )
+
+// ErrArtifactCorrupt means that a model is missing, or is not the one to which its ID commits.
+var ErrArtifactCorrupt = errors.New("is corrupt (digest mismatch)")
 
 var headerFormat = codec.Format{Name: "site artifact", Version: 1}
 
@@ -146,16 +151,15 @@ func (s *Site) LoadArtifact(id digest.Digest) (*Artifact, error) {
 	if err := readRecord(s.getPath(artifactDirectory, id.String()+headerSuffix), headerFormat, &stored); err != nil {
 		return nil, err
 	}
+	// A missing model fails the comparison of digests.
 	model, err := os.ReadFile(s.getPath(artifactDirectory, id.String()+modelSuffix))
-	if err != nil {
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return nil, err
 	}
 	info := stored.describeArtifact()
 	if info.ID != id || digest.Sum(model) != stored.ModelDigest {
-		return nil, fmt.Errorf(
-			"artifact %s is corrupt (digest mismatch); restore it from a backup, or run 'cirrus site train'",
-			id,
-		)
+		return nil, fmt.Errorf("%s %s %w; restore it from a backup, or run 'cirrus site train --fit %s'",
+			info.Kind, id, ErrArtifactCorrupt, info.Kind)
 	}
 	return &Artifact{ArtifactInfo: info, SamplingSecret: stored.SamplingSecret, Model: model}, nil
 }

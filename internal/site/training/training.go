@@ -3,6 +3,7 @@
 package training
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 
@@ -25,12 +26,18 @@ type Options struct {
 // ComputeTotalCost returns what Train would charge.
 func (o Options) ComputeTotalCost() budget.Budget { return o.GeneratorCost.Add(o.ReferenceCost) }
 
-// HasReference reports whether site holds a reference for tableSchema.
+// HasReference reports whether site holds a reference for tableSchema, and the newest one is intact.
 func HasReference(site *state.Site, tableSchema *schema.Schema) (bool, error) {
 	artifacts, err := site.ListArtifacts()
-	return slices.ContainsFunc(artifacts, func(artifact state.ArtifactInfo) bool {
-		return artifact.Kind == protocol.ArtifactReference && artifact.SchemaDigest == tableSchema.Digest()
-	}), err
+	for _, artifact := range slices.Backward(artifacts) {
+		if artifact.Kind == protocol.ArtifactReference && artifact.SchemaDigest == tableSchema.Digest() {
+			if _, err = site.LoadArtifact(artifact.ID); errors.Is(err, state.ErrArtifactCorrupt) {
+				return false, nil
+			}
+			return err == nil, err
+		}
+	}
+	return false, err
 }
 
 // Train charges site, then fits a generator on the training patients of data and a reference on

@@ -1,0 +1,16 @@
+package state
+
+import (
+	"fmt"
+
+	"github.com/gofrs/flock"
+)
+
+// LockTraining waits until no other process holds the lock of table. Calling unlock twice is safe.
+func (s *Site) LockTraining(table string) (unlock func(), _ error) {
+	lock := flock.New(s.getPath(schemaDirectory, table+".lock"))
+	if err := lock.Lock(); err != nil {
+		return nil, fmt.Errorf("lock table %q: %w", table, err)
+	}
+	return func() { _ = lock.Unlock() }, nil // The lock also ends with the process.
+}
