@@ -208,3 +208,9 @@ Each entry says who found the bug, how it showed, its cause, the fix, and the te
 | [renewal-revives-key](renewal-revives-key.md) | A renewal invitation made a revoked key valid again |
 | [revoked-key-open-request](revoked-key-open-request.md) | A revoked key acted through a request that it had opened earlier |
 | [stalled-disk-suspension](stalled-disk-suspension.md) | A node with a stalled disk kept serving a suspended member |
+| [concurrent-first-trainings](concurrent-first-trainings.md) | Two overlapping first runs of `site train` each paid for a reference |
+| [corrupt-reference-unnoticed](corrupt-reference-unnoticed.md) | A corrupt reference stopped scoring unnoticed |
+| [reports-readable-by-agent](reports-readable-by-agent.md) | The networked process could read exact statistics |
+| [score-skips-pool](score-skips-pool.md) | `site score` silently skipped the pool while a table had no view |
+| [status-over-quota](status-over-quota.md) | `site status` exited 0 at a site that had used its quota |
+| [status-ready-but-cannot-publish](status-ready-but-cannot-publish.md) | `site status` exited 0 at a site that could not publish |

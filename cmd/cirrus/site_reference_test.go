@@ -32,7 +32,10 @@ func TestTrainReplacesACorruptReference(t *testing.T) {
 	artifacts, err := site.ListArtifacts()
 	require.NoError(t, err)
 	referenceID := artifacts[1].ID
-	require.NoError(t, os.WriteFile(filepath.Join(site.Directory(), "artifacts", referenceID.String()+".model"), nil, 0o600))
+	require.NoError(
+		t,
+		os.WriteFile(filepath.Join(site.Directory(), "artifacts", referenceID.String()+".model"), nil, 0o600),
+	)
 	options, err := flags.planFit(site, trainingSchema)
 	require.NoError(t, err)
 	require.NotZero(t, options.ReferenceCost)

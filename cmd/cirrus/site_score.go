@@ -41,8 +41,10 @@ func newSiteScoreCommand() *cobra.Command {
 			cli.PrintReport(command, results, func(text *cli.Text) { formatCheckResults(text, results) }),
 		)
 		if !slices.ContainsFunc(results, func(result agent.CheckResult) bool { return result.PoolStatistic != nil }) {
-			command.PrintErrln("note: no other site's batch was found and downloaded, so a fault of this site's records, " +
-				"such as swapped labels, is not checked; the log of 'cirrus site run' names a failed download")
+			command.PrintErrln(
+				"note: no other site's batch was found and downloaded, so a fault of this site's records, " +
+					"such as swapped labels, is not checked; the log of 'cirrus site run' names a failed download",
+			)
 		}
 		for _, result := range results {
 			if result.PoolStatistic != nil && *result.PoolStatistic > result.Threshold {

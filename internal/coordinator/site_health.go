@@ -9,9 +9,15 @@ import (
 
 func (s *Server) getPublishingProblems(
 	ctx context.Context,
-	_ protocol.Peer,
+	peer protocol.Peer,
 	_ protocol.Empty,
 ) (protocol.PublishingProblems, error) {
 	status, err := s.getLedgerStatus(ctx)
-	return health.FindPublishingProblems(&status), err
+	problems := health.FindPublishingProblems(&status)
+	for _, site := range status.Sites {
+		if site.Name == peer.Name {
+			problems.FreeQuotaBytes = new(max(site.QuotaBytes-site.StoredBytes, 0))
+		}
+	}
+	return problems, err
 }

@@ -120,7 +120,9 @@ func (c *modelCache[Model]) loadModel(table string, id digest.Digest) (*chargedM
 }
 
 // newUnreadableError marks the failure to read a local file as a refusal, which a retry does not fix.
-func newUnreadableError(cause error) error { return protocol.NewError(protocol.CodeNotFound, "%v", cause) }
+func newUnreadableError(cause error) error {
+	return protocol.NewError(protocol.CodeNotFound, "%v", cause)
+}
 
 // listNewestArtifacts returns each table's newest artifact of the given kind.
 func listNewestArtifacts(site *state.Site, kind protocol.ArtifactKind) (map[string]state.ArtifactInfo, error) {

@@ -6,6 +6,8 @@ import (
 	"sync"
 
 	"cirrus.example/cirrus/internal/admin/health"
+	"cirrus.example/cirrus/internal/format/batch"
+	"cirrus.example/cirrus/internal/format/batchfile"
 	"cirrus.example/cirrus/internal/format/budget"
 	"cirrus.example/cirrus/internal/protocol"
 	"cirrus.example/cirrus/internal/site/state"
@@ -65,7 +67,7 @@ func (s *Status) checkTables(
 			s.addFinding(LevelWarning, "table "+table.Name, "%v", err)
 			continue
 		}
-		s.checkTable(site, table.Name, account, problems.Tables[table.Name])
+		s.checkTable(site, table.Name, account, problems)
 		if membership := directory.GetMembership(&table); !membership.IsOpen() {
 			s.addFinding(LevelOK, "members of "+table.Name, "%d sites, at a colluder count of %d",
 				len(membership.Members), membership.ColluderCount)
@@ -82,7 +84,12 @@ func (s *Status) checkTables(
 	}
 }
 
-func (s *Status) checkTable(site *state.Site, table string, account protocol.Account, tableProblem string) {
+func (s *Status) checkTable(
+	site *state.Site,
+	table string,
+	account protocol.Account,
+	problems protocol.PublishingProblems,
+) {
 	subject := "table " + table
 	artifacts, err := site.ListArtifacts()
 	if err != nil {
@@ -113,7 +120,7 @@ func (s *Status) checkTable(site *state.Site, table string, account protocol.Acc
 		return
 	}
 	active := usable[len(usable)-1]
-	_, err = site.LoadSchema(table)
+	tableSchema, err := site.LoadSchema(table)
 	if err == nil {
 		_, err = site.LoadArtifact(active.ID)
 	}
@@ -122,8 +129,12 @@ func (s *Status) checkTable(site *state.Site, table string, account protocol.Acc
 		s.addFinding(LevelFailure, subject, "%v", err)
 	case blockReason != "":
 		s.addFinding(LevelFailure, subject, "%s", blockReason)
-	case tableProblem != "":
-		s.addFinding(LevelFailure, subject, "%s", tableProblem)
+	case problems.Tables[table] != "":
+		s.addFinding(LevelFailure, subject, "%s", problems.Tables[table])
+	case problems.FreeQuotaBytes != nil &&
+		*problems.FreeQuotaBytes < int64(batchfile.ComputeMaxViewSize(tableSchema, batch.DefaultRowCount)):
+		s.addFinding(LevelFailure, subject, "the %d bytes that remain of the site's quota may not hold a batch; "+
+			"ask the operator to run 'cirrus alliance set-cap --quota-gib'", *problems.FreeQuotaBytes)
 	case active.ID != newest.ID:
 		s.addFinding(LevelWarning, subject, "the newest generator is over a cap, so schedules use %.12s; "+
 			"pass it to 'cirrus site publish --generator'", active.ID)
