@@ -18,6 +18,9 @@ that existing tables have stored.
 scans (12 sites). Swapped, permuted and half-flipped labels and copied rows were all rejected, as were 13 of 14 lab triggers
 in 0.3% of the rows and 10 of 10 scan triggers in 0.1%. Weaker poison passes more often than at the floors.
 
-**Cost.** A table whose honest statistics exceed a ceiling would now have its batches rejected.
+**Cost.** A table whose honest statistics exceed a ceiling would now have its batches rejected. None of ten did, with 20
+sites each: Adult, general health, diabetes with two labels, sepsis, simulated labs and scans, MNIST, Medical MNIST and
+PneumoniaMNIST. The closest threshold was `label_noise` at its floor, and the most raised one 8.1 for `label_subgroup`,
+against a ceiling of 20. No threshold there changes.
 
 **Test.** `TestCalibrationCannotDisableLabelSignal`.

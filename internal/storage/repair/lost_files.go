@@ -85,6 +85,16 @@ func (s *lostFileSet) isDispensable(attempt protocol.Attempt) bool {
 	return s.files[attempt].isDispensable()
 }
 
+// countDegradedLosses counts the dispensable files of epoch whose re-encoding is due, and impossible.
+func (s *lostFileSet) countDegradedLosses(epoch uint64) (count int64) {
+	for _, file := range s.listFiles() {
+		if file.isDispensable() && file.layout.Epoch == epoch && erasure.IsDegraded(file.layout) {
+			count++
+		}
+	}
+	return count
+}
+
 // describeLostBatches names the batches that the operator has to recall, and how.
 func (s *lostFileSet) describeLostBatches() (descriptions []string) {
 	for _, file := range s.listFiles() {
@@ -96,7 +106,11 @@ func (s *lostFileSet) describeLostBatches() (descriptions []string) {
 		}
 	}
 	slices.Sort(descriptions)
-	return descriptions[:min(len(descriptions), maxReportedLostFileCount)]
+	if omittedCount := len(descriptions) - maxReportedLostFileCount; omittedCount > 0 {
+		return append(descriptions[:maxReportedLostFileCount], fmt.Sprintf(
+			"%d more batches have too few intact shards, and are listed as these are dealt with", omittedCount))
+	}
+	return descriptions
 }
 
 func (s *Service) monitorLostFiles(ctx context.Context) {

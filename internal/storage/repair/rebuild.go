@@ -19,7 +19,9 @@ import (
 // rebuildShard asks another node to compute the shard. That takes a whole file's bytes, which an
 // empty node would otherwise have to receive for every file of the pool.
 func (s *Service) rebuildShard(ctx context.Context, layout *protocol.Layout, shardIndex int) error {
-	if err := s.disk.CheckWritable(); err != nil {
+	// A corrupt shard's replacement frees as much space as it takes.
+	isReplaceable := s.disk.Contains(layout.Attempt) && s.store.GetHealth().HasReserve
+	if err := s.disk.CheckWritable(); err != nil && !isReplaceable {
 		return err
 	}
 	storeShard := func(shard []byte) error {

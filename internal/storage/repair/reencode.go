@@ -72,6 +72,13 @@ func (s *Service) reencodeRange(
 			return doneRevision, errors.Join(failure, err)
 		}
 		afterRevision = layouts[len(layouts)-1].Revision
+		for _, layout := range layouts {
+			// Only a file that a migration skipped has no slot for a node of its epoch.
+			if layout.Epoch == plan.Epoch && slices.Contains(plan.Nodes, s.name) &&
+				!slices.Contains(layout.Nodes, s.name) {
+				s.lostFiles.addCandidate(layout)
+			}
+		}
 		layouts = slices.DeleteFunc(layouts, func(layout *protocol.Layout) bool {
 			isImprovement := layout.Epoch < plan.Epoch ||
 				(layout.Epoch == plan.Epoch && layout.DataShardCount < plan.DataShardCount)

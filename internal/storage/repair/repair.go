@@ -3,6 +3,7 @@ package repair
 import (
 	"context"
 	"errors"
+	"fmt"
 	"io/fs"
 	"log/slog"
 	"math"
@@ -178,6 +179,9 @@ func (s *Service) repairShard(ctx context.Context, layout *protocol.Layout) erro
 	if !isReplaced && !s.store.VerifyLocalShard(layout, shardIndex) {
 		if err := s.rebuildShard(ctx, layout, shardIndex); err != nil {
 			return err
+		}
+		if !s.store.VerifyLocalShard(layout, shardIndex) {
+			return fmt.Errorf("the repaired shard of file %s does not read back from the disk", layout.FileDigest)
 		}
 		s.counters.repairedShards.Add(1)
 	}

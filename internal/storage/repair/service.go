@@ -90,11 +90,13 @@ func (s *Service) FindMissingShards(ctx context.Context) error {
 	return s.checkPresence(ctx)
 }
 
-// FillStatus sets the backlog and the counters of status.
+// FillStatus sets the backlog and the counters of status, and takes lost files out of its OutdatedLayoutCount.
 func (s *Service) FillStatus(ctx context.Context, status *protocol.StorageStatus) {
 	// Read first, so that the backlog includes what the counted passes found.
 	status.ScrubPassCount = s.counters.scrubPasses.Load()
 	status.MissingShardCount = s.repairs.countTasksExcept(s.lostFiles.isDispensable)
+	degradedLossCount := s.lostFiles.countDegradedLosses(s.members.GetSnapshot().StorageEpoch)
+	status.OutdatedLayoutCount = max(0, status.OutdatedLayoutCount-degradedLossCount)
 	status.LostBatches = s.lostFiles.describeLostBatches()
 	status.LostTileCount = s.countLostTiles(ctx)
 	status.CorruptShardCount = s.counters.corruptShards.Load()

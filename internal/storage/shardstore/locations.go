@@ -149,8 +149,9 @@ func (s *Store) indexRecords(records []record, end position) error {
 	return nil
 }
 
+// isIntact reads the medium, because the page cache may hold the bytes from before a corruption.
 func (s *Store) isIntact(found location, shardDigest uint64) bool {
-	shard, err := s.readShard(found, false)
+	shard, err := s.readShard(found, true)
 	return err == nil && erasure.ComputeShardDigest(shard) == shardDigest
 }
 
