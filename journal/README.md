@@ -214,3 +214,8 @@ Each entry says who found the bug, how it showed, its cause, the fix, and the te
 | [score-skips-pool](score-skips-pool.md) | `site score` silently skipped the pool while a table had no view |
 | [status-over-quota](status-over-quota.md) | `site status` exited 0 at a site that had used its quota |
 | [status-ready-but-cannot-publish](status-ready-but-cannot-publish.md) | `site status` exited 0 at a site that could not publish |
+| [full-node-repair](full-node-repair.md) | A full node never repaired a corrupt shard |
+| [lost-batch-count](lost-batch-count.md) | Status named ten lost batches, and did not say that there were more |
+| [lost-degraded-batch](lost-degraded-batch.md) | No node was healthy again after the recall of a lost, degraded batch |
+| [reading-ok-without-catalogs](reading-ok-without-catalogs.md) | Status called reading ok when every batch and tile was lost |
+| [repair-discarded](repair-discarded.md) | The repair of a corrupt shard was discarded |

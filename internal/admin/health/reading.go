@@ -17,6 +17,14 @@ func (o *observation) listReadingProblems() (problems []string) {
 			problems = append(problems, problem)
 		}
 	}
+	statuses := o.listStorageStatuses(protocol.MergeNodes(o.membership.StorageNodes, o.membership.NextStorageNodes))
+	if len(statuses) > 0 && !slices.ContainsFunc(statuses, o.hasCurrentCatalog) {
+		problems = append(
+			problems,
+			fmt.Sprintf("no storage node's catalog has reached version %d; check their links to "+
+				"the leader, or if most of their disks were lost, run 'cirrus alliance restore-tiles'", o.status.Version),
+		)
+	}
 	if len(problems) == 0 && o.status == nil {
 		problems = append(problems, "pinned versions are readable, but the latest is not, because no leader answers")
 	}
@@ -37,6 +45,11 @@ func (o *observation) listReadingProblems() (problems []string) {
 			"shards; bring back a lost disk, or run 'cirrus alliance restore-tiles'", lostTileCount))
 	}
 	return problems
+}
+
+// hasCurrentCatalog is false for a node that knows neither the newest files nor which of their shards it lacks.
+func (o *observation) hasCurrentCatalog(storage *protocol.StorageStatus) bool {
+	return o.status == nil || !storage.IsLagging || storage.Version >= o.status.Version
 }
 
 func (o *observation) describeShardShortage(members []protocol.Node) string {
@@ -68,7 +81,7 @@ func (o *observation) countRedundantReaders(members []protocol.Node) int {
 	statuses := o.listStorageStatuses(members)
 	completeCount := 0
 	for _, status := range statuses {
-		if status.MissingShardCount == 0 {
+		if status.MissingShardCount == 0 && o.hasCurrentCatalog(status) {
 			completeCount++
 		}
 	}
