@@ -18,3 +18,4 @@ unsafe direction.
 
 **Test.** `TestInventedChargesDoNotExhaustTheLocalCap`, `TestRestoredSiteRecognizesOnlyItsOwnCharges`,
 `TestAccountIsTrustedOnlyOnceAfterEachJoin`.
+`TestInventedChargesInTheFirstAccountAreIgnored` is expected to fail.

@@ -7,6 +7,7 @@ import (
 
 	"cirrus.example/cirrus/internal/format/digest"
 	"cirrus.example/cirrus/internal/protocol"
+	"cirrus.example/cirrus/test/knownissue"
 )
 
 func mergeAccount(t *testing.T, site *Site, restoreID int64, charges ...protocol.Charge) []protocol.Charge {
@@ -51,4 +52,9 @@ func TestHeaderWithoutASuffixKeepsItsID(t *testing.T) {
 		Salt, SamplingSecret      [32]byte
 	}{Charge: stored.Charge, Salt: stored.Salt}
 	require.Equal(t, digest.Sum(headerFormat.Marshal(earlier)), stored.computeID())
+}
+
+func TestInventedChargesInTheFirstAccountAreIgnored(t *testing.T) {
+	recognized := mergeAccount(t, createSite(t), 0, protocol.Charge{ArtifactID: generateSecret(), Cost: newCost(tenth)})
+	knownissue.ExpectFailure(t, func(t require.TestingT) { require.Empty(t, recognized) })
 }
