@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"sync"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -66,28 +67,20 @@ func newSitePublishCommand() *cobra.Command {
 		if request.GeneratorID, err = generator.resolveSiteID(site); err != nil {
 			return err
 		}
-		releases, err := publishBatches(command.Context(), site, request, *batchCount, *timeout)
+		warnOfOtherContent := sync.OnceFunc(func() {
+			command.PrintErrln("WARNING: an earlier command published other rows under this release ID, and its " +
+				"outcome follows. To publish from the present generator, choose a new --release-id.")
+		})
+		releases, err := publishBatches(command.Context(), site, request, *batchCount, *timeout, warnOfOtherContent)
 		if len(releases) == 0 {
 			return err
 		}
-		warnOfOtherContent(command, releases)
 		return errors.Join(
 			err,
 			cli.PrintReport(command, releases, func(text *cli.Text) { formatReleases(text, releases) }),
 		)
 	})
 	return command
-}
-
-// warnOfOtherContent also clears HasOtherContent, so that the report of a repeat equals the first one.
-func warnOfOtherContent(command *cobra.Command, releases []protocol.Release) {
-	if slices.ContainsFunc(releases, func(release protocol.Release) bool { return release.HasOtherContent }) {
-		command.PrintErrln("Warning: an earlier command published other rows under this release ID, and its outcome " +
-			"follows. To publish from the present generator, choose a new --release-id.")
-	}
-	for index := range releases {
-		releases[index].HasOtherContent = false
-	}
 }
 
 func formatReleaseID(firstID string, batchIndex int) string {
@@ -100,6 +93,7 @@ func formatReleaseID(firstID string, batchIndex int) string {
 // publishBatches returns the acknowledged releases. It starts no batch after a refusal or rejection.
 func publishBatches(
 	ctx context.Context, site *state.Site, request agent.PublishRequest, batchCount int, timeout time.Duration,
+	warnOfOtherContent func(),
 ) ([]protocol.Release, error) {
 	client, err := exchangeclient.OpenActive(site)
 	if err != nil {
@@ -130,14 +124,16 @@ func publishBatches(
 				isNotReady,
 				func() (protocol.Release, error) {
 					return retryOverloaded(groupContext, deadline, func() (protocol.Release, error) {
-						return control.PublishBatch(batchContext, batchRequest)
+						acknowledgement, err := control.RequestAcknowledgement(batchContext, batchRequest)
+						if acknowledgement.HasOtherContent {
+							warnOfOtherContent()
+						}
+						return acknowledgement.Release, err
 					})
 				},
 			)
 			if err == nil {
-				hasOtherContent := releases[index].HasOtherContent
 				releases[index], err = client.WaitForVerdict(batchContext, releases[index])
-				releases[index].HasOtherContent = hasOtherContent
 			} else if protocol.GetCode(err) == protocol.CodeOutcomeUnknown || batchContext.Err() != nil {
 				releases[index] = findRelease(ctx, client, batchRequest)
 			}

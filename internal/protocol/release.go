@@ -108,9 +108,6 @@ type Release struct {
 	Version int64 `json:"version,omitempty"`
 	// TimeMs is the leader's clock at the registration, in Unix milliseconds.
 	TimeMs int64 `json:"time_ms"`
-	// HasOtherContent is set by a site that answers a request with the release of an earlier one, because
-	// its ID is used and its rows cannot be drawn again.
-	HasOtherContent bool `json:"has_other_content,omitempty"`
 }
 
 // ReleaseRequest names a release of the caller.

@@ -33,7 +33,13 @@ type Control struct{ Directory string }
 // PublishBatch returns the release once the exchange has acknowledged it. The agent retries
 // across failovers; after an error for which protocol.IsTransient is true, repeat the request.
 func (c Control) PublishBatch(ctx context.Context, request PublishRequest) (protocol.Release, error) {
-	return callAgent[protocol.Release](ctx, c, publishPath, request)
+	acknowledgement, err := c.RequestAcknowledgement(ctx, request)
+	return acknowledgement.Release, err
+}
+
+// RequestAcknowledgement is PublishBatch, and also tells whether the release stems from an earlier request.
+func (c Control) RequestAcknowledgement(ctx context.Context, request PublishRequest) (Acknowledgement, error) {
+	return callAgent[Acknowledgement](ctx, c, publishPath, request)
 }
 
 // PreviewBatch screens a sample locally, without publishing it.

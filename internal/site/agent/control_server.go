@@ -80,9 +80,9 @@ func (a *agent) newControlRouter() http.Handler {
 	router.Handle(
 		publishPath,
 		rpc.NewCallHandler(
-			func(ctx context.Context, _ protocol.Peer, request PublishRequest) (protocol.Release, error) {
-				return runInSession(ctx, a, func(ctx context.Context, current *session) (protocol.Release, error) {
-					return current.publisher.publishBatch(ctx, request, false)
+			func(ctx context.Context, _ protocol.Peer, request PublishRequest) (Acknowledgement, error) {
+				return runInSession(ctx, a, func(ctx context.Context, current *session) (Acknowledgement, error) {
+					return current.publisher.requestAcknowledgement(ctx, request, false)
 				})
 			},
 		),

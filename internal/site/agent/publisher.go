@@ -44,6 +44,13 @@ type PublishRequest struct {
 	isScheduled bool
 }
 
+// Acknowledgement answers a PublishRequest.
+type Acknowledgement struct {
+	protocol.Release
+	// HasOtherContent reports that an earlier request used the release ID, for rows that this one cannot draw.
+	HasOtherContent bool `json:"has_other_content,omitempty"`
+}
+
 // publisher stores no batch between attempts: the rows follow from the generator and the release
 // ID, and the exchange's ledger decides which attempt counts. See journal/publish-without-spool.md.
 type publisher struct {
@@ -69,11 +76,20 @@ func (p *publisher) publishBatch(
 	ctx context.Context,
 	request PublishRequest,
 	isCalibration bool,
-) (release protocol.Release, err error) {
+) (protocol.Release, error) {
+	acknowledgement, err := p.requestAcknowledgement(ctx, request, isCalibration)
+	return acknowledgement.Release, err
+}
+
+func (p *publisher) requestAcknowledgement(
+	ctx context.Context,
+	request PublishRequest,
+	isCalibration bool,
+) (acknowledgement Acknowledgement, err error) {
 	defer func() { publishCounter.WithLabelValues(rpc.GetResultLabel(err)).Inc() }()
 	request.RowCount = cmp.Or(request.RowCount, batch.DefaultRowCount)
 	if request.RowCount < 1 || request.RowCount > batch.MaxRowCount {
-		return release, protocol.NewError(
+		return acknowledgement, protocol.NewError(
 			protocol.CodeInvalid,
 			"row_count is %d; expected 1 to %d",
 			request.RowCount,
@@ -81,22 +97,21 @@ func (p *publisher) publishBatch(
 		)
 	}
 	if err := protocol.ValidateIdentifier("release_id", request.ReleaseID); err != nil {
-		return release, err
+		return acknowledgement, err
 	}
-	release, err = p.submitBatch(ctx, request, isCalibration)
+	acknowledgement.Release, err = p.submitBatch(ctx, request, isCalibration)
 	if slices.Contains(generatorRefusals, protocol.GetCode(err)) {
 		// A retry after retraining or an upgrade has other rows, or a generator that it cannot
 		// use, but is the same request.
 		first, lookupError := p.exchange.GetRelease(ctx, request.ReleaseID)
 		if protocol.IsTransient(lookupError) {
-			return first, lookupError
+			return acknowledgement, lookupError
 		}
 		if lookupError == nil && first.IsCalibration == isCalibration && request.MatchesRelease(first) {
-			first.HasOtherContent = true
-			return first, nil
+			return Acknowledgement{Release: first, HasOtherContent: true}, nil
 		}
 	}
-	return release, err
+	return acknowledgement, err
 }
 
 func (p *publisher) submitBatch(

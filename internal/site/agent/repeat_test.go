@@ -31,14 +31,13 @@ func TestRefusedRepeatReturnsTheFirstOutcomeAndSaysSo(t *testing.T) {
 	first := protocol.Release{State: protocol.StateAccepted, Manifest: protocol.Manifest{
 		ReleaseID: "monday", Table: testGenerator.Table, GeneratorID: testGenerator.ID, RowCount: 1,
 	}}
-	expected := first
-	expected.HasOtherContent = true
+	expected := Acknowledgement{Release: first, HasOtherContent: true}
 	for _, code := range []protocol.Code{protocol.CodeConflict, protocol.CodeForbidden, protocol.CodeOverQuota} {
 		p := newTestPublisher(t, refusingExchange{code, first}, nil)
 		request := PublishRequest{Table: first.Table, GeneratorID: first.GeneratorID, ReleaseID: "monday", RowCount: 1}
-		release, err := p.publishBatch(t.Context(), request, false)
+		actual, err := p.requestAcknowledgement(t.Context(), request, false)
 		require.NoError(t, err, code)
-		require.Equal(t, expected, release)
+		require.Equal(t, expected, actual)
 
 		request.ReleaseID = "tuesday"
 		_, err = p.publishBatch(t.Context(), request, false)
