@@ -55,6 +55,8 @@ func prepareCommands(command *cobra.Command, hasStarted *bool) {
 	if command.Args == nil {
 		command.Args = cobra.NoArgs
 	}
+	command.Flags().VisitAll(makeIntegerFlagDecimal)
+	command.PersistentFlags().VisitAll(makeIntegerFlagDecimal)
 	run := command.RunE
 	command.RunE = func(command *cobra.Command, arguments []string) error {
 		if run == nil {
