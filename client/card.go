@@ -99,7 +99,9 @@ func (v *Version) BuildCards(ctx context.Context, tables []string) (cards []*Car
 }
 
 func (c *Card) addTotals(ctx context.Context, view *View) error {
-	summary, err := callStorage(ctx, view.Version.client, protocol.SummarizeTable, view.batches)
+	request := view.batches
+	request.MinLogSize = view.minLogSize
+	summary, err := callStorage(ctx, view.Version.client, protocol.SummarizeTable, request)
 	if err != nil {
 		return err
 	}

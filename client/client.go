@@ -31,6 +31,7 @@ import (
 	"golang.org/x/mod/sumdb/note"
 	"golang.org/x/mod/sumdb/tlog"
 	"golang.org/x/sync/singleflight"
+	"golang.org/x/time/rate"
 
 	"cirrus.example/cirrus/internal/format/poollog"
 	"cirrus.example/cirrus/internal/format/schema"
@@ -75,11 +76,12 @@ type Client struct {
 	// schemas maps a table's name to its *Schema.
 	schemas sync.Map
 
-	stop                context.CancelFunc
-	background          sync.WaitGroup
-	slowCalls           chan struct{}
-	addressCalls        singleflight.Group
-	unknownModelWarning sync.Once
+	stop                 context.CancelFunc
+	background           sync.WaitGroup
+	slowCalls            chan struct{}
+	addressCalls         singleflight.Group
+	unknownModelWarning  sync.Once
+	unknownRecallWarning rate.Sometimes
 
 	mutex sync.Mutex
 	saved savedState
@@ -93,7 +95,7 @@ type Option func(*Client)
 // WithDiskCache keeps up to capacity bytes of models and published batches in directory, which
 // processes may share. If it is not writable, every read downloads.
 func WithDiskCache(directory string, capacity int64) Option {
-	return func(c *Client) { c.files = diskcache.New(directory, capacity) }
+	return func(c *Client) { c.files = diskcache.OpenShared(directory, capacity) }
 }
 
 // Open loads the profile directory of any member. The caller must call Close.
@@ -103,6 +105,7 @@ func Open(profileDirectory string, options ...Option) (*Client, error) {
 		return nil, err
 	}
 	client := &Client{rpc: rpcClient, nodes: transfer.NewNodes(rpcClient), slowCalls: make(chan struct{}, 1)}
+	client.unknownRecallWarning.Interval = time.Hour
 	for _, option := range options {
 		option(client)
 	}
@@ -141,7 +144,31 @@ func (c *Client) GetPoolID() string { return c.rpc.Identity.PoolVerifier.Name() 
 // GetLatest pins the newest version. It includes every batch accepted before the call.
 func (c *Client) GetLatest(ctx context.Context) (*Version, error) { return c.WaitForVersion(ctx, 0) }
 
-// GetLatestWithModel is WaitForLatest for one table. It logs a warning if the wait times out.
+// withOptionalTimeout leaves at least half of the time to ctx's deadline for the calls that are required.
+func withOptionalTimeout(ctx context.Context) (context.Context, context.CancelFunc) {
+	timeout := optionalCallTimeout
+	if deadline, hasDeadline := ctx.Deadline(); hasDeadline {
+		timeout = min(timeout, time.Until(deadline)/2)
+	}
+	return context.WithTimeout(ctx, timeout)
+}
+
+func (c *Client) getLatestIfAvailable(ctx context.Context) (*Version, error) {
+	ctx, cancel := withOptionalTimeout(ctx)
+	defer cancel()
+	return c.GetLatest(ctx)
+}
+
+// FindNewestNumber returns the number of the latest version or, if no leader answers within 2 seconds, of the
+// newest one that the profile has verified.
+func (c *Client) FindNewestNumber(ctx context.Context) (int64, error) {
+	if _, err := c.getLatestIfAvailable(ctx); err != nil && !errors.Is(err, ErrUnavailable) {
+		return 0, err
+	}
+	return c.getTrustedTree().N, nil
+}
+
+// GetLatestWithModel is WaitForLatest for one table. It logs a warning if the model is not up to date.
 func (c *Client) GetLatestWithModel(ctx context.Context, table string) (*Version, error) {
 	version, pendingTables, err := c.WaitForLatest(ctx, []string{table})
 	if len(pendingTables) > 0 {
@@ -151,7 +178,7 @@ func (c *Client) GetLatestWithModel(ctx context.Context, table string) (*Version
 }
 
 // WaitForLatest is GetLatest for a reader of the consensus views of tables. It first waits as WaitForModel does,
-// and returns the tables whose wait timed out.
+// and returns the tables whose wait timed out or whose refit fails.
 func (c *Client) WaitForLatest(
 	ctx context.Context,
 	tables []string,
@@ -160,6 +187,7 @@ func (c *Client) WaitForLatest(
 	for {
 		// A model can be withdrawn after its wait. A version up to checkedNumber lacks one only if no refit helps.
 		checkedNumbers := make([]int64, len(tables))
+		var blockedTables []string
 		for position, table := range tables {
 			pending, err := c.waitForModel(ctx, table, deadline)
 			if err != nil {
@@ -168,15 +196,17 @@ func (c *Client) WaitForLatest(
 			checkedNumbers[position] = pending.Version
 			if slices.Contains(pending.Tables, table) {
 				pendingTables = append(pendingTables, table)
+			} else if slices.Contains(pending.BlockedTables, table) {
+				blockedTables = append(blockedTables, table)
 			}
 		}
 		if version, err = c.GetLatest(ctx); err != nil || len(pendingTables) > 0 {
-			return version, pendingTables, err
+			return version, append(pendingTables, blockedTables...), err
 		}
 		if isWithdrawn, err := version.withdrawsModelAfter(ctx, tables, checkedNumbers); err != nil {
 			return nil, nil, err
 		} else if !isWithdrawn || time.Now().After(deadline) {
-			return version, nil, nil
+			return version, blockedTables, nil
 		}
 	}
 }
@@ -208,7 +238,7 @@ func (v *Version) withdrawsModelAfter(ctx context.Context, tables []string, numb
 // after a site's first batch, a suspension or a recall. It reports whether the model is then up to date.
 func (c *Client) WaitForModel(ctx context.Context, table string) (bool, error) {
 	pending, err := c.waitForModel(ctx, table, time.Now().Add(modelTimeout))
-	return err == nil && !slices.Contains(pending.Tables, table), err
+	return err == nil && !slices.Contains(slices.Concat(pending.Tables, pending.BlockedTables), table), err
 }
 
 func (c *Client) waitForModel(ctx context.Context, table string, deadline time.Time) (protocol.PendingModels, error) {
@@ -253,9 +283,7 @@ func (c *Client) WaitForVersion(ctx context.Context, minNumber int64) (*Version,
 func (c *Client) OpenVersion(ctx context.Context, number int64) (*Version, error) {
 	if number > c.getTrustedTree().N {
 		// Only the leader can tell a version that does not exist from a lagging storage node.
-		latestContext, cancel := context.WithTimeout(ctx, optionalCallTimeout)
-		latest, err := c.GetLatest(latestContext)
-		cancel()
+		latest, err := c.getLatestIfAvailable(ctx)
 		if err == nil && latest.Number < number {
 			return nil, protocol.NewError(
 				protocol.CodeNotFound,
@@ -272,7 +300,7 @@ func (c *Client) OpenVersion(ctx context.Context, number int64) (*Version, error
 func (c *Client) openKnownVersion(ctx context.Context, number int64) (*Version, error) {
 	version, err := c.fetchVersion(ctx, func(knownVersion int64) (protocol.CheckpointResponse, error) {
 		request := protocol.CheckpointRequest{Version: number, KnownVersion: knownVersion}
-		response, err := callStorage(ctx, c, protocol.GetCheckpoint, request)
+		response, err := callCacheOrStorage(ctx, c, protocol.GetCheckpoint, request)
 		if err != nil {
 			return response, fmt.Errorf("open version %d: %w", number, err)
 		}

@@ -22,8 +22,19 @@ const (
 	slowCallTime = protocol.PollTimeout + time.Second
 )
 
-// callStorage makes a call at the cache or at any storage node.
+// callStorage makes a call at any storage node. A member runs the cache, and could forge the answer.
 func callStorage[Request, Response any](
+	ctx context.Context, c *Client, endpoint protocol.Endpoint[Request, Response], request Request,
+) (Response, error) {
+	return runTransfer(
+		ctx,
+		c,
+		func() (Response, error) { return transfer.CallStorage(ctx, c.nodes, endpoint, request) },
+	)
+}
+
+// callCacheOrStorage makes a call whose answer the caller verifies.
+func callCacheOrStorage[Request, Response any](
 	ctx context.Context, c *Client, endpoint protocol.Endpoint[Request, Response], request Request,
 ) (Response, error) {
 	return runTransfer(ctx, c, func() (Response, error) { return transfer.CallAny(ctx, c.nodes, endpoint, request) })
@@ -57,11 +68,44 @@ func (c *Client) waitForAddresses(ctx context.Context) error {
 			if len(c.getDirectory().StorageNodes) > 0 {
 				return nil, nil
 			}
-			return nil, c.askCoordinators(context.WithoutCancel(ctx))
+			err := c.askCoordinators(context.WithoutCancel(ctx))
+			if protocol.IsTransient(err) && c.rpc.Identity.Cache != "" &&
+				c.askCache(context.WithoutCancel(ctx)) == nil {
+				return nil, nil
+			}
+			return nil, err
 		})
 		return nil, err
 	})
 	return classifyFailure(err)
+}
+
+// askCache takes only addresses from the cache, because a storage node proves its role in the TLS handshake.
+func (c *Client) askCache(ctx context.Context) error {
+	ctx, cancel := context.WithTimeout(ctx, directoryTimeout)
+	defer cancel()
+	directory, err := transfer.CallAny(ctx, c.nodes, protocol.GetReaderDirectory, protocol.ReaderDirectoryRequest{})
+	if err != nil {
+		return err
+	}
+	nodes := transfer.NewNodes(c.rpc)
+	defer nodes.Close()
+	nodes.SetAddresses(rpc.ListAddresses(directory.StorageNodes))
+	directory, err = transfer.CallStorage(ctx, nodes, protocol.GetReaderDirectory, protocol.ReaderDirectoryRequest{})
+	if err == nil {
+		c.installDirectory(directory)
+	}
+	return err
+}
+
+// SaveAddresses records the storage nodes in a new profile, so that its first read needs no coordinator.
+func SaveAddresses(ctx context.Context, profileDirectory string) error {
+	c, err := Open(profileDirectory)
+	if err != nil {
+		return err
+	}
+	defer c.Close()
+	return c.askCoordinators(ctx)
 }
 
 // askCoordinators installs the directory of the first coordinator that answers. It need not be the leader.

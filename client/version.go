@@ -62,7 +62,7 @@ func (v *Version) GetEntry(ctx context.Context, index int64) (*Entry, error) {
 // extendPage downloads only the entries that follow prefix.
 func (v *Version) extendPage(ctx context.Context, pageIndex int64, prefix *page) (*page, error) {
 	request := protocol.PageRequest{Version: v.Number, Start: pageIndex*protocol.PageSize + int64(len(prefix.entries))}
-	response, err := callStorage(ctx, v.client, protocol.GetPage, request)
+	response, err := callCacheOrStorage(ctx, v.client, protocol.GetPage, request)
 	if err != nil {
 		return nil, fmt.Errorf("read the log of version %d: %w", v.Number, err)
 	}
@@ -81,7 +81,7 @@ func (v *Version) extendPage(ctx context.Context, pageIndex int64, prefix *page)
 // GetEntries is GetEntry for scattered indexes. It downloads no whole page.
 func (v *Version) GetEntries(ctx context.Context, indexes []int64) ([]*Entry, error) {
 	return lookUpAll(indexes, func(chunk []int64) ([]*Entry, error) {
-		proven, err := callStorage(
+		proven, err := callCacheOrStorage(
 			ctx,
 			v.client,
 			protocol.GetEntries,

@@ -80,6 +80,8 @@ type View struct {
 
 	batches     protocol.BatchSelection
 	description protocol.BatchDescription
+	// minLogSize is the latest version at the time of the description, or zero if that was unknown.
+	minLogSize int64
 }
 
 // OpenView returns a view of all of table.
@@ -115,8 +117,7 @@ func (v *View) loadDescription(ctx context.Context) (err error) {
 			return err
 		}
 	}
-	request := protocol.DescriptionRequest{BatchSelection: v.batches, MaxBatchCount: v.MaxBatchCount}
-	description, err := callStorage(ctx, v.Version.client, protocol.DescribeBatches, request)
+	description, err := v.describeSelection(ctx)
 	if err != nil {
 		return err
 	}
@@ -182,17 +183,6 @@ func (v *Version) withdrawsPublishedBatches(ctx context.Context) (bool, error) {
 	}
 	last, err := v.GetEntries(ctx, []int64{v.Number - 1})
 	return err == nil && last[0].Format >= protocol.EntryFormat, err
-}
-
-// getRecalls returns the entries at the sorted indexes, which may lie after the version.
-func (v *Version) getRecalls(ctx context.Context, indexes []int64) (_ []*Entry, err error) {
-	containing := v
-	if len(indexes) > 0 && slices.Max(indexes) >= v.Number {
-		if containing, err = v.client.openKnownVersion(ctx, slices.Max(indexes)+1); err != nil {
-			return nil, err
-		}
-	}
-	return containing.GetEntries(ctx, indexes)
 }
 
 // getModel returns the entry of the version's consensus model, or ErrNotReady.

@@ -52,6 +52,8 @@ func (r PendingModelsRequest) IsLongPoll() bool { return r.Wait }
 // newest one is missing, is unsafe or has other publishers. The exchange is about to refit them.
 type PendingModels struct {
 	Tables []string `json:"tables"`
+	// BlockedTables would be in Tables, but their fit fails or cannot be stored. Their earlier model is served.
+	BlockedTables []string `json:"blocked_tables,omitempty"`
 	// Version is that of the request, or else the latest.
 	Version int64 `json:"version"`
 	// Problems maps a table that has batches to the cause for which its consensus view is not

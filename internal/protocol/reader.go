@@ -83,10 +83,12 @@ type BatchSelection struct {
 	Sites []string `json:"sites,omitempty"`
 	// OmitsRecalled leaves out the batches that Version recalls.
 	OmitsRecalled bool `json:"omits_recalled,omitempty"`
+	// MinLogSize is the version whose recalls the answer must include. It selects nothing.
+	MinLogSize int64 `json:"min_log_size,omitempty"`
 }
 
 // GetVersion returns the version that a server needs for a request that embeds s.
-func (s BatchSelection) GetVersion() int64 { return s.Version }
+func (s BatchSelection) GetVersion() int64 { return max(s.Version, s.MinLogSize) }
 
 // DescriptionRequest asks about the first MaxBatchCount selected batches, or about all if that is zero.
 type DescriptionRequest struct {

@@ -2,6 +2,7 @@ package storage_test
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"io"
 	"net"
@@ -23,17 +24,30 @@ import (
 	"cirrus.example/cirrus/internal/transport/rpc"
 )
 
+var errWithheld error = protocol.NewError(protocol.CodeUnavailable, "the proxy withholds the response")
+
 // editFunc returns the body of the response to path. The storage node's is nil if it refused.
 type editFunc func(path string, body []byte) []byte
 
 // openPoolThroughCache returns a client whose cache edits each response of the first storage node.
 func (c *testCluster) openPoolThroughCache(edit editFunc) *client.Client {
-	cache := c.JoinMember("cache", protocol.RoleCache)
+	c.setReaderCache(c.startProxy(c.JoinMember("cache", protocol.RoleCache), edit))
+	return c.openPool()
+}
+
+func (c *testCluster) setReaderCache(address string) {
+	profile := c.reader.Identity.Profile
+	profile.Cache = address
+	require.NoError(c.t, pki.SaveProfile(c.GetProfileDirectory("reader"), profile))
+}
+
+// startProxy returns the address of a server with the identity of member, which edits the first node's responses.
+func (c *testCluster) startProxy(member *rpc.Client, edit editFunc) string {
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	require.NoError(c.t, err)
 	forward := http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 		var body []byte
-		response, err := cache.Send(
+		response, err := member.Send(
 			request.Context(),
 			request.Method,
 			c.nodes[0].Address,
@@ -47,19 +61,16 @@ func (c *testCluster) openPoolThroughCache(edit editFunc) *client.Client {
 		}
 		body = edit(request.URL.Path, body)
 		if body == nil {
-			rpc.WriteError(writer, err)
+			rpc.WriteError(writer, cmp.Or(err, errWithheld))
 			return
 		}
 		writer.Header().Set(protocol.DigestHeader, digest.Sum(body).String())
 		http.ServeContent(writer, request, "", time.Time{}, bytes.NewReader(body))
 	})
 	c.startServer(func(ctx context.Context, listener net.Listener) error {
-		return rpc.Serve(ctx, listener, cache.Identity.NewServerTLSConfig(), forward)
+		return rpc.Serve(ctx, listener, member.Identity.NewServerTLSConfig(), forward)
 	}, listener)
-	profile := c.reader.Identity.Profile
-	profile.Cache = listener.Addr().String()
-	require.NoError(c.t, pki.SaveProfile(c.GetProfileDirectory("reader"), profile))
-	return c.openPool()
+	return listener.Addr().String()
 }
 
 func TestReaderDetectsWhatItsCacheForges(t *testing.T) {
@@ -81,7 +92,7 @@ func TestReaderDetectsWhatItsCacheForges(t *testing.T) {
 		return body
 	})
 	readSecondBatch := func() ([]byte, error) {
-		version, err := pool.GetLatest(t.Context())
+		version, err := pool.OpenVersion(t.Context(), view.Version.Number)
 		if err != nil {
 			return nil, err
 		}
@@ -98,13 +109,9 @@ func TestReaderDetectsWhatItsCacheForges(t *testing.T) {
 		}
 		return view.ReadBatch(t.Context(), listed[1], nil)
 	}
-	encodeLocation := func(rowCount int64) string {
-		return string(codec.Marshal(protocol.BatchLocation{Index: batches[0].Index, RowCount: rowCount}))
-	}
 	for _, f := range []forgery{
-		{"get-latest", "cirrus-", "forged-"},
+		{"get-checkpoint", "cirrus-", "forged-"},
 		{"get-entries", view.Model.FileDigest.String(), batches[0].FileDigest.String()},
-		{"locate-batches", encodeLocation(int64(batches[0].RowCount)), encodeLocation(1000)},
 		{"get-page", batches[1].FileDigest.String(), batches[0].FileDigest.String()},
 	} {
 		current.Store(&f)
@@ -136,8 +143,8 @@ func TestExchangeRendersAModelOfALaterRelease(t *testing.T) {
 	record.Version += 100
 	c.registerModelFile(known.Model, filecache.NewFile(codec.Marshal(record)))
 
-	// The cache stands in for a node that knows the format.
-	pool = c.openPoolThroughCache(func(path string, body []byte) []byte {
+	// The proxy stands in for a node that knows the format.
+	pool = c.openPoolThroughNode(func(path string, body []byte) []byte {
 		if strings.Contains(path, "/views/") {
 			return expected
 		}

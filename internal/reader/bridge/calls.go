@@ -94,6 +94,8 @@ func (h *handler) answerViewRequest(
 			description.ModelDigest = view.Model.FileDigest.String()
 		}
 		result = description
+	case "list_warnings":
+		result = h.refreshView(ctx, view, r).ListWarnings()
 	case "list_batches":
 		result, err = collectFirst(view.ListBatchesFrom(ctx, r.Start), r.Count)
 	case "locate_batches":

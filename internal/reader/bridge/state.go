@@ -4,6 +4,7 @@ import (
 	"context"
 	"encoding/json"
 	"fmt"
+	"log/slog"
 	"sync"
 	"time"
 
@@ -20,6 +21,7 @@ const (
 	// A parent's worker processes each read the same two windows of eight batches, at about the same time.
 	maxSharedCount = 16
 	sharedLifetime = 10 * time.Second
+	refreshTimeout = 5 * time.Second
 )
 
 // session names one opening of a profile. A new ID loads the profile again.
@@ -111,6 +113,18 @@ func (s *state) getView(ctx context.Context, r *request, isFresh bool) (*client.
 		s.views.Add(key, view)
 	}
 	return view, err
+}
+
+// refreshView returns view with the newest recalls. A failure does not stop a job that can read from its cache.
+func (s *state) refreshView(ctx context.Context, view *client.View, r *request) *client.View {
+	ctx, cancel := context.WithTimeout(ctx, refreshTimeout)
+	defer cancel()
+	refreshed, err := s.getView(ctx, r, true)
+	if err != nil {
+		slog.Warn("the check for new recalls failed", "error", err)
+		return view
+	}
+	return refreshed
 }
 
 // readSharedRows is view.ReadRows for a batch that other requests are about to read too.

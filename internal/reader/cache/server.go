@@ -12,6 +12,7 @@ import (
 	"os"
 	"path/filepath"
 	"sync"
+	"time"
 
 	"github.com/hashicorp/golang-lru/v2/expirable"
 
@@ -29,8 +30,6 @@ import (
 
 const (
 	maxResponseCount = 1024
-	// reservedFileSize is reserved for a download, whose size is unknown. It fits a scan batch.
-	reservedFileSize = 16 << 20
 	noExpiry         = 0
 )
 
@@ -172,5 +171,31 @@ func (s *Server) serveFile(writer http.ResponseWriter, request *http.Request, _ 
 		content, err := s.readFile(ctx, fileDigest)
 		return filecache.File{Content: content, Digest: fileDigest}, err
 	}
-	return s.memory.ServeFile(writer, request, filecache.Request{Key: fileDigest, Size: reservedFileSize, Load: load})
+	size, err := s.findFileSize(request.Context(), writer, fileDigest)
+	if err != nil {
+		return err
+	}
+	writer = progressWriter{writer, s.nodes, time.Now()}
+	return s.memory.ServeFile(writer, request, filecache.Request{Key: fileDigest, Size: size, Load: load})
+}
+
+// findFileSize returns the memory to reserve for a file. It asks a storage node only for one that is not cached.
+func (s *Server) findFileSize(
+	ctx context.Context,
+	writer http.ResponseWriter,
+	fileDigest digest.Digest,
+) (int64, error) {
+	if size, isCached := s.memory.GetSize(fileDigest); isCached {
+		return size, nil
+	}
+	if size, isCached := s.disk.GetFileSize(fileDigest); isCached {
+		return size, nil
+	}
+	// This extends the reader's stall timeout for the call, which may share a slow link with downloads.
+	writer.WriteHeader(http.StatusContinue)
+	entry, err := s.findEntry(ctx, fileDigest)
+	if err != nil {
+		return 0, err
+	}
+	return entry.FileSize, nil
 }

@@ -23,6 +23,10 @@ func (s *Server) serveView(writer http.ResponseWriter, request *http.Request, _ 
 	if err := errors.Join(modelError, fileError); err != nil {
 		return err
 	}
+	size, err := s.estimateRenderMemory(request.Context(), fileDigest)
+	if err != nil {
+		return err
+	}
 	load := func(ctx context.Context) (filecache.File, error) {
 		content, err := s.renderView(ctx, modelDigest, fileDigest)
 		if errors.Is(err, viewrender.ErrUnknownModel) {
@@ -31,7 +35,20 @@ func (s *Server) serveView(writer http.ResponseWriter, request *http.Request, _ 
 		return filecache.NewFile(content), err
 	}
 	key := viewrender.ComputeSeed(modelDigest, fileDigest)
-	return s.memory.ServeFile(writer, request, filecache.Request{Key: key, Size: reservedFileSize, Load: load})
+	return s.memory.ServeFile(writer, request, filecache.Request{Key: key, Size: size, Load: load})
+}
+
+// estimateRenderMemory covers a view's rows and its file.
+func (s *Server) estimateRenderMemory(ctx context.Context, fileDigest digest.Digest) (int64, error) {
+	source, err := s.findEntry(ctx, fileDigest)
+	if err != nil {
+		return 0, err
+	}
+	tableSchema, err := s.members.FindSchema(ctx, source.Table)
+	if err != nil {
+		return 0, err
+	}
+	return 2 * int64(batchfile.ComputeMaxViewSize(tableSchema, source.RowCount)), nil
 }
 
 func (s *Server) renderView(ctx context.Context, modelDigest, fileDigest digest.Digest) ([]byte, error) {

@@ -40,6 +40,28 @@ func New(directory string, capacity int64) *Cache {
 	return &Cache{directory: directory, capacity: capacity}
 }
 
+type sharedKey struct {
+	directory string
+	capacity  int64
+}
+
+var sharedCaches sync.Map
+
+// OpenShared is New, but returns the same Cache to all callers in this process, which then share one reservation.
+func OpenShared(directory string, capacity int64) *Cache {
+	cache, _ := sharedCaches.LoadOrStore(sharedKey{filepath.Clean(directory), capacity}, New(directory, capacity))
+	return cache.(*Cache)
+}
+
+// GetFileSize returns the size of the stored file, which LoadFile may still find corrupt.
+func (c *Cache) GetFileSize(fileDigest digest.Digest) (size int64, isCached bool) {
+	info, err := os.Stat(c.getPath(fileDigest))
+	if err != nil {
+		return 0, false
+	}
+	return info.Size(), true
+}
+
 func (c *Cache) getPath(fileDigest digest.Digest) string {
 	return filepath.Join(c.directory, fileDigest.String()+fileSuffix)
 }
@@ -74,6 +96,9 @@ func (c *Cache) SaveFile(fileDigest digest.Digest, content []byte) error {
 	if err := os.MkdirAll(c.directory, 0o700); err != nil {
 		return err
 	}
+	// An eviction would not count a file that is reserved and not yet written.
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
 	if err := c.reserveSpace(size); err != nil {
 		return err
 	}
@@ -81,8 +106,6 @@ func (c *Cache) SaveFile(fileDigest digest.Digest, content []byte) error {
 }
 
 func (c *Cache) reserveSpace(size int64) error {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
 	if size > c.reservedBytes {
 		c.reservedBytes = max(size, c.capacity/evictionDivisor)
 		if err := c.EvictFiles(c.capacity - c.reservedBytes); err != nil {

@@ -9,7 +9,9 @@ import (
 	"bytes"
 	"context"
 	"fmt"
+	"log/slog"
 	"net/http"
+	"slices"
 	"strconv"
 	"strings"
 	"time"
@@ -48,7 +50,7 @@ type Signer struct {
 	Expiry  time.Time
 }
 
-// SignURL returns the URL of one batch. It names the version, so its content never changes.
+// SignURL returns the URL of one batch. It names the version and the file, so its content never changes.
 func (s Signer) SignURL(view *client.View, batch client.Batch) string {
 	viewName := string(view.Kind)
 	if view.DrawnRowCount > 0 {
@@ -91,6 +93,7 @@ func (g *gateway) serveFile(writer http.ResponseWriter, request *http.Request, _
 	if err := pki.TicketKey(g.token).VerifyTicket("", resource, request.PathValue("ticket")); err != nil {
 		return err
 	}
+	resource += "/" + request.PathValue("name")
 	if request.URL.Query().Has(paddedParameter) {
 		resource += "?" + paddedParameter
 	}
@@ -124,6 +127,28 @@ func (g *gateway) downloadFile(ctx context.Context, request *http.Request) ([]by
 	if err != nil {
 		return nil, err
 	}
+	// A restore under a new pool ID can give the version and the index to another batch.
+	if name := view.GetFileName(batch); name != request.PathValue("name") {
+		return nil, protocol.NewError(
+			protocol.CodeNotFound,
+			"version %d of pool %s has %s in place of this file; list the URLs again",
+			version,
+			g.pool.GetPoolID(),
+			name,
+		)
+	}
+	// The view's own warnings omit a batch that only --include-recalled selects.
+	if recall := batch.Recall; recall != nil && recall.Index < version {
+		slog.Warn(
+			"this batch is recalled",
+			"file",
+			request.PathValue("name"),
+			"site",
+			recall.Site,
+			"reason",
+			recall.Reason,
+		)
+	}
 	file, err := view.ReadBatch(ctx, batch, nil)
 	if err != nil || !request.URL.Query().Has(paddedParameter) {
 		return file, err
@@ -135,7 +160,14 @@ func (g *gateway) downloadFile(ctx context.Context, request *http.Request) ([]by
 func findBatch(ctx context.Context, view *client.View, index int64) (client.Batch, error) {
 	if view.DrawnRowCount == 0 {
 		entry, err := view.Version.GetEntry(ctx, index)
-		return client.Batch{Entry: entry}, err
+		if err != nil {
+			return client.Batch{}, err
+		}
+		batch := client.Batch{Entry: entry}
+		if position := slices.IndexFunc(view.Recalls, entry.IsRecalledBy); position >= 0 {
+			batch.Recall = view.Recalls[position]
+		}
+		return batch, nil
 	}
 	batches, err := view.GetBatches(ctx, []int64{index})
 	if err != nil {
@@ -144,30 +176,56 @@ func findBatch(ctx context.Context, view *client.View, index int64) (client.Batc
 	return batches[0], nil
 }
 
-// openView returns the view that the request's path names.
+// openView returns the view that the request's path names. Its recalls may be cacheLifetime old.
 func (g *gateway) openView(ctx context.Context, request *http.Request, number int64) (*client.View, error) {
-	key := viewKey{number, request.PathValue("table"), request.PathValue("view")}
-	if cached, isCached := g.views.Get(key); isCached {
+	if cached, isCached := g.views.Get(newViewKey(request, number)); isCached {
 		return cached, nil
+	}
+	return g.refreshView(ctx, request, number)
+}
+
+// refreshView is openView with the newest recalls. It logs them, because no protocol has a field for a warning.
+func (g *gateway) refreshView(ctx context.Context, request *http.Request, number int64) (*client.View, error) {
+	selection, err := parseSelection(request)
+	if err != nil {
+		return nil, err
 	}
 	version, err := g.pool.OpenVersion(ctx, number)
 	if err != nil {
 		return nil, err
 	}
-	selection := client.Selection{Table: key.table, Kind: client.ViewKind(key.view)}
-	if key.view == recalledSchemaName {
-		selection.Kind = client.ViewPublished
-		selection.IncludesRecalled = true
+	view, err := version.OpenSelection(ctx, selection)
+	if err != nil {
+		return nil, err
 	}
-	if rowCount, isDrawn := strings.CutPrefix(key.view, drawnViewPrefix); isDrawn {
-		selection.Kind = client.ViewConsensus
-		if selection.DrawnRowCount, err = strconv.ParseInt(rowCount, 10, 64); err != nil {
-			return nil, protocol.NewError(protocol.CodeInvalid, "view %.80q has no row count", key.view)
+	for _, warning := range view.ListWarnings() {
+		slog.Warn(warning, "table", view.Table, "version", number)
+	}
+	g.views.Add(newViewKey(request, number), view)
+	return view, nil
+}
+
+func newViewKey(request *http.Request, number int64) viewKey {
+	return viewKey{number, request.PathValue("table"), request.PathValue("view")}
+}
+
+func parseSelection(request *http.Request) (selection client.Selection, err error) {
+	selection = client.Selection{Table: request.PathValue("table"), Kind: client.ViewConsensus}
+	switch name := request.PathValue("view"); name {
+	case string(client.ViewConsensus):
+	case string(client.ViewPublished), recalledSchemaName:
+		selection.Kind = client.ViewPublished
+		selection.IncludesRecalled = name == recalledSchemaName
+	default:
+		rowCount, isDrawn := strings.CutPrefix(name, drawnViewPrefix)
+		if selection.DrawnRowCount, err = strconv.ParseInt(rowCount, 10, 64); err != nil || !isDrawn {
+			return selection, protocol.NewError(
+				protocol.CodeInvalid,
+				"view is %.80q; expected one of %q",
+				name,
+				schemaNames,
+			)
 		}
 	}
-	view, err := version.OpenSelection(ctx, selection)
-	if err == nil {
-		g.views.Add(key, view)
-	}
-	return view, err
+	return selection, nil
 }

@@ -63,7 +63,7 @@ func (g *gateway) addSharingRoutes(router *http.ServeMux) {
 		"GET " + share + "/all-tables":            g.listTables,
 		"GET " + share + "/schemas/{view}/tables": g.listTables,
 		"GET " + table + "/version":               g.queryTable,
-		"GET " + table + "/metadata":              g.queryTable,
+		"GET " + table + "/metadata":              g.describeTable,
 		"POST " + table + "/query":                g.queryTable,
 	} {
 		router.Handle(pattern, http.MaxBytesHandler(g.adaptSharingHandler(handler), rpc.MaxRequestSize))
@@ -147,7 +147,17 @@ func parseQuery(request *http.Request) (query tableQuery, _ error) {
 			return query, protocol.NewError(protocol.CodeInvalid, "decode query: %v", err)
 		}
 	}
-	if query.Timestamp != nil || query.StartingVersion != nil || request.URL.Query().Has("startingTimestamp") {
+	parameters := request.URL.Query()
+	if query.Version == nil && parameters.Has("version") {
+		number, err := strconv.ParseInt(parameters.Get("version"), 10, 64)
+		if err != nil {
+			return query, protocol.NewError(protocol.CodeInvalid, "version is %.80q; expected an integer",
+				parameters.Get("version"))
+		}
+		query.Version = &number
+	}
+	if query.Timestamp != nil || query.StartingVersion != nil || parameters.Has("startingTimestamp") ||
+		parameters.Has("timestamp") {
 		return query, protocol.NewError(
 			protocol.CodeInvalid,
 			"timestamps and change feeds are not supported; select a version",
@@ -177,6 +187,54 @@ func (g *gateway) resolveVersion(request *http.Request, query tableQuery) (int64
 	return latest.Number, nil
 }
 
+// describeTable answers a request for metadata. Clients send one without a version before they query a pinned
+// version, so it needs neither a leader nor a model.
+func (g *gateway) describeTable(response *sharingResponse, request *http.Request) error {
+	query, err := parseQuery(request)
+	if err != nil {
+		return err
+	}
+	if query.Version != nil {
+		return g.queryTable(response, request)
+	}
+	number, err := g.pool.FindNewestNumber(request.Context())
+	if err != nil {
+		return err
+	}
+	lines, err := g.prepareMetadata(response, request, number)
+	if err != nil {
+		return err
+	}
+	return response.writeLines(lines...)
+}
+
+// prepareMetadata sets the headers of an answer about version number, and returns its first lines.
+func (g *gateway) prepareMetadata(response *sharingResponse, request *http.Request, number int64) ([]any, error) {
+	selection, err := parseSelection(request)
+	if err != nil {
+		return nil, err
+	}
+	tableSchema, err := g.pool.GetSchema(request.Context(), selection.Table)
+	if err != nil {
+		return nil, err
+	}
+	// The client would return the values of one such column for both.
+	if err := tableSchema.CheckColumnCase(selection.Kind == client.ViewConsensus); err != nil {
+		return nil, protocol.NewError(protocol.CodeInvalid, "%v; read table %q with 'cirrus pool pull' or Python",
+			err, selection.Table)
+	}
+	schemaDocument, err := json.Marshal(convertSchema(tableSchema, selection.Kind))
+	if err != nil {
+		return nil, err
+	}
+	response.Header().Set("Content-Type", "application/x-ndjson; charset=utf-8")
+	response.Header().Set("Delta-Table-Version", strconv.FormatInt(number, 10))
+	return []any{object{"protocol": object{"minReaderVersion": 1}}, object{"metaData": object{
+		"id":     g.pool.GetPoolID() + "/" + request.PathValue("view") + "/" + selection.Table,
+		"format": object{"provider": "parquet"}, "schemaString": string(schemaDocument), "partitionColumns": []string{},
+	}}}, nil
+}
+
 // queryTable answers with the metadata, and for a POST also with the files.
 func (g *gateway) queryTable(response *sharingResponse, request *http.Request) error {
 	query, err := parseQuery(request)
@@ -187,20 +245,14 @@ func (g *gateway) queryTable(response *sharingResponse, request *http.Request) e
 	if err != nil {
 		return err
 	}
-	view, err := g.openView(request.Context(), request, number)
+	lines, err := g.prepareMetadata(response, request, number)
 	if err != nil {
 		return err
 	}
-	schemaDocument, err := json.Marshal(convertSchema(view))
+	view, err := g.refreshView(request.Context(), request, number)
 	if err != nil {
 		return err
 	}
-	response.Header().Set("Content-Type", "application/x-ndjson; charset=utf-8")
-	response.Header().Set("Delta-Table-Version", strconv.FormatInt(number, 10))
-	lines := []any{object{"protocol": object{"minReaderVersion": 1}}, object{"metaData": object{
-		"id":     g.pool.GetPoolID() + "/" + request.PathValue("view") + "/" + view.Table,
-		"format": object{"provider": "parquet"}, "schemaString": string(schemaDocument), "partitionColumns": []string{},
-	}}}
 	if request.Method != http.MethodPost {
 		return response.writeLines(lines...)
 	}
@@ -216,15 +268,15 @@ func (g *gateway) queryTable(response *sharingResponse, request *http.Request) e
 	})
 }
 
-func convertSchema(view *client.View) object {
+func convertSchema(tableSchema *schema.Schema, kind client.ViewKind) object {
 	var fields []object
 	addField := func(name string, sparkType any) {
 		fields = append(fields, object{"name": name, "type": sparkType, "nullable": true, "metadata": object{}})
 	}
-	for _, column := range view.Schema.Columns {
+	for _, column := range tableSchema.Columns {
 		addField(column.Name, sparkTypes[column.Type])
 	}
-	if view.Kind == client.ViewConsensus {
+	if kind == client.ViewConsensus {
 		addField(schema.ProbabilitiesColumn, object{"type": "array", "elementType": "float", "containsNull": false})
 	}
 	return object{"type": "struct", "fields": fields}

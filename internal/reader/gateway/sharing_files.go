@@ -2,7 +2,7 @@ package gateway
 
 import (
 	"context"
-	"log/slog"
+	"time"
 
 	"cirrus.example/cirrus/client"
 	"cirrus.example/cirrus/internal/format/batchfile"
@@ -16,15 +16,13 @@ type fileLine struct {
 		PartitionValues struct{} `json:"partitionValues"`
 		Size            int64    `json:"size"`
 		URL             string   `json:"url"`
+		// Without it, Spark repeats the query after 45 minutes, and fails if a refit has changed the files.
+		ExpirationTimestamp int64 `json:"expirationTimestamp"`
 	} `json:"file"`
 }
 
 // listFiles passes the lines of the view's files to visit in chunks. It stops after rowLimit rows, if set.
 func listFiles(ctx context.Context, view *client.View, signer Signer, rowLimit *int64, visit func([]any) error) error {
-	// Delta Sharing has no field for a warning.
-	for _, warning := range view.ListWarnings() {
-		slog.Warn(warning, "table", view.Table, "version", view.Version.Number)
-	}
 	var chunk []any
 	var rowCount int64
 	for batch, err := range view.ListBatches(ctx) {
@@ -48,6 +46,7 @@ func describeFile(view *client.View, signer Signer, batch client.Batch) (line fi
 	line.File.ID = view.GetFileName(batch)
 	line.File.URL = signer.SignURL(view, batch) + "?" + paddedParameter
 	line.File.Size = int64(computeListedSize(view, batch))
+	line.File.ExpirationTimestamp = signer.Expiry.Truncate(time.Second).UnixMilli()
 	return line
 }
 

@@ -71,6 +71,8 @@ func (f *Fitter) findPendingModels(current *plans, request protocol.PendingModel
 		// While no model can be stored, readers continue with a safe one.
 		if p.isAwaited(request.Version) && failure == "" && (p.isUnsafe || f.Node.CanStore()) {
 			pending.Tables = append(pending.Tables, name)
+		} else if p.isAwaited(request.Version) && !p.isUnsafe {
+			pending.BlockedTables = append(pending.BlockedTables, name)
 		}
 		if problem := describeProblem(p, failure); problem != "" {
 			pending.Problems[name] = problem

@@ -1,6 +1,7 @@
 package transfer
 
 import (
+	"cmp"
 	"context"
 	"crypto/sha256"
 	"errors"
@@ -33,11 +34,23 @@ const (
 // The constructor fails only for an invalid option.
 var modelDecompressor, _ = zstd.NewReader(nil, zstd.WithDecoderMaxMemory(maxFileSize))
 
-// CallAny makes a pinned read at whichever server answers.
+// CallAny makes a pinned read at whichever server answers, the cache included.
 func CallAny[Request, Response any](
 	ctx context.Context, nodes *Nodes, endpoint protocol.Endpoint[Request, Response], request Request,
 ) (Response, error) {
-	route := nodes.routeRead(nodes.clientKey)
+	return callOnRoute(ctx, nodes, nodes.routeRead(nodes.clientKey), endpoint, request)
+}
+
+// CallStorage is CallAny without the cache, for an answer that the caller cannot verify.
+func CallStorage[Request, Response any](
+	ctx context.Context, nodes *Nodes, endpoint protocol.Endpoint[Request, Response], request Request,
+) (Response, error) {
+	return callOnRoute(ctx, nodes, routing{key: nodes.clientKey}, endpoint, request)
+}
+
+func callOnRoute[Request, Response any](
+	ctx context.Context, nodes *Nodes, route routing, endpoint protocol.Endpoint[Request, Response], request Request,
+) (Response, error) {
 	route.startLatencies = &nodes.calls
 	poll, isPoll := any(request).(interface{ IsLongPoll() bool })
 	isLongPoll := isPoll && poll.IsLongPoll()
@@ -50,14 +63,18 @@ func CallAny[Request, Response any](
 			current.reportProgress() // That timeout exceeds protocol.PollTimeout.
 		}
 		response, err := rpc.Call(ctx, current.client, current.address, endpoint, request)
-		return response, classifyReadError(err)
+		return response, current.classifyReadError(err)
 	})
 }
 
 // classifyReadError makes the refusals transient that another node need not repeat: one node
-// may be overloaded, or have an old disk.
-func classifyReadError(err error) error {
-	if code := protocol.GetCode(err); code == protocol.CodeNotFound || code == protocol.CodeOverloaded {
+// may be overloaded, or have an old disk. No refusal by a cache is final.
+func (a *attempt) classifyReadError(err error) error {
+	isCacheRefusal := isFinalRefusal(err) && a.client == a.race.nodes.cacheClient && a.ctx.Err() == nil
+	if code := protocol.GetCode(
+		err,
+	); code == protocol.CodeNotFound || code == protocol.CodeOverloaded ||
+		isCacheRefusal {
 		return protocol.NewError(protocol.CodeUnavailable, "%v", err)
 	}
 	return err
@@ -88,13 +105,14 @@ func (n *Nodes) downloadFile(ctx context.Context, routingKey, fileDigest digest.
 }
 
 // DownloadView returns the consensus view of one batch. It reuses buffer if that is large enough.
+// It asks no cache, because the log has no digest of a view.
 func (n *Nodes) DownloadView(
 	ctx context.Context,
 	modelDigest, fileDigest digest.Digest,
 	buffer []byte,
 ) ([]byte, error) {
 	request := download{path: rpc.ExpandPath(protocol.ViewRoute, modelDigest, fileDigest), buffer: buffer}
-	return request.fetchFile(ctx, n, n.routeRead(fileDigest))
+	return request.fetchFile(ctx, n, routing{key: fileDigest, startLatencies: &n.downloadStarts})
 }
 
 // DownloadAssignment returns the verified file that a validator is invited to score. It reuses
@@ -121,12 +139,22 @@ type download struct {
 	isBufferInUse atomic.Bool
 }
 
+func (a *attempt) reportDownloadProgress() {
+	a.reportProgress()
+	a.race.nodes.progressTime.Store(new(time.Now()))
+}
+
+// GetProgressTime returns the time at which a server last sent a part of a file, or reported that it loads one.
+func (n *Nodes) GetProgressTime() time.Time {
+	return *cmp.Or(n.progressTime.Load(), new(time.Time))
+}
+
 // traceProgress keeps the attempt alive while the server reports that the file is queued or loading.
 func (a *attempt) traceProgress(ctx context.Context) context.Context {
 	return httptrace.WithClientTrace(
 		ctx,
 		&httptrace.ClientTrace{Got1xxResponse: func(status int, _ textproto.MIMEHeader) error {
-			a.reportProgress()
+			a.reportDownloadProgress()
 			if status == http.StatusProcessing {
 				a.recordBusyReport()
 			}
@@ -157,7 +185,7 @@ func (d *download) send(ctx context.Context, current *attempt) ([]byte, error) {
 	ctx = current.traceProgress(ctx)
 	response, err := current.client.Send(ctx, http.MethodGet, current.address, d.path, d.header.Clone(), nil)
 	if err != nil {
-		return nil, classifyReadError(err)
+		return nil, current.classifyReadError(err)
 	}
 	if err := current.start(); err != nil {
 		return nil, errors.Join(err, response.Body.Close())
@@ -208,7 +236,7 @@ func (d *download) readCompressedBody(response *http.Response, current *attempt,
 
 func (d *download) fillBuffer(body io.Reader, current *attempt) error {
 	for chunk := range slices.Chunk(d.buffer, chunkSize) {
-		current.reportProgress()
+		current.reportDownloadProgress()
 		if _, err := io.ReadFull(body, chunk); err != nil {
 			return err
 		}

@@ -9,6 +9,7 @@ import (
 	"slices"
 	"strconv"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"cirrus.example/cirrus/internal/format/digest"
@@ -17,6 +18,9 @@ import (
 
 // demotionPeriod is how long a node that failed, was overtaken or has a queue is tried last.
 const demotionPeriod = 5 * time.Second
+
+// stalledCacheDemotionPeriod is longer, because an attempt at a cache is not hedged, and so delays its read.
+const stalledCacheDemotionPeriod = time.Minute
 
 // The least hedge delays. An acknowledgement's exceeds the node's own hedge of its shard writes.
 const (
@@ -38,6 +42,7 @@ type Nodes struct {
 	clientKey digest.Digest
 
 	uploadStarts, calls, downloadStarts latencyWindow
+	progressTime                        atomic.Pointer[time.Time]
 
 	mutex        sync.Mutex
 	addresses    []string
@@ -138,8 +143,12 @@ func (n *Nodes) rankAddresses(route routing) []string {
 	return addresses
 }
 
-func (n *Nodes) demoteNode(address string) {
+func (n *Nodes) demoteNode(address string) { n.demoteNodeFor(address, demotionPeriod) }
+
+func (n *Nodes) demoteNodeFor(address string, period time.Duration) {
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
-	n.demotedUntil[address] = time.Now().Add(demotionPeriod)
+	if until := time.Now().Add(period); until.After(n.demotedUntil[address]) {
+		n.demotedUntil[address] = until
+	}
 }

@@ -227,6 +227,10 @@ func (r *race) finishAttempt(ctx context.Context, finished *attempt, err error) 
 	cause := context.Cause(finished.ctx)
 	finished.stallTimer.Stop()
 	finished.cancel(nil)
+	hasTimedOut := errors.Is(cause, errStalled) || errors.Is(cause, context.DeadlineExceeded)
+	if err != nil && hasTimedOut && finished.client == r.nodes.cacheClient {
+		r.nodes.demoteNodeFor(finished.address, stalledCacheDemotionPeriod)
+	}
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	switch {

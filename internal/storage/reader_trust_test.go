@@ -1,0 +1,203 @@
+package storage_test
+
+import (
+	"bytes"
+	"context"
+	"encoding/json"
+	"math"
+	"net"
+	"os"
+	"path"
+	"path/filepath"
+	"slices"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"cirrus.example/cirrus/client"
+	"cirrus.example/cirrus/internal/coordinator/coordinatortest"
+	"cirrus.example/cirrus/internal/format/codec"
+	"cirrus.example/cirrus/internal/format/poollog"
+	"cirrus.example/cirrus/internal/protocol"
+	"cirrus.example/cirrus/internal/transport/pki"
+	"cirrus.example/cirrus/internal/transport/rpc"
+)
+
+// openPoolWithDirectory returns a client that keeps an edited directory, whatever the nodes send.
+func (c *testCluster) openPoolWithDirectory(edit func(*protocol.Directory)) *client.Client {
+	directory := c.GetDirectory().SelectReaderFields()
+	directory.Revision = math.MaxUint32
+	edit(&directory)
+	state, err := json.Marshal(map[string]any{"format_version": 1, "directory": directory})
+	require.NoError(c.t, err)
+	name := filepath.Base(c.reader.Identity.PoolVerifier.Name()) + ".state.json"
+	require.NoError(c.t, os.WriteFile(filepath.Join(c.GetProfileDirectory("reader"), name), state, 0o600))
+	return c.openPool()
+}
+
+// openPoolThroughNode returns a client whose only storage node edits each response of the first one.
+func (c *testCluster) openPoolThroughNode(edit editFunc) *client.Client {
+	address := c.startProxy(c.OpenClient(c.nodes[0].Name), edit)
+	return c.openPoolWithDirectory(func(directory *protocol.Directory) {
+		directory.StorageNodes = []protocol.Node{{Name: c.nodes[0].Name, Address: address}}
+	})
+}
+
+func (c *testCluster) recallFirstSite() {
+	request := protocol.RecallRequest{RequestID: "recall", Site: c.sites[0].Name, Reason: "backdoor"}
+	coordinatortest.Call(c.t, c.OperatorClient, protocol.Recall, request)
+}
+
+func openPinnedView(
+	ctx context.Context,
+	pool *client.Client,
+	number int64,
+	kind client.ViewKind,
+) (*client.View, error) {
+	version, err := pool.OpenVersion(ctx, number)
+	if err != nil {
+		return nil, err
+	}
+	return version.OpenView(ctx, testSchema.Name, kind)
+}
+
+func TestCacheCannotChooseTheModelTheBatchesOrTheRecalls(t *testing.T) {
+	c := startCluster(t, 1)
+	c.publishBatches(c.nodes[0], minPublisherCount)
+	earlier, _ := c.openView(c.openPool(), client.Selection{})
+	c.publishUpload(c.nodes[0], c.newUpload(c.sites[minPublisherCount]))
+	expected, _ := c.openView(c.openPool(), client.Selection{})
+	require.NotEqual(t, earlier.Model.Index, expected.Model.Index)
+	c.recallFirstSite()
+
+	var calls sync.Map
+	pool := c.openPoolThroughCache(func(requestPath string, body []byte) []byte {
+		if !strings.Contains(requestPath, "/files/") {
+			calls.Store(path.Base(requestPath), true)
+		}
+		var description protocol.BatchDescription
+		if !strings.Contains(requestPath, "describe-batches") || codec.Unmarshal(body, &description) != nil {
+			return body
+		}
+		return codec.Marshal(protocol.BatchDescription{
+			LogIndex: protocol.LogIndex{ModelIndex: earlier.Model.Index}, BatchCount: 1, RowCount: 2000,
+		})
+	})
+	view, err := openPinnedView(t.Context(), pool, expected.Version.Number, client.ViewConsensus)
+	require.NoError(t, err)
+	assert.Equal(t, expected.Model.Index, view.Model.Index)
+	assert.Equal(t, expected.BatchCount, view.BatchCount)
+	require.Len(t, view.ListWarnings(), 2)
+
+	latest, batches := c.openView(pool, client.Selection{})
+	_, err = latest.ReadBatch(t.Context(), batches[0], nil)
+	require.NoError(t, err)
+	_, err = latest.Version.BuildCard(t.Context(), testSchema.Name)
+	require.NoError(t, err)
+	for name := range calls.Range {
+		require.Contains(t, []string{"get-checkpoint", "get-page", "get-entries"}, name, "its answer has no proof")
+	}
+}
+
+func TestReaderDetectsAForgedVersionOrLocationFromANode(t *testing.T) {
+	c := startCluster(t, 1)
+	c.publishBatches(c.nodes[0], 1)
+	_, batches := c.openView(c.openPool(), client.Selection{Kind: client.ViewPublished})
+	encodeLocation := func(rowCount int) []byte {
+		return codec.Marshal(protocol.BatchLocation{Index: batches[0].Index, RowCount: int64(rowCount)})
+	}
+	var forgesVersion atomic.Bool
+	pool := c.openPoolThroughNode(func(path string, body []byte) []byte {
+		if forgesVersion.Load() && strings.Contains(path, "get-latest") {
+			return bytes.ReplaceAll(body, []byte("cirrus-"), []byte("forged-"))
+		}
+		return bytes.ReplaceAll(body, encodeLocation(batches[0].RowCount), encodeLocation(1000))
+	})
+	view, err := openPinnedView(t.Context(), pool, batches[0].Index+1, client.ViewPublished)
+	require.NoError(t, err)
+	_, err = view.GetBatches(t.Context(), []int64{0})
+	require.ErrorIs(t, err, client.ErrVerification)
+	forgesVersion.Store(true)
+	_, err = pool.GetLatest(t.Context())
+	require.ErrorIs(t, err, client.ErrVerification)
+}
+
+func TestNodeThatIsCutOffHidesNoRecall(t *testing.T) {
+	c := startCluster(t, 3)
+	number := c.publishBatches(c.nodes[0], 2).Version
+	stale := c.nodes[2]
+	request := protocol.DescriptionRequest{
+		BatchSelection: protocol.BatchSelection{Version: number, Table: testSchema.Name},
+	}
+	describeBatches := func() error {
+		_, err := rpc.Call(t.Context(), c.reader, stale.Address, protocol.DescribeBatches, request)
+		return err
+	}
+	c.waitUntil(func(t *assert.CollectT) { require.NoError(t, describeBatches()) })
+	// Each connection that the node opens goes to a proxy that never answers.
+	proxy, err := net.Listen("tcp", "127.0.0.1:0")
+	require.NoError(t, err)
+	defer func() { require.NoError(t, proxy.Close()) }()
+	stale.stop()
+	profile, err := pki.LoadProfile(c.GetProfileDirectory(stale.Name))
+	require.NoError(t, err)
+	profile.Proxy = "http://" + proxy.Addr().String()
+	require.NoError(t, pki.SaveProfile(c.GetProfileDirectory(stale.Name), profile))
+	c.restartNode(stale)
+
+	// Each client prefers a random node, and has already verified the version.
+	var versions []*client.Version
+	for range 16 {
+		version, err := c.openPool().OpenVersion(t.Context(), number)
+		require.NoError(t, err)
+		versions = append(versions, version)
+	}
+	c.recallFirstSite()
+	c.waitUntil(func(t *assert.CollectT) { require.NoError(t, describeBatches()) })
+	request.MinLogSize = number + 1
+	requireCode(t, protocol.CodeUnavailable, describeBatches())
+	for _, version := range versions {
+		view, err := version.OpenView(t.Context(), testSchema.Name, client.ViewPublished)
+		require.NoError(t, err)
+		require.Len(t, view.ListWarnings(), 1)
+	}
+}
+
+func TestUnsignedLaterRecallWarnsAndBlocksNoPinnedVersion(t *testing.T) {
+	c := startCluster(t, 1)
+	number := c.publishBatches(c.nodes[0], 2).Version
+	c.recallFirstSite()
+	pool := c.openPoolThroughNode(func(_ string, body []byte) []byte {
+		var response protocol.CheckpointResponse
+		if codec.Unmarshal(body, &response) == nil {
+			if tree, err := poollog.ParseCheckpoint(response.Note); err == nil && tree.N > number {
+				return nil
+			}
+		}
+		return body
+	})
+	c.waitUntil(func(collect *assert.CollectT) {
+		view, err := openPinnedView(t.Context(), pool, number, client.ViewPublished)
+		require.NoError(collect, err)
+		require.Equal(collect, []string{`1 of these batches are recalled: ["` + c.sites[0].Name + `: backdoor"]`},
+			view.ListWarnings())
+	})
+}
+
+func TestReaderIsToldThatAFailingFitLeavesAnOutdatedModel(t *testing.T) {
+	c := startClusterWithSites(t, 1, 10)
+	c.publishBatches(c.nodes[0], 9)
+	c.waitForModel(9)
+	c.nodes[0].fitMemoryLimit = 1 << 20
+	c.restartNode(c.nodes[0])
+	c.publishUpload(c.nodes[0], c.newUpload(c.sites[9]))
+	version, pendingTables, err := c.openPool().WaitForLatest(t.Context(), []string{testSchema.Name})
+	require.NoError(t, err)
+	require.True(t, slices.Contains(pendingTables, testSchema.Name))
+	_, err = version.OpenView(t.Context(), testSchema.Name, client.ViewConsensus)
+	require.NoError(t, err)
+}
