@@ -5,6 +5,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"cirrus.example/cirrus/client"
 	"cirrus.example/cirrus/internal/base/cli"
 	"cirrus.example/cirrus/internal/protocol"
 	"cirrus.example/cirrus/internal/site/agent"
@@ -52,5 +53,12 @@ func redeemInvitation(ctx context.Context, directory string, invitation pki.Invi
 		}
 		return agent.JoinAlliance(ctx, directory, invitation)
 	}
-	return rpc.JoinAlliance(ctx, directory, invitation, nil)
+	if err := rpc.JoinAlliance(ctx, directory, invitation, nil); err != nil {
+		return err
+	}
+	if role := invitation.Profile.Role; role == protocol.RoleReader || role == protocol.RoleAuditor {
+		// The member has joined, and its first read repeats a call that fails.
+		_ = client.SaveAddresses(ctx, directory)
+	}
+	return nil
 }

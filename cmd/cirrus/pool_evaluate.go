@@ -26,6 +26,7 @@ type evaluationReport struct {
 	// Metrics describes the model that was trained on the view alone.
 	learner.Metrics
 	Version            int64           `json:"version"`
+	Citation           string          `json:"citation"`
 	View               client.ViewKind `json:"view"`
 	TrainingBatchCount int             `json:"training_batch_count"`
 	TestRowCount       int             `json:"test_row_count"`
@@ -81,7 +82,9 @@ func (e *evaluation) downloadView(
 	}
 	e.schema = view.Schema
 	e.examples, err = readExamples(command.Context(), view)
-	e.report = evaluationReport{Version: version.Number, View: view.Kind, TrainingBatchCount: len(e.examples)}
+	e.report = evaluationReport{
+		Version: version.Number, Citation: version.GetCitation(), View: view.Kind, TrainingBatchCount: len(e.examples),
+	}
 	return err
 }
 
@@ -122,6 +125,7 @@ func (e *evaluation) compareModels(data *dataset.Dataset) error {
 
 func (r evaluationReport) formatText(text *cli.Text) {
 	text.AddLine("Trained on %d batches of the %s view of version %d.", r.TrainingBatchCount, r.View, r.Version)
+	text.AddLine("Cite it as %s", r.Citation)
 	text.AddLine("On %d local rows: AUC %.3f, accuracy %.1f%%", r.TestRowCount, r.AUC, 100*r.Accuracy)
 	c := r.Comparison
 	if c == nil {

@@ -117,6 +117,9 @@ func printURLs(command *cobra.Command, view *client.View, signer gateway.Signer)
 		)
 		separator = ",\n    "
 		suffix = "\n  ]\n}\n"
+	} else {
+		// Standard output holds only URLs.
+		command.PrintErrln("Cite it as", view.Version.GetCitation())
 	}
 	output := bufio.NewWriter(command.OutOrStdout())
 	for batch, err := range view.ListBatches(command.Context()) {

@@ -51,10 +51,7 @@ func newPoolPullCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		if err := prepareOutputDirectory(command.Context(), view, *outputDirectory); err != nil {
-			return err
-		}
-		if err := pullBatches(command.Context(), view, *outputDirectory); err != nil {
+		if err := pullView(command.Context(), view, *outputDirectory); err != nil {
 			return err
 		}
 		report := pullReport{version.Number, version.GetCitation(), view.Kind, view.BatchCount, view.RowCount}
@@ -73,9 +70,6 @@ func newPoolPullCommand() *cobra.Command {
 // prepareOutputDirectory refuses a directory with other Parquet files, which a job would read as
 // part of the version.
 func prepareOutputDirectory(ctx context.Context, view *client.View, outputDirectory string) error {
-	if err := durable.MakeDirectory(outputDirectory); err != nil {
-		return err
-	}
 	otherCount, err := countParquetFiles(outputDirectory)
 	if err != nil || otherCount == 0 {
 		return err

@@ -20,7 +20,11 @@ func newPoolShowCommand() *cobra.Command {
 	cli.AddJSONFlag(command)
 	runWithVersion(command, func(command *cobra.Command, pool *client.Client, version *client.Version) (err error) {
 		if len(*tables) == 0 {
-			if *tables, err = pool.ListTables(command.Context()); err != nil {
+			listTables := pool.ListTables
+			if command.Flags().Changed("version") {
+				listTables = version.ListTables
+			}
+			if *tables, err = listTables(command.Context()); err != nil {
 				return err
 			}
 		}
