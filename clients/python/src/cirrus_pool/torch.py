@@ -7,12 +7,13 @@ from typing import Any
 
 import torch
 from torch import distributed
-from torch.utils.data import DataLoader, IterableDataset, get_worker_info
+from torch.utils.data import DataLoader, IterableDataset
 
 from .arrays import list_feature_columns
 from .order import SEGMENT_COUNT, BatchOrder
+from .position import Position, select_worker_steps
 from .shuffle import ShuffledRows, WindowLoader
-from .view import PagedBatches, View
+from .view import RECALL_CHECK_INTERVAL_SECONDS, PagedBatches, View
 
 Minibatch = dict[str, torch.Tensor]
 
@@ -52,12 +53,7 @@ class PoolDataset(IterableDataset[Minibatch]):
             raise ValueError(
                 f"columns is {view.columns!r}; expected at least one feature"
             )
-        self._segment_count = SEGMENT_COUNT
-        self.epoch = 0
-        # The number of this epoch's minibatches that have been consumed.
-        self.step = 0
-        # The position of a plain `for` loop, which does not advance `step`.
-        self._loop_step = 0
+        self._position = Position(SEGMENT_COUNT)
         self._batch_size, self._seed, self._world_size = batch_size, seed, world_size
         self._rows = range(
             rank * view.row_count // world_size,
@@ -72,46 +68,75 @@ class PoolDataset(IterableDataset[Minibatch]):
     def __len__(self) -> int:
         return self._step_count
 
+    def __copy__(self) -> "PoolDataset":
+        duplicate = object.__new__(type(self))
+        vars(duplicate).update(vars(self), _position=copy.deepcopy(self._position))
+        return duplicate
+
+    @property
+    def epoch(self) -> int:
+        """The epoch, which selects the order."""
+        return self._position.epoch
+
+    @epoch.setter
+    def epoch(self, epoch: int) -> None:
+        self._position.move_to(epoch, self.step)
+
+    @property
+    def step(self) -> int:
+        """The step at which `iterate_epoch` continues."""
+        return self._position.get_step()
+
+    @step.setter
+    def step(self, step: int) -> None:
+        self._position.move_to(self.epoch, step)
+
     def __iter__(self) -> Iterator[Minibatch]:
-        steps = range(self.step, len(self))
-        if worker := get_worker_info():
-            steps = steps[worker.id :: worker.num_workers]
-        seed = [self._seed, self.epoch]
-        order = BatchOrder(self.view, seed, self._segment_count)
-        plans = order.list_windows(self._find_position(self.step))
-        is_shared = worker is not None and worker.num_workers > 1
-        loader = WindowLoader(self.view, seed, is_shared)
+        """Yield the whole epoch, or the rest of it in the first pass after a resume."""
+        return self._position.start_pass(self._read_steps, len(self))
+
+    def _read_steps(self, epoch: int, steps: range) -> Iterator[Minibatch]:
+        if not steps:
+            return
+        self.view.warn_of_recalls()
+        seed = [self._seed, epoch]
+        order = BatchOrder(self.view, seed, self._position.segment_count)
+        plans = order.list_windows(self._find_position(steps.start))
+        loader = WindowLoader(self.view, seed, is_shared=steps.step > 1)
         with ShuffledRows(loader, plans, self._rows.stop) as rows:
             for step in steps:
+                self.view.warn_of_recalls(RECALL_CHECK_INTERVAL_SECONDS)
                 arrays = rows.read_rows(
                     self._find_position(step), self._find_position(step + 1)
                 )
-                if not worker:
-                    self._loop_step = step + 1
                 yield {name: torch.from_numpy(array) for name, array in arrays.items()}
-        # Only the first pass after a resume skips the consumed minibatches.
-        self.set_epoch(self.epoch)
 
     def iterate_epoch(self, **loader_options: Any) -> Iterator[Minibatch]:
         """Yield the rest of the epoch, tracking the position, then start the next.
 
         `loader_options`, such as `num_workers`, go to a `DataLoader`.
         """
-        self._loop_step = 0
-        snapshot = copy.copy(self)
+        if not loader_options.get("in_order", True):
+            raise ValueError("in_order is False; a position requires the epoch's order")
+        epoch, start = self.epoch, self.step
+        self._position.move_to(epoch, start, is_tracked=True)
+        # A worker's warning does not reach the filters of this process.
+        if loader_options:
+            self.view.warn_of_recalls()
+        remainder = _EpochRemainder(self, epoch, start)
         loader = (
-            DataLoader(snapshot, batch_size=None, **loader_options)
+            DataLoader(remainder, batch_size=None, **loader_options)
             if loader_options
-            else snapshot
+            else remainder
         )
-        for minibatch in loader:
-            self.step += 1
+        for step, minibatch in enumerate(loader, start + 1):
+            self._position.track_step(epoch, step)
             yield minibatch
-        self.set_epoch(self.epoch + 1)
+        self._position.move_to(epoch + 1, 0, is_tracked=True)
 
     def set_epoch(self, epoch: int) -> None:
         """Move to the start of `epoch`, which selects the order."""
-        self.epoch, self.step, self._loop_step = epoch, 0, 0
+        self._position.move_to(epoch, 0)
 
     def state_dict(self) -> dict[str, Any]:
         """Return the position after the last minibatch that was consumed.
@@ -119,11 +144,11 @@ class PoolDataset(IterableDataset[Minibatch]):
         It cannot follow the workers of a caller's own `DataLoader`; pass `num_workers`
         to `iterate_epoch` instead.
         """
-        step = max(self.step, self._loop_step)
+        step = self._position.count_consumed_steps()
         position = {"epoch": self.epoch, "step": step}
         return {
             **position,
-            "segment_count": self._segment_count,
+            "segment_count": self._position.segment_count,
             **self._describe_order(),
         }
 
@@ -138,9 +163,8 @@ class PoolDataset(IterableDataset[Minibatch]):
                 raise ValueError(
                     f"the checkpoint has {name} {state[name]!r}, but this dataset has {value!r}"
                 )
-        self.set_epoch(state["epoch"])
-        self.step = state["step"]
-        self._segment_count = state.get("segment_count", self.view.batch_count)
+        self._position.segment_count = state.get("segment_count", self.view.batch_count)
+        self._position.move_to(state["epoch"], state["step"])
 
     def _describe_order(self) -> dict[str, Any]:
         return {
@@ -157,6 +181,17 @@ class PoolDataset(IterableDataset[Minibatch]):
             self._rows.start + step * self._batch_size,
             self._rows.stop - (len(self) - step),
         )
+
+
+class _EpochRemainder(IterableDataset[Minibatch]):
+    """The minibatches of one epoch from the step `start` on, whatever the dataset's position."""
+
+    def __init__(self, dataset: PoolDataset, epoch: int, start: int) -> None:
+        self._dataset, self._epoch, self._start = dataset, epoch, start
+
+    def __iter__(self) -> Iterator[Minibatch]:
+        steps = select_worker_steps(self._start, len(self._dataset))
+        return self._dataset._read_steps(self._epoch, steps)
 
 
 def _compute_listing_digest(view: View) -> str:

@@ -9,7 +9,6 @@ from pathlib import Path
 from typing import Literal
 
 from .bridge import Message, call_reader
-from .errors import RecallWarning
 from .view import LISTING_SIZE, View
 
 DEFAULT_CACHE_BYTES = 20 << 30
@@ -69,8 +68,6 @@ class Version:
         }
         context = self._context | {"selection": selection}
         description = call_reader(context | {"call": "open_view"})
-        for warning in description["warnings"] or ():
-            warnings.warn(warning, RecallWarning, stacklevel=2)
         return View(context, description, self.schemas[table], columns)
 
 

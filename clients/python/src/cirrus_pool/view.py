@@ -3,7 +3,10 @@
 import functools
 import hashlib
 import json
+import math
 import os
+import time
+import warnings
 from collections.abc import Callable, Iterator, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from typing import TYPE_CHECKING, Any, overload
@@ -13,6 +16,7 @@ import pyarrow.parquet as pq
 from tqdm.auto import tqdm
 
 from .bridge import Message, call_reader
+from .errors import RecallWarning
 
 if TYPE_CHECKING:
     import pandas as pd
@@ -24,6 +28,8 @@ LISTING_SIZE = 4096
 MAX_LISTED_BATCH_COUNT = 32_768
 # More concurrent reads than this only use more memory.
 MAX_THREAD_COUNT = 8
+# A long read asks for new recalls this often.
+RECALL_CHECK_INTERVAL_SECONDS = 60
 
 
 def create_executor() -> ThreadPoolExecutor:
@@ -38,6 +44,10 @@ def create_executor() -> ThreadPoolExecutor:
 
 class View:
     """A fixed sequence of batches, from `Version.open_view`. It can be pickled."""
+
+    # A pickle omits these, so that the process that loads it asks and warns again.
+    _recall_check_time = -math.inf
+    _issued_warnings: frozenset[str] = frozenset()
 
     def __init__(
         self,
@@ -65,6 +75,31 @@ class View:
             raise ValueError(
                 f"version {self.version_number} has no selected batch of table {schema['name']!r}"
             )
+        self._issue_warnings(description["warnings"])
+
+    def __getstate__(self) -> dict[str, Any]:
+        omitted = ("_recall_check_time", "_issued_warnings")
+        return {
+            name: value for name, value in vars(self).items() if name not in omitted
+        }
+
+    def warn_of_recalls(self, max_age_seconds: float = 0) -> None:
+        """Ask for new recalls, unless the last answer is younger than `max_age_seconds`."""
+        if time.monotonic() - self._recall_check_time >= max_age_seconds:
+            # Concurrent reads do not repeat the call.
+            self._recall_check_time = time.monotonic()
+            self._issue_warnings(self.call_reader("list_warnings"))
+
+    def _issue_warnings(self, messages: list[str] | None) -> None:
+        for message in messages or ():
+            if message not in self._issued_warnings:
+                # The listed batches lack the new recall.
+                vars(self).pop("_batches", None)
+                # If a filter makes this an error, the next read raises it again.
+                self._recall_check_time = -math.inf
+                warnings.warn(message, RecallWarning, stacklevel=4)
+                self._issued_warnings |= {message}
+        self._recall_check_time = time.monotonic()
 
     def call_reader(
         self,
@@ -97,6 +132,7 @@ class View:
 
     def open_file(self, batch: Message) -> pq.ParquetFile:
         """Return the Parquet file of one of `batches`, with categories as dictionaries."""
+        self.warn_of_recalls(RECALL_CHECK_INTERVAL_SECONDS)
         content: pa.Buffer = None
 
         def allocate_payload(size: int) -> memoryview:
@@ -114,6 +150,7 @@ class View:
 
     def to_arrow(self) -> pa.Table:
         """Return all rows, in log order. Progress is shown on a terminal."""
+        self.warn_of_recalls()
         with create_executor() as executor:
             tables = executor.map(self.read_batch, self.batches)
             return pa.concat_tables(

@@ -1,0 +1,130 @@
+"""The position of a `PoolDataset` under several iterators, workers and copies."""
+
+import copy
+import itertools
+import pickle
+
+import pytest
+import torch
+from cirrus_pool.torch import PoolDataset
+from torch.utils.data import DataLoader, IterableDataset
+
+BATCH_SIZE = 1000
+RESUMED_STEP = 7
+
+
+@pytest.fixture(scope="module")
+def view(version):
+    return version.open_view("labs", max_batch_count=1)
+
+
+def list_keys(minibatches):
+    return [hash(minibatch["features"].numpy().tobytes()) for minibatch in minibatches]
+
+
+def list_epoch(view, epoch=0):
+    dataset = PoolDataset(view, BATCH_SIZE)
+    dataset.set_epoch(epoch)
+    return list_keys(dataset)
+
+
+def resume_dataset(view, step=RESUMED_STEP):
+    dataset = PoolDataset(view, BATCH_SIZE)
+    dataset.load_state_dict(dataset.state_dict() | {"step": step})
+    return dataset
+
+
+@pytest.mark.parametrize("step", [RESUMED_STEP, 19, 20])
+@pytest.mark.parametrize("is_persistent", [False, True])
+def test_workers_resume_once_and_then_read_whole_epochs(view, step, is_persistent):
+    expected = list_epoch(view)
+    dataset = resume_dataset(view, step)
+    loader = DataLoader(dataset, None, num_workers=3, persistent_workers=is_persistent)
+    for start in (step, 0, 0):
+        # The workers of each pass then have the same seeds.
+        torch.manual_seed(0)
+        assert list_keys(loader) == expected[start:]
+    assert dataset.state_dict()["step"] == 0
+    assert list_keys(dataset) == expected
+
+
+@pytest.mark.parametrize("worker_count", [0, 2])
+def test_sample_minibatch_does_not_end_a_resume(view, worker_count):
+    loader = DataLoader(
+        resume_dataset(view),
+        None,
+        num_workers=worker_count,
+        persistent_workers=worker_count > 0,
+    )
+    next(iter(loader))
+    assert list_keys(loader) == list_epoch(view)[RESUMED_STEP:]
+
+
+@pytest.mark.parametrize("start_method", ["fork", "spawn"])
+def test_persistent_workers_follow_set_epoch_and_load_state_dict(view, start_method):
+    dataset = PoolDataset(view, BATCH_SIZE)
+    loader = DataLoader(
+        dataset,
+        None,
+        num_workers=2,
+        persistent_workers=True,
+        multiprocessing_context=start_method,
+    )
+    for epoch in range(3):
+        dataset.set_epoch(epoch)
+        assert list_keys(loader) == list_epoch(view, epoch)
+    dataset.load_state_dict(resume_dataset(view).state_dict())
+    assert list_keys(loader) == list_epoch(view)[RESUMED_STEP:]
+    assert list_keys(loader) == list_epoch(view)
+
+
+class RepeatedEpoch(IterableDataset):
+    def __init__(self, dataset):
+        self.dataset = dataset
+
+    def __iter__(self):
+        return itertools.chain(self.dataset, self.dataset)
+
+
+def test_second_pass_inside_a_worker_is_whole(view):
+    expected = list_epoch(view)
+    loader = DataLoader(RepeatedEpoch(resume_dataset(view)), None, num_workers=2)
+    assert sorted(list_keys(loader)) == sorted(expected[RESUMED_STEP:] + expected)
+
+
+@pytest.mark.parametrize("start_training", [PoolDataset.iterate_epoch, iter])
+def test_evaluation_pass_is_whole_and_keeps_the_position(view, start_training):
+    expected = list_epoch(view)
+    dataset = resume_dataset(view)
+    trained = []
+    for step, minibatch in enumerate(start_training(dataset), RESUMED_STEP + 1):
+        trained.append(minibatch)
+        if step == 10:
+            assert list_keys(dataset) == expected
+            assert list_keys(DataLoader(dataset, None, num_workers=2)) == expected
+        assert dataset.state_dict()["step"] == step
+    assert list_keys(trained) == expected[RESUMED_STEP:]
+
+
+@pytest.mark.parametrize(
+    "duplicate",
+    [copy.copy, copy.deepcopy, lambda dataset: pickle.loads(pickle.dumps(dataset))],
+)
+def test_copy_has_its_own_position(view, duplicate):
+    dataset = resume_dataset(view)
+    for resumed in (duplicate(dataset), dataset):
+        loader = DataLoader(resumed, None, num_workers=2)
+        assert list_keys(loader) == list_epoch(view)[RESUMED_STEP:]
+        assert list_keys(loader) == list_epoch(view)
+
+
+def test_unordered_loader_is_refused(view):
+    with pytest.raises(ValueError, match="in_order"):
+        next(resume_dataset(view).iterate_epoch(num_workers=2, in_order=False))
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError)
+def test_state_dict_follows_the_workers_of_a_callers_loader(view):
+    dataset = PoolDataset(view, BATCH_SIZE)
+    list(itertools.islice(DataLoader(dataset, None, num_workers=2), 5))
+    assert dataset.state_dict()["step"] == 5
