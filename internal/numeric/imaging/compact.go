@@ -143,7 +143,7 @@ func (c *RecordCodec) Decode(image, record []byte) {
 	invertBlock((*[Size]byte)(image), &c.decoded)
 }
 
-// Encode writes the record of image. Its result may differ between processors.
+// Encode writes the record of image. Its result is the same on every processor.
 func (c *RecordCodec) Encode(record, image []byte) {
 	c.dct.TransformBytes(c.encoded[:], image, RecordBlockSide)
 	for index := range bandPositions {
@@ -174,18 +174,26 @@ func quantizeBandsPortable(record *[RecordSize]byte, values *bandValues) {
 	computeRoot := func(value float32) float32 { return float32(math.Sqrt(float64(value))) }
 	clear(record[:scaleOffset])
 	for index, band := range bands {
-		var energy, peak float32
-		for _, value := range &values[index] {
-			energy += value * value
+		var squares [bandSize]float32
+		var peak float32
+		for word, value := range &values[index] {
+			squares[word] = float32(value * value)
 			peak = max(peak, value, -value)
 		}
+		// The AVX2 kernel adds in this order.
+		for width := bandSize / 2; width > 0; width /= 2 {
+			for word := range width {
+				squares[word] += squares[word+width]
+			}
+		}
+		energy := squares[0]
 		// No image has a coefficient above 3,570, so the scale fits in a byte.
 		scale := float32(math.RoundToEven(float64(4 * computeRoot(min(band.peakGain*peak,
 			band.normGain*computeRoot(energy))))))
 		record[scaleOffset+index] = byte(scale)
 		gain := 16 * band.halfCount / max(scale*scale, 1)
 		for word, value := range &values[index] {
-			level := uint16(min(max(value*gain+band.halfCount, 0), 2*band.halfCount-1))
+			level := uint16(min(max(linalg.MultiplyAdd(value, gain, band.halfCount), 0), 2*band.halfCount-1))
 			bits := record[int(band.planeOffset)+2*word:]
 			binary.LittleEndian.PutUint16(
 				bits,

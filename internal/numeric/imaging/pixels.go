@@ -1,6 +1,10 @@
 package imaging
 
-import "math"
+import (
+	"math"
+
+	"cirrus.example/cirrus/internal/numeric/linalg"
+)
 
 // Resample interpolates image bilinearly at Size points, and writes their values (0 to 255) to
 // output. coordinates holds the points' Size columns, then their Size rows. Points outside the
@@ -48,7 +52,9 @@ func splitCoordinate(coordinate float32) (whole int, fraction float32) {
 	return int(coordinate), coordinate - float32(int(coordinate))
 }
 
-func interpolate(start, end, fraction float32) float32 { return start + fraction*(end-start) }
+func interpolate(start, end, fraction float32) float32 {
+	return linalg.MultiplyAdd(fraction, end-start, start)
+}
 
 func quantizePortable(image *[Size]byte, values *[Size]float32, gain float32) {
 	for index, value := range values {
@@ -58,7 +64,7 @@ func quantizePortable(image *[Size]byte, values *[Size]float32, gain float32) {
 
 func addTexturePortable(values, amplitudes, noise *[Size]float32, gateSlope, blackLevel float32) {
 	for index, value := range values {
-		value += min(max(gateSlope*value, 0), 1) * amplitudes[index] * noise[index]
+		value = linalg.MultiplyAdd(min(max(gateSlope*value, 0), 1)*amplitudes[index], noise[index], value)
 		if value < blackLevel {
 			value = 0
 		}

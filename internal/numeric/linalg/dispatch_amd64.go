@@ -77,10 +77,13 @@ func computePrefixLength(length int) int {
 	if !HasAVX2 {
 		return 0
 	}
-	return length &^ 15
+	return length &^ (kernelStepLength - 1)
 }
 
 func dotPrefix(x, y []float32) (sum float32, length int) {
+	if !HasAVX2 {
+		return dotPrefixPortable(x, y)
+	}
 	length = computePrefixLength(len(x))
 	if length > 0 {
 		sum = dotAVX2(&x[0], &y[0], length)
@@ -89,6 +92,9 @@ func dotPrefix(x, y []float32) (sum float32, length int) {
 }
 
 func combinePrefix(y []float32, yScale float32, x []float32, xScale float32) (length int) {
+	if !HasAVX2 {
+		return combinePrefixPortable(y, yScale, x, xScale)
+	}
 	length = computePrefixLength(len(y))
 	if length > 0 {
 		combineAVX2(&y[0], &x[0], length, yScale, xScale)

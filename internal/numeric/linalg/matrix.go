@@ -1,8 +1,8 @@
 // Package linalg provides single-threaded float32 matrix and vector kernels, in AVX-512, AVX2 and
 // portable Go. The purego build tag selects the portable code.
 //
-// Results may differ between processors in their last bits. They are exact, and so identical
-// everywhere, when every input is an integer and every partial sum is at most 2^24 in magnitude.
+// Products and vector operations round alike on every processor. They are exact
+// when every input is an integer and every partial sum is at most 2^24 in magnitude.
 package linalg
 
 import "fmt"

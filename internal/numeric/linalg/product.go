@@ -67,10 +67,7 @@ func multiplyBlockPortable(p *product) {
 			clear(sums)
 		}
 		for step := range p.depth {
-			element := p.a[row*p.aRowStride+step*p.aDepthStride]
-			for column, factor := range p.b[step*p.bStride:][:len(sums)] {
-				sums[column] += element * factor
-			}
+			addScaledPortable(sums, p.b[step*p.bStride:][:len(sums)], p.a[row*p.aRowStride+step*p.aDepthStride])
 		}
 	}
 }

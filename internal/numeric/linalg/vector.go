@@ -9,7 +9,7 @@ func Dot(x, y []float32) float32 {
 	y = y[:len(x)]
 	sum, prefixLength := dotPrefix(x, y)
 	for index := prefixLength; index < len(x); index++ {
-		sum += x[index] * y[index]
+		sum += float32(x[index] * y[index])
 	}
 	return sum
 }
@@ -18,7 +18,7 @@ func Dot(x, y []float32) float32 {
 func Combine(y []float32, yScale float32, x []float32, xScale float32) {
 	x = x[:len(y)]
 	for index := combinePrefix(y, yScale, x, xScale); index < len(y); index++ {
-		y[index] = yScale*y[index] + xScale*x[index]
+		y[index] = float32(yScale*y[index]) + float32(xScale*x[index])
 	}
 }
 

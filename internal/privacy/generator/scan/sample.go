@@ -39,7 +39,7 @@ const (
 	maxTextureScale = 2.4
 )
 
-// Sample returns rowCount synthetic rows. Equal seeds give equal batches on one kind of processor.
+// Sample returns rowCount synthetic rows. Equal seeds give equal batches on every processor.
 func (g *Generator) Sample(seed [32]byte, rowCount int) *batch.Batch {
 	output := batch.NewPooled(g.schema, rowCount)
 	pixels := output.Pixels()
@@ -138,7 +138,7 @@ func (g *Generator) planChunks(componentRows [][]int, random *rand.Rand) (chunks
 func drawNoisePool(random *rand.Rand) []float32 {
 	noisePool := make([]float32, noisePoolSize+imaging.Size)
 	for index := range noisePool {
-		noisePool[index] = float32(random.NormFloat64() / math.Sqrt2)
+		noisePool[index] = float32(drawNormal(random) / math.Sqrt2)
 	}
 	return noisePool
 }
@@ -179,7 +179,10 @@ func (r *renderer) drawNormals(values []float32, deviation float32) {
 	linalg.Combine(values, deviation, r.noisePool[offsets/noisePoolSize%noisePoolSize:], -deviation)
 }
 
-func (r *renderer) drawUniform(low, high float64) float64 { return low + (high-low)*r.random.Float64() }
+func (r *renderer) drawUniform(low, high float64) float64 {
+	// The conversion keeps the compiler from fusing the product and the sum.
+	return low + float64((high-low)*r.random.Float64())
+}
 
 // drawLatent draws a vector of uniform direction and bounded length, times scale.
 func (r *renderer) drawLatent(latent []float32, scale float64) {
@@ -221,7 +224,9 @@ func (r *renderer) renderChunk(c *component, rows []int, sink imageSink) {
 		image := sink.getImage(row)
 		appearance := decoded.Row(index)[poseSize:]
 		r.addTexture(appearance, c)
-		gain := 255 * math.Exp(clamp(float64(decoded.Row(index)[contrastIndex]), minLogContrast, maxLogContrast))
+		gain := 255 * computeExponential(
+			clamp(float64(decoded.Row(index)[contrastIndex]), minLogContrast, maxLogContrast),
+		)
 		imaging.Quantize(r.unwarped[:], appearance, float32(gain))
 		imaging.Resample(r.values[:], r.unwarped[:], r.coordinates.Row(index))
 		imaging.Quantize(image, r.values[:], 1)
