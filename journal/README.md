@@ -219,3 +219,19 @@ Each entry says who found the bug, how it showed, its cause, the fix, and the te
 | [lost-degraded-batch](lost-degraded-batch.md) | No node was healthy again after the recall of a lost, degraded batch |
 | [reading-ok-without-catalogs](reading-ok-without-catalogs.md) | Status called reading ok when every batch and tile was lost |
 | [repair-discarded](repair-discarded.md) | The repair of a corrupt shard was discarded |
+| [blocked-refit-warning](blocked-refit-warning.md) | A reader went on silently with an outdated model |
+| [cache-size-limits](cache-size-limits.md) | Two caches exceeded their limits |
+| [cache-trust](cache-trust.md) | A cache could choose a reader's model, batches and recalls |
+| [dataset-position](dataset-position.md) | A dataset's position was lost among its iterators and workers |
+| [decimal-flags](decimal-flags.md) | A zero-padded integer flag was octal |
+| [failing-cache](failing-cache.md) | A refused or cut-off cache blocked its readers |
+| [later-recall-warnings](later-recall-warnings.md) | Open Python views and signed URLs gave no warning of a later recall |
+| [missing-citations](missing-citations.md) | `pool evaluate` and `pool urls` printed no citation |
+| [pinned-read-coordinators](pinned-read-coordinators.md) | Two pinned reads needed a coordinator |
+| [pull-directory](pull-directory.md) | A pull's directory held duplicates, or two versions |
+| [scan-sample-processors](scan-sample-processors.md) | Scan samples depended on the processor |
+| [sharing-names](sharing-names.md) | Delta Sharing returned one column's values for another |
+| [sharing-pinned-version](sharing-pinned-version.md) | Delta Sharing needed the latest view to read a pinned one |
+| [signed-url-content](signed-url-content.md) | A signed URL served other rows under a new pool ID |
+| [stale-node-recalls](stale-node-recalls.md) | A stale storage node hid a recall |
+| [unsigned-later-recall](unsigned-later-recall.md) | An unsigned recall blocked every earlier version |

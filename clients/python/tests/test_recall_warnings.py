@@ -19,7 +19,7 @@ REASON = "found after the view was opened"
 def opened(alliance, version):
     """Return views of a new batch, a pickle of one and their version, after its recall."""
     flags = ["--table", "labs", "--release-id", "recalled-later", "--json"]
-    number = json.loads(alliance.run_at_site(3, "publish", *flags))["version"]
+    number = json.loads(alliance.run_at_site(3, "publish", *flags))[0]["version"]
     pinned = alliance.open_version(number)
     with warnings.catch_warnings():
         warnings.simplefilter("ignore", RecallWarning)

@@ -2,6 +2,7 @@
 
 import copy
 import itertools
+import multiprocessing
 import pickle
 
 import pytest
@@ -116,6 +117,25 @@ def test_copy_has_its_own_position(view, duplicate):
         loader = DataLoader(resumed, None, num_workers=2)
         assert list_keys(loader) == list_epoch(view)[RESUMED_STEP:]
         assert list_keys(loader) == list_epoch(view)
+
+
+def require_epochs_in_child(dataset, expected):
+    loader = DataLoader(dataset, None, num_workers=2, persistent_workers=True)
+    assert list_keys(loader) == expected[0][RESUMED_STEP:]
+    dataset.set_epoch(1)
+    assert list_keys(loader) == expected[1]
+
+
+def test_child_process_has_its_own_position(view):
+    dataset = resume_dataset(view)
+    expected = [list_epoch(view, epoch) for epoch in range(2)]
+    child = multiprocessing.get_context("fork").Process(
+        target=require_epochs_in_child, args=(dataset, expected)
+    )
+    child.start()
+    child.join()
+    assert child.exitcode == 0
+    assert list_keys(dataset) == expected[0][RESUMED_STEP:]
 
 
 def test_unordered_loader_is_refused(view):

@@ -3,6 +3,7 @@
 import copy
 import itertools
 import os
+import weakref
 from collections.abc import Callable, Iterator
 from dataclasses import dataclass
 from typing import Any, TypeVar
@@ -52,16 +53,35 @@ class Position:
         self._process_id = os.getpid()
         # Row 0 holds the revision, epoch, start and segment count. Row 1 + N holds the
         # revision and the ID of the last resumed pass that worker N finished.
-        self._shared = torch.zeros((1 + MAX_WORKER_COUNT, 4), dtype=torch.int64)
-        self._shared[1:] = -1
+        self._shared = torch.full((1 + MAX_WORKER_COUNT, 4), -1, dtype=torch.int64)
         self._shared.share_memory_()  # type: ignore[no-untyped-call]
+        self._publish_start()
+        _positions.add(self)
+
+    def _publish_start(self) -> None:
+        start = self._get_plain_start()
+        self._shared[0] = torch.tensor(
+            [self._revision, self.epoch, start, self.segment_count]
+        )
+
+    def _detach_from_parent(self) -> None:
+        """Give a child process that is not a worker its own memory, before it moves or starts workers."""
+        if self._process_id != os.getpid() and not get_worker_info():
+            self.get_step()
+            self._allocate_shared_memory()
+
+    def __getstate__(self) -> dict[str, Any]:
+        self._detach_from_parent()
+        return vars(self)
 
     def __setstate__(self, state: dict[str, Any]) -> None:
-        self.__dict__.update(state)
+        vars(self).update(state)
+        _positions.add(self)
         # Only `multiprocessing` keeps the memory shared. Any other copy is independent.
         if not self._shared.is_shared():
-            self._shared.share_memory_()  # type: ignore[no-untyped-call]
             self._open_loops = []
+            self.get_step()
+            self._allocate_shared_memory()
 
     def __deepcopy__(self, _: object) -> "Position":
         duplicate = copy.copy(self)
@@ -70,17 +90,12 @@ class Position:
 
     def move_to(self, epoch: int, step: int, *, is_tracked: bool = False) -> None:
         """Set the position. If `is_tracked`, plain passes do not resume from it."""
+        self._detach_from_parent()
         self.epoch, self.step, self._is_tracked = epoch, step, is_tracked
         self._open_loops, self._last_loop = [], _Loop(0)
-        if get_worker_info():
-            return
-        if self._process_id != os.getpid():
-            # A child process that is not a worker must not move its parent's workers.
-            self._allocate_shared_memory()
-        self._revision += 1
-        self._shared[0] = torch.tensor(
-            [self._revision, epoch, self._get_plain_start(), self.segment_count]
-        )
+        if not get_worker_info():
+            self._revision += 1
+            self._publish_start()
 
     def track_step(self, epoch: int, step: int) -> None:
         """Record that `iterate_epoch` has yielded `step` minibatches of `epoch`."""
@@ -110,7 +125,8 @@ class Position:
         if not worker:
             return self._follow_loop(read_steps, step_count)
         # The workers of one pass have consecutive seeds.
-        pass_id = (worker.seed - worker.id + self._worker_pass_count) % (1 << 63)
+        base_seed = worker.seed - worker.id
+        pass_id = hash((base_seed, worker.num_workers, self._worker_pass_count))
         start = self._find_worker_start(worker.id, pass_id)
         steps = select_worker_steps(start, step_count)
         minibatches = read_steps(self.epoch, steps)
@@ -167,6 +183,18 @@ class Position:
         # `move_to` replaces the list, and a position that it set during the pass stays.
         if is_outermost and loops is self._open_loops and not self._is_tracked:
             self.move_to(self.epoch, 0)
+
+
+_positions: weakref.WeakSet[Position] = weakref.WeakSet()
+
+
+def _detach_positions() -> None:
+    for position in list(_positions):
+        position._detach_from_parent()
+
+
+if hasattr(os, "register_at_fork"):
+    os.register_at_fork(before=_detach_positions)
 
 
 def select_worker_steps(start: int, stop: int) -> range:
