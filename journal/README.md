@@ -235,3 +235,18 @@ Each entry says who found the bug, how it showed, its cause, the fix, and the te
 | [signed-url-content](signed-url-content.md) | A signed URL served other rows under a new pool ID |
 | [stale-node-recalls](stale-node-recalls.md) | A stale storage node hid a recall |
 | [unsigned-later-recall](unsigned-later-recall.md) | An unsigned recall blocked every earlier version |
+| [abandoned-restore](abandoned-restore.md) | An abandoned restore stopped the live exchange |
+| [archive-failed-sync](archive-failed-sync.md) | One failed sync made an archive useless |
+| [non-member-charges](non-member-charges.md) | Non-members could charge for a table after any restore |
+| [old-disks-signed-a-fork](old-disks-signed-a-fork.md) | Old coordinator disks served and signed a fork |
+| [remove-node-during-restore](remove-node-during-restore.md) | remove-node never returned during a restore |
+| [restore-beside-running-coordinators](restore-beside-running-coordinators.md) | A profile from before a rotation restored beside running coordinators |
+| [restore-forgot-removed-coordinators](restore-forgot-removed-coordinators.md) | A restore made the name of a removed coordinator usable again |
+| [restore-kept-a-fork](restore-kept-a-fork.md) | A restore kept a forked or outdated ledger |
+| [restore-rejected-an-accepted-release](restore-rejected-an-accepted-release.md) | A restore rejected a release that was in the pool |
+| [restore-retired-certificate](restore-retired-certificate.md) | A restore never finished if a storage node had a retired certificate |
+| [restore-suspended-a-reinstated-member](restore-suspended-a-reinstated-member.md) | A restore suspended a reinstated member again |
+| [restore-unrevoked-a-key](restore-unrevoked-a-key.md) | A restore without archives readmitted a revoked key |
+| [second-restore](second-restore.md) | A second restore lost everything since the first |
+| [silent-node-during-resume](silent-node-during-resume.md) | One silent storage node made resume drop suspensions and name every node |
+| [status-without-archive](status-without-archive.md) | Status was healthy while no storage node had an archive |

@@ -2,6 +2,7 @@ package main
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"slices"
@@ -99,13 +100,21 @@ func newRemoveNodeCommand() *cobra.Command {
 	name := command.Flags().String("name", "", "name of the node")
 	cli.RequireFlags(command, "name")
 	runWithProfile(command, func(command *cobra.Command, operator *rpc.Client) error {
-		if err := removeNode(command.Context(), operator, *name); err != nil {
+		err := removeNode(command.Context(), operator, *name)
+		if errors.Is(err, errDrainFollowsResume) {
+			return cli.PrintLine(command, "%s will be drained after 'cirrus alliance resume'. "+
+				"If it still runs, repeat this command then, before you shut it down.", *name)
+		}
+		if err != nil {
 			return err
 		}
 		return cli.PrintLine(command, "%s is removed and can be shut down.", *name)
 	})
 	return command
 }
+
+// errDrainFollowsResume reports a committed removal in a restored exchange, which moves no shard yet.
+var errDrainFollowsResume = errors.New("the drain starts when the exchange is resumed")
 
 func removeNode(ctx context.Context, operator *rpc.Client, name string) error {
 	hasName := func(node protocol.Node) bool { return node.Name == name }
@@ -128,6 +137,9 @@ func removeNode(ctx context.Context, operator *rpc.Client, name string) error {
 	_, err = rpc.CallLeader(ctx, operator, protocol.ChangeStorageNodes, protocol.StorageChange{Remove: []string{name}})
 	// The ledger lists the node until no layout counts on it.
 	for err == nil && directory.HasStorageNode(name) {
+		if directory.IsRestoring {
+			return errDrainFollowsResume
+		}
 		if err = rpc.Sleep(ctx, drainPollInterval); err == nil {
 			directory, err = operator.GetDirectory(ctx, 0)
 		}

@@ -3,14 +3,20 @@ package main
 import (
 	"encoding/json"
 	"fmt"
+	"log/slog"
 	"os"
+	"time"
 
 	"github.com/spf13/cobra"
+	"golang.org/x/time/rate"
 
 	"cirrus.example/cirrus/internal/base/cli"
 	"cirrus.example/cirrus/internal/protocol"
 	"cirrus.example/cirrus/internal/transport/rpc"
 )
+
+// resumeQuietPeriod is the wait for other nodes that needs no explanation.
+const resumeQuietPeriod = 5 * time.Second
 
 func newAllianceResumeCommand() *cobra.Command {
 	command := &cobra.Command{
@@ -36,8 +42,14 @@ func newAllianceResumeCommand() *cobra.Command {
 			return err
 		}
 		progress := cli.StartProgress("catching up", -1)
+		catchUp := protocol.CatchUpRequest{AllowsNewPoolID: request.AllowsNewPoolID}
+		logLimit := rate.Sometimes{Interval: time.Minute}
+		startTime := time.Now()
 		for status := (protocol.CatchUpStatus{HasMore: true}); err == nil && status.HasMore; progress.AddStep() {
-			status, err = rpc.CallLeader(command.Context(), operator, protocol.CatchUp, protocol.Empty{})
+			status, err = rpc.CallLeader(command.Context(), operator, protocol.CatchUp, catchUp)
+			if status.WaitReason != "" && time.Since(startTime) > resumeQuietPeriod {
+				logLimit.Do(func() { slog.Info("waiting", "reason", status.WaitReason) })
+			}
 		}
 		progress.Finish()
 		if err != nil {
@@ -72,6 +84,9 @@ func loadCheckpoints(statePaths []string) (checkpoints []string, err error) {
 
 func formatResumeResponse(text *cli.Text, response protocol.ResumeResponse) {
 	text.AddLine("The exchange is writable, at version %d.", response.Version)
+	for _, change := range response.Changes {
+		text.AddLine("The restore %s.", change)
+	}
 	if len(response.UnconfirmedSites) > 0 {
 		text.AddLine(
 			"These sites can publish once 'cirrus site run' has re-sent their charges: %v",

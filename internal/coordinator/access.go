@@ -86,6 +86,9 @@ type commandTrial struct {
 
 // commitCommand returns the result of an encoded command once a majority has computed the same state.
 func (s *Server) commitCommand(ctx context.Context, encoded []byte) (*ledger.Result, error) {
+	if err := s.checkConfirmation(); err != nil {
+		return nil, err
+	}
 	result, err := s.replica.Propose(ctx, encoded)
 	if err != nil {
 		return nil, err

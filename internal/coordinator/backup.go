@@ -61,7 +61,7 @@ func RestoreLedger(ctx context.Context, directory string, backup io.Reader) erro
 	}
 	if errors.Is(err, replication.ErrNoState) {
 		// The state of a founding coordinator that has not run lists the founding storage nodes.
-		isRestored, failures := s.loadNewestArchive(ctx, protocol.ArchivePosition{}, s.replica.ForceQuorumFromArchive)
+		isRestored, failures := s.loadNewestArchive(ctx, new(replication.Base), s.replica.ForceQuorumFromArchive)
 		err = fmt.Errorf(
 			"%w, and no storage node supplied one %q; use a surviving coordinator or a backup",
 			err,
@@ -90,7 +90,13 @@ func (s *Server) refuseRunningCoordinators(ctx context.Context) error {
 	for _, address := range append(s.client.GetCoordinators(), rpc.ListAddresses(status.Members)...) {
 		group.Go(func() error {
 			_, err := rpc.Call(ctx, s.client, address, protocol.GetCoordinators, protocol.Empty{})
-			if err == nil || protocol.GetCode(err) == protocol.CodeNotLeader {
+			isRunning := err == nil || protocol.GetCode(err) == protocol.CodeNotLeader
+			if !isRunning {
+				// This call needs no certificate, which an old profile may be unable to replace.
+				_, err = s.client.GetServerKeyDigest(ctx, address)
+				isRunning = err == nil
+			}
+			if isRunning {
 				return fmt.Errorf("the coordinator at %s is running; stop every coordinator before a restore", address)
 			}
 			return nil

@@ -75,6 +75,7 @@ func (s *Server) startDriver(ctx context.Context, term uint64) {
 		d.addPending(&state, leaseEnd)
 	}
 	slog.Info("leading", "name", s.client.Identity.Name, "term", term, "pending_count", len(states))
+	s.background.Go(func() { s.confirmWithoutArchives(term) })
 	s.background.Go(func() { s.upgradeLedger(d.ctx) })
 	s.startSealers(d.ctx)
 }

@@ -21,11 +21,16 @@ import (
 // historyGuard compares the ledger with the storage nodes' copies of it. Raft cannot notice that
 // a majority of its disks were rolled back, or were replaced by profiles that never ran.
 type historyGuard struct {
-	// consistentNodes holds the names of the storage nodes whose copies the ledger was seen to extend.
+	// consistentNodes maps the name of a storage node to the last term in which the ledger was seen to
+	// extend its copy.
 	consistentNodes sync.Map
 	isFounded       atomic.Bool
 	// loss is the refusal of a ledger that lacks committed commands. It lasts until a restart.
 	loss atomic.Pointer[protocol.Error]
+	// hasReplayed reports that a restore has replayed the newest archive among the nodes that answer.
+	hasReplayed atomic.Bool
+	// restoreReport describes what this process changed or could not recover in a restore.
+	restoreReport restoreReport
 }
 
 var (
@@ -38,6 +43,8 @@ var (
 	restorePaths = []string{
 		protocol.CatchUp.Path, protocol.Resume.Path, protocol.GetDirectory.Path, protocol.ChangeStorageNodes.Path,
 	}
+	// confirmationPaths lead to the confirmation of a ledger that may come from old disks.
+	confirmationPaths = []string{protocol.PollArchive.Path, protocol.DeclareLost.Path, protocol.GetReplicaReport.Path}
 )
 
 // serveGuarded refuses a request whose answer could come from a ledger that lacks history.
@@ -57,14 +64,37 @@ func (s *Server) checkHistory(path string, role protocol.Role) error {
 		return nil
 	case loss != nil:
 		return loss
+	case path == protocol.ReissueCertificate.Path:
+		return nil // Its handler calls checkReissue, because the caller has no valid certificate.
 	case status.Origin != nil && (role != protocol.RoleOperator || !slices.Contains(restorePaths, path)):
 		return protocol.NewError(
 			protocol.CodeUnavailable,
 			"the exchange was restored, and serves no member until it has "+
 				"copied the later changes from every storage node; 'cirrus alliance resume' names those that do not answer",
 		)
+	case slices.Contains(confirmationPaths, path):
+		return nil
+	case path == protocol.SetSuspension.Path && readLocal(s, canSuspensionReverseVerdict):
+		return protocol.NewError(protocol.CodeNotReady, "a suspension could now reject a release that was accepted "+
+			"before the restore; run 'cirrus alliance resume' first")
 	}
-	return nil
+	return s.checkConfirmation()
+}
+
+// canSuspensionReverseVerdict describes the rule of the cluster versions before 4.
+func canSuspensionReverseVerdict(store kv.Reader) bool {
+	return ledger.IsRestoring(store) && !ledger.HasClusterVersion(store, protocol.ClusterVersion4) &&
+		len(ledger.ListPanels(store)) > 0
+}
+
+// checkReissue lets a storage node replace a retired certificate while the ledger waits for its archive.
+func (s *Server) checkReissue(role protocol.Role) error {
+	if role == protocol.RoleStorage {
+		if status, _ := s.replica.GetStatus(); status.Origin == nil || s.history.hasReplayed.Load() {
+			return nil
+		}
+	}
+	return s.checkHistory("", role)
 }
 
 // checkFounding tells a new alliance from one whose coordinators were all rebuilt, before anything
@@ -95,22 +125,26 @@ func (s *Server) pollArchive(
 	ctx context.Context, node protocol.Peer, request protocol.ArchiveRequest,
 ) (protocol.ArchiveResponse, error) {
 	response := protocol.ArchiveResponse{Address: s.GetAddress()}
-	if _, err := s.getDriver(); err != nil {
+	driver, err := s.getDriver()
+	if err != nil {
 		return response, err
 	}
-	frame, applied, err := s.continueArchive(request)
+	frame, applied, err := s.continueArchive(node.Name, request)
 	if errors.Is(err, replication.ErrArchiveAhead) {
 		// Only a current leader can tell a loss from its own lag.
 		if err := s.replica.WaitForReadIndex(ctx); err != nil {
 			return response, err
 		}
-		frame, applied, err = s.continueArchive(request)
+		frame, applied, err = s.continueArchive(node.Name, request)
 	}
 	if errors.Is(err, replication.ErrArchiveAhead) {
 		return response, s.recordLoss(node.Name, request.Catalog.Version)
 	}
-	s.history.consistentNodes.Store(node.Name, true)
-	if frame == nil && err == nil {
+	s.history.consistentNodes.Store(node.Name, driver.term)
+	if err := s.waitForConfirmation(ctx, driver.term); err != nil {
+		return response, err
+	}
+	if frame == nil && err == nil && !request.IsImmediate {
 		waitContext, cancel := context.WithTimeout(ctx, protocol.PollTimeout)
 		defer cancel()
 		select {
@@ -119,22 +153,31 @@ func (s *Server) pollArchive(
 		case <-waitContext.Done():
 		}
 	}
-	response.Frame = frame
+	response.Frame, response.HasMore = frame, replication.IsFrameFull(frame)
 	response.NeedsSnapshot = errors.Is(err, replication.ErrNeedsSnapshot)
 	return response, nil
 }
 
 // continueArchive also compares the catalog, for a node that has no archive yet. After a restore
 // a catalog may be ahead for good, under the pool's earlier ID.
-func (s *Server) continueArchive(request protocol.ArchiveRequest) ([]byte, <-chan struct{}, error) {
+func (s *Server) continueArchive(nodeName string, request protocol.ArchiveRequest) ([]byte, <-chan struct{}, error) {
 	isCatalogAhead := s.loadDirectory().RestoreID == 0 && readLocal(s, func(store kv.Reader) bool {
 		position := layoutlog.GetPosition(store)
 		return position.Version < request.Catalog.Version || position.LayoutRevision < request.Catalog.LayoutRevision
 	})
-	if isCatalogAhead {
+	if isCatalogAhead || s.isAheadOfRestore(nodeName, request.Archive) {
 		return nil, nil, replication.ErrArchiveAhead
 	}
 	return s.replica.ReadArchiveFrame(request.Archive)
+}
+
+// isAheadOfRestore reports that an archive has grown since an unfinished restore compared it, so that
+// other coordinators have continued the earlier epoch.
+func (s *Server) isAheadOfRestore(nodeName string, end protocol.ArchivePosition) bool {
+	status, _ := s.replica.GetStatus()
+	return status.Base != nil && end.Epoch < status.Epoch && status.Base.Lacks(end) &&
+		readLocal(s, ledger.IsRestoring) &&
+		slices.Contains(protocol.ListNames(s.loadDirectory().GetTargetNodes()), nodeName)
 }
 
 func (s *Server) recordLoss(nodeName string, version int64) error {

@@ -109,6 +109,9 @@ func (s *Server) reissueCertificate(
 	if peer.Role == protocol.RoleCoordinator || peer.Role == protocol.RoleAnonymous {
 		return issued, protocol.NewError(protocol.CodeForbidden, "role %s cannot request a certificate", peer.Role)
 	}
+	if err := s.checkReissue(peer.Role); err != nil {
+		return issued, err
+	}
 	var expectedKey digest.Digest
 	address, err := readLinearizable(ctx, s, func(store kv.Reader) (string, error) {
 		expectedKey = ledger.GetCertificateKeyDigest(store, peer.Name)

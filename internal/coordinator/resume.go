@@ -4,8 +4,11 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"math"
 	"slices"
 	"sync"
+
+	"golang.org/x/mod/sumdb/tlog"
 
 	"cirrus.example/cirrus/internal/base/kv"
 	"cirrus.example/cirrus/internal/coordinator/ledger"
@@ -16,58 +19,165 @@ import (
 	"cirrus.example/cirrus/internal/transport/rpc"
 )
 
-// catchUp waits for the replay of the archives. A catalog can be a moment ahead of them, or stem
-// from a release without archives, so it then asks every storage node for what follows the
-// ledger, and commits one answer.
+// catchUp takes one step toward a restored ledger that can be resumed. It waits for the replay of the
+// archives. A catalog or a directory can be a moment ahead of them, or stem from a release without
+// archives, so it then recovers what those hold. Last, it waits for the archives of the new epoch.
 func (s *Server) catchUp(
 	ctx context.Context,
 	operator protocol.Peer,
-	_ protocol.Empty,
+	request protocol.CatchUpRequest,
 ) (status protocol.CatchUpStatus, err error) {
 	archiveFailures, err := s.waitForRollForward(ctx)
-	if err != nil {
+	switch {
+	case err != nil:
 		return status, err
+	case len(archiveFailures) > 0 && request.AllowsNewPoolID:
+		return protocol.CatchUpStatus{HasMore: true}, s.waiveArchives(ctx, archiveFailures)
+	case len(archiveFailures) > 0:
+		return protocol.CatchUpStatus{Problems: archiveFailures.describe()}, nil
 	}
 	if err := s.replica.WaitForReadIndex(ctx); err != nil || !readLocal(s, ledger.IsRestoring) {
 		return status, err
 	}
+	failures := nodeFailures{}
+	// A suspension must follow the acceptances that the catalogs hold.
+	nodes, hasMore, err := s.recoverCatalogs(ctx, operator, failures)
+	if err == nil && !hasMore {
+		hasMore, err = s.recoverDecisions(ctx, operator, nodes, failures)
+	}
+	if err != nil || hasMore {
+		return protocol.CatchUpStatus{HasMore: hasMore}, err
+	}
+	s.compareCatalogs(ctx, nodes, failures)
+	status.Problems = failures.describe()
+	if len(failures) == 0 || request.AllowsNewPoolID {
+		status.WaitReason = s.describeMissingArchives(ctx, nodes)
+	}
+	if status.WaitReason != "" {
+		status.HasMore = true
+		_ = rpc.Sleep(ctx, rollForwardInterval) // The caller repeats the call at once.
+	}
+	// A call that was cut off makes every node seem silent.
+	return status, ctx.Err()
+}
+
+// recoverCatalogs commits what one storage node's catalog holds beyond the ledger. If none holds more,
+// it returns the nodes that answered.
+func (s *Server) recoverCatalogs(
+	ctx context.Context, operator protocol.Peer, failures nodeFailures,
+) (answeringNodes []protocol.Node, hasMore bool, _ error) {
 	start := readLocal(s, layoutlog.GetPosition)
 	nodes := s.loadDirectory().GetTargetNodes()
-	nodes = slices.DeleteFunc(
-		slices.Clone(nodes),
-		func(node protocol.Node) bool { return archiveFailures[node.Name] != nil },
-	)
-	status.Problems = archiveFailures.describe()
-	suspensions, suspensionFailures := callNodes(ctx, s.client, nodes, protocol.ListLostSuspensions, protocol.Empty{})
-	if names := slices.Concat(suspensions...); len(names) > 0 {
-		_, err = proposeCommand(ctx, s, operator, ledger.SetSuspension{
-			Name: names[0], IsSuspended: true, IgnoresCalibrations: true, Reason: "suspended before the restore",
+	request := protocol.CatalogRequest{CatalogPosition: start}
+	changes, callErrors := callNodes(ctx, s.client, nodes, protocol.GetCatalogChanges, request)
+	for index, node := range nodes {
+		if callErrors[index] != nil {
+			failures[node.Name] = callErrors[index]
+			continue
+		}
+		answeringNodes = append(answeringNodes, node)
+		if len(changes[index].Layouts)+len(changes[index].Leaves) == 0 {
+			continue
+		}
+		if err := s.checkPublishers(start.Version, changes[index].Leaves); err != nil {
+			return nil, false, err
+		}
+		_, err := proposeCommand(ctx, s, operator, ledger.RecoverCatalog{Start: start, Changes: changes[index]})
+		if err == nil {
+			s.history.restoreReport.recoveredEntryCount.Add(int64(len(changes[index].Leaves)))
+		}
+		if protocol.GetCode(err) != protocol.CodeConflict {
+			return nil, true, err
+		}
+		failures[node.Name] = err
+	}
+	return answeringNodes, false, nil
+}
+
+// compareCatalogs records a failure for each node whose pool log is no prefix of the ledger's.
+func (s *Server) compareCatalogs(ctx context.Context, nodes []protocol.Node, failures nodeFailures) {
+	trees, callErrors := callNodes(ctx, s.client, nodes, protocol.GetCatalogTree, protocol.Empty{})
+	for index, node := range nodes {
+		if err := callErrors[index]; err != nil && protocol.GetCode(err) != protocol.CodeNotFound {
+			failures[node.Name] = err
+			continue
+		}
+		expected := trees[index]
+		actual, err := readLocalHistory(ctx, s, func(store kv.Reader) (tlog.Tree, error) {
+			return poollog.GetTree(store, expected.N)
 		})
-		return protocol.CatchUpStatus{HasMore: true}, err
-	}
-	changes, failures := callNodes(
-		ctx,
-		s.client,
-		nodes,
-		protocol.GetCatalogChanges,
-		protocol.CatalogRequest{CatalogPosition: start},
-	)
-	for index, failure := range failures {
-		if failure == nil && len(changes[index].Layouts)+len(changes[index].Leaves) > 0 {
-			if err := s.checkPublishers(start.Version, changes[index].Leaves); err != nil {
-				return status, err
-			}
-			_, failure = proposeCommand(ctx, s, operator, ledger.RecoverCatalog{Start: start, Changes: changes[index]})
-			if protocol.GetCode(failure) != protocol.CodeConflict {
-				return protocol.CatchUpStatus{HasMore: true}, failure
-			}
-		}
-		failure = cmp.Or(failure, suspensionFailures[index])
-		if failure != nil {
-			status.Problems = append(status.Problems, fmt.Sprintf("storage node %s: %v", nodes[index].Name, failure))
+		// The hashes of an old version may be in a lost tile, which must not block the restore.
+		if err == nil && expected.N > 0 && actual != expected {
+			failures[node.Name] = fmt.Errorf("its pool log differs from the ledger's at version %d", expected.N)
 		}
 	}
-	return status, nil
+}
+
+// recoverDecisions repeats one suspension or revocation that a node knows and the ledger has lost.
+func (s *Server) recoverDecisions(
+	ctx context.Context, operator protocol.Peer, nodes []protocol.Node, failures nodeFailures,
+) (hasMore bool, _ error) {
+	decisions, callErrors := callNodes(ctx, s.client, nodes, protocol.ListLostDecisions, protocol.Empty{})
+	for index, err := range callErrors {
+		if protocol.GetCode(err) == protocol.CodeNotFound { // The node has not been upgraded yet.
+			var names []string
+			names, err = rpc.Call(ctx, s.client, nodes[index].Address, protocol.ListLostSuspensions, protocol.Empty{})
+			for _, name := range names {
+				decisions[index] = append(decisions[index], protocol.LostDecision{Name: name, Revision: math.MaxUint64})
+			}
+		}
+		if err != nil {
+			failures[nodes[index].Name] = err
+		}
+	}
+	for _, decision := range slices.Concat(decisions...) {
+		if readLocal(s, func(store kv.Reader) bool { return ledger.NeedsRecovery(store, decision) }) {
+			return true, s.repeatDecision(ctx, operator, decision)
+		}
+	}
+	return false, nil
+}
+
+func (s *Server) repeatDecision(
+	ctx context.Context,
+	operator protocol.Peer,
+	decision protocol.LostDecision,
+) (err error) {
+	line := "suspended %s again; if that is outdated, run 'cirrus alliance suspend --lift'"
+	switch {
+	case !decision.IsRevocation:
+		_, err = proposeCommand(ctx, s, operator, ledger.SetSuspension{
+			Name: decision.Name, IsSuspended: true, IgnoresCalibrations: true, Reason: "suspended before the restore",
+		})
+	case !s.loadDirectory().HasClusterVersion(protocol.ClusterVersion4):
+		err = protocol.NewError(protocol.CodeUnavailable, "the lost revocation of %s needs cluster version %d; "+
+			"start every coordinator with this release, or remove it", decision.Name, protocol.ClusterVersion4)
+	default:
+		line = "revoked the key of %s again; it needs 'cirrus alliance invite --new-key'"
+		_, err = proposeCommand(ctx, s, operator, ledger.RecoverRevocation(decision.Name))
+	}
+	if err == nil {
+		s.history.restoreReport.addLine(line, decision.Name)
+	}
+	return err
+}
+
+// describeMissingArchives returns "" once a majority of the storage nodes, or else all of answeringNodes,
+// have archived the restored ledger. Until then, another restore would lose each new command.
+func (s *Server) describeMissingArchives(ctx context.Context, answeringNodes []protocol.Node) string {
+	status, _ := s.replica.GetStatus()
+	ends, _ := callNodes(ctx, s.client, answeringNodes, protocol.GetArchivePosition, protocol.Empty{})
+	var missingNames []string
+	for index, end := range ends {
+		if end.Epoch != status.Epoch {
+			missingNames = append(missingNames, answeringNodes[index].Name)
+		}
+	}
+	if len(missingNames) == 0 || 2*(len(ends)-len(missingNames)) > len(s.loadDirectory().GetTargetNodes()) {
+		return ""
+	}
+	return fmt.Sprintf("storage nodes %v have not archived the restored ledger yet; their logs name any failure",
+		missingNames)
 }
 
 // checkPublishers refuses entries whose site or table the ledger lacks, which happens only if no
@@ -118,13 +228,14 @@ func (s *Server) resumeExchange(
 	operator protocol.Peer,
 	request protocol.ResumeRequest,
 ) (response protocol.ResumeResponse, err error) {
-	status, err := s.catchUp(ctx, operator, protocol.Empty{})
+	status, err := s.catchUp(ctx, operator, protocol.CatchUpRequest{AllowsNewPoolID: request.AllowsNewPoolID})
 	if err != nil {
 		return response, err
 	} else if status.HasMore {
 		return response, protocol.NewError(
 			protocol.CodeUnavailable,
-			"the ledger is still catching up with the storage nodes",
+			"%s",
+			cmp.Or(status.WaitReason, "the ledger is still catching up with the storage nodes"),
 		)
 	}
 	var command ledger.Resume
@@ -142,18 +253,31 @@ func (s *Server) resumeExchange(
 			"start every storage node and try again, or use --allow-new-pool-id", response.Problems)
 	case len(response.Problems) > 0:
 		command.NewPoolID = pki.GeneratePoolID()
-		if err := s.replica.FinishRollForward(); err != nil {
-			return response, err
-		}
 	}
+	undecidedReleases := readLocal(s, listUndecidedReleases)
 	if _, err := proposeCommand(ctx, s, operator, command); err != nil {
 		return response, err
 	}
+	for _, release := range undecidedReleases {
+		s.history.restoreReport.addLine("rejected the undecided release %s; it needs a new release ID", release)
+	}
+	response.Changes = s.history.restoreReport.listLines()
 	s.replica.View(func(store kv.Reader) {
 		response.Version, response.UnconfirmedSites = poollog.GetVersion(store), ledger.ListUnconfirmedSites(store)
 		response.NewPoolKey, err = s.getNewPoolKey(store)
 	})
 	return response, err
+}
+
+// listUndecidedReleases names the releases that Resume will reject.
+func listUndecidedReleases(store kv.Reader) (names []string) {
+	if !ledger.IsRestoring(store) {
+		return nil
+	}
+	for _, state := range ledger.ListPanels(store) {
+		names = append(names, state.Manifest.Site+"/"+state.Manifest.ReleaseID)
+	}
+	return names
 }
 
 // getNewPoolKey returns "" while the pool has its founding ID.

@@ -3,17 +3,20 @@ package coordinator
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"log/slog"
 	"maps"
 	"slices"
+	"sync"
 	"time"
 
 	"golang.org/x/time/rate"
 
 	"cirrus.example/cirrus/internal/base/kv"
 	"cirrus.example/cirrus/internal/coordinator/ledger"
+	"cirrus.example/cirrus/internal/coordinator/replication"
 	"cirrus.example/cirrus/internal/protocol"
 )
 
@@ -30,23 +33,27 @@ func (f nodeFailures) describe() (descriptions []string) {
 }
 
 // rollForward brings a restored ledger up to the newest archive. It ends once every storage node
-// has shown that its archive is no newer, or the operator has resumed without some.
+// has shown that the ledger contains its archive, or the operator has waived some.
 func (s *Server) rollForward(ctx context.Context) {
 	defer close(s.rollForwardDone)
 	logLimit := rate.Sometimes{Interval: 10 * time.Second}
 	var reply chan<- nodeFailures
-	for ctx.Err() == nil {
+	for isNewState := true; ctx.Err() == nil; {
 		status, _ := s.replica.GetStatus()
-		if status.Origin == nil {
+		if status.Origin == nil || (isNewState && s.abandonBesideLeader(ctx)) {
 			return
 		}
-		hasReplayed, problems := s.loadNewestArchive(ctx, *status.Origin, s.replica.RollForward)
-		if hasReplayed {
+		var problems nodeFailures
+		isNewState, problems = s.loadNewestArchive(ctx, status.Base, s.replica.RollForward)
+		if isNewState {
 			continue // The new state may list other storage nodes.
 		}
+		s.history.hasReplayed.Store(true)
 		if len(problems) == 0 {
-			_ = s.replica.FinishRollForward() // It fails only when the server stops.
-			continue
+			if !s.abandonBesideLeader(ctx) && ctx.Err() == nil {
+				_ = s.replica.FinishRollForward() // It fails only when the server stops.
+			}
+			return
 		}
 		logLimit.Do(
 			func() { slog.Warn("the restored ledger waits for storage nodes", "problems", problems.describe()) },
@@ -63,18 +70,67 @@ func (s *Server) rollForward(ctx context.Context) {
 	}
 }
 
+// abandonBesideLeader abandons the restore if another coordinator leads. It also asks the storage nodes,
+// because a partition may hide that coordinator from this host.
+func (s *Server) abandonBesideLeader(ctx context.Context) (isAbandoned bool) {
+	status, _ := s.replica.GetStatus()
+	coordinators := slices.Clone(status.Members)
+	for _, address := range s.client.GetCoordinators() {
+		coordinators = append(coordinators, protocol.Node{Address: address})
+	}
+	var leaders []protocol.Leader
+	var search sync.WaitGroup
+	search.Go(func() {
+		nodes := readLocal(s, ledger.GetDirectory).GetTargetNodes()
+		leaders, _ = callNodes(ctx, s.client, nodes, protocol.FindArchiveLeader, protocol.Empty{})
+	})
+	// Only a leader that reaches a majority answers this call.
+	groups, _ := callNodes(ctx, s.client, coordinators, protocol.GetCoordinators, protocol.Empty{})
+	search.Wait()
+	for _, group := range groups {
+		leaders = append(leaders, protocol.Leader{Address: group.Leader.Address})
+	}
+	for _, leader := range leaders {
+		if leader.Address != "" && leader.Address != s.GetAddress() {
+			slog.Error("abandoning the restore, because another coordinator leads", "address", leader.Address)
+			_ = s.replica.AbandonRestore() // It fails only when the server stops.
+			return true
+		}
+	}
+	return false
+}
+
+// waiveArchives finishes the roll forward without the archives of failures. It outlives a caller
+// that times out, who would otherwise repeat the same wait.
+func (s *Server) waiveArchives(ctx context.Context, failures nodeFailures) error {
+	if s.abandonBesideLeader(context.WithoutCancel(ctx)) {
+		return protocol.NewError(protocol.CodeConflict, "%v", replication.ErrAbandoned)
+	}
+	for _, description := range failures.describe() {
+		s.history.restoreReport.addLine("did not replay the archive of %s", description)
+	}
+	return s.replica.WaiveArchives()
+}
+
 // waitForRollForward describes the storage nodes that kept a new attempt from finishing, if any.
 func (s *Server) waitForRollForward(ctx context.Context) (problems nodeFailures, err error) {
 	requests := s.rollForwardRequests
 	reply := make(chan nodeFailures, 1)
 	for {
+		status, changed := s.replica.GetStatus()
+		if status.Origin == nil {
+			return nil, nil
+		}
 		select {
 		case requests <- reply:
 			requests = nil
 		case problems := <-reply:
 			return problems, nil
+		case <-changed:
 		case <-s.rollForwardDone:
-			return nil, nil
+			if status, _ := s.replica.GetStatus(); status.Origin != nil {
+				return nil, protocol.NewError(protocol.CodeUnavailable, "this coordinator is stopping")
+			}
 		case <-ctx.Done():
 			return nil, protocol.NewError(
 				protocol.CodeUnavailable,
@@ -84,17 +140,17 @@ func (s *Server) waitForRollForward(ctx context.Context) (problems nodeFailures,
 	}
 }
 
-// loadNewestArchive passes to load the newest intact archive that holds an entry which origin lacks.
+// loadNewestArchive passes to load the newest intact archive that holds an entry which base lacks.
 func (s *Server) loadNewestArchive(
 	ctx context.Context,
-	origin protocol.ArchivePosition,
+	base *replication.Base,
 	load func(io.Reader, func(kv.ReadWriter) []protocol.Node) error,
 ) (isLoaded bool, problems nodeFailures) {
 	nodes := readLocal(s, ledger.GetDirectory).GetTargetNodes()
 	ends, failures := callNodes(ctx, s.client, nodes, protocol.GetArchivePosition, protocol.Empty{})
 	var newerIndexes []int
 	for index, end := range ends {
-		if origin.Lacks(end) {
+		if base.Lacks(end) {
 			newerIndexes = append(newerIndexes, index)
 		}
 	}
@@ -113,6 +169,13 @@ func (s *Server) loadNewestArchive(
 		if failures[index] == nil {
 			return true, nil
 		}
+		if errors.Is(failures[index], replication.ErrLaterEpoch) {
+			break
+		}
+	}
+	isArchived := func(end protocol.ArchivePosition) bool { return !end.IsZero() }
+	if slices.Contains(failures, nil) {
+		s.history.restoreReport.lacksArchives.Store(!slices.ContainsFunc(ends, isArchived))
 	}
 	problems = nodeFailures{}
 	for index, failure := range failures {

@@ -330,6 +330,7 @@ func TestLostVoterIsNamedAndDeclaredLost(t *testing.T) {
 		"is not among",
 	)
 	require.Error(t, coordinator.DeclareLost(t.Context(), e.auditor, []string{lostName}))
+	e.runStorageNode() // It must confirm that the disks are not old.
 	for range 2 {
 		require.NoError(t, coordinator.DeclareLost(t.Context(), e.OperatorClient, []string{lostName}))
 	}

@@ -10,6 +10,9 @@ var (
 	GetArchivePosition = newEndpoint[Empty, ArchivePosition]("get-archive-position", RoleCoordinator)
 	// ArchiveRoute streams a storage node's archive, by GET.
 	ArchiveRoute = newRoute("/v1/archive", RoleCoordinator)
+	// FindArchiveLeader returns the leader that a storage node's archive follows, or the zero value if
+	// that one no longer serves.
+	FindArchiveLeader = newEndpoint[Empty, Leader]("find-archive-leader", RoleCoordinator)
 )
 
 // ArchivePosition identifies a committed entry of the replicated log. The zero value precedes all.
@@ -20,25 +23,31 @@ type ArchivePosition struct {
 	Index uint64 `json:"index"`
 	// Checksum distinguishes the entries of two histories. It is zero if the entry was compacted.
 	Checksum uint64 `json:"checksum"`
+	// CommandIndex and CommandChecksum identify the last entry through Index that is not empty, because
+	// two histories can have equal empty entries. They are zero if it is unknown.
+	CommandIndex    uint64 `json:"command_index,omitempty"`
+	CommandChecksum uint64 `json:"command_checksum,omitempty"`
 }
 
 // IsZero reports that the position names no entry.
 func (p ArchivePosition) IsZero() bool { return p == ArchivePosition{} }
 
-// Lacks reports whether a log that ends at p lacks the committed entry at other. Neither the term
-// nor the index decides alone: a deposed leader may hold more entries, and coordinators that
-// started from old disks may have reached a higher term.
-func (p ArchivePosition) Lacks(other ArchivePosition) bool {
-	if p.Epoch != other.Epoch {
-		return p.Epoch < other.Epoch
+// ConflictsWith reports that p belongs to another history than a log of the same epoch. getChecksum
+// returns the checksum of that log's entry at index, or zero if it is unknown.
+func (p ArchivePosition) ConflictsWith(getChecksum func(index uint64) uint64) bool {
+	isDifferent := func(index, expected uint64) bool {
+		actual := getChecksum(index)
+		return expected != 0 && actual != 0 && actual != expected
 	}
-	return p.Term < other.Term || p.Index < other.Index
+	return isDifferent(p.Index, p.Checksum) || isDifferent(p.CommandIndex, p.CommandChecksum)
 }
 
 // ArchiveRequest states how much of the ledger a storage node has copied.
 type ArchiveRequest struct {
 	Archive ArchivePosition `json:"archive"`
 	Catalog CatalogPosition `json:"catalog"`
+	// IsImmediate asks for an answer without a wait for new commands.
+	IsImmediate bool `json:"is_immediate,omitempty"`
 }
 
 // ArchiveResponse continues an archive.
@@ -47,6 +56,8 @@ type ArchiveResponse struct {
 	Frame []byte `json:"frame,omitempty"`
 	// NeedsSnapshot reports that the log does not continue the archive.
 	NeedsSnapshot bool `json:"needs_snapshot,omitempty"`
+	// HasMore reports that Frame reached its size limit.
+	HasMore bool `json:"has_more,omitempty"`
 	// Address is that of the answering coordinator, which serves ArchiveSnapshotRoute.
 	Address string `json:"address"`
 }

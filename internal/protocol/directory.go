@@ -68,8 +68,10 @@ type Directory struct {
 	Members          []Member `json:"members"`
 	Tables           []Table  `json:"tables"`
 	// RestoreID identifies the last restore of the ledger, or is zero.
-	RestoreID  int64      `json:"restore_id,omitempty"`
-	KeyHistory KeyHistory `json:"key_history,omitempty"`
+	RestoreID int64 `json:"restore_id,omitempty"`
+	// IsRestoring reports that the ledger is read-only until it is resumed.
+	IsRestoring bool       `json:"is_restoring,omitempty"`
+	KeyHistory  KeyHistory `json:"key_history,omitempty"`
 	// ClusterVersion is zero if the sender's release predates cluster versions; see HasClusterVersion.
 	ClusterVersion ClusterVersion `json:"cluster_version,omitempty"`
 }

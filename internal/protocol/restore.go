@@ -1,26 +1,51 @@
 package protocol
 
+import "golang.org/x/mod/sumdb/tlog"
+
 // BackupRoute streams a consistent backup of the ledger from the leader, by GET.
 var BackupRoute = newRoute("/v1/backup", RoleOperator)
 
 // Endpoints for an exchange that was restored, served by the leader.
 var (
 	// CatchUp copies to the restored ledger some of what the storage nodes hold beyond it.
-	CatchUp = newEndpoint[Empty, CatchUpStatus]("catch-up", RoleOperator)
+	CatchUp = newEndpoint[CatchUpRequest, CatchUpStatus]("catch-up", RoleOperator)
 	// Resume makes a restored exchange writable, once CatchUp has nothing more to copy.
 	Resume = newEndpoint[ResumeRequest, ResumeResponse]("resume", RoleOperator)
 	// ConfirmCharges states that the caller has re-sent its charges since Account.RestoreID.
 	ConfirmCharges = newEndpoint[ChargeConfirmation, Empty]("confirm-charges", RoleSite)
 )
 
-// ListLostSuspensions is served by storage nodes. It names the members that the node knew as
-// suspended before a restore, and that the ledger now lists as active.
-var ListLostSuspensions = newEndpoint[Empty, []string]("list-lost-suspensions", RoleCoordinator)
+// Endpoints with which a restored ledger is compared with a storage node, served by that node.
+var (
+	// ListLostDecisions returns what the node knew before a restore, and the ledger's directory now lacks.
+	ListLostDecisions = newEndpoint[Empty, []LostDecision]("list-lost-decisions", RoleCoordinator)
+	// ListLostSuspensions names the members of ListLostDecisions. Releases before 0.6.0 have only this one.
+	ListLostSuspensions = newEndpoint[Empty, []string]("list-lost-suspensions", RoleCoordinator)
+	// GetCatalogTree returns the size and the root of the node's pool log.
+	GetCatalogTree = newEndpoint[Empty, tlog.Tree]("get-catalog-tree", RoleCoordinator)
+)
+
+// LostDecision is the suspension of a member, or the revocation of its key.
+type LostDecision struct {
+	Name         string `json:"name"`
+	IsRevocation bool   `json:"is_revocation,omitempty"`
+	// Revision is that of the last directory in which the node saw the decision. A ledger that was
+	// restored from that revision or a later one has undone the decision, not lost it.
+	Revision uint64 `json:"revision"`
+}
+
+// CatchUpRequest has the option of the ResumeRequest that will follow.
+type CatchUpRequest struct {
+	// AllowsNewPoolID continues without the archives that cannot be replayed.
+	AllowsNewPoolID bool `json:"allows_new_pool_id,omitempty"`
+}
 
 // CatchUpStatus compares a restored ledger with the storage nodes.
 type CatchUpStatus struct {
 	// HasMore reports that the call must be repeated.
 	HasMore bool `json:"has_more"`
+	// WaitReason is set if HasMore is true because of other nodes.
+	WaitReason string `json:"wait_reason,omitempty"`
 	// Problems describes each storage node whose catalog is unknown or conflicts with the ledger.
 	Problems []string `json:"problems,omitempty"`
 }
@@ -40,6 +65,8 @@ type ResumeResponse struct {
 	NewPoolKey string `json:"new_pool_key,omitempty"`
 	// Problems holds the reasons for which this call changed the pool ID.
 	Problems []string `json:"problems,omitempty"`
+	// Changes describes what the restore changed or could not recover.
+	Changes []string `json:"changes,omitempty"`
 	// UnconfirmedSites cannot publish until they have re-sent their charges.
 	UnconfirmedSites []string `json:"unconfirmed_sites"`
 }

@@ -159,6 +159,7 @@ func (n *Node) registerRoutes(files *filecache.Cache) {
 	rpc.Handle(n.router, protocol.GetStorageHealth, n.getHealth)
 	rpc.Handle(n.router, protocol.ListPendingModels, n.fitter.ListPendingModels)
 	rpc.Handle(n.router, protocol.GetStorageStatus, n.getStatus)
+	rpc.Handle(n.router, protocol.ListLostDecisions, n.members.ListLostDecisions)
 	rpc.Handle(n.router, protocol.ListLostSuspensions, n.members.ListLostSuspensions)
 	rpc.Handle(n.router, protocol.CopyDirectory, n.members.CopyDirectory)
 	n.archive.RegisterRoutes(n.router)

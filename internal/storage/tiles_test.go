@@ -133,7 +133,7 @@ func (c *sealedCluster) restoreLedger(backup io.Reader, lostParts ...string) {
 	require.NoError(c.t, coordinator.RestoreLedger(c.t.Context(), directory, backup))
 	c.RestartCoordinator(0)
 	for hasMore := true; hasMore; {
-		hasMore = coordinatortest.Call(c.t, c.OperatorClient, protocol.CatchUp, protocol.Empty{}).HasMore
+		hasMore = coordinatortest.Call(c.t, c.OperatorClient, protocol.CatchUp, protocol.CatchUpRequest{}).HasMore
 	}
 	require.Empty(
 		c.t,

@@ -22,6 +22,8 @@ import (
 func TestStoredAllianceGetsTheLatestClusterVersionAndChecks(t *testing.T) {
 	runOnEachRelease(t, func(t *testing.T, a *alliance, _ storedContent) {
 		a.startNodes(storageNames[:2])
+		// The restarted ledger needs the confirmation of a third node, which must not answer the survey.
+		coordinatortest.Call(t, a.openClient(storageNames[2]), protocol.PollArchive, protocol.ArchiveRequest{})
 		operator := a.openClient(pki.OperatorName)
 		status := coordinatortest.Call(t, operator, protocol.GetStatus, protocol.Empty{})
 		if status.ClusterVersion < protocol.LatestClusterVersion {

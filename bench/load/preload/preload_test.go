@@ -48,6 +48,7 @@ func preloadCluster(t testing.TB, cluster *coordinatortest.Cluster, options prel
 	for index := range cluster.Coordinators {
 		cluster.RestartCoordinator(index)
 	}
+	cluster.ConfirmHistory()
 }
 
 func TestSignedHistoryIsReplicatedAndPassesTheAudit(t *testing.T) {

@@ -185,5 +185,8 @@ func (v *verifier) closeRelease(release *Release) {
 	site.AddVerdict(manifest, release.Verdict.State)
 	site.artifactsByID[manifest.GeneratorID].AddVerdict(manifest, release.Verdict.State)
 	delete(v.pending, release.Sequence)
+	if v.IsRestoring && release.Verdict.State == protocol.StateRejected {
+		v.RestoreRejections = append(v.RestoreRejections, release.FileDigest)
+	}
 	v.visit(release)
 }

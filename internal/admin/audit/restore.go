@@ -3,6 +3,7 @@ package audit
 import (
 	"errors"
 	"fmt"
+	"slices"
 
 	"cirrus.example/cirrus/internal/protocol"
 )
@@ -13,6 +14,9 @@ func (v *verifier) checkRestore(event *protocol.Event) error {
 	if event.Restore != protocol.RestoreRecovered {
 		v.IsRestoring = event.Restore == protocol.RestoreStarted
 		v.WasRestored = true
+		if !v.IsRestoring {
+			v.RestoreRejections = nil
+		}
 		return nil
 	}
 	if !v.IsRestoring {
@@ -40,6 +44,9 @@ func (v *verifier) checkRestore(event *protocol.Event) error {
 
 func (v *verifier) addRecoveredEntry(entry *protocol.Entry) error {
 	if entry.Kind == protocol.EntryBatch {
+		if slices.Contains(v.RestoreRejections, entry.FileDigest) {
+			return fmt.Errorf("release %q of %q enters the pool after its rejection", entry.ReleaseID, entry.Site)
+		}
 		v.RecoveredCount++
 	} else if v.Sites[entry.Site] != nil {
 		return v.addEntry(entry)

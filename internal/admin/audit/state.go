@@ -32,6 +32,8 @@ type verifierState struct {
 	WasRestored    bool
 	RecoveredCount int64
 	LastSequence   uint64
+	// RestoreRejections holds the files of the releases that the unfinished restore has rejected.
+	RestoreRejections []digest.Digest `cbor:",omitempty"`
 
 	pending map[uint64]*Release
 }

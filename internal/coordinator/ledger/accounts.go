@@ -117,7 +117,11 @@ func (c ChargeArtifact) apply(tx *transaction) (protocol.Balance, error) {
 		)
 	}
 	// After a restore, a site sends its lost charges again, also for a table that it has left since.
-	if err := tx.checkChargeMembership(charge); err != nil && alliance.get(tx).RestoreID == 0 {
+	restoreID := account.RestoreID
+	if !HasClusterVersion(tx, protocol.ClusterVersion4) {
+		restoreID = alliance.get(tx).RestoreID
+	}
+	if err := tx.checkChargeMembership(charge); err != nil && restoreID == 0 {
 		return protocol.Balance{}, err
 	}
 	if err := c.validateCharge(tx, account.Balance); err != nil {

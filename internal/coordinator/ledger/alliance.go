@@ -78,6 +78,7 @@ func GetDirectory(store kv.Reader) *protocol.Directory {
 		Coordinators:     record.Coordinators,
 		ColluderCount:    record.ColluderCount,
 		RestoreID:        record.RestoreID,
+		IsRestoring:      IsRestoring(store),
 		StorageNodes:     record.StorageNodes,
 		NextStorageNodes: record.NextStorageNodes,
 		StorageEpoch:     record.StorageEpoch,

@@ -124,12 +124,7 @@ func (c ReplaceKey) apply(tx *transaction) (empty protocol.Empty, _ error) {
 	case member.Peer == tx.actor:
 		return empty, protocol.NewError(protocol.CodeInvalid, "an operator cannot revoke its own key")
 	}
-	if key := GetCertificateKeyDigest(tx, c.Name); key != unassignedKeyDigest && !key.IsZero() &&
-		HasClusterVersion(tx, protocol.ClusterVersion4) {
-		revokedKeys.update(tx, c.Name, func(keys *[]digest.Digest) { *keys = append(*keys, key) })
-	}
-	member.KeyDigest = unassignedKeyDigest
-	tx.updateMember(member)
+	tx.revokeKey(member)
 	tx.saveInvitation(request)
 	tx.recordAction(
 		protocol.Event{Revocation: &member.Peer},
@@ -137,6 +132,15 @@ func (c ReplaceKey) apply(tx *transaction) (empty protocol.Empty, _ error) {
 		c.Name,
 	)
 	return empty, nil
+}
+
+func (tx *transaction) revokeKey(member protocol.Member) {
+	if key := GetCertificateKeyDigest(tx, member.Name); key != unassignedKeyDigest && !key.IsZero() &&
+		HasClusterVersion(tx, protocol.ClusterVersion4) {
+		revokedKeys.update(tx, member.Name, func(keys *[]digest.Digest) { *keys = append(*keys, key) })
+	}
+	member.KeyDigest = unassignedKeyDigest
+	tx.updateMember(member)
 }
 
 func refuseExistingMember(store kv.Reader, name string) error {

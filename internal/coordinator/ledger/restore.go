@@ -16,7 +16,7 @@ var commandsDuringRestore = []string{
 	"invite", "join", "add-table", "set-limits", "set-suspension", "set-colluder-count", "change-storage-nodes",
 	"set-table-membership",
 	"with-sealed-records", "restore-tile",
-	"recover-key-change", "confirm-generation",
+	"recover-key-change", "confirm-generation", "recover-revocation",
 }
 
 // ErrRestoring is the refusal of a restored ledger that has not been resumed.
@@ -28,6 +28,9 @@ var ErrRestoring = protocol.NewError(
 // isRestoring is apart from the alliance record because every command reads it.
 var isRestoring = newSingleton[bool]("restoring")
 
+// restoredRevision is the revision that the directory had before the last restore.
+var restoredRevision = newSingleton[uint64]("restored-revision")
+
 // IsRestoring reports whether the ledger is between BeginRestore and Resume.
 func IsRestoring(store kv.Reader) bool { return isRestoring.get(store) }
 
@@ -35,6 +38,10 @@ func IsRestoring(store kv.Reader) bool { return isRestoring.get(store) }
 // confirm its charges. It returns the coordinators that the ledger lists.
 func BeginRestore(store kv.ReadWriter, timeMs int64, source string) []protocol.Node {
 	tx := &transaction{ReadWriter: store, timeMs: timeMs, result: new(Result)}
+	// The directories of an unfinished restore have not yet recovered anything.
+	if !IsRestoring(tx) {
+		restoredRevision.set(tx, GetRevision(tx))
+	}
 	isRestoring.set(tx, true)
 	// Nodes ignore a directory whose revision is below one that they saw before the restore.
 	tx.updateAlliance(func(record *allianceRecord) {
@@ -50,6 +57,37 @@ func BeginRestore(store kv.ReadWriter, timeMs int64, source string) []protocol.N
 		source,
 	)
 	return alliance.get(tx).Coordinators
+}
+
+// NeedsRecovery reports that the restored ledger predates decision, and has not repeated it yet.
+func NeedsRecovery(store kv.Reader, decision protocol.LostDecision) bool {
+	member, isMember := members.get(store, decision.Name)
+	switch {
+	case !isMember || decision.Revision <= restoredRevision.get(store):
+		return false
+	case decision.IsRevocation:
+		return member.KeyDigest != unassignedKeyDigest
+	}
+	return !member.IsSuspended
+}
+
+// RecoverRevocation revokes the key and the invitation that a restored ledger lists for the named member.
+// Only ReplaceKey can then readmit it.
+type RecoverRevocation string
+
+func (c RecoverRevocation) apply(tx *transaction) (empty protocol.Empty, _ error) {
+	member, isMember := members.get(tx, string(c))
+	if !IsRestoring(tx) || !isMember || member.KeyDigest == unassignedKeyDigest {
+		return empty, nil
+	}
+	tx.revokeKey(member)
+	invitations.delete(tx, member.Name)
+	tx.recordAction(
+		protocol.Event{Revocation: &member.Peer},
+		"revoked the certificates of %s again, because the restore lost that revocation",
+		member.Name,
+	)
+	return empty, nil
 }
 
 // ConfirmCharges lets the actor publish again after a restore.

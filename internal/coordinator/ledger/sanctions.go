@@ -54,7 +54,10 @@ func (c SetSuspension) apply(tx *transaction) (empty protocol.Empty, err error) 
 	event := protocol.Event{Suspension: (*protocol.Suspension)(&c)}
 	if c.IsSuspended {
 		tx.recordAction(event, "suspended %s: %s", c.Name, c.Reason)
-		tx.rejectPendingReleases(&protocol.Entry{Site: c.Name}, "the publisher was suspended: "+c.Reason)
+		// A restore may still recover the acceptance of a pending release, and Resume rejects the others.
+		if !IsRestoring(tx) || !HasClusterVersion(tx, protocol.ClusterVersion4) {
+			tx.rejectPendingReleases(&protocol.Entry{Site: c.Name}, "the publisher was suspended: "+c.Reason)
+		}
 	} else {
 		tx.recordAction(event, "reinstated %s: %s", c.Name, c.Reason)
 		tx.clearPenalties(c.Name)

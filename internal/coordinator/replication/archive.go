@@ -12,12 +12,16 @@ import (
 	"cirrus.example/cirrus/internal/protocol"
 )
 
-// Errors of ReadArchiveFrame and ForceQuorum.
+// Errors of ReadArchiveFrame, ForceQuorum and RollForward.
 var (
 	ErrNeedsSnapshot = core.ErrNeedsSnapshot
 	ErrArchiveAhead  = core.ErrArchiveAhead
 	ErrNoState       = core.ErrNoState
+	ErrLaterEpoch    = core.ErrLaterEpoch
 )
+
+// Base describes the history that a restore continues.
+type Base = core.Base
 
 func encodeArchiveChunk(chunk *core.ArchiveChunk) []byte {
 	frame := archive.Frame{End: chunk.End, Payload: codec.Marshal(chunk)}
@@ -54,6 +58,9 @@ func (r *Replica) ReadArchiveFrame(end protocol.ArchivePosition) (frame []byte, 
 	return frame, applied, nil
 }
 
+// IsFrameFull reports that more entries may follow a result of ReadArchiveFrame.
+func IsFrameFull(frame []byte) bool { return len(frame) >= chunkSize }
+
 func readArchive(input io.Reader) iter.Seq2[*core.ArchiveChunk, error] {
 	return func(yield func(*core.ArchiveChunk, error) bool) {
 		for frame, err := range archive.ReadFrames(bufio.NewReader(input)) {
@@ -70,7 +77,9 @@ func readArchive(input io.Reader) iter.Seq2[*core.ArchiveChunk, error] {
 
 // ForceQuorumFromArchive is ForceQuorum with the state of an archive.
 func (r *Replica) ForceQuorumFromArchive(input io.Reader, prepare func(kv.ReadWriter) []protocol.Node) error {
-	return r.node.ForceQuorum(newOverride(readArchive(input), prepare))
+	override := newOverride(readArchive(input), prepare)
+	override.IsArchive = true
+	return r.node.ForceQuorum(override)
 }
 
 // RollForward replaces the state of a running replica whose Status has an Origin by that of a
@@ -82,9 +91,22 @@ func (r *Replica) RollForward(input io.Reader, prepare func(kv.ReadWriter) []pro
 }
 
 // FinishRollForward makes the restored state final, and lets the other members copy it.
-func (r *Replica) FinishRollForward() error {
+func (r *Replica) FinishRollForward() error { return r.updateNode(r.node.FinishRollForward) }
+
+// WaiveArchives is FinishRollForward without some archives, which the ledger may then replace.
+func (r *Replica) WaiveArchives() error { return r.updateNode(r.node.WaiveArchives) }
+
+// AbandonRestore makes Run return ErrAbandoned, now and until the next ForceQuorum.
+func (r *Replica) AbandonRestore() error { return r.updateNode(func() { r.node.AbandonRestore(0) }) }
+
+// ConfirmHistory sets Status.IsConfirmed, if this replica still leads term.
+func (r *Replica) ConfirmHistory(term uint64) error {
+	return r.updateNode(func() { r.node.ConfirmHistory(term) })
+}
+
+func (r *Replica) updateNode(update func()) error {
 	return r.runOnNode(func() error {
-		r.node.FinishRollForward()
+		update()
 		return nil
 	})
 }

@@ -26,6 +26,8 @@ type backupChunk struct {
 	IsLast     bool
 	// Position is that of the state. Releases before 0.4.0 wrote none, so any archive is newer.
 	Position protocol.ArchivePosition `cbor:",omitzero"`
+	// Removed accompanies the last pairs, and names the former coordinators.
+	Removed []string `cbor:",omitempty"`
 }
 
 // WriteBackup writes a consistent snapshot of the applied state to output.
@@ -39,6 +41,9 @@ func (r *Replica) WriteBackup(output io.Writer, allianceID string) error {
 	for part := range core.ReadArchiveSnapshot(snapshot, chunkSize) {
 		chunk := backupChunk{
 			AllianceID: allianceID, Pairs: part.Pairs, IsLast: part.Membership != nil, Position: part.End,
+		}
+		if chunk.IsLast {
+			chunk.Removed = part.Membership.Removed
 		}
 		encoded := backupFormat.Marshal(chunk)
 		_, err = compressor.Write(append(binary.BigEndian.AppendUint32(nil, uint32(len(encoded))), encoded...))
@@ -75,7 +80,9 @@ func readBackup(input io.Reader, allianceID string) iter.Seq2[*core.ArchiveChunk
 			} else if allianceID != "" && chunk.AllianceID != allianceID {
 				err = fmt.Errorf("the backup belongs to %.80q, not to %s", chunk.AllianceID, allianceID)
 			}
-			if !yield(&core.ArchiveChunk{Pairs: chunk.Pairs, End: chunk.Position}, err) || err != nil || chunk.IsLast {
+			membership := &core.Membership{Removed: chunk.Removed}
+			part := &core.ArchiveChunk{Pairs: chunk.Pairs, Membership: membership, End: chunk.Position}
+			if !yield(part, err) || err != nil || chunk.IsLast {
 				return
 			}
 		}

@@ -28,6 +28,11 @@ const (
 var ErrSuperseded = errors.New("the exchange was restored without this coordinator; " +
 	"move its data directory elsewhere and start it again, and it will copy the restored ledger")
 
+// ErrAbandoned is the error of Run on a replica whose restore found that the exchange went on without it.
+var ErrAbandoned = errors.New("the restore on this coordinator is abandoned, because another coordinator " +
+	"leads or was restored later; move its data directory elsewhere and start it again, or, if every other " +
+	"coordinator is stopped and lost, repeat 'cirrus alliance restore --force-quorum'")
+
 // Run takes part in the group until ctx ends. A leader then transfers its leadership, so the
 // routes must be served until Run returns.
 func (r *Replica) Run(ctx context.Context) error {
@@ -82,6 +87,9 @@ func (r *Replica) driveNode(ctx context.Context, isDone func() bool) error {
 		}
 		if r.node.IsSuperseded() {
 			return ErrSuperseded
+		}
+		if r.node.IsAbandoned() {
+			return ErrAbandoned
 		}
 		if err := r.node.GetDivergence(); err != nil {
 			return err

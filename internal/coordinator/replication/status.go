@@ -41,7 +41,8 @@ func (r *Replica) publishStatus() {
 			status.MissingVoters,
 			previous.MissingVoters,
 		) && status.IsMajorityLost == previous.IsMajorityLost &&
-		status.Origin == previous.Origin {
+		status.Origin == previous.Origin && status.Base == previous.Base &&
+		status.Epoch == previous.Epoch && status.IsConfirmed == previous.IsConfirmed {
 		return
 	}
 	close(r.published.Swap(&publication{status, r.node.MakeKeepalives(), make(chan struct{})}).changed)

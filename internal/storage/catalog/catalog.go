@@ -10,6 +10,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/mod/sumdb/tlog"
+
 	"cirrus.example/cirrus/internal/base/coalesce"
 	"cirrus.example/cirrus/internal/base/kv"
 	"cirrus.example/cirrus/internal/format/digest"
@@ -177,6 +179,9 @@ func (c *Catalog) RegisterRoutes(router *rpc.Router) {
 	registerReaderRoutes(c, router)
 	handleQuery(c, router, protocol.GetPage, poollog.GetPage)
 	handleQuery(c, router, protocol.GetLogIndex, poollog.GetLogIndex)
+	handleQuery(c, router, protocol.GetCatalogTree, func(store kv.Reader, _ protocol.Empty) (tlog.Tree, error) {
+		return poollog.GetTree(store, poollog.GetVersion(store))
+	})
 	rpc.Handle(router, protocol.GetCheckpoint, c.checkpoints.getCheckpoint)
 	router.HandleRoute(http.MethodPost, protocol.GetCatalogChanges.Route, rpc.NewCallHandler(c.getChanges))
 }

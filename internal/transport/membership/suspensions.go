@@ -7,22 +7,53 @@ import (
 	"cirrus.example/cirrus/internal/protocol"
 )
 
-// findLostSuspensions returns the members that were suspended before a restore, or whose revoked key
-// it made valid again, and that no directory up to next has shown as suspended since.
-func (s *Snapshot) findLostSuspensions(next *protocol.Directory) (names []string) {
+// findLostDecisions returns the suspensions and revocations that a restore took from the directory, and
+// that no directory up to next has repeated. A lost revocation also suspends its member.
+func (s *Snapshot) findLostDecisions(next *protocol.Directory) (decisions []protocol.LostDecision) {
+	isRestored := next.RestoreID != s.RestoreID
+	addDecision := func(name string, isRevocation, isNew bool) {
+		index := slices.IndexFunc(s.lostDecisions, func(known protocol.LostDecision) bool {
+			return known.Name == name && known.IsRevocation == isRevocation
+		})
+		if isNew {
+			decision := protocol.LostDecision{Name: name, IsRevocation: isRevocation, Revision: s.Revision}
+			decisions = append(decisions, decision)
+		} else if index >= 0 {
+			decisions = append(decisions, s.lostDecisions[index])
+		}
+	}
 	for _, member := range next.Members {
 		previous := s.members[member.Name]
-		hasLostRevocation := !previous.KeyDigest.IsZero() && previous.KeyDigest != member.KeyDigest
-		wasSuspended := next.RestoreID != s.RestoreID && (previous.IsSuspended || hasLostRevocation)
-		if !member.IsSuspended && (wasSuspended || slices.Contains(s.lostSuspensions, member.Name)) {
-			names = append(names, member.Name)
+		hasLostRevocation := isRestored && !previous.KeyDigest.IsZero() && previous.KeyDigest != member.KeyDigest
+		if isRestored || previous.KeyDigest == member.KeyDigest {
+			addDecision(member.Name, true, hasLostRevocation)
+		}
+		if !member.IsSuspended {
+			addDecision(member.Name, false, hasLostRevocation || (isRestored && previous.IsSuspended))
+		}
+	}
+	return decisions
+}
+
+func listSuspendedNames(decisions []protocol.LostDecision) (names []string) {
+	for _, decision := range decisions {
+		if !decision.IsRevocation {
+			names = append(names, decision.Name)
 		}
 	}
 	return names
 }
 
-// ListLostSuspensions answers protocol.ListLostSuspensions.
-func (t *Tracker) ListLostSuspensions(ctx context.Context, _ protocol.Peer, _ protocol.Empty) ([]string, error) {
+// ListLostDecisions answers protocol.ListLostDecisions.
+func (t *Tracker) ListLostDecisions(
+	ctx context.Context, _ protocol.Peer, _ protocol.Empty,
+) ([]protocol.LostDecision, error) {
 	err := t.Refresh(ctx)
-	return t.GetSnapshot().lostSuspensions, err
+	return t.GetSnapshot().lostDecisions, err
+}
+
+// ListLostSuspensions answers protocol.ListLostSuspensions.
+func (t *Tracker) ListLostSuspensions(ctx context.Context, peer protocol.Peer, _ protocol.Empty) ([]string, error) {
+	decisions, err := t.ListLostDecisions(ctx, peer, protocol.Empty{})
+	return listSuspendedNames(decisions), err
 }

@@ -13,7 +13,8 @@ func TestRestoreThatLosesARevocationSuspendsTheMember(t *testing.T) {
 	restored := &protocol.Directory{RestoreID: 1, Members: []protocol.Member{member}}
 	member.KeyDigest[0] = 7
 	snapshot := newSnapshot(&protocol.Directory{Members: []protocol.Member{member}}, nil)
-	require.Equal(t, []string{"ada"}, snapshot.findLostSuspensions(restored))
+	expected := []protocol.LostDecision{{Name: "ada", IsRevocation: true}, {Name: "ada"}}
+	require.Equal(t, expected, snapshot.findLostDecisions(restored))
 	restored.Members[0] = member
-	require.Empty(t, snapshot.findLostSuspensions(restored))
+	require.Empty(t, snapshot.findLostDecisions(restored))
 }

@@ -26,18 +26,20 @@ const refreshTimeout = time.Second
 var savedFormat = codec.Format{Name: "cirrus saved directory", Version: 1}
 
 type savedDirectory struct {
-	Directory       *protocol.Directory
-	Digest          digest.Digest
+	Directory     *protocol.Directory
+	Digest        digest.Digest
+	LostDecisions []protocol.LostDecision `cbor:",omitempty"`
+	// LostSuspensions is what releases before 0.6.0 saved instead.
 	LostSuspensions []string `cbor:",omitempty"`
 }
 
 // Snapshot is one immutable revision of the directory, indexed for lookups.
 type Snapshot struct {
 	*protocol.Directory
-	// lostSuspensions names the members that are active only because the ledger was restored.
-	lostSuspensions []string
-	members         map[string]protocol.Member
-	schemas         map[string]func() (*schema.Schema, error)
+	// lostDecisions may be missing from the directory only because the ledger was restored.
+	lostDecisions []protocol.LostDecision
+	members       map[string]protocol.Member
+	schemas       map[string]func() (*schema.Schema, error)
 }
 
 // Tracker holds the newest known directory. It saves each revision, so that a server which
@@ -63,7 +65,11 @@ func NewTracker(client *rpc.Client, path string) *Tracker {
 			slog.Warn("the saved directory is unusable", "path", path, "error", err)
 		}
 	}
-	tracker.snapshot.Store(newSnapshot(saved.Directory, saved.LostSuspensions))
+	for _, name := range saved.LostSuspensions {
+		decision := protocol.LostDecision{Name: name, Revision: saved.Directory.Revision}
+		saved.LostDecisions = append(saved.LostDecisions, decision)
+	}
+	tracker.snapshot.Store(newSnapshot(saved.Directory, saved.LostDecisions))
 	return tracker
 }
 
@@ -78,10 +84,10 @@ func loadDirectory(path string) (saved savedDirectory, _ error) {
 	return saved, err
 }
 
-func newSnapshot(directory *protocol.Directory, lostSuspensions []string) *Snapshot {
+func newSnapshot(directory *protocol.Directory, lostDecisions []protocol.LostDecision) *Snapshot {
 	snapshot := &Snapshot{
 		directory,
-		lostSuspensions,
+		lostDecisions,
 		map[string]protocol.Member{},
 		map[string]func() (*schema.Schema, error){},
 	}
@@ -102,12 +108,15 @@ func (t *Tracker) installDirectory(directory *protocol.Directory) {
 	defer t.installMutex.Unlock()
 	if directory.Revision > t.liveRevision {
 		t.liveRevision = directory.Revision
-		t.snapshot.Store(newSnapshot(directory, t.GetSnapshot().findLostSuspensions(directory)))
+		t.snapshot.Store(newSnapshot(directory, t.GetSnapshot().findLostDecisions(directory)))
 	}
 }
 
 func (t *Tracker) saveSnapshot(snapshot *Snapshot) {
-	saved := savedDirectory{snapshot.Directory, digest.Sum(codec.Marshal(snapshot.Directory)), snapshot.lostSuspensions}
+	saved := savedDirectory{
+		Directory: snapshot.Directory, Digest: digest.Sum(codec.Marshal(snapshot.Directory)),
+		LostDecisions: snapshot.lostDecisions,
+	}
 	if err := durable.WriteFile(t.path, savedFormat.Marshal(saved)); err != nil {
 		// An outdated copy could admit a suspended member after a restart.
 		slog.Warn("the directory was not saved", "error", errors.Join(err, os.RemoveAll(t.path)))

@@ -30,6 +30,10 @@ const (
 	// minCommandBytes is the size that the commands must reach, and the snapshot's size too, before
 	// a new snapshot replaces both. Snapshots thus cost at most as many bytes as the commands.
 	minCommandBytes = 1 << 30
+	// scrubInterval is the time between verifications of the whole file on the disk.
+	scrubInterval = 24 * time.Hour
+	// maxCurrentAge is how long an archive counts as current after the leader last said so.
+	maxCurrentAge = 3 * protocol.PollTimeout
 )
 
 // Archive follows the ledger. It is safe for concurrent use.
@@ -40,9 +44,14 @@ type Archive struct {
 	file             file
 	nextSnapshotTime time.Time
 	snapshotError    error
+	nextScrubTime    time.Time
 	// published is nil while the file is being verified.
 	published atomic.Pointer[extent]
 	isFailing atomic.Bool
+	// currentTime is nil unless the last poll reached the end of the leader's log.
+	currentTime atomic.Pointer[time.Time]
+	// leaderAddress answered the last successful poll.
+	leaderAddress atomic.Pointer[string]
 }
 
 // New returns the archive in directory, which it owns. The caller must then call Run.
@@ -53,8 +62,15 @@ func New(directory string, client *rpc.Client, getCatalogPosition func() (protoc
 	}
 }
 
-// IsFailing reports that the last attempt to read or write the file failed.
-func (a *Archive) IsFailing() bool { return a.isFailing.Load() }
+// IsCurrent reports that the file exists and has recently reached the end of the leader's log.
+func (a *Archive) IsCurrent() bool {
+	current, currentTime := a.published.Load(), a.currentTime.Load()
+	if a.isFailing.Load() || current == nil || currentTime == nil || time.Since(*currentTime) > maxCurrentAge {
+		return false
+	}
+	info, err := os.Stat(a.file.path)
+	return err == nil && info.Size() >= current.size
+}
 
 // Run follows the ledger until ctx ends.
 func (a *Archive) Run(ctx context.Context) {
@@ -72,25 +88,33 @@ func (a *Archive) Run(ctx context.Context) {
 
 // copyChanges makes one poll and returns the delay before the next. An absent leader is no error.
 func (a *Archive) copyChanges(ctx context.Context) (time.Duration, error) {
-	if a.published.Load() == nil || a.file.isChanged() {
+	if a.published.Load() == nil || a.file.isChanged() || time.Now().After(a.nextScrubTime) {
 		a.published.Store(nil)
+		a.currentTime.Store(nil)
 		if err := a.file.load(); err != nil {
 			return retryInterval, err
 		}
 		a.published.Store(new(a.file.extent))
+		a.nextScrubTime = time.Now().Add(scrubInterval)
 	}
+	defer func() { a.published.Store(new(a.file.extent)) }()
 	catalogPosition, err := a.getCatalogPosition()
 	if err != nil {
 		return retryInterval, err
 	}
 	pollContext, cancel := context.WithTimeout(ctx, 2*protocol.PollTimeout)
 	defer cancel()
-	request := protocol.ArchiveRequest{Archive: a.file.end, Catalog: catalogPosition}
+	request := protocol.ArchiveRequest{Archive: a.file.end, Catalog: catalogPosition, IsImmediate: !a.IsCurrent()}
 	response, err := rpc.CallLeader(pollContext, a.client, protocol.PollArchive, request)
 	if err != nil {
 		return retryInterval, a.file.appendFrame(nil)
 	}
-	defer func() { a.published.Store(new(a.file.extent)) }()
+	a.leaderAddress.Store(&response.Address)
+	if response.NeedsSnapshot || response.HasMore {
+		a.currentTime.Store(nil)
+	} else {
+		a.currentTime.Store(new(time.Now()))
+	}
 	if !response.NeedsSnapshot {
 		if err := a.file.appendFrame(response.Frame); err != nil {
 			return retryInterval, err
@@ -120,9 +144,23 @@ func (a *Archive) copyChanges(ctx context.Context) (time.Duration, error) {
 func (a *Archive) RegisterRoutes(router *rpc.Router) {
 	routes := rpc.NewRouter(func(context.Context, protocol.Caller) error { return nil })
 	rpc.Handle(routes, protocol.GetArchivePosition, a.getPosition)
+	rpc.Handle(routes, protocol.FindArchiveLeader, a.findLeader)
 	routes.HandleRoute(http.MethodGet, protocol.ArchiveRoute, a.serveFile)
 	router.Handle(protocol.GetArchivePosition.Path, routes)
+	router.Handle(protocol.FindArchiveLeader.Path, routes)
 	router.Handle(protocol.ArchiveRoute.Path, routes)
+}
+
+// findLeader lets a restore see a leader from which only its own host is cut off.
+func (a *Archive) findLeader(ctx context.Context, _ protocol.Peer, _ protocol.Empty) (leader protocol.Leader, _ error) {
+	ctx, cancel := context.WithTimeout(ctx, time.Second)
+	defer cancel()
+	if address := a.leaderAddress.Load(); address != nil {
+		if _, err := rpc.Call(ctx, a.client, *address, protocol.GetDirectory, protocol.DirectoryRequest{}); err == nil {
+			leader.Address = *address
+		}
+	}
+	return leader, nil
 }
 
 func (a *Archive) getExtent() (*extent, error) {

@@ -54,15 +54,24 @@ type file struct {
 	reserve      uint64
 	isDirty      bool
 	lastSyncTime time.Time
+	// synced is the prefix that is known to be on the disk.
+	synced extent
+	// hasFailedSync holds from a failed sync until the file is truncated to synced.
+	hasFailedSync bool
+	// syncFile, if set, replaces (*os.File).Sync.
+	syncFile func(*os.File) error
 }
 
-// load verifies the file, and truncates it at the first damaged frame.
+// load verifies the file as the disk holds it, and truncates it at the first damaged frame.
 func (f *file) load() error {
-	f.extent = extent{}
+	if err := f.discardUnsyncedFrames(); err != nil {
+		return err
+	}
+	f.extent, f.synced = extent{}, extent{}
 	if err := f.prepareDirectory(); err != nil {
 		return err
 	}
-	input, err := os.Open(f.path)
+	input, err := os.OpenFile(f.path, os.O_RDWR, 0)
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil
 	}
@@ -70,15 +79,32 @@ func (f *file) load() error {
 		return err
 	}
 	defer func() { _ = input.Close() }()
+	if err := durable.DropPageCache(input); err != nil {
+		return err
+	}
 	scanned, err := scanFrames(input)
 	if errors.Is(err, errDamaged) {
 		slog.Warn("truncating the ledger archive at a damaged frame", "path", f.path, "offset", scanned.size)
 		err = os.Truncate(f.path, scanned.size)
 	}
 	if err == nil {
-		f.extent = scanned
+		f.extent, f.synced = scanned, scanned
 	}
 	return err
+}
+
+// discardUnsyncedFrames follows a failed sync. The kernel then marks the lost pages as clean, so they
+// can still be read, and the next sync succeeds without writing them.
+func (f *file) discardUnsyncedFrames() error {
+	if !f.hasFailedSync {
+		return nil
+	}
+	f.extent = f.synced
+	if err := os.Truncate(f.path, f.size); err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	f.hasFailedSync = false
+	return nil
 }
 
 // prepareDirectory also deletes the partial snapshot that a crash may have left.
@@ -96,10 +122,10 @@ func (f *file) prepareDirectory() error {
 	return err
 }
 
-// isChanged reports that the file was deleted or resized, or that an append failed midway.
+// isChanged reports that the file was deleted or resized, or that a write to it failed.
 func (f *file) isChanged() bool {
 	info, err := os.Stat(f.path)
-	if err != nil {
+	if err != nil || f.hasFailedSync {
 		return true
 	}
 	return info.Size() != f.size
@@ -144,7 +170,7 @@ func (f *file) replace(snapshot io.Reader) error {
 		return err
 	})
 	if err == nil {
-		f.extent = scanned
+		f.extent, f.synced = scanned, scanned
 	}
 	return err
 }
@@ -175,5 +201,14 @@ func (f *file) appendFrame(encoded []byte) (err error) {
 	}
 	f.isDirty = false
 	f.lastSyncTime = time.Now()
-	return output.Sync()
+	syncFile := f.syncFile
+	if syncFile == nil {
+		syncFile = (*os.File).Sync
+	}
+	if err := syncFile(output); err != nil {
+		f.hasFailedSync = true
+		return errors.Join(err, f.discardUnsyncedFrames())
+	}
+	f.synced = f.extent
+	return nil
 }

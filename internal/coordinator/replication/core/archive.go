@@ -51,11 +51,31 @@ func ReadAppliedPosition(store kv.Reader) protocol.ArchivePosition {
 	}
 	stored, _, err := readMetadata(store)
 	assertNoError(err)
-	position := protocol.ArchivePosition{Epoch: stored.Epoch, Term: stored.Applied.Term, Index: stored.Applied.Index}
-	if encoded := store.Get(makeEntryKey(position.Index)); encoded != nil {
-		position.Checksum = xxhash.Sum64(encoded)
+	return readPosition(store, stored.Epoch, stored.Applied)
+}
+
+func readPosition(store kv.Reader, epoch uint64, entry Position) protocol.ArchivePosition {
+	position := protocol.ArchivePosition{
+		Epoch: epoch, Term: entry.Term, Index: entry.Index, Checksum: readChecksum(store, entry.Index),
 	}
-	return position
+	for index := entry.Index; ; index-- {
+		encoded := store.Get(makeEntryKey(index))
+		if encoded == nil {
+			return position
+		}
+		if len(encoded) > entryHeaderSize+sequenceSize {
+			position.CommandIndex, position.CommandChecksum = index, xxhash.Sum64(encoded)
+			return position
+		}
+	}
+}
+
+// readChecksum returns zero if the log holds no entry at index.
+func readChecksum(store kv.Reader, index uint64) uint64 {
+	if encoded := store.Get(makeEntryKey(index)); encoded != nil {
+		return xxhash.Sum64(encoded)
+	}
+	return 0
 }
 
 // ReadArchiveSnapshot yields the chunks that begin an archive of a view of a Store.
@@ -91,8 +111,7 @@ func ReadArchiveEntries(store kv.Reader, end protocol.ArchivePosition, chunkSize
 	case end.Index < stored.Compacted.Index:
 		return nil, ErrNeedsSnapshot
 	}
-	last := store.Get(makeEntryKey(end.Index))
-	if last != nil && end.Checksum != 0 && xxhash.Sum64(last) != end.Checksum {
+	if end.ConflictsWith(func(index uint64) uint64 { return readChecksum(store, index) }) {
 		return nil, ErrArchiveAhead
 	}
 	chunk := new(ArchiveChunk)
@@ -106,73 +125,76 @@ func ReadArchiveEntries(store kv.Reader, end protocol.ArchivePosition, chunkSize
 	if len(chunk.Entries) == 0 {
 		return nil, nil
 	}
-	last = chunk.Entries[len(chunk.Entries)-1]
-	index := end.Index + uint64(len(chunk.Entries))
-	chunk.End = protocol.ArchivePosition{
-		Epoch: stored.Epoch, Term: decodeEntry(index, last).GetTerm(), Index: index, Checksum: xxhash.Sum64(last),
-	}
+	last := decodeEntry(end.Index+uint64(len(chunk.Entries)), chunk.Entries[len(chunk.Entries)-1])
+	chunk.End = readPosition(store, stored.Epoch, getPosition(last))
 	return chunk, nil
 }
 
-// stageArchive builds the state of an archive in the inactive generation, and returns its position.
-func (n *Node) stageArchive(chunks iter.Seq2[*ArchiveChunk, error]) (protocol.ArchivePosition, error) {
-	var end protocol.ArchivePosition
-	var members []protocol.Node
+// stageArchive builds the state of an archive in the inactive generation, and returns its position
+// and its last membership.
+func (n *Node) stageArchive(
+	chunks iter.Seq2[*ArchiveChunk, error],
+) (end protocol.ArchivePosition, membership Membership, _ error) {
 	store := n.log.store
 	stagePairs(store, nil, true)
 	for chunk, err := range chunks {
 		if err != nil {
-			return end, err
+			return end, membership, err
 		}
 		if chunk.Membership != nil {
-			members = chunk.Membership.Members
+			membership = *chunk.Membership
 		}
 		stagePairs(store, chunk.Pairs, false)
 		store.Update(false, func(transaction Transaction) {
 			state := newStateWriter(transaction, 1-getGeneration(transaction))
 			for _, encoded := range chunk.Entries {
-				members = n.replayEntry(state, encoded, members)
+				membership = n.replayEntry(state, encoded, membership)
 			}
 		})
 		end = chunk.End
 	}
 	if n.config.Machine.CheckFormat == nil {
-		return end, nil
+		return end, membership, nil
 	}
-	return end, n.config.Machine.CheckFormat(stateReader{store, statePrefix + 1 - getGeneration(store)})
+	return end, membership, n.config.Machine.CheckFormat(stateReader{store, statePrefix + 1 - getGeneration(store)})
 }
 
-// replayEntry has the effect of applyEntries on state, and returns the members after the entry.
-func (n *Node) replayEntry(state kv.ReadWriter, encoded []byte, members []protocol.Node) []protocol.Node {
+// replayEntry has the effect of applyEntries on state, and returns the membership after the entry.
+func (n *Node) replayEntry(state kv.ReadWriter, encoded []byte, previous Membership) Membership {
 	entry := decodeEntry(0, encoded)
 	if isMembershipEntry(entry) {
 		_, membership := decodeMembership(entry)
-		if !slices.Equal(membership.Members, members) {
+		if !slices.Equal(membership.Members, previous.Members) {
 			n.config.Machine.SetMembers(state, slices.Clone(membership.Members))
 		}
-		return membership.Members
+		return membership
 	}
 	if len(entry.Data) > sequenceSize {
 		n.config.Machine.Apply(state, entry.Data[sequenceSize:])
 	}
-	return members
+	return previous
 }
 
-// RollForward replaces the state that ForceQuorum chose by the newer one of override.State.
-// It discards the commands that were committed since. After an error, nothing has changed.
+// RollForward replaces the state that ForceQuorum chose by that of the archive override.State, which
+// it lacks. It discards the commands that were committed since. ErrLaterEpoch abandons the restore;
+// after any other error, nothing has changed.
 func (n *Node) RollForward(override Override) error {
-	if n.origin == nil {
-		return errors.New("the restore has finished, so its state can no longer be replaced")
+	if n.origin == nil || n.isAbandoned {
+		return errors.New("the restore has ended, so its state can no longer be replaced")
 	}
-	end, err := n.stageArchive(override.State)
+	end, membership, err := n.stageArchive(override.State)
 	if err != nil {
 		return err
 	}
-	if !n.origin.Lacks(end) {
+	if end.Epoch >= n.log.metadata.Epoch {
+		n.AbandonRestore(end.Epoch)
+		return ErrLaterEpoch
+	}
+	if !n.base.Lacks(end) {
 		return errors.New("the archive is not newer than the restored state")
 	}
 	n.stopRaft()
-	n.startEpoch(override, end)
+	n.startEpoch(override, &Base{End: end, IsArchive: true}, membership.Removed)
 	n.config.OnSnapshot()
 	n.startPoll()
 	return nil
@@ -180,6 +202,20 @@ func (n *Node) RollForward(override Override) error {
 
 // FinishRollForward makes the restored state final, and lets the other members copy it.
 func (n *Node) FinishRollForward() {
+	if n.origin == nil || n.isAbandoned {
+		return
+	}
 	n.log.update(true, func(transaction Transaction) { transaction.Delete(originKey) })
 	n.origin = nil
+	n.isConfirmed = true
+}
+
+// WaiveArchives is FinishRollForward without some archives, which the ledger may then replace.
+func (n *Node) WaiveArchives() {
+	if n.isAbandoned {
+		return
+	}
+	n.log.update(true, func(transaction Transaction) { transaction.Delete(baseKey) })
+	n.base = nil
+	n.FinishRollForward()
 }

@@ -144,7 +144,7 @@ func (n *Node) MakeKeepalives() map[string]*Message {
 		if n.leadership != nil {
 			kind = raftpb.MsgHeartbeat
 		}
-		if id != n.id && (n.leadership != nil || id == n.election.leaderID) {
+		if id != n.id && n.origin == nil && (n.leadership != nil || id == n.election.leaderID) {
 			message := &raftpb.Message{Type: &kind, From: new(n.id), To: &id, Term: new(n.election.term)}
 			keepalives[member.Address] = n.addSender(&Message{Raft: message})
 		}

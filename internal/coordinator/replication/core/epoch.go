@@ -18,6 +18,8 @@ func (n *Node) checkEpoch(message *Message) bool {
 		return true
 	case message.Epoch < stored.Epoch:
 		n.sendMessage(message.From.Address, &Message{})
+	case n.isRemoved(message.From.Name) || n.isLost(message.From.Name):
+		// The group went on without the sender, so the sender's restore is the stale one.
 	case stored.HasRecovered:
 		n.isSuperseded = true
 	default:
@@ -46,6 +48,8 @@ type Override struct {
 	// State yields the chunks of a backup or an archive. If it is nil, the node's own state and
 	// log are used.
 	State iter.Seq2[*ArchiveChunk, error]
+	// IsArchive tells ForceQuorum that State is no backup.
+	IsArchive bool
 	// Prepare updates the chosen state, and returns the members that it lists.
 	Prepare func(state kv.ReadWriter) []protocol.Node
 }
@@ -60,42 +64,47 @@ func (n *Node) ForceQuorum(override Override) error {
 		return errors.New("this coordinator holds a ledger, which may be newer than the backup; " +
 			"force a quorum with it, or move its data directory elsewhere")
 	case override.State != nil:
-		end, err := n.stageArchive(override.State)
+		end, membership, err := n.stageArchive(override.State)
 		if err != nil {
 			return err
 		}
-		n.startEpoch(override, end)
+		n.startEpoch(override, &Base{End: end, IsArchive: override.IsArchive}, membership.Removed)
 	case stored.HasRecovered:
 		// The lost majority may have committed any entry of the log.
 		stored.Commit = stored.Last.Index
 		n.applyCommittedEntries()
-		n.startEpoch(override, ReadAppliedPosition(n.log.store))
+		n.startEpoch(override, n.describeOwnLog(), nil)
 	default:
 		return ErrNoState
 	}
 	return nil
 }
 
-// startEpoch installs the staged state if override has one. The chosen state is that of origin.
-func (n *Node) startEpoch(override Override, origin protocol.ArchivePosition) {
+// startEpoch installs the staged state if override has one. The chosen state is that of base,
+// whose history removed the members named in removed.
+func (n *Node) startEpoch(override Override, base *Base, removed []string) {
+	origin := base.End
 	n.log.update(true, func(transaction Transaction) {
 		if override.State != nil {
 			activateStagedState(transaction)
 		}
 		state := newStateWriter(transaction, getGeneration(transaction))
-		membership := n.makeSoleVoterMembership(override.Prepare(state))
+		membership := n.makeSoleVoterMembership(override.Prepare(state), removed)
 		n.config.Machine.SetMembers(state, slices.Clone(membership.Members))
 		n.log.setMembership(transaction, membership)
-		epoch := max(n.log.metadata.Epoch+1, origin.Epoch+1, override.MinEpoch)
+		epoch := max(n.log.metadata.Epoch+1, origin.Epoch+1, readAbandonedEpoch(transaction)+1, override.MinEpoch)
 		n.log.metadata = metadata{Epoch: epoch, HasRecovered: true, Term: 1}
 		n.log.resetTo(transaction, Position{Term: 1, Index: 1})
 		transaction.Set(originKey, codec.Marshal(origin))
+		transaction.Set(baseKey, codec.Marshal(base))
+		transaction.Delete(abandonedKey)
 	})
-	n.origin = &origin
+	n.origin, n.base, n.isAbandoned = &origin, base, false
+	n.removed = nil
 	n.recordMembers()
 }
 
-func (n *Node) makeSoleVoterMembership(members []protocol.Node) Membership {
+func (n *Node) makeSoleVoterMembership(members []protocol.Node, removed []string) Membership {
 	self := n.config.Self
 	membership := Membership{Revision: 1, Members: []protocol.Node{self}}
 	for _, member := range members {
@@ -104,6 +113,8 @@ func (n *Node) makeSoleVoterMembership(members []protocol.Node) Membership {
 			membership.Learners = append(membership.Learners, member.Name)
 		}
 	}
-	membership.Removed = slices.DeleteFunc(slices.Clone(n.log.membership.Removed), membership.hasMember)
+	removed = slices.Concat(n.log.membership.Removed, removed)
+	slices.Sort(removed)
+	membership.Removed = slices.DeleteFunc(slices.Compact(removed), membership.hasMember)
 	return membership
 }

@@ -52,6 +52,7 @@ type readRound struct {
 
 func (n *Node) startLeadership() {
 	n.leadership = &leadership{term: n.election.term, proposals: map[uint64]Proposal{}, barriers: map[string]*barrier{}}
+	n.isConfirmed = n.hasConfirmedQuorum()
 	n.config.Logger.Info("replica became leader", "term", n.election.term)
 }
 

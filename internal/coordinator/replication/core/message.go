@@ -28,6 +28,8 @@ type Message struct {
 	// Applied is the sender's newest state, and Agreed its newest agreed one. See agreement.go.
 	Applied StateReport `cbor:"20,keyasint,omitzero"`
 	Agreed  StateReport `cbor:"21,keyasint,omitzero"`
+	// IsUnconfirmed negates the sender's Status.IsConfirmed, which releases before 0.6.0 assume.
+	IsUnconfirmed bool `cbor:"22,keyasint,omitempty"`
 }
 
 // Poll asks for a peer's log position and, if the peer leads, for a barrier.

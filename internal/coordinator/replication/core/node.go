@@ -87,6 +87,11 @@ type Status struct {
 	IsMajorityLost bool
 	// Origin is set from ForceQuorum until FinishRollForward, to the position of the chosen state.
 	Origin *protocol.ArchivePosition
+	// Base is set from ForceQuorum on, unless the operator waived an archive.
+	Base  *Base
+	Epoch uint64
+	// IsConfirmed reports that the log is known to contain the archives; see restore.go.
+	IsConfirmed bool
 }
 
 // peer is what a Node remembers about another.
@@ -96,6 +101,7 @@ type peer struct {
 	nextProbeTick   uint64
 	// candidateIncarnation sent the peer's latest vote request.
 	candidateIncarnation uint64
+	isConfirmed          bool
 }
 
 // Node is one replica. At any time exactly one of poll, copier and raft is set.
@@ -115,7 +121,10 @@ type Node struct {
 	missingVoters  []string
 	isMajorityLost bool
 	origin         *protocol.ArchivePosition
+	base           *Base
 	exports        map[string]*export
+	isConfirmed    bool
+	isAbandoned    bool
 	isRecovered    bool
 	isSuperseded   bool
 
@@ -143,6 +152,8 @@ func NewNode(config Config) (*Node, error) {
 		peers:       map[uint64]*peer{},
 		exports:     map[string]*export{},
 		origin:      readOrigin(config.Store),
+		base:        readBase(config.Store),
+		isAbandoned: config.Store.Get(abandonedKey) != nil,
 	}
 	if stored == (metadata{}) && config.Genesis != nil {
 		node.writeGenesis()
@@ -182,6 +193,7 @@ func (n *Node) Receive(message *Message) {
 		return
 	}
 	sender := n.recordPeer(message.From)
+	sender.isConfirmed = !message.IsUnconfirmed
 	n.receiveStateReports(message)
 	switch {
 	case message.Raft != nil && n.raft != nil:
@@ -222,11 +234,15 @@ func (n *Node) addSender(message *Message) *Message {
 	message.From = n.config.Self
 	message.Epoch = n.log.metadata.Epoch
 	message.Incarnation = n.incarnation
+	message.IsUnconfirmed = !n.isConfirmed
 	return message
 }
 
 func (n *Node) sendMessage(address string, message *Message) {
-	n.config.Send(address, n.addSender(message))
+	// The epoch of a restore that may yet be abandoned would stop the receiver.
+	if n.origin == nil {
+		n.config.Send(address, n.addSender(message))
+	}
 }
 
 // GetStatus returns the status as of the last Flush. The caller must not modify its slices.
@@ -239,6 +255,9 @@ func (n *Node) GetStatus() Status {
 		Members:     n.log.membership.Members,
 		Learners:    n.log.membership.Learners,
 		Origin:      n.origin,
+		Base:        n.base,
+		Epoch:       n.log.metadata.Epoch,
+		IsConfirmed: n.isConfirmed,
 	}
 	if n.poll != nil {
 		status.MissingVoters = n.missingVoters

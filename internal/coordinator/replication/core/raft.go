@@ -104,6 +104,7 @@ func (n *Node) receiveRaft(sender *peer, envelope *Message) {
 	n.observeRole()
 	if message.GetFrom() == n.election.leaderID && message.GetTerm() == n.election.term && isLeaderMessage(message) {
 		n.election.elapsedTicks = 0
+		n.isConfirmed = n.isConfirmed || sender.isConfirmed
 	}
 }
 

@@ -49,7 +49,7 @@ import (
 // with an empty disk, even if the operator was wrong and it still runs.
 //
 // If empty and lost disks are a majority, the assumption is visibly broken and no exit opens. A
-// majority of old disks is invisible here; the storage nodes' archives reveal it.
+// majority of old disks is invisible here; the storage nodes' archives reveal it (restore.go).
 // Package simulation has a script for each step, and plants a bug in each safeguard.
 
 const (
@@ -220,6 +220,9 @@ func (n *Node) evaluatePoll() {
 	case n.log.metadata.Last.isBefore(best.Last):
 		n.startCopy(summary.best.From, best.Last, summary.term)
 	default:
+		// A new alliance has no history to lose. Its driver tells it from one that was rebuilt.
+		isFounding := !n.log.metadata.HasRecovered && !n.config.HasRunBefore && best.Last.Index == 1
+		n.isConfirmed = n.isConfirmed || isFounding
 		n.startRaft(summary.term)
 	}
 }

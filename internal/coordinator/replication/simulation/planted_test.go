@@ -78,6 +78,9 @@ var plantedBugs = []struct{ name, file, original, replacement string }{
 		"if err := error(nil); err != nil {",
 	},
 	{"membership not copied with the state", "copy.go", "n.log.setMembership(transaction, state.Membership)", ""},
+	{"old disks serve unconfirmed", "leader.go", "n.isConfirmed = n.hasConfirmedQuorum()", "n.isConfirmed = true"},
+	{"containment by term and index", "restore.go", " || end.ConflictsWith(b.getChecksum)", ""},
+	{"unfinished restore sends messages", "node.go", "if n.origin == nil {", "if true {"},
 }
 
 func TestPlantedBugsAreCaught(t *testing.T) {

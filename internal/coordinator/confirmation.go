@@ -1,0 +1,79 @@
+package coordinator
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"cirrus.example/cirrus/internal/coordinator/ledger"
+	"cirrus.example/cirrus/internal/protocol"
+)
+
+// confirmationDelay is the time that the other storage nodes have to contradict a majority of them.
+const confirmationDelay = time.Second
+
+// checkConfirmation refuses to use a ledger that may come from old disks (invariant 1 in
+// replication/core/restore.go). A restore has its own check.
+func (s *Server) checkConfirmation() error {
+	status, _ := s.replica.GetStatus()
+	switch {
+	case status.IsConfirmed || status.Origin != nil:
+		return nil
+	case !status.IsLeader:
+		return s.newNotLeaderError()
+	}
+	refusal := protocol.NewError(
+		protocol.CodeUnavailable,
+		"the coordinators have restarted together, and serve nothing until a majority of the storage nodes "+
+			"confirm that their disks are not old; start %v, with empty data directories if need be, or, if those "+
+			"hosts are gone for good, run 'cirrus alliance restore'",
+		s.listSilentNodes(s.loadDirectory().StorageNodes, status.Term),
+	)
+	// The followers' answers name no cause.
+	refusal.IsRecoveryBlocked = true
+	return refusal
+}
+
+// listSilentNodes names the nodes that have not shown their archives to the leader of term.
+func (s *Server) listSilentNodes(nodes []protocol.Node, term uint64) []string {
+	return slices.DeleteFunc(protocol.ListNames(nodes), func(name string) bool {
+		lastTerm, _ := s.history.consistentNodes.Load(name)
+		return lastTerm == term
+	})
+}
+
+// waitForConfirmation follows a storage node's consistent report, and confirms the history if enough
+// nodes have sent one.
+func (s *Server) waitForConfirmation(ctx context.Context, term uint64) error {
+	status, changed := s.replica.GetStatus()
+	if status.IsConfirmed {
+		return nil
+	}
+	directory := s.loadDirectory()
+	silentCount := len(s.listSilentNodes(directory.StorageNodes, term))
+	// A migration may be replacing nodes that are gone.
+	hasQuorum := 2*silentCount < len(directory.StorageNodes) ||
+		len(s.listSilentNodes(directory.GetTargetNodes(), term)) == 0
+	if silentCount > 0 {
+		select {
+		case <-changed:
+			return s.checkConfirmation()
+		case <-ctx.Done():
+			return s.checkConfirmation()
+		case <-time.After(confirmationDelay):
+		}
+	}
+	if hasQuorum && s.history.loss.Load() == nil {
+		if err := s.replica.ConfirmHistory(term); err != nil {
+			return err
+		}
+	}
+	return s.checkConfirmation()
+}
+
+// confirmWithoutArchives serves a ledger whose storage nodes may run a release that keeps no archive.
+func (s *Server) confirmWithoutArchives(term uint64) {
+	if readLocal(s, ledger.GetClusterVersion) == protocol.ClusterVersion1 {
+		_ = s.replica.ConfirmHistory(term) // It fails only when the server stops.
+	}
+}

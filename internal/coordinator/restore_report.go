@@ -1,0 +1,39 @@
+package coordinator
+
+import (
+	"fmt"
+	"log/slog"
+	"sync"
+	"sync/atomic"
+)
+
+// restoreReport collects what 'cirrus alliance resume' prints, over all of its calls and attempts.
+// The audit trail has the same changes, also after a restart.
+type restoreReport struct {
+	lacksArchives       atomic.Bool
+	recoveredEntryCount atomic.Int64
+
+	mutex sync.Mutex
+	lines []string
+}
+
+func (r *restoreReport) addLine(format string, arguments ...any) {
+	line := fmt.Sprintf(format, arguments...)
+	slog.Warn("the restore " + line)
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.lines = append(r.lines, line)
+}
+
+func (r *restoreReport) listLines() (lines []string) {
+	if r.lacksArchives.Load() {
+		lines = append(lines, "found no archive, so of the later operator commands only recalls, suspensions and "+
+			"revocations are kept; repeat the others")
+	}
+	if count := r.recoveredEntryCount.Load(); count > 0 {
+		lines = append(lines, fmt.Sprintf("recovered %d entries of the pool log without their scores", count))
+	}
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	return append(lines, r.lines...)
+}
