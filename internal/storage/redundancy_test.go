@@ -1,6 +1,7 @@
 package storage_test
 
 import (
+	"errors"
 	"os"
 	"path/filepath"
 	"testing"
@@ -14,6 +15,23 @@ import (
 	"cirrus.example/cirrus/internal/storage/filestore"
 )
 
+// corruptSegments changes every byte of the node's shards, and leaves the index intact.
+func corruptSegments(t *testing.T, node *testNode) {
+	paths, err := filepath.Glob(filepath.Join(node.dataDirectory, "shards", "*.segment"))
+	require.NoError(t, err)
+	for _, path := range paths {
+		content, err := os.ReadFile(path)
+		require.NoError(t, err)
+		for index := range content {
+			content[index]++
+		}
+		file, err := os.OpenFile(path, os.O_WRONLY, 0)
+		require.NoError(t, err)
+		_, err = file.Write(content)
+		require.NoError(t, errors.Join(err, file.Close()))
+	}
+}
+
 func TestFullNodeRepairsACorruptShard(t *testing.T) {
 	c := startCluster(t, 5)
 	c.publishBatches(c.nodes[0], 2)
@@ -21,11 +39,7 @@ func TestFullNodeRepairsACorruptShard(t *testing.T) {
 	full := c.nodes[4]
 	full.diskCapacity = filestore.ReservedSpace
 	full.stop()
-	segmentPaths, err := filepath.Glob(filepath.Join(full.dataDirectory, "shards", "*.segment"))
-	require.NoError(t, err)
-	for _, path := range segmentPaths {
-		flipBits(t, path)
-	}
+	corruptSegments(t, full)
 	c.restartNode(full)
 	c.waitUntil(func(t *assert.CollectT) {
 		status := c.getStatus(t, full)
@@ -67,4 +81,47 @@ func TestNodesAreHealthyAfterTheRecallOfALostDegradedBatch(t *testing.T) {
 	// The lost file keeps its layout, in which an added node has no shard.
 	c.changeNodes(protocol.StorageChange{Add: []protocol.Node{c.startNewNode().Node}})
 	c.waitForFullRedundancy(c.nodes...)
+}
+
+func TestRestartedNodeRemembersACorruptShard(t *testing.T) {
+	c := startCluster(t, 3)
+	release := c.publishBatches(c.nodes[0], 1)
+	c.waitForFullRedundancy(c.nodes...)
+	// Without the ledger there is no scrub, and without the other nodes no repair.
+	node := c.nodes[0]
+	c.StopCoordinator(0)
+	c.nodes[1].stop()
+	c.nodes[2].stop()
+	corruptSegments(t, node)
+	require.Error(t, c.downloadFile(c.reader, node.Address, release.FileDigest, ""))
+	expected := c.getStatus(t, node).MissingShardCount
+	require.Positive(t, expected)
+
+	c.restartNode(node)
+	require.Equal(t, expected, c.getStatus(t, node).MissingShardCount)
+	c.RestartCoordinator(0)
+	c.restartNode(c.nodes[1])
+	c.restartNode(c.nodes[2])
+	c.waitForFullRedundancy(c.nodes...)
+}
+
+func TestOutageOfTheLedgerOnlyDelaysTheReencodingThatFreesSpace(t *testing.T) {
+	c := startCluster(t, 5)
+	c.changeNodes(protocol.StorageChange{Add: []protocol.Node{c.startNewNode().Node}})
+	c.waitForFullRedundancy(c.nodes...)
+	c.StopCoordinator(0)
+	for _, node := range c.nodes {
+		c.waitUntil(func(t *assert.CollectT) { require.True(t, c.getStatus(t, node).IsLagging) })
+	}
+	c.nodes[0].diskCapacity = 200 << 20
+	c.restartNode(c.nodes[0])
+	// Each node makes several passes in which no node is responsible for any file.
+	time.Sleep(5 * time.Second)
+
+	c.RestartCoordinator(0)
+	c.waitUntil(func(t *assert.CollectT) {
+		for _, layout := range c.listLayouts() {
+			require.Equal(t, 3, layout.DataShardCount)
+		}
+	})
 }

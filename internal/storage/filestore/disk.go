@@ -73,6 +73,9 @@ func OpenDisk(directory string, capacity int64, onWritten func(protocol.Attempt)
 	return opened, nil
 }
 
+// GetDirectory returns the directory of the shards.
+func (d *Disk) GetDirectory() string { return d.directory }
+
 // Close waits for the shard streams, whose context must have ended, and closes the store.
 func (d *Disk) Close() error {
 	d.streams.Lock()

@@ -45,7 +45,7 @@ func (s *Service) reencodeFiles(ctx context.Context) {
 		}
 		_, err := s.reencodeRange(ctx, 0, shouldYield, listOutdated)
 		// A file whose shards were moved keeps its larger shards until their space is needed. A
-		// later migration gives it a new revision, so no file is examined twice.
+		// later migration gives it a new revision, so the cursor never has to move back.
 		var compactionError error
 		shouldStop := func() bool { return !s.store.IsSpaceLow() || len(s.members.GetSnapshot().NextStorageNodes) > 0 }
 		listAll := func(afterRevision uint64, plan filestore.WritePlan) ([]*protocol.Layout, error) {
@@ -56,12 +56,13 @@ func (s *Service) reencodeFiles(ctx context.Context) {
 	})
 }
 
-// reencodeRange returns the last revision up to which it has had no failure.
+// reencodeRange returns the last revision up to which no file is left to improve, by this node or another.
 func (s *Service) reencodeRange(
 	ctx context.Context, afterRevision uint64, shouldStop func() bool,
 	listLayouts func(afterRevision uint64, plan filestore.WritePlan) ([]*protocol.Layout, error),
 ) (doneRevision uint64, failure error) {
 	doneRevision = afterRevision
+	isLeftToOthers := false
 	for ctx.Err() == nil && !shouldStop() {
 		plan := s.store.PlanReencoding()
 		if !plan.AllowsReencoding() {
@@ -82,7 +83,13 @@ func (s *Service) reencodeRange(
 		layouts = slices.DeleteFunc(layouts, func(layout *protocol.Layout) bool {
 			isImprovement := layout.Epoch < plan.Epoch ||
 				(layout.Epoch == plan.Epoch && layout.DataShardCount < plan.DataShardCount)
-			return !isImprovement || !s.isResponsible(layout.FileDigest, plan.GetMinReencodingCount())
+			if !isImprovement {
+				return true
+			}
+			// The responsible node may fail, and during an outage of the ledger there is none.
+			isResponsible := s.isResponsible(layout.FileDigest, plan.GetMinReencodingCount())
+			isLeftToOthers = isLeftToOthers || !isResponsible
+			return !isResponsible
 		})
 		if len(layouts) > reencodeGroupSize {
 			layouts = layouts[:reencodeGroupSize]
@@ -92,7 +99,7 @@ func (s *Service) reencodeRange(
 		if err := s.replaceLayouts(ctx, plan, layouts); err != nil {
 			failure = err
 		}
-		if failure == nil {
+		if failure == nil && !isLeftToOthers {
 			doneRevision = afterRevision
 		}
 	}

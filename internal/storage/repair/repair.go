@@ -125,7 +125,11 @@ func (s *Service) ReportUnreadableShard(layout *protocol.Layout, err error) {
 	}
 	if s.repairs.countTasks() < maxQueuedRepairCount && s.repairs.addTask(known) && !errors.Is(err, fs.ErrNotExist) {
 		s.counters.corruptShards.Add(1)
-		slog.Warn("a shard is corrupt and will be repaired", "error", err)
+		slog.Warn(
+			"a shard is corrupt and will be repaired",
+			"error",
+			errors.Join(err, s.markCorruptShard(known.FileDigest)),
+		)
 	}
 }
 
@@ -185,8 +189,9 @@ func (s *Service) repairShard(ctx context.Context, layout *protocol.Layout) erro
 		}
 		s.counters.repairedShards.Add(1)
 	}
-	s.repairs.removeTask(layout.Attempt)
-	return nil
+	// The marker goes first, so that a new task keeps its own.
+	defer s.repairs.removeTask(layout.Attempt)
+	return s.unmarkCorruptShard(layout.FileDigest)
 }
 
 // awaitsReencoding reports whether a repair of layout would probably be discarded. A degraded file

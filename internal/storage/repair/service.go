@@ -4,6 +4,7 @@ package repair
 
 import (
 	"context"
+	"errors"
 	"net/http"
 	"sync/atomic"
 
@@ -67,7 +68,7 @@ func New(config Config) (*Service, error) {
 		repairs:       newRepairQueue(),
 		lostFiles:     &lostFileSet{files: map[protocol.Attempt]lostFile{}},
 	}
-	return s, s.loadPresenceCursor()
+	return s, errors.Join(s.loadPresenceCursor(), s.loadCorruptShards())
 }
 
 // RegisterRoutes serves the repairs and moves of other nodes.

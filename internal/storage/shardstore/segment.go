@@ -109,7 +109,9 @@ func (s *Store) listSegments() (ids []segmentID, err error) {
 	entries, err := os.ReadDir(s.directory)
 	for _, entry := range entries {
 		var id segmentID
-		if _, err := fmt.Sscanf(entry.Name(), segmentNameFormat, &id); err == nil {
+		// Sscanf ignores trailing text, such as the suffix of an operator's copy.
+		_, err := fmt.Sscanf(entry.Name(), segmentNameFormat, &id)
+		if err == nil && entry.Name() == filepath.Base(s.getPath(id)) {
 			ids = append(ids, id)
 		} else if filepath.Ext(entry.Name()) == filepath.Ext(segmentNameFormat) {
 			return nil, fmt.Errorf(
