@@ -42,14 +42,23 @@ func (d *driver) finishVerdictWait(release protocol.Release) {
 	}
 }
 
-// waitForVerdict returns the pending release after protocol.PollTimeout. A verdict is final, and a poll claims
-// nothing about freshness, so neither needs a read index.
+// waitForVerdict returns the pending release after protocol.PollTimeout. A verdict is final, so it needs no
+// read index.
 func (d *driver) waitForVerdict(ctx context.Context, wait *verdictWait) (protocol.Release, error) {
 	select {
 	case <-wait.isDecided:
 		return wait.decided, d.server.waitForAgreement(ctx)
 	case <-time.After(protocol.PollTimeout):
-		return wait.pending, d.server.waitForAgreement(ctx)
+		// Another leader may have decided the release.
+		if _, err := d.server.confirmLeadership(ctx); err != nil {
+			return protocol.Release{}, err
+		}
+		select {
+		case <-wait.isDecided:
+			return wait.decided, d.server.waitForAgreement(ctx)
+		default:
+			return wait.pending, d.server.waitForAgreement(ctx)
+		}
 	case <-d.ctx.Done():
 		return protocol.Release{}, d.server.newNotLeaderError()
 	case <-ctx.Done():
