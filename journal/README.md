@@ -250,3 +250,8 @@ Each entry says who found the bug, how it showed, its cause, the fix, and the te
 | [second-restore](second-restore.md) | A second restore lost everything since the first |
 | [silent-node-during-resume](silent-node-during-resume.md) | One silent storage node made resume drop suspensions and name every node |
 | [status-without-archive](status-without-archive.md) | Status was healthy while no storage node had an archive |
+| [ledger-scrub](ledger-scrub.md) | The ledger's scrub read Pebble's block cache |
+| [outage-cancelled-reencoding](outage-cancelled-reencoding.md) | An outage of the coordinators cancelled the re-encoding that frees space |
+| [restart-forgot-corrupt-shard](restart-forgot-corrupt-shard.md) | A restart forgot a corrupt shard, and reported full redundancy |
+| [segment-name-suffix](segment-name-suffix.md) | A copy of a segment file made a node erase the original's shards |
+| [stale-pending-poll](stale-pending-poll.md) | A long poll answered `pending` after the verdict had been read |
