@@ -57,3 +57,14 @@ func TestStalledDiskDoesNotDelayASuspension(t *testing.T) {
 	follower.Wait()
 	require.EqualValues(t, 2, lastSaved.Load().Revision)
 }
+
+func TestSuspensionIsFinalOnlyIfTheLeaderConfirmsIt(t *testing.T) {
+	tracker, served := startTracker(t)
+	caller := protocol.Caller{Peer: reader}
+	served.Store(newDirectory(1, true))
+	require.Eventually(t, func() bool {
+		return protocol.GetCode(tracker.Authorize(t.Context(), caller)) == protocol.CodeForbidden
+	}, time.Minute, time.Millisecond)
+	served.Store(nil)
+	require.Equal(t, protocol.CodeUnavailable, protocol.GetCode(tracker.Authorize(t.Context(), caller)))
+}

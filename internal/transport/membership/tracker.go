@@ -103,7 +103,7 @@ func newSnapshot(directory *protocol.Directory, lostDecisions []protocol.LostDec
 }
 
 func (t *Tracker) installDirectory(directory *protocol.Directory) {
-	t.client.RecordKeyHistory(directory.KeyHistory)
+	updateProfile(func() { t.client.RecordKeyHistory(directory.KeyHistory) })
 	t.installMutex.Lock()
 	defer t.installMutex.Unlock()
 	if directory.Revision > t.liveRevision {
@@ -131,7 +131,7 @@ func (t *Tracker) Refresh(ctx context.Context) error {
 	err := t.barrier.Run(ctx, func() error {
 		ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), refreshTimeout)
 		defer cancel()
-		directory, err := t.client.GetDirectory(ctx, 0)
+		directory, err := t.fetchDirectory(ctx, 0)
 		if err == nil {
 			t.installDirectory(directory)
 		}
@@ -159,7 +159,8 @@ func (t *Tracker) Authorize(ctx context.Context, caller protocol.Caller) error {
 	return err
 }
 
-// checkMember refuses only on the evidence of a refreshed directory, or of a suspension.
+// checkMember refuses finally only on the evidence of a refreshed directory. Without one it answers
+// protocol.CodeUnavailable, because even a suspension may have been lifted.
 func (t *Tracker) checkMember(
 	ctx context.Context,
 	name string,
@@ -169,7 +170,7 @@ func (t *Tracker) checkMember(
 	if check(member) == nil {
 		return member, nil
 	}
-	if err := t.Refresh(ctx); err != nil && !member.IsSuspended {
+	if err := t.Refresh(ctx); err != nil {
 		return member, err
 	}
 	member = t.GetSnapshot().members[name]
