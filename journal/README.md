@@ -255,3 +255,5 @@ Each entry says who found the bug, how it showed, its cause, the fix, and the te
 | [restart-forgot-corrupt-shard](restart-forgot-corrupt-shard.md) | A restart forgot a corrupt shard, and reported full redundancy |
 | [segment-name-suffix](segment-name-suffix.md) | A copy of a segment file made a node erase the original's shards |
 | [stale-pending-poll](stale-pending-poll.md) | A long poll answered `pending` after the verdict had been read |
+| [add-node-retired-profile](add-node-retired-profile.md) | add-node reused a coordinator's profile from before a key rotation |
+| [reinstated-member-refused](reinstated-member-refused.md) | A partitioned node refused a reinstated member as suspended |

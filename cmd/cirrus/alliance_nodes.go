@@ -79,6 +79,9 @@ func addNode(ctx context.Context, operator *rpc.Client, profile pki.Profile, out
 		}
 	}
 	if profile.Role == protocol.RoleCoordinator {
+		if err := checkProfileGeneration(outputDirectory, directory.KeyHistory); err != nil {
+			return err
+		}
 		_, err = rpc.CallLeader(ctx, operator, protocol.AddCoordinator, node)
 	} else {
 		_, err = rpc.CallLeader(
@@ -87,6 +90,17 @@ func addNode(ctx context.Context, operator *rpc.Client, profile pki.Profile, out
 			protocol.ChangeStorageNodes,
 			protocol.StorageChange{Add: []protocol.Node{node}},
 		)
+	}
+	return err
+}
+
+// checkProfileGeneration refuses a coordinator's profile from before a rotation. Unlike a storage node, a
+// coordinator cannot fetch the new keys.
+func checkProfileGeneration(profileDirectory string, history protocol.KeyHistory) error {
+	identity, err := pki.LoadIdentity(profileDirectory)
+	if err == nil && identity.GetKeyHistory().GetNewestGeneration() < history.GetNewestGeneration() {
+		return fmt.Errorf("%s holds a profile from before a key rotation; delete it, or choose another --output",
+			profileDirectory)
 	}
 	return err
 }
