@@ -257,3 +257,4 @@ Each entry says who found the bug, how it showed, its cause, the fix, and the te
 | [stale-pending-poll](stale-pending-poll.md) | A long poll answered `pending` after the verdict had been read |
 | [add-node-retired-profile](add-node-retired-profile.md) | add-node reused a coordinator's profile from before a key rotation |
 | [reinstated-member-refused](reinstated-member-refused.md) | A partitioned node refused a reinstated member as suspended |
+| [tolerance-during-growth](tolerance-during-growth.md) | During growth, status tolerated more failures than the files did |

@@ -67,6 +67,9 @@ type Directory struct {
 	ColluderCount    int      `json:"colluder_count"`
 	Members          []Member `json:"members"`
 	Tables           []Table  `json:"tables"`
+	// EarlierStorageSets holds each membership that may still have files, if a change has interrupted the
+	// migration. StorageNodes is then their union.
+	EarlierStorageSets [][]Node `json:"earlier_storage_sets,omitempty"`
 	// RestoreID identifies the last restore of the ledger, or is zero.
 	RestoreID int64 `json:"restore_id,omitempty"`
 	// IsRestoring reports that the ledger is read-only until it is resumed.

@@ -6,6 +6,7 @@ import (
 	"os"
 	"path/filepath"
 	"reflect"
+	"slices"
 
 	"cirrus.example/cirrus/internal/base/durable"
 	"cirrus.example/cirrus/internal/format/codec"
@@ -20,6 +21,16 @@ var membershipFormat = codec.Format{Name: "cirrus known nodes", Version: 1}
 
 type membership struct {
 	Coordinators, StorageNodes, NextStorageNodes []protocol.Node
+	EarlierStorageSets                           [][]protocol.Node
+}
+
+func newMembership(directory *protocol.Directory) membership {
+	return membership{
+		directory.Coordinators,
+		directory.StorageNodes,
+		directory.NextStorageNodes,
+		directory.EarlierStorageSets,
+	}
 }
 
 // queryLeader returns the last known membership together with an error.
@@ -32,7 +43,7 @@ func queryLeader(ctx context.Context, caller *rpc.Client) (*protocol.Status, mem
 	if err != nil {
 		return nil, saved, err
 	}
-	current := membership{directory.Coordinators, directory.StorageNodes, directory.NextStorageNodes}
+	current := newMembership(directory)
 	if !reflect.DeepEqual(current, saved) {
 		if err := durable.WriteFile(path, membershipFormat.Marshal(current)); err != nil {
 			slog.Debug("the known nodes were not saved", "error", err)
@@ -59,10 +70,13 @@ func loadMembership(path string, caller *rpc.Client) membership {
 	return membership{Coordinators: coordinators}
 }
 
-// listStorageSets returns the current storage nodes, and during a migration also the next ones.
+// listStorageSets returns each membership over which files may be coded.
 func (m membership) listStorageSets() [][]protocol.Node {
 	if len(m.NextStorageNodes) == 0 {
 		return [][]protocol.Node{m.StorageNodes}
+	}
+	if len(m.EarlierStorageSets) > 0 {
+		return append(slices.Clone(m.EarlierStorageSets), m.NextStorageNodes)
 	}
 	return [][]protocol.Node{m.StorageNodes, m.NextStorageNodes}
 }

@@ -13,7 +13,7 @@ func (o *observation) listReadingProblems() (problems []string) {
 		return []string{"unknown: no leader answers, and this profile has not yet learned the storage nodes' addresses"}
 	}
 	for _, members := range o.membership.listStorageSets() {
-		if problem := o.describeShardShortage(members); problem != "" {
+		if problem := o.describeShardShortage(members); problem != "" && !slices.Contains(problems, problem) {
 			problems = append(problems, problem)
 		}
 	}

@@ -18,6 +18,8 @@ type allianceRecord struct {
 	StorageEpoch     uint64
 	ColluderCount    int
 	RestoreID        int64
+	// EarlierStorageSets is that of protocol.Directory.
+	EarlierStorageSets [][]protocol.Node `cbor:",omitempty"`
 }
 
 // Initialize writes the state of a new alliance to an empty store.
@@ -74,16 +76,17 @@ func GetRevision(store kv.Reader) uint64 { return alliance.getShared(store).Revi
 func GetDirectory(store kv.Reader) *protocol.Directory {
 	record := alliance.get(store)
 	directory := &protocol.Directory{
-		Revision:         record.Revision,
-		Coordinators:     record.Coordinators,
-		ColluderCount:    record.ColluderCount,
-		RestoreID:        record.RestoreID,
-		IsRestoring:      IsRestoring(store),
-		StorageNodes:     record.StorageNodes,
-		NextStorageNodes: record.NextStorageNodes,
-		StorageEpoch:     record.StorageEpoch,
-		ClusterVersion:   record.FormatVersion,
-		KeyHistory:       GetKeyHistory(store),
+		Revision:           record.Revision,
+		Coordinators:       record.Coordinators,
+		ColluderCount:      record.ColluderCount,
+		RestoreID:          record.RestoreID,
+		IsRestoring:        IsRestoring(store),
+		StorageNodes:       record.StorageNodes,
+		NextStorageNodes:   record.NextStorageNodes,
+		EarlierStorageSets: record.EarlierStorageSets,
+		StorageEpoch:       record.StorageEpoch,
+		ClusterVersion:     record.FormatVersion,
+		KeyHistory:         GetKeyHistory(store),
 	}
 	for _, member := range members.scan(store, "") {
 		directory.Members = append(directory.Members, member)

@@ -54,6 +54,12 @@ func (c ChangeStorageNodes) apply(tx *transaction) (protocol.Empty, error) {
 	}
 	tx.replaceNodeMembers(protocol.RoleStorage, nil, allNodes[len(holders):])
 	tx.updateAlliance(func(record *allianceRecord) {
+		if len(record.NextStorageNodes) > 0 && HasClusterVersion(tx, protocol.ClusterVersion4) {
+			if len(record.EarlierStorageSets) == 0 {
+				record.EarlierStorageSets = [][]protocol.Node{record.StorageNodes}
+			}
+			record.EarlierStorageSets = append(record.EarlierStorageSets, previousTargets)
+		}
 		record.StorageNodes = allNodes[:len(holders)]
 		record.NextStorageNodes = targets
 		if !slices.Equal(protocol.ListNames(targets), protocol.ListNames(previousTargets)) {
@@ -124,6 +130,7 @@ func (tx *transaction) finishMigrationIfDone() {
 	tx.updateAlliance(func(record *allianceRecord) {
 		record.StorageNodes = record.NextStorageNodes
 		record.NextStorageNodes = nil
+		record.EarlierStorageSets = nil
 	})
 	tx.recordAction(protocol.Event{}, "finished the migration to storage epoch %d", record.StorageEpoch)
 }

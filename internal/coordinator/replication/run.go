@@ -9,6 +9,8 @@ import (
 	"syscall"
 	"time"
 
+	"golang.org/x/time/rate"
+
 	"cirrus.example/cirrus/internal/base/durable"
 	"cirrus.example/cirrus/internal/coordinator/replication/core"
 	"cirrus.example/cirrus/internal/transport/rpc"
@@ -19,9 +21,8 @@ const (
 	transferTimeout = time.Second
 	restartDelay    = 200 * time.Millisecond
 
-	// The scrubber reads one chunk for each scrubChunkInterval: 5 MiB a second.
-	scrubChunkInterval = 200 * time.Millisecond
-	scrubInterval      = 24 * time.Hour
+	scrubBytesPerSecond = 5 << 20
+	scrubInterval       = 24 * time.Hour
 )
 
 // ErrSuperseded is the error of Run on a replica that an operator's override left out.
@@ -125,18 +126,12 @@ func (r *Replica) writeStartedMarker(ctx context.Context) {
 	}
 }
 
-// scrubStore reads the whole database periodically. Pebble verifies each block that it reads, so
-// corruption of cold data is found while the other replicas still have a good copy.
+// scrubStore verifies the database periodically, so that corruption of cold data is found while the
+// other replicas still have a good copy.
 func (r *Replica) scrubStore(ctx context.Context) {
-	var start []byte
-	for delay := scrubChunkInterval; rpc.Sleep(ctx, delay) == nil; {
-		if pairs, isLast := core.ReadPairs(r.store, start, chunkSize); isLast {
-			start = nil
-			delay = scrubInterval
-		} else {
-			start = core.GetKeyAfter(pairs)
-			delay = scrubChunkInterval
-		}
+	limiter := rate.NewLimiter(scrubBytesPerSecond, chunkSize)
+	for ; ctx.Err() == nil; _ = rpc.Sleep(ctx, scrubInterval) {
+		r.store.VerifyTables(ctx, limiter)
 	}
 }
 
