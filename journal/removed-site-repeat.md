@@ -7,8 +7,8 @@ before the new generator was charged.
 after three other codes.
 
 **Fix.** It also looks after `forbidden` and `over_quota`. A first outcome that is returned for other rows used to pass
-for a new success; `site publish` now warns of it on standard error. A field in the release was tried first. The reproduction and the
-history checker both refused it, because a repeat must equal the first outcome.
+for a new success; `site publish` now warns of it on standard error. A field in the release was tried first. The reproduction
+refused it, because a repeat must equal the first outcome.
 
 **Cost.** One lookup after such a refusal.
 

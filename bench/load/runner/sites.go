@@ -135,6 +135,10 @@ func openSite(process *localcluster.Process, isColluder bool) (opened *site, err
 	if opened.state, err = state.Open(process.Directory); err == nil {
 		opened.exchange, err = exchangeclient.Open(opened.state)
 	}
+	if err == nil {
+		// The runner observes the site across faults that replace its directory, which ends a guard's connections.
+		opened.exchange.RPC.Identity.DialConnection = nil
+	}
 	return opened, err
 }
 
