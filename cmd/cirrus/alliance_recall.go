@@ -32,6 +32,12 @@ func newAllianceRecallCommand() *cobra.Command {
 	cli.RequireFlags(command, "site", "reason")
 	cli.AddJSONFlag(command)
 	runWithProfile(command, func(command *cobra.Command, operator *rpc.Client) (err error) {
+		// An unset shell variable must not widen a recall.
+		for _, name := range []string{"release-id", "table"} {
+			if flag := command.Flag(name); flag.Changed && flag.Value.String() == "" {
+				return cli.NewUsageError("--%s is empty; give it a value, or leave it out", name)
+			}
+		}
 		hasSelector := request.ReleaseID != "" || request.Table != "" || generator.prefix != ""
 		if hasSelector == *selectsAll {
 			return cli.NewUsageError("select batches with --release-id, --generator or --table, or else with --all")
