@@ -258,3 +258,6 @@ Each entry says who found the bug, how it showed, its cause, the fix, and the te
 | [add-node-retired-profile](add-node-retired-profile.md) | add-node reused a coordinator's profile from before a key rotation |
 | [reinstated-member-refused](reinstated-member-refused.md) | A partitioned node refused a reinstated member as suspended |
 | [tolerance-during-growth](tolerance-during-growth.md) | During growth, status tolerated more failures than the files did |
+| [directory-size](directory-size.md) | Schemas of over 64 MiB in all disabled the exchange for good |
+| [empty-recall-selector](empty-recall-selector.md) | An empty `--release-id` recalled a whole table |
+| [schema-near-size-limit](schema-near-size-limit.md) | A scan schema just under 1 MiB got no answer |

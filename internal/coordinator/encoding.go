@@ -10,6 +10,9 @@ import (
 // resolveEncoding returns the schema to register. New scan tables are compact by default. A raw table
 // stays raw when its schema file is registered again.
 func resolveEncoding(store kv.Reader, requested *schema.Schema) (*schema.Schema, error) {
+	if err := requested.CheckRegisteredSize(); err != nil {
+		return nil, protocol.NewError(protocol.CodeInvalid, "%v", err)
+	}
 	raw := requested.ResolveEncoding(schema.EncodingRaw)
 	for _, table := range ledger.GetDirectory(store).Tables {
 		if table.Schema == raw.Document() {

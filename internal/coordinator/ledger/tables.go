@@ -9,6 +9,7 @@ import (
 	"cirrus.example/cirrus/internal/coordinator/panel"
 	"cirrus.example/cirrus/internal/format/batch"
 	"cirrus.example/cirrus/internal/format/check"
+	"cirrus.example/cirrus/internal/format/codec"
 	"cirrus.example/cirrus/internal/protocol"
 )
 
@@ -82,11 +83,37 @@ func (c AddTable) apply(tx *transaction) (empty protocol.Empty, err error) {
 		action += " with " + describeMemberSet(table.MemberSet)
 	}
 	table.CalibrateThresholds(nil, nil, 0)
+	if err := checkTablesSize(tx, &table); err != nil {
+		return empty, err
+	}
 	tables.set(tx, c.Name, table)
 	tableStates.set(tx, c.Name, tableState{})
 	tx.incrementRevision()
 	tx.recordAction(protocol.Event{Table: &table}, "%s", action)
 	return empty, nil
+}
+
+// maxTablesSize keeps the directory, which holds every table, within one response. No command removes a table.
+const maxTablesSize = 48 << 20
+
+func checkTablesSize(store kv.Reader, added *protocol.Table) error {
+	if !HasClusterVersion(store, protocol.ClusterVersion4) {
+		return nil
+	}
+	size := len(codec.Marshal(added))
+	for _, table := range tables.scan(store, "") {
+		size += len(codec.Marshal(&table))
+	}
+	if size > maxTablesSize {
+		return protocol.NewError(
+			protocol.CodeTooLarge,
+			"with table %s, the tables' schemas and checks have %d bytes; the limit is %d",
+			added.Name,
+			size,
+			maxTablesSize,
+		)
+	}
+	return nil
 }
 
 // checkRepeat refuses a command that would change the existing table.

@@ -22,8 +22,21 @@ func (s *Schema) HasCompactImages() bool {
 	return s.Kind == KindScan && s.Columns[s.ImageIndex()].Encoding == EncodingCompact
 }
 
+// CheckRegisteredSize refuses a schema whose registered document could exceed the limit of Parse.
+func (s *Schema) CheckRegisteredSize() error {
+	size := len(s.document)
+	if s.Kind == KindScan && s.Columns[s.ImageIndex()].Encoding == "" {
+		size += len(`,"encoding":"` + EncodingCompact + `"`)
+	}
+	if size > maxDocumentSize {
+		return fmt.Errorf("schema has %d bytes as registered; the limit is %d", size, maxDocumentSize)
+	}
+	return nil
+}
+
 // ResolveEncoding returns the schema as it is registered: with defaultEncoding if it names no encoding,
 // and without the name of a raw one, so that a raw table has the same digest in every release.
+// The schema must pass CheckRegisteredSize.
 func (s *Schema) ResolveEncoding(defaultEncoding Encoding) *Schema {
 	if s.Kind != KindScan {
 		return s
