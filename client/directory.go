@@ -105,7 +105,7 @@ func SaveAddresses(ctx context.Context, profileDirectory string) error {
 		return err
 	}
 	defer c.Close()
-	return c.askCoordinators(ctx)
+	return c.waitForAddresses(ctx)
 }
 
 // askCoordinators installs the directory of the first coordinator that answers. It need not be the leader.

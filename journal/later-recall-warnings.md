@@ -11,6 +11,6 @@ log stayed empty for signed URLs.
 reads. It issues each warning once. A check that fails is logged, and stops no read. The gateway logs recalls whenever
 it opens a view, and for a batch that only `--include-recalled` selects.
 
-**Cost.** A check opens the view again. It takes 2 s without a leader, and 5 s without storage nodes.
+**Cost.** A check opens the view again. It takes 2 s without a leader, and 10 s without storage nodes.
 
 **Test.** `clients/python/tests/test_recall_warnings.py`.

@@ -21,7 +21,7 @@ const (
 	// A parent's worker processes each read the same two windows of eight batches, at about the same time.
 	maxSharedCount = 16
 	sharedLifetime = 10 * time.Second
-	refreshTimeout = 5 * time.Second
+	refreshTimeout = 10 * time.Second
 )
 
 // session names one opening of a profile. A new ID loads the profile again.
