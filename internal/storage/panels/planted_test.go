@@ -20,10 +20,10 @@ var plantsBugs = flag.Bool(
 // plantedBugs each remove one step of the safety argument in runner.go, or of its progress.
 var plantedBugs = []struct{ name, path, original, replacement string }{
 	{
-		"failing score not committed before the verdict",
+		"failing score not committed at once",
 		"../../coordinator/panel/scheduler/scheduler.go",
-		"s.commitOverdueFailures(p, now)",
-		"",
+		"if p.isDecided || hasNewFailure {",
+		"if p.isDecided {",
 	},
 	{
 		"quorum ignores skipped validators",

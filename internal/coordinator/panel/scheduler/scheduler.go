@@ -17,10 +17,6 @@ import (
 // Under overload, only the busiest publishers thus see their backlog age.
 const priorityStep = 4 * time.Second
 
-// failureCommitDelay is how long a failing score waits for the scores that decide its panel, with which it
-// then shares one commit. A tenth of the validators can put a failing score into most panels.
-const failureCommitDelay = 3 * TickInterval
-
 // Scheduler is a storage node's volatile view of the panels that it runs. It decides when to invite the
 // next validator and when scores must be committed. It affects latency only: the ledger checks
 // everything again, and another node rebuilds it from the ledger.
@@ -69,8 +65,6 @@ type openPanel struct {
 	openTime    time.Time
 	// priority orders a validator's assignments, earliest first.
 	priority time.Time
-	// failureDeadline is the time at which failing scores must be committed, or zero if none is waiting.
-	failureDeadline time.Time
 	// isDecided is set while the deciding scores are being committed.
 	isDecided bool
 	// isStalled is set while every validator is invited, and too few are expected to answer.
@@ -121,7 +115,7 @@ func (s *Scheduler) UpdatePanel(committed panel.State, summary []byte, now time.
 		}
 	}
 	if !p.isDecided || p.tally != oldTally {
-		s.evaluatePanel(p, now)
+		s.evaluatePanel(p, false, now)
 	}
 }
 
@@ -169,15 +163,13 @@ func (s *Scheduler) ClosePanel(sequence uint64) {
 	delete(s.panels, sequence)
 }
 
-// CheckTimeouts hedges late validators, by inviting the next ones, and commits the failing scores of
-// slow panels. Call it every TickInterval.
+// CheckTimeouts hedges late validators, by inviting the next ones. Call it every TickInterval.
 func (s *Scheduler) CheckTimeouts(now time.Time) {
 	s.hedges.advanceClock(now)
 	// The oldest panels get the hedges first.
 	for _, sequence := range slices.Sorted(maps.Keys(s.panels)) {
 		if p := s.panels[sequence]; !p.isDecided {
 			s.fillPanel(p, now)
-			s.commitOverdueFailures(p, now)
 		}
 	}
 }
@@ -233,34 +225,22 @@ func (s *Scheduler) AddScore(sequence uint64, score protocol.ScoreRecord, now ti
 	if invited := p.findInvitation(score.Validator); invited != nil && !invited.isAnswered {
 		s.hedges.recordAnswer(p.workload, invited, now)
 		p.recordAnswer(invited, score)
-		if !p.IsPassing(score) && p.failureDeadline.IsZero() {
-			p.failureDeadline = now.Add(failureCommitDelay)
-		}
-		s.evaluatePanel(p, now)
+		s.evaluatePanel(p, !p.IsPassing(score), now)
 	}
 }
 
-// evaluatePanel commits the scores if they decide the panel.
-func (s *Scheduler) evaluatePanel(p *openPanel, now time.Time) {
+// evaluatePanel commits the scores if they decide the panel, or if a failure of this node must not forget
+// them. A lost passing score is merely requested again.
+func (s *Scheduler) evaluatePanel(p *openPanel, hasNewFailure bool, now time.Time) {
 	p.isDecided = p.rules.CountMissingScores(p.tally) == 0
-	if p.isDecided {
-		s.commitScores(p, slices.Clone(p.Scores))
-	} else {
+	if !p.isDecided {
 		s.fillPanel(p, now)
 	}
-}
-
-// commitOverdueFailures commits what a failure of this node must not forget. A lost passing score is merely
-// requested again.
-func (s *Scheduler) commitOverdueFailures(p *openPanel, now time.Time) {
-	if !p.failureDeadline.IsZero() && !now.Before(p.failureDeadline) {
-		s.commitScores(p, slices.DeleteFunc(slices.Clone(p.Scores), p.IsPassing))
+	if p.isDecided || hasNewFailure {
+		s.hooks.CommitScores(
+			protocol.ScoreSet{Sequence: p.Sequence, InvitedCount: p.InvitedCount, Scores: slices.Clone(p.Scores)},
+		)
 	}
-}
-
-func (s *Scheduler) commitScores(p *openPanel, scores []protocol.ScoreRecord) {
-	p.failureDeadline = time.Time{}
-	s.hooks.CommitScores(protocol.ScoreSet{Sequence: p.Sequence, InvitedCount: p.InvitedCount, Scores: scores})
 }
 
 // fillPanel invites validators until the expected answers can decide the panel. A validator

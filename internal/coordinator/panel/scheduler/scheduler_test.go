@@ -74,45 +74,15 @@ func TestUnanimousPanelCommitsOnce(t *testing.T) {
 func TestFailingScoreIsCommittedAndWidensThePanel(t *testing.T) {
 	s := newRecordingScheduler(startTime)
 	s.UpdatePanel(newTestState(newPolicy(60), "site-000", 1), nil, startTime)
-	failure := newScore(s.invited[0], false)
-	s.AddScore(1, failure, startTime)
+	s.AddScore(1, newScore(s.invited[0], false), startTime)
+	require.Len(t, s.commits, 1)
 	require.Len(t, s.invited, 7)
 	for _, name := range s.invited[1:7] {
 		s.AddScore(1, newScore(name, true), startTime)
 	}
-	now := startTime.Add(failureCommitDelay)
-	s.CheckTimeouts(now)
-	s.CheckTimeouts(now)
-	require.Equal(
-		t,
-		[]protocol.ScoreSet{{Sequence: 1, InvitedCount: 8, Scores: []protocol.ScoreRecord{failure}}},
-		s.commits,
-	)
-	s.AddScore(1, newScore(s.invited[7], true), now)
+	require.Len(t, s.commits, 1)
+	s.AddScore(1, newScore(s.invited[7], true), startTime)
 	require.Len(t, s.commits, 2)
-	require.Contains(t, s.commits[1].Scores, failure)
-}
-
-func TestLaterFailingScoreDoesNotPostponeTheCommit(t *testing.T) {
-	s := newRecordingScheduler(startTime)
-	s.UpdatePanel(newTestState(newPolicy(60), "site-000", 1), nil, startTime)
-	s.AddScore(1, newScore(s.invited[0], false), startTime)
-	s.AddScore(1, newScore(s.invited[1], false), startTime.Add(TickInterval))
-	s.CheckTimeouts(startTime.Add(failureCommitDelay))
-	require.Len(t, s.commits, 1)
-	require.Len(t, s.commits[0].Scores, 2)
-}
-
-func TestFastContestedPanelCommitsOnce(t *testing.T) {
-	s := newRecordingScheduler(startTime)
-	s.UpdatePanel(newTestState(newPolicy(60), "site-000", 1), nil, startTime)
-	for index := range 8 {
-		s.AddScore(1, newScore(s.invited[index], index > 0), startTime)
-		s.CheckTimeouts(startTime)
-	}
-	s.CheckTimeouts(startTime.Add(failureCommitDelay))
-	require.Len(t, s.commits, 1)
-	require.Len(t, s.commits[0].Scores, 8)
 }
 
 func TestOfflineValidatorIsInvitedWithAHedge(t *testing.T) {
