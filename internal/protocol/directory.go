@@ -107,6 +107,9 @@ type Member struct {
 	SigningKey ed25519.PublicKey `json:"signing_key,omitempty"`
 	// KeyDigest identifies the only valid certificate key. It is zero until a key is replaced.
 	KeyDigest digest.Digest `json:"key_digest,omitzero"`
+	// LiftTimeMs is the time of the last lift of a site's penalties, at which storage nodes empty its inspection
+	// windows. It is zero below cluster version 4.
+	LiftTimeMs int64 `json:"lift_time_ms,omitempty"`
 }
 
 // Caller is a peer together with the DER-encoded public key of its certificate.

@@ -38,6 +38,13 @@ type Inspector interface {
 	Commit(b *batch.Batch, statistics check.Statistics, thresholds []float64)
 }
 
+// WindowReader is an Inspector whose window takes a batch only in Commit. Its caller must bound the batches that
+// are between ReadWindow and Commit.
+type WindowReader interface {
+	// ReadWindow updates the window checks in statistics, which Inspect returned.
+	ReadWindow(statistics check.Statistics)
+}
+
 // FitReference spends the accountant's whole budget on a reference for data.
 func FitReference(data *dataset.Dataset, accountant *dp.Accountant) (Reference, error) {
 	if data.Schema.Kind == schema.KindScan {

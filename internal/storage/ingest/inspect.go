@@ -1,11 +1,15 @@
 package ingest
 
 import (
+	"context"
 	"crypto/rand"
+	"maps"
+	"slices"
 	"sync"
 	"time"
 
 	lru "github.com/hashicorp/golang-lru/v2"
+	"golang.org/x/sync/semaphore"
 	"golang.org/x/time/rate"
 
 	"cirrus.example/cirrus/internal/defense/screen"
@@ -22,6 +26,9 @@ const (
 	// inspectorInterval is the time in which a site earns one empty window.
 	inspectorInterval       = 24 * time.Hour
 	maxCommittedDigestCount = 256
+	// maxRegisteringRowCount bounds the rows that have read a tabular window and have not yet entered it. A larger
+	// batch is registered alone.
+	maxRegisteringRowCount = 3 * batch.DefaultRowCount
 )
 
 // inspectionCache runs the reference-free checks. It holds each generator's window, and
@@ -31,6 +38,8 @@ type inspectionCache struct {
 	mutex sync.Mutex
 	// sites is keyed by site and table.
 	sites map[[2]string]*siteInspections
+	// liftTimesMs holds the last protocol.Member.LiftTimeMs of each site.
+	liftTimesMs map[string]int64
 }
 
 type siteInspections struct {
@@ -38,6 +47,9 @@ type siteInspections struct {
 	newestInspector  screen.Inspector
 	newInspectors    *rate.Limiter
 	committedDigests *lru.Cache[digest.Digest, struct{}]
+	registeringRows  *semaphore.Weighted
+	// hasNewestFailed is set once a tabular batch has carried a failure of newestInspector's window to the ledger.
+	hasNewestFailed bool
 }
 
 // inspection is the result of a storage node's work on one batch.
@@ -47,10 +59,65 @@ type inspection struct {
 	summary []byte
 	// The caller runs commit, while the batch is still valid, if the release may have been registered.
 	commit func(thresholds []float64)
+	// refusal, if not nil, replaces the other fields.
+	refusal error
+	// window is nil unless batches enter the window only in commit.
+	window *delayedWindow
+}
+
+// delayedWindow is a window that concurrent uploads would all pass, if they read it only when they are inspected.
+type delayedWindow struct {
+	screen.WindowReader
+	registeringRows *semaphore.Weighted
+	rowCount        int64
+	recordFailure   func()
+}
+
+// registerBatch calls register with the statistics, and commits the batch if it may have been registered.
+func (i *inspection) registerBatch(
+	ctx context.Context, table *protocol.Table, register func(check.Statistics) error,
+) error {
+	if i.refusal != nil {
+		return i.refusal
+	}
+	if i.window != nil {
+		if err := i.window.registeringRows.Acquire(ctx, i.window.rowCount); err != nil {
+			return protocol.NewError(protocol.CodeUnavailable, "the upload ended before its registration: %v", err)
+		}
+		defer i.window.registeringRows.Release(i.window.rowCount)
+		i.window.ReadWindow(i.statistics)
+	}
+	err := register(slices.Clone(i.statistics))
+	if err == nil || protocol.IsTransient(err) {
+		i.commit(table.InspectionThresholds)
+	}
+	if err == nil && i.window != nil && hasFailedWindow(table, i.statistics) {
+		i.window.recordFailure()
+	}
+	return err
+}
+
+func hasFailedWindow(table *protocol.Table, statistics check.Statistics) bool {
+	for index, declared := range table.InspectionChecks {
+		if declared.IsWindow && statistics[index] > table.InspectionThresholds[index] {
+			return true
+		}
+	}
+	return false
 }
 
 func newInspectionCache() *inspectionCache {
-	return &inspectionCache{sites: map[[2]string]*siteInspections{}}
+	return &inspectionCache{sites: map[[2]string]*siteInspections{}, liftTimesMs: map[string]int64{}}
+}
+
+// applyLift empties the windows of a site after each lift, because their rows would block its generators again.
+func (c *inspectionCache) applyLift(site protocol.Member) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if site.LiftTimeMs > c.liftTimesMs[site.Name] {
+		c.liftTimesMs[site.Name] = site.LiftTimeMs
+		maps.DeleteFunc(c.sites, func(key [2]string, _ *siteInspections) bool { return key[0] == site.Name })
+	}
 }
 
 // inspectBatch requires that the ledger has matched the manifest's generator to its table.
@@ -63,15 +130,25 @@ func (c *inspectionCache) inspectBatch(manifest *protocol.Manifest, rows *batch.
 			inspectors:       newLRU[digest.Digest, screen.Inspector](maxInspectorCount),
 			newInspectors:    rate.NewLimiter(rate.Every(inspectorInterval), maxInspectorCount),
 			committedDigests: newLRU[digest.Digest, struct{}](maxCommittedDigestCount),
+			registeringRows:  semaphore.NewWeighted(maxRegisteringRowCount),
 		}
 		c.sites[key] = site
 	}
 	inspector, isCached := site.inspectors.Get(manifest.GeneratorID)
 	if !isCached {
-		inspector = site.assignInspector(rows.Schema)
-		site.inspectors.Add(manifest.GeneratorID, inspector)
+		if inspector = site.assignInspector(rows.Schema); inspector != nil {
+			site.inspectors.Add(manifest.GeneratorID, inspector)
+		}
 	}
 	c.mutex.Unlock()
+	if inspector == nil && !manifest.IsCalibration {
+		return inspection{refusal: protocol.NewError(protocol.CodeOverQuota,
+			"%s has used its %d inspection windows for table %s at this storage node, and the last one has failed; "+
+				"publish again in 24 hours, or ask the alliance operator for 'cirrus alliance suspend --lift'",
+			manifest.Site, maxInspectorCount, manifest.Table)}
+	} else if inspector == nil {
+		inspector = screen.NewInspector(rows.Schema)
+	}
 
 	var seed [32]byte
 	_, _ = rand.Read(seed[:]) // It never fails.
@@ -85,14 +162,32 @@ func (c *inspectionCache) inspectBatch(manifest *protocol.Manifest, rows *batch.
 			inspector.Commit(rows, statistics, thresholds)
 		}
 	}
-	return inspection{statistics, summary, commit}
+	inspected := inspection{statistics: statistics, summary: summary, commit: commit}
+	if reader, isDelayed := inspector.(screen.WindowReader); isDelayed && !manifest.IsCalibration {
+		inspected.window = &delayedWindow{
+			WindowReader:    reader,
+			registeringRows: site.registeringRows,
+			rowCount:        int64(min(rows.RowCount, maxRegisteringRowCount)),
+			recordFailure: func() {
+				c.mutex.Lock()
+				defer c.mutex.Unlock()
+				site.hasNewestFailed = site.hasNewestFailed || inspector == site.newestInspector
+			},
+		}
+	}
+	return inspected
 }
 
 // assignInspector returns the inspector of a new generator. A site can declare a generator at a
-// negligible epsilon for every batch, so beyond a rate limit its generators share one window.
+// negligible epsilon for every batch, so beyond a rate limit its generators share one window. If that has
+// failed, the result is nil, because the new generator would be blocked for another's rows.
 func (s *siteInspections) assignInspector(tableSchema *schema.Schema) screen.Inspector {
 	if s.newInspectors.Allow() {
 		s.newestInspector = screen.NewInspector(tableSchema)
+		s.hasNewestFailed = false
+	}
+	if s.hasNewestFailed {
+		return nil
 	}
 	return s.newestInspector
 }

@@ -10,6 +10,7 @@ import (
 	"cirrus.example/cirrus/internal/base/bufferpool"
 	"cirrus.example/cirrus/internal/format/batch"
 	"cirrus.example/cirrus/internal/format/batchfile"
+	"cirrus.example/cirrus/internal/format/check"
 	"cirrus.example/cirrus/internal/format/digest"
 	"cirrus.example/cirrus/internal/format/schema"
 	"cirrus.example/cirrus/internal/protocol"
@@ -89,6 +90,7 @@ func (s *Service) validateManifest(
 	if err != nil {
 		return nil, err
 	}
+	s.inspections.applyLift(member)
 	tableSchema, err := s.members.FindSchema(ctx, manifest.Table)
 	if err != nil {
 		return nil, err
@@ -168,7 +170,7 @@ func (s *Service) publishBatch(
 	s.files.Add(file)
 	var release protocol.Release
 	compressor := s.getCompressor(&manifest.Statement)
-	register := func(ctx context.Context, layout protocol.Layout) (err error) {
+	register := func(ctx context.Context, layout protocol.Layout) error {
 		if err := waitForInspection(); err != nil {
 			return err
 		}
@@ -177,16 +179,15 @@ func (s *Service) publishBatch(
 				"the upload ended before its registration: %v", ctx.Err())
 		}
 		registration.Layout = layout
-		registration.Inspection = inspected.statistics
 		_ = upload.EnterStage(admission.StageRegistering) // This stage does not wait.
-		release, err = s.panels.RegisterRelease(ctx, registration, inspected.summary)
-		if err == nil {
-			s.progress.recordRegistration()
-		}
-		if err == nil || protocol.IsTransient(err) {
-			inspected.commit(table.InspectionThresholds)
-		}
-		return err
+		return inspected.registerBatch(ctx, table, func(statistics check.Statistics) (err error) {
+			registration.Inspection = statistics
+			release, err = s.panels.RegisterRelease(ctx, registration, inspected.summary)
+			if err == nil {
+				s.progress.recordRegistration()
+			}
+			return err
+		})
 	}
 	return &release, s.store.StoreCompressed(ctx, file, compressor, register)
 }

@@ -64,12 +64,18 @@ func (i *Inspector) InspectAndSummarize(b *batch.Batch, seed [32]byte) (check.St
 func (i *Inspector) inspectRows(scan *valueScan) check.Statistics {
 	result := scan.measureValues(batchEffort, noClass)
 	repeatRatio := scan.repeats.measureRepeats(&scan.countedRows, scan.pairs.index.tiles)
-
-	i.mutex.Lock()
-	window := i.windowResult
-	i.mutex.Unlock()
 	// Only a batch has meaningful clusters, because a window lacks most rows of the majority class.
-	return check.Statistics{max(result.label, result.cluster), result.pair, window.label, window.pair, repeatRatio}
+	statistics := check.Statistics{max(result.label, result.cluster), result.pair, repeatedRowsIndex: repeatRatio}
+	i.ReadWindow(statistics)
+	return statistics
+}
+
+// ReadWindow sets the window checks in statistics to the result of the last full window.
+func (i *Inspector) ReadWindow(statistics check.Statistics) {
+	i.mutex.Lock()
+	defer i.mutex.Unlock()
+	statistics[windowLabelIndex] = i.windowResult.label
+	statistics[windowPairIndex] = i.windowResult.pair
 }
 
 // Commit adds b, for which Inspect returned statistics, to the window. Empty thresholds stand for
