@@ -126,14 +126,17 @@ func (v *verifier) checkScores(event *protocol.Event) error {
 	return v.checkVerdict(event, release, state)
 }
 
-// checkSanction checks a verdict without scores, which only a suspension, a removal or a recall can cause.
+// checkSanction checks a verdict without scores, which only a recall can cause, or a suspension or removal of
+// the publisher or of too many validators.
 func (v *verifier) checkSanction(event *protocol.Event) error {
 	release := v.pending[event.Verdict.Sequence]
 	if release == nil {
 		return fmt.Errorf("release %d gets a verdict but is not pending", event.Verdict.Sequence)
 	}
-	isMember := v.Tables[release.Manifest.Table].MemberSet.HasMember(release.Manifest.Site)
-	if isMember && !v.Sites[release.Manifest.Site].IsSuspended && !release.IsSelectedBy(&v.LastRecall) {
+	isActive := func(site string) bool {
+		return v.Tables[release.Manifest.Table].MemberSet.HasMember(site) && !v.Sites[site].IsSuspended
+	}
+	if isActive(release.Manifest.Site) && !release.IsSelectedBy(&v.LastRecall) && release.CanReachVerdict(isActive) {
 		return fmt.Errorf("release %d gets a verdict without scores, a suspension, a removal or a recall",
 			release.Sequence)
 	}

@@ -127,6 +127,7 @@ func (tx *transaction) recoverAcceptance(entry *protocol.Entry) *protocol.Verdic
 	return tx.recordVerdict(
 		&state,
 		protocol.Verdict{Sequence: sequence, State: protocol.StateAccepted, Version: entry.Index + 1},
+		false,
 	)
 }
 

@@ -46,6 +46,9 @@ func (c SetSuspension) apply(tx *transaction) (empty protocol.Empty, err error) 
 		return empty, err
 	}
 	member.IsSuspended = c.IsSuspended
+	if !c.IsSuspended && HasClusterVersion(tx, protocol.ClusterVersion4) {
+		member.LiftTimeMs = max(member.LiftTimeMs+1, tx.timeMs)
+	}
 	tx.updateMember(member)
 	for _, table := range tableStates.listKeys(tx) {
 		tx.setCalibrationIgnored(table, c.Name, c.IgnoresCalibrations)
@@ -58,6 +61,7 @@ func (c SetSuspension) apply(tx *transaction) (empty protocol.Empty, err error) 
 		if !IsRestoring(tx) || !HasClusterVersion(tx, protocol.ClusterVersion4) {
 			tx.rejectPendingReleases(&protocol.Entry{Site: c.Name}, "the publisher was suspended: "+c.Reason)
 		}
+		tx.rejectReleasesWithoutQuorum()
 	} else {
 		tx.recordAction(event, "reinstated %s: %s", c.Name, c.Reason)
 		tx.clearPenalties(c.Name)
@@ -109,7 +113,8 @@ func (tx *transaction) cancelRelease(state *panel.State, reason string) *protoco
 			record.RegistrationTimeMs = 0
 		})
 	}
-	return tx.finishRelease(state, protocol.StateRejected, reason)
+	verdict := protocol.Verdict{Sequence: state.Sequence, State: protocol.StateRejected, Reason: reason}
+	return tx.recordVerdict(state, verdict, true)
 }
 
 // Recall appends a recall to the pool log and returns its entry. It also rejects the matching

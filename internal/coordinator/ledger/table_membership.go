@@ -22,7 +22,8 @@ func getMembership(store kv.Reader, table string) protocol.TableMembership {
 }
 
 // SetTableMembership changes the members or the colluder count of a table. It rejects the pending releases
-// of a removed member. Every other pending panel keeps the validator set and the colluder count that it froze.
+// of a removed member. Every other pending panel keeps the validator set and the colluder count that it froze,
+// and is rejected if too few of those validators remain.
 type SetTableMembership protocol.TableMembershipRequest
 
 func (c SetTableMembership) apply(tx *transaction) (protocol.TableMembership, error) {
@@ -48,6 +49,7 @@ func (c SetTableMembership) apply(tx *transaction) (protocol.TableMembership, er
 	if !IsRestoring(tx) {
 		tx.rejectReleasesOfNonMembers(&table)
 	}
+	tx.rejectReleasesWithoutQuorum()
 	tx.reviewView(c.Table)
 	return getMembership(tx, c.Table), nil
 }

@@ -167,8 +167,7 @@ func (tx *transaction) addValidator(table, site string) {
 func listValidators(store kv.Reader, table string) []string {
 	membership := getMembership(store, table)
 	return slices.DeleteFunc(validators.selectGroup(table).listKeys(store), func(site string) bool {
-		member, _ := members.getShared(store, site)
-		return member.IsSuspended || !membership.HasMember(site)
+		return !isActiveMember(store, membership, site)
 	})
 }
 

@@ -34,6 +34,12 @@ func (c RecordScores) apply(tx *transaction) (protocol.ReleaseState, error) {
 	outcome := state.DecideState()
 	switch outcome {
 	case protocol.StatePending:
+		// Split scores can use up what remains of a roster.
+		if hasLostQuorum(tx, &state) {
+			tx.appendEvent(event)
+			tx.appendEvent(&protocol.Event{Verdict: tx.cancelRelease(&state, lostQuorumReason)})
+			return protocol.StateRejected, nil
+		}
 		tx.savePanel(&state)
 	case protocol.StateCalibrated:
 		tx.saveCalibration(&state)
@@ -81,25 +87,28 @@ func (tx *transaction) finishRelease(
 ) *protocol.Verdict {
 	manifest := &state.Manifest
 	verdict := protocol.Verdict{Sequence: state.Sequence, State: outcome, Reason: reason}
-	switch outcome {
-	case protocol.StateAccepted:
+	if outcome == protocol.StateAccepted {
 		generator, _ := getArtifact(tx, manifest.Site, manifest.GeneratorID)
 		verdict.Version = tx.appendEntry(state.NewEntry(generator.Cost, tx.timeMs))
-	case protocol.StateRejected:
-		rejectedReleases.set(tx, encodeDescending(state.Sequence), state.Sequence)
 	}
-	return tx.recordVerdict(state, verdict)
+	return tx.recordVerdict(state, verdict, false)
 }
 
-func (tx *transaction) recordVerdict(state *panel.State, verdict protocol.Verdict) *protocol.Verdict {
+// recordVerdict stores verdict. isCancelled marks a rejection that no check caused, which is no penalty.
+func (tx *transaction) recordVerdict(state *panel.State, verdict protocol.Verdict, isCancelled bool) *protocol.Verdict {
 	manifest := &state.Manifest
 	key := encodeAscending(state.Sequence)
 	outcome := verdict.State
+	if outcome == protocol.StateRejected {
+		rejectedReleases.set(tx, encodeDescending(state.Sequence), state.Sequence)
+	}
 	releases.update(tx, key, func(record *releaseRecord) { record.Verdict = verdict })
 	pendingPanels.delete(tx, key)
 	accounts.update(tx, manifest.Site, func(account *accountRecord) {
 		account.AddVerdict(manifest, outcome)
-		account.Penalty.addVerdict(outcome)
+		if !isCancelled || !HasClusterVersion(tx, protocol.ClusterVersion4) {
+			account.Penalty.addVerdict(outcome)
+		}
 	})
 	tableStates.update(tx, manifest.Table, func(table *tableState) { table.AddVerdict(manifest, outcome) })
 	tx.result.Decided = append(tx.result.Decided, newRelease(state.Submission, state.TimeMs, verdict))

@@ -51,6 +51,21 @@ func (s *State) DecideState() protocol.ReleaseState {
 	return s.GetRules().DecideState(s.ComputeTally())
 }
 
+// CanReachVerdict reports whether the validators that have not answered, and are still active, suffice for a
+// verdict once the whole roster is invited.
+func (s *State) CanReachVerdict(isActive func(validator string) bool) bool {
+	rules := s.GetRules()
+	tally := s.ComputeTally()
+	tally.InvitedCount = rules.ValidatorCount
+	missingCount := rules.CountMissingScores(tally)
+	for _, validator := range s.Policy.Validators {
+		if missingCount > 0 && validator != s.Manifest.Site && !s.HasScore(validator) && isActive(validator) {
+			missingCount--
+		}
+	}
+	return missingCount == 0
+}
+
 // HasScore reports whether validator has answered.
 func (s *State) HasScore(validator string) bool {
 	return slices.ContainsFunc(s.Scores, func(score protocol.ScoreRecord) bool { return score.Validator == validator })
