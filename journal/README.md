@@ -261,3 +261,10 @@ Each entry says who found the bug, how it showed, its cause, the fix, and the te
 | [directory-size](directory-size.md) | Schemas of over 64 MiB in all disabled the exchange for good |
 | [empty-recall-selector](empty-recall-selector.md) | An empty `--release-id` recalled a whole table |
 | [schema-near-size-limit](schema-near-size-limit.md) | A scan schema just under 1 MiB got no answer |
+| [cancellations-count-as-rejections](cancellations-count-as-rejections.md) | An operator's cancellations slowed an honest site |
+| [concurrent-uploads-skip-window](concurrent-uploads-skip-window.md) | Concurrent uploads passed one empty tabular window up to 75 times |
+| [failing-score-delay](failing-score-delay.md) | A failing score waited 80 ms, and a crash could forget it |
+| [fifth-generator-inherits-window](fifth-generator-inherits-window.md) | A site's fifth generator in a day was blocked for the fourth one's rows |
+| [lift-blocks-again](lift-blocks-again.md) | A lift did not unblock a tabular generator |
+| [redraw-by-row-swap](redraw-by-row-swap.md) | A rejected batch gets a new panel if two rows are swapped |
+| [release-without-quorum](release-without-quorum.md) | A release whose validators had left stayed pending forever |

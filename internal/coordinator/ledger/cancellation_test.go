@@ -38,7 +38,11 @@ func checkNextRelease(l *ledgertest.Ledger) error {
 func TestCancelledReleasesDoNotLimitThePublisher(t *testing.T) {
 	recallReleases := func(version protocol.ClusterVersion) error {
 		l := newLedgerWithBacklog(version)
-		ledgertest.MustExecute(l, ledgertest.Operator, ledger.Recall{RequestID: "r", Site: publisher.Name, Reason: "test"})
+		ledgertest.MustExecute(
+			l,
+			ledgertest.Operator,
+			ledger.Recall{RequestID: "r", Site: publisher.Name, Reason: "test"},
+		)
 		require.Empty(t, ledger.ListPanels(l))
 		return checkNextRelease(l)
 	}
@@ -68,7 +72,11 @@ func TestRemovalsAndSuspensionsAddUpToAnImpossibleQuorum(t *testing.T) {
 	for index := range 6 {
 		names = append(names, ledgertest.GetSiteName(index))
 	}
-	ledgertest.MustExecute(l, ledgertest.Operator, ledger.SetTableMembership{Table: ledgertest.TableName, Members: names})
+	ledgertest.MustExecute(
+		l,
+		ledgertest.Operator,
+		ledger.SetTableMembership{Table: ledgertest.TableName, Members: names},
+	)
 	require.Empty(t, ledger.ListPanels(l))
 }
 

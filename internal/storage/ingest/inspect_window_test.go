@@ -98,14 +98,17 @@ func TestConcurrentUploadsPassFewMoreBatchesThanSequentialOnes(t *testing.T) {
 		var group sync.WaitGroup
 		for _, inspected := range uploads {
 			group.Go(func() {
-				require.NoError(t, inspected.registerBatch(t.Context(), &f.table, func(statistics check.Statistics) error {
-					// The simulated clock advances only when every upload is registering or waiting.
-					time.Sleep(time.Second)
-					if !hasFailedWindow(&f.table, statistics) {
-						passedCount.Add(1)
-					}
-					return nil
-				}))
+				require.NoError(
+					t,
+					inspected.registerBatch(t.Context(), &f.table, func(statistics check.Statistics) error {
+						// The simulated clock advances only when every upload is registering or waiting.
+						time.Sleep(time.Second)
+						if !hasFailedWindow(&f.table, statistics) {
+							passedCount.Add(1)
+						}
+						return nil
+					}),
+				)
 			})
 		}
 		group.Wait()
