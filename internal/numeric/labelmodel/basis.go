@@ -58,13 +58,8 @@ func NewBasis(tableSchema *schema.Schema, shares [][]float64, categorySD float64
 
 // NewBasisWithFlags is NewBasis with the prior flagSD for categories of two values.
 func NewBasisWithFlags(tableSchema *schema.Schema, shares [][]float64, categorySD, flagSD float64) *Basis {
-	b := &Basis{
-		Columns:    make([]Column, len(shares)),
-		LogitCount: CountLogits(tableSchema.ClassCount()),
-		ClassCount: tableSchema.ClassCount(),
-		LabelIndex: tableSchema.LabelIndex(),
-	}
-	for index := range b.Columns {
+	b := newEmptyBasis(tableSchema)
+	for index := range shares {
 		column := Column{Shares: shares[index]}
 		if index != b.LabelIndex {
 			levelSD := categorySD
@@ -75,17 +70,29 @@ func NewBasisWithFlags(tableSchema *schema.Schema, shares [][]float64, categoryS
 				shares[index],
 				tableSchema.Columns[index].IsNumeric(),
 				levelSD,
-				maxInputCount/len(shares),
+				GetInputLimit(tableSchema),
 			)
 		}
-		column.CellOffset = b.CellCount
-		column.InputOffset = b.InputCount
-		b.Columns[index] = column
-		b.PairCount += b.InputCount * column.InputCount
-		b.CellCount += column.CellCount
-		b.InputCount += column.InputCount
+		b.appendColumn(column)
 	}
 	return b
+}
+
+func newEmptyBasis(tableSchema *schema.Schema) *Basis {
+	return &Basis{
+		LogitCount: CountLogits(tableSchema.ClassCount()),
+		ClassCount: tableSchema.ClassCount(),
+		LabelIndex: tableSchema.LabelIndex(),
+	}
+}
+
+func (b *Basis) appendColumn(column Column) {
+	column.CellOffset = b.CellCount
+	column.InputOffset = b.InputCount
+	b.Columns = append(b.Columns, column)
+	b.PairCount += b.InputCount * column.InputCount
+	b.CellCount += column.CellCount
+	b.InputCount += column.InputCount
 }
 
 // CountLogits returns Basis.LogitCount.

@@ -52,9 +52,7 @@ type Column struct {
 func newColumn(shares []float64, isNumeric bool, categorySD float64, inputLimit int) Column {
 	levelCount := len(shares) - 1
 	missingShare := shares[levelCount]
-	present := slices.Clone(shares[:levelCount])
-	floats.AddConst(1e-12, present)
-	floats.Scale(1/floats.Sum(present), present)
+	present := computePresentShares(shares)
 
 	c := Column{Shares: shares, isNumeric: isNumeric}
 	var inputs [][]float64
@@ -71,13 +69,27 @@ func newColumn(shares []float64, isNumeric bool, categorySD float64, inputLimit 
 	}
 	c.centerCells(present)
 	c.InputCount = len(inputs)
-	c.Inputs = linalg.NewMatrix(len(shares), len(inputs))
+	c.Inputs = roundInputs(inputs, len(shares))
+	return c
+}
+
+// computePresentShares returns the share of each level among the values that are not missing.
+func computePresentShares(shares []float64) []float64 {
+	present := slices.Clone(shares[:len(shares)-1])
+	floats.AddConst(1e-12, present)
+	floats.Scale(1/floats.Sum(present), present)
+	return present
+}
+
+// roundInputs converts inputs[input][code] to the layout of Column.Inputs.
+func roundInputs(inputs [][]float64, codeCount int) linalg.Matrix {
+	matrix := linalg.NewMatrix(codeCount, len(inputs))
 	for index, input := range inputs {
 		for code, value := range input {
-			c.Inputs.Row(code)[index] = float32(math.Round(value*InputUnit) / InputUnit)
+			matrix.Row(code)[index] = float32(math.Round(value*InputUnit) / InputUnit)
 		}
 	}
-	return c
+	return matrix
 }
 
 // computeRanks places each level in [0, 1]. Tails, where abnormal results are, get more width than

@@ -64,7 +64,7 @@ func (b *Basis) quantizeInputs() [][][]int16 {
 	inputs := make([][][]int16, len(b.Columns))
 	for index, column := range b.Columns {
 		for input := range column.InputCount {
-			values := make([]int16, len(column.Shares))
+			values := make([]int16, column.Inputs.RowCount)
 			for code := range values {
 				values[code] = int16(column.Inputs.Row(code)[input] * InputUnit)
 			}

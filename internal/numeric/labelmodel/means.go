@@ -12,7 +12,7 @@ func (b *Basis) ComputeMeanFeatures(columns [][]byte) Coefficients {
 		if index == b.LabelIndex {
 			continue
 		}
-		shares := make([]float64, len(column.Shares))
+		shares := make([]float64, column.Inputs.RowCount)
 		for row, code := range columns[index] {
 			shares[code] += 1 / float64(rowCount)
 			copy(inputs.Row(row)[column.InputOffset:], column.Inputs.Row(int(code)))

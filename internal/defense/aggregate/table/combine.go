@@ -25,7 +25,8 @@ const (
 	referenceRowCount = 20_000
 )
 
-// fitInput is the votes of all publishers, and the basis in which they are compared.
+// fitInput is the votes of all publishers, and the basis in which weights and deviations compare them.
+// Colluders influence that basis, so the view's label model does not use it; see labelFit.
 type fitInput struct {
 	schema        *schema.Schema
 	colluderCount int
@@ -38,7 +39,7 @@ type fitInput struct {
 	basis           *labelmodel.Basis
 	converter       *labelmodel.Converter
 	cellHolders     []holderGroup
-	// Every effect is a log odds ratio of one of classes against referenceClass, the most common.
+	// Every compared effect is a log odds ratio of one of classes against referenceClass, the most common.
 	classes        []int
 	referenceClass int
 }
@@ -64,17 +65,12 @@ func Combine(tableSchema *schema.Schema, votes [][]*Vote, colluderCount int) (*M
 	model := &Model{schema: tableSchema, stored: storedModel{Schema: tableSchema.Digest()}}
 	model.stored.Network, model.stored.Outputs = network.Fit(p.mixSamples(), p.shares, colluderCount)
 
-	model.sensitivity = &sensitivity{basis: p.basis}
 	finder := newDeviationFinder(p)
-	logits := make([]labelmodel.Coefficients, tableSchema.ClassCount())
 	for _, class := range p.classes {
 		converted := p.convertVotes(class)
-		consensus := p.combineClass(class, converted)
-		logits[class] = p.splitCoefficients(consensus.values)
-		model.sensitivity.radii = append(model.sensitivity.radii, p.splitCoefficients(consensus.radii))
-		finder.searchClass(class, converted, consensus)
+		finder.searchClass(class, converted, p.combineClass(class, converted))
 	}
-	model.stored.Labels = p.compileLogits(logits)
+	model.stored.Labels, model.sensitivity = newLabelFit(p).combineLogits()
 	rows := model.drawFeatures([32]byte{}, referenceRowCount)
 	model.stored.Labels.MatchPrevalences(rows.Columns, p.getPrevalences())
 	model.stored.ShiftBounds = model.sensitivity.boundAllTriggers(rows)
@@ -84,7 +80,7 @@ func Combine(tableSchema *schema.Schema, votes [][]*Vote, colluderCount int) (*M
 func newFitInput(tableSchema *schema.Schema, votes [][]*Vote, weights [][]float64, colluderCount int) *fitInput {
 	p := &fitInput{schema: tableSchema, colluderCount: colluderCount, votes: votes, weights: weights}
 	for publisher := range votes {
-		p.publisherShares = append(p.publisherShares, p.mixShares(publisher))
+		p.publisherShares = append(p.publisherShares, mixShares(votes[publisher], weights[publisher]))
 	}
 	p.shares = make([][]float64, len(tableSchema.Columns))
 	parallel.RunTasks(len(p.shares), func(column int) { p.shares[column] = p.combineShares(column) })
@@ -102,16 +98,15 @@ func newFitInput(tableSchema *schema.Schema, votes [][]*Vote, weights [][]float6
 	return p
 }
 
-func (p *fitInput) mixShares(publisher int) [][]float64 {
-	votes := p.votes[publisher]
+func mixShares(votes []*Vote, weights []float64) [][]float64 {
 	if len(votes) == 1 {
 		return votes[0].shares
 	}
-	mixed := make([][]float64, len(p.schema.Columns))
+	mixed := make([][]float64, len(votes[0].shares))
 	for column := range mixed {
 		mixed[column] = make([]float64, len(votes[0].shares[column]))
 		for index, vote := range votes {
-			floats.AddScaled(mixed[column], p.weights[publisher][index], vote.shares[column])
+			floats.AddScaled(mixed[column], weights[index], vote.shares[column])
 		}
 	}
 	return mixed
@@ -158,22 +153,4 @@ func (p *fitInput) mixSamples() []*batch.Batch {
 // splitCoefficients returns views of a vector of cells followed by pairs.
 func (p *fitInput) splitCoefficients(values []float64) labelmodel.Coefficients {
 	return labelmodel.Coefficients{Cells: values[:p.basis.CellCount], Pairs: values[p.basis.CellCount:]}
-}
-
-// compileLogits takes the logit of each class against referenceClass. The zero value stands for zeros.
-func (p *fitInput) compileLogits(logits []labelmodel.Coefficients) *labelmodel.Model {
-	for class := range logits {
-		if logits[class].Cells == nil {
-			logits[class].Cells = make([]float64, p.basis.CellCount)
-		}
-	}
-	if p.basis.LogitCount == len(logits) {
-		return p.basis.Compile(logits)
-	}
-	if p.referenceClass == 0 {
-		return p.basis.Compile(logits[1:])
-	}
-	negated := slices.Concat(logits[0].Cells, logits[0].Pairs)
-	floats.Scale(-1, negated)
-	return p.basis.Compile([]labelmodel.Coefficients{p.splitCoefficients(negated)})
 }

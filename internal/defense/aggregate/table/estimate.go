@@ -17,6 +17,8 @@ const (
 // publishers, value stays within [low, high].
 type estimate struct{ value, low, high float64 }
 
+func (e estimate) getRadius() float64 { return max(e.high-e.value, e.value-e.low) }
+
 func estimateCell(sorted []float64, colluderCount int) estimate {
 	return averageWindow(sorted, 0.5, colluderCount)
 }

@@ -3,7 +3,10 @@ package table
 import (
 	"slices"
 
+	"gonum.org/v1/gonum/floats"
+
 	"cirrus.example/cirrus/internal/base/parallel"
+	"cirrus.example/cirrus/internal/format/schema"
 	"cirrus.example/cirrus/internal/numeric/robust"
 )
 
@@ -13,6 +16,8 @@ const (
 	classHolderShare = 0.01
 	// The holders decide only if the median publisher has less than absentRatio of that share.
 	absentRatio = 0.04
+	// holderWindowCount is the number of disjoint windows of findCodeHolders that span a number's levels.
+	holderWindowCount = 10
 )
 
 // holderGroup is the publishers that have many rows of a cell or class that most lack, such as
@@ -61,6 +66,35 @@ func (p *fitInput) findCellHolders() []holderGroup {
 			shares[publisher] = cellShares[publisher][cell]
 		}
 		groups[cell] = newHolderGroup(shares, cellHolderShare, p.colluderCount)
+	}
+	return groups
+}
+
+// findCodeHolders returns the groups of each code of a column, from shares[publisher][column][code].
+// A level of a number has two groups: those of the tenth of the levels below it, and above it.
+func findCodeHolders(tableSchema *schema.Schema, shares [][][]float64, column, colluderCount int) [][]holderGroup {
+	levelCount := tableSchema.Columns[column].LevelCount()
+	width := 1
+	if tableSchema.Columns[column].IsNumeric() {
+		width = 1 + levelCount/holderWindowCount
+	}
+	holderShare := cellHolderShare
+	if column == tableSchema.LabelIndex() {
+		holderShare = classHolderShare
+	}
+	windows := make([]holderGroup, levelCount-width+1)
+	windowShares := make([]float64, len(shares))
+	for start := range windows {
+		for publisher := range windowShares {
+			windowShares[publisher] = floats.Sum(shares[publisher][column][start:][:width])
+		}
+		windows[start] = newHolderGroup(windowShares, holderShare, colluderCount)
+	}
+	groups := make([][]holderGroup, levelCount+1)
+	for level := range levelCount {
+		for _, start := range slices.Compact([]int{max(level-width+1, 0), min(level, len(windows)-1)}) {
+			groups[level] = append(groups[level], windows[start])
+		}
 	}
 	return groups
 }

@@ -14,8 +14,6 @@ const coefficientChunkSize = 64
 // classConsensus describes the coefficients of one class's logit: the cells, and then the pairs.
 type classConsensus struct {
 	values []float64
-	// radii holds the largest change of each value that replacing colluderCount votes can cause.
-	radii []float64
 	// spreads holds the standard deviation of the publishers' votes, estimated from their quartiles.
 	spreads []float64
 }
@@ -59,7 +57,7 @@ func (p *fitInput) addLogit(values []float64, vote *Vote, class int, factor floa
 // combineClass takes the result of convertVotes.
 func (p *fitInput) combineClass(class int, converted [][][]float64) classConsensus {
 	count := p.countCoefficients()
-	consensus := classConsensus{make([]float64, count), make([]float64, count), make([]float64, count)}
+	consensus := classConsensus{make([]float64, count), make([]float64, count)}
 	classHolders := p.findClassHolders(class)
 	parallel.RunTasks((count+coefficientChunkSize-1)/coefficientChunkSize, func(chunk int) {
 		votes := make([]float64, len(converted))
@@ -79,7 +77,6 @@ func (p *fitInput) combineClass(class int, converted [][][]float64) classConsens
 			}
 			result = classHolders.adjustEstimate(result, votes)
 			consensus.values[index] = result.value
-			consensus.radii[index] = max(result.high-result.value, result.value-result.low)
 			consensus.spreads[index] = estimateSpread(sorted)
 		}
 	})
