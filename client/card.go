@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"slices"
 	"errors"
 	"fmt"
 
@@ -152,7 +153,9 @@ func (c *Card) addModel(ctx context.Context, view *View) error {
 	c.MemberCount = model.MemberCount
 	c.AllianceColluderCount = model.AllianceColluderCount
 	c.ColluderClaim = protocol.DescribeClaim(model.MemberCount, model.ColluderCount, model.AllianceColluderCount)
-	c.ShiftBounds = model.ShiftBounds
+	if !slices.ContainsFunc(model.ShiftBounds, ShiftBound.IsOutdated) {
+		c.ShiftBounds = model.ShiftBounds
+	}
 	c.ConsensusSiteCount = model.PublisherCount
 	if model.PublisherCount > 0 {
 		return nil

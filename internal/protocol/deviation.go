@@ -13,7 +13,15 @@ type ShiftBound struct {
 	// ValueCount is the number of a row's values that the trigger sets.
 	ValueCount int     `json:"value_count"`
 	LogOdds    float64 `json:"log_odds"`
+	// Version is ShiftBoundVersion, or zero in a model that was registered below ClusterVersion4.
+	Version int `json:"version,omitempty" since:"4"`
 }
+
+// ShiftBoundVersion marks the bounds that cover everything that colluders influence.
+const ShiftBoundVersion = 2
+
+// IsOutdated reports whether b may come from release 0.4.0 or 0.5.0, whose bounds colluders can exceed.
+func (b ShiftBound) IsOutdated() bool { return b.Version < ShiftBoundVersion }
 
 // GeneratorDeviation is how far one generator's rows are from the view. Only operators and auditors
 // see it, because it would tell a poisoner how much it can add unnoticed.

@@ -135,6 +135,11 @@ func getSealedSource(store kv.Reader, index int64, recalledIDs map[string]string
 	if !isBatch {
 		return &protocol.Entry{Index: index}
 	}
+	return origin.buildEntry(index, summary, recalledIDs)
+}
+
+// buildEntry takes recalledIDs, which maps results of computeReleaseIDDigest to their release IDs.
+func (origin batchOrigin) buildEntry(index int64, summary []byte, recalledIDs map[string]string) *protocol.Entry {
 	return &protocol.Entry{
 		Index: index, Kind: protocol.EntryBatch, Site: origin.Site, Table: origin.Table,
 		GeneratorID: origin.GeneratorID, ReleaseID: recalledIDs[string(summary[originNumberSize:])],

@@ -103,8 +103,8 @@ func (tx *transaction) addViewPublisher(table, site string) {
 	}
 }
 
-// applyRecallToViews precedes the entry of recall. It forgets a site that may have no batch left,
-// until a model or a batch shows that it has.
+// applyRecallToViews precedes the entry of recall. It forgets a site that has no batch left, and below
+// cluster version 4 any site that may have none.
 func (tx *transaction) applyRecallToViews(recall protocol.Entry) {
 	recall.Index = poollog.GetVersion(tx)
 	for _, table := range tables.listKeys(tx) {
@@ -120,7 +120,12 @@ func (tx *transaction) applyRecallToViews(recall protocol.Entry) {
 			}
 			tx.withdrawView(table, fmt.Sprintf("its model was fitted to a recalled batch of %s", recall.Site))
 		}
-		if isKnown {
+		if !isKnown {
+			continue
+		}
+		if !HasClusterVersion(tx, protocol.ClusterVersion4) || !hasUnrecalledBatch(
+			tx, table, recall.Site, append(mustGetEntries(tx, poollog.ListRecallIndexes(tx)), &recall),
+		) {
 			publishers.delete(tx, recall.Site)
 		}
 	}
@@ -131,6 +136,9 @@ func (tx *transaction) applyRecallToViews(recall protocol.Entry) {
 func (tx *transaction) adoptViews() {
 	recalls := mustGetEntries(tx, poollog.ListRecallIndexes(tx))
 	for _, table := range tables.listKeys(tx) {
+		if HasClusterVersion(tx, protocol.ClusterVersion4) {
+			tx.addRecalledPublishers(table, recalls)
+		}
 		model := findServedModel(tx, table)
 		if model == nil {
 			continue
@@ -142,6 +150,16 @@ func (tx *transaction) adoptViews() {
 		}
 		tx.setCoveredSites(table, collectSites(sources))
 		tx.reviewView(table)
+	}
+}
+
+// addRecalledPublishers adds the sites that a recall below cluster version 4 removed, and that have a batch left.
+func (tx *transaction) addRecalledPublishers(table string, recalls []*protocol.Entry) {
+	publishers := viewPublishers.selectGroup(table)
+	for _, site := range slices.Sorted(maps.Keys(collectSites(recalls))) {
+		if _, isKnown := publishers.get(tx, site); !isKnown && hasUnrecalledBatch(tx, table, site, recalls) {
+			publishers.set(tx, site, false)
+		}
 	}
 }
 

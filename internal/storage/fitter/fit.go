@@ -111,6 +111,11 @@ func newRegistration(selected selection, result *worker.Result) protocol.ModelRe
 		registration.ShiftBounds = result.ShiftBounds
 		registration.Deviations = result.Deviations
 	}
+	if p.directory.HasClusterVersion(protocol.ClusterVersion4) {
+		for index := range registration.ShiftBounds {
+			registration.ShiftBounds[index].Version = protocol.ShiftBoundVersion
+		}
+	}
 	return registration
 }
 

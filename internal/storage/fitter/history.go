@@ -1,6 +1,7 @@
 package fitter
 
 import (
+	"cmp"
 	"slices"
 
 	"golang.org/x/mod/sumdb/tlog"
@@ -12,7 +13,7 @@ import (
 )
 
 // A history keeps the first batches of each generator, until they hold the rows of a vote. It keeps
-// at least minBatchCount, so that the recall of a few releases leaves the generator its vote.
+// at least minBatchCount, so that the recall of a few releases needs no refillGenerators.
 const (
 	minBatchCount = 16
 	maxBatchCount = 32
@@ -41,6 +42,8 @@ type generatorHistory struct {
 	Cost budget.Budget
 	// Batches is only appended to or replaced, so a plan may share it.
 	Batches []batchRecord
+	// FirstSkippedIndex is the first batch for which Batches had no room, or zero.
+	FirstSkippedIndex int64
 }
 
 type batchRecord struct {
@@ -81,17 +84,31 @@ func (t *tableHistory) addBatch(entry *protocol.Entry) {
 		generators = append(generators, &generatorHistory{ID: entry.GeneratorID, Cost: entry.GeneratorCost})
 		t.Sites[entry.Site] = generators
 	}
-	generator := generators[index]
-	hasEnoughRows := countRows(generator.Batches) >= table.MaxVoteRowCount
-	if len(generator.Batches) == maxBatchCount || (hasEnoughRows && len(generator.Batches) >= minBatchCount) {
-		return
-	}
-	generator.Batches = append(generator.Batches, batchRecord{
-		Index: entry.Index, ReleaseID: entry.ReleaseID, FileDigest: entry.FileDigest, RowCount: entry.RowCount,
-	})
-	if !hasEnoughRows {
+	if generators[index].addBatch(entry) {
 		t.ChangeVersion = entry.Index + 1
 	}
+}
+
+// addBatch reports whether entry adds to the rows of a vote.
+func (g *generatorHistory) addBatch(entry *protocol.Entry) bool {
+	hasEnoughRows := countRows(g.Batches) >= table.MaxVoteRowCount
+	if len(g.Batches) == maxBatchCount || (hasEnoughRows && len(g.Batches) >= minBatchCount) {
+		g.FirstSkippedIndex = cmp.Or(g.FirstSkippedIndex, entry.Index)
+		return false
+	}
+	g.Batches = append(g.Batches, batchRecord{
+		Index: entry.Index, ReleaseID: entry.ReleaseID, FileDigest: entry.FileDigest, RowCount: entry.RowCount,
+	})
+	return !hasEnoughRows
+}
+
+// isBatchRecalled requires that recall names the generator's site.
+func (g *generatorHistory) isBatchRecalled(tableName string, b batchRecord, recall *protocol.Entry) bool {
+	entry := protocol.Entry{
+		Kind: protocol.EntryBatch, Index: b.Index, Table: tableName, Site: recall.Site,
+		GeneratorID: g.ID, ReleaseID: b.ReleaseID,
+	}
+	return entry.IsRecalledBy(recall)
 }
 
 func (t *tableHistory) addModel(entry *protocol.Entry) {
@@ -106,11 +123,7 @@ func (t *tableHistory) applyRecall(tableName string, recall *protocol.Entry) {
 	t.ChangeVersion = recall.Index + 1
 	for _, generator := range t.Sites[recall.Site] {
 		kept := slices.DeleteFunc(slices.Clone(generator.Batches), func(b batchRecord) bool {
-			entry := protocol.Entry{
-				Kind: protocol.EntryBatch, Index: b.Index, Table: tableName, Site: recall.Site,
-				GeneratorID: generator.ID, ReleaseID: b.ReleaseID,
-			}
-			return entry.IsRecalledBy(recall)
+			return generator.isBatchRecalled(tableName, b, recall)
 		})
 		if len(kept) < len(generator.Batches) {
 			generator.Batches = kept

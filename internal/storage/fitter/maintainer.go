@@ -50,7 +50,7 @@ func (m *maintainer) refitIfDue(ctx context.Context, p *plan) {
 		m.checkModel(ctx, p.previous)
 	}
 	selected := m.schedule.selectSources(p, time.Now())
-	if !m.schedule.isDue(selected, m.isOutdated, time.Now()) {
+	if !m.schedule.isDue(selected, m.isOutdated || p.hasOutdatedBounds(), time.Now()) {
 		if time.Now().After(m.schedule.retryTime) {
 			m.setFailure(m.table, m.schedule.recordOutcome(nil, time.Now()))
 		}

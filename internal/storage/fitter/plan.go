@@ -168,6 +168,12 @@ func (p *plan) hasEnoughPublishers() bool {
 	return len(p.publishers) >= protocol.GetMinPublisherCount(p.membership.ColluderCount)
 }
 
+// hasOutdatedBounds reports whether a refit would give the card the bounds that it now omits.
+func (p *plan) hasOutdatedBounds() bool {
+	return p.directory.HasClusterVersion(protocol.ClusterVersion4) &&
+		slices.ContainsFunc(p.previous.ShiftBounds, protocol.ShiftBound.IsOutdated)
+}
+
 // isAwaited reports whether a reader of version waits for the next model. A site cannot cause
 // that repeatedly, so a new generator of a known publisher does not count.
 func (p *plan) isAwaited(version int64) bool {

@@ -34,7 +34,7 @@ const (
 	saveEntryCount = 50_000
 )
 
-var historyFormat = codec.Format{Name: "cirrus fitter history", Version: 1}
+var historyFormat = codec.Format{Name: "cirrus fitter history", Version: 2}
 
 // plans is the plan of each table at one version. It is immutable.
 type plans struct {
@@ -151,6 +151,13 @@ func (p *planner) advanceHistory(store kv.Reader) error {
 		}
 	}
 	for _, entry := range entries {
+		if entry.Kind == protocol.EntryRecall {
+			if err := p.history.refillGenerators(store, entry); err != nil {
+				// The history is between two trees, so the next update starts again.
+				p.history = newHistory()
+				return err
+			}
+		}
 		p.history.addEntry(entry)
 	}
 	p.history.Tree = tree

@@ -21,7 +21,10 @@ func (f *fit) fitTable() (*Result, error) {
 	model, deviations := table.Combine(f.schema, votes, f.ColluderCount)
 	result := &Result{Model: model.Marshal()}
 	for _, bound := range model.GetShiftBounds() {
-		result.ShiftBounds = append(result.ShiftBounds, protocol.ShiftBound(bound))
+		result.ShiftBounds = append(
+			result.ShiftBounds,
+			protocol.ShiftBound{ValueCount: bound.ValueCount, LogOdds: bound.LogOdds},
+		)
 	}
 	for publisherIndex, publisher := range f.Publishers {
 		for generatorIndex, deviation := range deviations[publisherIndex] {

@@ -1,0 +1,52 @@
+package ledger
+
+import (
+	"encoding/binary"
+	"slices"
+
+	"cirrus.example/cirrus/internal/base/kv"
+	"cirrus.example/cirrus/internal/format/poollog"
+	"cirrus.example/cirrus/internal/protocol"
+)
+
+// hasUnrecalledBatch reports whether the pool log has a batch of site in table that none of recalls
+// selects. It searches from the newest entry back to the site's last recall of the whole table.
+func hasUnrecalledBatch(store kv.Reader, table, site string, recalls []*protocol.Entry) bool {
+	recalls = slices.DeleteFunc(slices.Clone(recalls), func(recall *protocol.Entry) bool { return recall.Site != site })
+	isUnrecalled := func(entry *protocol.Entry) bool {
+		return entry.Kind == protocol.EntryBatch && entry.Site == site && entry.Table == table &&
+			!slices.ContainsFunc(recalls, entry.IsRecalledBy)
+	}
+	start := int64(0)
+	recalledIDs := map[string]string{}
+	for _, recall := range recalls {
+		recalledIDs[computeReleaseIDDigest(recall.ReleaseID)] = recall.ReleaseID
+		if recall.ReleaseID == "" && recall.GeneratorID.IsZero() && (recall.Table == "" || recall.Table == table) {
+			start = max(start, recall.Index)
+		}
+	}
+	sealedEnd := int64(GetSealedEnd(store, protocol.TileLeaves))
+	for index := poollog.GetVersion(store) - 1; index >= max(start, sealedEnd); index-- {
+		if isUnrecalled(mustGetEntries(store, []int64{index})[0]) {
+			return true
+		}
+	}
+	originsByNumber := map[uint32]batchOrigin{}
+	for key, origin := range origins.scan(store, "") {
+		if origin.Site == site && origin.Table == table {
+			originsByNumber[uint32(binary.BigEndian.Uint64([]byte(key)))] = origin
+		}
+	}
+	var page []byte
+	for index := sealedEnd - 1; index >= start && len(originsByNumber) > 0; index-- {
+		if page == nil || index%summariesPerPage == summariesPerPage-1 {
+			page, _ = summaryPages.get(store, encodeAscending(uint64(index/summariesPerPage)))
+		}
+		summary := page[index%summariesPerPage*summarySize:][:summarySize]
+		origin, isSelected := originsByNumber[binary.BigEndian.Uint32(summary)]
+		if isSelected && isUnrecalled(origin.buildEntry(index, summary, recalledIDs)) {
+			return true
+		}
+	}
+	return false
+}
