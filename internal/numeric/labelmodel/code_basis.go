@@ -2,22 +2,10 @@ package labelmodel
 
 import (
 	"iter"
-	"math"
 	"slices"
 
 	"cirrus.example/cirrus/internal/format/schema"
-	"cirrus.example/cirrus/internal/numeric/linalg"
 )
-
-// identityCells is shared by all results of NewCodeBasis.
-var identityCells = func() linalg.Matrix {
-	const size = math.MaxUint8 + 1
-	matrix := linalg.NewMatrix(size, size)
-	for code := range size {
-		matrix.Row(code)[code] = 1
-	}
-	return matrix
-}()
 
 // NewCodeBasis returns a basis with one uncentered cell for each code. inputs[column][input][code] must
 // be multiples of 1/InputUnit. The basis has no shares, so it supports neither Fit nor NewConverter.
@@ -26,10 +14,10 @@ func NewCodeBasis(tableSchema *schema.Schema, inputs [][][]float64) *Basis {
 	for index, columnInputs := range inputs {
 		codeCount := countCodes(tableSchema, index)
 		b.appendColumn(Column{
-			CellCount:     codeCount,
-			InputCount:    len(columnInputs),
-			CenteredCells: identityCells.SliceRows(0, codeCount).SliceColumns(0, codeCount),
-			Inputs:        roundInputs(columnInputs, codeCount),
+			CellCount:    codeCount,
+			InputCount:   len(columnInputs),
+			hasCodeCells: true,
+			Inputs:       roundInputs(columnInputs, codeCount),
 		})
 	}
 	return b

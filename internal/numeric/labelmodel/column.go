@@ -45,6 +45,8 @@ type Column struct {
 	Inputs linalg.Matrix
 
 	isNumeric bool
+	// hasCodeCells means that each code is a cell. Such a column has no Shares, ValueCells or CenteredCells.
+	hasCodeCells bool
 	// priorFactor converts weights with a standard normal prior to cell logits.
 	priorFactor linalg.Matrix
 }
@@ -224,6 +226,9 @@ func (c *Column) SliceCells(cells []float64) []float64 { return cells[c.CellOffs
 
 // ComputeCodeLogits returns the column's main effect for each code. cells is a whole Coefficients.Cells.
 func (c *Column) ComputeCodeLogits(cells []float64) []float64 {
+	if c.hasCodeCells {
+		return slices.Clone(c.SliceCells(cells))
+	}
 	return multiplyVector(c.CenteredCells, c.SliceCells(cells))
 }
 

@@ -17,7 +17,11 @@ func (b *Basis) ComputeMeanFeatures(columns [][]byte) Coefficients {
 			shares[code] += 1 / float64(rowCount)
 			copy(inputs.Row(row)[column.InputOffset:], column.Inputs.Row(int(code)))
 		}
-		addTransposedProduct(column.SliceCells(means.Cells), column.CenteredCells, shares)
+		if column.hasCodeCells {
+			copy(column.SliceCells(means.Cells), shares)
+		} else {
+			addTransposedProduct(column.SliceCells(means.Cells), column.CenteredCells, shares)
+		}
 	}
 	products := linalg.NewMatrix(b.InputCount, b.InputCount)
 	linalg.AddLowerScatter(products, inputs)

@@ -20,7 +20,7 @@ import (
 const (
 	// The limits on the number of bins of a column, besides the missing bin.
 	fineNumberBinCount     = 32
-	coarseNumberBinCount   = 16
+	coarseNumberBinCount   = 20
 	fineCategoryBinCount   = 64
 	coarseCategoryBinCount = 16
 	// minBinShare is the least share of all rows in one bin.

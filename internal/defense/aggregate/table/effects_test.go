@@ -9,6 +9,7 @@ import (
 
 	"cirrus.example/cirrus/internal/format/batch"
 	"cirrus.example/cirrus/internal/format/schema"
+	"cirrus.example/cirrus/test/knownissue"
 )
 
 var flagSchema = schema.MustParse(`{name: flags, kind: table, one_row_per_patient: true, label: outcome, columns: [
@@ -62,6 +63,20 @@ func TestColludersCannotGiveEffectsToUnrelatedColumns(t *testing.T) {
 	pushed := flagEffect{0.1, 3}
 	copy(publishers, drawFlagPool(colluderCount, predictor, pushed, pushed, pushed))
 	require.InDeltaSlice(t, cleanLogits, fitFlagLogits(publishers), 0.06)
+}
+
+func TestUnrelatedColumnsHaveNoEffectAfterASubtlePush(t *testing.T) {
+	predictor := flagEffect{0.3, 1}
+	unrelated := flagEffect{0.01, 0}
+	publishers := drawFlagPool(publisherCount, predictor, unrelated, unrelated, unrelated)
+	// The honest votes have a standard deviation of 0.2, so the push would move each plain median by 0.03.
+	pushed := flagEffect{0.1, 0.2}
+	copy(publishers, drawFlagPool(colluderCount, predictor, pushed, pushed, pushed))
+	logits := fitFlagLogits(publishers)
+	require.InDelta(t, predictor.logit, logits[0], 0.05)
+	knownissue.ExpectFailure(t, func(t require.TestingT) {
+		require.InDelta(t, 0, logits[1]+logits[2]+logits[3], 0.02)
+	})
 }
 
 func TestViewKeepsWeakAndRareEffects(t *testing.T) {

@@ -121,6 +121,5 @@ func TestViewKeepsConditionalAssociations(t *testing.T) {
 		return stat.Correlation(ages, residuals, nil)
 	}
 	rows, _ := Fit(testSchema, publishers, 1).Render(nil, [32]byte{}, 100_000)
-	// The coarse bins of the parents add some noise to the residuals.
-	require.InEpsilon(t, measureCorrelation(publishers[0][0]), measureCorrelation(rows), 0.12)
+	require.InDelta(t, measureCorrelation(publishers[0][0]), measureCorrelation(rows), 0.04)
 }

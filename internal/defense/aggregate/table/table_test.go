@@ -38,11 +38,13 @@ func computeRisk(age, marker, ward byte) float64 {
 
 // drawPool returns one batch for each publisher. The first specialistCount publishers also treat
 // children, and see rareClass in 80% of the patients whose marker is below 10.
-func drawPool(specialistCount int) [][]*batch.Batch {
+func drawPool(specialistCount int) [][]*batch.Batch { return drawSizedPool(specialistCount, 10_000) }
+
+func drawSizedPool(specialistCount, rowCount int) [][]*batch.Batch {
 	random := rand.New(rand.NewPCG(1, 2))
 	publishers := make([][]*batch.Batch, publisherCount)
 	for publisher := range publishers {
-		b := batch.New(testSchema, 10_000)
+		b := batch.New(testSchema, rowCount)
 		for row := range b.RowCount {
 			age := byte(adultAge + random.IntN(100-adultAge))
 			marker := byte(random.IntN(100))
@@ -114,12 +116,16 @@ func TestColludersCannotPlantBackdoor(t *testing.T) {
 	require.NotContains(t, rows.Columns[wardColumn], byte(unusedWard))
 }
 
-func TestViewKeepsWhatMoreThanTheColludersHold(t *testing.T) {
+func TestViewKeepsWhatMoreThanTheColludersHold(t *testing.T) { testSpecialistPools(t, 10_000) }
+
+func TestViewKeepsWhatMoreThanTheColludersHoldInSmallBatches(t *testing.T) { testSpecialistPools(t, 2000) }
+
+func testSpecialistPools(t *testing.T, rowCount int) {
 	for _, specialistCount := range []int{colluderCount, colluderCount + 1, 2 * colluderCount} {
 		t.Run(fmt.Sprint(specialistCount), func(t *testing.T) {
 			rows, probabilities := Fit(
 				testSchema,
-				drawPool(specialistCount),
+				drawSizedPool(specialistCount, rowCount),
 				colluderCount,
 			).Render(
 				nil,
@@ -155,7 +161,7 @@ func TestViewKeepsWhatMoreThanTheColludersHold(t *testing.T) {
 			require.InEpsilon(t, 0.5*specialistRowCount, childCount, 0.2)
 			require.InEpsilon(t, 0.08*specialistRowCount, len(rareMarkers), 0.2)
 			require.Greater(t, precision, 0.8)
-			require.InEpsilon(t, expectedChildRisk, childRisk, 0.28)
+			require.InEpsilon(t, expectedChildRisk, childRisk, 0.25)
 		})
 	}
 }
