@@ -2,9 +2,9 @@ package client
 
 import (
 	"context"
-	"slices"
 	"errors"
 	"fmt"
+	"slices"
 
 	"cirrus.example/cirrus/internal/protocol"
 )

@@ -8,7 +8,7 @@
 | `TestViewKeepsConditionalAssociations` | Correlation within 0.04 | It missed by 0.045, because a parent had 16 coarse bins. With 20 it misses by 0.030. More states (64, 96) changed nothing. |
 | `TestUnrelatedColumnsHaveNoEffectAfterASubtlePush` | Three null effects sum to at most 0.02 | An expected failure: they sum to 0.031. |
 
-The fit of 0.3.0 passed the last one with priors that shrank every rare effect: its test required only 8% of log odds 1
+An earlier fit passed the last one with priors that shrank every rare effect: its test required only 8% of log odds 1
 in 0.3% of the rows, where the view now keeps 92%. The present estimate is unbiased, so 60 votes with a standard
 deviation of 0.2 leave about that error. No new attempt was made.
 

@@ -118,7 +118,9 @@ func TestColludersCannotPlantBackdoor(t *testing.T) {
 
 func TestViewKeepsWhatMoreThanTheColludersHold(t *testing.T) { testSpecialistPools(t, 10_000) }
 
-func TestViewKeepsWhatMoreThanTheColludersHoldInSmallBatches(t *testing.T) { testSpecialistPools(t, 2000) }
+func TestViewKeepsWhatMoreThanTheColludersHoldInSmallBatches(t *testing.T) {
+	testSpecialistPools(t, 2000)
+}
 
 func testSpecialistPools(t *testing.T, rowCount int) {
 	for _, specialistCount := range []int{colluderCount, colluderCount + 1, 2 * colluderCount} {
