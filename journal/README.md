@@ -268,3 +268,6 @@ Each entry says who found the bug, how it showed, its cause, the fix, and the te
 | [lift-blocks-again](lift-blocks-again.md) | A lift did not unblock a tabular generator |
 | [redraw-by-row-swap](redraw-by-row-swap.md) | A rejected batch gets a new panel if two rows are swapped |
 | [release-without-quorum](release-without-quorum.md) | A release whose validators had left stayed pending forever |
+| [table-bound-covers-structure](table-bound-covers-structure.md) | One publisher exceeded the card's bound 28 times |
+| [table-view-weakened-tests](table-view-weakened-tests.md) | Three tests of the table view had been loosened |
+| [view-coverage-after-recall](view-coverage-after-recall.md) | After a recall, versions served a view below the coverage limit |

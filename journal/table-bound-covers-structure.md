@@ -34,7 +34,7 @@ Centering by each vote's own prevalences shrinks the effects of a specialist's c
 | `tuned` shift for 1 / 3 / 8 values, first alliance | 0.19 / 0.43 / 1.15 | 0.19 / 0.38 / 1.03 |
 | The card's bound, first alliance | 0.61 / 1.30 / 3.74 | 0.62 / 1.65 / 5.23 |
 
-The bound is loose where a site's generators disagree: in the test's pool of that kind, no shift reached a quarter of it.
+The bound is loose where a site's generators disagree: in the test's pool of that kind, no shift reached 30% of it.
 
 **Tests.** `TestCardBoundCoversEveryReplacementOfTheColludersRows` replaces one or two publishers in six kinds of pool.
 Before the fix it failed for the children's hospital (3.2 against 0.08) and the class of one holder. It found no violation
