@@ -44,6 +44,7 @@ func newBlockEncoder(tableSchema *schema.Schema, in *input) (_ *blockEncoder, er
 	if e.dates, err = newDateParser(in.mapping.DateFormat, in.mapping.TimeZone); err != nil {
 		return nil, err
 	}
+	e.dates = e.dates.withMissing(in.mapping.Missing)
 	for index := range tableSchema.Columns {
 		column := &tableSchema.Columns[index]
 		rule := in.mapping.Columns[column.Name]
@@ -68,14 +69,14 @@ func (e *blockEncoder) encodeBlock(block *source.Block) *encodedBlock {
 	rowCount := len(block.Lines)
 	encoded := &encodedBlock{lines: block.Lines, isSkipped: make([]bool, rowCount), issues: issueLog{}}
 	encoded.flags = make([]recordFlags, rowCount)
-	for _, record := range block.Malformed {
-		encoded.issues.addIssue(IssueMalformedRecord, "", record.Line, record.Cause)
-	}
-	for _, record := range block.Ignored {
-		encoded.issues.addIssue(IssueIgnoredResource, "", record.Line, record.Cause)
-	}
-	for _, record := range block.QuotedRecords {
-		encoded.issues.addIssue(IssueQuotedRecords, "", record.Line, record.Cause)
+	for kind, records := range map[IssueKind][]source.SkippedRecord{
+		IssueMalformedRecord: block.Malformed, IssueIgnoredResource: block.Ignored, IssueQuotedRecords: block.QuotedRecords,
+		IssueUncalculatedFormula: block.Uncalculated, IssueUnorderedRevision: block.Unordered,
+		IssueObsoleteResult: block.Obsolete,
+	} {
+		for _, record := range records {
+			encoded.issues.addIssue(kind, "", record.Line, record.Cause)
+		}
 	}
 	e.joinBlock(block, encoded)
 	e.encodeKeys(block, encoded)
@@ -133,42 +134,62 @@ func (e *blockEncoder) encodeCells(cells []source.Cell, qualifiers qualifiers, c
 	}
 }
 
+// encodeCell reports whether the cell holds anything, readable or not.
 func (e *blockEncoder) encodeCell(
 	cell *source.Cell, qualifiers *qualifiers, row, columnIndex int, encoded *encodedBlock,
-) {
-	unit := ""
-	censoring := quantity.Measured
-	if qualifiers.units != nil && !isMissingCell(qualifiers.units[row]) {
-		unit = cleanText(qualifiers.units[row].String())
+) (isPresent bool) {
+	encoder := e.cellEncoders[columnIndex]
+	if cell.HasAlternatives {
+		cell = encoder.selectAlternative(cell)
 	}
+	unit := e.getUnit(qualifiers, row, encoder)
+	censoring, isComparatorKnown := quantity.Measured, true
 	if qualifiers.comparators != nil {
-		censoring = quantity.ParseComparator(normalizeCode(qualifiers.comparators[row].String()))
+		censoring, isComparatorKnown = e.parseComparator(qualifiers.comparators[row])
 	}
-	code, issue := e.cellEncoders[columnIndex].encodeCell(cell, unit, censoring)
-	encoded.columns[columnIndex][row] = code
-	if issue != "" {
+	code, issue := encoder.encodeCell(cell, unit, censoring)
+	switch {
+	case code == encoder.missingCode && issue == "":
+		return false
+	case qualifiers.statuses != nil && e.parseStatus(qualifiers.statuses[row]) == source.StatusUnknown:
+		e.addCellIssue(encoded, IssueUnknownStatus, row, columnIndex, qualifiers.statuses[row].String())
+		return true
+	case !isComparatorKnown && encoder.column.IsNumeric():
+		e.addCellIssue(encoded, IssueUnknownComparator, row, columnIndex, qualifiers.comparators[row].String())
+		return true
+	case issue != "":
 		e.addCellIssue(encoded, issue, row, columnIndex, strings.TrimSpace(cell.String()+" "+unit))
 	}
+	encoded.columns[columnIndex][row] = code
+	return true
 }
 
 // encodeResults writes the result of each long record to the columns that list its code.
 func (e *blockEncoder) encodeResults(block *source.Block, encoded *encodedBlock) {
 	layout := e.mapping.Long
-	qualifiers := e.getQualifiers(block, layout.Value[0], layout.Unit, layout.Comparator)
+	qualifiersByColumn := make([]qualifiers, len(e.cellEncoders))
+	for index, encoder := range e.cellEncoders {
+		unitName := cmp.Or(encoder.rule.UnitSource, layout.Unit)
+		qualifiersByColumn[index] = e.getQualifiers(block, layout.Value[0], unitName, layout.Comparator)
+		qualifiersByColumn[index].statuses = e.getCells(block, layout.Status)
+	}
 	for row, code := range e.getCells(block, layout.Code) {
 		columnIndexes := e.columnsByCode[normalizeCode(code.String())]
 		if columnIndexes == nil {
 			encoded.skipRow(row, IssueUnmappedCode, layout.Code, code.String())
 			continue
 		}
-		var value source.Cell
-		for _, name := range layout.Value {
-			if isMissingCell(value) {
-				value = e.getCells(block, name)[row]
-			}
-		}
 		for _, index := range columnIndexes {
-			e.encodeCell(&value, &qualifiers, row, index, encoded)
+			for position, name := range layout.Value {
+				value := &e.getCells(block, name)[row]
+				// A later field takes precedence over a spelling such as None, even if that is a category.
+				if position < len(layout.Value)-1 && isMissingCell(*value) {
+					continue
+				}
+				if e.encodeCell(value, &qualifiersByColumn[index], row, index, encoded) {
+					break
+				}
+			}
 		}
 	}
 }
@@ -176,12 +197,13 @@ func (e *blockEncoder) encodeResults(block *source.Block, encoded *encodedBlock)
 // computeDurations returns the years or days from each start date to the column's source date.
 func (e *blockEncoder) computeDurations(block *source.Block, columnIndex int, encoded *encodedBlock) []source.Cell {
 	rule := e.cellEncoders[columnIndex].rule
+	dates := e.dates.withMissing(slices.Concat(e.mapping.Missing, rule.Missing))
 	parseField := func(name string, row int) time.Time {
 		cell := e.getCells(block, name)[row]
-		if date, isPartial := parsePartialDate(cell); isPartial && rule.YearsSince != "" {
+		if date, isPartial := parsePartialDate(cell); isPartial && rule.YearsSince != "" && !dates.missingSet.hasCell(cell) {
 			return date
 		}
-		date, issue := e.dates.parseDate(cell, e.fieldsByName[name].file)
+		date, issue := dates.parseDate(cell, e.fieldsByName[name].file)
 		if cell.IsZoneUnknown && e.dates.zone == nil {
 			issue = cmp.Or(issue, IssueUnknownTimeZone)
 		}

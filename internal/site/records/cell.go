@@ -6,6 +6,7 @@ import (
 	"maps"
 	"math"
 	"slices"
+	"strings"
 
 	"cirrus.example/cirrus/internal/format/schema"
 	"cirrus.example/cirrus/internal/site/records/quantity"
@@ -31,7 +32,8 @@ type cellEncoder struct {
 	exactCodes, normalizedCodes map[string]byte
 	// numberCodes holds the entries of normalizedCodes that are numbers.
 	numberCodes       map[float64]byte
-	factors           map[string]float64
+	factors           []unitFactor
+	schemaFactor      unitFactor
 	defaultConversion quantity.Conversion
 }
 
@@ -40,16 +42,20 @@ func newCellEncoder(column *schema.Column, mapping Mapping, origin field) (*cell
 		column: column, rule: mapping.Columns[column.Name], notation: selectNotation(mapping, origin.file),
 		missingCode: column.MissingCode(), defaultConversion: quantity.Identity,
 		exactCodes: map[string]byte{}, normalizedCodes: map[string]byte{}, numberCodes: map[float64]byte{},
-		factors: map[string]float64{},
+		schemaFactor: newUnitFactor(column.Unit, 1),
 	}
 	e.addCategories()
-	if err := e.addReplacements(slices.Concat(mapping.Missing, e.rule.Missing)); err != nil {
+	missingTokens := slices.Concat(mapping.Missing, e.rule.Missing)
+	if e.rule.getStartDate() != "" {
+		missingTokens = nil // They apply to the dates, not to the duration.
+	}
+	if err := e.addReplacements(missingTokens); err != nil {
 		return nil, err
 	}
 	for unit, factor := range e.rule.Factors {
-		e.factors[quantity.NormalizeUnit(unit)] = factor
+		e.factors = append(e.factors, newUnitFactor(unit, factor))
 	}
-	if unit := cmp.Or(e.rule.Unit, origin.headerUnit); unit != "" && column.IsNumeric() && e.rule.getStartDate() == "" {
+	if unit := e.selectDefaultUnit(origin.headerUnit); unit != "" && column.IsNumeric() && e.rule.getStartDate() == "" {
 		var isKnown bool
 		e.defaultConversion, isKnown = e.findConversion(unit)
 		if !isKnown {
@@ -170,20 +176,6 @@ func (e *cellEncoder) encodeConstant(text string) (byte, error) {
 	return code, nil
 }
 
-// findConversion accepts any unit if neither the schema nor the mapping names one.
-func (e *cellEncoder) findConversion(unit string) (quantity.Conversion, bool) {
-	if unit == "" {
-		return e.defaultConversion, true
-	}
-	if len(e.factors) == 0 && (e.column.Unit == "" || e.column.Unit == unit) {
-		return quantity.Identity, true
-	}
-	if factor, exists := e.factors[quantity.NormalizeUnit(unit)]; exists {
-		return quantity.Conversion{Factor: factor}, true
-	}
-	return quantity.FindConversion(unit, e.column.Unit)
-}
-
 // encodeCell returns the code of cell, and any issue. unit and censoring come from the other
 // fields of the record.
 func (e *cellEncoder) encodeCell(cell *source.Cell, unit string, censoring quantity.Censoring) (byte, IssueKind) {
@@ -213,6 +205,16 @@ func (e *cellEncoder) encodeCell(cell *source.Cell, unit string, censoring quant
 	return e.encodeNumber(conversion.Apply(number), censoring)
 }
 
+// selectAlternative returns the first of a cell's codes that the column knows, or else the first.
+func (e *cellEncoder) selectAlternative(cell *source.Cell) *source.Cell {
+	codes := strings.Split(cell.Text, source.AlternativeSeparator)
+	index := slices.IndexFunc(codes, func(text string) bool {
+		code, issue := e.encodeCell(&source.Cell{Text: text}, "", quantity.Measured)
+		return code != e.missingCode && issue == ""
+	})
+	return &source.Cell{Text: codes[max(index, 0)]}
+}
+
 func (e *cellEncoder) encodeText(text, unit string, censoring quantity.Censoring) (byte, IssueKind) {
 	if code, exists := e.exactCodes[text]; exists {
 		return code, ""
@@ -235,22 +237,46 @@ func (e *cellEncoder) encodeText(text, unit string, censoring quantity.Censoring
 	switch {
 	case result.HasPeriodGroups:
 		return e.missingCode, IssueLocaleDamage
+	case result.Values == nil && unit == "" && e.isOtherUnit(text):
+		return e.missingCode, IssueUnitRow
+	case len(result.Values) == 1 && result.Censoring == quantity.Measured && e.isMissingNumber(result.Values[0]):
+		return e.missingCode, ""
 	case result.Values == nil || (result.Unit != "" && e.column.Unit == "" && len(e.factors) == 0):
 		return e.missingCode, IssueUnreadableNumber
 	case !isKnown:
 		return e.missingCode, IssueUnexpectedUnit
 	}
+	censoring = cmp.Or(result.Censoring, censoring)
 	if len(result.Values) > 1 {
-		// The public range may exclude one reading. Other records must not: see journal/record-isolation.md.
-		result.Values = slices.DeleteFunc(
-			result.Values,
-			func(value float64) bool { return !e.isInRange(conversion.Apply(value)) },
-		)
-		if len(result.Values) != 1 {
-			return e.missingCode, IssueAmbiguousNumber
-		}
+		return e.encodeReadings(result.Values, conversion, censoring)
 	}
-	return e.encodeNumber(conversion.Apply(result.Values[0]), cmp.Or(result.Censoring, censoring))
+	return e.encodeNumber(conversion.Apply(result.Values[0]), censoring)
+}
+
+// encodeReadings encodes a number such as 1,234 if the public range excludes one of its readings. Other
+// records must not: see journal/record-isolation.md.
+func (e *cellEncoder) encodeReadings(
+	readings []float64, conversion quantity.Conversion, censoring quantity.Censoring,
+) (byte, IssueKind) {
+	if slices.ContainsFunc(readings, e.isMissingNumber) && censoring == quantity.Measured {
+		return e.missingCode, IssueAmbiguousNumber
+	}
+	readings = slices.DeleteFunc(readings, func(reading float64) bool {
+		// A detection limit may well lie beyond the range on its own side.
+		value := conversion.Apply(reading)
+		return !e.isInRange(value) && (censoring != quantity.AboveLimit || value < e.column.Max) &&
+			(censoring != quantity.BelowLimit || value > e.column.Min)
+	})
+	if len(readings) != 1 {
+		return e.missingCode, IssueAmbiguousNumber
+	}
+	code, issue := e.encodeNumber(conversion.Apply(readings[0]), censoring)
+	return code, cmp.Or(issue, IssueAssumedDecimal)
+}
+
+func (e *cellEncoder) isMissingNumber(number float64) bool {
+	code, exists := e.numberCodes[number]
+	return exists && code == e.missingCode
 }
 
 func (e *cellEncoder) isInRange(value float64) bool {

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"regexp"
+	"slices"
 	"strings"
 	"time"
 
@@ -88,7 +89,9 @@ func listTimeLayouts() (layouts []string) {
 type dateParser struct {
 	layouts []string
 	// zone is the site's time zone, or nil to keep each time's own offset.
-	zone *time.Location
+	zone         *time.Location
+	missingSet   missingSet
+	missingDates []time.Time
 }
 
 func newDateParser(format, zoneName string) (parser dateParser, err error) {
@@ -126,22 +129,39 @@ func parsePartialDate(cell source.Cell) (time.Time, bool) {
 
 // parseDate returns the zero time for a missing or unreadable cell.
 func (p dateParser) parseDate(cell source.Cell, file *inputFile) (time.Time, IssueKind) {
-	if isMissingCell(cell) {
+	if p.missingSet.hasCell(cell) {
 		return time.Time{}, ""
 	}
 	if cell.IsTime || file.Format == source.FormatFHIR {
 		p.layouts = []string{time.DateOnly}
+	} else if cell.Epoch != source.EpochNone {
+		p.layouts = append(slices.Clip(p.layouts), time.DateOnly) // A workbook may store a typed date in ISO 8601.
 	}
-	text := textReplacer.Replace(strings.ToUpper(removeZeroFraction(cleanText(cell.String()))))
+	date, isRead := p.parseText(cell.String())
+	// A year such as 2024 is not a day of 1905.
+	if !isRead && !partialDatePattern.MatchString(cell.String()) {
+		date, isRead = cell.Epoch.ParseSerialDate(cleanText(cell.String()))
+	}
+	switch {
+	case !isRead:
+		return time.Time{}, IssueUnreadableDate
+	case p.isMissingDate(date):
+		return time.Time{}, ""
+	}
+	return date, ""
+}
+
+func (p dateParser) parseText(text string) (time.Time, bool) {
+	text = textReplacer.Replace(strings.ToUpper(removeZeroFraction(cleanText(text))))
+	if len(text) == 7 && isDigits(text) && (p.layouts[0] == "02012006" || p.layouts[0] == "01022006") {
+		text = "0" + text // A numeric type has dropped the leading zero.
+	}
 	for _, layout := range p.layouts {
 		if date, isRead := p.parseLayout(layout, text); isRead {
-			return date, ""
+			return date, true
 		}
 	}
-	if date, isSerial := file.ParseSerialDate(text); isSerial {
-		return date, ""
-	}
-	return time.Time{}, IssueUnreadableDate
+	return time.Time{}, false
 }
 
 func (p dateParser) parseLayout(dateLayout, text string) (time.Time, bool) {

@@ -39,6 +39,8 @@ func (in *input) parsePatientID(cell source.Cell, file *source.Table) string {
 	// An ID is no fraction, so 12.345 is 12345. But 12.000 is 12 or 12000.
 	thousands, units, _ := strings.Cut(cleanText(text), ".")
 	switch {
+	case in.mapping.missingSet[thousands+units]:
+		return ""
 	case units != "000":
 		return thousands + units
 	case selectNotation(in.mapping, &inputFile{Table: file}) == quantity.NotationUnknown:
@@ -47,8 +49,16 @@ func (in *input) parsePatientID(cell source.Cell, file *source.Table) string {
 	return thousands
 }
 
-// parseKey is normalizeKey under the mapping's decimal mark.
+// parseKey returns the canonical form of an identifier, or "" if it is unusable or declared missing.
 func (in *input) parseKey(cell source.Cell) string {
+	if key := in.normalizeLocalKey(cell); !in.mapping.missingSet[key] && cell.Text != source.UncalculatedFormula {
+		return key
+	}
+	return ""
+}
+
+// normalizeLocalKey is normalizeKey under the mapping's decimal mark.
+func (in *input) normalizeLocalKey(cell source.Cell) string {
 	if in.mapping.Decimal == "," {
 		switch text := cleanText(cell.String()); {
 		case periodKeyPattern.MatchString(text):

@@ -183,6 +183,9 @@ func (t *joinedTable) indexBlock(block *source.Block, part joinPart, issues issu
 	for _, record := range block.QuotedRecords {
 		issues.addIssue(IssueQuotedRecords, part.name, record.Line, record.Cause)
 	}
+	for _, record := range block.Uncalculated {
+		issues.addIssue(IssueUncalculatedFormula, part.name, record.Line, record.Cause)
+	}
 	for row, line := range block.Lines {
 		added := &joinedRow{cells: make([]source.Cell, part.fieldCount)}
 		for index := range added.cells {
@@ -205,12 +208,14 @@ func (t *joinedTable) indexBlock(block *source.Block, part joinPart, issues issu
 		switch known := t.rowsByKey[key]; {
 		case known == nil && key.value != "":
 			t.rowsByKey[key] = added
-		case known != nil && !slices.Equal(known.cells, added.cells):
+		case known != nil && !slices.EqualFunc(known.cells, added.cells, hasSameText):
 			known.isAmbiguous = known.isAmbiguous || known.patientID != added.patientID
 			issues.addIssue(IssueConflictingKey, part.name, line, "")
 		}
 	}
 }
+
+func hasSameText(first, second source.Cell) bool { return first.String() == second.String() }
 
 // countUnmatchedPatients counts patients and not keys, of which one patient may have any number.
 func countUnmatchedPatients(tables []*joinedTable) (count int) {

@@ -53,7 +53,7 @@ func (e *blockEncoder) encodeKeys(block *source.Block, encoded *encodedBlock) {
 	for row := range times {
 		status := source.StatusFinal
 		if statuses != nil {
-			status = source.ParseStatus(statuses[row].String())
+			status = e.parseStatus(statuses[row])
 		}
 		if status == source.StatusRetracted {
 			encoded.isSkipped[row] = true

@@ -63,7 +63,7 @@ type recordFlags struct {
 // default is meant for blank cells: on an unknown spelling, it would assign the wrong class.
 func (r ColumnMapping) expectsIssue(kind IssueKind, isLabel bool) bool {
 	switch kind {
-	case IssueCensored, IssueLimitOffGrid, IssueUnknownTimeZone:
+	case IssueCensored, IssueLimitOffGrid, IssueUnknownTimeZone, IssueAssumedDecimal:
 		return true
 	case IssueOutOfRange, IssueRoundedToZero:
 		return r.OutOfRange != ""

@@ -43,6 +43,8 @@ type Mapping struct {
 	Long    *LongLayout              `yaml:"long"`
 	Joins   []Join                   `yaml:"joins"`
 	Columns map[string]ColumnMapping `yaml:"columns"`
+	// missingSet is derived from Missing by applyDefaults.
+	missingSet missingSet
 }
 
 // LongLayout names the fields of a file that has one record for each test result.
@@ -153,6 +155,7 @@ func (m Mapping) applyDefaults(tableSchema *schema.Schema, path string) Mapping 
 		}
 	}
 	m.Columns = columns
+	m.missingSet = newMissingSet(m.Missing)
 	return m
 }
 

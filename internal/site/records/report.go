@@ -48,6 +48,14 @@ const (
 	IssueSkippedFile      IssueKind = "skipped_file"
 	IssueUnusedJoin       IssueKind = "unused_join"
 	IssueIgnoredResource  IssueKind = "ignored_resource"
+
+	IssueUnitRow             IssueKind = "unit_row"
+	IssueAssumedDecimal      IssueKind = "assumed_decimal"
+	IssueUnknownComparator   IssueKind = "unknown_comparator"
+	IssueUnknownStatus       IssueKind = "unknown_status"
+	IssueUncalculatedFormula IssueKind = "uncalculated_formula"
+	IssueUnorderedRevision   IssueKind = "unordered_revision"
+	IssueObsoleteResult      IssueKind = "obsolete_result"
 )
 
 var adviceByKind = map[IssueKind]string{
@@ -78,7 +86,7 @@ var adviceByKind = map[IssueKind]string{
 		"or set the mapping's row_names: true if each record starts with R's row names.",
 	IssueQuotedRecords: "Lines of a quoted field have as many fields as a record; they are read as the field's text. " +
 		"If they are records, remove the stray quote.",
-	IssueNoPatientID: "The patient ID is blank, is not UTF-8, was rounded by a spreadsheet (1.2E+11) or a floating-point type, " +
+	IssueNoPatientID: "The patient ID is blank or listed under missing, is not UTF-8, was rounded by a spreadsheet (1.2E+11) or a floating-point type, " +
 		"or needs the mapping's decimal (12.000); the record is dropped. If only a patient's first row has it, set fill_down.",
 	IssueNoLabel: "The label is missing or unknown; the row is dropped. Set the label's values or default.",
 	IssueRepeatedPatient: "The schema allows one row per patient; the later rows are dropped. To merge them, " +
@@ -99,6 +107,20 @@ var adviceByKind = map[IssueKind]string{
 		"the join has no effect. Rename the field, and set source.",
 	IssueIgnoredResource: "Only Observations with a coded test and a Patient as their subject are read from the input, " +
 		"and Patients from a joined file; the resource is ignored.",
+	IssueUnitRow: "The cell holds only a unit, as in a second header row, and THE COLUMN IS NOT READ IN THAT UNIT. " +
+		"Set the column's unit. If the unit does not apply to the other rows, list it under missing.",
+	IssueAssumedDecimal: "The mark may be a decimal or a thousands separator; the reading in the schema's range is used. " +
+		`Set the mapping's decimal to "." or ",".`,
+	IssueUnknownComparator: "Not a known comparator; the value is read as missing. Export <, <=, >, >= or =, " +
+		"or list the words that mark a measurement under the mapping's missing. Rename a field that holds no comparators.",
+	IssueUnknownStatus: "Not a known status; the result is read as missing. Export final, preliminary, corrected or cancelled, " +
+		"or list the words that mean final under the mapping's missing.",
+	IssueUncalculatedFormula: "The workbook stores no result for this formula, or only a placeholder; the cell is unreadable. " +
+		"Recalculate the workbook in a spreadsheet and save it, or export values.",
+	IssueUnorderedRevision: "Copies of this Observation differ, and no version, time or status orders them; " +
+		"the last in the input is used. Export meta.versionId, or name the files from oldest to newest.",
+	IssueObsoleteResult: "A DELETE entry, or a later copy that lacks this subject, replaces the Observation, but IT IS STILL USED, " +
+		"because only a patient's own records may change their rows. Remove it, or make a full export.",
 }
 
 // Issue counts one kind of problem in one column.
@@ -188,7 +210,7 @@ func (l issueLog) buildReport() *Report {
 		report.Issues = append(report.Issues, *issue)
 		switch issue.Kind {
 		case IssueUnreadableNumber, IssueAmbiguousNumber, IssueLocaleDamage, IssueUnexpectedUnit, IssueUnreadableDate,
-			IssueDateOrder,
+			IssueDateOrder, IssueUnitRow, IssueUnknownComparator, IssueUnknownStatus,
 			IssueInvalidEncoding:
 			report.UnreadableCellCount += issue.Count
 		case IssueUnknownCategory:

@@ -92,6 +92,10 @@ func listLocalFindings(input *records.Report) (findings []Finding) {
 			message := fmt.Sprintf("%d of the input files cannot be read, first %s", issue.Count, issue.Examples[0])
 			findings = append(findings, Finding{Message: message, IsFailure: true})
 		}
+		if issue.Kind == records.IssueUnitRow || issue.Kind == records.IssueObsoleteResult {
+			message := fmt.Sprintf("%s has the issue %s, so wrong values are used", issue.FormatLocation(), issue.Kind)
+			findings = append(findings, Finding{Message: message, IsFailure: true})
+		}
 	}
 	return findings
 }

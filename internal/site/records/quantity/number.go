@@ -56,17 +56,22 @@ var (
 	groupingRemover = strings.NewReplacer(",", "", "'", "", " ", "")
 	markSwapper     = strings.NewReplacer(",", ".", ".", ",")
 
-	// The numbers are the operator concepts of the OMOP vocabulary.
+	// The numbers are the operator concepts of the OMOP vocabulary, where 0 is none. The pairs of letters are PCORnet's.
 	comparators = map[string]Censoring{
 		"<": BelowLimit, "<=": BelowLimit, "≤": BelowLimit, "less than": BelowLimit, "4171756": BelowLimit,
-		"4171754": BelowLimit,
-		">":       AboveLimit, ">=": AboveLimit, "≥": AboveLimit, "greater than": AboveLimit, "4172704": AboveLimit,
-		"4171755": AboveLimit,
+		"4171754": BelowLimit, "lt": BelowLimit, "le": BelowLimit,
+		">": AboveLimit, ">=": AboveLimit, "≥": AboveLimit, "greater than": AboveLimit, "4172704": AboveLimit,
+		"4171755": AboveLimit, "gt": AboveLimit, "ge": AboveLimit,
+		"": Measured, "=": Measured, "==": Measured, "eq": Measured, "equal": Measured, "equals": Measured,
+		"equal to": Measured, "4172703": Measured, "0": Measured,
 	}
 )
 
 // ParseComparator returns the censoring that a symbol, phrase or OMOP concept ID denotes.
-func ParseComparator(text string) Censoring { return comparators[strings.ToLower(text)] }
+func ParseComparator(text string) (censoring Censoring, isKnown bool) {
+	censoring, isKnown = comparators[strings.ToLower(text)]
+	return censoring, isKnown
+}
 
 // Parse reads an optional comparator, a number and an optional unit, as in "<1,5 mg/dL".
 func Parse(text string, notation Notation) Result {
@@ -77,7 +82,7 @@ func Parse(text string, notation Notation) Result {
 	sign := parts[2]
 	digits := parts[3]
 	exponent := parts[4]
-	result := Result{Censoring: ParseComparator(parts[1]), Unit: parts[5]}
+	result := Result{Censoring: comparators[strings.ToLower(parts[1])], Unit: parts[5]}
 	if notation != NotationComma && periodGroupsPattern.MatchString(digits) {
 		return Result{HasPeriodGroups: true}
 	}

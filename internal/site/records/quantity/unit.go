@@ -30,6 +30,8 @@ var (
 		"{1.73_m2}", "1.73m2", "mg%", "mg/dl", "gm%", "g/dl", "g%", "g/dl")
 	// annotationPattern matches UCUM's annotations and the words that say what is counted.
 	annotationPattern = regexp.MustCompile(`\{[^{}]*\}|cells?|beats|breaths`)
+	// substancePattern matches an annotation of a measure, as in ng{FEU}, and not one of a count, as in {beats}.
+	substancePattern = regexp.MustCompile(`[a-z]\{([^{}]*)\}`)
 	// countPattern matches the prefixes that mean a number of cells where the target is one, and
 	// grams or meters elsewhere.
 	countPattern   = regexp.MustCompile(`^\s*(G|[MmTt])\s*/`)
@@ -87,6 +89,34 @@ func NormalizeUnit(name string) string {
 	return cmp.Or(annotationPattern.ReplaceAllString(name, ""), name)
 }
 
+// GetSubstance returns the annotation that says what a unit measures, such as "feu" for ng{FEU}/mL, or "".
+func GetSubstance(name string) string {
+	if !strings.Contains(name, "{") {
+		return ""
+	}
+	if parts := substancePattern.FindStringSubmatch(unitReplacer.Replace(strings.ToLower(name))); parts != nil {
+		return parts[1]
+	}
+	return ""
+}
+
+// MaySubstancesMatch reports whether one annotation is absent or abbreviates the other, as {creat} does.
+func MaySubstancesMatch(first, second string) bool {
+	return strings.HasPrefix(first, second) || strings.HasPrefix(second, first)
+}
+
+// IsRatio reports whether name is a quotient of units, such as mg/100mL, and no abbreviation, such as S/P.
+func IsRatio(name string) bool {
+	name = NormalizeUnit(name)
+	isEvident := func(part string) bool {
+		_, isKnown := simpleUnits[part]
+		return isKnown && (len(part) > 1 || part == "g")
+	}
+	_, isKnown := parseUnit(name)
+	numerator, denominator, isRatio := strings.Cut(name, "/")
+	return isRatio && (isKnown || isEvident(numerator) || isEvident(denominator))
+}
+
 func parseUnit(name string) (unit, bool) {
 	numeratorName, denominatorName, isRatio := strings.Cut(name, "/")
 	numerator, isKnown := simpleUnits[numeratorName]
@@ -99,8 +129,11 @@ func parseUnit(name string) (unit, bool) {
 }
 
 // FindConversion returns the conversion between two units, if it is the same for every analyte.
-// There is none between mass, moles and equivalents.
+// There is none between mass, moles and equivalents, or between ng{DDU} and ng{FEU}.
 func FindConversion(sourceName, targetName string) (Conversion, bool) {
+	if !MaySubstancesMatch(GetSubstance(sourceName), GetSubstance(targetName)) {
+		return Conversion{}, false
+	}
 	if conversion, exists := findLiteralConversion(sourceName, targetName); exists {
 		return conversion, true
 	}

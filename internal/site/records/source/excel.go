@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"math"
 	"regexp"
 	"slices"
 	"strconv"
@@ -34,8 +35,9 @@ func (t *Table) openExcel(file io.ReaderAt, size int64, options Options) error {
 	}
 	t.Format = FormatExcel
 	t.closers = append(t.closers, workbook)
-	if properties, err := workbook.GetWorkbookProps(); err == nil && properties.Date1904 != nil {
-		t.hasEpoch1904 = *properties.Date1904
+	epoch := Epoch1900
+	if properties, err := workbook.GetWorkbookProps(); err == nil && properties.Date1904 != nil && *properties.Date1904 {
+		epoch = Epoch1904
 	}
 	sheets := workbook.GetSheetList()
 	if options.Sheet != "" {
@@ -72,7 +74,12 @@ func (t *Table) openExcel(file io.ReaderAt, size int64, options Options) error {
 			if options.HasDecimalComma {
 				submit = markNumbers(workbook, sheet, fields, submit)
 			}
-			return cmp.Or(readSheet(rows, headerLine+1, fields, submit), validation.Wait())
+			uncalculated, err := findUncalculatedCells(workbook, sheet, fields)
+			if err != nil {
+				return cmp.Or(validation.Wait(), err)
+			}
+			reader := sheetReader{rows, epoch, uncalculated}
+			return cmp.Or(reader.readSheet(headerLine+1, fields, submit), validation.Wait())
 		}
 	}
 	if selectedSheet == "" {
@@ -118,16 +125,30 @@ func findSheetHeader(rows *excelize.Rows, search *headerSearch) (Header, int) {
 	return nil, 0
 }
 
-func readSheet(rows *excelize.Rows, lineNumber int, fields []int, submit SubmitFunc) error {
+// sheetReader reads the rows below a header.
+type sheetReader struct {
+	rows         *excelize.Rows
+	epoch        Epoch
+	uncalculated uncalculatedCells
+}
+
+func (r sheetReader) readSheet(lineNumber int, fields []int, submit SubmitFunc) error {
+	rows := r.rows
 	for {
 		block := newBlock(len(fields), blockRowCount)
 		for ; len(block.Lines) < blockRowCount && rows.Next(); lineNumber++ {
 			if values, err := rows.Columns(excelOptions); err != nil {
 				block.Malformed = append(block.Malformed, SkippedRecord{lineNumber, "invalid row"})
-			} else if !isBlankRow(values) {
+			} else if !isBlankRow(values) || r.uncalculated[lineNumber] != nil {
 				block.appendRow(lineNumber, values, fields)
 			}
 		}
+		for _, cells := range block.Columns {
+			for row := range cells {
+				cells[row] = Cell{Text: shortenNumber(cells[row].Text), Epoch: r.epoch}
+			}
+		}
+		r.uncalculated.markCells(block, fields)
 		isLast := len(block.Lines) < blockRowCount
 		if err := submit(func() *Block { return block }); err != nil {
 			return err
@@ -156,6 +177,7 @@ func markNumbers(workbook *excelize.File, sheet string, fields []int, submit Sub
 				}
 				if !periodGroupPattern.MatchString(cell.Text) || isStoredAsNumber(fields[index], block.Lines[row]) {
 					cells[row] = newFloatCell(number)
+					cells[row].Epoch = cell.Epoch
 				}
 			}
 		}
@@ -163,13 +185,41 @@ func markNumbers(workbook *excelize.File, sheet string, fields []int, submit Sub
 	}
 }
 
+// shortenNumber returns 4.1 for 4.0999999999999996, as which a workbook stores it. It keeps large numbers, which
+// may be identifiers.
+func shortenNumber(text string) string {
+	const displayedDigitCount, maxShortened = 15, 1e9
+	if len(text) <= displayedDigitCount+1 || !strings.Contains(text, ".") {
+		return text
+	}
+	number, err := strconv.ParseFloat(text, 64)
+	displayed, _ := strconv.ParseFloat(strconv.FormatFloat(number, 'g', displayedDigitCount, 64), 64)
+	if err != nil || displayed != number || math.Abs(number) >= maxShortened {
+		return text
+	}
+	return strconv.FormatFloat(number, 'f', -1, 64)
+}
+
+// Epoch is the year from which a workbook counts days.
+type Epoch uint8
+
+// The epochs. Other formats have none.
+const (
+	EpochNone Epoch = iota
+	Epoch1900
+	Epoch1904
+)
+
 // ParseSerialDate converts the number as which a workbook stores a date.
-func (t *Table) ParseSerialDate(text string) (time.Time, bool) {
-	const maxSerial = 2958465 // 9999-12-31
+func (e Epoch) ParseSerialDate(text string) (time.Time, bool) {
+	// A number from the year 2392 on is a date without separators, such as 202403, unless it is the
+	// placeholder 9999-12-31 in either epoch.
+	const maxSerial, lastDay1900, lastDay1904 = 180000, 2958465, 2957003
 	serial, err := strconv.ParseFloat(text, 64)
-	if isInRange := 1 <= serial && serial <= maxSerial; t.Format != FormatExcel || err != nil || !isInRange {
+	isDate := (1 <= serial && serial <= maxSerial) || math.Floor(serial) == lastDay1900 || math.Floor(serial) == lastDay1904
+	if e == EpochNone || err != nil || !isDate {
 		return time.Time{}, false
 	}
-	date, err := excelize.ExcelDateToTime(serial, t.hasEpoch1904)
+	date, err := excelize.ExcelDateToTime(serial, e == Epoch1904)
 	return date, err == nil
 }

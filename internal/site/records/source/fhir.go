@@ -32,17 +32,26 @@ type codeableConcept struct {
 	Text   string
 }
 
+// deletedObservation is the ResourceType given to a Bundle entry that deletes an Observation.
+const deletedObservation = "DELETE Observation"
+
+type fhirQuantity struct {
+	Value                  json.Number
+	Comparator, Unit, Code string
+}
+
 // result is an Observation or one of its components.
 type result struct {
-	Code          codeableConcept
-	ValueQuantity struct {
-		Value                  json.Number
-		Comparator, Unit, Code string
-	}
-	ValueCodeableConcept codeableConcept
-	ValueString          string
-	ValueInteger         json.Number
-	ValueBoolean         *bool
+	Code                                                           codeableConcept
+	ValueQuantity                                                  fhirQuantity
+	ValueCodeableConcept                                           codeableConcept
+	ValueString                                                    string
+	ValueInteger                                                   json.Number
+	ValueBoolean                                                   *bool
+	ValueRange                                                     struct{ Low, High fhirQuantity }
+	ValueRatio                                                     *struct{ Numerator, Denominator fhirQuantity }
+	ValueDateTime, ValueTime                                       string
+	ValueSampledData, ValuePeriod, ValueAttachment, ValueReference *struct{}
 }
 
 // resource holds the elements of an Observation, a Patient or a Bundle that are read.
@@ -65,6 +74,7 @@ type resource struct {
 	Entry []struct {
 		FullURL  string
 		Resource json.RawMessage
+		Request  struct{ Method, URL string }
 	}
 	// entryID is the ID by which the other entries of a Bundle refer to this one.
 	entryID string
@@ -101,7 +111,7 @@ func (t *Table) openFHIR(file io.Reader, options Options) error {
 	decoder := resourceDecoder{"Observation", (*resource).flattenObservation, options.Revisions}
 	if options.IsLookup {
 		t.Header = Header{FHIRPatient, "gender", "birthDate", "deceased"}
-		decoder = resourceDecoder{"Patient", (*resource).flattenPatient, nil}
+		decoder = resourceDecoder{"Patient", (*resource).flattenPatient, Revisions{}}
 	}
 	t.ReadBlocks = func(fields []int, submit SubmitFunc) error {
 		decode := func(records []line) *Block { return decoder.decodeBlock(records, fields) }
@@ -137,7 +147,7 @@ func (d resourceDecoder) appendResource(block *Block, line int, parsed *resource
 		block.Ignored = append(block.Ignored, SkippedRecord{line, parsed.ResourceType + " whose subject is no Patient"})
 		return
 	}
-	if d.revisions.isSuperseded(parsed) {
+	if !d.revisions.checkRevision(parsed, block, line) {
 		return
 	}
 	rows := d.flatten(parsed)
@@ -172,6 +182,10 @@ func parseResources(content []byte, depth int) (resources []*resource, _ error) 
 	}
 	entriesByURN := map[string]*resource{}
 	for _, entry := range parsed.Entry {
+		if strings.EqualFold(entry.Request.Method, "DELETE") {
+			resourceType, id := ParseReference(entry.Request.URL)
+			resources = append(resources, &resource{ResourceType: "DELETE " + resourceType, ID: id, Status: "deleted"})
+		}
 		if entry.Resource == nil {
 			continue
 		}
@@ -220,8 +234,8 @@ func (r *resource) flattenObservation() (rows [][]Cell) {
 	date, _, _ := strings.Cut(effective, "T")
 	encounter := getReferencedID(r.Encounter.Reference)
 	for _, measured := range append(r.Component, r.result) {
-		quantity := measured.ValueQuantity
-		value := Cell{Text: measured.getValue()}
+		quantity := measured.getQuantity()
+		value := Cell{Text: measured.getValue(), HasAlternatives: len(measured.ValueCodeableConcept.Coding) > 1}
 		if number, err := quantity.Value.Float64(); err == nil {
 			value = newFloatCell(number)
 		}
@@ -236,12 +250,38 @@ func (r *resource) flattenObservation() (rows [][]Cell) {
 	return rows
 }
 
+// getQuantity reads a range that has one bound as a detection limit.
+func (r *result) getQuantity() fhirQuantity {
+	low, high := r.ValueRange.Low, r.ValueRange.High
+	switch {
+	case low.Value != "" && high.Value == "":
+		low.Comparator = ">="
+		return low
+	case low.Value == "" && high.Value != "":
+		high.Comparator = "<="
+		return high
+	}
+	return r.ValueQuantity
+}
+
+// getValue returns text for every type of value, so that one that cannot be read is reported.
 func (r *result) getValue() string {
 	switch {
 	case r.ValueBoolean != nil:
 		return strconv.FormatBool(*r.ValueBoolean)
 	case len(r.ValueCodeableConcept.Coding) > 0:
-		return r.ValueCodeableConcept.Coding[0].Code
+		var codes []string
+		for _, coding := range r.ValueCodeableConcept.Coding {
+			codes = append(codes, coding.Code)
+		}
+		return strings.Join(codes, AlternativeSeparator)
+	case r.ValueRange.Low.Value != "" && r.ValueRange.High.Value != "":
+		return fmt.Sprintf("%s-%s", r.ValueRange.Low.Value, r.ValueRange.High.Value)
+	case r.ValueRatio != nil:
+		return fmt.Sprintf("%s:%s", r.ValueRatio.Numerator.Value, r.ValueRatio.Denominator.Value)
+	case cmp.Or(r.ValueSampledData, r.ValuePeriod, r.ValueAttachment, r.ValueReference) != nil:
+		return "a SampledData, Period, Attachment or Reference"
 	}
-	return cmp.Or(r.ValueQuantity.Value.String(), r.ValueInteger.String(), r.ValueString, r.ValueCodeableConcept.Text)
+	return cmp.Or(r.ValueQuantity.Value.String(), r.ValueInteger.String(), r.ValueString, r.ValueCodeableConcept.Text,
+		r.ValueDateTime, r.ValueTime)
 }

@@ -3,44 +3,24 @@ package source
 import (
 	"cmp"
 	"fmt"
+	"hash/maphash"
 	"os"
 	"runtime"
 	"slices"
 	"strconv"
-	"strings"
 	"time"
 
 	"golang.org/x/sync/errgroup"
+
+	"cirrus.example/cirrus/internal/format/digest"
 )
-
-// Status is the state of a result. Of two results at one time, the one with the higher Status counts.
-type Status int
-
-// The statuses. The zero value applies to a result that names none.
-const (
-	StatusPreliminary Status = iota - 1
-	StatusFinal
-	StatusCorrected
-	StatusRetracted
-)
-
-// ParseStatus reads a status of FHIR, or its letter in HL7 v2 (table 0085).
-func ParseStatus(text string) Status {
-	switch strings.ToLower(strings.TrimSpace(text)) {
-	case "preliminary", "registered", "partial", "pending", "p", "i", "r", "s":
-		return StatusPreliminary
-	case "corrected", "amended", "appended", "c", "a":
-		return StatusCorrected
-	case "entered-in-error", "cancelled", "canceled", "deleted", "x", "d", "w":
-		return StatusRetracted
-	}
-	return StatusFinal
-}
 
 // revision orders the copies of one Observation.
 type revision struct {
 	version, updateTime int64
 	status              Status
+	// test identifies the test codes, and content the rows. They are equal only if those are.
+	test, content digest.Digest
 }
 
 // compare uses only the elements that both copies have.
@@ -58,9 +38,13 @@ func (r revision) compare(other revision) int {
 // revisionKey has the patient, so that no record can supersede one of another patient.
 type revisionKey struct{ patient, id string }
 
-// Revisions holds the latest revision of each Observation that may have an earlier one. Incremental
-// bulk exports repeat an Observation whenever it changes.
-type Revisions map[revisionKey]revision
+// Revisions holds the latest revision of each Observation whose id is repeated. Incremental bulk exports repeat an
+// Observation whenever it changes.
+type Revisions struct {
+	latest map[revisionKey]revision
+	// latestByID ignores the subject, so it may only be reported.
+	latestByID map[string]revision
+}
 
 func (r *resource) getRevision() (revisionKey, revision) {
 	current := revision{status: ParseStatus(r.Status)}
@@ -71,24 +55,72 @@ func (r *resource) getRevision() (revisionKey, revision) {
 	return revisionKey{r.patientID, r.ID}, current
 }
 
-func (r Revisions) isSuperseded(observation *resource) bool {
-	key, current := observation.getRevision()
-	latest, exists := r[key]
-	return exists && latest.compare(current) > 0
+// describeRevision is getRevision with the digests.
+func (r *resource) describeRevision() (revisionKey, revision) {
+	key, current := r.getRevision()
+	current.test = digest.Sum(fmt.Append(nil, r.Code.Coding))
+	current.content = digest.Sum(fmt.Append(nil, r.flattenObservation()))
+	return key, current
 }
 
-// IndexRevisions reads the FHIR files at paths once, before their records are read.
+// checkRevision reports whether observation gives rows, and adds to block what the site must know about it.
+func (r Revisions) checkRevision(observation *resource, block *Block, line int) (isUsed bool) {
+	latestOfAll, isRepeated := r.latestByID[observation.ID]
+	if !isRepeated || !observation.hasType("Observation") {
+		return true
+	}
+	key, current := observation.describeRevision()
+	record := SkippedRecord{line, "Observation/" + observation.ID}
+	switch latest := r.latest[key]; {
+	case latest.compare(current) > 0:
+		return false
+	case latest.compare(current) == 0 && latest.test == current.test && latest.content != current.content:
+		block.Unordered = append(block.Unordered, record)
+		return false
+	case latestOfAll.compare(current) > 0 && current.status != StatusRetracted &&
+		(latestOfAll.test == current.test || latestOfAll.status == StatusRetracted):
+		block.Obsolete = append(block.Obsolete, record)
+	}
+	return true
+}
+
+// IndexRevisions reads the FHIR files at paths before their records are read. The first pass keeps only a hash
+// of each id. A collision adds an Observation to the index, which changes no row.
 func IndexRevisions(paths []string) (Revisions, error) {
-	revisions := Revisions{}
-	for _, path := range paths {
-		if err := revisions.indexFile(path); err != nil {
-			return nil, fmt.Errorf("%s: %w", path, err)
+	seed := maphash.MakeSeed()
+	var hashes []uint64
+	err := visitObservations(paths, func(observation *resource) {
+		hashes = append(hashes, maphash.String(seed, observation.ID))
+	})
+	slices.Sort(hashes)
+	isRepeated := map[uint64]bool{}
+	for index := 1; index < len(hashes); index++ {
+		if hashes[index] == hashes[index-1] {
+			isRepeated[hashes[index]] = true
 		}
 	}
-	return revisions, nil
+	if err != nil || len(isRepeated) == 0 {
+		return Revisions{}, err
+	}
+	revisions := Revisions{map[revisionKey]revision{}, map[string]revision{}}
+	return revisions, visitObservations(paths, func(observation *resource) {
+		if isRepeated[maphash.String(seed, observation.ID)] {
+			revisions.addObservation(observation)
+		}
+	})
 }
 
-func (r Revisions) indexFile(path string) error {
+// visitObservations passes visit, in file order, the Observations that have an id and the deletions of such.
+func visitObservations(paths []string, visit func(*resource)) error {
+	for _, path := range paths {
+		if err := visitFile(path, visit); err != nil {
+			return fmt.Errorf("%s: %w", path, err)
+		}
+	}
+	return nil
+}
+
+func visitFile(path string, visit func(*resource)) error {
 	file, err := os.Open(path)
 	if err != nil {
 		return err
@@ -112,7 +144,9 @@ func (r Revisions) indexFile(path string) error {
 			defer close(done)
 			observations := parseSuperseding(records)
 			<-turn
-			r.addObservations(observations)
+			for _, observation := range observations {
+				visit(observation)
+			}
 			return nil
 		})
 		return nil
@@ -129,18 +163,19 @@ func parseSuperseding(records []line) (observations []*resource) {
 	return observations
 }
 
-// maySupersede keeps first versions, which are most of an export, out of memory.
 func (r *resource) maySupersede() bool {
-	_, current := r.getRevision()
-	isFirst := current.version == 1 || (current.version == 0 && current.updateTime == 0)
-	return r.hasType("Observation") && r.ID != "" && !r.hasOtherSubject && (!isFirst || current.status > StatusFinal)
+	return r.ID != "" && (r.ResourceType == deletedObservation || (r.hasType("Observation") && !r.hasOtherSubject))
 }
 
-func (r Revisions) addObservations(observations []*resource) {
-	for _, observation := range observations {
-		key, current := observation.getRevision()
-		if latest, exists := r[key]; !exists || current.compare(latest) > 0 {
-			r[key] = current
-		}
+func (r Revisions) addObservation(observation *resource) {
+	key, current := observation.describeRevision()
+	if latest, exists := r.latest[key]; !exists || current.compare(latest) > 0 {
+		r.latest[key] = current
+	} else if current.compare(latest) == 0 && current.test == latest.test {
+		latest.content = current.content
+		r.latest[key] = latest
+	}
+	if latest, exists := r.latestByID[key.id]; !exists || current.compare(latest) > 0 {
+		r.latestByID[key.id] = current
 	}
 }

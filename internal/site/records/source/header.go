@@ -22,6 +22,9 @@ const (
 
 var unitSuffixPattern = regexp.MustCompile(`(?s)^(.+?)[(\[](.+)[)\]]\s*$`)
 
+// valueWordPattern matches a normalized name such as crpvalue or resultnum.
+var valueWordPattern = regexp.MustCompile(`^(.+?)(?:value|val|result|numeric|number|num|wert)$`)
+
 // ErrEmptyFile is the error of a file that has only blank lines.
 var ErrEmptyFile = errors.New("the file is empty; expected a header and rows")
 
@@ -77,6 +80,11 @@ func (h Header) FindQualifier(name string, words []string) int {
 		}
 	}
 	return -1
+}
+
+// RemoveValueWord returns the part of a name such as crp_value that it shares with crp_unit.
+func RemoveValueWord(name string) string {
+	return valueWordPattern.ReplaceAllString(normalizeName(name), "$1")
 }
 
 // HasUnitAfter reports whether the field after index is named like "Unit" or "unit.2".

@@ -55,7 +55,14 @@ type Cell struct {
 	IsZoneUnknown bool
 	// IsRounded marks a number so large that its narrow type cannot tell it from the next integer.
 	IsRounded bool
+	// HasAlternatives marks a Text that joins several codes of one concept with AlternativeSeparator.
+	HasAlternatives bool
+	// Epoch is set in the cells of a workbook.
+	Epoch Epoch
 }
+
+// AlternativeSeparator is a tab, which a FHIR code cannot contain.
+const AlternativeSeparator = "\t"
 
 func (c Cell) String() string {
 	if c.IsNumber {
@@ -107,6 +114,11 @@ type Block struct {
 	Malformed, Ignored []SkippedRecord
 	// QuotedRecords holds the CSV records that have a quoted field whose lines look like records.
 	QuotedRecords []SkippedRecord
+	// Uncalculated holds the workbook cells that are read as UncalculatedFormula.
+	Uncalculated []SkippedRecord
+	// Unordered holds the FHIR Observations that only a copy's position in the input supersedes. Obsolete holds
+	// those that give rows although a record without their subject supersedes them.
+	Unordered, Obsolete []SkippedRecord
 }
 
 // SkippedRecord is a record that gives no row.
@@ -174,8 +186,7 @@ type Table struct {
 
 	closers []io.Closer
 	// rowSize is the mean size of a row in a columnar file, in bytes.
-	rowSize      int
-	hasEpoch1904 bool
+	rowSize int
 }
 
 // SubmitFunc receives the decoder of one block. An error stops the read.

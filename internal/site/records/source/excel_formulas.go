@@ -1,0 +1,148 @@
+package source
+
+import (
+	"bytes"
+	"cmp"
+	"encoding/xml"
+	"errors"
+	"fmt"
+	"io"
+	"path"
+	"slices"
+	"strings"
+
+	"github.com/xuri/excelize/v2"
+)
+
+// UncalculatedFormula is the text of a cell whose formula has no stored result.
+const UncalculatedFormula = "#UNCALCULATED FORMULA"
+
+// uncalculatedCells holds the header indexes of such cells by row number.
+type uncalculatedCells map[int][]int
+
+func (u uncalculatedCells) markCells(block *Block, fields []int) {
+	for row, line := range block.Lines {
+		for index, field := range fields {
+			if slices.Contains(u[line], field) {
+				block.Columns[index][row] = Cell{Text: UncalculatedFormula}
+				name, _ := excelize.CoordinatesToCellName(field+1, line) // An invalid position has no name.
+				block.Uncalculated = append(block.Uncalculated, SkippedRecord{line, name})
+			}
+		}
+	}
+}
+
+// storedRow is a row element of a worksheet.
+type storedRow struct {
+	Number int `xml:"r,attr"`
+	Cells  []struct {
+		Name    string    `xml:"r,attr"`
+		Type    string    `xml:"t,attr"`
+		Formula *struct{} `xml:"f"`
+		Value   string    `xml:"v"`
+	} `xml:"c"`
+}
+
+// findUncalculatedCells reads the sheet's XML, because the row iterator of excelize hides formulas. A library that
+// cannot calculate stores no result, or stores 0 and asks for a calculation when the workbook is opened.
+func findUncalculatedCells(workbook *excelize.File, sheet string, fields []int) (uncalculatedCells, error) {
+	content, err := readSheetPart(workbook, sheet)
+	hasFormula := slices.ContainsFunc([]string{"<f>", "<f ", ":f>", ":f "}, func(tag string) bool {
+		return bytes.Contains(content, []byte(tag))
+	})
+	if err != nil || !hasFormula {
+		return nil, err
+	}
+	properties, err := workbook.GetCalcProps()
+	if err != nil {
+		return nil, err
+	}
+	hasPlaceholders := properties.FullCalcOnLoad != nil && *properties.FullCalcOnLoad
+	cells := uncalculatedCells{}
+	decoder := newPartDecoder(workbook, content)
+	for line := 0; ; {
+		token, err := decoder.Token()
+		if errors.Is(err, io.EOF) {
+			return cells, nil
+		} else if err != nil {
+			return nil, err
+		}
+		if start, isStart := token.(xml.StartElement); isStart && start.Name.Local == "row" {
+			var row storedRow
+			if err := decoder.DecodeElement(&row, &start); err != nil {
+				return nil, fmt.Errorf("the row after row %d is corrupt; export the workbook again", line)
+			}
+			line = cmp.Or(row.Number, line+1)
+			if indexes := row.listUncalculated(fields, hasPlaceholders); indexes != nil {
+				cells[line] = indexes
+			}
+		}
+	}
+}
+
+func (r storedRow) listUncalculated(fields []int, hasPlaceholders bool) (indexes []int) {
+	column := 0
+	for _, cell := range r.Cells {
+		column++
+		if named, _, err := excelize.CellNameToCoordinates(cell.Name); err == nil {
+			column = named
+		}
+		// The empty string is a result of type str.
+		lacksResult := (cell.Value == "" && cell.Type != "str") || (hasPlaceholders && (cell.Value == "" || cell.Value == "0"))
+		if cell.Formula != nil && lacksResult && slices.Contains(fields, column-1) {
+			indexes = append(indexes, column-1)
+		}
+	}
+	return indexes
+}
+
+// readSheetPart follows the relationships from the package to the workbook, and from that to the sheet.
+func readSheetPart(workbook *excelize.File, sheet string) ([]byte, error) {
+	workbookPart := findRelatedPart(workbook, "", func(_, kind string) bool { return path.Base(kind) == "officeDocument" })
+	for _, entry := range workbook.WorkBook.Sheets.Sheet {
+		if entry.Name != sheet {
+			continue
+		}
+		name := findRelatedPart(workbook, workbookPart, func(id, _ string) bool { return id == entry.ID })
+		if content := readPart(workbook, name); content != nil {
+			return content, nil
+		}
+	}
+	return nil, fmt.Errorf("the workbook has no part for sheet %q; export it again", sheet)
+}
+
+// findRelatedPart returns the target of the first matching relationship of the part named owner, or "".
+func findRelatedPart(workbook *excelize.File, owner string, isMatch func(id, kind string) bool) string {
+	var document struct {
+		Relationship []struct {
+			ID     string `xml:"Id,attr"`
+			Type   string `xml:"Type,attr"`
+			Target string `xml:"Target,attr"`
+		}
+	}
+	directory, name := path.Split(owner)
+	// An unreadable part has no relationships.
+	_ = newPartDecoder(workbook, readPart(workbook, directory+"_rels/"+name+".rels")).Decode(&document)
+	for _, related := range document.Relationship {
+		if isMatch(related.ID, related.Type) {
+			target := strings.ReplaceAll(related.Target, `\`, "/")
+			if path.IsAbs(target) {
+				return target[1:]
+			}
+			return path.Join(directory, target)
+		}
+	}
+	return ""
+}
+
+func readPart(workbook *excelize.File, name string) []byte {
+	stored, _ := workbook.Pkg.Load(name)
+	content, _ := stored.([]byte)
+	return content
+}
+
+func newPartDecoder(workbook *excelize.File, content []byte) *xml.Decoder {
+	decoder := xml.NewDecoder(bytes.NewReader(content))
+	decoder.CharsetReader = workbook.CharsetReader
+	return decoder
+}
