@@ -200,7 +200,10 @@ func (e *blockEncoder) computeDurations(block *source.Block, columnIndex int, en
 	dates := e.dates.withMissing(slices.Concat(e.mapping.Missing, rule.Missing))
 	parseField := func(name string, row int) time.Time {
 		cell := e.getCells(block, name)[row]
-		if date, isPartial := parsePartialDate(cell); isPartial && rule.YearsSince != "" && !dates.missingSet.hasCell(cell) {
+		if date, isPartial := parsePartialDate(
+			cell,
+		); isPartial && rule.YearsSince != "" &&
+			!dates.missingSet.hasCell(cell) {
 			return date
 		}
 		date, issue := dates.parseDate(cell, e.fieldsByName[name].file)

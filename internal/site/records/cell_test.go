@@ -99,7 +99,7 @@ func TestUnreadableCellsAreReportedNotGuessed(t *testing.T) {
 
 func TestAmbiguousMarkNeedsTheRangeOrTheMapping(t *testing.T) {
 	const wide = "type: integer, min: 0, max: 2540"
-	newColumnFixture(crpColumn, "", "1.200", "1,200").requireResult(t, listRows("1.2 1.2"))
+	newColumnFixture(crpColumn, "", "1.200", "1,200").requireResult(t, listRows("1.2 1.2"), "assumed_decimal x 2")
 	newColumnFixture(
 		wide,
 		"",

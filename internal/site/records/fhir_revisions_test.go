@@ -59,7 +59,9 @@ func TestEveryCodingOfFHIRValueIsTried(t *testing.T) {
 		formatResult("1", "", "final", `"valueCodeableConcept":{"coding":[{"code":"POS"},{"code":"10828004"}]}`) +
 			formatResult("2", "", "final", `"valueCodeableConcept":{"coding":[{"code":"A"},{"code":"B"}]}`),
 	)
-	input.schema = schema.MustParse(`{name: codes, kind: table, patient_id: id, max_rows_per_patient: 1, label: y, columns: [
-  {name: crp, type: category, values: ["10828004", "260385009"]}, {name: y, type: category, values: ["0", "1"]}]}`)
+	input.schema = schema.MustParse(
+		`{name: codes, kind: table, patient_id: id, max_rows_per_patient: 1, label: y, columns: [
+  {name: crp, type: category, values: ["10828004", "260385009"]}, {name: y, type: category, values: ["0", "1"]}]}`,
+	)
 	input.requireResult(t, []string{"1 10828004 0", "2 _ 0"}, "unknown_category crp 1")
 }

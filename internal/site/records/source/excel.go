@@ -36,7 +36,8 @@ func (t *Table) openExcel(file io.ReaderAt, size int64, options Options) error {
 	t.Format = FormatExcel
 	t.closers = append(t.closers, workbook)
 	epoch := Epoch1900
-	if properties, err := workbook.GetWorkbookProps(); err == nil && properties.Date1904 != nil && *properties.Date1904 {
+	if properties, err := workbook.GetWorkbookProps(); err == nil && properties.Date1904 != nil &&
+		*properties.Date1904 {
 		epoch = Epoch1904
 	}
 	sheets := workbook.GetSheetList()
@@ -216,7 +217,8 @@ func (e Epoch) ParseSerialDate(text string) (time.Time, bool) {
 	// placeholder 9999-12-31 in either epoch.
 	const maxSerial, lastDay1900, lastDay1904 = 180000, 2958465, 2957003
 	serial, err := strconv.ParseFloat(text, 64)
-	isDate := (1 <= serial && serial <= maxSerial) || math.Floor(serial) == lastDay1900 || math.Floor(serial) == lastDay1904
+	isDate := (1 <= serial && serial <= maxSerial) || math.Floor(serial) == lastDay1900 ||
+		math.Floor(serial) == lastDay1904
 	if e == EpochNone || err != nil || !isDate {
 		return time.Time{}, false
 	}

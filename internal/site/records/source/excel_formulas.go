@@ -88,7 +88,8 @@ func (r storedRow) listUncalculated(fields []int, hasPlaceholders bool) (indexes
 			column = named
 		}
 		// The empty string is a result of type str.
-		lacksResult := (cell.Value == "" && cell.Type != "str") || (hasPlaceholders && (cell.Value == "" || cell.Value == "0"))
+		lacksResult := (cell.Value == "" && cell.Type != "str") ||
+			(hasPlaceholders && (cell.Value == "" || cell.Value == "0"))
 		if cell.Formula != nil && lacksResult && slices.Contains(fields, column-1) {
 			indexes = append(indexes, column-1)
 		}
@@ -98,7 +99,11 @@ func (r storedRow) listUncalculated(fields []int, hasPlaceholders bool) (indexes
 
 // readSheetPart follows the relationships from the package to the workbook, and from that to the sheet.
 func readSheetPart(workbook *excelize.File, sheet string) ([]byte, error) {
-	workbookPart := findRelatedPart(workbook, "", func(_, kind string) bool { return path.Base(kind) == "officeDocument" })
+	workbookPart := findRelatedPart(
+		workbook,
+		"",
+		func(_, kind string) bool { return path.Base(kind) == "officeDocument" },
+	)
 	for _, entry := range workbook.WorkBook.Sheets.Sheet {
 		if entry.Name != sheet {
 			continue

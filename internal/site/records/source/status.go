@@ -24,10 +24,32 @@ func ParseStatus(text string) Status {
 		return unicode.IsSpace(character) || strings.ContainsRune("-_.,()", character)
 	})
 	switch strings.TrimSuffix(strings.TrimSuffix(strings.Join(words, ""), "results"), "result") {
-	case "", "final", "finalized", "verified", "authverified", "validated", "complete", "completed", "resulted", "f", "u", "v":
+	case "",
+		"final",
+		"finalized",
+		"verified",
+		"authverified",
+		"validated",
+		"complete",
+		"completed",
+		"resulted",
+		"f",
+		"u",
+		"v":
 		return StatusFinal
 	// The status "unknown" of FHIR does not withdraw a result.
-	case "preliminary", "prelim", "registered", "partial", "pending", "inprocess", "inprogress", "unknown", "p", "i", "r", "s":
+	case "preliminary",
+		"prelim",
+		"registered",
+		"partial",
+		"pending",
+		"inprocess",
+		"inprogress",
+		"unknown",
+		"p",
+		"i",
+		"r",
+		"s":
 		return StatusPreliminary
 	case "corrected", "amended", "appended", "modified", "edited", "editedresultfinal", "c", "a", "b":
 		return StatusCorrected
