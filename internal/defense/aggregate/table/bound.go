@@ -227,6 +227,9 @@ func (b *classBound) chargeUnsetPairs(index, code int) (charge float64) {
 
 // chargeSetPairs returns, for each column, the largest shift of its pairs with code over all its codes.
 func (b *classBound) chargeSetPairs(index, code int) []float64 {
+	if b.basis.Columns[index].InputCount == 0 {
+		return nil
+	}
 	// The shift is magnitudeFactors times the other inputs' magnitudes, plus radiusFactors times their radii.
 	magnitudeFactors := make([]float32, b.basis.InputCount)
 	radiusFactors := make([]float32, b.basis.InputCount)
