@@ -59,10 +59,29 @@ func Load(path string) (*Schema, error) {
 		return nil, fmt.Errorf("read schema: %w", err)
 	}
 	parsed, err := Parse(document)
+	if err == nil {
+		err = parsed.checkDocument()
+	}
 	if err != nil {
 		return nil, fmt.Errorf("%s: %w", path, err)
 	}
 	return parsed, nil
+}
+
+// unescapedPattern matches text around a character that JSON leaves unescaped, and that YAML refuses or takes
+// for a line break.
+var unescapedPattern = regexp.MustCompile(`[^"]{0,40}([\x{7f}-\x{9f}\x{fffe}\x{ffff}])[^"]{0,40}`)
+
+// checkDocument refuses a schema that the exchange would not parse from its Document as it is. Parse accepts
+// these, because it also reads registered schemas.
+func (s *Schema) checkDocument() error {
+	if parts := unescapedPattern.FindSubmatch(s.document); parts != nil {
+		return fmt.Errorf("the text %q has the control character %U; remove it", parts[0], []rune(string(parts[1]))[0])
+	}
+	if size := len(s.document) + len(`,"encoding":"compact"`); size > maxDocumentSize {
+		return fmt.Errorf("schema has %d bytes when registered; the limit is %d", size, maxDocumentSize)
+	}
+	return nil
 }
 
 // Parse decodes and validates a YAML or JSON schema.

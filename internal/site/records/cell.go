@@ -121,6 +121,12 @@ func (e *cellEncoder) addCategories() {
 		}
 	}
 	e.removeAmbiguousNumbers()
+	// The booleans of PostgreSQL are no synonyms, because F is also female.
+	for letter, word := range map[string]string{"t": "true", "f": "false"} {
+		if code, isBoolean := e.normalizedCodes[word]; isBoolean && codesBySpelling[letter] == nil {
+			e.exactCodes[letter] = code
+		}
+	}
 	for code, value := range e.column.Values {
 		e.exactCodes[value] = byte(code)
 	}

@@ -4,7 +4,10 @@ import (
 	"fmt"
 	"testing"
 
+	"github.com/stretchr/testify/require"
+
 	"cirrus.example/cirrus/internal/format/schema"
+	"cirrus.example/cirrus/test/knownissue"
 )
 
 // formatResult returns the line of an Observation of the test C, with further JSON members.
@@ -64,4 +67,10 @@ func TestEveryCodingOfFHIRValueIsTried(t *testing.T) {
   {name: crp, type: category, values: ["10828004", "260385009"]}, {name: y, type: category, values: ["0", "1"]}]}`,
 	)
 	input.requireResult(t, []string{"1 10828004 0", "2 _ 0"}, "unknown_category crp 1")
+}
+
+func TestDeletedObservationIsNotUsed(t *testing.T) {
+	data, _, err := newResultFixture(formatResult("1", "a", "final", `"valueInteger":9`) + deletionLine).readInput(t)
+	require.NoError(t, err)
+	knownissue.ExpectFailure(t, func(t require.TestingT) { require.Empty(t, formatRows(data)) })
 }

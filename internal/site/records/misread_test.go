@@ -3,7 +3,10 @@ package records
 import (
 	"testing"
 
+	"github.com/stretchr/testify/require"
+
 	"cirrus.example/cirrus/internal/format/schema"
+	"cirrus.example/cirrus/test/knownissue"
 )
 
 // newValueSchema returns a table whose column crp has a level at every integer from 0 to 250.
@@ -177,4 +180,10 @@ func TestMissingAppliesToEveryFieldAndNoDuration(t *testing.T) {
 			issues:  []string{"ambiguous_number crp 1"},
 		},
 	})
+}
+
+func TestRowOfUnitsConvertsValues(t *testing.T) {
+	data, _, err := fixture{schema: newValueSchema("mg/L"), content: "id,crp,y\n,mg/dL,\n1,2,0\n"}.readInput(t)
+	require.NoError(t, err)
+	knownissue.ExpectFailure(t, func(t require.TestingT) { require.NotContains(t, formatRows(data), "1 2 0") })
 }

@@ -35,27 +35,66 @@ func ExpandPatterns(patterns []string) (paths []string) {
 // write beside data.
 func isAuxiliary(path string) bool {
 	name := filepath.Base(path)
-	return strings.HasPrefix(name, "_") || strings.HasPrefix(name, ".") || strings.HasPrefix(name, "~$")
+	isPartition := strings.Contains(name, "=")
+	return (strings.HasPrefix(name, "_") && !isPartition) || strings.HasPrefix(name, ".") || strings.HasPrefix(name, "~$")
 }
 
 // listParquetFiles returns the Parquet files below path. If it cannot list them all or there are none,
 // it returns path, which fails to open if it is a directory.
 func listParquetFiles(path string) (files []string) {
-	err := fs.WalkDir(os.DirFS(path), ".", func(name string, entry fs.DirEntry, err error) error {
-		switch {
-		case err != nil || name == ".":
-			return err
-		case isAuxiliary(name) && entry.IsDir():
-			return fs.SkipDir
-		case !isAuxiliary(name) && !entry.IsDir() && strings.EqualFold(filepath.Ext(name), ".parquet"):
-			files = append(files, filepath.Join(path, name))
+	isVisited := map[string]bool{}
+	// Links are followed last, so that a directory is read under its own name, and only once.
+	for roots := []string{path}; len(roots) > 0; roots = roots[1:] {
+		err := fs.WalkDir(os.DirFS(roots[0]), ".", func(name string, entry fs.DirEntry, err error) error {
+			entryPath := filepath.Join(roots[0], name)
+			switch {
+			case err != nil:
+				return err
+			case entry.IsDir():
+				resolved, err := resolveLinks(entryPath)
+				if isVisited[resolved] || (name != "." && isAuxiliary(name)) {
+					return fs.SkipDir
+				}
+				isVisited[resolved] = true
+				return err
+			case isAuxiliary(name):
+			case entry.Type() == fs.ModeSymlink && isDirectory(entryPath):
+				roots = append(roots, entryPath)
+			case isParquetPart(entryPath):
+				files = append(files, entryPath)
+			}
+			return nil
+		})
+		if err != nil {
+			return []string{path}
 		}
-		return nil
-	})
-	if err != nil || files == nil {
+	}
+	if files == nil {
 		return []string{path}
 	}
 	return files
+}
+
+func resolveLinks(path string) (string, error) {
+	absolute, err := filepath.Abs(path)
+	if err != nil {
+		return "", err
+	}
+	return filepath.EvalSymlinks(absolute)
+}
+
+func isDirectory(path string) bool {
+	info, err := os.Stat(path)
+	return err == nil && info.IsDir()
+}
+
+// copyExtensions marks backups and unfinished files, which would repeat the rows of another part.
+var copyExtensions = strings.Fields(".bak .old .orig .tmp .temp .part .inprogress ._copying_ .parquet~")
+
+// isParquetPart also accepts a file without the extension, as Hive and Athena write them.
+func isParquetPart(path string) bool {
+	extension := strings.ToLower(filepath.Ext(path))
+	return extension == ".parquet" || (!slices.Contains(copyExtensions, extension) && source.HasParquetSignature(path))
 }
 
 // validatePaths refuses the lists in which one patient could count as two.

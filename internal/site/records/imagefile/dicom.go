@@ -1,10 +1,13 @@
 package imagefile
 
 import (
+	"cmp"
 	"encoding/binary"
 	"errors"
 	"fmt"
 	"math"
+	"math/bits"
+	"slices"
 )
 
 // sampleReader returns the value of the pixel at a row-major index.
@@ -25,6 +28,9 @@ func decodeDICOM(content []byte) (Scan, error) {
 	case frameCount != 1:
 		return Scan{}, fmt.Errorf("DICOM file has %g frames; expected 1", frameCount)
 	}
+	if parsed.getText(tagTransferSyntax) == syntaxBaselineJPEG {
+		defer reserveDecoderMemory(parsed[tagPixelData])()
+	}
 	width, height, getStored, err := parsed.openSamples()
 	if err != nil {
 		return Scan{}, err
@@ -34,6 +40,16 @@ func decodeDICOM(content []byte) (Scan, error) {
 		return Scan{}, err
 	}
 	scan := newScan(width, height, getIntensity)
+	if parsed.getDecimal(tagRescaleSlope, 1) == 0 {
+		scan.Conversions = append(scan.Conversions, "a Rescale Slope of 0 read as 1")
+	}
+	if slices.Min(scan.Pixels) == slices.Max(scan.Pixels) {
+		if low, high := findRange(width*height, getIntensity, nil); high-low < 1 {
+			if low, high := findRange(width*height, getStored, nil); low < high {
+				scan.Conversions = append(scan.Conversions, "the window or lookup table leaves one gray level")
+			}
+		}
+	}
 	// With MONOCHROME1, the shape INVERSE states the same inversion (C.8.11.3.1.2).
 	if photometric == "MONOCHROME1" || parsed.getText(tagPresentationShape) == "INVERSE" {
 		for index := range scan.Pixels {
@@ -86,7 +102,7 @@ func (a attributes) isSigned() bool { return a.getShort(tagPixelRepresentation) 
 // window that spans the image's own range. The result is from 0 to 255.
 func (a attributes) newRenderer(pixelCount int, getStored sampleReader) (sampleReader, error) {
 	modality, modalityError := a.readLookupTable(tagModalityTable, a.isSigned())
-	slope := a.getDecimal(tagRescaleSlope, 1)
+	slope := cmp.Or(a.getDecimal(tagRescaleSlope, 1), 1)
 	intercept := a.getDecimal(tagRescaleIntercept, 0)
 	voi, voiError := a.readLookupTable(tagVOITable, modality == nil && (a.isSigned() || intercept < 0))
 	if err := errors.Join(modalityError, voiError); err != nil {
@@ -121,11 +137,21 @@ func (a attributes) newPaddingTest(getStored sampleReader) func(index int) bool 
 	if len(a[tagPaddingValue]) < 2 {
 		return nil
 	}
-	padding := float64(a.getShort(tagPaddingValue))
-	if a.isSigned() {
-		padding = float64(int16(a.getShort(tagPaddingValue)))
+	getSample := func(tag uint32) float64 {
+		if a.isSigned() {
+			return float64(int16(a.getShort(tag)))
+		}
+		return float64(a.getShort(tag))
 	}
-	return func(index int) bool { return getStored(index) == padding }
+	padding := getSample(tagPaddingValue)
+	limit := padding
+	if len(a[tagPaddingLimit]) >= 2 {
+		limit = getSample(tagPaddingLimit)
+	}
+	return func(index int) bool {
+		stored := getStored(index)
+		return min(padding, limit) <= stored && stored <= max(padding, limit)
+	}
 }
 
 // lookupTable is the first item of a Modality or VOI LUT Sequence (C.11.1.1 and C.11.2.1.1).
@@ -162,6 +188,10 @@ func (a attributes) readLookupTable(sequenceTag uint32, hasSignedInput bool) (*l
 		} else {
 			table.entries = append(table.entries, float64(order.Uint16(data[2*index:])))
 		}
+	}
+	// Some devices declare 16 bits for narrower entries, or 8 for wider ones.
+	if largest := slices.Max(table.entries); largest > table.maxEntry || (bitCount == 16 && largest <= maxDetectorValue) {
+		table.maxEntry = float64(int(1)<<max(bits.Len(uint(largest)), 8) - 1)
 	}
 	return table, nil
 }

@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 	"strconv"
 	"strings"
@@ -22,6 +23,7 @@ const (
 	tagBitsStored          = 0x00280101
 	tagPixelRepresentation = 0x00280103
 	tagPaddingValue        = 0x00280120
+	tagPaddingLimit        = 0x00280121
 	tagWindowCenter        = 0x00281050
 	tagWindowWidth         = 0x00281051
 	tagRescaleIntercept    = 0x00281052
@@ -31,7 +33,11 @@ const (
 	tagTableDescriptor     = 0x00283002
 	tagTableData           = 0x00283006
 	tagVOITable            = 0x00283010
+	tagFrameVOI            = 0x00289132
+	tagValueTransformation = 0x00289145
 	tagPresentationShape   = 0x20500020
+	tagSharedGroups        = 0x52009229
+	tagPerFrameGroups      = 0x52009230
 	tagPixelData           = 0x7fe00010
 	tagItemEnd             = 0xfffee00d
 	tagSequenceEnd         = 0xfffee0dd
@@ -65,6 +71,13 @@ func isDICOM(content []byte) bool {
 	return bytes.HasPrefix(content[min(len(content), preambleSize-4):], []byte("DICM\x02\x00"))
 }
 
+// lacksPreamble reports whether content starts with the signature, or with a group that begins a DICOM data set.
+func lacksPreamble(content []byte) bool {
+	return slices.ContainsFunc([]string{"DICM", "\x02\x00", "\x08\x00"}, func(prefix string) bool {
+		return bytes.HasPrefix(content, []byte(prefix))
+	})
+}
+
 // elementReader slices values from the file and never allocates by a declared length, so that one
 // corrupt file cannot exhaust memory and abort a fit. See journal/record-isolation.md.
 type elementReader struct{ remaining []byte }
@@ -84,17 +97,36 @@ func parseAttributes(content []byte) (attributes, error) {
 		if err != nil {
 			return nil, err
 		}
-		if isMetadata || tag>>16 == imageGroup || tag == tagPresentationShape || tag == tagPixelData {
+		if isMetadata || tag>>16 == imageGroup || slices.Contains([]uint32{tagPresentationShape, tagSharedGroups, tagPerFrameGroups, tagPixelData}, tag) {
 			parsed[tag] = value
 		}
 		if tag == tagPixelData {
-			return parsed, nil
+			return parsed, parsed.applyFunctionalGroups()
 		}
 	}
 	return nil, errors.New("DICOM file has no pixel data")
 }
 
-// readFirstItem returns the attributes of the first item of a sequence, if it has one.
+// applyFunctionalGroups moves the rescale and the window of an enhanced image to the top level (PS3.3, C.7.6.16).
+func (a attributes) applyFunctionalGroups() error {
+	for _, groupsTag := range []uint32{tagSharedGroups, tagPerFrameGroups} {
+		groups, err := a.readFirstItem(groupsTag)
+		if err != nil {
+			return err
+		}
+		for _, macroTag := range []uint32{tagValueTransformation, tagFrameVOI} {
+			a[macroTag] = groups[macroTag]
+			macro, err := a.readFirstItem(macroTag)
+			if err != nil {
+				return err
+			}
+			maps.Copy(a, macro)
+		}
+	}
+	return nil
+}
+
+// readFirstItem returns the image attributes of the first item of a sequence, if it has one.
 func (a attributes) readFirstItem(sequenceTag uint32) (item attributes, err error) {
 	if len(a[sequenceTag]) == 0 {
 		return nil, nil
@@ -110,7 +142,7 @@ func (a attributes) readFirstItem(sequenceTag uint32) (item attributes, err erro
 		if err != nil {
 			return nil, err
 		}
-		if tag == tagTableDescriptor || tag == tagTableData {
+		if tag>>16 == imageGroup {
 			item[tag] = value
 		}
 	}

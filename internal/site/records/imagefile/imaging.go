@@ -8,6 +8,7 @@ import (
 	"errors"
 	"fmt"
 	"image"
+	"image/color"
 	"image/draw"
 	_ "image/jpeg" // Registers the format.
 	_ "image/png"  // Registers the format.
@@ -48,6 +49,7 @@ func Load(path string) (Scan, error) {
 	if !info.Mode().IsRegular() || info.Size() > maxFileSize {
 		return Scan{}, fmt.Errorf("not a regular file of at most %d bytes", maxFileSize)
 	}
+	defer reserveMemory(fileMemory, info.Size())()
 	content, err := os.ReadFile(path)
 	if err != nil {
 		return Scan{}, err
@@ -75,6 +77,10 @@ func Decode(content []byte) (_ Scan, err error) {
 	if isDICOM(content) {
 		return decodeDICOM(content)
 	}
+	if lacksPreamble(content) {
+		return Scan{}, errors.New("DICOM data without the preamble and meta header; convert the file with 'gdcmconv --raw'")
+	}
+	defer reserveDecoderMemory(content)()
 	decoded, formatName, err := decodeImage(content)
 	if err != nil {
 		return Scan{}, err
@@ -107,8 +113,7 @@ func decodeImage(content []byte) (_ image.Image, formatName string, _ error) {
 func renderRaster(decoded image.Image) Scan {
 	width := decoded.Bounds().Dx()
 	height := decoded.Bounds().Dy()
-	if wide, isWide := decoded.(*image.Gray16); isWide {
-		getValue := func(index int) float64 { return float64(binary.BigEndian.Uint16(wide.Pix[2*index:])) }
+	if getValue := newWideReader(decoded); getValue != nil {
 		low, high := findRange(width*height, getValue, nil)
 		if low < high && high <= maxDetectorValue {
 			scan := newScan(width, height, applyWindow(low, high, getValue))
@@ -121,6 +126,19 @@ func renderRaster(decoded image.Image) Scan {
 		scan.Conversions = append(scan.Conversions, "color converted to gray")
 	}
 	return scan
+}
+
+// newWideReader returns the gray levels of an image that has 16-bit samples, or nil for any other.
+func newWideReader(decoded image.Image) sampleReader {
+	wide, isGray := decoded.(*image.Gray16)
+	if !isGray {
+		if model := decoded.ColorModel(); model != color.RGBA64Model && model != color.NRGBA64Model {
+			return nil
+		}
+		wide = image.NewGray16(decoded.Bounds())
+		draw.Draw(wide, wide.Rect, decoded, wide.Rect.Min, draw.Src)
+	}
+	return func(index int) float64 { return float64(binary.BigEndian.Uint16(wide.Pix[2*index:])) }
 }
 
 // hasColor tests a grid of pixels, because most color files of scans hold gray.

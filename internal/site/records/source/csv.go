@@ -116,6 +116,10 @@ func (r *csvReader) decodeBlock(records []line, fields []int) *Block {
 			}
 		default:
 			cause := fmt.Sprintf("%d fields; the header has %d", len(values), r.maxFieldCount)
+			// The record may as well have an unquoted separator, and a blank last field.
+			if len(values) == r.maxFieldCount+1 && isBlankRow(values[r.maxFieldCount:]) {
+				cause += "; if every record ends with a separator, add one to the header line"
+			}
 			block.Malformed = append(block.Malformed, SkippedRecord{record.number, cause})
 		}
 	}

@@ -8,6 +8,8 @@ import (
 	"io"
 	"math"
 	"math/big"
+	"os"
+	"slices"
 	"time"
 
 	"github.com/parquet-go/parquet-go"
@@ -32,7 +34,20 @@ func (c emptyInputCodec) Decode(destination, compressed []byte) ([]byte, error) 
 	return c.Codec.Decode(destination, compressed)
 }
 
-func (t *Table) openParquet(reader io.ReaderAt, size int64) error {
+// HasParquetSignature reports whether path is a regular file that starts like a Parquet file.
+func HasParquetSignature(path string) bool {
+	if info, err := os.Stat(path); err != nil || !info.Mode().IsRegular() {
+		return false
+	}
+	file, err := os.Open(path)
+	if err != nil {
+		return false
+	}
+	defer func() { _ = file.Close() }() // It was only read.
+	return hasSignature(file, "PAR1")
+}
+
+func (t *Table) openParquet(reader io.ReaderAt, size int64, imageField string) error {
 	codecs := parquet.FileCompressionCodecs(emptyInputCodec{&parquet.Snappy}, emptyInputCodec{&parquet.Gzip},
 		emptyInputCodec{&parquet.Brotli}, emptyInputCodec{&parquet.Lz4Raw})
 	file, err := parquet.OpenFile(reader, size, codecs,
@@ -47,7 +62,9 @@ func (t *Table) openParquet(reader io.ReaderAt, size int64) error {
 	for _, column := range columns {
 		t.Header = append(t.Header, column.Name())
 	}
-	openColumn := func(field int) (columnReader, error) { return t.openParquetColumn(columns[field], zoneNames) }
+	openColumn := func(field int) (columnReader, error) {
+		return t.openParquetColumn(columns[field], zoneNames, slices.Contains(t.Header.Find(imageField), field))
+	}
 	t.ReadBlocks = func(fields []int, submit SubmitFunc) error { return t.readColumns(fields, openColumn, submit) }
 	for _, index := range listRangeIndexes(file) {
 		t.addVirtualField(index)
@@ -64,7 +81,7 @@ type parquetColumn struct {
 	convert         func(parquet.Value) Cell
 }
 
-func (t *Table) openParquetColumn(column *parquet.Column, zoneNames map[string]string) (columnReader, error) {
+func (t *Table) openParquetColumn(column *parquet.Column, zoneNames map[string]string, isImage bool) (columnReader, error) {
 	if column.Column("bytes") != nil && column.Column("path") != nil {
 		return t.openImageStruct(column)
 	}
@@ -72,8 +89,8 @@ func (t *Table) openParquetColumn(column *parquet.Column, zoneNames map[string]s
 		column = column.Columns()[0]
 	}
 	isList := column.MaxRepetitionLevel() > 0
-	if !column.Leaf() || (isList && column.Type().Kind() != parquet.Int32 && column.Type().Kind() != parquet.Int64) {
-		return nil, errors.New("has a nested type; expected numbers, strings, bytes or a list of pixels")
+	if !column.Leaf() || (isList && (!isImage || (column.Type().Kind() != parquet.Int32 && column.Type().Kind() != parquet.Int64))) {
+		return nil, errors.New("has a nested type; expected numbers, strings, bytes or, for an image, a list of pixels")
 	}
 	convertTime, err := selectTimeConverter(column, zoneNames)
 	if err != nil {
@@ -90,8 +107,8 @@ func (t *Table) openParquetColumn(column *parquet.Column, zoneNames map[string]s
 
 // openImageStruct reads the image type of Hugging Face datasets: a file's bytes, or else its path.
 func (t *Table) openImageStruct(column *parquet.Column) (columnReader, error) {
-	readBytes, bytesError := t.openParquetColumn(column.Column("bytes"), nil)
-	readPaths, pathError := t.openParquetColumn(column.Column("path"), nil)
+	readBytes, bytesError := t.openParquetColumn(column.Column("bytes"), nil, true)
+	readPaths, pathError := t.openParquetColumn(column.Column("path"), nil, false)
 	return func(cells []Cell, rowCount int) ([]Cell, error) {
 		paths, err := readPaths(nil, rowCount)
 		if err == nil {
@@ -275,6 +292,10 @@ func convertDecimal(value parquet.Value, scale int) Cell {
 		divisor := new(big.Int).Exp(big.NewInt(10), big.NewInt(int64(min(scale, maxDecimalScale))), nil)
 		if quotient, remainder := new(big.Int).QuoRem(unscaled, divisor, new(big.Int)); remainder.Sign() == 0 {
 			unscaled, scale = quotient, scale-min(scale, maxDecimalScale)
+		} else if scale <= maxDecimalScale {
+			// One rounding gives the same number as the decimal's text, which may be a code or a placeholder.
+			number, _ := new(big.Rat).SetFrac(unscaled, divisor).Float64()
+			return newFloatCell(number)
 		}
 	}
 	number, _ := unscaled.Float64()

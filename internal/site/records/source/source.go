@@ -167,7 +167,8 @@ type Options struct {
 	Revisions Revisions
 	// IsLookup selects the Patient resources of a FHIR file, not its Observations.
 	IsLookup bool
-	// ImageField, LabelField and ClassNames interpret the arrays of a NumPy file.
+	// ImageField, LabelField and ClassNames interpret the arrays of a NumPy file. In a Parquet file, only
+	// ImageField may hold lists.
 	ImageField, LabelField string
 	ClassNames             []string
 }
@@ -253,7 +254,7 @@ func (t *Table) openFormat(file *os.File, options Options) (err error) {
 		if err := checkNotVersioned(file.Name()); err != nil {
 			return err
 		}
-		return t.openParquet(file, info.Size())
+		return t.openParquet(file, info.Size(), options.ImageField)
 	case extension == ".npz":
 		return t.openNumPy(file, info.Size(), options)
 	case extension == ".json":
