@@ -11,8 +11,11 @@ import (
 
 func loadWithCategory(t *testing.T, category string) (*Schema, error) {
 	path := filepath.Join(t.TempDir(), "schema.yaml")
-	require.NoError(t, os.WriteFile(path, []byte(`{name: scans, kind: scan, one_row_per_patient: true, label: y, columns: [
-  {name: image, type: image, height: 28, width: 28}, {name: y, type: category, values: [a, "`+category+`"]}]}`), 0o600))
+	require.NoError(
+		t,
+		os.WriteFile(path, []byte(`{name: scans, kind: scan, one_row_per_patient: true, label: y, columns: [
+  {name: image, type: image, height: 28, width: 28}, {name: y, type: category, values: [a, "`+category+`"]}]}`), 0o600),
+	)
 	return Load(path)
 }
 

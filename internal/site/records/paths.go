@@ -36,7 +36,8 @@ func ExpandPatterns(patterns []string) (paths []string) {
 func isAuxiliary(path string) bool {
 	name := filepath.Base(path)
 	isPartition := strings.Contains(name, "=")
-	return (strings.HasPrefix(name, "_") && !isPartition) || strings.HasPrefix(name, ".") || strings.HasPrefix(name, "~$")
+	return (strings.HasPrefix(name, "_") && !isPartition) || strings.HasPrefix(name, ".") ||
+		strings.HasPrefix(name, "~$")
 }
 
 // listParquetFiles returns the Parquet files below path. If it cannot list them all or there are none,

@@ -48,7 +48,14 @@ func TestWideParquetDecimalIsRoundedOnce(t *testing.T) {
 	codes := schema.MustParse(`{name: codes, kind: table, patient_id: id, max_rows_per_patient: 1, label: y, columns: [
   {name: code, type: category, values: ["590.31", "0.1"]}, {name: y, type: category, values: ["0", "1"]}]}`)
 	content := encodeParquet(t, row{encode("123456789012345678000000000000000000"), encode("590310000000000000000"), 0})
-	fixture{schema: codes, name: "input.parquet", content: content}.requireResult(t, []string{"123456789012345678 590.31 0"})
+	fixture{
+		schema:  codes,
+		name:    "input.parquet",
+		content: content,
+	}.requireResult(
+		t,
+		[]string{"123456789012345678 590.31 0"},
+	)
 }
 
 func TestPostgreSQLBooleansAreRead(t *testing.T) {

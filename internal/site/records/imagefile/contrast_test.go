@@ -28,16 +28,33 @@ func TestFunctionalGroupsGiveRescaleAndWindow(t *testing.T) {
 	for _, syntax := range []string{syntaxExplicit, syntaxImplicit} {
 		w := startDICOM(syntax, "MONOCHROME2")
 		w.addSequence(0x52009229, func() {
-			w.addSequence(0x00289145, func() { w.addValue(tagRescaleIntercept, "DS", "100").addValue(tagRescaleSlope, "DS", "2") })
+			w.addSequence(
+				0x00289145,
+				func() { w.addValue(tagRescaleIntercept, "DS", "100").addValue(tagRescaleSlope, "DS", "2") },
+			)
 		}).addSequence(0x52009230, func() {
-			w.addSequence(0x00289132, func() { w.addValue(tagWindowCenter, "DS", "128").addValue(tagWindowWidth, "DS", "256") })
+			w.addSequence(
+				0x00289132,
+				func() { w.addValue(tagWindowCenter, "DS", "128").addValue(tagWindowWidth, "DS", "256") },
+			)
 		})
 		requireLevels(t, w.addSamples(), 0, 100, 200, 255)
 	}
 }
 
 func TestPaddingRangeIsOutsideOwnRange(t *testing.T) {
-	w := startDICOM(syntaxExplicit, "MONOCHROME2").addValue(tagPaddingValue, "SS", "\x00\x00").addValue(0x00280121, "SS", "\x00\xff")
+	w := startDICOM(
+		syntaxExplicit,
+		"MONOCHROME2",
+	).addValue(
+		tagPaddingValue,
+		"SS",
+		"\x00\x00",
+	).addValue(
+		0x00280121,
+		"SS",
+		"\x00\xff",
+	)
 	requireLevels(t, w.addSamples(), 0, 0, 0, 255)
 }
 

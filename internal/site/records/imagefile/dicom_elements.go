@@ -97,7 +97,8 @@ func parseAttributes(content []byte) (attributes, error) {
 		if err != nil {
 			return nil, err
 		}
-		if isMetadata || tag>>16 == imageGroup || slices.Contains([]uint32{tagPresentationShape, tagSharedGroups, tagPerFrameGroups, tagPixelData}, tag) {
+		if isMetadata || tag>>16 == imageGroup ||
+			slices.Contains([]uint32{tagPresentationShape, tagSharedGroups, tagPerFrameGroups, tagPixelData}, tag) {
 			parsed[tag] = value
 		}
 		if tag == tagPixelData {

@@ -78,7 +78,9 @@ func Decode(content []byte) (_ Scan, err error) {
 		return decodeDICOM(content)
 	}
 	if lacksPreamble(content) {
-		return Scan{}, errors.New("DICOM data without the preamble and meta header; convert the file with 'gdcmconv --raw'")
+		return Scan{}, errors.New(
+			"DICOM data without the preamble and meta header; convert the file with 'gdcmconv --raw'",
+		)
 	}
 	defer reserveDecoderMemory(content)()
 	decoded, formatName, err := decodeImage(content)

@@ -81,7 +81,11 @@ type parquetColumn struct {
 	convert         func(parquet.Value) Cell
 }
 
-func (t *Table) openParquetColumn(column *parquet.Column, zoneNames map[string]string, isImage bool) (columnReader, error) {
+func (t *Table) openParquetColumn(
+	column *parquet.Column,
+	zoneNames map[string]string,
+	isImage bool,
+) (columnReader, error) {
 	if column.Column("bytes") != nil && column.Column("path") != nil {
 		return t.openImageStruct(column)
 	}
@@ -89,7 +93,8 @@ func (t *Table) openParquetColumn(column *parquet.Column, zoneNames map[string]s
 		column = column.Columns()[0]
 	}
 	isList := column.MaxRepetitionLevel() > 0
-	if !column.Leaf() || (isList && (!isImage || (column.Type().Kind() != parquet.Int32 && column.Type().Kind() != parquet.Int64))) {
+	if !column.Leaf() ||
+		(isList && (!isImage || (column.Type().Kind() != parquet.Int32 && column.Type().Kind() != parquet.Int64))) {
 		return nil, errors.New("has a nested type; expected numbers, strings, bytes or, for an image, a list of pixels")
 	}
 	convertTime, err := selectTimeConverter(column, zoneNames)
