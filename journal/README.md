@@ -271,3 +271,8 @@ Each entry says who found the bug, how it showed, its cause, the fix, and the te
 | [table-bound-covers-structure](table-bound-covers-structure.md) | One publisher exceeded the card's bound 28 times |
 | [table-view-weakened-tests](table-view-weakened-tests.md) | Three tests of the table view had been loosened |
 | [view-coverage-after-recall](view-coverage-after-recall.md) | After a recall, versions served a view below the coverage limit |
+| [audit-checkpoint-edited-part](audit-checkpoint-edited-part.md) | The audit checkpoint missed an edit that kept a part's size and time |
+| [audit-export-after-new-pool-id](audit-export-after-new-pool-id.md) | After a new pool ID, `audit export --dir` reported authentic parts as unsigned |
+| [audit-head-pool-id](audit-head-pool-id.md) | An audit export verified under another pool ID |
+| [audit-header-edits](audit-header-edits.md) | `audit verify` accepted an edited header |
+| [audit-pool-key-after-rotation](audit-pool-key-after-rotation.md) | No `--pool-key` verified an export directory after a rotation |

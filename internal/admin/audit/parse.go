@@ -66,11 +66,16 @@ func parseEvent(line []byte, index uint64) (*protocol.Event, error) {
 	if err := json.Unmarshal(line, event); err != nil {
 		return nil, fmt.Errorf("the line is truncated or damaged: %w", err)
 	}
-	if canonical, err := json.Marshal(event); err != nil || !bytes.Equal(canonical, line) {
+	if !isCanonical(event, line) {
 		return nil, errors.New("the line was edited or reformatted")
 	}
 	if event.Index != index {
 		return nil, fmt.Errorf("the line has index %d; events were removed, added or reordered", event.Index)
 	}
 	return event, nil
+}
+
+func isCanonical(value any, line []byte) bool {
+	canonical, err := json.Marshal(value)
+	return err == nil && bytes.Equal(canonical, line)
 }

@@ -2,6 +2,7 @@ package audit
 
 import (
 	"bufio"
+	"bytes"
 	"cmp"
 	"crypto/sha256"
 	"encoding/json"
@@ -39,11 +40,9 @@ type part struct {
 
 // verifiedPart identifies the file that a checkpoint covers.
 type verifiedPart struct {
-	Head           Head
-	Size           int64
-	ModifiedTimeNs int64
-	FileDigest     digest.Digest
-	AttemptID      uint64
+	Head       Head
+	FileDigest digest.Digest
+	AttemptID  uint64
 }
 
 func getPartName(firstIndex uint64) string { return fmt.Sprintf("%012d%s", firstIndex, partSuffix) }
@@ -51,7 +50,22 @@ func getPartName(firstIndex uint64) string { return fmt.Sprintf("%012d%s", first
 func newLineScanner(input io.Reader) *bufio.Scanner {
 	lines := bufio.NewScanner(input)
 	lines.Buffer(nil, maxLineSize)
+	lines.Split(splitLines)
 	return lines
+}
+
+// splitLines is bufio.ScanLines, except that every line must end with a line feed alone, as exported.
+func splitLines(data []byte, isAtEOF bool) (advance int, line []byte, _ error) {
+	line, _, isComplete := bytes.Cut(data, []byte("\n"))
+	switch {
+	case isComplete && bytes.HasSuffix(line, []byte("\r")):
+		return 0, nil, errors.New("the line endings were converted to CRLF; copy the export in binary mode")
+	case isComplete:
+		return len(line) + 1, line, nil
+	case isAtEOF && len(data) > 0:
+		return 0, nil, errors.New("the last line is truncated or damaged: it has no line feed")
+	}
+	return 0, nil, nil
 }
 
 // readHeader returns the index of the first event, and the verified head.
@@ -60,6 +74,9 @@ func readHeader(lines *bufio.Scanner, poolVerifier *pki.PoolVerifier) (uint64, H
 	if !lines.Scan() || json.Unmarshal(lines.Bytes(), &first) != nil || first.Format != exportFormat {
 		return 0, Head{}, cmp.Or(lines.Err(), fmt.Errorf(
 			"the first line is not a header of format %q; create the file with 'cirrus audit export'", exportFormat))
+	}
+	if !isCanonical(first, lines.Bytes()) {
+		return 0, Head{}, errors.New("the first line was edited or reformatted")
 	}
 	head, err := OpenHead(first.SignedTrailHead, poolVerifier)
 	return first.FirstIndex, head, err
@@ -109,24 +126,13 @@ func (p part) readFile(consume func(io.Reader) error) (verifiedPart, error) {
 	if err != nil {
 		return verifiedPart{}, err
 	}
-	info, err := file.Stat()
-	if err != nil {
-		return verifiedPart{}, errors.Join(err, file.Close())
-	}
 	hash := sha256.New()
 	err = consume(io.TeeReader(file, hash))
-	return verifiedPart{
-		Head: p.head, Size: info.Size(), ModifiedTimeNs: info.ModTime().UnixNano(),
-		FileDigest: digest.Digest(hash.Sum(nil)),
-	}, errors.Join(err, file.Close())
+	return verifiedPart{Head: p.head, FileDigest: digest.Digest(hash.Sum(nil))}, errors.Join(err, file.Close())
 }
 
-// checkUnchanged hashes the file again only if its size or its time has changed, as after a copy.
+// checkUnchanged hashes the whole file, because an edit or a disk fault can keep its size and its time.
 func (v *verifiedPart) checkUnchanged(p part) error {
-	info, err := os.Stat(p.path)
-	if err != nil || (p.head == v.Head && info.Size() == v.Size && info.ModTime().UnixNano() == v.ModifiedTimeNs) {
-		return err
-	}
 	current, err := p.readFile(func(input io.Reader) error {
 		_, err := io.Copy(io.Discard, input)
 		return err
@@ -134,9 +140,8 @@ func (v *verifiedPart) checkUnchanged(p part) error {
 	if err != nil {
 		return err
 	}
-	if current.FileDigest != v.FileDigest {
+	if current.FileDigest != v.FileDigest || p.head != v.Head {
 		return errors.New("it was modified after it was verified, or the checkpoint belongs to another export")
 	}
-	v.ModifiedTimeNs = current.ModifiedTimeNs
 	return nil
 }

@@ -50,6 +50,9 @@ func runVerifier(
 	if err := errors.Join(check(v), opened.close()); err != nil {
 		return nil, err
 	}
+	if err := v.checkTrailPoolID(); err != nil {
+		return nil, err
+	}
 	report := v.finishReport()
 	report.ResumedEventCount = state.EventCount
 	return report, nil
@@ -66,7 +69,7 @@ func Verify(export io.Reader, poolVerifier *pki.PoolVerifier, visit func(*Releas
 // VerifyParts is Verify for the parts in directory. It copies what it verifies to progress, and ends at
 // an error of that writer.
 //
-// If checkpointDirectory is not empty, it skips the parts that an earlier call verified, and saves its
+// If checkpointDirectory is not empty, it only hashes the parts that an earlier call verified, and saves its
 // state there after each further part. That state is trusted, so only the auditor may write to it.
 func VerifyParts(
 	directory, checkpointDirectory string, poolVerifier *pki.PoolVerifier, progress io.Writer,
@@ -85,8 +88,7 @@ func VerifyParts(
 				return fmt.Errorf("part %s: %w", filepath.Base(next.path), err)
 			}
 		}
-		// This keeps the new time of a part that was copied, so that it is hashed only once.
-		return v.checkpoint.saveState(&v.verifierState)
+		return v.checkCurrentParts(parts, poolVerifier)
 	})
 }
 

@@ -189,7 +189,8 @@ func FuzzVerify(f *testing.F) {
 		}
 		edited := slices.Clone(lines)
 		edited[index] = line
-		require.Equal(t, bytes.Equal(line, lines[index]), key.verifyExport(bytes.Join(edited, []byte("\n"))) == nil)
+		export := append(bytes.Join(edited, []byte("\n")), '\n')
+		require.Equal(t, bytes.Equal(line, lines[index]), key.verifyExport(export) == nil)
 	})
 }
 

@@ -2,7 +2,9 @@ package pki
 
 import (
 	"cmp"
+	"crypto/x509"
 	"fmt"
+	"strings"
 
 	"golang.org/x/mod/sumdb/note"
 
@@ -16,11 +18,17 @@ type PoolVerifier struct {
 	profileKey      note.Verifier
 	getHistory      func() protocol.KeyHistory
 	includesRetired bool
+	// isSingleKey marks a verifier without a profile, which cannot know whether keys were rotated.
+	isSingleKey bool
 }
 
 // NewPoolVerifier returns a verifier that trusts only poolKey.
 func NewPoolVerifier(poolKey string) (*PoolVerifier, error) {
-	return newPoolVerifier(poolKey, func() protocol.KeyHistory { return nil })
+	verifier, err := newPoolVerifier(poolKey, func() protocol.KeyHistory { return nil })
+	if err == nil {
+		verifier.isSingleKey = true
+	}
+	return verifier, err
 }
 
 // LoadPoolVerifier reads only the public files of a profile directory, and writes nothing.
@@ -56,6 +64,24 @@ func (v *PoolVerifier) WithRetiredKeys() *PoolVerifier {
 	extended := *v
 	extended.includesRetired = true
 	return &extended
+}
+
+// LacksRetiredKeys reports that the verifier is meant to accept retired keys, but cannot know them.
+func (v *PoolVerifier) LacksRetiredKeys() bool { return v.includesRetired && v.isSingleKey }
+
+// GetFoundingPoolID returns the ID that the first rotation recorded, or "" if the verifier knows no rotation.
+func (v *PoolVerifier) GetFoundingPoolID() string {
+	history := v.getHistory()
+	if len(history) == 0 {
+		return ""
+	}
+	authority, err := x509.ParseCertificate(history[0].Authority)
+	if err != nil {
+		panic(err) // trustStore.parseIntroduction has parsed it.
+	}
+	// Identity.CreateGeneration starts the name with that ID.
+	poolID, _, _ := strings.Cut(authority.Subject.CommonName, " ")
+	return poolID
 }
 
 // WithPoolID returns a verifier for newPoolID unless that is empty. The founding key signs for one ID only.
