@@ -276,3 +276,15 @@ Each entry says who found the bug, how it showed, its cause, the fix, and the te
 | [audit-head-pool-id](audit-head-pool-id.md) | An audit export verified under another pool ID |
 | [audit-header-edits](audit-header-edits.md) | `audit verify` accepted an edited header |
 | [audit-pool-key-after-rotation](audit-pool-key-after-rotation.md) | No `--pool-key` verified an export directory after a rotation |
+| [comparator-thousands-read-as-decimal](comparator-thousands-read-as-decimal.md) | `>1,000` was read as 2 |
+| [csv-booleans-and-trailing-separator](csv-booleans-and-trailing-separator.md) | Ordinary CSV files lost every row |
+| [fhir-superseded-results-used](fhir-superseded-results-used.md) | Superseded FHIR results were used |
+| [fhir-values-skipped](fhir-values-skipped.md) | Some types of FHIR value were skipped |
+| [image-decoding-memory-per-core](image-decoding-memory-per-core.md) | Image decoding took 1 GiB for each core |
+| [images-black-or-wrong-contrast](images-black-or-wrong-contrast.md) | Images came out black, or with the wrong contrast |
+| [missing-applied-to-wrong-fields](missing-applied-to-wrong-fields.md) | `missing` applied to the wrong things |
+| [parquet-data-skipped-or-reinterpreted](parquet-data-skipped-or-reinterpreted.md) | Parquet parts were skipped, and lists read as digits |
+| [schema-next-line-changes-category](schema-next-line-changes-category.md) | `add-table` replaced U+0085 in a category by a space |
+| [units-ignored-or-confused](units-ignored-or-confused.md) | Units were ignored or confused |
+| [unknown-word-read-as-final](unknown-word-read-as-final.md) | An unknown status meant final, and an unknown comparator equal |
+| [workbook-formulas-and-dates](workbook-formulas-and-dates.md) | Workbook formulas were read as 0, and dates were off by years |

@@ -51,10 +51,19 @@ func (in *input) parsePatientID(cell source.Cell, file *source.Table) string {
 
 // parseKey returns the canonical form of an identifier, or "" if it is unusable or declared missing.
 func (in *input) parseKey(cell source.Cell) string {
-	if key := in.normalizeLocalKey(cell); !in.mapping.missingSet[key] && cell.Text != source.UncalculatedFormula {
+	if key := in.normalizeLocalKey(cell); !in.mapping.missingSet[key] && !isSpreadsheetError(cell) {
 		return key
 	}
 	return ""
+}
+
+// isSpreadsheetError reports whether a formula gave no value, which would merge all records that it was meant to identify.
+func isSpreadsheetError(cell source.Cell) bool {
+	switch cell.Text {
+	case source.UncalculatedFormula, "#REF!", "#VALUE!", "#NAME?", "#NUM!", "#NULL!", "#DIV/0!", "#SPILL!", "#CALC!":
+		return true
+	}
+	return false
 }
 
 // normalizeLocalKey is normalizeKey under the mapping's decimal mark.

@@ -117,7 +117,7 @@ func TestUnknownWordIsNeitherFinalNorEqual(t *testing.T) {
 	runReadCases(t, map[string]readCase{
 		"statuses": {
 			content: "id,code,value,word,y\n1,C,200,Entered in Error,0\n1,C,5,Final,0\n2,C,200,Preliminary result,0\n" +
-				"2,C,5,FINAL_RESULT,0\n3,C,200,Not final,0\n4,C,5,NULL,0\n5,C,200,9,0\n5,C,5,Auth (Verified),0\n",
+				"2,C,5,FINAL_RESULT,0\n3,C,200,Not final,0\n4,C,5,NULL,0\n4,C,5,Final\x00,0\n5,C,200,9,0\n5,C,5,Auth (Verified),0\n",
 			mapping: mapping,
 			rows:    []string{"1 5 0", "2 5 0", "3 _ 0", "4 5 0", "5 5 0"},
 			issues:  []string{"unknown_status crp 2"},
@@ -186,4 +186,9 @@ func TestRowOfUnitsConvertsValues(t *testing.T) {
 	data, _, err := fixture{schema: newValueSchema("mg/L"), content: "id,crp,y\n,mg/dL,\n1,2,0\n"}.readInput(t)
 	require.NoError(t, err)
 	knownissue.ExpectFailure(t, func(t require.TestingT) { require.NotContains(t, formatRows(data), "1 2 0") })
+}
+
+func TestSpreadsheetErrorIsNoKey(t *testing.T) {
+	fixture{schema: newValueSchema(""), content: "id,crp,y\n#REF!,5,0\n#NAME?,6,0\n#12,7,0\n"}.
+		requireResult(t, []string{"#12 7 0"}, "no_patient_id id 2")
 }

@@ -116,7 +116,7 @@ func (in *input) parseComparator(cell source.Cell) (_ quantity.Censoring, isKnow
 
 // parseStatus reads a missing cell as final.
 func (in *input) parseStatus(cell source.Cell) source.Status {
-	status := source.ParseStatus(cell.String())
+	status := source.ParseStatus(cleanText(cell.String()))
 	if status == source.StatusUnknown && in.mapping.missingSet.hasCell(cell) {
 		return source.StatusFinal
 	}
