@@ -288,3 +288,4 @@ Each entry says who found the bug, how it showed, its cause, the fix, and the te
 | [units-ignored-or-confused](units-ignored-or-confused.md) | Units were ignored or confused |
 | [unknown-word-read-as-final](unknown-word-read-as-final.md) | An unknown status meant final, and an unknown comparator equal |
 | [workbook-formulas-and-dates](workbook-formulas-and-dates.md) | Workbook formulas were read as 0, and dates were off by years |
+| [upload-memory-starvation](upload-memory-starvation.md) | Six sites' slow uploads kept every honest scan batch out |

@@ -20,6 +20,9 @@ const (
 	// site's only upload.
 	sharedMemory = 256 << 20
 	totalMemory  = 2 * sharedMemory
+	// guaranteedSiteCount sites can have an upload each, beyond totalMemory. Fewer colluders than that
+	// therefore cannot keep the others out with slow uploads.
+	guaranteedSiteCount = 16
 	// minUploadMemory makes the limits bound the length of the queue too.
 	minUploadMemory = 1 << 20
 	// busyMemory is the usage from which background work yields.
@@ -60,7 +63,8 @@ func (c *Controller) Admit(ctx context.Context, site string, size int64) (*Uploa
 	if c.usages[site] == 0 {
 		limit = (totalMemory - c.totalUsage) / 2
 	}
-	if c.usages[site]+upload.size > limit {
+	isGuaranteed := c.usages[site] == 0 && len(c.usages) < guaranteedSiteCount
+	if c.usages[site]+upload.size > limit && !isGuaranteed {
 		c.refusalCount++
 		retryAfter := minRetryAfter + rand.N(3*minRetryAfter)
 		return nil, protocol.NewOverloadError(retryAfter, "this storage node has no capacity for another upload of %s",

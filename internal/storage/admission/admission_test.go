@@ -70,7 +70,7 @@ func TestStalledLargeUploadsLeaveCapacityForOtherSites(t *testing.T) {
 				admittedCount++
 			}
 		}
-		require.Equal(t, 5, admittedCount)
+		require.Equal(t, 6, admittedCount, "each colluder has one upload")
 		_, err := controller.Admit(t.Context(), "honest", 15_700_000)
 		require.NoError(t, err)
 	})

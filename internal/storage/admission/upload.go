@@ -70,4 +70,7 @@ func (u *Upload) Release() {
 	defer c.mutex.Unlock()
 	c.totalUsage -= u.size
 	c.usages[u.site] -= u.size
+	if c.usages[u.site] == 0 {
+		delete(c.usages, u.site)
+	}
 }
