@@ -7,6 +7,7 @@ import (
 
 	"cirrus.example/cirrus/internal/base/bufferpool"
 	"cirrus.example/cirrus/internal/base/cli"
+	"cirrus.example/cirrus/internal/base/kv/pebblekv"
 	"cirrus.example/cirrus/internal/storage"
 	"cirrus.example/cirrus/internal/storage/fitter"
 )
@@ -33,7 +34,9 @@ func newStorageCommand() *cobra.Command {
 			if err != nil {
 				return errors.Join(err, listener.Close())
 			}
-			return node.Run(command.Context(), listener)
+			return pebblekv.RunInterruptibly(command.Context(), func() error {
+				return node.Run(command.Context(), listener)
+			})
 		},
 	}
 	command.Flags().StringVar(

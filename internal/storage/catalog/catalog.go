@@ -77,8 +77,8 @@ func Read[Result any](c *Catalog, query func(kv.Reader) (Result, error)) (Result
 // Subscribe returns a channel that is closed after the next copy from the ledger.
 func (c *Catalog) Subscribe() <-chan struct{} { return c.changed.Subscribe() }
 
-// IsLagging reports that no leader answers, or that the catalog is far behind it.
-func (c *Catalog) IsLagging() bool { return c.isLagging.Load() }
+// IsLagging reports that no leader answers, that the catalog is far behind it, or that its disk is full.
+func (c *Catalog) IsLagging() bool { return c.isLagging.Load() || c.index.IsBlocked() }
 
 // GetTotals summarizes the layouts.
 func (c *Catalog) GetTotals() (layoutlog.Totals, error) {

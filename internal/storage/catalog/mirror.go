@@ -18,6 +18,8 @@ import (
 
 const (
 	syncTimeout = time.Second
+	// barrierTimeout exceeds a copy in progress and the next one.
+	barrierTimeout = 5 * syncTimeout
 	// pollInterval lets one poll collect several changes under load.
 	pollInterval  = 5 * time.Millisecond
 	retryInterval = 200 * time.Millisecond
@@ -49,13 +51,16 @@ func (c *Catalog) Run(ctx context.Context) {
 // Synchronize returns nil once the catalog holds everything that the ledger had committed at
 // the time of the call. A lagging catalog fails at once, so that the caller's client fails over.
 func (c *Catalog) Synchronize(ctx context.Context) error {
-	if c.isLagging.Load() {
+	if c.IsLagging() {
 		return protocol.NewError(
 			protocol.CodeUnavailable,
-			"%s has not caught up with the ledger: it is far behind, or reaches no leader",
+			"%s has not caught up with the ledger: it is far behind, reaches no leader, or has a full disk",
 			c.client.Identity.Name,
 		)
 	}
+	// A copy that waits for a full or stalled disk observes no context.
+	ctx, cancel := context.WithTimeout(ctx, barrierTimeout)
+	defer cancel()
 	err := c.leaderBarrier.Run(ctx, func() error {
 		ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), syncTimeout)
 		defer cancel()

@@ -1,7 +1,8 @@
 // Package index is a key-value store, on Pebble, for state that a storage node can rebuild.
 //
 // It holds the result of a prefix of its updates, or nothing: a crash may lose the last updates,
-// and any corruption empties it. Neither corruption nor a full disk stops the process.
+// and any corruption empties it. Neither corruption nor a full disk stops the process. On a full
+// disk, it opens and serves reads, and refuses updates.
 package index
 
 import (
@@ -33,6 +34,7 @@ type Index struct {
 	adjustOptions   func(*pebble.Options)
 	fileSystem      *pebblekv.RetryingFS
 	isCorrupt       atomic.Bool
+	isReadOnly      atomic.Bool
 	isSyncScheduled atomic.Bool
 
 	// databaseMutex is held exclusively only to replace or close database.
@@ -57,6 +59,10 @@ func openWithOptions(directory, label string, adjustOptions func(*pebble.Options
 		fileSystem: &pebblekv.RetryingFS{FS: vfs.Default},
 	}
 	index.adjustOptions = adjustOptions
+	if !index.canOpenForWriting() {
+		slog.Warn("the index is read-only until its disk takes writes", "directory", directory)
+		return index, index.openReadOnly()
+	}
 	if err := index.openDatabase(); err != nil {
 		slog.Warn("the index is unusable and will be rebuilt", "directory", directory, "error", err)
 		return index, index.recreateDatabase()
@@ -67,6 +73,7 @@ func openWithOptions(directory, label string, adjustOptions func(*pebble.Options
 func (i *Index) openDatabase() (err error) {
 	options := &pebble.Options{
 		FS:                 i.fileSystem,
+		ReadOnly:           i.isReadOnly.Load(),
 		CacheSize:          blockCacheSize,
 		Logger:             quietLogger{pebble.DefaultLogger},
 		FormatMajorVersion: pebble.FormatTableFormatV6, // The first version with checksummed table footers.
@@ -90,7 +97,11 @@ func (i *Index) recreateDatabase() error {
 		i.database = nil
 	}
 	err := os.RemoveAll(i.directory)
+	if err == nil && !i.canOpenForWriting() {
+		err = ErrDiskFull
+	}
 	if err == nil {
+		i.isReadOnly.Store(false)
 		err = i.openDatabase()
 	}
 	i.isCorrupt.Store(err != nil)
@@ -137,8 +148,9 @@ func Read[Result any](index *Index, query func(kv.Reader) (Result, error)) (resu
 }
 
 // Update applies the writes of change atomically, unless it fails. They become durable shortly
-// after Update returns.
+// after Update returns. On a full disk, it discards them and returns ErrDiskFull.
 func (i *Index) Update(change func(kv.ReadWriter) error) error {
+	i.reopenForWriting()
 	return i.useDatabase(func() error {
 		i.updateMutex.Lock()
 		defer i.updateMutex.Unlock()
@@ -147,6 +159,9 @@ func (i *Index) Update(change func(kv.ReadWriter) error) error {
 		transaction := pebblekv.NewWriter(batch, panicOnError)
 		if err := change(transaction); err != nil || batch.Empty() {
 			return err
+		}
+		if i.isReadOnly.Load() || !i.hasSpace() {
+			return ErrDiskFull
 		}
 		i.continuity.RecordUpdate(transaction)
 		if !i.isSyncScheduled.Swap(true) {

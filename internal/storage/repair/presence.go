@@ -2,10 +2,12 @@ package repair
 
 import (
 	"context"
+	"errors"
 	"slices"
 	"sync"
 	"time"
 
+	"cirrus.example/cirrus/internal/storage/index"
 	"cirrus.example/cirrus/internal/storage/periodic"
 )
 
@@ -32,7 +34,11 @@ func (s *Service) loadPresenceCursor() error {
 		return nil
 	}
 	// The catalog was deleted, and after a restore its revisions may name other layouts.
-	return s.disk.SetCheckedRevision(0, s.presence.lossCount)
+	// On a full disk, savePresenceCursor replaces the value later.
+	if err := s.disk.SetCheckedRevision(0, s.presence.lossCount); !errors.Is(err, index.ErrDiskFull) {
+		return err
+	}
+	return nil
 }
 
 // savePresenceCursor saves each value one interval late, by when the catalog has synced its layouts.

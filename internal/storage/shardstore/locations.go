@@ -44,9 +44,10 @@ func makeKey(attempt protocol.Attempt) []byte {
 // readIndex runs query, and again after a recovery if the index turns out to be corrupt.
 func readIndex[Result any](s *Store, query func(kv.Reader) (Result, error)) (Result, error) {
 	isPopulated := s.indexedEnd.Load().Segment != 0
+	isBehind := s.isIndexBehind.Load()
 	result, err := index.Read(s.index, func(store kv.Reader) (Result, error) {
 		result, err := query(store)
-		if err != nil && isPopulated && getSummary(store).End.Segment == 0 {
+		if err != nil && (isBehind || (isPopulated && getSummary(store).End.Segment == 0)) {
 			err = errIndexBehind
 		}
 		return result, err
@@ -76,11 +77,13 @@ func (s *Store) findLocation(attempt protocol.Attempt) (location, error) {
 
 // recoverIndex indexes every record beyond the index's end. The caller holds writeMutex.
 func (s *Store) recoverIndex() error {
-	if s.indexRemainder() == nil {
-		return nil
+	err := s.indexRemainder()
+	if err != nil {
+		// The first pass may have found corruption, which empties the index.
+		err = s.indexRemainder()
 	}
-	// The first pass may have found corruption, which empties the index.
-	return s.indexRemainder()
+	s.isIndexBehind.Store(err != nil)
+	return err
 }
 
 func (s *Store) indexRemainder() error {
@@ -160,9 +163,15 @@ func (s *Store) Delete(attempt protocol.Attempt) error {
 	return s.deleteIf(attempt, func(location) bool { return true })
 }
 
-func (s *Store) deleteIf(attempt protocol.Attempt, isSelected func(location) bool) error {
+func (s *Store) deleteIf(attempt protocol.Attempt, isSelected func(location) bool) (err error) {
 	s.writeMutex.Lock()
 	defer s.writeMutex.Unlock()
+	storedBytes := s.storedBytes.Load()
+	defer func() {
+		if err != nil {
+			s.storedBytes.Store(storedBytes)
+		}
+	}()
 	return s.index.Update(func(store kv.ReadWriter) error {
 		found, isFound := decodeFixed[location](store.Get(makeKey(attempt)))
 		if !isFound || !isSelected(found) {

@@ -38,6 +38,8 @@ type Store struct {
 	storedBytes atomic.Int64
 	lossCount   atomic.Int64
 	verifyMutex sync.Mutex
+	// isIndexBehind is set while the segments may hold records that the index could not take.
+	isIndexBehind atomic.Bool
 
 	queueMutex sync.Mutex
 	nextGroup  *writeGroup
@@ -75,7 +77,8 @@ func Open(directory string) (*Store, error) {
 	if err == nil {
 		err = store.VerifySegments()
 	}
-	if err != nil {
+	// The indexed shards are served meanwhile.
+	if err != nil && !errors.Is(err, index.ErrDiskFull) {
 		return nil, errors.Join(err, store.Close())
 	}
 	return store, nil
@@ -114,6 +117,11 @@ func (s *Store) joinGroup(added record, shard []byte) (group *writeGroup, isFirs
 }
 
 func (s *Store) commitGroup(group *writeGroup) error {
+	if s.isIndexBehind.Load() {
+		if err := s.recoverIndex(); err != nil {
+			return err
+		}
+	}
 	if err := s.prepareSegment(); err != nil {
 		return fmt.Errorf("create a segment in %s: %w", s.directory, err)
 	}

@@ -76,6 +76,8 @@ func (fs *RetryingFS) retryWhileFull(operation func() error) error {
 		if attempt == 0 {
 			fs.blockedCount.Add(1)
 			defer fs.blockedCount.Add(-1)
+			processBlockedCount.Add(1)
+			defer processBlockedCount.Add(-1)
 		}
 		if attempt%100 == 0 {
 			slog.Error("the disk is full; writes wait until space is freed", "error", err.Error())

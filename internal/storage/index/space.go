@@ -1,0 +1,56 @@
+package index
+
+import (
+	"fmt"
+	"path/filepath"
+
+	"cirrus.example/cirrus/internal/base/durable"
+	"cirrus.example/cirrus/internal/protocol"
+)
+
+// minFreeSpace holds the log and the table of the memtables that Pebble may have to flush.
+const minFreeSpace = 16 << 20
+
+// ErrDiskFull means that an update was not applied, and can be repeated once space is freed.
+var ErrDiskFull error = protocol.NewError(protocol.CodeUnavailable, "this node's disk is full")
+
+// IsBlocked reports whether a write to the index is waiting for space.
+func (i *Index) IsBlocked() bool { return i.fileSystem.IsBlocked() }
+
+// hasSpace lets an update fail before Pebble starts a write, which could only wait.
+func (i *Index) hasSpace() bool {
+	usage, err := i.fileSystem.GetDiskUsage(filepath.Dir(i.directory))
+	return !i.IsBlocked() && (err != nil || usage.AvailBytes >= minFreeSpace)
+}
+
+// canOpenForWriting also writes a file, because the free space does not reflect a quota.
+func (i *Index) canOpenForWriting() bool {
+	return i.hasSpace() && durable.MakeDirectory(i.directory) == nil &&
+		durable.WriteFile(filepath.Join(i.directory, "probe"), []byte{0}) == nil
+}
+
+// reopenForWriting replaces a read-only database once the disk has space.
+func (i *Index) reopenForWriting() {
+	if !i.isReadOnly.Load() || !i.canOpenForWriting() {
+		return
+	}
+	i.databaseMutex.Lock()
+	defer i.databaseMutex.Unlock()
+	if !i.isReadOnly.Swap(false) || i.database == nil {
+		return
+	}
+	_ = i.database.Close() // A read-only database has nothing to save.
+	if i.openDatabase() != nil {
+		i.isCorrupt.Store(true)
+	}
+}
+
+// openReadOnly never discards the content, since the disk could not take a new database.
+func (i *Index) openReadOnly() error {
+	i.isReadOnly.Store(true)
+	if err := i.openDatabase(); err != nil {
+		return fmt.Errorf("%s is not writable or has under %d MiB free, and holds no usable index: %w",
+			i.directory, minFreeSpace>>20, err)
+	}
+	return nil
+}

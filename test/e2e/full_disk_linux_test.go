@@ -1,0 +1,81 @@
+package e2e
+
+import (
+	"context"
+	"os/exec"
+	"path/filepath"
+	"strconv"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+	"golang.org/x/sys/unix"
+
+	"cirrus.example/cirrus/internal/admin/localcluster"
+	"cirrus.example/cirrus/internal/protocol"
+	"cirrus.example/cirrus/internal/transport/rpc"
+)
+
+// A file size limit of zero fails every write as a full disk does, and needs no privilege.
+func setFileSizeLimit(t *testing.T, pid int, isFull bool) {
+	var limit unix.Rlimit
+	require.NoError(t, unix.Getrlimit(unix.RLIMIT_FSIZE, &limit))
+	if isFull {
+		limit.Cur = 0
+	}
+	require.NoError(t, unix.Prlimit(pid, unix.RLIMIT_FSIZE, &limit, nil))
+}
+
+// startOnFullDisk returns the process ID, and a channel that is closed when the process exits.
+func startOnFullDisk(t *testing.T, node *localcluster.Process) (int, <-chan struct{}) {
+	command := exec.Command("sh", "-c", `ulimit -S -f 0; exec "$@"`, "sh",
+		filepath.Join(binaryDirectory, "cirrus"), string(node.Role), "--dir", node.Directory)
+	require.NoError(t, command.Start())
+	exited := make(chan struct{})
+	go func() {
+		_ = command.Wait()
+		close(exited)
+	}()
+	t.Cleanup(func() {
+		_ = command.Process.Kill()
+		<-exited
+	})
+	return command.Process.Pid, exited
+}
+
+func TestStorageNodesServeAfterARestartOnFullDisks(t *testing.T) {
+	t.Parallel()
+	a := startTrainedAlliance(t)
+	version := strconv.FormatInt(a.publishBatch(t, "site-1", "before").Version, 10)
+	a.waitUntilHealthy(t)
+	local, err := localcluster.Open(a.directory)
+	require.NoError(t, err)
+	var pids []int
+	for _, node := range local.ListProcesses(protocol.RoleStorage) {
+		require.NoError(t, node.Stop())
+		pid, _ := startOnFullDisk(t, node)
+		pids = append(pids, pid)
+	}
+	a.runAs("reader", "pool", "pull", "--table", "labs", "--view", "published", "--version", version,
+		"--output", t.TempDir()).requireExitStatus(t, 0)
+
+	// The catalogs cannot take the recall, so each node must refuse a read of the latest version.
+	a.runAsOperator(t, "recall", "--site", "site-1", "--release-id", "before", "--reason", "test")
+	reader, err := rpc.OpenClient(a.getPath("reader"))
+	require.NoError(t, err)
+	defer reader.Close()
+	address := local.ListProcesses(protocol.RoleStorage)[0].Address
+	require.EventuallyWithT(t, func(collect *assert.CollectT) {
+		ctx, cancel := context.WithTimeout(t.Context(), 30*time.Second)
+		defer cancel()
+		_, err := rpc.Call(ctx, reader, address, protocol.GetLatest, protocol.LatestRequest{})
+		require.ErrorContains(collect, err, "has not caught up")
+	}, time.Minute, 100*time.Millisecond)
+
+	for _, pid := range pids {
+		setFileSizeLimit(t, pid, false)
+	}
+	a.waitUntilHealthy(t)
+	a.publishBatch(t, "site-2", "after")
+}
