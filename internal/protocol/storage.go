@@ -166,6 +166,8 @@ type StorageHealth struct {
 	IsWritable bool `json:"is_writable"`
 	// IsLagging means that the node reaches no leader, or is far behind it.
 	IsLagging bool `json:"is_lagging,omitempty"`
+	// HasSpareCapacity means that the node has lately kept no upload waiting.
+	HasSpareCapacity bool `json:"has_spare_capacity,omitempty"`
 	// UnwritableNodes lists the storage nodes that do not take this node's shards.
 	UnwritableNodes []string `json:"unwritable_nodes,omitempty"`
 	// FitFailures maps a table to the error with which this node's fits of it keep failing.

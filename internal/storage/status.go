@@ -18,6 +18,7 @@ func (n *Node) getHealth(context.Context, protocol.Peer, protocol.Empty) (protoc
 func (n *Node) describeHealth() protocol.StorageHealth {
 	health := n.store.GetHealth()
 	health.IsLagging = n.catalog.IsLagging() || !n.fitter.HasPlans()
+	health.HasSpareCapacity = n.ingest.HasSpareCapacity()
 	health.FitFailures = n.fitter.GetFailures()
 	return health
 }

@@ -47,7 +47,7 @@ type Service struct {
 
 // New returns a service that has seen no upload.
 func New(config Config) *Service {
-	return &Service{
+	s := &Service{
 		name:        config.Client.Identity.Name,
 		client:      config.Client,
 		members:     config.Members,
@@ -59,6 +59,8 @@ func New(config Config) *Service {
 		inspections: newInspectionCache(),
 		compressors: newLRU[compressorKey, *batchfile.Compressor](maxCompressorCount),
 	}
+	s.progress.havePeersSpareCapacity = s.havePeersSpareCapacity
+	return s
 }
 
 // RegisterRoutes serves uploads.

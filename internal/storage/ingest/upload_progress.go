@@ -15,8 +15,11 @@ const firstProgressDelay = 50 * time.Millisecond
 // uploadProgress tells the sites whose uploads wait that this node is busy, and has not failed.
 // Otherwise they would send copies to other nodes, which multiplies an overload. The evidence is that
 // the node registers other uploads, so one that is cut off from its peers or the leader stays silent.
+// So does a node that is slow while most others are not.
 type uploadProgress struct {
-	lastRegistration atomic.Pointer[time.Time]
+	lastRegistration, lastLongWait atomic.Pointer[time.Time]
+	// havePeersSpareCapacity may be nil.
+	havePeersSpareCapacity func() bool
 }
 
 func (p *uploadProgress) recordRegistration() { p.lastRegistration.Store(new(time.Now())) }
@@ -32,16 +35,23 @@ func (p *uploadProgress) startReports(writer http.ResponseWriter) (stop func()) 
 	var mutex sync.Mutex
 	var timer *time.Timer
 	isStopped := false
+	startTime := time.Now()
 	// Most uploads end before the first report, and so start no goroutine.
 	report := func() {
 		mutex.Lock()
 		defer mutex.Unlock()
-		switch {
-		case isStopped:
-		case p.isRegistering():
+		if isStopped {
+			return
+		}
+		wait := time.Since(startTime)
+		if wait >= maxPromptWait {
+			p.lastLongWait.Store(new(time.Now()))
+		}
+		isSlowerThanPeers := wait >= minSlowWait && p.havePeersSpareCapacity != nil && p.havePeersSpareCapacity()
+		if p.isRegistering() && !isSlowerThanPeers {
 			writer.WriteHeader(http.StatusProcessing)
 			timer.Reset(protocol.UploadProgressValidity / 2)
-		default:
+		} else {
 			timer.Reset(firstProgressDelay)
 		}
 	}
