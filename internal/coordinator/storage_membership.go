@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"cirrus.example/cirrus/internal/coordinator/ledger"
+	"cirrus.example/cirrus/internal/format/erasure"
 	"cirrus.example/cirrus/internal/protocol"
 )
 
@@ -21,7 +22,8 @@ func (s *Server) changeStorageNodes(
 	return proposeCommand(ctx, s, peer, ledger.ChangeStorageNodes(change))
 }
 
-// checkRemainingMajority refuses to remove a storage node that answers, unless most of the others do.
+// checkRemainingMajority refuses to remove a storage node that answers, unless most of the others do,
+// and suffice for a write without one of them.
 // Removing a silent node never makes the rest worse off.
 func (s *Server) checkRemainingMajority(ctx context.Context, change protocol.StorageChange) error {
 	if len(change.Remove) == 0 {
@@ -30,7 +32,8 @@ func (s *Server) checkRemainingMajority(ctx context.Context, change protocol.Sto
 	if err := s.replica.WaitForReadIndex(ctx); err != nil {
 		return err
 	}
-	targets := protocol.MergeNodes(readLocal(s, ledger.GetDirectory).GetTargetNodes(), change.Add)
+	directory := readLocal(s, ledger.GetDirectory)
+	targets := protocol.MergeNodes(directory.GetTargetNodes(), change.Add)
 	survey := s.surveyNodes(ctx)
 	var removesAnsweringNode bool
 	var remainingCount int
@@ -52,6 +55,13 @@ func (s *Server) checkRemainingMajority(ctx context.Context, change protocol.Sto
 		return protocol.NewError(protocol.CodeConflict,
 			"the removal leaves no reachable majority of the %d other storage nodes; first start or remove %v",
 			remainingCount, silentNames)
+	}
+	// Until a migration ends, a new file must survive a minority of all holders, on the remaining nodes alone.
+	holderCount := len(protocol.MergeNodes(directory.StorageNodes, directory.NextStorageNodes))
+	if removesAnsweringNode && remainingCount > 2 && erasure.GetFaultCount(holderCount) >= remainingCount-1 {
+		return protocol.NewError(protocol.CodeConflict,
+			"while %d storage nodes hold shards, each publish would need all %d that remain; "+
+				"remove one node at a time, and wait until its migration has finished", holderCount, remainingCount)
 	}
 	// The survey also finds every node silent if the caller has gone.
 	return ctx.Err()

@@ -30,12 +30,11 @@ func (f fitterNode) StoreFile(
 }
 
 func (f fitterNode) CanStore() bool {
-	plan := f.node.store.PlanWrite()
-	return plan.WritableCount > plan.FaultCount
+	return f.node.store.PlanWrite().AllowsWrite()
 }
 
 func (f fitterNode) selectNode(table string) string {
-	return f.node.findNodeForTable(table, f.node.store.PlanWrite().FaultCount+1)
+	return f.node.findNodeForTable(table, f.node.store.PlanWrite().GetMinWriteCount())
 }
 
 func (f fitterNode) IsResponsible(table string) bool { return f.selectNode(table) == f.node.name }

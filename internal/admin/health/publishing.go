@@ -141,7 +141,11 @@ func (o *observation) getWriteTargets() []protocol.Node {
 }
 
 func (o *observation) getMinWritableCount() int {
-	return erasure.GetWriteFaultCount(len(o.getWriteTargets()), len(o.membership.StorageNodes)) + 1
+	targetCount := len(o.getWriteTargets())
+	return erasure.GetMinWriteCount(
+		targetCount,
+		erasure.GetWriteFaultCount(targetCount, len(o.membership.StorageNodes)),
+	)
 }
 
 // countRedundantWriters returns how many more storage nodes can fail while one can still store a batch,

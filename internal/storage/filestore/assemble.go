@@ -3,6 +3,7 @@ package filestore
 import (
 	"context"
 	"errors"
+	"math"
 	"slices"
 	"time"
 
@@ -18,6 +19,13 @@ import (
 const (
 	minHedgeDelay     = 100 * time.Millisecond
 	hedgeDelayPerByte = 50 * time.Nanosecond
+)
+
+// A background download is hedged only if under minBackgroundProgress bytes of its file arrive in
+// backgroundHedgeDelay. On a saturated link, a hedge would delay every other download.
+const (
+	backgroundHedgeDelay  = 2 * time.Second
+	minBackgroundProgress = 16 << 10
 )
 
 // LoadFile assembles a committed file, bypassing the cache.
@@ -40,8 +48,30 @@ func (s *Store) LoadFile(ctx context.Context, fileDigest digest.Digest) (filecac
 }
 
 // AssembleFile returns the file of layout as it is stored, which the caller must release.
-func (s *Store) AssembleFile(ctx context.Context, layout *protocol.Layout) (file StoredFile, err error) {
-	shards, err := s.fetchShards(ctx, layout)
+func (s *Store) AssembleFile(ctx context.Context, layout *protocol.Layout) (StoredFile, error) {
+	ctx, cancel := context.WithTimeout(ctx, ShardTimeout)
+	defer cancel()
+	hedgeDelay := minHedgeDelay + hedgeDelayPerByte*time.Duration(layout.FileSize)
+	return s.restoreFile(ctx, layout, new(Progress), hedgePolicy{hedgeDelay, math.MaxInt64})
+}
+
+// AssembleWithIdleTimeout is AssembleFile for a caller that can wait while bytes arrive.
+func (s *Store) AssembleWithIdleTimeout(ctx context.Context, layout *protocol.Layout) (StoredFile, error) {
+	ctx, progress, stop := WithIdleTimeout(ctx)
+	defer stop()
+	return s.restoreFile(ctx, layout, progress, hedgePolicy{backgroundHedgeDelay, minBackgroundProgress})
+}
+
+// hedgePolicy requests one more shard after each interval in which under minByteCount bytes arrive.
+type hedgePolicy struct {
+	interval     time.Duration
+	minByteCount int64
+}
+
+func (s *Store) restoreFile(
+	ctx context.Context, layout *protocol.Layout, progress *Progress, policy hedgePolicy,
+) (file StoredFile, err error) {
+	shards, err := s.fetchShards(ctx, layout, progress, policy)
 	if err == nil {
 		file.Digest = layout.FileDigest
 		file.size = layout.FileSize
@@ -78,29 +108,31 @@ func (s *Store) rankShards(layout *protocol.Layout) []int {
 }
 
 // fetchShards returns DataShardCount verified shards at their indexes, and nil for the others.
-func (s *Store) fetchShards(ctx context.Context, layout *protocol.Layout) ([][]byte, error) {
-	ctx, cancel := context.WithTimeout(ctx, ShardTimeout)
-	defer cancel()
+func (s *Store) fetchShards(
+	ctx context.Context, layout *protocol.Layout, progress *Progress, policy hedgePolicy,
+) ([][]byte, error) {
 	order := s.rankShards(layout)
 	requestedCount := 0
 	results := make(chan shardResult, len(order))
 	requestNext := func() {
 		if requestedCount < len(order) {
-			go func(shardIndex int) { results <- s.fetchShard(ctx, layout, shardIndex) }(order[requestedCount])
+			go func(shardIndex int) { results <- s.fetchShard(ctx, layout, shardIndex, progress) }(
+				order[requestedCount],
+			)
 			requestedCount++
 		}
 	}
 	for range layout.DataShardCount {
 		requestNext()
 	}
-	hedge := time.NewTicker(minHedgeDelay + hedgeDelayPerByte*time.Duration(layout.FileSize))
+	hedge := time.NewTicker(policy.interval)
 	defer hedge.Stop()
 
 	shards := make([][]byte, len(layout.Nodes))
 	var failures []error
 	for receivedCount := 0; receivedCount < layout.DataShardCount; {
 		if len(order)-len(failures) < layout.DataShardCount || ctx.Err() != nil {
-			return nil, errors.Join(append(failures, ctx.Err())...)
+			return nil, errors.Join(append(failures, context.Cause(ctx))...)
 		}
 		select {
 		case result := <-results:
@@ -111,6 +143,9 @@ func (s *Store) fetchShards(ctx context.Context, layout *protocol.Layout) ([][]b
 			}
 			failures = append(failures, result.err)
 		case <-hedge.C:
+			if progress.byteCount.Swap(0) >= policy.minByteCount {
+				continue
+			}
 		}
 		requestNext()
 	}
@@ -130,8 +165,13 @@ func (s *Store) VerifyLocalShard(layout *protocol.Layout, shardIndex int) bool {
 	return err == nil
 }
 
-func (s *Store) fetchShard(ctx context.Context, layout *protocol.Layout, shardIndex int) shardResult {
-	shard, err := s.peers.getPeer(layout.Nodes[shardIndex]).GetShard(ctx, layout, shardIndex)
+func (s *Store) fetchShard(
+	ctx context.Context,
+	layout *protocol.Layout,
+	shardIndex int,
+	progress *Progress,
+) shardResult {
+	shard, err := s.peers.getPeer(layout.Nodes[shardIndex]).GetShard(ctx, layout, shardIndex, progress)
 	if err != nil && layout.Nodes[shardIndex] == s.name {
 		s.onUnreadable(layout, err)
 	}

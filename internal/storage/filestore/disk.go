@@ -4,8 +4,10 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"os"
 	"path/filepath"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -30,6 +32,8 @@ const (
 	segmentCheckInterval = 5 * time.Second
 	// diskStallTimeout is the age of a write at which the node stops taking more.
 	diskStallTimeout = 5 * time.Second
+	// stallProbeInterval bounds the time in which a stall is noticed without a shard write.
+	stallProbeInterval = 2 * time.Second
 )
 
 // errSlotConflict means that a node already holds another shard of the same attempt.
@@ -50,6 +54,8 @@ type Disk struct {
 	failure error
 	space   protocol.DiskSpace
 	writes  map[protocol.Attempt]*shardWrite
+	// probeStartTime is nil unless probeForStall is writing.
+	probeStartTime atomic.Pointer[time.Time]
 }
 
 // shardWrite is one or more concurrent writes of the same shard.
@@ -168,10 +174,13 @@ func (d *Disk) CheckWritable() error {
 func (d *Disk) checkReserve() error {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
+	probeStartTime := d.probeStartTime.Load()
+	isStalled := probeStartTime != nil && time.Since(*probeStartTime) > diskStallTimeout
 	for _, write := range d.writes {
-		if time.Since(write.startTime) > diskStallTimeout {
-			return fmt.Errorf("a write to %s has taken over %s", d.directory, diskStallTimeout)
-		}
+		isStalled = isStalled || time.Since(write.startTime) > diskStallTimeout
+	}
+	if isStalled {
+		return fmt.Errorf("a write to %s has taken over %s", d.directory, diskStallTimeout)
 	}
 	return d.failure
 }
@@ -190,6 +199,22 @@ func (d *Disk) monitorDisk(ctx context.Context) {
 		}
 		return d.CheckWritable()
 	})
+}
+
+func (d *Disk) monitorStalls(ctx context.Context) {
+	periodic.Run(ctx, "the stall probe", stallProbeInterval, func(context.Context) error { return d.probeForStall() })
+}
+
+// probeForStall syncs one byte. A fit blocks on a stalled disk before it writes any shard.
+func (d *Disk) probeForStall() error {
+	d.probeStartTime.Store(new(time.Now()))
+	defer d.probeStartTime.Store(nil)
+	file, err := os.OpenFile(filepath.Join(d.directory, "stall-probe"), os.O_WRONLY|os.O_CREATE, 0o600)
+	if err != nil {
+		return err
+	}
+	_, err = file.Write([]byte{0})
+	return errors.Join(err, file.Sync(), file.Close())
 }
 
 func (d *Disk) monitorSegments(ctx context.Context) {

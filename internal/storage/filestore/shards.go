@@ -9,7 +9,6 @@ import (
 	"io"
 	"io/fs"
 	"net/http"
-	"strconv"
 	"time"
 
 	"cirrus.example/cirrus/internal/base/bufferpool"
@@ -24,7 +23,7 @@ import (
 const (
 	// MaxShardSize is above the file of the largest batch.
 	MaxShardSize = 128 << 20
-	// ShardTimeout bounds one transfer of a shard.
+	// ShardTimeout bounds one transfer of a shard, or the idle time of a background download.
 	ShardTimeout = 10 * time.Second
 )
 
@@ -98,11 +97,13 @@ func (p *Peer) putShardByRequest(
 }
 
 // GetShard returns the peer's shard, verified against layout, in a buffer from package bufferpool.
-func (p *Peer) GetShard(ctx context.Context, layout *protocol.Layout, shardIndex int) (shard []byte, err error) {
+func (p *Peer) GetShard(
+	ctx context.Context, layout *protocol.Layout, shardIndex int, progress *Progress,
+) (shard []byte, err error) {
 	if p.disk != nil {
 		shard, err = p.disk.Get(layout.Attempt)
 	} else {
-		shard, err = p.downloadShard(ctx, layout)
+		shard, err = p.downloadShard(ctx, layout, progress)
 	}
 	if err == nil {
 		err = erasure.VerifyShard(layout, shardIndex, shard)
@@ -113,14 +114,12 @@ func (p *Peer) GetShard(ctx context.Context, layout *protocol.Layout, shardIndex
 	return shard, nil
 }
 
-func (p *Peer) downloadShard(ctx context.Context, layout *protocol.Layout) ([]byte, error) {
+func (p *Peer) downloadShard(ctx context.Context, layout *protocol.Layout, progress *Progress) ([]byte, error) {
 	response, err := p.sendShardRequest(ctx, http.MethodGet, layout.Attempt, nil, nil)
 	if err != nil {
 		return nil, err
 	}
-	shard := bufferpool.Get(erasure.GetShardSize(layout))
-	_, err = io.ReadFull(response.Body, shard)
-	return shard, errors.Join(err, response.Body.Close())
+	return progress.ReadShard(response.Body, erasure.GetShardSize(layout))
 }
 
 // ParseAttempt returns the attempt in the path of a request for a shard.
@@ -173,8 +172,6 @@ func (s *Store) serveShard(writer http.ResponseWriter, request *http.Request, _ 
 		return refusal
 	}
 	defer bufferpool.Put(shard)
-	writer.Header().Set("Content-Type", "application/octet-stream")
-	writer.Header().Set("Content-Length", strconv.Itoa(len(shard)))
-	_, _ = writer.Write(shard) // The caller detects an incomplete response.
+	WriteShardResponse(writer, shard)
 	return nil
 }

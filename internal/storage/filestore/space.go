@@ -23,6 +23,9 @@ func (s *Store) listFullNodes() []string {
 	return s.listDisks(func(space protocol.DiskSpace) bool { return space.IsFull })
 }
 
+// HasFullNodes reports whether any target node takes no new file for lack of space.
+func (s *Store) HasFullNodes() bool { return len(s.listFullNodes()) > 0 }
+
 // IsSpaceLow reports whether any target node is low on disk space.
 func (s *Store) IsSpaceLow() bool {
 	return len(s.listDisks(func(space protocol.DiskSpace) bool { return space.IsLow })) > 0
@@ -32,7 +35,7 @@ func (s *Store) IsSpaceLow() bool {
 func (s *Store) checkSpace() error {
 	nodeCount := len(s.members.GetSnapshot().GetTargetNodes())
 	fullNodes := s.listFullNodes()
-	if nodeCount-len(fullNodes) > erasure.GetFaultCount(nodeCount) {
+	if len(fullNodes) <= erasure.GetFaultCount(nodeCount) {
 		return nil
 	}
 	return protocol.NewError(protocol.CodeStorageFull,
@@ -44,9 +47,9 @@ func (s *Store) getWriteProblem(context.Context, protocol.Peer, protocol.Empty) 
 	if err := s.checkSpace(); err != nil {
 		return protocol.ConvertError(err).Message, nil
 	}
-	if plan := s.PlanWrite(); plan.WritableCount <= plan.FaultCount {
+	if plan := s.PlanWrite(); !plan.AllowsWrite() {
 		return fmt.Sprintf("%d of %d storage nodes are writable, and a batch needs %d; tell the operator",
-			plan.WritableCount, len(plan.Nodes), plan.FaultCount+1), nil
+			plan.WritableCount, len(plan.Nodes), plan.GetMinWriteCount()), nil
 	}
 	if s.catalog.IsLagging() {
 		return "the storage nodes that answer do not follow the ledger; tell the operator", nil

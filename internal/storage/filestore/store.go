@@ -57,7 +57,7 @@ func (s *Store) RegisterRoutes(router *rpc.Router) {
 
 // Run monitors the disk and the other nodes until ctx ends.
 func (s *Store) Run(ctx context.Context) {
-	periodic.RunAll(ctx, s.peers.monitorPeers, s.disk.monitorDisk, s.disk.monitorSegments)
+	periodic.RunAll(ctx, s.peers.monitorPeers, s.disk.monitorDisk, s.disk.monitorStalls, s.disk.monitorSegments)
 }
 
 // GetPeer returns the named storage node, which may be this one.

@@ -29,6 +29,8 @@ type WritePlan struct {
 	DataShardCount int
 	// FaultCount is the number of nodes whose loss the file must survive.
 	FaultCount int
+	// exhaustedCount is the number of nodes that answer, but have used up their reserve.
+	exhaustedCount int
 }
 
 // PlanWrite plans a new file.
@@ -36,6 +38,18 @@ func (s *Store) PlanWrite() WritePlan { return s.planWithout(s.listFullNodes()) 
 
 // PlanReencoding also uses the reserve of full disks.
 func (s *Store) PlanReencoding() WritePlan { return s.planWithout(nil) }
+
+// PlanRewrite is PlanReencoding for a file whose shards are on holders. Another full node would free
+// nothing in return for its reserve, so it takes a shard only if a migration cannot do without.
+func (s *Store) PlanRewrite(previous *protocol.Layout, holders []string) WritePlan {
+	plan := s.planWithout(slices.DeleteFunc(s.listFullNodes(), func(name string) bool {
+		return slices.Contains(holders, name)
+	}))
+	if !plan.AllowsWrite() && previous.Epoch < plan.Epoch {
+		return s.PlanReencoding()
+	}
+	return plan
+}
 
 // planWithout shrinks the data shard count until the other writable nodes make up a quorum.
 func (s *Store) planWithout(fullNodes []string) WritePlan {
@@ -47,17 +61,33 @@ func (s *Store) planWithout(fullNodes []string) WritePlan {
 			plan.WritableCount++
 		}
 	}
+	for _, name := range s.listFullNodes() {
+		if s.peers.getPeer(name).IsUnwritable() {
+			plan.exhaustedCount++
+		}
+	}
 	plan.FaultCount = erasure.GetWriteFaultCount(len(nodes), len(directory.StorageNodes))
 	plan.DataShardCount = max(1, min(erasure.GetNormalDataShardCount(len(nodes)), plan.WritableCount-plan.FaultCount))
 	return plan
 }
 
-func (p WritePlan) getQuorum() int { return p.DataShardCount + p.FaultCount }
+func (p WritePlan) getQuorum() int { return max(p.DataShardCount+p.FaultCount, p.GetMinWriteCount()) }
 
-// GetMinReencodingCount returns the fewest writable nodes that take a normal layout.
-func (p WritePlan) GetMinReencodingCount() int { return max(len(p.Nodes)-1, p.FaultCount+1) }
+// GetMinWriteCount returns the fewest writable nodes that take any layout.
+func (p WritePlan) GetMinWriteCount() int {
+	return erasure.GetMinWriteCount(len(p.Nodes), p.FaultCount)
+}
 
-// AllowsReencoding reports whether enough nodes are writable for a normal layout.
+// AllowsWrite reports whether enough nodes are writable for any layout.
+func (p WritePlan) AllowsWrite() bool { return p.WritableCount >= p.GetMinWriteCount() }
+
+// GetMinReencodingCount returns the fewest writable nodes with which files are re-encoded. It waits for
+// nodes that are down, but not for full ones, which only re-encoding can relieve.
+func (p WritePlan) GetMinReencodingCount() int {
+	return max(len(p.Nodes)-1-p.exhaustedCount, p.GetMinWriteCount())
+}
+
+// AllowsReencoding reports whether enough nodes are writable to re-encode files.
 func (p WritePlan) AllowsReencoding() bool { return p.WritableCount >= p.GetMinReencodingCount() }
 
 // excludeLateNodes shrinks the data shard count until the quorum needs no node that was recently
@@ -70,7 +100,7 @@ func (s *Store) excludeLateNodes(plan WritePlan) WritePlan {
 			promptCount++
 		}
 	}
-	if promptCount > plan.FaultCount {
+	if promptCount >= plan.GetMinWriteCount() {
 		plan.DataShardCount = min(plan.DataShardCount, promptCount-plan.FaultCount)
 	}
 	return plan

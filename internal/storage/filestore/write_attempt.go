@@ -28,8 +28,8 @@ type shardResult struct {
 	err        error
 }
 
-// WriteAttempt returns a new layout of file once dataShardCount + faultCount nodes have synced
-// their shards. The other writes continue, and a node that misses its shard repairs it.
+// WriteAttempt returns a new layout of file once a majority, and dataShardCount + faultCount nodes,
+// have synced their shards. The other writes continue, and a node that misses its shard repairs it.
 // onLate, which may be nil, is called at most once, if the quorum waits for late nodes.
 func (s *Store) WriteAttempt(
 	ctx context.Context, plan WritePlan, file StoredFile, onLate func([]*Peer),
@@ -128,7 +128,7 @@ func (s *Store) waitForQuorum(
 				continue
 			}
 			durableCount++
-			if durableCount == plan.FaultCount+1 && onLate != nil {
+			if durableCount == plan.GetMinWriteCount() && onLate != nil {
 				elapsed := time.Since(startTime)
 				lateDeadline = time.After(max(minLateDelay, lateFactor*elapsed) - elapsed)
 			}

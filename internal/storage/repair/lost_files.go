@@ -124,11 +124,12 @@ func (s *Service) monitorLostFiles(ctx context.Context) {
 			return err
 		}
 		var blocking []protocol.Attempt
+		isLossAccepted := sync.OnceValues(s.isLossAccepted)
 		for _, file := range files {
 			if err := limiter.Wait(ctx); err != nil {
 				return err
 			}
-			checked, err := s.checkLostFile(ctx, file.layout.Attempt)
+			checked, err := s.checkLostFile(ctx, file.layout.Attempt, isLossAccepted)
 			if err != nil {
 				return err
 			}
@@ -150,46 +151,56 @@ func (s *Service) monitorLostFiles(ctx context.Context) {
 	})
 }
 
-func (s *Service) checkLostFile(ctx context.Context, attempt protocol.Attempt) (file lostFile, err error) {
+func (s *Service) checkLostFile(
+	ctx context.Context, attempt protocol.Attempt, isLossAccepted func() (bool, error),
+) (file lostFile, err error) {
 	file.layout, err = s.catalog.GetLocalLayout(attempt.FileDigest)
 	if err != nil || file.layout == nil || file.layout.Attempt != attempt {
 		return file, err
 	}
-	file.isConfirmed = s.isUnrecoverable(ctx, file.layout)
-	if file.isConfirmed {
+	var lacksMajority bool
+	if file.isConfirmed, lacksMajority = s.isUnrecoverable(ctx, file.layout); file.isConfirmed {
 		file.batch, err = s.findUnrecalledBatch(ctx, file.layout)
+	}
+	if err == nil && file.isDispensable() && lacksMajority {
+		file.isConfirmed, err = isLossAccepted()
 	}
 	return file, err
 }
 
-// isUnrecoverable requires an answer from a majority of the layout's nodes, and from each one that
-// is not being removed.
-func (s *Service) isUnrecoverable(ctx context.Context, layout *protocol.Layout) bool {
-	ctx, cancel := context.WithTimeout(ctx, filestore.ShardTimeout)
-	defer cancel()
+// isUnrecoverable requires an answer from each of the layout's nodes that is not being removed.
+// lacksMajority means that half of them did not answer, so that only the operator can confirm the loss.
+func (s *Service) isUnrecoverable(ctx context.Context, layout *protocol.Layout) (isLost, lacksMajority bool) {
+	ctx, progress, stop := filestore.WithIdleTimeout(ctx)
+	defer stop()
 	remainingNodes := protocol.ListNames(s.members.GetSnapshot().GetTargetNodes())
-	var nodeCount, intactCount, answerCount int
+	var nodeCount, intactCount, failureCount, silentCount int
 	for shardIndex, name := range layout.Nodes {
 		if name == protocol.VacantSlot {
 			continue
 		}
 		nodeCount++
-		isRemaining := slices.Contains(remainingNodes, name)
-		if !isRemaining && s.store.GetPeer(name).IsUnreachable() {
+		if s.isSilentAndLeaving(name) {
+			silentCount++
 			continue
 		}
-		shard, err := s.store.GetPeer(name).GetShard(ctx, layout, shardIndex)
-		bufferpool.Put(shard)
-		if err == nil {
-			intactCount++
+		if s.hasLeft(layout, name) {
+			continue
 		}
-		if err == nil || isShardLost(err) {
-			answerCount++
-		} else if isRemaining {
-			return false
+		shard, err := s.store.GetPeer(name).GetShard(ctx, layout, shardIndex, progress)
+		bufferpool.Put(shard)
+		switch {
+		case err == nil:
+			intactCount++
+		case isShardLost(err):
+		case slices.Contains(remainingNodes, name):
+			return false, false
+		default:
+			failureCount++
 		}
 	}
-	return intactCount < layout.DataShardCount && answerCount > nodeCount/2
+	lacksMajority = 2*(silentCount+failureCount) >= nodeCount
+	return intactCount < layout.DataShardCount && (!lacksMajority || failureCount == 0), lacksMajority
 }
 
 func isShardLost(err error) bool {

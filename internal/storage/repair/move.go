@@ -97,8 +97,8 @@ func (s *Service) findHolders(
 }
 
 // moveShards returns the layout of previous under plan, or nil if too few of its shards are durable
-// on the nodes of plan to survive their minority. It also returns nil unless every added node has
-// confirmed its shard: one that holds another from an abandoned move would count as a holder ever after.
+// on the nodes of plan to survive their minority. An added node that misses its shard repairs it, but one
+// of an earlier epoch must confirm it: with another from an abandoned move, it would count as a holder ever after.
 func (s *Service) moveShards(
 	ctx context.Context, plan filestore.WritePlan, previous *protocol.Layout, holders []string,
 ) (*protocol.Layout, error) {
@@ -122,45 +122,51 @@ func (s *Service) moveShards(
 		return nil, nil
 	}
 	if len(addedIndexes) > 0 {
-		writtenCount, err := s.writeAddedShards(ctx, previous, &layout, addedIndexes)
-		if err != nil || writtenCount < len(addedIndexes) {
+		missedNodes, err := s.writeAddedShards(ctx, previous, &layout, addedIndexes)
+		if err != nil || durableCount+len(addedIndexes)-len(missedNodes) < quorum ||
+			slices.ContainsFunc(missedNodes, s.precedesEpoch) {
 			return nil, err
 		}
 	}
 	return &layout, nil
 }
 
-// writeAddedShards sets the shard digests of layout, and returns the number of shards that it made durable.
+// precedesEpoch reports whether the named node was a target before the current epoch.
+func (s *Service) precedesEpoch(name string) bool {
+	return slices.Contains(protocol.ListNames(s.members.GetSnapshot().StorageNodes), name)
+}
+
+// writeAddedShards sets the shard digests of layout, and returns the added nodes that confirmed no shard.
 func (s *Service) writeAddedShards(
 	ctx context.Context, previous, layout *protocol.Layout, addedIndexes []int,
-) (writtenCount int, err error) {
+) (missedNodes []string, err error) {
 	file, finishTransfer, err := s.assembleInBackground(ctx, previous)
 	if err != nil {
-		return 0, err
+		return nil, err
 	}
 	defer finishTransfer()
 	// After a failed request, net/http may still be reading a shard, so the buffers are not recycled.
 	shards, releaseShards, err := erasure.EncodeShards(layout, file.Content)
 	if err != nil {
-		return 0, err
+		return nil, err
 	}
 	layout.ShardDigests = make([]uint64, len(shards))
 	for index, shard := range shards {
 		layout.ShardDigests[index] = erasure.ComputeShardDigest(shard)
 	}
 	if !slices.Equal(layout.ShardDigests[:len(previous.Nodes)], previous.ShardDigests) {
-		return 0, fmt.Errorf("the shards of file %s differ when it is coded for %d nodes",
+		return nil, fmt.Errorf("the shards of file %s differ when it is coded for %d nodes",
 			layout.FileDigest, len(shards))
 	}
 	for _, index := range addedIndexes {
 		target := s.store.GetPeer(layout.Nodes[index])
-		if !target.IsUnreachable() && target.PutShard(ctx, layout, index, shards[index]) == nil {
-			writtenCount++
+		if target.IsUnreachable() || target.PutShard(ctx, layout, index, shards[index]) != nil {
+			missedNodes = append(missedNodes, layout.Nodes[index])
 		}
 	}
-	if writtenCount == len(addedIndexes) {
+	if len(missedNodes) == 0 {
 		releaseShards()
 		file.Release()
 	}
-	return writtenCount, nil
+	return missedNodes, nil
 }

@@ -3,11 +3,9 @@ package repair
 import (
 	"context"
 	"errors"
-	"io"
 	"math/rand/v2"
 	"net/http"
 	"slices"
-	"strconv"
 
 	"cirrus.example/cirrus/internal/base/bufferpool"
 	"cirrus.example/cirrus/internal/format/erasure"
@@ -49,17 +47,16 @@ func (s *Service) downloadRebuiltShard(
 	if err != nil {
 		return err
 	}
-	ctx, cancel := context.WithTimeout(ctx, filestore.ShardTimeout)
-	defer cancel()
+	ctx, progress, stop := filestore.WithIdleTimeout(ctx)
+	defer stop()
 	path := rpc.ExpandPath(protocol.RebuiltShardRoute, layout.FileDigest, layout.AttemptID)
 	response, err := s.client.Send(ctx, http.MethodGet, address, path, nil, nil)
 	if err != nil {
 		return err
 	}
-	shard := bufferpool.Get(erasure.GetShardSize(layout))
+	shard, err := progress.ReadShard(response.Body, erasure.GetShardSize(layout))
 	defer bufferpool.Put(shard)
-	_, err = io.ReadFull(response.Body, shard)
-	if err := errors.Join(err, response.Body.Close()); err != nil {
+	if err != nil {
 		return err
 	}
 	return useShard(shard)
@@ -77,9 +74,7 @@ func (s *Service) serveRebuiltShard(writer http.ResponseWriter, request *http.Re
 			attempt.AttemptID, caller.Name)
 	}
 	return s.computeShard(request.Context(), layout, slices.Index(layout.Nodes, caller.Name), func(shard []byte) error {
-		writer.Header().Set("Content-Type", "application/octet-stream")
-		writer.Header().Set("Content-Length", strconv.Itoa(len(shard)))
-		_, _ = writer.Write(shard) // The caller detects an incomplete response.
+		filestore.WriteShardResponse(writer, shard)
 		return nil
 	})
 }
@@ -111,7 +106,7 @@ func (s *Service) assembleInBackground(
 	if err != nil {
 		return file, nil, err
 	}
-	file, err = s.store.AssembleFile(ctx, layout)
+	file, err = s.store.AssembleWithIdleTimeout(ctx, layout)
 	if err != nil {
 		transfer.Finish()
 		s.lostFiles.addCandidate(layout)

@@ -22,7 +22,11 @@ const (
 	// reencodeGroupSize is the number of files in one ledger command. It keeps the time from a write to
 	// its commit far below the collection delay.
 	reencodeGroupSize = 32
+	// deferredGroupDelay bounds the calls about files that cannot be improved while nodes are full.
+	deferredGroupDelay = 100 * time.Millisecond
 )
+
+var errTooFewNodes = errors.New("too many storage nodes are full or down to re-encode a file")
 
 // reencodeFiles gives degraded files, and those of an earlier epoch, a normal layout. The new
 // shards are durable before the ledger commits them, and the old ones become garbage only then.
@@ -98,6 +102,9 @@ func (s *Service) reencodeRange(
 		// An unreadable file must not block the files after it.
 		if err := s.replaceLayouts(ctx, plan, layouts); err != nil {
 			failure = err
+			if errors.Is(err, errTooFewNodes) {
+				_ = rpc.Sleep(ctx, deferredGroupDelay)
+			}
 		}
 		if failure == nil && !isLeftToOthers {
 			doneRevision = afterRevision
@@ -118,17 +125,18 @@ func (s *Service) replaceLayouts(ctx context.Context, plan filestore.WritePlan, 
 		return err
 	}
 	holders := s.findHolders(ctx, plan, slices.DeleteFunc(slices.Clone(layouts), func(layout *protocol.Layout) bool {
-		return !s.canMoveShards(plan, layout)
+		return !s.canMoveShards(plan, layout) && !s.store.HasFullNodes()
 	}))
 	var mutex sync.Mutex
 	var replacements []protocol.LayoutReplacement
 	replace := func(ctx context.Context, previous *protocol.Layout) (err error) {
 		var layout *protocol.Layout
-		if names := holders[previous.Attempt]; len(names) > 0 {
+		names := holders[previous.Attempt]
+		if len(names) > 0 && s.canMoveShards(plan, previous) {
 			layout, err = s.moveShards(ctx, plan, previous, names)
 		}
 		if layout == nil && err == nil {
-			layout, err = s.rewriteFile(ctx, plan, previous)
+			layout, err = s.rewriteFile(ctx, previous, names)
 		}
 		if err == nil {
 			mutex.Lock()
@@ -148,8 +156,15 @@ func (s *Service) replaceLayouts(ctx context.Context, plan filestore.WritePlan, 
 }
 
 func (s *Service) rewriteFile(
-	ctx context.Context, plan filestore.WritePlan, previous *protocol.Layout,
+	ctx context.Context, previous *protocol.Layout, holders []string,
 ) (*protocol.Layout, error) {
+	plan := s.store.PlanRewrite(previous, holders)
+	if previous.Epoch == plan.Epoch && plan.DataShardCount <= previous.DataShardCount {
+		return nil, errTooFewNodes
+	}
+	if previous.Epoch < plan.Epoch && !s.store.PlanReencoding().AllowsReencoding() {
+		return nil, errTooFewNodes
+	}
 	assembled, finishTransfer, err := s.assembleInBackground(ctx, previous)
 	if err != nil {
 		return nil, err
