@@ -289,3 +289,11 @@ Each entry says who found the bug, how it showed, its cause, the fix, and the te
 | [unknown-word-read-as-final](unknown-word-read-as-final.md) | An unknown status meant final, and an unknown comparator equal |
 | [workbook-formulas-and-dates](workbook-formulas-and-dates.md) | Workbook formulas were read as 0, and dates were off by years |
 | [upload-memory-starvation](upload-memory-starvation.md) | Six sites' slow uploads kept every honest scan batch out |
+| [add-node-rewrites-files](add-node-rewrites-files.md) | Adding a node rewrote every file until the node ran |
+| [full-disk-stops-serving](full-disk-stops-serving.md) | A storage node with no free byte hung reads, and served nothing after a restart |
+| [full-reserve-blocks-growth](full-reserve-blocks-growth.md) | New files used up the reserve of full nodes, and the cluster could not grow |
+| [removal-after-majority-loss](removal-after-majority-loss.md) | A recalled batch blocked every migration once most of its nodes were gone |
+| [slow-link-blocks-repair](slow-link-blocks-repair.md) | A node behind a slow link repaired no shard |
+| [slow-node-keeps-uploads](slow-node-keeps-uploads.md) | A slow storage node kept its uploads |
+| [stalled-disk-blocks-refit](stalled-disk-blocks-refit.md) | One stalled disk left the default view unreadable |
+| [write-quorum-majority](write-quorum-majority.md) | The write quorum was not a majority |
