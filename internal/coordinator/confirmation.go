@@ -9,8 +9,12 @@ import (
 	"cirrus.example/cirrus/internal/protocol"
 )
 
-// confirmationDelay is the time that the other storage nodes have to contradict a majority of them.
-const confirmationDelay = time.Second
+const (
+	// confirmationDelay is the time that the other storage nodes have to contradict a majority of them.
+	confirmationDelay = time.Second
+	// archiveFailoverTimeout is the time that the storage nodes have to find a new leader.
+	archiveFailoverTimeout = time.Second
+)
 
 // checkConfirmation refuses to use a ledger that may come from old disks (invariant 1 in
 // replication/core/restore.go). A restore has its own check.
@@ -69,6 +73,15 @@ func (s *Server) waitForConfirmation(ctx context.Context, term uint64) error {
 		}
 	}
 	return s.checkConfirmation()
+}
+
+// expectArchives makes a new leader wait for the archives before their first poll too. Without a release,
+// there may be no storage node yet.
+func (s *Server) expectArchives() {
+	if readLocal(s, ledger.GetLastSequence) > 0 && !readLocal(s, ledger.IsRestoring) &&
+		readLocal(s, ledger.GetClusterVersion) >= protocol.ClusterVersion4 {
+		s.replica.ExpectArchives(archiveFailoverTimeout)
+	}
 }
 
 // confirmWithoutArchives serves a ledger whose storage nodes may run a release that keeps no archive.

@@ -65,6 +65,7 @@ func (s *Server) startDriver(ctx context.Context, term uint64) {
 		siteContacts: map[string]time.Time{}, latencies: map[string]*scheduler.LatencyWindow{},
 	}
 	d.ctx, d.stop = context.WithCancel(ctx)
+	s.expectArchives()
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
 	// Publishing the driver before the read means that every later result reaches it.

@@ -144,16 +144,26 @@ func (s *Server) pollArchive(
 	if err := s.waitForConfirmation(ctx, driver.term); err != nil {
 		return response, err
 	}
+	canSync := err == nil && request.SyncedIndex > 0
+	// isUnsynced means that this node has entries which no node has synced.
+	isUnsynced := canSync && s.replica.RecordArchiveSync(node.Name, request.SyncedIndex) < request.Archive.Index
 	if frame == nil && err == nil && !request.IsImmediate {
-		waitContext, cancel := context.WithTimeout(ctx, protocol.PollTimeout)
+		timeout := protocol.PollTimeout
+		if isUnsynced {
+			timeout = replication.SyncRequestTimeout
+		}
+		waitContext, cancel := context.WithTimeout(ctx, timeout)
 		defer cancel()
-		select {
-		case <-applied:
-			frame, _, err = s.replica.ReadArchiveFrame(request.Archive)
-		case <-waitContext.Done():
+		for frame == nil && err == nil && waitContext.Err() == nil {
+			select {
+			case <-applied:
+				frame, applied, err = s.replica.ReadArchiveFrame(request.Archive)
+			case <-waitContext.Done():
+			}
 		}
 	}
 	response.Frame, response.HasMore = frame, replication.IsFrameFull(frame)
+	response.NeedsSync = canSync && (frame != nil || isUnsynced) && s.replica.RequestArchiveSync(node.Name)
 	response.NeedsSnapshot = errors.Is(err, replication.ErrNeedsSnapshot)
 	return response, nil
 }

@@ -46,6 +46,8 @@ func (p ArchivePosition) ConflictsWith(getChecksum func(index uint64) uint64) bo
 type ArchiveRequest struct {
 	Archive ArchivePosition `json:"archive"`
 	Catalog CatalogPosition `json:"catalog"`
+	// SyncedIndex is the index through which the disk holds Archive. It is zero while writes fail.
+	SyncedIndex uint64 `json:"synced_index,omitempty"`
 	// IsImmediate asks for an answer without a wait for new commands.
 	IsImmediate bool `json:"is_immediate,omitempty"`
 }
@@ -56,6 +58,8 @@ type ArchiveResponse struct {
 	Frame []byte `json:"frame,omitempty"`
 	// NeedsSnapshot reports that the log does not continue the archive.
 	NeedsSnapshot bool `json:"needs_snapshot,omitempty"`
+	// NeedsSync asks the node to sync its archive and poll again at once, because answers wait for that.
+	NeedsSync bool `json:"needs_sync,omitempty"`
 	// HasMore reports that Frame reached its size limit.
 	HasMore bool `json:"has_more,omitempty"`
 	// Address is that of the answering coordinator, which serves ArchiveSnapshotRoute.

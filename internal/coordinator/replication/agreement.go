@@ -22,10 +22,13 @@ func (r *Replica) setAgreedIndex(index uint64) {
 	if previous := r.agreed.Swap(&agreedIndex{index, make(chan struct{})}); previous != nil {
 		close(previous.changed)
 	}
+	// An empty entry has no result, but reads wait for its archiving too.
+	r.applied.Broadcast()
 }
 
 // ViewAgreed is View, but returns nil only once a majority of the voters have computed the same
-// state. After an error, the caller must not sign or reveal what read has found.
+// state, and an archive has synced it. After an error, the caller must not sign or reveal what read
+// has found.
 func (r *Replica) ViewAgreed(ctx context.Context, read func(kv.Reader)) error {
 	index := func() uint64 {
 		snapshot := r.store.NewSnapshot()
@@ -33,6 +36,15 @@ func (r *Replica) ViewAgreed(ctx context.Context, read func(kv.Reader)) error {
 		read(core.NewStateReader(snapshot))
 		return core.GetAppliedIndex(snapshot)
 	}()
+	if err := r.waitForAgreedIndex(ctx, index); err != nil {
+		return err
+	}
+	ctx, cancel := context.WithTimeout(ctx, archiveAbsenceTimeout+time.Second)
+	defer cancel()
+	return r.waitForArchive(ctx, index)
+}
+
+func (r *Replica) waitForAgreedIndex(ctx context.Context, index uint64) error {
 	ctx, cancel := context.WithTimeout(ctx, agreementTimeout)
 	defer cancel()
 	for agreed := r.agreed.Load(); agreed.index < index; agreed = r.agreed.Load() {

@@ -86,6 +86,7 @@ type Replica struct {
 	applied   coalesce.Signal
 
 	recentFrames frameCache
+	archiveSync  archiveSync
 }
 
 // Open opens the replica's database. The replica takes part in the group while Run executes.

@@ -105,6 +105,9 @@ func (a *Archive) copyChanges(ctx context.Context) (time.Duration, error) {
 	pollContext, cancel := context.WithTimeout(ctx, 2*protocol.PollTimeout)
 	defer cancel()
 	request := protocol.ArchiveRequest{Archive: a.file.end, Catalog: catalogPosition, IsImmediate: !a.IsCurrent()}
+	if !a.isFailing.Load() && !a.file.isSyncFailing {
+		request.SyncedIndex = a.file.synced.end.Index
+	}
 	response, err := rpc.CallLeader(pollContext, a.client, protocol.PollArchive, request)
 	if err != nil {
 		return retryInterval, a.file.appendFrame(nil)
@@ -115,19 +118,23 @@ func (a *Archive) copyChanges(ctx context.Context) (time.Duration, error) {
 	} else {
 		a.currentTime.Store(new(time.Now()))
 	}
+	delay := pollInterval
+	if response.NeedsSync {
+		a.file.lastSyncTime, delay = time.Time{}, 0
+	}
 	if !response.NeedsSnapshot {
 		if err := a.file.appendFrame(response.Frame); err != nil {
 			return retryInterval, err
 		}
 		if a.file.size-a.file.snapshotSize < max(minCommandBytes, a.file.snapshotSize) {
-			return pollInterval, nil
+			return delay, nil
 		}
 	}
 	if time.Now().Before(a.nextSnapshotTime) {
 		if response.NeedsSnapshot {
 			return retryInterval, a.snapshotError
 		}
-		return pollInterval, nil
+		return delay, nil
 	}
 	startTime := time.Now()
 	err = a.client.ReadStream(ctx, response.Address, protocol.ArchiveSnapshotRoute, a.file.replace)

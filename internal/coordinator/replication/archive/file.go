@@ -18,7 +18,7 @@ import (
 	"cirrus.example/cirrus/internal/protocol"
 )
 
-// syncInterval bounds what a power loss on every storage node can take from the archives.
+// syncInterval applies to a node that the leader does not ask to sync.
 const syncInterval = time.Second
 
 // extent describes the valid prefix of an archive file.
@@ -58,6 +58,8 @@ type file struct {
 	synced extent
 	// hasFailedSync holds from a failed sync until the file is truncated to synced.
 	hasFailedSync bool
+	// isSyncFailing holds from a failed sync until a successful one.
+	isSyncFailing bool
 	// syncFile, if set, replaces (*os.File).Sync.
 	syncFile func(*os.File) error
 }
@@ -206,9 +208,9 @@ func (f *file) appendFrame(encoded []byte) (err error) {
 		syncFile = (*os.File).Sync
 	}
 	if err := syncFile(output); err != nil {
-		f.hasFailedSync = true
+		f.hasFailedSync, f.isSyncFailing = true, true
 		return errors.Join(err, f.discardUnsyncedFrames())
 	}
-	f.synced = f.extent
+	f.synced, f.isSyncFailing = f.extent, false
 	return nil
 }

@@ -22,12 +22,12 @@ import (
 //  3. Fencing. Until its state is final, a restore sends no message, so it stops no other coordinator.
 //     It is abandoned for good once it finds a running leader, or an archive of a later epoch.
 //  4. Durability. The exchange becomes writable only after a majority of the archives have the new
-//     epoch, so the next restore finds what this one acknowledged.
+//     epoch. While any archive follows the leader, that discloses only what one of them has synced.
 //  5. Finality. A restore reverses no verdict, suspension, revocation or removal that a storage node
 //     knows of, and repeats none that the restored ledger has since undone. It reports each change.
 //
-// This package decides 1 to 3, from what its driver learns from the storage nodes. Package coordinator
-// keeps 4 and 5, in resume.go. Package simulation draws schedules against 1 to 3.
+// This package decides 1 to 3, from what its driver learns from the storage nodes. Its callers
+// keep 4 and 5, in archive_sync.go and resume.go. Package simulation draws schedules against 1 to 3.
 
 // maxBaseEntryCount far exceeds the length of a fork, which no storage node takes part in.
 const maxBaseEntryCount = 1 << 16
