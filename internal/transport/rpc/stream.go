@@ -16,6 +16,10 @@ const (
 	streamReadTimeout  = 10 * time.Second
 )
 
+// maxStreamReadSize lets a slow link show its progress: a read of a chunked body returns only once the
+// buffer is full or the chunk has ended.
+const maxStreamReadSize = 32 << 10
+
 type streamWriter struct{ http.ResponseWriter }
 
 // NewStreamWriter returns a writer of a response that may take any time while it makes progress.
@@ -37,7 +41,7 @@ type streamReader struct {
 func (r streamReader) Read(buffer []byte) (int, error) {
 	r.timeout.Reset(streamReadTimeout)
 	defer r.timeout.Stop()
-	return r.body.Read(buffer)
+	return r.body.Read(buffer[:min(len(buffer), maxStreamReadSize)])
 }
 
 // ReadStream passes the response to a GET of route to read. The response fails if it stalls.
