@@ -297,3 +297,4 @@ Each entry says who found the bug, how it showed, its cause, the fix, and the te
 | [slow-node-keeps-uploads](slow-node-keeps-uploads.md) | A slow storage node kept its uploads |
 | [stalled-disk-blocks-refit](stalled-disk-blocks-refit.md) | One stalled disk left the default view unreadable |
 | [write-quorum-majority](write-quorum-majority.md) | The write quorum was not a majority |
+| [acknowledged-before-archived](acknowledged-before-archived.md) | A restore lost the last acknowledged commands |

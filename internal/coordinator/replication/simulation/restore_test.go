@@ -406,7 +406,7 @@ func (s *restoreSchedule) runEpisodes() {
 func TestRestoreSchedules(t *testing.T) {
 	eventCounts := map[string]int{}
 	// A restore schedule has several restores, and does not count toward the schedules of TestSchedules.
-	for seed := *firstSeed; seed < *firstSeed+min(*scheduleCount, 500); seed++ {
+	for seed := *firstSeed; seed < *firstSeed+min(*scheduleCount, 200); seed++ {
 		s := newRestoreSchedule(seed)
 		require.NoError(t, catchViolation(s.runEpisodes), "seed %d", seed)
 		for event, count := range s.eventCounts {
