@@ -32,7 +32,11 @@ func newCoordinatorCommand() *cobra.Command {
 				return errors.Join(err, listener.Close())
 			}
 			server.SealPolicy = sealPolicy
-			return server.Run(command.Context(), listener)
+			err = server.Run(command.Context(), listener)
+			if errors.Is(err, replication.ErrOutdated) && command.Context().Err() == nil {
+				replication.RestartProcess(err)
+			}
+			return err
 		},
 	}
 	command.Flags().StringVar(

@@ -97,6 +97,9 @@ func Open(directory string, onFatal func(error)) (*Server, error) {
 	if s.checkpoints, err = lru.New[checkpointKey, protocol.CheckpointResponse](checkpointCacheSize); err != nil {
 		return nil, err
 	}
+	if err := s.detectRebuiltFounder(); err != nil {
+		return nil, err
+	}
 	if err := s.openReplica(filepath.Join(directory, pki.DataDirectory), onFatal); err != nil {
 		return nil, err
 	}
@@ -157,6 +160,7 @@ func (s *Server) Run(ctx context.Context, listener net.Listener) error {
 	s.background.Go(func() { s.followLeadership(serveContext) })
 	s.background.Go(func() { s.rollForward(ctx) })
 	s.background.Go(func() { s.followKeyHistory(ctx) })
+	s.background.Go(func() { s.followCoordinators(ctx) })
 	s.background.Go(func() { s.client.MaintainCertificate(serveContext) })
 	err := group.Wait()
 	s.background.Wait()

@@ -165,6 +165,7 @@ func (n *Node) registerRoutes(files *filecache.Cache) {
 	n.archive.RegisterRoutes(n.router)
 	n.catalog.RegisterRoutes(n.router)
 	rpc.ServeKeyHistory(n.router, n.client.Identity)
+	rpc.ServeCoordinatorAddresses(n.router, n.client)
 }
 
 // StoreFile makes file durable and passes its layout to register, without any screening.

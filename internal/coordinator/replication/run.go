@@ -34,6 +34,9 @@ var ErrAbandoned = errors.New("the restore on this coordinator is abandoned, bec
 	"leads or was restored later; move its data directory elsewhere and start it again, or, if every other " +
 	"coordinator is stopped and lost, repeat 'cirrus alliance restore --force-quorum'")
 
+// ErrOutdated is the error of Run on a replica that must be opened again, and will then copy the ledger.
+var ErrOutdated = errors.New("this coordinator's disk predates the addition of the other coordinators")
+
 // Run takes part in the group until ctx ends. A leader then transfers its leadership, so the
 // routes must be served until Run returns.
 func (r *Replica) Run(ctx context.Context) error {
@@ -88,6 +91,9 @@ func (r *Replica) driveNode(ctx context.Context, isDone func() bool) error {
 		}
 		if r.node.IsSuperseded() {
 			return ErrSuperseded
+		}
+		if r.node.IsOutdated() {
+			return ErrOutdated
 		}
 		if r.node.IsAbandoned() {
 			return ErrAbandoned

@@ -80,7 +80,10 @@ func (t *Tracker) fetchDirectory(ctx context.Context, knownRevision uint64) (*pr
 	request := protocol.DirectoryRequest{KnownRevision: knownRevision}
 	directory, err := rpc.CallLeader(ctx, t.client, protocol.GetDirectory, request)
 	if err == nil {
-		updateProfile(func() { t.client.RecordCoordinators(directory.Coordinators) })
+		updateProfile(func() {
+			t.client.RecordCoordinators(directory.Coordinators)
+			t.client.RecordStorageNodes(directory.GetTargetNodes())
+		})
 	}
 	return &directory, err
 }

@@ -39,7 +39,15 @@ func ServeKeyHistory(router *Router, identity *pki.Identity) {
 func (c *Client) newSibling(config *tls.Config) *Client {
 	sibling := newClient(c.Identity, config)
 	sibling.SetCoordinators(c.GetCoordinators())
+	sibling.leaders.storageAddresses.Store(c.leaders.storageAddresses.Load())
 	return sibling
+}
+
+// newAnonymousClient verifies the nodes, and presents no certificate.
+func (c *Client) newAnonymousClient() *Client {
+	config := c.Identity.NewClientTLSConfig(pki.NodeServerName)
+	config.GetClientCertificate = nil
+	return c.newSibling(config)
 }
 
 // newUnverifiedClient neither presents nor verifies a certificate.
@@ -136,9 +144,7 @@ func (c *Client) reissueCertificate(ctx context.Context) error {
 		if err != nil {
 			return err
 		}
-		config := c.Identity.NewClientTLSConfig(pki.NodeServerName)
-		config.GetClientCertificate = nil
-		anonymous := c.newSibling(config)
+		anonymous := c.newAnonymousClient()
 		defer anonymous.Close()
 		certificate, err := CallLeader(ctx, anonymous, protocol.ReissueCertificate, request)
 		if err != nil {

@@ -5,6 +5,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"cirrus.example/cirrus/internal/protocol"
@@ -53,7 +54,9 @@ func retryAtLeader[Response any](
 
 		response, err := call(attemptContext, target.address)
 		hasUnknownOutcome = hasUnknownOutcome || protocol.GetCode(err) == protocol.CodeOutcomeUnknown
-		if protocol.IsTransient(err) && ctx.Err() == nil {
+		if !protocol.IsTransient(err) {
+			tracker.lastContactTime.Store(new(time.Now()))
+		} else if ctx.Err() == nil {
 			failure := protocol.ConvertError(err)
 			tracker.reportFailure(target, failure.Leader)
 			if failure.IsRecoveryBlocked {
@@ -83,6 +86,7 @@ func (c *Client) SetCoordinators(addresses []string) {
 	c.leaders.mutex.Lock()
 	defer c.leaders.mutex.Unlock()
 	c.leaders.addresses = slices.Clone(addresses)
+	c.leaders.candidates = nil
 }
 
 // leaderTarget is a presumed leader. Its context ends when another leader becomes known.
@@ -100,6 +104,10 @@ type leaderTracker struct {
 	ctx    context.Context
 	stop   context.CancelFunc
 
+	storageAddresses atomic.Pointer[[]string]
+	// lastContactTime is when a leader last answered, or a coordinator named one.
+	lastContactTime atomic.Pointer[time.Time]
+
 	mutex      sync.Mutex
 	addresses  []string
 	targets    map[string]*leaderTarget
@@ -108,6 +116,8 @@ type leaderTracker struct {
 	isWatching bool
 	// nextWatchAddress is the coordinator that last named the leader, and so has an open connection.
 	nextWatchAddress string
+	// candidates are further coordinators, according to a storage node.
+	candidates []string
 }
 
 func newLeaderTracker(client *Client) *leaderTracker {
@@ -123,9 +133,10 @@ func newLeaderTracker(client *Client) *leaderTracker {
 
 // chooseOtherAddress returns a random coordinator, other than the current one if possible.
 func (t *leaderTracker) chooseOtherAddress() string {
-	for _, index := range rand.Perm(len(t.addresses)) {
-		if t.addresses[index] != t.current {
-			return t.addresses[index]
+	addresses := slices.Concat(t.addresses, t.candidates)
+	for _, index := range rand.Perm(len(addresses)) {
+		if addresses[index] != t.current {
+			return addresses[index]
 		}
 	}
 	return t.current
@@ -188,6 +199,9 @@ func (t *leaderTracker) adoptLeader(leader string) {
 }
 
 func (t *leaderTracker) watchElections() {
+	discoveryContext, stopDiscovery := context.WithCancel(t.ctx)
+	defer stopDiscovery()
+	go t.discoverCoordinators(discoveryContext)
 	for Sleep(t.ctx, watchInterval) == nil {
 		t.mutex.Lock()
 		t.isWatching = t.callCount > 0
@@ -205,7 +219,11 @@ func (t *leaderTracker) watchElections() {
 		ctx, cancel := context.WithTimeout(t.ctx, watchTimeout)
 		leader, err := Call(ctx, t.client, watchAddress, protocol.WatchLeader, protocol.Leader{Address: presumed})
 		cancel()
-		if err == nil && leader.Address != "" && leader.Address != presumed {
+		if err != nil || leader.Address == "" {
+			continue
+		}
+		t.lastContactTime.Store(new(time.Now()))
+		if leader.Address != presumed {
 			t.mutex.Lock()
 			t.adoptLeader(leader.Address)
 			t.mutex.Unlock()

@@ -60,6 +60,7 @@ func JoinAlliance(
 	}
 	// The member has joined, and repeats a failed confirmation at its next start.
 	_ = client.FollowRotation(ctx)
+	client.recordFirstStorageNodes(ctx)
 	return nil
 }
 
@@ -108,13 +109,14 @@ func (c *Client) MaintainCertificate(ctx context.Context) {
 	}
 }
 
-// GetDirectory calls protocol.GetDirectory, and then RecordCoordinators and RecordKeyHistory.
+// GetDirectory calls protocol.GetDirectory, and records the nodes and the key history.
 func (c *Client) GetDirectory(ctx context.Context, knownRevision uint64) (*protocol.Directory, error) {
 	directory, err := CallLeader(ctx, c, protocol.GetDirectory, protocol.DirectoryRequest{KnownRevision: knownRevision})
 	if err != nil {
 		return nil, err
 	}
 	c.RecordCoordinators(directory.Coordinators)
+	c.RecordStorageNodes(directory.GetTargetNodes())
 	c.RecordKeyHistory(directory.KeyHistory)
 	return &directory, nil
 }

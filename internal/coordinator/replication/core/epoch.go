@@ -23,16 +23,21 @@ func (n *Node) checkEpoch(message *Message) bool {
 	case stored.HasRecovered:
 		n.isSuperseded = true
 	default:
-		n.log.update(true, func(transaction Transaction) {
-			*stored = metadata{Epoch: message.Epoch}
-			n.log.resetTo(transaction, Position{})
-			n.log.setMembership(transaction, Membership{})
-		})
-		n.removed = nil
+		n.clearLog(metadata{Epoch: message.Epoch})
 		n.recordPeer(message.From)
 		n.startPoll()
 	}
 	return false
+}
+
+// clearLog removes the entries and the membership, and replaces the metadata with blank.
+func (n *Node) clearLog(blank metadata) {
+	n.log.update(true, func(transaction Transaction) {
+		n.log.metadata = blank
+		n.log.resetTo(transaction, Position{})
+		n.log.setMembership(transaction, Membership{})
+	})
+	n.removed = nil
 }
 
 // IsSuperseded reports that a quorum was forced without this node. The driver must stop it.

@@ -39,6 +39,8 @@ type Poll struct {
 	Removed []string
 	// Lost names the voters that an operator declared lost.
 	Lost []string `cbor:",omitempty"`
+	// Revision is that of the sender's applied membership. Releases before 0.6.0 send none.
+	Revision uint64 `cbor:",omitempty"`
 }
 
 // PollReply describes the sender's disk.

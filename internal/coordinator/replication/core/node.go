@@ -127,6 +127,7 @@ type Node struct {
 	isAbandoned    bool
 	isRecovered    bool
 	isSuperseded   bool
+	isOutdated     bool
 
 	poll   *poll
 	copier *copier
@@ -193,6 +194,10 @@ func (n *Node) Receive(message *Message) {
 		return
 	}
 	sender := n.recordPeer(message.From)
+	if n.provesGrowth(message) {
+		n.discardOutdatedLog()
+		return
+	}
 	sender.isConfirmed = !message.IsUnconfirmed
 	n.receiveStateReports(message)
 	switch {

@@ -103,7 +103,8 @@ func (n *Node) sendPolls() {
 	slices.Sort(addresses)
 	for _, address := range slices.Compact(addresses) {
 		if address != n.config.Self.Address {
-			n.sendMessage(address, &Message{Poll: &Poll{Round: n.poll.round, Removed: n.removed, Lost: n.lost}})
+			poll := &Poll{Round: n.poll.round, Removed: n.removed, Lost: n.lost, Revision: n.log.membership.Revision}
+			n.sendMessage(address, &Message{Poll: poll})
 		}
 	}
 }
@@ -129,7 +130,7 @@ func (n *Node) tickPoll() {
 			n.isMajorityLost = summary.isMajorityLost
 		}
 	case n.poll.elapsedTicks == 1:
-		n.evaluatePoll() // A sole voter receives no reply.
+		n.evaluatePoll() // A sole voter receives no reply; see sole_voter.go.
 	}
 }
 
