@@ -187,6 +187,7 @@ func (c *Client) installDirectory(directory protocol.Directory) {
 		c.saved.Directory = directory
 		c.nodes.SetAddresses(rpc.ListAddresses(directory.StorageNodes))
 		c.rpc.RecordCoordinators(directory.Coordinators)
+		c.rpc.RecordStorageNodes(directory.StorageNodes)
 	}
 }
 

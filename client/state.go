@@ -51,6 +51,7 @@ func (c *Client) loadState() error {
 		return fmt.Errorf("load %s: %w", c.getStatePath(), err)
 	}
 	c.nodes.SetAddresses(rpc.ListAddresses(c.saved.Directory.StorageNodes))
+	c.rpc.RecordStorageNodes(c.saved.Directory.StorageNodes)
 	return nil
 }
 

@@ -2,6 +2,8 @@ package main
 
 import (
 	"cmp"
+	"context"
+	"errors"
 	"fmt"
 	"io"
 	"path/filepath"
@@ -14,6 +16,8 @@ import (
 	"cirrus.example/cirrus/internal/transport/rpc"
 )
 
+const maxBackupAttemptCount = 3
+
 func newAllianceBackupCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:     "backup",
@@ -25,16 +29,11 @@ func newAllianceBackupCommand() *cobra.Command {
 		"directory for the sealed history, which later backups only add to (default: ledger-tiles, beside --output)")
 	cli.RequireFlags(command, "output")
 	runWithProfile(command, func(command *cobra.Command, operator *rpc.Client) error {
-		progress := cli.StartProgress("downloading", -1)
-		err := durable.WriteStream(*outputPath, func(output io.Writer) error {
-			return coordinator.DownloadBackup(command.Context(), operator, io.MultiWriter(output, progress))
-		})
-		progress.Finish()
-		if err != nil {
+		if err := writeBackup(command.Context(), operator, *outputPath); err != nil {
 			return err
 		}
 		directory := cmp.Or(*tileDirectory, filepath.Join(filepath.Dir(*outputPath), "ledger-tiles"))
-		progress = cli.StartProgress("downloading tiles", -1)
+		progress := cli.StartProgress("downloading tiles", -1)
 		counts, err := coordinator.DownloadTiles(command.Context(), operator, directory)
 		progress.Finish()
 		if err != nil {
@@ -49,4 +48,18 @@ func newAllianceBackupCommand() *cobra.Command {
 		return cli.PrintLine(command, "%s", message)
 	})
 	return command
+}
+
+// writeBackup starts again after an interruption, because the next leader serves another snapshot.
+func writeBackup(ctx context.Context, operator *rpc.Client, path string) error {
+	progress := cli.StartProgress("downloading", -1)
+	defer progress.Finish()
+	for attemptCount := 1; ; attemptCount++ {
+		err := durable.WriteStream(path, func(output io.Writer) error {
+			return coordinator.DownloadBackup(ctx, operator, io.MultiWriter(output, progress))
+		})
+		if !errors.Is(err, coordinator.ErrBackupInterrupted) || attemptCount == maxBackupAttemptCount {
+			return err
+		}
+	}
 }

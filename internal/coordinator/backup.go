@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"io/fs"
 	"log/slog"
 	"net/http"
 	"time"
@@ -28,19 +29,31 @@ func (s *Server) serveBackup(writer http.ResponseWriter, request *http.Request, 
 	return nil
 }
 
+// ErrBackupInterrupted marks an error of DownloadBackup after which another attempt needs an empty output.
+var ErrBackupInterrupted = errors.New("the download of the backup stalled or was interrupted")
+
 // DownloadBackup writes a backup of the ledger to output, and verifies that it is complete.
 func DownloadBackup(ctx context.Context, operator *rpc.Client, output io.Writer) error {
-	response, err := rpc.RetryTransient(ctx, func(ctx context.Context) (*http.Response, error) {
+	var downloadError error
+	_, err := rpc.RetryTransient(ctx, func(ctx context.Context) (empty protocol.Empty, _ error) {
 		coordinators, err := rpc.CallLeader(ctx, operator, protocol.GetCoordinators, protocol.Empty{})
 		if err != nil {
-			return nil, err
+			return empty, err
 		}
-		return operator.Send(ctx, http.MethodGet, coordinators.Leader.Address, protocol.BackupRoute.Path, nil, nil)
+		return empty, operator.ReadStream(
+			ctx,
+			coordinators.Leader.Address,
+			protocol.BackupRoute,
+			func(body io.Reader) error {
+				downloadError = replication.VerifyBackup(io.TeeReader(body, output))
+				return nil // Output is no longer empty, so this call must not retry.
+			},
+		)
 	})
-	if err != nil {
-		return err
+	if downloadError != nil && !errors.As(downloadError, new(*fs.PathError)) {
+		return fmt.Errorf("%w: %w", ErrBackupInterrupted, downloadError)
 	}
-	return errors.Join(replication.VerifyBackup(io.TeeReader(response.Body, output)), response.Body.Close())
+	return errors.Join(err, downloadError)
 }
 
 // RestoreLedger makes the stopped coordinator in directory the only voter of a read-only exchange.

@@ -8,6 +8,8 @@ import (
 	"os"
 	"path/filepath"
 	"sync"
+	"sync/atomic"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -22,7 +24,11 @@ import (
 // A backup is the ledger's state and a directory of tiles. Tiles are named by their digests and never
 // change, so any number of backups share one directory.
 
-const tilePageSize = 4096
+const (
+	tilePageSize = 4096
+	// tileRetryTimeout bounds the retries of a download before its last attempt.
+	tileRetryTimeout = 5 * time.Second
+)
 
 func (s *Server) listTiles(
 	ctx context.Context, _ protocol.Peer, request protocol.TileRequest,
@@ -69,7 +75,7 @@ type TileCounts struct {
 	// CopiedCount and CopiedBytes cover the tiles that the destination lacked.
 	CopiedCount int
 	CopiedBytes int64
-	// MissingCount is the number of tiles that RestoreTiles did not find in the directory.
+	// MissingCount is the number of tiles that the source lacked.
 	MissingCount int
 }
 
@@ -84,17 +90,19 @@ const (
 type tileTransfer func(ctx context.Context, descriptor protocol.TileDescriptor, path string) (transferOutcome, error)
 
 // DownloadTiles adds to directory the tiles of which it has no intact copy. Called after DownloadBackup,
-// it covers every tile that the backup refers to.
+// it covers every tile that the backup refers to. An unreadable tile fails it only after the others are saved.
 func DownloadTiles(ctx context.Context, operator *rpc.Client, directory string) (TileCounts, error) {
+	downloader := &tileDownloader{operator: operator}
 	download := func(ctx context.Context, descriptor protocol.TileDescriptor, path string) (transferOutcome, error) {
 		// A corrupt copy must be replaced while the storage nodes still have the tile.
 		if existing, err := os.ReadFile(path); err == nil && verifyTileFile(descriptor, existing) == nil {
 			return tileSkipped, nil
 		}
-		file, err := rpc.CallLeader(ctx, operator, protocol.GetTile, descriptor.Digest)
-		if err == nil {
-			err = verifyTileFile(descriptor, file)
+		file, err := downloader.fetchTile(ctx, descriptor)
+		if file == nil {
+			return tileMissing, err
 		}
+		err = verifyTileFile(descriptor, file)
 		if err == nil {
 			err = durable.MakeDirectory(directory)
 		}
@@ -103,7 +111,46 @@ func DownloadTiles(ctx context.Context, operator *rpc.Client, directory string) 
 		}
 		return tileCopied, err
 	}
-	return transferTiles(ctx, operator, directory, download)
+	counts, err := transferTiles(ctx, operator, directory, download)
+	if err == nil && counts.MissingCount > 0 {
+		err = fmt.Errorf("%d of %d tiles are unreadable, and the others are saved; start every storage node, or see "+
+			"'cirrus alliance restore-tiles --help'; the first is %w",
+			counts.MissingCount, counts.TotalCount, *downloader.firstFailure.Load())
+	}
+	return counts, err
+}
+
+// tileDownloader stops retrying once a tile has been unreadable, because thousands may be.
+type tileDownloader struct {
+	operator     *rpc.Client
+	firstFailure atomic.Pointer[error]
+}
+
+// fetchTile returns no file and no error if the leader answers, but does not supply the tile.
+func (d *tileDownloader) fetchTile(ctx context.Context, descriptor protocol.TileDescriptor) ([]byte, error) {
+	if d.firstFailure.Load() == nil {
+		retryContext, cancel := context.WithTimeout(ctx, tileRetryTimeout)
+		defer cancel()
+		if file, err := rpc.CallLeader(retryContext, d.operator, protocol.GetTile, descriptor.Digest); err == nil {
+			return file, nil
+		}
+	}
+	coordinators, err := rpc.CallLeader(ctx, d.operator, protocol.GetCoordinators, protocol.Empty{})
+	if err != nil {
+		return nil, err
+	}
+	callContext, cancel := context.WithTimeout(ctx, rpc.RetryTimeout)
+	defer cancel()
+	file, err := rpc.Call(callContext, d.operator, coordinators.Leader.Address, protocol.GetTile, descriptor.Digest)
+	if err != nil {
+		d.firstFailure.CompareAndSwap(nil, new(describeTileFailure(descriptor, err)))
+		return nil, ctx.Err()
+	}
+	return file, nil
+}
+
+func describeTileFailure(descriptor protocol.TileDescriptor, cause error) error {
+	return fmt.Errorf("the tile of the %s from %d to %d: %w", descriptor.Kind, descriptor.Start, descriptor.End, cause)
 }
 
 // RestoreTiles stores again each tile in directory that the storage nodes cannot assemble.
@@ -151,8 +198,7 @@ func transferTiles(
 		group.Go(func() error {
 			outcome, err := transfer(ctx, descriptor, filepath.Join(directory, descriptor.Digest.String()))
 			if err != nil {
-				return fmt.Errorf("the tile of the %s from %d to %d: %w",
-					descriptor.Kind, descriptor.Start, descriptor.End, err)
+				return describeTileFailure(descriptor, err)
 			}
 			mutex.Lock()
 			defer mutex.Unlock()

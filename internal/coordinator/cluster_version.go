@@ -20,7 +20,10 @@ const (
 )
 
 func (s *Server) getReplicaReport(context.Context, protocol.Peer, protocol.Empty) (protocol.ReplicaReport, error) {
-	return protocol.ReplicaReport{Name: s.client.Identity.Name, LatestVersion: protocol.LatestClusterVersion}, nil
+	return protocol.ReplicaReport{
+		Name: s.client.Identity.Name, LatestVersion: protocol.LatestClusterVersion,
+		CallingStorageNodes: s.listCallingStorageNodes(),
+	}, nil
 }
 
 // versionSurvey holds the latest cluster version of each node. That of a node which does not answer

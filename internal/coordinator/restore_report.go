@@ -10,7 +10,9 @@ import (
 // restoreReport collects what 'cirrus alliance resume' prints, over all of its calls and attempts.
 // The audit trail has the same changes, also after a restart.
 type restoreReport struct {
-	lacksArchives       atomic.Bool
+	lacksArchives atomic.Bool
+	// hasOnlyEmptyDisks outlasts the storage nodes' copying of the restored ledger.
+	hasOnlyEmptyDisks   atomic.Bool
 	recoveredEntryCount atomic.Int64
 
 	mutex sync.Mutex

@@ -50,6 +50,9 @@ func (s *Server) catchUp(
 	}
 	s.compareCatalogs(ctx, nodes, failures)
 	status.Problems = failures.describe()
+	if s.history.restoreReport.hasOnlyEmptyDisks.Load() {
+		status.Problems = append(status.Problems, "every storage node's disk was empty")
+	}
 	if len(failures) == 0 || request.AllowsNewPoolID {
 		status.WaitReason = s.describeMissingArchives(ctx, nodes)
 	}

@@ -22,6 +22,8 @@ import (
 
 const rollForwardInterval = 200 * time.Millisecond
 
+var errEmptyDisk = errors.New("its disk is empty, like all the others, so none shows which versions were signed")
+
 // nodeFailures holds an error for each storage node whose archive could not be compared or replayed.
 type nodeFailures map[string]error
 
@@ -49,6 +51,9 @@ func (s *Server) rollForward(ctx context.Context) {
 			continue // The new state may list other storage nodes.
 		}
 		s.history.hasReplayed.Store(true)
+		if len(problems) == 0 && s.history.restoreReport.lacksArchives.Load() {
+			problems = s.checkCatalogsExist(ctx)
+		}
 		if len(problems) == 0 {
 			if !s.abandonBesideLeader(ctx) && ctx.Err() == nil {
 				_ = s.replica.FinishRollForward() // It fails only when the server stops.
@@ -68,6 +73,22 @@ func (s *Server) rollForward(ctx context.Context) {
 		case <-ctx.Done():
 		}
 	}
+}
+
+// checkCatalogsExist fails every storage node unless one serves its catalog, which it cannot do without
+// its saved directory. Empty disks do not prove that nothing follows the restored state.
+func (s *Server) checkCatalogsExist(ctx context.Context) nodeFailures {
+	nodes := readLocal(s, ledger.GetDirectory).GetTargetNodes()
+	_, callErrors := callNodes(ctx, s.client, nodes, protocol.GetCatalogTree, protocol.Empty{})
+	failures := nodeFailures{}
+	for index, node := range nodes {
+		// Earlier releases do not serve the call.
+		if callErrors[index] == nil || protocol.GetCode(callErrors[index]) == protocol.CodeNotFound {
+			return nil
+		}
+		failures[node.Name] = errEmptyDisk
+	}
+	return failures
 }
 
 // abandonBesideLeader abandons the restore if another coordinator leads. It also asks the storage nodes,
@@ -105,6 +126,9 @@ func (s *Server) abandonBesideLeader(ctx context.Context) (isAbandoned bool) {
 func (s *Server) waiveArchives(ctx context.Context, failures nodeFailures) error {
 	if s.abandonBesideLeader(context.WithoutCancel(ctx)) {
 		return protocol.NewError(protocol.CodeConflict, "%v", replication.ErrAbandoned)
+	}
+	if slices.Contains(slices.Collect(maps.Values(failures)), errEmptyDisk) {
+		s.history.restoreReport.hasOnlyEmptyDisks.Store(true)
 	}
 	for _, description := range failures.describe() {
 		s.history.restoreReport.addLine("did not replay the archive of %s", description)

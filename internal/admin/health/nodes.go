@@ -23,6 +23,7 @@ const (
 	StateHealthy     = "healthy"
 	stateUnavailable = "unavailable"
 	stateLeaderless  = "without a leader"
+	stateRefusing    = "refusing all requests"
 	stateReadOnly    = "read-only"
 	stateLagging     = "behind the ledger"
 	stateRepairing   = "repairing"
@@ -87,17 +88,26 @@ func (n *Node) probeCoordinator(ctx context.Context, caller *rpc.Client, hasLead
 		return
 	}
 	_, err := rpc.Call(ctx, caller, n.Address, protocol.GetStatus, protocol.Empty{})
-	if protocol.GetCode(err) == protocol.CodeNotLeader {
-		n.State = stateLeaderless
-		n.Detail = protocol.ConvertError(err).Message
+	if err == nil {
+		return
+	}
+	switch failure := protocol.ConvertError(err); {
+	case failure.Code == protocol.CodeNotLeader:
+		n.State, n.Detail = stateLeaderless, failure.Message
+	case failure.Code == protocol.CodeNotReady || failure.IsRecoveryBlocked:
+		n.State, n.Detail = stateRefusing, failure.Message
 	}
 }
 
-// describeMissingLeader prefers the longest explanation, which is that of a coordinator that knows the cause.
+// describeMissingLeader prefers a leader's own refusal, and then the longest explanation, which is that of a
+// coordinator that knows the cause.
 func (o *observation) describeMissingLeader() string {
 	var longest string
 	runningCount := 0
 	for _, node := range o.nodes {
+		if node.State == stateRefusing {
+			return node.Name + " refuses all requests: " + node.Detail
+		}
 		if node.State == stateLeaderless {
 			runningCount++
 		}

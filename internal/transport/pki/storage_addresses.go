@@ -9,18 +9,24 @@ import (
 // storageAddressesFile is separate from profileFile, whose unknown fields earlier releases refuse.
 const storageAddressesFile = "storage-nodes.json"
 
+type storageAddresses struct {
+	FormatVersion int      `json:"format_version"`
+	Addresses     []string `json:"addresses"`
+}
+
 // LoadStorageAddresses returns the addresses that SaveStorageAddresses wrote to a profile directory.
-func LoadStorageAddresses(directory string) (addresses []string, _ error) {
+func LoadStorageAddresses(directory string) ([]string, error) {
+	var saved storageAddresses
 	document, err := os.ReadFile(filepath.Join(directory, storageAddressesFile))
 	if err == nil {
-		err = json.Unmarshal(document, &addresses)
+		err = json.Unmarshal(document, &saved)
 	}
-	return addresses, err
+	return saved.Addresses, err
 }
 
 // SaveStorageAddresses records the storage nodes' addresses in a profile directory.
 func SaveStorageAddresses(directory string, addresses []string) error {
-	document, err := json.Marshal(addresses)
+	document, err := json.Marshal(storageAddresses{profileFormatVersion, addresses})
 	if err != nil {
 		return err
 	}

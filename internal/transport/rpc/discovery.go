@@ -69,12 +69,23 @@ func (c *Client) getStorageAddresses() []string {
 }
 
 // discoverCoordinators asks the storage nodes whenever no coordinator has named a leader for longer than
-// a long poll, until ctx ends.
-func (t *leaderTracker) discoverCoordinators(ctx context.Context) {
-	for interval := minDiscoveryInterval; Sleep(ctx, interval) == nil; interval = min(2*interval, maxDiscoveryInterval) {
-		if contact := t.lastContactTime.Load(); contact == nil || time.Since(*contact) > watchTimeout {
-			t.addCandidates(t.client.fetchCoordinatorAddresses(ctx))
+// a long poll. It ends with the calls, but not between their retries.
+func (t *leaderTracker) discoverCoordinators() {
+	interval := minDiscoveryInterval
+	for Sleep(t.ctx, interval) == nil {
+		t.mutex.Lock()
+		t.isDiscovering = t.callCount > 0 || time.Since(t.lastCallTime) < 2*maxBackoff
+		isDiscovering := t.isDiscovering
+		t.mutex.Unlock()
+		if !isDiscovering {
+			return
 		}
+		if contact := t.lastContactTime.Load(); contact != nil && time.Since(*contact) < watchTimeout {
+			interval = minDiscoveryInterval
+			continue
+		}
+		t.addCandidates(t.client.fetchCoordinatorAddresses(t.ctx))
+		interval = min(2*interval, maxDiscoveryInterval)
 	}
 }
 

@@ -117,7 +117,9 @@ type leaderTracker struct {
 	// nextWatchAddress is the coordinator that last named the leader, and so has an open connection.
 	nextWatchAddress string
 	// candidates are further coordinators, according to a storage node.
-	candidates []string
+	candidates    []string
+	lastCallTime  time.Time
+	isDiscovering bool
 }
 
 func newLeaderTracker(client *Client) *leaderTracker {
@@ -159,6 +161,11 @@ func (t *leaderTracker) startCall() *leaderTarget {
 		t.isWatching = true
 		go t.watchElections()
 	}
+	t.lastCallTime = time.Now()
+	if !t.isDiscovering {
+		t.isDiscovering = true
+		go t.discoverCoordinators()
+	}
 	target := t.targets[t.current]
 	if target == nil {
 		target = &leaderTarget{address: t.current}
@@ -199,9 +206,6 @@ func (t *leaderTracker) adoptLeader(leader string) {
 }
 
 func (t *leaderTracker) watchElections() {
-	discoveryContext, stopDiscovery := context.WithCancel(t.ctx)
-	defer stopDiscovery()
-	go t.discoverCoordinators(discoveryContext)
 	for Sleep(t.ctx, watchInterval) == nil {
 		t.mutex.Lock()
 		t.isWatching = t.callCount > 0
