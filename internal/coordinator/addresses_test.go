@@ -2,10 +2,12 @@ package coordinator_test
 
 import (
 	"context"
+	"io"
 	"net"
 	"os"
 	"path/filepath"
 	"slices"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -20,9 +22,7 @@ import (
 )
 
 // addCoordinator starts a coordinator whose profile lists only the current ones, as add-node writes it.
-func (e *exchange) addCoordinator(name string) (node protocol.Node, stop func()) {
-	listener, err := net.Listen("tcp", "127.0.0.1:0")
-	require.NoError(e.t, err)
+func (e *exchange) addCoordinator(name string, listener net.Listener) (node protocol.Node, stop func()) {
 	node = protocol.Node{Name: name, Address: listener.Addr().String()}
 	issuer, err := pki.LoadIssuer(e.GetProfileDirectory(e.Operator))
 	require.NoError(e.t, err)
@@ -51,7 +51,9 @@ func (e *exchange) addCoordinator(name string) (node protocol.Node, stop func())
 func (e *exchange) replaceFounder(names ...string) (stopFirst func()) {
 	var addresses []string
 	for index, name := range names {
-		node, stop := e.addCoordinator(name)
+		listener, err := net.Listen("tcp", "127.0.0.1:0")
+		require.NoError(e.t, err)
+		node, stop := e.addCoordinator(name, listener)
 		addresses = append(addresses, node.Address)
 		if index == 0 {
 			stopFirst = stop
@@ -139,6 +141,47 @@ func TestLeaderThatNoStorageNodeReachesStepsDown(t *testing.T) {
 	require.Eventually(t, func() bool {
 		current, err := rpc.Call(t.Context(), storageNode, follower.Address, protocol.WatchLeader, protocol.Leader{})
 		return err == nil && current.Address != "" && current.Address != leader.Address
+	}, time.Minute, 100*time.Millisecond)
+}
+
+// stallingListener answers no new connection once isStalled is set.
+type stallingListener struct {
+	net.Listener
+	isStalled atomic.Bool
+}
+
+func (l *stallingListener) Accept() (net.Conn, error) {
+	for {
+		connection, err := l.Listener.Accept()
+		if err != nil || !l.isStalled.Load() {
+			return connection, err
+		}
+		go func() {
+			_, _ = io.Copy(io.Discard, connection)
+			_ = connection.Close()
+		}()
+	}
+}
+
+func TestLeaderThatCompletesNoHandshakeStepsDown(t *testing.T) {
+	e := startExchange(t, 1, 7)
+	socket, err := net.Listen("tcp", "127.0.0.1:0")
+	require.NoError(t, err)
+	listener := &stallingListener{Listener: socket}
+	added, _ := e.addCoordinator("added", listener)
+	require.Eventually(t, func() bool {
+		return len(coordinatortest.Call(t, e.OperatorClient, protocol.GetCoordinators, protocol.Empty{}).Learners) == 0
+	}, time.Minute, 10*time.Millisecond)
+	listener.isStalled.Store(true)
+	require.Eventually(t, func() bool {
+		leader, err := rpc.Call(
+			t.Context(),
+			e.auditor,
+			e.Coordinators[0].Address,
+			protocol.WatchLeader,
+			protocol.Leader{},
+		)
+		return err == nil && leader.Address == added.Address
 	}, time.Minute, 100*time.Millisecond)
 }
 

@@ -2,8 +2,10 @@ package coordinator
 
 import (
 	"context"
+	"errors"
 	"log/slog"
 	"slices"
+	"sync"
 	"time"
 
 	"cirrus.example/cirrus/internal/protocol"
@@ -15,18 +17,19 @@ const (
 	// storageSilenceTimeout exceeds two long polls, of which a storage node always has one open.
 	storageSilenceTimeout = 2*protocol.PollTimeout + time.Second
 	// minUnreachableCount skips storage nodes that have just started, and are still looking for the leader.
-	minUnreachableCount = 3
+	minUnreachableCount   = 3
+	handshakeProbeTimeout = 3 * time.Second
 )
 
-// monitorReachability transfers the leadership if the storage nodes reach only the other coordinators,
-// until ctx ends. Raft cannot notice that fault.
+// monitorReachability transfers the leadership after network faults that spare Raft's connections,
+// until ctx ends.
 func (s *Server) monitorReachability(ctx context.Context) {
 	for unreachableCount := 0; rpc.Sleep(ctx, reachabilityInterval) == nil; {
-		if !s.isUnreachableLeader(ctx) {
+		if !s.isUnreachableLeader(ctx) && !s.isLeaderWithoutHandshakes(ctx) {
 			unreachableCount = 0
 		} else if unreachableCount++; unreachableCount == minUnreachableCount {
 			unreachableCount = 0
-			slog.Warn("transferring the leadership, because the storage nodes reach only the other coordinators")
+			slog.Warn("transferring the leadership, because other nodes cannot connect to this host")
 			_ = s.replica.TransferLeadership() // It fails only when the server stops.
 		}
 	}
@@ -53,6 +56,31 @@ func (s *Server) isUnreachableLeader(ctx context.Context) bool {
 		callers = append(callers, report.CallingStorageNodes...)
 	}
 	return isMajority(callers) && !isMajority(s.listCallingStorageNodes())
+}
+
+// isLeaderWithoutHandshakes reports that this leader keeps its quorum, although a new connection to each
+// other coordinator times out. A host that drops large packets does that, and still receives small calls.
+func (s *Server) isLeaderWithoutHandshakes(ctx context.Context) bool {
+	status, _ := s.replica.GetStatus()
+	if !status.IsLeader || len(status.Members)-len(status.Learners) < 2 {
+		return false
+	}
+	ctx, cancel := context.WithTimeout(ctx, handshakeProbeTimeout)
+	defer cancel()
+	var probes sync.WaitGroup
+	for _, member := range status.Members {
+		if member.Address != s.GetAddress() {
+			probes.Go(func() {
+				// Releases without key rotation complete the handshake, and then refuse the call.
+				_, err := s.client.GetServerKeyDigest(ctx, member.Address)
+				if err == nil || protocol.GetCode(err) == protocol.CodeNotFound {
+					cancel()
+				}
+			})
+		}
+	}
+	probes.Wait()
+	return errors.Is(ctx.Err(), context.DeadlineExceeded)
 }
 
 // listCallingStorageNodes names the storage nodes that called within storageSilenceTimeout.

@@ -162,6 +162,9 @@ func TestLostVersionsRequireANewPoolID(t *testing.T) {
 	e := startExchange(t, 1, 7)
 	e.StartValidators(e.sites, nil)
 	kept := e.publishRelease(e.sites[0], "kept")
+	stopStorageNode := e.runStorageNode()
+	e.getStorageCheckpoint(kept.Version)
+	stopStorageNode()
 	backup := e.downloadBackup()
 	e.publishRelease(e.sites[0], "lost")
 	request := protocol.ResumeRequest{Checkpoints: []string{e.getLatestCheckpoint()}}

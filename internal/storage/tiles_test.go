@@ -5,6 +5,7 @@ import (
 	"io"
 	"os"
 	"path/filepath"
+	"slices"
 	"testing"
 	"time"
 
@@ -132,13 +133,20 @@ func (c *sealedCluster) restoreLedger(backup io.Reader, lostParts ...string) {
 	require.NoError(c.t, os.RemoveAll(filepath.Join(directory, pki.DataDirectory)))
 	require.NoError(c.t, coordinator.RestoreLedger(c.t.Context(), directory, backup))
 	c.RestartCoordinator(0)
+	// Empty disks do not show which versions were signed.
+	needsNewPoolID := slices.Contains(lostParts, "")
 	for hasMore := true; hasMore; {
-		hasMore = coordinatortest.Call(c.t, c.OperatorClient, protocol.CatchUp, protocol.CatchUpRequest{}).HasMore
+		request := protocol.CatchUpRequest{AllowsNewPoolID: needsNewPoolID}
+		hasMore = coordinatortest.Call(c.t, c.OperatorClient, protocol.CatchUp, request).HasMore
 	}
-	require.Empty(
-		c.t,
-		coordinatortest.Call(c.t, c.OperatorClient, protocol.Resume, protocol.ResumeRequest{}).NewPoolKey,
-	)
+	request := protocol.ResumeRequest{AllowsNewPoolID: needsNewPoolID}
+	poolKey := coordinatortest.Call(c.t, c.OperatorClient, protocol.Resume, request).NewPoolKey
+	require.Equal(c.t, needsNewPoolID, poolKey != "")
+	if needsNewPoolID {
+		verifier, err := pki.NewPoolVerifier(poolKey)
+		require.NoError(c.t, err)
+		c.auditor.Identity.PoolVerifier = verifier
+	}
 	for _, site := range c.sites {
 		account := coordinatortest.Call(c.t, site.Client, protocol.GetAccount, protocol.Empty{})
 		coordinatortest.Call(
