@@ -298,3 +298,11 @@ Each entry says who found the bug, how it showed, its cause, the fix, and the te
 | [stalled-disk-blocks-refit](stalled-disk-blocks-refit.md) | One stalled disk left the default view unreadable |
 | [write-quorum-majority](write-quorum-majority.md) | The write quorum was not a majority |
 | [acknowledged-before-archived](acknowledged-before-archived.md) | A restore lost the last acknowledged commands |
+| [backup-behind-lost-tiles](backup-behind-lost-tiles.md) | Lost tiles kept a backup from saving the others |
+| [coordinator-profile-addresses](coordinator-profile-addresses.md) | A coordinator knew only the coordinators that preceded it |
+| [idle-member-addresses](idle-member-addresses.md) | A member that was idle during a replacement of the coordinators never connected again |
+| [resume-with-empty-disks](resume-with-empty-disks.md) | Resume kept the pool ID after every disk was lost |
+| [sole-founder-starts-alone](sole-founder-starts-alone.md) | A sole founder started alone from an earlier copy |
+| [stalled-backup](stalled-backup.md) | A backup hung on a paused leader |
+| [status-leader-refusal](status-leader-refusal.md) | The status hid the leader's advice to restore |
+| [unreachable-leader](unreachable-leader.md) | A leader that only the coordinators reached kept leading |
