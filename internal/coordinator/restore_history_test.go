@@ -211,3 +211,30 @@ func TestRestoreKeepsTheNamesOfRemovedCoordinators(t *testing.T) {
 		})
 	}
 }
+
+// A restore on a host that is cut off from the leader relies on this.
+func TestStorageNodeReportsItsLeaderOnlyWhileThatServes(t *testing.T) {
+	e := startExchange(t, 1, 7)
+	e.runStorageNode()
+	e.waitForArchive()
+	client := e.OpenClient(e.Coordinators[0].Name)
+	findLeader := func() string {
+		leader, err := rpc.Call(
+			t.Context(),
+			client,
+			e.StorageNodes[0].Address,
+			protocol.FindArchiveLeader,
+			protocol.Empty{},
+		)
+		require.NoError(t, err)
+		return leader.Address
+	}
+	require.Eventually(
+		t,
+		func() bool { return findLeader() == e.Coordinators[0].Address },
+		time.Minute,
+		10*time.Millisecond,
+	)
+	e.StopCoordinator(0)
+	require.Empty(t, findLeader())
+}

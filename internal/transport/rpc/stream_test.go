@@ -24,7 +24,10 @@ func TestSlowStreamDoesNotTimeOut(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		ctx, cancel := context.WithCancel(t.Context())
 		defer cancel()
-		_, err := io.ReadFull(streamReader{slowBody{ctx}, time.AfterFunc(streamReadTimeout, cancel)}, make([]byte, 1<<20))
+		_, err := io.ReadFull(
+			streamReader{slowBody{ctx}, time.AfterFunc(streamReadTimeout, cancel)},
+			make([]byte, 1<<20),
+		)
 		require.NoError(t, err)
 	})
 }
