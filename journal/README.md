@@ -306,3 +306,4 @@ Each entry says who found the bug, how it showed, its cause, the fix, and the te
 | [stalled-backup](stalled-backup.md) | A backup hung on a paused leader |
 | [status-leader-refusal](status-leader-refusal.md) | The status hid the leader's advice to restore |
 | [unreachable-leader](unreachable-leader.md) | A leader that only the coordinators reached kept leading |
+| [full-disk-shutdown](full-disk-shutdown.md) | A node with a full disk ignored SIGTERM |

@@ -24,12 +24,12 @@ func newRootCommand() *cobra.Command {
 	}
 	command.AddCommand(
 		newCacheCommand(),
-		newCoordinatorCommand(),
+		makeInterruptible(newCoordinatorCommand()),
 		newDashboardCommand(),
 		newDemoCommand(),
 		newJoinCommand("  cirrus join --invitation researcher.invitation --dir reader"),
 		newSimulateCommand(),
-		newStorageCommand(),
+		makeInterruptible(newStorageCommand()),
 		newClusterCommand(),
 		newAllianceCommand(),
 		newSiteCommand(),

@@ -7,7 +7,6 @@ import (
 
 	"cirrus.example/cirrus/internal/base/bufferpool"
 	"cirrus.example/cirrus/internal/base/cli"
-	"cirrus.example/cirrus/internal/base/kv/pebblekv"
 	"cirrus.example/cirrus/internal/storage"
 	"cirrus.example/cirrus/internal/storage/fitter"
 )
@@ -34,9 +33,7 @@ func newStorageCommand() *cobra.Command {
 			if err != nil {
 				return errors.Join(err, listener.Close())
 			}
-			return pebblekv.RunInterruptibly(command.Context(), func() error {
-				return node.Run(command.Context(), listener)
-			})
+			return node.Run(command.Context(), listener)
 		},
 	}
 	command.Flags().StringVar(

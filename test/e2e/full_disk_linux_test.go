@@ -2,9 +2,11 @@ package e2e
 
 import (
 	"context"
+	"net"
 	"os/exec"
 	"path/filepath"
 	"strconv"
+	"syscall"
 	"testing"
 	"time"
 
@@ -78,4 +80,43 @@ func TestStorageNodesServeAfterARestartOnFullDisks(t *testing.T) {
 	}
 	a.waitUntilHealthy(t)
 	a.publishBatch(t, "site-2", "after")
+}
+
+func TestNodesStopOnAFullDisk(t *testing.T) {
+	t.Parallel()
+	a := alliance{startCluster(t, "--coordinators", "1", "--storage-nodes", "1", "--sites", "1")}
+	local, err := localcluster.Open(a.directory)
+	require.NoError(t, err)
+	nodes := local.ListProcesses(protocol.NodeRoles...)
+	for _, node := range nodes {
+		setFileSizeLimit(t, node.GetPID(), true)
+	}
+	operator, err := rpc.OpenClient(a.getPath("operator"))
+	require.NoError(t, err)
+	defer operator.Close()
+	ctx, cancel := context.WithTimeout(t.Context(), 2*time.Second)
+	defer cancel()
+	recall := protocol.RecallRequest{RequestID: "blocked", Site: "site-1", Reason: "test"}
+	_, err = rpc.CallLeader(ctx, operator, protocol.Recall, recall)
+	require.Error(t, ctx.Err(), "the command must wait for space, but returned %v", err)
+
+	for _, node := range nodes {
+		require.NoError(t, node.SendSignal(syscall.SIGTERM))
+		require.Eventually(t, func() bool { return node.GetPID() == 0 }, time.Minute, 50*time.Millisecond, node.Name)
+	}
+
+	// A coordinator listens before it opens its database, which waits for space.
+	coordinator := local.ListProcesses(protocol.RoleCoordinator)[0]
+	pid, exited := startOnFullDisk(t, coordinator)
+	require.Eventually(t, func() bool {
+		connection, err := net.Dial("tcp", coordinator.Address)
+		return err == nil && connection.Close() == nil
+	}, time.Minute, 50*time.Millisecond)
+	require.NoError(t, syscall.Kill(pid, syscall.SIGTERM))
+	select {
+	case <-exited:
+	case <-time.After(time.Minute):
+		require.Fail(t, "the coordinator ignores SIGTERM while it starts")
+	}
+	a.startStoppedProcesses(t)
 }
