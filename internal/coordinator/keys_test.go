@@ -132,7 +132,7 @@ func openAnonymousClient(t *testing.T, cluster *coordinatortest.Cluster) *rpc.Cl
 
 func TestRetiredPoolKeyIsRefused(t *testing.T) {
 	e := startExchange(t, 1, 7)
-	copyProfile(t, e.Cluster, e.StorageNodes[0].Name, "copy")
+	copyProfile(t, e.Cluster, e.Coordinators[0].Name, "copy")
 	oldKey := e.OpenClient("copy").Identity.GetExchangeKey()
 	signed, err := poollog.GetCheckpoint(kv.NewMemory(), oldKey, protocol.CheckpointRequest{})
 	require.NoError(t, err)

@@ -179,7 +179,8 @@ func TestUnsignedLaterRecallWarnsAndBlocksNoPinnedVersion(t *testing.T) {
 	pool := c.openPoolThroughNode(func(_ string, body []byte) []byte {
 		var response protocol.CheckpointResponse
 		if codec.Unmarshal(body, &response) == nil {
-			if tree, err := poollog.ParseCheckpoint(response.Note); err == nil && tree.N > number {
+			isPinned := response.Prefix != nil && response.Prefix.Version <= number
+			if tree, err := poollog.ParseCheckpoint(response.Note); err == nil && tree.N > number && !isPinned {
 				return nil
 			}
 		}

@@ -174,7 +174,8 @@ func (a alliance) testKeyRotation(t *testing.T) {
 		statusCode, _ := fetchPage(strings.TrimSpace(url))
 		require.Equal(t, http.StatusOK, statusCode)
 		for _, node := range []string{"storage-1", "storage-3", "coordinator-1", "operator"} {
-			require.NoFileExists(t, a.getPath(node+"/exchange.key"))
+			require.NoFileExists(t, a.getPath(node+"/pool.key"))
+			require.NoFileExists(t, a.getPath(node+"/ticket.key"))
 			require.NoFileExists(t, a.getPath(node+"/ca-key.pem"))
 		}
 	})

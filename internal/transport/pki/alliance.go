@@ -1,13 +1,12 @@
 package pki
 
 import (
+	"crypto/ed25519"
 	"crypto/rand"
 	"fmt"
 	"path/filepath"
 	"slices"
 	"strings"
-
-	"golang.org/x/mod/sumdb/note"
 
 	"cirrus.example/cirrus/internal/protocol"
 )
@@ -32,10 +31,15 @@ func CreateAlliance(directory string, coordinatorAddresses, storageAddresses []s
 	if err != nil {
 		return nil, err
 	}
-	exchangeKey, poolKey, err := note.GenerateKey(rand.Reader, poolID)
+	_, poolSecret, err := ed25519.GenerateKey(rand.Reader)
 	if err != nil {
 		return nil, err
 	}
+	held, poolKey, err := newFoundingSecrets(poolSecret.Seed(), poolID)
+	if err != nil {
+		return nil, err
+	}
+	held.authority = authority
 	genesis := &protocol.Genesis{Operator: OperatorName, ClusterVersion: protocol.LatestClusterVersion}
 	profiles := []Profile{{Peer: protocol.Peer{Name: OperatorName, Role: protocol.RoleOperator}}}
 	addNodes := func(role protocol.Role, addresses []string, nodeGenesis *protocol.Genesis) (nodes []protocol.Node) {
@@ -52,7 +56,7 @@ func CreateAlliance(directory string, coordinatorAddresses, storageAddresses []s
 	genesis.Coordinators = addNodes(protocol.RoleCoordinator, coordinatorAddresses, genesis)
 	genesis.StorageNodes = addNodes(protocol.RoleStorage, storageAddresses, nil)
 
-	issuer := newFoundingIssuer(authority, exchangeKey)
+	issuer := newFoundingIssuer(held)
 	for _, profile := range profiles {
 		profile.PoolKey = poolKey
 		profile.Coordinators = coordinatorAddresses

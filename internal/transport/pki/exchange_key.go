@@ -52,7 +52,7 @@ func (k ExchangeKey) GetSignerSet() SignerSet {
 	return SignerSet{len(current.history), len(current.secrets)}
 }
 
-// CanSign is false for a storage node that holds no founding key, or has seen it retired.
+// CanSign is false for a storage node that holds no exchangeKeyFile, or has seen it retired.
 func (k ExchangeKey) CanSign() bool {
 	return slices.ContainsFunc(k.listSecrets(), func(held *secrets) bool { return held.signer != nil })
 }
@@ -91,9 +91,9 @@ func (k ExchangeKey) GetPoolKey(newPoolID string) (string, error) {
 
 // derivePoolKey lets every node sign under a new pool ID without a new secret.
 func (s *secrets) derivePoolKey(poolID string) (signer note.Signer, poolKey string, _ error) {
-	if s.stored != nil {
-		// Members know this key from the history, under any name.
-		return createSigner(s.stored.PoolKeySeed, poolID)
+	if s.poolKeySeed != nil {
+		// Members know this key from their profile or the history, under any name.
+		return createSigner(s.poolKeySeed, poolID)
 	}
 	return createSigner(deriveKey(s.ticketKey, "cirrus pool key", poolID), poolID)
 }

@@ -244,7 +244,8 @@ func (i *Identity) CheckSecrets() error {
 
 func (i *Identity) newMissingSecretsError(current *credentials) error {
 	if len(current.history) == 0 {
-		return errors.New(i.Directory + " lacks " + authorityKeyFile + " or " + exchangeKeyFile)
+		return errors.New(i.Directory + " lacks " + authorityKeyFile + " or " + poolKeyFile +
+			" (" + exchangeKeyFile + " in an alliance founded before 0.6.0)")
 	}
 	generation := current.history.GetNewestGeneration()
 	return protocol.NewError(protocol.CodeUnavailable,

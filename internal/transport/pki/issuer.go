@@ -22,10 +22,10 @@ func LoadIssuer(directory string) (*Issuer, error) {
 	return &Issuer{current.trustStore, current.secrets}, identity.CheckSecrets()
 }
 
-func newFoundingIssuer(authority *Authority, exchangeKey string) *Issuer {
+func newFoundingIssuer(held *secrets) *Issuer {
 	return &Issuer{
-		&trustStore{authorities: []*x509.Certificate{authority.certificate}},
-		map[int]*secrets{protocol.FoundingGeneration: {ticketKey: TicketKey(exchangeKey), authority: authority}},
+		&trustStore{authorities: []*x509.Certificate{held.authority.certificate}},
+		map[int]*secrets{protocol.FoundingGeneration: held},
 	}
 }
 
@@ -69,10 +69,5 @@ func (i *Issuer) writeSecrets(directory string, role protocol.Role, generation i
 		}
 		return saveSecrets(directory, i.history.GetIntroduction(generation), stored)
 	}
-	if role != protocol.RoleStorage {
-		if err := saveKey(directory, authorityKeyFile, held.authority.key); err != nil {
-			return err
-		}
-	}
-	return writeFiles(directory, map[string][]byte{exchangeKeyFile: held.ticketKey})
+	return saveFoundingSecrets(directory, role, held)
 }

@@ -2,7 +2,9 @@ package pki
 
 import (
 	"cmp"
+	"crypto/ed25519"
 	"crypto/x509"
+	"encoding/base64"
 	"fmt"
 	"strings"
 
@@ -15,7 +17,7 @@ import (
 type PoolVerifier struct {
 	poolID string
 	// profileKey is the key of the founding generation.
-	profileKey      note.Verifier
+	profileKey      ed25519.PublicKey
 	getHistory      func() protocol.KeyHistory
 	includesRetired bool
 	// isSingleKey marks a verifier without a profile, which cannot know whether keys were rotated.
@@ -52,7 +54,9 @@ func newPoolVerifier(poolKey string, getHistory func() protocol.KeyHistory) (*Po
 	if err != nil {
 		return nil, fmt.Errorf("pool_key %q: %w", poolKey, err)
 	}
-	return &PoolVerifier{poolID: profileKey.Name(), profileKey: profileKey, getHistory: getHistory}, nil
+	// NewVerifier has checked the form NAME+HASH+KEY, in which KEY is an algorithm byte and an Ed25519 key.
+	key, err := base64.StdEncoding.DecodeString(strings.SplitN(poolKey, "+", 3)[2])
+	return &PoolVerifier{poolID: profileKey.Name(), profileKey: key[1:], getHistory: getHistory}, err
 }
 
 // Name returns the pool ID.
@@ -84,7 +88,8 @@ func (v *PoolVerifier) GetFoundingPoolID() string {
 	return poolID
 }
 
-// WithPoolID returns a verifier for newPoolID unless that is empty. The founding key signs for one ID only.
+// WithPoolID returns a verifier for newPoolID unless that is empty. The key in exchangeKeyFile signs for one
+// ID only.
 func (v *PoolVerifier) WithPoolID(newPoolID string) *PoolVerifier {
 	renamed := *v
 	renamed.poolID = cmp.Or(newPoolID, v.poolID)
@@ -105,11 +110,11 @@ func (v *PoolVerifier) Verifier(name string, keyHash uint32) (note.Verifier, err
 		oldest = protocol.FoundingGeneration
 	}
 	for generation := oldest; generation <= newest && name == v.poolID; generation++ {
-		var err error
-		verifier := v.profileKey
+		introduction := protocol.KeyChange{PoolKey: v.profileKey}
 		if generation > protocol.FoundingGeneration {
-			verifier, err = note.NewVerifier(FormatPoolKey(name, history.GetIntroduction(generation)))
+			introduction = history.GetIntroduction(generation)
 		}
+		verifier, err := note.NewVerifier(FormatPoolKey(name, introduction))
 		if err != nil || verifier.KeyHash() == keyHash {
 			return verifier, err
 		}

@@ -19,8 +19,11 @@ const (
 	keyFile         = "key.pem"
 
 	// The secrets of the founding generation. secrets.go names those of later ones.
-	authorityKeyFile = "ca-key.pem"   // Operator and coordinators only.
-	exchangeKeyFile  = "exchange.key" // Operator and nodes only.
+	authorityKeyFile = "ca-key.pem" // Operator and coordinators only.
+	poolKeyFile      = "pool.key"   // Operator and coordinators only.
+	ticketKeyFile    = "ticket.key" // Storage nodes only. It is derived from the pool key.
+	// exchangeKeyFile replaces those two in an alliance founded before 0.6.0. Every node holds it.
+	exchangeKeyFile = "exchange.key"
 
 	// These exist from the first rotation on.
 	keyHistoryFile          = "key-history.json"

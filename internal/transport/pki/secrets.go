@@ -11,6 +11,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
 
 	"golang.org/x/mod/sumdb/note"
 
@@ -30,9 +31,11 @@ type secrets struct {
 	ticketKey TicketKey
 	// authority is nil on a storage node.
 	authority *Authority
-	// signer signs under the founding pool ID. It is nil on a storage node, except in the founding generation.
+	// signer signs under the founding pool ID. It is nil on a storage node without exchangeKeyFile.
 	signer note.Signer
-	// stored is nil in the founding generation, whose files are exchange.key and ca-key.pem.
+	// poolKeySeed is nil on a storage node, and for exchangeKeyFile.
+	poolKeySeed []byte
+	// stored is nil in the founding generation, whose files founding.go reads and writes.
 	stored *protocol.GenerationSecrets
 }
 
@@ -65,25 +68,6 @@ func loadSecrets(directory string, trust *trustStore) (map[int]*secrets, error) 
 		}
 	}
 	return loaded, nil
-}
-
-func loadFoundingSecrets(directory string, certificate *x509.Certificate) (*secrets, error) {
-	exchangeKey, err := os.ReadFile(filepath.Join(directory, exchangeKeyFile))
-	if err != nil {
-		return nil, err
-	}
-	held := &secrets{ticketKey: exchangeKey}
-	if held.signer, err = note.NewSigner(string(exchangeKey)); err != nil {
-		return nil, fmt.Errorf("%s: %w", exchangeKeyFile, err)
-	}
-	authorityKey, err := loadKey(filepath.Join(directory, authorityKeyFile))
-	if errors.Is(err, fs.ErrNotExist) {
-		return held, nil
-	} else if err != nil {
-		return nil, err
-	}
-	held.authority = &Authority{CertificateLifetime, certificate, authorityKey}
-	return held, nil
 }
 
 func loadRotatedSecrets(directory string, introduction protocol.KeyChange) (*secrets, error) {
@@ -124,6 +108,7 @@ func parseSecrets(introduction protocol.KeyChange, stored protocol.GenerationSec
 		return nil, fmt.Errorf("the private keys do not belong to fingerprint %s", introduction.GetFingerprint())
 	}
 	held.authority = &Authority{CertificateLifetime, certificate, authorityKey}
+	held.poolKeySeed = stored.PoolKeySeed
 	held.signer, _, err = createSigner(stored.PoolKeySeed, stored.FoundingPoolID)
 	return held, err
 }
@@ -161,7 +146,7 @@ func deleteRetiredSecrets(directory string, history protocol.KeyHistory) error {
 	var failures []error
 	for _, entry := range entries {
 		name := entry.Name()
-		isRetired := name == authorityKeyFile || name == exchangeKeyFile
+		isRetired := slices.Contains([]string{authorityKeyFile, poolKeyFile, ticketKeyFile, exchangeKeyFile}, name)
 		for _, format := range []string{secretsFileFormat, rotationKeyFileFormat} {
 			var generation int
 			// %s takes the rest of the name, so only the generation is checked.
