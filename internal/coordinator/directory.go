@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"cirrus.example/cirrus/internal/coordinator/ledger"
+	"cirrus.example/cirrus/internal/format/digest"
 	"cirrus.example/cirrus/internal/protocol"
 	"cirrus.example/cirrus/internal/transport/rpc"
 )
@@ -22,6 +23,7 @@ type directoryView struct {
 	generation       uint64
 	members          map[string]protocol.Member
 	storageAddresses map[string]string
+	getDigest        func() digest.Digest
 }
 
 // directoryCache keeps authorization off the disk.
@@ -42,11 +44,13 @@ func (s *Server) loadDirectory() *directoryView {
 	cache.mutex.Lock()
 	defer cache.mutex.Unlock()
 	if generation := cache.generation.Load(); cache.view == nil || cache.view.generation != generation {
+		directory := readLocal(s, ledger.GetDirectory)
 		view := &directoryView{
-			readLocal(s, ledger.GetDirectory),
+			directory,
 			generation,
 			map[string]protocol.Member{},
 			map[string]string{},
+			sync.OnceValue(directory.ComputeDigest),
 		}
 		for _, member := range view.Members {
 			view.members[member.Name] = member
@@ -78,13 +82,22 @@ func (s *Server) getDirectory(
 	if readLocal(s, ledger.GetRevision) > s.loadDirectory().Revision {
 		s.invalidateDirectory()
 	}
+	var view *directoryView
 	err = s.changes.waitUntil(ctx, driver, topicDirectory, func() bool {
-		if view := s.loadDirectory(); view.Revision != request.KnownRevision {
-			directory = *view.Directory
-		}
-		return directory.Revision != request.KnownRevision
+		view = s.loadDirectory()
+		return view.Revision != request.KnownRevision
 	})
-	return directory, s.finishPoll(ctx, peer, err)
+	if err := s.finishPoll(ctx, peer, err); err != nil || view.Revision == request.KnownRevision {
+		return directory, err
+	}
+	return s.signDirectory(view)
+}
+
+// signDirectory caches no signature, because the profile adopts a key change after the ledger does.
+func (s *Server) signDirectory(view *directoryView) (directory protocol.Directory, err error) {
+	directory = *view.Directory
+	directory.Signatures, err = s.client.Identity.SignDirectory(view.getDigest())
+	return directory, err
 }
 
 func (s *Server) copyDirectory(
@@ -92,7 +105,10 @@ func (s *Server) copyDirectory(
 	_ protocol.Peer,
 	request protocol.DirectoryRequest,
 ) (protocol.Directory, error) {
-	return s.loadDirectory().CopyIfNewer(request), nil
+	if view := s.loadDirectory(); view.Revision > request.KnownRevision {
+		return s.signDirectory(view)
+	}
+	return protocol.Directory{}, nil
 }
 
 // finishPoll returns waitError, or else refuses a peer that was suspended during its long poll.

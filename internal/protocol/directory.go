@@ -5,6 +5,7 @@ import (
 
 	"cirrus.example/cirrus/internal/format/budget"
 	"cirrus.example/cirrus/internal/format/check"
+	"cirrus.example/cirrus/internal/format/codec"
 	"cirrus.example/cirrus/internal/format/digest"
 )
 
@@ -77,6 +78,16 @@ type Directory struct {
 	KeyHistory  KeyHistory `json:"key_history,omitempty"`
 	// ClusterVersion is zero if the sender's release predates cluster versions; see HasClusterVersion.
 	ClusterVersion ClusterVersion `json:"cluster_version,omitempty"`
+	// Signatures holds an ASN.1 ECDSA signature of ComputeDigest by each trusted authority, so that a node can
+	// verify the answer to CopyDirectory. A node drops unknown fields, so a new one needs a cluster version.
+	Signatures [][]byte `json:"signatures,omitempty"`
+}
+
+// ComputeDigest covers every field but Signatures.
+func (d *Directory) ComputeDigest() digest.Digest {
+	unsigned := *d
+	unsigned.Signatures = nil
+	return digest.Sum(codec.Marshal([]any{"cirrus directory", &unsigned}))
 }
 
 // CopyIfNewer answers CopyDirectory.

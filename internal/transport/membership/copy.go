@@ -1,0 +1,21 @@
+package membership
+
+import "cirrus.example/cirrus/internal/protocol"
+
+// installCopy is installDirectory for the answer of a node that is not the leader, and may be stolen.
+func (t *Tracker) installCopy(directory *protocol.Directory) error {
+	known := t.GetSnapshot()
+	if directory.Revision <= known.Revision {
+		return nil
+	}
+	// Coordinators and storage nodes of earlier releases send no signatures.
+	if known.HasClusterVersion(protocol.ClusterVersion4) {
+		// Each key change has its own signature, and may introduce the authority that signed the directory.
+		updateProfile(func() { t.client.RecordKeyHistory(directory.KeyHistory) })
+		if err := t.client.Identity.VerifyDirectory(directory); err != nil {
+			return err
+		}
+	}
+	t.installDirectory(directory)
+	return nil
+}
