@@ -307,3 +307,7 @@ Each entry says who found the bug, how it showed, its cause, the fix, and the te
 | [status-leader-refusal](status-leader-refusal.md) | The status hid the leader's advice to restore |
 | [unreachable-leader](unreachable-leader.md) | A leader that only the coordinators reached kept leading |
 | [full-disk-shutdown](full-disk-shutdown.md) | A node with a full disk ignored SIGTERM |
+| [forged-directory](forged-directory.md) | One storage node could install a forged directory on the others |
+| [founding-pool-key](founding-pool-key.md) | A new alliance gave every storage node the pool's signing key |
+| [isolated-node-revocation](isolated-node-revocation.md) | An isolated node keeps serving a revoked key |
+| [lost-rotation-key](lost-rotation-key.md) | Losing the operator's profile ends key rotation |

@@ -24,6 +24,10 @@ import (
 
 // getStorageCheckpoint waits until the storage node has copied version.
 func (e *exchange) getStorageCheckpoint(version int64) string {
+	return e.getStorageCheckpointResponse(version).Note
+}
+
+func (e *exchange) getStorageCheckpointResponse(version int64) protocol.CheckpointResponse {
 	response, err := rpc.RetryTransient(e.t.Context(), func(ctx context.Context) (protocol.CheckpointResponse, error) {
 		return rpc.Call(
 			ctx,
@@ -34,7 +38,7 @@ func (e *exchange) getStorageCheckpoint(version int64) string {
 		)
 	})
 	require.NoError(e.t, err)
-	return response.Note
+	return response
 }
 
 func (e *exchange) getLatestCheckpoint() string {
@@ -201,10 +205,12 @@ func TestLostVersionsRequireANewPoolID(t *testing.T) {
 	verifier, err := pki.NewPoolVerifier(coordinatortest.Call(t, e.OperatorClient, protocol.Resume, request).NewPoolKey)
 	require.NoError(t, err)
 	e.getStorageCheckpoint(kept.Version + 1)
-	for _, checkpoint := range []string{getPinnedCheckpoint(), e.getStorageCheckpoint(kept.Version)} {
-		_, err := poollog.OpenCheckpoint(checkpoint, e.auditor.Identity.PoolVerifier)
+	for _, response := range []protocol.CheckpointResponse{
+		{Note: getPinnedCheckpoint()}, e.getStorageCheckpointResponse(kept.Version),
+	} {
+		_, err := poollog.OpenVersion(response.Note, response.Prefix, e.auditor.Identity.PoolVerifier)
 		require.ErrorContains(t, err, "new pool ID")
-		actual, err := poollog.OpenCheckpoint(checkpoint, verifier)
+		actual, err := poollog.OpenVersion(response.Note, response.Prefix, verifier)
 		require.NoError(t, err)
 		require.Equal(t, expected, actual)
 	}

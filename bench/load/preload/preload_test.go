@@ -12,6 +12,7 @@ import (
 	"cirrus.example/cirrus/bench/load/preload"
 	"cirrus.example/cirrus/internal/admin/audit"
 	"cirrus.example/cirrus/internal/coordinator/coordinatortest"
+	"cirrus.example/cirrus/internal/format/poollog"
 	"cirrus.example/cirrus/internal/protocol"
 	"cirrus.example/cirrus/internal/storage"
 	"cirrus.example/cirrus/internal/transport/rpc"
@@ -102,7 +103,9 @@ func TestSealedHistoryPassesTheAuditAndIsInTheCatalogs(t *testing.T) {
 		t.Cleanup(func() { require.NoError(t, <-runError) })
 	}
 	auditor := requireAudit(t, cluster, releaseCount)
-	expected := listCheckpoints(t, cluster, releaseCount/2)[0]
+	verifier := auditor.Identity.PoolVerifier
+	expected, err := poollog.OpenCheckpoint(listCheckpoints(t, cluster, releaseCount/2)[0], verifier)
+	require.NoError(t, err)
 	for _, node := range cluster.StorageNodes {
 		require.EventuallyWithT(t, func(collector *assert.CollectT) {
 			status, err := rpc.Call(t.Context(), auditor, node.Address, protocol.GetStorageStatus, protocol.Empty{})
@@ -111,9 +114,11 @@ func TestSealedHistoryPassesTheAuditAndIsInTheCatalogs(t *testing.T) {
 			require.Greater(collector, status.FileCount, int64(releaseCount))
 		}, time.Minute, 50*time.Millisecond)
 		request := protocol.CheckpointRequest{Version: releaseCount / 2}
-		actual, err := rpc.Call(t.Context(), auditor, node.Address, protocol.GetCheckpoint, request)
+		response, err := rpc.Call(t.Context(), auditor, node.Address, protocol.GetCheckpoint, request)
 		require.NoError(t, err)
-		require.Equal(t, expected, actual.Note)
+		actual, err := poollog.OpenVersion(response.Note, response.Prefix, verifier)
+		require.NoError(t, err)
+		require.Equal(t, expected, actual)
 	}
 }
 

@@ -1,6 +1,14 @@
 package membership
 
-import "cirrus.example/cirrus/internal/protocol"
+import (
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"cirrus.example/cirrus/internal/protocol"
+)
+
+var refusalLogLimit = rate.Sometimes{Interval: time.Minute}
 
 // installCopy is installDirectory for the answer of a node that is not the leader, and may be stolen.
 func (t *Tracker) installCopy(directory *protocol.Directory) error {

@@ -101,7 +101,7 @@ func updateProfile(update func()) {
 	}
 }
 
-// copyFromNodes needs no quorum, because every node holds a committed revision.
+// copyFromNodes needs no quorum, because coordinators sign only committed revisions.
 func (t *Tracker) copyFromNodes(ctx context.Context) {
 	ctx, cancel := context.WithTimeout(ctx, refreshTimeout)
 	defer cancel()
@@ -115,7 +115,9 @@ func (t *Tracker) copyFromNodes(ctx context.Context) {
 		calls.Go(func() {
 			request := protocol.DirectoryRequest{KnownRevision: known.Revision}
 			if directory, err := rpc.Call(ctx, t.client, node.Address, protocol.CopyDirectory, request); err == nil {
-				t.installDirectory(&directory)
+				if err := t.installCopy(&directory); err != nil {
+					refusalLogLimit.Do(func() { slog.Warn("refused a directory", "node", node.Name, "error", err) })
+				}
 			}
 		})
 	}
