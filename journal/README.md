@@ -311,3 +311,4 @@ Each entry says who found the bug, how it showed, its cause, the fix, and the te
 | [founding-pool-key](founding-pool-key.md) | A new alliance gave every storage node the pool's signing key |
 | [isolated-node-revocation](isolated-node-revocation.md) | An isolated node keeps serving a revoked key |
 | [lost-rotation-key](lost-rotation-key.md) | Losing the operator's profile ends key rotation |
+| [catalog-refill](catalog-refill.md) | With small tiles and a distant leader, empty catalogs were never refilled |

@@ -2,8 +2,10 @@ package coordinator
 
 import (
 	"context"
+	"math"
 
 	"cirrus.example/cirrus/internal/base/kv"
+	"cirrus.example/cirrus/internal/coordinator/ledger"
 	"cirrus.example/cirrus/internal/format/layoutlog"
 	"cirrus.example/cirrus/internal/protocol"
 )
@@ -54,5 +56,20 @@ func readCatalogChanges(store kv.Reader, known protocol.CatalogPosition) (layout
 			known,
 		)
 	}
-	return layoutlog.GetChanges(store, known)
+	return layoutlog.GetLimitedChanges(store, known,
+		getPageRecordLimit(store, protocol.TileLayouts, known.LayoutRevision),
+		getPageRecordLimit(store, protocol.TileLeaves, uint64(known.Version)))
+}
+
+// maxPageTileCount, for each kind, keeps a page within the tile cache. The retry of a call that has timed
+// out then continues where the first attempt stopped.
+const maxPageTileCount = 8
+
+// getPageRecordLimit returns the number of records from start on that lie in maxPageTileCount tiles.
+func getPageRecordLimit(store kv.Reader, kind protocol.TileKind, start uint64) int {
+	if start >= ledger.GetSealedEnd(store, kind) {
+		return math.MaxInt
+	}
+	descriptors := ledger.ListTiles(store, protocol.TileRequest{Kind: kind, Start: start}, maxPageTileCount)
+	return int(descriptors[len(descriptors)-1].End - start)
 }

@@ -176,10 +176,17 @@ type Changes struct {
 }
 
 // GetChanges answers protocol.GetCatalogChanges.
-func GetChanges(store kv.Reader, position protocol.CatalogPosition) (changes Changes, err error) {
+func GetChanges(store kv.Reader, position protocol.CatalogPosition) (Changes, error) {
+	return GetLimitedChanges(store, position, maxChangeCount, maxChangeCount)
+}
+
+// GetLimitedChanges is GetChanges with positive limits of its own on the layouts and the leaves.
+func GetLimitedChanges(
+	store kv.Reader, position protocol.CatalogPosition, maxLayoutCount, maxLeafCount int,
+) (changes Changes, err error) {
 	start := makeKey(LayoutPrefix, position.LayoutRevision+1)
 	for _, encoded := range store.Scan(start, makeKey(LayoutPrefix, math.MaxUint64)) {
-		changes.HasMore = len(changes.Layouts) == maxChangeCount
+		changes.HasMore = len(changes.Layouts) == min(maxLayoutCount, maxChangeCount)
 		if changes.HasMore {
 			return changes, nil
 		}
@@ -189,7 +196,7 @@ func GetChanges(store kv.Reader, position protocol.CatalogPosition) (changes Cha
 	if position.Version < 0 || position.Version >= version {
 		return changes, nil
 	}
-	end := min(version, position.Version+maxChangeCount)
+	end := min(version, position.Version+int64(min(maxLeafCount, maxChangeCount)))
 	changes.Leaves = poollog.ListLeaves(store, position.Version, end)
 	changes.HasMore = end < version
 	changes.Tree, err = poollog.GetTree(store, end)
