@@ -10,15 +10,19 @@ import (
 	"cirrus.example/cirrus/internal/reader/learner"
 )
 
-// journal/quality-verdict.md has the measurements behind these limits.
+// journal/quality-verdict.md and journal/ruined-class-called-usable.md have the measurements behind these limits.
 const (
 	// minSignalShare is the part of the real rows' AUC above 0.5 that the synthetic rows must keep.
 	minSignalShare = 0.5
-	// maxMeanDistance and maxClassDistance are total variation distances.
-	maxMeanDistance  = 0.15
-	maxClassDistance = 0.15
+	// maxMeanDistance, maxColumnDistance and maxClassDistance are total variation distances.
+	maxMeanDistance   = 0.15
+	maxColumnDistance = 0.5
+	maxClassDistance  = 0.15
 	// maxMeanScanError is relative to the distance of a real scan from the mean of its class.
 	maxMeanScanError = 0.75
+	// maxClassScanError limits the same measure in each class that has minComparedScanCount real scans.
+	maxClassScanError    = 0.5
+	minComparedScanCount = 30
 
 	// maxComparisonSize bounds the bytes of the real rows on which models are trained.
 	maxComparisonSize = 16 << 20
@@ -39,12 +43,13 @@ type Verdict struct {
 
 func judgeGenerator(data *dataset.Dataset, sample *batch.Batch, content *page) Verdict {
 	var v Verdict
+	v.judgeInput(content.Input)
 	v.judgeLabelSignal(data, sample)
+	v.judgeClassPresence(data, sample)
 	if data.Schema.Kind == schema.KindScan {
 		v.judgeScans(data, sample)
-	} else if content.MeanDistance > maxMeanDistance {
-		v.addWarning("The columns are far from the real ones: their mean distance is %.2f; expected at most %.2f. %s",
-			content.MeanDistance, maxMeanDistance, noiseAdvice)
+	} else {
+		v.judgeColumns(content)
 	}
 	label := data.Schema.LabelIndex()
 	distance := compareColumn(&data.Schema.Columns[label], data.Labels(), sample.Labels()).Distance
@@ -107,23 +112,46 @@ func limitPatients(data *dataset.Dataset) *dataset.Dataset {
 	return data.CopyRows(isSelected)
 }
 
-// judgeScans compares the mean scans of the classes that have rareRowCount real ones.
+func (v *Verdict) judgeColumns(content *page) {
+	if content.MeanDistance > maxMeanDistance {
+		v.addWarning("The columns are far from the real ones: their mean distance is %.2f; expected at most %.2f. %s",
+			content.MeanDistance, maxMeanDistance, noiseAdvice)
+		return
+	}
+	for _, view := range content.Columns {
+		if view.Distance > maxColumnDistance {
+			v.addWarning("Column %q is far from the real one: its distance is %.2f; expected at most %.2f. %s",
+				view.Column.Name, view.Distance, maxColumnDistance, noiseAdvice)
+		}
+	}
+}
+
+func (v *Verdict) judgeClassPresence(data *dataset.Dataset, sample *batch.Batch) {
+	realCounts, syntheticCounts := countCodes(data.Labels()), countCodes(sample.Labels())
+	for class, name := range data.Schema.Columns[data.Schema.LabelIndex()].Values {
+		if realCounts[class] > 0 && syntheticCounts[class] == 0 {
+			v.addWarning("Class %q has no synthetic row, although real rows have it. %s", name, noiseAdvice)
+		}
+	}
+}
+
+// judgeScans compares the mean scans of all classes that have rareRowCount real ones, and then of each class.
 func (v *Verdict) judgeScans(data *dataset.Dataset, sample *batch.Batch) {
 	var squaredError, variance float64
+	classErrors := make([]float64, data.Schema.ClassCount())
 	synthetic := summarizeClasses(sample.Pixels(), sample.Labels(), data.Schema.ClassCount())
 	for class, actual := range summarizeClasses(data.Pixels(), data.Labels(), data.Schema.ClassCount()) {
-		if actual.scanCount < rareRowCount {
+		if actual.scanCount < minComparedScanCount {
 			continue
 		}
-		weight := float64(actual.scanCount)
-		variance += float64(actual.squareSum)
-		for pixel := range schema.ImageSize {
-			mean := actual.computeMean(pixel)
-			variance -= weight * mean * mean
-			squaredError += weight * math.Pow(synthetic[class].computeMean(pixel)-mean, 2)
+		classSquaredError, classVariance := compareMeanScans(&actual, &synthetic[class])
+		if synthetic[class].scanCount > 0 { // judgeClassPresence reports the others.
+			classErrors[class] = math.Sqrt(classSquaredError / classVariance)
 		}
-		// One gray level for each pixel keeps the ratio finite for constant scans.
-		variance += weight * schema.ImageSize
+		if actual.scanCount >= rareRowCount {
+			squaredError += classSquaredError
+			variance += classVariance
+		}
 	}
 	if variance == 0 {
 		v.addWarning(
@@ -143,4 +171,25 @@ func (v *Verdict) judgeScans(data *dataset.Dataset, sample *batch.Batch) {
 			noiseAdvice,
 		)
 	}
+	for class, name := range data.Schema.Columns[data.Schema.LabelIndex()].Values {
+		if classErrors[class] > maxClassScanError {
+			v.addWarning("The synthetic scans of class %q are mostly noise: the error of their mean is %.2f times "+
+				"the spread of its real scans; expected at most %.2f. %s",
+				name, classErrors[class], maxClassScanError, noiseAdvice)
+		}
+	}
+}
+
+// compareMeanScans returns the squared error of the synthetic mean, and the squared deviations from the real
+// mean, each summed over the real scans.
+func compareMeanScans(actual, synthetic *classSummary) (squaredError, variance float64) {
+	weight := float64(actual.scanCount)
+	// One gray level for each pixel keeps the ratio finite for constant scans.
+	variance = float64(actual.squareSum) + weight*schema.ImageSize
+	for pixel := range schema.ImageSize {
+		mean := actual.computeMean(pixel)
+		variance -= weight * mean * mean
+		squaredError += weight * math.Pow(synthetic.computeMean(pixel)-mean, 2)
+	}
+	return squaredError, variance
 }
