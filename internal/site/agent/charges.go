@@ -23,6 +23,23 @@ type chargeRegistry struct {
 	lock *semaphore.Weighted
 }
 
+func newCharge(artifact state.ArtifactInfo) protocol.Charge {
+	return protocol.Charge{ArtifactID: artifact.ID, Kind: artifact.Kind, Table: artifact.Table, Cost: artifact.Cost}
+}
+
+// ensureCharged returns once both ledgers hold the charge of artifact. A receipt is written after the ledger and
+// its mirror, so an artifact that has one needs neither, unless the exchange has lost charges.
+func (r *chargeRegistry) ensureCharged(ctx context.Context, artifact state.ArtifactInfo) error {
+	charge := newCharge(artifact)
+	if receipts, err := r.site.LoadReceipts(); err == nil && slices.Contains(receipts, charge) {
+		account, err := r.exchange.GetAccount(ctx)
+		if err != nil || (account.RestoreID == 0 && slices.Contains(account.Charges, charge)) {
+			return err
+		}
+	}
+	return r.reconcileLedgers(ctx, artifact)
+}
+
 // reconcileLedgers copies missing charges in both directions. It then charges each of artifacts
 // at the exchange, if the local cap covers it.
 func (r *chargeRegistry) reconcileLedgers(ctx context.Context, artifacts ...state.ArtifactInfo) error {
@@ -39,12 +56,7 @@ func (r *chargeRegistry) reconcileLedgers(ctx context.Context, artifacts ...stat
 		return err
 	}
 	for _, artifact := range artifacts {
-		charge := protocol.Charge{
-			ArtifactID: artifact.ID,
-			Kind:       artifact.Kind,
-			Table:      artifact.Table,
-			Cost:       artifact.Cost,
-		}
+		charge := newCharge(artifact)
 		if slices.Contains(receipts, charge) {
 			continue
 		}
@@ -77,7 +89,7 @@ func (r *chargeRegistry) reconcileLedgers(ctx context.Context, artifacts ...stat
 func (r *chargeRegistry) synchronizeCharges(ctx context.Context, account protocol.Account) ([]protocol.Charge, error) {
 	recognized, err := r.site.MergeAccount(account)
 	if err != nil {
-		return nil, err
+		return nil, newUnreadableError(err)
 	}
 	if count := len(account.Charges) - len(recognized); count > 0 {
 		slog.Warn("the exchange lists charges that this site did not make; tell the operator", "count", count)

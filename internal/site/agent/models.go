@@ -112,7 +112,7 @@ func (c *modelCache[Model]) loadModel(table string, id digest.Digest) (*chargedM
 	if loaded.model, err = c.decode(loaded.schema, artifact.Model); err != nil {
 		return nil, newUnreadableError(err)
 	}
-	if err := c.charges.reconcileLedgers(c.ctx, artifact.ArtifactInfo); err != nil {
+	if err := c.charges.ensureCharged(c.ctx, artifact.ArtifactInfo); err != nil {
 		return nil, err
 	}
 	c.models.Add(id, loaded)

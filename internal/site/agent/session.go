@@ -3,6 +3,7 @@ package agent
 import (
 	"context"
 	"log/slog"
+	"slices"
 	"sync"
 
 	"golang.org/x/sync/semaphore"
@@ -12,6 +13,7 @@ import (
 	"cirrus.example/cirrus/internal/protocol"
 	"cirrus.example/cirrus/internal/site/exchangeclient"
 	"cirrus.example/cirrus/internal/site/state"
+	"cirrus.example/cirrus/internal/transport/pki"
 )
 
 // session owns all network activity of an active site, so ending it stops all egress.
@@ -21,6 +23,8 @@ type session struct {
 	charges   *chargeRegistry
 	publisher *publisher
 	validator *validator
+	// savedCoordinators is the list that applyProfile last read from the profile.
+	savedCoordinators []string
 
 	ctx    context.Context
 	cancel context.CancelFunc
@@ -35,6 +39,7 @@ func startSession(
 		return nil, err
 	}
 	s := &session{site: site, exchange: client, charges: &chargeRegistry{site, client, chargeLock}}
+	s.savedCoordinators = client.RPC.Identity.Coordinators
 	s.ctx, s.cancel = client.Guard.BindContext(ctx)
 	s.publisher = &publisher{
 		exchange:   client,
@@ -55,6 +60,25 @@ func startSession(
 		s.tasks.Go(func() { s.publisher.runSchedule(s.ctx, schedule) })
 	}
 	return s, nil
+}
+
+// applyProfile adopts an edited coordinator list. It returns false if only a new session can use the saved
+// profile, which is the one that GetStatus checks. An unreadable profile changes nothing.
+func (s *session) applyProfile() bool {
+	identity := s.exchange.RPC.Identity
+	saved, err := pki.LoadProfile(identity.Directory)
+	if err != nil {
+		return true
+	}
+	if saved.Proxy != identity.Proxy || identity.HasReplacedCredentials() {
+		slog.Info("the profile or its credentials changed, so the site reconnects")
+		return false
+	}
+	if len(saved.Coordinators) > 0 && !slices.Equal(saved.Coordinators, s.savedCoordinators) {
+		s.savedCoordinators = saved.Coordinators
+		s.exchange.RPC.SetCoordinators(saved.Coordinators)
+	}
+	return true
 }
 
 // stop closes every connection. It waits for no task, because one may be blocked on the mirror's disk.
