@@ -33,6 +33,9 @@ type request struct {
 	// Features names the columns of read_arrays. IsShared says that other workers read the same batch.
 	Features []string `json:"features"`
 	IsShared bool     `json:"is_shared"`
+
+	// pool is the client of Session, which stays open until the request is answered.
+	pool *client.Client
 }
 
 type versionDescription struct {
@@ -60,6 +63,12 @@ func (h *handler) answerRequest(ctx context.Context, document []byte) (result an
 	if err := json.Unmarshal(document, r); err != nil {
 		return nil, nil, protocol.NewError(protocol.CodeInvalid, "decode the arguments: %v", err)
 	}
+	shared, err := h.acquireClient(r.Session)
+	if err != nil {
+		return nil, nil, err
+	}
+	defer shared.releaseReference()
+	r.pool = shared.Client
 	switch r.Call {
 	case "open_version":
 		result, err = h.openVersion(ctx, r)
@@ -126,11 +135,8 @@ func checkBatch(view *client.View, source client.Batch) error {
 	return nil
 }
 
-func (h *handler) openVersion(ctx context.Context, r *request) (description versionDescription, _ error) {
-	pool, err := h.getClient(r.Session)
-	if err != nil {
-		return description, err
-	}
+func (h *handler) openVersion(ctx context.Context, r *request) (description versionDescription, err error) {
+	pool := r.pool
 	var version *client.Version
 	var tables []string
 	if r.IsLatest {

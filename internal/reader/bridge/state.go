@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"log/slog"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	lru "github.com/hashicorp/golang-lru/v2"
@@ -32,18 +33,32 @@ type session struct {
 	CacheBytes     int64  `json:"cache_bytes"`
 }
 
+// sharedClient stays open while the cache or a request refers to it. A closed client would follow neither new
+// addresses nor a key rotation.
+type sharedClient struct {
+	*client.Client
+	referenceCount atomic.Int64
+	closeClient    func()
+}
+
+func (c *sharedClient) releaseReference() {
+	if c.referenceCount.Add(-1) == 0 {
+		c.closeClient()
+	}
+}
+
 // state caches what requests name. It is safe for concurrent use.
 type state struct {
 	clientMutex sync.Mutex
-	clients     *lru.Cache[session, *client.Client]
+	clients     *lru.Cache[session, *sharedClient]
 	views       *lru.Cache[string, *client.View]
 	sharedRows  *expirable.LRU[string, *client.Rows]
 	loads       singleflight.Group
 }
 
 func newState() *state {
-	// These fail only for a size below 1. An evicted client still finishes its calls.
-	clients, _ := lru.NewWithEvict(maxSessionCount, func(_ session, pool *client.Client) { pool.Close() })
+	// These fail only for a size below 1.
+	clients, _ := lru.NewWithEvict(maxSessionCount, func(_ session, pool *sharedClient) { pool.releaseReference() })
 	views, _ := lru.New[string, *client.View](maxViewCount)
 	return &state{
 		clients:    clients,
@@ -54,26 +69,27 @@ func newState() *state {
 
 func (s *state) close() { s.clients.Purge() }
 
-func (s *state) getClient(key session) (*client.Client, error) {
+// acquireClient returns a client on which the caller must call releaseReference.
+func (s *state) acquireClient(key session) (*sharedClient, error) {
 	s.clientMutex.Lock()
 	defer s.clientMutex.Unlock()
-	if pool, isOpen := s.clients.Get(key); isOpen {
-		return pool, nil
+	shared, isOpen := s.clients.Get(key)
+	if !isOpen {
+		pool, err := client.Open(key.Profile, client.WithDiskCache(key.CacheDirectory, key.CacheBytes))
+		if err != nil {
+			return nil, err
+		}
+		shared = &sharedClient{Client: pool, closeClient: pool.Close}
+		shared.referenceCount.Add(1)
+		s.clients.Add(key, shared)
 	}
-	pool, err := client.Open(key.Profile, client.WithDiskCache(key.CacheDirectory, key.CacheBytes))
-	if err == nil {
-		s.clients.Add(key, pool)
-	}
-	return pool, err
+	shared.referenceCount.Add(1)
+	return shared, nil
 }
 
 // getVersion opens the version that the parent pinned, possibly at an earlier server.
 func (s *state) getVersion(ctx context.Context, r *request) (*client.Version, error) {
-	pool, err := s.getClient(r.Session)
-	if err != nil {
-		return nil, err
-	}
-	version, err := pool.OpenVersion(ctx, r.Number)
+	version, err := r.pool.OpenVersion(ctx, r.Number)
 	if err == nil && version.GetCitation() != r.Citation {
 		return nil, fmt.Errorf(
 			"%w: the profile now reads %s, not %s",
@@ -87,12 +103,8 @@ func (s *state) getVersion(ctx context.Context, r *request) (*client.Version, er
 
 // makeViewKey includes the client, so that no view outlives the client that maintains its addresses.
 func (s *state) makeViewKey(r *request) (string, error) {
-	pool, err := s.getClient(r.Session)
-	if err != nil {
-		return "", err
-	}
 	selection, err := json.Marshal(r.Selection)
-	return fmt.Sprintf("%p %s %s", pool, r.Citation, selection), err
+	return fmt.Sprintf("%p %s %s", r.pool, r.Citation, selection), err
 }
 
 // getView opens the view again if isFresh is set, so that it shows the newest recalls.
