@@ -7,6 +7,7 @@ import (
 	"crypto/rand"
 	"crypto/subtle"
 	"crypto/tls"
+	"crypto/x509"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -14,6 +15,7 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
+	"strconv"
 	"strings"
 
 	"cirrus.example/cirrus/internal/base/durable"
@@ -27,7 +29,7 @@ type Config struct{ Address, CertificatePath, KeyPath string }
 
 // Listener is an open port.
 type Listener struct {
-	// URL is the scheme and the bound address.
+	// URL has the host of Config.Address, or of the certificate if that is a wildcard, and the bound port.
 	URL string
 
 	listener  net.Listener
@@ -59,8 +61,28 @@ func (c Config) Listen() (*Listener, error) {
 	if opened.listener, err = net.ListenTCP("tcp", address); err != nil {
 		return nil, err
 	}
-	opened.URL = scheme + "://" + opened.listener.Addr().String()
+	host, _, _ := net.SplitHostPort(c.Address) // It was resolved, so it is valid or empty.
+	if address.IP == nil || address.IP.IsUnspecified() {
+		host = selectCertificateHost(opened.tlsConfig.Certificates[0].Leaf)
+	}
+	port := strconv.Itoa(opened.listener.Addr().(*net.TCPAddr).Port)
+	opened.URL = scheme + "://" + net.JoinHostPort(host, port)
 	return opened, nil
+}
+
+// selectCertificateHost returns the first host of certificate that another machine can connect to, or localhost.
+func selectCertificateHost(certificate *x509.Certificate) string {
+	for _, name := range certificate.DNSNames {
+		if name != "localhost" && !strings.HasPrefix(name, "*") {
+			return name
+		}
+	}
+	for _, address := range certificate.IPAddresses {
+		if !address.IsLoopback() {
+			return address.String()
+		}
+	}
+	return "localhost"
 }
 
 // Serve answers requests until ctx ends, and closes the listener.
