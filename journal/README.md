@@ -312,3 +312,9 @@ Each entry says who found the bug, how it showed, its cause, the fix, and the te
 | [isolated-node-revocation](isolated-node-revocation.md) | An isolated node keeps serving a revoked key |
 | [lost-rotation-key](lost-rotation-key.md) | Losing the operator's profile ends key rotation |
 | [catalog-refill](catalog-refill.md) | With small tiles and a distant leader, empty catalogs were never refilled |
+| [agent-kept-old-profile](agent-kept-old-profile.md) | `site status` was ready while the running site had an old profile |
+| [clamped-columns-called-usable](clamped-columns-called-usable.md) | The quality report called a generator with clamped columns usable |
+| [evicted-python-session](evicted-python-session.md) | Python reads failed with more than 16 versions in use |
+| [restart-without-mirror](restart-without-mirror.md) | A site that restarted without its mirror neither published nor scored |
+| [ruined-class-called-usable](ruined-class-called-usable.md) | The quality report called a generator with a class of noise usable |
+| [tls-gateway-url](tls-gateway-url.md) | The Delta Sharing profile of a TLS gateway named an IP address |

@@ -109,7 +109,8 @@ func (a *agent) applyMode(change modeChange) (exchangeclient.Mode, error) {
 		a.unsavedMode = change.Mode
 	}
 	mode, err := a.loadMode()
-	if mode != exchangeclient.ModeActive || (a.session != nil && (a.session.ctx.Err() != nil || !a.session.applyProfile())) {
+	if mode != exchangeclient.ModeActive ||
+		(a.session != nil && (a.session.ctx.Err() != nil || !a.session.applyProfile())) {
 		a.stopSession()
 	}
 	if mode == exchangeclient.ModeActive && a.session == nil {

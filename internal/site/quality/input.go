@@ -19,7 +19,8 @@ func (v *Verdict) judgeInput(input *records.Report) {
 		isErased := column.ErasedCount > column.ReadCount && column.ReadCount <= maxPatientCount
 		// Losses omits the cells that the mapping's out_of_range handles.
 		isOutOfRange := slices.ContainsFunc(input.Issues, func(issue records.Issue) bool {
-			return issue.Column == column.Name && issue.Kind == records.IssueOutOfRange && 2*issue.Count > input.RowCount
+			return issue.Column == column.Name && issue.Kind == records.IssueOutOfRange &&
+				2*issue.Count > input.RowCount
 		})
 		if isMisread || isErased || isOutOfRange {
 			v.addWarning("Column %q was not read as written: many of its cells are out of range, unreadable, unknown "+
