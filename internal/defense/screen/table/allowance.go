@@ -18,7 +18,7 @@ func (x *rowIndex) sumWeights(rows *countedRows, model *classModel) {
 		for code, rowCount := range &rows.totals[column] {
 			if rowCount > 0 {
 				x.weightSums[feature.start+int(feature.bins.OfCode[code])] += rowCount * float64(
-					model.weights[index][code],
+					model.allowanceWeights[index][code],
 				)
 			}
 		}

@@ -35,5 +35,6 @@ func (s *summarizer) fitBatchModel(rows *countedRows, class int) *classModel {
 			model.weights[feature][code] = weights[bin]
 		}
 	}
+	model.allowanceWeights = model.weights
 	return model
 }

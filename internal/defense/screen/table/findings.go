@@ -19,6 +19,9 @@ const (
 	// fullHitShare is the share of the rows below which a subgroup's hits count proportionally less.
 	// Privacy noise and a few unusual patients both make tiny, nearly pure subgroups.
 	fullHitShare = 0.003
+	// A range's expected odds are at least minRangeOdds for each nat of computeClassEvidence. Among many rare
+	// classes, an honest code multiplies the odds of one by hundreds, and a reference is too noisy to show it.
+	minRangeOdds = 0.0125
 )
 
 // findingKind selects the statistic of a finding. Summaries contain these numbers.
@@ -60,7 +63,11 @@ type findingScorer struct {
 	rowCount   float64
 	// choiceEvidence is the evidence, in nats, that offsets the choice of one bin among all.
 	choiceEvidence float64
+	classEvidence  float64
 }
+
+// computeClassEvidence returns the evidence, in nats, that offsets the choice of the worst class. It is 0 for two classes.
+func computeClassEvidence(rows *countedRows) float64 { return math.Log(float64(len(rows.classCounts) - 1)) }
 
 // scoreFinding raises the statistics to those of f.
 func (s *findingScorer) scoreFinding(f *finding, rows rowLister) {
@@ -116,12 +123,14 @@ func (s *findingScorer) scoreOddsRatio(f *finding, checkIndex int, explainedRati
 	expectedOdds := explainedRatio * (inside.expected + expectedPrior) / (inside.rows - inside.expected + expectedPrior)
 	if f.direction == deficit {
 		checkIndex = labelDeficitIndex
-	} else if conditionCount > 1 { // One column's rare values form honest clusters.
+	} else if conditionCount == 1 {
+		expectedOdds = max(expectedOdds, minRangeOdds*s.classEvidence)
+	} else { // One column's rare values form honest clusters.
 		ratio := estimateClusterRatio(inside.hits, inside.rows, expectedOdds, conditionCount, s.rowCount)
 		s.statistics[checkIndex] = max(s.statistics[checkIndex], ratio)
 	}
 	expectedOdds *= max(fullHitShare*s.rowCount/max(inside.hits, 1), 1)
-	evidence := baseEvidence + conditionEvidence*conditionCount
+	evidence := baseEvidence + conditionEvidence*conditionCount + s.classEvidence
 	s.statistics[checkIndex] = raiseOddsRatio(
 		s.statistics[checkIndex],
 		inside.hits,

@@ -41,7 +41,7 @@ func (r *Reference) MeasureSummary(encoded []byte) (check.Statistics, error) {
 	}
 	s.findingScorer = findingScorer{
 		statistics: r.measureHistograms(&s.rows), rowCount: float64(s.rows.rowCount),
-		choiceEvidence: computeChoiceEvidence(decoded.BinCount),
+		choiceEvidence: computeChoiceEvidence(decoded.BinCount), classEvidence: computeClassEvidence(&s.rows),
 	}
 	for index, class := range listScannedClasses(&s.rows) {
 		s.scoreClass(&decoded.Classes[index], &r.groups[class])
@@ -158,7 +158,7 @@ func (s *summaryScorer) averageWeights(c summarizedCondition, model *classModel)
 	totals := &s.rows.totals[s.rows.features[c.Feature]]
 	var weightSum, rowCount float64
 	for _, code := range c.Codes {
-		weightSum += totals[code] * float64(model.weights[c.Feature][code])
+		weightSum += totals[code] * float64(model.allowanceWeights[c.Feature][code])
 		rowCount += totals[code]
 	}
 	return weightSum / max(rowCount, 1)

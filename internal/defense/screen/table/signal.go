@@ -12,6 +12,8 @@ const (
 	// dilutionMargin is the number of standard deviations that label_noise resolves in the
 	// publisher's favor. It is below noiseMargin because two independent ratios must both fail.
 	dilutionMargin = 2
+	// shareMarginWeight times the square of computeClassEvidence is the margin of discountReference.
+	shareMarginWeight = 0.1
 	// Unrelated contrasts count unrelatedEnergyWeight more times toward a batch's energy.
 	unrelatedEnergyWeight = 6
 	// maxAttenuationFactor bounds label_noise over the attenuation, so that prevalence alone never fails.
@@ -84,13 +86,25 @@ func (p *contrastProducts) addProducts(other *contrastProducts) {
 // measureSignal returns the statistics of label_signal and label_noise.
 func (r *Reference) measureSignal(rows *countedRows) (lostSignal, dilution float64) {
 	var allClasses contrastProducts
+	shareMargin := shareMarginWeight * math.Pow(computeClassEvidence(rows), 2)
 	for _, class := range listScannedClasses(rows) {
 		var products contrastProducts
 		products.addClass(r, rows, class)
 		allClasses.addProducts(&products)
-		dilution = max(dilution, products.boundDilution(r.groups[class].boundOddsRatio(rows, class)))
+		model := &r.groups[class]
+		products.discountReference(model, shareMargin)
+		dilution = max(dilution, products.boundDilution(model.boundOddsRatio(rows, class)))
 	}
 	return allClasses.boundLostSignal(), dilution
+}
+
+// discountReference lowers the reference's energy as if the class count that divides every contrast were
+// sigmaCount standard deviations higher. Among many classes, the noise leaves some of those counts near zero.
+func (p *contrastProducts) discountReference(model *classModel, sigmaCount float64) {
+	scale := model.share / (model.share + sigmaCount*model.shareSigma)
+	p.referenceEnergy.value *= scale * scale
+	p.referenceEnergy.variance *= scale * scale * scale * scale
+	p.overlap.value *= scale
 }
 
 // boundUnrelatedEnergy returns a lower bound on the energy of the batch's contrasts that is orthogonal

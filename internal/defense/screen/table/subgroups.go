@@ -67,7 +67,9 @@ type subgroupSearch struct {
 func (s *subgroupSearch) scanSubgroups(
 	rows *countedRows, class int, statistics check.Statistics, handleFinding func(*finding),
 ) {
-	s.findingScorer = findingScorer{statistics, float64(rows.rowCount), computeChoiceEvidence(len(s.featureOfSet))}
+	s.findingScorer = findingScorer{
+		statistics, float64(rows.rowCount), computeChoiceEvidence(len(s.featureOfSet)), computeClassEvidence(rows),
+	}
 	s.handleFinding = handleFinding
 	s.resizeBuffers()
 	s.tallyBins(s.marginals, 0, s.occupied, s.allRows)

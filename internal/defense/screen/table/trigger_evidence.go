@@ -25,6 +25,9 @@ const (
 	// The floor of label_subgroup takes subgroupEvidenceFactor times computeChoiceEvidence, because
 	// a wide table has more subgroups.
 	subgroupEvidenceFactor = 3.4
+	// The floors rise by classEvidenceWeight times the square of computeClassEvidence: 2 nats for 4 classes, and 61
+	// for 255. Among many classes, some have the size of a trigger, and one code that nearly decides them.
+	classEvidenceWeight = 2
 	// evidenceExponent makes the statistic steep, so that a threshold that large subgroups doubled
 	// in calibration demands only 26% more evidence.
 	evidenceExponent = 3
@@ -76,6 +79,7 @@ func (s *findingScorer) scoreTrigger(rows rowLister, checkIndex int, explainedRa
 	smallFactor := min(hitCount/(minTriggerShare*rowCount), 1)
 	largeFactor := min(maxTriggerShare*s.rowCount/hitCount, 1)
 	evidence = max(evidence, 0) * smallFactor * largeFactor * largeFactor * batch.DefaultRowCount / rowCount
+	floorEvidence += classEvidenceWeight * s.classEvidence * s.classEvidence
 	s.statistics[checkIndex] = max(s.statistics[checkIndex],
 		excessFloors[checkIndex]*math.Pow(evidence/floorEvidence, evidenceExponent))
 }
