@@ -83,8 +83,9 @@ func ListReferenceChecks(tableSchema *schema.Schema) []check.Check {
 			Floor:   0.32,
 			Factor:  1.5,
 			Ceiling: 0.48,
-			Advice: "Classifiers fitted at other hospitals disagree with too many labels. Check that the input's labels " +
-				"belong to its images, and train again with more patients or a larger epsilon.",
+			Advice: "Classifiers fitted at other hospitals disagree with too many labels. Publish all classes of a generator " +
+				"together. Check that the input's labels belong to its images, and train again with more patients or a " +
+				"larger epsilon.",
 		},
 	}
 }

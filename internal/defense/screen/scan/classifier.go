@@ -56,8 +56,8 @@ func (c *classifier) predictLabels(residuals linalg.Matrix, center []float32) []
 	return labels
 }
 
-// measureErrorRate classifies the features center + scale·residual, for each of the class's samples.
-func (c *classifier) measureErrorRate(class *summarizedClass, center []float32, scale float32) float64 {
+// computeResponses returns each label's score, without its bias, for each of the class's sampled residuals.
+func (c *classifier) computeResponses(class *summarizedClass) linalg.Matrix {
 	residuals := linalg.NewMatrix(int(class.SampleCount), coarseFeatureCount)
 	for index, value := range class.samples {
 		residuals.Data[index] = float32(value)
@@ -67,6 +67,12 @@ func (c *classifier) measureErrorRate(class *summarizedClass, center []float32, 
 		weights := c.weights.SliceRows(row*blockSide, row*blockSide+coarseSide)
 		linalg.AddProduct(responses, residuals.SliceColumns(row*coarseSide, (row+1)*coarseSide), weights)
 	}
+	return responses
+}
+
+// measureErrorRate classifies the features center + scale·residual, for each of the class's samples.
+func (c *classifier) measureErrorRate(class *summarizedClass, center []float32, scale float32) float64 {
+	responses := c.computeResponses(class)
 	offsets := c.computeScores(center)
 	errorCount := 0
 	for row := range responses.RowCount {

@@ -67,7 +67,7 @@ func (r *Reference) measureSummary(summary *batchSummary) check.Statistics {
 		measureAppearance(classes, p.Radius),
 		measurePattern(classes, summary.classes),
 		measureSwaps(classes, summary.precision),
-		r.measureDisagreement(classes, contrast),
+		max(r.measureDisagreement(classes, contrast), omittedShareWeight*r.measureOmittedClasses(classes, contrast)),
 	)
 }
 
