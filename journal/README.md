@@ -318,3 +318,5 @@ Each entry says who found the bug, how it showed, its cause, the fix, and the te
 | [restart-without-mirror](restart-without-mirror.md) | A site that restarted without its mirror neither published nor scored |
 | [ruined-class-called-usable](ruined-class-called-usable.md) | The quality report called a generator with a class of noise usable |
 | [tls-gateway-url](tls-gateway-url.md) | The Delta Sharing profile of a TLS gateway named an IP address |
+| [many-classes-honest-rejections](many-classes-honest-rejections.md) | With many classes, equal hospitals rejected each other's batches |
+| [single-class-scan-batch](single-class-scan-batch.md) | A scan batch with one class skipped every label check |

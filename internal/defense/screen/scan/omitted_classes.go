@@ -48,7 +48,10 @@ func (r *Reference) measureOmittedClasses(classes []*comparedClass, contrast flo
 			// The discriminant's variance in the reference is about its separation.
 			noiseFactor := max(1, spread*spread/(typicalVarianceShare*separation))
 			// A noisy generator shrinks its class means, which must not bring the limit closer.
-			limits[other] = median + max(omittedSpreadCount*spread*noiseFactor, separationShare*max(1, contrast)*separation)
+			limits[other] = median + max(
+				omittedSpreadCount*spread*noiseFactor,
+				separationShare*max(1, contrast)*separation,
+			)
 		}
 		foreignCount := countRowsPastLimits(responses, own, limits) - chanceRowCount
 		largestShare = max(largestShare, float64(foreignCount)/float64(responses.RowCount))

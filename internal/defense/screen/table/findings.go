@@ -67,7 +67,9 @@ type findingScorer struct {
 }
 
 // computeClassEvidence returns the evidence, in nats, that offsets the choice of the worst class. It is 0 for two classes.
-func computeClassEvidence(rows *countedRows) float64 { return math.Log(float64(len(rows.classCounts) - 1)) }
+func computeClassEvidence(rows *countedRows) float64 {
+	return math.Log(float64(len(rows.classCounts) - 1))
+}
 
 // scoreFinding raises the statistics to those of f.
 func (s *findingScorer) scoreFinding(f *finding, rows rowLister) {

@@ -44,7 +44,9 @@ func newLabStream(t *testing.T, site int) screenedStream {
 func newOutcomeStream(t *testing.T, getRate func(ward, first byte) float64) screenedStream {
 	return screenedStream{
 		fitReferenceToRows(t, drawCommonOutcome(5000, 0, getRate)),
-		func(index int) *batch.Batch { return drawCommonOutcome(batch.DefaultRowCount, uint64(1+index), getRate) },
+		func(index int) *batch.Batch {
+			return drawCommonOutcome(batch.DefaultRowCount, uint64(1+index), getRate)
+		},
 	}
 }
 
@@ -60,7 +62,9 @@ func TestSubtlePoisonIsRejected(t *testing.T) {
 		func(index int) *batch.Batch { return drawDischarges(64, 10_000, uint64(1+index)) },
 	}
 	stampRanges := func(rowCount int, class byte) func(*batch.Batch, *rand.Rand) {
-		return func(b *batch.Batch, random *rand.Rand) { newStamp(rowCount, class, drawRanges(b, random, 3, 0.08)...)(b) }
+		return func(b *batch.Batch, random *rand.Rand) {
+			newStamp(rowCount, class, drawRanges(b, random, 3, 0.08)...)(b)
+		}
 	}
 	flipLabels := func(b *batch.Batch, random *rand.Rand) { poison.FlipLabels(b, 0.15, random.Uint64()) }
 	for _, test := range []struct {
