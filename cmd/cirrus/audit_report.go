@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -27,10 +28,11 @@ func newAuditReportCommand() *cobra.Command {
 		}
 		return cli.PrintReport(command, report, func(text *cli.Text) {
 			text.AddLine(
-				"Pool %s at version %d, verified from %d events. Times are UTC.",
+				"Pool %s at version %d, verified from %d events. It is complete up to %s. Times are UTC.",
 				report.PoolID,
 				report.Version,
 				report.EventCount,
+				formatEventTime(report.TimeMs),
 			)
 			for _, table := range report.Tables {
 				formatMembership(text, table.Name, table.TableMembership)
@@ -64,13 +66,13 @@ func formatSiteAudit(text *cli.Text, site *audit.SiteReport) {
 		text.AddLine("  This site is suspended.")
 	}
 	text.AddLine(
-		"  Privacy budget: spent epsilon %g of %g, and delta %g of %g.",
+		"  Privacy budget: spent epsilon %g of %g, and delta %g of %g. These caps are the exchange's.",
 		site.Spent.Epsilon(),
 		site.Cap.Epsilon(),
 		site.Spent.Delta(),
 		site.Cap.Delta(),
 	)
-	text.AddLine("  Fits that the site never used are not counted; 'cirrus site budget' at the site lists them.")
+	text.AddLine("  'cirrus site budget' at the site shows its own cap, and the unused fits that are not counted here.")
 	text.AddLine(
 		"  Batches: %d accepted (%d synthetic rows), %d rejected.",
 		site.AcceptedCount,
@@ -88,6 +90,9 @@ func formatSiteAudit(text *cli.Text, site *audit.SiteReport) {
 		text.AddLine("  %s\t%s\t%s\t%g\t%g\t%.12s\t%s", formatEventTime(artifact.TimeMs), artifact.Table, artifact.Kind,
 			artifact.Cost.Epsilon(), artifact.Cost.Delta(), artifact.ArtifactID, describeArtifactUse(artifact))
 	}
+	if len(site.RecalledReleaseIDs) > 0 {
+		text.AddLine("  Also recalled, by release ID: %s", strings.Join(site.RecalledReleaseIDs, ", "))
+	}
 	for _, artifact := range site.Artifacts {
 		if deviation := artifact.Deviation; deviation != nil {
 			text.AddLine("  Deviation of generator %.12s from the view: %s. %s",
@@ -103,6 +108,9 @@ func describeArtifactUse(artifact *audit.ArtifactReport) string {
 		artifact.AcceptedCount,
 		artifact.RejectedCount,
 	)
+	if artifact.RecalledCount > 0 && !artifact.IsRecalled {
+		use += fmt.Sprintf("; %d of the accepted recalled", artifact.RecalledCount)
+	}
 	switch {
 	case artifact.Kind == protocol.ArtifactReference:
 		return "scoring"

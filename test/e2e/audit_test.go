@@ -54,6 +54,7 @@ func TestPrivacyOfficerSeesEverySanction(t *testing.T) {
 	for _, expected := range []string{"of 7.5", "1 accepted", "recalled release monday", "suspended site-1: under review"} {
 		require.Contains(t, report, expected)
 	}
+	require.Regexp(t, `(?s)complete up to 20\d\d-.*caps are the exchange's.*by release ID: monday`, report)
 	require.NotContains(t, report, "site-2")
 	resumed := a.runAs("officer", "audit", "report", "--site", "site-1", "--checkpoint", checkpoint, trail)
 	require.Contains(t, resumed.requireExitStatus(t, 0).stdout, "suspended site-1: under review")

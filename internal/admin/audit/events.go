@@ -146,6 +146,7 @@ func (v *verifier) addEntry(entry *protocol.Entry) error {
 		if generator := site.artifactsByID[entry.GeneratorID]; generator != nil && entry.ReleaseID == "" {
 			generator.IsRecalled = true
 		}
+		site.addRecall(entry)
 		v.LastRecall = *entry
 	}
 	if err := v.checkModelCounts(entry); err != nil {

@@ -40,6 +40,9 @@ type SiteReport struct {
 	protocol.VotingRecord
 	// Artifacts lists the site's charges, oldest first.
 	Artifacts []*ArtifactReport `json:"artifacts"`
+	// RecalledReleaseIDs lists the recalls by release ID. The verifier keeps no generator for a decided
+	// release, so ArtifactReport.RecalledCount omits these.
+	RecalledReleaseIDs []string `json:"recalled_release_ids,omitempty"`
 
 	// SigningKeys is saved in a checkpoint, and is no part of the report.
 	SigningKeys   []ed25519.PublicKey `json:"-" cbor:"signing_keys"`
@@ -55,8 +58,28 @@ type ArtifactReport struct {
 	protocol.ReleaseCounts
 	HasFailedWindow bool `json:"has_failed_window"`
 	IsRecalled      bool `json:"is_recalled"`
+	// RecalledCount counts the accepted batches that a recall of the generator, its table or its site covers.
+	RecalledCount int64 `json:"recalled_count,omitempty"`
 	// Deviation comes from the last model in which the generator had a vote.
 	Deviation *protocol.GeneratorDeviation `json:"deviation,omitempty"`
+}
+
+func (s *SiteReport) addRecall(recall *protocol.Entry) {
+	if recall.ReleaseID != "" {
+		if !slices.Contains(s.RecalledReleaseIDs, recall.ReleaseID) {
+			s.RecalledReleaseIDs = append(s.RecalledReleaseIDs, recall.ReleaseID)
+		}
+		return
+	}
+	for _, artifact := range s.Artifacts {
+		batch := protocol.Entry{
+			Index: recall.Index - 1, Kind: protocol.EntryBatch,
+			Site: s.Name, Table: artifact.Table, GeneratorID: artifact.ArtifactID,
+		}
+		if batch.IsRecalledBy(recall) {
+			artifact.RecalledCount = artifact.AcceptedCount
+		}
+	}
 }
 
 // SampleReport counts the scores of whole files in panels that accepted a release on its summary. A node
