@@ -320,3 +320,7 @@ Each entry says who found the bug, how it showed, its cause, the fix, and the te
 | [tls-gateway-url](tls-gateway-url.md) | The Delta Sharing profile of a TLS gateway named an IP address |
 | [many-classes-honest-rejections](many-classes-honest-rejections.md) | With many classes, equal hospitals rejected each other's batches |
 | [single-class-scan-batch](single-class-scan-batch.md) | A scan batch with one class skipped every label check |
+| [audit-report-omitted-recalls](audit-report-omitted-recalls.md) | `audit report` omitted the export's end, and most recalls |
+| [dashboard-counted-recalled-batches](dashboard-counted-recalled-batches.md) | The dashboard counted recalled batches |
+| [dashboard-unknown-figures](dashboard-unknown-figures.md) | The dashboard showed unknown figures as facts |
+| [unlabeled-exchange-cap](unlabeled-exchange-cap.md) | The exchange's cap was shown as the site's |

@@ -145,16 +145,12 @@ func (r allianceReport) formatDeviations(text *cli.Text) {
 func (r allianceReport) formatSites(text *cli.Text) {
 	text.AddLine("\nSITE\tSTATE\tEPSILON\tACCEPTED\tREJECTED\tSCORES\tVOUCHES\tVETOES")
 	for _, site := range r.Sites {
-		state := "offline"
-		if site.IsSuspended {
-			state = "suspended"
-		} else if site.IsOnline {
-			state = "online"
-		}
+		state := r.DescribeSiteState(site)
 		if interval := time.Duration(site.MinReleaseIntervalMs) * time.Millisecond; interval > 0 {
 			state += ", one batch per " + interval.String()
 		}
 		text.AddLine("%s\t%s\t%g of %g\t%d\t%d\t%d\t%d\t%d", site.Name, state, site.Spent.Epsilon(), site.Cap.Epsilon(),
 			site.AcceptedCount, site.RejectedCount, site.ScoreCount, site.DissentingPassCount, site.DissentingFailCount)
 	}
+	text.AddLine("Epsilon counts the fits in use, against the exchange's cap. A site's own cap may be lower.")
 }

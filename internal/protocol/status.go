@@ -27,6 +27,32 @@ type Status struct {
 	RecentRejections []Release `json:"recent_rejections"`
 }
 
+// AreAllStorageNodesOffline reports whether SiteStatus.IsOnline says nothing about the sites, because the
+// leader learns it from the storage nodes.
+func (s *Status) AreAllStorageNodesOffline() bool {
+	hasStorageNode := false
+	for _, node := range s.Nodes {
+		if node.Role == RoleStorage && node.IsOnline {
+			return false
+		}
+		hasStorageNode = hasStorageNode || node.Role == RoleStorage
+	}
+	return hasStorageNode
+}
+
+// DescribeSiteState returns "suspended", "online", "offline" or "unknown".
+func (s *Status) DescribeSiteState(site SiteStatus) string {
+	switch {
+	case site.IsSuspended:
+		return "suspended"
+	case site.IsOnline:
+		return "online"
+	case s.AreAllStorageNodesOffline():
+		return "unknown"
+	}
+	return "offline"
+}
+
 // ReleaseCounts sums the verdicts of a site or a table. Calibration batches are left out.
 type ReleaseCounts struct {
 	AcceptedCount    int64 `json:"accepted_count"`

@@ -1,6 +1,7 @@
 package dashboard
 
 import (
+	"math"
 	"strings"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -44,18 +45,22 @@ func (c exchangeCollector) Collect(metrics chan<- prometheus.Metric) {
 	)
 	for _, table := range current.Tables {
 		labels = prometheus.Labels{"table": table.Name}
-		emitMetric("table_rows_total", "Accepted rows.", float64(table.AcceptedRowCount))
+		emitMetric("table_rows_total", "Accepted rows, including recalled ones.", float64(table.AcceptedRowCount))
+		latencySeconds := math.NaN() // As in a Prometheus summary without observations.
+		if table.VerdictLatency.SampleCount > 0 {
+			latencySeconds = float64(table.VerdictLatency.P99Ms) / 1e3
+		}
 		emitMetric(
 			"verdict_latency_p99_seconds",
 			"Time from registration to verdict, over recent releases.",
-			float64(table.VerdictLatency.P99Ms)/1e3,
+			latencySeconds,
 		)
 	}
 	for _, site := range current.Sites {
 		labels = prometheus.Labels{"site": site.Name}
 		emitMetric("site_online", "Whether the site polls for batches to score.", convertBool(site.IsOnline))
 		emitMetric("site_spent_epsilon", "Epsilon charged to the site.", site.Spent.Epsilon())
-		emitMetric("site_cap_epsilon", "Epsilon cap of the site.", site.Cap.Epsilon())
+		emitMetric("site_cap_epsilon", "The exchange's epsilon cap for the site.", site.Cap.Epsilon())
 		emitMetric("site_accepted_total", "Accepted releases of the site.", float64(site.AcceptedCount))
 		emitMetric("site_rejected_total", "Rejected releases of the site.", float64(site.RejectedCount))
 		emitMetric("site_scores_total", "Scores of the site that counted toward a verdict.", float64(site.ScoreCount))

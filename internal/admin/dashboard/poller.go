@@ -36,6 +36,8 @@ type snapshot struct {
 	Recalls []*client.Entry
 	// HasCurrentRecalls is false while the storage nodes do not serve the log of Version.
 	HasCurrentRecalls bool
+	// Contents maps a table's name to its contents at Version. It is unknown unless HasCurrentRecalls.
+	Contents map[string]tableContents
 
 	growth, backlog, latency []point
 	poolVersion              int64
@@ -63,15 +65,20 @@ func (d *Dashboard) refreshSnapshot(ctx context.Context) {
 	ctx, cancel := context.WithTimeout(ctx, pollTimeout)
 	defer cancel()
 	var latencyMs int64
+	hasVerdicts := false
 	for _, table := range status.Tables {
 		latencyMs = max(latencyMs, table.VerdictLatency.P99Ms)
+		hasVerdicts = hasVerdicts || table.VerdictLatency.SampleCount > 0
 	}
 	next.backlog = appendPoint(next.backlog, point{status.TimeMs, int64(status.PendingCount)})
-	next.latency = appendPoint(next.latency, point{status.TimeMs, latencyMs})
-	recalls, err := readRecalls(ctx, d.pool, status)
+	if hasVerdicts {
+		next.latency = appendPoint(next.latency, point{status.TimeMs, latencyMs})
+	}
+	recalls, contents, err := readPool(ctx, d.pool, status)
 	next.HasCurrentRecalls = err == nil
 	if err == nil {
 		next.Recalls = recalls
+		next.Contents = contents
 	}
 	if status.Version > next.poolVersion+next.poolVersion/poolRefreshDivisor {
 		if growth, err := readGrowth(ctx, d.pool, status.Version); err == nil {
@@ -81,22 +88,35 @@ func (d *Dashboard) refreshSnapshot(ctx context.Context) {
 	}
 }
 
-func readRecalls(ctx context.Context, pool *client.Client, status *protocol.Status) ([]*client.Entry, error) {
+// tableContents counts the batches of a table that the pool holds, and those that were recalled from it.
+type tableContents struct{ BatchCount, RowCount, RecalledCount int64 }
+
+// readPool returns every recall, newest first, and the contents of each table's published view.
+func readPool(
+	ctx context.Context, pool *client.Client, status *protocol.Status,
+) (recalls []*client.Entry, contents map[string]tableContents, _ error) {
 	if len(status.Tables) == 0 || status.Version == 0 {
-		return nil, nil
+		return nil, nil, nil
 	}
 	version, err := pool.OpenVersion(ctx, status.Version)
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
-	// A view lists the recalls of all tables.
-	view, err := version.OpenView(ctx, status.Tables[0].Name, client.ViewPublished)
-	if err != nil {
-		return nil, err
+	contents = map[string]tableContents{}
+	for index, table := range status.Tables {
+		// Each view lists the recalls of all tables, so an empty table's is needed only if it is the first.
+		if index > 0 && table.AcceptedCount == 0 {
+			continue
+		}
+		view, err := version.OpenView(ctx, table.Name, client.ViewPublished)
+		if err != nil {
+			return nil, nil, err
+		}
+		contents[table.Name] = tableContents{view.BatchCount, view.RowCount, table.AcceptedCount - view.BatchCount}
+		recalls = slices.Clone(view.Recalls)
 	}
-	recalls := slices.Clone(view.Recalls)
 	slices.Reverse(recalls)
-	return recalls, nil
+	return recalls, contents, nil
 }
 
 // ListRecentRecalls returns the recalls that the page shows.

@@ -20,7 +20,7 @@ var siteColumns = []siteColumn{
 	{"state", "State", func(site protocol.SiteStatus) float64 {
 		return float64(slices.Index(siteStates, getSiteState(site)))
 	}},
-	{"epsilon", "Epsilon spent", func(site protocol.SiteStatus) float64 { return site.Spent.Epsilon() }},
+	{"epsilon", "Epsilon used", func(site protocol.SiteStatus) float64 { return site.Spent.Epsilon() }},
 	{"accepted", "Accepted", func(site protocol.SiteStatus) float64 { return float64(site.AcceptedCount) }},
 	{"rejected", "Rejected", func(site protocol.SiteStatus) float64 { return float64(site.RejectedCount) }},
 	{"pending", "Pending", func(site protocol.SiteStatus) float64 { return float64(site.PendingCount) }},
@@ -49,14 +49,18 @@ type siteList struct {
 	Rows         []protocol.SiteStatus
 }
 
-// selectSites keeps the sites whose name or state contains the filter.
-func selectSites(sites []protocol.SiteStatus, query url.Values) siteList {
+// selectSites keeps the sites whose name or state, as the page shows it, contains the filter.
+func selectSites(status *protocol.Status, query url.Values) siteList {
 	sortIndex := slices.IndexFunc(siteColumns, func(c siteColumn) bool { return c.Name == query.Get("sort") })
 	column := siteColumns[max(0, sortIndex)]
 	list := siteList{Filter: query.Get("filter"), Sort: column.Name, Columns: siteColumns}
 	filter := strings.ToLower(strings.TrimSpace(list.Filter))
-	for _, site := range sites {
-		if strings.Contains(strings.ToLower(site.Name), filter) || getSiteState(site) == filter {
+	for _, site := range status.Sites {
+		state := status.DescribeSiteState(site)
+		if site.MinReleaseIntervalMs > 0 {
+			state += " slowed"
+		}
+		if strings.Contains(strings.ToLower(site.Name), filter) || strings.Contains(state, filter) {
 			list.Rows = append(list.Rows, site)
 		}
 	}

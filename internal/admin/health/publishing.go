@@ -108,6 +108,9 @@ func describeTableProblem(status *protocol.Status, table protocol.TableStatus) s
 		}
 	}
 	if minCount := rules.GetQuorum(rules.ValidatorCount) + 1; table.Validators != nil && onlineCount < minCount {
+		if status.AreAllStorageNodesOffline() {
+			return "no storage node reports to the leader, so no validator can score; start the storage nodes"
+		}
 		return fmt.Sprintf(
 			"%d of its %d validators are online, and a verdict needs %d with the publisher; "+
 				"start 'cirrus site run' at the others",
