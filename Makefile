@@ -23,9 +23,10 @@ test: test-go test-python lint
 test-go:
 	go test -timeout 30m ./...
 
+# PyTorch's threads spin for each other, which takes minutes beside the other suites.
 test-python: $(PYTHON)
 	$(MAKE) build
-	$(PYTHON) -m pytest --quiet clients/python
+	OMP_NUM_THREADS=1 $(PYTHON) -m pytest --quiet clients/python
 
 lint: $(GOLANGCI_LINT) $(PYTHON)
 	test -z "$$(gofmt -l bench client cmd internal test tools | tee /dev/stderr)"

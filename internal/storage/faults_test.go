@@ -240,7 +240,7 @@ func TestEveryNodeIsReplacedWhileServing(t *testing.T) {
 	require.NoError(t, err)
 	change := protocol.StorageChange{Remove: protocol.ListNames(c.StorageNodes)}
 	for index := range 5 {
-		listener, err := net.Listen("tcp", "127.0.0.1:0")
+		listener, err := net.Listen("tcp", coordinatortest.DrawAddress())
 		require.NoError(t, err)
 		profile := c.OpenClient(c.nodes[0].Name).Identity.Profile
 		profile.Name, profile.Address = fmt.Sprint("new-", index), listener.Addr().String()

@@ -18,7 +18,7 @@ import (
 func (c *testCluster) startNewNode() *testNode {
 	issuer, err := pki.LoadIssuer(c.GetProfileDirectory(c.Operator))
 	require.NoError(c.t, err)
-	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	listener, err := net.Listen("tcp", coordinatortest.DrawAddress())
 	require.NoError(c.t, err)
 	profile := c.OpenClient(c.nodes[0].Name).Identity.Profile
 	profile.Name = fmt.Sprint("new-", len(c.nodes))

@@ -4,8 +4,11 @@ package coordinatortest
 import (
 	"context"
 	"crypto/ed25519"
+	"fmt"
+	"math/rand/v2"
 	"net"
 	"path/filepath"
+	"runtime"
 	"slices"
 	"sync"
 	"testing"
@@ -45,7 +48,7 @@ func Start(t testing.TB, coordinatorCount, storageCount int) *Cluster {
 	listeners := make([]net.Listener, coordinatorCount+storageCount)
 	addresses := make([]string, coordinatorCount+storageCount)
 	for index := range listeners {
-		listeners[index] = c.openListener("127.0.0.1:0")
+		listeners[index] = c.openListener(DrawAddress())
 		addresses[index] = listeners[index].Addr().String()
 	}
 	var err error
@@ -78,6 +81,15 @@ func Connect(t testing.TB, directory string) *Cluster {
 	c := &Cluster{Genesis: profile.Genesis, Directory: directory, t: t}
 	c.OperatorClient = c.OpenClient(c.Operator)
 	return c
+}
+
+// DrawAddress returns a listening address for a server that a test stops and restarts. On Linux it has a
+// loopback host of its own, so no other socket takes its port meanwhile.
+func DrawAddress() string {
+	if runtime.GOOS != "linux" {
+		return "127.0.0.1:0"
+	}
+	return fmt.Sprintf("127.%d.%d.%d:0", 200+rand.IntN(50), rand.IntN(256), 1+rand.IntN(254))
 }
 
 // openListener retries, because an outbound connection can briefly hold a released port.
