@@ -35,6 +35,13 @@ func addSelectionFlags(command *cobra.Command) *batchSelection {
 		"draw exactly this many consensus rows (default: as many as were published)",
 	)
 	cli.RequireFlags(command, "table")
+	command.PreRunE = func(*cobra.Command, []string) error {
+		// An empty shell variable would otherwise select every site.
+		if flags.Changed("site") && len(selection.Sites) == 0 {
+			return cli.NewUsageError("--site is empty; expected site names, separated by commas")
+		}
+		return nil
+	}
 	return selection
 }
 
