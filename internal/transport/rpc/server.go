@@ -14,6 +14,7 @@ import (
 	"log/slog"
 	"net"
 	"net/http"
+	"runtime/debug"
 	"slices"
 	"strconv"
 	"sync"
@@ -218,7 +219,7 @@ func writeJSON(writer http.ResponseWriter, status int, body any) {
 // request. It then waits briefly for the handlers to return. A nil tlsConfig serves plain HTTP.
 func Serve(ctx context.Context, listener net.Listener, tlsConfig *tls.Config, handler http.Handler) error {
 	server := &http.Server{
-		Handler:           handler,
+		Handler:           logPanics(handler),
 		BaseContext:       func(net.Listener) context.Context { return ctx },
 		ConnContext:       attachSocket,
 		MaxHeaderBytes:    maxHeaderSize,
@@ -246,6 +247,24 @@ func Serve(ctx context.Context, listener net.Listener, tlsConfig *tls.Config, ha
 		return server.Close()
 	}
 	return nil
+}
+
+// logPanics keeps a panic of handler out of the server's ErrorLog, which is at the debug level because
+// any client can cause a handshake error.
+func logPanics(handler http.Handler) http.HandlerFunc {
+	return func(writer http.ResponseWriter, request *http.Request) {
+		defer func() {
+			cause := recover()
+			if cause == nil {
+				return
+			}
+			if err, _ := cause.(error); !errors.Is(err, http.ErrAbortHandler) {
+				slog.Error("a request handler panicked", "panic", cause, "stack", string(debug.Stack()))
+			}
+			panic(http.ErrAbortHandler)
+		}()
+		handler.ServeHTTP(writer, request)
+	}
 }
 
 // closeUnusedConnectionsOnShutdown covers the connections that a client dialed and then did not
