@@ -23,14 +23,8 @@ func newAllianceRestoreTilesCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		return cli.PrintLine(
-			command,
-			"Restored %d of %d tiles. %d were not checked, because %s has no intact copy of them.",
-			counts.CopiedCount,
-			counts.TotalCount,
-			counts.MissingCount,
-			*tileDirectory,
-		)
+		return cli.PrintLine(command, "Restored %d of %d tiles. The others were readable.",
+			counts.CopiedCount, counts.TotalCount)
 	})
 	return command
 }

@@ -153,15 +153,21 @@ func describeTileFailure(descriptor protocol.TileDescriptor, cause error) error 
 	return fmt.Errorf("the tile of the %s from %d to %d: %w", descriptor.Kind, descriptor.Start, descriptor.End, cause)
 }
 
-// RestoreTiles stores again each tile in directory that the storage nodes cannot assemble.
+// RestoreTiles stores again each tile in directory that the storage nodes cannot assemble. A tile that
+// neither has fails it, after the others are stored.
 func RestoreTiles(ctx context.Context, operator *rpc.Client, directory string) (TileCounts, error) {
 	if _, err := os.Stat(directory); err != nil {
 		return TileCounts{}, err
 	}
+	downloader := &tileDownloader{operator: operator}
 	restore := func(ctx context.Context, descriptor protocol.TileDescriptor, path string) (transferOutcome, error) {
 		file, err := os.ReadFile(path)
 		if errors.Is(err, fs.ErrNotExist) || (err == nil && verifyTileFile(descriptor, file) != nil) {
-			return tileMissing, nil
+			// The tile may be newer than the backup.
+			if stored, err := downloader.fetchTile(ctx, descriptor); stored == nil {
+				return tileMissing, err
+			}
+			return tileSkipped, nil
 		}
 		if err != nil {
 			return tileSkipped, err
@@ -172,7 +178,18 @@ func RestoreTiles(ctx context.Context, operator *rpc.Client, directory string) (
 		}
 		return tileSkipped, err
 	}
-	return transferTiles(ctx, operator, directory, restore)
+	counts, err := transferTiles(ctx, operator, directory, restore)
+	if err == nil && counts.MissingCount > 0 {
+		err = fmt.Errorf(
+			"restored %d of %d tiles; %d are unreadable, and %s has no intact copy of them; the first is %w",
+			counts.CopiedCount,
+			counts.TotalCount,
+			counts.MissingCount,
+			directory,
+			*downloader.firstFailure.Load(),
+		)
+	}
+	return counts, err
 }
 
 func verifyTileFile(descriptor protocol.TileDescriptor, file []byte) error {
