@@ -324,3 +324,6 @@ Each entry says who found the bug, how it showed, its cause, the fix, and the te
 | [dashboard-counted-recalled-batches](dashboard-counted-recalled-batches.md) | The dashboard counted recalled batches |
 | [dashboard-unknown-figures](dashboard-unknown-figures.md) | The dashboard showed unknown figures as facts |
 | [unlabeled-exchange-cap](unlabeled-exchange-cap.md) | The exchange's cap was shown as the site's |
+| [empty-site-flag](empty-site-flag.md) | An empty `--site` selected every site |
+| [handler-panic-log](handler-panic-log.md) | A request handler's panic left no trace in the log |
+| [restore-tiles-incomplete-backup](restore-tiles-incomplete-backup.md) | A restore of tiles succeeded with a backup that lacked them |

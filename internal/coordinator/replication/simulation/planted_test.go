@@ -44,6 +44,7 @@ var plantedBugs = []struct{ name, file, original, replacement string }{
 		"if !isPresent(name) {\n\t\t\treturn true",
 		"if !isPresent(name) {\n\t\t\treturn false",
 	},
+	{"removal in a poll ignored", "recovery.go", "n.recordRemoved(request.Poll.Removed)", ""},
 	{"no vote for self", "raft.go", "metadata.Vote = n.id", "metadata.Vote = raft.None"},
 	{"vote counts for any incarnation", "raft.go", "envelope.ReplyTo = receiver.candidateIncarnation", ""},
 	{"former member's commit ignored", "node.go", "n.commitThrough(*message.Committed)", ""},
