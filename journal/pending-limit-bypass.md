@@ -11,3 +11,7 @@ limit applies there: the lower one of an overload would discard uploads that are
 **Cost.** An upload that is refused there has been written, and its shards must be collected.
 
 **Test.** `TestConcurrentRegistrationsStayWithinThePendingLimit`.
+
+The first version of the fix ended a reservation when the block's commit returned. The leader applies the registration
+earlier, so the release counted twice meanwhile, and an existing test was once refused below the limit. A reservation now ends
+when its release becomes pending (`TestAppliedRegistrationCountsOnceTowardThePendingLimit`).

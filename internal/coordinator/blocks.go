@@ -63,7 +63,7 @@ func (s *Server) submitBlock(
 	for index, item := range items {
 		entry := ledger.BlockEntry{Node: node.Name, Scores: (*ledger.RecordScores)(item.Scores)}
 		if item.Registration != nil {
-			if err := driver.addReservation(item.Registration.Manifest.Statement.Site); err != nil {
+			if err := driver.addReservation(&item.Registration.Manifest.Statement); err != nil {
 				outcomes[index].Refusal = protocol.ConvertError(err)
 				continue
 			}
@@ -95,22 +95,6 @@ func (s *Server) submitBlock(
 		}
 	}
 	return outcomes, part.err
-}
-
-func (d *driver) addReservation(site string) error {
-	d.mutex.Lock()
-	defer d.mutex.Unlock()
-	return d.backlog.AddReservation(site)
-}
-
-func (d *driver) removeReservations(entries ledger.Block) {
-	d.mutex.Lock()
-	defer d.mutex.Unlock()
-	for _, entry := range entries {
-		if entry.Registration != nil {
-			d.backlog.RemoveReservation(entry.Registration.Manifest.Statement.Site)
-		}
-	}
 }
 
 // addContentDigests sets the ContentDigest of each entry with scores for a pending release.

@@ -25,6 +25,8 @@ type driver struct {
 	// pending is keyed by sequence.
 	pending      map[uint64]*pendingRelease
 	verdictWaits map[releaseKey]*verdictWait
+	// reservations counts the attempts of each release that wait for their commit.
+	reservations map[releaseKey]int
 	backlog      *scheduler.Backlog
 	// siteContacts holds the last time at which a storage node reported each site's stream.
 	siteContacts map[string]time.Time
@@ -62,6 +64,7 @@ func (s *Server) startDriver(ctx context.Context, term uint64) {
 	d := &driver{
 		server: s, term: term, pending: map[uint64]*pendingRelease{}, backlog: scheduler.NewBacklog(),
 		claims: map[string]claimHistory{}, verdictWaits: map[releaseKey]*verdictWait{},
+		reservations: map[releaseKey]int{},
 		siteContacts: map[string]time.Time{}, latencies: map[string]*scheduler.LatencyWindow{},
 	}
 	d.ctx, d.stop = context.WithCancel(ctx)
@@ -104,6 +107,7 @@ func (d *driver) addPending(state *panel.State, leaseEnd time.Time) {
 			site: site, timeMs: state.TimeMs, contentDigest: state.Manifest.ContentDigest,
 			holder: state.Source, leaseEnd: leaseEnd,
 		}
+		d.endReservation(releaseKey{site, state.Manifest.ReleaseID})
 		d.backlog.AddRelease(site)
 		d.addVerdictWait(state)
 	}
