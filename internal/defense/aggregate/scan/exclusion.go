@@ -2,7 +2,6 @@ package scan
 
 import (
 	"cmp"
-	"math"
 	"slices"
 
 	"cirrus.example/cirrus/internal/base/parallel"
@@ -17,52 +16,85 @@ const (
 	maxDeviation = 2
 	// outlierDeviation is the score above which a publisher deserves a review.
 	outlierDeviation = 4
+	// After the first colluderCount exclusions, a class keeps minHoldersPerColluder*colluderCount holders.
+	minHoldersPerColluder = 5
 	// A publisher with fewer than minScoredRowCount rows of a class is not scored on that class.
 	minScoredRowCount = 20
 	// priorRowCount shrinks the moments of few rows, which are mostly sampling noise.
 	priorRowCount = 100
-	// maxDirectionCount keeps the cost of scoring linear in the number of publishers.
-	maxDirectionCount = 64
 )
 
-// Deviation is how far one publisher's images stand out, in the class where they do most.
+// Deviation is how far some images stand out, in the class where they do most.
 type Deviation struct {
-	// Score is near 1 for a typical publisher, and 0 for one without a class that is scored.
+	// Score is near 1 for typical images, and 0 if none of their classes is scored.
 	Score     float64
 	Label     byte
 	IsOutlier bool
 }
 
-// excludeDeviatingPublishers sets excludedLabel on the rows of at most colluderCount publishers.
-// Trimming and the filter of each cluster only bound the colluders' influence, and on classes that
-// overlap, a backdoor fits within that bound.
+func (d *Deviation) raiseScore(score float32, label byte) {
+	if float64(score) > d.Score {
+		*d = Deviation{Score: float64(score), Label: label, IsOutlier: score > outlierDeviation}
+	}
+}
+
+// excludeDeviatingPublishers sets excludedLabel on the rows of the colluderCount publishers with the
+// highest scores above maxDeviation. Trimming and the filter of each cluster only bound the colluders'
+// influence, and on classes that overlap, a backdoor fits within that bound. It also excludes further
+// outliers while a class has holders to spare, so that unusual honest publishers do not shield colluders.
 //
 // The rows of a class with at most 3*colluderCount holders stay, because it needs all of its voters.
-func excludeDeviatingPublishers(samples [][]example, classes []class, colluderCount int) []Deviation {
+//
+// It returns the deviation of each batch of each publisher.
+func excludeDeviatingPublishers(samples [][]example, classes []class, colluderCount int) [][]Deviation {
 	scores := make([]float32, len(samples))
-	deviations := make([]Deviation, len(samples))
-	isCommon := map[byte]bool{}
-	for _, c := range classes {
-		if colluderCount == 0 || len(c.holders) <= 3*colluderCount {
+	deviations := make([][]Deviation, len(samples))
+	for publisher, sample := range samples {
+		deviations[publisher] = make([]Deviation, sample[len(sample)-1].batchIndex+1)
+	}
+	commonClasses := slices.DeleteFunc(
+		slices.Clone(classes),
+		func(c class) bool { return colluderCount == 0 || len(c.holders) <= 3*colluderCount },
+	)
+	for _, c := range commonClasses {
+		publishers, moments := computeClassMoments(samples, c.label)
+		// Colluders could be the majority of fewer publishers.
+		if len(moments) <= 2*colluderCount {
 			continue
 		}
-		isCommon[c.label] = true
-		publishers, moments := computeClassMoments(samples, c.label)
-		for index, score := range computeDeviations(moments, colluderCount) {
-			if publisher := publishers[index]; score > scores[publisher] {
-				scores[publisher] = score
-				deviations[publisher] = Deviation{
-					Score:     float64(score),
-					Label:     c.label,
-					IsOutlier: score > outlierDeviation,
+		comparison := compareWithTypicalHalf(moments, colluderCount)
+		parallel.RunTasks(len(publishers), func(index int) {
+			publisher := publishers[index]
+			scores[publisher] = max(scores[publisher], comparison.scores[index])
+			if len(deviations[publisher]) == 1 {
+				deviations[publisher][0].raiseScore(comparison.scores[index], c.label)
+				return
+			}
+			for batchIndex := range deviations[publisher] {
+				m := computeFeatureMoments(samples[publisher], func(e example) bool {
+					return e.label == c.label && int(e.batchIndex) == batchIndex
+				})
+				if m.RowCount > 0 {
+					deviations[publisher][batchIndex].raiseScore(comparison.scorePart(index, m), c.label)
 				}
 			}
-		}
+		})
 	}
-	for _, publisher := range findLargestIndexes(scores, colluderCount) {
-		for row, e := range samples[publisher] {
-			if scores[publisher] > maxDeviation && isCommon[e.label] {
-				samples[publisher][row].label = excludedLabel
+	for _, c := range commonClasses {
+		holderCount := len(c.holders)
+		for rank, publisher := range findLargestIndexes(scores, len(scores)) {
+			isAmongHighest := rank < colluderCount && scores[publisher] > maxDeviation
+			isSpareOutlier := holderCount > minHoldersPerColluder*colluderCount && scores[publisher] > outlierDeviation
+			if !isAmongHighest && !isSpareOutlier {
+				break
+			}
+			if slices.Contains(c.holders, publisher) {
+				holderCount--
+			}
+			for row, e := range samples[publisher] {
+				if e.label == c.label {
+					samples[publisher][row].label = excludedLabel
+				}
 			}
 		}
 	}
@@ -84,22 +116,10 @@ func findLargestIndexes(values []float32, count int) []int {
 func computeClassMoments(samples [][]example, label byte) (publishers []int, moments []linalg.Matrix) {
 	publisherMoments := make([]linalg.Matrix, len(samples))
 	parallel.RunTasks(len(samples), func(publisher int) {
-		examples := slices.DeleteFunc(
-			slices.Clone(samples[publisher]),
-			func(e example) bool { return e.label != label },
+		publisherMoments[publisher] = computeFeatureMoments(
+			samples[publisher],
+			func(e example) bool { return e.label == label },
 		)
-		if len(examples) < minScoredRowCount {
-			return
-		}
-		sum := linalg.NewMatrix(featureCount, featureCount)
-		buffer := linalg.NewMatrix(min(minibatchSize, len(examples)), featureCount)
-		for chunk := range slices.Chunk(examples, buffer.RowCount) {
-			inputs := buffer.SliceRows(0, len(chunk))
-			extractInputs(inputs, chunk)
-			linalg.AddTransposedProduct(sum, inputs, inputs)
-		}
-		linalg.Scale(sum.Data, 1/float32(len(examples)+priorRowCount))
-		publisherMoments[publisher] = sum
 	})
 	for publisher, m := range publisherMoments {
 		if m.RowCount > 0 {
@@ -110,81 +130,19 @@ func computeClassMoments(samples [][]example, label byte) (publishers []int, mom
 	return publishers, moments
 }
 
-// computeDeviations returns a score for each element of moments that is near 1 if it is typical, or
-// nil if colluders could be the majority. The second round compares with the more typical half
-// alone, because a trigger in the reference hides itself.
-func computeDeviations(moments []linalg.Matrix, colluderCount int) []float32 {
-	if len(moments) <= 2*colluderCount {
-		return nil
+// computeFeatureMoments returns an empty matrix if fewer than minScoredRowCount examples are selected.
+func computeFeatureMoments(sample []example, isSelected func(example) bool) linalg.Matrix {
+	examples := slices.DeleteFunc(slices.Clone(sample), func(e example) bool { return !isSelected(e) })
+	if len(examples) < minScoredRowCount {
+		return linalg.Matrix{}
 	}
-	var typical []linalg.Matrix
-	for _, index := range findLargestIndexes(compareMoments(moments, moments, colluderCount), len(moments))[len(moments)/2:] {
-		typical = append(typical, moments[index])
+	sum := linalg.NewMatrix(featureCount, featureCount)
+	buffer := linalg.NewMatrix(min(minibatchSize, len(examples)), featureCount)
+	for chunk := range slices.Chunk(examples, buffer.RowCount) {
+		inputs := buffer.SliceRows(0, len(chunk))
+		extractInputs(inputs, chunk)
+		linalg.AddTransposedProduct(sum, inputs, inputs)
 	}
-	return compareMoments(moments, typical, colluderCount)
-}
-
-// compareMoments finds the direction in which each publisher's energy most exceeds that of reference.
-// A publisher's score is the larger of two ratios: its energy in its own direction to the median of
-// those energies, and its energy in another publisher's direction to the colluderCount+1-th largest
-// there. The second has little sampling noise, and is large if colluders share a trigger.
-func compareMoments(moments, reference []linalg.Matrix, colluderCount int) []float32 {
-	// minEnergy keeps the ratios finite. Where the ridge is negligible, reference has energy 1.
-	const minEnergy = 0.1
-	directions, scores := findDeviatingDirections(moments, reference)
-	linalg.Scale(scores, 1/max(slices.Sorted(slices.Values(scores))[len(scores)/2], minEnergy))
-	owners := findLargestIndexes(scores, maxDirectionCount)
-	selected := linalg.NewMatrix(len(owners), featureCount)
-	for row, owner := range owners {
-		copy(selected.Row(row), directions.Row(owner))
-	}
-	energies := linalg.NewMatrix(len(owners), len(moments))
-	parallel.RunTasks(len(moments), func(publisher int) {
-		products := linalg.NewMatrix(len(owners), featureCount)
-		linalg.Multiply(products, selected, moments[publisher])
-		for row := range owners {
-			energies.Row(row)[publisher] = linalg.Dot(products.Row(row), selected.Row(row))
-		}
-	})
-	for row, owner := range owners {
-		honestEnergy := max(slices.Sorted(slices.Values(energies.Row(row)))[len(moments)-1-colluderCount], minEnergy)
-		for publisher, energy := range energies.Row(row) {
-			if publisher != owner {
-				scores[publisher] = max(scores[publisher], energy/honestEnergy)
-			}
-		}
-	}
-	return scores
-}
-
-// findDeviatingDirections estimates by power iteration the leading generalized eigenvector and
-// eigenvalue of each element of moments, relative to the mean of reference.
-func findDeviatingDirections(moments, reference []linalg.Matrix) (directions linalg.Matrix, energies []float32) {
-	mean := linalg.NewMatrix(featureCount, featureCount)
-	for _, m := range reference {
-		linalg.AddScaled(mean.Data, m.Data, 1/float32(len(reference)))
-	}
-	inverse := linalg.InvertCovariance(mean, filterRidge/(256.0*256))
-	directions = linalg.NewMatrix(len(moments), featureCount)
-	energies = make([]float32, len(moments))
-	parallel.RunTasks(len(moments), func(publisher int) {
-		direction := directions.Row(publisher)
-		product := make([]float32, featureCount)
-		copy(direction, getNoisePool()[publisher%noisePoolSize:])
-		multiplyVector(product, moments[publisher], direction)
-		for range powerIterationCount {
-			multiplyVector(direction, inverse, product)
-			// The squared length of direction under mean is direction·product.
-			linalg.Scale(direction, float32(1/math.Sqrt(max(float64(linalg.Dot(direction, product)), 1e-12))))
-			multiplyVector(product, moments[publisher], direction)
-		}
-		energies[publisher] = linalg.Dot(direction, product)
-	})
-	return directions, energies
-}
-
-func multiplyVector(product []float32, m linalg.Matrix, vector []float32) {
-	for row := range product {
-		product[row] = linalg.Dot(m.Row(row), vector)
-	}
+	linalg.Scale(sum.Data, 1/float32(len(examples)+priorRowCount))
+	return sum
 }

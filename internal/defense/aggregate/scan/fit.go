@@ -74,12 +74,16 @@ func Fit(tableSchema *schema.Schema, publishers [][]*batch.Batch, colluderCount 
 	spread := findPrincipalComponents(queries, studentTraining.componentCount).computeSpread()
 	stored.WarpStrength = uint8(min(max(warpStrengthPerSpread*spread, 1), maxWarpStrength))
 	model := newModel(tableSchema, stored)
-	model.deviations = deviations
+	for publisher, batches := range publishers {
+		// The sample can miss a publisher's last batches.
+		unsampled := make([]Deviation, len(batches)-len(deviations[publisher]))
+		model.deviations = append(model.deviations, append(deviations[publisher], unsampled...))
+	}
 	return model
 }
 
-// GetDeviations has one element for each publisher that Fit took. It is nil for a loaded or uniform model.
-func (m *Model) GetDeviations() []Deviation { return m.deviations }
+// GetDeviations has an element for each batch of each publisher that Fit took. It is nil for a loaded or uniform model.
+func (m *Model) GetDeviations() [][]Deviation { return m.deviations }
 
 // newEnsemble takes each publisher's sample, and the publishers of each voter. The ensemble can
 // predict once trainVoters has returned.

@@ -172,7 +172,7 @@ func TestOnlyThePoisonersAreReportedAsOutliers(t *testing.T) {
 	tableSchema := newTestSchema(3)
 	publishers := drawPublishers(tableSchema, 10, 600, 0, 1, 2)
 	addBackdoor(publishers[3][0], 60)
-	for publisher, deviation := range Fit(tableSchema, publishers, 2).GetDeviations() {
-		require.Equal(t, publisher == 3, deviation.IsOutlier, "publisher %d: %+v", publisher, deviation)
+	for publisher, deviations := range Fit(tableSchema, publishers, 2).GetDeviations() {
+		require.Equal(t, publisher == 3, deviations[0].IsOutlier, "publisher %d: %+v", publisher, deviations)
 	}
 }

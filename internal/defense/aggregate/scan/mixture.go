@@ -28,6 +28,7 @@ func fitMixture(samples [][]example, classes []class, colluderCount int) mixture
 		if len(images) == 0 {
 			return
 		}
+		limitClassMeans(images, colluderCount)
 		clusterCount := min(maxTemplateCount/len(classes), images.countRows()/minMeanClusterRowCount)
 		classClusters[index] = splitClass(images, clusterCount, colluderCount, rand.New(rand.NewPCG(uint64(index), 3)))
 		classWeights[index] = computeClusterWeights(classClusters[index], classes[index].prevalence)

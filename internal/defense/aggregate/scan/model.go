@@ -66,7 +66,7 @@ type Model struct {
 	schema         *schema.Schema
 	stored         storedModel
 	hidden, output layer
-	deviations     []Deviation
+	deviations     [][]Deviation
 }
 
 func newModel(tableSchema *schema.Schema, stored storedModel) *Model {

@@ -10,6 +10,10 @@ import (
 type example struct {
 	image []byte
 	label byte
+	// batchIndex is the index of the row's batch among its publisher's.
+	batchIndex int32
+	// offset, if not nil, is added to image before a template is fitted to it.
+	offset *[imaging.Size]float32
 }
 
 func countBatchRows(batches []*batch.Batch) (rowCount int) {
@@ -35,16 +39,18 @@ func samplePublishers(publishers [][]*batch.Batch) (samples [][]example) {
 func sampleExamples(batches []*batch.Batch, maxRowCount int) []example {
 	rowCount := countBatchRows(batches)
 	examples := make([]example, min(rowCount, maxRowCount))
-	batchStart := 0
+	batchStart, batchIndex := 0, int32(0)
 	for index := range examples {
 		row := index * rowCount / len(examples)
 		for row >= batchStart+batches[0].RowCount {
 			batchStart = batchStart + batches[0].RowCount
 			batches = batches[1:]
+			batchIndex++
 		}
 		examples[index] = example{
-			imaging.GetImage(batches[0].Pixels(), row-batchStart),
-			batches[0].Labels()[row-batchStart],
+			image:      imaging.GetImage(batches[0].Pixels(), row-batchStart),
+			label:      batches[0].Labels()[row-batchStart],
+			batchIndex: batchIndex,
 		}
 	}
 	return examples

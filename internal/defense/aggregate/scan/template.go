@@ -25,6 +25,9 @@ func fitTemplate(c cluster, colluderCount int, buffer []float32) storedTemplate 
 	rowScales := linalg.NewMatrix(c.countRows(), 1)
 	for row, e := range slices.Concat(c...) {
 		linalg.ConvertBytes(pixels.Row(row), e.image)
+		if e.offset != nil {
+			linalg.AddScaled(pixels.Row(row), e.offset[:], 1)
+		}
 		rowScales.Data[row] = 1
 	}
 	directions := newSubspace(pixels)
@@ -39,6 +42,7 @@ func fitTemplate(c cluster, colluderCount int, buffer []float32) storedTemplate 
 			}
 		}
 	}
+	limitPublisherEnergies(c, coordinates, rowScales, colluderCount)
 	return quantizeTemplate(fitGaussian(directions, coordinates, rowScales.Data))
 }
 

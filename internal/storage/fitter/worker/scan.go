@@ -15,10 +15,10 @@ func (f *fit) fitScans() (*Result, error) {
 	}
 	model := scan.Fit(f.schema, samples, f.ColluderCount)
 	result := &Result{Model: model.Marshal()}
-	// The fit scores a site's rows together, so its generators share one score.
-	for index, deviation := range model.GetDeviations() {
+	for index, deviations := range model.GetDeviations() {
 		publisher := f.Publishers[index]
-		for _, generator := range publisher.Generators {
+		for generatorIndex, generator := range publisher.Generators {
+			deviation := deviations[generatorIndex]
 			reported := protocol.GeneratorDeviation{
 				Site: publisher.Site, GeneratorID: generator.ID,
 				Score: deviation.Score, IsOutlier: deviation.IsOutlier, Weight: publisher.computeShare(generator),
