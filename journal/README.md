@@ -327,3 +327,5 @@ Each entry says who found the bug, how it showed, its cause, the fix, and the te
 | [empty-site-flag](empty-site-flag.md) | An empty `--site` selected every site |
 | [handler-panic-log](handler-panic-log.md) | A request handler's panic left no trace in the log |
 | [restore-tiles-incomplete-backup](restore-tiles-incomplete-backup.md) | A restore of tiles succeeded with a backup that lacked them |
+| [honest-scan-generators-marked](honest-scan-generators-marked.md) | Honest scan generators were marked as outliers |
+| [scan-view-rare-class-backdoor](scan-view-rare-class-backdoor.md) | One of ten publishers backdoored the scan view |

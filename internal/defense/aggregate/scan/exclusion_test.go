@@ -31,6 +31,7 @@ func TestExclusionRemovesATriggerThatOnlyColludersShare(t *testing.T) {
 	addBackdoor(publishers[3][0], 10)
 	addBackdoor(publishers[8][0], 10)
 	require.Equal(t, map[int]int{3: 1000, 8: 1000}, countExcludedRows(publishers, 2))
+	require.Equal(t, map[int]int{3: 1000, 8: 1000}, countExcludedRows(publishers, 1), "20 holders can spare both")
 	require.Len(t, countExcludedRows(publishers[3:9], 1), 1, "six holders can spare only one")
 	require.Empty(t, countExcludedRows(publishers, 0))
 }
