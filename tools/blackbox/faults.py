@@ -60,6 +60,12 @@ class FaultInjector:
             if not is_storage or action in DISK_ACTIONS:
                 self._wait_for_recovery(names)
 
+    def restart_node(self, name: str) -> None:
+        """Kill and start the node, and wait for its recovery."""
+        self._alliance.servers[name].kill_process()
+        self._alliance.servers[name].start_process()
+        self._wait_for_recovery([name])
+
     def fail_sites(self, deadline: float) -> None:
         names = [
             s.name for s in self._alliance.sites if s.is_proxied and not s.is_retraining

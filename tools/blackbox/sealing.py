@@ -8,6 +8,7 @@ from pathlib import Path
 from . import final_reads, publishers
 from .alliance import Alliance
 from .api import CallError, retry_call
+from .faults import FaultInjector
 from .history import Json
 
 TILE_KINDS = ("events", "releases", "leaves", "hashes", "layouts")
@@ -57,11 +58,13 @@ def repeat_first_releases(alliance: Alliance, delay_s: float) -> None:
 
 
 def restart_coordinators(alliance: Alliance) -> None:
-    """Empty the coordinators' caches of tiles, and wait for a leader."""
+    """Empty the coordinators' caches of tiles, and wait for a leader.
+
+    They restart in turn: after a simultaneous restart, they serve nothing without storage nodes.
+    """
+    injector = FaultInjector(alliance, "coordinator")
     for name in alliance.coordinators:
-        alliance.servers[name].kill_process()
-    for name in alliance.coordinators:
-        alliance.servers[name].start_process()
+        injector.restart_node(name)
     final_reads.get_latest_version(alliance)
 
 
