@@ -91,6 +91,8 @@ def replace_public_key(pool_key: str, encoded_public_key: str) -> str:
 
 
 def parse_checkpoint(note: str) -> tuple[int, bytes]:
-    """Return the version and root hash, the last two lines of the text of note."""
-    *_, version, root = note.rpartition("\n\n")[0].split("\n")
+    """Return the version and root hash of a checkpoint, or of the head of an audit export."""
+    origin, *lines = note.split("\n")
+    # A head has its event count and hash first.
+    version, root = lines[2:4] if origin == "cirrus audit trail v1" else lines[:2]
     return int(version), base64.b64decode(root)

@@ -8,7 +8,7 @@ from ..alliance import CANARY, Site
 from ..egress import parse_requests, record_egress
 from ..history import Recorder, load_history
 from ..merkle import Tree
-from ..notes import verify_signature
+from ..notes import parse_checkpoint, verify_signature
 
 
 def test_signature_matches_rfc_8032_vector():
@@ -87,3 +87,9 @@ def test_parse_requests_measures_each_frame_of_a_stream():
         "score frame",
     ]
     assert summaries[-1]["size"] == 10_004
+
+
+def test_checkpoint_is_parsed_from_each_kind_of_note():
+    head = "cirrus audit trail v1\n90\nabcd\n7\ncm9vdA=="
+    for text in ("pool\n7\ncm9vdA==", head, f"{head}\npool\n1"):
+        assert parse_checkpoint(f"{text}\n\nsignature\n") == (7, b"root")
