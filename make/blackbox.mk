@@ -1,10 +1,21 @@
 # The independent check of every promise; see docs/results/verification.md.
 BLACKBOX_FLAGS ?=
+BLACKBOX_FOCUSED_FLAGS ?=
+BLACKBOX_COMMAND = python3 -m tools.blackbox --output "$$(mktemp -d)/blackbox"
+BLACKBOX_FOCUSED_TARGETS = $(addprefix verify-,delayed-commands node-changes restores open-requests early-faults full-disks)
 
-.PHONY: verify test-blackbox
+.PHONY: verify verify-main $(BLACKBOX_FOCUSED_TARGETS) test-blackbox
 
-verify: build
-	python3 -m tools.blackbox --output "$$(mktemp -d)/blackbox" $(BLACKBOX_FLAGS)
+verify: verify-main $(BLACKBOX_FOCUSED_TARGETS)
+
+verify-main: build
+	$(BLACKBOX_COMMAND) $(BLACKBOX_FLAGS)
+
+# In its own mount namespace, any user can mount a tmpfs.
+verify-full-disks: BLACKBOX_WRAPPER = unshare --map-root-user --mount
+
+$(BLACKBOX_FOCUSED_TARGETS): verify-%: build
+	$(BLACKBOX_WRAPPER) $(BLACKBOX_COMMAND) --scenario $* --sites 16 --readers 60 $(BLACKBOX_FOCUSED_FLAGS)
 
 test: test-blackbox
 

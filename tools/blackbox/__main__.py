@@ -11,6 +11,7 @@ import sys
 from pathlib import Path
 
 from .alliance import Alliance
+from .focused_scenarios import FOCUSED_SCENARIOS, run_focused_scenario
 from .history import Recorder, load_history
 from .report import build_report
 from .scenario import run_scenario
@@ -30,6 +31,11 @@ def parse_arguments() -> argparse.Namespace:
         "--operator", type=Path, help="operator profile of a running, empty exchange"
     )
     add_mode("--upgrade-from", type=Path, help="an earlier binary to start with")
+    add_mode(
+        "--scenario",
+        choices=FOCUSED_SCENARIOS,
+        help="run this instead of the main scenario; it ignores --duration",
+    )
     add_flag(
         "--seed", type=int, default=random.randrange(10**6), help="default: random"
     )
@@ -56,12 +62,11 @@ def record_history(arguments: argparse.Namespace, recorder: Recorder) -> None:
         arguments.operator,
     )
     try:
-        run_scenario(
-            alliance,
-            arguments.duration,
-            arguments.batches_per_minute,
-            arguments.readers,
-        )
+        load = arguments.batches_per_minute, arguments.readers
+        if arguments.scenario:
+            run_focused_scenario(alliance, arguments.scenario, *load)
+        else:
+            run_scenario(alliance, arguments.duration, *load)
     except Exception as error:
         logger.exception("the run was aborted")
         recorder.record_event("abort", error=repr(error))

@@ -17,7 +17,7 @@ from .proxy import Capture, Network, Proxy
 
 REPLICA_COUNT = 5
 # Added during the run.
-SPARE_NODES = ("storage-6", "coordinator-6", "coordinator-7")
+SPARE_NODES = ("storage-6", "storage-7", "storage-8", "coordinator-6", "coordinator-7")
 PATIENT_COUNTS = {"labs": 30_000, "scans": 20_000}
 # Planted in every patient ID, and in an input column that the schema does not name.
 CANARY = "Zq7CanaryXv"
@@ -75,7 +75,9 @@ def allocate_addresses(count: int) -> list[str]:
 
 def set_proxy(profile: Path, url: str) -> None:
     settings = read_profile(profile) | {"proxy": url}
-    (profile / "profile.json").write_text(json.dumps(settings))
+    # The replacement is atomic, because the load reads the file.
+    (profile / "profile.new").write_text(json.dumps(settings))
+    (profile / "profile.new").replace(profile / "profile.json")
 
 
 def rewrite_records(path: Path, is_mislabeled: bool) -> None:
@@ -117,6 +119,7 @@ class Alliance:
         self.coordinators: dict[str, str] = {}
         self.storage_nodes: dict[str, str] = {}
         self._spare_nodes: dict[str, str] = {}
+        self.seal_record_count = SEAL_RECORD_COUNT
         self.network: Network
         self.founding_pool_key: str
 
@@ -269,7 +272,7 @@ class Alliance:
         if profile.name == SMALL_NODE:
             flags["memory_mib"] = SMALL_NODE_MEMORY_MIB
         if role == "coordinator" and self.binary.path == self.current_binary_path:
-            flags["seal_records"] = SEAL_RECORD_COUNT
+            flags["seal_records"] = self.seal_record_count
         return self.binary.build_command(role, **flags)
 
     def _add_tables(self) -> None:
@@ -294,6 +297,11 @@ class Alliance:
             members=",".join(names),
             colluders=self.get_scan_colluder_count(),
         )
+
+    def join_operator(self, name: str) -> Path:
+        """Return the profile of a new operator."""
+        self._join_member(self.directory / name, "operator")
+        return self.directory / name
 
     def _join_member(self, profile: Path, role: str, **limits: float) -> None:
         invitation = profile.with_suffix(".invitation")

@@ -12,9 +12,11 @@ from .merkle import PAGE_SIZE
 from .notes import parse_checkpoint, verify_note
 from .operation_checks import (
     check_backups,
+    check_open_requests,
     check_recalls,
     check_rotation,
     check_sealed_reads,
+    check_settings,
     check_table_removals,
 )
 
@@ -565,18 +567,19 @@ CHECKS: dict[str, Callable[[History], Iterator[str]]] = {
     "scan views": check_scan_views,
     "served models": check_served_models,
     "revocation": check_revocation,
+    "open requests": check_open_requests,
+    "settings": check_settings,
     "overload": check_overload,
     "upgrade": check_upgrade,
     "broken links": check_broken_links,
     "audit trail": check_audit_trail,
     "liveness": check_liveness,
 }
+# The other checks compare with the final log, which an aborted run lacks.
+CHECKS_WITHOUT_LOG = ("P5 version order", "open requests", "settings", "liveness")
 
 
 def find_violations(history: History) -> list[str]:
-    # The other checks compare with the final log, which an aborted run lacks.
-    checks = CHECKS if history.events["log"] else {"liveness": check_liveness}
-    messages = (
-        f"{name}: {text}" for name, check in checks.items() for text in check(history)
-    )
+    names = CHECKS if history.events["log"] else CHECKS_WITHOUT_LOG
+    messages = (f"{name}: {text}" for name in names for text in CHECKS[name](history))
     return list(dict.fromkeys(messages))

@@ -68,6 +68,12 @@ def download_log(alliance: Alliance, nodes: list[str], version: int) -> list[str
     ]
 
 
+def record_final_log(alliance: Alliance) -> None:
+    nodes = list(alliance.storage_nodes.values())
+    leaves = download_log(alliance, nodes, get_latest_version(alliance))
+    alliance.recorder.record_event("log", leaves=leaves)
+
+
 def download_entries(alliance: Alliance) -> list[Json]:
     nodes = list(alliance.storage_nodes.values())
     leaves = download_log(alliance, nodes, get_latest_version(alliance))

@@ -1,4 +1,4 @@
-"""Checks of sealing, backups, recalls, key rotation and member lists. See checks.py."""
+"""Checks of sealing, backups, recalls, keys, member lists and settings. See checks.py."""
 
 from collections.abc import Iterator
 
@@ -60,3 +60,23 @@ def check_table_removals(history: History) -> Iterator[str]:
             is_new = event["release_id"] not in earlier
             if is_new and event["release"] and event["end"] < removal["end"]:
                 yield f"{get_release_key(event)} was acknowledged although its site was removed"
+
+
+def check_settings(history: History) -> Iterator[str]:
+    """A read returns the last acknowledged value. No scenario reads a setting while it changes again."""
+    for read in history.events["settings_read"]:
+        expected_values = {
+            event["name"]: event["value"]
+            for event in history.events["setting"]
+            if event["end"] < read["start"]
+        }
+        for name, expected in expected_values.items():
+            actual = read["values"].get(name, False)
+            if actual != expected:
+                yield f"{name} is {actual}, but the last acknowledged command set {expected}"
+
+
+def check_open_requests(history: History) -> Iterator[str]:
+    for event in history.events["open_request"]:
+        if event["is_revoked"] and event["code"] == "answered":
+            yield f"{event['node']} answered {event['path']}, which ended after its key's revocation"

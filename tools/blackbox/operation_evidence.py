@@ -116,3 +116,27 @@ def count_operation_evidence(history: History) -> Counter[str]:
                 counts["table_removal.refusals"] += event["code"] == "forbidden"
                 counts["table_removal.repeats"] += bool(event["release"])
     return counts
+
+
+def count_focused_evidence(history: History) -> Counter[str]:
+    counts = Counter(
+        f"late_requests.{event['fault']}.{event['command']}"
+        for event in history.events["late_request"]
+    )
+    for event in history.events["open_request"]:
+        if event["is_revoked"]:
+            counts[f"open_requests.revoked_key.{event['path']}"] += 1
+        elif event["code"] == "answered":
+            counts[f"open_requests.valid_key_answered.{event['path']}"] += 1
+    unsealed_until = max(
+        (
+            e["end"]
+            for e in history.events["tiles"]
+            if not any(e["sealed_ends"].values())
+        ),
+        default=0,
+    )
+    for event in history.events["fault"]:
+        if event["end"] < unsealed_until:
+            counts[f"unsealed_faults.{event['role']}.{event['action']}"] += 1
+    return counts

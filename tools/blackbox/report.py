@@ -5,11 +5,13 @@ from collections import Counter
 from .checks import find_violations
 from .egress import SCORE_FRAME_CALL
 from .faults import NODE_ACTIONS, SITE_ACTIONS
+from .focused_scenarios import COMMON_EVIDENCE, FOCUSED_SCENARIOS
 from .history import History, Json
 from .maintenance import LINK_KINDS, PROCEDURES
 from .operation_evidence import (
     REQUIRED_LOCAL_OPERATION_EVIDENCE,
     REQUIRED_OPERATION_EVIDENCE,
+    count_focused_evidence,
     count_operation_evidence,
 )
 from .readers import READER
@@ -133,6 +135,7 @@ def count_evidence(history: History) -> Counter[str]:
         code = event["code"]
         counts[f"site_refusals.{code}"] += 1
     counts += count_panel_evidence(history) + count_operation_evidence(history)
+    counts += count_focused_evidence(history)
     return counts + count_exhausted_sites(history) + count_upgrade_evidence(history)
 
 
@@ -189,6 +192,8 @@ def build_report(history: History) -> Json:
     required = REQUIRED_EVIDENCE + (REQUIRED_LOCAL_EVIDENCE if is_local else [])
     if any(event["is_upgrade"] for event in history.events["setup"]):
         required += REQUIRED_UPGRADE_EVIDENCE
+    for event in history.events["focused_scenario"]:
+        required = COMMON_EVIDENCE + FOCUSED_SCENARIOS[event["name"]].required_evidence
     return {
         "violations": find_violations(history),
         "missing_evidence": [name for name in required if not evidence[name]],

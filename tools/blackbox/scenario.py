@@ -293,10 +293,7 @@ def read_final_state(alliance: Alliance) -> None:
         logger.info("deleting the storage nodes' disks, and restoring the tiles")
         backups.restore_lost_tiles(alliance)
     final_reads.export_audit_trail(alliance)
-    leaves = final_reads.download_log(
-        alliance, nodes, final_reads.get_latest_version(alliance)
-    )
-    alliance.recorder.record_event("log", leaves=leaves)
+    final_reads.record_final_log(alliance)
     alliance.kill_servers()
     for site in alliance.sites:
         if site.is_captured:

@@ -1,6 +1,7 @@
 import pytest
 
 from ..checks import CHECKS, find_violations
+from ..focused_scenarios import FOCUSED_SCENARIOS
 from ..history import History
 from ..report import build_report
 from .example_history import (
@@ -152,6 +153,13 @@ MUTATIONS = {
         ("old_key.code", "answered", "answered get-latest"),
         ("old_key_at_storage.phase", "propagated", "answered get-checkpoint"),
     ],
+    "open requests": [("open_request.code", "answered", "after its key's revocation")],
+    "settings": [
+        ("settings_read.values.cap", 9, "cap is 9"),
+        ("settings_read.values", {}, "cap is False"),
+        ("settings_read.values.node", True, "node is True"),
+        ("setting.end", 30, "command set 9"),
+    ],
     "overload": [
         ("site_refusal.retry_after_ms", 0, "site_refusal has no retry time"),
         ("read_error.code", "overloaded", "read_error has no retry time"),
@@ -236,3 +244,34 @@ def test_repeat_is_evidence_only_after_its_release_was_sealed(
     events["tiles"]["sealed_ends"]["releases"] = sealed_end
     evidence = build_report(History(events.values()))["evidence"]
     assert evidence.get("sealed.repeats", 0) == expected_count
+
+
+@pytest.mark.parametrize(
+    ("fault_end", "sealed_end", "expected_count"), [(2, 0, 1), (30, 0, 0), (2, 1, 0)]
+)
+def test_fault_is_unsealed_only_before_a_listing_without_tiles(
+    fault_end, sealed_end, expected_count
+):
+    events = build_events()
+    events["tiles"]["sealed_ends"] = {
+        "releases": 0,
+        "leaves": 0,
+        "hashes": 0,
+        "events": sealed_end,
+    }
+    fault = {
+        "kind": "fault",
+        "role": "storage",
+        "action": "kill",
+        "start": 1,
+        "end": fault_end,
+    }
+    evidence = build_report(History([*events.values(), fault]))["evidence"]
+    assert evidence.get("unsealed_faults.storage.kill", 0) == expected_count
+
+
+@pytest.mark.parametrize("name", FOCUSED_SCENARIOS)
+def test_focused_scenario_without_its_faults_lacks_evidence(name):
+    events = [*build_events().values(), {"kind": "focused_scenario", "name": name}]
+    missing_evidence = build_report(History(events))["missing_evidence"]
+    assert FOCUSED_SCENARIOS[name].required_evidence[0] in missing_evidence
