@@ -98,6 +98,8 @@ def run_storage_outage(alliance: Alliance) -> None:
     """Read sealed history through restarted coordinators: with no storage node, then with a majority."""
     names = sorted(alliance.storage_nodes)
     random.Random(f"{alliance.seed}/tiles").shuffle(names)
+    # Coordinators that have just restarted together need the storage nodes to confirm their disks.
+    final_reads.get_latest_version(alliance)
     for name in names:
         alliance.servers[name].kill_process()
     restart_coordinators(alliance)
