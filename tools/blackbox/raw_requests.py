@@ -62,6 +62,10 @@ def read_request(file: io.BufferedIOBase) -> RawRequest | None:
         return None
     method, path, _ = line.decode().split()
     headers = http.client.parse_headers(file)
+    if "Expect" in headers:
+        del headers["Expect"]
+        file.write(b"HTTP/1.1 100 Continue\r\n\r\n")
+        file.flush()
     size = int(headers.get("Content-Length", 0))
     body = file.read(size)
     return RawRequest(method, path, dict(headers), body) if len(body) == size else None
@@ -76,6 +80,10 @@ def open_tls_socket(profile: Path, address: str) -> ssl.SSLSocket:
 def read_response(connection: ssl.SSLSocket) -> RawResponse:
     with http.client.HTTPResponse(connection) as response:
         response.begin()
+        while response.status == http.HTTPStatus.PROCESSING:
+            # begin skips only status 100, and does nothing while headers is set.
+            response.headers = None  # type: ignore[assignment]
+            response.begin()
         return RawResponse(
             response.status, response.getheader("Content-Type", ""), response.read()
         )

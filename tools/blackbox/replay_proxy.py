@@ -64,7 +64,7 @@ class TunnelHandler(BaseHTTPRequestHandler):
             context = load_server_context(alliance.node_profiles / node)
             with (
                 context.wrap_socket(self.connection, server_side=True) as to_client,
-                to_client.makefile("rb") as from_client,
+                to_client.makefile("rwb") as from_client,
             ):
                 while request := read_request(from_client):
                     if self.server.intercept_request(request):
