@@ -329,3 +329,4 @@ Each entry says who found the bug, how it showed, its cause, the fix, and the te
 | [restore-tiles-incomplete-backup](restore-tiles-incomplete-backup.md) | A restore of tiles succeeded with a backup that lacked them |
 | [honest-scan-generators-marked](honest-scan-generators-marked.md) | Honest scan generators were marked as outliers |
 | [scan-view-rare-class-backdoor](scan-view-rare-class-backdoor.md) | One of ten publishers backdoored the scan view |
+| [checker-missed-fault-kinds](checker-missed-fault-kinds.md) | `make verify` passed while the known bugs of 0.5.0 existed |
