@@ -2,7 +2,8 @@
 BLACKBOX_FLAGS ?=
 BLACKBOX_FOCUSED_FLAGS ?=
 BLACKBOX_COMMAND = python3 -m tools.blackbox --output "$$(mktemp -d)/blackbox"
-BLACKBOX_FOCUSED_TARGETS = $(addprefix verify-,delayed-commands node-changes restores open-requests early-faults full-disks)
+BLACKBOX_FOCUSED_TARGETS = verify-delayed-commands verify-node-changes verify-restores verify-open-requests \
+	verify-early-faults verify-full-disks
 
 .PHONY: verify verify-main $(BLACKBOX_FOCUSED_TARGETS) test-blackbox
 
