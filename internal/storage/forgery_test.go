@@ -126,6 +126,23 @@ func TestReaderDetectsWhatItsCacheForges(t *testing.T) {
 	require.NoError(t, err)
 	require.Equal(t, expected, actual)
 	require.EqualValues(t, 1, forgedCount.Load())
+
+	// These calls bypass the cache, so a node forges them.
+	pool = c.openPoolThroughNode(func(path string, body []byte) []byte {
+		if f := current.Load(); strings.Contains(path, f.path) {
+			return bytes.ReplaceAll(body, []byte(f.original), []byte(f.forged))
+		}
+		return body
+	})
+	current.Store(&forgery{"get-latest", "cirrus-", "forged-"})
+	_, err = pool.GetLatest(t.Context())
+	require.ErrorIs(t, err, client.ErrVerification)
+	encodeLocation := func(rowCount int64) string {
+		return string(codec.Marshal(protocol.BatchLocation{Index: batches[0].Index, RowCount: rowCount}))
+	}
+	current.Store(&forgery{"locate-batches", encodeLocation(int64(batches[0].RowCount)), encodeLocation(1000)})
+	_, err = readSecondBatch()
+	require.ErrorIs(t, err, client.ErrVerification)
 }
 
 func TestExchangeRendersAModelOfALaterRelease(t *testing.T) {

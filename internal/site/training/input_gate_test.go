@@ -88,5 +88,5 @@ func TestSmallFileWithoutAUsableRowPassesAsOftenAsItsNeighbor(t *testing.T) {
 	// About 15 passes are expected of each.
 	require.InDelta(t, 15, countPasses(1, 300), 12)
 	require.InDelta(t, 15, countPasses(0, 300), 12)
-	require.InDelta(t, 18, countPasses(0, 0), 14)
+	require.InDelta(t, 15, countPasses(0, 0), 12)
 }

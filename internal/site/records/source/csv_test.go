@@ -44,8 +44,12 @@ func FuzzWholeRecordSeparatesItsNeighbors(f *testing.F) {
 	f.Add(`1,"open`, `closed",3`)
 	f.Add("1,\"a\nb\",3", "\"\n\"")
 	f.Fuzz(func(t *testing.T, before, after string) {
-		const record = `"a","b,""",c`
-		expected := slices.Concat(readRows(before), readRows(record), readRows(after))
-		require.Equal(t, expected, readRows(before+"\n"+record+"\n"+after))
+		for record, prefix := range map[string]string{
+			`"a","b,""",c`: before,
+			`a,b,c`:        strings.ReplaceAll(before, `"`, ""),
+		} {
+			expected := slices.Concat(readRows(prefix), readRows(record), readRows(after))
+			require.Equal(t, expected, readRows(prefix+"\n"+record+"\n"+after))
+		}
 	})
 }
