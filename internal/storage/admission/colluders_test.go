@@ -32,7 +32,6 @@ func TestColludingValidatorsLeaveReadersAShareOfTheWindow(t *testing.T) {
 		upload.Release()
 
 		startedCount := countStarted(requestDownloads(t.Context(), c, ClassReader, "reader", windowCount, 0))
-		require.Positive(t, startedCount)
-		knownissue.ExpectFailure(t, func(t require.TestingT) { require.Greater(t, startedCount, 1) })
+		require.Equal(t, windowCount/2, startedCount)
 	})
 }

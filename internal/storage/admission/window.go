@@ -30,6 +30,9 @@ const (
 	windowSize = 16 * unitWeight
 	// reservedWeight is available to each of those classes even if the window is full.
 	reservedWeight = unitWeight
+	// maxValidatorWeight is the part of the window that validators can take from the lower classes. They
+	// never wait and can repeat a download, so a few dishonest ones could otherwise hold all of it.
+	maxValidatorWeight = windowSize / 2
 	// reservedModelWeight lets many jobs start while uploads fill the window. Each downloads one model.
 	reservedModelWeight = 32 * unitWeight
 	// uploadWindowSize is the weight of uploads up to which another one starts. Most of them wait
@@ -144,7 +147,7 @@ func (w *window) removeCompleted() {
 // findOpenClasses returns whether a transfer of each class may start.
 func (w *window) findOpenClasses() (isOpen [classCount]bool) {
 	weights := &w.classWeights
-	screeningWeight := weights[ClassValidator] + weights[classUpload]
+	screeningWeight := min(weights[ClassValidator], maxValidatorWeight) + weights[classUpload]
 	size := windowSize
 	if screeningWeight == 0 && time.Since(w.lastScreeningTime) >= idleTimeout {
 		size = idleWindowSize

@@ -79,7 +79,7 @@ func testController(t *testing.T, test func(*testing.T, *Controller)) {
 }
 
 func (c *Controller) startScreening(downloadCount int) {
-	c.addTransfer(&Transfer{class: ClassValidator, weight: downloadCount * unitWeight})
+	c.addTransfer(&Transfer{class: classUpload, weight: downloadCount * unitWeight})
 }
 
 func TestTheWindowIsLargerWithoutScreening(t *testing.T) {
@@ -94,6 +94,7 @@ func TestTheWindowIsLargerWithoutScreening(t *testing.T) {
 
 func TestEachClassGetsWhatTheHigherOnesLeave(t *testing.T) {
 	testController(t, func(t *testing.T, c *Controller) {
+		c.startScreening(windowCount / 2)
 		validators := requestDownloads(t.Context(), c, ClassValidator, "site", 2*windowCount, 0)
 		background := requestDownloads(t.Context(), c, classBackground, "", 10, 0)
 		readers := requestDownloads(t.Context(), c, ClassReader, "reader", 100, 0)
@@ -104,7 +105,7 @@ func TestEachClassGetsWhatTheHigherOnesLeave(t *testing.T) {
 		)
 
 		acknowledgeAll(validators[4:])
-		require.Equal(t, []int{windowCount - 5, 1}, []int{countStarted(readers), countStarted(background)})
+		require.Equal(t, []int{windowCount/2 - 5, 1}, []int{countStarted(readers), countStarted(background)})
 	})
 }
 
@@ -113,6 +114,7 @@ func TestModelsHaveTheirOwnShareOfAFullWindow(t *testing.T) {
 		ctx, cancel := context.WithCancel(t.Context())
 		defer cancel()
 		c := NewController()
+		c.startScreening(windowCount / 2)
 		requestDownloads(ctx, c, ClassValidator, "site", windowCount, 0)
 		batches := requestDownloads(ctx, c, ClassReader, "reader", windowCount, 0)
 		models := requestDownloads(ctx, c, ClassModel, "reader", 3*windowCount, 0)
