@@ -39,6 +39,8 @@ type loadResult struct {
 	latencies, quietLatencies       []time.Duration
 	scoreCount, commitCount         int
 	refusedCount, quietRefusalCount int
+	// maxPendingAge covers the releases that have no verdict at the end, and so no latency.
+	maxPendingAge time.Duration
 }
 
 type loadSimulation struct {
@@ -74,6 +76,9 @@ func simulateLoad(load scenario, seed uint64) loadResult {
 			s.publishRelease(int(publishers.Uint64()))
 		}
 		s.runMillisecond()
+	}
+	for _, open := range s.scheduler.panels {
+		s.maxPendingAge = max(s.maxPendingAge, s.getTime().Sub(open.openTime))
 	}
 	return s.loadResult
 }

@@ -17,6 +17,10 @@ import (
 // Under overload, only the busiest publishers thus see their backlog age.
 const priorityStep = 4 * time.Second
 
+// maxDeferral bounds the time for which later releases can overtake one. It leaves 20 s of the minute
+// after which the alliance's status fails. Below 30 s, the busiest publishers delay most others.
+const maxDeferral = 40 * time.Second
+
 // Scheduler is a storage node's volatile view of the panels that it runs. It decides when to invite the
 // next validator and when scores must be committed. It affects latency only: the ledger checks
 // everything again, and another node rebuilds it from the ledger.
@@ -125,7 +129,7 @@ func (s *Scheduler) addPanel(state panel.State, summary []byte, now time.Time) *
 	p := &openPanel{
 		State: state, assignment: &Assignment{state, summary}, rules: state.GetRules(), openTime: now,
 		workload: s.hedges.getWorkload(workloadKey{state.Manifest.Table, state.Manifest.IsCalibration, summary != nil}),
-		priority: now.Add(priorityStep * time.Duration(s.panelCounts[state.Manifest.Site])),
+		priority: now.Add(min(maxDeferral, priorityStep*time.Duration(s.panelCounts[state.Manifest.Site]))),
 	}
 	s.panels[p.Sequence] = p
 	s.panelCounts[p.Manifest.Site]++
