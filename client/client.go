@@ -78,7 +78,7 @@ type Client struct {
 
 	stop                 context.CancelFunc
 	background           sync.WaitGroup
-	slowCalls            chan struct{}
+	lookupRequests       chan struct{}
 	addressCalls         singleflight.Group
 	unknownModelWarning  sync.Once
 	unknownRecallWarning rate.Sometimes
@@ -98,13 +98,19 @@ func WithDiskCache(directory string, capacity int64) Option {
 	return func(c *Client) { c.files = diskcache.OpenShared(directory, capacity) }
 }
 
+func newClient(rpcClient *rpc.Client) *Client {
+	client := &Client{rpc: rpcClient, nodes: transfer.NewNodes(rpcClient), lookupRequests: make(chan struct{}, 1)}
+	client.nodes.OnFailures = client.requestLookup
+	return client
+}
+
 // Open loads the profile directory of any member. The caller must call Close.
 func Open(profileDirectory string, options ...Option) (*Client, error) {
 	rpcClient, err := rpc.OpenClient(profileDirectory)
 	if err != nil {
 		return nil, err
 	}
-	client := &Client{rpc: rpcClient, nodes: transfer.NewNodes(rpcClient), slowCalls: make(chan struct{}, 1)}
+	client := newClient(rpcClient)
 	client.unknownRecallWarning.Interval = time.Hour
 	for _, option := range options {
 		option(client)
@@ -122,6 +128,7 @@ func Open(profileDirectory string, options ...Option) (*Client, error) {
 	ctx, client.stop = context.WithCancel(context.Background())
 	client.background.Go(func() { rpcClient.MaintainCertificate(ctx) })
 	client.background.Go(func() { client.maintainDirectory(ctx) })
+	client.background.Go(func() { client.runLookups(ctx) })
 	return client, nil
 }
 

@@ -18,6 +18,8 @@ const (
 	directoryTimeout         = 2 * time.Second
 	// coordinatorStagger is the time after which the next coordinator is asked too.
 	coordinatorStagger = 100 * time.Millisecond
+	// minLookupInterval bounds the load of readers on the coordinators while the storage nodes are down.
+	minLookupInterval = time.Second
 	// slowCallTime is the time after which a call suggests that the storage nodes have changed. It exceeds a long poll.
 	slowCallTime = protocol.PollTimeout + time.Second
 )
@@ -47,12 +49,7 @@ func runTransfer[Result any](ctx context.Context, c *Client, call func() (Result
 			return result, err
 		}
 	}
-	timer := time.AfterFunc(slowCallTime, func() {
-		select {
-		case c.slowCalls <- struct{}{}:
-		default:
-		}
-	})
+	timer := time.AfterFunc(slowCallTime, c.requestLookup)
 	defer timer.Stop()
 	result, err := call()
 	if err != nil && ctx.Err() != nil {
@@ -143,13 +140,31 @@ func (c *Client) askCoordinators(ctx context.Context) (err error) {
 	return err
 }
 
-// maintainDirectory asks a storage node now and then, and the coordinators once the storage nodes are slow.
+func (c *Client) requestLookup() {
+	select {
+	case c.lookupRequests <- struct{}{}:
+	default:
+	}
+}
+
+// runLookups asks the coordinators for new storage nodes, whenever the known ones fail or are slow.
+func (c *Client) runLookups(ctx context.Context) {
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case <-c.lookupRequests:
+			_ = c.askCoordinators(ctx) // A transfer that still fails requests another lookup.
+			_ = rpc.Sleep(ctx, minLookupInterval+rand.N(minLookupInterval))
+		}
+	}
+}
+
+// maintainDirectory asks a storage node now and then.
 func (c *Client) maintainDirectory(ctx context.Context) {
-	for needsCoordinators := false; ctx.Err() == nil; {
+	for ctx.Err() == nil {
 		var err error
-		if needsCoordinators {
-			err = c.askCoordinators(ctx)
-		} else if len(c.getDirectory().StorageNodes) > 0 {
+		if len(c.getDirectory().StorageNodes) > 0 {
 			callContext, cancel := context.WithTimeout(ctx, directoryTimeout)
 			err = c.refreshDirectory(callContext, protocol.ReaderDirectoryRequest{})
 			cancel()
@@ -157,15 +172,10 @@ func (c *Client) maintainDirectory(ctx context.Context) {
 		// The jitter keeps jobs that started together from asking together.
 		interval := directoryRefreshInterval/2 + rand.N(directoryRefreshInterval)
 		if protocol.IsTransient(err) {
+			c.requestLookup()
 			interval = time.Second
 		}
-		select {
-		case <-ctx.Done():
-		case <-c.slowCalls:
-			needsCoordinators = rpc.Sleep(ctx, rand.N(time.Second)) == nil
-		case <-time.After(interval):
-			needsCoordinators = protocol.IsTransient(err) && !needsCoordinators
-		}
+		_ = rpc.Sleep(ctx, interval)
 	}
 }
 

@@ -113,15 +113,15 @@ class Exchange:
         self.run_as_operator(*arguments, "--output", str(self.directory / name))
         self.start_node(name)
 
-    def remove_node(self, index: int) -> None:
-        name = self.list_storage_nodes()[index]
+    def remove_node(self) -> None:
+        name = self.list_storage_nodes()[0]
         self.run_as_operator("remove-node", "--name", name)
         self.stop_node(name)
         shutil.rmtree(self.directory / name / "data")
 
     def replace_node(self) -> None:
         self.add_node()
-        self.remove_node(0)
+        self.remove_node()
 
     def wipe_node(self) -> None:
         name = self.list_storage_nodes()[0]
@@ -211,8 +211,7 @@ def measure_latency(exchange: Exchange, bench: Path, output: Path) -> None:
         time.sleep(max(0, phase_end - PHASE_SECONDS - time.monotonic()))
         while time.monotonic() < phase_end:
             if len(exchange.list_storage_nodes()) > node_count:
-                # Removing the oldest would soon leave no node that the runner's reader knows.
-                exchange.remove_node(-1)
+                exchange.remove_node()
             change()
             exchange.wait_until(is_change_complete)
             change_counts[name] += 1

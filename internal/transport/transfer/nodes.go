@@ -34,6 +34,10 @@ const acknowledgementTimePerByte = 100 * time.Nanosecond
 
 // Nodes is a client of all storage nodes. It is safe for concurrent use.
 type Nodes struct {
+	// OnFailures is called at each failure of a transfer that has failed at every node, or
+	// reportedFailureCount times. It must not block, and must be set before the first transfer.
+	OnFailures func()
+
 	client *rpc.Client
 	// cacheClient is nil unless the profile names a cache.
 	cacheClient *rpc.Client
@@ -54,7 +58,7 @@ type Nodes struct {
 // NewNodes returns a client that knows no storage node until SetAddresses is called.
 func NewNodes(client *rpc.Client) *Nodes {
 	nodes := &Nodes{
-		client: client, clientKey: digest.Sum([]byte(rand.Text())),
+		OnFailures: func() {}, client: client, clientKey: digest.Sum([]byte(rand.Text())),
 		demotedUntil: map[string]time.Time{}, latencyWindows: map[string]*latencyWindow{},
 	}
 	nodes.uploadStarts.minDelay = minUploadStartDelay

@@ -19,6 +19,8 @@ const (
 	// because another node would have to assemble the file and send it from the start.
 	minTransferStallTimeout = 4 * time.Second
 	maxStallTimeout         = 16 * time.Second
+	// reportedFailureCount spares a transfer the backoffs of a whole round of many nodes.
+	reportedFailureCount = 3
 )
 
 var (
@@ -107,6 +109,7 @@ func runWithFailover[Result any](
 	ctx context.Context, nodes *Nodes, route routing, send func(context.Context, *attempt) (Result, error),
 ) (Result, error) {
 	r := &race{nodes: nodes, route: route, stallTimeouts: map[string]time.Duration{}}
+	failureCount := 0
 	return rpc.RetryTransient(ctx, func(ctx context.Context) (Result, error) {
 		if len(r.remaining) == 0 {
 			r.remaining = nodes.rankAddresses(route)
@@ -115,7 +118,13 @@ func runWithFailover[Result any](
 			var empty Result
 			return empty, protocol.NewError(protocol.CodeUnavailable, "no coordinator has listed the storage nodes yet")
 		}
-		return runAttempts(ctx, r, send)
+		result, err := runAttempts(ctx, r, send)
+		failureCount++
+		isReported := len(r.remaining) == 0 || failureCount >= reportedFailureCount
+		if isReported && protocol.IsTransient(err) && ctx.Err() == nil {
+			nodes.OnFailures()
+		}
+		return result, err
 	})
 }
 

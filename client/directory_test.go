@@ -1,0 +1,50 @@
+package client
+
+import (
+	"context"
+	"fmt"
+	"sync/atomic"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"cirrus.example/cirrus/internal/protocol"
+	"cirrus.example/cirrus/internal/transport/rpc"
+	"cirrus.example/cirrus/internal/transport/rpc/rpctest"
+	"cirrus.example/cirrus/internal/transport/transfer"
+)
+
+// Neither the timer of runTransfer nor maintainDirectory runs, so only the failures can cause a lookup.
+func TestRefusedConnectionsStartALookupWithoutATimer(t *testing.T) {
+	for _, removedCount := range []int{1, 15} {
+		t.Run(fmt.Sprint(removedCount), func(t *testing.T) {
+			alliance := rpctest.StartAlliance(t, 1)
+			added := alliance.StorageNodes[0]
+			var callCount atomic.Int64
+			for _, server := range []rpctest.Server{alliance.Coordinators[0], added} {
+				rpc.Handle(server.Router, protocol.GetReaderDirectory,
+					func(context.Context, protocol.Peer, protocol.ReaderDirectoryRequest) (protocol.Directory, error) {
+						callCount.Add(1)
+						return protocol.Directory{
+							Revision:     1,
+							StorageNodes: []protocol.Node{{Address: added.Address}},
+						}, nil
+					})
+			}
+			client := newClient(alliance.Operator)
+			var removedAddresses []string
+			for index := range removedCount {
+				// No server can listen on port 0.
+				removedAddresses = append(removedAddresses, fmt.Sprintf("127.0.0.%d:0", 1+index))
+			}
+			client.nodes.SetAddresses(removedAddresses)
+			client.background.Go(func() { client.runLookups(t.Context()) })
+			t.Cleanup(client.background.Wait)
+
+			_, err := transfer.CallStorage(
+				t.Context(), client.nodes, protocol.GetReaderDirectory, protocol.ReaderDirectoryRequest{})
+			require.NoError(t, err)
+			require.GreaterOrEqual(t, callCount.Load(), int64(2))
+		})
+	}
+}
